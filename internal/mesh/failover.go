@@ -1,18 +1,15 @@
 package mesh
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"time"
 
 	"pollen/internal/identity"
+	"pollen/internal/schedule"
 	"pollen/internal/wait"
 )
 
@@ -28,18 +25,6 @@ const (
 	maximumRegistrationTimeout = 32 * time.Second
 )
 
-// RankCoordinators orders addresses by rendezvous hashing: member uses the first
-// one that answers. Removing a coordinator moves only that coordinator's members.
-func RankCoordinators(member identity.MemberID, addresses []string) []string {
-	computeScore := func(address string) []byte {
-		score := sha256.Sum256(binary.BigEndian.AppendUint32([]byte(address), uint32(member)))
-		return score[:]
-	}
-	return slices.SortedFunc(slices.Values(addresses), func(a, b string) int {
-		return bytes.Compare(computeScore(a), computeScore(b))
-	})
-}
-
 // DrawReconnectDelay returns a random wait after losing a coordinator, or after
 // failedRoundCount rounds in which none answered. The range grows with
 // membersPerCoordinator, so a restarted coordinator is not overrun.
@@ -54,7 +39,7 @@ func (m *Mesh) listCoordinators() (addresses []string, membersPerCoordinator int
 	if current := m.board.Snapshot().Catalog; current != nil && len(current.Coordinators) > 0 {
 		addresses, membersPerCoordinator = current.Coordinators, current.MemberCount/len(current.Coordinators)
 	}
-	return RankCoordinators(m.config.Identity.Member(), addresses), membersPerCoordinator
+	return schedule.RankCoordinators(m.config.Identity.Member(), addresses), membersPerCoordinator
 }
 
 // registerUntilNetworkChanges returns nil when the device wakes or changes its address.

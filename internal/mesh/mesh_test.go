@@ -20,6 +20,7 @@ import (
 	"pollen/internal/coordinator/coordinatortest"
 	"pollen/internal/identity"
 	"pollen/internal/identity/identitytest"
+	"pollen/internal/schedule"
 	"pollen/internal/wire"
 )
 
@@ -51,7 +52,7 @@ func TestMembersFailOver(t *testing.T) {
 	t.Parallel()
 	cluster := coordinatortest.StartCluster(t, 2)
 	members := startMembers(t, cluster, 2)
-	preferred := slices.Index(cluster.Addresses, RankCoordinators(1, cluster.Addresses)[0])
+	preferred := slices.Index(cluster.Addresses, schedule.RankCoordinators(1, cluster.Addresses)[0])
 	cluster.Stop(preferred)
 	members[0].expectConnection(2)
 }
@@ -203,24 +204,6 @@ func TestInvitationOfAnotherOperatorIsAnError(t *testing.T) {
 	defer cancel()
 	if err := newMember(t, device, "").Run(ctx); !errors.Is(err, identity.ErrWrongOperator) {
 		t.Errorf("error = %v, expected %v", err, identity.ErrWrongOperator)
-	}
-}
-
-func TestRendezvousHashingIsBalancedAndStable(t *testing.T) {
-	addresses := []string{"a:1", "b:1", "c:1"}
-	counts := map[string]int{}
-	for member := range identity.MemberID(3000) {
-		ranked := RankCoordinators(member, addresses)
-		counts[ranked[0]]++
-		expected := slices.DeleteFunc(ranked, func(address string) bool { return address == addresses[0] })
-		if actual := RankCoordinators(member, addresses[1:]); !slices.Equal(actual, expected) {
-			t.Fatalf("member %d: ranking without %s = %v, expected %v", member, addresses[0], actual, expected)
-		}
-	}
-	for _, address := range addresses {
-		if counts[address] < 900 {
-			t.Errorf("%s is the first choice of %d members, expected about 1,000", address, counts[address])
-		}
 	}
 }
 

@@ -64,7 +64,6 @@ type Download struct {
 	heldRate    rateMeter
 	storeStatus store.Status // as of the last change of its State
 	userPaused  bool
-	firstHeld   time.Time // when this process first had a piece to trade
 	starved     bool
 }
 

@@ -12,11 +12,6 @@ import (
 // be a thousand times faster than assumed.
 const maxInitialRound = 100 * time.Millisecond
 
-// maxFirstSwapDelay bounds how long a member that has just started, or just got
-// its first piece, tries to trade before it may count as starved. Until its first
-// swap is agreed it looks starved, and the origin would pay for that in every member.
-const maxFirstSwapDelay = 10 * time.Second
-
 // Terms implements trade.Market.
 func (d *Download) Terms() trade.Terms {
 	return trade.Terms{Content: wire.ContentID(d.config.Header.ContentID()), PieceSize: d.config.Header.PieceSize}
@@ -49,11 +44,7 @@ func (d *Download) Plan(now time.Time) trade.Plan {
 		p.updateRecord(now)
 	}
 	d.partnerSet.Rotate(now, d.config.Uplink.Utilization())
-	if d.firstHeld.IsZero() && d.picker.Held().Count() > 0 {
-		d.firstHeld = now
-	}
-	hasTried := !d.firstHeld.IsZero() && now.Sub(d.firstHeld) >= min(d.partnerSet.Timers().Rotation, maxFirstSwapDelay)
-	if starved := d.isTrading() && hasTried && d.partnerSet.IsStarved(now); starved != d.starved {
+	if starved := d.isTrading() && d.partnerSet.IsStarved(now, d.picker.Held().Count()); starved != d.starved {
 		d.starved = starved
 		d.notifyStatusChange()
 	}

@@ -16,6 +16,10 @@ const (
 	// isolationTimeout is the longest that a member without partners waits before
 	// it asks the origin. Connecting takes round trips, whatever the job's size.
 	isolationTimeout = 2 * time.Second
+	// maxFirstSwapDelay bounds how long a member that has just started, or just got
+	// its first piece, tries to trade before it may count as starved. Until its first
+	// swap is agreed it looks starved, and the origin would pay for that in every member.
+	maxFirstSwapDelay = 10 * time.Second
 
 	// A handshake costs about as much CPU as 50 kB of payload. A member may add
 	// connectionBurst partners at once, and earns another with every exhaustion
@@ -36,6 +40,7 @@ type PartnerSet struct {
 	connectionDebt float64
 	debtTime       time.Time
 
+	firstHeld    time.Time // when the member was first seen with a piece to trade
 	lastStarved  time.Time
 	reservation  reservation
 	lastRotation time.Time
@@ -141,10 +146,17 @@ func (s *PartnerSet) ShouldDrop(now time.Time, partner *Partner) bool {
 	return partner.retired && s.CountVacancies() == 0
 }
 
-// IsStarved reports whether no swap has been possible for so long that the
-// member should ask the origin. One that was starved within the last rotation
-// has already looked for partners, so it waits only for a swap to be agreed.
-func (s *PartnerSet) IsStarved(now time.Time) bool {
+// IsStarved reports whether no swap has been possible for so long that a member with
+// heldCount pieces should ask the origin. One that was starved within the last
+// rotation has already looked for partners, so it waits only for a swap to be agreed.
+func (s *PartnerSet) IsStarved(now time.Time, heldCount int) bool {
+	if heldCount == 0 {
+		return false
+	}
+	s.firstHeld = cmp.Or(s.firstHeld, now)
+	if now.Sub(s.firstHeld) < min(s.timers.Rotation, maxFirstSwapDelay) {
+		return false
+	}
 	timeout := s.timers.Starvation
 	if len(s.partners) == 0 {
 		timeout = min(timeout, isolationTimeout)

@@ -45,14 +45,26 @@ func TestBusyUplinkKeepsItsPartners(t *testing.T) {
 
 func TestExhaustedPartnersLeaveVacanciesAndThenStarveTheMember(t *testing.T) {
 	set, partners, now := fillPartnerSet()
+	set.IsStarved(now.Add(-maxFirstSwapDelay), 1)
 	for index, partner := range partners {
 		set.Observe(now, partner, false, int64(1000+index))
 	}
-	if actual := set.CountVacancies(); actual != len(partners) || set.IsStarved(now) {
+	if actual := set.CountVacancies(); actual != len(partners) || set.IsStarved(now, 1) {
 		t.Fatalf("actual %d vacancies, expected %d and no starvation yet", actual, len(partners))
 	}
-	if !set.IsStarved(now.Add(set.Timers().Starvation)) {
+	if !set.IsStarved(now.Add(set.Timers().Starvation), 1) {
 		t.Fatal("expected starvation after its timer")
+	}
+}
+
+func TestMemberTriesToTradeItsFirstPieceBeforeItIsStarved(t *testing.T) {
+	set, _, now := fillPartnerSet()
+	now = now.Add(time.Hour)
+	if set.IsStarved(now, 0) || set.IsStarved(now, 1) {
+		t.Fatal("starved on receiving the first piece, expected a delay")
+	}
+	if !set.IsStarved(now.Add(maxFirstSwapDelay), 1) {
+		t.Fatalf("not starved %v after the first piece", maxFirstSwapDelay)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"pollen/internal/catalog"
 	"pollen/internal/identity"
 	"pollen/internal/manifest"
+	"pollen/internal/schedule"
 	"pollen/internal/trace"
 	"pollen/internal/transport"
 	"pollen/internal/wait"
@@ -75,7 +76,7 @@ type link struct {
 func Run(ctx context.Context, config Config) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	c := &client{Config: config, header: *config.Catalog.Manifest}
-	for _, origin := range rankOrigins(config.Catalog.Origins, config.Member) {
+	for _, origin := range schedule.RankOrigins(config.Member, config.Catalog.Origins) {
 		budgetRate := max(float64(config.Catalog.Budget)*origin.Share, 1)
 		c.links = append(c.links, &link{client: c, origin: origin, budgetRate: budgetRate, wake: wait.NewSignal()})
 	}
@@ -92,19 +93,6 @@ func Run(ctx context.Context, config Config) {
 			c.wakeLinks()
 		}
 	}
-}
-
-// rankOrigins orders origins by weighted rendezvous hashing, so each is the
-// first choice of a number of members in proportion to its budget.
-func rankOrigins(origins []catalog.Origin, member identity.MemberID) []catalog.Origin {
-	random := rand.New(rand.NewPCG(uint64(member), 0))
-	scores := make(map[catalog.Origin]float64, len(origins))
-	for _, origin := range origins {
-		scores[origin] = random.ExpFloat64() / origin.Share
-	}
-	return slices.SortedFunc(slices.Values(origins), func(left, right catalog.Origin) int {
-		return cmp.Compare(scores[left], scores[right])
-	})
 }
 
 func (c *client) wakeLinks() {
