@@ -28,6 +28,8 @@ const (
 	maxAbsence = 12 * time.Hour
 	// maxRetryAfter bounds the wait of a member that is released with a need.
 	maxRetryAfter = 15 * time.Minute
+	// reconnectBytes is the origin's egress for a handshake, a status and a proof.
+	reconnectBytes = 2000
 )
 
 // absenceList tracks the members that were released before they completed.
@@ -114,13 +116,15 @@ func chooseExcessSessions(sessions []*session, maxSessions int) []*session {
 	return candidates[:min(len(candidates), len(sessions)-maxSessions)]
 }
 
-// releaseSession ends s. Members with a need are told to return one piece's time
-// apart, so the queue continues without connections at the budget's pace.
+// releaseSession ends s. Members with a need are told to return one piece and one
+// handshake apart, so the queue continues without connections at the budget's pace.
 func (d *distribution) releaseSession(now time.Time, s *session) {
 	var retryAfter time.Duration
 	if s.hasNeed {
-		queueTime := time.Duration(d.maxSessions/2) * d.computePieceTime()
-		retryAfter = min(max(d.absences.lastReturn.Sub(now), queueTime)+d.computePieceTime(), maxRetryAfter)
+		// The first one returns when half of the sessions that wait have been served.
+		firstReturn := time.Duration(d.maxSessions/4) * d.computePieceTime()
+		spacing := time.Duration(d.header.PieceSize+reconnectBytes) * time.Second / time.Duration(d.budgetRate)
+		retryAfter = min(max(d.absences.lastReturn.Sub(now), firstReturn)+spacing, maxRetryAfter)
 		d.absences.lastReturn = now.Add(retryAfter)
 	}
 	uploadRate := cmp.Or(s.demand.UploadRate, schedule.AssumedUploadRate)

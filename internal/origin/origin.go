@@ -126,7 +126,7 @@ func (o *Origin) Run(ctx context.Context) error {
 	group.Go(func() error { return o.acceptConnections(ctx, group) })
 	group.Go(func() error { return o.live.Run(ctx) })
 	err, status := group.Wait(), o.Status()
-	o.config.Logger.Info("origin stopped", "wire_bytes", status.WireBytes,
+	o.config.Logger.Info("origin stopped", "wire_bytes", status.WireBytes, "handshakes", status.HandshakeCount,
 		"first_piece_bytes", status.GrantedBytes[schedule.GrantFirstPiece], "first_copy_bytes", status.GrantedBytes[schedule.GrantFirstCopy],
 		"rescue_bytes", status.GrantedBytes[schedule.GrantRescue], "assist_bytes", status.GrantedBytes[schedule.GrantAssist])
 	return errors.Join(err, o.endpoint.Close(), o.closeState())
@@ -148,6 +148,7 @@ func (o *Origin) acceptConnections(ctx context.Context, group *errgroup.Group) e
 			}
 			return fmt.Errorf("accept a connection: %w", err)
 		}
+		o.counters.handshakeCount.Add(1)
 		group.Go(func() error {
 			if err := o.serveConnection(ctx, conn); err != nil && !errors.Is(err, io.EOF) {
 				o.config.Logger.Debug("connection ended", "member", conn.Remote().Member, "error", err)

@@ -173,11 +173,21 @@ func (d *distribution) sendStatus(s *session) {
 		s.sendMutex.Lock()
 		defer s.sendMutex.Unlock()
 		d.mutex.Lock()
-		seconds := float64(len(d.sessions)) * acknowledgementBytes / (updateBudgetShare * float64(d.budgetRate))
-		status := &wire.PackStatus{IsSeeding: d.isSeeding, UpdateInterval: time.Duration(seconds * float64(time.Second)), Rate: d.budgetRate}
+		status := d.buildStatus(time.Now())
 		d.mutex.Unlock()
 		s.sendLocked(budget.Control, status)
 	})
+}
+
+func (d *distribution) buildStatus(now time.Time) *wire.PackStatus {
+	updateSeconds := float64(len(d.sessions)) * acknowledgementBytes / (updateBudgetShare * float64(d.budgetRate))
+	return &wire.PackStatus{
+		IsSeeding:      d.isSeeding,
+		UpdateInterval: time.Duration(updateSeconds * float64(time.Second)),
+		Rate:           d.budgetRate,
+		IsSwarmLarge:   d.dealer.IsSwarmLarge(),
+		QueueTime:      max(d.dealer.ComputeQueueTime(), d.absences.lastReturn.Sub(now)),
+	}
 }
 
 // dropSession removes s and closes its connection.

@@ -15,6 +15,8 @@ type Status struct {
 	WireBytes int64
 	// GrantedBytes is the pack's payload by the reason for which it was sent.
 	GrantedBytes [schedule.GrantReasonCount]int64
+	// HandshakeCount is the number of connections accepted.
+	HandshakeCount int64
 	// SessionCount is the number of members connected for the pack.
 	SessionCount int
 	// UndealtCount is the number of pieces of the first copy still to be sent.
@@ -28,12 +30,16 @@ type Status struct {
 
 // counters outlive the versions of a pack.
 type counters struct {
-	grantedBytes [schedule.GrantReasonCount]atomic.Int64
+	handshakeCount atomic.Int64
+	grantedBytes   [schedule.GrantReasonCount]atomic.Int64
 }
 
 // Status returns a snapshot.
 func (o *Origin) Status() Status {
-	status := Status{Rate: o.computeRate(o.config.Directory.Catalog()), WireBytes: o.gate.SpentBytes(), Live: o.live.Totals()}
+	status := Status{
+		Rate: o.computeRate(o.config.Directory.Catalog()), WireBytes: o.gate.SpentBytes(),
+		HandshakeCount: o.counters.handshakeCount.Load(), Live: o.live.Totals(),
+	}
 	for reason := range status.GrantedBytes {
 		status.GrantedBytes[reason] = o.counters.grantedBytes[reason].Load()
 	}

@@ -167,6 +167,16 @@ func (d *Dealer) IsSeeding() bool { return d.deck.undealt.Count() > 0 }
 // UndealtCount returns the number of pieces of the first copy that have never been dealt.
 func (d *Dealer) UndealtCount() int { return d.deck.undealt.Count() }
 
+// IsSwarmLarge reports whether an origin can deal the first copy and fill a survey
+// from the members that prefer it. In a smaller swarm it needs all of them.
+func (d *Dealer) IsSwarmLarge() bool { return d.countActive() > surveyPoolSize }
+
+// ComputeQueueTime returns how long the budget takes to give one piece to every
+// member that is empty or starved.
+func (d *Dealer) ComputeQueueTime() time.Duration {
+	return d.computeEmissionTime(d.queues[GrantFirstPiece].Len() + d.queues[GrantRescue].Len())
+}
+
 // Update adds member if necessary and replaces its demand.
 func (d *Dealer) Update(now time.Time, member identity.MemberID, demand Demand) {
 	r := d.recipients[member]

@@ -32,8 +32,11 @@ const (
 	minReplyTimeout     = 8 * time.Second
 	replyTimeoutPieces  = 256
 	maxTimeoutDoublings = 5
+	// queueTimeFactor allows for faster members that join the origin's queue later.
+	queueTimeFactor = 2
 	// failoverTimeout is how long a dial may take before needs go to the next origin.
-	failoverTimeout = 2 * time.Second
+	// It covers two lost SYN segments.
+	failoverTimeout = 4 * time.Second
 	// An upload rate is reported again once it has changed by rateChangeFactor.
 	rateChangeFactor = 1.3
 )
@@ -70,6 +73,7 @@ type session struct {
 	repeatInterval     time.Duration
 	lastGrant          time.Time
 	waitingSince       time.Time
+	queueEnd           time.Time // until which the origin's queue explains its silence
 }
 
 // runSession returns nil when the consumer can receive nothing more.
@@ -127,20 +131,29 @@ func (s *session) choosePollInterval(state Demand, demand *wire.PackDemand) time
 func (s *session) applyEvent(event wire.Message) error {
 	switch event := event.(type) {
 	case *wire.PackStatus:
-		s.setFailing(false)
-		if s.status.IsSeeding && !event.IsSeeding && !s.sent.IsEmpty {
-			s.isOpen = false // A demand made during the first copy lapses with it.
-		}
-		s.status, s.budgetRate = *event, float64(max(event.Rate, 1))
-		if s.OnBudget != nil {
-			s.OnBudget(s.budgetRate / s.origin.Share)
-		}
+		s.applyStatus(event)
 	case *wire.PackGrant:
 		s.applyGrant(event)
 	case *wire.PackSurvey:
 		return s.conn.Send(&wire.Holdings{Data: s.Consumer.CloneHeld().Encode()})
 	}
 	return nil
+}
+
+func (s *session) applyStatus(status *wire.PackStatus) {
+	s.setFailing(false)
+	if s.isPrimary() {
+		s.isSwarmSmall.Store(!status.IsSwarmLarge)
+		s.wakeLinks()
+	}
+	if s.status.IsSeeding && !status.IsSeeding && !s.sent.IsEmpty {
+		s.isOpen = false // A demand made during the first copy lapses with it.
+	}
+	s.status, s.budgetRate = *status, float64(max(status.Rate, 1))
+	s.queueEnd = time.Now().Add(queueTimeFactor * status.QueueTime)
+	if s.OnBudget != nil {
+		s.OnBudget(s.budgetRate / s.origin.Share)
+	}
 }
 
 func (s *session) applyGrant(grant *wire.PackGrant) {
@@ -214,7 +227,7 @@ func (s *session) isUpdateDue(demand *wire.PackDemand, hasPartners bool) bool {
 
 // checkReplyTimeout detects a connection that died silently, as after a change of address.
 func (s *session) checkReplyTimeout() error {
-	if s.hasReceived.Swap(false) || !s.isOpen {
+	if s.hasReceived.Swap(false) || !s.isOpen || time.Now().Before(s.queueEnd) {
 		s.waitingSince = time.Now()
 	}
 	if time.Since(s.waitingSince) < s.computeReplyTimeout()<<min(s.timeoutCount, maxTimeoutDoublings) {

@@ -51,6 +51,8 @@ type client struct {
 	links  []*link // most preferred first
 	// storedCount is the number of granted pieces passed to the Consumer.
 	storedCount atomic.Int64
+	// isSwarmSmall is the latest statement of the primary origin, and false before it.
+	isSwarmSmall atomic.Bool
 }
 
 // link is the relation to one origin, across connections.
@@ -71,8 +73,8 @@ type link struct {
 	timeoutCount int
 }
 
-// Run keeps the consumer supplied until ctx is done. Every origin may deal it
-// part of the first copy; its needs go to the first origin that is reachable.
+// Run keeps the consumer supplied until ctx is done. Its needs go to the primary
+// origin, which is the most preferred one that is reachable.
 func Run(ctx context.Context, config Config) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	c := &client{Config: config, header: *config.Catalog.Manifest}
@@ -141,9 +143,13 @@ func (l *link) maintainConnection(ctx context.Context) {
 	}
 }
 
+// shouldConnect reports whether the member has a need for this origin, or should
+// offer to take part of its first copy. In a large swarm only the most preferred
+// origin gets that offer, since a handshake costs budget.
 func (l *link) shouldConnect() bool {
 	state := l.Consumer.Demand()
-	return l.canReceive(state) && (!l.isReleased || l.buildDemand(state).HasNeed())
+	shouldOffer := !l.isReleased && (l == l.links[0] || l.isSwarmSmall.Load())
+	return l.canReceive(state) && (shouldOffer || l.buildDemand(state).HasNeed())
 }
 
 func (c *client) canReceive(state Demand) bool {

@@ -51,6 +51,10 @@ type PackStatus struct {
 	// Rate is this origin's budget in bytes per second. It differs from the
 	// catalog's if the operator gave another on the command line.
 	Rate int64 `cbor:"3,keyasint,omitempty"`
+	// IsSwarmLarge reports that the member need not offer itself to the other origins.
+	IsSwarmLarge bool `cbor:"4,keyasint,omitempty"`
+	// QueueTime is how long the budget takes for the members that wait for a piece.
+	QueueTime time.Duration `cbor:"5,keyasint,omitempty"`
 }
 
 // Type implements Message.

@@ -1,0 +1,76 @@
+package origin
+
+import (
+	"testing"
+	"time"
+
+	"pollen/internal/identity"
+	"pollen/internal/supply"
+)
+
+func (f *fixture) startOrigins(originCount, maxSessions int) (servers []*Origin) {
+	for index := range originCount {
+		server, _ := f.startOrigin(Config{Index: index, MaxSessions: maxSessions})
+		servers = append(servers, server)
+	}
+	return servers
+}
+
+// awaitFirstPieces starts empty members, a thousand a second, and waits until each has a piece.
+func (f *fixture) awaitFirstPieces(firstIndex, memberCount int) {
+	var members []*memoryConsumer
+	for index := firstIndex; index < firstIndex+memberCount; index++ {
+		members = append(members, f.startMember(identity.MemberID(index+1), nil, supply.Demand{UploadRate: 1e5 << (index % 5)}))
+		time.Sleep(time.Millisecond)
+	}
+	for _, member := range members {
+		f.waitUntil("the member has a piece", func() bool { return member.Demand().HeldCount > 0 })
+	}
+}
+
+func sumStatuses(servers []*Origin) (total Status) {
+	for _, server := range servers {
+		status := server.Status()
+		total.HandshakeCount += status.HandshakeCount
+		total.WireBytes += status.WireBytes
+	}
+	return total
+}
+
+func TestMemberOfALargeSwarmConnectsToOneOrigin(t *testing.T) {
+	const originCount, earlyCount, lateCount = 2, 400, 20
+	f := newFixture(t, smallPackSize, "100MB/s", originCount)
+	servers := f.startOrigins(originCount, 0)
+	f.awaitFirstPieces(0, earlyCount)
+	before := sumStatuses(servers).HandshakeCount
+	for index := range lateCount {
+		f.awaitFirstPieces(earlyCount+index, 1)
+	}
+	if actual := sumStatuses(servers).HandshakeCount - before; actual > lateCount*3/2 {
+		t.Errorf("%d members made %d handshakes, expected one each", lateCount, actual)
+	}
+}
+
+// BenchmarkFlashCrowd measures the cost of first pieces when members arrive faster
+// than the budget serves them.
+func BenchmarkFlashCrowd(b *testing.B) {
+	for _, crowd := range []struct {
+		name                                  string
+		memberCount, originCount, maxSessions int
+	}{
+		{"FourOrigins", 1800, 4, 200},
+		{"LongQueue", 3600, 1, defaultMaxSessions},
+		{"SessionLimit", 3600, 1, 1600},
+	} {
+		b.Run(crowd.name, func(b *testing.B) {
+			for b.Loop() {
+				f := newFixture(b, 1<<20, "2MB/s", crowd.originCount)
+				servers := f.startOrigins(crowd.originCount, crowd.maxSessions)
+				f.awaitFirstPieces(0, crowd.memberCount)
+				total := sumStatuses(servers)
+				b.ReportMetric(float64(total.HandshakeCount)/float64(crowd.memberCount), "handshakes/member")
+				b.ReportMetric(float64(total.WireBytes)/float64(crowd.memberCount), "bytes/member")
+			}
+		})
+	}
+}
