@@ -12,8 +12,6 @@ import (
 	"pollen/internal/audit"
 )
 
-func init() { registerCommand(newAuditCommand) }
-
 func newAuditCommand() *cobra.Command {
 	var useJSON bool
 	command := &cobra.Command{

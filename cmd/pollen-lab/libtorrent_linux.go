@@ -1,7 +1,6 @@
 package main
 
 import (
-	"os/exec"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -9,8 +8,6 @@ import (
 	"pollen/internal/config"
 	"pollen/internal/lab"
 )
-
-func init() { registerCommand(newLibtorrentCommand) }
 
 type libtorrentOptions struct {
 	scenarioOptions
@@ -24,12 +21,9 @@ func newLibtorrentCommand() *cobra.Command {
 		Short: `Run a scenario with libtorrent on the test bed of "run", for comparison`,
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			err := lab.Isolate(command.Context(), lab.Isolation{Network: true}, func(scratchDirectory string) error {
+			return runIsolated(command, lab.Isolation{Network: true}, func(scratchDirectory string) error {
 				return options.runScenario(command, arguments[0], scratchDirectory)
 			})
-			// The isolated process has printed its own error.
-			_, command.SilenceErrors = err.(*exec.ExitError) //nolint:errorlint // a wrapped one is from another program
-			return err
 		},
 	}
 	options.addFlags(command)

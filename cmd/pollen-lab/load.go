@@ -12,8 +12,6 @@ import (
 	"pollen/internal/operator"
 )
 
-func init() { registerCommand(newLoadCommand) }
-
 func newLoadCommand() *cobra.Command {
 	var config load.Config
 	command := &cobra.Command{

@@ -11,19 +11,11 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// commandConstructors is filled by the init function of each command's file.
-var commandConstructors []func() *cobra.Command
-
-func registerCommand(constructor func() *cobra.Command) {
-	commandConstructors = append(commandConstructors, constructor)
-}
-
 func main() {
 	root := &cobra.Command{Use: "pollen-lab", Short: "Run, simulate and audit Pollen swarms", SilenceUsage: true}
 	root.SetErrPrefix("pollen-lab:")
-	for _, newCommand := range commandConstructors {
-		root.AddCommand(newCommand())
-	}
+	root.AddCommand(newSimCommand(), newMergeCommand(), newAuditCommand(), newLoadCommand(), newMisbehaveCommand())
+	root.AddCommand(newPlatformCommands()...)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()

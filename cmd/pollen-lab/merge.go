@@ -17,8 +17,6 @@ import (
 // maxResultSize is several times the result of the fullest machine, in bytes.
 const maxResultSize = 16 << 20
 
-func init() { registerCommand(newMergeCommand) }
-
 func newMergeCommand() *cobra.Command {
 	var options scenarioOptions
 	lossTimes := make(map[int]time.Duration)

@@ -12,8 +12,6 @@ import (
 	"pollen/internal/scenario"
 )
 
-func init() { registerCommand(newMisbehaveCommand) }
-
 // newMisbehaveCommand returns what "run" starts in place of "pollen join" for a
 // dishonest member. It takes the same flags.
 func newMisbehaveCommand() *cobra.Command {

@@ -19,8 +19,6 @@ import (
 	"pollen/internal/lab"
 )
 
-func init() { registerCommand(newRunCommand) }
-
 type runOptions struct {
 	scenarioOptions
 	lab.Config
@@ -42,12 +40,9 @@ whose processes were killed.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			isolation := lab.Isolation{Network: len(options.hostNames) == 0, TimerSlack: options.timerSlack}
-			err := lab.Isolate(command.Context(), isolation, func(scratchDirectory string) error {
+			return runIsolated(command, isolation, func(scratchDirectory string) error {
 				return options.runScenario(command, arguments[0], scratchDirectory)
 			})
-			// The isolated process has printed its own error.
-			_, command.SilenceErrors = err.(*exec.ExitError) //nolint:errorlint // a wrapped one is from another program
-			return err
 		},
 	}
 	options.addFlags(command)

@@ -17,8 +17,6 @@ import (
 // simGCPercent keeps the heap near its live size, which is mostly bitmaps that need no scanning.
 const simGCPercent = 25
 
-func init() { registerCommand(newSimCommand) }
-
 func newSimCommand() *cobra.Command {
 	var options scenarioOptions
 	var step config.Duration

@@ -8,8 +8,6 @@ import (
 	"pollen/internal/operator"
 )
 
-func init() { registerCommand(newApplyCommand) }
-
 func newApplyCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "apply DIR",

@@ -16,8 +16,6 @@ import (
 	"pollen/internal/trace"
 )
 
-func init() { registerCommand(newBroadcastCommand) }
-
 type broadcastOptions struct {
 	bitrate                   config.Rate
 	budget                    config.Budget

@@ -16,8 +16,6 @@ import (
 	"pollen/internal/transport"
 )
 
-func init() { registerCommand(newCoordinatorCommand) }
-
 // coordinatorOptions are the flags of a process that contains a coordinator.
 type coordinatorOptions struct {
 	index         int

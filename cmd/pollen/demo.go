@@ -11,8 +11,6 @@ import (
 
 const maxDemoMemberCount = 500
 
-func init() { registerCommand(newDemoCommand) }
-
 func newDemoCommand() *cobra.Command {
 	var options demo.Config
 	var isLive bool

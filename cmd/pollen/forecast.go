@@ -18,8 +18,6 @@ import (
 // defaultForecastDeadline applies before a pack is published.
 const defaultForecastDeadline = 36 * time.Hour
 
-func init() { registerCommand(newForecastCommand) }
-
 // forecastOptions holds the flags. A zero value means the operator directory's.
 type forecastOptions struct {
 	audiencePath string

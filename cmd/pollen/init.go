@@ -9,8 +9,6 @@ import (
 	"pollen/internal/operator"
 )
 
-func init() { registerCommand(newInitCommand) }
-
 func newInitCommand() *cobra.Command {
 	var options operator.InitOptions
 	var address string

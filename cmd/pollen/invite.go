@@ -10,8 +10,6 @@ import (
 	"pollen/internal/operator"
 )
 
-func init() { registerCommand(newInviteCommand) }
-
 func newInviteCommand() *cobra.Command {
 	var count int
 	var keyColumn string

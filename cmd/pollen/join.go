@@ -15,8 +15,6 @@ import (
 	"pollen/internal/progress"
 )
 
-func init() { registerCommand(newJoinCommand) }
-
 func newJoinCommand() *cobra.Command {
 	var options peer.Config
 	var uploadLimit config.Rate

@@ -25,14 +25,8 @@ const (
 // version is set by the linker in a release.
 var version = "development"
 
-// commandConstructors is filled by the init function of each command's file.
-var commandConstructors []func() *cobra.Command
-
-func registerCommand(constructor func() *cobra.Command) {
-	commandConstructors = append(commandConstructors, constructor)
-}
-
 func main() {
+	cobra.MousetrapHelpText = "" // A double click in Windows Explorer is the normal start.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 	os.Exit(executeCommand(ctx, newRootCommand()))
@@ -71,9 +65,12 @@ func newRootCommand() *cobra.Command {
 	}
 	root.PersistentFlags().BoolP("verbose", "v", false, "log debug messages")
 	root.PersistentFlags().Bool("log-json", false, "write logs as JSON lines")
-	for _, newCommand := range commandConstructors {
-		root.AddCommand(newCommand())
-	}
+	root.AddCommand(
+		newDemoCommand(), newStatusCommand(),
+		newInitCommand(), newApplyCommand(), newPublishCommand(), newInviteCommand(), newRevokeCommand(), newForecastCommand(),
+		newServeCommand(), newOriginCommand(), newCoordinatorCommand(), newBroadcastCommand(),
+		newStartCommand(), newJoinCommand(), newWatchCommand(), newVerifyCommand(),
+	)
 	return root
 }
 

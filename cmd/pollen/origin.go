@@ -14,8 +14,6 @@ import (
 	"pollen/internal/trace"
 )
 
-func init() { registerCommand(newOriginCommand) }
-
 // originOptions are the flags of a process that contains an origin.
 type originOptions struct {
 	config         origin.Config

@@ -15,8 +15,6 @@ import (
 	"pollen/internal/progress"
 )
 
-func init() { registerCommand(newPublishCommand) }
-
 func newPublishCommand() *cobra.Command {
 	deadline := config.Duration(36 * time.Hour)
 	var pieceSize config.Size

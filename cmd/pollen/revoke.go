@@ -8,8 +8,6 @@ import (
 	"pollen/internal/operator"
 )
 
-func init() { registerCommand(newRevokeCommand) }
-
 func newRevokeCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "revoke DIR MEMBER",

@@ -25,8 +25,6 @@ const (
 	maxPasswordFileBytes    = 4 << 10
 )
 
-func init() { registerCommand(newServeCommand) }
-
 type serveOptions struct {
 	origin           originOptions
 	coordinator      coordinatorOptions

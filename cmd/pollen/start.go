@@ -15,11 +15,6 @@ import (
 // launchTimeout is how long a browser or file manager has to report a failure.
 const launchTimeout = time.Second
 
-func init() {
-	registerCommand(newStartCommand)
-	cobra.MousetrapHelpText = "" // A double click in Windows Explorer is the normal start.
-}
-
 // newStartCommand returns the command that also runs when none is given.
 func newStartCommand() *cobra.Command {
 	var options web.Config

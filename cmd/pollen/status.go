@@ -18,8 +18,6 @@ import (
 	"pollen/internal/store"
 )
 
-func init() { registerCommand(newStatusCommand) }
-
 func newStatusCommand() *cobra.Command {
 	var useJSON bool
 	command := &cobra.Command{

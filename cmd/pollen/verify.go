@@ -18,8 +18,6 @@ import (
 // maxListedProblems limits the text output; the JSON output lists them all.
 const maxListedProblems = 20
 
-func init() { registerCommand(newVerifyCommand) }
-
 func newVerifyCommand() *cobra.Command {
 	var stateDirectory string
 	var useJSON bool

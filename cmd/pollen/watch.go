@@ -16,8 +16,6 @@ import (
 	"pollen/internal/web"
 )
 
-func init() { registerCommand(newWatchCommand) }
-
 func newWatchCommand() *cobra.Command {
 	var skipsBrowser bool
 	command := &cobra.Command{
