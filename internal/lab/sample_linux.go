@@ -2,11 +2,15 @@ package lab
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"pollen/internal/audit"
 	"pollen/internal/report"
@@ -89,11 +93,27 @@ func (m *machine) readLoadSample(proc procfs.FS) (loadSample, error) {
 	for id, byteCount := range counters {
 		sample.sentBytes[id.Role] += byteCount
 	}
+	var affinity unix.CPUSet
 	statistics, err := proc.Stat()
-	cpu := statistics.CPUTotal
-	sample.busySeconds = cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
-	sample.totalSeconds = sample.busySeconds + cpu.Idle + cpu.Iowait
-	return sample, err
+	if err := errors.Join(err, unix.SchedGetaffinity(0, &affinity)); err != nil {
+		return sample, fmt.Errorf("read the CPU load: %w", err)
+	}
+	sample.busySeconds, sample.totalSeconds = sumCPUSeconds(statistics.CPU, &affinity)
+	return sample, nil
+}
+
+// sumCPUSeconds covers the cores in affinity: an idle core on which no node may
+// run is not spare capacity.
+func sumCPUSeconds(cores map[int64]procfs.CPUStat, affinity *unix.CPUSet) (busySeconds, totalSeconds float64) {
+	var idleSeconds float64
+	// In a fixed order, unchanged counters give exactly the same sums.
+	for _, index := range slices.Sorted(maps.Keys(cores)) {
+		if core := cores[index]; affinity.IsSet(int(index)) {
+			busySeconds += core.User + core.Nice + core.System + core.IRQ + core.SoftIRQ + core.Steal
+			idleSeconds += core.Idle + core.Iowait
+		}
+	}
+	return busySeconds, busySeconds + idleSeconds
 }
 
 func (m *machine) recordInterval(previous, current loadSample) {

@@ -1,9 +1,9 @@
 package report
 
-// MachineLoad is the CPU use of one whole machine while its nodes ran. It tells
-// a limit of the test bed from a limit of the product.
+// MachineLoad is the use of the cores on which one machine's nodes may run. It
+// tells a limit of the test bed from a limit of the product.
 type MachineLoad struct {
-	// BusySeconds and TotalSeconds are summed over the machine's cores.
+	// BusySeconds and TotalSeconds are summed over those cores.
 	BusySeconds  float64 `json:"busy_seconds"`
 	TotalSeconds float64 `json:"total_seconds"`
 	// PeakShare is the busy share of the busiest interval.
