@@ -53,7 +53,7 @@ func auditDirectories(directories []string) (audit.Result, error) {
 	if total.EventCount == 0 {
 		return total, fmt.Errorf("no member's trace is in %q, so nothing was checked", directories)
 	}
-	total.Conclude()
+	total.CheckWholeRun()
 	return total, nil
 }
 

@@ -16,7 +16,7 @@ import (
 )
 
 // Check audits the records of one machine, which WriteRun and the members'
-// traces left in directory. Call Conclude on the result of the whole run.
+// traces left in directory. Call CheckWholeRun on the result of the whole run.
 func Check(directory string) (Result, error) {
 	run, err := readRun(directory)
 	if err != nil {

@@ -119,7 +119,7 @@ func (e *evidence) runAudit(t *testing.T) Result {
 	if err := errors.Join(failure, err); err != nil {
 		t.Fatal(err)
 	}
-	result.Conclude()
+	result.CheckWholeRun()
 	return result
 }
 
@@ -228,7 +228,7 @@ func TestRollbackVoidsOnlyHalvesThatTheTakerNeverAccepted(t *testing.T) {
 func TestCompletionShareIsJudgedAfterMerging(t *testing.T) {
 	total := Result{RequireCompletion: true, MemberCount: 10}
 	total.Merge(Result{MemberCount: 90, CompleteCount: 90})
-	if total.Conclude(); total.ViolationCount() != 0 {
+	if total.CheckWholeRun(); total.ViolationCount() != 0 {
 		t.Errorf("violations = %+v, expected none with 90 of 100 complete", total.Violations)
 	}
 }

@@ -36,7 +36,7 @@ func FeedDirectory(directory string) string { return filepath.Join(directory, "f
 func readPublications(directory string) (evidence LiveEvidence, err error) {
 	err = trace.ReadDirectory(FeedDirectory(directory), func(event trace.Event) {
 		if event.Kind == trace.ChunkPublished {
-			evidence.add(event.Sequence, SegmentEvidence{Deadline: event.Time + int64(event.Length)*int64(time.Millisecond)})
+			evidence.addSegment(event.Sequence, SegmentEvidence{Deadline: event.Time + int64(event.Length)*int64(time.Millisecond)})
 		}
 	})
 	if errors.Is(err, fs.ErrNotExist) {
@@ -47,11 +47,11 @@ func readPublications(directory string) (evidence LiveEvidence, err error) {
 
 func (e *LiveEvidence) merge(other LiveEvidence) {
 	for segment, evidence := range other {
-		e.add(segment, evidence)
+		e.addSegment(segment, evidence)
 	}
 }
 
-func (e *LiveEvidence) add(segment uint64, added SegmentEvidence) {
+func (e *LiveEvidence) addSegment(segment uint64, added SegmentEvidence) {
 	if *e == nil {
 		*e = LiveEvidence{}
 	}
@@ -63,9 +63,9 @@ func (e *LiveEvidence) add(segment uint64, added SegmentEvidence) {
 	(*e)[segment] = total
 }
 
-// conclude adds a violation for each segment that was played late or never
+// checkSegments adds a violation for each segment that was played late or never
 // published, or that a viewer neither played nor reported as missed.
-func (e LiveEvidence) conclude(result *Result) {
+func (e LiveEvidence) checkSegments(result *Result) {
 	for _, segment := range slices.Sorted(maps.Keys(e)) {
 		switch evidence := e[segment]; {
 		case evidence.Deadline == 0 && evidence.LastPlayed != 0:
@@ -98,7 +98,7 @@ func (h *history) applyLiveEvent(event trace.Event) {
 		if !slices.Contains(state.ready, segment) {
 			h.addViolation(Integrity, "played segment %d, which was never verified", segment)
 		}
-		h.result.Live.add(segment, SegmentEvidence{LastPlayed: event.Time, LastViewer: h.member.ID})
+		h.result.Live.addSegment(segment, SegmentEvidence{LastPlayed: event.Time, LastViewer: h.member.ID})
 		h.checkOutcomeOrder(segment)
 	case trace.ChunkMissed:
 		h.checkOutcomeOrder(segment)
@@ -114,7 +114,7 @@ func (h *history) checkOutcomeOrder(segment uint64) {
 	}
 	// A restart of the feed also leaves a gap, but of numbers that it never published.
 	if state.lastSegment != 0 && segment > state.lastSegment+1 {
-		h.result.Live.add(state.lastSegment+1, SegmentEvidence{SkippedBy: h.member.ID})
+		h.result.Live.addSegment(state.lastSegment+1, SegmentEvidence{SkippedBy: h.member.ID})
 	}
 	state.lastSegment = segment
 	state.ready = slices.DeleteFunc(state.ready, func(ready uint64) bool { return ready <= segment })

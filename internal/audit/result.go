@@ -49,7 +49,7 @@ type Result struct {
 	// MaxBudgetShare is the highest egress in any window divided by its budget.
 	MaxBudgetShare float64 `json:"max_budget_share"`
 
-	// Live is consumed by Conclude.
+	// Live is consumed by CheckWholeRun.
 	Live LiveEvidence `json:"live,omitempty"`
 }
 
@@ -71,10 +71,10 @@ func (r *Result) Merge(other Result) {
 	r.MaxBudgetShare = max(r.MaxBudgetShare, other.MaxBudgetShare)
 }
 
-// Conclude checks the share of complete members and the live deadlines, which
+// CheckWholeRun checks the share of complete members and the live deadlines, which
 // no single machine knows. Call it once, after merging all results.
-func (r *Result) Conclude() {
-	r.Live.conclude(r)
+func (r *Result) CheckWholeRun() {
+	r.Live.checkSegments(r)
 	r.Live = nil
 	if r.RequireCompletion && float64(r.CompleteCount) < promisedCompleteShare*float64(r.MemberCount) {
 		r.addViolation(Completion, "%d of %d members were complete by the deadline, expected at least %.0f%%",

@@ -16,6 +16,7 @@ import (
 	"pollen/internal/audit"
 	"pollen/internal/lab/network"
 	"pollen/internal/scenario"
+	"pollen/internal/wait"
 )
 
 const (
@@ -181,18 +182,15 @@ func (m *machine) getIdentity() RunIdentity {
 	}
 }
 
-// repeatUntilDone calls action at every multiple of interval after origin, and
+// repeatUntilDone calls action at every multiple of interval after start, and
 // once more when ctx is done.
-func repeatUntilDone(ctx context.Context, origin time.Time, interval time.Duration, action func() error) error {
+func repeatUntilDone(ctx context.Context, start time.Time, interval time.Duration, action func() error) error {
 	for ctx.Err() == nil {
-		delay := time.Until(origin)
+		delay := time.Until(start)
 		if delay <= 0 {
 			delay = interval + delay%interval
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(delay):
-		}
+		wait.Sleep(ctx, delay)
 		if err := action(); err != nil {
 			return err
 		}

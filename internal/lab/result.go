@@ -52,15 +52,12 @@ func Merge(plan *scenario.Plan, results []*Result, lossTimes map[int]time.Durati
 		verdict.Merge(result.Audit)
 	}
 	measurements.Outcomes = measurements.IndexOutcomes(len(plan.Members))
-	for index := range measurements.Outcomes {
-		if lossTime, isLost := lossTimes[index%results[0].MachineCount]; isLost {
-			outcome := &measurements.Outcomes[index]
-			outcome.Interruptions = append(outcome.Interruptions, scenario.Interval{Start: lossTime, End: scenario.Never})
-			outcome.Complete = outcome.Complete && outcome.Completion <= lossTime
-		}
-	}
+	applyMachineLosses(measurements.Outcomes, results[0].MachineCount, lossTimes)
+	// The machines' audits know neither the loss times nor the members without a result.
+	honestCount, completeCount := report.CountCompletions(plan, measurements.Outcomes)
+	verdict.MemberCount, verdict.CompleteCount = honestCount, min(verdict.CompleteCount, completeCount)
 	countLateChunks(measurements.Outcomes, verdict.Live)
-	verdict.Conclude()
+	verdict.CheckWholeRun()
 	addVerdict(measurements, &verdict)
 	return measurements, nil
 }
@@ -97,8 +94,20 @@ func checkResults(plan *scenario.Plan, results []*Result, lossTimes map[int]time
 	return nil
 }
 
-// countLateChunks charges each chunk that was played late to its last viewer.
-// It replaces the machines' counts, which know only the planned publication times.
+// applyMachineLosses makes each member of a lost machine offline from the time
+// of the loss. outcomes is indexed like Plan.Members.
+func applyMachineLosses(outcomes []report.Outcome, machineCount int, lossTimes map[int]time.Duration) {
+	for index := range outcomes {
+		if lossTime, isLost := lossTimes[index%machineCount]; isLost {
+			outcome := &outcomes[index]
+			outcome.Interruptions = append(outcome.Interruptions, scenario.Interval{Start: lossTime, End: scenario.Never})
+			outcome.Complete = outcome.Complete && outcome.Completion <= lossTime
+		}
+	}
+}
+
+// countLateChunks corrects the machines' counts, in which every played chunk is
+// on time. The evidence names only the last viewer of each chunk.
 func countLateChunks(outcomes []report.Outcome, evidence audit.LiveEvidence) {
 	lateCounts := make(map[int]int)
 	for _, segment := range evidence {
@@ -107,7 +116,11 @@ func countLateChunks(outcomes []report.Outcome, evidence audit.LiveEvidence) {
 		}
 	}
 	for index := range outcomes {
-		outcomes[index].Playback.LatePlayed = lateCounts[outcomes[index].Member]
+		playback := &outcomes[index].Playback
+		playback.LatePlayed = lateCounts[index]
+		withdrawnCount := min(playback.LatePlayed, playback.OnTime)
+		playback.OnTime -= withdrawnCount
+		playback.Missed += withdrawnCount
 	}
 }
 

@@ -23,6 +23,7 @@ func newCompleteResults(t *testing.T) (*scenario.Plan, []*Result) {
 			RunIdentity:  RunIdentity{Format: resultFormat, ScenarioDigest: s.Digest(), MachineCount: 3},
 			Machine:      machine,
 			Measurements: report.Measurements{Outcomes: []report.Outcome{{Member: machine, Complete: true, Completion: 11 * time.Second}}},
+			Audit:        audit.Result{RequireCompletion: true, MemberCount: 1, CompleteCount: 1},
 		})
 	}
 	return s.Expand(), results
@@ -71,8 +72,30 @@ func TestMergeFindsAChunkPlayedLateOnAnotherMachine(t *testing.T) {
 	plan, results := newCompleteResults(t)
 	results[0].Audit.Live = audit.LiveEvidence{7: {Deadline: 100}}
 	results[1].Audit.Live = audit.LiveEvidence{7: {LastPlayed: 101, LastViewer: 2}}
+	results[1].Measurements.Outcomes[0].Playback.OnTime = 5
 	measurements, err := Merge(plan, results, nil)
-	if err != nil || measurements.ViolationCount != 1 || measurements.Outcomes[1].Playback.LatePlayed != 1 {
+	if err != nil || measurements.ViolationCount != 1 || measurements.Outcomes[1].Playback != (report.Playback{OnTime: 4, Missed: 1, LatePlayed: 1}) {
 		t.Errorf("actual %+v, %v, expected one late chunk of the second member", measurements, err)
+	}
+}
+
+func TestCompletionPromiseCoversTheMembersOfALostMachine(t *testing.T) {
+	plan, results := newCompleteResults(t)
+	for name, test := range map[string]struct {
+		results                []*Result
+		lossTime               time.Duration
+		expectedViolationCount int
+	}{
+		"no result":                {results[:2], 30 * time.Second, 1},
+		"complete after the loss":  {results, 10 * time.Second, 1},
+		"complete before the loss": {results, 30 * time.Second, 0},
+	} {
+		measurements, err := Merge(plan, test.results, map[int]time.Duration{2: test.lossTime})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if measurements.ViolationCount != test.expectedViolationCount {
+			t.Errorf("%s: actual violations %q, expected %d", name, measurements.Violations, test.expectedViolationCount)
+		}
 	}
 }

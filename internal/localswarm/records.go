@@ -27,7 +27,9 @@ func (s *Swarm) Audit(files []audit.File) (audit.Result, error) {
 	if err := audit.WriteRun(s.TraceDirectory(), run); err != nil {
 		return audit.Result{}, err
 	}
-	return audit.Check(s.TraceDirectory())
+	result, err := audit.Check(s.TraceDirectory())
+	result.CheckWholeRun()
+	return result, err
 }
 
 // CountOriginBytes returns the egress that the server has traced.

@@ -2,6 +2,7 @@ package report
 
 import (
 	"math"
+	"time"
 
 	"pollen/internal/scenario"
 )
@@ -98,6 +99,24 @@ func IsCompletionPromised(plan *scenario.Plan) bool {
 	return plan.Scenario.HasPack() && divide(feasibleCount, honestCount) >= promisedFeasibleShare
 }
 
+// CountCompletions returns the number of honest members among outcomes, and how
+// many of them were complete by the deadline.
+func CountCompletions(plan *scenario.Plan, outcomes []Outcome) (honestCount, completeCount int) {
+	for index := range outcomes {
+		if outcome := &outcomes[index]; isHonest(&plan.Members[outcome.Member]) {
+			honestCount++
+			if outcome.isCompleteBy(plan.Deadline()) {
+				completeCount++
+			}
+		}
+	}
+	return honestCount, completeCount
+}
+
+func (o *Outcome) isCompleteBy(deadline time.Duration) bool {
+	return o.Complete && o.Completion <= deadline
+}
+
 func summarizePack(plan *scenario.Plan, outcomes []*Outcome) *PackFigures {
 	var completions, stretches, strandedProgress []float64
 	var completeCount int
@@ -105,9 +124,9 @@ func summarizePack(plan *scenario.Plan, outcomes []*Outcome) *PackFigures {
 	for _, outcome := range outcomes {
 		member := &plan.Members[outcome.Member]
 		bound := plan.Bound(member).Seconds()
-		complete := outcome.Complete && outcome.Completion <= plan.Deadline()
+		isComplete := outcome.isCompleteBy(plan.Deadline())
 		completion, stretch := math.Inf(1), math.Inf(1)
-		if complete {
+		if isComplete {
 			completeCount++
 			completion = outcome.Completion.Seconds()
 			stretch = member.OnlineTime(outcome.Completion, outcome.Interruptions...).Seconds() / bound
@@ -115,7 +134,7 @@ func summarizePack(plan *scenario.Plan, outcomes []*Outcome) *PackFigures {
 		completions = append(completions, completion)
 		if isFeasible(plan, member, outcome.Interruptions) {
 			stretches = append(stretches, stretch)
-			if !complete {
+			if !isComplete {
 				strandedProgress = append(strandedProgress, outcome.Progress)
 			}
 		}
