@@ -4,12 +4,10 @@
 package config
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"net"
 	"net/netip"
-	"slices"
 	"strconv"
 	"strings"
 )
@@ -55,51 +53,47 @@ func Load(path string) (Config, error) {
 // Parse decodes and validates text. path appears in errors.
 func Parse(path string, text []byte) (Config, error) {
 	config := Config{Budget: Budget{CopiesPerSecond: 1.5 / 3600}, AssistLimit: Volume{Copies: 1}}
-	if err := DecodeTOML(path, text, &config); err != nil {
+	document, err := DecodeDocument(path, text, &config)
+	if err != nil {
 		return Config{}, err
 	}
-	if err := config.validate(); err != nil {
-		return Config{}, fmt.Errorf("%s: %w", path, err)
-	}
-	return config, nil
+	config.validateSettings(document)
+	config.validateServers(document)
+	return config, document.Err()
 }
 
-func (c Config) validate() error {
-	switch {
-	case len(c.Name) > MaxNameSize:
-		return fmt.Errorf("name has %d bytes; shorten it to %d", len(c.Name), MaxNameSize)
-	case c.Budget == Budget{}:
-		return errors.New(`budget is zero; set it to a rate such as "1.5copies/h"`)
-	case c.CostPerGB < 0 || math.IsNaN(c.CostPerGB) || math.IsInf(c.CostPerGB, 0):
-		return fmt.Errorf("cost_per_gb is %v; set it to a price of 0 or more", c.CostPerGB)
-	case len(c.Coordinators) < 1 || len(c.Coordinators) > MaxServerCount:
-		return fmt.Errorf("coordinators has %d addresses; list 1 to %d", len(c.Coordinators), MaxServerCount)
-	case len(c.Origins) < 1 || len(c.Origins) > MaxServerCount:
-		return fmt.Errorf("there are %d [[origins]] sections; write 1 to %d", len(c.Origins), MaxServerCount)
-	}
-	return c.validateServers()
+func (c Config) validateSettings(document *Document) {
+	document.Require("name", len(c.Name) <= MaxNameSize, "name has %d bytes; shorten it to %d", len(c.Name), MaxNameSize)
+	document.Require("budget", c.Budget != Budget{}, `budget is zero; set it to a rate such as "1.5copies/h"`)
+	document.Require("cost_per_gb", c.CostPerGB >= 0 && !math.IsInf(c.CostPerGB, 0),
+		"cost_per_gb is %v; set it to a price of 0 or more", c.CostPerGB)
 }
 
-func (c Config) validateServers() error {
+func (c Config) validateServers(document *Document) {
 	const roundingTolerance = 1e-9
-	addresses := slices.Clone(c.Coordinators)
+	document.Require("coordinators", len(c.Coordinators) >= 1 && len(c.Coordinators) <= MaxServerCount,
+		"coordinators has %d addresses; list 1 to %d", len(c.Coordinators), MaxServerCount)
+	document.Require("origins", len(c.Origins) >= 1 && len(c.Origins) <= MaxServerCount,
+		"there are %d [[origins]] sections; write 1 to %d", len(c.Origins), MaxServerCount)
+	isListed := make(map[Address]bool)
+	requireUnique := func(key string, address Address) {
+		document.Require(key, !isListed[address], "address %q is listed twice; give each coordinator and origin its own port", address)
+		isListed[address] = address != ""
+	}
+	for _, address := range c.Coordinators {
+		requireUnique("coordinators", address)
+	}
 	totalShare := 0.0
 	for index, origin := range c.Origins {
-		if origin.Address == "" || origin.Share <= 0 || math.IsNaN(origin.Share) {
-			return fmt.Errorf("[[origins]] section %d needs an address and a share above 0", index+1)
-		}
-		addresses = append(addresses, origin.Address)
+		key := fmt.Sprintf("origins[%d]", index)
+		document.Require(key, origin.Address != "", "this [[origins]] section needs an address")
+		document.Require(key+".share", origin.Share > 0, "this [[origins]] section needs a share above 0")
+		requireUnique(key+".address", origin.Address)
 		totalShare += origin.Share
 	}
-	if totalShare > 1+roundingTolerance {
-		return fmt.Errorf("the origins' shares add up to %.6g, which would exceed the budget; make them add up to 1", totalShare)
-	}
-	for index, address := range addresses {
-		if slices.Contains(addresses[:index], address) {
-			return fmt.Errorf("address %q is listed twice; give each coordinator and origin its own port", address)
-		}
-	}
-	return nil
+	exceedsBudget := totalShare > 1+roundingTolerance
+	document.Require("origins", !exceedsBudget,
+		"the origins' shares add up to %.6g, which would exceed the budget; make them add up to 1", totalShare)
 }
 
 // Address is the HOST:PORT at which members reach a server.

@@ -47,14 +47,16 @@ func TestLoadNamesTheCause(t *testing.T) {
 		{`"72GB/h"`, `"72GB"`, `pollen.toml:2: "72GB" is not a budget`},
 		{`"72GB/h"`, "72", `pollen.toml:2: "72" is not a budget`},
 		{`"72GB/h"`, "72GB/h", "pollen.toml:2: "},
-		{`"72GB/h"`, `"0"`, "budget is zero"},
+		{`"72GB/h"`, `"0"`, "pollen.toml:2: budget is zero"},
 		{":7400", "", `pollen.toml:3: "Pollen.example.org" is not an address`},
 		{"[::1]", "0.0.0.0", "pollen.toml:5: members cannot dial"},
-		{"[::1]:7401", "pollen.example.org:7400", "listed twice"},
+		{"[::1]:7401", "pollen.example.org:7400", `pollen.toml:5: address "pollen.example.org:7400" is listed twice`},
 		{"share = 1", "share = '1'", "pollen.toml:6: expected a number"},
 		{`["Pollen.example.org:7400"]`, "'a:1'", "pollen.toml:3: expected a list"},
-		{"share = 1", "share = nan", "share above 0"},
-		{"share = 1", "share = 1\n[[origins]]\naddress = 'b:1'\nshare = 0.5", "add up to 1.5"},
+		{"share = 1", "share = nan", "pollen.toml:6: this [[origins]] section needs a share above 0"},
+		{"share = 1", "", "pollen.toml:4: this [[origins]] section needs a share above 0"},
+		{"budget", "Cost_per_GB = -1\nbudget", "pollen.toml:2: cost_per_gb is -1"},
+		{"share = 1", "share = 1\n[[origins]]\naddress = 'b:1'\nshare = 0.5", "pollen.toml:7: the origins' shares add up to 1.5"},
 		{"Ciné", strings.Repeat("x", MaxTOMLSize), "larger than the limit"},
 		{`"Ciné"`, strings.Repeat("[", 500_000), "pollen.toml:1: "},
 	} {
@@ -72,7 +74,7 @@ func TestNumberWithoutUnitIsRejected(t *testing.T) {
 		Classes  []struct{ Upload Rate }
 	}
 	for _, line := range []string{"deadline = 36", "upload = 5", "upload = 2.5", "classes = [{upload = 5}]"} {
-		if err := DecodeTOML("a.toml", []byte("\n"+line), &target); err == nil || !strings.HasPrefix(err.Error(), "a.toml:2: ") {
+		if err := decodeTOML("a.toml", []byte("\n"+line), &target); err == nil || !strings.HasPrefix(err.Error(), "a.toml:2: ") {
 			t.Errorf("%q: actual %v, expected an error on line 2", line, err)
 		}
 	}

@@ -26,16 +26,17 @@ func Load(path string, overrides ...string) (*Scenario, error) {
 // Parse is Load for the text of the file at path.
 func Parse(path string, text []byte, overrides ...string) (*Scenario, error) {
 	s := newDefaultScenario(strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)))
-	if err := config.DecodeTOML(path, text, s); err != nil {
+	document, err := config.DecodeDocument(path, text, s)
+	if err != nil {
 		return nil, err
 	}
 	for _, override := range overrides {
-		if err := s.applyOverride(override); err != nil {
+		if err := s.applyOverride(document, override); err != nil {
 			return nil, err
 		}
 	}
 	s.applyDerivedDefaults()
-	if err := s.validate(path); err != nil {
+	if err := s.validateKeys(validator{document}); err != nil {
 		return nil, err
 	}
 	return s, nil
@@ -69,7 +70,7 @@ func listStandardLinks() []Link {
 
 // applyOverride decodes "key=value" as one line of TOML. A value that is not
 // valid TOML is taken as a string, so a shell user needs no nested quotes.
-func (s *Scenario) applyOverride(override string) error {
+func (s *Scenario) applyOverride(document *config.Document, override string) error {
 	key, value, found := strings.Cut(override, "=")
 	if !found {
 		return fmt.Errorf("override %q has no value; write it like members=40", override)
@@ -77,7 +78,7 @@ func (s *Scenario) applyOverride(override string) error {
 	if toml.Unmarshal([]byte("value="+value), new(map[string]any)) != nil {
 		value = strconv.Quote(value)
 	}
-	return config.DecodeTOML(fmt.Sprintf("override %q", override), []byte(key+"="+value), s)
+	return document.ApplyText(fmt.Sprintf("override %q", override), []byte(key+"="+value), s)
 }
 
 func (s *Scenario) applyDerivedDefaults() {

@@ -51,26 +51,33 @@ func TestErrorsNameTheCause(t *testing.T) {
 		{suffix: "file = 3", expected: `test.toml:6: unknown key "pack.file"`},
 		{override: "members", expected: "has no value"},
 		{override: "member=3", expected: `unknown key "member"`},
-		{override: "members=0", expected: "members is 0"},
+		{override: "members=0", expected: `override "members=0":1: members is 0`},
 		{override: "deadline=-1s", expected: "deadline is -1s"},
 		{override: "pack.size=0", expected: "nothing to distribute"},
-		{override: "nat.symmetric=nan", expected: "of nat is NaN"},
+		{override: "nat.symmetric=nan", expected: "nat.symmetric is NaN"},
 		{override: "policy.matching=best", expected: `policy.matching is "best"`},
 		{override: "crashes.per_member=1e6", expected: "the number of faults"},
-		{suffix: "[live]\nbitrate = '3Mbit/s'\nduration = '5m'", expected: "the stream ends at 5m16s"},
-		{suffix: "[[links]]\nupload = '5Mbit/s'\nshare = 0.9", expected: "add up to 0.9"},
-		{suffix: "[[links]]\nshare = 1", expected: "links[0].upload is missing"},
+		{suffix: "[live]\nbitrate = '3Mbit/s'\nduration = '5m'", expected: "test.toml:2: deadline is 1m40s, but the stream ends at 5m16s"},
+		{suffix: "[[links]]\nupload = '5Mbit/s'\nshare = 0.9", expected: "test.toml:6: the shares of links add up to 0.9"},
+		{suffix: "[[links]]\nshare = 1", expected: "test.toml:6: links[0].upload is missing"},
 		{suffix: "[[misbehavior]]\nkind = 'thief'", expected: `misbehavior[0].kind is "thief"`},
-		{suffix: "[[faults]]\nkind = 'pause'", expected: "needs a duration"},
 		{suffix: "[[faults]]\nkind = 'rollback'", expected: "needs an age"},
 		{suffix: "[[faults]]\nkind = 'crash'\nrepeat = 2", expected: "needs a period"},
-		{suffix: "[[faults]]\nkind = 'crash'\nregion = 5", expected: "faults[0].region is 5"},
+		{suffix: "[[faults]]\nkind = 'crash'\nregion = 5", expected: "test.toml:8: faults[0].region is 5"},
+		{suffix: "[[faults]]\nkind = 'crash'\n\n[[faults]]\nkind = 'pause'", expected: "test.toml:9: faults[1] needs a duration"},
 		{suffix: "[[faults]]\nkind = 'crash'\nrole = 'origin'\nindexes = [1]", expected: "an index of faults[0] is 1"},
 	} {
 		_, err := Parse("test.toml", []byte(minimalScenario+test.suffix), strings.Fields(test.override)...)
 		if err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("%q %q: actual %v, expected %q", test.suffix, test.override, err, test.expected)
 		}
+	}
+}
+
+func TestErrorInAnInlineTableNamesItsLine(t *testing.T) {
+	_, err := Parse("test.toml", []byte("arrivals = [\n{ share = 0.5 }, # early\n{ share = -1 },\n]\n"+minimalScenario))
+	if expected := "test.toml:3: arrivals[1].share is -1"; err == nil || !strings.HasPrefix(err.Error(), expected) {
+		t.Errorf("actual %v, expected %q", err, expected)
 	}
 }
 

@@ -57,10 +57,10 @@ func (p *Plan) Bound(member *Member) time.Duration {
 	return time.Duration(float64(p.Scenario.Pack.Size) / rate * float64(time.Second))
 }
 
-// distribute divides a random permutation of the members into consecutive
+// partitionMembers divides a random permutation of the members into consecutive
 // groups with exactly the given shares, and calls assign for each member of
 // each group. Members beyond the sum of the shares are in no group.
-func (p *Plan) distribute(purpose string, shares []float64, assign func(member *Member, group int, random *rand.Rand)) {
+func (p *Plan) partitionMembers(purpose string, shares []float64, assign func(member *Member, group int, random *rand.Rand)) {
 	random := rand.New(p.Scenario.NewSource(purpose))
 	order := random.Perm(len(p.Members))
 	position, cumulativeShare := 0, 0.0
@@ -74,7 +74,7 @@ func (p *Plan) distribute(purpose string, shares []float64, assign func(member *
 
 func (p *Plan) assignLinks() {
 	s := p.Scenario
-	p.distribute("links", s.linkShares(), func(member *Member, class int, random *rand.Rand) {
+	p.partitionMembers("links", s.listLinkShares(), func(member *Member, class int, random *rand.Rand) {
 		link := s.Links[class]
 		scale := s.Network.RateScale * (1 + link.Spread*(2*random.Float64()-1))
 		member.Class = class
@@ -85,7 +85,7 @@ func (p *Plan) assignLinks() {
 }
 
 func (p *Plan) assignArrivals() {
-	p.distribute("arrivals", p.Scenario.arrivalShares(), func(member *Member, wave int, random *rand.Rand) {
+	p.partitionMembers("arrivals", p.Scenario.listArrivalShares(), func(member *Member, wave int, random *rand.Rand) {
 		arrival := p.Scenario.Arrivals[wave]
 		member.Arrival = drawTime(random, arrival.Start, arrival.Over)
 	})
@@ -93,7 +93,7 @@ func (p *Plan) assignArrivals() {
 
 func (p *Plan) assignRouters() {
 	routerCount, occupancy, routerType := 0, 0, NATNone
-	p.distribute("nat", p.Scenario.natShares(), func(member *Member, group int, _ *rand.Rand) {
+	p.partitionMembers("nat", p.Scenario.listNATShares(), func(member *Member, group int, _ *rand.Rand) {
 		member.NAT = NATPortPreserving + NATType(group)
 		if member.NAT != routerType || occupancy == p.Scenario.NAT.MembersPerRouter {
 			routerCount, occupancy, routerType = routerCount+1, 0, member.NAT
@@ -104,31 +104,31 @@ func (p *Plan) assignRouters() {
 }
 
 func (p *Plan) assignBehaviors() {
-	p.distribute("misbehavior", p.Scenario.misbehaviorShares(), func(member *Member, group int, _ *rand.Rand) {
+	p.partitionMembers("misbehavior", p.Scenario.listMisbehaviorShares(), func(member *Member, group int, _ *rand.Rand) {
 		member.Behavior = p.Scenario.Misbehavior[group].Kind
 	})
 }
 
 func (p *Plan) assignViewers() {
-	p.distribute("viewers", []float64{p.Scenario.Live.ViewerShare}, func(member *Member, _ int, _ *rand.Rand) {
+	p.partitionMembers("viewers", []float64{p.Scenario.Live.ViewerShare}, func(member *Member, _ int, _ *rand.Rand) {
 		member.Viewer = p.Scenario.HasLive()
 	})
 }
 
-func (s *Scenario) linkShares() []float64 {
+func (s *Scenario) listLinkShares() []float64 {
 	return collectShares(s.Links, func(link Link) float64 { return link.Share })
 }
 
-func (s *Scenario) arrivalShares() []float64 {
+func (s *Scenario) listArrivalShares() []float64 {
 	return collectShares(s.Arrivals, func(arrival Arrival) float64 { return arrival.Share })
 }
 
-func (s *Scenario) misbehaviorShares() []float64 {
+func (s *Scenario) listMisbehaviorShares() []float64 {
 	return collectShares(s.Misbehavior, func(misbehavior Misbehavior) float64 { return misbehavior.Share })
 }
 
-// natShares is ordered like the NATType constants.
-func (s *Scenario) natShares() []float64 {
+// listNATShares is ordered like the NATType constants.
+func (s *Scenario) listNATShares() []float64 {
 	return []float64{s.NAT.PortPreserving, s.NAT.Symmetric, s.NAT.UDPBlocked}
 }
 

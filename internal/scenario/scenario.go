@@ -200,9 +200,9 @@ func (s *Scenario) HasPack() bool { return s.Pack.Size > 0 }
 func (s *Scenario) HasLive() bool { return s.Live.Bitrate > 0 }
 
 // HasNAT reports whether any member is behind a router.
-func (s *Scenario) HasNAT() bool {
-	return s.NAT.PortPreserving+s.NAT.Symmetric+s.NAT.UDPBlocked > 0
-}
+func (s *Scenario) HasNAT() bool { return s.NAT.sumShares() > 0 }
+
+func (n NAT) sumShares() float64 { return n.PortPreserving + n.Symmetric + n.UDPBlocked }
 
 // BudgetRate returns the budget of all origins together, in bytes per second.
 func (s *Scenario) BudgetRate() float64 {

@@ -55,7 +55,7 @@ func (p *Plan) addCrashes() {
 }
 
 func (p *Plan) addOfflineHours(purpose string, offline Offline) {
-	p.distribute(purpose, []float64{offline.Share}, func(member *Member, _ int, random *rand.Rand) {
+	p.partitionMembers(purpose, []float64{offline.Share}, func(member *Member, _ int, random *rand.Rand) {
 		for start := drawTime(random, offline.Start, offline.Over); start < p.Deadline(); start += time.Duration(offline.Period) {
 			interval := Interval{Start: start, End: start + time.Duration(offline.Duration)}
 			p.Faults = append(p.Faults, Fault{Interval: interval, Kind: FaultShutdown, Node: member.Node()})
