@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -105,7 +106,7 @@ func (e *evidence) runAudit(t *testing.T) Result {
 		e.run.Members[side].OutputDirectory = output
 		recorder, err := trace.Open(MemberDirectory(directory, e.run.Members[side].ID))
 		for index, event := range events {
-			event.Time, event.Content = int64(index+1)*int64(time.Second), testContent
+			event.Time, event.Content = int64(index+1)*int64(time.Second), cmp.Or(event.Content, testContent)
 			recorder.Record(event)
 		}
 		failure = errors.Join(failure, err, recorder.Close())
@@ -221,6 +222,31 @@ func TestRollbackVoidsOnlyHalvesThatTheTakerNeverAccepted(t *testing.T) {
 			trace.Event{Kind: trace.SwapRequested, Partner: 1, Sequence: 9}, trace.Event{Kind: test.takerEvent, Partner: 1, Sequence: 9})
 		if actual := e.runAudit(t); actual.MaxPairImbalance != test.expected || actual.VoidedCount != 3-test.expected {
 			t.Errorf("%s: result = %+v, expected a highest balance of %d", name, actual, test.expected)
+		}
+	}
+}
+
+func TestRollbackDoesNotExcuseAHalfSentWithoutAnAgreement(t *testing.T) {
+	e := newEvidence()
+	e.insertAfter(trace.PieceHeld, 2, trace.Event{Kind: trace.BlockSent, Partner: 2, Sequence: 9})
+	e.run.Members[0].DiskFaults = []DiskFault{{time.Unix(int64(e.findEvent(trace.BlockSent, 0)+1), 1), DiskRolledBack}}
+	e.events[1] = slices.Insert(e.events[1], 3, trace.Event{Kind: trace.SwapRequested, Partner: 1, Sequence: 9})
+	if actual := e.runAudit(t); actual.ViolationCount() != 1 || actual.VoidedCount != 0 {
+		t.Errorf("result = %+v, expected one violation and no voided half", actual)
+	}
+}
+
+func TestPieceOfAnOlderVersionMustBeRestoredBeforeItIsSent(t *testing.T) {
+	for restoredCount, expected := range map[uint32]int{0: 1, 1: 0} {
+		e := newEvidence()
+		e.insertAfter(trace.SwapRequested, 5,
+			trace.Event{Kind: trace.ProcessStarted},
+			trace.Event{Kind: trace.StoreOpened, Content: testContent + 1, Sequence: 2, Length: 6})
+		e.insertAfter(trace.SwapAgreed, 2, trace.Event{Kind: trace.PieceRestored, Piece: 2, Length: restoredCount})
+		e.removeEvent(trace.Complete, 0)
+		e.run.RequireCompletion = false
+		if actual := e.runAudit(t); actual.ViolationCount() != expected || actual.Violations[Integrity].Count != expected {
+			t.Errorf("%d pieces restored: actual %+v, expected %d violations of integrity only", restoredCount, actual.Violations, expected)
 		}
 	}
 }

@@ -78,7 +78,7 @@ func (h *history) agreeSwap(given halfKey, takenPiece uint64) {
 	if !h.markHalf(given, halfAgreed) {
 		return
 	}
-	if !h.canGive(given.pieceKey) {
+	if !h.canGive(given.pieceKey) && !h.wasHeldInOlderVersion(given.pieceKey) {
 		h.addSwapViolation(TradeRule, given, "agreed to give while not held")
 	}
 	if h.halves[taken].flags&halfRequested == 0 {
@@ -93,6 +93,12 @@ func (h *history) canGive(key pieceKey) bool {
 		return h.pieces[key]&pieceHeld != 0
 	}
 	return h.pieces[key]&pieceEverHeld != 0
+}
+
+// wasHeldInOlderVersion allows for an agreement that a handshake reveals after a
+// correction and a restart, before the piece is restored for sending.
+func (h *history) wasHeldInOlderVersion(key pieceKey) bool {
+	return key.content != h.newestContent && h.pieces[key]&pieceEverHeld != 0
 }
 
 func (h *history) givePiece(key halfKey) {
