@@ -113,16 +113,16 @@ func (b *broadcaster) run(ctx context.Context) error {
 	return err
 }
 
-// announceStream tells the members who are not watching that the stream is on, and
-// finally that it has ended.
+// announceStream tells every member that the stream is on air, and finally that it
+// has ended. Between renewals it repeats the announcement for restarted coordinators.
 func (b *broadcaster) announceStream(ctx context.Context, ended <-chan struct{}) {
+	var announcement live.Announcement
 	for isEnded := false; ; {
-		stream, _, _ := b.getState()
-		version := 2 * stream.Epoch
-		if stream.IsEnded = isEnded; isEnded {
-			version++
+		if isEnded || time.Since(announcement.IssuedAt) >= live.AnnouncementRenewalInterval {
+			announcement = live.Announcement{Stream: b.getStream(), IssuedAt: time.Now()}
+			announcement.Stream.IsEnded = isEnded
 		}
-		document := bulletin.SignStream(b.config.Feed, version, stream.Encode())
+		document := bulletin.SignStream(b.config.Feed, announcement.Version(), announcement.Encode())
 		if err := mesh.Announce(ctx, b.endpoint, b.config.Catalog.Coordinators, document); err != nil {
 			b.config.Logger.Warn("no coordinator received the stream announcement", "error", err)
 		}
@@ -137,10 +137,16 @@ func (b *broadcaster) announceStream(ctx context.Context, ended <-chan struct{})
 	}
 }
 
-func (b *broadcaster) getState() (stream live.Stream, recent []*live.Chunk, published <-chan struct{}) {
+func (b *broadcaster) getStream() live.Stream {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.stream, b.recent, b.published
+	return b.stream
+}
+
+func (b *broadcaster) getRecentChunks() (recent []*live.Chunk, published <-chan struct{}) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.recent, b.published
 }
 
 func (b *broadcaster) readStreamTime() time.Duration { return live.ReadLocalTime() - b.startedAt }

@@ -43,7 +43,7 @@ func (b *broadcaster) deliverChunks(ctx context.Context, address string) error {
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	stream, _, _ := b.getState()
+	stream := b.getStream()
 	if err := b.sendAndConfirm(conn, &wire.LiveStatus{Stream: stream.Encode()}); err != nil {
 		return err
 	}
@@ -70,14 +70,14 @@ func (b *broadcaster) sendAndConfirm(conn *transport.Conn, message wire.Message)
 		if _, isProbe := reply.(*wire.LiveProbe); !isProbe {
 			return err
 		}
-		stream, _, _ := b.getState()
+		stream := b.getStream()
 		message = &wire.LiveStatus{Stream: stream.Encode(), IsReply: true, Time: b.readStreamTime()}
 	}
 }
 
 func (b *broadcaster) waitForChunk(ctx context.Context, firstSequence uint64) (*live.Chunk, error) {
 	for {
-		_, recent, published := b.getState()
+		recent, published := b.getRecentChunks()
 		if index := slices.IndexFunc(recent, func(chunk *live.Chunk) bool { return chunk.Sequence >= firstSequence }); index >= 0 {
 			return recent[index], nil
 		}

@@ -76,7 +76,7 @@ func (p *publisher) publishSegments(segments <-chan hls.Segment) (err error) {
 // publishSegment refuses a first segment that cannot be seeded. Once the audience is
 // watching, it only warns.
 func (p *publisher) publishSegment(segment hls.Segment) error {
-	stream, _, _ := p.getState()
+	stream := p.getStream()
 	size := len(segment.InitSection) + len(segment.Media)
 	err := checkBudget(stream, float64(size)/max(segment.Duration, stream.ChunkDuration).Seconds(), p.config.Budget)
 	isTooLarge := stream.CountDataPieces(size) > live.MaxDataPieceCount
@@ -100,7 +100,7 @@ func (p *publisher) publishSegment(segment hls.Segment) error {
 
 // publishChunk publishes segment, or padding if it is empty.
 func (p *publisher) publishChunk(segment hls.Segment, isLast bool) error {
-	stream, _, _ := p.getState()
+	stream := p.getStream()
 	if err := saveNextSequence(p.config.StateDirectory, stream.NextSequence+1); err != nil {
 		return err
 	}

@@ -1,13 +1,10 @@
 package live
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"pgregory.net/rapid"
-
-	"pollen/internal/wire"
 )
 
 func drawDuration(t *rapid.T, limit time.Duration, label string) time.Duration {
@@ -34,51 +31,4 @@ func TestClockNeverStatesALateDeadline(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestFollowerUsesANewEpochOnlyWithItsClock(t *testing.T) {
-	var follower Follower
-	stream := newTestStream(4_000)
-	exchangeProbe := func(now, streamTime time.Duration) {
-		t.Helper()
-		if isDue, err := follower.PollProbe(now); !isDue {
-			t.Fatalf("no probe at %v: %v", now, err)
-		}
-		if isUpdated, err := follower.HandleStatus(now, &wire.LiveStatus{Stream: stream.Encode(), IsReply: true, Time: streamTime}); !isUpdated {
-			t.Fatalf("the reply at %v was ignored: %v", now, err)
-		}
-		if actual := follower.Clock.ToStreamTime(now); actual != streamTime {
-			t.Errorf("stream time %v, expected %v", actual, streamTime)
-		}
-	}
-	exchangeProbe(time.Second, time.Hour)
-	earlier := stream
-	stream.Epoch, stream.NextSegment, stream.NextSequence = 200, 200, 200
-	if isUpdated, err := follower.HandleStatus(2*time.Second, &wire.LiveStatus{Stream: stream.Encode()}); isUpdated || err != nil {
-		t.Errorf("an epoch without a sample gave %v, %v", isUpdated, err)
-	}
-	exchangeProbe(2*time.Second, 0)
-	if _, err := follower.HandleStatus(3*time.Second, &wire.LiveStatus{Stream: earlier.Encode()}); err == nil {
-		t.Error("accepted an older epoch")
-	}
-	if isDue, _ := follower.PollProbe(time.Hour); !isDue {
-		t.Error("no probe after an hour of suspend")
-	}
-	if _, err := follower.PollProbe(time.Hour + 2*replyTimeout); !errors.Is(err, errProbeTimeout) {
-		t.Errorf("unanswered probe: error %v, expected a timeout", err)
-	}
-}
-
-func TestFollowerProbesAgainOnceARestartedOriginHasTheStream(t *testing.T) {
-	follower := Follower{Stream: newTestStream(4_000)}
-	for _, status := range []*wire.LiveStatus{{IsReply: true}, {Stream: follower.Stream.Encode()}} {
-		_, pollErr := follower.PollProbe(0)
-		_, statusErr := follower.HandleStatus(0, status)
-		if err := errors.Join(pollErr, statusErr); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if isDue, err := follower.PollProbe(0); !isDue {
-		t.Errorf("no probe is due (error %v), expected one", err)
-	}
 }

@@ -1,6 +1,7 @@
 package live
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -16,9 +17,11 @@ const (
 	// acceptableUncertainty is the round trip below which a sample is not repeated early.
 	acceptableUncertainty = 250 * time.Millisecond
 
-	replyTimeout = 6 * time.Second
-	// firstReplyTimeout is longer, because a whole audience may be connecting.
-	firstReplyTimeout = 30 * time.Second
+	// A reply may take replyTimeoutFactor times as long as the previous one, within
+	// these limits. Reconnecting to an origin that is only slow would cost it a handshake.
+	replyTimeoutFactor = 4
+	minReplyTimeout    = 6 * time.Second
+	maxReplyTimeout    = 30 * time.Second
 )
 
 var errProbeTimeout = errors.New("no reply to a clock probe")
@@ -27,29 +30,29 @@ var errProbeTimeout = errors.New("no reply to a clock probe")
 // an origin, and an origin from the feed. It does no I/O. The zero value is ready
 // for a new connection.
 type Follower struct {
-	// lacksStream is set while the last reply had no stream, as from a restarted origin.
-	lacksStream bool
-
 	Clock Clock
 	// Stream belongs to the epoch of Clock. It is zero until the first sample.
 	Stream Stream
 
-	isPending bool
-	sentAt    time.Duration
-	interval  time.Duration // from sentAt to the next probe; zero before the first reply
+	isPending    bool
+	sentAt       time.Duration
+	interval     time.Duration // from sentAt to the next probe; zero before the first reply
+	replyTimeout time.Duration // zero before the first reply
+	// lacksStream is set while the last reply had no stream, as from a restarted origin.
+	lacksStream bool
 }
 
 // Reconnect prepares for a new connection. The stream and the clock stay valid.
-func (f *Follower) Reconnect() { f.isPending, f.interval = false, 0 }
+func (f *Follower) Reconnect() { f.isPending, f.interval, f.replyTimeout = false, 0, 0 }
 
 // CheckConnection brings the next probe forward, to detect a dead connection.
-func (f *Follower) CheckConnection() { f.interval = min(f.interval, 2*replyTimeout) }
+func (f *Follower) CheckConnection() { f.interval = min(f.interval, 2*minReplyTimeout) }
 
 // PollProbe reports whether to send a wire.LiveProbe now. It returns an error if
 // the last one has timed out.
 func (f *Follower) PollProbe(now time.Duration) (bool, error) {
 	elapsed := now - f.sentAt
-	if f.isPending && (elapsed > firstReplyTimeout || elapsed > replyTimeout && f.interval > 0) {
+	if f.isPending && elapsed > cmp.Or(f.replyTimeout, maxReplyTimeout) {
 		return false, errProbeTimeout
 	}
 	if f.isPending || elapsed < f.interval {
@@ -68,6 +71,7 @@ func (f *Follower) HandleStatus(now time.Duration, status *wire.LiveStatus) (boo
 	retryInterval := min(max(2*f.interval, minProbeInterval), MaxProbeInterval)
 	if status.IsReply {
 		f.isPending, f.interval, f.lacksStream = false, MaxProbeInterval, len(status.Stream) == 0
+		f.replyTimeout = min(max(replyTimeoutFactor*(now-f.sentAt), minReplyTimeout), maxReplyTimeout)
 	} else if f.lacksStream {
 		f.interval = 0 // An origin admits a viewer only at a probe that it can answer.
 	}

@@ -11,6 +11,7 @@
 package live
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -121,6 +122,14 @@ func (s Stream) Encode() []byte {
 // DecodeStream parses and validates an encoded Stream.
 func DecodeStream(data []byte) (Stream, error) {
 	cursor := wire.NewCursor(data)
+	stream, err := readStream(cursor)
+	if err = errors.Join(err, cursor.Finish()); err != nil {
+		return Stream{}, fmt.Errorf("decode stream description: %w", err)
+	}
+	return stream, nil
+}
+
+func readStream(cursor *wire.Cursor) (Stream, error) {
 	if version := cursor.ReadUvarint(MaxSequence); version != streamFormatVersion {
 		return Stream{}, fmt.Errorf("stream description has version %d, expected %d", version, streamFormatVersion)
 	}
@@ -132,9 +141,6 @@ func DecodeStream(data []byte) (Stream, error) {
 		NextSequence:  cursor.ReadUvarint(MaxSequence),
 		NextSegment:   cursor.ReadUvarint(MaxSequence),
 		IsEnded:       cursor.ReadUvarint(1) == 1,
-	}
-	if err := cursor.Finish(); err != nil {
-		return Stream{}, fmt.Errorf("stream description: %w", err)
 	}
 	return stream, stream.Validate()
 }

@@ -141,7 +141,7 @@ func (p *Peer) open() error {
 		Self: p.identity.Member(), Ledger: pairLedger, Network: network{p}, Trace: p.trace, Logger: config.Logger,
 	})
 	p.viewer, err = viewer.Open(viewer.Config{
-		OperatorKey: p.identity.OperatorKey(), StateDirectory: config.StateDirectory, AlwaysWatch: config.Watch,
+		OperatorKey: p.identity.OperatorKey(), Member: p.identity.Member(), StateDirectory: config.StateDirectory, AlwaysWatch: config.Watch,
 		Engine: p.engine, Endpoint: p.endpoint, Catalog: p.getCatalog, OnTradingChange: p.mesh.NotifyChange,
 		Trace: p.trace, Logger: config.Logger,
 	})

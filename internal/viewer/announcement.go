@@ -1,45 +1,34 @@
 package viewer
 
 import (
-	"fmt"
+	"time"
 
-	"pollen/internal/bitmap"
 	"pollen/internal/live"
-	"pollen/internal/schedule"
-	"pollen/internal/wire"
 )
 
-// maxAnnouncedChunkCount exceeds the number of chunks that can be unexpired at once.
-const maxAnnouncedChunkCount = 64
-
-func encodeAnnouncement(announcement *schedule.LiveAnnouncement) []byte {
-	data := wire.AppendUvarints(nil, announcement.FirstSequence, uint64(len(announcement.Holdings)))
-	for _, holding := range announcement.Holdings {
-		pieces := holding.Pieces.Encode()
-		data = wire.AppendUvarints(data, holding.Sequence, uint64(holding.Pieces.Len()), uint64(len(pieces)))
-		data = append(data, pieces...)
+// SetAnnouncement records the verified payload of the feed's latest announcement.
+func (v *Viewer) SetAnnouncement(payload []byte) {
+	announcement, err := live.DecodeAnnouncement(payload)
+	if err != nil {
+		v.config.Logger.Warn("ignored a stream announcement", "error", err)
+		return
 	}
-	return data
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.announcedAt = v.config.Now()
+	if v.announced.Epoch == 0 {
+		// The first one may have any age. Later ones are timed from their arrival, so a
+		// wrong wall clock has no lasting effect.
+		v.announcedAt -= min(max(0, time.Since(announcement.IssuedAt)), live.AnnouncementLifetime)
+	}
+	v.announced = announcement.Stream
+	v.config.Engine.Wake()
 }
 
-func decodeAnnouncement(data []byte) (*schedule.LiveAnnouncement, error) {
-	cursor := wire.NewCursor(data)
-	announcement := &schedule.LiveAnnouncement{
-		FirstSequence: cursor.ReadUvarint(live.MaxSequence),
-		Holdings:      make([]schedule.LiveHolding, cursor.ReadUvarint(maxAnnouncedChunkCount)),
+// isOnAir requires v.mutex.
+func (v *Viewer) isOnAir() bool {
+	if s := v.session; s.hasJoined() && s.follower.Stream.Epoch >= v.announced.Epoch && (s.isEnded() || s.picker.IsActive()) {
+		return !s.isEnded()
 	}
-	for index := range announcement.Holdings {
-		sequence := cursor.ReadUvarint(live.MaxSequence)
-		pieceCount := int(cursor.ReadUvarint(live.MaxPieceCount))
-		encoded := cursor.ReadBytes(int(cursor.ReadUvarint(uint64(bitmap.MaxEncodedSize(pieceCount)))))
-		pieces, err := bitmap.Decode(encoded, pieceCount)
-		if err != nil {
-			return nil, fmt.Errorf("live announcement: %w", err)
-		}
-		announcement.Holdings[index] = schedule.LiveHolding{Sequence: sequence, Pieces: pieces}
-	}
-	if err := cursor.Finish(); err != nil {
-		return nil, fmt.Errorf("live announcement: %w", err)
-	}
-	return announcement, nil
+	return v.announced.Epoch != 0 && !v.announced.IsEnded && v.config.Now()-v.announcedAt < live.AnnouncementLifetime
 }

@@ -53,14 +53,14 @@ func (v *Viewer) storePiece(header *live.Header, piece *wire.LivePiece) error {
 	if err != nil {
 		return err
 	}
-	current.queueArrivals(live.Holding{Header: header, Indexes: []int{position.Index}, Chunk: chunk})
+	current.queueArrival(live.Holding{Header: header, Indexes: []int{position.Index}, Chunk: chunk})
 	return nil
 }
 
-func (s *session) queueArrivals(arrivals ...live.Holding) {
+func (s *session) queueArrival(arrival live.Holding) {
 	s.viewer.mutex.Lock()
 	defer s.viewer.mutex.Unlock()
-	s.arrivals = append(s.arrivals, arrivals...)
+	s.arrivals = append(s.arrivals, arrival)
 	s.viewer.config.Engine.Wake()
 }
 
@@ -130,13 +130,13 @@ func (p partner) Announce(time.Time) []byte {
 		return nil
 	}
 	if announcement != p.announcement {
-		p.announcement, p.encodedAnnouncement = announcement, encodeAnnouncement(announcement)
+		p.announcement, p.encodedAnnouncement = announcement, encodeHoldings(announcement)
 	}
 	return p.encodedAnnouncement
 }
 
 func (p partner) ApplyAnnouncement(_ time.Time, data []byte) error {
-	announcement, err := decodeAnnouncement(data)
+	announcement, err := decodeHoldings(data)
 	if err != nil {
 		return err
 	}

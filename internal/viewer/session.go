@@ -27,6 +27,8 @@ type session struct {
 	playout  live.Playout
 	// arrivals are stored pieces that the next round will count as held.
 	arrivals []live.Holding
+	// endedEpoch is the last epoch whose end the feed has signed.
+	endedEpoch uint64
 	// outbox is nil while there is no connection to an origin.
 	outbox chan wire.Message
 
@@ -53,7 +55,13 @@ func newSession(v *Viewer) *session {
 // hasJoined reports whether s, which may be nil, knows a stream and its clock.
 func (s *session) hasJoined() bool { return s != nil && s.follower.Stream.Epoch != 0 }
 
-func (s *session) isFinished() bool { return s.follower.Stream.IsEnded && s.playout.IsIdle() }
+// isEnded reports whether the origin or the feed has stated the end of the stream.
+func (s *session) isEnded() bool {
+	return s.hasJoined() && (s.follower.Stream.IsEnded || s.endedEpoch == s.follower.Stream.Epoch)
+}
+
+// isFinished reports whether, in addition, every segment has an outcome.
+func (s *session) isFinished() bool { return s.isEnded() && s.playout.IsIdle() }
 
 // handleStatus reports whether the status started a new epoch.
 func (s *session) handleStatus(now time.Duration, status *wire.LiveStatus) (bool, error) {
@@ -80,12 +88,20 @@ func (s *session) advance(now time.Duration) {
 		s.applyArrival(arrival)
 	}
 	s.arrivals = nil
+	s.applyAnnouncedEnd(now)
 	s.packLimiter.SetLimit(rate.Limit(s.packThrottle.UpdateLimit(s.picker)))
 	s.releaseChunks()
 	s.sendDemand()
 	if s.isTrading != s.picker.IsActive() {
 		s.isTrading = !s.isTrading
 		config.OnTradingChange()
+	}
+}
+
+func (s *session) applyAnnouncedEnd(now time.Duration) {
+	if stream := s.viewer.announced; stream.IsEnded && stream.Epoch == s.follower.Stream.Epoch {
+		s.playout.Expect(stream.NextSegment, now+stream.Deadline)
+		s.endedEpoch = stream.Epoch
 	}
 }
 
@@ -107,6 +123,9 @@ func (s *session) applyArrival(arrival live.Holding) {
 	}
 	if header.Epoch == stream.Epoch {
 		s.playout.Expect(header.NextSegment(), info.Published+stream.Deadline-releaseMargin)
+		if header.IsLast {
+			s.endedEpoch = header.Epoch
+		}
 	}
 	if arrival.Chunk != nil {
 		s.picker.MarkDecoded(header.Sequence)

@@ -3,7 +3,6 @@ package viewer
 import (
 	"fmt"
 
-	"pollen/internal/live"
 	"pollen/internal/wire"
 )
 
@@ -39,32 +38,16 @@ func (v *Viewer) Status() Status {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	status := Status{State: StateIdle, PlayerURL: v.server.URL(), OnTimeCount: v.onTimeCount, MissedCount: v.missedCount}
-	stream := v.announced
 	if s := v.session; s != nil {
 		status.State, status.Message = s.describeState()
 		status.PartnerCount = s.picker.PartnerCount()
-		if s.follower.Stream.Epoch >= stream.Epoch {
-			stream = s.follower.Stream
-		}
 	}
-	status.IsOnAir = stream.Epoch != 0 && !stream.IsEnded
+	status.IsOnAir = v.isOnAir()
 	return status
 }
 
 // DescribeStatus implements hls.Viewer.
 func (v *Viewer) DescribeStatus() any { return v.Status() }
-
-// SetAnnouncement records the verified payload of the feed's latest announcement.
-func (v *Viewer) SetAnnouncement(payload []byte) {
-	stream, err := live.DecodeStream(payload)
-	if err != nil {
-		v.config.Logger.Warn("ignored a stream announcement", "error", err)
-		return
-	}
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	v.announced = stream
-}
 
 // FillReport sets the live fields of the member's report to its coordinator.
 func (v *Viewer) FillReport(report *wire.Report) {

@@ -2,13 +2,13 @@ package viewer
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"pollen/internal/catalog"
 	"pollen/internal/identity"
 	"pollen/internal/live"
 	"pollen/internal/schedule"
@@ -19,49 +19,57 @@ import (
 )
 
 const (
-	dialTimeout        = 15 * time.Second
 	minRedialDelay     = 250 * time.Millisecond
-	maxRedialDelay     = 8 * time.Second
-	probeCheckInterval = time.Second
-	outboxCapacity     = 4 * schedule.MaxUnacknowledgedCount
+	maxRedialDoublings = 5
+	// stableConnectionTime is how long a connection must last to reset the delay.
+	stableConnectionTime = 8 * time.Second
+	probeCheckInterval   = time.Second
+	outboxCapacity       = 4 * schedule.MaxUnacknowledgedCount
 )
 
-// staySubscribed keeps a connection to an origin, which supplies the stream clock,
-// seeds and grants, until ctx is cancelled.
-func (s *session) staySubscribed(ctx context.Context) {
-	config, delay := &s.viewer.config, minRedialDelay
-	for {
-		conn, err := s.viewer.dialOrigin(ctx)
-		if connectedAt := time.Now(); err == nil {
-			if err = s.subscribe(ctx, conn); time.Since(connectedAt) > maxRedialDelay {
-				delay = minRedialDelay
-			}
+// maintainSubscription keeps a connection to an origin, which supplies the stream
+// clock, seeds and grants, until ctx is cancelled. Handshakes cost budget, so it makes
+// one attempt at a time and gives each the transport's whole timeout.
+func (s *session) maintainSubscription(ctx context.Context) {
+	for failureCount := 0; ; {
+		conn, err := s.viewer.dialOrigin(ctx, failureCount)
+		connectedAt := time.Now()
+		if err == nil {
+			err = s.runSubscription(ctx, conn)
 		}
-		config.Logger.Debug("no live connection to an origin", "cause", err)
+		s.viewer.config.Logger.Debug("no live connection to an origin", "cause", err)
+		if failureCount++; time.Since(connectedAt) > stableConnectionTime {
+			failureCount = 0
+		}
+		delay := minRedialDelay << min(failureCount, maxRedialDoublings)
 		if !wait.Sleep(ctx, delay/2+rand.N(delay)) {
 			return
 		}
-		delay = min(2*delay, maxRedialDelay)
 	}
 }
 
-// dialOrigin chooses an origin in proportion to its share of the budget, and
-// afresh at each attempt.
-func (v *Viewer) dialOrigin(ctx context.Context) (*transport.Conn, error) {
-	current := v.config.Catalog()
-	if current == nil || len(current.Origins) == 0 {
-		return nil, errors.New("the catalog has not arrived")
+// dialOrigin tries the origins in the member's order, the next after each failure.
+func (v *Viewer) dialOrigin(ctx context.Context, failureCount int) (*transport.Conn, error) {
+	origins := schedule.RankOrigins(v.config.Member, v.waitForOrigins(ctx))
+	if len(origins) == 0 {
+		return nil, ctx.Err()
 	}
-	origins, draw := current.Origins, rand.Float64()
-	for ; len(origins) > 1 && draw >= origins[0].Share; origins = origins[1:] {
-		draw -= origins[0].Share
-	}
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	return v.config.Endpoint.DialServer(ctx, origins[0].Address, identity.RoleOrigin)
+	return v.config.Endpoint.DialServer(ctx, origins[failureCount%len(origins)].Address, identity.RoleOrigin)
 }
 
-func (s *session) subscribe(ctx context.Context, conn *transport.Conn) error {
+// waitForOrigins returns nil if ctx is cancelled before a catalog names an origin.
+func (v *Viewer) waitForOrigins(ctx context.Context) []catalog.Origin {
+	for {
+		if current := v.config.Catalog(); current != nil && len(current.Origins) > 0 {
+			return current.Origins
+		}
+		if !wait.Sleep(ctx, minRedialDelay) {
+			return nil
+		}
+	}
+}
+
+func (s *session) runSubscription(ctx context.Context, conn *transport.Conn) error {
 	outbox := make(chan wire.Message, outboxCapacity)
 	s.setOutbox(outbox)
 	defer s.setOutbox(nil)

@@ -21,6 +21,7 @@ import (
 
 	"pollen/internal/catalog"
 	"pollen/internal/hls"
+	"pollen/internal/identity"
 	"pollen/internal/live"
 	"pollen/internal/trace"
 	"pollen/internal/trade"
@@ -48,6 +49,7 @@ type Engine interface {
 // Config holds a Viewer's dependencies. Only Now and Trace may be nil.
 type Config struct {
 	OperatorKey    ed25519.PublicKey
+	Member         identity.MemberID
 	StateDirectory string
 	// AlwaysWatch trades the stream even while no player is open.
 	AlwaysWatch bool
@@ -78,6 +80,7 @@ type Viewer struct {
 	session       *session // nil while nobody watches
 	lastRequestAt time.Duration
 	announced     live.Stream
+	announcedAt   time.Duration
 	onTimeCount   int
 	missedCount   int
 }
@@ -149,7 +152,7 @@ func (v *Viewer) watch(ctx context.Context) {
 	defer subscription.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	subscription.Go(func() { current.staySubscribed(ctx) })
+	subscription.Go(func() { current.maintainSubscription(ctx) })
 
 	// Pruning lags by one interval, so that the ledger lists every swap that was
 	// agreed for an expired chunk.

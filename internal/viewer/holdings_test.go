@@ -8,16 +8,16 @@ import (
 	"pollen/internal/schedule"
 )
 
-func FuzzDecodeAnnouncement(f *testing.F) {
+func FuzzDecodeHoldings(f *testing.F) {
 	sparse := bitmap.New(184)
 	sparse.Set(100)
 	valid := &schedule.LiveAnnouncement{FirstSequence: 7, Holdings: []schedule.LiveHolding{
 		{Sequence: 9, Pieces: sparse}, {Sequence: 8, Pieces: bitmap.NewFull(150)},
 	}}
 	checkRoundTrip(f, valid)
-	f.Add(encodeAnnouncement(valid))
+	f.Add(encodeHoldings(valid))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if announcement, err := decodeAnnouncement(data); err == nil {
+		if announcement, err := decodeHoldings(data); err == nil {
 			checkRoundTrip(t, announcement)
 		}
 	})
@@ -25,7 +25,7 @@ func FuzzDecodeAnnouncement(f *testing.F) {
 
 func checkRoundTrip(tb testing.TB, expected *schedule.LiveAnnouncement) {
 	tb.Helper()
-	if actual, err := decodeAnnouncement(encodeAnnouncement(expected)); !reflect.DeepEqual(actual, expected) {
+	if actual, err := decodeHoldings(encodeHoldings(expected)); !reflect.DeepEqual(actual, expected) {
 		tb.Errorf("decoded %+v, %v; expected %+v", actual, err, expected)
 	}
 }

@@ -1,0 +1,135 @@
+package viewer
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"pollen/internal/catalog"
+	"pollen/internal/hls"
+	"pollen/internal/identity"
+	"pollen/internal/identity/identitytest"
+	"pollen/internal/live"
+	"pollen/internal/schedule"
+	"pollen/internal/trade"
+	"pollen/internal/transport"
+	"pollen/internal/wire"
+)
+
+// testViewer is a Viewer whose rounds and clock the test drives.
+type testViewer struct {
+	*Viewer
+	authority *identity.Authority
+	stream    live.Stream
+	now       time.Duration
+}
+
+func openEndpoint(t *testing.T, self *identity.Identity, address string) *transport.Endpoint {
+	t.Helper()
+	endpoint, err := transport.Listen(transport.Config{Identity: self, Address: address})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = endpoint.Close() })
+	return endpoint
+}
+
+func newTestViewer(t *testing.T) *testViewer {
+	t.Helper()
+	v := &testViewer{authority: identitytest.NewAuthority(t), stream: live.Stream{
+		Epoch: 100, NextSequence: 100, NextSegment: 100, Rate: 4_000, ChunkDuration: 4 * time.Second, Deadline: 12 * time.Second,
+	}}
+	config := Config{
+		Engine: trade.NewEngine(trade.Config{}), Endpoint: openEndpoint(t, identitytest.NewMember(t, v.authority, 1), "127.0.0.1:0"),
+		OnTradingChange: func() {}, Now: func() time.Duration { return v.now }, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+	}
+	v.Viewer = &Viewer{config: config, window: hls.NewWindow(config.Now), server: &hls.Server{}, playerOpened: make(chan struct{}, 1)}
+	return v
+}
+
+// joinStream gives the viewer one reply of an origin, and no other.
+func (v *testViewer) joinStream(t *testing.T) {
+	t.Helper()
+	v.KeepWatching()
+	v.session.setOutbox(nil)
+	if _, err := v.session.handleStatus(v.now, &wire.LiveStatus{Stream: v.stream.Encode(), IsReply: true}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestStreamEndsWithoutTheOrigin(t *testing.T) {
+	for source, endStream := range map[string]func(*testViewer){
+		"last chunk": func(v *testViewer) {
+			header := &live.Header{Epoch: 100, Sequence: 101, Segment: 101, DataPieceCount: 16, IsLast: true}
+			v.session.queueArrival(live.Holding{Header: header, Indexes: []int{0}})
+		},
+		"announcement": func(v *testViewer) {
+			v.stream.NextSequence, v.stream.NextSegment, v.stream.IsEnded = 102, 101, true
+			v.SetAnnouncement(live.Announcement{Stream: v.stream}.Encode())
+		},
+	} {
+		v := newTestViewer(t)
+		v.joinStream(t)
+		endStream(v)
+		if v.session.advance(v.now); v.Status().State == StateEnded {
+			t.Errorf("%s: the stream ended while segment 100 could still arrive", source)
+		}
+		v.now += 2 * v.stream.Deadline
+		v.session.advance(v.now)
+		if status := v.Status(); status.State != StateEnded || status.IsOnAir || status.MissedCount != 1 {
+			t.Errorf("%s: status %+v, expected an ended stream with one missed segment", source, status)
+		}
+	}
+}
+
+func TestAnnouncementExpiresUnlessRenewed(t *testing.T) {
+	for name, test := range map[string]struct {
+		announcementCount int
+		// age is by the viewer's wall clock, and silence follows the last announcement.
+		age, silence time.Duration
+		isExpected   bool
+	}{
+		"new":                       {1, 0, live.AnnouncementRenewalInterval, true},
+		"renewed":                   {5, 0, live.AnnouncementRenewalInterval, true},
+		"feed killed":               {5, 0, live.AnnouncementLifetime, false},
+		"feed killed before start":  {1, time.Hour, 0, false},
+		"clock ahead, renewed":      {2, time.Hour, 0, true},
+		"clock behind, feed killed": {1, -time.Hour, live.AnnouncementLifetime, false},
+	} {
+		v := newTestViewer(t)
+		for range test.announcementCount {
+			v.now += live.AnnouncementRenewalInterval
+			v.SetAnnouncement(live.Announcement{Stream: v.stream, IssuedAt: time.Now().Add(-test.age)}.Encode())
+		}
+		if v.now += test.silence; v.Status().IsOnAir != test.isExpected {
+			t.Errorf("%s: IsOnAir is %v, expected %v", name, !test.isExpected, test.isExpected)
+		}
+	}
+}
+
+func TestSavedAnnouncementWithoutTimeIsExpired(t *testing.T) {
+	v := newTestViewer(t)
+	if v.SetAnnouncement(v.stream.Encode()); v.announced != v.stream || v.Status().IsOnAir {
+		t.Errorf("announced %+v with status %+v, expected %+v and not on air", v.announced, v.Status(), v.stream)
+	}
+}
+
+func TestViewerDialsTheOriginsInItsOrder(t *testing.T) {
+	v := newTestViewer(t)
+	addresses, err := transport.FindLoopbackAddresses(4)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var origins []catalog.Origin
+	for _, address := range addresses {
+		origins = append(origins, catalog.Origin{Address: address, Share: 0.25})
+	}
+	v.config.Catalog = func() *catalog.Catalog { return &catalog.Catalog{Origins: origins} }
+	const runningIndex = 2
+	openEndpoint(t, identitytest.NewServer(t, v.authority, identity.RoleOrigin), schedule.RankOrigins(v.config.Member, origins)[runningIndex].Address)
+	for failureCount := range 3 * len(origins) {
+		if _, err := v.dialOrigin(t.Context(), failureCount); (err == nil) != (failureCount%len(origins) == runningIndex) {
+			t.Errorf("after %d failures: error %v, with only origin %d of the ranking running", failureCount, err, runningIndex)
+		}
+	}
+}
