@@ -105,7 +105,6 @@ func (d *directory) pickCandidates(requester *session, request *wire.CandidateRe
 	answer := &wire.Candidates{Content: request.Content}
 	if matcher != nil {
 		answer.Contacts = matcher.PickCandidates(requester.getContact(), min(int(request.Count), wire.MaxCandidateCount), isExcluded)
-		answer.ReservedPercent = uint8(100 * matcher.ComputeReservedShare(requester.route.Reachability))
 	}
 	return answer
 }

@@ -36,6 +36,8 @@ type session struct {
 	route    wire.Route
 	hasRoute bool
 	probe    *probe
+	// reservation is the last one sent.
+	reservation wire.Reservation
 
 	mutex    sync.Mutex
 	versions wire.Versions
@@ -123,6 +125,7 @@ func (c *Coordinator) handleMemberMessage(session *session, message wire.Message
 		}
 		session.report = *message
 		c.directory.updateSession(session)
+		session.pushReservation(c.directory.computeReservation(session))
 	case *wire.RouteUpdate:
 		session.route, session.hasRoute = message.Route, true
 		c.directory.updateSession(session)

@@ -35,7 +35,6 @@ type candidateQueue struct {
 	expires          time.Time
 	limiter          *rate.Limiter
 	shortAnswerCount int
-	reservedPercent  uint8
 }
 
 // selection is the input of one attempt to select a candidate.
@@ -192,7 +191,6 @@ func (m *Mesh) acceptIntroductions(answer *wire.Candidates) {
 		}
 		queue.limiter.SetLimit(rate.Every(schedule.ComputeIntroductionInterval(uptime, queue.shortAnswerCount)))
 		queue.members, queue.requested, queue.expires = nil, time.Time{}, now.Add(schedule.ComputeCandidateLifetime(uptime))
-		queue.reservedPercent = answer.ReservedPercent
 		for _, contact := range answer.Contacts {
 			m.book.addContact(contact, answer.Content, now)
 			queue.members = append(queue.members, contact.Member)

@@ -65,6 +65,8 @@ type Mesh struct {
 	links   map[identity.MemberID]*Link
 	book    *addressBook
 	queues  map[wire.ContentID]*candidateQueue
+	// reservation is the last one received. It stays in force without a coordinator.
+	reservation wire.Reservation
 	// sourcesChanged is closed and replaced when a candidate may have become available.
 	sourcesChanged chan struct{}
 }

@@ -10,10 +10,16 @@ import (
 func (m *Mesh) ReservedShare(content wire.ContentID) float64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if queue := m.queues[content]; queue != nil {
-		return float64(queue.reservedPercent) / 100
+	if m.reservation.Content != content || m.self.Route.Reachability != wire.Public {
+		return 0
 	}
-	return 0
+	return float64(m.reservation.Percent) / 100
+}
+
+func (m *Mesh) setReservation(reservation wire.Reservation) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.reservation = reservation
 }
 
 // Reachability returns the class that a partner has announced, or wire.Public before it has.

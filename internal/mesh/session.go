@@ -171,6 +171,8 @@ func (m *Mesh) receiveFromCoordinator(session *session) error {
 		case *wire.Candidates:
 			err = session.conn.SetReadDeadline(time.Time{})
 			m.acceptIntroductions(message)
+		case *wire.Reservation:
+			m.setReservation(*message)
 		case *wire.RateEstimate:
 			offerValue(session.estimates, message.BytesPerSecond)
 		}

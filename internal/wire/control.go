@@ -22,6 +22,7 @@ const (
 	typeShardSubscription
 	typeShardUpdate
 	typeCensusPage
+	typeReservation
 )
 
 const (
@@ -53,6 +54,7 @@ func init() {
 	register[RateEstimate](32)
 	register[CandidateRequest](64 + 5*MaxExcludedCount)
 	register[Candidates](32 + MaxCandidateCount*maxContactBytes)
+	register[Reservation](32)
 	register[Signal](64 + maxContactBytes)
 	register[Presence](64 + maxContactBytes)
 	register[ShardSubscription](512)
@@ -132,9 +134,13 @@ type CandidateRequest struct {
 type Candidates struct {
 	Content  ContentID `cbor:"1,keyasint"`
 	Contacts []Contact `cbor:"2,keyasint,omitempty"`
-	// ReservedPercent, from a coordinator, is how much of its upload the requester
-	// should keep for restricted members.
-	ReservedPercent uint8 `cbor:"3,keyasint,omitempty"`
+}
+
+// Reservation tells a public member what percentage of its upload of Content to
+// keep for restricted members. A coordinator sends it when the value has changed.
+type Reservation struct {
+	Content ContentID `cbor:"1,keyasint"`
+	Percent uint8     `cbor:"2,keyasint,omitempty"`
 }
 
 // Signal asks Target to dial or punch towards Source. It travels through a
@@ -216,6 +222,9 @@ func (*CandidateRequest) Type() Type { return typeCandidateRequest }
 
 // Type implements Message.
 func (*Candidates) Type() Type { return typeCandidates }
+
+// Type implements Message.
+func (*Reservation) Type() Type { return typeReservation }
 
 // Type implements Message.
 func (*Signal) Type() Type { return typeSignal }
