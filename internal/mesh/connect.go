@@ -61,7 +61,7 @@ func (m *Mesh) newSignaller(target identity.MemberID) func() error {
 }
 
 func (m *Mesh) listSignalPathsLocked(target identity.MemberID) (paths []func(wire.Message)) {
-	if session := m.session; session != nil {
+	if session := m.session; session != nil && !session.conn.IsClosed() {
 		paths = append(paths, func(signal wire.Message) { _ = session.conn.Send(signal) }) // A failure ends the session.
 	}
 	for _, link := range m.links {

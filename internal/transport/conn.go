@@ -53,6 +53,7 @@ type Conn struct {
 
 	closeMutex sync.Mutex
 	done       chan struct{}
+	closeCause error // set before done is closed
 }
 
 // newConn takes ownership of a stream whose handshake has completed.
@@ -97,7 +98,7 @@ func (c *Conn) Done() <-chan struct{} { return c.done }
 func (c *Conn) Receive() (wire.Message, error) {
 	c.receiveMutex.Lock()
 	defer c.receiveMutex.Unlock()
-	for !c.isClosed() {
+	for !c.IsClosed() {
 		if err := c.reader.skipStamp(); err != nil {
 			return nil, c.translateError(err)
 		}
@@ -111,7 +112,7 @@ func (c *Conn) Receive() (wire.Message, error) {
 		}
 		c.endpoint.startTask(func() { c.endpoint.dialBack(c.remoteAddress.Addr(), request) })
 	}
-	return nil, net.ErrClosed
+	return nil, c.closeCause
 }
 
 // SetReadDeadline makes Receive fail with os.ErrDeadlineExceeded after deadline.
@@ -119,13 +120,13 @@ func (c *Conn) Receive() (wire.Message, error) {
 func (c *Conn) SetReadDeadline(deadline time.Time) error {
 	c.closeMutex.Lock()
 	defer c.closeMutex.Unlock()
-	if c.isClosed() {
-		return net.ErrClosed
+	if c.IsClosed() {
+		return c.closeCause
 	}
 	return c.stream.SetReadDeadline(deadline)
 }
 
-// Close makes Send and Receive return net.ErrClosed. It does not block: the
+// Close makes Send and Receive return c.closeCause. It does not block: the
 // messages of completed calls of Send are delivered in the background. It may
 // be called more than once and always returns nil.
 func (c *Conn) Close() error {
@@ -133,10 +134,13 @@ func (c *Conn) Close() error {
 	return nil
 }
 
-func (c *Conn) shutDown() {
+func (c *Conn) shutDown() { c.closeWithCause(net.ErrClosed) }
+
+func (c *Conn) closeWithCause(cause error) {
 	c.closeMutex.Lock()
 	defer c.closeMutex.Unlock()
-	if !c.isClosed() {
+	if !c.IsClosed() {
+		c.closeCause = cause
 		close(c.done)
 		c.stream.interrupt()
 		go c.linger()
@@ -154,7 +158,8 @@ func (c *Conn) linger() {
 	c.stream.release()
 }
 
-func (c *Conn) isClosed() bool {
+// IsClosed reports whether this side has closed the connection.
+func (c *Conn) IsClosed() bool {
 	select {
 	case <-c.done:
 		return true
@@ -164,8 +169,8 @@ func (c *Conn) isClosed() bool {
 }
 
 func (c *Conn) translateError(err error) error {
-	if err != nil && c.isClosed() {
-		return net.ErrClosed
+	if err != nil && c.IsClosed() {
+		return c.closeCause
 	}
 	return err
 }

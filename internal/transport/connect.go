@@ -182,7 +182,7 @@ func isSimultaneousOpen(err error) bool {
 
 func (e *Endpoint) findOpenConn(address netip.AddrPort) *Conn {
 	for _, conn := range e.listConns() {
-		if conn.remoteAddress == address && !conn.isClosed() {
+		if conn.remoteAddress == address && !conn.IsClosed() {
 			return conn
 		}
 	}

@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"fmt"
 	"math/bits"
+	"net"
 	"time"
 
 	"pollen/internal/wait"
@@ -20,6 +22,10 @@ const (
 	// previous address. They occupy its port, which makes the NAT look symmetric.
 	staleMappingLifetime = 150 * time.Second
 )
+
+// ErrNetworkChanged is returned by a connection that the endpoint closed after a
+// suspend or a change of address. The remote node is not at fault.
+var ErrNetworkChanged = fmt.Errorf("the local network changed: %w", net.ErrClosed)
 
 // NetworkChanged returns a channel that is closed when the route must be
 // discovered again: after a suspend, a change of address or the loss of a port
@@ -63,7 +69,7 @@ func (e *Endpoint) resetNetwork(stale *location) {
 			// Retransmissions would block the address pair for minutes. It fails only on a closed socket.
 			_ = tcp.socket.SetLinger(0)
 		}
-		conn.shutDown()
+		conn.closeWithCause(ErrNetworkChanged)
 		conn.stream.release()
 	}
 	e.pacer.Reset()

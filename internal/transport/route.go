@@ -50,7 +50,7 @@ func (e *Endpoint) DiscoverRoute(ctx context.Context, coordinator *Conn, observe
 	if route.Local.IsValid() || isGlobal(source) {
 		e.classifyRoute(ctx, coordinator, otherServers, &route)
 	}
-	if previous := e.Route(); previous.Public.IsValid() && (ctx.Err() != nil || coordinator.isClosed()) {
+	if previous := e.Route(); previous.Public.IsValid() && (ctx.Err() != nil || coordinator.IsClosed()) {
 		return previous // An interrupted test proves nothing.
 	}
 	e.location.Store(&location{route, coordinator.remoteAddress, source})
@@ -79,7 +79,7 @@ func (e *Endpoint) classifyRoute(ctx context.Context, coordinator *Conn, otherSe
 // findReachablePort returns an external port at which inbound TCP arrives.
 func (e *Endpoint) findReachablePort(ctx context.Context, coordinator *Conn, isTranslated bool) (uint16, bool) {
 	mappedPort := uint16(e.mappedPort.Load())
-	if port := cmp.Or(mappedPort, e.address.Port()); e.requestDialBack(ctx, coordinator, port, isTranslated) {
+	if port := cmp.Or(mappedPort, e.address.Port()); e.requestDialBack(ctx, coordinator, port, isTranslated && mappedPort == 0) {
 		return port, true
 	}
 	if !e.config.PortMapping || !isTranslated || mappedPort != 0 {

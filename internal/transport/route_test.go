@@ -90,8 +90,8 @@ func TestChangedExternalAddressClosesConnections(t *testing.T) {
 	case <-time.After(testTimeout):
 		t.Fatal("the change was not announced")
 	}
-	if _, err := initiated.Receive(); !errors.Is(err, net.ErrClosed) {
-		t.Errorf("Receive() error = %v, expected net.ErrClosed", err)
+	if _, err := initiated.Receive(); !errors.Is(err, ErrNetworkChanged) {
+		t.Errorf("Receive() error = %v, expected ErrNetworkChanged", err)
 	}
 }
 

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"io"
-	"net"
 	"slices"
 	"sync"
 
@@ -33,8 +32,8 @@ func getBuffer() *[]byte {
 // pacer, the budget or the socket has no room. The messages take one write,
 // except that those before the first block do not wait for the pacer with it.
 func (c *Conn) Send(messages ...wire.Message) error {
-	if c.isClosed() {
-		return net.ErrClosed
+	if c.IsClosed() {
+		return c.closeCause
 	}
 	messages = c.interceptMessages(messages)
 	blockIndex := slices.IndexFunc(messages, isBlock)
@@ -72,7 +71,7 @@ func (c *Conn) sendBatch(messages []wire.Message, hasBlock bool) (err error) {
 	}
 	ticket, ok := c.waitForUplink(messages, hasBlock)
 	if !ok {
-		return net.ErrClosed
+		return c.closeCause
 	}
 	buffer := getBuffer() // Only now, so that all waiting connections share one.
 	defer bufferPool.Put(buffer)
