@@ -109,13 +109,15 @@ func repeatSignal(attempt int, signal func() error) error {
 // ctx should have a deadline.
 func (e *Endpoint) Answer(ctx context.Context, member identity.MemberID, remote wire.Route) error {
 	return e.admitOutbound(ctx, func(ctx context.Context) error {
-		arrived, ok := e.arrivals.open(member)
-		if !ok {
-			return nil // The signal is a repetition.
+		// The key includes the route, because a member that has just changed its
+		// address may have signalled with the previous one.
+		source := wire.Contact{Member: member, Route: remote}
+		if _, isRepetition := e.pendingAnswers.LoadOrStore(source, nil); isRepetition {
+			return nil
 		}
-		defer e.arrivals.remove(member)
+		defer e.pendingAnswers.Delete(source)
 		if remote.Reachability != wire.Public {
-			return e.punchAndAccept(ctx, member, remote, arrived)
+			return e.punchAndAccept(ctx, member, remote)
 		}
 		tlsConfig := e.tlsConfig.Clone()
 		tlsConfig.ServerName = reverseDialName

@@ -116,6 +116,19 @@ func TestLostSignalIsRepeated(t *testing.T) {
 	expectDelivery(t, initiated, acceptPartnerOf(t, members[1], initiated))
 }
 
+func TestAnswerToAPreviousAddressDoesNotBlockTheCurrentOne(t *testing.T) {
+	members := startMembers(t, wire.Punchable, wire.Punchable)
+	previous, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	requireNoError(t, err)
+	defer previous.Close()
+	previousRoute := wire.Route{Reachability: wire.Punchable, UDP: convertAddress(previous.LocalAddr())}
+	go func() { _ = members[1].Answer(t.Context(), 1, previousRoute) }()
+	_, err = previous.Read(make([]byte, datagramBytes))
+	requireNoError(t, err)
+	initiated, accepted := connectMembers(t, members[0], members[1])
+	expectDelivery(t, initiated, accepted)
+}
+
 func TestMembersBehindOneRouterUseLocalAddresses(t *testing.T) {
 	members := startMembers(t, wire.Restricted, wire.Restricted)
 	for _, member := range members {

@@ -80,6 +80,7 @@ type Endpoint struct {
 	dialBacks         mailboxes[dialBackToken, struct{}]
 	reverseDials      mailboxes[identity.MemberID, *Conn]
 	arrivals          mailboxes[identity.MemberID, struct{}]
+	pendingAnswers    sync.Map // The keys are the wire.Contact values of the running calls of Answer.
 
 	ctx    context.Context // ends with Close
 	cancel context.CancelFunc

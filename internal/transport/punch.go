@@ -40,7 +40,12 @@ func (e *Endpoint) punchAndDial(ctx context.Context, member identity.MemberID, r
 }
 
 // punchAndAccept is the side of a hole punch that called Answer.
-func (e *Endpoint) punchAndAccept(ctx context.Context, member identity.MemberID, remote wire.Route, arrived <-chan struct{}) error {
+func (e *Endpoint) punchAndAccept(ctx context.Context, member identity.MemberID, remote wire.Route) error {
+	// A concurrent answer to the same member gets a nil channel, and punches until ctx ends.
+	arrived, isFirst := e.arrivals.open(member)
+	if isFirst {
+		defer e.arrivals.remove(member)
+	}
 	if canPunchTCP(e.Route(), remote) {
 		if conn, err := e.answerTCPPunch(ctx, remote); err == nil {
 			return e.acceptAnswered(conn, member)
