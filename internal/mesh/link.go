@@ -114,7 +114,8 @@ func (l *Link) handlePartners(partners *wire.Candidates) {
 	l.mesh.updateSources(func() {
 		l.partners = l.partners[:0]
 		for _, contact := range partners.Contacts[:min(len(partners.Contacts), wire.MaxCandidateCount)] {
-			if contact.Member != l.mesh.self.Member {
+			// Unreachable members would evict the reachable ones from the address book.
+			if self := l.mesh.self; contact.Member != self.Member && self.Route.CanConnect(contact.Route) {
 				l.mesh.book.addContact(contact, partners.Content, time.Now())
 				l.partners = append(l.partners, contact.Member)
 			}

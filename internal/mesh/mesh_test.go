@@ -230,6 +230,19 @@ func newOfflineMesh(device *identity.Identity) *Mesh {
 	return New(Config{Identity: device, Report: func() wire.Report { return wire.Report{} }, Logger: slog.New(slog.DiscardHandler)})
 }
 
+func TestGossipAboutUnreachableMembersEvictsNoContact(t *testing.T) {
+	m := newOfflineMesh(identitytest.NewMember(t, identitytest.NewAuthority(t), 1))
+	m.self.Route.Reachability = wire.Restricted
+	m.book.addContact(wire.Contact{Member: 3}, packContent, time.Now().Add(-time.Second))
+	link := m.addLink(2, packContent, func(wire.Message) {})
+	for index := range identity.MemberID(addressBookCapacity) {
+		link.handlePartners(&wire.Candidates{Content: packContent, Contacts: []wire.Contact{{Member: 4 + index, Route: m.self.Route}}})
+	}
+	if m.book.entries[3] == nil {
+		t.Errorf("the only public member was evicted by %d restricted ones", len(m.book.entries))
+	}
+}
+
 // Whatever was saved and whatever a partner sends, the address book stays consistent and no document is accepted.
 func FuzzSavedStateAndPartnerMessages(f *testing.F) {
 	device := identitytest.NewMember(f, identitytest.NewAuthority(f), 1)
