@@ -221,3 +221,22 @@ func TestObserverLearnsOfCompletionsFromBeforeItStarted(t *testing.T) {
 	cluster.Stop(1)
 	coordinatortest.WaitUntil(t, "the second coordinator is dropped", func() bool { return observer.countMembers() == 1 })
 }
+
+func TestPublicMemberLearnsItsReservationWithoutRequestingCandidates(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	public, restricted := registerMember(t, cluster, 0, 1, tradingReport), registerMember(t, cluster, 0, 2, tradingReport)
+	restricted.send(&wire.RouteUpdate{Route: wire.Route{Reachability: wire.Restricted}})
+	for _, test := range []struct {
+		restrictedProgress uint16
+		isReserved         bool
+	}{{0, true}, {wire.FullProgress - 1, false}} {
+		report := tradingReport
+		report.Progress = test.restrictedProgress
+		restricted.send(&report)
+		restricted.requestCandidates(packContent) // The answer shows that the report has been applied.
+		public.send(&tradingReport)
+		if actual := receiveNext[*wire.Reservation](public); actual.Content != packContent || (actual.Percent > 0) != test.isReserved {
+			t.Errorf("%+v: actual reservation %+v", test, actual)
+		}
+	}
+}
