@@ -50,12 +50,12 @@ func dialCoordinator(t *testing.T, cluster *coordinatortest.Cluster, index int, 
 func registerMember(t *testing.T, cluster *coordinatortest.Cluster, index int, member identity.MemberID, report wire.Report) client {
 	t.Helper()
 	c := dialCoordinator(t, cluster, index, member)
-	c.send(&wire.Register{Report: report}, &wire.RouteUpdate{})
+	c.sendMessages(&wire.Register{Report: report}, &wire.RouteUpdate{})
 	c.requestCandidates(packContent)
 	return c
 }
 
-func (c client) send(messages ...wire.Message) {
+func (c client) sendMessages(messages ...wire.Message) {
 	c.t.Helper()
 	if err := c.conn.Send(messages...); err != nil {
 		c.t.Fatal(err)
@@ -77,7 +77,7 @@ func receiveNext[M wire.Message](c client) M {
 
 func (c client) requestCandidates(content wire.ContentID, excluded ...identity.MemberID) []identity.MemberID {
 	c.t.Helper()
-	c.send(&wire.CandidateRequest{Content: content, Count: 255, Excluded: excluded})
+	c.sendMessages(&wire.CandidateRequest{Content: content, Count: 255, Excluded: excluded})
 	var members []identity.MemberID
 	for _, contact := range receiveNext[*wire.Candidates](c).Contacts {
 		members = append(members, contact.Member)
@@ -115,7 +115,7 @@ func TestOnlyMembersThatTradeTheContentAreIntroduced(t *testing.T) {
 	if actual := requester.requestCandidates(packContent, 4, 2); !slices.Equal(actual, []identity.MemberID{3}) {
 		t.Errorf("candidates without 2 and 4 = %v, expected [3]", actual)
 	}
-	completing.send(&wire.Report{Content: packContent, State: wire.StateComplete})
+	completing.sendMessages(&wire.Report{Content: packContent, State: wire.StateComplete})
 	leaving.conn.Close()
 	requester.waitForCandidates(packContent, 4)
 }
@@ -135,7 +135,7 @@ func TestShardsFormOneSwarm(t *testing.T) {
 	first.waitForCandidates(packContent, 2, 3)
 	third.waitForCandidates(packContent, 1, 2)
 
-	first.send(&wire.Signal{Target: 2, Source: wire.Contact{Member: 3}})
+	first.sendMessages(&wire.Signal{Target: 2, Source: wire.Contact{Member: 3}})
 	if source := receiveNext[*wire.Signal](second).Source.Member; source != 1 {
 		t.Errorf("the signal names member %d as its source, expected the authenticated member 1", source)
 	}
@@ -159,7 +159,7 @@ func TestRevokedMemberGetsTheCatalogAndNoSession(t *testing.T) {
 	cluster.PublishCatalog(0, catalog.Catalog{Sequence: 2, MemberCount: 2, Revoked: []identity.MemberID{2}})
 	expectRevocation(connected)
 	returning := dialCoordinator(t, cluster, 1, 2)
-	returning.send(&wire.Register{Report: tradingReport}, &wire.RouteUpdate{})
+	returning.sendMessages(&wire.Register{Report: tradingReport}, &wire.RouteUpdate{})
 	expectRevocation(returning)
 	other.waitForCandidates(packContent)
 }
@@ -176,7 +176,7 @@ func TestInvalidMessageEndsOnlyItsSession(t *testing.T) {
 		&wire.Register{},
 	} {
 		sender := registerMember(t, cluster, 0, 2, tradingReport)
-		sender.send(message)
+		sender.sendMessages(message)
 		sender.expectDisconnection()
 		other.waitForCandidates(packContent)
 	}
@@ -225,16 +225,16 @@ func TestObserverLearnsOfCompletionsFromBeforeItStarted(t *testing.T) {
 func TestPublicMemberLearnsItsReservationWithoutRequestingCandidates(t *testing.T) {
 	cluster := coordinatortest.StartCluster(t, 1)
 	public, restricted := registerMember(t, cluster, 0, 1, tradingReport), registerMember(t, cluster, 0, 2, tradingReport)
-	restricted.send(&wire.RouteUpdate{Route: wire.Route{Reachability: wire.Restricted}})
+	restricted.sendMessages(&wire.RouteUpdate{Route: wire.Route{Reachability: wire.Restricted}})
 	for _, test := range []struct {
 		restrictedProgress uint16
 		isReserved         bool
 	}{{0, true}, {wire.FullProgress - 1, false}} {
 		report := tradingReport
 		report.Progress = test.restrictedProgress
-		restricted.send(&report)
+		restricted.sendMessages(&report)
 		restricted.requestCandidates(packContent) // The answer shows that the report has been applied.
-		public.send(&tradingReport)
+		public.sendMessages(&tradingReport)
 		if actual := receiveNext[*wire.Reservation](public); actual.Content != packContent || (actual.Percent > 0) != test.isReserved {
 			t.Errorf("%+v: actual reservation %+v", test, actual)
 		}

@@ -22,8 +22,8 @@ type directory struct {
 	// listedLocally holds the members with a session that accept partners, for sampling.
 	listedLocally map[identity.MemberID]struct{}
 	census        census
-	// newcomers holds the members that registered last, the latest first.
-	newcomers []wire.Contact
+	// recentContacts holds the members that registered last, the latest first.
+	recentContacts []wire.Contact
 }
 
 func newDirectory(match schedule.MatchConfig) *directory {

@@ -9,10 +9,10 @@ import (
 	"pollen/internal/wire"
 )
 
-// pickFallbackContacts returns members that a newcomer can dial if the
-// coordinators fail before its first introduction. They are public members that
-// trade the pack or, while there are too few, the previous newcomers at their
-// observed addresses. It records member as the latest newcomer.
+// pickFallbackContacts returns contacts that member can dial if the coordinators
+// fail before its first introduction. They are public members that trade the pack
+// or, while there are too few, the latest to register, at their observed
+// addresses. It adds member to recentContacts.
 func (d *directory) pickFallbackContacts(current *catalog.Catalog, member identity.MemberID, observed netip.AddrPort) []wire.Contact {
 	if current == nil || current.Manifest == nil {
 		return nil
@@ -25,9 +25,9 @@ func (d *directory) pickFallbackContacts(current *catalog.Catalog, member identi
 		requester := wire.Contact{Member: member, Route: wire.Route{Reachability: wire.Restricted}}
 		contacts = matcher.PickCandidates(requester, wire.MaxFallbackCount, func(identity.MemberID) bool { return false })
 	}
-	d.newcomers = slices.DeleteFunc(d.newcomers, func(contact wire.Contact) bool { return contact.Member == member })
-	d.newcomers = d.newcomers[:min(len(d.newcomers), wire.MaxFallbackCount)]
-	contacts = append(contacts, d.newcomers...)
-	d.newcomers = slices.Insert(d.newcomers, 0, wire.Contact{Member: member, Route: wire.Route{Public: observed}})
+	d.recentContacts = slices.DeleteFunc(d.recentContacts, func(contact wire.Contact) bool { return contact.Member == member })
+	d.recentContacts = d.recentContacts[:min(len(d.recentContacts), wire.MaxFallbackCount)]
+	contacts = append(contacts, d.recentContacts...)
+	d.recentContacts = slices.Insert(d.recentContacts, 0, wire.Contact{Member: member, Route: wire.Route{Public: observed}})
 	return contacts[:min(len(contacts), wire.MaxFallbackCount)]
 }

@@ -45,11 +45,11 @@ func (o *outbox) closeWhenSent() {
 func (o *outbox) startFlushLocked() {
 	if !o.flushing {
 		o.flushing = true
-		o.tasks.Go(o.flush)
+		o.tasks.Go(o.flushQueue)
 	}
 }
 
-func (o *outbox) flush() {
+func (o *outbox) flushQueue() {
 	for {
 		o.mutex.Lock()
 		messages, closing := o.queue, o.closing

@@ -67,12 +67,12 @@ func (m *Mesh) awaitCandidate(ctx context.Context, content wire.ContentID, skip 
 		sourcesChanged := m.sourcesChanged
 		m.mutex.Unlock()
 		selection := m.prepareSelection(content, skip)
-		if candidate, found := m.takeIntroduced(queue, selection); found {
+		if candidate, found := m.takeFromQueue(queue, selection); found {
 			return candidate, nil
 		}
 		if maximumAge := m.requestIntroductions(queue, selection); maximumAge > 0 {
 			m.requestGossip(content)
-			if candidate, found := m.takeRemembered(selection, maximumAge); found {
+			if candidate, found := m.takeFromAddressBook(selection, maximumAge); found {
 				return candidate, nil
 			}
 		}
@@ -101,20 +101,20 @@ func (m *Mesh) prepareSelection(content wire.ContentID, skip func(identity.Membe
 	return selection{content, report, self, excluded}
 }
 
-// permits is false for a member that entered the address book after prepareSelection.
-func (s selection) permits(member identity.MemberID) bool {
+// isEligible is false for a member that entered the address book after prepareSelection.
+func (s selection) isEligible(member identity.MemberID) bool {
 	isExcluded, isKnown := s.excluded[member]
 	return isKnown && !isExcluded
 }
 
-func (m *Mesh) takeIntroduced(queue *candidateQueue, selection selection) (wire.Contact, bool) {
+func (m *Mesh) takeFromQueue(queue *candidateQueue, selection selection) (wire.Contact, bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if time.Now().After(queue.expires) {
 		queue.members = nil
 	}
 	for index, member := range queue.members {
-		if entry := m.book.entries[member]; entry != nil && selection.permits(member) {
+		if entry := m.book.entries[member]; entry != nil && selection.isEligible(member) {
 			queue.members = slices.Delete(queue.members, index, index+1)
 			return reserveEntry(entry), true
 		}
@@ -122,9 +122,9 @@ func (m *Mesh) takeIntroduced(queue *candidateQueue, selection selection) (wire.
 	return wire.Contact{}, false
 }
 
-// takeRemembered selects from the members in the address book that were heard
+// takeFromAddressBook selects from the members in the address book that were heard
 // of within maximumAge, the recent ones first.
-func (m *Mesh) takeRemembered(selection selection, maximumAge time.Duration) (wire.Contact, bool) {
+func (m *Mesh) takeFromAddressBook(selection selection, maximumAge time.Duration) (wire.Contact, bool) {
 	requester, now := selection.self, time.Now()
 	if selection.content == selection.report.Stream {
 		requester.UploadRate = 0 // An unknown rate is matched randomly, as a stream requires.
@@ -135,7 +135,7 @@ func (m *Mesh) takeRemembered(selection selection, maximumAge time.Duration) (wi
 		candidate, found := m.book.matcher.PickCandidate(requester, func(member identity.MemberID) bool {
 			entry := m.book.entries[member]
 			needsSignal := entry.contact.Route.Reachability != wire.Public && !requester.Route.SharesRouter(entry.contact.Route)
-			return now.Sub(entry.lastSeen) > ageLimit || !selection.permits(member) || !entry.tradesContent(selection.content) ||
+			return now.Sub(entry.lastSeen) > ageLimit || !selection.isEligible(member) || !entry.tradesContent(selection.content) ||
 				(needsSignal && len(m.listSignalPathsLocked(member)) == 0)
 		})
 		if found {
@@ -173,7 +173,7 @@ func (m *Mesh) requestIntroductions(queue *candidateQueue, selection selection) 
 		session.requestCandidates(&selection.report, &wire.CandidateRequest{
 			Content:  selection.content,
 			Count:    schedule.CandidateBatchSize,
-			Excluded: slices.DeleteFunc(slices.Collect(maps.Keys(selection.excluded)), selection.permits),
+			Excluded: slices.DeleteFunc(slices.Collect(maps.Keys(selection.excluded)), selection.isEligible),
 		})
 	}
 	return maximumAge
@@ -198,8 +198,8 @@ func (m *Mesh) acceptIntroductions(answer *wire.Candidates) {
 	})
 }
 
-// rememberFallback adds contacts as old entries, which are used only without a coordinator.
-func (m *Mesh) rememberFallback(contacts []wire.Contact) {
+// addFallbackContacts adds contacts as old entries, which are used only without a coordinator.
+func (m *Mesh) addFallbackContacts(contacts []wire.Contact) {
 	current := m.board.Snapshot().Catalog
 	if current == nil || current.Manifest == nil {
 		return

@@ -74,7 +74,7 @@ func (m *Mesh) listSignalPathsLocked(target identity.MemberID) (paths []func(wir
 
 func (m *Mesh) queueSignal(source wire.Contact) {
 	if !m.board.Snapshot().Catalog.IsRevoked(source.Member) {
-		offerValue(m.signals, source)
+		trySend(m.signals, source)
 	}
 }
 

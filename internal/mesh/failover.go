@@ -47,7 +47,7 @@ func (m *Mesh) registerUntilNetworkChanges(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	networkChanged, result := m.config.Endpoint.NetworkChanged(), make(chan error)
-	go func() { result <- m.stayRegistered(ctx) }()
+	go func() { result <- m.maintainRegistration(ctx) }()
 	select {
 	case err := <-result:
 		return err
@@ -57,7 +57,7 @@ func (m *Mesh) registerUntilNetworkChanges(ctx context.Context) error {
 	}
 }
 
-func (m *Mesh) stayRegistered(ctx context.Context) error {
+func (m *Mesh) maintainRegistration(ctx context.Context) error {
 	hasWarned, timeout := false, firstRegistrationTimeout
 	for failedRoundCount := 0; ctx.Err() == nil; {
 		duration, err := m.tryCoordinators(ctx, &timeout)

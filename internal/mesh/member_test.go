@@ -56,7 +56,7 @@ func newMember(t *testing.T, device *identity.Identity, stateDirectory string) *
 	return m
 }
 
-func (m *testMember) start() *testMember {
+func (m *testMember) startServices() *testMember {
 	m.t.Cleanup(m.sessions.Wait)
 	m.stop = coordinatortest.RunService(m.t, m.config.Endpoint, m.Run)
 	m.sessions.Go(func() {
@@ -76,7 +76,7 @@ func startMembers(t *testing.T, cluster *coordinatortest.Cluster, count int) []*
 	t.Helper()
 	var members []*testMember
 	for index := range identity.MemberID(count) {
-		member := newMember(t, identitytest.NewMember(t, cluster.Authority, index+1, cluster.Addresses...), t.TempDir()).start()
+		member := newMember(t, identitytest.NewMember(t, cluster.Authority, index+1, cluster.Addresses...), t.TempDir()).startServices()
 		coordinatortest.WaitUntil(t, "the member is registered", member.IsRegistered)
 		members = append(members, member)
 	}
@@ -106,10 +106,10 @@ func (m *testMember) dialPartner(partner *testMember) {
 		m.t.Fatal(err)
 	}
 	m.attachPartner(conn)
-	coordinatortest.WaitUntil(m.t, "both have the other's contact", func() bool { return m.remembers(partner) && partner.remembers(m) })
+	coordinatortest.WaitUntil(m.t, "both have the other's contact", func() bool { return m.hasContact(partner) && partner.hasContact(m) })
 }
 
-func (m *testMember) remembers(other *testMember) bool {
+func (m *testMember) hasContact(other *testMember) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.book.entries[other.config.Identity.Member()] != nil

@@ -109,7 +109,7 @@ func (m *Mesh) Run(ctx context.Context) error {
 		if err := m.registerUntilNetworkChanges(ctx); err != nil {
 			return err
 		}
-		m.updateSources(m.book.forgetFailures)
+		m.updateSources(m.book.resetBackoffs)
 	}
 	return nil
 }

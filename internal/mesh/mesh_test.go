@@ -62,7 +62,7 @@ func TestSilentCoordinatorIsBypassedAndThenDropped(t *testing.T) {
 	cluster := coordinatortest.StartCluster(t, 1)
 	partner := startMembers(t, cluster, 1)[0]
 	silent := coordinatortest.Listen(t, identitytest.NewServer(t, cluster.Authority, identity.RoleCoordinator), "127.0.0.1:0")
-	member := newMember(t, identitytest.NewMember(t, cluster.Authority, 2, silent.Address().String()), "").start()
+	member := newMember(t, identitytest.NewMember(t, cluster.Authority, 2, silent.Address().String()), "").startServices()
 	conn, err := silent.Accept(t.Context())
 	if err == nil {
 		err = conn.Send(&wire.Welcome{ObservedAddress: conn.RemoteAddress()})
@@ -103,7 +103,7 @@ func startAfterPublishing(t *testing.T, cluster *coordinatortest.Cluster) *testM
 	cluster.PublishCatalog(0, catalog.Catalog{Sequence: 2, Manifest: testHeader, Budget: 20e6, MemberCount: 200})
 	first := startMembers(t, cluster, 1)[0]
 	coordinatortest.WaitUntil(t, "the pack is published", func() bool { return first.sequence.Load() == 2 })
-	second := newMember(t, identitytest.NewMember(t, cluster.Authority, 2, cluster.Addresses...), "").start()
+	second := newMember(t, identitytest.NewMember(t, cluster.Authority, 2, cluster.Addresses...), "").startServices()
 	coordinatortest.WaitUntil(t, "the member is registered", second.IsRegistered)
 	return second
 }
@@ -124,12 +124,12 @@ func TestRestartDuringAnOutageUsesTheSavedState(t *testing.T) {
 	members[0].expectConnection(2)
 	cluster.Stop(0)
 	members[0].stop()
-	restarted := newMember(t, members[0].config.Identity, members[0].config.StateDirectory).start()
+	restarted := newMember(t, members[0].config.Identity, members[0].config.StateDirectory).startServices()
 	restarted.expectConnection(2)
 	coordinatortest.WaitUntil(t, "the saved catalog is delivered", func() bool { return restarted.sequence.Load() == 5 })
 
 	cluster.Start(0, nil) // It has the catalog of sequence 1.
-	newcomer := newMember(t, identitytest.NewMember(t, cluster.Authority, 3, cluster.Addresses...), "").start()
+	newcomer := newMember(t, identitytest.NewMember(t, cluster.Authority, 3, cluster.Addresses...), "").startServices()
 	coordinatortest.WaitUntil(t, "the coordinator has caught up", func() bool { return newcomer.sequence.Load() == 5 })
 	newcomer.expectConnection(1, 2)
 }
@@ -140,7 +140,7 @@ func TestDamagedStateIsReplaced(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(stateDirectory, stateFileName), []byte("damaged"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	member := newMember(t, identitytest.NewMember(t, cluster.Authority, 1, cluster.Addresses...), stateDirectory).start()
+	member := newMember(t, identitytest.NewMember(t, cluster.Authority, 1, cluster.Addresses...), stateDirectory).startServices()
 	coordinatortest.WaitUntil(t, "the catalog is delivered", func() bool { return member.sequence.Load() == 1 })
 	if New(member.config).board.Snapshot().Catalog == nil {
 		t.Error("the catalog was delivered before it was saved")
@@ -183,7 +183,7 @@ func TestOnlyTheFeedAnnouncesAStream(t *testing.T) {
 	if err := errors.Join(announce(identity.RoleFeed, 2, "newer"), announce(identity.RoleFeed, 1, "older")); err != nil {
 		t.Fatal(err)
 	}
-	late := newMember(t, identitytest.NewMember(t, cluster.Authority, 5, cluster.Addresses[0]), "").start()
+	late := newMember(t, identitytest.NewMember(t, cluster.Authority, 5, cluster.Addresses[0]), "").startServices()
 	for _, member := range append(members, late) {
 		coordinatortest.WaitUntil(t, "the newer announcement arrives", func() bool { return member.stream.Load() == "newer" })
 	}
@@ -270,7 +270,7 @@ func FuzzSavedStateAndPartnerMessages(f *testing.F) {
 				break
 			}
 		}
-		m.takeRemembered(m.prepareSelection(packContent, func(identity.MemberID) bool { return false }), time.Hour)
+		m.takeFromAddressBook(m.prepareSelection(packContent, func(identity.MemberID) bool { return false }), time.Hour)
 		if size := len(m.book.entries); size > addressBookCapacity || size != m.book.matcher.Len() || len(m.board.Snapshot().Documents()) > 0 {
 			t.Errorf("the book has %d entries, its matcher %d, and the documents are %v", size, m.book.matcher.Len(), m.board.Snapshot().Documents())
 		}

@@ -42,12 +42,12 @@ func (m *Mesh) runSession(ctx context.Context, address string, timeout time.Dura
 	}
 	defer conn.Close()
 	endSetup := context.AfterFunc(setupContext, func() { conn.Close() })
-	welcome, err := m.register(conn)
+	welcome, err := m.sendRegistration(conn)
 	if err != nil || !endSetup() {
 		return 0, fmt.Errorf("register within %s: %w", timeout, cmp.Or(setupContext.Err(), err))
 	}
 
-	defer m.rememberFallback(welcome.Fallback)
+	defer m.addFallbackContacts(welcome.Fallback)
 	registered := time.Now()
 	session := &session{conn: conn, estimates: make(chan int64, 1), closed: make(chan struct{})}
 	go func() {
@@ -65,8 +65,8 @@ func (m *Mesh) runSession(ctx context.Context, address string, timeout time.Dura
 	return time.Since(registered), session.err
 }
 
-// register sends Register and accepts documents until Welcome arrives.
-func (m *Mesh) register(conn *transport.Conn) (*wire.Welcome, error) {
+// sendRegistration sends Register and accepts documents until Welcome arrives.
+func (m *Mesh) sendRegistration(conn *transport.Conn) (*wire.Welcome, error) {
 	report, _ := m.describeSelf()
 	if err := conn.Send(&wire.Register{Versions: m.board.Snapshot().Versions, Report: report}); err != nil {
 		return nil, err
@@ -174,7 +174,7 @@ func (m *Mesh) receiveFromCoordinator(session *session) error {
 		case *wire.Reservation:
 			m.setReservation(*message)
 		case *wire.RateEstimate:
-			offerValue(session.estimates, message.BytesPerSecond)
+			trySend(session.estimates, message.BytesPerSecond)
 		}
 		if err != nil {
 			return err
@@ -182,8 +182,8 @@ func (m *Mesh) receiveFromCoordinator(session *session) error {
 	}
 }
 
-// offerValue sends value unless channel is full.
-func offerValue[T any](channel chan<- T, value T) {
+// trySend sends value unless channel is full.
+func trySend[T any](channel chan<- T, value T) {
 	select {
 	case channel <- value:
 	default:
@@ -205,7 +205,7 @@ func (m *Mesh) setSession(current *session) {
 			queue.requested = time.Time{}
 		}
 		if current != nil {
-			m.book.forgetFailures()
+			m.book.resetBackoffs()
 		}
 	})
 }

@@ -143,13 +143,13 @@ func (c *Conn) closeWithCause(cause error) {
 		c.closeCause = cause
 		close(c.done)
 		c.stream.interrupt()
-		go c.linger()
+		go c.drainAndRelease()
 	}
 }
 
-// linger keeps the stream open until the remote node closes. Closing a TCP
+// drainAndRelease keeps the stream open until the remote node closes. Closing a TCP
 // socket with unread input, or a QUIC connection, discards unsent output.
-func (c *Conn) linger() {
+func (c *Conn) drainAndRelease() {
 	defer c.endpoint.removeConn(c)
 	c.receiveMutex.Lock() // An interrupted Receive must return before drain moves the deadline.
 	deadline := time.Now().Add(lingerTimeout)
@@ -175,5 +175,5 @@ func (c *Conn) translateError(err error) error {
 	return err
 }
 
-// joinsMembers reports whether both ends are members.
-func (c *Conn) joinsMembers() bool { return c.flow != nil && c.remote.Role == identity.RoleMember }
+// isBetweenMembers reports whether both ends have the member role.
+func (c *Conn) isBetweenMembers() bool { return c.flow != nil && c.remote.Role == identity.RoleMember }

@@ -140,9 +140,9 @@ func (e *Endpoint) acceptAnswered(conn *Conn, member identity.MemberID) error {
 // dispatchInbound passes a connection that the remote node dialled to Connect or to Accept.
 func (e *Endpoint) dispatchInbound(conn *Conn) {
 	if !conn.isReversed {
-		e.arrivals.deliver(conn.remote.Member, struct{}{})
+		e.arrivals.deliverValue(conn.remote.Member, struct{}{})
 		e.enqueueAccepted(conn)
-	} else if !e.reverseDials.deliver(conn.remote.Member, conn) {
+	} else if !e.reverseDials.deliverValue(conn.remote.Member, conn) {
 		conn.shutDown()
 	}
 }

@@ -84,7 +84,7 @@ func (e *Endpoint) dispatchDatagrams() {
 			if received.kind == kindReady {
 				received.address = convertAddress(source)
 			}
-			e.datagrams.deliver(received.datagramID, received.address)
+			e.datagrams.deliverValue(received.datagramID, received.address)
 		}
 	}
 }

@@ -53,7 +53,7 @@ func (e *Endpoint) requestDialBack(ctx context.Context, coordinator *Conn, port 
 // detectDialBack examines the error of an inbound handshake.
 func (e *Endpoint) detectDialBack(handshakeErr error) {
 	if header, ok := errors.AsType[tls.RecordHeaderError](handshakeErr); ok {
-		e.dialBacks.deliver(header.RecordHeader, struct{}{})
+		e.dialBacks.deliverValue(header.RecordHeader, struct{}{})
 	}
 }
 

@@ -221,11 +221,8 @@ func (e *Endpoint) listConns() []*Conn {
 // convertAddress accepts a *net.TCPAddr or a *net.UDPAddr.
 func convertAddress(address net.Addr) netip.AddrPort {
 	if socketAddress, ok := address.(interface{ AddrPort() netip.AddrPort }); ok {
-		return unmapAddress(socketAddress.AddrPort())
+		mapped := socketAddress.AddrPort()
+		return netip.AddrPortFrom(mapped.Addr().Unmap(), mapped.Port())
 	}
 	return netip.AddrPort{}
-}
-
-func unmapAddress(address netip.AddrPort) netip.AddrPort {
-	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
 }

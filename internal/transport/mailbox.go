@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// A datagram is first repeated after retransmissionInterval, which then grows by half.
+// retransmissionInterval is the first interval of repeatUntilDelivery. Each later one is half as long again.
 const retransmissionInterval = 100 * time.Millisecond
 
 // mailboxes passes values to the goroutines that expect them. The zero value is
@@ -37,8 +37,8 @@ func (m *mailboxes[K, V]) remove(key K) {
 	delete(m.byKey, key)
 }
 
-// deliver reports whether the mailbox for key was open and empty.
-func (m *mailboxes[K, V]) deliver(key K, value V) bool {
+// deliverValue reports whether the mailbox for key was open and empty.
+func (m *mailboxes[K, V]) deliverValue(key K, value V) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	select {

@@ -50,8 +50,8 @@ func (e *Endpoint) monitorNetwork() {
 	var recheckTime time.Time
 	for wait.Sleep(e.ctx, monitorInterval) {
 		current := e.location.Load()
-		verdict := detector.check(time.Now(), e.partnerWriteCount.Load())
-		if verdict == verdictResumed || (verdict != verdictAlive && e.hasMoved(current, verdict == verdictLongSilence)) {
+		traffic := detector.classifyActivity(time.Now(), e.partnerWriteCount.Load())
+		if traffic == activityResumed || (traffic != activityReceiving && e.hasAddressChanged(current, traffic == activityLongIdle)) {
 			e.resetNetwork(current)
 			recheckTime = time.Now().Add(staleMappingLifetime)
 		} else if !recheckTime.IsZero() && time.Now().After(recheckTime) {
@@ -76,8 +76,8 @@ func (e *Endpoint) resetNetwork(stale *location) {
 	e.announceNetworkChange()
 }
 
-// hasMoved compares the local address, and if shouldObserve the external one, with previous.
-func (e *Endpoint) hasMoved(previous *location, shouldObserve bool) bool {
+// hasAddressChanged compares the local address, and if shouldObserve the external one, with previous.
+func (e *Endpoint) hasAddressChanged(previous *location, shouldObserve bool) bool {
 	if !previous.coordinator.IsValid() {
 		return false
 	}
@@ -97,13 +97,14 @@ func (e *Endpoint) hasMoved(previous *location, shouldObserve bool) bool {
 	return view.Addr() != previous.route.UDP.Addr() || (previous.route.Reachability == wire.Punchable && view != previous.route.UDP)
 }
 
-type verdict int
+// activity is the result of one check of the traffic from partners.
+type activity int
 
 const (
-	verdictAlive verdict = iota
-	verdictSilence
-	verdictLongSilence
-	verdictResumed
+	activityReceiving activity = iota
+	activityIdle
+	activityLongIdle
+	activityResumed
 )
 
 // changeDetector suspects the network only while nothing arrives from partners,
@@ -115,8 +116,8 @@ type changeDetector struct {
 	resumeChecksToRun int
 }
 
-// check takes the number of writes received from partners so far.
-func (d *changeDetector) check(now time.Time, writeCount uint64) verdict {
+// classifyActivity takes the number of writes received from partners so far.
+func (d *changeDetector) classifyActivity(now time.Time, writeCount uint64) activity {
 	now = now.Round(0) // The monotonic clock stops during a suspend.
 	d.resumeChecksToRun = max(d.resumeChecksToRun-1, 0)
 	if !d.lastCheck.IsZero() && now.Sub(d.lastCheck) > quicIdleTimeout {
@@ -128,13 +129,13 @@ func (d *changeDetector) check(now time.Time, writeCount uint64) verdict {
 	d.lastCheck, d.lastWriteCount = now, writeCount
 	switch {
 	case d.silentCheckCount == 0:
-		return verdictAlive
+		return activityReceiving
 	case d.resumeChecksToRun > 0:
 		d.resumeChecksToRun = 0
-		return verdictResumed
+		return activityResumed
 	case d.silentCheckCount >= firstObservationCheck && bits.OnesCount(d.silentCheckCount) == 1:
-		return verdictLongSilence
+		return activityLongIdle
 	default:
-		return verdictSilence
+		return activityIdle
 	}
 }

@@ -23,7 +23,7 @@ const (
 	ipv6RouteProbe = "[2001:db8::1]:9"
 )
 
-// location is what a member knows about its place in the network.
+// location is what a member knows about its own addresses.
 type location struct {
 	route       wire.Route
 	coordinator netip.AddrPort
@@ -66,7 +66,7 @@ func (e *Endpoint) classifyRoute(ctx context.Context, coordinator *Conn, otherSe
 		route.IPv6 = netip.AddrPortFrom(source, e.address.Port())
 	}
 	route.Reachability = wire.Restricted
-	views := e.collectViews(ctx, resolveObservers(coordinator.remoteAddress, otherServers))
+	views := e.collectObservedAddresses(ctx, resolveObservers(coordinator.remoteAddress, otherServers))
 	if len(views) > 0 {
 		route.UDP = views[0]
 	}
@@ -118,8 +118,8 @@ func resolveObservers(coordinator netip.AddrPort, otherServers []string) []netip
 	return observers
 }
 
-// collectViews returns the UDP socket's address as the first two observers to answer see it.
-func (e *Endpoint) collectViews(ctx context.Context, observers []netip.AddrPort) (views []netip.AddrPort) {
+// collectObservedAddresses returns the UDP socket's address as the first two observers to answer see it.
+func (e *Endpoint) collectObservedAddresses(ctx context.Context, observers []netip.AddrPort) (views []netip.AddrPort) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	ctx, cancel := context.WithCancel(ctx)

@@ -50,11 +50,11 @@ func TestDialBackReachesOnlyTheRequester(t *testing.T) {
 		_, err := accepted.Receive()
 		result <- err
 	}()
-	member, neighbour := initiated.endpoint, startMembers(t, wire.Public)[0]
+	member, otherMember := initiated.endpoint, startMembers(t, wire.Public)[0]
 	if !member.requestDialBack(t.Context(), initiated, member.Address().Port(), false) {
 		t.Error("the listening port was not reached")
 	}
-	if member.requestDialBack(t.Context(), initiated, neighbour.Address().Port(), true) {
+	if member.requestDialBack(t.Context(), initiated, otherMember.Address().Port(), true) {
 		t.Error("another member's port counted as reachable")
 	}
 	requireNoError(t, initiated.Send(&wire.DialBack{Port: member.Address().Port()}))
@@ -96,28 +96,28 @@ func TestChangedExternalAddressClosesConnections(t *testing.T) {
 }
 
 func TestChangeDetector(t *testing.T) {
-	const alive, silence, long, resumed = verdictAlive, verdictSilence, verdictLongSilence, verdictResumed
+	const alive, silence, long, resumed = activityReceiving, activityIdle, activityLongIdle, activityResumed
 	for name, test := range map[string]struct {
 		jump        time.Duration // before the second check
 		writeCounts []uint64
-		expected    []verdict
+		expected    []activity
 	}{
-		"suspend":                    {10 * time.Minute, []uint64{1, 1, 1}, []verdict{alive, resumed, long}},
-		"suspend with buffered data": {10 * time.Minute, []uint64{1, 2, 2}, []verdict{alive, alive, resumed}},
-		"clock step while trading":   {time.Hour, []uint64{1, 2, 3, 4, 4}, []verdict{alive, alive, alive, alive, silence}},
-		"backward clock step":        {-time.Hour, []uint64{1, 1, 1, 1, 1}, []verdict{alive, silence, long, silence, long}},
+		"suspend":                    {10 * time.Minute, []uint64{1, 1, 1}, []activity{alive, resumed, long}},
+		"suspend with buffered data": {10 * time.Minute, []uint64{1, 2, 2}, []activity{alive, alive, resumed}},
+		"clock step while trading":   {time.Hour, []uint64{1, 2, 3, 4, 4}, []activity{alive, alive, alive, alive, silence}},
+		"backward clock step":        {-time.Hour, []uint64{1, 1, 1, 1, 1}, []activity{alive, silence, long, silence, long}},
 	} {
 		var detector changeDetector
-		var actual []verdict
+		var actual []activity
 		now := time.Now()
 		for index, writeCount := range test.writeCounts {
 			if now = now.Add(monitorInterval); index == 1 {
 				now = now.Add(test.jump)
 			}
-			actual = append(actual, detector.check(now, writeCount))
+			actual = append(actual, detector.classifyActivity(now, writeCount))
 		}
 		if !slices.Equal(actual, test.expected) {
-			t.Errorf("%s: verdicts = %v, expected %v", name, actual, test.expected)
+			t.Errorf("%s: results = %v, expected %v", name, actual, test.expected)
 		}
 	}
 }

@@ -75,7 +75,7 @@ func (c *Conn) sendBatch(messages []wire.Message, hasBlock bool) (err error) {
 	}
 	buffer := getBuffer() // Only now, so that all waiting connections share one.
 	defer bufferPool.Put(buffer)
-	if c.joinsMembers() {
+	if c.isBetweenMembers() {
 		stampFrame := [stampFrameBytes]byte{stampMarker}
 		*buffer = append(*buffer, stampFrame[:]...)
 	}
@@ -86,7 +86,7 @@ func (c *Conn) sendBatch(messages []wire.Message, hasBlock bool) (err error) {
 	}
 	c.sendMutex.Lock()
 	defer c.sendMutex.Unlock()
-	if c.joinsMembers() {
+	if c.isBetweenMembers() {
 		c.flow.WriteStamp((*[uplink.StampBytes]byte)((*buffer)[1:]), ticket)
 	}
 	_, err = c.stream.Write(*buffer)
@@ -133,7 +133,7 @@ type frameReader struct {
 
 // skipStamp consumes the stamp before the next frame, if there is one.
 func (r *frameReader) skipStamp() error {
-	if !r.conn.joinsMembers() {
+	if !r.conn.isBetweenMembers() {
 		return nil
 	}
 	if _, err := io.ReadFull(r.conn.stream, r.lookahead[:1]); err != nil {

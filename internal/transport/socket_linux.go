@@ -46,7 +46,7 @@ func newDirectSocket(socket *net.TCPConn) net.Conn {
 }
 
 func (s *directSocket) Read(buffer []byte) (int, error) {
-	count, err := s.reader.run("read", s.raw.Read, buffer)
+	count, err := s.reader.transferBytes("read", s.raw.Read, buffer)
 	if count == 0 && err == nil && len(buffer) > 0 {
 		err = io.EOF
 	}
@@ -56,23 +56,23 @@ func (s *directSocket) Read(buffer []byte) (int, error) {
 func (s *directSocket) Write(data []byte) (total int, err error) {
 	for total < len(data) && err == nil {
 		var count int
-		count, err = s.writer.run("write", s.raw.Write, data[total:])
+		count, err = s.writer.transferBytes("write", s.raw.Write, data[total:])
 		total += count
 	}
 	return total, err
 }
 
 func (s *directSocket) attemptWrite(descriptor uintptr) (done bool) {
-	return s.writer.invoke(unix.SYS_WRITE, descriptor)
+	return s.writer.invokeSyscall(unix.SYS_WRITE, descriptor)
 }
 
 func (s *directSocket) attemptRead(descriptor uintptr) (done bool) {
-	if !s.reader.invoke(unix.SYS_READ, descriptor) {
+	if !s.reader.invokeSyscall(unix.SYS_READ, descriptor) {
 		s.reader.errno = s.setLowWaterMark(descriptor, max(1, s.records.missingCount))
 		return s.reader.errno != 0
 	}
 	if s.reader.errno == 0 {
-		s.records.scan(s.reader.buffer[:s.reader.count])
+		s.records.scanBytes(s.reader.buffer[:s.reader.count])
 	}
 	return true
 }
@@ -90,16 +90,16 @@ func (s *directSocket) setLowWaterMark(descriptor uintptr, byteCount int) unix.E
 	return errno
 }
 
-// invoke returns false if the call would block.
-func (c *socketCall) invoke(trap, descriptor uintptr) bool {
+// invokeSyscall returns false if the call would block.
+func (c *socketCall) invokeSyscall(trap, descriptor uintptr) bool {
 	for c.errno = unix.EINTR; c.errno == unix.EINTR; {
 		c.count, _, c.errno = unix.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(c.buffer))), uintptr(len(c.buffer)))
 	}
 	return c.errno != unix.EAGAIN
 }
 
-// run makes one successful call. poll waits until the socket is ready.
-func (c *socketCall) run(name string, poll func(func(uintptr) bool) error, buffer []byte) (int, error) {
+// transferBytes makes one successful call. poll waits until the socket is ready.
+func (c *socketCall) transferBytes(name string, poll func(func(uintptr) bool) error, buffer []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.buffer = buffer
@@ -121,7 +121,7 @@ type recordScanner struct {
 	missingCount int // payload bytes of the current record that are still to come
 }
 
-func (r *recordScanner) scan(data []byte) {
+func (r *recordScanner) scanBytes(data []byte) {
 	for len(data) > r.missingCount {
 		data = data[r.missingCount:]
 		count := copy(r.header[r.headerLength:], data)

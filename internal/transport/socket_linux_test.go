@@ -30,7 +30,7 @@ func TestRecordScannerCountsMissingPayloadAtEveryOffset(t *testing.T) {
 		var scanner recordScanner
 		offset := -1
 		for chunk := range slices.Chunk(stream, chunkLength) {
-			scanner.scan(chunk)
+			scanner.scanBytes(chunk)
 			if offset += len(chunk); scanner.missingCount != expected[offset] {
 				t.Fatalf("chunkLength %d, offset %d: missingCount = %d, expected %d", chunkLength, offset, scanner.missingCount, expected[offset])
 			}

@@ -21,7 +21,7 @@ func (s *tcpStream) Write(data []byte) (int, error) {
 	records := getBuffer()
 	defer bufferPool.Put(records)
 	s.batcher.setBatch(records)
-	err := s.encrypt(data)
+	err := s.encryptRecords(data)
 	s.batcher.setBatch(nil)
 	if err == nil {
 		_, err = s.batcher.Write(*records)
@@ -32,9 +32,9 @@ func (s *tcpStream) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// encrypt gives the stamp of a large write its own record. It is then readable
+// encryptRecords gives the stamp of a large write its own record. It is then readable
 // with the first packet, and measures only the queue ahead of the write.
-func (s *tcpStream) encrypt(data []byte) error {
+func (s *tcpStream) encryptRecords(data []byte) error {
 	if len(data) > smallWriteBytes && data[0] == stampMarker {
 		if _, err := s.Conn.Write(data[:stampFrameBytes]); err != nil {
 			return err

@@ -37,8 +37,8 @@ type simulatedLink struct {
 	delays  []time.Duration
 }
 
-// transmit returns the queueing delay of a new block.
-func (l *simulatedLink) transmit() time.Duration {
+// transmitBlock returns the queueing delay of a new block.
+func (l *simulatedLink) transmitBlock() time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := l.pacer.readClock()
@@ -76,7 +76,7 @@ func (l *simulatedLink) runFlow(ctx context.Context, random *rand.Rand) {
 		var stamp [StampBytes]byte
 		sender.WriteStamp(&stamp, ticket)
 		now := l.pacer.readClock()
-		arrival = max(arrival+1, now+l.transmit()+l.roundTrip/2+time.Duration(random.ExpFloat64()*float64(l.noise)))
+		arrival = max(arrival+1, now+l.transmitBlock()+l.roundTrip/2+time.Duration(random.ExpFloat64()*float64(l.noise)))
 		time.AfterFunc(arrival-now, func() {
 			receiver.ReadStamp(&stamp)
 			receiver.WriteStamp(&stamp, Ticket{})

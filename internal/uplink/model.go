@@ -79,8 +79,8 @@ type queueModel struct {
 	previous   sample // decided the previous round
 }
 
-// enqueue adds a write to the queue.
-func (m *queueModel) enqueue(now time.Duration, byteCount int) Ticket {
+// enqueueWrite adds a write to the queue.
+func (m *queueModel) enqueueWrite(now time.Duration, byteCount int) Ticket {
 	ticket := Ticket{round: m.round, offset: m.offset, departure: max(m.emptyAt, now)}
 	m.offset += int64(byteCount)
 	m.emptyAt = ticket.departure + computeDuration(float64(byteCount), m.capacity)

@@ -162,7 +162,7 @@ func (p *Pacer) updateSendRate(now time.Duration, byteCount int) {
 func (p *Pacer) chargeWrite(now time.Duration, byteCount int) Ticket {
 	p.chargeLimit(now, float64(byteCount)*(1+headerShare)+writeOverheadBytes+float64(p.receivedBytes.Swap(0))*acknowledgementShare)
 	p.updateSendRate(now, byteCount)
-	return p.model.enqueue(now, byteCount)
+	return p.model.enqueueWrite(now, byteCount)
 }
 
 func (p *Pacer) chargeLimit(now time.Duration, wireBytes float64) {

@@ -92,7 +92,7 @@ func (l *delayLine) close() {
 	}
 }
 
-func (l *delayLine) run(ctx context.Context, start time.Time) error {
+func (l *delayLine) forwardPackets(ctx context.Context, start time.Time) error {
 	group, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, l.close)
 	for _, queue := range l.queues {

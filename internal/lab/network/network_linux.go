@@ -78,11 +78,11 @@ func (n *Network) configureNamespace() error {
 		mtu = n.maxPacketSize
 	}
 	var commands batch
-	commands.add("link set lo up mtu %d gso_max_size %d", mtu, n.maxPacketSize)
+	commands.addCommand("link set lo up mtu %d gso_max_size %d", mtu, n.maxPacketSize)
 	for _, node := range n.nodes {
-		commands.add("route add local %v dev lo", n.topology.Address(node).Addr())
+		commands.addCommand("route add local %v dev lo", n.topology.Address(node).Addr())
 	}
-	if err := commands.run("ip"); err != nil {
+	if err := commands.runProgram("ip"); err != nil {
 		return err
 	}
 	if err := os.WriteFile("/proc/sys/net/ipv4/tcp_congestion_control", []byte(settings.CongestionControl), 0); err != nil {
@@ -110,7 +110,7 @@ func (n *Network) configureHost(machine int) error {
 	for _, device := range n.devices {
 		commands.addRedirect(device, "egress", uploadDevice)
 	}
-	return commands.run("tc")
+	return commands.runProgram("tc")
 }
 
 // configureIngress chains the delay line and the download queues.
@@ -141,7 +141,7 @@ func (n *Network) configureIngress() (err error) {
 		}
 		appendStage(downloadDevice)
 	}
-	return commands.run("tc")
+	return commands.runProgram("tc")
 }
 
 // Run forwards delayed packets until ctx is done. Faults are timed from start.
@@ -149,7 +149,7 @@ func (n *Network) Run(ctx context.Context, start time.Time) error {
 	if n.delayLine == nil {
 		return nil
 	}
-	return n.delayLine.run(ctx, start)
+	return n.delayLine.forwardPackets(ctx, start)
 }
 
 // Close undoes Create.
@@ -199,11 +199,11 @@ func addQueueDevice(name string) error {
 // batch is a list of commands for one invocation of ip or tc.
 type batch struct{ lines []string }
 
-func (b *batch) add(format string, arguments ...any) {
+func (b *batch) addCommand(format string, arguments ...any) {
 	b.lines = append(b.lines, fmt.Sprintf(format, arguments...)+"\n")
 }
 
-func (b *batch) run(program string) error {
+func (b *batch) runProgram(program string) error {
 	command := exec.Command(program, "-batch", "-")
 	command.Stdin = strings.NewReader(strings.Join(b.lines, ""))
 	if output, err := command.CombinedOutput(); err != nil {

@@ -55,37 +55,44 @@ func (n *Network) addDownloadQueues() error {
 func (n *Network) addQueues(device string, keyOffset int, getRate func(*scenario.Member) float64) error {
 	var commands batch
 	filter := "filter add dev " + device + " parent 1: prio 1 protocol ip"
-	commands.add("qdisc add dev %s root handle 1: htb default %x", device, otherClass)
-	commands.add("%s handle 2: u32 divisor 256", filter)
-	commands.add("%s u32 ht 800:: match u32 0 0 hashkey mask %#08x at %d link 2:", filter, 0xff0000>>(keyOffset%4*8), keyOffset/4*4)
-	n.addClass(&commands, device, otherClass, unlimitedRate)
+	commands.addCommand("qdisc add dev %s root handle 1: htb default %x", device, otherClass)
+	commands.addCommand("%s handle 2: u32 divisor 256", filter)
+	commands.addCommand("%s u32 ht 800:: match u32 0 0 hashkey mask %#08x at %d link 2:", filter, 0xff0000>>(keyOffset%4*8), keyOffset/4*4)
+	n.setClass(&commands, device, otherClass, unlimitedRate)
 	for _, node := range n.nodes {
 		port, rate := n.topology.Address(node).Port(), unlimitedRate
 		if node.Role == scenario.RoleMember && n.plan.Scenario.Network.Shaped {
 			rate = min(rate, getRate(&n.plan.Members[node.Index]))
 		}
-		n.addClass(&commands, device, port, rate)
-		commands.add("%s u32 ht 2:%x: match u16 %d 0xffff at %d flowid 1:%x", filter, port&0xff, port, keyOffset, port)
+		n.setClass(&commands, device, port, rate)
+		commands.addCommand("%s u32 ht 2:%x: match u16 %d 0xffff at %d flowid 1:%x", filter, port&0xff, port, keyOffset, port)
 	}
-	return commands.run("tc")
+	return commands.runProgram("tc")
 }
 
-// addClass adds a tail-drop queue that drains at rate bytes per second.
+// LimitUpload shapes a local server like a member with the given rate in bytes per second.
+func (n *Network) LimitUpload(server scenario.Node, rate float64) error {
+	var commands batch
+	n.setClass(&commands, n.queueDevice, n.topology.Address(server).Port(), rate)
+	return commands.runProgram("tc")
+}
+
+// setClass adds or replaces a tail-drop queue that drains at rate bytes per second.
 // Acknowledgements wait in it like data, as they do in a home router.
-func (n *Network) addClass(commands *batch, device string, class uint16, rate float64) {
+func (n *Network) setClass(commands *batch, device string, class uint16, rate float64) {
 	burst := max(2*n.maxPacketSize, int(rate*burstDuration.Seconds()))
 	limit := max(4*n.maxPacketSize, int(min(1e9, rate*time.Duration(n.plan.Scenario.Network.Queue).Seconds())))
-	commands.add("class add dev %s parent 1: classid 1:%x htb rate %.0fbit burst %d cburst %d quantum %d",
+	commands.addCommand("class replace dev %s parent 1: classid 1:%x htb rate %.0fbit burst %d cburst %d quantum %d",
 		device, class, 8*rate, burst, burst, n.maxPacketSize)
-	commands.add("qdisc add dev %s parent 1:%x handle %x: bfifo limit %d", device, class, class, limit)
+	commands.addCommand("qdisc replace dev %s parent 1:%x handle %x: bfifo limit %d", device, class, class, limit)
 }
 
 // addRedirect passes the packets from or to a node's port through target.
 // direction is "ingress" or "egress".
 func (b *batch) addRedirect(device, direction, target string) {
-	b.add("qdisc replace dev %s clsact", device)
+	b.addCommand("qdisc replace dev %s clsact", device)
 	for _, offset := range []int{sourcePortOffset, destinationPortOffset} {
-		b.add("filter add dev %s %s prio %d protocol ip u32 match u16 %d %#x at %d action mirred egress redirect dev %s",
+		b.addCommand("filter add dev %s %s prio %d protocol ip u32 match u16 %d %#x at %d action mirred egress redirect dev %s",
 			device, direction, redirectPriority, firstPort, 0x10000-portCount, offset, target)
 	}
 }
@@ -102,10 +109,10 @@ func removeRedirects(device string) error {
 			return fmt.Errorf("list the filters of %s: %w", device, err)
 		}
 		if slices.ContainsFunc(filters, func(filter netlink.Filter) bool { return filter.Attrs().Priority == redirectPriority }) {
-			commands.add("filter delete dev %s %s prio %d", device, direction, redirectPriority)
+			commands.addCommand("filter delete dev %s %s prio %d", device, direction, redirectPriority)
 		}
 	}
-	return commands.run("tc")
+	return commands.runProgram("tc")
 }
 
 // ReadCounters returns the bytes that have left each node's upload queue, link

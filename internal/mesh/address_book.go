@@ -18,7 +18,7 @@ const (
 	redialDelay = time.Second
 )
 
-// bookEntry is what a member remembers about another.
+// bookEntry is what a member hasContact about another.
 type bookEntry struct {
 	contact wire.Contact
 	// contents are the last two that the member was seen trading: a pack and a stream.
@@ -88,8 +88,8 @@ func (b *addressBook) recordAttempt(member identity.MemberID, succeeded bool, no
 	}
 }
 
-// forgetFailures is for when the failures may have been the local network's.
-func (b *addressBook) forgetFailures() {
+// resetBackoffs is for when the failures may have been the local network's.
+func (b *addressBook) resetBackoffs() {
 	for _, entry := range b.entries {
 		if entry.failureCount > 0 {
 			entry.failureCount, entry.retryAt = 0, time.Time{}
