@@ -61,7 +61,7 @@ func (m *machine) newNode(id scenario.Node) *node {
 	if m.Verbose && n.arguments[0] == m.PollenPath {
 		n.arguments = append(n.arguments, "--verbose")
 	}
-	n.arguments = m.network.PlaceCommand(id, n.arguments)
+	n.arguments = m.network.AddNetworkArguments(id, n.arguments)
 	if n.member != nil {
 		// Outside the lab, members take no CPU time from servers or from the network.
 		n.arguments = append([]string{"nice", "-n", "10"}, n.arguments...)

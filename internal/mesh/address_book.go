@@ -18,7 +18,7 @@ const (
 	redialDelay = time.Second
 )
 
-// bookEntry is what a member hasContact about another.
+// bookEntry is the stored contact and retry state of one member.
 type bookEntry struct {
 	contact wire.Contact
 	// contents are the last two that the member was seen trading: a pack and a stream.
@@ -32,7 +32,7 @@ func (e *bookEntry) tradesContent(content wire.ContentID) bool {
 	return e.contents[0] == content || e.contents[1] == content
 }
 
-// addressBook holds the members heard of most recently. It selects among them
+// addressBook holds the members seen most recently. It selects among them
 // with the coordinator's matcher, so the policy is the same during an outage.
 type addressBook struct {
 	entries map[identity.MemberID]*bookEntry
@@ -88,7 +88,7 @@ func (b *addressBook) recordAttempt(member identity.MemberID, succeeded bool, no
 	}
 }
 
-// resetBackoffs is for when the failures may have been the local network's.
+// resetBackoffs clears the retry delays after failures that the local network may have caused.
 func (b *addressBook) resetBackoffs() {
 	for _, entry := range b.entries {
 		if entry.failureCount > 0 {

@@ -122,8 +122,8 @@ func (m *Mesh) takeFromQueue(queue *candidateQueue, selection selection) (wire.C
 	return wire.Contact{}, false
 }
 
-// takeFromAddressBook selects from the members in the address book that were heard
-// of within maximumAge, the recent ones first.
+// takeFromAddressBook selects from the members in the address book that were
+// seen within maximumAge, the recent ones first.
 func (m *Mesh) takeFromAddressBook(selection selection, maximumAge time.Duration) (wire.Contact, bool) {
 	requester, now := selection.self, time.Now()
 	if selection.content == selection.report.Stream {

@@ -52,13 +52,13 @@ func answerDatagrams(socket *net.UDPConn, buildAnswer func(request []byte) []byt
 }
 
 // expectMapping maps and unmaps port 7400, and compares what the gateway was asked.
-func expectMapping(t *testing.T, requests chan string, expectedPort func(uint16) bool, expectedRequests ...string) {
+func expectMapping(t *testing.T, requests chan string, isExpectedPort func(uint16) bool, expectedRequests ...string) {
 	t.Helper()
 	ctx, cancel := context.WithCancel(t.Context())
 	mapping, err := Add(ctx, 7400)
 	cancel()
 	requireNoError(t, err)
-	if !expectedPort(mapping.ExternalPort()) {
+	if !isExpectedPort(mapping.ExternalPort()) {
 		t.Errorf("unexpected external port %d", mapping.ExternalPort())
 	}
 	requireNoError(t, mapping.Maintain(ctx))

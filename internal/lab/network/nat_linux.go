@@ -98,8 +98,8 @@ func (r *Routers) FindRouter(node scenario.Node) *Router {
 	return r.byNumber[r.network.plan.Members[node.Index].Router]
 }
 
-// PlaceCommand completes the command line of node with its namespace and its listening address.
-func (r *Routers) PlaceCommand(node scenario.Node, arguments []string) []string {
+// AddNetworkArguments completes the command line of node with its namespace and its listening address.
+func (r *Routers) AddNetworkArguments(node scenario.Node, arguments []string) []string {
 	address := r.network.topology.Address(node)
 	if router := r.FindRouter(node); router != nil {
 		return append(router.Home.WrapCommand(arguments...), "--listen", fmt.Sprint(":", address.Port()))

@@ -26,7 +26,7 @@ const (
 )
 
 // Topology assigns every node a machine and an address. Servers and members
-// are each dealt round-robin over the machines.
+// are each assigned round-robin to the machines.
 //
 // On several machines a node has its machine's IP address and is identified by
 // its port. In a private namespace it also has an IP address of its own, whose
