@@ -34,8 +34,8 @@ type link struct {
 	isClosed      bool
 }
 
-// open returns false if the viewer refuses the partner.
-func (l *link) open(isInbound bool) bool {
+// openSession returns false if the viewer refuses the partner.
+func (l *link) openSession(isInbound bool) bool {
 	if l.partner = l.owner.picker.AddPartner(isInbound); l.partner == nil {
 		return false
 	}
@@ -48,7 +48,7 @@ func (l *link) open(isInbound bool) bool {
 	return true
 }
 
-func (l *link) retire() {
+func (l *link) retirePartner() {
 	if l.partner != nil {
 		l.partner.Remove()
 		l.partner = nil
@@ -56,12 +56,12 @@ func (l *link) retire() {
 }
 
 func (l *link) close() {
-	l.retire()
+	l.retirePartner()
 	if l.swaps != nil {
 		l.releasePieces(l.swaps.Awaited())
 	}
 	if l.remote != nil {
-		l.send(message{kind: kindClose}, controlBytes)
+		l.sendMessage(message{kind: kindClose}, controlBytes)
 	}
 	l.isClosed = true
 }
@@ -72,9 +72,9 @@ func (l *link) releasePieces(swaps []swap.Swap) {
 	}
 }
 
-// send lets everything but a piece overtake the pieces of other connections, as the
+// sendMessage lets everything but a piece overtake the pieces of other connections, as the
 // product's pacer does.
-func (l *link) send(m message, byteCount float64) {
+func (l *link) sendMessage(m message, byteCount float64) {
 	v := l.owner
 	departure := v.chargeUplink(byteCount)
 	if m.kind != kindPiece {
@@ -88,7 +88,7 @@ func (l *link) send(m message, byteCount float64) {
 func (l *link) handleMessage(m message) {
 	switch m.kind {
 	case kindAccept:
-		if l.remote = m.source; !l.open(false) {
+		if l.remote = m.source; !l.openSession(false) {
 			l.close()
 		}
 	case kindAnnouncement:
@@ -117,7 +117,7 @@ func (l *link) handleControl(control wire.Message) (err error) {
 		l.retryAt = l.owner.now + l.owner.parameters.RetryInterval
 	case *wire.Goodbye:
 		err = l.swaps.HandleGoodbye(control)
-		l.retire()
+		l.retirePartner()
 	}
 	return err
 }
@@ -145,7 +145,7 @@ func (l *link) runRound() {
 		return
 	}
 	if l.partner != nil && l.partner.ShouldRetire() {
-		l.retire()
+		l.retirePartner()
 	}
 	if l.partner != nil {
 		l.requestPieces()
@@ -156,7 +156,7 @@ func (l *link) runRound() {
 	}
 	if checkpoint, ok := l.swaps.Checkpoint(); ok {
 		for _, control := range l.swaps.Commit(checkpoint) {
-			l.send(message{kind: kindControl, control: control}, controlBytes)
+			l.sendMessage(message{kind: kindControl, control: control}, controlBytes)
 		}
 	}
 	l.sendPieces()
@@ -198,10 +198,10 @@ func (l *link) announceHoldings() {
 		return
 	}
 	if v.isFreeRider() {
-		announcement = v.origin.everything
+		announcement = v.fullAnnouncement
 	}
 	v.announcementCount++
-	l.send(message{kind: kindAnnouncement, announcement: announcement}, controlBytes)
+	l.sendMessage(message{kind: kindAnnouncement, announcement: announcement}, controlBytes)
 }
 
 func (l *link) sendPieces() {
@@ -213,7 +213,7 @@ func (l *link) sendPieces() {
 		l.lastPieceStart = v.uplinkFreeAt
 		l.balance++
 		v.measurements.MaxPairImbalance = max(v.measurements.MaxPairImbalance, l.balance)
-		l.send(message{kind: kindPiece}, v.stream.PieceCost())
+		l.sendMessage(message{kind: kindPiece}, v.stream.PieceCost())
 	}
 }
 

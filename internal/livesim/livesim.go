@@ -19,6 +19,7 @@ import (
 	"sync"
 	"time"
 
+	"pollen/internal/bitmap"
 	"pollen/internal/live"
 	"pollen/internal/report"
 	"pollen/internal/scenario"
@@ -46,7 +47,11 @@ type world struct {
 	now     time.Duration
 	viewers []*viewer
 	shards  []*shard
-	origin  *origin
+	origins []*origin
+	// publishedCount is the number of chunks that the origins have.
+	publishedCount int
+	// fullAnnouncement lists all pieces of the unexpired chunks, for free riders.
+	fullAnnouncement *schedule.LiveAnnouncement
 	// listed holds the viewers that coordinators introduce.
 	listed []*viewer
 }
@@ -65,14 +70,30 @@ func Run(ctx context.Context, plan *scenario.Plan) (*report.Measurements, error)
 			listedAt = w.now
 			w.listViewers()
 		}
-		w.origin.runTick()
-		var group sync.WaitGroup
-		for _, s := range w.shards {
-			group.Go(s.runTick)
-		}
-		group.Wait()
+		w.runTick()
 	}
 	return w.collectMeasurements(), nil
+}
+
+func (w *world) runTick() {
+	w.publishChunks()
+	for _, o := range w.origins {
+		o.refillCredit()
+	}
+	for _, s := range w.shards {
+		for _, m := range s.originOutbox {
+			m.sender.origin.handleMessage(m)
+		}
+		s.originOutbox = s.originOutbox[:0]
+	}
+	for _, o := range w.origins {
+		o.dealPieces()
+	}
+	var group sync.WaitGroup
+	for _, s := range w.shards {
+		group.Go(s.runViewers)
+	}
+	group.Wait()
 }
 
 func newWorld(plan *scenario.Plan) (*world, error) {
@@ -88,7 +109,11 @@ func newWorld(plan *scenario.Plan) (*world, error) {
 		w.parameters.Ramp = 0
 	}
 	w.planChunks()
-	w.origin = newOrigin(w)
+	w.fullAnnouncement = &schedule.LiveAnnouncement{}
+	random := rand.New(plan.Scenario.NewSource("live/origin"))
+	for range plan.Scenario.Origin.Count {
+		w.origins = append(w.origins, newOrigin(w, random))
+	}
 	for index := range plan.Members {
 		if !plan.Members[index].Viewer {
 			continue
@@ -104,8 +129,8 @@ func newWorld(plan *scenario.Plan) (*world, error) {
 // checkModelled refuses a scenario of which a part would be silently ignored.
 func checkModelled(plan *scenario.Plan) error {
 	s := plan.Scenario
-	if s.HasPack() || s.HasNAT() || s.Origin.Count > 1 {
-		return errors.New(`the live simulation models neither a pack, NAT nor several origins; use "pollen-lab run"`)
+	if s.HasPack() || s.HasNAT() {
+		return errors.New(`the live simulation models neither a pack nor NAT; use "pollen-lab run"`)
 	}
 	for _, misbehavior := range s.Misbehavior {
 		if misbehavior.Kind != scenario.FreeRider {
@@ -139,13 +164,28 @@ func (w *world) planChunks() {
 	}
 }
 
+func (w *world) publishChunks() {
+	for ; w.publishedCount < len(w.chunks) && w.chunks[w.publishedCount].Published <= w.now; w.publishedCount++ {
+		chunk := w.chunks[w.publishedCount]
+		for _, o := range w.origins {
+			o.seeder.AddChunk(chunk)
+		}
+		newest := []schedule.LiveHolding{{Sequence: chunk.Sequence, Pieces: bitmap.NewFull(2 * chunk.DataPieceCount)}}
+		older := w.fullAnnouncement.Holdings
+		older = older[:min(len(older), int(w.stream.Deadline/w.stream.ChunkDuration))]
+		w.fullAnnouncement = &schedule.LiveAnnouncement{Holdings: slices.Concat(newest, older)}
+	}
+}
+
 func (w *world) listViewers() {
 	w.listed = slices.DeleteFunc(append(w.listed[:0], w.viewers...), func(v *viewer) bool { return v.listedUntil <= w.now })
 }
 
 func (w *world) collectMeasurements() *report.Measurements {
 	total := &report.Measurements{Mode: report.ModeSimulated}
-	total.Merge(&w.origin.measurements)
+	for _, o := range w.origins {
+		total.Merge(&o.measurements)
+	}
 	for _, s := range w.shards {
 		total.Merge(s.collectMeasurements())
 	}

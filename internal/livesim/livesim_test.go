@@ -16,7 +16,7 @@ origin = { budget = "4Mbit/s" }
 network = { round_trip = "50ms", rate_scale = 0.34 }
 `
 
-func simulate(tb testing.TB, overrides ...string) (*report.Summary, *report.Measurements) {
+func runSimulation(tb testing.TB, overrides ...string) (*report.Summary, *report.Measurements) {
 	tb.Helper()
 	if testing.Short() {
 		tb.Skip("simulations are skipped with -short")
@@ -38,8 +38,8 @@ func simulate(tb testing.TB, overrides ...string) (*report.Summary, *report.Meas
 
 func TestPacingKeepsSlowerViewersOnTime(t *testing.T) {
 	t.Parallel()
-	paced, _ := simulate(t)
-	unpaced, _ := simulate(t, "policy.live_pacing=false")
+	paced, _ := runSimulation(t)
+	unpaced, _ := runSimulation(t, "policy.live_pacing=false")
 	if paced.OnTimeShare < 0.995 || unpaced.OnTimeShare >= paced.OnTimeShare {
 		t.Errorf("on time: %v with pacing and %v without, expected 0.995 and less", paced.OnTimeShare, unpaced.OnTimeShare)
 	}
@@ -47,17 +47,25 @@ func TestPacingKeepsSlowerViewersOnTime(t *testing.T) {
 
 func TestFreeRidersNeitherWatchNorHarm(t *testing.T) {
 	t.Parallel()
-	summary, _ := simulate(t, `misbehavior=[{kind="free-rider",share=0.1}]`, `faults=[{kind="crash",share=0.1,start="30s",permanent=true}]`)
+	summary, _ := runSimulation(t, `misbehavior=[{kind="free-rider",share=0.1}]`, `faults=[{kind="crash",share=0.1,start="30s",permanent=true}]`)
 	if freeRiders := summary.Behaviors[0]; freeRiders.OnTimeShareAll >= 0.05 || summary.OnTimeShare < 0.99 {
 		t.Errorf("on time: free riders %v, honest viewers %v; expected below 0.05 and at least 0.99", freeRiders.OnTimeShareAll, summary.OnTimeShare)
+	}
+}
+
+func TestSeveralOriginsShareTheBudget(t *testing.T) {
+	t.Parallel()
+	summary, _ := runSimulation(t, "origin.count=4")
+	if summary.OnTimeShare < 0.995 {
+		t.Errorf("on-time share %v, expected at least 0.995", summary.OnTimeShare)
 	}
 }
 
 func TestSeedReproducesARunOfSeveralShards(t *testing.T) {
 	t.Parallel()
 	overrides := []string{"members=600", "live.pre_roll=0s", "live.duration=4s", "origin.budget=20MB/s"}
-	_, first := simulate(t, overrides...)
-	if _, second := simulate(t, overrides...); !reflect.DeepEqual(first, second) || first.Details["traded_pieces"] == 0 {
+	_, first := runSimulation(t, overrides...)
+	if _, second := runSimulation(t, overrides...); !reflect.DeepEqual(first, second) || first.Details["traded_pieces"] == 0 {
 		t.Errorf("two runs differ or are empty: %v and %v", first.Details, second.Details)
 	}
 }
@@ -74,6 +82,6 @@ func TestUnmodelledFaultIsRefused(t *testing.T) {
 
 func BenchmarkRun(b *testing.B) {
 	for b.Loop() {
-		simulate(b, "members=1000", "live.bitrate=3Mbit/s", "network.rate_scale=1", "origin.budget=5MB/s", "live.pre_roll=8s")
+		runSimulation(b, "members=1000", "live.bitrate=3Mbit/s", "network.rate_scale=1", "origin.budget=5MB/s", "live.pre_roll=8s")
 	}
 }

@@ -2,9 +2,7 @@ package livesim
 
 import (
 	"math/rand/v2"
-	"slices"
 
-	"pollen/internal/bitmap"
 	"pollen/internal/budget"
 	"pollen/internal/identity"
 	"pollen/internal/live"
@@ -12,9 +10,10 @@ import (
 	"pollen/internal/schedule"
 )
 
-// The egress, in bytes, of the origin and of a coordinator that shares its budget.
+// The egress, in bytes, of an origin and of a coordinator that shares its budget.
 const (
-	joinBytes            = 6000 // two handshakes and the catalog
+	originJoinBytes      = 2000 // a handshake and the stream's description
+	coordinatorJoinBytes = 4000 // a handshake and the catalog
 	introductionBytes    = 60
 	probeBytes           = 200
 	acknowledgementBytes = 66
@@ -29,49 +28,45 @@ const (
 	originIntroduction
 )
 
-// originMessage reaches the origin in the next tick.
+// originMessage reaches the sender's origin in the next tick.
 type originMessage struct {
 	kind   originMessageKind
 	sender *viewer
 	demand schedule.LiveDemand
 }
 
+// origin serves the viewers that prefer it, from an equal share of the budget.
 type origin struct {
 	*world
 	seeder     *schedule.LiveSeeder
 	joined     map[identity.MemberID]*viewer
 	refillRate float64
 	// credit is the unspent budget in bytes. Control traffic can make it negative.
-	credit         float64
-	publishedCount int
-	// everything announces all pieces of the unexpired chunks, for free riders.
-	everything   *schedule.LiveAnnouncement
+	credit       float64
 	measurements report.Measurements
 }
 
-func newOrigin(w *world) *origin {
+func newOrigin(w *world, random *rand.Rand) *origin {
+	share := 1 / float64(w.plan.Scenario.Origin.Count)
 	o := &origin{
 		world:      w,
-		seeder:     schedule.NewLiveSeeder(w.parameters, rand.New(w.plan.Scenario.NewSource("live/origin"))),
+		seeder:     schedule.NewLiveSeeder(w.parameters, random),
 		joined:     map[identity.MemberID]*viewer{},
-		refillRate: budget.ComputeLimits(int64(w.plan.Scenario.BudgetRate())).RefillRate,
-		everything: &schedule.LiveAnnouncement{},
+		refillRate: budget.ComputeLimits(int64(share * w.plan.Scenario.BudgetRate())).RefillRate,
 	}
-	o.seeder.SetBudget(o.refillRate/w.stream.PieceCost(), 1)
+	o.seeder.SetBudget(o.refillRate/w.stream.PieceCost(), share)
 	return o
 }
 
-func (o *origin) runTick() {
-	seconds, pieceCost := o.parameters.RoundInterval.Seconds(), o.stream.PieceCost()
-	o.credit = min(o.credit, pieceCost) + o.refillRate*seconds
+// refillCredit adds the budget of one tick, less the replies to clock probes.
+func (o *origin) refillCredit() {
+	seconds := o.parameters.RoundInterval.Seconds()
+	o.credit = min(o.credit, o.stream.PieceCost()) + o.refillRate*seconds
 	o.spendBytes(float64(len(o.joined)) * probeBytes * seconds / live.MaxProbeInterval.Seconds())
-	o.publishChunks()
-	for _, s := range o.shards {
-		for _, m := range s.toOrigin {
-			o.handleMessage(m)
-		}
-		s.toOrigin = s.toOrigin[:0]
-	}
+}
+
+func (o *origin) dealPieces() {
+	pieceCost := o.stream.PieceCost()
 	for o.credit >= pieceCost {
 		deal, ok := o.seeder.Next(o.now)
 		if !ok {
@@ -86,16 +81,6 @@ func (o *origin) runTick() {
 	}
 }
 
-func (o *origin) publishChunks() {
-	for ; o.publishedCount < len(o.chunks) && o.chunks[o.publishedCount].Published <= o.now; o.publishedCount++ {
-		chunk := o.chunks[o.publishedCount]
-		o.seeder.AddChunk(chunk)
-		newest := []schedule.LiveHolding{{Sequence: chunk.Sequence, Pieces: bitmap.NewFull(2 * chunk.DataPieceCount)}}
-		older := o.everything.Holdings[:min(len(o.everything.Holdings), int(o.stream.Deadline/o.stream.ChunkDuration))]
-		o.everything = &schedule.LiveAnnouncement{Holdings: slices.Concat(newest, older)}
-	}
-}
-
 func (o *origin) handleMessage(m originMessage) {
 	member := m.sender.member.ID()
 	switch m.kind {
@@ -103,19 +88,24 @@ func (o *origin) handleMessage(m originMessage) {
 		o.joined[member] = m.sender
 		o.seeder.RemoveViewer(member)
 		o.seeder.AddViewer(member)
-		o.spendBytes(joinBytes)
+		o.spendBytes(originJoinBytes)
+		o.spendCoordinatorBytes(coordinatorJoinBytes)
 	case originDemand:
 		o.seeder.SetDemand(member, m.demand)
 		o.spendBytes(acknowledgementBytes)
 	case originReceipt:
 		o.seeder.Acknowledge(o.now, member)
 	case originIntroduction:
-		o.credit -= introductionBytes
-		o.measurements.CoordinatorBytes += introductionBytes
+		o.spendCoordinatorBytes(introductionBytes)
 	}
 }
 
 func (o *origin) spendBytes(byteCount float64) {
 	o.credit -= byteCount
 	o.measurements.OriginBytes += int64(byteCount)
+}
+
+func (o *origin) spendCoordinatorBytes(byteCount float64) {
+	o.credit -= byteCount
+	o.measurements.CoordinatorBytes += int64(byteCount)
 }

@@ -41,8 +41,8 @@ type shard struct {
 	members []*viewer
 	// outboxes holds, by parity of the tick and by target shard, the messages sent in
 	// that tick. The target shard empties them in the next one.
-	outboxes [2][][]message
-	toOrigin []originMessage
+	outboxes     [2][][]message
+	originOutbox []originMessage
 
 	measurements                                              report.Measurements
 	pieceCount, declineCount, announcementCount, timeoutCount int
@@ -58,7 +58,10 @@ func newShard(w *world) *shard {
 }
 
 func (s *shard) addViewer(member *scenario.Member) *viewer {
-	v := &viewer{shard: s, member: member, played: make([]time.Duration, len(s.publications)), outcome: report.Outcome{Member: member.Index}}
+	v := &viewer{
+		shard: s, member: member, origin: s.origins[member.Index%len(s.origins)],
+		played: make([]time.Duration, len(s.publications)), outcome: report.Outcome{Member: member.Index},
+	}
 	s.members = append(s.members, v)
 	return v
 }
@@ -68,7 +71,7 @@ func (s *shard) postMessage(m message) {
 	*outbox = append(*outbox, m)
 }
 
-func (s *shard) runTick() {
+func (s *shard) runViewers() {
 	for _, sender := range s.shards {
 		outbox := &sender.outboxes[(s.tick+1)%2][s.index]
 		for _, m := range *outbox {

@@ -27,6 +27,7 @@ const (
 type viewer struct {
 	*shard
 	member *scenario.Member
+	origin *origin
 	inbox  []message
 	// picker is nil while the member is offline.
 	picker       *schedule.LivePicker
@@ -47,11 +48,11 @@ func (v *viewer) isOnline() bool {
 
 func (v *viewer) runRound() {
 	if !v.isOnline() {
-		v.crash()
+		v.discardState()
 		return
 	}
 	if v.picker == nil {
-		v.join()
+		v.joinStream()
 	}
 	v.picker.Advance(v.now)
 	v.picker.SetBacklog(v.countWaiters())
@@ -68,18 +69,18 @@ func (v *viewer) runRound() {
 	v.links = slices.DeleteFunc(v.links, func(l *link) bool { return l.isClosed })
 	v.fillVacancies()
 	if demand, isDue := v.picker.PollDemand(); isDue {
-		v.tellOrigin(originDemand, demand)
+		v.notifyOrigin(originDemand, demand)
 	}
 	if v.listedUntil = 0; v.picker.IsActive() {
 		v.listedUntil = v.now + listingTimeout
 	}
-	if v.isFreeRider() && v.origin.publishedCount > 0 {
-		// In its favour, it has one piece of every chunk for nothing.
-		v.picker.MarkHeld(v.chunks[v.origin.publishedCount-1], 0)
+	if v.isFreeRider() && v.publishedCount > 0 {
+		// The model favors a free rider: it always holds one piece of the newest chunk.
+		v.picker.MarkHeld(v.chunks[v.publishedCount-1], 0)
 	}
 }
 
-func (v *viewer) join() {
+func (v *viewer) joinStream() {
 	parameters := v.parameters
 	if v.isFreeRider() {
 		parameters.Ramp, parameters.MaxBacklogCount = 0, freeRiderLinkCount
@@ -87,20 +88,20 @@ func (v *viewer) join() {
 		parameters.MaxPendingCount = 2 * freeRiderLinkCount
 	}
 	v.picker = schedule.NewLivePicker(v.random)
-	v.picker.Join(parameters, uint64(max(1, v.origin.publishedCount)))
-	v.tellOrigin(originJoin, schedule.LiveDemand{})
+	v.picker.Join(parameters, uint64(max(1, v.publishedCount)))
+	v.notifyOrigin(originJoin, schedule.LiveDemand{})
 }
 
-// crash drops all state without a message to anybody.
-func (v *viewer) crash() {
+// discardState models a crash, which sends no message.
+func (v *viewer) discardState() {
 	for _, l := range v.links {
 		l.isClosed = true
 	}
 	v.picker, v.links, v.inbox = nil, nil, nil
 }
 
-func (v *viewer) tellOrigin(kind originMessageKind, demand schedule.LiveDemand) {
-	v.toOrigin = append(v.toOrigin, originMessage{kind, v, demand})
+func (v *viewer) notifyOrigin(kind originMessageKind, demand schedule.LiveDemand) {
+	v.originOutbox = append(v.originOutbox, originMessage{kind, v, demand})
 }
 
 func (v *viewer) handleMessage(m message) {
@@ -110,7 +111,7 @@ func (v *viewer) handleMessage(m message) {
 	case m.link == nil:
 		v.outcome.OriginBytes += int64(v.stream.PieceSize())
 		v.storePiece(m.piece)
-		v.tellOrigin(originReceipt, schedule.LiveDemand{})
+		v.notifyOrigin(originReceipt, schedule.LiveDemand{})
 	case !m.link.isClosed:
 		m.link.handleMessage(m)
 	}
@@ -143,7 +144,7 @@ func (v *viewer) fillVacancies() {
 			l := v.addLink(target)
 			v.postMessage(message{kind: kindDial, target: target, source: l, arrival: v.now + handshakeRoundTrips*(v.member.Delay+target.member.Delay)})
 			if !v.isFreeRider() {
-				v.tellOrigin(originIntroduction, schedule.LiveDemand{})
+				v.notifyOrigin(originIntroduction, schedule.LiveDemand{})
 			}
 		}
 	}
@@ -153,11 +154,11 @@ func (v *viewer) acceptLink(remote *link) {
 	isDuplicate := v.isLinked(remote.owner)
 	l := v.addLink(remote.owner)
 	l.remote = remote
-	if isDuplicate || !l.open(true) {
+	if isDuplicate || !l.openSession(true) {
 		l.close()
 		return
 	}
-	l.send(message{kind: kindAccept, source: l}, controlBytes)
+	l.sendMessage(message{kind: kindAccept, source: l}, controlBytes)
 }
 
 func (v *viewer) isLinked(other *viewer) bool {
