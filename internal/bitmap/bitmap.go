@@ -13,6 +13,10 @@ import (
 // WordBits is the number of indexes in one word: index i is bit i%WordBits of word i/WordBits.
 const WordBits = 64
 
+// maxInlineWords is the most words that share one allocation with their Bitmap, which
+// saves a cache miss per read. It covers a live chunk at 4 Mbit/s.
+const maxInlineWords = 4
+
 // Bitmap is a set of indexes in [0, Len()).
 type Bitmap struct {
 	words  []uint64
@@ -22,7 +26,16 @@ type Bitmap struct {
 
 // New returns an empty Bitmap for the indexes in [0, length).
 func New(length int) *Bitmap {
-	return &Bitmap{words: make([]uint64, (length+WordBits-1)/WordBits), length: length}
+	wordCount := (length + WordBits - 1) / WordBits
+	if wordCount > maxInlineWords {
+		return &Bitmap{words: make([]uint64, wordCount), length: length}
+	}
+	inline := new(struct {
+		Bitmap
+		storage [maxInlineWords]uint64
+	})
+	inline.Bitmap = Bitmap{words: inline.storage[:wordCount:wordCount], length: length}
+	return &inline.Bitmap
 }
 
 // NewFull returns a Bitmap that contains every index in [0, length).
@@ -88,7 +101,10 @@ func (b *Bitmap) MissingWord(wordIndex int) uint64 {
 
 // Clone returns an independent copy.
 func (b *Bitmap) Clone() *Bitmap {
-	return &Bitmap{words: slices.Clone(b.words), length: b.length, count: b.count}
+	clone := New(b.length)
+	copy(clone.words, b.words)
+	clone.count = b.count
+	return clone
 }
 
 // Equal reports whether both bitmaps have the same length and the same set indexes.

@@ -21,17 +21,21 @@ const (
 // link is one end of a connection. It follows the rounds of trade.Engine. Every
 // connection is between strangers, as nearly all are in a large swarm.
 type link struct {
+	// The fields that every round reads come first, to share a cache line.
 	owner, target *viewer
-	remote        *link
-	swaps         *swap.Session         // nil while dialing
 	partner       *schedule.LivePartner // nil unless new swaps are agreed
+	swaps         *swap.Session         // nil while dialing
 
-	lastProgressAt, retryAt     time.Duration
-	lastArrival, lastPieceStart time.Duration
+	lastProgressAt, retryAt, lastPieceStart time.Duration
+	// isIdle is set while partner is not nil, no swap is open and no message of the
+	// swap protocol has arrived. A round then need not read swaps.
+	isIdle, isClosed bool
+
+	remote      *link
+	lastArrival time.Duration
 	// balance is pieces given minus pieces received, counted apart from swaps.
 	balance       int
 	receivedCount uint64
-	isClosed      bool
 }
 
 // openSession returns false if the viewer refuses the partner.
@@ -51,7 +55,7 @@ func (l *link) openSession(isInbound bool) bool {
 func (l *link) retirePartner() {
 	if l.partner != nil {
 		l.partner.Remove()
-		l.partner = nil
+		l.partner, l.isIdle = nil, false
 	}
 }
 
@@ -96,6 +100,7 @@ func (l *link) handleMessage(m message) {
 			l.partner.ApplyAnnouncement(m.announcement)
 		}
 	case kindControl:
+		l.isIdle = false
 		checkProtocol(l.handleControl(m.control))
 	case kindPiece:
 		l.receivePiece()
@@ -151,6 +156,13 @@ func (l *link) runRound() {
 		l.requestPieces()
 		l.announceHoldings()
 	}
+	if !l.isIdle {
+		l.flushSession()
+	}
+}
+
+// flushSession sends the control messages and the pieces that the session allows.
+func (l *link) flushSession() {
 	if l.swaps.DeclineOffers(); l.partner == nil {
 		l.swaps.QueueGoodbye()
 	}
@@ -160,11 +172,19 @@ func (l *link) runRound() {
 		}
 	}
 	l.sendPieces()
+	l.isIdle = l.partner != nil && l.countAwaited() == 0 && l.swaps.CountUnsent() == 0
+}
+
+func (l *link) countAwaited() int {
+	if l.isIdle {
+		return 0
+	}
+	return len(l.swaps.Awaited())
 }
 
 func (l *link) hasEnded() bool {
 	v, timeout := l.owner, l.owner.parameters.StallTimeout
-	isSettled := l.swaps != nil && len(l.swaps.Awaited()) == 0
+	isSettled := l.swaps != nil && l.countAwaited() == 0
 	if v.isFreeRider() {
 		return v.now-l.lastProgressAt > freeRiderTimeout
 	}
@@ -175,21 +195,29 @@ func (l *link) hasEnded() bool {
 		v.timeoutCount++
 		return true
 	}
-	return isSettled && l.swaps.GoodbyeReceived()
+	return isSettled && !l.isIdle && l.swaps.GoodbyeReceived()
 }
 
 func (l *link) requestPieces() {
-	for v := l.owner; l.swaps.CanRequest(); {
-		offer, isAnswering := l.swaps.Offer()
+	for v := l.owner; l.isIdle || l.swaps.CanRequest(); {
+		offer, isAnswering := l.getOffer()
 		if isAnswering && !v.isFreeRider() && !v.picker.Holds(live.DecodePieceID(offer)) || !isAnswering && v.now < l.retryAt {
 			return
 		}
-		piece, ok := l.partner.Pick(isAnswering, len(l.swaps.Awaited()))
+		piece, ok := l.partner.Pick(isAnswering, l.countAwaited())
 		if !ok {
 			return
 		}
+		l.isIdle = false
 		l.swaps.Request(swap.Swap{Content: wire.LiveContent, PieceSize: live.MaxPieceSize, Take: live.EncodePieceID(piece)})
 	}
+}
+
+func (l *link) getOffer() (wire.PieceID, bool) {
+	if l.isIdle {
+		return 0, false
+	}
+	return l.swaps.Offer()
 }
 
 func (l *link) announceHoldings() {
