@@ -8,6 +8,12 @@ import (
 	"strings"
 )
 
+// The columns that InviteList appends.
+const (
+	memberColumn     = "pollen_member"
+	invitationColumn = "pollen_invitation"
+)
+
 // InviteResult counts the rows of a member list by outcome.
 type InviteResult struct {
 	NewCount      int // received a new member number
@@ -28,7 +34,7 @@ func (d *Directory) InviteList(list *MemberList, output io.Writer) (InviteResult
 	if err != nil {
 		return result, err
 	}
-	records := [][]string{list.formatRecord(list.header, "pollen_member", "pollen_invitation")}
+	records := [][]string{list.formatRecord(list.header, memberColumn, invitationColumn)}
 	for index, member := range members {
 		switch {
 		case d.Catalog().IsRevoked(member):
@@ -56,6 +62,36 @@ func (l *MemberList) formatRecord(row []string, appended ...string) []string {
 		record[index] = EscapeCell(cell)
 	}
 	return record
+}
+
+// removeGeneratedColumns restores the member list from which InviteList wrote l,
+// so that an operator can add rows to its output and invite again.
+func (l *MemberList) removeGeneratedColumns() {
+	if !slices.Contains(l.header, invitationColumn) {
+		return
+	}
+	for column, name := range slices.Backward(slices.Clone(l.header)) {
+		if column != l.keyColumn && (name == memberColumn || name == invitationColumn) {
+			l.removeColumn(column)
+		}
+	}
+	for _, row := range l.rows {
+		if label := strings.TrimPrefix(row[l.keyColumn], "'"); EscapeCell(label) == row[l.keyColumn] {
+			row[l.keyColumn] = label
+		}
+	}
+}
+
+func (l *MemberList) removeColumn(column int) {
+	l.header = slices.Delete(l.header, column, column+1)
+	for index, row := range l.rows {
+		if column < len(row) {
+			l.rows[index] = slices.Delete(row, column, column+1)
+		}
+	}
+	if column < l.keyColumn {
+		l.keyColumn--
+	}
 }
 
 // EscapeCell keeps a spreadsheet from evaluating a CSV cell as a formula.

@@ -56,6 +56,7 @@ func LoadMemberList(path, keyColumn string) (*MemberList, error) {
 	if len(list.rows) == 0 {
 		return nil, fmt.Errorf("%s has no rows below its header", path)
 	}
+	list.removeGeneratedColumns()
 	return list, nil
 }
 

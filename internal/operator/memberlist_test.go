@@ -98,6 +98,16 @@ func TestInviteListTwice(t *testing.T) {
 	}
 }
 
+func TestInviteListAcceptsItsOwnOutput(t *testing.T) {
+	directory := initDirectory(t)
+	first := inviteText(t, directory, "Name,Email\nOne,+a@example.org\n", InviteResult{NewCount: 1})[0]
+	extended := "Name,Email,pollen_member,pollen_invitation,Note\n" + strings.Join(first, ",") + ",paid\nTwo,b@example.org\n"
+	second := inviteText(t, directory, extended, InviteResult{NewCount: 1, ExistingCount: 1})
+	if expected := slices.Insert(first, 2, "paid"); !slices.Equal(second[0], expected) {
+		t.Errorf("actual %q, expected %q", second[0], expected)
+	}
+}
+
 func FuzzLoadMemberList(f *testing.F) {
 	f.Add(validList)
 	f.Fuzz(func(t *testing.T, text string) {
