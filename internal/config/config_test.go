@@ -48,6 +48,8 @@ func TestLoadNamesTheCause(t *testing.T) {
 		{`"72GB/h"`, "72", `pollen.toml:2: "72" is not a budget`},
 		{`"72GB/h"`, "72GB/h", "pollen.toml:2: "},
 		{`"72GB/h"`, `"0"`, "pollen.toml:2: budget is zero"},
+		{`"72GB/h"`, "“72GB/h”", "pollen.toml:2: unexpected character U+201C"},
+		{"share = 1", "share =\u00a01", "pollen.toml:6: unexpected character U+00A0"},
 		{":7400", "", `pollen.toml:3: "Pollen.example.org" is not an address`},
 		{"[::1]", "0.0.0.0", "pollen.toml:5: members cannot dial"},
 		{"[::1]:7401", "pollen.example.org:7400", `pollen.toml:5: address "pollen.example.org:7400" is listed twice`},

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
@@ -27,7 +28,7 @@ func decodeTOML(name string, text []byte, target any) error {
 	}
 	if problem, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := problem.Position()
-		return fmt.Errorf("%s:%d: %s", name, line, describeDecodeError(problem))
+		return fmt.Errorf("%s:%d: %s", name, line, describeDecodeError(problem, text))
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", name, err)
@@ -35,9 +36,13 @@ func decodeTOML(name string, text []byte, target any) error {
 	return nil
 }
 
-// describeDecodeError replaces the Go type names in a type mismatch with a remedy.
-func describeDecodeError(problem *toml.DecodeError) string {
+// describeDecodeError replaces two messages of the decoder with a remedy: those
+// that name Go types, and those that show only the first byte of a character.
+func describeDecodeError(problem *toml.DecodeError, text []byte) string {
 	message := strings.TrimPrefix(problem.Error(), "toml: ")
+	if character := findCharacter(problem, text); character >= utf8.RuneSelf && character != utf8.RuneError {
+		return fmt.Sprintf("unexpected character %#U; retype it, because spaces and quotation marks must be ASCII", character)
+	}
 	if !strings.HasPrefix(message, "cannot decode TOML") {
 		return message
 	}
@@ -54,6 +59,15 @@ func describeDecodeError(problem *toml.DecodeError) string {
 		return "expected text in quotation marks"
 	}
 	return message
+}
+
+// findCharacter returns the character of text at which problem starts.
+func findCharacter(problem *toml.DecodeError, text []byte) rune {
+	lineNumber, column := problem.Position()
+	lines := bytes.SplitN(text, []byte("\n"), max(1, lineNumber))
+	remainder := lines[len(lines)-1]
+	character, _ := utf8.DecodeRune(remainder[min(max(0, column-1), len(remainder)):])
+	return character
 }
 
 // setFromTOML passes a raw TOML value to set, without its quotation marks. The
