@@ -38,6 +38,8 @@ type Job struct {
 	Published   time.Time      `json:"published"`
 	Deadline    time.Time      `json:"deadline"`
 	MemberCount int            `json:"member_count"`
+	// OriginCount includes the origins on other servers, whose egress is unknown here.
+	OriginCount int `json:"origin_count"`
 	// BudgetRate is this server's share of the budget in bytes per second.
 	BudgetRate int64 `json:"budget_rate"`
 	// PricePerGB is the price of 10^9 bytes of egress.

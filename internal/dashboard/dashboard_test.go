@@ -39,13 +39,13 @@ func newFixture(t testing.TB, memberCount int) *fixture {
 	f := &fixture{now: published, roster: operator.Roster{}, job: Job{
 		Name: "Porthaven Film Week", Content: testContent, Version: 1, PackBytes: 48e9, FileCount: 6000,
 		Published: published, Deadline: published.Add(36 * time.Hour), MemberCount: memberCount,
-		BudgetRate: 20e6, PricePerGB: 0.08, CoordinatorAddresses: []string{firstSource, secondSource},
+		OriginCount: 2, BudgetRate: 20e6, PricePerGB: 0.08, CoordinatorAddresses: []string{firstSource, secondSource},
 	}}
-	f.open(t, filepath.Join(t.TempDir(), "dashboard"))
+	f.openDashboard(t, filepath.Join(t.TempDir(), "dashboard"))
 	return f
 }
 
-func (f *fixture) open(t testing.TB, statePath string) {
+func (f *fixture) openDashboard(t testing.TB, statePath string) {
 	t.Helper()
 	var err error
 	f.Dashboard, err = New(Config{
@@ -174,7 +174,7 @@ func TestRestartKeepsCompletionsAndEgress(t *testing.T) {
 		t.Fatal(err)
 	}
 	f.egressBytes = 30
-	f.open(t, f.config.StatePath)
+	f.openDashboard(t, f.config.StatePath)
 	f.expectStatusCounts(t, map[Status]int{StatusComplete: memberCount / 2, StatusOffline: memberCount / 2})
 	if actual := f.Summarize().EgressBytes; actual != 5030 {
 		t.Errorf("egress = %d, expected 5030", actual)

@@ -34,7 +34,7 @@ func describeJob(directory *operator.Directory, status origin.Status) Job {
 	current := directory.Catalog()
 	job := Job{
 		Name: current.Name, MemberCount: current.MemberCount, CoordinatorAddresses: current.Coordinators,
-		BudgetRate: status.Rate, PricePerGB: directory.Config.CostPerGB, Alert: status.SourceError,
+		OriginCount: len(current.Origins), BudgetRate: status.Rate, PricePerGB: directory.Config.CostPerGB, Alert: status.SourceError,
 	}
 	if header := current.Manifest; header != nil {
 		job.Content, job.Version = wire.ContentID(header.ContentID()), header.Version

@@ -87,6 +87,7 @@ func TestPageInChromium(t *testing.T) {
 
 	browser := pagetest.Open(t, server.URL)
 	browser.WaitForText("#time-left", "22 h 0 min left")
+	browser.WaitForText("#egress-detail", "this server only, 1 of 2 origins")
 	browser.WaitForText("#coordinators", secondSource)
 	browser.WaitForText("#members", "member1@example.org")
 	browser.WaitUntil(`document.querySelector("#completion-chart .estimated").points.length > 100`)

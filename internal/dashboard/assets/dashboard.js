@@ -65,6 +65,7 @@ function renderFigures() {
     "egress-detail": [
       summary.pack_bytes > 0 && `${formatDecimal(egress / summary.pack_bytes)} copies`,
       summary.price_per_gb > 0 && `cost ${formatDecimal((summary.price_per_gb * egress) / 1e9)}`,
+      summary.origin_count > 1 && `this server only, 1 of ${summary.origin_count} origins`,
     ].filter(Boolean).join(" · "),
     live: chunkCount > 0 ? formatShare(live.on_time_chunk_count, chunkCount, 2) : "–",
     "live-detail": `${formatCount(live.viewer_count)} viewers · ${formatCount(live.missed_chunk_count)} missed`,
