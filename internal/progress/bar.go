@@ -25,6 +25,7 @@ type Bar struct {
 	output   io.Writer
 	width    int // usable terminal columns; 0 if output is not a terminal
 	throttle rate.Sometimes
+	lastLine string // of a pipe or log; guarded by throttle
 }
 
 // NewBar returns a bar that writes to output.
@@ -42,7 +43,7 @@ func NewBar(output io.Writer) *Bar {
 func (b *Bar) Update(fraction float64, text string) {
 	b.throttle.Do(func() {
 		if b.width == 0 {
-			fmt.Fprintf(b.output, "%3d%% %s\n", int(100*fraction), text)
+			b.appendLine(fmt.Sprintf("%3d%% %s", int(100*fraction), text))
 			return
 		}
 		filled := strings.Repeat("#", min(barWidth, max(0, int(fraction*barWidth))))
@@ -54,6 +55,14 @@ func (b *Bar) Update(fraction float64, text string) {
 func (b *Bar) Close() {
 	if b.width > 0 {
 		b.drawLine("")
+	}
+}
+
+// appendLine omits a repeated line, so that the log of an idle process does not grow.
+func (b *Bar) appendLine(line string) {
+	if line != b.lastLine {
+		b.lastLine = line
+		fmt.Fprintln(b.output, line)
 	}
 }
 

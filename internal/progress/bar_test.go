@@ -7,14 +7,16 @@ import (
 	"time"
 )
 
-func TestPipeReceivesThrottledPlainLines(t *testing.T) {
+func TestPipeReceivesThrottledLinesWithoutRepeats(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var output strings.Builder
 		bar := NewBar(&output)
 		bar.Update(0, "first")
 		bar.Update(0.5, "too soon")
-		time.Sleep(plainInterval)
-		bar.Update(0.999, "last")
+		for range 2 {
+			time.Sleep(plainInterval)
+			bar.Update(0.999, "last")
+		}
 		bar.Close()
 		if actual, expected := output.String(), "  0% first\n 99% last\n"; actual != expected {
 			t.Errorf("actual %q, expected %q", actual, expected)
