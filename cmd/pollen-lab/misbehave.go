@@ -13,10 +13,9 @@ import (
 )
 
 // newMisbehaveCommand returns what "run" starts in place of "pollen join" for a
-// dishonest member. It takes the same flags.
+// dishonest member. It takes the flags that the lab passes to that command.
 func newMisbehaveCommand() *cobra.Command {
 	var options peer.Config
-	var uploadLimit config.Rate
 	var behavior string
 	command := &cobra.Command{
 		Use:    "misbehave INVITATION_FILE --behavior KIND --output DIR",
@@ -31,7 +30,7 @@ func newMisbehaveCommand() *cobra.Command {
 			if options.Invitation, err = identity.ParseInvitation(string(text)); err != nil {
 				return err
 			}
-			options.UploadLimit, options.Logger = float64(uploadLimit), slog.Default()
+			options.Logger = slog.Default()
 			return misbehave.Run(command.Context(), scenario.Behavior(behavior), options)
 		},
 	}
@@ -41,9 +40,8 @@ func newMisbehaveCommand() *cobra.Command {
 	flags.StringVar(&options.StateDirectory, "state", "", "as for pollen join")
 	flags.StringVar(&options.ListenAddress, "listen", "", "as for pollen join")
 	flags.StringVar(&options.TraceDirectory, "trace", "", "as for pollen join")
-	flags.Var(&uploadLimit, "upload-limit", "as for pollen join")
 	flags.BoolVar(&options.ExitOnComplete, "exit-on-complete", false, "as for pollen join")
 	flags.BoolVar(&options.Watch, "watch", false, "as for pollen join")
-	flags.Bool("no-port-mapping", true, "accepted for pollen join's sake; ports are never mapped")
+	flags.Bool("no-port-mapping", true, "ignored; ports are never mapped")
 	return command
 }

@@ -15,9 +15,6 @@ import (
 	"pollen/internal/scenario"
 )
 
-// defaultForecastDeadline applies before a pack is published.
-const defaultForecastDeadline = 36 * time.Hour
-
 // forecastOptions holds the flags. A zero value means the operator directory's.
 type forecastOptions struct {
 	audiencePath string
@@ -67,7 +64,7 @@ func newForecastCommand() *cobra.Command {
 func (o *forecastOptions) describeRelease(directory *operator.Directory) (forecast.Release, error) {
 	current := directory.Catalog()
 	release := forecast.Release{
-		PackSize: int64(o.packSize), Deadline: defaultForecastDeadline, CostPerGB: directory.Config.CostPerGB,
+		PackSize: int64(o.packSize), Deadline: defaultDeadline, CostPerGB: directory.Config.CostPerGB,
 		MemberCount: cmp.Or(o.memberCount, current.MemberCount-len(current.Revoked)),
 	}
 	if header := current.Manifest; header != nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"pollen/internal/config"
 	"pollen/internal/operator"
 )
 
@@ -17,6 +18,9 @@ func newInitCommand() *cobra.Command {
 		Short: "Create an operator directory with keys and pollen.toml",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := new(config.Budget).Set(options.Budget); err != nil {
+				return fmt.Errorf("--budget: %w", err)
+			}
 			options.Coordinators = []string{address}
 			directory, err := operator.Init(arguments[0], options)
 			if err != nil {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -57,6 +58,8 @@ func readInvitation(stdin io.Reader, path string) (*identity.Invitation, error) 
 	var err error
 	if path == "-" {
 		text, err = config.ReadText(stdin, identity.MaxInvitationSize)
+	} else if _, parseErr := identity.ParseInvitation(path); parseErr == nil {
+		return nil, errors.New(`INVITATION_FILE is the invitation itself; save it in a file, or give "-" and paste it`)
 	} else {
 		text, err = config.ReadTextFile(path, identity.MaxInvitationSize)
 	}

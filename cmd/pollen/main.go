@@ -55,21 +55,23 @@ func executeCommand(ctx context.Context, root *cobra.Command) int {
 }
 
 func newRootCommand() *cobra.Command {
+	defaultCommand := newStartCommand()
 	root := &cobra.Command{
 		Use:           "pollen",
 		Short:         "Deliver files and a live stream to many members by barter",
 		Version:       version,
-		RunE:          newStartCommand().RunE,
+		RunE:          defaultCommand.RunE,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
+	root.Flags().AddFlagSet(defaultCommand.Flags())
 	root.PersistentFlags().BoolP("verbose", "v", false, "log debug messages")
 	root.PersistentFlags().Bool("log-json", false, "write logs as JSON lines")
 	root.AddCommand(
 		newDemoCommand(), newStatusCommand(),
 		newInitCommand(), newApplyCommand(), newPublishCommand(), newInviteCommand(), newRevokeCommand(), newForecastCommand(),
 		newServeCommand(), newOriginCommand(), newCoordinatorCommand(), newBroadcastCommand(),
-		newStartCommand(), newJoinCommand(), newWatchCommand(), newVerifyCommand(),
+		defaultCommand, newJoinCommand(), newWatchCommand(), newVerifyCommand(),
 	)
 	return root
 }

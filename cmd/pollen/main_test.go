@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"pollen/internal/identity/identitytest"
 )
 
 // runMainVariable makes the test binary act as pollen, so that end-to-end tests
@@ -57,6 +59,7 @@ func TestOperatorCommands(t *testing.T) {
 	directory, source := filepath.Join(t.TempDir(), "festival"), t.TempDir()
 	list := filepath.Join(source, "members.csv")
 	requireNoError(t, os.WriteFile(list, []byte("email\na@example.org\n"), 0o644))
+	invitation := identitytest.NewAuthority(t).Invite(1, nil).Encode()
 	for _, step := range []struct {
 		arguments    []string
 		expectedCode int
@@ -66,6 +69,7 @@ func TestOperatorCommands(t *testing.T) {
 		{[]string{"publish", directory}, exitUsage, "pollen publish DIR SOURCE"},
 		{[]string{"publish", directory, source}, exitFailure, "pollen init"},
 		{[]string{"init", directory, "--address", ":7400"}, exitFailure, "members cannot dial"},
+		{[]string{"init", directory, "--budget", "72GB"}, exitFailure, `--budget: "72GB" is not a budget`},
 		{[]string{"init", directory}, exitSuccess, "1.5 copies/h"},
 		{[]string{"publish", directory, source, "--deadline", "36"}, exitUsage, "not a duration"},
 		{[]string{"publish", directory, source}, exitSuccess, "version 1: 1 files"},
@@ -77,6 +81,8 @@ func TestOperatorCommands(t *testing.T) {
 		{[]string{"revoke", directory, "a@example.org"}, exitSuccess, "Revoked member 3"},
 		{[]string{"apply", directory}, exitSuccess, "origin 127.0.0.1:7401"},
 		{[]string{"status", directory}, exitSuccess, "3 members invited, 1 revoked"},
+		{[]string{"--no-port-mapping", "--help"}, exitSuccess, "--no-browser"},
+		{[]string{"join", invitation, "--output", t.TempDir(), "--no-port-mapping"}, exitFailure, "save it in a file"},
 		{[]string{"join", list}, exitUsage, `"output" not set`},
 		{[]string{"join", list, "--output", t.TempDir(), "--no-port-mapping"}, exitFailure, "invalid invitation"},
 	} {

@@ -15,8 +15,13 @@ import (
 	"pollen/internal/progress"
 )
 
+const (
+	defaultDeadline = 36 * time.Hour
+	deadlineLayout  = "2006-01-02 15:04 MST"
+)
+
 func newPublishCommand() *cobra.Command {
-	deadline := config.Duration(36 * time.Hour)
+	deadline := config.Duration(defaultDeadline)
 	var pieceSize config.Size
 	command := &cobra.Command{
 		Use:   "publish DIR SOURCE",
@@ -75,8 +80,8 @@ func printPublishedPack(output io.Writer, current *catalog.Catalog) {
 		header.Version, header.FileCount, config.Size(header.TotalSize), header.PieceCount(), header.PieceSize>>10)
 	if remaining := time.Until(header.Deadline); remaining > 0 {
 		fmt.Fprintf(output, "Deadline: %s. A member needs %v of upload to meet it.\n",
-			header.Deadline.Format("2006-01-02 15:04 MST"), config.Rate(float64(header.TotalSize)/remaining.Seconds()))
+			header.Deadline.Local().Format(deadlineLayout), config.Rate(float64(header.TotalSize)/remaining.Seconds()))
 	}
-	copyTime := time.Duration(header.TotalSize/max(1, current.Budget)) * time.Second
-	fmt.Fprintf(output, "Budget: %v/s. The origin needs %v to send one copy; nobody finishes sooner.\n", config.Size(current.Budget), copyTime)
+	copyTime := time.Duration(1000*header.TotalSize/max(1, current.Budget)) * time.Millisecond
+	fmt.Fprintf(output, "Budget: %v/s. The origin needs %v to send one copy; nobody finishes sooner.\n", config.Size(current.Budget), copyTime.Round(100*time.Millisecond))
 }

@@ -71,6 +71,9 @@ func (o *serveOptions) serveDashboard(ctx context.Context, board *dashboard.Dash
 		return err
 	}
 	address := cmp.Or(o.dashboardAddress, defaultDashboardAddress)
+	if _, _, err := net.SplitHostPort(address); err != nil {
+		return fmt.Errorf(`--dashboard is %q, expected "off" or HOST:PORT such as %s`, address, defaultDashboardAddress)
+	}
 	if password == "" && !page.IsLoopback(address) {
 		return fmt.Errorf("--dashboard %s is not a loopback HOST:PORT, so it needs --dashboard-password-file", address)
 	}

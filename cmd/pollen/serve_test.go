@@ -52,6 +52,7 @@ func TestServersRefuseInvalidFlags(t *testing.T) {
 	s.Server.Stop()
 	assertContains(t, runCommand(t, exitFailure, "serve", s.Operator.Path, "--dashboard", ":0"), "needs --dashboard-password-file")
 	assertContains(t, runCommand(t, exitFailure, "serve", s.Operator.Path, "--dashboard-password-file", os.DevNull), "expected at least 12")
+	assertContains(t, runCommand(t, exitFailure, "serve", s.Operator.Path, "--dashboard", "7480"), "or HOST:PORT")
 	assertContains(t, runCommand(t, exitFailure, "coordinator", s.Operator.Path, "--index", "1"), "numbered 0 to 0")
 	assertContains(t, runCommand(t, exitFailure, "coordinator", s.Operator.Path, "--matching", "best"), "expected grouped or random")
 }

@@ -110,8 +110,8 @@ func readOperatorStatus(path string) (value any, text string, err error) {
 	if header := current.Manifest; header != nil {
 		status.Version, status.Deadline = header.Version, header.Deadline
 		status.FileCount, status.TotalBytes = header.FileCount, header.TotalSize
-		text = fmt.Sprintf("version %d: %d files, %s, budget %s, deadline %s", header.Version, header.FileCount,
-			config.Size(header.TotalSize), config.Rate(current.Budget), header.Deadline.Local().Format(time.RFC1123))
+		text = fmt.Sprintf("version %d: %d files, %s, budget %s/s, deadline %s", header.Version, header.FileCount,
+			config.Size(header.TotalSize), config.Size(current.Budget), header.Deadline.Local().Format(deadlineLayout))
 	}
 	return status, fmt.Sprintf("%s\n%d members invited, %d revoked", text, status.MemberCount, status.RevokedCount), nil
 }

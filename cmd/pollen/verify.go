@@ -8,9 +8,9 @@ import (
 	"io"
 	"path/filepath"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"pollen/internal/config"
 	"pollen/internal/disk"
 	"pollen/internal/store"
 )
@@ -71,6 +71,6 @@ func printVerification(output io.Writer, report store.Report) {
 	}
 	if report.Verified {
 		fmt.Fprintf(output, "Verified version %d in %s: %d files, %s.\n",
-			report.Version, report.OutputDirectory, report.FileCount, humanize.Bytes(uint64(report.ByteCount)))
+			report.Version, report.OutputDirectory, report.FileCount, config.Size(report.ByteCount))
 	}
 }
