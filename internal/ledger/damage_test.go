@@ -3,6 +3,8 @@ package ledger
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 
 	"pollen/internal/disk"
@@ -24,17 +26,85 @@ func writeBatches(t *testing.T, records ...string) *disktest.FS {
 	return fileSystem
 }
 
-func TestDamagedBatchDoesNotRollBackLaterOnes(t *testing.T) {
-	fileSystem := writeBatches(t, "earlier", "damaged", "later")
-	contents, err := disk.ReadFile(fileSystem, "/ledger", maxFileSize)
-	contents = bytes.Replace(contents, []byte("damaged"), []byte("Damaged"), 1)
-	if err := errors.Join(err, disk.ReplaceFile(fileSystem, "/ledger", contents, 0o600)); err != nil {
+// encodeBatches returns the file that writeBatches leaves.
+func encodeBatches(t *testing.T, records ...string) []byte {
+	t.Helper()
+	contents, err := disk.ReadFile(writeBatches(t, records...), "/ledger", maxFileSize)
+	if err != nil {
 		t.Fatal(err)
 	}
-	ledger := openLedger(t, fileSystem, "/ledger")
-	expectRecord(t, ledger, 1, "earlier")
-	expectRecord(t, ledger, 2, "")
-	expectRecord(t, ledger, 3, "later")
+	return contents
+}
+
+func openContents(t *testing.T, contents []byte) (*Ledger, error) {
+	t.Helper()
+	fileSystem := disktest.New()
+	if err := disk.ReplaceFile(fileSystem, "/ledger", contents, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return Open(fileSystem, "/ledger")
+}
+
+func expectRecords(t *testing.T, description string, contents []byte, expected ...string) {
+	t.Helper()
+	ledger, err := openContents(t, contents)
+	if err != nil {
+		t.Fatalf("%s: %v", description, err)
+	}
+	for index, record := range expected {
+		if actual := ledger.Get(identity.MemberID(index + 1)); string(actual) != record {
+			t.Fatalf("%s: record of member %d = %q, expected %q", description, index+1, actual, record)
+		}
+	}
+}
+
+func TestDamagedByteLosesNoRecord(t *testing.T) {
+	contents := encodeBatches(t, "first", "middle", "last")
+	for _, copyOffset := range []int{0, len(contents) / 2} {
+		for offset := range bytes.Index(contents, []byte("last")) + 20 {
+			damaged := bytes.Clone(contents)
+			damaged[copyOffset+offset] ^= 0xff
+			expectRecords(t, fmt.Sprint("damage at offset ", copyOffset+offset), damaged, "first", "middle", "last")
+		}
+	}
+}
+
+func TestLossOfOneCopyLosesNoRecord(t *testing.T) {
+	contents := encodeBatches(t, "first", "last")
+	expectRecords(t, "truncated second copy", contents[:len(contents)/2+30], "first", "last")
+	clear(contents[:4096])
+	expectRecords(t, "zeroed first sector", contents, "first", "last")
+}
+
+func TestDamageToBothCopiesIsNotASilentRollback(t *testing.T) {
+	contents := encodeBatches(t, "first", "middle", "last")
+	recordOffset := bytes.Index(contents, []byte("middle"))
+	for offset := recordOffset - entryHeaderSize - batchHeaderSize; offset <= recordOffset; offset++ {
+		damaged := bytes.Clone(contents)
+		damaged[offset] ^= 0xff
+		damaged[len(contents)/2+offset] ^= 0xff
+		if _, err := openContents(t, damaged); !errors.Is(err, ErrCorrupt) {
+			t.Errorf("Open with damage at offset %d = %v, expected ErrCorrupt", offset, err)
+		}
+	}
+	for _, size := range []int{0, len(fileMagic) + 1, recordOffset} {
+		if _, err := openContents(t, contents[:size]); !errors.Is(err, ErrCorrupt) {
+			t.Errorf("Open of the first %d bytes = %v, expected ErrCorrupt", size, err)
+		}
+	}
+}
+
+func TestTornLastBatchIsDiscarded(t *testing.T) {
+	contents := bytes.ReplaceAll(encodeBatches(t, "durable", "torn"), []byte("torn"), []byte("to\x00\x00"))
+	expectRecords(t, "torn batch", contents, "durable", "")
+}
+
+func TestVersion1FileOpens(t *testing.T) {
+	records := map[identity.MemberID][]byte{1: []byte("snapshot"), 2: []byte("batch")}
+	snapshot := appendBatch([]byte("pollen ledger 1\n"), slices.Values([]identity.MemberID{1}), records)
+	log := make([]byte, 64<<10)
+	copy(log, appendBatch(nil, slices.Values([]identity.MemberID{2}), records))
+	expectRecords(t, "version 1", slices.Concat(snapshot, log), "snapshot", "batch")
 }
 
 func TestOpenSucceedsOnAFullDiskAndSyncFails(t *testing.T) {

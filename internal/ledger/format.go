@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"iter"
+	"maps"
+	"slices"
 
 	"pollen/internal/identity"
 )
@@ -14,7 +16,12 @@ import (
 // A batch is: CRC-32 of the rest (4 bytes), length of the entries (4), entries.
 // An entry is: member (4), length of the record (2), record.
 const (
-	fileMagic       = "pollen ledger 1\n"
+	fileMagic = "pollen ledger 2\n"
+	// version1Magic starts a file that has the same layout and a single copy.
+	version1Magic = "pollen ledger 1\n"
+	copyCount     = 2
+	// minLogSize is the least space for batches after a snapshot.
+	minLogSize      = 64 << 10
 	batchHeaderSize = 8
 	entryHeaderSize = 6
 )
@@ -36,39 +43,72 @@ func appendBatch(buffer []byte, members iter.Seq[identity.MemberID], records map
 	return buffer
 }
 
-// decodeFile applies to records every valid batch. The first is the snapshot,
-// which was written atomically and must be valid. A later invalid batch is
-// skipped, so that one damaged byte does not roll back all that followed it.
+func encodeSnapshot(records map[identity.MemberID][]byte) []byte {
+	return appendBatch([]byte(fileMagic), slices.Values(slices.Sorted(maps.Keys(records))), records)
+}
+
+func computeCopySize(snapshotSize int) int { return snapshotSize + max(snapshotSize, minLogSize) }
+
+// encodeFile returns a file in which each copy is snapshot and an empty log.
+func encodeFile(snapshot []byte) []byte {
+	padded := make([]byte, computeCopySize(len(snapshot)))
+	copy(padded, snapshot)
+	return bytes.Repeat(padded, copyCount)
+}
+
+// decodeFile applies each batch to records, from any copy in which it is valid. A
+// crash can tear only the last batch, so an invalid one before a valid one is ErrCorrupt.
 func decodeFile(contents []byte, records map[identity.MemberID][]byte) error {
-	rest, found := bytes.CutPrefix(contents, []byte(fileMagic))
-	if !found {
-		return fmt.Errorf("header is not %q: %w", fileMagic, ErrCorrupt)
+	copies, err := splitCopies(contents)
+	if err != nil {
+		return err
 	}
-	entries, rest, valid := cutBatch(rest)
-	if !valid {
-		return fmt.Errorf("snapshot checksum mismatch: %w", ErrCorrupt)
-	}
-	for ; rest != nil; entries, rest, _ = cutBatch(rest) {
+	offset := len(fileMagic)
+	for entries, valid := readBatch(offset, copies...); valid; entries, valid = readBatch(offset, copies...) {
 		if err := applyEntries(entries, records); err != nil {
 			return err
+		}
+		offset += batchHeaderSize + len(entries)
+	}
+	for laterOffset := offset + 1; laterOffset < len(copies[0]); laterOffset++ {
+		if entries, _ := readBatch(laterOffset, copies...); len(entries) > 0 {
+			return fmt.Errorf("invalid batch at offset %d precedes a valid one at offset %d: %w", offset, laterOffset, ErrCorrupt)
 		}
 	}
 	return nil
 }
 
-// cutBatch returns no entries for an invalid batch, and a nil rest if it has no end.
-func cutBatch(data []byte) (entries, rest []byte, valid bool) {
-	if len(data) < batchHeaderSize {
-		return nil, nil, false
+// splitCopies takes the size of a copy from the first valid snapshot. Only the
+// second copy may be truncated or absent.
+func splitCopies(contents []byte) ([][]byte, error) {
+	for _, candidate := range [][]byte{contents, contents[len(contents)/copyCount:]} {
+		entries, valid := readBatch(len(fileMagic), candidate)
+		if !valid || !bytes.HasPrefix(candidate, []byte(fileMagic)) && !bytes.HasPrefix(candidate, []byte(version1Magic)) {
+			continue
+		}
+		copySize := computeCopySize(len(fileMagic) + batchHeaderSize + len(entries))
+		if len(contents) < copySize {
+			return nil, fmt.Errorf("size is %d bytes, expected at least %d: %w", len(contents), copySize, ErrCorrupt)
+		}
+		return [][]byte{contents[:copySize], contents[copySize:]}, nil
 	}
-	end := batchHeaderSize + int64(binary.LittleEndian.Uint32(data[4:]))
-	if end > int64(len(data)) {
-		return nil, nil, false
+	return nil, fmt.Errorf("no valid snapshot in format %q: %w", fileMagic, ErrCorrupt)
+}
+
+// readBatch returns the entries of the batch at offset in the first of copies in
+// which its checksum matches.
+func readBatch(offset int, copies ...[]byte) (entries []byte, valid bool) {
+	for _, contents := range copies {
+		if offset+batchHeaderSize > len(contents) {
+			continue
+		}
+		batch := contents[offset:]
+		end := batchHeaderSize + int64(binary.LittleEndian.Uint32(batch[4:]))
+		if end <= int64(len(batch)) && crc32.ChecksumIEEE(batch[4:end]) == binary.LittleEndian.Uint32(batch) {
+			return batch[batchHeaderSize:end], true
+		}
 	}
-	if crc32.ChecksumIEEE(data[4:end]) != binary.LittleEndian.Uint32(data) {
-		return nil, data[end:], false
-	}
-	return data[batchHeaderSize:end], data[end:], true
+	return nil, false
 }
 
 func applyEntries(entries []byte, records map[identity.MemberID][]byte) error {

@@ -5,9 +5,9 @@
 // at one instant no earlier than the last successful Sync. A Ledger is safe for
 // concurrent use.
 //
-// The file is a snapshot, then a log of batches, then zeros. Batches overwrite
-// the zeros, so a sync changes no file system metadata. When the zeros run out,
-// the file is replaced by a new snapshot.
+// The file holds two copies of a snapshot, a log of batches and zeros, so damage
+// to one copy loses nothing. Batches overwrite the zeros, so a sync changes no file
+// system metadata. When the zeros run out, the file is replaced by a new snapshot.
 package ledger
 
 import (
@@ -29,9 +29,7 @@ const (
 	// MaxRecordSize is the largest record that Put accepts, in bytes.
 	MaxRecordSize = 1<<16 - 1
 	// maxFileSize allows a million partners with 250-byte records.
-	maxFileSize = 512 << 20
-	// minLogSize is the least space for batches after a snapshot.
-	minLogSize = 64 << 10
+	maxFileSize = 1 << 30
 )
 
 // Ledger is an open ledger file.
@@ -46,7 +44,7 @@ type Ledger struct {
 
 	syncMutex      sync.Mutex // held across I/O; taken before mutex
 	file           disk.File  // nil when the next Sync must write a snapshot
-	end, capacity  int
+	end, copySize  int        // end is the offset of the next batch within each copy
 	syncedPutCount uint64
 	batch          []byte
 	closed         bool
@@ -158,10 +156,15 @@ func (l *Ledger) writeBatch() error {
 	putCount := l.putCount
 	l.mutex.Unlock()
 
-	if l.file == nil || l.end+len(l.batch) > l.capacity {
+	if l.file == nil || l.end+len(l.batch) > l.copySize {
 		return l.writeSnapshot()
 	}
-	if err := disk.WriteAndSync(l.file, l.batch, int64(l.end)); err != nil {
+	for copyIndex := range copyCount {
+		if _, err := l.file.WriteAt(l.batch, int64(copyIndex*l.copySize+l.end)); err != nil {
+			return err
+		}
+	}
+	if err := l.file.Sync(); err != nil {
 		return err
 	}
 	l.end += len(l.batch)
@@ -171,19 +174,17 @@ func (l *Ledger) writeBatch() error {
 
 func (l *Ledger) writeSnapshot() (err error) {
 	l.mutex.Lock()
-	snapshot := appendBatch([]byte(fileMagic), slices.Values(slices.Sorted(maps.Keys(l.records))), l.records)
+	snapshot := encodeSnapshot(l.records)
 	putCount := l.putCount
 	l.mutex.Unlock()
 
 	if err := l.closeFile(); err != nil { // Windows cannot replace an open file
 		return err
 	}
-	contents := make([]byte, len(snapshot)+max(len(snapshot), minLogSize))
-	copy(contents, snapshot)
-	if err := disk.ReplaceFile(l.fileSystem, l.path, contents, 0o600); err != nil {
+	if err := disk.ReplaceFile(l.fileSystem, l.path, encodeFile(snapshot), 0o600); err != nil {
 		return err
 	}
-	l.end, l.capacity, l.syncedPutCount = len(snapshot), len(contents), putCount
+	l.end, l.copySize, l.syncedPutCount = len(snapshot), computeCopySize(len(snapshot)), putCount
 	l.file, err = l.fileSystem.OpenFile(l.path, os.O_WRONLY, 0)
 	return err
 }
