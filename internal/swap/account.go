@@ -43,6 +43,12 @@ const (
 	maxPieceSize  = 1 << 30
 )
 
+// The bits of a record's flags field.
+const (
+	flagBanned = 1 << iota
+	flagAbandoned
+)
+
 // Swap is one entry of a pair's log, as one side sees it.
 type Swap struct {
 	Content wire.ContentID
@@ -73,6 +79,9 @@ type Account struct {
 	partnerLostPieces uint64
 
 	banned bool
+	// abandoned asks the next session to write off the open swaps, because this
+	// side has lost a piece that it owes.
+	abandoned bool
 }
 
 // Banned reports whether the partner has ever sent invalid data.
@@ -81,6 +90,12 @@ func (a *Account) Banned() bool { return a.banned }
 // Settled reports whether both halves of every agreed swap are known to have
 // arrived.
 func (a *Account) Settled() bool { return a.received == a.agreed && a.acknowledged == a.agreed }
+
+// HasWriteOff reports whether a write-off has reduced either side's limits.
+func (a *Account) HasWriteOff() bool { return a.lostPieces+a.partnerLostPieces > 0 }
+
+// Unsettled returns the swaps that are owed, awaited or both.
+func (a *Account) Unsettled() []Swap { return a.log }
 
 // Owed returns the agreed swaps whose Give the partner may still ask for.
 func (a *Account) Owed() []Swap { return a.log[a.acknowledged-a.pruned : a.agreed-a.pruned] }
@@ -107,6 +122,9 @@ func (a *Account) sumSizes(sequence uint64) (total int64) {
 
 func (a *Account) exposureLimit() int64 { return wire.BlockSize + a.deliveredBytes/ExposureDivisor }
 
+// availableExposure returns the bytes that this side may send ahead in a settled pair.
+func (a *Account) availableExposure() int64 { return a.exposureLimit() - a.lostBytes }
+
 // acknowledge records the partner's durable receipt counter and discards the
 // swaps that both sides have received.
 func (a *Account) acknowledge(sequence uint64) {
@@ -118,13 +136,16 @@ func (a *Account) acknowledge(sequence uint64) {
 
 // Encode returns the record that the ledger stores and a Hello carries.
 func (a *Account) Encode() []byte {
-	var banned uint64
+	var flags uint64
 	if a.banned {
-		banned = 1
+		flags |= flagBanned
+	}
+	if a.abandoned {
+		flags |= flagAbandoned
 	}
 	record := wire.AppendUvarints(make([]byte, 0, 32+20*len(a.log)),
 		recordVersion, a.agreed, a.received, a.acknowledged, a.started, uint64(a.deliveredBytes),
-		a.lostPieces, uint64(a.lostBytes), a.partnerLostPieces, banned, uint64(len(a.log)))
+		a.lostPieces, uint64(a.lostBytes), a.partnerLostPieces, flags, uint64(len(a.log)))
 	for _, entry := range a.log {
 		record = wire.AppendUvarints(record,
 			uint64(entry.Content), uint64(entry.PieceSize), uint64(entry.Take), uint64(entry.Give))
@@ -151,7 +172,8 @@ func DecodeAccount(record []byte) (Account, error) {
 	a.lostPieces = cursor.ReadUvarint(MaxBalance)
 	a.lostBytes = int64(cursor.ReadUvarint(maxCounter))
 	a.partnerLostPieces = cursor.ReadUvarint(MaxBalance)
-	a.banned = cursor.ReadUvarint(1) == 1
+	flags := cursor.ReadUvarint(flagBanned | flagAbandoned)
+	a.banned, a.abandoned = flags&flagBanned != 0, flags&flagAbandoned != 0
 	a.log = make([]Swap, cursor.ReadUvarint(2*MaxOpen))
 	for index := range a.log {
 		a.log[index] = Swap{

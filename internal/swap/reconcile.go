@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"pollen/internal/wire"
 )
 
 // ErrExhausted reports a pair in which neither side may send first any more.
@@ -11,8 +13,8 @@ var ErrExhausted = errors.New("the pair balance is used up by swaps that cannot 
 
 // Open starts a session from the records that the two sides stated in their
 // Hello messages, each of which must be durable before it is sent. Both sides
-// reach the same decision: to resume the recorded swaps, or, if one has lost or
-// falsified its ledger, to write them off.
+// reach the same decision: to resume the recorded swaps, or to write them off if
+// one side has abandoned them or has lost or falsified its ledger.
 func Open(own, partner Account) (*Session, error) {
 	if partner.requested() > maxCounter/2 {
 		return nil, fmt.Errorf("%w: implausible swap number %d", ErrProtocol, partner.requested())
@@ -21,18 +23,35 @@ func Open(own, partner Account) (*Session, error) {
 	if own.canResume(&partner) && partner.canResume(&own) {
 		own.resume(&partner)
 	} else {
-		own.writeOff(&partner)
+		own, partner = own.writeOff(&partner), partner.writeOff(&own)
 	}
-	if own.lostPieces == MaxBalance || own.partnerLostPieces == MaxBalance {
-		return nil, ErrExhausted
+	return &Session{
+		Account: own, partnerExposure: partner.availableExposure(),
+		sent: own.acknowledged, resumed: own.agreed, dirty: !own.Settled(),
+	}, nil
+}
+
+// CheckLimits returns ErrExhausted unless the write-offs leave one side enough of
+// its limits to begin a swap of pieces of pieceSize bytes.
+func (s *Session) CheckLimits(pieceSize int) error {
+	canSendFirst := func(lostPieces, otherLostPieces uint64, exposure int64) bool {
+		requiredBytes := min(pieceSize, wire.BlockSize)
+		if otherLostPieces == MaxBalance { // The other side must first receive a whole piece.
+			requiredBytes = pieceSize
+		}
+		return lostPieces < MaxBalance && exposure >= int64(requiredBytes)
 	}
-	return &Session{Account: own, sent: own.acknowledged, resumed: own.agreed, dirty: !own.Settled()}, nil
+	if canSendFirst(s.lostPieces, s.partnerLostPieces, s.availableExposure()) ||
+		canSendFirst(s.partnerLostPieces, s.lostPieces, s.partnerExposure) {
+		return nil
+	}
+	return fmt.Errorf("%w: %d and %d pieces written off, piece size %d", ErrExhausted, s.lostPieces, s.partnerLostPieces, pieceSize)
 }
 
 // canResume reports whether a has every swap that other has agreed or still
-// awaits, with the same pieces.
+// awaits, with the same pieces, and has not abandoned them.
 func (a *Account) canResume(other *Account) bool {
-	return !a.lacksSwapsOf(other) && other.received >= a.acknowledged
+	return !a.abandoned && !a.lacksSwapsOf(other) && other.received >= a.acknowledged
 }
 
 // lacksSwapsOf reports whether other has answered a request or received a half
@@ -61,33 +80,42 @@ func (a *Account) resume(partner *Account) {
 	a.acknowledge(partner.received)
 }
 
-// writeOff abandons the open swaps and continues above every number that either
-// side has used. What was given in those swaps counts against the limits for
-// good.
-func (a *Account) writeOff(partner *Account) {
-	lostPieces := a.countLostPieces(partner)
-	lostBytes := a.lostBytes
-	if lostPieces > a.lostPieces {
-		lostBytes = a.exposureLimit()
-	}
+// writeOff returns an account without open swaps that continues above every number
+// that either side has used. What was given in those swaps and not paid for counts
+// against the limits permanently.
+func (a *Account) writeOff(partner *Account) Account {
+	lostPieces, lostBytes := a.computeLoss(partner)
+	partnerLostPieces, _ := partner.computeLoss(a)
 	last := max(a.requested(), partner.requested())
-	*a = Account{
+	return Account{
 		pruned: last, agreed: last, received: last, acknowledged: last, started: last,
 		deliveredBytes:    a.deliveredBytes,
 		lostPieces:        lostPieces,
 		lostBytes:         lostBytes,
-		partnerLostPieces: partner.countLostPieces(a),
+		partnerLostPieces: partnerLostPieces,
 		banned:            a.banned,
 	}
 }
 
-// countLostPieces returns an upper bound on a's pair balance. If other knows of
-// swaps that a does not, a has an old or empty ledger, and other's claims raise
-// the bound. They never lower it.
-func (a *Account) countLostPieces(other *Account) uint64 {
-	lost := a.lostPieces + max(a.started, a.received) - a.received
-	if a.lacksSwapsOf(other) || other.acknowledged > a.received {
-		lost = max(lost, other.partnerLostPieces+other.agreed-other.acknowledged)
+// computeLoss returns upper bounds on a's pair balance and exposure. If other knows
+// of swaps that a does not, a has an old or empty ledger, and other's claims raise
+// the bounds. They never lower them.
+func (a *Account) computeLoss(other *Account) (pieceCount uint64, byteCount int64) {
+	started := max(a.started, a.received)
+	if a.abandoned || other.abandoned {
+		// Matching logs do not exclude an old ledger, whose started counter is too low.
+		started = max(a.agreed, min(other.agreed, a.requested()))
 	}
-	return min(lost, MaxBalance)
+	pieceCount = min(a.lostPieces+started-a.received, MaxBalance)
+	var largestSize int64
+	for _, entry := range a.Awaited() {
+		largestSize = max(largestSize, int64(entry.PieceSize))
+	}
+	byteCount = min(a.lostBytes+int64(pieceCount-a.lostPieces)*largestSize, a.exposureLimit())
+	if a.lacksSwapsOf(other) || other.acknowledged > a.received {
+		if claimed := min(other.partnerLostPieces+other.agreed-other.acknowledged, MaxBalance); claimed > pieceCount {
+			return claimed, a.exposureLimit()
+		}
+	}
+	return pieceCount, byteCount
 }

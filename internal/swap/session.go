@@ -27,6 +27,9 @@ type Session struct {
 	sendOffset    int
 	receiveOffset int
 	yielding      bool
+	pieceLost     bool // the Give of swap sent+1 can never be read
+
+	partnerExposure int64 // the partner's availableExposure when the session opened
 
 	goodbyeQueued, goodbyeReceived bool
 }

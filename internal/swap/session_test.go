@@ -17,7 +17,11 @@ func openSession(t *testing.T, ownRecord, partnerRecord []byte) (*Session, error
 	if err := errors.Join(ownErr, partnerErr); err != nil {
 		t.Fatal(err)
 	}
-	return Open(own, partner)
+	session, err := Open(own, partner)
+	if err != nil {
+		return nil, err
+	}
+	return session, session.CheckLimits(testPieceSize)
 }
 
 func openPair(t *testing.T, firstRecord, secondRecord []byte) (first, second *Session) {
@@ -41,20 +45,23 @@ func deliverControl(t *testing.T, sender, receiver *Session) []byte {
 		return nil
 	}
 	for _, message := range sender.Commit(checkpoint) {
-		var err error
-		switch message := message.(type) {
-		case *wire.Request:
-			_, _, err = receiver.HandleRequest(message)
-		case *wire.Decline:
-			_, err = receiver.HandleDecline(message)
-		case *wire.Goodbye:
-			err = receiver.HandleGoodbye(message)
-		}
-		if err != nil {
+		if err := handleControl(receiver, message); err != nil {
 			t.Fatal(err)
 		}
 	}
 	return checkpoint.Record
+}
+
+func handleControl(receiver *Session, message wire.Message) (err error) {
+	switch message := message.(type) {
+	case *wire.Request:
+		_, _, err = receiver.HandleRequest(message)
+	case *wire.Decline:
+		_, err = receiver.HandleDecline(message)
+	case *wire.Goodbye:
+		err = receiver.HandleGoodbye(message)
+	}
+	return err
 }
 
 func requestPieces(session *Session, count int) {
@@ -221,9 +228,9 @@ func TestWipingTheLedgerEarnsNothing(t *testing.T) {
 	honest, stranger := openPair(t, nil, nil)
 	agreeSwaps(t, honest, stranger, 1)
 	sendBlocks(t, honest, nil)
-	honest, stranger = openPair(t, honest.Encode(), nil)
-	agreeSwaps(t, honest, stranger, 1)
-	expectBlockCount(t, honest, 0)
+	if _, err := openSession(t, honest.Encode(), nil); !errors.Is(err, ErrExhausted) {
+		t.Fatalf("stranger: actual error %v, expected ErrExhausted", err)
+	}
 }
 
 func TestOldLedgerCatchesUpWithASettledPartner(t *testing.T) {
@@ -243,9 +250,10 @@ func TestOldLedgerDoesNotGiveTwoPiecesAgain(t *testing.T) {
 	oldRecord := first.Encode()
 	agreeSwaps(t, first, second, 5)
 	sendBlocks(t, first, second)
-	if _, err := openSession(t, oldRecord, second.Encode()); !errors.Is(err, ErrExhausted) {
-		t.Fatalf("actual error %v, expected ErrExhausted", err)
-	}
+	first, second = openPair(t, oldRecord, second.Encode())
+	agreeSwaps(t, first, second, 3)
+	expectBlockCount(t, first, 0)
+	closePair(t, first, second) // The partner has given nothing, so it sends first.
 }
 
 // The old record ends in an unanswered request, so it has as many swaps as the partner's.

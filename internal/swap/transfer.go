@@ -16,6 +16,9 @@ type Position struct {
 // Sending reports whether an agreed half still has blocks to send.
 func (s *Session) Sending() bool { return s.sent < s.agreed }
 
+// Resending reports whether a half of an earlier session still has blocks to send.
+func (s *Session) Resending() bool { return s.sent < s.resumed }
+
 // CountUnsent returns the number of halves, agreed or only requested, that have
 // blocks left to send.
 func (s *Session) CountUnsent() int { return int(s.requested() - s.sent) }
@@ -29,7 +32,7 @@ func (s *Session) YieldFirstBlock() { s.yielding = true }
 // the exposure limit all allow it.
 func (s *Session) NextBlock() (Position, bool) {
 	sequence := s.sent + 1
-	if sequence > s.durableAgreed || sequence+s.lostPieces > s.received+MaxBalance {
+	if s.pieceLost || sequence > s.durableAgreed || sequence+s.lostPieces > s.received+MaxBalance {
 		return Position{}, false
 	}
 	if s.yielding && s.deliveredBytes == 0 && s.receiveOffset == 0 {
@@ -38,7 +41,7 @@ func (s *Session) NextBlock() (Position, bool) {
 	entry := s.entry(sequence)
 	sentBytes := s.sumSizes(s.sent) + int64(min(s.sendOffset+wire.BlockSize, entry.PieceSize))
 	receivedBytes := s.sumSizes(s.received) + int64(s.receiveOffset)
-	if s.lostBytes+sentBytes-receivedBytes > s.exposureLimit() {
+	if sentBytes-receivedBytes > s.availableExposure() {
 		return Position{}, false
 	}
 	return Position{Agreement{*entry, sequence}, s.sendOffset}, true
@@ -53,6 +56,23 @@ func (s *Session) MarkSent(lastOfPiece bool) {
 		s.sent++
 		s.sendOffset = 0
 	}
+}
+
+// MarkPieceLost records that the piece which NextBlock named can never be read.
+// The session sends no more blocks.
+func (s *Session) MarkPieceLost() { s.pieceLost = true }
+
+// TryAbandon reports whether the session must end so that the next one writes off
+// its open swaps. After MarkPieceLost it waits for every half that the partner's
+// limits allow: each lowers this side's loss, and one side must stay below MaxBalance.
+func (s *Session) TryAbandon() bool {
+	if !s.pieceLost {
+		return false
+	}
+	next := s.received + 1
+	s.abandoned = next > s.agreed || next+s.partnerLostPieces > s.sent+MaxBalance ||
+		s.sumSizes(next)-s.sumSizes(s.sent) > s.partnerExposure
+	return s.abandoned
 }
 
 // ExpectBlock checks that block is the next one due and returns its position.

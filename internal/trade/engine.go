@@ -85,8 +85,9 @@ type Engine struct {
 // marketState is the engine's state for one Market.
 type marketState struct {
 	Market
-	terms   Terms
-	buffers sync.Pool // of *[]byte, each one piece long
+	terms    Terms
+	volatile VolatileStorage // nil unless the market implements it
+	buffers  sync.Pool       // of *[]byte, each one piece long
 
 	// Guarded by Engine.mutex.
 	plan        Plan
@@ -125,6 +126,7 @@ func NewEngine(config Config) *Engine {
 // AddMarket starts trading market's content.
 func (e *Engine) AddMarket(market Market) {
 	state := &marketState{Market: market, terms: market.Terms()}
+	state.volatile, _ = market.(VolatileStorage)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	state.plan = market.Plan(time.Now())

@@ -64,10 +64,15 @@ type memoryMarket struct {
 
 func newMemoryMarket(terms Terms, firstPiece, pieceCount int) *memoryMarket {
 	market := &memoryMarket{terms: terms, held: map[wire.PieceID]bool{}, reserved: map[wire.PieceID]bool{}}
-	for offset := range pieceCount {
-		market.held[wire.PieceID(firstPiece+offset)] = true
-	}
+	market.addPieces(firstPiece, pieceCount)
 	return market
+}
+
+// addPieces must not be called while an engine runs.
+func (m *memoryMarket) addPieces(firstPiece, pieceCount int) {
+	for offset := range pieceCount {
+		m.held[wire.PieceID(firstPiece+offset)] = true
+	}
 }
 
 func (m *memoryMarket) Terms() Terms { return m.terms }
@@ -134,6 +139,31 @@ func (m *memoryMarket) countReserved() int {
 	return len(m.reserved)
 }
 
+// volatileMarket loses its unsynced pieces, the initial ones included, in losePower.
+type volatileMarket struct {
+	*memoryMarket
+	synced map[wire.PieceID]bool
+}
+
+func (m *volatileMarket) ReadPiece(piece wire.PieceID, buffer []byte) (proof, data []byte, err error) {
+	if !m.Holds(piece) {
+		return nil, nil, ErrPieceLost
+	}
+	return m.memoryMarket.ReadPiece(piece, buffer)
+}
+
+func (m *volatileMarket) SyncPieces() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.synced = maps.Clone(m.held)
+	return nil
+}
+
+func (m *volatileMarket) losePower() {
+	clear(m.held)
+	maps.Copy(m.held, m.synced)
+}
+
 type fillVerifier byte
 
 func (fillVerifier) Length() int { return testPieceSize }
@@ -166,8 +196,12 @@ func (p *memoryPartner) ApplyAnnouncement(_ time.Time, data []byte) error {
 }
 
 func (p *memoryPartner) Pick(_ time.Time, load Load) (wire.PieceID, bool) {
+	requestDepth := 4
+	if p.market.terms.Urgent {
+		requestDepth = 2 // as in a live stream
+	}
 	for _, piece := range p.holdings {
-		if (load.Answering || load.OpenCount < 4) && p.market.Reserve(wire.PieceID(piece)) {
+		if (load.Answering || load.OpenCount < requestDepth) && p.market.Reserve(wire.PieceID(piece)) {
 			return wire.PieceID(piece), true
 		}
 	}

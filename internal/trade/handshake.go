@@ -151,7 +151,10 @@ func (s *session) open(hello *wire.Hello) error {
 			s.reserved = append(s.reserved, awaited.Take)
 		}
 	}
-	s.announce(now)
+	s.mayHaveLostPieces = slices.ContainsFunc(swaps.Owed(), func(owed swap.Swap) bool {
+		return s.market.volatile != nil || owed.Content != s.market.terms.Content
+	})
+	s.announceHoldings(now)
 	s.engine.Wake()
 	return nil
 }
@@ -172,10 +175,10 @@ func (s *session) reconcile(hello *wire.Hello) (*swap.Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, open := range slices.Concat(swaps.Owed(), swaps.Awaited()) {
+	for _, open := range swaps.Unsettled() {
 		if _, err := s.engine.findMarket(open.Content); err != nil {
 			return nil, fmt.Errorf("settle an open swap: %w", err)
 		}
 	}
-	return swaps, nil
+	return swaps, swaps.CheckLimits(s.market.terms.PieceSize)
 }

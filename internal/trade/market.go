@@ -1,11 +1,16 @@
 package trade
 
 import (
+	"errors"
 	"time"
 
 	"pollen/internal/identity"
 	"pollen/internal/wire"
 )
+
+// ErrPieceLost is the error of Storage.ReadPiece for a piece that will never be
+// readable again. The pair then writes off its open swaps.
+var ErrPieceLost = errors.New("the piece is permanently lost")
 
 // Market is one content that the engine trades: a version of the pack or a
 // live stream.
@@ -33,8 +38,8 @@ type Terms struct {
 // held.
 type Storage interface {
 	// ReadPiece returns a piece and its proof, which stay valid while the
-	// caller owns buffer. The length of buffer is Terms.PieceSize. An error
-	// ends the session and leaves its swaps open for a later one.
+	// caller owns buffer. The length of buffer is Terms.PieceSize. An error other
+	// than ErrPieceLost ends the session and leaves its swaps open for a later one.
 	ReadPiece(piece wire.PieceID, buffer []byte) (proof, data []byte, err error)
 	// VerifyProof checks the proof of a piece. An error bans the partner. The
 	// verifier may keep proof until the piece is whole.
@@ -42,6 +47,14 @@ type Storage interface {
 	// WritePiece stores a verified piece and keeps neither slice. On success it
 	// takes over the piece's reservation; on error the engine releases it.
 	WritePiece(piece wire.PieceID, proof, data []byte) error
+}
+
+// VolatileStorage is a Storage that offers pieces before they are durable, so a
+// loss of power can cause a write-off. A second one could exhaust a pair, so the
+// engine syncs the pieces in each round while a pair with a write-off trades them.
+type VolatileStorage interface {
+	// SyncPieces makes every written piece durable.
+	SyncPieces() error
 }
 
 // BlockVerifier checks the blocks of one piece.

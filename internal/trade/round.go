@@ -3,6 +3,7 @@ package trade
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -43,6 +44,7 @@ func (e *Engine) Run(ctx context.Context) {
 type round struct {
 	checkpoints              []sessionCheckpoint
 	needsSync                bool
+	volatileMarkets          []*marketState // synced before the ledger
 	minInterval, maxInterval time.Duration
 }
 
@@ -65,7 +67,7 @@ func (e *Engine) planRound(ctx context.Context, dials *sync.WaitGroup, now time.
 	}
 	for _, s := range e.sessions {
 		if s.swaps != nil {
-			s.review(now)
+			s.checkProgress(now)
 		}
 	}
 	// Map order is random, so no partner always picks first.
@@ -73,26 +75,38 @@ func (e *Engine) planRound(ctx context.Context, dials *sync.WaitGroup, now time.
 		if s.swaps == nil {
 			continue
 		}
-		if s.plan(now); s.cause != nil {
-			continue
-		}
-		if s.retryAt.After(now) {
-			r.maxInterval = min(r.maxInterval, s.retryAt.Sub(now))
-		}
-		if checkpoint, ok := s.swaps.Checkpoint(); ok {
-			r.checkpoints = append(r.checkpoints, sessionCheckpoint{s, checkpoint})
-			if checkpoint.Record != nil {
-				e.config.Ledger.Put(s.member, checkpoint.Record)
-				r.needsSync = true
-			}
+		if s.queueMessages(now); s.cause == nil {
+			r.addSession(now, s)
 		}
 	}
 	return r
 }
 
+// addSession puts the session's record in the ledger. It requires the engine's mutex.
+func (r *round) addSession(now time.Time, s *session) {
+	if s.retryAt.After(now) {
+		r.maxInterval = min(r.maxInterval, s.retryAt.Sub(now))
+	}
+	if s.market.volatile != nil && s.swaps.HasWriteOff() && !slices.Contains(r.volatileMarkets, s.market) {
+		r.volatileMarkets = append(r.volatileMarkets, s.market)
+	}
+	if checkpoint, ok := s.swaps.Checkpoint(); ok {
+		r.checkpoints = append(r.checkpoints, sessionCheckpoint{s, checkpoint})
+		if checkpoint.Record != nil {
+			s.engine.config.Ledger.Put(s.member, checkpoint.Record)
+			r.needsSync = true
+		}
+	}
+}
+
 // commitRound syncs the ledger and releases what waited for it. If the sync
 // fails, nothing is released: the sessions end, and their swaps resume later.
 func (e *Engine) commitRound(r round) {
+	for _, market := range r.volatileMarkets {
+		if err := market.volatile.SyncPieces(); err != nil { // The pair bound does not depend on it.
+			e.config.Logger.Debug("could not sync the pieces", "content", market.terms.Content, "error", err)
+		}
+	}
 	var syncErr error
 	if r.needsSync {
 		syncErr = e.config.Ledger.Sync()
@@ -110,9 +124,13 @@ func (e *Engine) commitRound(r round) {
 	}
 }
 
-// review decides whether the session continues. Like the methods below, it
+// checkProgress decides whether the session continues. Like the methods below, it
 // requires the engine's mutex.
-func (s *session) review(now time.Time) {
+func (s *session) checkProgress(now time.Time) {
+	if s.swaps.TryAbandon() {
+		s.stopLocked(ErrPieceLost)
+		return
+	}
 	if s.partner != nil && len(s.swaps.Awaited()) == 0 {
 		s.lastProgress = now // The partner owes nothing.
 	} else if now.Sub(s.lastProgress) > s.computeStallTimeout() {
@@ -136,21 +154,22 @@ func (s *session) computeStallTimeout() time.Duration {
 	return max(timeout, time.Duration(queueSeconds*float64(time.Second)))
 }
 
-// plan queues the session's messages for one round.
-func (s *session) plan(now time.Time) {
-	if s.partner != nil {
-		s.request(now)
+// queueMessages queues the session's messages for one round.
+func (s *session) queueMessages(now time.Time) {
+	// New swaps would enlarge the write-off that follows the loss of an owed piece.
+	if s.partner != nil && (!s.mayHaveLostPieces || !s.swaps.Resending()) {
+		s.requestPieces(now)
 	}
 	s.swaps.DeclineOffers()
 	if s.partner == nil {
 		s.swaps.QueueGoodbye()
 	}
-	s.announce(now)
+	s.announceHoldings(now)
 }
 
-// announce queues the holdings update. While the session has blocks to send, the
+// announceHoldings queues the holdings update. While the session has blocks to send, the
 // update shares a packet with the next one.
-func (s *session) announce(now time.Time) {
+func (s *session) announceHoldings(now time.Time) {
 	if s.partner == nil {
 		return
 	}
@@ -162,9 +181,9 @@ func (s *session) announce(now time.Time) {
 	}
 }
 
-// request answers the partner's requests, then makes new ones, for as long as
+// requestPieces answers the partner's requests, then makes new ones, for as long as
 // the market picks pieces.
-func (s *session) request(now time.Time) {
+func (s *session) requestPieces(now time.Time) {
 	for s.swaps.CanRequest() {
 		offer, answering := s.swaps.Offer()
 		if answering && !s.market.Holds(offer) || !answering && now.Before(s.retryAt) {

@@ -1,6 +1,7 @@
 package trade
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -125,6 +126,15 @@ func (s *sender) readPiece() (err error) {
 	piece := &s.piece
 	piece.buffer = piece.market.getBuffer()
 	piece.proof, piece.data, err = piece.market.ReadPiece(piece.id, *piece.buffer)
+	if errors.Is(err, ErrPieceLost) {
+		s.releasePiece()
+		return s.update(func() error {
+			s.swaps.MarkPieceLost()
+			s.retire(time.Now())
+			s.engine.Wake()
+			return nil
+		})
+	}
 	if err != nil {
 		return fmt.Errorf("read piece %d: %w", piece.id, err)
 	}

@@ -38,19 +38,20 @@ type session struct {
 	finished    chan struct{} // closed when run returns
 
 	// Guarded by engine.mutex.
-	market           *marketState
-	swaps            *swap.Session // nil until the handshake succeeds
-	partner          Partner       // nil unless the session agrees new swaps
-	load             Load
-	reserved         []wire.PieceID // reservations in market that this session owns
-	outbox           []wire.Message
-	goodbyeSent      bool
-	lastProgress     time.Time
-	proposedAt       time.Time     // of the oldest request that is being timed
-	writingLastBlock bool          // a piece counts as sent but still waits for the uplink
-	retryInterval    time.Duration // zero unless the last request was declined
-	retryAt          time.Time
-	cause            error
+	market            *marketState
+	swaps             *swap.Session // nil until the handshake succeeds
+	partner           Partner       // nil unless the session agrees new swaps
+	load              Load
+	reserved          []wire.PieceID // reservations in market that this session owns
+	outbox            []wire.Message
+	goodbyeSent       bool
+	mayHaveLostPieces bool // a resumed half is of a volatile market or of another content
+	lastProgress      time.Time
+	proposedAt        time.Time     // of the oldest request that is being timed
+	writingLastBlock  bool          // a piece counts as sent but still waits for the uplink
+	retryInterval     time.Duration // zero unless the last request was declined
+	retryAt           time.Time
+	cause             error
 }
 
 func (e *Engine) newSession(conn Conn) *session {

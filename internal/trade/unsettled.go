@@ -24,6 +24,12 @@ func (e *Engine) UnansweredRequests(content wire.ContentID) (pieces []wire.Piece
 	return pieces
 }
 
+// HasOpenSwaps reports whether any pair has yet to settle a swap of content. It
+// reads the whole ledger.
+func (e *Engine) HasOpenSwaps(content wire.ContentID) bool {
+	return len(e.listSwaps(content, (*swap.Account).Unsettled)) > 0
+}
+
 // listSwaps returns the swaps of content that selectSwaps finds in any account.
 func (e *Engine) listSwaps(content wire.ContentID, selectSwaps func(*swap.Account) []swap.Swap) (swaps []swap.Swap) {
 	for _, member := range e.config.Ledger.Members() {

@@ -1,0 +1,39 @@
+package trade
+
+import (
+	"testing"
+	"time"
+)
+
+func TestPairStillTradesAfterRepeatedLossOfOwedPieces(t *testing.T) {
+	const powerLossCount, batchSize = 5, 20
+	runPair(t, 100, func(t *testing.T, first, second *testNode) {
+		first.connect(second, packTerms.Content)
+		time.Sleep(time.Minute)
+		firstStream := &volatileMarket{memoryMarket: newMemoryMarket(liveTerms, 0, 0)}
+		secondStream := newMemoryMarket(liveTerms, 0, 0)
+		for batch := range powerLossCount + 1 {
+			first.crash()
+			second.crash()
+			firstStream.losePower()
+			firstStream.addPieces(2*batch*batchSize, batchSize)
+			secondStream.addPieces((2*batch+1)*batchSize, batchSize)
+			first.start()
+			second.start()
+			if batch > 0 && len(first.OwedPieces(liveTerms.Content)) == 0 {
+				t.Fatalf("power loss %d interrupted no swap", batch)
+			}
+			first.AddMarket(firstStream)
+			second.AddMarket(secondStream)
+			// The first session after a loss of pieces only delivers the partner's halves.
+			for attempt := 0; first.Totals().SentBytes <= 5*testPieceSize; time.Sleep(testSendDelay / 4) {
+				if first.countSessions() == 0 {
+					if attempt++; attempt > 2 {
+						t.Fatalf("the pair does not trade after power loss %d", batch)
+					}
+					first.connect(second, liveTerms.Content)
+				}
+			}
+		}
+	})
+}
