@@ -32,8 +32,8 @@ var ErrNotHeld = fmt.Errorf("live piece is not held: %w", fs.ErrNotExist)
 // interrupted swap by sending the same pieces again, so an owed piece must outlive
 // both its deadline and the process.
 //
-// A written piece survives SIGKILL. Only the owed pieces that Prune keeps are
-// synced; after a power loss the others have expired or are traded again.
+// A written piece survives SIGKILL. It survives a power loss only after Sync, or once
+// Prune has kept it as an owed piece.
 type Spool struct {
 	directory string
 	verifier  *Verifier
@@ -138,6 +138,14 @@ func mayHoldAnswer(sequence uint64, requests []wire.PieceID) bool {
 		requested := DecodePieceID(id).Sequence
 		return max(sequence, requested)-min(sequence, requested) <= maxAnswerDistance
 	})
+}
+
+// Sync makes every written piece durable.
+func (s *Spool) Sync() (err error) {
+	for _, file := range s.cloneFiles() {
+		err = errors.Join(err, file.syncPieces())
+	}
+	return err
 }
 
 // Close releases the file handles.

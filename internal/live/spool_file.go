@@ -23,14 +23,15 @@ type spoolFile struct {
 	verifier *Verifier
 
 	// mutex serializes the I/O on this file.
-	mutex   sync.Mutex
-	header  *Header
-	handle  *os.File      // opened on demand
-	offsets map[int]int64 // by piece index
-	size    int64
-	frame   []byte // scratch space for writing
-	decoder wire.Decoder
-	decoded *Chunk
+	mutex      sync.Mutex
+	header     *Header
+	handle     *os.File      // opened on demand
+	offsets    map[int]int64 // by piece index
+	size       int64
+	syncedSize int64
+	frame      []byte // scratch space for writing
+	decoder    wire.Decoder
+	decoded    *Chunk
 }
 
 // load indexes the frames up to the first one that is torn or corrupt.
@@ -39,7 +40,7 @@ func (f *spoolFile) load() error {
 	if err != nil {
 		return err
 	}
-	f.offsets, f.size = nil, 0
+	f.offsets, f.size, f.syncedSize = nil, 0, 0
 	for reader := bytes.NewReader(contents); ; {
 		header, piece, ok := f.readFrame(reader)
 		if !ok || f.header != nil && header.Sequence != f.header.Sequence {
@@ -89,6 +90,26 @@ func (f *spoolFile) copyPiece(index int, buffer []byte) (*wire.LivePiece, error)
 	return &wire.LivePiece{Piece: piece.Piece, Proof: slices.Clone(piece.Proof), Data: append(buffer[:0], piece.Data...)}, nil
 }
 
+// syncPieces makes the file and its directory entry durable.
+func (f *spoolFile) syncPieces() error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.syncedSize == f.size {
+		return nil
+	}
+	err := f.openHandle()
+	if err == nil {
+		err = f.handle.Sync()
+	}
+	if err == nil && f.syncedSize == 0 {
+		err = disk.OS{}.SyncDirectory(filepath.Dir(f.path))
+	}
+	if err == nil {
+		f.syncedSize = f.size
+	}
+	return err
+}
+
 // compact durably reduces the file to those of indexes that it can produce. With
 // no indexes it removes the file.
 func (f *spoolFile) compact(indexes []int) error {
@@ -111,7 +132,7 @@ func (f *spoolFile) compact(indexes []int) error {
 		return err
 	}
 	if len(contents) == 0 {
-		f.offsets, f.size = nil, 0
+		f.offsets, f.size, f.syncedSize = nil, 0, 0
 		return os.RemoveAll(f.path)
 	}
 	if err := disk.WriteFile(f.path, contents, 0o600); err != nil {
@@ -130,7 +151,8 @@ func (f *spoolFile) release() error {
 // producePiece returns a piece that is valid until the next read. Like the methods
 // below, it requires f.mutex.
 func (f *spoolFile) producePiece(index int) (*wire.LivePiece, error) {
-	if err := f.decodeIfPossible(); err != nil {
+	// A corrupt piece prevents decoding, but not reading the others.
+	if err := f.decodeIfPossible(); err != nil && !errors.Is(err, ErrNotHeld) {
 		return nil, err
 	}
 	if f.decoded != nil {
@@ -190,7 +212,7 @@ func (f *spoolFile) openHandle() (err error) {
 	if f.handle != nil {
 		return nil
 	}
-	if err := os.MkdirAll(filepath.Dir(f.path), 0o700); err != nil {
+	if err := disk.MakeDirectories(disk.OS{}, filepath.Dir(f.path), 0o700); err != nil {
 		return err
 	}
 	f.handle, err = os.OpenFile(f.path, os.O_RDWR|os.O_CREATE, 0o600)

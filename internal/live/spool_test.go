@@ -123,3 +123,18 @@ func TestSpoolNeverReturnsDamagedData(t *testing.T) {
 	feed.writePieces(spool, chunk, 3)
 	feed.checkHeld(spool, chunk, 2, true)
 }
+
+func TestSyncCoversPiecesOfAnEarlierProcess(t *testing.T) {
+	feed, directory := newTestFeed(t, 4_000), t.TempDir()
+	feed.writePieces(feed.openSpool(directory), feed.signChunk(100, 16_000), 3)
+	spool := feed.openSpool(directory)
+	feed.writePieces(spool, feed.signChunk(101, 16_000), 3)
+	if err := spool.Sync(); err != nil {
+		t.Fatal(err)
+	}
+	for _, sequence := range []uint64{100, 101} {
+		if file := spool.files[sequence]; file.syncedSize != file.size {
+			t.Errorf("chunk %d: %d bytes synced, expected %d", sequence, file.syncedSize, file.size)
+		}
+	}
+}

@@ -1,6 +1,8 @@
 package viewer
 
 import (
+	"errors"
+	"fmt"
 	"time"
 
 	"pollen/internal/live"
@@ -12,17 +14,24 @@ import (
 // market implements trade.Market.
 type market struct{ *Viewer }
 
+var _ trade.VolatileStorage = market{}
+
 func (market) Terms() trade.Terms {
 	return trade.Terms{Content: wire.LiveContent, PieceSize: live.MaxPieceSize, Urgent: true}
 }
 
 func (m market) ReadPiece(id wire.PieceID, buffer []byte) (proof, data []byte, err error) {
 	piece, err := m.spool.ReadPiece(id, buffer)
+	if errors.Is(err, live.ErrNotHeld) {
+		err = fmt.Errorf("%w: %w", trade.ErrPieceLost, err)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
 	return piece.Proof, piece.Data, nil
 }
+
+func (m market) SyncPieces() error { return m.spool.Sync() }
 
 func (m market) VerifyProof(id wire.PieceID, proof []byte) (trade.BlockVerifier, error) {
 	_, verifier, err := m.verifier.VerifyProof(id, proof)

@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"errors"
 	"log/slog"
 	"testing"
 	"time"
@@ -111,6 +112,16 @@ func TestSavedAnnouncementWithoutTimeIsExpired(t *testing.T) {
 	v := newTestViewer(t)
 	if v.SetAnnouncement(v.stream.Encode()); v.announced != v.stream || v.Status().IsOnAir {
 		t.Errorf("announced %+v with status %+v, expected %+v and not on air", v.announced, v.Status(), v.stream)
+	}
+}
+
+func TestPieceMissingFromTheSpoolIsReportedAsLost(t *testing.T) {
+	spool, err := live.OpenSpool(t.TempDir(), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := (market{&Viewer{spool: spool}}).ReadPiece(1, nil); !errors.Is(err, trade.ErrPieceLost) {
+		t.Errorf("error %v, expected %v", err, trade.ErrPieceLost)
 	}
 }
 
