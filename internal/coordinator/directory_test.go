@@ -61,6 +61,18 @@ func TestProbeIgnoresTheShaperBurst(t *testing.T) {
 	}
 }
 
+func TestProbeOfASlowLinkOutlastsTheShaperBurst(t *testing.T) {
+	const expected, burstCount = 20_000, 4
+	start := time.Now()
+	probe := newProbe(start)
+	for index := 0; index == 0 || !probe.isDue(); index++ {
+		probe.arrivals = append(probe.arrivals, start.Add(time.Duration(max(index-burstCount, 0))*wire.ProbePaddingBytes*time.Second/expected))
+	}
+	if actual := probe.estimateRate(); actual < expected*0.99 || actual > expected*1.01 {
+		t.Errorf("rate = %d, expected %d", actual, expected)
+	}
+}
+
 func TestProbeSizeFollowsThePackAndTheBudget(t *testing.T) {
 	for _, test := range []struct {
 		packBytes, budget     int64

@@ -16,7 +16,9 @@ const (
 	probePackDivisor = 32
 	minProbeBytes    = 64 << 10
 	maxProbeBytes    = 1 << 20
-	// A probe lasts probeBaseDuration plus probeRoundTripCount round trips for TCP slow start.
+	// A probe lasts probeBaseDuration plus probeRoundTripCount round trips for TCP slow start,
+	// and for minArrivalCount messages.
+	minArrivalCount     = 12
 	probeBaseDuration   = 80 * time.Millisecond
 	probeRoundTripCount = 7
 	probeMaxDuration    = 600 * time.Millisecond
@@ -51,8 +53,12 @@ type probe struct {
 
 func newProbe(now time.Time) *probe { return &probe{offered: now} }
 
-// isDue reports whether the measurement has lasted long enough.
+// isDue reports whether the measurement has lasted long enough. On a slow link
+// that time passes before enough padding has arrived to outlast a shaper's burst.
 func (p *probe) isDue() bool {
+	if len(p.arrivals) < minArrivalCount {
+		return false
+	}
 	roundTrip := p.arrivals[0].Sub(p.offered)
 	elapsed := p.arrivals[len(p.arrivals)-1].Sub(p.arrivals[0])
 	return elapsed >= min(probeBaseDuration+probeRoundTripCount*roundTrip, probeMaxDuration)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pollen/internal/bitmap"
+	"pollen/internal/schedule"
 	"pollen/internal/wire"
 )
 
@@ -17,16 +18,48 @@ const (
 	changeLost   = 1
 )
 
-func encodeSnapshot(held *bitmap.Bitmap) []byte {
+// maxStaleDivisor bounds the unannounced part of the pieces that a partner needs.
+const maxStaleDivisor = 4
+
+// announcement holds the changes that one partner has not been told. In a packet
+// of its own a change costs a hundred times its size, so it waits for the next
+// request or answer unless the partner's view has become misleading.
+type announcement struct {
+	data []byte
+	// The gained pieces in data that the partner lacked, and that it held.
+	neededCount, sharedCount int
+	// isForced sends the announcement in the current round.
+	isForced bool
+}
+
+func newSnapshot(held *bitmap.Bitmap) announcement {
 	encoded := held.Encode()
-	return append(wire.AppendUvarints(nil, uint64(len(encoded))), encoded...)
+	return announcement{data: append(wire.AppendUvarints(nil, uint64(len(encoded))), encoded...), isForced: true}
+}
+
+// addChange and isDue accept nil for a partner whose holdings are unknown.
+func (a *announcement) addChange(piece int, change uint64, partner *schedule.Holdings) {
+	a.data = wire.AppendUvarints(a.data, 2*uint64(piece)+change)
+	switch {
+	case partner == nil || change == changeLost:
+		a.isForced = true
+	case partner.Has(piece):
+		a.sharedCount++
+	default:
+		a.neededCount++
+	}
+}
+
+func (a *announcement) isDue(partner *schedule.Holdings) bool {
+	return a.isForced || partner == nil ||
+		maxStaleDivisor*a.neededCount > partner.NeededCount() || a.sharedCount > partner.OfferedCount()
 }
 
 // announceChanges requires d.mutex.
 func (d *Download) announceChanges(pieces []int, change uint64) {
 	for p := range d.partners {
 		for _, piece := range pieces {
-			p.announcement = wire.AppendUvarints(p.announcement, 2*uint64(piece)+change)
+			p.announcement.addChange(piece, change, p.holdings)
 		}
 	}
 	d.config.OnHoldingsChange()
@@ -36,9 +69,12 @@ func (d *Download) announceChanges(pieces []int, change uint64) {
 func (p *partner) Announce(time.Time) []byte {
 	p.download.mutex.Lock()
 	defer p.download.mutex.Unlock()
-	announcement := p.announcement
-	p.announcement = nil
-	return announcement
+	if !p.announcement.isDue(p.holdings) {
+		return nil
+	}
+	data := p.announcement.data
+	p.announcement = announcement{}
+	return data
 }
 
 // ApplyAnnouncement implements trade.Partner.

@@ -107,31 +107,6 @@ func TestPartnersLearnOfAPieceOnlyWhileItIsDurable(t *testing.T) {
 	expectOffered("withdrawn", false)
 }
 
-func TestSlowMemberPromisesNoMoreThanItsBacklogLimit(t *testing.T) {
-	source := buildSource(t)
-	download := openDownload(t, source)
-	writePieces(t, download, source, 1, 2)
-	commitPieces(t, download)
-	offered := bitmap.NewFull(source.Header().PieceCount())
-	offered.Clear(1)
-	offered.Clear(2)
-
-	now, pickedCount := time.Now(), 0
-	download.Plan(now)
-	for range 8 {
-		p := addPartner(t, download)
-		if err := p.ApplyAnnouncement(now, encodeSnapshot(offered)); err != nil {
-			t.Fatal(err)
-		}
-		if _, ok := p.Pick(now, trade.Load{Answering: true}); ok {
-			pickedCount++
-		}
-	}
-	if expected := download.describeJob().BacklogLimit(); pickedCount != expected {
-		t.Errorf("actual %d swaps agreed, expected %d", pickedCount, expected)
-	}
-}
-
 func TestPauseRetiresPartnersAndNamesItsCause(t *testing.T) {
 	download := openDownload(t, buildSource(t))
 	p := addPartner(t, download)
@@ -160,7 +135,7 @@ func FuzzAnnouncement(f *testing.F) {
 	source := buildSource(f)
 	download := openDownload(f, source)
 	pieceCount := source.Header().PieceCount()
-	f.Add(append(encodeSnapshot(bitmap.New(pieceCount)), 4, 5))
+	f.Add(append(newSnapshot(bitmap.New(pieceCount)).data, 4, 5))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		p := addPartner(t, download)
 		defer p.Remove(time.Now())

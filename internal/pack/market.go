@@ -39,7 +39,7 @@ func (d *Download) Plan(now time.Time) trade.Plan {
 	d.raiseGuessedRate(now)
 	d.partnerSet.SetJob(d.describeJob())
 	d.updateReservation(now)
-	d.backlogRoom = d.describeJob().BacklogLimit()
+	d.backlogCount, d.backlogLimit = 0, d.describeJob().BacklogLimit()
 	for p := range d.partners {
 		p.updateRecord(now)
 	}
@@ -76,7 +76,11 @@ func (d *Download) AddPartner(now time.Time, candidate trade.Candidate) (trade.P
 	if !d.isTrading() || !d.partnerSet.HasRoom() {
 		return nil, false
 	}
-	p := &partner{download: d, member: candidate.Member, record: d.partnerSet.Add(now), announcement: encodeSnapshot(d.picker.Held())}
+	p := &partner{
+		download: d, member: candidate.Member, record: d.partnerSet.Add(now),
+		announcement: newSnapshot(d.picker.Held()),
+		delivery:     newDeliveryMeter(now, d.config.Header.PieceSize, candidate.UploadRate),
+	}
 	d.partners[p] = struct{}{}
 	return p, true
 }

@@ -16,9 +16,11 @@ type partner struct {
 	member       identity.MemberID
 	record       *schedule.Partner
 	holdings     *schedule.Holdings // nil until the first announcement
-	announcement []byte
+	announcement announcement
 	load         trade.Load
 	receiveRate  rateMeter
+	delivery     deliveryMeter
+	isDeferred   bool // the last Pick left the missing pieces to faster partners
 }
 
 // Pick implements trade.Partner.
@@ -26,18 +28,36 @@ func (p *partner) Pick(now time.Time, load trade.Load) (wire.PieceID, bool) {
 	d := p.download
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if p.holdings == nil || d.backlogRoom <= 0 || !d.isTrading() || !d.partnerSet.MayTrade(p.record) {
+	piece, ok := p.pickPiece(now, load)
+	if ok {
+		d.backlogCount++
+	}
+	if ok || load.Answering {
+		p.announcement.isForced = true // It shares the packet of the request or the refusal.
+	}
+	return wire.PieceID(piece), ok
+}
+
+func (p *partner) pickPiece(now time.Time, load trade.Load) (piece int, ok bool) {
+	d := p.download
+	if p.holdings == nil || !d.hasBacklogRoom(load.Answering) || !d.isTrading() || !d.partnerSet.MayTrade(p.record) {
 		return 0, false
 	}
 	// The partner is already taking one needed piece in each open swap.
 	if !load.Answering && load.OpenCount >= min(p.holdings.NeededCount(), p.computeDepth(now)) {
 		return 0, false
 	}
-	piece, ok := d.picker.Pick(p.holdings)
-	if ok {
-		d.backlogRoom--
+	if p.isDeferred = p.wouldDelayCompletion(load.OpenCount); p.isDeferred {
+		return 0, false
 	}
-	return wire.PieceID(piece), ok
+	return d.picker.Pick(p.holdings)
+}
+
+// hasBacklogRoom reports whether one more piece may be promised. Answers get half
+// as much room again: members that filled all of it with their own requests
+// would decline each other's.
+func (d *Download) hasBacklogRoom(isAnswer bool) bool {
+	return d.backlogCount < d.backlogLimit || isAnswer && d.backlogCount < d.backlogLimit*3/2
 }
 
 // computeDepth returns the number of open swaps that keeps the pair busy: those
@@ -61,13 +81,14 @@ func (p *partner) ShouldRetire(now time.Time, load trade.Load) bool {
 	defer d.mutex.Unlock()
 	p.receiveRate.add(now, load.ReceivedBytes-p.load.ReceivedBytes, d.partnerSet.Timers().Starvation)
 	p.load = load
-	d.backlogRoom -= load.UnsentCount
+	d.backlogCount += load.UnsentCount
 	return !d.isTrading() || d.partnerSet.ShouldDrop(now, p.record)
 }
 
 // updateRecord requires Download.mutex.
 func (p *partner) updateRecord(now time.Time) {
 	tradable := p.load.OpenCount > 0 || p.holdings != nil && p.holdings.PickableCount() > 0 && p.holdings.NeededCount() > 0
+	p.delivery.advanceTime(now, p.load.OpenCount > 0 || tradable && !p.isDeferred)
 	p.download.partnerSet.Observe(now, p.record, tradable && p.download.partnerSet.MayTrade(p.record), p.load.ReceivedBytes)
 }
 

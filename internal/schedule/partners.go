@@ -27,6 +27,8 @@ const (
 	// overloaded or starved swarm spends its time reconnecting.
 	connectionBurst    = 24
 	bytesPerConnection = 1 << 20
+	// With fewPieceCount pieces a member has something to offer nearly every partner.
+	fewPieceCount = 8
 )
 
 // PartnerSet decides which partners one member keeps for the pack, how many it
@@ -97,13 +99,17 @@ func (s *PartnerSet) CountVacancies() int {
 // CountDials returns the number of connections that a member with heldCount
 // pieces should attempt now. Other members fill about half of its vacancies by
 // connecting to it. One without a piece can trade with nobody and may wait long
-// for the origin, so it only keeps the minimum.
+// for the origin, so it only keeps the minimum. One with a few pieces attempts
+// every vacancy, because many partners will already hold them all.
 func (s *PartnerSet) CountDials(now time.Time, heldCount int) int {
 	s.repayDebt(float64(now.Sub(s.debtTime)) / float64(s.timers.Exhaustion))
 	s.debtTime = now
 	allowance := max(s.target/2-len(s.partners), 0)
 	if heldCount > 0 {
 		allowance = max(allowance, int(connectionBurst-s.connectionDebt))
+	}
+	if heldCount > 0 && heldCount < fewPieceCount {
+		return min(s.CountVacancies(), allowance)
 	}
 	return min((s.CountVacancies()+1)/2, allowance)
 }
