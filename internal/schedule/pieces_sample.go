@@ -19,6 +19,7 @@ const (
 	// holderCountBits is the width of a per-piece holder counter. Holders past maxHolders are ignored.
 	holderCountBits = 6
 	maxHolders      = 1<<holderCountBits - 1
+	holderGroupSize = 8
 )
 
 // PieceWord is a set of pieces within one word of a bitmap.
@@ -42,6 +43,8 @@ type sampleWord struct {
 type PieceSample struct {
 	words          []sampleWord
 	candidateCount int
+	// emptyHolder is all zero. It pads the last group of holders.
+	emptyHolder []uint64
 }
 
 // Reset empties the sample.
@@ -83,41 +86,45 @@ func (s *PieceSample) SelectRarest(selection []PieceWord, pieceCount int, holder
 	return selection
 }
 
-// countHolders adds the holders to the bit-sliced counters. The inner loops run over the words, so
-// that their cache misses overlap, and take four holders at a time, which halves the operations.
+// countHolders adds the holders to the bit-sliced counters, holderGroupSize at a time.
 func (s *PieceSample) countHolders(holders [][]uint64) {
-	for ; len(holders) >= 4; holders = holders[4:] {
-		first := holders[0]
-		second, third, fourth := holders[1][:len(first)], holders[2][:len(first)], holders[3][:len(first)]
-		for i := range s.words {
-			word := &s.words[i]
-			ones, firstTwos := addBits(word.holderCounts[0], first[word.index], second[word.index])
-			ones, secondTwos := addBits(ones, third[word.index], fourth[word.index])
-			twos, fours := addBits(word.holderCounts[1], firstTwos, secondTwos)
-			word.holderCounts[0], word.holderCounts[1] = ones, twos
-			word.addFours(fours)
+	for len(holders) > 0 {
+		if len(s.emptyHolder) < len(holders[0]) {
+			s.emptyHolder = make([]uint64, len(holders[0]))
 		}
+		var group [holderGroupSize][]uint64
+		holderCount := copy(group[:], holders)
+		for i := holderCount; i < holderGroupSize; i++ {
+			group[i] = s.emptyHolder
+		}
+		s.countHolderGroup(&group)
+		holders = holders[holderCount:]
 	}
-	for _, holder := range holders {
-		for i := range s.words {
-			word := &s.words[i]
-			word.addFours(word.addToBit(1, word.addToBit(0, holder[word.index])))
-		}
+}
+
+// countHolderGroup is a carry-save adder. It reads all holders of group in one pass over the words,
+// so that their cache misses overlap.
+func (s *PieceSample) countHolderGroup(group *[holderGroupSize][]uint64) {
+	words := s.words
+	for i := range words {
+		counts, index := &words[i].holderCounts, words[i].index
+		ones, firstTwos := addBits(counts[0], group[0][index], group[1][index])
+		ones, secondTwos := addBits(ones, group[2][index], group[3][index])
+		twos, firstFours := addBits(counts[1], firstTwos, secondTwos)
+		ones, firstTwos = addBits(ones, group[4][index], group[5][index])
+		ones, secondTwos = addBits(ones, group[6][index], group[7][index])
+		twos, secondFours := addBits(twos, firstTwos, secondTwos)
+		fours, eights := addBits(counts[2], firstFours, secondFours)
+		sixteens := counts[3] & eights
+		counts[5] ^= counts[4] & sixteens
+		counts[4] ^= sixteens
+		counts[3] ^= eights
+		counts[0], counts[1], counts[2] = ones, twos, fours
 	}
 }
 
 // addBits is 64 full adders.
 func addBits(a, b, c uint64) (sum, carry uint64) { return a ^ b ^ c, a&b | (a^b)&c }
-
-// addToBit adds addend to one bit of the counters.
-func (w *sampleWord) addToBit(bit int, addend uint64) (carry uint64) {
-	w.holderCounts[bit] ^= addend
-	return addend &^ w.holderCounts[bit]
-}
-
-func (w *sampleWord) addFours(fours uint64) {
-	w.holderCounts[5] ^= w.addToBit(4, w.addToBit(3, w.addToBit(2, fours)))
-}
 
 // partitionByCountBit is one step of a radix selection. If at least pieceCount candidates have the
 // counter bit clear, it discards the others. Otherwise it selects those and returns their number.
