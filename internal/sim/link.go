@@ -66,6 +66,7 @@ func (s *swarm) connect(dialer, listener *member, readyAt time.Duration) {
 		end.rateOffers[allocationPassCount-1] = owner.fairShare
 		owner.links, owner.holders = append(owner.links, end), append(owner.holders, partner.announced.Words())
 		owner.edges = append(owner.edges, edge{partner, p.color})
+		owner.mayDropPartner = true
 	}
 	p.index = len(s.pairsByColor[p.color])
 	s.pairsByColor[p.color] = append(s.pairsByColor[p.color], p)

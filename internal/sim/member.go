@@ -51,9 +51,12 @@ type process struct {
 	partners *schedule.PartnerSet
 	// needsMaintenance is set if a partner is to be dropped or looked for.
 	needsMaintenance bool
-	formerPartners   []*member // most recent first
-	discovery        discovery
-	supply           supply
+	// mayDropPartner is set if a partner was due to be dropped after the last step, or one has
+	// been added since. It spares the serial phase a cache miss for every other link.
+	mayDropPartner bool
+	formerPartners []*member // most recent first
+	discovery      discovery
+	supply         supply
 }
 
 func (s *swarm) newMember(plan *scenario.Member) member {

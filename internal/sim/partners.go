@@ -39,8 +39,8 @@ func (s *swarm) observePartners(m *member) {
 		DownloadRate: m.meanRate, TimeLeft: s.plan.Deadline() - s.now,
 	})
 	m.partners.Rotate(now, rate/m.capacity)
-	m.needsMaintenance = m.partners.CountVacancies() > 0 || len(m.links) < len(m.neighbors) ||
-		slices.ContainsFunc(m.links, func(l *link) bool { return s.shouldDrop(l, now) })
+	m.mayDropPartner = slices.ContainsFunc(m.links, func(l *link) bool { return s.shouldDrop(l, now) })
+	m.needsMaintenance = m.mayDropPartner || m.partners.CountVacancies() > 0 || len(m.links) < len(m.neighbors)
 	s.prepareDemand(m, s.now+s.step)
 }
 
@@ -69,6 +69,10 @@ func (s *swarm) shouldDrop(l *link, now time.Time) bool {
 }
 
 func (s *swarm) dropPartners(m *member) {
+	if !m.mayDropPartner {
+		return
+	}
+	m.mayDropPartner = false
 	now := toTime(s.now)
 	for _, l := range slices.Backward(m.links) {
 		if s.shouldDrop(l, now) {
