@@ -5,7 +5,7 @@ the code.
 
 ## Method
 
-The reviewer listed what the mission and `docs/` promise, read `swap`, `trade`, `ledger`, `store`, `budget`, the live
+The reviewer listed what the README and `docs/` promise, read `swap`, `trade`, `ledger`, `store`, `budget`, the live
 release path, revocation and the guards of the three web pages, and ran real processes on one overloaded 32-core machine.
 
 ```sh
@@ -73,6 +73,33 @@ obtained. It did not hide the balance of 4. It is weaker than "given from its fi
 - It also erased the evidence of a half sent *without an agreement*, which breaks the trade rule. It now voids agreed
   halves only: `TestRollbackDoesNotExcuseAHalfSentWithoutAnAgreement`.
 - It does not know the age of the restored disk, so it can void a half that the restored ledger still has. This remains.
+
+## The replaced workload of pair-crash
+
+Commit ba1c337 replaced the workload of `pair-crash.toml`, because its crashes missed the swaps
+([test-bed.md](test-bed.md)). A second model, which wrote neither version, compared them on commit ee100e9 with seeds 1
+to 3. Each also ran with a deliberately broken build, in which a restarted member sends nothing to other members. All
+runs used real processes, 18 swarms at once on 10 cores.
+
+| | First workload | Replacement |
+|---|---|---|
+| Kills of one member that left a half sent and not repaid | 12-18 of 50 | 41-47 of 50 |
+| Swaps before the first crash | 1 | 54 |
+| Members complete, real build | **1, 1 and 0 of 2** | 2 of 2 each time |
+| Members complete, broken build | 0 | 0 |
+| Violations, broken build | 1 | **0** |
+
+**Verdict: stricter for the pair bound, but not at least as strict overall.**
+
+- It could not fail for incompletion. At 0.5 Mbit/s neither member is feasible, so the 90% check was off, and the broken
+  build exited with status 0. Only a reader of `complete_share` would have noticed. The scenario now sets
+  `require_completion`. So do `every-fault` (55 of 60 feasible) and `throughput`, which had the same gap.
+- It dropped a case that the product failed. During the crashes of the first workload, the origin put about 9 pieces on
+  the wire per 10 s, of a budget of 13, and about 5 arrived whole. In seed 1 the first copy was out at 117 of 120 s.
+  That workload is back, unchanged, as `pair-crash-large-pieces.toml`.
+
+A wrong guess: that 30 s of trading before the first crash, with a budget of 1.9 copies, would let a pair that never
+recovers complete. It ended about 40 of 368 pieces short.
 
 ## Faults reported by users of similar tools
 

@@ -84,8 +84,8 @@ func isFeasible(plan *scenario.Plan, member *scenario.Member, interruptions []sc
 	return plan.Bound(member).Seconds()*feasibleMargin <= member.OnlineTime(plan.Deadline(), interruptions...).Seconds()
 }
 
-// IsCompletionPromised reports whether enough honest members of plan are
-// feasible for the completion promise to apply.
+// IsCompletionPromised reports whether the completion promise applies to plan:
+// its scenario requires it, or enough honest members are feasible.
 func IsCompletionPromised(plan *scenario.Plan) bool {
 	var honestCount, feasibleCount int
 	for index := range plan.Members {
@@ -96,7 +96,7 @@ func IsCompletionPromised(plan *scenario.Plan) bool {
 			}
 		}
 	}
-	return plan.Scenario.HasPack() && divide(feasibleCount, honestCount) >= promisedFeasibleShare
+	return plan.Scenario.HasPack() && (plan.Scenario.RequireCompletion || divide(feasibleCount, honestCount) >= promisedFeasibleShare)
 }
 
 // CountCompletions returns the number of honest members among outcomes, and how

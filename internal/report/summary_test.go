@@ -77,6 +77,13 @@ func TestCompletionIsPromisedOnlyToFeasibleSwarms(t *testing.T) {
 	}
 }
 
+func TestScenarioCanRequireCompletionOfAnInfeasibleSwarm(t *testing.T) {
+	plan := newFiveMemberPlan(t)
+	if plan.Scenario.RequireCompletion = true; !IsCompletionPromised(plan) {
+		t.Error("not promised with require_completion = true")
+	}
+}
+
 func TestPercentileUsesTheNearestRank(t *testing.T) {
 	for rank, expected := range map[int]Figure{0: 1, 50: 5, 90: 9, 91: 10, 100: 10} {
 		if actual := Percentile([]float64{10, 9, 8, 7, 6, 5, 4, 3, 2, 1}, rank); actual != expected {

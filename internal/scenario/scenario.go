@@ -24,6 +24,9 @@ type Scenario struct {
 	Members int    `toml:"members"`
 	// Deadline ends the run. It defaults to the end of the live stream.
 	Deadline config.Duration `toml:"deadline"`
+	// RequireCompletion makes under 90% complete a violation, however few
+	// members are feasible.
+	RequireCompletion bool `toml:"require_completion"`
 	// Regions divides the members into equal ranges of consecutive indexes.
 	Regions      int `toml:"regions"`
 	Coordinators int `toml:"coordinators"`
