@@ -95,12 +95,12 @@ func TestBitrateBeyondTheBudgetIsRefused(t *testing.T) {
 
 func TestWallClockStepNeverReusesASequenceNumber(t *testing.T) {
 	directory, now := t.TempDir(), time.Date(2027, 1, 1, 20, 0, 0, 0, time.UTC)
-	nextSequence := must(chooseEpoch(directory, now)) + 10
+	nextSequence := requireValue(chooseEpoch(directory, now)) + 10
 	if err := saveNextSequence(directory, nextSequence); err != nil {
 		t.Fatal(err)
 	}
 	for _, step := range []time.Duration{-time.Hour, time.Hour} {
-		if epoch := must(chooseEpoch(directory, now.Add(step))); epoch < nextSequence {
+		if epoch := requireValue(chooseEpoch(directory, now.Add(step))); epoch < nextSequence {
 			t.Errorf("after a step of %v the epoch is %d, expected at least %d", step, epoch, nextSequence)
 		}
 	}

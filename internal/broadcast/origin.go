@@ -43,8 +43,7 @@ func (b *broadcaster) deliverChunks(ctx context.Context, address string) error {
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	stream := b.getStream()
-	if err := b.sendAndConfirm(conn, &wire.LiveStatus{Stream: stream.Encode()}); err != nil {
+	if err := b.sendAndConfirm(conn, &wire.LiveStatus{Stream: b.getStream().Encode()}); err != nil {
 		return err
 	}
 	for nextSequence := uint64(0); ; {
@@ -70,8 +69,7 @@ func (b *broadcaster) sendAndConfirm(conn *transport.Conn, message wire.Message)
 		if _, isProbe := reply.(*wire.LiveProbe); !isProbe {
 			return err
 		}
-		stream := b.getStream()
-		message = &wire.LiveStatus{Stream: stream.Encode(), IsReply: true, Time: b.readStreamTime()}
+		message = &wire.LiveStatus{Stream: b.getStream().Encode(), IsReply: true, Time: b.readStreamTime()}
 	}
 }
 

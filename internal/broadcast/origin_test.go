@@ -20,7 +20,7 @@ func TestOriginClosesInvalidSessionsAndKeepsStreaming(t *testing.T) {
 	s.startFeed(pattern)
 	s.waitUntil("a segment has played", func() bool { return v.Status().Live.OnTimeCount > 0 })
 
-	member := identitytest.NewMember(t, must(s.directory.LoadAuthority()), must(s.directory.AddMembers(1))[0])
+	member := identitytest.NewMember(t, requireValue(s.directory.LoadAuthority()), requireValue(s.directory.AddMembers(1))[0])
 	offerStream := func(epoch uint64) []wire.Message {
 		stream := live.Stream{Epoch: epoch, NextSegment: epoch, NextSequence: epoch, Rate: testRate, ChunkDuration: time.Second, Deadline: 3 * time.Second}
 		return []wire.Message{&wire.LiveStatus{Stream: stream.Encode()}}
@@ -30,12 +30,12 @@ func TestOriginClosesInvalidSessionsAndKeepsStreaming(t *testing.T) {
 		messages []wire.Message
 	}{
 		"member offers a stream": {member, offerStream(live.MaxSequence)},
-		"feed of an older epoch": {must(s.directory.LoadIdentity(identity.RoleFeed)), offerStream(1)},
+		"feed of an older epoch": {requireValue(s.directory.LoadIdentity(identity.RoleFeed)), offerStream(1)},
 		"negative demand":        {member, []wire.Message{&wire.LiveProbe{}, &wire.LiveDemand{Count: -1}}},
 		"too many probes":        {member, slices.Repeat([]wire.Message{&wire.LiveProbe{}}, 100)},
 	} {
-		endpoint := must(transport.Listen(transport.Config{Identity: session.client, Address: "127.0.0.1:0"}))
-		conn := must(endpoint.Dial(t.Context(), s.directory.Catalog().Origins[0].Address))
+		endpoint := requireValue(transport.Listen(transport.Config{Identity: session.client, Address: "127.0.0.1:0"}))
+		conn := requireValue(endpoint.Dial(t.Context(), s.directory.Catalog().Origins[0].Address))
 		err := errors.Join(conn.SetReadDeadline(time.Now().Add(testTimeout)), conn.Send(session.messages...))
 		for err == nil {
 			_, err = conn.Receive()

@@ -48,7 +48,7 @@ func readSegments(ctx context.Context, source Source, segments chan<- hls.Segmen
 			return err
 		}
 		if !ok {
-			return nil
+			return nil // Cancellation is an ordinary end of the stream.
 		}
 		select {
 		case segments <- segment:
@@ -81,7 +81,7 @@ func (p *publisher) publishSegment(segment hls.Segment) error {
 	err := checkBudget(stream, float64(size)/max(segment.Duration, stream.ChunkDuration).Seconds(), p.config.Budget)
 	isTooLarge := stream.CountDataPieces(size) > live.MaxDataPieceCount
 	if isTooLarge {
-		err = fmt.Errorf("its %d bytes are far beyond the stated bitrate", size)
+		err = fmt.Errorf("it has %d bytes, but the limit at the stated bitrate is %d", size, live.MaxDataPieceCount*stream.PieceSize())
 	} else if segment.Duration > stream.ChunkDuration*3/2 {
 		err = fmt.Errorf("it lasts %v, expected %v; set the encoder's segment duration and keyframe interval", segment.Duration, stream.ChunkDuration)
 	}

@@ -36,8 +36,8 @@ type swarm struct {
 	stopOrigin func()
 }
 
-// must is for set-up steps that fail only if the test itself is broken.
-func must[T any](value T, err error) T {
+// requireValue is for set-up steps that fail only if the test itself is broken.
+func requireValue[T any](value T, err error) T {
 	if err != nil {
 		panic(err)
 	}
@@ -47,12 +47,12 @@ func must[T any](value T, err error) T {
 func startSwarm(t *testing.T) *swarm {
 	t.Helper()
 	t.Parallel()
-	addresses := must(transport.FindLoopbackAddresses(2))
+	addresses := requireValue(transport.FindLoopbackAddresses(2))
 	address := addresses[0]
 	options := operator.InitOptions{Budget: "20MB/s", Coordinators: []string{address}, Origins: addresses[1:]}
-	s := &swarm{T: t, directory: must(operator.Init(t.TempDir(), options)), logger: slog.New(slog.NewTextHandler(t.Output(), nil))}
-	self := must(s.directory.LoadIdentity(identity.RoleCoordinator))
-	endpoint := must(transport.Listen(transport.Config{Identity: self, Address: address}))
+	s := &swarm{T: t, directory: requireValue(operator.Init(t.TempDir(), options)), logger: slog.New(slog.NewTextHandler(t.Output(), nil))}
+	self := requireValue(s.directory.LoadIdentity(identity.RoleCoordinator))
+	endpoint := requireValue(transport.Listen(transport.Config{Identity: self, Address: address}))
 	t.Cleanup(func() { _ = endpoint.Close() })
 	s.startTask(coordinator.New(coordinator.Config{
 		Endpoint: endpoint, Address: address, OperatorKey: self.OperatorKey(), Catalogs: s.directory.Catalogs, Logger: s.logger,
@@ -76,12 +76,12 @@ func (s *swarm) startTask(task func(context.Context) error) (stop func()) {
 }
 
 func (s *swarm) startOrigin() {
-	s.stopOrigin = s.startTask(must(origin.New(origin.Config{Directory: s.directory, Logger: s.logger})).Run)
+	s.stopOrigin = s.startTask(requireValue(origin.New(origin.Config{Directory: s.directory, Logger: s.logger})).Run)
 }
 
 func (s *swarm) newFeedConfig(source Source) Config {
 	return Config{
-		Feed: must(s.directory.LoadIdentity(identity.RoleFeed)), Catalog: s.directory.Catalog(), Budget: s.directory.Catalog().Budget,
+		Feed: requireValue(s.directory.LoadIdentity(identity.RoleFeed)), Catalog: s.directory.Catalog(), Budget: s.directory.Catalog().Budget,
 		Rate: testRate, ChunkDuration: testChunkDuration, Deadline: testDeadline,
 		Source: source, StateDirectory: s.directory.StateDirectory(identity.RoleFeed), ListenAddress: "127.0.0.1:0", Logger: s.logger,
 	}
@@ -114,10 +114,10 @@ type testViewer struct {
 
 // startViewer returns a member whose player is open and which has reached the origin.
 func (s *swarm) startViewer() *testViewer {
-	invitations := must(s.directory.IssueInvitations(must(s.directory.AddMembers(1))))
+	invitations := requireValue(s.directory.IssueInvitations(requireValue(s.directory.AddMembers(1))))
 	v := &testViewer{}
-	v.Peer = must(peer.New(peer.Config{
-		Invitation: must(identity.ParseInvitation(invitations[0])), OutputDirectory: s.TempDir(), ListenAddress: "127.0.0.1:0", Logger: s.logger,
+	v.Peer = requireValue(peer.New(peer.Config{
+		Invitation: requireValue(identity.ParseInvitation(invitations[0])), OutputDirectory: s.TempDir(), ListenAddress: "127.0.0.1:0", Logger: s.logger,
 		Intercept: func(_ *transport.Conn, message wire.Message) wire.Message {
 			v.uplink.RLock()
 			defer v.uplink.RUnlock()
@@ -139,7 +139,7 @@ func (v *testViewer) fetchResource(name string) []byte {
 		panic(err)
 	}
 	defer response.Body.Close()
-	return must(io.ReadAll(response.Body))
+	return requireValue(io.ReadAll(response.Body))
 }
 
 // forceMiss stalls the viewer's uplink until it has missed a segment.

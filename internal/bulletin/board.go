@@ -83,7 +83,7 @@ func (b *Board) Accept(document *wire.Document) error {
 		if err != nil {
 			return fmt.Errorf("accept catalog: %w", err)
 		}
-		b.replace(document, verified.Sequence, func(next *Snapshot) bool {
+		b.replaceSnapshot(document, verified.Sequence, func(next *Snapshot) bool {
 			previous := next.Catalog
 			next.Catalog = verified
 			return verified.Supersedes(previous)
@@ -93,7 +93,7 @@ func (b *Board) Accept(document *wire.Document) error {
 		if err != nil {
 			return fmt.Errorf("accept stream announcement: %w", err)
 		}
-		b.replace(document, version, func(next *Snapshot) bool {
+		b.replaceSnapshot(document, version, func(next *Snapshot) bool {
 			next.Stream = payload
 			return true
 		})
@@ -103,8 +103,8 @@ func (b *Board) Accept(document *wire.Document) error {
 	return nil
 }
 
-// replace publishes a copy of the current snapshot as changed by setContent, unless that returns false.
-func (b *Board) replace(document *wire.Document, version uint64, setContent func(*Snapshot) bool) {
+// replaceSnapshot publishes a copy of the current snapshot as changed by setContent, unless that returns false.
+func (b *Board) replaceSnapshot(document *wire.Document, version uint64, setContent func(*Snapshot) bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	next := *b.current

@@ -103,7 +103,7 @@ func (i *Ingest) loadPlaylist(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	text, err := base.read(ctx, maxPlaylistSize)
+	text, err := base.readContents(ctx, maxPlaylistSize)
 	if err != nil || bytes.Equal(text, i.text) {
 		return err
 	}
@@ -145,11 +145,11 @@ func (i *Ingest) takeSegment(ctx context.Context) (segment Segment, err error) {
 }
 
 func (i *Ingest) readResource(ctx context.Context, reference string) ([]byte, error) {
-	resource, err := i.base.resolve(reference)
+	resource, err := i.base.resolveReference(reference)
 	if err != nil {
 		return nil, err
 	}
-	return resource.read(ctx, wire.MaxLiveChunkSize)
+	return resource.readContents(ctx, wire.MaxLiveChunkSize)
 }
 
 func parsePlaylist(text []byte) (*playlist.Media, error) {

@@ -22,9 +22,9 @@ func (l location) parseURL() (*url.URL, bool) {
 	return parsed, err == nil && (parsed.Scheme == "http" || parsed.Scheme == "https")
 }
 
-// resolve returns the location of a URI in the playlist at l. Whatever it names is
+// resolveReference returns the location of a URI in the playlist at l. Whatever it names is
 // sent to every viewer, so it must be on the playlist's server or in its directory.
-func (l location) resolve(reference string) (location, error) {
+func (l location) resolveReference(reference string) (location, error) {
 	if base, isURL := l.parseURL(); isURL {
 		resolved, err := base.Parse(reference)
 		if err != nil || resolved.Scheme != base.Scheme || resolved.Host != base.Host {
@@ -60,10 +60,10 @@ func (l location) findPlaylist() (location, error) {
 	}
 }
 
-func (l location) read(ctx context.Context, sizeLimit int) ([]byte, error) {
+func (l location) readContents(ctx context.Context, sizeLimit int) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	reader, err := l.open(ctx)
+	reader, err := l.openReader(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +75,7 @@ func (l location) read(ctx context.Context, sizeLimit int) ([]byte, error) {
 	return data, err
 }
 
-func (l location) open(ctx context.Context) (io.ReadCloser, error) {
+func (l location) openReader(ctx context.Context) (io.ReadCloser, error) {
 	if _, isURL := l.parseURL(); !isURL {
 		return os.Open(string(l))
 	}

@@ -145,7 +145,7 @@ func (w *Window) formatPlaylist() (string, <-chan struct{}) {
 	fmt.Fprintf(&text, "#EXT-X-MEDIA-SEQUENCE:%d\n", entries[0].mediaSequence)
 	fmt.Fprintf(&text, "#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", discontinuitySequence)
 	for index, entry := range entries {
-		entry.format(&text, index == 0)
+		entry.writeTags(&text, index == 0)
 	}
 	if w.isEnded {
 		text.WriteString("#EXT-X-ENDLIST\n")
@@ -153,7 +153,7 @@ func (w *Window) formatPlaylist() (string, <-chan struct{}) {
 	return text.String(), w.added
 }
 
-func (e *windowEntry) format(text *strings.Builder, isFirst bool) {
+func (e *windowEntry) writeTags(text *strings.Builder, isFirst bool) {
 	if e.IsDiscontinuity {
 		text.WriteString("#EXT-X-DISCONTINUITY\n")
 	}

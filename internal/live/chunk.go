@@ -40,7 +40,7 @@ func SignChunk(feed *identity.Identity, stream Stream, header Header, initSectio
 		return nil, err
 	}
 	header.Root = chunk.tree.Root()
-	header.signed = feed.Sign(headerDomain, header.encode())
+	header.signed = feed.Sign(headerDomain, header.encodePayload())
 	return chunk, nil
 }
 

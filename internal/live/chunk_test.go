@@ -131,10 +131,10 @@ func FuzzVerifyProof(f *testing.F) {
 }
 
 func FuzzDecodeHeader(f *testing.F) {
-	f.Add(newTestFeed(f, 4_000).signChunk(100, 16_000).encode())
+	f.Add(newTestFeed(f, 4_000).signChunk(100, 16_000).encodePayload())
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if header, err := decodeHeader(payload); err == nil {
-			if again, err := decodeHeader(header.encode()); err != nil || !bytes.Equal(again.encode(), header.encode()) {
+			if again, err := decodeHeader(header.encodePayload()); err != nil || !bytes.Equal(again.encodePayload(), header.encodePayload()) {
 				t.Errorf("header %+v did not survive encoding: %v", header, err)
 			}
 		}

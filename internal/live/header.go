@@ -73,7 +73,7 @@ func (h *Header) PieceCount() int { return 2 * h.DataPieceCount }
 // NextSegment returns the lowest segment number that is published after h.
 func (h *Header) NextSegment() uint64 { return h.Segment + encodeFlag(!h.IsPadding()) }
 
-func (h *Header) encode() []byte {
+func (h *Header) encodePayload() []byte {
 	return append(wire.AppendUvarints(nil, h.Epoch, h.Sequence, h.Segment, uint64(h.Published), uint64(h.Duration),
 		uint64(h.InitSize), uint64(h.MediaSize), encodeFlag(h.IsDiscontinuity), encodeFlag(h.IsLast),
 		uint64(h.PieceSize), uint64(h.DataPieceCount)), h.Root[:]...)

@@ -52,7 +52,7 @@ func OpenSpool(directory string, verifier *Verifier) (*Spool, error) {
 	}
 	for _, entry := range entries {
 		file := &spoolFile{path: filepath.Join(directory, entry.Name()), verifier: verifier}
-		if file.load() == nil && file.header != nil && file.path == s.getPath(file.header) {
+		if file.indexFrames() == nil && file.header != nil && file.path == s.getPath(file.header) {
 			s.files[file.header.Sequence] = file
 		} else if err := os.Remove(file.path); err != nil {
 			return nil, fmt.Errorf("clean the live spool: %w", err)
@@ -74,7 +74,7 @@ type Holding struct {
 func (s *Spool) ListHoldings(firstDecoded uint64) (holdings []Holding) {
 	files := s.cloneFiles()
 	for _, sequence := range slices.Sorted(maps.Keys(files)) {
-		holdings = append(holdings, files[sequence].describe(sequence >= firstDecoded))
+		holdings = append(holdings, files[sequence].describeHolding(sequence >= firstDecoded))
 	}
 	return holdings
 }
@@ -120,14 +120,14 @@ func (s *Spool) Prune(firstSequence uint64, owed, unanswered []wire.PieceID) (er
 		case sequence >= firstSequence:
 		case keptCount < maxKeptChunkCount && mayHoldAnswer(sequence, unanswered):
 			keptCount++
-			err = errors.Join(err, file.release())
+			err = errors.Join(err, file.releaseResources())
 		case len(owedIndexes[sequence]) > 0:
-			err = errors.Join(err, file.compact(owedIndexes[sequence]))
+			err = errors.Join(err, file.retainPieces(owedIndexes[sequence]))
 		default:
 			s.mutex.Lock()
 			delete(s.files, sequence)
 			s.mutex.Unlock()
-			err = errors.Join(err, file.compact(nil))
+			err = errors.Join(err, file.retainPieces(nil))
 		}
 	}
 	return err
@@ -151,7 +151,7 @@ func (s *Spool) Sync() (err error) {
 // Close releases the file handles.
 func (s *Spool) Close() (err error) {
 	for _, file := range s.cloneFiles() {
-		err = errors.Join(err, file.release())
+		err = errors.Join(err, file.releaseResources())
 	}
 	return err
 }

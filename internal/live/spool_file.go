@@ -34,8 +34,8 @@ type spoolFile struct {
 	decoded    *Chunk
 }
 
-// load indexes the frames up to the first one that is torn or corrupt.
-func (f *spoolFile) load() error {
+// indexFrames indexes the frames up to the first one that is torn or corrupt.
+func (f *spoolFile) indexFrames() error {
 	contents, err := disk.ReadFile(disk.OS{}, f.path, maxSpoolFileSize)
 	if err != nil {
 		return err
@@ -44,14 +44,14 @@ func (f *spoolFile) load() error {
 	for reader := bytes.NewReader(contents); ; {
 		header, piece, ok := f.readFrame(reader)
 		if !ok || f.header != nil && header.Sequence != f.header.Sequence {
-			return f.releaseLocked()
+			return f.releaseResourcesLocked()
 		}
 		f.header = header
 		f.addFrame(piece, reader.Size()-int64(reader.Len())-f.size)
 	}
 }
 
-func (f *spoolFile) describe(shouldDecode bool) Holding {
+func (f *spoolFile) describeHolding(shouldDecode bool) Holding {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if shouldDecode {
@@ -83,7 +83,7 @@ func (f *spoolFile) writePiece(piece *wire.LivePiece) (_ *Chunk, err error) {
 func (f *spoolFile) copyPiece(index int, buffer []byte) (*wire.LivePiece, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	piece, err := f.producePiece(index)
+	piece, err := f.loadPiece(index)
 	if err != nil || f.decoded != nil {
 		return piece, err
 	}
@@ -110,9 +110,9 @@ func (f *spoolFile) syncPieces() error {
 	return err
 }
 
-// compact durably reduces the file to those of indexes that it can produce. With
+// retainPieces durably reduces the file to those of indexes that it can produce. With
 // no indexes it removes the file.
-func (f *spoolFile) compact(indexes []int) error {
+func (f *spoolFile) retainPieces(indexes []int) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.handle == nil && len(indexes) > 0 && slices.Equal(indexes, slices.Sorted(maps.Keys(f.offsets))) {
@@ -120,7 +120,7 @@ func (f *spoolFile) compact(indexes []int) error {
 	}
 	var contents []byte
 	for _, index := range indexes {
-		piece, err := f.producePiece(index)
+		piece, err := f.loadPiece(index)
 		if err == nil {
 			contents, err = wire.Append(contents, piece)
 		}
@@ -128,7 +128,7 @@ func (f *spoolFile) compact(indexes []int) error {
 			return err
 		}
 	}
-	if err := f.releaseLocked(); err != nil {
+	if err := f.releaseResourcesLocked(); err != nil {
 		return err
 	}
 	if len(contents) == 0 {
@@ -138,19 +138,19 @@ func (f *spoolFile) compact(indexes []int) error {
 	if err := disk.WriteFile(f.path, contents, 0o600); err != nil {
 		return err
 	}
-	return f.load()
+	return f.indexFrames()
 }
 
-// release frees the handle and the memory of a file that is not in use.
-func (f *spoolFile) release() error {
+// releaseResources frees the handle and the memory of a file that is not in use.
+func (f *spoolFile) releaseResources() error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.releaseLocked()
+	return f.releaseResourcesLocked()
 }
 
-// producePiece returns a piece that is valid until the next read. Like the methods
+// loadPiece returns a piece that is valid until the next read. Like the methods
 // below, it requires f.mutex.
-func (f *spoolFile) producePiece(index int) (*wire.LivePiece, error) {
+func (f *spoolFile) loadPiece(index int) (*wire.LivePiece, error) {
 	// A corrupt piece prevents decoding, but not reading the others.
 	if err := f.decodeIfPossible(); err != nil && !errors.Is(err, ErrNotHeld) {
 		return nil, err
@@ -219,7 +219,7 @@ func (f *spoolFile) openHandle() (err error) {
 	return err
 }
 
-func (f *spoolFile) releaseLocked() error {
+func (f *spoolFile) releaseResourcesLocked() error {
 	f.frame, f.decoder, f.decoded = nil, wire.Decoder{}, nil
 	if f.handle == nil {
 		return nil

@@ -58,7 +58,7 @@ func (s *LiveSeeder) dealGrant(now time.Duration) (LiveDeal, bool) {
 	if s.chunks[len(s.chunks)-1].IsPadding {
 		share = preRollGrantShare
 	}
-	g.bucket.refill(now, share*s.pieceRate, s.parameters.ChunkDuration/8)
+	g.bucket.addTokens(now, share*s.pieceRate, s.parameters.ChunkDuration/8)
 	for g.bucket.tokens >= 1 && len(g.queue) > 0 {
 		viewer := g.queue[0]
 		isBeyondAllowance := viewer.countCost() > g.allowance

@@ -132,7 +132,7 @@ func (s *LiveSeeder) Next(now time.Duration) (LiveDeal, bool) {
 	s.chunks = slices.DeleteFunc(s.chunks, func(chunk *seededChunk) bool {
 		return now-chunk.Published >= s.parameters.RequestCutoff
 	})
-	s.bucket.refill(now, s.pieceRate, s.parameters.ChunkDuration/32)
+	s.bucket.addTokens(now, s.pieceRate, s.parameters.ChunkDuration/32)
 	if len(s.chunks) == 0 || s.bucket.tokens < 1 {
 		return LiveDeal{}, false
 	}
@@ -222,8 +222,8 @@ type pieceBucket struct {
 	updatedAt time.Duration
 }
 
-// refill adds rate tokens per second, and keeps at most those of burst, or two.
-func (b *pieceBucket) refill(now time.Duration, rate float64, burst time.Duration) {
+// addTokens adds rate tokens per second, and keeps at most those of burst, or two.
+func (b *pieceBucket) addTokens(now time.Duration, rate float64, burst time.Duration) {
 	b.tokens = min(b.tokens+rate*(now-b.updatedAt).Seconds(), max(rate*burst.Seconds(), 2))
 	b.updatedAt = now
 }

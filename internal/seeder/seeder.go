@@ -78,7 +78,7 @@ func New(config Config) *Seeder {
 // Serve handles a viewer's or the feed's connection until it is closed or fails.
 func (s *Seeder) Serve(conn *transport.Conn, first wire.Message) error {
 	session := &session{conn: conn}
-	defer session.close()
+	defer session.stopSender()
 	switch role := conn.Remote().Role; role {
 	case identity.RoleFeed:
 		return s.serveFeed(session, first)
@@ -91,14 +91,14 @@ func (s *Seeder) Serve(conn *transport.Conn, first wire.Message) error {
 
 // Run deals pieces until ctx is cancelled.
 func (s *Seeder) Run(ctx context.Context) error {
-	var nextDeal, silence <-chan time.Time
+	var nextDeal, feedExpiry <-chan time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-s.chunkAdded:
-			silence = time.After(feedTimeout)
-		case <-silence:
+			feedExpiry = time.After(feedTimeout)
+		case <-feedExpiry:
 			s.endStream()
 		case <-nextDeal:
 		}
@@ -150,7 +150,7 @@ func (s *Seeder) queueDeal(deal schedule.LiveDeal) {
 		priority, count = budget.LiveGrant, &s.totals.GrantedCount
 	}
 	*count++
-	s.viewers[deal.Member].enqueue(priority, func() (wire.Message, error) { return chunk.ReadPiece(deal.Piece.Index) })
+	s.viewers[deal.Member].enqueueMessage(priority, func() (wire.Message, error) { return chunk.ReadPiece(deal.Piece.Index) })
 }
 
 func (s *Seeder) findChunk(sequence uint64) *live.Chunk {

@@ -45,15 +45,15 @@ func (s *session) receiveMessages(first wire.Message, idleTimeout time.Duration,
 }
 
 func (s *session) enqueueControl(message wire.Message) {
-	s.enqueue(budget.Control, func() (wire.Message, error) { return message, nil })
+	s.enqueueMessage(budget.Control, func() (wire.Message, error) { return message, nil })
 }
 
-// enqueue never blocks.
-func (s *session) enqueue(priority budget.Priority, build func() (wire.Message, error)) {
+// enqueueMessage never blocks.
+func (s *session) enqueueMessage(priority budget.Priority, build func() (wire.Message, error)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed || len(s.queue) >= maxQueueLength {
-		s.interrupt()
+		s.closeConnection()
 		return
 	}
 	if s.queue = append(s.queue, outgoing{priority, build}); len(s.queue) == 1 {
@@ -69,7 +69,7 @@ func (s *session) sendQueue(next outgoing) {
 			err = s.conn.Send(message)
 		}
 		if err != nil {
-			s.interrupt()
+			s.closeConnection()
 			return
 		}
 	}
@@ -85,14 +85,14 @@ func (s *session) advanceQueue() (outgoing, bool) {
 	return s.queue[0], true
 }
 
-// interrupt makes receiveMessages return. It does not block.
-func (s *session) interrupt() { _ = s.conn.Close() }
+// closeConnection makes receiveMessages return. It does not block.
+func (s *session) closeConnection() { _ = s.conn.Close() }
 
-// close waits for the sending goroutine.
-func (s *session) close() {
+// stopSender waits for the sending goroutine.
+func (s *session) stopSender() {
 	s.mutex.Lock()
 	s.isClosed = true
 	s.mutex.Unlock()
-	s.interrupt()
+	s.closeConnection()
 	s.sender.Wait()
 }

@@ -39,7 +39,7 @@ func (s *Seeder) registerViewer(member identity.MemberID, viewer *session) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if previous := s.viewers[member]; previous != nil {
-		previous.interrupt()
+		previous.closeConnection()
 		s.policy.RemoveViewer(member)
 	}
 	s.viewers[member] = viewer
@@ -86,7 +86,7 @@ func (s *Seeder) answerProbe(member identity.MemberID, viewer *session) {
 
 func (s *Seeder) handleDemand(member identity.MemberID, message *wire.LiveDemand) (err error) {
 	if message.Count < 0 || message.Count > live.MaxDataPieceCount {
-		return fmt.Errorf("%w: demand for %d pieces", wire.ErrMalformed, message.Count)
+		return fmt.Errorf("%w: demand for %d pieces, expected 0 to %d", wire.ErrMalformed, message.Count, live.MaxDataPieceCount)
 	}
 	var demand schedule.LiveDemand
 	if message.Sequence == 0 {

@@ -78,7 +78,7 @@ func (m market) Plan(time.Time) trade.Plan {
 	defer m.mutex.Unlock()
 	s := m.session
 	if s.hasJoined() {
-		s.advance(m.config.Now())
+		s.runRound(m.config.Now())
 	}
 	if !s.hasJoined() || s.isFinished() && !s.picker.IsActive() && s.picker.PartnerCount() == 0 {
 		// Any session only settles open swaps.

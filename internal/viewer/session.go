@@ -79,8 +79,8 @@ func (s *session) handleStatus(now time.Duration, status *wire.LiveStatus) (bool
 	return stream.Epoch != previousEpoch, nil
 }
 
-// advance does the work of one round.
-func (s *session) advance(now time.Duration) {
+// runRound does the work of one round.
+func (s *session) runRound(now time.Duration) {
 	config := &s.viewer.config
 	s.picker.SetBacklog(config.Endpoint.Uplink().CountWaiters(uplink.Live))
 	s.picker.Advance(now)
@@ -175,12 +175,12 @@ func (s *session) sendDemand() {
 	} else if demand.Count > 0 {
 		s.follower.CheckConnection() // Starvation may mean that the network has changed.
 	}
-	s.post(message)
+	s.postMessage(message)
 }
 
-// post queues a message for the origin. It drops the message if the connection has
+// postMessage queues a message for the origin. It drops the message if the connection has
 // stalled, which the next probe detects.
-func (s *session) post(message wire.Message) {
+func (s *session) postMessage(message wire.Message) {
 	select {
 	case s.outbox <- message:
 	default:

@@ -97,7 +97,7 @@ func (s *session) setOutbox(outbox chan wire.Message) {
 func (s *session) postProbeIfDue() error {
 	isDue, err := s.follower.PollProbe(s.viewer.config.Now())
 	if isDue {
-		s.post(&wire.LiveProbe{})
+		s.postMessage(&wire.LiveProbe{})
 	}
 	return err
 }
@@ -171,6 +171,6 @@ func (s *session) receivePiece(piece *wire.LivePiece) error {
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	s.post(&wire.LiveReceipt{})
+	s.postMessage(&wire.LiveReceipt{})
 	return nil
 }

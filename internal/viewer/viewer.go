@@ -124,7 +124,7 @@ func (v *Viewer) Run(ctx context.Context) error {
 		case <-pruneTimer:
 			v.pruneSpool(live.MaxSequence)
 		case <-v.playerOpened:
-			v.watch(ctx)
+			v.runSession(ctx)
 			pruneTimer = time.After(maintenanceInterval)
 		}
 	}
@@ -138,12 +138,12 @@ func (v *Viewer) KeepWatching() {
 	v.lastRequestAt = v.config.Now()
 	if v.session == nil {
 		v.session, v.onTimeCount, v.missedCount = newSession(v), 0, 0
-		v.playerOpened <- struct{}{} // Only watch, after receiving, clears v.session.
+		v.playerOpened <- struct{}{} // Only runSession, after receiving, clears v.session.
 	}
 }
 
-// watch runs the current session until the player has gone.
-func (v *Viewer) watch(ctx context.Context) {
+// runSession runs the current session until the player has gone.
+func (v *Viewer) runSession(ctx context.Context) {
 	v.mutex.Lock()
 	current := v.session
 	v.mutex.Unlock()

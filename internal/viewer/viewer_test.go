@@ -72,11 +72,11 @@ func TestStreamEndsWithoutTheOrigin(t *testing.T) {
 		v := newTestViewer(t)
 		v.joinStream(t)
 		endStream(v)
-		if v.session.advance(v.now); v.Status().State == StateEnded {
+		if v.session.runRound(v.now); v.Status().State == StateEnded {
 			t.Errorf("%s: the stream ended while segment 100 could still arrive", source)
 		}
 		v.now += 2 * v.stream.Deadline
-		v.session.advance(v.now)
+		v.session.runRound(v.now)
 		if status := v.Status(); status.State != StateEnded || status.IsOnAir || status.MissedCount != 1 {
 			t.Errorf("%s: status %+v, expected an ended stream with one missed segment", source, status)
 		}
@@ -86,9 +86,9 @@ func TestStreamEndsWithoutTheOrigin(t *testing.T) {
 func TestAnnouncementExpiresUnlessRenewed(t *testing.T) {
 	for name, test := range map[string]struct {
 		announcementCount int
-		// age is by the viewer's wall clock, and silence follows the last announcement.
-		age, silence time.Duration
-		isExpected   bool
+		// age is by the viewer's wall clock, and idleTime follows the last announcement.
+		age, idleTime time.Duration
+		isExpected    bool
 	}{
 		"new":                       {1, 0, live.AnnouncementRenewalInterval, true},
 		"renewed":                   {5, 0, live.AnnouncementRenewalInterval, true},
@@ -102,7 +102,7 @@ func TestAnnouncementExpiresUnlessRenewed(t *testing.T) {
 			v.now += live.AnnouncementRenewalInterval
 			v.SetAnnouncement(live.Announcement{Stream: v.stream, IssuedAt: time.Now().Add(-test.age)}.Encode())
 		}
-		if v.now += test.silence; v.Status().IsOnAir != test.isExpected {
+		if v.now += test.idleTime; v.Status().IsOnAir != test.isExpected {
 			t.Errorf("%s: IsOnAir is %v, expected %v", name, !test.isExpected, test.isExpected)
 		}
 	}
