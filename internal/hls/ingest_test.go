@@ -118,6 +118,17 @@ func TestUnsupportedPlaylistNamesTheCause(t *testing.T) {
 	}
 }
 
+func TestErrorOmitsThePasswordOfTheURL(t *testing.T) {
+	encoder := &testEncoder{T: t, directory: t.TempDir()}
+	server := httptest.NewServer(http.FileServer(http.Dir(encoder.directory)))
+	defer server.Close()
+	encoder.writeFile("live.m3u8", playlistHeader+"#EXT-X-STREAM-INF:BANDWIDTH=1\nlow.m3u8\n")
+	source := strings.Replace(server.URL, "//", "//encoder:secret@", 1) + "/live.m3u8"
+	if _, err := OpenIngest(t.Context(), source, slog.New(slog.DiscardHandler)); err == nil || strings.Contains(err.Error(), "secret") {
+		t.Errorf("error %v, expected one without the password", err)
+	}
+}
+
 func FuzzParsePlaylist(f *testing.F) {
 	f.Add([]byte(playlistHeader + "#EXT-X-MAP:URI=\"init.mp4\"\n#EXT-X-DISCONTINUITY\n#EXTINF:4.0,\n0.m4s\n"))
 	f.Fuzz(func(t *testing.T, text []byte) {

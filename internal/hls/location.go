@@ -22,6 +22,14 @@ func (l location) parseURL() (*url.URL, bool) {
 	return parsed, err == nil && (parsed.Scheme == "http" || parsed.Scheme == "https")
 }
 
+// String omits a URL's password, because locations appear in errors and logs.
+func (l location) String() string {
+	if parsed, isURL := l.parseURL(); isURL {
+		return parsed.Redacted()
+	}
+	return string(l)
+}
+
 // resolveReference returns the location of a URI in the playlist at l. Whatever it names is
 // sent to every viewer, so it must be on the playlist's server or in its directory.
 func (l location) resolveReference(reference string) (location, error) {
@@ -89,7 +97,7 @@ func (l location) openReader(ctx context.Context) (io.ReadCloser, error) {
 	}
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
-		return nil, fmt.Errorf("GET %q: status %d", request.URL.Redacted(), response.StatusCode)
+		return nil, fmt.Errorf("GET %q: status %d", l, response.StatusCode)
 	}
 	return response.Body, nil
 }
