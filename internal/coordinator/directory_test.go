@@ -78,7 +78,7 @@ func TestProbeSizeFollowsThePackAndTheBudget(t *testing.T) {
 		packBytes, budget     int64
 		memberCount, expected int
 	}{
-		{48e9, 20e6, 120_000, maxProbeBytes}, {3.2e6, 20e6, 120_000, 100_000},
+		{48e9, 20e6, 120_000, 1 << 20}, {3.2e6, 20e6, 120_000, 100_000},
 		{1e6, 20e6, 200, 0}, {96e6, 20e6, 3, 0}, {96e6, 1e5, 120_000, 0},
 	} {
 		header := &manifest.Header{TotalSize: test.packBytes, Deadline: time.Time{}.Add(time.Hour)}

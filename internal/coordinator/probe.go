@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pollen/internal/catalog"
+	"pollen/internal/schedule"
 	"pollen/internal/wire"
 )
 
@@ -12,36 +13,22 @@ import (
 // partners and a first piece. Both are allotted by upload rate, so the
 // coordinator measures the uplink at registration, while it is still idle.
 const (
-	// A probe uses at most 1/probePackDivisor of the member's upload for the pack.
-	probePackDivisor = 32
-	minProbeBytes    = 64 << 10
-	maxProbeBytes    = 1 << 20
 	// A probe lasts probeBaseDuration plus probeRoundTripCount round trips for TCP slow start,
 	// and for minArrivalCount messages.
 	minArrivalCount     = 12
 	probeBaseDuration   = 80 * time.Millisecond
 	probeRoundTripCount = 7
 	probeMaxDuration    = 600 * time.Millisecond
-
-	// Ingress is free but its acknowledgements, about 1/40 of it, are not. All
-	// probes together may be this many times what the budget emits by the deadline.
-	probeBudgetFactor = 2
-	// probeMinMemberCount is the size below which every member meets every other anyway.
-	probeMinMemberCount = 16
 )
 
 // computeProbeBytes returns the padding that one member may send, or zero.
 func computeProbeBytes(current *catalog.Catalog) int {
-	if current == nil || current.Manifest == nil || current.MemberCount < probeMinMemberCount {
+	if current == nil || current.Manifest == nil {
 		return 0
 	}
 	header := current.Manifest
-	affordableBytes := probeBudgetFactor * float64(current.Budget) * header.Deadline.Sub(header.Published).Seconds()
-	byteCount := int(min(float64(header.TotalSize/probePackDivisor), affordableBytes/float64(current.MemberCount), maxProbeBytes))
-	if byteCount < minProbeBytes {
-		return 0
-	}
-	return byteCount
+	job := schedule.Job{PackSize: header.TotalSize, BudgetRate: float64(current.Budget)}
+	return job.ComputeProbeBytes(current.MemberCount, header.Deadline.Sub(header.Published))
 }
 
 // probe estimates an upload rate from the arrival times of padding.
@@ -77,7 +64,7 @@ func (p *probe) estimateRate() int64 {
 
 func (s *session) handleProbe(paddingBytes int) error {
 	probe := s.probe
-	if probe == nil || len(probe.arrivals)*wire.ProbePaddingBytes > maxProbeBytes {
+	if probe == nil || len(probe.arrivals)*wire.ProbePaddingBytes > schedule.MaxProbeBytes {
 		return fmt.Errorf("%w: padding beyond the probe allowance", wire.ErrMalformed)
 	}
 	isLast := paddingBytes == 0

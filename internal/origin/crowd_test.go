@@ -6,6 +6,8 @@ import (
 
 	"pollen/internal/identity"
 	"pollen/internal/supply"
+
+	"pollen/internal/schedule"
 )
 
 func (f *fixture) startOrigins(originCount, maxSessions int) (servers []*Origin) {
@@ -59,7 +61,7 @@ func BenchmarkFlashCrowd(b *testing.B) {
 		memberCount, originCount, maxSessions int
 	}{
 		{"FourOrigins", 1800, 4, 200},
-		{"LongQueue", 3600, 1, defaultMaxSessions},
+		{"LongQueue", 3600, 1, schedule.DefaultMaxSessions},
 		{"SessionLimit", 3600, 1, 1600},
 	} {
 		b.Run(crowd.name, func(b *testing.B) {

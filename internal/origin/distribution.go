@@ -33,13 +33,12 @@ const (
 
 // distribution serves one version of the pack.
 type distribution struct {
-	source      *manifest.Source
-	header      manifest.Header
-	content     wire.ContentID
-	gate        *budget.Gate
-	counters    *counters
-	logger      *slog.Logger
-	maxSessions int
+	source   *manifest.Source
+	header   manifest.Header
+	content  wire.ContentID
+	gate     *budget.Gate
+	counters *counters
+	logger   *slog.Logger
 
 	log             *deliveryLog
 	pastAssistBytes int64
@@ -50,14 +49,14 @@ type distribution struct {
 	cancel          context.CancelFunc
 	goroutines      sync.WaitGroup
 
-	mutex      sync.Mutex
-	dealer     *schedule.Dealer
-	sessions   map[identity.MemberID]*session
-	isSeeding  bool  // as last announced
-	budgetRate int64 // bytes per second
-	isClosed   bool
-	readErrors map[int]error // by piece
-	absences   absenceList
+	mutex        sync.Mutex
+	dealer       *schedule.Dealer
+	sessions     map[identity.MemberID]*session
+	isSeeding    bool  // as last announced
+	budgetRate   int64 // bytes per second
+	isClosed     bool
+	readErrors   map[int]error // by piece
+	sessionLimit *schedule.SessionLimit
 }
 
 // startDistribution starts goroutines that run until close.
@@ -70,13 +69,13 @@ func startDistribution(o *Origin, source *manifest.Source, policy schedule.Deale
 	ctx, cancel := context.WithCancel(context.Background())
 	d := &distribution{
 		source: source, header: source.Header(), content: wire.ContentID(source.Header().ContentID()),
-		gate: o.gate, counters: &o.counters, logger: o.config.Logger, maxSessions: o.config.MaxSessions,
+		gate: o.gate, counters: &o.counters, logger: o.config.Logger,
 		log: log, pastAssistBytes: past.assistBytes, pacer: rate.NewLimiter(1, 1),
 		buffers:  sync.Pool{New: func() any { return new(make([]byte, policy.PieceSize)) }},
 		errorLog: rate.Sometimes{Interval: errorLogInterval}, wake: wait.NewSignal(), cancel: cancel,
 		dealer:   schedule.NewDealer(policy, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		sessions: make(map[identity.MemberID]*session), readErrors: make(map[int]error),
-		absences: absenceList{expiries: make(map[identity.MemberID]time.Time)},
+		sessionLimit: schedule.NewSessionLimit(o.config.MaxSessions, policy.PieceSize),
 	}
 	d.isSeeding = d.dealer.IsSeeding()
 	d.setLimits(policy)

@@ -58,7 +58,7 @@ type Config struct {
 	// Budget, in bytes per second for all origins together, replaces the
 	// catalog's unless it is zero.
 	Budget int64
-	// MaxSessions bounds the open pack sessions; zero means defaultMaxSessions.
+	// MaxSessions bounds the open pack sessions; zero means schedule.DefaultMaxSessions.
 	MaxSessions int
 	// Trace may be nil.
 	Trace  *trace.Recorder
@@ -88,7 +88,7 @@ func New(config Config) (*Origin, error) {
 	}
 	config.ListenAddress = cmp.Or(config.ListenAddress, transport.DeriveListenAddress(current.Origins[config.Index].Address))
 	config.StateDirectory = cmp.Or(config.StateDirectory, deriveStateDirectory(config))
-	config.MaxSessions = cmp.Or(config.MaxSessions, defaultMaxSessions)
+	config.MaxSessions = cmp.Or(config.MaxSessions, schedule.DefaultMaxSessions)
 	o := &Origin{config: config, connections: make(map[identity.MemberID][]*transport.Conn)}
 	rate := o.computeRate(current)
 	if rate < budget.MinRate {

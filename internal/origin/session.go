@@ -77,7 +77,7 @@ func (d *distribution) openSession(s *session) bool {
 	}
 	d.goroutines.Add(1)
 	d.sessions[s.member] = s
-	delete(d.absences.expiries, s.member)
+	d.sessionLimit.RecordConnection(s.member)
 	d.sendStatus(s)
 	return true
 }
@@ -186,7 +186,7 @@ func (d *distribution) buildStatus(now time.Time) *wire.PackStatus {
 		UpdateInterval: time.Duration(updateSeconds * float64(time.Second)),
 		Rate:           d.budgetRate,
 		IsSwarmLarge:   d.dealer.IsSwarmLarge(),
-		QueueTime:      max(d.dealer.ComputeQueueTime(), d.absences.lastReturn.Sub(now)),
+		QueueTime:      max(d.dealer.ComputeQueueTime(), d.sessionLimit.ComputeQueueTime(now)),
 	}
 }
 

@@ -120,7 +120,7 @@ func (s *session) sendDemands(ctx context.Context) error {
 }
 
 func (s *session) choosePollInterval(state Demand, demand *wire.PackDemand) time.Duration {
-	isFinishing := s.isInEndgame(state) || !state.ProjectedFinish.IsZero() && time.Until(state.ProjectedFinish) < 2*idlePollInterval
+	isFinishing := schedule.IsInEndgame(state.HeldCount, s.header.PieceCount()) || !state.ProjectedFinish.IsZero() && time.Until(state.ProjectedFinish) < 2*idlePollInterval
 	reportsRate := s.status.IsSeeding && s.status.UpdateInterval < idlePollInterval
 	if isFinishing || reportsRate || demand.HasNeed() != s.isOpen {
 		return activePollInterval
@@ -160,7 +160,7 @@ func (s *session) applyGrant(grant *wire.PackGrant) {
 	if s.answeredCount == 0 {
 		s.untradedBatchCount++
 	}
-	if s.progress.lastProgress.After(s.lastGrant) {
+	if s.stallDetector.LastProgress().After(s.lastGrant) {
 		s.untradedBatchCount = 0
 	}
 	s.lastGrant, s.timeoutCount = time.Now(), 0

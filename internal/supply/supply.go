@@ -64,9 +64,9 @@ type link struct {
 	isStalled atomic.Bool // see observeProgress
 
 	// Only the goroutine of maintainConnection uses the rest.
-	isReleased bool
-	budgetRate float64 // this origin's, in bytes per second
-	progress   tradeProgress
+	isReleased    bool
+	budgetRate    float64 // this origin's, in bytes per second
+	stallDetector schedule.StallDetector
 	// grantedCount is the number of pieces granted for candidates.
 	grantedCount int
 	// timeoutCount is the number of consecutive sessions that timed out.

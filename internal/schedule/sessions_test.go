@@ -1,0 +1,27 @@
+package schedule
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pollen/internal/identity"
+)
+
+func TestFastestIdleSessionsAreKeptWhileOthersWait(t *testing.T) {
+	var sessions []SessionState
+	for member := range identity.MemberID(8) {
+		sessions = append(sessions, SessionState{Member: member, UploadRate: int64(member), HasNeed: member < 5})
+	}
+	sessions[0].IsReceiving = true
+	// A piece takes 2 s of the budget and a handshake 1 s.
+	limit, now := NewSessionLimit(4, 2*ReconnectBytes), time.Unix(0, 0)
+	actual := limit.ReleaseExcess(now, sessions, ReconnectBytes)
+	if expected := []SessionRelease{{5, 0}, {1, 5 * time.Second}, {2, 8 * time.Second}, {3, 11 * time.Second}}; !slices.Equal(actual, expected) {
+		t.Errorf("releases %v, expected %v", actual, expected)
+	}
+	limit.RecordConnection(1)
+	if before, after := limit.CountAbsent(now), limit.CountAbsent(now.Add(2*minAbsence)); before != 3 || after != 0 {
+		t.Errorf("%d members are absent, and %d after their expiry; expected 3 and 0", before, after)
+	}
+}
