@@ -62,7 +62,7 @@ func replayMembers(directory string, run *Run, members []Member, partners histor
 		}
 		history := newHistory(run, member)
 		histories[member.ID], history.partners = history, partners
-		group.Go(func() error { return history.replay(MemberDirectory(directory, member.ID)) })
+		group.Go(func() error { return history.replayTrace(MemberDirectory(directory, member.ID)) })
 	}
 	return histories, group.Wait()
 }

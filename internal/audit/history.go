@@ -52,7 +52,7 @@ func newHistory(run *Run, member Member) *history {
 	}
 }
 
-func (h *history) replay(traceDirectory string) error {
+func (h *history) replayTrace(traceDirectory string) error {
 	// A member that never arrived has no trace.
 	if err := trace.ReadDirectory(traceDirectory, h.applyEvent); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

@@ -45,7 +45,7 @@ func readPublications(directory string) (evidence LiveEvidence, err error) {
 	return evidence, err
 }
 
-func (e *LiveEvidence) merge(other LiveEvidence) {
+func (e *LiveEvidence) mergeSegments(other LiveEvidence) {
 	for segment, evidence := range other {
 		e.addSegment(segment, evidence)
 	}

@@ -58,7 +58,7 @@ func (r *Result) Merge(other Result) {
 	for rule, violations := range other.Violations {
 		r.addViolations(rule, violations)
 	}
-	r.Live.merge(other.Live)
+	r.Live.mergeSegments(other.Live)
 	r.MemberCount += other.MemberCount
 	r.EventCount += other.EventCount
 	r.GivenCount += other.GivenCount

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+
+	"pollen/internal/audit"
 )
 
 // Config configures a demonstration. Only Executable and Output are required.
@@ -37,4 +39,15 @@ func (c Config) runInTemporaryDirectory(ctx context.Context, run func(ctx contex
 		return err
 	}
 	return errors.Join(err, os.RemoveAll(directory))
+}
+
+// reportAudit prints the audit's figures and returns its violations.
+func (c Config) reportAudit(result audit.Result) (err error) {
+	fmt.Fprintf(c.Output, "Pieces traded           %d\n", result.GivenCount)
+	fmt.Fprintf(c.Output, "Worst pair balance      %d pieces (the limit is 2)\n", result.MaxPairImbalance)
+	fmt.Fprintf(c.Output, "Violations              %d\n", result.ViolationCount())
+	for rule, violations := range result.Violations {
+		err = errors.Join(err, fmt.Errorf("%d violations of %s: %q", violations.Count, rule, violations.Examples))
+	}
+	return err
 }

@@ -33,10 +33,10 @@ type liveDemo struct {
 // RunLive broadcasts the test pattern to a swarm. It returns an error unless every
 // viewer plays every segment and the traces show no broken promise.
 func RunLive(ctx context.Context, config Config) error {
-	return config.runInTemporaryDirectory(ctx, (&liveDemo{Config: config}).run)
+	return config.runInTemporaryDirectory(ctx, (&liveDemo{Config: config}).runSwarm)
 }
 
-func (d *liveDemo) run(ctx context.Context, directory string) (err error) {
+func (d *liveDemo) runSwarm(ctx context.Context, directory string) (err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, liveTimeout, errors.New("the stream did not end in time; run with --keep to read the logs"))
 	defer cancel()
 	if d.swarm, err = localswarm.New(d.Executable, directory, config.Rate(4*liveRate).String()); err != nil {
@@ -116,17 +116,6 @@ func (d *liveDemo) checkOutcome(onTimeCount int) error {
 	err := d.reportAudit(result)
 	if missedCount := liveSegmentCount*viewerCount - onTimeCount; missedCount > 0 {
 		err = errors.Join(err, fmt.Errorf("%d segments were not played", missedCount))
-	}
-	return err
-}
-
-// reportAudit prints the audit's figures and returns its violations.
-func (c Config) reportAudit(result audit.Result) (err error) {
-	fmt.Fprintf(c.Output, "Pieces traded           %d\n", result.GivenCount)
-	fmt.Fprintf(c.Output, "Worst pair balance      %d pieces (the limit is 2)\n", result.MaxPairImbalance)
-	fmt.Fprintf(c.Output, "Violations              %d\n", result.ViolationCount())
-	for rule, violations := range result.Violations {
-		err = errors.Join(err, fmt.Errorf("%d violations of %s: %q", violations.Count, rule, violations.Examples))
 	}
 	return err
 }

@@ -46,10 +46,10 @@ type packDemo struct {
 // traces show no broken promise.
 func RunPack(ctx context.Context, config Config) error {
 	demo := &packDemo{Config: config, crashed: map[*localswarm.Member]bool{}}
-	return config.runInTemporaryDirectory(ctx, demo.run)
+	return config.runInTemporaryDirectory(ctx, demo.runSwarm)
 }
 
-func (d *packDemo) run(ctx context.Context, directory string) (err error) {
+func (d *packDemo) runSwarm(ctx context.Context, directory string) (err error) {
 	if d.SourceDirectory == "" {
 		d.SourceDirectory = filepath.Join(directory, "source")
 		if err := WriteSample(d.SourceDirectory, sampleSize); err != nil {

@@ -15,6 +15,11 @@ import (
 	"fmt"
 )
 
+// MemberID is the number that the operator's roster gives a member. It is the
+// same on every device key that the member's invitation certifies. Numbers
+// start at 1; zero identifies a node that is not a member.
+type MemberID uint32
+
 // Role is what a credential allows its holder to do.
 type Role uint8
 

@@ -48,7 +48,7 @@ func certifyDevice(operatorKey ed25519.PublicKey, credential []byte, credentialK
 	if err != nil {
 		return nil, err
 	}
-	return identityFile{identityFormatVersion, operatorKey, deviceKey.Seed(), certificate, coordinators}.verify()
+	return identityFile{identityFormatVersion, operatorKey, deviceKey.Seed(), certificate, coordinators}.verifyChain()
 }
 
 // Load reads a file written by Save. A missing file gives fs.ErrNotExist.
@@ -61,14 +61,14 @@ func Load(path string) (*Identity, error) {
 	if err := json.Unmarshal(encoded, &file); err != nil {
 		return nil, fmt.Errorf("load identity %s: %w", path, err)
 	}
-	identity, err := file.verify()
+	identity, err := file.verifyChain()
 	if err != nil {
 		return nil, fmt.Errorf("load identity %s: %w", path, err)
 	}
 	return identity, nil
 }
 
-func (f identityFile) verify() (*Identity, error) {
+func (f identityFile) verifyChain() (*Identity, error) {
 	if f.Version != identityFormatVersion {
 		return nil, fmt.Errorf("format version is %d, expected %d", f.Version, identityFormatVersion)
 	}

@@ -78,18 +78,18 @@ func resumeCheckpoint(directory string, identity RunIdentity) (*checkpoint, erro
 		c.state.Interruptions = append(c.state.Interruptions, downtime)
 	}
 	c.state.Measurements.AddDetail("machine_restarts", 1)
-	return c, c.save()
+	return c, c.saveObservations()
 }
 
-// update calls change with exclusive access to the observations.
-func (c *checkpoint) update(change func(*observations)) {
+// updateObservations calls change with exclusive access to the observations.
+func (c *checkpoint) updateObservations(change func(*observations)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	change(&c.state)
 }
 
 func (c *checkpoint) updateNode(name string, change func(*nodeObservations)) {
-	c.update(func(state *observations) {
+	c.updateObservations(func(state *observations) {
 		if state.Nodes[name] == nil {
 			state.Nodes[name] = &nodeObservations{}
 		}
@@ -102,11 +102,11 @@ func (c *checkpoint) getNode(name string) (observed nodeObservations) {
 	return observed
 }
 
-func (c *checkpoint) save() (err error) {
+func (c *checkpoint) saveObservations() (err error) {
 	c.saveMutex.Lock()
 	defer c.saveMutex.Unlock()
 	var encoded []byte
-	c.update(func(state *observations) {
+	c.updateObservations(func(state *observations) {
 		state.Heartbeat = time.Now()
 		encoded, err = json.Marshal(state)
 	})

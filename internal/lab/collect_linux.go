@@ -122,6 +122,7 @@ func (r *outcomeReader) addEvent(event trace.Event) {
 	case event.Kind == trace.BlockReceived:
 		r.outcome.PeerBytes += int64(event.Length)
 	case event.Kind == trace.ChunkPlayed && event.Sequence-event.Piece < uint64(len(r.playTimes)):
+		// Sequence is the segment number, and Piece that of the stream's first segment.
 		r.playTimes[event.Sequence-event.Piece] = instant
 	case !isPack:
 	case event.Kind == trace.PieceGranted:

@@ -45,7 +45,7 @@ func (m *machine) createNodes() error {
 }
 
 func (m *machine) newNode(id scenario.Node) *node {
-	n := &node{machine: m, id: id, name: id.String(), arrival: -serverLead}
+	n := &node{machine: m, id: id, name: id.String(), arrival: -serverLeadTime}
 	n.disk = filepath.Join(m.getDiskDirectory(), n.name)
 	n.recordDirectory = filepath.Join(m.RecordDirectory, n.name)
 	switch id.Role {
@@ -63,7 +63,7 @@ func (m *machine) newNode(id scenario.Node) *node {
 	}
 	n.arguments = m.network.AddNetworkArguments(id, n.arguments)
 	if n.member != nil {
-		// Outside the lab, members take no CPU time from servers or from the network.
+		// In a deployment, members do not share cores with the servers or the network.
 		n.arguments = append([]string{"nice", "-n", "10"}, n.arguments...)
 	}
 	return n

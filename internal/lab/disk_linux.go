@@ -83,8 +83,8 @@ func (n *node) fillDisk() error {
 // corruption maps the path of each damaged file to the offset of its damaged byte.
 type corruption map[string]int64
 
-// apply inverts one byte in each of a few random files under directory.
-func (c *corruption) apply(directory string, random *rand.Rand) error {
+// damageFiles inverts one byte in each of a few random files under directory.
+func (c *corruption) damageFiles(directory string, random *rand.Rand) error {
 	var paths []string
 	sizes := make(map[string]int64)
 	// A running node renames files during the walk, so errors only shorten the list.

@@ -43,7 +43,7 @@ func (n *node) listSteps() []step {
 
 // beginFault counts the fault, and stops the process if the fault requires it.
 func (n *node) beginFault(kind scenario.FaultKind) error {
-	n.machine.checkpoint.update(func(state *observations) { state.Measurements.AddDetail("faults_"+string(kind), 1) })
+	n.machine.checkpoint.updateObservations(func(state *observations) { state.Measurements.AddDetail("faults_"+string(kind), 1) })
 	if kind == scenario.FaultShutdown {
 		n.stopProcess(syscall.SIGTERM)
 	} else if kind.StopsProcess() {
@@ -81,10 +81,10 @@ func (n *node) listCorruptionSteps(fault scenario.Fault) []step {
 	random := rand.New(n.machine.Plan.Scenario.NewSource(fmt.Sprint("corrupt/", n.name, "/", fault.Group)))
 	var damage corruption
 	if n.member != nil {
-		return []step{n.newDiskStep(fault, audit.DiskCorrupted, func() error { return damage.apply(n.getOutputDirectory(), random) })}
+		return []step{n.newDiskStep(fault, audit.DiskCorrupted, func() error { return damage.damageFiles(n.getOutputDirectory(), random) })}
 	}
 	return []step{
-		{fault.Start, func() error { return damage.apply(n.machine.getSourceDirectory(), random) }},
+		{fault.Start, func() error { return damage.damageFiles(n.machine.getSourceDirectory(), random) }},
 		{fault.End, damage.invertBytes},
 	}
 }
@@ -95,7 +95,7 @@ func (n *node) newDiskStep(fault scenario.Fault, kind audit.DiskFaultKind, actio
 		n.machine.checkpoint.updateNode(n.name, func(observed *nodeObservations) {
 			observed.DiskFaults = append(observed.DiskFaults, audit.DiskFault{Time: time.Now(), Kind: kind})
 		})
-		if err := n.machine.checkpoint.save(); err != nil {
+		if err := n.machine.checkpoint.saveObservations(); err != nil {
 			return err
 		}
 		return action()

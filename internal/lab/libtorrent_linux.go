@@ -12,7 +12,6 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/lab/network"
 	"pollen/internal/report"
 	"pollen/internal/scenario"
 )
@@ -63,15 +62,12 @@ func RunLibtorrent(ctx context.Context, config Config, options LibtorrentOptions
 	if s := config.Plan.Scenario; s.HasLive() || s.HasNAT() || len(config.Plan.Faults)+len(s.Misbehavior) > 0 || s.Origin.Count > 1 {
 		return nil, errors.New("a libtorrent run supports a pack from one origin, without live, NAT, crashes, faults or misbehavior")
 	}
-	m := &machine{Config: config}
-	if m.topology, err = network.NewTopology(config.Plan, nil); err != nil {
-		return nil, err
-	}
-	if m.network, err = network.Create(m.topology, 0); err != nil {
+	m, err := newMachine(config)
+	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, m.network.Close()) }()
-	if err := m.prepare(ctx); err != nil {
+	if err := m.prepareRun(ctx); err != nil {
 		return nil, err
 	}
 	if err := m.substituteLibtorrent(ctx, options); err != nil {
@@ -109,7 +105,7 @@ func (m *machine) substituteLibtorrent(ctx context.Context, options LibtorrentOp
 		}
 		n.arguments = own.buildArguments()
 	}
-	m.Start = time.Now().Add(serverLead)
+	m.Start = time.Now().Add(serverLeadTime)
 	return os.Mkdir(settings.TrackerDirectory, 0o755)
 }
 

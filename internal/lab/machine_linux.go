@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// serverLead is how long before time zero the servers start.
-	serverLead = time.Second
+	// serverLeadTime is how long before time zero the servers start.
+	serverLeadTime = time.Second
 	// publishRate, in bytes per second, is a low estimate that sets how much
 	// time a run without a given start leaves for publishing.
 	publishRate = 300e6
@@ -63,21 +63,15 @@ type machine struct {
 // must be in a mount namespace of its own; see Isolate. When Run returns, every
 // node has exited and the network is as it was.
 func Run(ctx context.Context, config Config) (_ *Result, err error) {
-	m := &machine{Config: config}
 	if err := checkSupported(config.Plan.Scenario); err != nil {
 		return nil, err
 	}
-	if m.topology, err = network.NewTopology(config.Plan, config.Hosts); err != nil {
-		return nil, err
-	}
-	if config.Machine < 0 || config.Machine >= m.topology.MachineCount() {
-		return nil, fmt.Errorf("machine index %d is not from 0 to %d", config.Machine, m.topology.MachineCount()-1)
-	}
-	if m.network, err = network.Create(m.topology, config.Machine); err != nil {
+	m, err := newMachine(config)
+	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, m.network.Close()) }()
-	if err := m.prepare(ctx); err != nil {
+	if err := m.prepareRun(ctx); err != nil {
 		return nil, err
 	}
 	defer func() {
@@ -89,6 +83,21 @@ func Run(ctx context.Context, config Config) (_ *Result, err error) {
 		return nil, err
 	}
 	return m.collectResult()
+}
+
+// newMachine creates the machine's network, which the caller must close.
+func newMachine(config Config) (m *machine, err error) {
+	m = &machine{Config: config}
+	if m.topology, err = network.NewTopology(config.Plan, config.Hosts); err != nil {
+		return nil, err
+	}
+	if config.Machine < 0 || config.Machine >= m.topology.MachineCount() {
+		return nil, fmt.Errorf("machine index %d is not from 0 to %d", config.Machine, m.topology.MachineCount()-1)
+	}
+	if m.network, err = network.Create(m.topology, config.Machine); err != nil {
+		return nil, err
+	}
+	return m, nil
 }
 
 // checkSupported refuses what only the simulator can do.
@@ -104,8 +113,8 @@ func checkSupported(s *scenario.Scenario) error {
 	return nil
 }
 
-// prepare resumes the run in RecordDirectory, or creates what a new one needs.
-func (m *machine) prepare(ctx context.Context) (err error) {
+// prepareRun resumes the run in RecordDirectory, or creates what a new one needs.
+func (m *machine) prepareRun(ctx context.Context) (err error) {
 	m.checkpoint, err = resumeCheckpoint(m.RecordDirectory, m.getIdentity())
 	if errors.Is(err, os.ErrNotExist) {
 		err = m.createRun(ctx)
@@ -130,7 +139,7 @@ func (m *machine) createRun(ctx context.Context) error {
 	}
 	if m.Start.IsZero() {
 		publishTime := time.Duration(float64(m.Plan.Scenario.Pack.Size) / publishRate * float64(time.Second))
-		m.Start = time.Now().Add(publishTime + serverLead*3/2)
+		m.Start = time.Now().Add(publishTime + serverLeadTime*3/2)
 	}
 	if err := m.createOperatorDirectory(ctx); err != nil {
 		return err
@@ -138,12 +147,12 @@ func (m *machine) createRun(ctx context.Context) error {
 	m.checkpoint = newCheckpoint(m.RecordDirectory, m.getIdentity())
 	if delay := time.Since(m.Start); delay > 0 {
 		fmt.Fprintf(m.Progress, "starting %v late, which counts as downtime\n", delay)
-		m.checkpoint.update(func(state *observations) {
+		m.checkpoint.updateObservations(func(state *observations) {
 			state.Interruptions = []scenario.Interval{{End: delay}}
 			state.Measurements.AddDetail("machines_started_late", 1)
 		})
 	}
-	return m.checkpoint.save()
+	return m.checkpoint.saveObservations()
 }
 
 // runSwarm runs the nodes until the deadline. It ends earlier only when
@@ -156,7 +165,9 @@ func (m *machine) runSwarm(parent context.Context) error {
 	group.Go(func() error { return m.sampleLoad(ctx) })
 	group.Go(func() error { return m.sampleMemory(ctx) })
 	group.Go(func() error { return m.sampleOrigins(ctx) })
-	group.Go(func() error { return repeatUntilDone(ctx, time.Now(), heartbeatInterval, m.checkpoint.save) })
+	group.Go(func() error {
+		return repeatUntilDone(ctx, time.Now(), heartbeatInterval, m.checkpoint.saveObservations)
+	})
 	var awaited sync.WaitGroup
 	for _, n := range m.nodes {
 		isAwaited := m.topology.MachineCount() > 1 || n.member != nil && n.member.Behavior == scenario.Honest
@@ -167,7 +178,7 @@ func (m *machine) runSwarm(parent context.Context) error {
 			if isAwaited {
 				defer awaited.Done()
 			}
-			return n.run(ctx)
+			return n.runTimeline(ctx)
 		})
 	}
 	awaited.Wait()

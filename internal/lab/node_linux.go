@@ -26,7 +26,7 @@ const (
 )
 
 // node supervises the successive processes of one member or server. Only the
-// goroutine in run changes it.
+// goroutine in runTimeline changes it.
 type node struct {
 	machine *machine
 	id      scenario.Node
@@ -47,8 +47,8 @@ type node struct {
 	isPaused, isStopped bool
 }
 
-// run executes the node's timeline until the node leaves or ctx is done.
-func (n *node) run(ctx context.Context) error {
+// runTimeline executes the node's timeline until the node leaves or ctx is done.
+func (n *node) runTimeline(ctx context.Context) error {
 	if n.machine.checkpoint.getNode(n.name).HasLeft {
 		return nil
 	}
@@ -140,7 +140,7 @@ func (n *node) recordDeparture() error {
 	m := n.machine
 	isVerified := n.member != nil && audit.CompareOutput(n.getOutputDirectory(), m.sourceFiles) == nil
 	m.checkpoint.updateNode(n.name, func(observed *nodeObservations) { observed.HasLeft, observed.IsVerified = true, isVerified })
-	if err := m.checkpoint.save(); err != nil || !isVerified {
+	if err := m.checkpoint.saveObservations(); err != nil || !isVerified {
 		return err
 	}
 	return n.wipeDisk()
@@ -155,5 +155,5 @@ func (n *node) reportExit(exit *os.ProcessState) {
 	}
 	description := fmt.Sprintf("unexpected exit: %s: %v: %q", n.name, exit, log[start:min(len(log), start+logTailSize)])
 	fmt.Fprintln(n.machine.Progress, description)
-	n.machine.checkpoint.update(func(state *observations) { state.Measurements.AddViolation(description) })
+	n.machine.checkpoint.updateObservations(func(state *observations) { state.Measurements.AddViolation(description) })
 }

@@ -59,20 +59,18 @@ func prepareHomeSwarm(ctx context.Context, directory string, duration time.Durat
 	if err != nil {
 		return nil, err
 	}
-	m := &machine{Config: Config{
+	config := Config{
 		Plan: loaded.Expand(), PollenPath: filepath.Join(directory, "pollen"), Progress: io.Discard,
 		RecordDirectory: filepath.Join(directory, "records"), DataDirectory: filepath.Join(directory, "data"),
-	}}
-	if err := runCommand("go", "build", "-o", m.PollenPath, "pollen/cmd/pollen"); err != nil {
+	}
+	if err := runCommand("go", "build", "-o", config.PollenPath, "pollen/cmd/pollen"); err != nil {
 		return nil, err
 	}
-	if m.topology, err = network.NewTopology(m.Plan, nil); err != nil {
+	m, err := newMachine(config)
+	if err != nil {
 		return nil, err
 	}
-	if m.network, err = network.Create(m.topology, 0); err != nil {
-		return nil, err
-	}
-	return m, m.prepare(ctx)
+	return m, m.prepareRun(ctx)
 }
 
 func measureHomeSwarm(b *testing.B, m *machine, suspendDuration time.Duration) error {
@@ -86,7 +84,7 @@ func measureHomeSwarm(b *testing.B, m *machine, suspendDuration time.Duration) e
 	members := slices.DeleteFunc(slices.Clone(m.nodes), func(n *node) bool { return m.network.FindRouter(n.id) == nil })
 	var group errgroup.Group
 	group.Go(func() error { return m.runSwarm(b.Context()) })
-	group.Go(func() error { return measurePoliteness(b.Context(), members[0], report) })
+	group.Go(func() error { return measureAddedDelay(b.Context(), members[0], report) })
 	for index, disruption := range listDisruptions(suspendDuration) {
 		group.Go(func() error {
 			recovery, err := measureRecovery(members[1+index], disruption.apply)
@@ -154,8 +152,8 @@ func measureRecovery(member *node, apply func(*node, *network.Router) error) (re
 	return recovery, err
 }
 
-// measurePoliteness sends timestamps through the member's uplink for the whole run.
-func measurePoliteness(ctx context.Context, member *node, report func(float64, string)) error {
+// measureAddedDelay sends timestamps through the member's uplink for the whole run.
+func measureAddedDelay(ctx context.Context, member *node, report func(float64, string)) error {
 	m := member.machine
 	ctx, cancel := context.WithDeadline(ctx, m.Start.Add(m.Plan.Deadline()))
 	defer cancel()

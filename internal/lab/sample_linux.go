@@ -35,7 +35,7 @@ func (m *machine) sampleOrigins(ctx context.Context) error {
 	if len(baseBytes) == 0 {
 		return nil
 	}
-	return repeatUntilDone(ctx, m.Start.Add(-serverLead-originSampleInterval), originSampleInterval, func() error {
+	return repeatUntilDone(ctx, m.Start.Add(-serverLeadTime-originSampleInterval), originSampleInterval, func() error {
 		before := time.Now()
 		counters, err := m.network.ReadCounters()
 		if err != nil {
@@ -103,7 +103,7 @@ func (m *machine) readLoadSample(proc procfs.FS) (loadSample, error) {
 }
 
 // sumCPUSeconds covers the cores in affinity: an idle core on which no node may
-// run is not spare capacity.
+// runTimeline is not spare capacity.
 func sumCPUSeconds(cores map[int64]procfs.CPUStat, affinity *unix.CPUSet) (busySeconds, totalSeconds float64) {
 	var idleSeconds float64
 	// In a fixed order, unchanged counters give exactly the same sums.
@@ -120,7 +120,7 @@ func (m *machine) recordInterval(previous, current loadSample) {
 	getSentBytes := func(role scenario.Role) int64 { return current.sentBytes[role] - previous.sentBytes[role] }
 	busySeconds, totalSeconds := current.busySeconds-previous.busySeconds, current.totalSeconds-previous.totalSeconds
 	isMeasured := previous.instant >= 0 && totalSeconds > 0
-	m.checkpoint.update(func(state *observations) {
+	m.checkpoint.updateObservations(func(state *observations) {
 		state.Measurements.AddUpload((previous.instant+current.instant)/2, m.Plan.Deadline(), getSentBytes(scenario.RoleMember))
 		state.Measurements.CoordinatorBytes += getSentBytes(scenario.RoleCoordinator)
 		state.Measurements.AddDetail("unshaped_bytes", float64(getSentBytes("")))

@@ -32,6 +32,6 @@ func Percentile(values []float64, rank int) Figure {
 	return Figure(values[max(0, (rank*len(values)+99)/100-1)])
 }
 
-func divide[T int | int64 | float64](numerator, denominator T) Figure {
+func computeRatio[T int | int64 | float64](numerator, denominator T) Figure {
 	return Figure(float64(numerator) / float64(denominator))
 }

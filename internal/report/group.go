@@ -96,7 +96,7 @@ func IsCompletionPromised(plan *scenario.Plan) bool {
 			}
 		}
 	}
-	return plan.Scenario.HasPack() && (plan.Scenario.RequireCompletion || divide(feasibleCount, honestCount) >= promisedFeasibleShare)
+	return plan.Scenario.HasPack() && (plan.Scenario.RequireCompletion || computeRatio(feasibleCount, honestCount) >= promisedFeasibleShare)
 }
 
 // CountCompletions returns the number of honest members among outcomes, and how
@@ -144,9 +144,9 @@ func summarizePack(plan *scenario.Plan, outcomes []*Outcome) *PackFigures {
 	}
 	packSize := float64(plan.Scenario.Pack.Size)
 	return &PackFigures{
-		CompleteShare:         divide(completeCount, len(outcomes)),
+		CompleteShare:         computeRatio(completeCount, len(outcomes)),
 		FeasibleMembers:       len(stretches),
-		FeasibleCompleteShare: divide(len(stretches)-len(strandedProgress), len(stretches)),
+		FeasibleCompleteShare: computeRatio(len(stretches)-len(strandedProgress), len(stretches)),
 		StretchP50:            Percentile(stretches, 50),
 		StretchP90:            Percentile(stretches, 90),
 		StretchP99:            Percentile(stretches, 99),
@@ -154,9 +154,9 @@ func summarizePack(plan *scenario.Plan, outcomes []*Outcome) *PackFigures {
 		CompletionSecondsP90:  Percentile(completions, 90),
 		CompletionSecondsP99:  Percentile(completions, 99),
 		StrandedProgressP50:   Percentile(strandedProgress, 50),
-		FromPeersMean:         divide(float64(peerBytes), packSize*float64(len(outcomes))),
-		FromPeersMax:          divide(float64(maxPeerBytes), packSize),
-		FromOriginMean:        divide(float64(originBytes), packSize*float64(len(outcomes))),
+		FromPeersMean:         computeRatio(float64(peerBytes), packSize*float64(len(outcomes))),
+		FromPeersMax:          computeRatio(float64(maxPeerBytes), packSize),
+		FromOriginMean:        computeRatio(float64(originBytes), packSize*float64(len(outcomes))),
 	}
 }
 
@@ -182,8 +182,8 @@ func summarizeLive(plan *scenario.Plan, outcomes []*Outcome) *LiveFigures {
 		startups = append(startups, startup)
 	}
 	figures.CapableViewers = len(startups)
-	figures.OnTimeShare = divide(capable.OnTime, capable.OnTime+capable.Missed)
-	figures.OnTimeShareAll = divide(all.OnTime, all.OnTime+all.Missed)
+	figures.OnTimeShare = computeRatio(capable.OnTime, capable.OnTime+capable.Missed)
+	figures.OnTimeShareAll = computeRatio(all.OnTime, all.OnTime+all.Missed)
 	figures.LatePlayedCount = all.LatePlayed
 	figures.StartupSecondsP90 = Percentile(startups, 90)
 	return &figures

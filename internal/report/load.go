@@ -35,7 +35,7 @@ func summarizeLoad(machines []MachineLoad) *LoadFigures {
 	}
 	return &LoadFigures{
 		Machines:          len(machines),
-		MachineCPUMean:    divide(busySeconds, totalSeconds),
+		MachineCPUMean:    computeRatio(busySeconds, totalSeconds),
 		MachineCPUPeakP50: Percentile(peaks, 50),
 		MachineCPUPeakMax: Percentile(peaks, 100),
 	}

@@ -57,8 +57,8 @@ func Summarize(plan *scenario.Plan, measurements *Measurements) *Summary {
 		Scenario: plan.Scenario.Name, Mode: measurements.Mode, Seed: plan.Scenario.Seed,
 		Members: len(plan.Members), HonestMembers: honest.Members,
 		PackFigures: honest.PackFigures, LiveFigures: honest.LiveFigures,
-		OriginCopies:      divide(float64(measurements.OriginBytes), copySize),
-		CoordinatorCopies: divide(float64(measurements.CoordinatorBytes), copySize),
+		OriginCopies:      computeRatio(float64(measurements.OriginBytes), copySize),
+		CoordinatorCopies: computeRatio(float64(measurements.CoordinatorBytes), copySize),
 		MaxPairImbalance:  measurements.MaxPairImbalance,
 		ViolationCount:    measurements.ViolationCount,
 		Violations:        measurements.Violations,
@@ -103,7 +103,7 @@ func summarizeThroughput(plan *scenario.Plan, measurements *Measurements) Throug
 	interval := plan.Deadline().Seconds() / ThroughputIntervalCount
 	throughput := Throughput{IntervalSeconds: Figure(interval)}
 	for _, byteCount := range measurements.UploadBytes {
-		throughput.MBPerSecond = append(throughput.MBPerSecond, divide(float64(byteCount)/1e6, interval))
+		throughput.MBPerSecond = append(throughput.MBPerSecond, computeRatio(float64(byteCount)/1e6, interval))
 	}
 	return throughput
 }
@@ -123,7 +123,7 @@ func summarizeCost(plan *scenario.Plan, outcomes []Outcome) *CostFigures {
 		}
 	}
 	return &CostFigures{
-		CPUSecondsPerGB:    divide(cpuSeconds, receivedGB),
+		CPUSecondsPerGB:    computeRatio(cpuSeconds, receivedGB),
 		PeerPSSMBP50:       Percentile(pss, 50),
 		PeerPSSMBP99:       Percentile(pss, 99),
 		PeerAnonymousMBP50: Percentile(anonymous, 50),

@@ -73,7 +73,7 @@ func loadSettings(profileDirectory string) (settings, error) {
 	return loaded, nil
 }
 
-func (s settings) save(profileDirectory string) error {
+func (s settings) writeFile(profileDirectory string) error {
 	encoded, err := json.Marshal(s)
 	if err != nil {
 		return fmt.Errorf("encode settings: %w", err)

@@ -32,9 +32,9 @@ func newSupervisor(config Config) (*supervisor, error) {
 	return &supervisor{config: config, settings: saved, restart: func() {}}, err
 }
 
-// run restarts the peer after each failure, because the user can remove most
+// supervisePeer restarts the peer after each failure, because the user can remove most
 // causes, such as a disk that is too full.
-func (s *supervisor) run(ctx context.Context) {
+func (s *supervisor) supervisePeer(ctx context.Context) {
 	for ctx.Err() == nil {
 		peerContext, restart := context.WithCancel(ctx)
 		s.mutex.Lock()
@@ -110,7 +110,7 @@ func (s *supervisor) updateSettings(invitation *identity.Invitation, change func
 	defer s.saveMutex.Unlock()
 	next, _, _ := s.getState()
 	change(&next)
-	if err := next.save(s.config.ProfileDirectory); err != nil {
+	if err := next.writeFile(s.config.ProfileDirectory); err != nil {
 		return err
 	}
 	s.mutex.Lock()

@@ -74,7 +74,7 @@ func Run(ctx context.Context, config Config) error {
 	defer background.Wait()
 	ctx, quit := context.WithCancel(ctx)
 	defer quit()
-	background.Go(func() { member.run(ctx) })
+	background.Go(func() { member.supervisePeer(ctx) })
 	config.OnReady(url)
 	return page.Serve(ctx, listener, newHandler(&api{config: config, member: member, stop: quit}, token))
 }
