@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"runtime/debug"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -11,6 +10,7 @@ import (
 	"pollen/internal/livesim"
 	"pollen/internal/report"
 	"pollen/internal/scenario"
+	"pollen/internal/schedule"
 	"pollen/internal/sim"
 )
 
@@ -19,7 +19,7 @@ const simGCPercent = 25
 
 func newSimCommand() *cobra.Command {
 	var options scenarioOptions
-	var step config.Duration
+	var packOptions sim.Options
 	command := &cobra.Command{
 		Use:   "sim SCENARIO.toml",
 		Short: "Simulate a scenario with the product's scheduling code over modelled links",
@@ -29,7 +29,7 @@ func newSimCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			measurements, err := simulatePlan(command, plan, time.Duration(step))
+			measurements, err := simulatePlan(command, plan, packOptions)
 			if err != nil {
 				return err
 			}
@@ -37,15 +37,16 @@ func newSimCommand() *cobra.Command {
 		},
 	}
 	options.addFlags(command)
-	command.Flags().Var(&step, "step", "time resolution for the pack; 0 derives it from the deadline")
+	command.Flags().Var((*config.Duration)(&packOptions.Step), "step", "time resolution for the pack; 0 derives it from the deadline")
+	command.Flags().IntVar(&packOptions.MaxSessions, "max-sessions", schedule.DefaultMaxSessions, "pack sessions per origin; scale it down with members")
 	return command
 }
 
-func simulatePlan(command *cobra.Command, plan *scenario.Plan, step time.Duration) (*report.Measurements, error) {
+func simulatePlan(command *cobra.Command, plan *scenario.Plan, packOptions sim.Options) (*report.Measurements, error) {
 	if plan.Scenario.HasLive() {
 		return livesim.Run(command.Context(), plan)
 	}
 	debug.SetGCPercent(simGCPercent)
-	printProgress := func(progress sim.Progress) { fmt.Fprintln(command.ErrOrStderr(), progress) }
-	return sim.Run(command.Context(), plan, sim.Options{Step: step, OnProgress: printProgress})
+	packOptions.OnProgress = func(progress sim.Progress) { fmt.Fprintln(command.ErrOrStderr(), progress) }
+	return sim.Run(command.Context(), plan, packOptions)
 }

@@ -24,8 +24,8 @@ func (s *swarm) agreeSwaps() {
 	}
 	for _, pairs := range colors {
 		visitChunks(pairs, func(chunk []*pair) {
-			buffers := s.buffers.get()
-			defer s.buffers.put(buffers)
+			buffers := s.pool.takeBuffers()
+			defer s.pool.returnBuffers(buffers)
 			for _, p := range chunk {
 				s.refillQueues(p, buffers)
 			}

@@ -78,38 +78,49 @@ func (s *swarm) assignNeighbors(neighborCount int) {
 func (c *coordination) updateRegistration(m *member) {
 	s, state := c.swarm, &m.discovery
 	if state.coordinator == nil || !m.canReach(state.coordinator) {
-		c.register(m)
+		c.registerMember(m)
 	}
 	if state.coordinator == nil {
 		return
 	}
 	if state.registeredRate != m.getReportedRate() {
-		state.registeredRate = m.getReportedRate()
-		c.matcher.Put(c.describeContact(m))
+		c.updateContact(m)
 	}
 	for ; state.nextReport <= s.now; state.nextReport += schedule.ComputeReportInterval(state.nextReport - m.started) {
 		c.matcher.SetProgress(m.plan.ID(), wire.FullProgress*m.announced.Count()/m.announced.Len())
+		state.reservedShare = c.matcher.ComputeReservedShare(c.describeContact(m).Route.Reachability)
 		s.measurements.CoordinatorBytes += acknowledgementBytes
 	}
 }
 
-func (c *coordination) register(m *member) {
-	c.unregister(m)
+func (c *coordination) updateContact(m *member) {
+	m.discovery.registeredRate = m.getReportedRate()
+	c.matcher.Put(c.describeContact(m))
+}
+
+func (c *coordination) registerMember(m *member) {
+	c.unregisterMember(m)
 	for offset := range c.nodes {
 		if coordinator := &c.nodes[(m.plan.Index+offset)%len(c.nodes)]; m.canReach(coordinator) {
 			m.discovery.coordinator, m.discovery.nextReport = coordinator, c.swarm.now
-			c.swarm.measurements.CoordinatorBytes += serverHandshakeBytes
-			if m.measuredRate == 0 {
-				c.swarm.setMeasuredRate(m, m.capacity)
-				c.swarm.measurements.CoordinatorBytes += min(c.swarm.job.PackSize/probePackDivisor, maxProbeBytes) / acknowledgementDivisor
-			}
+			c.swarm.measurements.CoordinatorBytes += registrationBytes
+			c.swarm.probeUplink(m)
+			c.updateContact(m)
 			return
 		}
 	}
 }
 
-func (c *coordination) unregister(m *member) {
-	m.discovery.coordinator, m.discovery.registeredRate = nil, 0
+// probeUplink measures the upload rate of m, if it is unknown and the job allows a probe.
+func (s *swarm) probeUplink(m *member) {
+	if byteCount := s.job.ComputeProbeBytes(len(s.members), s.plan.Deadline()); byteCount > 0 && m.measuredRate == 0 {
+		s.setMeasuredRate(m, m.capacity)
+		s.measurements.CoordinatorBytes += int64(byteCount / acknowledgementDivisor)
+	}
+}
+
+func (c *coordination) unregisterMember(m *member) {
+	m.discovery.coordinator = nil
 	c.matcher.Remove(m.plan.ID())
 }
 
@@ -131,7 +142,7 @@ func (c *coordination) findCandidate(m *member) *member {
 		state.candidates = state.candidates[1:]
 	}
 	if len(state.candidates) == 0 && state.coordinator != nil && state.limiter.AllowN(toTime(s.now), 1) {
-		c.introduce(m, skip)
+		c.requestIntroductions(m, skip)
 	}
 	if len(state.candidates) == 0 {
 		return c.findPartnerOfPartner(m, skip)
@@ -141,10 +152,9 @@ func (c *coordination) findCandidate(m *member) *member {
 	return s.getMember(candidate.Member)
 }
 
-func (c *coordination) introduce(m *member, skip func(identity.MemberID) bool) {
+func (c *coordination) requestIntroductions(m *member, skip func(identity.MemberID) bool) {
 	s, state := c.swarm, &m.discovery
 	state.candidates = c.matcher.PickCandidates(c.describeContact(m), schedule.CandidateBatchSize, skip)
-	state.reservedShare = c.matcher.ComputeReservedShare(c.describeContact(m).Route.Reachability)
 	if state.shortAnswerCount++; len(state.candidates) == schedule.CandidateBatchSize {
 		state.shortAnswerCount = 0
 	}

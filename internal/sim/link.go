@@ -51,8 +51,8 @@ type edge struct {
 	color   int
 }
 
-// connect creates a pair whose handshake ends at readyAt.
-func (s *swarm) connect(dialer, listener *member, readyAt time.Duration) {
+// connectPair creates a pair whose handshake ends at readyAt.
+func (s *swarm) connectPair(dialer, listener *member, readyAt time.Duration) {
 	p := &pair{
 		byteLimit: min(dialer.conduct.byteLimit, listener.conduct.byteLimit),
 		roundTrip: computeRoundTrip(dialer, listener), readyAt: readyAt,
@@ -87,8 +87,8 @@ func (s *swarm) findFreeColor(members [2]*member) int {
 	return color
 }
 
-// disconnect removes p. Its agreed swaps are abandoned, and the bytes of a half-done swap are lost.
-func (s *swarm) disconnect(p *pair) {
+// disconnectPair removes p. Its agreed swaps are abandoned, and the bytes of a half-done swap are lost.
+func (s *swarm) disconnectPair(p *pair) {
 	for side := range p.ends {
 		end, owner := &p.ends[side], p.ends[side].owner
 		for _, piece := range end.queue {

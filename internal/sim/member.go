@@ -17,6 +17,7 @@ type member struct {
 	plan    *scenario.Member
 	conduct conduct
 	random  *rand.Rand
+	origins []*origin // most preferred first
 	// capacity is the payload rate of the slower direction, since every swap uses both.
 	capacity float64
 	bound    time.Duration
@@ -61,7 +62,7 @@ type process struct {
 
 func (s *swarm) newMember(plan *scenario.Member) member {
 	return member{
-		plan: plan, conduct: describeConduct(plan.Behavior, s.pieceSize),
+		plan: plan, conduct: describeConduct(plan.Behavior, s.pieceSize), origins: s.rankOrigins(plan.ID()),
 		random:   rand.New(rand.NewPCG(s.random.Uint64(), s.random.Uint64())),
 		capacity: min(plan.Upload, plan.Download) * payloadShare, bound: s.plan.Bound(plan),
 	}
@@ -86,7 +87,7 @@ func (s *swarm) startMember(m *member) {
 // stopMember ends the process of m. The kernel closes its connections, so others notice at once.
 func (s *swarm) stopMember(m *member) {
 	s.dropAllPartners(m)
-	s.coordination.unregister(m)
+	s.coordination.unregisterMember(m)
 	for _, o := range s.origins {
 		o.closeSession(m)
 	}

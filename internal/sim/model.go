@@ -20,12 +20,10 @@ const (
 	connectTimeout      = 5 * time.Second
 
 	// Server egress in bytes.
-	serverHandshakeBytes = 3000
+	registrationBytes    = 3000
 	introductionBytes    = 300
 	acknowledgementBytes = 66
 
-	// A rate probe is a share of the pack, up to a limit. Its acknowledgements are server egress.
-	probePackDivisor       = 32
-	maxProbeBytes          = 1 << 20
+	// acknowledgementDivisor is the size of a rate probe divided by that of its acknowledgements.
 	acknowledgementDivisor = 40
 )

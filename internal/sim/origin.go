@@ -13,8 +13,12 @@ import (
 	"pollen/internal/schedule"
 )
 
-// pollsPerStep is how often in a step an idle origin looks at demand that waits for time to pass.
-const pollsPerStep = 32
+const (
+	// pollsPerStep is how often in a step an idle origin looks at demand that waits for time to pass.
+	pollsPerStep = 32
+	// maintenanceInterval is how often within a step the session limit is applied.
+	maintenanceInterval = time.Second
+)
 
 // origin runs a Dealer and a Bucket in continuous time within each step.
 type origin struct {
@@ -30,7 +34,10 @@ type origin struct {
 	damaged   *bitmap.Bitmap
 	transfers []transfer // by arrival
 
-	sessionCount, lastSerial int
+	sessionLimit *schedule.SessionLimit
+	connected    []*member
+	returns      []scheduledReturn // by time
+
 	// controlBytes waits for budget. stepBytes has been sent in this step.
 	controlBytes, stepBytes int
 }
@@ -57,45 +64,57 @@ func (o *origin) start() {
 	config := schedule.DealerConfig{
 		PieceCount: s.pieceCount, PieceSize: s.job.PieceSize, MemberCount: len(s.members), Rate: o.rate,
 		ShareStart: float64(o.index) / float64(settings.Count), ShareEnd: float64(o.index+1) / float64(settings.Count),
-		Seed: s.plan.Scenario.Seed, Delivered: o.held, Deadline: toTime(s.plan.Deadline()),
+		Seed: s.plan.Scenario.Seed, Delivered: o.held, StartTime: toTime(s.now), Deadline: toTime(s.plan.Deadline()),
 	}
 	if settings.Assist {
 		config.AssistLimit = cmp.Or(int64(settings.AssistLimit), math.MaxInt64) / int64(settings.Count)
 	}
 	o.dealer, o.bucket = schedule.NewDealer(config, s.random), budget.NewBucket(o.rate, toTime(s.now))
+	o.sessionLimit = schedule.NewSessionLimit(s.maxSessions, s.job.PieceSize)
 }
 
 func (o *origin) stop() {
-	for index := range o.swarm.members {
-		if m := &o.swarm.members[index]; m.isRunning {
-			o.closeSession(m)
-		}
+	for len(o.connected) > 0 {
+		o.closeSession(o.connected[0])
 	}
-	o.isRunning, o.transfers, o.controlBytes = false, nil, 0
+	o.isRunning, o.transfers, o.returns, o.controlBytes = false, nil, nil, 0
 }
 
 func (o *origin) corruptPiece() { o.damaged.Set(o.swarm.random.IntN(o.damaged.Len())) }
 
 func (o *origin) restoreSource() { o.damaged = bitmap.New(o.damaged.Len()) }
 
+// runOrigins passes the members' demands to the origins, which then deal for one step.
+func (s *swarm) runOrigins() {
+	for _, o := range s.origins {
+		o.now, o.stepBytes = s.now, 0
+	}
+	for _, m := range s.active {
+		for _, o := range m.origins {
+			o.updateSession(m)
+		}
+	}
+	for _, o := range s.origins {
+		if o.isOnline() {
+			o.runStep()
+		}
+	}
+}
+
 func (o *origin) runStep() {
 	s := o.swarm
-	o.now, o.stepBytes = s.now, 0
-	for _, m := range s.active {
-		o.updateSession(m)
-	}
-	if !o.isOnline() {
-		return
-	}
-	o.releaseIdleSessions()
-	o.dealer.SetAbsentCount(max(0, len(s.active)-o.sessionCount))
+	o.maintainSessions()
+	o.dealer.SetAbsentCount(o.sessionLimit.CountAbsent(toTime(o.now)))
 	o.surveyHoldings()
 	wasSeeding := o.dealer.IsSeeding()
-	for end := s.now + s.step; o.now < end; {
+	for maintainedAt := o.now; o.now < s.now+s.step; o.now += o.sendNext() {
 		for ; len(o.transfers) > 0 && o.transfers[0].arrival <= o.now; o.transfers = o.transfers[1:] {
 			o.settleTransfer(o.transfers[0])
 		}
-		o.now += o.sendNext()
+		if o.now-maintainedAt >= maintenanceInterval {
+			maintainedAt = o.now
+			o.maintainSessions()
+		}
 	}
 	if wasSeeding && !o.dealer.IsSeeding() {
 		for _, m := range s.active {
@@ -151,7 +170,7 @@ func (o *origin) startTransfer(grant schedule.Grant) {
 }
 
 func (o *origin) settleTransfer(t transfer) {
-	s, m := o.swarm, o.swarm.getMember(t.Member)
+	m := o.swarm.getMember(t.Member)
 	if !m.isRunning || m.supply.sessions[o.index].serial != t.serial {
 		return
 	}
@@ -166,9 +185,7 @@ func (o *origin) settleTransfer(t transfer) {
 	}
 	// A member with partners first tries to trade the piece, in the next step.
 	if m.supply.isOpen = false; len(m.links) == 0 || t.Reason == schedule.GrantAssist {
-		s.prepareDemand(m, o.now)
-		s.chooseCandidates(m)
-		o.updateSession(m)
+		o.renewDemand(m)
 	}
 }
 

@@ -50,11 +50,11 @@ type choiceBuffers struct {
 // bufferPool reuses choiceBuffers across goroutines.
 type bufferPool struct{ pool sync.Pool }
 
-func (p *bufferPool) get() *choiceBuffers {
+func (p *bufferPool) takeBuffers() *choiceBuffers {
 	if buffers, ok := p.pool.Get().(*choiceBuffers); ok {
 		return buffers
 	}
 	return new(choiceBuffers)
 }
 
-func (p *bufferPool) put(buffers *choiceBuffers) { p.pool.Put(buffers) }
+func (p *bufferPool) returnBuffers(buffers *choiceBuffers) { p.pool.Put(buffers) }

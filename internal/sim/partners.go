@@ -88,7 +88,7 @@ func (s *swarm) dropAllPartners(m *member) {
 }
 
 func (s *swarm) dropPartner(l *link) {
-	s.disconnect(l.pair)
+	s.disconnectPair(l.pair)
 	for _, end := range [2]*link{l, l.reverse} {
 		m := end.owner
 		m.needsMaintenance = true
@@ -126,7 +126,7 @@ func (s *swarm) fillVacancies(m *member) {
 		}
 		duration, isAccepted := s.attemptConnection(m, candidate)
 		if isAccepted {
-			s.connect(m, candidate, m.discovery.dialTime+duration)
+			s.connectPair(m, candidate, m.discovery.dialTime+duration)
 			vacancyCount--
 		} else {
 			m.discovery.dialTime += duration / time.Duration(vacancyCount)
@@ -137,7 +137,7 @@ func (s *swarm) fillVacancies(m *member) {
 func (s *swarm) connectNeighbors(m *member) {
 	for _, neighbor := range m.neighbors {
 		if m.canTradeWith(neighbor) && s.canTraverse(m.plan, neighbor.plan) && !s.isExcluded(m, neighbor) {
-			s.connect(m, neighbor, s.now)
+			s.connectPair(m, neighbor, s.now)
 		}
 	}
 }

@@ -13,10 +13,11 @@ const roundingTolerance = 1e-9
 
 // counters holds the totals that become report.Measurements.Details.
 type counters struct {
-	connections   int
-	halfDoneSwaps int
-	lostPieces    int
-	grants        [schedule.GrantReasonCount]int
+	connections      int
+	originHandshakes int
+	halfDoneSwaps    int
+	lostPieces       int
+	grants           [schedule.GrantReasonCount]int
 }
 
 // Progress is a snapshot of a run.
@@ -82,6 +83,7 @@ func (s *swarm) collectMeasurements() *report.Measurements {
 	}
 	result.AddDetail("step_seconds", s.step.Seconds())
 	result.AddDetail("partners_per_member", 2*float64(s.counters.connections)/float64(len(s.members)))
+	result.AddDetail("origin_handshakes_per_member", float64(s.counters.originHandshakes)/float64(len(s.members)))
 	result.AddDetail("half_done_swaps", float64(s.counters.halfDoneSwaps))
 	result.AddDetail("pieces_dealt_again", float64(s.counters.lostPieces))
 	for reason, name := range map[schedule.GrantReason]string{

@@ -36,17 +36,20 @@ const (
 type Options struct {
 	// Step is the time resolution. Zero derives it from the deadline.
 	Step time.Duration
+	// MaxSessions is the session limit of each origin. Zero means the product's default.
+	MaxSessions int
 	// OnProgress, if set, is called report.ThroughputIntervalCount times over the run.
 	OnProgress func(Progress)
 }
 
 // swarm is the state of one run.
 type swarm struct {
-	plan       *scenario.Plan
-	job        schedule.Job // without an upload rate
-	pieceCount int
-	pieceSize  float64
-	random     *rand.Rand // for the serial phases only
+	plan        *scenario.Plan
+	job         schedule.Job // without an upload rate
+	pieceCount  int
+	maxSessions int
+	pieceSize   float64
+	random      *rand.Rand // for the serial phases only
 
 	now, step time.Duration
 	stepIndex int
@@ -59,7 +62,7 @@ type swarm struct {
 	origins      []*origin
 	coordination coordination
 
-	buffers      bufferPool
+	pool         bufferPool
 	counters     counters
 	measurements report.Measurements
 }
@@ -70,7 +73,10 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*report.Mea
 	if step <= 0 || step > plan.Deadline() || plan.Deadline()/step > maxStepCount {
 		return nil, fmt.Errorf("step %v must divide the deadline of %v into 1 to %d steps", step, plan.Deadline(), maxStepCount)
 	}
-	s := newSwarm(plan, step)
+	if options.MaxSessions < 0 {
+		return nil, fmt.Errorf("the session limit is %d, expected a positive number", options.MaxSessions)
+	}
+	s := newSwarm(plan, step, cmp.Or(options.MaxSessions, schedule.DefaultMaxSessions))
 	stepsPerReport := max(1, int(plan.Deadline()/step)/report.ThroughputIntervalCount)
 	for s.now+step <= plan.Deadline() && len(s.active)+len(s.events) > 0 {
 		if err := ctx.Err(); err != nil {
@@ -87,21 +93,21 @@ func chooseStep(deadline time.Duration) time.Duration {
 	return max(time.Duration(math.Sqrt(deadline.Seconds())*float64(stepPerRootSecond)), deadline/maxDefaultStepCount)
 }
 
-func newSwarm(plan *scenario.Plan, step time.Duration) *swarm {
+func newSwarm(plan *scenario.Plan, step time.Duration, maxSessions int) *swarm {
 	packSize := int64(plan.Scenario.Pack.Size)
 	pieceSize := cmp.Or(int(plan.Scenario.Pack.PieceSize), manifest.ChoosePieceSize(packSize, len(plan.Members)))
 	s := &swarm{
-		plan: plan, step: step, random: rand.New(plan.Scenario.NewSource("sim")),
+		plan: plan, step: step, maxSessions: maxSessions, random: rand.New(plan.Scenario.NewSource("sim")),
 		job:        schedule.Job{PackSize: packSize, PieceSize: pieceSize, BudgetRate: plan.Scenario.BudgetRate()},
 		pieceCount: manifest.Header{TotalSize: packSize, PieceSize: pieceSize}.PieceCount(), pieceSize: float64(pieceSize),
 		members:      make([]member, len(plan.Members)),
 		measurements: report.Measurements{Mode: report.ModeSimulated},
 	}
-	for index := range s.members {
-		s.members[index] = s.newMember(&plan.Members[index])
-	}
 	for index := range plan.Scenario.Origin.Count {
 		s.origins = append(s.origins, newOrigin(s, index))
+	}
+	for index := range s.members {
+		s.members[index] = s.newMember(&plan.Members[index])
 	}
 	s.coordination = newCoordination(s)
 	s.events = s.buildEvents()
@@ -115,9 +121,7 @@ func (s *swarm) runStep() {
 	s.transferPieces()
 	s.visitActive(s.chooseCandidates)
 	// The origins' pieces arrive during the step, so they can be traded from the next one.
-	for _, o := range s.origins {
-		o.runStep()
-	}
+	s.runOrigins()
 	s.recordUploads()
 	s.now += s.step
 	s.stepIndex++

@@ -13,6 +13,7 @@ import (
 
 	"pollen/internal/report"
 	"pollen/internal/scenario"
+	"pollen/internal/schedule"
 )
 
 // baseScenario has 245 pieces and a bound of 6.4 s for every member.
@@ -33,8 +34,8 @@ func expandScenario(t testing.TB, overrides ...string) *scenario.Plan {
 	return parsed.Expand()
 }
 
-// simulate fails the test if the run has a violation.
-func simulate(t testing.TB, overrides ...string) (*report.Summary, *report.Measurements) {
+// runSimulation fails the test if the run has a violation.
+func runSimulation(t testing.TB, overrides ...string) (*report.Summary, *report.Measurements) {
 	t.Helper()
 	plan := expandScenario(t, overrides...)
 	measurements, err := Run(t.Context(), plan, Options{})
@@ -63,7 +64,7 @@ func assertBetween(t *testing.T, name string, actual report.Figure, lower, upper
 }
 
 func TestSwarmCompletesByTrading(t *testing.T) {
-	summary, _ := simulate(t)
+	summary, _ := runSimulation(t)
 	assertBetween(t, "complete share", summary.CompleteShare, 1, 1)
 	assertBetween(t, "stretch p50", summary.StretchP50, 1, 1.4)
 	assertBetween(t, "origin copies", summary.OriginCopies, 1, 2)
@@ -71,7 +72,7 @@ func TestSwarmCompletesByTrading(t *testing.T) {
 
 func TestSmallSwarmsComplete(t *testing.T) {
 	for memberCount := 1; memberCount <= 3; memberCount++ {
-		summary, _ := simulate(t, fmt.Sprint("members=", memberCount))
+		summary, _ := runSimulation(t, fmt.Sprint("members=", memberCount))
 		assertBetween(t, fmt.Sprint("complete share of ", memberCount), summary.CompleteShare, 1, 1)
 	}
 }
@@ -79,7 +80,7 @@ func TestSmallSwarmsComplete(t *testing.T) {
 func TestResultDependsOnSeedAndNotOnCoreCount(t *testing.T) {
 	run := func(coreCount, seed int) *report.Measurements {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(coreCount))
-		_, measurements := simulate(t, "members=400", "pack.size=2MB", "crashes.per_member=5", fmt.Sprint("seed=", seed))
+		_, measurements := runSimulation(t, "members=400", "pack.size=2MB", "crashes.per_member=5", fmt.Sprint("seed=", seed))
 		return measurements
 	}
 	expected := run(1, 1)
@@ -99,7 +100,7 @@ func TestFaultsDelayCompletion(t *testing.T) {
 		`kind="disk-full"`: 26, `kind="rollback", age="2s"`: 28, `kind="wipe"`: 28.5,
 	} {
 		// The second wave gives the member partners when it returns.
-		summary, measurements := simulate(t, `arrivals=[{share=0.5, start="22s"}]`, fmt.Sprintf(`faults=[{%s, start="3s", duration="20s"}]`, rule))
+		summary, measurements := runSimulation(t, `arrivals=[{share=0.5, start="22s"}]`, fmt.Sprintf(`faults=[{%s, start="3s", duration="20s"}]`, rule))
 		assertBetween(t, rule+": complete share", summary.CompleteShare, 1, 1)
 		earliest := math.Inf(1)
 		for _, outcome := range measurements.Outcomes {
@@ -110,7 +111,7 @@ func TestFaultsDelayCompletion(t *testing.T) {
 }
 
 func TestPartitionedMembersWaitForTheOrigin(t *testing.T) {
-	_, measurements := simulate(t, "regions=2", `faults=[{kind="partition", region=1, start="500ms", duration="20s"}]`)
+	_, measurements := runSimulation(t, "regions=2", `faults=[{kind="partition", region=1, start="500ms", duration="20s"}]`)
 	for index, outcome := range measurements.Outcomes {
 		if isSeparated := index < 20; !outcome.Complete || isSeparated != (outcome.Completion > 20*time.Second) {
 			t.Errorf("member %d, separated = %t: outcome %+v", index, isSeparated, outcome)
@@ -119,7 +120,7 @@ func TestPartitionedMembersWaitForTheOrigin(t *testing.T) {
 }
 
 func TestCorruptPiecesAreFetchedAgain(t *testing.T) {
-	_, measurements := simulate(t, `faults=[{kind="corrupt", indexes=[0], start="2s", repeat=3, period="1s"}]`)
+	_, measurements := runSimulation(t, `faults=[{kind="corrupt", indexes=[0], start="2s", repeat=3, period="1s"}]`)
 	damaged, intact := measurements.Outcomes[0], measurements.Outcomes[1]
 	if extra := damaged.PeerBytes + damaged.OriginBytes - intact.PeerBytes - intact.OriginBytes; !damaged.Complete || extra != 3*16<<10 {
 		t.Errorf("complete = %t with %d extra bytes, expected true with three pieces", damaged.Complete, extra)
@@ -132,16 +133,45 @@ func TestServerFaultsCostNoSecondCopy(t *testing.T) {
 		`kind="corrupt", role="origin", duration="3s"`,
 		`kind="crash", role="coordinator", start="1s", permanent=true`,
 	} {
-		summary, _ := simulate(t, "origin.count=2", "faults=[{"+rule+"}]")
+		summary, _ := runSimulation(t, "origin.count=2", "faults=[{"+rule+"}]")
 		assertBetween(t, rule+": complete share", summary.CompleteShare, 1, 1)
 		assertBetween(t, rule+": origin copies", summary.OriginCopies, 1, 2)
+	}
+}
+
+func TestMembersOfALargeSwarmConnectToOneOrigin(t *testing.T) {
+	_, small := runSimulation(t, "origin.count=2")
+	assertBetween(t, "handshakes per member of 40", report.Figure(small.Details["origin_handshakes_per_member"]), 2, 2)
+	_, large := runSimulation(t, "origin.count=2", "members=1500", "pack.size=200kB", "origin.budget=100MB/s")
+	assertBetween(t, "handshakes per member of 1500", report.Figure(large.Details["origin_handshakes_per_member"]), 1, 1.2)
+}
+
+func TestReleasedMembersReturnForTheirFirstPiece(t *testing.T) {
+	plan := expandScenario(t, "members=200", "pack.size=1MB", "origin.budget=500kB/s")
+	measurements, err := Run(t.Context(), plan, Options{MaxSessions: 64})
+	if err != nil {
+		t.Fatal(err)
+	}
+	assertBetween(t, "complete share", report.Summarize(plan, measurements).CompleteShare, 1, 1)
+	// At least the 136 members beyond the limit connect twice.
+	assertBetween(t, "handshakes per member", report.Figure(measurements.Details["origin_handshakes_per_member"]), 1.68, 3)
+}
+
+func TestNeedLapsesWhileTheOriginIsUnreachable(t *testing.T) {
+	s := newSwarm(expandScenario(t), time.Second, schedule.DefaultMaxSessions)
+	s.applyEvents()
+	m := s.active[0]
+	s.prepareDemand(m, 0)
+	m.storeGrant(schedule.Grant{})
+	if s.prepareDemand(m, 0); hasNeed(&m.supply.demand) {
+		t.Errorf("demand %+v of a member with a piece, expected no need", m.supply.demand)
 	}
 }
 
 func TestHonestMembersCompleteAmongMisbehavingOnes(t *testing.T) {
 	skipInShortMode(t)
 	for _, behavior := range scenario.Misbehaviors() {
-		summary, _ := simulate(t, fmt.Sprintf(`misbehavior=[{kind=%q, share=0.25}]`, behavior))
+		summary, _ := runSimulation(t, fmt.Sprintf(`misbehavior=[{kind=%q, share=0.25}]`, behavior))
 		assertBetween(t, string(behavior)+": complete share", summary.CompleteShare, 1, 1)
 		if behavior == scenario.FreeRider {
 			assertBetween(t, "a free rider's share from peers", summary.Behaviors[0].FromPeersMax, 0, 0)
@@ -151,14 +181,14 @@ func TestHonestMembersCompleteAmongMisbehavingOnes(t *testing.T) {
 
 func TestMembersBehindNATTradeOnlyWithPunching(t *testing.T) {
 	skipInShortMode(t)
-	punched, _ := simulate(t, "nat.port_preserving=1.0", "nat.punch_success=0.7")
+	punched, _ := runSimulation(t, "nat.port_preserving=1.0", "nat.punch_success=0.7")
 	assertBetween(t, "share from peers with punching", punched.FromPeersMean, 0.9, 1)
-	isolated, _ := simulate(t, "nat.port_preserving=1.0", "nat.punching=false")
+	isolated, _ := runSimulation(t, "nat.port_preserving=1.0", "nat.punching=false")
 	assertBetween(t, "share from peers without punching", isolated.FromPeersMean, 0, 0)
 }
 
 func TestFixedNeighborsStrandMembers(t *testing.T) {
-	summary, _ := simulate(t, "members=100", "links=[]", "policy.matching=fixed", "policy.partners=4", "policy.rescue=false")
+	summary, _ := runSimulation(t, "members=100", "links=[]", "policy.matching=fixed", "policy.partners=4", "policy.rescue=false")
 	assertBetween(t, "complete share", summary.CompleteShare, 0.1, 0.95)
 }
 
@@ -166,9 +196,9 @@ func TestAssistCompletesNarrowMisses(t *testing.T) {
 	skipInShortMode(t)
 	// Trading alone takes about 3% too long.
 	const members, pack, budget = "members=100", "pack.size=36MB", "origin.budget=20MB/s"
-	unassisted, _ := simulate(t, members, pack, budget)
+	unassisted, _ := runSimulation(t, members, pack, budget)
 	assertBetween(t, "complete share without assist", unassisted.CompleteShare, 0, 0.05)
-	assisted, _ := simulate(t, members, pack, budget, "origin.assist=true")
+	assisted, _ := runSimulation(t, members, pack, budget, "origin.assist=true")
 	assertBetween(t, "complete share with assist", assisted.CompleteShare, 0.9, 1)
 }
 
@@ -178,7 +208,7 @@ func TestChecksReportPlantedViolations(t *testing.T) {
 		"piece balance": func(s *swarm) { s.active[0].swappedCount++ },
 		"budget":        func(s *swarm) { s.origins[0].stepBytes = 2 * int(s.origins[0].rate); s.origins[0].checkBudget() },
 	} {
-		s := newSwarm(expandScenario(t), time.Second)
+		s := newSwarm(expandScenario(t), time.Second, schedule.DefaultMaxSessions)
 		s.runStep()
 		plant(s)
 		if actual := s.collectMeasurements().Violations; len(actual) != 1 {

@@ -1,19 +1,17 @@
 package sim
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"pollen/internal/schedule"
 )
 
-// maxOriginSessions is the number of members that stay connected to an origin without a need.
-const maxOriginSessions = 4096
-
 // supply is a member's state as a client of the origins.
 type supply struct {
 	sessions []originSession // by origin index
+	// isSwarmSmall is what the primary origin stated when the member connected.
+	isSwarmSmall bool
 	// demand is the latest demand. isPending is set until an origin has it, and isOpen from then
 	// until the origin has served it.
 	demand            schedule.Demand
@@ -22,14 +20,6 @@ type supply struct {
 	answeredCount int
 	// receivingUntil is when the last piece that an origin has sent arrives.
 	receivingUntil time.Duration
-}
-
-// originSession is the connection of one member to one origin.
-type originSession struct {
-	// serial is unique to the connection, and zero if there is none.
-	serial       int
-	isReleased   bool
-	reportedRate int64
 }
 
 func hasNeed(demand *schedule.Demand) bool {
@@ -45,7 +35,7 @@ func (s *swarm) prepareDemand(m *member, now time.Duration) {
 		demand.Shortfall = s.computeShortfall(m, now, demand.MissingCount)
 	}
 	state := &m.supply
-	if state.isOpen != hasNeed(&demand) || state.isOpen && demand.IsStarved != state.demand.IsStarved {
+	if state.isPending || state.isOpen != hasNeed(&demand) || state.isOpen && demand.IsStarved != state.demand.IsStarved {
 		state.demand, state.isPending, state.isOpen = demand, true, false
 	}
 }
@@ -75,73 +65,7 @@ func (s *swarm) chooseCandidates(m *member) {
 			holders = append(holders, former.announced.Words())
 		}
 	}
-	buffers := s.buffers.get()
-	defer s.buffers.put(buffers)
+	buffers := s.pool.takeBuffers()
+	defer s.pool.returnBuffers(buffers)
 	demand.Candidates = buffers.samples[0].SelectRarestMissing(m.claimed, schedule.ChooseCandidateCount(m.supply.answeredCount), holders, m.random)
-}
-
-// updateSession connects or disconnects m and forwards its pending demand.
-func (o *origin) updateSession(m *member) {
-	state, session := &m.supply, &m.supply.sessions[o.index]
-	if !m.canReach(&o.node) || m.diskFullCount > 0 {
-		o.closeSession(m)
-		return
-	}
-	switch {
-	case state.isPending && o.isPrimaryFor(m):
-		state.isPending, state.isOpen = false, hasNeed(&state.demand)
-		o.sendDemand(m, state.demand)
-	case session.isReleased:
-	case session.serial == 0 || !state.isOpen && session.reportedRate != m.getReportedRate():
-		o.sendDemand(m, schedule.Demand{UploadRate: m.getReportedRate(), MissingCount: o.swarm.pieceCount - m.claimed.Count()})
-	}
-}
-
-func (o *origin) sendDemand(m *member, demand schedule.Demand) {
-	session := &m.supply.sessions[o.index]
-	if session.serial == 0 {
-		o.lastSerial++
-		o.sessionCount++
-		*session = originSession{serial: o.lastSerial}
-		o.controlBytes += serverHandshakeBytes
-	}
-	session.reportedRate = demand.UploadRate
-	o.controlBytes += acknowledgementBytes
-	o.dealer.Update(toTime(o.now), m.plan.ID(), demand)
-}
-
-// isPrimaryFor reports whether o is the first origin, in the order of m, that m can reach.
-func (o *origin) isPrimaryFor(m *member) bool {
-	origins := o.swarm.origins
-	for offset := range origins {
-		if candidate := origins[(m.plan.Index+offset)%len(origins)]; m.canReach(&candidate.node) {
-			return candidate == o
-		}
-	}
-	return false
-}
-
-// closeSession does nothing if m is not connected. A need that was open is sent again.
-func (o *origin) closeSession(m *member) {
-	if session := &m.supply.sessions[o.index]; session.serial != 0 {
-		o.dealer.Remove(m.plan.ID())
-		o.sessionCount--
-		session.serial, m.supply.isOpen = 0, false
-	}
-}
-
-// releaseIdleSessions enforces maxOriginSessions, slowest member first. Half of the sessions are
-// kept for the fastest idle members, which take the first copy and answer surveys.
-func (o *origin) releaseIdleSessions() {
-	if o.sessionCount <= maxOriginSessions {
-		return
-	}
-	idle := slices.DeleteFunc(slices.Clone(o.swarm.active), func(m *member) bool {
-		return m.supply.sessions[o.index].serial == 0 || m.supply.isOpen || m.supply.receivingUntil >= o.now
-	})
-	slices.SortStableFunc(idle, func(a, b *member) int { return cmp.Compare(a.getReportedRate(), b.getReportedRate()) })
-	for _, m := range idle[:max(0, min(len(idle)-maxOriginSessions/2, o.sessionCount-maxOriginSessions))] {
-		o.closeSession(m)
-		m.supply.sessions[o.index].isReleased = true
-	}
 }
