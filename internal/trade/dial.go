@@ -9,6 +9,7 @@ import (
 
 	"pollen/internal/identity"
 	"pollen/internal/swap"
+	"pollen/internal/transport"
 )
 
 const (
@@ -80,10 +81,10 @@ func (e *Engine) shouldSkip(member identity.MemberID, market *marketState) bool 
 	return member == e.config.Self || time.Now().Before(e.backoffs[member].until)
 }
 
-// recordBackoff requires e.mutex.
+// recordBackoff adds none after a change of this peer's own address. It requires e.mutex.
 func (e *Engine) recordBackoff(now time.Time, s *session, cause error) {
 	maps.DeleteFunc(e.backoffs, func(_ identity.MemberID, entry backoff) bool { return now.After(entry.until) })
-	if e.backoffs[s.member].refuseInbound {
+	if e.backoffs[s.member].refuseInbound || errors.Is(cause, transport.ErrNetworkChanged) {
 		return
 	}
 	interval := s.market.plan.RedialInterval

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"pollen/internal/transport"
 	"pollen/internal/wire"
 )
 
@@ -138,4 +139,15 @@ func TestUrgentMarketTakesOverAPairAndSettlesItsSwaps(t *testing.T) {
 		expectEqual(t, "pack pieces of the second node", len(second.pack.listHeld()), len(first.pack.listHeld()))
 		expectEqual(t, "sessions", first.countSessions(), 1)
 	})
+}
+
+func TestPartnerIsRedialedAtOnceOnlyAfterANetworkChange(t *testing.T) {
+	for cause, expected := range map[error]bool{transport.ErrNetworkChanged: false, errFinished: true} {
+		runPair(t, 100, func(t *testing.T, first, second *testNode) {
+			first.connect(second, packTerms.Content)
+			synctest.Wait()
+			first.sessions[second.member].stop(cause)
+			expectEqual(t, "skipped after "+cause.Error(), first.shouldSkip(second.member, first.markets[packTerms.Content]), expected)
+		})
+	}
 }
