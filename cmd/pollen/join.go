@@ -70,7 +70,7 @@ func readInvitation(stdin io.Reader, path string) (*identity.Invitation, error) 
 }
 
 func joinSwarm(ctx context.Context, options peer.Config, output io.Writer) error {
-	member, err := peer.New(options)
+	member, err := peer.NewWithRetry(ctx, options)
 	if err != nil {
 		return err
 	}

@@ -35,3 +35,6 @@ func getFreeSpace(path string) (int64, error) {
 	err := unix.Statfs(path, &volume)
 	return int64(volume.Bavail * uint64(volume.Bsize)), err
 }
+
+// IsFull reports whether err was caused by a full volume or an exhausted quota.
+func IsFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }

@@ -68,3 +68,9 @@ func getFreeSpace(path string) (int64, error) {
 func getChangeTime(info fs.FileInfo) int64 {
 	return info.Sys().(*syscall.Win32FileAttributeData).CreationTime.Nanoseconds()
 }
+
+// IsFull reports whether err was caused by a full volume or an exhausted quota.
+func IsFull(err error) bool {
+	return errors.Is(err, windows.ERROR_DISK_FULL) || errors.Is(err, windows.ERROR_HANDLE_DISK_FULL) ||
+		errors.Is(err, windows.ERROR_DISK_QUOTA_EXCEEDED)
+}

@@ -9,7 +9,9 @@ import (
 
 	"pollen/internal/catalog"
 	"pollen/internal/pack"
+	"pollen/internal/store"
 	"pollen/internal/supply"
+	"pollen/internal/wait"
 )
 
 // The time allowed for agreed swaps to finish. An interrupted swap stays in the
@@ -18,6 +20,9 @@ const (
 	shutdownDrainTimeout = 2 * time.Second
 	finalDrainTimeout    = 2 * time.Minute
 )
+
+// spaceRetryInterval separates the attempts to start on a full disk.
+const spaceRetryInterval = time.Second
 
 func (p *Peer) setCatalog(next *catalog.Catalog) {
 	p.mutex.Lock()
@@ -44,10 +49,22 @@ func (p *Peer) followCatalog(ctx context.Context) error {
 		if current == nil {
 			return err
 		}
-		if err := p.downloadVersion(ctx, current); err != nil {
+		if err := p.downloadVersion(ctx, current); errors.Is(err, store.ErrNoSpace) {
+			p.setSpaceError(err)
+			wait.Sleep(ctx, spaceRetryInterval)
+		} else if err != nil {
 			return err
 		}
 	}
+}
+
+func (p *Peer) setSpaceError(err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.spaceError == nil {
+		p.statusChanged.Notify()
+	}
+	p.download, p.spaceError = nil, err
 }
 
 // awaitCatalog returns the current catalog once it satisfies condition. It
@@ -72,7 +89,28 @@ func (p *Peer) awaitCatalog(ctx context.Context, condition func(*catalog.Catalog
 // downloadVersion gets and then maintains the version in current, until another
 // replaces it or ctx is done.
 func (p *Peer) downloadVersion(ctx context.Context, current *catalog.Catalog) error {
-	download, err := pack.Open(pack.Config{
+	archives, err := store.OpenArchives(store.Config{
+		Header: *current.Manifest, StateDirectory: p.config.StateDirectory, OutputDirectory: p.config.OutputDirectory, Trace: p.trace,
+	}, p.listOpenSwaps)
+	if err != nil {
+		return err
+	}
+	for _, archive := range archives {
+		p.engine.AddMarket(archiveMarket{archive})
+	}
+	download, err := p.openDownload(current)
+	if err == nil {
+		err = errors.Join(p.runDownload(ctx, current, download), download.Close())
+	}
+	for _, archive := range archives {
+		p.engine.RemoveMarket(ctx, archiveMarket{archive}.Terms().Content)
+		err = errors.Join(err, archive.Close())
+	}
+	return err
+}
+
+func (p *Peer) openDownload(current *catalog.Catalog) (*pack.Download, error) {
+	return pack.Open(pack.Config{
 		Header:           *current.Manifest,
 		StateDirectory:   p.config.StateDirectory,
 		OutputDirectory:  p.config.OutputDirectory,
@@ -84,14 +122,16 @@ func (p *Peer) downloadVersion(ctx context.Context, current *catalog.Catalog) er
 		OnHoldingsChange: p.engine.Wake,
 		OnStatusChange:   p.statusChanged.Notify,
 	})
-	if err != nil {
-		return err
-	}
+}
+
+// runDownload trades until the version is replaced or ctx is done, and then lets
+// the agreed swaps finish.
+func (p *Peer) runDownload(ctx context.Context, current *catalog.Catalog, download *pack.Download) error {
 	p.setDownload(current, download)
 	stopStore := startTask(context.WithoutCancel(ctx), download.Run)
 	p.engine.AddMarket(download)
 
-	err = p.runSupply(ctx, current, download)
+	err := p.runSupply(ctx, current, download)
 
 	drainTimeout := finalDrainTimeout
 	if err != nil || ctx.Err() != nil && !errors.Is(context.Cause(ctx), errComplete) {
@@ -101,14 +141,14 @@ func (p *Peer) downloadVersion(ctx context.Context, current *catalog.Catalog) er
 	defer cancel()
 	p.engine.RemoveMarket(drainContext, download.Terms().Content)
 	stopStore()
-	return errors.Join(err, download.Close())
+	return err
 }
 
 func (p *Peer) setDownload(source *catalog.Catalog, download *pack.Download) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if source.PackVersion() == p.catalog.PackVersion() {
-		p.download = download
+		p.download, p.spaceError = download, nil
 		download.SetPaused(p.paused)
 	}
 }

@@ -73,11 +73,12 @@ type Peer struct {
 	catalogChanged wait.Signal
 	statusChanged  wait.Signal
 
-	mutex    sync.Mutex
-	catalog  *catalog.Catalog
-	download *pack.Download // of catalog.Manifest, or nil
-	paused   bool
-	conns    map[*partnerConn]struct{}
+	mutex      sync.Mutex
+	catalog    *catalog.Catalog
+	download   *pack.Download // of catalog.Manifest, or nil
+	spaceError error          // why download is nil, if the disk is full
+	paused     bool
+	conns      map[*partnerConn]struct{}
 }
 
 // New opens the state directory and the listening port. The caller must call
@@ -92,9 +93,21 @@ func New(config Config) (*Peer, error) {
 		conns:          map[*partnerConn]struct{}{},
 	}
 	if err := p.open(); err != nil {
-		return nil, errors.Join(err, p.close())
+		return nil, store.ExplainNoSpace(errors.Join(err, p.close()))
 	}
 	return p, nil
+}
+
+// NewWithRetry is New, but waits while the disk is full, and logs that once.
+func NewWithRetry(ctx context.Context, config Config) (*Peer, error) {
+	p, err := New(config)
+	if errors.Is(err, store.ErrNoSpace) && config.Logger != nil {
+		config.Logger.Warn("paused", "cause", err)
+	}
+	for errors.Is(err, store.ErrNoSpace) && wait.Sleep(ctx, spaceRetryInterval) {
+		p, err = New(config)
+	}
+	return p, err
 }
 
 func (p *Peer) open() error {

@@ -109,12 +109,16 @@ func (p *Peer) Status() Status {
 // version of the pack.
 func (p *Peer) readProgress() (*catalog.Catalog, pack.Status) {
 	p.mutex.Lock()
-	current, download := p.catalog, p.download
+	current, download, spaceError := p.catalog, p.download, p.spaceError
 	p.mutex.Unlock()
-	if download == nil {
+	switch {
+	case download != nil:
+		return current, download.Status()
+	case spaceError != nil:
+		return current, pack.Status{State: wire.StatePaused, Stall: wire.StallDiskFull, StorageError: spaceError}
+	default:
 		return current, pack.Status{State: wire.StateStarting}
 	}
-	return current, download.Status()
 }
 
 func describeWait(current *catalog.Catalog, progress pack.Status) string {

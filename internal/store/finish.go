@@ -12,9 +12,10 @@ import (
 	"pollen/internal/manifest"
 )
 
-// checkNamesAvailable creates the pack's directories and reports a real name
-// that is unusable, or taken by something that cannot be the pack's file.
-func (p *pack) checkNamesAvailable() error {
+// inspectOutput creates the pack's directories and queues existing files for import.
+// It reports a real name that is unusable, or taken by something that cannot be the
+// pack's file.
+func (p *pack) inspectOutput() error {
 	if err := p.makeDirectories(p.listDirectories()); err != nil {
 		return err
 	}
@@ -22,7 +23,9 @@ func (p *pack) checkNamesAvailable() error {
 		if p.files[index].placed {
 			continue
 		}
-		if _, err := p.inspectRealName(index); ignoreNotExist(err) != nil {
+		if _, err := p.inspectRealName(index); err == nil {
+			p.queueImport(index)
+		} else if ignoreNotExist(err) != nil {
 			return err
 		}
 	}
@@ -91,10 +94,13 @@ func (p *pack) placeVerifiedFiles() error {
 			continue
 		}
 		err := p.moveFile(index, true, func(partialPath, realPath string) error {
-			if file.adopted {
-				return p.Remove(partialPath)
+			if !file.adopted {
+				return p.RenameExclusive(partialPath, realPath)
 			}
-			return p.RenameExclusive(partialPath, realPath)
+			if p.table.Files[index].Executable {
+				_ = p.SetExecutable(realPath, true) // FAT volumes have no such permission
+			}
+			return p.Remove(partialPath)
 		})
 		if err != nil {
 			return err

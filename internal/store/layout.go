@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"os"
 	"path"
 	"slices"
 	"sync"
@@ -28,6 +29,15 @@ type extentReader func(extent manifest.Extent, data []byte) error
 
 func (l *layout) getRealPath(fileIndex int) string {
 	return l.getOutputPath(l.table.Files[fileIndex].Path)
+}
+
+// readRealExtent reads from whatever file has the real name, claimed or not.
+func (l *layout) readRealExtent(handles *handleCache, extent manifest.Extent, data []byte) error {
+	open := func() (disk.File, error) { return l.OpenFile(l.getRealPath(extent.FileIndex), os.O_RDONLY, 0) }
+	return handles.useFile(extent.FileIndex, open, func(file disk.File) error {
+		_, err := file.ReadAt(data, extent.FileOffset)
+		return err
+	})
 }
 
 // appendPieces appends the indexes of the pieces that hold a file's bytes.

@@ -30,6 +30,7 @@ type pack struct {
 	hashing       []int
 	verified      []int
 	unhashed      []int // the remaining pieces of the files in hashing
+	importQueue   []int // pieces that importable files may supply
 	hashBuffers   [][]byte
 	finishedCount int
 	recentFiles   []string // shared with Status, so replaced and never modified

@@ -16,9 +16,9 @@ const (
 	minWorkerShare = 1 << 20
 )
 
-// needsVerification reports whether verifyBatch has work. A nil pack has none.
-func (p *pack) needsVerification() bool {
-	return p != nil && len(p.queued)+len(p.hashing) > 0
+// needsHashing reports whether verifyBatch or importBatch has work. A nil pack has none.
+func (p *pack) needsHashing() bool {
+	return p != nil && len(p.queued)+len(p.hashing)+len(p.importQueue) > 0
 }
 
 // verifyBatch reads back the next part of the whole files, and returns the

@@ -48,7 +48,7 @@ func (s *Store) Run(ctx context.Context) {
 		if delay, hasWork := s.getCommitDelay(); hasWork {
 			timer.Reset(delay)
 		}
-		if s.pack.needsVerification() {
+		if s.pack.needsHashing() {
 			s.wakeup.Notify()
 		}
 	}
@@ -61,7 +61,7 @@ func (s *Store) Flush() error {
 	for hasWork := true; hasWork && err == nil; {
 		err = s.runStep(true)
 		_, hasWork = s.getCommitDelay()
-		hasWork = hasWork || s.pack.needsVerification()
+		hasWork = hasWork || s.pack.needsHashing()
 	}
 	return err
 }
@@ -79,6 +79,9 @@ func (s *Store) scan() error {
 // hold up commits.
 func (s *Store) runStep(commit bool) error {
 	if err := s.handleFaults(); err != nil {
+		return err
+	}
+	if err := s.importBatch(); err != nil {
 		return err
 	}
 	if commit {
@@ -175,7 +178,7 @@ func (s *Store) pauseUntilReloaded(ctx context.Context, cause error) {
 		if err := s.version.checkPresent(); err != nil {
 			cause = err
 		}
-		s.publishStatus(errors.Join(cause, s.unload()))
+		s.publishStatus(ExplainNoSpace(errors.Join(cause, s.unload())))
 		s.announceWithdrawn(subtractPieces(s.accepted, s.held))
 		if !wait.Sleep(ctx, resumeInterval) {
 			return

@@ -3,17 +3,30 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 
-	"github.com/dustin/go-humanize"
+	"pollen/internal/config"
+	"pollen/internal/disk"
 )
 
 // ErrNoSpace reports that the missing pieces do not fit on the disk.
 var ErrNoSpace = errors.New("not enough disk space")
 
+const noSpaceRemedy = "free some space and the download continues"
+
+// ExplainNoSpace wraps the error of a write to a full disk in ErrNoSpace, with the
+// remedy. It returns any other error unchanged.
+func ExplainNoSpace(err error) error {
+	if !disk.IsFull(err) {
+		return err
+	}
+	return fmt.Errorf("%w: %w; %s", ErrNoSpace, err, noSpaceRemedy)
+}
+
 // checkOutput reports in advance what would keep the download from finishing.
 func (s *Store) checkOutput() error {
 	if s.pack != nil {
-		if err := s.pack.checkNamesAvailable(); err != nil {
+		if err := s.pack.inspectOutput(); err != nil {
 			return err
 		}
 	}
@@ -26,30 +39,46 @@ func (s *Store) checkOutput() error {
 }
 
 // measureOccupiedSpace can exceed the size of the held pieces: a volume without
-// sparse files allocates ahead, and a correction reuses or frees an older version.
+// sparse files allocates ahead, and files may await their import.
 func (s *Store) measureOccupiedSpace() (total int64, err error) {
 	if s.pack == nil {
-		versions, err := s.version.listVersions()
-		if len(versions) > 1 {
-			total = versions[0].header.TotalSize
-		}
-		return total, err
+		return s.estimateReusableSpace()
 	}
 	for index := range s.pack.files {
 		size, err := s.pack.AllocatedSize(s.pack.getCurrentPath(index))
 		if ignoreNotExist(err) != nil {
 			return 0, err
 		}
+		if s.pack.files[index].importable {
+			size = s.pack.table.Files[index].Size
+		}
 		total += size
 	}
 	return total, nil
 }
 
+// estimateReusableSpace stands in until the file table is whole. A correction reuses
+// or frees an older version, and existing files may be the whole pack.
+func (s *Store) estimateReusableSpace() (int64, error) {
+	versions, err := s.version.listVersions()
+	if err != nil {
+		return 0, err
+	}
+	if len(versions) > 1 {
+		return versions[0].header.TotalSize, nil
+	}
+	names, err := s.version.ListDirectory(s.version.outputDirectory)
+	if slices.ContainsFunc(names, func(name string) bool { return name != DefaultStateName }) {
+		return s.config.Header.TotalSize, nil
+	}
+	return 0, err
+}
+
 func (s *Store) checkSpace() error {
 	available, err := s.version.FreeSpace(s.version.outputDirectory)
 	if err == nil && available < s.requiredSpace {
-		err = fmt.Errorf("%w: the pack needs another %s in %s, which has %s free", ErrNoSpace,
-			humanize.Bytes(uint64(s.requiredSpace)), s.version.outputDirectory, humanize.Bytes(uint64(available)))
+		err = fmt.Errorf("%w: the pack needs another %s in %s, which has %s free; %s", ErrNoSpace,
+			config.Size(s.requiredSpace), s.version.outputDirectory, config.Size(available), noSpaceRemedy)
 	}
 	return err
 }

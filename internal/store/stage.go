@@ -28,6 +28,8 @@ type fileState struct {
 	placed bool
 	// linked means that its partial name is known to be durable.
 	linked bool
+	// importable means that an unclaimed file of the right size had the real name at the last load.
+	importable bool
 	// adopted means that its claim found an identical file under the real name.
 	adopted bool
 }

@@ -109,15 +109,19 @@ type Store struct {
 // fails if the state belongs to a newer version, or if a download that has not
 // begun would not fit. An older version's files are kept for reuse.
 func Open(config Config) (*Store, error) {
+	store := newStore(config)
+	if err := store.initialize(); err != nil {
+		return nil, fmt.Errorf("open storage: %w", ExplainNoSpace(errors.Join(err, store.unload())))
+	}
+	return store, nil
+}
+
+func newStore(config Config) *Store {
 	config.HoldingsLock = cmp.Or[sync.Locker](config.HoldingsLock, new(sync.Mutex))
 	config.CommitInterval = cmp.Or(config.CommitInterval, defaultCommitInterval)
 	config.WorkerCount = cmp.Or(config.WorkerCount, defaultWorkerCount)
 	config.FileSystem = cmp.Or[disk.FS](config.FileSystem, disk.OS{})
-	store := &Store{config: config, wakeup: wait.NewSignal()}
-	if err := store.initialize(); err != nil {
-		return nil, fmt.Errorf("open storage: %w", errors.Join(err, store.unload()))
-	}
-	return store, nil
+	return &Store{config: config, wakeup: wait.NewSignal()}
 }
 
 // SetCommitInterval replaces Config.CommitInterval.
@@ -202,5 +206,5 @@ func (s *Store) Close() error {
 	if s.storage == nil {
 		return nil
 	}
-	return errors.Join(s.commit(), s.unload())
+	return ExplainNoSpace(errors.Join(s.commit(), s.unload()))
 }

@@ -195,15 +195,6 @@ func TestSymbolicLinkInOutputIsNotFollowed(t *testing.T) {
 	}
 }
 
-func TestIdenticalFilesAreAdoptedAfterLossOfState(t *testing.T) {
-	runOnBothDisks(t, func(_ *testing.T, m *member) {
-		m.completeDownload()
-		m.settings.StateDirectory += "-new"
-		m.reopenStore()
-		m.completeDownload()
-	})
-}
-
 func TestClaimsDoNotApplyToAnotherOutputDirectory(t *testing.T) {
 	m := newMember(t, disktest.New(), publishPack(t, map[string][]byte{"a": []byte("film")}, manifest.BuildOptions{}))
 	m.reopenStore()

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"runtime"
 
 	"pollen/internal/disk"
@@ -106,11 +105,7 @@ func (l *layout) findProblems(ctx context.Context) ([]string, error) {
 		if reasons[extent.FileIndex] != "" {
 			return fs.ErrNotExist
 		}
-		open := func() (disk.File, error) { return l.OpenFile(l.getRealPath(extent.FileIndex), os.O_RDONLY, 0) }
-		return handles.useFile(extent.FileIndex, open, func(file disk.File) error {
-			_, err := file.ReadAt(data, extent.FileOffset)
-			return err
-		})
+		return l.readRealExtent(&handles, extent, data)
 	})
 	for _, piece := range damaged {
 		files := l.listFiles([]int{piece})

@@ -19,6 +19,7 @@ import (
 const (
 	versionPrefix = "pack-"
 	partialPrefix = "partial-"
+	archivePrefix = "archive-"
 
 	headerFileName = "header"
 	recordFileName = "record"
@@ -41,30 +42,33 @@ type version struct {
 	partialDirectory string // in the output directory, so that renames stay on one volume
 }
 
-func (l location) newVersion(header manifest.Header) *version {
+// newVersion takes versionPrefix or archivePrefix.
+func (l location) newVersion(prefix string, header manifest.Header) *version {
 	number := strconv.FormatUint(header.Version, 10)
 	return &version{
 		location:         l,
 		header:           header,
-		directory:        filepath.Join(l.stateDirectory, versionPrefix+number),
+		directory:        filepath.Join(l.stateDirectory, prefix+number),
 		partialDirectory: filepath.Join(l.outputDirectory, DefaultStateName, partialPrefix+number),
 	}
 }
 
 // listVersions returns the stored versions, oldest first.
-func (l location) listVersions() ([]*version, error) {
+func (l location) listVersions() ([]*version, error) { return l.listWithPrefix(versionPrefix) }
+
+func (l location) listWithPrefix(prefix string) ([]*version, error) {
 	names, err := l.ListDirectory(l.stateDirectory)
 	if err != nil {
 		return nil, err
 	}
 	var versions []*version
 	for _, name := range names {
-		if !strings.HasPrefix(name, versionPrefix) {
+		if !strings.HasPrefix(name, prefix) {
 			continue
 		}
 		path := filepath.Join(l.stateDirectory, name, headerFileName)
 		if header, err := readHeader(l, path); err == nil {
-			versions = append(versions, l.newVersion(header))
+			versions = append(versions, l.newVersion(prefix, header))
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return nil, fmt.Errorf("%s is unreadable; update Pollen, or delete the file: %w", path, err)
 		}
@@ -93,7 +97,7 @@ func (l location) addVersion(header manifest.Header) (*version, error) {
 	if err != nil {
 		return nil, err
 	}
-	added := l.newVersion(header)
+	added := l.newVersion(versionPrefix, header)
 	if len(versions) > 0 {
 		switch newest := versions[len(versions)-1].header; {
 		case newest.Version == header.Version && newest.Root == header.Root:
@@ -103,14 +107,19 @@ func (l location) addVersion(header manifest.Header) (*version, error) {
 				l.stateDirectory, newest.Version, header.Version, header.Root[:4])
 		}
 	}
-	encoded, err := cbor.Marshal(header)
+	return added, added.writeHeader()
+}
+
+// writeHeader durably creates the version's directory and header file.
+func (v *version) writeHeader() error {
+	encoded, err := cbor.Marshal(v.header)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if err := disk.MakeDirectories(l, added.directory, 0o700); err != nil {
-		return nil, err
+	if err := disk.MakeDirectories(v, v.directory, 0o700); err != nil {
+		return err
 	}
-	return added, disk.ReplaceFile(l, added.getStatePath(headerFileName), append([]byte(headerMagic), encoded...), 0o600)
+	return disk.ReplaceFile(v, v.getStatePath(headerFileName), append([]byte(headerMagic), encoded...), 0o600)
 }
 
 func (v *version) getStatePath(name string) string { return filepath.Join(v.directory, name) }

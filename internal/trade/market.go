@@ -99,6 +99,11 @@ type Plan struct {
 	StallTimeout time.Duration
 }
 
+// SettlementPlan returns the Plan of a market whose sessions only settle open swaps.
+func SettlementPlan() Plan {
+	return Plan{RoundInterval: time.Second, PollInterval: 30 * time.Second, RedialInterval: time.Second, StallTimeout: 10 * time.Second}
+}
+
 // Candidate describes a member whose handshake has completed.
 type Candidate struct {
 	Member identity.MemberID

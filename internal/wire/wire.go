@@ -10,7 +10,10 @@
 // arrived, never to a length that the sender merely claims.
 package wire
 
-import "fmt"
+import (
+	"fmt"
+	"math"
+)
 
 // Protocol is the ALPN name under which nodes negotiate this version of the
 // wire format.
@@ -22,6 +25,9 @@ type ContentID uint64
 // PieceID identifies a piece within its content. For a pack it is the piece
 // index.
 type PieceID uint64
+
+// PackIndex returns the piece index, or an index outside any pack if id is too large.
+func (id PieceID) PackIndex() int { return int(min(id, math.MaxInt32)) }
 
 // Type is the first byte of a frame.
 type Type uint8
