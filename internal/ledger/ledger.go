@@ -51,8 +51,8 @@ type Ledger struct {
 }
 
 // Open loads the ledger at path, or creates an empty one. It discards a torn
-// last batch. What it loads is durable when it returns. On a full disk it succeeds,
-// and Sync fails until there is space.
+// last batch. What it loads is durable when it returns. An existing ledger opens
+// on a full disk, and Sync fails until there is space.
 func Open(fileSystem disk.FS, path string) (*Ledger, error) {
 	ledger := &Ledger{
 		fileSystem: fileSystem,
@@ -60,26 +60,27 @@ func Open(fileSystem disk.FS, path string) (*Ledger, error) {
 		records:    map[identity.MemberID][]byte{},
 		dirty:      map[identity.MemberID]struct{}{},
 	}
-	contents, err := disk.ReadFile(fileSystem, path, maxFileSize)
-	if err == nil {
-		err = decodeFile(contents, ledger.records)
-	}
-	if err == nil && ledger.isDiskFull(len(contents)) {
-		ledger.putCount++ // The next Sync must write the snapshot.
-		err = ledger.syncExistingFile()
-	} else if err == nil || errors.Is(err, fs.ErrNotExist) {
-		err = ledger.writeSnapshot()
-	}
-	if err != nil {
+	if err := ledger.loadFile(); err != nil {
 		return nil, fmt.Errorf("open ledger %s: %w", path, err)
 	}
 	return ledger, nil
 }
 
-// isDiskFull reports whether the snapshot of a file of fileSize bytes may not fit.
-func (l *Ledger) isDiskFull(fileSize int) bool {
-	available, err := l.fileSystem.FreeSpace(filepath.Dir(l.path))
-	return err == nil && available < 2*int64(fileSize)+minLogSize
+func (l *Ledger) loadFile() error {
+	contents, err := disk.ReadFile(l.fileSystem, l.path, maxFileSize)
+	if errors.Is(err, fs.ErrNotExist) {
+		return l.writeSnapshot()
+	} else if err != nil {
+		return err
+	}
+	if err := decodeFile(contents, l.records); err != nil {
+		return err
+	}
+	if l.writeSnapshot() == nil {
+		return nil
+	}
+	l.putCount++ // The next Sync repeats the snapshot and reports its error.
+	return l.syncExistingFile()
 }
 
 // syncExistingFile covers a batch that a killed process wrote and did not sync.

@@ -166,8 +166,8 @@ func (l *link) flushSession() {
 	if l.swaps.DeclineOffers(); l.partner == nil {
 		l.swaps.QueueGoodbye()
 	}
-	if checkpoint, ok := l.swaps.Checkpoint(); ok {
-		for _, control := range l.swaps.Commit(checkpoint) {
+	if checkpoint, ok := l.swaps.TakeCheckpoint(); ok {
+		for _, control := range l.swaps.CommitCheckpoint(checkpoint) {
 			l.sendMessage(message{kind: kindControl, control: control}, controlBytes)
 		}
 	}
@@ -209,7 +209,7 @@ func (l *link) requestPieces() {
 			return
 		}
 		l.isIdle = false
-		l.swaps.Request(swap.Swap{Content: wire.LiveContent, PieceSize: live.MaxPieceSize, Take: live.EncodePieceID(piece)})
+		l.swaps.RequestPiece(swap.Swap{Content: wire.LiveContent, PieceSize: live.MaxPieceSize, Take: live.EncodePieceID(piece)})
 	}
 }
 

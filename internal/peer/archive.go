@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -39,6 +40,29 @@ func (archiveMarket) AddPartner(time.Time, trade.Candidate) (trade.Partner, bool
 func (archiveMarket) Holds(wire.PieceID) bool                                     { return false }
 func (archiveMarket) Reserve(wire.PieceID) bool                                   { return false }
 func (archiveMarket) Release(wire.PieceID)                                        {}
+
+// openArchives adds a market for each version before current that has open swaps.
+func (p *Peer) openArchives(current manifest.Header) ([]store.Archive, error) {
+	// Otherwise a crash could reopen a swap for which nothing was archived.
+	if err := p.ledger.Sync(); err != nil {
+		p.config.Logger.Debug("could not sync the ledger before archiving", "error", err)
+	}
+	archives, err := store.OpenArchives(store.Config{
+		Header: current, StateDirectory: p.config.StateDirectory, OutputDirectory: p.config.OutputDirectory, Trace: p.trace,
+	}, p.listOpenSwaps)
+	for _, archive := range archives {
+		p.engine.AddMarket(archiveMarket{archive})
+	}
+	return archives, err
+}
+
+func (p *Peer) closeArchives(ctx context.Context, archives []store.Archive) (err error) {
+	for _, archive := range archives {
+		p.engine.RemoveMarket(ctx, archiveMarket{archive}.Terms().Content)
+		err = errors.Join(err, archive.Close())
+	}
+	return err
+}
 
 // listOpenSwaps implements store.OpenSwaps.
 func (p *Peer) listOpenSwaps(header manifest.Header) (owedPieces []int, hasOpenSwaps bool) {

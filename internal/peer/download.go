@@ -89,24 +89,15 @@ func (p *Peer) awaitCatalog(ctx context.Context, condition func(*catalog.Catalog
 // downloadVersion gets and then maintains the version in current, until another
 // replaces it or ctx is done.
 func (p *Peer) downloadVersion(ctx context.Context, current *catalog.Catalog) error {
-	archives, err := store.OpenArchives(store.Config{
-		Header: *current.Manifest, StateDirectory: p.config.StateDirectory, OutputDirectory: p.config.OutputDirectory, Trace: p.trace,
-	}, p.listOpenSwaps)
+	archives, err := p.openArchives(*current.Manifest)
 	if err != nil {
 		return err
-	}
-	for _, archive := range archives {
-		p.engine.AddMarket(archiveMarket{archive})
 	}
 	download, err := p.openDownload(current)
 	if err == nil {
 		err = errors.Join(p.runDownload(ctx, current, download), download.Close())
 	}
-	for _, archive := range archives {
-		p.engine.RemoveMarket(ctx, archiveMarket{archive}.Terms().Content)
-		err = errors.Join(err, archive.Close())
-	}
-	return err
+	return errors.Join(err, p.closeArchives(ctx, archives))
 }
 
 func (p *Peer) openDownload(current *catalog.Catalog) (*pack.Download, error) {

@@ -64,6 +64,7 @@ type Peer struct {
 	config   Config
 	identity *identity.Identity
 	trace    *trace.Recorder
+	ledger   *ledger.Ledger
 	endpoint *transport.Endpoint
 	mesh     *mesh.Mesh
 	engine   *trade.Engine
@@ -92,8 +93,8 @@ func New(config Config) (*Peer, error) {
 		statusChanged:  wait.NewSignal(),
 		conns:          map[*partnerConn]struct{}{},
 	}
-	if err := p.open(); err != nil {
-		return nil, store.ExplainNoSpace(errors.Join(err, p.close()))
+	if err := p.openResources(); err != nil {
+		return nil, store.ExplainNoSpace(errors.Join(err, p.closeResources()))
 	}
 	return p, nil
 }
@@ -110,7 +111,7 @@ func NewWithRetry(ctx context.Context, config Config) (*Peer, error) {
 	return p, err
 }
 
-func (p *Peer) open() error {
+func (p *Peer) openResources() error {
 	config := p.config
 	lock, err := disk.LockDirectory(config.StateDirectory)
 	if err != nil {
@@ -126,11 +127,11 @@ func (p *Peer) open() error {
 	p.closers = append(p.closers, p.trace)
 	p.trace.Record(trace.Event{Kind: trace.ProcessStarted, Partner: p.identity.Member()})
 
-	pairLedger, err := ledger.Open(disk.OS{}, filepath.Join(config.StateDirectory, ledgerFileName))
+	p.ledger, err = ledger.Open(disk.OS{}, filepath.Join(config.StateDirectory, ledgerFileName))
 	if err != nil {
 		return err
 	}
-	p.closers = append(p.closers, pairLedger)
+	p.closers = append(p.closers, p.ledger)
 	p.endpoint, err = transport.Listen(transport.Config{
 		Identity: p.identity, Address: config.ListenAddress, PortMapping: config.PortMapping, Intercept: config.Intercept,
 	})
@@ -139,7 +140,11 @@ func (p *Peer) open() error {
 	}
 	p.closers = append(p.closers, p.endpoint)
 	p.SetUploadLimit(config.UploadLimit)
+	return p.createServices()
+}
 
+func (p *Peer) createServices() (err error) {
+	config := p.config
 	p.mesh = mesh.New(mesh.Config{
 		Endpoint:       p.endpoint,
 		Identity:       p.identity,
@@ -151,7 +156,7 @@ func (p *Peer) open() error {
 		Logger:         config.Logger,
 	})
 	p.engine = trade.NewEngine(trade.Config{
-		Self: p.identity.Member(), Ledger: pairLedger, Network: network{p}, Trace: p.trace, Logger: config.Logger,
+		Self: p.identity.Member(), Ledger: p.ledger, Network: network{p}, Trace: p.trace, Logger: config.Logger,
 	})
 	p.viewer, err = viewer.Open(viewer.Config{
 		OperatorKey: p.identity.OperatorKey(), Member: p.identity.Member(), StateDirectory: config.StateDirectory, AlwaysWatch: config.Watch,
@@ -161,7 +166,7 @@ func (p *Peer) open() error {
 	return err
 }
 
-func (p *Peer) close() (err error) {
+func (p *Peer) closeResources() (err error) {
 	for _, closer := range slices.Backward(p.closers) {
 		err = errors.Join(err, closer.Close())
 	}
@@ -187,7 +192,7 @@ func (p *Peer) Run(ctx context.Context) error {
 	}
 	stopServices()
 	services.Wait()
-	return errors.Join(err, p.close())
+	return errors.Join(err, p.closeResources())
 }
 
 // Pause stops the pack download once the agreed swaps have finished.

@@ -36,8 +36,8 @@ func chooseRuntimeSettings(rate float64) runtimeSettings {
 	return runtimeSettings{coreCount: 1, gcPercent: 25}
 }
 
-// apply skips the settings that the user has made in the environment.
-func (s runtimeSettings) apply() (previous runtimeSettings) {
+// applyToProcess skips the settings that the user has made in the environment.
+func (s runtimeSettings) applyToProcess() (previous runtimeSettings) {
 	if os.Getenv("GOMAXPROCS") == "" || os.Getenv(reexecutedVariable) != "" {
 		previous.coreCount = runtime.GOMAXPROCS(s.coreCount)
 	}
@@ -52,8 +52,8 @@ func (s runtimeSettings) apply() (previous runtimeSettings) {
 // peer should call it.
 func (p *Peer) TuneRuntime(ctx context.Context) {
 	current := chooseRuntimeSettings(0)
-	original := current.apply()
-	defer original.apply()
+	original := current.applyToProcess()
+	defer original.applyToProcess()
 	for interval := minTuningInterval; ; interval = min(2*interval, maxTuningInterval) {
 		if !wait.Sleep(ctx, interval) {
 			return
@@ -63,7 +63,7 @@ func (p *Peer) TuneRuntime(ctx context.Context) {
 			if current = next; current.coreCount > 1 {
 				prepareThreads(2 * current.coreCount) // Half may be blocked in file operations.
 			}
-			current.apply()
+			current.applyToProcess()
 		}
 	}
 }

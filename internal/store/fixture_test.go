@@ -124,7 +124,7 @@ func (m *member) openStore() (err error) {
 
 func (m *member) closeStore() {
 	if m.Store != nil {
-		_ = m.unload()
+		_ = m.unloadStorage()
 	}
 }
 

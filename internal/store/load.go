@@ -8,7 +8,7 @@ import (
 	"pollen/internal/trace"
 )
 
-func (s *Store) initialize() (err error) {
+func (s *Store) loadInitialState() (err error) {
 	if err := s.config.Header.Validate(); err != nil {
 		return err
 	}
@@ -66,9 +66,9 @@ func (s *Store) loadStorage() (pieceStorage, *bitmap.Bitmap, error) {
 	return pack, pack.record.held, nil
 }
 
-// reload replaces the state in memory by the durable state, and announces the
+// reloadStorage replaces the state in memory by the durable state, and announces the
 // difference.
-func (s *Store) reload() error {
+func (s *Store) reloadStorage() error {
 	if err := s.version.checkPresent(); err != nil {
 		return err
 	}
@@ -101,8 +101,8 @@ func (s *Store) replaceStorage() (gained, lost []int, err error) {
 	return gained, lost, nil
 }
 
-// unload closes the storage, after which piece I/O fails with ErrPaused.
-func (s *Store) unload() error {
+// unloadStorage closes the storage, after which piece I/O fails with ErrPaused.
+func (s *Store) unloadStorage() error {
 	s.ioMutex.Lock()
 	defer s.ioMutex.Unlock()
 	return s.closeStorage()

@@ -39,7 +39,7 @@ func prepareLocation(fileSystem disk.FS, stateDirectory, outputDirectory string)
 	bound, err := readLocation(fileSystem, stateDirectory)
 	switch {
 	case errors.Is(err, fs.ErrNotExist), err == nil && bound.outputDirectory != outputDirectory:
-		return requested, requested.create()
+		return requested, requested.bindDirectories()
 	case err != nil:
 		return location{}, err
 	}
@@ -60,7 +60,7 @@ func readLocation(fileSystem disk.FS, stateDirectory string) (location, error) {
 	return location{fileSystem, stateDirectory, outputDirectory}, err
 }
 
-func (l location) create() error {
+func (l location) bindDirectories() error {
 	if err := disk.MakeDirectories(l, l.outputDirectory, 0o777); err != nil {
 		return err
 	}

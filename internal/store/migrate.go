@@ -29,7 +29,7 @@ func migrateOlderVersions(target *layout) error {
 		}
 		switch {
 		case errors.Is(err, errNoTable):
-			next, err = previous, version.remove()
+			next, err = previous, version.removeFiles()
 		case err == nil && previous != nil:
 			err = migrateVersion(previous, next)
 		}
@@ -45,15 +45,15 @@ func migrateVersion(from, to *layout) error {
 	_, isDone, err := to.readRecord()
 	if err == nil && !isDone {
 		m := migration{from: from, to: to, newRecord: to.newRecord(), matches: to.table.MatchFiles(from.table)}
-		err = m.run()
+		err = m.moveFiles()
 	}
 	if err != nil {
 		return err
 	}
-	return from.remove()
+	return from.removeFiles()
 }
 
-func (m *migration) run() (err error) {
+func (m *migration) moveFiles() (err error) {
 	if m.oldRecord, _, err = m.from.readRecord(); err != nil {
 		return err
 	}

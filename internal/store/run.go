@@ -34,7 +34,7 @@ func (s *Store) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-scanTicker.C:
-			err = s.scan()
+			err = s.scanOutput()
 		case <-s.wakeup:
 		case <-timer.C:
 		}
@@ -57,7 +57,7 @@ func (s *Store) Run(ctx context.Context) {
 // Flush is the synchronous alternative to Run: it scans for changed files and
 // does all outstanding work. After an error the store must be closed.
 func (s *Store) Flush() error {
-	err := s.scan()
+	err := s.scanOutput()
 	for hasWork := true; hasWork && err == nil; {
 		err = s.runStep(true)
 		_, hasWork = s.getCommitDelay()
@@ -66,7 +66,7 @@ func (s *Store) Flush() error {
 	return err
 }
 
-func (s *Store) scan() error {
+func (s *Store) scanOutput() error {
 	if err := s.version.checkPresent(); err != nil || s.pack == nil {
 		return err
 	}
@@ -85,12 +85,12 @@ func (s *Store) runStep(commit bool) error {
 		return err
 	}
 	if commit {
-		if err := s.commit(); err != nil {
+		if err := s.commitPending(); err != nil {
 			return err
 		}
 	}
 	if spool, ok := s.storage.(*spool); ok && spool.hasTable() {
-		if err := s.reload(); err != nil {
+		if err := s.reloadStorage(); err != nil {
 			return err
 		}
 	}
@@ -116,7 +116,7 @@ func (s *Store) handleFaults() error {
 	case failure != nil || len(suspects) == 0:
 		return failure
 	case s.pack == nil:
-		return s.reload()
+		return s.reloadStorage()
 	}
 	return s.withdrawDamage(s.pack.findDamage(suspects))
 }
@@ -155,7 +155,7 @@ func (s *Store) isCommitUrgent() bool {
 	return hasTablePiece || s.accepted.IsFull() || len(s.pending)*urgentCommitRatio >= s.held.Count()
 }
 
-func (s *Store) commit() error {
+func (s *Store) commitPending() error {
 	s.mutex.Lock()
 	pieces := s.pending
 	s.pending = nil
@@ -178,7 +178,7 @@ func (s *Store) pauseUntilReloaded(ctx context.Context, cause error) {
 		if err := s.version.checkPresent(); err != nil {
 			cause = err
 		}
-		s.publishStatus(ExplainNoSpace(errors.Join(cause, s.unload())))
+		s.publishStatus(ExplainNoSpace(errors.Join(cause, s.unloadStorage())))
 		s.announceWithdrawn(subtractPieces(s.accepted, s.held))
 		if !wait.Sleep(ctx, resumeInterval) {
 			return
@@ -201,5 +201,5 @@ func (s *Store) tryResume(cause error) error {
 			return err
 		}
 	}
-	return s.reload()
+	return s.reloadStorage()
 }

@@ -110,8 +110,8 @@ type Store struct {
 // begun would not fit. An older version's files are kept for reuse.
 func Open(config Config) (*Store, error) {
 	store := newStore(config)
-	if err := store.initialize(); err != nil {
-		return nil, fmt.Errorf("open storage: %w", ExplainNoSpace(errors.Join(err, store.unload())))
+	if err := store.loadInitialState(); err != nil {
+		return nil, fmt.Errorf("open storage: %w", ExplainNoSpace(errors.Join(err, store.unloadStorage())))
 	}
 	return store, nil
 }
@@ -206,5 +206,5 @@ func (s *Store) Close() error {
 	if s.storage == nil {
 		return nil
 	}
-	return ExplainNoSpace(errors.Join(s.commit(), s.unload()))
+	return ExplainNoSpace(errors.Join(s.commitPending(), s.unloadStorage()))
 }

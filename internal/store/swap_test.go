@@ -77,7 +77,7 @@ func (r *trader) requestPiece() (bool, error) {
 	for piece := range r.partner.Held().All() {
 		isAwaited := slices.ContainsFunc(r.session.Awaited(), func(s swap.Swap) bool { return int(s.Take) == piece })
 		if !r.accepted.Has(piece) && !isAwaited && len(r.session.Awaited()) < 4 {
-			r.session.Request(swap.Swap{Content: 1, PieceSize: r.settings.Header.PieceSize, Take: wire.PieceID(piece)})
+			r.session.RequestPiece(swap.Swap{Content: 1, PieceSize: r.settings.Header.PieceSize, Take: wire.PieceID(piece)})
 			return true, nil
 		}
 	}
@@ -85,7 +85,7 @@ func (r *trader) requestPiece() (bool, error) {
 }
 
 func (r *trader) commitCheckpoint() (bool, error) {
-	checkpoint, exists := r.session.Checkpoint()
+	checkpoint, exists := r.session.TakeCheckpoint()
 	if !exists {
 		return false, nil
 	}
@@ -95,7 +95,7 @@ func (r *trader) commitCheckpoint() (bool, error) {
 	if err := r.ledger.Sync(); err != nil {
 		return false, err
 	}
-	r.partner.inbox = append(r.partner.inbox, r.session.Commit(checkpoint)...)
+	r.partner.inbox = append(r.partner.inbox, r.session.CommitCheckpoint(checkpoint)...)
 	return true, nil
 }
 
@@ -147,8 +147,8 @@ func (r *trader) receiveBlock(block *wire.Block) error {
 
 func (r *trader) commitStore() (bool, error) { return len(r.pending) > 0, r.Flush() }
 
-// connect makes both accounts durable, as before a Hello, and opens the sessions.
-func (p *pair) connect() (err error) {
+// openSessions makes both accounts durable, as before a Hello, and opens the sessions.
+func (p *pair) openSessions() (err error) {
 	var accounts [2]swap.Account
 	for side, r := range p.traders {
 		if r.session != nil {
@@ -185,7 +185,7 @@ func (p *pair) runAction() (bool, error) {
 
 // runConnection trades until nothing is left, a disk crashes or shouldStop is true.
 func (p *pair) runConnection(shouldStop func(actionCount int) bool) (interrupted bool, err error) {
-	interrupted, err = true, p.connect()
+	interrupted, err = true, p.openSessions()
 	for count := 0; interrupted && err == nil && !shouldStop(count); count++ {
 		interrupted, err = p.runAction()
 	}

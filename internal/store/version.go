@@ -160,8 +160,8 @@ func (v *version) decodeLayout(encoded []byte) (*layout, error) {
 	return &layout{version: v, table: table, tree: tree}, nil
 }
 
-// remove deletes the version's state and partial files.
-func (v *version) remove() error {
+// removeFiles deletes the version's state and partial files.
+func (v *version) removeFiles() error {
 	if err := v.removeFlatDirectory(v.partialDirectory); err != nil {
 		return err
 	}

@@ -14,8 +14,8 @@
 // only lowers them.
 //
 // The package does no I/O and is not safe for concurrent use. Its caller
-// persists what Session.Checkpoint returns and reports back with
-// Session.Commit; until then the session releases neither the requests nor the
+// persists what Session.TakeCheckpoint returns and reports back with
+// Session.CommitCheckpoint; until then the session releases neither the requests nor the
 // blocks that depend on that record.
 package swap
 
@@ -107,10 +107,10 @@ func (a *Account) Awaited() []Swap { return a.log[a.received-a.pruned:] }
 // have answered them, with any piece that this side held at the time.
 func (a *Account) Unanswered() []Swap { return a.log[a.agreed-a.pruned:] }
 
-// requested returns the number of this side's last request.
-func (a *Account) requested() uint64 { return a.pruned + uint64(len(a.log)) }
+// lastRequested returns the number of this side's last request.
+func (a *Account) lastRequested() uint64 { return a.pruned + uint64(len(a.log)) }
 
-func (a *Account) entry(sequence uint64) *Swap { return &a.log[sequence-a.pruned-1] }
+func (a *Account) getEntry(sequence uint64) *Swap { return &a.log[sequence-a.pruned-1] }
 
 // sumSizes returns the nominal bytes of the retained swaps up to sequence.
 func (a *Account) sumSizes(sequence uint64) (total int64) {
@@ -125,9 +125,9 @@ func (a *Account) exposureLimit() int64 { return wire.BlockSize + a.deliveredByt
 // availableExposure returns the bytes that this side may send ahead in a settled pair.
 func (a *Account) availableExposure() int64 { return a.exposureLimit() - a.lostBytes }
 
-// acknowledge records the partner's durable receipt counter and discards the
+// acknowledgeReceipt records the partner's durable receipt counter and discards the
 // swaps that both sides have received.
-func (a *Account) acknowledge(sequence uint64) {
+func (a *Account) acknowledgeReceipt(sequence uint64) {
 	a.acknowledged = max(a.acknowledged, min(sequence, a.agreed))
 	pruned := min(a.received, a.acknowledged)
 	a.log = append(a.log[:0], a.log[pruned-a.pruned:]...)
@@ -186,9 +186,9 @@ func DecodeAccount(record []byte) (Account, error) {
 	if err := cursor.Finish(); err != nil {
 		return Account{}, fmt.Errorf("account record: %w", err)
 	}
-	if a.requested() < a.agreed || a.requested() > a.received+MaxOpen {
+	if a.lastRequested() < a.agreed || a.lastRequested() > a.received+MaxOpen {
 		return Account{}, fmt.Errorf("account record lists swaps up to %d with %d agreed and %d received",
-			a.requested(), a.agreed, a.received)
+			a.lastRequested(), a.agreed, a.received)
 	}
 	return a, nil
 }

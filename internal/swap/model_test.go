@@ -44,13 +44,13 @@ func (m *modelPair) runAction(peer *modelPeer) error {
 	switch action := m.random.IntN(10); {
 	case action == 0 && len(peer.Awaited()) < 4:
 		m.lastPiece++
-		peer.Request(Swap{Content: 1, PieceSize: testPieceSize, Take: m.lastPiece})
+		peer.RequestPiece(Swap{Content: 1, PieceSize: testPieceSize, Take: m.lastPiece})
 	case action <= 2:
-		if checkpoint, ok := peer.Checkpoint(); ok {
+		if checkpoint, ok := peer.TakeCheckpoint(); ok {
 			if checkpoint.Record != nil {
 				peer.records = append(peer.records, checkpoint.Record)
 			}
-			peer.partner.inbox = append(peer.partner.inbox, peer.Commit(checkpoint)...)
+			peer.partner.inbox = append(peer.partner.inbox, peer.CommitCheckpoint(checkpoint)...)
 		}
 	case action <= 5:
 		sendModelBlock(peer)

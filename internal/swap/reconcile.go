@@ -9,19 +9,19 @@ import (
 )
 
 // ErrExhausted reports a pair in which neither side may send first any more.
-var ErrExhausted = errors.New("the pair balance is used up by swaps that cannot be settled")
+var ErrExhausted = errors.New("write-offs have exhausted the limits of the pair")
 
 // Open starts a session from the records that the two sides stated in their
 // Hello messages, each of which must be durable before it is sent. Both sides
 // reach the same decision: to resume the recorded swaps, or to write them off if
 // one side has abandoned them or has lost or falsified its ledger.
 func Open(own, partner Account) (*Session, error) {
-	if partner.requested() > maxCounter/2 {
-		return nil, fmt.Errorf("%w: implausible swap number %d", ErrProtocol, partner.requested())
+	if partner.lastRequested() > maxCounter/2 {
+		return nil, fmt.Errorf("%w: implausible swap number %d", ErrProtocol, partner.lastRequested())
 	}
 	own.log = slices.Clone(own.log)
 	if own.canResume(&partner) && partner.canResume(&own) {
-		own.resume(&partner)
+		own.resumeSwaps(&partner)
 	} else {
 		own, partner = own.writeOff(&partner), partner.writeOff(&own)
 	}
@@ -32,7 +32,7 @@ func Open(own, partner Account) (*Session, error) {
 }
 
 // CheckLimits returns ErrExhausted unless the write-offs leave one side enough of
-// its limits to begin a swap of pieces of pieceSize bytes.
+// its limits to begin a swap of pieces of pieceSize bytes. It must follow YieldFirstBlock.
 func (s *Session) CheckLimits(pieceSize int) error {
 	canSendFirst := func(lostPieces, otherLostPieces uint64, exposure int64) bool {
 		requiredBytes := min(pieceSize, wire.BlockSize)
@@ -41,7 +41,7 @@ func (s *Session) CheckLimits(pieceSize int) error {
 		}
 		return lostPieces < MaxBalance && exposure >= int64(requiredBytes)
 	}
-	if canSendFirst(s.lostPieces, s.partnerLostPieces, s.availableExposure()) ||
+	if !s.isYielding() && canSendFirst(s.lostPieces, s.partnerLostPieces, s.availableExposure()) ||
 		canSendFirst(s.partnerLostPieces, s.lostPieces, s.partnerExposure) {
 		return nil
 	}
@@ -57,11 +57,11 @@ func (a *Account) canResume(other *Account) bool {
 // lacksSwapsOf reports whether other has answered a request or received a half
 // that a does not record. Both are durable before they are sent, so no crash causes that.
 func (a *Account) lacksSwapsOf(other *Account) bool {
-	if other.agreed > a.requested() || other.received > a.agreed {
+	if other.agreed > a.lastRequested() || other.received > a.agreed {
 		return true
 	}
 	for sequence := max(a.pruned, other.pruned) + 1; sequence <= other.agreed; sequence++ {
-		own, mirrored := a.entry(sequence), other.entry(sequence)
+		own, mirrored := a.getEntry(sequence), other.getEntry(sequence)
 		if own.Content != mirrored.Content || own.Take != mirrored.Give {
 			return true
 		}
@@ -69,15 +69,15 @@ func (a *Account) lacksSwapsOf(other *Account) bool {
 	return false
 }
 
-// resume completes the requests that the partner had answered and withdraws the
+// resumeSwaps completes the requests that the partner had answered and withdraws the
 // rest.
-func (a *Account) resume(partner *Account) {
+func (a *Account) resumeSwaps(partner *Account) {
 	for a.agreed < partner.agreed {
 		a.agreed++
-		a.entry(a.agreed).Give = partner.entry(a.agreed).Take
+		a.getEntry(a.agreed).Give = partner.getEntry(a.agreed).Take
 	}
 	a.log = a.log[:a.agreed-a.pruned]
-	a.acknowledge(partner.received)
+	a.acknowledgeReceipt(partner.received)
 }
 
 // writeOff returns an account without open swaps that continues above every number
@@ -86,7 +86,7 @@ func (a *Account) resume(partner *Account) {
 func (a *Account) writeOff(partner *Account) Account {
 	lostPieces, lostBytes := a.computeLoss(partner)
 	partnerLostPieces, _ := partner.computeLoss(a)
-	last := max(a.requested(), partner.requested())
+	last := max(a.lastRequested(), partner.lastRequested())
 	return Account{
 		pruned: last, agreed: last, received: last, acknowledged: last, started: last,
 		deliveredBytes:    a.deliveredBytes,
@@ -104,7 +104,7 @@ func (a *Account) computeLoss(other *Account) (pieceCount uint64, byteCount int6
 	started := max(a.started, a.received)
 	if a.abandoned || other.abandoned {
 		// Matching logs do not exclude an old ledger, whose started counter is too low.
-		started = max(a.agreed, min(other.agreed, a.requested()))
+		started = max(a.agreed, min(other.agreed, a.lastRequested()))
 	}
 	pieceCount = min(a.lostPieces+started-a.received, MaxBalance)
 	var largestSize int64

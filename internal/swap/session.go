@@ -44,7 +44,7 @@ type Agreement struct {
 func (s *Session) Agreements() []Agreement {
 	var agreements []Agreement
 	for sequence := s.pruned + 1; sequence <= s.agreed; sequence++ {
-		agreements = append(agreements, Agreement{*s.entry(sequence), sequence})
+		agreements = append(agreements, Agreement{*s.getEntry(sequence), sequence})
 	}
 	return agreements
 }
@@ -57,12 +57,12 @@ func (s *Session) Offer() (wire.PieceID, bool) {
 	return s.offers[0], true
 }
 
-// CanRequest reports whether Request may be called.
+// CanRequest reports whether RequestPiece may be called.
 func (s *Session) CanRequest() bool { return !s.goodbyeQueued && len(s.Awaited()) < MaxOpen }
 
-// Request asks for proposal.Take in the next swap. The second result is true if
+// RequestPiece asks for proposal.Take in the next swap. The second result is true if
 // that answers the partner's Offer and so agrees the swap.
-func (s *Session) Request(proposal Swap) (Agreement, bool) {
+func (s *Session) RequestPiece(proposal Swap) (Agreement, bool) {
 	answering := len(s.offers) > 0
 	if answering {
 		proposal.Give, s.offers = s.offers[0], s.offers[1:]
@@ -71,8 +71,8 @@ func (s *Session) Request(proposal Swap) (Agreement, bool) {
 	s.log = append(s.log, proposal)
 	s.dirty = true
 	s.uncommitted = append(s.uncommitted,
-		&wire.Request{Sequence: s.requested(), Piece: proposal.Take, Received: s.received})
-	return Agreement{proposal, s.requested()}, answering
+		&wire.Request{Sequence: s.lastRequested(), Piece: proposal.Take, Received: s.received})
+	return Agreement{proposal, s.lastRequested()}, answering
 }
 
 // DeclineOffers refuses all of the partner's unanswered requests.
@@ -97,20 +97,20 @@ func (s *Session) HandleRequest(request *wire.Request) (Agreement, bool, error) 
 	if request.Sequence < expected || request.Sequence > s.acknowledged+MaxOpen || s.goodbyeReceived {
 		return Agreement{}, false, fmt.Errorf("%w: unexpected request for swap %d", ErrProtocol, request.Sequence)
 	}
-	if s.requested() == s.agreed {
+	if s.lastRequested() == s.agreed {
 		s.offers = append(s.offers, request.Piece)
 		return Agreement{}, false, nil
 	}
 	s.agreed++
-	s.entry(s.agreed).Give = request.Piece
+	s.getEntry(s.agreed).Give = request.Piece
 	s.dirty = true
-	return Agreement{*s.entry(s.agreed), s.agreed}, true, nil
+	return Agreement{*s.getEntry(s.agreed), s.agreed}, true, nil
 }
 
 // HandleDecline withdraws this side's unanswered requests and returns them. The
 // slice is valid until the next call of any method.
 func (s *Session) HandleDecline(decline *wire.Decline) ([]Swap, error) {
-	if decline.Sequence != s.agreed+1 || s.requested() == s.agreed {
+	if decline.Sequence != s.agreed+1 || s.lastRequested() == s.agreed {
 		return nil, fmt.Errorf("%w: decline of swap %d, which is not requested", ErrProtocol, decline.Sequence)
 	}
 	agreedCount := s.agreed - s.pruned
@@ -142,25 +142,25 @@ func (s *Session) handleAcknowledgement(sequence uint64) error {
 	if sequence > s.sent {
 		return fmt.Errorf("%w: swap %d is acknowledged but only %d are sent", ErrProtocol, sequence, s.sent)
 	}
-	s.acknowledge(sequence)
+	s.acknowledgeReceipt(sequence)
 	return nil
 }
 
-// Ban records that the partner sent invalid data.
-func (s *Session) Ban() { s.banned = true }
+// BanPartner records that the partner sent invalid data.
+func (s *Session) BanPartner() { s.banned = true }
 
 // Checkpoint is a session's output that waits for a ledger sync.
 type Checkpoint struct {
-	// Record must be durable before Commit. It is nil if the ledger already has
+	// Record must be durable before CommitCheckpoint. It is nil if the ledger already has
 	// everything that the checkpoint depends on.
 	Record   []byte
 	messages []wire.Message
 	agreed   uint64
 }
 
-// Checkpoint takes the pending output. It returns false if there is none.
+// TakeCheckpoint takes the pending output. It returns false if there is none.
 // Checkpoints must be committed in order.
-func (s *Session) Checkpoint() (Checkpoint, bool) {
+func (s *Session) TakeCheckpoint() (Checkpoint, bool) {
 	if !s.dirty && len(s.uncommitted) == 0 {
 		return Checkpoint{}, false
 	}
@@ -175,9 +175,9 @@ func (s *Session) Checkpoint() (Checkpoint, bool) {
 	return checkpoint, true
 }
 
-// Commit reports that a checkpoint is durable and returns the messages to send.
+// CommitCheckpoint reports that a checkpoint is durable and returns the messages to send.
 // They must precede every block that NextBlock allows from now on.
-func (s *Session) Commit(checkpoint Checkpoint) []wire.Message {
+func (s *Session) CommitCheckpoint(checkpoint Checkpoint) []wire.Message {
 	s.durableAgreed = checkpoint.agreed
 	return checkpoint.messages
 }

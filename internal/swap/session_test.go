@@ -40,11 +40,11 @@ func openPair(t *testing.T, firstRecord, secondRecord []byte) (first, second *Se
 // returns its record.
 func deliverControl(t *testing.T, sender, receiver *Session) []byte {
 	t.Helper()
-	checkpoint, ok := sender.Checkpoint()
+	checkpoint, ok := sender.TakeCheckpoint()
 	if !ok {
 		return nil
 	}
-	for _, message := range sender.Commit(checkpoint) {
+	for _, message := range sender.CommitCheckpoint(checkpoint) {
 		if err := handleControl(receiver, message); err != nil {
 			t.Fatal(err)
 		}
@@ -66,7 +66,7 @@ func handleControl(receiver *Session, message wire.Message) (err error) {
 
 func requestPieces(session *Session, count int) {
 	for range count {
-		session.Request(Swap{Content: 1, PieceSize: testPieceSize, Take: wire.PieceID(session.requested())})
+		session.RequestPiece(Swap{Content: 1, PieceSize: testPieceSize, Take: wire.PieceID(session.lastRequested())})
 	}
 }
 
@@ -209,7 +209,7 @@ func TestLostAnswerIsRecoveredFromTheHello(t *testing.T) {
 	requestPieces(first, 3)
 	firstRecord := deliverControl(t, first, second)
 	requestPieces(second, 2)
-	checkpoint, _ := second.Checkpoint()
+	checkpoint, _ := second.TakeCheckpoint()
 	first, second = openPair(t, firstRecord, checkpoint.Record)
 	closePair(t, first, second)
 	if first.received != 2 || second.received != 2 {
@@ -266,7 +266,7 @@ func TestOldLedgerWithAnUnansweredRequestCountsTheGivenPiece(t *testing.T) {
 			if isReplaced {
 				second.DeclineOffers()
 				deliverControl(t, second, first)
-				first.Request(Swap{Content: 1, PieceSize: testPieceSize, Take: 1000})
+				first.RequestPiece(Swap{Content: 1, PieceSize: testPieceSize, Take: 1000})
 				deliverControl(t, first, second)
 				receiver = nil
 			}
@@ -280,6 +280,17 @@ func TestOldLedgerWithAnUnansweredRequestCountsTheGivenPiece(t *testing.T) {
 				t.Fatalf("actual lostPieces %d and partnerLostPieces %d, expected 1 each", first.lostPieces, second.partnerLostPieces)
 			}
 		})
+	}
+}
+
+func TestResponderRefusesAStrangerThatCannotSendFirst(t *testing.T) {
+	responder, err := Open(Account{partnerLostPieces: MaxBalance}, Account{lostPieces: MaxBalance})
+	if err := errors.Join(err, responder.CheckLimits(wire.BlockSize)); err != nil {
+		t.Fatal(err)
+	}
+	responder.YieldFirstBlock()
+	if err := responder.CheckLimits(wire.BlockSize); !errors.Is(err, ErrExhausted) {
+		t.Fatalf("actual error %v, expected ErrExhausted", err)
 	}
 }
 
@@ -318,8 +329,8 @@ func FuzzPartnerStatement(f *testing.F) {
 		if err != nil {
 			return
 		}
-		checkpoint, _ := session.Checkpoint()
-		session.Commit(checkpoint)
+		checkpoint, _ := session.TakeCheckpoint()
+		session.CommitCheckpoint(checkpoint)
 		for position, ok := session.NextBlock(); ok; position, ok = session.NextBlock() {
 			if position.Sequence > MaxBalance {
 				t.Fatalf("statement %+v released swap %d", stated, position.Sequence)

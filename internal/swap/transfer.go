@@ -21,12 +21,16 @@ func (s *Session) Resending() bool { return s.sent < s.resumed }
 
 // CountUnsent returns the number of halves, agreed or only requested, that have
 // blocks left to send.
-func (s *Session) CountUnsent() int { return int(s.requested() - s.sent) }
+func (s *Session) CountUnsent() int { return int(s.lastRequested() - s.sent) }
 
 // YieldFirstBlock makes this side wait for a stranger's first block before it
 // sends its own. The responder of a session calls it, so that connecting to many
 // strangers earns nothing.
 func (s *Session) YieldFirstBlock() { s.yielding = true }
+
+func (s *Session) isYielding() bool {
+	return s.yielding && s.deliveredBytes == 0 && s.receiveOffset == 0
+}
 
 // NextBlock returns the block to send next, if the ledger, the pair balance and
 // the exposure limit all allow it.
@@ -35,10 +39,10 @@ func (s *Session) NextBlock() (Position, bool) {
 	if s.pieceLost || sequence > s.durableAgreed || sequence+s.lostPieces > s.received+MaxBalance {
 		return Position{}, false
 	}
-	if s.yielding && s.deliveredBytes == 0 && s.receiveOffset == 0 {
+	if s.isYielding() {
 		return Position{}, false
 	}
-	entry := s.entry(sequence)
+	entry := s.getEntry(sequence)
 	sentBytes := s.sumSizes(s.sent) + int64(min(s.sendOffset+wire.BlockSize, entry.PieceSize))
 	receivedBytes := s.sumSizes(s.received) + int64(s.receiveOffset)
 	if sentBytes-receivedBytes > s.availableExposure() {
@@ -81,7 +85,7 @@ func (s *Session) ExpectBlock(block *wire.Block) (Position, error) {
 	if sequence > s.agreed || block.Sequence != sequence || block.Index*wire.BlockSize != s.receiveOffset {
 		return Position{}, fmt.Errorf("%w: unexpected block %d of swap %d", ErrProtocol, block.Index, block.Sequence)
 	}
-	return Position{Agreement{*s.entry(sequence), sequence}, s.receiveOffset}, nil
+	return Position{Agreement{*s.getEntry(sequence), sequence}, s.receiveOffset}, nil
 }
 
 // MarkReceived credits the expected block once it is verified.
@@ -94,6 +98,6 @@ func (s *Session) MarkReceived(length int, lastOfPiece bool) {
 		s.dirty = s.dirty || s.received <= s.resumed
 		s.deliveredBytes += int64(s.receiveOffset)
 		s.receiveOffset = 0
-		s.acknowledge(s.acknowledged)
+		s.acknowledgeReceipt(s.acknowledged)
 	}
 }

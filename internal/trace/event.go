@@ -88,9 +88,9 @@ const (
 	fileExtension = ".trace"
 )
 
-// encode writes Kind last, so that a record cut short by SIGKILL has kind zero
+// encodeRecord writes Kind last, so that a record cut short by SIGKILL has kind zero
 // and reads as the end of the trace.
-func (e *Event) encode(record []byte) {
+func (e *Event) encodeRecord(record []byte) {
 	binary.LittleEndian.PutUint64(record[0:], uint64(e.Time))
 	binary.LittleEndian.PutUint64(record[8:], e.Content)
 	binary.LittleEndian.PutUint64(record[16:], e.Sequence)

@@ -57,7 +57,7 @@ func (r *Recorder) Record(event Event) {
 	if event.Time == 0 {
 		event.Time = r.started.UnixNano() + int64(time.Since(r.started))
 	}
-	r.err = r.writer.write(&event)
+	r.err = r.writer.writeEvent(&event)
 }
 
 // Close ends the trace and returns the first error of any Record call.

@@ -65,7 +65,7 @@ func TestEmptyDirectoryNameDisablesTracing(t *testing.T) {
 func FuzzReadEvents(f *testing.F) {
 	seed := make([]byte, 2*recordSize)
 	copy(seed, fileMagic)
-	(&Event{Kind: Complete}).encode(seed[recordSize:])
+	(&Event{Kind: Complete}).encodeRecord(seed[recordSize:])
 	f.Add(seed)
 	f.Add(seed[1:])
 	f.Fuzz(func(t *testing.T, data []byte) {

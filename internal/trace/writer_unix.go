@@ -23,14 +23,14 @@ type recordWriter struct {
 	window []byte
 }
 
-func (w *recordWriter) write(event *Event) error {
+func (w *recordWriter) writeEvent(event *Event) error {
 	offset := w.size % windowSize
 	if w.window == nil || offset == 0 {
 		if err := w.mapWindow(offset); err != nil {
 			return err
 		}
 	}
-	event.encode(w.window[offset:])
+	event.encodeRecord(w.window[offset:])
 	w.size += recordSize
 	return nil
 }

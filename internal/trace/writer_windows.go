@@ -9,8 +9,8 @@ type recordWriter struct {
 	record [recordSize]byte
 }
 
-func (w *recordWriter) write(event *Event) error {
-	event.encode(w.record[:])
+func (w *recordWriter) writeEvent(event *Event) error {
+	event.encodeRecord(w.record[:])
 	_, err := w.file.WriteAt(w.record[:], w.size)
 	w.size += recordSize
 	return err

@@ -45,13 +45,13 @@ func (e *Engine) fillVacancies(ctx context.Context, dials *sync.WaitGroup, marke
 	}
 	for ; market.dialCount < min(market.plan.Vacancies, maxConcurrentDials); market.dialCount++ {
 		dialContext := market.dialContext
-		dials.Go(func() { e.dial(ctx, dialContext, market) })
+		dials.Go(func() { e.dialPartner(ctx, dialContext, market) })
 	}
 }
 
-// dial connects to one member, within dialContext, and trades with it, within
+// dialPartner connects to one member, within dialContext, and trades with it, within
 // ctx.
-func (e *Engine) dial(ctx, dialContext context.Context, market *marketState) {
+func (e *Engine) dialPartner(ctx, dialContext context.Context, market *marketState) {
 	finishDial := sync.OnceFunc(func() {
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
@@ -68,7 +68,7 @@ func (e *Engine) dial(ctx, dialContext context.Context, market *marketState) {
 	s := e.newSession(conn)
 	s.run(ctx, func() error {
 		defer finishDial()
-		return s.initiate(market)
+		return s.initiateHandshake(market)
 	})
 }
 
@@ -76,7 +76,7 @@ func (e *Engine) shouldSkip(member identity.MemberID, market *marketState) bool 
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if existing := e.sessions[member]; existing != nil {
-		return !market.outranks(existing.market)
+		return !market.hasPriorityOver(existing.market)
 	}
 	return member == e.config.Self || time.Now().Before(e.backoffs[member].until)
 }
@@ -88,11 +88,11 @@ func (e *Engine) recordBackoff(now time.Time, s *session, cause error) {
 		return
 	}
 	interval := s.market.plan.RedialInterval
-	defaulted := errors.Is(cause, errStalled) && s.load.ReceivedBytes < int64(s.market.terms.PieceSize)
-	if defaulted || errors.Is(cause, errInvalidData) || errors.Is(cause, swap.ErrExhausted) {
+	deliveredNothing := errors.Is(cause, errStalled) && s.load.ReceivedBytes < int64(s.market.terms.PieceSize)
+	if deliveredNothing || errors.Is(cause, errInvalidData) || errors.Is(cause, swap.ErrExhausted) {
 		interval = unproductiveBackoffFactor * max(interval, s.market.plan.StallTimeout)
 	}
-	e.backoffs[s.member] = backoff{until: now.Add(interval), refuseInbound: defaulted}
+	e.backoffs[s.member] = backoff{until: now.Add(interval), refuseInbound: deliveredNothing}
 }
 
 func (m *marketState) stopDialing() {
@@ -102,4 +102,6 @@ func (m *marketState) stopDialing() {
 	}
 }
 
-func (m *marketState) outranks(other *marketState) bool { return m.terms.Urgent && !other.terms.Urgent }
+func (m *marketState) hasPriorityOver(other *marketState) bool {
+	return m.terms.Urgent && !other.terms.Urgent
+}

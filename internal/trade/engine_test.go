@@ -39,7 +39,7 @@ func expectEqual[T comparable](t *testing.T, name string, actual, expected T) {
 
 func TestTradeStopsWhenOneSideHasNothingToGive(t *testing.T) {
 	runPair(t, 30, func(t *testing.T, first, second *testNode) {
-		first.connect(second, packTerms.Content)
+		first.connectTo(second, packTerms.Content)
 		time.Sleep(time.Minute)
 		expectEqual(t, "pieces of the first node", len(first.pack.listHeld()), 130)
 		expectEqual(t, "pieces of the second node", len(second.pack.listHeld()), 60)
@@ -48,8 +48,8 @@ func TestTradeStopsWhenOneSideHasNothingToGive(t *testing.T) {
 
 func TestSimultaneousConnectionsLeaveOneSession(t *testing.T) {
 	runPair(t, 100, func(t *testing.T, first, second *testNode) {
-		first.connect(second, packTerms.Content)
-		second.connect(first, packTerms.Content)
+		first.connectTo(second, packTerms.Content)
+		second.connectTo(first, packTerms.Content)
 		time.Sleep(time.Minute)
 		expectEqual(t, "sessions", first.countSessions()+second.countSessions(), 2)
 		expectEqual(t, "pieces", len(first.pack.listHeld()), 200)
@@ -58,7 +58,7 @@ func TestSimultaneousConnectionsLeaveOneSession(t *testing.T) {
 
 func TestRemovingAMarketFinishesItsAgreedSwaps(t *testing.T) {
 	runPair(t, 100, func(t *testing.T, first, second *testNode) {
-		first.connect(second, packTerms.Content)
+		first.connectTo(second, packTerms.Content)
 		time.Sleep(20 * testSendDelay)
 		first.RemoveMarket(t.Context(), packTerms.Content)
 		time.Sleep(time.Second)
@@ -75,14 +75,14 @@ func TestRemovingAMarketFinishesItsAgreedSwaps(t *testing.T) {
 func TestPairStillTradesAfterFiftyCrashes(t *testing.T) {
 	runPair(t, 100, func(t *testing.T, first, second *testNode) {
 		for crashIndex := range 50 {
-			first.connect(second, packTerms.Content)
+			first.connectTo(second, packTerms.Content)
 			time.Sleep(time.Duration(crashIndex%17) * testSendDelay / 2)
 			first.crash()
 			second.crash()
 			first.start()
 			second.start()
 		}
-		first.connect(second, packTerms.Content)
+		first.connectTo(second, packTerms.Content)
 		time.Sleep(time.Minute)
 		expectEqual(t, "pieces", len(first.pack.listHeld())+len(second.pack.listHeld()), 400)
 	})
@@ -91,12 +91,12 @@ func TestPairStillTradesAfterFiftyCrashes(t *testing.T) {
 func TestFreeRiderGetsOneBlockAndIsRefused(t *testing.T) {
 	runPair(t, 100, func(t *testing.T, honest, freeRider *testNode) {
 		freeRider.intercept = func(*wire.Block) bool { return false }
-		freeRider.connect(honest, packTerms.Content)
+		freeRider.connectTo(honest, packTerms.Content)
 		time.Sleep(time.Minute)
 		expectEqual(t, "bytes sent to an inbound stranger", honest.Totals().SentBytes, 0)
-		honest.connect(freeRider, packTerms.Content)
+		honest.connectTo(freeRider, packTerms.Content)
 		time.Sleep(2 * testStallTimeout)
-		freeRider.connect(honest, packTerms.Content)
+		freeRider.connectTo(honest, packTerms.Content)
 		time.Sleep(time.Second)
 		expectEqual(t, "bytes sent", honest.Totals().SentBytes, wire.BlockSize)
 		expectEqual(t, "sessions", honest.countSessions(), 0)
@@ -107,10 +107,10 @@ func TestFreeRiderGetsOneBlockAndIsRefused(t *testing.T) {
 func TestCorruptBlockBansItsSender(t *testing.T) {
 	runPair(t, 100, func(t *testing.T, honest, corrupter *testNode) {
 		corrupter.intercept = func(block *wire.Block) bool { block.Data[0]++; return true }
-		corrupter.connect(honest, packTerms.Content)
+		corrupter.connectTo(honest, packTerms.Content)
 		time.Sleep(time.Hour)
 		corrupter.intercept = nil
-		corrupter.connect(honest, packTerms.Content)
+		corrupter.connectTo(honest, packTerms.Content)
 		time.Sleep(time.Minute)
 		expectEqual(t, "bytes credited", honest.Totals().ReceivedBytes, 0)
 		expectEqual(t, "sessions", honest.countSessions(), 0)
@@ -120,7 +120,7 @@ func TestCorruptBlockBansItsSender(t *testing.T) {
 func TestNothingIsSentWhileTheLedgerCannotSync(t *testing.T) {
 	runPair(t, 100, func(t *testing.T, first, second *testNode) {
 		first.ledger.syncErr = errors.New("no space left on device")
-		first.connect(second, packTerms.Content)
+		first.connectTo(second, packTerms.Content)
 		time.Sleep(time.Minute)
 		expectEqual(t, "bytes sent", first.Totals().SentBytes+second.Totals().SentBytes, 0)
 	})
@@ -131,9 +131,9 @@ func TestUrgentMarketTakesOverAPairAndSettlesItsSwaps(t *testing.T) {
 		stream := newMemoryMarket(liveTerms, 0, 10)
 		first.AddMarket(stream)
 		second.AddMarket(newMemoryMarket(liveTerms, 10, 10))
-		first.connect(second, packTerms.Content)
+		first.connectTo(second, packTerms.Content)
 		time.Sleep(20 * testSendDelay)
-		second.connect(first, liveTerms.Content)
+		second.connectTo(first, liveTerms.Content)
 		time.Sleep(time.Minute)
 		expectEqual(t, "live pieces", len(stream.listHeld()), 20)
 		expectEqual(t, "pack pieces of the second node", len(second.pack.listHeld()), len(first.pack.listHeld()))
@@ -144,7 +144,7 @@ func TestUrgentMarketTakesOverAPairAndSettlesItsSwaps(t *testing.T) {
 func TestPartnerIsRedialedAtOnceOnlyAfterANetworkChange(t *testing.T) {
 	for cause, expected := range map[error]bool{transport.ErrNetworkChanged: false, errFinished: true} {
 		runPair(t, 100, func(t *testing.T, first, second *testNode) {
-			first.connect(second, packTerms.Content)
+			first.connectTo(second, packTerms.Content)
 			synctest.Wait()
 			first.sessions[second.member].stop(cause)
 			expectEqual(t, "skipped after "+cause.Error(), first.shouldSkip(second.member, first.markets[packTerms.Content]), expected)

@@ -295,14 +295,14 @@ func (n *testNode) crash() {
 	n.goroutines.Wait()
 }
 
-func (n *testNode) connect(responder *testNode, content wire.ContentID) {
+func (n *testNode) connectTo(responder *testNode, content wire.ContentID) {
 	forward, backward := make(chan []byte, 4096), make(chan []byte, 4096)
 	closed, closeConn := context.WithCancel(context.Background())
 	s := n.newSession(&memoryConn{
 		member: responder.member, inbound: backward, outbound: forward, closed: closed, close: closeConn, intercept: n.intercept,
 	})
 	market := n.markets[content]
-	n.goroutines.Go(func() { s.run(n.ctx, func() error { return s.initiate(market) }) })
+	n.goroutines.Go(func() { s.run(n.ctx, func() error { return s.initiateHandshake(market) }) })
 	responder.goroutines.Go(func() {
 		responder.Serve(responder.ctx, &memoryConn{
 			member: n.member, inbound: forward, outbound: backward, closed: closed, close: closeConn, intercept: responder.intercept,

@@ -20,13 +20,13 @@ var errRefused = errors.New("session refused")
 // closed conn, when the session ends or ctx is done.
 func (e *Engine) Serve(ctx context.Context, conn Conn) {
 	s := e.newSession(conn)
-	s.run(ctx, s.respond)
+	s.run(ctx, s.answerHandshake)
 }
 
-// initiate performs the handshake of the side that asked for the session.
-func (s *session) initiate(market *marketState) error {
+// initiateHandshake performs the handshake of the side that asked for the session.
+func (s *session) initiateHandshake(market *marketState) error {
 	s.initiator = true
-	if err := s.update(func() error { return s.claimMember(market) }); err != nil {
+	if err := s.updateState(func() error { return s.claimMember(market) }); err != nil {
 		return err
 	}
 	if err := s.sendHello(s.engine.config.Ledger.Get(s.member)); err != nil {
@@ -39,17 +39,17 @@ func (s *session) initiate(market *marketState) error {
 	if hello.Content != market.terms.Content {
 		return fmt.Errorf("%w: Hello for content %x, expected %x", swap.ErrProtocol, hello.Content, market.terms.Content)
 	}
-	return s.update(func() error { return s.open(hello) })
+	return s.updateState(func() error { return s.openSwaps(hello) })
 }
 
-// respond performs the other side's handshake.
-func (s *session) respond() error {
+// answerHandshake performs the other side's handshake.
+func (s *session) answerHandshake() error {
 	hello, err := s.receiveHello()
 	if err != nil {
 		return err
 	}
 	var record []byte
-	err = s.update(func() error {
+	err = s.updateState(func() error {
 		market, err := s.engine.findMarket(hello.Content)
 		if err != nil {
 			return err
@@ -58,7 +58,7 @@ func (s *session) respond() error {
 			return err
 		}
 		record = s.engine.config.Ledger.Get(s.member)
-		return s.open(hello)
+		return s.openSwaps(hello)
 	})
 	if err != nil {
 		return errors.Join(err, s.conn.Send(&wire.Goodbye{}))
@@ -101,7 +101,7 @@ func (s *session) claimMember(market *marketState) error {
 	}
 	s.market = market
 	if existing := e.sessions[s.member]; existing != nil {
-		if !s.supersedes(existing) {
+		if !s.shouldReplace(existing) {
 			return fmt.Errorf("%w: the member is already connected", errRefused)
 		}
 		existing.stopLocked(errSuperseded)
@@ -110,27 +110,24 @@ func (s *session) claimMember(market *marketState) error {
 	return nil
 }
 
-// supersedes decides between two connections to one member, alike on both
+// shouldReplace decides between two connections to one member, alike on both
 // sides. A member that connects again has lost the old connection, unless both
 // connected at once; then the connection from the lower member number stays.
-func (s *session) supersedes(existing *session) bool {
+func (s *session) shouldReplace(existing *session) bool {
 	if s.initiator || s.market.terms.Urgent != existing.market.terms.Urgent {
-		return s.market.outranks(existing.market)
+		return s.market.hasPriorityOver(existing.market)
 	}
 	simultaneous := existing.initiator && time.Since(existing.created) < handshakeTimeout
 	return !simultaneous || s.member < s.engine.config.Self
 }
 
-// open reconciles the two accounts and offers the member to the market. A member
+// openSwaps reconciles the two accounts and offers the member to the market. A member
 // that the market refuses still gets a session to settle open swaps. It requires
 // the engine's mutex.
-func (s *session) open(hello *wire.Hello) error {
-	swaps, err := s.reconcile(hello)
+func (s *session) openSwaps(hello *wire.Hello) error {
+	swaps, err := s.reconcileAccounts(hello)
 	if err != nil {
 		return err
-	}
-	if !s.initiator {
-		swaps.YieldFirstBlock()
 	}
 	now := time.Now()
 	s.swaps, s.lastProgress, s.partnerRate = swaps, now, float64(hello.UploadRate)
@@ -143,23 +140,28 @@ func (s *session) open(hello *wire.Hello) error {
 	if s.partner == nil && swaps.Settled() {
 		return fmt.Errorf("%w: no vacancy", errRefused)
 	}
-	for _, agreement := range swaps.Agreements() {
-		s.traceAgreement(agreement)
-	}
-	for _, awaited := range swaps.Awaited() {
-		if awaited.Content == s.market.terms.Content && s.market.Reserve(awaited.Take) {
-			s.reserved = append(s.reserved, awaited.Take)
-		}
-	}
-	s.mayHaveLostPieces = slices.ContainsFunc(swaps.Owed(), func(owed swap.Swap) bool {
-		return s.market.volatile != nil || owed.Content != s.market.terms.Content
-	})
+	s.resumeOpenSwaps()
 	s.announceHoldings(now)
 	s.engine.Wake()
 	return nil
 }
 
-func (s *session) reconcile(hello *wire.Hello) (*swap.Session, error) {
+// resumeOpenSwaps requires the engine's mutex.
+func (s *session) resumeOpenSwaps() {
+	for _, agreement := range s.swaps.Agreements() {
+		s.traceAgreement(agreement)
+	}
+	for _, awaited := range s.swaps.Awaited() {
+		if awaited.Content == s.market.terms.Content && s.market.Reserve(awaited.Take) {
+			s.reserved = append(s.reserved, awaited.Take)
+		}
+	}
+	s.mayHaveLostPieces = slices.ContainsFunc(s.swaps.Owed(), func(owed swap.Swap) bool {
+		return s.market.volatile != nil || owed.Content != s.market.terms.Content
+	})
+}
+
+func (s *session) reconcileAccounts(hello *wire.Hello) (*swap.Session, error) {
 	own, err := swap.DecodeAccount(s.engine.config.Ledger.Get(s.member))
 	if err != nil {
 		return nil, fmt.Errorf("read the ledger: %w", err)
@@ -179,6 +181,9 @@ func (s *session) reconcile(hello *wire.Hello) (*swap.Session, error) {
 		if _, err := s.engine.findMarket(open.Content); err != nil {
 			return nil, fmt.Errorf("settle an open swap: %w", err)
 		}
+	}
+	if !s.initiator {
+		swaps.YieldFirstBlock()
 	}
 	return swaps, swaps.CheckLimits(s.market.terms.PieceSize)
 }

@@ -8,7 +8,7 @@ import (
 func TestPairStillTradesAfterRepeatedLossOfOwedPieces(t *testing.T) {
 	const powerLossCount, batchSize = 5, 20
 	runPair(t, 100, func(t *testing.T, first, second *testNode) {
-		first.connect(second, packTerms.Content)
+		first.connectTo(second, packTerms.Content)
 		time.Sleep(time.Minute)
 		firstStream := &volatileMarket{memoryMarket: newMemoryMarket(liveTerms, 0, 0)}
 		secondStream := newMemoryMarket(liveTerms, 0, 0)
@@ -31,7 +31,7 @@ func TestPairStillTradesAfterRepeatedLossOfOwedPieces(t *testing.T) {
 					if attempt++; attempt > 2 {
 						t.Fatalf("the pair does not trade after power loss %d", batch)
 					}
-					first.connect(second, liveTerms.Content)
+					first.connectTo(second, liveTerms.Content)
 				}
 			}
 		}

@@ -33,7 +33,7 @@ func (r *receiver) run() error {
 		if block, ok := message.(*wire.Block); ok {
 			err = r.handleBlock(block)
 		} else {
-			err = r.update(func() error { return r.handleControl(time.Now(), message) })
+			err = r.updateState(func() error { return r.handleControl(time.Now(), message) })
 		}
 		if err != nil {
 			return err
@@ -73,7 +73,7 @@ func (r *receiver) handleControl(now time.Time, message wire.Message) error {
 		if err := r.swaps.HandleGoodbye(message); err != nil {
 			return err
 		}
-		r.retire(now)
+		r.retirePartner(now)
 		return r.checkFinished()
 	default:
 		return fmt.Errorf("%w: unexpected %T", swap.ErrProtocol, message)
@@ -90,7 +90,7 @@ func (r *receiver) sampleAgreementDelay(now time.Time) {
 
 func (r *receiver) handleBlock(block *wire.Block) error {
 	var position swap.Position
-	err := r.update(func() (err error) {
+	err := r.updateState(func() (err error) {
 		if position, err = r.swaps.ExpectBlock(block); err == nil && block.Index == 0 {
 			r.source, err = r.engine.findMarket(position.Content)
 		}
@@ -109,7 +109,7 @@ func (r *receiver) handleBlock(block *wire.Block) error {
 	whole := len(data) == r.verifier.Length()
 
 	var reserved bool
-	err = r.update(func() error {
+	err = r.updateState(func() error {
 		r.creditBlock(position, len(block.Data), whole)
 		reserved = whole && r.takeReservation(position.Swap)
 		return nil

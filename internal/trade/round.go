@@ -90,7 +90,7 @@ func (r *round) addSession(now time.Time, s *session) {
 	if s.market.volatile != nil && s.swaps.HasWriteOff() && !slices.Contains(r.volatileMarkets, s.market) {
 		r.volatileMarkets = append(r.volatileMarkets, s.market)
 	}
-	if checkpoint, ok := s.swaps.Checkpoint(); ok {
+	if checkpoint, ok := s.swaps.TakeCheckpoint(); ok {
 		r.checkpoints = append(r.checkpoints, sessionCheckpoint{s, checkpoint})
 		if checkpoint.Record != nil {
 			s.engine.config.Ledger.Put(s.member, checkpoint.Record)
@@ -118,7 +118,7 @@ func (e *Engine) commitRound(r round) {
 		if syncErr != nil {
 			s.stopLocked(fmt.Errorf("sync the ledger: %w", syncErr))
 		} else if s.cause == nil {
-			s.enqueue(s.swaps.Commit(pending.checkpoint)...)
+			s.enqueueMessages(s.swaps.CommitCheckpoint(pending.checkpoint)...)
 			s.sendable.Notify()
 		}
 	}
@@ -137,8 +137,8 @@ func (s *session) checkProgress(now time.Time) {
 		s.stopLocked(errStalled)
 		return
 	}
-	if s.partner != nil && (s.market.retiring || s.partner.ShouldRetire(now, s.currentLoad())) {
-		s.retire(now)
+	if s.partner != nil && (s.market.retiring || s.partner.ShouldRetire(now, s.computeLoad())) {
+		s.retirePartner(now)
 	}
 }
 
@@ -174,7 +174,7 @@ func (s *session) announceHoldings(now time.Time) {
 		return
 	}
 	if data := s.partner.Announce(now); data != nil {
-		s.enqueue(&wire.Holdings{Data: data})
+		s.enqueueMessages(&wire.Holdings{Data: data})
 	}
 	if len(s.outbox) > 0 && !s.swaps.Sending() {
 		s.sendable.Notify()
@@ -189,13 +189,13 @@ func (s *session) requestPieces(now time.Time) {
 		if answering && !s.market.Holds(offer) || !answering && now.Before(s.retryAt) {
 			return
 		}
-		piece, ok := s.partner.Pick(now, s.currentLoad())
+		piece, ok := s.partner.Pick(now, s.computeLoad())
 		if !ok {
 			return
 		}
 		s.reserved = append(s.reserved, piece)
 		terms := s.market.terms
-		agreement, agreed := s.swaps.Request(swap.Swap{Content: terms.Content, PieceSize: terms.PieceSize, Take: piece})
+		agreement, agreed := s.swaps.RequestPiece(swap.Swap{Content: terms.Content, PieceSize: terms.PieceSize, Take: piece})
 		s.tracePiece(trace.SwapRequested, swap.Position{Agreement: agreement}, piece, 0)
 		if agreed {
 			s.traceAgreement(agreement)
@@ -205,7 +205,7 @@ func (s *session) requestPieces(now time.Time) {
 	}
 }
 
-func (s *session) currentLoad() Load {
+func (s *session) computeLoad() Load {
 	load := s.load
 	_, load.Answering = s.swaps.Offer()
 	load.OpenCount = len(s.swaps.Awaited())

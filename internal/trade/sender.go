@@ -48,7 +48,7 @@ func (s *sender) run() error {
 		uploadRate := s.engine.config.Network.UploadRate()
 		s.conn.SetExpedited(s.partnerRate > expediteRatio*uploadRate)
 		blockLimit := s.computeBlockLimit(uploadRate)
-		if err := s.update(func() error { s.fillBatch(blockLimit); return nil }); err != nil {
+		if err := s.updateState(func() error { s.fillBatch(blockLimit); return nil }); err != nil {
 			return err
 		}
 		var err error
@@ -128,9 +128,9 @@ func (s *sender) readPiece() (err error) {
 	piece.proof, piece.data, err = piece.market.ReadPiece(piece.id, *piece.buffer)
 	if errors.Is(err, ErrPieceLost) {
 		s.releasePiece()
-		return s.update(func() error {
+		return s.updateState(func() error {
 			s.swaps.MarkPieceLost()
-			s.retire(time.Now())
+			s.retirePartner(time.Now())
 			s.engine.Wake()
 			return nil
 		})
@@ -152,7 +152,7 @@ func (s *sender) sendBatch() error {
 	if s.piece.batched {
 		s.releasePiece()
 	}
-	return s.update(func() error {
+	return s.updateState(func() error {
 		if hasBlock {
 			s.lastProgress = time.Now() // The partner may have been waiting for it.
 		}

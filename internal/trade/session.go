@@ -17,7 +17,7 @@ import (
 // maxOutboxLength bounds the messages queued for a partner that does not read.
 const maxOutboxLength = 1024
 
-// The ordinary ways in which a session ends.
+// The causes of a session's end, other than I/O errors.
 var (
 	errFinished    = errors.New("all swaps finished")
 	errStalled     = errors.New("the partner stalled")
@@ -75,7 +75,7 @@ func (s *session) run(ctx context.Context, handshake func() error) {
 		err := handshake()
 		timer.Stop()
 		if err == nil {
-			detach := s.conn.Establish(s.market.terms, s.post)
+			detach := s.conn.Establish(s.market.terms, s.postMessage)
 			defer detach()
 			group.Go(func() { s.stop((&sender{session: s}).run()) })
 			err = (&receiver{session: s}).run()
@@ -93,9 +93,9 @@ func (s *session) run(ctx context.Context, handshake func() error) {
 		"duration", time.Since(s.created), "received_bytes", s.load.ReceivedBytes)
 }
 
-// update runs change under the engine's mutex, unless the session has stopped.
+// updateState runs change under the engine's mutex, unless the session has stopped.
 // A stopped session must not change: a newer one may own its ledger record.
-func (s *session) update(change func() error) error {
+func (s *session) updateState(change func() error) error {
 	s.engine.mutex.Lock()
 	defer s.engine.mutex.Unlock()
 	if s.cause != nil {
@@ -127,20 +127,20 @@ func (s *session) stopLocked(cause error) {
 	if s.swaps == nil {
 		return
 	}
-	s.retire(now)
+	s.retirePartner(now)
 	for _, piece := range s.reserved {
 		s.market.Release(piece)
 	}
 	if errors.Is(cause, errInvalidData) {
-		s.swaps.Ban()
+		s.swaps.BanPartner()
 		e.config.Trace.Record(trace.Event{Kind: trace.PartnerBanned, Partner: s.member})
 	}
 	e.config.Ledger.Put(s.member, s.swaps.Encode())
 	e.Wake()
 }
 
-// retire stops agreeing swaps. It requires the engine's mutex.
-func (s *session) retire(now time.Time) {
+// retirePartner stops agreeing swaps. It requires the engine's mutex.
+func (s *session) retirePartner(now time.Time) {
 	if s.partner != nil {
 		s.partner.Remove(now)
 		s.partner = nil
@@ -157,16 +157,16 @@ func (s *session) checkFinished() error {
 	return nil
 }
 
-// post queues a message of another protocol. A stopped session discards it.
-func (s *session) post(message wire.Message) {
+// postMessage queues a message of another protocol. A stopped session discards it.
+func (s *session) postMessage(message wire.Message) {
 	s.engine.mutex.Lock()
 	defer s.engine.mutex.Unlock()
-	s.enqueue(message)
+	s.enqueueMessages(message)
 	s.sendable.Notify()
 }
 
-// enqueue requires the engine's mutex.
-func (s *session) enqueue(messages ...wire.Message) {
+// enqueueMessages requires the engine's mutex.
+func (s *session) enqueueMessages(messages ...wire.Message) {
 	if len(s.outbox) >= maxOutboxLength {
 		s.stopLocked(errStalled)
 		return

@@ -23,9 +23,9 @@ func (c *Cursor) ReadUvarint(limit uint64) uint64 {
 	value, length := binary.Uvarint(c.data)
 	switch {
 	case length <= 0:
-		c.fail(errTruncated)
+		c.setError(errTruncated)
 	case value > limit:
-		c.fail(fmt.Errorf("value %d exceeds the limit of %d", value, limit))
+		c.setError(fmt.Errorf("value %d exceeds the limit of %d", value, limit))
 	default:
 		c.data = c.data[length:]
 		return value
@@ -36,7 +36,7 @@ func (c *Cursor) ReadUvarint(limit uint64) uint64 {
 // ReadBytes returns the next length bytes without copying them.
 func (c *Cursor) ReadBytes(length int) []byte {
 	if length > len(c.data) {
-		c.fail(errTruncated)
+		c.setError(errTruncated)
 		return nil
 	}
 	field := c.data[:length:length]
@@ -50,12 +50,12 @@ func (c *Cursor) Len() int { return len(c.data) }
 // Finish returns the first error, or an error if unread bytes remain.
 func (c *Cursor) Finish() error {
 	if len(c.data) > 0 {
-		c.fail(fmt.Errorf("%d trailing bytes", len(c.data)))
+		c.setError(fmt.Errorf("%d trailing bytes", len(c.data)))
 	}
 	return c.err
 }
 
-func (c *Cursor) fail(err error) {
+func (c *Cursor) setError(err error) {
 	if c.err == nil {
 		c.data, c.err = nil, err
 	}
