@@ -183,3 +183,11 @@ func TestChoosePieceSize(t *testing.T) {
 		}
 	}
 }
+
+func TestBuildOmitsFileManagerMetadata(t *testing.T) {
+	files := map[string][]byte{".hidden": {1}, ".DS_Store": {2}, "stills/Thumbs.db": {3}, "stills/Desktop.ini": {4}}
+	table := buildSource(t, writeFiles(t, files), nil).Table()
+	if len(table.Files) != 1 || table.Files[0].Path != ".hidden" || !slices.Equal(table.Directories, []string{"stills"}) {
+		t.Errorf("actual %+v and directories %q, expected .hidden and stills", table.Files, table.Directories)
+	}
+}

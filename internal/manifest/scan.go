@@ -8,6 +8,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 )
 
 // scanDirectory lists a source directory as a table without offsets. It reports
@@ -31,6 +32,13 @@ func scanDirectory(directory string) (*Table, error) {
 	return &s.table, nil
 }
 
+// IsFileManagerMetadata reports whether a pack omits entry. Finder and Explorer create
+// and rewrite these files when a directory is viewed, which would damage the source
+// or pause a member's download.
+func IsFileManagerMetadata(entry fs.DirEntry) bool {
+	return entry.Type().IsRegular() && slices.Contains([]string{".ds_store", "thumbs.db", "desktop.ini"}, strings.ToLower(entry.Name()))
+}
+
 type scanner struct {
 	root     string
 	table    Table
@@ -46,6 +54,7 @@ func (s *scanner) addDirectory(relativePath string) error {
 	if err != nil {
 		return err
 	}
+	entries = slices.DeleteFunc(entries, IsFileManagerMetadata)
 	if len(entries) == 0 && relativePath != "" {
 		s.table.Directories = append(s.table.Directories, relativePath)
 	}

@@ -5,12 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"pollen/internal/identity"
 )
 
 const identityFileName = "identity"
+
+// checkIdentityAvailable precedes the creation of any directory, so that a mistyped
+// path leaves nothing behind.
+func checkIdentityAvailable(stateDirectory string, invitation *identity.Invitation) error {
+	if _, err := os.Lstat(filepath.Join(stateDirectory, identityFileName)); invitation == nil && errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s has no member identity; the first start needs an invitation", stateDirectory)
+	}
+	return nil
+}
 
 // loadIdentity returns the device's identity, creating it from invitation on the
 // first start.
@@ -21,10 +31,8 @@ func loadIdentity(stateDirectory string, invitation *identity.Invitation) (*iden
 	case err == nil && invitation != nil && !device.MatchesInvitation(invitation):
 		return nil, fmt.Errorf("%s belongs to another invitation (member %d); use that one, or another directory",
 			stateDirectory, device.Member())
-	case !errors.Is(err, fs.ErrNotExist):
+	case invitation == nil || !errors.Is(err, fs.ErrNotExist):
 		return device, err
-	case invitation == nil:
-		return nil, fmt.Errorf("%s has no member identity; the first start needs an invitation", stateDirectory)
 	}
 	if device, err = identity.NewDevice(invitation, rand.Reader); err != nil {
 		return nil, err

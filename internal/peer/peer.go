@@ -113,6 +113,9 @@ func NewWithRetry(ctx context.Context, config Config) (*Peer, error) {
 
 func (p *Peer) openResources() error {
 	config := p.config
+	if err := checkIdentityAvailable(config.StateDirectory, config.Invitation); err != nil {
+		return err
+	}
 	lock, err := disk.LockDirectory(config.StateDirectory)
 	if err != nil {
 		return err
