@@ -45,12 +45,12 @@ File and restart checks stop at a member's first injected disk fault. Real power
 | Finding | Outcome |
 |---|---|
 | The dashboard kept "complete" for a member that lost files while paused or on a full disk | Fixed: `TestPausedMemberIsCompleteOnlyWithEveryPiece` |
-| One damaged byte in a ledger batch silently discarded every later batch | Fixed, unless the byte is in the length field: `TestDamagedBatchDoesNotRollBackLaterOnes` |
+| One damaged byte in a ledger batch silently discarded every later batch | Fixed, later also for the length field ([ledger-loss.md](ledger-loss.md)): `TestDamagedByteLosesNoRecord` |
 | A member restarted on a full disk exited instead of pausing (5 exits in one run, then 0) | Fixed: `TestOpenSucceedsOnAFullDiskAndSyncFails` |
 | On a full disk `pollen status` said "stopped", without the cause | Fixed: `TestStatusIsUpdatedWhenNoFileCanBeCreated` |
 | The error for a damaged ledger advised deleting all state, which refetches the pack | It now names the one file |
 | The lab aborted when it corrupted a sparse file on a full disk | Fixed; `check-disks` with seed 7104 reproduced it |
-| **An honest pair reached a balance of 4** when both ledgers lost the same swaps: one rolled back, the other rolled back or wiped | Open. No record of those swaps survives. The docs stated this limit only for a lying partner and now state it in full. The audit still reports it, so `check-disks` fails |
+| **An honest pair reached a balance of 4** when both ledgers lost the same swaps: one rolled back, the other rolled back or wiped | Open. No record of those swaps survives ([ledger-loss.md](ledger-loss.md)). The docs stated this limit only for a lying partner and now state it in full. The audit still reports it, so `check-disks` fails |
 | With 60% behind NAT, a quarter misbehaving and 11 times the promised crash count, 83% completed, and none of the four behind symmetric NAT | Open; one run, before the repeat. The others were at 97% or more and still progressing |
 | A viewer's process does not report the segments that were pending when it was killed, or were published while it was down | Open, and now in `docs/live.md`. They are never played |
 
@@ -108,7 +108,7 @@ recovers complete. It ended about 40 of 368 pieces short.
 | A stall near the end | `TestMemberCompletesWhileItsOnlyPartnerIsSuspended`\*, `TestStatusNamesTheCauseOfAWait`\*, `TestPiecesReservedByStalledSwapsAreRescued`, `TestMemberCompletesAfterAllOthersLeft` |
 | A complete file of zeros | `TestChangedFileIsReportedAndRepaired`, `TestCrashAtEveryWriteOfADownloadAndItsCorrection` |
 | Rehashing after a crash | `TestRestartReadsNoCommittedPiece` |
-| Totals reset by a crash | `TestSwapSurvivesACrashAtEveryBoundary`, `TestTruncationKeepsEarlierBatches` |
+| Totals reset by a crash | `TestSwapSurvivesACrashAtEveryBoundary`, `TestTornLastBatchIsDiscarded` |
 | Unicode normalization, letter case, reserved names | `TestBuildListsEveryUnportablePath`, `TestDecomposedAndLongNamesArriveUnchanged`\* |
 | Long paths | `TestLongNamesAndExecutablesArrive`, on Linux only |
 | No peers after sleep | `TestMemberKeepsItsSwapLogsAfterASuspendAndAnAddressChange`\* |

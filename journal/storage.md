@@ -47,3 +47,15 @@ The crash test fails each write in turn on a disk that drops or tears what was n
 - Removing the sync of the data, the partial directory, the record, the output directories or the ledger each made a crash test fail.
 
 Reading the code against exFAT found that the space check counted only held pieces. Without sparse files, a restarted peer would have waited for space that its own partial files occupied. Refusing a changed output directory was also wrong, since drive letters change; the store now drops its claims and earns them back by hash.
+
+## Files that are already there
+
+A member that lost its state directory fetched all 368 pieces of a 6 MB pack again. The file table has every piece hash, so only the table is needed.
+
+| Option | Verdict |
+|---|---|
+| Mark the files' pieces held, and let the read-back withdraw the bad ones | Counts pieces before their hashes match |
+| Hash the files in place while loading | Blocks all piece I/O for minutes with 48 GB. A file that shares a piece with a missing one would have to be written to before it is known to be the pack's |
+| Feed the valid pieces through `WritePiece` in the background | Chosen. It adds no durable state and never writes to a foreign file, at the cost of writing the pack once |
+
+The space check would have refused the member: it ran before the table, and asked for a second pack's space. It now waits for the table when the output directory is not empty.

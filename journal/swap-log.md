@@ -51,6 +51,26 @@ runs, with the partner's ledger intact. The restored ledger ended in an unanswer
 the partner's, and the peer did not see that it was behind and wrote off nothing. The test for "behind" was a shorter
 copy of the test for "cannot resume". Both now use one function.
 
+## Owed pieces that no longer exist
+
+A loss of power destroys unsynced live pieces, and a correction destroyed the old version's. The swap could then never
+settle, and its pair was blocked. Every half that is started and never finished adds 1 to the sum of the two balances
+permanently, and a pair needs that sum to stay below 4. So no write-off rule survives repeated losses: the pieces have to
+be kept.
+
+| Option | Verdict |
+|---|---|
+| Write off at once | A crashed side must assume that it started every agreed half, and the survivor has sent up to its limit. With two open swaps that is 2 and 2 |
+| Sync live pieces in every round | Complete, but it puts a sync of each active chunk file before every agreement of every viewer, for a rare event |
+| Receive the partner's halves, then write off, and trade on while one side is below 2 | Built. Alone, it left the pair in `TestPairStillTradesAfterRepeatedLossOfOwedPieces` exhausted after the third loss, instead of the first |
+| Also sync in every round, but only while a pair with a write-off is connected | Built. The pair survives all five losses of that test |
+| Keep a superseded version until its swaps settle | A partner that never returns would delay the correction or double the disk use |
+| Archive only the owed pieces of that version | Built. They settle with no write-off |
+
+Refusing a pair when *either* side had written off 2 was needless: the other side can send first. So was charging the
+whole exposure for one lost piece, which stalled any pair that had lost one on each side. An abandonment ignores the
+`started` counter, because a restored ledger can match the partner's log and still understate it.
+
 ## Cost
 
 A swap takes three ledger syncs in the worst case. The engine batches all sessions into rounds with one sync each, and
