@@ -59,3 +59,5 @@ A member that lost its state directory fetched all 368 pieces of a 6 MB pack aga
 | Feed the valid pieces through `WritePiece` in the background | Chosen. It adds no durable state and never writes to a foreign file, at the cost of writing the pack once |
 
 The space check would have refused the member: it ran before the table, and asked for a second pack's space. It now waits for the table when the output directory is not empty.
+
+Importing 1 GB in 600 files from the page cache took 4.4, 3.9 and 3.8 s (loaded). The copies peaked at 148 to 177 MB; the largest file had 50 MB.

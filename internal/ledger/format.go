@@ -70,7 +70,11 @@ func decodeFile(contents []byte, records map[identity.MemberID][]byte) error {
 		}
 		offset += batchHeaderSize + len(entries)
 	}
-	for laterOffset := offset + 1; laterOffset < len(copies[0]); laterOffset++ {
+	var usedSize int
+	for _, contents := range copies {
+		usedSize = max(usedSize, len(bytes.TrimRight(contents, "\x00")))
+	}
+	for laterOffset := offset + 1; laterOffset < usedSize; laterOffset++ {
 		if entries, _ := readBatch(laterOffset, copies...); len(entries) > 0 {
 			return fmt.Errorf("invalid batch at offset %d precedes a valid one at offset %d: %w", offset, laterOffset, ErrCorrupt)
 		}

@@ -19,7 +19,8 @@ func (p *pack) queueImport(fileIndex int) {
 // claimNames has found them identical.
 func (s *Store) importBatch() error {
 	p := s.pack
-	if p == nil || len(p.importQueue) == 0 {
+	// Whole files go first, because finishing one frees its copy.
+	if p == nil || len(p.importQueue) == 0 || len(p.queued)+len(p.hashing) > 0 {
 		return nil
 	}
 	count := min(len(p.importQueue), hashBatchSize/p.header.PieceSize)
