@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -82,6 +83,6 @@ func printPublishedPack(output io.Writer, current *catalog.Catalog) {
 		fmt.Fprintf(output, "Deadline: %s. A member needs %v of upload to meet it.\n",
 			header.Deadline.Local().Format(deadlineLayout), config.Rate(float64(header.TotalSize)/remaining.Seconds()))
 	}
-	copyTime := time.Duration(1000*header.TotalSize/max(1, current.Budget)) * time.Millisecond
-	fmt.Fprintf(output, "Budget: %v/s. The origin needs %v to send one copy; nobody finishes sooner.\n", config.Size(current.Budget), copyTime.Round(100*time.Millisecond))
+	copyTime := time.Duration(math.Ceil(float64(header.TotalSize)/float64(max(1, current.Budget)))) * time.Second
+	fmt.Fprintf(output, "Budget: %v/s. The origin needs %v to send one copy; nobody finishes sooner.\n", config.Size(current.Budget), copyTime)
 }

@@ -39,6 +39,9 @@ assist_limit = %q
 # The price of 1 GB of origin egress, for the dashboard and the forecast.
 cost_per_gb = 0.0
 
+# Where an origin finds the files if they are not at the published path.
+# source_directory = "../pack"
+
 # The addresses that members dial. Open each port for TCP and UDP.
 coordinators = [%s]
 `
