@@ -64,7 +64,17 @@ func (e *Endpoint) monitorNetwork() {
 
 func (e *Endpoint) resetNetwork(stale *location) {
 	e.location.CompareAndSwap(stale, &location{route: stale.route})
+	e.abortConnections(nil)
+	e.announceNetworkChange()
+}
+
+// abortConnections closes every connection except kept, which may be nil, without
+// delivering its unsent data, and resets the pacer.
+func (e *Endpoint) abortConnections(kept *Conn) {
 	for _, conn := range e.listConns() {
+		if conn == kept {
+			continue
+		}
 		if tcp, ok := conn.stream.(*tcpStream); ok {
 			// Retransmissions would block the address pair for minutes. It fails only on a closed socket.
 			_ = tcp.socket.SetLinger(0)
@@ -73,7 +83,6 @@ func (e *Endpoint) resetNetwork(stale *location) {
 		conn.stream.release()
 	}
 	e.pacer.Reset()
-	e.announceNetworkChange()
 }
 
 // hasAddressChanged compares the local address, and if shouldObserve the external one, with previous.

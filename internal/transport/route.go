@@ -53,7 +53,11 @@ func (e *Endpoint) DiscoverRoute(ctx context.Context, coordinator *Conn, observe
 	if previous := e.Route(); previous.Public.IsValid() && (ctx.Err() != nil || coordinator.IsClosed()) {
 		return previous // An interrupted test proves nothing.
 	}
-	e.location.Store(&location{route, coordinator.remoteAddress, source})
+	previous := e.location.Swap(&location{route, coordinator.remoteAddress, source})
+	// A reset from the coordinator can lead here before monitorNetwork has seen the new address.
+	if previous.coordinator == coordinator.remoteAddress && previous.route.Public.Addr() != route.Public.Addr() {
+		e.abortConnections(coordinator)
+	}
 	return route
 }
 

@@ -95,6 +95,24 @@ func TestChangedExternalAddressClosesConnections(t *testing.T) {
 	}
 }
 
+func TestAddressChangeSeenByTheCoordinatorClosesOtherConnections(t *testing.T) {
+	t.Parallel()
+	authority := identitytest.NewAuthority(t)
+	server := startEndpoint(t, Config{Identity: identitytest.NewServer(t, authority, identity.RoleCoordinator)})
+	member := startEndpoint(t, Config{Identity: identitytest.NewMember(t, authority, 1)})
+	other, _ := dialEndpoint(t, member, server)
+	coordinator, _ := dialEndpoint(t, member, server)
+	for range 2 {
+		if member.DiscoverRoute(t.Context(), coordinator, member.Address()); other.IsClosed() {
+			t.Fatal("a connection was closed although the public address is unchanged")
+		}
+	}
+	member.DiscoverRoute(t.Context(), coordinator, netip.MustParseAddrPort("127.9.9.9:1"))
+	if err := other.Send(&wire.Goodbye{}); !errors.Is(err, ErrNetworkChanged) || coordinator.IsClosed() {
+		t.Errorf("Send() error = %v, coordinator closed = %t; expected ErrNetworkChanged and false", err, coordinator.IsClosed())
+	}
+}
+
 func TestChangeDetector(t *testing.T) {
 	const alive, silence, long, resumed = activityReceiving, activityIdle, activityLongIdle, activityResumed
 	for name, test := range map[string]struct {
