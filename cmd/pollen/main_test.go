@@ -99,3 +99,12 @@ func TestDemo(t *testing.T) {
 	assertContains(t, output, "Complete and identical  6 of 6")
 	assertContains(t, output, "Killed and restarted    1")
 }
+
+func TestDemoDeliversASourceWithFileManagerMetadata(t *testing.T) {
+	t.Parallel()
+	source := t.TempDir()
+	for _, name := range []string{"film.mp4", ".DS_Store"} {
+		requireNoError(t, os.WriteFile(filepath.Join(source, name), []byte(name), 0o644))
+	}
+	assertContains(t, runCommand(t, exitSuccess, "demo", "--members", "1", "--source", source), "Complete and identical  1 of 1")
+}

@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"pollen/internal/audit"
@@ -159,8 +162,17 @@ func (d *packDemo) superviseMembers() (share float64, exitedCount int, err error
 	return share, exitedCount, d.swarm.Server.Err()
 }
 
-func (d *packDemo) checkOutcome() error {
+// hashSource omits the files that publishing omits.
+func (d *packDemo) hashSource() ([]audit.File, error) {
 	files, err := audit.HashDirectory(d.SourceDirectory)
+	return slices.DeleteFunc(files, func(file audit.File) bool {
+		info, err := os.Lstat(filepath.Join(d.SourceDirectory, file.Path))
+		return err == nil && manifest.IsFileManagerMetadata(fs.FileInfoToDirEntry(info))
+	}), err
+}
+
+func (d *packDemo) checkOutcome() error {
+	files, err := d.hashSource()
 	if err != nil {
 		return err
 	}
