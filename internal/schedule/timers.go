@@ -70,6 +70,10 @@ func (j Job) BacklogLimit() int {
 	return max(int(backlogBytes)/j.PieceSize, minPieceCount)
 }
 
+// AnswerBacklogLimit replaces BacklogLimit for a swap that the partner has proposed.
+// Members that filled all of one limit with their own requests would decline each other's.
+func (j Job) AnswerBacklogLimit() int { return j.BacklogLimit() * 3 / 2 }
+
 func clampSeconds(seconds float64, lower, upper time.Duration) time.Duration {
 	return max(lower, time.Duration(min(seconds, upper.Seconds())*float64(time.Second)))
 }

@@ -57,7 +57,11 @@ func (s *swarm) refillQueues(p *pair, buffers *choiceBuffers) {
 		possibleCount := end.sampleCandidates(&buffers.samples[side], swapCount)
 		swapCount = min(swapCount, buffers.samples[side].CandidateCount(), max(neededCount, possibleCount/batchSurplus))
 	}
-	if p.isDrained = swapCount < neededCount; swapCount == 0 {
+	p.isDrained = swapCount < neededCount
+	if room := max(countBacklogRoom(l.owner, l.partner), countBacklogRoom(l.partner, l.owner)); swapCount > max(room, 0) {
+		swapCount, p.isDrained = room, false
+	}
+	if swapCount <= 0 {
 		return
 	}
 	if len(l.queue) == 0 {
@@ -66,6 +70,11 @@ func (s *swarm) refillQueues(p *pair, buffers *choiceBuffers) {
 	for side, end := range ends {
 		s.reservePieces(end, buffers, side, swapCount)
 	}
+}
+
+// countBacklogRoom returns the number of further swaps that proposer may request and answerer accept.
+func countBacklogRoom(proposer, answerer *member) int {
+	return min(proposer.proposalLimit-proposer.countOpenSwaps(), answerer.answerLimit-answerer.countOpenSwaps())
 }
 
 // orderEndsByProgress puts first the end that has fewer candidates, which bounds the other's scan.

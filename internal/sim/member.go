@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -48,6 +49,8 @@ type process struct {
 	meanRate, measuredRate float64
 	// setupDelay is the member's part in the time from storing a piece to starting a swap of it.
 	setupDelay time.Duration
+	// The most swaps that may be open at the start of a step, for requesting and for accepting one.
+	proposalLimit, answerLimit int
 
 	partners *schedule.PartnerSet
 	// needsMaintenance is set if a partner is to be dropped or looked for.
@@ -98,6 +101,9 @@ func (s *swarm) setMeasuredRate(m *member, bytesPerSecond float64) {
 	job := s.job
 	job.UploadRate, m.measuredRate = bytesPerSecond, bytesPerSecond
 	m.partners.SetJob(job)
+	// The product agrees further swaps as others end, so those of one step come on top of its limit.
+	stepCount := int(math.Ceil(m.capacity * s.step.Seconds() / s.pieceSize))
+	m.proposalLimit, m.answerLimit = job.BacklogLimit()+stepCount, job.AnswerBacklogLimit()+stepCount
 	// On average one round passes before a commit, and half of one before a request.
 	m.setupDelay = m.partners.Timers().Round*3/2 + 2*syncDelay
 }
@@ -112,6 +118,8 @@ func (s *swarm) finishIfComplete(m *member) bool {
 	m.isComplete, m.completion, m.held = true, s.now, nil
 	return true
 }
+
+func (m *member) countOpenSwaps() int { return m.claimed.Count() - m.held.Count() }
 
 // getReportedRate returns the upload rate that m states to servers.
 func (m *member) getReportedRate() int64 { return int64(m.measuredRate * m.conduct.rateFactor) }

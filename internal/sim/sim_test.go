@@ -168,6 +168,17 @@ func TestNeedLapsesWhileTheOriginIsUnreachable(t *testing.T) {
 	}
 }
 
+func TestOpenSwapsStayWithinTheBacklogLimit(t *testing.T) {
+	s := newSwarm(expandScenario(t, "network.rate_scale=0.04"), 500*time.Millisecond, schedule.DefaultMaxSessions)
+	mostOpen := 0
+	for range 100 {
+		s.runStep()
+		mostOpen = max(mostOpen, s.active[0].countOpenSwaps())
+	}
+	// At 25 kB/s the limits are 4 and 6 pieces, and a step carries one more.
+	assertBetween(t, "most open swaps", report.Figure(mostOpen), 4, 7)
+}
+
 func TestHonestMembersCompleteAmongMisbehavingOnes(t *testing.T) {
 	skipInShortMode(t)
 	for _, behavior := range scenario.Misbehaviors() {
