@@ -10,6 +10,9 @@ import (
 	"pollen/internal/wire"
 )
 
+// supersededPiece replaces, in a queue, a piece that an origin has granted since the swap was agreed.
+const supersededPiece = -1
+
 // pair is a connection between two members.
 type pair struct {
 	ends [2]link
@@ -106,6 +109,17 @@ func (s *swarm) disconnectPair(p *pair) {
 	if p.ends[0].partialBytes > 0 {
 		s.counters.halfDoneSwaps++
 	}
+}
+
+// supersedeSwap reports whether a swap of m awaits piece. That swap will run and yield nothing.
+func (m *member) supersedeSwap(piece int) bool {
+	for _, l := range m.links {
+		if index := slices.Index(l.queue, int32(piece)); index >= 0 {
+			l.queue[index] = supersededPiece
+			return true
+		}
+	}
+	return false
 }
 
 // isBlocked reports whether a fault or a defection keeps bytes from flowing.

@@ -193,7 +193,7 @@ func (m *member) storeGrant(grant schedule.Grant) schedule.GrantOutcome {
 	if grant.Reason >= schedule.GrantRescue {
 		m.supply.answeredCount++
 	}
-	if !m.claimed.Set(grant.Piece) {
+	if !m.claimed.Set(grant.Piece) && (!m.supply.isStalled || !m.supersedeSwap(grant.Piece)) {
 		return schedule.GrantDuplicate
 	}
 	m.grantedCount++

@@ -179,6 +179,23 @@ func TestOpenSwapsStayWithinTheBacklogLimit(t *testing.T) {
 	assertBetween(t, "most open swaps", report.Figure(mostOpen), 4, 7)
 }
 
+func TestStalledMemberTakesAReservedPieceFromTheOrigin(t *testing.T) {
+	s := newSwarm(expandScenario(t), time.Second, schedule.DefaultMaxSessions)
+	s.applyEvents()
+	m, grant := s.active[0], schedule.Grant{Piece: 7}
+	s.connectPair(m, s.active[1], 0)
+	m.claimed.Set(grant.Piece)
+	m.links[0].queue = []int32{int32(grant.Piece)}
+	if actual := m.storeGrant(grant); actual != schedule.GrantDuplicate {
+		t.Errorf("outcome %d without a stall, expected GrantDuplicate", actual)
+	}
+	m.supply.isStalled = true
+	actual := m.storeGrant(grant)
+	if m.links[0].deliverPieces(1); actual != schedule.GrantDelivered || m.swappedCount != 0 {
+		t.Errorf("outcome %d and %d swapped pieces, expected GrantDelivered and 0", actual, m.swappedCount)
+	}
+}
+
 func TestHonestMembersCompleteAmongMisbehavingOnes(t *testing.T) {
 	skipInShortMode(t)
 	for _, behavior := range scenario.Misbehaviors() {

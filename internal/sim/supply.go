@@ -16,6 +16,8 @@ type supply struct {
 	// until the origin has served it.
 	demand            schedule.Demand
 	isPending, isOpen bool
+	stallDetector     schedule.StallDetector
+	isStalled         bool
 	// answeredCount is the number of pieces granted for candidates.
 	answeredCount int
 	// receivingUntil is when the last piece that an origin has sent arrives.
@@ -35,9 +37,19 @@ func (s *swarm) prepareDemand(m *member, now time.Duration) {
 		demand.Shortfall = s.computeShortfall(m, now, demand.MissingCount)
 	}
 	state := &m.supply
+	if state.isStalled = s.detectStall(m, now); state.isStalled {
+		demand.IsStarved, demand.MissingCount = true, s.pieceCount-m.held.Count()
+	}
 	if state.isPending || state.isOpen != hasNeed(&demand) || state.isOpen && demand.IsStarved != state.demand.IsStarved {
 		state.demand, state.isPending, state.isOpen = demand, true, false
 	}
+}
+
+func (s *swarm) detectStall(m *member, now time.Duration) bool {
+	return s.plan.Scenario.Policy.Rescue && !m.held.IsFull() && m.supply.stallDetector.DetectStall(toTime(now), schedule.TradeState{
+		PieceCount: s.pieceCount, HeldCount: m.held.Count(), PartnerCount: len(m.links),
+		GrantedCount: m.grantedCount, Timers: m.partners.Timers(),
+	})
 }
 
 func (s *swarm) computeShortfall(m *member, now time.Duration, missingCount int) int {
@@ -67,5 +79,9 @@ func (s *swarm) chooseCandidates(m *member) {
 	}
 	buffers := s.pool.takeBuffers()
 	defer s.pool.returnBuffers(buffers)
-	demand.Candidates = buffers.samples[0].SelectRarestMissing(m.claimed, schedule.ChooseCandidateCount(m.supply.answeredCount), holders, m.random)
+	excluded := m.claimed
+	if m.supply.isStalled && excluded.IsFull() {
+		excluded = m.held
+	}
+	demand.Candidates = buffers.samples[0].SelectRarestMissing(excluded, schedule.ChooseCandidateCount(m.supply.answeredCount), holders, m.random)
 }

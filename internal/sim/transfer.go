@@ -83,10 +83,13 @@ func (s *swarm) receivePieces(m *member) {
 func (l *link) deliverPieces(pieceCount int) {
 	m := l.owner
 	for _, piece := range l.queue[:pieceCount] {
+		if piece == supersededPiece {
+			continue
+		}
+		m.swappedCount++
 		if m.held.Set(int(piece)); m.announced != m.held {
 			m.announced.Set(int(piece))
 		}
 	}
-	m.swappedCount += pieceCount
 	l.queue = slices.Delete(l.queue, 0, pieceCount)
 }
