@@ -77,7 +77,7 @@ func ParseAudience(path string, text []byte, deadline time.Duration) (*scenario.
 // Compute returns the forecast of release for an audience from ParseAudience. The pack size, member
 // count, deadline and budget must be positive.
 func Compute(release Release, audience *scenario.Scenario) Forecast {
-	result := evaluate(release, *audience)
+	result := evaluateRelease(release, *audience)
 	result.Remedies = findRemedies(release, audience, &result)
 	return result
 }
@@ -87,9 +87,10 @@ type model struct {
 	Release
 	plan *scenario.Plan
 	// weight is the number of real members that one sampled member stands for.
-	weight    float64
-	copyTime  time.Duration
-	estimates []estimate
+	weight float64
+	// firstCopyEnd is when the origin has sent every piece once.
+	firstCopyEnd time.Duration
+	estimates    []estimate
 }
 
 // estimate is the outcome for one sampled member.
@@ -101,14 +102,15 @@ type estimate struct {
 	shortfall  float64
 }
 
-func evaluate(release Release, audience scenario.Scenario) Forecast {
+func evaluateRelease(release Release, audience scenario.Scenario) Forecast {
 	// The crash rate per hour is a property of the audience, not of the deadline.
 	audience.Crashes.PerMember *= float64(release.Deadline) / float64(audience.Deadline)
 	audience.Deadline = config.Duration(release.Deadline)
 	release.PieceSize = cmp.Or(release.PieceSize, manifest.ChoosePieceSize(release.PackSize, release.MemberCount))
 	m := model{Release: release, plan: audience.Expand(), weight: float64(release.MemberCount) / sampleSize}
 	packSize := float64(release.PackSize)
-	m.copyTime = m.computeEmissionTime(packSize)
+	m.sortByArrival()
+	m.firstCopyEnd = m.estimates[0].Arrival + m.computeEmissionTime(packSize)
 	seededBytes := m.dealFirstPieces()
 	m.estimateCompletions()
 	assistBytes := m.assistNarrowMisses()
@@ -116,13 +118,13 @@ func evaluate(release Release, audience scenario.Scenario) Forecast {
 	originBytes := (seededBytes + assistBytes) / originEfficiency
 	egressBytes := originBytes + m.computeControlBytes()
 	result := Forecast{
-		Group:          m.summarize("", func(*scenario.Member) bool { return true }),
+		Group:          m.summarizeGroup("", func(*scenario.Member) bool { return true }),
 		RequiredUpload: config.Rate(m.computeSwappedBytes() / release.Deadline.Seconds() / swapEfficiency),
 		OriginCopies:   report.Figure(originBytes / packSize), AssistCopies: report.Figure(assistBytes / originEfficiency / packSize),
 		EgressBytes: config.Size(egressBytes), Cost: report.Figure(egressBytes / 1e9 * release.CostPerGB),
 	}
 	for class, link := range audience.Links {
-		result.Classes = append(result.Classes, m.summarize(link.Name, func(member *scenario.Member) bool { return member.Class == class }))
+		result.Classes = append(result.Classes, m.summarizeGroup(link.Name, func(member *scenario.Member) bool { return member.Class == class }))
 	}
 	return result
 }
@@ -138,19 +140,23 @@ func (m *model) computeSwappedBytes() float64 {
 	return float64(m.PackSize) * (1 - 1/float64(m.MemberCount))
 }
 
-// dealFirstPieces queues the members for their first piece. It returns the payload of the first copy
-// plus that of the first pieces dealt after it.
-func (m *model) dealFirstPieces() (byteCount float64) {
+// sortByArrival fills estimates with the sampled members, earliest first.
+func (m *model) sortByArrival() {
 	for index := range m.plan.Members {
 		m.estimates = append(m.estimates, estimate{Member: &m.plan.Members[index], completion: scenario.Never})
 	}
 	slices.SortStableFunc(m.estimates, func(a, b estimate) int { return cmp.Compare(a.Arrival, b.Arrival) })
+}
+
+// dealFirstPieces queues the members for their first piece. It returns the payload of the first copy
+// plus that of the first pieces dealt after it.
+func (m *model) dealFirstPieces() (byteCount float64) {
 	pieceBytes := m.weight * float64(min(int64(m.PieceSize), m.PackSize))
 	var queueEnd time.Duration
 	for index := range m.estimates {
 		e := &m.estimates[index]
 		queueEnd = min(max(queueEnd, e.Arrival)+m.computeEmissionTime(pieceBytes), m.Deadline)
-		if e.firstPiece = queueEnd; queueEnd > m.copyTime && queueEnd < m.Deadline {
+		if e.firstPiece = queueEnd; queueEnd > m.firstCopyEnd && queueEnd < m.Deadline {
 			byteCount += pieceBytes
 		}
 	}
@@ -163,18 +169,20 @@ func (m *model) estimateCompletions() {
 	reachableCount := (1 - nat.PortPreserving - nat.Symmetric - nat.UDPBlocked) * sampleSize
 	for index := range m.estimates {
 		e := &m.estimates[index]
-		rate := min(e.Upload, e.Download) * swapEfficiency
+		swapRate := min(e.Upload, e.Download) * swapEfficiency
+		downloadRate := min(e.Download, e.Upload+m.BudgetRate) * originEfficiency
 		if e.NAT != scenario.NATNone && (e.NAT != scenario.NATPortPreserving || !nat.Punching) {
 			if reachableCount--; reachableCount < 0 {
-				rate = 0
+				swapRate = 0
 			}
 		}
 		computeShortfall := func(end time.Duration) float64 {
-			return m.computeSwappedBytes() - rate*(e.OnlineTime(end)-e.OnlineTime(e.firstPiece)).Seconds()
+			seconds := (e.OnlineTime(end) - e.OnlineTime(e.firstPiece)).Seconds()
+			return max(m.computeSwappedBytes()-swapRate*seconds, float64(m.PackSize)-downloadRate*seconds)
 		}
-		if e.shortfall = computeShortfall(m.Deadline); e.shortfall <= 0 && m.copyTime <= m.Deadline {
+		if e.shortfall = computeShortfall(m.Deadline); e.shortfall <= 0 && m.firstCopyEnd <= m.Deadline {
 			seconds := sort.Search(int(m.Deadline.Seconds()), func(seconds int) bool { return computeShortfall(time.Duration(seconds)*time.Second) <= 0 })
-			e.completion = max(time.Duration(seconds)*time.Second, m.copyTime)
+			e.completion = max(time.Duration(seconds)*time.Second, m.firstCopyEnd)
 		}
 	}
 }
@@ -184,7 +192,7 @@ func (m *model) estimateCompletions() {
 func (m *model) assistNarrowMisses() (byteCount float64) {
 	pieceCount := manifest.Header{TotalSize: m.PackSize, PieceSize: m.PieceSize}.PieceCount()
 	maxShortfall := float64(schedule.ComputeMaxAssist(pieceCount)) * float64(m.PieceSize)
-	limit := min(float64(m.AssistLimit), m.BudgetRate*originEfficiency*(m.Deadline-max(m.Deadline/2, m.copyTime)).Seconds())
+	limit := min(float64(m.AssistLimit), m.BudgetRate*originEfficiency*(m.Deadline-max(m.Deadline/2, m.firstCopyEnd)).Seconds())
 	slices.SortStableFunc(m.estimates, func(a, b estimate) int { return cmp.Compare(a.shortfall, b.shortfall) })
 	for index := range m.estimates {
 		e := &m.estimates[index]
@@ -203,7 +211,7 @@ func (m *model) computeControlBytes() (byteCount float64) {
 	return byteCount
 }
 
-func (m *model) summarize(name string, include func(*scenario.Member) bool) Group {
+func (m *model) summarizeGroup(name string, include func(*scenario.Member) bool) Group {
 	var completions []float64
 	completeCount := 0
 	for _, e := range m.estimates {

@@ -87,6 +87,22 @@ func TestNobodyFinishesBeforeTheFirstCopy(t *testing.T) {
 	}
 }
 
+func TestFirstCopyStartsWithTheFirstArrival(t *testing.T) {
+	const arrivals = `arrivals = [{ share = 1.0, start = "10h" }]`
+	// The first copy supplies every first piece.
+	assertNear(t, "origin copies", computeForAudience(t, festival, arrivals).OriginCopies, 1/originEfficiency, 0.001)
+	release := festival
+	release.BudgetRate = 470e3 // One copy takes 30 h.
+	assertNear(t, "complete share", computeForAudience(t, release, arrivals).CompleteShare, 0, 0)
+}
+
+func TestDownloadRateBoundsALoneMember(t *testing.T) {
+	release := festival
+	release.MemberCount = 1
+	actual := computeForAudience(t, release, `links = [{ upload = "1Mbit/s", download = "1MB/s", share = 1.0 }]`)
+	assertNear(t, "median completion in seconds", actual.CompletionSecondsP50, 48_000/originEfficiency, 2)
+}
+
 func TestReachableMembersBoundRestrictedOnes(t *testing.T) {
 	assertNear(t, "complete share", computeForAudience(t, festival, "nat = { symmetric = 0.8 }").CompleteShare, 0.4, 0.001)
 }

@@ -39,7 +39,7 @@ func findRemedies(release Release, audience *scenario.Scenario, baseline *Foreca
 		for _, apply := range alternatives {
 			changedRelease, changedAudience := release, *audience
 			description := apply(&changedRelease, &changedAudience)
-			if changed := evaluate(changedRelease, changedAudience); changed.CompleteShare >= baseline.CompleteShare+minRemedyGain {
+			if changed := evaluateRelease(changedRelease, changedAudience); changed.CompleteShare >= baseline.CompleteShare+minRemedyGain {
 				remedies = append(remedies, Remedy{description, changed.CompleteShare, changed.EgressBytes})
 				break
 			}
@@ -51,19 +51,19 @@ func findRemedies(release Release, audience *scenario.Scenario, baseline *Foreca
 
 func extendDeadline(factor float64) change {
 	return func(release *Release, _ *scenario.Scenario) string {
-		release.Deadline = scale(release.Deadline, factor)
+		release.Deadline = scaleValue(release.Deadline, factor)
 		return fmt.Sprint("extend the deadline to ", formatSeconds(release.Deadline.Seconds()))
 	}
 }
 
 func shrinkPack(factor float64) change {
 	return func(release *Release, _ *scenario.Scenario) string {
-		release.PackSize = scale(release.PackSize, factor)
+		release.PackSize = scaleValue(release.PackSize, factor)
 		return fmt.Sprint("reduce the pack to ", config.Size(release.PackSize))
 	}
 }
 
-func scale[T ~int64](value T, factor float64) T { return T(float64(value) * factor) }
+func scaleValue[T ~int64](value T, factor float64) T { return T(float64(value) * factor) }
 
 func raiseAssistLimit(release *Release, _ *scenario.Scenario) string {
 	release.AssistLimit += extraAssistCopies * release.PackSize
