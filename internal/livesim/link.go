@@ -59,7 +59,7 @@ func (l *link) retirePartner() {
 	}
 }
 
-func (l *link) close() {
+func (l *link) closeConnection() {
 	l.retirePartner()
 	if l.swaps != nil {
 		l.releasePieces(l.swaps.Awaited())
@@ -93,7 +93,7 @@ func (l *link) handleMessage(m message) {
 	switch m.kind {
 	case kindAccept:
 		if l.remote = m.source; !l.openSession(false) {
-			l.close()
+			l.closeConnection()
 		}
 	case kindAnnouncement:
 		if l.partner != nil {
@@ -106,7 +106,7 @@ func (l *link) handleMessage(m message) {
 		l.receivePiece()
 	case kindDial, kindClose:
 		l.remote = nil
-		l.close()
+		l.closeConnection()
 	}
 }
 
@@ -138,13 +138,13 @@ func (l *link) receivePiece() {
 	v.pieceCount++
 	v.outcome.PeerBytes += int64(v.stream.PieceSize())
 	if v.storePiece(position.Take); v.isFreeRider() {
-		l.close()
+		l.closeConnection()
 	}
 }
 
 func (l *link) runRound() {
 	if !l.isClosed && l.hasEnded() {
-		l.close()
+		l.closeConnection()
 	}
 	if l.isClosed || l.swaps == nil {
 		return

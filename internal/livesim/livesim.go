@@ -33,8 +33,8 @@ const (
 	listingTimeout = 10 * time.Second
 )
 
-// world is the state of a run. Shards only read it, apart from their own viewers.
-type world struct {
+// runState is the state of a run. Shards only read it, apart from their own viewers.
+type runState struct {
 	plan       *scenario.Plan
 	stream     live.Stream
 	parameters schedule.LiveParameters
@@ -58,72 +58,72 @@ type world struct {
 
 // Run simulates the live stream of plan.
 func Run(ctx context.Context, plan *scenario.Plan) (*report.Measurements, error) {
-	w, err := newWorld(plan)
+	r, err := newRunState(plan)
 	if err != nil {
 		return nil, err
 	}
-	for listedAt := w.now; w.now < plan.Deadline(); w.tick, w.now = w.tick+1, w.now+w.parameters.RoundInterval {
+	for listedAt := r.now; r.now < plan.Deadline(); r.tick, r.now = r.tick+1, r.now+r.parameters.RoundInterval {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		if w.now-listedAt >= w.parameters.AnnounceInterval {
-			listedAt = w.now
-			w.listViewers()
+		if r.now-listedAt >= r.parameters.AnnounceInterval {
+			listedAt = r.now
+			r.listViewers()
 		}
-		w.runTick()
+		r.runTick()
 	}
-	return w.collectMeasurements(), nil
+	return r.collectMeasurements(), nil
 }
 
-func (w *world) runTick() {
-	w.publishChunks()
-	for _, o := range w.origins {
+func (r *runState) runTick() {
+	r.publishChunks()
+	for _, o := range r.origins {
 		o.refillCredit()
 	}
-	for _, s := range w.shards {
+	for _, s := range r.shards {
 		for _, m := range s.originOutbox {
 			m.sender.origin.handleMessage(m)
 		}
 		s.originOutbox = s.originOutbox[:0]
 	}
-	for _, o := range w.origins {
+	for _, o := range r.origins {
 		o.dealPieces()
 	}
 	var group sync.WaitGroup
-	for _, s := range w.shards {
+	for _, s := range r.shards {
 		group.Go(s.runViewers)
 	}
 	group.Wait()
 }
 
-func newWorld(plan *scenario.Plan) (*world, error) {
+func newRunState(plan *scenario.Plan) (*runState, error) {
 	settings := plan.Scenario.Live
-	w := &world{plan: plan, stream: live.Stream{
+	r := &runState{plan: plan, stream: live.Stream{
 		Epoch: 1, NextSequence: 1, NextSegment: 1, Rate: int64(settings.Bitrate),
 		ChunkDuration: time.Duration(settings.ChunkDuration), Deadline: time.Duration(settings.ChunkDeadline),
 	}}
-	if err := errors.Join(w.stream.Validate(), checkModelled(plan)); err != nil {
+	if err := errors.Join(r.stream.Validate(), checkModelled(plan)); err != nil {
 		return nil, err
 	}
-	if w.parameters = w.stream.Parameters(); !plan.Scenario.Policy.LivePacing {
-		w.parameters.Ramp = 0
+	if r.parameters = r.stream.Parameters(); !plan.Scenario.Policy.LivePacing {
+		r.parameters.Ramp = 0
 	}
-	w.planChunks()
-	w.fullAnnouncement = &schedule.LiveAnnouncement{}
+	r.planChunks()
+	r.fullAnnouncement = &schedule.LiveAnnouncement{}
 	random := rand.New(plan.Scenario.NewSource("live/origin"))
 	for range plan.Scenario.Origin.Count {
-		w.origins = append(w.origins, newOrigin(w, random))
+		r.origins = append(r.origins, newOrigin(r, random))
 	}
 	for index := range plan.Members {
 		if !plan.Members[index].Viewer {
 			continue
 		}
-		if len(w.viewers)%viewersPerShard == 0 {
-			w.shards = append(w.shards, newShard(w))
+		if len(r.viewers)%viewersPerShard == 0 {
+			r.shards = append(r.shards, newShard(r))
 		}
-		w.viewers = append(w.viewers, w.shards[len(w.shards)-1].addViewer(&plan.Members[index]))
+		r.viewers = append(r.viewers, r.shards[len(r.shards)-1].addViewer(&plan.Members[index]))
 	}
-	return w, nil
+	return r, nil
 }
 
 // checkModelled refuses a scenario of which a part would be silently ignored.
@@ -146,47 +146,47 @@ func checkModelled(plan *scenario.Plan) error {
 }
 
 // planChunks lists the pre-roll, the measured chunks and the padding that ends them.
-func (w *world) planChunks() {
-	settings, random := w.plan.Scenario.Live, rand.New(w.plan.Scenario.NewSource("live/chunks"))
-	w.publications, w.firstMeasuredIndex = report.ListPublications(settings), int(settings.PreRoll/settings.ChunkDuration)
-	for index := -w.firstMeasuredIndex; index <= len(w.publications); index++ {
-		size, isLast := float64(w.stream.NominalChunkSize()), index == len(w.publications)
+func (r *runState) planChunks() {
+	settings, random := r.plan.Scenario.Live, rand.New(r.plan.Scenario.NewSource("live/chunks"))
+	r.publications, r.firstMeasuredIndex = report.ListPublications(settings), int(settings.PreRoll/settings.ChunkDuration)
+	for index := -r.firstMeasuredIndex; index <= len(r.publications); index++ {
+		size, isLast := float64(r.stream.NominalChunkSize()), index == len(r.publications)
 		if index >= 0 && !isLast {
 			size *= 1 + settings.SizeSpread*(2*random.Float64()-1)
 		}
-		w.chunks = append(w.chunks, schedule.LiveChunkInfo{
-			Sequence:       uint64(len(w.chunks) + 1),
-			DataPieceCount: w.stream.CountDataPieces(int(size)),
-			Published:      w.publications[0] + time.Duration(index)*w.stream.ChunkDuration,
+		r.chunks = append(r.chunks, schedule.LiveChunkInfo{
+			Sequence:       uint64(len(r.chunks) + 1),
+			DataPieceCount: r.stream.CountDataPieces(int(size)),
+			Published:      r.publications[0] + time.Duration(index)*r.stream.ChunkDuration,
 			IsPadding:      index < 0 || isLast,
 			IsLast:         isLast,
 		})
 	}
 }
 
-func (w *world) publishChunks() {
-	for ; w.publishedCount < len(w.chunks) && w.chunks[w.publishedCount].Published <= w.now; w.publishedCount++ {
-		chunk := w.chunks[w.publishedCount]
-		for _, o := range w.origins {
+func (r *runState) publishChunks() {
+	for ; r.publishedCount < len(r.chunks) && r.chunks[r.publishedCount].Published <= r.now; r.publishedCount++ {
+		chunk := r.chunks[r.publishedCount]
+		for _, o := range r.origins {
 			o.seeder.AddChunk(chunk)
 		}
 		newest := []schedule.LiveHolding{{Sequence: chunk.Sequence, Pieces: bitmap.NewFull(2 * chunk.DataPieceCount)}}
-		older := w.fullAnnouncement.Holdings
-		older = older[:min(len(older), int(w.stream.Deadline/w.stream.ChunkDuration))]
-		w.fullAnnouncement = &schedule.LiveAnnouncement{Holdings: slices.Concat(newest, older)}
+		older := r.fullAnnouncement.Holdings
+		older = older[:min(len(older), int(r.stream.Deadline/r.stream.ChunkDuration))]
+		r.fullAnnouncement = &schedule.LiveAnnouncement{Holdings: slices.Concat(newest, older)}
 	}
 }
 
-func (w *world) listViewers() {
-	w.listed = slices.DeleteFunc(append(w.listed[:0], w.viewers...), func(v *viewer) bool { return v.listedUntil <= w.now })
+func (r *runState) listViewers() {
+	r.listed = slices.DeleteFunc(append(r.listed[:0], r.viewers...), func(v *viewer) bool { return v.listedUntil <= r.now })
 }
 
-func (w *world) collectMeasurements() *report.Measurements {
+func (r *runState) collectMeasurements() *report.Measurements {
 	total := &report.Measurements{Mode: report.ModeSimulated}
-	for _, o := range w.origins {
+	for _, o := range r.origins {
 		total.Merge(&o.measurements)
 	}
-	for _, s := range w.shards {
+	for _, s := range r.shards {
 		total.Merge(s.collectMeasurements())
 	}
 	if total.MaxPairImbalance > swap.MaxBalance {

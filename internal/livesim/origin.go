@@ -37,7 +37,7 @@ type originMessage struct {
 
 // origin serves the viewers that prefer it, from an equal share of the budget.
 type origin struct {
-	*world
+	*runState
 	seeder     *schedule.LiveSeeder
 	joined     map[identity.MemberID]*viewer
 	refillRate float64
@@ -46,15 +46,15 @@ type origin struct {
 	measurements report.Measurements
 }
 
-func newOrigin(w *world, random *rand.Rand) *origin {
-	share := 1 / float64(w.plan.Scenario.Origin.Count)
+func newOrigin(r *runState, random *rand.Rand) *origin {
+	share := 1 / float64(r.plan.Scenario.Origin.Count)
 	o := &origin{
-		world:      w,
-		seeder:     schedule.NewLiveSeeder(w.parameters, random),
+		runState:   r,
+		seeder:     schedule.NewLiveSeeder(r.parameters, random),
 		joined:     map[identity.MemberID]*viewer{},
-		refillRate: budget.ComputeLimits(int64(share * w.plan.Scenario.BudgetRate())).RefillRate,
+		refillRate: budget.ComputeLimits(int64(share * r.plan.Scenario.BudgetRate())).RefillRate,
 	}
-	o.seeder.SetBudget(o.refillRate/w.stream.PieceCost(), share)
+	o.seeder.SetBudget(o.refillRate/r.stream.PieceCost(), share)
 	return o
 }
 

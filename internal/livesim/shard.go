@@ -35,7 +35,7 @@ type message struct {
 
 // shard is the viewers that one goroutine runs.
 type shard struct {
-	*world
+	*runState
 	index   int
 	random  *rand.Rand
 	members []*viewer
@@ -48,11 +48,11 @@ type shard struct {
 	pieceCount, declineCount, announcementCount, timeoutCount int
 }
 
-func newShard(w *world) *shard {
-	s := &shard{world: w, index: len(w.shards)}
-	s.random = rand.New(w.plan.Scenario.NewSource(fmt.Sprint("live/shard/", s.index)))
+func newShard(r *runState) *shard {
+	s := &shard{runState: r, index: len(r.shards)}
+	s.random = rand.New(r.plan.Scenario.NewSource(fmt.Sprint("live/shard/", s.index)))
 	for parity := range s.outboxes {
-		s.outboxes[parity] = make([][]message, len(w.plan.Members)/viewersPerShard+1)
+		s.outboxes[parity] = make([][]message, len(r.plan.Members)/viewersPerShard+1)
 	}
 	return s
 }

@@ -155,7 +155,7 @@ func (v *viewer) acceptLink(remote *link) {
 	l := v.addLink(remote.owner)
 	l.remote = remote
 	if isDuplicate || !l.openSession(true) {
-		l.close()
+		l.closeConnection()
 		return
 	}
 	l.sendMessage(message{kind: kindAccept, source: l}, controlBytes)

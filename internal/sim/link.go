@@ -57,7 +57,7 @@ type edge struct {
 // connectPair creates a pair whose handshake ends at readyAt.
 func (s *swarm) connectPair(dialer, listener *member, readyAt time.Duration) {
 	p := &pair{
-		byteLimit: min(dialer.conduct.byteLimit, listener.conduct.byteLimit),
+		byteLimit: min(dialer.behavior.byteLimit, listener.behavior.byteLimit),
 		roundTrip: computeRoundTrip(dialer, listener), readyAt: readyAt,
 	}
 	members := [2]*member{dialer, listener}

@@ -15,10 +15,10 @@ import (
 type member struct {
 	node
 	process
-	plan    *scenario.Member
-	conduct conduct
-	random  *rand.Rand
-	origins []*origin // most preferred first
+	plan     *scenario.Member
+	behavior behaviorModel
+	random   *rand.Rand
+	origins  []*origin // most preferred first
 	// capacity is the payload rate of the slower direction, since every swap uses both.
 	capacity float64
 	bound    time.Duration
@@ -65,7 +65,7 @@ type process struct {
 
 func (s *swarm) newMember(plan *scenario.Member) member {
 	return member{
-		plan: plan, conduct: describeConduct(plan.Behavior, s.pieceSize), origins: s.rankOrigins(plan.ID()),
+		plan: plan, behavior: describeBehavior(plan.Behavior, s.pieceSize), origins: s.rankOrigins(plan.ID()),
 		random:   rand.New(rand.NewPCG(s.random.Uint64(), s.random.Uint64())),
 		capacity: min(plan.Upload, plan.Download) * payloadShare, bound: s.plan.Bound(plan),
 	}
@@ -80,7 +80,7 @@ func (s *swarm) startMember(m *member) {
 	}
 	m.isRunning = true
 	m.process = process{
-		started: s.now, claimed: m.held.Clone(), announced: m.conduct.chooseAnnounced(m.held),
+		started: s.now, claimed: m.held.Clone(), announced: m.behavior.chooseAnnounced(m.held),
 		fairShare: m.capacity, partners: schedule.NewPartnerSet(toTime(s.now), s.job), needsMaintenance: true,
 		discovery: newDiscovery(), supply: supply{sessions: make([]originSession, len(s.origins))},
 	}
@@ -122,7 +122,7 @@ func (s *swarm) finishIfComplete(m *member) bool {
 func (m *member) countOpenSwaps() int { return m.claimed.Count() - m.held.Count() }
 
 // getReportedRate returns the upload rate that m states to servers.
-func (m *member) getReportedRate() int64 { return int64(m.measuredRate * m.conduct.rateFactor) }
+func (m *member) getReportedRate() int64 { return int64(m.measuredRate * m.behavior.rateFactor) }
 
 func (m *member) canTradeWith(other *member) bool {
 	return m.canReach(&other.node) && m.diskFullCount+other.diskFullCount == 0

@@ -199,7 +199,7 @@ func (m *member) storeGrant(grant schedule.Grant) schedule.GrantOutcome {
 	m.grantedCount++
 	m.needsMaintenance = true
 	m.held.Set(grant.Piece)
-	if !m.conduct.withholdsGrants {
+	if !m.behavior.withholdsGrants {
 		m.announced.Set(grant.Piece)
 	}
 	return schedule.GrantDelivered

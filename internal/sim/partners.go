@@ -62,7 +62,7 @@ func (s *swarm) maintainPartners() {
 }
 
 func (s *swarm) shouldDrop(l *link, now time.Time) bool {
-	if l.stalledFor > 0 && (l.stalledFor >= l.owner.partners.Timers().Stall || l.partner.conduct.isDetected || l.owner.diskFullCount > 0) {
+	if l.stalledFor > 0 && (l.stalledFor >= l.owner.partners.Timers().Stall || l.partner.behavior.isDetected || l.owner.diskFullCount > 0) {
 		return true
 	}
 	return l.owner.neighbors == nil && l.owner.partners.ShouldDrop(now, l.record)
@@ -102,7 +102,7 @@ func (s *swarm) dropPartner(l *link) {
 func (s *swarm) chooseBackoff(l *link) backoff {
 	timers := l.owner.partners.Timers()
 	switch {
-	case l.stalledFor > 0 && l.partner.conduct.isDetected:
+	case l.stalledFor > 0 && l.partner.behavior.isDetected:
 		return backoff{l.partner, scenario.Never, true}
 	case l.stalledFor > 0 && l.receivedBytes < s.pieceSize:
 		return backoff{l.partner, s.now + defaulterBackoffFactor*max(timers.Exhaustion, timers.Stall), true}

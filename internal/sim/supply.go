@@ -33,7 +33,7 @@ func (s *swarm) prepareDemand(m *member, now time.Duration) {
 	demand := schedule.Demand{UploadRate: m.getReportedRate(), MissingCount: s.pieceCount - m.claimed.Count()}
 	demand.IsEmpty = demand.MissingCount == s.pieceCount
 	if demand.MissingCount > 0 && !demand.IsEmpty {
-		demand.IsStarved = s.plan.Scenario.Policy.Rescue && (m.conduct.claimsStarvation || m.partners.IsStarved(toTime(now), m.held.Count()))
+		demand.IsStarved = s.plan.Scenario.Policy.Rescue && (m.behavior.claimsStarvation || m.partners.IsStarved(toTime(now), m.held.Count()))
 		demand.Shortfall = s.computeShortfall(m, now, demand.MissingCount)
 	}
 	state := &m.supply

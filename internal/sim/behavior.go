@@ -16,8 +16,8 @@ const (
 	falseRateFactor = 100
 )
 
-// conduct is the effect that a scenario.Behavior has on other nodes.
-type conduct struct {
+// behaviorModel is the effect that a scenario.Behavior has on other nodes.
+type behaviorModel struct {
 	// byteLimit is how many valid bytes the member delivers on one connection.
 	byteLimit float64
 	// isDetected makes partners ban the member at byteLimit instead of waiting for a timeout.
@@ -28,36 +28,36 @@ type conduct struct {
 	withholdsGrants  bool
 }
 
-func describeConduct(behavior scenario.Behavior, pieceSize float64) conduct {
-	c := conduct{byteLimit: math.Inf(1), rateFactor: 1}
+func describeBehavior(behavior scenario.Behavior, pieceSize float64) behaviorModel {
+	model := behaviorModel{byteLimit: math.Inf(1), rateFactor: 1}
 	switch behavior {
 	case scenario.Honest:
 	case scenario.FreeRider, scenario.CounterLiar: // A false counter never authorizes a partner to send.
-		c.byteLimit = firstByte
+		model.byteLimit = firstByte
 	case scenario.Staller:
-		c.byteLimit = pieceSize / 2
+		model.byteLimit = pieceSize / 2
 	case scenario.Corrupter:
-		c.byteLimit, c.isDetected = firstByte, true
+		model.byteLimit, model.isDetected = firstByte, true
 	case scenario.HoldingsLiar:
-		c.byteLimit, c.claimsAllPieces = firstByte, true
+		model.byteLimit, model.claimsAllPieces = firstByte, true
 	case scenario.Wiper, scenario.LateDefector:
-		c.byteLimit = trustPieceCount * pieceSize
+		model.byteLimit = trustPieceCount * pieceSize
 	case scenario.RateLiar:
-		c.rateFactor = falseRateFactor
+		model.rateFactor = falseRateFactor
 	case scenario.StarvationLiar:
-		c.claimsStarvation = true
+		model.claimsStarvation = true
 	case scenario.Withholder:
-		c.withholdsGrants = true
+		model.withholdsGrants = true
 	}
-	return c
+	return model
 }
 
 // chooseAnnounced returns the bitmap that the partners of a starting member see.
-func (c conduct) chooseAnnounced(held *bitmap.Bitmap) *bitmap.Bitmap {
+func (model behaviorModel) chooseAnnounced(held *bitmap.Bitmap) *bitmap.Bitmap {
 	switch {
-	case c.claimsAllPieces:
+	case model.claimsAllPieces:
 		return bitmap.NewFull(held.Len())
-	case c.withholdsGrants:
+	case model.withholdsGrants:
 		return held.Clone()
 	default:
 		return held
