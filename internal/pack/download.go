@@ -55,17 +55,17 @@ type Download struct {
 	store         *store.Store
 	demandChanged wait.Signal
 
-	mutex        sync.Mutex
-	picker       *schedule.Picker
-	partnerSet   *schedule.PartnerSet
-	partners     map[*partner]struct{}
-	guessedRate  float64 // stands in for the upload rate until the uplink has been full
-	backlogCount int     // pieces promised and not sent, as of this round
-	backlogLimit int
-	heldRate     rateMeter
-	storeStatus  store.Status // as of the last change of its State
-	userPaused   bool
-	starved      bool
+	mutex                            sync.Mutex
+	picker                           *schedule.Picker
+	partnerSet                       *schedule.PartnerSet
+	partners                         map[*partner]struct{}
+	guessedRate                      float64 // stands in for the upload rate until the uplink has been full
+	backlogCount                     int     // pieces promised and not sent, as of this round
+	backlogLimit, answerBacklogLimit int
+	heldRate                         rateMeter
+	storeStatus                      store.Status // as of the last change of its State
+	userPaused                       bool
+	starved                          bool
 }
 
 // Open opens the store. The caller must call Run and then Close.

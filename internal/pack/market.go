@@ -39,7 +39,7 @@ func (d *Download) Plan(now time.Time) trade.Plan {
 	d.raiseGuessedRate(now)
 	d.partnerSet.SetJob(d.describeJob())
 	d.updateReservation(now)
-	d.backlogCount, d.backlogLimit = 0, d.describeJob().BacklogLimit()
+	d.backlogCount, d.backlogLimit, d.answerBacklogLimit = 0, d.describeJob().BacklogLimit(), d.describeJob().AnswerBacklogLimit()
 	for p := range d.partners {
 		p.updateRecord(now)
 	}

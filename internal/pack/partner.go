@@ -53,11 +53,9 @@ func (p *partner) pickPiece(now time.Time, load trade.Load) (piece int, ok bool)
 	return d.picker.Pick(p.holdings)
 }
 
-// hasBacklogRoom reports whether one more piece may be promised. Answers get half
-// as much room again: members that filled all of it with their own requests
-// would decline each other's.
+// hasBacklogRoom reports whether one more piece may be promised.
 func (d *Download) hasBacklogRoom(isAnswer bool) bool {
-	return d.backlogCount < d.backlogLimit || isAnswer && d.backlogCount < d.backlogLimit*3/2
+	return d.backlogCount < d.backlogLimit || isAnswer && d.backlogCount < d.answerBacklogLimit
 }
 
 // computeDepth returns the number of open swaps that keeps the pair busy: those
