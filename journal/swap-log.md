@@ -71,6 +71,10 @@ Refusing a pair when *either* side had written off 2 was needless: the other sid
 whole exposure for one lost piece, which stalled any pair that had lost one on each side. An abandonment ignores the
 `started` counter, because a restored ledger can match the partner's log and still understate it.
 
+`check-disks`, seed 8201, 24 real processes, one concurrent run of each build: stretch p90 went from 2.20 to 1.78 and
+origin copies from 3.76 to 3.02. That includes pausing instead of exiting on a full disk; the two were not measured apart.
+Both runs exceeded the pair bound ([ledger-loss.md](ledger-loss.md)), with 4 and 3.
+
 ## Cost
 
 A swap takes three ledger syncs in the worst case. The engine batches all sessions into rounds with one sync each, and
