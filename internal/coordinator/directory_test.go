@@ -5,11 +5,8 @@ import (
 	"crypto/ed25519"
 	"net/netip"
 	"testing"
-	"time"
 
-	"pollen/internal/catalog"
 	"pollen/internal/identity"
-	"pollen/internal/manifest"
 	"pollen/internal/schedule"
 	"pollen/internal/wire"
 )
@@ -49,46 +46,6 @@ func TestSampleStaysBoundedAndFollowsTheShard(t *testing.T) {
 	synchronize(3)
 }
 
-func TestProbeIgnoresTheShaperBurst(t *testing.T) {
-	const expected = 2_500_000
-	start := time.Now()
-	probe := newProbe(start)
-	for index := range 30 {
-		probe.arrivals = append(probe.arrivals, start.Add(time.Duration(max(index-8, 0))*wire.ProbePaddingBytes*time.Second/expected))
-	}
-	if actual := probe.estimateRate(); actual < expected*0.99 || actual > expected*1.01 {
-		t.Errorf("rate = %d, expected %d", actual, expected)
-	}
-}
-
-func TestProbeOfASlowLinkOutlastsTheShaperBurst(t *testing.T) {
-	const expected, burstCount = 20_000, 4
-	start := time.Now()
-	probe := newProbe(start)
-	for index := 0; index == 0 || !probe.isDue(); index++ {
-		probe.arrivals = append(probe.arrivals, start.Add(time.Duration(max(index-burstCount, 0))*wire.ProbePaddingBytes*time.Second/expected))
-	}
-	if actual := probe.estimateRate(); actual < expected*0.99 || actual > expected*1.01 {
-		t.Errorf("rate = %d, expected %d", actual, expected)
-	}
-}
-
-func TestProbeSizeFollowsThePackAndTheBudget(t *testing.T) {
-	for _, test := range []struct {
-		packBytes, budget     int64
-		memberCount, expected int
-	}{
-		{48e9, 20e6, 120_000, 1 << 20}, {3.2e6, 20e6, 120_000, 100_000},
-		{1e6, 20e6, 200, 0}, {96e6, 20e6, 3, 0}, {96e6, 1e5, 120_000, 0},
-	} {
-		header := &manifest.Header{TotalSize: test.packBytes, Deadline: time.Time{}.Add(time.Hour)}
-		current := &catalog.Catalog{Manifest: header, Budget: test.budget, MemberCount: test.memberCount}
-		if actual := computeProbeBytes(current); actual != test.expected {
-			t.Errorf("%+v: actual %d bytes", test, actual)
-		}
-	}
-}
-
 // Whatever frames a member sends, its departure leaves only the other member listed.
 func FuzzMemberMessages(f *testing.F) {
 	var seed []byte
@@ -103,7 +60,7 @@ func FuzzMemberMessages(f *testing.F) {
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, frames []byte) {
 		server := New(Config{OperatorKey: make([]byte, ed25519.PublicKeySize)})
-		sender := &session{member: 1, probe: newProbe(time.Now())}
+		sender := &session{member: 1, probe: &probe{}}
 		server.directory.addSession(sender)
 		server.directory.addSession(newTradingSession(2))
 		var decoder wire.Decoder

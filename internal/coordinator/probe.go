@@ -33,12 +33,13 @@ func computeProbeBytes(current *catalog.Catalog) int {
 
 // probe estimates an upload rate from the arrival times of padding.
 type probe struct {
-	offered  time.Time
-	arrivals []time.Time
-	answered bool
+	// roundTrip is not measured from Welcome to the first padding: a member behind
+	// NAT waits for its dial-back in between. A probe that long overflows the
+	// router's queue, and retransmissions distort the arrival times.
+	roundTrip time.Duration
+	arrivals  []time.Time
+	answered  bool
 }
-
-func newProbe(now time.Time) *probe { return &probe{offered: now} }
 
 // isDue reports whether the measurement has lasted long enough. On a slow link
 // that time passes before enough padding has arrived to outlast a shaper's burst.
@@ -46,20 +47,36 @@ func (p *probe) isDue() bool {
 	if len(p.arrivals) < minArrivalCount {
 		return false
 	}
-	roundTrip := p.arrivals[0].Sub(p.offered)
 	elapsed := p.arrivals[len(p.arrivals)-1].Sub(p.arrivals[0])
-	return elapsed >= min(probeBaseDuration+probeRoundTripCount*roundTrip, probeMaxDuration)
+	return elapsed >= min(probeBaseDuration+probeRoundTripCount*p.roundTrip, probeMaxDuration)
 }
 
 // estimateRate returns bytes per second, or 0 with too few arrivals. It ignores
 // the first half, which slow start and the burst allowance of a shaper distort.
 func (p *probe) estimateRate() int64 {
-	measured := p.arrivals[len(p.arrivals)/2:]
+	arrivals := truncateAtRetransmission(p.arrivals)
+	measured := arrivals[len(arrivals)/2:]
 	if len(measured) < 2 {
 		return 0
 	}
 	elapsed := max(measured[len(measured)-1].Sub(measured[0]), time.Millisecond)
 	return int64(float64((len(measured)-1)*wire.ProbePaddingBytes) / elapsed.Seconds())
+}
+
+// truncateAtRetransmission returns the arrivals before the first lost packet, which
+// delays the following ones and then releases them at once. It shows as a gap
+// that slow start, by doubling the previous ones, cannot explain.
+func truncateAtRetransmission(arrivals []time.Time) []time.Time {
+	const minGap, minGapGrowth = 20 * time.Millisecond, 2.5
+	var longestGap time.Duration
+	for index := 1; index < len(arrivals); index++ {
+		gap := arrivals[index].Sub(arrivals[index-1])
+		if index >= minArrivalCount && gap > minGap && gap.Seconds() > minGapGrowth*longestGap.Seconds() {
+			return arrivals[:index]
+		}
+		longestGap = max(longestGap, gap)
+	}
+	return arrivals
 }
 
 func (s *session) handleProbe(paddingBytes int) error {

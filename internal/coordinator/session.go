@@ -92,7 +92,7 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 	}
 	welcome := &wire.Welcome{Versions: snapshot.Versions, ObservedAddress: conn.RemoteAddress()}
 	if byteCount := computeProbeBytes(snapshot.Catalog); byteCount > 0 && register.Report.UploadRate == 0 {
-		session.probe, welcome.ProbeBytes = newProbe(time.Now()), byteCount
+		session.probe, welcome.ProbeBytes = &probe{roundTrip: conn.HandshakeDuration()}, byteCount
 	}
 	welcome.Fallback = c.directory.pickFallbackContacts(snapshot.Catalog, session.member, conn.RemoteAddress())
 	session.pushDocuments(snapshot, welcome)

@@ -87,6 +87,15 @@ func (c *Conn) NetConn() net.Conn {
 	return nil
 }
 
+// HandshakeDuration returns how long the TLS handshake took, which is at least
+// one round trip. It is 0 for QUIC.
+func (c *Conn) HandshakeDuration() time.Duration {
+	if tcp, ok := c.stream.(*tcpStream); ok {
+		return tcp.handshakeDuration
+	}
+	return 0
+}
+
 // SetPriority sets the priority of the blocks that a member sends. The default is uplink.Pack.
 func (c *Conn) SetPriority(priority uplink.Priority) { c.priority.Store(uint32(priority)) }
 

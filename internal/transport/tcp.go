@@ -122,10 +122,12 @@ func (e *Endpoint) newTCPStream(socket *net.TCPConn) *tcpStream {
 func (e *Endpoint) authenticateTCP(ctx context.Context, stream *tcpStream) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
+	start := time.Now()
 	if err := stream.HandshakeContext(ctx); err != nil {
 		stream.release()
 		return nil, fmt.Errorf("TLS handshake: %w", err)
 	}
+	stream.handshakeDuration = time.Since(start)
 	conn, err := e.newConn(stream, stream.ConnectionState(), stream.socket.RemoteAddr())
 	if err == nil && conn.isBetweenMembers() {
 		// A server would pay for answering probes. A failure shows in the next Receive.

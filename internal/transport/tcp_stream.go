@@ -12,8 +12,9 @@ import (
 // tcpStream is TLS over TCP.
 type tcpStream struct {
 	*tls.Conn
-	socket  *net.TCPConn
-	batcher recordBatcher
+	socket            *net.TCPConn
+	batcher           recordBatcher
+	handshakeDuration time.Duration
 }
 
 // Write encrypts data and passes all of its records to the socket at once.
