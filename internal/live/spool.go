@@ -51,7 +51,7 @@ func OpenSpool(directory string, verifier *Verifier) (*Spool, error) {
 		return nil, fmt.Errorf("open the live spool: %w", err)
 	}
 	for _, entry := range entries {
-		file := &spoolFile{path: filepath.Join(directory, entry.Name()), verifier: verifier}
+		file := newSpoolFile(filepath.Join(directory, entry.Name()), verifier)
 		if file.indexFrames() == nil && file.header != nil && file.path == s.getPath(file.header) {
 			s.files[file.header.Sequence] = file
 		} else if err := os.Remove(file.path); err != nil {
@@ -85,15 +85,16 @@ func (s *Spool) WritePiece(header *Header, piece *wire.LivePiece) (*Chunk, error
 	s.mutex.Lock()
 	file := s.files[header.Sequence]
 	if file == nil {
-		file = &spoolFile{path: s.getPath(header), verifier: s.verifier, header: header}
+		file = newSpoolFile(s.getPath(header), s.verifier)
+		file.header = header
 		s.files[header.Sequence] = file
 	}
 	s.mutex.Unlock()
 	return file.writePiece(piece)
 }
 
-// ReadPiece returns a verified piece. It may use buffer for the data.
-func (s *Spool) ReadPiece(id wire.PieceID, buffer []byte) (*wire.LivePiece, error) {
+// ReadPiece returns a verified piece, which the caller must not modify.
+func (s *Spool) ReadPiece(id wire.PieceID) (*wire.LivePiece, error) {
 	piece := DecodePieceID(id)
 	s.mutex.Lock()
 	file := s.files[piece.Sequence]
@@ -101,7 +102,7 @@ func (s *Spool) ReadPiece(id wire.PieceID, buffer []byte) (*wire.LivePiece, erro
 	if file == nil {
 		return nil, ErrNotHeld
 	}
-	return file.copyPiece(piece.Index, buffer)
+	return file.readPiece(piece.Index)
 }
 
 // Prune discards the chunks below firstSequence, except what a partner may still claim:

@@ -15,7 +15,11 @@ import (
 	"pollen/internal/wire"
 )
 
-const maxSpoolFileSize = 4 * wire.MaxLiveChunkSize
+const (
+	maxSpoolFileSize = 4 * wire.MaxLiveChunkSize
+	// maxFrameOverhead covers a frame's header, piece ID and proof length.
+	maxFrameOverhead = 16
+)
 
 // spoolFile holds the pieces of one chunk as a sequence of wire.LivePiece frames.
 type spoolFile struct {
@@ -29,9 +33,13 @@ type spoolFile struct {
 	offsets    map[int]int64 // by piece index
 	size       int64
 	syncedSize int64
-	frame      []byte // scratch space for writing
-	decoder    wire.Decoder
-	decoded    *Chunk
+	// cache holds verified pieces, by index, until the chunk is decoded or expires.
+	cache   map[int]*wire.LivePiece
+	decoded *Chunk
+}
+
+func newSpoolFile(path string, verifier *Verifier) *spoolFile {
+	return &spoolFile{path: path, verifier: verifier, offsets: map[int]int64{}, cache: map[int]*wire.LivePiece{}}
 }
 
 // indexFrames indexes the frames up to the first one that is torn or corrupt.
@@ -40,14 +48,14 @@ func (f *spoolFile) indexFrames() error {
 	if err != nil {
 		return err
 	}
-	f.offsets, f.size, f.syncedSize = nil, 0, 0
+	f.offsets, f.size, f.syncedSize = map[int]int64{}, 0, 0
 	for reader := bytes.NewReader(contents); ; {
 		header, piece, ok := f.readFrame(reader)
 		if !ok || f.header != nil && header.Sequence != f.header.Sequence {
 			return f.releaseResourcesLocked()
 		}
 		f.header = header
-		f.addFrame(piece, reader.Size()-int64(reader.Len())-f.size)
+		f.offsets[DecodePieceID(piece.Piece).Index], f.size = f.size, reader.Size()-int64(reader.Len())
 	}
 }
 
@@ -60,34 +68,35 @@ func (f *spoolFile) describeHolding(shouldDecode bool) Holding {
 	return Holding{Header: f.header, Indexes: slices.Sorted(maps.Keys(f.offsets)), Chunk: f.decoded}
 }
 
-func (f *spoolFile) writePiece(piece *wire.LivePiece) (_ *Chunk, err error) {
+func (f *spoolFile) writePiece(piece *wire.LivePiece) (*Chunk, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if _, isStored := f.offsets[DecodePieceID(piece.Piece).Index]; isStored || f.decoded != nil {
+	index := DecodePieceID(piece.Piece).Index
+	if _, isStored := f.offsets[index]; isStored || f.decoded != nil {
 		return nil, nil
 	}
-	if f.frame, err = wire.Append(f.frame[:0], piece); err != nil {
+	frame, err := wire.Append(make([]byte, 0, maxFrameOverhead+len(piece.Proof)+len(piece.Data)), piece)
+	if err != nil {
 		return nil, err
 	}
 	if err := f.openHandle(); err != nil {
 		return nil, err
 	}
-	if _, err := f.handle.WriteAt(f.frame, f.size); err != nil {
+	if _, err := f.handle.WriteAt(frame, f.size); err != nil {
 		return nil, err
 	}
-	f.addFrame(piece, int64(len(f.frame)))
+	f.offsets[index], f.size = f.size, f.size+int64(len(frame))
+	// The frame ends with the proof and the data.
+	dataOffset := len(frame) - len(piece.Data)
+	f.cache[index] = &wire.LivePiece{Piece: piece.Piece, Proof: frame[dataOffset-len(piece.Proof) : dataOffset], Data: frame[dataOffset:]}
 	err = f.decodeIfPossible()
 	return f.decoded, err
 }
 
-func (f *spoolFile) copyPiece(index int, buffer []byte) (*wire.LivePiece, error) {
+func (f *spoolFile) readPiece(index int) (*wire.LivePiece, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	piece, err := f.loadPiece(index)
-	if err != nil || f.decoded != nil {
-		return piece, err
-	}
-	return &wire.LivePiece{Piece: piece.Piece, Proof: slices.Clone(piece.Proof), Data: append(buffer[:0], piece.Data...)}, nil
+	return f.readPieceLocked(index)
 }
 
 // syncPieces makes the file and its directory entry durable.
@@ -120,7 +129,7 @@ func (f *spoolFile) retainPieces(indexes []int) error {
 	}
 	var contents []byte
 	for _, index := range indexes {
-		piece, err := f.loadPiece(index)
+		piece, err := f.readPieceLocked(index)
 		if err == nil {
 			contents, err = wire.Append(contents, piece)
 		}
@@ -132,7 +141,7 @@ func (f *spoolFile) retainPieces(indexes []int) error {
 		return err
 	}
 	if len(contents) == 0 {
-		f.offsets, f.size, f.syncedSize = nil, 0, 0
+		f.offsets, f.size, f.syncedSize = map[int]int64{}, 0, 0
 		return os.RemoveAll(f.path)
 	}
 	if err := disk.WriteFile(f.path, contents, 0o600); err != nil {
@@ -148,9 +157,8 @@ func (f *spoolFile) releaseResources() error {
 	return f.releaseResourcesLocked()
 }
 
-// loadPiece returns a piece that is valid until the next read. Like the methods
-// below, it requires f.mutex.
-func (f *spoolFile) loadPiece(index int) (*wire.LivePiece, error) {
+// readPieceLocked requires f.mutex, like the methods below.
+func (f *spoolFile) readPieceLocked(index int) (*wire.LivePiece, error) {
 	// A corrupt piece prevents decoding, but not reading the others.
 	if err := f.decodeIfPossible(); err != nil && !errors.Is(err, ErrNotHeld) {
 		return nil, err
@@ -158,22 +166,25 @@ func (f *spoolFile) loadPiece(index int) (*wire.LivePiece, error) {
 	if f.decoded != nil {
 		return f.decoded.ReadPiece(index)
 	}
-	return f.readPiece(index)
+	return f.readStoredPiece(index)
 }
 
 func (f *spoolFile) decodeIfPossible() error {
 	if f.decoded != nil || len(f.offsets) < f.header.DataPieceCount {
 		return nil
 	}
-	chunk, err := decodeChunk(f.header, slices.Collect(maps.Keys(f.offsets)), f.readPiece)
+	chunk, err := decodeChunk(f.header, slices.Collect(maps.Keys(f.offsets)), f.readStoredPiece)
 	if err == nil {
 		f.decoded = chunk
 	}
 	return err
 }
 
-// readPiece reads and verifies a stored piece, and forgets it if it is corrupt.
-func (f *spoolFile) readPiece(index int) (*wire.LivePiece, error) {
+// readStoredPiece verifies what it reads from disk, and drops a corrupt piece.
+func (f *spoolFile) readStoredPiece(index int) (*wire.LivePiece, error) {
+	if piece := f.cache[index]; piece != nil {
+		return piece, nil
+	}
 	offset, isStored := f.offsets[index]
 	if !isStored {
 		return nil, ErrNotHeld
@@ -191,21 +202,13 @@ func (f *spoolFile) readPiece(index int) (*wire.LivePiece, error) {
 
 // readFrame returns false unless reader starts with a piece that verifies.
 func (f *spoolFile) readFrame(reader io.Reader) (*Header, *wire.LivePiece, bool) {
-	message, err := f.decoder.Decode(reader)
+	message, err := new(wire.Decoder).Decode(reader)
 	piece, isPiece := message.(*wire.LivePiece)
 	if err != nil || !isPiece {
 		return nil, nil, false
 	}
 	header, err := f.verifier.VerifyPiece(piece)
 	return header, piece, err == nil
-}
-
-func (f *spoolFile) addFrame(piece *wire.LivePiece, frameSize int64) {
-	if f.offsets == nil {
-		f.offsets = map[int]int64{}
-	}
-	f.offsets[DecodePieceID(piece.Piece).Index] = f.size
-	f.size += frameSize
 }
 
 func (f *spoolFile) openHandle() (err error) {
@@ -220,7 +223,8 @@ func (f *spoolFile) openHandle() (err error) {
 }
 
 func (f *spoolFile) releaseResourcesLocked() error {
-	f.frame, f.decoder, f.decoded = nil, wire.Decoder{}, nil
+	clear(f.cache)
+	f.decoded = nil
 	if f.handle == nil {
 		return nil
 	}

@@ -33,7 +33,7 @@ func (f *testFeed) writePieces(spool *Spool, chunk *Chunk, count int) (decoded *
 func (f *testFeed) checkHeld(spool *Spool, chunk *Chunk, index int, isExpected bool) {
 	f.Helper()
 	expected := f.readPiece(chunk, index)
-	actual, err := spool.ReadPiece(expected.Piece, nil)
+	actual, err := spool.ReadPiece(expected.Piece)
 	if !isExpected && !errors.Is(err, ErrNotHeld) {
 		f.Errorf("piece %d of chunk %d: error %v, expected ErrNotHeld", index, chunk.Sequence, err)
 	}
@@ -114,6 +114,10 @@ func TestSpoolNeverReturnsDamagedData(t *testing.T) {
 	}
 	contents[len(contents)-1] ^= 1
 	if err := os.WriteFile(path, contents, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	feed.checkHeld(spool, chunk, 2, true) // from memory
+	if err := spool.Close(); err != nil {
 		t.Fatal(err)
 	}
 	for _, spool := range []*Spool{feed.openSpool(directory), spool} {

@@ -20,8 +20,8 @@ func (market) Terms() trade.Terms {
 	return trade.Terms{Content: wire.LiveContent, PieceSize: live.MaxPieceSize, Urgent: true}
 }
 
-func (m market) ReadPiece(id wire.PieceID, buffer []byte) (proof, data []byte, err error) {
-	piece, err := m.spool.ReadPiece(id, buffer)
+func (m market) ReadPiece(id wire.PieceID, _ []byte) (proof, data []byte, err error) {
+	piece, err := m.spool.ReadPiece(id)
 	if errors.Is(err, live.ErrNotHeld) {
 		err = fmt.Errorf("%w: %w", trade.ErrPieceLost, err)
 	}
