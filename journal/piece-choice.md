@@ -28,6 +28,8 @@ so a batch of 100 costs little more than its sample.
 | 183,106, 40 | 10.5 | 4.1 |
 | 1,831,060, 40 | 14.4 | 9.4 |
 
+Holders are now counted eight at a time, which overlaps more cache misses ([simulator.md](simulator.md)).
+
 Two ways to make batches cheaper were tried on the simulated festival with 600 members. Both slow the
 spread of rare pieces, which the origin's survey then deals again, so neither was kept:
 

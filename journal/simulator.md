@@ -20,15 +20,28 @@ A swap reserves a piece at both members, so the result depends on the order of e
 
 ## Where the time goes
 
-A profile of the full job shows 51% counting holders, 11% sampling candidates and 7% storing pieces.
+A profile of the full job, with holders counted four at a time, showed 51% counting holders, 11% sampling candidates and 7% storing pieces.
 
 | Change | Gain by itself |
 |---|---|
 | Queue piece indexes (4 bytes) in place of bitmap words (16 bytes, mostly one piece each) | 15 GB to 10 GB |
 | A member without a piece stops replacing its partners. This changed the product | 290 to 60 connections per member in a trial where it did not dial at all; that serial work had been over half of each early step |
-| Huge pages for the heap | Within noise; dropped |
+| Huge pages for the heap, by `madvise` on a freed allocation | 9% (7,500 members) and 11% (30,000 viewers); dropped, because it relies on how the runtime reuses addresses |
+| Count eight holders in one pass, and search for partners to drop only where one can be due | CPU 23.0, 22.2, 21.5 s to 20.8, 19.7, 18.8 s (the first hour with 1,000 members, old and new side by side, identical results). The second change alone gains 2% of CPU and 40% of the serial phase |
 | Touch each holder's cache lines before counting | 33.6 s to 35.7 s; dropped |
 | Smaller samples, fewer holders | Up to 20%, with worse decisions; see [piece-choice.md](piece-choice.md) |
+
+Counting is bound by memory. A batch of about 60 pieces reads about 1,000 cache lines of 25 holders.
+In a benchmark of that pattern, only touching the lines took 6.6 to 9.4 µs, counting four holders at a
+time 12.4 to 14.5 µs and eight at a time 8.9 to 9.7 µs, so little is left to gain there.
+
+The serial phase, which dials, drops and deals, limits the wall time on many cores. With 7,500 members
+it takes 12 s, so at least 200 s in the full job.
+
+The live simulator spends about 10 µs per viewer and round, nearly all in cache misses spread over the
+product's picker. Not reading the swap session of an idle link and allocating a small bitmap together
+with its words took 4,000 viewers from 29.3, 27.8 and 26.5 s to 25.1, 24.1 and 17.8 s, with identical
+results. In one run of each step, the first gained 12% and the second 1%.
 
 ## What it showed about the product
 
@@ -65,7 +78,8 @@ members at 10 Mbit/s: 81.0 s simulated, 82.7 s real) gave no reason to change th
 45 members then agreed within 3% on stretch p50 and p90 and within 8% on origin copies. Two gaps remain:
 
 - Real runs on a saturated machine were slower, by up to a factor of 2.2 at p90. The model has no CPU.
-- With 12,000 members on 100 machines, stretch agreed within 4%, but a real member took 4.3 pieces from
-  the origin and a simulated one 1.06. The first guess, the endgame, was wrong: in a local run, 99% of
-  the grants came in a member's first 6 s, when it claims starvation before its first swap. The model
-  does not reproduce that start. It matters: in the festival, one more piece per member is 0.69 copies.
+- Real members of early builds took more pieces from the origin. The first guess, the endgame, was
+  wrong: in a local run, 99% of the grants came in a member's first 6 s, when it claimed starvation before
+  its first swap. It matters: in the festival, one more piece per member is 0.69 copies.
+
+[simulator-comparison.md](simulator-comparison.md) compares the runs on 100 and 1,000 machines.
