@@ -52,6 +52,7 @@ type distribution struct {
 	mutex        sync.Mutex
 	dealer       *schedule.Dealer
 	sessions     map[identity.MemberID]*session
+	sendingCount int   // transfers that have not finished writing
 	isSeeding    bool  // as last announced
 	budgetRate   int64 // bytes per second
 	isClosed     bool
@@ -135,18 +136,27 @@ func (d *distribution) dealAffordablePieces() (delay time.Duration, isPending bo
 	defer d.mutex.Unlock()
 	defer d.announceStatus()
 	now := time.Now()
-	for d.pacer.TokensAt(now) >= 1 && d.gate.CountWaiters(budget.Assist) < maxGateBacklog {
+	for d.hasRoomForPiece(now) {
 		grant, ok := d.dealer.Next(now)
 		if !ok {
 			return demandPollInterval, d.dealer.HasDemand()
 		}
-		d.pacer.AllowN(now, 1)
+		if d.pacer.TokensAt(now) > 0 { // Aborted transfers leave a debt of at most one piece.
+			d.pacer.ReserveN(now, 1)
+		}
 		s := d.sessions[grant.Member]
 		s.sendingCount++
+		d.sendingCount++
 		s.hasNeed = s.hasNeed && !grant.EndsDemand
 		d.goroutines.Go(func() { d.transferPiece(s, grant) })
 	}
 	return max(d.computePieceTime()/4, time.Millisecond), true
+}
+
+// hasRoomForPiece requires the mutex. The pacer only keeps transfers from
+// overlapping, so after one that was cut short the next need not wait for it.
+func (d *distribution) hasRoomForPiece(now time.Time) bool {
+	return (d.sendingCount == 0 || d.pacer.TokensAt(now) >= 1) && d.gate.CountWaiters(budget.Assist) < maxGateBacklog
 }
 
 // computePieceTime returns how long the budget takes to emit one piece.

@@ -30,13 +30,14 @@ func (d *distribution) transferPiece(s *session, grant schedule.Grant) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	s.sendingCount--
+	d.sendingCount--
 	s.lastProgress = time.Now()
 	delete(d.readErrors, grant.Piece)
 	if err != nil {
 		d.readErrors[grant.Piece] = err
 		d.dealer.Settle(time.Now(), s.member, grant.Piece, schedule.GrantUnreadable)
-		d.wake.Notify()
 	}
+	d.wake.Notify()
 }
 
 func (d *distribution) sendPiece(s *session, grant schedule.Grant, proof, data []byte) {

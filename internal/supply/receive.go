@@ -95,6 +95,8 @@ func (s *session) storePiece(piece *grantedPiece) error {
 	if err := s.header.VerifyPiece(pieceIndex, piece.proof, piece.data); err != nil {
 		return errors.Join(wire.ErrMalformed, err)
 	}
+	s.receiptMutex.RLock()
+	defer s.receiptMutex.RUnlock()
 	isMissing := s.Consumer.Reserve(pieceIndex)
 	if isMissing || s.isStalled.Load() && !s.Consumer.CloneHeld().Has(pieceIndex) {
 		s.storedCount.Add(1)

@@ -62,6 +62,9 @@ type session struct {
 	// demandMutex keeps a receipt from overtaking a demand that names its piece,
 	// which would have the piece granted twice.
 	demandMutex sync.Mutex
+	// receiptMutex is held for reading from a piece's write to its receipt. Without
+	// that receipt, the origin would deal the piece that completed the pack again.
+	receiptMutex sync.RWMutex
 
 	status wire.PackStatus
 	// sent is the last demand. isOpen is true until it is used up.
@@ -91,7 +94,12 @@ func (l *link) runSession(ctx context.Context) error {
 	context.AfterFunc(ctx, func() { _ = conn.Close() }) // The receiver gets any error.
 	s := &session{link: l, conn: conn, events: make(chan wire.Message, 2*maxVerifierCount), sent: &wire.PackDemand{}}
 	receiver.Go(func() { s.receiveMessages(ctx, cancel) })
-	return s.sendDemands(ctx)
+	if err := s.sendDemands(ctx); err != nil {
+		return err
+	}
+	s.receiptMutex.Lock()
+	defer s.receiptMutex.Unlock()
+	return nil
 }
 
 func (s *session) sendDemands(ctx context.Context) error {
