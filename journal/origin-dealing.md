@@ -75,4 +75,30 @@ A fast member's last pieces are reserved at its slowest partners, and it is not 
 
 ## Rescue at arrival
 
-In cluster-100, real members take several pieces each from the origin, and simulated ones take one. Wrong guess: the endgame. With 130 arrivals on one machine, 37 of 5,948 pieces beyond the first were among a member's last 8, and 99% came within 6 s of a process's start. Members of the two slowest classes took the most. A new member claims starvation before it has begun to trade. That is not fixed.
+In cluster-100, real members take several pieces each from the origin, and simulated ones take one. Wrong guess: the endgame. With 130 arrivals on one machine, 37 of 5,948 pieces beyond the first were among a member's last 8, and 99% came within 6 s of a process's start. Members of the two slowest classes took the most. A new member claims starvation before it has begun to trade. [partners.md](partners.md#starved-before-trying) has the fix.
+
+## A crowd at the origin
+
+The 120,000-member rehearsal showed origins accepting eleven times as many connections as members arrived. `BenchmarkFlashCrowd` reproduces it in one process with the product's client: 2 MB/s, 16 KiB pieces, 1,000 arrivals a second. One run each, the three cases side by side.
+
+| Case | Handshakes per member, before / after | Origin bytes per member | Seconds until all have a piece |
+|---|---|---|---|
+| 1,800 members, 4 origins of 200 sessions | 4.97 / 1.93 | 24,815 / 20,005 | 23.2 / 20.3 |
+| 3,600 members, 1 origin | 1.60 / 1.13 | 18,870 / 18,241 | 34.7 / 33.5 |
+| The same with 1,600 sessions | 1.77 / 1.62 | 19,355 / 19,169 | 35.6 / 35.2 |
+
+The first row is mostly the gain of dialing one origin in a large swarm. The second is that of stating the queue time, without which a waiting member took 10 s of silence for a dead connection. What remains is one return for each released member, which is the price of bounded memory. Deciding by the size of the roster was rejected: a trial with three devices and 120,000 invitations needs every origin.
+
+**Wrong guess:** that handshakes had used most of the rehearsal's budget, and that early return times were the main cause. A handshake costs the origin 1.6 kB, so they were about a third. Another third was rescue for members that had not yet tried to trade.
+
+## Aborted transfers
+
+In `pair-crash-large-pieces` a process lives 1.3 s and a piece takes 0.82 s of the whole budget. Real processes, seeds 1-3, deadline 120 s.
+
+| After an aborted transfer | Runs in which both finish | Later member | Origin copies |
+|---|---|---|---|
+| Wait for the pacer | 2 of 3 | 119-120 s | 1.35 (seed 1) |
+| Deal at once, and leave the pacer alone | 2 of 3 | 117-118 s | 1.58-1.63 |
+| **Deal at once, and charge the pacer** | 3 of 3 | 104-106 s | 1.37-1.40 |
+
+In the second row the pacer soon started another transfer, the two shared the budget, and the next crash aborted both. Resuming a piece from its verified blocks would need partial pieces on disk, and gains nothing at a real crash rate.

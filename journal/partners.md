@@ -76,9 +76,46 @@ start until its first swap. It now tries for one rotation, at most 10 s, after i
 above (60 s, one run each, side by side) the origin sent 4.9 copies instead of 8.0. The 2 Mbit/s class, whose whole job is
 12 s there, had been living partly on those gifts: its median stretch rose from 1.40 to 1.49.
 
+## Slow links, second pass
+
+The 100-machine rehearsal had a stretch p90 of 1.73, and the class that missed by most was not a fast one: 350 kbit/s, with
+1.67. Its members ran at 70% of their link in mid-download, and 60% of their requests were declined.
+
+Real processes: `rehearsal-pack` with 500 members arriving over 100 s and one coordinator, one run each, four at a time on
+10 cores. Members that crashed are left out. Cells are the mean and p90 of stretch. From the row marked \*, the first 15 and
+last 20 s of arrivals are left out of the 1.75 Mbit/s class, which moved the earlier rows by at most 0.08. Those runs
+also stop at 150 s, before the last third of the slower class has finished.
+
+| Change | 350 kbit/s | 1.75 Mbit/s | Requests for 184 pieces, 350 kbit/s | CPU s/GB |
+|---|---|---|---|---|
+| None (600 members over 120 s) | 1.46 / 1.66 | 1.51 / 1.77 | 464 | 204 |
+| A: deferred announcements | 1.38 / 1.57 | 1.52 / 1.87 | 456 | 152 |
+| A backlog limit of 8 instead of 4 | 1.32 / 1.41 | 1.58 / 1.93 | 377 | 179 |
+| Twice the limit for answers | 1.30 / 1.37 | 1.81 / 2.33 | 210 | 171 |
+| A, B: 1.5 times the limit for answers, and no request to a partner whose claimed rate is too low for the time left | 1.26 / 1.34 | 1.70 / 2.01 | 215 | 162 |
+| \* A, B, a leaf of 16, C: the endgame by measured delivery times | 1.23 / 1.28 | 1.56 / 1.85 | 222 | 152 |
+| The same, with a margin of 2 in C, and slow partners leave vacancies | 1.24 / 1.29 | 1.44 / 1.67 | 231 | 156 |
+| The same, with D instead of those vacancies: a new member dials every vacancy | 1.23 / 1.29 | 1.39 / 1.59 | 219 | 151 |
+| And E: the probe fixed | 1.22 / 1.27 | 1.40 / 1.62 | 220 | 155 |
+| The same with a margin of 4 | 1.23 / 1.29 | 1.44 / 1.66 | 221 | 155 |
+| A to E with the usual leaf | 1.23 / 1.29 | 1.49 / 1.69 | 218 | 156 |
+
+- Every member filled its backlog with its own requests and so declined everybody else's. Room for answers halves the
+  requests, but slow members then accept swaps that they deliver late, which is why B needs C.
+- A margin of 4 was better for the 7 Mbit/s class (3.44 against 4.06) and about the same for the others. It is 3.
+- The probe had stopped inside the shaper's burst. It read 0.89 to 6.8 times the rate of the slowest class, and now 0.75 to
+  1.14. Stretch hardly moved, but sessions that ended as stalled fell from 1,033 to 406.
+- The smaller leaf helps only while a class has fewer members than the leaf, and costs origin bytes
+  ([matching.md](matching.md)), so it was not kept. Nor were the vacancies, which gained nothing beside D.
+
+With A to E, 12,000 members on 100 machines had a p90 of 1.44. In the first 32 s of lab-200, three alternating runs on a
+quiet machine, the 50 Mbit/s class's p90 went from 1.26, 1.22 and 1.24 to 1.23, 1.25 and 1.22, and CPU from 27.4, 25.0 and
+24.5 s/GB to 24.0, 22.2 and 21.0.
+
 ## Not done
 
 - Pieces of an interrupted swap are released at once and may be fetched elsewhere. If the pair meets again it still
   settles, so a crash costs about 17 duplicate pieces. Skipping them would need one side to believe the other about what
   it had started. For the festival that is 0.01% of the pack.
-- No piece is requested from two partners at the end. The traces showed waits for missing pieces, not for slow ones.
+- No piece is requested from two partners at the end. The second swap could be agreed after the piece has arrived, which
+  the trade rule forbids.

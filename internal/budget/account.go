@@ -92,7 +92,7 @@ func (g *Gate) pollSockets() {
 	conns := slices.Collect(maps.Keys(g.active))
 	g.mutex.Unlock()
 	for _, conn := range conns {
-		conn.reconcile(false)
+		conn.reconcileCounters(false)
 	}
 	for _, conn := range conns {
 		if g.isStalled(conn) {

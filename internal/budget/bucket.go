@@ -74,13 +74,13 @@ func (b *Bucket) Limits() Limits { return b.limits }
 
 // SetRate changes the budget. A debt is kept.
 func (b *Bucket) SetRate(now time.Time, bytesPerSecond int64) {
-	b.refill(now)
+	b.refillTokens(now)
 	b.limits = ComputeLimits(bytesPerSecond)
 }
 
 // Take removes byteCount tokens and reports whether there were enough.
 func (b *Bucket) Take(now time.Time, byteCount int) bool {
-	if b.refill(now); b.tokens < float64(byteCount) {
+	if b.refillTokens(now); b.tokens < float64(byteCount) {
 		return false
 	}
 	b.tokens -= float64(byteCount)
@@ -90,25 +90,25 @@ func (b *Bucket) Take(now time.Time, byteCount int) bool {
 // Charge removes byteCount tokens for bytes that were already sent, even if
 // that leaves a debt.
 func (b *Bucket) Charge(now time.Time, byteCount int) {
-	b.refill(now)
+	b.refillTokens(now)
 	b.tokens -= float64(byteCount)
 }
 
 // AddQueued changes the count of bytes that are paid for and still in socket
 // buffers. They can leave at any instant, so they displace tokens.
 func (b *Bucket) AddQueued(now time.Time, byteDelta int) {
-	b.refill(now)
+	b.refillTokens(now)
 	b.queuedBytes += byteDelta
 }
 
 // ComputeDelay returns the least time after now at which Take(byteCount) can succeed.
 func (b *Bucket) ComputeDelay(now time.Time, byteCount int) time.Duration {
-	b.refill(now)
+	b.refillTokens(now)
 	deficit := max(float64(byteCount)-b.tokens, 0)
 	return time.Duration(math.Ceil(deficit / b.limits.RefillRate * float64(time.Second)))
 }
 
-func (b *Bucket) refill(now time.Time) {
+func (b *Bucket) refillTokens(now time.Time) {
 	if elapsed := now.Sub(b.updated); elapsed > 0 {
 		b.tokens += elapsed.Seconds() * b.limits.RefillRate
 		b.updated = now

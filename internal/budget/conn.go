@@ -103,7 +103,7 @@ func (c *meteredConn) writePart(data []byte) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	defer c.reconcile(true)
+	defer c.reconcileCounters(true)
 	payloadBytes := paidBytes - divideRoundingUp(paidBytes, packetSize)*c.headerBytes
 	return c.Conn.Write(data[:min(len(data), payloadBytes)])
 }
@@ -164,7 +164,7 @@ func (c *meteredConn) SetWriteDeadline(deadline time.Time) error {
 func (c *meteredConn) Close() error {
 	c.closeOnce.Do(func() {
 		close(c.closed)
-		if c.reconcile(false).queuedBytes == 0 {
+		if c.reconcileCounters(false).queuedBytes == 0 {
 			_ = c.socket.SetLinger(-1) // It fails only if the socket is already reset.
 		}
 		c.gate.chargeSegments(c, closeSegmentCount)
@@ -173,7 +173,7 @@ func (c *meteredConn) Close() error {
 	return c.Conn.Close()
 }
 
-func (c *meteredConn) reconcile(isWriteFinished bool) socketCounters {
+func (c *meteredConn) reconcileCounters(isWriteFinished bool) socketCounters {
 	c.reconcileMutex.Lock()
 	defer c.reconcileMutex.Unlock()
 	counters := readSocketCounters(c.socket, c.headerBytes)

@@ -63,7 +63,7 @@ func Run(ctx context.Context, config Config) Result {
 	wait.Sleep(ctx, config.HoldPeriod)
 	cancel()
 	members.Wait()
-	return recorded.summarize(memberCount)
+	return recorded.buildResult(memberCount)
 }
 
 // member is one emulated device.
@@ -118,7 +118,7 @@ func (m *member) runSession(ctx context.Context, device *identity.Identity) erro
 	return runProtocol(ctx)
 }
 
-func (m *member) send(messages ...wire.Message) (err error) {
+func (m *member) sendMessages(messages ...wire.Message) (err error) {
 	var frames []byte
 	for _, message := range messages {
 		if frames, err = wire.Append(frames, message); err != nil {

@@ -20,7 +20,7 @@ func drawUploadRate() int64 { return int64(min(5+20*rand.ExpFloat64(), 200) * 12
 // sendAndReceive sends messages and returns the first answer of type M.
 func sendAndReceive[M wire.Message](m *member, messages ...wire.Message) (answer M, err error) {
 	if err = m.conn.SetDeadline(time.Now().Add(answerTimeout)); err == nil {
-		err = m.send(messages...)
+		err = m.sendMessages(messages...)
 	}
 	for matches := false; err == nil && !matches; {
 		var message wire.Message
@@ -59,7 +59,7 @@ func (m *member) receivePieces(ctx context.Context) error {
 	header := m.config.Catalog.Manifest
 	demand := &wire.PackDemand{Content: wire.ContentID(header.ContentID()), UploadRate: drawUploadRate(), MissingCount: header.PieceCount(), IsEmpty: true}
 	start := time.Now()
-	err := m.send(demand)
+	err := m.sendMessages(demand)
 	for err == nil && ctx.Err() == nil {
 		var piece int
 		if piece, err = m.receivePiece(); err != nil {
@@ -69,7 +69,7 @@ func (m *member) receivePieces(ctx context.Context) error {
 			m.recorder.addAnswer(m.id, time.Since(start))
 		}
 		demand.IsEmpty = false
-		err = m.send(&wire.PackReceipt{Piece: piece}, demand)
+		err = m.sendMessages(&wire.PackReceipt{Piece: piece}, demand)
 	}
 	if errors.Is(err, errReleased) && !demand.IsEmpty {
 		return nil
@@ -87,7 +87,7 @@ func (m *member) receivePiece() (int, error) {
 		case *wire.PackRelease:
 			m.retryAfter, err = message.RetryAfter, errReleased
 		case *wire.PackSurvey:
-			err = m.send(&wire.Holdings{Data: m.encodeHoldings()})
+			err = m.sendMessages(&wire.Holdings{Data: m.encodeHoldings()})
 		case *wire.PackGrant:
 			piece = message.Piece
 		case *wire.Block:

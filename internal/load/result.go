@@ -68,8 +68,8 @@ func (r *recorder) addFailure(err error) {
 	r.result.LastFailure = err.Error()
 }
 
-// summarize must follow every other call.
-func (r *recorder) summarize(memberCount int) Result {
+// buildResult must follow every other call.
+func (r *recorder) buildResult(memberCount int) Result {
 	slices.Sort(r.served)
 	r.result.MemberCount, r.result.ServedCount = memberCount, len(slices.Compact(r.served))
 	r.result.Handshake, r.result.Answer = summarizeLatency(r.handshakes), summarizeLatency(r.answers)

@@ -128,7 +128,7 @@ func (d *Download) describeJob() schedule.Job {
 // raiseGuessedRate keeps the guess above the rate achieved. A member that has
 // never filled its uplink is then matched with ever faster partners until it does.
 func (d *Download) raiseGuessedRate(now time.Time) {
-	achievedRate := d.heldRate.read(now, d.partnerSet.Timers().Rotation)
+	achievedRate := d.heldRate.readRate(now, d.partnerSet.Timers().Rotation)
 	if d.config.Uplink.Rate() == 0 && achievedRate > d.guessedRate*0.75 {
 		d.guessedRate = 2 * achievedRate
 		d.config.OnStatusChange()
@@ -141,7 +141,7 @@ func (d *Download) markHeld(pieces []int) {
 	for _, piece := range pieces {
 		d.picker.MarkHeld(piece)
 	}
-	d.heldRate.add(time.Now(), int64(len(pieces)*d.config.Header.PieceSize), d.partnerSet.Timers().Rotation)
+	d.heldRate.addBytes(time.Now(), int64(len(pieces)*d.config.Header.PieceSize), d.partnerSet.Timers().Rotation)
 	d.announceChanges(pieces, changeGained)
 	if d.picker.Held().IsFull() {
 		d.notifyStatusChange()

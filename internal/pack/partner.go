@@ -64,7 +64,7 @@ func (d *Download) hasBacklogRoom(isAnswer bool) bool {
 func (p *partner) computeDepth(now time.Time) int {
 	timers := p.download.partnerSet.Timers()
 	leadTime := p.load.AgreementDelay + 2*timers.Round
-	rate := p.receiveRate.read(now, timers.Starvation)
+	rate := p.receiveRate.readRate(now, timers.Starvation)
 	if len(p.download.partners) == 1 {
 		rate = max(rate, p.download.describeJob().UploadRate) // No other partner could deliver them sooner.
 	}
@@ -77,7 +77,7 @@ func (p *partner) ShouldRetire(now time.Time, load trade.Load) bool {
 	d := p.download
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	p.receiveRate.add(now, load.ReceivedBytes-p.load.ReceivedBytes, d.partnerSet.Timers().Starvation)
+	p.receiveRate.addBytes(now, load.ReceivedBytes-p.load.ReceivedBytes, d.partnerSet.Timers().Starvation)
 	p.load = load
 	d.backlogCount += load.UnsentCount
 	return !d.isTrading() || d.partnerSet.ShouldDrop(now, p.record)

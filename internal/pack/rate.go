@@ -13,7 +13,7 @@ type rateMeter struct {
 	bytes, seconds float64 // both decay, so a young meter is not biased to zero
 }
 
-func (m *rateMeter) add(now time.Time, byteCount int64, window time.Duration) {
+func (m *rateMeter) addBytes(now time.Time, byteCount int64, window time.Duration) {
 	if !m.updated.IsZero() {
 		elapsed := max(now.Sub(m.updated), 0).Seconds()
 		decay := math.Exp(-elapsed / window.Seconds())
@@ -23,9 +23,9 @@ func (m *rateMeter) add(now time.Time, byteCount int64, window time.Duration) {
 	m.updated = now
 }
 
-func (m *rateMeter) read(now time.Time, window time.Duration) float64 {
+func (m *rateMeter) readRate(now time.Time, window time.Duration) float64 {
 	current := *m
-	current.add(now, 0, window)
+	current.addBytes(now, 0, window)
 	// The first two pieces can arrive at the same moment.
 	return current.bytes / max(current.seconds, minMeasurementSeconds)
 }

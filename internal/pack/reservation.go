@@ -25,7 +25,7 @@ func (d *Download) updateReservation(now time.Time) {
 		Share:        d.config.Swarm.ReservedShare(d.Terms().Content),
 		PackSize:     header.TotalSize,
 		MissingBytes: header.TotalSize - d.countHeldBytes(),
-		DownloadRate: d.heldRate.read(now, d.partnerSet.Timers().Rotation),
+		DownloadRate: d.heldRate.readRate(now, d.partnerSet.Timers().Rotation),
 		TimeLeft:     header.Deadline.Sub(now),
 	})
 }

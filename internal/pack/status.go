@@ -45,7 +45,7 @@ func (d *Download) Status() Status {
 		RecentFiles:       stored.RecentFiles,
 		PartnerCount:      d.partnerSet.Len(),
 		GuessedUploadRate: d.guessedRate,
-		DownloadRate:      d.heldRate.read(now, d.partnerSet.Timers().Rotation),
+		DownloadRate:      d.heldRate.readRate(now, d.partnerSet.Timers().Rotation),
 		RemainingTime:     d.estimateRemainingTime(now),
 	}
 	status.State, status.Stall = d.classifyState(stored)
@@ -85,7 +85,7 @@ func (d *Download) countHeldBytes() int64 {
 
 func (d *Download) estimateRemainingTime(now time.Time) time.Duration {
 	missingBytes := float64(d.config.Header.TotalSize - d.countHeldBytes())
-	rate := d.heldRate.read(now, d.partnerSet.Timers().Rotation)
+	rate := d.heldRate.readRate(now, d.partnerSet.Timers().Rotation)
 	if missingBytes >= rate*maxEstimate.Seconds() {
 		return 0
 	}

@@ -310,7 +310,7 @@ func (d *Dealer) drawPiece(now time.Time, r *recipient, reason GrantReason) (pie
 	switch {
 	case reason == GrantFirstCopy:
 		piece, ok = d.deck.drawPending(r.demand.Candidates), true
-		d.seeding.advance(r, d.config.PieceSize)
+		d.seeding.recordDeal(r, d.config.PieceSize)
 		if r.credit == 0 {
 			r.demand.IsEmpty, r.demand.IsStarved, r.demand.Candidates = false, false, nil
 		}
@@ -333,10 +333,10 @@ func (d *Dealer) updateQueues(r *recipient) {
 	isOpen := r.presentIndex >= 0 && len(r.unsettled) < r.window
 	// A member that claims to be empty a second time spends its rescue share.
 	needsRescue := r.demand.IsEmpty && r.hasFirstPiece || r.demand.IsStarved && r.credit > 0
-	d.queues[GrantFirstPiece].set(r, isOpen && r.demand.IsEmpty && !r.hasFirstPiece, -d.seeding.computeCreditedRate(r))
-	d.queues[GrantFirstCopy].set(r, isOpen, d.seeding.computeVirtualFinish(r, d.config.PieceSize))
-	d.queues[GrantRescue].set(r, isOpen && needsRescue, float64(r.rescuedCount))
-	d.queues[GrantAssist].set(r, isOpen && r.credit > 0 && d.isNarrowMiss(r), computeAssistOrder(r))
+	d.queues[GrantFirstPiece].updateEntry(r, isOpen && r.demand.IsEmpty && !r.hasFirstPiece, -d.seeding.computeCreditedRate(r))
+	d.queues[GrantFirstCopy].updateEntry(r, isOpen, d.seeding.computeVirtualFinish(r, d.config.PieceSize))
+	d.queues[GrantRescue].updateEntry(r, isOpen && needsRescue, float64(r.rescuedCount))
+	d.queues[GrantAssist].updateEntry(r, isOpen && r.credit > 0 && d.isNarrowMiss(r), computeAssistOrder(r))
 }
 
 // countPiecesIn returns how many pieces the budget emits in duration.

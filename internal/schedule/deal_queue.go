@@ -23,8 +23,8 @@ func (q *recipientQueue) peek() *recipient {
 	return q.recipients[0]
 }
 
-// set inserts, moves or removes r.
-func (q *recipientQueue) set(r *recipient, isQueued bool, key float64) {
+// updateEntry inserts, moves or removes r.
+func (q *recipientQueue) updateEntry(r *recipient, isQueued bool, key float64) {
 	entry := &r.entries[q.reason]
 	wasQueued := entry.isQueued
 	entry.isQueued, entry.key = isQueued, key

@@ -34,11 +34,11 @@ const (
 // isSwarmGone reports whether everybody who received the first copy has left, so
 // that a new cohort needs its own.
 func (d *Dealer) isSwarmGone(now time.Time) bool {
-	return d.countActive() == 0 && d.knowsSwarm(now)
+	return d.countActive() == 0 && d.isReconnectPeriodOver(now)
 }
 
-// knowsSwarm reports whether the members have had time to connect.
-func (d *Dealer) knowsSwarm(now time.Time) bool {
+// isReconnectPeriodOver reports whether the members have had time to connect.
+func (d *Dealer) isReconnectPeriodOver(now time.Time) bool {
 	return now.Sub(d.config.StartTime) >= reconnectPeriod
 }
 
@@ -83,8 +83,8 @@ func (s *seedingClock) computeVirtualFinish(r *recipient, pieceSize int) float64
 	return r.virtualStart + float64(pieceSize)/s.computeWeight(r)
 }
 
-// advance records that r was dealt a piece.
-func (s *seedingClock) advance(r *recipient, pieceSize int) {
+// recordDeal records that r was dealt a piece.
+func (s *seedingClock) recordDeal(r *recipient, pieceSize int) {
 	uploadSeconds := float64(pieceSize) / s.computeWeight(r)
 	s.virtualTime = max(s.virtualTime, r.virtualStart)
 	r.virtualStart = max(r.virtualStart, s.virtualTime-maxLagPieces*uploadSeconds) + uploadSeconds

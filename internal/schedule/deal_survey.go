@@ -153,7 +153,7 @@ func (d *Dealer) isSurveyDue(now time.Time) bool {
 	if d.IsSeeding() {
 		return d.survey.suspectsLostState
 	}
-	canConclude := len(d.present) > conclusiveHolderCount || d.absentCount == 0 && d.knowsSwarm(now)
+	canConclude := len(d.present) > conclusiveHolderCount || d.absentCount == 0 && d.isReconnectPeriodOver(now)
 	needsSpreadTime := d.countActive() > smallSwarmSize && now.Sub(d.deck.lastFirstCopy) < interval
 	return !d.survey.isCurrent && canConclude && !d.deck.hasPending() && !needsSpreadTime
 }
@@ -190,7 +190,7 @@ func (d *Dealer) countHolders(replies []surveyReply) []uint8 {
 
 // isCensus reports whether every active member has answered the open survey.
 func (d *Dealer) isCensus(now time.Time) bool {
-	return len(d.survey.replies) >= d.countActive() && d.knowsSwarm(now)
+	return len(d.survey.replies) >= d.countActive() && d.isReconnectPeriodOver(now)
 }
 
 // returnLostPieces evaluates a survey that followed the first copy.
