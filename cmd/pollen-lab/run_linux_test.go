@@ -97,10 +97,11 @@ func assertCompleteRun(t *testing.T, output []byte, expectedDetails ...string) {
 	var summary struct {
 		CompleteShare float64 `json:"complete_share"`
 		OriginCopies  float64 `json:"origin_copies"`
+		PeerPSSMB     float64 `json:"peer_pss_mb_p99"`
 		Details       map[string]float64
 	}
-	if err := json.Unmarshal(output, &summary); err != nil || summary.CompleteShare != 1 || summary.OriginCopies == 0 {
-		t.Errorf("actual %s, %v, expected all members complete and counted origin bytes", output, err)
+	if err := json.Unmarshal(output, &summary); err != nil || summary.CompleteShare != 1 || summary.OriginCopies == 0 || summary.PeerPSSMB == 0 {
+		t.Errorf("actual %s, %v, expected all members complete, counted origin bytes and sampled memory", output, err)
 	}
 	for _, name := range expectedDetails {
 		if summary.Details[name] == 0 {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io/fs"
 	"runtime"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -44,7 +43,7 @@ func (m *machine) collectOutcomes() ([]report.Outcome, error) {
 	if err != nil {
 		return nil, err
 	}
-	members := slices.DeleteFunc(slices.Clone(m.nodes), func(n *node) bool { return n.member == nil })
+	members := m.listMembers()
 	outcomes := make([]report.Outcome, len(members))
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))

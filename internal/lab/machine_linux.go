@@ -186,6 +186,10 @@ func (m *machine) runSwarm(parent context.Context) error {
 	return errors.Join(group.Wait(), parent.Err())
 }
 
+func (m *machine) listMembers() []*node {
+	return slices.DeleteFunc(slices.Clone(m.nodes), func(n *node) bool { return n.member == nil })
+}
+
 func (m *machine) getIdentity() RunIdentity {
 	return RunIdentity{
 		Format: resultFormat, ScenarioDigest: m.Plan.Scenario.Digest(),

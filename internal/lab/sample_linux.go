@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
+	"runtime"
 	"slices"
 	"time"
 
@@ -19,8 +19,10 @@ import (
 
 const (
 	originSampleInterval = 100 * time.Millisecond
-	// minMemoryInterval limits the cost of memory samples, about 1 ms each.
+	// minMemoryInterval separates the memory samples of one member.
 	minMemoryInterval = 4 * time.Second
+	// maxMemorySampleRate is per second and core. A sample costs about 1 ms.
+	maxMemorySampleRate = 10
 )
 
 // sampleOrigins records the kernel's count of each local origin's egress for
@@ -131,32 +133,45 @@ func (m *machine) recordInterval(previous, current loadSample) {
 	if isMeasured {
 		rate := float64(getSentBytes(scenario.RoleMember)) / (current.instant - previous.instant).Seconds()
 		fmt.Fprintf(m.Progress, "%6.1f s: %d members running, %.1f MB/s, CPU %.0f%%\n",
-			current.instant.Seconds(), len(m.listRunningMembers()), rate/1e6, 100*busySeconds/totalSeconds)
+			current.instant.Seconds(), m.countRunningMembers(), rate/1e6, 100*busySeconds/totalSeconds)
 	}
 }
 
-func (m *machine) listRunningMembers() map[*node]*os.Process {
-	processes := make(map[*node]*os.Process)
-	for _, n := range m.nodes {
-		if process := n.process.Load(); process != nil && n.member != nil {
-			processes[n] = process
+func (m *machine) countRunningMembers() (count int) {
+	for _, n := range m.listMembers() {
+		if n.process.Load() != nil {
+			count++
 		}
 	}
-	return processes
+	return count
 }
 
-// sampleMemory records each member's peak memory.
+// sampleMemory records each member's peak memory. It reads the members in turn,
+// because one pass over all of them would stall those on a crowded core.
 func (m *machine) sampleMemory(ctx context.Context) error {
-	interval := max(minMemoryInterval, m.Plan.Deadline()/report.ThroughputIntervalCount)
-	return repeatUntilDone(ctx, m.Start.Add(time.Second), interval, func() error {
-		for n, process := range m.listRunningMembers() {
-			memory := readMemory(process.Pid)
-			m.checkpoint.updateNode(n.name, func(observed *nodeObservations) {
-				observed.Usage.PSSBytes = max(observed.Usage.PSSBytes, int64(memory.Pss))
-				observed.Usage.AnonymousBytes = max(observed.Usage.AnonymousBytes, int64(memory.Anonymous))
-			})
-		}
+	members := m.listMembers()
+	if len(members) == 0 {
 		return nil
+	}
+	memberInterval := max(minMemoryInterval, m.Plan.Deadline()/report.ThroughputIntervalCount)
+	interval := max(memberInterval/time.Duration(len(members)), time.Second/time.Duration(maxMemorySampleRate*runtime.NumCPU()))
+	sampleCount := 0
+	return repeatUntilDone(ctx, m.Start.Add(time.Second), interval, func() error {
+		members[sampleCount%len(members)].recordMemory()
+		sampleCount++
+		return nil
+	})
+}
+
+func (n *node) recordMemory() {
+	process := n.process.Load()
+	if process == nil {
+		return
+	}
+	memory := readMemory(process.Pid)
+	n.machine.checkpoint.updateNode(n.name, func(observed *nodeObservations) {
+		observed.Usage.PSSBytes = max(observed.Usage.PSSBytes, int64(memory.Pss))
+		observed.Usage.AnonymousBytes = max(observed.Usage.AnonymousBytes, int64(memory.Anonymous))
 	})
 }
 
