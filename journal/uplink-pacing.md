@@ -40,3 +40,15 @@ With 20 peers at 10 Mbit/s and 50 ms round trips, stretch p50 with and without t
 At 0.5 Mbit/s a block takes 260 ms and samples are rare: on loopback the queue stayed near 1 s for the first 12 to 30 s.
 
 Over 11 minutes with the final controller, the added delay p95 was 319 ms under BBR beside a 200-peer swarm, and 69 ms with Reno sockets and no such swarm. The two causes were not separated.
+
+## Links under 2 Mbit/s
+
+An early rehearsal dropped 3% of its packets, and slow convergence was suspected. It was not reproduced on one machine, with 60 real members on the rehearsal's links and pack. One run each:
+
+| Pacer | Dropped at 0.175 / 0.35 / 0.7 / 1.75 Mbit/s | Stretch p50 at 0.7 / 1.75 |
+|---|---|---|
+| **Unchanged** | 0 / 0 / 0.4 / 0.3% | 1.18 / 1.60 |
+| Throttles from the start, at 1.25 × the probed rate | 0 / 0 / 0.4 / 0% | 1.24 / 1.75 |
+| Off | 0.1 / 0.1 / 0.5 / 0.7% | 1.20 / 1.52 |
+
+With one-block pieces the mean queue stays near two blocks or less even without the pacer, which is about its target. Faster convergence has nothing to gain there.
