@@ -37,6 +37,8 @@ type FS interface {
 	SyncDirectory(path string) error
 	// AllocatedSize returns a lower bound on the disk space that a file occupies.
 	AllocatedSize(path string) (int64, error)
+	// CountLinks returns the number of hard links to a readable file.
+	CountLinks(path string) (int, error)
 	// FreeSpace returns the bytes this user may still write to path's volume.
 	FreeSpace(path string) (int64, error)
 }

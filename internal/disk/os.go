@@ -106,6 +106,19 @@ func (OS) AllocatedSize(path string) (int64, error) {
 	return getAllocatedSize(info), nil
 }
 
+// CountLinks implements FS.
+func (OS) CountLinks(path string) (int, error) {
+	file, err := openFile(path, os.O_RDONLY, 0)
+	if err != nil {
+		return 0, err
+	}
+	count, err := countLinks(file)
+	if err != nil {
+		err = &fs.PathError{Op: "count links", Path: path, Err: err}
+	}
+	return count, errors.Join(err, file.Close())
+}
+
 // FreeSpace implements FS.
 func (OS) FreeSpace(path string) (int64, error) {
 	byteCount, err := getFreeSpace(path)

@@ -30,6 +30,12 @@ func getAllocatedSize(info fs.FileInfo) int64 {
 	return info.Sys().(*syscall.Stat_t).Blocks * statBlockSize
 }
 
+func countLinks(file *os.File) (int, error) {
+	var info unix.Stat_t
+	err := unix.Fstat(int(file.Fd()), &info)
+	return int(info.Nlink), err
+}
+
 func getFreeSpace(path string) (int64, error) {
 	var volume unix.Statfs_t
 	err := unix.Statfs(path, &volume)

@@ -55,6 +55,12 @@ func getAllocatedSize(info fs.FileInfo) int64 {
 	return info.Size()
 }
 
+func countLinks(file *os.File) (int, error) {
+	var info windows.ByHandleFileInformation
+	err := windows.GetFileInformationByHandle(windows.Handle(file.Fd()), &info)
+	return int(info.NumberOfLinks), err
+}
+
 func getFreeSpace(path string) (int64, error) {
 	name, err := windows.UTF16PtrFromString(path + `\`) // a UNC name needs the separator
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"runtime"
 
 	"pollen/internal/disk"
 	"pollen/internal/manifest"
@@ -69,6 +70,9 @@ func (p *pack) claimNames(files []int) error {
 // partial file, and makes it durable.
 func (p *pack) checkIdentical(fileIndex int, info disk.Info) error {
 	existing, err := p.OpenFile(p.getRealPath(fileIndex), os.O_RDWR, 0) // Windows syncs only writable files
+	if errors.Is(err, fs.ErrPermission) && runtime.GOOS != "windows" {
+		existing, err = p.OpenFile(p.getRealPath(fileIndex), os.O_RDONLY, 0)
+	}
 	if err != nil {
 		return &ConflictError{p.getRealPath(fileIndex), info}
 	}

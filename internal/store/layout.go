@@ -31,6 +31,13 @@ func (l *layout) getRealPath(fileIndex int) string {
 	return l.getOutputPath(l.table.Files[fileIndex].Path)
 }
 
+func (l *layout) getPermissions(fileIndex int) fs.FileMode {
+	if l.table.Files[fileIndex].Executable {
+		return 0o777
+	}
+	return 0o666
+}
+
 // readRealExtent reads from whatever file has the real name, claimed or not.
 func (l *layout) readRealExtent(handles *handleCache, extent manifest.Extent, data []byte) error {
 	open := func() (disk.File, error) { return l.OpenFile(l.getRealPath(extent.FileIndex), os.O_RDONLY, 0) }

@@ -125,7 +125,7 @@ func (m *migration) moveFile(oldIndex, newIndex int) error {
 	case missingCount == len(pieces):
 		return m.from.Remove(oldPath)
 	}
-	return m.from.Rename(oldPath, m.to.getPartialPath(newIndex))
+	return m.to.moveToPartial(oldPath, newIndex)
 }
 
 // removeDirectories removes the old version's directories that have become

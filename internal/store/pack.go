@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -131,14 +130,11 @@ func (p *pack) getCurrentPath(fileIndex int) string {
 // placed file is read-only.
 func (p *pack) useFile(fileIndex, createFlag int, use func(disk.File) error) error {
 	return p.handles.useFile(fileIndex, func() (disk.File, error) {
-		flag, permissions := os.O_RDWR|createFlag, fs.FileMode(0o666)
+		flag := os.O_RDWR | createFlag
 		if p.files[fileIndex].placed {
 			flag = os.O_RDONLY
 		}
-		if p.table.Files[fileIndex].Executable {
-			permissions = 0o777
-		}
-		return p.OpenFile(p.getCurrentPath(fileIndex), flag, permissions)
+		return p.OpenFile(p.getCurrentPath(fileIndex), flag, p.getPermissions(fileIndex))
 	}, use)
 }
 

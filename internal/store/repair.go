@@ -155,14 +155,14 @@ func (p *pack) unplaceFiles(files []int) error {
 		return err
 	}
 	for _, index := range files {
-		err := p.moveFile(index, false, func(partialPath, realPath string) error {
+		err := p.moveFile(index, false, func(_, realPath string) error {
 			if !p.files[index].placed || !p.record.claimed.Has(index) {
 				return nil
 			}
 			if isReal, err := p.isRealFile(index); !isReal {
 				return err
 			}
-			return p.Rename(realPath, partialPath)
+			return p.moveToPartial(realPath, index)
 		})
 		if err != nil {
 			return err

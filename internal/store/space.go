@@ -74,11 +74,13 @@ func (s *Store) estimateReusableSpace() (int64, error) {
 	return 0, err
 }
 
-func (s *Store) checkSpace() error {
-	available, err := s.version.FreeSpace(s.version.outputDirectory)
-	if err == nil && available < s.requiredSpace {
+func (s *Store) checkSpace() error { return s.version.checkFreeSpace(s.requiredSpace) }
+
+func (l location) checkFreeSpace(requiredBytes int64) error {
+	available, err := l.FreeSpace(l.outputDirectory)
+	if err == nil && available < requiredBytes {
 		err = fmt.Errorf("%w: the pack needs another %s in %s, which has %s free; %s", ErrNoSpace,
-			config.Size(s.requiredSpace), s.version.outputDirectory, config.Size(available), noSpaceRemedy)
+			config.Size(requiredBytes), l.outputDirectory, config.Size(available), noSpaceRemedy)
 	}
 	return err
 }

@@ -120,6 +120,12 @@ func (f *FS) SetExecutable(path string, _ bool) error {
 	return err
 }
 
+// CountLinks implements disk.FS. Hard links are not modelled.
+func (f *FS) CountLinks(path string) (int, error) {
+	_, err := f.Lstat(path)
+	return 1, err
+}
+
 // Remove implements disk.FS.
 func (f *FS) Remove(path string) error {
 	return f.runOperation("remove", path, true, func(path string) error {
