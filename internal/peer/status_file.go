@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"pollen/internal/disk"
@@ -21,7 +22,8 @@ const (
 	// statusInterval separates two writes of a status whose state is unchanged.
 	statusInterval = 2 * time.Second
 	// statusLifetime is the age after which a status file means a dead process.
-	statusLifetime = 3 * statusInterval
+	statusLifetime    = 3 * statusInterval
+	statusRereadDelay = 100 * time.Millisecond
 )
 
 type statusFile struct {
@@ -35,34 +37,36 @@ func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) 
 	started := time.Now()
 	ticker := time.NewTicker(statusInterval)
 	defer ticker.Stop()
-	for writtenState := ""; ; {
+	for writtenState, isRefreshDue := "", false; ; {
 		status := p.Status()
 		// A peer that starts complete first gives a coordinator time to tell it of a correction.
 		if status.IsComplete() && p.config.ExitOnComplete && (p.mesh.IsRegistered() || time.Since(started) >= statusInterval) {
 			stop(errComplete)
 		}
 		if status.State != writtenState {
-			p.writeStatusFile(status)
-			writtenState = status.State
+			p.writeStatusFile(status, replaceStatusFile)
+		} else if isRefreshDue {
+			p.writeStatusFile(status, overwriteStatusFile)
 		}
+		writtenState, isRefreshDue = status.State, false
 		select {
 		case <-p.statusChanged:
 			p.mesh.NotifyChange()
 		case <-ticker.C:
-			writtenState = ""
+			isRefreshDue = true
 		case <-ctx.Done():
-			p.writeStatusFile(markStopped(p.Status()))
+			p.writeStatusFile(markStopped(p.Status()), replaceStatusFile)
 			return
 		}
 	}
 }
 
 // writeStatusFile does not sync, because the file describes a running process.
-func (p *Peer) writeStatusFile(status Status) {
+func (p *Peer) writeStatusFile(status Status, write func(path string, data []byte) error) {
 	path := filepath.Join(p.config.StateDirectory, statusFileName)
 	data, err := json.Marshal(statusFile{statusFileVersion, status})
 	if err == nil {
-		err = replaceStatusFile(path, data)
+		err = write(path, data)
 	}
 	if err != nil {
 		p.config.Logger.Debug("could not write the status file", "error", err)
@@ -75,12 +79,22 @@ func replaceStatusFile(path string, data []byte) error {
 	if os.WriteFile(path+".new", data, 0o600) == nil {
 		return os.Rename(path+".new", path)
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	return overwriteStatusFile(path, data)
+}
+
+// overwriteStatusFile costs a fraction of the CPU time of creating and renaming a
+// file (journal/viewer-cost.md). It pads data with spaces to the file's size, so
+// that one write replaces the whole contents.
+func overwriteStatusFile(path string, data []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
-	return errors.Join(err, file.Truncate(int64(len(data))), file.Close())
+	info, err := file.Stat()
+	if err == nil {
+		_, err = file.Write(append(data, strings.Repeat(" ", max(0, int(info.Size())-len(data)))...))
+	}
+	return errors.Join(err, file.Close())
 }
 
 // ReadStatus returns the status of the peer that uses stateDirectory, from
@@ -89,6 +103,10 @@ func replaceStatusFile(path string, data []byte) error {
 func ReadStatus(stateDirectory string) (Status, error) {
 	path := filepath.Join(stateDirectory, statusFileName)
 	data, err := disk.ReadFile(disk.OS{}, path, maxStatusFileSize)
+	if err == nil && !json.Valid(data) { // The read may have overlapped overwriteStatusFile.
+		time.Sleep(statusRereadDelay)
+		data, err = disk.ReadFile(disk.OS{}, path, maxStatusFileSize)
+	}
 	if err != nil {
 		return Status{}, err
 	}

@@ -10,13 +10,22 @@ import (
 
 func TestStatusIsUpdatedWhenNoFileCanBeCreated(t *testing.T) {
 	p := &Peer{config: Config{StateDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}}
-	p.writeStatusFile(Status{Time: time.Now(), State: "downloading"})
+	p.writeStatusFile(Status{Time: time.Now(), State: "downloading"}, replaceStatusFile)
 	// A directory under the temporary name fails the write, as a full disk does.
 	if err := os.Mkdir(filepath.Join(p.config.StateDirectory, statusFileName+".new"), 0o700); err != nil {
 		t.Fatal(err)
 	}
-	p.writeStatusFile(Status{Time: time.Now(), State: "paused"})
+	p.writeStatusFile(Status{Time: time.Now(), State: "paused"}, replaceStatusFile)
 	if actual, err := ReadStatus(p.config.StateDirectory); err != nil || actual.State != "paused" {
 		t.Errorf("State = %q, %v, expected paused", actual.State, err)
+	}
+}
+
+func TestShorterStatusOverwritesTheWholeFile(t *testing.T) {
+	p := &Peer{config: Config{StateDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}}
+	p.writeStatusFile(Status{Time: time.Now(), State: "paused", Cause: "the disk is full"}, replaceStatusFile)
+	p.writeStatusFile(Status{Time: time.Now(), State: "paused"}, overwriteStatusFile)
+	if actual, err := ReadStatus(p.config.StateDirectory); err != nil || actual.Cause != "" {
+		t.Errorf("Cause = %q, %v, expected none", actual.Cause, err)
 	}
 }
