@@ -68,7 +68,7 @@ func NewLiveParameters(chunkDuration, deadline time.Duration, dataPieceCount int
 		RescueAge:          ramp + margin*3/7,
 		RequestCutoff:      deadline - margin/12,
 		OverdueTimeout:     margin * 2 / 7,
-		StarvationTimeout:  margin * 3 / 7,
+		StarvationTimeout:  margin*3/7 + liveBatchSize*pieceInterval,
 		StallTimeout:       deadline / 3,
 		IdleTimeout:        max(deadline/2, 8*pieceInterval*time.Duration(partnerCount)),
 		RoundInterval:      roundInterval,
@@ -77,7 +77,7 @@ func NewLiveParameters(chunkDuration, deadline time.Duration, dataPieceCount int
 		TargetPartnerCount: partnerCount,
 		MaxPartnerCount:    partnerCount * 3 / 2,
 		MaxPendingCount:    max(dataPieceCount/4, 8),
-		MaxBacklogCount:    min(max(dataPieceCount/20, 3), 8),
+		MaxBacklogCount:    min(max(dataPieceCount/20, liveBatchSize), 8),
 	}
 }
 
@@ -86,8 +86,11 @@ const (
 	initialQuotaShare = 0.05
 	// answerSlackShare is how far beyond its quota a viewer answers proposals.
 	answerSlackShare = 0.1
-	// minQuotaStep keeps both shares useful for a chunk of few pieces.
-	minQuotaStep = 2
+	// minQuota keeps the initial share useful for a chunk of few pieces.
+	minQuota = 2
+	// liveBatchSize is the number of swaps that a viewer proposes to one partner at a
+	// time. They share their messages and ledger syncs (journal/viewer-cost.md).
+	liveBatchSize = 3
 )
 
 // computeQuota returns how many pieces of a chunk a viewer may hold or await.
@@ -96,9 +99,9 @@ func (p *LiveParameters) computeQuota(dataPieceCount int, age time.Duration, isA
 		return dataPieceCount
 	}
 	share := initialQuotaShare + (1-initialQuotaShare)*float64(age)/float64(p.Ramp)
-	quota := max(int(share*float64(dataPieceCount)), minQuotaStep)
+	quota := max(int(share*float64(dataPieceCount)), minQuota)
 	if isAnswering {
-		quota += max(int(answerSlackShare*float64(dataPieceCount)), minQuotaStep)
+		quota += max(int(answerSlackShare*float64(dataPieceCount)), liveBatchSize)
 	}
 	return min(quota, dataPieceCount)
 }

@@ -9,10 +9,6 @@ import (
 	"pollen/internal/bitmap"
 )
 
-// maxLiveOpenCount is the number of pieces requested from one partner at a time.
-// The pair balance lets no more than that be in flight.
-const maxLiveOpenCount = 2
-
 // liveCandidateCount is the number of pieces whose rarity one choice compares.
 const liveCandidateCount = 3
 
@@ -21,7 +17,7 @@ const liveCandidateCount = 3
 // pieces already requested from it.
 func (l *LivePartner) Pick(isAnswering bool, openCount int) (LivePiece, bool) {
 	p := l.picker
-	if !l.hasCapacity(isAnswering, openCount) || !isAnswering && p.isAtQuota(l.newestSequence) {
+	if !l.hasCapacity(isAnswering, openCount) || !isAnswering && !l.hasRequest && !p.isBatchDue(l.newestSequence) {
 		return LivePiece{}, false
 	}
 	holding, claimed := p.chooseChunk(l.received, isAnswering)
@@ -39,7 +35,7 @@ func (l *LivePartner) Pick(isAnswering bool, openCount int) (LivePiece, bool) {
 // proposals are pending would decline each other.
 func (l *LivePartner) hasCapacity(isAnswering bool, openCount int) bool {
 	p := l.picker
-	openLimit, pendingLimit, backlogLimit := maxLiveOpenCount, p.parameters.MaxPendingCount, p.parameters.MaxBacklogCount
+	openLimit, pendingLimit, backlogLimit := liveBatchSize, p.parameters.MaxPendingCount, p.parameters.MaxBacklogCount
 	pendingLimit += int(time.Duration(pendingLimit) * p.latency / p.parameters.OverdueTimeout)
 	if isAnswering {
 		openLimit, pendingLimit, backlogLimit = openLimit+1, 2*pendingLimit, 2*backlogLimit
@@ -51,11 +47,21 @@ func (l *LivePartner) hasCapacity(isAnswering bool, openCount int) bool {
 		p.pendingCount < pendingLimit && p.backlogCount < backlogLimit
 }
 
-// isAtQuota reports whether the viewer knows the chunks up to newestSequence and may
-// propose for none. That is the usual case, and needs no look at a partner's bitmaps.
-func (p *LivePicker) isAtQuota(newestSequence uint64) bool {
-	return p.IsActive() && newestSequence <= p.chunks[0].Sequence &&
-		!slices.ContainsFunc(p.chunks, func(chunk *liveChunk) bool { return chunk.countExpected() < chunk.proposalQuota })
+// isBatchDue reports whether the viewer may start to propose to a partner whose newest
+// chunk is newestSequence. It waits until the quotas leave room for a whole batch,
+// except for the first and the last pieces of a chunk.
+func (p *LivePicker) isBatchDue(newestSequence uint64) bool {
+	if !p.IsActive() || newestSequence > p.chunks[0].Sequence {
+		return true
+	}
+	missingCount := 0
+	for _, chunk := range p.chunks {
+		if chunk.proposalQuota == chunk.DataPieceCount && chunk.countExpected() < chunk.DataPieceCount {
+			return true
+		}
+		missingCount += max(0, chunk.proposalQuota-chunk.countExpected())
+	}
+	return missingCount >= liveBatchSize
 }
 
 // chunkPriority orders the chunks that a partner offers. Ties go to the newest,
@@ -118,7 +124,7 @@ func (p *LivePicker) rankUnknownChunk(holding LiveHolding) (priority chunkPriori
 			}
 		}
 	}
-	if pendingCount >= 2*minQuotaStep {
+	if pendingCount >= 2*minQuota {
 		return priorityUnneeded, nil
 	}
 	return priorityUnderQuota, claimed

@@ -35,6 +35,13 @@ func (a *LiveAnnouncement) findPieces(sequence uint64) *bitmap.Bitmap {
 	return nil
 }
 
+func (a *LiveAnnouncement) countPieces(sequence uint64) int {
+	if pieces := a.findPieces(sequence); pieces != nil {
+		return pieces.Count()
+	}
+	return 0
+}
+
 // LivePartner is a LivePicker's state for one partner.
 type LivePartner struct {
 	picker         *LivePicker
@@ -108,14 +115,13 @@ func (l *LivePartner) ApplyAnnouncement(announcement *LiveAnnouncement) {
 }
 
 // Announce returns the announcement to send now, or nil. One accompanies each
-// request, so that the partner can choose its half. Otherwise one is sent when the
-// holdings of a chunk have doubled: any k of 2k pieces will do, so an older
-// announcement still offers enough.
+// request, so that the partner can choose its half. Any other wakes the partner, so
+// it is sent only with a new offer.
 func (l *LivePartner) Announce() *LiveAnnouncement {
 	p, hasRequest := l.picker, l.hasRequest
 	l.hasRequest = false
 	if l.sent != nil {
-		isDue := hasRequest || p.now-l.sentAt >= p.parameters.AnnounceInterval && p.hasDoubledSince(l.sent)
+		isDue := hasRequest || p.now-l.sentAt >= p.parameters.AnnounceInterval && l.hasNewOffer()
 		if l.sent == p.announcement || !isDue {
 			return nil
 		}
@@ -136,13 +142,14 @@ func (l *LivePartner) markTrusted() {
 	}
 }
 
-func (p *LivePicker) hasDoubledSince(earlier *LiveAnnouncement) bool {
-	for _, chunk := range p.chunks {
-		if pieces := earlier.findPieces(chunk.Sequence); pieces == nil || chunk.held.Count() >= 2*pieces.Count() {
-			return true
-		}
-	}
-	return false
+// hasNewOffer reports whether the holdings of a chunk have doubled since they were
+// announced, and exceed twice the partner's. Any k of 2k pieces will do, so an older
+// announcement offers enough, and the viewer can itself propose to a partner with more.
+func (l *LivePartner) hasNewOffer() bool {
+	return slices.ContainsFunc(l.picker.chunks, func(chunk *liveChunk) bool {
+		heldCount := chunk.held.Count()
+		return heldCount >= 2*l.sent.countPieces(chunk.Sequence) && heldCount > 2*l.received.countPieces(chunk.Sequence)
+	})
 }
 
 func (p *LivePicker) describeHoldings() *LiveAnnouncement {

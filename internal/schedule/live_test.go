@@ -60,6 +60,38 @@ func TestLivePacingLimitsHoldingsByAge(t *testing.T) {
 	}
 }
 
+func TestLiveProposalsWaitForAWholeBatch(t *testing.T) {
+	// The quota is 5 at age zero, and the partner needs any piece of chunk 2.
+	for heldCount, expectedCount := range map[int]int{2: liveBatchSize, 3: 0} {
+		picker := newLiveTestPicker()
+		for index := range heldCount {
+			picker.MarkHeld(newLiveTestChunk(1), index)
+			picker.MarkHeld(newLiveTestChunk(2), index)
+		}
+		partner, proposalCount := addFullLivePartner(picker, 2*liveTestPieceCount, 1), 0
+		partner.recordDelivery()
+		for _, ok := partner.Pick(false, 0); ok; _, ok = partner.Pick(false, proposalCount) {
+			proposalCount++
+		}
+		if proposalCount != expectedCount {
+			t.Errorf("%d pieces held: %d proposals, expected %d", heldCount, proposalCount, expectedCount)
+		}
+	}
+}
+
+func TestLiveHoldingsAreAnnouncedOnlyToAPartnerWithFewer(t *testing.T) {
+	picker := newLiveTestPicker()
+	empty, full := addFullLivePartner(picker, 0), addFullLivePartner(picker, 2*liveTestPieceCount, 1)
+	if empty.Announce() == nil || full.Announce() == nil {
+		t.Fatal("a new partner got no announcement")
+	}
+	picker.MarkHeld(newLiveTestChunk(1), 1)
+	picker.Advance(picker.parameters.AnnounceInterval)
+	if toEmpty, toFull := empty.Announce(), full.Announce(); toEmpty == nil || toFull != nil {
+		t.Errorf("announced %v to the empty partner and %v to the full one, expected only the first", toEmpty, toFull)
+	}
+}
+
 func TestLiveOverduePieceIsRequestedElsewhereThenFromTheOrigin(t *testing.T) {
 	picker := newLiveTestPicker()
 	picker.Advance(picker.parameters.Ramp)
