@@ -176,6 +176,7 @@ func (f *spoolFile) decodeIfPossible() error {
 	chunk, err := decodeChunk(f.header, slices.Collect(maps.Keys(f.offsets)), f.readStoredPiece)
 	if err == nil {
 		f.decoded = chunk
+		clear(f.cache)
 	}
 	return err
 }
