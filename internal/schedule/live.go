@@ -31,7 +31,7 @@ type LiveParameters struct {
 	// StarvationTimeout is how long a viewer under quota goes without a piece before
 	// it asks the origin for one.
 	StarvationTimeout time.Duration
-	// StallTimeout drops a partner that owes a piece or an answer.
+	// StallTimeout is how long a partner may owe a piece or an answer, at least.
 	StallTimeout time.Duration
 	// IdleTimeout replaces a partner that has delivered nothing.
 	IdleTimeout time.Duration
@@ -40,6 +40,9 @@ type LiveParameters struct {
 	RoundInterval time.Duration
 	// RetryInterval is the pause in proposals to a partner that declined one.
 	RetryInterval time.Duration
+	// DialInterval is the least mean time between outbound connections, after a
+	// burst of half of TargetPartnerCount.
+	DialInterval time.Duration
 	// AnnounceInterval is the least time between announcements to one partner that
 	// accompany no request.
 	AnnounceInterval time.Duration
@@ -73,6 +76,7 @@ func NewLiveParameters(chunkDuration, deadline time.Duration, dataPieceCount int
 		IdleTimeout:        max(deadline/2, 8*pieceInterval*time.Duration(partnerCount)),
 		RoundInterval:      roundInterval,
 		RetryInterval:      5 * roundInterval,
+		DialInterval:       8 * pieceInterval,
 		AnnounceInterval:   min(12*pieceInterval, margin/2),
 		TargetPartnerCount: partnerCount,
 		MaxPartnerCount:    partnerCount * 3 / 2,

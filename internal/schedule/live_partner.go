@@ -57,12 +57,23 @@ type LivePartner struct {
 	isRemoved    bool
 }
 
-// CountVacancies returns the number of further partners to connect to.
+// CountVacancies returns the number of further partners to connect to now. The rate is
+// limited, because a handshake costs as much CPU time as several swaps, and other
+// viewers' connections supply half of the partners.
 func (p *LivePicker) CountVacancies() int {
 	if !p.IsActive() {
 		return 0
 	}
-	return max(0, p.parameters.TargetPartnerCount-p.trustedCount)
+	targetCount := p.parameters.TargetPartnerCount
+	recentDialCount := int(max(0, p.dialsRefilledAt-p.now+p.parameters.DialInterval-1) / p.parameters.DialInterval)
+	return max(0, min(targetCount-p.trustedCount, targetCount/2-recentDialCount))
+}
+
+// ComputeStallTimeout grows with the latency of all swaps. If they are all slow, the
+// viewer itself is overloaded, and replacing its partners would add to the load.
+func (p *LivePicker) ComputeStallTimeout() time.Duration {
+	const latencyFactor = 4
+	return min(p.parameters.StallTimeout+latencyFactor*p.latency, p.parameters.Deadline)
 }
 
 // PartnerCount returns the number of partners.
@@ -77,6 +88,7 @@ func (p *LivePicker) AddPartner(isInbound bool) *LivePartner {
 	p.partners = append(p.partners, partner)
 	if !isInbound {
 		partner.markTrusted()
+		p.dialsRefilledAt = max(p.dialsRefilledAt, p.now) + p.parameters.DialInterval
 	}
 	return partner
 }

@@ -37,6 +37,8 @@ type LivePicker struct {
 	// free riders cannot displace the partners that the viewer chooses.
 	trustedCount  int
 	lastRetiredAt time.Duration
+	// dialsRefilledAt is when a whole burst of connections is allowed again.
+	dialsRefilledAt time.Duration
 
 	demand   LiveDemand
 	demandAt time.Duration

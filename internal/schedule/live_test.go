@@ -92,6 +92,21 @@ func TestLiveHoldingsAreAnnouncedOnlyToAPartnerWithFewer(t *testing.T) {
 	}
 }
 
+func TestLiveViewerDialsItsSecondHalfOfPartnersOneAtATime(t *testing.T) {
+	picker := newLiveTestPicker()
+	var actual []int
+	for range 10 {
+		for picker.CountVacancies() > 0 {
+			picker.AddPartner(false)
+		}
+		actual = append(actual, picker.PartnerCount())
+		picker.Advance(picker.now + picker.parameters.DialInterval)
+	}
+	if expected := []int{8, 9, 10, 11, 12, 13, 14, 15, 16, 16}; !slices.Equal(actual, expected) {
+		t.Errorf("partner counts %v, expected %v", actual, expected)
+	}
+}
+
 func TestLiveOverduePieceIsRequestedElsewhereThenFromTheOrigin(t *testing.T) {
 	picker := newLiveTestPicker()
 	picker.Advance(picker.parameters.Ramp)

@@ -91,7 +91,7 @@ func (m market) Plan(time.Time) trade.Plan {
 		PollInterval:   parameters.RoundInterval,
 		RetryInterval:  parameters.RetryInterval,
 		RedialInterval: parameters.OverdueTimeout,
-		StallTimeout:   parameters.StallTimeout,
+		StallTimeout:   s.picker.ComputeStallTimeout(),
 	}
 }
 
