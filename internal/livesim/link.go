@@ -183,7 +183,7 @@ func (l *link) countAwaited() int {
 }
 
 func (l *link) hasEnded() bool {
-	v, timeout := l.owner, l.owner.parameters.StallTimeout
+	v, timeout := l.owner, l.owner.picker.ComputeStallTimeout()
 	isSettled := l.swaps != nil && l.countAwaited() == 0
 	if v.isFreeRider() {
 		return v.now-l.lastProgressAt > freeRiderTimeout
