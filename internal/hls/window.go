@@ -64,10 +64,15 @@ func NewWindow(now func() time.Duration) *Window {
 }
 
 // Add appends a segment, whose number must exceed all earlier ones, and keeps its
-// slices. A gap in the numbers becomes a discontinuity.
-func (w *Window) Add(number uint64, segment Segment, deadline time.Duration) {
+// slices. A gap in the numbers becomes a discontinuity. It returns false, and adds
+// nothing, after the deadline. That check and the addition are atomic for every
+// request, however long the process is descheduled.
+func (w *Window) Add(number uint64, segment Segment, deadline time.Duration) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if w.now() > deadline {
+		return false
+	}
 	entry := windowEntry{Segment: segment, number: number, deadline: deadline}
 	if w.last.number == 0 {
 		// Starting at number keeps the sequence ascending across a restart.
@@ -85,6 +90,7 @@ func (w *Window) Add(number uint64, segment Segment, deadline time.Duration) {
 	w.last.Media = nil
 	close(w.added)
 	w.added = make(chan struct{})
+	return true
 }
 
 // End marks the playlist as complete, until the next Add.

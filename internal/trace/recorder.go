@@ -44,6 +44,14 @@ func Open(directory string) (*Recorder, error) {
 	return &Recorder{started: time.Now(), writer: recordWriter{file: file, size: recordSize}}, nil
 }
 
+// ReadTime returns the Event.Time of an event that happens now.
+func (r *Recorder) ReadTime() int64 {
+	if r == nil {
+		return 0
+	}
+	return r.started.UnixNano() + int64(time.Since(r.started))
+}
+
 // Record appends event. A failure ends the trace and is reported by Close.
 func (r *Recorder) Record(event Event) {
 	if r == nil {
@@ -55,7 +63,7 @@ func (r *Recorder) Record(event Event) {
 		return
 	}
 	if event.Time == 0 {
-		event.Time = r.started.UnixNano() + int64(time.Since(r.started))
+		event.Time = r.ReadTime()
 	}
 	r.err = r.writer.writeEvent(&event)
 }

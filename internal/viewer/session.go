@@ -139,26 +139,35 @@ func (s *session) applyArrival(arrival live.Holding) {
 func (s *session) releaseChunks() {
 	v := s.viewer
 	for _, outcome := range s.playout.Advance(v.config.Now()) {
-		chunk := outcome.Chunk
-		s.hasOutcome, s.hasMissedLast = true, chunk == nil
-		if chunk == nil {
+		s.hasOutcome, s.hasMissedLast = true, outcome.Chunk == nil || !v.playSegment(outcome)
+		if s.hasMissedLast {
 			v.missedCount++
-			v.traceSegment(trace.ChunkMissed, outcome.Segment, 0)
-			continue
+			v.config.Trace.Record(newSegmentEvent(trace.ChunkMissed, outcome.Segment, 0))
 		}
-		v.onTimeCount++
-		v.traceSegment(trace.ChunkPlayed, outcome.Segment, chunk.Epoch)
-		// The copies let the parity pieces be freed.
-		v.window.Add(outcome.Segment, hls.Segment{
-			InitSection:     slices.Clone(chunk.InitSection()),
-			Media:           slices.Clone(chunk.Media()),
-			Duration:        chunk.Duration,
-			IsDiscontinuity: chunk.IsDiscontinuity,
-		}, outcome.Deadline)
 	}
 	if s.isFinished() {
 		v.window.End()
 	}
+}
+
+// playSegment returns false if the deadline has passed since outcome was decided.
+func (v *Viewer) playSegment(outcome live.Outcome) bool {
+	chunk := outcome.Chunk
+	// The copies let the parity pieces be freed.
+	segment := hls.Segment{
+		InitSection:     slices.Clone(chunk.InitSection()),
+		Media:           slices.Clone(chunk.Media()),
+		Duration:        chunk.Duration,
+		IsDiscontinuity: chunk.IsDiscontinuity,
+	}
+	event := newSegmentEvent(trace.ChunkPlayed, outcome.Segment, chunk.Epoch)
+	event.Time = v.config.Trace.ReadTime() // The process may be descheduled after the release.
+	if !v.window.Add(outcome.Segment, segment, outcome.Deadline) {
+		return false
+	}
+	v.onTimeCount++
+	v.config.Trace.Record(event)
+	return true
 }
 
 func (s *session) sendDemand() {
@@ -194,9 +203,9 @@ func (s *session) isUplinkTooSlow() bool {
 	return s.hasMissedLast && capacity > 0 && capacity < s.follower.Stream.RequiredUploadRate()
 }
 
-// traceSegment records the epoch, or zero if it is unknown, as Event.Piece.
-func (v *Viewer) traceSegment(kind trace.Kind, segment, epoch uint64) {
-	v.config.Trace.Record(trace.Event{Kind: kind, Content: uint64(wire.LiveContent), Sequence: segment, Piece: epoch})
+// newSegmentEvent states the epoch, or zero if it is unknown, as Event.Piece.
+func newSegmentEvent(kind trace.Kind, segment, epoch uint64) trace.Event {
+	return trace.Event{Kind: kind, Content: uint64(wire.LiveContent), Sequence: segment, Piece: epoch}
 }
 
 func (v *Viewer) tracePiece(kind trace.Kind, piece wire.PieceID) {
@@ -212,6 +221,6 @@ func (v *Viewer) traceHolding(holding live.Holding) {
 		}
 	}
 	if holding.Chunk != nil && !header.IsPadding() {
-		v.traceSegment(trace.ChunkReady, header.Segment, header.Epoch)
+		v.config.Trace.Record(newSegmentEvent(trace.ChunkReady, header.Segment, header.Epoch))
 	}
 }

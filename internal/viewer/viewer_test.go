@@ -83,6 +83,25 @@ func TestStreamEndsWithoutTheOrigin(t *testing.T) {
 	}
 }
 
+func TestSegmentIsMissedIfTheViewerIsDescheduledWhileReleasingIt(t *testing.T) {
+	v := newTestViewer(t)
+	v.joinStream(t)
+	feed := identitytest.NewServer(t, v.authority, identity.RoleFeed)
+	chunk, err := live.SignChunk(feed, v.stream, live.Header{Epoch: 100, Sequence: 100, Segment: 100}, nil, []byte("media"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	v.session.applyArrival(live.Holding{Header: chunk.Header, Indexes: []int{0}, Chunk: chunk})
+	v.config.Now = func() time.Duration {
+		v.now = v.stream.Deadline + time.Second // Only the window's clock shows this.
+		return 0
+	}
+	v.session.releaseChunks()
+	if status := v.Status(); status.OnTimeCount != 0 || status.MissedCount != 1 {
+		t.Errorf("%d segments on time and %d missed, expected 0 and 1", status.OnTimeCount, status.MissedCount)
+	}
+}
+
 func TestAnnouncementExpiresUnlessRenewed(t *testing.T) {
 	for name, test := range map[string]struct {
 		announcementCount int
