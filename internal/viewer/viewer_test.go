@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pollen/internal/catalog"
+	"pollen/internal/coordinator/coordinatortest"
 	"pollen/internal/hls"
 	"pollen/internal/identity"
 	"pollen/internal/identity/identitytest"
@@ -25,23 +26,13 @@ type testViewer struct {
 	now       time.Duration
 }
 
-func openEndpoint(t *testing.T, self *identity.Identity, address string) *transport.Endpoint {
-	t.Helper()
-	endpoint, err := transport.Listen(transport.Config{Identity: self, Address: address})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = endpoint.Close() })
-	return endpoint
-}
-
 func newTestViewer(t *testing.T) *testViewer {
 	t.Helper()
 	v := &testViewer{authority: identitytest.NewAuthority(t), stream: live.Stream{
 		Epoch: 100, NextSequence: 100, NextSegment: 100, Rate: 4_000, ChunkDuration: 4 * time.Second, Deadline: 12 * time.Second,
 	}}
 	config := Config{
-		Engine: trade.NewEngine(trade.Config{}), Endpoint: openEndpoint(t, identitytest.NewMember(t, v.authority, 1), "127.0.0.1:0"),
+		Engine: trade.NewEngine(trade.Config{}), Endpoint: coordinatortest.Listen(t, identitytest.NewMember(t, v.authority, 1), "127.0.0.1:0"),
 		OnTradingChange: func() {}, Now: func() time.Duration { return v.now }, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}
 	v.Viewer = &Viewer{config: config, window: hls.NewWindow(config.Now), server: &hls.Server{}, playerOpened: make(chan struct{}, 1)}
@@ -156,7 +147,7 @@ func TestViewerDialsTheOriginsInItsOrder(t *testing.T) {
 	}
 	v.config.Catalog = func() *catalog.Catalog { return &catalog.Catalog{Origins: origins} }
 	const runningIndex = 2
-	openEndpoint(t, identitytest.NewServer(t, v.authority, identity.RoleOrigin), schedule.RankOrigins(v.config.Member, origins)[runningIndex].Address)
+	coordinatortest.Listen(t, identitytest.NewServer(t, v.authority, identity.RoleOrigin), schedule.RankOrigins(v.config.Member, origins)[runningIndex].Address)
 	for failureCount := range 3 * len(origins) {
 		if _, err := v.dialOrigin(t.Context(), failureCount); (err == nil) != (failureCount%len(origins) == runningIndex) {
 			t.Errorf("after %d failures: error %v, with only origin %d of the ranking running", failureCount, err, runningIndex)
