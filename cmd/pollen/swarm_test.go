@@ -109,6 +109,26 @@ func TestCorrectionTransfersOnlyTheChange(t *testing.T) {
 	swarm.checkPromises()
 }
 
+// The saved catalog stays behind the store if the disk was full when a correction arrived.
+func TestMemberRestartsWithACatalogOlderThanItsPack(t *testing.T) {
+	t.Parallel()
+	swarm := startTestSwarm(t, 1e6, 1)
+	swarm.completeMembers(swarm.Members)
+	meshPath := filepath.Join(swarm.Members[0].OutputDirectory, ".pollen", "mesh")
+	olderState, err := os.ReadFile(meshPath)
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(filepath.Join(swarm.sourceDirectory, "Programme.txt"), []byte("added"), 0o644))
+	swarm.publishSource()
+	swarm.startMembers(swarm.Members)
+	swarm.waitForVersion(2)
+	swarm.Members[0].Process.Stop()
+
+	requireNoError(t, os.WriteFile(meshPath, olderState, 0o600))
+	swarm.startMembers(swarm.Members)
+	swarm.waitForVersion(2)
+	swarm.checkPromises()
+}
+
 func TestMemberRepairsFilesWithoutInvitation(t *testing.T) {
 	t.Parallel()
 	swarm := startTestSwarm(t, 1e6, 1)

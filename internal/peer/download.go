@@ -12,6 +12,7 @@ import (
 	"pollen/internal/store"
 	"pollen/internal/supply"
 	"pollen/internal/wait"
+	"pollen/internal/wire"
 )
 
 // The time allowed for agreed swaps to finish. An interrupted swap stays in the
@@ -21,8 +22,8 @@ const (
 	finalDrainTimeout    = 2 * time.Minute
 )
 
-// spaceRetryInterval separates the attempts to start on a full disk.
-const spaceRetryInterval = time.Second
+// openRetryInterval separates the attempts to start, as on a full disk.
+const openRetryInterval = time.Second
 
 func (p *Peer) setCatalog(next *catalog.Catalog) {
 	p.mutex.Lock()
@@ -49,22 +50,26 @@ func (p *Peer) followCatalog(ctx context.Context) error {
 		if current == nil {
 			return err
 		}
-		if err := p.downloadVersion(ctx, current); errors.Is(err, store.ErrNoSpace) {
-			p.setSpaceError(err)
-			wait.Sleep(ctx, spaceRetryInterval)
-		} else if err != nil {
+		switch err := p.downloadVersion(ctx, current); {
+		case errors.Is(err, store.ErrNoSpace):
+			p.setOpenError(err, wire.StallDiskFull)
+			wait.Sleep(ctx, openRetryInterval)
+		case errors.Is(err, store.ErrOutdatedHeader): // An earlier process could not save its catalog.
+			p.setOpenError(err, wire.StallStorageUnavailable)
+			wait.Sleep(ctx, openRetryInterval)
+		case err != nil:
 			return err
 		}
 	}
 }
 
-func (p *Peer) setSpaceError(err error) {
+func (p *Peer) setOpenError(err error, stall wire.StallCause) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.spaceError == nil {
+	if p.openStatus == nil {
 		p.statusChanged.Notify()
 	}
-	p.download, p.spaceError = nil, err
+	p.download, p.openStatus = nil, &pack.Status{State: wire.StatePaused, Stall: stall, StorageError: err}
 }
 
 // awaitCatalog returns the current catalog once it satisfies condition. It
@@ -139,7 +144,7 @@ func (p *Peer) setDownload(source *catalog.Catalog, download *pack.Download) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if source.PackVersion() == p.catalog.PackVersion() {
-		p.download, p.spaceError = download, nil
+		p.download, p.openStatus = download, nil
 		download.SetPaused(p.paused)
 	}
 }

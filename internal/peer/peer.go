@@ -77,7 +77,7 @@ type Peer struct {
 	mutex      sync.Mutex
 	catalog    *catalog.Catalog
 	download   *pack.Download // of catalog.Manifest, or nil
-	spaceError error          // why download is nil, if the disk is full
+	openStatus *pack.Status   // why download is nil, if opening it failed
 	paused     bool
 	conns      map[*partnerConn]struct{}
 }
@@ -105,7 +105,7 @@ func NewWithRetry(ctx context.Context, config Config) (*Peer, error) {
 	if errors.Is(err, store.ErrNoSpace) && config.Logger != nil {
 		config.Logger.Warn("paused", "cause", err)
 	}
-	for errors.Is(err, store.ErrNoSpace) && wait.Sleep(ctx, spaceRetryInterval) {
+	for errors.Is(err, store.ErrNoSpace) && wait.Sleep(ctx, openRetryInterval) {
 		p, err = New(config)
 	}
 	return p, err

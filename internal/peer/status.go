@@ -109,13 +109,13 @@ func (p *Peer) Status() Status {
 // version of the pack.
 func (p *Peer) readProgress() (*catalog.Catalog, pack.Status) {
 	p.mutex.Lock()
-	current, download, spaceError := p.catalog, p.download, p.spaceError
+	current, download, openStatus := p.catalog, p.download, p.openStatus
 	p.mutex.Unlock()
 	switch {
 	case download != nil:
 		return current, download.Status()
-	case spaceError != nil:
-		return current, pack.Status{State: wire.StatePaused, Stall: wire.StallDiskFull, StorageError: spaceError}
+	case openStatus != nil:
+		return current, *openStatus
 	default:
 		return current, pack.Status{State: wire.StateStarting}
 	}

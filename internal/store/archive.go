@@ -16,6 +16,10 @@ const (
 	minArchiveLimit   = 4 << 20
 )
 
+// ErrOutdatedHeader is the error of OpenArchives for a header that is older than the
+// stored version. Nothing is deleted in that case.
+var ErrOutdatedHeader = errors.New("a newer catalog is required")
+
 // OpenSwaps returns the pieces of a version that partners may still claim, and
 // whether any swap of that version is unsettled.
 type OpenSwaps func(header manifest.Header) (owedPieces []int, hasOpenSwaps bool)
@@ -78,7 +82,11 @@ func (s *Store) archiveNewestVersion(location location, openSwaps OpenSwaps) err
 	if len(versions) == 0 {
 		return err
 	}
-	if s.version = versions[len(versions)-1]; s.version.header.Version >= s.config.Header.Version {
+	switch s.version = versions[len(versions)-1]; {
+	case s.version.header.Version > s.config.Header.Version:
+		return fmt.Errorf("%s holds version %d of the pack, but the catalog names version %d: %w",
+			location.stateDirectory, s.version.header.Version, s.config.Header.Version, ErrOutdatedHeader)
+	case s.version.header.Version == s.config.Header.Version:
 		return nil
 	}
 	owedPieces, hasOpenSwaps := openSwaps(s.version.header)
