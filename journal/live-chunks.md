@@ -41,3 +41,17 @@ The first spool kept exactly the pieces that the ledger listed as owed. A real r
 124 kills still ended 12 sessions with "piece is not held". A viewer had been killed after its request
 and before the answer. Its ledger could not name the piece, so it pruned it, and learned of the swap on
 reconnecting. The spool now keeps the chunks around each unanswered request. The same run then had none.
+
+## When is a stream no longer on air?
+
+A killed feed cannot announce the end. An origin could sign that in its place at no periodic cost, but not if both lose
+power together. So the announcement expires unless renewed. Each renewal goes to every member, by estimate 40 MB for
+120,000, which is why the interval is four minutes and not the 30 s at which the feed repeats it to the coordinators.
+An expiry by the wall clock alone would hide the stream from a device whose clock is ahead.
+
+## Can viewers keep a saturated origin busy with handshakes?
+
+They could. A viewer allowed 30 s for the first reply to a probe and 6 s for later ones, and repeated a slow sample at once.
+With replies delayed by 10 s, a test of `Follower` dropped the connection after 18 s, and each new one costs the origin
+a handshake. The timeout now follows the previous reply. The viewer also gave up a handshake after 15 s, before the
+transport's 20 s. This was not measured on a real crowd.
