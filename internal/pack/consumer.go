@@ -43,8 +43,8 @@ func (c consumer) CloneHeld() *bitmap.Bitmap {
 func (c consumer) RarestMissing(pieceCount int) []int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	// Until its file table is whole, a correction does not know which pieces it
-	// already has.
+	// Until its file table is whole, a correction or an import does not know which
+	// pieces it already has.
 	var tablePieces []int
 	for piece := range c.picker.Held().Missing() {
 		if piece >= c.config.Header.TablePieceCount() {
@@ -52,7 +52,7 @@ func (c consumer) RarestMissing(pieceCount int) []int {
 		}
 		tablePieces = append(tablePieces, piece)
 	}
-	if len(tablePieces) == 0 || c.config.Header.Version == 1 {
+	if len(tablePieces) == 0 || c.config.Header.Version == 1 && !c.store.MayReuseFiles() {
 		return c.picker.RarestMissing(pieceCount)
 	}
 	tablePieces = slices.DeleteFunc(tablePieces, c.picker.IsReserved)

@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -128,6 +129,20 @@ func TestCorrectionAsksTheOriginForItsTableFirst(t *testing.T) {
 	download.config.Header.Version = 2
 	if actual := download.Consumer().RarestMissing(8); !slices.Equal(actual, []int{0}) {
 		t.Errorf("actual candidates %v, expected only the table piece", actual)
+	}
+}
+
+func TestMemberWithExistingFilesAsksTheOriginForItsTableFirst(t *testing.T) {
+	config := openDownload(t, buildSource(t)).config
+	config.StateDirectory = t.TempDir()
+	writeErr := os.WriteFile(filepath.Join(config.OutputDirectory, "existing"), nil, 0o600)
+	download, err := Open(config)
+	if err := errors.Join(writeErr, err); err != nil {
+		t.Fatal(err)
+	}
+	actual := download.Consumer().RarestMissing(8)
+	if err := download.Close(); err != nil || !slices.Equal(actual, []int{0}) {
+		t.Errorf("actual candidates %v and error %v, expected only the table piece", actual, err)
 	}
 }
 

@@ -22,6 +22,11 @@ func (s *Store) loadInitialState() (err error) {
 	if err := location.syncParents(s.version.directory, location.stateDirectory, location.outputDirectory); err != nil {
 		return err
 	}
+	reusableBytes, err := s.estimateReusableSpace()
+	if err != nil {
+		return err
+	}
+	s.mayReuseFiles = reusableBytes > 0
 	storage, held, err := s.loadStorage()
 	if err != nil {
 		return err

@@ -86,6 +86,8 @@ type Store struct {
 	version *version
 	wakeup  wait.Signal
 
+	mayReuseFiles bool // set by Open
+
 	// ioMutex is held shared during piece I/O, and exclusively to rename files or
 	// to set the two fields below. It is taken before mutex.
 	ioMutex sync.RWMutex
@@ -132,6 +134,10 @@ func (s *Store) SetCommitInterval(interval time.Duration) {
 		s.wakeup.Notify()
 	}
 }
+
+// MayReuseFiles reports whether Open found an older version or an output directory
+// that is not empty.
+func (s *Store) MayReuseFiles() bool { return s.mayReuseFiles }
 
 // Held returns a copy of the set of held pieces.
 func (s *Store) Held() *bitmap.Bitmap {

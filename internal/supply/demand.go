@@ -46,10 +46,13 @@ func (l *link) chooseCandidates() []int {
 	if !l.isStalled.Load() {
 		return candidates
 	}
+	lacksTable := false // Without it, the member may not know which pieces it has.
 	for piece := range l.Consumer.CloneHeld().Missing() {
-		if len(candidates) >= candidateCount {
+		isTablePiece := piece < l.header.TablePieceCount()
+		if len(candidates) >= candidateCount || lacksTable && !isTablePiece {
 			break
 		}
+		lacksTable = isTablePiece
 		if !slices.Contains(candidates, piece) {
 			candidates = append(candidates, piece)
 		}
