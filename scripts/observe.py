@@ -23,11 +23,16 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from datetime import datetime
 from http.client import HTTPException
+from itertools import pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
 
-RESTORED, OPENED, HELD, WITHDRAWN, BLOCK_SENT, BLOCK_RECEIVED = 2, 3, 4, 5, 9, 10
-STARTED, PUBLISHED, MISSED = 1, 15, 18
+STARTED, RESTORED, OPENED, HELD, WITHDRAWN, COMPLETE, REQUESTED, AGREED, BLOCK_SENT, BLOCK_RECEIVED, RECEIVED, GRANTED = range(1, 13)
+PUBLISHED, PLAYED, MISSED = 15, 17, 18
+# Polls ignore errors, so a run fails unless it has evaluated these checks.
+COMMON_CHECKS = ["budget", "pair bound", "sent half is agreed and requested"]
+PACK_CHECKS = ["named file is whole", "complete is true", "restart keeps pieces"]
+LIVE_CHECKS = ["segment is listed by its deadline", "outcome is of the next segment"]
 FIRST_ORIGIN_PORT = 0x2000
 PAIR_BOUND = 2
 WRAPPER = """#!/bin/sh
@@ -57,9 +62,23 @@ def read_events(directory: Path) -> Iterator[Event]:
             yield Event(*fields)
 
 
-def fetch_url(url: str) -> bytes:
-    with HTTP_CLIENT.open(url, timeout=2) as response:
+def read_deadlines(feed_directory: Path) -> dict[int, float]:
+    return {event.sequence: event.nanoseconds / 1e9 + event.length / 1e3 for event in read_events(feed_directory) if event.kind == PUBLISHED}
+
+
+def fetch_url(url: str, timeout: float = 2) -> bytes:
+    with HTTP_CLIENT.open(url, timeout=timeout) as response:
         return bytes(response.read())
+
+
+def fetch_playlist(player_url: str) -> str:
+    """Returns an empty string if a running viewer lists no segment, in which case it does not respond."""
+    fetch_url(player_url + "status.json")  # This fails for a paused viewer.
+    try:
+        return fetch_url(player_url + "live.m3u8", timeout=0.5).decode()
+    except TimeoutError:
+        fetch_url(player_url + "status.json", timeout=0.1)
+        return ""
 
 
 class Result:
@@ -79,6 +98,34 @@ class Result:
 
     def record_maximum(self, name: str, value: float) -> None:
         self.maxima[name] = max(self.maxima[name], round(value, 3))
+
+    def print_summary(self, required_checks: list[str]) -> int:
+        """Returns the exit code."""
+        self.violations.update(f"{name}: never evaluated" for name in COMMON_CHECKS + required_checks if not self.counts[name])
+        print(json.dumps({"checks": self.counts, "maxima": self.maxima, "violations": sorted(self.violations)}))
+        return int(bool(self.violations))
+
+
+class Poller:
+    """Calls each function periodically in its own thread."""
+
+    def __init__(self) -> None:
+        self.stopped = threading.Event()
+        self.threads: list[threading.Thread] = []
+
+    def start_polling(self, poll: Callable[[], None], interval: float) -> None:
+        def run_loop() -> None:
+            while not self.stopped.wait(interval):
+                with suppress(OSError, ValueError, KeyError, HTTPException, subprocess.CalledProcessError):  # The node is down or damaged.
+                    poll()
+
+        self.threads.append(threading.Thread(target=run_loop))
+        self.threads[-1].start()
+
+    def stop_polling(self) -> None:
+        self.stopped.set()
+        for thread in self.threads:
+            thread.join()
 
 
 class Member:
@@ -111,7 +158,7 @@ class Member:
 
     def poll_player(self) -> None:
         url, request_time = (self.disk / "state/player.url").read_text(), time.time()
-        playlist = fetch_url(url + "live.m3u8").decode()
+        playlist = fetch_playlist(url)
         entries = re.findall(r"(DISCONTINUITY\n)?#EXTINF.*\nsegments/(\d+)", playlist)
         numbers = [int(number) for _, number in entries]
         self.playlists.append((request_time, numbers))
@@ -149,7 +196,47 @@ class Member:
                 self.result.record_maximum("pair balance", balance)
                 self.result.record_check("pair bound", balance <= PAIR_BOUND, f"{event.partner} gave {self.number} {balance} pieces")
 
+    def check_trade_rule(self, traces: dict[int, list[Event]]) -> None:
+        """Checks this member's swaps; a partner's request is required only if traces has that partner."""
+        requests = {
+            (number, event.sequence, event.piece)
+            for number, events in traces.items()
+            for event in events
+            if event.kind == REQUESTED and event.partner == self.number
+        }
+        held: set[tuple[int, int]] = set()
+        agreed: set[tuple[int, int, int]] = set()
+        for event in traces[self.number]:
+            half = (event.partner, event.sequence, event.piece)
+            if event.kind == STARTED:
+                held.clear()
+            elif event.kind in (RESTORED, HELD, WITHDRAWN):
+                update = held.difference_update if event.kind == WITHDRAWN else held.update
+                update((event.content, event.piece + index) for index in range(max(event.length, 1)))
+            elif event.kind == REQUESTED:
+                self.result.record_check("requested piece is missing", (event.content, event.piece) not in held, f"member {self.number}: {half}")
+            elif event.kind == AGREED:
+                agreed.add(half)
+            elif event.kind == BLOCK_SENT and event.offset == 0:
+                is_swapped = half in agreed and (half in requests or event.partner not in traces)
+                self.result.record_check("sent half is agreed and requested", is_swapped, f"member {self.number}: {half}")
+
+    def check_outcomes(self, events: list[Event], deadlines: dict[int, float]) -> None:
+        """Checks that each process plays or reports every published segment, in order and in time."""
+        successors, previous = dict(pairwise(sorted(deadlines))), None
+        for event in events:
+            if event.kind == STARTED:
+                previous = None
+            elif event.kind in (PLAYED, MISSED):
+                is_next = previous is None or successors.get(previous) == event.sequence
+                self.result.record_check("outcome is of the next segment", is_next, f"member {self.number}: {previous}, {event.sequence}")
+                previous = event.sequence
+            if event.kind == PLAYED:
+                delay = event.nanoseconds / 1e9 - deadlines[event.sequence]
+                self.result.record_check("segment is released by its deadline", delay <= 0, f"member {self.number}: {delay:.3f} s late")
+
     def check_playback(self, events: list[Event], deadlines: dict[int, float], hashes: dict[int, bytes]) -> None:
+        self.check_outcomes(events, deadlines)
         missed = {event.sequence for event in events if event.kind == MISSED}
         for number, digest in self.segment_hashes.items():
             details = f"member {self.number}, segment {number}"
@@ -183,17 +270,19 @@ def check_records(records: Path, members: list[Member], samples: list[CounterSam
     run = json.loads((records / "run.json").read_text())
     faults = {member["id"]: member.get("disk_faults", []) for member in run["members"]}
     givers = {number for number, entries in faults.items() if all(entry["kind"] != "wiped" for entry in entries)}
-    deadlines = {e.sequence: e.nanoseconds / 1e9 + e.length / 1e3 for e in read_events(records / "feed") if e.kind == PUBLISHED}
+    deadlines = read_deadlines(records / "feed")
     hashes: dict[int, bytes] = {}
     end_time = datetime.fromisoformat(run["deadline"]).timestamp()  # The lab then deletes the disks.
+    traces = {int(path.name): list(read_events(path)) for path in (records / "members").iterdir()}
     for member in members:
-        events = list(read_events(records / "members" / str(member.number)))
+        events = traces.get(member.number, [])
         member.check_partners(events, givers)
         if member.number in faults:  # Only honest members are listed.
             times = (datetime.fromisoformat(entry["time"]).timestamp() for entry in faults[member.number])
             first_fault_time = min(times, default=float("inf"))
             member.check_files(min(first_fault_time, end_time))
             member.check_restarts(events, first_fault_time)
+            member.check_trade_rule({number: traces.get(number, []) for number in faults})
             member.check_playback(events, deadlines, hashes)
     for index, origin in enumerate(sorted(run["origins"], key=lambda origin: origin["name"])):
         check_budget(origin, FIRST_ORIGIN_PORT + index, samples, result)
@@ -201,37 +290,25 @@ def check_records(records: Path, members: list[Member], samples: list[CounterSam
 
 def observe_run(work_directory: Path) -> int:
     """Polls every member until standard input closes, then checks the records."""
-    result, stopped = Result(), threading.Event()
+    result, poller = Result(), Poller()
     members: dict[Path, Member] = {}
     samples: list[CounterSample] = []
-    threads: list[threading.Thread] = []
-
-    def start_polling(poll: Callable[[], None], interval: float) -> None:
-        def run_loop() -> None:
-            while not stopped.wait(interval):
-                with suppress(OSError, ValueError, KeyError, HTTPException):  # The node is down or damaged.
-                    poll()
-
-        threads.append(threading.Thread(target=run_loop))
-        threads[-1].start()
 
     def find_members() -> None:
         for disk in {path.parents[1] for path in work_directory.glob("data/*/member*/state/status.json")} - set(members):
             if re.fullmatch(r"member\W\d+", disk.name):
                 members[disk] = Member(disk, work_directory / "records", result)
-                start_polling(members[disk].poll_files, 1)
+                poller.start_polling(members[disk].poll_files, 1)
                 if (work_directory / "records/feed").exists():
-                    start_polling(members[disk].poll_player, 0.25)
+                    poller.start_polling(members[disk].poll_player, 0.25)
 
-    start_polling(find_members, 1)
-    start_polling(lambda: samples.append(read_counters()), 0.1)
+    poller.start_polling(find_members, 1)
+    poller.start_polling(lambda: samples.append(read_counters()), 0.1)
     sys.stdin.read()
-    stopped.set()
-    for thread in threads:
-        thread.join()
+    poller.stop_polling()
     check_records(work_directory / "records", list(members.values()), samples, result)
-    print(json.dumps({"checks": result.counts, "maxima": result.maxima, "violations": sorted(result.violations)}))
-    return int(bool(result.violations))
+    has_pack, has_stream = (any(work_directory.glob(f"records/{name}/*")) for name in ("source", "feed"))
+    return result.print_summary(PACK_CHECKS * has_pack + LIVE_CHECKS * has_stream)
 
 
 def run_lab(binary_directory: Path, work_directory: Path, lab_arguments: list[str]) -> int:
