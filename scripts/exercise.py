@@ -34,6 +34,9 @@ SERVER_GROUP = 777
 MEMBERS, VIEWERS = range(1, 25), range(1, 11)
 STATE_LOSERS, SMALL_DISKS = (11, 12), (10, 13, 14)
 FULL_COPY, PARTIAL_COPY, CONFLICTING, REVOKED = 21, 22, 23, 24
+# These members have files that a correction can outdate before their import. Pollen
+# takes such a file for its user's: it keeps it, and pauses if the name is in the pack.
+IMPORTERS = (*STATE_LOSERS, PARTIAL_COPY)
 OWN_NAME, CONFLICT_NAME = "directory1/own.txt", "constant"
 
 
@@ -43,8 +46,7 @@ def hash_tree(directory: Path) -> dict[Path, bytes]:
 
 
 def matches_version(number: int, files: dict[Path, bytes], version: dict[Path, bytes]) -> bool:
-    # Without its state, a member takes the files of an older version for its user's, and keeps them.
-    return version.items() <= files.items() if number in STATE_LOSERS else version == files
+    return version.items() <= files.items() if number in IMPORTERS else version == files
 
 
 def get_output(number: int) -> Path:
@@ -245,7 +247,7 @@ class Swarm:
         later_status = self.read_status(number)
         if status["state"] == later_status["state"] == "complete" and status["version"] == later_status["version"]:
             self.result.record_check("complete is true", matches_version(number, files, self.versions[status["version"] - 1]), f"member {number}")
-        if number in STATE_LOSERS and (conflict := re.search(r'"(.+)" already exists', later_status.get("cause", ""))):
+        if number in IMPORTERS and (conflict := re.search(r'"(.+)" already exists', later_status.get("cause", ""))):
             Path(conflict[1]).rename(f"member{number}/conflict{time.time_ns()}")
 
     def is_complete(self, number: int) -> bool:
