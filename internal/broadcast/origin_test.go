@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/coordinator/coordinatortest"
 	"pollen/internal/identity"
 	"pollen/internal/identity/identitytest"
 	"pollen/internal/live"
@@ -45,4 +46,22 @@ func TestOriginClosesInvalidSessionsAndKeepsStreaming(t *testing.T) {
 		}
 	}
 	s.checkRecordings(pattern, v)
+}
+
+func TestOriginStatesTheEndOfThePreviousEpoch(t *testing.T) {
+	s := startSwarm(t)
+	v := s.startViewer()
+	for _, expectedCount := range []int{2, 4} {
+		stopFeed := s.startFeed(newTestPattern(2))
+		s.waitUntil("both segments have played", func() bool { return v.Status().Live.OnTimeCount == expectedCount })
+		stopFeed()
+	}
+	member := identitytest.NewMember(t, requireValue(s.directory.LoadAuthority()), requireValue(s.directory.AddMembers(1))[0])
+	conn := requireValue(coordinatortest.Listen(t, member, "127.0.0.1:0").Dial(t.Context(), s.directory.Catalog().Origins[0].Address))
+	if err := conn.Send(&wire.LiveProbe{}); err != nil {
+		t.Fatal(err)
+	}
+	if reply, ok := requireValue(conn.Receive()).(*wire.LiveStatus); !ok || reply.PreviousNextSegment != reply.PreviousEpoch+2 {
+		t.Errorf("actual reply %+v, expected a previous epoch of 2 segments", reply)
+	}
 }

@@ -57,7 +57,7 @@ func (s *Seeder) handleFeedStatus(feed *session, status *wire.LiveStatus, isFirs
 	}
 	stream := s.follower.Stream
 	if stream.Epoch != previous.Epoch {
-		s.policy, s.chunks = newPolicy(stream.Parameters()), nil
+		s.policy, s.chunks, s.previous = newPolicy(stream.Parameters()), nil, previous
 	}
 	if stream.Epoch != previous.Epoch || stream.IsEnded != previous.IsEnded {
 		s.notifyViewers()

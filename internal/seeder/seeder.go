@@ -58,6 +58,7 @@ type Seeder struct {
 	mutex    sync.Mutex
 	feed     *session
 	follower live.Follower
+	previous live.Stream // as of its replacement by follower.Stream
 	policy   *schedule.LiveSeeder
 	chunks   []*live.Chunk // unexpired, oldest first
 	viewers  map[identity.MemberID]*session

@@ -76,7 +76,7 @@ func (s *Seeder) handleViewerMessage(member identity.MemberID, viewer *session, 
 // answerProbe also admits the viewer to the current epoch, whose clock it will then
 // have before any piece. Like handleDemand, it requires s.mutex.
 func (s *Seeder) answerProbe(member identity.MemberID, viewer *session) {
-	status := &wire.LiveStatus{IsReply: true}
+	status := &wire.LiveStatus{IsReply: true, PreviousEpoch: s.previous.Epoch, PreviousNextSegment: s.previous.NextSegment}
 	if stream := s.follower.Stream; stream.Epoch != 0 {
 		status.Stream, status.Time = stream.Encode(), s.follower.Clock.ToStreamTime(live.ReadLocalTime())
 		s.policy.AddViewer(member)

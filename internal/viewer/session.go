@@ -71,6 +71,9 @@ func (s *session) handleStatus(now time.Duration, status *wire.LiveStatus) (bool
 	}
 	stream := s.follower.Stream
 	if stream.Epoch != previousEpoch {
+		if previousEpoch != 0 && status.PreviousEpoch == previousEpoch {
+			s.playout.Expect(min(status.PreviousNextSegment, stream.Epoch), now+stream.Deadline)
+		}
 		// Older chunks are too far along for a newcomer to catch up.
 		s.picker.Join(stream.Parameters(), max(stream.Epoch, stream.NextSequence-1))
 		s.playout.Join(stream)

@@ -74,6 +74,23 @@ func TestStreamEndsWithoutTheOrigin(t *testing.T) {
 	}
 }
 
+func TestUnseenSegmentsOfAKilledFeedAreMissed(t *testing.T) {
+	for previousEpoch, expected := range map[uint64]int{100: 3, 102: 0} {
+		v := newTestViewer(t)
+		v.joinStream(t)
+		v.session.setOutbox(nil)
+		v.stream.Epoch, v.stream.NextSequence, v.stream.NextSegment = 200, 200, 200
+		reply := &wire.LiveStatus{Stream: v.stream.Encode(), IsReply: true, PreviousEpoch: previousEpoch, PreviousNextSegment: 103}
+		if _, err := v.session.handleStatus(v.now, reply); err != nil {
+			t.Fatal(err)
+		}
+		v.now += 2 * v.stream.Deadline
+		if v.session.runRound(v.now); v.Status().MissedCount != expected {
+			t.Errorf("previous epoch %d: %d segments missed, expected %d", previousEpoch, v.Status().MissedCount, expected)
+		}
+	}
+}
+
 func TestSegmentIsMissedIfTheViewerIsDescheduledWhileReleasingIt(t *testing.T) {
 	v := newTestViewer(t)
 	v.joinStream(t)

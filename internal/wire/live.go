@@ -50,6 +50,10 @@ type LiveStatus struct {
 	IsReply bool `cbor:"2,keyasint,omitempty"`
 	// Time is an upper bound on the stream clock.
 	Time time.Duration `cbor:"3,keyasint,omitempty"`
+	// After a restart of the feed, an origin's reply states where the previous epoch
+	// ended, so that a viewer can report the segments of which it saw nothing.
+	PreviousEpoch       uint64 `cbor:"4,keyasint,omitempty"`
+	PreviousNextSegment uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 // Type implements Message.
