@@ -23,12 +23,12 @@ func visitChunks[T any](items []T, visit func(chunk []T)) {
 			visit(items[start:min(start+chunkSize, len(items))])
 		}
 	}
-	var helpers sync.WaitGroup
+	var workers sync.WaitGroup
 	for range min(runtime.GOMAXPROCS(0), len(items)/chunkSize) - 1 {
-		helpers.Go(visitRemaining)
+		workers.Go(visitRemaining)
 	}
 	visitRemaining()
-	helpers.Wait()
+	workers.Wait()
 }
 
 // visitActive calls visit for every active member, in parallel. visit may write only the member's
