@@ -275,7 +275,7 @@ class Swarm:
         traces = {number: read_trace(number) for number in MEMBERS}
         for number, member in self.members.items():
             member.number = number
-            member.check_partners(traces[number], set(MEMBERS) - set(STATE_LOSERS))
+            member.check_partners(traces[number], {giver: traces[giver] for giver in MEMBERS if giver not in STATE_LOSERS})
             member.check_trade_rule(traces)
             member.check_playback(traces[number], deadlines, hashes)
             if number not in STATE_LOSERS:

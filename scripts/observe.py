@@ -186,15 +186,17 @@ class Member:
                 is_kept = event.kind == OPENED and held[event.content] == earlier[event.content]
                 self.result.record_check("restart keeps pieces", is_kept, f"member {self.number}")
 
-    def check_partners(self, events: list[Event], givers: set[int]) -> None:
-        """Checks each giver's balance from the taker's trace, which the Go audit does not use."""
-        halves: dict[tuple[int, int], set[tuple[int, int, int]]] = defaultdict(set)
-        for event in events:
-            if event.kind in (BLOCK_SENT, BLOCK_RECEIVED) and event.offset == 0 and event.partner in givers:
-                halves[event.partner, event.kind].add((event.content, event.sequence, event.piece))
-                balance = len(halves[event.partner, BLOCK_RECEIVED]) - len(halves[event.partner, BLOCK_SENT])
+    def check_partners(self, events: list[Event], giver_traces: dict[int, list[Event]]) -> None:
+        """Checks each giver's balance from what the two sides received; the Go audit uses the giver's trace alone."""
+        for giver in {event.partner for event in events if event.kind == BLOCK_RECEIVED} & set(giver_traces):
+            gifts = [event for event in events if event.kind == BLOCK_RECEIVED and event.offset == 0 and event.partner == giver]
+            repayments = [event for event in giver_traces[giver] if event.kind == RECEIVED and event.partner == self.number]
+            halves: dict[int, set[tuple[int, int, int]]] = defaultdict(set)
+            for event in sorted(gifts + repayments):
+                halves[event.kind].add((event.content, event.sequence, event.piece))
+                balance = len(halves[BLOCK_RECEIVED]) - len(halves[RECEIVED])
                 self.result.record_maximum("pair balance", balance)
-                self.result.record_check("pair bound", balance <= PAIR_BOUND, f"{event.partner} gave {self.number} {balance} pieces")
+                self.result.record_check("pair bound", balance <= PAIR_BOUND, f"{giver} gave {self.number} {balance} pieces")
 
     def check_trade_rule(self, traces: dict[int, list[Event]]) -> None:
         """Checks this member's swaps; a partner's request is required only if traces has that partner."""
@@ -276,8 +278,8 @@ def check_records(records: Path, members: list[Member], samples: list[CounterSam
     traces = {int(path.name): list(read_events(path)) for path in (records / "members").iterdir()}
     for member in members:
         events = traces.get(member.number, [])
-        member.check_partners(events, givers)
-        if member.number in faults:  # Only honest members are listed.
+        member.check_partners(events, {giver: traces.get(giver, []) for giver in givers})
+        if member.number in faults:  # The number is unknown if no status was read.
             times = (datetime.fromisoformat(entry["time"]).timestamp() for entry in faults[member.number])
             first_fault_time = min(times, default=float("inf"))
             member.check_files(min(first_fault_time, end_time))
