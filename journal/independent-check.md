@@ -1,46 +1,103 @@
 # Independent check
 
-This is a model's review: the reviewer was a language model that had written none of the product. No person has audited
+This is a model's review: each reviewer was a language model that had written none of the product. No person has audited
 the code.
 
 ## Method
 
-The reviewer listed what the README and `docs/` promise, read `swap`, `trade`, `ledger`, `store`, `budget`, the live
-release path, revocation and the guards of the three web pages, and ran real processes on one overloaded 32-core machine.
+There were two checks, by different model instances. Each listed what the README and `docs/` promise, read the code, and
+recorded what real processes sent and received under faults. The second read every change to the storage, trading, origin
+and live packages since commit 3e64928. It ran on 10 cores of an AMD EPYC machine, up to five swarms at once.
 
 ```sh
-scripts/observe.py bin /tmp/check scenarios/check-crashes.toml --seed 7101   # or check-live, check-rollback, check-disks
+scripts/observe.py bin /tmp/check scenarios/check-crashes.toml --seed 9301   # or any other scenario
+scripts/exercise.py bin/pollen /tmp/exercise 9301 [OLDER_POLLEN]
 ```
 
-`observe.py` shares no code with the product or the audit. During a lab run it compares every visible output file with the
-source, polls each status file and HLS endpoint, and reads the kernel's counters. Afterwards it computes each giver's
-balance from the *taker's* trace. It takes the fault times and the budget's window from the lab. Its checks of balances,
-restarts, deadlines, segment bytes and the budget were each shown to fail on falsified input.
+Neither script shares code with the product or the audit. During a lab run, `observe.py` compares every visible output
+file with the source, polls each status file and HLS endpoint, and reads the kernel's counters. Afterwards it computes
+each pair's balance from what the two sides *received*, by their traces. It takes the fault times and the budget's window
+from the lab.
 
-A second, throwaway script ran `pollen serve` with 16 members and a stream in a network namespace. It published four
-corrections (edits, swapped names, a file replaced by a directory), revoked a viewer, killed members about 70 times and
-the server once, counted the server's packets with nftables, and sent requests with a missing token or a foreign `Host`.
+`exercise.py` runs `pollen serve`, a broadcast and 24 members without the lab. It publishes four corrections, revokes a
+member, and kills the server, the broadcaster and, 86 times, a member. Of those kills, 20 also damage one copy of the
+ledger, 12 delete the live spool and 4 delete the state directory. Three disks fill up, two members start with a copy of
+the files, and one has its own file under a name of the pack.
+
+A deliberately broken build failed the checks of the pair bound, the budget, late segments, unreported segments and
+members' own files. The checks of the trade rule failed on falsified traces.
 
 ## Promises
 
-These are the results of the repeat on commit 2c229af: the four scenarios with seed 8201, `check-crashes` with seed 8202,
-60% behind NAT and 0.72 crashes per member, and the second script. Each run had 16 to 40 members and took at most 100 s.
-File and restart checks stop at a member's first injected disk fault. Real power loss and clock steps were not exercised.
+These are the results on commit 183e014, from 17 runs with new seeds. Every run is listed, and none was repeated.
+
+| Run | Seed | Members | Honest members complete | Result |
+|---|---|---|---|---|
+| `check-crashes` | 9301 | 40 | 30 of 30 | Passed |
+| The same, 50% behind port-preserving and 10% behind symmetric NAT | 9302 | 40 | 29 of 30 | Passed |
+| The same, `members=150` | 9303 | 150 | 112 of 113 | Passed |
+| `check-origins` | 9301 | 48 | 42 of 42 | Passed |
+| `check-rollback` | 9301 | 24 | 24 of 24 | Passed |
+| `check-disks` | 9301 | 24 | 24 of 24 | **Failed the pair bound** |
+| `every-fault` | 9301 | 60 | 57 of 60 | Passed |
+| `pair-crash`, `pair-crash-large-pieces` | 9301 | 2 | 2 of 2 in each | Passed |
+| `check-live` | 9301 | 30 | 26 of 26 | Passed; 98.6% on time |
+| The same, `members=100`, `origin.budget=2MB/s` | 9304 | 100 | 87 of 88 | Passed; 99.2% on time |
+| `live-faults` | 9301 | 60 | No pack | Passed; 100% on time |
+| `exercise.py` | 9301, 9302, 9305 | 24 | 23 of 23 in each | Passed |
+| The same, upgrading from 3e64928 | 9303, 9304 | 24 | 23 of 23 in each | **9303 failed the import check** |
+
+"On time" counts only the segments for which the viewer was online from publication to deadline.
 
 | Promise | Verdict | Evidence |
 |---|---|---|
-| Integrity | Held | 5,310 files under their real names equalled the source; 856 starts lost no piece |
-| Pair bound | Held unless both ledgers lose the same swaps | At most 2 in 138,840 checks outside `check-disks`; 4 in that scenario, by the audit |
-| Budget | Held | The fullest window used 98.9%; 98.4% for `serve`, with its coordinator |
-| Live order | Held | 402 segments fetched: in order, listed by the deadline, identical at all viewers. None of the 110 missed ones was listed |
-| "Complete" is true | Held | 5,105 reports matched the files, and 647 more across corrections |
-| 90% complete | Held at the promised crash rate | 96% to 100% of honest members in each run |
-| Trade rule | Held | By the audit and by reading only |
-| Revocation reaches a running swarm | Held | The revoked viewer exited after 1.4 s |
-| Corrections keep the member's own files | Held | 15 of 15 members passed `verify` and kept theirs |
+| Integrity | Held | 456,904 readings of files under their real names equalled a published version; 4,076 openings of a store lost no piece |
+| Pair bound | Held unless both ledgers lose the same swaps | At most 2 in 956,373 checks outside `check-disks`. There it was 4 by blocks received and 5 by blocks sent, always in a pair that was rolled back on both sides within 2 s |
+| Budget | Held | The fullest window used 98.9% |
+| Live order | Held | 3,706 segments fetched: in order, listed by the deadline and identical at all viewers; in `exercise.py` also identical to the encoder's. None of the 663 missed ones was listed, and no running viewer skipped one |
+| "Complete" is true | Held | 24,489 reports matched the files |
+| 90% complete | Held | 95% to 100% in each run |
+| Trade rule | Held | 570,166 halves were agreed and requested; none of 661,390 requests was for a held piece |
+| Members' own files are unchanged | Held | 245 comparisons, and hard-linked, symbolically linked and read-only copies across a correction |
+| State written by 3e64928 opens whole | Held | The operator directory, invitations and 40 downloads at 19% to 48% continued, with no piece lost |
+| Revocation reaches a running swarm | Held | The member exited within 10 s in each of five runs; after 0.9 s when timed |
+| A killed broadcaster's stream ends | Held | After 121 s for viewers; off air after 572 s for others, including a restarted and a new member |
 | Other web pages cannot use Pollen's | Held | 5 invalid requests were refused and 3 valid ones answered |
 
-## Findings
+The linked copies, the timed revocation and the last two rows come from throwaway scripts. In lab runs, file and restart
+checks stop at a member's first injected disk fault. Real power loss and clock steps were not exercised.
+
+## Findings of the second check
+
+| Finding | Outcome |
+|---|---|
+| A correction or repair wrote into a hard-linked file, and so changed the member's copy outside the output directory | Fixed: `TestCorrectionAndRepairLeaveTheMembersOwnCopyUnchanged` |
+| Identical read-only files paused the member | Fixed, except on Windows: `TestReadOnlyFileIsImportedAndCorrected` |
+| After a correction on a full disk, the saved catalog stayed older than the store, and every later start exited (seed 9102) | Fixed: `TestMemberRestartsWithACatalogOlderThanItsPack` |
+| The origin sent data before the file table. A lone member that had lost its state fetched 1,551 of 3,671 pieces that it had | Fixed; it now fetches 8: `TestMemberWithExistingFilesAsksTheOriginForItsTableFirst`, `TestStalledMemberNamesReservedDataOnlyOnceItHasTheTable` |
+| A viewer on a full disk neither played nor reported a killed broadcaster's last segments (seeds 9105, 9106) | Fixed unless the origin restarts too: `TestUnseenSegmentsOfAKilledFeedAreMissed` |
+| In seed 9303, one piece of a correction's table reached only three members in 28 s, and the origin sent about 900 pieces, mostly unchanged. A member with a full copy fetched 198 of 890 | Open. Probably its holders were complete or paused, so the census saw no loss of it but counted the unchanged pieces as lost. It costs budget and time; all members completed |
+| Corrections, crashes and lost spools exhausted 0 to 3 of the 231 pairs that kept their ledgers | The limit that `docs/protocol.md` states |
+
+The observer had three blind spots, now closed. It missed every late segment of the broken build, because a viewer with
+an empty playlist does not respond. It counted a half as repaid once it was started, and so saw a balance of 2 in
+`check-disks`; the figures above are from the stricter rule, applied to the same traces. It also passed if a check never ran.
+
+Two false alarms came from `exercise.py`: a withdrawn file that stayed after a loss of state, and a pause because a
+correction had outdated a copy before its import. Pollen cannot tell either file from its user's, so the script now
+expects both, for those members only.
+
+The changes to tests, scenarios and the audit since 3e64928 are at least as strict, with three justified exceptions:
+
+- The audit accepts an agreement on a superseded piece that was once held. Sending it still requires that it is held.
+- `ChunkPlayed` takes its time just before the atomic deadline check, not after the release. The observer checks the
+  release over HTTP.
+- Two tests follow intended changes: a pair with one side at its limit continues, though that side sends nothing first,
+  and answers may exceed the backlog limit by half.
+
+## Findings of the first check
+
+It ended on commit 2c229af, with 16 to 40 members in each run.
 
 | Finding | Outcome |
 |---|---|
@@ -51,10 +108,10 @@ File and restart checks stop at a member's first injected disk fault. Real power
 | The error for a damaged ledger advised deleting all state, which refetches the pack | It now names the one file |
 | The lab aborted when it corrupted a sparse file on a full disk | Fixed; `check-disks` with seed 7104 reproduced it |
 | **An honest pair reached a balance of 4** when both ledgers lost the same swaps: one rolled back, the other rolled back or wiped | Open. No record of those swaps survives ([ledger-loss.md](ledger-loss.md)). The docs stated this limit only for a lying partner and now state it in full. The audit still reports it, so `check-disks` fails |
-| With 60% behind NAT, a quarter misbehaving and 11 times the promised crash count, 83% completed, and none of the four behind symmetric NAT | Open; one run, before the repeat. The others were at 97% or more and still progressing |
+| With 60% behind NAT, a quarter misbehaving and 11 times the promised crash count, 83% completed, and none of the four behind symmetric NAT | One run; the others were at 97% or more and still progressing. In the second check 97% completed |
 | A viewer's process does not report the segments that were pending when it was killed, or were published while it was down | Open, and now in `docs/live.md`. They are never played |
 
-This review missed a bug that repeated runs of the lab's own test found: a balance of 3 after one rollback, when the
+That check missed a bug that repeated runs of the lab's own test found: a balance of 3 after one rollback, when the
 restored ledger ended in an unanswered request. The reviewer read its fix, `lacksSwapsOf`, which only raises a write-off.
 
 `every-fault.toml` and the lab test's `small.toml` now keep rollbacks apart from each other and from wipes. Their checks
@@ -119,4 +176,4 @@ recovers complete. It ended about 40 of 368 pieces short.
 | Stalls at discontinuities | `TestSequenceNumbersAreStableAsTheWindowSlides` |
 | One missing segment | `TestDelayedChunkIsMissedAndNeverPlayed`, `TestChromiumPlaysThroughAMissAndAnEncoderRestart` |
 
-\* Added by this review.
+\* Added by the first check.
