@@ -57,11 +57,7 @@ func TestOriginRestartLosesNoSegment(t *testing.T) {
 func TestFeedRestartContinuesThePlaylist(t *testing.T) {
 	s := startSwarm(t)
 	v := s.startViewer()
-	for _, expectedCount := range []int{2, 4} {
-		stopFeed := s.startFeed(newTestPattern(2))
-		s.waitUntil("both segments have played", func() bool { return v.Status().Live.OnTimeCount == expectedCount })
-		stopFeed()
-	}
+	s.playTwoEpochs(v)
 	playlist := string(v.fetchResource(hls.PlaylistName))
 	if missedCount := v.Status().Live.MissedCount; strings.Count(playlist, "#EXTINF") != 4 || missedCount != 0 {
 		t.Errorf("%d missed; expected none, and 4 segments in:\n%s", missedCount, playlist)

@@ -51,11 +51,7 @@ func TestOriginClosesInvalidSessionsAndKeepsStreaming(t *testing.T) {
 func TestOriginStatesTheEndOfThePreviousEpoch(t *testing.T) {
 	s := startSwarm(t)
 	v := s.startViewer()
-	for _, expectedCount := range []int{2, 4} {
-		stopFeed := s.startFeed(newTestPattern(2))
-		s.waitUntil("both segments have played", func() bool { return v.Status().Live.OnTimeCount == expectedCount })
-		stopFeed()
-	}
+	s.playTwoEpochs(v)
 	member := identitytest.NewMember(t, requireValue(s.directory.LoadAuthority()), requireValue(s.directory.AddMembers(1))[0])
 	conn := requireValue(coordinatortest.Listen(t, member, "127.0.0.1:0").Dial(t.Context(), s.directory.Catalog().Origins[0].Address))
 	if err := conn.Send(&wire.LiveProbe{}); err != nil {

@@ -174,3 +174,12 @@ func (s *swarm) recordStreams(viewers ...*testViewer) [][][]byte {
 	})
 	return recordings
 }
+
+// playTwoEpochs runs the feed twice, for two segments each.
+func (s *swarm) playTwoEpochs(v *testViewer) {
+	for _, expectedCount := range []int{2, 4} {
+		stopFeed := s.startFeed(newTestPattern(2))
+		s.waitUntil("both segments have played", func() bool { return v.Status().Live.OnTimeCount == expectedCount })
+		stopFeed()
+	}
+}
