@@ -21,9 +21,10 @@ type Clock struct {
 }
 
 // AddSample records that the clock of epoch showed streamTime at some local time
-// between sentAt and receivedAt. The tightest bound is kept.
+// between sentAt and receivedAt. The tightest bound is kept, unless the sample
+// disproves it, as after a pause of a virtual machine.
 func (c *Clock) AddSample(epoch uint64, streamTime, sentAt, receivedAt time.Duration) {
-	if epoch != c.epoch || streamTime < c.ToStreamTime(sentAt) {
+	if epoch != c.epoch || streamTime < c.ToStreamTime(sentAt) || streamTime > c.ToStreamTime(receivedAt) {
 		*c = Clock{epoch: epoch, offset: streamTime - sentAt, uncertainty: receivedAt - sentAt, sampledAt: sentAt}
 	} else {
 		c.uncertainty = min(c.uncertainty, receivedAt-sentAt)

@@ -32,3 +32,13 @@ func TestClockNeverStatesALateDeadline(t *testing.T) {
 		}
 	})
 }
+
+func TestClockThatFellBehindIsCorrectedByTheNextSample(t *testing.T) {
+	const roundTrip, pause = 10 * time.Millisecond, time.Second
+	var clock Clock
+	clock.AddSample(1, 0, 0, roundTrip)
+	clock.AddSample(1, time.Minute+pause, time.Minute, time.Minute+roundTrip)
+	if actual, expected := clock.ToStreamTime(time.Minute+roundTrip), time.Minute+pause; actual < expected {
+		t.Errorf("stream time = %v, expected at least %v", actual, expected)
+	}
+}

@@ -15,8 +15,9 @@ import (
 	"pollen/internal/wire"
 )
 
-// releaseMargin exceeds the resolution of the local clock on every platform.
-const releaseMargin = 20 * time.Millisecond
+// releaseMargin exceeds the resolution of the local clock on every platform, plus
+// what NTP can slew a clock between two samples.
+const releaseMargin = 100 * time.Millisecond
 
 // session is the state of one period of watching. Viewer.mutex guards all of it,
 // and the methods in this file require that mutex.
