@@ -15,6 +15,24 @@ Refusing a player's request after the 12 s deadline was rejected. A chunk is rea
 players reload every 4 s and start three segments back. The deadline applies to the release into the
 playlist; a second limit on the same clock applies to each request.
 
+## One segment 13 ms late
+
+With 60,000 viewers on 100 machines, the audit found one release 13 ms after its deadline. It compares the
+wall clocks of two machines, and the viewer aimed to stop 20 ms early. The latest releases of three other
+machines were also inside that margin, at 8 to 14 ms early, which the viewer's own clock cannot allow. On
+a later cluster of the same kind, the machines' wall clocks differed by up to 123 ms. An offset between
+clocks is therefore the likely cause, but it was not measured in that run, so the violation stands.
+
+Reading the code for another cause found a real defect. A viewer kept its tightest sample even when a
+later one disproved it, so a local clock that was paused or slewed made every later deadline too late. Such a
+sample now replaces the estimate. Raising the drift allowance from 200 to 1,000 ppm, for NTP's slewing,
+was tried and dropped for a fixed margin of 100 ms, which covers the same over one probe interval.
+
+Then 6,000 viewers ran on 50 machines, at twice the rehearsal's density on the 35 one-core ones, so
+that many segments would be ready near their deadline. None was late. The two-core machines had 100.0% on
+time, and the whole run 59.9%. The feed's wall clock was ahead of most others there, which would hide up
+to 121 ms.
+
 ## Which erasure code?
 
 Decoding 1.5 MB from a random half, with all hashing (`BenchmarkDecodeChunk`):

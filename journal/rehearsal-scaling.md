@@ -32,7 +32,7 @@ Both scenarios ran unchanged with 7c4642a, at an MTU of 6,000. Both missed their
 The simulator predicted 99.99% and a stretch of 1.25 / 1.72. The real median was 4.5. The completion promise was broken; the other promises held over 21 million transfers, 31,450 crashes and 10 power cuts. There are three causes, and one run cannot separate their shares.
 
 1. **A late start.** The start command took three minutes to reach all machines, and the start time allowed half of that. The swarm began about 90 s into its 500 s, with 37,000 members at once. Counting that time as downtime changes the median stretch to 4.0. The lab now records a late start by itself.
-2. **Handshakes crowded out first pieces.** This is a fault of the product. Each of the four origins sent 4.8 of its 5 MB/s while it accepted 1,100 connections a second, although only 100 members a second arrived for it. Many sampled members waited 20 to 145 s for a first piece and then traded within seconds. Every member connects to every origin, and an origin with more than 4,096 sessions releases waiting members, which dial again. With 12,000 members that limit is never reached, and the simulator releases only idle members. The origins sent 6.4 GB, of which 4.0 GB were pieces; the simulator predicted 3.7 GB in all. That build had no remedy. Candidates: dial only the preferred origin once the first copy is out, and set the retry time from the whole queue and the cost of a handshake.
+2. **Handshakes crowded out first pieces.** This is a fault of the product. Each of the four origins sent 4.8 of its 5 MB/s while it accepted 1,100 connections a second, although only 100 members a second arrived for it. Many sampled members waited 20 to 145 s for a first piece and then traded within seconds. Every member connects to every origin, and an origin with more than 4,096 sessions releases waiting members, which dial again. With 12,000 members that limit is never reached, and the simulator releases only idle members. The origins sent 6.4 GB, of which 4.0 GB were pieces; the simulator predicted 3.7 GB in all. [origin-dealing.md](origin-dealing.md#a-crowd-at-the-origin) has the fix, and shows that needless rescue cost as much.
 3. **Saturated machines.** The backlog raised the running members per machine from about 35 to 60.
 
 | Machines by mean CPU | Pack: complete | Live: on time |
@@ -47,4 +47,21 @@ Seventeen machines had broken tunnels during the pack run. They looked like a fo
 
 No chunk was played late, and the origins peaked at 89% of their budget. The median machine missed no chunk, and 50 machines had 96% of the misses, so the limit is the test bed's slowest cores. On 100 machines, halving the bitrate from 270 to 135 kbit/s raised the share from 99.909% to 99.990% but lowered mean CPU only from 53% to 44%: the pieces shrink and their number stays. Longer chunks would lower the load more.
 
-The live simulator models one origin. With that override and 6,000 viewers it gives 100% on time at 90 origin copies, against a real 99.990% at 87. It has no CPU limit. The 60,000-viewer case was not simulated to its end.
+## Confirming the fixes
+
+A second 1,000-machine run was not affordable, and 12,000 members had not shown the origins' fault. Two cheaper runs put the same load on the origins.
+
+| Run | Complete | Stretch p50 / p90 | Origin pieces per member | Fullest budget window | Mean CPU |
+|---|---|---|---|---|---|
+| Before: 12,000 members, 20 MB/s (7c4642a) | 100% | 1.33 / 1.73 | 2.6 | 24% | 41% |
+| 12,000 members with a tenth of the budget (5e57b52) | 100% | 1.20 / 1.44 | 1.2 | 66% | 28% |
+| Before: 120,000 on 1,000 machines (7c4642a) | 83.2% | 4.5 / infinite | 2.0 | 94% | 74% |
+| 120,000 on 100 machines (c15462e) | 99.34% | 1.21 / 1.55 | 1.4 | 71% | 40% |
+
+The last row is the unchanged file on half as many cores: 1,200 members on each machine of 5 cores, or 7 with a server. A trial on six machines had shown that this density needs 2 to 3.5 cores. A peer's CPU cost had fallen by a quarter ([partners.md](partners.md#slow-links-second-pass)), and one large machine averages out the peaks that saturate a small one. The start time was written after the cluster was up, and no machine was late.
+
+Of the 792 incomplete members, 733 were on the machine that lost power. It was the only one with its data on a disk, and 1,200 members' syncs saturated it: its throughput had halved before the cut. That was a mistake in sizing, since the trial had used memory only. The other 99 machines completed 99.95%. Those 733 also count as infinite stretch, in a distribution whose fastest class already fills 8 of the 10 points above p90.
+
+Live, 60,000 viewers on the same 100 machines had 99.87% on time. The ten worst machines had three quarters of the misses. The audit reported one segment of 2.7 million as 13 ms late ([live-chunks.md](live-chunks.md#one-segment-13-ms-late)).
+
+[simulator-comparison.md](simulator-comparison.md) compares all of these with the simulator.

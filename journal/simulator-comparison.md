@@ -58,6 +58,24 @@ The agreement in the first column is partly two errors that cancel. The model ha
 
 The simulator had been far too pessimistic at p90. The first guess was its step of 0.35 s, but 0.1 s only moved p90 from 2.43 to 2.29 (3,000 members). The cause was a missing rule. A simulated slow member promised two pieces to each of up to 16 partners, where a real one has at most 4 to 6 open, so a fast partner waited many seconds for its last piece. The festival hid this, because its limit is 2% of the pack.
 
+## Both files at full size, on the same build
+
+Real processes on 100 machines of 5 to 7 cores, at c15462e. The simulated figures are those above, and for live those of e2c841f, which has the same live policy.
+
+| Figure | Real | Simulated | Explanation |
+|---|---|---|---|
+| Pack: complete | 99.34% | 100% | 733 of the 792 were on one machine that its disk syncs had saturated. The file describes neither that nor its power cut |
+| Stretch p50 | 1.21 | 1.22 | |
+| Stretch p90 | 1.55 | 1.38 | That machine, and **as a guess** CPU delay in the two fastest classes: the median machine peaked at 69% |
+| Stretch p99 | 4.33 | 2.11 | The incomplete members are two thirds of the last percent, and the fastest class's median is 2.39 against 1.83 |
+| Completion p50 / p90, s | 214 / 342 | 214 / 341 | |
+| Origin copies | 1,059 | 836 | 1.45 pieces per member against 1.06. **Guess:** stalls from packet loss and CPU delay |
+| Coordinator copies | 326 | 352 | |
+| Live: on time | 99.87% | 99.99996% | Ten machines had three quarters of the misses |
+| Played late | 1 | 0 | The model has one clock ([live-chunks.md](live-chunks.md#one-segment-13-ms-late)) |
+| Origin copies | 663 | 669 | |
+| Coordinator copies | 81 | 63 | **Guess:** the renewals of the stream's announcement, which the model omits |
+
 ## Live: `rehearsal-live.toml`
 
 | Figure, real 7c4642a / simulated | 6,000 viewers | 60,000 viewers |
