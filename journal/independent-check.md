@@ -95,6 +95,25 @@ The changes to tests, scenarios and the audit since 3e64928 are at least as stri
 - Two tests follow intended changes: a pair with one side at its limit continues, though that side sends nothing first,
   and answers may exceed the backlog limit by half.
 
+## Repeat after the clock correction
+
+A third model instance reviewed commit d6e0a12 and ran each check below once on it, with seed 9401, three swarms at once
+on a busy machine. `check-live`, `live-faults`, `check-crashes`, `check-origins` and `check-rollback` passed, and
+**`exercise.py` failed the import check**. All 145 honest members with a pack completed, none of 1,700 releases was late,
+no balance exceeded 2 in 309,286 checks, and the fullest window used 98.6% of the budget.
+
+The correction's test fails without it, and the review found no path to a late release while every clock runs. The two
+clock findings come from a throwaway unit test of `Follower` and `Playout`. All three findings are open:
+
+- The member with a full copy fetched 385 of 1,163 pieces, 288 of them from the origin, while a stalled partner owed it
+  two pieces of the file table. The probable cause is `rescueUntradablePieces`, which also offers data to a member that
+  lacks the table.
+- A stopped clock, as in a paused virtual machine, still allows late releases until the next sample, up to a minute later,
+  and that sample does not correct pending deadlines. After a stop of 5 s, releases were 3 s and 4 s late. An origin's
+  stopped clock delays its viewers' deadlines too.
+- A viewer cannot tell an origin's loose bound from its own stopped clock, and now adopts it. A bound 5 s ahead made
+  deadlines 5.1 s early until the next sample, instead of 0.1 s. That can only cause misses.
+
 ## Findings of the first check
 
 It ended on commit 2c229af, with 16 to 40 members in each run.
