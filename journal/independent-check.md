@@ -103,11 +103,13 @@ on a busy machine. `check-live`, `live-faults`, `check-crashes`, `check-origins`
 no balance exceeded 2 in 309,286 checks, and the fullest window used 98.6% of the budget.
 
 The correction's test fails without it, and the review found no path to a late release while every clock runs. The two
-clock findings come from a throwaway unit test of `Follower` and `Playout`. All three findings are open:
+clock findings come from a throwaway unit test of `Follower` and `Playout`. They are open:
 
 - The member with a full copy fetched 385 of 1,163 pieces, 288 of them from the origin, while a stalled partner owed it
-  two pieces of the file table. The probable cause is `rescueUntradablePieces`, which also offers data to a member that
-  lacks the table.
+  two pieces of the file table. The probable cause is `rescueUntradablePieces`, which also offered data to a member that
+  lacked the table. It now offers only the table. The author of that fix, not a reviewer, then ran `exercise.py` once
+  each with seeds 9401, 9303 (without the upgrade) and 9501, and all passed. The failure was intermittent, so that is
+  weak evidence.
 - A stopped clock, as in a paused virtual machine, still allows late releases until the next sample, up to a minute later,
   and that sample does not correct pending deadlines. After a stop of 5 s, releases were 3 s and 4 s late. An origin's
   stopped clock delays its viewers' deadlines too.

@@ -74,8 +74,12 @@ func (d *Dealer) rescueUntradablePieces(now time.Time) {
 		return
 	}
 	missing := slices.Collect(held.Missing())
+	// Without its file table a member cannot tell which data it already has on disk.
+	if missingTableCount, _ := slices.BinarySearch(missing, d.config.TablePieceCount); missingTableCount > 0 {
+		missing = missing[:missingTableCount]
+	}
 	r.demand.IsStarved, r.demand.Candidates = true, missing[:min(len(missing), MaxCandidateCount)]
-	r.credit, r.hasCensusRescue = min(untradableCount, MaxCandidateCount), true
+	r.credit, r.hasCensusRescue = min(untradableCount, len(r.demand.Candidates)), true
 	d.updateQueues(r)
 }
 

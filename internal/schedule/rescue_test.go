@@ -28,19 +28,20 @@ func TestLoneMemberIsRescuedWithoutDelay(t *testing.T) {
 
 func TestCensusRescuesWhatNoSwapCanSupply(t *testing.T) {
 	for name, test := range map[string]struct {
-		missingCounts []int
-		expected      int
+		missingCounts          []int
+		firstMissing, expected int
 	}{
-		"uneven pair":            {[]int{100, 40}, 60},
-		"swaps in flight":        {[]int{46, 40}, 0},
-		"enough for all to swap": {[]int{100, 40, 60}, 0},
+		"no file table":          {[]int{100, 40}, 0, 2},
+		"uneven pair":            {[]int{100, 40}, 2, 60},
+		"swaps in flight":        {[]int{46, 40}, 2, 0},
+		"enough for all to swap": {[]int{100, 40, 60}, 2, 0},
 	} {
 		f := newDealFixture(skipFirstCopy)
 		f.addMembers(len(test.missingCounts), Demand{})
 		for index, missingCount := range test.missingCounts {
 			held := bitmap.NewFull(dealPieceCount)
 			for offset := range missingCount {
-				held.Clear(100*index + offset)
+				held.Clear(test.firstMissing + 100*index + offset)
 			}
 			f.held[identity.MemberID(index+1)] = held
 		}
