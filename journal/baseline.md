@@ -21,3 +21,21 @@ s per GB and 13.8 MB of anonymous memory (p99 25.7).
 The fast classes' figures are mostly the busy machine: `docs/results.md` has the same commit on a quiet one. That misled
 the first analysis, which blamed partner choice for links that were 60% full. On a quiet machine they were already at the
 limit that headers allow.
+
+## A comparison on a contended host
+
+The first alternating comparison with d6e0a12 ran while the host withheld 46 to 1,341 CPU s from each run. Only memory
+differs by more than the spread, so it was repeated once; `docs/results.md` has the repeat.
+
+| | Baseline `b277176` | `d6e0a12` | Target |
+|---|---|---|---|
+| Stretch p50 | 2.79, 1.17, 1.27 | **2.05, 1.17, 1.28** | 1.12 |
+| Stretch p90 | 7.13, 1.56, 2.09 | **5.81, 1.73, 1.94** | 1.25 |
+| Origin copies | 1.18, 1.35, 1.62 | 1.21, **1.28**, 1.22 | 1.25 |
+| Peer CPU s/GB | 117, 43, 66 | 91, 39, 49 | |
+| Peer anonymous memory p50, MB | 14.9, 13.9, 14.8 | 9.0, 9.3, 9.9 | |
+
+An earlier commit, 22e4ed1, had measured a p50 of 1.115-1.118, a p90 of 1.26-1.27, 1.22-1.24 copies and 8.5 MB on another
+machine of the same kind. The repeat is worse in all four. In a direct comparison of the first 32 s, 5e57b52 was no worse
+than 3e64928 in stretch or copies, and c15462e gave 1.24 copies on a third machine. Whether the machine or a later change
+explains the difference is not known.
