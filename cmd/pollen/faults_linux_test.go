@@ -8,14 +8,23 @@ import (
 	"testing"
 
 	"pollen/internal/audit"
+	"pollen/internal/localswarm"
 )
+
+// startTradingPair returns once first has received data from second. Their upload
+// limit keeps swaps in flight from then on.
+func startTradingPair(t *testing.T) (swarm *testSwarm, first, second *localswarm.Member) {
+	t.Helper()
+	swarm = startTestSwarm(t, 6e6, 2)
+	first, second = swarm.Members[0], swarm.Members[1]
+	swarm.startMembers(swarm.Members, "--upload-limit", "200kB/s")
+	swarm.waitUntil("the members trade", func() bool { return first.ReadStatus().ReceivedBytes > 0 })
+	return swarm, first, second
+}
 
 func TestMemberCompletesWhileItsOnlyPartnerIsSuspended(t *testing.T) {
 	t.Parallel()
-	swarm := startTestSwarm(t, 6e6, 2)
-	running, suspended := swarm.Members[0], swarm.Members[1]
-	swarm.startMembers(swarm.Members, "--upload-limit", "200kB/s") // Swaps are then always in flight.
-	swarm.waitUntil("the members trade", func() bool { return running.ReadStatus().ReceivedBytes > 0 })
+	swarm, running, suspended := startTradingPair(t)
 	requireNoError(t, suspended.Process.SendSignal(syscall.SIGSTOP))
 	swarm.waitUntil("the running member is complete", func() bool { return running.ReadStatus().IsComplete() })
 	requireNoError(t, audit.CompareOutput(running.OutputDirectory, swarm.hashSource()))

@@ -44,10 +44,7 @@ func (s *testSwarm) countTradedVersions(member *localswarm.Member) int {
 
 func TestPairWithOpenSwapsOfASupersededVersionTradesAgain(t *testing.T) {
 	t.Parallel()
-	swarm := startTestSwarm(t, 6e6, 2)
-	running, killed := swarm.Members[0], swarm.Members[1]
-	swarm.startMembers(swarm.Members, "--upload-limit", "200kB/s") // Swaps are then always in flight.
-	swarm.waitUntil("the members trade", func() bool { return running.ReadStatus().ReceivedBytes > 0 })
+	swarm, running, killed := startTradingPair(t)
 	requireNoError(t, killed.Process.SendSignal(syscall.SIGSTOP))
 	running.Process.Stop()
 	killed.Process.Kill()

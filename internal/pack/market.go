@@ -1,7 +1,6 @@
 package pack
 
 import (
-	"math"
 	"time"
 
 	"pollen/internal/trade"
@@ -19,17 +18,17 @@ func (d *Download) Terms() trade.Terms {
 
 // ReadPiece implements trade.Storage.
 func (d *Download) ReadPiece(piece wire.PieceID, buffer []byte) (proof, data []byte, err error) {
-	return d.store.ReadPiece(toIndex(piece), buffer)
+	return d.store.ReadPiece(piece.PackIndex(), buffer)
 }
 
 // VerifyProof implements trade.Storage.
 func (d *Download) VerifyProof(piece wire.PieceID, proof []byte) (trade.BlockVerifier, error) {
-	return d.config.Header.VerifyProof(toIndex(piece), proof)
+	return d.config.Header.VerifyProof(piece.PackIndex(), proof)
 }
 
 // WritePiece implements trade.Storage.
 func (d *Download) WritePiece(piece wire.PieceID, proof, data []byte) error {
-	return d.store.WritePiece(toIndex(piece), proof, data)
+	return d.store.WritePiece(piece.PackIndex(), proof, data)
 }
 
 // Plan implements trade.Policy.
@@ -37,9 +36,10 @@ func (d *Download) Plan(now time.Time) trade.Plan {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.raiseGuessedRate(now)
-	d.partnerSet.SetJob(d.describeJob())
+	job := d.describeJob()
+	d.partnerSet.SetJob(job)
 	d.updateReservation(now)
-	d.backlogCount, d.backlogLimit, d.answerBacklogLimit = 0, d.describeJob().BacklogLimit(), d.describeJob().AnswerBacklogLimit()
+	d.backlogCount, d.backlogLimit, d.answerBacklogLimit = 0, job.BacklogLimit(), job.AnswerBacklogLimit()
 	for p := range d.partners {
 		p.updateRecord(now)
 	}
@@ -89,23 +89,20 @@ func (d *Download) AddPartner(now time.Time, candidate trade.Candidate) (trade.P
 func (d *Download) Holds(piece wire.PieceID) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.picker.Held().Has(toIndex(piece))
+	return d.picker.Held().Has(piece.PackIndex())
 }
 
 // Reserve implements trade.Policy.
 func (d *Download) Reserve(piece wire.PieceID) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.picker.Reserve(toIndex(piece))
+	return d.picker.Reserve(piece.PackIndex())
 }
 
 // Release implements trade.Policy.
 func (d *Download) Release(piece wire.PieceID) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.picker.Release(toIndex(piece))
+	d.picker.Release(piece.PackIndex())
 	d.config.OnHoldingsChange()
 }
-
-// toIndex maps a piece number that is too large to an index outside any pack.
-func toIndex(piece wire.PieceID) int { return int(min(piece, math.MaxInt32)) }
