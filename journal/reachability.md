@@ -74,6 +74,21 @@ QUIC alone was the plan. On loopback it moves 355 MB/s with 49 allocations per b
 
 On Linux a member already dials from its listening port, so a TCP simultaneous open needed about 50 lines. Real `nat-200` fell from 59 to 38 CPU s per GB. That is one run each on a saturated machine, with other changes in between. Both paths stay; `nat.random_tcp_ports` selects QUIC in the lab.
 
+### Both members connect at once
+
+The test with six members behind kernel NAT failed once, at 3.4 origin copies. Repeating it showed that most runs were slow and only the worst exceeded the test's limit. Runs without NAT and with the QUIC punch were not slow.
+
+When two members connect to each other at once, their dials meet as two TLS clients and fail. Their answers then meet as two TLS servers. The 400 ms timeout covered only the TCP dial, so both waited 5 s for a ClientHello and never started the QUIC punch. Both then waited the same 4 s, and later 16 s, so the next attempts were simultaneous too. The timeout now runs until the ClientHello arrives.
+
+96 real runs each, 32 at a time:
+
+| Timeout ends with | Failed punches | Origin copies, median / worst | Seconds to complete (p90 of members), median / worst |
+|---|---|---|---|
+| The TCP connection | 1,286 | 1.66 / 3.49 | 13.2 / 34.5 |
+| **The ClientHello** | 0 | 1.09 / 1.16 | 8.4 / 9.0 |
+
+Such a pair uses QUIC. Choosing the roles by member number would keep it on TCP, but was not built: the member that yields gives up its own attempt, which is the only one that works if it has just changed its address.
+
 ## Port mapping library
 
 `libp2p/go-nat` 0.2.0 ignores the port that a NAT-PMP gateway assigns, never deletes that mapping, and links a packet decoder. Pollen uses the two libraries below it directly.

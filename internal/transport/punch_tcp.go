@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"time"
 
 	"pollen/internal/wait"
@@ -52,15 +53,24 @@ func (e *Endpoint) punchBothAndDial(ctx context.Context, remote wire.Route, punc
 }
 
 // answerTCPPunch dials remote, but takes the server's side of the handshake.
+// tcpPunchTimeout runs until the ClientHello arrives: if both members called Connect,
+// their two answers can meet in a connection on which neither sends one.
 func (e *Endpoint) answerTCPPunch(ctx context.Context, remote wire.Route) (*Conn, error) {
-	dialContext, cancel := context.WithTimeout(ctx, tcpPunchTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	socket, err := e.openSocket(dialContext, "tcp", remote.Public.String(), true)
+	timer := time.AfterFunc(tcpPunchTimeout, cancel)
+	defer timer.Stop()
+	socket, err := e.openSocket(ctx, "tcp", remote.Public.String(), true)
 	if isPortConflict(err) {
-		<-dialContext.Done() // The other SYN has probably reached the listener.
+		<-ctx.Done() // The other SYN has probably reached the listener.
 	}
 	if err != nil {
 		return nil, err
 	}
-	return e.serveHandshake(ctx, socket)
+	tlsConfig := e.tlsConfig.Clone()
+	tlsConfig.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		timer.Stop()
+		return e.tlsConfig, nil
+	}
+	return e.serveHandshake(ctx, socket, tlsConfig)
 }

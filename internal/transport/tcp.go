@@ -95,15 +95,15 @@ func (e *Endpoint) openSocket(ctx context.Context, network, address string, from
 
 func (e *Endpoint) acceptTCP() {
 	acceptConnections(e, e.listener.AcceptTCP, func(socket *net.TCPConn) (*Conn, error) {
-		conn, err := e.serveHandshake(e.ctx, socket)
+		conn, err := e.serveHandshake(e.ctx, socket, e.tlsConfig)
 		e.detectDialBack(err)
 		return conn, err
 	})
 }
 
-func (e *Endpoint) serveHandshake(ctx context.Context, socket *net.TCPConn) (*Conn, error) {
+func (e *Endpoint) serveHandshake(ctx context.Context, socket *net.TCPConn, tlsConfig *tls.Config) (*Conn, error) {
 	stream := e.newTCPStream(socket)
-	stream.Conn = tls.Server(&stream.batcher, e.tlsConfig)
+	stream.Conn = tls.Server(&stream.batcher, tlsConfig)
 	return e.authenticateTCP(ctx, stream)
 }
 
