@@ -78,16 +78,19 @@ On Linux a member already dials from its listening port, so a TCP simultaneous o
 
 The test with six members behind kernel NAT failed once, at 3.4 origin copies. Repeating it showed that most runs were slow and only the worst exceeded the test's limit. Runs without NAT and with the QUIC punch were not slow.
 
-When two members connect to each other at once, their dials meet as two TLS clients and fail. Their answers then meet as two TLS servers. The 400 ms timeout covered only the TCP dial, so both waited 5 s for a ClientHello and never started the QUIC punch. Both then waited the same 4 s, and later 16 s, so the next attempts were simultaneous too. The timeout now runs until the ClientHello arrives.
+When two members connect to each other at once, their dials meet as two TLS clients and fail. Their answers then meet as two TLS servers. The 400 ms timeout covered only the TCP dial, so both waited 5 s for a ClientHello and never started the QUIC punch. Both then waited the same 4 s, and later 16 s, so the next attempts were simultaneous too.
 
-96 real runs each, 32 at a time:
+96 real runs each, 32 at a time. Seconds are each run's p90.
 
-| Timeout ends with | Failed punches | Origin copies, median / worst | Seconds to complete (p90 of members), median / worst |
-|---|---|---|---|
-| The TCP connection | 1,286 | 1.66 / 3.49 | 13.2 / 34.5 |
-| **The ClientHello** | 0 | 1.09 / 1.16 | 8.4 / 9.0 |
+| Change | Failed punches | Duplicate sessions ended | Origin copies, median / worst | Seconds, median / worst |
+|---|---|---|---|---|
+| None | 1,286 | 412 | 1.66 / 3.49 | 13.2 / 34.5 |
+| The timeout runs until the ClientHello arrives | 0 | 1,014 | 1.09 / 1.16 | 8.4 / 9.0 |
+| **Also, the higher member becomes the server when two ClientHellos cross** | 0 | 0 | 1.09 / 1.11 | 8.4 / 8.7 |
 
-Such a pair uses QUIC. Choosing the roles by member number would keep it on TCP, but was not built: the member that yields gives up its own attempt, which is the only one that works if it has just changed its address.
+The first change seemed enough, but it put these pairs on QUIC after a failed TCP connection. The test of an address change then failed twice in 19 loaded runs, probably because the router held a stale mapping for both protocols. With 30 ms round trips, none of the three builds stalled in 24 runs.
+
+Not built: the higher member cancels its own attempt when it is signalled. That attempt is the only one that works if it has just changed its address.
 
 ## Port mapping library
 

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/netip"
-	"strings"
 	"time"
 
 	"pollen/internal/identity"
@@ -57,18 +57,18 @@ func (e *Endpoint) connectByRoute(ctx context.Context, member identity.MemberID,
 		// Behind a carrier's NAT, the same public address does not imply the same network.
 		localContext, cancel := context.WithTimeout(ctx, localDialTimeout)
 		defer cancel()
-		conn, err := e.dialMemberTCP(localContext, remote.Local, e.tlsConfig)
+		conn, err := e.dialMemberTCP(localContext, member, remote.Local, e.tlsConfig)
 		if errors.Is(err, ErrAlreadyConnected) || (err == nil && conn.expectMember(member) == nil) {
 			return conn, err
 		}
 	}
 	switch {
 	case remote.Reachability == wire.Public:
-		return e.dialMemberTCP(ctx, remote.Public, e.tlsConfig)
+		return e.dialMemberTCP(ctx, member, remote.Public, e.tlsConfig)
 	case local.Reachability == wire.Public:
 		return e.awaitReverseDial(ctx, member, signal)
 	case canPunchTCP(local, remote):
-		return e.punchBothAndDial(ctx, remote, func(ctx context.Context) (*Conn, error) { return e.punchAndDial(ctx, member, remote, signal) })
+		return e.punchBothAndDial(ctx, member, remote, signal)
 	case len(listPunchTargets(local, remote)) > 0:
 		return e.punchAndDial(ctx, member, remote, signal)
 	default:
@@ -121,7 +121,7 @@ func (e *Endpoint) Answer(ctx context.Context, member identity.MemberID, remote 
 		}
 		tlsConfig := e.tlsConfig.Clone()
 		tlsConfig.ServerName = reverseDialName
-		conn, err := e.dialMemberTCP(ctx, remote.Public, tlsConfig)
+		conn, err := e.dialMemberTCP(ctx, member, remote.Public, tlsConfig)
 		if err != nil {
 			return err
 		}
@@ -156,19 +156,27 @@ func (c *Conn) expectMember(member identity.MemberID) error {
 	return fmt.Errorf("%s belongs to %s %d, expected member %d", c.remoteAddress, c.remote.Role, c.remote.Member, member)
 }
 
-// dialMemberTCP dials from the listening port. Two members have only one such
-// address pair, which may be closing, in use, or dialled from both sides at once.
-func (e *Endpoint) dialMemberTCP(ctx context.Context, address netip.AddrPort, tlsConfig *tls.Config) (*Conn, error) {
+func (e *Endpoint) dialMemberTCP(ctx context.Context, member identity.MemberID, address netip.AddrPort, tlsConfig *tls.Config) (*Conn, error) {
+	socket, err := e.openMemberSocket(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return e.negotiateHandshake(ctx, socket, member, tlsConfig)
+}
+
+// openMemberSocket dials from the listening port. Two members have only one such
+// address pair, which may be closing or in use.
+func (e *Endpoint) openMemberSocket(ctx context.Context, address netip.AddrPort) (*net.TCPConn, error) {
 	for attempt := 0; ; attempt++ {
-		conn, err := e.dialTCP(ctx, address.String(), canSharePort, tlsConfig)
-		if attempt == redialCount || (!isPortConflict(err) && !isSimultaneousOpen(err)) {
-			return conn, err
+		socket, err := e.openSocket(ctx, "tcp", address.String(), canSharePort)
+		if attempt == redialCount || !isPortConflict(err) {
+			return socket, err
 		}
-		if existing := e.findOpenConn(address); existing != nil {
-			if time.Since(existing.established) < simultaneousDialWindow {
+		if e.findOpenConn(address) != nil {
+			if e.hasJustConnected(address) {
 				return nil, ErrAlreadyConnected
 			}
-			return e.dialTCP(ctx, address.String(), false, tlsConfig)
+			return e.openSocket(ctx, "tcp", address.String(), false)
 		}
 		if !wait.Sleep(ctx, rand.N(2*redialInterval<<attempt)) {
 			return nil, ctx.Err()
@@ -176,10 +184,9 @@ func (e *Endpoint) dialMemberTCP(ctx context.Context, address netip.AddrPort, tl
 	}
 }
 
-// isSimultaneousOpen reports whether two SYN segments crossed, so that both ends
-// of the one connection sent a ClientHello. crypto/tls has no type for that error.
-func isSimultaneousOpen(err error) bool {
-	return err != nil && strings.Contains(err.Error(), "clientHelloMsg")
+func (e *Endpoint) hasJustConnected(address netip.AddrPort) bool {
+	conn := e.findOpenConn(address)
+	return conn != nil && time.Since(conn.established) < simultaneousDialWindow
 }
 
 func (e *Endpoint) findOpenConn(address netip.AddrPort) *Conn {

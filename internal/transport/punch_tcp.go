@@ -3,8 +3,11 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"sync"
 	"time"
 
+	"pollen/internal/identity"
 	"pollen/internal/wait"
 	"pollen/internal/wire"
 )
@@ -28,28 +31,29 @@ func canPunchTCP(local, remote wire.Route) bool {
 }
 
 // punchBothAndDial returns the connection of whichever punch the other member completes.
-func (e *Endpoint) punchBothAndDial(ctx context.Context, remote wire.Route, punchUDP func(context.Context) (*Conn, error)) (*Conn, error) {
+func (e *Endpoint) punchBothAndDial(ctx context.Context, member identity.MemberID, remote wire.Route, signal func() error) (*Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	punched := make(chan *Conn)
-	go func() {
-		conn, err := e.dialMemberTCP(ctx, remote.Public, e.tlsConfig)
-		if err == nil {
+	var tcpPunch sync.WaitGroup
+	var tcpConn *Conn
+	var tcpErr error
+	isTCPConnected := func() bool { return tcpErr == nil || errors.Is(tcpErr, ErrAlreadyConnected) }
+	tcpPunch.Go(func() {
+		if tcpConn, tcpErr = e.dialMemberTCP(ctx, member, remote.Public, e.tlsConfig); isTCPConnected() {
 			cancel()
 		}
-		punched <- conn
-	}()
+	})
 	wait.Sleep(ctx, tcpPunchLead)
-	udpConn, err := punchUDP(ctx)
+	udpConn, udpErr := e.punchAndDial(ctx, member, remote, signal)
 	cancel()
-	tcpConn := <-punched
-	if tcpConn == nil {
-		return udpConn, err
+	tcpPunch.Wait()
+	if !isTCPConnected() {
+		return udpConn, udpErr
 	}
 	if udpConn != nil {
 		udpConn.shutDown()
 	}
-	return tcpConn, nil
+	return tcpConn, tcpErr
 }
 
 // answerTCPPunch dials remote, but takes the server's side of the handshake.

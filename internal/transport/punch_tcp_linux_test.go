@@ -8,7 +8,7 @@ import (
 	"pollen/internal/wire"
 )
 
-// When two members signal each other at once, their answers meet in a TCP connection
+// When two members signal each other at once, their answers can meet in a TCP connection
 // with two TLS servers. A listener that never writes stands in for the other answer.
 func TestSilentTCPPunchFallsBackToQUIC(t *testing.T) {
 	members := startMembers(t, wire.Punchable, wire.Punchable)

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"encoding/binary"
 	"io"
 	"net"
 	"os"
@@ -116,7 +115,7 @@ func (c *socketCall) transferBytes(name string, poll func(func(uintptr) bool) er
 
 // recordScanner follows the boundaries of the TLS records in a byte stream.
 type recordScanner struct {
-	header       [5]byte // type, version and length (RFC 8446, section 5.1)
+	header       [recordHeaderBytes]byte
 	headerLength int
 	missingCount int // payload bytes of the current record that are still to come
 }
@@ -127,7 +126,7 @@ func (r *recordScanner) scanBytes(data []byte) {
 		count := copy(r.header[r.headerLength:], data)
 		data, r.headerLength, r.missingCount = data[count:], r.headerLength+count, 0
 		if r.headerLength == len(r.header) {
-			r.headerLength, r.missingCount = 0, int(binary.BigEndian.Uint16(r.header[3:]))
+			r.headerLength, r.missingCount = 0, decodeRecordLength(r.header)
 		}
 	}
 	r.missingCount -= len(data)

@@ -23,9 +23,16 @@ const (
 // connected to address.
 func (e *Endpoint) Dial(ctx context.Context, address string) (conn *Conn, err error) {
 	err = e.admitOutbound(ctx, func(ctx context.Context) error {
-		if conn, err = e.dialTCP(ctx, address, canSharePort, e.tlsConfig); isPortConflict(err) {
-			conn, err = e.dialTCP(ctx, address, false, e.tlsConfig)
+		socket, err := e.dialHost(ctx, address, canSharePort)
+		if isPortConflict(err) {
+			socket, err = e.dialHost(ctx, address, false)
 		}
+		if err != nil {
+			return err
+		}
+		stream := e.newTCPStream(socket)
+		stream.Conn = tls.Client(&stream.batcher, e.tlsConfig)
+		conn, err = e.authenticateTCP(ctx, stream, stream.HandshakeContext)
 		return err
 	})
 	if err != nil {
@@ -56,9 +63,9 @@ func (e *Endpoint) admitOutbound(ctx context.Context, connect func(context.Conte
 	return connect(ctx)
 }
 
-// dialTCP prefers IPv4, so that a coordinator observes the address that every
+// dialHost prefers IPv4, so that a coordinator observes the address that every
 // other member can reach.
-func (e *Endpoint) dialTCP(ctx context.Context, address string, fromListeningPort bool, tlsConfig *tls.Config) (*Conn, error) {
+func (e *Endpoint) dialHost(ctx context.Context, address string, fromListeningPort bool) (*net.TCPConn, error) {
 	socket, err := e.openSocket(ctx, "tcp4", address, fromListeningPort)
 	if err != nil && !isPortConflict(err) && ctx.Err() == nil {
 		var ipv6Err error
@@ -66,12 +73,7 @@ func (e *Endpoint) dialTCP(ctx context.Context, address string, fromListeningPor
 			err = ipv6Err
 		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	stream := e.newTCPStream(socket)
-	stream.Conn = tls.Client(&stream.batcher, tlsConfig)
-	return e.authenticateTCP(ctx, stream)
+	return socket, err
 }
 
 // isAddressMissing reports whether a host has no address of the requested family.
@@ -104,7 +106,7 @@ func (e *Endpoint) acceptTCP() {
 func (e *Endpoint) serveHandshake(ctx context.Context, socket *net.TCPConn, tlsConfig *tls.Config) (*Conn, error) {
 	stream := e.newTCPStream(socket)
 	stream.Conn = tls.Server(&stream.batcher, tlsConfig)
-	return e.authenticateTCP(ctx, stream)
+	return e.authenticateTCP(ctx, stream, stream.HandshakeContext)
 }
 
 // newTCPStream takes ownership of socket. The caller adds the TLS layer.
@@ -118,12 +120,12 @@ func (e *Endpoint) newTCPStream(socket *net.TCPConn) *tcpStream {
 	return stream
 }
 
-// authenticateTCP takes ownership of stream and runs its handshake.
-func (e *Endpoint) authenticateTCP(ctx context.Context, stream *tcpStream) (*Conn, error) {
+// authenticateTCP takes ownership of stream and runs its TLS handshake.
+func (e *Endpoint) authenticateTCP(ctx context.Context, stream *tcpStream, handshake func(context.Context) error) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	start := time.Now()
-	if err := stream.HandshakeContext(ctx); err != nil {
+	if err := handshake(ctx); err != nil {
 		stream.release()
 		return nil, fmt.Errorf("TLS handshake: %w", err)
 	}

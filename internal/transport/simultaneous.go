@@ -1,0 +1,93 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+
+	"pollen/internal/identity"
+)
+
+// When two members dial each other at once from their listening ports, the dials
+// become one connection on which both send a ClientHello. The member with the
+// higher number then continues as the server, and the other skips that ClientHello.
+// Dialling again instead would find the address pair closing in both NATs.
+
+// These values are from RFC 8446, sections 4 and 5.1.
+const (
+	recordHeaderBytes   = 5 // type, version and length
+	handshakeRecordType = 22
+	clientHelloType     = 1
+)
+
+var errSimultaneousOpen = errors.New("both ends sent a ClientHello")
+
+// negotiateHandshake takes ownership of a socket dialled to member. If this end becomes
+// the server, it returns ErrAlreadyConnected and the connection comes out of Accept.
+func (e *Endpoint) negotiateHandshake(ctx context.Context, socket *net.TCPConn, member identity.MemberID, tlsConfig *tls.Config) (*Conn, error) {
+	stream := e.newTCPStream(socket)
+	filter := &helloFilter{Conn: &stream.batcher, shouldYield: e.config.Identity.Member() > member}
+	stream.Conn = tls.Client(filter, tlsConfig)
+	isServer := false
+	conn, err := e.authenticateTCP(ctx, stream, func(ctx context.Context) error {
+		if err := stream.HandshakeContext(ctx); !errors.Is(err, errSimultaneousOpen) {
+			return err
+		}
+		stream.Conn, isServer = tls.Server(filter, e.tlsConfig), true
+		return stream.HandshakeContext(ctx)
+	})
+	if err != nil || !isServer {
+		return conn, err
+	}
+	e.startTask(func() { e.dispatchInbound(conn) }) // Connect must not wait for Accept.
+	return nil, ErrAlreadyConnected
+}
+
+// helloFilter is the connection below a TLS client whose remote end may be a client too.
+type helloFilter struct {
+	net.Conn
+	shouldYield bool
+	input       io.Reader // nil until the first record has arrived
+}
+
+// Read skips a leading ClientHello. With shouldYield it instead fails once with
+// errSimultaneousOpen and keeps the record for the next call.
+func (f *helloFilter) Read(buffer []byte) (int, error) {
+	if f.input != nil {
+		return f.input.Read(buffer)
+	}
+	record, err := readRecord(f.Conn)
+	if err != nil {
+		return 0, err
+	}
+	f.input = io.MultiReader(bytes.NewReader(record), f.Conn)
+	if isClientHello(record) {
+		if f.shouldYield {
+			return 0, errSimultaneousOpen
+		}
+		f.input = f.Conn
+	}
+	return f.input.Read(buffer)
+}
+
+func readRecord(reader io.Reader) ([]byte, error) {
+	var header [recordHeaderBytes]byte
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
+		return nil, err
+	}
+	record := append(header[:], make([]byte, decodeRecordLength(header))...)
+	_, err := io.ReadFull(reader, record[recordHeaderBytes:])
+	return record, err
+}
+
+func decodeRecordLength(header [recordHeaderBytes]byte) int {
+	return int(binary.BigEndian.Uint16(header[3:]))
+}
+
+func isClientHello(record []byte) bool {
+	return len(record) > recordHeaderBytes && record[0] == handshakeRecordType && record[recordHeaderBytes] == clientHelloType
+}
