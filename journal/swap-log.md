@@ -65,7 +65,10 @@ be kept.
 | Receive the partner's halves, then write off, and trade on while one side is below 2 | Built. Alone, it left the pair in `TestPairStillTradesAfterRepeatedLossOfOwedPieces` exhausted after the third loss, instead of the first |
 | Also sync in every round, but only while a pair with a write-off is connected | Built. The pair survives all five losses of that test |
 | Keep a superseded version until its swaps settle | A partner that never returns would delay the correction or double the disk use |
-| Archive only the owed pieces of that version | Built. They settle with no write-off |
+| Archive only the owed pieces of that version | Built. They settle with no write-off, unless the partner's answers were lost in transit |
+| With unanswered requests, archive every held piece if all fit | Built. It covers small packs and early corrections only |
+| Cancel the swaps whose answers were lost | A restored ledger looks the same and may have sent their halves |
+| Allow only two unanswered requests | Not built. One side would then lose nothing, but a pair could agree only two swaps per round trip |
 
 Refusing a pair when *either* side had written off 2 was needless: the other side can send first. So was charging the
 whole exposure for one lost piece, which stalled any pair that had lost one on each side. An abandonment ignores the

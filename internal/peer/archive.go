@@ -49,7 +49,7 @@ func (p *Peer) openArchives(current manifest.Header) ([]store.Archive, error) {
 	}
 	archives, err := store.OpenArchives(store.Config{
 		Header: current, StateDirectory: p.config.StateDirectory, OutputDirectory: p.config.OutputDirectory, Trace: p.trace,
-	}, p.listOpenSwaps)
+	}, p.findOpenSwaps)
 	for _, archive := range archives {
 		p.engine.AddMarket(archiveMarket{archive})
 	}
@@ -64,11 +64,11 @@ func (p *Peer) closeArchives(ctx context.Context, archives []store.Archive) (err
 	return err
 }
 
-// listOpenSwaps implements store.OpenSwaps.
-func (p *Peer) listOpenSwaps(header manifest.Header) (owedPieces []int, hasOpenSwaps bool) {
-	content := wire.ContentID(header.ContentID())
-	for _, piece := range p.engine.OwedPieces(content) {
-		owedPieces = append(owedPieces, piece.PackIndex())
+func (p *Peer) findOpenSwaps(header manifest.Header) store.OpenSwaps {
+	found := p.engine.FindOpenSwaps(wire.ContentID(header.ContentID()))
+	swaps := store.OpenSwaps{Count: found.Count, MayOweAnyPiece: len(found.Unanswered) > 0}
+	for _, piece := range found.Owed {
+		swaps.OwedPieces = append(swaps.OwedPieces, piece.PackIndex())
 	}
-	return owedPieces, p.engine.HasOpenSwaps(content)
+	return swaps
 }

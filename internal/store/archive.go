@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"pollen/internal/bitmap"
 	"pollen/internal/manifest"
 	"pollen/internal/merkle"
 	"pollen/internal/trace"
@@ -20,9 +21,17 @@ const (
 // stored version. Nothing is deleted in that case.
 var ErrOutdatedHeader = errors.New("a newer catalog is required")
 
-// OpenSwaps returns the pieces of a version that partners may still claim, and
-// whether any swap of that version is unsettled.
-type OpenSwaps func(header manifest.Header) (owedPieces []int, hasOpenSwaps bool)
+// OpenSwaps describes the unsettled swaps of one version.
+type OpenSwaps struct {
+	Count int
+	// OwedPieces are those that partners are known to have requested.
+	OwedPieces []int
+	// MayOweAnyPiece is set if a partner's answer, and so its request, may have been lost.
+	MayOweAnyPiece bool
+}
+
+// OpenSwapsFunc returns the OpenSwaps of the version with header.
+type OpenSwapsFunc func(header manifest.Header) OpenSwaps
 
 // Archive holds the header and the owed pieces of a superseded version, so that its
 // open swaps can still be settled. It is read-only and safe for concurrent use.
@@ -31,8 +40,8 @@ type Archive struct{ spool *spool }
 // OpenArchives archives the stored version that config.Header supersedes, deletes
 // the archives without open swaps and opens the others. It must precede Open, which
 // discards the superseded pieces.
-func OpenArchives(config Config, openSwaps OpenSwaps) ([]Archive, error) {
-	archives, err := openArchives(config, openSwaps)
+func OpenArchives(config Config, findOpenSwaps OpenSwapsFunc) ([]Archive, error) {
+	archives, err := openArchives(config, findOpenSwaps)
 	if err == nil {
 		return archives, nil
 	}
@@ -43,13 +52,13 @@ func OpenArchives(config Config, openSwaps OpenSwaps) ([]Archive, error) {
 }
 
 // openArchives returns the archives that it opened even with an error.
-func openArchives(config Config, openSwaps OpenSwaps) (archives []Archive, err error) {
+func openArchives(config Config, findOpenSwaps OpenSwapsFunc) (archives []Archive, err error) {
 	source := newStore(config)
 	location, err := prepareLocation(source.config.FileSystem, config.StateDirectory, config.OutputDirectory)
 	if err != nil {
 		return nil, err
 	}
-	if err := source.archiveNewestVersion(location, openSwaps); err != nil {
+	if err := source.archiveNewestVersion(location, findOpenSwaps); err != nil {
 		return nil, err
 	}
 	versions, err := location.listWithPrefix(archivePrefix)
@@ -57,7 +66,7 @@ func openArchives(config Config, openSwaps OpenSwaps) (archives []Archive, err e
 		return nil, err
 	}
 	for _, version := range versions {
-		if _, hasOpenSwaps := openSwaps(version.header); !hasOpenSwaps || version.header.Version >= config.Header.Version {
+		if findOpenSwaps(version.header).Count == 0 || version.header.Version >= config.Header.Version {
 			if err := location.removeFlatDirectory(version.directory); err != nil {
 				return archives, err
 			}
@@ -77,7 +86,7 @@ func openArchives(config Config, openSwaps OpenSwaps) (archives []Archive, err e
 
 // archiveNewestVersion does nothing once the superseding version has been added, so
 // it is repeated exactly until it has succeeded.
-func (s *Store) archiveNewestVersion(location location, openSwaps OpenSwaps) error {
+func (s *Store) archiveNewestVersion(location location, findOpenSwaps OpenSwapsFunc) error {
 	versions, err := location.listVersions()
 	if len(versions) == 0 {
 		return err
@@ -89,19 +98,29 @@ func (s *Store) archiveNewestVersion(location location, openSwaps OpenSwaps) err
 	case s.version.header.Version == s.config.Header.Version:
 		return nil
 	}
-	owedPieces, hasOpenSwaps := openSwaps(s.version.header)
-	if !hasOpenSwaps {
+	header := s.version.header
+	swaps := findOpenSwaps(header)
+	if swaps.Count == 0 {
 		return nil
 	}
 	storage, held, err := s.loadStorage()
 	if err != nil {
 		return err
 	}
-	owedPieces = slices.DeleteFunc(sortUnique(owedPieces), func(piece int) bool { return !held.Has(piece) })
-	return errors.Join(writeArchive(location.newVersion(archivePrefix, s.version.header), storage, owedPieces), storage.close())
+	return errors.Join(writeArchive(location.newVersion(archivePrefix, header), storage, swaps.choosePieces(header, held)), storage.close())
 }
 
-// writeArchive omits the pieces that are unreadable or over the size limit.
+// choosePieces returns the held pieces to archive, within the size limit.
+func (s OpenSwaps) choosePieces(header manifest.Header, held *bitmap.Bitmap) []int {
+	maxCount := int(max(header.TotalSize/archiveLimitRatio, minArchiveLimit) / int64(header.PieceSize))
+	if s.MayOweAnyPiece && held.Count() <= maxCount {
+		return slices.Collect(held.All())
+	}
+	pieces := slices.DeleteFunc(sortUnique(slices.Clone(s.OwedPieces)), func(piece int) bool { return !held.Has(piece) })
+	return pieces[:min(len(pieces), maxCount)]
+}
+
+// writeArchive omits the pieces that are unreadable.
 func writeArchive(archive *version, source pieceStorage, pieces []int) error {
 	if err := archive.writeHeader(); err != nil {
 		return err
@@ -111,9 +130,8 @@ func writeArchive(archive *version, source pieceStorage, pieces []int) error {
 		return err
 	}
 	header := archive.header
-	maxCount := int(max(header.TotalSize/archiveLimitRatio, minArchiveLimit) / int64(header.PieceSize))
 	buffer := make([]byte, header.PieceSize)
-	for _, piece := range slices.DeleteFunc(pieces[:min(len(pieces), maxCount)], spool.held.Has) {
+	for _, piece := range slices.DeleteFunc(pieces, spool.held.Has) {
 		data := buffer[:header.PieceLength(piece)]
 		proof, err := source.readPiece(piece, data)
 		if err != nil {

@@ -67,7 +67,7 @@ func TestRemovingAMarketFinishesItsAgreedSwaps(t *testing.T) {
 			t.Fatalf("actual %d bytes sent, expected the market to be removed mid-transfer", totals.SentBytes)
 		}
 		expectEqual(t, "bytes received by the second node", second.Totals().ReceivedBytes, totals.ReceivedBytes)
-		expectEqual(t, "owed pieces", len(first.OwedPieces(packTerms.Content))+len(second.OwedPieces(packTerms.Content)), 0)
+		expectEqual(t, "owed pieces", len(first.FindOpenSwaps(packTerms.Content).Owed)+len(second.FindOpenSwaps(packTerms.Content).Owed), 0)
 		expectEqual(t, "reservations", first.pack.countReserved()+second.pack.countReserved(), 0)
 	})
 }

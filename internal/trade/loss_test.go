@@ -20,7 +20,7 @@ func TestPairStillTradesAfterRepeatedLossOfOwedPieces(t *testing.T) {
 			secondStream.addPieces((2*batch+1)*batchSize, batchSize)
 			first.start()
 			second.start()
-			if batch > 0 && len(first.OwedPieces(liveTerms.Content)) == 0 {
+			if batch > 0 && len(first.FindOpenSwaps(liveTerms.Content).Owed) == 0 {
 				t.Fatalf("power loss %d interrupted no swap", batch)
 			}
 			first.AddMarket(firstStream)

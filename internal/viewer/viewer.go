@@ -42,8 +42,7 @@ const (
 type Engine interface {
 	AddMarket(market trade.Market)
 	Wake()
-	OwedPieces(content wire.ContentID) []wire.PieceID
-	UnansweredRequests(content wire.ContentID) []wire.PieceID
+	FindOpenSwaps(content wire.ContentID) trade.OpenSwaps
 }
 
 // Config holds a Viewer's dependencies. Only Now and Trace may be nil.
@@ -179,9 +178,8 @@ func (v *Viewer) checkSession() (oldestSequence uint64, isWatching bool) {
 }
 
 func (v *Viewer) pruneSpool(firstSequence uint64) {
-	// In this order, a request that is answered in between is in both lists.
-	unanswered := v.config.Engine.UnansweredRequests(wire.LiveContent)
-	if err := v.spool.Prune(firstSequence, v.config.Engine.OwedPieces(wire.LiveContent), unanswered); err != nil {
+	open := v.config.Engine.FindOpenSwaps(wire.LiveContent)
+	if err := v.spool.Prune(firstSequence, open.Owed, open.Unanswered); err != nil {
 		v.config.Logger.Warn("could not prune the live spool", "error", err)
 	}
 }
