@@ -69,8 +69,12 @@ func interruptLab(t *testing.T, signal syscall.Signal, recordDirectory string, a
 	if err := command.Start(); err != nil {
 		t.Fatal(err)
 	}
-	if line, err := bufio.NewReader(progress).ReadString('\n'); countProcesses(recordDirectory) < 5 {
-		t.Errorf("the swarm is not running after %q, %v", line, err)
+	lines := bufio.NewScanner(progress)
+	for lines.Scan() && !strings.Contains(lines.Text(), "6 members running") {
+		t.Log(lines.Text()) // A slow machine first reports that it started late.
+	}
+	if countProcesses(recordDirectory) < 5 {
+		t.Errorf("the swarm is not running after %q, %v", lines.Text(), lines.Err())
 	}
 	if err := syscall.Kill(-command.Process.Pid, signal); err != nil || command.Wait() == nil {
 		t.Fatalf("the run did not fail after %v: %v", signal, err)
