@@ -126,6 +126,15 @@ func TestNothingIsSentWhileTheLedgerCannotSync(t *testing.T) {
 	})
 }
 
+func TestOwnDelayIsNotAPartnersStall(t *testing.T) {
+	runPair(t, 100, func(t *testing.T, first, second *testNode) {
+		first.ledger.firstSyncDelay, second.ledger.firstSyncDelay = 2*testStallTimeout, 2*testStallTimeout
+		first.connectTo(second, packTerms.Content)
+		time.Sleep(time.Hour)
+		expectEqual(t, "pieces", len(first.pack.listHeld())+len(second.pack.listHeld()), 400)
+	})
+}
+
 func TestUrgentMarketTakesOverAPairAndSettlesItsSwaps(t *testing.T) {
 	runPair(t, 100, func(t *testing.T, first, second *testNode) {
 		stream := newMemoryMarket(liveTerms, 0, 10)

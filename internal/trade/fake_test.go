@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pollen/internal/identity"
@@ -26,6 +27,8 @@ type memoryLedger struct {
 	mutex            sync.Mutex
 	current, durable map[identity.MemberID][]byte
 	syncErr          error
+	firstSyncDelay   time.Duration
+	hasSynced        atomic.Bool
 }
 
 func (l *memoryLedger) Get(member identity.MemberID) []byte {
@@ -47,6 +50,9 @@ func (l *memoryLedger) Members() []identity.MemberID {
 }
 
 func (l *memoryLedger) Sync() error {
+	if !l.hasSynced.Swap(true) {
+		time.Sleep(l.firstSyncDelay)
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.syncErr == nil {

@@ -31,12 +31,13 @@ func (e *Engine) Run(ctx context.Context) {
 		case <-wake:
 		}
 	}
-	for ctx.Err() == nil {
+	for dueTime := time.Now(); ctx.Err() == nil; {
 		now := time.Now()
-		round := e.planRound(ctx, &dials, now)
+		round := e.planRound(ctx, &dials, now, dueTime)
 		e.commitRound(round)
+		dueTime = now.Add(max(round.minInterval, round.maxInterval))
 		waitUntil(now.Add(round.minInterval), e.marketAdded)
-		waitUntil(now.Add(round.maxInterval), e.wake)
+		waitUntil(dueTime, e.wake)
 	}
 }
 
@@ -53,7 +54,7 @@ type sessionCheckpoint struct {
 	checkpoint swap.Checkpoint
 }
 
-func (e *Engine) planRound(ctx context.Context, dials *sync.WaitGroup, now time.Time) round {
+func (e *Engine) planRound(ctx context.Context, dials *sync.WaitGroup, now, dueTime time.Time) round {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	r := round{maxInterval: idleInterval}
@@ -67,6 +68,7 @@ func (e *Engine) planRound(ctx context.Context, dials *sync.WaitGroup, now time.
 	}
 	for _, s := range e.sessions {
 		if s.swaps != nil {
+			s.discountLocalDelay(now, dueTime)
 			s.checkProgress(now)
 		}
 	}
@@ -124,8 +126,16 @@ func (e *Engine) commitRound(r round) {
 	}
 }
 
-// checkProgress decides whether the session continues. Like the methods below, it
-// requires the engine's mutex.
+// discountLocalDelay keeps a pause or a slow disk of this peer, which delayed the
+// round beyond dueTime, from counting as a stall of the partner. Like the methods
+// below, it requires the engine's mutex.
+func (s *session) discountLocalDelay(now, dueTime time.Time) {
+	if delay := min(now.Sub(dueTime), now.Sub(s.lastProgress)); delay > 0 {
+		s.lastProgress = s.lastProgress.Add(delay)
+	}
+}
+
+// checkProgress decides whether the session continues.
 func (s *session) checkProgress(now time.Time) {
 	if s.swaps.TryAbandon() {
 		s.stopLocked(ErrPieceLost)
