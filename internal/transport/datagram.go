@@ -15,7 +15,7 @@ const (
 	kindObserve datagramKind = iota + 1
 	// kindObserved answers with that address and the request's key.
 	kindObserved
-	// kindOpen opens the NAT of the member that called Connect. Nobody reads it.
+	// kindOpen only opens the sender's NAT. Nobody reads it.
 	kindOpen
 	// kindReady opens the NAT of the member that called Answer, and invites a
 	// QUIC handshake. Its key is both member numbers.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 // It is tried first because TCP takes a fraction of the CPU time of QUIC.
 
 const (
-	// tcpPunchTimeout is how long the answering member delays the UDP punch.
+	// tcpPunchTimeout is how long both members delay the UDP punch.
 	tcpPunchTimeout = 400 * time.Millisecond
 	// tcpPunchLead lets the first SYN leave before the signal.
 	tcpPunchLead = 2 * time.Millisecond
@@ -43,8 +44,7 @@ func (e *Endpoint) punchBothAndDial(ctx context.Context, member identity.MemberI
 			cancel()
 		}
 	})
-	wait.Sleep(ctx, tcpPunchLead)
-	udpConn, udpErr := e.punchAndDial(ctx, member, remote, signal)
+	udpConn, udpErr := e.signalAndFallBack(ctx, member, remote, signal)
 	cancel()
 	tcpPunch.Wait()
 	if !isTCPConnected() {
@@ -54,6 +54,22 @@ func (e *Endpoint) punchBothAndDial(ctx context.Context, member identity.MemberI
 		udpConn.shutDown()
 	}
 	return tcpConn, tcpErr
+}
+
+// signalAndFallBack signals member, and starts the UDP punch unless ctx ends first.
+// An unused UDP mapping would outlive a change of the device's address, as the TCP
+// mapping does, and leave the pair no path.
+func (e *Endpoint) signalAndFallBack(ctx context.Context, member identity.MemberID, remote wire.Route, signal func() error) (*Conn, error) {
+	if !wait.Sleep(ctx, tcpPunchLead) {
+		return nil, ctx.Err()
+	}
+	if err := signal(); err != nil {
+		return nil, fmt.Errorf("punch towards %s: %w", remote.Public, err)
+	}
+	if !wait.Sleep(ctx, tcpPunchTimeout) {
+		return nil, ctx.Err()
+	}
+	return e.punchAndDial(ctx, member, remote, signal)
 }
 
 // answerTCPPunch dials remote, but takes the server's side of the handshake.

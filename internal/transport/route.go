@@ -124,6 +124,12 @@ func resolveObservers(coordinator netip.AddrPort, otherServers []string) []netip
 
 // collectObservedAddresses returns the UDP socket's address as the first two observers to answer see it.
 func (e *Endpoint) collectObservedAddresses(ctx context.Context, observers []netip.AddrPort) (views []netip.AddrPort) {
+	if e.startQUIC() != nil {
+		return nil
+	}
+	// A mapping of the device's previous address may occupy its port towards the first
+	// observer. The NAT then assigns another, which it reuses only for later destinations.
+	e.sendDatagram(datagramID{kind: kindOpen}, observers[0])
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	ctx, cancel := context.WithCancel(ctx)
