@@ -18,7 +18,7 @@ const (
 	// idleReportInterval keeps the NAT mapping of a member that does not trade.
 	idleReportInterval = 4 * time.Minute
 	// finalReportTimeout limits the wait to send the last report at shutdown.
-	finalReportTimeout = 250 * time.Millisecond
+	finalReportTimeout = 2 * time.Second
 )
 
 // session is a registration with one coordinator.
