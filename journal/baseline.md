@@ -25,7 +25,7 @@ limit that headers allow.
 ## A comparison on a contended host
 
 The first alternating comparison with d6e0a12 ran while the host withheld 46 to 1,341 CPU s from each run. Only memory
-differs by more than the spread, so it was repeated once; `docs/results.md` has the repeat.
+differs by more than the spread, so it was repeated once.
 
 | | Baseline `b277176` | `d6e0a12` | Target |
 |---|---|---|---|
@@ -34,6 +34,17 @@ differs by more than the spread, so it was repeated once; `docs/results.md` has 
 | Origin copies | 1.18, 1.35, 1.62 | 1.21, **1.28**, 1.22 | 1.25 |
 | Peer CPU s/GB | 117, 43, 66 | 91, 39, 49 | |
 | Peer anonymous memory p50, MB | 14.9, 13.9, 14.8 | 9.0, 9.3, 9.9 | |
+
+In the repeat, the host withheld 19-35 CPU s from the baseline's runs and 7-10 from the others:
+
+| | Baseline `b277176` | `d6e0a12` | Target |
+|---|---|---|---|
+| Stretch p50 | 1.166, 1.175, 1.160 | **1.132, 1.135, 1.131** | 1.12 |
+| Stretch p90 | 1.537, 1.393, 1.399 | **1.287, 1.308, 1.262** | 1.25 |
+| Stretch p99 | 2.83, 2.89, 2.89 | 2.24, 2.20, 2.25 | |
+| Origin copies | 1.49, 1.58, 1.50 | **1.31, 1.31, 1.31** | 1.25 |
+| Peer CPU s/GB | 42.8, 41.3, 43.8 | 26.7, 26.1, 27.1 | |
+| Peer anonymous memory p50, MB | 14.2, 14.4, 14.2 | 9.2, 9.5, 9.2 | |
 
 An earlier commit, 22e4ed1, had measured a p50 of 1.115-1.118, a p90 of 1.26-1.27, 1.22-1.24 copies and 8.5 MB on another
 machine of the same kind. The repeat is worse in all four. In a direct comparison of the first 32 s, 5e57b52 was no worse

@@ -111,3 +111,15 @@ The first guess for that one, a failed punch, was a symptom. Five of 20 real mem
 | Also close all connections when registration reveals the new address | 2.9, 3.5, 4.2, 4.4, 4.7 |
 
 The coordinator answers a packet from the new address with a reset. The member then registered again before the monitor's check, which found nothing changed. Its dead connections stayed open until they stalled, and signals for punches were sent into them.
+
+### Stale mappings after a new device address
+
+Keeping crossed dials on TCP made the test of a suspend with an address change fail more often, not less. The member reached only public partners afterwards. The explanations below follow from the logs and from how Linux assigns ports; the routers' tables were not inspected.
+
+| Change, cumulative | Loaded runs without a former partner after 30 s |
+|---|---|
+| None | 11 of 32 |
+| Send no datagram until the TCP punch has timed out | 2 of 48 |
+| Send the first address probe to the coordinator, and do not count the member's own pause as a partner's stall | 0 of 120 |
+
+Every punch had opened a UDP mapping, and the partner's retries kept it alive, so the old address occupied the port for both protocols. In the two remaining failures the member was classified as restricted: a stale mapping towards the coordinator gave it another port there than at the origin. The last two changes were not measured apart.

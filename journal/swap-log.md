@@ -66,7 +66,7 @@ be kept.
 | Also sync in every round, but only while a pair with a write-off is connected | Built. The pair survives all five losses of that test |
 | Keep a superseded version until its swaps settle | A partner that never returns would delay the correction or double the disk use |
 | Archive only the owed pieces of that version | Built. They settle with no write-off, unless the partner's answers were lost in transit |
-| With unanswered requests, archive every held piece if all fit | Built. It covers small packs and early corrections only |
+| With unanswered requests, archive every held piece if all fit | Built. The test of such a pair went from 15 failures in 120 loaded runs to 0 in 240. It covers small packs and early corrections only |
 | Cancel the swaps whose answers were lost | A restored ledger looks the same and may have sent their halves |
 | Allow only two unanswered requests | Not built. One side would then lose nothing, but a pair could agree only two swaps per round trip |
 

@@ -33,3 +33,19 @@ The two scheduling settings were not measured apart. They became `--timer-slack`
 **The crashing pair did not crash in swaps.** In the first `pair-crash.toml`, a 256 KiB piece from the origin took about as long as a process lived, so the members mostly had nothing to trade. The replacement has slower links and 32 KiB pieces; 38 of one member's 50 kills then left a half sent and not repaid. It exposed a wait of one second after every start. With that fixed the pair reaches the same rate after the crashes as before (27 pieces per 15 s before, 26 after), but only 2 per 15 s during them, and one member misses the deadline. The deadline was not extended.
 
 **Two rollbacks in one pair.** `every-fault.toml` rolled back a fifth of the members at once. Two partners lost the same swaps within a second, and their balance reached 4. No record of those swaps survives, so the case is outside the promise ([independent-check.md](independent-check.md)). The scenario now rolls back one member at a time.
+
+## Repeating the tests under load
+
+One passing run had hidden a punch defect that failed 4% of runs. Ten suites at once on 32 cores, four of them on 2 cores
+each, then exposed the faults in [reachability.md](reachability.md) and the lost answers in [swap-log.md](swap-log.md).
+After those fixes:
+
+| Temporary files | Suites that failed |
+|---|---|
+| On one shared ext4 disk | 10 of 68 |
+| In memory | 0 of 36 |
+
+The probable cause is syncs that take seconds. In a short job the stall timeout is 3 s, and a partner whose first sync
+exceeds it is refused for 48 s. The origin then completes the pack, but a test that expects trading, or a download in
+progress, fails. One live test missed a segment. One correction left a pair without trade, possibly because a member held
+more than an archive takes. No test's limits were changed for these.
