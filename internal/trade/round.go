@@ -13,8 +13,12 @@ import (
 	"pollen/internal/wire"
 )
 
-// idleInterval separates the rounds of an engine without markets.
-const idleInterval = time.Minute
+const (
+	// idleInterval separates the rounds of an engine without markets.
+	idleInterval = time.Minute
+	// maxLateRoundCount bounds the discounted rounds that a stalled partner outlasts.
+	maxLateRoundCount = 4
+)
 
 // Run runs rounds and connects to partners until ctx is done. It returns once
 // the sessions that it opened have ended.
@@ -130,7 +134,8 @@ func (e *Engine) commitRound(r round) {
 // round beyond dueTime, from counting as a stall of the partner. Like the methods
 // below, it requires the engine's mutex.
 func (s *session) discountLocalDelay(now, dueTime time.Time) {
-	if delay := min(now.Sub(dueTime), now.Sub(s.lastProgress)); delay > 0 {
+	counted := s.market.plan.StallTimeout / maxLateRoundCount
+	if delay := min(now.Sub(dueTime)-counted, now.Sub(s.lastProgress)); delay > 0 {
 		s.lastProgress = s.lastProgress.Add(delay)
 	}
 }

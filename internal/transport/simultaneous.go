@@ -43,6 +43,9 @@ func (e *Endpoint) negotiateHandshake(ctx context.Context, socket *net.TCPConn, 
 	if err != nil || !isServer {
 		return conn, err
 	}
+	if err := conn.expectMember(member); err != nil {
+		return nil, err
+	}
 	e.startTask(func() { e.dispatchInbound(conn) }) // Connect must not wait for Accept.
 	return nil, ErrAlreadyConnected
 }
