@@ -50,3 +50,17 @@ An earlier commit, 22e4ed1, had measured a p50 of 1.115-1.118, a p90 of 1.26-1.2
 machine of the same kind. The repeat is worse in all four. In a direct comparison of the first 32 s, 5e57b52 was no worse
 than 3e64928 in stretch or copies, and c15462e gave 1.24 copies on a third machine. Whether the machine or a later change
 explains the difference is not known.
+
+## After the punch fixes
+
+The host was contended again, most in the third pair. `docs/results.md` has the set after one further fix.
+
+| | Baseline `b277176` | `f448d21` | Target |
+|---|---|---|---|
+| CPU seconds that the host withheld | 8, 35, 658 | 3, 88, 132 | |
+| Stretch p50 | 1.163, 1.116, 2.14 | **1.131, 1.130, 1.43** | 1.12 |
+| Stretch p90 | 1.496, 1.380, 5.47 | **1.266**, 1.237, **3.03** | 1.25 |
+| Stretch p99 | 2.78, 2.83, 16.5 | 2.28, 2.13, 7.34 | |
+| Origin copies | 1.98, 1.22, 1.17 | **1.33**, 1.24, 1.24 | 1.25 |
+| Peer CPU s/GB | 40.8, 41.7, 103.7 | 25.1, 27.8, 66.0 | |
+| Peer anonymous memory p50, MB | 13.8, 14.1, 15.4 | 9.4, 9.3, 9.3 | |

@@ -116,6 +116,29 @@ clock findings come from a throwaway unit test of `Follower` and `Playout`. They
 - A viewer cannot tell an origin's loose bound from its own stopped clock, and now adopts it. A bound 5 s ahead made
   deadlines 5.1 s early until the next sample, instead of 0.1 s. That can only cause misses.
 
+## Repeats after the punch fixes
+
+Two further model instances each reviewed the latest changes and ran each scenario once, with new seeds.
+
+| Commit, seeds | Runs passed | Honest members complete | Pair checks at most 2 | Late releases | Fullest window |
+|---|---|---|---|---|---|
+| f448d21, 9601-9610 | 9 of 10 | 223 of 224 | 369,676; **`check-disks` reached 4** | 0 of 1,831 | 98.7% |
+| c60bf30, 9701-9706, without `check-disks` | 6 of 6 | 145 of 145 | 289,065 | 0 of 1,717 | 98.7% |
+
+In `check-disks` only the audit saw the balance of 4. `observe.py` computed 2, and the difference is not explained.
+The changed tests are as strict as before, except that the lab's first output line may now be its notice of a late start.
+
+Both reviews found a fault in the discount of a member's own delay from its partners' stall timeout. These figures are
+from mocks in virtual time, with a 3 s timeout:
+
+| A late round counts for | Time to drop a free rider, with 6 s syncs | Honest pairs refused, with syncs of 1-3 s |
+|---|---|---|
+| One poll interval | 102-108 s | 0 of 200 |
+| Also up to a quarter of the timeout | 30-36 s | 5 of 200 |
+| **Also up to an eighth** | 42-48 s | 0 of 200 |
+
+The last value was set after the second check. A member whose syncs take over 2 s is still refused by a partner with a fast disk.
+
 ## Findings of the first check
 
 It ended on commit 2c229af, with 16 to 40 members in each run.

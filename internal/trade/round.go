@@ -16,8 +16,8 @@ import (
 const (
 	// idleInterval separates the rounds of an engine without markets.
 	idleInterval = time.Minute
-	// maxLateRoundCount bounds the discounted rounds that a stalled partner outlasts.
-	maxLateRoundCount = 4
+	// maxLateRoundCount discounted rounds add up to Plan.StallTimeout.
+	maxLateRoundCount = 8
 )
 
 // Run runs rounds and connects to partners until ctx is done. It returns once

@@ -3,12 +3,17 @@ package transport
 import (
 	"errors"
 	"net"
+	"strings"
 	"testing"
 
+	"pollen/internal/identity"
 	"pollen/internal/wire"
 )
 
-func TestSimultaneousOpenMakesTheHigherMemberTheServer(t *testing.T) {
+// openSimultaneously connects two members as TLS clients. The higher one has dialled
+// dialledMember. It returns the lower one's connection and the higher one's error.
+func openSimultaneously(t *testing.T, lower, higher *Endpoint, dialledMember identity.MemberID) (*Conn, error) {
+	t.Helper()
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	requireNoError(t, err)
 	defer listener.Close()
@@ -17,19 +22,32 @@ func TestSimultaneousOpenMakesTheHigherMemberTheServer(t *testing.T) {
 	higherSocket, err := listener.AcceptTCP()
 	requireNoError(t, err)
 
-	members, ctx := startMembers(t, wire.Punchable, wire.Punchable), newTestContext(t)
-	lower, higher := members[0], members[1]
-	higherResult := make(chan error, 1)
+	ctx, higherResult := newTestContext(t), make(chan error, 1)
 	go func() {
-		_, err := higher.negotiateHandshake(ctx, higherSocket, 1, higher.tlsConfig)
+		_, err := higher.negotiateHandshake(ctx, higherSocket, dialledMember, higher.tlsConfig)
 		higherResult <- err
 	}()
-	initiated, err := lower.negotiateHandshake(ctx, lowerSocket, 2, lower.tlsConfig)
+	initiated, err := lower.negotiateHandshake(ctx, lowerSocket, higher.config.Identity.Member(), lower.tlsConfig)
 	requireNoError(t, err)
-	if err := <-higherResult; !errors.Is(err, ErrAlreadyConnected) {
+	return initiated, <-higherResult
+}
+
+func TestSimultaneousOpenMakesTheHigherMemberTheServer(t *testing.T) {
+	members := startMembers(t, wire.Punchable, wire.Punchable)
+	initiated, err := openSimultaneously(t, members[0], members[1], 1)
+	if !errors.Is(err, ErrAlreadyConnected) {
 		t.Fatalf("member 2: error = %v, expected ErrAlreadyConnected", err)
 	}
-	accepted := acceptPartnerOf(t, higher, initiated)
+	accepted := acceptPartnerOf(t, members[1], initiated)
 	expectDelivery(t, initiated, accepted)
 	expectDelivery(t, accepted, initiated)
+}
+
+func TestSimultaneousOpenRefusesAnotherMember(t *testing.T) {
+	members := startMembers(t, wire.Punchable, wire.Punchable, wire.Punchable)
+	initiated, err := openSimultaneously(t, members[0], members[2], 2)
+	defer initiated.shutDown()
+	if err == nil || !strings.Contains(err.Error(), "expected member 2") {
+		t.Errorf("member 3: error = %v, expected one that names member 2", err)
+	}
 }
