@@ -172,8 +172,8 @@ func (e *Endpoint) openMemberSocket(ctx context.Context, address netip.AddrPort)
 		if attempt == redialCount || !isPortConflict(err) {
 			return socket, err
 		}
-		if e.findOpenConn(address) != nil {
-			if e.hasJustConnected(address) {
+		if existing := e.findOpenConn(address); existing != nil {
+			if hasJustConnected(existing) {
 				return nil, ErrAlreadyConnected
 			}
 			return e.openSocket(ctx, "tcp", address.String(), false)
@@ -184,8 +184,7 @@ func (e *Endpoint) openMemberSocket(ctx context.Context, address netip.AddrPort)
 	}
 }
 
-func (e *Endpoint) hasJustConnected(address netip.AddrPort) bool {
-	conn := e.findOpenConn(address)
+func hasJustConnected(conn *Conn) bool {
 	return conn != nil && time.Since(conn.established) < simultaneousDialWindow
 }
 

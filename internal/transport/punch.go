@@ -49,7 +49,7 @@ func (e *Endpoint) punchAndAccept(ctx context.Context, member identity.MemberID,
 	if canPunchTCP(e.Route(), remote) {
 		if conn, err := e.answerTCPPunch(ctx, remote); err == nil {
 			return e.acceptAnswered(conn, member)
-		} else if len(arrived) > 0 || e.hasJustConnected(remote.Public) {
+		} else if len(arrived) > 0 || hasJustConnected(e.findOpenConn(remote.Public)) {
 			return nil
 		}
 	}
