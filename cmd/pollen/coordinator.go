@@ -5,11 +5,14 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"path/filepath"
+	"strconv"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"pollen/internal/coordinator"
+	"pollen/internal/disk"
 	"pollen/internal/identity"
 	"pollen/internal/operator"
 	"pollen/internal/schedule"
@@ -18,9 +21,10 @@ import (
 
 // coordinatorOptions are the flags of a process that contains a coordinator.
 type coordinatorOptions struct {
-	index         int
-	listenAddress string
-	matching      string
+	index          int
+	listenAddress  string
+	matching       string
+	stateDirectory string
 }
 
 func newCoordinatorCommand() *cobra.Command {
@@ -47,6 +51,7 @@ func newCoordinatorCommand() *cobra.Command {
 	options.addFlags(command)
 	command.Flags().IntVar(&options.index, "index", 0, "which of the coordinators in pollen.toml this is, from 0")
 	command.Flags().StringVar(&options.listenAddress, "listen", "", "listen on `HOST:PORT` (default: the port in pollen.toml)")
+	command.Flags().StringVar(&options.stateDirectory, "state", "", "keep the coordinator's state in `DIRECTORY` (default: inside DIR)")
 	return command
 }
 
@@ -70,6 +75,12 @@ func (o *coordinatorOptions) runCoordinator(
 	if err != nil {
 		return err
 	}
+	stateDirectory := cmp.Or(o.stateDirectory, filepath.Join(directory.StateDirectory(identity.RoleCoordinator), strconv.Itoa(o.index)))
+	lock, err := disk.LockDirectory(stateDirectory)
+	if err != nil {
+		return fmt.Errorf("lock the coordinator's state directory: %w", err)
+	}
+	defer lock.Close()
 	listenAddress := cmp.Or(o.listenAddress, transport.DeriveListenAddress(addresses[o.index]))
 	endpoint, err := transport.Listen(transport.Config{Identity: key, Address: listenAddress, Meter: meter})
 	if err != nil {
@@ -79,6 +90,6 @@ func (o *coordinatorOptions) runCoordinator(
 	logger.Info("coordinator listening", "address", endpoint.Address())
 	return coordinator.New(coordinator.Config{
 		Endpoint: endpoint, Address: addresses[o.index], OperatorKey: key.OperatorKey(), Catalogs: directory.Catalogs,
-		Match: schedule.MatchConfig{Policy: policy}, Observer: observer, Logger: logger,
+		StateDirectory: stateDirectory, Match: schedule.MatchConfig{Policy: policy}, Observer: observer, Logger: logger,
 	}).Run(ctx)
 }

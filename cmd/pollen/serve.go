@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -14,6 +15,7 @@ import (
 
 	"pollen/internal/config"
 	"pollen/internal/dashboard"
+	"pollen/internal/identity"
 	"pollen/internal/operator"
 	"pollen/internal/origin"
 	"pollen/internal/page"
@@ -41,6 +43,9 @@ func newServeCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.logger = newLogger(command)
+			if stateDirectory := options.origin.config.StateDirectory; stateDirectory != "" {
+				options.coordinator.stateDirectory = filepath.Join(stateDirectory, identity.RoleCoordinator.String())
+			}
 			return options.origin.runOrigin(command.Context(), arguments[0], options.logger, options.runBesideOrigin)
 		},
 	}

@@ -45,6 +45,8 @@ type Config struct {
 	OperatorKey ed25519.PublicKey
 	// Catalogs supplies the catalog from the operator directory. It must not be empty.
 	Catalogs *catalog.Holder
+	// StateDirectory exists and belongs to this coordinator alone; "" keeps nothing.
+	StateDirectory string
 	// Match is the matching policy for packs.
 	Match schedule.MatchConfig
 	// Observer, if not nil, receives the member reports of every coordinator.
