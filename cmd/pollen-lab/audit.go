@@ -60,7 +60,7 @@ func auditDirectories(directories []string) (audit.Result, error) {
 func printAudit(output io.Writer, result audit.Result) {
 	fmt.Fprintf(output, "Members:    %d honest, %d complete by the deadline, %d events\n",
 		result.MemberCount, result.CompleteCount, result.EventCount)
-	fmt.Fprintf(output, "Swaps:      %d pieces given, %d compared with the taker's trace, highest pair balance %d\n",
+	fmt.Fprintf(output, "Swaps:      %d pieces given, %d compared with the taker's trace, highest balance by member %d\n",
 		result.GivenCount, result.CrossCheckedCount, result.MaxPairImbalance)
 	fmt.Fprintf(output, "Origins:    %d counter samples, at most %.1f%% of the budget\n", result.SampleCount, 100*result.MaxBudgetShare)
 	fmt.Fprintf(output, "Violations: %d\n", result.ViolationCount())

@@ -8,7 +8,6 @@
 package audit
 
 import (
-	"maps"
 	"runtime"
 	"slices"
 
@@ -22,19 +21,10 @@ func Check(directory string) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	histories, err := replayMembers(directory, run, run.Members, nil)
+	histories, err := replayMembers(directory, run)
 	if err != nil {
 		return Result{}, err
 	}
-	// The balances after a rollback depend on the partners' traces.
-	rolledBack := slices.DeleteFunc(slices.Clone(run.Members), func(member Member) bool {
-		return !slices.ContainsFunc(member.DiskFaults, func(fault DiskFault) bool { return fault.Kind == DiskRolledBack })
-	})
-	revised, err := replayMembers(directory, run, rolledBack, histories)
-	if err != nil {
-		return Result{}, err
-	}
-	maps.Copy(histories, revised)
 	result := Result{RequireCompletion: run.RequireCompletion}
 	if result.Live, err = readPublications(directory); err != nil {
 		return Result{}, err
@@ -52,16 +42,16 @@ func Check(directory string) (Result, error) {
 }
 
 // replayMembers replays the trace of each honest member, on all cores.
-func replayMembers(directory string, run *Run, members []Member, partners historyMap) (historyMap, error) {
+func replayMembers(directory string, run *Run) (historyMap, error) {
 	histories := historyMap{}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, member := range members {
+	for _, member := range run.Members {
 		if slices.Contains(run.Misbehaving, member.ID) {
 			continue
 		}
 		history := newHistory(run, member)
-		histories[member.ID], history.partners = history, partners
+		histories[member.ID] = history
 		group.Go(func() error { return history.replayTrace(MemberDirectory(directory, member.ID)) })
 	}
 	return histories, group.Wait()

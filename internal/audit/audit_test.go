@@ -199,40 +199,18 @@ func TestEachCheckFindsItsPlantedViolation(t *testing.T) {
 	}
 }
 
-func TestRollbackVoidsOnlyHalvesThatTheTakerNeverAccepted(t *testing.T) {
-	for name, test := range map[string]struct {
-		fault       DiskFaultKind
-		takerEvent  trace.Kind
-		misbehaving []identity.MemberID
-		expected    int
-	}{
-		"never accepted":   {DiskRolledBack, trace.SwapRequested, nil, 2},
-		"taker agreed":     {DiskRolledBack, trace.SwapAgreed, nil, 3},
-		"taker got a byte": {DiskRolledBack, trace.BlockReceived, nil, 3},
-		"no taker's trace": {DiskRolledBack, trace.SwapRequested, []identity.MemberID{2}, 3},
-		"no rollback":      {DiskCorrupted, trace.SwapRequested, nil, 3},
-	} {
+func TestBalanceByMemberSurvivesDiskFaults(t *testing.T) {
+	for _, kind := range []DiskFaultKind{DiskWiped, DiskRolledBack, DiskCorrupted} {
 		e := newEvidence()
 		e.deferReceipts(4)
-		e.insertAfter(trace.PieceHeld, 2,
-			trace.Event{Kind: trace.SwapAgreed, Partner: 2, Sequence: 9}, trace.Event{Kind: trace.BlockSent, Partner: 2, Sequence: 9})
-		e.run.Members[0].DiskFaults = []DiskFault{{time.Unix(int64(e.findEvent(trace.BlockSent, 0)+1), 1), test.fault}}
-		e.run.Misbehaving = test.misbehaving
-		e.events[1] = slices.Insert(e.events[1], 3,
-			trace.Event{Kind: trace.SwapRequested, Partner: 1, Sequence: 9}, trace.Event{Kind: test.takerEvent, Partner: 1, Sequence: 9})
-		if actual := e.runAudit(t); actual.MaxPairImbalance != test.expected || actual.VoidedCount != 3-test.expected {
-			t.Errorf("%s: result = %+v, expected a highest balance of %d", name, actual, test.expected)
+		// Member 2 never learns that swap 9 was agreed, and member 1 then loses its record.
+		e.insertAfter(trace.PieceHeld, 2, trace.Event{Kind: trace.SwapRequested, Partner: 2, Sequence: 9, Piece: 3},
+			trace.Event{Kind: trace.SwapAgreed, Partner: 2, Sequence: 9, OtherPiece: 3}, trace.Event{Kind: trace.BlockSent, Partner: 2, Sequence: 9})
+		e.run.Members[0].DiskFaults = []DiskFault{{time.Unix(int64(e.findEvent(trace.BlockSent, 0)+1), 1), kind}}
+		e.events[1] = slices.Insert(e.events[1], 3, trace.Event{Kind: trace.SwapRequested, Partner: 1, Sequence: 9})
+		if actual := e.runAudit(t); actual.MaxPairImbalance != 3 || actual.Violations[PairBound].Count != 1 {
+			t.Errorf("%s: result = %+v, expected a highest balance of 3 and one violation of the pair bound", kind, actual)
 		}
-	}
-}
-
-func TestRollbackDoesNotExcuseAHalfSentWithoutAnAgreement(t *testing.T) {
-	e := newEvidence()
-	e.insertAfter(trace.PieceHeld, 2, trace.Event{Kind: trace.BlockSent, Partner: 2, Sequence: 9})
-	e.run.Members[0].DiskFaults = []DiskFault{{time.Unix(int64(e.findEvent(trace.BlockSent, 0)+1), 1), DiskRolledBack}}
-	e.events[1] = slices.Insert(e.events[1], 3, trace.Event{Kind: trace.SwapRequested, Partner: 1, Sequence: 9})
-	if actual := e.runAudit(t); actual.ViolationCount() != 1 || actual.VoidedCount != 0 {
-		t.Errorf("result = %+v, expected one violation and no voided half", actual)
 	}
 }
 

@@ -17,8 +17,6 @@ type history struct {
 	member Member
 	result Result
 	now    time.Time
-	// partners holds finished replays. It is nil in the first pass.
-	partners historyMap
 
 	faultCount int  // disk faults that have happened so far
 	corrupted  bool // the disk may contain injected damage
@@ -28,7 +26,7 @@ type history struct {
 	pieces   map[pieceKey]pieceFlags
 	packs    map[uint64]int // piece count by content
 	halves   map[halfKey]halfState
-	balances map[identity.MemberID]int // pieces given minus pieces received
+	balances map[identity.MemberID]int // pieces given minus pieces received, across all disk faults
 
 	playback playback
 
@@ -83,10 +81,8 @@ func (h *history) applyDiskFaults() {
 		case DiskWiped:
 			h.replaced, h.corrupted = true, false
 			h.wipeCount++
-			clear(h.balances)
 		case DiskRolledBack: // a copy of a running peer's disk need not be consistent
 			h.replaced, h.corrupted = true, true
-			h.voidUnacceptedHalves()
 		case DiskCorrupted:
 			h.corrupted = true
 		}

@@ -37,10 +37,7 @@ type Result struct {
 	// CrossCheckedCount how many of them were also found in the taker's trace.
 	GivenCount        int `json:"pieces_given"`
 	CrossCheckedCount int `json:"pieces_cross_checked"`
-	// VoidedCount is the number of started halves that a rollback of the giver's
-	// disk removed from a balance, because the taker never accepted them.
-	VoidedCount int `json:"pieces_voided"`
-	SampleCount int `json:"counter_samples"`
+	SampleCount       int `json:"counter_samples"`
 	// CompleteCount is the number of true reports of completion by the deadline.
 	CompleteCount     int  `json:"complete_members"`
 	RequireCompletion bool `json:"require_completion"`
@@ -63,7 +60,6 @@ func (r *Result) Merge(other Result) {
 	r.EventCount += other.EventCount
 	r.GivenCount += other.GivenCount
 	r.CrossCheckedCount += other.CrossCheckedCount
-	r.VoidedCount += other.VoidedCount
 	r.SampleCount += other.SampleCount
 	r.CompleteCount += other.CompleteCount
 	r.RequireCompletion = r.RequireCompletion || other.RequireCompletion

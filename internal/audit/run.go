@@ -51,7 +51,6 @@ type DiskFaultKind string
 
 // The disk faults that excuse a loss of pieces.
 const (
-	// DiskWiped also starts the member's own pair balances again.
 	DiskWiped      DiskFaultKind = "wiped"
 	DiskRolledBack DiskFaultKind = "rolled_back"
 	DiskCorrupted  DiskFaultKind = "corrupted"

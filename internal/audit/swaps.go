@@ -21,14 +21,13 @@ const (
 	halfRequested halfFlags = 1 << iota
 	halfAgreed
 	halfSent
-	halfAccepted // the taker learned of the agreement, or verified a block
 	halfReceived
 )
 
 type halfState struct {
 	flags halfFlags
 	// wipeCount is the member's count of wiped disks when the half last entered
-	// the pair balance. A wiped device is a new peer, which counts it afresh.
+	// the pair balance. A wiped device cannot resume a half, so the same key is then a new one.
 	wipeCount uint16
 }
 
@@ -46,8 +45,6 @@ func (h *history) applySwapEvent(event trace.Event) {
 		if h.countHalf(key, halfSent) {
 			h.givePiece(key)
 		}
-	case trace.BlockReceived:
-		h.markHalf(key, halfAccepted)
 	case trace.PieceReceived:
 		if h.countHalf(key, halfReceived) {
 			h.balances[key.partner]--
@@ -74,7 +71,6 @@ func (h *history) countHalf(key halfKey, flag halfFlags) bool {
 func (h *history) agreeSwap(given halfKey, takenPiece uint64) {
 	taken := given
 	taken.piece = takenPiece
-	h.markHalf(taken, halfAccepted)
 	if !h.markHalf(given, halfAgreed) {
 		return
 	}
@@ -111,21 +107,6 @@ func (h *history) givePiece(key halfKey) {
 	}
 	if !h.canGive(key.pieceKey) {
 		h.addSwapViolation(Integrity, key, "sent while not held")
-	}
-}
-
-// voidUnacceptedHalves runs when the member's disk is rolled back. A half that
-// it had started, in a swap that the partner never learned was agreed, is then
-// in neither ledger and gave the partner no byte, so it leaves the balance.
-func (h *history) voidUnacceptedHalves() {
-	for key, state := range h.halves {
-		partner := h.partners[key.partner]
-		isCounted := state.flags&(halfSent|halfAgreed) == halfSent|halfAgreed && state.wipeCount == h.wipeCount
-		if isCounted && partner != nil && partner.getMirroredFlags(key, h.member.ID)&(halfRequested|halfAccepted|halfReceived) == halfRequested {
-			h.halves[key] = halfState{state.flags &^ halfSent, state.wipeCount}
-			h.balances[key.partner]--
-			h.result.VoidedCount++
-		}
 	}
 }
 
