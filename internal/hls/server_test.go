@@ -22,7 +22,7 @@ type testViewer struct {
 
 func newTestViewer() *testViewer {
 	v := &testViewer{}
-	v.Window = NewWindow(func() time.Duration { return time.Duration(v.now.Load()) })
+	v.Window = NewWindow(func() time.Duration { return time.Duration(v.now.Load()) }, func() {})
 	return v
 }
 

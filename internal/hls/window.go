@@ -37,7 +37,8 @@ type Segment struct {
 
 // Window is a sliding media playlist and its segments.
 type Window struct {
-	now func() time.Duration
+	now      func() time.Duration
+	onListed func()
 
 	mutex   sync.Mutex
 	entries []windowEntry
@@ -46,6 +47,10 @@ type Window struct {
 	targetDuration time.Duration
 	isEnded        bool
 	added          chan struct{} // closed and replaced by Add
+	// unlistedCount segments were added since the last request for the playlist, at requestedAt.
+	unlistedCount int
+	requestedAt   time.Duration
+	hasPlayer     bool
 }
 
 type windowEntry struct {
@@ -58,9 +63,10 @@ type windowEntry struct {
 	discontinuitySequence uint64
 }
 
-// NewWindow returns an empty Window whose deadlines are on the clock now.
-func NewWindow(now func() time.Duration) *Window {
-	return &Window{now: now, targetDuration: time.Second, added: make(chan struct{})}
+// NewWindow returns an empty Window whose deadlines are on the clock now. It calls
+// onListed, which must not block, when a playlist lists a segment for the first time.
+func NewWindow(now func() time.Duration, onListed func()) *Window {
+	return &Window{now: now, onListed: onListed, targetDuration: time.Second, added: make(chan struct{})}
 }
 
 // Add appends a segment, whose number must exceed all earlier ones, and keeps its
@@ -88,6 +94,7 @@ func (w *Window) Add(number uint64, segment Segment, deadline time.Duration) boo
 	w.entries = append(slices.Clone(w.selectEntries(availableDurations)), entry)
 	w.last, w.isEnded = entry, false
 	w.last.Media = nil
+	w.unlistedCount++
 	close(w.added)
 	w.added = make(chan struct{})
 	return true
@@ -98,6 +105,17 @@ func (w *Window) End() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.isEnded = true
+}
+
+// CountUnlisted returns the number of segments that an open player has yet to be told
+// of. It is zero if no player is reloading the playlist.
+func (w *Window) CountUnlisted() int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !w.hasPlayer || w.now()-w.requestedAt > listedDurations*w.targetDuration {
+		return 0
+	}
+	return w.unlistedCount
 }
 
 // selectEntries returns the entries whose deadline passed at most durationCount
@@ -138,6 +156,10 @@ func (w *Window) findInitSection(discontinuitySequence uint64) ([]byte, bool) {
 func (w *Window) formatPlaylist() (string, <-chan struct{}) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if w.unlistedCount > 0 {
+		w.onListed()
+	}
+	w.unlistedCount, w.requestedAt, w.hasPlayer = 0, w.now(), true
 	entries := w.selectEntries(listedDurations)
 	if len(entries) == 0 {
 		return "", w.added

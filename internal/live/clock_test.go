@@ -2,6 +2,7 @@ package live
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pgregory.net/rapid"
@@ -22,7 +23,7 @@ func TestClockNeverStatesALateDeadline(t *testing.T) {
 			sentAt := now + drawDuration(t, time.Hour, "pause")
 			stampedAt := sentAt + time.Microsecond + drawDuration(t, 3*time.Second, "probe delay")
 			now = stampedAt + drawDuration(t, 3*time.Second, "reply delay")
-			clock.AddSample(1, readStreamTime(stampedAt), sentAt, now)
+			clock.AddSample(readStreamTime(stampedAt), sentAt, now)
 
 			deadline := now + drawDuration(t, time.Minute, "deadline")
 			earliness := deadline - clock.ToLocalTime(readStreamTime(deadline))
@@ -36,9 +37,50 @@ func TestClockNeverStatesALateDeadline(t *testing.T) {
 func TestClockThatFellBehindIsCorrectedByTheNextSample(t *testing.T) {
 	const roundTrip, pause = 10 * time.Millisecond, time.Second
 	var clock Clock
-	clock.AddSample(1, 0, 0, roundTrip)
-	clock.AddSample(1, time.Minute+pause, time.Minute, time.Minute+roundTrip)
+	clock.AddSample(0, 0, roundTrip)
+	clock.AddSample(time.Minute+pause, time.Minute, time.Minute+roundTrip)
 	if actual, expected := clock.ToStreamTime(time.Minute+roundTrip), time.Minute+pause; actual < expected {
 		t.Errorf("stream time = %v, expected at least %v", actual, expected)
 	}
+}
+
+func TestSamplesAroundAPublicationBoundItWhicheverClockJumps(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const start, end = time.Hour, time.Hour + 2*time.Minute + time.Second
+		jumpAt, publishedAt := start+drawDuration(t, time.Minute, "jump time"), start+drawDuration(t, time.Minute, "publication")
+		pause, isFeedPaused := drawDuration(t, time.Minute, "pause"), rapid.Bool().Draw(t, "feed is paused")
+		readClock := func(now time.Duration, isPaused bool) time.Duration {
+			if isPaused {
+				return now - min(max(0, now-jumpAt), pause)
+			}
+			return now
+		}
+		var clock Clock
+		for _, now := range []time.Duration{start, end} {
+			clock.AddSample(readClock(now, isFeedPaused), readClock(now, !isFeedPaused), readClock(now, !isFeedPaused))
+		}
+		actualAge := readClock(end, !isFeedPaused) - clock.ToLocalTime(readClock(publishedAt, isFeedPaused))
+		if expectedAge := end - publishedAt; actualAge < expectedAge-clockTolerance {
+			t.Fatalf("the chunk's age is %v, expected at least %v", actualAge, expectedAge)
+		}
+	})
+}
+
+func TestPauseDetectorComparesLocalTimeWithTheWallClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var detector PauseDetector
+		var lostTime, schedulingDelay time.Duration
+		start := time.Now()
+		readLocalTime := func() time.Duration {
+			time.Sleep(schedulingDelay)
+			defer time.Sleep(schedulingDelay)
+			return time.Since(start) - lostTime
+		}
+		for index, step := range []struct{ pause, schedulingDelay time.Duration }{{}, {0, time.Second}, {}, {time.Second, 0}, {}} {
+			lostTime, schedulingDelay = lostTime+step.pause, step.schedulingDelay
+			if actual, expected := detector.DetectPause(readLocalTime), step.pause > 0; actual != expected {
+				t.Errorf("step %d (%+v): actual %v, expected %v", index, step, actual, expected)
+			}
+		}
+	})
 }

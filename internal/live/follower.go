@@ -29,6 +29,9 @@ var errProbeTimeout = errors.New("no reply to a clock probe")
 // Follower learns the stream and its clock from the node upstream: a viewer from
 // an origin, and an origin from the feed. It does no I/O. The zero value is ready
 // for a new connection.
+//
+// Any sign that a clock has paused puts Clock in doubt, until the reply to a probe
+// that was sent after that sign.
 type Follower struct {
 	Clock Clock
 	// Stream belongs to the epoch of Clock. It is zero until the first sample.
@@ -40,6 +43,31 @@ type Follower struct {
 	replyTimeout time.Duration // zero before the first reply
 	// lacksStream is set while the last reply had no stream, as from a restarted origin.
 	lacksStream bool
+
+	evidence clockEvidence
+	// probeEvidence is evidence as of sentAt.
+	probeEvidence clockEvidence
+	// resolvedDoubtCount is the evidence.doubtCount that samples have answered.
+	resolvedDoubtCount int
+	// firstSampleTime is the lowest stream time sampled in this epoch.
+	firstSampleTime time.Duration
+}
+
+// clockEvidence is what a Follower has learnt about its clock other than from samples.
+type clockEvidence struct {
+	doubtCount int
+	// lastPublished is the latest signed publication time of this epoch.
+	lastPublished time.Duration
+}
+
+// StatusEffect is what a wire.LiveStatus changed in a Follower.
+type StatusEffect struct {
+	// IsUpdated reports that Stream was replaced, and IsNewEpoch that its epoch differs.
+	IsUpdated, IsNewEpoch bool
+	// HasClockJumped reports that the local or the upstream clock paused or stepped.
+	HasClockJumped bool
+	// LostTime is how much too late the local deadlines computed so far may be.
+	LostTime time.Duration
 }
 
 // Reconnect prepares for a new connection. The stream and the clock stay valid.
@@ -48,52 +76,115 @@ func (f *Follower) Reconnect() { f.isPending, f.interval, f.replyTimeout = false
 // CheckConnection brings the next probe forward, to detect a dead connection.
 func (f *Follower) CheckConnection() { f.interval = min(f.interval, 2*minReplyTimeout) }
 
+// RequestSample makes the next probe due at once.
+func (f *Follower) RequestSample() { f.interval = 0 }
+
+// DoubtClock records a sign that Clock is behind, and asks for a sample at once.
+func (f *Follower) DoubtClock() {
+	f.evidence.doubtCount++
+	f.RequestSample()
+}
+
+func (f *Follower) isInDoubt() bool { return f.resolvedDoubtCount < f.evidence.doubtCount }
+
+// AddHeader checks Clock against a verified header, and reports whether that is the
+// newest of the epoch so far.
+func (f *Follower) AddHeader(now time.Duration, header *Header) bool {
+	if header.Epoch != f.Stream.Epoch || header.Published <= f.evidence.lastPublished {
+		return false
+	}
+	f.evidence.lastPublished = header.Published
+	if header.Published > f.Clock.ToStreamTime(now)+clockTolerance {
+		f.DoubtClock()
+	}
+	return true
+}
+
+// IsDeadlineReliable reports whether the chunk of header may be released by Clock.
+//
+// The first sample may come from an origin that has yet to notice its own pause. It does
+// so before it seeds another chunk, so older chunks wait until a newer one has arrived.
+func (f *Follower) IsDeadlineReliable(header *Header) bool {
+	return !f.isInDoubt() && (header.Epoch < f.Stream.Epoch || f.evidence.lastPublished >= f.firstSampleTime)
+}
+
 // PollProbe reports whether to send a wire.LiveProbe now. It returns an error if
 // the last one has timed out.
 func (f *Follower) PollProbe(now time.Duration) (bool, error) {
-	elapsed := now - f.sentAt
+	elapsed := (now - f.sentAt).Abs() // A clock that steps back must not postpone its own correction.
 	if f.isPending && elapsed > cmp.Or(f.replyTimeout, maxReplyTimeout) {
 		return false, errProbeTimeout
 	}
 	if f.isPending || elapsed < f.interval {
 		return false, nil
 	}
-	f.isPending, f.sentAt = true, now
+	f.isPending, f.sentAt, f.probeEvidence = true, now, f.evidence
 	return true, nil
 }
 
-// HandleStatus applies a status and reports whether it updated Stream. A new epoch
-// takes effect only with a clock sample, for which PollProbe then asks.
-func (f *Follower) HandleStatus(now time.Duration, status *wire.LiveStatus) (bool, error) {
+// HandleStatus applies a status. A new epoch takes effect only with a clock sample, for
+// which PollProbe then asks.
+func (f *Follower) HandleStatus(now time.Duration, status *wire.LiveStatus) (effect StatusEffect, err error) {
 	if status.IsReply && !f.isPending {
-		return false, fmt.Errorf("%w: reply without a probe", wire.ErrMalformed)
+		return effect, fmt.Errorf("%w: reply without a probe", wire.ErrMalformed)
 	}
 	retryInterval := min(max(2*f.interval, minProbeInterval), MaxProbeInterval)
-	if status.IsReply {
+	switch {
+	case status.IsReply:
 		f.isPending, f.interval, f.lacksStream = false, MaxProbeInterval, len(status.Stream) == 0
 		f.replyTimeout = min(max(replyTimeoutFactor*(now-f.sentAt), minReplyTimeout), maxReplyTimeout)
-	} else if f.lacksStream {
-		f.interval = 0 // An origin admits a viewer only at a probe that it can answer.
+	case status.HasClockJumped:
+		f.DoubtClock()
+	case f.lacksStream:
+		f.RequestSample() // An origin admits a viewer only at a probe that it can answer.
 	}
 	if len(status.Stream) == 0 {
-		return false, nil
+		return effect, nil
 	}
 	stream, err := DecodeStream(status.Stream)
 	switch {
 	case err != nil:
-		return false, err
+		return effect, err
 	case stream.Epoch < f.Stream.Epoch:
-		return false, fmt.Errorf("stream epoch %d is older than the known epoch %d", stream.Epoch, f.Stream.Epoch)
+		return effect, fmt.Errorf("stream epoch %d is older than the known epoch %d", stream.Epoch, f.Stream.Epoch)
+	case status.IsReply && stream.Epoch == f.Stream.Epoch && status.Time+clockTolerance < f.probeEvidence.lastPublished:
+		return effect, fmt.Errorf("stream time %v precedes the signed publication time %v", status.Time, f.probeEvidence.lastPublished)
 	case status.IsReply:
-		if f.Clock.AddSample(stream.Epoch, status.Time, f.sentAt, now); f.Clock.Uncertainty() > acceptableUncertainty {
+		effect = f.addSample(now, stream.Epoch, status.Time)
+		if f.isInDoubt() {
+			f.RequestSample()
+		} else if f.Clock.uncertainty > acceptableUncertainty {
 			f.interval = retryInterval
 		}
 	case stream.Epoch > f.Stream.Epoch:
-		f.interval = 0
-		return false, nil
+		f.RequestSample()
+		return effect, nil
 	}
-	f.Stream = stream
-	return true, nil
+	f.Stream, effect.IsUpdated = stream, true
+	return effect, nil
+}
+
+func (f *Follower) addSample(now time.Duration, epoch uint64, streamTime time.Duration) (effect StatusEffect) {
+	wasInDoubt := f.isInDoubt()
+	f.resolvedDoubtCount = f.probeEvidence.doubtCount
+	if epoch != f.Stream.Epoch {
+		f.Clock, f.firstSampleTime, f.evidence.lastPublished = Clock{}, streamTime, 0
+		f.Clock.AddSample(streamTime, f.sentAt, now)
+		if wasInDoubt {
+			effect.LostTime = maxDeadline // The previous epoch's clock can no longer be sampled.
+		}
+		effect.IsNewEpoch = true
+		return effect
+	}
+	previousTime := f.Clock.ToStreamTime(now)
+	effect.HasClockJumped = f.Clock.isContradictedBy(streamTime, f.sentAt, now)
+	if wasInDoubt {
+		f.Clock.replaceEstimate(streamTime, f.sentAt, now) // A slow reply could hide the pause from AddSample.
+	} else {
+		f.Clock.AddSample(streamTime, f.sentAt, now)
+	}
+	f.firstSampleTime, effect.LostTime = min(f.firstSampleTime, streamTime), max(0, f.Clock.ToStreamTime(now)-previousTime)
+	return effect
 }
 
 // DescribeChunk returns what scheduling needs of header, in local time.

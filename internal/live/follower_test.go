@@ -16,7 +16,7 @@ func TestFollowerUsesANewEpochOnlyWithItsClock(t *testing.T) {
 		if isDue, err := follower.PollProbe(now); !isDue {
 			t.Fatalf("no probe at %v: %v", now, err)
 		}
-		if isUpdated, err := follower.HandleStatus(now, &wire.LiveStatus{Stream: stream.Encode(), IsReply: true, Time: streamTime}); !isUpdated {
+		if effect, err := follower.HandleStatus(now, &wire.LiveStatus{Stream: stream.Encode(), IsReply: true, Time: streamTime}); !effect.IsUpdated {
 			t.Fatalf("the reply at %v was ignored: %v", now, err)
 		}
 		if actual := follower.Clock.ToStreamTime(now); actual != streamTime {
@@ -26,8 +26,8 @@ func TestFollowerUsesANewEpochOnlyWithItsClock(t *testing.T) {
 	exchangeProbe(time.Second, time.Hour)
 	earlier := stream
 	stream.Epoch, stream.NextSegment, stream.NextSequence = 200, 200, 200
-	if isUpdated, err := follower.HandleStatus(2*time.Second, &wire.LiveStatus{Stream: stream.Encode()}); isUpdated || err != nil {
-		t.Errorf("an epoch without a sample gave %v, %v", isUpdated, err)
+	if effect, err := follower.HandleStatus(2*time.Second, &wire.LiveStatus{Stream: stream.Encode()}); effect.IsUpdated || err != nil {
+		t.Errorf("an epoch without a sample gave %+v, %v", effect, err)
 	}
 	exchangeProbe(2*time.Second, 0)
 	if _, err := follower.HandleStatus(3*time.Second, &wire.LiveStatus{Stream: earlier.Encode()}); err == nil {

@@ -12,6 +12,9 @@ type Outcome struct {
 	Deadline time.Duration
 	// Chunk is nil if the segment was missed.
 	Chunk *Chunk
+
+	// hasHeader reports that Deadline is the segment's own, and not only an upper bound.
+	hasHeader bool
 }
 
 // Playout decides, in segment order, whether each segment is played or missed.
@@ -25,25 +28,36 @@ type Playout struct {
 	firstDue uint64
 }
 
-// Join starts a new epoch. It must precede Expect for the segments of that epoch.
-func (p *Playout) Join(stream Stream) {
+// ResumePlayout returns a Playout that continues one of an earlier process, whose
+// NextOutcome was nextSegment.
+func ResumePlayout(nextSegment uint64) Playout {
+	return Playout{nextSegment: nextSegment, firstDue: nextSegment}
+}
+
+// Join starts a new epoch at local time now. It must precede Expect for the segments of
+// that epoch. Of the segments published so far, only the last can still arrive.
+func (p *Playout) Join(stream Stream, now time.Duration) {
 	p.spacing = stream.MinChunkSpacing()
-	p.nextSegment = stream.Epoch
 	if p.firstDue == 0 {
-		p.firstDue = stream.NextSegment
-		p.nextSegment = max(stream.Epoch, stream.NextSegment-1)
+		p.firstDue, p.nextSegment = stream.NextSegment, stream.NextSegment-1
+	}
+	p.nextSegment = max(p.nextSegment, stream.Epoch)
+	p.appendPending(stream.NextSegment-1, now)
+}
+
+// ExpectEpoch is Expect for an epoch that may not have been joined, because it began or
+// ended during an outage. It does nothing before the viewer's first Join.
+func (p *Playout) ExpectEpoch(epoch, nextSegment uint64, deadline time.Duration) {
+	if p.firstDue != 0 {
+		p.nextSegment = max(p.nextSegment, epoch)
+		p.appendPending(nextSegment, deadline)
 	}
 }
 
 // Expect records that segment nextSegment-1 is due by deadline at the latest. That
 // also bounds the deadlines of earlier segments of which nothing has arrived.
 func (p *Playout) Expect(nextSegment uint64, deadline time.Duration) {
-	if nextSegment > p.nextSegment+maxReportedGap {
-		p.nextSegment = nextSegment - maxReportedGap
-	}
-	for ; p.nextSegment < nextSegment; p.nextSegment++ {
-		p.pending = append(p.pending, Outcome{Segment: p.nextSegment, Deadline: deadline})
-	}
+	p.appendPending(nextSegment, deadline)
 	for index := len(p.pending) - 1; index >= 0; index-- {
 		if entry := &p.pending[index]; entry.Segment < nextSegment {
 			entry.Deadline = min(entry.Deadline, deadline)
@@ -52,24 +66,51 @@ func (p *Playout) Expect(nextSegment uint64, deadline time.Duration) {
 	}
 }
 
-// MarkReady supplies a verified chunk. It is ignored unless its segment is pending.
-func (p *Playout) MarkReady(chunk *Chunk) {
-	for index := range p.pending {
-		if p.pending[index].Segment == chunk.Segment && !chunk.IsPadding() {
-			p.pending[index].Chunk = chunk
-		}
+func (p *Playout) appendPending(nextSegment uint64, deadline time.Duration) {
+	if nextSegment > p.nextSegment+maxReportedGap {
+		p.nextSegment = nextSegment - maxReportedGap
+	}
+	for ; p.nextSegment < nextSegment; p.nextSegment++ {
+		p.pending = append(p.pending, Outcome{Segment: p.nextSegment, Deadline: deadline})
 	}
 }
 
-// Advance returns the outcomes that are final at local time now.
-func (p *Playout) Advance(now time.Duration) (outcomes []Outcome) {
+// AddHeader records the deadline of a chunk of the current epoch.
+func (p *Playout) AddHeader(header *Header, deadline time.Duration) {
+	p.Expect(header.NextSegment(), deadline)
+	if entry := p.findPending(header); entry != nil {
+		entry.hasHeader = true
+	}
+}
+
+// MarkReady supplies a verified chunk. It is ignored unless its segment is pending and
+// its header was added.
+func (p *Playout) MarkReady(chunk *Chunk) {
+	if entry := p.findPending(chunk.Header); entry != nil && entry.hasHeader {
+		entry.Chunk = chunk
+	}
+}
+
+func (p *Playout) findPending(header *Header) *Outcome {
+	for index := range p.pending {
+		if p.pending[index].Segment == header.Segment && !header.IsPadding() {
+			return &p.pending[index]
+		}
+	}
+	return nil
+}
+
+// Advance returns the outcomes that are final at local time now. A ready chunk waits
+// while isDeadlineReliable is false for it.
+func (p *Playout) Advance(now time.Duration, isDeadlineReliable func(*Header) bool) (outcomes []Outcome) {
 	for len(p.pending) > 0 {
 		first := p.pending[0]
 		isDue := first.Segment >= p.firstDue
-		isOvertaken := !isDue && len(p.pending) > 1 && p.pending[1].Chunk != nil
+		isOvertaken := !isDue && first.Chunk == nil && len(p.pending) > 1 && p.pending[1].Chunk != nil
+		isPlayable := first.Chunk != nil && isDeadlineReliable(first.Chunk.Header)
 		if now > first.Deadline {
 			first.Chunk = nil
-		} else if first.Chunk == nil && !isOvertaken {
+		} else if !isPlayable && !isOvertaken {
 			break
 		}
 		if isDue || first.Chunk != nil {
@@ -79,6 +120,30 @@ func (p *Playout) Advance(now time.Duration) (outcomes []Outcome) {
 		p.pending = p.pending[1:]
 	}
 	return outcomes
+}
+
+// ShortenDeadlines moves every pending deadline earlier by lostTime.
+func (p *Playout) ShortenDeadlines(lostTime time.Duration) {
+	for index := range p.pending {
+		p.pending[index].Deadline -= lostTime
+	}
+}
+
+// NextDeadline returns the deadline of the first pending segment, if there is one.
+func (p *Playout) NextDeadline() (time.Duration, bool) {
+	if p.IsIdle() {
+		return 0, false
+	}
+	return p.pending[0].Deadline, true
+}
+
+// NextOutcome returns the lowest segment that is still owed an outcome, or zero before
+// the first Join.
+func (p *Playout) NextOutcome() uint64 {
+	if p.IsIdle() {
+		return max(p.firstDue, p.nextSegment)
+	}
+	return max(p.firstDue, p.pending[0].Segment)
 }
 
 // IsIdle reports whether every expected segment has an outcome.

@@ -17,20 +17,21 @@ func joinPlayout(t *testing.T, nextSegment uint64) *playoutScript {
 	t.Helper()
 	script, stream := &playoutScript{T: t}, newTestStream(4_000)
 	stream.NextSegment = nextSegment
-	script.Join(stream)
+	script.Join(stream, 0)
 	script.Expect(nextSegment, stream.Deadline)
 	return script
 }
 
 func (s *playoutScript) deliverSegment(segment uint64, deadline time.Duration) {
-	s.Expect(segment+1, deadline)
-	s.MarkReady(&Chunk{Header: &Header{Segment: segment, MediaSize: 1}})
+	header := &Header{Segment: segment, MediaSize: 1}
+	s.AddHeader(header, deadline)
+	s.MarkReady(&Chunk{Header: header})
 }
 
 func (s *playoutScript) checkOutcomes(now time.Duration, expected string) {
 	s.Helper()
 	var outcomes []string
-	for _, outcome := range s.Advance(now) {
+	for _, outcome := range s.Advance(now, func(*Header) bool { return true }) {
 		outcomes = append(outcomes, fmt.Sprint(map[bool]string{true: "played ", false: "missed "}[outcome.Chunk != nil], outcome.Segment))
 	}
 	if actual := strings.Join(outcomes, ", "); actual != expected {
@@ -82,7 +83,7 @@ func TestNewEpochReportsNoGap(t *testing.T) {
 	script.deliverSegment(100, 12*time.Second)
 	restarted := newTestStream(4_000)
 	restarted.Epoch, restarted.NextSegment = 500, 501
-	script.Join(restarted)
+	script.Join(restarted, 0)
 	script.deliverSegment(501, 24*time.Second)
 	script.checkOutcomes(9*time.Second, "played 100")
 	script.checkOutcomes(23*time.Second+1, "missed 500, played 501")

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
 
+	"pollen/internal/disk"
 	"pollen/internal/wire"
 )
 
@@ -33,10 +33,15 @@ var ErrNotHeld = fmt.Errorf("live piece is not held: %w", fs.ErrNotExist)
 // both its deadline and the process.
 //
 // A written piece survives SIGKILL. It survives a power loss only after Sync, or once
-// Prune has kept it as an owed piece.
+// Prune has kept it beyond its deadline. Reading and writing the pieces of an unexpired
+// chunk never waits for a sync.
 type Spool struct {
-	directory string
-	verifier  *Verifier
+	fileSystem disk.FS
+	directory  string
+	verifier   *Verifier
+
+	// syncMutex serializes Sync, Prune and Close, so that a handle stays open during its sync.
+	syncMutex sync.Mutex
 
 	mutex sync.Mutex
 	files map[uint64]*spoolFile // by chunk sequence
@@ -44,17 +49,19 @@ type Spool struct {
 
 // OpenSpool verifies the pieces in directory, which need not exist yet, and
 // removes every file that has none.
-func OpenSpool(directory string, verifier *Verifier) (*Spool, error) {
-	s := &Spool{directory: directory, verifier: verifier, files: map[uint64]*spoolFile{}}
-	entries, err := os.ReadDir(directory)
+func OpenSpool(fileSystem disk.FS, directory string, verifier *Verifier) (*Spool, error) {
+	s := &Spool{fileSystem: fileSystem, directory: directory, verifier: verifier, files: map[uint64]*spoolFile{}}
+	names, err := fileSystem.ListDirectory(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("open the live spool: %w", err)
 	}
-	for _, entry := range entries {
-		file := newSpoolFile(filepath.Join(directory, entry.Name()), verifier)
+	for _, name := range names {
+		file := s.newFile(filepath.Join(directory, name))
 		if file.indexFrames() == nil && file.header != nil && file.path == s.getPath(file.header) {
 			s.files[file.header.Sequence] = file
-		} else if err := os.Remove(file.path); err != nil {
+			continue
+		}
+		if err := fileSystem.Remove(file.path); err != nil {
 			return nil, fmt.Errorf("clean the live spool: %w", err)
 		}
 	}
@@ -69,12 +76,14 @@ type Holding struct {
 	Chunk *Chunk
 }
 
-// ListHoldings returns everything in the spool, in sequence order. It decodes the
-// chunks from firstDecoded on that have enough pieces.
-func (s *Spool) ListHoldings(firstDecoded uint64) (holdings []Holding) {
+// ListHoldings returns the chunks from firstSequence on, in sequence order. With
+// shouldDecode, it decodes those that have enough pieces.
+func (s *Spool) ListHoldings(firstSequence uint64, shouldDecode bool) (holdings []Holding) {
 	files := s.cloneFiles()
 	for _, sequence := range slices.Sorted(maps.Keys(files)) {
-		holdings = append(holdings, files[sequence].describeHolding(sequence >= firstDecoded))
+		if sequence >= firstSequence {
+			holdings = append(holdings, files[sequence].describeHolding(shouldDecode))
+		}
 	}
 	return holdings
 }
@@ -85,7 +94,7 @@ func (s *Spool) WritePiece(header *Header, piece *wire.LivePiece) (*Chunk, error
 	s.mutex.Lock()
 	file := s.files[header.Sequence]
 	if file == nil {
-		file = newSpoolFile(s.getPath(header), s.verifier)
+		file = s.newFile(s.getPath(header))
 		file.header = header
 		s.files[header.Sequence] = file
 	}
@@ -107,8 +116,10 @@ func (s *Spool) ReadPiece(id wire.PieceID) (*wire.LivePiece, error) {
 
 // Prune discards the chunks below firstSequence, except what a partner may still claim:
 // the pieces of owed, and the chunks from which it may have answered a request in
-// unanswered. Beyond the limits, the newest of each are kept.
+// unanswered. Beyond the limits, the newest of each are kept. What it keeps is durable.
 func (s *Spool) Prune(firstSequence uint64, owed, unanswered []wire.PieceID) (err error) {
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
 	owedIndexes := map[uint64][]int{}
 	owed = slices.Compact(slices.Sorted(slices.Values(owed)))
 	for _, id := range owed[max(0, len(owed)-maxOwedPieceCount):] {
@@ -121,9 +132,9 @@ func (s *Spool) Prune(firstSequence uint64, owed, unanswered []wire.PieceID) (er
 		case sequence >= firstSequence:
 		case keptCount < maxKeptChunkCount && mayHoldAnswer(sequence, unanswered):
 			keptCount++
-			err = errors.Join(err, file.releaseResources())
+			err = errors.Join(err, file.syncPieces(), file.releaseResources())
 		case len(owedIndexes[sequence]) > 0:
-			err = errors.Join(err, file.retainPieces(owedIndexes[sequence]))
+			err = errors.Join(err, file.retainPieces(owedIndexes[sequence]), file.syncPieces(), file.releaseResources())
 		default:
 			s.mutex.Lock()
 			delete(s.files, sequence)
@@ -143,6 +154,8 @@ func mayHoldAnswer(sequence uint64, requests []wire.PieceID) bool {
 
 // Sync makes every written piece durable.
 func (s *Spool) Sync() (err error) {
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
 	for _, file := range s.cloneFiles() {
 		err = errors.Join(err, file.syncPieces())
 	}
@@ -151,6 +164,8 @@ func (s *Spool) Sync() (err error) {
 
 // Close releases the file handles.
 func (s *Spool) Close() (err error) {
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
 	for _, file := range s.cloneFiles() {
 		err = errors.Join(err, file.releaseResources())
 	}

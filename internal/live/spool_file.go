@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -23,13 +24,14 @@ const (
 
 // spoolFile holds the pieces of one chunk as a sequence of wire.LivePiece frames.
 type spoolFile struct {
-	path     string
-	verifier *Verifier
+	fileSystem disk.FS
+	path       string
+	verifier   *Verifier
 
-	// mutex serializes the I/O on this file.
+	// mutex serializes the reads and writes. Only retainPieces holds it across a sync.
 	mutex      sync.Mutex
 	header     *Header
-	handle     *os.File      // opened on demand
+	handle     disk.File     // opened on demand
 	offsets    map[int]int64 // by piece index
 	size       int64
 	syncedSize int64
@@ -38,13 +40,13 @@ type spoolFile struct {
 	decoded *Chunk
 }
 
-func newSpoolFile(path string, verifier *Verifier) *spoolFile {
-	return &spoolFile{path: path, verifier: verifier, offsets: map[int]int64{}, cache: map[int]*wire.LivePiece{}}
+func (s *Spool) newFile(path string) *spoolFile {
+	return &spoolFile{fileSystem: s.fileSystem, path: path, verifier: s.verifier, offsets: map[int]int64{}, cache: map[int]*wire.LivePiece{}}
 }
 
 // indexFrames indexes the frames up to the first one that is torn or corrupt.
 func (f *spoolFile) indexFrames() error {
-	contents, err := disk.ReadFile(disk.OS{}, f.path, maxSpoolFileSize)
+	contents, err := disk.ReadFile(f.fileSystem, f.path, maxSpoolFileSize)
 	if err != nil {
 		return err
 	}
@@ -99,32 +101,42 @@ func (f *spoolFile) readPiece(index int) (*wire.LivePiece, error) {
 	return f.readPieceLocked(index)
 }
 
-// syncPieces makes the file and its directory entry durable.
+// syncPieces makes the file and its path durable. The caller must hold Spool.syncMutex.
 func (f *spoolFile) syncPieces() error {
+	handle, syncedSize, size, err := f.prepareSync()
+	if err != nil || syncedSize == size {
+		return err
+	}
+	if err := handle.Sync(); err != nil {
+		return err
+	}
+	if directory := filepath.Dir(f.path); syncedSize == 0 {
+		if err := errors.Join(f.fileSystem.SyncDirectory(directory), f.fileSystem.SyncDirectory(filepath.Dir(directory))); err != nil {
+			return err
+		}
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.syncedSize == f.size {
-		return nil
-	}
-	err := f.openHandle()
-	if err == nil {
-		err = f.handle.Sync()
-	}
-	if err == nil && f.syncedSize == 0 {
-		err = disk.OS{}.SyncDirectory(filepath.Dir(f.path))
-	}
-	if err == nil {
-		f.syncedSize = f.size
-	}
-	return err
+	f.syncedSize = size
+	return nil
 }
 
-// retainPieces durably reduces the file to those of indexes that it can produce. With
+// prepareSync opens the handle if size exceeds syncedSize.
+func (f *spoolFile) prepareSync() (handle disk.File, syncedSize, size int64, err error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.syncedSize < f.size {
+		err = f.openHandle()
+	}
+	return f.handle, f.syncedSize, f.size, err
+}
+
+// retainPieces atomically reduces the file to those of indexes that it can produce. With
 // no indexes it removes the file.
 func (f *spoolFile) retainPieces(indexes []int) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.handle == nil && len(indexes) > 0 && slices.Equal(indexes, slices.Sorted(maps.Keys(f.offsets))) {
+	if len(indexes) > 0 && slices.Equal(indexes, slices.Sorted(maps.Keys(f.offsets))) {
 		return nil
 	}
 	var contents []byte
@@ -142,9 +154,12 @@ func (f *spoolFile) retainPieces(indexes []int) error {
 	}
 	if len(contents) == 0 {
 		f.offsets, f.size, f.syncedSize = map[int]int64{}, 0, 0
-		return os.RemoveAll(f.path)
+		if err := f.fileSystem.Remove(f.path); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
 	}
-	if err := disk.WriteFile(f.path, contents, 0o600); err != nil {
+	if err := disk.ReplaceFile(f.fileSystem, f.path, contents, 0o600); err != nil {
 		return err
 	}
 	return f.indexFrames()
@@ -216,10 +231,11 @@ func (f *spoolFile) openHandle() (err error) {
 	if f.handle != nil {
 		return nil
 	}
-	if err := disk.MakeDirectories(disk.OS{}, filepath.Dir(f.path), 0o700); err != nil {
+	// disk.MakeDirectories would wait for a sync.
+	if err := f.fileSystem.MakeDirectory(filepath.Dir(f.path), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	f.handle, err = os.OpenFile(f.path, os.O_RDWR|os.O_CREATE, 0o600)
+	f.handle, err = f.fileSystem.OpenFile(f.path, os.O_RDWR|os.O_CREATE, 0o600)
 	return err
 }
 

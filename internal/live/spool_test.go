@@ -5,13 +5,18 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	"pollen/internal/disk"
+	"pollen/internal/disk/disktest"
 	"pollen/internal/wire"
 )
 
-func (f *testFeed) openSpool(directory string) *Spool {
-	spool, err := OpenSpool(directory, f.verifier)
+func (f *testFeed) openSpool(directory string) *Spool { return f.openSpoolOn(disk.OS{}, directory) }
+
+func (f *testFeed) openSpoolOn(fileSystem disk.FS, directory string) *Spool {
+	spool, err := OpenSpool(fileSystem, directory, f.verifier)
 	if err != nil {
 		f.Fatal(err)
 	}
@@ -129,16 +134,69 @@ func TestSpoolNeverReturnsDamagedData(t *testing.T) {
 }
 
 func TestSyncCoversPiecesOfAnEarlierProcess(t *testing.T) {
-	feed, directory := newTestFeed(t, 4_000), t.TempDir()
-	feed.writePieces(feed.openSpool(directory), feed.signChunk(100, 16_000), 3)
-	spool := feed.openSpool(directory)
-	feed.writePieces(spool, feed.signChunk(101, 16_000), 3)
+	feed, fileSystem := newTestFeed(t, 4_000), disktest.New()
+	earlier, later := feed.signChunk(100, 16_000), feed.signChunk(101, 16_000)
+	feed.writePieces(feed.openSpoolOn(fileSystem, "/live"), earlier, 3)
+	fileSystem.Restart()
+	spool := feed.openSpoolOn(fileSystem, "/live")
+	feed.writePieces(spool, later, 3)
 	if err := spool.Sync(); err != nil {
 		t.Fatal(err)
 	}
-	for _, sequence := range []uint64{100, 101} {
-		if file := spool.files[sequence]; file.syncedSize != file.size {
-			t.Errorf("chunk %d: %d bytes synced, expected %d", sequence, file.syncedSize, file.size)
-		}
+	fileSystem.LosePower(nil)
+	spool = feed.openSpoolOn(fileSystem, "/live")
+	feed.checkHeld(spool, earlier, 2, true)
+	feed.checkHeld(spool, later, 2, true)
+}
+
+func TestPiecesKeptByPruneSurviveAPowerLoss(t *testing.T) {
+	const first wire.PieceID = 100 * MaxPieceCount
+	for name, test := range map[string]struct{ owed, unanswered []wire.PieceID }{
+		"one piece is owed":       {owed: []wire.PieceID{first}},
+		"every piece is owed":     {owed: []wire.PieceID{first, first + 1}},
+		"a request is unanswered": {unanswered: []wire.PieceID{first + 5}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			feed, fileSystem := newTestFeed(t, 4_000), disktest.New()
+			chunk := feed.signChunk(100, 16_000)
+			feed.writePieces(feed.openSpoolOn(fileSystem, "/live"), chunk, 2)
+			fileSystem.Restart()
+			if err := feed.openSpoolOn(fileSystem, "/live").Prune(MaxSequence, test.owed, test.unanswered); err != nil {
+				t.Fatal(err)
+			}
+			fileSystem.LosePower(nil)
+			feed.checkHeld(feed.openSpoolOn(fileSystem, "/live"), chunk, 0, true)
+		})
 	}
+}
+
+// FuzzOpenSpool replaces a range of a valid file, because a fuzzer cannot sign a header.
+func FuzzOpenSpool(f *testing.F) {
+	original := newTestFeed(f, 1_000)
+	chunk := original.signChunk(100, 4_000)
+	var contents []byte
+	for index := range chunk.DataPieceCount + 1 {
+		contents, _ = wire.Append(contents, original.readPiece(chunk, index))
+	}
+	frameSize := len(contents) / (chunk.DataPieceCount + 1)
+	f.Add(uint16(len(contents)), uint16(0), []byte{})
+	f.Add(uint16(frameSize+2), uint16(1), []byte{0xff})
+	f.Add(uint16(0), uint16(len(contents)), []byte("not a frame"))
+	f.Fuzz(func(t *testing.T, offset, length uint16, replacement []byte) {
+		feed, fileSystem := *original, disktest.New()
+		feed.TB = t
+		start, end := min(int(offset), len(contents)), min(int(offset)+int(length), len(contents))
+		if err := disk.ReplaceFile(fileSystem, "/100"+spoolExtension, slices.Concat(contents[:start], replacement, contents[end:]), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		spool := feed.openSpoolOn(fileSystem, "/")
+		for index := range start / frameSize {
+			feed.checkHeld(spool, chunk, index, true)
+		}
+		for _, holding := range spool.ListHoldings(0, true) {
+			for _, index := range holding.Indexes {
+				feed.checkHeld(spool, chunk, index, true)
+			}
+		}
+	})
 }

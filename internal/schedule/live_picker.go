@@ -129,6 +129,7 @@ func (p *LivePicker) MarkHeld(info LiveChunkInfo, index int) bool {
 		return false
 	}
 	chunk.claimed.Set(index)
+	chunk.Published = min(chunk.Published, info.Published) // The viewer's clock may have been corrected.
 	chunk.snapshot, p.announcement, p.lastPieceAt = nil, nil, p.now
 	return chunk.held.Count() == chunk.DataPieceCount
 }

@@ -30,7 +30,7 @@ func (s *Seeder) serveFeed(feed *session, first wire.Message) error {
 			if err != nil {
 				return err
 			}
-			return s.addChunk(feed, chunk)
+			return s.handleChunk(feed, chunk)
 		default:
 			return fmt.Errorf("%w: unexpected %T from the feed", wire.ErrMalformed, message)
 		}
@@ -46,67 +46,67 @@ func (s *Seeder) handleFeedStatus(feed *session, status *wire.LiveStatus, isFirs
 	defer s.mutex.Unlock()
 	previous := s.follower.Stream
 	if isFirst && offered.Epoch >= previous.Epoch {
-		s.feed = feed
+		s.feed, s.unsampled = feed, nil
 		s.follower.Reconnect()
 	}
 	if s.feed != feed {
 		return errSuperseded
 	}
-	if _, err := s.follower.HandleStatus(live.ReadLocalTime(), status); err != nil {
+	effect, err := s.follower.HandleStatus(s.config.Now(), status)
+	if err != nil {
 		return err
 	}
 	stream := s.follower.Stream
-	if stream.Epoch != previous.Epoch {
+	if effect.IsNewEpoch {
 		s.policy, s.chunks, s.previous = newPolicy(stream.Parameters()), nil, previous
 	}
-	if stream.Epoch != previous.Epoch || stream.IsEnded != previous.IsEnded {
-		s.notifyViewers()
+	if effect.HasClockJumped {
+		s.config.Logger.Warn("the clock of this origin or of the broadcaster paused or stepped; viewers may miss segments")
 	}
-	return s.answerFeed()
+	if effect.IsNewEpoch || effect.HasClockJumped || stream.IsEnded != previous.IsEnded {
+		s.notifyViewersLocked(effect.HasClockJumped)
+	}
+	if status.IsReply && s.unsampled != nil {
+		s.chunks = append(s.chunks, s.unsampled)
+		s.policy.AddChunk(s.follower.DescribeChunk(s.unsampled.Header))
+		s.unsampled = nil
+		s.chunkAdded.Notify()
+	}
+	return s.answerFeedLocked()
 }
 
-func (s *Seeder) addChunk(feed *session, chunk *live.Chunk) error {
+// handleChunk holds a chunk until the next clock sample. If a clock has paused, the
+// viewers thus learn of it before they get any piece of a later chunk.
+func (s *Seeder) handleChunk(feed *session, chunk *live.Chunk) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	stream := &s.follower.Stream
 	if s.feed != feed {
 		return errSuperseded
 	}
-	if chunk.Epoch != stream.Epoch {
-		return fmt.Errorf("%w: chunk of epoch %d, expected %d", wire.ErrMalformed, chunk.Epoch, stream.Epoch)
+	if epoch := s.follower.Stream.Epoch; chunk.Epoch != epoch {
+		return fmt.Errorf("%w: chunk of epoch %d, expected %d", wire.ErrMalformed, chunk.Epoch, epoch)
 	}
 	// A feed that reconnects sends its recent chunks again.
 	if len(s.chunks) == 0 || chunk.Sequence > s.chunks[len(s.chunks)-1].Sequence {
-		stream.NextSequence = max(stream.NextSequence, chunk.Sequence+1)
-		stream.NextSegment = max(stream.NextSegment, chunk.NextSegment())
-		s.chunks = append(s.chunks, chunk)
-		s.policy.AddChunk(s.follower.DescribeChunk(chunk.Header))
-		s.chunkAdded.Notify()
+		s.unsampled = chunk
+		s.follower.RequestSample()
 	}
-	if chunk.IsLast {
-		s.endStreamLocked()
-	}
-	return s.answerFeed()
+	return s.answerFeedLocked()
 }
 
 func (s *Seeder) endStream() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.endStreamLocked()
-}
-
-// endStreamLocked requires s.mutex, like the methods below.
-func (s *Seeder) endStreamLocked() {
 	if !s.follower.Stream.IsEnded {
 		s.follower.Stream.IsEnded = true
-		s.notifyViewers()
+		s.notifyViewersLocked(false)
 	}
 }
 
-// answerFeed acknowledges a message of the feed. If the clock needs a sample, the
+// answerFeedLocked acknowledges a message of the feed. If the clock needs a sample, the
 // acknowledgement waits for the reply to a probe.
-func (s *Seeder) answerFeed() error {
-	isDue, err := s.follower.PollProbe(live.ReadLocalTime())
+func (s *Seeder) answerFeedLocked() error {
+	isDue, err := s.follower.PollProbe(s.config.Now())
 	if isDue {
 		s.feed.enqueueControl(&wire.LiveProbe{})
 	} else {
@@ -115,11 +115,11 @@ func (s *Seeder) answerFeed() error {
 	return err
 }
 
-func (s *Seeder) notifyViewers() {
+func (s *Seeder) notifyViewersLocked(hasClockJumped bool) {
 	stream := s.follower.Stream
 	s.config.Logger.Info("live stream changed", "epoch", stream.Epoch, "ended", stream.IsEnded, "viewers", len(s.viewers),
 		"seeded_pieces", s.totals.SeededCount, "granted_pieces", s.totals.GrantedCount)
-	status := &wire.LiveStatus{Stream: stream.Encode()}
+	status := &wire.LiveStatus{Stream: stream.Encode(), HasClockJumped: hasClockJumped}
 	for _, viewer := range s.viewers {
 		viewer.enqueueControl(status)
 	}

@@ -37,7 +37,9 @@ type Config struct {
 	OperatorKey ed25519.PublicKey
 	Gate        *budget.Gate
 	// Share returns this origin's fraction of the budget of all origins.
-	Share  func() float64
+	Share func() float64
+	// Now defaults to live.ReadLocalTime.
+	Now    func() time.Duration
 	Logger *slog.Logger
 }
 
@@ -55,18 +57,22 @@ type Seeder struct {
 	// chunkAdded wakes Run; it has capacity one and drops further signals.
 	chunkAdded wait.Signal
 
-	mutex    sync.Mutex
-	feed     *session
-	follower live.Follower
-	previous live.Stream // as of its replacement by follower.Stream
-	policy   *schedule.LiveSeeder
-	chunks   []*live.Chunk // unexpired, oldest first
-	viewers  map[identity.MemberID]*session
-	totals   Totals
+	mutex     sync.Mutex
+	feed      *session
+	follower  live.Follower
+	previous  live.Stream // as of its replacement by follower.Stream
+	policy    *schedule.LiveSeeder
+	chunks    []*live.Chunk // unexpired, oldest first
+	unsampled *live.Chunk   // received, and waiting for a clock sample
+	viewers   map[identity.MemberID]*session
+	totals    Totals
 }
 
 // New returns a Seeder without a stream.
 func New(config Config) *Seeder {
+	if config.Now == nil {
+		config.Now = live.ReadLocalTime
+	}
 	return &Seeder{
 		config:     config,
 		verifier:   live.NewVerifier(config.OperatorKey),
@@ -124,7 +130,7 @@ func (s *Seeder) dealPieces() bool {
 	waiterCount := s.config.Gate.CountWaiters(budget.LiveGrant)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now, stream := live.ReadLocalTime(), s.follower.Stream
+	now, stream := s.config.Now(), s.follower.Stream
 	s.chunks = slices.DeleteFunc(s.chunks, func(chunk *live.Chunk) bool {
 		return now-s.follower.Clock.ToLocalTime(chunk.Published) > stream.Deadline
 	})

@@ -22,7 +22,7 @@ func (v *Viewer) SetAnnouncement(payload []byte) {
 		v.announcedAt -= min(max(0, time.Since(announcement.IssuedAt)), live.AnnouncementLifetime)
 	}
 	v.announced = announcement.Stream
-	v.config.Engine.Wake()
+	v.playoutChanged.Notify()
 }
 
 // isOnAir requires v.mutex.

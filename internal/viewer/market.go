@@ -46,8 +46,8 @@ func (m market) WritePiece(id wire.PieceID, proof, data []byte) error {
 	return m.storePiece(header, &wire.LivePiece{Piece: id, Proof: proof, Data: data})
 }
 
-// storePiece spools a verified piece, unless its chunk has expired, and queues it
-// for the next round.
+// storePiece spools a verified piece, unless its chunk has expired, and passes it to
+// the playout and the next round.
 func (v *Viewer) storePiece(header *live.Header, piece *wire.LivePiece) error {
 	position := live.DecodePieceID(piece.Piece)
 	v.mutex.Lock()
@@ -69,6 +69,11 @@ func (v *Viewer) storePiece(header *live.Header, piece *wire.LivePiece) error {
 func (s *session) queueArrival(arrival live.Holding) {
 	s.viewer.mutex.Lock()
 	defer s.viewer.mutex.Unlock()
+	s.queueArrivalLocked(arrival)
+}
+
+func (s *session) queueArrivalLocked(arrival live.Holding) {
+	s.supplyPlayoutLocked(arrival)
 	s.arrivals = append(s.arrivals, arrival)
 	s.viewer.config.Engine.Wake()
 }
@@ -81,8 +86,7 @@ func (m market) Plan(time.Time) trade.Plan {
 		s.runRound(m.config.Now())
 	}
 	if !s.hasJoined() || s.isFinished() && !s.picker.IsActive() && s.picker.PartnerCount() == 0 {
-		// Any session only settles open swaps.
-		return trade.Plan{RoundInterval: time.Second, PollInterval: 30 * time.Second, RedialInterval: time.Second, StallTimeout: 10 * time.Second}
+		return trade.SettlementPlan()
 	}
 	parameters := s.follower.Stream.Parameters()
 	return trade.Plan{

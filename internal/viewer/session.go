@@ -7,17 +7,12 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"pollen/internal/hls"
 	"pollen/internal/live"
 	"pollen/internal/schedule"
 	"pollen/internal/trace"
 	"pollen/internal/uplink"
 	"pollen/internal/wire"
 )
-
-// releaseMargin exceeds the resolution of the local clock on every platform, plus
-// what NTP can slew a clock between two samples.
-const releaseMargin = 100 * time.Millisecond
 
 // session is the state of one period of watching. Viewer.mutex guards all of it,
 // and the methods in this file require that mutex.
@@ -48,6 +43,7 @@ type session struct {
 func newSession(v *Viewer) *session {
 	return &session{
 		viewer:      v,
+		playout:     live.ResumePlayout(v.counts.NextSegment),
 		picker:      schedule.NewLivePicker(rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		packLimiter: rate.NewLimiter(rate.Inf, packBurst),
 	}
@@ -66,24 +62,27 @@ func (s *session) isFinished() bool { return s.isEnded() && s.playout.IsIdle() }
 
 // handleStatus reports whether the status started a new epoch.
 func (s *session) handleStatus(now time.Duration, status *wire.LiveStatus) (bool, error) {
-	previousEpoch := s.follower.Stream.Epoch
-	if isUpdated, err := s.follower.HandleStatus(now, status); !isUpdated {
+	effect, err := s.follower.HandleStatus(now, status)
+	if !effect.IsUpdated {
 		return false, err
 	}
 	stream := s.follower.Stream
-	if stream.Epoch != previousEpoch {
-		if previousEpoch != 0 && status.PreviousEpoch == previousEpoch {
-			s.playout.Expect(min(status.PreviousNextSegment, stream.Epoch), now+stream.Deadline)
-		}
-		// Older chunks are too far along for a newcomer to catch up.
-		s.picker.Join(stream.Parameters(), max(stream.Epoch, stream.NextSequence-1))
-		s.playout.Join(stream)
+	s.playout.ShortenDeadlines(effect.LostTime)
+	if effect.IsNewEpoch {
+		s.playout.ExpectEpoch(min(status.PreviousEpoch, stream.Epoch), min(status.PreviousNextSegment, stream.Epoch), now)
+		s.picker.Join(stream.Parameters(), findFirstTraded(stream))
+		s.playout.Join(stream, now)
 	}
 	s.playout.Expect(stream.NextSegment, now+stream.Deadline)
-	return stream.Epoch != previousEpoch, nil
+	s.viewer.playoutChanged.Notify()
+	return effect.IsNewEpoch, nil
 }
 
-// runRound does the work of one round.
+// findFirstTraded returns the chunk at which a viewer joins stream. Older chunks are too
+// far along for a newcomer to catch up.
+func findFirstTraded(stream live.Stream) uint64 { return max(stream.Epoch, stream.NextSequence-1) }
+
+// runRound does the trading work of one round.
 func (s *session) runRound(now time.Duration) {
 	config := &s.viewer.config
 	s.picker.SetBacklog(config.Endpoint.Uplink().CountWaiters(uplink.Live))
@@ -92,9 +91,7 @@ func (s *session) runRound(now time.Duration) {
 		s.applyArrival(arrival)
 	}
 	s.arrivals = nil
-	s.applyAnnouncedEnd(now)
 	s.packLimiter.SetLimit(rate.Limit(s.packThrottle.UpdateLimit(s.picker)))
-	s.releaseChunks()
 	s.sendDemand()
 	if s.isTrading != s.picker.IsActive() {
 		s.isTrading = !s.isTrading
@@ -102,16 +99,9 @@ func (s *session) runRound(now time.Duration) {
 	}
 }
 
-func (s *session) applyAnnouncedEnd(now time.Duration) {
-	if stream := s.viewer.announced; stream.IsEnded && stream.Epoch == s.follower.Stream.Epoch {
-		s.playout.Expect(stream.NextSegment, now+stream.Deadline)
-		s.endedEpoch = stream.Epoch
-	}
-}
-
 func (s *session) applyArrival(arrival live.Holding) {
-	header, stream := arrival.Header, s.follower.Stream
-	if header.Epoch > stream.Epoch {
+	header := arrival.Header
+	if header.Epoch > s.follower.Stream.Epoch {
 		// The deadline is unknown. Joining that epoch reads the spool again.
 		for _, index := range arrival.Indexes {
 			s.picker.Release(schedule.LivePiece{Sequence: header.Sequence, Index: index})
@@ -125,53 +115,9 @@ func (s *session) applyArrival(arrival live.Holding) {
 	for _, index := range arrival.Indexes {
 		s.picker.MarkHeld(info, index)
 	}
-	if header.Epoch == stream.Epoch {
-		s.playout.Expect(header.NextSegment(), info.Published+stream.Deadline-releaseMargin)
-		if header.IsLast {
-			s.endedEpoch = header.Epoch
-		}
-	}
 	if arrival.Chunk != nil {
 		s.picker.MarkDecoded(header.Sequence)
-		// Only a chunk that the picker holds has had its own deadline expected.
-		if s.picker.Holds(schedule.LivePiece{Sequence: header.Sequence}) {
-			s.playout.MarkReady(arrival.Chunk)
-		}
 	}
-}
-
-func (s *session) releaseChunks() {
-	v := s.viewer
-	for _, outcome := range s.playout.Advance(v.config.Now()) {
-		s.hasOutcome, s.hasMissedLast = true, outcome.Chunk == nil || !v.playSegment(outcome)
-		if s.hasMissedLast {
-			v.missedCount++
-			v.config.Trace.Record(newSegmentEvent(trace.ChunkMissed, outcome.Segment, 0))
-		}
-	}
-	if s.isFinished() {
-		v.window.End()
-	}
-}
-
-// playSegment returns false if the deadline has passed since outcome was decided.
-func (v *Viewer) playSegment(outcome live.Outcome) bool {
-	chunk := outcome.Chunk
-	// The copies let the parity pieces be freed.
-	segment := hls.Segment{
-		InitSection:     slices.Clone(chunk.InitSection()),
-		Media:           slices.Clone(chunk.Media()),
-		Duration:        chunk.Duration,
-		IsDiscontinuity: chunk.IsDiscontinuity,
-	}
-	event := newSegmentEvent(trace.ChunkPlayed, outcome.Segment, chunk.Epoch)
-	event.Time = v.config.Trace.ReadTime() // The process may be descheduled after the release.
-	if !v.window.Add(outcome.Segment, segment, outcome.Deadline) {
-		return false
-	}
-	v.onTimeCount++
-	v.config.Trace.Record(event)
-	return true
 }
 
 func (s *session) sendDemand() {
@@ -185,8 +131,9 @@ func (s *session) sendDemand() {
 	message := &wire.LiveDemand{Count: demand.Count, Sequence: demand.Sequence}
 	if demand.Claimed != nil {
 		message.Claimed = demand.Claimed.Encode()
-	} else if demand.Count > 0 {
-		s.follower.CheckConnection() // Starvation may mean that the network has changed.
+	}
+	if demand.Count > 0 {
+		s.follower.CheckConnection() // The cause may be a changed network or a wrong clock.
 	}
 	s.postMessage(message)
 }
@@ -223,8 +170,5 @@ func (v *Viewer) traceHolding(holding live.Holding) {
 		if isDecodable || slices.Contains(holding.Indexes, index) {
 			v.tracePiece(trace.PieceHeld, live.EncodePieceID(schedule.LivePiece{Sequence: header.Sequence, Index: index}))
 		}
-	}
-	if holding.Chunk != nil && !header.IsPadding() {
-		v.config.Trace.Record(newSegmentEvent(trace.ChunkReady, header.Segment, header.Epoch))
 	}
 }

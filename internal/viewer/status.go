@@ -37,7 +37,7 @@ type Status struct {
 func (v *Viewer) Status() Status {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	status := Status{State: StateIdle, PlayerURL: v.server.URL(), OnTimeCount: v.onTimeCount, MissedCount: v.missedCount}
+	status := Status{State: StateIdle, PlayerURL: v.server.URL(), OnTimeCount: v.counts.OnTimeCount, MissedCount: v.counts.MissedCount}
 	if s := v.session; s != nil {
 		status.State, status.Message = s.describeState()
 		status.PartnerCount = s.picker.PartnerCount()
@@ -53,7 +53,7 @@ func (v *Viewer) DescribeStatus() any { return v.Status() }
 func (v *Viewer) FillReport(report *wire.Report) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	report.OnTimeChunkCount, report.MissedChunkCount = uint32(v.onTimeCount), uint32(v.missedCount)
+	report.OnTimeChunkCount, report.MissedChunkCount = uint32(v.counts.OnTimeCount), uint32(v.counts.MissedCount)
 	if v.session != nil && v.session.isTrading {
 		report.Stream = wire.LiveContent
 	}

@@ -144,7 +144,7 @@ func (s *session) receiveStatus(status *wire.LiveStatus) error {
 	// Read first, so that no round requests a piece that is already in the spool.
 	var holdings []live.Holding
 	if stream, err := live.DecodeStream(status.Stream); err == nil {
-		holdings = v.spool.ListHoldings(stream.NextSequence - 1)
+		holdings = v.spool.ListHoldings(findFirstTraded(stream), true)
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
@@ -153,7 +153,9 @@ func (s *session) receiveStatus(status *wire.LiveStatus) error {
 		return err
 	}
 	if isNewEpoch {
-		s.arrivals = append(s.arrivals, holdings...)
+		for _, holding := range holdings {
+			s.queueArrivalLocked(holding)
+		}
 	}
 	v.config.Engine.Wake()
 	return s.postProbeIfDue()

@@ -1,11 +1,13 @@
 // Package viewer is the live part of a peer: it trades a stream's pieces on the
 // peer's engine and serves the chunks that arrive in time to a local player.
 //
-// The engine's rounds drive it. Stored pieces wait in a queue until the next round,
-// so holdings never change while the engine chooses or announces pieces. The market
-// stays in the engine while nobody watches, so that open swaps can be settled.
+// The engine's rounds drive the trading. Stored pieces wait in a queue until the next
+// round, so holdings never change while the engine chooses or announces pieces. The
+// market stays in the engine while nobody watches, so that open swaps can be settled.
+// Playout has its own goroutine, and waits neither for a round nor for a sync.
 //
-// A Viewer is safe for concurrent use. Only its spool survives a crash.
+// A Viewer is safe for concurrent use. Its spool and its counts of segments survive a
+// crash, and the segments that fall due before the restart are counted as missed.
 package viewer
 
 import (
@@ -20,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pollen/internal/catalog"
+	"pollen/internal/disk"
 	"pollen/internal/hls"
 	"pollen/internal/identity"
 	"pollen/internal/live"
@@ -45,7 +48,7 @@ type Engine interface {
 	FindOpenSwaps(content wire.ContentID) trade.OpenSwaps
 }
 
-// Config holds a Viewer's dependencies. Only Now and Trace may be nil.
+// Config holds a Viewer's dependencies. Only FileSystem, Now and Trace may be nil.
 type Config struct {
 	OperatorKey    ed25519.PublicKey
 	Member         identity.MemberID
@@ -59,6 +62,8 @@ type Config struct {
 	// OnTradingChange is called when FillReport starts or stops naming the stream.
 	// It must not block or call the Viewer.
 	OnTradingChange func()
+	// FileSystem defaults to disk.OS.
+	FileSystem disk.FS
 	// Now defaults to live.ReadLocalTime.
 	Now    func() time.Duration
 	Trace  *trace.Recorder
@@ -74,14 +79,15 @@ type Viewer struct {
 	server   *hls.Server
 	// playerOpened tells Run of a new session. It has capacity one.
 	playerOpened chan struct{}
+	// playoutChanged wakes runPlayout, and countsChanged wakes saveCounts.
+	playoutChanged, countsChanged wait.Signal
 
 	mutex         sync.Mutex
 	session       *session // nil while nobody watches
 	lastRequestAt time.Duration
 	announced     live.Stream
 	announcedAt   time.Duration
-	onTimeCount   int
-	missedCount   int
+	counts        playbackCounts
 }
 
 // Open restores the spool, listens for the player and adds the live market to the
@@ -90,20 +96,25 @@ func Open(config Config) (*Viewer, error) {
 	if config.Now == nil {
 		config.Now = live.ReadLocalTime
 	}
-	v := &Viewer{
-		config:       config,
-		verifier:     live.NewVerifier(config.OperatorKey),
-		window:       hls.NewWindow(config.Now),
-		playerOpened: make(chan struct{}, 1),
+	if config.FileSystem == nil {
+		config.FileSystem = disk.OS{}
 	}
+	v := &Viewer{
+		config:         config,
+		verifier:       live.NewVerifier(config.OperatorKey),
+		playerOpened:   make(chan struct{}, 1),
+		playoutChanged: wait.NewSignal(),
+		countsChanged:  wait.NewSignal(),
+	}
+	v.window, v.counts = hls.NewWindow(config.Now, v.countsChanged.Notify), v.loadCounts()
 	var err error
-	if v.spool, err = live.OpenSpool(filepath.Join(config.StateDirectory, spoolDirectoryName), v.verifier); err != nil {
+	if v.spool, err = live.OpenSpool(config.FileSystem, filepath.Join(config.StateDirectory, spoolDirectoryName), v.verifier); err != nil {
 		return nil, err
 	}
 	if v.server, err = hls.Listen(config.StateDirectory, v.window, v); err != nil {
 		return nil, err
 	}
-	for _, holding := range v.spool.ListHoldings(live.MaxSequence) {
+	for _, holding := range v.spool.ListHoldings(0, false) {
 		v.traceHolding(holding)
 	}
 	if config.AlwaysWatch {
@@ -117,6 +128,13 @@ func Open(config Config) (*Viewer, error) {
 func (v *Viewer) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return v.server.Run(ctx) })
+	// The last counts are known only once playout and the server have stopped.
+	saveContext, stopSaving := context.WithCancel(context.WithoutCancel(ctx))
+	var saver sync.WaitGroup
+	loadedCounts := v.computeFinalCounts()
+	saver.Go(func() { v.saveCounts(saveContext, loadedCounts) })
+	defer saver.Wait()
+	defer stopSaving()
 	for pruneTimer := time.After(maintenanceInterval); ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
@@ -136,7 +154,10 @@ func (v *Viewer) KeepWatching() {
 	defer v.mutex.Unlock()
 	v.lastRequestAt = v.config.Now()
 	if v.session == nil {
-		v.session, v.onTimeCount, v.missedCount = newSession(v), 0, 0
+		if v.counts.NextSegment == 0 {
+			v.counts = playbackCounts{}
+		}
+		v.session = newSession(v)
 		v.playerOpened <- struct{}{} // Only runSession, after receiving, clears v.session.
 	}
 }
@@ -147,11 +168,12 @@ func (v *Viewer) runSession(ctx context.Context) {
 	current := v.session
 	v.mutex.Unlock()
 
-	var subscription sync.WaitGroup
-	defer subscription.Wait()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	subscription.Go(func() { current.maintainSubscription(ctx) })
+	tasks.Go(func() { current.runPlayout(ctx) })
+	tasks.Go(func() { current.maintainSubscription(ctx) })
 
 	// Pruning lags by one interval, so that the ledger lists every swap that was
 	// agreed for an expired chunk.
@@ -172,7 +194,8 @@ func (v *Viewer) checkSession() (oldestSequence uint64, isWatching bool) {
 	defer v.mutex.Unlock()
 	oldestSequence = v.session.picker.OldestSequence()
 	if !v.config.AlwaysWatch && v.config.Now()-v.lastRequestAt > playerTimeout {
-		v.session = nil
+		v.session, v.counts.NextSegment = nil, 0
+		v.countsChanged.Notify()
 	}
 	return oldestSequence, v.session != nil
 }

@@ -8,7 +8,8 @@ import (
 
 	"pollen/internal/catalog"
 	"pollen/internal/coordinator/coordinatortest"
-	"pollen/internal/hls"
+	"pollen/internal/disk"
+	"pollen/internal/disk/disktest"
 	"pollen/internal/identity"
 	"pollen/internal/identity/identitytest"
 	"pollen/internal/live"
@@ -21,6 +22,7 @@ import (
 // testViewer is a Viewer whose rounds and clock the test drives.
 type testViewer struct {
 	*Viewer
+	t         *testing.T
 	authority *identity.Authority
 	stream    live.Stream
 	now       time.Duration
@@ -28,15 +30,28 @@ type testViewer struct {
 
 func newTestViewer(t *testing.T) *testViewer {
 	t.Helper()
-	v := &testViewer{authority: identitytest.NewAuthority(t), stream: live.Stream{
+	v := &testViewer{t: t, authority: identitytest.NewAuthority(t), stream: live.Stream{
 		Epoch: 100, NextSequence: 100, NextSegment: 100, Rate: 4_000, ChunkDuration: 4 * time.Second, Deadline: 12 * time.Second,
 	}}
 	config := Config{
 		Engine: trade.NewEngine(trade.Config{}), Endpoint: coordinatortest.Listen(t, identitytest.NewMember(t, v.authority, 1), "127.0.0.1:0"),
+		OperatorKey: v.authority.PublicKey(), StateDirectory: t.TempDir(), FileSystem: disktest.New(), Catalog: func() *catalog.Catalog { return nil },
 		OnTradingChange: func() {}, Now: func() time.Duration { return v.now }, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}
-	v.Viewer = &Viewer{config: config, window: hls.NewWindow(config.Now), server: &hls.Server{}, playerOpened: make(chan struct{}, 1)}
+	if err := disk.MakeDirectories(config.FileSystem, config.StateDirectory, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	v.openViewer(config)
 	return v
+}
+
+// openViewer starts no goroutine.
+func (v *testViewer) openViewer(config Config) {
+	v.t.Helper()
+	var err error
+	if v.Viewer, err = Open(config); err != nil {
+		v.t.Fatal(err)
+	}
 }
 
 // joinStream gives the viewer one reply of an origin, and no other.
@@ -63,11 +78,12 @@ func TestStreamEndsWithoutTheOrigin(t *testing.T) {
 		v := newTestViewer(t)
 		v.joinStream(t)
 		endStream(v)
-		if v.session.runRound(v.now); v.Status().State == StateEnded {
+		v.session.advancePlayoutLocked()
+		if v.Status().State == StateEnded {
 			t.Errorf("%s: the stream ended while segment 100 could still arrive", source)
 		}
 		v.now += 2 * v.stream.Deadline
-		v.session.runRound(v.now)
+		v.session.advancePlayoutLocked()
 		if status := v.Status(); status.State != StateEnded || status.IsOnAir || status.MissedCount != 1 {
 			t.Errorf("%s: status %+v, expected an ended stream with one missed segment", source, status)
 		}
@@ -75,7 +91,7 @@ func TestStreamEndsWithoutTheOrigin(t *testing.T) {
 }
 
 func TestUnseenSegmentsOfAKilledFeedAreMissed(t *testing.T) {
-	for previousEpoch, expected := range map[uint64]int{100: 3, 102: 0} {
+	for previousEpoch, expected := range map[uint64]int{100: 3, 102: 1} {
 		v := newTestViewer(t)
 		v.joinStream(t)
 		v.session.setOutbox(nil)
@@ -85,7 +101,8 @@ func TestUnseenSegmentsOfAKilledFeedAreMissed(t *testing.T) {
 			t.Fatal(err)
 		}
 		v.now += 2 * v.stream.Deadline
-		if v.session.runRound(v.now); v.Status().MissedCount != expected {
+		v.session.advancePlayoutLocked()
+		if v.Status().MissedCount != expected {
 			t.Errorf("previous epoch %d: %d segments missed, expected %d", previousEpoch, v.Status().MissedCount, expected)
 		}
 	}
@@ -99,12 +116,12 @@ func TestSegmentIsMissedIfTheViewerIsDescheduledWhileReleasingIt(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	v.session.applyArrival(live.Holding{Header: chunk.Header, Indexes: []int{0}, Chunk: chunk})
+	v.session.queueArrival(live.Holding{Header: chunk.Header, Indexes: []int{0}, Chunk: chunk})
 	v.config.Now = func() time.Duration {
 		v.now = v.stream.Deadline + time.Second // Only the window's clock shows this.
 		return 0
 	}
-	v.session.releaseChunks()
+	v.session.advancePlayoutLocked()
 	if status := v.Status(); status.OnTimeCount != 0 || status.MissedCount != 1 {
 		t.Errorf("%d segments on time and %d missed, expected 0 and 1", status.OnTimeCount, status.MissedCount)
 	}
@@ -143,11 +160,7 @@ func TestSavedAnnouncementWithoutTimeIsExpired(t *testing.T) {
 }
 
 func TestPieceMissingFromTheSpoolIsReportedAsLost(t *testing.T) {
-	spool, err := live.OpenSpool(t.TempDir(), nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if _, _, err := (market{&Viewer{spool: spool}}).ReadPiece(1, nil); !errors.Is(err, trade.ErrPieceLost) {
+	if _, _, err := (market{newTestViewer(t).Viewer}).ReadPiece(1, nil); !errors.Is(err, trade.ErrPieceLost) {
 		t.Errorf("error %v, expected %v", err, trade.ErrPieceLost)
 	}
 }

@@ -54,6 +54,9 @@ type LiveStatus struct {
 	// ended, so that a viewer can report the segments of which it saw nothing.
 	PreviousEpoch       uint64 `cbor:"4,keyasint,omitempty"`
 	PreviousNextSegment uint64 `cbor:"5,keyasint,omitempty"`
+	// HasClockJumped is an origin's notice that its clock or the feed's has paused or
+	// stepped, so that the Time of its earlier replies may be wrong.
+	HasClockJumped bool `cbor:"6,keyasint,omitempty"`
 }
 
 // Type implements Message.
