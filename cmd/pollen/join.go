@@ -47,6 +47,7 @@ corrections, unless --exit-on-complete is set.`,
 	flags.Var(&uploadLimit, "upload-limit", "limit on all traffic sent, such as 5Mbit/s")
 	flags.BoolVar(&noPortMapping, "no-port-mapping", false, "do not ask the router to forward the port")
 	flags.BoolVar(&options.ExitOnComplete, "exit-on-complete", false, "exit once the pack is complete")
+	flags.BoolVar(&options.DownloadAgain, "download-again", false, "if the output directory is missing, start over instead of waiting for it")
 	flags.BoolVar(&options.Watch, "watch", false, "receive the live stream even while no player is open")
 	flags.StringVar(&options.TraceDirectory, "trace", "", "record events for pollen-lab audit in `directory`")
 	cobra.CheckErr(command.MarkFlagRequired("output"))
@@ -104,7 +105,7 @@ func showProgress(ctx context.Context, member *peer.Peer, output io.Writer) {
 		case <-ctx.Done():
 			return
 		case <-ticks:
-			status := member.Status()
+			status := member.CachedStatus()
 			bar.Update(status.Progress(), describeMember(status))
 		}
 	}

@@ -68,9 +68,15 @@ func readMemberState[T any](directory string, read func(stateDirectory string) (
 
 // describeMember returns the status as one line.
 func describeMember(status peer.Status) string {
+	if status.Output.IsMoving {
+		return fmt.Sprintf("moving the files from the previous output directory: %d%%", int(100*status.Output.MovedShare))
+	}
 	text := status.State
 	if status.Cause != "" {
 		text += " (" + status.Cause + ")"
+	}
+	if status.Output.IsUnavailable {
+		return text + `: run "pollen join" with --output NEW_LOCATION, or with --download-again if the files are lost`
 	}
 	if status.TotalBytes > 0 {
 		text += fmt.Sprintf(": %s of %s, %d of %d files",

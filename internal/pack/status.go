@@ -29,6 +29,8 @@ type Status struct {
 	DownloadRate      float64
 	// RemainingTime is zero if there is no estimate.
 	RemainingTime time.Duration
+	// Fingerprint is that of the files of a complete pack.
+	Fingerprint store.Fingerprint
 }
 
 // Status returns the current progress.
@@ -43,12 +45,22 @@ func (d *Download) Status() Status {
 		HeldBytes:         d.countHeldBytes(),
 		FinishedFileCount: stored.FinishedFileCount,
 		RecentFiles:       stored.RecentFiles,
+		Fingerprint:       stored.Fingerprint,
 		PartnerCount:      d.partnerSet.Len(),
 		GuessedUploadRate: d.guessedRate,
 		DownloadRate:      d.heldRate.readRate(now, d.partnerSet.Timers().Rotation),
 		RemainingTime:     d.estimateRemainingTime(now),
 	}
 	status.State, status.Stall = d.classifyState(stored)
+	return status
+}
+
+// ConfirmStatus is Status, but checks a claim of completion against the files.
+func (d *Download) ConfirmStatus() Status {
+	status := d.Status()
+	if status.State == wire.StateComplete && !d.store.ConfirmComplete() {
+		status.State = wire.StateVerifying
+	}
 	return status
 }
 

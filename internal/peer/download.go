@@ -50,11 +50,15 @@ func (p *Peer) followCatalog(ctx context.Context) error {
 		if current == nil {
 			return err
 		}
+		if !p.moveOutput(ctx) {
+			return nil
+		}
 		switch err := p.downloadVersion(ctx, current); {
 		case errors.Is(err, store.ErrNoSpace):
 			p.setOpenError(err, wire.StallDiskFull)
 			wait.Sleep(ctx, openRetryInterval)
-		case errors.Is(err, store.ErrOutdatedHeader): // An earlier process could not save its catalog.
+		case errors.Is(err, store.ErrOutputUnavailable),
+			errors.Is(err, store.ErrOutdatedHeader): // An earlier process could not save its catalog.
 			p.setOpenError(err, wire.StallStorageUnavailable)
 			wait.Sleep(ctx, openRetryInterval)
 		case err != nil:

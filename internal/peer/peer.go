@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"pollen/internal/catalog"
 	"pollen/internal/disk"
@@ -52,6 +53,8 @@ type Config struct {
 	// ExitOnComplete makes Run return once the pack is complete and every agreed
 	// swap has finished.
 	ExitOnComplete bool
+	// DownloadAgain makes New call Peer.DownloadAgain.
+	DownloadAgain bool
 	// Watch trades a live stream even while no player is open.
 	Watch          bool
 	TraceDirectory string
@@ -73,6 +76,7 @@ type Peer struct {
 
 	catalogChanged wait.Signal
 	statusChanged  wait.Signal
+	movedShare     atomic.Pointer[float64] // nil unless moveOutput is moving files
 
 	mutex      sync.Mutex
 	catalog    *catalog.Catalog
@@ -143,6 +147,11 @@ func (p *Peer) openResources() error {
 	}
 	p.closers = append(p.closers, p.endpoint)
 	p.SetUploadLimit(config.UploadLimit)
+	if config.DownloadAgain {
+		if err := p.DownloadAgain(); err != nil {
+			return err
+		}
+	}
 	return p.createServices()
 }
 

@@ -7,6 +7,7 @@ import (
 	"pollen/internal/catalog"
 	"pollen/internal/identity"
 	"pollen/internal/pack"
+	"pollen/internal/store"
 	"pollen/internal/viewer"
 	"pollen/internal/wire"
 )
@@ -45,7 +46,10 @@ type Status struct {
 	SentBytes     int64 `json:"sent_bytes"`
 	ReceivedBytes int64 `json:"received_bytes"`
 
-	Live viewer.Status `json:"live"`
+	Output OutputStatus  `json:"output"`
+	Live   viewer.Status `json:"live"`
+
+	fingerprint store.Fingerprint // if IsComplete
 }
 
 // Progress returns the share of the pack that is held, from 0 to 1.
@@ -74,9 +78,14 @@ func (s Status) RequiredRate() float64 {
 	return float64(s.TotalBytes-s.HeldBytes) / seconds
 }
 
-// Status returns the current state.
-func (p *Peer) Status() Status {
-	current, progress := p.readProgress()
+// Status returns the current state. It is complete only if every file is unchanged
+// now, which takes one stat call a file.
+func (p *Peer) Status() Status { return p.buildStatus(p.readProgress((*pack.Download).ConfirmStatus)) }
+
+// CachedStatus is Status as of the store's last scan of the files, for frequent callers.
+func (p *Peer) CachedStatus() Status { return p.buildStatus(p.readProgress((*pack.Download).Status)) }
+
+func (p *Peer) buildStatus(current *catalog.Catalog, progress pack.Status) Status {
 	totals := p.engine.Totals()
 	status := Status{
 		Time:              time.Now(),
@@ -93,6 +102,8 @@ func (p *Peer) Status() Status {
 		SentBytes:         totals.SentBytes,
 		ReceivedBytes:     totals.ReceivedBytes,
 		Live:              p.viewer.Status(),
+		Output:            p.describeOutput(progress.StorageError),
+		fingerprint:       progress.Fingerprint,
 	}
 	if current == nil {
 		return status
@@ -107,13 +118,13 @@ func (p *Peer) Status() Status {
 
 // readProgress returns the catalog, which may be nil, and the progress on its
 // version of the pack.
-func (p *Peer) readProgress() (*catalog.Catalog, pack.Status) {
+func (p *Peer) readProgress(getStatus func(*pack.Download) pack.Status) (*catalog.Catalog, pack.Status) {
 	p.mutex.Lock()
 	current, download, openStatus := p.catalog, p.download, p.openStatus
 	p.mutex.Unlock()
 	switch {
 	case download != nil:
-		return current, download.Status()
+		return current, getStatus(download)
 	case openStatus != nil:
 		return current, *openStatus
 	default:
@@ -136,7 +147,7 @@ func describeWait(current *catalog.Catalog, progress pack.Status) string {
 
 // buildReport returns the state as the coordinators need it.
 func (p *Peer) buildReport() wire.Report {
-	current, progress := p.readProgress()
+	current, progress := p.readProgress((*pack.Download).ConfirmStatus)
 	report := wire.Report{
 		State:      progress.State,
 		Stall:      progress.Stall,

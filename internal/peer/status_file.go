@@ -5,42 +5,52 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"time"
 
+	"github.com/gofrs/flock"
+
 	"pollen/internal/disk"
+	"pollen/internal/store"
 	"pollen/internal/viewer"
+	"pollen/internal/wire"
 )
 
 const (
-	statusFileName    = "status.json"
+	statusFileName = "status.json"
+	// statusLockName is locked while the status file describes a running process. Readers
+	// cannot probe the lock of the directory, since that could make a start fail.
+	statusLockName    = "status.lock"
 	statusFileVersion = 1
 	maxStatusFileSize = 64 << 10
 
 	// statusInterval separates two writes of a status whose state is unchanged.
 	statusInterval = 2 * time.Second
-	// statusLifetime is the age after which a status file means a dead process.
+	// statusLifetime is the age after which a status file means a suspended process.
 	statusLifetime    = 3 * statusInterval
 	statusRereadDelay = 100 * time.Millisecond
 )
 
 type statusFile struct {
-	Format int `json:"format"`
+	Format      int               `json:"format"`
+	Fingerprint store.Fingerprint `json:"fingerprint,omitempty"`
 	Status
 }
 
 // publishStatus passes the status to the coordinator and the status file until
 // ctx is done. It calls stop when the peer should exit because it is complete.
 func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) {
+	defer p.lockStatusFile().Close()
 	started := time.Now()
 	ticker := time.NewTicker(statusInterval)
 	defer ticker.Stop()
 	for writtenState, isRefreshDue := "", false; ; {
-		status := p.Status()
+		status := p.CachedStatus()
 		// A peer that starts complete first gives a coordinator time to tell it of a correction.
-		if status.IsComplete() && p.config.ExitOnComplete && (p.mesh.IsRegistered() || time.Since(started) >= statusInterval) {
+		if p.config.ExitOnComplete && (p.mesh.IsRegistered() || time.Since(started) >= statusInterval) && p.Status().IsComplete() {
 			stop(errComplete)
 		}
 		if status.State != writtenState {
@@ -55,16 +65,34 @@ func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) 
 		case <-ticker.C:
 			isRefreshDue = true
 		case <-ctx.Done():
-			p.writeStatusFile(markStopped(p.Status()), replaceStatusFile)
+			p.writeStatusFile(markStopped(p.CachedStatus()), replaceStatusFile)
 			return
 		}
 	}
 }
 
+// lockStatusFile replaces the status of the previous process, and only then marks the
+// file as that of a running one.
+func (p *Peer) lockStatusFile() io.Closer {
+	p.writeStatusFile(Status{Time: time.Now(), State: wire.StateStarting.String()}, replaceStatusFile)
+	lock := flock.New(filepath.Join(p.config.StateDirectory, statusLockName))
+	if err := lock.Lock(); err != nil {
+		p.config.Logger.Warn(`"pollen status" will report this peer as stopped`, "error", err)
+	}
+	return lock
+}
+
+func isStatusFileLocked(stateDirectory string) bool {
+	lock := flock.New(filepath.Join(stateDirectory, statusLockName), flock.SetFlag(os.O_RDONLY))
+	defer lock.Close()
+	isFree, err := lock.TryRLock()
+	return err == nil && !isFree
+}
+
 // writeStatusFile does not sync, because the file describes a running process.
 func (p *Peer) writeStatusFile(status Status, write func(path string, data []byte) error) {
 	path := filepath.Join(p.config.StateDirectory, statusFileName)
-	data, err := json.Marshal(statusFile{statusFileVersion, status})
+	data, err := json.Marshal(statusFile{statusFileVersion, status.fingerprint, status})
 	if err == nil {
 		err = write(path, data)
 	}
@@ -99,8 +127,23 @@ func overwriteStatusFile(path string, data []byte) error {
 
 // ReadStatus returns the status of the peer that uses stateDirectory, from
 // outside its process. A directory that no peer has used gives fs.ErrNotExist.
-// A stopped peer is never complete, because nothing watches its files.
+// A stopped peer is never complete, because nothing watches its files, and a running
+// one only if its files are unchanged now.
 func ReadStatus(stateDirectory string) (Status, error) {
+	isRunning := isStatusFileLocked(stateDirectory)
+	file, err := readStatusFile(stateDirectory)
+	switch {
+	case err != nil:
+		return Status{}, err
+	case !isRunning || time.Since(file.Time).Abs() > statusLifetime:
+		return markStopped(file.Status), nil
+	case file.IsComplete() && !file.Fingerprint.Matches(disk.OS{}, stateDirectory):
+		file.State = wire.StateVerifying.String()
+	}
+	return file.Status, nil
+}
+
+func readStatusFile(stateDirectory string) (file statusFile, err error) {
 	path := filepath.Join(stateDirectory, statusFileName)
 	data, err := disk.ReadFile(disk.OS{}, path, maxStatusFileSize)
 	if err == nil && !json.Valid(data) { // The read may have overlapped overwriteStatusFile.
@@ -108,23 +151,19 @@ func ReadStatus(stateDirectory string) (Status, error) {
 		data, err = disk.ReadFile(disk.OS{}, path, maxStatusFileSize)
 	}
 	if err != nil {
-		return Status{}, err
+		return file, err
 	}
-	var file statusFile
 	if err := json.Unmarshal(data, &file); err != nil {
-		return Status{}, fmt.Errorf("%s is damaged; starting the peer rewrites it: %w", path, err)
+		return file, fmt.Errorf("%s is damaged; starting the peer rewrites it: %w", path, err)
 	}
 	if file.Format != statusFileVersion {
-		return Status{}, fmt.Errorf("%s has format %d, expected %d", path, file.Format, statusFileVersion)
+		return file, fmt.Errorf("%s has format %d, expected %d", path, file.Format, statusFileVersion)
 	}
-	if time.Since(file.Time).Abs() > statusLifetime {
-		return markStopped(file.Status), nil
-	}
-	return file.Status, nil
+	return file, nil
 }
 
 func markStopped(status Status) Status {
-	status.State, status.Cause = StateStopped, ""
+	status.State, status.Cause, status.Output = StateStopped, "", OutputStatus{}
 	status.Live = viewer.Status{OnTimeCount: status.Live.OnTimeCount, MissedCount: status.Live.MissedCount}
 	status.PartnerCount, status.DownloadRate, status.RemainingSeconds = 0, 0, 0
 	return status

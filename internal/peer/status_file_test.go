@@ -16,7 +16,7 @@ func TestStatusIsUpdatedWhenNoFileCanBeCreated(t *testing.T) {
 		t.Fatal(err)
 	}
 	p.writeStatusFile(Status{Time: time.Now(), State: "paused"}, replaceStatusFile)
-	if actual, err := ReadStatus(p.config.StateDirectory); err != nil || actual.State != "paused" {
+	if actual, err := readStatusFile(p.config.StateDirectory); err != nil || actual.State != "paused" {
 		t.Errorf("State = %q, %v, expected paused", actual.State, err)
 	}
 }
@@ -25,7 +25,7 @@ func TestShorterStatusOverwritesTheWholeFile(t *testing.T) {
 	p := &Peer{config: Config{StateDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}}
 	p.writeStatusFile(Status{Time: time.Now(), State: "paused", Cause: "the disk is full"}, replaceStatusFile)
 	p.writeStatusFile(Status{Time: time.Now(), State: "paused"}, overwriteStatusFile)
-	if actual, err := ReadStatus(p.config.StateDirectory); err != nil || actual.Cause != "" {
+	if actual, err := readStatusFile(p.config.StateDirectory); err != nil || actual.Cause != "" {
 		t.Errorf("Cause = %q, %v, expected none", actual.Cause, err)
 	}
 }

@@ -5,10 +5,10 @@ import (
 	"sync"
 
 	"pollen/internal/disk"
+	"pollen/internal/manifest"
 )
 
-// maxOpenFiles leaves most descriptors to sockets: the Go runtime raises their
-// limit to the hard one, rarely under 1,024. Each concurrent caller can add one.
+// maxOpenFiles is lowered under a low descriptor limit. Each concurrent caller can add one.
 const maxOpenFiles = 256
 
 // handleCache keeps the most recently used files open. It is safe for
@@ -17,6 +17,7 @@ type handleCache struct {
 	mutex    sync.Mutex
 	handles  map[int]*handle // by file index
 	useCount uint64
+	capacity int // set with handles
 }
 
 type handle struct {
@@ -30,6 +31,12 @@ func (c *handleCache) useFile(fileIndex int, open func() (disk.File, error), use
 	acquired, surplus := c.acquireHandle(fileIndex, nil)
 	if acquired == nil {
 		opened, err := open()
+		if disk.IsOutOfDescriptors(err) {
+			if err := c.halveCapacity(); err != nil {
+				return err
+			}
+			opened, err = open()
+		}
 		if err != nil {
 			return err
 		}
@@ -45,6 +52,14 @@ func (c *handleCache) useFile(fileIndex int, open func() (disk.File, error), use
 	return err
 }
 
+// readExtent fills data from the start of extent.
+func (c *handleCache) readExtent(extent manifest.Extent, data []byte, open func() (disk.File, error)) error {
+	return c.useFile(extent.FileIndex, open, func(file disk.File) error {
+		_, err := file.ReadAt(data, extent.FileOffset)
+		return err
+	})
+}
+
 // acquireHandle returns the cached handle, or else one for opened if that is
 // not nil. The caller must close surplus.
 func (c *handleCache) acquireHandle(fileIndex int, opened disk.File) (acquired *handle, surplus disk.File) {
@@ -56,9 +71,9 @@ func (c *handleCache) acquireHandle(fileIndex int, opened disk.File) (acquired *
 			return nil, nil
 		}
 		if c.handles == nil {
-			c.handles = map[int]*handle{}
+			c.handles, c.capacity = map[int]*handle{}, disk.LimitOpenFiles(maxOpenFiles)
 		}
-		acquired, surplus = &handle{file: opened}, c.evictHandle()
+		acquired, surplus = &handle{file: opened}, c.evictHandleLocked()
 		c.handles[fileIndex] = acquired
 	}
 	c.useCount++
@@ -67,9 +82,24 @@ func (c *handleCache) acquireHandle(fileIndex int, opened disk.File) (acquired *
 	return acquired, surplus
 }
 
-// evictHandle removes the least recently used idle handle of a full cache.
-func (c *handleCache) evictHandle() disk.File {
-	if len(c.handles) < maxOpenFiles {
+// halveCapacity closes idle files for good, because sockets need their descriptors.
+func (c *handleCache) halveCapacity() (err error) {
+	var evicted []disk.File
+	c.mutex.Lock()
+	c.capacity = max(1, len(c.handles)/2)
+	for file := c.evictHandleLocked(); file != nil; file = c.evictHandleLocked() {
+		evicted = append(evicted, file)
+	}
+	c.mutex.Unlock()
+	for _, file := range evicted {
+		err = errors.Join(err, file.Close())
+	}
+	return err
+}
+
+// evictHandleLocked removes the least recently used idle handle of a full cache.
+func (c *handleCache) evictHandleLocked() disk.File {
+	if len(c.handles) < c.capacity {
 		return nil
 	}
 	oldestIndex, oldest := -1, &handle{lastUse: c.useCount + 1}

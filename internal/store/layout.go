@@ -41,10 +41,7 @@ func (l *layout) getPermissions(fileIndex int) fs.FileMode {
 // readRealExtent reads from whatever file has the real name, claimed or not.
 func (l *layout) readRealExtent(handles *handleCache, extent manifest.Extent, data []byte) error {
 	open := func() (disk.File, error) { return l.OpenFile(l.getRealPath(extent.FileIndex), os.O_RDONLY, 0) }
-	return handles.useFile(extent.FileIndex, open, func(file disk.File) error {
-		_, err := file.ReadAt(data, extent.FileOffset)
-		return err
-	})
+	return handles.readExtent(extent, data, open)
 }
 
 // appendPieces appends the indexes of the pieces that hold a file's bytes.

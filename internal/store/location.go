@@ -1,8 +1,8 @@
 package store
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -27,28 +27,39 @@ type location struct {
 	outputDirectory string
 }
 
-// prepareLocation creates both directories and binds the state to the output
-// directory. Claims on file names would be false in any other directory.
-func prepareLocation(fileSystem disk.FS, stateDirectory, outputDirectory string) (location, error) {
+func newLocation(fileSystem disk.FS, stateDirectory, outputDirectory string) (location, error) {
 	stateDirectory, stateErr := filepath.Abs(stateDirectory)
 	outputDirectory, outputErr := filepath.Abs(outputDirectory)
-	if err := errors.Join(stateErr, outputErr); err != nil {
+	return location{fileSystem, stateDirectory, outputDirectory}, errors.Join(stateErr, outputErr)
+}
+
+// prepareLocation binds the state to the output directory, since claims on file names
+// would be false in any other. It creates that directory only until a file table is
+// stored, and fails with ErrOutputUnavailable afterwards.
+func prepareLocation(fileSystem disk.FS, stateDirectory, outputDirectory string) (location, error) {
+	requested, err := newLocation(fileSystem, stateDirectory, outputDirectory)
+	if err != nil {
 		return location{}, err
 	}
-	requested := location{fileSystem, stateDirectory, outputDirectory}
-	bound, err := readLocation(fileSystem, stateDirectory)
-	switch {
-	case errors.Is(err, fs.ErrNotExist), err == nil && bound.outputDirectory != outputDirectory:
-		return requested, requested.bindDirectories()
-	case err != nil:
+	if err := requested.prepareOutput(); err != nil {
 		return location{}, err
 	}
-	// A deleted output directory is repaired, but a missing parent is taken for
-	// an unplugged drive.
-	if err := requested.checkExists(filepath.Dir(outputDirectory)); err != nil {
-		return location{}, err
+	bound, err := readLocation(fileSystem, requested.stateDirectory)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && bound.outputDirectory != requested.outputDirectory {
+		err = requested.bindDirectories()
 	}
-	return requested, disk.MakeDirectories(fileSystem, outputDirectory, 0o777)
+	return requested, err
+}
+
+func (l location) prepareOutput() error {
+	presenceErr := l.checkOutputPresent()
+	if !errors.Is(presenceErr, ErrOutputUnavailable) {
+		return presenceErr
+	}
+	if layouts, err := l.listLayouts(); len(layouts) > 0 || err != nil {
+		return cmp.Or(err, presenceErr)
+	}
+	return l.writeMarker()
 }
 
 func readLocation(fileSystem disk.FS, stateDirectory string) (location, error) {
@@ -61,9 +72,6 @@ func readLocation(fileSystem disk.FS, stateDirectory string) (location, error) {
 }
 
 func (l location) bindDirectories() error {
-	if err := disk.MakeDirectories(l, l.outputDirectory, 0o777); err != nil {
-		return err
-	}
 	if err := disk.MakeDirectories(l, l.stateDirectory, 0o700); err != nil {
 		return err
 	}
@@ -71,11 +79,13 @@ func (l location) bindDirectories() error {
 		return err
 	}
 	reference := l.outputDirectory
-	if filepath.Dir(l.stateDirectory) == l.outputDirectory {
+	if l.isStateInOutput() {
 		reference = ".." // the two can be moved together
 	}
 	return disk.ReplaceFile(l, filepath.Join(l.stateDirectory, outputFileName), []byte(reference), 0o600)
 }
+
+func (l location) isStateInOutput() bool { return filepath.Dir(l.stateDirectory) == l.outputDirectory }
 
 // dropClaims durably gives up every real name. The held pieces remain, so files
 // that were moved to the new output directory are hashed and claimed again.
@@ -87,19 +97,12 @@ func (l location) dropClaims() error {
 	for _, version := range versions {
 		stored, found, err := version.readRecord()
 		if found {
-			err = version.createRecord(record{stored.held, version.newRecord().claimed})
+			stored.claimed = version.newRecord().claimed
+			err = version.createRecord(stored)
 		}
 		if err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-// checkExists follows a symbolic link, which a directory that the user named may be.
-func (l location) checkExists(directory string) error {
-	if _, err := l.Lstat(directory + string(filepath.Separator)); err != nil {
-		return fmt.Errorf("%s is unavailable; reconnect its drive or restore the directory: %w", directory, err)
 	}
 	return nil
 }

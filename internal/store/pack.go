@@ -37,10 +37,7 @@ type pack struct {
 }
 
 func openPack(layout *layout, renameLock sync.Locker, workerCount int) (*pack, error) {
-	record, found, err := layout.readRecord()
-	if err == nil && !found {
-		err = layout.createRecord(record)
-	}
+	record, err := layout.loadRecord()
 	if err != nil {
 		return nil, err
 	}

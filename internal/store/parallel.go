@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+
+	"pollen/internal/disk"
 )
 
 // runParallel calls task for each index below taskCount, until one fails. The
@@ -22,7 +24,8 @@ func runParallel(workerCount, taskCount int, task func(worker, index int) error)
 		return nil
 	}
 	var group errgroup.Group
-	for worker := 1; worker < min(workerCount, taskCount); worker++ {
+	workerCount = disk.LimitOpenFiles(min(workerCount, taskCount))
+	for worker := 1; worker < workerCount; worker++ {
 		group.Go(func() error { return runWorker(worker) })
 	}
 	return cmp.Or(runWorker(0), group.Wait())

@@ -12,9 +12,11 @@ import (
 
 const (
 	resumeInterval = time.Second
-	// A scan for changed files costs one stat call for each file.
-	scanIntervalPerFile = 10 * time.Millisecond
-	minScanInterval     = 2 * time.Second
+	// A scan for changed files costs one stat call for each file. The time until the
+	// next is scanIdleRatio times its duration, within these bounds.
+	scanIdleRatio   = 500
+	minScanInterval = 2 * time.Second
+	maxScanInterval = time.Minute
 	// urgentCommitRatio makes a commit immediate once it would add this fraction
 	// to the holdings, so that a new member soon has pieces to swap.
 	urgentCommitRatio = 8
@@ -23,9 +25,10 @@ const (
 // Run commits written pieces, finishes and repairs files, and pauses and
 // resumes the store, until ctx is cancelled.
 func (s *Store) Run(ctx context.Context) {
-	scanInterval := max(minScanInterval, time.Duration(s.config.Header.FileCount)*scanIntervalPerFile)
-	scanTicker := time.NewTicker(scanInterval)
-	defer scanTicker.Stop()
+	scanTimer := time.NewTimer(minScanInterval)
+	defer scanTimer.Stop()
+	scrubTicker := time.NewTicker(scrubInterval)
+	defer scrubTicker.Stop()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for ctx.Err() == nil {
@@ -33,8 +36,14 @@ func (s *Store) Run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-scanTicker.C:
+		case <-s.scanRequest:
+			scanTimer.Reset(0)
+		case <-scanTimer.C:
+			start := time.Now()
 			err = s.scanOutput()
+			scanTimer.Reset(min(max(minScanInterval, scanIdleRatio*time.Since(start)), maxScanInterval))
+		case <-scrubTicker.C:
+			err = s.scrubBatch()
 		case <-s.wakeup:
 		case <-timer.C:
 		}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"pollen/internal/disk"
 	"pollen/internal/trace"
 )
 
@@ -27,6 +28,10 @@ type Status struct {
 	// RecentFiles are the paths of the last files to finish, newest first. The
 	// caller must not modify them.
 	RecentFiles []string
+	// Fingerprint is that of the files as they were hashed, for State Complete.
+	Fingerprint Fingerprint
+
+	layout *layout // for State Complete
 }
 
 // Status returns the current progress.
@@ -49,7 +54,8 @@ func (s *Store) computeStatus(cause error) Status {
 	default:
 		status.FinishedFileCount, status.RecentFiles = s.pack.finishedCount, s.pack.recentFiles
 		if s.pack.complete {
-			status.State = Complete
+			status.State, status.layout = Complete, s.pack.layout
+			status.Fingerprint = s.pack.computeFingerprint(func(fileIndex int) disk.Info { return s.pack.files[fileIndex].info })
 		} else if s.pack.record.held.IsFull() {
 			status.State = Verifying
 		}

@@ -82,9 +82,10 @@ type pieceStorage interface {
 
 // Store is the open storage of one version of a pack.
 type Store struct {
-	config  Config
-	version *version
-	wakeup  wait.Signal
+	config      Config
+	version     *version
+	wakeup      wait.Signal
+	scanRequest wait.Signal
 
 	mayReuseFiles bool // set by Open
 
@@ -105,6 +106,7 @@ type Store struct {
 	// Owned by Run.
 	lastCommit    time.Time
 	requiredSpace int64 // bytes, as of the last load
+	scrubIndex    int   // of the next piece
 }
 
 // Open loads the store, reading no piece that was committed to a pack file. It
@@ -123,7 +125,7 @@ func newStore(config Config) *Store {
 	config.CommitInterval = cmp.Or(config.CommitInterval, defaultCommitInterval)
 	config.WorkerCount = cmp.Or(config.WorkerCount, defaultWorkerCount)
 	config.FileSystem = cmp.Or[disk.FS](config.FileSystem, disk.OS{})
-	return &Store{config: config, wakeup: wait.NewSignal()}
+	return &Store{config: config, wakeup: wait.NewSignal(), scanRequest: wait.NewSignal()}
 }
 
 // SetCommitInterval replaces Config.CommitInterval.

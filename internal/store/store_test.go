@@ -38,8 +38,8 @@ func TestPiecesAreServedBeforeAndAfterTheTable(t *testing.T) {
 		if count := m.completeDownload(); count != 0 {
 			t.Errorf("fetched %d pieces after a restart, expected 0", count)
 		}
-		if _, err := m.version.Lstat(m.getPath(DefaultStateName)); !errors.Is(err, fs.ErrNotExist) {
-			t.Errorf("Lstat(%s) = %v, expected it to be removed", DefaultStateName, err)
+		if _, err := m.version.Lstat(m.version.partialDirectory); !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("Lstat(%s) = %v, expected it to be removed", m.version.partialDirectory, err)
 		}
 	})
 }

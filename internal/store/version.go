@@ -10,8 +10,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"pollen/internal/disk"
 	"pollen/internal/manifest"
 )
@@ -25,10 +23,6 @@ const (
 	recordFileName = "record"
 	spoolFileName  = "spool"
 	tableFileName  = "table"
-
-	// headerMagic states the format of all four files.
-	headerMagic       = "pollen store 1\n"
-	maxHeaderFileSize = 4 << 10
 )
 
 // errNoTable reports that a version's table file is absent or damaged.
@@ -66,29 +60,14 @@ func (l location) listWithPrefix(prefix string) ([]*version, error) {
 		if !strings.HasPrefix(name, prefix) {
 			continue
 		}
-		path := filepath.Join(l.stateDirectory, name, headerFileName)
-		if header, err := readHeader(l, path); err == nil {
+		if header, err := readHeader(l, filepath.Join(l.stateDirectory, name)); err == nil {
 			versions = append(versions, l.newVersion(prefix, header))
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			return nil, fmt.Errorf("%s is unreadable; update Pollen, or delete the file: %w", path, err)
+		} else if !errors.Is(err, errNoHeader) {
+			return nil, err
 		}
 	}
 	slices.SortFunc(versions, func(a, b *version) int { return cmp.Compare(a.header.Version, b.header.Version) })
 	return versions, nil
-}
-
-func readHeader(fileSystem disk.FS, path string) (header manifest.Header, err error) {
-	contents, err := disk.ReadFile(fileSystem, path, maxHeaderFileSize)
-	if err != nil {
-		return header, err
-	}
-	if !strings.HasPrefix(string(contents), headerMagic) {
-		return header, fmt.Errorf("format is not %q", headerMagic)
-	}
-	if err := cbor.Unmarshal(contents[len(headerMagic):], &header); err != nil {
-		return header, err
-	}
-	return header, header.Validate()
 }
 
 // addVersion durably makes header the newest version.
@@ -110,27 +89,11 @@ func (l location) addVersion(header manifest.Header) (*version, error) {
 	return added, added.writeHeader()
 }
 
-// writeHeader durably creates the version's directory and header file.
-func (v *version) writeHeader() error {
-	encoded, err := cbor.Marshal(v.header)
-	if err != nil {
-		return err
-	}
-	if err := disk.MakeDirectories(v, v.directory, 0o700); err != nil {
-		return err
-	}
-	return disk.ReplaceFile(v, v.getStatePath(headerFileName), append([]byte(headerMagic), encoded...), 0o600)
-}
-
 func (v *version) getStatePath(name string) string { return filepath.Join(v.directory, name) }
 
 // getPartialPath names a file by its index, so no real name is ever extended.
 func (v *version) getPartialPath(fileIndex int) string {
 	return v.partialDirectory + string(filepath.Separator) + strconv.Itoa(fileIndex)
-}
-
-func (v *version) checkPresent() error {
-	return cmp.Or(v.checkExists(v.outputDirectory), v.checkExists(v.directory))
 }
 
 // readLayout loads the table file and verifies it against the header's root.

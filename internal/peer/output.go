@@ -1,0 +1,57 @@
+package peer
+
+import (
+	"context"
+	"errors"
+
+	"pollen/internal/disk"
+	"pollen/internal/store"
+	"pollen/internal/wait"
+	"pollen/internal/wire"
+)
+
+// OutputStatus describes the output directory.
+type OutputStatus struct {
+	// IsUnavailable means that the peer is paused until the directory is back, or the
+	// member gives its new location or chooses DownloadAgain.
+	IsUnavailable bool `json:"unavailable,omitempty"`
+	// IsMoving is set while the files come from the previous directory, and MovedShare
+	// then goes from 0 to 1.
+	IsMoving   bool    `json:"moving,omitempty"`
+	MovedShare float64 `json:"moved_share,omitempty"`
+}
+
+// DownloadAgain gives up the files in an unavailable output directory. It changes
+// nothing if the directory is present.
+func (p *Peer) DownloadAgain() error {
+	return store.ResetOutput(disk.OS{}, p.config.StateDirectory, p.config.OutputDirectory)
+}
+
+// moveOutput brings the files from the previous output directory, if there is one. It
+// pauses after an error, and reports whether it finished before ctx was done.
+func (p *Peer) moveOutput(ctx context.Context) bool {
+	for {
+		err := store.MoveOutput(ctx, disk.OS{}, p.config.StateDirectory, p.config.OutputDirectory, func(share float64) {
+			p.movedShare.Store(&share)
+		})
+		p.movedShare.Store(nil)
+		switch {
+		case err == nil || ctx.Err() != nil:
+			return err == nil
+		case errors.Is(err, store.ErrNoSpace):
+			p.setOpenError(err, wire.StallDiskFull)
+		default:
+			p.setOpenError(err, wire.StallStorageUnavailable)
+		}
+		if !wait.Sleep(ctx, openRetryInterval) {
+			return false
+		}
+	}
+}
+
+func (p *Peer) describeOutput(storageError error) OutputStatus {
+	if share := p.movedShare.Load(); share != nil {
+		return OutputStatus{IsMoving: true, MovedShare: *share}
+	}
+	return OutputStatus{IsUnavailable: errors.Is(storageError, store.ErrOutputUnavailable)}
+}

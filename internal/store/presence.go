@@ -1,0 +1,146 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"pollen/internal/disk"
+)
+
+// markerFileName is an empty file that tells the output directory from an empty mount
+// point, or from a new directory of the same name.
+const markerFileName = "marker"
+
+// ErrOutputUnavailable reports that the directory with the downloaded data was moved,
+// deleted or unplugged. The store keeps its state until the directory is back, or
+// until ResetOutput.
+var ErrOutputUnavailable = errors.New("is unavailable")
+
+func newUnavailableError(directory string) error {
+	return fmt.Errorf("%s %w; connect its drive, or give the location that it was moved to", directory, ErrOutputUnavailable)
+}
+
+// ResetOutput gives up the data in every unavailable directory, and lets the download
+// continue in outputDirectory. A paused store then resumes.
+func ResetOutput(fileSystem disk.FS, stateDirectory, outputDirectory string) error {
+	requested, err := newLocation(fileSystem, stateDirectory, outputDirectory)
+	if err != nil {
+		return err
+	}
+	if err := requested.writeMarker(); err != nil {
+		return err
+	}
+	involved, err := requested.readMoveFile()
+	if err != nil {
+		return ignoreNotExist(err)
+	}
+	involved = slices.DeleteFunc(involved, func(l location) bool { return errors.Is(l.checkOutputPresent(), ErrOutputUnavailable) })
+	return requested.writeMoveFile(append(involved, requested))
+}
+
+// IsOutputDirectory reports whether directory is the output directory of some store,
+// or has a file of a pack that stateDirectory knows.
+func IsOutputDirectory(fileSystem disk.FS, stateDirectory, directory string) bool {
+	isPresent, _ := location{fileSystem, stateDirectory, directory}.isOutputPresent() // false after an error
+	return isPresent
+}
+
+// getReservedPath returns the path of one of the store's own names in the output directory.
+func (l location) getReservedPath(name string) string {
+	return filepath.Join(l.outputDirectory, DefaultStateName, name)
+}
+
+// writeMarker durably creates the output directory and its marker, unless they exist.
+func (l location) writeMarker() error {
+	if hasMarker, err := l.isRegularFile(l.getReservedPath(markerFileName)); hasMarker || err != nil {
+		return err
+	}
+	if err := disk.MakeDirectories(l, l.getReservedPath("."), 0o777); err != nil {
+		return err
+	}
+	if err := l.createEmptyFile(l.getReservedPath(markerFileName)); err != nil {
+		return err
+	}
+	return l.syncMarker()
+}
+
+func (l location) syncMarker() error {
+	return l.syncParents(l.getReservedPath(markerFileName), l.getReservedPath("."), l.outputDirectory)
+}
+
+func (l location) createEmptyFile(path string) error {
+	file, err := l.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o666)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+// isOutputPresent recognizes the output directory by its marker or, since format 1 has
+// none and a member may delete it, by any stored file. It writes nothing.
+func (l location) isOutputPresent() (bool, error) {
+	if hasMarker, err := l.isRegularFile(l.getReservedPath(markerFileName)); hasMarker || err != nil {
+		return hasMarker, err
+	}
+	if l.isStateInOutput() {
+		_, err := l.Lstat(l.stateDirectory)
+		return err == nil, ignoreNotExist(err)
+	}
+	if names, err := l.ListDirectory(l.outputDirectory); len(names) == 0 {
+		return false, ignoreNotExist(err)
+	}
+	layouts, err := l.listLayouts()
+	for _, layout := range layouts {
+		for index, file := range layout.table.Files {
+			isPartial, _ := l.isRegularFile(layout.getPartialPath(index))
+			if info, err := l.Lstat(layout.getRealPath(index)); isPartial || err == nil && info.Size == file.Size {
+				return true, nil
+			}
+		}
+	}
+	return false, err
+}
+
+// listLayouts returns the stored versions that have their file table.
+func (l location) listLayouts() ([]*layout, error) {
+	versions, err := l.listVersions()
+	if err != nil {
+		return nil, ignoreNotExist(err)
+	}
+	var layouts []*layout
+	for _, version := range versions {
+		if layout, err := version.readLayout(); err == nil {
+			layouts = append(layouts, layout)
+		} else if !errors.Is(err, errNoTable) {
+			return nil, err
+		}
+	}
+	return layouts, nil
+}
+
+// checkOutputPresent fails with ErrOutputUnavailable, or else restores the marker.
+func (l location) checkOutputPresent() error {
+	isPresent, err := l.isOutputPresent()
+	switch {
+	case err != nil:
+		return err
+	case !isPresent:
+		return newUnavailableError(l.outputDirectory)
+	}
+	return l.writeMarker()
+}
+
+func (v *version) checkPresent() error {
+	if err := v.checkOutputPresent(); err != nil {
+		return err
+	}
+	_, err := v.Lstat(v.directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("the state in %s is missing; connect its drive, or start Pollen again", v.directory)
+	}
+	return err
+}

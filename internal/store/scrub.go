@@ -1,0 +1,32 @@
+package store
+
+import (
+	"errors"
+	"time"
+)
+
+// The scrub reads a pack of 48 GB once in 32 hours (journal/complete-reports.md).
+const (
+	scrubInterval  = 20 * time.Second
+	scrubBatchSize = 8 << 20
+)
+
+// scrubBatch hashes the next pieces of a complete pack, to find the damage that
+// changes no timestamp: a write through a memory mapping, or decay of the medium.
+func (s *Store) scrubBatch() error {
+	if s.pack == nil || !s.pack.complete {
+		return nil
+	}
+	header := s.config.Header
+	buffer := make([]byte, header.PieceSize)
+	for range min(header.PieceCount(), max(1, scrubBatchSize/header.PieceSize)) {
+		// ReadPiece queues a damaged piece for the next step of Run.
+		if _, _, err := s.ReadPiece(s.scrubIndex, buffer); err != nil && !errors.Is(err, ErrNotHeld) {
+			return err
+		}
+		s.scrubIndex = (s.scrubIndex + 1) % header.PieceCount()
+	}
+	s.ioMutex.Lock()
+	defer s.ioMutex.Unlock()
+	return s.pack.handles.closeAll() // open files keep a drive from being ejected
+}
