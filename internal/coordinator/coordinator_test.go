@@ -171,7 +171,6 @@ func TestInvalidMessageEndsOnlyItsSession(t *testing.T) {
 		&wire.Report{Progress: wire.FullProgress + 1},
 		&wire.Probe{Padding: []byte("not offered")},
 		&wire.Document{Data: []byte("not signed")},
-		&wire.Document{Kind: wire.DocumentKindCount},
 		&wire.ShardSubscription{IncludeCensus: true},
 		&wire.Register{},
 	} {

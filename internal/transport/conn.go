@@ -2,13 +2,14 @@ package transport
 
 import (
 	"crypto/tls"
-	"fmt"
 	"io"
 	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"pollen/internal/identity"
 	"pollen/internal/uplink"
@@ -50,6 +51,7 @@ type Conn struct {
 	reader        frameReader
 	decoder       wire.Decoder
 	dialBackCount int
+	unknownBytes  *rate.Limiter // nil until an unknown frame arrives
 
 	closeMutex sync.Mutex
 	done       chan struct{}
@@ -58,6 +60,9 @@ type Conn struct {
 
 // newConn takes ownership of a stream whose handshake has completed.
 func (e *Endpoint) newConn(stream stream, state tls.ConnectionState, address net.Addr) (conn *Conn, err error) {
+	if state.NegotiatedProtocol != wire.Protocol {
+		return nil, exchangeVersions(stream, state)
+	}
 	conn = &Conn{endpoint: e, stream: stream, remoteAddress: convertAddress(address), established: time.Now(), done: make(chan struct{})}
 	conn.reader.conn, conn.isReversed = conn, state.ServerName == reverseDialName
 	if conn.remote, err = identity.ParseRemote(state); err == nil {
@@ -101,28 +106,6 @@ func (c *Conn) SetPriority(priority uplink.Priority) { c.priority.Store(uint32(p
 
 // Done returns a channel that Close closes.
 func (c *Conn) Done() <-chan struct{} { return c.done }
-
-// Receive returns the next message. A *wire.Block and the byte slices of any
-// message are valid until the next call. Every error, a timeout too, is final.
-func (c *Conn) Receive() (wire.Message, error) {
-	c.receiveMutex.Lock()
-	defer c.receiveMutex.Unlock()
-	for !c.IsClosed() {
-		if err := c.reader.skipStamp(); err != nil {
-			return nil, c.translateError(err)
-		}
-		message, err := c.decoder.Decode(&c.reader)
-		request, ok := message.(*wire.DialBack)
-		if !ok {
-			return message, c.translateError(err)
-		}
-		if c.dialBackCount++; c.dialBackCount > maxDialBackCount || c.endpoint.config.Identity.Role() != identity.RoleCoordinator {
-			return nil, fmt.Errorf("%w: only a coordinator dials back, %d times per connection", wire.ErrMalformed, maxDialBackCount)
-		}
-		c.endpoint.startTask(func() { c.endpoint.dialBack(c.remoteAddress.Addr(), request) })
-	}
-	return nil, c.closeCause
-}
 
 // SetReadDeadline makes Receive fail with os.ErrDeadlineExceeded after deadline.
 // The zero time removes the deadline.

@@ -168,7 +168,7 @@ func (e *Endpoint) dialMemberTCP(ctx context.Context, member identity.MemberID, 
 // address pair, which may be closing or in use.
 func (e *Endpoint) openMemberSocket(ctx context.Context, address netip.AddrPort) (*net.TCPConn, error) {
 	for attempt := 0; ; attempt++ {
-		socket, err := e.openSocket(ctx, "tcp", address.String(), canSharePort)
+		socket, err := e.openSocket(ctx, address, canSharePort)
 		if attempt == redialCount || !isPortConflict(err) {
 			return socket, err
 		}
@@ -176,7 +176,7 @@ func (e *Endpoint) openMemberSocket(ctx context.Context, address netip.AddrPort)
 			if hasJustConnected(existing) {
 				return nil, ErrAlreadyConnected
 			}
-			return e.openSocket(ctx, "tcp", address.String(), false)
+			return e.openSocket(ctx, address, false)
 		}
 		if !wait.Sleep(ctx, rand.N(2*redialInterval<<attempt)) {
 			return nil, ctx.Err()

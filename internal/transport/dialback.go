@@ -65,7 +65,7 @@ func (e *Endpoint) dialBack(source netip.Addr, request *wire.DialBack) {
 	}
 	ctx, cancel := context.WithTimeout(e.ctx, dialBackTimeout)
 	defer cancel()
-	socket, err := e.openSocket(ctx, "tcp", netip.AddrPortFrom(source, request.Port).String(), false)
+	socket, err := e.openSocket(ctx, netip.AddrPortFrom(source, request.Port), false)
 	if err != nil {
 		return
 	}

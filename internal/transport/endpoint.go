@@ -53,22 +53,25 @@ type Config struct {
 	PortMapping bool
 	Meter       Meter
 	Intercept   Interceptor
+	// OnVersionError, if not nil, receives each VersionError that DialServer returns.
+	OnVersionError func(error)
 }
 
 // Endpoint is a node's listening port and all of its connections. It is safe
 // for concurrent use.
 type Endpoint struct {
-	config       Config
-	tlsConfig    *tls.Config
-	address      netip.AddrPort
-	listener     *net.TCPListener
-	udp          *net.UDPConn
-	pacer        *uplink.Pacer // nil on a server
-	inbound      *admission
-	outbound     *admission
-	accepted     chan *Conn
-	sentBytes    atomic.Int64
-	observations *rate.Limiter
+	config         Config
+	tlsConfig      *tls.Config
+	address        netip.AddrPort
+	listener       *net.TCPListener
+	udp            *net.UDPConn
+	pacer          *uplink.Pacer // nil on a server
+	inbound        *admission
+	outbound       *admission
+	accepted       chan *Conn
+	sentBytes      atomic.Int64
+	observations   *rate.Limiter
+	serverVersions serverVersions
 
 	// A member's NAT traversal.
 	quic              *quic.Transport
@@ -110,10 +113,12 @@ func Listen(config Config) (*Endpoint, error) {
 		outbound:       newAdmission(config.Limits),
 		observations:   rate.NewLimiter(observationsPerSecond, observationsPerSecond),
 		accepted:       make(chan *Conn),
+		serverVersions: serverVersions{byServer: make(map[serverKey]int)},
 		conns:          make(map[*Conn]struct{}),
 		networkChanged: make(chan struct{}),
 	}
-	e.tlsConfig.NextProtos = []string{wire.Protocol}
+	e.tlsConfig.NextProtos = []string{wire.Protocol, versionProtocol}
+	e.tlsConfig.GetConfigForClient = selectUpgradeNotice
 	e.tlsConfig.DynamicRecordSizingDisabled = true // A block is useless until it is whole.
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.startQUIC = sync.OnceValue(e.listenQUIC)

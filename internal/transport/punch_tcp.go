@@ -80,7 +80,7 @@ func (e *Endpoint) answerTCPPunch(ctx context.Context, remote wire.Route) (*Conn
 	defer cancel()
 	timer := time.AfterFunc(tcpPunchTimeout, cancel)
 	defer timer.Stop()
-	socket, err := e.openSocket(ctx, "tcp", remote.Public.String(), true)
+	socket, err := e.openSocket(ctx, remote.Public, true)
 	if isPortConflict(err) {
 		<-ctx.Done() // The other SYN has probably reached the listener.
 	}

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"io"
 	"slices"
 	"sync"
 
@@ -120,44 +119,4 @@ func measureFrames(messages []wire.Message) int {
 		}
 	}
 	return byteCount + len(*scratch)
-}
-
-// frameReader reads a connection's frames and passes the stamps between them to
-// the pacer.
-type frameReader struct {
-	conn *Conn
-	// lookahead holds a stamp frame, or the first byte of the next frame.
-	lookahead    [stampFrameBytes]byte
-	hasLookahead bool
-}
-
-// skipStamp consumes the stamp before the next frame, if there is one.
-func (r *frameReader) skipStamp() error {
-	if !r.conn.isBetweenMembers() {
-		return nil
-	}
-	if _, err := io.ReadFull(r.conn.stream, r.lookahead[:1]); err != nil {
-		return err
-	}
-	if r.hasLookahead = r.lookahead[0] != stampMarker; r.hasLookahead {
-		return nil
-	}
-	if _, err := io.ReadFull(r.conn.stream, r.lookahead[1:]); err != nil {
-		return err
-	}
-	r.conn.endpoint.partnerWriteCount.Add(1)
-	r.conn.flow.ReadStamp((*[uplink.StampBytes]byte)(r.lookahead[1:]))
-	return nil
-}
-
-func (r *frameReader) Read(buffer []byte) (int, error) {
-	if r.hasLookahead && len(buffer) > 0 {
-		buffer[0], r.hasLookahead = r.lookahead[0], false
-		return 1, nil
-	}
-	count, err := r.conn.stream.Read(buffer)
-	if r.conn.flow != nil {
-		r.conn.flow.ChargeReceived(count)
-	}
-	return count, err
 }

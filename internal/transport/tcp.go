@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"time"
 
+	"pollen/internal/dial"
 	"pollen/internal/identity"
 )
 
@@ -16,17 +18,43 @@ const (
 	handshakeTimeout = 20 * time.Second
 	// keepAliveInterval keeps the NAT mappings between members open.
 	keepAliveInterval = 10 * time.Second
+	// registrationIPv6Delay outlasts one lost SYN, so that a coordinator observes the
+	// IPv4 address, which every other member can reach.
+	registrationIPv6Delay = 1500 * time.Millisecond
 )
 
 // Dial connects over TCP to the node at address, a HOST:PORT. The caller checks
 // its role. The source port is the listening port, unless that one is already
 // connected to address.
-func (e *Endpoint) Dial(ctx context.Context, address string) (conn *Conn, err error) {
+func (e *Endpoint) Dial(ctx context.Context, address string) (*Conn, error) {
+	return e.dialHost(ctx, address, dial.AttemptDelay)
+}
+
+// DialServer is Dial for a node that must have role. It returns a *VersionError
+// only for a node that has proved that role.
+func (e *Endpoint) DialServer(ctx context.Context, address string, role identity.Role) (*Conn, error) {
+	ipv6Delay := dial.AttemptDelay
+	if e.isMember() && role == identity.RoleCoordinator {
+		ipv6Delay = registrationIPv6Delay
+	}
+	conn, err := e.dialHost(ctx, address, ipv6Delay)
+	actualRole := role
+	if mismatch, ok := errors.AsType[*VersionError](err); ok {
+		actualRole = mismatch.Role
+	} else if err == nil && conn.remote.Role != role {
+		actualRole = conn.remote.Role
+		conn.shutDown()
+	}
+	if actualRole != role {
+		conn, err = nil, fmt.Errorf("%s has the role %s, expected %s", address, actualRole, role)
+	}
+	e.recordServerVersion(serverKey{role, address}, err)
+	return conn, err
+}
+
+func (e *Endpoint) dialHost(ctx context.Context, address string, ipv6Delay time.Duration) (conn *Conn, err error) {
 	err = e.admitOutbound(ctx, func(ctx context.Context) error {
-		socket, err := e.dialHost(ctx, address, canSharePort)
-		if isPortConflict(err) {
-			socket, err = e.dialHost(ctx, address, false)
-		}
+		socket, err := dial.Dialer{IPv6Delay: ipv6Delay, OpenSocket: e.openServerSocket}.DialTCP(ctx, address)
 		if err != nil {
 			return err
 		}
@@ -41,16 +69,6 @@ func (e *Endpoint) Dial(ctx context.Context, address string) (conn *Conn, err er
 	return conn, nil
 }
 
-// DialServer is Dial for a node that must have role.
-func (e *Endpoint) DialServer(ctx context.Context, address string, role identity.Role) (*Conn, error) {
-	conn, err := e.Dial(ctx, address)
-	if err == nil && conn.remote.Role != role {
-		conn.shutDown()
-		return nil, fmt.Errorf("%s has the role %s, expected %s", address, conn.remote.Role, role)
-	}
-	return conn, err
-}
-
 // admitOutbound calls connect within the endpoint's limits and lifetime.
 func (e *Endpoint) admitOutbound(ctx context.Context, connect func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -63,25 +81,15 @@ func (e *Endpoint) admitOutbound(ctx context.Context, connect func(context.Conte
 	return connect(ctx)
 }
 
-// dialHost prefers IPv4, so that a coordinator observes the address that every
-// other member can reach.
-func (e *Endpoint) dialHost(ctx context.Context, address string, fromListeningPort bool) (*net.TCPConn, error) {
-	socket, err := e.openSocket(ctx, "tcp4", address, fromListeningPort)
-	if err != nil && !isPortConflict(err) && ctx.Err() == nil {
-		var ipv6Err error
-		if socket, ipv6Err = e.openSocket(ctx, "tcp6", address, fromListeningPort); !isAddressMissing(ipv6Err) {
-			err = ipv6Err
-		}
+func (e *Endpoint) openServerSocket(ctx context.Context, address netip.AddrPort) (*net.TCPConn, error) {
+	socket, err := e.openSocket(ctx, address, canSharePort)
+	if isPortConflict(err) {
+		return e.openSocket(ctx, address, false)
 	}
 	return socket, err
 }
 
-// isAddressMissing reports whether a host has no address of the requested family.
-func isAddressMissing(err error) bool {
-	return errors.As(err, new(*net.AddrError)) || errors.As(err, new(*net.DNSError))
-}
-
-func (e *Endpoint) openSocket(ctx context.Context, network, address string, fromListeningPort bool) (*net.TCPConn, error) {
+func (e *Endpoint) openSocket(ctx context.Context, address netip.AddrPort, fromListeningPort bool) (*net.TCPConn, error) {
 	source := &net.TCPAddr{}
 	if !e.address.Addr().IsUnspecified() {
 		source.IP = e.address.Addr().AsSlice()
@@ -90,7 +98,7 @@ func (e *Endpoint) openSocket(ctx context.Context, network, address string, from
 	if fromListeningPort {
 		source.Port, dialer.Control = int(e.address.Port()), configureSocket
 	}
-	conn, err := dialer.DialContext(ctx, network, address)
+	conn, err := dialer.DialContext(ctx, "tcp", address.String())
 	socket, _ := conn.(*net.TCPConn)
 	return socket, err
 }

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"math"
 	"net/netip"
 
 	"pollen/internal/identity"
@@ -65,10 +66,11 @@ func (r Route) MarshalBinary() ([]byte, error) {
 	return data, nil
 }
 
-// UnmarshalBinary decodes a route. The reachability of a decoded route is always valid.
+// UnmarshalBinary decodes a route. The reachability of a decoded route is always valid:
+// a class of a later release becomes Restricted, and its further fields are ignored.
 func (r *Route) UnmarshalBinary(data []byte) error {
 	cursor := NewCursor(data)
-	*r = Route{Reachability: Reachability(cursor.ReadUvarint(ReachabilityCount - 1))}
+	*r = Route{Reachability: Reachability(min(cursor.ReadUvarint(math.MaxUint8), uint64(Restricted)))}
 	for _, address := range r.listAddresses() {
 		if encoded := cursor.ReadBytes(int(cursor.ReadUvarint(maxAddressBytes))); len(encoded) > 0 {
 			if err := address.UnmarshalBinary(encoded); err != nil {
@@ -76,6 +78,7 @@ func (r *Route) UnmarshalBinary(data []byte) error {
 			}
 		}
 	}
+	cursor.ReadBytes(cursor.Len())
 	return cursor.Finish()
 }
 

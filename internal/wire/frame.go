@@ -17,7 +17,16 @@ const (
 	// retainedBufferBytes is the largest buffer that a Decoder keeps between
 	// frames. It fits a block with its proof.
 	retainedBufferBytes = 32 << 10
+
+	// extensionBytes is how far the fields of a later release may extend a CBOR
+	// payload beyond its registered limit.
+	extensionBytes = 1 << 10
+	// maxArrayLength bounds the memory that a payload of one-byte elements decodes to.
+	maxArrayLength = 4096
 )
+
+// DecMode fails only for an option that is out of range.
+var cborDecoder, _ = cbor.DecOptions{MaxArrayElements: maxArrayLength}.DecMode()
 
 // ErrMalformed reports input that no correct node sends.
 var ErrMalformed = errors.New("malformed message")
@@ -43,6 +52,16 @@ func Append(buffer []byte, message Message) ([]byte, error) {
 	return buffer, nil
 }
 
+// Unknown replaces a message or a document that only a later release defines.
+// It cannot be sent.
+type Unknown struct {
+	FrameType  Type
+	FrameBytes int
+}
+
+// Type implements Message.
+func (m *Unknown) Type() Type { return m.FrameType }
+
 // Decoder reads frames. The zero value is ready to use. It is not safe for
 // concurrent use.
 type Decoder struct {
@@ -63,23 +82,49 @@ func (d *Decoder) Decode(reader io.Reader) (Message, error) {
 	length := int(binary.BigEndian.Uint32(d.header[:]) & maxFramePayloadBytes)
 	entry := registrations[messageType]
 	if entry.newMessage == nil {
-		return nil, fmt.Errorf("%w: unknown type %d", ErrMalformed, messageType)
-	}
-	if length > entry.maxPayloadBytes {
-		return nil, fmt.Errorf("%w: type %d has %d bytes, limit %d", ErrMalformed, messageType, length, entry.maxPayloadBytes)
-	}
-	payload, err := d.readPayload(reader, length)
-	if err != nil {
-		return nil, err
+		return skipPayload(reader, messageType, length)
 	}
 	var message Message = &d.block
 	if messageType != typeBlock {
 		message = entry.newMessage()
 	}
+	limit := entry.maxPayloadBytes
+	if _, isBinary := message.(binaryMessage); !isBinary {
+		limit += extensionBytes
+	}
+	if length > limit {
+		return nil, fmt.Errorf("%w: type %d has %d bytes, limit %d", ErrMalformed, messageType, length, limit)
+	}
+	payload, err := d.readPayload(reader, length)
+	if err != nil {
+		return nil, err
+	}
 	if err := d.parsePayload(message, payload); err != nil {
 		return nil, fmt.Errorf("%w: %T: %w", ErrMalformed, message, err)
 	}
+	if document, ok := message.(*Document); ok && document.Kind >= DocumentKindCount {
+		return &Unknown{messageType, frameHeaderBytes + length}, nil
+	}
 	return message, nil
+}
+
+// skipPayload discards the payload of an unregistered type in constant memory.
+func skipPayload(reader io.Reader, messageType Type, length int) (Message, error) {
+	if messageType == typeReserved {
+		return nil, fmt.Errorf("%w: type %d is reserved", ErrMalformed, messageType)
+	}
+	if _, err := io.CopyN(io.Discard, reader, int64(length)); err != nil {
+		return nil, convertEOF(err)
+	}
+	return &Unknown{messageType, frameHeaderBytes + length}, nil
+}
+
+// convertEOF translates the error of a read inside a frame.
+func convertEOF(err error) error {
+	if errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	}
+	return err
 }
 
 // readPayload grows the buffer only as bytes arrive.
@@ -90,10 +135,7 @@ func (d *Decoder) readPayload(reader io.Reader, length int) ([]byte, error) {
 		step := min(length-offset, max(offset, retainedBufferBytes))
 		payload = slices.Grow(payload, step)[:offset+step]
 		if _, err := io.ReadFull(reader, payload[offset:]); err != nil {
-			if errors.Is(err, io.EOF) {
-				err = io.ErrUnexpectedEOF
-			}
-			return nil, err
+			return nil, convertEOF(err)
 		}
 	}
 	if cap(payload) <= retainedBufferBytes {
@@ -105,7 +147,7 @@ func (d *Decoder) readPayload(reader io.Reader, length int) ([]byte, error) {
 func (d *Decoder) parsePayload(message Message, payload []byte) error {
 	parser, ok := message.(binaryMessage)
 	if !ok {
-		return cbor.Unmarshal(payload, message)
+		return cborDecoder.Unmarshal(payload, message)
 	}
 	d.cursor = Cursor{data: payload}
 	parser.parsePayload(&d.cursor)

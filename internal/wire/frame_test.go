@@ -52,7 +52,8 @@ func TestDecoderRejectsInvalidFrames(t *testing.T) {
 		frame    []byte
 		expected error
 	}{
-		"unknown type":      {[]byte{255, 0, 0, 0}, ErrMalformed},
+		"reserved type":     {[]byte{0, 0, 0, 0}, ErrMalformed},
+		"truncated unknown": {[]byte{255, 0, 0, 2, 1}, io.ErrUnexpectedEOF},
 		"over the limit":    {[]byte{byte(typeDecline), 255, 255, 255}, ErrMalformed},
 		"trailing bytes":    {[]byte{byte(typeDecline), 0, 0, 2, 1, 1}, ErrMalformed},
 		"proof beyond end":  {[]byte{byte(typeBlock), 0, 0, 4, 1, 0, 9, 0}, ErrMalformed},

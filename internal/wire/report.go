@@ -16,9 +16,6 @@ const (
 	StateComplete
 	// StatePaused means that the user or a storage fault has stopped the member.
 	StatePaused
-
-	// MemberStateCount is the number of valid MemberState values.
-	MemberStateCount = 5
 )
 
 // String returns the lower-case name of the state.
@@ -42,9 +39,6 @@ const (
 	StallDiskFull
 	// StallStorageUnavailable means that the output directory cannot be read or written.
 	StallStorageUnavailable
-
-	// StallCauseCount is the number of valid StallCause values.
-	StallCauseCount = 6
 )
 
 // String returns the cause as a short lower-case phrase, empty for StallNone.
@@ -76,8 +70,9 @@ type Report struct {
 }
 
 // Validate returns an error that wraps ErrMalformed if a field is out of range.
+// State and Stall may have values of a later release, whose name is "unknown".
 func (r *Report) Validate() error {
-	if r.Progress > FullProgress || r.State >= MemberStateCount || r.Stall >= StallCauseCount || r.UploadRate < 0 {
+	if r.Progress > FullProgress || r.UploadRate < 0 {
 		return fmt.Errorf("%w: report %+v has a field out of range", ErrMalformed, *r)
 	}
 	return nil

@@ -1,8 +1,10 @@
 package wire
 
-// The messages that package transport handles itself. Type 0 stays unassigned:
-// that byte starts a pacing stamp.
-const typeDialBack Type = 128
+// The types that package transport handles itself.
+const (
+	typeReserved Type = 0 // This byte starts a pacing stamp.
+	typeDialBack Type = 128
+)
 
 func init() { register[DialBack](32) }
 

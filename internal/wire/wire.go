@@ -4,7 +4,9 @@
 // A frame is a one-byte type, a three-byte big-endian payload length and the
 // payload. The messages that are sent for every swap have a hand-written binary
 // payload. All others are CBOR maps with integer keys, so a later version can
-// add a field without breaking an earlier one.
+// add a field without breaking an earlier one. It can also add a message, a
+// document kind or an enum value that an earlier one may ignore. Any other
+// change raises Version.
 //
 // Decoding never panics and allocates in proportion to the bytes that have
 // arrived, never to a length that the sender merely claims.
@@ -15,9 +17,12 @@ import (
 	"math"
 )
 
-// Protocol is the ALPN name under which nodes negotiate this version of the
-// wire format.
-const Protocol = "pollen/1"
+const (
+	// Version numbers the wire format. Nodes of different versions exchange no frames.
+	Version = 2
+	// Protocol is the ALPN name of Version.
+	Protocol = "pollen/2"
+)
 
 // ContentID identifies one version of a pack or one live stream.
 type ContentID uint64

@@ -1,0 +1,124 @@
+// Package dial connects to a host that has several addresses, some of which may
+// drop packets.
+//
+// Attempts start at intervals and overlap, as in RFC 8305, and the first that
+// connects wins. net.Dialer does that only between the two address families, and
+// cannot prefer IPv4. A Dialer is safe for concurrent use, and leaves no goroutine
+// and no other socket behind.
+package dial
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"time"
+)
+
+// AttemptDelay is how long an attempt runs before the next address is tried too.
+const AttemptDelay = 300 * time.Millisecond
+
+// Dialer opens TCP connections. The zero value is ready to use.
+type Dialer struct {
+	// IPv6Delay is how long IPv4 is tried alone, unless it fails earlier. The default is AttemptDelay.
+	IPv6Delay time.Duration
+	// OpenSocket connects to one address. The default uses a zero net.Dialer.
+	OpenSocket func(ctx context.Context, address netip.AddrPort) (*net.TCPConn, error)
+	// LookupIP defaults to net.DefaultResolver.LookupNetIP.
+	LookupIP func(ctx context.Context, network, host string) ([]netip.Addr, error)
+}
+
+type attempt func(context.Context) (*net.TCPConn, error)
+
+// DialTCP connects to address, a HOST:PORT.
+func (d Dialer) DialTCP(ctx context.Context, address string) (*net.TCPConn, error) {
+	host, service, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	port, err := net.DefaultResolver.LookupPort(ctx, "tcp", service)
+	if err != nil {
+		return nil, err
+	}
+	if d.OpenSocket == nil {
+		d.OpenSocket = openDefaultSocket
+	}
+	if d.LookupIP == nil {
+		d.LookupIP = net.DefaultResolver.LookupNetIP
+	}
+	// Each family has its own lookup, because a resolver may drop one type of query.
+	return raceAttempts(ctx, cmp.Or(d.IPv6Delay, AttemptDelay),
+		d.newFamilyAttempt("ip4", host, uint16(port)), d.newFamilyAttempt("ip6", host, uint16(port)))
+}
+
+// DialContext is DialTCP with the signature that http.Transport needs.
+func (d Dialer) DialContext(ctx context.Context, _, address string) (net.Conn, error) {
+	socket, err := d.DialTCP(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return socket, nil
+}
+
+func openDefaultSocket(ctx context.Context, address netip.AddrPort) (*net.TCPConn, error) {
+	return new(net.Dialer).DialTCP(ctx, "tcp", netip.AddrPort{}, address)
+}
+
+func (d Dialer) newFamilyAttempt(network, host string, port uint16) attempt {
+	return func(ctx context.Context) (*net.TCPConn, error) {
+		addresses, err := d.LookupIP(ctx, network, host)
+		if len(addresses) == 0 {
+			return nil, cmp.Or[error](err, &net.AddrError{Err: "no address", Addr: host})
+		}
+		var attempts []attempt
+		for _, address := range addresses {
+			attempts = append(attempts, func(ctx context.Context) (*net.TCPConn, error) {
+				return d.OpenSocket(ctx, netip.AddrPortFrom(address.Unmap(), port))
+			})
+		}
+		return raceAttempts(ctx, AttemptDelay, attempts...)
+	}
+}
+
+// raceAttempts starts each attempt after delay, or as soon as an earlier one has
+// failed, and returns the first socket.
+func raceAttempts(ctx context.Context, delay time.Duration, attempts ...attempt) (winner *net.TCPConn, failure error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		socket *net.TCPConn
+		err    error
+	}
+	results := make(chan result)
+	for runningCount := 0; runningCount+len(attempts) > 0; {
+		var nextStart <-chan time.Time
+		if len(attempts) > 0 {
+			go func(connect attempt) {
+				socket, err := connect(ctx)
+				results <- result{socket, err}
+			}(attempts[0])
+			attempts, runningCount, nextStart = attempts[1:], runningCount+1, time.After(delay)
+		}
+		select {
+		case <-nextStart:
+		case finished := <-results:
+			runningCount--
+			switch {
+			case finished.err == nil && winner == nil:
+				winner, failure, attempts = finished.socket, nil, nil
+				cancel()
+			case finished.err == nil:
+				_ = finished.socket.Close() // It has carried no data.
+			case winner == nil && (failure == nil || isLookupError(failure)):
+				failure = finished.err
+			}
+		}
+	}
+	return winner, failure
+}
+
+// isLookupError reports whether err only says that one family has no address.
+func isLookupError(err error) bool {
+	return errors.As(err, new(*net.AddrError)) || errors.As(err, new(*net.DNSError))
+}

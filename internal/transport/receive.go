@@ -1,0 +1,117 @@
+package transport
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"pollen/internal/identity"
+	"pollen/internal/uplink"
+	"pollen/internal/wire"
+)
+
+// No session's rate limit sees unknown frames, so Receive has its own.
+const (
+	unknownBytesPerSecond = 256 << 10
+	// maxUnknownFrameBytes is also the burst.
+	maxUnknownFrameBytes = 1 << 20
+	// minUnknownFrameBytes is what a smaller frame counts as.
+	minUnknownFrameBytes = 64
+)
+
+// Receive returns the next message, and skips those that only a later release
+// defines. A *wire.Block and the byte slices of any message are valid until the
+// next call. Every error, a timeout too, is final.
+func (c *Conn) Receive() (wire.Message, error) {
+	c.receiveMutex.Lock()
+	defer c.receiveMutex.Unlock()
+	for !c.IsClosed() {
+		message, err := c.readFrameLocked()
+		switch message := message.(type) {
+		case *wire.DialBack:
+			err = c.startDialBackLocked(message)
+		case *wire.Unknown:
+			err = c.throttleUnknownLocked(message)
+		default:
+			return message, c.translateError(err)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return nil, c.closeCause
+}
+
+func (c *Conn) readFrameLocked() (wire.Message, error) {
+	if err := c.reader.skipStamp(); err != nil {
+		return nil, err
+	}
+	return c.decoder.Decode(&c.reader)
+}
+
+func (c *Conn) startDialBackLocked(request *wire.DialBack) error {
+	c.dialBackCount++
+	if c.dialBackCount > maxDialBackCount || c.endpoint.config.Identity.Role() != identity.RoleCoordinator {
+		return fmt.Errorf("%w: only a coordinator dials back, %d times per connection", wire.ErrMalformed, maxDialBackCount)
+	}
+	c.endpoint.startTask(func() { c.endpoint.dialBack(c.remoteAddress.Addr(), request) })
+	return nil
+}
+
+// throttleUnknownLocked delays the next read while unknown frames exceed their rate.
+func (c *Conn) throttleUnknownLocked(frame *wire.Unknown) error {
+	if c.unknownBytes == nil {
+		c.unknownBytes = rate.NewLimiter(unknownBytesPerSecond, maxUnknownFrameBytes)
+	}
+	reservation := c.unknownBytes.ReserveN(time.Now(), max(frame.FrameBytes, minUnknownFrameBytes))
+	if !reservation.OK() {
+		return fmt.Errorf("%w: unknown type %d has %d bytes, limit %d", wire.ErrMalformed, frame.FrameType, frame.FrameBytes, maxUnknownFrameBytes)
+	}
+	select {
+	case <-time.After(reservation.Delay()):
+	case <-c.done:
+	}
+	return nil
+}
+
+// frameReader reads a connection's frames and passes the stamps between them to
+// the pacer.
+type frameReader struct {
+	conn *Conn
+	// lookahead holds a stamp frame, or the first byte of the next frame.
+	lookahead    [stampFrameBytes]byte
+	hasLookahead bool
+}
+
+// skipStamp consumes the stamp before the next frame, if there is one.
+func (r *frameReader) skipStamp() error {
+	if !r.conn.isBetweenMembers() {
+		return nil
+	}
+	if _, err := io.ReadFull(r.conn.stream, r.lookahead[:1]); err != nil {
+		return err
+	}
+	if r.hasLookahead = r.lookahead[0] != stampMarker; r.hasLookahead {
+		return nil
+	}
+	if _, err := io.ReadFull(r.conn.stream, r.lookahead[1:]); err != nil {
+		return err
+	}
+	r.conn.endpoint.partnerWriteCount.Add(1)
+	r.conn.flow.ReadStamp((*[uplink.StampBytes]byte)(r.lookahead[1:]))
+	return nil
+}
+
+func (r *frameReader) Read(buffer []byte) (int, error) {
+	if r.hasLookahead && len(buffer) > 0 {
+		buffer[0], r.hasLookahead = r.lookahead[0], false
+		return 1, nil
+	}
+	count, err := r.conn.stream.Read(buffer)
+	if r.conn.flow != nil {
+		r.conn.flow.ChargeReceived(count)
+	}
+	return count, err
+}
