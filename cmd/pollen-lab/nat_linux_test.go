@@ -3,7 +3,6 @@ package main
 import (
 	"encoding/json"
 	"os/exec"
-	"path/filepath"
 	"testing"
 
 	"pollen/internal/namespacetest"
@@ -18,12 +17,9 @@ func TestMembersBehindKernelNATTradeDirectly(t *testing.T) {
 	if output, err := exec.Command("unshare", "--map-root-user", "--net", "nft", probe).CombinedOutput(); err != nil {
 		t.Skipf("no NAT with nftables in a user namespace: %v: %s", err, output)
 	}
+	namespacetest.BuildPrograms(t)
 	if !namespacetest.Enter(t) {
 		return
-	}
-	pollenPath := filepath.Join(t.TempDir(), "pollen")
-	if output, err := exec.Command("go", "build", "-o", filepath.Dir(pollenPath), "pollen/cmd/...").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, output)
 	}
 	for name, nat := range map[string]string{
 		"TCP punch":  "nat={port_preserving=1}",
@@ -31,7 +27,7 @@ func TestMembersBehindKernelNATTradeDirectly(t *testing.T) {
 		"one router": "nat={symmetric=1,members_per_router=6}",
 	} {
 		t.Run(name, func(t *testing.T) {
-			command := exec.Command(pollenPath+"-lab", "run", smallScenario, "--json", "--set", "faults=[]", "--set", nat)
+			command := exec.Command("pollen-lab", "run", smallScenario, "--json", "--set", "faults=[]", "--set", nat)
 			command.Stderr = t.Output()
 			output, err := command.Output()
 			if err != nil {

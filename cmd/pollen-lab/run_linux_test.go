@@ -14,24 +14,13 @@ import (
 	"pollen/internal/namespacetest"
 )
 
-const (
-	smallScenario           = "testdata/small.toml"
-	binaryDirectoryVariable = "POLLEN_TEST_BINARY_DIRECTORY"
-)
+const smallScenario = "testdata/small.toml"
 
-// TestRun builds both programs once and puts them in PATH for its subtests.
 func TestRun(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs only subprocesses")
 	}
-	if os.Getenv(binaryDirectoryVariable) == "" {
-		directory := t.TempDir()
-		if output, err := exec.Command("go", "build", "-o", directory, "pollen/cmd/...").CombinedOutput(); err != nil {
-			t.Fatalf("%v\n%s", err, output)
-		}
-		t.Setenv(binaryDirectoryVariable, directory)
-		t.Setenv("PATH", directory+":"+os.Getenv("PATH"))
-	}
+	namespacetest.BuildPrograms(t)
 	for name, test := range map[string]func(*testing.T){
 		"faults": testRunInjectsFaultsAndKeepsRecords, "interrupt": testInterruptLeavesNothingBehind, "resume": testKilledMachineResumes,
 	} {

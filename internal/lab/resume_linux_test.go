@@ -23,6 +23,7 @@ func TestMemberKeepsItsSwapLogsAfterASuspendAndAnAddressChange(t *testing.T) {
 	if _, err := exec.LookPath("nft"); err != nil || testing.Short() {
 		t.Skip("needs nft, and 30 s for every connection timeout to expire")
 	}
+	namespacetest.BuildPrograms(t)
 	if !namespacetest.Enter(t) {
 		return
 	}

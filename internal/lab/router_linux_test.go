@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pollen/internal/lab/network"
+	"pollen/internal/namespacetest"
 	"pollen/internal/scenario"
 	"pollen/internal/trace"
 )
@@ -36,6 +37,7 @@ const (
 // the seconds until members trade again after each kind of disruption. It takes
 // 11 minutes, or 2 with -short.
 func BenchmarkHomeRouter(b *testing.B) {
+	namespacetest.BuildPrograms(b)
 	err := Isolate(b.Context(), Isolation{Network: true}, func(directory string) error {
 		suspendDuration := 10 * time.Minute
 		if testing.Short() {
@@ -60,11 +62,8 @@ func prepareHomeSwarm(ctx context.Context, directory string, duration time.Durat
 		return nil, err
 	}
 	config := Config{
-		Plan: loaded.Expand(), PollenPath: filepath.Join(directory, "pollen"), Progress: io.Discard,
+		Plan: loaded.Expand(), PollenPath: "pollen", Progress: io.Discard,
 		RecordDirectory: filepath.Join(directory, "records"), DataDirectory: filepath.Join(directory, "data"),
-	}
-	if err := runCommand("go", "build", "-o", config.PollenPath, "pollen/cmd/pollen"); err != nil {
-		return nil, err
 	}
 	m, err := newMachine(config)
 	if err != nil {
