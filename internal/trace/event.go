@@ -61,6 +61,8 @@ const (
 	ChunkPlayed
 	// ChunkMissed reports that segment Sequence missed its deadline.
 	ChunkMissed
+	// HistoryLost reports that the peer has learned that its ledger lacks earlier records.
+	HistoryLost
 
 	kindLimit
 )
