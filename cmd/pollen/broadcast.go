@@ -22,6 +22,7 @@ type broadcastOptions struct {
 	segmentDuration, deadline config.Duration
 	patternDuration, preRoll  config.Duration
 	sizeSpread                float64
+	allowSilent               bool
 	listenAddress             string
 	traceDirectory            string
 }
@@ -38,6 +39,7 @@ func newBroadcastCommand() *cobra.Command {
 		Short: "Stream an encoder's HLS output live to the members",
 		Long: `Broadcast signs each new segment of PLAYLIST and delivers it to the running origins.
 PLAYLIST is the .m3u8 file that ffmpeg or OBS writes, its directory, or its URL.
+Of several variants, the one nearest to --bitrate is broadcast.
 
 Start it some minutes before the programme: until the first segment it sends a
 pre-roll, during which viewers connect. The encoder may be restarted at any time.
@@ -57,6 +59,7 @@ The stream ends with the playlist (EXT-X-ENDLIST) or on Ctrl-C.`,
 	flags.Var(&options.segmentDuration, "segment-duration", "the encoder's segment duration")
 	flags.Var(&options.deadline, "deadline", "time after publication at which a segment counts as missed")
 	flags.Var(&options.budget, "budget", "the value of --budget that the origins were started with, if any")
+	flags.BoolVar(&options.allowSilent, "allow-silent", false, "accept video that has no audio track")
 	flags.Var(&options.patternDuration, "test-pattern", "broadcast a built-in test pattern for this long, without an encoder")
 	flags.Var(&options.preRoll, "pre-roll", "time before the first segment of --test-pattern")
 	flags.Float64Var(&options.sizeSpread, "size-spread", 0, "vary the segment sizes of --test-pattern by this fraction")
@@ -101,7 +104,13 @@ func runBroadcast(command *cobra.Command, arguments []string, options broadcastO
 
 func openBroadcastSource(command *cobra.Command, arguments []string, options broadcastOptions) (broadcast.Source, error) {
 	if options.patternDuration <= 0 {
-		return hls.OpenIngest(command.Context(), arguments[1], newLogger(command))
+		return hls.OpenIngest(command.Context(), hls.IngestConfig{
+			Source:          arguments[1],
+			Rate:            int64(options.bitrate),
+			SegmentDuration: time.Duration(options.segmentDuration),
+			AllowSilent:     options.allowSilent,
+			Logger:          newLogger(command),
+		})
 	}
 	if isValid := options.sizeSpread >= 0 && options.sizeSpread < 1; !isValid {
 		return nil, fmt.Errorf("--size-spread is %v, expected a fraction from 0 to below 1", options.sizeSpread)

@@ -33,7 +33,7 @@ func (s *swarm) startIngest() string {
 		s.Skip("needs ffmpeg and a run without -short")
 	}
 	directory := s.TempDir()
-	s.startFeed(requireValue(hls.OpenIngest(s.Context(), directory, s.logger)))
+	s.startFeed(requireValue(hls.OpenIngest(s.Context(), hls.IngestConfig{Source: directory, SegmentDuration: testChunkDuration, Logger: s.logger})))
 	return filepath.Join(directory, "live.m3u8")
 }
 

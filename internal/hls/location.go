@@ -1,103 +1,81 @@
 package hls
 
 import (
-	"context"
+	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
-	"time"
 )
 
-const fetchTimeout = 5 * time.Second
+// urlPattern matches a scheme, a query or a password: a source that was meant as a URL.
+var urlPattern = regexp.MustCompile(`^\w{2,}:/|\?.*=|^[^/\\]+:[^/\\]*@`)
 
 // location is a file path or an HTTP URL.
-type location string
-
-func (l location) parseURL() (*url.URL, bool) {
-	parsed, err := url.Parse(string(l))
-	return parsed, err == nil && (parsed.Scheme == "http" || parsed.Scheme == "https")
+type location struct {
+	path string
+	url  *url.URL // nil for a file
 }
 
-// String omits a URL's password, because locations appear in errors and logs.
+func parseLocation(text string) (location, error) {
+	if parsed, err := url.Parse(strings.TrimSpace(text)); err == nil && isHTTP(parsed) {
+		return location{url: parsed}, nil
+	}
+	if urlPattern.MatchString(strings.TrimSpace(text)) {
+		return location{}, fmt.Errorf("%w: the source is neither a path nor a valid http or https URL", ErrUnsupported)
+	}
+	path, err := filepath.Abs(text)
+	return location{path: path}, err
+}
+
+func isHTTP(parsed *url.URL) bool {
+	return (parsed.Scheme == "http" || parsed.Scheme == "https") && parsed.Host != ""
+}
+
+// String keeps only the server of a URL, because locations appear in errors and logs, and
+// any other part may be a credential.
 func (l location) String() string {
-	if parsed, isURL := l.parseURL(); isURL {
-		return parsed.Redacted()
+	if l.url != nil {
+		return l.url.Scheme + "://" + l.url.Host + "/[redacted]"
 	}
-	return string(l)
+	return l.path
 }
 
-// resolveReference returns the location of a URI in the playlist at l. Whatever it names is
-// sent to every viewer, so it must be on the playlist's server or in its directory.
-func (l location) resolveReference(reference string) (location, error) {
-	if base, isURL := l.parseURL(); isURL {
-		resolved, err := base.Parse(reference)
-		if err != nil || resolved.Scheme != base.Scheme || resolved.Host != base.Host {
-			return "", fmt.Errorf("%w: %q is not on the playlist's server", ErrUnsupported, reference)
+// isSameServer also reports true for two files.
+func (l location) isSameServer(other location) bool {
+	if l.url == nil || other.url == nil {
+		return l.url == other.url
+	}
+	return l.url.Scheme == other.url.Scheme && strings.EqualFold(l.url.Host, other.url.Host)
+}
+
+// resolveReference returns the location of a URI in the playlist at l.
+func (l location) resolveReference(uri string) (location, error) {
+	parsed, err := url.Parse(uri)
+	if err == nil && l.url != nil {
+		parsed = l.url.ResolveReference(parsed)
+	}
+	switch {
+	case err == nil && isHTTP(parsed):
+		return location{url: parsed}, nil
+	case l.url != nil:
+		return location{}, errors.New("its URI is not a valid http or https URL")
+	}
+	// ffmpeg writes a file's name as it is, and not as the URI that RFC 8216 requires.
+	directory, name := filepath.Dir(l.path), uri
+	if _, statErr := os.Stat(filepath.Join(directory, name)); statErr != nil {
+		if err != nil {
+			return location{}, errors.New("its URI is invalid and names no file")
 		}
-		return location(resolved.String()), nil
+		name = parsed.Path
 	}
-	if !filepath.IsLocal(reference) {
-		return "", fmt.Errorf("%w: %q is outside the playlist's directory", ErrUnsupported, reference)
+	if relative, err := filepath.Rel(directory, name); err == nil {
+		name = relative
 	}
-	return location(filepath.Join(filepath.Dir(string(l)), reference)), nil
-}
-
-// findPlaylist returns the only playlist in l if l is a directory, and otherwise l.
-func (l location) findPlaylist() (location, error) {
-	entries, err := os.ReadDir(string(l))
-	if isDirectory := err == nil; !isDirectory {
-		return l, nil
+	if !filepath.IsLocal(name) { // The file would be sent to every viewer.
+		return location{}, fmt.Errorf("%w: it lists a file outside the playlist's directory", ErrUnsupported)
 	}
-	var names []string
-	for _, entry := range entries {
-		if strings.EqualFold(filepath.Ext(entry.Name()), ".m3u8") {
-			names = append(names, entry.Name())
-		}
-	}
-	switch len(names) {
-	case 0:
-		return "", fmt.Errorf("%s holds no .m3u8 file yet", l)
-	case 1:
-		return location(filepath.Join(string(l), names[0])), nil
-	default:
-		return "", fmt.Errorf("%w: the directory holds the playlists %q; name one of them", ErrUnsupported, names)
-	}
-}
-
-func (l location) readContents(ctx context.Context, sizeLimit int) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-	defer cancel()
-	reader, err := l.openReader(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer reader.Close()
-	data, err := io.ReadAll(io.LimitReader(reader, int64(sizeLimit)+1))
-	if err == nil && (len(data) == 0 || len(data) > sizeLimit) {
-		err = fmt.Errorf("%q must have between 1 and %d bytes", l, sizeLimit)
-	}
-	return data, err
-}
-
-func (l location) openReader(ctx context.Context) (io.ReadCloser, error) {
-	if _, isURL := l.parseURL(); !isURL {
-		return os.Open(string(l))
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, string(l), nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	if response.StatusCode != http.StatusOK {
-		defer response.Body.Close()
-		return nil, fmt.Errorf("GET %q: status %d", l, response.StatusCode)
-	}
-	return response.Body, nil
+	return location{path: filepath.Join(directory, name)}, nil
 }

@@ -1,0 +1,79 @@
+package hls
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"github.com/asticode/go-astits"
+)
+
+// format is what a player sets itself up for. The zero value is an unknown format.
+type format struct {
+	isFragmentedMP4    bool
+	hasVideo, hasAudio bool
+}
+
+// detectFormat reads the tracks that a segment declares.
+func (s *Segment) detectFormat() (detected format) {
+	if len(s.InitSection) == 0 {
+		return detectTransportStreamFormat(s.Media)
+	}
+	const handlerTypeOffset = 8 // ISO/IEC 14496-12, 8.4.3
+	for _, handler := range findBoxes(s.InitSection, "moov", "trak", "mdia", "hdlr") {
+		handlerType := handler[min(handlerTypeOffset, len(handler)):]
+		detected.isFragmentedMP4 = true
+		detected.hasVideo = detected.hasVideo || bytes.HasPrefix(handlerType, []byte("vide"))
+		detected.hasAudio = detected.hasAudio || bytes.HasPrefix(handlerType, []byte("soun"))
+	}
+	return detected
+}
+
+// isMedia reports whether the segment is recognizable as MPEG-TS or fMP4.
+func (s *Segment) isMedia() bool {
+	return s.detectFormat() != format{} && (len(s.InitSection) == 0 || len(findBoxes(s.Media, "moof")) > 0)
+}
+
+// findBoxes returns the contents of every MP4 box at a path of box types.
+func findBoxes(data []byte, path ...string) (found [][]byte) {
+	const headerSize = 8
+	if len(path) == 0 {
+		return [][]byte{data}
+	}
+	for len(data) >= headerSize {
+		size := int(binary.BigEndian.Uint32(data))
+		if size < headerSize || size > len(data) {
+			break
+		}
+		if string(data[4:headerSize]) == path[0] {
+			found = append(found, findBoxes(data[headerSize:size], path[1:]...)...)
+		}
+		data = data[size:]
+	}
+	return found
+}
+
+func detectTransportStreamFormat(media []byte) (detected format) {
+	demuxer := astits.NewDemuxer(context.Background(), bytes.NewReader(media), astits.DemuxerOptPacketSize(astits.MpegTsPacketSize))
+	for {
+		data, err := demuxer.NextData()
+		if err != nil {
+			return format{}
+		}
+		if data.PMT == nil {
+			continue
+		}
+		for _, stream := range data.PMT.ElementaryStreams {
+			detected.hasVideo = detected.hasVideo || stream.StreamType.IsVideo()
+			detected.hasAudio = detected.hasAudio || stream.StreamType.IsAudio() || slices.ContainsFunc(stream.ElementaryStreamDescriptors, describesAudio)
+		}
+		return detected
+	}
+}
+
+// describesAudio recognizes the codecs that MPEG-TS carries as private data.
+func describesAudio(descriptor *astits.Descriptor) bool {
+	return descriptor.AC3 != nil || descriptor.EnhancedAC3 != nil ||
+		descriptor.Registration != nil && descriptor.Registration.FormatIdentifier == binary.BigEndian.Uint32([]byte("Opus"))
+}
