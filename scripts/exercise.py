@@ -146,7 +146,7 @@ class Swarm:
 
     def publish_source(self) -> None:
         self.versions.append(hash_tree(Path("source")))
-        self.run_command("publish", "operator", "source")
+        self.run_command("publish", "operator", "source", "--yes")
 
     def publish_correction(self) -> None:
         files = sorted(path for path in Path("source").glob("*/**/*") if path.is_file())

@@ -19,20 +19,27 @@ import (
 const (
 	defaultDeadline = 36 * time.Hour
 	deadlineLayout  = "2006-01-02 15:04 MST"
+	// settleTime is how long the source must have been unmodified. It is also the
+	// resolution of timestamps on FAT.
+	settleTime = 2 * time.Second
 )
 
 func newPublishCommand() *cobra.Command {
 	deadline := config.Duration(defaultDeadline)
 	var pieceSize config.Size
+	var isConfirmed bool
 	command := &cobra.Command{
 		Use:   "publish DIR SOURCE",
 		Short: "Check, hash and sign a directory as the pack, or as its next version",
 		Long: `Publish checks that every path in SOURCE can exist on Windows, macOS and Linux,
 hashes the files and signs the result. The origin serves the files from SOURCE,
-so leave them in place.
+so leave them in place. System entries, such as trash directories, are left out,
+and so is whatever matches the list "exclude" in pollen.toml.
 
 Publish again after changing SOURCE. Members keep what is unchanged, and the
-deadline stays unless --deadline is given.`,
+deadline stays unless --deadline is given. Publish lists the changes, and needs
+confirmation for a large withdrawal or replacement. To undo a mistake, publish
+the earlier files again.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if deadline <= 0 {
@@ -47,11 +54,14 @@ deadline stays unless --deadline is given.`,
 			if previous := directory.Catalog().Manifest; previous != nil && previous.Deadline.After(now) && !command.Flags().Changed("deadline") {
 				options.Deadline = previous.Deadline
 			}
+			options.SettleTime = settleTime
+			options.Review = func(report *manifest.Report) error { return reviewPublication(command, report, isConfirmed) }
 			return publishPack(command, directory, arguments[1], options)
 		},
 	}
 	command.Flags().Var(&deadline, "deadline", "time from now by which members should have the pack")
 	command.Flags().Var(&pieceSize, "piece-size", "a power of two from 1KiB to 1MiB; 0 derives it from pack size and member count")
+	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "confirm a large withdrawal or replacement, or a file that looks unfinished")
 	return command
 }
 

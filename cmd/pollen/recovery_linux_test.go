@@ -51,7 +51,7 @@ func TestPairWithOpenSwapsOfASupersededVersionTradesAgain(t *testing.T) {
 
 	swarm.sourceDirectory = t.TempDir()
 	requireNoError(t, demo.WriteSample(filepath.Join(swarm.sourceDirectory, "corrected"), 12e6))
-	swarm.publishSource()
+	runCommand(t, exitSuccess, "publish", swarm.Operator.Path, swarm.sourceDirectory, "--yes")
 	swarm.Server.Stop()
 	requireNoError(t, swarm.StartServer(t.Context(), "--budget", "400kB/s"))
 	for index, member := range swarm.Members { // They must not meet before both have left version 1.

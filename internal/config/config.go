@@ -10,6 +10,8 @@ import (
 	"net/netip"
 	"strconv"
 	"strings"
+
+	"pollen/internal/manifest"
 )
 
 // Limits of pollen.toml.
@@ -30,9 +32,11 @@ type Config struct {
 	CostPerGB float64 `toml:"cost_per_gb"`
 	// SourceDirectory replaces the published path on an origin that has the
 	// files elsewhere. It may be relative to pollen.toml.
-	SourceDirectory string    `toml:"source_directory"`
-	Coordinators    []Address `toml:"coordinators"`
-	Origins         []Origin  `toml:"origins"`
+	SourceDirectory string `toml:"source_directory"`
+	// Exclude lists patterns of the files and directories that publishing leaves out.
+	Exclude      []string  `toml:"exclude"`
+	Coordinators []Address `toml:"coordinators"`
+	Origins      []Origin  `toml:"origins"`
 }
 
 // Origin is one origin server and its fraction of the budget.
@@ -67,6 +71,10 @@ func (c Config) validateSettings(document *Document) {
 	document.Require("budget", c.Budget != Budget{}, `budget is zero; set it to a rate such as "1.5copies/h"`)
 	document.Require("cost_per_gb", c.CostPerGB >= 0 && !math.IsInf(c.CostPerGB, 0),
 		"cost_per_gb is %v; set it to a price of 0 or more", c.CostPerGB)
+	for _, pattern := range c.Exclude {
+		err := manifest.CheckPattern(pattern)
+		document.Require("exclude", err == nil, "%v", err)
+	}
 }
 
 func (c Config) validateServers(document *Document) {

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -165,10 +163,7 @@ func (d *packDemo) superviseMembers() (share float64, exitedCount int, err error
 // hashSource omits the files that publishing omits.
 func (d *packDemo) hashSource() ([]audit.File, error) {
 	files, err := audit.HashDirectory(d.SourceDirectory)
-	return slices.DeleteFunc(files, func(file audit.File) bool {
-		info, err := os.Lstat(filepath.Join(d.SourceDirectory, file.Path))
-		return err == nil && manifest.IsFileManagerMetadata(fs.FileInfoToDirEntry(info))
-	}), err
+	return slices.DeleteFunc(files, func(file audit.File) bool { return manifest.IsSystemPath(file.Path) }), err
 }
 
 func (d *packDemo) checkOutcome() error {

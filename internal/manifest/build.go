@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -17,110 +16,125 @@ import (
 
 // BuildOptions are the parameters of one version of a pack.
 type BuildOptions struct {
-	// Previous is the version that this one corrects, or nil. Its files need
-	// not exist any more.
+	// Previous is the version that this one corrects, or nil. Earlier are the
+	// versions before it, newest first. Their files need not exist any more.
 	Previous *Source
-	// PieceSize defaults to that of Previous, or else to ChoosePieceSize.
+	Earlier  []*Source
+	// PreviousHeader stands for a previous version whose table is lost.
+	PreviousHeader *Header
+	// Version defaults to one more than the previous.
+	Version uint64
+	// PieceSize defaults to that of the version that this one corrects or
+	// restores, or else to ChoosePieceSize.
 	PieceSize   int
 	MemberCount int
 	Published   time.Time
 	Deadline    time.Time
+	// Exclude lists patterns of the entries to leave out. Each must pass CheckPattern.
+	Exclude []string
+	// SettleTime is how long every file must have been unmodified. Build waits for the rest of it.
+	SettleTime time.Duration
 	// OnProgress, if not nil, is called concurrently after each piece with its
 	// size and the total number of bytes to hash.
 	OnProgress func(byteCount int, totalSize int64)
+	// Review, if not nil, is called after hashing. Its error fails the build.
+	Review func(*Report) error
+}
+
+// getPreviousHeader returns the zero Header for the first version.
+func (o BuildOptions) getPreviousHeader() Header {
+	if o.Previous != nil {
+		return o.Previous.header
+	}
+	return *cmp.Or(o.PreviousHeader, &Header{})
 }
 
 // Build checks and hashes directory on all cores. Unacceptable paths are
 // reported together in a *PathError before any file is read. A pack equal to
-// options.Previous keeps its version.
+// the previous one keeps its version.
 func Build(ctx context.Context, directory string, options BuildOptions) (*Source, error) {
 	directory, err := filepath.Abs(directory)
 	if err != nil {
 		return nil, fmt.Errorf("resolve source directory: %w", err)
 	}
-	data, err := layOutData(directory, options)
+	scanned, err := scanDirectory(directory, options.Exclude)
 	if err != nil {
 		return nil, err
 	}
-	dataHashes, err := data.hashPieces(ctx, options.OnProgress)
+	if err := scanned.waitUntilSettled(ctx, directory, options); err != nil {
+		return nil, err
+	}
+	source, err := hashFiles(ctx, directory, &scanned.table, options)
+	if err == nil && options.Review != nil {
+		err = reviewSource(ctx, source, scanned.Omissions, options)
+	}
+	// A concurrent write is the likely cause of any other error, so it comes first.
+	if err := cmp.Or(scanned.checkUnchanged(directory, options.Exclude), err); err != nil {
+		return nil, err
+	}
+	return source, nil
+}
+
+// hashFiles assigns the offsets of table and returns its pack.
+func hashFiles(ctx context.Context, directory string, table *Table, options BuildOptions) (*Source, error) {
+	previous, history := options.getPreviousHeader(), rankVersions(table, options.Previous, options.Earlier)
+	pieceSize := cmp.Or(options.PieceSize, history.choosePieceSize(options.Previous), previous.PieceSize,
+		ChoosePieceSize(table.sumSizes(), options.MemberCount))
+	if err := validateSizes(table.sumSizes(), pieceSize); err != nil {
+		return nil, err
+	}
+	// The stream of data holds only the files.
+	data := &Source{directory: directory, table: table, header: Header{
+		Version:   cmp.Or(options.Version, previous.Version+1),
+		PieceSize: pieceSize,
+		TotalSize: table.assignOffsets(history.listTables(pieceSize), pieceSize),
+		FileCount: len(table.Files),
+		Published: options.Published.Truncate(time.Second),
+		Deadline:  options.Deadline.Truncate(time.Second),
+	}}
+	hashes := make([]merkle.Hash, data.header.PieceCount())
+	err := data.visitPieces(ctx, func(index int, buffer []byte) error {
+		piece, err := data.readData(index, buffer)
+		if err != nil {
+			return err
+		}
+		hashes[index] = merkle.HashPiece(piece)
+		if options.OnProgress != nil {
+			options.OnProgress(len(piece), data.header.TotalSize)
+		}
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}
-	if err := data.checkListingUnchanged(); err != nil {
-		return nil, err
-	}
-	source, err := data.prependTable(dataHashes)
-	if previous := options.Previous; err == nil && previous != nil && previous.header.Root == source.header.Root {
-		source.header.Version, source.header.Published = previous.header.Version, previous.header.Published
+	source, err := data.prependTable(hashes)
+	if err == nil && source.header.Root == previous.Root {
+		source.header.Version, source.header.Published = previous.Version, previous.Published
 	}
 	return source, err
 }
 
-// layOutData returns a partial Source whose stream holds only the files.
-func layOutData(directory string, options BuildOptions) (*Source, error) {
-	table, err := scanDirectory(directory)
-	if err != nil {
-		return nil, err
-	}
-	var packSize int64
-	for _, file := range table.Files {
-		packSize += file.Size
-	}
-	previous := cmp.Or(options.Previous, &Source{table: &Table{}})
-	pieceSize := cmp.Or(options.PieceSize, previous.header.PieceSize, ChoosePieceSize(packSize, options.MemberCount))
-	if err := validateSizes(packSize, pieceSize); err != nil {
-		return nil, err
-	}
-	header := Header{
-		Version:   previous.header.Version + 1,
-		PieceSize: pieceSize,
-		TotalSize: table.assignOffsets(previous.table, pieceSize),
-		FileCount: len(table.Files),
-		Published: options.Published.Truncate(time.Second),
-		Deadline:  options.Deadline.Truncate(time.Second),
-	}
-	return &Source{directory: directory, header: header, table: table}, nil
-}
-
-func (s *Source) hashPieces(ctx context.Context, onProgress func(int, int64)) ([]merkle.Hash, error) {
-	hashes := make([]merkle.Hash, s.header.PieceCount())
+// visitPieces calls visit for every piece, on all cores, with a buffer of one piece.
+func (s *Source) visitPieces(ctx context.Context, visit func(index int, buffer []byte) error) error {
 	var claimedCount atomic.Int64
 	claimPiece := func() int { return int(claimedCount.Add(1)) - 1 }
 	group, ctx := errgroup.WithContext(ctx)
 	for range runtime.GOMAXPROCS(0) {
 		group.Go(func() error {
 			buffer := make([]byte, s.header.PieceSize)
-			for index := claimPiece(); index < len(hashes) && ctx.Err() == nil; index = claimPiece() {
-				data, err := s.readData(index, buffer)
-				if err != nil {
+			for index := claimPiece(); index < s.header.PieceCount() && ctx.Err() == nil; index = claimPiece() {
+				if err := visit(index, buffer); err != nil {
 					return err
-				}
-				hashes[index] = merkle.HashPiece(data)
-				if onProgress != nil {
-					onProgress(len(data), s.header.TotalSize)
 				}
 			}
 			return ctx.Err()
 		})
 	}
-	return hashes, group.Wait()
+	return group.Wait()
 }
 
-// checkListingUnchanged detects a source that is still being copied, which
-// would otherwise be signed with truncated or missing files.
-func (s *Source) checkListingUnchanged() error {
-	current, err := scanDirectory(s.directory)
-	if err != nil {
-		return err
-	}
-	if !slices.EqualFunc(s.table.Files, current.Files, func(a, b File) bool { return a.Path == b.Path && a.Size == b.Size }) {
-		return fmt.Errorf("source directory %s changed during hashing; publish again when nothing writes to it", s.directory)
-	}
-	return nil
-}
-
-// prependTable completes a Source from layOutData. It decodes the table that it
-// encoded, so nothing is published that a member would reject.
+// prependTable completes a Source that holds only the files. It decodes the table
+// that it encoded, so nothing is published that a member would reject.
 func (s *Source) prependTable(dataHashes []merkle.Hash) (*Source, error) {
 	header := s.header
 	encoded := encodeTable(s.table.Files, s.table.Directories, dataHashes)

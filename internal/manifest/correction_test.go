@@ -74,3 +74,51 @@ func TestMatchFiles(t *testing.T) {
 		t.Errorf("actual %v, expected %v", actual, expected)
 	}
 }
+
+func TestMatchFilesPrefersTheSameName(t *testing.T) {
+	previous := &Table{Files: []File{{Path: "a/1", Size: 5}, {Path: "b/2", Size: 5}}}
+	if actual := (&Table{Files: []File{{Path: "2", Size: 5}}}).MatchFiles(previous); actual[0] != 1 {
+		t.Errorf("actual %v, expected [1]", actual)
+	}
+}
+
+// buildVersion publishes files after history, which is newest first, and prepends the result.
+func buildVersion(t *testing.T, history []*Source, files map[string][]byte, pieceSize int) []*Source {
+	t.Helper()
+	source, err := Build(t.Context(), writeFiles(t, files), BuildOptions{Previous: history[0], Earlier: history[1:], PieceSize: pieceSize})
+	requireNoError(t, err)
+	return append([]*Source{source}, history...)
+}
+
+func TestRestoredVersionKeepsItsLayout(t *testing.T) {
+	files := generateFestivalFiles()
+	history := []*Source{buildSource(t, writeFiles(t, files), nil)}
+	files["a.srt"] = generateBytes(9, 377) // The version to restore has padding, unlike a first one.
+	history = buildVersion(t, history, files, 0)
+	original := history[0]
+	history = buildVersion(t, history, map[string][]byte{"000.jpg": files["stills/000.jpg"]}, 0)
+	history = buildVersion(t, history, map[string][]byte{"c.srt": files["c.srt"]}, 4*testPieceSize)
+
+	if actual := buildVersion(t, history, files, 0)[0].Header(); actual.Root != original.Header().Root || actual.Version != 5 {
+		t.Errorf("actual %+v, expected version 5 with the root of %+v", actual, original.Header())
+	}
+	files["c.srt"] = generateBytes(10, 500)
+	if actual := countChangedDataPieces(original, buildVersion(t, history, files, 0)[0]); actual > 2 {
+		t.Errorf("changed data pieces with one edit: actual %d, expected at most 2", actual)
+	}
+}
+
+func TestFilesOfTwoVersionsKeepTheirLayouts(t *testing.T) {
+	files := generateFestivalFiles()
+	history, film := []*Source{buildSource(t, writeFiles(t, files), nil)}, files["d.mp4"]
+	delete(files, "d.mp4")
+	files["e.mp4"] = generateBytes(9, 90*testPieceSize+5)
+	history = buildVersion(t, history, files, 0)
+	files["d.mp4"] = film
+	merged := buildVersion(t, history, files, 0)[0]
+	for index, expected := range []int{80 + 3, 90 + 3} { // the film that the version lacks, and its ends
+		if actual := countChangedDataPieces(history[index], merged); actual > expected {
+			t.Errorf("pieces that version %d lacks: actual %d, expected at most %d", history[index].Header().Version, actual, expected)
+		}
+	}
+}

@@ -1,27 +1,43 @@
 package manifest
 
 import (
-	"cmp"
 	"fmt"
 	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
 	"slices"
-	"strings"
+
+	"pollen/internal/disk"
 )
 
-// scanDirectory lists a source directory as a table without offsets. It reports
-// all unacceptable paths in one *PathError.
-func scanDirectory(directory string) (*Table, error) {
-	s := scanner{root: directory}
+// listing is the content of a source directory at one moment.
+type listing struct {
+	table Table                // without offsets
+	infos map[string]disk.Info // of each file, by path
+	Omissions
+}
+
+// Omissions are the entries of a source directory that are not in its pack. A
+// directory stands for everything in it.
+type Omissions struct {
+	SystemPaths   []string
+	ExcludedPaths []string
+	// UnusedPatterns are those of BuildOptions.Exclude that match nothing.
+	UnusedPatterns []string
+}
+
+// scanDirectory reports all unacceptable paths in one *PathError.
+func scanDirectory(directory string, excludePatterns []string) (*listing, error) {
+	s := scanner{root: directory, excludePatterns: excludePatterns}
+	s.infos, s.UnusedPatterns = make(map[string]disk.Info), slices.Clone(excludePatterns)
 	if err := s.addDirectory(""); err != nil {
 		return nil, fmt.Errorf("read source directory: %w", err)
 	}
 	if s.isFull() {
 		return nil, fmt.Errorf("source directory %s has more than %d files", directory, MaxFileCount)
 	}
-	slices.SortFunc(s.table.Files, func(a, b File) int { return cmp.Compare(a.Path, b.Path) })
+	slices.SortFunc(s.table.Files, comparePaths)
 	slices.Sort(s.table.Directories)
 	if err := newPathError(append(s.problems, s.table.findPathProblems()...)); err != nil {
 		return nil, err
@@ -29,20 +45,14 @@ func scanDirectory(directory string) (*Table, error) {
 	if len(s.table.Files) == 0 {
 		return nil, fmt.Errorf("source directory %s has no files", directory)
 	}
-	return &s.table, nil
-}
-
-// IsFileManagerMetadata reports whether a pack omits entry. Finder and Explorer create
-// and rewrite these files when a directory is viewed, which would damage the source
-// or pause a member's download.
-func IsFileManagerMetadata(entry fs.DirEntry) bool {
-	return entry.Type().IsRegular() && slices.Contains([]string{".ds_store", "thumbs.db", "desktop.ini"}, strings.ToLower(entry.Name()))
+	return &s.listing, nil
 }
 
 type scanner struct {
-	root     string
-	table    Table
-	problems []PathProblem
+	listing
+	root            string
+	excludePatterns []string
+	problems        []PathProblem
 }
 
 func (s *scanner) isFull() bool {
@@ -54,7 +64,7 @@ func (s *scanner) addDirectory(relativePath string) error {
 	if err != nil {
 		return err
 	}
-	entries = slices.DeleteFunc(entries, IsFileManagerMetadata)
+	entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return s.omitEntry(path.Join(relativePath, entry.Name())) })
 	if len(entries) == 0 && relativePath != "" {
 		s.table.Directories = append(s.table.Directories, relativePath)
 	}
@@ -70,6 +80,21 @@ func (s *scanner) addDirectory(relativePath string) error {
 	return nil
 }
 
+// omitEntry reports whether the entry is left out, and records it if so.
+func (s *scanner) omitEntry(relativePath string) bool {
+	isMatch := func(pattern string) bool { return matchesPattern(pattern, relativePath) }
+	switch {
+	case slices.ContainsFunc(s.excludePatterns, isMatch):
+		s.ExcludedPaths = append(s.ExcludedPaths, relativePath)
+		s.UnusedPatterns = slices.DeleteFunc(s.UnusedPatterns, isMatch)
+	case IsSystemPath(path.Base(relativePath)):
+		s.SystemPaths = append(s.SystemPaths, relativePath)
+	default:
+		return false
+	}
+	return true
+}
+
 func (s *scanner) addEntry(relativePath string, entry fs.DirEntry) error {
 	switch {
 	case entry.IsDir():
@@ -80,6 +105,8 @@ func (s *scanner) addEntry(relativePath string, entry fs.DirEntry) error {
 			return err
 		}
 		s.table.Files = append(s.table.Files, File{Path: relativePath, Size: info.Size(), Executable: info.Mode()&0o100 != 0})
+		s.infos[relativePath], err = disk.OS{}.Lstat(filepath.Join(s.root, relativePath))
+		return err
 	case entry.Type()&fs.ModeSymlink != 0:
 		s.problems = append(s.problems, PathProblem{relativePath, "is a symbolic link; replace it with a copy of its target"})
 	default:

@@ -1,8 +1,10 @@
 package manifest
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
+	"slices"
 	"sort"
 
 	"pollen/internal/merkle"
@@ -33,6 +35,24 @@ type Table struct {
 
 // Encode returns the bytes that DecodeTable reads. The caller must not modify them.
 func (t *Table) Encode() []byte { return t.encoded }
+
+func (t *Table) sumSizes() (size int64) {
+	for _, file := range t.Files {
+		size += file.Size
+	}
+	return size
+}
+
+// findFile returns the index of the file that has the path and the size of file, or -1.
+func (t *Table) findFile(file File) int {
+	index, isFound := slices.BinarySearchFunc(t.Files, file, comparePaths)
+	if !isFound || t.Files[index].Size != file.Size {
+		return -1
+	}
+	return index
+}
+
+func comparePaths(a, b File) int { return cmp.Compare(a.Path, b.Path) }
 
 // Extent is the part of one file that lies in one piece.
 type Extent struct {

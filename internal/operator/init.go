@@ -42,6 +42,9 @@ cost_per_gb = 0.0
 # Where an origin finds the files if they are not at the published path.
 # source_directory = "../pack"
 
+# Files and directories that "pollen publish" leaves out.
+# exclude = ["*.psd", "/Drafts"]
+
 # The addresses that members dial. Open each port for TCP and UDP.
 coordinators = [%s]
 `

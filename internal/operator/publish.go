@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -16,7 +18,13 @@ import (
 	"pollen/internal/manifest"
 )
 
-const packFormatVersion = 1
+const (
+	packFormatVersion = 1
+	packFileExtension = ".pack"
+	// maxEarlierVersions is how many versions before the previous one can be restored
+	// with their layout. Members retain no more.
+	maxEarlierVersions = 16
+)
 
 // ErrNoPack reports that nothing has been published.
 var ErrNoPack = errors.New(`no pack is published; run "pollen publish" first`)
@@ -30,9 +38,9 @@ type packRecord struct {
 }
 
 // Publish checks, hashes and signs sourceDirectory as the next version of the
-// pack. It sets options.Previous, and defaults options.MemberCount to the
-// number of invited members. If no file changed, the version stays and only the
-// deadline is updated.
+// pack. It sets the published versions and the exclusions in options, and defaults
+// options.MemberCount to the number of invited members. If no file changed, the
+// version stays and only the deadline and the pack record are updated.
 func (d *Directory) Publish(ctx context.Context, sourceDirectory string, options manifest.BuildOptions) (*manifest.Source, error) {
 	for _, name := range []string{PrivateDirectoryName, keyDirectoryName} {
 		if err := checkKeysOutside(sourceDirectory, d.getPath(name)); err != nil {
@@ -42,9 +50,9 @@ func (d *Directory) Publish(ctx context.Context, sourceDirectory string, options
 	var source *manifest.Source
 	err := d.updateCatalog(func(next *catalog.Catalog) (err error) {
 		options.MemberCount = cmp.Or(options.MemberCount, next.MemberCount)
-		if options.Previous, err = d.OpenSource(next.Manifest); err != nil && !errors.Is(err, ErrNoPack) {
-			return err
-		}
+		options.Exclude, options.PreviousHeader = d.Config.Exclude, next.Manifest
+		options.Previous, _ = d.OpenSource(next.Manifest) // A lost record must not block a correction.
+		options.Earlier = d.openVersionsBefore(next.PackVersion())
 		if source, err = manifest.Build(ctx, sourceDirectory, options); err != nil {
 			return err
 		}
@@ -75,6 +83,29 @@ func (d *Directory) OpenSource(header *manifest.Header) (*manifest.Source, error
 	return source, nil
 }
 
+// openVersionsBefore returns the newest versions below limit, newest first. It skips
+// damaged records, because they only save transfers.
+func (d *Directory) openVersionsBefore(limit uint64) (sources []*manifest.Source) {
+	names, _ := disk.OS{}.ListDirectory(d.getPath(packDirectoryName))
+	var versions []uint64
+	for _, name := range names {
+		if version, err := strconv.ParseUint(strings.TrimSuffix(name, packFileExtension), 10, 64); err == nil && version < limit {
+			versions = append(versions, version)
+		}
+	}
+	slices.Sort(versions)
+	for _, version := range slices.Backward(versions[max(len(versions)-maxEarlierVersions, 0):]) {
+		record, err := d.readPackRecord(version)
+		if err != nil {
+			continue
+		}
+		if source, err := manifest.OpenSource("", record.Header, record.Table); err == nil {
+			sources = append(sources, source)
+		}
+	}
+	return sources
+}
+
 func (d *Directory) readPackRecord(version uint64) (packRecord, error) {
 	var record packRecord
 	encoded, err := os.ReadFile(d.getPackPath(version))
@@ -99,7 +130,7 @@ func (d *Directory) writePackRecord(source *manifest.Source) error {
 }
 
 func (d *Directory) getPackPath(version uint64) string {
-	return d.getPath(packDirectoryName, strconv.FormatUint(version, 10)+".pack")
+	return d.getPath(packDirectoryName, strconv.FormatUint(version, 10)+packFileExtension)
 }
 
 // checkKeysOutside refuses a source that would send the keys to every member.
