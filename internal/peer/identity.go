@@ -17,7 +17,7 @@ const identityFileName = "identity"
 // path leaves nothing behind.
 func checkIdentityAvailable(stateDirectory string, invitation *identity.Invitation) error {
 	if _, err := os.Lstat(filepath.Join(stateDirectory, identityFileName)); invitation == nil && errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s has no member identity; the first start needs an invitation", stateDirectory)
+		return fmt.Errorf("%s has no member identity; the first start needs an invitation, and a later one the same drive or the location that the directory was moved to", stateDirectory)
 	}
 	return nil
 }
@@ -27,11 +27,7 @@ func checkIdentityAvailable(stateDirectory string, invitation *identity.Invitati
 func loadIdentity(stateDirectory string, invitation *identity.Invitation) (*identity.Identity, error) {
 	path := filepath.Join(stateDirectory, identityFileName)
 	device, err := identity.Load(path)
-	switch {
-	case err == nil && invitation != nil && !device.MatchesInvitation(invitation):
-		return nil, fmt.Errorf("%s belongs to another invitation (member %d); use that one, or another directory",
-			stateDirectory, device.Member())
-	case invitation == nil || !errors.Is(err, fs.ErrNotExist):
+	if invitation == nil || !errors.Is(err, fs.ErrNotExist) {
 		return device, err
 	}
 	if device, err = identity.NewDevice(invitation, rand.Reader); err != nil {

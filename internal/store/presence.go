@@ -86,10 +86,6 @@ func (l location) isOutputPresent() (bool, error) {
 	if hasMarker, err := l.isRegularFile(l.getReservedPath(markerFileName)); hasMarker || err != nil {
 		return hasMarker, err
 	}
-	if l.isStateInOutput() {
-		_, err := l.Lstat(l.stateDirectory)
-		return err == nil, ignoreNotExist(err)
-	}
 	if names, err := l.ListDirectory(l.outputDirectory); len(names) == 0 {
 		return false, ignoreNotExist(err)
 	}
@@ -124,6 +120,9 @@ func (l location) listLayouts() ([]*layout, error) {
 
 // checkOutputPresent fails with ErrOutputUnavailable, or else restores the marker.
 func (l location) checkOutputPresent() error {
+	if _, err := l.Lstat(l.stateDirectory); err == nil && l.isStateInOutput() {
+		return l.writeMarker()
+	}
 	isPresent, err := l.isOutputPresent()
 	switch {
 	case err != nil:

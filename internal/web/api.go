@@ -2,6 +2,7 @@ package web
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"pollen/internal/autostart"
@@ -43,6 +44,23 @@ func (a *api) setPreferences(_ context.Context, next preferences) (any, error) {
 		return nil, fmt.Errorf("the upload limit must be at least %v", config.Rate(minUploadLimit))
 	}
 	return nil, a.member.updateSettings(nil, func(current *settings) { current.preferences = next })
+}
+
+// setLocation restarts the peer, which then moves its files.
+func (a *api) setLocation(_ context.Context, text string) (any, error) {
+	outputDirectory, err := a.createOutputDirectory(text)
+	if err != nil {
+		return nil, err
+	}
+	return nil, a.member.updateSettings(nil, func(current *settings) { current.OutputDirectory = outputDirectory })
+}
+
+func (a *api) downloadAgain(context.Context, struct{}) (any, error) {
+	_, member, _ := a.member.getState()
+	if member == nil {
+		return nil, errors.New("the download is not running; try again in a moment")
+	}
+	return nil, member.DownloadAgain()
 }
 
 func (a *api) setAutostart(_ context.Context, isEnabled bool) (any, error) {

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"pollen/internal/disk"
+	"pollen/internal/store"
 )
 
 const maxListedDirectories = 500
@@ -20,7 +21,7 @@ type directoryResponse struct {
 	Path      string          `json:"path"`
 	FreeBytes int64           `json:"free_bytes"`
 	Links     []directoryLink `json:"links"`
-	// OutputDirectory is the subdirectory that choosing Path stands for.
+	// OutputDirectory is the directory that choosing Path stands for.
 	OutputDirectory string `json:"output_directory"`
 }
 
@@ -36,7 +37,7 @@ func suggestOutputDirectory() string {
 	return filepath.Join(home, "Downloads", outputDirectoryName)
 }
 
-func describeDirectory(_ context.Context, text string) (any, error) {
+func (a *api) describeDirectory(_ context.Context, text string) (any, error) {
 	path, err := parseDirectoryPath(text)
 	if err != nil {
 		return nil, err
@@ -45,7 +46,23 @@ func describeDirectory(_ context.Context, text string) (any, error) {
 		path = filepath.Dir(path)
 	}
 	freeBytes, err := disk.OS{}.FreeSpace(path)
-	return directoryResponse{path, freeBytes, listLinks(path), filepath.Join(path, outputDirectoryName)}, err
+	return directoryResponse{path, freeBytes, listLinks(path), a.chooseOutputDirectory(path)}, err
+}
+
+// chooseOutputDirectory returns the output directory that path is or is inside, so that
+// one is never nested in another, or else a subdirectory of path.
+func (a *api) chooseOutputDirectory(path string) string {
+	current, _, _ := a.member.getState()
+	stateDirectory := filepath.Join(a.config.ProfileDirectory, current.StateName)
+	for ancestor := path; ; ancestor = filepath.Dir(ancestor) {
+		if strings.EqualFold(filepath.Base(ancestor), outputDirectoryName) || ancestor == current.OutputDirectory ||
+			store.IsOutputDirectory(disk.OS{}, stateDirectory, ancestor) {
+			return ancestor
+		}
+		if ancestor == filepath.Dir(ancestor) {
+			return filepath.Join(path, outputDirectoryName)
+		}
+	}
 }
 
 // listLinks returns the directories that can be reached from path in one step.
@@ -70,10 +87,12 @@ func listLinks(path string) []directoryLink {
 	return links
 }
 
-func createOutputDirectory(text string) (string, error) {
+// createOutputDirectory does not create the current one, which may be on an unplugged drive.
+func (a *api) createOutputDirectory(text string) (string, error) {
+	current, _, _ := a.member.getState()
 	path, err := parseDirectoryPath(text)
-	if err != nil {
-		return "", err
+	if err != nil || path == current.OutputDirectory {
+		return path, err
 	}
 	if err := os.MkdirAll(path, 0o777); err != nil {
 		return "", fmt.Errorf("choose another location: %w", err)

@@ -85,7 +85,7 @@ func (a *api) joinSwarm(_ context.Context, request joinRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	outputDirectory, err := createOutputDirectory(request.OutputDirectory)
+	outputDirectory, err := a.createOutputDirectory(request.OutputDirectory)
 	if err != nil {
 		return nil, err
 	}

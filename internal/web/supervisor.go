@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path/filepath"
@@ -103,8 +104,8 @@ func (s *supervisor) getState() (settings, *peer.Peer, error) {
 	return s.settings, s.peer, s.failure
 }
 
-// updateSettings saves and applies a change. A non-nil invitation also replaces
-// the peer.
+// updateSettings saves and applies a change. A non-nil invitation or another output
+// directory also replaces the peer.
 func (s *supervisor) updateSettings(invitation *identity.Invitation, change func(*settings)) error {
 	s.saveMutex.Lock()
 	defer s.saveMutex.Unlock()
@@ -115,11 +116,11 @@ func (s *supervisor) updateSettings(invitation *identity.Invitation, change func
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.settings = next
-	if invitation != nil {
-		s.invitation, s.peer, s.failure = invitation, nil, nil
+	if invitation != nil || next.OutputDirectory != s.settings.OutputDirectory {
+		s.invitation, s.peer, s.failure = cmp.Or(invitation, s.invitation), nil, nil
 		s.restart()
 	}
+	s.settings = next
 	s.applyPreferences()
 	return nil
 }

@@ -1,6 +1,6 @@
 import { callMethod, getElement, handleEvent, isViewShown, showView } from "./page.js";
 import { renderProgress } from "./progress.js";
-import "./setup.js";
+import { showLocationView } from "./setup.js";
 
 const refreshMilliseconds = 1000;
 const bytesPerMegabit = 125_000;
@@ -17,6 +17,7 @@ async function refreshStatus() {
     getElement("limit").value = settings.upload_limit / bytesPerMegabit || "";
     getElement("autostart").checked = status.starts_at_login;
     getElement("directory").value = settings.output_directory;
+    getElement("cancel").hidden = false;
   }
   renderProgress(status);
   showView("progress");
@@ -32,6 +33,9 @@ handleEvent("settings", "submit", () => changePreferences({ upload_limit: getEle
 handleEvent("autostart", "change", ({ target }) => callMethod("autostart", target.checked));
 handleEvent("open", "click", () => callMethod("open"));
 handleEvent("change", "click", () => showView("invitation"));
+handleEvent("move", "click", showLocationView);
+handleEvent("locate", "click", showLocationView);
+handleEvent("download-again", "click", () => callMethod("download-again"));
 // The program may exit before it answers.
 handleEvent("quit", "click", () => callMethod("quit").catch(() => {}).then(refreshStatus));
 

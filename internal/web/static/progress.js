@@ -6,6 +6,11 @@ import { createElement, getElement, setTexts } from "./page.js";
 // describeOutlook returns a colour class, and whether the download will finish
 // on time or what to do about it.
 function describeOutlook({ peer, settings, late, required_rate }) {
+  if (peer.output.moving) return ["active", "Moving your files to the new location. Keep both drives connected."];
+  if (peer.output.unavailable) return ["error", `Pollen cannot find your files: ${peer.cause}. Nothing is downloaded again unless you choose that.`];
+  if (peer.state === "unconfirmed") {
+    return ["active", "All files are here and checked. Pollen has not yet reached the organizer's server to ask for a newer version."];
+  }
   if (peer.state === "complete") return ["good", "All files are here, and every one has been checked."];
   if (peer.state === "verifying") return ["active", "Checking your files."];
   if (peer.state === "stopped") return ["error", peer.cause ? `Stopped: ${peer.cause}.` : ""];
@@ -26,13 +31,15 @@ function describeOutlook({ peer, settings, late, required_rate }) {
 export function renderProgress(status) {
   const { peer, settings } = status;
   const isComplete = peer.state === "complete";
-  const share = peer.held_bytes / Math.max(peer.total_bytes, 1);
+  const { moving, moved_share = 0, unavailable } = peer.output;
+  const isAmountKnown = peer.total_bytes > 0 && !moving && !unavailable;
+  const share = moving ? moved_share : peer.held_bytes / Math.max(peer.total_bytes, 1);
   const [tone, outlook] = describeOutlook(status);
   setTexts({
     title: peer.name ?? "Your download",
-    percent: peer.total_bytes ? `${Math.floor(100 * share)}%` : "–",
-    state: peer.state,
-    amount: peer.total_bytes ? `${formatSize(peer.held_bytes)} of ${formatSize(peer.total_bytes)}` : "",
+    percent: isAmountKnown || moving ? `${Math.floor(100 * share)}%` : "–",
+    state: moving ? "moving" : peer.state,
+    amount: isAmountKnown ? `${formatSize(peer.held_bytes)} of ${formatSize(peer.total_bytes)}` : "",
     outlook,
     pause: settings.paused ? "Resume" : "Pause",
     remaining: peer.remaining_seconds ? formatDuration(peer.remaining_seconds) : "–",
@@ -40,7 +47,7 @@ export function renderProgress(status) {
     rate: formatRate(peer.download_rate),
     partners: `trading with ${formatCount(peer.partners, "member")}`,
     sent: formatSize(peer.sent_bytes),
-    finished: `${peer.finished_files.toLocaleString()} of ${formatCount(peer.files, "file")} finished`,
+    finished: isAmountKnown ? `${peer.finished_files.toLocaleString()} of ${formatCount(peer.files, "file")} finished` : "Files",
     output: `Saved in ${settings.output_directory}`,
     "live-message": peer.live.message || "A live broadcast has started.",
   });
@@ -48,6 +55,8 @@ export function renderProgress(status) {
   getElement("outlook").className = `notice ${tone}`;
   Object.assign(getElement("bar"), { value: share, className: isComplete ? "good" : "" });
   getElement("pause").hidden = isComplete && !settings.paused;
+  getElement("actions").hidden = Boolean(unavailable);
+  getElement("unavailable-actions").hidden = !unavailable;
   getElement("rates").hidden = peer.state !== "downloading";
   getElement("live").hidden = !peer.live.on_air;
   getElement("watch").href = peer.live.player_url;

@@ -1,9 +1,21 @@
 // The two steps before joining: the invitation, then the cost and the directory.
+// The second also changes the location later.
 
 import { formatCount, formatRate, formatSize, formatTime } from "./format.js";
 import { callMethod, createElement, getElement, handleEvent, setTexts, showView } from "./page.js";
 
 let packSize = 0;
+let isChangingLocation = false;
+
+// showLocationView asks only for the directory. Leaving the view reloads the page.
+export function showLocationView() {
+  isChangingLocation = true;
+  for (const id of ["costs", "unpublished", "upload-notice", "setup-option"]) getElement(id).hidden = true;
+  getElement("move-notice").hidden = false;
+  setTexts({ start: "Use this location" });
+  showView("setup");
+  return showFreeSpace();
+}
 
 async function showFreeSpace() {
   const { free_bytes } = await callMethod("directory", getElement("directory").value);
@@ -41,13 +53,18 @@ handleEvent("invitation-view", "submit", async () => {
   await showFreeSpace();
 });
 
-handleEvent("setup-view", "submit", async () => {
+async function joinSwarm() {
   await callMethod("join", { invitation: getElement("invitation").value, output_directory: getElement("directory").value });
   if (getElement("setup-autostart").checked) await callMethod("autostart", true);
+}
+
+handleEvent("setup-view", "submit", async () => {
+  await (isChangingLocation ? callMethod("location", getElement("directory").value) : joinSwarm());
   location.reload();
 });
 
 handleEvent("back", "click", () => location.reload());
+handleEvent("cancel", "click", () => location.reload());
 handleEvent("directory", "change", showFreeSpace);
 handleEvent("browse", "click", () => showChooser(getElement("directory").value).catch(() => showChooser("~")));
 handleEvent("chooser-links", "click", ({ target }) => target.value && showChooser(target.value));

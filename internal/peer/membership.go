@@ -1,0 +1,61 @@
+package peer
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"pollen/internal/disk"
+	"pollen/internal/identity"
+)
+
+// switchMembership lets another invitation of the same operator, which may be nil, take
+// over the download in stateDirectory. The previous member's identity and ledger are kept
+// under numbered names, and return with that member's invitation.
+//
+// A ledger leaves before its identity and returns after it, so after a crash it never
+// belongs to another member.
+func switchMembership(stateDirectory string, invitation *identity.Invitation) error {
+	identityPath, ledgerPath := filepath.Join(stateDirectory, identityFileName), filepath.Join(stateDirectory, ledgerFileName)
+	device, err := identity.Load(identityPath)
+	var renames []rename
+	switch {
+	case err != nil && (invitation == nil || !errors.Is(err, fs.ErrNotExist)):
+		return err
+	case err != nil: // No member is active.
+	case invitation == nil || device.MatchesInvitation(invitation):
+		return applyRenames(rename{getInactivePath(ledgerPath, device.Member()), ledgerPath})
+	case !device.OperatorKey().Equal(invitation.OperatorKey):
+		return fmt.Errorf("%s belongs to an invitation from another operator; use that one, or another directory", stateDirectory)
+	default:
+		for _, path := range []string{ledgerPath, identityPath} {
+			renames = append(renames, rename{path, getInactivePath(path, device.Member())})
+		}
+	}
+	for _, path := range []string{identityPath, ledgerPath} {
+		renames = append(renames, rename{getInactivePath(path, invitation.Member), path})
+	}
+	return applyRenames(renames...)
+}
+
+func getInactivePath(path string, member identity.MemberID) string {
+	return fmt.Sprintf("%s-%d", path, member)
+}
+
+type rename struct{ oldPath, newPath string }
+
+// applyRenames makes each rename durable before the next, and skips the absent files.
+func applyRenames(renames ...rename) error {
+	for _, step := range renames {
+		err := os.Rename(step.oldPath, step.newPath)
+		if err == nil {
+			err = disk.OS{}.SyncDirectory(filepath.Dir(step.newPath))
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("change the invitation: %w", err)
+		}
+	}
+	return nil
+}
