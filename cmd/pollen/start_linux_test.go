@@ -108,14 +108,67 @@ func TestMemberPage(t *testing.T) {
 	browser.CheckLayouts("member-complete")
 	requireNoError(t, audit.CompareOutput(filepath.Join(drive, "Pollen files"), swarm.hashSource()))
 
-	t.Log("the member changes the location")
-	browser.Click("#change")
-	setInputValue(browser, "#invitation", string(invitation))
-	browser.Click("#continue")
-	browser.WaitForText("#free-space", "is free there")
+	t.Log("the member changes the location; with the server down, only a move can fill it")
+	swarm.Server.Stop()
+	moved, renamed := filepath.Join(home, "Moved"), filepath.Join(home, "Renamed")
+	browser.Click("#move")
 	setInputValue(browser, "#directory", "~/Moved")
+	browser.CheckLayouts("member-location")
 	browser.Click("#start")
-	browser.WaitForText("#output", "Moved")
-	browser.WaitForText("#state", "complete")
-	requireNoError(t, audit.CompareOutput(filepath.Join(home, "Moved"), swarm.hashSource()))
+	waitForAllFiles := func(directory string) {
+		browser.WaitUntil(fmt.Sprintf(`document.querySelector("#output")?.checkVisibility() && output.textContent.endsWith(%q)`, directory))
+		browser.WaitForText("#finished", "60 of 60")
+		requireNoError(t, audit.CompareOutput(directory, swarm.hashSource()))
+	}
+	waitForAllFiles(moved)
+
+	t.Log("the member renames the directory and finds it again, by one of its subdirectories")
+	requireNoError(t, os.Rename(moved, renamed))
+	browser.Click("#locate")
+	browser.Click("#browse")
+	browser.Click(`#chooser-links [value$="Renamed"]`)
+	browser.Click(`#chooser-links [value$="Low Tide"]`)
+	browser.WaitForText("#chooser-path", "Low Tide")
+	browser.Click("#choose")
+	browser.Click("#start")
+	waitForAllFiles(renamed)
+
+	t.Log("the member deletes the directory and chooses to download it again")
+	requireNoError(t, os.Rename(renamed, filepath.Join(home, "Trash")))
+	requireNoError(t, swarm.StartServer(t.Context(), "--budget", "20MB/s"))
+	browser.Click("#download-again")
+	waitForAllFiles(renamed)
+}
+
+func TestPageKeepsPartialFilesForAReplacementInvitation(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts a browser")
+	}
+	t.Setenv("HOME", t.TempDir())
+	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
+	swarm := startTestSwarm(t, 24e6, 2)
+	_, url := swarm.startPage("page")
+	browser := pagetest.Open(t, url)
+	previewInvitation := func(member *localswarm.Member) {
+		invitation, err := os.ReadFile(member.InvitationPath)
+		requireNoError(t, err)
+		setInputValue(browser, "#invitation", string(invitation))
+		browser.Click("#continue")
+		browser.WaitForText("#free-space", "is free there")
+	}
+	previewInvitation(swarm.Members[0])
+	swarm.Server.Stop()
+	requireNoError(t, swarm.StartServer(t.Context(), "--budget", "500kB/s"))
+	browser.Click("#start")
+	const hasProgress = `document.querySelector("#bar")?.checkVisibility() && bar.value > 0.03`
+	browser.WaitUntil(hasProgress)
+	runCommand(t, exitSuccess, "revoke", swarm.Operator.Path, "1")
+	browser.WaitForText("#outlook", "revoked")
+
+	browser.Click("#change")
+	previewInvitation(swarm.Members[1])
+	swarm.Server.Stop()
+	browser.Click("#start")
+	browser.WaitUntil(hasProgress)
+	browser.WaitForText("#state", "downloading")
 }

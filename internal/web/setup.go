@@ -90,8 +90,18 @@ func (a *api) joinSwarm(_ context.Context, request joinRequest) (any, error) {
 		return nil, err
 	}
 	return nil, a.member.updateSettings(invitation, func(current *settings) {
-		// Each membership keeps its own device key and ledger.
-		current.StateName = fmt.Sprintf("member-%x-%d", invitation.OperatorKey[:8], invitation.Member)
+		current.StateName = a.chooseStateName(current.StateName, invitation)
 		current.OutputDirectory, current.IsPaused = outputDirectory, false
 	})
+}
+
+// chooseStateName keeps currentName for a replacement invitation from the same operator,
+// which then continues the download, unless the invitation has a state of its own.
+func (a *api) chooseStateName(currentName string, invitation *identity.Invitation) string {
+	operatorPrefix := fmt.Sprintf("member-%x-", invitation.OperatorKey[:8])
+	ownName := fmt.Sprintf("%s%d", operatorPrefix, invitation.Member)
+	if strings.HasPrefix(currentName, operatorPrefix) && !isDirectory(filepath.Join(a.config.ProfileDirectory, ownName)) {
+		return currentName
+	}
+	return ownName
 }

@@ -1,0 +1,156 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"pollen/internal/disk"
+	"pollen/internal/disk/disktest"
+)
+
+// otherVolumeSuffix marks the paths on the second volume of a twoVolumeDisk.
+const otherVolumeSuffix = "-other-volume"
+
+type twoVolumeDisk struct{ disk.FS }
+
+func renameWithinVolume(rename func(oldPath, newPath string) error, oldPath, newPath string) error {
+	if strings.Contains(oldPath, otherVolumeSuffix) != strings.Contains(newPath, otherVolumeSuffix) {
+		return syscall.EXDEV
+	}
+	return rename(oldPath, newPath)
+}
+
+func (d twoVolumeDisk) Rename(oldPath, newPath string) error {
+	return renameWithinVolume(d.FS.Rename, oldPath, newPath)
+}
+
+func (d twoVolumeDisk) RenameExclusive(oldPath, newPath string) error {
+	return renameWithinVolume(d.FS.RenameExclusive, oldPath, newPath)
+}
+
+func (m *member) moveOutput(directory string) error {
+	m.settings.OutputDirectory = directory
+	return MoveOutput(m.t.Context(), m.settings.FileSystem, m.settings.StateDirectory, directory, func(float64) {})
+}
+
+// interruptMove cancels a move once some files have arrived.
+func (m *member) interruptMove(directory string) {
+	m.t.Helper()
+	ctx, cancel := context.WithCancel(m.t.Context())
+	defer cancel()
+	expectError(m.t, MoveOutput(ctx, m.settings.FileSystem, m.settings.StateDirectory, directory, func(share float64) {
+		if share > 0.5 {
+			cancel()
+		}
+	}), context.Canceled)
+}
+
+func expectError(t testing.TB, actual, expected error) {
+	t.Helper()
+	if !errors.Is(actual, expected) {
+		t.Fatalf("error: actual %v, expected %v", actual, expected)
+	}
+}
+
+func TestMoveKeepsAllProgressAndLeavesOnlyForeignFiles(t *testing.T) {
+	source := publishDefaultPack(t)
+	for _, suffix := range []string{"-renamed", otherVolumeSuffix, "/inside", "/.."} {
+		m, expected := newUnfinishedMember(t, disk.OS{}, source)
+		m.settings.FileSystem = twoVolumeDisk{disk.OS{}}
+		requireSuccess(t, m.moveOutput(filepath.Join(t.TempDir(), "previous")))
+		previous := m.settings.OutputDirectory
+		m.overwriteFile(m.getPath("notes.txt"), 0, []byte("notes"))
+		requireSuccess(t, m.moveOutput(filepath.Clean(previous+suffix)))
+		m.expectProgress(expected)
+		names, err := disk.OS{}.ListDirectory(previous)
+		names = slices.DeleteFunc(names, func(name string) bool { return "/"+name == suffix })
+		if !slices.Equal(names, []string{"notes.txt"}) {
+			t.Errorf("%s: the previous directory has %q, %v, expected only notes.txt", suffix, names, err)
+		}
+	}
+}
+
+func TestCrashAtEveryWriteOfAMove(t *testing.T) {
+	skipIfShort(t)
+	source := publishDefaultPack(t)
+	for _, firstSuffix := range []string{"-renamed", otherVolumeSuffix} {
+		for seed, finalSuffix := range []string{firstSuffix, "", "-third"} {
+			t.Run(fmt.Sprintf("%q then %q", firstSuffix, finalSuffix), func(t *testing.T) {
+				t.Parallel()
+				for writeNumber, crashed := 1, true; crashed; writeNumber++ {
+					fileSystem, random := disktest.New(), rand.New(rand.NewPCG(uint64(seed), uint64(writeNumber)))
+					m, expected := newUnfinishedMember(t, twoVolumeDisk{fileSystem}, source)
+					original := m.settings.OutputDirectory
+					for attempt, crashPoint := range []int{writeNumber, 1 + random.IntN(60)} {
+						fileSystem.Restart()
+						fileSystem.CrashAt(crashPoint)
+						if err := m.moveOutput(original + firstSuffix); err != nil {
+							expectError(t, err, disktest.ErrCrashed)
+						} else if attempt == 0 {
+							crashed = false
+						}
+					}
+					fileSystem.LosePower(random)
+					requireSuccess(t, m.moveOutput(original+finalSuffix))
+					fileSystem.LosePower(nil)
+					m.expectProgress(expected)
+				}
+			})
+		}
+	}
+}
+
+func TestMoveToAnotherNameOfTheSameDirectoryDeletesNothing(t *testing.T) {
+	m, expected := newUnfinishedMember(t, disk.OS{}, publishDefaultPack(t))
+	alias := filepath.Join(t.TempDir(), "alias")
+	if err := os.Symlink(m.settings.OutputDirectory, alias); err != nil {
+		t.Skipf("symbolic links are unavailable: %v", err)
+	}
+	requireSuccess(t, m.moveOutput(alias))
+	m.expectProgress(expected)
+}
+
+func TestMoveNeverOverwritesAForeignFile(t *testing.T) {
+	for _, size := range []int{5, 700} { // 700 is the size of the pack's file
+		m, expected := newUnfinishedMember(t, disk.OS{}, publishDefaultPack(t))
+		target, foreign := t.TempDir(), generateBytes("foreign", size)
+		m.overwriteFile(filepath.Join(target, "a.srt"), 0, foreign)
+		expectConflict(t, m.moveOutput(target), filepath.Join(target, "a.srt"))
+		if actual, err := m.readOutput("a.srt"); !slices.Equal(actual, foreign) {
+			t.Fatalf("the foreign file of %d bytes changed: %v", size, err)
+		}
+		requireSuccess(t, errors.Join(os.Remove(m.getPath("a.srt")), m.moveOutput(target)))
+		m.expectProgress(expected)
+	}
+}
+
+func TestMoveToASmallVolumeCanBeUndone(t *testing.T) {
+	m, expected := newUnfinishedMember(t, disktest.New(), publishDefaultPack(t))
+	m.settings.FileSystem = smallDisk{twoVolumeDisk{m.settings.FileSystem}}
+	original := m.settings.OutputDirectory
+	expectError(t, m.moveOutput(original+otherVolumeSuffix), ErrNoSpace)
+	requireSuccess(t, m.moveOutput(original))
+	m.expectProgress(expected)
+}
+
+func TestInterruptedMoveWaitsForItsSourceUntilReset(t *testing.T) {
+	m, _ := newUnfinishedMember(t, disk.OS{}, publishDefaultPack(t))
+	target := t.TempDir()
+	m.interruptMove(target)
+	requireSuccess(t, os.RemoveAll(m.settings.OutputDirectory))
+	expectError(t, m.moveOutput(target), ErrOutputUnavailable)
+	requireSuccess(t, errors.Join(ResetOutput(disk.OS{}, m.settings.StateDirectory, target), m.moveOutput(target)))
+	m.reopenStore()
+	if !m.Held().Has(4) {
+		t.Error("piece 4, of a file that had arrived, is not held")
+	}
+	m.completeDownload()
+}
