@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"pollen/internal/disk"
 	"pollen/internal/merkle"
 )
 
@@ -18,6 +19,7 @@ type Source struct {
 	header    Header
 	table     *Table
 	tree      *merkle.Tree
+	openFiles disk.OpenFileLimiter
 }
 
 // OpenSource returns the Source for the files in directory. encodedTable is
@@ -68,6 +70,8 @@ func (s *Source) ReadPiece(pieceIndex int, buffer []byte) (proof, data []byte, e
 }
 
 func (s *Source) readData(pieceIndex int, buffer []byte) ([]byte, error) {
+	s.openFiles.Acquire()
+	defer s.openFiles.Release()
 	length := s.header.PieceLength(pieceIndex)
 	data := slices.Grow(buffer[:0], length)[:length]
 	s.table.FillPiece(s.header, pieceIndex, data)

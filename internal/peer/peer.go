@@ -125,7 +125,7 @@ func (p *Peer) openResources() error {
 		return err
 	}
 	p.closers = append(p.closers, lock)
-	if err := switchMembership(config.StateDirectory, config.Invitation); err != nil {
+	if err := p.selectMembership(); err != nil {
 		return err
 	}
 	if p.identity, err = loadIdentity(config.StateDirectory, config.Invitation); err != nil {
