@@ -29,6 +29,7 @@ func TestStatusChecksItsClaimOfComplete(t *testing.T) {
 		t.Errorf("actual %+v, expected another state after a file was deleted", actual)
 	}
 	requireNoError(t, damaged.Process.SendSignal(syscall.SIGCONT))
+	swarm.Members = swarm.Members[1:]
 	swarm.waitForVersion(1)
 }
 
@@ -115,6 +116,7 @@ func TestThousandsOfFilesUnderALowDescriptorLimit(t *testing.T) {
 	swarm.Swarm, err = localswarm.New(wrapper, t.TempDir(), "20MB/s")
 	requireNoError(t, err)
 	t.Cleanup(swarm.Close)
+	swarm.Server = new(localswarm.Process) // for waitUntil, before the real one starts
 	for index := range 2000 {
 		name := fmt.Sprint("file", index)
 		requireNoError(t, os.WriteFile(filepath.Join(swarm.sourceDirectory, name), []byte(strings.Repeat(name, 200)), 0o600))
