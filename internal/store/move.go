@@ -54,17 +54,20 @@ func (l location) findMoveSources() ([]location, error) {
 
 func (l location) findPreviousOutput() ([]location, error) {
 	previous, err := readLocation(l.FS, l.stateDirectory)
-	if err != nil || previous.outputDirectory == l.outputDirectory {
+	if err != nil {
 		return nil, ignoreNotExist(err)
+	}
+	presenceErr := previous.checkOutputPresent()
+	if presenceErr == nil && previous.outputDirectory == l.outputDirectory {
+		return nil, nil
 	}
 	if layouts, err := l.listLayouts(); len(layouts) == 0 {
 		return nil, err
 	}
-	err = previous.checkOutputPresent()
-	if errors.Is(err, ErrOutputUnavailable) && l.checkOutputPresent() == nil {
+	if errors.Is(presenceErr, ErrOutputUnavailable) && l.checkOutputPresent() == nil {
 		return nil, nil // The member has moved the directory.
 	}
-	return []location{previous}, err
+	return []location{previous}, presenceErr
 }
 
 func (l location) moveFrom(ctx context.Context, involved []location, onProgress func(share float64)) error {
