@@ -4,8 +4,6 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
-
-	"pollen/internal/operator"
 )
 
 func newApplyCommand() *cobra.Command {
@@ -14,7 +12,7 @@ func newApplyCommand() *cobra.Command {
 		Short: "Sign the settings in pollen.toml after editing it",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			directory, err := operator.Open(arguments[0])
+			directory, err := openForSigning(command, arguments[0])
 			if err != nil {
 				return err
 			}

@@ -5,12 +5,11 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"path/filepath"
-	"strconv"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"pollen/internal/catalogsync"
 	"pollen/internal/coordinator"
 	"pollen/internal/disk"
 	"pollen/internal/identity"
@@ -34,18 +33,7 @@ func newCoordinatorCommand() *cobra.Command {
 		Short: "Introduce members to each other",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			directory, err := operator.Open(arguments[0])
-			if err != nil {
-				return err
-			}
-			if err := directory.CheckApplied(); err != nil {
-				return err
-			}
-			logger := newLogger(command)
-			group, ctx := errgroup.WithContext(command.Context())
-			group.Go(func() error { directory.WatchCatalog(ctx, logger); return nil })
-			group.Go(func() error { return options.runCoordinator(ctx, directory, nil, nil, logger) })
-			return group.Wait()
+			return options.runAlone(command.Context(), arguments[0], newLogger(command))
 		},
 	}
 	options.addFlags(command)
@@ -59,9 +47,28 @@ func (o *coordinatorOptions) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&o.matching, "matching", "grouped", "match pack members by `POLICY`: grouped (by upload rate) or random")
 }
 
-// runCoordinator serves until ctx is done. meter and observer may be nil.
+func (o *coordinatorOptions) getStateDirectory(directory *operator.Directory) string {
+	return cmp.Or(o.stateDirectory, directory.IndexedStateDirectory(identity.RoleCoordinator, o.index))
+}
+
+// runAlone runs a coordinator without an origin until ctx is done.
+func (o *coordinatorOptions) runAlone(ctx context.Context, path string, logger *slog.Logger) error {
+	directory, err := openForServing(path)
+	if err != nil {
+		return err
+	}
+	replica, err := newReplica(ctx, directory, o.getStateDirectory(directory), map[identity.Role]int{identity.RoleCoordinator: o.index}, logger)
+	if err != nil {
+		return err
+	}
+	return o.runCoordinator(ctx, directory, replica, nil, nil, logger)
+}
+
+// runCoordinator serves until ctx is done. Beside an origin, which follows the
+// catalog for both, replica is nil; otherwise meter and observer are.
 func (o *coordinatorOptions) runCoordinator(
-	ctx context.Context, directory *operator.Directory, meter transport.Meter, observer coordinator.Observer, logger *slog.Logger,
+	ctx context.Context, directory *operator.Directory, replica *catalogsync.Replica,
+	meter transport.Meter, observer coordinator.Observer, logger *slog.Logger,
 ) error {
 	policy, isKnown := map[string]schedule.MatchPolicy{"grouped": schedule.MatchByRate, "random": schedule.MatchRandomly}[o.matching]
 	if !isKnown {
@@ -75,7 +82,7 @@ func (o *coordinatorOptions) runCoordinator(
 	if err != nil {
 		return err
 	}
-	stateDirectory := cmp.Or(o.stateDirectory, filepath.Join(directory.StateDirectory(identity.RoleCoordinator), strconv.Itoa(o.index)))
+	stateDirectory := o.getStateDirectory(directory)
 	lock, err := disk.LockDirectory(stateDirectory)
 	if err != nil {
 		return fmt.Errorf("lock the coordinator's state directory: %w", err)
@@ -88,8 +95,16 @@ func (o *coordinatorOptions) runCoordinator(
 	}
 	defer endpoint.Close()
 	logger.Info("coordinator listening", "address", endpoint.Address())
-	return coordinator.New(coordinator.Config{
+	server := coordinator.New(coordinator.Config{
 		Endpoint: endpoint, Address: addresses[o.index], OperatorKey: key.OperatorKey(), Catalogs: directory.Catalogs,
-		StateDirectory: stateDirectory, Match: schedule.MatchConfig{Policy: policy}, Observer: observer, Logger: logger,
-	}).Run(ctx)
+		CheckReady: directory.CheckCurrent, StateDirectory: stateDirectory,
+		Match: schedule.MatchConfig{Policy: policy}, Observer: observer, Logger: logger,
+	})
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return server.Run(ctx) })
+	if replica != nil {
+		group.Go(func() error { directory.WatchCatalog(ctx, logger); return nil })
+		group.Go(func() error { replica.Run(ctx, endpoint, stateDirectory); return nil })
+	}
+	return group.Wait()
 }

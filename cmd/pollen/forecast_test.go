@@ -9,7 +9,7 @@ import (
 
 func TestForecastCommand(t *testing.T) {
 	directory, source := filepath.Join(t.TempDir(), "operator"), t.TempDir()
-	runCommand(t, exitSuccess, "init", directory)
+	runCommand(t, exitSuccess, "init", directory, "--address", findServerAddresses(t)[0])
 	assertContains(t, runCommand(t, exitFailure, "forecast", directory), "--size")
 	assertContains(t, runCommand(t, exitFailure, "forecast", directory, "--size", "48GB"), "--members")
 	assertContains(t, runCommand(t, exitSuccess, "forecast", directory,

@@ -29,7 +29,7 @@ was invited before gets the same invitation again.`,
 			return errors.New("expected DIR and either --count or a CSV file")
 		},
 		RunE: func(command *cobra.Command, arguments []string) error {
-			directory, err := operator.Open(arguments[0])
+			directory, err := openForSigning(command, arguments[0])
 			if err != nil {
 				return err
 			}

@@ -69,7 +69,7 @@ func newRootCommand() *cobra.Command {
 	root.PersistentFlags().Bool("log-json", false, "write logs as JSON lines")
 	root.AddCommand(
 		newDemoCommand(), newStatusCommand(),
-		newInitCommand(), newApplyCommand(), newPublishCommand(), newInviteCommand(), newRevokeCommand(), newForecastCommand(),
+		newInitCommand(), newApplyCommand(), newPublishCommand(), newInviteCommand(), newRevokeCommand(), newRecoverCommand(), newForecastCommand(),
 		newServeCommand(), newOriginCommand(), newCoordinatorCommand(), newBroadcastCommand(),
 		defaultCommand, newJoinCommand(), newWatchCommand(), newVerifyCommand(),
 	)

@@ -59,6 +59,7 @@ func TestOperatorCommands(t *testing.T) {
 	directory, source := filepath.Join(t.TempDir(), "festival"), t.TempDir()
 	list := filepath.Join(source, "members.csv")
 	requireNoError(t, os.WriteFile(list, []byte("email\na@example.org\n"), 0o644))
+	addresses := findServerAddresses(t)
 	invitation := identitytest.NewAuthority(t).Invite(1, nil).Encode()
 	for _, step := range []struct {
 		arguments    []string
@@ -70,7 +71,7 @@ func TestOperatorCommands(t *testing.T) {
 		{[]string{"publish", directory, source}, exitFailure, "pollen init"},
 		{[]string{"init", directory, "--address", ":7400"}, exitFailure, "members cannot dial"},
 		{[]string{"init", directory, "--budget", "72GB"}, exitFailure, `--budget: "72GB" is not a budget`},
-		{[]string{"init", directory}, exitSuccess, "1.5 copies/h"},
+		{[]string{"init", directory, "--address", addresses[0]}, exitSuccess, "1.5 copies/h"},
 		{[]string{"publish", directory, source, "--deadline", "36"}, exitUsage, "not a duration"},
 		{[]string{"publish", directory, source}, exitSuccess, "version 1: 1 files"},
 		{[]string{"publish", directory, source, "--deadline", "2d"}, exitSuccess, "No file changed"},
@@ -79,7 +80,7 @@ func TestOperatorCommands(t *testing.T) {
 		{[]string{"invite", directory, "--count", "2"}, exitSuccess, "\npollen1"},
 		{[]string{"invite", directory, list}, exitSuccess, "a@example.org,3,pollen1"},
 		{[]string{"revoke", directory, "a@example.org"}, exitSuccess, "Revoked member 3"},
-		{[]string{"apply", directory}, exitSuccess, "origin 127.0.0.1:7401"},
+		{[]string{"apply", directory}, exitSuccess, "origin " + addresses[1]},
 		{[]string{"status", directory}, exitSuccess, "3 members invited, 1 revoked"},
 		{[]string{"--no-port-mapping", "--help"}, exitSuccess, "--no-browser"},
 		{[]string{"join", invitation, "--output", t.TempDir(), "--no-port-mapping"}, exitFailure, "save it in a file"},

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -8,7 +9,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"pollen/internal/catalogsync"
 	"pollen/internal/config"
+	"pollen/internal/identity"
 	"pollen/internal/operator"
 	"pollen/internal/origin"
 	"pollen/internal/trace"
@@ -21,8 +24,8 @@ type originOptions struct {
 	traceDirectory string
 }
 
-// originCompanion runs beside an origin in the same process until ctx is done.
-type originCompanion func(ctx context.Context, directory *operator.Directory, server *origin.Origin) error
+// originCompanion runs the first coordinator beside an origin until ctx is done.
+type originCompanion func(ctx context.Context, directory *operator.Directory, server *origin.Origin, replica *catalogsync.Replica) error
 
 func newOriginCommand() *cobra.Command {
 	var options originOptions
@@ -31,7 +34,7 @@ func newOriginCommand() *cobra.Command {
 		Short: "Serve the pack and the live stream within the egress budget",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return options.runOrigin(command.Context(), arguments[0], newLogger(command))
+			return options.runOrigin(command.Context(), arguments[0], newLogger(command), nil)
 		},
 	}
 	options.addFlags(command)
@@ -47,15 +50,21 @@ func (o *originOptions) addFlags(command *cobra.Command) {
 	flags.StringVar(&o.traceDirectory, "trace", "", "record events for pollen-lab audit in `DIRECTORY`")
 }
 
-// runOrigin runs the origin of the operator directory at path, and companions,
-// until ctx is done or one of them fails.
-func (o *originOptions) runOrigin(ctx context.Context, path string, logger *slog.Logger, companions ...originCompanion) (err error) {
+// runOrigin runs the origin of the operator directory at path, and companion
+// unless it is nil, until ctx is done or one of them fails.
+func (o *originOptions) runOrigin(ctx context.Context, path string, logger *slog.Logger, companion originCompanion) (err error) {
 	settings := o.config
 	settings.Logger = logger
-	if settings.Directory, err = operator.Open(path); err != nil {
+	if settings.Directory, err = openForServing(path); err != nil {
 		return err
 	}
-	if err := settings.Directory.CheckApplied(); err != nil {
+	settings.StateDirectory = cmp.Or(settings.StateDirectory, settings.Directory.IndexedStateDirectory(identity.RoleOrigin, settings.Index))
+	localIndexes := map[identity.Role]int{identity.RoleOrigin: settings.Index}
+	if companion != nil {
+		localIndexes[identity.RoleCoordinator] = 0
+	}
+	replica, err := newReplica(ctx, settings.Directory, settings.StateDirectory, localIndexes, logger)
+	if err != nil {
 		return err
 	}
 	settings.Budget = o.resolveBudget(settings.Directory)
@@ -70,8 +79,9 @@ func (o *originOptions) runOrigin(ctx context.Context, path string, logger *slog
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Run(ctx) })
 	group.Go(func() error { settings.Directory.WatchCatalog(ctx, logger); return nil })
-	for _, companion := range companions {
-		group.Go(func() error { return companion(ctx, settings.Directory, server) })
+	group.Go(func() error { replica.Run(ctx, server.Endpoint(), settings.StateDirectory); return nil })
+	if companion != nil {
+		group.Go(func() error { return companion(ctx, settings.Directory, server, replica) })
 	}
 	return group.Wait()
 }

@@ -45,7 +45,7 @@ the earlier files again.`,
 			if deadline <= 0 {
 				return fmt.Errorf("--deadline is %v, expected a positive duration such as 36h", deadline)
 			}
-			directory, err := operator.Open(arguments[0])
+			directory, err := openForSigning(command, arguments[0])
 			if err != nil {
 				return err
 			}

@@ -32,7 +32,7 @@ func runWithPublication(t *testing.T, test func(*testing.T, *publication)) {
 		for index := range 18 {
 			p.writeFile(fmt.Sprintf("Press/%d.jpg", index), 30_000+index)
 		}
-		runCommand(t, exitSuccess, "init", p.directory)
+		runCommand(t, exitSuccess, "init", p.directory, "--address", findServerAddresses(t)[0])
 		p.publishSource(exitSuccess, ".")
 		test(t, p)
 	})

@@ -4,8 +4,6 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
-
-	"pollen/internal/operator"
 )
 
 func newRevokeCommand() *cobra.Command {
@@ -14,7 +12,7 @@ func newRevokeCommand() *cobra.Command {
 		Short: "Exclude a member, given by number or email address, from the swarm",
 		Args:  cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			directory, err := operator.Open(arguments[0])
+			directory, err := openForSigning(command, arguments[0])
 			if err != nil {
 				return err
 			}

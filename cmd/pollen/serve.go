@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"pollen/internal/catalogsync"
 	"pollen/internal/config"
 	"pollen/internal/dashboard"
 	"pollen/internal/identity"
@@ -56,13 +57,13 @@ func newServeCommand() *cobra.Command {
 	return command
 }
 
-func (o *serveOptions) runBesideOrigin(ctx context.Context, directory *operator.Directory, server *origin.Origin) error {
-	board, err := dashboard.Open(directory, server, o.logger)
+func (o *serveOptions) runBesideOrigin(ctx context.Context, directory *operator.Directory, server *origin.Origin, replica *catalogsync.Replica) error {
+	board, err := dashboard.Open(directory, server, replica.ListAlerts, o.logger)
 	if err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return o.coordinator.runCoordinator(ctx, directory, server.Gate(), board, o.logger) })
+	group.Go(func() error { return o.coordinator.runCoordinator(ctx, directory, nil, server.Gate(), board, o.logger) })
 	group.Go(func() error { board.Run(ctx); return nil })
 	if o.dashboardAddress != "off" {
 		group.Go(func() error { return o.serveDashboard(ctx, board) })

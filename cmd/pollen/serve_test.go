@@ -13,7 +13,7 @@ import (
 
 // fetchDashboard returns the body at path on the server's latest dashboard, or "" if it does not answer.
 func (s *testSwarm) fetchDashboard(path, password string) string {
-	addresses := regexp.MustCompile(`url=http://(\S+)/`).FindAllStringSubmatch(s.Server.ReadLogTail(), -1)
+	addresses := regexp.MustCompile(`url=http://(\S+)/`).FindAllStringSubmatch(s.Server.ReadLog(), -1)
 	if len(addresses) == 0 {
 		return ""
 	}

@@ -1,8 +1,8 @@
 // Package catalog defines the one document that the operator signs for the
 // whole swarm: the current pack, the servers, the budget and the revocations.
 //
-// Any node may pass a catalog on, because its signature and sequence number
-// decide whether it is accepted. A decoded Catalog is immutable; a Holder is
+// Any node may pass a catalog on, because its signature and Supersedes decide
+// whether it is accepted. A decoded Catalog is immutable; a Holder is
 // safe for concurrent use.
 package catalog
 
@@ -38,10 +38,15 @@ type Catalog struct {
 	Budget int64 `cbor:"6,keyasint,omitempty"`
 	// AssistLimit caps what deadline assist spends in total, in bytes.
 	AssistLimit int64 `cbor:"7,keyasint,omitempty"`
-	// MemberCount is the highest member number; it includes revoked members.
+	// MemberCount counts the issued member numbers; it includes revoked members.
 	MemberCount int `cbor:"8,keyasint,omitempty"`
 	// Revoked is ascending.
 	Revoked []identity.MemberID `cbor:"9,keyasint,omitempty"`
+	// LaterRanges holds the member numbers issued after each recovery of the
+	// operator directory. The other members are numbered from 1.
+	LaterRanges []MemberRange `cbor:"10,keyasint,omitempty"`
+	// MinPackVersion is above every version that may have been used before a recovery.
+	MinPackVersion uint64 `cbor:"11,keyasint,omitempty"`
 
 	signed []byte
 }
@@ -81,7 +86,8 @@ func Decode(operatorKey ed25519.PublicKey, signed []byte) (*Catalog, error) {
 }
 
 func (c *Catalog) validate() error {
-	if c.Budget < 0 || c.AssistLimit < 0 || c.MemberCount < 0 {
+	isNegative := func(numbers MemberRange) bool { return numbers.Count < 0 }
+	if c.Budget < 0 || c.AssistLimit < 0 || slices.ContainsFunc(c.ListMemberRanges(), isNegative) {
 		return errors.New("budget, assist limit or member count is negative")
 	}
 	if !slices.IsSorted(c.Revoked) {
@@ -122,8 +128,22 @@ func (c *Catalog) PackSize() int64 {
 	return c.Manifest.TotalSize
 }
 
-// Supersedes reports whether c replaces current, which may be nil. An operator
-// directory restored from a backup can sign a higher sequence number for an older pack.
-func (c *Catalog) Supersedes(current *Catalog) bool {
-	return current == nil || (c.Sequence > current.Sequence && c.PackVersion() >= current.PackVersion())
+// NextPackVersion returns the version of the next correction.
+func (c *Catalog) NextPackVersion() uint64 { return max(c.PackVersion()+1, c.MinPackVersion) }
+
+// ContentID identifies the pack by its root and version. It is 0 if there is none.
+func (c *Catalog) ContentID() uint64 {
+	if c == nil || c.Manifest == nil {
+		return 0
+	}
+	return c.Manifest.ContentID()
+}
+
+// Describe returns a phrase by which the operator can tell two catalogs apart.
+func (c *Catalog) Describe() string {
+	pack := "no pack"
+	if c.Manifest != nil {
+		pack = fmt.Sprintf("version %d with root %x", c.Manifest.Version, c.Manifest.Root[:4])
+	}
+	return fmt.Sprintf("catalog %d (%s, %d members, %d revoked)", c.Sequence, pack, c.MemberCount, len(c.Revoked))
 }

@@ -2,12 +2,8 @@ package catalog
 
 import (
 	"errors"
-	"log/slog"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/google/go-cmp/cmp"
@@ -72,52 +68,6 @@ func TestRevocationLimit(t *testing.T) {
 			t.Errorf("%d revocations: actual %v, expected valid = %t", count, err, isValid)
 		}
 	}
-}
-
-func TestHolderAcceptsOnlyNewerCatalogs(t *testing.T) {
-	authority := identitytest.NewAuthority(t)
-	holder := NewHolder(authority.PublicKey())
-	for _, step := range []struct {
-		sequence, packVersion uint64
-		expected              bool
-	}{{5, 2, true}, {5, 2, false}, {4, 2, false}, {5, 3, false}, {6, 1, false}, {6, 2, true}, {9, 3, true}} {
-		previous, changed := holder.Subscribe()
-		accepted, err := holder.Accept(signCatalog(t, authority, newCatalog(step.sequence, step.packVersion)))
-		notified := false
-		select {
-		case <-changed:
-			notified = true
-		default:
-		}
-		if replaced := holder.Current() != previous; err != nil || accepted != step.expected || notified != accepted || replaced != accepted {
-			t.Errorf("%+v: accepted %t, notified %t, replaced %t, error %v", step, accepted, notified, replaced, err)
-		}
-	}
-	if accepted, err := holder.Accept(signCatalog(t, identitytest.NewAuthority(t), newCatalog(99, 9))); accepted || err == nil {
-		t.Error("accepted the catalog of another operator")
-	}
-}
-
-func TestWatchFileIgnoresDamagedFile(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		authority, path := identitytest.NewAuthority(t), filepath.Join(t.TempDir(), "catalog")
-		holder := NewHolder(authority.PublicKey())
-		go holder.WatchFile(t.Context(), path, slog.New(slog.DiscardHandler))
-		second := signCatalog(t, authority, newCatalog(2, 1))
-		for _, step := range []struct {
-			content  []byte
-			expected uint64
-		}{{signCatalog(t, authority, newCatalog(1, 1)), 1}, {second[:100], 1}, {second, 2}} {
-			if err := os.WriteFile(path, step.content, 0o644); err != nil {
-				t.Fatal(err)
-			}
-			time.Sleep(watchInterval)
-			synctest.Wait()
-			if actual := holder.Current().Sequence; actual != step.expected {
-				t.Errorf("sequence: actual %d, expected %d", actual, step.expected)
-			}
-		}
-	})
 }
 
 // FuzzDecode signs its input, so that it reaches the parser.

@@ -2,25 +2,21 @@ package catalog
 
 import (
 	"bytes"
-	"context"
 	"crypto/ed25519"
-	"fmt"
-	"log/slog"
+	"slices"
 	"sync"
-	"time"
 
-	"pollen/internal/disk"
+	"pollen/internal/identity"
 )
 
-const watchInterval = time.Second
-
-// Holder keeps the newest catalog that a node has seen, in memory.
+// Holder keeps, in memory, each catalog that a node has seen and that no other
+// supersedes. That is one catalog unless there is a conflict.
 type Holder struct {
 	operatorKey ed25519.PublicKey
 
-	mutex   sync.Mutex
-	current *Catalog
-	changed chan struct{}
+	mutex    sync.Mutex
+	catalogs []*Catalog // descending by compareCatalogs; replaced, never modified
+	changed  chan struct{}
 }
 
 // NewHolder returns an empty holder that trusts operatorKey.
@@ -28,68 +24,57 @@ func NewHolder(operatorKey ed25519.PublicKey) *Holder {
 	return &Holder{operatorKey: operatorKey, changed: make(chan struct{})}
 }
 
-// Current returns the newest catalog, or nil if there is none yet.
+// Current returns the catalog with the newest pack, or nil if there is none yet.
 func (h *Holder) Current() *Catalog {
 	current, _ := h.Subscribe()
 	return current
 }
 
-// Subscribe returns Current and a channel that is closed when it is replaced.
+// Subscribe returns Current and a channel that is closed when List changes.
 func (h *Holder) Subscribe() (current *Catalog, changed <-chan struct{}) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.current, h.changed
+	if len(h.catalogs) > 0 {
+		current = h.catalogs[0]
+	}
+	return current, h.changed
 }
 
-// Accept verifies signed and reports whether it became the current catalog. A
-// valid catalog that is not newer is ignored without an error.
-func (h *Holder) Accept(signed []byte) (bool, error) {
-	if current := h.Current(); current != nil && bytes.Equal(current.signed, signed) {
-		return false, nil
-	}
-	candidate, err := Decode(h.operatorKey, signed)
-	if err != nil {
-		return false, err
-	}
+// List returns Current, followed by the catalogs that conflict with it. The
+// caller must not modify the result.
+func (h *Holder) List() []*Catalog {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if !candidate.Supersedes(h.current) {
+	return h.catalogs
+}
+
+// IsRevoked reports whether any catalog in List revokes member.
+func (h *Holder) IsRevoked(member identity.MemberID) bool {
+	return slices.ContainsFunc(h.List(), func(held *Catalog) bool { return held.IsRevoked(member) })
+}
+
+// Decode verifies and parses a catalog of the holder's operator.
+func (h *Holder) Decode(signed []byte) (*Catalog, error) { return Decode(h.operatorKey, signed) }
+
+// Accept is Decode followed by Add.
+func (h *Holder) Accept(signed []byte) (bool, error) {
+	if slices.ContainsFunc(h.List(), func(held *Catalog) bool { return bytes.Equal(held.signed, signed) }) {
 		return false, nil
 	}
+	candidate, err := h.Decode(signed)
+	return err == nil && h.Add(candidate), err
+}
+
+// Add keeps candidate, and reports true, unless a held catalog equals or supersedes it.
+func (h *Holder) Add(candidate *Catalog) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if slices.ContainsFunc(h.catalogs, func(held *Catalog) bool { return held.IsSame(candidate) || held.Supersedes(candidate) }) {
+		return false
+	}
+	h.catalogs = append(slices.DeleteFunc(slices.Clone(h.catalogs), candidate.Supersedes), candidate)
+	slices.SortFunc(h.catalogs, func(left, right *Catalog) int { return compareCatalogs(right, left) })
 	close(h.changed)
-	h.current, h.changed = candidate, make(chan struct{})
-	return true, nil
-}
-
-// LoadFile passes the file at path to Accept. A missing file gives
-// fs.ErrNotExist.
-func (h *Holder) LoadFile(path string) error {
-	signed, err := disk.ReadFile(disk.OS{}, path, MaxSize)
-	if err == nil {
-		_, err = h.Accept(signed)
-	}
-	if err != nil {
-		return fmt.Errorf("load %s: %w", path, err)
-	}
-	return nil
-}
-
-// WatchFile calls LoadFile every second until ctx is cancelled. While the file
-// is unreadable, the current catalog stays in force.
-func (h *Holder) WatchFile(ctx context.Context, path string, logger *slog.Logger) {
-	ticker := time.NewTicker(watchInterval)
-	defer ticker.Stop()
-	var previousErr error
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		err := h.LoadFile(path)
-		if err != nil && previousErr == nil {
-			logger.Warn("keeping the current catalog", "error", err)
-		}
-		previousErr = err
-	}
+	h.changed = make(chan struct{})
+	return true
 }

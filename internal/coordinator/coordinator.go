@@ -22,6 +22,7 @@ import (
 
 	"pollen/internal/bulletin"
 	"pollen/internal/catalog"
+	"pollen/internal/catalogsync"
 	"pollen/internal/identity"
 	"pollen/internal/schedule"
 	"pollen/internal/transport"
@@ -43,8 +44,10 @@ type Config struct {
 	Address string
 	// OperatorKey verifies the documents that other nodes deliver.
 	OperatorKey ed25519.PublicKey
-	// Catalogs supplies the catalog from the operator directory. It must not be empty.
+	// Catalogs supplies the catalog, and receives those of other nodes. It must not be empty.
 	Catalogs *catalog.Holder
+	// CheckReady, if not nil, returns the fault to report to other servers.
+	CheckReady func() error
 	// StateDirectory exists and belongs to this coordinator alone; "" keeps nothing.
 	StateDirectory string
 	// Match is the matching policy for packs.
@@ -115,6 +118,9 @@ func (c *Coordinator) serveAnnouncement(conn *transport.Conn) error {
 	document, err := receiveFirst[*wire.Document](conn)
 	if err != nil {
 		return err
+	}
+	if document.Kind == wire.CatalogDocument {
+		return catalogsync.Answer(conn, c.config.Catalogs, document, c.config.CheckReady)
 	}
 	if err := c.board.Accept(document); err != nil {
 		return err

@@ -3,12 +3,14 @@ package coordinator
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"pollen/internal/bulletin"
+	"pollen/internal/catalog"
 	"pollen/internal/identity"
 	"pollen/internal/schedule"
 	"pollen/internal/transport"
@@ -27,9 +29,10 @@ const (
 
 // session is the connection of one member.
 type session struct {
-	member  identity.MemberID
-	outbox  outbox
-	started time.Time
+	member   identity.MemberID
+	outbox   outbox
+	started  time.Time
+	catalogs *catalog.Holder
 
 	// These fields belong to the goroutine that receives.
 	report   wire.Report
@@ -39,8 +42,9 @@ type session struct {
 	// reservation is the last one sent.
 	reservation wire.Reservation
 
-	mutex    sync.Mutex
-	versions wire.Versions
+	mutex         sync.Mutex
+	versions      wire.Versions
+	catalogStatus *wire.CatalogStatus // the last one sent
 }
 
 func (s *session) getContact() wire.Contact {
@@ -51,7 +55,7 @@ func (s *session) getContact() wire.Contact {
 func (s *session) pushDocuments(snapshot *bulletin.Snapshot, trailer ...wire.Message) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	messages := append(snapshot.TakeNewer(&s.versions), trailer...)
+	messages := slices.Concat(snapshot.TakeNewer(&s.versions), s.takeCatalogStatusLocked(), trailer)
 	if len(messages) > 0 && !s.outbox.enqueue(messages...) {
 		s.outbox.closeWhenSent() // The member gets the documents when it registers again.
 	}
@@ -79,6 +83,7 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 		started:  time.Now(),
 		report:   register.Report,
 		versions: register.Versions,
+		catalogs: c.config.Catalogs,
 	}
 	if previous := c.directory.addSession(session); previous != nil {
 		previous.outbox.conn.Close()
@@ -87,7 +92,7 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 
 	// The snapshot is taken after addSession, so that broadcastDocuments covers any later one.
 	snapshot := c.board.Snapshot()
-	if snapshot.Catalog.IsRevoked(session.member) {
+	if c.config.Catalogs.IsRevoked(session.member) {
 		return conn.Send(snapshot.TakeNewer(&register.Versions)...)
 	}
 	welcome := &wire.Welcome{Versions: snapshot.Versions, ObservedAddress: conn.RemoteAddress()}
@@ -136,7 +141,7 @@ func (c *Coordinator) handleMemberMessage(session *session, message wire.Message
 			target.enqueue(&wire.Signal{Target: message.Target, Source: session.getContact()})
 		}
 	case *wire.Document:
-		return c.board.Accept(message)
+		return c.acceptDocument(message)
 	case *wire.Probe:
 		return session.handleProbe(len(message.Padding))
 	default:

@@ -144,7 +144,7 @@ func (c *Coordinator) handleShardMessage(link *shardLink, message wire.Message) 
 			c.config.Observer.ApplyPage(link.address, message)
 		}
 	case *wire.Document:
-		return c.board.Accept(message)
+		return c.acceptDocument(message)
 	default:
 		return fmt.Errorf("%w: unexpected %T from a coordinator", wire.ErrMalformed, message)
 	}

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"pollen/internal/catalog"
 	"pollen/internal/identity"
 	"pollen/internal/operator"
 	"pollen/internal/wait"
@@ -47,6 +48,12 @@ type Job struct {
 	CoordinatorAddresses []string `json:"-"`
 	// Alert describes a fault that the operator must repair, or is empty.
 	Alert string `json:"alert"`
+	// IsOutdated reports that Alert is about an outdated operator directory.
+	IsOutdated bool `json:"outdated"`
+	// ServerAlerts describes the faults of other servers, which leave this one ready.
+	ServerAlerts []string `json:"server_alerts,omitempty"`
+	// LaterRanges is that of the catalog.
+	LaterRanges []catalog.MemberRange `json:"-"`
 }
 
 // Config holds the dependencies of a Dashboard. Its functions are called concurrently.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"pollen/internal/catalog"
 	"pollen/internal/identity"
 	"pollen/internal/operator"
 	"pollen/internal/wire"
@@ -53,7 +54,8 @@ func (d *Dashboard) findMembers(query memberQuery) (memberList, error) {
 	list := memberList{Rows: []memberRow{}}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for member := identity.MemberID(1); int(member) <= job.MemberCount; member++ {
+	issued := catalog.Catalog{MemberCount: job.MemberCount, LaterRanges: job.LaterRanges}
+	for member := range issued.Members() {
 		if int(member) != number && !strings.Contains(strings.ToLower(roster[member]), text) {
 			continue
 		}

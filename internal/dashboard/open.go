@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -15,14 +16,14 @@ import (
 )
 
 // Open returns the Dashboard of an operator directory and the origin that runs from it.
-func Open(directory *operator.Directory, server *origin.Origin, logger *slog.Logger) (*Dashboard, error) {
+func Open(directory *operator.Directory, server *origin.Origin, listServerAlerts func() []string, logger *slog.Logger) (*Dashboard, error) {
 	stateDirectory := directory.StateDirectory(identity.RoleCoordinator)
 	if err := os.MkdirAll(stateDirectory, 0o700); err != nil {
 		return nil, fmt.Errorf("create the dashboard's state directory: %w", err)
 	}
 	return New(Config{
 		StatePath:      filepath.Join(stateDirectory, "dashboard"),
-		GetJob:         func() Job { return describeJob(directory, server.Status()) },
+		GetJob:         func() Job { return describeJob(directory, server, listServerAlerts()) },
 		GetEgressBytes: server.Gate().SpentBytes,
 		LoadRoster:     (&rosterCache{directory: directory}).loadRoster,
 		Now:            time.Now,
@@ -30,11 +31,15 @@ func Open(directory *operator.Directory, server *origin.Origin, logger *slog.Log
 	})
 }
 
-func describeJob(directory *operator.Directory, status origin.Status) Job {
-	current := directory.Catalog()
+func describeJob(directory *operator.Directory, server *origin.Origin, serverAlerts []string) Job {
+	current, status := directory.Catalog(), server.Status()
 	job := Job{
 		Name: current.Name, MemberCount: current.MemberCount, CoordinatorAddresses: current.Coordinators,
 		OriginCount: len(current.Origins), BudgetRate: status.Rate, PricePerGB: directory.Config.CostPerGB, Alert: status.SourceError,
+		ServerAlerts: serverAlerts, LaterRanges: current.LaterRanges,
+	}
+	if err := server.CheckCatalog(); err != nil {
+		job.Alert, job.IsOutdated = err.Error(), errors.Is(err, operator.ErrOutdated)
 	}
 	if header := current.Manifest; header != nil {
 		job.Content, job.Version = wire.ContentID(header.ContentID()), header.Version

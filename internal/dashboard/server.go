@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 
+	"pollen/internal/operator"
 	"pollen/internal/page"
 )
 
@@ -40,7 +41,12 @@ func (d *Dashboard) Handler(password string) http.Handler {
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /healthz", func(response http.ResponseWriter, _ *http.Request) { writeHealth(response, true) })
 	routes.HandleFunc("GET /readyz", func(response http.ResponseWriter, _ *http.Request) {
-		writeHealth(response, d.config.GetJob().Alert == "")
+		job := d.config.GetJob()
+		if job.IsOutdated {
+			http.Error(response, "not ready: "+operator.ErrOutdated.Error()+"; the dashboard shows the remedy", http.StatusServiceUnavailable)
+			return
+		}
+		writeHealth(response, job.Alert == "")
 	})
 	routes.Handle("/", guardHandler(protected, password))
 	return routes

@@ -65,14 +65,19 @@ func (p *Process) Err() error {
 	return fmt.Errorf("%s: %w\n%s", p.name, p.err, p.ReadLogTail())
 }
 
-// ReadLogTail returns the last lines of the process's output.
-func (p *Process) ReadLogTail() string {
-	const lineCount = 8
+// ReadLog returns the process's output.
+func (p *Process) ReadLog() string {
 	log, err := os.ReadFile(p.logPath)
 	if err != nil {
 		return err.Error()
 	}
-	lines := strings.Split(strings.TrimSpace(string(log)), "\n")
+	return string(log)
+}
+
+// ReadLogTail returns the last lines of the process's output.
+func (p *Process) ReadLogTail() string {
+	const lineCount = 8
+	lines := strings.Split(strings.TrimSpace(p.ReadLog()), "\n")
 	return strings.Join(lines[max(0, len(lines)-lineCount):], "\n")
 }
 

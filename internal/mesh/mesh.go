@@ -16,6 +16,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -43,6 +44,8 @@ type Config struct {
 	// OnStream does the same for the verified payload of the stream announcement.
 	// One goroutine calls both, OnCatalog first.
 	OnStream func(payload []byte)
+	// OnConfirmation is called when IsConfirmed may have changed. It must not block.
+	OnConfirmation func()
 	// OnRateEstimate receives the upload rate that a coordinator's probe measured.
 	OnRateEstimate func(bytesPerSecond int64)
 	Logger         *slog.Logger
@@ -58,6 +61,8 @@ type Mesh struct {
 	// signals holds the members to dial or punch towards; overflow is dropped.
 	signals       chan wire.Contact
 	gossipLimiter *rate.Limiter
+	// isConfirmed is set while the last server to state its pack stated the member's.
+	isConfirmed atomic.Bool
 
 	mutex   sync.Mutex
 	self    wire.Contact
@@ -105,6 +110,7 @@ func (m *Mesh) Run(ctx context.Context) error {
 	defer cancel()
 	tasks.Go(func() { m.deliverDocuments(ctx) })
 	tasks.Go(func() { m.answerSignals(ctx) })
+	tasks.Go(func() { m.pollOrigins(ctx) })
 	for ctx.Err() == nil {
 		if err := m.registerUntilNetworkChanges(ctx); err != nil {
 			return err

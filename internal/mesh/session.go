@@ -76,8 +76,8 @@ func (m *Mesh) sendRegistration(conn *transport.Conn) (*wire.Welcome, error) {
 		switch message := message.(type) {
 		case *wire.Welcome:
 			return message, nil
-		case *wire.Document:
-			err = m.board.Accept(message)
+		case *wire.Document, *wire.CatalogStatus:
+			err = m.reconcileDocuments(conn, message)
 		}
 		if err != nil {
 			return nil, err
@@ -164,8 +164,8 @@ func (m *Mesh) receiveFromCoordinator(session *session) error {
 	for {
 		message, err := session.conn.Receive()
 		switch message := message.(type) {
-		case *wire.Document:
-			err = m.board.Accept(message)
+		case *wire.Document, *wire.CatalogStatus:
+			err = m.reconcileDocuments(session.conn, message)
 		case *wire.Signal:
 			m.queueSignal(message.Source)
 		case *wire.Candidates:

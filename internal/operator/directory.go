@@ -4,21 +4,27 @@
 // Only the subdirectory "private" holds the operator's key and the members'
 // names; servers run from a copy without it. Every change takes a lock, writes
 // each file atomically and replaces the catalog last, so an interrupted command
-// can simply be repeated.
+// can simply be repeated. A directory that is outdated, or that is a copy and so
+// may be, signs nothing until Recover has run.
 package operator
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
 	"path/filepath"
+	"strconv"
+	"sync/atomic"
+	"time"
 
 	"pollen/internal/catalog"
 	"pollen/internal/config"
+	"pollen/internal/disk"
 	"pollen/internal/identity"
+	"pollen/internal/wait"
 )
 
 // Paths inside an operator directory.
@@ -26,20 +32,30 @@ const (
 	ConfigFileName       = "pollen.toml"
 	PrivateDirectoryName = "private"
 
-	catalogFileName   = "catalog"
-	keyDirectoryName  = "keys"
-	packDirectoryName = "packs"
-	authorityFileName = "operator.key"
-	rosterFileName    = "members.csv"
+	catalogFileName    = "catalog"
+	keyDirectoryName   = "keys"
+	packDirectoryName  = "packs"
+	authorityFileName  = "operator.key"
+	rosterFileName     = "members.csv"
+	checkpointFileName = "checkpoint"
 )
+
+const watchInterval = time.Second
 
 // Directory is an open operator directory.
 type Directory struct {
 	Path   string
 	Config config.Config
 	// Catalogs always holds a catalog. Changes made through this Directory
-	// appear at once; those of other processes need WatchCatalog.
+	// appear at once; those of other processes need WatchCatalog. The caller
+	// adds what other nodes know.
 	Catalogs *catalog.Holder
+	// MinSequence is the lowest sequence number to sign. Commands set it from the
+	// clock, so that even a disk image that was rolled back repeats no number.
+	MinSequence uint64
+
+	serverKey *identity.Identity
+	stored    atomic.Pointer[catalog.Catalog] // the catalog file as last read or written
 }
 
 // Open reads the configuration and the catalog. It does not need the
@@ -53,12 +69,11 @@ func Open(path string) (*Directory, error) {
 		return nil, err
 	}
 	directory := &Directory{Path: path, Config: configuration}
-	operatorKey, err := directory.findOperatorKey()
-	if err != nil {
+	if directory.serverKey, err = directory.findServerKey(); err != nil {
 		return nil, err
 	}
-	directory.Catalogs = catalog.NewHolder(operatorKey)
-	if err := directory.Catalogs.LoadFile(directory.getPath(catalogFileName)); err != nil {
+	directory.Catalogs = catalog.NewHolder(directory.serverKey.OperatorKey())
+	if err := directory.loadCatalog(); err != nil {
 		return nil, err
 	}
 	return directory, nil
@@ -67,10 +82,36 @@ func Open(path string) (*Directory, error) {
 // Catalog returns the current catalog.
 func (d *Directory) Catalog() *catalog.Catalog { return d.Catalogs.Current() }
 
-// WatchCatalog keeps Catalogs up to date with the disk until ctx is cancelled.
+// WatchCatalog reads the catalog file every watchInterval until ctx is cancelled,
+// and logs when it becomes unreadable or outdated. Catalogs stays in force.
 func (d *Directory) WatchCatalog(ctx context.Context, logger *slog.Logger) {
-	d.Catalogs.WatchFile(ctx, d.getPath(catalogFileName), logger)
+	var previousErr error
+	for wait.Sleep(ctx, watchInterval) {
+		err := errors.Join(d.loadCatalog(), d.CheckCurrent())
+		if err != nil && previousErr == nil {
+			logger.Error("keeping the newest known catalog", "error", err)
+		}
+		previousErr = err
+	}
 }
+
+func (d *Directory) loadCatalog() error {
+	path := d.getPath(catalogFileName)
+	signed, err := disk.ReadFile(disk.OS{}, path, catalog.MaxSize)
+	if err != nil {
+		return fmt.Errorf("load the catalog: %w", err)
+	}
+	stored, err := d.Catalogs.Decode(signed)
+	if err != nil {
+		return fmt.Errorf("load %s: %w", path, err)
+	}
+	d.stored.Store(stored)
+	d.Catalogs.Add(stored)
+	return nil
+}
+
+// ServerKey returns a key of any server role, for a directory from Open.
+func (d *Directory) ServerKey() *identity.Identity { return d.serverKey }
 
 // LoadIdentity returns the key of the origins, the coordinators or the feed.
 func (d *Directory) LoadIdentity(role identity.Role) (*identity.Identity, error) {
@@ -83,13 +124,32 @@ func (d *Directory) StateDirectory(role identity.Role) string {
 	return d.getPath("state", role.String())
 }
 
-// findOperatorKey takes the public key from any server key, because a machine
-// may have been given only the key of its own role.
-func (d *Directory) findOperatorKey() (ed25519.PublicKey, error) {
+// IndexedStateDirectory is StateDirectory for the origin or coordinator at index.
+func (d *Directory) IndexedStateDirectory(role identity.Role, index int) string {
+	return filepath.Join(d.StateDirectory(role), strconv.Itoa(index))
+}
+
+// ListStateDirectories returns each IndexedStateDirectory that can be listed.
+func (d *Directory) ListStateDirectories() []string {
+	var paths []string
+	for _, role := range listServerRoles() {
+		entries, _ := os.ReadDir(d.StateDirectory(role)) // It is absent unless such a server has run here.
+		for _, entry := range entries {
+			if entry.IsDir() {
+				paths = append(paths, filepath.Join(d.StateDirectory(role), entry.Name()))
+			}
+		}
+	}
+	return paths
+}
+
+// findServerKey tries every role, because a machine may have been given only the
+// key of its own.
+func (d *Directory) findServerKey() (*identity.Identity, error) {
 	for _, role := range listServerRoles() {
 		server, err := d.LoadIdentity(role)
 		if err == nil {
-			return server.OperatorKey(), nil
+			return server, nil
 		}
 		if !errors.Is(err, fs.ErrNotExist) {
 			return nil, err

@@ -136,7 +136,7 @@ func TestConcurrentCommandsNeverReuseAMemberNumber(t *testing.T) {
 
 func TestCrashBetweenRosterAndCatalogReusesNoNumber(t *testing.T) {
 	directory := initDirectory(t)
-	requireNoError(t, directory.writeRoster(Roster{1: "a@example.org"}, 1))
+	requireNoError(t, directory.writeRoster(Roster{1: "a@example.org"}))
 	if actual, err := directory.RegisterLabels([]string{"b@example.org", "a@example.org"}); !slices.Equal(actual, []identity.MemberID{2, 1}) {
 		t.Errorf("actual %v, %v, expected [2 1]", actual, err)
 	}

@@ -106,15 +106,19 @@ func (o InitOptions) formatConfig() ([]byte, error) {
 		}
 		o.Origins = []string{net.JoinHostPort(host, strconv.Itoa(port+1))}
 	}
-	var coordinators []string
-	for _, address := range o.Coordinators {
-		coordinators = append(coordinators, strconv.Quote(address))
-	}
-	text := fmt.Appendf(nil, configTemplate, o.Name, cmp.Or(o.Budget, DefaultBudget), cmp.Or(o.AssistLimit, "1copy"), strings.Join(coordinators, ", "))
+	text := fmt.Appendf(nil, configTemplate, o.Name, cmp.Or(o.Budget, DefaultBudget), cmp.Or(o.AssistLimit, "1copy"), formatAddresses(o.Coordinators))
 	for _, address := range o.Origins {
 		text = fmt.Appendf(text, originTemplate, address, 1/float64(len(o.Origins)))
 	}
 	return text, nil
+}
+
+func formatAddresses(addresses []string) string {
+	var quoted []string
+	for _, address := range addresses {
+		quoted = append(quoted, strconv.Quote(address))
+	}
+	return strings.Join(quoted, ", ")
 }
 
 func (d *Directory) writeKeys(authority *identity.Authority) error {

@@ -25,7 +25,7 @@ type InviteResult struct {
 // mail merge, with the columns pollen_member and pollen_invitation appended.
 func (d *Directory) InviteList(list *MemberList, output io.Writer) (InviteResult, error) {
 	var result InviteResult
-	previousCount := d.Catalog().MemberCount
+	previous := d.Catalog()
 	members, err := d.RegisterLabels(list.Labels())
 	if err != nil {
 		return result, err
@@ -40,7 +40,7 @@ func (d *Directory) InviteList(list *MemberList, output io.Writer) (InviteResult
 		case d.Catalog().IsRevoked(member):
 			result.RevokedCount++
 			continue
-		case int(member) > previousCount:
+		case !previous.HasMember(member):
 			result.NewCount++
 		default:
 			result.ExistingCount++

@@ -49,6 +49,7 @@ func (d *Directory) Publish(ctx context.Context, sourceDirectory string, options
 	}
 	var source *manifest.Source
 	err := d.updateCatalog(func(next *catalog.Catalog) (err error) {
+		options.Version = next.NextPackVersion()
 		options.MemberCount = cmp.Or(options.MemberCount, next.MemberCount)
 		options.Exclude, options.PreviousHeader = d.Config.Exclude, next.Manifest
 		options.Previous, _ = d.OpenSource(next.Manifest) // A lost record must not block a correction.

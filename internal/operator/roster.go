@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"runtime"
 	"slices"
@@ -59,12 +60,10 @@ func (d *Directory) LoadRoster() (Roster, error) {
 	return roster, nil
 }
 
-func (d *Directory) writeRoster(roster Roster, memberCount int) error {
+func (d *Directory) writeRoster(roster Roster) error {
 	var records [][]string
-	for member := 1; member <= memberCount; member++ {
-		if label, ok := roster[identity.MemberID(member)]; ok {
-			records = append(records, []string{strconv.Itoa(member), label})
-		}
+	for _, member := range slices.Sorted(maps.Keys(roster)) {
+		records = append(records, []string{strconv.Itoa(int(member)), roster[member]})
 	}
 	text := bytes.NewBufferString(rosterHeader)
 	if err := csv.NewWriter(text).WriteAll(records); err != nil {
@@ -94,8 +93,8 @@ func (d *Directory) updateMembers(change func(next *catalog.Catalog, roster Rost
 		if err != nil {
 			return err
 		}
-		for member := range roster {
-			next.MemberCount = max(next.MemberCount, int(member))
+		for roster[next.NextMember()] != "" {
+			next.AddMember()
 		}
 		return change(next, roster)
 	})
@@ -109,8 +108,7 @@ func (d *Directory) AddMembers(count int) ([]identity.MemberID, error) {
 			return fmt.Errorf("count is %d, expected 1 to %d", count, MaxMemberCount-next.MemberCount)
 		}
 		for range count {
-			next.MemberCount++
-			members = append(members, identity.MemberID(next.MemberCount))
+			members = append(members, next.AddMember())
 		}
 		return nil
 	})
@@ -127,8 +125,7 @@ func (d *Directory) RegisterLabels(labels []string) ([]identity.MemberID, error)
 		for index, label := range labels {
 			key := normalizeLabel(label)
 			if known[key] == 0 {
-				next.MemberCount++
-				known[key] = identity.MemberID(next.MemberCount)
+				known[key] = next.AddMember()
 				roster[known[key]] = label
 			}
 			members[index] = known[key]
@@ -136,7 +133,7 @@ func (d *Directory) RegisterLabels(labels []string) ([]identity.MemberID, error)
 		if next.MemberCount > MaxMemberCount {
 			return fmt.Errorf("%d members exceed the limit of %d", next.MemberCount, MaxMemberCount)
 		}
-		return d.writeRoster(roster, next.MemberCount)
+		return d.writeRoster(roster)
 	})
 	return members, err
 }
@@ -146,7 +143,7 @@ func (d *Directory) RegisterLabels(labels []string) ([]identity.MemberID, error)
 func (d *Directory) Revoke(reference string) (identity.MemberID, error) {
 	var member identity.MemberID
 	err := d.updateMembers(func(next *catalog.Catalog, roster Roster) (err error) {
-		if member, err = roster.resolveMember(reference, next.MemberCount); err != nil {
+		if member, err = roster.resolveMember(reference, next); err != nil {
 			return err
 		}
 		if index, found := slices.BinarySearch(next.Revoked, member); !found {
@@ -157,20 +154,29 @@ func (d *Directory) Revoke(reference string) (identity.MemberID, error) {
 	return member, err
 }
 
-func (r Roster) resolveMember(reference string, memberCount int) (identity.MemberID, error) {
+func (r Roster) resolveMember(reference string, current *catalog.Catalog) (identity.MemberID, error) {
 	key := normalizeLabel(reference)
 	labelled := r.indexByLabel()[key]
-	number, err := strconv.Atoi(strings.TrimPrefix(key, "#"))
-	isNumber := err == nil && number >= 1 && number <= memberCount
+	number, err := strconv.ParseUint(strings.TrimPrefix(key, "#"), 10, 32)
+	isNumber := err == nil && mayBeIssued(current, identity.MemberID(number))
 	switch {
-	case isNumber && labelled != 0 && int(labelled) != number && key[0] != '#':
+	case isNumber && labelled != 0 && uint64(labelled) != number && key[0] != '#':
 		return 0, fmt.Errorf("%q is both a member number and the label of member %d; write \"#%d\" or \"#%d\"", reference, labelled, number, labelled)
 	case isNumber:
 		return identity.MemberID(number), nil
 	case labelled != 0:
 		return labelled, nil
 	}
-	return 0, fmt.Errorf("no member matches %q; give an invited address or a number from 1 to %d", reference, memberCount)
+	return 0, fmt.Errorf("no member matches %q; give an invited address or the number of one of the %d members", reference, current.MemberCount)
+}
+
+// mayBeIssued also covers the numbers that a recovery skipped, since a lost
+// catalog may have issued them.
+func mayBeIssued(current *catalog.Catalog, member identity.MemberID) bool {
+	closedRanges := current.ListMemberRanges()[:len(current.LaterRanges)]
+	return current.HasMember(member) || slices.ContainsFunc(closedRanges, func(numbers catalog.MemberRange) bool {
+		return member >= numbers.First && member-numbers.First < MaxMemberCount
+	})
 }
 
 // IssueInvitations returns the encoded invitation of each member, signing on

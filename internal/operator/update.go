@@ -21,7 +21,7 @@ func (d *Directory) Apply() error {
 // catalog. A server calls it at startup, so that a lowered budget is never
 // silently ignored.
 func (d *Directory) CheckApplied() error {
-	if current := *d.Catalog(); !reflect.DeepEqual(d.applyConfig(current), current) {
+	if !d.matchesConfig(d.stored.Load()) {
 		return fmt.Errorf("%s differs from the signed catalog; run \"pollen apply\" on the machine that has the operator key", d.getPath(ConfigFileName))
 	}
 	return nil
@@ -44,9 +44,8 @@ func (d *Directory) LoadAuthority() (*identity.Authority, error) {
 	return authority, nil
 }
 
-// updateCatalog calls change under the lock with a shallow copy of the newest
-// catalog, then signs and stores the result.
-func (d *Directory) updateCatalog(change func(next *catalog.Catalog) error) (err error) {
+// runLocked calls action with the directory's lock held and its catalog reloaded.
+func (d *Directory) runLocked(action func(*identity.Authority) error) (err error) {
 	authority, err := d.LoadAuthority()
 	if err != nil {
 		return err
@@ -56,32 +55,55 @@ func (d *Directory) updateCatalog(change func(next *catalog.Catalog) error) (err
 		return err
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
-	if err := d.Catalogs.LoadFile(d.getPath(catalogFileName)); err != nil {
+	if err := d.loadCatalog(); err != nil {
 		return err
 	}
-	next := *d.Catalog()
-	if err := change(&next); err != nil {
-		return err
-	}
-	return d.writeCatalog(authority, next)
+	return action(authority)
 }
 
-// writeCatalog stores next under the next sequence number, unless nothing
-// changed: each new catalog is sent to every member.
+// updateCatalog calls change under the lock with a shallow copy of the newest
+// catalog, then signs and stores the result. It returns ErrOutdated or ErrCopied
+// without calling change.
+func (d *Directory) updateCatalog(change func(next *catalog.Catalog) error) error {
+	return d.runLocked(func(authority *identity.Authority) error {
+		if err := d.checkNewestLocked(); err != nil {
+			return err
+		}
+		next := *d.Catalog()
+		if err := change(&next); err != nil {
+			return err
+		}
+		return d.writeCatalog(authority, next)
+	})
+}
+
+// writeCatalog stores next under a new sequence number, unless nothing changed:
+// each new catalog is sent to every member.
 func (d *Directory) writeCatalog(authority *identity.Authority, next catalog.Catalog) error {
-	if next = d.applyConfig(next); reflect.DeepEqual(&next, d.Catalog()) {
-		return nil
+	next = d.applyConfig(next)
+	if reflect.DeepEqual(&next, d.Catalog()) {
+		return d.storeCatalog(&next) // An interrupted command may have written only the checkpoint.
 	}
-	next.Sequence++
+	next.Sequence = max(next.Sequence+1, d.MinSequence)
 	signed, err := catalog.Sign(authority, next)
 	if err != nil {
+		return err
+	}
+	return d.storeCatalog(signed)
+}
+
+func (d *Directory) storeCatalog(signed *catalog.Catalog) error {
+	if err := d.writeCheckpoint(signed); err != nil {
 		return err
 	}
 	if err := disk.WriteFile(d.getPath(catalogFileName), signed.Signed(), 0o644); err != nil {
 		return err
 	}
-	_, err = d.Catalogs.Accept(signed.Signed())
-	return err
+	return d.loadCatalog()
+}
+
+func (d *Directory) matchesConfig(signed *catalog.Catalog) bool {
+	return reflect.DeepEqual(d.applyConfig(*signed), *signed)
 }
 
 func (d *Directory) applyConfig(next catalog.Catalog) catalog.Catalog {

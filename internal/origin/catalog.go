@@ -3,11 +3,12 @@ package origin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
-	"strconv"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"pollen/internal/catalog"
 	"pollen/internal/identity"
@@ -20,11 +21,18 @@ const catalogRetryInterval = 2 * time.Second
 
 // followCatalog applies each new catalog until ctx is done.
 func (o *Origin) followCatalog(ctx context.Context) {
+	errorLog := rate.Sometimes{Interval: errorLogInterval}
 	for {
 		current, changed := o.config.Directory.Catalogs.Subscribe()
 		var retry <-chan time.Time
-		if err := o.applyCatalog(current); err != nil {
-			o.config.Logger.Error("cannot serve the new version yet", "version", current.PackVersion(), "error", err)
+		err := o.applyCatalog(current)
+		o.mutex.Lock()
+		o.catalogError = err
+		o.mutex.Unlock()
+		if err != nil {
+			errorLog.Do(func() {
+				o.config.Logger.Error("cannot serve the current version", "version", current.PackVersion(), "error", err)
+			})
 			retry = time.After(catalogRetryInterval)
 		}
 		select {
@@ -36,25 +44,61 @@ func (o *Origin) followCatalog(ctx context.Context) {
 	}
 }
 
-// applyCatalog is idempotent, and is not called concurrently.
+// CheckReady returns why the origin cannot serve all of the current pack from a
+// current operator directory, or nil.
+func (o *Origin) CheckReady() error {
+	if err := o.CheckCatalog(); err != nil {
+		return err
+	}
+	if text := o.Status().SourceError; text != "" {
+		return errors.New(text)
+	}
+	return nil
+}
+
+// CheckCatalog returns an error if the operator directory is outdated or the
+// current pack could not be opened.
+func (o *Origin) CheckCatalog() error {
+	if err := o.config.Directory.CheckCurrent(); err != nil {
+		return err
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.catalogError
+}
+
+// applyFirstCatalog lets an outdated origin start without the pack, so that it
+// can report that and serve the live stream.
+func (o *Origin) applyFirstCatalog(current *catalog.Catalog) error {
+	err := o.applyCatalog(current)
+	if o.config.Directory.CheckCurrent() != nil {
+		return nil
+	}
+	return err
+}
+
+// applyCatalog is idempotent, and is not called concurrently. It stops serving a
+// replaced pack even if the current one cannot be opened.
 func (o *Origin) applyCatalog(current *catalog.Catalog) error {
 	o.gate.SetRate(o.computeRate(current))
-	o.disconnectMembers(current.Revoked)
+	for _, held := range o.config.Directory.Catalogs.List() {
+		o.disconnectMembers(held.Revoked)
+	}
 	if current.Manifest == nil {
 		return nil
 	}
 	policy, previous := o.buildDealerConfig(current), o.distribution.Load()
-	if previous != nil && uint64(previous.content) == current.Manifest.ContentID() {
+	if previous != nil && uint64(previous.content) == current.ContentID() {
 		previous.setLimits(policy)
 		return nil
 	}
 	source, err := o.config.Directory.OpenSource(current.Manifest)
-	if err != nil {
-		return err
-	}
 	if previous != nil {
 		o.distribution.Store(nil)
 		previous.close()
+	}
+	if err != nil {
+		return err
 	}
 	next, err := startDistribution(o, source, policy)
 	if err != nil {
@@ -70,7 +114,7 @@ func (o *Origin) buildDealerConfig(current *catalog.Catalog) schedule.DealerConf
 	return schedule.DealerConfig{
 		PieceCount: header.PieceCount(), TablePieceCount: header.TablePieceCount(), PieceSize: header.PieceSize,
 		Seed: header.ContentID(), ShareStart: start, ShareEnd: end,
-		MemberCount: current.MemberCount - len(current.Revoked), Rate: o.computeRate(current),
+		MemberCount: max(current.MemberCount-len(current.Revoked), 0), Rate: o.computeRate(current),
 		Deadline: header.Deadline, AssistLimit: int64(float64(current.AssistLimit) * (end - start)),
 	}
 }
@@ -102,14 +146,13 @@ func (o *Origin) findShare(current *catalog.Catalog) (start, end float64) {
 	return start / total, end / total
 }
 
-func deriveStateDirectory(config Config) string {
-	return filepath.Join(config.Directory.StateDirectory(identity.RoleOrigin), strconv.Itoa(config.Index))
-}
-
 // registerConnection makes conn subject to revocation, and closes its member's
 // oldest connection if there are too many.
 func (o *Origin) registerConnection(conn *transport.Conn) error {
 	member := conn.Remote().Member
+	if conn.Remote().Role != identity.RoleMember {
+		return nil // All servers have the number 0, so one would close another's connection.
+	}
 	o.mutex.Lock()
 	all := append(o.connections[member], conn)
 	excessCount := max(len(all)-maxConnectionsPerMember, 0)

@@ -54,6 +54,7 @@ type distribution struct {
 	sessions     map[identity.MemberID]*session
 	sendingCount int   // transfers that have not finished writing
 	isSeeding    bool  // as last announced
+	isDamaged    bool  // as last announced
 	budgetRate   int64 // bytes per second
 	isClosed     bool
 	readErrors   map[int]error // by piece

@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pollen/internal/budget"
+	"pollen/internal/catalogsync"
 	"pollen/internal/disk"
 	"pollen/internal/identity"
 	"pollen/internal/operator"
@@ -75,8 +76,9 @@ type Origin struct {
 	distribution atomic.Pointer[distribution] // nil until a pack is published
 	counters     counters
 
-	mutex       sync.Mutex
-	connections map[identity.MemberID][]*transport.Conn // oldest first
+	mutex        sync.Mutex
+	connections  map[identity.MemberID][]*transport.Conn // oldest first
+	catalogError error                                   // why the current pack is not served
 }
 
 // New checks config, opens the current pack and starts listening. The caller
@@ -87,7 +89,7 @@ func New(config Config) (*Origin, error) {
 		return nil, fmt.Errorf("origin index %d is not one of the %d origins in %s", config.Index, len(current.Origins), operator.ConfigFileName)
 	}
 	config.ListenAddress = cmp.Or(config.ListenAddress, transport.DeriveListenAddress(current.Origins[config.Index].Address))
-	config.StateDirectory = cmp.Or(config.StateDirectory, deriveStateDirectory(config))
+	config.StateDirectory = cmp.Or(config.StateDirectory, config.Directory.IndexedStateDirectory(identity.RoleOrigin, config.Index))
 	config.MaxSessions = cmp.Or(config.MaxSessions, schedule.DefaultMaxSessions)
 	o := &Origin{config: config, connections: make(map[identity.MemberID][]*transport.Conn)}
 	rate := o.computeRate(current)
@@ -103,7 +105,7 @@ func New(config Config) (*Origin, error) {
 	if o.lock, err = disk.LockDirectory(config.StateDirectory); err != nil {
 		return nil, fmt.Errorf("lock the origin's state directory: %w", err)
 	}
-	if err = o.applyCatalog(current); err == nil {
+	if err = o.applyFirstCatalog(current); err == nil {
 		o.endpoint, err = transport.Listen(transport.Config{Identity: self, Address: config.ListenAddress, Meter: o.gate})
 	}
 	if err != nil {
@@ -169,6 +171,9 @@ func (o *Origin) serveConnection(ctx context.Context, conn *transport.Conn) erro
 	if err != nil {
 		return err
 	}
+	if offer, isExchange := first.(*wire.Document); isExchange {
+		return catalogsync.Answer(conn, o.config.Directory.Catalogs, offer, o.CheckReady)
+	}
 	demand, isPack := first.(*wire.PackDemand)
 	switch current := o.distribution.Load(); {
 	case !isPack:
@@ -176,7 +181,7 @@ func (o *Origin) serveConnection(ctx context.Context, conn *transport.Conn) erro
 	case conn.Remote().Role != identity.RoleMember:
 		return fmt.Errorf("%w: %T from role %v opens no session", wire.ErrMalformed, first, conn.Remote().Role)
 	case current == nil || demand.Content != current.content:
-		return conn.Send(&wire.PackRelease{RetryAfter: versionRetryInterval})
+		return conn.Send(&wire.PackRelease{RetryAfter: versionRetryInterval, LacksContent: true})
 	default:
 		return current.serveMember(conn, demand)
 	}

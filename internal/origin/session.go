@@ -154,13 +154,15 @@ func (d *distribution) applyHoldings(s *session, holdings *wire.Holdings) error 
 	return err
 }
 
-// announceStatus tells every member when the first copy begins or ends.
+// announceStatus tells every member when the first copy, or damage to the source, begins or ends.
 func (d *distribution) announceStatus() {
-	if d.isSeeding == d.dealer.IsSeeding() {
+	isSeeding, isDamaged := d.dealer.IsSeeding(), len(d.readErrors) > 0
+	if isSeeding != d.isSeeding {
+		d.logger.Info("first copy", "undealt_pieces", d.dealer.UndealtCount(), "members", len(d.sessions))
+	} else if isDamaged == d.isDamaged {
 		return
 	}
-	d.isSeeding = !d.isSeeding
-	d.logger.Info("first copy", "undealt_pieces", d.dealer.UndealtCount(), "members", len(d.sessions))
+	d.isSeeding, d.isDamaged = isSeeding, isDamaged
 	for _, s := range d.sessions {
 		d.sendStatus(s)
 	}
@@ -183,6 +185,7 @@ func (d *distribution) buildStatus(now time.Time) *wire.PackStatus {
 	updateSeconds := float64(len(d.sessions)) * acknowledgementBytes / (updateBudgetShare * float64(d.budgetRate))
 	return &wire.PackStatus{
 		IsSeeding:      d.isSeeding,
+		IsDamaged:      d.isDamaged,
 		UpdateInterval: time.Duration(updateSeconds * float64(time.Second)),
 		Rate:           d.budgetRate,
 		IsSwarmLarge:   d.dealer.IsSwarmLarge(),

@@ -26,10 +26,17 @@ const (
 const openRetryInterval = time.Second
 
 func (p *Peer) setCatalog(next *catalog.Catalog) {
+	previous, progress := p.readProgress((*pack.Download).Status)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.catalog != nil && next.PackVersion() != p.catalog.PackVersion() {
-		p.download = nil // The old version must not be reported complete again.
+	if previous != nil && next.ContentID() != previous.ContentID() {
+		// The old version must not be reported complete again. Its progress stands
+		// in until the store has counted what the correction keeps.
+		p.download, p.openStatus = nil, &pack.Status{
+			State:             wire.StateStarting,
+			HeldBytes:         min(progress.HeldBytes, next.Manifest.TotalSize-next.Manifest.DataOffset()),
+			FinishedFileCount: min(progress.FinishedFileCount, next.Manifest.FileCount),
+		}
 	}
 	p.catalog = next
 	p.disconnectRevoked()
@@ -70,7 +77,7 @@ func (p *Peer) followCatalog(ctx context.Context) error {
 func (p *Peer) setOpenError(err error, stall wire.StallCause) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.openStatus == nil {
+	if p.openStatus == nil || p.openStatus.Stall != stall {
 		p.statusChanged.Notify()
 	}
 	p.download, p.openStatus = nil, &pack.Status{State: wire.StatePaused, Stall: stall, StorageError: err}
@@ -147,7 +154,7 @@ func (p *Peer) runDownload(ctx context.Context, current *catalog.Catalog, downlo
 func (p *Peer) setDownload(source *catalog.Catalog, download *pack.Download) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if source.PackVersion() == p.catalog.PackVersion() {
+	if source.ContentID() == p.catalog.ContentID() {
 		p.download, p.openStatus = download, nil
 		download.SetPaused(p.paused)
 	}
@@ -163,10 +170,10 @@ func (p *Peer) runSupply(ctx context.Context, current *catalog.Catalog, download
 		}
 		stopSupply := startTask(ctx, func(ctx context.Context) { supply.Run(ctx, config) })
 		next, err := p.awaitCatalog(ctx, func(c *catalog.Catalog) bool {
-			return c.PackVersion() != current.PackVersion() || !slices.Equal(c.Origins, current.Origins)
+			return c.ContentID() != current.ContentID() || !slices.Equal(c.Origins, current.Origins)
 		})
 		stopSupply()
-		if next == nil || next.PackVersion() != current.PackVersion() {
+		if next == nil || next.ContentID() != current.ContentID() {
 			return err
 		}
 		current = next

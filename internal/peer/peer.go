@@ -81,7 +81,7 @@ type Peer struct {
 	mutex      sync.Mutex
 	catalog    *catalog.Catalog
 	download   *pack.Download // of catalog.Manifest, or nil
-	openStatus *pack.Status   // why download is nil, if opening it failed
+	openStatus *pack.Status   // reported while download is nil
 	paused     bool
 	conns      map[*partnerConn]struct{}
 }
@@ -166,6 +166,7 @@ func (p *Peer) createServices() (err error) {
 		StateDirectory: config.StateDirectory,
 		Report:         p.buildReport,
 		OnCatalog:      p.setCatalog,
+		OnConfirmation: p.statusChanged.Notify,
 		OnStream:       func(payload []byte) { p.viewer.SetAnnouncement(payload) },
 		OnRateEstimate: func(bytesPerSecond int64) { p.endpoint.Uplink().SetEstimate(float64(bytesPerSecond)) },
 		Logger:         config.Logger,

@@ -12,14 +12,20 @@ import (
 	"pollen/internal/wire"
 )
 
-// StateStopped is the Status.State of a peer whose process is not running.
-const StateStopped = "stopped"
+// The values of Status.State besides the names of wire.MemberState.
+const (
+	// StateStopped means that the peer's process is not running.
+	StateStopped = "stopped"
+	// StateUnconfirmed means that every file is in place and verified, but that no
+	// server has confirmed the version as current since the process started.
+	StateUnconfirmed = "unconfirmed"
+)
 
 // Status is a snapshot of a peer, for its member.
 type Status struct {
 	Time   time.Time         `json:"time"`
 	Member identity.MemberID `json:"member"`
-	// State is the name of a wire.MemberState, or StateStopped.
+	// State is the name of a wire.MemberState, StateStopped or StateUnconfirmed.
 	State string `json:"state"`
 	// Cause says why the peer is waiting. It is empty while it makes progress.
 	Cause string `json:"cause,omitempty"`
@@ -55,7 +61,7 @@ type Status struct {
 // Progress returns the share of the pack that is held, from 0 to 1.
 func (s Status) Progress() float64 { return float64(s.HeldBytes) / float64(max(s.TotalBytes, 1)) }
 
-// IsComplete reports whether every file is in place and verified.
+// IsComplete reports whether every file of the current version is in place and verified.
 func (s Status) IsComplete() bool { return s.State == wire.StateComplete.String() }
 
 // RemainingTime returns the estimated time to completion, or zero.
@@ -107,6 +113,9 @@ func (p *Peer) buildStatus(current *catalog.Catalog, progress pack.Status) Statu
 	}
 	if current == nil {
 		return status
+	}
+	if status.IsComplete() && !p.mesh.IsConfirmed(current) {
+		status.State, status.Cause = StateUnconfirmed, "no server has confirmed that this is the newest version"
 	}
 	status.Name = current.Name
 	if header := current.Manifest; header != nil {

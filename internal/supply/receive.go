@@ -62,7 +62,7 @@ func (s *session) receiveGrant(ctx context.Context) (*wire.PackGrant, error) {
 		case *wire.PackGrant:
 			return message, nil
 		case *wire.PackRelease:
-			return nil, &releaseError{message.RetryAfter}
+			return nil, &releaseError{*message}
 		case *wire.PackStatus, *wire.PackSurvey:
 			s.postEvent(ctx, message)
 		default:

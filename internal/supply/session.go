@@ -44,10 +44,10 @@ const (
 var errReplyTimeout = errors.New("the origin did not answer a demand")
 
 // releaseError reports that the origin ended the session with PackRelease.
-type releaseError struct{ retryAfter time.Duration }
+type releaseError struct{ wire.PackRelease }
 
 func (e *releaseError) Error() string {
-	return fmt.Sprintf("released by the origin for %v", e.retryAfter)
+	return fmt.Sprintf("released by the origin for %v", e.RetryAfter)
 }
 
 // session is one connection to an origin. The goroutine of sendDemands owns it;
@@ -149,7 +149,8 @@ func (s *session) applyEvent(event wire.Message) error {
 }
 
 func (s *session) applyStatus(status *wire.PackStatus) {
-	s.setFailing(false)
+	s.setFailing(status.IsDamaged)
+	s.refusalCount = 0
 	if s.isPrimary() {
 		s.isSwarmSmall.Store(!status.IsSwarmLarge)
 		s.wakeLinks()

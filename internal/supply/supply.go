@@ -71,10 +71,12 @@ type link struct {
 	grantedCount int
 	// timeoutCount is the number of consecutive sessions that timed out.
 	timeoutCount int
+	// refusalCount is the number of consecutive sessions in which the origin lacked the pack.
+	refusalCount int
 }
 
 // Run keeps the consumer supplied until ctx is done. Its needs go to the primary
-// origin, which is the most preferred one that is reachable.
+// origin, which is the most preferred one that is reachable and has the pack.
 func Run(ctx context.Context, config Config) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	c := &client{Config: config, header: *config.Catalog.Manifest}
@@ -128,9 +130,13 @@ func (l *link) maintainConnection(ctx context.Context) {
 		start := time.Now()
 		var release *releaseError
 		switch err := l.runSession(ctx); {
-		case errors.As(err, &release):
+		case errors.As(err, &release) && release.LacksContent:
+			l.setFailing(true)
+			wait.Sleep(ctx, max(release.RetryAfter, minRedialDelay)<<min(l.refusalCount, maxTimeoutDoublings))
+			l.refusalCount++
+		case release != nil:
 			l.isReleased = true
-			wait.Sleep(ctx, max(release.retryAfter, minRedialDelay))
+			wait.Sleep(ctx, max(release.RetryAfter, minRedialDelay))
 		case err != nil && ctx.Err() == nil:
 			l.Logger.Debug("origin session ended", "origin", l.origin.Address, "error", err)
 			l.setFailing(true)

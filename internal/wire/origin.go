@@ -41,7 +41,7 @@ func (*PackDemand) Type() Type { return typePackDemand }
 // HasNeed reports whether the member asks for a piece.
 func (m *PackDemand) HasNeed() bool { return m.IsEmpty || m.IsStarved || m.Shortfall > 0 }
 
-// PackStatus answers the first PackDemand, and is repeated when IsSeeding changes.
+// PackStatus answers the first PackDemand, and is repeated when IsSeeding or IsDamaged changes.
 type PackStatus struct {
 	// IsSeeding reports that the origin is dealing the first copy.
 	IsSeeding bool `cbor:"1,keyasint,omitempty"`
@@ -55,6 +55,9 @@ type PackStatus struct {
 	IsSwarmLarge bool `cbor:"4,keyasint,omitempty"`
 	// QueueTime is how long the budget takes for the members that wait for a piece.
 	QueueTime time.Duration `cbor:"5,keyasint,omitempty"`
+	// IsDamaged reports that the origin cannot read some pieces, so the member
+	// should ask the next origin too.
+	IsDamaged bool `cbor:"6,keyasint,omitempty"`
 }
 
 // Type implements Message.
@@ -90,6 +93,8 @@ func (*PackSurvey) Type() Type { return typePackSurvey }
 // need, and not before RetryAfter has passed.
 type PackRelease struct {
 	RetryAfter time.Duration `cbor:"1,keyasint,omitempty"`
+	// LacksContent reports that the origin does not have the demanded content.
+	LacksContent bool `cbor:"2,keyasint,omitempty"`
 }
 
 // Type implements Message.

@@ -84,7 +84,7 @@ function renderBars(id, entries) {
 }
 
 function renderSummary() {
-  showAlert(summary.alert);
+  showAlert([summary.alert, ...(summary.server_alerts ?? [])].filter(Boolean).join(". "));
   renderHeader();
   renderFigures();
   renderBars("statuses", Object.entries(STATUS_CLASSES).map(([name, className]) => [name, summary.status_counts[name] ?? 0, className]));

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"pollen/internal/catalogsync"
+	"pollen/internal/identity"
+	"pollen/internal/operator"
+)
+
+// openForSigning opens the operator directory at path with everything that the
+// servers know, so that it refuses to sign if it is outdated.
+func openForSigning(command *cobra.Command, path string) (*operator.Directory, error) {
+	directory, err := operator.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	directory.MinSequence = uint64(time.Now().UnixMilli())
+	replica := &catalogsync.Replica{Catalogs: directory.Catalogs, Logger: newLogger(command)}
+	return directory, replica.CatchUp(command.Context(), directory.ServerKey(), directory.ListStateDirectories())
+}
+
+// openForServing opens the operator directory at path, whose settings must be signed.
+func openForServing(path string) (*operator.Directory, error) {
+	directory, err := operator.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	return directory, directory.CheckApplied()
+}
+
+// newReplica catches up before a server listens. The caller runs the result.
+func newReplica(
+	ctx context.Context, directory *operator.Directory, stateDirectory string, localIndexes map[identity.Role]int, logger *slog.Logger,
+) (*catalogsync.Replica, error) {
+	replica := &catalogsync.Replica{Catalogs: directory.Catalogs, LocalIndexes: localIndexes, Logger: logger}
+	return replica, replica.CatchUp(ctx, directory.ServerKey(), append(directory.ListStateDirectories(), stateDirectory))
+}

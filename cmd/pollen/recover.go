@@ -1,0 +1,62 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"pollen/internal/identity"
+	"pollen/internal/operator"
+)
+
+func newRecoverCommand() *cobra.Command {
+	var isMoved bool
+	command := &cobra.Command{
+		Use:   "recover DIR",
+		Short: "Let a restored or copied operator directory sign again",
+		Long: `Recover takes the newest pack version, every member number and every revocation
+that the servers know, and skips the numbers that a lost catalog may have used.
+Start the servers first, so that members can tell them what the backup lacks.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			directory, err := openForSigning(command, arguments[0])
+			if err != nil {
+				return err
+			}
+			if isMoved {
+				err = directory.ConfirmMove()
+			} else {
+				err = directory.Recover(time.Now())
+			}
+			if err != nil {
+				return err
+			}
+			return printRecovery(command.OutOrStdout(), directory)
+		},
+	}
+	command.Flags().BoolVar(&isMoved, "moved", false, "skip no numbers, because no other copy has signed since this one was made")
+	return command
+}
+
+func printRecovery(output io.Writer, directory *operator.Directory) error {
+	current := directory.Catalog()
+	fmt.Fprintf(output, "%s can sign again. It has %s.\nThe next member number is %d and the next pack version %d.\n",
+		directory.Path, current.Describe(), current.NextMember(), current.NextPackVersion())
+	fmt.Fprintln(output, "If a revocation is missing from that count, repeat it now.")
+	if _, err := directory.OpenSource(current.Manifest); err != nil && current.Manifest != nil {
+		fmt.Fprintf(output, "Version %d was published after this copy was made; run \"pollen publish\" with its files.\n", current.PackVersion())
+	}
+	roster, err := directory.LoadRoster()
+	var unlabelled []identity.MemberID
+	for _, member := range current.Revoked {
+		if roster[member] == "" {
+			unlabelled = append(unlabelled, member)
+		}
+	}
+	if len(unlabelled) > 0 {
+		fmt.Fprintf(output, "The revoked members %v have no name here. Remove them from your member list, or \"pollen invite\" admits them anew.\n", unlabelled)
+	}
+	return err
+}

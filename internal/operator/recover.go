@@ -1,0 +1,127 @@
+package operator
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"pollen/internal/catalog"
+	"pollen/internal/identity"
+)
+
+// A recovered directory numbers its members from a random multiple of
+// rangeAlignment below maxRangeStart, so two recoveries of one backup differ too.
+const (
+	rangeAlignment    = 1000
+	maxRangeStart     = 2_000_000_000
+	rangeAttemptCount = 1000
+)
+
+var (
+	// ErrOutdated reports that another node holds a catalog that the directory lacks.
+	ErrOutdated = errors.New("the operator directory is outdated")
+	// ErrCopied reports a directory whose original may have signed more since the copy.
+	ErrCopied = errors.New("the operator directory is a copy or a restored backup")
+)
+
+// CheckCurrent returns an error that wraps ErrOutdated if Catalogs holds a catalog
+// that the directory's own neither equals nor supersedes. Its text has no path.
+func (d *Directory) CheckCurrent() error {
+	if d.checkCovered(d.stored.Load()) == nil {
+		return nil
+	}
+	_ = d.loadCatalog() // The file may be newer than at the last poll. WatchCatalog logs a failure.
+	return d.checkCovered(d.stored.Load())
+}
+
+func (d *Directory) checkCovered(own *catalog.Catalog) error {
+	for _, other := range d.Catalogs.List() {
+		if !own.IsSame(other) && !own.Supersedes(other) {
+			return fmt.Errorf(`%w: it has %s, but the swarm has %s; copy the newest directory and pack here or, if none is newer, run "pollen recover"`,
+				ErrOutdated, own.Describe(), other.Describe())
+		}
+	}
+	return nil
+}
+
+// checkNewestLocked returns an error unless the directory may sign. It makes the
+// checkpoint current, so a command that was interrupted after writing it is not lost.
+func (d *Directory) checkNewestLocked() error {
+	lastSigned, isCopy, err := d.readCheckpoint()
+	if errors.Is(err, fs.ErrNotExist) {
+		lastSigned, err = d.stored.Load(), nil
+	}
+	if err != nil {
+		return err
+	}
+	d.Catalogs.Add(lastSigned)
+	if err := d.checkCovered(lastSigned); err != nil || !isCopy {
+		return err
+	}
+	return fmt.Errorf("%w, so signing could reuse a number or undo a revocation; run \"pollen recover %s\", with --moved if no other copy has signed since",
+		ErrCopied, d.Path)
+}
+
+// ConfirmMove lets a copy sign in place of its original, on the operator's word
+// that it is the newest. It fails if Catalogs disproves that.
+func (d *Directory) ConfirmMove() error {
+	return d.runLocked(func(*identity.Authority) error {
+		if err := d.checkNewestLocked(); !errors.Is(err, ErrCopied) {
+			return err
+		}
+		return d.storeCatalog(d.Catalog())
+	})
+}
+
+// Recover lets a directory that is or may be outdated sign again. It signs the
+// union of everything in Catalogs, and skips the member and version numbers that
+// an unknown catalog may have used.
+func (d *Directory) Recover(now time.Time) error {
+	return d.runLocked(func(authority *identity.Authority) error {
+		if lastSigned, _, err := d.readCheckpoint(); err == nil {
+			d.Catalogs.Add(lastSigned)
+		}
+		known := d.Catalogs.List()
+		newest := slices.MaxFunc(known, func(left, right *catalog.Catalog) int { return cmp.Compare(left.Sequence, right.Sequence) })
+		if !newest.IsSame(d.stored.Load()) && !d.matchesConfig(newest) {
+			return fmt.Errorf("signing would undo newer settings; first put them in %s:\n%s", d.getPath(ConfigFileName), formatSettings(newest))
+		}
+		merged := catalog.Merge(known)
+		first, err := drawRangeStart(merged.ListMemberRanges())
+		if err != nil {
+			return err
+		}
+		merged.LaterRanges = append(merged.LaterRanges, catalog.MemberRange{First: first})
+		merged.MinPackVersion = max(merged.MinPackVersion, uint64(now.UnixMilli()))
+		return d.writeCatalog(authority, merged)
+	})
+}
+
+// drawRangeStart returns a number from which MaxMemberCount members overlap
+// nothing that one of the known ranges can have grown to.
+func drawRangeStart(known []catalog.MemberRange) (identity.MemberID, error) {
+	for range rangeAttemptCount {
+		first := 1 + rangeAlignment*rand.N[identity.MemberID](maxRangeStart/rangeAlignment)
+		isNear := func(other catalog.MemberRange) bool {
+			return max(first, other.First)-min(first, other.First) < MaxMemberCount
+		}
+		if !slices.ContainsFunc(known, isNear) {
+			return first, nil
+		}
+	}
+	return 0, fmt.Errorf("no member numbers are left beside the %d ranges in use", len(known))
+}
+
+// formatSettings returns the settings of signed in the syntax of pollen.toml.
+func formatSettings(signed *catalog.Catalog) string {
+	text := fmt.Sprintf("name = %q\nbudget = \"%dB/s\"\nassist_limit = \"%dB\"\ncoordinators = [%s]\n",
+		signed.Name, signed.Budget, signed.AssistLimit, formatAddresses(signed.Coordinators))
+	for _, origin := range signed.Origins {
+		text += fmt.Sprintf(originTemplate, origin.Address, origin.Share)
+	}
+	return text
+}

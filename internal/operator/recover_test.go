@@ -1,0 +1,182 @@
+package operator
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pollen/internal/manifest"
+)
+
+func copyDirectory(t *testing.T, original *Directory) *Directory {
+	t.Helper()
+	path := t.TempDir()
+	requireNoError(t, os.CopyFS(path, os.DirFS(original.Path)))
+	copied, err := Open(path)
+	requireNoError(t, err)
+	return copied
+}
+
+// overwriteFile copies one file and keeps the target's inode, as cp does.
+func overwriteFile(t *testing.T, source, target *Directory, elements ...string) {
+	t.Helper()
+	data, err := os.ReadFile(source.getPath(elements...))
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(target.getPath(elements...), data, 0o600))
+}
+
+// forkDirectory returns a directory at version 2 with 3 members, of which the
+// first is revoked, and its backup at version 1 with 2 members.
+func forkDirectory(t *testing.T) (original, backup *Directory) {
+	t.Helper()
+	original = initDirectory(t)
+	_, err := original.AddMembers(2)
+	requireNoError(t, err)
+	publishText(t, original, "a")
+	backup = copyDirectory(t, original)
+	publishText(t, original, "b")
+	_, err = original.AddMembers(1)
+	requireNoError(t, err)
+	_, err = original.Revoke("1")
+	requireNoError(t, err)
+	return original, backup
+}
+
+func assertRefusesToSign(t *testing.T, directory *Directory, expected error) {
+	t.Helper()
+	failures := map[string]error{"apply": directory.Apply()}
+	_, failures["invite by count"] = directory.AddMembers(1)
+	_, failures["invite by label"] = directory.RegisterLabels([]string{"a@example.org"})
+	_, failures["revoke"] = directory.Revoke("2")
+	_, failures["publish"] = directory.Publish(t.Context(), filepath.Dir(writeTemporaryFile(t, "film", "c")), manifest.BuildOptions{})
+	for command, err := range failures {
+		if !errors.Is(err, expected) || !strings.Contains(err.Error(), "pollen recover") {
+			t.Errorf("%s: actual %v, expected %v with the remedy", command, err, expected)
+		}
+	}
+}
+
+func TestRestoredDirectoryRefusesToSign(t *testing.T) {
+	original, backup := forkDirectory(t)
+	assertRefusesToSign(t, backup, ErrCopied)
+
+	backup.Catalogs.Add(original.Catalog())
+	assertRefusesToSign(t, backup, ErrOutdated)
+	assertErrorContains(t, backup.ConfirmMove(), ErrOutdated.Error())
+
+	overwriteFile(t, backup, original, catalogFileName)
+	overwriteFile(t, backup, original, PrivateDirectoryName, checkpointFileName)
+	overwritten, err := Open(original.Path)
+	requireNoError(t, err)
+	assertRefusesToSign(t, overwritten, ErrCopied)
+}
+
+func TestOriginalRefusesToSignAfterItsCopyHas(t *testing.T) {
+	original := initDirectory(t)
+	moved := copyDirectory(t, original)
+	requireNoError(t, moved.ConfirmMove())
+	if members, err := moved.AddMembers(1); err != nil || members[0] != 1 {
+		t.Errorf("actual %v, %v, expected member 1", members, err)
+	}
+	overwriteFile(t, moved, original, catalogFileName)
+	assertRefusesToSign(t, original, ErrOutdated)
+}
+
+func TestRenamedDirectorySigns(t *testing.T) {
+	directory, path := initDirectory(t), filepath.Join(t.TempDir(), "renamed")
+	requireNoError(t, os.Chmod(directory.getPath(PrivateDirectoryName, checkpointFileName), 0o640))
+	requireNoError(t, os.Rename(directory.Path, path))
+	renamed, err := Open(path)
+	requireNoError(t, err)
+	requireNoError(t, renamed.Apply())
+}
+
+// A crash between the checkpoint and the catalog leaves the same state.
+func TestOlderCatalogFileCatchesUpWithTheCheckpoint(t *testing.T) {
+	original, backup := forkDirectory(t)
+	overwriteFile(t, backup, original, catalogFileName)
+	reopened, err := Open(original.Path)
+	requireNoError(t, err)
+	requireNoError(t, reopened.Apply())
+	if actual := reopened.stored.Load(); !actual.IsSame(original.Catalog()) {
+		t.Errorf("actual %s, expected %s", actual.Describe(), original.Catalog().Describe())
+	}
+}
+
+func TestRecoveryWithoutAnyServerReusesNoNumber(t *testing.T) {
+	original, backup := forkDirectory(t)
+	forks := []*Directory{original}
+	for attempt := range 2 {
+		restored := copyDirectory(t, backup)
+		requireNoError(t, restored.Recover(time.Unix(1_800_000_000+int64(attempt), 0)))
+		members, err := restored.RegisterLabels([]string{"new@example.org"})
+		requireNoError(t, err)
+		version := publishText(t, restored, "c").Header().Version
+		for _, fork := range forks {
+			if other := fork.Catalog(); other.HasMember(members[0]) || version <= other.PackVersion() {
+				t.Errorf("member %d or version %d is not new to %s", members[0], version, other.Describe())
+			}
+		}
+		for _, reference := range []string{"3", strconv.Itoa(int(members[0])), "new@example.org"} {
+			_, err = restored.Revoke(reference)
+			requireNoError(t, err)
+		}
+		forks = append(forks, restored)
+	}
+
+	last := forks[2]
+	for _, fork := range forks[:2] {
+		last.Catalogs.Add(fork.Catalog())
+	}
+	assertRefusesToSign(t, last, ErrOutdated)
+	requireNoError(t, last.Recover(time.Unix(1_800_000_002, 0)))
+	requireNoError(t, last.CheckCurrent())
+	if actual := last.Catalog(); actual.MemberCount != 5 || len(actual.Revoked) != 4 {
+		t.Errorf("actual %s, expected 5 members and 4 revoked", actual.Describe())
+	}
+}
+
+func TestRecoveryKeepsNewerSettings(t *testing.T) {
+	original, backup := forkDirectory(t)
+	original = editConfig(t, original, DefaultBudget, "1GB/h")
+	requireNoError(t, original.Apply())
+	backup.Catalogs.Add(original.Catalog())
+	err := backup.Recover(time.Now())
+	assertErrorContains(t, err, "newer settings")
+
+	_, settings, _ := strings.Cut(err.Error(), "\n")
+	requireNoError(t, os.WriteFile(backup.getPath(ConfigFileName), []byte(settings), 0o644))
+	backup, err = Open(backup.Path)
+	requireNoError(t, err)
+	backup.Catalogs.Add(original.Catalog())
+	requireNoError(t, backup.Recover(time.Now()))
+	if actual, expected := backup.Catalog().Budget, original.Catalog().Budget; actual != expected {
+		t.Errorf("budget: actual %d, expected %d", actual, expected)
+	}
+}
+
+func TestWatchCatalogIgnoresDamagedFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		original, server := forkDirectory(t)
+		go server.WatchCatalog(t.Context(), slog.New(slog.DiscardHandler))
+		older, newer := server.Catalog(), original.Catalog()
+		for _, step := range []struct {
+			content  []byte
+			expected uint64
+		}{{newer.Signed()[:100], older.Sequence}, {newer.Signed(), newer.Sequence}, {older.Signed(), newer.Sequence}} {
+			requireNoError(t, os.WriteFile(server.getPath(catalogFileName), step.content, 0o644))
+			time.Sleep(watchInterval)
+			synctest.Wait()
+			if actual := server.Catalog().Sequence; actual != step.expected {
+				t.Errorf("sequence: actual %d, expected %d", actual, step.expected)
+			}
+		}
+		assertErrorContains(t, server.CheckCurrent(), ErrOutdated.Error())
+	})
+}
