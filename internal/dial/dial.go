@@ -33,6 +33,15 @@ type attempt func(context.Context) (*net.TCPConn, error)
 
 // DialTCP connects to address, a HOST:PORT.
 func (d Dialer) DialTCP(ctx context.Context, address string) (*net.TCPConn, error) {
+	if d.OpenSocket == nil {
+		d.OpenSocket = openDefaultSocket
+	}
+	// Each family has its own lookup, because a resolver may drop one type of query.
+	return raceAttempts(ctx, cmp.Or(d.IPv6Delay, AttemptDelay), d.newFamilyAttempt("ip4", address), d.newFamilyAttempt("ip6", address))
+}
+
+// ResolveAddress returns at least one socket address for a HOST:PORT. network is "ip4" or "ip6".
+func (d Dialer) ResolveAddress(ctx context.Context, network, address string) (resolved []netip.AddrPort, err error) {
 	host, service, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, err
@@ -41,15 +50,17 @@ func (d Dialer) DialTCP(ctx context.Context, address string) (*net.TCPConn, erro
 	if err != nil {
 		return nil, err
 	}
-	if d.OpenSocket == nil {
-		d.OpenSocket = openDefaultSocket
-	}
 	if d.LookupIP == nil {
 		d.LookupIP = net.DefaultResolver.LookupNetIP
 	}
-	// Each family has its own lookup, because a resolver may drop one type of query.
-	return raceAttempts(ctx, cmp.Or(d.IPv6Delay, AttemptDelay),
-		d.newFamilyAttempt("ip4", host, uint16(port)), d.newFamilyAttempt("ip6", host, uint16(port)))
+	ips, err := d.LookupIP(ctx, network, host)
+	if len(ips) == 0 {
+		return nil, cmp.Or[error](err, &net.AddrError{Err: "no address", Addr: host})
+	}
+	for _, ip := range ips {
+		resolved = append(resolved, netip.AddrPortFrom(ip.Unmap(), uint16(port)))
+	}
+	return resolved, nil
 }
 
 // DialContext is DialTCP with the signature that http.Transport needs.
@@ -65,17 +76,15 @@ func openDefaultSocket(ctx context.Context, address netip.AddrPort) (*net.TCPCon
 	return new(net.Dialer).DialTCP(ctx, "tcp", netip.AddrPort{}, address)
 }
 
-func (d Dialer) newFamilyAttempt(network, host string, port uint16) attempt {
+func (d Dialer) newFamilyAttempt(network, address string) attempt {
 	return func(ctx context.Context) (*net.TCPConn, error) {
-		addresses, err := d.LookupIP(ctx, network, host)
-		if len(addresses) == 0 {
-			return nil, cmp.Or[error](err, &net.AddrError{Err: "no address", Addr: host})
+		targets, err := d.ResolveAddress(ctx, network, address)
+		if err != nil {
+			return nil, err
 		}
 		var attempts []attempt
-		for _, address := range addresses {
-			attempts = append(attempts, func(ctx context.Context) (*net.TCPConn, error) {
-				return d.OpenSocket(ctx, netip.AddrPortFrom(address.Unmap(), port))
-			})
+		for _, target := range targets {
+			attempts = append(attempts, func(ctx context.Context) (*net.TCPConn, error) { return d.OpenSocket(ctx, target) })
 		}
 		return raceAttempts(ctx, AttemptDelay, attempts...)
 	}

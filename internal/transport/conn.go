@@ -69,6 +69,9 @@ func (e *Endpoint) newConn(stream stream, state tls.ConnectionState, address net
 		if e.isMember() {
 			conn.flow = e.pacer.NewFlow(conn.remote.Role == identity.RoleMember)
 		}
+		if conn.remote.Role == identity.RoleMember {
+			conn.decoder.ReserveMemory = conn.reserveFrameMemory
+		}
 		err = e.addConn(conn)
 	}
 	if err != nil {
@@ -137,6 +140,12 @@ func (c *Conn) closeWithCause(cause error) {
 		c.stream.interrupt()
 		go c.drainAndRelease()
 	}
+}
+
+// abortWithCause closes the connection without delivering its unsent data.
+func (c *Conn) abortWithCause(cause error) {
+	c.closeWithCause(cause)
+	c.stream.release()
 }
 
 // drainAndRelease keeps the stream open until the remote node closes. Closing a TCP

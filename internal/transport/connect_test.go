@@ -140,8 +140,8 @@ func TestMembersBehindOneRouterUseLocalAddresses(t *testing.T) {
 
 func TestLimitsRefuseTheThirdConnection(t *testing.T) {
 	for name, limits := range map[string]Limits{
-		"open connections":       {Connections: 2, Handshakes: 10, ConnectionsPerSecond: 100},
-		"connections per second": {Connections: 10, Handshakes: 2, ConnectionsPerSecond: 0.001},
+		"open connections":       {Connections: 2, Handshakes: 10, DialsPerSecond: 100},
+		"connections per second": {Connections: 10, Handshakes: 2, DialsPerSecond: 0.001},
 	} {
 		t.Run(name, func(t *testing.T) {
 			authority := identitytest.NewAuthority(t)

@@ -4,6 +4,14 @@ import (
 	"encoding/binary"
 	"net"
 	"net/netip"
+
+	"golang.org/x/time/rate"
+)
+
+// These bound a server's answers to unauthenticated datagrams.
+const (
+	observationsPerSecond       = 5000
+	sourceObservationsPerSecond = 1000
 )
 
 // datagramKind is the first byte of a datagram. Its two high bits are zero,
@@ -54,6 +62,8 @@ func decodeDatagram(data []byte) (datagram, bool) {
 
 // answerObservations runs on a server until the endpoint closes.
 func (e *Endpoint) answerObservations() {
+	total := rate.NewLimiter(observationsPerSecond, observationsPerSecond)
+	sources := newKeyedLimiter[netip.Prefix](sourceObservationsPerSecond, sourceObservationsPerSecond)
 	buffer := make([]byte, datagramBytes+1)
 	for e.ctx.Err() == nil {
 		length, source, err := e.udp.ReadFromUDPAddrPort(buffer)
@@ -61,7 +71,7 @@ func (e *Endpoint) answerObservations() {
 			continue // Windows reports an oversized datagram as an error.
 		}
 		request, ok := decodeDatagram(buffer[:length])
-		if ok && request.kind == kindObserve && e.observations.Allow() && e.chargeDatagram(datagramBytes) {
+		if ok && request.kind == kindObserve && sources.allowEvent(getSource(source.Addr())) && total.Allow() && e.chargeDatagram(datagramBytes) {
 			answer := datagram{datagramID{kindObserved, request.key}, source}
 			_, _ = e.udp.WriteToUDPAddrPort(answer.encode(), source) // The member repeats its request.
 		}

@@ -2,9 +2,7 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/binary"
-	"errors"
 	"math/rand/v2"
 	"net/netip"
 	"time"
@@ -48,13 +46,6 @@ func (e *Endpoint) requestDialBack(ctx context.Context, coordinator *Conn, port 
 	case <-ctx.Done():
 	}
 	return false
-}
-
-// detectDialBack examines the error of an inbound handshake.
-func (e *Endpoint) detectDialBack(handshakeErr error) {
-	if header, ok := errors.AsType[tls.RecordHeaderError](handshakeErr); ok {
-		e.dialBacks.deliverValue(header.RecordHeader, struct{}{})
-	}
 }
 
 // dialBack runs on a coordinator. It connects only to the address that the

@@ -3,9 +3,10 @@
 // neither is.
 //
 // A Conn exists only after the remote node has proved that it belongs to the
-// same operator. Open connections, concurrent handshakes and new connections
-// per second are bounded. An idle connection holds no goroutine and no send
-// buffer. Nothing in this package survives a restart.
+// same operator. Sockets, handshakes, connections and unfinished frames are
+// bounded in total, for each source address before authentication, and for each
+// member after it. An idle connection holds no goroutine and no send buffer.
+// Nothing in this package survives a restart.
 package transport
 
 import (
@@ -13,10 +14,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"maps"
 	"net"
 	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,15 +65,19 @@ type Endpoint struct {
 	listener       *net.TCPListener
 	udp            *net.UDPConn
 	pacer          *uplink.Pacer // nil on a server
-	inbound        *admission
-	outbound       *admission
 	accepted       chan *Conn
 	sentBytes      atomic.Int64
-	observations   *rate.Limiter
 	serverVersions serverVersions
+
+	inbound           *inboundLimits
+	dialRate          *rate.Limiter
+	dialSlots         semaphore
+	memberConnections *keyedLimiter[identity.MemberID]
+	largeFrames       *fairPool[identity.MemberID]
 
 	// A member's NAT traversal.
 	quic              *quic.Transport
+	quicPermits       quicPermits
 	startQUIC         func() error
 	location          atomic.Pointer[location]
 	mappedPort        atomic.Uint32
@@ -91,6 +94,7 @@ type Endpoint struct {
 
 	mutex          sync.Mutex
 	conns          map[*Conn]struct{}
+	connsByMember  map[identity.MemberID][]*Conn // oldest first
 	networkChanged chan struct{}
 }
 
@@ -100,22 +104,25 @@ func Listen(config Config) (*Endpoint, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen on %q: %w", config.Address, err)
 	}
-	if config.Limits == (Limits{}) {
-		config.Limits = getDefaultLimits(config.Identity.Role())
-	}
+	descriptorLimit := getDescriptorLimit()
+	config.Limits = config.Limits.applyDefaults(config.Identity.Role(), descriptorLimit)
 	e := &Endpoint{
 		config:         config,
 		tlsConfig:      config.Identity.TLSConfig(),
 		address:        convertAddress(listener.Addr()),
 		listener:       listener,
 		udp:            udp,
-		inbound:        newAdmission(config.Limits),
-		outbound:       newAdmission(config.Limits),
-		observations:   rate.NewLimiter(observationsPerSecond, observationsPerSecond),
 		accepted:       make(chan *Conn),
 		serverVersions: serverVersions{byServer: make(map[serverKey]int)},
 		conns:          make(map[*Conn]struct{}),
+		connsByMember:  make(map[identity.MemberID][]*Conn),
 		networkChanged: make(chan struct{}),
+
+		inbound:           newInboundLimits(config.Limits, descriptorLimit),
+		dialRate:          rate.NewLimiter(rate.Limit(config.Limits.DialsPerSecond), config.Limits.Handshakes),
+		dialSlots:         make(semaphore, config.Limits.Handshakes),
+		memberConnections: newKeyedLimiter[identity.MemberID](memberConnectionsPerSecond, memberConnectionBurst),
+		largeFrames:       newFairPool[identity.MemberID](largeFrameBytes),
 	}
 	e.tlsConfig.NextProtos = []string{wire.Protocol, versionProtocol}
 	e.tlsConfig.GetConfigForClient = selectUpgradeNotice
@@ -193,34 +200,6 @@ func (e *Endpoint) enqueueAccepted(conn *Conn) {
 	case e.accepted <- conn:
 	case <-conn.done:
 	}
-}
-
-// addConn registers conn. Close waits for the matching call of removeConn.
-func (e *Endpoint) addConn(conn *Conn) error {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.ctx.Err() != nil {
-		return net.ErrClosed
-	}
-	if len(e.conns) >= e.config.Limits.Connections {
-		return fmt.Errorf("%w of %d", ErrConnectionLimit, e.config.Limits.Connections)
-	}
-	e.conns[conn] = struct{}{}
-	e.tasks.Add(1)
-	return nil
-}
-
-func (e *Endpoint) removeConn(conn *Conn) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	delete(e.conns, conn)
-	e.tasks.Done()
-}
-
-func (e *Endpoint) listConns() []*Conn {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return slices.Collect(maps.Keys(e.conns))
 }
 
 // convertAddress accepts a *net.TCPAddr or a *net.UDPAddr.

@@ -1,93 +1,68 @@
 package transport
 
 import (
-	"context"
+	"cmp"
 	"errors"
-	"runtime"
-	"time"
-
-	"golang.org/x/time/rate"
+	"net/netip"
 
 	"pollen/internal/identity"
-	"pollen/internal/wait"
 )
 
 const (
-	// acceptRetryInterval follows a failed accept, such as one without a free descriptor.
-	acceptRetryInterval = 100 * time.Millisecond
-	// observationsPerSecond bounds a server's answers to unauthenticated datagrams.
-	observationsPerSecond = 5000
+	// maxConnectionsPerMember allows one for the pack, one for the live stream and
+	// their replacements.
+	maxConnectionsPerMember = 4
+	// The connections with one member may open at twice the rate at which a member dials.
+	memberConnectionsPerSecond = 20
+	memberConnectionBurst      = 128
+	// largeFrameBytes bounds the unfinished frames of all members together, apart from
+	// those that fit a connection's own buffer.
+	largeFrameBytes = 32 << 20
+	// ipv6SourceBits covers the addresses that a provider may give one customer.
+	ipv6SourceBits = 48
+	// Of the process's descriptors, each pool of pending sockets takes at most one in
+	// descriptorShareDivisor. As many, up to maxReservedDescriptors, are left to files.
+	descriptorShareDivisor = 8
+	maxReservedDescriptors = 512
 )
 
-// ErrConnectionLimit reports that Limits.Connections connections are open.
+// ErrConnectionLimit reports that a connection was refused or closed because too many are open.
 var ErrConnectionLimit = errors.New("reached the connection limit")
 
-// Limits bounds the resources of an Endpoint. Every field must be positive.
+// Limits bounds the resources of an Endpoint. A zero field takes the default of the role.
 type Limits struct {
 	// Connections is the number of open connections. Further ones are refused.
 	Connections int
-	// Handshakes is the number of concurrent handshakes in each direction, and
-	// the burst that ConnectionsPerSecond allows. Further ones wait.
+	// Handshakes is the number of concurrent dials and the burst of DialsPerSecond. It is
+	// also the number of inbound handshakes that wait for the CPU or the budget.
 	Handshakes int
-	// ConnectionsPerSecond is the rate of new connections in each direction.
-	ConnectionsPerSecond float64
+	// DialsPerSecond is the rate of new outbound connections.
+	DialsPerSecond float64
+	// PendingSockets is the number of inbound sockets that wait for the first flight of
+	// their handshake, and again for the second. It is also the burst of SourceHandshakesPerSecond.
+	PendingSockets int
+	// SourceHandshakesPerSecond is the rate of inbound handshakes from one source.
+	SourceHandshakesPerSecond float64
 }
 
-func getDefaultLimits(role identity.Role) Limits {
+func (l Limits) applyDefaults(role identity.Role, descriptorLimit int) Limits {
+	defaults := Limits{Connections: 250_000, Handshakes: 256, DialsPerSecond: 20_000, PendingSockets: 2048, SourceHandshakesPerSecond: 1000}
 	if role == identity.RoleMember {
 		// A home router keeps a closed connection for up to 120 s, so 10 per
 		// second stay well inside a small NAT table of 4,096 entries.
-		return Limits{Connections: 160, Handshakes: 64, ConnectionsPerSecond: 10}
+		defaults = Limits{Connections: 160, Handshakes: 64, DialsPerSecond: 10, PendingSockets: 256, SourceHandshakesPerSecond: 200}
 	}
-	return Limits{Connections: 250_000, Handshakes: 2048, ConnectionsPerSecond: 20_000}
-}
-
-// admission limits the new connections of one direction.
-type admission struct {
-	limiter    *rate.Limiter
-	handshakes chan struct{}
-}
-
-func newAdmission(limits Limits) *admission {
-	return &admission{
-		limiter:    rate.NewLimiter(rate.Limit(limits.ConnectionsPerSecond), limits.Handshakes),
-		handshakes: make(chan struct{}, limits.Handshakes),
+	return Limits{
+		Connections:               cmp.Or(l.Connections, defaults.Connections),
+		Handshakes:                cmp.Or(l.Handshakes, defaults.Handshakes),
+		DialsPerSecond:            cmp.Or(l.DialsPerSecond, defaults.DialsPerSecond),
+		PendingSockets:            cmp.Or(l.PendingSockets, min(defaults.PendingSockets, descriptorLimit/descriptorShareDivisor)),
+		SourceHandshakesPerSecond: cmp.Or(l.SourceHandshakesPerSecond, defaults.SourceHandshakesPerSecond),
 	}
 }
 
-// acquire blocks until a handshake may start. On success the caller must call release.
-func (a *admission) acquire(ctx context.Context) error {
-	if err := a.limiter.Wait(ctx); err != nil {
-		return err
-	}
-	select {
-	case a.handshakes <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func (a *admission) release() { <-a.handshakes }
-
-// acceptConnections runs until the endpoint closes. Connections beyond the
-// limits wait in the listener's backlog.
-func acceptConnections[Socket any](e *Endpoint, accept func() (Socket, error), authenticate func(Socket) (*Conn, error)) {
-	for e.inbound.acquire(e.ctx) == nil {
-		// Established sessions run before the next handshake starts, so an overload
-		// waits in the backlog and not in the run queue.
-		runtime.Gosched()
-		socket, err := accept()
-		if err != nil {
-			e.inbound.release()
-			wait.Sleep(e.ctx, acceptRetryInterval)
-			continue
-		}
-		e.tasks.Go(func() {
-			defer e.inbound.release()
-			if conn, err := authenticate(socket); err == nil {
-				e.dispatchInbound(conn)
-			}
-		})
-	}
+// getSource returns the addresses that count as one party with address.
+func getSource(address netip.Addr) netip.Prefix {
+	address = address.Unmap()
+	return netip.PrefixFrom(address, min(address.BitLen(), ipv6SourceBits)).Masked()
 }

@@ -79,8 +79,7 @@ func (e *Endpoint) abortConnections(kept *Conn) {
 			// Retransmissions would block the address pair for minutes. It fails only on a closed socket.
 			_ = tcp.socket.SetLinger(0)
 		}
-		conn.closeWithCause(ErrNetworkChanged)
-		conn.stream.release()
+		conn.abortWithCause(ErrNetworkChanged)
 	}
 	e.pacer.Reset()
 }

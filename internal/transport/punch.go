@@ -57,6 +57,7 @@ func (e *Endpoint) punchAndAccept(ctx context.Context, member identity.MemberID,
 		return err
 	}
 	targets := listPunchTargets(e.Route(), remote)
+	defer e.quicPermits.permitTargets(targets)()
 	_, err := repeatUntilDelivery(ctx, arrived, func(int) error {
 		e.sendDatagram(makeReadyID(e.config.Identity.Member(), member), targets...)
 		return nil

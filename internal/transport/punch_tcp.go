@@ -92,5 +92,7 @@ func (e *Endpoint) answerTCPPunch(ctx context.Context, remote wire.Route) (*Conn
 		timer.Stop()
 		return e.tlsConfig, nil
 	}
-	return e.serveHandshake(ctx, socket, tlsConfig)
+	stream := e.newTCPStream(socket)
+	stream.Conn = tls.Server(&stream.batcher, tlsConfig)
+	return e.authenticateTCP(ctx, stream, stream.HandshakeContext)
 }

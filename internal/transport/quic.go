@@ -13,8 +13,14 @@ import (
 	"github.com/quic-go/quic-go"
 )
 
-// quicIdleTimeout matches the time in which TCP keepalives detect a dead partner.
-const quicIdleTimeout = 25 * time.Second
+const (
+	// quicIdleTimeout matches the time in which TCP keepalives detect a dead partner.
+	quicIdleTimeout = 25 * time.Second
+	// maxQUICWindowBytes bounds a connection's unread input. It fits the two largest pieces.
+	maxQUICWindowBytes = 5 << 19
+	// maxPendingStreams bounds the accepted connections whose stream has not started.
+	maxPendingStreams = 32
+)
 
 func newQUICConfig() *quic.Config {
 	return &quic.Config{
@@ -23,6 +29,9 @@ func newQUICConfig() *quic.Config {
 		KeepAlivePeriod:       keepAliveInterval / 2,
 		MaxIncomingStreams:    1,
 		MaxIncomingUniStreams: -1,
+
+		MaxStreamReceiveWindow:     maxQUICWindowBytes,
+		MaxConnectionReceiveWindow: maxQUICWindowBytes,
 	}
 }
 
@@ -37,7 +46,7 @@ func (e *Endpoint) listenQUIC() error {
 	}
 	// The reset key survives a restart, so partners learn of one from their next packet.
 	resetKey := quic.StatelessResetKey(sha256.Sum256(e.config.Identity.Sign("quic stateless reset", nil)))
-	e.quic = &quic.Transport{Conn: e.udp, StatelessResetKey: &resetKey}
+	e.quic = &quic.Transport{Conn: e.udp, StatelessResetKey: &resetKey, ConnContext: e.quicPermits.admitHandshake}
 	listener, err := e.quic.Listen(e.tlsConfig, newQUICConfig())
 	if err != nil {
 		return fmt.Errorf("start QUIC: %w", err)
@@ -51,10 +60,23 @@ func (e *Endpoint) listenQUIC() error {
 	return nil
 }
 
+// acceptQUIC runs until the endpoint closes. quicPermits bounds its rate.
 func (e *Endpoint) acceptQUIC(listener *quic.Listener) {
-	acceptConnections(e, func() (*quic.Conn, error) { return listener.Accept(e.ctx) }, func(session *quic.Conn) (*Conn, error) {
-		return e.setUpStream(e.ctx, session, session.AcceptStream, (*quic.Stream).Read)
-	})
+	awaitingStream := newFairPool[netip.Prefix](maxPendingStreams)
+	for {
+		session, err := listener.Accept(e.ctx)
+		if err != nil {
+			return
+		}
+		leavePool := awaitingStream.acquire(getSource(convertAddress(session.RemoteAddr()).Addr()), 1, (&quicStream{session: session}).release)
+		e.tasks.Go(func() {
+			conn, err := e.setUpStream(e.ctx, session, session.AcceptStream, (*quic.Stream).Read)
+			leavePool()
+			if err == nil {
+				e.dispatchInbound(conn)
+			}
+		})
+	}
 }
 
 func (e *Endpoint) dialQUIC(ctx context.Context, address netip.AddrPort) (*Conn, error) {

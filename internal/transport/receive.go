@@ -21,6 +21,8 @@ const (
 	minUnknownFrameBytes = 64
 )
 
+var errFrameMemory = fmt.Errorf("unfinished frames exceed %d bytes, and this member holds the most", largeFrameBytes)
+
 // Receive returns the next message, and skips those that only a later release
 // defines. A *wire.Block and the byte slices of any message are valid until the
 // next call. Every error, a timeout too, is final.
@@ -49,6 +51,10 @@ func (c *Conn) readFrameLocked() (wire.Message, error) {
 		return nil, err
 	}
 	return c.decoder.Decode(&c.reader)
+}
+
+func (c *Conn) reserveFrameMemory(byteCount int) (release func()) {
+	return c.endpoint.largeFrames.acquire(c.remote.Member, byteCount, func() { c.abortWithCause(errFrameMemory) })
 }
 
 func (c *Conn) startDialBackLocked(request *wire.DialBack) error {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"pollen/internal/dial"
 	"pollen/internal/portmap"
 	"pollen/internal/wire"
 )
@@ -70,7 +71,7 @@ func (e *Endpoint) classifyRoute(ctx context.Context, coordinator *Conn, otherSe
 		route.IPv6 = netip.AddrPortFrom(source, e.address.Port())
 	}
 	route.Reachability = wire.Restricted
-	views := e.collectObservedAddresses(ctx, resolveObservers(coordinator.remoteAddress, otherServers))
+	views := e.collectObservedAddresses(ctx, resolveObservers(ctx, coordinator.remoteAddress, otherServers))
 	if len(views) > 0 {
 		route.UDP = views[0]
 	}
@@ -104,19 +105,27 @@ func (e *Endpoint) maintainMapping(mapping *portmap.Mapping) {
 	e.announceNetworkChange()
 }
 
-// resolveObservers returns distinct servers of the coordinator's address family.
-func resolveObservers(coordinator netip.AddrPort, otherServers []string) []netip.AddrPort {
-	network := "udp6"
+// resolveObservers returns distinct servers of the coordinator's address family. Of
+// a host's addresses it prefers the coordinator's, which is known to work.
+func resolveObservers(ctx context.Context, coordinator netip.AddrPort, otherServers []string) []netip.AddrPort {
+	ctx, cancel := context.WithTimeout(ctx, observationTimeout)
+	defer cancel()
+	network := "ip6"
 	if coordinator.Addr().Is4() {
-		network = "udp4"
+		network = "ip4"
 	}
 	observers := []netip.AddrPort{coordinator}
 	for _, server := range otherServers {
 		if len(observers) == maxObserverCount {
 			break
 		}
-		if address, err := net.ResolveUDPAddr(network, server); err == nil && !slices.Contains(observers, convertAddress(address)) {
-			observers = append(observers, convertAddress(address))
+		addresses, err := dial.Dialer{}.ResolveAddress(ctx, network, server)
+		if err != nil {
+			continue
+		}
+		index := slices.IndexFunc(addresses, func(address netip.AddrPort) bool { return address.Addr() == coordinator.Addr() })
+		if observer := addresses[max(index, 0)]; !slices.Contains(observers, observer) {
+			observers = append(observers, observer)
 		}
 	}
 	return observers

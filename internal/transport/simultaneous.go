@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -16,13 +15,6 @@ import (
 // become one connection on which both send a ClientHello. The member with the
 // higher number then continues as the server, and the other skips that ClientHello.
 // Dialling again instead would find the address pair closing in both NATs.
-
-// These values are from RFC 8446, sections 4 and 5.1.
-const (
-	recordHeaderBytes   = 5 // type, version and length
-	handshakeRecordType = 22
-	clientHelloType     = 1
-)
 
 var errSimultaneousOpen = errors.New("both ends sent a ClientHello")
 
@@ -63,7 +55,7 @@ func (f *helloFilter) Read(buffer []byte) (int, error) {
 	if f.input != nil {
 		return f.input.Read(buffer)
 	}
-	record, err := readRecord(f.Conn)
+	record, err := readRecord(f.Conn, maxRecordBytes)
 	if err != nil {
 		return 0, err
 	}
@@ -75,20 +67,6 @@ func (f *helloFilter) Read(buffer []byte) (int, error) {
 		f.input = f.Conn
 	}
 	return f.input.Read(buffer)
-}
-
-func readRecord(reader io.Reader) ([]byte, error) {
-	var header [recordHeaderBytes]byte
-	if _, err := io.ReadFull(reader, header[:]); err != nil {
-		return nil, err
-	}
-	record := append(header[:], make([]byte, decodeRecordLength(header))...)
-	_, err := io.ReadFull(reader, record[recordHeaderBytes:])
-	return record, err
-}
-
-func decodeRecordLength(header [recordHeaderBytes]byte) int {
-	return int(binary.BigEndian.Uint16(header[3:]))
 }
 
 func isClientHello(record []byte) bool {

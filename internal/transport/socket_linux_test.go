@@ -92,3 +92,23 @@ func waitForLowWaterMark(t *testing.T, socket *net.TCPConn, expected int) {
 		})
 	}
 }
+
+// A missingCount above the true one would make a read wait for bytes that never come.
+func FuzzRecordScanner(f *testing.F) {
+	addRecordSeeds(f, uint8(0))
+	f.Fuzz(func(t *testing.T, input []byte, firstSize, sizeStep uint8) {
+		var scanner recordScanner
+		recordEnd := 0
+		for offset, size := 0, firstSize; offset < len(input); size += sizeStep {
+			segment := input[offset:min(offset+int(size)+1, len(input))]
+			scanner.scanBytes(segment)
+			offset += len(segment)
+			for recordEnd+5 <= offset {
+				recordEnd += 5 + int(input[recordEnd+3])<<8 + int(input[recordEnd+4])
+			}
+			if expected := max(recordEnd-offset, 0); scanner.missingCount != expected {
+				t.Fatalf("missingCount = %d at offset %d, expected %d", scanner.missingCount, offset, expected)
+			}
+		}
+	})
+}

@@ -74,10 +74,13 @@ func (e *Endpoint) admitOutbound(ctx context.Context, connect func(context.Conte
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(e.ctx, cancel)()
-	if err := e.outbound.acquire(ctx); err != nil {
+	if err := e.dialRate.Wait(ctx); err != nil {
 		return err
 	}
-	defer e.outbound.release()
+	if err := e.dialSlots.acquire(ctx); err != nil {
+		return err
+	}
+	defer e.dialSlots.release()
 	return connect(ctx)
 }
 
@@ -101,20 +104,6 @@ func (e *Endpoint) openSocket(ctx context.Context, address netip.AddrPort, fromL
 	conn, err := dialer.DialContext(ctx, "tcp", address.String())
 	socket, _ := conn.(*net.TCPConn)
 	return socket, err
-}
-
-func (e *Endpoint) acceptTCP() {
-	acceptConnections(e, e.listener.AcceptTCP, func(socket *net.TCPConn) (*Conn, error) {
-		conn, err := e.serveHandshake(e.ctx, socket, e.tlsConfig)
-		e.detectDialBack(err)
-		return conn, err
-	})
-}
-
-func (e *Endpoint) serveHandshake(ctx context.Context, socket *net.TCPConn, tlsConfig *tls.Config) (*Conn, error) {
-	stream := e.newTCPStream(socket)
-	stream.Conn = tls.Server(&stream.batcher, tlsConfig)
-	return e.authenticateTCP(ctx, stream, stream.HandshakeContext)
 }
 
 // newTCPStream takes ownership of socket. The caller adds the TLS layer.

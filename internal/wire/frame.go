@@ -65,6 +65,10 @@ func (m *Unknown) Type() Type { return m.FrameType }
 // Decoder reads frames. The zero value is ready to use. It is not safe for
 // concurrent use.
 type Decoder struct {
+	// ReserveMemory, if not nil, is called before a payload that exceeds the retained
+	// buffer is read, and its result when the read has ended.
+	ReserveMemory func(byteCount int) (release func())
+
 	header [frameHeaderBytes]byte
 	buffer []byte
 	block  Block
@@ -129,6 +133,9 @@ func convertEOF(err error) error {
 
 // readPayload grows the buffer only as bytes arrive.
 func (d *Decoder) readPayload(reader io.Reader, length int) ([]byte, error) {
+	if length > retainedBufferBytes && d.ReserveMemory != nil {
+		defer d.ReserveMemory(length)()
+	}
 	payload := d.buffer[:0]
 	for len(payload) < length {
 		offset := len(payload)

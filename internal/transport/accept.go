@@ -1,0 +1,143 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net/netip"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"pollen/internal/wait"
+)
+
+const (
+	// acceptsPerSecond bounds the segments that a server pays for before any handshake.
+	acceptsPerSecond = 20_000
+	// acceptRetryInterval follows a failed accept, such as one without a free descriptor.
+	acceptRetryInterval = 100 * time.Millisecond
+	// minPoolTurnover is the least time in which replies replace all of awaitingFinished.
+	// It exceeds a round trip, so that many nodes connecting at once do not evict each other.
+	minPoolTurnover = 500 * time.Millisecond
+	// maxHandshakeBytes bounds the input before authentication. A node sends about 1 kB.
+	maxHandshakeBytes = 4 << 10
+)
+
+// inboundLimits bounds the TCP sockets that are not authenticated yet. A socket
+// passes through the fields in order. While it waits for the remote node it is in a
+// pool, where it can be evicted and delays nobody. Only while it waits for this node
+// does it hold a slot, and only those delay the next accept.
+type inboundLimits struct {
+	awaitingHello    *fairPool[netip.Prefix]
+	sourceRates      *keyedLimiter[netip.Prefix]
+	replySlots       semaphore
+	replyRate        *rate.Limiter
+	awaitingFinished *fairPool[netip.Prefix]
+
+	// firstReservedDescriptor starts the range that is left to files and dials.
+	firstReservedDescriptor int
+}
+
+func newInboundLimits(limits Limits, descriptorLimit int) *inboundLimits {
+	return &inboundLimits{
+		awaitingHello:           newFairPool[netip.Prefix](limits.PendingSockets),
+		sourceRates:             newKeyedLimiter[netip.Prefix](limits.SourceHandshakesPerSecond, limits.PendingSockets),
+		replySlots:              make(semaphore, limits.Handshakes),
+		replyRate:               rate.NewLimiter(rate.Limit(float64(limits.PendingSockets)/minPoolTurnover.Seconds()), limits.Handshakes),
+		awaitingFinished:        newFairPool[netip.Prefix](limits.PendingSockets),
+		firstReservedDescriptor: descriptorLimit - min(descriptorLimit/descriptorShareDivisor, maxReservedDescriptors),
+	}
+}
+
+// freeDescriptor closes a pending socket, and reports whether there was one.
+func (l *inboundLimits) freeDescriptor() bool {
+	return l.awaitingHello.evictAbove(0) || l.awaitingFinished.evictAbove(0)
+}
+
+// acceptTCP runs until the endpoint closes. While the CPU or the budget is
+// overloaded, new connections wait in the listener's backlog.
+func (e *Endpoint) acceptTCP() {
+	accepts := rate.NewLimiter(acceptsPerSecond, e.config.Limits.PendingSockets)
+	for accepts.Wait(e.ctx) == nil && e.inbound.replySlots.acquire(e.ctx) == nil {
+		e.inbound.replySlots.release()
+		runtime.Gosched() // Established sessions run before the next handshake starts.
+		if !e.acceptSocket() && !e.inbound.freeDescriptor() {
+			wait.Sleep(e.ctx, acceptRetryInterval)
+		}
+	}
+}
+
+// acceptSocket starts the handshake of the next socket, and reports whether it could.
+func (e *Endpoint) acceptSocket() bool {
+	socket, err := e.listener.AcceptTCP()
+	if err != nil {
+		return false
+	}
+	stream := e.newTCPStream(socket)
+	if countLowerDescriptors(socket) >= e.inbound.firstReservedDescriptor {
+		stream.release()
+		return false
+	}
+	ctx, cancel := context.WithTimeout(e.ctx, handshakeTimeout)
+	handshake := &inboundHandshake{
+		limits: e.inbound, stream: stream, cancel: cancel,
+		source: getSource(convertAddress(socket.RemoteAddr()).Addr()),
+		reader: &handshakeReader{Conn: &stream.batcher, remainingBytes: maxHandshakeBytes},
+	}
+	handshake.leavePool = e.inbound.awaitingHello.acquire(handshake.source, 1, handshake.closeSocket)
+	e.tasks.Go(func() {
+		conn, err := e.authenticateTCP(ctx, stream, func(ctx context.Context) error { return handshake.run(ctx, e.tlsConfig) })
+		handshake.leavePool()
+		cancel()
+		if err == nil {
+			e.dispatchInbound(conn)
+		} else if header, ok := errors.AsType[recordHeaderError](err); ok {
+			e.dialBacks.deliverValue(header, struct{}{})
+		}
+	})
+	return true
+}
+
+// inboundHandshake takes one socket through inboundLimits.
+type inboundHandshake struct {
+	limits    *inboundLimits
+	source    netip.Prefix
+	stream    *tcpStream
+	reader    *handshakeReader
+	cancel    context.CancelFunc
+	leavePool func()
+}
+
+func (h *inboundHandshake) closeSocket() {
+	h.cancel()
+	h.stream.release()
+}
+
+func (h *inboundHandshake) run(ctx context.Context, config *tls.Config) error {
+	defer context.AfterFunc(ctx, h.stream.release)()
+	if err := h.reader.loadRecord(); err != nil {
+		return err
+	}
+	if err := h.limits.sourceRates.waitForToken(ctx, h.source); err != nil {
+		return err
+	}
+	h.leavePool()
+	if err := h.limits.replySlots.acquire(ctx); err != nil {
+		return err
+	}
+	finishReply := sync.OnceFunc(func() {
+		h.leavePool = h.limits.awaitingFinished.acquire(h.source, 1, h.closeSocket)
+		h.limits.replySlots.release()
+	})
+	defer finishReply()
+	if err := h.limits.replyRate.Wait(ctx); err != nil {
+		return err
+	}
+	h.reader.beforeLoad = finishReply
+	defer h.reader.removeLimit()
+	h.stream.Conn = tls.Server(h.reader, config)
+	return h.stream.Handshake()
+}

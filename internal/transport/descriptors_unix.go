@@ -1,0 +1,27 @@
+//go:build unix
+
+package transport
+
+import (
+	"math"
+	"net"
+	"syscall"
+)
+
+// getDescriptorLimit returns how many descriptors the process may open.
+func getDescriptorLimit() int {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return math.MaxInt32
+	}
+	return int(min(limit.Cur, math.MaxInt32))
+}
+
+// countLowerDescriptors returns how many descriptors, at least, the whole process had
+// open before socket. POSIX assigns the lowest free number.
+func countLowerDescriptors(socket *net.TCPConn) (count int) {
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { count = int(descriptor) }) // The first read reports a closed socket.
+	}
+	return count
+}

@@ -1,0 +1,12 @@
+package transport
+
+import (
+	"math"
+	"net"
+)
+
+// Windows has no limit on handles that Limits could reach.
+
+func getDescriptorLimit() int { return math.MaxInt32 }
+
+func countLowerDescriptors(*net.TCPConn) int { return 0 }

@@ -1,0 +1,70 @@
+package transport
+
+import (
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+
+	"pollen/internal/identity"
+)
+
+// addConn registers conn, and aborts another connection of a member that has too
+// many. Close waits for the matching call of removeConn.
+func (e *Endpoint) addConn(conn *Conn) error {
+	member := conn.remote.Member
+	if conn.remote.Role == identity.RoleMember && !e.memberConnections.allowEvent(member) {
+		return fmt.Errorf("%w of %d a second for member %d", ErrConnectionLimit, memberConnectionsPerSecond, member)
+	}
+	displaced, err := e.insertConn(conn)
+	if displaced != nil {
+		displaced.abortWithCause(fmt.Errorf("%w of %d for member %d", ErrConnectionLimit, maxConnectionsPerMember, member))
+	}
+	return err
+}
+
+func (e *Endpoint) insertConn(conn *Conn) (displaced *Conn, err error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.ctx.Err() != nil {
+		return nil, net.ErrClosed
+	}
+	if len(e.conns) >= e.config.Limits.Connections {
+		return nil, fmt.Errorf("%w of %d", ErrConnectionLimit, e.config.Limits.Connections)
+	}
+	e.conns[conn] = struct{}{}
+	e.tasks.Add(1)
+	if conn.remote.Role != identity.RoleMember {
+		return nil, nil
+	}
+	member := conn.remote.Member
+	if existing := e.connsByMember[member]; len(existing) == maxConnectionsPerMember {
+		// One that only lingers goes first, and otherwise the oldest.
+		displaced = existing[max(slices.IndexFunc(existing, (*Conn).IsClosed), 0)]
+		e.removeMemberConnLocked(displaced)
+	}
+	e.connsByMember[member] = append(e.connsByMember[member], conn)
+	return displaced, nil
+}
+
+func (e *Endpoint) removeConn(conn *Conn) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	delete(e.conns, conn)
+	e.removeMemberConnLocked(conn)
+	e.tasks.Done()
+}
+
+func (e *Endpoint) removeMemberConnLocked(conn *Conn) {
+	member := conn.remote.Member
+	e.connsByMember[member] = slices.DeleteFunc(e.connsByMember[member], func(other *Conn) bool { return other == conn })
+	if len(e.connsByMember[member]) == 0 {
+		delete(e.connsByMember, member)
+	}
+}
+
+func (e *Endpoint) listConns() []*Conn {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return slices.Collect(maps.Keys(e.conns))
+}
