@@ -174,6 +174,15 @@ func TestMemberIsUnconfirmedUntilAServerAnswers(t *testing.T) {
 	assertContains(t, runCommand(t, exitSuccess, "verify", member.OutputDirectory), "ersion 2")
 }
 
+func TestMemberStartedRightAfterPublishGetsTheCorrection(t *testing.T) {
+	t.Parallel()
+	s := startTestSwarm(t, 1e5, 1)
+	for round := range 4 {
+		s.publishProgramme(fmt.Sprint(round))
+		s.completeMembers(s.Members)
+	}
+}
+
 func TestMembersFailOverFromAnOriginWithoutTheirPack(t *testing.T) {
 	t.Parallel()
 	for expectedAlert, breakOrigin := range map[string]func(s *testSwarm, sourceCopy string){

@@ -97,7 +97,7 @@ func (o *coordinatorOptions) runCoordinator(
 	logger.Info("coordinator listening", "address", endpoint.Address())
 	server := coordinator.New(coordinator.Config{
 		Endpoint: endpoint, Address: addresses[o.index], OperatorKey: key.OperatorKey(), Catalogs: directory.Catalogs,
-		CheckReady: directory.CheckCurrent, StateDirectory: stateDirectory,
+		RefreshCatalog: directory.RefreshCatalog, CheckReady: directory.CheckCurrent, StateDirectory: stateDirectory,
 		Match: schedule.MatchConfig{Policy: policy}, Observer: observer, Logger: logger,
 	})
 	group, ctx := errgroup.WithContext(ctx)

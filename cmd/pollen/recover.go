@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/identity"
 	"pollen/internal/operator"
 )
 
@@ -49,14 +48,9 @@ func printRecovery(output io.Writer, directory *operator.Directory) error {
 		fmt.Fprintf(output, "Version %d was published after this copy was made; run \"pollen publish\" with its files.\n", current.PackVersion())
 	}
 	roster, err := directory.LoadRoster()
-	var unlabelled []identity.MemberID
-	for _, member := range current.Revoked {
-		if roster[member] == "" {
-			unlabelled = append(unlabelled, member)
-		}
-	}
-	if len(unlabelled) > 0 {
-		fmt.Fprintf(output, "The revoked members %v have no name here. Remove them from your member list, or \"pollen invite\" admits them anew.\n", unlabelled)
+	if unlabelledCount := current.MemberCount - len(roster); err == nil && unlabelledCount > 0 {
+		fmt.Fprintf(output, "%d members have no name here. If they came from a list, run \"pollen invite\" on the CSV with their invitations;\n"+
+			"otherwise that list invites them anew, revoked or not.\n", unlabelledCount)
 	}
 	return err
 }

@@ -21,6 +21,7 @@ import (
 
 const (
 	minInterval = 5 * time.Second
+	maxInterval = 24 * time.Hour
 	// Periodic exchanges, of about exchangeBytes each with the handshake, take at
 	// most budgetShare of the budget.
 	exchangeBytes = 2000
@@ -41,7 +42,7 @@ func ComputeInterval(current *catalog.Catalog, exchangeCount int) time.Duration 
 		return minInterval
 	}
 	seconds := float64(exchangeCount) * exchangeBytes / (budgetShare * float64(current.Budget))
-	return max(minInterval, time.Duration(seconds*float64(time.Second)))
+	return max(minInterval, time.Duration(min(seconds, maxInterval.Seconds())*float64(time.Second)))
 }
 
 // NewDocument returns the message that carries signed.

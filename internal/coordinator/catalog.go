@@ -12,12 +12,26 @@ func (c *Coordinator) acceptDocument(document *wire.Document) error {
 	return err
 }
 
-// takeCatalogStatusLocked returns the current status unless the member has had it.
+// refreshCatalog makes a catalog that is already on disk apply to a new connection.
+func (c *Coordinator) refreshCatalog() {
+	if c.config.RefreshCatalog != nil {
+		c.config.RefreshCatalog()
+	}
+}
+
+// statedCatalog is what a member had been sent as of its last CatalogStatus.
+type statedCatalog struct {
+	sequence uint64
+	content  wire.ContentID
+}
+
+// takeCatalogStatusLocked returns the status if it or the member's catalog has
+// changed. The board follows the holder, so a status can precede its catalog.
 func (s *session) takeCatalogStatusLocked() []wire.Message {
-	content := wire.ContentID(s.catalogs.Current().ContentID())
-	if s.catalogStatus != nil && s.catalogStatus.Content == content {
+	current := statedCatalog{s.versions[wire.CatalogDocument], wire.ContentID(s.catalogs.Current().ContentID())}
+	if s.stated == current {
 		return nil
 	}
-	s.catalogStatus = &wire.CatalogStatus{Content: content}
-	return []wire.Message{s.catalogStatus}
+	s.stated = current
+	return []wire.Message{&wire.CatalogStatus{Content: current.content}}
 }

@@ -46,6 +46,8 @@ type Config struct {
 	OperatorKey ed25519.PublicKey
 	// Catalogs supplies the catalog, and receives those of other nodes. It must not be empty.
 	Catalogs *catalog.Holder
+	// RefreshCatalog, if not nil, updates Catalogs before a member is answered.
+	RefreshCatalog func()
 	// CheckReady, if not nil, returns the fault to report to other servers.
 	CheckReady func() error
 	// StateDirectory exists and belongs to this coordinator alone; "" keeps nothing.
@@ -101,6 +103,7 @@ func (c *Coordinator) serveConnection(ctx context.Context, conn *transport.Conn)
 	var err error
 	switch conn.Remote().Role {
 	case identity.RoleMember:
+		c.refreshCatalog()
 		err = c.serveMember(ctx, conn)
 	case identity.RoleCoordinator:
 		err = c.serveShardLink(ctx, conn)

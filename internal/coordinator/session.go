@@ -42,9 +42,9 @@ type session struct {
 	// reservation is the last one sent.
 	reservation wire.Reservation
 
-	mutex         sync.Mutex
-	versions      wire.Versions
-	catalogStatus *wire.CatalogStatus // the last one sent
+	mutex    sync.Mutex
+	versions wire.Versions
+	stated   statedCatalog
 }
 
 func (s *session) getContact() wire.Contact {

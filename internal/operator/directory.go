@@ -9,6 +9,7 @@
 package operator
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -87,12 +88,18 @@ func (d *Directory) Catalog() *catalog.Catalog { return d.Catalogs.Current() }
 func (d *Directory) WatchCatalog(ctx context.Context, logger *slog.Logger) {
 	var previousErr error
 	for wait.Sleep(ctx, watchInterval) {
-		err := errors.Join(d.loadCatalog(), d.CheckCurrent())
+		err := errors.Join(d.loadCatalog(), d.checkCovered(d.stored.Load()))
 		if err != nil && previousErr == nil {
 			logger.Error("keeping the newest known catalog", "error", err)
 		}
 		previousErr = err
 	}
+}
+
+// RefreshCatalog reads the catalog file now. A server calls it for each connection,
+// so that it never confirms a version that a finished command has replaced.
+func (d *Directory) RefreshCatalog() {
+	_ = d.loadCatalog() // WatchCatalog logs a failure.
 }
 
 func (d *Directory) loadCatalog() error {
@@ -101,12 +108,15 @@ func (d *Directory) loadCatalog() error {
 	if err != nil {
 		return fmt.Errorf("load the catalog: %w", err)
 	}
+	if stored := d.stored.Load(); stored != nil && bytes.Equal(signed, stored.Signed()) {
+		return nil
+	}
 	stored, err := d.Catalogs.Decode(signed)
 	if err != nil {
 		return fmt.Errorf("load %s: %w", path, err)
 	}
-	d.stored.Store(stored)
 	d.Catalogs.Add(stored)
+	d.stored.Store(stored)
 	return nil
 }
 

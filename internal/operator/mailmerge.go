@@ -6,6 +6,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"pollen/internal/catalog"
+	"pollen/internal/identity"
 )
 
 // The columns that InviteList appends.
@@ -25,6 +28,9 @@ type InviteResult struct {
 // mail merge, with the columns pollen_member and pollen_invitation appended.
 func (d *Directory) InviteList(list *MemberList, output io.Writer) (InviteResult, error) {
 	var result InviteResult
+	if err := d.restoreLabels(list); err != nil {
+		return result, err
+	}
 	previous := d.Catalog()
 	members, err := d.RegisterLabels(list.Labels())
 	if err != nil {
@@ -56,6 +62,31 @@ func (d *Directory) InviteList(list *MemberList, output io.Writer) (InviteResult
 	return result, writer.WriteAll(records)
 }
 
+// restoreLabels gives a recovered directory the labels that its backup lacked,
+// from the invitations in list.
+func (d *Directory) restoreLabels(list *MemberList) error {
+	if list.invitations == nil {
+		return nil
+	}
+	authority, err := d.LoadAuthority()
+	if err != nil {
+		return err
+	}
+	return d.updateMembers(func(next *catalog.Catalog, roster Roster) error {
+		known := roster.indexByLabel()
+		for index, label := range list.Labels() {
+			if known[normalizeLabel(label)] != 0 {
+				continue
+			}
+			invitation, err := identity.ParseInvitation(list.invitations[index])
+			if err == nil && invitation.OperatorKey.Equal(authority.PublicKey()) && mayBeIssued(next, invitation.Member) && roster[invitation.Member] == "" {
+				roster[invitation.Member] = label
+			}
+		}
+		return d.writeRoster(roster)
+	})
+}
+
 func (l *MemberList) formatRecord(row []string, appended ...string) []string {
 	record := slices.Concat(make([]string, len(l.header)), appended)
 	for index, cell := range row {
@@ -67,8 +98,15 @@ func (l *MemberList) formatRecord(row []string, appended ...string) []string {
 // removeGeneratedColumns restores the member list from which InviteList wrote l,
 // so that an operator can add rows to its output and invite again.
 func (l *MemberList) removeGeneratedColumns() {
-	if !slices.Contains(l.header, invitationColumn) {
+	invitationIndex := slices.Index(l.header, invitationColumn)
+	if invitationIndex < 0 {
 		return
+	}
+	l.invitations = make([]string, len(l.rows))
+	for index, row := range l.rows {
+		if invitationIndex < len(row) {
+			l.invitations[index] = row[invitationIndex]
+		}
 	}
 	for column, name := range slices.Backward(slices.Clone(l.header)) {
 		if column != l.keyColumn && (name == memberColumn || name == invitationColumn) {

@@ -29,6 +29,8 @@ type MemberList struct {
 	rows      [][]string
 	keyColumn int
 	separator rune
+	// invitations has each row's pollen_invitation, if InviteList wrote the list.
+	invitations []string
 }
 
 // LoadMemberList reads a CSV file separated by commas, semicolons, tabs or

@@ -31,10 +31,7 @@ var (
 // CheckCurrent returns an error that wraps ErrOutdated if Catalogs holds a catalog
 // that the directory's own neither equals nor supersedes. Its text has no path.
 func (d *Directory) CheckCurrent() error {
-	if d.checkCovered(d.stored.Load()) == nil {
-		return nil
-	}
-	_ = d.loadCatalog() // The file may be newer than at the last poll. WatchCatalog logs a failure.
+	d.RefreshCatalog()
 	return d.checkCovered(d.stored.Load())
 }
 

@@ -161,6 +161,29 @@ func TestRecoveryKeepsNewerSettings(t *testing.T) {
 	}
 }
 
+func TestMailedInvitationsRestoreLostLabels(t *testing.T) {
+	inviteList := func(directory *Directory, text string) (InviteResult, string) {
+		list, err := LoadMemberList(writeTemporaryFile(t, "members.csv", text), "")
+		requireNoError(t, err)
+		var output strings.Builder
+		result, err := directory.InviteList(list, &output)
+		requireNoError(t, err)
+		return result, output.String()
+	}
+	const members = "email\na@example.org\nb@example.org\n"
+	original, backup := forkDirectory(t)
+	_, mailed := inviteList(original, members)
+	_, err := original.Revoke("b@example.org")
+	requireNoError(t, err)
+	backup.Catalogs.Add(original.Catalog())
+	requireNoError(t, backup.Recover(time.Now()))
+	for _, text := range []string{mailed, members} {
+		if actual, _ := inviteList(backup, text); actual != (InviteResult{ExistingCount: 1, RevokedCount: 1}) {
+			t.Errorf("actual %+v, expected 1 existing and 1 revoked member", actual)
+		}
+	}
+}
+
 func TestWatchCatalogIgnoresDamagedFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		original, server := forkDirectory(t)

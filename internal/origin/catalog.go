@@ -161,7 +161,8 @@ func (o *Origin) registerConnection(conn *transport.Conn) error {
 	for _, excess := range all[:excessCount] {
 		closeConnection(excess)
 	}
-	if o.config.Directory.Catalog().IsRevoked(member) {
+	o.config.Directory.RefreshCatalog()
+	if o.config.Directory.Catalogs.IsRevoked(member) {
 		return fmt.Errorf("member %d is revoked", member)
 	}
 	return nil
