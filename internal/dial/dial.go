@@ -16,14 +16,17 @@ import (
 	"time"
 )
 
-// AttemptDelay is how long an attempt runs before the next address is tried too.
-const AttemptDelay = 300 * time.Millisecond
+const (
+	// AttemptDelay is how long an attempt runs before the next address is tried too.
+	AttemptDelay   = 300 * time.Millisecond
+	defaultTimeout = 30 * time.Second
+)
 
 // Dialer opens TCP connections. The zero value is ready to use.
 type Dialer struct {
 	// IPv6Delay is how long IPv4 is tried alone, unless it fails earlier. The default is AttemptDelay.
 	IPv6Delay time.Duration
-	// OpenSocket connects to one address. The default uses a zero net.Dialer.
+	// OpenSocket connects to one address. The default gives up after defaultTimeout.
 	OpenSocket func(ctx context.Context, address netip.AddrPort) (*net.TCPConn, error)
 	// LookupIP defaults to net.DefaultResolver.LookupNetIP.
 	LookupIP func(ctx context.Context, network, host string) ([]netip.Addr, error)
@@ -73,7 +76,7 @@ func (d Dialer) DialContext(ctx context.Context, _, address string) (net.Conn, e
 }
 
 func openDefaultSocket(ctx context.Context, address netip.AddrPort) (*net.TCPConn, error) {
-	return new(net.Dialer).DialTCP(ctx, "tcp", netip.AddrPort{}, address)
+	return (&net.Dialer{Timeout: defaultTimeout}).DialTCP(ctx, "tcp", netip.AddrPort{}, address)
 }
 
 func (d Dialer) newFamilyAttempt(network, address string) attempt {

@@ -12,6 +12,8 @@ import (
 	"net/http/cookiejar"
 	"os"
 	"time"
+
+	"pollen/internal/dial"
 )
 
 const fetchTimeout = 10 * time.Second
@@ -19,13 +21,15 @@ const fetchTimeout = 10 * time.Second
 // fetcher reads files and URLs. Like a browser, it follows redirects, keeps cookies and
 // sends the source's password to the source's server. Its errors name only a URL's server.
 type fetcher struct {
-	source location
-	client *http.Client
+	source    location
+	client    *http.Client
+	transport *http.Transport
 }
 
 func newFetcher(source location) fetcher {
 	jar, _ := cookiejar.New(nil) // It never fails.
-	f := fetcher{source: source}
+	f := fetcher{source: source, transport: http.DefaultTransport.(*http.Transport).Clone()}
+	f.transport.DialContext = dial.Dialer{}.DialContext
 	f.client = &http.Client{Jar: jar, Timeout: fetchTimeout, Transport: f}
 	return f
 }
@@ -37,7 +41,7 @@ func (f fetcher) RoundTrip(request *http.Request) (*http.Response, error) {
 		request = request.Clone(request.Context())
 		request.SetBasicAuth(f.source.url.User.Username(), password)
 	}
-	return http.DefaultTransport.RoundTrip(request)
+	return f.transport.RoundTrip(request)
 }
 
 // readContents returns a part of target, and the location of target after any redirects.

@@ -19,7 +19,7 @@ const (
 	registrationsPerSecond = 1500
 	minimumBackoff         = 200 * time.Millisecond
 	maximumBackoff         = 4 * time.Second
-	// The registration timeout doubles each time that it expires, so that an
+	// The registration timeout doubles after a round in which it expired, so that an
 	// overloaded coordinator does not complete handshakes for members that have given up.
 	firstRegistrationTimeout   = 4 * time.Second
 	maximumRegistrationTimeout = 32 * time.Second
@@ -83,14 +83,15 @@ func (m *Mesh) maintainRegistration(ctx context.Context) error {
 func (m *Mesh) tryCoordinators(ctx context.Context, timeout *time.Duration) (time.Duration, error) {
 	addresses, _ := m.listCoordinators()
 	failure := fmt.Errorf("the invitation is not valid at %s: %w", strings.Join(addresses, " or "), identity.ErrWrongOperator)
+	roundTimeout := *timeout
 	for _, address := range addresses {
-		duration, err := m.runSession(ctx, address, *timeout)
+		duration, err := m.runSession(ctx, address, roundTimeout)
 		m.config.Logger.Debug("no session with a coordinator", "address", address, "error", err)
 		if duration > 0 {
 			return duration, nil
 		}
 		if errors.Is(err, context.DeadlineExceeded) {
-			*timeout = min(*timeout*2, maximumRegistrationTimeout)
+			*timeout = min(roundTimeout*2, maximumRegistrationTimeout)
 		}
 		if !errors.Is(err, identity.ErrWrongOperator) {
 			failure = err

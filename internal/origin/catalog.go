@@ -146,21 +146,12 @@ func (o *Origin) findShare(current *catalog.Catalog) (start, end float64) {
 	return start / total, end / total
 }
 
-// registerConnection makes conn subject to revocation, and closes its member's
-// oldest connection if there are too many.
+// registerConnection makes conn subject to revocation.
 func (o *Origin) registerConnection(conn *transport.Conn) error {
 	member := conn.Remote().Member
-	if conn.Remote().Role != identity.RoleMember {
-		return nil // All servers have the number 0, so one would close another's connection.
-	}
 	o.mutex.Lock()
-	all := append(o.connections[member], conn)
-	excessCount := max(len(all)-maxConnectionsPerMember, 0)
-	o.connections[member] = all[excessCount:]
+	o.connections[member] = append(o.connections[member], conn)
 	o.mutex.Unlock()
-	for _, excess := range all[:excessCount] {
-		closeConnection(excess)
-	}
 	o.config.Directory.RefreshCatalog()
 	if o.config.Directory.Catalogs.IsRevoked(member) {
 		return fmt.Errorf("member %d is revoked", member)

@@ -38,9 +38,6 @@ import (
 const (
 	// firstMessageTimeout limits how long a connection may stay without a purpose.
 	firstMessageTimeout = 10 * time.Second
-	// maxConnectionsPerMember allows one for the pack, one for the live stream and
-	// their replacements.
-	maxConnectionsPerMember = 4
 	// versionRetryInterval is how long a member waits if its version is not the origin's.
 	versionRetryInterval = 2 * time.Second
 )

@@ -29,6 +29,8 @@ type Status struct {
 	State string `json:"state"`
 	// Cause says why the peer is waiting. It is empty while it makes progress.
 	Cause string `json:"cause,omitempty"`
+	// IsIncompatible reports that the servers have another wire version. Cause has the remedy.
+	IsIncompatible bool `json:"incompatible,omitempty"`
 
 	Name     string    `json:"name,omitempty"`
 	Version  uint64    `json:"version"`
@@ -111,11 +113,14 @@ func (p *Peer) buildStatus(current *catalog.Catalog, progress pack.Status) Statu
 		Output:            p.describeOutput(progress.StorageError),
 		fingerprint:       progress.Fingerprint,
 	}
-	if current == nil {
-		return status
-	}
 	if status.IsComplete() && !p.mesh.IsConfirmed(current) {
 		status.State, status.Cause = StateUnconfirmed, "no server has confirmed that this is the newest version"
+	}
+	if err := p.endpoint.CheckServerVersions(); err != nil {
+		status.IsIncompatible, status.Cause = true, err.Error()
+	}
+	if current == nil {
+		return status
 	}
 	status.Name = current.Name
 	if header := current.Manifest; header != nil {

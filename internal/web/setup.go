@@ -59,7 +59,9 @@ func (a *api) fetchCatalog(ctx context.Context, invitation *identity.Invitation)
 		return nil, err
 	}
 	host, _, _ := net.SplitHostPort(a.config.Peer.ListenAddress) // a running peer may have the port
-	endpoint, err := transport.Listen(transport.Config{Identity: device, Address: net.JoinHostPort(host, "0")})
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	endpoint, err := transport.Listen(transport.Config{Identity: device, Address: net.JoinHostPort(host, "0"), OnVersionError: abort})
 	if err != nil {
 		return nil, err
 	}

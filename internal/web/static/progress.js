@@ -6,6 +6,7 @@ import { createElement, getElement, setTexts } from "./page.js";
 // describeOutlook returns a colour class, and whether the download will finish
 // on time or what to do about it.
 function describeOutlook({ peer, settings, late, required_rate }) {
+  if (peer.incompatible) return ["error", `Cannot connect: ${peer.cause}.`];
   if (peer.output.moving) return ["active", "Moving your files to the new location. Keep both drives connected."];
   if (peer.output.unavailable) return ["error", `Pollen cannot find your files: ${peer.cause}. Nothing is downloaded again unless you choose that.`];
   if (peer.state === "unconfirmed") {
