@@ -1,12 +1,14 @@
 // Package coordinator introduces members to each other.
 //
-// A coordinator has soft state only: the members that are connected to it, and
-// a sample of the members of every other coordinator, which joins the shards
-// into one swarm. It stores no bitmaps and nothing on disk, so a restarted
-// coordinator is useful as soon as members reconnect. A member is introduced
-// only while its session is open and its last report accepts partners.
+// Introductions use soft state only: the members that are connected to this
+// coordinator, and a sample of the members of every other, which joins the shards
+// into one swarm. There are no bitmaps, so a restarted coordinator is useful as soon
+// as members reconnect. A member is introduced only while its session is open and
+// its last report accepts partners. A lost or wrong introduction costs time only.
 //
-// No promise depends on a coordinator: a lost or wrong introduction costs time only.
+// The coordinators also share, and keep on disk, each member's newest process and
+// last ledger position. From them a member learns that it has lost ledger records,
+// or that another device has taken over its invitation.
 package coordinator
 
 import (
@@ -64,12 +66,13 @@ type Coordinator struct {
 	config    Config
 	board     *bulletin.Board
 	directory *directory
+	devices   *deviceTable
 	tasks     sync.WaitGroup
 }
 
 // New returns a Coordinator that serves once Run is called.
 func New(config Config) *Coordinator {
-	return &Coordinator{config: config, board: bulletin.NewBoard(config.OperatorKey), directory: newDirectory(config.Match)}
+	return &Coordinator{config: config, board: bulletin.NewBoard(config.OperatorKey), directory: newDirectory(config.Match), devices: newDeviceTable()}
 }
 
 // Run serves until ctx is cancelled or the endpoint fails. It closes every
@@ -79,6 +82,9 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	defer c.tasks.Wait()
 	defer cancel()
 	c.importCatalog()
+	if c.config.StateDirectory != "" {
+		c.persistDevices(ctx)
+	}
 	c.tasks.Go(func() { c.followCatalog(ctx) })
 	c.tasks.Go(func() { c.broadcastDocuments(ctx) })
 	c.tasks.Go(func() { c.maintainShardLinks(ctx) })

@@ -87,6 +87,13 @@ func (d *directory) removeSession(session *session) {
 	d.census.markOffline(session.member)
 }
 
+// findSession returns nil unless member is connected to this coordinator.
+func (d *directory) findSession(member identity.MemberID) *session {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.sessions[member]
+}
+
 func (d *directory) listSessions() []*session {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

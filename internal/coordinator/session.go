@@ -25,6 +25,8 @@ const (
 	memberMessageBurst      = 64
 	// idleMemberTimeout is the longest silence of a member that does not trade.
 	idleMemberTimeout = 10 * time.Minute
+	// replacedSessionTimeout is the time in which a replaced session may learn why it ends.
+	replacedSessionTimeout = time.Second
 )
 
 // session is the connection of one member.
@@ -33,6 +35,9 @@ type session struct {
 	outbox   outbox
 	started  time.Time
 	catalogs *catalog.Holder
+	// generation is zero for a process without a ledger.
+	generation       uint64
+	welcomedPosition wire.LedgerPosition
 
 	// These fields belong to the goroutine that receives.
 	report   wire.Report
@@ -77,16 +82,28 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 	if err := register.Report.Validate(); err != nil {
 		return err
 	}
-	session := &session{
-		member:   conn.Remote().Member,
-		outbox:   outbox{conn: conn, capacity: memberOutboxCapacity, tasks: &c.tasks},
-		started:  time.Now(),
-		report:   register.Report,
-		versions: register.Versions,
-		catalogs: c.config.Catalogs,
+	var generation uint64
+	var device wire.DeviceRecord
+	if register.HasLedger {
+		generation, device = c.devices.registerProcess(conn.Remote().Member, register.Generation, time.Now())
 	}
-	if previous := c.directory.addSession(session); previous != nil {
-		previous.outbox.conn.Close()
+	if generation < device.Generation {
+		return conn.Send(&wire.Welcome{Generation: generation, Device: device})
+	}
+	session := &session{
+		member:           conn.Remote().Member,
+		outbox:           outbox{conn: conn, capacity: memberOutboxCapacity, tasks: &c.tasks},
+		started:          time.Now(),
+		generation:       generation,
+		welcomedPosition: device.Position,
+		report:           register.Report,
+		versions:         register.Versions,
+		catalogs:         c.config.Catalogs,
+	}
+	previous := c.directory.addSession(session)
+	if previous != nil {
+		previous.pushDeviceRecord(device)
+		previous.outbox.closeWithin(replacedSessionTimeout)
 	}
 	defer c.directory.removeSession(session)
 
@@ -96,6 +113,7 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 		return conn.Send(snapshot.TakeNewer(&register.Versions)...)
 	}
 	welcome := &wire.Welcome{Versions: snapshot.Versions, ObservedAddress: conn.RemoteAddress()}
+	welcome.Generation, welcome.Device, welcome.PositionInterval = generation, device, computePositionInterval(snapshot.Catalog)
 	if byteCount := computeProbeBytes(snapshot.Catalog); byteCount > 0 && register.Report.UploadRate == 0 {
 		session.probe, welcome.ProbeBytes = &probe{roundTrip: conn.HandshakeDuration()}, byteCount
 	}
@@ -131,6 +149,8 @@ func (c *Coordinator) handleMemberMessage(session *session, message wire.Message
 		session.report = *message
 		c.directory.updateSession(session)
 		session.pushReservation(c.directory.computeReservation(session))
+	case *wire.LedgerPosition:
+		c.devices.mergeRecord(wire.DeviceRecord{Member: session.member, Position: *message, PositionGeneration: session.generation})
 	case *wire.RouteUpdate:
 		session.route, session.hasRoute = message.Route, true
 		c.directory.updateSession(session)

@@ -24,7 +24,7 @@ const (
 )
 
 // shardLink is the connection between two coordinators. Both sides send a
-// sample of their members and their documents, and forward signals.
+// sample of their members, their documents and their device records, and forward signals.
 type shardLink struct {
 	address string
 	outbox  outbox
@@ -92,6 +92,7 @@ func (c *Coordinator) serveShardLink(ctx context.Context, conn *transport.Conn) 
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	group.Go(func() error { return c.receiveShardMessages(link) })
 	group.Go(func() error { return c.sendShardUpdates(ctx, conn, subscription.Versions) })
+	group.Go(func() error { return c.sendDeviceRecords(ctx, conn) })
 	if subscription.IncludeCensus {
 		group.Go(func() error {
 			return c.streamCensus(ctx, func(rows []wire.CensusRow) error {
@@ -135,6 +136,8 @@ func (c *Coordinator) handleShardMessage(link *shardLink, message wire.Message) 
 	switch message := message.(type) {
 	case *wire.ShardUpdate:
 		c.directory.applyShardUpdate(link, message)
+	case *wire.DevicePage:
+		c.applyDevicePage(message)
 	case *wire.Signal:
 		if target := c.directory.findOutbox(message.Target, false); target != nil {
 			target.enqueue(message)

@@ -99,12 +99,12 @@ func TestTornLastBatchIsDiscarded(t *testing.T) {
 	expectRecords(t, "torn batch", contents, "durable", "")
 }
 
-func TestVersion1FileOpens(t *testing.T) {
+func TestVersion2FileOpens(t *testing.T) {
 	records := map[identity.MemberID][]byte{1: []byte("snapshot"), 2: []byte("batch")}
-	snapshot := appendBatch([]byte("pollen ledger 1\n"), slices.Values([]identity.MemberID{1}), records)
+	snapshot := appendBatch([]byte("pollen ledger 2\n"), []identity.MemberID{1}, records)
 	log := make([]byte, 64<<10)
-	copy(log, appendBatch(nil, slices.Values([]identity.MemberID{2}), records))
-	expectRecords(t, "version 1", slices.Concat(snapshot, log), "snapshot", "batch")
+	copy(log, appendBatch(nil, []identity.MemberID{2}, records))
+	expectRecords(t, "version 2", slices.Concat(snapshot, log, snapshot, log), "snapshot", "batch")
 }
 
 func TestOpenSucceedsOnAFullDiskAndSyncFails(t *testing.T) {

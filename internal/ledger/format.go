@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"iter"
 	"maps"
 	"slices"
 
@@ -16,10 +15,12 @@ import (
 // A batch is: CRC-32 of the rest (4 bytes), length of the entries (4), entries.
 // An entry is: member (4), length of the record (2), record.
 const (
-	fileMagic = "pollen ledger 2\n"
-	// version1Magic starts a file that has the same layout and a single copy.
-	version1Magic = "pollen ledger 1\n"
-	copyCount     = 2
+	fileMagic = "pollen ledger 3\n"
+	// version2Magic starts a file that has the same layout and no header entry.
+	version2Magic = "pollen ledger 2\n"
+	// headerMember is the key of the header's entry. No member has that number.
+	headerMember identity.MemberID = 0
+	copyCount                      = 2
 	// minLogSize is the least space for batches after a snapshot.
 	minLogSize      = 64 << 10
 	batchHeaderSize = 8
@@ -29,10 +30,10 @@ const (
 // ErrCorrupt reports damage that a crash cannot explain.
 var ErrCorrupt = errors.New("the file is damaged; delete this file only, which keeps the downloaded pieces")
 
-func appendBatch(buffer []byte, members iter.Seq[identity.MemberID], records map[identity.MemberID][]byte) []byte {
+func appendBatch(buffer []byte, members []identity.MemberID, records map[identity.MemberID][]byte) []byte {
 	start := len(buffer)
 	buffer = append(buffer, make([]byte, batchHeaderSize)...)
-	for member := range members {
+	for _, member := range members {
 		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(member))
 		buffer = binary.LittleEndian.AppendUint16(buffer, uint16(len(records[member])))
 		buffer = append(buffer, records[member]...)
@@ -44,7 +45,7 @@ func appendBatch(buffer []byte, members iter.Seq[identity.MemberID], records map
 }
 
 func encodeSnapshot(records map[identity.MemberID][]byte) []byte {
-	return appendBatch([]byte(fileMagic), slices.Values(slices.Sorted(maps.Keys(records))), records)
+	return appendBatch([]byte(fileMagic), slices.Sorted(maps.Keys(records)), records)
 }
 
 func computeCopySize(snapshotSize int) int { return snapshotSize + max(snapshotSize, minLogSize) }
@@ -87,7 +88,7 @@ func decodeFile(contents []byte, records map[identity.MemberID][]byte) error {
 func splitCopies(contents []byte) ([][]byte, error) {
 	for _, candidate := range [][]byte{contents, contents[len(contents)/copyCount:]} {
 		entries, valid := readBatch(len(fileMagic), candidate)
-		if !valid || !bytes.HasPrefix(candidate, []byte(fileMagic)) && !bytes.HasPrefix(candidate, []byte(version1Magic)) {
+		if !valid || !bytes.HasPrefix(candidate, []byte(fileMagic)) && !bytes.HasPrefix(candidate, []byte(version2Magic)) {
 			continue
 		}
 		copySize := computeCopySize(len(fileMagic) + batchHeaderSize + len(entries))

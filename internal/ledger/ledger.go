@@ -8,6 +8,9 @@
 // The file holds two copies of a snapshot, a log of batches and zeros, so damage
 // to one copy loses nothing. Batches overwrite the zeros, so a sync changes no file
 // system metadata. When the zeros run out, the file is replaced by a new snapshot.
+//
+// Each sync has a position. Other nodes remember positions and state them back, from
+// which the ledger learns that it has been wiped or rolled back.
 package ledger
 
 import (
@@ -16,6 +19,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -23,6 +27,7 @@ import (
 
 	"pollen/internal/disk"
 	"pollen/internal/identity"
+	"pollen/internal/wait"
 )
 
 const (
@@ -34,20 +39,29 @@ const (
 
 // Ledger is an open ledger file.
 type Ledger struct {
+	// OnLoss is called after each recorded loss and must not block. It may be
+	// replaced before the ledger is shared.
+	OnLoss func()
+
 	fileSystem disk.FS
 	path       string
+	run        uint64
+	isNew      bool // Open created the file
+	synced     wait.Signal
 
-	mutex    sync.Mutex
-	records  map[identity.MemberID][]byte
-	dirty    map[identity.MemberID]struct{}
-	putCount uint64
+	mutex           sync.Mutex
+	records         map[identity.MemberID][]byte
+	dirty           map[identity.MemberID]struct{}
+	changeCount     uint64
+	header          header // with durable positions only
+	syncedLossCount uint32
 
-	syncMutex      sync.Mutex // held across I/O; taken before mutex
-	file           disk.File  // nil when the next Sync must write a snapshot
-	end, copySize  int        // end is the offset of the next batch within each copy
-	syncedPutCount uint64
-	batch          []byte
-	closed         bool
+	syncMutex         sync.Mutex // held across I/O; taken before mutex
+	file              disk.File  // nil when the next Sync must write a snapshot
+	end, copySize     int        // end is the offset of the next batch within each copy
+	syncedChangeCount uint64
+	batch             []byte
+	closed            bool
 }
 
 // Open loads the ledger at path, or creates an empty one. It discards a torn
@@ -55,8 +69,12 @@ type Ledger struct {
 // on a full disk, and Sync fails until there is space.
 func Open(fileSystem disk.FS, path string) (*Ledger, error) {
 	ledger := &Ledger{
+		OnLoss:     func() {},
 		fileSystem: fileSystem,
 		path:       path,
+		run:        rand.Uint64(),
+		synced:     wait.NewSignal(),
+		header:     newHeader(),
 		records:    map[identity.MemberID][]byte{},
 		dirty:      map[identity.MemberID]struct{}{},
 	}
@@ -69,6 +87,7 @@ func Open(fileSystem disk.FS, path string) (*Ledger, error) {
 func (l *Ledger) loadFile() error {
 	contents, err := disk.ReadFile(l.fileSystem, l.path, maxFileSize)
 	if errors.Is(err, fs.ErrNotExist) {
+		l.isNew = true
 		return l.writeSnapshot()
 	} else if err != nil {
 		return err
@@ -76,10 +95,16 @@ func (l *Ledger) loadFile() error {
 	if err := decodeFile(contents, l.records); err != nil {
 		return err
 	}
+	if record, hasHeader := l.records[headerMember]; hasHeader {
+		if l.header, err = decodeHeader(record); err != nil {
+			return err
+		}
+		l.syncedLossCount = l.header.history.LossCount
+	}
 	if l.writeSnapshot() == nil {
 		return nil
 	}
-	l.putCount++ // The next Sync repeats the snapshot and reports its error.
+	l.changeCount++ // The next Sync repeats the snapshot and reports its error.
 	return l.syncExistingFile()
 }
 
@@ -103,31 +128,31 @@ func (l *Ledger) Get(member identity.MemberID) []byte {
 func (l *Ledger) Members() []identity.MemberID {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return slices.Sorted(maps.Keys(l.records))
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(l.records)), func(member identity.MemberID) bool { return member == headerMember })
 }
 
 // Put replaces member's record with a copy of record. It never waits for I/O.
 func (l *Ledger) Put(member identity.MemberID, record []byte) {
-	if len(record) > MaxRecordSize {
-		panic(fmt.Sprintf("ledger: record of %d bytes exceeds MaxRecordSize", len(record)))
+	if member == headerMember || len(record) > MaxRecordSize {
+		panic(fmt.Sprintf("ledger: member %d is invalid or its record of %d bytes exceeds MaxRecordSize", member, len(record)))
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.records[member] = append(l.records[member][:0], record...)
 	l.dirty[member] = struct{}{}
-	l.putCount++
+	l.changeCount++
 }
 
 // Sync makes every earlier Put durable. After a failure, such as a full disk,
 // it may be called again.
 func (l *Ledger) Sync() error {
 	l.mutex.Lock()
-	requiredPutCount := l.putCount
+	requiredChangeCount := l.changeCount
 	l.mutex.Unlock()
 
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
-	if l.syncedPutCount >= requiredPutCount {
+	if l.syncedChangeCount >= requiredChangeCount {
 		return nil
 	}
 	if err := l.writeBatch(); err != nil {
@@ -152,9 +177,10 @@ func (l *Ledger) writeBatch() error {
 		return fs.ErrClosed
 	}
 	l.mutex.Lock()
-	l.batch = appendBatch(l.batch[:0], maps.Keys(l.dirty), l.records)
+	staged := l.stageHeaderLocked()
+	l.batch = appendBatch(l.batch[:0], append(slices.Collect(maps.Keys(l.dirty)), headerMember), l.records)
 	clear(l.dirty)
-	putCount := l.putCount
+	changeCount := l.changeCount
 	l.mutex.Unlock()
 
 	if l.file == nil || l.end+len(l.batch) > l.copySize {
@@ -169,14 +195,32 @@ func (l *Ledger) writeBatch() error {
 		return err
 	}
 	l.end += len(l.batch)
-	l.syncedPutCount = putCount
+	l.syncedChangeCount = changeCount
+	l.commitHeader(staged)
 	return nil
+}
+
+// stageHeaderLocked puts the header of the next sync among the records and returns it.
+func (l *Ledger) stageHeaderLocked() header {
+	staged := l.header.advancePosition(l.run)
+	l.records[headerMember] = encodeHeader(staged)
+	return staged
+}
+
+// commitHeader publishes the position of staged, which is durable.
+func (l *Ledger) commitHeader(staged header) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.header.history.Runs, l.header.history.PrunedSequence = staged.history.Runs, staged.history.PrunedSequence
+	l.syncedLossCount = staged.history.LossCount
+	l.synced.Notify()
 }
 
 func (l *Ledger) writeSnapshot() (err error) {
 	l.mutex.Lock()
+	staged := l.stageHeaderLocked()
 	snapshot := encodeSnapshot(l.records)
-	putCount := l.putCount
+	changeCount := l.changeCount
 	l.mutex.Unlock()
 
 	if err := l.closeFile(); err != nil { // Windows cannot replace an open file
@@ -185,7 +229,8 @@ func (l *Ledger) writeSnapshot() (err error) {
 	if err := disk.ReplaceFile(l.fileSystem, l.path, encodeFile(snapshot), 0o600); err != nil {
 		return err
 	}
-	l.end, l.copySize, l.syncedPutCount = len(snapshot), computeCopySize(len(snapshot)), putCount
+	l.end, l.copySize, l.syncedChangeCount = len(snapshot), computeCopySize(len(snapshot)), changeCount
+	l.commitHeader(staged)
 	l.file, err = l.fileSystem.OpenFile(l.path, os.O_WRONLY, 0)
 	return err
 }

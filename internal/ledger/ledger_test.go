@@ -105,11 +105,12 @@ func TestConcurrentCallersShareOneSync(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	seed := map[identity.MemberID][]byte{3: []byte("record")}
 	f.Add(encodeSnapshot(seed))
-	f.Add(appendBatch(nil, maps.Keys(seed), seed)[batchHeaderSize:])
+	f.Add(appendBatch(nil, []identity.MemberID{3}, seed)[batchHeaderSize:])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		expected, actual := map[identity.MemberID][]byte{}, map[identity.MemberID][]byte{}
 		_ = decodeFile(data, expected)
 		_ = decodeFile(encodeFile(data), expected)
+		_, _ = decodeHeader(data)
 		_ = applyEntries(data, expected) // behind a checksum that a fuzzer cannot guess
 		err := decodeFile(encodeFile(encodeSnapshot(expected)), actual)
 		if err != nil || !maps.EqualFunc(actual, expected, bytes.Equal) {

@@ -44,7 +44,7 @@ func (l *link) openSession(isInbound bool) bool {
 		return false
 	}
 	var err error
-	l.swaps, err = swap.Open(swap.Account{}, swap.Account{})
+	l.swaps, err = swap.Open(swap.Statement{}, swap.Statement{})
 	checkProtocol(err)
 	if l.lastProgressAt = l.owner.now; isInbound {
 		l.swaps.YieldFirstBlock()

@@ -36,6 +36,8 @@ type Config struct {
 	Identity *identity.Identity
 	// StateDirectory keeps the documents and the address book; "" keeps nothing.
 	StateDirectory string
+	// Ledger is nil in a process that only fetches the catalog.
+	Ledger Ledger
 	// Report returns the member's current state. It is called from several
 	// goroutines, Connect's caller included, and must not block.
 	Report func() wire.Report
@@ -56,6 +58,7 @@ type Mesh struct {
 	config  Config
 	board   *bulletin.Board
 	started time.Time
+	device  *deviceState
 	// reportChanged wakes the goroutine that reports to the coordinator.
 	reportChanged wait.Signal
 	// signals holds the members to dial or punch towards; overflow is dropped.
@@ -82,6 +85,7 @@ func New(config Config) *Mesh {
 		config:         config,
 		board:          bulletin.NewBoard(config.Identity.OperatorKey()),
 		started:        time.Now(),
+		device:         newDeviceState(),
 		reportChanged:  wait.NewSignal(),
 		signals:        make(chan wire.Contact, signalQueueCapacity),
 		gossipLimiter:  rate.NewLimiter(gossipRequestsPerSecond, gossipRequestsPerSecond),

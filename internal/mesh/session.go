@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"pollen/internal/identity"
@@ -55,6 +56,9 @@ func (m *Mesh) runSession(ctx context.Context, address string, timeout time.Dura
 		session.err = m.receiveFromCoordinator(session)
 	}()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(finalReportTimeout, func() { conn.Close() }) })()
+	var positions sync.WaitGroup
+	defer positions.Wait()
+	positions.Go(func() { m.sendPositions(session, welcome.PositionInterval) })
 	if m.publishRoute(ctx, session, welcome) == nil {
 		m.setSession(session)
 		m.sendReports(ctx, session)
@@ -68,14 +72,14 @@ func (m *Mesh) runSession(ctx context.Context, address string, timeout time.Dura
 // sendRegistration sends Register and accepts documents until Welcome arrives.
 func (m *Mesh) sendRegistration(conn *transport.Conn) (*wire.Welcome, error) {
 	report, _ := m.describeSelf()
-	if err := conn.Send(&wire.Register{Versions: m.board.Snapshot().Versions, Report: report}); err != nil {
+	if err := conn.Send(&wire.Register{Versions: m.board.Snapshot().Versions, Report: report, HasLedger: m.config.Ledger != nil, Generation: m.device.getGeneration()}); err != nil {
 		return nil, err
 	}
 	for {
 		message, err := conn.Receive()
 		switch message := message.(type) {
 		case *wire.Welcome:
-			return message, nil
+			return message, m.acceptGeneration(message)
 		case *wire.Document, *wire.CatalogStatus:
 			err = m.reconcileDocuments(conn, message)
 		}
@@ -134,7 +138,7 @@ func (m *Mesh) sendReports(ctx context.Context, session *session) {
 		}
 		report, _ := m.describeSelf()
 		if isDue || isStateChange(sent, report) || (isRateChange(sent, report) && time.Now().After(nextRateReport)) {
-			if session.conn.Send(&report) != nil {
+			if session.conn.Send(m.appendPosition(&report)...) != nil {
 				return
 			}
 			m.announcePresence()
@@ -147,7 +151,7 @@ func (m *Mesh) sendReports(ctx context.Context, session *session) {
 		}
 	}
 	report, _ := m.describeSelf()
-	_ = session.conn.Send(&report) // The session ends either way.
+	_ = session.conn.Send(m.appendPosition(&report)...) // The session ends either way.
 }
 
 func isStateChange(before, after wire.Report) bool {
@@ -166,6 +170,8 @@ func (m *Mesh) receiveFromCoordinator(session *session) error {
 		switch message := message.(type) {
 		case *wire.Document, *wire.CatalogStatus:
 			err = m.reconcileDocuments(session.conn, message)
+		case *wire.DeviceRecord:
+			err = m.acceptDeviceRecord(message)
 		case *wire.Signal:
 			m.queueSignal(message.Source)
 		case *wire.Candidates:

@@ -31,8 +31,6 @@ import (
 	"pollen/internal/wait"
 )
 
-const ledgerFileName = "ledger"
-
 // ErrRevoked is returned by Run when the catalog revokes this member.
 var ErrRevoked = errors.New("the operator has revoked this invitation; ask for a new one")
 
@@ -128,20 +126,9 @@ func (p *Peer) openResources() error {
 	if err := p.selectMembership(); err != nil {
 		return err
 	}
-	if p.identity, err = loadIdentity(config.StateDirectory, config.Invitation); err != nil {
+	if err := p.openMembership(); err != nil {
 		return err
 	}
-	if p.trace, err = trace.Open(config.TraceDirectory); err != nil {
-		return err
-	}
-	p.closers = append(p.closers, p.trace)
-	p.trace.Record(trace.Event{Kind: trace.ProcessStarted, Partner: p.identity.Member()})
-
-	p.ledger, err = ledger.Open(disk.OS{}, filepath.Join(config.StateDirectory, ledgerFileName))
-	if err != nil {
-		return err
-	}
-	p.closers = append(p.closers, p.ledger)
 	p.endpoint, err = transport.Listen(transport.Config{
 		Identity: p.identity, Address: config.ListenAddress, PortMapping: config.PortMapping, Intercept: config.Intercept,
 	})
@@ -164,6 +151,7 @@ func (p *Peer) createServices() (err error) {
 		Endpoint:       p.endpoint,
 		Identity:       p.identity,
 		StateDirectory: config.StateDirectory,
+		Ledger:         p.ledger,
 		Report:         p.buildReport,
 		OnCatalog:      p.setCatalog,
 		OnConfirmation: p.statusChanged.Notify,
@@ -197,6 +185,7 @@ func (p *Peer) Run(ctx context.Context) error {
 	downloadContext, stopDownload := context.WithCancelCause(ctx)
 	var services sync.WaitGroup
 	services.Go(func() { stopDownload(p.mesh.Run(serviceContext)) })
+	services.Go(func() { stopDownload(p.mesh.AwaitReplacement(serviceContext)) })
 	services.Go(func() { p.engine.Run(serviceContext) })
 	services.Go(func() { stopDownload(p.viewer.Run(serviceContext)) })
 	services.Go(func() { p.acceptPartners(serviceContext) })

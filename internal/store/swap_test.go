@@ -163,7 +163,7 @@ func (p *pair) openSessions() (err error) {
 		}
 	}
 	for side, r := range p.traders {
-		if r.session, err = swap.Open(accounts[side], accounts[1-side]); err != nil {
+		if r.session, err = swap.Open(swap.Statement{Account: accounts[side]}, swap.Statement{Account: accounts[1-side]}); err != nil {
 			return err
 		}
 	}

@@ -38,7 +38,8 @@ const (
 	// exposure.
 	ExposureDivisor = 8
 
-	recordVersion = 1
+	// recordVersion 1 ends after the log.
+	recordVersion = 2
 	maxCounter    = 1 << 56
 	maxPieceSize  = 1 << 30
 )
@@ -82,6 +83,14 @@ type Account struct {
 	// abandoned asks the next session to write off the open swaps, because this
 	// side has lost a piece that it owes.
 	abandoned bool
+
+	// What the two ledgers stated in the last session: this one's count of losses,
+	// and the partner's position with its tag.
+	lossCount       uint32
+	partnerPosition wire.LedgerPosition
+	partnerTag      uint64
+	// stale is set during Open if the record may lack swaps. It is not stored.
+	stale bool
 }
 
 // Banned reports whether the partner has ever sent invalid data.
@@ -143,14 +152,14 @@ func (a *Account) Encode() []byte {
 	if a.abandoned {
 		flags |= flagAbandoned
 	}
-	record := wire.AppendUvarints(make([]byte, 0, 32+20*len(a.log)),
+	record := wire.AppendUvarints(make([]byte, 0, 64+20*len(a.log)),
 		recordVersion, a.agreed, a.received, a.acknowledged, a.started, uint64(a.deliveredBytes),
 		a.lostPieces, uint64(a.lostBytes), a.partnerLostPieces, flags, uint64(len(a.log)))
 	for _, entry := range a.log {
 		record = wire.AppendUvarints(record,
 			uint64(entry.Content), uint64(entry.PieceSize), uint64(entry.Take), uint64(entry.Give))
 	}
-	return record
+	return wire.AppendUvarints(record, uint64(a.lossCount), a.partnerPosition.Run, a.partnerPosition.Sequence, a.partnerTag)
 }
 
 // DecodeAccount parses and validates a record. An empty one is a stranger's.
@@ -160,8 +169,9 @@ func DecodeAccount(record []byte) (Account, error) {
 		return a, nil
 	}
 	cursor := wire.NewCursor(record)
-	if version := cursor.ReadUvarint(math.MaxUint64); version != recordVersion {
-		return a, fmt.Errorf("account record has version %d, expected %d", version, recordVersion)
+	version := cursor.ReadUvarint(math.MaxUint64)
+	if version < 1 || version > recordVersion {
+		return a, fmt.Errorf("account record has version %d, expected 1 to %d", version, recordVersion)
 	}
 	a.agreed = cursor.ReadUvarint(maxCounter)
 	a.received = cursor.ReadUvarint(a.agreed)
@@ -182,6 +192,11 @@ func DecodeAccount(record []byte) (Account, error) {
 			Take:      wire.PieceID(cursor.ReadUvarint(math.MaxUint64)),
 			Give:      wire.PieceID(cursor.ReadUvarint(math.MaxUint64)),
 		}
+	}
+	if version > 1 {
+		a.lossCount = uint32(cursor.ReadUvarint(math.MaxUint32))
+		a.partnerPosition = wire.LedgerPosition{Run: cursor.ReadUvarint(math.MaxUint64), Sequence: cursor.ReadUvarint(math.MaxUint64)}
+		a.partnerTag = cursor.ReadUvarint(math.MaxUint64)
 	}
 	if err := cursor.Finish(); err != nil {
 		return Account{}, fmt.Errorf("account record: %w", err)

@@ -1,7 +1,7 @@
 package swap
 
 import (
-	"errors"
+	"flag"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -10,11 +10,23 @@ import (
 	"pollen/internal/wire"
 )
 
+var modelSeedCount = flag.Int("model-seeds", 4000, "number of histories in each model test")
+
+// modelLedger is one durable state of a ledger.
+type modelLedger struct {
+	record   []byte
+	history  wire.LedgerHistory
+	previous *modelLedger
+}
+
 // modelPeer is one side of a pair, with the test's own count of its balance.
 type modelPeer struct {
 	*Session
 	partner *modelPeer
-	records [][]byte // every durable record, oldest first
+	// ledger is the current durable state, and backups has every state that there ever was.
+	ledger  *modelLedger
+	backups []*modelLedger
+	run     uint64
 	inbox   []wire.Message
 
 	given, taken map[wire.PieceID]bool
@@ -23,32 +35,58 @@ type modelPeer struct {
 
 // modelPair runs random actions. No piece is requested twice.
 type modelPair struct {
-	peers     [2]*modelPeer
-	random    *rand.Rand
-	lastPiece wire.PieceID
+	peers        [2]*modelPeer
+	random       *rand.Rand
+	lastPiece    wire.PieceID
+	requestDepth int
 }
 
 func newModelPair(t *testing.T, seed uint64) *modelPair {
 	pair := &modelPair{peers: [2]*modelPeer{{}, {}}, random: rand.New(rand.NewPCG(seed, 0))}
+	pair.requestDepth = 1 + pair.random.IntN(4)
 	pair.peers[0].Session, pair.peers[1].Session = openTrustedPair(t)
 	for side, peer := range pair.peers {
-		peer.partner, peer.records = pair.peers[1-side], [][]byte{peer.Encode()}
+		peer.partner, peer.ledger = pair.peers[1-side], &modelLedger{}
+		peer.syncRecord(peer.Encode())
 		peer.given, peer.taken = map[wire.PieceID]bool{}, map[wire.PieceID]bool{}
 	}
 	return pair
 }
 
-func (p *modelPeer) lastRecord() []byte { return p.records[len(p.records)-1] }
+func (p *modelPeer) syncRecord(record []byte) {
+	history := p.ledger.history
+	history.Runs = append(slices.Clip(history.Runs), wire.LedgerPosition{Run: p.run, Sequence: history.LastPosition().Sequence + 1})
+	p.ledger = &modelLedger{record, history, p.ledger}
+	p.backups = append(p.backups, p.ledger)
+}
+
+// restartWith starts a new process on ledger. If isDetected, a coordinator knows the previous process's last position.
+func (p *modelPeer) restartWith(ledger modelLedger, isDetected bool) {
+	if isDetected && ledger.history.Lacks(p.ledger.history.LastPosition()) {
+		ledger.history.LossCount++
+	}
+	p.ledger = &ledger
+	p.run++
+	p.syncRecord(ledger.record)
+}
+
+func (l *modelLedger) decodeStatement(t *testing.T) Statement {
+	account, err := DecodeAccount(l.record)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return Statement{account, l.history}
+}
 
 func (m *modelPair) runAction(peer *modelPeer) error {
 	switch action := m.random.IntN(10); {
-	case action == 0 && len(peer.Awaited()) < 4:
+	case action == 0 && len(peer.Awaited()) < m.requestDepth:
 		m.lastPiece++
 		peer.RequestPiece(Swap{Content: 1, PieceSize: testPieceSize, Take: m.lastPiece})
 	case action <= 2:
 		if checkpoint, ok := peer.TakeCheckpoint(); ok {
 			if checkpoint.Record != nil {
-				peer.records = append(peer.records, checkpoint.Record)
+				peer.syncRecord(checkpoint.Record)
 			}
 			peer.partner.inbox = append(peer.partner.inbox, peer.CommitCheckpoint(checkpoint)...)
 		}
@@ -88,69 +126,101 @@ func (p *modelPeer) receiveMessage() error {
 	return err
 }
 
-// rollBack discards up to recordCount records. A half whose agreement never reached the
-// partner's ledger may then be in neither, which is the limit stated in docs/protocol.md.
-func (p *modelPeer) rollBack(t *testing.T, recordCount int) {
-	p.records = p.records[:max(1, len(p.records)-recordCount)]
-	recorded := map[wire.PieceID]bool{}
-	for _, record := range slices.Concat(p.records, p.partner.records) {
-		account, err := DecodeAccount(record)
-		if err != nil {
-			t.Fatal(err)
-		}
-		for _, entry := range account.log[:account.agreed-account.pruned] {
-			recorded[entry.Take], recorded[entry.Give] = true, true
-		}
-	}
-	maps.DeleteFunc(p.given, func(piece wire.PieceID, _ bool) bool { return !recorded[piece] })
-}
-
 // runSession opens a session and ends it, on each side by a crash or a disconnection.
-// It returns the highest balance, and false if the pair is exhausted.
-func (m *modelPair) runSession(t *testing.T) (maxBalance int, opened bool) {
-	var errs [2]error
-	for side, peer := range m.peers {
-		peer.Session, errs[side] = openSession(t, peer.lastRecord(), peer.partner.lastRecord())
-		peer.inbox = nil
+// It returns the highest balance, or why the pair was refused.
+func (m *modelPair) runSession(t *testing.T) (maxBalance int, refusal error) {
+	for _, peer := range m.peers {
+		session, err := Open(peer.ledger.decodeStatement(t), peer.partner.ledger.decodeStatement(t))
+		if err == nil {
+			err = session.CheckLimits(testPieceSize)
+		}
+		if err != nil {
+			return 0, err
+		}
+		peer.Session, peer.inbox = session, nil
 	}
-	if errors.Is(errors.Join(errs[:]...), ErrExhausted) {
-		return 0, false
-	}
-	for range m.random.IntN(150) {
+	for range m.random.IntN(1 + m.random.IntN(300)) {
 		peer := m.peers[m.random.IntN(2)]
 		if err := m.runAction(peer); err != nil {
 			t.Fatal(err)
 		}
-		maxBalance = max(maxBalance, len(peer.given)-len(peer.taken), len(peer.partner.given)-len(peer.partner.taken))
+		maxBalance = max(maxBalance, len(peer.given)-len(peer.taken))
 		if peer.TryAbandon() {
 			break
 		}
 	}
 	for _, peer := range m.peers {
-		if hasCrashed := m.random.IntN(2) == 0; !hasCrashed {
-			peer.records = append(peer.records, peer.Encode())
+		if hasCrashed := m.random.IntN(2) == 0; hasCrashed {
+			peer.restartWith(*peer.ledger, true)
+		} else if peer.ledger.record != nil {
+			peer.syncRecord(peer.Encode())
 		}
 	}
-	return maxBalance, true
+	return maxBalance, nil
 }
 
-func TestPairBoundHoldsUnderRandomFaults(t *testing.T) {
-	for seed := range uint64(4000) {
-		pair := newModelPair(t, seed)
-		hasRollbacks := seed%2 == 1
-		hasLostState := false
+// drawLostLedger returns what a wipe, a rollback or a move to another device leaves peer with.
+func (m *modelPair) drawLostLedger(peer *modelPeer) modelLedger {
+	switch m.random.IntN(4) {
+	case 0:
+		return modelLedger{}
+	case 1: // This may be a state that an earlier loss discarded.
+		return *peer.backups[m.random.IntN(len(peer.backups))]
+	default:
+		return *peer.backups[max(0, len(peer.backups)-1-m.random.IntN(8))]
+	}
+}
+
+// checkPairBound runs seeded histories. Between sessions a peer may lose its pieces, and loseLedger may be called.
+func checkPairBound(t *testing.T, loseLedger func(*modelPair)) {
+	t.Parallel()
+	for seed := range uint64(*modelSeedCount) {
+		pair, hasLostState := newModelPair(t, seed), false
 		for sessionIndex := range 20 {
-			maxBalance, opened := pair.runSession(t)
-			if maxBalance > 2 || !opened && !hasLostState {
-				t.Fatalf("seed %d, session %d: balance %d, opened %v, expected at most 2 and true", seed, sessionIndex, maxBalance, opened)
+			maxBalance, refusal := pair.runSession(t)
+			if maxBalance > 2 || refusal != nil && !hasLostState {
+				t.Fatalf("seed %d, session %d: balance %d, refusal %v, expected at most 2 and none", seed, sessionIndex, maxBalance, refusal)
 			}
 			switch fault := pair.random.IntN(10); {
-			case fault < 2:
+			case fault < 2 && seed%3 != 0:
 				pair.peers[fault].lostUpTo, hasLostState = pair.lastPiece, true
-			case fault == 2 && hasRollbacks:
-				pair.peers[0].rollBack(t, pair.random.IntN(12))
+			case fault > 6 && seed%3 != 1:
+				loseLedger(pair)
 				hasLostState = true
 			}
 		}
 	}
+}
+
+func TestPairBoundHoldsThroughDetectedLossesOnBothSides(t *testing.T) {
+	checkPairBound(t, func(pair *modelPair) {
+		peer := pair.peers[pair.random.IntN(2)]
+		peer.restartWith(pair.drawLostLedger(peer), true)
+	})
+}
+
+func TestPairBoundHoldsThroughUndetectedLossesOnOneSide(t *testing.T) {
+	checkPairBound(t, func(pair *modelPair) {
+		peer := pair.peers[0]
+		lost := pair.drawLostLedger(peer)
+		if !peer.isResidualCase(t, &lost) {
+			peer.restartWith(lost, false)
+		}
+	})
+}
+
+// isResidualCase reports whether restoring ledger is the case that docs/protocol.md
+// excludes: it dates from the pair's last session, and a given half is in neither ledger.
+func (p *modelPeer) isResidualCase(t *testing.T, ledger *modelLedger) bool {
+	unrecorded := maps.Clone(p.given)
+	for _, state := range []*modelLedger{ledger, p.partner.ledger} {
+		for ; state != nil; state = state.previous {
+			account := state.decodeStatement(t).Account
+			for _, entry := range account.log[:account.agreed-account.pruned] {
+				delete(unrecorded, entry.Take)
+				delete(unrecorded, entry.Give)
+			}
+		}
+	}
+	return len(unrecorded) > 0 && !ledger.history.Lacks(p.partner.ledger.decodeStatement(t).Account.partnerPosition)
 }

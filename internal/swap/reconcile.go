@@ -3,7 +3,6 @@ package swap
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"pollen/internal/wire"
 )
@@ -14,13 +13,19 @@ var ErrExhausted = errors.New("write-offs have exhausted the limits of the pair"
 // Open starts a session from the records that the two sides stated in their
 // Hello messages, each of which must be durable before it is sent. Both sides
 // reach the same decision: to resume the recorded swaps, or to write them off if
-// one side has abandoned them or has lost or falsified its ledger.
-func Open(own, partner Account) (*Session, error) {
+// one side has abandoned them or has lost or falsified its ledger. One record that
+// lacks no swap bounds both balances; without one, Open returns ErrHistoryLost.
+func Open(ownStatement, partnerStatement Statement) (*Session, error) {
+	own, partner := ownStatement.prepareAccount(&partnerStatement), partnerStatement.prepareAccount(&ownStatement)
 	if partner.lastRequested() > maxCounter/2 {
 		return nil, fmt.Errorf("%w: implausible swap number %d", ErrProtocol, partner.lastRequested())
 	}
-	own.log = slices.Clone(own.log)
+	if own.stale && partner.stale {
+		return nil, ErrHistoryLost
+	}
 	if own.canResume(&partner) && partner.canResume(&own) {
+		own.adoptWriteOffs(&partner)
+		partner.adoptWriteOffs(&own)
 		own.resumeSwaps(&partner)
 	} else {
 		own, partner = own.writeOff(&partner), partner.writeOff(&own)
@@ -48,10 +53,20 @@ func (s *Session) CheckLimits(pieceSize int) error {
 	return fmt.Errorf("%w: %d and %d pieces written off, piece size %d", ErrExhausted, s.lostPieces, s.partnerLostPieces, pieceSize)
 }
 
+// adoptWriteOffs restores the write-offs that only other has recorded.
+func (a *Account) adoptWriteOffs(other *Account) {
+	a.partnerLostPieces = max(a.partnerLostPieces, other.lostPieces)
+	if other.partnerLostPieces > a.lostPieces {
+		a.lostPieces, a.lostBytes = other.partnerLostPieces, a.exposureLimit()
+	}
+}
+
 // canResume reports whether a has every swap that other has agreed or still
 // awaits, with the same pieces, and has not abandoned them.
 func (a *Account) canResume(other *Account) bool {
-	return !a.abandoned && !a.lacksSwapsOf(other) && other.received >= a.acknowledged
+	// An answer is sent, with blocks, before other can record it.
+	mayHaveLostAnswers := a.stale && other.lastRequested() > max(a.agreed, other.agreed)
+	return !a.abandoned && !mayHaveLostAnswers && !a.lacksSwapsOf(other) && other.received >= a.acknowledged
 }
 
 // lacksSwapsOf reports whether other has answered a request or received a half
@@ -77,6 +92,7 @@ func (a *Account) resumeSwaps(partner *Account) {
 		a.getEntry(a.agreed).Give = partner.getEntry(a.agreed).Take
 	}
 	a.log = a.log[:a.agreed-a.pruned]
+	a.started = a.agreed // A restored record can match the partner's and still understate it.
 	a.acknowledgeReceipt(partner.received)
 }
 
@@ -94,12 +110,15 @@ func (a *Account) writeOff(partner *Account) Account {
 		lostBytes:         lostBytes,
 		partnerLostPieces: partnerLostPieces,
 		banned:            a.banned,
+		lossCount:         a.lossCount,
+		partnerPosition:   a.partnerPosition,
+		partnerTag:        a.partnerTag,
 	}
 }
 
-// computeLoss returns upper bounds on a's pair balance and exposure. If other knows
-// of swaps that a does not, a has an old or empty ledger, and other's claims raise
-// the bounds. They never lower them.
+// computeLoss returns upper bounds on a's pair balance and exposure. If a has an old
+// or empty ledger, it may have started every half that other has requested, so other's
+// claims raise the bounds. They never lower them.
 func (a *Account) computeLoss(other *Account) (pieceCount uint64, byteCount int64) {
 	started := max(a.started, a.received)
 	if a.abandoned || other.abandoned {
@@ -112,8 +131,8 @@ func (a *Account) computeLoss(other *Account) (pieceCount uint64, byteCount int6
 		largestSize = max(largestSize, int64(entry.PieceSize))
 	}
 	byteCount = min(a.lostBytes+int64(pieceCount-a.lostPieces)*largestSize, a.exposureLimit())
-	if a.lacksSwapsOf(other) || other.acknowledged > a.received {
-		if claimed := min(other.partnerLostPieces+other.agreed-other.acknowledged, MaxBalance); claimed > pieceCount {
+	if a.stale || a.lacksSwapsOf(other) || other.acknowledged > a.received {
+		if claimed := min(other.partnerLostPieces+other.lastRequested()-other.acknowledged, MaxBalance); claimed > pieceCount {
 			return claimed, a.exposureLimit()
 		}
 	}

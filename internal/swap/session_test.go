@@ -17,7 +17,7 @@ func openSession(t *testing.T, ownRecord, partnerRecord []byte) (*Session, error
 	if err := errors.Join(ownErr, partnerErr); err != nil {
 		t.Fatal(err)
 	}
-	session, err := Open(own, partner)
+	session, err := Open(Statement{Account: own}, Statement{Account: partner})
 	if err != nil {
 		return nil, err
 	}
@@ -283,8 +283,24 @@ func TestOldLedgerWithAnUnansweredRequestCountsTheGivenPiece(t *testing.T) {
 	}
 }
 
+func TestRestoredRecordThatResumesCountsEveryAgreedHalfAsStarted(t *testing.T) {
+	first, second := openTrustedPair(t)
+	requestPieces(first, 2)
+	oldRecord := deliverControl(t, first, second)
+	requestPieces(second, 2)
+	deliverControl(t, second, first)
+	deliverControl(t, first, second)
+	sendBlocks(t, first, nil)
+
+	first, _ = openPair(t, oldRecord, second.Encode())
+	first, _ = openSession(t, first.Encode(), nil)
+	if first.lostPieces != 2 {
+		t.Fatalf("actual %d pieces written off after the partner's wipe, expected 2", first.lostPieces)
+	}
+}
+
 func TestResponderRefusesAStrangerThatCannotSendFirst(t *testing.T) {
-	responder, err := Open(Account{partnerLostPieces: MaxBalance}, Account{lostPieces: MaxBalance})
+	responder, err := Open(Statement{Account: Account{partnerLostPieces: MaxBalance}}, Statement{Account: Account{lostPieces: MaxBalance}})
 	if err := errors.Join(err, responder.CheckLimits(wire.BlockSize)); err != nil {
 		t.Fatal(err)
 	}
@@ -325,7 +341,7 @@ func FuzzPartnerStatement(f *testing.F) {
 		if again, err := DecodeAccount(stated.Encode()); err != nil || !bytes.Equal(again.Encode(), stated.Encode()) {
 			t.Fatalf("round trip of %+v: actual %+v, error %v", stated, again, err)
 		}
-		session, err := Open(own, stated)
+		session, err := Open(Statement{Account: own}, Statement{Account: stated})
 		if err != nil {
 			return
 		}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"pollen/internal/identity"
-	"pollen/internal/swap"
 	"pollen/internal/transport"
 )
 
@@ -89,7 +88,7 @@ func (e *Engine) recordBackoff(now time.Time, s *session, cause error) {
 	}
 	interval := s.market.plan.RedialInterval
 	deliveredNothing := errors.Is(cause, errStalled) && s.load.ReceivedBytes < int64(s.market.terms.PieceSize)
-	if deliveredNothing || errors.Is(cause, errInvalidData) || errors.Is(cause, swap.ErrExhausted) {
+	if deliveredNothing || errors.Is(cause, errInvalidData) || isPairUnusable(cause) {
 		interval = unproductiveBackoffFactor * max(interval, s.market.plan.StallTimeout)
 	}
 	e.backoffs[s.member] = backoff{until: now.Add(interval), refuseInbound: deliveredNothing}

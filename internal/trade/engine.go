@@ -24,13 +24,18 @@ import (
 	"pollen/internal/wire"
 )
 
-// Ledger stores one record per partner. Put must not block; Sync makes every
-// earlier Put durable.
+// Ledger stores one record per partner. Sync makes every earlier change durable;
+// no other method may block.
 type Ledger interface {
 	Get(member identity.MemberID) []byte
 	Put(member identity.MemberID, record []byte)
 	Members() []identity.MemberID
 	Sync() error
+	History() wire.LedgerHistory
+	// VerifyTag reports whether History once returned tag with position.
+	VerifyTag(position wire.LedgerPosition, tag uint64) bool
+	// CheckPosition counts a loss if History lacks position.
+	CheckPosition(position wire.LedgerPosition)
 }
 
 // Network finds partners.
@@ -80,6 +85,8 @@ type Engine struct {
 	sessions map[identity.MemberID]*session
 	backoffs map[identity.MemberID]backoff
 	totals   Totals
+	// needsSync makes the next round sync the ledger even if no message waits for it.
+	needsSync bool
 }
 
 // marketState is the engine's state for one Market.

@@ -1,7 +1,6 @@
 package trade
 
 import (
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,13 +19,7 @@ var (
 func runPair(t *testing.T, secondPieceCount int, test func(t *testing.T, first, second *testNode)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		first := &testNode{member: 1, ledger: &memoryLedger{}, pack: newMemoryMarket(packTerms, 0, 100)}
-		second := &testNode{member: 2, ledger: &memoryLedger{}, pack: newMemoryMarket(packTerms, 100, secondPieceCount)}
-		first.start()
-		second.start()
-		defer first.crash()
-		defer second.crash()
-		test(t, first, second)
+		test(t, startNode(t, 1, newMemoryMarket(packTerms, 0, 100)), startNode(t, 2, newMemoryMarket(packTerms, 100, secondPieceCount)))
 	})
 }
 
@@ -119,7 +112,9 @@ func TestCorruptBlockBansItsSender(t *testing.T) {
 
 func TestNothingIsSentWhileTheLedgerCannotSync(t *testing.T) {
 	runPair(t, 100, func(t *testing.T, first, second *testNode) {
-		first.ledger.syncErr = errors.New("no space left on device")
+		first.ledger.fileSystem.SetFull(true)
+		first.crash()
+		first.start() // A running ledger would still write into its preallocated space.
 		first.connectTo(second, packTerms.Content)
 		time.Sleep(time.Minute)
 		expectEqual(t, "bytes sent", first.Totals().SentBytes+second.Totals().SentBytes, 0)

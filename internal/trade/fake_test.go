@@ -10,9 +10,13 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"testing"
 	"time"
 
+	"pollen/internal/disk"
+	"pollen/internal/disk/disktest"
 	"pollen/internal/identity"
+	"pollen/internal/ledger"
 	"pollen/internal/wire"
 )
 
@@ -20,45 +24,44 @@ const (
 	testPieceSize    = 2*wire.BlockSize + 100
 	testSendDelay    = time.Millisecond
 	testStallTimeout = 3 * time.Second
+	connBufferLength = 4096 // frames
 )
 
-// memoryLedger loses its unsynced records in a crash.
-type memoryLedger struct {
-	mutex            sync.Mutex
-	current, durable map[identity.MemberID][]byte
-	syncErr          error
-	firstSyncDelay   time.Duration
-	hasSynced        atomic.Bool
+// testLedger is a ledger on an in-memory disk that a test can delay, restore and wipe.
+type testLedger struct {
+	*ledger.Ledger
+	t              testing.TB
+	fileSystem     *disktest.FS
+	firstSyncDelay time.Duration
+	hasSynced      atomic.Bool
 }
 
-func (l *memoryLedger) Get(member identity.MemberID) []byte {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.current[member]
+const ledgerPath = "/ledger"
+
+// reopenAfterPowerLoss discards the unsynced records.
+func (l *testLedger) reopenAfterPowerLoss() {
+	l.fileSystem.LosePower(nil)
+	var err error
+	if l.Ledger, err = ledger.Open(l.fileSystem, ledgerPath); err != nil {
+		l.t.Fatal(err)
+	}
 }
 
-func (l *memoryLedger) Put(member identity.MemberID, record []byte) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.current[member] = record
-}
-
-func (l *memoryLedger) Members() []identity.MemberID {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return slices.Collect(maps.Keys(l.current))
-}
-
-func (l *memoryLedger) Sync() error {
+func (l *testLedger) Sync() error {
 	if !l.hasSynced.Swap(true) {
 		time.Sleep(l.firstSyncDelay)
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.syncErr == nil {
-		l.durable = maps.Clone(l.current)
+	return l.Ledger.Sync()
+}
+
+// saveBackup copies the file. The node must be stopped when restore is called.
+func (l *testLedger) saveBackup() (restore func()) {
+	contents, err := disk.ReadFile(l.fileSystem, ledgerPath, 1<<20)
+	return func() {
+		if err := errors.Join(err, disk.ReplaceFile(l.fileSystem, ledgerPath, contents, 0o600)); err != nil {
+			l.t.Fatal(err)
+		}
 	}
-	return l.syncErr
 }
 
 // memoryMarket trades up to 256 pieces, each filled with its own index.
@@ -246,7 +249,10 @@ func (c *memoryConn) Send(messages ...wire.Message) error {
 		if err := errors.Join(err, c.closed.Err()); err != nil {
 			return err
 		}
-		c.outbound <- frame
+		select {
+		case c.outbound <- frame:
+		case <-c.closed.Done():
+		}
 	}
 	return nil
 }
@@ -278,7 +284,7 @@ func (passiveNetwork) UploadRate() float64 { return 0 }
 type testNode struct {
 	*Engine
 	member    identity.MemberID
-	ledger    *memoryLedger
+	ledger    *testLedger
 	pack      *memoryMarket
 	intercept func(*wire.Block) bool
 
@@ -287,9 +293,15 @@ type testNode struct {
 	goroutines sync.WaitGroup
 }
 
+func startNode(t testing.TB, member identity.MemberID, pack *memoryMarket) *testNode {
+	node := &testNode{member: member, ledger: &testLedger{t: t, fileSystem: disktest.New()}, pack: pack}
+	node.start()
+	t.Cleanup(node.crash)
+	return node
+}
+
 func (n *testNode) start() {
-	n.ledger.current = map[identity.MemberID][]byte{}
-	maps.Copy(n.ledger.current, n.ledger.durable)
+	n.ledger.reopenAfterPowerLoss()
 	n.Engine = NewEngine(Config{Self: n.member, Ledger: n.ledger, Network: passiveNetwork{}, Logger: slog.New(slog.DiscardHandler)})
 	n.AddMarket(n.pack)
 	n.ctx, n.cancel = context.WithCancel(context.Background())
@@ -301,19 +313,20 @@ func (n *testNode) crash() {
 	n.goroutines.Wait()
 }
 
-func (n *testNode) connectTo(responder *testNode, content wire.ContentID) {
-	forward, backward := make(chan []byte, 4096), make(chan []byte, 4096)
+// acceptConn starts serving a new connection from member and returns member's end.
+func (n *testNode) acceptConn(member identity.MemberID) *memoryConn {
+	forward, backward := make(chan []byte, connBufferLength), make(chan []byte, connBufferLength)
 	closed, closeConn := context.WithCancel(context.Background())
-	s := n.newSession(&memoryConn{
-		member: responder.member, inbound: backward, outbound: forward, closed: closed, close: closeConn, intercept: n.intercept,
-	})
-	market := n.markets[content]
+	served := &memoryConn{member: member, inbound: forward, outbound: backward, closed: closed, close: closeConn, intercept: n.intercept}
+	n.goroutines.Go(func() { n.Serve(n.ctx, served) })
+	return &memoryConn{member: n.member, inbound: backward, outbound: forward, closed: closed, close: closeConn}
+}
+
+func (n *testNode) connectTo(responder *testNode, content wire.ContentID) {
+	conn := responder.acceptConn(n.member)
+	conn.intercept = n.intercept
+	s, market := n.newSession(conn), n.markets[content]
 	n.goroutines.Go(func() { s.run(n.ctx, func() error { return s.initiateHandshake(market) }) })
-	responder.goroutines.Go(func() {
-		responder.Serve(responder.ctx, &memoryConn{
-			member: n.member, inbound: forward, outbound: backward, closed: closed, close: closeConn, intercept: responder.intercept,
-		})
-	})
 }
 
 func (n *testNode) countSessions() int {

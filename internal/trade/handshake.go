@@ -29,7 +29,8 @@ func (s *session) initiateHandshake(market *marketState) error {
 	if err := s.updateState(func() error { return s.claimMember(market) }); err != nil {
 		return err
 	}
-	if err := s.sendHello(s.engine.config.Ledger.Get(s.member)); err != nil {
+	own := s.buildHello()
+	if err := s.sendHello(own); err != nil {
 		return err
 	}
 	hello, err := s.receiveHello()
@@ -39,7 +40,7 @@ func (s *session) initiateHandshake(market *marketState) error {
 	if hello.Content != market.terms.Content {
 		return fmt.Errorf("%w: Hello for content %x, expected %x", swap.ErrProtocol, hello.Content, market.terms.Content)
 	}
-	return s.updateState(func() error { return s.openSwaps(hello) })
+	return s.updateState(func() error { return s.openSwaps(own, hello) })
 }
 
 // answerHandshake performs the other side's handshake.
@@ -48,7 +49,7 @@ func (s *session) answerHandshake() error {
 	if err != nil {
 		return err
 	}
-	var record []byte
+	var own *wire.Hello
 	err = s.updateState(func() error {
 		market, err := s.engine.findMarket(hello.Content)
 		if err != nil {
@@ -57,27 +58,38 @@ func (s *session) answerHandshake() error {
 		if err := s.claimMember(market); err != nil {
 			return err
 		}
-		record = s.engine.config.Ledger.Get(s.member)
-		return s.openSwaps(hello)
+		own = s.buildHello()
+		return s.openSwaps(own, hello)
 	})
-	if err != nil {
+	// From a Hello the initiator reaches the same refusal, and so learns its cause.
+	if err != nil && !isPairUnusable(err) {
 		return errors.Join(err, s.conn.Send(&wire.Goodbye{}))
 	}
-	return s.sendHello(record)
+	return errors.Join(err, s.sendHello(own))
 }
 
-// sendHello states record, which the partner may act on, so it syncs first.
-func (s *session) sendHello(record []byte) error {
+// isPairUnusable reports whether err follows from the pair's two statements and
+// will recur in the next session.
+func isPairUnusable(err error) bool {
+	return errors.Is(err, swap.ErrExhausted) || errors.Is(err, swap.ErrHistoryLost)
+}
+
+// buildHello must follow claimMember.
+func (s *session) buildHello() *wire.Hello {
+	ledger := s.engine.config.Ledger
+	return &wire.Hello{Content: s.market.terms.Content, Account: ledger.Get(s.member), History: ledger.History()}
+}
+
+// sendHello states a record, which the partner may act on, so it syncs first.
+func (s *session) sendHello(hello *wire.Hello) error {
+	record := hello.Account
 	if len(record) > 0 {
 		if err := s.engine.config.Ledger.Sync(); err != nil {
 			return err
 		}
 	}
-	return s.conn.Send(&wire.Hello{
-		Content:    s.market.terms.Content,
-		Account:    record,
-		UploadRate: uint64(s.engine.config.Network.UploadRate()),
-	})
+	hello.UploadRate = uint64(s.engine.config.Network.UploadRate())
+	return s.conn.Send(hello)
 }
 
 func (s *session) receiveHello() (*wire.Hello, error) {
@@ -124,13 +136,13 @@ func (s *session) shouldReplace(existing *session) bool {
 // openSwaps reconciles the two accounts and offers the member to the market. A member
 // that the market refuses still gets a session to settle open swaps. It requires
 // the engine's mutex.
-func (s *session) openSwaps(hello *wire.Hello) error {
-	swaps, err := s.reconcileAccounts(hello)
+func (s *session) openSwaps(own, hello *wire.Hello) error {
+	swaps, err := s.reconcileAccounts(own, hello)
 	if err != nil {
 		return err
 	}
 	now := time.Now()
-	s.swaps, s.lastProgress, s.partnerRate = swaps, now, float64(hello.UploadRate)
+	s.lastProgress, s.partnerRate = now, float64(hello.UploadRate)
 	if !s.market.retiring {
 		candidate := Candidate{Member: s.member, Inbound: !s.initiator, UploadRate: s.partnerRate}
 		if partner, ok := s.market.AddPartner(now, candidate); ok {
@@ -140,6 +152,7 @@ func (s *session) openSwaps(hello *wire.Hello) error {
 	if s.partner == nil && swaps.Settled() {
 		return fmt.Errorf("%w: no vacancy", errRefused)
 	}
+	s.swaps = swaps
 	s.resumeOpenSwaps()
 	s.announceHoldings(now)
 	s.engine.Wake()
@@ -161,8 +174,8 @@ func (s *session) resumeOpenSwaps() {
 	})
 }
 
-func (s *session) reconcileAccounts(hello *wire.Hello) (*swap.Session, error) {
-	own, err := swap.DecodeAccount(s.engine.config.Ledger.Get(s.member))
+func (s *session) reconcileAccounts(ownHello, hello *wire.Hello) (*swap.Session, error) {
+	own, err := swap.DecodeAccount(ownHello.Account)
 	if err != nil {
 		return nil, fmt.Errorf("read the ledger: %w", err)
 	}
@@ -173,7 +186,12 @@ func (s *session) reconcileAccounts(hello *wire.Hello) (*swap.Session, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", swap.ErrProtocol, err)
 	}
-	swaps, err := swap.Open(own, stated)
+	// Without the tag, one liar could make all its partners refuse each other.
+	if position, tag := stated.PartnerPosition(); ownHello.History.Lacks(position) && s.engine.config.Ledger.VerifyTag(position, tag) {
+		s.engine.config.Ledger.CheckPosition(position)
+		s.engine.needsSync = true
+	}
+	swaps, err := swap.Open(swap.Statement{Account: own, History: ownHello.History}, swap.Statement{Account: stated, History: hello.History})
 	if err != nil {
 		return nil, err
 	}

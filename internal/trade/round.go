@@ -61,7 +61,8 @@ type sessionCheckpoint struct {
 func (e *Engine) planRound(ctx context.Context, dials *sync.WaitGroup, now, dueTime time.Time) round {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	r := round{maxInterval: idleInterval}
+	r := round{maxInterval: idleInterval, needsSync: e.needsSync}
+	e.needsSync = false
 	for _, market := range e.markets {
 		market.plan = market.Plan(now)
 		e.fillVacancies(ctx, dials, market)
@@ -119,6 +120,7 @@ func (e *Engine) commitRound(r round) {
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	e.needsSync = e.needsSync || syncErr != nil
 	for _, pending := range r.checkpoints {
 		s := pending.session
 		if syncErr != nil {

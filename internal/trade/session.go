@@ -133,9 +133,12 @@ func (s *session) stopLocked(cause error) {
 	}
 	if errors.Is(cause, errInvalidData) {
 		s.swaps.BanPartner()
+		e.needsSync = true
 		e.config.Trace.Record(trace.Event{Kind: trace.PartnerBanned, Partner: s.member})
 	}
-	e.config.Ledger.Put(s.member, s.swaps.Encode())
+	if e.config.Ledger.Get(s.member) != nil { // A pair's first request creates its record.
+		e.config.Ledger.Put(s.member, s.swaps.Encode())
+	}
 	e.Wake()
 }
 

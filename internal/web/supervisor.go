@@ -47,7 +47,7 @@ func (s *supervisor) supervisePeer(ctx context.Context) {
 		if current.StateName != "" {
 			err := s.runPeer(peerContext, current, invitation)
 			s.setPeer(nil, err)
-			if !errors.Is(err, peer.ErrRevoked) {
+			if !errors.Is(err, peer.ErrRevoked) && !errors.Is(err, peer.ErrReplaced) {
 				retry = time.After(restartInterval)
 			}
 		}

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"net/netip"
+	"time"
 
 	"pollen/internal/identity"
 )
@@ -23,6 +24,9 @@ const (
 	typeShardUpdate
 	typeCensusPage
 	typeReservation
+	typeLedgerPosition
+	typeDeviceRecord
+	typeDevicePage
 )
 
 const (
@@ -36,17 +40,20 @@ const (
 	MaxShardSampleSize = 512
 	// MaxCensusPageSize is the most rows in one CensusPage.
 	MaxCensusPageSize = 1024
+	// MaxDevicePageSize is the most records in one DevicePage.
+	MaxDevicePageSize = 1024
 	// ProbePaddingBytes is the largest Probe.Padding; with its framing it fits half a TLS record.
 	ProbePaddingBytes = 8000
 
 	maxDocumentBytes = 64 << 10
 	maxContactBytes  = 128
 	maxReportBytes   = 128
+	maxDeviceBytes   = 64
 )
 
 func init() {
 	register[Register](256)
-	register[Welcome](128 + MaxFallbackCount*maxContactBytes)
+	register[Welcome](160 + maxDeviceBytes + MaxFallbackCount*maxContactBytes)
 	register[Document](maxDocumentBytes)
 	register[Report](maxReportBytes)
 	register[RouteUpdate](maxContactBytes)
@@ -55,6 +62,9 @@ func init() {
 	register[CandidateRequest](64 + 5*MaxExcludedCount)
 	register[Candidates](32 + MaxCandidateCount*maxContactBytes)
 	register[Reservation](32)
+	register[LedgerPosition](32)
+	register[DeviceRecord](maxDeviceBytes)
+	register[DevicePage](32 + MaxDevicePageSize*maxDeviceBytes)
 	register[Signal](64 + maxContactBytes)
 	register[Presence](64 + maxContactBytes)
 	register[ShardSubscription](512)
@@ -88,6 +98,10 @@ type Document struct {
 type Register struct {
 	Versions Versions `cbor:"1,keyasint"`
 	Report   Report   `cbor:"2,keyasint"`
+	// HasLedger is false for a process that only fetches the catalog. It replaces no other.
+	HasLedger bool `cbor:"3,keyasint,omitempty"`
+	// Generation is that of the process's previous Welcome, or zero.
+	Generation uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // Welcome answers Register, after any Document that the member lacks.
@@ -99,6 +113,11 @@ type Welcome struct {
 	ProbeBytes int `cbor:"3,keyasint,omitempty"`
 	// Fallback lists members to dial for the pack if no introduction follows.
 	Fallback []Contact `cbor:"4,keyasint,omitempty"`
+	// Generation is that of the registering process. Like Device, it is zero without Register.HasLedger.
+	Generation uint64       `cbor:"5,keyasint,omitempty"`
+	Device     DeviceRecord `cbor:"6,keyasint"`
+	// PositionInterval is the least time between two LedgerPosition messages that no Report accompanies.
+	PositionInterval time.Duration `cbor:"7,keyasint,omitempty"`
 }
 
 // RouteUpdate states how to connect to the sender. A coordinator introduces a

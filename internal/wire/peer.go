@@ -44,6 +44,8 @@ type Hello struct {
 	Account []byte `cbor:"2,keyasint,omitempty"`
 	// UploadRate is the sender's estimate in bytes per second, zero if unknown.
 	UploadRate uint64 `cbor:"3,keyasint,omitempty"`
+	// History is that of the ledger which holds Account.
+	History LedgerHistory `cbor:"4,keyasint"`
 }
 
 // Type implements Message.

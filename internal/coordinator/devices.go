@@ -1,0 +1,100 @@
+package coordinator
+
+import (
+	"cmp"
+	"maps"
+	"sync"
+	"time"
+
+	"pollen/internal/identity"
+	"pollen/internal/wire"
+)
+
+// deviceTable holds a wire.DeviceRecord for every member that has registered with
+// any coordinator. Records merge to the same result in any order.
+type deviceTable struct {
+	mutex   sync.Mutex
+	records map[identity.MemberID]wire.DeviceRecord
+	readers map[*deviceReader]struct{}
+}
+
+// deviceReader lists the records that changed since a shard link or the state
+// file last took them. deviceTable.mutex guards it.
+type deviceReader struct {
+	// restarted has the records with a new generation, advanced those with only a new position.
+	restarted, advanced map[identity.MemberID]struct{}
+}
+
+func newDeviceTable() *deviceTable {
+	return &deviceTable{records: map[identity.MemberID]wire.DeviceRecord{}, readers: map[*deviceReader]struct{}{}}
+}
+
+// registerProcess returns the generation of a registering process and the member's
+// record. A process that states no generation gets the highest. It is taken from
+// the clock, so that coordinators without a link still agree on the order.
+func (t *deviceTable) registerProcess(member identity.MemberID, statedGeneration uint64, now time.Time) (uint64, wire.DeviceRecord) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	generation := cmp.Or(statedGeneration, max(uint64(now.UnixNano()), t.records[member].Generation+1))
+	t.mergeRecordLocked(wire.DeviceRecord{Member: member, Generation: generation})
+	return generation, t.records[member]
+}
+
+func (t *deviceTable) mergeRecord(record wire.DeviceRecord) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.mergeRecordLocked(record)
+}
+
+func (t *deviceTable) mergeRecordLocked(record wire.DeviceRecord) {
+	known := t.records[record.Member]
+	record.Generation = max(record.Generation, known.Generation)
+	if cmp.Or(cmp.Compare(record.PositionGeneration, known.PositionGeneration), cmp.Compare(record.Position.Sequence, known.Position.Sequence)) <= 0 {
+		record.Position, record.PositionGeneration = known.Position, known.PositionGeneration
+	}
+	if record == known {
+		return
+	}
+	t.records[record.Member] = record
+	for reader := range t.readers {
+		if record.Generation == known.Generation && record.PositionGeneration == known.PositionGeneration {
+			reader.advanced[record.Member] = struct{}{}
+		} else {
+			reader.restarted[record.Member] = struct{}{}
+		}
+	}
+}
+
+// addReader returns a reader to which every record is new.
+func (t *deviceTable) addReader() *deviceReader {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	reader := &deviceReader{restarted: map[identity.MemberID]struct{}{}, advanced: map[identity.MemberID]struct{}{}}
+	for member := range t.records {
+		reader.restarted[member] = struct{}{}
+	}
+	t.readers[reader] = struct{}{}
+	return reader
+}
+
+func (t *deviceTable) removeReader(reader *deviceReader) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.readers, reader)
+}
+
+// takeRecords returns the records with a new generation and, with
+// includeAdvanced, those with a new position.
+func (t *deviceTable) takeRecords(reader *deviceReader, includeAdvanced bool) (records []wire.DeviceRecord) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if includeAdvanced {
+		maps.Copy(reader.restarted, reader.advanced)
+		clear(reader.advanced)
+	}
+	for member := range reader.restarted {
+		records = append(records, t.records[member])
+	}
+	reader.restarted = map[identity.MemberID]struct{}{}
+	return records
+}

@@ -1,0 +1,89 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"pollen/internal/disk"
+	"pollen/internal/ledger"
+	"pollen/internal/wait"
+	"pollen/internal/wire"
+)
+
+const (
+	deviceFileName     = "devices"
+	deviceSaveInterval = 200 * time.Millisecond
+)
+
+// deviceFile keeps a deviceTable in a ledger file.
+type deviceFile struct {
+	path    string
+	table   *deviceTable
+	records *ledger.Ledger // nil until loadRecords succeeds
+}
+
+// loadRecords opens the file, unless it is open, and merges it into the table. It
+// deletes a damaged file, which members and other coordinators fill again.
+func (f *deviceFile) loadRecords() (err error) {
+	if f.records != nil {
+		return nil
+	}
+	f.records, err = ledger.Open(disk.OS{}, f.path)
+	if errors.Is(err, ledger.ErrCorrupt) {
+		return errors.Join(fmt.Errorf("%s is damaged and will be rebuilt", f.path), os.Remove(f.path))
+	} else if err != nil {
+		return err
+	}
+	for _, member := range f.records.Members() {
+		var record wire.DeviceRecord
+		if err := cbor.Unmarshal(f.records.Get(member), &record); err != nil {
+			return fmt.Errorf("%s: record of member %d: %w", f.path, member, err)
+		}
+		f.table.mergeRecord(record)
+	}
+	return nil
+}
+
+func (f *deviceFile) saveRecords(reader *deviceReader) error {
+	if err := f.loadRecords(); err != nil {
+		return err
+	}
+	for _, record := range f.table.takeRecords(reader, true) {
+		encoded, err := cbor.Marshal(record)
+		if err != nil {
+			return err
+		}
+		f.records.Put(record.Member, encoded)
+	}
+	return f.records.Sync()
+}
+
+// persistDevices loads the device records, and then saves them in the background
+// until ctx is done. While the disk fails, the coordinator serves from memory.
+func (c *Coordinator) persistDevices(ctx context.Context) {
+	file := &deviceFile{path: filepath.Join(c.config.StateDirectory, deviceFileName), table: c.devices}
+	isFailing := false
+	logFirstFailure := func(err error) {
+		if err != nil && !isFailing {
+			c.config.Logger.Warn("the members' device records are in memory only; retrying", "error", err)
+		}
+		isFailing = err != nil
+	}
+	logFirstFailure(file.loadRecords())
+	reader := c.devices.addReader()
+	c.tasks.Go(func() {
+		for active := true; active; {
+			active = wait.Sleep(ctx, deviceSaveInterval)
+			logFirstFailure(file.saveRecords(reader))
+		}
+		if file.records != nil {
+			logFirstFailure(file.records.Close())
+		}
+	})
+}

@@ -1,0 +1,72 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"pollen/internal/catalog"
+	"pollen/internal/transport"
+	"pollen/internal/wait"
+	"pollen/internal/wire"
+)
+
+const (
+	// The acknowledgements of the members' LedgerPosition messages, of
+	// acknowledgementBytes each, may take positionBudgetShare of the egress budget.
+	acknowledgementBytes = 80
+	positionBudgetShare  = 0.005
+	minPositionInterval  = 50 * time.Millisecond
+	// positionReplicationFactor is the number of position intervals between two
+	// transfers of the changed positions to another coordinator.
+	positionReplicationFactor = 4
+)
+
+// computePositionInterval returns the least time between two LedgerPosition
+// messages that a member sends apart from its reports.
+func computePositionInterval(current *catalog.Catalog) time.Duration {
+	if current == nil || current.Budget <= 0 {
+		return minPositionInterval
+	}
+	seconds := float64(current.MemberCount) * acknowledgementBytes / (positionBudgetShare * float64(current.Budget))
+	return max(minPositionInterval, time.Duration(min(seconds, time.Hour.Seconds())*float64(time.Second)))
+}
+
+// sendDeviceRecords sends every record to another coordinator, and then the changes.
+func (c *Coordinator) sendDeviceRecords(ctx context.Context, conn *transport.Conn) error {
+	reader := c.devices.addReader()
+	defer c.devices.removeReader(reader)
+	var positionsSent time.Time
+	for active := true; active; active = wait.Sleep(ctx, shardUpdateInterval) {
+		arePositionsDue := time.Since(positionsSent) >= positionReplicationFactor*computePositionInterval(c.board.Snapshot().Catalog)
+		if arePositionsDue {
+			positionsSent = time.Now()
+		}
+		for records := range slices.Chunk(c.devices.takeRecords(reader, arePositionsDue), wire.MaxDevicePageSize) {
+			if err := conn.Send(&wire.DevicePage{Records: records}); err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// applyDevicePage merges another coordinator's records. A member that registered
+// here before they arrived still learns what they say of its other processes.
+func (c *Coordinator) applyDevicePage(page *wire.DevicePage) {
+	for _, record := range page.Records {
+		c.devices.mergeRecord(record)
+		if session := c.directory.findSession(record.Member); session != nil {
+			session.pushDeviceRecord(record)
+		}
+	}
+}
+
+// pushDeviceRecord queues record if it tells the member's process anything that its
+// Welcome did not.
+func (s *session) pushDeviceRecord(record wire.DeviceRecord) {
+	hasOtherPosition := record.PositionGeneration != s.generation && record.Position != s.welcomedPosition
+	if s.generation != 0 && (record.Generation > s.generation || hasOtherPosition) {
+		s.outbox.enqueue(&record)
+	}
+}

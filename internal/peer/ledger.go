@@ -1,0 +1,44 @@
+package peer
+
+import (
+	"os"
+	"path/filepath"
+
+	"pollen/internal/disk"
+	"pollen/internal/ledger"
+	"pollen/internal/mesh"
+	"pollen/internal/trace"
+)
+
+const ledgerFileName = "ledger"
+
+// ErrReplaced is returned by Run when another device takes over the invitation.
+var ErrReplaced = mesh.ErrReplaced
+
+// openMembership opens the ledger, the identity and the trace. A first start
+// creates the ledger before the identity, so an identity alone proves a lost ledger.
+func (p *Peer) openMembership() (err error) {
+	config := p.config
+	_, identityErr := os.Lstat(filepath.Join(config.StateDirectory, identityFileName))
+	if p.ledger, err = ledger.Open(disk.OS{}, filepath.Join(config.StateDirectory, ledgerFileName)); err != nil {
+		return err
+	}
+	p.closers = append(p.closers, p.ledger)
+	if p.identity, err = loadIdentity(config.StateDirectory, config.Invitation); err != nil {
+		return err
+	}
+	if p.trace, err = trace.Open(config.TraceDirectory); err != nil {
+		return err
+	}
+	p.closers = append(p.closers, p.trace)
+	p.trace.Record(trace.Event{Kind: trace.ProcessStarted, Partner: p.identity.Member()})
+
+	p.ledger.OnLoss = func() {
+		p.trace.Record(trace.Event{Kind: trace.HistoryLost})
+		config.Logger.Warn("the ledger lacks earlier swaps of this invitation; trading continues, except with members that have also lost theirs")
+	}
+	if identityErr == nil {
+		p.ledger.CheckExistence()
+	}
+	return nil
+}
