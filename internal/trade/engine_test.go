@@ -97,11 +97,12 @@ func TestFreeRiderGetsOneBlockAndIsRefused(t *testing.T) {
 	})
 }
 
-func TestCorruptBlockBansItsSender(t *testing.T) {
+func TestCorruptBlockBansItsSenderDurably(t *testing.T) {
 	runPair(t, 100, func(t *testing.T, honest, corrupter *testNode) {
 		corrupter.intercept = func(block *wire.Block) bool { block.Data[0]++; return true }
 		corrupter.connectTo(honest, packTerms.Content)
 		time.Sleep(time.Hour)
+		honest.restartAfter(func() {})
 		corrupter.intercept = nil
 		corrupter.connectTo(honest, packTerms.Content)
 		time.Sleep(time.Minute)

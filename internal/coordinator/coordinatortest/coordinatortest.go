@@ -2,17 +2,23 @@
 package coordinatortest
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"pollen/internal/catalog"
 	"pollen/internal/coordinator"
 	"pollen/internal/identity"
 	"pollen/internal/identity/identitytest"
 	"pollen/internal/transport"
+	"pollen/internal/wire"
 )
 
 // Timeout is how long a test waits for something that must happen.
@@ -20,8 +26,9 @@ const Timeout = 30 * time.Second
 
 // Cluster is the coordinators of one operator. They stop when the test ends.
 type Cluster struct {
-	Authority *identity.Authority
-	Addresses []string
+	Authority        *identity.Authority
+	Addresses        []string
+	StateDirectories []string
 
 	t         testing.TB
 	endpoints []*transport.Endpoint
@@ -34,6 +41,7 @@ func NewCluster(t testing.TB, count int) *Cluster {
 	t.Helper()
 	c := &Cluster{Authority: identitytest.NewAuthority(t), t: t, catalogs: make([]*catalog.Holder, count), stops: make([]func(), count)}
 	for range count {
+		c.StateDirectories = append(c.StateDirectories, t.TempDir())
 		endpoint := Listen(t, identitytest.NewServer(t, c.Authority, identity.RoleCoordinator), "127.0.0.1:0")
 		c.endpoints, c.Addresses = append(c.endpoints, endpoint), append(c.Addresses, endpoint.Address().String())
 	}
@@ -50,7 +58,7 @@ func StartCluster(t testing.TB, count int) *Cluster {
 	return c
 }
 
-// Start runs the coordinator at index, empty and with the catalog of sequence 1.
+// Start runs the coordinator at index, with its state directory and the catalog of sequence 1.
 func (c *Cluster) Start(index int, observer coordinator.Observer) {
 	c.t.Helper()
 	if c.stops[index] != nil {
@@ -61,7 +69,7 @@ func (c *Cluster) Start(index int, observer coordinator.Observer) {
 	c.PublishCatalog(index, catalog.Catalog{Sequence: 1})
 	server := coordinator.New(coordinator.Config{
 		Endpoint: endpoint, Address: c.Addresses[index], OperatorKey: c.Authority.PublicKey(), Catalogs: c.catalogs[index],
-		Observer: observer, Logger: slog.New(slog.DiscardHandler),
+		StateDirectory: c.StateDirectories[index], Observer: observer, Logger: slog.New(slog.DiscardHandler),
 	})
 	c.stops[index] = RunService(c.t, endpoint, server.Run)
 }
@@ -80,6 +88,19 @@ func (c *Cluster) PublishCatalog(index int, content catalog.Catalog) {
 	if err != nil {
 		c.t.Fatal(err)
 	}
+}
+
+// WaitForPosition waits until the coordinator at index has stored a member's position.
+func (c *Cluster) WaitForPosition(index int, position wire.LedgerPosition) {
+	c.t.Helper()
+	encoded, err := cbor.Marshal(position)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	WaitUntil(c.t, "the coordinator has stored the position", func() bool {
+		contents, _ := os.ReadFile(filepath.Join(c.StateDirectories[index], "devices"))
+		return bytes.Contains(contents, encoded)
+	})
 }
 
 // Listen returns an endpoint that is closed when the test ends.

@@ -1,0 +1,93 @@
+package coordinator_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"pollen/internal/coordinator/coordinatortest"
+	"pollen/internal/wire"
+)
+
+var reportedPosition = wire.LedgerPosition{Run: 7, Sequence: 100}
+
+// registerProcess registers a process of member 1 that has a ledger.
+func registerProcess(t *testing.T, cluster *coordinatortest.Cluster, index int, generation uint64) (client, wire.Welcome) {
+	t.Helper()
+	c := dialCoordinator(t, cluster, index, 1)
+	c.sendMessages(&wire.Register{HasLedger: true, Generation: generation})
+	return c, *receiveNext[*wire.Welcome](c)
+}
+
+func (c client) reportPosition(position wire.LedgerPosition) {
+	c.t.Helper()
+	c.sendMessages(&position)
+	c.requestCandidates(packContent) // The answer shows that the position has been applied.
+}
+
+func expectPosition(t *testing.T, description string, record wire.DeviceRecord, expected wire.LedgerPosition) {
+	t.Helper()
+	if record.Position != expected {
+		t.Errorf("%s: actual position %+v, expected %+v", description, record.Position, expected)
+	}
+}
+
+func TestPositionIsKeptUntilANewerProcessReportsItsOwn(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	first, _ := registerProcess(t, cluster, 0, 0)
+	first.reportPosition(reportedPosition)
+	registerProcess(t, cluster, 0, 0) // It crashes before it has recorded the loss.
+	cluster.Stop(0)
+	cluster.Start(0, nil)
+	third, welcome := registerProcess(t, cluster, 0, 0)
+	expectPosition(t, "after a restart", welcome.Device, reportedPosition)
+
+	restored := wire.LedgerPosition{Run: 8, Sequence: 51}
+	third.reportPosition(restored)
+	_, welcome = registerProcess(t, cluster, 0, 0)
+	expectPosition(t, "after a rollback", welcome.Device, restored)
+}
+
+func TestOlderProcessIsToldOfTheNewerOneByEveryCoordinator(t *testing.T) {
+	for newerIndex := range 2 {
+		cluster := coordinatortest.StartCluster(t, 2)
+		older, olderWelcome := registerProcess(t, cluster, 0, 0)
+		newer, newerWelcome := registerProcess(t, cluster, newerIndex, 0)
+		pushed := receiveNext[*wire.DeviceRecord](older)
+		returning, refusal := registerProcess(t, cluster, newerIndex, olderWelcome.Generation)
+		if expected := newerWelcome.Generation; expected <= refusal.Generation || pushed.Generation != expected || refusal.Device.Generation != expected {
+			t.Errorf("coordinator %d: actual %+v and %+v, expected the newer generation %d", newerIndex, pushed, refusal, expected)
+		}
+		returning.expectDisconnection()
+		newer.requestCandidates(packContent)
+	}
+}
+
+func TestPositionFromAReturningCoordinatorReachesTheMember(t *testing.T) {
+	cluster := coordinatortest.NewCluster(t, 2)
+	cluster.Start(1, nil)
+	cluster.Stop(1)
+	cluster.Start(0, nil)
+	first, _ := registerProcess(t, cluster, 0, 0)
+	first.reportPosition(reportedPosition)
+	cluster.Stop(0)
+	cluster.Start(1, nil)
+	second, _ := registerProcess(t, cluster, 1, 0)
+	second.reportPosition(wire.LedgerPosition{Run: 8, Sequence: 1})
+	cluster.Start(0, nil)
+	expectPosition(t, "pushed", *receiveNext[*wire.DeviceRecord](second), reportedPosition)
+}
+
+func TestDamagedDeviceFileIsRebuilt(t *testing.T) {
+	cluster := coordinatortest.NewCluster(t, 1)
+	if err := os.WriteFile(filepath.Join(cluster.StateDirectories[0], "devices"), []byte("damaged"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	cluster.Start(0, nil)
+	first, _ := registerProcess(t, cluster, 0, 0)
+	first.reportPosition(reportedPosition)
+	cluster.Stop(0)
+	cluster.Start(0, nil)
+	_, welcome := registerProcess(t, cluster, 0, 0)
+	expectPosition(t, "after a restart", welcome.Device, reportedPosition)
+}

@@ -1,0 +1,49 @@
+package peer
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"pollen/internal/catalog"
+	"pollen/internal/coordinator/coordinatortest"
+	"pollen/internal/manifest"
+	"pollen/internal/pack"
+)
+
+func TestHoldingsDoNotChangeWhileTheEngineDecides(t *testing.T) {
+	sourceDirectory := t.TempDir()
+	if err := os.WriteFile(filepath.Join(sourceDirectory, "film"), make([]byte, 1<<20), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	source, err := manifest.Build(t.Context(), sourceDirectory, manifest.BuildOptions{Published: time.Now(), Deadline: time.Now().Add(time.Hour)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	proof, data, err := source.ReadPiece(0, make([]byte, source.Header().PieceSize))
+	if err != nil {
+		t.Fatal(err)
+	}
+	cluster := coordinatortest.StartCluster(t, 1)
+	cluster.PublishCatalog(0, catalog.Catalog{Sequence: 2, MemberCount: 1, Budget: 20e6, Manifest: new(source.Header())})
+	device := startDevice(t, cluster, t.TempDir())
+	var download *pack.Download
+	coordinatortest.WaitUntil(t, "the download is open", func() bool {
+		device.mutex.Lock()
+		defer device.mutex.Unlock()
+		download = device.download
+		return download != nil
+	})
+
+	written := make(chan error, 1)
+	device.engine.DecisionLock().Lock()
+	go func() { written <- download.WritePiece(0, proof, data) }()
+	time.Sleep(time.Second) // Many commit intervals. A slow machine can only hide a failure.
+	isHeld := download.Holds(0)
+	device.engine.DecisionLock().Unlock()
+	if err := <-written; err != nil || isHeld {
+		t.Fatalf("WritePiece = %v and Holds = %t under the engine's lock, expected nil and false", err, isHeld)
+	}
+	coordinatortest.WaitUntil(t, "the piece is held", func() bool { return download.Holds(0) })
+}

@@ -1,0 +1,35 @@
+package peer
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"pollen/internal/catalog"
+	"pollen/internal/coordinator/coordinatortest"
+	"pollen/internal/identity"
+	"pollen/internal/identity/identitytest"
+	"pollen/internal/wire"
+)
+
+func TestRevokedMemberGetsNoAnswerToItsHello(t *testing.T) {
+	const revokedMember, validMember = 2, 3
+	cluster := coordinatortest.StartCluster(t, 1)
+	cluster.PublishCatalog(0, catalog.Catalog{Sequence: 2, MemberCount: 3, Revoked: []identity.MemberID{revokedMember}})
+	device := startDevice(t, cluster, t.TempDir())
+	coordinatortest.WaitUntil(t, "the revocation arrives", func() bool { return device.getCatalog().IsRevoked(revokedMember) })
+	for member, expected := range map[identity.MemberID]bool{revokedMember: false, validMember: true} {
+		endpoint := coordinatortest.Listen(t, identitytest.NewMember(t, cluster.Authority, member), "127.0.0.1:0")
+		conn, err := endpoint.Dial(t.Context(), device.endpoint.Address().String())
+		if err == nil {
+			err = conn.SetReadDeadline(time.Now().Add(coordinatortest.Timeout))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		_ = conn.Send(&wire.Hello{}) // The device may have closed the connection already.
+		if answer, err := conn.Receive(); (err == nil) != expected || os.IsTimeout(err) {
+			t.Errorf("member %d: actual answer %T and error %v, expected an answer: %t", member, answer, err, expected)
+		}
+	}
+}
