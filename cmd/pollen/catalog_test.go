@@ -191,7 +191,7 @@ func TestMembersFailOverFromAnOriginWithoutTheirPack(t *testing.T) {
 	} {
 		t.Run(expectedAlert, func(t *testing.T) {
 			t.Parallel()
-			s := startTestSwarm(t, 1e6, 3)
+			s := startTestSwarm(t, 12e6, 3)
 			s.Server.Stop()
 			addresses, err := transport.FindLoopbackAddresses(1)
 			requireNoError(t, err)
@@ -206,8 +206,9 @@ func TestMembersFailOverFromAnOriginWithoutTheirPack(t *testing.T) {
 			requireNoError(t, os.CopyFS(filepath.Join(second, "pack"), os.DirFS(s.sourceDirectory)))
 			breakOrigin(s, filepath.Join(second, "pack"))
 
-			_, err = s.Start("second", "origin", second, "--index", "1")
+			process, err := s.Start("second", "origin", second, "--index", "1")
 			requireNoError(t, err)
+			s.waitUntil("the second origin has started", func() bool { return strings.Contains(process.ReadLog(), "serving the pack") })
 			requireNoError(t, s.StartServer(t.Context()))
 			s.completeMembers(s.Members)
 			s.waitForDashboard("/api/summary", addresses[0]+" is not ready")

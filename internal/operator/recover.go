@@ -115,10 +115,10 @@ func drawRangeStart(known []catalog.MemberRange) (identity.MemberID, error) {
 
 // formatSettings returns the settings of signed in the syntax of pollen.toml.
 func formatSettings(signed *catalog.Catalog) string {
-	text := fmt.Sprintf("name = %q\nbudget = \"%dB/s\"\nassist_limit = \"%dB\"\ncoordinators = [%s]\n",
+	text := fmt.Appendf(nil, "name = %q\nbudget = \"%dB/s\"\nassist_limit = \"%dB\"\ncoordinators = [%s]\n",
 		signed.Name, signed.Budget, signed.AssistLimit, formatAddresses(signed.Coordinators))
 	for _, origin := range signed.Origins {
-		text += fmt.Sprintf(originTemplate, origin.Address, origin.Share)
+		text = fmt.Appendf(text, originTemplate, origin.Address, origin.Share)
 	}
-	return text
+	return string(text)
 }
