@@ -47,3 +47,10 @@ exchange with all 120,000 costs about 240 MB (estimated at 2 kB each).
 
 Commands first offered their catalog when they asked. A second command would then have released a version before the
 operator had copied its files to the servers, so they only ask.
+
+## Failover
+
+An origin without the pack answered with the release that it also uses for a member with no need, so the member never
+counted it as failing. The release now says which it is. An origin with the catalog but no files was expected to hold
+its members for good too. It does not: they leave at the reply timeout, and a test with 12 MB took 17 s. With the origin
+stating the damage it took 12 s (real processes, three members, one run each).
