@@ -11,9 +11,9 @@ import (
 
 // pickFallbackContacts returns contacts that member can dial if the coordinators
 // fail before its first introduction. They are public members that trade the pack
-// or, while there are too few, the latest to register, at their observed
-// addresses. It adds member to recentContacts.
-func (d *directory) pickFallbackContacts(current *catalog.Catalog, member identity.MemberID, observed netip.AddrPort) []wire.Contact {
+// or, while there are too few, the latest to register that are not known to be behind
+// NAT. It adds member to recentContacts.
+func (d *directory) pickFallbackContacts(current *catalog.Catalog, member identity.MemberID, observed netip.Addr, listenPort uint16) []wire.Contact {
 	if current == nil || current.Manifest == nil {
 		return nil
 	}
@@ -25,9 +25,12 @@ func (d *directory) pickFallbackContacts(current *catalog.Catalog, member identi
 		requester := wire.Contact{Member: member, Route: wire.Route{Reachability: wire.Restricted}}
 		contacts = matcher.PickCandidates(requester, wire.MaxFallbackCount, func(identity.MemberID) bool { return false })
 	}
-	d.recentContacts = slices.DeleteFunc(d.recentContacts, func(contact wire.Contact) bool { return contact.Member == member })
+	d.recentContacts = slices.DeleteFunc(d.recentContacts, func(contact wire.Contact) bool {
+		return contact.Member == member || d.census.rows[contact.Member].row.Reachability != wire.Public
+	})
 	d.recentContacts = d.recentContacts[:min(len(d.recentContacts), wire.MaxFallbackCount)]
 	contacts = append(contacts, d.recentContacts...)
-	d.recentContacts = slices.Insert(d.recentContacts, 0, wire.Contact{Member: member, Route: wire.Route{Public: observed}})
+	assumedRoute := wire.Route{Reachability: wire.Public, Public: netip.AddrPortFrom(observed, listenPort)}
+	d.recentContacts = slices.Insert(d.recentContacts, 0, wire.Contact{Member: member, Route: assumedRoute})
 	return contacts[:min(len(contacts), wire.MaxFallbackCount)]
 }

@@ -117,7 +117,7 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 	if byteCount := computeProbeBytes(snapshot.Catalog); byteCount > 0 && register.Report.UploadRate == 0 {
 		session.probe, welcome.ProbeBytes = &probe{roundTrip: conn.HandshakeDuration()}, byteCount
 	}
-	welcome.Fallback = c.directory.pickFallbackContacts(snapshot.Catalog, session.member, conn.RemoteAddress())
+	welcome.Fallback = c.directory.pickFallbackContacts(snapshot.Catalog, session.member, conn.RemoteAddress().Addr(), register.ListenPort)
 	session.pushDocuments(snapshot, welcome)
 	return c.receiveMemberMessages(ctx, session)
 }

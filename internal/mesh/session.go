@@ -72,7 +72,11 @@ func (m *Mesh) runSession(ctx context.Context, address string, timeout time.Dura
 // sendRegistration sends Register and accepts documents until Welcome arrives.
 func (m *Mesh) sendRegistration(conn *transport.Conn) (*wire.Welcome, error) {
 	report, _ := m.describeSelf()
-	if err := conn.Send(&wire.Register{Versions: m.board.Snapshot().Versions, Report: report, HasLedger: m.config.Ledger != nil, Generation: m.device.getGeneration()}); err != nil {
+	register := &wire.Register{
+		Versions: m.board.Snapshot().Versions, Report: report, ListenPort: m.config.Endpoint.Address().Port(),
+		HasLedger: m.config.Ledger != nil, Generation: m.device.getGeneration(),
+	}
+	if err := conn.Send(register); err != nil {
 		return nil, err
 	}
 	for {

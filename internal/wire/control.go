@@ -102,6 +102,8 @@ type Register struct {
 	HasLedger bool `cbor:"3,keyasint,omitempty"`
 	// Generation is that of the process's previous Welcome, or zero.
 	Generation uint64 `cbor:"4,keyasint,omitempty"`
+	// ListenPort differs from the connection's source port outside Linux.
+	ListenPort uint16 `cbor:"5,keyasint,omitempty"`
 }
 
 // Welcome answers Register, after any Document that the member lacks.
