@@ -50,7 +50,7 @@ func waitForClose(socket net.Conn) bool {
 }
 
 func TestStalledSocketsAreEvictedAndDelayNoConnection(t *testing.T) {
-	const socketCount, pendingLimit = 100, 8
+	const socketCount, pendingLimit = 100, 32
 	authority := identitytest.NewAuthority(t)
 	client := startEndpoint(t, Config{Identity: identitytest.NewMember(t, authority, 1)})
 	hello := recordClientHello(t, client.tlsConfig)

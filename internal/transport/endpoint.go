@@ -124,7 +124,7 @@ func Listen(config Config) (*Endpoint, error) {
 		memberConnections: newKeyedLimiter[identity.MemberID](memberConnectionsPerSecond, memberConnectionBurst),
 		largeFrames:       newFairPool[identity.MemberID](largeFrameBytes),
 	}
-	e.tlsConfig.NextProtos = []string{wire.Protocol, versionProtocol}
+	e.tlsConfig.NextProtos = []string{wire.Protocol, versionProtocol, firstProtocol}
 	e.tlsConfig.GetConfigForClient = selectUpgradeNotice
 	e.tlsConfig.DynamicRecordSizingDisabled = true // A block is useless until it is whole.
 	e.ctx, e.cancel = context.WithCancel(context.Background())

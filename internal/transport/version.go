@@ -22,6 +22,10 @@ import (
 // wire.Version and close. No release may change this exchange.
 const versionProtocol = "pollen/version"
 
+// firstProtocol is the ALPN name of wire version 1, which predates versionProtocol.
+// It is offered last, only so that such a server can be recognized.
+const firstProtocol = "pollen/1"
+
 const upgradeInstruction = "this version of Pollen is too old for the servers; install the current version"
 
 // VersionError reports that an authenticated node has another wire version.
@@ -46,12 +50,14 @@ func (e *VersionError) Error() string {
 // It returns a *VersionError, or why the exchange failed.
 func exchangeVersions(stream stream, state tls.ConnectionState) error {
 	defer stream.release()
-	if state.NegotiatedProtocol != versionProtocol {
-		return fmt.Errorf("the ALPN name is %q, expected %q", state.NegotiatedProtocol, wire.Protocol)
-	}
 	remote, err := identity.ParseRemote(state)
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
+	case state.NegotiatedProtocol == firstProtocol:
+		return &VersionError{Role: remote.Role, Version: 1}
+	case state.NegotiatedProtocol != versionProtocol:
+		return fmt.Errorf("the ALPN name is %q, expected %q", state.NegotiatedProtocol, wire.Protocol)
 	}
 	defer time.AfterFunc(handshakeTimeout, stream.release).Stop()
 	if _, err := stream.Write([]byte{wire.Version}); err != nil {
@@ -65,11 +71,10 @@ func exchangeVersions(stream stream, state tls.ConnectionState) error {
 	return &VersionError{Role: remote.Role, Version: int(version[0])}
 }
 
-// selectUpgradeNotice answers a client of wire version 1, which predates
-// versionProtocol. The only text from a server that such a client logs is a
-// certificate's invalid URI, so that carries the instruction.
+// selectUpgradeNotice answers a client of wire version 1. The only text from a server
+// that it logs is a certificate's invalid URI, so that carries the instruction.
 func selectUpgradeNotice(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	if !slices.Equal(hello.SupportedProtos, []string{"pollen/1"}) {
+	if !slices.Equal(hello.SupportedProtos, []string{firstProtocol}) {
 		return nil, nil
 	}
 	return buildUpgradeNotice()

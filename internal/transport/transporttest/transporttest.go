@@ -17,6 +17,9 @@ func ServeVersion(t testing.TB, listenAddress string, node *identity.Identity, v
 	t.Helper()
 	config := node.TLSConfig()
 	config.NextProtos = []string{fmt.Sprintf("pollen/%d", version), "pollen/version"}
+	if version == 1 {
+		config.NextProtos = config.NextProtos[:1]
+	}
 	listener, err := tls.Listen("tcp", listenAddress, config)
 	if err != nil {
 		t.Fatal(err)
