@@ -39,7 +39,7 @@ Without DIR it uses the member that joined through the page of "pollen".`,
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Player page: %s\nPlaylist:    %s\n", playerURL, playerURL.JoinPath(hls.PlaylistName))
+			fmt.Fprintf(command.OutOrStdout(), "Player page: %s\nPlaylist:    %s\n", playerURL, playerURL.JoinPath(hls.BufferedPlaylistName))
 			if !skipsBrowser && browser.OpenURL(playerURL.String()) != nil {
 				fmt.Fprintln(command.ErrOrStderr(), "No browser could be started; open the player page yourself.")
 			}

@@ -2,6 +2,7 @@ package broadcast
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -61,6 +62,24 @@ func TestFeedRestartContinuesThePlaylist(t *testing.T) {
 	playlist := string(v.fetchResource(hls.PlaylistName))
 	if missedCount := v.Status().Live.MissedCount; strings.Count(playlist, "#EXTINF") != 4 || missedCount != 0 {
 		t.Errorf("%d missed; expected none, and 4 segments in:\n%s", missedCount, playlist)
+	}
+}
+
+// sourceWithTarget declares a target duration above the duration of its segments.
+type sourceWithTarget struct{ *TestPattern }
+
+func (s sourceWithTarget) ReadSegment(ctx context.Context) (hls.Segment, bool, error) {
+	segment, ok, err := s.TestPattern.ReadSegment(ctx)
+	segment.TargetDuration = 2 * testChunkDuration
+	return segment, ok, err
+}
+
+func TestFirstPlaylistStatesTheTargetDurationOfTheEncoder(t *testing.T) {
+	s := startSwarm(t)
+	v := s.startViewer()
+	s.startFeed(sourceWithTarget{newTestPattern(2)})
+	if playlist := string(v.fetchResource(hls.PlaylistName)); !strings.Contains(playlist, "#EXT-X-TARGETDURATION:2\n") {
+		t.Errorf("expected a target duration of 2 in:\n%s", playlist)
 	}
 }
 

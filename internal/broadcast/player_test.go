@@ -96,3 +96,19 @@ func TestChromiumPlaysThroughAMissAndAnEncoderRestart(t *testing.T) {
 		browser.CheckLayouts("player")
 	})
 }
+
+func TestChromiumFollowsAChangeOfFormat(t *testing.T) {
+	t.Parallel()
+	for name, options := range map[string][2]string{"container": {"-hls_segment_type fmp4", ""}, "no audio": {"", "-an"}} {
+		t.Run(name, func(t *testing.T) {
+			s := startSwarm(t)
+			playlist, v := s.startIngest(), s.startViewer()
+			browser := pagetest.Open(s.T, v.Status().Live.PlayerURL)
+			for index, width := range []int{320, 480} {
+				stopEncoder := s.startEncoder(playlist, fmt.Sprintf("%s -s %dx180", options[index], width))
+				browser.WaitUntil(fmt.Sprint("video.currentTime > 1 && video.videoWidth == ", width))
+				stopEncoder()
+			}
+		})
+	}
+}

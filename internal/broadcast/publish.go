@@ -82,7 +82,7 @@ func (p *publisher) publishSegment(segment hls.Segment) error {
 	isTooLarge := stream.CountDataPieces(size) > live.MaxDataPieceCount
 	if isTooLarge {
 		err = fmt.Errorf("it has %d bytes, but the limit at the stated bitrate is %d", size, live.MaxDataPieceCount*stream.PieceSize())
-	} else if segment.Duration > stream.ChunkDuration*3/2 {
+	} else if segment.Duration > getMaxSegmentDuration(stream) {
 		err = fmt.Errorf("it lasts %v, expected %v; set the encoder's segment duration and keyframe interval", segment.Duration, stream.ChunkDuration)
 	}
 	if err != nil && !p.hasMedia {
@@ -98,6 +98,8 @@ func (p *publisher) publishSegment(segment hls.Segment) error {
 	return p.publishChunk(segment, false)
 }
 
+func getMaxSegmentDuration(stream live.Stream) time.Duration { return stream.ChunkDuration * 3 / 2 }
+
 // publishChunk publishes segment, or padding if it is empty.
 func (p *publisher) publishChunk(segment hls.Segment, isLast bool) error {
 	stream := p.getStream()
@@ -108,6 +110,7 @@ func (p *publisher) publishChunk(segment hls.Segment, isLast bool) error {
 	header := live.Header{
 		Epoch: stream.Epoch, Sequence: stream.NextSequence, Segment: stream.NextSegment, Published: p.readStreamTime(),
 		Duration: segment.Duration, IsDiscontinuity: segment.IsDiscontinuity, IsLast: isLast,
+		TargetDuration: min(max(segment.TargetDuration, stream.ChunkDuration), getMaxSegmentDuration(stream)).Round(time.Second),
 	}
 	p.planNextChunk(stream, header)
 	if len(segment.Media) > 0 {

@@ -204,7 +204,7 @@ func (i *Ingest) readEntryWithRetry(ctx context.Context, entry playlistEntry) (S
 
 func (i *Ingest) readEntry(ctx context.Context, entry playlistEntry) (segment Segment, err error) {
 	var isMediaForeign, isInitForeign bool
-	segment.Duration = entry.duration
+	segment.Duration, segment.TargetDuration = entry.duration, i.playlist.targetDuration
 	segment.Media, isMediaForeign, err = i.readResource(ctx, entry.media)
 	if err == nil && entry.initSection.uri != "" {
 		segment.InitSection, isInitForeign, err = i.readResource(ctx, entry.initSection)

@@ -16,9 +16,10 @@ var attributePattern = regexp.MustCompile(`([A-Z0-9-]+)=(?:"([^"]*)"|([^,]*))`)
 type sourcePlaylist struct {
 	variants []variant
 
-	firstSequence uint64
-	entries       []playlistEntry
-	isEnded       bool
+	targetDuration time.Duration
+	firstSequence  uint64
+	entries        []playlistEntry
+	isEnded        bool
 }
 
 type variant struct {
@@ -77,6 +78,8 @@ func (p *playlistParser) parseLine(line string) (err error) {
 		if p.firstSequence, err = strconv.ParseUint(strings.TrimSpace(value), 10, 64); err != nil {
 			return errors.New("the media sequence is not an integer from 0 to 2^64-1")
 		}
+	case "#EXT-X-TARGETDURATION":
+		p.targetDuration = parseDuration(value).Round(time.Second)
 	case "#EXTINF":
 		p.nextEntry.duration = parseDuration(value)
 	case "#EXT-X-BYTERANGE":

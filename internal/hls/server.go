@@ -12,6 +12,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -23,6 +24,9 @@ import (
 const (
 	// PlaylistName is the playlist's URL, relative to the player page.
 	PlaylistName = "live.m3u8"
+	// BufferedPlaylistName is the same playlist for players other than the page. It is
+	// withheld until it is long enough to start with, and while the next segment is imminent.
+	BufferedPlaylistName = "buffered.m3u8"
 
 	urlFileName = "player.url"
 	// playlistTimeout bounds the wait for a first segment. Most players treat an
@@ -99,6 +103,7 @@ func (s *Server) Run(ctx context.Context) error {
 	routes.HandleFunc("GET /pollen.css", page.ServeStylesheet)
 	routes.HandleFunc("GET /status.json", s.serveStatus)
 	routes.HandleFunc("GET /"+PlaylistName, s.servePlaylist)
+	routes.HandleFunc("GET /"+BufferedPlaylistName, s.servePlaylist)
 	routes.HandleFunc("GET /segments/{name}", s.serveSegment)
 	routes.HandleFunc("GET /init/{name}", s.serveInitSection)
 	handler := http.StripPrefix(strings.TrimSuffix(s.url.Path, "/"), routes)
@@ -122,14 +127,18 @@ func (s *Server) servePlaylist(response http.ResponseWriter, request *http.Reque
 	s.viewer.KeepWatching()
 	ctx, cancel := context.WithTimeout(request.Context(), playlistTimeout)
 	defer cancel()
+	isBuffered := path.Base(request.URL.Path) == BufferedPlaylistName
+	if isBuffered {
+		s.window.waitForImminentSegment(ctx)
+	}
 	for {
-		playlist, added := s.window.formatPlaylist()
+		playlist, changed := s.window.formatPlaylist(isBuffered)
 		if playlist != "" {
 			serveBytes(response, request, "application/vnd.apple.mpegurl", []byte(playlist))
 			return
 		}
 		select {
-		case <-added:
+		case <-changed:
 		case <-ctx.Done():
 			http.Error(response, "no live segment is available yet", http.StatusServiceUnavailable)
 			return
@@ -143,6 +152,10 @@ func (s *Server) serveSegment(response http.ResponseWriter, request *http.Reques
 	if err != nil || !isFound {
 		http.NotFound(response, request)
 		return
+	}
+	if segment.IsDiscontinuity && len(segment.InitSection) > 0 {
+		// VLC restarts its demuxer here, does not fetch EXT-X-MAP again, and would exit.
+		segment.Media = slices.Concat(segment.InitSection, segment.Media)
 	}
 	_, mediaType := segment.describeContainer()
 	serveBytes(response, request, mediaType, segment.Media)

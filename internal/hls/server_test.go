@@ -80,7 +80,7 @@ func TestSequenceNumbersAreStableAsTheWindowSlides(t *testing.T) {
 		expected[fmt.Sprintf("segments/%d.ts", number)] = [2]int{mediaSequence, discontinuitySequence}
 		mediaSequence++
 
-		text, _ := v.formatPlaylist()
+		text, _ := v.formatPlaylist(false)
 		var parsed playlist.Media
 		if err := parsed.Unmarshal([]byte(text)); err != nil || len(parsed.Segments) > listedDurations+1 {
 			t.Fatalf("invalid or overlong playlist: %v\n%s", err, text)
@@ -103,11 +103,11 @@ func TestServerChecksTheClockAtEachRequest(t *testing.T) {
 	v.releaseSegment(101, Segment{InitSection: []byte("second")})
 	checkResponse(t, url+PlaylistName, "", http.StatusOK, "#EXT-X-DISCONTINUITY\n#EXT-X-MAP:URI=\"init/1.mp4\"")
 	checkResponse(t, url+"init/1.mp4", "", http.StatusOK, "second")
-	checkResponse(t, url+"segments/101.m4s", "", http.StatusOK, "media 101")
+	checkResponse(t, url+"segments/101.m4s", "", http.StatusOK, "secondmedia 101")
 
 	v.now.Add(int64(10 * time.Minute)) // suspend
 	checkResponse(t, url+"segments/101.m4s", "", http.StatusNotFound, "")
-	if text, _ := v.formatPlaylist(); text != "" {
+	if text, _ := v.formatPlaylist(false); text != "" {
 		t.Errorf("stale segments are listed:\n%s", text)
 	}
 }

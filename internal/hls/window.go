@@ -10,6 +10,7 @@ package hls
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -25,12 +26,23 @@ const (
 	availableDurations = 6
 )
 
+const (
+	// minSegmentCount is the length of a playlist at which a player can start, and below which
+	// it must not shrink (RFC 8216, 6.3.3 and 6.2.2).
+	minSegmentCount = 3
+	// minFragmentedCount replaces it for fMP4, which VLC reads further ahead
+	// (journal/live-playlist.md).
+	minFragmentedCount = 6
+)
+
 // Segment is one media segment.
 type Segment struct {
 	// InitSection is the fMP4 initialization section. It is empty for MPEG-TS.
 	InitSection []byte
 	Media       []byte
 	Duration    time.Duration
+	// TargetDuration is the encoder's limit on Duration, or zero if unknown.
+	TargetDuration time.Duration
 	// IsDiscontinuity reports that the segment does not continue the previous one.
 	IsDiscontinuity bool
 }
@@ -43,10 +55,12 @@ type Window struct {
 	mutex   sync.Mutex
 	entries []windowEntry
 	// last is the newest entry, without its media, even after it has expired.
-	last           windowEntry
+	last windowEntry
+	// firstListable is the lowest number that the playlist may still list.
+	firstListable  uint64
 	targetDuration time.Duration
 	isEnded        bool
-	added          chan struct{} // closed and replaced by Add
+	changed        chan struct{} // closed and replaced by Add and End
 	// unlistedCount segments were added since the last request for the playlist, at requestedAt.
 	unlistedCount int
 	requestedAt   time.Duration
@@ -56,8 +70,11 @@ type Window struct {
 type windowEntry struct {
 	Segment
 	// number names the segment in URLs. It never repeats, and has gaps.
-	number   uint64
-	deadline time.Duration
+	number            uint64
+	addedAt, deadline time.Duration
+	format            format
+	// formatID is the number of the first in a run of entries with one format.
+	formatID uint64
 	// The two sequence numbers have no gaps. Each counts this entry.
 	mediaSequence         uint64
 	discontinuitySequence uint64
@@ -66,7 +83,7 @@ type windowEntry struct {
 // NewWindow returns an empty Window whose deadlines are on the clock now. It calls
 // onListed, which must not block, when a playlist lists a segment for the first time.
 func NewWindow(now func() time.Duration, onListed func()) *Window {
-	return &Window{now: now, onListed: onListed, targetDuration: time.Second, added: make(chan struct{})}
+	return &Window{now: now, onListed: onListed, targetDuration: time.Second, changed: make(chan struct{})}
 }
 
 // Add appends a segment, whose number must exceed all earlier ones, and keeps its
@@ -74,30 +91,43 @@ func NewWindow(now func() time.Duration, onListed func()) *Window {
 // nothing, after the deadline. That check and the addition are atomic for every
 // request, however long the process is descheduled.
 func (w *Window) Add(number uint64, segment Segment, deadline time.Duration) bool {
+	entry := windowEntry{Segment: segment, number: number, deadline: deadline, format: segment.detectFormat(), formatID: number}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.now() > deadline {
+	entry.addedAt = w.now()
+	if entry.addedAt > deadline {
 		return false
 	}
-	entry := windowEntry{Segment: segment, number: number, deadline: deadline}
-	if w.last.number == 0 {
-		// Starting at number keeps the sequence ascending across a restart.
-		entry.mediaSequence, entry.IsDiscontinuity = number, false
-	} else {
-		entry.mediaSequence, entry.discontinuitySequence = w.last.mediaSequence+1, w.last.discontinuitySequence
-		if entry.IsDiscontinuity || number != w.last.number+1 || !bytes.Equal(entry.InitSection, w.last.InitSection) {
-			entry.IsDiscontinuity = true
-			entry.discontinuitySequence++
-		}
+	entry.linkTo(&w.last)
+	// No tag cancels EXT-X-MAP, and a player cannot start with a playlist of two formats.
+	isNewPlaylist := entry.formatID == number || len(w.selectListedLocked()) == 0
+	w.entries = append(slices.Clone(w.selectAvailableLocked()), entry)
+	if isNewPlaylist {
+		w.firstListable = number
 	}
-	w.targetDuration = max(w.targetDuration, segment.Duration.Round(time.Second))
-	w.entries = append(slices.Clone(w.selectEntries(availableDurations)), entry)
+	w.targetDuration = max(w.targetDuration, segment.TargetDuration, segment.Duration.Round(time.Second))
 	w.last, w.isEnded = entry, false
 	w.last.Media = nil
 	w.unlistedCount++
-	close(w.added)
-	w.added = make(chan struct{})
+	w.notifyChangeLocked()
 	return true
+}
+
+// linkTo sets the fields that depend on the previous entry, which is zero for the first.
+func (e *windowEntry) linkTo(previous *windowEntry) {
+	if previous.number == 0 {
+		// Starting at number keeps the sequence ascending across a restart.
+		e.mediaSequence, e.IsDiscontinuity = e.number, false
+		return
+	}
+	e.mediaSequence, e.discontinuitySequence = previous.mediaSequence+1, previous.discontinuitySequence
+	if e.format == previous.format {
+		e.formatID = previous.formatID
+	}
+	if e.IsDiscontinuity || e.number != previous.number+1 || e.format != previous.format || !bytes.Equal(e.InitSection, previous.InitSection) {
+		e.IsDiscontinuity = true
+		e.discontinuitySequence++
+	}
 }
 
 // End marks the playlist as complete, until the next Add.
@@ -105,6 +135,12 @@ func (w *Window) End() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.isEnded = true
+	w.notifyChangeLocked()
+}
+
+func (w *Window) notifyChangeLocked() {
+	close(w.changed)
+	w.changed = make(chan struct{})
 }
 
 // CountUnlisted returns the number of segments that an open player has yet to be told
@@ -118,9 +154,78 @@ func (w *Window) CountUnlisted() int {
 	return w.unlistedCount
 }
 
-// selectEntries returns the entries whose deadline passed at most durationCount
-// target durations ago. It requires w.mutex.
-func (w *Window) selectEntries(durationCount int) []windowEntry {
+// PlaylistState is what the player page needs to start its player at the right time.
+type PlaylistState struct {
+	// IsBuffered reports that a player that starts now will not run out of segments.
+	IsBuffered bool `json:"buffered"`
+	// FormatID changes with the container or the tracks, which requires a new player.
+	FormatID uint64 `json:"format_id"`
+}
+
+// DescribePlaylist returns the current state of the playlist.
+func (w *Window) DescribePlaylist() PlaylistState {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return PlaylistState{w.isBufferedLocked(minSegmentCount), w.last.formatID}
+}
+
+func (w *Window) isBufferedLocked(minCount int) bool {
+	count := len(w.selectListedLocked())
+	return count >= minCount || count > 0 && w.isEnded
+}
+
+// getMinLengthLocked returns the number of segments that any player needs.
+func (w *Window) getMinLengthLocked() int {
+	if w.last.format.isFragmentedMP4 {
+		return minFragmentedCount
+	}
+	return minSegmentCount
+}
+
+// waitForImminentSegment waits for the next segment if that is due within half a segment
+// duration. VLC reloads only once per target duration, and stalls if it just misses one.
+func (w *Window) waitForImminentSegment(ctx context.Context) {
+	w.mutex.Lock()
+	age, duration, changed, isEnded := w.now()-w.last.addedAt, w.last.Duration, w.changed, w.isEnded
+	w.mutex.Unlock()
+	if isEnded || age < duration/2 {
+		return
+	}
+	select {
+	case <-ctx.Done():
+	case <-changed:
+	case <-time.After(duration*3/2 - age):
+	}
+}
+
+// selectListedLocked returns the entries of the playlist. Those that make up its minimum
+// length expire together with its newest entry.
+func (w *Window) selectListedLocked() []windowEntry {
+	recent := w.selectRecentLocked(listedDurations)
+	if len(recent) == 0 {
+		return nil
+	}
+	entries, minDuration := w.entries, time.Duration(w.getMinLengthLocked())*w.targetDuration
+	for entries[0].number < w.firstListable || len(entries) > len(recent) && sumDurations(entries[1:]) >= minDuration {
+		entries = entries[1:]
+	}
+	return entries
+}
+
+func (w *Window) selectAvailableLocked() []windowEntry {
+	return w.entries[len(w.entries)-max(len(w.selectListedLocked()), len(w.selectRecentLocked(availableDurations))):]
+}
+
+func sumDurations(entries []windowEntry) (total time.Duration) {
+	for _, entry := range entries {
+		total += entry.Duration
+	}
+	return total
+}
+
+// selectRecentLocked returns the entries whose deadline passed at most durationCount
+// target durations ago.
+func (w *Window) selectRecentLocked(durationCount int) []windowEntry {
 	entries, oldest := w.entries, w.now()-time.Duration(durationCount)*w.targetDuration
 	for len(entries) > 0 && entries[0].deadline < oldest {
 		entries = entries[1:]
@@ -131,7 +236,7 @@ func (w *Window) selectEntries(durationCount int) []windowEntry {
 func (w *Window) findSegment(number uint64) (Segment, bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for _, entry := range w.selectEntries(availableDurations) {
+	for _, entry := range w.selectAvailableLocked() {
 		if entry.number == number {
 			return entry.Segment, true
 		}
@@ -151,18 +256,19 @@ func (w *Window) findInitSection(discontinuitySequence uint64) ([]byte, bool) {
 	return nil, false
 }
 
-// formatPlaylist returns the playlist, or "" if it has no segment, and a channel
-// that is closed when the next segment is added.
-func (w *Window) formatPlaylist() (string, <-chan struct{}) {
+// formatPlaylist returns the playlist, and a channel that is closed when it next grows or
+// ends. The playlist is "" if it is empty, or if it is not buffered and mustBeBuffered is set.
+func (w *Window) formatPlaylist(mustBeBuffered bool) (string, <-chan struct{}) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.unlistedCount > 0 {
-		w.onListed()
+	w.requestedAt, w.hasPlayer = w.now(), true
+	entries := w.selectListedLocked()
+	if len(entries) == 0 || mustBeBuffered && !w.isBufferedLocked(w.getMinLengthLocked()) {
+		return "", w.changed
 	}
-	w.unlistedCount, w.requestedAt, w.hasPlayer = 0, w.now(), true
-	entries := w.selectEntries(listedDurations)
-	if len(entries) == 0 {
-		return "", w.added
+	if w.unlistedCount > 0 {
+		w.unlistedCount = 0
+		w.onListed()
 	}
 	discontinuitySequence := entries[0].discontinuitySequence
 	if entries[0].IsDiscontinuity {
@@ -178,7 +284,7 @@ func (w *Window) formatPlaylist() (string, <-chan struct{}) {
 	if w.isEnded {
 		text.WriteString("#EXT-X-ENDLIST\n")
 	}
-	return text.String(), w.added
+	return text.String(), w.changed
 }
 
 func (e *windowEntry) writeTags(text *strings.Builder, isFirst bool) {

@@ -118,6 +118,13 @@ func TestVerifyChunkChecksTheData(t *testing.T) {
 	}
 }
 
+func TestStoredHeaderWithoutATargetDurationIsRead(t *testing.T) {
+	expected := newTestFeed(t, 4_000).signChunk(100, 16_000).encodePayload()
+	if header, err := decodeHeader(expected[:len(expected)-1]); err != nil || !bytes.Equal(header.encodePayload(), expected) {
+		t.Errorf("decoded %+v with error %v, expected the payload %x", header, err, expected)
+	}
+}
+
 func FuzzVerifyProof(f *testing.F) {
 	feed := newTestFeed(f, 4_000)
 	piece := feed.readPiece(feed.signChunk(100, 16_000), 3)

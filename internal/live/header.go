@@ -48,6 +48,8 @@ type Header struct {
 	Published time.Duration
 	// Duration is the playing time of the media.
 	Duration time.Duration
+	// TargetDuration is the limit on Duration that playlists state, or zero if unknown.
+	TargetDuration time.Duration
 	// The data is InitSize bytes of fMP4 initialization section, MediaSize bytes
 	// of media segment, and random bytes up to the end of the last data piece.
 	InitSize  int
@@ -74,9 +76,10 @@ func (h *Header) PieceCount() int { return 2 * h.DataPieceCount }
 func (h *Header) NextSegment() uint64 { return h.Segment + encodeFlag(!h.IsPadding()) }
 
 func (h *Header) encodePayload() []byte {
-	return append(wire.AppendUvarints(nil, h.Epoch, h.Sequence, h.Segment, uint64(h.Published), uint64(h.Duration),
+	payload := append(wire.AppendUvarints(nil, h.Epoch, h.Sequence, h.Segment, uint64(h.Published), uint64(h.Duration),
 		uint64(h.InitSize), uint64(h.MediaSize), encodeFlag(h.IsDiscontinuity), encodeFlag(h.IsLast),
 		uint64(h.PieceSize), uint64(h.DataPieceCount)), h.Root[:]...)
+	return wire.AppendUvarints(payload, uint64(h.TargetDuration/time.Second))
 }
 
 func decodeHeader(payload []byte) (*Header, error) {
@@ -95,6 +98,9 @@ func decodeHeader(payload []byte) (*Header, error) {
 		DataPieceCount:  int(cursor.ReadUvarint(MaxDataPieceCount)),
 	}
 	copy(h.Root[:], cursor.ReadBytes(merkle.HashSize))
+	if cursor.Len() > 0 { // A spool may hold headers that end with the root.
+		h.TargetDuration = time.Duration(cursor.ReadUvarint(math.MaxUint16)) * time.Second
+	}
 	if err := cursor.Finish(); err != nil {
 		return nil, fmt.Errorf("chunk header: %w", err)
 	}

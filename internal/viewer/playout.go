@@ -105,6 +105,7 @@ func (v *Viewer) playSegment(outcome live.Outcome) bool {
 		InitSection:     slices.Clone(chunk.InitSection()),
 		Media:           slices.Clone(chunk.Media()),
 		Duration:        chunk.Duration,
+		TargetDuration:  chunk.TargetDuration,
 		IsDiscontinuity: chunk.IsDiscontinuity,
 	}
 	event := newSegmentEvent(trace.ChunkPlayed, outcome.Segment, chunk.Epoch)

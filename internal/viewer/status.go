@@ -3,6 +3,7 @@ package viewer
 import (
 	"fmt"
 
+	"pollen/internal/hls"
 	"pollen/internal/wire"
 )
 
@@ -47,7 +48,12 @@ func (v *Viewer) Status() Status {
 }
 
 // DescribeStatus implements hls.Viewer.
-func (v *Viewer) DescribeStatus() any { return v.Status() }
+func (v *Viewer) DescribeStatus() any {
+	return struct {
+		Status
+		Playlist hls.PlaylistState `json:"playlist"`
+	}{v.Status(), v.window.DescribePlaylist()}
+}
 
 // FillReport sets the live fields of the member's report to its coordinator.
 func (v *Viewer) FillReport(report *wire.Report) {

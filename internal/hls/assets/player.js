@@ -15,9 +15,11 @@ const video = document.getElementById("video");
 const playlistUrl = new URL("live.m3u8", location.href).href;
 let player = null;
 let isAttached = false;
+let formatId = null; // of the playlist that was attached last
 
-function attachPlayer() {
+function attachPlayer(playlist) {
   isAttached = true;
+  formatId = playlist.format_id;
   player?.destroy();
   if (Hls.isSupported()) {
     player = new Hls({ backBufferLength: 30 });
@@ -59,18 +61,29 @@ async function fetchStatus() {
   }
 }
 
-async function pollStatus() {
-  const status = await fetchStatus();
-  renderStatus(status);
-  if (status.state === "playing" && !isAttached) {
-    attachPlayer();
-  } else if (status.state === "ended" || status.state === "offline") {
+function updatePlayer({ state, playlist }) {
+  if (state === "playing") {
+    isAttached &&= playlist.format_id === formatId;
+    if (!isAttached && playlist.buffered) {
+      attachPlayer(playlist);
+    }
+  } else if (state === "ended" || state === "offline") {
+    if (playlist?.buffered && playlist.format_id !== formatId) {
+      attachPlayer(playlist);
+    }
     isAttached = false; // What is buffered plays on; a later stream needs a new player.
   }
+}
+
+async function pollStatus() {
+  const status = await fetchStatus();
+  updatePlayer(status);
+  const isBuffering = status.state === "playing" && !isAttached;
+  renderStatus(isBuffering ? { ...status, state: "buffering", message: "Playback starts in a few seconds." } : status);
   setTimeout(pollStatus, POLL_INTERVAL_MS);
 }
 
-document.getElementById("playlist").textContent = playlistUrl;
+document.getElementById("playlist").textContent = new URL("buffered.m3u8", location.href).href;
 video.addEventListener("loadedmetadata", startPlayback);
 video.addEventListener("error", () => { isAttached = false; });
 pollStatus();

@@ -1,0 +1,87 @@
+package hls
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func (v *testViewer) checkListedCount(t *testing.T, mustBeBuffered bool, expected int) {
+	t.Helper()
+	if text, _ := v.formatPlaylist(mustBeBuffered); strings.Count(text, "#EXTINF") != expected {
+		t.Errorf("expected %d segments in:\n%s", expected, text)
+	}
+}
+
+func TestBufferedPlaylistWaitsForThreeSegmentsOrTheEnd(t *testing.T) {
+	v := newTestViewer()
+	for index, expected := range []int{0, 0, 3} {
+		v.releaseSegment(100+uint64(index), Segment{})
+		v.checkListedCount(t, true, expected)
+		v.checkListedCount(t, false, index+1)
+	}
+	v.releaseSegment(200, Segment{})
+	v.checkListedCount(t, true, 0)
+	v.End()
+	v.checkListedCount(t, true, 1)
+}
+
+func TestBufferedPlaylistOfFragmentedMP4HasSixSegments(t *testing.T) {
+	v := newTestViewer()
+	for index, expected := range []int{0, 0, 0, 0, 0, 6, 6} {
+		v.releaseSegment(100+uint64(index), Segment{InitSection: []byte(readClip(t, "sound.mp4"))})
+		v.checkListedCount(t, true, expected)
+	}
+}
+
+func TestPlaylistNeverShrinksBelowThreeTargetDurations(t *testing.T) {
+	v := newTestViewer()
+	for _, number := range []uint64{100, 101, 102, 103, 107} {
+		v.releaseSegment(number, Segment{})
+	}
+	for range listedDurations + 1 {
+		v.checkListedCount(t, false, 3)
+		if _, isFound := v.findSegment(102); !isFound {
+			t.Error("segment 102 is listed but not available")
+		}
+		v.now.Add(int64(4 * time.Second))
+	}
+	v.checkListedCount(t, false, 0)
+	v.releaseSegment(112, Segment{})
+	v.checkListedCount(t, false, 1)
+}
+
+func TestChangeOfFormatStartsANewPlaylist(t *testing.T) {
+	v := newTestViewer()
+	for index, segment := range []Segment{
+		{InitSection: []byte(readClip(t, "sound.mp4"))}, {Media: []byte(readClip(t, "sound.mpegts"))}, {Media: []byte(readClip(t, "silent.mpegts"))},
+	} {
+		first := 100 + 2*uint64(index)
+		v.Add(first, segment, 0)
+		v.Add(first+1, segment, 0)
+		v.checkListedCount(t, false, 2)
+		if actual := v.DescribePlaylist().FormatID; actual != first {
+			t.Errorf("format ID %d, expected %d", actual, first)
+		}
+	}
+}
+
+func TestReloadWaitsOnlyForAnImminentSegment(t *testing.T) {
+	const second = time.Second
+	for _, test := range []struct{ reloadAt, nextAt, expected time.Duration }{
+		{second, 4 * second, second}, {3 * second, 5 * second, 5 * second}, {3 * second, 9 * second, 6 * second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			start := time.Now()
+			window := NewWindow(func() time.Duration { return time.Since(start) }, func() {})
+			window.Add(100, Segment{Duration: 4 * second}, time.Hour)
+			defer time.AfterFunc(test.nextAt, func() { window.Add(101, Segment{}, time.Hour) }).Stop()
+			time.Sleep(test.reloadAt)
+			window.waitForImminentSegment(t.Context())
+			if actual := time.Since(start); actual != test.expected {
+				t.Errorf("%+v: the reload returned at %v", test, actual)
+			}
+		})
+	}
+}

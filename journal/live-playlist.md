@@ -1,0 +1,43 @@
+# The playlists that Pollen reads and serves
+
+## Reading an encoder
+
+The parser of gohlslib rejects a whole playlist for one tag: a media sequence above 31 bits, `EXTINF:0`, a date that it
+cannot read. It also keeps only the last `EXT-X-MAP`, and its errors quote playlist text, which can hold a token. Rewriting
+the text before parsing would have been a parser of its own, so `hls/playlist.go` reads the ten tags that Ingest needs.
+gohlslib remains as the independent reader of the served playlist in tests.
+
+Removing the query from logged URLs is not enough. Stream keys are in paths, and `net/http` quotes a `Location` header or a
+malformed status line in its errors. Messages therefore name only the server and a cause from a fixed list.
+
+A separate audio rendition cannot be seen in a media playlist, so the check reads the tracks of each segment.
+
+## A player that is opened early
+
+VLC 3.0.24 with dummy outputs read the real `hls.Server`, fed with a 4 s segment every 4 s plus up to 0.6 s. The figure is
+the number of "PCR is called too late" events in each run of 16 to 19 segments, on a loaded machine.
+
+| First playlist | MPEG-TS | fMP4 |
+|---|---|---|
+| One segment | 14 | |
+| Withheld until the first segment's deadline | 12, 12 | |
+| Two segments | 4, 12 | |
+| Three segments | 1, 3 | |
+| Three segments, and a constant target duration of 6 s | 3, 2 | |
+| Four segments | 1, 7, 0 | |
+| Five segments | 6, 9, 3 | |
+| Three segments, and a reload waits for an imminent segment | 0 in six runs | 14 |
+| Six segments, and that wait | | 0 |
+
+The wrong guess was that a longer playlist always helps. VLC skips up to two segments at the start, so with three, four or
+five it is three from the end. It reloads once per target duration, which is the period of the releases, so jitter
+decides whether a reload finds a segment. Holding a reload for a segment that is due removes that.
+
+Withholding the only playlist would list the first segments after their deadlines, where a monitor could not tell them
+from late ones. So `live.m3u8` answers at once and `buffered.m3u8` waits.
+
+A target duration of 1.5 segment durations would never have to change, but makes every player reload less often and start
+6 s later. The feed signs the encoder's own value instead.
+
+At an fMP4 discontinuity VLC restarted its demuxer without fetching the initialization section, and exited in both runs.
+With that section in front of the segment it reached the end in every run.
