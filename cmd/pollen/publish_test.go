@@ -23,6 +23,7 @@ type publication struct {
 
 // runWithPublication calls test with a fake clock, so that publishing does not wait for settleTime.
 func runWithPublication(t *testing.T, test func(*testing.T, *publication)) {
+	address := findServerAddresses(t)[0] // A listener inside the bubble would stop the fake clock.
 	synctest.Test(t, func(t *testing.T) {
 		p := &publication{t, t.TempDir(), t.TempDir()}
 		for index := range 8 {
@@ -32,7 +33,7 @@ func runWithPublication(t *testing.T, test func(*testing.T, *publication)) {
 		for index := range 18 {
 			p.writeFile(fmt.Sprintf("Press/%d.jpg", index), 30_000+index)
 		}
-		runCommand(t, exitSuccess, "init", p.directory, "--address", findServerAddresses(t)[0])
+		runCommand(t, exitSuccess, "init", p.directory, "--address", address)
 		p.publishSource(exitSuccess, ".")
 		test(t, p)
 	})
