@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"testing"
 
+	"pollen/internal/catalog"
 	"pollen/internal/identity"
 	"pollen/internal/schedule"
 	"pollen/internal/wire"
@@ -59,7 +60,8 @@ func FuzzMemberMessages(f *testing.F) {
 	}
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, frames []byte) {
-		server := New(Config{OperatorKey: make([]byte, ed25519.PublicKeySize)})
+		operatorKey := make([]byte, ed25519.PublicKeySize)
+		server := New(Config{OperatorKey: operatorKey, Catalogs: catalog.NewHolder(operatorKey)})
 		sender := &session{member: 1, probe: &probe{}}
 		server.directory.addSession(sender)
 		server.directory.addSession(newTradingSession(2))
