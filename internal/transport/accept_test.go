@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -59,7 +60,7 @@ func TestStalledSocketsAreEvictedAndDelayNoConnection(t *testing.T) {
 		"part of a record":       hello[:len(hello)-1],
 		"part of a ClientHello":  {handshakeRecordType, 3, 1, 0, 4, clientHelloType, 0, 1, 0},
 		"only a ClientHello":     hello,
-		"part of a later record": append(hello[:len(hello):len(hello)], lastRecordType, 3, 3, 1, 0),
+		"part of a later record": append(slices.Clip(hello), lastRecordType, 3, 3, 1, 0),
 	} {
 		for _, node := range []*identity.Identity{identitytest.NewMember(t, authority, 2), identitytest.NewServer(t, authority, identity.RoleOrigin)} {
 			t.Run(name+" to "+node.Role().String(), func(t *testing.T) {
@@ -89,6 +90,17 @@ func TestHandshakeInputIsBounded(t *testing.T) {
 	record := append([]byte{handshakeRecordType, 3, 1, 4, 0, clientHelloType, 0, 0xff, 0xff}, make([]byte, 1020)...)
 	if !waitForClose(openRawSocket(t, target, bytes.Repeat(record, maxHandshakeBytes/len(record)+1))) {
 		t.Errorf("the socket stayed open after more than %d bytes of a ClientHello", maxHandshakeBytes)
+	}
+}
+
+func TestHandshakeBeyondTheRateOfItsSourceGetsNoReply(t *testing.T) {
+	origin := identitytest.NewServer(t, identitytest.NewAuthority(t), identity.RoleOrigin)
+	target := startEndpoint(t, Config{Identity: origin, Limits: Limits{PendingSockets: 2, SourceHandshakesPerSecond: 0.001}})
+	for index, expected := range []bool{true, true, false} {
+		_, err := readRecord(openRawSocket(t, target, recordClientHello(t, target.tlsConfig)), maxRecordBytes)
+		if (err == nil) != expected {
+			t.Errorf("ClientHello %d: error = %v, expected a reply: %t", index, err, expected)
+		}
 	}
 }
 

@@ -1,0 +1,37 @@
+package page
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+)
+
+func TestSilentSocketsAreEvictedAndBlockNoRequest(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	go func() { _ = Serve(t.Context(), listener, http.HandlerFunc(ServeStylesheet)) }()
+	sockets := make([]net.Conn, maxConnectionCount+1)
+	evictionDeadline := time.Now().Add(readTimeout - time.Second)
+	for index := range sockets {
+		if sockets[index], err = net.Dial("tcp", listener.Addr().String()); err != nil {
+			t.Fatal(err)
+		}
+		defer sockets[index].Close()
+	}
+	if err := sockets[0].SetReadDeadline(evictionDeadline); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := sockets[0].Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Errorf("oldest socket: error = %v, expected EOF", err)
+	}
+	response, err := http.Get("http://" + listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	response.Body.Close()
+}
