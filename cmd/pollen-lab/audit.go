@@ -60,9 +60,13 @@ func auditDirectories(directories []string) (audit.Result, error) {
 func printAudit(output io.Writer, result audit.Result) {
 	fmt.Fprintf(output, "Members:    %d honest, %d complete by the deadline, %d events\n",
 		result.MemberCount, result.CompleteCount, result.EventCount)
-	fmt.Fprintf(output, "Swaps:      %d pieces given, %d compared with the taker's trace, highest balance by member %d\n",
-		result.GivenCount, result.CrossCheckedCount, result.MaxPairImbalance)
+	fmt.Fprintf(output, "Swaps:      %d pieces given, %d compared with the taker's trace\n", result.GivenCount, result.CrossCheckedCount)
+	fmt.Fprintf(output, "Pairs:      highest balance by member %d, %d excesses after an undetected rollback\n",
+		result.MaxPairImbalance, result.ResidualExcessCount)
 	fmt.Fprintf(output, "Origins:    %d counter samples, at most %.1f%% of the budget\n", result.SampleCount, 100*result.MaxBudgetShare)
+	for _, kind := range slices.Sorted(maps.Keys(result.EvidenceCounts)) {
+		fmt.Fprintf(output, "Evidence:   %d %s\n", result.EvidenceCounts[kind], kind)
+	}
 	fmt.Fprintf(output, "Violations: %d\n", result.ViolationCount())
 	for _, rule := range slices.Sorted(maps.Keys(result.Violations)) {
 		fmt.Fprintf(output, "  %s: %d\n", rule, result.Violations[rule].Count)

@@ -1,10 +1,11 @@
 // Package audit checks the records of a run against Pollen's promises and the
 // trade rule.
 //
-// Its evidence is the nodes' traces, the members' output directories and the
-// kernel's egress counters. It replays each trace event by event, across
-// restarts, and imports none of the code that it checks. Each machine of a run
-// is audited alone, and the results are merged.
+// Its evidence is the nodes' traces and what the test bed observed from outside:
+// files, reports, HLS responses and the kernel's egress counters. It
+// replays each trace event by event, across restarts, and imports none of the
+// code that it checks. Each machine of a run is audited alone, and the results
+// are merged.
 package audit
 
 import (
@@ -29,8 +30,13 @@ func Check(directory string) (Result, error) {
 	if result.Live, err = readPublications(directory); err != nil {
 		return Result{}, err
 	}
+	if len(result.Live)+len(run.Stream.SegmentHashes) > 0 {
+		result.CountEvidence(PublishedSegments, len(result.Live))
+	}
+	result.Merge(run.Observed)
 	for _, member := range run.Members {
 		if history := histories[member.ID]; history != nil {
+			history.checkExcesses(histories)
 			history.checkHalves(histories)
 			result.Merge(history.result)
 		}

@@ -85,8 +85,35 @@ func (e *evidence) appendEvents(events ...trace.Event) { e.events[0] = append(e.
 
 func (e *evidence) playSegments(segments ...uint64) {
 	for _, segment := range segments {
-		e.appendEvents(trace.Event{Kind: trace.ChunkReady, Sequence: segment}, trace.Event{Kind: trace.ChunkPlayed, Sequence: segment})
+		e.appendEvents(trace.Event{Kind: trace.ChunkReady, Sequence: segment}, trace.Event{Kind: trace.ChunkPlayed, Sequence: segment, Piece: 1})
 	}
+}
+
+// planStream makes member 1 a viewer of three segments, of which the last is
+// published 5 s after the member's other events.
+func (e *evidence) planStream() {
+	e.run.Stream = Stream{[]string{"a", "b", "c"}, time.Unix(int64(len(e.events[0])+5), 0), time.Minute}
+	e.run.Members[0].WatchingSince = time.Unix(1, 0)
+}
+
+// watchStream plays the planned stream, and returns a player that fetched all of it.
+func (e *evidence) watchStream() *Player {
+	e.planStream()
+	player := &e.run.Members[0].Player
+	for index, hash := range e.run.Stream.SegmentHashes {
+		segment := uint64(index + 1)
+		e.playSegments(segment)
+		player.AddPlaylist(time.Unix(int64(len(e.events[0])), 0), segment)
+		player.AddSegment(segment, hash)
+	}
+	return player
+}
+
+// resizeFirstSwaps gives both halves of member 1's first swap firstSize bytes, and its second gift secondSize.
+func (e *evidence) resizeFirstSwaps(firstSize, secondSize uint32) {
+	e.events[0][e.findEvent(trace.BlockSent, 0)].Length = firstSize
+	e.events[0][e.findEvent(trace.BlockSent, 1)].Length = secondSize
+	e.insertAfter(trace.BlockSent, 0, trace.Event{Kind: trace.BlockReceived, Partner: 2, Sequence: 1, Piece: 3, Length: firstSize})
 }
 
 // deferReceipts moves the receipt of pieces after member 1's third gift.
@@ -126,8 +153,11 @@ func (e *evidence) runAudit(t *testing.T) Result {
 
 func TestCorrectRunsHaveNoViolation(t *testing.T) {
 	for name, change := range map[string]func(*evidence){
-		"plain":          func(*evidence) {},
-		"balance of two": func(e *evidence) { e.deferReceipts(4) },
+		"plain":                 func(*evidence) {},
+		"balance of two":        func(e *evidence) { e.deferReceipts(4) },
+		"exposure at the limit": func(e *evidence) { e.resizeFirstSwaps(1<<14, 18432) },
+		"watched stream":        func(e *evidence) { e.watchStream() },
+		"true report":           func(e *evidence) { e.run.Observed.ReportedCompletions = CompletionTimes{1: 25_000} },
 		"restart and resend": func(e *evidence) {
 			e.appendEvents(listStartEvents(6)...)
 			for piece := range uint64(3) {
@@ -184,6 +214,22 @@ func TestEachCheckFindsItsPlantedViolation(t *testing.T) {
 		{LiveOrder, "neither played segment 2", func(e *evidence) { e.playSegments(1, 3) }},
 		{LiveOrder, "did not publish", func(e *evidence) { e.playSegments(4) }},
 		{Integrity, "was never verified", func(e *evidence) { e.playSegments(1); e.removeEvent(trace.ChunkReady, 0) }},
+		{LiveOrder, "any segment in the last", func(e *evidence) { e.planStream() }},
+		{LiveOrder, "any segment in the last", func(e *evidence) { e.planStream(); e.playSegments(1) }},
+		{LiveOrder, "playlist lacked it", func(e *evidence) { e.watchStream().Playlists[0].LastRequest = time.Unix(90, 0) }},
+		{LiveOrder, "after its deadline", func(e *evidence) { e.watchStream().Playlists[0].LastRequest = time.Unix(101, 0) }},
+		{LiveOrder, "did not count as played", func(e *evidence) { e.watchStream().AddSegment(4, "d") }},
+		{Integrity, "differ from the broadcast", func(e *evidence) { e.watchStream().AddSegment(2, "a") }},
+		{Exposure, "16385 bytes more", func(e *evidence) { e.resizeFirstSwaps(1<<14+1, 0) }},
+		{Exposure, "the limit is 18432", func(e *evidence) { e.resizeFirstSwaps(1<<14, 18433) }},
+		{MissingEvidence, "0 counter samples", func(e *evidence) { e.run.Origins[0].Samples = nil }},
+		{MissingEvidence, "has no trace", func(e *evidence) { e.run.Members[0].HasRun, e.events[0] = true, nil }},
+		{MissingEvidence, "no status_reports", func(e *evidence) { e.run.Observed.CountEvidence(StatusReports, 0) }},
+		{Completion, "to a coordinator", func(e *evidence) { e.run.Observed.ReportedCompletions = CompletionTimes{1: 24_000} }},
+		{Completion, "to a coordinator", func(e *evidence) {
+			e.run.Observed.ReportedCompletions = CompletionTimes{1: 25_000}
+			e.removeEvent(trace.Complete, 0)
+		}},
 		{Budget, "sent 201 bytes", func(e *evidence) { e.run.Origins[0].Samples[2].Bytes++ }},
 		{Budget, "decreases", func(e *evidence) { e.run.Origins[0].Samples[4].Bytes-- }},
 		{Completion, "without piece 5", func(e *evidence) { e.removeEvent(trace.PieceHeld, 5) }},
@@ -199,17 +245,35 @@ func TestEachCheckFindsItsPlantedViolation(t *testing.T) {
 	}
 }
 
-func TestBalanceByMemberSurvivesDiskFaults(t *testing.T) {
-	for _, kind := range []DiskFaultKind{DiskWiped, DiskRolledBack, DiskCorrupted} {
+func TestExcessIsAViolationUnlessBothLostHistoryAndARollbackWasUndetected(t *testing.T) {
+	for name, test := range map[string]struct {
+		faults             [2]DiskFaultKind
+		isDetected         bool
+		expectedViolations int
+	}{
+		"one wipe":               {[2]DiskFaultKind{DiskWiped, DiskCorrupted}, false, 1},
+		"the giver's rollback":   {[2]DiskFaultKind{DiskRolledBack, DiskCorrupted}, false, 1},
+		"the taker's rollback":   {[2]DiskFaultKind{DiskCorrupted, DiskRolledBack}, false, 1},
+		"two wipes":              {[2]DiskFaultKind{DiskWiped, DiskWiped}, false, 1},
+		"two detected rollbacks": {[2]DiskFaultKind{DiskRolledBack, DiskRolledBack}, true, 1},
+		"undetected rollbacks":   {[2]DiskFaultKind{DiskRolledBack, DiskRolledBack}, false, 0},
+	} {
 		e := newEvidence()
 		e.deferReceipts(4)
-		// Member 2 never learns that swap 9 was agreed, and member 1 then loses its record.
+		// Before the faults, member 1 starts a half of swap 9, whose agreement member 2 never learns.
 		e.insertAfter(trace.PieceHeld, 2, trace.Event{Kind: trace.SwapRequested, Partner: 2, Sequence: 9, Piece: 3},
 			trace.Event{Kind: trace.SwapAgreed, Partner: 2, Sequence: 9, OtherPiece: 3}, trace.Event{Kind: trace.BlockSent, Partner: 2, Sequence: 9})
-		e.run.Members[0].DiskFaults = []DiskFault{{time.Unix(int64(e.findEvent(trace.BlockSent, 0)+1), 1), kind}}
 		e.events[1] = slices.Insert(e.events[1], 3, trace.Event{Kind: trace.SwapRequested, Partner: 1, Sequence: 9})
-		if actual := e.runAudit(t); actual.MaxPairImbalance != 3 || actual.Violations[PairBound].Count != 1 {
-			t.Errorf("%s: result = %+v, expected a highest balance of 3 and one violation of the pair bound", kind, actual)
+		index := e.findEvent(trace.BlockSent, 0) + 1
+		for side, kind := range test.faults {
+			e.run.Members[side].DiskFaults = []DiskFault{{time.Unix(int64(index), 1), kind}}
+			if test.isDetected {
+				e.events[side] = slices.Insert(e.events[side], index, trace.Event{Kind: trace.HistoryLost})
+			}
+		}
+		actual := e.runAudit(t)
+		if actual.MaxPairImbalance != 3 || actual.ViolationCount() != test.expectedViolations || actual.ResidualExcessCount != 1-test.expectedViolations {
+			t.Errorf("%s: result = %+v, expected a highest balance of 3 and %d violations", name, actual, test.expectedViolations)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"time"
 
@@ -23,12 +24,19 @@ type history struct {
 	replaced   bool // the disk was wiped or rolled back since the store was last open
 	wipeCount  uint16
 
-	pieces   map[pieceKey]pieceFlags
-	packs    map[uint64]int // piece count by content
-	halves   map[halfKey]halfState
-	balances map[identity.MemberID]int // pieces given minus pieces received, across all disk faults
+	hasUndetectedRollback bool
+	undetectedAgreements  map[identity.MemberID][]time.Time // made while hasUndetectedRollback
 
-	playback playback
+	pieces    map[pieceKey]pieceFlags
+	packs     map[uint64]int // piece count by content
+	halves    map[halfKey]halfState
+	balances  map[identity.MemberID]int // pieces given minus pieces received, across all disk faults
+	excesses  []excess
+	exposures map[identity.MemberID]*exposure
+
+	playback       playback
+	playedSegments map[uint64]bool
+	lastOutcome    time.Time
 
 	newestVersion uint64
 	newestContent uint64
@@ -40,13 +48,16 @@ type historyMap map[identity.MemberID]*history
 
 func newHistory(run *Run, member Member) *history {
 	return &history{
-		run:      run,
-		member:   member,
-		result:   Result{MemberCount: 1},
-		pieces:   map[pieceKey]pieceFlags{},
-		packs:    map[uint64]int{},
-		halves:   map[halfKey]halfState{},
-		balances: map[identity.MemberID]int{},
+		run:                  run,
+		member:               member,
+		result:               Result{MemberCount: 1, TracedCompletions: CompletionTimes{member.ID: math.MaxInt64}},
+		pieces:               map[pieceKey]pieceFlags{},
+		packs:                map[uint64]int{},
+		halves:               map[halfKey]halfState{},
+		balances:             map[identity.MemberID]int{},
+		exposures:            map[identity.MemberID]*exposure{},
+		undetectedAgreements: map[identity.MemberID][]time.Time{},
+		playedSegments:       map[uint64]bool{},
 	}
 }
 
@@ -55,7 +66,12 @@ func (h *history) replayTrace(traceDirectory string) error {
 	if err := trace.ReadDirectory(traceDirectory, h.applyEvent); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	if h.member.HasRun && h.result.EventCount == 0 {
+		h.result.AddViolation(MissingEvidence, "member %d ran, but %s has no trace", h.member.ID, traceDirectory)
+	}
 	h.checkOutput()
+	h.checkLastOutcome()
+	h.checkFetchedSegments()
 	return nil
 }
 
@@ -64,7 +80,9 @@ func (h *history) applyEvent(event trace.Event) {
 	h.now = time.Unix(0, event.Time)
 	h.applyDiskFaults()
 	h.applyPieceEvent(event)
+	h.applyRollbackEvent(event)
 	h.applySwapEvent(event)
+	h.applyExposureEvent(event)
 	h.applyLiveEvent(event)
 	if event.Kind == trace.PartnerBanned && !slices.Contains(h.run.Misbehaving, event.Partner) {
 		h.addViolation(Integrity, "banned honest member %d for invalid data", event.Partner)
@@ -79,10 +97,12 @@ func (h *history) applyDiskFaults() {
 		h.faultCount++
 		switch fault.Kind {
 		case DiskWiped:
-			h.replaced, h.corrupted = true, false
+			h.replaced, h.corrupted, h.hasUndetectedRollback = true, false, false
 			h.wipeCount++
+			h.resetExposures()
 		case DiskRolledBack: // a copy of a running peer's disk need not be consistent
-			h.replaced, h.corrupted = true, true
+			h.replaced, h.corrupted, h.hasUndetectedRollback = true, true, true
+			h.resetExposures()
 		case DiskCorrupted:
 			h.corrupted = true
 		}
@@ -90,6 +110,11 @@ func (h *history) applyDiskFaults() {
 }
 
 func (h *history) addViolation(rule Rule, format string, arguments ...any) {
-	h.result.addViolation(rule, "member %d by %s: %s",
-		h.member.ID, h.now.UTC().Format("15:04:05.000000"), fmt.Sprintf(format, arguments...))
+	h.addViolationAt(h.now, rule, format, arguments...)
 }
+
+func (h *history) addViolationAt(instant time.Time, rule Rule, format string, arguments ...any) {
+	h.result.AddViolation(rule, "member %d by %s: %s", h.member.ID, formatTime(instant), fmt.Sprintf(format, arguments...))
+}
+
+func formatTime(instant time.Time) string { return instant.UTC().Format("15:04:05.000000") }

@@ -69,12 +69,12 @@ func (e LiveEvidence) checkSegments(result *Result) {
 	for _, segment := range slices.Sorted(maps.Keys(e)) {
 		switch evidence := e[segment]; {
 		case evidence.Deadline == 0 && evidence.LastPlayed != 0:
-			result.addViolation(LiveOrder, "member %d played segment %d, which the feed did not publish", evidence.LastViewer, segment)
+			result.AddViolation(LiveOrder, "member %d played segment %d, which the feed did not publish", evidence.LastViewer, segment)
 		case evidence.LastPlayed > evidence.Deadline:
-			result.addViolation(LiveOrder, "member %d played segment %d %v after its deadline",
+			result.AddViolation(LiveOrder, "member %d played segment %d %v after its deadline",
 				evidence.LastViewer, segment, time.Duration(evidence.LastPlayed-evidence.Deadline))
 		case evidence.Deadline != 0 && evidence.SkippedBy != 0:
-			result.addViolation(LiveOrder, "member %d neither played segment %d nor reported it missed", evidence.SkippedBy, segment)
+			result.AddViolation(LiveOrder, "member %d neither played segment %d nor reported it missed", evidence.SkippedBy, segment)
 		}
 	}
 }
@@ -98,7 +98,7 @@ func (h *history) applyLiveEvent(event trace.Event) {
 		if !slices.Contains(state.ready, segment) {
 			h.addViolation(Integrity, "played segment %d, which was never verified", segment)
 		}
-		h.result.Live.addSegment(segment, SegmentEvidence{LastPlayed: event.Time, LastViewer: h.member.ID})
+		h.result.Live.addSegment(segment, SegmentEvidence{LastPlayed: h.checkRelease(event), LastViewer: h.member.ID})
 		h.checkOutcomeOrder(segment)
 	case trace.ChunkMissed:
 		h.checkOutcomeOrder(segment)
@@ -116,6 +116,21 @@ func (h *history) checkOutcomeOrder(segment uint64) {
 	if state.lastSegment != 0 && segment > state.lastSegment+1 {
 		h.result.Live.addSegment(state.lastSegment+1, SegmentEvidence{SkippedBy: h.member.ID})
 	}
-	state.lastSegment = segment
+	state.lastSegment, h.lastOutcome = segment, h.now
 	state.ready = slices.DeleteFunc(state.ready, func(ready uint64) bool { return ready <= segment })
+}
+
+// checkLastOutcome finds a viewer whose outcomes never began or ended before the
+// stream did, which leaves no gap for checkOutcomeOrder.
+func (h *history) checkLastOutcome() {
+	stream, start := h.run.Stream, h.member.WatchingSince
+	if start.IsZero() {
+		return
+	}
+	if h.lastOutcome.After(start) {
+		start = h.lastOutcome
+	}
+	if duration := h.run.Deadline.Sub(start); start.Before(stream.LastPublication) && duration > stream.OutcomeTimeout {
+		h.addViolationAt(h.run.Deadline, LiveOrder, "neither played nor reported missed any segment in the last %v", duration.Round(time.Second))
+	}
 }

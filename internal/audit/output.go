@@ -45,6 +45,12 @@ func HashDirectory(directory string) ([]File, error) {
 	return files, nil
 }
 
+// HashBytes returns the SHA-256 of data in hexadecimal.
+func HashBytes(data []byte) string {
+	digest := sha256.Sum256(data)
+	return hex.EncodeToString(digest[:])
+}
+
 func hashFile(tree fs.FS, path string) (string, error) {
 	file, err := tree.Open(path)
 	if err != nil {

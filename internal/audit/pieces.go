@@ -109,6 +109,7 @@ func (h *history) reportComplete(content uint64) {
 			return
 		}
 	}
+	h.result.TracedCompletions.Merge(CompletionTimes{h.member.ID: h.now.UnixMilli()})
 	h.lastComplete = h.now
 	if h.firstComplete.IsZero() {
 		h.firstComplete = h.now

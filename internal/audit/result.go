@@ -2,7 +2,7 @@ package audit
 
 import "fmt"
 
-// Rule names a promise or the trade rule.
+// Rule names a promise, or another condition that every run must meet.
 type Rule string
 
 // The rules that a run can violate.
@@ -13,12 +13,15 @@ const (
 	LiveOrder  Rule = "live_order"
 	Completion Rule = "completion"
 	TradeRule  Rule = "trade_rule"
+	Exposure   Rule = "exposure"
+	// MissingEvidence means that a check had nothing to examine.
+	MissingEvidence Rule = "missing_evidence"
 )
 
-const (
-	maxExamplesPerRule    = 3
-	promisedCompleteShare = 0.9
-)
+// PromisedCompleteShare is the share of members in the completion promise.
+const PromisedCompleteShare = 0.9
+
+const maxExamplesPerRule = 3
 
 // Violations counts the violations of one rule and describes the first few.
 type Violations struct {
@@ -26,8 +29,8 @@ type Violations struct {
 	Examples []string `json:"examples"`
 }
 
-// Result is the outcome of an audit. Its size does not depend on the number
-// of members. The counts of what was checked tell an empty audit from a clean one.
+// Result is the outcome of an audit. The counts of what was checked tell an empty
+// audit from a clean one.
 type Result struct {
 	Violations map[Rule]Violations `json:"violations,omitempty"`
 
@@ -35,19 +38,27 @@ type Result struct {
 	EventCount  int `json:"events"`
 	// GivenCount is the number of pieces sent from peer to peer, and
 	// CrossCheckedCount how many of them were also found in the taker's trace.
-	GivenCount        int `json:"pieces_given"`
-	CrossCheckedCount int `json:"pieces_cross_checked"`
-	SampleCount       int `json:"counter_samples"`
+	GivenCount        int              `json:"pieces_given"`
+	CrossCheckedCount int              `json:"pieces_cross_checked"`
+	SampleCount       int              `json:"counter_samples"`
+	EvidenceCounts    map[Evidence]int `json:"evidence,omitempty"`
 	// CompleteCount is the number of true reports of completion by the deadline.
 	CompleteCount     int  `json:"complete_members"`
 	RequireCompletion bool `json:"require_completion"`
 
+	// MaxPairImbalance is the highest balance by member, without any exemption.
 	MaxPairImbalance int `json:"max_pair_imbalance"`
+	// ResidualExcessCount is the number of halves above the pair bound that the promise excludes.
+	ResidualExcessCount int `json:"residual_excesses"`
 	// MaxBudgetShare is the highest egress in any window divided by its budget.
 	MaxBudgetShare float64 `json:"max_budget_share"`
 
-	// Live is consumed by CheckWholeRun.
+	// These are consumed by CheckWholeRun.
 	Live LiveEvidence `json:"live,omitempty"`
+	// ReportedCompletions says when a coordinator first listed a member as complete.
+	// TracedCompletions says when it first was, or math.MaxInt64.
+	ReportedCompletions CompletionTimes `json:"reported_completions,omitempty"`
+	TracedCompletions   CompletionTimes `json:"traced_completions,omitempty"`
 }
 
 // Merge adds the result of another machine of the same run.
@@ -55,7 +66,13 @@ func (r *Result) Merge(other Result) {
 	for rule, violations := range other.Violations {
 		r.addViolations(rule, violations)
 	}
+	for kind, count := range other.EvidenceCounts {
+		r.CountEvidence(kind, count)
+	}
 	r.Live.mergeSegments(other.Live)
+	r.ReportedCompletions.Merge(other.ReportedCompletions)
+	r.TracedCompletions.Merge(other.TracedCompletions)
+	r.ResidualExcessCount += other.ResidualExcessCount
 	r.MemberCount += other.MemberCount
 	r.EventCount += other.EventCount
 	r.GivenCount += other.GivenCount
@@ -67,14 +84,16 @@ func (r *Result) Merge(other Result) {
 	r.MaxBudgetShare = max(r.MaxBudgetShare, other.MaxBudgetShare)
 }
 
-// CheckWholeRun checks the share of complete members and the live deadlines, which
-// no single machine knows. Call it once, after merging all results.
+// CheckWholeRun makes the checks whose evidence no single machine has. Call it
+// once, after merging all results.
 func (r *Result) CheckWholeRun() {
+	r.checkEvidence()
 	r.Live.checkSegments(r)
-	r.Live = nil
-	if r.RequireCompletion && float64(r.CompleteCount) < promisedCompleteShare*float64(r.MemberCount) {
-		r.addViolation(Completion, "%d of %d members were complete by the deadline, expected at least %.0f%%",
-			r.CompleteCount, r.MemberCount, 100*promisedCompleteShare)
+	r.checkReportedCompletions()
+	r.Live, r.ReportedCompletions, r.TracedCompletions = nil, nil, nil
+	if r.RequireCompletion && float64(r.CompleteCount) < PromisedCompleteShare*float64(r.MemberCount) {
+		r.AddViolation(Completion, "%d of %d members were complete by the deadline, expected at least %.0f%%",
+			r.CompleteCount, r.MemberCount, 100*PromisedCompleteShare)
 	}
 }
 
@@ -87,7 +106,8 @@ func (r *Result) ViolationCount() int {
 	return count
 }
 
-func (r *Result) addViolation(rule Rule, format string, arguments ...any) {
+// AddViolation records one violation of rule.
+func (r *Result) AddViolation(rule Rule, format string, arguments ...any) {
 	r.addViolations(rule, Violations{Count: 1, Examples: []string{fmt.Sprintf(format, arguments...)}})
 }
 

@@ -34,6 +34,20 @@ type Run struct {
 	Misbehaving []identity.MemberID `json:"misbehaving"`
 	// Origins are the origins on this machine.
 	Origins []Origin `json:"origins"`
+	// Stream is zero without a planned broadcast.
+	Stream Stream `json:"stream,omitzero"`
+	// Observed is the result of the checks that the test bed made during the run.
+	Observed Result `json:"observed"`
+}
+
+// Stream is the broadcast as the scenario plans it.
+type Stream struct {
+	// SegmentHashes holds the SHA-256 of each segment, in order.
+	SegmentHashes []string `json:"segment_hashes"`
+	// LastPublication is the earliest time at which the last segment can be published.
+	LastPublication time.Time `json:"last_publication"`
+	// OutcomeTimeout is the longest time in which a connected viewer may have no outcome.
+	OutcomeTimeout time.Duration `json:"outcome_timeout_nanoseconds"`
 }
 
 // Member describes one member. Its trace is in MemberDirectory.
@@ -44,6 +58,13 @@ type Member struct {
 	// identical to the source, so it may have been deleted since.
 	OutputVerified bool        `json:"output_verified"`
 	DiskFaults     []DiskFault `json:"disk_faults,omitempty"`
+	// HasRun says that the member was seen running, so it must have a trace.
+	HasRun bool `json:"has_run"`
+	// WatchingSince is the time from which the stream was on air and no fault kept
+	// the member from watching it. It is zero for a member that is not a viewer.
+	WatchingSince time.Time `json:"watching_since,omitzero"`
+	// Player is zero unless the test bed played this member's stream.
+	Player Player `json:"player,omitzero"`
 }
 
 // DiskFaultKind says what the test bed did to a member's disk.

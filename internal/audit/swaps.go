@@ -5,9 +5,6 @@ import (
 	"pollen/internal/trace"
 )
 
-// promisedPairBound is deliberately not shared with the swap code.
-const promisedPairBound = 2
-
 // halfKey identifies one half of a swap. A resent half has the same key.
 type halfKey struct {
 	pieceKey
@@ -99,12 +96,7 @@ func (h *history) wasHeldInOlderVersion(key pieceKey) bool {
 
 func (h *history) givePiece(key halfKey) {
 	h.result.GivenCount++
-	h.balances[key.partner]++
-	balance := h.balances[key.partner]
-	h.result.MaxPairImbalance = max(h.result.MaxPairImbalance, balance)
-	if balance > promisedPairBound {
-		h.addViolation(PairBound, "gave member %d %d pieces more than it received, in swap %d", key.partner, balance, key.sequence)
-	}
+	h.raiseBalance(key)
 	if !h.canGive(key.pieceKey) {
 		h.addSwapViolation(Integrity, key, "sent while not held")
 	}

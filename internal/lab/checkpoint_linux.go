@@ -29,6 +29,8 @@ type observations struct {
 	Load          report.MachineLoad
 	// Measurements has no Outcomes yet.
 	Measurements report.Measurements
+	// Audit is the result of the checks made during the run.
+	Audit audit.Result
 }
 
 type nodeObservations struct {
@@ -38,6 +40,9 @@ type nodeObservations struct {
 	HasLeft, IsVerified bool                  `json:",omitzero"`
 	DiskFaults          []audit.DiskFault     `json:",omitempty"`
 	Samples             []audit.CounterSample `json:",omitempty"`
+	// HasStatus means that "pollen status" has answered for the member.
+	HasStatus bool         `json:",omitzero"`
+	Player    audit.Player `json:",omitzero"`
 }
 
 // checkpoint keeps the observations in a file, so that a run can resume after

@@ -28,6 +28,10 @@ func (m *machine) collectResult() (*Result, error) {
 	}
 	result.Measurements.Outcomes = outcomes
 	run := m.describeRun()
+	if m.Plan.Scenario.HasPack() {
+		_, completeCount := report.CountCompletions(m.Plan, outcomes)
+		run.Observed.CountEvidence(audit.VerifiedOutputs, completeCount)
+	}
 	for _, origin := range run.Origins {
 		result.Measurements.OriginBytes += getLastCount(origin.Samples)
 	}
@@ -142,6 +146,10 @@ func (r *outcomeReader) addEvent(event trace.Event) {
 func (m *machine) describeRun() audit.Run {
 	s := m.Plan.Scenario
 	run := audit.Run{Deadline: m.Start.Add(m.Plan.Deadline()), RequireCompletion: report.IsCompletionPromised(m.Plan), Files: m.sourceFiles}
+	run.Observed.Merge(m.checkpoint.state.Audit)
+	if s.HasLive() {
+		run.Stream = m.describeStream()
+	}
 	for _, member := range m.Plan.Members {
 		if member.Behavior != scenario.Honest {
 			run.Misbehaving = append(run.Misbehaving, member.ID())
@@ -153,6 +161,7 @@ func (m *machine) describeRun() audit.Run {
 		if n.member != nil {
 			run.Members = append(run.Members, audit.Member{
 				ID: n.member.ID(), OutputDirectory: n.getOutputDirectory(), OutputVerified: observed.IsVerified, DiskFaults: observed.DiskFaults,
+				HasRun: observed.HasStatus || observed.HasLeft, WatchingSince: n.findWatchingStart(), Player: observed.Player,
 			})
 		} else if n.id.Role == scenario.RoleOrigin {
 			run.Origins = append(run.Origins, audit.Origin{

@@ -52,7 +52,7 @@ func (m *machine) newNode(id scenario.Node) *node {
 	case scenario.RoleMember:
 		n.configureMember(&m.Plan.Members[id.Index])
 	case scenario.RoleOrigin:
-		n.configureServer("--state", n.getStateDirectory())
+		n.configureServer()
 	case scenario.RoleCoordinator:
 		n.configureServer("--matching", string(m.Plan.Scenario.Policy.Matching))
 	case network.RoleFeed:
@@ -71,7 +71,9 @@ func (m *machine) newNode(id scenario.Node) *node {
 
 func (n *node) configureServer(flags ...string) {
 	m := n.machine
-	n.arguments = append([]string{m.PollenPath, string(n.id.Role), m.getOperatorDirectory(), "--index", strconv.Itoa(n.id.Index)}, flags...)
+	n.arguments = append([]string{
+		m.PollenPath, string(n.id.Role), m.getOperatorDirectory(), "--index", strconv.Itoa(n.id.Index), "--state", n.getStateDirectory(),
+	}, flags...)
 }
 
 // configureMember gives a peer no hint of its link rate: it has to measure it.

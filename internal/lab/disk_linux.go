@@ -32,7 +32,7 @@ func (n *node) wipeDisk() error {
 
 func (m *machine) removeDisks() error {
 	for _, n := range m.nodes {
-		_ = syscall.Unmount(n.disk, syscall.MNT_DETACH) // fails unless mountDisk was called
+		_ = syscall.Unmount(n.disk, syscall.MNT_DETACH) // fails unless the node has a file system of its own
 	}
 	return os.RemoveAll(m.getDiskDirectory())
 }
@@ -58,8 +58,12 @@ func (n *node) restoreSnapshot(snapshot string) error {
 
 // copyDirectory keeps holes and modification times, which os.CopyFS does not.
 func copyDirectory(source, destination string) error {
-	if output, err := exec.Command("cp", "-a", source+"/.", destination).CombinedOutput(); err != nil {
-		return fmt.Errorf("copy %s: %w: %s", source, err, output)
+	return runCommand("cp", "-a", source+"/.", destination)
+}
+
+func runCommand(arguments ...string) error {
+	if output, err := exec.Command(arguments[0], arguments[1:]...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%q: %w: %s", arguments, err, output)
 	}
 	return nil
 }

@@ -25,7 +25,7 @@ func insertStep(steps []step, added step) []step {
 
 func (n *node) listSteps() []step {
 	var steps []step
-	if slices.ContainsFunc(n.faults, func(fault scenario.Fault) bool { return fault.Kind == scenario.FaultDiskFull }) {
+	if n.hasFault(scenario.FaultDiskFull) {
 		steps = append(steps, step{n.arrival, n.mountDisk})
 	}
 	steps = append(steps, step{n.arrival, n.startProcess})
@@ -39,6 +39,10 @@ func (n *node) listSteps() []step {
 		}
 	}
 	return steps
+}
+
+func (n *node) hasFault(kind scenario.FaultKind) bool {
+	return slices.ContainsFunc(n.faults, func(fault scenario.Fault) bool { return fault.Kind == kind })
 }
 
 // beginFault counts the fault, and stops the process if the fault requires it.
@@ -60,6 +64,8 @@ func (n *node) listFaultSteps(fault scenario.Fault) []step {
 		return []step{{fault.Start, n.newPauseAction(true)}, {fault.End, n.newPauseAction(false)}}
 	case scenario.FaultDiskFull:
 		return []step{{fault.Start, n.fillDisk}, {fault.End, n.freeDisk}}
+	case scenario.FaultPowerLoss:
+		return []step{{fault.Start, n.dropUnsyncedWrites}}
 	case scenario.FaultWipe:
 		return []step{n.newDiskStep(fault, audit.DiskWiped, n.wipeDisk)}
 	case scenario.FaultRollback:

@@ -79,7 +79,7 @@ func Run(ctx context.Context, config Config) (_ *Result, err error) {
 			err = errors.Join(err, m.removeDisks())
 		}
 	}()
-	if err := m.runSwarm(ctx); err != nil {
+	if err := m.runSwarm(ctx, m.observeMembers, m.observeCensus, m.observePlayers); err != nil {
 		return nil, err
 	}
 	return m.collectResult()
@@ -127,7 +127,10 @@ func (m *machine) prepareRun(ctx context.Context) (err error) {
 	if m.sourceFiles, err = audit.HashDirectory(m.getSourceDirectory()); err != nil {
 		return err
 	}
-	return m.createNodes()
+	if err := m.createNodes(); err != nil {
+		return err
+	}
+	return m.mountImages()
 }
 
 func (m *machine) createRun(ctx context.Context) error {
@@ -155,9 +158,9 @@ func (m *machine) createRun(ctx context.Context) error {
 	return m.checkpoint.saveObservations()
 }
 
-// runSwarm runs the nodes until the deadline. It ends earlier only when
-// no honest member can still need a node of this machine.
-func (m *machine) runSwarm(parent context.Context) error {
+// runSwarm runs the nodes and observers until the deadline. It ends earlier only
+// when no honest member can still need a node of this machine.
+func (m *machine) runSwarm(parent context.Context, observers ...func(context.Context) error) error {
 	deadlineContext, cancel := context.WithDeadline(parent, m.Start.Add(m.Plan.Deadline()))
 	defer cancel()
 	group, ctx := errgroup.WithContext(deadlineContext)
@@ -168,6 +171,9 @@ func (m *machine) runSwarm(parent context.Context) error {
 	group.Go(func() error {
 		return repeatUntilDone(ctx, time.Now(), heartbeatInterval, m.checkpoint.saveObservations)
 	})
+	for _, observe := range observers {
+		group.Go(func() error { return observe(ctx) })
+	}
 	var awaited sync.WaitGroup
 	for _, n := range m.nodes {
 		isAwaited := m.topology.MachineCount() > 1 || n.member != nil && n.member.Behavior == scenario.Honest

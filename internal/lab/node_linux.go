@@ -45,6 +45,10 @@ type node struct {
 	exit    chan *os.ProcessState // receives the result of process; nil while the node is down
 	// isPaused and isStopped say that a fault is in progress.
 	isPaused, isStopped bool
+
+	// verifiedProcess is the last process whose report of completion was checked.
+	// It belongs to observeMembers.
+	verifiedProcess *os.Process
 }
 
 // runTimeline executes the node's timeline until the node leaves or ctx is done.

@@ -3,8 +3,9 @@
 //
 // Every machine derives the plan, the keys and the pack from the scenario's
 // seed, so machines exchange nothing but the swarm's own traffic. Each one
-// measures its nodes from outside (kernel counters, hashed outputs), audits
-// their traces and produces a Result. Merge combines the results.
+// measures its nodes from outside (kernel counters, files, "pollen status", the
+// coordinators' census, HLS responses), audits their traces and produces a
+// Result. Merge combines the results.
 package lab
 
 import (
@@ -58,8 +59,21 @@ func Merge(plan *scenario.Plan, results []*Result, lossTimes map[int]time.Durati
 	verdict.MemberCount, verdict.CompleteCount = honestCount, min(verdict.CompleteCount, completeCount)
 	countLateChunks(measurements.Outcomes, verdict.Live)
 	verdict.CheckWholeRun()
+	checkShares(plan, report.Summarize(plan, measurements), &verdict)
 	addVerdict(measurements, &verdict)
 	return measurements, nil
+}
+
+// checkShares fails a run that kept its promises only by delivering too little.
+// A share of no members is NaN, which is below no limit.
+func checkShares(plan *scenario.Plan, summary *report.Summary, verdict *audit.Result) {
+	if pack := summary.PackFigures; pack != nil && !verdict.RequireCompletion && pack.FeasibleCompleteShare < audit.PromisedCompleteShare {
+		verdict.AddViolation(audit.Completion, "%.1f%% of the %d feasible members were complete by the deadline, expected at least %.0f%%",
+			100*pack.FeasibleCompleteShare, pack.FeasibleMembers, 100*audit.PromisedCompleteShare)
+	}
+	if live, limit := summary.LiveFigures, plan.Scenario.Live.MinOnTimeShare; live != nil && float64(live.OnTimeShare) < limit {
+		verdict.AddViolation(audit.LiveOrder, "on_time_share is %.3f, below live.min_on_time_share of %v", live.OnTimeShare, limit)
+	}
 }
 
 // checkResults requires every machine of one run of plan to appear exactly once.
@@ -132,7 +146,11 @@ func addVerdict(measurements *report.Measurements, verdict *audit.Result) {
 			"audited_events":    float64(verdict.EventCount),
 			"audited_transfers": float64(verdict.GivenCount),
 			"max_budget_share":  verdict.MaxBudgetShare,
+			"residual_excesses": float64(verdict.ResidualExcessCount),
 		},
+	}
+	for kind, count := range verdict.EvidenceCounts {
+		added.AddDetail(string(kind), float64(count))
 	}
 	for _, rule := range slices.Sorted(maps.Keys(verdict.Violations)) {
 		for _, example := range verdict.Violations[rule].Examples {

@@ -99,3 +99,22 @@ func TestCompletionPromiseCoversTheMembersOfALostMachine(t *testing.T) {
 		}
 	}
 }
+
+func TestRunThatDeliversTooLittleHasAViolation(t *testing.T) {
+	for expected, overrides := range map[string][]string{
+		"0.0% of the 5 feasible members": {"deadline=60s", "pack.size=10MB", `links=[{upload="1MB/s", share=0.5}, {upload="1kB/s", share=0.5}]`},
+		"on_time_share is 0.400":         {"live.bitrate=1Mbit/s", "live.duration=20s"},
+	} {
+		s, err := scenario.Parse("merge.toml", nil, append(overrides, "members=10")...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		measurements, err := Merge(s.Expand(), []*Result{{
+			RunIdentity:  RunIdentity{Format: resultFormat, ScenarioDigest: s.Digest(), MachineCount: 1},
+			Measurements: report.Measurements{Outcomes: []report.Outcome{{Playback: report.Playback{OnTime: 2, Missed: 3}}}},
+		}}, nil)
+		if err != nil || measurements.ViolationCount != 1 || !strings.Contains(measurements.Violations[0], expected) {
+			t.Errorf("actual %+v, %v, expected one violation with %q", measurements, err, expected)
+		}
+	}
+}

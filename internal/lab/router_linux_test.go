@@ -192,10 +192,3 @@ func receiveDelays(socket *net.UDPConn) (delays []time.Duration) {
 		}
 	}
 }
-
-func runCommand(arguments ...string) error {
-	if output, err := exec.Command(arguments[0], arguments[1:]...).CombinedOutput(); err != nil {
-		return fmt.Errorf("%q: %w: %s", arguments, err, output)
-	}
-	return nil
-}

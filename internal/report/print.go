@@ -54,8 +54,10 @@ func formatLiveTable(text *bytes.Buffer, groups []Group) {
 }
 
 func (s *Summary) formatTotals(text *bytes.Buffer) {
-	fmt.Fprintf(text, "origin copies\t%.3f\ncoordinator copies\t%.4f\nmax pair imbalance\t%d\n",
-		s.OriginCopies, s.CoordinatorCopies, s.MaxPairImbalance)
+	fmt.Fprintf(text, "origin copies\t%.3f\ncoordinator copies\t%.4f\n", s.OriginCopies, s.CoordinatorCopies)
+	if s.MaxPairImbalance.IsFinite() {
+		fmt.Fprintf(text, "max pair imbalance\t%.0f\n", s.MaxPairImbalance)
+	}
 	if s.CostFigures != nil {
 		fmt.Fprintf(text, "peer CPU s/GB\t%.2f\npeer PSS MB p50/p99\t%.1f / %.1f\npeer anonymous MB p50/p99\t%.1f / %.1f\n",
 			s.CPUSecondsPerGB, s.PeerPSSMBP50, s.PeerPSSMBP99, s.PeerAnonymousMBP50, s.PeerAnonymousMBP99)

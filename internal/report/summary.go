@@ -1,6 +1,7 @@
 package report
 
 import (
+	"math"
 	"time"
 
 	"pollen/internal/scenario"
@@ -17,11 +18,12 @@ type Summary struct {
 	*PackFigures
 	*LiveFigures
 	// A copy is the pack plus the whole stream, whichever the scenario has.
-	OriginCopies      Figure   `json:"origin_copies"`
-	CoordinatorCopies Figure   `json:"coordinator_copies"`
-	MaxPairImbalance  int      `json:"max_pair_imbalance"`
-	ViolationCount    int      `json:"violation_count"`
-	Violations        []string `json:"violations,omitempty"`
+	OriginCopies      Figure `json:"origin_copies"`
+	CoordinatorCopies Figure `json:"coordinator_copies"`
+	// MaxPairImbalance is NaN for a simulated pack, whose model has no pair balance.
+	MaxPairImbalance Figure   `json:"max_pair_imbalance"`
+	ViolationCount   int      `json:"violation_count"`
+	Violations       []string `json:"violations,omitempty"`
 	*CostFigures
 	*LoadFigures
 	Details    map[string]Figure `json:"details,omitempty"`
@@ -59,7 +61,7 @@ func Summarize(plan *scenario.Plan, measurements *Measurements) *Summary {
 		PackFigures: honest.PackFigures, LiveFigures: honest.LiveFigures,
 		OriginCopies:      computeRatio(float64(measurements.OriginBytes), copySize),
 		CoordinatorCopies: computeRatio(float64(measurements.CoordinatorBytes), copySize),
-		MaxPairImbalance:  measurements.MaxPairImbalance,
+		MaxPairImbalance:  Figure(measurements.MaxPairImbalance),
 		ViolationCount:    measurements.ViolationCount,
 		Violations:        measurements.Violations,
 		Details:           make(map[string]Figure),
@@ -71,6 +73,8 @@ func Summarize(plan *scenario.Plan, measurements *Measurements) *Summary {
 	if measurements.Mode == ModeReal {
 		summary.CostFigures = summarizeCost(plan, outcomes)
 		summary.LoadFigures = summarizeLoad(measurements.Machines)
+	} else if !plan.Scenario.HasLive() {
+		summary.MaxPairImbalance = Figure(math.NaN())
 	}
 	summary.addGroups(plan, outcomes)
 	return summary

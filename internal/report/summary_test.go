@@ -66,6 +66,14 @@ func TestSummaryFollowsTheDefinitions(t *testing.T) {
 	}
 }
 
+func TestSimulatedPackHasNoPairImbalance(t *testing.T) {
+	summary := Summarize(newFiveMemberPlan(t), &Measurements{Mode: ModeSimulated})
+	var output bytes.Buffer
+	if err := summary.Print(&output, false); err != nil || summary.MaxPairImbalance.IsFinite() || strings.Contains(output.String(), "imbalance") {
+		t.Errorf("actual %v, %v, expected no figure\n%s", summary.MaxPairImbalance, err, &output)
+	}
+}
+
 func TestCompletionIsPromisedOnlyToFeasibleSwarms(t *testing.T) {
 	plan := newFiveMemberPlan(t)
 	if IsCompletionPromised(plan) {

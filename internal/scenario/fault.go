@@ -41,6 +41,7 @@ const (
 	FaultCrash     FaultKind = "crash"      // SIGKILL
 	FaultShutdown  FaultKind = "shutdown"   // SIGTERM
 	FaultPause     FaultKind = "pause"      // SIGSTOP
+	FaultPowerLoss FaultKind = "power-loss" // crash, then restart without the unsynced writes
 	FaultWipe      FaultKind = "wipe"       // crash, then restart with an empty disk
 	FaultRollback  FaultKind = "rollback"   // crash, then restart with the disk as it was Age earlier
 	FaultCorrupt   FaultKind = "corrupt"    // change stored bytes, keeping size and modification time
@@ -53,7 +54,7 @@ const (
 // StopsProcess reports whether the fault ends the node's process, which is
 // started again at the end of the fault's interval.
 func (k FaultKind) StopsProcess() bool {
-	return k == FaultCrash || k == FaultShutdown || k == FaultWipe || k == FaultRollback
+	return k == FaultCrash || k == FaultShutdown || k == FaultPowerLoss || k == FaultWipe || k == FaultRollback
 }
 
 // AffectsNetwork reports whether the fault drops packets.

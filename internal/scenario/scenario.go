@@ -69,6 +69,8 @@ type Live struct {
 	SizeSpread float64 `toml:"size_spread"`
 	// ViewerShare is the share of members that watch.
 	ViewerShare float64 `toml:"viewer_share"`
+	// MinOnTimeShare is the on_time_share below which a real run has a violation.
+	MinOnTimeShare float64 `toml:"min_on_time_share"`
 }
 
 // Origin describes the origins, which share Budget equally.

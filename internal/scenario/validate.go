@@ -86,6 +86,7 @@ func (s *Scenario) validateContent(v validator) {
 		requireRange(v, "live.size_spread", s.Live.SizeSpread, 0, 0.99)
 		v.Require("deadline", s.Live.End() <= time.Duration(s.Deadline), "deadline is %v, but the stream ends at %v", s.Deadline, s.Live.End())
 	}
+	requireRange(v, "live.min_on_time_share", s.Live.MinOnTimeShare, 0, 1)
 	requireRange(v, "live.viewer_share", s.Live.ViewerShare, 0, 1)
 }
 
@@ -138,7 +139,7 @@ func (v validator) requireWindow(key string, start, over config.Duration) {
 }
 
 func (s *Scenario) validateRule(v validator, key string, rule FaultRule) {
-	requireChoice(v, key+".kind", rule.Kind, FaultCrash, FaultShutdown, FaultPause, FaultWipe, FaultRollback,
+	requireChoice(v, key+".kind", rule.Kind, FaultCrash, FaultShutdown, FaultPause, FaultPowerLoss, FaultWipe, FaultRollback,
 		FaultCorrupt, FaultDiskFull, FaultOutage, FaultPartition, FaultClockStep)
 	requireChoice(v, key+".role", rule.Role, RoleMember, RoleOrigin, RoleCoordinator)
 	requireRange(v, key+".region", rule.Region, 0, s.Regions)

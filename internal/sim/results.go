@@ -74,8 +74,6 @@ func (s *swarm) collectMeasurements() *report.Measurements {
 		if !m.isComplete {
 			s.checkPieceBalance(m)
 		}
-		// Both halves of a swap end together, so only the piece in flight is ever unanswered.
-		result.MaxPairImbalance = max(result.MaxPairImbalance, min(m.swappedCount, 1))
 		result.Outcomes = append(result.Outcomes, report.Outcome{
 			Member: index, Complete: m.isComplete, Completion: m.completion, Progress: float64(m.countHeld()) / float64(s.pieceCount),
 			PeerBytes: int64(m.swappedCount) * int64(s.job.PieceSize), OriginBytes: int64(m.grantedCount) * int64(s.job.PieceSize),

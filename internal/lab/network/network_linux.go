@@ -79,6 +79,7 @@ func (n *Network) configureNamespace() error {
 	}
 	var commands batch
 	commands.addCommand("link set lo up mtu %d gso_max_size %d", mtu, n.maxPacketSize)
+	commands.addCommand("route add local %v dev lo", n.topology.ObserverAddress(0).Addr())
 	for _, node := range n.nodes {
 		commands.addCommand("route add local %v dev lo", n.topology.Address(node).Addr())
 	}

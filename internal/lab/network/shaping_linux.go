@@ -27,26 +27,30 @@ const (
 	burstDuration = 10 * time.Millisecond
 	// otherClass takes the packets that belong to no local node.
 	otherClass = 0x10
+	// observerClass takes the traffic that the test bed itself causes.
+	observerClass = 0x11
 	// redirectPriority identifies the Network's filters on a shared device.
 	redirectPriority = 7400
 )
 
 func (n *Network) addUploadQueues() error {
-	offset := sourcePortOffset
-	if n.topology.isPrivate() {
-		offset = sourceAddressOffset
-	}
+	offset, _ := n.getKeyOffsets()
 	return n.addQueues(n.queueDevice, offset, func(member *scenario.Member) float64 { return member.Upload })
+}
+
+// getKeyOffsets returns the offsets of the 16 bits that identify a packet's two ends.
+func (n *Network) getKeyOffsets() (source, destination int) {
+	if n.topology.isPrivate() {
+		return sourceAddressOffset, destinationAddressOffset
+	}
+	return sourcePortOffset, destinationPortOffset
 }
 
 func (n *Network) addDownloadQueues() error {
 	if err := addQueueDevice(downloadDevice); err != nil {
 		return err
 	}
-	offset := destinationPortOffset
-	if n.topology.isPrivate() {
-		offset = destinationAddressOffset
-	}
+	_, offset := n.getKeyOffsets()
 	return n.addQueues(downloadDevice, offset, func(member *scenario.Member) float64 { return member.Download })
 }
 
@@ -57,6 +61,7 @@ func (n *Network) addQueues(device string, keyOffset int, getRate func(*scenario
 	filter := "filter add dev " + device + " parent 1: prio 1 protocol ip"
 	commands.addCommand("qdisc add dev %s root handle 1: htb default %x", device, otherClass)
 	commands.addCommand("%s handle 2: u32 divisor 256", filter)
+	n.addObserverClass(&commands, device, filter)
 	commands.addCommand("%s u32 ht 800:: match u32 0 0 hashkey mask %#08x at %d link 2:", filter, 0xff0000>>(keyOffset%4*8), keyOffset/4*4)
 	n.setClass(&commands, device, otherClass, unlimitedRate)
 	for _, node := range n.nodes {
@@ -68,6 +73,18 @@ func (n *Network) addQueues(device string, keyOffset int, getRate func(*scenario
 		commands.addCommand("%s u32 ht 2:%x: match u16 %d 0xffff at %d flowid 1:%x", filter, port&0xff, port, keyOffset, port)
 	}
 	return commands.runProgram("tc")
+}
+
+// addObserverClass keeps the census subscriptions and the HLS responses out of the counters.
+func (n *Network) addObserverClass(commands *batch, device, filter string) {
+	n.setClass(commands, device, observerClass, unlimitedRate)
+	source, destination := n.getKeyOffsets()
+	for _, offset := range []int{source, destination} {
+		commands.addCommand("%s u32 ht 800:: match u16 %d 0xffff at %d flowid 1:%x", filter, observerPort, offset, observerClass)
+	}
+	if n.topology.isPrivate() {
+		commands.addCommand("%s u32 ht 800:: match ip src 127.0.0.1 flowid 1:%x", filter, observerClass)
+	}
 }
 
 // LimitUpload shapes a local server like a member with the given rate in bytes per second.
@@ -126,8 +143,8 @@ func (n *Network) ReadCounters() (map[scenario.Node]int64, error) {
 	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
 		return nil, fmt.Errorf("read the counters of %s: %w", n.queueDevice, err)
 	}
-	if len(classes) != len(n.nodes)+1 {
-		return nil, fmt.Errorf("device %s has %d classes, expected %d", n.queueDevice, len(classes), len(n.nodes)+1)
+	if expected := len(n.nodes) + 2; len(classes) != expected {
+		return nil, fmt.Errorf("device %s has %d classes, expected %d", n.queueDevice, len(classes), expected)
 	}
 	bytesByClass := make(map[uint16]int64, len(classes))
 	for _, class := range classes {

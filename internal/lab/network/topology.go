@@ -17,6 +17,9 @@ import (
 // RoleFeed is the role of the node that broadcasts the live stream.
 const RoleFeed scenario.Role = "feed"
 
+// observerPort is the test bed's own port, just below those of the nodes.
+const observerPort = firstPort - 1
+
 // Every node's port is in [firstPort, firstPort+portCount), a range that one
 // mask selects and that lies below the ephemeral ports.
 const (
@@ -93,12 +96,21 @@ func (t *Topology) Address(node scenario.Node) netip.AddrPort {
 	case RoleFeed:
 		position = len(t.servers) - 1
 	}
-	port := uint16(basePort + position/t.MachineCount())
+	return t.buildAddress(position%t.MachineCount(), uint16(basePort+position/t.MachineCount()))
+}
+
+// ObserverAddress returns the address from which the test bed connects to the
+// nodes of machine. What they send to it is neither shaped nor counted.
+func (t *Topology) ObserverAddress(machine int) netip.AddrPort {
+	return t.buildAddress(machine, observerPort)
+}
+
+func (t *Topology) buildAddress(machine int, port uint16) netip.AddrPort {
 	if t.isPrivate() {
 		// 198.18.0.0/15 is reserved for benchmarks by RFC 2544.
 		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, byte(port >> 8), byte(port)}), port)
 	}
-	return netip.AddrPortFrom(t.hosts[position%len(t.hosts)], port)
+	return netip.AddrPortFrom(t.hosts[machine], port)
 }
 
 // findNode is the inverse of Address. It returns the zero Node for any other address.

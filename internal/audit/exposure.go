@@ -1,0 +1,69 @@
+package audit
+
+import "pollen/internal/trace"
+
+// The exposure limit, which is deliberately not shared with the swap code.
+const (
+	strangerExposureBytes = 16 << 10
+	exposureDivisor       = 8
+)
+
+// exposure is the account in bytes of one partner.
+type exposure struct {
+	// unpaid holds, by swap number, the swaps whose taken half has not arrived whole.
+	unpaid         map[uint64]swapOffsets
+	lastPaid       uint64
+	deliveredBytes int
+}
+
+// swapOffsets holds the highest offset reached in each half, so a resent block counts once.
+type swapOffsets struct{ sent, received int }
+
+// applyExposureEvent checks the exposure limit at every block sent.
+func (h *history) applyExposureEvent(event trace.Event) {
+	end := int(event.Offset + event.Length)
+	switch event.Kind {
+	case trace.BlockSent:
+		if account := h.getExposure(event); event.Sequence > account.lastPaid {
+			account.advanceSwap(event.Sequence, swapOffsets{sent: end})
+			if actual, limit := account.sumUnpaidBytes(), strangerExposureBytes+account.deliveredBytes/exposureDivisor; actual > limit {
+				h.addViolation(Exposure, "sent member %d %d bytes more than it received, in swap %d; the limit is %d",
+					event.Partner, actual, event.Sequence, limit)
+			}
+		}
+	case trace.BlockReceived:
+		h.getExposure(event).advanceSwap(event.Sequence, swapOffsets{received: end})
+	case trace.PieceReceived:
+		account := h.getExposure(event)
+		account.deliveredBytes += account.unpaid[event.Sequence].received
+		account.lastPaid = event.Sequence
+		delete(account.unpaid, event.Sequence)
+	default:
+	}
+}
+
+func (h *history) getExposure(event trace.Event) *exposure {
+	if h.exposures[event.Partner] == nil {
+		h.exposures[event.Partner] = &exposure{unpaid: map[uint64]swapOffsets{}}
+	}
+	return h.exposures[event.Partner]
+}
+
+// resetExposures runs at a wipe or rollback: unlike the pair bound, the limit holds for one ledger.
+func (h *history) resetExposures() {
+	for _, account := range h.exposures {
+		clear(account.unpaid)
+	}
+}
+
+func (e *exposure) advanceSwap(sequence uint64, reached swapOffsets) {
+	offsets := e.unpaid[sequence]
+	e.unpaid[sequence] = swapOffsets{max(offsets.sent, reached.sent), max(offsets.received, reached.received)}
+}
+
+func (e *exposure) sumUnpaidBytes() (byteCount int) {
+	for _, offsets := range e.unpaid {
+		byteCount += offsets.sent - offsets.received
+	}
+	return byteCount
+}
