@@ -170,7 +170,7 @@ func TestCorrectRunsHaveNoViolation(t *testing.T) {
 			e.playSegments(3)
 		},
 		"wiped disk": func(e *evidence) {
-			e.run.Members[0].DiskFaults = []DiskFault{{time.Unix(int64(len(e.events[0])), 1), DiskWiped}}
+			e.run.Members[0].DiskFaults = []DiskFault{{Time: time.Unix(int64(len(e.events[0])), 1), Kind: DiskWiped}}
 			e.appendEvents(listStartEvents(0)...)
 		},
 		"misbehaving member banned": func(e *evidence) {
@@ -249,14 +249,16 @@ func TestExcessIsAViolationUnlessBothLostHistoryAndARollbackWasUndetected(t *tes
 	for name, test := range map[string]struct {
 		faults             [2]DiskFaultKind
 		isDetected         bool
+		deadlineSeconds    int64
 		expectedViolations int
 	}{
-		"one wipe":               {[2]DiskFaultKind{DiskWiped, DiskCorrupted}, false, 1},
-		"the giver's rollback":   {[2]DiskFaultKind{DiskRolledBack, DiskCorrupted}, false, 1},
-		"the taker's rollback":   {[2]DiskFaultKind{DiskCorrupted, DiskRolledBack}, false, 1},
-		"two wipes":              {[2]DiskFaultKind{DiskWiped, DiskWiped}, false, 1},
-		"two detected rollbacks": {[2]DiskFaultKind{DiskRolledBack, DiskRolledBack}, true, 1},
-		"undetected rollbacks":   {[2]DiskFaultKind{DiskRolledBack, DiskRolledBack}, false, 0},
+		"one wipe":               {[2]DiskFaultKind{DiskWiped, DiskCorrupted}, false, 100, 1},
+		"the giver's rollback":   {[2]DiskFaultKind{DiskRolledBack, DiskCorrupted}, false, 100, 1},
+		"the taker's rollback":   {[2]DiskFaultKind{DiskCorrupted, DiskRolledBack}, false, 100, 1},
+		"two wipes":              {[2]DiskFaultKind{DiskWiped, DiskWiped}, false, 100, 1},
+		"two detected rollbacks": {[2]DiskFaultKind{DiskRolledBack, DiskRolledBack}, true, 100, 1},
+		"missed detection":       {[2]DiskFaultKind{DiskRolledBack, DiskRolledBack}, false, 25, 1},
+		"undetected rollbacks":   {[2]DiskFaultKind{DiskRolledBack, DiskRolledBack}, false, 100, 0},
 	} {
 		e := newEvidence()
 		e.deferReceipts(4)
@@ -266,7 +268,7 @@ func TestExcessIsAViolationUnlessBothLostHistoryAndARollbackWasUndetected(t *tes
 		e.events[1] = slices.Insert(e.events[1], 3, trace.Event{Kind: trace.SwapRequested, Partner: 1, Sequence: 9})
 		index := e.findEvent(trace.BlockSent, 0) + 1
 		for side, kind := range test.faults {
-			e.run.Members[side].DiskFaults = []DiskFault{{time.Unix(int64(index), 1), kind}}
+			e.run.Members[side].DiskFaults = []DiskFault{{time.Unix(int64(index), 1), kind, time.Unix(test.deadlineSeconds, 0)}}
 			if test.isDetected {
 				e.events[side] = slices.Insert(e.events[side], index, trace.Event{Kind: trace.HistoryLost})
 			}

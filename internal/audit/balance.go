@@ -26,11 +26,16 @@ func (h *history) raiseBalance(key halfKey) {
 	}
 }
 
-// applyRollbackEvent records the swaps that the member agrees between a rollback and its detection.
+// applyRollbackEvent records the swaps that the member agrees between a rollback and
+// its detection. A rollback that stays undetected past its deadline excuses nothing.
 func (h *history) applyRollbackEvent(event trace.Event) {
-	if event.Kind == trace.HistoryLost {
-		h.hasUndetectedRollback = false
-	} else if event.Kind == trace.SwapAgreed && h.hasUndetectedRollback {
+	switch {
+	case h.detectionDeadline.IsZero():
+	case h.now.After(h.detectionDeadline):
+		clear(h.undetectedAgreements)
+	case event.Kind == trace.HistoryLost:
+		h.detectionDeadline = time.Time{}
+	case event.Kind == trace.SwapAgreed:
 		h.undetectedAgreements[event.Partner] = append(h.undetectedAgreements[event.Partner], h.now)
 	}
 }

@@ -24,8 +24,8 @@ type history struct {
 	replaced   bool // the disk was wiped or rolled back since the store was last open
 	wipeCount  uint16
 
-	hasUndetectedRollback bool
-	undetectedAgreements  map[identity.MemberID][]time.Time // made while hasUndetectedRollback
+	detectionDeadline    time.Time                         // zero unless a rollback is undetected
+	undetectedAgreements map[identity.MemberID][]time.Time // made during such a rollback
 
 	pieces    map[pieceKey]pieceFlags
 	packs     map[uint64]int // piece count by content
@@ -97,11 +97,11 @@ func (h *history) applyDiskFaults() {
 		h.faultCount++
 		switch fault.Kind {
 		case DiskWiped:
-			h.replaced, h.corrupted, h.hasUndetectedRollback = true, false, false
+			h.replaced, h.corrupted, h.detectionDeadline = true, false, time.Time{}
 			h.wipeCount++
 			h.resetExposures()
 		case DiskRolledBack: // a copy of a running peer's disk need not be consistent
-			h.replaced, h.corrupted, h.hasUndetectedRollback = true, true, true
+			h.replaced, h.corrupted, h.detectionDeadline = true, true, fault.DetectionDeadline
 			h.resetExposures()
 		case DiskCorrupted:
 			h.corrupted = true

@@ -81,6 +81,8 @@ const (
 type DiskFault struct {
 	Time time.Time     `json:"time"`
 	Kind DiskFaultKind `json:"kind"`
+	// DetectionDeadline is the time by which a coordinator can have shown a rollback to the member.
+	DetectionDeadline time.Time `json:"detection_deadline,omitzero"`
 }
 
 // Origin is the budget of one origin and the kernel's count of its egress.

@@ -12,6 +12,9 @@ import (
 	"pollen/internal/scenario"
 )
 
+// registrationAllowance is the time that a member may take to register with a reachable coordinator.
+const registrationAllowance = 5 * time.Second
+
 // step is one entry of a node's timeline.
 type step struct {
 	time   time.Duration
@@ -98,14 +101,28 @@ func (n *node) listCorruptionSteps(fault scenario.Fault) []step {
 // newDiskStep tells the audit of the damage that action is about to do.
 func (n *node) newDiskStep(fault scenario.Fault, kind audit.DiskFaultKind, action func() error) step {
 	return step{fault.Start, func() error {
-		n.machine.checkpoint.updateNode(n.name, func(observed *nodeObservations) {
-			observed.DiskFaults = append(observed.DiskFaults, audit.DiskFault{Time: time.Now(), Kind: kind})
-		})
+		record := audit.DiskFault{Time: time.Now(), Kind: kind}
+		if kind == audit.DiskRolledBack {
+			record.DetectionDeadline = n.machine.Start.Add(findRegistrationDeadline(n.machine.Plan, fault))
+		}
+		n.machine.checkpoint.updateNode(n.name, func(observed *nodeObservations) { observed.DiskFaults = append(observed.DiskFaults, record) })
 		if err := n.machine.checkpoint.saveObservations(); err != nil {
 			return err
 		}
 		return action()
 	}}
+}
+
+// findRegistrationDeadline returns the end of the first registrationAllowance after
+// restart in which neither its node nor any coordinator has a fault.
+func findRegistrationDeadline(plan *scenario.Plan, restart scenario.Fault) time.Duration {
+	start := restart.Start
+	for _, fault := range plan.Faults {
+		if fault.Start < start+registrationAllowance && (fault.Node == restart.Node || fault.Node.Role == scenario.RoleCoordinator) {
+			start = max(start, min(fault.End, plan.Deadline()))
+		}
+	}
+	return start + registrationAllowance
 }
 
 func (n *node) newPauseAction(isPaused bool) func() error {
