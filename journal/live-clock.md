@@ -20,12 +20,8 @@ to the feed before seeding, and tells its viewers if the clock jumped.
 
 The wall clock only raises a doubt. Adding its gains to local time would have cost three segments whenever a user set it.
 
-Real processes, 6 viewers, 22 segments, an 8 s pause, one run each:
-
-| Paused | Late | Missed |
-|---|---|---|
-| Origin | 0 of 126 | 1 |
-| One viewer | 0 of 130 | 2, both its own |
+Real processes, 6 viewers, 22 segments, one run for each pause of 3, 8 and 20 s of the origin, the feed and one viewer: no
+segment was listed late. A pause of 8 s cost a viewer at most two segments.
 
 ## Restarts
 

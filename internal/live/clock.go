@@ -51,6 +51,9 @@ func (c *Clock) replaceEstimate(streamTime, sentAt, receivedAt time.Duration) {
 	c.superseded = slices.DeleteFunc(c.superseded, func(estimate supersededEstimate) bool {
 		return estimate.validUntil < streamTime-maxDeadline
 	})
+	for index := range c.superseded {
+		c.superseded[index].validUntil = min(c.superseded[index].validUntil, streamTime)
+	}
 	if c.hasSample {
 		c.superseded = append(c.superseded, supersededEstimate{c.current, streamTime})
 	}

@@ -84,3 +84,14 @@ func TestPauseDetectorComparesLocalTimeWithTheWallClock(t *testing.T) {
 		}
 	})
 }
+
+func TestSampleDuringAPauseOfTheFeedAgesNoLaterChunk(t *testing.T) {
+	const second = time.Second
+	var clock Clock
+	clock.AddSample(0, 0, 0)
+	clock.AddSample(60*second, 60*second, 60*second) // The origin extrapolates the stopped clock.
+	clock.AddSample(41*second, 61*second, 61*second)
+	if actual, expected := clock.ToLocalTime(45*second), 65*second; expected-actual > clockTolerance {
+		t.Errorf("publication at local time %v, expected %v", actual, expected)
+	}
+}
