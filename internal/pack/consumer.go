@@ -24,7 +24,7 @@ func (c consumer) Demand() supply.Demand {
 		IsStarved:    c.starved,
 		PartnerCount: c.partnerSet.Len(),
 		UploadRate:   int64(c.config.Uplink.Rate()),
-		IsPaused:     c.isPaused(),
+		IsPaused:     c.isPaused() || c.storeStatus.IsImporting, // the origin must not send what is on disk
 	}
 	if remaining := c.estimateRemainingTime(now); remaining > 0 {
 		demand.ProjectedFinish = now.Add(remaining)

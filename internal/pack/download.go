@@ -63,7 +63,7 @@ type Download struct {
 	backlogCount                     int     // pieces promised and not sent, as of this round
 	backlogLimit, answerBacklogLimit int
 	heldRate                         rateMeter
-	storeStatus                      store.Status // as of the last change of its State
+	storeStatus                      store.Status // as of the last OnStateChange
 	userPaused                       bool
 	starved                          bool
 }
@@ -98,6 +98,9 @@ func (d *Download) Run(ctx context.Context) { d.store.Run(ctx) }
 
 // Close commits the pieces written so far and closes the store.
 func (d *Download) Close() error { return d.store.Close() }
+
+// Store returns the store, which also has the pieces of superseded versions.
+func (d *Download) Store() *store.Store { return d.store }
 
 // SetPaused stops or resumes the agreement of swaps and requests to the origin.
 // Swaps that are already agreed still finish.

@@ -42,7 +42,7 @@ func (d *Download) Status() Status {
 	status := Status{
 		StorageError:      stored.Cause,
 		Trading:           d.isTrading(),
-		HeldBytes:         d.countHeldBytes(),
+		HeldBytes:         max(d.countHeldBytes(), stored.CarriedBytes),
 		FinishedFileCount: stored.FinishedFileCount,
 		RecentFiles:       stored.RecentFiles,
 		Fingerprint:       stored.Fingerprint,

@@ -14,21 +14,25 @@ import (
 
 // archiveMarket is the trade.Market of a superseded version of the pack. It agrees
 // no swap and only settles the open ones.
-type archiveMarket struct{ store.Archive }
+type archiveMarket struct {
+	store  *store.Store
+	header manifest.Header
+}
 
 func (m archiveMarket) Terms() trade.Terms {
-	return trade.Terms{Content: wire.ContentID(m.Header().ContentID()), PieceSize: m.Header().PieceSize}
+	return trade.Terms{Content: wire.ContentID(m.header.ContentID()), PieceSize: m.header.PieceSize}
 }
 
 func (m archiveMarket) ReadPiece(piece wire.PieceID, buffer []byte) (proof, data []byte, err error) {
-	if proof, data, err = m.Archive.ReadPiece(piece.PackIndex(), buffer); errors.Is(err, store.ErrNotHeld) {
+	proof, data, err = m.store.ReadSupersededPiece(m.header, piece.PackIndex(), buffer)
+	if errors.Is(err, store.ErrNotHeld) {
 		err = fmt.Errorf("%w: %w", trade.ErrPieceLost, err)
 	}
 	return proof, data, err
 }
 
 func (m archiveMarket) VerifyProof(piece wire.PieceID, proof []byte) (trade.BlockVerifier, error) {
-	return m.Header().VerifyProof(piece.PackIndex(), proof)
+	return m.header.VerifyProof(piece.PackIndex(), proof)
 }
 
 // WritePiece discards the piece: receiving it has already lowered the pair balance.
@@ -41,34 +45,20 @@ func (archiveMarket) Holds(wire.PieceID) bool                                   
 func (archiveMarket) Reserve(wire.PieceID) bool                                   { return false }
 func (archiveMarket) Release(wire.PieceID)                                        {}
 
-// openArchives adds a market for each version before current that has open swaps.
-func (p *Peer) openArchives(current manifest.Header) ([]store.Archive, error) {
-	// Otherwise a crash could reopen a swap for which nothing was archived.
-	if err := p.ledger.Sync(); err != nil {
-		p.config.Logger.Debug("could not sync the ledger before archiving", "error", err)
+// addArchives adds a market for each superseded version in source that has open swaps.
+// The result removes them.
+func (p *Peer) addArchives(source *store.Store) (removeArchives func(context.Context)) {
+	var contents []wire.ContentID
+	for _, header := range source.ListSuperseded() {
+		market := archiveMarket{source, header}
+		if content := market.Terms().Content; p.engine.FindOpenSwaps(content).Count > 0 {
+			p.engine.AddMarket(market)
+			contents = append(contents, content)
+		}
 	}
-	archives, err := store.OpenArchives(store.Config{
-		Header: current, StateDirectory: p.config.StateDirectory, OutputDirectory: p.config.OutputDirectory, Trace: p.trace,
-	}, p.findOpenSwaps)
-	for _, archive := range archives {
-		p.engine.AddMarket(archiveMarket{archive})
+	return func(ctx context.Context) {
+		for _, content := range contents {
+			p.engine.RemoveMarket(ctx, content)
+		}
 	}
-	return archives, err
-}
-
-func (p *Peer) closeArchives(ctx context.Context, archives []store.Archive) (err error) {
-	for _, archive := range archives {
-		p.engine.RemoveMarket(ctx, archiveMarket{archive}.Terms().Content)
-		err = errors.Join(err, archive.Close())
-	}
-	return err
-}
-
-func (p *Peer) findOpenSwaps(header manifest.Header) store.OpenSwaps {
-	found := p.engine.FindOpenSwaps(wire.ContentID(header.ContentID()))
-	swaps := store.OpenSwaps{Count: found.Count, MayOweAnyPiece: len(found.Unanswered) > 0}
-	for _, piece := range found.Owed {
-		swaps.OwedPieces = append(swaps.OwedPieces, piece.PackIndex())
-	}
-	return swaps
 }

@@ -52,8 +52,10 @@ func (p *Peer) getCatalog() *catalog.Catalog {
 
 // followCatalog downloads each version of the pack in turn until ctx is done.
 func (p *Peer) followCatalog(ctx context.Context) error {
+	// An earlier process may have acted on a catalog that it could not save.
+	storedVersion := store.ReadVersion(p.config.StateDirectory)
 	for {
-		current, err := p.awaitCatalog(ctx, func(c *catalog.Catalog) bool { return c.Manifest != nil })
+		current, err := p.awaitCatalog(ctx, func(c *catalog.Catalog) bool { return c.Manifest != nil && c.PackVersion() >= storedVersion })
 		if current == nil {
 			return err
 		}
@@ -64,8 +66,7 @@ func (p *Peer) followCatalog(ctx context.Context) error {
 		case errors.Is(err, store.ErrNoSpace):
 			p.setOpenError(err, wire.StallDiskFull)
 			wait.Sleep(ctx, openRetryInterval)
-		case errors.Is(err, store.ErrOutputUnavailable),
-			errors.Is(err, store.ErrOutdatedHeader): // An earlier process could not save its catalog.
+		case errors.Is(err, store.ErrOutputUnavailable):
 			p.setOpenError(err, wire.StallStorageUnavailable)
 			wait.Sleep(ctx, openRetryInterval)
 		case err != nil:
@@ -105,15 +106,14 @@ func (p *Peer) awaitCatalog(ctx context.Context, condition func(*catalog.Catalog
 // downloadVersion gets and then maintains the version in current, until another
 // replaces it or ctx is done.
 func (p *Peer) downloadVersion(ctx context.Context, current *catalog.Catalog) error {
-	archives, err := p.openArchives(*current.Manifest)
+	download, err := p.openDownload(current)
 	if err != nil {
 		return err
 	}
-	download, err := p.openDownload(current)
-	if err == nil {
-		err = errors.Join(p.runDownload(ctx, current, download), download.Close())
-	}
-	return errors.Join(err, p.closeArchives(ctx, archives))
+	removeArchives := p.addArchives(download.Store())
+	err = p.runDownload(ctx, current, download)
+	removeArchives(ctx)
+	return errors.Join(err, download.Close())
 }
 
 func (p *Peer) openDownload(current *catalog.Catalog) (*pack.Download, error) {

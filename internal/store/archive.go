@@ -4,160 +4,117 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
-	"pollen/internal/bitmap"
 	"pollen/internal/manifest"
-	"pollen/internal/merkle"
 	"pollen/internal/trace"
 )
 
-// An archive is limited to this fraction of its pack, or to minArchiveLimit bytes.
-const (
-	archiveLimitRatio = 200
-	minArchiveLimit   = 4 << 20
-)
-
-// ErrOutdatedHeader is the error of OpenArchives for a header that is older than the
-// stored version. Nothing is deleted in that case.
-var ErrOutdatedHeader = errors.New("a newer catalog is required")
-
-// OpenSwaps describes the unsettled swaps of one version.
-type OpenSwaps struct {
-	Count int
-	// OwedPieces are those that partners are known to have requested.
-	OwedPieces []int
-	// MayOweAnyPiece is set if a partner's answer, and so its request, may have been lost.
-	MayOweAnyPiece bool
+// archive reads the pieces of superseded versions, so that their open swaps can be
+// settled. It loads file tables and spools on demand. It is safe for concurrent use.
+type archive struct {
+	mutex    sync.Mutex
+	versions []*version // nil until loaded
+	layouts  []*layout
+	spools   map[*version]*spool
 }
 
-// OpenSwapsFunc returns the OpenSwaps of the version with header.
-type OpenSwapsFunc func(header manifest.Header) OpenSwaps
+// ListSuperseded returns the headers of the other versions that Open found.
+func (s *Store) ListSuperseded() []manifest.Header { return slices.Clone(s.supersededHeaders) }
 
-// Archive holds the header and the owed pieces of a superseded version, so that its
-// open swaps can still be settled. It is read-only and safe for concurrent use.
-type Archive struct{ spool *spool }
-
-// OpenArchives archives the stored version that config.Header supersedes, deletes
-// the archives without open swaps and opens the others. It must precede Open, which
-// discards the superseded pieces.
-func OpenArchives(config Config, findOpenSwaps OpenSwapsFunc) ([]Archive, error) {
-	archives, err := openArchives(config, findOpenSwaps)
-	if err == nil {
-		return archives, nil
+// ReadSupersededPiece is ReadPiece for the superseded version with header. A piece
+// whose bytes are no longer on disk is ErrNotHeld.
+func (s *Store) ReadSupersededPiece(header manifest.Header, pieceIndex int, buffer []byte) (proof, data []byte, err error) {
+	s.ioMutex.RLock()
+	defer s.ioMutex.RUnlock()
+	if s.storage == nil {
+		return nil, nil, ErrPaused
 	}
-	for _, archive := range archives {
-		err = errors.Join(err, archive.Close())
+	length := header.PieceLength(pieceIndex)
+	data = slices.Grow(buffer[:0], length)[:length]
+	proof, err = s.archive.readPiece(s.version, header, pieceIndex, data)
+	if err != nil {
+		return nil, nil, fmt.Errorf("read piece %d of version %d: %w", pieceIndex, header.Version, err)
 	}
-	return nil, fmt.Errorf("open storage: %w", ExplainNoSpace(err))
+	s.config.Trace.Record(trace.Event{Kind: trace.PieceRestored, Content: header.ContentID(), Piece: uint64(pieceIndex), Length: 1})
+	return proof, data, nil
 }
 
-// openArchives returns the archives that it opened even with an error.
-func openArchives(config Config, findOpenSwaps OpenSwapsFunc) (archives []Archive, err error) {
-	source := newStore(config)
-	location, err := prepareLocation(source.config.FileSystem, config.StateDirectory, config.OutputDirectory)
+func (a *archive) readPiece(current *version, header manifest.Header, pieceIndex int, data []byte) ([]byte, error) {
+	if len(data) == 0 {
+		return nil, ErrNotHeld
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	readers, err := a.listReadersLocked(current.location, header, pieceIndex)
 	if err != nil {
 		return nil, err
 	}
-	if err := source.archiveNewestVersion(location, findOpenSwaps); err != nil {
+	for _, reader := range readers {
+		proof, err := reader.readPiece(pieceIndex, data)
+		if !isDamage(err) {
+			return proof, err
+		}
+	}
+	// The files of an unplugged drive are missing, but not lost.
+	if err := current.checkPresent(); err != nil {
 		return nil, err
 	}
-	versions, err := location.listWithPrefix(archivePrefix)
-	if err != nil {
+	return nil, ErrNotHeld
+}
+
+// listReadersLocked returns the spools and files that may have a piece.
+func (a *archive) listReadersLocked(location location, header manifest.Header, pieceIndex int) ([]pieceReader, error) {
+	if err := a.loadLocked(location); err != nil {
 		return nil, err
 	}
-	for _, version := range versions {
-		if findOpenSwaps(version.header).Count == 0 || version.header.Version >= config.Header.Version {
-			if err := location.removeFlatDirectory(version.directory); err != nil {
-				return archives, err
+	var readers []pieceReader
+	for _, version := range a.versions {
+		if version.header.ContentID() != header.ContentID() {
+			continue
+		}
+		if a.spools[version] == nil {
+			opened, err := openSpool(version)
+			if err != nil {
+				return nil, err
 			}
-			continue
+			a.spools[version] = opened
 		}
-		spool, err := openSpool(version)
-		if err != nil {
-			return archives, err
+		if spool := a.spools[version]; spool.held.Has(pieceIndex) {
+			readers = append(readers, spool)
 		}
-		for piece := range spool.held.All() {
-			config.Trace.Record(trace.Event{Kind: trace.PieceRestored, Content: version.header.ContentID(), Piece: uint64(piece), Length: 1})
-		}
-		archives = append(archives, Archive{spool})
 	}
-	return archives, nil
+	for _, layout := range a.layouts {
+		if layout.header.Root == header.Root {
+			readers = append(readers, layout.newFinder(a.layouts))
+		}
+	}
+	return readers, nil
 }
 
-// archiveNewestVersion does nothing once the superseding version has been added, so
-// it is repeated exactly until it has succeeded.
-func (s *Store) archiveNewestVersion(location location, findOpenSwaps OpenSwapsFunc) error {
+func (a *archive) loadLocked(location location) error {
+	if a.versions != nil {
+		return nil
+	}
 	versions, err := location.listVersions()
-	if len(versions) == 0 {
-		return err
-	}
-	switch s.version = versions[len(versions)-1]; {
-	case s.version.header.Version > s.config.Header.Version:
-		return fmt.Errorf("%s holds version %d of the pack, but the catalog names version %d: %w",
-			location.stateDirectory, s.version.header.Version, s.config.Header.Version, ErrOutdatedHeader)
-	case s.version.header.Version == s.config.Header.Version:
-		return nil
-	}
-	header := s.version.header
-	swaps := findOpenSwaps(header)
-	if swaps.Count == 0 {
-		return nil
-	}
-	storage, held, err := s.loadStorage()
 	if err != nil {
 		return err
 	}
-	return errors.Join(writeArchive(location.newVersion(archivePrefix, header), storage, swaps.choosePieces(header, held)), storage.close())
-}
-
-// choosePieces returns the held pieces to archive, within the size limit.
-func (s OpenSwaps) choosePieces(header manifest.Header, held *bitmap.Bitmap) []int {
-	maxCount := int(max(header.TotalSize/archiveLimitRatio, minArchiveLimit) / int64(header.PieceSize))
-	if s.MayOweAnyPiece && held.Count() <= maxCount {
-		return slices.Collect(held.All())
-	}
-	pieces := slices.DeleteFunc(sortUnique(slices.Clone(s.OwedPieces)), func(piece int) bool { return !held.Has(piece) })
-	return pieces[:min(len(pieces), maxCount)]
-}
-
-// writeArchive omits the pieces that are unreadable.
-func writeArchive(archive *version, source pieceStorage, pieces []int) error {
-	if err := archive.writeHeader(); err != nil {
-		return err
-	}
-	spool, err := openSpool(archive)
+	layouts, err := readLayouts(versions)
 	if err != nil {
 		return err
 	}
-	header := archive.header
-	buffer := make([]byte, header.PieceSize)
-	for _, piece := range slices.DeleteFunc(pieces, spool.held.Has) {
-		data := buffer[:header.PieceLength(piece)]
-		proof, err := source.readPiece(piece, data)
-		if err != nil {
-			continue
-		}
-		if err := spool.writePiece(piece, proof, data); err != nil {
-			return errors.Join(err, spool.close())
-		}
-	}
-	return errors.Join(spool.file.Sync(), spool.close())
+	a.versions, a.layouts, a.spools = versions, layouts, map[*version]*spool{}
+	return nil
 }
 
-// Header returns the header of the superseded version.
-func (a Archive) Header() manifest.Header { return a.spool.header }
-
-// ReadPiece returns a piece, in buffer, and its proof. The length of buffer is the
-// piece size. An absent or damaged piece is ErrNotHeld.
-func (a Archive) ReadPiece(pieceIndex int, buffer []byte) (proof, data []byte, err error) {
-	if a.spool.held.Has(pieceIndex) {
-		data = buffer[:a.spool.header.PieceLength(pieceIndex)]
-		if proof, err = a.spool.readPiece(pieceIndex, data); !errors.Is(err, merkle.ErrMismatch) {
-			return proof, data, err
-		}
+// unload frees the file tables and closes the spools.
+func (a *archive) unload() (err error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, spool := range a.spools {
+		err = errors.Join(err, spool.close())
 	}
-	return nil, nil, fmt.Errorf("read piece %d in %s: %w", pieceIndex, a.spool.directory, ErrNotHeld)
+	a.versions, a.layouts, a.spools = nil, nil, nil
+	return err
 }
-
-// Close closes the archive's file.
-func (a Archive) Close() error { return a.spool.close() }

@@ -3,80 +3,84 @@ package store
 import (
 	"bytes"
 	"errors"
-	"math/rand/v2"
+	"fmt"
 	"slices"
 	"testing"
 
-	"pollen/internal/bitmap"
 	"pollen/internal/disk/disktest"
 	"pollen/internal/manifest"
 )
 
-// openArchives opens the archives and then the store, as a peer does.
-func (m *member) openArchives(swaps OpenSwaps) ([]Archive, error) {
-	m.closeStore()
-	m.settings.Header = m.source.Header()
-	archives, err := OpenArchives(m.settings, func(manifest.Header) OpenSwaps { return swaps })
-	if err != nil {
-		return nil, err
+// checkSupersededPieces reads pieces of a superseded version and compares them with source's.
+func (m *member) checkSupersededPieces(source *testPack, pieces []int) error {
+	for _, piece := range pieces {
+		proof, data, err := m.ReadSupersededPiece(source.Header(), piece, nil)
+		if err != nil {
+			return err
+		}
+		if !bytes.Equal(proof, source.proofs[piece]) || !bytes.Equal(data, source.pieces[piece]) {
+			return fmt.Errorf("piece %d of version %d differs from the source", piece, source.Header().Version)
+		}
 	}
-	return archives, m.openStore()
+	return nil
 }
 
-func TestOwedPiecesSurviveACorrectionWithACrashAtEveryWrite(t *testing.T) {
+func TestEveryHeldPieceOfASupersededVersionCanBeRead(t *testing.T) {
 	original := publishDefaultPack(t)
-	correction, owedPieces := publishCorrection(t, original), []int{0, 1, len(original.pieces) - 1}
-	swaps := OpenSwaps{Count: len(owedPieces), OwedPieces: slices.Clone(owedPieces)}
-	for writeNumber, crashed := 1, true; crashed; writeNumber++ {
-		fileSystem := disktest.New()
-		m := newMember(t, fileSystem, original)
-		m.reopenStore()
-		m.completeDownload()
-		m.source = correction
-		fileSystem.CrashAt(writeNumber)
-		_, err := m.openArchives(swaps)
-		crashed = errors.Is(err, disktest.ErrCrashed)
-		fileSystem.LosePower(rand.New(rand.NewPCG(uint64(writeNumber), 0)))
-		_, err = m.openArchives(swaps)
-		requireSuccess(t, err)
-		m.completeDownload()
-
-		archives, err := m.openArchives(swaps)
-		if err != nil || len(archives) != 1 {
-			t.Fatalf("crash at write %d: %d archives, error %v, expected 1", writeNumber, len(archives), err)
-		}
-		for piece, expected := range original.pieces {
-			_, actual, err := archives[0].ReadPiece(piece, make([]byte, testPieceSize))
-			if isOwed := slices.Contains(owedPieces, piece); isOwed != bytes.Equal(actual, expected) || isOwed == errors.Is(err, ErrNotHeld) {
-				t.Fatalf("crash at write %d: piece %d, owed %v: %d bytes, error %v", writeNumber, piece, isOwed, len(actual), err)
-			}
-		}
-		_, err = m.openArchives(OpenSwaps{})
-		requireSuccess(t, err)
-		if remaining, err := m.version.listWithPrefix(archivePrefix); err != nil || len(remaining) > 0 {
-			t.Fatalf("%d archives without an open swap, error %v, expected none", len(remaining), err)
+	film := original.files[filmPath]
+	for correctionName, correction := range map[string]*testPack{
+		"renames":             publishCorrection(t, original),
+		"first bytes of film": original.publishChange(t, filmPath, slices.Concat([]byte("edit"), film[4:])),
+		"middle of film":      original.publishChange(t, filmPath, slices.Concat(film[:5000], []byte("edit"), film[5004:])),
+		"piece size":          publishPack(t, original.files, manifest.BuildOptions{Previous: original.Source, PieceSize: 2 * testPieceSize}),
+	} {
+		for holdingsName, held := range map[string][]int{
+			"complete": original.shufflePieces(1), "partial": {0, 1, 6, 13, 15, 20}, "without table": {1, 6, 20},
+		} {
+			t.Run(correctionName+", "+holdingsName, func(t *testing.T) {
+				m := newMember(t, disktest.New(), original)
+				m.reopenStore()
+				requireSuccess(t, m.deliverPieces(held...))
+				m.switchVersion(correction)
+				requireSuccess(t, m.checkSupersededPieces(original, held))
+				m.completeDownload()
+				requireSuccess(t, m.checkSupersededPieces(original, held))
+				m.switchVersion(correction.publishChange(t, filmPath, nil))
+				m.completeDownload()
+				requireSuccess(t, m.checkSupersededPieces(original, held))
+			})
 		}
 	}
 }
 
-func TestArchiveHasEveryHeldPieceAfterALostAnswerIfAllFit(t *testing.T) {
-	header := manifest.Header{TotalSize: 8 << 20, PieceSize: minArchiveLimit / 3}
-	for name, test := range map[string]struct {
-		heldCount      int
-		mayOweAnyPiece bool
-		expected       []int
-	}{
-		"all answers known":    {3, false, []int{1}},
-		"lost answer":          {3, true, []int{0, 1, 2}},
-		"above the size limit": {4, true, []int{1}},
-	} {
-		held := bitmap.New(header.PieceCount())
-		for piece := range test.heldCount {
-			held.Set(piece)
+func TestAbsentPieceOfASupersededVersionIsNotHeld(t *testing.T) {
+	original := publishDefaultPack(t)
+	m := newMember(t, disktest.New(), original)
+	m.reopenStore()
+	requireSuccess(t, m.deliverPieces(0, 5))
+	m.switchVersion(publishCorrection(t, original))
+	if headers := m.ListSuperseded(); len(headers) != 1 || headers[0].Root != original.Header().Root {
+		t.Errorf("ListSuperseded = %v, expected version 1", headers)
+	}
+	for _, piece := range []int{-1, 4, 20, len(original.pieces)} {
+		if _, _, err := m.ReadSupersededPiece(original.Header(), piece, nil); !errors.Is(err, ErrNotHeld) {
+			t.Errorf("ReadSupersededPiece(%d) = %v, expected ErrNotHeld", piece, err)
 		}
-		swaps := OpenSwaps{Count: 2, OwedPieces: []int{1}, MayOweAnyPiece: test.mayOweAnyPiece}
-		if actual := swaps.choosePieces(header, held); !slices.Equal(actual, test.expected) {
-			t.Errorf("%s: actual %v, expected %v", name, actual, test.expected)
-		}
+	}
+}
+
+func TestArchiveOfAnEarlierReleaseIsRead(t *testing.T) {
+	original := publishDefaultPack(t)
+	m := newCompleteMember(t, disktest.New(), original.publishChange(t, filmPath, nil))
+	archived := m.version.newVersion(archivePrefix, 1)
+	archived.header = original.Header()
+	requireSuccess(t, archived.writeHeader())
+	spool, err := openSpool(archived)
+	requireSuccess(t, err)
+	requireSuccess(t, errors.Join(spool.writePiece(5, original.proofs[5], original.pieces[5]), spool.close()))
+	for range 2 {
+		m.reopenStore()
+		m.expectFetchedCount(0)
+		requireSuccess(t, m.checkSupersededPieces(original, []int{5}))
 	}
 }

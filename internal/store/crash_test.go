@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -46,6 +47,11 @@ func (c *crashTest) downloadRemainingVersions() error {
 		if err := c.checkHeldPieces(); err != nil {
 			return err
 		}
+		if version != c.versions[0] && version.Header().Root == c.versions[0].Header().Root {
+			if err := c.Flush(); err != nil || !c.complete {
+				return cmp.Or(err, errors.New("undoing the correction needs a transfer"))
+			}
+		}
 		for batch := range slices.Chunk(version.shufflePieces(c.seed), 4) {
 			if err := c.deliverPieces(batch...); err != nil {
 				return err
@@ -54,12 +60,21 @@ func (c *crashTest) downloadRemainingVersions() error {
 		if !c.complete {
 			return errors.New("not complete after all pieces")
 		}
+		if actual := c.listOutput("."); len(actual) != len(version.files) {
+			return fmt.Errorf("output has %q, expected only the files of version %d", actual, version.Header().Version)
+		}
+		for _, superseded := range c.versions[:slices.Index(c.versions, version)] {
+			if err := c.checkSupersededPieces(superseded, superseded.shufflePieces(0)); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
 
 // checkVisibleFiles checks that each real name has the contents of some
-// version, and of the current one if that was reported complete.
+// version, and of the current one if that was reported complete. The film that no
+// correction changes must never leave its name.
 func (c *crashTest) checkVisibleFiles() error {
 	for path := range c.source.files {
 		actual, err := c.readOutput(path)
@@ -70,6 +85,9 @@ func (c *crashTest) checkVisibleFiles() error {
 		if err == nil && !slices.ContainsFunc(c.versions, isVersion) {
 			return fmt.Errorf("%s is visible but not whole", path)
 		}
+	}
+	if _, err := c.readOutput(filmPath); err != nil && c.source != c.versions[0] {
+		return err
 	}
 	if c.complete {
 		return c.compareOutput()
@@ -100,16 +118,13 @@ func (c *crashTest) runWithCrashes(writeNumber int) (crashed bool, err error) {
 			return false, err
 		}
 	}
-	if _, err := c.readOutput("z.mp4"); err == nil {
-		return false, errors.New("a file of the old version remains")
-	}
 	return crashed, nil
 }
 
-func TestCrashAtEveryWriteOfADownloadAndItsCorrection(t *testing.T) {
+func TestCrashAtEveryWriteOfADownloadItsCorrectionAndTheUndoing(t *testing.T) {
 	skipIfShort(t)
 	original := publishDefaultPack(t)
-	versions := []*testPack{original, publishCorrection(t, original)}
+	versions := []*testPack{original, publishCorrection(t, original), original.republish(3)}
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

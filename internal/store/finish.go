@@ -13,7 +13,7 @@ import (
 	"pollen/internal/manifest"
 )
 
-// inspectOutput creates the pack's directories and queues existing files for import.
+// inspectOutput creates the pack's directories and marks existing files for import.
 // It reports a real name that is unusable, or taken by something that cannot be the
 // pack's file.
 func (p *pack) inspectOutput() error {
@@ -25,7 +25,7 @@ func (p *pack) inspectOutput() error {
 			continue
 		}
 		if _, err := p.inspectRealName(index); err == nil {
-			p.queueImport(index)
+			p.files[index].importable = true
 		} else if ignoreNotExist(err) != nil {
 			return err
 		}
@@ -112,14 +112,39 @@ func (p *pack) placeVerifiedFiles() error {
 		if file.info, err = p.Lstat(p.getRealPath(index)); err != nil { // a rename sets the change time
 			return err
 		}
-		p.setStage(index, stageFinished)
+		if err := p.finishFile(index); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+// finishFile takes a placed file that has been verified.
+func (p *pack) finishFile(fileIndex int) error {
+	p.record.claimed.Set(fileIndex)
+	p.setStage(fileIndex, stageFinished)
+	p.setIntact(fileIndex, true)
+	return p.saveStamp(fileIndex)
+}
+
+// moveFunc changes the name of a file.
+type moveFunc func(partialPath, realPath string) error
+
+func skipMove(_, _ string) error { return nil }
+
+// unplaceFile gives up a real name, which move vacates. The caller saves the record.
+func (p *pack) unplaceFile(fileIndex int, move moveFunc) error {
+	if err := p.moveFile(fileIndex, false, move); err != nil {
+		return err
+	}
+	p.record.claimed.Clear(fileIndex)
+	p.setIntact(fileIndex, false)
 	return nil
 }
 
 // moveFile calls move with the file closed, as Windows requires, and with
 // piece I/O locked out.
-func (p *pack) moveFile(fileIndex int, placed bool, move func(partialPath, realPath string) error) error {
+func (p *pack) moveFile(fileIndex int, placed bool, move moveFunc) error {
 	p.renameLock.Lock()
 	defer p.renameLock.Unlock()
 	if err := p.handles.closeFile(fileIndex); err != nil {
@@ -139,7 +164,7 @@ func (p *pack) checkComplete() error {
 		return nil
 	}
 	directories := p.listDirectories()
-	if err := errors.Join(p.saveRecord(), p.makeDirectories(directories)); err != nil {
+	if err := errors.Join(p.saveRecord(), p.syncStamps(), p.makeDirectories(directories)); err != nil {
 		return err
 	}
 	if err := p.syncDirectories(append(directories, "."), p.workerCount); err != nil {

@@ -5,9 +5,12 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
+	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -17,7 +20,11 @@ import (
 	"pollen/internal/manifest"
 )
 
-const testPieceSize = manifest.MinPieceSize
+const (
+	testPieceSize = manifest.MinPieceSize
+	// filmPath is a file of generateFiles that shares its first piece with "a.srt".
+	filmPath = "films/Amélie.mp4"
+)
 
 func requireSuccess(t testing.TB, err error) {
 	t.Helper()
@@ -36,7 +43,7 @@ func generateBytes(seed string, size int) []byte {
 func generateFiles() map[string][]byte {
 	files := map[string][]byte{}
 	for path, size := range map[string]int{
-		"a.srt": 700, "empty": 0, "films/Amélie.mp4": 12_345, "films/extras/b": 1, "films/extras/c": 30, "stills/d": 2048, "z.mp4": 9000,
+		"a.srt": 700, "empty": 0, filmPath: 12_345, "films/extras/b": 1, "films/extras/c": 30, "stills/d": 2048, "z.mp4": 9000,
 	} {
 		files[path] = generateBytes(path, size)
 	}
@@ -46,6 +53,7 @@ func generateFiles() map[string][]byte {
 // testPack is a published pack with its pieces in memory.
 type testPack struct {
 	*manifest.Source
+	header         manifest.Header
 	files          map[string][]byte
 	proofs, pieces [][]byte
 }
@@ -63,7 +71,7 @@ func publishPack(t testing.TB, files map[string][]byte, options manifest.BuildOp
 	}
 	source, err := manifest.Build(t.Context(), directory, options)
 	requireSuccess(t, err)
-	pack := &testPack{Source: source, files: files}
+	pack := &testPack{Source: source, header: source.Header(), files: files}
 	for index := range source.Header().PieceCount() {
 		proof, data, err := source.ReadPiece(index, nil)
 		requireSuccess(t, err)
@@ -74,6 +82,31 @@ func publishPack(t testing.TB, files map[string][]byte, options manifest.BuildOp
 
 func publishDefaultPack(t testing.TB) *testPack {
 	return publishPack(t, generateFiles(), manifest.BuildOptions{PieceSize: testPieceSize})
+}
+
+func (p *testPack) Header() manifest.Header { return p.header }
+
+// republish returns the same content under another version number.
+func (p *testPack) republish(version uint64) *testPack {
+	republished := *p
+	republished.header.Version = version
+	return &republished
+}
+
+// publishChange publishes a correction that sets the contents of path, or withdraws
+// it if contents is nil.
+func (p *testPack) publishChange(t testing.TB, path string, contents []byte) *testPack {
+	return publishPack(t, changeFile(p.files, path, contents), manifest.BuildOptions{Previous: p.Source})
+}
+
+// changeFile returns a copy of files in which path has contents, or is absent for nil.
+func changeFile(files map[string][]byte, path string, contents []byte) map[string][]byte {
+	files = maps.Clone(files)
+	files[path] = contents
+	if contents == nil {
+		delete(files, path)
+	}
+	return files
 }
 
 func (p *testPack) shufflePieces(seed uint64) []int {
@@ -101,6 +134,13 @@ func newMember(t testing.TB, fileSystem disk.FS, source *testPack) *member {
 	if _, isReal := fileSystem.(disk.OS); isReal {
 		t.Cleanup(m.closeStore)
 	}
+	return m
+}
+
+func newCompleteMember(t testing.TB, fileSystem disk.FS, source *testPack) *member {
+	m := newMember(t, fileSystem, source)
+	m.reopenStore()
+	m.completeDownload()
 	return m
 }
 
@@ -132,6 +172,12 @@ func (m *member) reopenStore() {
 	m.t.Helper()
 	m.closeStore()
 	requireSuccess(m.t, m.openStore())
+}
+
+func (m *member) switchVersion(source *testPack) {
+	m.t.Helper()
+	m.source = source
+	m.reopenStore()
 }
 
 // startRun runs the store until the returned function is called.
@@ -186,8 +232,10 @@ func (m *member) readOutput(path string) ([]byte, error) {
 	return disk.ReadFile(m.settings.FileSystem, m.getPath(path), 1<<30)
 }
 
-func (m *member) compareOutput() error {
-	for path, expected := range m.source.files {
+func (m *member) compareOutput() error { return m.compareFiles(m.source.files) }
+
+func (m *member) compareFiles(files map[string][]byte) error {
+	for path, expected := range files {
 		if actual, err := m.readOutput(path); err != nil {
 			return err
 		} else if !bytes.Equal(actual, expected) {
@@ -195,6 +243,32 @@ func (m *member) compareOutput() error {
 		}
 	}
 	return nil
+}
+
+// listOutput returns the sorted paths of the files under a directory of the output.
+func (m *member) listOutput(directory string) (paths []string) {
+	names, _ := m.settings.FileSystem.ListDirectory(m.getPath(directory))
+	for _, name := range names {
+		entry := path.Join(directory, name)
+		info, err := m.settings.FileSystem.Lstat(m.getPath(entry))
+		requireSuccess(m.t, err)
+		if !info.Type.IsDir() {
+			paths = append(paths, entry)
+		} else if entry != DefaultStateName {
+			paths = append(paths, m.listOutput(entry)...)
+		}
+	}
+	return sortUnique(paths)
+}
+
+// expectOutput checks that the output directory has exactly the expected files.
+func (m *member) expectOutput(expected map[string][]byte) {
+	m.t.Helper()
+	paths := slices.Sorted(maps.Keys(expected))
+	if actual := m.listOutput("."); !slices.Equal(actual, paths) {
+		m.t.Fatalf("output has %q, expected %q", actual, paths)
+	}
+	requireSuccess(m.t, m.compareFiles(expected))
 }
 
 // overwriteFile writes into a file in place, creating it if necessary.

@@ -1,49 +1,116 @@
 package store
 
-import (
-	"errors"
-	"io/fs"
+import "slices"
 
-	"pollen/internal/manifest"
-)
-
-// queueImport schedules the missing pieces of a file whose real name is taken by a
-// file of the right size, as after a loss of the state directory or a manual copy.
-func (p *pack) queueImport(fileIndex int) {
-	p.files[fileIndex].importable = true
-	p.importQueue = p.appendPiecesIf(p.importQueue, fileIndex, false)
+// importer takes missing pieces from the files that are already on disk: retained
+// ones, placed ones that a correction cuts into other pieces, and unclaimed ones, as
+// after a loss of the state directory or a manual copy.
+type importer struct {
+	*finder
+	queue []int // ascending and not empty
+	// copiesUnclaimedFiles means that finishing a file may free a copy.
+	copiesUnclaimedFiles bool
 }
 
-// importBatch writes the next queued pieces that verify, as if they had been
-// received. The existing files are only read: they are not the store's until
-// claimNames has found them identical.
-func (s *Store) importBatch() error {
-	p := s.pack
-	// Whole files go first, because finishing one frees its copy.
-	if p == nil || len(p.importQueue) == 0 || len(p.queued)+len(p.hashing) > 0 {
+// planImport sets importer if a missing piece may be on disk.
+func (p *pack) planImport(superseded []*version) error {
+	if p.record.held.IsFull() {
 		return nil
 	}
-	count := min(len(p.importQueue), hashBatchSize/p.header.PieceSize)
-	pieces := p.importQueue[:count]
-	p.importQueue = p.importQueue[count:]
-
-	var handles handleCache
-	readExtent := func(extent manifest.Extent, data []byte) error {
-		if file := &p.files[extent.FileIndex]; !file.importable && !file.placed {
-			return fs.ErrNotExist
-		}
-		return p.readRealExtent(&handles, extent, data)
+	layouts, err := readLayouts(superseded)
+	if err != nil {
+		return err
 	}
+	planned := &importer{finder: p.newFinder(layouts)}
+	for index, file := range p.files {
+		missing := p.appendPiecesIf(nil, index, false)
+		if len(missing) > 0 && !file.placed && !file.importable {
+			missing = planned.selectRetainedPieces(index, missing)
+		}
+		planned.queue = append(planned.queue, missing...)
+		planned.copiesUnclaimedFiles = planned.copiesUnclaimedFiles || file.importable
+	}
+	planned.queue = sortUnique(planned.queue)
+	if len(planned.queue) > 0 {
+		p.importer = planned
+	}
+	return nil
+}
+
+// selectRetainedPieces returns those of a file's pieces that a superseded version may
+// supply. The first and the last one can also be composed of files that were moved.
+func (i *importer) selectRetainedPieces(fileIndex int, pieces []int) []int {
+	if len(i.relatives) == 0 || len(i.listPaths(fileIndex)) == 0 {
+		return nil
+	}
+	var retained []tableFile
+	for _, other := range i.relatives {
+		if index := other.matches[fileIndex]; index >= 0 && slices.Contains(i.listPaths(fileIndex), other.getPartialPath(index)) {
+			retained = append(retained, other.getFile(index))
+		}
+	}
+	file := i.getFile(fileIndex)
+	return slices.DeleteFunc(pieces, func(piece int) bool {
+		maySupply := func(other tableFile) bool { return !file.differsAt(piece, other) }
+		return !file.isEdge(piece) && !slices.ContainsFunc(retained, maySupply)
+	})
+}
+
+// countImportPieces returns the number of pieces that importBatch has yet to try. A
+// nil pack has none.
+func (p *pack) countImportPieces() int {
+	if p == nil || p.importer == nil {
+		return 0
+	}
+	return len(p.importer.queue)
+}
+
+// isImporting reports whether pieces from the disk are yet to be tried or committed.
+func (p *pack) isImporting() bool { return p != nil && p.countImportPieces()+len(p.imported) > 0 }
+
+// importBatch writes the next queued pieces that verify, as if they had been
+// received. The files that supply them are only read.
+func (s *Store) importBatch() error {
+	p := s.pack
+	if p.countImportPieces() == 0 || p.importer.copiesUnclaimedFiles && len(p.queued)+len(p.hashing) > 0 {
+		return nil
+	}
+	source := p.importer
+	count := min(len(source.queue), hashBatchSize/p.header.PieceSize)
+	pieces := source.queue[:count]
+	source.queue = source.queue[count:]
+	if len(source.queue) == 0 {
+		p.importer = nil
+	}
+
+	clear(source.paths) // files may have moved since the last batch
 	buffer := make([]byte, p.header.PieceSize)
-	for _, piece := range pieces {
+	for _, piece := range slices.DeleteFunc(pieces, p.record.held.Has) {
 		data := buffer[:p.header.PieceLength(piece)]
-		proof, err := p.assemblePiece(piece, data, readExtent)
+		proof, err := source.readPiece(piece, data)
 		if err != nil {
 			continue // It is fetched like any missing piece.
 		}
 		if err := s.WritePiece(piece, proof, data); err != nil {
-			return errors.Join(err, handles.closeAll())
+			return err
+		}
+		p.imported = append(p.imported, piece)
+	}
+	return nil
+}
+
+// takeImported splits committed pieces into the imported and the received ones.
+func (p *pack) takeImported(pieces []int) (imported, received []int) {
+	if p == nil || len(p.imported) == 0 {
+		return nil, pieces
+	}
+	for _, piece := range pieces {
+		if _, isImported := slices.BinarySearch(p.imported, piece); isImported {
+			imported = append(imported, piece)
+		} else {
+			received = append(received, piece)
 		}
 	}
-	return handles.closeAll()
+	p.imported = nil
+	return imported, received
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -29,6 +30,12 @@ type extentReader func(extent manifest.Extent, data []byte) error
 
 func (l *layout) getRealPath(fileIndex int) string {
 	return l.getOutputPath(l.table.Files[fileIndex].Path)
+}
+
+func (l *layout) findFile(tablePath string) (fileIndex int, exists bool) {
+	return slices.BinarySearchFunc(l.table.Files, tablePath, func(file manifest.File, path string) int {
+		return strings.Compare(file.Path, path)
+	})
 }
 
 func (l *layout) getPermissions(fileIndex int) fs.FileMode {
@@ -144,9 +151,8 @@ func (l *layout) assemblePiece(pieceIndex int, data []byte, readExtent extentRea
 	return l.tree.AppendProof(nil, pieceIndex, data)
 }
 
-// hashPieces returns those of pieces whose bytes are wrong, missing or
-// unreadable from the medium. Each worker uses one of buffers, which it
-// allocates if it is nil.
+// hashPieces returns those of pieces that are damaged. Each worker uses one of
+// buffers, which it allocates if it is nil.
 func (l *layout) hashPieces(pieces []int, buffers [][]byte, readExtent extentReader) ([]int, error) {
 	var mutex sync.Mutex
 	var damaged []int
@@ -155,7 +161,7 @@ func (l *layout) hashPieces(pieces []int, buffers [][]byte, readExtent extentRea
 			buffers[worker] = make([]byte, l.header.PieceSize)
 		}
 		_, err := l.assemblePiece(pieces[index], buffers[worker][:l.header.PieceLength(pieces[index])], readExtent)
-		if !errors.Is(err, merkle.ErrMismatch) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF) && !errors.Is(err, syscall.EIO) {
+		if !isDamage(err) {
 			return err
 		}
 		mutex.Lock()
@@ -164,6 +170,12 @@ func (l *layout) hashPieces(pieces []int, buffers [][]byte, readExtent extentRea
 		return nil
 	})
 	return damaged, err
+}
+
+// isDamage reports whether a read failed because the bytes are wrong, missing or
+// unreadable from the medium.
+func isDamage(err error) bool {
+	return errors.Is(err, merkle.ErrMismatch) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)
 }
 
 // ConflictError reports that a name of the pack is taken by something that the

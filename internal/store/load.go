@@ -16,7 +16,13 @@ func (s *Store) loadInitialState() (err error) {
 	if err != nil {
 		return err
 	}
+	if err := location.reclaimSpace(minSpaceReserve); err != nil {
+		return err
+	}
 	if s.version, err = location.addVersion(s.config.Header); err != nil {
+		return err
+	}
+	if err := s.loadSuperseded(); err != nil {
 		return err
 	}
 	if err := location.syncParents(s.version.directory, location.stateDirectory, location.outputDirectory); err != nil {
@@ -42,6 +48,22 @@ func (s *Store) loadInitialState() (err error) {
 	return nil
 }
 
+func (s *Store) loadSuperseded() (err error) {
+	s.superseded, err = s.version.listSuperseded()
+	if err != nil {
+		return err
+	}
+	isListed := map[uint64]bool{s.config.Header.ContentID(): true}
+	for _, version := range s.superseded {
+		if !isListed[version.header.ContentID()] {
+			isListed[version.header.ContentID()] = true
+			s.supersededHeaders = append(s.supersededHeaders, version.header)
+		}
+	}
+	s.inheritance, err = readInheritance(s.superseded)
+	return err
+}
+
 // loadStorage reads the durable state and returns it with its held pieces.
 func (s *Store) loadStorage() (pieceStorage, *bitmap.Bitmap, error) {
 	spool, err := openSpool(s.version)
@@ -50,25 +72,42 @@ func (s *Store) loadStorage() (pieceStorage, *bitmap.Bitmap, error) {
 	}
 	layout, err := s.version.readLayout()
 	if errors.Is(err, errNoTable) {
-		if !spool.hasTable() {
-			return spool, spool.held, nil
-		}
-		layout, err = spool.extractLayout()
+		layout, err = s.createLayout(spool)
+	}
+	if errors.Is(err, errNoTable) {
+		return spool, spool.held, nil
 	}
 	if err == nil {
-		err = migrateOlderVersions(layout)
+		err = migrateVersions(s.superseded, layout)
 	}
 	if err != nil {
 		return nil, nil, errors.Join(err, spool.close())
 	}
-	pack, err := openPack(layout, &s.ioMutex, s.config.WorkerCount)
+	pack, err := openPack(layout, spool, &s.ioMutex, s.config.WorkerCount)
 	if err != nil {
 		return nil, nil, errors.Join(err, spool.close())
 	}
-	if err := errors.Join(spool.drainInto(pack), spool.close()); err != nil {
+	if err := spool.close(); err != nil {
 		return nil, nil, errors.Join(err, pack.close())
 	}
 	return pack, pack.record.held, nil
+}
+
+// createLayout writes the table file from spool, or from a superseded version with the
+// same root. Without either it returns errNoTable.
+func (s *Store) createLayout(spool *spool) (*layout, error) {
+	if spool.hasTable() {
+		return spool.extractLayout()
+	}
+	for _, version := range s.superseded {
+		if version.header.Root != s.config.Header.Root {
+			continue
+		}
+		if earlier, err := version.readLayout(); err == nil {
+			return s.version.writeLayout(earlier.table.Encode())
+		}
+	}
+	return nil, errNoTable
 }
 
 // reloadStorage replaces the state in memory by the durable state, and announces the
@@ -120,9 +159,9 @@ func (s *Store) closeStorage() error {
 	}
 	s.setStorage(nil)
 	s.mutex.Lock()
-	s.pending, s.suspects, s.failure = nil, nil, nil
+	s.pending, s.deferred, s.suspects, s.failure = nil, nil, nil, nil
 	s.mutex.Unlock()
-	return storage.close()
+	return errors.Join(storage.close(), s.archive.unload())
 }
 
 func (s *Store) setStorage(storage pieceStorage) {

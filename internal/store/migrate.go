@@ -3,144 +3,331 @@ package store
 import (
 	"errors"
 	"slices"
+
+	"pollen/internal/manifest"
 )
 
-// migration moves the files of one version to the next, reading none of them.
-// Its plan depends only on the two tables and the old record, which it does not
-// change, so after a crash it is simply repeated. The new record marks its end.
+// migration hands the files of the older versions to a new one. A file that may be
+// unchanged stays under its real name or becomes a partial file of the new version.
+// Every other file is retained as a partial file of the version that had it.
+//
+// The new record is written before any file is handed over, and the older versions
+// are retired afterwards. After a crash in between, the remaining moves are repeated.
 type migration struct {
-	from, to  *layout
-	oldRecord record
-	newRecord record
-	matches   []int // old file index by new file index, or -1
+	*layout
+	record  record
+	sources []*source // newest first
+	donors  []*source // by file index; nil for a file that starts empty
 }
 
-// migrateOlderVersions hands what older versions stored to target and removes them.
-func migrateOlderVersions(target *layout) error {
-	versions, err := target.listVersions()
+// source is an older version in a migration.
+type source struct {
+	relative
+	record record
+	paths  []string // by its own file index; empty if it does not have the file
+}
+
+// migrateVersions completes the migration to each version that has a file table. The
+// versions in superseded precede current, oldest first.
+func migrateVersions(superseded []*version, current *layout) error {
+	firstActive := slices.IndexFunc(superseded, func(older *version) bool { return !older.isRetired() })
+	if firstActive < 0 {
+		return nil
+	}
+	layouts, err := readLayouts(superseded)
 	if err != nil {
 		return err
 	}
-	var previous *layout
-	for _, version := range versions {
-		next := target
-		if version.header.Version < target.header.Version {
-			next, err = version.readLayout()
+	layouts = append(layouts, current)
+	versions := append(slices.Clone(superseded), current.version)
+	for layoutIndex, target := range layouts {
+		versionIndex := slices.Index(versions, target.version)
+		if versionIndex <= firstActive || target.isRetired() {
+			continue
 		}
-		switch {
-		case errors.Is(err, errNoTable):
-			next, err = previous, version.removeFiles()
-		case err == nil && previous != nil:
-			err = migrateVersion(previous, next)
-		}
-		if err != nil {
+		if err := migrateFiles(layouts[:layoutIndex], target); err != nil {
 			return err
 		}
-		previous = next
+		for _, older := range versions[firstActive:versionIndex] {
+			if err := older.retire(); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
 
-func migrateVersion(from, to *layout) error {
-	_, isDone, err := to.readRecord()
-	if err == nil && !isDone {
-		m := migration{from: from, to: to, newRecord: to.newRecord(), matches: to.table.MatchFiles(from.table)}
-		err = m.moveFiles()
-	}
+func migrateFiles(older []*layout, target *layout) error {
+	record, isPlanned, err := target.readRecord()
 	if err != nil {
 		return err
 	}
-	return from.removeFiles()
-}
-
-func (m *migration) moveFiles() (err error) {
-	if m.oldRecord, _, err = m.from.readRecord(); err != nil {
+	m := migration{layout: target, record: record, donors: make([]*source, len(target.table.Files))}
+	for _, relative := range target.newFinder(older).relatives {
+		source, err := openSource(relative)
+		if err != nil {
+			return err
+		}
+		m.sources = append(m.sources, source)
+	}
+	if err := m.keepEdits(newEditDetector(older, target)); err != nil {
 		return err
 	}
-	for piece := m.to.header.TablePieceCount(); piece < m.to.header.PieceCount(); piece++ {
-		if m.isPieceKept(piece) {
-			m.newRecord.held.Set(piece)
-		}
-	}
-	if err := m.to.makePartialDirectory(); err != nil {
+	if err := m.chooseDonors(); err != nil {
 		return err
 	}
-	newIndexes := slices.Repeat([]int{-1}, len(m.from.table.Files))
-	for newIndex, oldIndex := range m.matches {
-		if oldIndex >= 0 {
-			newIndexes[oldIndex] = newIndex
-		}
-	}
-	for oldIndex, newIndex := range newIndexes {
-		if err := m.moveFile(oldIndex, newIndex); err != nil {
+	if !isPlanned {
+		if err := m.writePlan(); err != nil {
 			return err
 		}
 	}
-	if err := errors.Join(m.to.SyncDirectory(m.to.partialDirectory), m.removeDirectories()); err != nil {
+	return m.moveFiles()
+}
+
+func openSource(older relative) (*source, error) {
+	record, _, err := older.readRecord()
+	if err != nil {
+		return nil, err
+	}
+	s := &source{relative: older, record: record, paths: make([]string, len(older.table.Files))}
+	for index := range s.paths {
+		path := s.getPartialPath(index)
+		exists, err := s.isRegularFile(path)
+		if err == nil && !exists && record.claimed.Has(index) {
+			path = s.getRealPath(index)
+			exists, err = s.isRealFile(index)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if exists {
+			s.paths[index] = path
+		}
+	}
+	return s, nil
+}
+
+// isStaying reports whether from has a file under its new real name, possibly unchanged.
+func (m *migration) isStaying(fileIndex int, from *source) bool {
+	oldIndex := from.matches[fileIndex]
+	return oldIndex >= 0 && from.paths[oldIndex] == m.getRealPath(fileIndex) && m.getFile(fileIndex).mayEqual(from.getFile(oldIndex))
+}
+
+// keepEdits renames the edited files among those that lose their real names.
+func (m *migration) keepEdits(detector *editDetector) error {
+	for _, from := range m.sources {
+		staying := map[int]bool{}
+		for index, oldIndex := range from.matches {
+			staying[oldIndex] = m.isStaying(index, from)
+		}
+		// All are checked first, because the check of one file can read its neighbours.
+		var edited []int
+		for index, path := range from.paths {
+			if path == from.getRealPath(index) && !staying[index] && detector.isEdited(from.table.Files[index].Path) {
+				edited = append(edited, index)
+			}
+		}
+		for _, index := range edited {
+			if err := m.keepEdit(from.table.Files[index].Path); err != nil {
+				return err
+			}
+			from.paths[index] = ""
+		}
+	}
+	return nil
+}
+
+// chooseDonors selects, for each file, the newest version that can hand it over. A
+// changed file is retained and copied, unless there is no space for both.
+func (m *migration) chooseDonors() error {
+	spareBytes, err := m.FreeSpace(m.outputDirectory)
+	if err != nil {
 		return err
 	}
-	return m.to.createRecord(m.newRecord)
+	spareBytes -= m.getSpaceReserve()
+	for index, file := range m.table.Files {
+		unchanged, changed, err := m.findDonors(index)
+		switch {
+		case err != nil:
+			return err
+		case unchanged != nil:
+			m.donors[index] = unchanged
+		case file.Size > spareBytes:
+			m.donors[index] = changed
+		case changed != nil:
+			spareBytes -= file.Size
+		}
+	}
+	return nil
 }
 
-// isPieceKept reports whether a held piece of the old version has the same hash
-// as a new piece and lies at the same offsets of the matched files.
-func (m *migration) isPieceKept(piece int) bool {
-	extents := slices.Collect(m.to.table.Extents(m.to.header, piece))
-	for index := range extents {
-		extents[index].FileIndex = m.matches[extents[index].FileIndex]
+// findDonors returns the newest version whose file may be unchanged or, without one,
+// the newest whose file has some of the same pieces.
+func (m *migration) findDonors(fileIndex int) (unchanged, changed *source, err error) {
+	isMoved, err := m.isRegularFile(m.getPartialPath(fileIndex))
+	if err != nil {
+		return nil, nil, err
 	}
-	if len(extents) == 0 || extents[0].FileIndex < 0 {
-		return false
-	}
-	oldOffset := m.from.table.Files[extents[0].FileIndex].Offset + extents[0].FileOffset
-	oldPiece := int(oldOffset / int64(m.from.header.PieceSize))
-	return m.oldRecord.held.Has(oldPiece) &&
-		m.from.tree.PieceHash(oldPiece) == m.to.tree.PieceHash(piece) &&
-		slices.Equal(extents, slices.Collect(m.from.table.Extents(m.from.header, oldPiece)))
-}
-
-// moveFile leaves a whole, unchanged file under its real name, makes any other
-// matched file a partial file of the new version, and removes the rest.
-func (m *migration) moveFile(oldIndex, newIndex int) error {
-	oldPath := m.from.getPartialPath(oldIndex)
-	exists, err := m.from.isRegularFile(oldPath)
-	if err == nil && !exists && m.oldRecord.claimed.Has(oldIndex) {
-		oldPath = m.from.getRealPath(oldIndex)
-		exists, err = m.from.isRealFile(oldIndex)
-	}
-	if !exists {
-		return err
-	}
-	if newIndex < 0 {
-		return m.from.Remove(oldPath)
-	}
-	if executable := m.to.table.Files[newIndex].Executable; executable != m.from.table.Files[oldIndex].Executable {
-		_ = m.from.SetExecutable(oldPath, executable) // FAT volumes have no such permission
-	}
-	pieces := m.to.appendPieces(nil, newIndex)
-	switch missingCount := len(slices.DeleteFunc(pieces, m.newRecord.held.Has)); {
-	case missingCount == 0 && oldPath == m.to.getRealPath(newIndex):
-		m.newRecord.claimed.Set(newIndex)
-		return nil
-	case missingCount == len(pieces):
-		return m.from.Remove(oldPath)
-	}
-	return m.to.moveToPartial(oldPath, newIndex)
-}
-
-// removeDirectories removes the old version's directories that have become
-// empty, and makes the removal of its files durable.
-func (m *migration) removeDirectories() error {
-	required := m.to.listDirectories()
-	remaining := []string{"."}
-	for _, directory := range slices.Backward(m.from.listDirectories()) {
-		if m.from.checkDirectory(directory) != nil {
+	for _, from := range m.sources {
+		if m.isStaying(fileIndex, from) {
+			return from, nil, nil
+		}
+		oldIndex := from.matches[fileIndex]
+		// The donor of a file that was moved before a crash no longer has it.
+		if oldIndex < 0 || m.record.claimed.Has(fileIndex) || (from.paths[oldIndex] == "") != isMoved {
 			continue
 		}
-		// Remove fails on a directory that holds the member's own files.
-		if _, isRequired := slices.BinarySearch(required, directory); isRequired || m.from.Remove(m.from.getOutputPath(directory)) != nil {
-			remaining = append(remaining, directory)
+		switch file, oldFile := m.getFile(fileIndex), from.getFile(oldIndex); {
+		case !file.hasEqualPiece(oldFile):
+		case file.mayEqual(oldFile):
+			return from, nil, nil
+		case changed == nil:
+			changed = from
 		}
 	}
-	return m.from.syncDirectories(remaining, 1)
+	return nil, changed, nil
+}
+
+// writePlan creates the record that is true once the files have been handed over.
+func (m *migration) writePlan() error {
+	for _, from := range m.sources {
+		var exposed []int
+		for index, donor := range m.donors {
+			if donor != from {
+				continue
+			}
+			changed := m.keepPieces(index)
+			if m.isStaying(index, from) {
+				m.record.claimed.Set(index)
+			} else if m.getFile(index).mayEqual(from.getFile(from.matches[index])) {
+				exposed = append(exposed, changed...)
+			}
+		}
+		if err := from.spoolPieces(sortUnique(exposed)); err != nil {
+			return err
+		}
+	}
+	return m.createRecord(m.record)
+}
+
+// keepPieces marks the pieces of a file that its donor holds with the same hash and in
+// the same files. It returns the other pieces that the donor holds in that file.
+func (m *migration) keepPieces(fileIndex int) (changed []int) {
+	from := m.donors[fileIndex]
+	file, oldFile := m.getFile(fileIndex), from.getFile(from.matches[fileIndex])
+	for _, piece := range m.appendPieces(nil, fileIndex) {
+		switch oldPiece, isEqual := file.findEqualPiece(piece, oldFile); {
+		case !from.record.held.Has(oldPiece):
+		case isEqual && m.hasSameExtents(piece, from, oldPiece):
+			m.record.held.Set(piece)
+		default:
+			changed = append(changed, oldPiece)
+		}
+	}
+	return changed
+}
+
+// hasSameExtents reports whether from hands over every file of piece, with the bytes
+// of oldPiece at the same offsets.
+func (m *migration) hasSameExtents(piece int, from *source, oldPiece int) bool {
+	var extents []manifest.Extent
+	for extent := range m.table.Extents(m.header, piece) {
+		if m.donors[extent.FileIndex] != from {
+			return false
+		}
+		extent.FileIndex = from.matches[extent.FileIndex]
+		extents = append(extents, extent)
+	}
+	return slices.Equal(extents, slices.Collect(from.table.Extents(from.header, oldPiece)))
+}
+
+// spoolPieces copies pieces that the new version may overwrite into the spool, because
+// they may be owed. It omits those that are unreadable.
+func (s *source) spoolPieces(pieces []int) error {
+	if len(pieces) == 0 {
+		return nil
+	}
+	spool, err := openSpool(s.version)
+	if err != nil {
+		return err
+	}
+	reader, buffer := s.newFinder(nil), make([]byte, s.header.PieceSize)
+	for _, piece := range slices.DeleteFunc(pieces, spool.held.Has) {
+		data := buffer[:s.header.PieceLength(piece)]
+		proof, err := reader.readPiece(piece, data)
+		if err != nil {
+			continue
+		}
+		if err := spool.writePiece(piece, proof, data); err != nil {
+			return errors.Join(err, spool.close())
+		}
+	}
+	return errors.Join(spool.file.Sync(), spool.close())
+}
+
+func (m *migration) moveFiles() error {
+	if err := m.preparePartialDirectory(); err != nil {
+		return err
+	}
+	for index, from := range m.donors {
+		if from == nil {
+			continue
+		}
+		if err := m.handOverFile(index, from); err != nil {
+			return err
+		}
+	}
+	for _, from := range m.sources {
+		if err := m.releaseNames(from); err != nil {
+			return err
+		}
+	}
+	return m.SyncDirectory(m.partialDirectory)
+}
+
+func (m *migration) handOverFile(fileIndex int, from *source) error {
+	oldIndex := from.matches[fileIndex]
+	path, isStaying := from.paths[oldIndex], m.isStaying(fileIndex, from)
+	if path == "" {
+		return nil
+	}
+	from.paths[oldIndex] = ""
+	if executable := m.table.Files[fileIndex].Executable; executable != from.table.Files[oldIndex].Executable {
+		_ = m.SetExecutable(path, executable) // FAT volumes have no such permission
+	}
+	if isStaying {
+		return nil
+	}
+	return m.moveToPartial(path, fileIndex)
+}
+
+// releaseNames durably retains the files that from still has under real names, and
+// removes its directories that have become empty.
+func (m *migration) releaseNames(from *source) error {
+	if from.isRetired() {
+		return nil
+	}
+	var placed []int
+	for index, path := range from.paths {
+		if path == from.getRealPath(index) {
+			placed = append(placed, index)
+		}
+	}
+	if err := from.retainFiles(placed); err != nil {
+		return err
+	}
+	required := m.listDirectories()
+	for _, directory := range slices.Backward(from.listDirectories()) {
+		if m.checkDirectory(directory) != nil {
+			continue
+		}
+		// Otherwise the removal of the directory could be durable without the renames.
+		if err := m.SyncDirectory(m.getOutputPath(directory)); err != nil {
+			return err
+		}
+		if _, isRequired := slices.BinarySearch(required, directory); !isRequired {
+			_ = m.Remove(m.getOutputPath(directory)) // fails if it holds the member's own files
+		}
+	}
+	return m.SyncDirectory(m.outputDirectory)
 }

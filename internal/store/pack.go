@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
@@ -28,15 +27,19 @@ type pack struct {
 	queued        []int // file indexes, some of which may have left the stage
 	hashing       []int
 	verified      []int
-	unhashed      []int // the remaining pieces of the files in hashing
-	importQueue   []int // pieces that importable files may supply
+	unhashed      []int         // the remaining pieces of the files in hashing
+	importer      *importer     // nil without work
+	imported      []int         // ascending pieces that await their commit
+	detector      *editDetector // loaded on demand
 	hashBuffers   [][]byte
 	finishedCount int
+	intactCount   int
 	recentFiles   []string // shared with Status, so replaced and never modified
 	complete      bool
 }
 
-func openPack(layout *layout, renameLock sync.Locker, workerCount int) (*pack, error) {
+// openPack locates the files and moves the pieces of spool into them.
+func openPack(layout *layout, spool *spool, renameLock sync.Locker, workerCount int) (*pack, error) {
 	record, err := layout.loadRecord()
 	if err != nil {
 		return nil, err
@@ -55,6 +58,9 @@ func openPack(layout *layout, renameLock sync.Locker, workerCount int) (*pack, e
 	if err := p.locateFiles(); err != nil {
 		return nil, errors.Join(err, p.close())
 	}
+	if err := spool.drainInto(p); err != nil {
+		return nil, errors.Join(err, p.close())
+	}
 	p.renameLock = renameLock
 	return p, nil
 }
@@ -62,33 +68,50 @@ func openPack(layout *layout, renameLock sync.Locker, workerCount int) (*pack, e
 // locateFiles finds each file under its partial or real name, without reading
 // it, and withdraws the pieces of the files that are gone.
 func (p *pack) locateFiles() error {
-	if err := errors.Join(p.makePartialDirectory(), p.syncParents(p.partialDirectory, filepath.Dir(p.partialDirectory))); err != nil {
+	if err := p.preparePartialDirectory(); err != nil {
+		return err
+	}
+	// A killed process may have left a copy, or names that are not durable.
+	if err := errors.Join(ignoreNotExist(p.Remove(p.getCopyPath())), p.SyncDirectory(p.partialDirectory)); err != nil {
 		return err
 	}
 	partialNames, err := p.ListDirectory(p.partialDirectory)
 	if err != nil {
 		return err
 	}
-	var lost, missing []int
-	for index := range p.files {
-		file := &p.files[index]
+	var lost []int
+	for index, stamp := range p.readStamps() {
+		p.files[index].stamp = stamp
 		_, isPartial := slices.BinarySearch(partialNames, strconv.Itoa(index))
-		missing = p.appendPiecesIf(missing[:0], index, false)
-		if file.missingCount = int32(len(missing)); len(missing) == 0 {
-			p.queueFile(index)
+		if err := p.locateFile(index, isPartial); err != nil {
+			return err
 		}
-		if !isPartial {
-			if file.placed, err = p.isPlaced(index); err != nil {
-				return err
-			}
-		}
-		if file.placed {
-			lost = append(lost, missing...)
-		} else if p.record.claimed.Clear(index); !isPartial {
+		if !isPartial && !p.files[index].placed {
 			lost = p.appendPiecesIf(lost, index, true)
 		}
 	}
 	_, err = p.withdrawPieces(lost)
+	return err
+}
+
+func (p *pack) locateFile(fileIndex int, isPartial bool) (err error) {
+	file := &p.files[fileIndex]
+	file.missingCount = int32(len(p.appendPiecesIf(nil, fileIndex, false)))
+	if file.missingCount == 0 {
+		p.queueFile(fileIndex)
+	}
+	switch {
+	case !isPartial:
+		file.placed, err = p.isPlaced(fileIndex)
+	case p.record.claimed.Has(fileIndex):
+		err = p.finishDisplacement(fileIndex)
+	}
+	if !file.placed {
+		p.record.claimed.Clear(fileIndex)
+		return err
+	}
+	file.info, err = p.Lstat(p.getRealPath(fileIndex))
+	p.setIntact(fileIndex, p.record.claimed.Has(fileIndex) && (file.stamp == stamp{} || file.stamp.matchesInfo(file.info)))
 	return err
 }
 
@@ -138,15 +161,21 @@ func (p *pack) useFile(fileIndex, createFlag int, use func(disk.File) error) err
 // writePiece needs no proof: the table's piece hashes yield every proof.
 func (p *pack) writePiece(pieceIndex int, _, data []byte) error {
 	for extent := range p.table.Extents(p.header, pieceIndex) {
-		err := p.useFile(extent.FileIndex, os.O_CREATE, func(file disk.File) error {
-			_, err := file.WriteAt(data[extent.PieceOffset:][:extent.Length], extent.FileOffset)
-			return err
-		})
-		if err != nil {
+		if err := p.writeExtent(extent, data[extent.PieceOffset:][:extent.Length]); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (p *pack) writeExtent(extent manifest.Extent, data []byte) error {
+	if p.files[extent.FileIndex].placed {
+		return p.compareExtent(extent, data)
+	}
+	return p.useFile(extent.FileIndex, os.O_CREATE, func(file disk.File) error {
+		_, err := file.WriteAt(data, extent.FileOffset)
+		return err
+	})
 }
 
 func (p *pack) readPiece(pieceIndex int, data []byte) ([]byte, error) {
@@ -186,6 +215,7 @@ func (p *pack) commitPieces(pieces []int) error {
 // syncFiles makes partial files and their names durable. It starts the
 // writeback of all of them first, so that they share one journal commit.
 func (p *pack) syncFiles(files []int) error {
+	files = slices.DeleteFunc(files, func(index int) bool { return p.files[index].placed })
 	linked := true
 	for _, index := range files {
 		if err := p.useFile(index, 0, func(file disk.File) error { file.StartSync(); return nil }); err != nil {

@@ -107,15 +107,7 @@ func (l location) listLayouts() ([]*layout, error) {
 	if err != nil {
 		return nil, ignoreNotExist(err)
 	}
-	var layouts []*layout
-	for _, version := range versions {
-		if layout, err := version.readLayout(); err == nil {
-			layouts = append(layouts, layout)
-		} else if !errors.Is(err, errNoTable) {
-			return nil, err
-		}
-	}
-	return layouts, nil
+	return readLayouts(versions)
 }
 
 // checkOutputPresent fails with ErrOutputUnavailable, or else restores the marker.

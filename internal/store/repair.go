@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"runtime"
+	"slices"
 
 	"pollen/internal/disk"
 )
@@ -18,7 +19,7 @@ const (
 
 // needsHashing reports whether verifyBatch or importBatch has work. A nil pack has none.
 func (p *pack) needsHashing() bool {
-	return p != nil && len(p.queued)+len(p.hashing)+len(p.importQueue) > 0
+	return p != nil && len(p.queued)+len(p.hashing)+p.countImportPieces() > 0
 }
 
 // verifyBatch reads back the next part of the whole files, and returns the
@@ -36,12 +37,11 @@ func (p *pack) verifyBatch() (damaged []int, err error) {
 		return damaged, err
 	}
 	for _, index := range p.takeFiles(&p.hashing, stageHashing) {
-		if p.files[index].placed {
-			p.record.claimed.Set(index)
-			p.setStage(index, stageFinished)
-		} else {
+		if !p.files[index].placed {
 			p.setStage(index, stageVerified)
 			p.verified = append(p.verified, index)
+		} else if err := p.finishFile(index); err != nil {
+			return nil, err
 		}
 	}
 	return nil, nil
@@ -73,10 +73,7 @@ func (p *pack) startHashing() (lost []int, err error) {
 // prepareFile corrects what piece hashes do not cover: a file's size, and the
 // existence of an empty file. It then notes the file's metadata.
 func (p *pack) prepareFile(fileIndex int) (err error) {
-	p.renameLock.Lock()
-	err = p.handles.closeFile(fileIndex) // the name may now refer to another file
-	p.renameLock.Unlock()
-	if err != nil {
+	if err := p.closeFile(fileIndex); err != nil {
 		return err
 	}
 	file, size := &p.files[fileIndex], p.table.Files[fileIndex].Size
@@ -87,8 +84,13 @@ func (p *pack) prepareFile(fileIndex int) (err error) {
 	if err := p.checkPresent(); err != nil {
 		return err
 	}
-	if err := p.unplaceFiles([]int{fileIndex}); err != nil {
+	if err := p.makePartialDirectory(); err != nil {
 		return err
+	}
+	if file.placed {
+		if err := p.displaceFile(fileIndex); err != nil {
+			return err
+		}
 	}
 	if err := p.useFile(fileIndex, os.O_CREATE, func(file disk.File) error { return file.Truncate(size) }); err != nil {
 		return err
@@ -98,6 +100,13 @@ func (p *pack) prepareFile(fileIndex int) (err error) {
 	}
 	file.info, err = p.Lstat(p.getPartialPath(fileIndex))
 	return err
+}
+
+// closeFile closes a file's handle, since its name may now refer to another file.
+func (p *pack) closeFile(fileIndex int) error {
+	p.renameLock.Lock()
+	defer p.renameLock.Unlock()
+	return p.handles.closeFile(fileIndex)
 }
 
 // countHashWorkers follows GOMAXPROCS, which a peer lowers on a slow link; more
@@ -116,7 +125,11 @@ func (p *pack) findDamage(pieces []int) ([]int, error) {
 // scanFinishedFiles queues the finished files that were edited, replaced or deleted.
 func (p *pack) scanFinishedFiles() {
 	for index := range p.files {
-		if p.files[index].stage == stageFinished && !p.isUnchanged(index) {
+		if !p.files[index].intact || p.isUnchanged(index) {
+			continue
+		}
+		p.setIntact(index, false)
+		if p.files[index].stage == stageFinished {
 			p.queueFile(index)
 		}
 	}
@@ -128,46 +141,50 @@ func (p *pack) isUnchanged(fileIndex int) bool {
 	return err == nil && info == p.files[fileIndex].info
 }
 
-// withdrawPieces durably gives up pieces and returns those that were held. The
-// files that they cover lose their real names first.
+// withdrawPieces durably gives up pieces, and all those of their files that are gone.
+// It returns the ones that were held. No file loses its real name here: any one of a
+// piece's files may be the wrong one.
 func (p *pack) withdrawPieces(pieces []int) (withdrawn []int, err error) {
-	files := p.listFiles(pieces)
-	if err := p.unplaceFiles(files); err != nil {
+	if err := p.makePartialDirectory(); err != nil {
 		return nil, err
 	}
-	for _, piece := range pieces {
+	lost, err := p.unplaceMissingFiles(p.listFiles(pieces))
+	if err != nil {
+		return nil, err
+	}
+	for _, piece := range slices.Concat(pieces, lost) {
 		if !p.record.held.Clear(piece) {
 			continue
 		}
 		withdrawn = append(withdrawn, piece)
-		for extent := range p.table.Extents(p.header, piece) {
-			p.files[extent.FileIndex].missingCount++
-			p.setStage(extent.FileIndex, stageIncomplete)
+		files := p.listFiles([]int{piece})
+		for _, index := range files {
+			p.files[index].missingCount++
+			p.setStage(index, stageIncomplete)
+			p.setIntact(index, p.files[index].intact && len(files) > 1)
 		}
 	}
 	return withdrawn, p.saveRecord()
 }
 
-// unplaceFiles closes files and durably moves the placed ones back to their
-// partial names. What is unclaimed or is no longer a regular file stays.
-func (p *pack) unplaceFiles(files []int) error {
-	if err := p.makePartialDirectory(); err != nil {
-		return err
-	}
+// unplaceMissingFiles closes files, and returns the pieces of the placed ones that are
+// no longer regular files.
+func (p *pack) unplaceMissingFiles(files []int) (lost []int, err error) {
 	for _, index := range files {
-		err := p.moveFile(index, false, func(_, realPath string) error {
-			if !p.files[index].placed || !p.record.claimed.Has(index) {
-				return nil
-			}
-			if isReal, err := p.isRealFile(index); !isReal {
-				return err
-			}
-			return p.moveToPartial(realPath, index)
-		})
-		if err != nil {
-			return err
+		if err := p.closeFile(index); err != nil {
+			return nil, err
 		}
-		p.record.claimed.Clear(index)
+		if !p.files[index].placed {
+			continue
+		}
+		isReal, err := p.isRealFile(index)
+		if err == nil && !isReal {
+			lost = p.appendPieces(lost, index)
+			err = p.unplaceFile(index, skipMove)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
-	return p.SyncDirectory(p.partialDirectory)
+	return lost, nil
 }

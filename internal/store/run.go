@@ -81,13 +81,16 @@ func (s *Store) scanOutput() error {
 	}
 	s.pack.scanFinishedFiles()
 	s.publishStatus(nil)
-	return nil
+	return s.maintainSuperseded()
 }
 
 // runStep does a bounded amount of work, so that hashing a large file does not
 // hold up commits.
 func (s *Store) runStep(commit bool) error {
 	if err := s.handleFaults(); err != nil {
+		return err
+	}
+	if err := s.keepSpaceReserve(); err != nil {
 		return err
 	}
 	if err := s.importBatch(); err != nil {
@@ -151,7 +154,7 @@ func (s *Store) withdrawDamage(pieces []int, err error) error {
 func (s *Store) getCommitDelay() (delay time.Duration, hasWork bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	hasWork = len(s.pending) > 0 || s.pack != nil && len(s.pack.verified) > 0
+	hasWork = len(s.pending)+len(s.deferred) > 0 || s.pack != nil && len(s.pack.verified)+len(s.pack.imported) > 0
 	if s.isCommitUrgent() {
 		return 0, hasWork
 	}
@@ -165,6 +168,9 @@ func (s *Store) isCommitUrgent() bool {
 }
 
 func (s *Store) commitPending() error {
+	if err := s.writeDeferred(); err != nil {
+		return err
+	}
 	s.mutex.Lock()
 	pieces := s.pending
 	s.pending = nil
@@ -173,7 +179,9 @@ func (s *Store) commitPending() error {
 	if err := s.storage.commitPieces(pieces); err != nil {
 		return err
 	}
-	s.announceHeld(trace.PieceHeld, pieces)
+	imported, received := s.pack.takeImported(pieces)
+	s.announceHeld(trace.PieceRestored, imported)
+	s.announceHeld(trace.PieceHeld, received)
 	if s.pack == nil {
 		return nil
 	}
@@ -206,7 +214,7 @@ func (s *Store) tryResume(cause error) error {
 		}
 	}
 	if errors.Is(cause, ErrNoSpace) {
-		if err := s.checkSpace(); err != nil {
+		if err := s.recoverSpace(cause); err != nil {
 			return err
 		}
 	}

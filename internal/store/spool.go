@@ -133,11 +133,7 @@ func (s *spool) extractLayout() (*layout, error) {
 			return nil, err
 		}
 	}
-	layout, err := s.decodeLayout(stream)
-	if err != nil {
-		return nil, err
-	}
-	return layout, disk.ReplaceFile(s, s.getStatePath(tableFileName), stream[:s.header.TableSize], 0o600)
+	return s.writeLayout(stream)
 }
 
 // drainInto moves the pieces into their files, last slot first, and truncates
@@ -160,10 +156,10 @@ func (s *spool) copySlots(start, end int, pack *pack) error {
 	buffer := make([]byte, s.header.PieceSize)
 	var pieces []int
 	for slot := start; slot < end; slot++ {
-		piece, proof, err := s.readSlot(slot, buffer)
+		piece, _, err := s.readSlot(slot, buffer)
 		if err == nil && !pack.record.held.Has(piece) {
 			pieces = append(pieces, piece)
-			err = pack.writePiece(piece, proof, buffer[:s.header.PieceLength(piece)])
+			err = pack.displaceAndWrite(piece, buffer[:s.header.PieceLength(piece)])
 		}
 		if err != nil && !errors.Is(err, merkle.ErrMismatch) {
 			return err

@@ -21,11 +21,14 @@ const (
 
 type fileState struct {
 	info         disk.Info // from before it was hashed
-	missingCount int32     // pieces
+	stamp        stamp
+	missingCount int32 // pieces
 	stage        fileStage
-	// placed means that it has its real name, which implies missingCount == 0.
-	// Changing it requires renameLock.
+	// placed means that it has its real name, where it is only read. It can lack
+	// pieces. Changing it requires renameLock.
 	placed bool
+	// intact means that it is placed and not known to be wrong.
+	intact bool
 	// linked means that its partial name is known to be durable.
 	linked bool
 	// importable means that an unclaimed file of the right size had the real name at the last load.
@@ -44,6 +47,16 @@ func (p *pack) setStage(fileIndex int, stage fileStage) {
 	if p.files[fileIndex].stage = stage; stage == stageFinished {
 		p.finishedCount++
 		p.recentFiles = append([]string{path}, p.recentFiles[:min(len(p.recentFiles), maxRecentFiles-1)]...)
+	}
+}
+
+func (p *pack) setIntact(fileIndex int, intact bool) {
+	if p.files[fileIndex].intact {
+		p.intactCount--
+	}
+	p.files[fileIndex].intact = intact
+	if intact {
+		p.intactCount++
 	}
 }
 

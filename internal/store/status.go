@@ -22,8 +22,13 @@ const (
 type Status struct {
 	State State
 	// Cause is the reason for State Paused, and otherwise nil.
-	Cause             error
-	HeldCount         int
+	Cause     error
+	HeldCount int
+	// CarriedBytes estimates the held bytes while a correction has not yet found out
+	// what it keeps. It is otherwise zero.
+	CarriedBytes int64
+	// IsImporting means that missing pieces may yet be found on disk.
+	IsImporting       bool
 	FinishedFileCount int
 	// RecentFiles are the paths of the last files to finish, newest first. The
 	// caller must not modify them.
@@ -49,10 +54,11 @@ func (s *Store) computeStatus(cause error) Status {
 	switch {
 	case cause != nil:
 		status.State = Paused
+		return status
 	case s.pack == nil:
-		status.FinishedFileCount, status.RecentFiles = 0, nil
+		status.RecentFiles = nil
 	default:
-		status.FinishedFileCount, status.RecentFiles = s.pack.finishedCount, s.pack.recentFiles
+		status.RecentFiles = s.pack.recentFiles
 		if s.pack.complete {
 			status.State, status.layout = Complete, s.pack.layout
 			status.Fingerprint = s.pack.computeFingerprint(func(fileIndex int) disk.Info { return s.pack.files[fileIndex].info })
@@ -60,14 +66,15 @@ func (s *Store) computeStatus(cause error) Status {
 			status.State = Verifying
 		}
 	}
+	status.FinishedFileCount, status.CarriedBytes, status.IsImporting = s.countFinishedFiles(), s.estimateCarriedBytes(), s.pack.isImporting()
 	return status
 }
 
 // publishStatus updates Status; a non-nil cause makes it Paused.
 func (s *Store) publishStatus(cause error) {
 	status := s.computeStatus(cause)
-	changed := status.State != s.status.State
-	if changed && status.State == Complete {
+	changed := status.State != s.status.State || status.IsImporting != s.status.IsImporting
+	if status.State == Complete && s.status.State != Complete {
 		s.recordEvent(trace.Event{Kind: trace.Complete})
 	}
 	s.mutex.Lock()

@@ -6,8 +6,11 @@
 //
 //   - A piece is reported held only when it is durable.
 //   - A file gets its real name only when it is whole and has been read back.
-//   - The store renames or deletes a real name only under a durable claim, which
-//     it takes when the name is free or already has the right bytes.
+//   - The store renames a real name only under a durable claim, which it takes when
+//     the name is free or already has the right bytes.
+//   - A file under its real name is never written or deleted. It loses the name only
+//     when it is withdrawn or its own bytes are known to be wrong. It is then
+//     retained for RetentionPeriod or, if the member changed it, kept for good.
 //   - Complete means that every file is durably in place, has been hashed since
 //     Open, and was unchanged at the last scan.
 //
@@ -66,15 +69,19 @@ type Config struct {
 	OnHeld func(pieces []int)
 	// OnWithdrawn receives held or written pieces that must be fetched again.
 	OnWithdrawn func(pieces []int)
-	// OnStateChange is called when Status.State has changed.
+	// OnStateChange is called when Status.State or Status.IsImporting has changed.
 	OnStateChange func(Status)
+}
+
+type pieceReader interface {
+	// readPiece fills and verifies data.
+	readPiece(pieceIndex int, data []byte) (proof []byte, err error)
 }
 
 // pieceStorage is the spool or, once the file table is whole, the pack.
 type pieceStorage interface {
+	pieceReader
 	writePiece(pieceIndex int, proof, data []byte) error
-	// readPiece fills and verifies data.
-	readPiece(pieceIndex int, data []byte) (proof []byte, err error)
 	// commitPieces makes written pieces durable.
 	commitPieces(pieces []int) error
 	close() error
@@ -87,7 +94,12 @@ type Store struct {
 	wakeup      wait.Signal
 	scanRequest wait.Signal
 
-	mayReuseFiles bool // set by Open
+	archive archive
+
+	// Set by Open.
+	mayReuseFiles     bool
+	supersededHeaders []manifest.Header
+	inheritance       inheritance
 
 	// ioMutex is held shared during piece I/O, and exclusively to rename files or
 	// to set the two fields below. It is taken before mutex.
@@ -99,19 +111,21 @@ type Store struct {
 	held     *bitmap.Bitmap
 	accepted *bitmap.Bitmap // held, pending or being written
 	pending  []int          // written and not yet committed
-	suspects []int          // failed a read
-	failure  error          // of a write
+	deferred []deferredPiece
+	suspects []int // failed a read
+	failure  error // of a write
 	status   Status
 
 	// Owned by Run.
+	superseded    []*version // oldest first
 	lastCommit    time.Time
 	requiredSpace int64 // bytes, as of the last load
 	scrubIndex    int   // of the next piece
 }
 
 // Open loads the store, reading no piece that was committed to a pack file. It
-// fails if the state belongs to a newer version, or if a download that has not
-// begun would not fit. An older version's files are kept for reuse.
+// fails if a download that has not begun would not fit. Any header but the stored
+// one is a correction, whatever its version number.
 func Open(config Config) (*Store, error) {
 	store := newStore(config)
 	if err := store.loadInitialState(); err != nil {
@@ -171,6 +185,10 @@ func (s *Store) WritePiece(pieceIndex int, proof, data []byte) error {
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if _, isMismatch := errors.AsType[*mismatchError](err); isMismatch {
+		s.deferPieceLocked(pieceIndex, data)
+		return nil
+	}
 	if err != nil {
 		s.failure = err
 		s.wakeup.Notify()

@@ -1,15 +1,20 @@
 package store
 
 import (
+	"cmp"
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"pollen/internal/disk"
 )
 
-// copyFileName is the temporary name of a copy in the partial directory.
-const copyFileName = "copy"
+const (
+	// copyFileName is the temporary name of a copy in the partial directory.
+	copyFileName  = "copy"
+	copyChunkSize = 1 << 20
+)
 
 // moveToPartial makes the file at path the partial file of fileIndex. A partial file
 // is written in place, so one that is read-only or has another hard link is first
@@ -37,30 +42,48 @@ func (l *layout) isWritableInPlace(path string) (bool, error) {
 }
 
 func (l *layout) replaceWithCopy(path string, fileIndex int) error {
-	copyPath := filepath.Join(l.partialDirectory, copyFileName)
-	if err := l.copyFile(path, copyPath, l.getPermissions(fileIndex)); err != nil {
-		return errors.Join(err, ignoreNotExist(l.Remove(copyPath)))
+	copyPath, err := l.copyFile(path, fileIndex)
+	if err != nil {
+		return err
 	}
 	return l.Rename(copyPath, path)
 }
 
-// copyFile writes and syncs targetPath.
-func (l *layout) copyFile(sourcePath, targetPath string, permissions fs.FileMode) error {
-	info, err := l.Lstat(sourcePath)
-	if err == nil {
-		err = l.checkFreeSpace(info.Size)
+func (l *layout) getCopyPath() string { return filepath.Join(l.partialDirectory, copyFileName) }
+
+// copyFile writes and syncs a copy of the file at path, with the size and permissions
+// of fileIndex.
+func (l *layout) copyFile(path string, fileIndex int) (copyPath string, err error) {
+	copyPath, size := l.getCopyPath(), l.table.Files[fileIndex].Size
+	if err := cmp.Or(l.reclaimSpace(size), l.checkFreeSpace(size)); err != nil {
+		return "", err
 	}
+	source, err := l.OpenFile(path, os.O_RDONLY, 0)
 	if err != nil {
-		return err
+		return "", err
 	}
-	source, err := l.OpenFile(sourcePath, os.O_RDONLY, 0)
+	target, err := l.OpenFile(copyPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, l.getPermissions(fileIndex))
 	if err != nil {
-		return err
+		return "", errors.Join(err, source.Close())
 	}
-	target, err := l.OpenFile(targetPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, permissions)
+	err = errors.Join(copyReadableBytes(target, source, size), target.Sync(), target.Close(), source.Close())
 	if err != nil {
-		return errors.Join(err, source.Close())
+		return "", errors.Join(err, l.Remove(copyPath))
 	}
-	_, err = io.Copy(io.NewOffsetWriter(target, 0), io.NewSectionReader(source, 0, info.Size))
-	return errors.Join(err, target.Sync(), target.Close(), source.Close())
+	return copyPath, nil
+}
+
+// copyReadableBytes leaves zeros where source is too short or its medium fails.
+func copyReadableBytes(target, source disk.File, size int64) error {
+	buffer := make([]byte, min(size, copyChunkSize))
+	for offset := int64(0); offset < size; offset += copyChunkSize {
+		length, err := source.ReadAt(buffer, offset)
+		if err != nil && !isDamage(err) {
+			return err
+		}
+		if _, err := target.WriteAt(buffer[:length], offset); err != nil {
+			return err
+		}
+	}
+	return target.Truncate(size)
 }

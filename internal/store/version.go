@@ -17,6 +17,7 @@ import (
 const (
 	versionPrefix = "pack-"
 	partialPrefix = "partial-"
+	// archivePrefix names a version that an earlier release reduced to a spool.
 	archivePrefix = "archive-"
 
 	headerFileName = "header"
@@ -31,43 +32,58 @@ var errNoTable = errors.New("the file table has not been received")
 // version is the stored state of one version of the pack.
 type version struct {
 	location
-	header           manifest.Header
+	header manifest.Header
+	// generation orders the versions as this member received them. It equals
+	// header.Version unless that has failed to increase.
+	generation       uint64
 	directory        string // in the state directory
 	partialDirectory string // in the output directory, so that renames stay on one volume
 }
 
 // newVersion takes versionPrefix or archivePrefix.
-func (l location) newVersion(prefix string, header manifest.Header) *version {
-	number := strconv.FormatUint(header.Version, 10)
+func (l location) newVersion(prefix string, generation uint64) *version {
+	number := strconv.FormatUint(generation, 10)
 	return &version{
 		location:         l,
-		header:           header,
+		generation:       generation,
 		directory:        filepath.Join(l.stateDirectory, prefix+number),
 		partialDirectory: filepath.Join(l.outputDirectory, DefaultStateName, partialPrefix+number),
 	}
 }
 
-// listVersions returns the stored versions, oldest first.
-func (l location) listVersions() ([]*version, error) { return l.listWithPrefix(versionPrefix) }
-
-func (l location) listWithPrefix(prefix string) ([]*version, error) {
+// listVersions returns the stored versions, oldest first. The last is the current one.
+func (l location) listVersions() ([]*version, error) {
 	names, err := l.ListDirectory(l.stateDirectory)
 	if err != nil {
 		return nil, err
 	}
 	var versions []*version
 	for _, name := range names {
-		if !strings.HasPrefix(name, prefix) {
+		prefix := strings.TrimRight(name, "0123456789")
+		generation, err := strconv.ParseUint(name[len(prefix):], 10, 64)
+		if err != nil || prefix != versionPrefix && prefix != archivePrefix {
 			continue
 		}
-		if header, err := readHeader(l, filepath.Join(l.stateDirectory, name)); err == nil {
-			versions = append(versions, l.newVersion(prefix, header))
+		stored := l.newVersion(prefix, generation)
+		stored.header, err = readHeader(l, stored.directory)
+		if err == nil {
+			versions = append(versions, stored)
 		} else if !errors.Is(err, errNoHeader) {
 			return nil, err
 		}
 	}
-	slices.SortFunc(versions, func(a, b *version) int { return cmp.Compare(a.header.Version, b.header.Version) })
+	slices.SortStableFunc(versions, func(a, b *version) int { return cmp.Compare(a.generation, b.generation) })
 	return versions, nil
+}
+
+// ReadVersion returns the version number of the header that was last opened in
+// stateDirectory, or zero if there is none or it is unreadable.
+func ReadVersion(stateDirectory string) uint64 {
+	versions, _ := location{FS: disk.OS{}, stateDirectory: stateDirectory}.listVersions()
+	if len(versions) == 0 {
+		return 0
+	}
+	return versions[len(versions)-1].header.Version
 }
 
 // addVersion durably makes header the newest version.
@@ -76,16 +92,17 @@ func (l location) addVersion(header manifest.Header) (*version, error) {
 	if err != nil {
 		return nil, err
 	}
-	added := l.newVersion(versionPrefix, header)
+	generation := header.Version
 	if len(versions) > 0 {
-		switch newest := versions[len(versions)-1].header; {
-		case newest.Version == header.Version && newest.Root == header.Root:
-			return added, nil
-		case newest.Version >= header.Version:
-			return nil, fmt.Errorf("%s holds version %d of a pack, which version %d with root %x cannot replace; use another directory",
-				l.stateDirectory, newest.Version, header.Version, header.Root[:4])
+		newest := versions[len(versions)-1]
+		if newest.header.Version == header.Version && newest.header.Root == header.Root && !newest.isRetired() {
+			newest.header = header
+			return newest, nil
 		}
+		generation = max(generation, newest.generation+1)
 	}
+	added := l.newVersion(versionPrefix, generation)
+	added.header = header
 	return added, added.writeHeader()
 }
 
@@ -123,14 +140,21 @@ func (v *version) decodeLayout(encoded []byte) (*layout, error) {
 	return &layout{version: v, table: table, tree: tree}, nil
 }
 
-// removeFiles deletes the version's state and partial files.
-func (v *version) removeFiles() error {
-	if err := v.removeFlatDirectory(v.partialDirectory); err != nil {
-		return err
+// writeLayout verifies the start of the stream and stores it as the table file.
+func (v *version) writeLayout(stream []byte) (*layout, error) {
+	layout, err := v.decodeLayout(stream)
+	if err != nil {
+		return nil, err
 	}
-	return v.removeFlatDirectory(v.directory)
+	return layout, disk.ReplaceFile(v, v.getStatePath(tableFileName), layout.table.Encode(), 0o600)
 }
 
 func (v *version) makePartialDirectory() error {
 	return disk.MakeDirectories(v, v.partialDirectory, 0o777)
+}
+
+// preparePartialDirectory is makePartialDirectory for a directory that a killed process
+// may have created.
+func (v *version) preparePartialDirectory() error {
+	return errors.Join(v.makePartialDirectory(), v.syncParents(v.partialDirectory, filepath.Dir(v.partialDirectory)))
 }
