@@ -58,10 +58,7 @@ func newServeCommand() *cobra.Command {
 }
 
 func (o *serveOptions) runBesideOrigin(ctx context.Context, directory *operator.Directory, server *origin.Origin, replica *catalogsync.Replica) error {
-	board, err := dashboard.Open(directory, server, replica.ListAlerts, o.logger)
-	if err != nil {
-		return err
-	}
+	board := dashboard.Open(directory, server, replica.ListAlerts, o.logger)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return o.coordinator.runCoordinator(ctx, directory, nil, server.Gate(), board, o.logger) })
 	group.Go(func() error { board.Run(ctx); return nil })

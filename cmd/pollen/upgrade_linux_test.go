@@ -115,7 +115,8 @@ func TestUpgradeContinuesAReleaseOfB943de2(t *testing.T) {
 
 	t.Log("the server has its delivery log and the dashboard its state")
 	const dashboardURL = "http://" + defaultDashboardAddress
-	requireNoError(t, swarm.StartServer(t.Context(), "--dashboard", defaultDashboardAddress))
+	// At the full budget, the origin could complete one member before it meets the other.
+	requireNoError(t, swarm.StartServer(t.Context(), "--dashboard", defaultDashboardAddress, "--budget", "20kB/s"))
 	assertContains(t, swarm.Server.ReadLogTail(), "undealt_pieces=0")
 	var summary dashboard.Summary
 	swarm.waitUntil("the dashboard answers", func() bool { return requestJSON(t, http.MethodGet, dashboardURL+"/api/summary", "", &summary) })
@@ -124,7 +125,12 @@ func TestUpgradeContinuesAReleaseOfB943de2(t *testing.T) {
 	}
 
 	t.Log("the pair resumes its open swaps and fetches only what it lacks")
-	swarm.completeMembers([]*localswarm.Member{halfway})
+	requireNoError(t, swarm.Join(halfway))
+	swarm.waitUntil("the pair has swapped a piece", func() bool { return swarm.countTradedVersions(halfway) > 0 })
+	swarm.Server.Stop()
+	requireNoError(t, swarm.StartServer(t.Context()))
+	swarm.Members = []*localswarm.Member{halfway}
+	swarm.waitForVersion(2)
 	swarm.checkResumedDownload(halfway)
 	swarm.waitUntil("member 2 is complete", func() bool { return readPage() && page.Peer.IsComplete() })
 	requireNoError(t, audit.CompareOutput(pageMember.OutputDirectory, swarm.hashSource()))
@@ -136,8 +142,8 @@ func TestUpgradeContinuesAReleaseOfB943de2(t *testing.T) {
 	assertContains(t, runCommand(t, exitSuccess, "publish", "operator", "source"), "No file changed")
 	requireNoError(t, os.WriteFile("source/subtitle9.srt", []byte("added"), 0o644))
 	swarm.publishSource()
-	swarm.Members = []*localswarm.Member{halfway, outdated, unused}
-	swarm.startMembers(swarm.Members)
+	swarm.Members = append(swarm.Members, outdated, unused)
+	swarm.startMembers(swarm.Members[1:])
 	swarm.waitForVersion(3)
 }
 

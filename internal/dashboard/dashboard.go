@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"pollen/internal/catalog"
 	"pollen/internal/identity"
 	"pollen/internal/operator"
@@ -82,22 +84,23 @@ type Dashboard struct {
 }
 
 // New returns a Dashboard with the state that an earlier process saved, if any.
-func New(config Config) (*Dashboard, error) {
+func New(config Config) *Dashboard {
 	d := &Dashboard{config: config, members: map[identity.MemberID]*memberRecord{}, coordinators: map[string]coordinatorRecord{}}
 	if err := d.loadState(); err != nil {
-		return nil, err
+		config.Logger.Error("the dashboard starts without the earlier completions and egress", "error", err)
 	}
-	return d, nil
+	return d
 }
 
 // Run samples the egress and saves the state until ctx is cancelled. A failed
 // save is logged and retried, because it must not stop the origin.
 func (d *Dashboard) Run(ctx context.Context) {
+	errorLog := rate.Sometimes{Interval: time.Minute}
 	for lastSave := time.Now(); ; {
 		memberCount := d.sampleEgress()
 		if time.Since(lastSave) > time.Duration(memberCount)*saveIntervalPerMember {
 			if err := d.Save(); err != nil {
-				d.config.Logger.Error("could not save the dashboard", "error", err)
+				errorLog.Do(func() { d.config.Logger.Error("could not save the dashboard", "error", err) })
 			}
 			lastSave = time.Now()
 		}

@@ -47,8 +47,7 @@ func newFixture(t testing.TB, memberCount int) *fixture {
 
 func (f *fixture) openDashboard(t testing.TB, statePath string) {
 	t.Helper()
-	var err error
-	f.Dashboard, err = New(Config{
+	f.Dashboard = New(Config{
 		StatePath:      statePath,
 		GetJob:         func() Job { return f.job },
 		GetEgressBytes: func() int64 { return f.egressBytes },
@@ -56,9 +55,6 @@ func (f *fixture) openDashboard(t testing.TB, statePath string) {
 		Now:            func() time.Time { return f.now },
 		Logger:         slog.New(slog.DiscardHandler),
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func (f *fixture) applyReport(source string, member identity.MemberID, online bool, report wire.Report) {
@@ -195,8 +191,13 @@ func TestDamagedStateFileIsReportedAndKept(t *testing.T) {
 	if err := os.WriteFile(config.StatePath, []byte("damaged"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := New(config); err == nil || !strings.Contains(err.Error(), config.StatePath) {
-		t.Errorf("error = %v, expected one that names %s", err, config.StatePath)
+	var log strings.Builder
+	config.Logger = slog.New(slog.NewTextHandler(&log, nil))
+	if err := New(config).Save(); err != nil || !strings.Contains(log.String(), config.StatePath) {
+		t.Errorf("actual error %v and log %q, expected no error and a log that names %s", err, &log, config.StatePath)
+	}
+	if actual, err := os.ReadFile(config.StatePath + ".damaged"); string(actual) != "damaged" {
+		t.Errorf("kept file: actual %q, %v, expected the damaged content", actual, err)
 	}
 }
 

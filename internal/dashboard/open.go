@@ -2,9 +2,7 @@ package dashboard
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -16,13 +14,9 @@ import (
 )
 
 // Open returns the Dashboard of an operator directory and the origin that runs from it.
-func Open(directory *operator.Directory, server *origin.Origin, listServerAlerts func() []string, logger *slog.Logger) (*Dashboard, error) {
-	stateDirectory := directory.StateDirectory(identity.RoleCoordinator)
-	if err := os.MkdirAll(stateDirectory, 0o700); err != nil {
-		return nil, fmt.Errorf("create the dashboard's state directory: %w", err)
-	}
+func Open(directory *operator.Directory, server *origin.Origin, listServerAlerts func() []string, logger *slog.Logger) *Dashboard {
 	return New(Config{
-		StatePath:      filepath.Join(stateDirectory, "dashboard"),
+		StatePath:      filepath.Join(directory.StateDirectory(identity.RoleCoordinator), "dashboard"),
 		GetJob:         func() Job { return describeJob(directory, server, listServerAlerts()) },
 		GetEgressBytes: server.Gate().SpentBytes,
 		LoadRoster:     (&rosterCache{directory: directory}).loadRoster,

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math"
 	"os"
+	"path/filepath"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -31,9 +33,13 @@ func (d *Dashboard) Save() error {
 	if err != nil {
 		return fmt.Errorf("encode the dashboard state: %w", err)
 	}
+	if err := os.MkdirAll(filepath.Dir(d.config.StatePath), 0o700); err != nil {
+		return err
+	}
 	return disk.WriteFile(d.config.StatePath, data, 0o600)
 }
 
+// loadState renames a file that it cannot load, so that Save does not overwrite it.
 func (d *Dashboard) loadState() error {
 	data, err := os.ReadFile(d.config.StatePath)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -43,7 +49,7 @@ func (d *Dashboard) loadState() error {
 		err = d.restoreState(data)
 	}
 	if err != nil {
-		return fmt.Errorf("load %s: %w; restore it from a backup, or delete it to discard the recorded completions", d.config.StatePath, err)
+		return errors.Join(fmt.Errorf("load %s: %w", d.config.StatePath, err), os.Rename(d.config.StatePath, d.config.StatePath+".damaged"))
 	}
 	return nil
 }
@@ -65,8 +71,8 @@ func (d *Dashboard) restoreState(data []byte) error {
 		if record == nil || record.Report.Validate() != nil {
 			return fmt.Errorf("the record of member %d is invalid", member)
 		}
-		d.members[member] = record
 	}
+	maps.Copy(d.members, state.Members)
 	d.earlierEgressBytes, d.egressCurve = state.EgressBytes, state.EgressCurve
 	return nil
 }

@@ -100,11 +100,7 @@ func (o *Origin) applyCatalog(current *catalog.Catalog) error {
 	if err != nil {
 		return err
 	}
-	next, err := startDistribution(o, source, policy)
-	if err != nil {
-		return err
-	}
-	o.distribution.Store(next)
+	o.distribution.Store(startDistribution(o, source, policy))
 	return nil
 }
 

@@ -3,122 +3,112 @@ package origin
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
-	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
+	"math"
 	"slices"
-	"sync"
+	"time"
 
 	"pollen/internal/bitmap"
-	"pollen/internal/disk"
+	"pollen/internal/identity"
 	"pollen/internal/manifest"
 )
 
-// The delivery log is a header and then records, each a pair of little-endian
-// 64-bit values: the index and the hash prefix of a delivered piece, or
-// assistRecord and the bytes that deadline assist spent.
+// The delivery log is a header and then records, each a key and a value of 64
+// bits, little-endian. A key that is a piece's index has its hash prefix as the
+// value. Unknown keys are skipped.
 const (
-	deliveryFileName   = "deliveries"
 	deliveryMagic      = "pollen deliveries 1\n"
 	deliveryHeaderSize = len(deliveryMagic) + 8 // the magic and the content ID
 	deliveryRecordSize = 16
-	assistRecord       = ^uint64(0)
-	maxDeliveryLogSize = 1 << 30
+
+	assistKey       uint64 = math.MaxUint64     // the value is the bytes that deadline assist spent
+	earlierPieceKey uint64 = math.MaxUint64 - 1 // the value is the hash prefix of a piece of an earlier version
+	firstAbsenceKey uint64 = 1 << 63            // plus a member; the value is an expiry in Unix seconds, or 0 after its return
+
+	maxEarlierHashes = manifest.MaxPieceCount
 )
 
-// deliveryLog remembers across restarts which pieces the swarm has received.
-// Appends survive SIGKILL and are not synced: a lost record costs one piece. It
-// is safe for concurrent use.
-type deliveryLog struct {
-	source *manifest.Source
-	file   *os.File
-
-	mutex    sync.Mutex
-	recorded *bitmap.Bitmap
-}
-
-// deliveries is the content of a log.
+// deliveries is what an origin knows about the swarm beyond its open sessions.
 type deliveries struct {
-	pieces      *bitmap.Bitmap
-	assistBytes int64
-}
-
-// openDeliveryLog reads the log in directory and rewrites it for source.
-func openDeliveryLog(directory string, source *manifest.Source) (*deliveryLog, deliveries, error) {
-	path := filepath.Join(directory, deliveryFileName)
-	encoded, err := disk.ReadFile(disk.OS{}, path, maxDeliveryLogSize)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, deliveries{}, fmt.Errorf("read the delivery log: %w", err)
-	}
-	past := decodeDeliveries(encoded, source)
-	if err := disk.WriteFile(path, encodeDeliveries(past, source), 0o600); err != nil {
-		return nil, deliveries{}, fmt.Errorf("write the delivery log: %w", err)
-	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
-	if err != nil {
-		return nil, deliveries{}, fmt.Errorf("open the delivery log: %w", err)
-	}
-	return &deliveryLog{source: source, file: file, recorded: past.pieces.Clone()}, past, nil
+	pieces *bitmap.Bitmap
+	// earlierHashes are the delivered pieces that only earlier versions have, oldest
+	// first. Members retain them, so a version that restores them needs no first copy.
+	earlierHashes []uint64
+	assistBytes   int64
+	// absenceExpiries says until when each released member counts as active. Such a
+	// member does not reconnect after a restart of the origin.
+	absenceExpiries map[identity.MemberID]time.Time
 }
 
 // decodeDeliveries skips whatever is damaged. From the log of another version it
 // keeps the pieces whose bytes are unchanged, so a correction is seeded at about
-// the size of the change.
+// the size of the change, and drops the absences, since every member reconnects.
 func decodeDeliveries(encoded []byte, source *manifest.Source) deliveries {
 	header := source.Header()
-	past := deliveries{pieces: bitmap.New(header.PieceCount())}
+	past := deliveries{pieces: bitmap.New(header.PieceCount()), absenceExpiries: make(map[identity.MemberID]time.Time)}
 	if len(encoded) < deliveryHeaderSize || !bytes.HasPrefix(encoded, []byte(deliveryMagic)) {
 		return past
 	}
 	isSameVersion := binary.LittleEndian.Uint64(encoded[len(deliveryMagic):]) == header.ContentID()
 	records := encoded[deliveryHeaderSize:]
-	previousHashes := make(map[uint64]bool)
 	for record := range slices.Chunk(records[:len(records)-len(records)%deliveryRecordSize], deliveryRecordSize) {
 		switch key, value := binary.LittleEndian.Uint64(record), binary.LittleEndian.Uint64(record[8:]); {
-		case key == assistRecord:
-			past.assistBytes = max(past.assistBytes, past.assistBytes+int64(value))
-		case !isSameVersion:
-			previousHashes[value] = true
-		case key < uint64(header.PieceCount()) && value == getHashPrefix(source, int(key)):
-			past.pieces.Set(int(key))
+		case key == earlierPieceKey, !isSameVersion && key < manifest.MaxPieceCount:
+			past.earlierHashes = append(past.earlierHashes, value)
+		case key == assistKey, isSameVersion:
+			past.applyRecord(key, value, source)
 		}
 	}
-	for piece := range header.PieceCount() {
-		if previousHashes[getHashPrefix(source, piece)] {
-			past.pieces.Set(piece)
-		}
-	}
+	past.restoreEarlierPieces(source)
 	return past
+}
+
+// applyRecord reports whether a record of the version of source changed d.
+func (d *deliveries) applyRecord(key, value uint64, source *manifest.Source) bool {
+	switch member := identity.MemberID(key); {
+	case key == assistKey:
+		d.assistBytes = max(d.assistBytes, d.assistBytes+int64(value))
+	case key != firstAbsenceKey+uint64(member):
+		return key < uint64(d.pieces.Len()) && value == getHashPrefix(source, int(key)) && d.pieces.Set(int(key))
+	case value == 0:
+		_, wasAbsent := d.absenceExpiries[member]
+		delete(d.absenceExpiries, member)
+		return wasAbsent
+	default:
+		d.absenceExpiries[member] = time.Unix(int64(value), 0)
+	}
+	return true
+}
+
+// restoreEarlierPieces moves the pieces that source has from earlierHashes to pieces.
+func (d *deliveries) restoreEarlierPieces(source *manifest.Source) {
+	isRestored := make(map[uint64]bool, len(d.earlierHashes))
+	for _, hash := range d.earlierHashes {
+		isRestored[hash] = false
+	}
+	for piece := range d.pieces.Len() {
+		hash := getHashPrefix(source, piece)
+		if _, isDelivered := isRestored[hash]; isDelivered {
+			d.pieces.Set(piece)
+			isRestored[hash] = true
+		}
+	}
+	d.earlierHashes = slices.DeleteFunc(d.earlierHashes, func(hash uint64) bool { return isRestored[hash] })
+	d.earlierHashes = d.earlierHashes[max(len(d.earlierHashes)-maxEarlierHashes, 0):]
 }
 
 func encodeDeliveries(past deliveries, source *manifest.Source) []byte {
 	encoded := binary.LittleEndian.AppendUint64([]byte(deliveryMagic), source.Header().ContentID())
-	encoded = appendDeliveryRecord(encoded, assistRecord, uint64(past.assistBytes))
+	encoded = appendDeliveryRecord(encoded, assistKey, uint64(past.assistBytes))
+	for _, hash := range past.earlierHashes {
+		encoded = appendDeliveryRecord(encoded, earlierPieceKey, hash)
+	}
+	for member, expiry := range past.absenceExpiries {
+		encoded = appendDeliveryRecord(encoded, firstAbsenceKey+uint64(member), uint64(expiry.Unix()))
+	}
 	for piece := range past.pieces.All() {
 		encoded = appendDeliveryRecord(encoded, uint64(piece), getHashPrefix(source, piece))
 	}
 	return encoded
-}
-
-func (l *deliveryLog) recordPiece(piece int) error {
-	l.mutex.Lock()
-	isNew := l.recorded.Set(piece)
-	l.mutex.Unlock()
-	if !isNew {
-		return nil
-	}
-	return l.writeRecord(uint64(piece), getHashPrefix(l.source, piece))
-}
-
-func (l *deliveryLog) recordAssist(byteCount int) error {
-	return l.writeRecord(assistRecord, uint64(byteCount))
-}
-
-func (l *deliveryLog) writeRecord(key, value uint64) error {
-	_, err := l.file.Write(appendDeliveryRecord(nil, key, value))
-	return err
 }
 
 func appendDeliveryRecord(buffer []byte, key, value uint64) []byte {

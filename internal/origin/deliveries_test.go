@@ -1,24 +1,28 @@
 package origin
 
 import (
+	"log/slog"
+	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"pollen/internal/bitmap"
+	"pollen/internal/identity"
 )
 
 func TestDeliveryLogSurvivesATornTail(t *testing.T) {
 	f, directory := newFixture(t, 1<<20, "1MB/s", 1), t.TempDir()
 	for restartCount := range 3 {
-		log, past, err := openDeliveryLog(directory, f.source)
-		f.checkError(err)
+		log := newDeliveryLog(directory, slog.New(slog.DiscardHandler))
+		past := log.startVersion(f.source)
 		if past.pieces.Count() != restartCount || past.assistBytes != int64(100*restartCount) {
 			t.Errorf("after %d restarts: actual pieces %v and %d assist bytes, expected one piece and 100 bytes for each",
 				restartCount, slices.Collect(past.pieces.All()), past.assistBytes)
 		}
-		f.checkError(log.recordPiece(restartCount))
-		f.checkError(log.recordAssist(100))
-		_, err = log.file.WriteString("torn")
+		log.recordPiece(f.source, restartCount)
+		log.recordAssist(100)
+		_, err := log.file.WriteString("torn")
 		f.checkError(err)
 		f.checkError(log.file.Close())
 	}
@@ -26,11 +30,12 @@ func TestDeliveryLogSurvivesATornTail(t *testing.T) {
 
 func FuzzDecodeDeliveries(f *testing.F) {
 	source := newFixture(f, 1<<18, "1MB/s", 1).source
-	f.Add(encodeDeliveries(deliveries{pieces: bitmap.NewFull(source.Header().PieceCount()), assistBytes: 5}, source))
+	f.Add(encodeDeliveries(deliveries{bitmap.NewFull(source.Header().PieceCount()), []uint64{7}, 5, map[identity.MemberID]time.Time{3: time.Unix(9, 0)}}, source))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		expected := decodeDeliveries(encoded, source)
 		actual := decodeDeliveries(encodeDeliveries(expected, source), source)
-		if expected.assistBytes < 0 || actual.assistBytes != expected.assistBytes || !actual.pieces.Equal(expected.pieces) {
+		if expected.assistBytes < 0 || actual.assistBytes != expected.assistBytes || !actual.pieces.Equal(expected.pieces) ||
+			!slices.Equal(actual.earlierHashes, expected.earlierHashes) || !maps.Equal(actual.absenceExpiries, expected.absenceExpiries) {
 			t.Errorf("after a round trip: actual %+v, expected %+v", actual, expected)
 		}
 	})

@@ -58,34 +58,40 @@ type distribution struct {
 	budgetRate   int64 // bytes per second
 	isClosed     bool
 	readErrors   map[int]error // by piece
+	scanError    error         // of the latest scan of the source
 	sessionLimit *schedule.SessionLimit
 }
 
 // startDistribution starts goroutines that run until close.
-func startDistribution(o *Origin, source *manifest.Source, policy schedule.DealerConfig) (*distribution, error) {
-	log, past, err := openDeliveryLog(o.config.StateDirectory, source)
-	if err != nil {
-		return nil, err
-	}
+func startDistribution(o *Origin, source *manifest.Source, policy schedule.DealerConfig) *distribution {
+	past := o.log.startVersion(source)
 	policy.Delivered, policy.StartTime = past.pieces, time.Now()
 	ctx, cancel := context.WithCancel(context.Background())
 	d := &distribution{
 		source: source, header: source.Header(), content: wire.ContentID(source.Header().ContentID()),
 		gate: o.gate, counters: &o.counters, logger: o.config.Logger,
-		log: log, pastAssistBytes: past.assistBytes, pacer: rate.NewLimiter(1, 1),
+		log: o.log, pastAssistBytes: past.assistBytes, pacer: rate.NewLimiter(1, 1),
 		buffers:  sync.Pool{New: func() any { return new(make([]byte, policy.PieceSize)) }},
 		errorLog: rate.Sometimes{Interval: errorLogInterval}, wake: wait.NewSignal(), cancel: cancel,
 		dealer:   schedule.NewDealer(policy, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		sessions: make(map[identity.MemberID]*session), readErrors: make(map[int]error),
 		sessionLimit: schedule.NewSessionLimit(o.config.MaxSessions, policy.PieceSize),
 	}
+	d.sessionLimit.RestoreAbsences(policy.StartTime, past.absenceExpiries)
+	d.dealer.SetAbsentCount(d.sessionLimit.CountAbsent(policy.StartTime))
 	d.isSeeding = d.dealer.IsSeeding()
 	d.setLimits(policy)
 	d.logger.Info("serving the pack", "version", d.header.Version, "pieces", policy.PieceCount,
 		"undealt_pieces", d.dealer.UndealtCount(), "budget_bytes_per_second", policy.Rate)
 	d.goroutines.Go(func() { d.dealPieces(ctx) })
 	d.goroutines.Go(func() { d.maintainSessions(ctx) })
-	return d, nil
+	d.goroutines.Go(func() { d.monitorSource(ctx) })
+	d.goroutines.Go(func() {
+		for wait.Sleep(ctx, compactionInterval) {
+			d.log.compactFile()
+		}
+	})
+	return d
 }
 
 func (d *distribution) setLimits(policy schedule.DealerConfig) {
@@ -111,7 +117,6 @@ func (d *distribution) close() {
 		closeConnection(s.conn)
 	}
 	d.goroutines.Wait()
-	d.reportError("cannot close the delivery log", d.log.file.Close())
 }
 
 // dealPieces starts one transfer whenever the budget has room for it.
@@ -163,11 +168,4 @@ func (d *distribution) hasRoomForPiece(now time.Time) bool {
 // computePieceTime returns how long the budget takes to emit one piece.
 func (d *distribution) computePieceTime() time.Duration {
 	return time.Duration(float64(time.Second) / float64(d.pacer.Limit()))
-}
-
-// reportError alerts the operator to err, unless it is nil.
-func (d *distribution) reportError(message string, err error) {
-	if err != nil {
-		d.errorLog.Do(func() { d.logger.Error(message, "error", err) })
-	}
 }

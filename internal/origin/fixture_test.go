@@ -147,6 +147,11 @@ func (c *memoryConsumer) Demand() supply.Demand {
 	return c.demand
 }
 
+func (c *memoryConsumer) setDemand(demand supply.Demand) {
+	defer c.lock()()
+	c.demand = demand
+}
+
 func (*memoryConsumer) DemandChanged() <-chan struct{} { return nil }
 
 func (c *memoryConsumer) CloneHeld() *bitmap.Bitmap {

@@ -78,6 +78,7 @@ func (d *distribution) releaseExcessSessions(now time.Time) {
 		s := d.sessions[release.Member]
 		d.removeSession(s)
 		d.goroutines.Go(func() {
+			d.log.recordAbsence(release.Member, release.AbsenceExpiry)
 			s.sendControl(&wire.PackRelease{RetryAfter: release.RetryAfter})
 			closeConnection(s.conn)
 		})

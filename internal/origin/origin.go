@@ -6,8 +6,9 @@
 // version, a revocation or a changed budget takes effect without a restart.
 // Every piece is verified against the manifest before it is sent.
 //
-// The only stored state is a log of delivered pieces, which saves a second copy
-// after a restart. Losing it costs bytes and never breaks the budget.
+// The only stored state is a log of delivered pieces and released members, which
+// saves a second copy after a restart. Losing it costs bytes, and never breaks the
+// budget or stops the origin.
 package origin
 
 import (
@@ -68,7 +69,8 @@ type Origin struct {
 	config       Config
 	gate         *budget.Gate
 	endpoint     *transport.Endpoint
-	lock         io.Closer
+	lock         io.Closer // nil if the state directory is unwritable
+	log          *deliveryLog
 	live         *seeder.Seeder
 	distribution atomic.Pointer[distribution] // nil until a pack is published
 	counters     counters
@@ -99,9 +101,12 @@ func New(config Config) (*Origin, error) {
 		return nil, err
 	}
 	o.live = seeder.New(seeder.Config{OperatorKey: self.OperatorKey(), Gate: o.gate, Share: o.getShare, Logger: config.Logger})
-	if o.lock, err = disk.LockDirectory(config.StateDirectory); err != nil {
+	o.log = newDeliveryLog(config.StateDirectory, config.Logger)
+	o.lock, err = disk.LockDirectory(config.StateDirectory)
+	if errors.Is(err, disk.ErrLocked) {
 		return nil, fmt.Errorf("lock the origin's state directory: %w", err)
 	}
+	o.log.reportError(err)
 	if err = o.applyFirstCatalog(current); err == nil {
 		o.endpoint, err = transport.Listen(transport.Config{Identity: self, Address: config.ListenAddress, Meter: o.gate})
 	}
@@ -134,6 +139,10 @@ func (o *Origin) Run(ctx context.Context) error {
 func (o *Origin) closeState() error {
 	if current := o.distribution.Load(); current != nil {
 		current.close()
+	}
+	o.log.close()
+	if o.lock == nil {
+		return nil
 	}
 	return o.lock.Close()
 }

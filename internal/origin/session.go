@@ -52,10 +52,11 @@ func (d *distribution) serveMember(conn *transport.Conn, first *wire.PackDemand)
 		return errSessionEnded
 	}
 	defer d.closeSession(s)
+	d.log.recordConnection(s.member)
 	for message := wire.Message(first); ; {
 		err := d.handleMessage(s, message)
 		if receipt, ok := message.(*wire.PackReceipt); ok && err == nil {
-			d.reportError("cannot append to the delivery log", d.log.recordPiece(receipt.Piece))
+			d.log.recordPiece(d.source, receipt.Piece)
 		}
 		if err == nil {
 			message, err = conn.Receive()

@@ -21,8 +21,8 @@ type Status struct {
 	SessionCount int
 	// UndealtCount is the number of pieces of the first copy still to be sent.
 	UndealtCount int
-	// SourceError names a source file that no longer matches the manifest. It is
-	// empty once every such piece has been read correctly.
+	// SourceError names the source files that no longer match the manifest. It is
+	// empty once they have been read correctly.
 	SourceError string
 	// Live counts the viewers and the pieces of the live stream.
 	Live seeder.Totals
@@ -49,6 +49,9 @@ func (o *Origin) Status() Status {
 		status.SessionCount, status.UndealtCount = len(d.sessions), d.dealer.UndealtCount()
 		for _, err := range d.readErrors {
 			status.SourceError = max(status.SourceError, err.Error())
+		}
+		if d.scanError != nil {
+			status.SourceError = d.scanError.Error()
 		}
 	}
 	return status

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pollen/internal/budget"
+	"pollen/internal/disk"
 	"pollen/internal/schedule"
 	"pollen/internal/wire"
 )
@@ -22,10 +23,15 @@ func (d *distribution) transferPiece(s *session, grant schedule.Grant) {
 	buffer, _ := d.buffers.Get().(*[]byte)
 	defer d.buffers.Put(buffer)
 	proof, data, err := d.source.ReadPiece(grant.Piece, *buffer)
-	if err == nil {
+	isDamaged := err != nil && !disk.IsOutOfDescriptors(err)
+	switch {
+	case isDamaged:
+		d.errorLog.Do(func() { d.logger.Error("the source is damaged; restore the file or publish again", "error", err) })
+	case err != nil:
+		d.errorLog.Do(func() { d.logger.Error("raise the limit on open files (ulimit -n, LimitNOFILE)", "error", err) })
+	default:
 		d.sendPiece(s, grant, proof, data)
 	}
-	d.reportError("the source is damaged; restore the file or publish again", err)
 
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -33,8 +39,10 @@ func (d *distribution) transferPiece(s *session, grant schedule.Grant) {
 	d.sendingCount--
 	s.lastProgress = time.Now()
 	delete(d.readErrors, grant.Piece)
-	if err != nil {
+	if isDamaged {
 		d.readErrors[grant.Piece] = err
+	}
+	if err != nil {
 		d.dealer.Settle(time.Now(), s.member, grant.Piece, schedule.GrantUnreadable)
 	}
 	d.wake.Notify()
@@ -48,7 +56,7 @@ func (d *distribution) sendPiece(s *session, grant schedule.Grant, proof, data [
 	}
 	d.counters.grantedBytes[grant.Reason].Add(int64(len(data)))
 	if grant.Reason == schedule.GrantAssist {
-		d.reportError("cannot append to the delivery log", d.log.recordAssist(len(data)))
+		d.log.recordAssist(len(data))
 	}
 	d.logger.Debug("granted", "member", s.member, "piece", grant.Piece, "reason", grant.Reason)
 

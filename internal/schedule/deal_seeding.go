@@ -25,8 +25,8 @@ const (
 	demotionFactor = 64
 	// maxLagPieces bounds the pieces that a member can catch up on at once.
 	maxLagPieces = 4
-	// reconnectPeriod is how long members take to return to a restarted origin.
-	reconnectPeriod = 10 * time.Second
+	// ReconnectPeriod is how long members take to return to a restarted origin.
+	ReconnectPeriod = 10 * time.Second
 	// arrivalGap without a new member ends a wave of arrivals.
 	arrivalGap = 300 * time.Millisecond
 )
@@ -39,7 +39,7 @@ func (d *Dealer) isSwarmGone(now time.Time) bool {
 
 // isReconnectPeriodOver reports whether the members have had time to connect.
 func (d *Dealer) isReconnectPeriodOver(now time.Time) bool {
-	return now.Sub(d.config.StartTime) >= reconnectPeriod
+	return now.Sub(d.config.StartTime) >= ReconnectPeriod
 }
 
 // seedingClock divides the first copy among members by weighted fair queueing.

@@ -38,6 +38,8 @@ type SessionState struct {
 type SessionRelease struct {
 	Member     identity.MemberID
 	RetryAfter time.Duration
+	// AbsenceExpiry is until when it counts as active without a session.
+	AbsenceExpiry time.Time
 }
 
 // SessionLimit decides which members an origin with too many sessions releases,
@@ -56,6 +58,13 @@ func NewSessionLimit(maxSessions, pieceSize int) *SessionLimit {
 	return &SessionLimit{maxSessions: maxSessions, pieceSize: pieceSize, absenceExpiries: map[identity.MemberID]time.Time{}}
 }
 
+// RestoreAbsences adopts the AbsenceExpiry of each member that an earlier process released.
+func (l *SessionLimit) RestoreAbsences(now time.Time, expiries map[identity.MemberID]time.Time) {
+	for member, expiry := range expiries {
+		l.absenceExpiries[member] = now.Add(min(expiry.Sub(now), maxRetryAfter+maxAbsence)) // The clock may have been set back.
+	}
+}
+
 // IsExceeded reports whether sessionCount is above the limit.
 func (l *SessionLimit) IsExceeded(sessionCount int) bool { return sessionCount > l.maxSessions }
 
@@ -69,7 +78,8 @@ func (l *SessionLimit) ReleaseExcess(now time.Time, sessions []SessionState, bud
 		}
 		uploadRate := cmp.Or(session.UploadRate, AssumedUploadRate)
 		tradingSeconds := float64(session.MissingCount) * float64(l.pieceSize) / float64(uploadRate)
-		l.absenceExpiries[session.Member] = now.Add(release.RetryAfter + clampSeconds(tradingSeconds, minAbsence, maxAbsence))
+		release.AbsenceExpiry = now.Add(release.RetryAfter + clampSeconds(tradingSeconds, minAbsence, maxAbsence))
+		l.absenceExpiries[session.Member] = release.AbsenceExpiry
 		releases = append(releases, release)
 	}
 	return releases

@@ -17,7 +17,11 @@ func TestFastestIdleSessionsAreKeptWhileOthersWait(t *testing.T) {
 	// A piece takes 2 s of the budget and a handshake 1 s.
 	limit, now := NewSessionLimit(4, 2*ReconnectBytes), time.Unix(0, 0)
 	actual := limit.ReleaseExcess(now, sessions, ReconnectBytes)
-	if expected := []SessionRelease{{5, 0}, {1, 5 * time.Second}, {2, 8 * time.Second}, {3, 11 * time.Second}}; !slices.Equal(actual, expected) {
+	newRelease := func(member identity.MemberID, retryAfter time.Duration) SessionRelease {
+		return SessionRelease{member, retryAfter, now.Add(retryAfter + minAbsence)}
+	}
+	expected := []SessionRelease{newRelease(5, 0), newRelease(1, 5*time.Second), newRelease(2, 8*time.Second), newRelease(3, 11*time.Second)}
+	if !slices.Equal(actual, expected) {
 		t.Errorf("releases %v, expected %v", actual, expected)
 	}
 	limit.RecordConnection(1)

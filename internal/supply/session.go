@@ -151,6 +151,7 @@ func (s *session) applyEvent(event wire.Message) error {
 func (s *session) applyStatus(status *wire.PackStatus) {
 	s.setFailing(status.IsDamaged)
 	s.refusalCount = 0
+	s.isReleased = false // The origin counts it as connected again, so it must reconnect after a failure.
 	if s.isPrimary() {
 		s.isSwarmSmall.Store(!status.IsSwarmLarge)
 		s.wakeLinks()

@@ -1,0 +1,140 @@
+package origin
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"pollen/internal/disk"
+	"pollen/internal/identity"
+	"pollen/internal/manifest"
+)
+
+const (
+	deliveryFileName   = "deliveries"
+	maxDeliveryLogSize = 1 << 30
+	// The file is compacted after maxAppendedRecords, which is checked once in compactionInterval.
+	maxAppendedRecords = 1 << 20
+	compactionInterval = 5 * time.Second
+)
+
+// deliveryLog keeps deliveries across versions and restarts. Appends survive SIGKILL
+// and are not synced: a lost record costs one piece. A failure of the file is logged
+// and never returned; the content stays in memory until it can be written again. It
+// is safe for concurrent use.
+type deliveryLog struct {
+	path     string
+	logger   *slog.Logger
+	errorLog rate.Sometimes
+
+	mutex         sync.Mutex // held across writes, so that the file has the records in order
+	source        *manifest.Source
+	content       deliveries
+	file          *os.File // nil while the file lacks part of content
+	appendedCount int
+}
+
+func newDeliveryLog(directory string, logger *slog.Logger) *deliveryLog {
+	return &deliveryLog{path: filepath.Join(directory, deliveryFileName), logger: logger, errorLog: rate.Sometimes{Interval: errorLogInterval}}
+}
+
+// startVersion converts the log to the version of source and returns a copy of its
+// content. The first call reads the file, and must precede every record.
+func (l *deliveryLog) startVersion(source *manifest.Source) deliveries {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.content = decodeDeliveries(l.readContentLocked(), source)
+	l.source = source
+	l.reportError(l.rewriteFileLocked())
+	return deliveries{pieces: l.content.pieces.Clone(), assistBytes: l.content.assistBytes, absenceExpiries: maps.Clone(l.content.absenceExpiries)}
+}
+
+func (l *deliveryLog) readContentLocked() []byte {
+	if l.source != nil {
+		return encodeDeliveries(l.content, l.source)
+	}
+	encoded, err := disk.ReadFile(disk.OS{}, l.path, maxDeliveryLogSize)
+	if !errors.Is(err, fs.ErrNotExist) {
+		l.reportError(err)
+	}
+	return encoded
+}
+
+func (l *deliveryLog) recordPiece(source *manifest.Source, piece int) {
+	l.addRecord(uint64(piece), getHashPrefix(source, piece))
+}
+
+func (l *deliveryLog) recordAssist(byteCount int) { l.addRecord(assistKey, uint64(byteCount)) }
+
+func (l *deliveryLog) recordAbsence(member identity.MemberID, expiry time.Time) {
+	l.addRecord(firstAbsenceKey+uint64(member), uint64(expiry.Unix()))
+}
+
+func (l *deliveryLog) recordConnection(member identity.MemberID) {
+	l.addRecord(firstAbsenceKey+uint64(member), 0)
+}
+
+func (l *deliveryLog) addRecord(key, value uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	isNew := l.content.applyRecord(key, value, l.source)
+	if !isNew || l.file == nil {
+		return
+	}
+	l.appendedCount++
+	if _, err := l.file.Write(appendDeliveryRecord(nil, key, value)); err != nil {
+		l.reportError(errors.Join(err, l.closeFileLocked())) // A partial record would misalign the later ones.
+	}
+}
+
+// compactFile rewrites the file if it is incomplete or has grown large.
+func (l *deliveryLog) compactFile() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.source != nil && (l.file == nil || l.appendedCount > maxAppendedRecords) {
+		l.reportError(l.rewriteFileLocked())
+	}
+}
+
+func (l *deliveryLog) close() {
+	l.compactFile()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.reportError(l.closeFileLocked())
+}
+
+func (l *deliveryLog) rewriteFileLocked() (err error) {
+	if err := errors.Join(l.closeFileLocked(), os.MkdirAll(filepath.Dir(l.path), 0o700)); err != nil {
+		return err
+	}
+	if err := disk.WriteFile(l.path, encodeDeliveries(l.content, l.source), 0o600); err != nil {
+		return err
+	}
+	l.appendedCount = 0
+	l.file, err = os.OpenFile(l.path, os.O_WRONLY|os.O_APPEND, 0)
+	return err
+}
+
+func (l *deliveryLog) closeFileLocked() error {
+	file := l.file
+	if file == nil {
+		return nil
+	}
+	l.file = nil
+	return file.Close()
+}
+
+func (l *deliveryLog) reportError(err error) {
+	if err != nil {
+		l.errorLog.Do(func() {
+			l.logger.Error("the delivery log failed; serving continues, and a restart may send pieces again", "error", err)
+		})
+	}
+}

@@ -1,0 +1,147 @@
+package origin
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"pollen/internal/bitmap"
+	"pollen/internal/identity"
+	"pollen/internal/schedule"
+	"pollen/internal/supply"
+)
+
+// waitForVersion returns the distribution of the fixture's current pack.
+func (f *fixture) waitForVersion(server *Origin) (current *distribution) {
+	f.Helper()
+	f.waitUntil("the origin serves the version", func() bool {
+		current = server.distribution.Load()
+		return current != nil && current.header.Version == f.source.Header().Version
+	})
+	return current
+}
+
+// deliverFirstCopy returns when one member has completed and left.
+func (f *fixture) deliverFirstCopy(server *Origin) {
+	f.Helper()
+	f.waitUntil("the first copy is out", f.startMember(1, nil, supply.Demand{}).isComplete)
+	f.waitUntil("no session is open", func() bool { return server.Status().SessionCount == 0 })
+}
+
+func TestRestartedOriginRemembersReleasedMembers(t *testing.T) {
+	t.Parallel()
+	const memberCount, maxSessions = 24, 4
+	f := newFixture(t, smallPackSize, "100MB/s", 1)
+	server, stop := f.startOrigin(Config{MaxSessions: maxSessions})
+	f.deliverFirstCopy(server)
+	members := map[identity.MemberID]*memoryConsumer{}
+	for member := identity.MemberID(2); member < 2+memberCount; member++ {
+		held := bitmap.NewFull(f.source.Header().PieceCount())
+		held.Clear(int(member))
+		members[member] = f.startMember(member, held, supply.Demand{UploadRate: int64(member)}) // too slow to stall during the test
+	}
+	f.waitUntil("the excess members are released", func() bool { return countAbsences(server) == memberCount-maxSessions })
+	stop()
+	for member, consumer := range members {
+		if _, isReleased := server.log.content.absenceExpiries[member]; !isReleased {
+			f.checkError(consumer.WritePiece(int(member), nil, nil))
+		}
+	}
+
+	server, _ = f.startOrigin(Config{MaxSessions: maxSessions})
+	time.Sleep(schedule.ReconnectPeriod) // After it, an origin without members takes the swarm for gone.
+	newMember := f.startMember(100, nil, supply.Demand{UploadRate: 1})
+	f.waitUntil("the new member has a piece", func() bool { return newMember.Demand().HeldCount > 0 })
+	if status := server.Status(); status.UndealtCount > 0 || status.GrantedBytes[schedule.GrantFirstCopy] > 0 {
+		t.Errorf("actual %+v, expected no second first copy", status)
+	}
+}
+
+func TestRestoredVersionIsNotDealtAgain(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, smallPackSize, "100MB/s", 1)
+	server, stop := f.startOrigin(Config{})
+	f.deliverFirstCopy(server)
+	originalPath := f.sourcePath
+	f.sourcePath = t.TempDir()
+	f.writeFile("mistake", 100)
+	f.publishPack()
+	f.waitForVersion(server)
+	stop()
+	f.sourcePath = originalPath
+	f.publishPack()
+	server, _ = f.startOrigin(Config{})
+	if actual := server.Status().UndealtCount; actual != 0 {
+		t.Errorf("undealt pieces: actual %d, expected 0", actual)
+	}
+}
+
+func TestUnwritableStateStopsNeitherServingNorCorrections(t *testing.T) {
+	t.Parallel()
+	f, obstacle := newFixture(t, smallPackSize, "100MB/s", 1), filepath.Join(t.TempDir(), "state")
+	f.checkError(os.WriteFile(obstacle, nil, 0o600)) // Permissions would not stop root.
+	config := Config{StateDirectory: filepath.Join(obstacle, "origin")}
+	server, stop := f.startOrigin(config)
+	f.deliverFirstCopy(server)
+	f.writeFile("subtitle", 100)
+	f.publishPack()
+	f.waitForVersion(server)
+	expected := server.Status().UndealtCount
+	if expected < 1 || expected > 3 {
+		t.Errorf("undealt pieces of the correction: actual %d, expected 1 to 3", expected)
+	}
+	f.checkError(os.Remove(obstacle))
+	f.waitUntil("the log is written", func() bool {
+		_, err := os.Stat(server.log.path)
+		return err == nil
+	})
+	stop()
+	server, _ = f.startOrigin(config)
+	if actual := server.Status().UndealtCount; actual != expected {
+		t.Errorf("undealt pieces after a restart: actual %d, expected %d", actual, expected)
+	}
+}
+
+func TestIdleOriginReportsAFileThatGrows(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, smallPackSize, "100MB/s", 1)
+	server, _ := f.startOrigin(Config{})
+	f.checkError(os.Truncate(filepath.Join(f.sourcePath, "film2"), smallPackSize))
+	f.waitUntil("the alert names the file", func() bool { return strings.Contains(server.Status().SourceError, `["film2"]`) })
+	f.publishPack()
+	f.waitForVersion(server)
+	if actual := server.Status().SourceError; actual != "" {
+		t.Errorf("alert after publishing again: actual %q, expected none", actual)
+	}
+}
+
+// The origin no longer counts such a member as absent, so it must hear from it.
+func TestMemberThatReturnedAfterAReleaseReconnectsAfterARestart(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, smallPackSize, "100MB/s", 1)
+	server, stop := f.startOrigin(Config{MaxSessions: 1})
+	f.deliverFirstCopy(server)
+	held := bitmap.New(f.source.Header().PieceCount())
+	held.Set(0)
+	slow, fast := f.startMember(2, held.Clone(), supply.Demand{UploadRate: 1}), f.startMember(3, held, supply.Demand{UploadRate: 2})
+	f.waitUntil("the slow member is released", func() bool { return countAbsences(server) == 1 })
+	fast.setDemand(supply.Demand{IsPaused: true})
+	stop()
+
+	server, stop = f.startOrigin(Config{Budget: 100_000})
+	slow.setDemand(supply.Demand{UploadRate: 1, IsStarved: true})
+	f.waitUntil("it is rescued", func() bool { return slow.Demand().HeldCount > 1 })
+	slow.setDemand(supply.Demand{UploadRate: 1})
+	stop()
+
+	server, _ = f.startOrigin(Config{})
+	f.waitUntil("it reconnects", func() bool { return server.Status().SessionCount == 1 && countAbsences(server) == 0 })
+}
+
+func countAbsences(server *Origin) int {
+	server.log.mutex.Lock()
+	defer server.log.mutex.Unlock()
+	return len(server.log.content.absenceExpiries)
+}
