@@ -137,8 +137,8 @@ func ReadStatus(stateDirectory string) (Status, error) {
 		return Status{}, err
 	case !isRunning || time.Since(file.Time).Abs() > statusLifetime:
 		return markStopped(file.Status), nil
-	case file.IsComplete() && !file.Fingerprint.Matches(disk.OS{}, stateDirectory):
-		file.State = wire.StateVerifying.String()
+	case file.Fingerprint != "" && !file.Fingerprint.Matches(disk.OS{}, stateDirectory):
+		file.State, file.Cause = wire.StateVerifying.String(), ""
 	}
 	return file.Status, nil
 }

@@ -20,8 +20,13 @@ const markerFileName = "marker"
 // until ResetOutput.
 var ErrOutputUnavailable = errors.New("is unavailable")
 
-func newUnavailableError(directory string) error {
-	return fmt.Errorf("%s %w; connect its drive, or give the location that it was moved to", directory, ErrOutputUnavailable)
+// newUnavailableError mentions cause, which may be nil, unless it is plain absence.
+func newUnavailableError(directory string, cause error) error {
+	err := fmt.Errorf("%s %w; connect its drive, or give the location that it was moved to", directory, ErrOutputUnavailable)
+	if ignoreNotExist(cause) != nil {
+		return fmt.Errorf("%w (%w)", err, cause)
+	}
+	return err
 }
 
 // ResetOutput gives up the data in every unavailable directory, and lets the download
@@ -45,8 +50,7 @@ func ResetOutput(fileSystem disk.FS, stateDirectory, outputDirectory string) err
 // IsOutputDirectory reports whether directory is the output directory of some store,
 // or has a file of a pack that stateDirectory knows.
 func IsOutputDirectory(fileSystem disk.FS, stateDirectory, directory string) bool {
-	isPresent, _ := location{fileSystem, stateDirectory, directory}.isOutputPresent() // false after an error
-	return isPresent
+	return location{fileSystem, stateDirectory, directory}.recognizeOutput() == nil
 }
 
 // getReservedPath returns the path of one of the store's own names in the output directory.
@@ -80,25 +84,30 @@ func (l location) createEmptyFile(path string) error {
 	return file.Close()
 }
 
-// isOutputPresent recognizes the output directory by its marker or, since format 1 has
-// none and a member may delete it, by any stored file. It writes nothing.
-func (l location) isOutputPresent() (bool, error) {
-	if hasMarker, err := l.isRegularFile(l.getReservedPath(markerFileName)); hasMarker || err != nil {
-		return hasMarker, err
+// recognizeOutput fails unless the output directory has its marker or, since format 1 has
+// none and a member may delete it, any stored file. It writes nothing.
+func (l location) recognizeOutput() error {
+	if hasMarker, _ := l.isRegularFile(l.getReservedPath(markerFileName)); hasMarker {
+		return nil
 	}
 	if names, err := l.ListDirectory(l.outputDirectory); len(names) == 0 {
-		return false, ignoreNotExist(err)
+		return newUnavailableError(l.outputDirectory, err)
 	}
 	layouts, err := l.listLayouts()
-	for _, layout := range layouts {
-		for index, file := range layout.table.Files {
-			isPartial, _ := l.isRegularFile(layout.getPartialPath(index))
-			if info, err := l.Lstat(layout.getRealPath(index)); isPartial || err == nil && info.Size == file.Size {
-				return true, nil
-			}
+	if err != nil || slices.ContainsFunc(layouts, (*layout).hasStoredFile) {
+		return err
+	}
+	return newUnavailableError(l.outputDirectory, nil)
+}
+
+func (l *layout) hasStoredFile() bool {
+	for index, file := range l.table.Files {
+		isPartial, _ := l.isRegularFile(l.getPartialPath(index))
+		if info, err := l.Lstat(l.getRealPath(index)); isPartial || err == nil && info.Size == file.Size {
+			return true
 		}
 	}
-	return false, err
+	return false
 }
 
 // listLayouts returns the stored versions that have their file table.
@@ -112,15 +121,10 @@ func (l location) listLayouts() ([]*layout, error) {
 
 // checkOutputPresent fails with ErrOutputUnavailable, or else restores the marker.
 func (l location) checkOutputPresent() error {
-	if _, err := l.Lstat(l.stateDirectory); err == nil && l.isStateInOutput() {
-		return l.writeMarker()
-	}
-	isPresent, err := l.isOutputPresent()
-	switch {
-	case err != nil:
-		return err
-	case !isPresent:
-		return newUnavailableError(l.outputDirectory)
+	if _, err := l.Lstat(l.stateDirectory); err != nil || !l.isStateInOutput() {
+		if err := l.recognizeOutput(); err != nil {
+			return err
+		}
 	}
 	return l.writeMarker()
 }

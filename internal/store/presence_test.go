@@ -2,8 +2,8 @@ package store
 
 import (
 	"errors"
-	"io/fs"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"pollen/internal/disk"
@@ -14,6 +14,7 @@ func TestAbsentOutputDirectoryIsNotDownloadedAgain(t *testing.T) {
 	for name, replaceOutput := range map[string]func(m *member) error{
 		"nothing":           func(*member) error { return nil },
 		"empty mount point": func(m *member) error { return os.Mkdir(m.getPath("."), 0o700) },
+		"unreadable":        func(m *member) error { return os.WriteFile(m.getPath("."), nil, 0o600) },
 		"another drive":     func(m *member) error { return os.MkdirAll(m.getPath("lost+found"), 0o700) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -22,8 +23,9 @@ func TestAbsentOutputDirectoryIsNotDownloadedAgain(t *testing.T) {
 			requireSuccess(t, errors.Join(os.Rename(output, output+"-moved"), replaceOutput(m)))
 			expectError(t, m.scanOutput(), ErrOutputUnavailable)
 			expectError(t, m.openStore(), ErrOutputUnavailable)
-			_, err := os.Lstat(m.getPath(DefaultStateName))
-			expectError(t, err, fs.ErrNotExist)
+			if _, err := os.Lstat(m.getPath(DefaultStateName)); err == nil {
+				t.Errorf("%s was created", m.getPath(DefaultStateName))
+			}
 
 			expectError(t, m.moveOutput(t.TempDir()), ErrOutputUnavailable)
 			expectError(t, m.openStore(), ErrOutputUnavailable)
@@ -47,4 +49,11 @@ func TestOutputDirectoryWithoutAMarkerIsRecognizedByItsFiles(t *testing.T) {
 	m.completeDownload()
 	requireSuccess(t, os.RemoveAll(m.getPath(DefaultStateName)))
 	m.expectProgress(m.Held())
+}
+
+func TestDamagedOutputPathIsReplaced(t *testing.T) {
+	m, expected := newUnfinishedMember(t, disk.OS{}, publishDefaultPack(t))
+	m.overwriteFile(filepath.Join(m.settings.StateDirectory, outputFileName), 0, make([]byte, 10))
+	requireSuccess(t, m.moveOutput(m.settings.OutputDirectory))
+	m.expectProgress(expected)
 }

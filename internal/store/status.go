@@ -51,6 +51,7 @@ func (s *Store) Status() Status {
 func (s *Store) computeStatus(cause error) Status {
 	status := s.Status()
 	status.State, status.Cause = Downloading, cause
+	status.Fingerprint, status.layout = "", nil
 	switch {
 	case cause != nil:
 		status.State = Paused

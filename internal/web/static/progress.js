@@ -58,6 +58,7 @@ export function renderProgress(status) {
   getElement("pause").hidden = isComplete && !settings.paused;
   getElement("actions").hidden = Boolean(unavailable);
   getElement("unavailable-actions").hidden = !unavailable;
+  getElement("files").hidden = !isAmountKnown;
   getElement("rates").hidden = peer.state !== "downloading";
   getElement("live").hidden = !peer.live.on_air;
   getElement("watch").href = peer.live.player_url;
