@@ -58,7 +58,7 @@ func (p *Peer) TuneRuntime(ctx context.Context) {
 		if !wait.Sleep(ctx, interval) {
 			return
 		}
-		status := p.Status()
+		status := p.CachedStatus()
 		if next := chooseRuntimeSettings(max(status.DownloadRate, status.UploadRate)); next != current {
 			if current = next; current.coreCount > 1 {
 				prepareThreads(2 * current.coreCount) // Half may be blocked in file operations.

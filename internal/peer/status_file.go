@@ -44,13 +44,11 @@ type statusFile struct {
 // ctx is done. It calls stop when the peer should exit because it is complete.
 func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) {
 	defer p.lockStatusFile().Close()
-	started := time.Now()
 	ticker := time.NewTicker(statusInterval)
 	defer ticker.Stop()
 	for writtenState, isRefreshDue := "", false; ; {
 		status := p.CachedStatus()
-		// A peer that starts complete first gives a coordinator time to tell it of a correction.
-		if p.config.ExitOnComplete && (p.mesh.IsRegistered() || time.Since(started) >= statusInterval) && p.Status().IsComplete() {
+		if p.config.ExitOnComplete && status.IsComplete() && p.Status().IsComplete() {
 			stop(errComplete)
 		}
 		if status.State != writtenState {

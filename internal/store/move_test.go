@@ -14,6 +14,7 @@ import (
 
 	"pollen/internal/disk"
 	"pollen/internal/disk/disktest"
+	"pollen/internal/manifest"
 )
 
 // otherVolumeSuffix marks the paths on the second volume of a twoVolumeDisk.
@@ -153,4 +154,21 @@ func TestInterruptedMoveWaitsForItsSourceUntilReset(t *testing.T) {
 		t.Error("piece 4, of a file that had arrived, is not held")
 	}
 	m.completeDownload()
+}
+
+func TestMoveToAnotherVolumeKeepsAPartialFileSparse(t *testing.T) {
+	const pieceSize = 32 << 10
+	source := publishPack(t, map[string][]byte{"film": generateBytes("film", 64*pieceSize)}, manifest.BuildOptions{PieceSize: pieceSize})
+	m := newMember(t, disk.OS{}, source)
+	m.settings.FileSystem = twoVolumeDisk{disk.OS{}}
+	m.reopenStore()
+	requireSuccess(t, m.deliverPieces(0, 1, 10, 20, 30, 40, 50, 60))
+	m.closeStore()
+	expected, err := m.version.AllocatedSize(m.version.getPartialPath(0))
+	requireSuccess(t, errors.Join(err, m.moveOutput(m.settings.OutputDirectory+otherVolumeSuffix)))
+	m.reopenStore()
+	if actual, err := m.version.AllocatedSize(m.version.getPartialPath(0)); err != nil || actual > 2*expected {
+		t.Errorf("the copy occupies %d bytes, %v, expected about %d", actual, err, expected)
+	}
+	m.expectFetchedCount(64 - 7)
 }

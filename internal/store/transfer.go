@@ -14,9 +14,10 @@ import (
 
 const (
 	// incomingFileName is the temporary name of a copy from another volume.
-	incomingFileName = "incoming"
-	// transferChunkSize is also the smallest hole that a copy preserves.
+	incomingFileName  = "incoming"
 	transferChunkSize = 256 << 10
+	// holeSize is the unit in which a copy preserves holes: the usual file system block.
+	holeSize = 4 << 10
 )
 
 // transfer moves the stored files of some directories into another.
@@ -162,17 +163,30 @@ func (t *transfer) copyToVolume(ctx context.Context, file transferFile, copyPath
 	if err != nil {
 		return err
 	}
-	err = t.readChunks(ctx, file, func(chunk []byte, offset int64) error {
-		if bytes.Count(chunk, []byte{0}) == len(chunk) {
-			return nil
-		}
-		_, err := target.WriteAt(chunk, offset)
-		return err
-	})
+	err = t.readChunks(ctx, file, func(chunk []byte, offset int64) error { return writeSparse(target, chunk, offset) })
 	if err == nil {
 		err = errors.Join(target.Truncate(file.size), target.Sync())
 	}
 	return errors.Join(err, target.Close())
+}
+
+// writeSparse writes data at offset, except for its blocks of zeros.
+func writeSparse(target disk.File, data []byte, offset int64) error {
+	isHole := func(start int) bool {
+		block := data[start:min(start+holeSize, len(data))]
+		return bytes.Count(block, []byte{0}) == len(block)
+	}
+	for start := 0; start < len(data); start += holeSize {
+		end := start
+		for !isHole(end) { // The empty block at the end counts as a hole.
+			end = min(end+holeSize, len(data))
+		}
+		if _, err := target.WriteAt(data[start:end], offset+int64(start)); err != nil {
+			return err
+		}
+		start = end
+	}
+	return nil
 }
 
 // removeDuplicate removes the source if the target, described by info, has the same bytes.
