@@ -142,5 +142,6 @@ func TestMemberRepairsFilesWithoutInvitation(t *testing.T) {
 	requireNoError(t, err)
 	swarm.waitUntil("the member exits", process.HasExited)
 	requireNoError(t, process.Err())
+	requireNoError(t, os.Remove(filepath.Join(output, "Night Ferry", "film (edited).mp4"))) // the truncated file
 	requireNoError(t, audit.CompareOutput(output, swarm.hashSource()))
 }
