@@ -43,6 +43,9 @@ func (p *partner) pickPiece(now time.Time, load trade.Load) (piece int, ok bool)
 	if p.holdings == nil || !d.hasBacklogRoom(load.Answering) || !d.isTrading() || !d.partnerSet.MayTrade(p.record) {
 		return 0, false
 	}
+	if !load.Answering && d.storeStatus.IsImporting {
+		return 0, false // The piece may be on disk.
+	}
 	// The partner is already taking one needed piece in each open swap.
 	if !load.Answering && load.OpenCount >= min(p.holdings.NeededCount(), p.computeDepth(now)) {
 		return 0, false
