@@ -212,6 +212,7 @@ func TestEachCheckFindsItsPlantedViolation(t *testing.T) {
 		{LiveOrder, "after its deadline", func(e *evidence) { e.playSegments(1); e.liveDeadlineMilliseconds = 12_000 }},
 		{LiveOrder, "outcome after segment 2", func(e *evidence) { e.playSegments(2, 1) }},
 		{LiveOrder, "neither played segment 2", func(e *evidence) { e.playSegments(1, 3) }},
+		{LiveOrder, "neither played segment 2", func(e *evidence) { e.playSegments(1); e.appendEvents(listStartEvents(6)...); e.playSegments(3) }},
 		{LiveOrder, "did not publish", func(e *evidence) { e.playSegments(4) }},
 		{Integrity, "was never verified", func(e *evidence) { e.playSegments(1); e.removeEvent(trace.ChunkReady, 0) }},
 		{LiveOrder, "any segment in the last", func(e *evidence) { e.planStream() }},

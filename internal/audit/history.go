@@ -97,16 +97,21 @@ func (h *history) applyDiskFaults() {
 		h.faultCount++
 		switch fault.Kind {
 		case DiskWiped:
-			h.replaced, h.corrupted, h.detectionDeadline = true, false, time.Time{}
+			h.corrupted, h.detectionDeadline = false, time.Time{}
 			h.wipeCount++
-			h.resetExposures()
+			h.replaceDisk()
 		case DiskRolledBack: // a copy of a running peer's disk need not be consistent
-			h.replaced, h.corrupted, h.detectionDeadline = true, true, fault.DetectionDeadline
-			h.resetExposures()
+			h.corrupted, h.detectionDeadline = true, fault.DetectionDeadline
+			h.replaceDisk()
 		case DiskCorrupted:
 			h.corrupted = true
 		}
 	}
+}
+
+func (h *history) replaceDisk() {
+	h.replaced, h.playback = true, playback{}
+	h.resetExposures()
 }
 
 func (h *history) addViolation(rule Rule, format string, arguments ...any) {

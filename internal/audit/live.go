@@ -79,10 +79,12 @@ func (e LiveEvidence) checkSegments(result *Result) {
 	}
 }
 
-// playback is the live state of one process of a member.
+// playback is the live state of a member.
 type playback struct {
-	lastSegment uint64 // with an outcome
-	ready       []uint64
+	// lastSegment is the last with an outcome in this process, and highestSegment in
+	// any process since the last wipe or rollback.
+	lastSegment, highestSegment uint64
+	ready                       []uint64
 }
 
 // applyLiveEvent checks the order of one member's outcomes, and collects the rest of
@@ -91,7 +93,7 @@ func (h *history) applyLiveEvent(event trace.Event) {
 	state, segment := &h.playback, event.Sequence
 	switch event.Kind {
 	case trace.ProcessStarted:
-		*state = playback{}
+		state.lastSegment, state.ready = 0, nil
 	case trace.ChunkReady:
 		state.ready = append(state.ready, segment)
 	case trace.ChunkPlayed:
@@ -113,10 +115,10 @@ func (h *history) checkOutcomeOrder(segment uint64) {
 		return
 	}
 	// A restart of the feed also leaves a gap, but of numbers that it never published.
-	if state.lastSegment != 0 && segment > state.lastSegment+1 {
-		h.result.Live.addSegment(state.lastSegment+1, SegmentEvidence{SkippedBy: h.member.ID})
+	if state.highestSegment != 0 && segment > state.highestSegment+1 {
+		h.result.Live.addSegment(state.highestSegment+1, SegmentEvidence{SkippedBy: h.member.ID})
 	}
-	state.lastSegment, h.lastOutcome = segment, h.now
+	state.lastSegment, state.highestSegment, h.lastOutcome = segment, max(state.highestSegment, segment), h.now
 	state.ready = slices.DeleteFunc(state.ready, func(ready uint64) bool { return ready <= segment })
 }
 
