@@ -217,3 +217,20 @@ func TestMembersFailOverFromAnOriginWithoutTheirPack(t *testing.T) {
 		})
 	}
 }
+
+func TestMemberFollowsAnotherRootUnderTheSameVersion(t *testing.T) {
+	t.Parallel()
+	s := startTestSwarm(t, 1e6, 1)
+	image := s.backUpDirectory()
+	removeCheckpoint(t, image)
+	s.startMembers(s.Members)
+	s.waitForVersion(s.publishProgramme("second"))
+	requireNoError(t, os.WriteFile(filepath.Join(s.sourceDirectory, "Notes.txt"), []byte("another second"), 0o644))
+	fileCount := s.Members[0].ReadStatus().FileCount
+
+	s.Server.Stop()
+	assertContains(t, runCommand(t, exitSuccess, "publish", image, s.sourceDirectory), "version 2")
+	s.restoreDirectory(image)
+	s.waitUntil("the member has the other catalog", func() bool { return s.Members[0].ReadStatus().FileCount > fileCount })
+	s.waitForVersion(2)
+}
