@@ -156,8 +156,12 @@ func TestCorrectRunsHaveNoViolation(t *testing.T) {
 		"plain":                 func(*evidence) {},
 		"balance of two":        func(e *evidence) { e.deferReceipts(4) },
 		"exposure at the limit": func(e *evidence) { e.resizeFirstSwaps(1<<14, 18432) },
-		"watched stream":        func(e *evidence) { e.watchStream() },
-		"true report":           func(e *evidence) { e.run.Observed.ReportedCompletions = CompletionTimes{1: 25_000} },
+		"paid swaps repeated": func(e *evidence) {
+			e.appendEvents(e.events[0][e.findEvent(trace.PieceReceived, 3)])
+			e.appendEvents(trace.Event{Kind: trace.BlockSent, Partner: 2, Sequence: 3, Piece: 2, Length: 1 << 15})
+		},
+		"watched stream": func(e *evidence) { e.watchStream() },
+		"true report":    func(e *evidence) { e.run.Observed.ReportedCompletions = CompletionTimes{1: 25_000} },
 		"restart and resend": func(e *evidence) {
 			e.appendEvents(listStartEvents(6)...)
 			for piece := range uint64(3) {

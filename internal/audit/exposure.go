@@ -21,24 +21,24 @@ type swapOffsets struct{ sent, received int }
 
 // applyExposureEvent checks the exposure limit at every block sent.
 func (h *history) applyExposureEvent(event trace.Event) {
-	end := int(event.Offset + event.Length)
-	switch event.Kind {
-	case trace.BlockSent:
-		if account := h.getExposure(event); event.Sequence > account.lastPaid {
-			account.advanceSwap(event.Sequence, swapOffsets{sent: end})
-			if actual, limit := account.sumUnpaidBytes(), strangerExposureBytes+account.deliveredBytes/exposureDivisor; actual > limit {
-				h.addViolation(Exposure, "sent member %d %d bytes more than it received, in swap %d; the limit is %d",
-					event.Partner, actual, event.Sequence, limit)
-			}
+	if event.Kind != trace.BlockSent && event.Kind != trace.BlockReceived && event.Kind != trace.PieceReceived {
+		return
+	}
+	account, end := h.getExposure(event), int(event.Offset+event.Length)
+	switch {
+	case event.Sequence <= account.lastPaid: // A crash has made the pair repeat a paid swap.
+	case event.Kind == trace.BlockSent:
+		account.advanceSwap(event.Sequence, swapOffsets{sent: end})
+		if actual, limit := account.sumUnpaidBytes(), strangerExposureBytes+account.deliveredBytes/exposureDivisor; actual > limit {
+			h.addViolation(Exposure, "sent member %d %d bytes more than it received, in swap %d; the limit is %d",
+				event.Partner, actual, event.Sequence, limit)
 		}
-	case trace.BlockReceived:
-		h.getExposure(event).advanceSwap(event.Sequence, swapOffsets{received: end})
-	case trace.PieceReceived:
-		account := h.getExposure(event)
+	case event.Kind == trace.BlockReceived:
+		account.advanceSwap(event.Sequence, swapOffsets{received: end})
+	default:
 		account.deliveredBytes += account.unpaid[event.Sequence].received
 		account.lastPaid = event.Sequence
 		delete(account.unpaid, event.Sequence)
-	default:
 	}
 }
 
