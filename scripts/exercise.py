@@ -5,8 +5,8 @@ Usage, as root: exercise.py POLLEN WORK_DIRECTORY SEED [OLDER_POLLEN]
 
 It runs a server, a broadcast and 24 members in new namespaces, publishes corrections,
 and kills processes, with and without damage to their state. With OLDER_POLLEN, that
-build writes all state and is replaced during the download. The output is that of
-observe.py.
+build writes all state and is replaced during the download. It prints one JSON object
+and exits with status 1 if there is a violation.
 """
 
 import hashlib
@@ -87,7 +87,7 @@ class Swarm:
         self.samples: list[observe.CounterSample] = []
         self.own_files = {get_output(number) / OWN_NAME: b"own" for number in MEMBERS}
         self.own_files[get_output(CONFLICTING) / CONFLICT_NAME] = self.create_source()
-        self.members = {number: observe.Member(Path(f"member{number}"), Path(), self.result) for number in MEMBERS}
+        self.members = {number: observe.Member(Path(f"member{number}"), self.result) for number in MEMBERS}
 
     def create_source(self) -> bytes:
         """Returns the contents of CONFLICT_NAME with another last byte."""
@@ -279,7 +279,7 @@ class Swarm:
             member.check_trade_rule(traces)
             member.check_playback(traces[number], deadlines, hashes)
             if number not in STATE_LOSERS:
-                member.check_restarts(traces[number], float("inf"))
+                member.check_restarts(traces[number])
         played = [hashes[segment] for segment in sorted(hashes)]
         expected = [digest for digest in self.segment_hashes if digest in played]
         self.result.record_check("segments are the encoder's, in its order", played == expected, f"{len(played)} segments")
