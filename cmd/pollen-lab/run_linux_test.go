@@ -33,6 +33,14 @@ func TestRun(t *testing.T) {
 	}
 }
 
+func TestMembersKeepTheirPiecesThroughAPowerLoss(t *testing.T) {
+	if _, err := os.Stat("/dev/loop-control"); err != nil || os.Geteuid() != 0 || testing.Short() {
+		t.Skip("needs root and loop devices, and runs only subprocesses")
+	}
+	namespacetest.BuildPrograms(t)
+	assertCompleteRun(t, runLab(t, "run", smallScenario, "--json", "--set", `faults=[{kind="power-loss", start="2s", over="1s"}]`), "faults_power-loss")
+}
+
 func runLab(t *testing.T, arguments ...string) []byte {
 	t.Helper()
 	var progress strings.Builder
@@ -106,7 +114,7 @@ func assertCompleteRun(t *testing.T, output []byte, expectedDetails ...string) {
 func testRunInjectsFaultsAndKeepsRecords(t *testing.T) {
 	records := t.TempDir()
 	assertCompleteRun(t, runLab(t, "run", smallScenario, "--json", "--records", records),
-		"audited_transfers", "faults_crash", "faults_wipe", "faults_rollback", "faults_pause", "faults_disk-full")
+		"audited_transfers", "status_reports", "census_rows", "faults_crash", "faults_wipe", "faults_rollback", "faults_pause", "faults_disk-full")
 	runLab(t, "audit", records)
 }
 
