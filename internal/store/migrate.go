@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"slices"
+	"sync"
 
 	"pollen/internal/manifest"
 )
@@ -62,6 +63,11 @@ func migrateFiles(older []*layout, target *layout) error {
 	if err != nil {
 		return err
 	}
+	if !isPlanned {
+		if err := recoverPacks(older); err != nil {
+			return err
+		}
+	}
 	m := migration{layout: target, record: record, donors: make([]*source, len(target.table.Files))}
 	for _, relative := range target.newFinder(older).relatives {
 		source, err := openSource(relative)
@@ -82,6 +88,27 @@ func migrateFiles(older []*layout, target *layout) error {
 		}
 	}
 	return m.moveFiles()
+}
+
+// recoverPacks completes what a crash interrupted in the versions that are not retired.
+func recoverPacks(layouts []*layout) error {
+	for _, layout := range layouts {
+		if layout.isRetired() {
+			continue
+		}
+		spool, err := openSpool(layout.version)
+		if err != nil {
+			return err
+		}
+		pack, err := openPack(layout, spool, new(sync.Mutex), 1)
+		if err == nil {
+			err = pack.close()
+		}
+		if err := errors.Join(err, spool.close()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func openSource(older relative) (*source, error) {
