@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net"
+	"os"
 	"syscall"
 	"testing"
 
@@ -42,12 +43,14 @@ func TestAcceptEvictsAndContinuesWithoutDescriptors(t *testing.T) {
 }
 
 func TestInboundSocketsLeaveDescriptorsToFiles(t *testing.T) {
-	const descriptorLimit = 256
-	restore := setDescriptorLimit(t, descriptorLimit)
+	open, err := os.ReadDir("/proc/self/fd")
+	requireNoError(t, err)
+	descriptorLimit := len(open) + 256
+	restore := setDescriptorLimit(t, uint64(descriptorLimit))
 	target := startEndpoint(t, Config{Identity: identitytest.NewMember(t, identitytest.NewAuthority(t), 1)})
 	restore()
-	if actual := target.config.Limits.PendingSockets; actual != 32 {
-		t.Errorf("PendingSockets = %d with %d descriptors, expected 32", actual, descriptorLimit)
+	if actual := target.config.Limits.PendingSockets; actual != descriptorLimit/8 {
+		t.Errorf("PendingSockets = %d with %d descriptors, expected an eighth", actual, descriptorLimit)
 	}
 	for range 224 {
 		descriptor, err := syscall.Dup(syscall.Stderr)
