@@ -83,7 +83,7 @@ func (o *coordinatorOptions) runCoordinator(
 		return err
 	}
 	stateDirectory := o.getStateDirectory(directory)
-	lock, err := disk.LockDirectory(stateDirectory)
+	lock, err := disk.LockDirectoryIfWritable(stateDirectory)
 	if err != nil {
 		return fmt.Errorf("lock the coordinator's state directory: %w", err)
 	}

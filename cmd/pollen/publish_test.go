@@ -153,3 +153,22 @@ Warning: exclude patterns that match nothing (1):
 No file changed`)
 	})
 }
+
+func TestUndoingAMistakeTransfersUnderOnePercent(t *testing.T) {
+	t.Parallel()
+	swarm := startTestSwarm(t, 8e6, 1)
+	swarm.startMembers(swarm.Members)
+	swarm.waitForVersion(1)
+	pieceCount := swarm.countFetchedPieces(swarm.Members[0])
+	runCommand(t, exitSuccess, "publish", swarm.Operator.Path, filepath.Join(swarm.sourceDirectory, "Low Tide"), "--yes")
+	swarm.waitUntil("the member has the mistaken version", func() bool {
+		status := swarm.Members[0].ReadStatus()
+		return status.IsComplete() && status.Version == 2
+	})
+	fetchedCount := swarm.countFetchedPieces(swarm.Members[0])
+	swarm.publishSource()
+	swarm.waitForVersion(3)
+	if actual := swarm.countFetchedPieces(swarm.Members[0]) - fetchedCount; 100*actual >= pieceCount {
+		t.Errorf("fetched %d of %d pieces again, expected under 1%%", actual, pieceCount)
+	}
+}

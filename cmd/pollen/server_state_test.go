@@ -21,3 +21,17 @@ func TestServerStartsWithEveryStateFileTruncated(t *testing.T) {
 	requireNoError(t, swarm.StartServer(t.Context()))
 	swarm.completeMembers(swarm.Members[1:])
 }
+
+func TestServerDeliversACorrectionWithoutAStateDirectory(t *testing.T) {
+	t.Parallel()
+	swarm := startTestSwarm(t, 1e6, 1)
+	swarm.Server.Stop()
+	path := filepath.Join(swarm.Operator.Path, "state")
+	requireNoError(t, os.RemoveAll(path))
+	requireNoError(t, os.WriteFile(path, nil, 0o600)) // Permissions would not stop root.
+	requireNoError(t, swarm.StartServer(t.Context()))
+	requireNoError(t, os.WriteFile(filepath.Join(swarm.sourceDirectory, "Programme.txt"), []byte("added"), 0o644))
+	swarm.publishSource()
+	swarm.startMembers(swarm.Members)
+	swarm.waitForVersion(2)
+}

@@ -69,7 +69,7 @@ type Origin struct {
 	config       Config
 	gate         *budget.Gate
 	endpoint     *transport.Endpoint
-	lock         io.Closer // nil if the state directory is unwritable
+	lock         io.Closer
 	log          *deliveryLog
 	live         *seeder.Seeder
 	distribution atomic.Pointer[distribution] // nil until a pack is published
@@ -102,11 +102,10 @@ func New(config Config) (*Origin, error) {
 	}
 	o.live = seeder.New(seeder.Config{OperatorKey: self.OperatorKey(), Gate: o.gate, Share: o.getShare, Logger: config.Logger})
 	o.log = newDeliveryLog(config.StateDirectory, config.Logger)
-	o.lock, err = disk.LockDirectory(config.StateDirectory)
-	if errors.Is(err, disk.ErrLocked) {
+	o.lock, err = disk.LockDirectoryIfWritable(config.StateDirectory)
+	if err != nil {
 		return nil, fmt.Errorf("lock the origin's state directory: %w", err)
 	}
-	o.log.reportError(err)
 	if err = o.applyFirstCatalog(current); err == nil {
 		o.endpoint, err = transport.Listen(transport.Config{Identity: self, Address: config.ListenAddress, Meter: o.gate})
 	}
@@ -141,9 +140,6 @@ func (o *Origin) closeState() error {
 		current.close()
 	}
 	o.log.close()
-	if o.lock == nil {
-		return nil
-	}
 	return o.lock.Close()
 }
 
