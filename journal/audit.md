@@ -24,6 +24,27 @@ Auditing 541,295 events of 60 members took 0.13 s on 32 cores.
 |---|---|
 | Treat a number that both logs requested as agreed | Works only if A's older ledger has its request |
 | After a restart, count the partner's unanswered requests as given | Complete, but A cannot tell this rollback from a plain crash, so plain crashes would use up pairs |
-| A half that the taker never accepted is not given | Chosen. B got no byte of it |
+| A half that the taker never accepted is not given | Chosen at first, since B got no byte of it. Withdrawn |
 
-This changes the check and not the product, so it is as narrow as the case: only at a rollback of the giver, only with the taker's own trace as proof, and counted in the result. Tests show that the balance of 3 is still reported if the taker agreed, verified a block or left no trace, or if there was no rollback.
+That changed the check and not the product, and two scenarios were retimed as well. All three changes are undone: the balance is kept by member across every fault, and the product was fixed ([ledger-loss.md](ledger-loss.md)).
+
+## Checks that could not fail
+
+A review by a model planted 17 violations, and 8 passed. A trace is the node's own account: it says nothing about `pollen status`, the coordinators, the player or the disk's cache, and an empty one breaks no rule. All 17 are now in `internal/mutation`, and each is reported for its own reason.
+
+| Observation | Rejected | Chosen |
+|---|---|---|
+| Status | Reading `status.json`, which skips the command's own checks | Running the command, at a rate bounded per core |
+| Dashboard | `pollen serve`, which joins two nodes that scenarios fail separately. A coordinator trace, which is again the product's own account | Subscribing to each coordinator's census, in a traffic class that no figure counts |
+| HLS | Playing at every viewer, which moves the stream a second time | A sample. A response that lacks a segment proves a lower bound on its release, so a slow observer raises no false alarm |
+| Power loss | Copying a loop file, whose cost grows with the pack. A FUSE file system, which would be our own model of a disk | `EXT4_IOC_SHUTDOWN` without a log flush, then a new mount. It needs root, so it is a fault kind and not the meaning of `crash` |
+
+The rejected options were not built.
+
+**The first exemption excused everything.** It covered any excess after a rollback that the member's trace had not yet reported. A build without any detection then passed `every-fault.toml` with a balance of 3 and 171 excused halves. The lab now derives from the plan when a coordinator could have shown the rollback.
+
+**Three false alarms**, each now a test:
+
+- The exposure check reported 16 violations in four scenarios. After a crash a pair repeats swaps that were already paid, and the check counted their bytes again.
+- Seed 8 of `every-fault.toml` showed a balance of 9. A member was wiped and then rolled back to before the wipe, and the halves that it resumed counted as new.
+- A member keeps a file that the `corrupt` fault changed, as it would its user's edit, and the audit took that copy for a wrong output.

@@ -273,7 +273,7 @@ func TestExcessIsAViolationUnlessBothLostHistoryAndARollbackWasUndetected(t *tes
 		e.events[1] = slices.Insert(e.events[1], 3, trace.Event{Kind: trace.SwapRequested, Partner: 1, Sequence: 9})
 		index := e.findEvent(trace.BlockSent, 0) + 1
 		for side, kind := range test.faults {
-			e.run.Members[side].DiskFaults = []DiskFault{{time.Unix(int64(index), 1), kind, time.Unix(test.deadlineSeconds, 0)}}
+			e.run.Members[side].DiskFaults = []DiskFault{{Time: time.Unix(int64(index), 1), Kind: kind, DetectionDeadline: time.Unix(test.deadlineSeconds, 0)}}
 			if test.isDetected {
 				e.events[side] = slices.Insert(e.events[side], index, trace.Event{Kind: trace.HistoryLost})
 			}
@@ -281,6 +281,34 @@ func TestExcessIsAViolationUnlessBothLostHistoryAndARollbackWasUndetected(t *tes
 		actual := e.runAudit(t)
 		if actual.MaxPairImbalance != 3 || actual.ViolationCount() != test.expectedViolations || actual.ResidualExcessCount != 1-test.expectedViolations {
 			t.Errorf("%s: result = %+v, expected a highest balance of 3 and %d violations", name, actual, test.expectedViolations)
+		}
+	}
+}
+
+func TestResentHalfCountsAgainOnlyOnAnotherDevice(t *testing.T) {
+	for snapshotOffset, expected := range map[time.Duration]int{-1: 1, 1: 3} {
+		e := newEvidence()
+		wipeTime := time.Unix(int64(len(e.events[0])), 10)
+		e.run.Members[0].DiskFaults = []DiskFault{
+			{Time: wipeTime, Kind: DiskWiped}, {Time: wipeTime.Add(2), Kind: DiskRolledBack, SnapshotTime: wipeTime.Add(snapshotOffset)},
+		}
+		for piece := range uint64(3) {
+			e.appendEvents(e.events[0][e.findEvent(trace.BlockSent, piece)])
+		}
+		if actual := e.runAudit(t).MaxPairImbalance; actual != expected {
+			t.Errorf("snapshot %v after the wipe: highest balance = %d, expected %d", snapshotOffset, actual, expected)
+		}
+	}
+}
+
+func TestOnlyACorruptedMemberMayKeepAnEditedFile(t *testing.T) {
+	for name, isAllowed := range map[string]bool{"a (edited).bin": true, "b.bin": false} {
+		member := Member{OutputDirectory: t.TempDir(), DiskFaults: []DiskFault{{Kind: DiskCorrupted}}}
+		if err := os.WriteFile(filepath.Join(member.OutputDirectory, name), nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if corrupted, intact := member.CompareOutput(nil), CompareOutput(member.OutputDirectory, nil); corrupted == nil != isAllowed || intact == nil {
+			t.Errorf("%s: actual %v after a corruption and %v without one", name, corrupted, intact)
 		}
 	}
 }

@@ -19,10 +19,10 @@ type history struct {
 	result Result
 	now    time.Time
 
-	faultCount int  // disk faults that have happened so far
-	corrupted  bool // the disk may contain injected damage
-	replaced   bool // the disk was wiped or rolled back since the store was last open
-	wipeCount  uint16
+	faultCount int    // disk faults that have happened so far
+	corrupted  bool   // the disk may contain injected damage
+	replaced   bool   // the disk was wiped or rolled back since the store was last open
+	device     uint16 // see Member.findDevice
 
 	detectionDeadline    time.Time                         // zero unless a rollback is undetected
 	undetectedAgreements map[identity.MemberID][]time.Time // made during such a rollback
@@ -98,7 +98,6 @@ func (h *history) applyDiskFaults() {
 		switch fault.Kind {
 		case DiskWiped:
 			h.corrupted, h.detectionDeadline = false, time.Time{}
-			h.wipeCount++
 			h.replaceDisk()
 		case DiskRolledBack: // a copy of a running peer's disk need not be consistent
 			h.corrupted, h.detectionDeadline = true, fault.DetectionDeadline
@@ -110,7 +109,7 @@ func (h *history) applyDiskFaults() {
 }
 
 func (h *history) replaceDisk() {
-	h.replaced, h.playback = true, playback{}
+	h.replaced, h.playback, h.device = true, playback{}, h.member.findDevice(h.now)
 	h.resetExposures()
 }
 

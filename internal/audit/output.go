@@ -9,10 +9,14 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 )
 
 // stateDirectoryName is the one entry of an output directory that is not content.
 const stateDirectoryName = ".pollen"
+
+// editedFileMarker is part of the name under which a member keeps an edited file.
+const editedFileMarker = " (edited"
 
 // File is one file of a pack.
 type File struct {
@@ -64,9 +68,18 @@ func hashFile(tree fs.FS, path string) (string, error) {
 // CompareOutput returns nil if outputDirectory contains exactly the expected
 // files, and otherwise the first difference.
 func CompareOutput(outputDirectory string, expected []File) error {
-	actual, err := HashDirectory(outputDirectory)
+	return (&Member{OutputDirectory: outputDirectory}).CompareOutput(expected)
+}
+
+// CompareOutput is like the function CompareOutput. A member takes the test bed's
+// corruption of a finished file for its user's edit, so it may also have kept that version.
+func (m *Member) CompareOutput(expected []File) error {
+	actual, err := HashDirectory(m.OutputDirectory)
 	if err != nil {
 		return err
+	}
+	if m.IsCorrupted() {
+		actual = slices.DeleteFunc(actual, func(file File) bool { return strings.Contains(file.Path, editedFileMarker) })
 	}
 	unmatched := make(map[string]string, len(actual))
 	for _, file := range actual {

@@ -122,7 +122,7 @@ func (h *history) checkOutput() {
 	faults := h.member.DiskFaults
 	isCurrent := !h.lastComplete.IsZero() && (len(faults) == 0 || faults[len(faults)-1].Time.Before(h.lastComplete))
 	if isCurrent && !h.member.OutputVerified {
-		if err := CompareOutput(h.member.OutputDirectory, h.run.Files); err != nil {
+		if err := h.member.CompareOutput(h.run.Files); err != nil {
 			h.addViolation(Completion, "reported complete, but %v", err)
 			return
 		}

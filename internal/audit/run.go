@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -67,6 +68,26 @@ type Member struct {
 	Player Player `json:"player,omitzero"`
 }
 
+// findDevice numbers the device whose disk the member had at instant, from 0. A
+// wipe begins a new device, and a rollback returns to that of its snapshot.
+func (m *Member) findDevice(instant time.Time) uint16 {
+	for index, fault := range slices.Backward(m.DiskFaults) {
+		switch {
+		case fault.Time.After(instant):
+		case fault.Kind == DiskWiped:
+			return uint16(index + 1)
+		case fault.Kind == DiskRolledBack:
+			instant = fault.SnapshotTime
+		}
+	}
+	return 0
+}
+
+// IsCorrupted reports whether the test bed has changed the contents of the member's files.
+func (m *Member) IsCorrupted() bool {
+	return slices.ContainsFunc(m.DiskFaults, func(fault DiskFault) bool { return fault.Kind == DiskCorrupted })
+}
+
 // DiskFaultKind says what the test bed did to a member's disk.
 type DiskFaultKind string
 
@@ -81,6 +102,8 @@ const (
 type DiskFault struct {
 	Time time.Time     `json:"time"`
 	Kind DiskFaultKind `json:"kind"`
+	// SnapshotTime is the time of the disk that a rollback restored.
+	SnapshotTime time.Time `json:"snapshot_time,omitzero"`
 	// DetectionDeadline is the time by which a coordinator can have shown a rollback to the member.
 	DetectionDeadline time.Time `json:"detection_deadline,omitzero"`
 }

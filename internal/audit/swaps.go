@@ -23,9 +23,9 @@ const (
 
 type halfState struct {
 	flags halfFlags
-	// wipeCount is the member's count of wiped disks when the half last entered
-	// the pair balance. A wiped device cannot resume a half, so the same key is then a new one.
-	wipeCount uint16
+	// device is the one on which the half last entered the pair balance. Another
+	// device cannot resume the half, so there the same key is a new one.
+	device uint16
 }
 
 // applySwapEvent checks the pair bound and the trade rule.
@@ -53,14 +53,14 @@ func (h *history) applySwapEvent(event trace.Event) {
 // markHalf sets flag on a half and reports whether it was clear.
 func (h *history) markHalf(key halfKey, flag halfFlags) bool {
 	state := h.halves[key]
-	h.halves[key] = halfState{state.flags | flag, state.wipeCount}
+	h.halves[key] = halfState{state.flags | flag, state.device}
 	return state.flags&flag == 0
 }
 
 // countHalf sets flag on a half and reports whether that changes the balance.
 func (h *history) countHalf(key halfKey, flag halfFlags) bool {
 	state := h.halves[key]
-	counted := halfState{state.flags | flag, h.wipeCount}
+	counted := halfState{state.flags | flag, h.device}
 	h.halves[key] = counted
 	return counted != state
 }

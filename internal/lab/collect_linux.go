@@ -80,7 +80,7 @@ func (n *node) collectOutcome(header *manifest.Header) (report.Outcome, error) {
 	outcome := reader.outcome
 	outcome.Member, outcome.Usage, outcome.Interruptions = n.member.Index, observed.Usage, m.checkpoint.state.Interruptions
 	if outcome.Completion > 0 {
-		outcome.Complete = observed.IsVerified || audit.CompareOutput(n.getOutputDirectory(), m.sourceFiles) == nil
+		outcome.Complete = observed.IsVerified || n.describeMember().CompareOutput(m.sourceFiles) == nil
 		m.checkpoint.updateNode(n.name, func(observed *nodeObservations) { observed.IsVerified = outcome.Complete })
 	}
 	if !outcome.Complete && header != nil {
@@ -157,17 +157,23 @@ func (m *machine) describeRun() audit.Run {
 	}
 	originRate := s.BudgetRate() / float64(s.Origin.Count)
 	for _, n := range m.nodes {
-		observed := m.checkpoint.getNode(n.name)
 		if n.member != nil {
-			run.Members = append(run.Members, audit.Member{
-				ID: n.member.ID(), OutputDirectory: n.getOutputDirectory(), OutputVerified: observed.IsVerified, DiskFaults: observed.DiskFaults,
-				HasRun: observed.HasStatus || observed.HasLeft, WatchingSince: n.findWatchingStart(), Player: observed.Player,
-			})
+			member := n.describeMember()
+			member.WatchingSince = n.findWatchingStart()
+			run.Members = append(run.Members, *member)
 		} else if n.id.Role == scenario.RoleOrigin {
 			run.Origins = append(run.Origins, audit.Origin{
-				Name: n.name, BytesPerSecond: originRate, Window: budget.ComputeLimits(int64(originRate)).Window, Samples: observed.Samples,
+				Name: n.name, BytesPerSecond: originRate, Window: budget.ComputeLimits(int64(originRate)).Window, Samples: m.checkpoint.getNode(n.name).Samples,
 			})
 		}
 	}
 	return run
+}
+
+func (n *node) describeMember() *audit.Member {
+	observed := n.machine.checkpoint.getNode(n.name)
+	return &audit.Member{
+		ID: n.member.ID(), OutputDirectory: n.getOutputDirectory(), OutputVerified: observed.IsVerified, DiskFaults: observed.DiskFaults,
+		HasRun: observed.HasStatus || observed.HasLeft, Player: observed.Player,
+	}
 }

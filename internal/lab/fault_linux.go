@@ -70,17 +70,25 @@ func (n *node) listFaultSteps(fault scenario.Fault) []step {
 	case scenario.FaultPowerLoss:
 		return []step{{fault.Start, n.dropUnsyncedWrites}}
 	case scenario.FaultWipe:
-		return []step{n.newDiskStep(fault, audit.DiskWiped, n.wipeDisk)}
+		return []step{n.newDiskStep(fault, &audit.DiskFault{Kind: audit.DiskWiped}, n.wipeDisk)}
 	case scenario.FaultRollback:
-		snapshot := fmt.Sprintf("%s-snapshot-%d", n.disk, fault.Group)
-		return []step{
-			{max(n.arrival, fault.Start-fault.Age), func() error { return n.saveSnapshot(snapshot) }},
-			n.newDiskStep(fault, audit.DiskRolledBack, func() error { return n.restoreSnapshot(snapshot) }),
-		}
+		return n.listRollbackSteps(fault)
 	case scenario.FaultCorrupt:
 		return n.listCorruptionSteps(fault)
 	default:
 		return nil
+	}
+}
+
+func (n *node) listRollbackSteps(fault scenario.Fault) []step {
+	m, snapshot := n.machine, fmt.Sprintf("%s-snapshot-%d", n.disk, fault.Group)
+	record := &audit.DiskFault{Kind: audit.DiskRolledBack, DetectionDeadline: m.Start.Add(findRegistrationDeadline(m.Plan, fault))}
+	return []step{
+		{max(n.arrival, fault.Start-fault.Age), func() error {
+			record.SnapshotTime = time.Now()
+			return n.saveSnapshot(snapshot)
+		}},
+		n.newDiskStep(fault, record, func() error { return n.restoreSnapshot(snapshot) }),
 	}
 }
 
@@ -90,7 +98,7 @@ func (n *node) listCorruptionSteps(fault scenario.Fault) []step {
 	random := rand.New(n.machine.Plan.Scenario.NewSource(fmt.Sprint("corrupt/", n.name, "/", fault.Group)))
 	var damage corruption
 	if n.member != nil {
-		return []step{n.newDiskStep(fault, audit.DiskCorrupted, func() error { return damage.damageFiles(n.getOutputDirectory(), random) })}
+		return []step{n.newDiskStep(fault, &audit.DiskFault{Kind: audit.DiskCorrupted}, func() error { return damage.damageFiles(n.getOutputDirectory(), random) })}
 	}
 	return []step{
 		{fault.Start, func() error { return damage.damageFiles(n.machine.getSourceDirectory(), random) }},
@@ -99,13 +107,10 @@ func (n *node) listCorruptionSteps(fault scenario.Fault) []step {
 }
 
 // newDiskStep tells the audit of the damage that action is about to do.
-func (n *node) newDiskStep(fault scenario.Fault, kind audit.DiskFaultKind, action func() error) step {
+func (n *node) newDiskStep(fault scenario.Fault, record *audit.DiskFault, action func() error) step {
 	return step{fault.Start, func() error {
-		record := audit.DiskFault{Time: time.Now(), Kind: kind}
-		if kind == audit.DiskRolledBack {
-			record.DetectionDeadline = n.machine.Start.Add(findRegistrationDeadline(n.machine.Plan, fault))
-		}
-		n.machine.checkpoint.updateNode(n.name, func(observed *nodeObservations) { observed.DiskFaults = append(observed.DiskFaults, record) })
+		record.Time = time.Now()
+		n.machine.checkpoint.updateNode(n.name, func(observed *nodeObservations) { observed.DiskFaults = append(observed.DiskFaults, *record) })
 		if err := n.machine.checkpoint.saveObservations(); err != nil {
 			return err
 		}

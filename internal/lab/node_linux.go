@@ -11,7 +11,6 @@ import (
 	"syscall"
 	"time"
 
-	"pollen/internal/audit"
 	"pollen/internal/lab/network"
 	"pollen/internal/scenario"
 )
@@ -142,7 +141,7 @@ func (n *node) sendSignal(signal syscall.Signal) {
 // its space; a wrong one stays for the audit.
 func (n *node) recordDeparture() error {
 	m := n.machine
-	isVerified := n.member != nil && audit.CompareOutput(n.getOutputDirectory(), m.sourceFiles) == nil
+	isVerified := n.member != nil && n.describeMember().CompareOutput(m.sourceFiles) == nil
 	m.checkpoint.updateNode(n.name, func(observed *nodeObservations) { observed.HasLeft, observed.IsVerified = true, isVerified })
 	if err := m.checkpoint.saveObservations(); err != nil || !isVerified {
 		return err

@@ -70,20 +70,18 @@ func (n *node) inspectMember(ctx context.Context, process *os.Process) {
 	// A viewer stays after its completion, so each process's claim is verified once.
 	if isComplete && n.verifiedProcess != process {
 		n.verifiedProcess = process
-		if err := audit.CompareOutput(n.getOutputDirectory(), n.machine.sourceFiles); err != nil {
+		if err := n.describeMember().CompareOutput(n.machine.sourceFiles); err != nil {
 			result.AddViolation(audit.Completion, `"pollen status" reported member %d complete, but %v`, n.member.ID(), err)
 		}
 	}
 	n.sampleFiles(&result)
 	// The test bed records a corruption before it applies it, and replaces or deletes
 	// a disk only after the process has ended. What it damaged proves nothing.
-	checkpoint := n.machine.checkpoint
-	isCorruption := func(fault audit.DiskFault) bool { return fault.Kind == audit.DiskCorrupted }
-	if n.process.Load() != process || slices.ContainsFunc(checkpoint.getNode(n.name).DiskFaults, isCorruption) {
+	if n.process.Load() != process || n.describeMember().IsCorrupted() {
 		return
 	}
-	checkpoint.updateNode(n.name, func(observed *nodeObservations) { observed.HasStatus = true })
-	checkpoint.updateObservations(func(state *observations) { state.Audit.Merge(result) })
+	n.machine.checkpoint.updateNode(n.name, func(observed *nodeObservations) { observed.HasStatus = true })
+	n.machine.checkpoint.updateObservations(func(state *observations) { state.Audit.Merge(result) })
 }
 
 func (n *node) queryCompletion(ctx context.Context) (isComplete bool, err error) {
