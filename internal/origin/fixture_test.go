@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -75,7 +76,7 @@ func (f *fixture) startTask(task func(context.Context)) (stop func()) {
 }
 
 func (f *fixture) startOrigin(config Config) (server *Origin, stop func()) {
-	config.Directory, config.Logger = f.directory, slog.New(slog.DiscardHandler)
+	config.Directory, config.Logger = f.directory, cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	server, err := New(config)
 	f.checkError(err)
 	return server, f.startTask(func(ctx context.Context) {

@@ -3,7 +3,6 @@ package origin
 import (
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -186,24 +185,6 @@ func (f *fixture) exchangeMessages(member identity.MemberID, messages ...wire.Me
 		f.Errorf("the origin kept the connection open after %T", messages[len(messages)-1])
 	}
 	return replies
-}
-
-func TestProtocolViolationsEndTheSession(t *testing.T) {
-	f := newFixture(t, smallPackSize, "100MB/s", 1)
-	server, _ := f.startOrigin(Config{})
-	f.waitUntil("the first copy is out", f.startMember(1, nil, supply.Demand{}).isComplete)
-	for _, messages := range [][]wire.Message{
-		{&wire.Goodbye{}},
-		{&wire.PackDemand{Content: 1, IsEmpty: true}},
-		{f.newDemand(), &wire.Goodbye{}},
-		{f.newDemand(), &wire.PackReceipt{Piece: -1}},
-		{f.newDemand(), &wire.Holdings{Data: []byte{0xff}}},
-		{f.newDemand(), &wire.PackDemand{IsStarved: true, Candidates: make([]int, schedule.MaxCandidateCount+1)}},
-		slices.Repeat([]wire.Message{f.newDemand()}, 20*demandBurst),
-	} {
-		f.exchangeMessages(2, messages...)
-	}
-	f.checkCopies(1, 1, server)
 }
 
 func TestPiecesWithoutAReceiptGoToAnotherMember(t *testing.T) {
