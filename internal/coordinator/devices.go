@@ -21,7 +21,7 @@ type deviceTable struct {
 // deviceReader lists the records that changed since a shard link or the state
 // file last took them. deviceTable.mutex guards it.
 type deviceReader struct {
-	// restarted has the records with a new generation, advanced those with only a new position.
+	// restarted has the records of a process that began or ended, advanced those with only a new position.
 	restarted, advanced map[identity.MemberID]struct{}
 }
 
@@ -49,15 +49,18 @@ func (t *deviceTable) mergeRecord(record wire.DeviceRecord) {
 func (t *deviceTable) mergeRecordLocked(record wire.DeviceRecord) {
 	known := t.records[record.Member]
 	record.Generation = max(record.Generation, known.Generation)
-	if cmp.Or(cmp.Compare(record.PositionGeneration, known.PositionGeneration), cmp.Compare(record.Position.Sequence, known.Position.Sequence)) <= 0 {
-		record.Position, record.PositionGeneration = known.Position, known.PositionGeneration
+	switch cmp.Or(cmp.Compare(record.PositionGeneration, known.PositionGeneration), cmp.Compare(record.Position.Sequence, known.Position.Sequence)) {
+	case -1:
+		record.Position, record.PositionGeneration, record.IsFinal = known.Position, known.PositionGeneration, known.IsFinal
+	case 0:
+		record.Position, record.IsFinal = known.Position, record.IsFinal || known.IsFinal
 	}
 	if record == known {
 		return
 	}
 	t.records[record.Member] = record
 	for reader := range t.readers {
-		if record.Generation == known.Generation && record.PositionGeneration == known.PositionGeneration {
+		if record.Generation == known.Generation && record.PositionGeneration == known.PositionGeneration && record.IsFinal == known.IsFinal {
 			reader.advanced[record.Member] = struct{}{}
 		} else {
 			reader.restarted[record.Member] = struct{}{}
@@ -83,7 +86,7 @@ func (t *deviceTable) removeReader(reader *deviceReader) {
 	delete(t.readers, reader)
 }
 
-// takeRecords returns the records with a new generation and, with
+// takeRecords returns the records of processes that began or ended and, with
 // includeAdvanced, those with a new position.
 func (t *deviceTable) takeRecords(reader *deviceReader, includeAdvanced bool) (records []wire.DeviceRecord) {
 	t.mutex.Lock()

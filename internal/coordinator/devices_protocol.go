@@ -2,6 +2,9 @@ package coordinator
 
 import (
 	"context"
+	"errors"
+	"net"
+	"os"
 	"slices"
 	"time"
 
@@ -30,6 +33,24 @@ func computePositionInterval(current *catalog.Catalog) time.Duration {
 	}
 	seconds := float64(current.MemberCount) * acknowledgementBytes / (positionBudgetShare * float64(current.Budget))
 	return max(minPositionInterval, time.Duration(min(seconds, time.Hour.Seconds())*float64(time.Second)))
+}
+
+// recordPosition merges the last position that session has reported, if any.
+func (c *Coordinator) recordPosition(session *session, isFinal bool) {
+	if session.position.Sequence > 0 {
+		c.devices.mergeRecord(wire.DeviceRecord{
+			Member: session.member, Position: session.position, PositionGeneration: session.generation, IsFinal: isFinal,
+		})
+	}
+}
+
+// isPositionFinal reports whether a session that ended with cause was closed by the
+// member, with a verified ledger. A restart must not shorten the member's verification.
+func (s *session) isPositionFinal(cause error) bool {
+	previous := s.welcomedDevice
+	wasVerified := previous.IsFinal || previous.PositionGeneration == 0 || previous.PositionGeneration == s.generation ||
+		time.Since(s.started) >= wire.VerificationTimeout
+	return wasVerified && !os.IsTimeout(cause) && !errors.Is(cause, net.ErrClosed) && !errors.Is(cause, context.Canceled)
 }
 
 // sendDeviceRecords sends every record to another coordinator, and then the changes.
@@ -65,7 +86,7 @@ func (c *Coordinator) applyDevicePage(page *wire.DevicePage) {
 // pushDeviceRecord queues record if it tells the member's process anything that its
 // Welcome did not.
 func (s *session) pushDeviceRecord(record wire.DeviceRecord) {
-	hasOtherPosition := record.PositionGeneration != s.generation && record.Position != s.welcomedPosition
+	hasOtherPosition := record.PositionGeneration != s.generation && record.Position != s.welcomedDevice.Position
 	if s.generation != 0 && (record.Generation > s.generation || hasOtherPosition) {
 		s.outbox.enqueue(&record)
 	}

@@ -36,13 +36,14 @@ type session struct {
 	started  time.Time
 	catalogs *catalog.Holder
 	// generation is zero for a process without a ledger.
-	generation       uint64
-	welcomedPosition wire.LedgerPosition
+	generation     uint64
+	welcomedDevice wire.DeviceRecord
 
 	// These fields belong to the goroutine that receives.
 	report   wire.Report
 	route    wire.Route
 	hasRoute bool
+	position wire.LedgerPosition
 	probe    *probe
 	// reservation is the last one sent.
 	reservation wire.Reservation
@@ -91,14 +92,14 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 		return conn.Send(&wire.Welcome{Generation: generation, Device: device})
 	}
 	session := &session{
-		member:           conn.Remote().Member,
-		outbox:           outbox{conn: conn, capacity: memberOutboxCapacity, tasks: &c.tasks},
-		started:          time.Now(),
-		generation:       generation,
-		welcomedPosition: device.Position,
-		report:           register.Report,
-		versions:         register.Versions,
-		catalogs:         c.config.Catalogs,
+		member:         conn.Remote().Member,
+		outbox:         outbox{conn: conn, capacity: memberOutboxCapacity, tasks: &c.tasks},
+		started:        time.Now(),
+		generation:     generation,
+		welcomedDevice: device,
+		report:         register.Report,
+		versions:       register.Versions,
+		catalogs:       c.config.Catalogs,
 	}
 	previous := c.directory.addSession(session)
 	if previous != nil {
@@ -119,7 +120,9 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 	}
 	welcome.Fallback = c.directory.pickFallbackContacts(snapshot.Catalog, session.member, conn.RemoteAddress().Addr(), register.ListenPort)
 	session.pushDocuments(snapshot, welcome)
-	return c.receiveMemberMessages(ctx, session)
+	err = c.receiveMemberMessages(ctx, session)
+	c.recordPosition(session, session.isPositionFinal(err))
+	return err
 }
 
 func (c *Coordinator) receiveMemberMessages(ctx context.Context, session *session) error {
@@ -150,7 +153,8 @@ func (c *Coordinator) handleMemberMessage(session *session, message wire.Message
 		c.directory.updateSession(session)
 		session.pushReservation(c.directory.computeReservation(session))
 	case *wire.LedgerPosition:
-		c.devices.mergeRecord(wire.DeviceRecord{Member: session.member, Position: *message, PositionGeneration: session.generation})
+		session.position = *message
+		c.recordPosition(session, false)
 	case *wire.RouteUpdate:
 		session.route, session.hasRoute = message.Route, true
 		c.directory.updateSession(session)

@@ -114,6 +114,9 @@ func (l *link) handleControl(control wire.Message) (err error) {
 	switch control := control.(type) {
 	case *wire.Request:
 		_, _, err = l.swaps.HandleRequest(control)
+	case *wire.Confirm:
+		err = l.swaps.HandleConfirm(control)
+		l.sendPieces()
 	case *wire.Decline:
 		var declined []swap.Swap
 		declined, err = l.swaps.HandleDecline(control)

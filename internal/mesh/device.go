@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"pollen/internal/wait"
 	"pollen/internal/wire"
 )
 
@@ -18,6 +20,7 @@ var ErrReplaced = errors.New("this invitation is now in use on another device, s
 type Ledger interface {
 	// Position returns false while no position may be reported.
 	Position() (wire.LedgerPosition, bool)
+	History() wire.LedgerHistory
 	// Synced signals each change of Position.
 	Synced() <-chan struct{}
 	// CheckPosition receives a position that a process of this member has reported.
@@ -26,8 +29,8 @@ type Ledger interface {
 
 // deviceState is what the coordinators have told this process about itself.
 type deviceState struct {
-	checked, replaced         chan struct{}
-	markChecked, markReplaced func() // close those channels, once
+	isLedgerVerified atomic.Bool
+	replaced         wait.Signal
 
 	mutex      sync.Mutex
 	generation uint64 // zero until the first Welcome
@@ -35,12 +38,7 @@ type deviceState struct {
 	reportedPosition wire.LedgerPosition
 }
 
-func newDeviceState() *deviceState {
-	d := &deviceState{checked: make(chan struct{}), replaced: make(chan struct{})}
-	d.markChecked = sync.OnceFunc(func() { close(d.checked) })
-	d.markReplaced = sync.OnceFunc(func() { close(d.replaced) })
-	return d
-}
+func newDeviceState() *deviceState { return &deviceState{replaced: wait.NewSignal()} }
 
 func (d *deviceState) getGeneration() uint64 {
 	d.mutex.Lock()
@@ -48,16 +46,9 @@ func (d *deviceState) getGeneration() uint64 {
 	return d.generation
 }
 
-// AwaitLedgerCheck blocks until Config.Ledger has been checked against a
-// coordinator's record, or every coordinator has failed once. It fails only when ctx is done.
-func (m *Mesh) AwaitLedgerCheck(ctx context.Context) error {
-	select {
-	case <-m.device.checked:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
+// IsLedgerVerified reports whether Config.Ledger has been checked against the
+// position at which the member's previous process ended.
+func (m *Mesh) IsLedgerVerified() bool { return m.device.isLedgerVerified.Load() }
 
 // AwaitReplacement returns ErrReplaced once a coordinator knows of a newer process
 // of this member, or nil when ctx is done.
@@ -73,18 +64,34 @@ func (m *Mesh) AwaitReplacement(ctx context.Context) error {
 // acceptGeneration applies the generation and the device record of welcome.
 func (m *Mesh) acceptGeneration(welcome *wire.Welcome) error {
 	m.device.mutex.Lock()
+	isFirst := m.device.generation == 0
 	m.device.generation, m.device.reportedPosition = welcome.Generation, wire.LedgerPosition{}
 	m.device.mutex.Unlock()
 	if err := m.acceptDeviceRecord(&welcome.Device); err != nil {
 		return err
 	}
-	m.device.markChecked()
+	if isFirst && m.config.Ledger != nil && coversPreviousProcess(&welcome.Device, m.config.Ledger.History()) {
+		m.device.isLedgerVerified.Store(true)
+	}
 	return nil
+}
+
+// coversPreviousProcess reports whether record accounts for all that the member did
+// before the last run of history, which is this process's.
+func coversPreviousProcess(record *wire.DeviceRecord, history wire.LedgerHistory) bool {
+	if history.Lacks(record.Position) {
+		return true // The loss is recorded, so no earlier record is relied on.
+	}
+	earlierRuns := history.Runs[:max(0, len(history.Runs)-1)]
+	if len(earlierRuns) == 0 {
+		return record.IsFinal || record.PositionGeneration == 0
+	}
+	return record.IsFinal && record.Position.Run == earlierRuns[len(earlierRuns)-1].Run
 }
 
 func (m *Mesh) acceptDeviceRecord(record *wire.DeviceRecord) error {
 	if record.Generation > m.device.getGeneration() {
-		m.device.markReplaced()
+		m.device.replaced.Notify()
 		return ErrReplaced
 	}
 	if m.config.Ledger != nil {

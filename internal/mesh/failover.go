@@ -61,9 +61,6 @@ func (m *Mesh) maintainRegistration(ctx context.Context) error {
 	hasWarned, timeout := false, firstRegistrationTimeout
 	for failedRoundCount := 0; ctx.Err() == nil; {
 		duration, err := m.tryCoordinators(ctx, &timeout)
-		if ctx.Err() == nil {
-			m.device.markChecked() // Trading goes on without a coordinator.
-		}
 		failedRoundCount++
 		switch {
 		case duration > maximumBackoff:

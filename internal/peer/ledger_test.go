@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"pollen/internal/coordinator/coordinatortest"
-	"pollen/internal/identity"
 	"pollen/internal/swap"
+	"pollen/internal/wire"
 )
 
 // testDevice is a running peer of member 1.
@@ -21,7 +21,6 @@ type testDevice struct {
 	awaitExit func() error
 }
 
-// startDevice returns once the peer may trade.
 func startDevice(t *testing.T, cluster *coordinatortest.Cluster, stateDirectory string) *testDevice {
 	t.Helper()
 	p, err := New(Config{
@@ -36,9 +35,6 @@ func startDevice(t *testing.T, cluster *coordinatortest.Cluster, stateDirectory 
 	go func() { result <- p.Run(ctx) }()
 	device := &testDevice{p, cancel, sync.OnceValue(func() error { return <-result })}
 	t.Cleanup(device.stop)
-	if err := p.mesh.AwaitLedgerCheck(ctx); err != nil {
-		t.Fatal(err)
-	}
 	return device
 }
 
@@ -55,39 +51,63 @@ func (d *testDevice) stop() {
 	_ = d.awaitExit()
 }
 
-// recordSwap syncs a record and stops the device once the coordinator has its position.
-func (d *testDevice) recordSwap(t *testing.T, cluster *coordinatortest.Cluster, partner identity.MemberID) {
+// recordSwap syncs a record and waits until the coordinator has its position.
+func (d *testDevice) recordSwap(t *testing.T, cluster *coordinatortest.Cluster) {
 	t.Helper()
-	d.ledger.Put(partner, new(swap.Account).Encode())
+	d.ledger.Put(2, new(swap.Account).Encode())
 	if err := d.ledger.Sync(); err != nil {
 		t.Fatal(err)
 	}
-	cluster.WaitForPosition(0, d.ledger.History().LastPosition())
-	d.stop()
+	position := d.ledger.History().LastPosition()
+	cluster.WaitForDevice(0, 1, func(record wire.DeviceRecord) bool { return record.Position == position })
 }
 
 func copyStateDirectory(t *testing.T, source string) string {
 	t.Helper()
 	destination := t.TempDir()
-	if err := os.CopyFS(destination, os.DirFS(source)); err != nil {
-		t.Fatal(err)
+	for _, name := range []string{identityFileName, ledgerFileName} {
+		contents, err := os.ReadFile(filepath.Join(source, name))
+		if err := errors.Join(err, os.WriteFile(filepath.Join(destination, name), contents, 0o600)); err != nil {
+			t.Fatal(err)
+		}
 	}
 	return destination
 }
 
-func TestLossIsDetectedBeforeTrading(t *testing.T) {
+func TestCoordinatorDetectsExactlyTheLosses(t *testing.T) {
 	for fault, expected := range map[string]uint32{"restart": 0, "move": 0, "rollback": 1, "wipe": 1} {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
 			cluster, original := coordinatortest.StartCluster(t, 1), t.TempDir()
-			startDevice(t, cluster, original).recordSwap(t, cluster, 2)
+			device := startRegisteredDevice(t, cluster, original)
 			backup := copyStateDirectory(t, original)
-			startDevice(t, cluster, original).recordSwap(t, cluster, 3)
+			device.recordSwap(t, cluster)
+			device.stop()
+			cluster.WaitForDevice(0, 1, func(record wire.DeviceRecord) bool { return record.IsFinal })
+
 			directories := map[string]string{"restart": original, "move": copyStateDirectory(t, original), "rollback": backup, "wipe": t.TempDir()}
-			if actual := startDevice(t, cluster, directories[fault]).ledger.History().LossCount; actual != expected {
-				t.Errorf("actual LossCount %d, expected %d", actual, expected)
+			device = startRegisteredDevice(t, cluster, directories[fault])
+			if actual := device.ledger.History().LossCount; actual != expected || !device.mesh.IsLedgerVerified() {
+				t.Errorf("actual LossCount %d and IsLedgerVerified %t, expected %d and true", actual, device.mesh.IsLedgerVerified(), expected)
 			}
 		})
+	}
+}
+
+func TestLedgerIsUnverifiedAfterAProcessEndedDuringAnOutage(t *testing.T) {
+	cluster, stateDirectory := coordinatortest.StartCluster(t, 1), t.TempDir()
+	device := startRegisteredDevice(t, cluster, stateDirectory)
+	device.recordSwap(t, cluster)
+	cluster.Stop(0)
+	device.stop()
+	cluster.Start(0, nil)
+	for restartIndex := range 2 {
+		device = startRegisteredDevice(t, cluster, stateDirectory)
+		if device.mesh.IsLedgerVerified() {
+			t.Errorf("restart %d: the ledger is verified, expected unverified", restartIndex)
+		}
+		device.recordSwap(t, cluster)
+		device.stop()
 	}
 }
 

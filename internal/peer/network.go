@@ -18,9 +18,6 @@ type network struct{ *Peer }
 func (n network) UploadRate() float64 { return n.endpoint.Uplink().Rate() }
 
 func (n network) Connect(ctx context.Context, content wire.ContentID, skip func(identity.MemberID) bool) (trade.Conn, error) {
-	if err := n.mesh.AwaitLedgerCheck(ctx); err != nil {
-		return nil, err
-	}
 	for {
 		conn, err := n.mesh.Connect(ctx, content, func(member identity.MemberID) bool {
 			return n.getCatalog().IsRevoked(member) || skip(member)
@@ -35,9 +32,6 @@ func (n network) Connect(ctx context.Context, content wire.ContentID, skip func(
 }
 
 func (p *Peer) acceptPartners(ctx context.Context) {
-	if p.mesh.AwaitLedgerCheck(ctx) != nil {
-		return
-	}
 	var sessions sync.WaitGroup
 	defer sessions.Wait()
 	for {

@@ -160,7 +160,8 @@ func (p *Peer) createServices() (err error) {
 		Logger:         config.Logger,
 	})
 	p.engine = trade.NewEngine(trade.Config{
-		Self: p.identity.Member(), Ledger: p.ledger, Network: network{p}, Trace: p.trace, Logger: config.Logger,
+		Self: p.identity.Member(), Ledger: p.ledger, IsLedgerVerified: p.mesh.IsLedgerVerified, Network: network{p},
+		Trace: p.trace, Logger: config.Logger,
 	})
 	p.viewer, err = viewer.Open(viewer.Config{
 		OperatorKey: p.identity.OperatorKey(), Member: p.identity.Member(), StateDirectory: config.StateDirectory, AlwaysWatch: config.Watch,

@@ -122,6 +122,8 @@ func (r *trader) receiveMessage() (received bool, err error) {
 		return false, nil
 	}
 	switch message := r.inbox[0].(type) {
+	case *wire.Confirm:
+		err = r.session.HandleConfirm(message)
 	case *wire.Request:
 		_, _, err = r.session.HandleRequest(message)
 	case *wire.Block:

@@ -11,7 +11,8 @@
 //
 // Both limits are positions in the log, not running totals, so sending a half
 // again after a failure gives nothing new. A ledger that has forgotten a receipt
-// only lowers them.
+// only lowers them. A half starts only when both ledgers record its agreement, so
+// either record alone bounds both balances.
 //
 // The package does no I/O and is not safe for concurrent use. Its caller
 // persists what Session.TakeCheckpoint returns and reports back with

@@ -10,10 +10,14 @@ import (
 // ErrHistoryLost reports a pair whose balance neither side can bound.
 var ErrHistoryLost = errors.New("both members have lost ledger records since their last session")
 
+// ErrUnverified reports a pair that must wait until one side can rely on its record.
+var ErrUnverified = errors.New("neither member can yet exclude a loss of ledger records")
+
 // Statement is what one side states in its Hello.
 type Statement struct {
-	Account Account
-	History wire.LedgerHistory
+	Account      Account
+	History      wire.LedgerHistory
+	IsUnverified bool
 }
 
 // PartnerPosition returns the ledger position that the partner stated in the last

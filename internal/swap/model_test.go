@@ -2,7 +2,6 @@ package swap
 
 import (
 	"flag"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -14,9 +13,8 @@ var modelSeedCount = flag.Int("model-seeds", 4000, "number of histories in each 
 
 // modelLedger is one durable state of a ledger.
 type modelLedger struct {
-	record   []byte
-	history  wire.LedgerHistory
-	previous *modelLedger
+	record  []byte
+	history wire.LedgerHistory
 }
 
 // modelPeer is one side of a pair, with the test's own count of its balance.
@@ -56,7 +54,7 @@ func newModelPair(t *testing.T, seed uint64) *modelPair {
 func (p *modelPeer) syncRecord(record []byte) {
 	history := p.ledger.history
 	history.Runs = append(slices.Clip(history.Runs), wire.LedgerPosition{Run: p.run, Sequence: history.LastPosition().Sequence + 1})
-	p.ledger = &modelLedger{record, history, p.ledger}
+	p.ledger = &modelLedger{record, history}
 	p.backups = append(p.backups, p.ledger)
 }
 
@@ -75,7 +73,7 @@ func (l *modelLedger) decodeStatement(t *testing.T) Statement {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return Statement{account, l.history}
+	return Statement{Account: account, History: l.history}
 }
 
 func (m *modelPair) runAction(peer *modelPeer) error {
@@ -202,25 +200,6 @@ func TestPairBoundHoldsThroughDetectedLossesOnBothSides(t *testing.T) {
 func TestPairBoundHoldsThroughUndetectedLossesOnOneSide(t *testing.T) {
 	checkPairBound(t, func(pair *modelPair) {
 		peer := pair.peers[0]
-		lost := pair.drawLostLedger(peer)
-		if !peer.isResidualCase(t, &lost) {
-			peer.restartWith(lost, false)
-		}
+		peer.restartWith(pair.drawLostLedger(peer), false)
 	})
-}
-
-// isResidualCase reports whether restoring ledger is the case that docs/protocol.md
-// excludes: it dates from the pair's last session, and a given half is in neither ledger.
-func (p *modelPeer) isResidualCase(t *testing.T, ledger *modelLedger) bool {
-	unrecorded := maps.Clone(p.given)
-	for _, state := range []*modelLedger{ledger, p.partner.ledger} {
-		for ; state != nil; state = state.previous {
-			account := state.decodeStatement(t).Account
-			for _, entry := range account.log[:account.agreed-account.pruned] {
-				delete(unrecorded, entry.Take)
-				delete(unrecorded, entry.Give)
-			}
-		}
-	}
-	return len(unrecorded) > 0 && !ledger.history.Lacks(p.partner.ledger.decodeStatement(t).Account.partnerPosition)
 }

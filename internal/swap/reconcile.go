@@ -23,6 +23,9 @@ func Open(ownStatement, partnerStatement Statement) (*Session, error) {
 	if own.stale && partner.stale {
 		return nil, ErrHistoryLost
 	}
+	if (own.stale || ownStatement.IsUnverified) && (partner.stale || partnerStatement.IsUnverified) {
+		return nil, ErrUnverified
+	}
 	if own.canResume(&partner) && partner.canResume(&own) {
 		own.adoptWriteOffs(&partner)
 		partner.adoptWriteOffs(&own)
@@ -32,6 +35,7 @@ func Open(ownStatement, partnerStatement Statement) (*Session, error) {
 	}
 	return &Session{
 		Account: own, partnerExposure: partner.availableExposure(),
+		confirmed: ownStatement.Account.agreed, partnerConfirmed: partnerStatement.Account.agreed,
 		sent: own.acknowledged, resumed: own.agreed, dirty: !own.Settled(),
 	}, nil
 }
@@ -64,9 +68,7 @@ func (a *Account) adoptWriteOffs(other *Account) {
 // canResume reports whether a has every swap that other has agreed or still
 // awaits, with the same pieces, and has not abandoned them.
 func (a *Account) canResume(other *Account) bool {
-	// An answer is sent, with blocks, before other can record it.
-	mayHaveLostAnswers := a.stale && other.lastRequested() > max(a.agreed, other.agreed)
-	return !a.abandoned && !mayHaveLostAnswers && !a.lacksSwapsOf(other) && other.received >= a.acknowledged
+	return !a.abandoned && !a.lacksSwapsOf(other) && other.received >= a.acknowledged
 }
 
 // lacksSwapsOf reports whether other has answered a request or received a half
@@ -117,7 +119,7 @@ func (a *Account) writeOff(partner *Account) Account {
 }
 
 // computeLoss returns upper bounds on a's pair balance and exposure. If a has an old
-// or empty ledger, it may have started every half that other has requested, so other's
+// or empty ledger, it may have started every half that other has agreed, so other's
 // claims raise the bounds. They never lower them.
 func (a *Account) computeLoss(other *Account) (pieceCount uint64, byteCount int64) {
 	started := max(a.started, a.received)
@@ -132,7 +134,7 @@ func (a *Account) computeLoss(other *Account) (pieceCount uint64, byteCount int6
 	}
 	byteCount = min(a.lostBytes+int64(pieceCount-a.lostPieces)*largestSize, a.exposureLimit())
 	if a.stale || a.lacksSwapsOf(other) || other.acknowledged > a.received {
-		if claimed := min(other.partnerLostPieces+other.lastRequested()-other.acknowledged, MaxBalance); claimed > pieceCount {
+		if claimed := min(other.partnerLostPieces+other.agreed-other.acknowledged, MaxBalance); claimed > pieceCount {
 			return claimed, a.exposureLimit()
 		}
 	}

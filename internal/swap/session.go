@@ -21,7 +21,9 @@ type Session struct {
 	uncommitted   []wire.Message // wait for the next checkpoint
 	dirty         bool           // the ledger lacks something that they depend on
 	durableAgreed uint64
-	resumed       uint64 // last swap that was agreed before this session
+	// The last agreement that each side has stated to be in its ledger.
+	confirmed, partnerConfirmed uint64
+	resumed                     uint64 // last swap that was agreed before this session
 
 	sent          uint64 // last swap whose Give needs no more blocks
 	sendOffset    int
@@ -119,6 +121,15 @@ func (s *Session) HandleDecline(decline *wire.Decline) ([]Swap, error) {
 	return declined, nil
 }
 
+// HandleConfirm releases the halves whose agreement the partner has recorded.
+func (s *Session) HandleConfirm(confirm *wire.Confirm) error {
+	if confirm.Sequence > s.agreed {
+		return fmt.Errorf("%w: swap %d is confirmed but only %d are agreed", ErrProtocol, confirm.Sequence, s.agreed)
+	}
+	s.partnerConfirmed = max(s.partnerConfirmed, confirm.Sequence)
+	return nil
+}
+
 // QueueGoodbye queues a Goodbye, once, if no piece is awaited.
 func (s *Session) QueueGoodbye() {
 	if s.goodbyeQueued || len(s.Awaited()) > 0 {
@@ -179,5 +190,9 @@ func (s *Session) TakeCheckpoint() (Checkpoint, bool) {
 // They must precede every block that NextBlock allows from now on.
 func (s *Session) CommitCheckpoint(checkpoint Checkpoint) []wire.Message {
 	s.durableAgreed = checkpoint.agreed
-	return checkpoint.messages
+	if checkpoint.agreed <= s.confirmed {
+		return checkpoint.messages
+	}
+	s.confirmed = checkpoint.agreed
+	return append(checkpoint.messages, &wire.Confirm{Sequence: s.confirmed})
 }

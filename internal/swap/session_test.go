@@ -56,6 +56,8 @@ func handleControl(receiver *Session, message wire.Message) (err error) {
 	switch message := message.(type) {
 	case *wire.Request:
 		_, _, err = receiver.HandleRequest(message)
+	case *wire.Confirm:
+		err = receiver.HandleConfirm(message)
 	case *wire.Decline:
 		_, err = receiver.HandleDecline(message)
 	case *wire.Goodbye:
@@ -147,7 +149,7 @@ func TestTrustedPartnerGetsTwoPieces(t *testing.T) {
 	expectBlockCount(t, honest, MaxBalance*testPieceSize/wire.BlockSize)
 }
 
-func TestNothingIsSentBeforeTheAgreementIsDurable(t *testing.T) {
+func TestNothingIsSentBeforeBothLedgersRecordTheAgreement(t *testing.T) {
 	first, second := openPair(t, nil, nil)
 	requestPieces(first, 1)
 	deliverControl(t, first, second)
@@ -155,8 +157,21 @@ func TestNothingIsSentBeforeTheAgreementIsDurable(t *testing.T) {
 	expectBlockCount(t, second, 0)
 	deliverControl(t, second, first)
 	expectBlockCount(t, first, 0)
+	expectBlockCount(t, second, 0)
 	deliverControl(t, first, second)
 	expectBlockCount(t, first, 1)
+	expectBlockCount(t, second, 1)
+}
+
+func TestPartnerCannotBlockHalvesByWithholdingConfirm(t *testing.T) {
+	first, second := openPair(t, nil, nil)
+	requestPieces(first, 1)
+	deliverControl(t, first, second)
+	requestPieces(second, 1)
+	deliverControl(t, second, first)
+	checkpoint, _ := first.TakeCheckpoint()
+	first.CommitCheckpoint(checkpoint)
+	finishSwaps(t, first, second)
 }
 
 func TestDeclinedNumberIsReused(t *testing.T) {
@@ -316,9 +331,10 @@ func TestProtocolViolationsAreRejected(t *testing.T) {
 	_, _, repeatedRequest := session.HandleRequest(&wire.Request{Sequence: 2})
 	_, _, earlyAcknowledgement := session.HandleRequest(&wire.Request{Sequence: 3, Received: 1})
 	_, agreedDecline := session.HandleDecline(&wire.Decline{Sequence: 2})
+	earlyConfirm := session.HandleConfirm(&wire.Confirm{Sequence: 3})
 	_, skippedSwap := session.ExpectBlock(&wire.Block{Sequence: 2})
 	_, skippedBlock := session.ExpectBlock(&wire.Block{Sequence: 1, Index: 1})
-	for index, err := range []error{repeatedRequest, earlyAcknowledgement, agreedDecline, skippedSwap, skippedBlock} {
+	for index, err := range []error{repeatedRequest, earlyAcknowledgement, agreedDecline, earlyConfirm, skippedSwap, skippedBlock} {
 		if !errors.Is(err, ErrProtocol) {
 			t.Errorf("violation %d: actual error %v, expected ErrProtocol", index, err)
 		}

@@ -32,11 +32,11 @@ func (s *Session) isYielding() bool {
 	return s.yielding && s.deliveredBytes == 0 && s.receiveOffset == 0
 }
 
-// NextBlock returns the block to send next, if the ledger, the pair balance and
+// NextBlock returns the block to send next, if both ledgers, the pair balance and
 // the exposure limit all allow it.
 func (s *Session) NextBlock() (Position, bool) {
 	sequence := s.sent + 1
-	if s.pieceLost || sequence > s.durableAgreed || sequence+s.lostPieces > s.received+MaxBalance {
+	if s.pieceLost || sequence > min(s.durableAgreed, s.partnerConfirmed) || sequence+s.lostPieces > s.received+MaxBalance {
 		return Position{}, false
 	}
 	if s.isYielding() {
@@ -90,6 +90,7 @@ func (s *Session) ExpectBlock(block *wire.Block) (Position, error) {
 
 // MarkReceived credits the expected block once it is verified.
 func (s *Session) MarkReceived(length int, lastOfPiece bool) {
+	s.partnerConfirmed = max(s.partnerConfirmed, s.received+1) // A block implies its Confirm.
 	s.receiveOffset += length
 	if lastOfPiece {
 		s.received++

@@ -65,13 +65,15 @@ type Conn interface {
 	Close() error
 }
 
-// Config holds an Engine's dependencies. Only Trace may be nil.
+// Config holds an Engine's dependencies. Only IsLedgerVerified and Trace may be nil.
 type Config struct {
 	Self    identity.MemberID
 	Ledger  Ledger
 	Network Network
-	Trace   *trace.Recorder
-	Logger  *slog.Logger
+	// IsLedgerVerified reports whether a coordinator has excluded an unknown loss. It must not block.
+	IsLedgerVerified func() bool
+	Trace            *trace.Recorder
+	Logger           *slog.Logger
 }
 
 // Engine trades the pieces of its markets with other members.
@@ -80,11 +82,12 @@ type Engine struct {
 	wake        wait.Signal // starts a round once the round interval has passed
 	marketAdded wait.Signal // starts a round at once
 
-	mutex    sync.Mutex
-	markets  map[wire.ContentID]*marketState
-	sessions map[identity.MemberID]*session
-	backoffs map[identity.MemberID]backoff
-	totals   Totals
+	mutex        sync.Mutex
+	markets      map[wire.ContentID]*marketState
+	sessions     map[identity.MemberID]*session
+	backoffs     map[identity.MemberID]backoff
+	totals       Totals
+	verification verification
 	// needsSync makes the next round sync the ledger even if no message waits for it.
 	needsSync bool
 }

@@ -283,10 +283,11 @@ func (passiveNetwork) UploadRate() float64 { return 0 }
 // testNode is an engine that a test can crash and restart.
 type testNode struct {
 	*Engine
-	member    identity.MemberID
-	ledger    *testLedger
-	pack      *memoryMarket
-	intercept func(*wire.Block) bool
+	member       identity.MemberID
+	ledger       *testLedger
+	pack         *memoryMarket
+	isUnverified bool
+	intercept    func(*wire.Block) bool
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -302,7 +303,10 @@ func startNode(t testing.TB, member identity.MemberID, pack *memoryMarket) *test
 
 func (n *testNode) start() {
 	n.ledger.reopenAfterPowerLoss()
-	n.Engine = NewEngine(Config{Self: n.member, Ledger: n.ledger, Network: passiveNetwork{}, Logger: slog.New(slog.DiscardHandler)})
+	n.Engine = NewEngine(Config{
+		Self: n.member, Ledger: n.ledger, IsLedgerVerified: func() bool { return !n.isUnverified },
+		Network: passiveNetwork{}, Logger: slog.New(slog.DiscardHandler),
+	})
 	n.AddMarket(n.pack)
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.goroutines.Go(func() { n.Run(n.ctx) })

@@ -26,10 +26,14 @@ func (e *Engine) Serve(ctx context.Context, conn Conn) {
 // initiateHandshake performs the handshake of the side that asked for the session.
 func (s *session) initiateHandshake(market *marketState) error {
 	s.initiator = true
-	if err := s.updateState(func() error { return s.claimMember(market) }); err != nil {
+	var own *wire.Hello
+	err := s.updateState(func() (err error) {
+		own, err = s.prepareHelloLocked(market)
+		return err
+	})
+	if err != nil {
 		return err
 	}
-	own := s.buildHello()
 	if err := s.sendHello(own); err != nil {
 		return err
 	}
@@ -55,14 +59,14 @@ func (s *session) answerHandshake() error {
 		if err != nil {
 			return err
 		}
-		if err := s.claimMember(market); err != nil {
+		own, err = s.prepareHelloLocked(market)
+		if err != nil {
 			return err
 		}
-		own = s.buildHello()
 		return s.openSwaps(own, hello)
 	})
 	// From a Hello the initiator reaches the same refusal, and so learns its cause.
-	if err != nil && !isPairUnusable(err) {
+	if err != nil && !isPairUnusable(err) && !errors.Is(err, swap.ErrUnverified) {
 		return errors.Join(err, s.conn.Send(&wire.Goodbye{}))
 	}
 	return errors.Join(err, s.sendHello(own))
@@ -74,10 +78,16 @@ func isPairUnusable(err error) bool {
 	return errors.Is(err, swap.ErrExhausted) || errors.Is(err, swap.ErrHistoryLost)
 }
 
-// buildHello must follow claimMember.
-func (s *session) buildHello() *wire.Hello {
+// prepareHelloLocked claims the member and returns this side's statement.
+func (s *session) prepareHelloLocked(market *marketState) (*wire.Hello, error) {
+	if err := s.claimMember(market); err != nil {
+		return nil, err
+	}
 	ledger := s.engine.config.Ledger
-	return &wire.Hello{Content: s.market.terms.Content, Account: ledger.Get(s.member), History: ledger.History()}
+	return &wire.Hello{
+		Content: market.terms.Content, Account: ledger.Get(s.member), History: ledger.History(),
+		IsUnverified: s.engine.isLedgerUnverifiedLocked(time.Now()),
+	}, nil
 }
 
 // sendHello states a record, which the partner may act on, so it syncs first.
@@ -191,7 +201,10 @@ func (s *session) reconcileAccounts(ownHello, hello *wire.Hello) (*swap.Session,
 		s.engine.config.Ledger.CheckPosition(position)
 		s.engine.needsSync = true
 	}
-	swaps, err := swap.Open(swap.Statement{Account: own, History: ownHello.History}, swap.Statement{Account: stated, History: hello.History})
+	swaps, err := swap.Open(
+		swap.Statement{Account: own, History: ownHello.History, IsUnverified: ownHello.IsUnverified},
+		swap.Statement{Account: stated, History: hello.History, IsUnverified: hello.IsUnverified})
+	s.engine.updateVerificationLocked(time.Now(), err)
 	if err != nil {
 		return nil, err
 	}

@@ -30,9 +30,13 @@ func (r *receiver) run() error {
 		if err != nil {
 			return err
 		}
-		if block, ok := message.(*wire.Block); ok {
-			err = r.handleBlock(block)
-		} else {
+		switch message := message.(type) {
+		case *wire.Block:
+			err = r.handleBlock(message)
+		case *wire.Confirm:
+			err = r.updateState(func() error { return r.swaps.HandleConfirm(message) })
+			r.sendable.Notify()
+		default:
 			err = r.updateState(func() error { return r.handleControl(time.Now(), message) })
 		}
 		if err != nil {

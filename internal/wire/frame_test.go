@@ -15,6 +15,7 @@ func listPeerMessages() []Message {
 		&Holdings{Data: bytes.Repeat([]byte{7}, 100_000)},
 		&Request{Sequence: 9, Piece: 183_105, Received: 7},
 		&Decline{Sequence: 300},
+		&Confirm{Sequence: 299},
 		&Block{Sequence: 2, Proof: []byte("proof"), Data: make([]byte, BlockSize)},
 		&Block{Sequence: 2, Index: 15, Data: []byte("tail")},
 		&Goodbye{Received: 12},

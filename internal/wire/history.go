@@ -2,9 +2,14 @@ package wire
 
 import (
 	"slices"
+	"time"
 
 	"pollen/internal/identity"
 )
+
+// VerificationTimeout is how long a member trades with partners, any of which may prove
+// a rollback, before it relies on a ledger that no coordinator could verify.
+const VerificationTimeout = time.Minute
 
 // LedgerPosition identifies one durable state of a member's ledger. As a message
 // it tells a coordinator the latest one.
@@ -57,6 +62,9 @@ type DeviceRecord struct {
 	// Position is the last one reported, by the process of PositionGeneration.
 	Position           LedgerPosition
 	PositionGeneration uint64
+	// IsFinal is true if a coordinator saw that process close its connection. One that
+	// was cut off may have traded on, far beyond Position.
+	IsFinal bool
 }
 
 // DevicePage carries changed records from one coordinator to another.

@@ -15,6 +15,7 @@ const (
 	typeDecline
 	typeBlock
 	typeGoodbye
+	typeConfirm
 )
 
 const (
@@ -32,6 +33,7 @@ func init() {
 	register[Request](3 * binary.MaxVarintLen64)
 	register[Decline](binary.MaxVarintLen64)
 	register[Block](3*binary.MaxVarintLen64 + maxProofBytes + BlockSize)
+	register[Confirm](binary.MaxVarintLen64)
 	register[Goodbye](64)
 }
 
@@ -46,6 +48,8 @@ type Hello struct {
 	UploadRate uint64 `cbor:"3,keyasint,omitempty"`
 	// History is that of the ledger which holds Account.
 	History LedgerHistory `cbor:"4,keyasint"`
+	// IsUnverified is true while the sender cannot exclude a rollback of that ledger.
+	IsUnverified bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Type implements Message.
@@ -98,6 +102,19 @@ func (*Decline) Type() Type { return typeDecline }
 func (m *Decline) appendPayload(buffer []byte) []byte { return AppendUvarints(buffer, m.Sequence) }
 
 func (m *Decline) parsePayload(payload *Cursor) { m.Sequence = payload.ReadUvarint(math.MaxUint64) }
+
+// Confirm states that the sender's ledger durably records the agreement of swap
+// number Sequence and of every earlier one.
+type Confirm struct {
+	Sequence uint64
+}
+
+// Type implements Message.
+func (*Confirm) Type() Type { return typeConfirm }
+
+func (m *Confirm) appendPayload(buffer []byte) []byte { return AppendUvarints(buffer, m.Sequence) }
+
+func (m *Confirm) parsePayload(payload *Cursor) { m.Sequence = payload.ReadUvarint(math.MaxUint64) }
 
 // Block carries part of the piece that the sender gives in swap number
 // Sequence. The block with Index zero carries the piece's proof.

@@ -2,7 +2,6 @@
 package coordinatortest
 
 import (
-	"bytes"
 	"context"
 	"log/slog"
 	"os"
@@ -15,8 +14,11 @@ import (
 
 	"pollen/internal/catalog"
 	"pollen/internal/coordinator"
+	"pollen/internal/disk"
+	"pollen/internal/disk/disktest"
 	"pollen/internal/identity"
 	"pollen/internal/identity/identitytest"
+	"pollen/internal/ledger"
 	"pollen/internal/transport"
 	"pollen/internal/wire"
 )
@@ -90,16 +92,18 @@ func (c *Cluster) PublishCatalog(index int, content catalog.Catalog) {
 	}
 }
 
-// WaitForPosition waits until the coordinator at index has stored a member's position.
-func (c *Cluster) WaitForPosition(index int, position wire.LedgerPosition) {
+// WaitForDevice waits until the coordinator at index has stored a record of member that satisfies condition.
+func (c *Cluster) WaitForDevice(index int, member identity.MemberID, condition func(wire.DeviceRecord) bool) {
 	c.t.Helper()
-	encoded, err := cbor.Marshal(position)
-	if err != nil {
-		c.t.Fatal(err)
-	}
-	WaitUntil(c.t, "the coordinator has stored the position", func() bool {
-		contents, _ := os.ReadFile(filepath.Join(c.StateDirectories[index], "devices"))
-		return bytes.Contains(contents, encoded)
+	WaitUntil(c.t, "the coordinator has stored the expected device record", func() bool {
+		memory := disktest.New() // Opening a ledger rewrites it, so this opens a copy.
+		contents, err := os.ReadFile(filepath.Join(c.StateDirectories[index], "devices"))
+		if err != nil || disk.ReplaceFile(memory, "/devices", contents, 0o600) != nil {
+			return false
+		}
+		var record wire.DeviceRecord
+		records, err := ledger.Open(memory, "/devices")
+		return err == nil && cbor.Unmarshal(records.Get(member), &record) == nil && condition(record)
 	})
 }
 
