@@ -18,14 +18,15 @@ const (
 	fileMagic = "pollen ledger 3\n"
 	// version2Magic starts a file that has the same layout and no header entry.
 	version2Magic = "pollen ledger 2\n"
-	// headerMember is the key of the header's entry. No member has that number.
-	headerMember identity.MemberID = 0
-	copyCount                      = 2
+	copyCount     = 2
 	// minLogSize is the least space for batches after a snapshot.
 	minLogSize      = 64 << 10
 	batchHeaderSize = 8
 	entryHeaderSize = 6
 )
+
+// headerMember is the key of the header's entry. No member has that number.
+const headerMember identity.MemberID = 0
 
 // ErrCorrupt reports damage that a crash cannot explain.
 var ErrCorrupt = errors.New("the file is damaged; delete this file only, which keeps the downloaded pieces")
