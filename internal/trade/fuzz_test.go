@@ -60,9 +60,10 @@ type scriptedPartner struct {
 	market strictMarket
 	conn   *memoryConn
 
-	takenBySequence map[uint64]wire.PieceID // the engine's requests
-	givenBySequence map[uint64]wire.PieceID // the script's requests
-	lastSequence    uint64                  // of the script's last request
+	takenBySequence   map[uint64]wire.PieceID // the engine's requests
+	givenBySequence   map[uint64]wire.PieceID // the script's requests
+	lastSequence      uint64                  // of the script's last request
+	confirmedSequence uint64                  // of the engine's last Confirm
 	// The pieces that the script has requested, sent to the end, and received any block of.
 	requested, delivered, obtained map[wire.PieceID]bool
 }
@@ -132,6 +133,9 @@ func (p *scriptedPartner) openSession(account []byte, history wire.LedgerHistory
 func (p *scriptedPartner) requestPiece(sequence uint64, piece wire.PieceID, received uint64) {
 	p.lastSequence, p.givenBySequence[sequence], p.requested[piece] = sequence, piece, true
 	p.sendMessage(&wire.Request{Sequence: sequence, Piece: piece, Received: received})
+	if p.confirmedSequence >= sequence {
+		p.sendMessage(&wire.Confirm{Sequence: sequence})
+	}
 }
 
 func (p *scriptedPartner) deliverBlocks(sequence uint64, indexes ...int) {
@@ -162,6 +166,8 @@ func (p *scriptedPartner) receiveFor(duration time.Duration) {
 		switch message := message.(type) {
 		case *wire.Request:
 			p.takenBySequence[message.Sequence] = message.Piece
+		case *wire.Confirm:
+			p.confirmedSequence = message.Sequence
 		case *wire.Block:
 			piece := wire.PieceID(message.Data[0])
 			if _, isSwap := p.takenBySequence[message.Sequence]; !isSwap || !p.requested[piece] {
