@@ -23,6 +23,7 @@ With the state inside the output directory, both vanish together, and `pollen jo
 Copying everything before switching is simplest to reason about, but needs the space twice even on one volume. Files therefore move one at a time, and `STATE/move` lists every directory that may hold some. A list, not one source, lets the member go back or choose a third directory after an interruption.
 
 - An identical file in the target makes the source a duplicate, which is deleted. If both paths name one directory, that would delete the only copy, so a probe file detects aliases first.
+- Dropping every claim on a file name after a move looked safe, since hashing restores them. But a correction that arrived first took the files for the member's own. Claims now follow the files that Pollen moves, and those that the member moved with their modification times.
 - Skipping zeros in units of 256 KiB turned 513 MB of partial files into 720 MB, more than the check of free space had allowed for. In units of 4 KiB, 660 MB stayed 660 MB. Both were real moves to a tmpfs, killed three times, and kept every held byte.
 
 ## Another invitation

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"pollen/internal/bitmap"
 	"pollen/internal/disk"
 	"pollen/internal/manifest"
 )
@@ -75,9 +76,13 @@ func (l location) bindDirectories() error {
 	if err := disk.MakeDirectories(l, l.stateDirectory, 0o700); err != nil {
 		return err
 	}
-	if err := l.dropClaims(); err != nil {
+	if err := l.restrictClaims((*layout).listStampedFiles); err != nil {
 		return err
 	}
+	return l.writeOutputFile()
+}
+
+func (l location) writeOutputFile() error {
 	reference := l.outputDirectory
 	if l.isStateInOutput() {
 		reference = ".." // the two can be moved together
@@ -87,9 +92,9 @@ func (l location) bindDirectories() error {
 
 func (l location) isStateInOutput() bool { return filepath.Dir(l.stateDirectory) == l.outputDirectory }
 
-// dropClaims durably gives up every real name. The held pieces remain, so files
-// that were moved to the new output directory are hashed and claimed again.
-func (l location) dropClaims() error {
+// restrictClaims durably gives up every real name but those of listOwnFiles. The held
+// pieces remain, so any other file with the right bytes is hashed and claimed again.
+func (l location) restrictClaims(listOwnFiles func(*layout) []int) error {
 	versions, err := l.listVersions()
 	if err != nil {
 		return err
@@ -97,7 +102,7 @@ func (l location) dropClaims() error {
 	for _, version := range versions {
 		stored, found, err := version.readRecord()
 		if found {
-			stored.claimed = version.newRecord().claimed
+			stored.claimed = version.filterClaims(stored.claimed, listOwnFiles)
 			err = version.createRecord(stored)
 		}
 		if err != nil {
@@ -105,6 +110,31 @@ func (l location) dropClaims() error {
 		}
 	}
 	return nil
+}
+
+func (v *version) filterClaims(claimed *bitmap.Bitmap, listOwnFiles func(*layout) []int) *bitmap.Bitmap {
+	kept := bitmap.New(claimed.Len())
+	layout, err := v.readLayout()
+	if err != nil {
+		return kept // Giving up a claim is always safe.
+	}
+	for _, index := range listOwnFiles(layout) {
+		if claimed.Has(index) {
+			kept.Set(index)
+		}
+	}
+	return kept
+}
+
+// listStampedFiles returns the files whose size and modification time are those of their
+// stamps, as after the member has moved the directory.
+func (l *layout) listStampedFiles() (files []int) {
+	for index, stamp := range l.readStamps() {
+		if info, err := l.Lstat(l.getRealPath(index)); err == nil && info.Size == stamp.Size && info.Modified == stamp.Modified {
+			files = append(files, index)
+		}
+	}
+	return files
 }
 
 // syncParents makes the names of directories durable: a killed process may have

@@ -81,6 +81,10 @@ func (l location) moveFrom(ctx context.Context, involved []location, onProgress 
 	if err != nil {
 		return err
 	}
+	// The name of a file that no longer exists may be the member's own in the target.
+	if err := l.restrictClaims(func(stored *layout) []int { return stored.listFilesIn(involved) }); err != nil {
+		return err
+	}
 	if err := l.writeMoveFile(append(sources, l)); err != nil {
 		return err
 	}
@@ -91,7 +95,7 @@ func (l location) moveFrom(ctx context.Context, involved []location, onProgress 
 	if err := transfer.moveFiles(ctx); err != nil {
 		return err
 	}
-	if _, err := prepareLocation(l.FS, l.stateDirectory, l.outputDirectory); err != nil {
+	if err := l.writeOutputFile(); err != nil {
 		return err
 	}
 	if err := errors.Join(l.Remove(l.getMoveFilePath()), l.SyncDirectory(l.stateDirectory)); err != nil {
@@ -101,6 +105,19 @@ func (l location) moveFrom(ctx context.Context, involved []location, onProgress 
 		source.removeEmptyDirectories()
 	}
 	return nil
+}
+
+// listFilesIn returns the files that have their real name in one of directories.
+func (l *layout) listFilesIn(directories []location) (files []int) {
+	for index, file := range l.table.Files {
+		if slices.ContainsFunc(directories, func(directory location) bool {
+			exists, _ := l.isRegularFile(directory.getOutputPath(file.Path)) // false after an error
+			return exists
+		}) {
+			files = append(files, index)
+		}
+	}
+	return files
 }
 
 // excludeAliases returns those of candidates that are not l's output directory under

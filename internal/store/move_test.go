@@ -172,3 +172,51 @@ func TestMoveToAnotherVolumeKeepsAPartialFileSparse(t *testing.T) {
 	}
 	m.expectFetchedCount(64 - 7)
 }
+
+func TestCorrectionAndItsUndoFollowAMove(t *testing.T) {
+	original := publishDefaultPack(t)
+	// The mistake has a file where the original has nested directories.
+	files := map[string][]byte{"films": generateBytes("mistake", 10), "z.mp4": generateBytes("mistake", 20)}
+	mistake := publishPack(t, files, manifest.BuildOptions{Previous: original.Source})
+	for _, suffix := range []string{"-renamed", otherVolumeSuffix} {
+		m := newCompleteMember(t, disk.OS{}, original)
+		m.settings.FileSystem = twoVolumeDisk{disk.OS{}}
+		firstOutput := m.settings.OutputDirectory
+		m.closeStore()
+		requireSuccess(t, m.moveOutput(firstOutput+suffix))
+		m.switchVersion(mistake)
+		m.completeDownload()
+		m.expectOutput(mistake.files)
+
+		m.closeStore()
+		requireSuccess(t, m.moveOutput(firstOutput))
+		m.switchVersion(original.republish(3))
+		m.expectFetchedCount(0)
+		m.expectOutput(original.files)
+	}
+}
+
+func TestMoveKeepsTheIntactNeighbourOfADeletedFile(t *testing.T) {
+	for _, isMovedByMember := range []bool{false, true} {
+		m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
+		m.settings.FileSystem = twoVolumeDisk{disk.OS{}}
+		requireSuccess(t, errors.Join(m.version.Remove(m.getPath("a.srt")), m.Flush()))
+		m.closeStore()
+		target := m.settings.OutputDirectory + otherVolumeSuffix
+		if isMovedByMember {
+			requireSuccess(t, os.Rename(m.settings.OutputDirectory, target))
+		}
+		requireSuccess(t, m.moveOutput(target))
+		m.expectProgress(m.Held())
+		m.expectOutput(m.source.files)
+	}
+}
+
+func TestMoveDoesNotClaimAForeignFileUnderADeletedName(t *testing.T) {
+	m, target := newCompleteMember(t, disk.OS{}, publishDefaultPack(t)), t.TempDir()
+	m.closeStore()
+	m.overwriteFile(filepath.Join(target, "z.mp4"), 0, []byte("foreign"))
+	requireSuccess(t, errors.Join(os.Remove(m.getPath("z.mp4")), m.moveOutput(target)))
+	m.reopenStore()
+	expectConflict(t, m.Flush(), m.getPath("z.mp4"))
+}

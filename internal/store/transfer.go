@@ -71,13 +71,18 @@ func (t *transfer) addVersion(from, to *layout) error {
 			return err
 		}
 	}
+	if err := errors.Join(to.makePartialDirectory(), to.makeDirectories(addAncestors(parents))); err != nil {
+		return err
+	}
 	for _, side := range []*layout{from, to} {
 		t.directories = append(t.directories, side.outputDirectory, side.getReservedPath("."), side.partialDirectory)
 		for _, directory := range side.listDirectories() {
-			t.directories = append(t.directories, side.getOutputPath(directory))
+			if side.checkDirectory(directory) == nil {
+				t.directories = append(t.directories, side.getOutputPath(directory))
+			}
 		}
 	}
-	return errors.Join(to.makePartialDirectory(), to.makeDirectories(addAncestors(parents)))
+	return nil
 }
 
 func (t *transfer) addFile(file transferFile) error {
