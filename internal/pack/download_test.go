@@ -146,6 +146,37 @@ func TestMemberWithExistingFilesAsksTheOriginForItsTableFirst(t *testing.T) {
 	}
 }
 
+func TestNothingIsRequestedWhilePiecesMayBeOnDisk(t *testing.T) {
+	source := buildSource(t)
+	giver, earlier := openDownload(t, source), openDownload(t, source)
+	writePieces(t, giver, source, 7)
+	commitPieces(t, giver)
+	writePieces(t, earlier, source, 0)
+	commitPieces(t, earlier)
+	damagedFilm := make([]byte, source.Table().Files[0].Size)
+	damagedFilm[6*wire.BlockSize] = 1 // in piece 7
+	setupErr := errors.Join(earlier.Close(), os.WriteFile(filepath.Join(earlier.config.OutputDirectory, "film"), damagedFilm, 0o600))
+	download, err := Open(earlier.config)
+	if err := errors.Join(setupErr, err); err != nil {
+		t.Fatal(err)
+	}
+	p := addPartner(t, download)
+	if err := p.ApplyAnnouncement(time.Now(), addPartner(t, giver).Announce(time.Now())); err != nil {
+		t.Fatal(err)
+	}
+	download.Plan(time.Now())
+	for _, isImported := range []bool{false, true} {
+		_, asksPartner := p.Pick(time.Now(), trade.Load{})
+		if asksOrigin := !download.Consumer().Demand().IsPaused; asksPartner != isImported || asksOrigin != isImported {
+			t.Errorf("imported %t: actual asks the partner %t and the origin %t", isImported, asksPartner, asksOrigin)
+		}
+		commitPieces(t, download)
+	}
+	if err := download.Close(); err != nil {
+		t.Error(err)
+	}
+}
+
 func FuzzAnnouncement(f *testing.F) {
 	source := buildSource(f)
 	download := openDownload(f, source)

@@ -2,10 +2,13 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"testing"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"pollen/internal/disk/disktest"
 	"pollen/internal/manifest"
@@ -74,7 +77,9 @@ func TestArchiveOfAnEarlierReleaseIsRead(t *testing.T) {
 	m := newCompleteMember(t, disktest.New(), original.publishChange(t, filmPath, nil))
 	archived := m.version.newVersion(archivePrefix, 1)
 	archived.header = original.Header()
-	requireSuccess(t, archived.writeHeader())
+	encoded, err := cbor.Marshal(archived.header)
+	requireSuccess(t, errors.Join(err, archived.MakeDirectory(archived.directory, 0o700)))
+	m.overwriteFile(archived.getStatePath(headerFileName), 0, append([]byte(headerMagicFormat1), encoded...))
 	spool, err := openSpool(archived)
 	requireSuccess(t, err)
 	requireSuccess(t, errors.Join(spool.writePiece(5, original.proofs[5], original.pieces[5]), spool.close()))
@@ -82,5 +87,32 @@ func TestArchiveOfAnEarlierReleaseIsRead(t *testing.T) {
 		m.reopenStore()
 		m.expectFetchedCount(0)
 		requireSuccess(t, m.checkSupersededPieces(original, []int{5}))
+	}
+}
+
+func TestCorrectionOfAFilmKeepsThePiecesOfBothVersionsWithACrashAtEveryWrite(t *testing.T) {
+	skipIfShort(t)
+	original := publishDefaultPack(t)
+	correction := original.publishChange(t, filmPath, slices.Concat([]byte("edit"), original.files[filmPath][4:]))
+	for _, held := range [][]int{{0, 1, 6, 13, 20}, original.shufflePieces(1)} {
+		for writeNumber, crashed := 1, true; crashed; writeNumber++ {
+			fileSystem := disktest.New()
+			m := newMember(t, fileSystem, original)
+			m.reopenStore()
+			requireSuccess(t, m.deliverPieces(held...))
+			m.switchVersion(correction)
+			fileSystem.CrashAt(writeNumber)
+			crashed = errors.Is(cmp.Or(m.deliverPieces(0), m.deliverPieces(1)), disktest.ErrCrashed) // the table, then the changed piece
+			announced := m.Held()
+			fileSystem.LosePower(nil)
+			m.reopenStore()
+			if lost := subtractPieces(announced, m.Held()); len(lost) > 0 {
+				t.Fatalf("crash at write %d: lost announced pieces %v", writeNumber, lost)
+			}
+			err := errors.Join(m.deliverPieces(0, 1), m.checkHeldPieces(), m.checkSupersededPieces(original, held))
+			if actual := m.Held().Count(); err != nil || actual != len(held) {
+				t.Fatalf("crash at write %d: %d pieces, error %v, expected %d", writeNumber, actual, err, len(held))
+			}
+		}
 	}
 }
