@@ -29,24 +29,21 @@ func newDeviceTable() *deviceTable {
 	return &deviceTable{records: map[identity.MemberID]wire.DeviceRecord{}, readers: map[*deviceReader]struct{}{}}
 }
 
-// registerProcess returns the generation of a registering process and the member's
+// assignGeneration returns the generation of a registering process and the member's
 // record. A process that states no generation gets the highest. It is taken from
-// the clock, so that coordinators without a link still agree on the order.
-func (t *deviceTable) registerProcess(member identity.MemberID, statedGeneration uint64, now time.Time) (uint64, wire.DeviceRecord) {
+// the clock, so that coordinators without a link still agree on the order. It is
+// not recorded yet, because the registration may be the delayed one of a dead process.
+func (t *deviceTable) assignGeneration(member identity.MemberID, statedGeneration uint64, now time.Time) (uint64, wire.DeviceRecord) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	generation := cmp.Or(statedGeneration, max(uint64(now.UnixNano()), t.records[member].Generation+1))
-	t.mergeRecordLocked(wire.DeviceRecord{Member: member, Generation: generation})
 	return generation, t.records[member]
 }
 
-func (t *deviceTable) mergeRecord(record wire.DeviceRecord) {
+// mergeRecord returns the result.
+func (t *deviceTable) mergeRecord(record wire.DeviceRecord) wire.DeviceRecord {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.mergeRecordLocked(record)
-}
-
-func (t *deviceTable) mergeRecordLocked(record wire.DeviceRecord) {
 	known := t.records[record.Member]
 	record.Generation = max(record.Generation, known.Generation)
 	switch cmp.Or(cmp.Compare(record.PositionGeneration, known.PositionGeneration), cmp.Compare(record.Position.Sequence, known.Position.Sequence)) {
@@ -56,7 +53,7 @@ func (t *deviceTable) mergeRecordLocked(record wire.DeviceRecord) {
 		record.Position, record.IsFinal = known.Position, record.IsFinal || known.IsFinal
 	}
 	if record == known {
-		return
+		return record
 	}
 	t.records[record.Member] = record
 	for reader := range t.readers {
@@ -66,6 +63,7 @@ func (t *deviceTable) mergeRecordLocked(record wire.DeviceRecord) {
 			reader.restarted[record.Member] = struct{}{}
 		}
 	}
+	return record
 }
 
 // addReader returns a reader to which every record is new.

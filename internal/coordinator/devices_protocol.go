@@ -35,6 +35,17 @@ func computePositionInterval(current *catalog.Catalog) time.Duration {
 	return max(minPositionInterval, time.Duration(min(seconds, time.Hour.Seconds())*float64(time.Second)))
 }
 
+// recordGeneration stops the member's older processes, now that the process of current
+// has answered its Welcome. previous is the session that it replaces, or nil.
+func (c *Coordinator) recordGeneration(current, previous *session) {
+	record := c.devices.mergeRecord(wire.DeviceRecord{Member: current.member, Generation: current.generation})
+	current.pushDeviceRecord(record)
+	if previous != nil {
+		previous.pushDeviceRecord(record)
+		previous.outbox.closeWhenSent()
+	}
+}
+
 // recordPosition merges the last position that session has reported, if any.
 func (c *Coordinator) recordPosition(session *session, isFinal bool) {
 	if session.position.Sequence > 0 {

@@ -16,7 +16,11 @@ func registerProcess(t *testing.T, cluster *coordinatortest.Cluster, index int, 
 	t.Helper()
 	c := dialCoordinator(t, cluster, index, 1)
 	c.sendMessages(&wire.Register{HasLedger: true, Generation: generation})
-	return c, *receiveNext[*wire.Welcome](c)
+	welcome := *receiveNext[*wire.Welcome](c)
+	if welcome.Generation >= welcome.Device.Generation {
+		c.requestCandidates(packContent)
+	}
+	return c, welcome
 }
 
 func (c client) reportPosition(position wire.LedgerPosition) {
@@ -60,6 +64,17 @@ func TestOlderProcessIsToldOfTheNewerOneByEveryCoordinator(t *testing.T) {
 		}
 		returning.expectDisconnection()
 		newer.requestCandidates(packContent)
+	}
+}
+
+func TestDelayedRegistrationOfADeadProcessReplacesNobody(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	running, welcome := registerProcess(t, cluster, 0, 0)
+	dead := dialCoordinator(t, cluster, 0, 1)
+	dead.sendMessages(&wire.Register{HasLedger: true})
+	running.expectDisconnection()
+	if _, again := registerProcess(t, cluster, 0, welcome.Generation); again.Device.Generation != welcome.Generation {
+		t.Errorf("actual newest generation %d, expected the running process's %d", again.Device.Generation, welcome.Generation)
 	}
 }
 

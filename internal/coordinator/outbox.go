@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"sync"
-	"time"
 
 	"pollen/internal/transport"
 	"pollen/internal/wire"
@@ -41,12 +40,6 @@ func (o *outbox) closeWhenSent() {
 	defer o.mutex.Unlock()
 	o.closing = true
 	o.startFlushLocked()
-}
-
-// closeWithin is closeWhenSent, but waits at most timeout for a receiver that does not read.
-func (o *outbox) closeWithin(timeout time.Duration) {
-	o.closeWhenSent()
-	time.AfterFunc(timeout, func() { o.conn.Close() })
 }
 
 func (o *outbox) startFlushLocked() {

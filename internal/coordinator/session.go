@@ -26,7 +26,7 @@ const (
 	// idleMemberTimeout is the longest silence of a member that does not trade.
 	idleMemberTimeout = 10 * time.Minute
 	// replacedSessionTimeout is the time in which a replaced session may learn why it ends.
-	replacedSessionTimeout = time.Second
+	replacedSessionTimeout = 2 * time.Second
 )
 
 // session is the connection of one member.
@@ -45,6 +45,8 @@ type session struct {
 	hasRoute bool
 	position wire.LedgerPosition
 	probe    *probe
+	// takeOver is called for each message after Register.
+	takeOver func()
 	// reservation is the last one sent.
 	reservation wire.Reservation
 
@@ -86,7 +88,7 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 	var generation uint64
 	var device wire.DeviceRecord
 	if register.HasLedger {
-		generation, device = c.devices.registerProcess(conn.Remote().Member, register.Generation, time.Now())
+		generation, device = c.devices.assignGeneration(conn.Remote().Member, register.Generation, time.Now())
 	}
 	if generation < device.Generation {
 		return conn.Send(&wire.Welcome{Generation: generation, Device: device})
@@ -103,9 +105,9 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 	}
 	previous := c.directory.addSession(session)
 	if previous != nil {
-		previous.pushDeviceRecord(device)
-		previous.outbox.closeWithin(replacedSessionTimeout)
+		time.AfterFunc(replacedSessionTimeout, func() { previous.outbox.conn.Close() })
 	}
+	session.takeOver = sync.OnceFunc(func() { c.recordGeneration(session, previous) })
 	defer c.directory.removeSession(session)
 
 	// The snapshot is taken after addSession, so that broadcastDocuments covers any later one.
@@ -132,6 +134,7 @@ func (c *Coordinator) receiveMemberMessages(ctx context.Context, session *sessio
 		if err != nil {
 			return err
 		}
+		session.takeOver()
 		if _, isProbe := message.(*wire.Probe); !isProbe {
 			if err := limiter.Wait(ctx); err != nil {
 				return err

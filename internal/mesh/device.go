@@ -11,6 +11,9 @@ import (
 	"pollen/internal/wire"
 )
 
+// maxPositionInterval is the interval beyond which reports alone carry the position as often.
+const maxPositionInterval = time.Minute
+
 // ErrReplaced reports that a process which started later uses the same invitation.
 var ErrReplaced = errors.New("this invitation is now in use on another device, so Pollen has stopped on this one; " +
 	"an invitation works on one device at a time, and starting Pollen here again stops the other")
@@ -118,7 +121,7 @@ func (m *Mesh) appendPosition(messages ...wire.Message) []wire.Message {
 // sendPositions sends each new position of the ledger, at least interval apart, until
 // the session ends. Reports carry the position too, at no cost in acknowledgements.
 func (m *Mesh) sendPositions(session *session, interval time.Duration) {
-	if m.config.Ledger == nil {
+	if m.config.Ledger == nil || interval > maxPositionInterval {
 		return
 	}
 	for {
