@@ -158,7 +158,7 @@ func (s *Scenario) validateRule(v validator, key string, rule FaultRule) {
 	v.Require(key, rule.Repeat == 1 || rule.Period > 0, "%s repeats, so it needs a period", key)
 	v.Require(key, !rule.Permanent || rule.Duration == 0, "%s has both permanent and duration; remove one", key)
 	needsDisk := rule.Kind == FaultRollback || rule.Kind == FaultCorrupt || rule.Kind == FaultDiskFull
-	v.Require(key, !needsDisk || rule.Role != RoleCoordinator, "%s is a disk fault, but a coordinator stores nothing", key)
+	v.Require(key, !needsDisk || rule.Role != RoleCoordinator, "%s: the only disk faults of a coordinator are wipe and power-loss", key)
 	isInstantaneous := rule.Kind == FaultClockStep || rule.Kind == FaultCorrupt && rule.Role == RoleMember
 	needsDuration := !rule.Kind.StopsProcess() && !isInstantaneous
 	v.Require(key, !needsDuration || rule.Permanent || rule.Duration > 0, "%s needs a duration, or permanent = true", key)
