@@ -59,6 +59,9 @@ func (s *session) answerHandshake() error {
 		if err != nil {
 			return err
 		}
+		if s.hasOtherDeviceLocked(hello.History) {
+			return fmt.Errorf("%w: another device of the member is connected", errRefused)
+		}
 		own, err = s.prepareHelloLocked(market)
 		if err != nil {
 			return err
@@ -70,6 +73,17 @@ func (s *session) answerHandshake() error {
 		return errors.Join(err, s.conn.Send(&wire.Goodbye{}))
 	}
 	return errors.Join(err, s.sendHello(own))
+}
+
+// hasOtherDeviceLocked reports whether the member has an open session from a ledger other
+// than that of history. Replacing it would write off swaps that it can still finish.
+func (s *session) hasOtherDeviceLocked(history wire.LedgerHistory) bool {
+	existing := s.engine.sessions[s.member]
+	if existing == nil || existing.swaps == nil {
+		return false
+	}
+	position, _ := existing.swaps.PartnerPosition()
+	return history.Lacks(position)
 }
 
 // isPairUnusable reports whether err follows from the pair's two statements and

@@ -68,6 +68,23 @@ func TestSessionAfterALossKeepsThePairThroughThePartnersLoss(t *testing.T) {
 	})
 }
 
+func TestSecondDeviceWaitsUntilTheFirstHasFinishedItsSwaps(t *testing.T) {
+	runPair(t, 50, func(t *testing.T, partner, firstDevice *testNode) {
+		secondDevice := startNode(t, firstDevice.member, newMemoryMarket(packTerms, 150, 50))
+		firstDevice.connectTo(partner, packTerms.Content)
+		time.Sleep(20 * testSendDelay)
+		secondDevice.connectTo(partner, packTerms.Content)
+		time.Sleep(5 * testSendDelay)
+		firstDevice.RemoveMarket(t.Context(), packTerms.Content)
+		time.Sleep(time.Minute)
+		secondDevice.connectTo(partner, packTerms.Content)
+		time.Sleep(time.Minute)
+		account, _ := swap.DecodeAccount(partner.ledger.Get(firstDevice.member))
+		expectEqual(t, "write-off", account.HasWriteOff(), false)
+		expectEqual(t, "pieces of the second device", len(secondDevice.pack.listHeld()), 100)
+	})
+}
+
 func TestForgedPositionRecordsNoLoss(t *testing.T) {
 	runPair(t, 100, func(t *testing.T, honest, liar *testNode) {
 		forged := honest.ledger.History()
