@@ -87,6 +87,7 @@ func (l *link) runSession(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	l.isReleased = false // The origin counts the member as connected again, so it must reconnect after a failure.
 	var receiver sync.WaitGroup
 	defer receiver.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -151,7 +152,6 @@ func (s *session) applyEvent(event wire.Message) error {
 func (s *session) applyStatus(status *wire.PackStatus) {
 	s.setFailing(status.IsDamaged)
 	s.refusalCount = 0
-	s.isReleased = false // The origin counts it as connected again, so it must reconnect after a failure.
 	if s.isPrimary() {
 		s.isSwarmSmall.Store(!status.IsSwarmLarge)
 		s.wakeLinks()
