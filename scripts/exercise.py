@@ -102,7 +102,7 @@ class Swarm:
     def prepare_directories(self) -> None:
         self.run_command("init", "operator", f"--budget={BUDGET}B/s")
         self.publish_source()
-        for number, invitation in zip(MEMBERS, self.run_command("invite", "operator", f"--count={len(MEMBERS)}").split()):
+        for number, invitation in zip(MEMBERS, self.run_command("invite", "operator", f"--count={len(MEMBERS)}").split(), strict=True):
             Path(f"invitation{number}").write_text(invitation)
             if number in SMALL_DISKS:
                 subprocess.run(f"mount --mkdir -t tmpfs -o size=48m tmpfs member{number}".split(), check=True)
@@ -252,11 +252,13 @@ class Swarm:
 
     def is_complete(self, number: int) -> bool:
         status = self.read_status(number)
-        return (status["state"], status["version"]) == ("complete", len(self.versions)) and matches_version(number, hash_tree(get_output(number)), self.versions[-1])
+        is_reported = (status["state"], status["version"]) == ("complete", len(self.versions))
+        return is_reported and matches_version(number, hash_tree(get_output(number)), self.versions[-1])
 
     def run_actions(self, binary: str) -> None:
         Path("hls").mkdir()
-        for name in ["server", "feed", *set(MEMBERS) - {FULL_COPY, PARTIAL_COPY}]:
+        names: list[int | str] = ["server", "feed", *set(MEMBERS) - {FULL_COPY, PARTIAL_COPY}]
+        for name in names:
             self.start_process(name)
         start = time.time()
         for second, action in self.plan_actions(binary):

@@ -127,7 +127,7 @@ class Member:
         entries = re.findall(r"(DISCONTINUITY\n)?#EXTINF.*\nsegments/(\d+)", playlist)
         numbers = [int(number) for _, number in entries]
         self.playlists.append((request_time, numbers))
-        for previous, number, (tag, _) in zip(numbers, numbers[1:], entries[1:]):
+        for previous, number, (tag, _) in zip(numbers, numbers[1:], entries[1:], strict=False):
             is_ordered = number == previous + 1 or number > previous and tag != ""
             self.result.record_check("playlist ascends and marks gaps", is_ordered, f"{self.disk.name}: {previous}, {number}")
         for number in set(numbers) - set(self.segment_hashes):
