@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/audit"
+	"pollen/internal/testbed/audit"
 )
 
 func newAuditCommand() *cobra.Command {

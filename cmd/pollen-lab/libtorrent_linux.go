@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/config"
-	"pollen/internal/lab"
+	"pollen/internal/operator/config"
+	"pollen/internal/testbed/lab"
 )
 
 type libtorrentOptions struct {

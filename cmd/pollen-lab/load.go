@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/identity"
-	"pollen/internal/load"
 	"pollen/internal/operator"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/testbed/load"
 )
 
 func newLoadCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/lab"
+	"pollen/internal/testbed/lab"
 )
 
 // newPlatformCommands returns the commands that need namespaces and traffic control.

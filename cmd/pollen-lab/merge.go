@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/config"
-	"pollen/internal/lab"
+	"pollen/internal/operator/config"
+	"pollen/internal/testbed/lab"
 )
 
 // maxResultSize is several times the result of the fullest machine, in bytes.

@@ -5,11 +5,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/config"
-	"pollen/internal/identity"
-	"pollen/internal/lab/misbehave"
+	"pollen/internal/operator/config"
 	"pollen/internal/peer"
-	"pollen/internal/scenario"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/testbed/lab/misbehave"
+	"pollen/internal/testbed/scenario"
 )
 
 // newMisbehaveCommand returns what "run" starts in place of "pollen join" for a

@@ -5,7 +5,7 @@ import (
 	"os/exec"
 	"testing"
 
-	"pollen/internal/namespacetest"
+	"pollen/internal/testbed/namespacetest"
 )
 
 // No member is reachable, so without a path between them the origin would send six copies.

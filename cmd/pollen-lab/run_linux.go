@@ -16,7 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/lab"
+	"pollen/internal/testbed/lab"
 )
 
 type runOptions struct {

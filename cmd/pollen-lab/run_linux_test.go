@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/namespacetest"
+	"pollen/internal/testbed/namespacetest"
 )
 
 const smallScenario = "testdata/small.toml"

@@ -6,12 +6,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/config"
-	"pollen/internal/livesim"
-	"pollen/internal/report"
-	"pollen/internal/scenario"
-	"pollen/internal/schedule"
-	"pollen/internal/sim"
+	"pollen/internal/operator/config"
+	"pollen/internal/origin/superseed"
+	"pollen/internal/testbed/livesim"
+	"pollen/internal/testbed/report"
+	"pollen/internal/testbed/scenario"
+	"pollen/internal/testbed/sim"
 )
 
 // simGCPercent keeps the heap near its live size, which is mostly bitmaps that need no scanning.
@@ -38,7 +38,7 @@ func newSimCommand() *cobra.Command {
 	}
 	options.addFlags(command)
 	command.Flags().Var((*config.Duration)(&packOptions.Step), "step", "time resolution for the pack; 0 derives it from the deadline")
-	command.Flags().IntVar(&packOptions.MaxSessions, "max-sessions", schedule.DefaultMaxSessions, "pack sessions per origin; scale it down with members")
+	command.Flags().IntVar(&packOptions.MaxSessions, "max-sessions", superseed.DefaultMaxSessions, "pack sessions per origin; scale it down with members")
 	return command
 }
 

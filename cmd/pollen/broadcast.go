@@ -8,12 +8,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/broadcast"
-	"pollen/internal/config"
-	"pollen/internal/hls"
-	"pollen/internal/identity"
+	"pollen/internal/live/broadcast"
+	"pollen/internal/live/hls"
 	"pollen/internal/operator"
-	"pollen/internal/trace"
+	"pollen/internal/operator/config"
+	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/identity"
 )
 
 type broadcastOptions struct {

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"pollen/internal/localswarm"
 	"pollen/internal/operator"
 	"pollen/internal/peer"
+	"pollen/internal/testbed/localswarm"
 	"pollen/internal/transport"
 )
 

@@ -9,12 +9,12 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"pollen/internal/catalogsync"
 	"pollen/internal/coordinator"
-	"pollen/internal/disk"
-	"pollen/internal/identity"
+	"pollen/internal/coordinator/match"
 	"pollen/internal/operator"
-	"pollen/internal/schedule"
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/catalogsync"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/transport"
 )
 
@@ -70,7 +70,7 @@ func (o *coordinatorOptions) runCoordinator(
 	ctx context.Context, directory *operator.Directory, replica *catalogsync.Replica,
 	meter transport.Meter, observer coordinator.Observer, logger *slog.Logger,
 ) error {
-	policy, isKnown := map[string]schedule.MatchPolicy{"grouped": schedule.MatchByRate, "random": schedule.MatchRandomly}[o.matching]
+	policy, isKnown := map[string]match.MatchPolicy{"grouped": match.MatchByRate, "random": match.MatchRandomly}[o.matching]
 	if !isKnown {
 		return fmt.Errorf("--matching is %q, expected grouped or random", o.matching)
 	}
@@ -98,7 +98,7 @@ func (o *coordinatorOptions) runCoordinator(
 	server := coordinator.New(coordinator.Config{
 		Endpoint: endpoint, Address: addresses[o.index], OperatorKey: key.OperatorKey(), Catalogs: directory.Catalogs,
 		RefreshCatalog: directory.RefreshCatalog, CheckReady: directory.CheckCurrent, StateDirectory: stateDirectory,
-		Match: schedule.MatchConfig{Policy: policy}, Observer: observer, Logger: logger,
+		Match: match.MatchConfig{Policy: policy}, Observer: observer, Logger: logger,
 	})
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Run(ctx) })

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/demo"
+	"pollen/internal/testbed/demo"
 )
 
 const maxDemoMemberCount = 500

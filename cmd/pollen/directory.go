@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/catalogsync"
-	"pollen/internal/identity"
 	"pollen/internal/operator"
+	"pollen/internal/protocol/catalogsync"
+	"pollen/internal/protocol/identity"
 )
 
 // openForSigning opens the operator directory at path with everything that the

@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"testing"
 
-	"pollen/internal/audit"
-	"pollen/internal/localswarm"
+	"pollen/internal/testbed/audit"
+	"pollen/internal/testbed/localswarm"
 )
 
 // startTradingPair returns once first has received data from second. Their upload

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/audit"
-	"pollen/internal/demo"
-	"pollen/internal/localswarm"
-	"pollen/internal/trace"
+	"pollen/internal/platform/trace"
+	"pollen/internal/testbed/audit"
+	"pollen/internal/testbed/demo"
+	"pollen/internal/testbed/localswarm"
 )
 
 // testTimeout only detects a hang; it is far above any expected duration.

@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/config"
-	"pollen/internal/forecast"
 	"pollen/internal/operator"
-	"pollen/internal/scenario"
+	"pollen/internal/operator/config"
+	"pollen/internal/operator/forecast"
+	"pollen/internal/testbed/scenario"
 )
 
 // forecastOptions holds the flags. A zero value means the operator directory's.

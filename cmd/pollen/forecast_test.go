@@ -4,7 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"pollen/internal/demo"
+	"pollen/internal/testbed/demo"
 )
 
 func TestForecastCommand(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/config"
 	"pollen/internal/operator"
+	"pollen/internal/operator/config"
 )
 
 func newInitCommand() *cobra.Command {

@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/config"
-	"pollen/internal/identity"
+	"pollen/internal/operator/config"
 	"pollen/internal/peer"
-	"pollen/internal/progress"
+	"pollen/internal/platform/progress"
+	"pollen/internal/protocol/identity"
 )
 
 func newJoinCommand() *cobra.Command {

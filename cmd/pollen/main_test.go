@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"pollen/internal/identity/identitytest"
+	"pollen/internal/protocol/identity/identitytest"
 )
 
 // runMainVariable makes the test binary act as pollen, so that end-to-end tests

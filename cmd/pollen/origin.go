@@ -9,12 +9,12 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"pollen/internal/catalogsync"
-	"pollen/internal/config"
-	"pollen/internal/identity"
 	"pollen/internal/operator"
+	"pollen/internal/operator/config"
 	"pollen/internal/origin"
-	"pollen/internal/trace"
+	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/catalogsync"
+	"pollen/internal/protocol/identity"
 )
 
 // originOptions are the flags of a process that contains an origin.

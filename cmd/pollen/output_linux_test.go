@@ -8,9 +8,9 @@ import (
 	"syscall"
 	"testing"
 
-	"pollen/internal/audit"
-	"pollen/internal/localswarm"
 	"pollen/internal/peer"
+	"pollen/internal/testbed/audit"
+	"pollen/internal/testbed/localswarm"
 )
 
 func TestStatusChecksItsClaimOfComplete(t *testing.T) {

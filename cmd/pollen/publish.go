@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/catalog"
-	"pollen/internal/config"
-	"pollen/internal/manifest"
 	"pollen/internal/operator"
-	"pollen/internal/progress"
+	"pollen/internal/operator/config"
+	"pollen/internal/platform/progress"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/manifest"
 )
 
 const (

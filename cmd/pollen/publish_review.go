@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"pollen/internal/config"
-	"pollen/internal/manifest"
+	"pollen/internal/operator/config"
+	"pollen/internal/protocol/manifest"
 )
 
 // A loss is large above 1/largeLossDivisor of the previous version's bytes, or half of

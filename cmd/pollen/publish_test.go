@@ -10,9 +10,9 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"pollen/internal/audit"
-	"pollen/internal/manifest"
 	"pollen/internal/operator"
+	"pollen/internal/protocol/manifest"
+	"pollen/internal/testbed/audit"
 )
 
 // publication is an operator directory with version 1 of 8 films, their subtitles and 18 stills.

@@ -9,11 +9,11 @@ import (
 	"syscall"
 	"testing"
 
-	"pollen/internal/audit"
-	"pollen/internal/demo"
-	"pollen/internal/localswarm"
-	"pollen/internal/store"
-	"pollen/internal/trace"
+	"pollen/internal/peer/store"
+	"pollen/internal/platform/trace"
+	"pollen/internal/testbed/audit"
+	"pollen/internal/testbed/demo"
+	"pollen/internal/testbed/localswarm"
 )
 
 func TestMemberKeepsItsFilesAfterLosingItsState(t *testing.T) {

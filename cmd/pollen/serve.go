@@ -13,13 +13,13 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"pollen/internal/catalogsync"
-	"pollen/internal/config"
-	"pollen/internal/dashboard"
-	"pollen/internal/identity"
 	"pollen/internal/operator"
+	"pollen/internal/operator/config"
+	"pollen/internal/operator/dashboard"
 	"pollen/internal/origin"
-	"pollen/internal/page"
+	"pollen/internal/platform/page"
+	"pollen/internal/protocol/catalogsync"
+	"pollen/internal/protocol/identity"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"github.com/pkg/browser"
 	"github.com/spf13/cobra"
 
-	"pollen/internal/web"
+	"pollen/internal/peer/ui"
 )
 
 // launchTimeout is how long a browser or file manager has to report a failure.
@@ -17,7 +17,7 @@ const launchTimeout = time.Second
 
 // newStartCommand returns the command that also runs when none is given.
 func newStartCommand() *cobra.Command {
-	var options web.Config
+	var options ui.Config
 	var noBrowser, noPortMapping bool
 	command := &cobra.Command{
 		Use:   "start",
@@ -25,7 +25,7 @@ func newStartCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if options.ProfileDirectory == "" {
-				if options.ProfileDirectory, err = web.FindProfileDirectory(); err != nil {
+				if options.ProfileDirectory, err = ui.FindProfileDirectory(); err != nil {
 					return err
 				}
 			}
@@ -40,7 +40,7 @@ func newStartCommand() *cobra.Command {
 					fmt.Fprintln(command.OutOrStdout(), `Open that address in a browser, or see "pollen --help" for the commands.`)
 				}
 			}
-			return web.Run(command.Context(), options)
+			return ui.Run(command.Context(), options)
 		},
 	}
 	flags := command.Flags()
@@ -52,7 +52,7 @@ func newStartCommand() *cobra.Command {
 }
 
 // buildLoginCommand returns the command line that repeats this start silently.
-func buildLoginCommand(options web.Config) ([]string, error) {
+func buildLoginCommand(options ui.Config) ([]string, error) {
 	executable, err := os.Executable()
 	if err != nil {
 		return nil, err

@@ -7,10 +7,10 @@ import (
 	"regexp"
 	"testing"
 
-	"pollen/internal/audit"
-	"pollen/internal/autostart"
-	"pollen/internal/localswarm"
-	"pollen/internal/page/pagetest"
+	"pollen/internal/peer/autostart"
+	"pollen/internal/platform/page/pagetest"
+	"pollen/internal/testbed/audit"
+	"pollen/internal/testbed/localswarm"
 )
 
 // startPage runs "pollen start" and returns the address of its page.

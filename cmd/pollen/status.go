@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/config"
 	"pollen/internal/operator"
+	"pollen/internal/operator/config"
 	"pollen/internal/peer"
-	"pollen/internal/store"
+	"pollen/internal/peer/store"
 )
 
 func newStatusCommand() *cobra.Command {

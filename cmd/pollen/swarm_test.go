@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"pollen/internal/audit"
-	"pollen/internal/identity/identitytest"
+	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/testbed/audit"
 )
 
 func TestSmallSwarmCompletes(t *testing.T) {

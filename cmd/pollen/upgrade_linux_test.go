@@ -10,14 +10,14 @@ import (
 	"strings"
 	"testing"
 
-	"pollen/internal/audit"
-	"pollen/internal/dashboard"
-	"pollen/internal/identity"
-	"pollen/internal/localswarm"
-	"pollen/internal/namespacetest"
 	"pollen/internal/operator"
+	"pollen/internal/operator/dashboard"
 	"pollen/internal/peer"
-	"pollen/internal/trace"
+	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/testbed/audit"
+	"pollen/internal/testbed/localswarm"
+	"pollen/internal/testbed/namespacetest"
 )
 
 // Properties of the archive that testdata/b943de2/README.md describes.

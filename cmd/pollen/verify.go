@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/config"
-	"pollen/internal/disk"
-	"pollen/internal/store"
+	"pollen/internal/operator/config"
+	"pollen/internal/peer/store"
+	"pollen/internal/platform/disk"
 )
 
 // maxListedProblems limits the text output; the JSON output lists them all.

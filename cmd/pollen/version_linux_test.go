@@ -6,11 +6,11 @@ import (
 	"strings"
 	"testing"
 
-	"pollen/internal/identity"
-	"pollen/internal/localswarm"
-	"pollen/internal/page/pagetest"
+	"pollen/internal/platform/page/pagetest"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/testbed/localswarm"
 	"pollen/internal/transport/transporttest"
-	"pollen/internal/wire"
 )
 
 // replaceCoordinator serves another wire version at the coordinator's address.

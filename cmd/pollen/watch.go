@@ -12,8 +12,8 @@ import (
 	"github.com/pkg/browser"
 	"github.com/spf13/cobra"
 
-	"pollen/internal/hls"
-	"pollen/internal/web"
+	"pollen/internal/live/hls"
+	"pollen/internal/peer/ui"
 )
 
 func newWatchCommand() *cobra.Command {
@@ -29,7 +29,7 @@ Without DIR it uses the member that joined through the page of "pollen".`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) == 0 {
-				directory, err := web.FindStateDirectory()
+				directory, err := ui.FindStateDirectory()
 				if err != nil {
 					return err
 				}

@@ -1,6 +1,6 @@
 package coordinator
 
-import "pollen/internal/wire"
+import "pollen/internal/protocol/wire"
 
 // acceptDocument passes a catalog to Config.Catalogs, which also keeps one that
 // conflicts, and from which followCatalog copies the current one to the board.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/identity"
-	"pollen/internal/wait"
-	"pollen/internal/wire"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 )
 
 const (

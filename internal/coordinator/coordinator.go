@@ -22,13 +22,13 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"pollen/internal/bulletin"
-	"pollen/internal/catalog"
-	"pollen/internal/catalogsync"
-	"pollen/internal/identity"
-	"pollen/internal/schedule"
+	"pollen/internal/coordinator/match"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/catalogsync"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/metadata"
+	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
-	"pollen/internal/wire"
 )
 
 const (
@@ -55,7 +55,7 @@ type Config struct {
 	// StateDirectory exists and belongs to this coordinator alone; "" keeps nothing.
 	StateDirectory string
 	// Match is the matching policy for packs.
-	Match schedule.MatchConfig
+	Match match.MatchConfig
 	// Observer, if not nil, receives the member reports of every coordinator.
 	Observer Observer
 	Logger   *slog.Logger
@@ -64,7 +64,7 @@ type Config struct {
 // Coordinator serves one shard of the members.
 type Coordinator struct {
 	config    Config
-	board     *bulletin.Board
+	board     *metadata.Board
 	directory *directory
 	devices   *deviceTable
 	tasks     sync.WaitGroup
@@ -72,7 +72,7 @@ type Coordinator struct {
 
 // New returns a Coordinator that serves once Run is called.
 func New(config Config) *Coordinator {
-	return &Coordinator{config: config, board: bulletin.NewBoard(config.OperatorKey), directory: newDirectory(config.Match), devices: newDeviceTable()}
+	return &Coordinator{config: config, board: metadata.NewBoard(config.OperatorKey), directory: newDirectory(config.Match), devices: newDeviceTable()}
 }
 
 // Run serves until ctx is cancelled or the endpoint fails. It closes every

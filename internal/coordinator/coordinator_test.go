@@ -11,12 +11,12 @@ import (
 
 	"go.uber.org/goleak"
 
-	"pollen/internal/catalog"
 	"pollen/internal/coordinator/coordinatortest"
-	"pollen/internal/identity"
-	"pollen/internal/identity/identitytest"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
-	"pollen/internal/wire"
 )
 
 const (

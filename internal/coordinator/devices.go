@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"pollen/internal/identity"
-	"pollen/internal/wire"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 )
 
 // deviceTable holds a wire.DeviceRecord for every member that has registered with

@@ -10,10 +10,10 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"pollen/internal/disk"
-	"pollen/internal/ledger"
-	"pollen/internal/wait"
-	"pollen/internal/wire"
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/ledger"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/wire"
 )
 
 const (

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/catalog"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
-	"pollen/internal/wait"
-	"pollen/internal/wire"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"pollen/internal/coordinator/coordinatortest"
-	"pollen/internal/wire"
+	"pollen/internal/protocol/wire"
 )
 
 var reportedPosition = wire.LedgerPosition{Run: 7, Sequence: 100}

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"sync"
 
-	"pollen/internal/identity"
-	"pollen/internal/schedule"
-	"pollen/internal/wire"
+	"pollen/internal/coordinator/match"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 )
 
 // directory is all that a coordinator knows about members. A member is listed
@@ -26,7 +26,7 @@ type directory struct {
 	recentContacts []wire.Contact
 }
 
-func newDirectory(match schedule.MatchConfig) *directory {
+func newDirectory(match match.MatchConfig) *directory {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	return &directory{
 		sessions:      map[identity.MemberID]*session{},

@@ -6,10 +6,10 @@ import (
 	"net/netip"
 	"testing"
 
-	"pollen/internal/catalog"
-	"pollen/internal/identity"
-	"pollen/internal/schedule"
-	"pollen/internal/wire"
+	"pollen/internal/coordinator/match"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 )
 
 func newTradingSession(member identity.MemberID) *session {
@@ -17,7 +17,7 @@ func newTradingSession(member identity.MemberID) *session {
 }
 
 func TestSampleStaysBoundedAndFollowsTheShard(t *testing.T) {
-	sender, receiver := newDirectory(schedule.MatchConfig{}), newDirectory(schedule.MatchConfig{})
+	sender, receiver := newDirectory(match.MatchConfig{}), newDirectory(match.MatchConfig{})
 	sample, link := &shardSample{listings: map[identity.MemberID]wire.Listing{}}, &shardLink{}
 	synchronize := func(expectedSize int) {
 		t.Helper()

@@ -4,9 +4,9 @@ import (
 	"net/netip"
 	"slices"
 
-	"pollen/internal/catalog"
-	"pollen/internal/identity"
-	"pollen/internal/wire"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 )
 
 // pickFallbackContacts returns contacts that member can dial if the coordinators

@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/catalog"
 	"pollen/internal/coordinator/coordinatortest"
-	"pollen/internal/identity"
-	"pollen/internal/manifest"
-	"pollen/internal/wire"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/wire"
 )
 
 func TestFallbackHasListeningPortsAndNoMemberBehindNAT(t *testing.T) {

@@ -3,8 +3,8 @@ package coordinator
 import (
 	"sync"
 
+	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
-	"pollen/internal/wire"
 )
 
 // outbox sends messages without blocking the caller. It has a goroutine only

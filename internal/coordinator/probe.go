@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"pollen/internal/catalog"
-	"pollen/internal/schedule"
-	"pollen/internal/wire"
+	"pollen/internal/coordinator/match"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/wire"
 )
 
 // A member learns its upload rate by filling its uplink, which takes fast
@@ -27,8 +27,7 @@ func computeProbeBytes(current *catalog.Catalog) int {
 		return 0
 	}
 	header := current.Manifest
-	job := schedule.Job{PackSize: header.TotalSize, BudgetRate: float64(current.Budget)}
-	return job.ComputeProbeBytes(current.MemberCount, header.Deadline.Sub(header.Published))
+	return match.ComputeProbeBytes(header.TotalSize, float64(current.Budget), current.MemberCount, header.Deadline.Sub(header.Published))
 }
 
 // probe estimates an upload rate from the arrival times of padding.
@@ -81,7 +80,7 @@ func truncateAtRetransmission(arrivals []time.Time) []time.Time {
 
 func (s *session) handleProbe(paddingBytes int) error {
 	probe := s.probe
-	if probe == nil || len(probe.arrivals)*wire.ProbePaddingBytes > schedule.MaxProbeBytes {
+	if probe == nil || len(probe.arrivals)*wire.ProbePaddingBytes > match.MaxProbeBytes {
 		return fmt.Errorf("%w: padding beyond the probe allowance", wire.ErrMalformed)
 	}
 	isLast := paddingBytes == 0

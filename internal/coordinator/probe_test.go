@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/catalog"
-	"pollen/internal/manifest"
-	"pollen/internal/wire"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/wire"
 )
 
 func TestProbeIgnoresTheShaperBurst(t *testing.T) {

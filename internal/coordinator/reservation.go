@@ -1,6 +1,6 @@
 package coordinator
 
-import "pollen/internal/wire"
+import "pollen/internal/protocol/wire"
 
 // reservationStepPercent is the smallest change of a reservation that is worth a message.
 const reservationStepPercent = 5

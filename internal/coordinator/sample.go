@@ -1,8 +1,8 @@
 package coordinator
 
 import (
-	"pollen/internal/identity"
-	"pollen/internal/wire"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 )
 
 // shardSample is the random subset of the local members that one other

@@ -9,12 +9,12 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"pollen/internal/bulletin"
-	"pollen/internal/catalog"
-	"pollen/internal/identity"
-	"pollen/internal/schedule"
+	"pollen/internal/coordinator/match"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/metadata"
+	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
-	"pollen/internal/wire"
 )
 
 const (
@@ -60,7 +60,7 @@ func (s *session) getContact() wire.Contact {
 }
 
 // pushDocuments queues the documents of snapshot that the member lacks, and then trailer.
-func (s *session) pushDocuments(snapshot *bulletin.Snapshot, trailer ...wire.Message) {
+func (s *session) pushDocuments(snapshot *metadata.Snapshot, trailer ...wire.Message) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	messages := slices.Concat(snapshot.TakeNewer(&s.versions), s.takeCatalogStatusLocked(), trailer)
@@ -74,7 +74,7 @@ func (s *session) computeSilenceTimeout() time.Duration {
 	if !s.report.IsTrading() {
 		return idleMemberTimeout
 	}
-	return firstMessageTimeout + 2*schedule.ComputeReportInterval(time.Since(s.started))
+	return firstMessageTimeout + 2*match.ComputeReportInterval(time.Since(s.started))
 }
 
 func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) error {

@@ -9,10 +9,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pollen/internal/identity"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
-	"pollen/internal/wait"
-	"pollen/internal/wire"
 )
 
 const (

@@ -3,9 +3,9 @@ package coordinator
 import (
 	"math/rand/v2"
 
-	"pollen/internal/identity"
-	"pollen/internal/schedule"
-	"pollen/internal/wire"
+	"pollen/internal/coordinator/match"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 )
 
 type swarmKey struct {
@@ -15,14 +15,14 @@ type swarmKey struct {
 
 // swarms keeps one matcher for each content that has listed members.
 type swarms struct {
-	packPolicy schedule.MatchConfig
+	packPolicy match.MatchConfig
 	random     *rand.Rand
 	listings   map[identity.MemberID]wire.Listing
-	matchers   map[swarmKey]*schedule.Matcher
+	matchers   map[swarmKey]*match.Matcher
 }
 
-func newSwarms(packPolicy schedule.MatchConfig, random *rand.Rand) swarms {
-	return swarms{packPolicy, random, map[identity.MemberID]wire.Listing{}, map[swarmKey]*schedule.Matcher{}}
+func newSwarms(packPolicy match.MatchConfig, random *rand.Rand) swarms {
+	return swarms{packPolicy, random, map[identity.MemberID]wire.Listing{}, map[swarmKey]*match.Matcher{}}
 }
 
 func listSwarmKeys(listing wire.Listing) [2]swarmKey {
@@ -43,9 +43,9 @@ func (s swarms) putListing(listing wire.Listing) {
 		if s.matchers[key] == nil {
 			policy := s.packPolicy
 			if key.isLive {
-				policy = schedule.MatchConfig{Policy: schedule.MatchRandomly}
+				policy = match.MatchConfig{Policy: match.MatchRandomly}
 			}
-			s.matchers[key] = schedule.NewMatcher(policy, s.random)
+			s.matchers[key] = match.NewMatcher(policy, s.random)
 		}
 		s.matchers[key].Put(listing.Contact)
 	}

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"pollen/internal/wire"
+	"pollen/internal/protocol/wire"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/identity"
-	"pollen/internal/identity/identitytest"
-	"pollen/internal/wire"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/wire"
 )
 
 type testFeed struct {

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"pollen/internal/schedule"
-	"pollen/internal/wire"
+	"pollen/internal/live/policy"
+	"pollen/internal/protocol/wire"
 )
 
 const (
@@ -188,8 +188,8 @@ func (f *Follower) addSample(now time.Duration, epoch uint64, streamTime time.Du
 }
 
 // DescribeChunk returns what scheduling needs of header, in local time.
-func (f *Follower) DescribeChunk(header *Header) schedule.LiveChunkInfo {
-	return schedule.LiveChunkInfo{
+func (f *Follower) DescribeChunk(header *Header) policy.LiveChunkInfo {
+	return policy.LiveChunkInfo{
 		Sequence:       header.Sequence,
 		DataPieceCount: header.DataPieceCount,
 		Published:      f.Clock.ToLocalTime(header.Published),

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/wire"
+	"pollen/internal/protocol/wire"
 )
 
 func TestFollowerUsesANewEpochOnlyWithItsClock(t *testing.T) {

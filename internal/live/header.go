@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"pollen/internal/identity"
-	"pollen/internal/merkle"
-	"pollen/internal/schedule"
-	"pollen/internal/wire"
+	"pollen/internal/live/policy"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/merkle"
+	"pollen/internal/protocol/wire"
 )
 
 const (
@@ -28,13 +28,13 @@ const (
 )
 
 // EncodePieceID returns the number under which piece is traded.
-func EncodePieceID(piece schedule.LivePiece) wire.PieceID {
+func EncodePieceID(piece policy.LivePiece) wire.PieceID {
 	return wire.PieceID(piece.Sequence*MaxPieceCount + uint64(piece.Index))
 }
 
 // DecodePieceID is the inverse of EncodePieceID.
-func DecodePieceID(id wire.PieceID) schedule.LivePiece {
-	return schedule.LivePiece{Sequence: uint64(id / MaxPieceCount), Index: int(id % MaxPieceCount)}
+func DecodePieceID(id wire.PieceID) policy.LivePiece {
+	return policy.LivePiece{Sequence: uint64(id / MaxPieceCount), Index: int(id % MaxPieceCount)}
 }
 
 // Header is what the feed signs for one chunk.

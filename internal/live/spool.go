@@ -10,8 +10,8 @@ import (
 	"strconv"
 	"sync"
 
-	"pollen/internal/disk"
-	"pollen/internal/wire"
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/wire"
 )
 
 const (

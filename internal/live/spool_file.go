@@ -12,8 +12,8 @@ import (
 	"slices"
 	"sync"
 
-	"pollen/internal/disk"
-	"pollen/internal/wire"
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/wire"
 )
 
 const (

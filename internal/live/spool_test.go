@@ -8,9 +8,9 @@ import (
 	"slices"
 	"testing"
 
-	"pollen/internal/disk"
-	"pollen/internal/disk/disktest"
-	"pollen/internal/wire"
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/protocol/wire"
 )
 
 func (f *testFeed) openSpool(directory string) *Spool { return f.openSpoolOn(disk.OS{}, directory) }

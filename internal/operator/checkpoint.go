@@ -7,8 +7,8 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"pollen/internal/catalog"
-	"pollen/internal/disk"
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/catalog"
 )
 
 const checkpointFormatVersion = 1

@@ -21,11 +21,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pollen/internal/catalog"
-	"pollen/internal/config"
-	"pollen/internal/disk"
-	"pollen/internal/identity"
-	"pollen/internal/wait"
+	"pollen/internal/operator/config"
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
 )
 
 // Paths inside an operator directory.

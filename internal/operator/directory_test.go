@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"pollen/internal/disk"
-	"pollen/internal/identity"
-	"pollen/internal/manifest"
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/manifest"
 )
 
 func requireNoError(t testing.TB, err error) {

@@ -12,10 +12,10 @@ import (
 	"strconv"
 	"strings"
 
-	"pollen/internal/catalog"
-	"pollen/internal/config"
-	"pollen/internal/disk"
-	"pollen/internal/identity"
+	"pollen/internal/operator/config"
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
 )
 
 // Defaults of Init.

@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"strings"
 
-	"pollen/internal/catalog"
-	"pollen/internal/identity"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
 )
 
 // The columns that InviteList appends.

@@ -11,7 +11,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"pollen/internal/config"
+	"pollen/internal/operator/config"
 )
 
 // Limits of a member list.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"pollen/internal/identity"
+	"pollen/internal/protocol/identity"
 )
 
 const validList = "Name,Email\n\"Öne, Member\",a@example.org\nMember Two,b@example.org\n"

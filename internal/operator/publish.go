@@ -13,9 +13,9 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"pollen/internal/catalog"
-	"pollen/internal/disk"
-	"pollen/internal/manifest"
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/manifest"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/catalog"
-	"pollen/internal/identity"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
 )
 
 // A recovered directory numbers its members from a random multiple of

@@ -11,7 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pollen/internal/manifest"
+	"pollen/internal/protocol/manifest"
 )
 
 func copyDirectory(t *testing.T, original *Directory) *Directory {

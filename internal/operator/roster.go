@@ -16,9 +16,9 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
-	"pollen/internal/catalog"
-	"pollen/internal/disk"
-	"pollen/internal/identity"
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
 )
 
 // MaxMemberCount limits the members of one operator directory.

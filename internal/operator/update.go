@@ -6,9 +6,9 @@ import (
 	"os"
 	"reflect"
 
-	"pollen/internal/catalog"
-	"pollen/internal/disk"
-	"pollen/internal/identity"
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
 )
 
 // Apply signs the settings in pollen.toml into a new catalog. Every other

@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"pollen/internal/catalog"
-	"pollen/internal/identity"
-	"pollen/internal/schedule"
+	"pollen/internal/origin/superseed"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/transport"
 )
 
@@ -104,10 +104,10 @@ func (o *Origin) applyCatalog(current *catalog.Catalog) error {
 	return nil
 }
 
-func (o *Origin) buildDealerConfig(current *catalog.Catalog) schedule.DealerConfig {
+func (o *Origin) buildDealerConfig(current *catalog.Catalog) superseed.DealerConfig {
 	header := current.Manifest
 	start, end := o.findShare(current)
-	return schedule.DealerConfig{
+	return superseed.DealerConfig{
 		PieceCount: header.PieceCount(), TablePieceCount: header.TablePieceCount(), PieceSize: header.PieceSize,
 		Seed: header.ContentID(), ShareStart: start, ShareEnd: end,
 		MemberCount: max(current.MemberCount-len(current.Revoked), 0), Rate: o.computeRate(current),

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/wire"
+	"pollen/internal/protocol/wire"
 )
 
 func TestOriginTellsMembersThatItsSourceIsDamaged(t *testing.T) {

@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/identity"
-	"pollen/internal/supply"
+	"pollen/internal/peer/originclient"
+	"pollen/internal/protocol/identity"
 
-	"pollen/internal/schedule"
+	"pollen/internal/origin/superseed"
 )
 
 func (f *fixture) startOrigins(originCount, maxSessions int) (servers []*Origin) {
@@ -22,7 +22,7 @@ func (f *fixture) startOrigins(originCount, maxSessions int) (servers []*Origin)
 func (f *fixture) awaitFirstPieces(firstIndex, memberCount int) {
 	var members []*memoryConsumer
 	for index := firstIndex; index < firstIndex+memberCount; index++ {
-		members = append(members, f.startMember(identity.MemberID(index+1), nil, supply.Demand{UploadRate: 1e5 << (index % 5)}))
+		members = append(members, f.startMember(identity.MemberID(index+1), nil, originclient.Demand{UploadRate: 1e5 << (index % 5)}))
 		time.Sleep(time.Millisecond)
 	}
 	for _, member := range members {
@@ -61,7 +61,7 @@ func BenchmarkFlashCrowd(b *testing.B) {
 		memberCount, originCount, maxSessions int
 	}{
 		{"FourOrigins", 1800, 4, 200},
-		{"LongQueue", 3600, 1, schedule.DefaultMaxSessions},
+		{"LongQueue", 3600, 1, superseed.DefaultMaxSessions},
 		{"SessionLimit", 3600, 1, 1600},
 	} {
 		b.Run(crowd.name, func(b *testing.B) {

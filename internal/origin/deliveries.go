@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/bitmap"
-	"pollen/internal/identity"
-	"pollen/internal/manifest"
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/manifest"
 )
 
 // The delivery log is a header and then records, each a key and a value of 64

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/bitmap"
-	"pollen/internal/identity"
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/identity"
 )
 
 func TestDeliveryLogSurvivesATornTail(t *testing.T) {

@@ -12,9 +12,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"pollen/internal/disk"
-	"pollen/internal/identity"
-	"pollen/internal/manifest"
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/manifest"
 )
 
 const (

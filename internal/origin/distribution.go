@@ -11,12 +11,12 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"pollen/internal/budget"
-	"pollen/internal/identity"
-	"pollen/internal/manifest"
-	"pollen/internal/schedule"
-	"pollen/internal/wait"
-	"pollen/internal/wire"
+	"pollen/internal/origin/budget"
+	"pollen/internal/origin/superseed"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/wire"
 )
 
 const (
@@ -50,7 +50,7 @@ type distribution struct {
 	goroutines      sync.WaitGroup
 
 	mutex        sync.Mutex
-	dealer       *schedule.Dealer
+	dealer       *superseed.Dealer
 	sessions     map[identity.MemberID]*session
 	sendingCount int   // transfers that have not finished writing
 	isSeeding    bool  // as last announced
@@ -59,11 +59,11 @@ type distribution struct {
 	isClosed     bool
 	readErrors   map[int]error // by piece
 	scanError    error         // of the latest scan of the source
-	sessionLimit *schedule.SessionLimit
+	sessionLimit *superseed.SessionLimit
 }
 
 // startDistribution starts goroutines that run until close.
-func startDistribution(o *Origin, source *manifest.Source, policy schedule.DealerConfig) *distribution {
+func startDistribution(o *Origin, source *manifest.Source, policy superseed.DealerConfig) *distribution {
 	past := o.log.startVersion(source)
 	policy.Delivered, policy.StartTime = past.pieces, time.Now()
 	ctx, cancel := context.WithCancel(context.Background())
@@ -73,9 +73,9 @@ func startDistribution(o *Origin, source *manifest.Source, policy schedule.Deale
 		log: o.log, pastAssistBytes: past.assistBytes, pacer: rate.NewLimiter(1, 1),
 		buffers:  sync.Pool{New: func() any { return new(make([]byte, policy.PieceSize)) }},
 		errorLog: rate.Sometimes{Interval: errorLogInterval}, wake: wait.NewSignal(), cancel: cancel,
-		dealer:   schedule.NewDealer(policy, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
+		dealer:   superseed.NewDealer(policy, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		sessions: make(map[identity.MemberID]*session), readErrors: make(map[int]error),
-		sessionLimit: schedule.NewSessionLimit(o.config.MaxSessions, policy.PieceSize),
+		sessionLimit: superseed.NewSessionLimit(o.config.MaxSessions, policy.PieceSize),
 	}
 	d.sessionLimit.RestoreAbsences(policy.StartTime, past.absenceExpiries)
 	d.dealer.SetAbsentCount(d.sessionLimit.CountAbsent(policy.StartTime))
@@ -94,7 +94,7 @@ func startDistribution(o *Origin, source *manifest.Source, policy schedule.Deale
 	return d
 }
 
-func (d *distribution) setLimits(policy schedule.DealerConfig) {
+func (d *distribution) setLimits(policy superseed.DealerConfig) {
 	piecesPerSecond := float64(max(policy.Rate, 1)) / float64(policy.PieceSize)
 	d.pacer.SetLimit(rate.Limit(piecesPerSecond))
 	d.pacer.SetBurst(1 + int(piecesPerSecond*dealBurst.Seconds()))

@@ -13,13 +13,13 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/bitmap"
-	"pollen/internal/identity"
-	"pollen/internal/identity/identitytest"
-	"pollen/internal/manifest"
 	"pollen/internal/operator"
-	"pollen/internal/schedule"
-	"pollen/internal/supply"
+	"pollen/internal/peer/originclient"
+	"pollen/internal/peer/picker"
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/manifest"
 	"pollen/internal/transport"
 )
 
@@ -97,13 +97,13 @@ func (f *fixture) openEndpoint(member identity.MemberID) *transport.Endpoint {
 
 // startMember runs the product's origin client for a member that never trades.
 // held may be nil.
-func (f *fixture) startMember(member identity.MemberID, held *bitmap.Bitmap, demand supply.Demand) *memoryConsumer {
+func (f *fixture) startMember(member identity.MemberID, held *bitmap.Bitmap, demand originclient.Demand) *memoryConsumer {
 	if held == nil {
 		held = bitmap.New(f.source.Header().PieceCount())
 	}
-	consumer := &memoryConsumer{demand: demand, picker: schedule.NewPicker(held, 0, mathrand.New(mathrand.NewPCG(uint64(member), 0)))}
-	config := supply.Config{Endpoint: f.openEndpoint(member), Member: member, Catalog: f.directory.Catalog(), Consumer: consumer}
-	f.startTask(func(ctx context.Context) { supply.Run(ctx, config) })
+	consumer := &memoryConsumer{demand: demand, picker: picker.NewPicker(held, 0, mathrand.New(mathrand.NewPCG(uint64(member), 0)))}
+	config := originclient.Config{Endpoint: f.openEndpoint(member), Member: member, Catalog: f.directory.Catalog(), Consumer: consumer}
+	f.startTask(func(ctx context.Context) { originclient.Run(ctx, config) })
 	return consumer
 }
 
@@ -130,11 +130,11 @@ func (f *fixture) checkCopies(minimum, maximum float64, servers ...*Origin) {
 	}
 }
 
-// memoryConsumer is a supply.Consumer that keeps only the indexes of its pieces.
+// memoryConsumer is a originclient.Consumer that keeps only the indexes of its pieces.
 type memoryConsumer struct {
 	mutex  sync.Mutex
-	demand supply.Demand
-	picker *schedule.Picker
+	demand originclient.Demand
+	picker *picker.Picker
 }
 
 func (c *memoryConsumer) lock() (unlock func()) {
@@ -142,13 +142,13 @@ func (c *memoryConsumer) lock() (unlock func()) {
 	return c.mutex.Unlock
 }
 
-func (c *memoryConsumer) Demand() supply.Demand {
+func (c *memoryConsumer) Demand() originclient.Demand {
 	defer c.lock()()
 	c.demand.HeldCount, c.demand.MissingCount = c.picker.Held().Count(), c.picker.MissingCount()
 	return c.demand
 }
 
-func (c *memoryConsumer) setDemand(demand supply.Demand) {
+func (c *memoryConsumer) setDemand(demand originclient.Demand) {
 	defer c.lock()()
 	c.demand = demand
 }

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"pollen/internal/schedule"
-	"pollen/internal/wire"
+	"pollen/internal/origin/superseed"
+	"pollen/internal/protocol/wire"
 )
 
 const (
@@ -67,9 +67,9 @@ func (d *distribution) releaseExcessSessions(now time.Time) {
 	if !d.sessionLimit.IsExceeded(len(d.sessions)) {
 		return
 	}
-	states := make([]schedule.SessionState, 0, len(d.sessions))
+	states := make([]superseed.SessionState, 0, len(d.sessions))
 	for _, s := range d.sessions {
-		states = append(states, schedule.SessionState{
+		states = append(states, superseed.SessionState{
 			Member: s.member, UploadRate: s.demand.UploadRate, MissingCount: s.demand.MissingCount,
 			HasNeed: s.hasNeed, IsReceiving: s.sendingCount+len(s.unreceipted) > 0,
 		})

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"pollen/internal/manifest"
-	"pollen/internal/wait"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/manifest"
 )
 
 const (

@@ -1,7 +1,7 @@
 // Package origin is the server that holds the pack, and the only node that gives
 // pieces without a swap.
 //
-// schedule.Dealer decides who gets which piece, and budget.Gate when it may be
+// superseed.Dealer decides who gets which piece, and budget.Gate when it may be
 // sent. This package connects them to members, and follows the catalog: a new
 // version, a revocation or a changed budget takes effect without a restart.
 // Every piece is verified against the manifest before it is sent.
@@ -24,16 +24,16 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"pollen/internal/budget"
-	"pollen/internal/catalogsync"
-	"pollen/internal/disk"
-	"pollen/internal/identity"
 	"pollen/internal/operator"
-	"pollen/internal/schedule"
-	"pollen/internal/seeder"
-	"pollen/internal/trace"
+	"pollen/internal/origin/budget"
+	"pollen/internal/origin/liveseed"
+	"pollen/internal/origin/superseed"
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/catalogsync"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
-	"pollen/internal/wire"
 )
 
 const (
@@ -57,7 +57,7 @@ type Config struct {
 	// Budget, in bytes per second for all origins together, replaces the
 	// catalog's unless it is zero.
 	Budget int64
-	// MaxSessions bounds the open pack sessions; zero means schedule.DefaultMaxSessions.
+	// MaxSessions bounds the open pack sessions; zero means superseed.DefaultMaxSessions.
 	MaxSessions int
 	// Trace may be nil.
 	Trace  *trace.Recorder
@@ -71,7 +71,7 @@ type Origin struct {
 	endpoint     *transport.Endpoint
 	lock         io.Closer
 	log          *deliveryLog
-	live         *seeder.Seeder
+	live         *liveseed.Seeder
 	distribution atomic.Pointer[distribution] // nil until a pack is published
 	counters     counters
 
@@ -89,7 +89,7 @@ func New(config Config) (*Origin, error) {
 	}
 	config.ListenAddress = cmp.Or(config.ListenAddress, transport.DeriveListenAddress(current.Origins[config.Index].Address))
 	config.StateDirectory = cmp.Or(config.StateDirectory, config.Directory.IndexedStateDirectory(identity.RoleOrigin, config.Index))
-	config.MaxSessions = cmp.Or(config.MaxSessions, schedule.DefaultMaxSessions)
+	config.MaxSessions = cmp.Or(config.MaxSessions, superseed.DefaultMaxSessions)
 	o := &Origin{config: config, connections: make(map[identity.MemberID][]*transport.Conn)}
 	rate := o.computeRate(current)
 	if rate < budget.MinRate {
@@ -100,7 +100,7 @@ func New(config Config) (*Origin, error) {
 	if err != nil {
 		return nil, err
 	}
-	o.live = seeder.New(seeder.Config{OperatorKey: self.OperatorKey(), Gate: o.gate, Share: o.getShare, Logger: config.Logger})
+	o.live = liveseed.New(liveseed.Config{OperatorKey: self.OperatorKey(), Gate: o.gate, Share: o.getShare, Logger: config.Logger})
 	o.log = newDeliveryLog(config.StateDirectory, config.Logger)
 	o.lock, err = disk.LockDirectoryIfWritable(config.StateDirectory)
 	if err != nil {
@@ -130,8 +130,8 @@ func (o *Origin) Run(ctx context.Context) error {
 	group.Go(func() error { return o.live.Run(ctx) })
 	err, status := group.Wait(), o.Status()
 	o.config.Logger.Info("origin stopped", "wire_bytes", status.WireBytes, "handshakes", status.HandshakeCount,
-		"first_piece_bytes", status.GrantedBytes[schedule.GrantFirstPiece], "first_copy_bytes", status.GrantedBytes[schedule.GrantFirstCopy],
-		"rescue_bytes", status.GrantedBytes[schedule.GrantRescue], "assist_bytes", status.GrantedBytes[schedule.GrantAssist])
+		"first_piece_bytes", status.GrantedBytes[superseed.GrantFirstPiece], "first_copy_bytes", status.GrantedBytes[superseed.GrantFirstCopy],
+		"rescue_bytes", status.GrantedBytes[superseed.GrantRescue], "assist_bytes", status.GrantedBytes[superseed.GrantAssist])
 	return errors.Join(err, o.endpoint.Close(), o.closeState())
 }
 

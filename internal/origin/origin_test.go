@@ -9,11 +9,11 @@ import (
 
 	"go.uber.org/goleak"
 
-	"pollen/internal/bitmap"
-	"pollen/internal/identity"
-	"pollen/internal/schedule"
-	"pollen/internal/supply"
-	"pollen/internal/wire"
+	"pollen/internal/origin/superseed"
+	"pollen/internal/peer/originclient"
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 )
 
 const smallPackSize = 4 << 20
@@ -25,7 +25,7 @@ func TestLoneMemberAndLateJoinerCostOneCopyEachWithinBudget(t *testing.T) {
 	start := time.Now()
 	server, _ := f.startOrigin(Config{})
 	for member := identity.MemberID(1); member <= 2; member++ {
-		f.waitUntil("the member is complete", f.startMember(member, nil, supply.Demand{IsStarved: true}).isComplete)
+		f.waitUntil("the member is complete", f.startMember(member, nil, originclient.Demand{IsStarved: true}).isComplete)
 		f.checkCopies(float64(member), 1.02*float64(member), server)
 	}
 	if actual, limit := server.Status().WireBytes, int64(20e6*time.Since(start).Seconds()); actual < 2*smallPackSize || actual > limit {
@@ -37,7 +37,7 @@ func TestRestartsContinueTheFirstCopy(t *testing.T) {
 	t.Parallel()
 	// Each restart repeats the pieces without a receipt, up to 0.5 s of budget.
 	f := newFixture(t, smallPackSize, "750kB/s", 1)
-	member := f.startMember(1, nil, supply.Demand{})
+	member := f.startMember(1, nil, originclient.Demand{})
 	var servers []*Origin
 	for step := 1; step <= 3; step++ {
 		server, stop := f.startOrigin(Config{})
@@ -51,13 +51,13 @@ func TestRestartsContinueTheFirstCopy(t *testing.T) {
 func TestCorrectionIsSeededAtTheSizeOfTheChange(t *testing.T) {
 	f := newFixture(t, smallPackSize, "100MB/s", 1)
 	server, _ := f.startOrigin(Config{})
-	f.waitUntil("version 1 is complete", f.startMember(1, nil, supply.Demand{}).isComplete)
+	f.waitUntil("version 1 is complete", f.startMember(1, nil, originclient.Demand{}).isComplete)
 	f.waitUntil("the member has left", func() bool { return server.Status().SessionCount == 0 })
 	f.writeFile("film1.srt", 100_001)
 	f.publishPack()
 	f.waitUntil("version 2 is served", func() bool { return server.Status().UndealtCount > 0 })
 	changedCount := server.Status().UndealtCount
-	member := f.startMember(2, nil, supply.Demand{})
+	member := f.startMember(2, nil, originclient.Demand{})
 	f.waitUntil("the change has arrived", func() bool { return member.Demand().HeldCount == changedCount })
 	f.checkCopies(0.99, 1.05, server)
 }
@@ -77,7 +77,7 @@ func TestDamagedSourceIsReportedAndNeverSent(t *testing.T) {
 		f.checkError(os.Chtimes(path, info.ModTime(), info.ModTime()))
 	}
 	flipBit()
-	member := f.startMember(1, nil, supply.Demand{IsStarved: true})
+	member := f.startMember(1, nil, originclient.Demand{IsStarved: true})
 	f.waitUntil("the operator is alerted", func() bool { return strings.Contains(server.Status().SourceError, "film2") })
 	f.waitUntil("every other piece has arrived", func() bool { return member.Demand().MissingCount == 1 })
 	flipBit()
@@ -90,12 +90,12 @@ func TestOriginsShareTheFirstCopyAndCoverForADeadOne(t *testing.T) {
 	f := newFixture(t, smallPackSize, "60MB/s", 2)
 	first, _ := f.startOrigin(Config{Index: 0})
 	second, stopSecond := f.startOrigin(Config{Index: 1})
-	f.waitUntil("member 1 is complete", f.startMember(1, nil, supply.Demand{}).isComplete)
+	f.waitUntil("member 1 is complete", f.startMember(1, nil, originclient.Demand{}).isComplete)
 	f.checkCopies(0.49, 0.51, first)
 	f.checkCopies(0.49, 0.51, second)
 	stopSecond()
 	for member := identity.MemberID(2); member <= 5; member++ {
-		f.waitUntil("the member is complete", f.startMember(member, nil, supply.Demand{IsStarved: true}).isComplete)
+		f.waitUntil("the member is complete", f.startMember(member, nil, originclient.Demand{IsStarved: true}).isComplete)
 	}
 	if actual := first.Status().Rate; actual != 30e6 {
 		t.Errorf("rate of the remaining origin: actual %d, expected its own share of 30e6", actual)
@@ -106,7 +106,7 @@ func TestIdleMemberCostsNoBytesUntilRevoked(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, smallPackSize, "100MB/s", 2)
 	server, _ := f.startOrigin(Config{})
-	member := f.startMember(1, nil, supply.Demand{})
+	member := f.startMember(1, nil, originclient.Demand{})
 	f.waitUntil("this origin's half has arrived", func() bool { return 2*member.Demand().HeldCount >= f.source.Header().PieceCount() })
 	f.waitUntil("a connected member costs no byte for 2 s", func() bool {
 		before := server.Status().WireBytes
@@ -128,7 +128,7 @@ func TestMembersBeyondTheSessionLimitReturnForTheirFirstPiece(t *testing.T) {
 	server, _ := f.startOrigin(Config{MaxSessions: maxSessions})
 	var members []*memoryConsumer
 	for member := range identity.MemberID(30) {
-		members = append(members, f.startMember(member+1, nil, supply.Demand{}))
+		members = append(members, f.startMember(member+1, nil, originclient.Demand{}))
 	}
 	for _, member := range members {
 		f.waitUntil("the member has a piece", func() bool { return member.Demand().HeldCount > 0 })
@@ -139,7 +139,7 @@ func TestMembersBeyondTheSessionLimitReturnForTheirFirstPiece(t *testing.T) {
 func TestPiecesReservedByStalledSwapsAreRescued(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, smallPackSize, "100MB/s", 1)
-	member := f.startMember(1, nil, supply.Demand{PartnerCount: 8})
+	member := f.startMember(1, nil, originclient.Demand{PartnerCount: 8})
 	for piece := range 10 {
 		member.Reserve(piece)
 	}
@@ -150,8 +150,8 @@ func TestPiecesReservedByStalledSwapsAreRescued(t *testing.T) {
 func TestAssistServesANarrowMissOnly(t *testing.T) {
 	f := newFixture(t, smallPackSize, "100MB/s", 1)
 	server, _ := f.startOrigin(Config{})
-	f.waitUntil("the first copy is out", f.startMember(1, nil, supply.Demand{}).isComplete)
-	late := supply.Demand{PartnerCount: 8, UploadRate: 1000, ProjectedFinish: time.Now().Add(2 * time.Hour)}
+	f.waitUntil("the first copy is out", f.startMember(1, nil, originclient.Demand{}).isComplete)
+	late := originclient.Demand{PartnerCount: 8, UploadRate: 1000, ProjectedFinish: time.Now().Add(2 * time.Hour)}
 	almostAll, one := bitmap.NewFull(f.source.Header().PieceCount()), bitmap.New(f.source.Header().PieceCount())
 	for piece := range 4 {
 		almostAll.Clear(piece)
@@ -159,7 +159,7 @@ func TestAssistServesANarrowMissOnly(t *testing.T) {
 	one.Set(0)
 	f.startMember(2, one, late)
 	f.waitUntil("the narrow miss is complete", f.startMember(3, almostAll, late).isComplete)
-	if actual, expected := server.Status().GrantedBytes[schedule.GrantAssist], int64(4*f.source.Header().PieceSize); actual != expected {
+	if actual, expected := server.Status().GrantedBytes[superseed.GrantAssist], int64(4*f.source.Header().PieceSize); actual != expected {
 		t.Errorf("assist bytes: actual %d, expected %d", actual, expected)
 	}
 }
@@ -192,7 +192,7 @@ func TestPiecesWithoutAReceiptGoToAnotherMember(t *testing.T) {
 	f := newFixture(t, smallPackSize, "100MB/s", 1)
 	server, _ := f.startOrigin(Config{})
 	f.exchangeMessages(1, f.newDemand())
-	f.waitUntil("the other member is complete", f.startMember(2, nil, supply.Demand{}).isComplete)
+	f.waitUntil("the other member is complete", f.startMember(2, nil, originclient.Demand{}).isComplete)
 	f.checkCopies(1.001, 1.02, server)
 }
 
@@ -218,6 +218,6 @@ func BenchmarkLoneMember(b *testing.B) {
 	f.startOrigin(Config{})
 	b.SetBytes(packSize)
 	for member := identity.MemberID(1); b.Loop(); member++ {
-		f.waitUntil("the member is complete", f.startMember(member, nil, supply.Demand{IsStarved: true}).isComplete)
+		f.waitUntil("the member is complete", f.startMember(member, nil, originclient.Demand{IsStarved: true}).isComplete)
 	}
 }

@@ -9,12 +9,12 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"pollen/internal/bitmap"
-	"pollen/internal/budget"
-	"pollen/internal/identity"
-	"pollen/internal/schedule"
+	"pollen/internal/origin/budget"
+	"pollen/internal/origin/superseed"
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
-	"pollen/internal/wire"
 )
 
 const (
@@ -117,11 +117,11 @@ func (d *distribution) applyDemand(s *session, demand *wire.PackDemand) error {
 	} else if !s.demandLimit.Allow() {
 		return fmt.Errorf("%w: over %d demands a second", wire.ErrMalformed, demandRate)
 	}
-	if len(demand.Candidates) > schedule.MaxCandidateCount {
-		return fmt.Errorf("%w: %d candidates, limit %d", wire.ErrMalformed, len(demand.Candidates), schedule.MaxCandidateCount)
+	if len(demand.Candidates) > superseed.MaxCandidateCount {
+		return fmt.Errorf("%w: %d candidates, limit %d", wire.ErrMalformed, len(demand.Candidates), superseed.MaxCandidateCount)
 	}
 	s.demand, s.hasNeed = *demand, demand.HasNeed()
-	d.dealer.Update(time.Now(), s.member, schedule.Demand{
+	d.dealer.Update(time.Now(), s.member, superseed.Demand{
 		UploadRate: demand.UploadRate, MissingCount: demand.MissingCount, IsEmpty: demand.IsEmpty,
 		IsStarved: demand.IsStarved, Shortfall: demand.Shortfall, Candidates: demand.Candidates,
 	})
@@ -136,9 +136,9 @@ func (d *distribution) applyReceipt(s *session, receipt *wire.PackReceipt) error
 	s.unreceipted = slices.Delete(s.unreceipted, index, index+1)
 	s.lastProgress = time.Now()
 	s.demandCredit = min(s.demandCredit+1, demandBurst)
-	outcome := schedule.GrantDelivered
+	outcome := superseed.GrantDelivered
 	if receipt.IsDuplicate {
-		outcome = schedule.GrantDuplicate
+		outcome = superseed.GrantDuplicate
 	}
 	d.dealer.Settle(s.lastProgress, s.member, receipt.Piece, outcome)
 	return nil

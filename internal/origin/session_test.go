@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/bitmap"
-	"pollen/internal/supply"
+	"pollen/internal/peer/originclient"
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
-	"pollen/internal/wire"
 )
 
 // Each step of a script is one byte, whose lowest bit selects one of two members and
@@ -133,7 +133,7 @@ func FuzzMessageSequence(fuzz *testing.F) {
 			defer d.mutex.Unlock()
 			return len(d.sessions) == 0 && d.sendingCount == 0 && !d.dealer.HasDemand()
 		})
-		f.waitUntil("another member is complete", f.startMember(3, nil, supply.Demand{IsStarved: true}).isComplete)
+		f.waitUntil("another member is complete", f.startMember(3, nil, originclient.Demand{IsStarved: true}).isComplete)
 	})
 }
 

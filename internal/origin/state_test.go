@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/bitmap"
-	"pollen/internal/identity"
-	"pollen/internal/schedule"
-	"pollen/internal/supply"
+	"pollen/internal/origin/superseed"
+	"pollen/internal/peer/originclient"
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/identity"
 )
 
 // waitForVersion returns the distribution of the fixture's current pack.
@@ -26,7 +26,7 @@ func (f *fixture) waitForVersion(server *Origin) (current *distribution) {
 // deliverFirstCopy returns when one member has completed and left.
 func (f *fixture) deliverFirstCopy(server *Origin) {
 	f.Helper()
-	f.waitUntil("the first copy is out", f.startMember(1, nil, supply.Demand{}).isComplete)
+	f.waitUntil("the first copy is out", f.startMember(1, nil, originclient.Demand{}).isComplete)
 	f.waitUntil("no session is open", func() bool { return server.Status().SessionCount == 0 })
 }
 
@@ -40,7 +40,7 @@ func TestRestartedOriginRemembersReleasedMembers(t *testing.T) {
 	for member := identity.MemberID(2); member < 2+memberCount; member++ {
 		held := bitmap.NewFull(f.source.Header().PieceCount())
 		held.Clear(int(member))
-		members[member] = f.startMember(member, held, supply.Demand{UploadRate: int64(member)}) // too slow to stall during the test
+		members[member] = f.startMember(member, held, originclient.Demand{UploadRate: int64(member)}) // too slow to stall during the test
 	}
 	f.waitUntil("the excess members are released", func() bool { return countAbsences(server) == memberCount-maxSessions })
 	stop()
@@ -51,10 +51,10 @@ func TestRestartedOriginRemembersReleasedMembers(t *testing.T) {
 	}
 
 	server, _ = f.startOrigin(Config{MaxSessions: maxSessions})
-	time.Sleep(schedule.ReconnectPeriod) // After it, an origin without members takes the swarm for gone.
-	newMember := f.startMember(100, nil, supply.Demand{UploadRate: 1})
+	time.Sleep(superseed.ReconnectPeriod) // After it, an origin without members takes the swarm for gone.
+	newMember := f.startMember(100, nil, originclient.Demand{UploadRate: 1})
 	f.waitUntil("the new member has a piece", func() bool { return newMember.Demand().HeldCount > 0 })
-	if status := server.Status(); status.UndealtCount > 0 || status.GrantedBytes[schedule.GrantFirstCopy] > 0 {
+	if status := server.Status(); status.UndealtCount > 0 || status.GrantedBytes[superseed.GrantFirstCopy] > 0 {
 		t.Errorf("actual %+v, expected no second first copy", status)
 	}
 }
@@ -125,15 +125,15 @@ func TestMemberThatReturnedAfterAReleaseReconnectsAfterARestart(t *testing.T) {
 	f.deliverFirstCopy(server)
 	held := bitmap.New(f.source.Header().PieceCount())
 	held.Set(0)
-	slow, fast := f.startMember(2, held.Clone(), supply.Demand{UploadRate: 1}), f.startMember(3, held, supply.Demand{UploadRate: 2})
+	slow, fast := f.startMember(2, held.Clone(), originclient.Demand{UploadRate: 1}), f.startMember(3, held, originclient.Demand{UploadRate: 2})
 	f.waitUntil("the slow member is released", func() bool { return countAbsences(server) == 1 })
-	fast.setDemand(supply.Demand{IsPaused: true})
+	fast.setDemand(originclient.Demand{IsPaused: true})
 	stop()
 
 	server, stop = f.startOrigin(Config{Budget: 100_000})
-	slow.setDemand(supply.Demand{UploadRate: 1, IsStarved: true})
+	slow.setDemand(originclient.Demand{UploadRate: 1, IsStarved: true})
 	f.waitUntil("it is rescued", func() bool { return slow.Demand().HeldCount > 1 })
-	slow.setDemand(supply.Demand{UploadRate: 1})
+	slow.setDemand(originclient.Demand{UploadRate: 1})
 	stop()
 
 	server, _ = f.startOrigin(Config{})

@@ -3,8 +3,8 @@ package origin
 import (
 	"sync/atomic"
 
-	"pollen/internal/schedule"
-	"pollen/internal/seeder"
+	"pollen/internal/origin/liveseed"
+	"pollen/internal/origin/superseed"
 )
 
 // Status is a snapshot for the operator. Byte counts run from the start of the process.
@@ -14,7 +14,7 @@ type Status struct {
 	// WireBytes is everything charged to the budget.
 	WireBytes int64
 	// GrantedBytes is the pack's payload by the reason for which it was sent.
-	GrantedBytes [schedule.GrantReasonCount]int64
+	GrantedBytes [superseed.GrantReasonCount]int64
 	// HandshakeCount is the number of connections accepted.
 	HandshakeCount int64
 	// SessionCount is the number of members connected for the pack.
@@ -25,13 +25,13 @@ type Status struct {
 	// empty once they have been read correctly.
 	SourceError string
 	// Live counts the viewers and the pieces of the live stream.
-	Live seeder.Totals
+	Live liveseed.Totals
 }
 
 // counters outlive the versions of a pack.
 type counters struct {
 	handshakeCount atomic.Int64
-	grantedBytes   [schedule.GrantReasonCount]atomic.Int64
+	grantedBytes   [superseed.GrantReasonCount]atomic.Int64
 }
 
 // Status returns a snapshot.

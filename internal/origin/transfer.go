@@ -4,22 +4,22 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/budget"
-	"pollen/internal/disk"
-	"pollen/internal/schedule"
-	"pollen/internal/wire"
+	"pollen/internal/origin/budget"
+	"pollen/internal/origin/superseed"
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/wire"
 )
 
-var grantPriorities = [schedule.GrantReasonCount]budget.Priority{
-	schedule.GrantFirstPiece: budget.FirstCopy,
-	schedule.GrantFirstCopy:  budget.FirstCopy,
-	schedule.GrantRescue:     budget.Rescue,
-	schedule.GrantAssist:     budget.Assist,
+var grantPriorities = [superseed.GrantReasonCount]budget.Priority{
+	superseed.GrantFirstPiece: budget.FirstCopy,
+	superseed.GrantFirstCopy:  budget.FirstCopy,
+	superseed.GrantRescue:     budget.Rescue,
+	superseed.GrantAssist:     budget.Assist,
 }
 
 // transferPiece reads, verifies and sends one granted piece. Transfers to the
 // same member verify in parallel and send in turn.
-func (d *distribution) transferPiece(s *session, grant schedule.Grant) {
+func (d *distribution) transferPiece(s *session, grant superseed.Grant) {
 	buffer, _ := d.buffers.Get().(*[]byte)
 	defer d.buffers.Put(buffer)
 	proof, data, err := d.source.ReadPiece(grant.Piece, *buffer)
@@ -43,19 +43,19 @@ func (d *distribution) transferPiece(s *session, grant schedule.Grant) {
 		d.readErrors[grant.Piece] = err
 	}
 	if err != nil {
-		d.dealer.Settle(time.Now(), s.member, grant.Piece, schedule.GrantUnreadable)
+		d.dealer.Settle(time.Now(), s.member, grant.Piece, superseed.GrantUnreadable)
 	}
 	d.wake.Notify()
 }
 
-func (d *distribution) sendPiece(s *session, grant schedule.Grant, proof, data []byte) {
+func (d *distribution) sendPiece(s *session, grant superseed.Grant, proof, data []byte) {
 	messages := []wire.Message{&wire.PackGrant{Piece: grant.Piece, EndsDemand: grant.EndsDemand}}
 	for block := range slices.Chunk(data, wire.BlockSize) {
 		messages = append(messages, &wire.Block{Index: len(messages) - 1, Proof: proof, Data: block})
 		proof = nil
 	}
 	d.counters.grantedBytes[grant.Reason].Add(int64(len(data)))
-	if grant.Reason == schedule.GrantAssist {
+	if grant.Reason == superseed.GrantAssist {
 		d.log.recordAssist(len(data))
 	}
 	d.logger.Debug("granted", "member", s.member, "piece", grant.Piece, "reason", grant.Reason)

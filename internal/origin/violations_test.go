@@ -9,9 +9,9 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"pollen/internal/schedule"
-	"pollen/internal/supply"
-	"pollen/internal/wire"
+	"pollen/internal/origin/superseed"
+	"pollen/internal/peer/originclient"
+	"pollen/internal/protocol/wire"
 )
 
 // newErrorLogger returns a logger that passes on the error of each record.
@@ -30,13 +30,13 @@ func TestProtocolViolationsEndTheSession(t *testing.T) {
 	f := newFixture(t, smallPackSize, "100MB/s", 1)
 	logger, errs := newErrorLogger()
 	server, _ := f.startOrigin(Config{Logger: logger})
-	f.waitUntil("the first copy is out", f.startMember(1, nil, supply.Demand{}).isComplete)
+	f.waitUntil("the first copy is out", f.startMember(1, nil, originclient.Demand{}).isComplete)
 	for expected, messages := range map[string][]wire.Message{
 		"*wire.Goodbye from a viewer": {&wire.Goodbye{}},
 		"unexpected *wire.Goodbye":    {f.newDemand(), &wire.Goodbye{}},
 		"receipt for piece -1":        {f.newDemand(), &wire.PackReceipt{Piece: -1}},
 		"malformed bitmap":            {f.newDemand(), &wire.Holdings{Data: []byte{0xff}}},
-		"candidates, limit":           {f.newDemand(), &wire.PackDemand{IsStarved: true, Candidates: make([]int, schedule.MaxCandidateCount+1)}},
+		"candidates, limit":           {f.newDemand(), &wire.PackDemand{IsStarved: true, Candidates: make([]int, superseed.MaxCandidateCount+1)}},
 		"demands a second":            slices.Repeat([]wire.Message{f.newDemand()}, 20*demandBurst),
 	} {
 		f.exchangeMessages(2, messages...)

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"pollen/internal/manifest"
-	"pollen/internal/store"
-	"pollen/internal/trade"
-	"pollen/internal/wire"
+	"pollen/internal/peer/store"
+	"pollen/internal/peer/trade"
+	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/wire"
 )
 
 // archiveMarket is the trade.Market of a superseded version of the pack. It agrees

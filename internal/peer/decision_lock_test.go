@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/catalog"
 	"pollen/internal/coordinator/coordinatortest"
-	"pollen/internal/manifest"
-	"pollen/internal/pack"
+	"pollen/internal/peer/download"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/manifest"
 )
 
 func TestHoldingsDoNotChangeWhileTheEngineDecides(t *testing.T) {
@@ -28,22 +28,22 @@ func TestHoldingsDoNotChangeWhileTheEngineDecides(t *testing.T) {
 	cluster := coordinatortest.StartCluster(t, 1)
 	cluster.PublishCatalog(0, catalog.Catalog{Sequence: 2, MemberCount: 1, Budget: 20e6, Manifest: new(source.Header())})
 	device := startDevice(t, cluster, t.TempDir())
-	var download *pack.Download
+	var active *download.Download
 	coordinatortest.WaitUntil(t, "the download is open", func() bool {
 		device.mutex.Lock()
 		defer device.mutex.Unlock()
-		download = device.download
-		return download != nil
+		active = device.download
+		return active != nil
 	})
 
 	written := make(chan error, 1)
 	device.engine.DecisionLock().Lock()
-	go func() { written <- download.WritePiece(0, proof, data) }()
+	go func() { written <- active.WritePiece(0, proof, data) }()
 	time.Sleep(time.Second) // Many commit intervals. A slow machine can only hide a failure.
-	isHeld := download.Holds(0)
+	isHeld := active.Holds(0)
 	device.engine.DecisionLock().Unlock()
 	if err := <-written; err != nil || isHeld {
 		t.Fatalf("WritePiece = %v and Holds = %t under the engine's lock, expected nil and false", err, isHeld)
 	}
-	coordinatortest.WaitUntil(t, "the piece is held", func() bool { return download.Holds(0) })
+	coordinatortest.WaitUntil(t, "the piece is held", func() bool { return active.Holds(0) })
 }

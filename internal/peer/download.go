@@ -7,12 +7,12 @@ import (
 	"sync"
 	"time"
 
-	"pollen/internal/catalog"
-	"pollen/internal/pack"
-	"pollen/internal/store"
-	"pollen/internal/supply"
-	"pollen/internal/wait"
-	"pollen/internal/wire"
+	"pollen/internal/peer/download"
+	"pollen/internal/peer/originclient"
+	"pollen/internal/peer/store"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/wire"
 )
 
 // The time allowed for agreed swaps to finish. An interrupted swap stays in the
@@ -26,13 +26,13 @@ const (
 const openRetryInterval = time.Second
 
 func (p *Peer) setCatalog(next *catalog.Catalog) {
-	previous, progress := p.readProgress((*pack.Download).Status)
+	previous, progress := p.readProgress((*download.Download).Status)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if previous != nil && next.ContentID() != previous.ContentID() {
 		// The old version must not be reported complete again. Its progress stands
 		// in until the store has counted what the correction keeps.
-		p.download, p.openStatus = nil, &pack.Status{
+		p.download, p.openStatus = nil, &download.Status{
 			State:             wire.StateStarting,
 			HeldBytes:         min(progress.HeldBytes, next.Manifest.TotalSize-next.Manifest.DataOffset()),
 			FinishedFileCount: min(progress.FinishedFileCount, next.Manifest.FileCount),
@@ -81,7 +81,7 @@ func (p *Peer) setOpenError(err error, stall wire.StallCause) {
 	if p.openStatus == nil || p.openStatus.Stall != stall {
 		p.statusChanged.Notify()
 	}
-	p.download, p.openStatus = nil, &pack.Status{State: wire.StatePaused, Stall: stall, StorageError: err}
+	p.download, p.openStatus = nil, &download.Status{State: wire.StatePaused, Stall: stall, StorageError: err}
 }
 
 // awaitCatalog returns the current catalog once it satisfies condition. It
@@ -106,18 +106,18 @@ func (p *Peer) awaitCatalog(ctx context.Context, condition func(*catalog.Catalog
 // downloadVersion gets and then maintains the version in current, until another
 // replaces it or ctx is done.
 func (p *Peer) downloadVersion(ctx context.Context, current *catalog.Catalog) error {
-	download, err := p.openDownload(current)
+	active, err := p.openDownload(current)
 	if err != nil {
 		return err
 	}
-	removeArchives := p.addArchives(download.Store())
-	err = p.runDownload(ctx, current, download)
+	removeArchives := p.addArchives(active.Store())
+	err = p.runDownload(ctx, current, active)
 	removeArchives(ctx)
-	return errors.Join(err, download.Close())
+	return errors.Join(err, active.Close())
 }
 
-func (p *Peer) openDownload(current *catalog.Catalog) (*pack.Download, error) {
-	return pack.Open(pack.Config{
+func (p *Peer) openDownload(current *catalog.Catalog) (*download.Download, error) {
+	return download.Open(download.Config{
 		Header:           *current.Manifest,
 		StateDirectory:   p.config.StateDirectory,
 		OutputDirectory:  p.config.OutputDirectory,
@@ -133,12 +133,12 @@ func (p *Peer) openDownload(current *catalog.Catalog) (*pack.Download, error) {
 
 // runDownload trades until the version is replaced or ctx is done, and then lets
 // the agreed swaps finish.
-func (p *Peer) runDownload(ctx context.Context, current *catalog.Catalog, download *pack.Download) error {
-	p.setDownload(current, download)
-	stopStore := startTask(context.WithoutCancel(ctx), download.Run)
-	p.engine.AddMarket(download)
+func (p *Peer) runDownload(ctx context.Context, current *catalog.Catalog, active *download.Download) error {
+	p.setDownload(current, active)
+	stopStore := startTask(context.WithoutCancel(ctx), active.Run)
+	p.engine.AddMarket(active)
 
-	err := p.runSupply(ctx, current, download)
+	err := p.runSupply(ctx, current, active)
 
 	drainTimeout := finalDrainTimeout
 	if err != nil || ctx.Err() != nil && !errors.Is(context.Cause(ctx), errComplete) {
@@ -146,29 +146,29 @@ func (p *Peer) runDownload(ctx context.Context, current *catalog.Catalog, downlo
 	}
 	drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
 	defer cancel()
-	p.engine.RemoveMarket(drainContext, download.Terms().Content)
+	p.engine.RemoveMarket(drainContext, active.Terms().Content)
 	stopStore()
 	return err
 }
 
-func (p *Peer) setDownload(source *catalog.Catalog, download *pack.Download) {
+func (p *Peer) setDownload(source *catalog.Catalog, active *download.Download) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if source.ContentID() == p.catalog.ContentID() {
-		p.download, p.openStatus = download, nil
-		download.SetPaused(p.paused)
+		p.download, p.openStatus = active, nil
+		active.SetPaused(p.paused)
 	}
 }
 
 // runSupply keeps the origin client running with the current list of origins,
 // until the pack version changes or ctx is done.
-func (p *Peer) runSupply(ctx context.Context, current *catalog.Catalog, download *pack.Download) error {
+func (p *Peer) runSupply(ctx context.Context, current *catalog.Catalog, active *download.Download) error {
 	for {
-		config := supply.Config{
+		config := originclient.Config{
 			Endpoint: p.endpoint, Member: p.identity.Member(), Catalog: current,
-			Trace: p.trace, Consumer: download.Consumer(), OnBudget: download.SetBudgetRate, Logger: p.config.Logger,
+			Trace: p.trace, Consumer: active.Consumer(), OnBudget: active.SetBudgetRate, Logger: p.config.Logger,
 		}
-		stopSupply := startTask(ctx, func(ctx context.Context) { supply.Run(ctx, config) })
+		stopSupply := startTask(ctx, func(ctx context.Context) { originclient.Run(ctx, config) })
 		next, err := p.awaitCatalog(ctx, func(c *catalog.Catalog) bool {
 			return c.ContentID() != current.ContentID() || !slices.Equal(c.Origins, current.Origins)
 		})

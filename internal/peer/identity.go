@@ -8,7 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"pollen/internal/identity"
+	"pollen/internal/protocol/identity"
 )
 
 const identityFileName = "identity"

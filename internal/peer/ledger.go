@@ -4,16 +4,16 @@ import (
 	"os"
 	"path/filepath"
 
-	"pollen/internal/disk"
-	"pollen/internal/ledger"
-	"pollen/internal/mesh"
-	"pollen/internal/trace"
+	"pollen/internal/peer/discovery"
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/ledger"
+	"pollen/internal/platform/trace"
 )
 
 const ledgerFileName = "ledger"
 
 // ErrReplaced is returned by Run when another device takes over the invitation.
-var ErrReplaced = mesh.ErrReplaced
+var ErrReplaced = discovery.ErrReplaced
 
 // openMembership opens the ledger, the identity and the trace. A first start
 // creates the ledger before the identity, so an identity alone proves a lost ledger.

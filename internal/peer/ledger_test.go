@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"pollen/internal/coordinator/coordinatortest"
-	"pollen/internal/swap"
-	"pollen/internal/wire"
+	"pollen/internal/peer/swap"
+	"pollen/internal/protocol/wire"
 )
 
 // testDevice is a running peer of member 1.

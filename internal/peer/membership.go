@@ -7,8 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"pollen/internal/disk"
-	"pollen/internal/identity"
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/identity"
 )
 
 // selectMembership precedes the opening of the identity and the ledger.

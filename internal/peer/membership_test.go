@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"pollen/internal/identity"
-	"pollen/internal/identity/identitytest"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/identity/identitytest"
 )
 
 // startMembership returns the device and the ledger contents that a start with

@@ -4,12 +4,12 @@ import (
 	"context"
 	"sync"
 
-	"pollen/internal/identity"
-	"pollen/internal/mesh"
-	"pollen/internal/trade"
+	"pollen/internal/peer/discovery"
+	"pollen/internal/peer/trade"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
-	"pollen/internal/uplink"
-	"pollen/internal/wire"
+	"pollen/internal/transport/uplink"
 )
 
 // network gives the engine the partners that the mesh finds.
@@ -72,7 +72,7 @@ func (p *Peer) disconnectRevoked() {
 type partnerConn struct {
 	*transport.Conn
 	peer   *Peer
-	link   *mesh.Link
+	link   *discovery.Link
 	urgent bool
 }
 

@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/catalog"
 	"pollen/internal/coordinator/coordinatortest"
-	"pollen/internal/identity"
-	"pollen/internal/identity/identitytest"
-	"pollen/internal/wire"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/wire"
 )
 
 func TestRevokedMemberGetsNoAnswerToItsHello(t *testing.T) {

@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 
-	"pollen/internal/disk"
-	"pollen/internal/store"
-	"pollen/internal/wait"
-	"pollen/internal/wire"
+	"pollen/internal/peer/store"
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/wire"
 )
 
 // OutputStatus describes the output directory.

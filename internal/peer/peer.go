@@ -17,18 +17,18 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"pollen/internal/catalog"
-	"pollen/internal/disk"
-	"pollen/internal/identity"
-	"pollen/internal/ledger"
-	"pollen/internal/mesh"
-	"pollen/internal/pack"
-	"pollen/internal/store"
-	"pollen/internal/trace"
-	"pollen/internal/trade"
+	"pollen/internal/live/viewer"
+	"pollen/internal/peer/discovery"
+	"pollen/internal/peer/download"
+	"pollen/internal/peer/store"
+	"pollen/internal/peer/trade"
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/ledger"
+	"pollen/internal/platform/trace"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/transport"
-	"pollen/internal/viewer"
-	"pollen/internal/wait"
 )
 
 // ErrRevoked is returned by Run when the catalog revokes this member.
@@ -67,7 +67,7 @@ type Peer struct {
 	trace    *trace.Recorder
 	ledger   *ledger.Ledger
 	endpoint *transport.Endpoint
-	mesh     *mesh.Mesh
+	mesh     *discovery.Mesh
 	engine   *trade.Engine
 	viewer   *viewer.Viewer
 	closers  []io.Closer
@@ -78,8 +78,8 @@ type Peer struct {
 
 	mutex      sync.Mutex
 	catalog    *catalog.Catalog
-	download   *pack.Download // of catalog.Manifest, or nil
-	openStatus *pack.Status   // reported while download is nil
+	download   *download.Download // of catalog.Manifest, or nil
+	openStatus *download.Status   // reported while download is nil
 	paused     bool
 	conns      map[*partnerConn]struct{}
 }
@@ -147,7 +147,7 @@ func (p *Peer) openResources() error {
 
 func (p *Peer) createServices() (err error) {
 	config := p.config
-	p.mesh = mesh.New(mesh.Config{
+	p.mesh = discovery.New(discovery.Config{
 		Endpoint:       p.endpoint,
 		Identity:       p.identity,
 		StateDirectory: config.StateDirectory,

@@ -7,7 +7,7 @@ import (
 	"runtime/debug"
 	"time"
 
-	"pollen/internal/wait"
+	"pollen/internal/platform/wait"
 )
 
 const (

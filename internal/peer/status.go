@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"time"
 
-	"pollen/internal/catalog"
-	"pollen/internal/identity"
-	"pollen/internal/pack"
-	"pollen/internal/store"
-	"pollen/internal/viewer"
-	"pollen/internal/wire"
+	"pollen/internal/live/viewer"
+	"pollen/internal/peer/download"
+	"pollen/internal/peer/store"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 )
 
 // The values of Status.State besides the names of wire.MemberState.
@@ -88,12 +88,16 @@ func (s Status) RequiredRate() float64 {
 
 // Status returns the current state. It is complete only if every file is unchanged
 // now, which takes one stat call a file.
-func (p *Peer) Status() Status { return p.buildStatus(p.readProgress((*pack.Download).ConfirmStatus)) }
+func (p *Peer) Status() Status {
+	return p.buildStatus(p.readProgress((*download.Download).ConfirmStatus))
+}
 
 // CachedStatus is Status as of the store's last scan of the files, for frequent callers.
-func (p *Peer) CachedStatus() Status { return p.buildStatus(p.readProgress((*pack.Download).Status)) }
+func (p *Peer) CachedStatus() Status {
+	return p.buildStatus(p.readProgress((*download.Download).Status))
+}
 
-func (p *Peer) buildStatus(current *catalog.Catalog, progress pack.Status) Status {
+func (p *Peer) buildStatus(current *catalog.Catalog, progress download.Status) Status {
 	totals := p.engine.Totals()
 	status := Status{
 		Time:              time.Now(),
@@ -132,21 +136,21 @@ func (p *Peer) buildStatus(current *catalog.Catalog, progress pack.Status) Statu
 
 // readProgress returns the catalog, which may be nil, and the progress on its
 // version of the pack.
-func (p *Peer) readProgress(getStatus func(*pack.Download) pack.Status) (*catalog.Catalog, pack.Status) {
+func (p *Peer) readProgress(getStatus func(*download.Download) download.Status) (*catalog.Catalog, download.Status) {
 	p.mutex.Lock()
-	current, download, openStatus := p.catalog, p.download, p.openStatus
+	current, active, openStatus := p.catalog, p.download, p.openStatus
 	p.mutex.Unlock()
 	switch {
-	case download != nil:
-		return current, getStatus(download)
+	case active != nil:
+		return current, getStatus(active)
 	case openStatus != nil:
 		return current, *openStatus
 	default:
-		return current, pack.Status{State: wire.StateStarting}
+		return current, download.Status{State: wire.StateStarting}
 	}
 }
 
-func describeWait(current *catalog.Catalog, progress pack.Status) string {
+func describeWait(current *catalog.Catalog, progress download.Status) string {
 	switch {
 	case current == nil:
 		return "waiting for a coordinator"
@@ -161,7 +165,7 @@ func describeWait(current *catalog.Catalog, progress pack.Status) string {
 
 // buildReport returns the state as the coordinators need it.
 func (p *Peer) buildReport() wire.Report {
-	current, progress := p.readProgress((*pack.Download).ConfirmStatus)
+	current, progress := p.readProgress((*download.Download).ConfirmStatus)
 	report := wire.Report{
 		State:      progress.State,
 		Stall:      progress.Stall,

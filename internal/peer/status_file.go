@@ -13,10 +13,10 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"pollen/internal/disk"
-	"pollen/internal/store"
-	"pollen/internal/viewer"
-	"pollen/internal/wire"
+	"pollen/internal/live/viewer"
+	"pollen/internal/peer/store"
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/wire"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"pollen/internal/wait"
+	"pollen/internal/platform/wait"
 )
 
 const (

@@ -15,9 +15,9 @@ import (
 
 	"github.com/quic-go/quic-go"
 
-	"pollen/internal/identity"
-	"pollen/internal/identity/identitytest"
-	"pollen/internal/wire"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/wire"
 )
 
 // evictionTimeout tells an eviction from the expiry of handshakeTimeout.

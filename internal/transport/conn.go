@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"pollen/internal/identity"
-	"pollen/internal/uplink"
-	"pollen/internal/wire"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/transport/uplink"
 )
 
 // lingerTimeout is how long a closed connection waits for the remote node to

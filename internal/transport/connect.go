@@ -10,9 +10,9 @@ import (
 	"net/netip"
 	"time"
 
-	"pollen/internal/identity"
-	"pollen/internal/wait"
-	"pollen/internal/wire"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/identity"
-	"pollen/internal/identity/identitytest"
-	"pollen/internal/wire"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/wire"
 )
 
 func TestImmediateRedialKeepsTheListeningPort(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"syscall"
 	"testing"
 
-	"pollen/internal/identity/identitytest"
-	"pollen/internal/wire"
+	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/wire"
 )
 
 // setDescriptorLimit changes the limit of the whole process until restore is called.

@@ -7,7 +7,7 @@ import (
 	"net/netip"
 	"time"
 
-	"pollen/internal/wire"
+	"pollen/internal/protocol/wire"
 )
 
 const (

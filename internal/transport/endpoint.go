@@ -23,9 +23,9 @@ import (
 	"github.com/quic-go/quic-go"
 	"golang.org/x/time/rate"
 
-	"pollen/internal/identity"
-	"pollen/internal/uplink"
-	"pollen/internal/wire"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/transport/uplink"
 )
 
 // Meter charges a server's traffic to its egress budget.

@@ -7,9 +7,9 @@ import (
 
 	"go.uber.org/goleak"
 
-	"pollen/internal/identity"
-	"pollen/internal/identity/identitytest"
-	"pollen/internal/wire"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/wire"
 )
 
 const testTimeout = 20 * time.Second

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"net/netip"
 
-	"pollen/internal/identity"
+	"pollen/internal/protocol/identity"
 )
 
 const (

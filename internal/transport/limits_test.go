@@ -8,9 +8,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"pollen/internal/identity"
-	"pollen/internal/identity/identitytest"
-	"pollen/internal/wire"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/wire"
 )
 
 func TestFairPoolEvictsTheOldestLeaseOfTheLargestOwner(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"net"
 	"time"
 
-	"pollen/internal/wait"
-	"pollen/internal/wire"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/wire"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"net/netip"
 	"slices"
 
-	"pollen/internal/identity"
-	"pollen/internal/wire"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 )
 
 // Both members send datagrams to each other's external address. Each one opens

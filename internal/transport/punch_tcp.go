@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"pollen/internal/identity"
-	"pollen/internal/wait"
-	"pollen/internal/wire"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 )
 
 // Between two NATs that preserve ports, the SYN of each member opens the way

@@ -5,7 +5,7 @@ import (
 	"net"
 	"testing"
 
-	"pollen/internal/wire"
+	"pollen/internal/protocol/wire"
 )
 
 // When two members signal each other at once, their answers can meet in a TCP connection

@@ -7,9 +7,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"pollen/internal/identity"
-	"pollen/internal/uplink"
-	"pollen/internal/wire"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/transport/uplink"
 )
 
 // No session's rate limit sees unknown frames, so Receive has its own.

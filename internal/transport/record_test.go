@@ -8,7 +8,7 @@ import (
 	"slices"
 	"testing"
 
-	"pollen/internal/identity/identitytest"
+	"pollen/internal/protocol/identity/identitytest"
 )
 
 // segmentedConn returns its input in reads of at most segmentSize bytes.

@@ -6,7 +6,7 @@ import (
 	"net"
 	"slices"
 
-	"pollen/internal/identity"
+	"pollen/internal/protocol/identity"
 )
 
 // addConn registers conn, and aborts another connection of a member that has too

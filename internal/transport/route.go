@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"pollen/internal/dial"
-	"pollen/internal/portmap"
-	"pollen/internal/wire"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/transport/dial"
+	"pollen/internal/transport/portmap"
 )
 
 const (

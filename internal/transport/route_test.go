@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/identity"
-	"pollen/internal/identity/identitytest"
-	"pollen/internal/wire"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/wire"
 )
 
 // connectToCoordinator returns both ends of a member's connection to a coordinator.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"sync"
 
-	"pollen/internal/uplink"
-	"pollen/internal/wire"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/transport/uplink"
 )
 
 const (

@@ -3,7 +3,7 @@ package transport
 import (
 	"testing"
 
-	"pollen/internal/wire"
+	"pollen/internal/protocol/wire"
 )
 
 func TestMeasuredSizeEqualsEncodedSize(t *testing.T) {

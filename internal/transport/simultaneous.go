@@ -8,7 +8,7 @@ import (
 	"io"
 	"net"
 
-	"pollen/internal/identity"
+	"pollen/internal/protocol/identity"
 )
 
 // When two members dial each other at once from their listening ports, the dials

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"pollen/internal/identity"
-	"pollen/internal/wire"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 )
 
 // openSimultaneously connects two members as TLS clients. The higher one has dialled

@@ -9,8 +9,8 @@ import (
 	"net/netip"
 	"time"
 
-	"pollen/internal/dial"
-	"pollen/internal/identity"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/transport/dial"
 )
 
 const (

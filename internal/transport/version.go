@@ -13,8 +13,8 @@ import (
 	"sync"
 	"time"
 
-	"pollen/internal/identity"
-	"pollen/internal/wire"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 )
 
 // versionProtocol is the ALPN name that every release offers after its own. Nodes

@@ -7,10 +7,10 @@ import (
 	"strings"
 	"testing"
 
-	"pollen/internal/identity"
-	"pollen/internal/identity/identitytest"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/wire"
 	"pollen/internal/transport/transporttest"
-	"pollen/internal/wire"
 )
 
 func TestReceiveSkipsUnknownFrames(t *testing.T) {

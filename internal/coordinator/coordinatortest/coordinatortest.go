@@ -12,15 +12,15 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"pollen/internal/catalog"
 	"pollen/internal/coordinator"
-	"pollen/internal/disk"
-	"pollen/internal/disk/disktest"
-	"pollen/internal/identity"
-	"pollen/internal/identity/identitytest"
-	"pollen/internal/ledger"
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/platform/ledger"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
-	"pollen/internal/wire"
 )
 
 // Timeout is how long a test waits for something that must happen.

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"testing"
 
-	"pollen/internal/identity"
+	"pollen/internal/protocol/identity"
 )
 
 // ServeVersion answers on listenAddress as node would with the given wire version,

@@ -1,0 +1,6 @@
+// Package match selects the members that a coordinator introduces to each other.
+//
+// It performs no I/O and reads no clock: callers pass the time and a source of
+// randomness, so the product and the simulator run the same code. No type is safe
+// for concurrent use, and losing its state in a crash costs only time or origin bytes.
+package match

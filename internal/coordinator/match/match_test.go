@@ -1,0 +1,124 @@
+package match
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+)
+
+func skipNoMember(identity.MemberID) bool { return false }
+
+// buildStandardMatcher fills a Matcher with the standard upload classes.
+func buildStandardMatcher(config MatchConfig, memberCount int) *Matcher {
+	matcher := NewMatcher(config, rand.New(rand.NewPCG(1, 2)))
+	classes := []struct{ megabits, percent int }{{5, 15}, {10, 25}, {20, 35}, {50, 17}, {200, 8}}
+	for _, class := range classes {
+		for range memberCount * class.percent / 100 {
+			matcher.Put(wire.Contact{Member: identity.MemberID(matcher.Len() + 1), UploadRate: int64(class.megabits) * 125_000})
+		}
+	}
+	return matcher
+}
+
+func measureCandidateShare(matcher *Matcher, requester wire.Contact, matches func(wire.Contact) bool) float64 {
+	const drawCount = 4000
+	matchCount := 0
+	for range drawCount {
+		if candidate, found := matcher.PickCandidate(requester, skipNoMember); found && matches(candidate) {
+			matchCount++
+		}
+	}
+	return float64(matchCount) / drawCount
+}
+
+func TestMatcherPrefersOwnRateAndStillCrossesGroups(t *testing.T) {
+	requester := wire.Contact{UploadRate: 50 * 125_000}
+	for _, test := range []struct {
+		policy           MatchPolicy
+		memberCount      int
+		minimum, maximum float64
+	}{{MatchByRate, 200, 0.75, 0.95}, {MatchByRate, 120_000, 0.75, 0.97}, {MatchRandomly, 200, 0.14, 0.20}} {
+		matcher := buildStandardMatcher(MatchConfig{Policy: test.policy, CrossGroupShare: 0.25}, test.memberCount)
+		actual := measureCandidateShare(matcher, requester, func(c wire.Contact) bool { return c.UploadRate == requester.UploadRate })
+		if actual < test.minimum || actual > test.maximum {
+			t.Errorf("%+v: share of candidates with the requester's rate = %.3f", test, actual)
+		}
+	}
+}
+
+func TestMatcherReservesPublicMembersForRestrictedOnes(t *testing.T) {
+	matcher := NewMatcher(MatchConfig{}, rand.New(rand.NewPCG(1, 2)))
+	for class, count := range []int{wire.Public: 40, wire.Punchable: 130, wire.Restricted: 30} {
+		for range count {
+			matcher.Put(wire.Contact{Member: identity.MemberID(matcher.Len() + 1), Route: wire.Route{Reachability: wire.Reachability(class)}})
+		}
+	}
+	for _, test := range []struct {
+		requester, candidate wire.Reachability
+		minimum, maximum     float64
+	}{
+		{wire.Restricted, wire.Public, 1, 1},
+		{wire.Public, wire.Restricted, 0.7, 0.8},
+		{wire.Punchable, wire.Public, 0.04, 0.1},
+		{wire.Punchable, wire.Restricted, 0, 0},
+	} {
+		requester := wire.Contact{Route: wire.Route{Reachability: test.requester}}
+		actual := measureCandidateShare(matcher, requester, func(c wire.Contact) bool { return c.Route.Reachability == test.candidate })
+		if actual < test.minimum || actual > test.maximum {
+			t.Errorf("%+v: share = %.3f", test, actual)
+		}
+	}
+}
+
+// After any sequence of updates, a request for every candidate returns exactly
+// the current members that the requester can connect to and did not skip.
+func TestMatcherReturnsExactlyTheEligibleMembers(t *testing.T) {
+	contacts := rapid.Custom(func(t *rapid.T) wire.Contact {
+		address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, rapid.ByteMax(3).Draw(t, "router")}), 1)
+		return wire.Contact{
+			Member:     identity.MemberID(rapid.IntRange(1, routerGroupLimit).Draw(t, "member")),
+			UploadRate: rapid.Int64().Draw(t, "rate"),
+			Route:      wire.Route{Reachability: wire.Reachability(rapid.ByteMax(2).Draw(t, "class")), Public: address, Local: address},
+		}
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		matcher := NewMatcher(MatchConfig{LeafSize: 2}, rand.New(rand.NewPCG(1, 2)))
+		expected := map[identity.MemberID]wire.Contact{}
+		for _, contact := range rapid.SliceOf(contacts).Draw(t, "updates") {
+			matcher.Put(contact)
+			expected[contact.Member] = contact
+			if rapid.IntRange(0, 3).Draw(t, "remove") == 0 {
+				matcher.Remove(contact.Member)
+				delete(expected, contact.Member)
+			}
+		}
+		requester := contacts.Draw(t, "requester")
+		skip := func(member identity.MemberID) bool { return member%5 == 0 }
+		for member, contact := range expected {
+			if member == requester.Member || skip(member) || !requester.Route.CanConnect(contact.Route) {
+				delete(expected, member)
+			}
+		}
+		for _, candidate := range matcher.PickCandidates(requester, 100, skip) {
+			if expected[candidate.Member] != candidate {
+				t.Fatalf("candidate %+v is stale, repeated or not eligible", candidate)
+			}
+			delete(expected, candidate.Member)
+		}
+		if len(expected) > 0 {
+			t.Fatalf("eligible members not returned: %+v", expected)
+		}
+	})
+}
+
+func BenchmarkPickEightCandidates(b *testing.B) {
+	matcher := buildStandardMatcher(MatchConfig{}, 120_000)
+	for b.Loop() {
+		matcher.PickCandidates(wire.Contact{UploadRate: 2_500_000}, 8, skipNoMember)
+	}
+}

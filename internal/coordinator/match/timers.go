@@ -1,0 +1,34 @@
+package match
+
+import "time"
+
+// The intervals of control traffic. Every message to a coordinator costs paid
+// egress, if only its TCP acknowledgement, so they grow with the time that the
+// member has been running: a 20-second job reacts in fractions of a second and
+// a 36-hour job sends about one message a minute.
+
+// CandidateBatchSize is the number of candidates in one introduction.
+const CandidateBatchSize = 8
+
+// MaximumControlInterval is the upper limit of every interval in this file.
+const MaximumControlInterval = time.Minute
+
+// ComputeIntroductionInterval returns the sustained interval between a member's
+// requests for candidates. shortAnswerCount is the number of consecutive answers
+// with fewer candidates than requested: the swarm then has nobody else to offer,
+// and a newcomer dials the member by itself.
+func ComputeIntroductionInterval(uptime time.Duration, shortAnswerCount int) time.Duration {
+	interval := max(uptime/128, 250*time.Millisecond)
+	backoff := min(interval<<min(shortAnswerCount, 8), ComputeCandidateLifetime(uptime))
+	return min(max(interval, backoff), MaximumControlInterval)
+}
+
+// ComputeCandidateLifetime returns how long a prefetched candidate stays usable.
+func ComputeCandidateLifetime(uptime time.Duration) time.Duration {
+	return min(max(uptime/16, time.Second), MaximumControlInterval)
+}
+
+// ComputeReportInterval returns the interval between a member's progress reports.
+func ComputeReportInterval(uptime time.Duration) time.Duration {
+	return min(max(uptime/8, 2*time.Second), MaximumControlInterval)
+}

@@ -1,0 +1,63 @@
+package broadcast
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"pollen/internal/coordinator/coordinatortest"
+	"pollen/internal/live"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/transport"
+)
+
+func TestOriginClosesInvalidSessionsAndKeepsStreaming(t *testing.T) {
+	s := startSwarm(t)
+	v, pattern := s.startViewer(), newTestPattern(5)
+	s.startFeed(pattern)
+	s.waitUntil("a segment has played", func() bool { return v.Status().Live.OnTimeCount > 0 })
+
+	member := identitytest.NewMember(t, requireValue(s.directory.LoadAuthority()), requireValue(s.directory.AddMembers(1))[0])
+	offerStream := func(epoch uint64) []wire.Message {
+		stream := live.Stream{Epoch: epoch, NextSegment: epoch, NextSequence: epoch, Rate: testRate, ChunkDuration: time.Second, Deadline: 3 * time.Second}
+		return []wire.Message{&wire.LiveStatus{Stream: stream.Encode()}}
+	}
+	for name, session := range map[string]struct {
+		client   *identity.Identity
+		messages []wire.Message
+	}{
+		"member offers a stream": {member, offerStream(live.MaxSequence)},
+		"feed of an older epoch": {requireValue(s.directory.LoadIdentity(identity.RoleFeed)), offerStream(1)},
+		"negative demand":        {member, []wire.Message{&wire.LiveProbe{}, &wire.LiveDemand{Count: -1}}},
+		"too many probes":        {member, slices.Repeat([]wire.Message{&wire.LiveProbe{}}, 100)},
+	} {
+		endpoint := requireValue(transport.Listen(transport.Config{Identity: session.client, Address: "127.0.0.1:0"}))
+		conn := requireValue(endpoint.Dial(t.Context(), s.directory.Catalog().Origins[0].Address))
+		err := errors.Join(conn.SetReadDeadline(time.Now().Add(testTimeout)), conn.Send(session.messages...))
+		for err == nil {
+			_, err = conn.Receive()
+		}
+		if err = errors.Join(err, conn.Close(), endpoint.Close()); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("%s: the origin kept the connection open", name)
+		}
+	}
+	s.checkRecordings(pattern, v)
+}
+
+func TestOriginStatesTheEndOfThePreviousEpoch(t *testing.T) {
+	s := startSwarm(t)
+	v := s.startViewer()
+	s.playTwoEpochs(v)
+	member := identitytest.NewMember(t, requireValue(s.directory.LoadAuthority()), requireValue(s.directory.AddMembers(1))[0])
+	conn := requireValue(coordinatortest.Listen(t, member, "127.0.0.1:0").Dial(t.Context(), s.directory.Catalog().Origins[0].Address))
+	if err := conn.Send(&wire.LiveProbe{}); err != nil {
+		t.Fatal(err)
+	}
+	if reply, ok := requireValue(conn.Receive()).(*wire.LiveStatus); !ok || reply.PreviousNextSegment != reply.PreviousEpoch+2 {
+		t.Errorf("actual reply %+v, expected a previous epoch of 2 segments", reply)
+	}
+}

@@ -1,0 +1,67 @@
+package broadcast
+
+import (
+	"context"
+	_ "embed"
+	"math/rand/v2"
+	"time"
+
+	"pollen/internal/live/hls"
+	"pollen/internal/platform/wait"
+)
+
+// patternClip is four seconds of video, made with:
+//
+//	ffmpeg -f lavfi -i testsrc=size=256x144:rate=10 -t 4 -pix_fmt yuv420p -c:v libx264 -profile:v baseline \
+//	  -preset veryslow -crf 34 -f mpegts -pat_period 10 -sdt_period 10 pattern.mpegts
+//
+//go:embed pattern.mpegts
+var patternClip string
+
+const (
+	transportPacketSize = 188
+	// nullPacketHeader starts an MPEG-TS packet that players discard.
+	nullPacketHeader = "\x47\x1f\xff\x10"
+)
+
+// TestPattern is a Source that needs no encoder. Every segment is the same clip,
+// filled to its size with null packets of pseudorandom bytes, so a rehearsal moves as
+// much data as the real stream. It plays smoothly if SegmentDuration is four seconds.
+type TestPattern struct {
+	// Start is when the first segment is ready.
+	Start           time.Time
+	SegmentCount    int
+	SegmentDuration time.Duration
+	// Rate is in bytes per second. SizeSpread varies each segment's size uniformly by
+	// that fraction.
+	Rate, SizeSpread float64
+
+	nextIndex int
+}
+
+// ReadSegment implements Source.
+func (t *TestPattern) ReadSegment(ctx context.Context) (hls.Segment, bool, error) {
+	if t.nextIndex >= t.SegmentCount {
+		return hls.Segment{}, false, nil
+	}
+	segment := t.BuildSegment(t.nextIndex)
+	if !wait.Sleep(ctx, time.Until(t.Start.Add(time.Duration(t.nextIndex)*t.SegmentDuration))) {
+		return hls.Segment{}, false, ctx.Err()
+	}
+	t.nextIndex++
+	return segment, true, nil
+}
+
+// BuildSegment returns segment index, which is the same at every call.
+func (t *TestPattern) BuildSegment(index int) hls.Segment {
+	generator := rand.NewChaCha8([32]byte{byte(index), byte(index >> 8), byte(index >> 16)})
+	size := int(t.Rate * t.SegmentDuration.Seconds() * (1 + t.SizeSpread*(2*rand.New(generator).Float64()-1)))
+	media := make([]byte, max(size-size%transportPacketSize, len(patternClip)))
+	filler := media[copy(media, patternClip):]
+	_, _ = generator.Read(filler) // It never fails.
+	for offset := 0; offset < len(filler); offset += transportPacketSize {
+		copy(filler[offset:], nullPacketHeader)
+	}
+	// The clip's timestamps start again in each segment.
+	return hls.Segment{Media: media, Duration: t.SegmentDuration, IsDiscontinuity: true}
+}

@@ -1,0 +1,114 @@
+package broadcast
+
+import (
+	"context"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"pollen/internal/live/hls"
+	"pollen/internal/platform/page/pagetest"
+)
+
+// encoderArguments is the command of docs/live.md, with a generated input and
+// one-second segments.
+const encoderArguments = "-re -f lavfi -i testsrc2=size=320x180:rate=25 -f lavfi -i sine" +
+	" -c:v libx264 -preset veryfast -tune zerolatency -pix_fmt yuv420p -b:v 700k -maxrate 700k -bufsize 700k" +
+	" -force_key_frames expr:gte(t,n_forced) -c:a aac -f hls -hls_time 1 -hls_list_size 0"
+
+func (s *swarm) runFFmpeg(ctx context.Context, arguments ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*testTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, "ffmpeg", append([]string{"-v", "error", "-nostdin"}, arguments...)...)
+	command.Stderr = s.Output()
+	output, err := command.Output()
+	return string(output), err
+}
+
+// startIngest starts a feed and returns the path of the playlist that it waits for.
+func (s *swarm) startIngest() string {
+	if _, err := exec.LookPath("ffmpeg"); err != nil || testing.Short() {
+		s.Skip("needs ffmpeg and a run without -short")
+	}
+	directory := s.TempDir()
+	s.startFeed(requireValue(hls.OpenIngest(s.Context(), hls.IngestConfig{Source: directory, SegmentDuration: testChunkDuration, Logger: s.logger})))
+	return filepath.Join(directory, "live.m3u8")
+}
+
+func (s *swarm) startEncoder(playlist, arguments string) (stop func()) {
+	return s.startTask(func(ctx context.Context) error {
+		if _, err := s.runFFmpeg(ctx, append(strings.Fields(encoderArguments+" "+arguments), playlist)...); ctx.Err() == nil {
+			return err
+		}
+		return nil
+	})
+}
+
+func (s *swarm) hashFrames(playlist string) string {
+	hashes, err := s.runFFmpeg(s.Context(), "-live_start_index", "0", "-i", playlist, "-f", "framemd5", "-")
+	if err != nil {
+		s.Fatalf("decode %s: %v", playlist, err)
+	}
+	return hashes
+}
+
+func runForEachContainer(t *testing.T, test func(s *swarm, encoderOption string)) {
+	t.Helper()
+	t.Parallel()
+	for _, container := range []string{"mpegts", "fmp4"} {
+		t.Run(container, func(t *testing.T) { test(startSwarm(t), "-hls_segment_type "+container) })
+	}
+}
+
+func TestFFmpegDecodesIdenticalFrames(t *testing.T) {
+	runForEachContainer(t, func(s *swarm, encoderOption string) {
+		playlist := s.startIngest()
+		viewers := []*testViewer{s.startViewer(), s.startViewer(), s.startViewer()}
+		s.startEncoder(playlist, encoderOption+" -t 6")
+		actual := s.hashFrames(viewers[0].Status().Live.PlayerURL + hls.PlaylistName)
+		if expected := s.hashFrames(playlist); actual != expected || strings.Count(actual, "\n0,") != 6*25 {
+			s.Errorf("the viewer's frames:\n%s\nexpected 150 video frames, like the encoder's:\n%s", actual, expected)
+		}
+	})
+}
+
+func TestChromiumPlaysThroughAMissAndAnEncoderRestart(t *testing.T) {
+	runForEachContainer(t, func(s *swarm, encoderOption string) {
+		playlist, v := s.startIngest(), s.startViewer()
+		browser := pagetest.Open(s.T, v.Status().Live.PlayerURL)
+		browser.WaitForText("#notice", "has not started")
+		stopEncoder := s.startEncoder(playlist, encoderOption)
+		browser.WaitUntil("video.currentTime > 1 && video.videoWidth == 320")
+		source := pagetest.Evaluate[string](browser, "video.currentSrc")
+
+		s.forceMiss(v)
+		browser.WaitUntil(fmt.Sprintf("video.currentTime > %d && /Missed: [1-9]/.test(counts.textContent)", v.Status().Live.OnTimeCount+1))
+
+		stopEncoder()
+		s.startEncoder(playlist, encoderOption+" -s 480x270")
+		browser.WaitUntil("video.videoWidth == 480")
+		browser.WaitUntil(fmt.Sprint("video.currentTime > 1 + ", pagetest.Evaluate[float64](browser, "video.currentTime")))
+		if pagetest.Evaluate[string](browser, "video.currentSrc") != source {
+			s.Error("the player had a fatal error and was replaced")
+		}
+		browser.CheckLayouts("player")
+	})
+}
+
+func TestChromiumFollowsAChangeOfFormat(t *testing.T) {
+	t.Parallel()
+	for name, options := range map[string][2]string{"container": {"-hls_segment_type fmp4", ""}, "no audio": {"", "-an"}} {
+		t.Run(name, func(t *testing.T) {
+			s := startSwarm(t)
+			playlist, v := s.startIngest(), s.startViewer()
+			browser := pagetest.Open(s.T, v.Status().Live.PlayerURL)
+			for index, width := range []int{320, 480} {
+				stopEncoder := s.startEncoder(playlist, fmt.Sprintf("%s -s %dx180", options[index], width))
+				browser.WaitUntil(fmt.Sprint("video.currentTime > 1 && video.videoWidth == ", width))
+				stopEncoder()
+			}
+		})
+	}
+}

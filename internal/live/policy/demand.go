@@ -1,0 +1,56 @@
+package policy
+
+import "pollen/internal/protocol/bitmap"
+
+// LiveDemand is what a viewer asks of the origin. The zero value asks for nothing.
+type LiveDemand struct {
+	// Count is the number of pieces.
+	Count int
+	// Sequence is the chunk to complete, or zero for a piece of the newest chunk,
+	// with which the viewer can start to trade.
+	Sequence uint64
+	// Claimed lists the pieces of chunk Sequence that the viewer holds or awaits.
+	Claimed *bitmap.Bitmap
+}
+
+// PollDemand returns the demand to send now, if it has changed or is due to be
+// repeated.
+func (p *LivePicker) PollDemand() (LiveDemand, bool) {
+	demand := p.computeDemand()
+	repeatInterval := 2 * p.parameters.ChunkDuration
+	if demand.Sequence != 0 {
+		repeatInterval = p.parameters.OverdueTimeout * 3 / 4
+	}
+	isUnchanged := demand.Sequence == p.demand.Sequence && (demand.Count == 0) == (p.demand.Count == 0)
+	if isUnchanged && (demand.Count == 0 || p.now-p.demandAt < repeatInterval) {
+		return LiveDemand{}, false
+	}
+	if demand.Claimed != nil {
+		demand.Claimed = demand.Claimed.Clone()
+	}
+	p.demand, p.demandAt = demand, p.now
+	return demand, true
+}
+
+// ForgetDemand records that the origin no longer knows the last demand.
+func (p *LivePicker) ForgetDemand() { p.demand = LiveDemand{} }
+
+func (p *LivePicker) computeDemand() LiveDemand {
+	if !p.IsActive() {
+		return LiveDemand{Count: 1}
+	}
+	newest := p.chunks[0]
+	isBehind := !newest.IsLast && p.now-newest.Published > p.parameters.ChunkDuration
+	for _, chunk := range p.chunks {
+		// Pending requests do not count here, because they may yet be declined.
+		missingCount := chunk.proposalQuota - chunk.held.Count()
+		if missingCount > 0 && !chunk.IsPadding && p.now-chunk.Published >= p.parameters.RescueAge {
+			return LiveDemand{Count: missingCount, Sequence: chunk.Sequence, Claimed: chunk.claimed}
+		}
+		isBehind = isBehind || missingCount > 0 && !chunk.IsLast
+	}
+	if isBehind && p.now-p.lastPieceAt >= p.parameters.StarvationTimeout {
+		return LiveDemand{Count: 1}
+	}
+	return LiveDemand{}
+}

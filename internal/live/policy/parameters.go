@@ -1,0 +1,111 @@
+package policy
+
+import "time"
+
+// The live types take time as a time.Duration on any one clock that never steps.
+
+// LivePiece identifies one coded piece of one chunk.
+type LivePiece struct {
+	Sequence uint64
+	Index    int
+}
+
+// LiveParameters are the constants of the paced live policy for one stream.
+// journal/live-pacing.md has the measurements behind them.
+type LiveParameters struct {
+	ChunkDuration time.Duration
+	// Deadline, Ramp, RescueAge and RequestCutoff are ages of a chunk.
+	Deadline time.Duration
+	// Ramp is when the quota reaches the whole chunk. A viewer that finished
+	// earlier would need nothing, so slower viewers could not trade with it. Zero
+	// turns pacing off, for comparison only.
+	Ramp time.Duration
+	// RescueAge is when a viewer asks the origin for the pieces that it still lacks.
+	RescueAge time.Duration
+	// RequestCutoff is when a requested piece could no longer arrive in time.
+	RequestCutoff time.Duration
+
+	// OverdueTimeout is how long a requested piece counts against the quota, at
+	// least. Afterwards another piece is requested instead.
+	OverdueTimeout time.Duration
+	// StarvationTimeout is how long a viewer under quota goes without a piece before
+	// it asks the origin for one.
+	StarvationTimeout time.Duration
+	// StallTimeout is how long a partner may owe a piece or an answer, at least.
+	StallTimeout time.Duration
+	// IdleTimeout replaces a partner that has delivered nothing.
+	IdleTimeout time.Duration
+
+	// RoundInterval is the least time between two batches of requests.
+	RoundInterval time.Duration
+	// RetryInterval is the pause in proposals to a partner that declined one.
+	RetryInterval time.Duration
+	// DialInterval is the least mean time between outbound connections, after a
+	// burst of half of TargetPartnerCount.
+	DialInterval time.Duration
+	// AnnounceInterval is the least time between announcements to one partner that
+	// accompany no request.
+	AnnounceInterval time.Duration
+
+	TargetPartnerCount int
+	MaxPartnerCount    int
+	// A viewer proposes no swap while MaxPendingCount requested pieces are on their
+	// way, or MaxBacklogCount of its own wait for the uplink.
+	MaxPendingCount int
+	MaxBacklogCount int
+}
+
+// NewLiveParameters scales the policy to a stream whose chunks typically have
+// dataPieceCount data pieces.
+func NewLiveParameters(chunkDuration, deadline time.Duration, dataPieceCount int) LiveParameters {
+	// The ramp outlasts the chunk duration, so that the next chunk pays for its end.
+	ramp := chunkDuration + (deadline-chunkDuration)*9/16
+	margin := deadline - ramp
+	pieceInterval := chunkDuration / time.Duration(dataPieceCount)
+	roundInterval := min(pieceInterval, margin/24)
+	partnerCount := min(max(dataPieceCount/2, 10), 16)
+	return LiveParameters{
+		ChunkDuration:      chunkDuration,
+		Deadline:           deadline,
+		Ramp:               ramp,
+		RescueAge:          ramp + margin*3/7,
+		RequestCutoff:      deadline - margin/12,
+		OverdueTimeout:     margin * 2 / 7,
+		StarvationTimeout:  margin*3/7 + liveBatchSize*pieceInterval,
+		StallTimeout:       deadline / 3,
+		IdleTimeout:        max(deadline/2, 8*pieceInterval*time.Duration(partnerCount)),
+		RoundInterval:      roundInterval,
+		RetryInterval:      5 * roundInterval,
+		DialInterval:       8 * pieceInterval,
+		AnnounceInterval:   min(12*pieceInterval, margin/2),
+		TargetPartnerCount: partnerCount,
+		MaxPartnerCount:    partnerCount * 3 / 2,
+		MaxPendingCount:    max(dataPieceCount/4, 8),
+		MaxBacklogCount:    min(max(dataPieceCount/20, liveBatchSize), 8),
+	}
+}
+
+const (
+	// initialQuotaShare is the share of a chunk that may be held at age zero.
+	initialQuotaShare = 0.05
+	// answerSlackShare is how far beyond its quota a viewer answers proposals.
+	answerSlackShare = 0.1
+	// minQuota keeps the initial share useful for a chunk of few pieces.
+	minQuota = 2
+	// liveBatchSize is the number of swaps that a viewer proposes to one partner at a
+	// time. They share their messages and ledger syncs (journal/viewer-cost.md).
+	liveBatchSize = 3
+)
+
+// computeQuota returns how many pieces of a chunk a viewer may hold or await.
+func (p *LiveParameters) computeQuota(dataPieceCount int, age time.Duration, isAnswering bool) int {
+	if age >= p.Ramp {
+		return dataPieceCount
+	}
+	share := initialQuotaShare + (1-initialQuotaShare)*float64(age)/float64(p.Ramp)
+	quota := max(int(share*float64(dataPieceCount)), minQuota)
+	if isAnswering {
+		quota += max(int(answerSlackShare*float64(dataPieceCount)), liveBatchSize)
+	}
+	return min(quota, dataPieceCount)
+}

@@ -1,0 +1,179 @@
+package policy
+
+import (
+	"slices"
+	"time"
+
+	"pollen/internal/protocol/bitmap"
+)
+
+// LiveAnnouncement is an immutable statement of what a viewer holds.
+type LiveAnnouncement struct {
+	// FirstSequence is the lowest chunk, apart from those in Holdings, that the
+	// viewer takes.
+	FirstSequence uint64
+	// Holdings is ordered newest first.
+	Holdings []LiveHolding
+}
+
+// LiveHolding is the set of pieces held of one chunk.
+type LiveHolding struct {
+	Sequence uint64
+	Pieces   *bitmap.Bitmap
+}
+
+// findPieces returns nil if a, which may be nil, lists no piece of the chunk.
+func (a *LiveAnnouncement) findPieces(sequence uint64) *bitmap.Bitmap {
+	if a == nil {
+		return nil
+	}
+	for _, holding := range a.Holdings {
+		if holding.Sequence == sequence {
+			return holding.Pieces
+		}
+	}
+	return nil
+}
+
+func (a *LiveAnnouncement) countPieces(sequence uint64) int {
+	if pieces := a.findPieces(sequence); pieces != nil {
+		return pieces.Count()
+	}
+	return 0
+}
+
+// LivePartner is a LivePicker's state for one partner.
+type LivePartner struct {
+	picker         *LivePicker
+	received, sent *LiveAnnouncement
+	newestSequence uint64 // in received
+	sentAt         time.Duration
+	lastDeliveryAt time.Duration
+	overdueCount   int
+
+	isTrusted    bool // counted in LivePicker.trustedCount
+	hasDelivered bool
+	hasRequest   bool // a piece was picked since the last call of Announce
+	isRemoved    bool
+}
+
+// CountVacancies returns the number of further partners to connect to now. The rate is
+// limited, because a handshake costs as much CPU time as several swaps, and other
+// viewers' connections supply half of the partners.
+func (p *LivePicker) CountVacancies() int {
+	if !p.IsActive() {
+		return 0
+	}
+	targetCount := p.parameters.TargetPartnerCount
+	recentDialCount := int(max(0, p.dialsRefilledAt-p.now+p.parameters.DialInterval-1) / p.parameters.DialInterval)
+	return max(0, min(targetCount-p.trustedCount, targetCount/2-recentDialCount))
+}
+
+// ComputeStallTimeout grows with the latency of all swaps. If they are all slow, the
+// viewer itself is overloaded, and replacing its partners would add to the load.
+func (p *LivePicker) ComputeStallTimeout() time.Duration {
+	const latencyFactor = 4
+	return min(p.parameters.StallTimeout+latencyFactor*p.latency, p.parameters.Deadline)
+}
+
+// PartnerCount returns the number of partners.
+func (p *LivePicker) PartnerCount() int { return len(p.partners) }
+
+// AddPartner returns nil if the viewer has nothing to trade or no room.
+func (p *LivePicker) AddPartner(isInbound bool) *LivePartner {
+	if !p.IsActive() || isInbound && len(p.partners) >= p.parameters.MaxPartnerCount {
+		return nil
+	}
+	partner := &LivePartner{picker: p, lastDeliveryAt: p.now}
+	p.partners = append(p.partners, partner)
+	if !isInbound {
+		partner.markTrusted()
+		p.dialsRefilledAt = max(p.dialsRefilledAt, p.now) + p.parameters.DialInterval
+	}
+	return partner
+}
+
+// Remove frees the partner's slot. Its reservations stay until they are released.
+func (l *LivePartner) Remove() {
+	l.isRemoved = true
+	l.picker.partners = slices.DeleteFunc(l.picker.partners, func(partner *LivePartner) bool { return partner == l })
+	if l.isTrusted {
+		l.picker.trustedCount--
+	}
+}
+
+// ShouldRetire reports whether to end the session. Partners go one at a time: idle
+// ones, unless the viewer is short of partners, and any that are far beyond the target.
+// Otherwise early viewers would fill up, and newcomers could join only each other.
+func (l *LivePartner) ShouldRetire() bool {
+	p, targetCount := l.picker, l.picker.parameters.TargetPartnerCount
+	isIdle := p.now-l.lastDeliveryAt >= p.parameters.IdleTimeout
+	if !p.IsActive() {
+		return isIdle
+	}
+	isUnneeded := isIdle && len(p.partners) >= targetCount || l.isTrusted && p.trustedCount > targetCount*5/4
+	if !isUnneeded || p.now-p.lastRetiredAt < p.parameters.OverdueTimeout {
+		return false
+	}
+	p.lastRetiredAt = p.now
+	return true
+}
+
+// ApplyAnnouncement replaces what the partner is known to hold.
+func (l *LivePartner) ApplyAnnouncement(announcement *LiveAnnouncement) {
+	if l.received = announcement; len(announcement.Holdings) > 0 {
+		l.newestSequence = announcement.Holdings[0].Sequence
+	}
+}
+
+// Announce returns the announcement to send now, or nil. One accompanies each
+// request, so that the partner can choose its half. Any other wakes the partner, so
+// it is sent only with a new offer.
+func (l *LivePartner) Announce() *LiveAnnouncement {
+	p, hasRequest := l.picker, l.hasRequest
+	l.hasRequest = false
+	if l.sent != nil {
+		isDue := hasRequest || p.now-l.sentAt >= p.parameters.AnnounceInterval && l.hasNewOffer()
+		if l.sent == p.announcement || !isDue {
+			return nil
+		}
+	}
+	l.sent, l.sentAt = p.describeHoldings(), p.now
+	return l.sent
+}
+
+func (l *LivePartner) recordDelivery() {
+	l.lastDeliveryAt, l.hasDelivered = l.picker.now, true
+	l.markTrusted()
+}
+
+func (l *LivePartner) markTrusted() {
+	if !l.isTrusted && !l.isRemoved {
+		l.isTrusted = true
+		l.picker.trustedCount++
+	}
+}
+
+// hasNewOffer reports whether the holdings of a chunk have doubled since they were
+// announced, and exceed twice the partner's. Any k of 2k pieces will do, so an older
+// announcement offers enough, and the viewer can itself propose to a partner with more.
+func (l *LivePartner) hasNewOffer() bool {
+	return slices.ContainsFunc(l.picker.chunks, func(chunk *liveChunk) bool {
+		heldCount := chunk.held.Count()
+		return heldCount >= 2*l.sent.countPieces(chunk.Sequence) && heldCount > 2*l.received.countPieces(chunk.Sequence)
+	})
+}
+
+func (p *LivePicker) describeHoldings() *LiveAnnouncement {
+	if p.announcement == nil {
+		holdings := make([]LiveHolding, len(p.chunks))
+		for index, chunk := range p.chunks {
+			if chunk.snapshot == nil {
+				chunk.snapshot = chunk.held.Clone()
+			}
+			holdings[index] = LiveHolding{chunk.Sequence, chunk.snapshot}
+		}
+		p.announcement = &LiveAnnouncement{FirstSequence: p.firstSequence, Holdings: holdings}
+	}
+	return p.announcement
+}

@@ -1,0 +1,258 @@
+package policy
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"pollen/internal/protocol/bitmap"
+)
+
+const latencySampleCount = 16
+
+// LivePicker is one viewer's policy: which pieces to request and when, which
+// partners to keep, and what to ask of the origin. Advance sets the time for all
+// other methods.
+type LivePicker struct {
+	parameters LiveParameters
+	random     *rand.Rand
+	now        time.Duration
+
+	chunks []*liveChunk // unexpired, newest first
+	// firstSequence is the lowest chunk that may still be added.
+	firstSequence uint64
+	reservations  []liveReservation // oldest first
+	pendingCount  int               // reservations that are not overdue
+	// latency is the smoothed time from a request to its piece.
+	latency      time.Duration
+	lastPieceAt  time.Duration
+	announcement *LiveAnnouncement // nil if out of date
+
+	// backlogCount is the upload backlog plus the pieces picked since it was stated.
+	backlogCount int
+
+	partners []*LivePartner
+	// trustedCount omits the inbound partners that have delivered nothing, so that
+	// free riders cannot displace the partners that the viewer chooses.
+	trustedCount  int
+	lastRetiredAt time.Duration
+	// dialsRefilledAt is when a whole burst of connections is allowed again.
+	dialsRefilledAt time.Duration
+
+	demand   LiveDemand
+	demandAt time.Duration
+}
+
+// LiveChunkInfo is what scheduling needs of a chunk's header.
+type LiveChunkInfo struct {
+	Sequence       uint64
+	DataPieceCount int
+	Published      time.Duration
+	IsPadding      bool
+	IsLast         bool
+}
+
+type liveChunk struct {
+	LiveChunkInfo
+	held *bitmap.Bitmap
+	// claimed adds the reserved pieces to held.
+	claimed *bitmap.Bitmap
+	// snapshot is an immutable copy of held, or nil if out of date.
+	snapshot     *bitmap.Bitmap
+	pendingCount int
+
+	proposalQuota, answerQuota int
+}
+
+type liveReservation struct {
+	piece      LivePiece
+	partner    *LivePartner // nil for a resumed swap
+	reservedAt time.Duration
+	isOverdue  bool
+}
+
+// NewLivePicker returns a picker that has not joined a stream.
+func NewLivePicker(random *rand.Rand) *LivePicker { return &LivePicker{random: random} }
+
+// Join starts trading the chunks from firstSequence on. Chunks that were added
+// earlier stay until they expire.
+func (p *LivePicker) Join(parameters LiveParameters, firstSequence uint64) {
+	p.parameters, p.firstSequence, p.announcement = parameters, firstSequence, nil
+	p.ForgetDemand()
+}
+
+// SetBacklog states, once a round, how many partners' pieces wait for the uplink.
+// An estimated rate would not do: a viewer that kept to a low one would never correct it.
+func (p *LivePicker) SetBacklog(count int) { p.backlogCount = count }
+
+// Advance moves the time forward, which raises quotas and expires chunks.
+func (p *LivePicker) Advance(now time.Duration) {
+	p.now = now
+	p.chunks = slices.DeleteFunc(p.chunks, func(chunk *liveChunk) bool {
+		p.updateQuotas(chunk)
+		return p.expireChunk(chunk.LiveChunkInfo)
+	})
+	for index := range p.reservations {
+		reservation := &p.reservations[index]
+		if now-reservation.reservedAt < max(p.parameters.OverdueTimeout, 2*p.latency) {
+			break
+		}
+		if !reservation.isOverdue {
+			p.countReservation(reservation, -1)
+			reservation.isOverdue = true
+			p.countReservation(reservation, 1)
+		}
+	}
+}
+
+// IsActive reports whether the viewer holds a piece of an unexpired chunk.
+func (p *LivePicker) IsActive() bool { return len(p.chunks) > 0 }
+
+// OldestSequence returns the lowest chunk that is, or may still be, traded.
+func (p *LivePicker) OldestSequence() uint64 {
+	if len(p.chunks) == 0 {
+		return p.firstSequence
+	}
+	return min(p.firstSequence, p.chunks[len(p.chunks)-1].Sequence)
+}
+
+// MarkHeld records a stored piece of the chunk that info describes, and ends its
+// reservation, if any. It reports whether this piece made the chunk decodable.
+func (p *LivePicker) MarkHeld(info LiveChunkInfo, index int) bool {
+	if reservation := p.removeReservation(LivePiece{info.Sequence, index}); reservation.partner != nil {
+		reservation.partner.recordDelivery()
+		p.latency += (p.now - reservation.reservedAt - p.latency) / latencySampleCount
+	}
+	chunk := p.findOrAddChunk(info)
+	if chunk == nil || !chunk.held.Set(index) {
+		return false
+	}
+	chunk.claimed.Set(index)
+	chunk.Published = min(chunk.Published, info.Published) // The viewer's clock may have been corrected.
+	chunk.snapshot, p.announcement, p.lastPieceAt = nil, nil, p.now
+	return chunk.held.Count() == chunk.DataPieceCount
+}
+
+// MarkDecoded records that every piece of a chunk is held.
+func (p *LivePicker) MarkDecoded(sequence uint64) {
+	if chunk := p.findChunk(sequence); chunk != nil {
+		full := bitmap.NewFull(chunk.held.Len())
+		chunk.held, chunk.claimed, chunk.snapshot, p.announcement = full, full, nil, nil
+	}
+}
+
+// Holds reports whether piece is held and unexpired.
+func (p *LivePicker) Holds(piece LivePiece) bool {
+	chunk := p.findChunk(piece.Sequence)
+	return chunk != nil && chunk.held.Has(piece.Index)
+}
+
+// Reserve marks the piece of a resumed swap as requested. It returns false if the
+// piece is not needed.
+func (p *LivePicker) Reserve(piece LivePiece) bool {
+	chunk := p.findChunk(piece.Sequence)
+	if chunk == nil || piece.Index >= chunk.claimed.Len() || chunk.claimed.Has(piece.Index) {
+		return false
+	}
+	p.addReservation(piece, nil)
+	return true
+}
+
+// Release cancels the reservation of piece, if any.
+func (p *LivePicker) Release(piece LivePiece) { p.removeReservation(piece) }
+
+func (p *LivePicker) findChunk(sequence uint64) *liveChunk {
+	for _, chunk := range p.chunks {
+		if chunk.Sequence == sequence {
+			return chunk
+		}
+	}
+	return nil
+}
+
+// findOrAddChunk returns nil for a chunk that is too old.
+func (p *LivePicker) findOrAddChunk(info LiveChunkInfo) *liveChunk {
+	if chunk := p.findChunk(info.Sequence); chunk != nil || info.Sequence < p.firstSequence || p.expireChunk(info) {
+		return chunk
+	}
+	pieceCount := 2 * info.DataPieceCount
+	chunk := &liveChunk{LiveChunkInfo: info, held: bitmap.New(pieceCount), claimed: bitmap.New(pieceCount)}
+	for _, reservation := range p.reservations {
+		if reservation.piece.Sequence == info.Sequence {
+			chunk.countReservation(&reservation, 1)
+		}
+	}
+	p.updateQuotas(chunk)
+	p.chunks = append(p.chunks, chunk)
+	slices.SortFunc(p.chunks, func(a, b *liveChunk) int { return cmp.Compare(b.Sequence, a.Sequence) })
+	return chunk
+}
+
+// expireChunk reports whether a chunk is past its deadline, and then excludes it
+// and all earlier ones for good.
+func (p *LivePicker) expireChunk(info LiveChunkInfo) bool {
+	if p.now-info.Published <= p.parameters.Deadline {
+		return false
+	}
+	p.firstSequence, p.announcement = max(p.firstSequence, info.Sequence+1), nil
+	return true
+}
+
+func (p *LivePicker) updateQuotas(chunk *liveChunk) {
+	chunk.proposalQuota, chunk.answerQuota = 0, 0
+	if age := p.now - chunk.Published; age < p.parameters.RequestCutoff {
+		age += p.latency // The quota applies when a piece arrives.
+		chunk.proposalQuota = p.parameters.computeQuota(chunk.DataPieceCount, age, false)
+		chunk.answerQuota = p.parameters.computeQuota(chunk.DataPieceCount, age, true)
+	}
+}
+
+func (p *LivePicker) addReservation(piece LivePiece, partner *LivePartner) {
+	reservation := liveReservation{piece: piece, partner: partner, reservedAt: p.now}
+	p.reservations = append(p.reservations, reservation)
+	p.countReservation(&reservation, 1)
+}
+
+// removeReservation returns the zero value if piece is not reserved.
+func (p *LivePicker) removeReservation(piece LivePiece) liveReservation {
+	for index, reservation := range p.reservations {
+		if reservation.piece == piece {
+			p.reservations = slices.Delete(p.reservations, index, index+1)
+			p.countReservation(&reservation, -1)
+			return reservation
+		}
+	}
+	return liveReservation{}
+}
+
+// countReservation adds (delta 1) or removes (delta -1) a reservation in every
+// value that is derived from p.reservations.
+func (p *LivePicker) countReservation(reservation *liveReservation, delta int) {
+	if !reservation.isOverdue {
+		p.pendingCount += delta
+	} else if reservation.partner != nil {
+		reservation.partner.overdueCount += delta
+	}
+	if chunk := p.findChunk(reservation.piece.Sequence); chunk != nil {
+		chunk.countReservation(reservation, delta)
+	}
+}
+
+func (c *liveChunk) countReservation(reservation *liveReservation, delta int) {
+	index := reservation.piece.Index
+	if index >= c.claimed.Len() {
+		return // A partner announced a piece that does not exist.
+	}
+	if !reservation.isOverdue {
+		c.pendingCount += delta
+	}
+	if delta > 0 {
+		c.claimed.Set(index)
+	} else if !c.held.Has(index) {
+		c.claimed.Clear(index)
+	}
+}
+
+// countExpected returns the number of pieces that are held or should arrive soon.
+func (c *liveChunk) countExpected() int { return c.held.Count() + c.pendingCount }

@@ -1,0 +1,229 @@
+package policy
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"pollen/internal/protocol/identity"
+)
+
+const (
+	// extraSeedFactor/k of the viewers get a seed beyond the 2k distinct pieces, which
+	// shortens the path to the farthest viewer. A lower k means fewer swaps a second,
+	// so each seed reaches fewer viewers in time.
+	extraSeedFactor = 3
+	// extraSeedShare of the budget limits them, because seeds precede handshakes.
+	extraSeedShare = 0.5
+	// MaxUnacknowledgedCount limits the pieces in flight to one viewer.
+	MaxUnacknowledgedCount = 16
+)
+
+// LiveDeal is one piece for the origin to send.
+type LiveDeal struct {
+	Member  identity.MemberID
+	Piece   LivePiece
+	IsGrant bool
+}
+
+// LiveSeeder is an origin's policy for one stream. It seeds every piece of each
+// chunk once, to the viewers in turn, and grants further pieces on demand.
+type LiveSeeder struct {
+	parameters LiveParameters
+	random     *rand.Rand
+	pieceRate  float64
+	share      float64
+	bucket     pieceBucket
+
+	chunks  []*seededChunk // unexpired, oldest first
+	viewers map[identity.MemberID]*seededViewer
+	ring    []*seededViewer // the connected viewers, in random order
+	cursor  int             // index in ring
+	grants  liveGrants
+}
+
+type seededChunk struct {
+	LiveChunkInfo
+	// firstIndex is random, so that several origins start with different pieces.
+	firstIndex int
+	seedCount  int
+	sentCounts map[identity.MemberID]int
+}
+
+// seededViewer outlives a connection, so that reconnecting resets no count.
+type seededViewer struct {
+	member              identity.MemberID
+	ringIndex           int // -1 while disconnected
+	unacknowledgedCount int
+	lastProgressAt      time.Duration
+
+	grantedCount int
+	demand       LiveDemand
+	queueIndex   int // -1 without a demand
+	queueOrder   uint64
+}
+
+// NewLiveSeeder returns a seeder without viewers or budget.
+func NewLiveSeeder(parameters LiveParameters, random *rand.Rand) *LiveSeeder {
+	return &LiveSeeder{parameters: parameters, random: random, viewers: map[identity.MemberID]*seededViewer{}}
+}
+
+// SetBudget states the origin's budget, and its share of the budget of all origins.
+func (s *LiveSeeder) SetBudget(piecesPerSecond, share float64) {
+	s.pieceRate, s.share = piecesPerSecond, share
+}
+
+// AddChunk starts seeding a chunk that is newer than all earlier ones.
+func (s *LiveSeeder) AddChunk(info LiveChunkInfo) {
+	s.chunks = append(s.chunks, &seededChunk{
+		LiveChunkInfo: info,
+		firstIndex:    s.random.IntN(2 * info.DataPieceCount),
+		sentCounts:    map[identity.MemberID]int{},
+	})
+	s.grants.addChunk(info)
+}
+
+// AddViewer makes member eligible for pieces, if it is not already.
+func (s *LiveSeeder) AddViewer(member identity.MemberID) {
+	viewer := s.viewers[member]
+	if viewer == nil {
+		viewer = &seededViewer{member: member, ringIndex: -1, queueIndex: -1}
+		s.viewers[member] = viewer
+	}
+	if viewer.ringIndex < 0 {
+		viewer.ringIndex = len(s.ring)
+		s.ring = append(s.ring, viewer)
+		// Viewers that join together become partners, so that order would put all the
+		// seeds of a chunk in one part of the mesh.
+		s.swapPositions(viewer, s.ring[s.random.IntN(len(s.ring))])
+	}
+}
+
+// RemoveViewer forgets member's connection and demand.
+func (s *LiveSeeder) RemoveViewer(member identity.MemberID) {
+	viewer := s.findViewer(member)
+	if viewer == nil {
+		return
+	}
+	s.grants.setDemand(viewer, LiveDemand{})
+	s.swapPositions(viewer, s.ring[len(s.ring)-1])
+	s.ring = s.ring[:len(s.ring)-1]
+	viewer.ringIndex, viewer.unacknowledgedCount = -1, 0
+}
+
+// SetDemand replaces member's demand and takes ownership of demand.Claimed.
+func (s *LiveSeeder) SetDemand(member identity.MemberID, demand LiveDemand) {
+	if viewer := s.findViewer(member); viewer != nil {
+		s.grants.setDemand(viewer, demand)
+	}
+}
+
+// Acknowledge records that member has received one piece.
+func (s *LiveSeeder) Acknowledge(now time.Duration, member identity.MemberID) {
+	if viewer := s.findViewer(member); viewer != nil && viewer.unacknowledgedCount > 0 {
+		viewer.unacknowledgedCount--
+		viewer.lastProgressAt = now
+		s.grants.setDemand(viewer, viewer.demand) // It left the queue if it could not receive.
+	}
+}
+
+// Next returns the next piece to send, or false if there is no need or no budget.
+func (s *LiveSeeder) Next(now time.Duration) (LiveDeal, bool) {
+	s.chunks = slices.DeleteFunc(s.chunks, func(chunk *seededChunk) bool {
+		return now-chunk.Published >= s.parameters.RequestCutoff
+	})
+	s.bucket.addTokens(now, s.pieceRate, s.parameters.ChunkDuration/32)
+	if len(s.chunks) == 0 || s.bucket.tokens < 1 {
+		return LiveDeal{}, false
+	}
+	first, second := s.dealGrant, s.dealSeed
+	if s.isSeedingBehind(now) {
+		first, second = second, first
+	}
+	if deal, ok := first(now); ok {
+		return deal, true
+	}
+	return second(now)
+}
+
+func (s *LiveSeeder) swapPositions(a, b *seededViewer) {
+	a.ringIndex, b.ringIndex = b.ringIndex, a.ringIndex
+	s.ring[a.ringIndex], s.ring[b.ringIndex] = a, b
+}
+
+func (s *LiveSeeder) findViewer(member identity.MemberID) *seededViewer {
+	if viewer := s.viewers[member]; viewer != nil && viewer.ringIndex >= 0 {
+		return viewer
+	}
+	return nil
+}
+
+// isSeedingBehind reports whether this origin has sent less of its share of the newest
+// chunk than an even pace requires. Grants get the rest of the budget as evenly.
+func (s *LiveSeeder) isSeedingBehind(now time.Duration) bool {
+	newest := s.chunks[len(s.chunks)-1]
+	elapsedShare := min(1, float64(now-newest.Published)/float64(s.parameters.ChunkDuration))
+	return float64(newest.seedCount) < elapsedShare*s.share*float64(2*newest.DataPieceCount)
+}
+
+// chooseSeededChunk returns the chunk of which the smallest share is out, or nil. A chunk
+// that an outage has delayed comes last, because it may be too late to spread.
+func (s *LiveSeeder) chooseSeededChunk(now time.Duration) (best *seededChunk) {
+	isDelayed := func(chunk *seededChunk) bool { return now-chunk.Published > s.parameters.ChunkDuration*3/2 }
+	for _, chunk := range slices.Backward(s.chunks) {
+		extraCount := min(extraSeedFactor*len(s.ring)/chunk.DataPieceCount, int(extraSeedShare*s.pieceRate*s.parameters.ChunkDuration.Seconds()))
+		if chunk.seedCount >= min(2*chunk.DataPieceCount+extraCount, len(s.ring)*chunk.DataPieceCount) ||
+			isDelayed(chunk) && (best != nil || chunk.seedCount >= 2*chunk.DataPieceCount) {
+			continue
+		}
+		if best == nil || chunk.seedCount*best.DataPieceCount <= best.seedCount*chunk.DataPieceCount {
+			best = chunk
+		}
+	}
+	return best
+}
+
+func (s *LiveSeeder) dealSeed(now time.Duration) (LiveDeal, bool) {
+	best := s.chooseSeededChunk(now)
+	if best == nil {
+		return LiveDeal{}, false
+	}
+	for range s.ring {
+		s.cursor = (s.cursor + 1) % len(s.ring)
+		if viewer := s.ring[s.cursor]; s.canReceive(now, viewer) && best.sentCounts[viewer.member] < best.DataPieceCount {
+			index := (best.firstIndex + best.seedCount) % (2 * best.DataPieceCount)
+			best.seedCount++
+			best.sentCounts[viewer.member]++
+			return s.recordDeal(now, viewer, LiveDeal{Piece: LivePiece{best.Sequence, index}}), true
+		}
+	}
+	return LiveDeal{}, false
+}
+
+// canReceive is false for a viewer that has stopped acknowledging, because a seed
+// sent to it would be lost to the swarm.
+func (s *LiveSeeder) canReceive(now time.Duration, viewer *seededViewer) bool {
+	return viewer.unacknowledgedCount == 0 ||
+		viewer.unacknowledgedCount < MaxUnacknowledgedCount && now-viewer.lastProgressAt < s.parameters.OverdueTimeout
+}
+
+func (s *LiveSeeder) recordDeal(now time.Duration, viewer *seededViewer, deal LiveDeal) LiveDeal {
+	s.bucket.tokens--
+	if viewer.unacknowledgedCount++; viewer.unacknowledgedCount == 1 {
+		viewer.lastProgressAt = now
+	}
+	deal.Member = viewer.member
+	return deal
+}
+
+// pieceBucket is a token bucket in pieces. The zero value is empty.
+type pieceBucket struct {
+	tokens    float64
+	updatedAt time.Duration
+}
+
+// addTokens adds rate tokens per second, and keeps at most those of burst, or two.
+func (b *pieceBucket) addTokens(now time.Duration, rate float64, burst time.Duration) {
+	b.tokens = min(b.tokens+rate*(now-b.updatedAt).Seconds(), max(rate*burst.Seconds(), 2))
+	b.updatedAt = now
+}

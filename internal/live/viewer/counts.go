@@ -1,0 +1,129 @@
+package viewer
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"pollen/internal/live"
+	"pollen/internal/platform/disk"
+)
+
+const (
+	countsFileName = "playback"
+	countsVersion  = 1
+	// maxDowntime separates a restart from a later visit, which counts from zero.
+	maxDowntime = time.Hour
+)
+
+// playbackCounts accounts for every segment from the viewer's joining up to NextSegment.
+type playbackCounts struct {
+	// NextSegment is the lowest segment without an outcome. It is zero while none is owed:
+	// before the viewer joins a stream, and after its player has gone.
+	NextSegment              uint64
+	OnTimeCount, MissedCount int
+}
+
+// countsRecord is the whole file, in little-endian byte order. It lies within one sector
+// and is overwritten in place, so that it survives SIGKILL without waiting for a sync.
+type countsRecord struct {
+	Version                  uint32
+	NextSegment              uint64
+	OnTimeCount, MissedCount uint32
+	SavedAt                  int64  // Unix time in seconds
+	Checksum                 uint32 // CRC-32 of the record with this field zero
+}
+
+func (r countsRecord) encodeFields() []byte {
+	data, _ := binary.Append(nil, binary.LittleEndian, r) // It accepts every fixed-size value.
+	return data
+}
+
+func (r countsRecord) computeChecksum() uint32 {
+	r.Checksum = 0
+	return crc32.ChecksumIEEE(r.encodeFields())
+}
+
+func encodeCounts(counts playbackCounts, now time.Time) []byte {
+	record := countsRecord{countsVersion, counts.NextSegment, uint32(counts.OnTimeCount), uint32(counts.MissedCount), now.Unix(), 0}
+	record.Checksum = record.computeChecksum()
+	return record.encodeFields()
+}
+
+// decodeCounts returns zero counts for a record that is older than maxDowntime.
+func decodeCounts(data []byte, now time.Time) (playbackCounts, error) {
+	var record countsRecord
+	_, err := binary.Decode(data, binary.LittleEndian, &record)
+	switch {
+	case err != nil || record.Checksum != record.computeChecksum() || record.NextSegment > live.MaxSequence:
+		return playbackCounts{}, errors.New("the record is damaged")
+	case record.Version != countsVersion:
+		return playbackCounts{}, fmt.Errorf("the record has version %d, expected %d", record.Version, countsVersion)
+	case now.Sub(time.Unix(record.SavedAt, 0)) > maxDowntime:
+		return playbackCounts{}, nil
+	}
+	return playbackCounts{record.NextSegment, int(record.OnTimeCount), int(record.MissedCount)}, nil
+}
+
+// loadCounts returns the counts of the previous process, or zero counts.
+func (v *Viewer) loadCounts() (counts playbackCounts) {
+	const sizeLimit = 512
+	path := filepath.Join(v.config.StateDirectory, countsFileName)
+	data, err := disk.ReadFile(v.config.FileSystem, path, sizeLimit)
+	if err == nil {
+		counts, err = decodeCounts(data, time.Now())
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		v.config.Logger.Warn("live segments are counted from zero", "path", path, "cause", err)
+	}
+	return counts
+}
+
+// saveCounts saves the counts whenever they change, and finally when ctx is cancelled. An
+// outdated record is safe: the next process reports the later segments as missed.
+func (v *Viewer) saveCounts(ctx context.Context, saved playbackCounts) {
+	for isRunning := true; isRunning; {
+		select {
+		case <-ctx.Done():
+			isRunning = false
+		case <-v.countsChanged:
+		}
+		counts := v.computeFinalCounts()
+		if counts == saved {
+			continue
+		}
+		if err := v.writeCounts(counts, saved.NextSegment == 0); err != nil {
+			v.config.Logger.Debug("could not save the counts of live segments", "error", err)
+			continue
+		}
+		saved = counts
+	}
+}
+
+// computeFinalCounts returns the counts that hold if the process ends now, which would
+// lose the released segments that the player has not been told of.
+func (v *Viewer) computeFinalCounts() playbackCounts {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	lostCount := min(v.window.CountUnlisted(), v.counts.OnTimeCount)
+	return playbackCounts{v.counts.NextSegment, v.counts.OnTimeCount - lostCount, v.counts.MissedCount + lostCount}
+}
+
+func (v *Viewer) writeCounts(counts playbackCounts, mayCreateFile bool) error {
+	fileSystem, directory := v.config.FileSystem, v.config.StateDirectory
+	file, err := fileSystem.OpenFile(filepath.Join(directory, countsFileName), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(disk.WriteAndSync(file, encodeCounts(counts, time.Now()), 0), file.Close())
+	if err != nil || !mayCreateFile {
+		return err
+	}
+	return fileSystem.SyncDirectory(directory)
+}

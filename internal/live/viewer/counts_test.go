@@ -1,0 +1,127 @@
+package viewer
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"pollen/internal/live"
+	"pollen/internal/live/hls"
+	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/protocol/wire"
+)
+
+// losePower restarts the viewer once its counts are saved.
+func (v *testViewer) losePower() {
+	ctx, cancel := context.WithCancel(v.t.Context())
+	cancel()
+	v.saveCounts(ctx, playbackCounts{})
+	v.config.FileSystem.(*disktest.FS).LosePower(nil)
+	v.openViewer(v.config)
+	v.KeepWatching()
+}
+
+// playFirstSegment returns a viewer that has played segment 100.
+func playFirstSegment(t *testing.T) *testViewer {
+	t.Helper()
+	v := newTestViewer(t)
+	v.joinStream(t)
+	v.deliverSegment(100, 0)
+	v.checkCounts(1, 0)
+	return v
+}
+
+func TestSegmentsPublishedDuringARestartAreMissed(t *testing.T) {
+	v := playFirstSegment(t)
+	v.losePower()
+	v.checkCounts(1, 0)
+	v.stream.NextSequence, v.stream.NextSegment = 106, 106
+	v.sampleClock(20 * time.Second)
+	v.checkCounts(1, 4)
+	v.losePower()
+	v.sampleClock(20 * time.Second)
+	v.deliverSegment(105, 20*time.Second)
+	v.checkCounts(2, 4)
+}
+
+func TestRestartedViewerPlaysNoSegmentTwice(t *testing.T) {
+	v := playFirstSegment(t)
+	v.losePower()
+	v.stream.NextSequence, v.stream.NextSegment = 101, 101
+	v.sampleClock(0)
+	v.deliverSegment(100, 0)
+	v.checkCounts(1, 0)
+}
+
+func TestRestartedViewerCountsTheRestOfAnEndedStreamWithoutAnOrigin(t *testing.T) {
+	v := playFirstSegment(t)
+	v.losePower()
+	v.stream.NextSequence, v.stream.NextSegment, v.stream.IsEnded = 105, 104, true
+	v.SetAnnouncement(live.Announcement{Stream: v.stream}.Encode())
+	v.session.advancePlayoutLocked()
+	v.checkCounts(1, 3)
+}
+
+func TestRestartedViewerCountsBothEpochsOfARestartedFeed(t *testing.T) {
+	v := playFirstSegment(t)
+	v.losePower()
+	v.stream.Epoch, v.stream.NextSequence, v.stream.NextSegment = 200, 202, 202
+	v.session.setOutbox(nil)
+	if err := v.session.receiveStatus(&wire.LiveStatus{Stream: v.stream.Encode(), IsReply: true, PreviousEpoch: 100, PreviousNextSegment: 104}); err != nil {
+		t.Fatal(err)
+	}
+	v.now += v.stream.Deadline
+	v.checkCounts(1, 5)
+}
+
+func TestRestartCountsASegmentThatThePlayerNeverSawAsMissed(t *testing.T) {
+	v := playFirstSegment(t)
+	var server sync.WaitGroup
+	ctx, stopServer := context.WithCancel(t.Context())
+	defer stopServer()
+	server.Go(func() { _ = v.server.Run(ctx) })
+	v.window.End()
+	response, err := http.Get(v.server.URL() + hls.PlaylistName)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = response.Body.Close()
+	stopServer()
+	server.Wait()
+	v.deliverSegment(101, 0)
+	v.checkCounts(2, 0)
+	v.losePower()
+	v.checkCounts(1, 1)
+}
+
+func TestClosedPlayerMissesNothing(t *testing.T) {
+	v := playFirstSegment(t)
+	v.now += 2 * playerTimeout
+	v.checkSession()
+	v.losePower()
+	v.stream.NextSequence, v.stream.NextSegment = 160, 160
+	v.sampleClock(v.now)
+	v.checkCounts(0, 0)
+}
+
+func TestDamagedOrOldCountsAreNotResumed(t *testing.T) {
+	now, expected := time.Now(), playbackCounts{NextSegment: 107, OnTimeCount: 5, MissedCount: 2}
+	data := encodeCounts(expected, now)
+	if actual, err := decodeCounts(data, now); actual != expected {
+		t.Errorf("actual %+v with error %v, expected %+v", actual, err, expected)
+	}
+	if actual, err := decodeCounts(data, now.Add(2*maxDowntime)); actual != (playbackCounts{}) || err != nil {
+		t.Errorf("an old record gave %+v and error %v, expected zero counts", actual, err)
+	}
+	for offset := range data {
+		data[offset] ^= 1
+		for _, damaged := range [][]byte{data, data[:offset]} {
+			if _, err := decodeCounts(damaged, now); err == nil {
+				t.Errorf("accepted the damaged record %x", damaged)
+			}
+		}
+		data[offset] ^= 1
+	}
+}

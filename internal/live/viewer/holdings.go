@@ -1,0 +1,45 @@
+package viewer
+
+import (
+	"fmt"
+
+	"pollen/internal/live"
+	"pollen/internal/live/policy"
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/wire"
+)
+
+// maxAnnouncedChunkCount exceeds the number of chunks that can be unexpired at once.
+const maxAnnouncedChunkCount = 64
+
+func encodeHoldings(announcement *policy.LiveAnnouncement) []byte {
+	data := wire.AppendUvarints(nil, announcement.FirstSequence, uint64(len(announcement.Holdings)))
+	for _, holding := range announcement.Holdings {
+		pieces := holding.Pieces.Encode()
+		data = wire.AppendUvarints(data, holding.Sequence, uint64(holding.Pieces.Len()), uint64(len(pieces)))
+		data = append(data, pieces...)
+	}
+	return data
+}
+
+func decodeHoldings(data []byte) (*policy.LiveAnnouncement, error) {
+	cursor := wire.NewCursor(data)
+	announcement := &policy.LiveAnnouncement{
+		FirstSequence: cursor.ReadUvarint(live.MaxSequence),
+		Holdings:      make([]policy.LiveHolding, cursor.ReadUvarint(maxAnnouncedChunkCount)),
+	}
+	for index := range announcement.Holdings {
+		sequence := cursor.ReadUvarint(live.MaxSequence)
+		pieceCount := int(cursor.ReadUvarint(live.MaxPieceCount))
+		encoded := cursor.ReadBytes(int(cursor.ReadUvarint(uint64(bitmap.MaxEncodedSize(pieceCount)))))
+		pieces, err := bitmap.Decode(encoded, pieceCount)
+		if err != nil {
+			return nil, fmt.Errorf("live holdings: %w", err)
+		}
+		announcement.Holdings[index] = policy.LiveHolding{Sequence: sequence, Pieces: pieces}
+	}
+	if err := cursor.Finish(); err != nil {
+		return nil, fmt.Errorf("live holdings: %w", err)
+	}
+	return announcement, nil
+}

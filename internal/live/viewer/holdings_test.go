@@ -1,0 +1,31 @@
+package viewer
+
+import (
+	"reflect"
+	"testing"
+
+	"pollen/internal/live/policy"
+	"pollen/internal/protocol/bitmap"
+)
+
+func FuzzDecodeHoldings(f *testing.F) {
+	sparse := bitmap.New(184)
+	sparse.Set(100)
+	valid := &policy.LiveAnnouncement{FirstSequence: 7, Holdings: []policy.LiveHolding{
+		{Sequence: 9, Pieces: sparse}, {Sequence: 8, Pieces: bitmap.NewFull(150)},
+	}}
+	checkRoundTrip(f, valid)
+	f.Add(encodeHoldings(valid))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if announcement, err := decodeHoldings(data); err == nil {
+			checkRoundTrip(t, announcement)
+		}
+	})
+}
+
+func checkRoundTrip(tb testing.TB, expected *policy.LiveAnnouncement) {
+	tb.Helper()
+	if actual, err := decodeHoldings(encodeHoldings(expected)); !reflect.DeepEqual(actual, expected) {
+		tb.Errorf("decoded %+v, %v; expected %+v", actual, err, expected)
+	}
+}

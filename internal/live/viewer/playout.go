@@ -1,0 +1,118 @@
+package viewer
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"pollen/internal/live"
+	"pollen/internal/live/hls"
+	"pollen/internal/platform/trace"
+)
+
+const (
+	// releaseMargin exceeds the resolution of the local clock on every platform, plus
+	// what NTP can slew a clock between two samples.
+	releaseMargin = 100 * time.Millisecond
+	// maxPlayoutInterval bounds the wait after a suspend, during which timers stop.
+	maxPlayoutInterval = 2 * time.Second
+)
+
+// runPlayout decides each segment's outcome as soon as it is final, until ctx is cancelled.
+func (s *session) runPlayout(ctx context.Context) {
+	v := s.viewer
+	for detector := (live.PauseDetector{}); ctx.Err() == nil; {
+		v.mutex.Lock()
+		if detector.DetectPause(v.config.Now) {
+			s.follower.DoubtClock()
+		}
+		delay := s.advancePlayoutLocked()
+		_ = s.postProbeIfDue() // sendMessages reports a timeout.
+		v.mutex.Unlock()
+		select {
+		case <-ctx.Done():
+		case <-v.playoutChanged:
+		case <-time.After(delay):
+		}
+	}
+}
+
+// supplyPlayoutLocked passes on what stored pieces say about the clock and their segment.
+func (s *session) supplyPlayoutLocked(arrival live.Holding) {
+	v, header, stream := s.viewer, arrival.Header, s.follower.Stream
+	if header.Epoch == stream.Epoch {
+		s.playout.AddHeader(header, s.follower.Clock.ToLocalTime(header.Published)+stream.Deadline-releaseMargin)
+		if header.IsLast {
+			s.endedEpoch = header.Epoch
+		}
+	}
+	isNewest := s.follower.AddHeader(v.config.Now(), header)
+	isReady := arrival.Chunk != nil && !header.IsPadding()
+	if isReady {
+		v.config.Trace.Record(newSegmentEvent(trace.ChunkReady, header.Segment, header.Epoch))
+		s.playout.MarkReady(arrival.Chunk)
+	}
+	if isNewest || isReady {
+		v.playoutChanged.Notify()
+	}
+}
+
+// advancePlayoutLocked returns the time after which it must be called again.
+func (s *session) advancePlayoutLocked() time.Duration {
+	v := s.viewer
+	now, previousCounts := v.config.Now(), v.counts
+	s.applyAnnouncedEndLocked(now)
+	for _, outcome := range s.playout.Advance(now, s.follower.IsDeadlineReliable) {
+		s.hasOutcome, s.hasMissedLast = true, outcome.Chunk == nil || !v.playSegment(outcome)
+		if s.hasMissedLast {
+			v.counts.MissedCount++
+			v.config.Trace.Record(newSegmentEvent(trace.ChunkMissed, outcome.Segment, 0))
+		} else {
+			v.counts.OnTimeCount++
+		}
+	}
+	v.counts.NextSegment = s.playout.NextOutcome()
+	if v.counts != previousCounts {
+		v.countsChanged.Notify()
+	}
+	if s.isFinished() {
+		v.window.End()
+	}
+	if deadline, ok := s.playout.NextDeadline(); ok {
+		return min(deadline-now+time.Millisecond, maxPlayoutInterval)
+	}
+	return maxPlayoutInterval
+}
+
+// applyAnnouncedEndLocked needs no origin, so it also serves a viewer that restarts after
+// the origins have been shut down.
+func (s *session) applyAnnouncedEndLocked(now time.Duration) {
+	switch stream := s.viewer.announced; {
+	case !stream.IsEnded:
+	case stream.Epoch == s.follower.Stream.Epoch:
+		s.playout.Expect(stream.NextSegment, now+stream.Deadline)
+		s.endedEpoch = stream.Epoch
+	case stream.Epoch <= s.playout.NextOutcome():
+		s.playout.ExpectEpoch(stream.Epoch, stream.NextSegment, now)
+	}
+}
+
+// playSegment returns false if the deadline has passed since outcome was decided.
+func (v *Viewer) playSegment(outcome live.Outcome) bool {
+	chunk := outcome.Chunk
+	// The copies let the parity pieces be freed.
+	segment := hls.Segment{
+		InitSection:     slices.Clone(chunk.InitSection()),
+		Media:           slices.Clone(chunk.Media()),
+		Duration:        chunk.Duration,
+		TargetDuration:  chunk.TargetDuration,
+		IsDiscontinuity: chunk.IsDiscontinuity,
+	}
+	event := newSegmentEvent(trace.ChunkPlayed, outcome.Segment, chunk.Epoch)
+	event.Time = v.config.Trace.ReadTime() // The process may be descheduled after the release.
+	if !v.window.Add(outcome.Segment, segment, outcome.Deadline) {
+		return false
+	}
+	v.config.Trace.Record(event)
+	return true
+}

@@ -1,0 +1,174 @@
+package viewer
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"pollen/internal/live"
+	"pollen/internal/live/policy"
+	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/transport/uplink"
+)
+
+// session is the state of one period of watching. Viewer.mutex guards all of it,
+// and the methods in this file require that mutex.
+type session struct {
+	viewer   *Viewer
+	follower live.Follower
+	picker   *policy.LivePicker
+	playout  live.Playout
+	// arrivals are stored pieces that the next round will count as held.
+	arrivals []live.Holding
+	// endedEpoch is the last epoch whose end the feed has signed.
+	endedEpoch uint64
+	// outbox is nil while there is no connection to an origin.
+	outbox chan wire.Message
+
+	packThrottle policy.PackThrottle
+	packLimiter  *rate.Limiter // in blocks; safe for concurrent use
+
+	isTrading     bool
+	hasOutcome    bool
+	hasMissedLast bool
+
+	// The encoding of the last announcement, which most partners share.
+	announcement        *policy.LiveAnnouncement
+	encodedAnnouncement []byte
+}
+
+func newSession(v *Viewer) *session {
+	return &session{
+		viewer:      v,
+		playout:     live.ResumePlayout(v.counts.NextSegment),
+		picker:      policy.NewLivePicker(rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
+		packLimiter: rate.NewLimiter(rate.Inf, packBurst),
+	}
+}
+
+// hasJoined reports whether s, which may be nil, knows a stream and its clock.
+func (s *session) hasJoined() bool { return s != nil && s.follower.Stream.Epoch != 0 }
+
+// isEnded reports whether the origin or the feed has stated the end of the stream.
+func (s *session) isEnded() bool {
+	return s.hasJoined() && (s.follower.Stream.IsEnded || s.endedEpoch == s.follower.Stream.Epoch)
+}
+
+// isFinished reports whether, in addition, every segment has an outcome.
+func (s *session) isFinished() bool { return s.isEnded() && s.playout.IsIdle() }
+
+// handleStatus reports whether the status started a new epoch.
+func (s *session) handleStatus(now time.Duration, status *wire.LiveStatus) (bool, error) {
+	effect, err := s.follower.HandleStatus(now, status)
+	if !effect.IsUpdated {
+		return false, err
+	}
+	stream := s.follower.Stream
+	s.playout.ShortenDeadlines(effect.LostTime)
+	if effect.IsNewEpoch {
+		s.playout.ExpectEpoch(min(status.PreviousEpoch, stream.Epoch), min(status.PreviousNextSegment, stream.Epoch), now)
+		s.picker.Join(stream.Parameters(), findFirstTraded(stream))
+		s.playout.Join(stream, now)
+	}
+	s.playout.Expect(stream.NextSegment, now+stream.Deadline)
+	s.viewer.playoutChanged.Notify()
+	return effect.IsNewEpoch, nil
+}
+
+// findFirstTraded returns the chunk at which a viewer joins stream. Older chunks are too
+// far along for a newcomer to catch up.
+func findFirstTraded(stream live.Stream) uint64 { return max(stream.Epoch, stream.NextSequence-1) }
+
+// runRound does the trading work of one round.
+func (s *session) runRound(now time.Duration) {
+	config := &s.viewer.config
+	s.picker.SetBacklog(config.Endpoint.Uplink().CountWaiters(uplink.Live))
+	s.picker.Advance(now)
+	for _, arrival := range s.arrivals {
+		s.applyArrival(arrival)
+	}
+	s.arrivals = nil
+	s.packLimiter.SetLimit(rate.Limit(s.packThrottle.UpdateLimit(s.picker)))
+	s.sendDemand()
+	if s.isTrading != s.picker.IsActive() {
+		s.isTrading = !s.isTrading
+		config.OnTradingChange()
+	}
+}
+
+func (s *session) applyArrival(arrival live.Holding) {
+	header := arrival.Header
+	if header.Epoch > s.follower.Stream.Epoch {
+		// The deadline is unknown. Joining that epoch reads the spool again.
+		for _, index := range arrival.Indexes {
+			s.picker.Release(policy.LivePiece{Sequence: header.Sequence, Index: index})
+		}
+		s.follower.CheckConnection()
+		return
+	}
+	s.viewer.traceHolding(arrival)
+	// The picker adds no chunk of an earlier epoch, so it ignores that chunk's time.
+	info := s.follower.DescribeChunk(header)
+	for _, index := range arrival.Indexes {
+		s.picker.MarkHeld(info, index)
+	}
+	if arrival.Chunk != nil {
+		s.picker.MarkDecoded(header.Sequence)
+	}
+}
+
+func (s *session) sendDemand() {
+	if s.outbox == nil || s.isFinished() {
+		return
+	}
+	demand, isDue := s.picker.PollDemand()
+	if !isDue || demand.Sequence != 0 && s.isUplinkTooSlow() {
+		return
+	}
+	message := &wire.LiveDemand{Count: demand.Count, Sequence: demand.Sequence}
+	if demand.Claimed != nil {
+		message.Claimed = demand.Claimed.Encode()
+	}
+	if demand.Count > 0 {
+		s.follower.CheckConnection() // The cause may be a changed network or a wrong clock.
+	}
+	s.postMessage(message)
+}
+
+// postMessage queues a message for the origin. It drops the message if the connection has
+// stalled, which the next probe detects.
+func (s *session) postMessage(message wire.Message) {
+	select {
+	case s.outbox <- message:
+	default:
+	}
+}
+
+// isUplinkTooSlow requires a missed segment as well, because in a small swarm the
+// origin supplies most pieces.
+func (s *session) isUplinkTooSlow() bool {
+	capacity := s.viewer.config.Endpoint.Uplink().Rate()
+	return s.hasMissedLast && capacity > 0 && capacity < s.follower.Stream.RequiredUploadRate()
+}
+
+// newSegmentEvent states the epoch, or zero if it is unknown, as Event.Piece.
+func newSegmentEvent(kind trace.Kind, segment, epoch uint64) trace.Event {
+	return trace.Event{Kind: kind, Content: uint64(wire.LiveContent), Sequence: segment, Piece: epoch}
+}
+
+func (v *Viewer) tracePiece(kind trace.Kind, piece wire.PieceID) {
+	v.config.Trace.Record(trace.Event{Kind: kind, Content: uint64(wire.LiveContent), Piece: uint64(piece)})
+}
+
+func (v *Viewer) traceHolding(holding live.Holding) {
+	header := holding.Header
+	isDecodable := holding.Chunk != nil || len(holding.Indexes) >= header.DataPieceCount
+	for index := range header.PieceCount() {
+		if isDecodable || slices.Contains(holding.Indexes, index) {
+			v.tracePiece(trace.PieceHeld, live.EncodePieceID(policy.LivePiece{Sequence: header.Sequence, Index: index}))
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package viewer
+
+import (
+	"fmt"
+
+	"pollen/internal/live/hls"
+	"pollen/internal/protocol/wire"
+)
+
+// State is what the viewer is doing.
+type State string
+
+// The states of a viewer.
+const (
+	StateIdle        State = "idle" // no player is open
+	StateWaiting     State = "waiting"
+	StateBuffering   State = "buffering"
+	StatePlaying     State = "playing"
+	StateInterrupted State = "interrupted" // the latest segment was missed
+	StateTooSlow     State = "too_slow"
+	StateEnded       State = "ended"
+)
+
+// Status describes a viewer to its user.
+type Status struct {
+	// IsOnAir reports that a stream is being broadcast, watched or not.
+	IsOnAir bool  `json:"on_air"`
+	State   State `json:"state"`
+	// Message explains State in a sentence. It is empty while all is well.
+	Message      string `json:"message"`
+	PlayerURL    string `json:"player_url"`
+	OnTimeCount  int    `json:"on_time_count"`
+	MissedCount  int    `json:"missed_count"`
+	PartnerCount int    `json:"partner_count"`
+}
+
+// Status returns the current status.
+func (v *Viewer) Status() Status {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	status := Status{State: StateIdle, PlayerURL: v.server.URL(), OnTimeCount: v.counts.OnTimeCount, MissedCount: v.counts.MissedCount}
+	if s := v.session; s != nil {
+		status.State, status.Message = s.describeState()
+		status.PartnerCount = s.picker.PartnerCount()
+	}
+	status.IsOnAir = v.isOnAir()
+	return status
+}
+
+// DescribeStatus implements hls.Viewer.
+func (v *Viewer) DescribeStatus() any {
+	return struct {
+		Status
+		Playlist hls.PlaylistState `json:"playlist"`
+	}{v.Status(), v.window.DescribePlaylist()}
+}
+
+// FillReport sets the live fields of the member's report to its coordinator.
+func (v *Viewer) FillReport(report *wire.Report) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	report.OnTimeChunkCount, report.MissedChunkCount = uint32(v.counts.OnTimeCount), uint32(v.counts.MissedCount)
+	if v.session != nil && v.session.isTrading {
+		report.Stream = wire.LiveContent
+	}
+}
+
+// describeState requires the viewer's mutex.
+func (s *session) describeState() (State, string) {
+	const megabitsPerByte = 8e-6
+	switch {
+	case !s.hasJoined() && s.outbox == nil:
+		return StateWaiting, "Connecting to the operator's server."
+	case s.isFinished():
+		return StateEnded, "The stream has ended."
+	case !s.hasOutcome && s.playout.IsIdle():
+		return StateWaiting, "The stream has not started. It will play as soon as it does."
+	case !s.hasOutcome:
+		return StateBuffering, "Receiving the first seconds of the stream."
+	case s.isUplinkTooSlow():
+		return StateTooSlow, fmt.Sprintf("This stream needs %.1f Mbit/s of upload and this device has %.1f. "+
+			"Raise the upload limit, stop other uploads or use a faster connection.",
+			s.follower.Stream.RequiredUploadRate()*megabitsPerByte, s.viewer.config.Endpoint.Uplink().Rate()*megabitsPerByte)
+	case s.hasMissedLast:
+		return StateInterrupted, "A part of the stream did not arrive in time and was skipped."
+	case !s.picker.IsActive():
+		return StateInterrupted, "Nothing is arriving. Playback resumes when the stream or the network returns."
+	default:
+		return StatePlaying, ""
+	}
+}

@@ -1,0 +1,178 @@
+package viewer
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pollen/internal/live"
+	"pollen/internal/live/policy"
+	"pollen/internal/platform/trace"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/transport"
+)
+
+const (
+	minRedialDelay     = 250 * time.Millisecond
+	maxRedialDoublings = 5
+	// stableConnectionTime is how long a connection must last to reset the delay.
+	stableConnectionTime = 8 * time.Second
+	probeCheckInterval   = time.Second
+	outboxCapacity       = 4 * policy.MaxUnacknowledgedCount
+)
+
+// maintainSubscription keeps a connection to an origin, which supplies the stream
+// clock, seeds and grants, until ctx is cancelled. Handshakes cost budget, so it makes
+// one attempt at a time and gives each the transport's whole timeout.
+func (s *session) maintainSubscription(ctx context.Context) {
+	for failureCount := 0; ; {
+		conn, err := s.viewer.dialOrigin(ctx, failureCount)
+		connectedAt := time.Now()
+		if err == nil {
+			err = s.runSubscription(ctx, conn)
+		}
+		s.viewer.config.Logger.Debug("no live connection to an origin", "cause", err)
+		if failureCount++; time.Since(connectedAt) > stableConnectionTime {
+			failureCount = 0
+		}
+		delay := minRedialDelay << min(failureCount, maxRedialDoublings)
+		if !wait.Sleep(ctx, delay/2+rand.N(delay)) {
+			return
+		}
+	}
+}
+
+// dialOrigin tries the origins in the member's order, the next after each failure.
+func (v *Viewer) dialOrigin(ctx context.Context, failureCount int) (*transport.Conn, error) {
+	origins := catalog.RankOrigins(v.config.Member, v.waitForOrigins(ctx))
+	if len(origins) == 0 {
+		return nil, ctx.Err()
+	}
+	return v.config.Endpoint.DialServer(ctx, origins[failureCount%len(origins)].Address, identity.RoleOrigin)
+}
+
+// waitForOrigins returns nil if ctx is cancelled before a catalog names an origin.
+func (v *Viewer) waitForOrigins(ctx context.Context) []catalog.Origin {
+	for {
+		if current := v.config.Catalog(); current != nil && len(current.Origins) > 0 {
+			return current.Origins
+		}
+		if !wait.Sleep(ctx, minRedialDelay) {
+			return nil
+		}
+	}
+}
+
+func (s *session) runSubscription(ctx context.Context, conn *transport.Conn) error {
+	outbox := make(chan wire.Message, outboxCapacity)
+	s.setOutbox(outbox)
+	defer s.setOutbox(nil)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.sendMessages(ctx, conn, outbox) })
+	group.Go(func() error { return s.receiveMessages(conn) })
+	select {
+	case <-ctx.Done():
+	case <-s.viewer.config.Endpoint.NetworkChanged():
+	}
+	_ = conn.Close() // The group has the cause.
+	return group.Wait()
+}
+
+func (s *session) setOutbox(outbox chan wire.Message) {
+	s.viewer.mutex.Lock()
+	defer s.viewer.mutex.Unlock()
+	s.outbox = outbox
+	s.follower.Reconnect()
+	s.picker.ForgetDemand()
+	_ = s.postProbeIfDue() // A probe opens the session, and none is pending yet.
+}
+
+// postProbeIfDue requires the viewer's mutex.
+func (s *session) postProbeIfDue() error {
+	isDue, err := s.follower.PollProbe(s.viewer.config.Now())
+	if isDue {
+		s.postMessage(&wire.LiveProbe{})
+	}
+	return err
+}
+
+func (s *session) sendMessages(ctx context.Context, conn *transport.Conn, outbox <-chan wire.Message) (err error) {
+	for ticks := time.Tick(probeCheckInterval); err == nil; {
+		select {
+		case <-ctx.Done():
+			err = ctx.Err()
+		case message := <-outbox:
+			err = conn.Send(message)
+		case <-ticks:
+			s.viewer.mutex.Lock()
+			err = s.postProbeIfDue()
+			s.viewer.mutex.Unlock()
+		}
+	}
+	return err
+}
+
+func (s *session) receiveMessages(conn *transport.Conn) error {
+	for {
+		message, err := conn.Receive()
+		if err != nil {
+			return err
+		}
+		switch message := message.(type) {
+		case *wire.LiveStatus:
+			err = s.receiveStatus(message)
+		case *wire.LivePiece:
+			err = s.receivePiece(message)
+		default:
+			err = fmt.Errorf("%w: unexpected %T from the origin", wire.ErrMalformed, message)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *session) receiveStatus(status *wire.LiveStatus) error {
+	v := s.viewer
+	receivedAt := v.config.Now()
+	// Read first, so that no round requests a piece that is already in the spool.
+	var holdings []live.Holding
+	if stream, err := live.DecodeStream(status.Stream); err == nil {
+		holdings = v.spool.ListHoldings(findFirstTraded(stream), true)
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	isNewEpoch, err := s.handleStatus(receivedAt, status)
+	if err != nil {
+		return err
+	}
+	if isNewEpoch {
+		for _, holding := range holdings {
+			s.queueArrivalLocked(holding)
+		}
+	}
+	v.config.Engine.Wake()
+	return s.postProbeIfDue()
+}
+
+func (s *session) receivePiece(piece *wire.LivePiece) error {
+	v := s.viewer
+	header, err := v.verifier.VerifyPiece(piece)
+	if err != nil {
+		return fmt.Errorf("verify piece %d from the origin: %w", piece.Piece, err)
+	}
+	v.tracePiece(trace.PieceGranted, piece.Piece)
+	if err := v.storePiece(header, piece); err != nil {
+		return fmt.Errorf("store piece %d: %w", piece.Piece, err)
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	s.postMessage(&wire.LiveReceipt{})
+	return nil
+}

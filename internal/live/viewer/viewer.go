@@ -1,0 +1,208 @@
+// Package viewer is the live part of a peer: it trades a stream's pieces on the
+// peer's engine and serves the chunks that arrive in time to a local player.
+//
+// The engine's rounds drive the trading. Stored pieces wait in a queue until the next
+// round, so holdings never change while the engine chooses or announces pieces. The
+// market stays in the engine while nobody watches, so that open swaps can be settled.
+// Playout has its own goroutine, and waits neither for a round nor for a sync.
+//
+// A Viewer is safe for concurrent use. Its spool and its counts of segments survive a
+// crash, and the segments that fall due before the restart are counted as missed.
+package viewer
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pollen/internal/live"
+	"pollen/internal/live/hls"
+	"pollen/internal/peer/trade"
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/trace"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/transport"
+)
+
+const (
+	spoolDirectoryName = "live"
+	// playerTimeout is how long after the player's last request watching stops. It
+	// exceeds the one-minute timers of a browser's background tab.
+	playerTimeout       = 2 * time.Minute
+	maintenanceInterval = 5 * time.Second
+)
+
+// Engine is the part of trade.Engine that a Viewer calls.
+type Engine interface {
+	AddMarket(market trade.Market)
+	Wake()
+	FindOpenSwaps(content wire.ContentID) trade.OpenSwaps
+}
+
+// Config holds a Viewer's dependencies. Only FileSystem, Now and Trace may be nil.
+type Config struct {
+	OperatorKey    ed25519.PublicKey
+	Member         identity.MemberID
+	StateDirectory string
+	// AlwaysWatch trades the stream even while no player is open.
+	AlwaysWatch bool
+	Engine      Engine
+	Endpoint    *transport.Endpoint
+	// Catalog returns the current catalog, or nil.
+	Catalog func() *catalog.Catalog
+	// OnTradingChange is called when FillReport starts or stops naming the stream.
+	// It must not block or call the Viewer.
+	OnTradingChange func()
+	// FileSystem defaults to disk.OS.
+	FileSystem disk.FS
+	// Now defaults to live.ReadLocalTime.
+	Now    func() time.Duration
+	Trace  *trace.Recorder
+	Logger *slog.Logger
+}
+
+// Viewer watches the operator's live streams.
+type Viewer struct {
+	config   Config
+	verifier *live.Verifier
+	spool    *live.Spool
+	window   *hls.Window
+	server   *hls.Server
+	// playerOpened tells Run of a new session. It has capacity one.
+	playerOpened chan struct{}
+	// playoutChanged wakes runPlayout, and countsChanged wakes saveCounts.
+	playoutChanged, countsChanged wait.Signal
+
+	mutex         sync.Mutex
+	session       *session // nil while nobody watches
+	lastRequestAt time.Duration
+	announced     live.Stream
+	announcedAt   time.Duration
+	counts        playbackCounts
+}
+
+// Open restores the spool, listens for the player and adds the live market to the
+// engine. The caller must call Run, which releases the spool and the port.
+func Open(config Config) (*Viewer, error) {
+	if config.Now == nil {
+		config.Now = live.ReadLocalTime
+	}
+	if config.FileSystem == nil {
+		config.FileSystem = disk.OS{}
+	}
+	v := &Viewer{
+		config:         config,
+		verifier:       live.NewVerifier(config.OperatorKey),
+		playerOpened:   make(chan struct{}, 1),
+		playoutChanged: wait.NewSignal(),
+		countsChanged:  wait.NewSignal(),
+	}
+	v.window, v.counts = hls.NewWindow(config.Now, v.countsChanged.Notify), v.loadCounts()
+	var err error
+	if v.spool, err = live.OpenSpool(config.FileSystem, filepath.Join(config.StateDirectory, spoolDirectoryName), v.verifier); err != nil {
+		return nil, err
+	}
+	if v.server, err = hls.Listen(config.StateDirectory, v.window, v); err != nil {
+		return nil, err
+	}
+	for _, holding := range v.spool.ListHoldings(0, false) {
+		v.traceHolding(holding)
+	}
+	if config.AlwaysWatch {
+		v.KeepWatching()
+	}
+	config.Engine.AddMarket(market{v})
+	return v, nil
+}
+
+// Run serves the player, and watches while one is open, until ctx is cancelled.
+func (v *Viewer) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return v.server.Run(ctx) })
+	// The last counts are known only once playout and the server have stopped.
+	saveContext, stopSaving := context.WithCancel(context.WithoutCancel(ctx))
+	var saver sync.WaitGroup
+	loadedCounts := v.computeFinalCounts()
+	saver.Go(func() { v.saveCounts(saveContext, loadedCounts) })
+	defer saver.Wait()
+	defer stopSaving()
+	for pruneTimer := time.After(maintenanceInterval); ctx.Err() == nil; {
+		select {
+		case <-ctx.Done():
+		case <-pruneTimer:
+			v.pruneSpool(live.MaxSequence)
+		case <-v.playerOpened:
+			v.runSession(ctx)
+			pruneTimer = time.After(maintenanceInterval)
+		}
+	}
+	return errors.Join(group.Wait(), v.spool.Close())
+}
+
+// KeepWatching implements hls.Viewer.
+func (v *Viewer) KeepWatching() {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.lastRequestAt = v.config.Now()
+	if v.session == nil {
+		if v.counts.NextSegment == 0 {
+			v.counts = playbackCounts{}
+		}
+		v.session = newSession(v)
+		v.playerOpened <- struct{}{} // Only runSession, after receiving, clears v.session.
+	}
+}
+
+// runSession runs the current session until the player has gone.
+func (v *Viewer) runSession(ctx context.Context) {
+	v.mutex.Lock()
+	current := v.session
+	v.mutex.Unlock()
+
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tasks.Go(func() { current.runPlayout(ctx) })
+	tasks.Go(func() { current.maintainSubscription(ctx) })
+
+	// Pruning lags by one interval, so that the ledger lists every swap that was
+	// agreed for an expired chunk.
+	for expiredBelow, isWatching := uint64(0), true; isWatching; {
+		if !wait.Sleep(ctx, maintenanceInterval) {
+			return
+		}
+		v.pruneSpool(expiredBelow)
+		expiredBelow, isWatching = v.checkSession()
+	}
+	v.config.OnTradingChange()
+	v.config.Engine.Wake()
+}
+
+// checkSession returns the oldest chunk in use, and ends a session without player.
+func (v *Viewer) checkSession() (oldestSequence uint64, isWatching bool) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	oldestSequence = v.session.picker.OldestSequence()
+	if !v.config.AlwaysWatch && v.config.Now()-v.lastRequestAt > playerTimeout {
+		v.session, v.counts.NextSegment = nil, 0
+		v.countsChanged.Notify()
+	}
+	return oldestSequence, v.session != nil
+}
+
+func (v *Viewer) pruneSpool(firstSequence uint64) {
+	open := v.config.Engine.FindOpenSwaps(wire.LiveContent)
+	if err := v.spool.Prune(firstSequence, open.Owed, open.Unanswered); err != nil {
+		v.config.Logger.Warn("could not prune the live spool", "error", err)
+	}
+}

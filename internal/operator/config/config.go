@@ -1,0 +1,131 @@
+// Package config reads what an operator types: pollen.toml, other TOML files,
+// and quantities with units. Parsing is strict: an unknown key or an ambiguous
+// value is an error that names the file, the line and the remedy.
+package config
+
+import (
+	"fmt"
+	"math"
+	"net"
+	"net/netip"
+	"strconv"
+	"strings"
+
+	"pollen/internal/protocol/manifest"
+)
+
+// Limits of pollen.toml.
+const (
+	MaxServerCount = 64  // origins, and coordinators
+	MaxNameSize    = 200 // bytes
+)
+
+// Config is the content of pollen.toml.
+type Config struct {
+	// Name is the title that members and the dashboard show.
+	Name string `toml:"name"`
+	// Budget caps the egress of all origins together.
+	Budget Budget `toml:"budget"`
+	// AssistLimit caps the total that deadline assist spends; zero disables it.
+	AssistLimit Volume `toml:"assist_limit"`
+	// CostPerGB is the price of 10^9 bytes of origin egress, in any currency.
+	CostPerGB float64 `toml:"cost_per_gb"`
+	// SourceDirectory replaces the published path on an origin that has the
+	// files elsewhere. It may be relative to pollen.toml.
+	SourceDirectory string `toml:"source_directory"`
+	// Exclude lists patterns of the files and directories that publishing leaves out.
+	Exclude      []string  `toml:"exclude"`
+	Coordinators []Address `toml:"coordinators"`
+	Origins      []Origin  `toml:"origins"`
+}
+
+// Origin is one origin server and its fraction of the budget.
+type Origin struct {
+	Address Address `toml:"address"`
+	Share   float64 `toml:"share"`
+}
+
+// Load reads and validates the pollen.toml at path.
+func Load(path string) (Config, error) {
+	text, err := ReadTextFile(path, MaxTOMLSize)
+	if err != nil {
+		return Config{}, err
+	}
+	return Parse(path, text)
+}
+
+// Parse decodes and validates text. path appears in errors.
+func Parse(path string, text []byte) (Config, error) {
+	config := Config{Budget: Budget{CopiesPerSecond: 1.5 / 3600}, AssistLimit: Volume{Copies: 1}}
+	document, err := DecodeDocument(path, text, &config)
+	if err != nil {
+		return Config{}, err
+	}
+	config.validateSettings(document)
+	config.validateServers(document)
+	return config, document.Err()
+}
+
+func (c Config) validateSettings(document *Document) {
+	document.Require("name", len(c.Name) <= MaxNameSize, "name has %d bytes; shorten it to %d", len(c.Name), MaxNameSize)
+	document.Require("budget", c.Budget != Budget{}, `budget is zero; set it to a rate such as "1.5copies/h"`)
+	document.Require("cost_per_gb", c.CostPerGB >= 0 && !math.IsInf(c.CostPerGB, 0),
+		"cost_per_gb is %v; set it to a price of 0 or more", c.CostPerGB)
+	for _, pattern := range c.Exclude {
+		err := manifest.CheckPattern(pattern)
+		document.Require("exclude", err == nil, "%v", err)
+	}
+}
+
+func (c Config) validateServers(document *Document) {
+	const roundingTolerance = 1e-9
+	document.Require("coordinators", len(c.Coordinators) >= 1 && len(c.Coordinators) <= MaxServerCount,
+		"coordinators has %d addresses; list 1 to %d", len(c.Coordinators), MaxServerCount)
+	document.Require("origins", len(c.Origins) >= 1 && len(c.Origins) <= MaxServerCount,
+		"there are %d [[origins]] sections; write 1 to %d", len(c.Origins), MaxServerCount)
+	isListed := make(map[Address]bool)
+	requireUnique := func(key string, address Address) {
+		document.Require(key, !isListed[address], "address %q is listed twice; give each coordinator and origin its own port", address)
+		isListed[address] = address != ""
+	}
+	for _, address := range c.Coordinators {
+		requireUnique("coordinators", address)
+	}
+	totalShare := 0.0
+	for index, origin := range c.Origins {
+		key := fmt.Sprintf("origins[%d]", index)
+		document.Require(key, origin.Address != "", "this [[origins]] section needs an address")
+		document.Require(key+".share", origin.Share > 0, "this [[origins]] section needs a share above 0")
+		requireUnique(key+".address", origin.Address)
+		totalShare += origin.Share
+	}
+	exceedsBudget := totalShare > 1+roundingTolerance
+	document.Require("origins", !exceedsBudget,
+		"the origins' shares add up to %.6g, which would exceed the budget; make them add up to 1", totalShare)
+}
+
+// Address is the HOST:PORT at which members reach a server.
+type Address string
+
+// UnmarshalTOML parses a raw TOML value.
+func (a *Address) UnmarshalTOML(raw []byte) error { return setFromTOML(a.set, raw) }
+
+func (a *Address) set(text string) error {
+	host, port, err := SplitAddress(text)
+	*a = Address(net.JoinHostPort(host, strconv.Itoa(port)))
+	return err
+}
+
+// SplitAddress validates an address that members can dial and returns its parts.
+func SplitAddress(address string) (host string, port int, err error) {
+	const maxHostSize, hostCharacters = 253, "abcdefghijklmnopqrstuvwxyz0123456789.-_:"
+	host, portText, splitErr := net.SplitHostPort(strings.ToLower(strings.TrimSpace(address)))
+	port, portErr := strconv.Atoi(portText)
+	if splitErr != nil || portErr != nil || port < 1 || port > math.MaxUint16 || len(host) > maxHostSize || strings.Trim(host, hostCharacters) != "" {
+		return "", 0, fmt.Errorf(`%q is not an address; write HOST:PORT, like "pollen.example.org:7400"`, address)
+	}
+	if ip, _ := netip.ParseAddr(host); host == "" || ip.IsUnspecified() {
+		return "", 0, fmt.Errorf("members cannot dial %q; write the server's public name or IP address before the port", address)
+	}
+	return host, port, nil
+}

@@ -1,0 +1,230 @@
+package dashboard
+
+import (
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+
+	"pollen/internal/operator"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+)
+
+const (
+	firstSource  = "one.example:7400"
+	secondSource = "two.example:7400"
+	testContent  = 7
+)
+
+// fixture is a Dashboard with inputs that a test sets directly.
+type fixture struct {
+	*Dashboard
+	job         Job
+	now         time.Time
+	egressBytes int64
+	roster      operator.Roster
+}
+
+func newFixture(t testing.TB, memberCount int) *fixture {
+	t.Helper()
+	published := time.Date(2027, 5, 6, 9, 0, 0, 0, time.UTC)
+	f := &fixture{now: published, roster: operator.Roster{}, job: Job{
+		Name: "Porthaven Film Week", Content: testContent, Version: 1, PackBytes: 48e9, FileCount: 6000,
+		Published: published, Deadline: published.Add(36 * time.Hour), MemberCount: memberCount,
+		OriginCount: 2, BudgetRate: 20e6, PricePerGB: 0.08, CoordinatorAddresses: []string{firstSource, secondSource},
+	}}
+	f.openDashboard(t, filepath.Join(t.TempDir(), "dashboard"))
+	return f
+}
+
+func (f *fixture) openDashboard(t testing.TB, statePath string) {
+	t.Helper()
+	f.Dashboard = New(Config{
+		StatePath:      statePath,
+		GetJob:         func() Job { return f.job },
+		GetEgressBytes: func() int64 { return f.egressBytes },
+		LoadRoster:     func() (operator.Roster, error) { return f.roster, nil },
+		Now:            func() time.Time { return f.now },
+		Logger:         slog.New(slog.DiscardHandler),
+	})
+}
+
+func (f *fixture) applyReport(source string, member identity.MemberID, online bool, report wire.Report) {
+	report.Content = testContent
+	f.ApplyPage(source, &wire.CensusPage{Rows: []wire.CensusRow{{Member: member, Online: online, Report: report}}, EgressBytes: f.egressBytes / 20})
+}
+
+func (f *fixture) expectStatusCounts(t *testing.T, expected map[Status]int) {
+	t.Helper()
+	actual := f.Summarize().StatusCounts
+	maps.DeleteFunc(actual, func(_ Status, count int) bool { return count == 0 })
+	if difference := cmp.Diff(expected, actual); difference != "" {
+		t.Errorf("status counts (-expected +actual):\n%s", difference)
+	}
+}
+
+func buildReport(progress int, uploadRate int64) wire.Report {
+	if progress >= wire.FullProgress {
+		return wire.Report{State: wire.StateComplete, Progress: wire.FullProgress, UploadRate: uploadRate}
+	}
+	return wire.Report{State: wire.StateDownloading, Progress: uint16(progress), UploadRate: uploadRate}
+}
+
+// newFestivalFixture replays synthetic reports for the first 14 hours of a festival.
+func newFestivalFixture(t testing.TB, memberCount int) *fixture {
+	f := newFixture(t, memberCount)
+	for elapsed := time.Duration(0); elapsed <= 14*time.Hour; elapsed += 20 * time.Minute {
+		f.now = f.job.Published.Add(elapsed)
+		f.egressBytes = int64(17e6*min(elapsed.Seconds(), 2800) + 3e5*elapsed.Seconds())
+		f.sampleEgress()
+		random := rand.New(rand.NewPCG(1, 2))
+		for member := identity.MemberID(1); int(member) <= memberCount; member++ {
+			rate := []int64{2, 5, 10, 10, 10, 20, 20, 20, 20, 50, 50, 200}[random.IntN(12)] * (100_000 + random.Int64N(50_000))
+			online := elapsed - time.Duration(random.ExpFloat64()*float64(4*time.Hour))
+			report := buildReport(int(online.Seconds()*float64(rate)/48e6), rate)
+			report.OnTimeChunkCount, report.MissedChunkCount = 150, uint32(random.IntN(50)/49)
+			if stall := random.IntN(400); report.State != wire.StateComplete && stall < 16 {
+				report.Stall = wire.StallCause(1 + stall*stall/64)
+			}
+			if online > 0 {
+				f.applyReport(f.job.CoordinatorAddresses[member%2], member, member%17 != 0, report)
+			}
+		}
+	}
+	for member := range identity.MemberID(memberCount) {
+		f.roster[member+1] = fmt.Sprintf("member%d@example.org", member+1)
+	}
+	return f
+}
+
+func TestEstimatesAreNotCountedAsReportedCompletions(t *testing.T) {
+	f := newFixture(t, 7)
+	f.applyReport(firstSource, 1, false, buildReport(1000, 0))
+	f.applyReport(secondSource, 2, false, wire.Report{State: wire.StateVerifying, Progress: wire.FullProgress})
+	f.applyReport(firstSource, 3, true, buildReport(10, 2_500_000))
+	f.applyReport(secondSource, 4, true, buildReport(10, 125_000))
+	f.applyReport(firstSource, 5, true, wire.Report{State: wire.StatePaused, Stall: wire.StallDiskFull, UploadRate: 2_500_000})
+	f.applyReport(firstSource, 6, false, buildReport(500, 2_500_000))
+	f.expectStatusCounts(t, map[Status]int{
+		StatusComplete: 1, StatusProbablyComplete: 1, StatusDownloading: 2, StatusStalled: 1, StatusOffline: 1, StatusNotJoined: 1,
+	})
+	summary := f.Summarize()
+	if reported := summary.ReportedCurve[curvePointCount-1].Value; reported != 1 || summary.ForecastCount != 3 {
+		t.Errorf("reported %d and forecast %d, expected 1 and 3", reported, summary.ForecastCount)
+	}
+	if expected := map[string]int{causeTooSlow: 1, "disk full": 1}; !cmp.Equal(summary.CauseCounts, expected) {
+		t.Errorf("causes = %v, expected %v", summary.CauseCounts, expected)
+	}
+}
+
+func TestForecastPrefersObservedProgressToTheUploadRate(t *testing.T) {
+	f := newFixture(t, 1)
+	f.applyReport(firstSource, 1, true, buildReport(0, 25_000_000))
+	f.now = f.now.Add(10 * time.Hour)
+	f.applyReport(firstSource, 1, true, buildReport(100, 25_000_000))
+	if actual := f.Summarize().ForecastCount; actual != 0 {
+		t.Errorf("forecast = %d for a member that gains 1%% an hour, expected 0", actual)
+	}
+}
+
+func TestMemberThatFailsOverIsCountedOnce(t *testing.T) {
+	f := newFixture(t, 1)
+	f.applyReport(firstSource, 1, true, buildReport(100, 0))
+	f.applyReport(secondSource, 1, true, buildReport(200, 0))
+	f.applyReport(firstSource, 1, false, buildReport(100, 0))
+	f.DropSource(firstSource)
+	f.expectStatusCounts(t, map[Status]int{StatusDownloading: 1})
+	f.DropSource(secondSource)
+	f.expectStatusCounts(t, map[Status]int{StatusOffline: 1})
+}
+
+func TestCompletionIsWithdrawnOnlyByRepairOrCorrection(t *testing.T) {
+	f := newFixture(t, 2)
+	f.applyReport(firstSource, 1, false, buildReport(1000, 0))
+	f.applyReport(firstSource, 2, true, buildReport(1000, 0))
+	f.applyReport(secondSource, 1, false, buildReport(300, 0)) // A stale row from its earlier coordinator.
+	f.applyReport(firstSource, 2, true, wire.Report{State: wire.StateVerifying})
+	f.expectStatusCounts(t, map[Status]int{StatusComplete: 2})
+	f.applyReport(firstSource, 2, true, buildReport(990, 0))
+	f.expectStatusCounts(t, map[Status]int{StatusComplete: 1, StatusDownloading: 1})
+	f.job.Content++
+	f.expectStatusCounts(t, map[Status]int{StatusOffline: 1, StatusStalled: 1})
+}
+
+func TestPausedMemberIsCompleteOnlyWithEveryPiece(t *testing.T) {
+	f := newFixture(t, 1)
+	f.applyReport(firstSource, 1, true, buildReport(wire.FullProgress, 0))
+	f.applyReport(firstSource, 1, true, wire.Report{State: wire.StatePaused, Stall: wire.StallStorageUnavailable, Progress: wire.FullProgress})
+	f.expectStatusCounts(t, map[Status]int{StatusComplete: 1})
+	f.applyReport(firstSource, 1, true, wire.Report{State: wire.StatePaused, Stall: wire.StallDiskFull, Progress: wire.FullProgress / 2})
+	f.expectStatusCounts(t, map[Status]int{StatusStalled: 1})
+}
+
+func TestRestartKeepsCompletionsAndEgress(t *testing.T) {
+	const memberCount = 140_000 // Above the CBOR decoder's default limit.
+	f := newFixture(t, memberCount)
+	for member := range identity.MemberID(memberCount) {
+		f.applyReport(firstSource, member+1, true, buildReport(500+500*int(member%2), 0))
+	}
+	f.egressBytes = 5000
+	if err := f.Save(); err != nil {
+		t.Fatal(err)
+	}
+	f.egressBytes = 30
+	f.openDashboard(t, f.config.StatePath)
+	f.expectStatusCounts(t, map[Status]int{StatusComplete: memberCount / 2, StatusOffline: memberCount / 2})
+	if actual := f.Summarize().EgressBytes; actual != 5030 {
+		t.Errorf("egress = %d, expected 5030", actual)
+	}
+}
+
+func TestDamagedStateFileIsReportedAndKept(t *testing.T) {
+	config := newFixture(t, 1).config
+	if err := os.WriteFile(config.StatePath, []byte("damaged"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	var log strings.Builder
+	config.Logger = slog.New(slog.NewTextHandler(&log, nil))
+	if err := New(config).Save(); err != nil || !strings.Contains(log.String(), config.StatePath) {
+		t.Errorf("actual error %v and log %q, expected no error and a log that names %s", err, &log, config.StatePath)
+	}
+	if actual, err := os.ReadFile(config.StatePath + ".damaged"); string(actual) != "damaged" {
+		t.Errorf("kept file: actual %q, %v, expected the damaged content", actual, err)
+	}
+}
+
+func FuzzRestoreState(f *testing.F) {
+	seed := newFestivalFixture(f, 3)
+	if err := seed.Save(); err != nil {
+		f.Fatal(err)
+	}
+	data, err := os.ReadFile(seed.config.StatePath)
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(data)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if restored := newFixture(t, 3); restored.restoreState(data) == nil && restored.Summarize().OnlineCount != 0 {
+			t.Error("a restored member is online")
+		}
+	})
+}
+
+func BenchmarkFestival(b *testing.B) {
+	f := newFestivalFixture(b, 120_000)
+	for _, path := range []string{"/api/summary", "/api/members?query=member1199", "/members.csv"} {
+		b.Run(path[1:], func(b *testing.B) {
+			for b.Loop() {
+				f.requestPath(path)
+			}
+		})
+	}
+}

@@ -1,0 +1,68 @@
+package dashboard
+
+import (
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"pollen/internal/operator"
+	"pollen/internal/origin"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+)
+
+// Open returns the Dashboard of an operator directory and the origin that runs from it.
+func Open(directory *operator.Directory, server *origin.Origin, listServerAlerts func() []string, logger *slog.Logger) *Dashboard {
+	return New(Config{
+		StatePath:      filepath.Join(directory.StateDirectory(identity.RoleCoordinator), "dashboard"),
+		GetJob:         func() Job { return describeJob(directory, server, listServerAlerts()) },
+		GetEgressBytes: server.Gate().SpentBytes,
+		LoadRoster:     (&rosterCache{directory: directory}).loadRoster,
+		Now:            time.Now,
+		Logger:         logger,
+	})
+}
+
+func describeJob(directory *operator.Directory, server *origin.Origin, serverAlerts []string) Job {
+	current, status := directory.Catalog(), server.Status()
+	job := Job{
+		Name: current.Name, MemberCount: current.MemberCount, CoordinatorAddresses: current.Coordinators,
+		OriginCount: len(current.Origins), BudgetRate: status.Rate, PricePerGB: directory.Config.CostPerGB, Alert: status.SourceError,
+		ServerAlerts: serverAlerts, LaterRanges: current.LaterRanges,
+	}
+	if err := server.CheckCatalog(); err != nil {
+		job.Alert, job.IsOutdated = err.Error(), errors.Is(err, operator.ErrOutdated)
+	}
+	if header := current.Manifest; header != nil {
+		job.Content, job.Version = wire.ContentID(header.ContentID()), header.Version
+		job.PackBytes, job.FileCount = header.TotalSize, header.FileCount
+		job.Published, job.Deadline = header.Published, header.Deadline
+	} else {
+		job.Alert = operator.ErrNoPack.Error()
+	}
+	return job
+}
+
+// rosterCache reads the roster again only after the catalog has changed, which every invitation does.
+type rosterCache struct {
+	directory *operator.Directory
+
+	mutex    sync.Mutex
+	sequence uint64
+	roster   operator.Roster
+}
+
+func (c *rosterCache) loadRoster() (operator.Roster, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if sequence := c.directory.Catalog().Sequence; sequence != c.sequence {
+		roster, err := c.directory.LoadRoster()
+		if err != nil {
+			return nil, err
+		}
+		c.sequence, c.roster = sequence, roster
+	}
+	return c.roster, nil
+}

@@ -1,0 +1,78 @@
+package dashboard
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math"
+	"os"
+	"path/filepath"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/identity"
+)
+
+const stateFormatVersion = 1
+
+type savedState struct {
+	FormatVersion int                                 `cbor:"1,keyasint"`
+	Members       map[identity.MemberID]*memberRecord `cbor:"2,keyasint"`
+	EgressBytes   int64                               `cbor:"3,keyasint"`
+	EgressCurve   []Point                             `cbor:"4,keyasint"`
+}
+
+// Save durably replaces the state file. Calls must not overlap with Run.
+func (d *Dashboard) Save() error {
+	egressBytes := d.getEgressBytes()
+	d.mutex.Lock()
+	data, err := cbor.Marshal(savedState{stateFormatVersion, d.members, egressBytes, d.egressCurve})
+	d.mutex.Unlock()
+	if err != nil {
+		return fmt.Errorf("encode the dashboard state: %w", err)
+	}
+	if err := os.MkdirAll(filepath.Dir(d.config.StatePath), 0o700); err != nil {
+		return err
+	}
+	return disk.WriteFile(d.config.StatePath, data, 0o600)
+}
+
+// loadState renames a file that it cannot load, so that Save does not overwrite it.
+func (d *Dashboard) loadState() error {
+	data, err := os.ReadFile(d.config.StatePath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		err = d.restoreState(data)
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("load %s: %w", d.config.StatePath, err), os.Rename(d.config.StatePath, d.config.StatePath+".damaged"))
+	}
+	return nil
+}
+
+func (d *Dashboard) restoreState(data []byte) error {
+	// The decoder checks lengths against the data before it allocates.
+	decoder, err := cbor.DecOptions{MaxMapPairs: math.MaxInt32}.DecMode()
+	if err != nil {
+		return err
+	}
+	var state savedState
+	if err := decoder.Unmarshal(data, &state); err != nil {
+		return err
+	}
+	if state.FormatVersion != stateFormatVersion {
+		return fmt.Errorf("format version is %d, expected %d", state.FormatVersion, stateFormatVersion)
+	}
+	for member, record := range state.Members {
+		if record == nil || record.Report.Validate() != nil {
+			return fmt.Errorf("the record of member %d is invalid", member)
+		}
+	}
+	maps.Copy(d.members, state.Members)
+	d.earlierEgressBytes, d.egressCurve = state.EgressBytes, state.EgressCurve
+	return nil
+}

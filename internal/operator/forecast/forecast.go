@@ -1,0 +1,233 @@
+// Package forecast estimates, before a release, who can finish the pack, when, and at what cost.
+//
+// Under the trade rule a member downloads as fast as it uploads, almost independently of the other
+// members. The forecast therefore evaluates a seeded sample of members one by one, instead of
+// simulating swaps. Its functions are pure and take well under a second at any member count.
+package forecast
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"pollen/internal/operator/config"
+	"pollen/internal/origin/superseed"
+	"pollen/internal/protocol/manifest"
+	"pollen/internal/testbed/report"
+	"pollen/internal/testbed/scenario"
+)
+
+const (
+	sampleSize = 5000
+	// swapEfficiency is the median share of a nominal uplink that becomes received payload, and
+	// originEfficiency the payload share of the origin's egress. See docs/forecast.md.
+	swapEfficiency   = 0.92
+	originEfficiency = 0.95
+	// joinBytes is the servers' egress for one member's handshakes and rate probe, and
+	// controlRate that for its reports and introductions, in bytes per second.
+	joinBytes   = 30_000
+	controlRate = 1.5
+)
+
+// Release holds the operator's choices. Sizes are in bytes and rates in bytes per second.
+type Release struct {
+	PackSize int64
+	// PieceSize is zero for the size that publishing would choose.
+	PieceSize   int
+	MemberCount int
+	Deadline    time.Duration
+	BudgetRate  float64
+	AssistLimit int64
+	CostPerGB   float64
+}
+
+// Forecast is the expected outcome of a Release.
+type Forecast struct {
+	Group
+	// RequiredUpload is the least nominal upload rate, in bytes per second, that meets the deadline.
+	RequiredUpload config.Rate `json:"required_upload"`
+	// OriginCopies includes AssistCopies. Cost covers the egress of origins and coordinators.
+	OriginCopies report.Figure `json:"origin_copies"`
+	AssistCopies report.Figure `json:"assist_copies"`
+	EgressBytes  config.Size   `json:"egress_bytes"`
+	Cost         report.Figure `json:"cost"`
+	Classes      []Group       `json:"classes"`
+	Remedies     []Remedy      `json:"remedies"`
+}
+
+// Group is the outcome for a set of members. A time is infinite if it is after the deadline.
+type Group struct {
+	Name                 string        `json:"name,omitempty"`
+	MemberShare          report.Figure `json:"member_share"`
+	CompleteShare        report.Figure `json:"complete_share"`
+	CompletionSecondsP50 report.Figure `json:"completion_seconds_p50"`
+	CompletionSecondsP90 report.Figure `json:"completion_seconds_p90"`
+}
+
+// ParseAudience reads the links, arrivals, offline hours, crashes and NAT types of the members from
+// the text of a scenario file. An empty text is the standard link classes, online from the release.
+func ParseAudience(path string, text []byte, deadline time.Duration) (*scenario.Scenario, error) {
+	return scenario.Parse(path, text, fmt.Sprint("members=", sampleSize), fmt.Sprintf("deadline=%q", deadline),
+		`pack.size="1TB"`) // Any valid size: a Release supplies the real one.
+}
+
+// Compute returns the forecast of release for an audience from ParseAudience. The pack size, member
+// count, deadline and budget must be positive.
+func Compute(release Release, audience *scenario.Scenario) Forecast {
+	result := evaluateRelease(release, *audience)
+	result.Remedies = findRemedies(release, audience, &result)
+	return result
+}
+
+// model evaluates one release on one sample of members.
+type model struct {
+	Release
+	plan *scenario.Plan
+	// weight is the number of real members that one sampled member stands for.
+	weight float64
+	// firstCopyEnd is when the origin has sent every piece once.
+	firstCopyEnd time.Duration
+	estimates    []estimate
+}
+
+// estimate is the outcome for one sampled member.
+type estimate struct {
+	*scenario.Member
+	firstPiece time.Duration
+	// completion is scenario.Never for a member that lacks shortfall bytes at the deadline.
+	completion time.Duration
+	shortfall  float64
+}
+
+func evaluateRelease(release Release, audience scenario.Scenario) Forecast {
+	// The crash rate per hour is a property of the audience, not of the deadline.
+	audience.Crashes.PerMember *= float64(release.Deadline) / float64(audience.Deadline)
+	audience.Deadline = config.Duration(release.Deadline)
+	release.PieceSize = cmp.Or(release.PieceSize, manifest.ChoosePieceSize(release.PackSize, release.MemberCount))
+	m := model{Release: release, plan: audience.Expand(), weight: float64(release.MemberCount) / sampleSize}
+	packSize := float64(release.PackSize)
+	m.sortByArrival()
+	m.firstCopyEnd = m.estimates[0].Arrival + m.computeEmissionTime(packSize)
+	seededBytes := m.dealFirstPieces()
+	m.estimateCompletions()
+	assistBytes := m.assistNarrowMisses()
+
+	originBytes := (seededBytes + assistBytes) / originEfficiency
+	egressBytes := originBytes + m.computeControlBytes()
+	result := Forecast{
+		Group:          m.summarizeGroup("", func(*scenario.Member) bool { return true }),
+		RequiredUpload: config.Rate(m.computeSwappedBytes() / release.Deadline.Seconds() / swapEfficiency),
+		OriginCopies:   report.Figure(originBytes / packSize), AssistCopies: report.Figure(assistBytes / originEfficiency / packSize),
+		EgressBytes: config.Size(egressBytes), Cost: report.Figure(egressBytes / 1e9 * release.CostPerGB),
+	}
+	for class, link := range audience.Links {
+		result.Classes = append(result.Classes, m.summarizeGroup(link.Name, func(member *scenario.Member) bool { return member.Class == class }))
+	}
+	return result
+}
+
+// computeEmissionTime returns how long the origin takes to send byteCount bytes of payload. It
+// saturates after the deadline, so that no budget can overflow a Duration.
+func (m *model) computeEmissionTime(byteCount float64) time.Duration {
+	return time.Duration(min(byteCount/originEfficiency/m.BudgetRate*float64(time.Second), 2*float64(m.Deadline)))
+}
+
+// computeSwappedBytes returns the pack less one member's part of the first copy.
+func (m *model) computeSwappedBytes() float64 {
+	return float64(m.PackSize) * (1 - 1/float64(m.MemberCount))
+}
+
+// sortByArrival fills estimates with the sampled members, earliest first.
+func (m *model) sortByArrival() {
+	for index := range m.plan.Members {
+		m.estimates = append(m.estimates, estimate{Member: &m.plan.Members[index], completion: scenario.Never})
+	}
+	slices.SortStableFunc(m.estimates, func(a, b estimate) int { return cmp.Compare(a.Arrival, b.Arrival) })
+}
+
+// dealFirstPieces queues the members for their first piece. It returns the payload of the first copy
+// plus that of the first pieces dealt after it.
+func (m *model) dealFirstPieces() (byteCount float64) {
+	pieceBytes := m.weight * float64(min(int64(m.PieceSize), m.PackSize))
+	var queueEnd time.Duration
+	for index := range m.estimates {
+		e := &m.estimates[index]
+		queueEnd = min(max(queueEnd, e.Arrival)+m.computeEmissionTime(pieceBytes), m.Deadline)
+		if e.firstPiece = queueEnd; queueEnd > m.firstCopyEnd && queueEnd < m.Deadline {
+			byteCount += pieceBytes
+		}
+	}
+	return min(byteCount+float64(m.PackSize), m.BudgetRate*originEfficiency*m.Deadline.Seconds())
+}
+
+func (m *model) estimateCompletions() {
+	// A member that can pair only with reachable ones uses up the whole upload of one of them.
+	nat := m.plan.Scenario.NAT
+	reachableCount := (1 - nat.PortPreserving - nat.Symmetric - nat.UDPBlocked) * sampleSize
+	for index := range m.estimates {
+		e := &m.estimates[index]
+		swapRate := min(e.Upload, e.Download) * swapEfficiency
+		downloadRate := min(e.Download, e.Upload+m.BudgetRate) * originEfficiency
+		if e.NAT != scenario.NATNone && (e.NAT != scenario.NATPortPreserving || !nat.Punching) {
+			if reachableCount--; reachableCount < 0 {
+				swapRate = 0
+			}
+		}
+		computeShortfall := func(end time.Duration) float64 {
+			seconds := (e.OnlineTime(end) - e.OnlineTime(e.firstPiece)).Seconds()
+			return max(m.computeSwappedBytes()-swapRate*seconds, float64(m.PackSize)-downloadRate*seconds)
+		}
+		if e.shortfall = computeShortfall(m.Deadline); e.shortfall <= 0 && m.firstCopyEnd <= m.Deadline {
+			seconds := sort.Search(int(m.Deadline.Seconds()), func(seconds int) bool { return computeShortfall(time.Duration(seconds)*time.Second) <= 0 })
+			e.completion = max(time.Duration(seconds)*time.Second, m.firstCopyEnd)
+		}
+	}
+}
+
+// assistNarrowMisses completes the cheapest members that the assist limit and the budget of the
+// second half of the time cover. It returns the payload spent.
+func (m *model) assistNarrowMisses() (byteCount float64) {
+	pieceCount := manifest.Header{TotalSize: m.PackSize, PieceSize: m.PieceSize}.PieceCount()
+	maxShortfall := float64(superseed.ComputeMaxAssist(pieceCount)) * float64(m.PieceSize)
+	limit := min(float64(m.AssistLimit), m.BudgetRate*originEfficiency*(m.Deadline-max(m.Deadline/2, m.firstCopyEnd)).Seconds())
+	slices.SortStableFunc(m.estimates, func(a, b estimate) int { return cmp.Compare(a.shortfall, b.shortfall) })
+	for index := range m.estimates {
+		e := &m.estimates[index]
+		isOffline := slices.ContainsFunc(e.Downtime, func(downtime scenario.Interval) bool { return downtime.Contains(m.Deadline) })
+		if cost := e.shortfall * m.weight; e.shortfall > 0 && e.shortfall <= maxShortfall && !isOffline && byteCount+cost <= limit {
+			byteCount, e.completion = byteCount+cost, m.Deadline
+		}
+	}
+	return byteCount
+}
+
+func (m *model) computeControlBytes() (byteCount float64) {
+	for _, e := range m.estimates {
+		byteCount += m.weight * (joinBytes + controlRate*e.OnlineTime(min(e.completion, m.Deadline)).Seconds())
+	}
+	return byteCount
+}
+
+func (m *model) summarizeGroup(name string, include func(*scenario.Member) bool) Group {
+	var completions []float64
+	completeCount := 0
+	for _, e := range m.estimates {
+		if !include(e.Member) {
+			continue
+		}
+		seconds := math.Inf(1)
+		if e.completion != scenario.Never {
+			seconds = e.completion.Seconds()
+			completeCount++
+		}
+		completions = append(completions, seconds)
+	}
+	return Group{
+		Name: name, MemberShare: report.Figure(len(completions)) / sampleSize,
+		CompleteShare:        report.Figure(float64(completeCount) / float64(max(len(completions), 1))),
+		CompletionSecondsP50: report.Percentile(completions, 50), CompletionSecondsP90: report.Percentile(completions, 90),
+	}
+}

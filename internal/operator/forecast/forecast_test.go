@@ -1,0 +1,115 @@
+package forecast
+
+import (
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"pollen/internal/testbed/report"
+	"pollen/internal/testbed/scenario"
+	"pollen/internal/testbed/sim"
+)
+
+var festival = Release{PackSize: 48e9, MemberCount: 120_000, Deadline: 36 * time.Hour, BudgetRate: 20e6, CostPerGB: 0.05}
+
+func computeForAudience(t *testing.T, release Release, text string) Forecast {
+	t.Helper()
+	audience, err := ParseAudience("audience.toml", []byte(text), release.Deadline)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return Compute(release, audience)
+}
+
+func assertNear(t *testing.T, name string, actual, expected, tolerance report.Figure) {
+	t.Helper()
+	if !(math.Abs(float64(actual-expected)) <= float64(tolerance)) {
+		t.Errorf("%s = %.4f, expected %.4f ± %.4f", name, actual, expected, tolerance)
+	}
+}
+
+func TestForecastAgreesWithSimulation(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the simulation is slow under the race detector")
+	}
+	const text = `
+members = 400
+deadline = "200s"
+pack = { size = "32MB" }
+origin = { budget = "4MB/s" }
+links = [{ upload = "0.5Mbit/s", share = 0.1 }, { upload = "3Mbit/s", spread = 0.3, share = 0.9 }]
+arrivals = [{ share = 0.5, over = "150s" }]
+offline = [{ share = 0.3, start = "50s", duration = "40s" }]
+`
+	parsed, err := scenario.Parse("test.toml", []byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	plan := parsed.Expand()
+	measurements, err := sim.Run(t.Context(), plan, sim.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	expected := report.Summarize(plan, measurements)
+	actual := computeForAudience(t, Release{PackSize: 32e6, MemberCount: 400, Deadline: 200 * time.Second, BudgetRate: 4e6}, text)
+	assertNear(t, "complete share", actual.CompleteShare, expected.CompleteShare, 0.03)
+	assertNear(t, "median completion", actual.CompletionSecondsP50/expected.CompletionSecondsP50, 1, 0.1)
+	assertNear(t, "origin copies", actual.OriginCopies/expected.OriginCopies, 1, 0.2)
+}
+
+func TestRemedyMatchesForecastOfChangedRelease(t *testing.T) {
+	const links = `links = [{ upload = "2.8Mbit/s", share = 0.25 }, { upload = "20Mbit/s", share = 0.75 }]`
+	baseline := computeForAudience(t, festival, links)
+	assertNear(t, "complete share", baseline.CompleteShare, 0.75, 0)
+	assertNear(t, "cost", baseline.Cost, report.Figure(baseline.EgressBytes)*0.05e-9, 1e-6)
+	extended := festival
+	extended.Deadline = 45 * time.Hour
+	expected := Remedy{"extend the deadline to 45.0 h", 1, computeForAudience(t, extended, links).EgressBytes}
+	if len(baseline.Remedies) != 2 || baseline.Remedies[0] != expected {
+		t.Errorf("remedies %+v, expected %+v and a smaller pack", baseline.Remedies, expected)
+	}
+}
+
+func TestAssistStaysWithinItsLimit(t *testing.T) {
+	release := festival
+	release.AssistLimit = 10 * release.PackSize
+	// Each member lacks about 0.9 GB, so 480 GB completes about 530 of them.
+	actual := computeForAudience(t, release, `links = [{ upload = "3.16Mbit/s", share = 1.0 }]`)
+	assertNear(t, "complete share", actual.CompleteShare, 530.0/120_000, 0.0005)
+	assertNear(t, "assist payload in copies", actual.AssistCopies*originEfficiency, 9.5, 0.5)
+}
+
+func TestNobodyFinishesBeforeTheFirstCopy(t *testing.T) {
+	release := festival
+	for _, release.BudgetRate = range []float64{1, 300e3} {
+		assertNear(t, "complete share", computeForAudience(t, release, "").CompleteShare, 0, 0)
+	}
+}
+
+func TestFirstCopyStartsWithTheFirstArrival(t *testing.T) {
+	const arrivals = `arrivals = [{ share = 1.0, start = "10h" }]`
+	// The first copy supplies every first piece.
+	assertNear(t, "origin copies", computeForAudience(t, festival, arrivals).OriginCopies, 1/originEfficiency, 0.001)
+	release := festival
+	release.BudgetRate = 470e3 // One copy takes 30 h.
+	assertNear(t, "complete share", computeForAudience(t, release, arrivals).CompleteShare, 0, 0)
+}
+
+func TestDownloadRateBoundsALoneMember(t *testing.T) {
+	release := festival
+	release.MemberCount = 1
+	actual := computeForAudience(t, release, `links = [{ upload = "1Mbit/s", download = "1MB/s", share = 1.0 }]`)
+	assertNear(t, "median completion in seconds", actual.CompletionSecondsP50, 48_000/originEfficiency, 2)
+}
+
+func TestReachableMembersBoundRestrictedOnes(t *testing.T) {
+	assertNear(t, "complete share", computeForAudience(t, festival, "nat = { symmetric = 0.8 }").CompleteShare, 0.4, 0.001)
+}
+
+func TestParseAudienceNamesUnknownKey(t *testing.T) {
+	_, err := ParseAudience("audience.toml", []byte("uplinks = 3"), time.Hour)
+	if err == nil || !strings.Contains(err.Error(), "uplinks") {
+		t.Errorf("error %v, expected it to name the key", err)
+	}
+}

@@ -1,0 +1,53 @@
+package forecast
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"text/tabwriter"
+	"time"
+
+	"pollen/internal/operator/config"
+)
+
+// Print writes the forecast of release for a terminal.
+func (f *Forecast) Print(output io.Writer, release Release) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "%v to %d members in %s, with a budget of %v/s.\n",
+		config.Size(release.PackSize), release.MemberCount, formatSeconds(release.Deadline.Seconds()), config.Size(release.BudgetRate))
+	fmt.Fprintf(table, "%.1f%% can finish. A member that is always online needs %v of upload.\n", 100*f.CompleteShare, f.RequiredUpload)
+	fmt.Fprintf(table, "The origin sends %.2f copies; with control traffic the egress is %v", f.OriginCopies, f.EgressBytes)
+	if release.CostPerGB > 0 {
+		fmt.Fprintf(table, " and costs %.2f", f.Cost)
+	}
+	fmt.Fprint(table, ".\n\nuplink\tmembers\tfinish\thalf by\t90% by\n")
+	printGroup(table, "all", f.Group)
+	for _, class := range f.Classes {
+		printGroup(table, class.Name, class)
+	}
+	if len(f.Remedies) > 0 {
+		fmt.Fprint(table, "\nchange\tfinish\tegress\n")
+	}
+	for _, remedy := range f.Remedies {
+		fmt.Fprintf(table, "%s\t%.1f%%\t%v\n", remedy.Change, 100*remedy.CompleteShare, remedy.EgressBytes)
+	}
+	return table.Flush()
+}
+
+func printGroup(table io.Writer, name string, group Group) {
+	fmt.Fprintf(table, "%s\t%.1f%%\t%.1f%%\t%s\t%s\n", name, 100*group.MemberShare, 100*group.CompleteShare,
+		formatSeconds(float64(group.CompletionSecondsP50)), formatSeconds(float64(group.CompletionSecondsP90)))
+}
+
+func formatSeconds(seconds float64) string {
+	switch {
+	case math.IsInf(seconds, 0) || math.IsNaN(seconds):
+		return "-"
+	case seconds >= time.Hour.Seconds():
+		return fmt.Sprintf("%.1f h", seconds/time.Hour.Seconds())
+	case seconds >= 2*time.Minute.Seconds():
+		return fmt.Sprintf("%.0f min", seconds/time.Minute.Seconds())
+	default:
+		return fmt.Sprintf("%.0f s", seconds)
+	}
+}

@@ -1,0 +1,86 @@
+package forecast
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"pollen/internal/operator/config"
+	"pollen/internal/testbed/report"
+	"pollen/internal/testbed/scenario"
+)
+
+const (
+	// minRemedyGain is the least gain in complete share for which a remedy is listed.
+	minRemedyGain = 0.002
+	// extraAssistCopies is the increase of the assist limit that is tried.
+	extraAssistCopies = 20
+)
+
+// Remedy is one change, evaluated by itself, that would raise the complete share.
+type Remedy struct {
+	Change        string        `json:"change"`
+	CompleteShare report.Figure `json:"complete_share"`
+	EgressBytes   config.Size   `json:"egress_bytes"`
+}
+
+// change modifies a copy of the inputs and returns its description.
+type change func(*Release, *scenario.Scenario) string
+
+// findRemedies returns the changes that improve on baseline, best first.
+func findRemedies(release Release, audience *scenario.Scenario, baseline *Forecast) []Remedy {
+	remedies := []Remedy{}
+	for _, alternatives := range [][]change{
+		{extendDeadline(1.25), extendDeadline(1.5), extendDeadline(2), extendDeadline(4)},
+		{shrinkPack(0.75), shrinkPack(0.5), shrinkPack(0.25)},
+		{raiseAssistLimit}, {doubleBudget}, {removeArrivalDelay}, {removeOfflineHours},
+	} {
+		// Only the smallest effective alternative is listed.
+		for _, apply := range alternatives {
+			changedRelease, changedAudience := release, *audience
+			description := apply(&changedRelease, &changedAudience)
+			if changed := evaluateRelease(changedRelease, changedAudience); changed.CompleteShare >= baseline.CompleteShare+minRemedyGain {
+				remedies = append(remedies, Remedy{description, changed.CompleteShare, changed.EgressBytes})
+				break
+			}
+		}
+	}
+	slices.SortStableFunc(remedies, func(a, b Remedy) int { return cmp.Compare(b.CompleteShare, a.CompleteShare) })
+	return remedies
+}
+
+func extendDeadline(factor float64) change {
+	return func(release *Release, _ *scenario.Scenario) string {
+		release.Deadline = scaleValue(release.Deadline, factor)
+		return fmt.Sprint("extend the deadline to ", formatSeconds(release.Deadline.Seconds()))
+	}
+}
+
+func shrinkPack(factor float64) change {
+	return func(release *Release, _ *scenario.Scenario) string {
+		release.PackSize = scaleValue(release.PackSize, factor)
+		return fmt.Sprint("reduce the pack to ", config.Size(release.PackSize))
+	}
+}
+
+func scaleValue[T ~int64](value T, factor float64) T { return T(float64(value) * factor) }
+
+func raiseAssistLimit(release *Release, _ *scenario.Scenario) string {
+	release.AssistLimit += extraAssistCopies * release.PackSize
+	return fmt.Sprint("raise assist_limit to ", config.Size(release.AssistLimit))
+}
+
+func doubleBudget(release *Release, _ *scenario.Scenario) string {
+	release.BudgetRate *= 2
+	return fmt.Sprintf("raise the budget to %v/s", config.Size(release.BudgetRate))
+}
+
+func removeArrivalDelay(_ *Release, audience *scenario.Scenario) string {
+	audience.Arrivals = nil
+	return "have every member start at the release"
+}
+
+func removeOfflineHours(_ *Release, audience *scenario.Scenario) string {
+	audience.Offline = nil
+	return "have members leave their devices on"
+}

@@ -1,0 +1,187 @@
+package budget
+
+import (
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pollen/internal/platform/wait"
+)
+
+const (
+	// Sizes of the Ethernet, IP and TCP headers, with the timestamp option.
+	ipv4HeaderBytes = 14 + 20 + 32
+	ipv6HeaderBytes = 14 + 40 + 32
+	// assumedSegmentSize is used where the kernel does not report the real one.
+	assumedSegmentSize = 1208
+	// minWriteCost pays for a segment with a few bytes of payload.
+	minWriteCost = 2 * ipv6HeaderBytes
+	// maxWriteBytes bounds what one admission adds to a socket buffer.
+	maxWriteBytes = 256 << 10
+	// The kernel sends a SYN-ACK, which has more options than other segments,
+	// before the socket exists, and a FIN and an ACK after it is closed.
+	openSegmentCount  = 2
+	closeSegmentCount = 2
+)
+
+// keepAlive detects a vanished peer for a quarter of a byte per second.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Minute, Interval: 10 * time.Second, Count: 3}
+
+// meteredConn is a TCP connection whose writes wait for a Gate.
+type meteredConn struct {
+	net.Conn
+	socket      *net.TCPConn
+	gate        *Gate
+	headerBytes int
+	priority    atomic.Uint32
+	segmentSize atomic.Int64
+	account     socketAccount
+
+	writeDeadline   atomic.Pointer[time.Time]
+	deadlineChanged wait.Signal
+	closeOnce       sync.Once
+	closed          chan struct{}
+
+	writeMutex     sync.Mutex // one Write at a time
+	reconcileMutex sync.Mutex // counters reach the Gate in the order in which they were read
+}
+
+// WrapTCP returns a connection on which every byte is charged to the budget.
+func (g *Gate) WrapTCP(socket *net.TCPConn) net.Conn {
+	conn := &meteredConn{
+		Conn: socket, socket: socket, gate: g, headerBytes: ipv6HeaderBytes,
+		deadlineChanged: wait.NewSignal(), closed: make(chan struct{}),
+	}
+	if address, ok := socket.RemoteAddr().(*net.TCPAddr); ok && address.IP.To4() != nil {
+		conn.headerBytes = ipv4HeaderBytes
+	}
+	conn.priority.Store(uint32(Control))
+	conn.segmentSize.Store(assumedSegmentSize)
+	// These fail only on a socket that is already reset, which the first read reports.
+	_ = socket.SetKeepAliveConfig(keepAlive)
+	_ = socket.SetLinger(0) // A killed process must not leave queued bytes to its successor's window.
+	_ = limitUnsentBytes(socket, computeWriteSize(g.Limits()))
+	g.chargeSegments(conn, openSegmentCount)
+	return conn
+}
+
+// SetPriority sets the priority of later writes on a connection that WrapTCP
+// returned. It does nothing to any other connection.
+func SetPriority(conn net.Conn, priority Priority) {
+	if metered, ok := conn.(*meteredConn); ok {
+		metered.priority.Store(uint32(priority))
+	}
+}
+
+// computeWriteSize returns the most bytes that one admission covers. It is a
+// small part of the slack, so that one stalled socket cannot block the others.
+func computeWriteSize(limits Limits) int {
+	return min(max(limits.Slack/16, assumedSegmentSize), max(limits.Burst, minWriteCost), maxWriteBytes)
+}
+
+// Write sends data in parts, each paid for in advance.
+func (c *meteredConn) Write(data []byte) (writtenBytes int, err error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	for writtenBytes < len(data) && err == nil {
+		var partBytes int
+		partBytes, err = c.writePart(data[writtenBytes:])
+		writtenBytes += partBytes
+	}
+	return writtenBytes, err
+}
+
+func (c *meteredConn) writePart(data []byte) (int, error) {
+	segmentSize, limit := int(c.segmentSize.Load()), computeWriteSize(c.gate.Limits())
+	packetSize := segmentSize + c.headerBytes
+	if limit > packetSize {
+		limit -= limit % packetSize
+	}
+	paidBytes, err := c.waitForTokens(min(len(data)+divideRoundingUp(len(data), segmentSize)*c.headerBytes, limit))
+	if err != nil {
+		return 0, err
+	}
+	defer c.reconcileCounters(true)
+	payloadBytes := paidBytes - divideRoundingUp(paidBytes, packetSize)*c.headerBytes
+	return c.Conn.Write(data[:min(len(data), payloadBytes)])
+}
+
+// waitForTokens blocks until up to byteCount bytes are paid for, and returns how many.
+func (c *meteredConn) waitForTokens(byteCount int) (int, error) {
+	pending := c.gate.requestTokens(c, Priority(c.priority.Load()), byteCount)
+	if pending == nil {
+		return byteCount, nil
+	}
+	for {
+		var timeout <-chan time.Time
+		if deadline := c.writeDeadline.Load(); deadline != nil && !deadline.IsZero() {
+			timeout = time.After(time.Until(*deadline))
+		}
+		select {
+		case <-pending.admitted:
+			return pending.byteCount, nil
+		case <-c.deadlineChanged:
+		case <-timeout:
+			c.gate.cancelWaiter(pending)
+			return 0, os.ErrDeadlineExceeded
+		case <-c.closed:
+			c.gate.cancelWaiter(pending)
+			return 0, net.ErrClosed
+		}
+	}
+}
+
+// Read also accounts for the acknowledgements that the kernel sends.
+func (c *meteredConn) Read(buffer []byte) (int, error) {
+	readBytes, err := c.Conn.Read(buffer)
+	if hasSocketCounters {
+		c.gate.recordActivity(c)
+	} else {
+		c.gate.chargeSegments(c, divideRoundingUp(readBytes, assumedSegmentSize))
+	}
+	return readBytes, err
+}
+
+// SetDeadline implements net.Conn.
+func (c *meteredConn) SetDeadline(deadline time.Time) error {
+	if err := c.SetReadDeadline(deadline); err != nil {
+		return err
+	}
+	return c.SetWriteDeadline(deadline)
+}
+
+// SetWriteDeadline also limits the wait for tokens.
+func (c *meteredConn) SetWriteDeadline(deadline time.Time) error {
+	c.writeDeadline.Store(&deadline)
+	c.deadlineChanged.Notify()
+	return c.Conn.SetWriteDeadline(deadline)
+}
+
+// Close discards queued bytes, which the kernel would otherwise send at a time
+// that the Gate no longer accounts for.
+func (c *meteredConn) Close() error {
+	c.closeOnce.Do(func() {
+		close(c.closed)
+		if c.reconcileCounters(false).queuedBytes == 0 {
+			_ = c.socket.SetLinger(-1) // It fails only if the socket is already reset.
+		}
+		c.gate.chargeSegments(c, closeSegmentCount)
+		c.gate.closeAccount(c)
+	})
+	return c.Conn.Close()
+}
+
+func (c *meteredConn) reconcileCounters(isWriteFinished bool) socketCounters {
+	c.reconcileMutex.Lock()
+	defer c.reconcileMutex.Unlock()
+	counters := readSocketCounters(c.socket, c.headerBytes)
+	if counters.segmentSize > 0 {
+		c.segmentSize.Store(int64(counters.segmentSize))
+	}
+	c.gate.settleAccount(c, counters, isWriteFinished)
+	return counters
+}
+
+func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }

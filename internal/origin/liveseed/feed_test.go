@@ -1,0 +1,106 @@
+package liveseed
+
+import (
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"pollen/internal/coordinator/coordinatortest"
+	"pollen/internal/live"
+	"pollen/internal/origin/budget"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/transport"
+)
+
+// testSeeder is a running Seeder on a clock that the test sets.
+type testSeeder struct {
+	*testing.T
+	authority *identity.Authority
+	address   string
+	now       atomic.Int64
+}
+
+func startSeeder(t *testing.T) *testSeeder {
+	var tasks sync.WaitGroup
+	t.Cleanup(tasks.Wait)
+	s := &testSeeder{T: t, authority: identitytest.NewAuthority(t)}
+	endpoint := coordinatortest.Listen(t, identitytest.NewServer(t, s.authority, identity.RoleOrigin), "127.0.0.1:0")
+	s.address = endpoint.Address().String()
+	seeder := New(Config{
+		OperatorKey: s.authority.PublicKey(), Gate: budget.NewGate(20e6, nil), Share: func() float64 { return 1 },
+		Now: func() time.Duration { return time.Duration(s.now.Load()) }, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+	})
+	tasks.Go(func() { _ = seeder.Run(t.Context()) })
+	tasks.Go(func() {
+		for conn, err := endpoint.Accept(t.Context()); err == nil; conn, err = endpoint.Accept(t.Context()) {
+			tasks.Go(func() {
+				if first, err := conn.Receive(); err == nil {
+					_ = seeder.Serve(conn, first)
+				}
+			})
+		}
+	})
+	return s
+}
+
+func (s *testSeeder) dialSeeder(client *identity.Identity) *transport.Conn {
+	s.Helper()
+	conn, err := coordinatortest.Listen(s, client, "127.0.0.1:0").DialServer(s.Context(), s.address, identity.RoleOrigin)
+	if err == nil {
+		err = conn.SetReadDeadline(time.Now().Add(coordinatortest.Timeout))
+	}
+	if err != nil {
+		s.Fatal(err)
+	}
+	return conn
+}
+
+// exchangeMessages sends message and returns the next message received.
+func (s *testSeeder) exchangeMessages(conn *transport.Conn, message wire.Message) wire.Message {
+	s.Helper()
+	if err := conn.Send(message); err != nil {
+		s.Fatal(err)
+	}
+	reply, err := conn.Receive()
+	if err != nil {
+		s.Fatal(err)
+	}
+	return reply
+}
+
+func TestViewersLearnOfAClockJumpBeforeTheNextChunk(t *testing.T) {
+	for name, test := range map[string]struct{ originElapsed, feedElapsed time.Duration }{
+		"no pause":      {9 * time.Second, 9 * time.Second},
+		"origin paused": {time.Second, 9 * time.Second},
+		"feed paused":   {9 * time.Second, time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startSeeder(t)
+			signer := identitytest.NewServer(t, s.authority, identity.RoleFeed)
+			feed, viewer := s.dialSeeder(signer), s.dialSeeder(identitytest.NewMember(t, s.authority, 1))
+			stream := live.Stream{Epoch: 100, NextSequence: 100, NextSegment: 100, Rate: 4_000, ChunkDuration: 4 * time.Second, Deadline: 12 * time.Second}
+			s.exchangeMessages(feed, &wire.LiveStatus{Stream: stream.Encode()})
+			s.exchangeMessages(feed, &wire.LiveStatus{Stream: stream.Encode(), IsReply: true})
+			s.exchangeMessages(viewer, &wire.LiveProbe{})
+
+			s.now.Store(int64(test.originElapsed))
+			chunk, err := live.SignChunk(signer, stream, live.Header{Epoch: 100, Sequence: 100, Segment: 100, Published: time.Second}, nil, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if reply := s.exchangeMessages(feed, chunk.Message()); reply.Type() != new(wire.LiveProbe).Type() {
+				t.Fatalf("the origin answered a chunk with %T, expected a probe", reply)
+			}
+			s.exchangeMessages(feed, &wire.LiveStatus{Stream: stream.Encode(), IsReply: true, Time: test.feedElapsed})
+			first := s.exchangeMessages(viewer, &wire.LiveDemand{Count: 1})
+			status, isStatus := first.(*wire.LiveStatus)
+			if actual, expected := isStatus && status.HasClockJumped, test.originElapsed != test.feedElapsed; actual != expected {
+				t.Errorf("the viewer's next message is a %T; notice of a jump: %v, expected %v", first, actual, expected)
+			}
+		})
+	}
+}

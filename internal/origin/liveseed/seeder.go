@@ -1,0 +1,170 @@
+// Package liveseed is the live part of an origin: it takes chunks from the feed, and
+// gives viewers the stream clock, seeds and grants.
+//
+// policy.LiveSeeder decides what to send, and the origin's budget.Gate admits
+// every byte. A chunk is verified before any piece of it is sent. Nothing is stored:
+// after a restart the feed resends its recent chunks and the viewers reconnect. A
+// Seeder is safe for concurrent use.
+package liveseed
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"pollen/internal/live"
+	"pollen/internal/live/policy"
+	"pollen/internal/origin/budget"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/transport"
+)
+
+const (
+	dealInterval = 10 * time.Millisecond
+	// maxGateBacklog is the budget time that dealt pieces may wait for. Beyond it,
+	// handshakes are using the budget, and more deals would only go stale.
+	maxGateBacklog = 100 * time.Millisecond
+)
+
+// Config holds a Seeder's dependencies.
+type Config struct {
+	OperatorKey ed25519.PublicKey
+	Gate        *budget.Gate
+	// Share returns this origin's fraction of the budget of all origins.
+	Share func() float64
+	// Now defaults to live.ReadLocalTime.
+	Now    func() time.Duration
+	Logger *slog.Logger
+}
+
+// Totals counts a Seeder's work since it was created.
+type Totals struct {
+	ViewerCount  int
+	SeededCount  int64
+	GrantedCount int64
+}
+
+// Seeder distributes the newest stream that a feed offers.
+type Seeder struct {
+	config   Config
+	verifier *live.Verifier
+	// chunkAdded wakes Run; it has capacity one and drops further signals.
+	chunkAdded wait.Signal
+
+	mutex     sync.Mutex
+	feed      *session
+	follower  live.Follower
+	previous  live.Stream // as of its replacement by follower.Stream
+	policy    *policy.LiveSeeder
+	chunks    []*live.Chunk // unexpired, oldest first
+	unsampled *live.Chunk   // received, and waiting for a clock sample
+	viewers   map[identity.MemberID]*session
+	totals    Totals
+}
+
+// New returns a Seeder without a stream.
+func New(config Config) *Seeder {
+	if config.Now == nil {
+		config.Now = live.ReadLocalTime
+	}
+	return &Seeder{
+		config:     config,
+		verifier:   live.NewVerifier(config.OperatorKey),
+		chunkAdded: wait.NewSignal(),
+		policy:     newPolicy(policy.LiveParameters{}),
+		viewers:    map[identity.MemberID]*session{},
+	}
+}
+
+// Serve handles a viewer's or the feed's connection until it is closed or fails.
+func (s *Seeder) Serve(conn *transport.Conn, first wire.Message) error {
+	session := &session{conn: conn}
+	defer session.stopSender()
+	switch role := conn.Remote().Role; role {
+	case identity.RoleFeed:
+		return s.serveFeed(session, first)
+	case identity.RoleMember:
+		return s.serveViewer(session, first)
+	default:
+		return fmt.Errorf("%w: role %v has no live session", wire.ErrMalformed, role)
+	}
+}
+
+// Run deals pieces until ctx is cancelled.
+func (s *Seeder) Run(ctx context.Context) error {
+	var nextDeal, feedExpiry <-chan time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-s.chunkAdded:
+			feedExpiry = time.After(feedTimeout)
+		case <-feedExpiry:
+			s.endStream()
+		case <-nextDeal:
+		}
+		if s.dealPieces() {
+			nextDeal = time.After(dealInterval)
+		}
+	}
+}
+
+// Totals returns the current counts.
+func (s *Seeder) Totals() Totals {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	totals := s.totals
+	totals.ViewerCount = len(s.viewers)
+	return totals
+}
+
+// dealPieces queues what the budget allows, and reports whether a chunk is unexpired.
+func (s *Seeder) dealPieces() bool {
+	refillRate, share := s.config.Gate.Limits().RefillRate, s.config.Share()
+	waiterCount := s.config.Gate.CountWaiters(budget.LiveGrant)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now, stream := s.config.Now(), s.follower.Stream
+	s.chunks = slices.DeleteFunc(s.chunks, func(chunk *live.Chunk) bool {
+		return now-s.follower.Clock.ToLocalTime(chunk.Published) > stream.Deadline
+	})
+	pieceRate := refillRate / stream.PieceCost()
+	s.policy.SetBudget(pieceRate, share)
+	for float64(waiterCount) <= pieceRate*maxGateBacklog.Seconds() {
+		deal, ok := s.policy.Next(now)
+		if !ok {
+			break
+		}
+		s.queueDeal(deal)
+	}
+	return len(s.chunks) > 0
+}
+
+// queueDeal requires s.mutex, like findChunk.
+func (s *Seeder) queueDeal(deal policy.LiveDeal) {
+	chunk := s.findChunk(deal.Piece.Sequence)
+	if chunk == nil {
+		return
+	}
+	priority, count := budget.LiveSeeding, &s.totals.SeededCount
+	if deal.IsGrant {
+		priority, count = budget.LiveGrant, &s.totals.GrantedCount
+	}
+	*count++
+	s.viewers[deal.Member].enqueueMessage(priority, func() (wire.Message, error) { return chunk.ReadPiece(deal.Piece.Index) })
+}
+
+func (s *Seeder) findChunk(sequence uint64) *live.Chunk {
+	for _, chunk := range s.chunks {
+		if chunk.Sequence == sequence {
+			return chunk
+		}
+	}
+	return nil
+}

@@ -1,0 +1,102 @@
+package liveseed
+
+import (
+	"errors"
+	"fmt"
+
+	"golang.org/x/time/rate"
+
+	"pollen/internal/live"
+	"pollen/internal/live/policy"
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+)
+
+const (
+	viewerTimeout = 3 * live.MaxProbeInterval
+	// Replies to probes precede grants in the budget, so their rate is limited.
+	probesPerSecond = 1
+	probeBurst      = 8
+)
+
+var errTooManyProbes = errors.New("the viewer exceeds the rate limit for clock probes")
+
+func (s *Seeder) serveViewer(viewer *session, first wire.Message) error {
+	member := viewer.conn.Remote().Member
+	s.registerViewer(member, viewer)
+	defer s.unregisterViewer(member, viewer)
+	probeLimiter := rate.NewLimiter(probesPerSecond, probeBurst)
+	return viewer.receiveMessages(first, viewerTimeout, func(message wire.Message) error {
+		if _, isProbe := message.(*wire.LiveProbe); isProbe && !probeLimiter.Allow() {
+			return errTooManyProbes
+		}
+		return s.handleViewerMessage(member, viewer, message)
+	})
+}
+
+func (s *Seeder) registerViewer(member identity.MemberID, viewer *session) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if previous := s.viewers[member]; previous != nil {
+		previous.closeConnection()
+		s.policy.RemoveViewer(member)
+	}
+	s.viewers[member] = viewer
+}
+
+func (s *Seeder) unregisterViewer(member identity.MemberID, viewer *session) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.viewers[member] == viewer {
+		delete(s.viewers, member)
+		s.policy.RemoveViewer(member)
+	}
+}
+
+func (s *Seeder) handleViewerMessage(member identity.MemberID, viewer *session, message wire.Message) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.viewers[member] != viewer {
+		return errSuperseded
+	}
+	switch message := message.(type) {
+	case *wire.LiveProbe:
+		s.answerProbe(member, viewer)
+	case *wire.LiveReceipt:
+		s.policy.Acknowledge(s.config.Now(), member)
+	case *wire.LiveDemand:
+		return s.handleDemand(member, message)
+	default:
+		return fmt.Errorf("%w: unexpected %T from a viewer", wire.ErrMalformed, message)
+	}
+	return nil
+}
+
+// answerProbe also admits the viewer to the current epoch, whose clock it will then
+// have before any piece. Like handleDemand, it requires s.mutex.
+func (s *Seeder) answerProbe(member identity.MemberID, viewer *session) {
+	status := &wire.LiveStatus{IsReply: true, PreviousEpoch: s.previous.Epoch, PreviousNextSegment: s.previous.NextSegment}
+	if stream := s.follower.Stream; stream.Epoch != 0 {
+		status.Stream, status.Time = stream.Encode(), s.follower.Clock.ToStreamTime(s.config.Now())
+		s.policy.AddViewer(member)
+	}
+	viewer.enqueueControl(status)
+}
+
+func (s *Seeder) handleDemand(member identity.MemberID, message *wire.LiveDemand) (err error) {
+	if message.Count < 0 || message.Count > live.MaxDataPieceCount {
+		return fmt.Errorf("%w: demand for %d pieces, expected 0 to %d", wire.ErrMalformed, message.Count, live.MaxDataPieceCount)
+	}
+	var demand policy.LiveDemand
+	if message.Sequence == 0 {
+		demand.Count = min(message.Count, 1)
+	} else if chunk := s.findChunk(message.Sequence); chunk != nil {
+		demand.Count, demand.Sequence = message.Count, message.Sequence
+		if demand.Claimed, err = bitmap.Decode(message.Claimed, chunk.PieceCount()); err != nil {
+			return err
+		}
+	}
+	s.policy.SetDemand(member, demand)
+	return nil
+}

@@ -1,0 +1,7 @@
+// Package superseed decides which piece an origin sends to which member: one initial
+// copy with every piece sent once, and then only what a completion needs.
+//
+// It performs no I/O and reads no clock: callers pass the time and a source of
+// randomness, so the product and the simulator run the same code. No type is safe
+// for concurrent use, and losing its state in a crash costs only time or origin bytes.
+package superseed

@@ -1,0 +1,56 @@
+package superseed
+
+import "pollen/internal/protocol/identity"
+
+// GrantReason says why the origin gives a piece. A lower value is served first.
+type GrantReason uint8
+
+// The reasons for a Grant.
+const (
+	GrantFirstPiece GrantReason = iota // the member holds nothing to trade with
+	GrantFirstCopy                     // the swarm does not have the piece
+	GrantRescue                        // no partner can swap with the member
+	GrantAssist                        // the member would narrowly miss the deadline
+
+	GrantReasonCount
+)
+
+// GrantOutcome says what became of a Grant.
+type GrantOutcome uint8
+
+// The outcomes of a Grant.
+const (
+	GrantDelivered  GrantOutcome = iota
+	GrantDuplicate               // the member already had the piece
+	GrantUnreadable              // the origin's source is damaged
+)
+
+// Grant is one piece that the origin gives to one member.
+type Grant struct {
+	Member identity.MemberID
+	Piece  int
+	Reason GrantReason
+	// EndsDemand is set on the last grant for the member's latest Demand.
+	EndsDemand bool
+}
+
+// Demand is a member's request to the origin. Nothing in it can be verified.
+// A Demand replaces the member's previous one and is used up by its grants; the
+// zero value only offers to take part of the first copy.
+type Demand struct {
+	// UploadRate is in bytes per second, zero if unknown.
+	UploadRate int64
+	// MissingCount is the number of pieces that the member lacks.
+	MissingCount int
+	// IsEmpty asks for a first piece.
+	IsEmpty bool
+	// IsStarved asks for rescue. While the first copy is being dealt it only
+	// moves the member ahead in that queue, and must be repeated afterwards.
+	IsStarved bool
+	// Shortfall asks for deadline assist; see ComputeShortfall.
+	Shortfall int
+	// Candidates are the member's rarest missing pieces, as many as
+	// ChooseCandidateCount says. Rescue and assist choose among them. The
+	// Dealer takes ownership.
+	Candidates []int
+}

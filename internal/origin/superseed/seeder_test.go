@@ -1,0 +1,301 @@
+package superseed
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/identity"
+)
+
+const dealPieceCount = 1000
+
+// dealFixture is a Dealer with members that keep every grant and never trade.
+type dealFixture struct {
+	*Dealer
+	now  time.Time
+	held map[identity.MemberID]*bitmap.Bitmap
+}
+
+func newDealFixture(edits ...func(*DealerConfig)) *dealFixture {
+	now := time.Unix(1e9, 0)
+	config := DealerConfig{PieceCount: dealPieceCount, TablePieceCount: 2, PieceSize: 1 << 16, Rate: 100 << 16, Seed: 7, StartTime: now}
+	for _, edit := range edits {
+		edit(&config)
+	}
+	return &dealFixture{NewDealer(config, rand.New(rand.NewPCG(1, 2))), now, make(map[identity.MemberID]*bitmap.Bitmap)}
+}
+
+func skipFirstCopy(config *DealerConfig) { config.Delivered = bitmap.NewFull(config.PieceCount) }
+
+func (f *dealFixture) addMembers(count int, demand Demand) {
+	for range count {
+		member := identity.MemberID(len(f.held) + 1)
+		f.held[member] = bitmap.New(f.config.PieceCount)
+		f.Update(f.now, member, demand)
+	}
+}
+
+// deliverGrants settles up to limit grants without advancing the clock.
+func (f *dealFixture) deliverGrants(limit int) (grants []Grant) {
+	for len(grants) < limit {
+		grant, ok := f.Next(f.now)
+		if !ok {
+			break
+		}
+		f.held[grant.Member].Set(grant.Piece)
+		f.Settle(f.now, grant.Member, grant.Piece, GrantDelivered)
+		grants = append(grants, grant)
+	}
+	return grants
+}
+
+func (f *dealFixture) deliverAll() []Grant { return f.deliverGrants(100 * dealPieceCount) }
+
+// requestMissing completes demand with the member's missing pieces and sends it.
+func (f *dealFixture) requestMissing(member identity.MemberID, demand Demand) {
+	missing := slices.Collect(f.held[member].Missing())
+	f.random.Shuffle(len(missing), func(i, j int) { missing[i], missing[j] = missing[j], missing[i] })
+	demand.MissingCount, demand.Candidates = len(missing), missing[:min(len(missing), MaxCandidateCount)]
+	f.Update(f.now, member, demand)
+}
+
+func countDistinctPieces(grants []Grant) int {
+	pieces := make(map[int]bool)
+	for _, grant := range grants {
+		pieces[grant.Piece] = true
+	}
+	return len(pieces)
+}
+
+func checkOneCopy(t *testing.T, grants []Grant) {
+	t.Helper()
+	if distinct := countDistinctPieces(grants); len(grants) != dealPieceCount || distinct != dealPieceCount {
+		t.Fatalf("actual %d grants of %d pieces, expected each of %d once", len(grants), distinct, dealPieceCount)
+	}
+}
+
+func TestFirstCopyServesEmptyMembersAndThenFollowsUploadRate(t *testing.T) {
+	f := newDealFixture()
+	f.addMembers(10, Demand{IsEmpty: true, UploadRate: 1e6})
+	f.addMembers(10, Demand{IsEmpty: true, UploadRate: 2e6})
+	grants := f.deliverAll()
+	checkOneCopy(t, grants)
+	for index, grant := range grants {
+		if (grant.Reason == GrantFirstPiece) != (index < 20) || (grant.Piece < 2) != (index < 2) {
+			t.Fatalf("grant %d is %+v; expected the table and 20 first pieces before all others", index, grant)
+		}
+	}
+	if slow, fast := f.held[1].Count(), f.held[20].Count(); slow < 19 || slow > 22 || fast < 78 || fast > 81 {
+		t.Errorf("pieces of a slow and a fast member: actual %d and %d, expected about 20 and 80", slow, fast)
+	}
+}
+
+func TestUnknownUploadRateCountsAsTheMedian(t *testing.T) {
+	f := newDealFixture()
+	f.addMembers(1, Demand{UploadRate: 60e3})
+	f.addMembers(1, Demand{})
+	if f.deliverAll(); f.held[1].Count() < dealPieceCount/3 || f.held[2].Count() < dealPieceCount/3 {
+		t.Errorf("pieces: actual %d and %d, expected at least a third each", f.held[1].Count(), f.held[2].Count())
+	}
+}
+
+func TestPairWithSimilarRatesGetsEqualShares(t *testing.T) {
+	f := newDealFixture()
+	f.addMembers(1, Demand{UploadRate: 36e3})
+	f.addMembers(1, Demand{UploadRate: 70e3})
+	if f.deliverAll(); f.held[1].Count() != f.held[2].Count() {
+		t.Errorf("pieces: actual %d and %d, expected equal counts", f.held[1].Count(), f.held[2].Count())
+	}
+}
+
+func TestFalseUploadRateAttractsABoundedShare(t *testing.T) {
+	f := newDealFixture()
+	f.addMembers(99, Demand{UploadRate: 2e6})
+	f.addMembers(1, Demand{UploadRate: 1 << 62})
+	if f.deliverAll(); f.held[100].Count() > 16*f.held[1].Count() {
+		t.Errorf("the liar got %d pieces and an honest member %d", f.held[100].Count(), f.held[1].Count())
+	}
+}
+
+func TestFirstArrivalWaitsBrieflyForTheRestOfTheRoster(t *testing.T) {
+	f := newDealFixture(func(config *DealerConfig) { config.MemberCount = 200 })
+	f.addMembers(1, Demand{IsEmpty: true, UploadRate: 1e6})
+	early := f.deliverAll()
+	if len(early) > 2 || !f.HasDemand() {
+		t.Errorf("actual %d grants at once with HasDemand %v, expected at most 2 and true", len(early), f.HasDemand())
+	}
+	f.now = f.now.Add(arrivalGap)
+	checkOneCopy(t, append(early, f.deliverAll()...))
+}
+
+func TestOriginsDealDisjointShares(t *testing.T) {
+	var grants []Grant
+	for _, share := range [][2]float64{{0, 1.0 / 3}, {1.0 / 3, 0.9}, {0.9, 1}} {
+		f := newDealFixture(func(config *DealerConfig) { config.ShareStart, config.ShareEnd = share[0], share[1] })
+		f.addMembers(3, Demand{IsEmpty: true})
+		grants = append(grants, f.deliverAll()...)
+	}
+	checkOneCopy(t, grants)
+}
+
+func TestUnsettledAndUnreadablePiecesAreDealtAgain(t *testing.T) {
+	f := newDealFixture()
+	f.addMembers(2, Demand{IsEmpty: true})
+	unsettled, _ := f.Next(f.now)
+	unreadable, _ := f.Next(f.now)
+	f.Remove(unsettled.Member)
+	f.Settle(f.now, unreadable.Member, unreadable.Piece, GrantUnreadable)
+	grants := f.deliverAll()
+	if len(grants) != dealPieceCount-1 {
+		t.Errorf("grants before the retry: actual %d, expected all but the unreadable piece", len(grants))
+	}
+	f.now = f.now.Add(unreadableRetryInterval)
+	checkOneCopy(t, append(grants, f.deliverAll()...))
+}
+
+func TestLateCohortGetsACopyOnlyIfTheSwarmIsGone(t *testing.T) {
+	for uptime, expected := range map[time.Duration]int{0: 5, time.Hour: dealPieceCount} {
+		f := newDealFixture(skipFirstCopy)
+		f.now = f.now.Add(uptime)
+		f.addMembers(5, Demand{IsEmpty: true})
+		if grants := f.deliverAll(); len(grants) != expected || countDistinctPieces(grants) != expected {
+			t.Errorf("%v after a restart: actual %d grants, expected %d distinct ones", uptime, len(grants), expected)
+		}
+	}
+}
+
+// answerSurvey has each respondent hold a random part of the pieces from firstHeld on.
+// Member 1 claims to hold everything.
+func (f *dealFixture) answerSurvey(firstHeld int, density float64) (askedCount, lostCount int) {
+	f.now = f.now.Add(time.Minute)
+	members := f.StartSurvey(f.now)
+	for _, member := range members {
+		held := f.held[member].Clone()
+		for piece := range dealPieceCount {
+			if member == 1 || piece >= firstHeld && f.random.Float64() < density {
+				held.Set(piece)
+			}
+		}
+		f.AddSurveyReply(member, held)
+	}
+	return len(members), f.FinishSurvey(f.now)
+}
+
+func TestSurveyDealsAgainExactlyThePiecesThatDidNotSpread(t *testing.T) {
+	const withheldCount = 10
+	f := newDealFixture()
+	f.addMembers(surveySize, Demand{})
+	f.deliverAll()
+	if _, lostCount := f.answerSurvey(withheldCount, 0.05); lostCount != 0 {
+		t.Errorf("a survey at 5%% progress declared %d pieces lost", lostCount)
+	}
+	f.answerSurvey(withheldCount, 0.6)
+	grants := f.deliverAll()
+	isWrong := func(grant Grant) bool { return grant.Piece >= withheldCount || f.recipients[grant.Member].isDemoted }
+	if len(grants) != withheldCount || slices.ContainsFunc(grants, isWrong) {
+		t.Errorf("actual grants %v, expected pieces 0 to %d for members that withheld none", grants, withheldCount-1)
+	}
+	f.answerSurvey(0, 0.6)
+	if askedCount, _ := f.answerSurvey(0, 0.6); askedCount != 0 {
+		t.Errorf("%d members were asked after a survey that found no loss", askedCount)
+	}
+}
+
+func TestSurveyResumesWhenMembersLeaveWithTheirPieces(t *testing.T) {
+	f := newDealFixture()
+	f.addMembers(4, Demand{})
+	f.Remove(1)
+	f.deliverAll()
+	if _, lostCount := f.answerSurvey(0, 0); lostCount != 0 {
+		t.Errorf("%d pieces were declared lost while their recipients hold them", lostCount)
+	}
+	f.Remove(2)
+	f.answerSurvey(0, 0)
+	if actual, expected := len(f.deliverAll()), f.held[2].Count(); actual != expected {
+		t.Errorf("grants: actual %d, expected the %d pieces of the member that left", actual, expected)
+	}
+}
+
+func TestDuplicateCancelsALargeLoss(t *testing.T) {
+	f := newDealFixture(skipFirstCopy)
+	f.addMembers(2, Demand{})
+	f.Remove(1)
+	_, lostCount := f.answerSurvey(0, 0)
+	grant, _ := f.Next(f.now)
+	f.Settle(f.now, grant.Member, grant.Piece, GrantDuplicate)
+	if grants := f.deliverAll(); lostCount != dealPieceCount || len(grants) > 0 {
+		t.Errorf("actual %d lost pieces and %d grants after the duplicate, expected %d and none", lostCount, len(grants), dealPieceCount)
+	}
+}
+
+func TestSurveyEndsASecondCopyAfterLostState(t *testing.T) {
+	f := newDealFixture()
+	f.addMembers(surveySize, Demand{})
+	grant, _ := f.Next(f.now)
+	f.Settle(f.now, grant.Member, grant.Piece, GrantDuplicate)
+	f.answerSurvey(100, 0.8)
+	if actual := len(f.deliverAll()); actual != 99 {
+		t.Errorf("grants: actual %d, expected the 99 other pieces that the swarm lacks", actual)
+	}
+}
+
+func drawDemand(t *rapid.T) Demand {
+	return Demand{
+		UploadRate: rapid.Int64().Draw(t, "rate"), MissingCount: rapid.Int().Draw(t, "missing"),
+		IsEmpty: rapid.Bool().Draw(t, "empty"), IsStarved: rapid.Bool().Draw(t, "starved"),
+		Shortfall: rapid.Int().Draw(t, "shortfall"), Candidates: rapid.SliceOf(rapid.IntRange(-2, 40)).Draw(t, "candidates"),
+	}
+}
+
+func TestDealerDeliversEveryPieceWhateverMembersClaim(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		f := newDealFixture(func(config *DealerConfig) {
+			config.PieceCount, config.Deadline, config.AssistLimit = 30, config.StartTime.Add(time.Hour), 1<<20
+		})
+		members, delivered := rapid.SampledFrom([]identity.MemberID{1, 2, 3}), bitmap.New(30)
+		f.addMembers(3, Demand{})
+		t.Repeat(map[string]func(*rapid.T){
+			"update": func(t *rapid.T) { f.Update(f.now, members.Draw(t, "member"), drawDemand(t)) },
+			"remove": func(t *rapid.T) { f.Remove(members.Draw(t, "member")) },
+			"deal": func(t *rapid.T) {
+				grant, ok := f.Next(f.now)
+				if ok && (f.recipients[grant.Member].presentIndex < 0 || !f.deck.isDealable(grant.Piece)) {
+					t.Fatalf("invalid grant %+v", grant)
+				}
+				if outcome := GrantOutcome(rapid.Uint8Max(3).Draw(t, "outcome")); ok && outcome <= GrantUnreadable {
+					if f.Settle(f.now, grant.Member, grant.Piece, outcome); outcome != GrantUnreadable {
+						delivered.Set(grant.Piece)
+					}
+				}
+			},
+		})
+		for member := range f.held {
+			f.Remove(member)
+		}
+		f.now = f.now.Add(unreadableRetryInterval)
+		f.addMembers(1, Demand{})
+		for _, grant := range f.deliverAll() {
+			delivered.Set(grant.Piece)
+		}
+		if !delivered.IsFull() {
+			t.Fatalf("pieces %v were never delivered", slices.Collect(delivered.Missing()))
+		}
+	})
+}
+
+func BenchmarkDealFestivalFirstCopy(b *testing.B) {
+	for b.Loop() {
+		f := newDealFixture(func(config *DealerConfig) { config.PieceCount = 183_106 })
+		for member := range identity.MemberID(120_000) {
+			f.Update(f.now, member+1, Demand{IsEmpty: true, UploadRate: 1e5 + f.random.Int64N(1e7)})
+		}
+		for grant, ok := f.Next(f.now); ok; grant, ok = f.Next(f.now) {
+			f.Settle(f.now, grant.Member, grant.Piece, GrantDelivered)
+		}
+	}
+}

@@ -1,0 +1,140 @@
+package superseed
+
+import (
+	"math"
+	"math/bits"
+	"time"
+
+	"pollen/internal/protocol/wire"
+)
+
+const (
+	// maxRateOctaves caps a claimed rate at 2 to 4 times the median claim, so
+	// that a false claim attracts a bounded part of the first copy.
+	maxRateOctaves = 1
+	// A member whose uplink has this share of the budget's rate passes pieces on
+	// about as fast as they are dealt. All such members get equal shares, since
+	// each needs new pieces to trade with those that are up to date.
+	sufficientRateShare = 1.0 / 3
+	// Among up to smallSwarmSize members, rates near the median count as equal. The
+	// member with the larger share completes first and leaves with the difference,
+	// so noise in a measurement would cost origin bytes.
+	smallSwarmSize = 4
+	// demotionFactor divides the weight of a member whose piece did not spread.
+	demotionFactor = 64
+	// maxLagPieces bounds the pieces that a member can catch up on at once.
+	maxLagPieces = 4
+	// ReconnectPeriod is how long members take to return to a restarted origin.
+	ReconnectPeriod = 10 * time.Second
+	// arrivalGap without a new member ends a wave of arrivals.
+	arrivalGap = 300 * time.Millisecond
+)
+
+// isSwarmGone reports whether everybody who received the first copy has left, so
+// that a new cohort needs its own.
+func (d *Dealer) isSwarmGone(now time.Time) bool {
+	return d.countActive() == 0 && d.isReconnectPeriodOver(now)
+}
+
+// isReconnectPeriodOver reports whether the members have had time to connect.
+func (d *Dealer) isReconnectPeriodOver(now time.Time) bool {
+	return now.Sub(d.config.StartTime) >= ReconnectPeriod
+}
+
+// seedingClock divides the first copy among members by weighted fair queueing.
+// Virtual time is the bytes dealt to each member over its weight.
+//
+// During a wave of arrivals virtual time does not run ahead of real time, so
+// the first member to connect does not get most of the copy.
+type seedingClock struct {
+	virtualTime    float64
+	sufficientRate float64 // bytes per second
+
+	waveStart        time.Time
+	waveStartVirtual float64
+	waveEnd          time.Time
+
+	octaveCounts [64]int // present members by the bit length of their known rate
+	knownCount   int
+	medianOctave int
+}
+
+func (s *seedingClock) recordArrival(now time.Time, areMoreExpected bool) {
+	if !now.Before(s.waveEnd) {
+		s.waveStart, s.waveStartVirtual = now, s.virtualTime
+	}
+	if s.waveEnd = now; areMoreExpected {
+		s.waveEnd = now.Add(arrivalGap)
+	}
+}
+
+// isDue reports whether r may be dealt another piece now.
+func (s *seedingClock) isDue(now time.Time, r *recipient) bool {
+	return !now.Before(s.waveEnd) || r.virtualStart-s.waveStartVirtual <= now.Sub(s.waveStart).Seconds()
+}
+
+// computeVirtualFinish returns the position of r in the first copy's queue. A
+// starved member is one piece ahead, which leaves its long-run share unchanged.
+func (s *seedingClock) computeVirtualFinish(r *recipient, pieceSize int) float64 {
+	if r.demand.IsStarved && !r.isDemoted {
+		return r.virtualStart
+	}
+	return r.virtualStart + float64(pieceSize)/s.computeWeight(r)
+}
+
+// recordDeal records that r was dealt a piece.
+func (s *seedingClock) recordDeal(r *recipient, pieceSize int) {
+	uploadSeconds := float64(pieceSize) / s.computeWeight(r)
+	s.virtualTime = max(s.virtualTime, r.virtualStart)
+	r.virtualStart = max(r.virtualStart, s.virtualTime-maxLagPieces*uploadSeconds) + uploadSeconds
+}
+
+// computeCreditedRate returns the upload rate that r is believed to have.
+func (s *seedingClock) computeCreditedRate(r *recipient) float64 {
+	if s.knownCount == 0 {
+		return wire.AssumedUploadRate
+	}
+	claim, medianCeiling := float64(r.demand.UploadRate), float64(uint64(1)<<s.medianOctave)
+	limit := medianCeiling * (1 << maxRateOctaves)
+	if claim <= 0 || s.knownCount <= smallSwarmSize && claim > medianCeiling/4 && claim < limit {
+		return medianCeiling / math.Sqrt2 // the middle of the median's octave
+	}
+	return min(claim, limit)
+}
+
+// computeWeight returns the share of r, scaled to bytes per second. It is the
+// square of the rate: a fast member passes a piece on sooner, and its partners
+// are fast too. journal/origin-dealing.md compares the alternatives.
+func (s *seedingClock) computeWeight(r *recipient) float64 {
+	rate := min(s.computeCreditedRate(r), s.sufficientRate)
+	weight := rate * rate / min(wire.AssumedUploadRate, s.sufficientRate)
+	if r.isDemoted {
+		weight /= demotionFactor
+	}
+	return weight
+}
+
+func (s *seedingClock) setBudget(bytesPerSecond int64) {
+	s.sufficientRate = max(float64(bytesPerSecond)*sufficientRateShare, 1)
+}
+
+// replaceRate updates the median after one member's claim changed. A rate that
+// is not positive is unknown.
+func (s *seedingClock) replaceRate(previous, current int64) {
+	if previous == current {
+		return
+	}
+	s.countRate(previous, -1)
+	s.countRate(current, +1)
+	s.medianOctave = 0
+	for count := 0; 2*count < s.knownCount; count += s.octaveCounts[s.medianOctave] {
+		s.medianOctave++
+	}
+}
+
+func (s *seedingClock) countRate(rate int64, delta int) {
+	if rate > 0 {
+		s.octaveCounts[bits.Len64(uint64(rate))] += delta
+		s.knownCount += delta
+	}
+}

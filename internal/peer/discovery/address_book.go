@@ -1,0 +1,98 @@
+package discovery
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"pollen/internal/coordinator/match"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+)
+
+const (
+	addressBookCapacity = wire.MaxExcludedCount
+	firstRetryDelay     = time.Second
+	maximumRetryDelay   = 5 * time.Minute
+	// redialDelay stops Connect from returning a member again before its caller
+	// has recorded the first connection, and spaces attempts at one that refuses.
+	redialDelay = time.Second
+)
+
+// bookEntry is the stored contact and retry state of one member.
+type bookEntry struct {
+	contact wire.Contact
+	// contents are the last two that the member was seen trading: a pack and a stream.
+	contents     [2]wire.ContentID
+	lastSeen     time.Time
+	retryAt      time.Time
+	failureCount int
+}
+
+func (e *bookEntry) tradesContent(content wire.ContentID) bool {
+	return e.contents[0] == content || e.contents[1] == content
+}
+
+// addressBook holds the members seen most recently. It selects among them
+// with the coordinator's matcher, so the policy is the same during an outage.
+type addressBook struct {
+	entries map[identity.MemberID]*bookEntry
+	matcher *match.Matcher
+}
+
+func newAddressBook() *addressBook {
+	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	return &addressBook{map[identity.MemberID]*bookEntry{}, match.NewMatcher(match.MatchConfig{}, random)}
+}
+
+func (b *addressBook) addContact(contact wire.Contact, content wire.ContentID, now time.Time) *bookEntry {
+	entry := b.entries[contact.Member]
+	if entry == nil {
+		if len(b.entries) >= addressBookCapacity {
+			b.evictOldest()
+		}
+		entry = &bookEntry{}
+		b.entries[contact.Member] = entry
+	}
+	if entry.contact.Route != contact.Route {
+		entry.failureCount, entry.retryAt = 0, time.Time{}
+	}
+	if !entry.tradesContent(content) {
+		entry.contents = [2]wire.ContentID{content, entry.contents[0]}
+	}
+	entry.contact, entry.lastSeen = contact, now
+	b.matcher.Put(contact)
+	return entry
+}
+
+func (b *addressBook) evictOldest() {
+	var oldest *bookEntry
+	for _, entry := range b.entries {
+		if oldest == nil || entry.lastSeen.Before(oldest.lastSeen) {
+			oldest = entry
+		}
+	}
+	delete(b.entries, oldest.contact.Member)
+	b.matcher.Remove(oldest.contact.Member)
+}
+
+// recordAttempt sets when member may be tried again. The delay grows fourfold
+// with each consecutive failure, so pairs that cannot connect are soon left alone.
+func (b *addressBook) recordAttempt(member identity.MemberID, succeeded bool, now time.Time) {
+	switch entry := b.entries[member]; {
+	case entry == nil:
+	case succeeded:
+		entry.failureCount, entry.retryAt = 0, now.Add(redialDelay)
+	default:
+		entry.failureCount++
+		entry.retryAt = now.Add(min(firstRetryDelay<<(2*min(entry.failureCount, 8)), maximumRetryDelay))
+	}
+}
+
+// resetBackoffs clears the retry delays after failures that the local network may have caused.
+func (b *addressBook) resetBackoffs() {
+	for _, entry := range b.entries {
+		if entry.failureCount > 0 {
+			entry.failureCount, entry.retryAt = 0, time.Time{}
+		}
+	}
+}

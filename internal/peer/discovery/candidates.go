@@ -1,0 +1,214 @@
+package discovery
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"pollen/internal/coordinator/match"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+)
+
+const (
+	// introductionBurst lets a new member fill its partner set without waiting.
+	introductionBurst = 4
+	// candidatePollInterval is how soon a waiting Connect notices that a retry
+	// delay has ended or that skip has changed.
+	candidatePollInterval = 250 * time.Millisecond
+	// lateAnswerDelay is the wait for a coordinator after which the address book is used meanwhile.
+	lateAnswerDelay = time.Second
+)
+
+// candidateQueue holds the introduced members of one content that have not been tried.
+type candidateQueue struct {
+	// semaphore lets one call of Connect select at a time.
+	semaphore chan struct{}
+
+	// These fields are guarded by Mesh.mutex.
+	requested        time.Time // of the unanswered request, or zero
+	members          []identity.MemberID
+	expires          time.Time
+	limiter          *rate.Limiter
+	shortAnswerCount int
+}
+
+// selection is the input of one attempt to select a candidate.
+type selection struct {
+	content  wire.ContentID
+	report   wire.Report
+	self     wire.Contact
+	excluded map[identity.MemberID]bool
+}
+
+func (m *Mesh) getQueue(content wire.ContentID) *candidateQueue {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.queues[content] == nil {
+		m.queues[content] = &candidateQueue{semaphore: make(chan struct{}, 1), limiter: rate.NewLimiter(1, introductionBurst)}
+	}
+	return m.queues[content]
+}
+
+// awaitCandidate returns a member to connect to, reserved in the address book.
+func (m *Mesh) awaitCandidate(ctx context.Context, content wire.ContentID, skip func(identity.MemberID) bool) (wire.Contact, error) {
+	queue := m.getQueue(content)
+	select {
+	case queue.semaphore <- struct{}{}:
+		defer func() { <-queue.semaphore }()
+	case <-ctx.Done():
+	}
+	for ctx.Err() == nil {
+		m.mutex.Lock()
+		sourcesChanged := m.sourcesChanged
+		m.mutex.Unlock()
+		selection := m.prepareSelection(content, skip)
+		if candidate, found := m.takeFromQueue(queue, selection); found {
+			return candidate, nil
+		}
+		if maximumAge := m.requestIntroductions(queue, selection); maximumAge > 0 {
+			m.requestGossip(content)
+			if candidate, found := m.takeFromAddressBook(selection, maximumAge); found {
+				return candidate, nil
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-sourcesChanged:
+		case <-time.After(candidatePollInterval):
+		}
+	}
+	return wire.Contact{}, ctx.Err()
+}
+
+// prepareSelection decides for every member in the address book whether it is excluded.
+func (m *Mesh) prepareSelection(content wire.ContentID, skip func(identity.MemberID) bool) selection {
+	report, self := m.describeSelf()
+	now, snapshot := time.Now(), m.board.Snapshot()
+	m.mutex.Lock()
+	excluded := make(map[identity.MemberID]bool, len(m.book.entries))
+	for member, entry := range m.book.entries {
+		excluded[member] = now.Before(entry.retryAt)
+	}
+	m.mutex.Unlock()
+	for member, isDelayed := range excluded {
+		excluded[member] = isDelayed || snapshot.Catalog.IsRevoked(member) || skip(member)
+	}
+	return selection{content, report, self, excluded}
+}
+
+// isEligible is false for a member that entered the address book after prepareSelection.
+func (s selection) isEligible(member identity.MemberID) bool {
+	isExcluded, isKnown := s.excluded[member]
+	return isKnown && !isExcluded
+}
+
+func (m *Mesh) takeFromQueue(queue *candidateQueue, selection selection) (wire.Contact, bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if time.Now().After(queue.expires) {
+		queue.members = nil
+	}
+	for index, member := range queue.members {
+		if entry := m.book.entries[member]; entry != nil && selection.isEligible(member) {
+			queue.members = slices.Delete(queue.members, index, index+1)
+			return reserveEntry(entry), true
+		}
+	}
+	return wire.Contact{}, false
+}
+
+// takeFromAddressBook selects from the members in the address book that were
+// seen within maximumAge, the recent ones first.
+func (m *Mesh) takeFromAddressBook(selection selection, maximumAge time.Duration) (wire.Contact, bool) {
+	requester, now := selection.self, time.Now()
+	if selection.content == selection.report.Stream {
+		requester.UploadRate = 0 // An unknown rate is matched randomly, as a stream requires.
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, ageLimit := range []time.Duration{match.ComputeCandidateLifetime(now.Sub(m.started)), maximumAge} {
+		candidate, found := m.book.matcher.PickCandidate(requester, func(member identity.MemberID) bool {
+			entry := m.book.entries[member]
+			needsSignal := entry.contact.Route.Reachability != wire.Public && !requester.Route.SharesRouter(entry.contact.Route)
+			return now.Sub(entry.lastSeen) > ageLimit || !selection.isEligible(member) || !entry.tradesContent(selection.content) ||
+				(needsSignal && len(m.listSignalPathsLocked(member)) == 0)
+		})
+		if found {
+			return reserveEntry(m.book.entries[candidate.Member]), true
+		}
+	}
+	return wire.Contact{}, false
+}
+
+// reserveEntry excludes entry from selection for the duration of a connection attempt.
+func reserveEntry(entry *bookEntry) wire.Contact {
+	entry.retryAt = time.Now().Add(connectTimeout)
+	return entry.contact
+}
+
+// requestIntroductions asks the coordinator to refill queue, if the interval
+// allows it. It returns the age up to which the address book may be used
+// meanwhile: zero if an answer is due soon, because many members in the book
+// have completed or left, and unlimited if the coordinator does not answer.
+func (m *Mesh) requestIntroductions(queue *candidateQueue, selection selection) (maximumAge time.Duration) {
+	m.mutex.Lock()
+	session := m.session
+	isDue := session != nil && queue.requested.IsZero() && queue.limiter.Allow()
+	if isDue {
+		queue.requested = time.Now()
+	}
+	switch isPending := !queue.requested.IsZero(); {
+	case session == nil || (isPending && time.Since(queue.requested) >= lateAnswerDelay):
+		maximumAge = math.MaxInt64
+	case !isPending && queue.limiter.Limit() < rate.Every(lateAnswerDelay):
+		maximumAge = match.ComputeCandidateLifetime(time.Since(m.started))
+	}
+	m.mutex.Unlock()
+	if isDue {
+		session.requestCandidates(&selection.report, &wire.CandidateRequest{
+			Content:  selection.content,
+			Count:    match.CandidateBatchSize,
+			Excluded: slices.DeleteFunc(slices.Collect(maps.Keys(selection.excluded)), selection.isEligible),
+		})
+	}
+	return maximumAge
+}
+
+func (m *Mesh) acceptIntroductions(answer *wire.Candidates) {
+	now, uptime := time.Now(), time.Since(m.started)
+	m.updateSources(func() {
+		queue := m.queues[answer.Content]
+		if queue == nil {
+			return
+		}
+		if queue.shortAnswerCount++; len(answer.Contacts) >= match.CandidateBatchSize {
+			queue.shortAnswerCount = 0
+		}
+		queue.limiter.SetLimit(rate.Every(match.ComputeIntroductionInterval(uptime, queue.shortAnswerCount)))
+		queue.members, queue.requested, queue.expires = nil, time.Time{}, now.Add(match.ComputeCandidateLifetime(uptime))
+		for _, contact := range answer.Contacts {
+			m.book.addContact(contact, answer.Content, now)
+			queue.members = append(queue.members, contact.Member)
+		}
+	})
+}
+
+// addFallbackContacts adds contacts as old entries, which are used only without a coordinator.
+func (m *Mesh) addFallbackContacts(contacts []wire.Contact) {
+	current := m.board.Snapshot().Catalog
+	if current == nil || current.Manifest == nil {
+		return
+	}
+	m.updateSources(func() {
+		for _, contact := range contacts {
+			if m.book.entries[contact.Member] == nil {
+				m.book.addContact(contact, wire.ContentID(current.Manifest.ContentID()), time.Now().Add(-match.MaximumControlInterval))
+			}
+		}
+	})
+}

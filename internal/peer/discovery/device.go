@@ -1,0 +1,143 @@
+package discovery
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/wire"
+)
+
+// maxPositionInterval is the interval beyond which reports alone carry the position as often.
+const maxPositionInterval = time.Minute
+
+// ErrReplaced reports that a process which started later uses the same invitation.
+var ErrReplaced = errors.New("this invitation is now in use on another device, so Pollen has stopped on this one; " +
+	"an invitation works on one device at a time, and starting Pollen here again stops the other")
+
+// Ledger is the member's ledger, whose position the coordinators remember so that
+// the member can detect a wipe or a rollback.
+type Ledger interface {
+	// Position returns false while no position may be reported.
+	Position() (wire.LedgerPosition, bool)
+	History() wire.LedgerHistory
+	// Synced signals each change of Position.
+	Synced() <-chan struct{}
+	// CheckPosition receives a position that a process of this member has reported.
+	CheckPosition(wire.LedgerPosition)
+}
+
+// deviceState is what the coordinators have told this process about itself.
+type deviceState struct {
+	isLedgerVerified atomic.Bool
+	replaced         wait.Signal
+
+	mutex      sync.Mutex
+	generation uint64 // zero until the first Welcome
+	// reportedPosition is the last one sent in the current session.
+	reportedPosition wire.LedgerPosition
+}
+
+func newDeviceState() *deviceState { return &deviceState{replaced: wait.NewSignal()} }
+
+func (d *deviceState) getGeneration() uint64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.generation
+}
+
+// IsLedgerVerified reports whether Config.Ledger has been checked against the
+// position at which the member's previous process ended.
+func (m *Mesh) IsLedgerVerified() bool { return m.device.isLedgerVerified.Load() }
+
+// AwaitReplacement returns ErrReplaced once a coordinator knows of a newer process
+// of this member, or nil when ctx is done.
+func (m *Mesh) AwaitReplacement(ctx context.Context) error {
+	select {
+	case <-m.device.replaced:
+		return ErrReplaced
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// acceptGeneration applies the generation and the device record of welcome.
+func (m *Mesh) acceptGeneration(welcome *wire.Welcome) error {
+	m.device.mutex.Lock()
+	isFirst := m.device.generation == 0
+	m.device.generation, m.device.reportedPosition = welcome.Generation, wire.LedgerPosition{}
+	m.device.mutex.Unlock()
+	if err := m.acceptDeviceRecord(&welcome.Device); err != nil {
+		return err
+	}
+	if isFirst && m.config.Ledger != nil && coversPreviousProcess(&welcome.Device, m.config.Ledger.History()) {
+		m.device.isLedgerVerified.Store(true)
+	}
+	return nil
+}
+
+// coversPreviousProcess reports whether record accounts for all that the member did
+// before the last run of history, which is this process's.
+func coversPreviousProcess(record *wire.DeviceRecord, history wire.LedgerHistory) bool {
+	if history.Lacks(record.Position) {
+		return true // The loss is recorded, so no earlier record is relied on.
+	}
+	earlierRuns := history.Runs[:max(0, len(history.Runs)-1)]
+	if len(earlierRuns) == 0 {
+		return record.IsFinal || record.PositionGeneration == 0
+	}
+	return record.IsFinal && record.Position.Run == earlierRuns[len(earlierRuns)-1].Run
+}
+
+func (m *Mesh) acceptDeviceRecord(record *wire.DeviceRecord) error {
+	if record.Generation > m.device.getGeneration() {
+		m.device.replaced.Notify()
+		return ErrReplaced
+	}
+	if m.config.Ledger != nil {
+		m.config.Ledger.CheckPosition(record.Position)
+	}
+	return nil
+}
+
+// appendPosition appends the ledger's position to messages if the coordinator lacks it.
+func (m *Mesh) appendPosition(messages ...wire.Message) []wire.Message {
+	if m.config.Ledger == nil {
+		return messages
+	}
+	position, mayReport := m.config.Ledger.Position()
+	m.device.mutex.Lock()
+	defer m.device.mutex.Unlock()
+	if !mayReport || position == m.device.reportedPosition {
+		return messages
+	}
+	m.device.reportedPosition = position
+	return append(messages, &position)
+}
+
+// sendPositions sends each new position of the ledger, at least interval apart, until
+// the session ends. Reports carry the position too, at no cost in acknowledgements.
+func (m *Mesh) sendPositions(session *session, interval time.Duration) {
+	if m.config.Ledger == nil || interval > maxPositionInterval {
+		return
+	}
+	for {
+		messages := m.appendPosition()
+		if len(messages) > 0 {
+			_ = session.conn.Send(messages...) // A failure ends the session.
+		}
+		select {
+		case <-session.closed:
+			return
+		case <-time.After(interval):
+		}
+		select {
+		case <-session.closed:
+			return
+		case <-m.config.Ledger.Synced():
+		}
+	}
+}

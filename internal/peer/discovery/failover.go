@@ -1,0 +1,101 @@
+package discovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+)
+
+const (
+	// registrationsPerSecond is the rate at which returning members reach one
+	// coordinator: about one core of TLS handshakes.
+	registrationsPerSecond = 1500
+	minimumBackoff         = 200 * time.Millisecond
+	maximumBackoff         = 4 * time.Second
+	// The registration timeout doubles after a round in which it expired, so that an
+	// overloaded coordinator does not complete handshakes for members that have given up.
+	firstRegistrationTimeout   = 4 * time.Second
+	maximumRegistrationTimeout = 32 * time.Second
+)
+
+// DrawReconnectDelay returns a random wait after losing a coordinator, or after
+// failedRoundCount rounds in which none answered. The range grows with
+// membersPerCoordinator, so a restarted coordinator is not overrun.
+func DrawReconnectDelay(membersPerCoordinator, failedRoundCount int) time.Duration {
+	spread := time.Duration(membersPerCoordinator) * time.Second / registrationsPerSecond
+	return rand.N(max(spread, min(minimumBackoff<<min(failedRoundCount, 8), maximumBackoff)))
+}
+
+// listCoordinators returns the addresses in order of preference, and the size of a shard.
+func (m *Mesh) listCoordinators() (addresses []string, membersPerCoordinator int) {
+	addresses = m.config.Identity.Coordinators()
+	if current := m.board.Snapshot().Catalog; current != nil && len(current.Coordinators) > 0 {
+		addresses, membersPerCoordinator = current.Coordinators, current.MemberCount/len(current.Coordinators)
+	}
+	return catalog.RankCoordinators(m.config.Identity.Member(), addresses), membersPerCoordinator
+}
+
+// registerUntilNetworkChanges returns nil when the device wakes or changes its address.
+func (m *Mesh) registerUntilNetworkChanges(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	networkChanged, result := m.config.Endpoint.NetworkChanged(), make(chan error)
+	go func() { result <- m.maintainRegistration(ctx) }()
+	select {
+	case err := <-result:
+		return err
+	case <-networkChanged:
+		cancel()
+		return <-result
+	}
+}
+
+func (m *Mesh) maintainRegistration(ctx context.Context) error {
+	hasWarned, timeout := false, firstRegistrationTimeout
+	for failedRoundCount := 0; ctx.Err() == nil; {
+		duration, err := m.tryCoordinators(ctx, &timeout)
+		failedRoundCount++
+		switch {
+		case duration > maximumBackoff:
+			failedRoundCount, hasWarned, timeout = 0, false, firstRegistrationTimeout
+		case errors.Is(err, identity.ErrWrongOperator) && m.board.Snapshot().Catalog == nil:
+			return err
+		case duration == 0 && !hasWarned && ctx.Err() == nil:
+			m.config.Logger.Warn("no coordinator is reachable; retrying", "error", err)
+			hasWarned = true
+		}
+		_, membersPerCoordinator := m.listCoordinators()
+		wait.Sleep(ctx, DrawReconnectDelay(membersPerCoordinator, failedRoundCount))
+	}
+	return nil
+}
+
+// tryCoordinators runs a session with the first coordinator that answers within
+// timeout, and returns its duration. If none answers it returns an error, which
+// wraps identity.ErrWrongOperator only if that was the cause for all of them.
+func (m *Mesh) tryCoordinators(ctx context.Context, timeout *time.Duration) (time.Duration, error) {
+	addresses, _ := m.listCoordinators()
+	failure := fmt.Errorf("the invitation is not valid at %s: %w", strings.Join(addresses, " or "), identity.ErrWrongOperator)
+	roundTimeout := *timeout
+	for _, address := range addresses {
+		duration, err := m.runSession(ctx, address, roundTimeout)
+		m.config.Logger.Debug("no session with a coordinator", "address", address, "error", err)
+		if duration > 0 {
+			return duration, nil
+		}
+		if errors.Is(err, context.DeadlineExceeded) {
+			*timeout = min(roundTimeout*2, maximumRegistrationTimeout)
+		}
+		if !errors.Is(err, identity.ErrWrongOperator) {
+			failure = err
+		}
+	}
+	return 0, failure
+}

@@ -1,0 +1,221 @@
+package discovery
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"pollen/internal/coordinator/match"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/transport"
+)
+
+const (
+	// answerTimeout is the wait after which a coordinator counts as dead.
+	answerTimeout = 8 * time.Second
+	// idleReportInterval keeps the NAT mapping of a member that does not trade.
+	idleReportInterval = 4 * time.Minute
+	// finalReportTimeout limits the wait to send the last report at shutdown.
+	finalReportTimeout = 2 * time.Second
+)
+
+// session is a registration with one coordinator.
+type session struct {
+	conn *transport.Conn
+	// The receiving goroutine sends on estimates without blocking, and
+	// closes closed after setting err.
+	estimates chan int64
+	closed    chan struct{}
+	err       error
+}
+
+// runSession registers at address within timeout and reports until the session
+// ends. It returns for how long the member was registered, and why it no longer is.
+func (m *Mesh) runSession(ctx context.Context, address string, timeout time.Duration) (time.Duration, error) {
+	setupContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	conn, err := m.config.Endpoint.DialServer(setupContext, address, identity.RoleCoordinator)
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close()
+	endSetup := context.AfterFunc(setupContext, func() { conn.Close() })
+	welcome, err := m.sendRegistration(conn)
+	if err != nil || !endSetup() {
+		return 0, fmt.Errorf("register within %s: %w", timeout, cmp.Or(setupContext.Err(), err))
+	}
+
+	defer m.addFallbackContacts(welcome.Fallback)
+	registered := time.Now()
+	session := &session{conn: conn, estimates: make(chan int64, 1), closed: make(chan struct{})}
+	go func() {
+		defer close(session.closed)
+		session.err = m.receiveFromCoordinator(session)
+	}()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(finalReportTimeout, func() { conn.Close() }) })()
+	var positions sync.WaitGroup
+	defer positions.Wait()
+	positions.Go(func() { m.sendPositions(session, welcome.PositionInterval) })
+	if m.publishRoute(ctx, session, welcome) == nil {
+		m.setSession(session)
+		m.sendReports(ctx, session)
+		m.setSession(nil)
+	}
+	conn.Close()
+	<-session.closed
+	return time.Since(registered), session.err
+}
+
+// sendRegistration sends Register and accepts documents until Welcome arrives.
+func (m *Mesh) sendRegistration(conn *transport.Conn) (*wire.Welcome, error) {
+	report, _ := m.describeSelf()
+	register := &wire.Register{
+		Versions: m.board.Snapshot().Versions, Report: report, ListenPort: m.config.Endpoint.Address().Port(),
+		HasLedger: m.config.Ledger != nil, Generation: m.device.getGeneration(),
+	}
+	if err := conn.Send(register); err != nil {
+		return nil, err
+	}
+	for {
+		message, err := conn.Receive()
+		switch message := message.(type) {
+		case *wire.Welcome:
+			return message, m.acceptGeneration(message)
+		case *wire.Document, *wire.CatalogStatus:
+			err = m.reconcileDocuments(conn, message)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// publishRoute learns the member's rate and addresses and sends them, with any
+// document that the coordinator lacks.
+func (m *Mesh) publishRoute(ctx context.Context, session *session, welcome *wire.Welcome) error {
+	route := m.config.Endpoint.DiscoverRoute(ctx, session.conn, welcome.ObservedAddress, m.listServers()...)
+	probedRate := session.probeUplink(ctx, welcome.ProbeBytes)
+	m.mutex.Lock()
+	m.self.Route, m.self.UploadRate = route, cmp.Or(probedRate, m.self.UploadRate)
+	m.mutex.Unlock()
+	m.config.Logger.Debug("registered with a coordinator", "reachability", route.Reachability, "probed_bytes_per_second", probedRate)
+	if probedRate > 0 && m.config.OnRateEstimate != nil {
+		m.config.OnRateEstimate(probedRate)
+	}
+	report, _ := m.describeSelf()
+	m.announcePresence()
+	return session.conn.Send(append(m.board.Snapshot().TakeNewer(&welcome.Versions), &report, &wire.RouteUpdate{Route: route})...)
+}
+
+// listServers returns the addresses that can give a second view of the member's NAT.
+func (m *Mesh) listServers() (addresses []string) {
+	current := m.board.Snapshot().Catalog
+	if current == nil {
+		return nil
+	}
+	for _, origin := range current.Origins {
+		addresses = append(addresses, origin.Address)
+	}
+	return append(addresses, current.Coordinators...)
+}
+
+// sendReports reports important changes at once and progress periodically,
+// until the session ends. The last report is sent after ctx is cancelled, so a
+// member that exits on completion is counted.
+func (m *Mesh) sendReports(ctx context.Context, session *session) {
+	var sent wire.Report
+	var nextRateReport time.Time // A fluctuating rate must not multiply the reports.
+	timer := time.NewTimer(match.ComputeReportInterval(0))
+	defer timer.Stop()
+	for registered := time.Now(); ctx.Err() == nil; {
+		isDue := false
+		select {
+		case <-session.closed:
+			return
+		case <-m.reportChanged:
+		case <-ctx.Done():
+		case <-timer.C:
+			isDue = true
+		}
+		report, _ := m.describeSelf()
+		if isDue || isStateChange(sent, report) || (isRateChange(sent, report) && time.Now().After(nextRateReport)) {
+			if session.conn.Send(m.appendPosition(&report)...) != nil {
+				return
+			}
+			m.announcePresence()
+			interval := idleReportInterval
+			if report.IsTrading() {
+				interval = match.ComputeReportInterval(time.Since(registered))
+			}
+			timer.Reset(interval)
+			sent, nextRateReport = report, time.Now().Add(interval/4)
+		}
+	}
+	report, _ := m.describeSelf()
+	_ = session.conn.Send(m.appendPosition(&report)...) // The session ends either way.
+}
+
+func isStateChange(before, after wire.Report) bool {
+	return before.Content != after.Content || before.State != after.State || before.Stall != after.Stall ||
+		before.TradesPack != after.TradesPack || before.Stream != after.Stream
+}
+
+func isRateChange(before, after wire.Report) bool {
+	const rateChangeFactor = 1.25
+	return float64(max(before.UploadRate, after.UploadRate)) > rateChangeFactor*float64(min(before.UploadRate, after.UploadRate))
+}
+
+func (m *Mesh) receiveFromCoordinator(session *session) error {
+	for {
+		message, err := session.conn.Receive()
+		switch message := message.(type) {
+		case *wire.Document, *wire.CatalogStatus:
+			err = m.reconcileDocuments(session.conn, message)
+		case *wire.DeviceRecord:
+			err = m.acceptDeviceRecord(message)
+		case *wire.Signal:
+			m.queueSignal(message.Source)
+		case *wire.Candidates:
+			err = session.conn.SetReadDeadline(time.Time{})
+			m.acceptIntroductions(message)
+		case *wire.Reservation:
+			m.setReservation(*message)
+		case *wire.RateEstimate:
+			trySend(session.estimates, message.BytesPerSecond)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// trySend sends value unless channel is full.
+func trySend[T any](channel chan<- T, value T) {
+	select {
+	case channel <- value:
+	default:
+	}
+}
+
+// requestCandidates sends request, and ends the session unless it is answered within answerTimeout.
+func (s *session) requestCandidates(report *wire.Report, request *wire.CandidateRequest) {
+	if s.conn.SetReadDeadline(time.Now().Add(answerTimeout)) != nil || s.conn.Send(report, request) != nil {
+		s.conn.Close()
+	}
+}
+
+// setSession replaces the session, with nil when it has ended.
+func (m *Mesh) setSession(current *session) {
+	m.updateSources(func() {
+		m.session = current
+		for _, queue := range m.queues {
+			queue.requested = time.Time{}
+		}
+		if current != nil {
+			m.book.resetBackoffs()
+		}
+	})
+}

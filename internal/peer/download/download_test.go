@@ -1,0 +1,192 @@
+package download
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"pollen/internal/peer/trade"
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/wire"
+)
+
+type fixedUplink float64
+
+func (u fixedUplink) Rate() float64      { return float64(u) }
+func (fixedUplink) Utilization() float64 { return 1 }
+
+type publicSwarm struct{}
+
+func (publicSwarm) ReservedShare(wire.ContentID) float64             { return 0 }
+func (publicSwarm) Reachability(identity.MemberID) wire.Reachability { return wire.Public }
+
+func buildSource(t testing.TB) *manifest.Source {
+	t.Helper()
+	directory := t.TempDir()
+	if err := os.WriteFile(filepath.Join(directory, "film"), make([]byte, 40*wire.BlockSize), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	source, err := manifest.Build(t.Context(), directory, manifest.BuildOptions{Published: time.Now(), Deadline: time.Now().Add(time.Hour)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return source
+}
+
+// openDownload returns a Download on a 200 kbit/s link whose store commits only
+// when the test calls commitPieces.
+func openDownload(t testing.TB, source *manifest.Source) *Download {
+	t.Helper()
+	download, err := Open(Config{
+		Header: source.Header(), StateDirectory: t.TempDir(), OutputDirectory: t.TempDir(),
+		BudgetRate: 20e6, Uplink: fixedUplink(25e3), Swarm: publicSwarm{}, OnHoldingsChange: func() {}, OnStatusChange: func() {},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := download.Close(); err != nil {
+			t.Error(err)
+		}
+	})
+	return download
+}
+
+func writePieces(t *testing.T, download *Download, source *manifest.Source, pieces ...int) {
+	t.Helper()
+	for _, piece := range pieces {
+		proof, data, err := source.ReadPiece(piece, make([]byte, wire.BlockSize))
+		if err == nil {
+			err = download.WritePiece(wire.PieceID(piece), proof, data)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func commitPieces(t *testing.T, download *Download) {
+	t.Helper()
+	if err := download.store.Flush(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func addPartner(t testing.TB, download *Download) *partner {
+	t.Helper()
+	added, _ := download.AddPartner(time.Now(), trade.Candidate{})
+	result, ok := added.(*partner)
+	if !ok {
+		t.Fatal("the partner was refused")
+	}
+	return result
+}
+
+func TestPartnersLearnOfAPieceOnlyWhileItIsDurable(t *testing.T) {
+	source := buildSource(t)
+	giver, taker := openDownload(t, source), openDownload(t, source)
+	sending, receiving := addPartner(t, giver), addPartner(t, taker)
+	expectOffered := func(stage string, expected bool) {
+		t.Helper()
+		if err := receiving.ApplyAnnouncement(time.Now(), sending.Announce(time.Now())); err != nil {
+			t.Fatal(err)
+		}
+		if announced, held := receiving.holdings.Has(7), giver.Holds(7); announced != expected || held != expected {
+			t.Errorf("%s: actual announced %t and held %t, expected %t", stage, announced, held, expected)
+		}
+	}
+	writePieces(t, giver, source, 7)
+	expectOffered("written", false)
+	commitPieces(t, giver)
+	expectOffered("committed", true)
+	giver.withdrawPieces([]int{7})
+	expectOffered("withdrawn", false)
+}
+
+func TestPauseRetiresPartnersAndNamesItsCause(t *testing.T) {
+	download := openDownload(t, buildSource(t))
+	p := addPartner(t, download)
+	download.SetPaused(true)
+	_, admitted := download.AddPartner(time.Now(), trade.Candidate{})
+	if admitted || !p.ShouldRetire(time.Now(), trade.Load{}) || !download.Consumer().Demand().IsPaused {
+		t.Error("a paused download still trades or asks the origin")
+	}
+	if actual := download.Status().Stall; actual != wire.StallUserPaused {
+		t.Errorf("actual stall cause %q, expected %q", actual, wire.StallUserPaused)
+	}
+	if download.SetPaused(false); !download.Status().Trading {
+		t.Error("a resumed download does not trade")
+	}
+}
+
+func TestCorrectionAsksTheOriginForItsTableFirst(t *testing.T) {
+	download := openDownload(t, buildSource(t))
+	download.config.Header.Version = 2
+	if actual := download.Consumer().RarestMissing(8); !slices.Equal(actual, []int{0}) {
+		t.Errorf("actual candidates %v, expected only the table piece", actual)
+	}
+}
+
+func TestMemberWithExistingFilesAsksTheOriginForItsTableFirst(t *testing.T) {
+	config := openDownload(t, buildSource(t)).config
+	config.StateDirectory = t.TempDir()
+	writeErr := os.WriteFile(filepath.Join(config.OutputDirectory, "existing"), nil, 0o600)
+	download, err := Open(config)
+	if err := errors.Join(writeErr, err); err != nil {
+		t.Fatal(err)
+	}
+	actual := download.Consumer().RarestMissing(8)
+	if err := download.Close(); err != nil || !slices.Equal(actual, []int{0}) {
+		t.Errorf("actual candidates %v and error %v, expected only the table piece", actual, err)
+	}
+}
+
+func TestNothingIsRequestedWhilePiecesMayBeOnDisk(t *testing.T) {
+	source := buildSource(t)
+	giver, earlier := openDownload(t, source), openDownload(t, source)
+	writePieces(t, giver, source, 7)
+	commitPieces(t, giver)
+	writePieces(t, earlier, source, 0)
+	commitPieces(t, earlier)
+	damagedFilm := make([]byte, source.Table().Files[0].Size)
+	damagedFilm[6*wire.BlockSize] = 1 // in piece 7
+	setupErr := errors.Join(earlier.Close(), os.WriteFile(filepath.Join(earlier.config.OutputDirectory, "film"), damagedFilm, 0o600))
+	download, err := Open(earlier.config)
+	if err := errors.Join(setupErr, err); err != nil {
+		t.Fatal(err)
+	}
+	p := addPartner(t, download)
+	if err := p.ApplyAnnouncement(time.Now(), addPartner(t, giver).Announce(time.Now())); err != nil {
+		t.Fatal(err)
+	}
+	download.Plan(time.Now())
+	for _, isImported := range []bool{false, true} {
+		_, asksPartner := p.Pick(time.Now(), trade.Load{})
+		if asksOrigin := !download.Consumer().Demand().IsPaused; asksPartner != isImported || asksOrigin != isImported {
+			t.Errorf("imported %t: actual asks the partner %t and the origin %t", isImported, asksPartner, asksOrigin)
+		}
+		commitPieces(t, download)
+	}
+	if err := download.Close(); err != nil {
+		t.Error(err)
+	}
+}
+
+func FuzzAnnouncement(f *testing.F) {
+	source := buildSource(f)
+	download := openDownload(f, source)
+	pieceCount := source.Header().PieceCount()
+	f.Add(append(newSnapshot(bitmap.New(pieceCount)).data, 4, 5))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		p := addPartner(t, download)
+		defer p.Remove(time.Now())
+		if p.ApplyAnnouncement(time.Now(), data) == nil && p.holdings.PickableCount() != p.holdings.Count() {
+			t.Fatalf("actual %d pickable pieces, expected all %d announced", p.holdings.PickableCount(), p.holdings.Count())
+		}
+	})
+}

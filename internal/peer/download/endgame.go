@@ -1,0 +1,61 @@
+package download
+
+import (
+	"cmp"
+	"time"
+
+	"pollen/internal/protocol/wire"
+)
+
+// A download ends when its slowest open swap does, so the last pieces are not
+// requested from a partner if the others would deliver all of them sooner
+// (journal/partners.md).
+const (
+	// assumedQueueLength is the number of pieces that a new partner is assumed to
+	// send in the time that it takes to deliver one to this member.
+	assumedQueueLength = 4
+	// deliveryMargin is the ratio of a late delivery to the mean one.
+	deliveryMargin = 3
+)
+
+// deliveryMeter measures how long a partner takes for each piece.
+type deliveryMeter struct {
+	// activeSeconds is the time for which the partner could have been delivering.
+	// It starts at an estimate for one piece.
+	activeSeconds float64
+	updated       time.Time
+}
+
+func newDeliveryMeter(now time.Time, pieceSize int, claimedRate float64) deliveryMeter {
+	return deliveryMeter{assumedQueueLength * float64(pieceSize) / cmp.Or(claimedRate, wire.AssumedUploadRate), now}
+}
+
+func (m *deliveryMeter) advanceTime(now time.Time, isActive bool) {
+	if isActive {
+		m.activeSeconds += now.Sub(m.updated).Seconds()
+	}
+	m.updated = now
+}
+
+// estimatePieceSeconds and wouldDelayCompletion require Download.mutex.
+func (p *partner) estimatePieceSeconds() float64 {
+	return p.delivery.activeSeconds / (1 + float64(p.load.ReceivedBytes)/float64(p.download.config.Header.PieceSize))
+}
+
+// wouldDelayCompletion reports whether the other partners can supply every missing
+// piece before p delivers one beyond its openCount open swaps. It is false for
+// the fastest partner while that has no open swap, so trading never stops.
+func (p *partner) wouldDelayCompletion(openCount int) bool {
+	pieceSeconds := p.estimatePieceSeconds()
+	deliverySeconds := deliveryMargin * float64(openCount+1) * pieceSeconds
+	soonerCount := 0
+	for other := range p.download.partners {
+		otherSeconds := other.estimatePieceSeconds()
+		if other == p || other.holdings == nil || openCount == 0 && otherSeconds >= pieceSeconds {
+			continue
+		}
+		swapCount := int(min(deliverySeconds/otherSeconds, float64(other.holdings.NeededCount()))) - other.load.OpenCount
+		soonerCount += max(min(swapCount, other.holdings.PickableCount()), 0)
+	}
+	return soonerCount >= p.download.picker.MissingCount()
+}

@@ -1,0 +1,52 @@
+// Package originclient is the peer's client of the origins. It receives the peer's
+// part of the first copy and asks for a first piece, rescue and deadline assist.
+//
+// Every piece is verified against the signed manifest before the Consumer sees
+// it. A peer that needs nothing sends nothing, because even an acknowledgement
+// costs the origin budget. The package stores no state.
+package originclient
+
+import (
+	"time"
+
+	"pollen/internal/protocol/bitmap"
+)
+
+// Demand is a snapshot of a peer's progress on one pack.
+type Demand struct {
+	HeldCount int
+	// MissingCount counts the pieces that are neither held nor reserved.
+	MissingCount int
+	// IsStarved reports that no partner can swap with the peer and that looking
+	// for one has not helped. It must be true within moments for a peer that has
+	// nobody to trade with.
+	IsStarved    bool
+	PartnerCount int
+	// UploadRate is in bytes per second, zero if unknown.
+	UploadRate int64
+	// ProjectedFinish is when trading alone would complete the pack, zero if unknown.
+	ProjectedFinish time.Time
+	// IsPaused reports that the peer cannot store pieces at present.
+	IsPaused bool
+}
+
+// Consumer is the peer as supply sees it. Its methods are called concurrently.
+type Consumer interface {
+	// Demand must be cheap: it is called after every signal and every piece.
+	Demand() Demand
+	// DemandChanged returns a channel, always the same and of capacity one, that
+	// receives a value when IsStarved or IsPaused changes and when the pack
+	// becomes complete or incomplete. More signals are harmless.
+	DemandChanged() <-chan struct{}
+	// CloneHeld returns a copy of the held pieces.
+	CloneHeld() *bitmap.Bitmap
+	// RarestMissing returns up to pieceCount missing pieces without reserving them.
+	RarestMissing(pieceCount int) []int
+	// Reserve reserves piece and reports whether it was missing.
+	Reserve(piece int) bool
+	// Release undoes Reserve after a failed transfer or a failed WritePiece.
+	Release(piece int)
+	// WritePiece stores a verified piece that the caller or a swap has reserved.
+	// It must not keep proof or data.
+	WritePiece(piece int, proof, data []byte) error
+}

@@ -1,0 +1,62 @@
+package originclient
+
+import (
+	"slices"
+	"time"
+
+	"pollen/internal/origin/superseed"
+	"pollen/internal/peer/partners"
+	"pollen/internal/protocol/wire"
+)
+
+// buildDemand returns the demand for state, without its candidates.
+func (l *link) buildDemand(state Demand) *wire.PackDemand {
+	pieceCount := l.header.PieceCount()
+	if l.observeProgress(state); l.isStalled.Load() {
+		state.IsStarved, state.MissingCount = true, pieceCount-state.HeldCount
+	}
+	demand := &wire.PackDemand{Content: wire.ContentID(l.header.ContentID()), UploadRate: state.UploadRate, MissingCount: state.MissingCount}
+	if state.MissingCount == 0 || !l.isPrimary() {
+		return demand
+	}
+	demand.IsEmpty = state.MissingCount == pieceCount
+	demand.IsStarved = state.IsStarved && !demand.IsEmpty
+	shortfall := superseed.ComputeShortfall(time.Now(), l.header.Published, l.header.Deadline, state.ProjectedFinish, state.MissingCount)
+	if shortfall <= superseed.ComputeMaxAssist(pieceCount) {
+		demand.Shortfall = shortfall
+	}
+	return demand
+}
+
+// observeProgress marks the peer as stalled while no swap completes.
+func (l *link) observeProgress(state Demand) {
+	job := partners.Job{
+		PackSize: l.header.TotalSize, PieceSize: l.header.PieceSize,
+		UploadRate: float64(state.UploadRate), BudgetRate: l.budgetRate / l.origin.Share,
+	}
+	l.isStalled.Store(l.stallDetector.DetectStall(time.Now(), partners.TradeState{
+		PieceCount: l.header.PieceCount(), HeldCount: state.HeldCount, PartnerCount: state.PartnerCount,
+		GrantedCount: int(l.storedCount.Load()), Timers: job.Timers(),
+	}))
+}
+
+// chooseCandidates returns the pieces from which the origin may grant.
+func (l *link) chooseCandidates() []int {
+	candidateCount := superseed.ChooseCandidateCount(l.grantedCount)
+	candidates := l.Consumer.RarestMissing(candidateCount)
+	if !l.isStalled.Load() {
+		return candidates
+	}
+	lacksTable := false // Without it, the member may not know which pieces it has.
+	for piece := range l.Consumer.CloneHeld().Missing() {
+		isTablePiece := piece < l.header.TablePieceCount()
+		if len(candidates) >= candidateCount || lacksTable && !isTablePiece {
+			break
+		}
+		lacksTable = isTablePiece
+		if !slices.Contains(candidates, piece) {
+			candidates = append(candidates, piece)
+		}
+	}
+	return candidates
+}

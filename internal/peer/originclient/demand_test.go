@@ -1,0 +1,31 @@
+package originclient
+
+import (
+	"slices"
+	"testing"
+
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/manifest"
+)
+
+// reservedConsumer has reserved every piece that it would name to an origin.
+type reservedConsumer struct {
+	Consumer
+	held *bitmap.Bitmap
+}
+
+func (reservedConsumer) RarestMissing(int) []int     { return nil }
+func (c reservedConsumer) CloneHeld() *bitmap.Bitmap { return c.held.Clone() }
+
+func TestStalledMemberNamesReservedDataOnlyOnceItHasTheTable(t *testing.T) {
+	header := manifest.Header{PieceSize: 1024, TableSize: 2048, TotalSize: 4096}
+	held := bitmap.New(header.PieceCount())
+	l := &link{client: &client{Config: Config{Consumer: reservedConsumer{held: held}}, header: header}}
+	l.isStalled.Store(true)
+	for piece, expected := range [][]int{{1}, {2, 3}} {
+		held.Set(piece)
+		if actual := l.chooseCandidates(); !slices.Equal(actual, expected) {
+			t.Errorf("%d pieces held: actual candidates %v, expected %v", held.Count(), actual, expected)
+		}
+	}
+}

@@ -1,0 +1,121 @@
+package originclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/wire"
+)
+
+// maxVerifierCount pieces are hashed and written at once. That keeps up with the
+// one core that decrypts the connection.
+const maxVerifierCount = 4
+
+// grantedPiece is a piece between the connection and the store.
+type grantedPiece struct {
+	grant       *wire.PackGrant
+	proof, data []byte
+}
+
+// receiveMessages reads the connection until it fails, and passes the cause to cancel.
+func (s *session) receiveMessages(ctx context.Context, cancel context.CancelCauseFunc) {
+	var verifiers errgroup.Group
+	verifiers.SetLimit(maxVerifierCount)
+	pieces := sync.Pool{New: func() any { return &grantedPiece{data: make([]byte, 0, s.header.PieceSize)} }}
+	for ctx.Err() == nil {
+		grant, err := s.receiveGrant(ctx)
+		if err != nil {
+			cancel(err)
+			break
+		}
+		piece, _ := pieces.Get().(*grantedPiece)
+		if err := s.receiveBlocks(grant, piece); err != nil {
+			cancel(err)
+			break
+		}
+		verifiers.Go(func() error {
+			defer pieces.Put(piece)
+			if err := s.storePiece(piece); err != nil {
+				cancel(err)
+			}
+			s.postEvent(ctx, grant)
+			return nil
+		})
+	}
+	cancel(verifiers.Wait())
+}
+
+// receiveGrant handles messages up to the next PackGrant.
+func (s *session) receiveGrant(ctx context.Context) (*wire.PackGrant, error) {
+	for {
+		message, err := s.conn.Receive()
+		if err != nil {
+			return nil, err
+		}
+		s.hasReceived.Store(true)
+		switch message := message.(type) {
+		case *wire.PackGrant:
+			return message, nil
+		case *wire.PackRelease:
+			return nil, &releaseError{*message}
+		case *wire.PackStatus, *wire.PackSurvey:
+			s.postEvent(ctx, message)
+		default:
+			return nil, fmt.Errorf("%w: unexpected %T", wire.ErrMalformed, message)
+		}
+	}
+}
+
+func (s *session) receiveBlocks(grant *wire.PackGrant, piece *grantedPiece) error {
+	piece.grant, piece.proof, piece.data = grant, piece.proof[:0], piece.data[:0]
+	for blockIndex := 0; blockIndex*wire.BlockSize < s.header.PieceLength(grant.Piece); blockIndex++ {
+		message, err := s.conn.Receive()
+		if err != nil {
+			return err
+		}
+		s.hasReceived.Store(true)
+		block, ok := message.(*wire.Block)
+		if !ok || block.Index != blockIndex {
+			return fmt.Errorf("%w: expected block %d of piece %d", wire.ErrMalformed, blockIndex, grant.Piece)
+		}
+		piece.proof, piece.data = append(piece.proof, block.Proof...), append(piece.data, block.Data...)
+	}
+	return nil
+}
+
+// storePiece reserves the piece only once it is whole, so an origin that stalls
+// never keeps the peer from getting it in a swap.
+func (s *session) storePiece(piece *grantedPiece) error {
+	pieceIndex := piece.grant.Piece
+	if err := s.header.VerifyPiece(pieceIndex, piece.proof, piece.data); err != nil {
+		return errors.Join(wire.ErrMalformed, err)
+	}
+	s.receiptMutex.RLock()
+	defer s.receiptMutex.RUnlock()
+	isMissing := s.Consumer.Reserve(pieceIndex)
+	if isMissing || s.isStalled.Load() && !s.Consumer.CloneHeld().Has(pieceIndex) {
+		s.storedCount.Add(1)
+		s.Trace.Record(trace.Event{Kind: trace.PieceGranted, Content: s.header.ContentID(), Piece: uint64(pieceIndex)})
+		if err := s.Consumer.WritePiece(pieceIndex, piece.proof, piece.data); err != nil {
+			if isMissing {
+				s.Consumer.Release(pieceIndex)
+			}
+			return fmt.Errorf("store piece %d: %w", pieceIndex, err)
+		}
+	}
+	s.demandMutex.Lock()
+	defer s.demandMutex.Unlock()
+	return s.conn.Send(&wire.PackReceipt{Piece: pieceIndex, IsDuplicate: !isMissing})
+}
+
+func (s *session) postEvent(ctx context.Context, event wire.Message) {
+	select {
+	case s.events <- event:
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,163 @@
+package originclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pollen/internal/peer/partners"
+	"pollen/internal/platform/trace"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/manifest"
+	"pollen/internal/transport"
+)
+
+const (
+	// The delay before a reconnect doubles between these limits. A member without
+	// a need stops at maxRedialDelay too, so a restarted origin soon knows the swarm.
+	minRedialDelay = 100 * time.Millisecond
+	maxRedialDelay = 5 * time.Second
+	// stableSessionTime is how long a session must last to reset the delay.
+	stableSessionTime = time.Second
+)
+
+// Config configures Run.
+type Config struct {
+	Endpoint *transport.Endpoint
+	Member   identity.MemberID
+	// Catalog names the origins and the pack. Its Manifest must not be nil.
+	Catalog  *catalog.Catalog
+	Consumer Consumer
+	// OnBudget, if not nil, is called with the budget of all origins in bytes per
+	// second whenever an origin states its own, which may differ from Catalog's.
+	OnBudget func(bytesPerSecond float64)
+	// Trace and Logger may be nil.
+	Trace  *trace.Recorder
+	Logger *slog.Logger
+}
+
+// client holds what the links to all origins share.
+type client struct {
+	Config
+	header manifest.Header
+	links  []*link // most preferred first
+	// storedCount is the number of granted pieces passed to the Consumer.
+	storedCount atomic.Int64
+	// isSwarmSmall is the latest statement of the primary origin, and false before it.
+	isSwarmSmall atomic.Bool
+}
+
+// link is the relation to one origin, across connections.
+type link struct {
+	*client
+	origin    catalog.Origin
+	wake      wait.Signal
+	isFailing atomic.Bool
+	isStalled atomic.Bool // see observeProgress
+
+	// Only the goroutine of maintainConnection uses the rest.
+	isReleased    bool
+	budgetRate    float64 // this origin's, in bytes per second
+	stallDetector partners.StallDetector
+	// grantedCount is the number of pieces granted for candidates.
+	grantedCount int
+	// timeoutCount is the number of consecutive sessions that timed out.
+	timeoutCount int
+	// refusalCount is the number of consecutive sessions in which the origin lacked the pack.
+	refusalCount int
+}
+
+// Run keeps the consumer supplied until ctx is done. Its needs go to the primary
+// origin, which is the most preferred one that is reachable and has the pack.
+func Run(ctx context.Context, config Config) {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	c := &client{Config: config, header: *config.Catalog.Manifest}
+	for _, origin := range catalog.RankOrigins(config.Member, config.Catalog.Origins) {
+		budgetRate := max(float64(config.Catalog.Budget)*origin.Share, 1)
+		c.links = append(c.links, &link{client: c, origin: origin, budgetRate: budgetRate, wake: wait.NewSignal()})
+	}
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	for _, l := range c.links {
+		goroutines.Go(func() { l.maintainConnection(ctx) })
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-config.Consumer.DemandChanged():
+			c.wakeLinks()
+		}
+	}
+}
+
+func (c *client) wakeLinks() {
+	for _, l := range c.links {
+		l.wake.Notify()
+	}
+}
+
+// isPrimary reports whether every more preferred origin is failing.
+func (l *link) isPrimary() bool {
+	preferred := l.links[:slices.Index(l.links, l)]
+	return !slices.ContainsFunc(preferred, func(other *link) bool { return !other.isFailing.Load() })
+}
+
+func (l *link) setFailing(isFailing bool) {
+	if l.isFailing.Swap(isFailing) != isFailing {
+		l.wakeLinks()
+	}
+}
+
+func (l *link) maintainConnection(ctx context.Context) {
+	for redialDelay := minRedialDelay; ctx.Err() == nil; {
+		if !l.shouldConnect() {
+			select {
+			case <-ctx.Done():
+			case <-l.wake:
+			case <-time.After(idlePollInterval):
+			}
+			continue
+		}
+		start := time.Now()
+		var release *releaseError
+		switch err := l.runSession(ctx); {
+		case errors.As(err, &release) && release.LacksContent:
+			l.setFailing(true)
+			wait.Sleep(ctx, max(release.RetryAfter, minRedialDelay)<<min(l.refusalCount, maxTimeoutDoublings))
+			l.refusalCount++
+		case release != nil:
+			l.isReleased = true
+			wait.Sleep(ctx, max(release.RetryAfter, minRedialDelay))
+		case err != nil && ctx.Err() == nil:
+			l.Logger.Debug("origin session ended", "origin", l.origin.Address, "error", err)
+			l.setFailing(true)
+			if time.Since(start) > stableSessionTime {
+				redialDelay = minRedialDelay
+			}
+			wait.Sleep(ctx, redialDelay/2+rand.N(redialDelay/2))
+			redialDelay = min(2*redialDelay, maxRedialDelay)
+		}
+	}
+}
+
+// shouldConnect reports whether the member has a need for this origin, or should
+// offer to take part of its first copy. In a large swarm only the most preferred
+// origin gets that offer, since a handshake costs budget.
+func (l *link) shouldConnect() bool {
+	state := l.Consumer.Demand()
+	shouldOffer := !l.isReleased && (l == l.links[0] || l.isSwarmSmall.Load())
+	return l.canReceive(state) && (shouldOffer || l.buildDemand(state).HasNeed())
+}
+
+func (c *client) canReceive(state Demand) bool {
+	return !state.IsPaused && state.HeldCount < c.header.PieceCount()
+}

@@ -1,0 +1,204 @@
+package partners
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// busyUtilization is the share of the uplink above which no partner is
+	// replaced for being slow.
+	busyUtilization = 0.9
+	// slowShare marks a partner as slow if its rate is below this share of the
+	// mean rate of the partners.
+	slowShare = 0.5
+	// isolationTimeout is the longest that a member without partners waits before
+	// it asks the origin. Connecting takes round trips, whatever the job's size.
+	isolationTimeout = 2 * time.Second
+	// maxFirstSwapDelay bounds how long a member that has just started, or just got
+	// its first piece, tries to trade before it may count as starved. Until its first
+	// swap is agreed it looks starved, and the origin would pay for that in every member.
+	maxFirstSwapDelay = 10 * time.Second
+
+	// A handshake costs about as much CPU as 50 kB of payload. A member may add
+	// connectionBurst partners at once, and earns another with every exhaustion
+	// interval and every bytesPerConnection received. Without this limit an
+	// overloaded or starved swarm spends its time reconnecting.
+	connectionBurst    = 24
+	bytesPerConnection = 1 << 20
+	// With fewPieceCount pieces a member has something to offer nearly every partner.
+	fewPieceCount = 8
+)
+
+// PartnerSet decides which partners one member keeps for the pack, how many it
+// looks for, and when it is starved.
+type PartnerSet struct {
+	target   int
+	timers   Timers
+	partners []*Partner
+
+	// connectionDebt is the part of connectionBurst in use at debtTime.
+	connectionDebt float64
+	debtTime       time.Time
+
+	firstHeld    time.Time // when the member was first seen with a piece to trade
+	lastStarved  time.Time
+	reservation  reservation
+	lastRotation time.Time
+	lastTradable time.Time
+}
+
+// Partner is a PartnerSet's record of one partner.
+type Partner struct {
+	tradable     bool
+	lastTradable time.Time
+	retired      bool
+	isRestricted bool
+
+	receivedBytes int64
+	// The window over which the partner's rate is compared with the others'.
+	windowStart      time.Time
+	windowStartBytes int64
+}
+
+// NewPartnerSet returns an empty set.
+func NewPartnerSet(now time.Time, job Job) *PartnerSet {
+	set := &PartnerSet{lastRotation: now, lastTradable: now}
+	set.SetJob(job)
+	return set
+}
+
+// SetJob adapts the set to a changed upload or budget rate.
+func (s *PartnerSet) SetJob(job Job) { s.target, s.timers = job.PartnerTarget(), job.Timers() }
+
+// Timers returns the timers of the current job.
+func (s *PartnerSet) Timers() Timers { return s.timers }
+
+// Len returns the number of partners.
+func (s *PartnerSet) Len() int { return len(s.partners) }
+
+// HasRoom reports whether another partner may be added. The limit is twice the
+// target, so a member that is looking for partners finds some that accept it.
+func (s *PartnerSet) HasRoom() bool { return s.countRoom() > 0 }
+
+func (s *PartnerSet) countRoom() int { return 2*s.target - len(s.partners) }
+
+// CountVacancies returns the number of partners to look for. An exhausted
+// partner leaves a vacancy at once, though it stays in case it gains a piece.
+func (s *PartnerSet) CountVacancies() int {
+	vacancies := s.target
+	for _, partner := range s.partners {
+		if partner.tradable && !partner.retired {
+			vacancies--
+		}
+	}
+	return max(0, min(vacancies, s.countRoom()))
+}
+
+// CountDials returns the number of connections that a member with heldCount
+// pieces should attempt now. Other members fill about half of its vacancies by
+// connecting to it. One without a piece can trade with nobody and may wait long
+// for the origin, so it only keeps the minimum. One with a few pieces attempts
+// every vacancy, because many partners will already hold them all.
+func (s *PartnerSet) CountDials(now time.Time, heldCount int) int {
+	s.repayDebt(float64(now.Sub(s.debtTime)) / float64(s.timers.Exhaustion))
+	s.debtTime = now
+	allowance := max(s.target/2-len(s.partners), 0)
+	if heldCount > 0 {
+		allowance = max(allowance, int(connectionBurst-s.connectionDebt))
+	}
+	if heldCount > 0 && heldCount < fewPieceCount {
+		return min(s.CountVacancies(), allowance)
+	}
+	return min((s.CountVacancies()+1)/2, allowance)
+}
+
+func (s *PartnerSet) repayDebt(connections float64) {
+	s.connectionDebt = max(s.connectionDebt-connections, 0)
+}
+
+// Add starts tracking a partner, which counts as tradable until observed.
+func (s *PartnerSet) Add(now time.Time) *Partner {
+	partner := &Partner{tradable: true, lastTradable: now, windowStart: now}
+	s.partners = append(s.partners, partner)
+	s.connectionDebt = min(s.connectionDebt+1, connectionBurst)
+	return partner
+}
+
+// Remove stops tracking partner.
+func (s *PartnerSet) Remove(partner *Partner) {
+	s.partners = slices.DeleteFunc(s.partners, func(other *Partner) bool { return other == partner })
+}
+
+// Observe records whether a swap with partner is open or possible, and the
+// total payload received from it.
+func (s *PartnerSet) Observe(now time.Time, partner *Partner, tradable bool, receivedBytes int64) {
+	s.reservation.recordDelivery(now, partner, receivedBytes-partner.receivedBytes)
+	if tradable || receivedBytes > partner.receivedBytes {
+		partner.lastTradable, s.lastTradable = now, now
+	}
+	s.repayDebt(float64(receivedBytes-partner.receivedBytes) / bytesPerConnection)
+	partner.tradable, partner.receivedBytes = tradable, receivedBytes
+}
+
+// ShouldDrop reports whether to stop agreeing swaps with partner. A slow partner
+// is kept until its replacement has connected.
+func (s *PartnerSet) ShouldDrop(now time.Time, partner *Partner) bool {
+	if now.Sub(partner.lastTradable) >= s.timers.Exhaustion {
+		// In a small swarm there is no replacement, and it may gain a piece.
+		return len(s.partners) > s.target
+	}
+	return partner.retired && s.CountVacancies() == 0
+}
+
+// IsStarved reports whether no swap has been possible for so long that a member with
+// heldCount pieces should ask the origin. One that was starved within the last
+// rotation has already looked for partners, so it waits only for a swap to be agreed.
+func (s *PartnerSet) IsStarved(now time.Time, heldCount int) bool {
+	if heldCount == 0 {
+		return false
+	}
+	s.firstHeld = cmp.Or(s.firstHeld, now)
+	if now.Sub(s.firstHeld) < min(s.timers.Rotation, maxFirstSwapDelay) {
+		return false
+	}
+	timeout := s.timers.Starvation
+	if len(s.partners) == 0 {
+		timeout = min(timeout, isolationTimeout)
+	}
+	if now.Sub(s.lastStarved) < s.timers.Rotation {
+		timeout = min(timeout, 4*s.timers.Round)
+	}
+	if now.Sub(s.lastTradable) < timeout {
+		return false
+	}
+	s.lastStarved = now
+	return true
+}
+
+// Rotate marks slow partners for replacement, at most once per rotation
+// interval. utilization is the share of the uplink in use, or zero if unknown.
+func (s *PartnerSet) Rotate(now time.Time, utilization float64) {
+	if now.Sub(s.lastRotation) < s.timers.Rotation {
+		return
+	}
+	s.lastRotation = now
+	measured := slices.DeleteFunc(slices.Clone(s.partners), func(partner *Partner) bool {
+		return now.Sub(partner.windowStart) < s.timers.Rotation/2
+	})
+	slices.SortStableFunc(measured, func(a, b *Partner) int { return cmp.Compare(a.computeRate(now), b.computeRate(now)) })
+	var meanRate float64
+	for _, partner := range measured {
+		meanRate += partner.computeRate(now) / float64(len(measured))
+	}
+	for rank, partner := range measured {
+		slow := rank == 0 || rank < len(measured)/3 && partner.computeRate(now) < slowShare*meanRate
+		partner.retired = slow && utilization < busyUtilization
+		partner.windowStart, partner.windowStartBytes = now, partner.receivedBytes
+	}
+}
+
+func (p *Partner) computeRate(now time.Time) float64 {
+	return float64(p.receivedBytes-p.windowStartBytes) / now.Sub(p.windowStart).Seconds()
+}

@@ -1,0 +1,62 @@
+package partners
+
+import (
+	"time"
+
+	"pollen/internal/coordinator/match"
+	"pollen/internal/protocol/wire"
+)
+
+const (
+	// reservationAllowance is the share of the pack by which a member may run ahead of its quota.
+	reservationAllowance = 0.02
+	// deadlineMargin multiplies a member's remaining time before it is compared with the deadline.
+	deadlineMargin = 1.25
+)
+
+// ReservationTerms is what a member's reservation depends on.
+type ReservationTerms struct {
+	// Share is a coordinator's last result of ComputeReservedShare.
+	Share                  float64
+	PackSize, MissingBytes int64
+	// DownloadRate is the recent rate in bytes per second.
+	DownloadRate float64
+	// TimeLeft is the time until the deadline, and negative after it.
+	TimeLeft time.Duration
+}
+
+// reservation is a quota on the bytes traded with partners that are not restricted.
+type reservation struct {
+	share       float64
+	excessBytes float64
+	// lastDelivery is when a restricted partner last sent data.
+	lastDelivery time.Time
+	isEnforced   bool
+}
+
+func (r *reservation) recordDelivery(now time.Time, partner *Partner, byteCount int64) {
+	if !partner.isRestricted {
+		r.excessBytes += float64(byteCount) * r.share
+	} else if byteCount > 0 {
+		r.excessBytes, r.lastDelivery = max(0, r.excessBytes-float64(byteCount)*(1-r.share)), now
+	}
+}
+
+// SetReachability records the class that the partner claims.
+func (p *Partner) SetReachability(class wire.Reachability) { p.isRestricted = class == wire.Restricted }
+
+// UpdateReservation decides what MayTrade returns until the next call. A member
+// never waits for restricted partners that do not deliver, or at the risk of
+// missing the deadline itself.
+func (s *PartnerSet) UpdateReservation(now time.Time, terms ReservationTerms) {
+	r := &s.reservation
+	isAtRisk := terms.TimeLeft > 0 && deadlineMargin*float64(terms.MissingBytes) > terms.DownloadRate*terms.TimeLeft.Seconds()
+	r.share = min(terms.Share, match.MaxReservedShare)
+	r.isEnforced = r.share > 0 && !isAtRisk && now.Sub(r.lastDelivery) < s.timers.Rotation &&
+		r.excessBytes > reservationAllowance*float64(terms.PackSize)
+}
+
+// MayTrade reports whether the reservation permits another swap with partner.
+func (s *PartnerSet) MayTrade(partner *Partner) bool {
+	return !s.reservation.isEnforced || partner.isRestricted
+}

@@ -1,0 +1,47 @@
+package partners
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"pollen/internal/protocol/wire"
+)
+
+func TestReservationLimitsOtherPartners(t *testing.T) {
+	const packSize, otherRate = 1e9, 5e6
+	for name, test := range map[string]struct {
+		share          float64
+		restrictedRate int64
+		timeLeft       time.Duration
+		expectedShare  float64
+	}{
+		"reserved":                 {0.8, 1e6, time.Hour, 0.78},
+		"nothing reserved":         {0, 1e6, time.Hour, 1.0 / 6},
+		"deadline at risk":         {0.8, 1e6, time.Second, 1.0 / 6},
+		"partner does not deliver": {0.8, 0, time.Hour, 0},
+	} {
+		now := time.Unix(0, 0)
+		set := NewPartnerSet(now, Job{PackSize: packSize, PieceSize: 1 << 16, UploadRate: 1e7, BudgetRate: 1e7})
+		restricted, other := set.Add(now), set.Add(now)
+		restricted.SetReachability(wire.Restricted)
+		var restrictedBytes, otherBytes int64
+		for ; restrictedBytes+otherBytes < packSize; now = now.Add(time.Second) {
+			if now.Unix() > 1000 {
+				t.Fatalf("%s: incomplete after %d s", name, now.Unix())
+			}
+			if restrictedBytes += test.restrictedRate; set.MayTrade(other) {
+				otherBytes += otherRate
+			}
+			set.Observe(now, restricted, true, restrictedBytes)
+			set.Observe(now, other, true, otherBytes)
+			set.UpdateReservation(now, ReservationTerms{
+				Share: test.share, PackSize: packSize, MissingBytes: packSize - restrictedBytes - otherBytes,
+				DownloadRate: 1e6, TimeLeft: test.timeLeft,
+			})
+		}
+		if actual := float64(restrictedBytes) / packSize; math.Abs(actual-test.expectedShare) > 0.01 {
+			t.Errorf("%s: the restricted partner got %.3f of the pack, expected %.3f", name, actual, test.expectedShare)
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package partners
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"pollen/internal/protocol/wire"
+)
+
+// Job holds the facts from which one member's timers and partner count follow.
+// Sizes are in bytes and rates in bytes per second.
+type Job struct {
+	PackSize  int64
+	PieceSize int
+	// UploadRate is zero until the member has measured it.
+	UploadRate float64
+	BudgetRate float64
+}
+
+// minRoundCount is the number of rounds in a job that runs at its link's rate.
+// Fewer rounds cost less CPU but delay every piece on its way through the swarm.
+const minRoundCount = 350
+
+// Timers are the intervals of one member's pack trading.
+type Timers struct {
+	// Round is the time over which requests, announcements and syncs are batched.
+	Round time.Duration
+	// Rotation is the time over which partners' rates are compared.
+	Rotation time.Duration
+	// Exhaustion is how long a partner is kept while no swap with it is possible.
+	Exhaustion time.Duration
+	// Starvation is how long no swap is possible before the origin is asked.
+	Starvation time.Duration
+	// Stall is how long a partner may owe a block or an answer.
+	Stall time.Duration
+}
+
+// Timers derives the intervals from the job's size, so that a job of seconds
+// and one of days need no settings.
+func (j Job) Timers() Timers {
+	linkRate := cmp.Or(j.UploadRate, wire.AssumedUploadRate)
+	jobSeconds := float64(j.PackSize) / min(linkRate, j.BudgetRate)
+	pieceSeconds := float64(j.PieceSize) / linkRate
+	swapSeconds := pieceSeconds * float64(j.PartnerTarget())
+
+	// Trying a partner has a fixed cost, and keeping a slow one costs in
+	// proportion to the interval. The sum is least near the job's square root.
+	rotationSeconds := max(math.Sqrt(jobSeconds)/2, 4*swapSeconds, 0.5)
+	return Timers{
+		Round:      clampSeconds(min(float64(j.PackSize)/linkRate/minRoundCount, 4*pieceSeconds), time.Millisecond, time.Second),
+		Rotation:   clampSeconds(rotationSeconds, 0, 5*time.Minute),
+		Exhaustion: clampSeconds(rotationSeconds/2, 0, 30*time.Second),
+		Starvation: clampSeconds(rotationSeconds/4, 0, time.Minute),
+		Stall:      clampSeconds(rotationSeconds, 3*time.Second, 30*time.Second),
+	}
+}
+
+// PartnerTarget returns the number of productive partners to keep. A pair has
+// at most two pieces in flight, so a faster link needs more pairs.
+func (j Job) PartnerTarget() int {
+	const minimum, maximum, ratePerExtraPartner = 8, 20, 1e6
+	return min(minimum+int(j.UploadRate/ratePerExtraPartner), maximum)
+}
+
+// BacklogLimit returns the number of unsent pieces above which a member agrees no
+// more swaps. A slow member that promised two pieces to every partner would make
+// each wait so long that they drop it as stalled.
+func (j Job) BacklogLimit() int {
+	const minPieceCount, minSeconds, jobShare = 4, 1.5, 1.0 / 50
+	backlogBytes := max(cmp.Or(j.UploadRate, wire.AssumedUploadRate)*minSeconds, float64(j.PackSize)*jobShare)
+	return max(int(backlogBytes)/j.PieceSize, minPieceCount)
+}
+
+// AnswerBacklogLimit replaces BacklogLimit for a swap that the partner has proposed.
+// Members that filled all of one limit with their own requests would decline each other's.
+func (j Job) AnswerBacklogLimit() int { return j.BacklogLimit() * 3 / 2 }
+
+func clampSeconds(seconds float64, lower, upper time.Duration) time.Duration {
+	return max(lower, time.Duration(min(seconds, upper.Seconds())*float64(time.Second)))
+}

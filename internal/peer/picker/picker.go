@@ -1,0 +1,232 @@
+package picker
+
+import (
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+
+	"pollen/internal/protocol/bitmap"
+)
+
+// RescueHolderCount is how many current and former partners RarestMissing considers, at least.
+const RescueHolderCount = 16
+
+// Picker chooses which piece one peer requests from which partner. A piece is missing, reserved
+// (requested from one source and not yet durable) or held.
+//
+// Every per-piece operation is O(partners), and memory is one bitmap per partner. Piece indexes may
+// come from the network: an index outside the pack is ignored.
+type Picker struct {
+	held            *bitmap.Bitmap
+	claimed         *bitmap.Bitmap // held or reserved
+	tablePieceCount int
+	random          *rand.Rand
+
+	partners      []*Holdings
+	holders       [][]uint64 // holders[i] is partners[i].pieces.Words()
+	formerHolders [][]uint64 // of removed partners, most recent first
+
+	sample    PieceSample
+	selection []PieceWord
+}
+
+// Holdings is a Picker's view of one partner. Only the Picker modifies it.
+type Holdings struct {
+	pieces *bitmap.Bitmap
+	// pickableWords indexes the words that contain a pickable piece, so Pick skips 4,096 pieces at a time.
+	pickableWords *bitmap.Bitmap
+	pickableCount int
+	offeredCount  int
+	neededCount   int
+}
+
+// Has reports whether the partner holds piece.
+func (h *Holdings) Has(piece int) bool { return h.pieces.Has(piece) }
+
+// Count returns the number of pieces that the partner holds.
+func (h *Holdings) Count() int { return h.pieces.Count() }
+
+// OfferedCount returns the number of pieces that the partner holds and this peer does not.
+func (h *Holdings) OfferedCount() int { return h.offeredCount }
+
+// PickableCount returns the number of offered pieces that are not reserved.
+func (h *Holdings) PickableCount() int { return h.pickableCount }
+
+// NeededCount returns the number of pieces that this peer holds and the partner does not.
+func (h *Holdings) NeededCount() int { return h.neededCount }
+
+// NewPicker returns a Picker that starts from a copy of held and requests the first tablePieceCount
+// pieces, the file table, before any other.
+func NewPicker(held *bitmap.Bitmap, tablePieceCount int, random *rand.Rand) *Picker {
+	return &Picker{held: held.Clone(), claimed: held.Clone(), tablePieceCount: tablePieceCount, random: random}
+}
+
+// Held returns the held pieces. The caller must not modify the result.
+func (p *Picker) Held() *bitmap.Bitmap { return p.held }
+
+// MissingCount returns the number of pieces that are neither held nor reserved.
+func (p *Picker) MissingCount() int { return p.claimed.Len() - p.claimed.Count() }
+
+// IsReserved reports whether piece is reserved.
+func (p *Picker) IsReserved(piece int) bool { return p.claimed.Has(piece) && !p.held.Has(piece) }
+
+// AddPartner takes ownership of pieces, which must have the pack's length.
+func (p *Picker) AddPartner(pieces *bitmap.Bitmap) *Holdings {
+	partner := &Holdings{pieces: pieces, pickableWords: bitmap.New(len(pieces.Words()))}
+	held, claimed := p.held.Words(), p.claimed.Words()
+	for wordIndex, word := range pieces.Words() {
+		partner.offeredCount += bits.OnesCount64(word &^ held[wordIndex])
+		partner.neededCount += bits.OnesCount64(held[wordIndex] &^ word)
+		if pickable := word &^ claimed[wordIndex]; pickable != 0 {
+			partner.pickableCount += bits.OnesCount64(pickable)
+			partner.pickableWords.Set(wordIndex)
+		}
+	}
+	p.partners, p.holders = append(p.partners, partner), append(p.holders, pieces.Words())
+	return partner
+}
+
+// RemovePartner stops tracking partner, which must not be passed to the Picker again.
+func (p *Picker) RemovePartner(partner *Holdings) {
+	index := slices.Index(p.partners, partner)
+	if index < 0 {
+		return
+	}
+	keptCount := min(len(p.formerHolders), RescueHolderCount-1)
+	p.formerHolders = slices.Insert(p.formerHolders[:keptCount], 0, p.holders[index])
+	p.partners, p.holders = slices.Delete(p.partners, index, index+1), slices.Delete(p.holders, index, index+1)
+}
+
+// AddPartnerPiece records that partner announced piece.
+func (p *Picker) AddPartnerPiece(partner *Holdings, piece int) {
+	if p.isValid(piece) && partner.pieces.Set(piece) {
+		p.countPartnerChange(partner, piece, +1)
+	}
+}
+
+// RemovePartnerPiece records that partner withdrew piece.
+func (p *Picker) RemovePartnerPiece(partner *Holdings, piece int) {
+	if partner.pieces.Clear(piece) {
+		p.countPartnerChange(partner, piece, -1)
+	}
+}
+
+// Pick reserves and returns the piece to request from partner: a file table piece if possible, the
+// rarest among the current partners, ties at random. ok is false if partner.PickableCount() is 0.
+func (p *Picker) Pick(partner *Holdings) (piece int, ok bool) {
+	p.sampleTable(partner)
+	if p.sample.CandidateCount() == 0 && partner.pickableCount > 0 {
+		p.samplePack(partner)
+	}
+	p.selection = p.sample.SelectRarest(p.selection[:0], 1, p.holders, p.random)
+	for piece := range IteratePieces(p.selection) {
+		return piece, p.Reserve(piece)
+	}
+	return 0, false
+}
+
+// RarestMissing returns up to pieceCount missing pieces that the fewest current and recent partners
+// hold, without reserving them. It can read the whole bitmap, so it is for origin requests only.
+func (p *Picker) RarestMissing(pieceCount int) []int {
+	formerCount := min(len(p.formerHolders), max(0, RescueHolderCount-len(p.holders)))
+	holders := slices.Concat(p.holders, p.formerHolders[:formerCount])
+	return p.sample.SelectRarestMissing(p.claimed, pieceCount, holders, p.random)
+}
+
+// Reserve reserves piece and reports whether it was missing.
+func (p *Picker) Reserve(piece int) bool {
+	if !p.isValid(piece) || !p.claimed.Set(piece) {
+		return false
+	}
+	p.countClaimChange(piece, -1)
+	return true
+}
+
+// Release makes a reserved piece missing again. It does nothing to a held or missing piece.
+func (p *Picker) Release(piece int) {
+	if !p.held.Has(piece) && p.claimed.Clear(piece) {
+		p.countClaimChange(piece, +1)
+	}
+}
+
+// MarkHeld records that piece, reserved or not, is verified and durable.
+func (p *Picker) MarkHeld(piece int) {
+	if p.isValid(piece) && p.held.Set(piece) {
+		p.Reserve(piece)
+		p.countHeldChange(piece, +1)
+	}
+}
+
+// Withdraw makes a held piece missing again. It does nothing to a reserved or missing piece.
+func (p *Picker) Withdraw(piece int) {
+	if p.held.Clear(piece) {
+		p.countHeldChange(piece, -1)
+		p.Release(piece)
+	}
+}
+
+func (p *Picker) isValid(piece int) bool { return piece >= 0 && piece < p.held.Len() }
+
+func (p *Picker) getPickableWord(partner *Holdings, wordIndex int) uint64 {
+	return partner.pieces.Words()[wordIndex] &^ p.claimed.Words()[wordIndex]
+}
+
+func (p *Picker) sampleTable(partner *Holdings) {
+	for firstPiece := 0; firstPiece < p.tablePieceCount; firstPiece += bitmap.WordBits {
+		wordIndex, tableMask := firstPiece/bitmap.WordBits, uint64(1)<<(p.tablePieceCount-firstPiece)-1
+		if candidates := p.getPickableWord(partner, wordIndex) & tableMask; candidates != 0 {
+			p.sample.Add(wordIndex, candidates)
+		}
+	}
+}
+
+func (p *Picker) samplePack(partner *Holdings) {
+	wordIndex := p.random.IntN(partner.pickableWords.Len())
+	for range partner.pickableWords.Count() {
+		wordIndex = partner.pickableWords.FindNext(wordIndex)
+		if p.sample.Add(wordIndex, p.getPickableWord(partner, wordIndex)); p.sample.IsSufficient(1) {
+			return
+		}
+	}
+}
+
+// countPartnerChange updates the counts after partner gained (delta +1) or lost (delta -1) piece.
+func (p *Picker) countPartnerChange(partner *Holdings, piece, delta int) {
+	if p.held.Has(piece) {
+		partner.neededCount -= delta
+		return
+	}
+	partner.offeredCount += delta
+	if !p.claimed.Has(piece) {
+		p.countPickable(partner, piece, delta)
+	}
+}
+
+// countHeldChange updates the counts after this peer gained (delta +1) or lost (delta -1) piece.
+func (p *Picker) countHeldChange(piece, delta int) {
+	for _, partner := range p.partners {
+		if partner.Has(piece) {
+			partner.offeredCount -= delta
+		} else {
+			partner.neededCount += delta
+		}
+	}
+}
+
+// countClaimChange updates the counts after piece became missing (delta +1) or reserved (delta -1).
+func (p *Picker) countClaimChange(piece, delta int) {
+	for _, partner := range p.partners {
+		if partner.Has(piece) {
+			p.countPickable(partner, piece, delta)
+		}
+	}
+}
+
+func (p *Picker) countPickable(partner *Holdings, piece, delta int) {
+	partner.pickableCount += delta
+	if wordIndex := piece / bitmap.WordBits; p.getPickableWord(partner, wordIndex) != 0 {
+		partner.pickableWords.Set(wordIndex)
+	} else {
+		partner.pickableWords.Clear(wordIndex)
+	}
+}

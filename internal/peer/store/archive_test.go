@@ -1,0 +1,118 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/protocol/manifest"
+)
+
+// checkSupersededPieces reads pieces of a superseded version and compares them with source's.
+func (m *member) checkSupersededPieces(source *testPack, pieces []int) error {
+	for _, piece := range pieces {
+		proof, data, err := m.ReadSupersededPiece(source.Header(), piece, nil)
+		if err != nil {
+			return err
+		}
+		if !bytes.Equal(proof, source.proofs[piece]) || !bytes.Equal(data, source.pieces[piece]) {
+			return fmt.Errorf("piece %d of version %d differs from the source", piece, source.Header().Version)
+		}
+	}
+	return nil
+}
+
+func TestEveryHeldPieceOfASupersededVersionCanBeRead(t *testing.T) {
+	original := publishDefaultPack(t)
+	film := original.files[filmPath]
+	for correctionName, correction := range map[string]*testPack{
+		"renames":             publishCorrection(t, original),
+		"first bytes of film": original.publishChange(t, filmPath, slices.Concat([]byte("edit"), film[4:])),
+		"middle of film":      original.publishChange(t, filmPath, slices.Concat(film[:5000], []byte("edit"), film[5004:])),
+		"piece size":          publishPack(t, original.files, manifest.BuildOptions{Previous: original.Source, PieceSize: 2 * testPieceSize}),
+	} {
+		for holdingsName, held := range map[string][]int{
+			"complete": original.shufflePieces(1), "partial": {0, 1, 6, 13, 15, 20}, "without table": {1, 6, 20},
+		} {
+			t.Run(correctionName+", "+holdingsName, func(t *testing.T) {
+				m := newMember(t, disktest.New(), original)
+				m.reopenStore()
+				requireSuccess(t, m.deliverPieces(held...))
+				m.switchVersion(correction)
+				requireSuccess(t, m.checkSupersededPieces(original, held))
+				m.completeDownload()
+				requireSuccess(t, m.checkSupersededPieces(original, held))
+				m.switchVersion(correction.publishChange(t, filmPath, nil))
+				m.completeDownload()
+				requireSuccess(t, m.checkSupersededPieces(original, held))
+			})
+		}
+	}
+}
+
+func TestAbsentPieceOfASupersededVersionIsNotHeld(t *testing.T) {
+	original := publishDefaultPack(t)
+	m := newMember(t, disktest.New(), original)
+	m.reopenStore()
+	requireSuccess(t, m.deliverPieces(0, 5))
+	m.switchVersion(publishCorrection(t, original))
+	if headers := m.ListSuperseded(); len(headers) != 1 || headers[0].Root != original.Header().Root {
+		t.Errorf("ListSuperseded = %v, expected version 1", headers)
+	}
+	for _, piece := range []int{-1, 4, 20, len(original.pieces)} {
+		if _, _, err := m.ReadSupersededPiece(original.Header(), piece, nil); !errors.Is(err, ErrNotHeld) {
+			t.Errorf("ReadSupersededPiece(%d) = %v, expected ErrNotHeld", piece, err)
+		}
+	}
+}
+
+func TestArchiveOfAnEarlierReleaseIsRead(t *testing.T) {
+	original := publishDefaultPack(t)
+	m := newCompleteMember(t, disktest.New(), original.publishChange(t, filmPath, nil))
+	archived := m.version.newVersion(archivePrefix, 1)
+	archived.header = original.Header()
+	encoded, err := cbor.Marshal(archived.header)
+	requireSuccess(t, errors.Join(err, archived.MakeDirectory(archived.directory, 0o700)))
+	m.overwriteFile(archived.getStatePath(headerFileName), 0, append([]byte(headerMagicFormat1), encoded...))
+	spool, err := openSpool(archived)
+	requireSuccess(t, err)
+	requireSuccess(t, errors.Join(spool.writePiece(5, original.proofs[5], original.pieces[5]), spool.close()))
+	for range 2 {
+		m.reopenStore()
+		m.expectFetchedCount(0)
+		requireSuccess(t, m.checkSupersededPieces(original, []int{5}))
+	}
+}
+
+func TestCorrectionOfAFilmKeepsThePiecesOfBothVersionsWithACrashAtEveryWrite(t *testing.T) {
+	skipIfShort(t)
+	original := publishDefaultPack(t)
+	correction := original.publishChange(t, filmPath, slices.Concat([]byte("edit"), original.files[filmPath][4:]))
+	for _, held := range [][]int{{0, 1, 6, 13, 20}, original.shufflePieces(1)} {
+		for writeNumber, crashed := 1, true; crashed; writeNumber++ {
+			fileSystem := disktest.New()
+			m := newMember(t, fileSystem, original)
+			m.reopenStore()
+			requireSuccess(t, m.deliverPieces(held...))
+			m.switchVersion(correction)
+			fileSystem.CrashAt(writeNumber)
+			crashed = errors.Is(cmp.Or(m.deliverPieces(0), m.deliverPieces(1)), disktest.ErrCrashed) // the table, then the changed piece
+			announced := m.Held()
+			fileSystem.LosePower(nil)
+			m.reopenStore()
+			if lost := subtractPieces(announced, m.Held()); len(lost) > 0 {
+				t.Fatalf("crash at write %d: lost announced pieces %v", writeNumber, lost)
+			}
+			err := errors.Join(m.deliverPieces(0, 1), m.checkHeldPieces(), m.checkSupersededPieces(original, held))
+			if actual := m.Held().Count(); err != nil || actual != len(held) {
+				t.Fatalf("crash at write %d: %d pieces, error %v, expected %d", writeNumber, actual, err, len(held))
+			}
+		}
+	}
+}

@@ -1,0 +1,183 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"pollen/internal/protocol/manifest"
+)
+
+// maxDeferredSize bounds the memory, in bytes, of the pieces that wait for a file to be
+// displaced. Further ones are fetched again.
+const maxDeferredSize = 4 * hashBatchSize
+
+// mismatchError reports that a placed file does not have the bytes of a verified piece.
+type mismatchError struct{ fileIndex int }
+
+func (e *mismatchError) Error() string {
+	return fmt.Sprintf("file %d differs from a verified piece", e.fileIndex)
+}
+
+// deferredPiece is a piece whose write failed with a mismatchError.
+type deferredPiece struct {
+	index int
+	data  []byte // nil beyond maxDeferredSize
+}
+
+// compareExtent takes the place of a write to a placed file. The hash of a piece cannot
+// tell which of its files is wrong, but the right bytes can.
+func (p *pack) compareExtent(extent manifest.Extent, expected []byte) error {
+	actual := make([]byte, len(expected))
+	err := p.readExtent(extent, actual)
+	if isDamage(err) || err == nil && !bytes.Equal(actual, expected) {
+		return &mismatchError{extent.FileIndex}
+	}
+	return err
+}
+
+func (s *Store) deferPieceLocked(pieceIndex int, data []byte) {
+	if len(s.deferred)*s.config.Header.PieceSize >= maxDeferredSize {
+		data = nil
+	}
+	s.deferred = append(s.deferred, deferredPiece{pieceIndex, bytes.Clone(data)})
+	s.wakeup.Notify()
+}
+
+// writeDeferred makes the deferred pieces pending.
+func (s *Store) writeDeferred() error {
+	s.mutex.Lock()
+	deferred := s.deferred
+	s.deferred = nil
+	s.mutex.Unlock()
+	for _, piece := range deferred {
+		if piece.data == nil {
+			s.announceWithdrawn([]int{piece.index})
+			continue
+		}
+		// This reopens the piece's files, and gives up those that are gone.
+		if err := s.withdrawDamage([]int{piece.index}, nil); err != nil {
+			return err
+		}
+		if err := s.pack.displaceAndWrite(piece.index, piece.data); err != nil {
+			return err
+		}
+		s.mutex.Lock()
+		s.pending = append(s.pending, piece.index)
+		s.mutex.Unlock()
+	}
+	return nil
+}
+
+// displaceAndWrite writes a piece, after displacing each file that differs from it.
+func (p *pack) displaceAndWrite(pieceIndex int, data []byte) error {
+	for {
+		err := p.writePiece(pieceIndex, nil, data)
+		mismatch, isMismatch := errors.AsType[*mismatchError](err)
+		if !isMismatch {
+			return err
+		}
+		if err := p.displaceFile(mismatch.fileIndex); err != nil {
+			return err
+		}
+	}
+}
+
+// displaceFile takes the real name from a placed file whose own bytes are wrong. The
+// file is kept, and a copy of it becomes the partial file, so its right pieces stay held.
+func (p *pack) displaceFile(fileIndex int) error {
+	move, err := p.prepareDisplacement(fileIndex)
+	if err != nil {
+		return err
+	}
+	if err := p.unplaceFile(fileIndex, move); err != nil {
+		return err
+	}
+	return p.saveRecord()
+}
+
+// prepareDisplacement does the slow part of displaceFile and returns the rest.
+func (p *pack) prepareDisplacement(fileIndex int) (moveFunc, error) {
+	isReal, err := p.isRealFile(fileIndex)
+	if !isReal {
+		return skipMove, err
+	}
+	info, err := p.Lstat(p.getRealPath(fileIndex))
+	if err != nil {
+		return nil, err
+	}
+	if !p.record.claimed.Has(fileIndex) {
+		return nil, &ConflictError{p.getRealPath(fileIndex), info}
+	}
+	outdated, err := p.findOutdatedFile(fileIndex)
+	if err != nil {
+		return nil, err
+	}
+	if outdated != nil && p.checkFreeSpace(info.Size) != nil { // no space to retain it
+		return func(_, realPath string) error {
+			return errors.Join(p.moveToPartial(realPath, fileIndex), p.SyncDirectory(p.partialDirectory))
+		}, nil
+	}
+	copyPath, err := p.copyFile(p.getRealPath(fileIndex), fileIndex)
+	return func(partialPath, _ string) error {
+		if err := errors.Join(p.Rename(copyPath, partialPath), p.SyncDirectory(p.partialDirectory)); err != nil {
+			return err
+		}
+		return p.vacateRealName(fileIndex, outdated)
+	}, err
+}
+
+// finishDisplacement completes a displaceFile that a crash interrupted, given a claimed
+// file that has a partial file. A whole file of the right size is being adopted instead.
+func (p *pack) finishDisplacement(fileIndex int) error {
+	switch isReal, err := p.isRealFile(fileIndex); {
+	case err != nil:
+		return err
+	case !isReal: // The rename must be durable before the claim is dropped.
+		return ignoreNotExist(p.syncRealName(fileIndex))
+	case p.files[fileIndex].missingCount == 0 && p.hasExpectedSize(fileIndex):
+		return nil
+	}
+	outdated, err := p.findOutdatedFile(fileIndex)
+	if err != nil {
+		return err
+	}
+	return p.vacateRealName(fileIndex, outdated)
+}
+
+// findOutdatedFile returns the file of a superseded version that has the real name of
+// fileIndex, or nil if the file under that name is an edit.
+func (p *pack) findOutdatedFile(fileIndex int) (*tableFile, error) {
+	if p.files[fileIndex].stamp != (stamp{}) {
+		return nil, nil // It has been right in this version.
+	}
+	if p.detector == nil {
+		superseded, err := p.listSuperseded()
+		if err != nil {
+			return nil, err
+		}
+		layouts, err := readLayouts(superseded)
+		if err != nil {
+			return nil, err
+		}
+		p.detector = newEditDetector(layouts, p.layout)
+	}
+	path := p.table.Files[fileIndex].Path
+	if p.detector.isEdited(path) {
+		return nil, nil
+	}
+	return &p.detector.listFiles(path)[0], nil
+}
+
+// vacateRealName takes the result of findOutdatedFile.
+func (p *pack) vacateRealName(fileIndex int, outdated *tableFile) error {
+	if outdated == nil {
+		return p.keepEdit(p.table.Files[fileIndex].Path)
+	}
+	return errors.Join(outdated.layout.retainFiles([]int{outdated.index}), p.syncRealName(fileIndex))
+}
+
+func (l *layout) syncRealName(fileIndex int) error {
+	return l.SyncDirectory(filepath.Dir(l.getRealPath(fileIndex)))
+}

@@ -1,0 +1,104 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+
+	"pollen/internal/protocol/manifest"
+)
+
+// maxExtensionSize is the longest suffix, in bytes, that counts as a file name extension.
+const maxExtensionSize = 16
+
+// editDetector tells a file that a superseded version delivered from a member's edit of it.
+type editDetector struct {
+	superseded []*layout // oldest first
+	current    *layout
+	stamps     map[*layout][]stamp
+	finders    map[*layout]*finder
+}
+
+func newEditDetector(superseded []*layout, current *layout) *editDetector {
+	d := &editDetector{superseded: superseded, current: current, stamps: map[*layout][]stamp{}, finders: map[*layout]*finder{}}
+	for _, layout := range superseded {
+		d.stamps[layout] = layout.readStamps()
+	}
+	return d
+}
+
+// isEdited reports whether the file at tablePath cannot be shown to be as a superseded
+// version delivered it. It reads the file only if it matches no stamp.
+func (d *editDetector) isEdited(tablePath string) bool {
+	info, err := d.current.Lstat(d.current.getOutputPath(tablePath))
+	if err != nil {
+		return true
+	}
+	candidates := slices.DeleteFunc(d.listFiles(tablePath), func(file tableFile) bool { return file.Size != info.Size })
+	hasStamp := func(file tableFile) bool { return d.stamps[file.layout][file.index].matchesInfo(info) }
+	return !slices.ContainsFunc(candidates, hasStamp) && !slices.ContainsFunc(candidates, d.hasContents)
+}
+
+// listFiles returns the files of the superseded versions at tablePath, newest first.
+func (d *editDetector) listFiles(tablePath string) (files []tableFile) {
+	for _, layout := range slices.Backward(d.superseded) {
+		if index, exists := layout.findFile(tablePath); exists {
+			files = append(files, layout.getFile(index))
+		}
+	}
+	return files
+}
+
+// hasContents reports whether the bytes under the real name of file are right for it.
+func (d *editDetector) hasContents(file tableFile) bool {
+	if d.finders[file.layout] == nil {
+		d.finders[file.layout] = file.layout.newFinder(append(slices.Clone(d.superseded), d.current))
+	}
+	reader, buffer := d.finders[file.layout], make([]byte, file.layout.header.PieceSize)
+	reader.paths = map[int][]string{file.index: {reader.getRealPath(file.index)}}
+	checksum, err := file.computeEdgeChecksum()
+	hasEdges := err == nil && checksum == d.stamps[file.layout][file.index].EdgeChecksum
+	return !file.hasPiece(func(piece int) bool {
+		if hasEdges && file.isEdge(piece) {
+			return false
+		}
+		_, err := reader.readPiece(piece, buffer[:reader.header.PieceLength(piece)])
+		return err != nil
+	})
+}
+
+// keepEdit durably renames the file at tablePath to the first free edited name.
+func (l *layout) keepEdit(tablePath string) error {
+	for number := 1; ; number++ {
+		editedPath := getEditedPath(tablePath, number)
+		if _, isReserved := l.findFile(editedPath); isReserved {
+			continue
+		}
+		err := l.RenameExclusive(l.getOutputPath(tablePath), l.getOutputPath(editedPath))
+		if err == nil {
+			return l.SyncDirectory(l.getOutputPath(path.Dir(tablePath)))
+		}
+		if !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+}
+
+// getEditedPath turns "a/b.srt" into "a/b (edited).srt", or "a/b (edited 2).srt" for
+// number 2. It shortens a name that would become too long.
+func getEditedPath(tablePath string, number int) string {
+	directory, name := path.Split(tablePath)
+	extension := path.Ext(name)
+	if len(extension) > maxExtensionSize || extension == name {
+		extension = ""
+	}
+	suffix := " (edited)" + extension
+	if number > 1 {
+		suffix = fmt.Sprintf(" (edited %d)%s", number, extension)
+	}
+	stem := strings.TrimSuffix(name, extension)
+	return directory + strings.ToValidUTF8(stem[:min(len(stem), manifest.MaxNameSize-len(suffix))], "") + suffix
+}

@@ -1,0 +1,103 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+
+	"pollen/internal/protocol/manifest"
+)
+
+// finder reads the pieces of one version from wherever its files are: under their
+// own names, or under those of the matching files of other versions. It trusts no
+// record, because a piece is returned only if its hash matches.
+type finder struct {
+	*layout
+	relatives []relative       // newest first
+	paths     map[int][]string // a cache of listPaths
+}
+
+// relative is another version, matched with a given one.
+type relative struct {
+	*layout
+	matches []int // its file index by that of the given version, or -1
+}
+
+// readLayouts returns the layouts of those versions that have a file table.
+func readLayouts(versions []*version) ([]*layout, error) {
+	var layouts []*layout
+	for _, version := range versions {
+		layout, err := version.readLayout()
+		if err == nil {
+			layouts = append(layouts, layout)
+		} else if !errors.Is(err, errNoTable) {
+			return nil, err
+		}
+	}
+	return layouts, nil
+}
+
+// newFinder takes layouts oldest first. They may include l.
+func (l *layout) newFinder(layouts []*layout) *finder {
+	f := &finder{layout: l, paths: map[int][]string{}}
+	for _, other := range slices.Backward(layouts) {
+		if other != l {
+			f.relatives = append(f.relatives, relative{other, l.table.MatchFiles(other.table)})
+		}
+	}
+	return f
+}
+
+// listPaths returns the existing files that may have a file's bytes, likeliest first.
+func (f *finder) listPaths(fileIndex int) []string {
+	paths, isCached := f.paths[fileIndex]
+	if isCached {
+		return paths
+	}
+	candidates := []string{f.getPartialPath(fileIndex), f.getRealPath(fileIndex)}
+	for _, other := range f.relatives {
+		if index := other.matches[fileIndex]; index >= 0 {
+			candidates = append(candidates, other.getPartialPath(index), other.getRealPath(index))
+		}
+	}
+	for _, path := range candidates {
+		if exists, _ := f.isRegularFile(path); exists && !slices.Contains(paths, path) {
+			paths = append(paths, path)
+		}
+	}
+	f.paths[fileIndex] = paths
+	return paths
+}
+
+// readPiece fills and verifies data. Attempt n reads each file from its nth path, or
+// from its last one.
+func (f *finder) readPiece(pieceIndex int, data []byte) (proof []byte, err error) {
+	attemptCount := 1
+	for extent := range f.table.Extents(f.header, pieceIndex) {
+		pathCount := len(f.listPaths(extent.FileIndex))
+		if pathCount == 0 {
+			return nil, fs.ErrNotExist
+		}
+		attemptCount = max(attemptCount, pathCount)
+	}
+	for attempt := range attemptCount {
+		proof, err = f.assemblePiece(pieceIndex, data, func(extent manifest.Extent, data []byte) error {
+			paths := f.listPaths(extent.FileIndex)
+			return f.readRange(paths[min(attempt, len(paths)-1)], extent.FileOffset, data)
+		})
+		if err == nil {
+			break
+		}
+	}
+	return proof, err
+}
+
+func (l *layout) readRange(path string, offset int64, data []byte) error {
+	file, err := l.OpenFile(path, os.O_RDONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.ReadAt(data, offset)
+	return errors.Join(err, file.Close())
+}

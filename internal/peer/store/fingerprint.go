@@ -1,0 +1,56 @@
+package store
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+
+	"pollen/internal/platform/disk"
+)
+
+// Fingerprint is a digest of the types, sizes and timestamps of a pack's files. With
+// it, any process can check that a complete pack is unchanged since it was hashed.
+type Fingerprint string
+
+// Matches reports whether the files of the newest version in stateDirectory have this
+// fingerprint now. It writes nothing, so it can run beside a peer.
+func (f Fingerprint) Matches(fileSystem disk.FS, stateDirectory string) bool {
+	layout, err := readNewestLayout(fileSystem, stateDirectory, "")
+	return err == nil && layout.readFingerprint() == f
+}
+
+// ConfirmComplete reports whether the state is Complete and every file is unchanged
+// now, for one stat call a file. After a change, Run scans the files at once.
+func (s *Store) ConfirmComplete() bool {
+	status := s.Status()
+	if status.State != Complete {
+		return false
+	}
+	isUnchanged := status.layout.readFingerprint() == status.Fingerprint
+	if !isUnchanged {
+		s.scanRequest.Notify()
+	}
+	return isUnchanged
+}
+
+func (l *layout) readFingerprint() Fingerprint {
+	return l.computeFingerprint(func(fileIndex int) disk.Info {
+		info, _ := l.Lstat(l.getRealPath(fileIndex)) // the zero value equals no file's
+		return info
+	})
+}
+
+func (l *layout) computeFingerprint(getInfo func(fileIndex int) disk.Info) Fingerprint {
+	digest := sha256.New()
+	digest.Write(l.header.Root[:])
+	var encoded []byte
+	for index := range l.table.Files {
+		info := getInfo(index)
+		encoded = encoded[:0]
+		for _, value := range [...]int64{int64(info.Type), info.Size, info.Modified, info.Changed} {
+			encoded = binary.AppendVarint(encoded, value)
+		}
+		digest.Write(encoded)
+	}
+	return Fingerprint(hex.EncodeToString(digest.Sum(nil)))
+}

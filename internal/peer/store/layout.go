@@ -1,0 +1,190 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/merkle"
+)
+
+// layout is a version whose file table is known. It is immutable.
+type layout struct {
+	*version
+	table *manifest.Table
+	tree  *merkle.Tree
+}
+
+// extentReader fills data from the start of an extent.
+type extentReader func(extent manifest.Extent, data []byte) error
+
+func (l *layout) getRealPath(fileIndex int) string {
+	return l.getOutputPath(l.table.Files[fileIndex].Path)
+}
+
+func (l *layout) findFile(tablePath string) (fileIndex int, exists bool) {
+	return slices.BinarySearchFunc(l.table.Files, tablePath, func(file manifest.File, path string) int {
+		return strings.Compare(file.Path, path)
+	})
+}
+
+func (l *layout) getPermissions(fileIndex int) fs.FileMode {
+	if l.table.Files[fileIndex].Executable {
+		return 0o777
+	}
+	return 0o666
+}
+
+// readRealExtent reads from whatever file has the real name, claimed or not.
+func (l *layout) readRealExtent(handles *handleCache, extent manifest.Extent, data []byte) error {
+	open := func() (disk.File, error) { return l.OpenFile(l.getRealPath(extent.FileIndex), os.O_RDONLY, 0) }
+	return handles.readExtent(extent, data, open)
+}
+
+// appendPieces appends the indexes of the pieces that hold a file's bytes.
+func (l *layout) appendPieces(pieces []int, fileIndex int) []int {
+	for piece, end := l.header.PieceRange(l.table.Files[fileIndex]); piece < end; piece++ {
+		pieces = append(pieces, piece)
+	}
+	return pieces
+}
+
+// listFiles returns the ascending indexes of the files that pieces cover.
+func (l *layout) listFiles(pieces []int) []int {
+	var files []int
+	for _, piece := range pieces {
+		for extent := range l.table.Extents(l.header, piece) {
+			files = append(files, extent.FileIndex)
+		}
+	}
+	return sortUnique(files)
+}
+
+// listDirectories returns every directory of the table, parents first.
+func (l *layout) listDirectories() []string {
+	directories := slices.Clone(l.table.Directories)
+	for _, file := range l.table.Files {
+		directories = append(directories, path.Dir(file.Path))
+	}
+	return addAncestors(directories)
+}
+
+// addAncestors returns directories and their ancestors below the root, each
+// once, parents first.
+func addAncestors(directories []string) []string {
+	all := map[string]bool{}
+	for _, directory := range directories {
+		for ; directory != "." && !all[directory]; directory = path.Dir(directory) {
+			all[directory] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(all))
+}
+
+// makeDirectories durably creates directories of the table, given parents
+// first. It refuses symbolic links, which could lead out of the output directory.
+func (l *layout) makeDirectories(directories []string) error {
+	var parents []string
+	for _, directory := range directories {
+		err := l.checkDirectory(directory)
+		if errors.Is(err, fs.ErrNotExist) {
+			err = l.MakeDirectory(l.getOutputPath(directory), 0o777)
+			parents = append(parents, path.Dir(directory))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return l.syncDirectories(sortUnique(parents), 1)
+}
+
+func (l *layout) checkDirectory(directory string) error {
+	info, err := l.Lstat(l.getOutputPath(directory))
+	if err == nil && !info.Type.IsDir() {
+		return &ConflictError{l.getOutputPath(directory), info}
+	}
+	return err
+}
+
+// isRealFile reports whether a real name is a regular file that is
+// reached through no symbolic link.
+func (l *layout) isRealFile(fileIndex int) (bool, error) {
+	for _, directory := range addAncestors([]string{path.Dir(l.table.Files[fileIndex].Path)}) {
+		if info, err := l.Lstat(l.getOutputPath(directory)); err != nil || !info.Type.IsDir() {
+			return false, ignoreNotExist(err)
+		}
+	}
+	return l.isRegularFile(l.getRealPath(fileIndex))
+}
+
+func (l *layout) syncDirectories(directories []string, workerCount int) error {
+	return runParallel(workerCount, len(directories), func(_, index int) error {
+		return l.SyncDirectory(l.getOutputPath(directories[index]))
+	})
+}
+
+// assemblePiece reads a piece into data, verifies it and returns its proof.
+func (l *layout) assemblePiece(pieceIndex int, data []byte, readExtent extentReader) ([]byte, error) {
+	if pieceIndex < l.header.TablePieceCount() {
+		l.table.FillPiece(l.header, pieceIndex, data)
+		return l.tree.AppendProof(nil, pieceIndex, data)
+	}
+	filled := 0
+	for extent := range l.table.Extents(l.header, pieceIndex) {
+		clear(data[filled:extent.PieceOffset])
+		filled = extent.PieceOffset + extent.Length
+		if err := readExtent(extent, data[extent.PieceOffset:filled]); err != nil {
+			return nil, err
+		}
+	}
+	clear(data[filled:])
+	return l.tree.AppendProof(nil, pieceIndex, data)
+}
+
+// hashPieces returns those of pieces that are damaged. Each worker uses one of
+// buffers, which it allocates if it is nil.
+func (l *layout) hashPieces(pieces []int, buffers [][]byte, readExtent extentReader) ([]int, error) {
+	var mutex sync.Mutex
+	var damaged []int
+	err := runParallel(len(buffers), len(pieces), func(worker, index int) error {
+		if buffers[worker] == nil {
+			buffers[worker] = make([]byte, l.header.PieceSize)
+		}
+		_, err := l.assemblePiece(pieces[index], buffers[worker][:l.header.PieceLength(pieces[index])], readExtent)
+		if !isDamage(err) {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		damaged = append(damaged, pieces[index])
+		return nil
+	})
+	return damaged, err
+}
+
+// isDamage reports whether a read failed because the bytes are wrong, missing or
+// unreadable from the medium.
+func isDamage(err error) bool {
+	return errors.Is(err, merkle.ErrMismatch) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)
+}
+
+// ConflictError reports that a name of the pack is taken by something that the
+// store did not create.
+type ConflictError struct {
+	Path string
+	info disk.Info
+}
+
+func (e *ConflictError) Error() string {
+	return fmt.Sprintf("%q already exists and was not created by Pollen; move it away or choose another output directory", e.Path)
+}

@@ -1,0 +1,187 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+
+	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/bitmap"
+)
+
+func (s *Store) loadInitialState() (err error) {
+	if err := s.config.Header.Validate(); err != nil {
+		return err
+	}
+	location, err := prepareLocation(s.config.FileSystem, s.config.StateDirectory, s.config.OutputDirectory)
+	if err != nil {
+		return err
+	}
+	if err := location.reclaimSpace(minSpaceReserve); err != nil {
+		return err
+	}
+	if s.version, err = location.addVersion(s.config.Header); err != nil {
+		return err
+	}
+	if err := s.loadSuperseded(); err != nil {
+		return err
+	}
+	if err := location.syncParents(s.version.directory, location.stateDirectory, location.outputDirectory); err != nil {
+		return err
+	}
+	reusableBytes, err := s.estimateReusableSpace()
+	if err != nil {
+		return err
+	}
+	s.mayReuseFiles = reusableBytes > 0
+	storage, held, err := s.loadStorage()
+	if err != nil {
+		return err
+	}
+	s.setStorage(storage)
+	s.held, s.accepted = held.Clone(), held.Clone()
+	// A download in progress pauses instead of failing, at the first step of Run.
+	if s.failure = s.checkOutput(); s.failure != nil && held.Count() == 0 {
+		return s.failure
+	}
+	s.status = s.computeStatus(nil)
+	s.recordOpening()
+	return nil
+}
+
+func (s *Store) loadSuperseded() (err error) {
+	s.superseded, err = s.version.listSuperseded()
+	if err != nil {
+		return err
+	}
+	isListed := map[uint64]bool{s.config.Header.ContentID(): true}
+	for _, version := range s.superseded {
+		if !isListed[version.header.ContentID()] {
+			isListed[version.header.ContentID()] = true
+			s.supersededHeaders = append(s.supersededHeaders, version.header)
+		}
+	}
+	s.inheritance, err = readInheritance(s.superseded)
+	return err
+}
+
+// loadStorage reads the durable state and returns it with its held pieces.
+func (s *Store) loadStorage() (pieceStorage, *bitmap.Bitmap, error) {
+	spool, err := openSpool(s.version)
+	if err != nil {
+		return nil, nil, err
+	}
+	layout, err := s.version.readLayout()
+	if errors.Is(err, errNoTable) {
+		layout, err = s.createLayout(spool)
+	}
+	if errors.Is(err, errNoTable) {
+		return spool, spool.held, nil
+	}
+	if err == nil {
+		err = migrateVersions(s.superseded, layout)
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, spool.close())
+	}
+	pack, err := openPack(layout, spool, &s.ioMutex, s.config.WorkerCount)
+	if err != nil {
+		return nil, nil, errors.Join(err, spool.close())
+	}
+	if err := spool.close(); err != nil {
+		return nil, nil, errors.Join(err, pack.close())
+	}
+	return pack, pack.record.held, nil
+}
+
+// createLayout writes the table file from spool, or from a superseded version with the
+// same root. Without either it returns errNoTable.
+func (s *Store) createLayout(spool *spool) (*layout, error) {
+	if spool.hasTable() {
+		return spool.extractLayout()
+	}
+	for _, version := range s.superseded {
+		if version.header.Root != s.config.Header.Root {
+			continue
+		}
+		if earlier, err := version.readLayout(); err == nil {
+			return s.version.writeLayout(earlier.table.Encode())
+		}
+	}
+	return nil, errNoTable
+}
+
+// reloadStorage replaces the state in memory by the durable state, and announces the
+// difference.
+func (s *Store) reloadStorage() error {
+	if err := s.version.checkPresent(); err != nil {
+		return err
+	}
+	s.ioMutex.Lock()
+	gained, lost, err := s.replaceStorage()
+	s.ioMutex.Unlock()
+	if err != nil {
+		return err
+	}
+	s.announceWithdrawn(lost)
+	s.announceHeld(trace.PieceRestored, gained)
+	return s.checkOutput()
+}
+
+func (s *Store) replaceStorage() (gained, lost []int, err error) {
+	if err := s.closeStorage(); err != nil {
+		return nil, nil, err
+	}
+	storage, held, err := s.loadStorage()
+	if err != nil {
+		return nil, nil, err
+	}
+	s.setStorage(storage)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	gained, lost = subtractPieces(held, s.held), subtractPieces(s.accepted, held)
+	for _, piece := range gained {
+		s.accepted.Set(piece) // before ioMutex lets a write reach a finished file
+	}
+	return gained, lost, nil
+}
+
+// unloadStorage closes the storage, after which piece I/O fails with ErrPaused.
+func (s *Store) unloadStorage() error {
+	s.ioMutex.Lock()
+	defer s.ioMutex.Unlock()
+	return s.closeStorage()
+}
+
+func (s *Store) closeStorage() error {
+	storage := s.storage
+	if storage == nil {
+		return nil
+	}
+	s.setStorage(nil)
+	s.mutex.Lock()
+	s.pending, s.deferred, s.suspects, s.failure = nil, nil, nil, nil
+	s.mutex.Unlock()
+	return errors.Join(storage.close(), s.archive.unload())
+}
+
+func (s *Store) setStorage(storage pieceStorage) {
+	s.storage = storage
+	s.pack, _ = storage.(*pack)
+}
+
+func subtractPieces(minuend, subtrahend *bitmap.Bitmap) []int {
+	var difference []int
+	for piece := range minuend.All() {
+		if !subtrahend.Has(piece) {
+			difference = append(difference, piece)
+		}
+	}
+	return difference
+}
+
+func ignoreNotExist(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,177 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/manifest"
+)
+
+// DefaultStateName is the name that a store reserves in its output directory.
+// It holds the partial files, and is the default state directory.
+const DefaultStateName = manifest.StateDirectoryName
+
+const (
+	outputFileName    = "output"
+	maxOutputPathSize = 64 << 10
+)
+
+// location is the pair of directories that a store uses.
+type location struct {
+	disk.FS
+	stateDirectory  string
+	outputDirectory string
+}
+
+func newLocation(fileSystem disk.FS, stateDirectory, outputDirectory string) (location, error) {
+	stateDirectory, stateErr := filepath.Abs(stateDirectory)
+	outputDirectory, outputErr := filepath.Abs(outputDirectory)
+	return location{fileSystem, stateDirectory, outputDirectory}, errors.Join(stateErr, outputErr)
+}
+
+// prepareLocation binds the state to the output directory, since claims on file names
+// would be false in any other. It creates that directory only until a file table is
+// stored, and fails with ErrOutputUnavailable afterwards.
+func prepareLocation(fileSystem disk.FS, stateDirectory, outputDirectory string) (location, error) {
+	requested, err := newLocation(fileSystem, stateDirectory, outputDirectory)
+	if err != nil {
+		return location{}, err
+	}
+	if err := requested.prepareOutput(); err != nil {
+		return location{}, err
+	}
+	bound, err := readLocation(fileSystem, requested.stateDirectory)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && bound.outputDirectory != requested.outputDirectory {
+		err = requested.bindDirectories()
+	}
+	return requested, err
+}
+
+func (l location) prepareOutput() error {
+	presenceErr := l.checkOutputPresent()
+	if !errors.Is(presenceErr, ErrOutputUnavailable) {
+		return presenceErr
+	}
+	if layouts, err := l.listLayouts(); len(layouts) > 0 || err != nil {
+		return cmp.Or(err, presenceErr)
+	}
+	return l.writeMarker()
+}
+
+func readLocation(fileSystem disk.FS, stateDirectory string) (location, error) {
+	contents, err := disk.ReadFile(fileSystem, filepath.Join(stateDirectory, outputFileName), maxOutputPathSize)
+	outputDirectory := string(contents)
+	if !filepath.IsAbs(outputDirectory) {
+		outputDirectory = filepath.Join(stateDirectory, outputDirectory)
+	}
+	return location{fileSystem, stateDirectory, outputDirectory}, err
+}
+
+func (l location) bindDirectories() error {
+	if err := disk.MakeDirectories(l, l.stateDirectory, 0o700); err != nil {
+		return err
+	}
+	if err := l.restrictClaims((*layout).listStampedFiles); err != nil {
+		return err
+	}
+	return l.writeOutputFile()
+}
+
+func (l location) writeOutputFile() error {
+	reference := l.outputDirectory
+	if l.isStateInOutput() {
+		reference = ".." // the two can be moved together
+	}
+	return disk.ReplaceFile(l, filepath.Join(l.stateDirectory, outputFileName), []byte(reference), 0o600)
+}
+
+func (l location) isStateInOutput() bool { return filepath.Dir(l.stateDirectory) == l.outputDirectory }
+
+// restrictClaims durably gives up every real name but those of listOwnFiles. The held
+// pieces remain, so any other file with the right bytes is hashed and claimed again.
+func (l location) restrictClaims(listOwnFiles func(*layout) []int) error {
+	versions, err := l.listVersions()
+	if err != nil {
+		return err
+	}
+	for _, version := range versions {
+		stored, found, err := version.readRecord()
+		if found {
+			stored.claimed = version.filterClaims(stored.claimed, listOwnFiles)
+			err = version.createRecord(stored)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (v *version) filterClaims(claimed *bitmap.Bitmap, listOwnFiles func(*layout) []int) *bitmap.Bitmap {
+	kept := bitmap.New(claimed.Len())
+	layout, err := v.readLayout()
+	if err != nil {
+		return kept // Giving up a claim is always safe.
+	}
+	for _, index := range listOwnFiles(layout) {
+		if claimed.Has(index) {
+			kept.Set(index)
+		}
+	}
+	return kept
+}
+
+// listStampedFiles returns the files whose size and modification time are those of their
+// stamps, as after the member has moved the directory.
+func (l *layout) listStampedFiles() (files []int) {
+	for index, stamp := range l.readStamps() {
+		if info, err := l.Lstat(l.getRealPath(index)); err == nil && info.Size == stamp.Size && info.Modified == stamp.Modified {
+			files = append(files, index)
+		}
+	}
+	return files
+}
+
+// syncParents makes the names of directories durable: a killed process may have
+// created them without syncing. A parent that is closed to this user is skipped.
+func (l location) syncParents(directories ...string) error {
+	for _, directory := range directories {
+		if err := l.SyncDirectory(filepath.Dir(directory)); err != nil && !errors.Is(err, fs.ErrPermission) {
+			return err
+		}
+	}
+	return nil
+}
+
+// getOutputPath returns the real path of a slash-separated path of the table.
+func (l location) getOutputPath(tablePath string) string {
+	return filepath.Join(l.outputDirectory, tablePath)
+}
+
+// removeFlatDirectory removes a directory of the store's own files, if it exists.
+func (l location) removeFlatDirectory(directory string) error {
+	names, err := l.ListDirectory(directory)
+	if err != nil {
+		return ignoreNotExist(err)
+	}
+	// Descending order removes the table first and the header last.
+	for _, name := range slices.Backward(names) {
+		if err := l.Remove(filepath.Join(directory, name)); err != nil {
+			return err
+		}
+	}
+	if err := l.Remove(directory); err != nil {
+		return err
+	}
+	return l.SyncDirectory(filepath.Dir(directory))
+}
+
+func (l location) isRegularFile(path string) (bool, error) {
+	info, err := l.Lstat(path)
+	return err == nil && info.Type.IsRegular(), ignoreNotExist(err)
+}

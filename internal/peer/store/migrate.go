@@ -1,0 +1,360 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"pollen/internal/protocol/manifest"
+)
+
+// migration hands the files of the older versions to a new one. A file that may be
+// unchanged stays under its real name or becomes a partial file of the new version.
+// Every other file is retained as a partial file of the version that had it.
+//
+// The new record is written before any file is handed over, and the older versions
+// are retired afterwards. After a crash in between, the remaining moves are repeated.
+type migration struct {
+	*layout
+	record  record
+	sources []*source // newest first
+	donors  []*source // by file index; nil for a file that starts empty
+}
+
+// source is an older version in a migration.
+type source struct {
+	relative
+	record record
+	paths  []string // by its own file index; empty if it does not have the file
+}
+
+// migrateVersions completes the migration to each version that has a file table. The
+// versions in superseded precede current, oldest first.
+func migrateVersions(superseded []*version, current *layout) error {
+	firstActive := slices.IndexFunc(superseded, func(older *version) bool { return !older.isRetired() })
+	if firstActive < 0 {
+		return nil
+	}
+	layouts, err := readLayouts(superseded)
+	if err != nil {
+		return err
+	}
+	layouts = append(layouts, current)
+	versions := append(slices.Clone(superseded), current.version)
+	for layoutIndex, target := range layouts {
+		versionIndex := slices.Index(versions, target.version)
+		if versionIndex <= firstActive || target.isRetired() {
+			continue
+		}
+		if err := migrateFiles(layouts[:layoutIndex], target); err != nil {
+			return err
+		}
+		for _, older := range versions[firstActive:versionIndex] {
+			if err := older.retire(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func migrateFiles(older []*layout, target *layout) error {
+	record, isPlanned, err := target.readRecord()
+	if err != nil {
+		return err
+	}
+	if !isPlanned {
+		if err := recoverPacks(older); err != nil {
+			return err
+		}
+	}
+	m := migration{layout: target, record: record, donors: make([]*source, len(target.table.Files))}
+	for _, relative := range target.newFinder(older).relatives {
+		source, err := openSource(relative)
+		if err != nil {
+			return err
+		}
+		m.sources = append(m.sources, source)
+	}
+	if err := m.keepEdits(newEditDetector(older, target)); err != nil {
+		return err
+	}
+	if err := m.chooseDonors(); err != nil {
+		return err
+	}
+	if !isPlanned {
+		if err := m.writePlan(); err != nil {
+			return err
+		}
+	}
+	return m.moveFiles()
+}
+
+// recoverPacks completes what a crash interrupted in the versions that are not retired.
+func recoverPacks(layouts []*layout) error {
+	for _, layout := range layouts {
+		if layout.isRetired() {
+			continue
+		}
+		spool, err := openSpool(layout.version)
+		if err != nil {
+			return err
+		}
+		pack, err := openPack(layout, spool, new(sync.Mutex), 1)
+		if err == nil {
+			err = pack.close()
+		}
+		if err := errors.Join(err, spool.close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func openSource(older relative) (*source, error) {
+	record, _, err := older.readRecord()
+	if err != nil {
+		return nil, err
+	}
+	s := &source{relative: older, record: record, paths: make([]string, len(older.table.Files))}
+	for index := range s.paths {
+		path := s.getPartialPath(index)
+		exists, err := s.isRegularFile(path)
+		if err == nil && !exists && record.claimed.Has(index) {
+			path = s.getRealPath(index)
+			exists, err = s.isRealFile(index)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if exists {
+			s.paths[index] = path
+		}
+	}
+	return s, nil
+}
+
+// isStaying reports whether from has a file under its new real name, possibly unchanged.
+func (m *migration) isStaying(fileIndex int, from *source) bool {
+	oldIndex := from.matches[fileIndex]
+	return oldIndex >= 0 && from.paths[oldIndex] == m.getRealPath(fileIndex) && m.getFile(fileIndex).mayEqual(from.getFile(oldIndex))
+}
+
+// keepEdits renames the edited files among those that lose their real names.
+func (m *migration) keepEdits(detector *editDetector) error {
+	for _, from := range m.sources {
+		staying := map[int]bool{}
+		for index, oldIndex := range from.matches {
+			staying[oldIndex] = m.isStaying(index, from)
+		}
+		// All are checked first, because the check of one file can read its neighbours.
+		var edited []int
+		for index, path := range from.paths {
+			if path == from.getRealPath(index) && !staying[index] && detector.isEdited(from.table.Files[index].Path) {
+				edited = append(edited, index)
+			}
+		}
+		for _, index := range edited {
+			if err := m.keepEdit(from.table.Files[index].Path); err != nil {
+				return err
+			}
+			from.paths[index] = ""
+		}
+	}
+	return nil
+}
+
+// chooseDonors selects, for each file, the newest version that can hand it over. A
+// changed file is retained and copied, unless there is no space for both.
+func (m *migration) chooseDonors() error {
+	spareBytes, err := m.FreeSpace(m.outputDirectory)
+	if err != nil {
+		return err
+	}
+	spareBytes -= m.getSpaceReserve()
+	for index, file := range m.table.Files {
+		unchanged, changed, err := m.findDonors(index)
+		switch {
+		case err != nil:
+			return err
+		case unchanged != nil:
+			m.donors[index] = unchanged
+		case file.Size > spareBytes:
+			m.donors[index] = changed
+		case changed != nil:
+			spareBytes -= file.Size
+		}
+	}
+	return nil
+}
+
+// findDonors returns the newest version whose file may be unchanged or, without one,
+// the newest whose file has some of the same pieces.
+func (m *migration) findDonors(fileIndex int) (unchanged, changed *source, err error) {
+	isMoved, err := m.isRegularFile(m.getPartialPath(fileIndex))
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, from := range m.sources {
+		if m.isStaying(fileIndex, from) {
+			return from, nil, nil
+		}
+		oldIndex := from.matches[fileIndex]
+		// The donor of a file that was moved before a crash no longer has it.
+		if oldIndex < 0 || m.record.claimed.Has(fileIndex) || (from.paths[oldIndex] == "") != isMoved {
+			continue
+		}
+		switch file, oldFile := m.getFile(fileIndex), from.getFile(oldIndex); {
+		case !file.hasEqualPiece(oldFile):
+		case file.mayEqual(oldFile):
+			return from, nil, nil
+		case changed == nil:
+			changed = from
+		}
+	}
+	return nil, changed, nil
+}
+
+// writePlan creates the record that is true once the files have been handed over.
+func (m *migration) writePlan() error {
+	for _, from := range m.sources {
+		var exposed []int
+		for index, donor := range m.donors {
+			if donor != from {
+				continue
+			}
+			changed := m.keepPieces(index)
+			if m.isStaying(index, from) {
+				m.record.claimed.Set(index)
+			} else if m.getFile(index).mayEqual(from.getFile(from.matches[index])) {
+				exposed = append(exposed, changed...)
+			}
+		}
+		if err := from.spoolPieces(sortUnique(exposed)); err != nil {
+			return err
+		}
+	}
+	return m.createRecord(m.record)
+}
+
+// keepPieces marks the pieces of a file that its donor holds with the same hash and in
+// the same files. It returns the other pieces that the donor holds in that file.
+func (m *migration) keepPieces(fileIndex int) (changed []int) {
+	from := m.donors[fileIndex]
+	file, oldFile := m.getFile(fileIndex), from.getFile(from.matches[fileIndex])
+	for _, piece := range m.appendPieces(nil, fileIndex) {
+		switch oldPiece, isEqual := file.findEqualPiece(piece, oldFile); {
+		case !from.record.held.Has(oldPiece):
+		case isEqual && m.hasSameExtents(piece, from, oldPiece):
+			m.record.held.Set(piece)
+		default:
+			changed = append(changed, oldPiece)
+		}
+	}
+	return changed
+}
+
+// hasSameExtents reports whether from hands over every file of piece, with the bytes
+// of oldPiece at the same offsets.
+func (m *migration) hasSameExtents(piece int, from *source, oldPiece int) bool {
+	var extents []manifest.Extent
+	for extent := range m.table.Extents(m.header, piece) {
+		if m.donors[extent.FileIndex] != from {
+			return false
+		}
+		extent.FileIndex = from.matches[extent.FileIndex]
+		extents = append(extents, extent)
+	}
+	return slices.Equal(extents, slices.Collect(from.table.Extents(from.header, oldPiece)))
+}
+
+// spoolPieces copies pieces that the new version may overwrite into the spool, because
+// they may be owed. It omits those that are unreadable.
+func (s *source) spoolPieces(pieces []int) error {
+	if len(pieces) == 0 {
+		return nil
+	}
+	spool, err := openSpool(s.version)
+	if err != nil {
+		return err
+	}
+	reader, buffer := s.newFinder(nil), make([]byte, s.header.PieceSize)
+	for _, piece := range slices.DeleteFunc(pieces, spool.held.Has) {
+		data := buffer[:s.header.PieceLength(piece)]
+		proof, err := reader.readPiece(piece, data)
+		if err != nil {
+			continue
+		}
+		if err := spool.writePiece(piece, proof, data); err != nil {
+			return errors.Join(err, spool.close())
+		}
+	}
+	return errors.Join(spool.file.Sync(), spool.close())
+}
+
+func (m *migration) moveFiles() error {
+	if err := m.preparePartialDirectory(); err != nil {
+		return err
+	}
+	for index, from := range m.donors {
+		if from == nil {
+			continue
+		}
+		if err := m.handOverFile(index, from); err != nil {
+			return err
+		}
+	}
+	for _, from := range m.sources {
+		if err := m.releaseNames(from); err != nil {
+			return err
+		}
+	}
+	return m.SyncDirectory(m.partialDirectory)
+}
+
+func (m *migration) handOverFile(fileIndex int, from *source) error {
+	oldIndex := from.matches[fileIndex]
+	path, isStaying := from.paths[oldIndex], m.isStaying(fileIndex, from)
+	if path == "" {
+		return nil
+	}
+	from.paths[oldIndex] = ""
+	if executable := m.table.Files[fileIndex].Executable; executable != from.table.Files[oldIndex].Executable {
+		_ = m.SetExecutable(path, executable) // FAT volumes have no such permission
+	}
+	if isStaying {
+		return nil
+	}
+	return m.moveToPartial(path, fileIndex)
+}
+
+// releaseNames durably retains the files that from still has under real names, and
+// removes its directories that have become empty.
+func (m *migration) releaseNames(from *source) error {
+	if from.isRetired() {
+		return nil
+	}
+	var placed []int
+	for index, path := range from.paths {
+		if path == from.getRealPath(index) {
+			placed = append(placed, index)
+		}
+	}
+	if err := from.retainFiles(placed); err != nil {
+		return err
+	}
+	required := m.listDirectories()
+	for _, directory := range slices.Backward(from.listDirectories()) {
+		if m.checkDirectory(directory) != nil {
+			continue
+		}
+		// Otherwise the removal of the directory could be durable without the renames.
+		if err := m.SyncDirectory(m.getOutputPath(directory)); err != nil {
+			return err
+		}
+		if _, isRequired := slices.BinarySearch(required, directory); !isRequired {
+			_ = m.Remove(m.getOutputPath(directory)) // fails if it holds the member's own files
+		}
+	}
+	return m.SyncDirectory(m.outputDirectory)
+}

@@ -1,0 +1,181 @@
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"pollen/internal/platform/disk"
+)
+
+// The move file exists while the pack's files may be spread over several directories.
+// It is moveMagic and then those directories, each preceded by a NUL byte.
+const (
+	moveFileName    = "move"
+	moveMagic       = "pollen move 1\n"
+	maxMoveFileSize = 1 << 20
+)
+
+// MoveOutput moves the finished and partial files from the directory that the state
+// was last used with into outputDirectory. It must precede Open. Every file is whole in
+// some directory at all times, and after a crash or an error another call continues,
+// with the same or any other outputDirectory. onProgress receives a share from 0 to 1.
+func MoveOutput(ctx context.Context, fileSystem disk.FS, stateDirectory, outputDirectory string, onProgress func(share float64)) error {
+	target, err := newLocation(fileSystem, stateDirectory, outputDirectory)
+	if err != nil {
+		return err
+	}
+	sources, err := target.findMoveSources()
+	if len(sources) == 0 || err != nil {
+		return err
+	}
+	if err := target.moveFrom(ctx, sources, onProgress); err != nil {
+		return fmt.Errorf("move the files to %s: %w", target.outputDirectory, ExplainNoSpace(err))
+	}
+	return nil
+}
+
+// findMoveSources returns the directories that a move to l involves, or none if no move is needed.
+func (l location) findMoveSources() ([]location, error) {
+	sources, err := l.readMoveFile()
+	if errors.Is(err, fs.ErrNotExist) {
+		return l.findPreviousOutput()
+	}
+	for _, source := range sources {
+		err = errors.Join(err, source.checkOutputPresent())
+	}
+	return sources, err
+}
+
+func (l location) findPreviousOutput() ([]location, error) {
+	previous, err := readLocation(l.FS, l.stateDirectory)
+	if err != nil {
+		return nil, ignoreNotExist(err)
+	}
+	presenceErr := previous.checkOutputPresent()
+	if presenceErr == nil && previous.outputDirectory == l.outputDirectory {
+		return nil, nil
+	}
+	if layouts, err := l.listLayouts(); len(layouts) == 0 {
+		return nil, err
+	}
+	if errors.Is(presenceErr, ErrOutputUnavailable) && l.checkOutputPresent() == nil {
+		return nil, nil // The member has moved the directory.
+	}
+	return []location{previous}, presenceErr
+}
+
+func (l location) moveFrom(ctx context.Context, involved []location, onProgress func(share float64)) error {
+	if err := l.writeMarker(); err != nil {
+		return err
+	}
+	if err := l.syncMarker(); err != nil { // A killed process may have written it.
+		return err
+	}
+	sources, err := l.excludeAliases(involved)
+	if err != nil {
+		return err
+	}
+	// The name of a file that no longer exists may be the member's own in the target.
+	if err := l.restrictClaims(func(stored *layout) []int { return stored.listFilesIn(involved) }); err != nil {
+		return err
+	}
+	if err := l.writeMoveFile(append(sources, l)); err != nil {
+		return err
+	}
+	transfer, err := planTransfer(sources, l, onProgress)
+	if err != nil {
+		return err
+	}
+	if err := transfer.moveFiles(ctx); err != nil {
+		return err
+	}
+	if err := l.writeOutputFile(); err != nil {
+		return err
+	}
+	if err := errors.Join(l.Remove(l.getMoveFilePath()), l.SyncDirectory(l.stateDirectory)); err != nil {
+		return err
+	}
+	for _, source := range sources {
+		source.removeEmptyDirectories()
+	}
+	return nil
+}
+
+// listFilesIn returns the files that have their real name in one of directories.
+func (l *layout) listFilesIn(directories []location) (files []int) {
+	for index, file := range l.table.Files {
+		if slices.ContainsFunc(directories, func(directory location) bool {
+			exists, _ := l.isRegularFile(directory.getOutputPath(file.Path)) // false after an error
+			return exists
+		}) {
+			files = append(files, index)
+		}
+	}
+	return files
+}
+
+// excludeAliases returns those of candidates that are not l's output directory under
+// some name, as through a symbolic link or in another letter case.
+func (l location) excludeAliases(candidates []location) (others []location, err error) {
+	probeName := "probe-" + rand.Text()
+	if err := l.createEmptyFile(l.getReservedPath(probeName)); err != nil {
+		return nil, err
+	}
+	for _, candidate := range candidates {
+		isAlias, probeErr := l.isRegularFile(candidate.getReservedPath(probeName))
+		err = errors.Join(err, probeErr)
+		if !isAlias {
+			others = append(others, candidate)
+		}
+	}
+	return others, errors.Join(err, l.Remove(l.getReservedPath(probeName)))
+}
+
+// removeEmptyDirectories cleans up a former output directory. It ignores errors,
+// because a directory with the member's own files must stay.
+func (l location) removeEmptyDirectories() {
+	layouts, _ := l.listLayouts()
+	for _, layout := range layouts {
+		for _, directory := range slices.Backward(layout.listDirectories()) {
+			if layout.checkDirectory(directory) == nil {
+				_ = l.Remove(l.getOutputPath(directory))
+			}
+		}
+		_ = l.Remove(layout.partialDirectory)
+	}
+	for _, name := range []string{incomingFileName, markerFileName, "."} {
+		_ = l.Remove(l.getReservedPath(name))
+	}
+}
+
+func (l location) getMoveFilePath() string { return filepath.Join(l.stateDirectory, moveFileName) }
+
+func (l location) readMoveFile() ([]location, error) {
+	contents, err := disk.ReadFile(l, l.getMoveFilePath(), maxMoveFileSize)
+	if err != nil {
+		return nil, err
+	}
+	fields := strings.Split(string(contents), "\x00")
+	if fields[0] != moveMagic {
+		return nil, fmt.Errorf("the format of %s is not %q; update Pollen, or delete the file", l.getMoveFilePath(), moveMagic)
+	}
+	var involved []location
+	for _, directory := range fields[1:] {
+		involved = append(involved, location{l.FS, l.stateDirectory, directory})
+	}
+	return involved, nil
+}
+
+func (l location) writeMoveFile(involved []location) error {
+	fields := []string{moveMagic}
+	for _, directory := range involved {
+		fields = append(fields, directory.outputDirectory)
+	}
+	return disk.ReplaceFile(l, l.getMoveFilePath(), []byte(strings.Join(fields, "\x00")), 0o600)
+}

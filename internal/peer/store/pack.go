@@ -1,0 +1,244 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"strconv"
+	"sync"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/manifest"
+)
+
+// pack stores pieces in the files of a layout. writePiece and readPiece are safe
+// for concurrent use while renameLock is held shared; all else belongs to Run.
+type pack struct {
+	*layout
+	renameLock  sync.Locker
+	workerCount int
+	handles     handleCache
+
+	record        record
+	recordFile    disk.File
+	encodedRecord []byte
+
+	files         []fileState
+	queued        []int // file indexes, some of which may have left the stage
+	hashing       []int
+	verified      []int
+	unhashed      []int         // the remaining pieces of the files in hashing
+	importer      *importer     // nil without work
+	imported      []int         // ascending pieces that await their commit
+	detector      *editDetector // loaded on demand
+	hashBuffers   [][]byte
+	finishedCount int
+	intactCount   int
+	recentFiles   []string // shared with Status, so replaced and never modified
+	complete      bool
+}
+
+// openPack locates the files and moves the pieces of spool into them.
+func openPack(layout *layout, spool *spool, renameLock sync.Locker, workerCount int) (*pack, error) {
+	record, err := layout.loadRecord()
+	if err != nil {
+		return nil, err
+	}
+	p := &pack{
+		layout:      layout,
+		renameLock:  new(sync.Mutex), // no piece I/O can reach the pack yet
+		workerCount: workerCount,
+		record:      record,
+		files:       make([]fileState, len(layout.table.Files)),
+		hashBuffers: make([][]byte, workerCount),
+	}
+	if p.recordFile, err = p.OpenFile(p.getStatePath(recordFileName), os.O_WRONLY, 0); err != nil {
+		return nil, err
+	}
+	if err := p.locateFiles(); err != nil {
+		return nil, errors.Join(err, p.close())
+	}
+	if err := spool.drainInto(p); err != nil {
+		return nil, errors.Join(err, p.close())
+	}
+	p.renameLock = renameLock
+	return p, nil
+}
+
+// locateFiles finds each file under its partial or real name, without reading
+// it, and withdraws the pieces of the files that are gone.
+func (p *pack) locateFiles() error {
+	if err := p.preparePartialDirectory(); err != nil {
+		return err
+	}
+	// A killed process may have left a copy, or names that are not durable.
+	if err := errors.Join(ignoreNotExist(p.Remove(p.getCopyPath())), p.SyncDirectory(p.partialDirectory)); err != nil {
+		return err
+	}
+	partialNames, err := p.ListDirectory(p.partialDirectory)
+	if err != nil {
+		return err
+	}
+	var lost []int
+	for index, stamp := range p.readStamps() {
+		p.files[index].stamp = stamp
+		_, isPartial := slices.BinarySearch(partialNames, strconv.Itoa(index))
+		if err := p.locateFile(index, isPartial); err != nil {
+			return err
+		}
+		if !isPartial && !p.files[index].placed {
+			lost = p.appendPiecesIf(lost, index, true)
+		}
+	}
+	_, err = p.withdrawPieces(lost)
+	return err
+}
+
+func (p *pack) locateFile(fileIndex int, isPartial bool) (err error) {
+	file := &p.files[fileIndex]
+	file.missingCount = int32(len(p.appendPiecesIf(nil, fileIndex, false)))
+	if file.missingCount == 0 {
+		p.queueFile(fileIndex)
+	}
+	switch {
+	case !isPartial:
+		file.placed, err = p.isPlaced(fileIndex)
+	case p.record.claimed.Has(fileIndex):
+		err = p.finishDisplacement(fileIndex)
+	}
+	if !file.placed {
+		p.record.claimed.Clear(fileIndex)
+		return err
+	}
+	file.info, err = p.Lstat(p.getRealPath(fileIndex))
+	p.setIntact(fileIndex, p.record.claimed.Has(fileIndex) && (file.stamp == stamp{} || file.stamp.matchesInfo(file.info)))
+	return err
+}
+
+// appendPiecesIf appends those of a file's pieces whose bit in the record is held.
+func (p *pack) appendPiecesIf(pieces []int, fileIndex int, held bool) []int {
+	for piece, end := p.header.PieceRange(p.table.Files[fileIndex]); piece < end; piece++ {
+		if p.record.held.Has(piece) == held {
+			pieces = append(pieces, piece)
+		}
+	}
+	return pieces
+}
+
+// isPlaced also accepts an unclaimed name if the file should be whole and has
+// the right size. Such a file is only read, until its hashes earn the claim.
+func (p *pack) isPlaced(fileIndex int) (bool, error) {
+	if !p.record.claimed.Has(fileIndex) && (p.files[fileIndex].missingCount > 0 || !p.hasExpectedSize(fileIndex)) {
+		return false, nil
+	}
+	return p.isRealFile(fileIndex)
+}
+
+func (p *pack) hasExpectedSize(fileIndex int) bool {
+	_, err := p.inspectRealName(fileIndex)
+	return err == nil
+}
+
+func (p *pack) getCurrentPath(fileIndex int) string {
+	if p.files[fileIndex].placed {
+		return p.getRealPath(fileIndex)
+	}
+	return p.getPartialPath(fileIndex)
+}
+
+// useFile calls use with an open file; createFlag is os.O_CREATE or zero. A
+// placed file is read-only.
+func (p *pack) useFile(fileIndex, createFlag int, use func(disk.File) error) error {
+	return p.handles.useFile(fileIndex, func() (disk.File, error) {
+		flag := os.O_RDWR | createFlag
+		if p.files[fileIndex].placed {
+			flag = os.O_RDONLY
+		}
+		return p.OpenFile(p.getCurrentPath(fileIndex), flag, p.getPermissions(fileIndex))
+	}, use)
+}
+
+// writePiece needs no proof: the table's piece hashes yield every proof.
+func (p *pack) writePiece(pieceIndex int, _, data []byte) error {
+	for extent := range p.table.Extents(p.header, pieceIndex) {
+		if err := p.writeExtent(extent, data[extent.PieceOffset:][:extent.Length]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *pack) writeExtent(extent manifest.Extent, data []byte) error {
+	if p.files[extent.FileIndex].placed {
+		return p.compareExtent(extent, data)
+	}
+	return p.useFile(extent.FileIndex, os.O_CREATE, func(file disk.File) error {
+		_, err := file.WriteAt(data, extent.FileOffset)
+		return err
+	})
+}
+
+func (p *pack) readPiece(pieceIndex int, data []byte) ([]byte, error) {
+	return p.assemblePiece(pieceIndex, data, p.readExtent)
+}
+
+func (p *pack) readExtent(extent manifest.Extent, data []byte) error {
+	return p.useFile(extent.FileIndex, 0, func(file disk.File) error {
+		_, err := file.ReadAt(data, extent.FileOffset)
+		return err
+	})
+}
+
+// commitPieces syncs the pieces' files and then the record. The same record
+// write carries the claims of the verified files.
+func (p *pack) commitPieces(pieces []int) error {
+	if p.verified = p.takeFiles(&p.verified, stageVerified); len(pieces)+len(p.verified) == 0 {
+		return nil
+	}
+	if err := p.syncFiles(p.listFiles(pieces)); err != nil {
+		return err
+	}
+	if err := p.claimNames(p.verified); err != nil {
+		return err
+	}
+	for _, piece := range pieces {
+		p.record.held.Set(piece)
+		for extent := range p.table.Extents(p.header, piece) {
+			if p.files[extent.FileIndex].missingCount--; p.files[extent.FileIndex].missingCount == 0 {
+				p.queueFile(extent.FileIndex)
+			}
+		}
+	}
+	return p.saveRecord()
+}
+
+// syncFiles makes partial files and their names durable. It starts the
+// writeback of all of them first, so that they share one journal commit.
+func (p *pack) syncFiles(files []int) error {
+	files = slices.DeleteFunc(files, func(index int) bool { return p.files[index].placed })
+	linked := true
+	for _, index := range files {
+		if err := p.useFile(index, 0, func(file disk.File) error { file.StartSync(); return nil }); err != nil {
+			return err
+		}
+		linked, p.files[index].linked = linked && p.files[index].linked, true
+	}
+	for _, index := range slices.Backward(files) { // the last ones are still open
+		if err := p.useFile(index, 0, disk.File.Sync); err != nil {
+			return err
+		}
+	}
+	if linked {
+		return nil
+	}
+	return p.SyncDirectory(p.partialDirectory)
+}
+
+func (p *pack) saveRecord() error {
+	p.encodedRecord = p.record.appendEncoding(p.encodedRecord[:0])
+	return disk.WriteAndSync(p.recordFile, p.encodedRecord, 0)
+}
+
+func (p *pack) close() error {
+	return errors.Join(p.handles.closeAll(), p.recordFile.Close())
+}

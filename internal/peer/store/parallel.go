@@ -1,0 +1,38 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"pollen/internal/platform/disk"
+)
+
+// runParallel calls task for each index below taskCount, until one fails. The
+// caller's goroutine is worker 0, so a single worker runs the tasks in order.
+func runParallel(workerCount, taskCount int, task func(worker, index int) error) error {
+	var startedCount atomic.Int64
+	runWorker := func(worker int) error {
+		for index := int(startedCount.Add(1)) - 1; index < taskCount; index = int(startedCount.Add(1)) - 1 {
+			if err := task(worker, index); err != nil {
+				startedCount.Store(int64(taskCount))
+				return err
+			}
+		}
+		return nil
+	}
+	var group errgroup.Group
+	workerCount = disk.LimitOpenFiles(min(workerCount, taskCount))
+	for worker := 1; worker < workerCount; worker++ {
+		group.Go(func() error { return runWorker(worker) })
+	}
+	return cmp.Or(runWorker(0), group.Wait())
+}
+
+// sortUnique sorts values in place and removes repeats.
+func sortUnique[T cmp.Ordered](values []T) []T {
+	slices.Sort(values)
+	return slices.Compact(values)
+}

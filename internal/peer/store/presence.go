@@ -1,0 +1,141 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"pollen/internal/platform/disk"
+)
+
+// markerFileName is an empty file that tells the output directory from an empty mount
+// point, or from a new directory of the same name.
+const markerFileName = "marker"
+
+// ErrOutputUnavailable reports that the directory with the downloaded data was moved,
+// deleted or unplugged. The store keeps its state until the directory is back, or
+// until ResetOutput.
+var ErrOutputUnavailable = errors.New("is unavailable")
+
+// newUnavailableError mentions cause, which may be nil, unless it is plain absence.
+func newUnavailableError(directory string, cause error) error {
+	err := fmt.Errorf("%s %w; connect its drive, or give the location that it was moved to", directory, ErrOutputUnavailable)
+	if ignoreNotExist(cause) != nil {
+		return fmt.Errorf("%w (%w)", err, cause)
+	}
+	return err
+}
+
+// ResetOutput gives up the data in every unavailable directory, and lets the download
+// continue in outputDirectory. A paused store then resumes.
+func ResetOutput(fileSystem disk.FS, stateDirectory, outputDirectory string) error {
+	requested, err := newLocation(fileSystem, stateDirectory, outputDirectory)
+	if err != nil {
+		return err
+	}
+	if err := requested.writeMarker(); err != nil {
+		return err
+	}
+	involved, err := requested.readMoveFile()
+	if err != nil {
+		return ignoreNotExist(err)
+	}
+	involved = slices.DeleteFunc(involved, func(l location) bool { return errors.Is(l.checkOutputPresent(), ErrOutputUnavailable) })
+	return requested.writeMoveFile(append(involved, requested))
+}
+
+// IsOutputDirectory reports whether directory is the output directory of some store,
+// or has a file of a pack that stateDirectory knows.
+func IsOutputDirectory(fileSystem disk.FS, stateDirectory, directory string) bool {
+	return location{fileSystem, stateDirectory, directory}.recognizeOutput() == nil
+}
+
+// getReservedPath returns the path of one of the store's own names in the output directory.
+func (l location) getReservedPath(name string) string {
+	return filepath.Join(l.outputDirectory, DefaultStateName, name)
+}
+
+// writeMarker durably creates the output directory and its marker, unless they exist.
+func (l location) writeMarker() error {
+	if hasMarker, err := l.isRegularFile(l.getReservedPath(markerFileName)); hasMarker || err != nil {
+		return err
+	}
+	if err := disk.MakeDirectories(l, l.getReservedPath("."), 0o777); err != nil {
+		return err
+	}
+	if err := l.createEmptyFile(l.getReservedPath(markerFileName)); err != nil {
+		return err
+	}
+	return l.syncMarker()
+}
+
+func (l location) syncMarker() error {
+	return l.syncParents(l.getReservedPath(markerFileName), l.getReservedPath("."), l.outputDirectory)
+}
+
+func (l location) createEmptyFile(path string) error {
+	file, err := l.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o666)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+// recognizeOutput fails unless the output directory has its marker or, since format 1 has
+// none and a member may delete it, any stored file. It writes nothing.
+func (l location) recognizeOutput() error {
+	if hasMarker, _ := l.isRegularFile(l.getReservedPath(markerFileName)); hasMarker {
+		return nil
+	}
+	if names, err := l.ListDirectory(l.outputDirectory); len(names) == 0 {
+		return newUnavailableError(l.outputDirectory, err)
+	}
+	layouts, err := l.listLayouts()
+	if err != nil || slices.ContainsFunc(layouts, (*layout).hasStoredFile) {
+		return err
+	}
+	return newUnavailableError(l.outputDirectory, nil)
+}
+
+func (l *layout) hasStoredFile() bool {
+	for index, file := range l.table.Files {
+		isPartial, _ := l.isRegularFile(l.getPartialPath(index))
+		if info, err := l.Lstat(l.getRealPath(index)); isPartial || err == nil && info.Size == file.Size {
+			return true
+		}
+	}
+	return false
+}
+
+// listLayouts returns the stored versions that have their file table.
+func (l location) listLayouts() ([]*layout, error) {
+	versions, err := l.listVersions()
+	if err != nil {
+		return nil, ignoreNotExist(err)
+	}
+	return readLayouts(versions)
+}
+
+// checkOutputPresent fails with ErrOutputUnavailable, or else restores the marker.
+func (l location) checkOutputPresent() error {
+	if _, err := l.Lstat(l.stateDirectory); err != nil || !l.isStateInOutput() {
+		if err := l.recognizeOutput(); err != nil {
+			return err
+		}
+	}
+	return l.writeMarker()
+}
+
+func (v *version) checkPresent() error {
+	if err := v.checkOutputPresent(); err != nil {
+		return err
+	}
+	_, err := v.Lstat(v.directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("the state in %s is missing; connect its drive, or start Pollen again", v.directory)
+	}
+	return err
+}

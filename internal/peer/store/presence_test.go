@@ -1,0 +1,59 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"pollen/internal/platform/disk"
+)
+
+func TestAbsentOutputDirectoryIsNotDownloadedAgain(t *testing.T) {
+	source := publishDefaultPack(t)
+	for name, replaceOutput := range map[string]func(m *member) error{
+		"nothing":           func(*member) error { return nil },
+		"empty mount point": func(m *member) error { return os.Mkdir(m.getPath("."), 0o700) },
+		"unreadable":        func(m *member) error { return os.WriteFile(m.getPath("."), nil, 0o600) },
+		"another drive":     func(m *member) error { return os.MkdirAll(m.getPath("lost+found"), 0o700) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, expected := newUnfinishedMember(t, disk.OS{}, source)
+			output := m.settings.OutputDirectory
+			requireSuccess(t, errors.Join(os.Rename(output, output+"-moved"), replaceOutput(m)))
+			expectError(t, m.scanOutput(), ErrOutputUnavailable)
+			expectError(t, m.openStore(), ErrOutputUnavailable)
+			if _, err := os.Lstat(m.getPath(DefaultStateName)); err == nil {
+				t.Errorf("%s was created", m.getPath(DefaultStateName))
+			}
+
+			expectError(t, m.moveOutput(t.TempDir()), ErrOutputUnavailable)
+			expectError(t, m.openStore(), ErrOutputUnavailable)
+			requireSuccess(t, m.moveOutput(output+"-moved"))
+			m.expectProgress(expected)
+		})
+	}
+}
+
+func TestDeletedOutputDirectoryIsDownloadedAfterAReset(t *testing.T) {
+	m, held := newUnfinishedMember(t, disk.OS{}, publishDefaultPack(t))
+	requireSuccess(t, os.RemoveAll(m.settings.OutputDirectory))
+	requireSuccess(t, ResetOutput(disk.OS{}, m.settings.StateDirectory, m.settings.OutputDirectory))
+	m.reopenStore()
+	m.expectFetchedCount(held.Len() - m.source.Header().TablePieceCount())
+}
+
+func TestOutputDirectoryWithoutAMarkerIsRecognizedByItsFiles(t *testing.T) {
+	m := newMember(t, disk.OS{}, publishDefaultPack(t))
+	m.reopenStore()
+	m.completeDownload()
+	requireSuccess(t, os.RemoveAll(m.getPath(DefaultStateName)))
+	m.expectProgress(m.Held())
+}
+
+func TestDamagedOutputPathIsReplaced(t *testing.T) {
+	m, expected := newUnfinishedMember(t, disk.OS{}, publishDefaultPack(t))
+	m.overwriteFile(filepath.Join(m.settings.StateDirectory, outputFileName), 0, make([]byte, 10))
+	requireSuccess(t, m.moveOutput(m.settings.OutputDirectory))
+	m.expectProgress(expected)
+}

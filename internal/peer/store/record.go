@@ -1,0 +1,132 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"os"
+	"slices"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/bitmap"
+)
+
+// A record file is a sequence of blocks: blockWordCount words of a bitmap, the
+// format number and a checksum. Format 1 is the words alone.
+const (
+	recordFormat   = 2
+	wordSize       = bitmap.WordBits / 8
+	blockWordCount = 7
+	// blockSize divides every sector size, so a torn write leaves each block with
+	// its old or its new contents.
+	blockSize = 64
+)
+
+// record is the durable state of a pack: two bitmaps, overwritten in place.
+// Each bit is valid with its old and its new value while a write is under way,
+// so a torn write needs no log.
+type record struct {
+	held *bitmap.Bitmap // by piece
+	// claimed marks the files whose real name belongs to the store, unless their
+	// partial file exists.
+	claimed *bitmap.Bitmap
+	// checksumSeed makes the blocks of another pack invalid.
+	checksumSeed uint32
+}
+
+// newRecord returns the record of a member that has only the file table.
+func (v *version) newRecord() record {
+	empty := record{bitmap.New(v.header.PieceCount()), bitmap.New(v.header.FileCount), crc32.ChecksumIEEE(v.header.Root[:])}
+	for piece := range v.header.TablePieceCount() {
+		empty.held.Set(piece)
+	}
+	return empty
+}
+
+// readRecord returns newRecord and false if the file is absent. A file that is
+// damaged or has format 1 is rebuilt from the pack's files and replaced.
+func (v *version) readRecord() (stored record, found bool, err error) {
+	stored = v.newRecord()
+	file, err := v.OpenFile(v.getStatePath(recordFileName), os.O_RDONLY, 0)
+	if err != nil {
+		return stored, false, ignoreNotExist(err)
+	}
+	encoded, err := io.ReadAll(io.NewSectionReader(file, 0, int64(len(stored.appendEncoding(nil)))))
+	if err := errors.Join(err, file.Close()); err != nil {
+		return record{}, false, err
+	}
+	decode := stored.decodeBlocks
+	if len(encoded) == wordSize*(len(stored.held.Words())+len(stored.claimed.Words())) {
+		decode = stored.decodeFormat1
+	}
+	if uncertainPieces, isIntact := decode(encoded); !isIntact {
+		err = v.rebuildRecord(stored, uncertainPieces)
+	}
+	return stored, err == nil, err
+}
+
+func (v *version) createRecord(initial record) error {
+	return disk.ReplaceFile(v, v.getStatePath(recordFileName), initial.appendEncoding(nil), 0o600)
+}
+
+func (r record) appendEncoding(encoded []byte) []byte {
+	blockIndex := 0
+	for _, bits := range []*bitmap.Bitmap{r.held, r.claimed} {
+		for words := range slices.Chunk(bits.Words(), blockWordCount) {
+			encoded = r.appendBlock(encoded, blockIndex, words)
+			blockIndex++
+		}
+	}
+	return encoded
+}
+
+func (r record) appendBlock(encoded []byte, blockIndex int, words []uint64) []byte {
+	encoded = append(encoded, make([]byte, blockSize)...)
+	block := encoded[len(encoded)-blockSize:]
+	for index, word := range words {
+		binary.LittleEndian.PutUint64(block[index*wordSize:], word)
+	}
+	binary.LittleEndian.PutUint64(block[blockWordCount*wordSize:], r.computeTrailer(blockIndex, block))
+	return encoded
+}
+
+// computeTrailer returns the last word of block: the format, then the checksum.
+func (r record) computeTrailer(blockIndex int, block []byte) uint64 {
+	checksum := crc32.Update(r.checksumSeed+uint32(blockIndex), crc32.IEEETable, block[:blockWordCount*wordSize])
+	return uint64(checksum)<<32 | recordFormat
+}
+
+// decodeBlocks sets the bits of the valid blocks, and returns the pieces of the others.
+func (r record) decodeBlocks(encoded []byte) (uncertainPieces *bitmap.Bitmap, isIntact bool) {
+	uncertainPieces, isIntact = bitmap.New(r.held.Len()), true
+	blockIndex := 0
+	for _, bits := range []*bitmap.Bitmap{r.held, r.claimed} {
+		for start := 0; start < len(bits.Words()); start += blockWordCount {
+			block := encoded[min(blockIndex*blockSize, len(encoded)):]
+			isValid := len(block) >= blockSize && decodeWord(block, blockWordCount) == r.computeTrailer(blockIndex, block)
+			for index := range min(blockWordCount, len(bits.Words())-start) {
+				if isValid {
+					bits.SetWord(start+index, decodeWord(block, index))
+				} else if bits == r.held {
+					uncertainPieces.SetWord(start+index, ^uint64(0))
+				}
+			}
+			isIntact = isIntact && isValid
+			blockIndex++
+		}
+	}
+	return uncertainPieces, isIntact
+}
+
+// decodeFormat1 sets the claims. Without a checksum, every piece is uncertain.
+func (r record) decodeFormat1(encoded []byte) (uncertainPieces *bitmap.Bitmap, isIntact bool) {
+	for index := range r.claimed.Words() {
+		r.claimed.SetWord(index, decodeWord(encoded, len(r.held.Words())+index))
+	}
+	return bitmap.NewFull(r.held.Len()), false
+}
+
+func decodeWord(encoded []byte, wordIndex int) uint64 {
+	return binary.LittleEndian.Uint64(encoded[wordIndex*wordSize:])
+}

@@ -1,0 +1,84 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"runtime"
+	"slices"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/manifest"
+)
+
+// loadRecord reads the record or creates it. Partial files without a record, as
+// after a loss of the state directory, supply the pieces that verify.
+func (v *version) loadRecord() (record, error) {
+	stored, found, err := v.readRecord()
+	if found || err != nil {
+		return stored, err
+	}
+	partialNames, err := v.ListDirectory(v.partialDirectory)
+	switch {
+	case ignoreNotExist(err) != nil:
+		return stored, err
+	case len(partialNames) == 0:
+		return stored, v.createRecord(stored)
+	}
+	return stored, v.rebuildRecord(stored, bitmap.NewFull(stored.held.Len()))
+}
+
+// rebuildRecord marks as held those of uncertainPieces that verify, and replaces
+// the record file. Without the table it leaves that to a later call.
+func (v *version) rebuildRecord(stored record, uncertainPieces *bitmap.Bitmap) error {
+	layout, err := v.readLayout()
+	if errors.Is(err, errNoTable) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	pieces := slices.Collect(uncertainPieces.All())
+	absent, err := layout.findAbsentPieces(pieces)
+	if err != nil {
+		return err
+	}
+	for _, piece := range pieces {
+		stored.held.Set(piece)
+	}
+	for _, piece := range absent {
+		stored.held.Clear(piece)
+	}
+	return v.createRecord(stored)
+}
+
+// findAbsentPieces returns those of pieces that the stored files do not durably contain.
+func (l *layout) findAbsentPieces(pieces []int) ([]int, error) {
+	var handles handleCache
+	absent, err := l.hashPieces(pieces, make([][]byte, runtime.GOMAXPROCS(0)), func(extent manifest.Extent, data []byte) error {
+		return handles.readExtent(extent, data, func() (disk.File, error) { return l.openStoredFile(extent.FileIndex) })
+	})
+	return absent, errors.Join(err, handles.closeAll())
+}
+
+// openStoredFile opens a file's partial name or, if that is absent, its real name. It
+// syncs a partial file, which may have the uncommitted writes of a killed process.
+func (l *layout) openStoredFile(fileIndex int) (disk.File, error) {
+	file, err := l.OpenFile(l.getPartialPath(fileIndex), os.O_RDWR, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		isReal, err := l.isRealFile(fileIndex)
+		switch {
+		case err != nil:
+			return nil, err
+		case !isReal:
+			return nil, fs.ErrNotExist
+		}
+		return l.OpenFile(l.getRealPath(fileIndex), os.O_RDONLY, 0)
+	} else if err != nil {
+		return nil, err
+	}
+	if err := file.Sync(); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}

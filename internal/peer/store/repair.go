@@ -1,0 +1,190 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"runtime"
+	"slices"
+
+	"pollen/internal/platform/disk"
+)
+
+const (
+	// hashBatchSize is what one worker hashes in one step, in about 5 ms.
+	hashBatchSize = 4 << 20
+	// minWorkerShare is the least data that is worth waking another thread.
+	minWorkerShare = 1 << 20
+)
+
+// needsHashing reports whether verifyBatch or importBatch has work. A nil pack has none.
+func (p *pack) needsHashing() bool {
+	return p != nil && len(p.queued)+len(p.hashing)+p.countImportPieces() > 0
+}
+
+// verifyBatch reads back the next part of the whole files, and returns the
+// damaged pieces. Files finish only in a call that found no damage, so the
+// caller has withdrawn every damaged piece by then.
+func (p *pack) verifyBatch() (damaged []int, err error) {
+	if len(p.hashing) == 0 {
+		if damaged, err = p.startHashing(); len(damaged) > 0 || err != nil {
+			return damaged, err
+		}
+	}
+	count := min(len(p.unhashed), p.countBatchPieces())
+	damaged, err = p.findDamage(p.unhashed[:count])
+	if p.unhashed = p.unhashed[count:]; len(damaged)+len(p.unhashed) > 0 || err != nil {
+		return damaged, err
+	}
+	for _, index := range p.takeFiles(&p.hashing, stageHashing) {
+		if !p.files[index].placed {
+			p.setStage(index, stageVerified)
+			p.verified = append(p.verified, index)
+		} else if err := p.finishFile(index); err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+// startHashing takes a batch of queued files together, so that a piece which
+// they share is hashed once. It returns the pieces of files that are gone.
+func (p *pack) startHashing() (lost []int, err error) {
+	for len(p.queued) > 0 && len(p.unhashed) < p.countBatchPieces() {
+		index := p.queued[0]
+		if p.queued = p.queued[1:]; p.files[index].stage != stageQueued {
+			continue
+		}
+		p.hashing = append(p.hashing, index)
+		p.setStage(index, stageHashing)
+		switch err := p.prepareFile(index); {
+		case err == nil:
+			p.unhashed = p.appendPieces(p.unhashed, index)
+		case errors.Is(err, fs.ErrNotExist) && p.table.Files[index].Size > 0:
+			lost = p.appendPieces(lost, index)
+		default:
+			return nil, err
+		}
+	}
+	p.unhashed = sortUnique(p.unhashed)
+	return lost, nil
+}
+
+// prepareFile corrects what piece hashes do not cover: a file's size, and the
+// existence of an empty file. It then notes the file's metadata.
+func (p *pack) prepareFile(fileIndex int) (err error) {
+	if err := p.closeFile(fileIndex); err != nil {
+		return err
+	}
+	file, size := &p.files[fileIndex], p.table.Files[fileIndex].Size
+	file.info, err = p.Lstat(p.getCurrentPath(fileIndex))
+	if err == nil && file.info.Type.IsRegular() && file.info.Size == size || err != nil && size > 0 {
+		return err
+	}
+	if err := p.checkPresent(); err != nil {
+		return err
+	}
+	if err := p.makePartialDirectory(); err != nil {
+		return err
+	}
+	if file.placed {
+		if err := p.displaceFile(fileIndex); err != nil {
+			return err
+		}
+	}
+	if err := p.useFile(fileIndex, os.O_CREATE, func(file disk.File) error { return file.Truncate(size) }); err != nil {
+		return err
+	}
+	if err := p.useFile(fileIndex, 0, disk.File.Sync); err != nil {
+		return err
+	}
+	file.info, err = p.Lstat(p.getPartialPath(fileIndex))
+	return err
+}
+
+// closeFile closes a file's handle, since its name may now refer to another file.
+func (p *pack) closeFile(fileIndex int) error {
+	p.renameLock.Lock()
+	defer p.renameLock.Unlock()
+	return p.handles.closeFile(fileIndex)
+}
+
+// countHashWorkers follows GOMAXPROCS, which a peer lowers on a slow link; more
+// workers than that would only delay its swaps.
+func (p *pack) countHashWorkers() int { return min(p.workerCount, runtime.GOMAXPROCS(0)) }
+
+func (p *pack) countBatchPieces() int {
+	return p.countHashWorkers() * hashBatchSize / p.header.PieceSize
+}
+
+func (p *pack) findDamage(pieces []int) ([]int, error) {
+	workerCount := min(p.countHashWorkers(), 1+len(pieces)*p.header.PieceSize/minWorkerShare)
+	return p.hashPieces(pieces, p.hashBuffers[:workerCount], p.readExtent)
+}
+
+// scanFinishedFiles queues the finished files that were edited, replaced or deleted.
+func (p *pack) scanFinishedFiles() {
+	for index := range p.files {
+		if !p.files[index].intact || p.isUnchanged(index) {
+			continue
+		}
+		p.setIntact(index, false)
+		if p.files[index].stage == stageFinished {
+			p.queueFile(index)
+		}
+	}
+}
+
+// isUnchanged compares a file's metadata with that from before it was hashed.
+func (p *pack) isUnchanged(fileIndex int) bool {
+	info, err := p.Lstat(p.getCurrentPath(fileIndex))
+	return err == nil && info == p.files[fileIndex].info
+}
+
+// withdrawPieces durably gives up pieces, and all those of their files that are gone.
+// It returns the ones that were held. No file loses its real name here: any one of a
+// piece's files may be the wrong one.
+func (p *pack) withdrawPieces(pieces []int) (withdrawn []int, err error) {
+	if err := p.makePartialDirectory(); err != nil {
+		return nil, err
+	}
+	lost, err := p.unplaceMissingFiles(p.listFiles(pieces))
+	if err != nil {
+		return nil, err
+	}
+	for _, piece := range slices.Concat(pieces, lost) {
+		if !p.record.held.Clear(piece) {
+			continue
+		}
+		withdrawn = append(withdrawn, piece)
+		files := p.listFiles([]int{piece})
+		for _, index := range files {
+			p.files[index].missingCount++
+			p.setStage(index, stageIncomplete)
+			p.setIntact(index, p.files[index].intact && len(files) > 1)
+		}
+	}
+	return withdrawn, p.saveRecord()
+}
+
+// unplaceMissingFiles closes files, and returns the pieces of the placed ones that are
+// no longer regular files.
+func (p *pack) unplaceMissingFiles(files []int) (lost []int, err error) {
+	for _, index := range files {
+		if err := p.closeFile(index); err != nil {
+			return nil, err
+		}
+		if !p.files[index].placed {
+			continue
+		}
+		isReal, err := p.isRealFile(index)
+		if err == nil && !isReal {
+			lost = p.appendPieces(lost, index)
+			err = p.unplaceFile(index, skipMove)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return lost, nil
+}

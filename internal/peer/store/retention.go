@@ -1,0 +1,191 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"pollen/internal/platform/disk"
+)
+
+const (
+	// RetentionPeriod is how long withdrawn and replaced data is kept, if space allows.
+	RetentionPeriod = 7 * 24 * time.Hour
+	// maxRetainedVersions bounds the file tables that a correction loads.
+	maxRetainedVersions = 16
+
+	// Retained files are deleted to keep this fraction of the pack's size free, within
+	// the two limits in bytes.
+	spaceReserveRatio = 10
+	minSpaceReserve   = 4 << 20
+	maxSpaceReserve   = 1 << 30
+
+	retiredFileName    = "retired"
+	retiredFormat      = "pollen retired 1\n%d\n" // with the Unix time in seconds
+	maxRetiredFileSize = 64
+)
+
+// listSuperseded returns the other stored versions, oldest first.
+func (v *version) listSuperseded() ([]*version, error) {
+	versions, err := v.listVersions()
+	return slices.DeleteFunc(versions, func(other *version) bool { return other.directory == v.directory }), err
+}
+
+// retire durably gives up the version's real names and starts its retention period.
+func (v *version) retire() error {
+	if v.isRetired() {
+		return nil
+	}
+	stored, found, err := v.readRecord()
+	if found {
+		stored.claimed = v.newRecord().claimed
+		err = v.createRecord(stored)
+	}
+	if err != nil {
+		return err
+	}
+	return v.writeRetirementTime()
+}
+
+func (v *version) writeRetirementTime() error {
+	return disk.ReplaceFile(v, v.getStatePath(retiredFileName), fmt.Appendf(nil, retiredFormat, time.Now().Unix()), 0o600)
+}
+
+func (v *version) isRetired() bool {
+	_, err := v.Lstat(v.getStatePath(retiredFileName))
+	return err == nil
+}
+
+// checkExpiry reports whether the retention period has ended. It restarts the period if
+// the stored time is unreadable or in the future.
+func (v *version) checkExpiry() (isExpired bool, err error) {
+	contents, err := disk.ReadFile(v, v.getStatePath(retiredFileName), maxRetiredFileSize)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	var seconds int64
+	_, err = fmt.Sscanf(string(contents), retiredFormat, &seconds)
+	age := time.Since(time.Unix(seconds, 0))
+	if err != nil || age < 0 {
+		return false, v.writeRetirementTime()
+	}
+	return age >= RetentionPeriod, nil
+}
+
+// retainFiles moves files of a superseded version from their real to their partial names.
+func (l *layout) retainFiles(files []int) error {
+	if err := l.preparePartialDirectory(); err != nil {
+		return err
+	}
+	for _, index := range files {
+		if err := l.Rename(l.getRealPath(index), l.getPartialPath(index)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// maintainSuperseded frees the memory and the disk space that superseded versions no
+// longer need. It requires a pack.
+func (s *Store) maintainSuperseded() error {
+	s.pack.detector = nil
+	return errors.Join(s.archive.unload(), s.expireVersions())
+}
+
+// expireVersions deletes the superseded versions that are too old or too many.
+func (s *Store) expireVersions() error {
+	if s.mayUseRetainedFiles() {
+		return nil
+	}
+	for _, version := range slices.Clone(s.superseded) {
+		isExpired, err := version.checkExpiry()
+		if isExpired {
+			err = s.removeSuperseded(version)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for len(s.superseded) > maxRetainedVersions {
+		smallest := slices.MinFunc(s.superseded, func(a, b *version) int {
+			return cmp.Compare(a.measureRetainedSpace(), b.measureRetainedSpace())
+		})
+		if err := s.removeSuperseded(smallest); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) removeSuperseded(removed *version) error {
+	s.superseded = slices.DeleteFunc(s.superseded, func(other *version) bool { return other == removed })
+	if err := removed.removeFlatDirectory(removed.partialDirectory); err != nil {
+		return err
+	}
+	s.ioMutex.Lock() // keeps the archive from opening the spool again
+	defer s.ioMutex.Unlock()
+	return errors.Join(s.archive.unload(), removed.removeFlatDirectory(removed.directory))
+}
+
+// listRetainedFiles returns the paths of the files that may be deleted to free space.
+func (v *version) listRetainedFiles() []string {
+	if !v.isRetired() {
+		return nil
+	}
+	paths, _ := v.ListDirectory(v.partialDirectory) // an unreadable directory frees nothing
+	for index, name := range paths {
+		paths[index] = filepath.Join(v.partialDirectory, name)
+	}
+	return paths
+}
+
+func (v *version) measureRetainedSpace() (total int64) {
+	for _, path := range v.listRetainedFiles() {
+		size, _ := v.AllocatedSize(path) // zero on error
+		total += size
+	}
+	return total
+}
+
+// reclaimSpace deletes retained files, from the oldest version on, until requiredBytes
+// are free or none is left.
+func (l location) reclaimSpace(requiredBytes int64) error {
+	if err := l.checkFreeSpace(requiredBytes); !errors.Is(err, ErrNoSpace) {
+		return err
+	}
+	versions, err := l.listVersions()
+	for _, version := range versions {
+		for _, path := range version.listRetainedFiles() {
+			if err := l.Remove(path); err != nil {
+				return err
+			}
+			if err := l.checkFreeSpace(requiredBytes); !errors.Is(err, ErrNoSpace) {
+				return err
+			}
+		}
+	}
+	return err
+}
+
+// keepSpaceReserve reclaims space as the disk fills, and not for the whole pack at once,
+// so that a large version that is soon undone costs little retained data.
+func (s *Store) keepSpaceReserve() error {
+	switch {
+	case len(s.superseded) == 0:
+		return nil
+	case s.mayUseRetainedFiles():
+		return s.version.reclaimSpace(minSpaceReserve)
+	}
+	return s.version.reclaimSpace(s.version.getSpaceReserve())
+}
+
+// mayUseRetainedFiles reports whether the current version has yet to take what it can use.
+func (s *Store) mayUseRetainedFiles() bool { return s.pack == nil || s.pack.isImporting() }
+
+func (v *version) getSpaceReserve() int64 {
+	return min(max(v.header.TotalSize/spaceReserveRatio, minSpaceReserve), maxSpaceReserve)
+}

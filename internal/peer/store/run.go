@@ -1,0 +1,222 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"pollen/internal/platform/trace"
+	"pollen/internal/platform/wait"
+)
+
+const (
+	resumeInterval = time.Second
+	// A scan for changed files costs one stat call for each file. The time until the
+	// next is scanIdleRatio times its duration, within these bounds.
+	scanIdleRatio   = 500
+	minScanInterval = 2 * time.Second
+	maxScanInterval = time.Minute
+	// urgentCommitRatio makes a commit immediate once it would add this fraction
+	// to the holdings, so that a new member soon has pieces to swap.
+	urgentCommitRatio = 8
+)
+
+// Run commits written pieces, finishes and repairs files, and pauses and
+// resumes the store, until ctx is cancelled.
+func (s *Store) Run(ctx context.Context) {
+	scanTimer := time.NewTimer(minScanInterval)
+	defer scanTimer.Stop()
+	scrubTicker := time.NewTicker(scrubInterval)
+	defer scrubTicker.Stop()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for ctx.Err() == nil {
+		var err error
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.scanRequest:
+			scanTimer.Reset(0)
+		case <-scanTimer.C:
+			start := time.Now()
+			err = s.scanOutput()
+			scanTimer.Reset(min(max(minScanInterval, scanIdleRatio*time.Since(start)), maxScanInterval))
+		case <-scrubTicker.C:
+			err = s.scrubBatch()
+		case <-s.wakeup:
+		case <-timer.C:
+		}
+		if err == nil {
+			delay, hasWork := s.getCommitDelay()
+			err = s.runStep(hasWork && delay <= 0)
+		}
+		if err != nil {
+			s.pauseUntilReloaded(ctx, err)
+		}
+		if delay, hasWork := s.getCommitDelay(); hasWork {
+			timer.Reset(delay)
+		}
+		if s.pack.needsHashing() {
+			s.wakeup.Notify()
+		}
+	}
+}
+
+// Flush is the synchronous alternative to Run: it scans for changed files and
+// does all outstanding work. After an error the store must be closed.
+func (s *Store) Flush() error {
+	err := s.scanOutput()
+	for hasWork := true; hasWork && err == nil; {
+		err = s.runStep(true)
+		_, hasWork = s.getCommitDelay()
+		hasWork = hasWork || s.pack.needsHashing()
+	}
+	return err
+}
+
+func (s *Store) scanOutput() error {
+	if err := s.version.checkPresent(); err != nil || s.pack == nil {
+		return err
+	}
+	s.pack.scanFinishedFiles()
+	s.publishStatus(nil)
+	return s.maintainSuperseded()
+}
+
+// runStep does a bounded amount of work, so that hashing a large file does not
+// hold up commits.
+func (s *Store) runStep(commit bool) error {
+	if err := s.handleFaults(); err != nil {
+		return err
+	}
+	if err := s.keepSpaceReserve(); err != nil {
+		return err
+	}
+	if err := s.importBatch(); err != nil {
+		return err
+	}
+	if commit {
+		if err := s.commitPending(); err != nil {
+			return err
+		}
+	}
+	if spool, ok := s.storage.(*spool); ok && spool.hasTable() {
+		if err := s.reloadStorage(); err != nil {
+			return err
+		}
+	}
+	if s.pack != nil {
+		if err := s.withdrawDamage(s.pack.verifyBatch()); err != nil {
+			return err
+		}
+		if err := s.pack.checkComplete(); err != nil {
+			return err
+		}
+	}
+	s.publishStatus(nil)
+	return nil
+}
+
+// handleFaults acts on the failures of WritePiece and ReadPiece.
+func (s *Store) handleFaults() error {
+	s.mutex.Lock()
+	failure, suspects := s.failure, s.suspects
+	s.suspects = nil
+	s.mutex.Unlock()
+	switch {
+	case failure != nil || len(suspects) == 0:
+		return failure
+	case s.pack == nil:
+		return s.reloadStorage()
+	}
+	return s.withdrawDamage(s.pack.findDamage(suspects))
+}
+
+// withdrawDamage takes the result of a search for damaged pieces.
+func (s *Store) withdrawDamage(pieces []int, err error) error {
+	if err != nil || len(pieces) == 0 {
+		return err
+	}
+	// The files of an unplugged drive are missing, but not lost.
+	if err := s.version.checkPresent(); err != nil {
+		return err
+	}
+	if pieces, err = s.pack.withdrawPieces(pieces); err != nil {
+		return err
+	}
+	s.publishStatus(nil)
+	s.announceWithdrawn(pieces)
+	return nil
+}
+
+// getCommitDelay returns the time until the next commit, if there is work for one.
+func (s *Store) getCommitDelay() (delay time.Duration, hasWork bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	hasWork = len(s.pending)+len(s.deferred) > 0 || s.pack != nil && len(s.pack.verified)+len(s.pack.imported) > 0
+	if s.isCommitUrgent() {
+		return 0, hasWork
+	}
+	return s.config.CommitInterval - time.Since(s.lastCommit), hasWork
+}
+
+func (s *Store) isCommitUrgent() bool {
+	tablePieceCount := s.config.Header.TablePieceCount()
+	hasTablePiece := s.pack == nil && slices.ContainsFunc(s.pending, func(piece int) bool { return piece < tablePieceCount })
+	return hasTablePiece || s.accepted.IsFull() || len(s.pending)*urgentCommitRatio >= s.held.Count()
+}
+
+func (s *Store) commitPending() error {
+	if err := s.writeDeferred(); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	pieces := s.pending
+	s.pending = nil
+	s.mutex.Unlock()
+	s.lastCommit = time.Now()
+	if err := s.storage.commitPieces(pieces); err != nil {
+		return err
+	}
+	imported, received := s.pack.takeImported(pieces)
+	s.announceHeld(trace.PieceRestored, imported)
+	s.announceHeld(trace.PieceHeld, received)
+	if s.pack == nil {
+		return nil
+	}
+	return s.pack.placeVerifiedFiles()
+}
+
+// pauseUntilReloaded discards the uncommitted pieces, because the kernel may
+// have dropped their pages after a failed write or sync.
+func (s *Store) pauseUntilReloaded(ctx context.Context, cause error) {
+	for cause != nil {
+		if err := s.version.checkPresent(); err != nil {
+			cause = err
+		}
+		s.publishStatus(ExplainNoSpace(errors.Join(cause, s.unloadStorage())))
+		s.announceWithdrawn(subtractPieces(s.accepted, s.held))
+		if !wait.Sleep(ctx, resumeInterval) {
+			return
+		}
+		cause = s.tryResume(cause)
+	}
+	s.publishStatus(nil)
+	s.wakeup.Notify()
+}
+
+// tryResume makes the cheap checks first, since a pause can last for hours.
+func (s *Store) tryResume(cause error) error {
+	if conflict, ok := errors.AsType[*ConflictError](cause); ok {
+		if info, err := s.version.Lstat(conflict.Path); err == nil && info == conflict.info {
+			return cause
+		}
+	}
+	if errors.Is(cause, ErrNoSpace) {
+		if err := s.recoverSpace(cause); err != nil {
+			return err
+		}
+	}
+	return s.reloadStorage()
+}

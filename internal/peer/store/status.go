@@ -1,0 +1,146 @@
+package store
+
+import (
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/trace"
+)
+
+// State is the stage that a store is in.
+type State string
+
+// The states of a store.
+const (
+	Downloading State = "downloading"
+	// Verifying means that all pieces are held and some file is not yet finished.
+	Verifying State = "verifying"
+	Complete  State = "complete"
+	// Paused means that the disk is unusable. The store resumes by itself.
+	Paused State = "paused"
+)
+
+// Status is a store's progress.
+type Status struct {
+	State State
+	// Cause is the reason for State Paused, and otherwise nil.
+	Cause     error
+	HeldCount int
+	// CarriedBytes estimates the held bytes while a correction has not yet found out
+	// what it keeps. It is otherwise zero.
+	CarriedBytes int64
+	// IsImporting means that missing pieces may yet be found on disk.
+	IsImporting       bool
+	FinishedFileCount int
+	// RecentFiles are the paths of the last files to finish, newest first. The
+	// caller must not modify them.
+	RecentFiles []string
+	// Fingerprint is that of the files as they were hashed, for State Complete.
+	Fingerprint Fingerprint
+
+	layout *layout // for State Complete
+}
+
+// Status returns the current progress.
+func (s *Store) Status() Status {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	status := s.status
+	status.HeldCount = s.held.Count()
+	return status
+}
+
+func (s *Store) computeStatus(cause error) Status {
+	status := s.Status()
+	status.State, status.Cause = Downloading, cause
+	status.Fingerprint, status.layout = "", nil
+	switch {
+	case cause != nil:
+		status.State = Paused
+		return status
+	case s.pack == nil:
+		status.RecentFiles = nil
+	default:
+		status.RecentFiles = s.pack.recentFiles
+		if s.pack.complete {
+			status.State, status.layout = Complete, s.pack.layout
+			status.Fingerprint = s.pack.computeFingerprint(func(fileIndex int) disk.Info { return s.pack.files[fileIndex].info })
+		} else if s.pack.record.held.IsFull() {
+			status.State = Verifying
+		}
+	}
+	status.FinishedFileCount, status.CarriedBytes, status.IsImporting = s.countFinishedFiles(), s.estimateCarriedBytes(), s.pack.isImporting()
+	return status
+}
+
+// publishStatus updates Status; a non-nil cause makes it Paused.
+func (s *Store) publishStatus(cause error) {
+	status := s.computeStatus(cause)
+	changed := status.State != s.status.State || status.IsImporting != s.status.IsImporting
+	if status.State == Complete && s.status.State != Complete {
+		s.recordEvent(trace.Event{Kind: trace.Complete})
+	}
+	s.mutex.Lock()
+	s.status = status
+	s.mutex.Unlock()
+	if changed && s.config.OnStateChange != nil {
+		s.config.OnStateChange(status)
+	}
+}
+
+// announceHeld traces pieces as kind, which says whether they were written or found.
+func (s *Store) announceHeld(kind trace.Kind, pieces []int) {
+	s.config.HoldingsLock.Lock()
+	defer s.config.HoldingsLock.Unlock()
+	s.recordPieces(kind, pieces)
+	s.mutex.Lock()
+	for _, piece := range pieces {
+		s.held.Set(piece)
+		s.accepted.Set(piece)
+	}
+	s.mutex.Unlock()
+	if len(pieces) > 0 && s.config.OnHeld != nil {
+		s.config.OnHeld(pieces)
+	}
+}
+
+func (s *Store) announceWithdrawn(pieces []int) {
+	s.config.HoldingsLock.Lock()
+	defer s.config.HoldingsLock.Unlock()
+	var lost []int
+	s.mutex.Lock()
+	for _, piece := range pieces {
+		s.accepted.Clear(piece)
+		if s.held.Clear(piece) {
+			lost = append(lost, piece)
+		}
+	}
+	s.mutex.Unlock()
+	s.recordPieces(trace.PieceWithdrawn, lost)
+	if len(pieces) > 0 && s.config.OnWithdrawn != nil {
+		s.config.OnWithdrawn(pieces)
+	}
+}
+
+func (s *Store) recordEvent(event trace.Event) {
+	event.Content = s.config.Header.ContentID()
+	s.config.Trace.Record(event)
+}
+
+func (s *Store) recordPieces(kind trace.Kind, pieces []int) {
+	for _, piece := range pieces {
+		s.recordEvent(trace.Event{Kind: kind, Piece: uint64(piece), Length: 1})
+	}
+}
+
+// recordOpening traces the pieces found by Open, one event for each run.
+func (s *Store) recordOpening() {
+	start := 0
+	for piece := range s.held.All() {
+		if !s.held.Has(piece - 1) {
+			start = piece
+		}
+		if !s.held.Has(piece + 1) {
+			s.recordEvent(trace.Event{Kind: trace.PieceRestored, Piece: uint64(start), Length: uint32(piece + 1 - start)})
+		}
+	}
+	s.recordEvent(trace.Event{Kind: trace.StoreOpened, Sequence: s.config.Header.Version, Length: uint32(s.held.Len())})
+}

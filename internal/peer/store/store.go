@@ -1,0 +1,236 @@
+// Package store keeps one pack's pieces on a member's disk and turns them into
+// the pack's files.
+//
+// A piece is written straight into the partial files that it covers, or into a
+// spool until the file table is whole. These invariants hold across any crash:
+//
+//   - A piece is reported held only when it is durable.
+//   - A file gets its real name only when it is whole and has been read back.
+//   - The store renames a real name only under a durable claim, which it takes when
+//     the name is free or already has the right bytes.
+//   - A file under its real name is never written or deleted. It loses the name only
+//     when it is withdrawn or its own bytes are known to be wrong. It is then
+//     retained for RetentionPeriod or, if the member changed it, kept for good.
+//   - Complete means that every file is durably in place, has been hashed since
+//     Open, and was unchanged at the last scan.
+//
+// After an I/O error the store pauses, then reloads its state as after a crash.
+//
+// Run, Flush and Close must not overlap; callbacks come from them, with no
+// lock held but Config.HoldingsLock. The other methods are safe for concurrent use.
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/trace"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/manifest"
+)
+
+const (
+	defaultCommitInterval = 250 * time.Millisecond
+	defaultWorkerCount    = 8
+)
+
+// Errors of ReadPiece and WritePiece. None is a partner's fault.
+var (
+	ErrPaused  = errors.New("storage is paused")
+	ErrNotHeld = errors.New("piece is not held")
+)
+
+// Config configures a Store. Only the directories and Header are required.
+type Config struct {
+	// StateDirectory must be locked by the caller.
+	StateDirectory  string
+	OutputDirectory string
+	Header          manifest.Header
+
+	// CommitInterval is the least time between two commits, except for the
+	// first and the last pieces of the pack.
+	CommitInterval time.Duration
+	// WorkerCount limits the goroutines that hash or sync files at once.
+	WorkerCount int
+	FileSystem  disk.FS
+	Trace       *trace.Recorder
+
+	// HoldingsLock is held while pieces become held or withdrawn, including the
+	// calls of OnHeld and OnWithdrawn. Its owner can decide on exact holdings.
+	HoldingsLock sync.Locker
+	// OnHeld receives pieces that have become held: written ones, and the ones
+	// that a correction keeps once its file table is whole.
+	OnHeld func(pieces []int)
+	// OnWithdrawn receives held or written pieces that must be fetched again.
+	OnWithdrawn func(pieces []int)
+	// OnStateChange is called when Status.State or Status.IsImporting has changed.
+	OnStateChange func(Status)
+}
+
+type pieceReader interface {
+	// readPiece fills and verifies data.
+	readPiece(pieceIndex int, data []byte) (proof []byte, err error)
+}
+
+// pieceStorage is the spool or, once the file table is whole, the pack.
+type pieceStorage interface {
+	pieceReader
+	writePiece(pieceIndex int, proof, data []byte) error
+	// commitPieces makes written pieces durable.
+	commitPieces(pieces []int) error
+	close() error
+}
+
+// Store is the open storage of one version of a pack.
+type Store struct {
+	config      Config
+	version     *version
+	wakeup      wait.Signal
+	scanRequest wait.Signal
+
+	archive archive
+
+	// Set by Open.
+	mayReuseFiles     bool
+	supersededHeaders []manifest.Header
+	inheritance       inheritance
+
+	// ioMutex is held shared during piece I/O, and exclusively to rename files or
+	// to set the two fields below. It is taken before mutex.
+	ioMutex sync.RWMutex
+	storage pieceStorage // nil while paused
+	pack    *pack        // storage, if that is a pack
+
+	mutex    sync.Mutex
+	held     *bitmap.Bitmap
+	accepted *bitmap.Bitmap // held, pending or being written
+	pending  []int          // written and not yet committed
+	deferred []deferredPiece
+	suspects []int // failed a read
+	failure  error // of a write
+	status   Status
+
+	// Owned by Run.
+	superseded    []*version // oldest first
+	lastCommit    time.Time
+	requiredSpace int64 // bytes, as of the last load
+	scrubIndex    int   // of the next piece
+}
+
+// Open loads the store, reading no piece that was committed to a pack file. It
+// fails if a download that has not begun would not fit. Any header but the stored
+// one is a correction, whatever its version number.
+func Open(config Config) (*Store, error) {
+	store := newStore(config)
+	if err := store.loadInitialState(); err != nil {
+		return nil, fmt.Errorf("open storage: %w", ExplainNoSpace(errors.Join(err, store.unloadStorage())))
+	}
+	return store, nil
+}
+
+func newStore(config Config) *Store {
+	config.HoldingsLock = cmp.Or[sync.Locker](config.HoldingsLock, new(sync.Mutex))
+	config.CommitInterval = cmp.Or(config.CommitInterval, defaultCommitInterval)
+	config.WorkerCount = cmp.Or(config.WorkerCount, defaultWorkerCount)
+	config.FileSystem = cmp.Or[disk.FS](config.FileSystem, disk.OS{})
+	return &Store{config: config, wakeup: wait.NewSignal(), scanRequest: wait.NewSignal()}
+}
+
+// SetCommitInterval replaces Config.CommitInterval.
+func (s *Store) SetCommitInterval(interval time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.config.CommitInterval = interval; len(s.pending) > 0 {
+		s.wakeup.Notify()
+	}
+}
+
+// MayReuseFiles reports whether Open found an older version or an output directory
+// that is not empty.
+func (s *Store) MayReuseFiles() bool { return s.mayReuseFiles }
+
+// Held returns a copy of the set of held pieces.
+func (s *Store) Held() *bitmap.Bitmap {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.held.Clone()
+}
+
+// WritePiece stores a verified piece and retains neither slice. Unless the
+// piece is already held, it is later passed to OnHeld or OnWithdrawn. A piece
+// refused with ErrPaused may be passed to neither.
+func (s *Store) WritePiece(pieceIndex int, proof, data []byte) error {
+	header := s.config.Header
+	if len(data) == 0 || len(data) != header.PieceLength(pieceIndex) || len(proof) != header.ProofSize(pieceIndex) {
+		return fmt.Errorf("write piece %d: %d data bytes and %d proof bytes do not fit the manifest", pieceIndex, len(data), len(proof))
+	}
+	s.ioMutex.RLock()
+	defer s.ioMutex.RUnlock()
+	if s.storage == nil {
+		return ErrPaused
+	}
+	s.mutex.Lock()
+	isNew := s.accepted.Set(pieceIndex)
+	s.mutex.Unlock()
+	if !isNew {
+		return nil
+	}
+	err := s.storage.writePiece(pieceIndex, proof, data)
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, isMismatch := errors.AsType[*mismatchError](err); isMismatch {
+		s.deferPieceLocked(pieceIndex, data)
+		return nil
+	}
+	if err != nil {
+		s.failure = err
+		s.wakeup.Notify()
+		return fmt.Errorf("write piece %d: %w: %w", pieceIndex, ErrPaused, err)
+	}
+	if s.pending = append(s.pending, pieceIndex); len(s.pending) == 1 || s.isCommitUrgent() {
+		s.wakeup.Notify()
+	}
+	return nil
+}
+
+// ReadPiece returns a held piece and its proof; data uses buffer if that has
+// the capacity. A piece that fails verification is an error and is withdrawn.
+func (s *Store) ReadPiece(pieceIndex int, buffer []byte) (proof, data []byte, err error) {
+	s.ioMutex.RLock()
+	defer s.ioMutex.RUnlock()
+	if s.storage == nil {
+		return nil, nil, ErrPaused
+	}
+	s.mutex.Lock()
+	isHeld := s.held.Has(pieceIndex) && !slices.Contains(s.suspects, pieceIndex)
+	s.mutex.Unlock()
+	if !isHeld {
+		return nil, nil, fmt.Errorf("read piece %d: %w", pieceIndex, ErrNotHeld)
+	}
+	length := s.config.Header.PieceLength(pieceIndex)
+	data = slices.Grow(buffer[:0], length)[:length]
+	if proof, err = s.storage.readPiece(pieceIndex, data); err == nil {
+		return proof, data, nil
+	}
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.suspects = append(s.suspects, pieceIndex)
+	s.wakeup.Notify()
+	return nil, nil, fmt.Errorf("read piece %d: %w: %w", pieceIndex, ErrNotHeld, err)
+}
+
+// Close commits the written pieces and closes all files.
+func (s *Store) Close() error {
+	if s.storage == nil {
+		return nil
+	}
+	return ExplainNoSpace(errors.Join(s.commitPending(), s.unloadStorage()))
+}

@@ -1,0 +1,239 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+
+	"pollen/internal/platform/disk"
+)
+
+const (
+	// incomingFileName is the temporary name of a copy from another volume.
+	incomingFileName  = "incoming"
+	transferChunkSize = 256 << 10
+	// holeSize is the unit in which a copy preserves holes: the usual file system block.
+	holeSize = 4 << 10
+)
+
+// transfer moves the stored files of some directories into another.
+type transfer struct {
+	location    // the target
+	files       []transferFile
+	sourcePaths map[string]bool // of files, since versions share real names
+	directories []string        // whose names it may change
+	onProgress  func(share float64)
+
+	totalBytes, movedBytes int64
+	remainingSpace         int64 // bytes that the files not yet moved occupy
+}
+
+type transferFile struct {
+	sourcePath, targetPath string
+	size, allocatedSize    int64
+	permissions            fs.FileMode
+	isPartial              bool
+}
+
+// planTransfer lists the files of every stored version, and creates their directories in target.
+func planTransfer(sources []location, target location, onProgress func(share float64)) (*transfer, error) {
+	t := &transfer{location: target, sourcePaths: map[string]bool{}, onProgress: onProgress}
+	targetLayouts, err := target.listLayouts()
+	if err != nil {
+		return nil, err
+	}
+	for _, source := range sources {
+		sourceLayouts, err := source.listLayouts()
+		for index, from := range sourceLayouts {
+			err = errors.Join(err, t.addVersion(from, targetLayouts[index]))
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return t, nil
+}
+
+func (t *transfer) addVersion(from, to *layout) error {
+	var parents []string
+	for index, file := range from.table.Files {
+		isReal, err := from.isRealFile(index)
+		if isReal {
+			parents = append(parents, path.Dir(file.Path))
+			err = t.addFile(transferFile{sourcePath: from.getRealPath(index), targetPath: to.getRealPath(index), permissions: to.getPermissions(index)})
+		}
+		partial := transferFile{sourcePath: from.getPartialPath(index), targetPath: to.getPartialPath(index), permissions: to.getPermissions(index), isPartial: true}
+		if err := errors.Join(err, ignoreNotExist(t.addFile(partial))); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(to.makePartialDirectory(), to.makeDirectories(addAncestors(parents))); err != nil {
+		return err
+	}
+	for _, side := range []*layout{from, to} {
+		t.directories = append(t.directories, side.outputDirectory, side.getReservedPath("."), side.partialDirectory)
+		for _, directory := range side.listDirectories() {
+			if side.checkDirectory(directory) == nil {
+				t.directories = append(t.directories, side.getOutputPath(directory))
+			}
+		}
+	}
+	return nil
+}
+
+func (t *transfer) addFile(file transferFile) error {
+	info, err := t.Lstat(file.sourcePath)
+	if err != nil || t.sourcePaths[file.sourcePath] {
+		return err
+	}
+	t.sourcePaths[file.sourcePath] = true
+	file.size = info.Size
+	file.allocatedSize, err = t.AllocatedSize(file.sourcePath)
+	t.files = append(t.files, file)
+	t.totalBytes += file.size
+	t.remainingSpace += file.allocatedSize
+	return err
+}
+
+func (t *transfer) moveFiles(ctx context.Context) error {
+	// A killed process may have created directories and copies without syncing them.
+	if err := t.syncDirectories(); err != nil {
+		return err
+	}
+	for _, file := range t.files {
+		if err := t.reportProgress(ctx, 0); err != nil {
+			return err
+		}
+		if err := t.moveFile(ctx, file); err != nil {
+			return err
+		}
+		t.movedBytes += file.size
+		t.remainingSpace -= file.allocatedSize
+	}
+	return t.syncDirectories()
+}
+
+func (t *transfer) syncDirectories() error {
+	t.directories = sortUnique(t.directories)
+	for _, directory := range t.directories {
+		if err := t.SyncDirectory(directory); ignoreNotExist(err) != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// reportProgress takes the offset in the current file, and fails once ctx is done.
+func (t *transfer) reportProgress(ctx context.Context, offset int64) error {
+	t.onProgress(float64(t.movedBytes+offset) / float64(max(1, t.totalBytes)))
+	return ctx.Err()
+}
+
+// moveFile replaces a partial file in the target, but never a real name.
+func (t *transfer) moveFile(ctx context.Context, file transferFile) error {
+	rename := t.Rename
+	if !file.isPartial {
+		if info, err := t.Lstat(file.targetPath); err == nil {
+			return t.removeDuplicate(ctx, file, info)
+		}
+		rename = t.RenameExclusive
+	}
+	if rename(file.sourcePath, file.targetPath) == nil {
+		return nil
+	}
+	// The volumes differ, or else the copy fails with the cause.
+	incomingPath := t.getReservedPath(incomingFileName)
+	if err := t.copyToVolume(ctx, file, incomingPath); err != nil {
+		return errors.Join(err, ignoreNotExist(t.Remove(incomingPath)))
+	}
+	if err := rename(incomingPath, file.targetPath); err != nil {
+		return err
+	}
+	if err := t.SyncDirectory(filepath.Dir(file.targetPath)); err != nil {
+		return err
+	}
+	return t.Remove(file.sourcePath)
+}
+
+// copyToVolume writes and syncs a sparse copy, if all remaining files fit.
+func (t *transfer) copyToVolume(ctx context.Context, file transferFile, copyPath string) error {
+	if err := errors.Join(ignoreNotExist(t.Remove(copyPath)), t.checkFreeSpace(t.remainingSpace)); err != nil {
+		return err
+	}
+	target, err := t.OpenFile(copyPath, os.O_WRONLY|os.O_CREATE, file.permissions)
+	if err != nil {
+		return err
+	}
+	err = t.readChunks(ctx, file, func(chunk []byte, offset int64) error { return writeSparse(target, chunk, offset) })
+	if err == nil {
+		err = errors.Join(target.Truncate(file.size), target.Sync())
+	}
+	return errors.Join(err, target.Close())
+}
+
+// writeSparse writes data at offset, except for its blocks of zeros.
+func writeSparse(target disk.File, data []byte, offset int64) error {
+	isHole := func(start int) bool {
+		block := data[start:min(start+holeSize, len(data))]
+		return bytes.Count(block, []byte{0}) == len(block)
+	}
+	for start := 0; start < len(data); start += holeSize {
+		end := start
+		for !isHole(end) { // The empty block at the end counts as a hole.
+			end = min(end+holeSize, len(data))
+		}
+		if _, err := target.WriteAt(data[start:end], offset+int64(start)); err != nil {
+			return err
+		}
+		start = end
+	}
+	return nil
+}
+
+// removeDuplicate removes the source if the target, described by info, has the same bytes.
+func (t *transfer) removeDuplicate(ctx context.Context, file transferFile, info disk.Info) error {
+	conflict := &ConflictError{file.targetPath, info}
+	if !info.Type.IsRegular() || info.Size != file.size {
+		return conflict
+	}
+	target, err := t.OpenFile(file.targetPath, os.O_RDWR, 0) // Windows syncs only writable files
+	if err != nil {
+		return err
+	}
+	buffer := make([]byte, min(transferChunkSize, file.size))
+	err = t.readChunks(ctx, file, func(chunk []byte, offset int64) error {
+		_, err := target.ReadAt(buffer[:len(chunk)], offset)
+		if err == nil && !bytes.HasPrefix(buffer, chunk) {
+			return conflict
+		}
+		return err
+	})
+	if err := errors.Join(err, target.Sync(), target.Close()); err != nil {
+		return err
+	}
+	return t.Remove(file.sourcePath)
+}
+
+// readChunks passes each part of the source to consume.
+func (t *transfer) readChunks(ctx context.Context, file transferFile, consume func(chunk []byte, offset int64) error) error {
+	source, err := t.OpenFile(file.sourcePath, os.O_RDONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	buffer := make([]byte, min(transferChunkSize, file.size))
+	for offset := int64(0); offset < file.size; offset += transferChunkSize {
+		chunk := buffer[:min(transferChunkSize, file.size-offset)]
+		if _, err := source.ReadAt(chunk, offset); err != nil {
+			return err
+		}
+		if err := errors.Join(consume(chunk, offset), t.reportProgress(ctx, offset)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,121 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"runtime"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/manifest"
+)
+
+// ErrNoPack reports a directory that is not the state directory of a store.
+var ErrNoPack = errors.New("no pack has been joined there")
+
+// Report is the result of Verify.
+type Report struct {
+	OutputDirectory string `json:"output_directory"`
+	Version         uint64 `json:"version"`
+	FileCount       int    `json:"files"`
+	ByteCount       int64  `json:"bytes"`
+	// Verified means that every byte of every file is right.
+	Verified bool      `json:"verified"`
+	Problems []Problem `json:"problems"`
+}
+
+// Problem says why one file failed verification.
+type Problem struct {
+	Path   string `json:"path"`
+	Reason string `json:"reason"`
+}
+
+// The values of Problem.Reason.
+const (
+	reasonMissing      = "missing"
+	reasonWrongSize    = "wrong size or type"
+	reasonWrongContent = "wrong content"
+	reasonUnconfirmed  = "shares an invalid piece with another file"
+)
+
+// Verify hashes the files under their real names against the newest version
+// that stateDirectory knows. It trusts no record and writes nothing, so it can
+// run beside a peer. An empty outputDirectory stands for the store's own.
+func Verify(ctx context.Context, fileSystem disk.FS, stateDirectory, outputDirectory string) (Report, error) {
+	layout, err := readNewestLayout(fileSystem, stateDirectory, outputDirectory)
+	if err != nil {
+		return Report{}, fmt.Errorf("read %s: %w", stateDirectory, err)
+	}
+	reasons, err := layout.findProblems(ctx)
+	if err != nil {
+		return Report{}, err
+	}
+	report := Report{OutputDirectory: layout.outputDirectory, Version: layout.header.Version, FileCount: len(reasons), Problems: []Problem{}}
+	for index, file := range layout.table.Files {
+		report.ByteCount += file.Size
+		if reasons[index] != "" {
+			report.Problems = append(report.Problems, Problem{file.Path, reasons[index]})
+		}
+	}
+	report.Verified = len(report.Problems) == 0
+	return report, nil
+}
+
+func readNewestLayout(fileSystem disk.FS, stateDirectory, outputDirectory string) (*layout, error) {
+	location, err := readLocation(fileSystem, stateDirectory)
+	if outputDirectory != "" {
+		location.outputDirectory = outputDirectory
+	}
+	var versions []*version
+	if err == nil {
+		versions, err = location.listVersions()
+	}
+	if ignoreNotExist(err) != nil {
+		return nil, err
+	}
+	if len(versions) == 0 {
+		return nil, ErrNoPack
+	}
+	return versions[len(versions)-1].readLayout()
+}
+
+// findProblems returns a reason for each file, empty if the file is right.
+func (l *layout) findProblems(ctx context.Context) ([]string, error) {
+	reasons := make([]string, len(l.table.Files))
+	var pieces []int
+	for index, file := range l.table.Files {
+		switch info, err := l.Lstat(l.getRealPath(index)); {
+		case errors.Is(err, fs.ErrNotExist):
+			reasons[index] = reasonMissing
+		case err != nil:
+			return nil, err
+		case !info.Type.IsRegular() || info.Size != file.Size:
+			reasons[index] = reasonWrongSize
+		default:
+			pieces = l.appendPieces(pieces, index)
+		}
+	}
+	var handles handleCache
+	buffers := make([][]byte, runtime.GOMAXPROCS(0))
+	damaged, err := l.hashPieces(sortUnique(pieces), buffers, func(extent manifest.Extent, data []byte) error {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if reasons[extent.FileIndex] != "" {
+			return fs.ErrNotExist
+		}
+		return l.readRealExtent(&handles, extent, data)
+	})
+	for _, piece := range damaged {
+		files := l.listFiles([]int{piece})
+		for _, index := range files {
+			if len(files) == 1 {
+				reasons[index] = reasonWrongContent
+			} else if reasons[index] == "" {
+				reasons[index] = reasonUnconfirmed
+			}
+		}
+	}
+	return reasons, errors.Join(err, handles.closeAll())
+}

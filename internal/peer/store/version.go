@@ -1,0 +1,160 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/manifest"
+)
+
+const (
+	versionPrefix = "pack-"
+	partialPrefix = "partial-"
+	// archivePrefix names a version that an earlier release reduced to a spool.
+	archivePrefix = "archive-"
+
+	headerFileName = "header"
+	recordFileName = "record"
+	spoolFileName  = "spool"
+	tableFileName  = "table"
+)
+
+// errNoTable reports that a version's table file is absent or damaged.
+var errNoTable = errors.New("the file table has not been received")
+
+// version is the stored state of one version of the pack.
+type version struct {
+	location
+	header manifest.Header
+	// generation orders the versions as this member received them. It equals
+	// header.Version unless that has failed to increase.
+	generation       uint64
+	directory        string // in the state directory
+	partialDirectory string // in the output directory, so that renames stay on one volume
+}
+
+// newVersion takes versionPrefix or archivePrefix.
+func (l location) newVersion(prefix string, generation uint64) *version {
+	number := strconv.FormatUint(generation, 10)
+	return &version{
+		location:         l,
+		generation:       generation,
+		directory:        filepath.Join(l.stateDirectory, prefix+number),
+		partialDirectory: filepath.Join(l.outputDirectory, DefaultStateName, partialPrefix+number),
+	}
+}
+
+// listVersions returns the stored versions, oldest first. The last is the current one.
+func (l location) listVersions() ([]*version, error) {
+	names, err := l.ListDirectory(l.stateDirectory)
+	if err != nil {
+		return nil, err
+	}
+	var versions []*version
+	for _, name := range names {
+		prefix := strings.TrimRight(name, "0123456789")
+		generation, err := strconv.ParseUint(name[len(prefix):], 10, 64)
+		if err != nil || prefix != versionPrefix && prefix != archivePrefix {
+			continue
+		}
+		stored := l.newVersion(prefix, generation)
+		stored.header, err = readHeader(l, stored.directory)
+		if err == nil {
+			versions = append(versions, stored)
+		} else if !errors.Is(err, errNoHeader) {
+			return nil, err
+		}
+	}
+	slices.SortStableFunc(versions, func(a, b *version) int { return cmp.Compare(a.generation, b.generation) })
+	return versions, nil
+}
+
+// ReadVersion returns the version number of the header that was last opened in
+// stateDirectory, or zero if there is none or it is unreadable.
+func ReadVersion(stateDirectory string) uint64 {
+	versions, _ := location{FS: disk.OS{}, stateDirectory: stateDirectory}.listVersions()
+	if len(versions) == 0 {
+		return 0
+	}
+	return versions[len(versions)-1].header.Version
+}
+
+// addVersion durably makes header the newest version.
+func (l location) addVersion(header manifest.Header) (*version, error) {
+	versions, err := l.listVersions()
+	if err != nil {
+		return nil, err
+	}
+	generation := header.Version
+	if len(versions) > 0 {
+		newest := versions[len(versions)-1]
+		if newest.header.Version == header.Version && newest.header.Root == header.Root && !newest.isRetired() {
+			newest.header = header
+			return newest, nil
+		}
+		generation = max(generation, newest.generation+1)
+	}
+	added := l.newVersion(versionPrefix, generation)
+	added.header = header
+	return added, added.writeHeader()
+}
+
+func (v *version) getStatePath(name string) string { return filepath.Join(v.directory, name) }
+
+// getPartialPath names a file by its index, so no real name is ever extended.
+func (v *version) getPartialPath(fileIndex int) string {
+	return v.partialDirectory + string(filepath.Separator) + strconv.Itoa(fileIndex)
+}
+
+// readLayout loads the table file and verifies it against the header's root.
+func (v *version) readLayout() (*layout, error) {
+	encoded, err := disk.ReadFile(v, v.getStatePath(tableFileName), v.header.TableSize)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrTooLarge) {
+		return nil, errNoTable
+	} else if err != nil {
+		return nil, err
+	}
+	layout, err := v.decodeLayout(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("%w intact: %w", errNoTable, err)
+	}
+	return layout, nil
+}
+
+func (v *version) decodeLayout(encoded []byte) (*layout, error) {
+	table, err := manifest.DecodeTable(v.header, encoded)
+	if err != nil {
+		return nil, err
+	}
+	tree, err := table.BuildTree(v.header)
+	if err != nil {
+		return nil, err
+	}
+	return &layout{version: v, table: table, tree: tree}, nil
+}
+
+// writeLayout verifies the start of the stream and stores it as the table file.
+func (v *version) writeLayout(stream []byte) (*layout, error) {
+	layout, err := v.decodeLayout(stream)
+	if err != nil {
+		return nil, err
+	}
+	return layout, disk.ReplaceFile(v, v.getStatePath(tableFileName), layout.table.Encode(), 0o600)
+}
+
+func (v *version) makePartialDirectory() error {
+	return disk.MakeDirectories(v, v.partialDirectory, 0o777)
+}
+
+// preparePartialDirectory is makePartialDirectory for a directory that a killed process
+// may have created.
+func (v *version) preparePartialDirectory() error {
+	return errors.Join(v.makePartialDirectory(), v.syncParents(v.partialDirectory, filepath.Dir(v.partialDirectory)))
+}

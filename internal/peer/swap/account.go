@@ -1,0 +1,210 @@
+// Package swap decides what a peer may send to one partner.
+//
+// A pair shares one log of swaps, numbered from 1, that outlives connections
+// and restarts. Each side sends its halves in log order, under two limits that
+// depend only on what it has itself received and verified:
+//
+//   - Pair balance: a half may start only if the pieces started then exceed the
+//     pieces received whole by at most MaxBalance.
+//   - Exposure: the bytes sent exceed the bytes received by at most one block
+//     plus an eighth of what the partner has ever delivered.
+//
+// Both limits are positions in the log, not running totals, so sending a half
+// again after a failure gives nothing new. A ledger that has forgotten a receipt
+// only lowers them. A half starts only when both ledgers record its agreement, so
+// either record alone bounds both balances.
+//
+// The package does no I/O and is not safe for concurrent use. Its caller
+// persists what Session.TakeCheckpoint returns and reports back with
+// Session.CommitCheckpoint; until then the session releases neither the requests nor the
+// blocks that depend on that record.
+package swap
+
+import (
+	"fmt"
+	"math"
+
+	"pollen/internal/protocol/wire"
+)
+
+const (
+	// MaxBalance is the number of pieces that a peer may give a partner beyond
+	// those it has received from that partner.
+	MaxBalance = 2
+	// MaxOpen is the number of pieces that a peer may request from a partner
+	// beyond those it has received.
+	MaxOpen = 64
+
+	// ExposureDivisor is the number of delivered bytes that earn one byte of
+	// exposure.
+	ExposureDivisor = 8
+
+	// recordVersion 1 ends after the log.
+	recordVersion = 2
+	maxCounter    = 1 << 56
+	maxPieceSize  = 1 << 30
+)
+
+// The bits of a record's flags field.
+const (
+	flagBanned = 1 << iota
+	flagAbandoned
+)
+
+// Swap is one entry of a pair's log, as one side sees it.
+type Swap struct {
+	Content wire.ContentID
+	// PieceSize is the content's nominal piece size in bytes.
+	PieceSize int
+	Take      wire.PieceID
+	// Give is known only once the swap is agreed.
+	Give wire.PieceID
+}
+
+// Account is one side's record of a pair. The zero value describes a stranger.
+type Account struct {
+	// log holds the swaps numbered pruned+1 and up. Those above agreed are this
+	// side's unanswered requests.
+	log    []Swap
+	pruned uint64
+	agreed uint64
+
+	received     uint64 // last swap whose Take arrived whole and verified
+	acknowledged uint64 // last swap whose Give the partner durably received
+	started      uint64 // last swap of whose Give any byte may have been sent
+
+	deliveredBytes int64
+
+	// What each side gave in swaps that can no longer be settled.
+	lostPieces        uint64
+	lostBytes         int64
+	partnerLostPieces uint64
+
+	banned bool
+	// abandoned asks the next session to write off the open swaps, because this
+	// side has lost a piece that it owes.
+	abandoned bool
+
+	// What the two ledgers stated in the last session: this one's count of losses,
+	// and the partner's position with its tag.
+	lossCount       uint32
+	partnerPosition wire.LedgerPosition
+	partnerTag      uint64
+	// stale is set during Open if the record may lack swaps. It is not stored.
+	stale bool
+}
+
+// Banned reports whether the partner has ever sent invalid data.
+func (a *Account) Banned() bool { return a.banned }
+
+// Settled reports whether both halves of every agreed swap are known to have
+// arrived.
+func (a *Account) Settled() bool { return a.received == a.agreed && a.acknowledged == a.agreed }
+
+// HasWriteOff reports whether a write-off has reduced either side's limits.
+func (a *Account) HasWriteOff() bool { return a.lostPieces+a.partnerLostPieces > 0 }
+
+// Unsettled returns the swaps that are owed, awaited or both.
+func (a *Account) Unsettled() []Swap { return a.log }
+
+// Owed returns the agreed swaps whose Give the partner may still ask for.
+func (a *Account) Owed() []Swap { return a.log[a.acknowledged-a.pruned : a.agreed-a.pruned] }
+
+// Awaited returns the swaps whose Take is requested and not yet received.
+func (a *Account) Awaited() []Swap { return a.log[a.received-a.pruned:] }
+
+// Unanswered returns this side's requests that have no known answer. The partner may
+// have answered them, with any piece that this side held at the time.
+func (a *Account) Unanswered() []Swap { return a.log[a.agreed-a.pruned:] }
+
+// lastRequested returns the number of this side's last request.
+func (a *Account) lastRequested() uint64 { return a.pruned + uint64(len(a.log)) }
+
+func (a *Account) getEntry(sequence uint64) *Swap { return &a.log[sequence-a.pruned-1] }
+
+// sumSizes returns the nominal bytes of the retained swaps up to sequence.
+func (a *Account) sumSizes(sequence uint64) (total int64) {
+	for _, entry := range a.log[:sequence-a.pruned] {
+		total += int64(entry.PieceSize)
+	}
+	return total
+}
+
+func (a *Account) exposureLimit() int64 { return wire.BlockSize + a.deliveredBytes/ExposureDivisor }
+
+// availableExposure returns the bytes that this side may send ahead in a settled pair.
+func (a *Account) availableExposure() int64 { return a.exposureLimit() - a.lostBytes }
+
+// acknowledgeReceipt records the partner's durable receipt counter and discards the
+// swaps that both sides have received.
+func (a *Account) acknowledgeReceipt(sequence uint64) {
+	a.acknowledged = max(a.acknowledged, min(sequence, a.agreed))
+	pruned := min(a.received, a.acknowledged)
+	a.log = append(a.log[:0], a.log[pruned-a.pruned:]...)
+	a.pruned = pruned
+}
+
+// Encode returns the record that the ledger stores and a Hello carries.
+func (a *Account) Encode() []byte {
+	var flags uint64
+	if a.banned {
+		flags |= flagBanned
+	}
+	if a.abandoned {
+		flags |= flagAbandoned
+	}
+	record := wire.AppendUvarints(make([]byte, 0, 64+20*len(a.log)),
+		recordVersion, a.agreed, a.received, a.acknowledged, a.started, uint64(a.deliveredBytes),
+		a.lostPieces, uint64(a.lostBytes), a.partnerLostPieces, flags, uint64(len(a.log)))
+	for _, entry := range a.log {
+		record = wire.AppendUvarints(record,
+			uint64(entry.Content), uint64(entry.PieceSize), uint64(entry.Take), uint64(entry.Give))
+	}
+	return wire.AppendUvarints(record, uint64(a.lossCount), a.partnerPosition.Run, a.partnerPosition.Sequence, a.partnerTag)
+}
+
+// DecodeAccount parses and validates a record. An empty one is a stranger's.
+func DecodeAccount(record []byte) (Account, error) {
+	var a Account
+	if len(record) == 0 {
+		return a, nil
+	}
+	cursor := wire.NewCursor(record)
+	version := cursor.ReadUvarint(math.MaxUint64)
+	if version < 1 || version > recordVersion {
+		return a, fmt.Errorf("account record has version %d, expected 1 to %d", version, recordVersion)
+	}
+	a.agreed = cursor.ReadUvarint(maxCounter)
+	a.received = cursor.ReadUvarint(a.agreed)
+	a.acknowledged = cursor.ReadUvarint(a.agreed)
+	a.started = cursor.ReadUvarint(a.agreed)
+	a.pruned = min(a.received, a.acknowledged)
+	a.deliveredBytes = int64(cursor.ReadUvarint(maxCounter))
+	a.lostPieces = cursor.ReadUvarint(MaxBalance)
+	a.lostBytes = int64(cursor.ReadUvarint(maxCounter))
+	a.partnerLostPieces = cursor.ReadUvarint(MaxBalance)
+	flags := cursor.ReadUvarint(flagBanned | flagAbandoned)
+	a.banned, a.abandoned = flags&flagBanned != 0, flags&flagAbandoned != 0
+	a.log = make([]Swap, cursor.ReadUvarint(2*MaxOpen))
+	for index := range a.log {
+		a.log[index] = Swap{
+			Content:   wire.ContentID(cursor.ReadUvarint(math.MaxUint64)),
+			PieceSize: int(cursor.ReadUvarint(maxPieceSize)),
+			Take:      wire.PieceID(cursor.ReadUvarint(math.MaxUint64)),
+			Give:      wire.PieceID(cursor.ReadUvarint(math.MaxUint64)),
+		}
+	}
+	if version > 1 {
+		a.lossCount = uint32(cursor.ReadUvarint(math.MaxUint32))
+		a.partnerPosition = wire.LedgerPosition{Run: cursor.ReadUvarint(math.MaxUint64), Sequence: cursor.ReadUvarint(math.MaxUint64)}
+		a.partnerTag = cursor.ReadUvarint(math.MaxUint64)
+	}
+	if err := cursor.Finish(); err != nil {
+		return Account{}, fmt.Errorf("account record: %w", err)
+	}
+	if a.lastRequested() < a.agreed || a.lastRequested() > a.received+MaxOpen {
+		return Account{}, fmt.Errorf("account record lists swaps up to %d with %d agreed and %d received",
+			a.lastRequested(), a.agreed, a.received)
+	}
+	return a, nil
+}

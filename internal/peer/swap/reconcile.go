@@ -1,0 +1,142 @@
+package swap
+
+import (
+	"errors"
+	"fmt"
+
+	"pollen/internal/protocol/wire"
+)
+
+// ErrExhausted reports a pair in which neither side may send first any more.
+var ErrExhausted = errors.New("write-offs have exhausted the limits of the pair")
+
+// Open starts a session from the records that the two sides stated in their
+// Hello messages, each of which must be durable before it is sent. Both sides
+// reach the same decision: to resume the recorded swaps, or to write them off if
+// one side has abandoned them or has lost or falsified its ledger. One record that
+// lacks no swap bounds both balances; without one, Open returns ErrHistoryLost.
+func Open(ownStatement, partnerStatement Statement) (*Session, error) {
+	own, partner := ownStatement.prepareAccount(&partnerStatement), partnerStatement.prepareAccount(&ownStatement)
+	if partner.lastRequested() > maxCounter/2 {
+		return nil, fmt.Errorf("%w: implausible swap number %d", ErrProtocol, partner.lastRequested())
+	}
+	if own.stale && partner.stale {
+		return nil, ErrHistoryLost
+	}
+	if (own.stale || ownStatement.IsUnverified) && (partner.stale || partnerStatement.IsUnverified) {
+		return nil, ErrUnverified
+	}
+	if own.canResume(&partner) && partner.canResume(&own) {
+		own.adoptWriteOffs(&partner)
+		partner.adoptWriteOffs(&own)
+		own.resumeSwaps(&partner)
+	} else {
+		own, partner = own.writeOff(&partner), partner.writeOff(&own)
+	}
+	return &Session{
+		Account: own, partnerExposure: partner.availableExposure(),
+		confirmed: ownStatement.Account.agreed, partnerConfirmed: partnerStatement.Account.agreed,
+		sent: own.acknowledged, resumed: own.agreed, dirty: !own.Settled(),
+	}, nil
+}
+
+// CheckLimits returns ErrExhausted unless the write-offs leave one side enough of
+// its limits to begin a swap of pieces of pieceSize bytes. It must follow YieldFirstBlock.
+func (s *Session) CheckLimits(pieceSize int) error {
+	canSendFirst := func(lostPieces, otherLostPieces uint64, exposure int64) bool {
+		requiredBytes := min(pieceSize, wire.BlockSize)
+		if otherLostPieces == MaxBalance { // The other side must first receive a whole piece.
+			requiredBytes = pieceSize
+		}
+		return lostPieces < MaxBalance && exposure >= int64(requiredBytes)
+	}
+	if !s.isYielding() && canSendFirst(s.lostPieces, s.partnerLostPieces, s.availableExposure()) ||
+		canSendFirst(s.partnerLostPieces, s.lostPieces, s.partnerExposure) {
+		return nil
+	}
+	return fmt.Errorf("%w: %d and %d pieces written off, piece size %d", ErrExhausted, s.lostPieces, s.partnerLostPieces, pieceSize)
+}
+
+// adoptWriteOffs restores the write-offs that only other has recorded.
+func (a *Account) adoptWriteOffs(other *Account) {
+	a.partnerLostPieces = max(a.partnerLostPieces, other.lostPieces)
+	if other.partnerLostPieces > a.lostPieces {
+		a.lostPieces, a.lostBytes = other.partnerLostPieces, a.exposureLimit()
+	}
+}
+
+// canResume reports whether a has every swap that other has agreed or still
+// awaits, with the same pieces, and has not abandoned them.
+func (a *Account) canResume(other *Account) bool {
+	return !a.abandoned && !a.lacksSwapsOf(other) && other.received >= a.acknowledged
+}
+
+// lacksSwapsOf reports whether other has answered a request or received a half
+// that a does not record. Both are durable before they are sent, so no crash causes that.
+func (a *Account) lacksSwapsOf(other *Account) bool {
+	if other.agreed > a.lastRequested() || other.received > a.agreed {
+		return true
+	}
+	for sequence := max(a.pruned, other.pruned) + 1; sequence <= other.agreed; sequence++ {
+		own, mirrored := a.getEntry(sequence), other.getEntry(sequence)
+		if own.Content != mirrored.Content || own.Take != mirrored.Give {
+			return true
+		}
+	}
+	return false
+}
+
+// resumeSwaps completes the requests that the partner had answered and withdraws the
+// rest.
+func (a *Account) resumeSwaps(partner *Account) {
+	for a.agreed < partner.agreed {
+		a.agreed++
+		a.getEntry(a.agreed).Give = partner.getEntry(a.agreed).Take
+	}
+	a.log = a.log[:a.agreed-a.pruned]
+	a.started = a.agreed // A restored record can match the partner's and still understate it.
+	a.acknowledgeReceipt(partner.received)
+}
+
+// writeOff returns an account without open swaps that continues above every number
+// that either side has used. What was given in those swaps and not paid for counts
+// against the limits permanently.
+func (a *Account) writeOff(partner *Account) Account {
+	lostPieces, lostBytes := a.computeLoss(partner)
+	partnerLostPieces, _ := partner.computeLoss(a)
+	last := max(a.lastRequested(), partner.lastRequested())
+	return Account{
+		pruned: last, agreed: last, received: last, acknowledged: last, started: last,
+		deliveredBytes:    a.deliveredBytes,
+		lostPieces:        lostPieces,
+		lostBytes:         lostBytes,
+		partnerLostPieces: partnerLostPieces,
+		banned:            a.banned,
+		lossCount:         a.lossCount,
+		partnerPosition:   a.partnerPosition,
+		partnerTag:        a.partnerTag,
+	}
+}
+
+// computeLoss returns upper bounds on a's pair balance and exposure. If a has an old
+// or empty ledger, it may have started every half that other has agreed, so other's
+// claims raise the bounds. They never lower them.
+func (a *Account) computeLoss(other *Account) (pieceCount uint64, byteCount int64) {
+	started := max(a.started, a.received)
+	if a.abandoned || other.abandoned {
+		// Matching logs do not exclude an old ledger, whose started counter is too low.
+		started = max(a.agreed, min(other.agreed, a.lastRequested()))
+	}
+	pieceCount = min(a.lostPieces+started-a.received, MaxBalance)
+	var largestSize int64
+	for _, entry := range a.Awaited() {
+		largestSize = max(largestSize, int64(entry.PieceSize))
+	}
+	byteCount = min(a.lostBytes+int64(pieceCount-a.lostPieces)*largestSize, a.exposureLimit())
+	if a.stale || a.lacksSwapsOf(other) || other.acknowledged > a.received {
+		if claimed := min(other.partnerLostPieces+other.agreed-other.acknowledged, MaxBalance); claimed > pieceCount {
+			return claimed, a.exposureLimit()
+		}
+	}
+	return pieceCount, byteCount
+}

@@ -1,0 +1,198 @@
+package swap
+
+import (
+	"errors"
+	"fmt"
+
+	"pollen/internal/protocol/wire"
+)
+
+// ErrProtocol reports a message that a correct partner cannot have sent.
+var ErrProtocol = errors.New("swap protocol violation")
+
+// Session is an Account together with the state of one connection.
+type Session struct {
+	Account
+
+	// offers are the partner's unanswered requests, numbered from agreed+1.
+	// Only one side has unanswered requests at a time.
+	offers []wire.PieceID
+
+	uncommitted   []wire.Message // wait for the next checkpoint
+	dirty         bool           // the ledger lacks something that they depend on
+	durableAgreed uint64
+	// The last agreement that each side has stated to be in its ledger.
+	confirmed, partnerConfirmed uint64
+	resumed                     uint64 // last swap that was agreed before this session
+
+	sent          uint64 // last swap whose Give needs no more blocks
+	sendOffset    int
+	receiveOffset int
+	yielding      bool
+	pieceLost     bool // the Give of swap sent+1 can never be read
+
+	partnerExposure int64 // the partner's availableExposure when the session opened
+
+	goodbyeQueued, goodbyeReceived bool
+}
+
+// Agreement is a swap at the moment that it became agreed.
+type Agreement struct {
+	Swap
+	Sequence uint64
+}
+
+// Agreements returns the agreed swaps that the log still holds.
+func (s *Session) Agreements() []Agreement {
+	var agreements []Agreement
+	for sequence := s.pruned + 1; sequence <= s.agreed; sequence++ {
+		agreements = append(agreements, Agreement{*s.getEntry(sequence), sequence})
+	}
+	return agreements
+}
+
+// Offer returns the piece named by the partner's oldest unanswered request.
+func (s *Session) Offer() (wire.PieceID, bool) {
+	if len(s.offers) == 0 {
+		return 0, false
+	}
+	return s.offers[0], true
+}
+
+// CanRequest reports whether RequestPiece may be called.
+func (s *Session) CanRequest() bool { return !s.goodbyeQueued && len(s.Awaited()) < MaxOpen }
+
+// RequestPiece asks for proposal.Take in the next swap. The second result is true if
+// that answers the partner's Offer and so agrees the swap.
+func (s *Session) RequestPiece(proposal Swap) (Agreement, bool) {
+	answering := len(s.offers) > 0
+	if answering {
+		proposal.Give, s.offers = s.offers[0], s.offers[1:]
+		s.agreed++
+	}
+	s.log = append(s.log, proposal)
+	s.dirty = true
+	s.uncommitted = append(s.uncommitted,
+		&wire.Request{Sequence: s.lastRequested(), Piece: proposal.Take, Received: s.received})
+	return Agreement{proposal, s.lastRequested()}, answering
+}
+
+// DeclineOffers refuses all of the partner's unanswered requests.
+func (s *Session) DeclineOffers() {
+	if len(s.offers) > 0 {
+		s.offers = nil
+		s.uncommitted = append(s.uncommitted, &wire.Decline{Sequence: s.agreed + 1})
+	}
+}
+
+// HandleRequest records the partner's request. The second result is true if it
+// answers one of this side's requests and so agrees the swap.
+func (s *Session) HandleRequest(request *wire.Request) (Agreement, bool, error) {
+	expected := s.agreed + uint64(len(s.offers)) + 1
+	if request.Sequence > expected {
+		// The partner sent it before it saw a Decline that covers it.
+		return Agreement{}, false, nil
+	}
+	if err := s.handleAcknowledgement(request.Received); err != nil {
+		return Agreement{}, false, err
+	}
+	if request.Sequence < expected || request.Sequence > s.acknowledged+MaxOpen || s.goodbyeReceived {
+		return Agreement{}, false, fmt.Errorf("%w: unexpected request for swap %d", ErrProtocol, request.Sequence)
+	}
+	if s.lastRequested() == s.agreed {
+		s.offers = append(s.offers, request.Piece)
+		return Agreement{}, false, nil
+	}
+	s.agreed++
+	s.getEntry(s.agreed).Give = request.Piece
+	s.dirty = true
+	return Agreement{*s.getEntry(s.agreed), s.agreed}, true, nil
+}
+
+// HandleDecline withdraws this side's unanswered requests and returns them. The
+// slice is valid until the next call of any method.
+func (s *Session) HandleDecline(decline *wire.Decline) ([]Swap, error) {
+	if decline.Sequence != s.agreed+1 || s.lastRequested() == s.agreed {
+		return nil, fmt.Errorf("%w: decline of swap %d, which is not requested", ErrProtocol, decline.Sequence)
+	}
+	agreedCount := s.agreed - s.pruned
+	declined := s.log[agreedCount:]
+	s.log = s.log[:agreedCount]
+	return declined, nil
+}
+
+// HandleConfirm releases the halves whose agreement the partner has recorded.
+func (s *Session) HandleConfirm(confirm *wire.Confirm) error {
+	if confirm.Sequence > s.agreed {
+		return fmt.Errorf("%w: swap %d is confirmed but only %d are agreed", ErrProtocol, confirm.Sequence, s.agreed)
+	}
+	s.partnerConfirmed = max(s.partnerConfirmed, confirm.Sequence)
+	return nil
+}
+
+// QueueGoodbye queues a Goodbye, once, if no piece is awaited.
+func (s *Session) QueueGoodbye() {
+	if s.goodbyeQueued || len(s.Awaited()) > 0 {
+		return
+	}
+	s.goodbyeQueued = true
+	s.dirty = s.dirty || s.agreed > 0
+	s.uncommitted = append(s.uncommitted, &wire.Goodbye{Received: s.received})
+}
+
+// HandleGoodbye records that the partner requests nothing more.
+func (s *Session) HandleGoodbye(goodbye *wire.Goodbye) error {
+	s.goodbyeReceived = true
+	return s.handleAcknowledgement(goodbye.Received)
+}
+
+// GoodbyeReceived reports whether the partner has sent Goodbye.
+func (s *Session) GoodbyeReceived() bool { return s.goodbyeReceived }
+
+func (s *Session) handleAcknowledgement(sequence uint64) error {
+	if sequence > s.sent {
+		return fmt.Errorf("%w: swap %d is acknowledged but only %d are sent", ErrProtocol, sequence, s.sent)
+	}
+	s.acknowledgeReceipt(sequence)
+	return nil
+}
+
+// BanPartner records that the partner sent invalid data.
+func (s *Session) BanPartner() { s.banned = true }
+
+// Checkpoint is a session's output that waits for a ledger sync.
+type Checkpoint struct {
+	// Record must be durable before CommitCheckpoint. It is nil if the ledger already has
+	// everything that the checkpoint depends on.
+	Record   []byte
+	messages []wire.Message
+	agreed   uint64
+}
+
+// TakeCheckpoint takes the pending output. It returns false if there is none.
+// Checkpoints must be committed in order.
+func (s *Session) TakeCheckpoint() (Checkpoint, bool) {
+	if !s.dirty && len(s.uncommitted) == 0 {
+		return Checkpoint{}, false
+	}
+	checkpoint := Checkpoint{messages: s.uncommitted, agreed: s.agreed}
+	if s.dirty {
+		// Any agreed half may start before the next record is written.
+		worstCase := s.Account
+		worstCase.started = s.agreed
+		checkpoint.Record = worstCase.Encode()
+	}
+	s.uncommitted, s.dirty = nil, false
+	return checkpoint, true
+}
+
+// CommitCheckpoint reports that a checkpoint is durable and returns the messages to send.
+// They must precede every block that NextBlock allows from now on.
+func (s *Session) CommitCheckpoint(checkpoint Checkpoint) []wire.Message {
+	s.durableAgreed = checkpoint.agreed
+	if checkpoint.agreed <= s.confirmed {
+		return checkpoint.messages
+	}
+	s.confirmed = checkpoint.agreed
+	return append(checkpoint.messages, &wire.Confirm{Sequence: s.confirmed})
+}

@@ -1,0 +1,340 @@
+package trade
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/platform/ledger"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+)
+
+const (
+	testPieceSize    = 2*wire.BlockSize + 100
+	testSendDelay    = time.Millisecond
+	testStallTimeout = 3 * time.Second
+	connBufferLength = 4096 // frames
+)
+
+// testLedger is a ledger on an in-memory disk that a test can delay, restore and wipe.
+type testLedger struct {
+	*ledger.Ledger
+	t              testing.TB
+	fileSystem     *disktest.FS
+	firstSyncDelay time.Duration
+	hasSynced      atomic.Bool
+}
+
+const ledgerPath = "/ledger"
+
+// reopenAfterPowerLoss discards the unsynced records.
+func (l *testLedger) reopenAfterPowerLoss() {
+	l.fileSystem.LosePower(nil)
+	var err error
+	if l.Ledger, err = ledger.Open(l.fileSystem, ledgerPath); err != nil {
+		l.t.Fatal(err)
+	}
+}
+
+func (l *testLedger) Sync() error {
+	if !l.hasSynced.Swap(true) {
+		time.Sleep(l.firstSyncDelay)
+	}
+	return l.Ledger.Sync()
+}
+
+// saveBackup copies the file. The node must be stopped when restore is called.
+func (l *testLedger) saveBackup() (restore func()) {
+	contents, err := disk.ReadFile(l.fileSystem, ledgerPath, 1<<20)
+	return func() {
+		if err := errors.Join(err, disk.ReplaceFile(l.fileSystem, ledgerPath, contents, 0o600)); err != nil {
+			l.t.Fatal(err)
+		}
+	}
+}
+
+// memoryMarket trades up to 256 pieces, each filled with its own index.
+type memoryMarket struct {
+	terms          Terms
+	mutex          sync.Mutex
+	held, reserved map[wire.PieceID]bool
+}
+
+func newMemoryMarket(terms Terms, firstPiece, pieceCount int) *memoryMarket {
+	market := &memoryMarket{terms: terms, held: map[wire.PieceID]bool{}, reserved: map[wire.PieceID]bool{}}
+	market.addPieces(firstPiece, pieceCount)
+	return market
+}
+
+// addPieces must not be called while an engine runs.
+func (m *memoryMarket) addPieces(firstPiece, pieceCount int) {
+	for offset := range pieceCount {
+		m.held[wire.PieceID(firstPiece+offset)] = true
+	}
+}
+
+func (m *memoryMarket) Terms() Terms { return m.terms }
+
+func (m *memoryMarket) ReadPiece(piece wire.PieceID, buffer []byte) (proof, data []byte, err error) {
+	return []byte("proof"), bytes.Repeat([]byte{byte(piece)}, len(buffer)), nil
+}
+
+func (m *memoryMarket) VerifyProof(piece wire.PieceID, _ []byte) (BlockVerifier, error) {
+	return fillVerifier(piece), nil
+}
+
+func (m *memoryMarket) WritePiece(piece wire.PieceID, _, _ []byte) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.held[piece] = true
+	delete(m.reserved, piece)
+	return nil
+}
+
+func (m *memoryMarket) Plan(time.Time) Plan {
+	return Plan{
+		RoundInterval: time.Millisecond, PollInterval: time.Second, RetryInterval: time.Second,
+		RedialInterval: time.Second, StallTimeout: testStallTimeout,
+	}
+}
+
+func (m *memoryMarket) AddPartner(time.Time, Candidate) (Partner, bool) {
+	return &memoryPartner{market: m}, true
+}
+
+func (m *memoryMarket) Holds(piece wire.PieceID) bool {
+	return slices.Contains(m.listHeld(), byte(piece))
+}
+
+func (m *memoryMarket) Reserve(piece wire.PieceID) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.held[piece] || m.reserved[piece] {
+		return false
+	}
+	m.reserved[piece] = true
+	return true
+}
+
+func (m *memoryMarket) Release(piece wire.PieceID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	delete(m.reserved, piece)
+}
+
+func (m *memoryMarket) listHeld() (pieces []byte) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for piece := range m.held {
+		pieces = append(pieces, byte(piece))
+	}
+	return pieces
+}
+
+func (m *memoryMarket) countReserved() int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return len(m.reserved)
+}
+
+// volatileMarket loses its unsynced pieces, the initial ones included, in losePower.
+type volatileMarket struct {
+	*memoryMarket
+	synced map[wire.PieceID]bool
+}
+
+func (m *volatileMarket) ReadPiece(piece wire.PieceID, buffer []byte) (proof, data []byte, err error) {
+	if !m.Holds(piece) {
+		return nil, nil, ErrPieceLost
+	}
+	return m.memoryMarket.ReadPiece(piece, buffer)
+}
+
+func (m *volatileMarket) SyncPieces() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.synced = maps.Clone(m.held)
+	return nil
+}
+
+func (m *volatileMarket) losePower() {
+	clear(m.held)
+	maps.Copy(m.held, m.synced)
+}
+
+type fillVerifier byte
+
+func (fillVerifier) Length() int { return testPieceSize }
+
+func (v fillVerifier) VerifyBlock(_ int, data []byte) error {
+	if bytes.Count(data, []byte{byte(v)}) != len(data) {
+		return errors.New("hash mismatch")
+	}
+	return nil
+}
+
+type memoryPartner struct {
+	market         *memoryMarket
+	holdings       []byte
+	announcedCount int
+}
+
+func (p *memoryPartner) Announce(time.Time) []byte {
+	held := p.market.listHeld()
+	if len(held) == p.announcedCount {
+		return nil
+	}
+	p.announcedCount = len(held)
+	return held
+}
+
+func (p *memoryPartner) ApplyAnnouncement(_ time.Time, data []byte) error {
+	p.holdings = slices.Clone(data)
+	return nil
+}
+
+func (p *memoryPartner) Pick(_ time.Time, load Load) (wire.PieceID, bool) {
+	requestDepth := 4
+	if p.market.terms.Urgent {
+		requestDepth = 2 // as in a live stream
+	}
+	for _, piece := range p.holdings {
+		if (load.Answering || load.OpenCount < requestDepth) && p.market.Reserve(wire.PieceID(piece)) {
+			return wire.PieceID(piece), true
+		}
+	}
+	return 0, false
+}
+
+func (p *memoryPartner) ShouldRetire(time.Time, Load) bool { return false }
+
+func (p *memoryPartner) Remove(time.Time) {}
+
+// memoryConn is one end of a buffered connection. Frames sent before Close are
+// still delivered.
+type memoryConn struct {
+	member            identity.MemberID
+	inbound, outbound chan []byte
+	closed            context.Context
+	close             context.CancelFunc
+	decoder           wire.Decoder
+	// intercept may modify an outgoing block, or return false to discard it.
+	intercept func(*wire.Block) bool
+}
+
+func (c *memoryConn) Member() identity.MemberID { return c.member }
+
+func (c *memoryConn) Establish(Terms, func(wire.Message)) func() { return func() {} }
+
+func (c *memoryConn) SetExpedited(bool) {}
+
+func (c *memoryConn) Send(messages ...wire.Message) error {
+	time.Sleep(testSendDelay)
+	for _, message := range messages {
+		if block, ok := message.(*wire.Block); ok && c.intercept != nil && !c.intercept(block) {
+			continue
+		}
+		frame, err := wire.Append(nil, message)
+		if err := errors.Join(err, c.closed.Err()); err != nil {
+			return err
+		}
+		select {
+		case c.outbound <- frame:
+		case <-c.closed.Done():
+		}
+	}
+	return nil
+}
+
+func (c *memoryConn) Receive() (wire.Message, error) {
+	for {
+		select {
+		case frame := <-c.inbound:
+			return c.decoder.Decode(bytes.NewReader(frame))
+		case <-c.closed.Done():
+			if len(c.inbound) == 0 {
+				return nil, io.EOF
+			}
+		}
+	}
+}
+
+func (c *memoryConn) Close() error {
+	c.close()
+	return nil
+}
+
+// passiveNetwork leaves it to the test to connect engines.
+type passiveNetwork struct{ Network }
+
+func (passiveNetwork) UploadRate() float64 { return 0 }
+
+// testNode is an engine that a test can crash and restart.
+type testNode struct {
+	*Engine
+	member       identity.MemberID
+	ledger       *testLedger
+	pack         *memoryMarket
+	isUnverified bool
+	intercept    func(*wire.Block) bool
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+func startNode(t testing.TB, member identity.MemberID, pack *memoryMarket) *testNode {
+	node := &testNode{member: member, ledger: &testLedger{t: t, fileSystem: disktest.New()}, pack: pack}
+	node.start()
+	t.Cleanup(node.crash)
+	return node
+}
+
+func (n *testNode) start() {
+	n.ledger.reopenAfterPowerLoss()
+	n.Engine = NewEngine(Config{
+		Self: n.member, Ledger: n.ledger, IsLedgerVerified: func() bool { return !n.isUnverified },
+		Network: passiveNetwork{}, Logger: slog.New(slog.DiscardHandler),
+	})
+	n.AddMarket(n.pack)
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.goroutines.Go(func() { n.Run(n.ctx) })
+}
+
+func (n *testNode) crash() {
+	n.cancel()
+	n.goroutines.Wait()
+}
+
+// acceptConn starts serving a new connection from member and returns member's end.
+func (n *testNode) acceptConn(member identity.MemberID) *memoryConn {
+	forward, backward := make(chan []byte, connBufferLength), make(chan []byte, connBufferLength)
+	closed, closeConn := context.WithCancel(context.Background())
+	served := &memoryConn{member: member, inbound: forward, outbound: backward, closed: closed, close: closeConn, intercept: n.intercept}
+	n.goroutines.Go(func() { n.Serve(n.ctx, served) })
+	return &memoryConn{member: n.member, inbound: backward, outbound: forward, closed: closed, close: closeConn}
+}
+
+func (n *testNode) connectTo(responder *testNode, content wire.ContentID) {
+	conn := responder.acceptConn(n.member)
+	conn.intercept = n.intercept
+	s, market := n.newSession(conn), n.markets[content]
+	n.goroutines.Go(func() { s.run(n.ctx, func() error { return s.initiateHandshake(market) }) })
+}
+
+func (n *testNode) countSessions() int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return len(n.sessions)
+}

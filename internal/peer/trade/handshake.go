@@ -1,0 +1,234 @@
+package trade
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pollen/internal/peer/swap"
+	"pollen/internal/protocol/wire"
+)
+
+// handshakeTimeout bounds the exchange of Hello messages.
+const handshakeTimeout = 10 * time.Second
+
+var errRefused = errors.New("session refused")
+
+// Serve trades on a connection that another member opened. It returns, having
+// closed conn, when the session ends or ctx is done.
+func (e *Engine) Serve(ctx context.Context, conn Conn) {
+	s := e.newSession(conn)
+	s.run(ctx, s.answerHandshake)
+}
+
+// initiateHandshake performs the handshake of the side that asked for the session.
+func (s *session) initiateHandshake(market *marketState) error {
+	s.initiator = true
+	var own *wire.Hello
+	err := s.updateState(func() (err error) {
+		own, err = s.prepareHelloLocked(market)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := s.sendHello(own); err != nil {
+		return err
+	}
+	hello, err := s.receiveHello()
+	if err != nil {
+		return err
+	}
+	if hello.Content != market.terms.Content {
+		return fmt.Errorf("%w: Hello for content %x, expected %x", swap.ErrProtocol, hello.Content, market.terms.Content)
+	}
+	return s.updateState(func() error { return s.openSwaps(own, hello) })
+}
+
+// answerHandshake performs the other side's handshake.
+func (s *session) answerHandshake() error {
+	hello, err := s.receiveHello()
+	if err != nil {
+		return err
+	}
+	var own *wire.Hello
+	err = s.updateState(func() error {
+		market, err := s.engine.findMarket(hello.Content)
+		if err != nil {
+			return err
+		}
+		if s.hasOtherDeviceLocked(hello.History) {
+			return fmt.Errorf("%w: another device of the member is connected", errRefused)
+		}
+		own, err = s.prepareHelloLocked(market)
+		if err != nil {
+			return err
+		}
+		return s.openSwaps(own, hello)
+	})
+	// From a Hello the initiator reaches the same refusal, and so learns its cause.
+	if err != nil && !isPairUnusable(err) && !errors.Is(err, swap.ErrUnverified) {
+		return errors.Join(err, s.conn.Send(&wire.Goodbye{}))
+	}
+	return errors.Join(err, s.sendHello(own))
+}
+
+// hasOtherDeviceLocked reports whether the member has an open session from a ledger other
+// than that of history. Replacing it would write off swaps that it can still finish.
+func (s *session) hasOtherDeviceLocked(history wire.LedgerHistory) bool {
+	existing := s.engine.sessions[s.member]
+	if existing == nil || existing.swaps == nil {
+		return false
+	}
+	position, _ := existing.swaps.PartnerPosition()
+	return history.Lacks(position)
+}
+
+// isPairUnusable reports whether err follows from the pair's two statements and
+// will recur in the next session.
+func isPairUnusable(err error) bool {
+	return errors.Is(err, swap.ErrExhausted) || errors.Is(err, swap.ErrHistoryLost)
+}
+
+// prepareHelloLocked claims the member and returns this side's statement.
+func (s *session) prepareHelloLocked(market *marketState) (*wire.Hello, error) {
+	if err := s.claimMember(market); err != nil {
+		return nil, err
+	}
+	ledger := s.engine.config.Ledger
+	return &wire.Hello{
+		Content: market.terms.Content, Account: ledger.Get(s.member), History: ledger.History(),
+		IsUnverified: s.engine.isLedgerUnverifiedLocked(time.Now()),
+	}, nil
+}
+
+// sendHello states a record, which the partner may act on, so it syncs first.
+func (s *session) sendHello(hello *wire.Hello) error {
+	record := hello.Account
+	if len(record) > 0 {
+		if err := s.engine.config.Ledger.Sync(); err != nil {
+			return err
+		}
+	}
+	hello.UploadRate = uint64(s.engine.config.Network.UploadRate())
+	return s.conn.Send(hello)
+}
+
+func (s *session) receiveHello() (*wire.Hello, error) {
+	message, err := s.conn.Receive()
+	if err != nil {
+		return nil, err
+	}
+	hello, ok := message.(*wire.Hello)
+	if !ok {
+		return nil, fmt.Errorf("%w by the partner", errRefused)
+	}
+	return hello, nil
+}
+
+// claimMember makes s the member's only session, which gives it exclusive use
+// of the ledger record. It requires the engine's mutex.
+func (s *session) claimMember(market *marketState) error {
+	e := s.engine
+	if entry := e.backoffs[s.member]; s.member == e.config.Self || entry.refuseInbound && time.Now().Before(entry.until) {
+		return fmt.Errorf("%w: the member is this peer or stalled recently", errRefused)
+	}
+	s.market = market
+	if existing := e.sessions[s.member]; existing != nil {
+		if !s.shouldReplace(existing) {
+			return fmt.Errorf("%w: the member is already connected", errRefused)
+		}
+		existing.stopLocked(errSuperseded)
+	}
+	e.sessions[s.member] = s
+	return nil
+}
+
+// shouldReplace decides between two connections to one member, alike on both
+// sides. A member that connects again has lost the old connection, unless both
+// connected at once; then the connection from the lower member number stays.
+func (s *session) shouldReplace(existing *session) bool {
+	if s.initiator || s.market.terms.Urgent != existing.market.terms.Urgent {
+		return s.market.hasPriorityOver(existing.market)
+	}
+	simultaneous := existing.initiator && time.Since(existing.created) < handshakeTimeout
+	return !simultaneous || s.member < s.engine.config.Self
+}
+
+// openSwaps reconciles the two accounts and offers the member to the market. A member
+// that the market refuses still gets a session to settle open swaps. It requires
+// the engine's mutex.
+func (s *session) openSwaps(own, hello *wire.Hello) error {
+	swaps, err := s.reconcileAccounts(own, hello)
+	if err != nil {
+		return err
+	}
+	now := time.Now()
+	s.lastProgress, s.partnerRate = now, float64(hello.UploadRate)
+	if !s.market.retiring {
+		candidate := Candidate{Member: s.member, Inbound: !s.initiator, UploadRate: s.partnerRate}
+		if partner, ok := s.market.AddPartner(now, candidate); ok {
+			s.partner = partner
+		}
+	}
+	if s.partner == nil && swaps.Settled() {
+		return fmt.Errorf("%w: no vacancy", errRefused)
+	}
+	s.swaps = swaps
+	s.resumeOpenSwaps()
+	s.announceHoldings(now)
+	s.engine.Wake()
+	return nil
+}
+
+// resumeOpenSwaps requires the engine's mutex.
+func (s *session) resumeOpenSwaps() {
+	for _, agreement := range s.swaps.Agreements() {
+		s.traceAgreement(agreement)
+	}
+	for _, awaited := range s.swaps.Awaited() {
+		if awaited.Content == s.market.terms.Content && s.market.Reserve(awaited.Take) {
+			s.reserved = append(s.reserved, awaited.Take)
+		}
+	}
+	s.mayHaveLostPieces = slices.ContainsFunc(s.swaps.Owed(), func(owed swap.Swap) bool {
+		return s.market.volatile != nil || owed.Content != s.market.terms.Content
+	})
+}
+
+func (s *session) reconcileAccounts(ownHello, hello *wire.Hello) (*swap.Session, error) {
+	own, err := swap.DecodeAccount(ownHello.Account)
+	if err != nil {
+		return nil, fmt.Errorf("read the ledger: %w", err)
+	}
+	if own.Banned() {
+		return nil, fmt.Errorf("%w in an earlier session", errInvalidData)
+	}
+	stated, err := swap.DecodeAccount(hello.Account)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", swap.ErrProtocol, err)
+	}
+	// Without the tag, one liar could make all its partners refuse each other.
+	if position, tag := stated.PartnerPosition(); ownHello.History.Lacks(position) && s.engine.config.Ledger.VerifyTag(position, tag) {
+		s.engine.config.Ledger.CheckPosition(position)
+		s.engine.needsSync = true
+	}
+	swaps, err := swap.Open(
+		swap.Statement{Account: own, History: ownHello.History, IsUnverified: ownHello.IsUnverified},
+		swap.Statement{Account: stated, History: hello.History, IsUnverified: hello.IsUnverified})
+	s.engine.updateVerificationLocked(time.Now(), err)
+	if err != nil {
+		return nil, err
+	}
+	for _, open := range swaps.Unsettled() {
+		if _, err := s.engine.findMarket(open.Content); err != nil {
+			return nil, fmt.Errorf("settle an open swap: %w", err)
+		}
+	}
+	if !s.initiator {
+		swaps.YieldFirstBlock()
+	}
+	return swaps, swaps.CheckLimits(s.market.terms.PieceSize)
+}

@@ -1,0 +1,174 @@
+package trade
+
+import (
+	"fmt"
+	"time"
+
+	"pollen/internal/peer/swap"
+	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/wire"
+)
+
+// delaySmoothing is the number of samples that Load.AgreementDelay averages.
+const delaySmoothing = 4
+
+// receiver is the goroutine that reads from a session's connection.
+type receiver struct {
+	*session
+
+	// The piece being received.
+	source   *marketState
+	buffer   *[]byte
+	proof    []byte
+	verifier BlockVerifier
+}
+
+func (r *receiver) run() error {
+	defer r.releaseBuffer()
+	for {
+		message, err := r.conn.Receive()
+		if err != nil {
+			return err
+		}
+		switch message := message.(type) {
+		case *wire.Block:
+			err = r.handleBlock(message)
+		case *wire.Confirm:
+			err = r.updateState(func() error { return r.swaps.HandleConfirm(message) })
+			r.sendable.Notify()
+		default:
+			err = r.updateState(func() error { return r.handleControl(time.Now(), message) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// handleControl requires the engine's mutex.
+func (r *receiver) handleControl(now time.Time, message wire.Message) error {
+	r.engine.Wake()
+	switch message := message.(type) {
+	case *wire.Holdings:
+		if r.partner == nil {
+			return nil
+		}
+		return r.partner.ApplyAnnouncement(now, message.Data)
+	case *wire.Request:
+		agreement, agreed, err := r.swaps.HandleRequest(message)
+		if agreed {
+			r.retryInterval = 0
+			r.traceAgreement(agreement)
+			r.sampleAgreementDelay(now)
+		}
+		return err
+	case *wire.Decline:
+		declined, err := r.swaps.HandleDecline(message)
+		for _, entry := range declined {
+			if r.takeReservation(entry) {
+				r.market.Release(entry.Take)
+			}
+		}
+		r.sampleAgreementDelay(now)
+		r.retryInterval = max(r.market.plan.RetryInterval, min(2*r.retryInterval, r.market.plan.MaxRetryInterval))
+		r.retryAt = now.Add(r.retryInterval)
+		return err
+	case *wire.Goodbye:
+		if err := r.swaps.HandleGoodbye(message); err != nil {
+			return err
+		}
+		r.retirePartner(now)
+		return r.checkFinished()
+	default:
+		return fmt.Errorf("%w: unexpected %T", swap.ErrProtocol, message)
+	}
+}
+
+func (r *receiver) sampleAgreementDelay(now time.Time) {
+	if r.proposedAt.IsZero() {
+		return
+	}
+	r.load.AgreementDelay += (now.Sub(r.proposedAt) - r.load.AgreementDelay) / delaySmoothing
+	r.proposedAt = time.Time{}
+}
+
+func (r *receiver) handleBlock(block *wire.Block) error {
+	var position swap.Position
+	err := r.updateState(func() (err error) {
+		if position, err = r.swaps.ExpectBlock(block); err == nil && block.Index == 0 {
+			r.source, err = r.engine.findMarket(position.Content)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := r.verifyBlock(position.Take, block); err != nil {
+		return fmt.Errorf("%w: block %d of piece %d: %w", errInvalidData, block.Index, position.Take, err)
+	}
+	if r.buffer == nil {
+		r.buffer = r.source.getBuffer()
+	}
+	data := append((*r.buffer)[:position.Offset], block.Data...)
+	whole := len(data) == r.verifier.Length()
+
+	var reserved bool
+	err = r.updateState(func() error {
+		r.creditBlock(position, len(block.Data), whole)
+		reserved = whole && r.takeReservation(position.Swap)
+		return nil
+	})
+	if err == nil && whole {
+		r.storePiece(position.Take, data, reserved)
+	}
+	return err
+}
+
+func (r *receiver) verifyBlock(piece wire.PieceID, block *wire.Block) (err error) {
+	if block.Index == 0 {
+		r.proof = append(r.proof[:0], block.Proof...)
+		if r.verifier, err = r.source.VerifyProof(piece, r.proof); err != nil {
+			return err
+		}
+	}
+	return r.verifier.VerifyBlock(block.Index, block.Data)
+}
+
+// creditBlock requires the engine's mutex.
+func (r *receiver) creditBlock(position swap.Position, length int, whole bool) {
+	r.tracePiece(trace.BlockReceived, position, position.Take, length)
+	if whole {
+		r.tracePiece(trace.PieceReceived, position, position.Take, 0)
+		r.engine.Wake()
+	}
+	r.swaps.MarkReceived(length, whole)
+	r.load.ReceivedBytes += int64(length)
+	r.engine.totals.ReceivedBytes += int64(length)
+	r.lastProgress = time.Now()
+	if _, ok := r.swaps.NextBlock(); ok {
+		r.sendable.Notify()
+	}
+}
+
+// storePiece hands a whole piece to its market. A local failure is not the
+// partner's: its half counts as delivered, and this side still sends its own.
+func (r *receiver) storePiece(piece wire.PieceID, data []byte, reserved bool) {
+	defer r.releaseBuffer()
+	err := r.source.WritePiece(piece, r.proof, data)
+	if err == nil {
+		return
+	}
+	r.engine.config.Logger.Debug("discarded a received piece", "piece", piece, "error", err)
+	if reserved {
+		r.engine.mutex.Lock()
+		defer r.engine.mutex.Unlock()
+		r.source.Release(piece)
+	}
+}
+
+func (r *receiver) releaseBuffer() {
+	if r.buffer != nil {
+		r.source.buffers.Put(r.buffer)
+		r.buffer = nil
+	}
+}

@@ -1,0 +1,176 @@
+package trade
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/wire"
+)
+
+const (
+	// batchDuration is the uplink time that the blocks of one write may take.
+	// Larger writes cost less CPU but hold up the other sessions.
+	batchDuration = 25 * time.Millisecond
+	maxBatchBytes = 256 << 10
+
+	// A partner whose uplink is faster by expediteRatio is served first. Every
+	// block earns one in return whoever gets it, so this costs the sender nothing,
+	// and the faster member needs the throughput to fill its own link.
+	expediteRatio = 1.5
+)
+
+// sender is the goroutine that writes to a session's connection.
+type sender struct {
+	*session
+	piece  outgoingPiece
+	batch  []wire.Message
+	blocks [maxBatchBytes / wire.BlockSize]wire.Block
+}
+
+// outgoingPiece is the piece being sent. It has a market from the moment it is
+// due, and a buffer once it has been read.
+type outgoingPiece struct {
+	market      *marketState
+	id          wire.PieceID
+	buffer      *[]byte
+	proof, data []byte
+	batched     bool // its last block is in the batch
+}
+
+func (p *outgoingPiece) needsRead() bool { return p.market != nil && p.buffer == nil }
+
+func (s *sender) run() error {
+	defer s.releasePiece()
+	for {
+		uploadRate := s.engine.config.Network.UploadRate()
+		s.conn.SetExpedited(s.partnerRate > expediteRatio*uploadRate)
+		blockLimit := s.computeBlockLimit(uploadRate)
+		if err := s.updateState(func() error { s.fillBatch(blockLimit); return nil }); err != nil {
+			return err
+		}
+		var err error
+		switch {
+		case s.piece.needsRead():
+			err = s.readPiece()
+		case len(s.batch) > 0:
+			err = s.sendBatch()
+		default:
+			select {
+			case <-s.sendable:
+			case <-s.stopped:
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *sender) computeBlockLimit(uploadRate float64) int {
+	if uploadRate == 0 {
+		return len(s.blocks) // The uplink has never been the bottleneck.
+	}
+	return min(1+int(uploadRate*batchDuration.Seconds())/wire.BlockSize, len(s.blocks))
+}
+
+// fillBatch moves the outbox and the permitted blocks of one piece to the batch.
+// It requires the engine's mutex.
+func (s *sender) fillBatch(blockLimit int) {
+	// A Request must precede the blocks of its swap, and a message ahead of the
+	// blocks may get a write of its own. Any other message can follow them.
+	if slices.ContainsFunc(s.outbox, hasType[*wire.Request]) {
+		s.takeOutbox()
+	}
+	s.takeBlocks(blockLimit)
+	if !s.piece.needsRead() {
+		s.takeOutbox()
+	}
+}
+
+func (s *sender) takeOutbox() {
+	s.batch = append(s.batch, s.outbox...)
+	clear(s.outbox)
+	s.outbox = s.outbox[:0]
+}
+
+func (s *sender) takeBlocks(blockLimit int) {
+	for index := 0; index < blockLimit && !s.piece.batched; index++ {
+		position, ok := s.swaps.NextBlock()
+		if !ok {
+			return
+		}
+		if s.piece.buffer == nil {
+			// A removed market leaves this nil, and the session stalls.
+			s.piece.market, s.piece.id = s.engine.markets[position.Content], position.Give
+			return
+		}
+		end := min(position.Offset+wire.BlockSize, len(s.piece.data))
+		block := &s.blocks[index]
+		*block = wire.Block{Sequence: position.Sequence, Index: position.Offset / wire.BlockSize, Data: s.piece.data[position.Offset:end]}
+		if block.Index == 0 {
+			block.Proof = s.piece.proof
+		}
+		s.batch = append(s.batch, block)
+		s.piece.batched = end == len(s.piece.data)
+		s.swaps.MarkSent(s.piece.batched)
+		s.writingLastBlock = s.piece.batched
+		s.tracePiece(trace.BlockSent, position, position.Give, len(block.Data))
+		s.engine.totals.SentBytes += int64(len(block.Data))
+	}
+}
+
+func (s *sender) readPiece() (err error) {
+	piece := &s.piece
+	piece.buffer = piece.market.getBuffer()
+	piece.proof, piece.data, err = piece.market.ReadPiece(piece.id, *piece.buffer)
+	if errors.Is(err, ErrPieceLost) {
+		s.releasePiece()
+		return s.updateState(func() error {
+			s.swaps.MarkPieceLost()
+			s.retirePartner(time.Now())
+			s.engine.Wake()
+			return nil
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("read piece %d: %w", piece.id, err)
+	}
+	return nil
+}
+
+func (s *sender) sendBatch() error {
+	if err := s.conn.Send(s.batch...); err != nil {
+		return err
+	}
+	hasBlock := slices.ContainsFunc(s.batch, hasType[*wire.Block])
+	hasGoodbye := slices.ContainsFunc(s.batch, hasType[*wire.Goodbye])
+	clear(s.batch)
+	s.batch = s.batch[:0]
+	if s.piece.batched {
+		s.releasePiece()
+	}
+	return s.updateState(func() error {
+		if hasBlock {
+			s.lastProgress = time.Now() // The partner may have been waiting for it.
+		}
+		s.writingLastBlock = false
+		s.goodbyeSent = s.goodbyeSent || hasGoodbye
+		return s.checkFinished()
+	})
+}
+
+func (s *sender) releasePiece() {
+	if s.piece.buffer != nil {
+		s.piece.market.buffers.Put(s.piece.buffer)
+	}
+	s.piece = outgoingPiece{}
+	clear(s.blocks[:])
+}
+
+func hasType[M wire.Message](message wire.Message) bool {
+	_, ok := message.(M)
+	return ok
+}

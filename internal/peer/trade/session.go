@@ -1,0 +1,203 @@
+package trade
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"pollen/internal/peer/swap"
+	"pollen/internal/platform/trace"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+)
+
+// maxOutboxLength bounds the messages queued for a partner that does not read.
+const maxOutboxLength = 1024
+
+// The causes of a session's end, other than I/O errors.
+var (
+	errFinished    = errors.New("all swaps finished")
+	errStalled     = errors.New("the partner stalled")
+	errSuperseded  = errors.New("a newer connection replaced this one")
+	errInvalidData = errors.New("the partner sent invalid data")
+)
+
+// session is one connection to one member.
+type session struct {
+	engine      *Engine
+	conn        Conn
+	member      identity.MemberID
+	created     time.Time
+	initiator   bool
+	partnerRate float64       // upload capacity claimed in the Hello
+	sendable    wait.Signal   // wakes the sender
+	stopped     chan struct{} // closed when cause is set
+	finished    chan struct{} // closed when run returns
+
+	// Guarded by engine.mutex.
+	market            *marketState
+	swaps             *swap.Session // nil until the handshake succeeds
+	partner           Partner       // nil unless the session agrees new swaps
+	load              Load
+	reserved          []wire.PieceID // reservations in market that this session owns
+	outbox            []wire.Message
+	goodbyeSent       bool
+	mayHaveLostPieces bool // a resumed half is of a volatile market or of another content
+	lastProgress      time.Time
+	proposedAt        time.Time     // of the oldest request that is being timed
+	writingLastBlock  bool          // a piece counts as sent but still waits for the uplink
+	retryInterval     time.Duration // zero unless the last request was declined
+	retryAt           time.Time
+	cause             error
+}
+
+func (e *Engine) newSession(conn Conn) *session {
+	return &session{
+		engine:   e,
+		conn:     conn,
+		member:   conn.Member(),
+		created:  time.Now(),
+		sendable: wait.NewSignal(),
+		stopped:  make(chan struct{}),
+		finished: make(chan struct{}),
+	}
+}
+
+// run performs handshake and then trades until the session stops.
+func (s *session) run(ctx context.Context, handshake func() error) {
+	defer close(s.finished)
+	var group sync.WaitGroup
+	group.Go(func() {
+		timer := time.AfterFunc(handshakeTimeout, func() { s.stop(context.DeadlineExceeded) })
+		err := handshake()
+		timer.Stop()
+		if err == nil {
+			detach := s.conn.Establish(s.market.terms, s.postMessage)
+			defer detach()
+			group.Go(func() { s.stop((&sender{session: s}).run()) })
+			err = (&receiver{session: s}).run()
+		}
+		s.stop(err)
+	})
+	select {
+	case <-s.stopped:
+	case <-ctx.Done():
+		s.stop(ctx.Err())
+	}
+	_ = s.conn.Close() // The ledger, not the connection, records what was delivered.
+	group.Wait()
+	s.engine.config.Logger.Debug("session ended", "member", s.member, "cause", s.cause,
+		"duration", time.Since(s.created), "received_bytes", s.load.ReceivedBytes)
+}
+
+// updateState runs change under the engine's mutex, unless the session has stopped.
+// A stopped session must not change: a newer one may own its ledger record.
+func (s *session) updateState(change func() error) error {
+	s.engine.mutex.Lock()
+	defer s.engine.mutex.Unlock()
+	if s.cause != nil {
+		return s.cause
+	}
+	return change()
+}
+
+func (s *session) stop(cause error) {
+	s.engine.mutex.Lock()
+	defer s.engine.mutex.Unlock()
+	s.stopLocked(cause)
+}
+
+// stopLocked ends the session for the first cause given. Open swaps stay in the
+// ledger for the next session with this member.
+func (s *session) stopLocked(cause error) {
+	if s.cause != nil {
+		return
+	}
+	s.cause = cause
+	close(s.stopped)
+	e, now := s.engine, time.Now()
+	if e.sessions[s.member] != s {
+		return
+	}
+	delete(e.sessions, s.member)
+	e.recordBackoff(now, s, cause)
+	if s.swaps == nil {
+		return
+	}
+	s.retirePartner(now)
+	for _, piece := range s.reserved {
+		s.market.Release(piece)
+	}
+	if errors.Is(cause, errInvalidData) {
+		s.swaps.BanPartner()
+		e.needsSync = true
+		e.config.Trace.Record(trace.Event{Kind: trace.PartnerBanned, Partner: s.member})
+	}
+	if e.config.Ledger.Get(s.member) != nil { // A pair's first request creates its record.
+		e.config.Ledger.Put(s.member, s.swaps.Encode())
+	}
+	e.Wake()
+}
+
+// retirePartner stops agreeing swaps. It requires the engine's mutex.
+func (s *session) retirePartner(now time.Time) {
+	if s.partner != nil {
+		s.partner.Remove(now)
+		s.partner = nil
+		s.engine.Wake() // The market has a vacancy.
+	}
+}
+
+// checkFinished returns errFinished once both sides have sent Goodbye. It
+// requires the engine's mutex.
+func (s *session) checkFinished() error {
+	if s.goodbyeSent && s.swaps.GoodbyeReceived() {
+		return errFinished
+	}
+	return nil
+}
+
+// postMessage queues a message of another protocol. A stopped session discards it.
+func (s *session) postMessage(message wire.Message) {
+	s.engine.mutex.Lock()
+	defer s.engine.mutex.Unlock()
+	s.enqueueMessages(message)
+	s.sendable.Notify()
+}
+
+// enqueueMessages requires the engine's mutex.
+func (s *session) enqueueMessages(messages ...wire.Message) {
+	if len(s.outbox) >= maxOutboxLength {
+		s.stopLocked(errStalled)
+		return
+	}
+	s.outbox = append(s.outbox, messages...)
+}
+
+// takeReservation reports whether the session owned the reservation of the
+// swap's Take, which it passes to the caller. It requires the engine's mutex.
+func (s *session) takeReservation(entry swap.Swap) bool {
+	index := slices.Index(s.reserved, entry.Take)
+	if index < 0 || entry.Content != s.market.terms.Content {
+		return false
+	}
+	s.reserved = slices.Delete(s.reserved, index, index+1)
+	return true
+}
+
+func (s *session) traceAgreement(agreement swap.Agreement) {
+	s.engine.config.Trace.Record(trace.Event{
+		Kind: trace.SwapAgreed, Partner: s.member, Content: uint64(agreement.Content),
+		Sequence: agreement.Sequence, Piece: uint64(agreement.Give), OtherPiece: uint64(agreement.Take),
+	})
+}
+
+func (s *session) tracePiece(kind trace.Kind, position swap.Position, piece wire.PieceID, length int) {
+	s.engine.config.Trace.Record(trace.Event{
+		Kind: kind, Partner: s.member, Content: uint64(position.Content), Sequence: position.Sequence,
+		Piece: uint64(piece), Offset: uint32(position.Offset), Length: uint32(length),
+	})
+}

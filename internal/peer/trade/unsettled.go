@@ -1,0 +1,39 @@
+package trade
+
+import (
+	"slices"
+
+	"pollen/internal/peer/swap"
+	"pollen/internal/protocol/wire"
+)
+
+// OpenSwaps describes the unsettled swaps of one content with all partners, connected or not.
+type OpenSwaps struct {
+	Count int
+	// Owed lists the pieces that partners may still claim.
+	Owed []wire.PieceID
+	// Unanswered lists the pieces that were requested without a known answer. A later
+	// session may reveal one, and so an owed piece that Owed does not list.
+	Unanswered []wire.PieceID
+}
+
+// FindOpenSwaps reads the whole ledger.
+func (e *Engine) FindOpenSwaps(content wire.ContentID) (open OpenSwaps) {
+	selectContent := func(swaps []swap.Swap) []swap.Swap {
+		return slices.DeleteFunc(slices.Clone(swaps), func(entry swap.Swap) bool { return entry.Content != content })
+	}
+	for _, member := range e.config.Ledger.Members() {
+		account, err := swap.DecodeAccount(e.config.Ledger.Get(member))
+		if err != nil {
+			continue // No session can open on this record, so nothing can be claimed.
+		}
+		open.Count += len(selectContent(account.Unsettled()))
+		for _, owed := range selectContent(account.Owed()) {
+			open.Owed = append(open.Owed, owed.Give)
+		}
+		for _, request := range selectContent(account.Unanswered()) {
+			open.Unanswered = append(open.Unanswered, request.Take)
+		}
+	}
+	return open
+}

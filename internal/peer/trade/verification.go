@@ -1,0 +1,49 @@
+package trade
+
+import (
+	"errors"
+	"time"
+
+	"pollen/internal/peer/swap"
+	"pollen/internal/protocol/wire"
+)
+
+// isolationTimeout replaces wire.VerificationTimeout while the peer finds nobody else to trade with.
+const isolationTimeout = 5 * time.Second
+
+// verification times the wait of a peer whose ledger is unverified.
+type verification struct {
+	deadline      time.Time // zero until the first session
+	isolatedSince time.Time // of the first refusal since the last session
+}
+
+func (e *Engine) isLedgerUnverifiedLocked(now time.Time) bool {
+	hasTimedOut := !e.verification.deadline.IsZero() && !now.Before(e.verification.deadline)
+	return !hasTimedOut && e.config.IsLedgerVerified != nil && !e.config.IsLedgerVerified()
+}
+
+// updateVerificationLocked records the result of swap.Open.
+func (e *Engine) updateVerificationLocked(now time.Time, openErr error) {
+	v := &e.verification
+	switch {
+	case openErr == nil:
+		v.isolatedSince = time.Time{}
+		if v.deadline.IsZero() {
+			v.deadline = now.Add(wire.VerificationTimeout)
+		}
+	case !errors.Is(openErr, swap.ErrUnverified) || e.hasOpenSessionLocked():
+	case v.isolatedSince.IsZero():
+		v.isolatedSince = now
+	case now.Sub(v.isolatedSince) >= isolationTimeout:
+		v.deadline = now
+	}
+}
+
+func (e *Engine) hasOpenSessionLocked() bool {
+	for _, s := range e.sessions {
+		if s.swaps != nil {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,118 @@
+package ui
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+
+	"pollen/internal/peer/store"
+	"pollen/internal/platform/disk"
+)
+
+const maxListedDirectories = 500
+
+// directoryResponse describes the nearest existing directory at or above a path.
+// A browser cannot tell a page the path of a directory, so the page has its own
+// chooser.
+type directoryResponse struct {
+	Path      string          `json:"path"`
+	FreeBytes int64           `json:"free_bytes"`
+	Links     []directoryLink `json:"links"`
+	// OutputDirectory is the directory that choosing Path stands for.
+	OutputDirectory string `json:"output_directory"`
+}
+
+type directoryLink struct {
+	Name string `json:"name"`
+	Path string `json:"path"`
+}
+
+const outputDirectoryName = "Pollen files"
+
+func suggestOutputDirectory() string {
+	home, _ := os.UserHomeDir() // without one the result is relative, and the page asks for another
+	return filepath.Join(home, "Downloads", outputDirectoryName)
+}
+
+func (a *api) describeDirectory(_ context.Context, text string) (any, error) {
+	path, err := parseDirectoryPath(text)
+	if err != nil {
+		return nil, err
+	}
+	for !isDirectory(path) && path != filepath.Dir(path) {
+		path = filepath.Dir(path)
+	}
+	freeBytes, err := disk.OS{}.FreeSpace(path)
+	return directoryResponse{path, freeBytes, listLinks(path), a.chooseOutputDirectory(path)}, err
+}
+
+// chooseOutputDirectory returns the output directory that path is or is inside, so that
+// one is never nested in another, or else a subdirectory of path.
+func (a *api) chooseOutputDirectory(path string) string {
+	current, _, _ := a.member.getState()
+	stateDirectory := filepath.Join(a.config.ProfileDirectory, current.StateName)
+	for ancestor := path; ; ancestor = filepath.Dir(ancestor) {
+		if strings.EqualFold(filepath.Base(ancestor), outputDirectoryName) || ancestor == current.OutputDirectory ||
+			store.IsOutputDirectory(disk.OS{}, stateDirectory, ancestor) {
+			return ancestor
+		}
+		if ancestor == filepath.Dir(ancestor) {
+			return filepath.Join(path, outputDirectoryName)
+		}
+	}
+}
+
+// listLinks returns the directories that can be reached from path in one step.
+func listLinks(path string) []directoryLink {
+	links := []directoryLink{}
+	if parent := filepath.Dir(path); parent != path {
+		links = append(links, directoryLink{"..", parent})
+	} else if runtime.GOOS == "windows" {
+		for letter := 'C'; letter <= 'Z'; letter++ {
+			if drive := string(letter) + `:\`; isDirectory(drive) {
+				links = append(links, directoryLink{drive, drive})
+			}
+		}
+	}
+	entries, _ := os.ReadDir(path) // an unreadable directory is shown as empty
+	for _, entry := range entries {
+		child := filepath.Join(path, entry.Name())
+		if len(links) < maxListedDirectories && !strings.HasPrefix(entry.Name(), ".") && !entry.Type().IsRegular() && isDirectory(child) {
+			links = append(links, directoryLink{entry.Name(), child})
+		}
+	}
+	return links
+}
+
+// createOutputDirectory does not create the current one, which may be on an unplugged drive.
+func (a *api) createOutputDirectory(text string) (string, error) {
+	current, _, _ := a.member.getState()
+	path, err := parseDirectoryPath(text)
+	if err != nil || path == current.OutputDirectory {
+		return path, err
+	}
+	if err := os.MkdirAll(path, 0o777); err != nil {
+		return "", fmt.Errorf("choose another location: %w", err)
+	}
+	return path, nil
+}
+
+// parseDirectoryPath accepts a path as typed or as a file manager copies it.
+func parseDirectoryPath(text string) (string, error) {
+	path := strings.Trim(strings.TrimSpace(text), `"`)
+	if home, err := os.UserHomeDir(); err == nil && strings.HasPrefix(path+"/", "~/") {
+		path = home + path[1:]
+	}
+	if !filepath.IsAbs(path) {
+		return "", fmt.Errorf("%q is not a full path such as %s", text, suggestOutputDirectory())
+	}
+	return filepath.Clean(path), nil
+}
+
+func isDirectory(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.IsDir()
+}

@@ -1,0 +1,82 @@
+package ui
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"pollen/internal/platform/disk"
+)
+
+const (
+	settingsFileName      = "settings.json"
+	settingsFormatVersion = 1
+	maxProfileFileSize    = 64 << 10
+)
+
+// settings are the member's choices, as stored in the profile directory.
+type settings struct {
+	Format int `json:"format"`
+	// StateName is the peer's state directory inside the profile directory, or
+	// empty before joining. The state is not in the output directory, so the
+	// ledger stays writable when a drive is unplugged.
+	StateName       string `json:"state_name"`
+	OutputDirectory string `json:"output_directory"`
+	preferences
+}
+
+// preferences are the settings that the page changes while the peer runs.
+type preferences struct {
+	UploadLimit float64 `json:"upload_limit"` // bytes per second; 0 is no limit
+	IsPaused    bool    `json:"paused"`
+}
+
+// FindProfileDirectory returns the current user's default profile directory.
+func FindProfileDirectory() (string, error) {
+	directory, err := os.UserConfigDir()
+	return filepath.Join(directory, "pollen"), err
+}
+
+// FindStateDirectory returns the state directory of the member that joined
+// through the page with the default profile.
+func FindStateDirectory() (string, error) {
+	profileDirectory, err := FindProfileDirectory()
+	if err != nil {
+		return "", err
+	}
+	saved, err := loadSettings(profileDirectory)
+	if err == nil && saved.StateName == "" {
+		err = errors.New(`no member has joined through the page; start "pollen", or give the directory used with "pollen join"`)
+	}
+	return filepath.Join(profileDirectory, saved.StateName), err
+}
+
+func loadSettings(profileDirectory string) (settings, error) {
+	path := filepath.Join(profileDirectory, settingsFileName)
+	loaded := settings{Format: settingsFormatVersion}
+	encoded, err := disk.ReadFile(disk.OS{}, path, maxProfileFileSize)
+	if errors.Is(err, fs.ErrNotExist) {
+		return loaded, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(encoded, &loaded)
+	}
+	if err == nil && loaded.Format != settingsFormatVersion {
+		err = fmt.Errorf("format is %d, expected %d", loaded.Format, settingsFormatVersion)
+	}
+	if err != nil {
+		return loaded, fmt.Errorf("%s is unreadable; delete it and paste the invitation again: %w", path, err)
+	}
+	return loaded, nil
+}
+
+func (s settings) writeFile(profileDirectory string) error {
+	encoded, err := json.Marshal(s)
+	if err != nil {
+		return fmt.Errorf("encode settings: %w", err)
+	}
+	return disk.WriteFile(filepath.Join(profileDirectory, settingsFileName), encoded, 0o600)
+}

@@ -1,0 +1,110 @@
+package ui
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"pollen/internal/peer"
+	"pollen/internal/peer/discovery"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/transport"
+)
+
+const previewTimeout = 20 * time.Second
+
+// previewResponse is what joining would cost.
+type previewResponse struct {
+	Pack            peer.Status `json:"pack"`
+	RequiredRate    float64     `json:"required_rate"`
+	OutputDirectory string      `json:"output_directory"` // a suggestion
+}
+
+type joinRequest struct {
+	Invitation      string `json:"invitation"`
+	OutputDirectory string `json:"output_directory"`
+}
+
+func (a *api) previewInvitation(ctx context.Context, text string) (any, error) {
+	invitation, err := identity.ParseInvitation(text)
+	if err != nil {
+		return nil, err
+	}
+	current, err := a.fetchCatalog(ctx, invitation)
+	if err != nil {
+		return nil, err
+	}
+	if current.IsRevoked(invitation.Member) {
+		return nil, peer.ErrRevoked
+	}
+	pack := peer.Status{Time: time.Now(), Name: current.Name}
+	if header := current.Manifest; header != nil {
+		pack.TotalBytes, pack.FileCount, pack.Deadline = header.TotalSize, header.FileCount, header.Deadline
+	}
+	return previewResponse{pack, pack.RequiredRate(), suggestOutputDirectory()}, nil
+}
+
+// fetchCatalog asks a coordinator for the catalog with a temporary device key,
+// so nothing is stored before the member agrees.
+func (a *api) fetchCatalog(ctx context.Context, invitation *identity.Invitation) (*catalog.Catalog, error) {
+	device, err := identity.NewDevice(invitation, rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	host, _, _ := net.SplitHostPort(a.config.Peer.ListenAddress) // a running peer may have the port
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	endpoint, err := transport.Listen(transport.Config{Identity: device, Address: net.JoinHostPort(host, "0"), OnVersionError: abort})
+	if err != nil {
+		return nil, err
+	}
+	defer endpoint.Close()
+	timeoutErr := fmt.Errorf("%s did not answer; check your internet connection and try again", strings.Join(invitation.Coordinators, ", "))
+	ctx, cancel := context.WithTimeoutCause(ctx, previewTimeout, timeoutErr)
+	defer cancel()
+	var fetched *catalog.Catalog
+	err = discovery.New(discovery.Config{
+		Endpoint:  endpoint,
+		Identity:  device,
+		Report:    func() wire.Report { return wire.Report{State: wire.StateStarting} },
+		OnCatalog: func(received *catalog.Catalog) { fetched = received; cancel() },
+		Logger:    a.config.Logger,
+	}).Run(ctx)
+	if fetched == nil {
+		return nil, errors.Join(err, context.Cause(ctx))
+	}
+	return fetched, nil
+}
+
+func (a *api) joinSwarm(_ context.Context, request joinRequest) (any, error) {
+	invitation, err := identity.ParseInvitation(request.Invitation)
+	if err != nil {
+		return nil, err
+	}
+	outputDirectory, err := a.createOutputDirectory(request.OutputDirectory)
+	if err != nil {
+		return nil, err
+	}
+	return nil, a.member.updateSettings(invitation, func(current *settings) {
+		current.StateName = a.chooseStateName(current.StateName, invitation)
+		current.OutputDirectory, current.IsPaused = outputDirectory, false
+	})
+}
+
+// chooseStateName keeps currentName for a replacement invitation from the same operator,
+// which then continues the download, unless the invitation has a state of its own.
+func (a *api) chooseStateName(currentName string, invitation *identity.Invitation) string {
+	operatorPrefix := fmt.Sprintf("member-%x-", invitation.OperatorKey[:8])
+	ownName := fmt.Sprintf("%s%d", operatorPrefix, invitation.Member)
+	if strings.HasPrefix(currentName, operatorPrefix) && !isDirectory(filepath.Join(a.config.ProfileDirectory, ownName)) {
+		return currentName
+	}
+	return ownName
+}

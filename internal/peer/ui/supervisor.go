@@ -1,0 +1,126 @@
+package ui
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"pollen/internal/peer"
+	"pollen/internal/protocol/identity"
+)
+
+const restartInterval = 3 * time.Second
+
+// supervisor keeps one peer running with the current settings.
+type supervisor struct {
+	config Config
+
+	saveMutex sync.Mutex // serializes updateSettings
+
+	mutex      sync.Mutex
+	settings   settings
+	invitation *identity.Invitation // in memory only
+	peer       *peer.Peer           // nil while none is running
+	failure    error                // why the last one ended
+	restart    context.CancelFunc
+}
+
+func newSupervisor(config Config) (*supervisor, error) {
+	saved, err := loadSettings(config.ProfileDirectory)
+	return &supervisor{config: config, settings: saved, restart: func() {}}, err
+}
+
+// supervisePeer restarts the peer after each failure, because the user can remove most
+// causes, such as a disk that is too full.
+func (s *supervisor) supervisePeer(ctx context.Context) {
+	for ctx.Err() == nil {
+		peerContext, restart := context.WithCancel(ctx)
+		s.mutex.Lock()
+		s.restart = restart
+		current, invitation := s.settings, s.invitation
+		s.mutex.Unlock()
+
+		var retry <-chan time.Time
+		if current.StateName != "" {
+			err := s.runPeer(peerContext, current, invitation)
+			s.setPeer(nil, err)
+			if !errors.Is(err, peer.ErrRevoked) && !errors.Is(err, peer.ErrReplaced) {
+				retry = time.After(restartInterval)
+			}
+		}
+		select {
+		case <-retry:
+		case <-peerContext.Done():
+		}
+		restart()
+	}
+}
+
+func (s *supervisor) runPeer(ctx context.Context, current settings, invitation *identity.Invitation) error {
+	config := s.config.Peer
+	config.Invitation, config.Logger = invitation, s.config.Logger
+	config.OutputDirectory = current.OutputDirectory
+	config.StateDirectory = filepath.Join(s.config.ProfileDirectory, current.StateName)
+	member, err := peer.New(config)
+	if err != nil {
+		return err
+	}
+	s.setPeer(member, nil)
+	var tuner sync.WaitGroup
+	defer tuner.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tuner.Go(func() { member.TuneRuntime(ctx) })
+	return member.Run(ctx)
+}
+
+func (s *supervisor) setPeer(member *peer.Peer, failure error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.peer, s.failure = member, failure
+	s.applyPreferences()
+}
+
+// applyPreferences requires mutex.
+func (s *supervisor) applyPreferences() {
+	if s.peer == nil {
+		return
+	}
+	s.peer.SetUploadLimit(s.settings.UploadLimit)
+	if s.settings.IsPaused {
+		s.peer.Pause()
+	} else {
+		s.peer.Resume()
+	}
+}
+
+// getState returns the settings, and the running peer or why there is none.
+func (s *supervisor) getState() (settings, *peer.Peer, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.settings, s.peer, s.failure
+}
+
+// updateSettings saves and applies a change. A non-nil invitation or another output
+// directory also replaces the peer.
+func (s *supervisor) updateSettings(invitation *identity.Invitation, change func(*settings)) error {
+	s.saveMutex.Lock()
+	defer s.saveMutex.Unlock()
+	next, _, _ := s.getState()
+	change(&next)
+	if err := next.writeFile(s.config.ProfileDirectory); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if invitation != nil || next.OutputDirectory != s.settings.OutputDirectory {
+		s.invitation, s.peer, s.failure = cmp.Or(invitation, s.invitation), nil, nil
+		s.restart()
+	}
+	s.settings = next
+	s.applyPreferences()
+	return nil
+}

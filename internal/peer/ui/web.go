@@ -1,0 +1,80 @@
+// Package ui is the member's page: it takes an invitation and a directory, runs
+// the peer, and shows its progress.
+//
+// The page is served on loopback only. Its API needs a random token, which is in
+// the fragment of the page's URL and in a file that only the user can read, so
+// other web pages can neither drive nor read it. Settings are durable before
+// they take effect, and a restart resumes from them without the invitation.
+package ui
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync"
+
+	"pollen/internal/peer"
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/page"
+)
+
+const urlFileName = "url"
+
+// Config configures Run. Every field is required.
+type Config struct {
+	// ProfileDirectory holds the settings and the peer's state.
+	ProfileDirectory string
+	// Peer supplies the network options; the page sets the rest.
+	Peer peer.Config
+	// LoginCommand is what "start at login" registers.
+	LoginCommand []string
+	// OnReady receives the page's URL.
+	OnReady func(url string)
+	// OpenDirectory shows a directory in the file manager.
+	OpenDirectory func(path string) error
+	Logger        *slog.Logger
+}
+
+// Run serves the page and runs the member until ctx is done or the user quits.
+// If another process already uses the profile, Run passes that one's URL to
+// OnReady and returns.
+func Run(ctx context.Context, config Config) error {
+	urlPath := filepath.Join(config.ProfileDirectory, urlFileName)
+	lock, err := disk.LockDirectory(config.ProfileDirectory)
+	if errors.Is(err, disk.ErrLocked) {
+		if url, readErr := disk.ReadFile(disk.OS{}, urlPath, maxProfileFileSize); readErr == nil {
+			config.OnReady(string(url))
+			return nil
+		}
+	}
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	member, err := newSupervisor(config)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return fmt.Errorf("start the page: %w", err)
+	}
+	defer listener.Close()
+	token := rand.Text()
+	url := fmt.Sprintf("http://%s/#%s", listener.Addr(), token)
+	if err := disk.WriteFile(urlPath, []byte(url), 0o600); err != nil {
+		return err
+	}
+
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, quit := context.WithCancel(ctx)
+	defer quit()
+	background.Go(func() { member.supervisePeer(ctx) })
+	config.OnReady(url)
+	return page.Serve(ctx, listener, newHandler(&api{config: config, member: member, stop: quit}, token))
+}

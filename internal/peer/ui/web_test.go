@@ -1,0 +1,81 @@
+package ui
+
+import (
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func startPage(t *testing.T) (baseURL, token string) {
+	t.Helper()
+	urls, result := make(chan string, 1), make(chan error, 1)
+	config := Config{ProfileDirectory: t.TempDir(), OnReady: func(url string) { urls <- url }, Logger: slog.New(slog.DiscardHandler)}
+	go func() {
+		result <- Run(t.Context(), config)
+		close(urls)
+	}()
+	t.Cleanup(func() {
+		if err := <-result; err != nil {
+			t.Error(err)
+		}
+	})
+	baseURL, token, _ = strings.Cut(<-urls, "#")
+	return baseURL, token
+}
+
+func TestRequestsAreAuthorizedAndValidated(t *testing.T) {
+	baseURL, token := startPage(t)
+	for _, test := range []struct {
+		method, path, host, token, body string
+		expectedCode                    int
+		expectedText                    string
+	}{
+		{"POST", "api/quit", "", "", "{}", 403, "no valid token"},
+		{"POST", "api/status", "", token[1:], "{}", 403, "no valid token"},
+		{"POST", "api/status", "other.example", token, "{}", 403, "Host header"},
+		{"GET", "", "other.example", "", "", 403, "Host header"},
+		{"GET", "api/status", "", token, "{}", 404, ""},
+		{"OPTIONS", "api/status", "", "", "", 405, ""},
+		{"GET", "", "", "", "", 200, "<title>Pollen"},
+		{"POST", "api/status", "", token, "{}", 200, `"state":"stopped"`},
+		{"POST", "api/preview", "", token, `"hello"`, 400, "invalid invitation"},
+		{"POST", "api/preview", "", token, `"` + strings.Repeat("a", maxRequestSize), 400, "too large"},
+		{"POST", "api/directory", "", token, `"films"`, 400, "not a full path"},
+		{"POST", "api/preferences", "", token, `{"upload_limit":-1}`, 400, "at least 100 kbit/s"},
+	} {
+		request, err := http.NewRequestWithContext(t.Context(), test.method, baseURL+test.path, strings.NewReader(test.body))
+		if err != nil {
+			t.Fatal(err)
+		}
+		request.Host = test.host
+		request.Header.Set("Authorization", "Bearer "+test.token)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		body, _ := io.ReadAll(response.Body)
+		response.Body.Close()
+		if response.StatusCode != test.expectedCode || !strings.Contains(string(body), test.expectedText) {
+			t.Errorf("%s /%s: actual %d %.80q, expected %d %q", test.method, test.path, response.StatusCode, body, test.expectedCode, test.expectedText)
+		}
+		if strings.Contains(string(body), token) || response.Header.Get("Access-Control-Allow-Origin") != "" {
+			t.Errorf("%s /%s exposes the token or allows other origins", test.method, test.path)
+		}
+	}
+}
+
+func TestDamagedSettingsNameTheRemedy(t *testing.T) {
+	directory := t.TempDir()
+	for _, content := range []string{`{"format":`, `{"format":2}`} {
+		if err := os.WriteFile(filepath.Join(directory, settingsFileName), []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := loadSettings(directory); err == nil || !strings.Contains(err.Error(), "delete it") {
+			t.Errorf("%s: actual %v, expected an error with a remedy", content, err)
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package ledger
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"pollen/internal/protocol/wire"
+)
+
+// maxRunCount bounds the lists of runs in a header, which every batch repeats.
+const maxRunCount = 32
+
+// header is what a ledger stores about itself.
+type header struct {
+	history wire.LedgerHistory // without Tag
+	tagKey  [16]byte
+	// lostRuns are the runs whose loss history.LossCount already counts.
+	lostRuns []uint64
+}
+
+func newHeader() (h header) {
+	_, _ = rand.Read(h.tagKey[:]) // It never fails.
+	return h
+}
+
+// advancePosition returns the header of the next sync, which belongs to run.
+func (h header) advancePosition(run uint64) header {
+	last, runs := h.history.LastPosition(), h.history.Runs
+	switch {
+	case len(runs) > 0 && last.Run == run:
+		runs = runs[:len(runs)-1]
+	case len(runs) == maxRunCount:
+		h.history.PrunedSequence, runs = runs[0].Sequence, runs[1:]
+	}
+	h.history.Runs = append(slices.Clip(runs), wire.LedgerPosition{Run: run, Sequence: last.Sequence + 1})
+	return h
+}
+
+func (h header) computeTag(position wire.LedgerPosition) uint64 {
+	mac := hmac.New(sha256.New, h.tagKey[:])
+	mac.Write(wire.AppendUvarints(nil, position.Run, position.Sequence))
+	return binary.LittleEndian.Uint64(mac.Sum(nil))
+}
+
+func encodeHeader(h header) []byte {
+	record := wire.AppendUvarints(h.tagKey[:], uint64(h.history.LossCount), h.history.PrunedSequence, uint64(len(h.history.Runs)))
+	for _, last := range h.history.Runs {
+		record = wire.AppendUvarints(record, last.Run, last.Sequence)
+	}
+	return wire.AppendUvarints(wire.AppendUvarints(record, uint64(len(h.lostRuns))), h.lostRuns...)
+}
+
+func decodeHeader(record []byte) (h header, err error) {
+	cursor := wire.NewCursor(record)
+	copy(h.tagKey[:], cursor.ReadBytes(len(h.tagKey)))
+	h.history.LossCount = uint32(cursor.ReadUvarint(math.MaxUint32))
+	h.history.PrunedSequence = cursor.ReadUvarint(math.MaxUint64)
+	for range cursor.ReadUvarint(maxRunCount) {
+		last := wire.LedgerPosition{Run: cursor.ReadUvarint(math.MaxUint64), Sequence: cursor.ReadUvarint(math.MaxUint64)}
+		h.history.Runs = append(h.history.Runs, last)
+	}
+	for range cursor.ReadUvarint(maxRunCount) {
+		h.lostRuns = append(h.lostRuns, cursor.ReadUvarint(math.MaxUint64))
+	}
+	if err := cursor.Finish(); err != nil {
+		return header{}, fmt.Errorf("header: %w: %w", err, ErrCorrupt)
+	}
+	return h, nil
+}
+
+// History returns the ledger's durable positions. The caller must not modify Runs.
+func (l *Ledger) History() wire.LedgerHistory {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	history := l.header.history
+	history.Tag = l.header.computeTag(history.LastPosition())
+	return history
+}
+
+// Position returns the position to report to a coordinator. The report replaces the
+// coordinator's evidence of a loss, so the second result is false until every
+// recorded loss is durable.
+func (l *Ledger) Position() (wire.LedgerPosition, bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.header.history.LastPosition(), l.syncedLossCount == l.header.history.LossCount
+}
+
+// Synced returns the channel on which one receiver learns that Position has changed.
+func (l *Ledger) Synced() <-chan struct{} { return l.synced }
+
+// VerifyTag reports whether this ledger, or a copy of it, issued tag for position.
+func (l *Ledger) VerifyTag(position wire.LedgerPosition, tag uint64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.header.computeTag(position) == tag
+}
+
+// CheckPosition records a loss if the ledger lacks position, which the member must
+// really have stated. Further evidence from the same run changes nothing.
+func (l *Ledger) CheckPosition(position wire.LedgerPosition) {
+	l.mutex.Lock()
+	isNewLoss := l.header.history.Lacks(position) && !slices.Contains(l.header.lostRuns, position.Run)
+	if isNewLoss {
+		l.header.lostRuns = append(l.header.lostRuns[max(0, len(l.header.lostRuns)+1-maxRunCount):], position.Run)
+		l.countLossLocked()
+	}
+	l.mutex.Unlock()
+	if isNewLoss {
+		l.OnLoss()
+	}
+}
+
+// CheckExistence records a loss if Open had to create the file. The caller knows
+// from other state that the member has had a ledger.
+func (l *Ledger) CheckExistence() {
+	if l.isNew {
+		l.mutex.Lock()
+		l.countLossLocked()
+		l.mutex.Unlock()
+		l.OnLoss()
+	}
+}
+
+func (l *Ledger) countLossLocked() {
+	l.header.history.LossCount++
+	l.changeCount++
+}

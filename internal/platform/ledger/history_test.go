@@ -1,0 +1,90 @@
+package ledger
+
+import (
+	"testing"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/protocol/wire"
+)
+
+func syncRecord(t *testing.T, ledger *Ledger) wire.LedgerPosition {
+	t.Helper()
+	ledger.Put(1, []byte("record"))
+	if err := ledger.Sync(); err != nil {
+		t.Fatal(err)
+	}
+	position, _ := ledger.Position()
+	return position
+}
+
+// openCopy opens a copy of ledger's file on another disk.
+func openCopy(t *testing.T, ledger *Ledger) *Ledger {
+	t.Helper()
+	contents, err := disk.ReadFile(ledger.fileSystem, ledger.path, maxFileSize)
+	if err == nil {
+		ledger, err = openContents(t, contents)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return ledger
+}
+
+func expectLossCount(t *testing.T, description string, ledger *Ledger, expected uint32, positions ...wire.LedgerPosition) {
+	t.Helper()
+	for _, position := range positions {
+		ledger.CheckPosition(position)
+	}
+	if actual := ledger.History().LossCount; actual != expected {
+		t.Errorf("%s: actual LossCount %d, expected %d", description, actual, expected)
+	}
+}
+
+func TestPowerLossesAndMovesAreNoLoss(t *testing.T) {
+	fileSystem := disktest.New()
+	var ledger *Ledger
+	var positions []wire.LedgerPosition
+	for range 2 * maxRunCount {
+		ledger = openLedger(t, fileSystem, "/ledger")
+		positions = append(positions, syncRecord(t, ledger), syncRecord(t, ledger))
+		ledger.Put(2, []byte("not synced"))
+		positions = append(positions, ledger.History().LastPosition())
+		fileSystem.LosePower(nil)
+	}
+	fileSystem.SetFull(true)
+	positions = append(positions, openLedger(t, fileSystem, "/ledger").History().LastPosition())
+	moved := openCopy(t, ledger)
+	moved.CheckExistence()
+	expectLossCount(t, "moved", moved, 0, positions...)
+}
+
+func TestRollbackIsCountedOnceEvenIfTheSequenceHasCaughtUp(t *testing.T) {
+	original := openLedger(t, disktest.New(), "/ledger")
+	restored := openCopy(t, original)
+	firstLost, secondLost := syncRecord(t, original), syncRecord(t, original)
+	for range 5 {
+		syncRecord(t, restored)
+	}
+	expectLossCount(t, "restored", restored, 1, firstLost)
+	if _, mayReport := restored.Position(); mayReport {
+		t.Error("Position may be reported before the loss is durable")
+	}
+	if err := restored.Sync(); err != nil {
+		t.Fatal(err)
+	}
+	if _, mayReport := restored.Position(); !mayReport {
+		t.Error("Position may not be reported after Sync")
+	}
+	expectLossCount(t, "restarted", openCopy(t, restored), 1, secondLost)
+}
+
+func TestWipeIsALossAndInvalidatesTags(t *testing.T) {
+	original, wiped := openLedger(t, disktest.New(), "/ledger"), openLedger(t, disktest.New(), "/ledger")
+	position, tag := original.History().LastPosition(), original.History().Tag
+	expectLossCount(t, "wiped", wiped, 1, position)
+	later := wire.LedgerPosition{Run: position.Run, Sequence: position.Sequence + 1}
+	if !openCopy(t, original).VerifyTag(position, tag) || original.VerifyTag(later, tag) || wiped.VerifyTag(position, tag) {
+		t.Error("expected the tag to verify only for its own position, in a copy of its own ledger")
+	}
+}

@@ -1,0 +1,149 @@
+// Package catalog defines the one document that the operator signs for the
+// whole swarm: the current pack, the servers, the budget and the revocations.
+//
+// Any node may pass a catalog on, because its signature and Supersedes decide
+// whether it is accepted. A decoded Catalog is immutable; a Holder is
+// safe for concurrent use.
+package catalog
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/manifest"
+)
+
+// MaxSize limits a signed catalog, in bytes. It has room for over 10,000
+// revocations.
+const MaxSize = 60 << 10
+
+const signatureDomain = "catalog/1"
+
+// Catalog is the operator's current description of the swarm.
+type Catalog struct {
+	// Sequence increases with every change.
+	Sequence uint64 `cbor:"1,keyasint"`
+	Name     string `cbor:"2,keyasint,omitempty"`
+	// Manifest is nil until a pack is published.
+	Manifest     *manifest.Header `cbor:"3,keyasint,omitempty"`
+	Origins      []Origin         `cbor:"4,keyasint,omitempty"`
+	Coordinators []string         `cbor:"5,keyasint,omitempty"`
+	// Budget caps all origins together, in bytes per second. It is zero if the
+	// operator states it in copies and has published no pack.
+	Budget int64 `cbor:"6,keyasint,omitempty"`
+	// AssistLimit caps what deadline assist spends in total, in bytes.
+	AssistLimit int64 `cbor:"7,keyasint,omitempty"`
+	// MemberCount counts the issued member numbers; it includes revoked members.
+	MemberCount int `cbor:"8,keyasint,omitempty"`
+	// Revoked is ascending.
+	Revoked []identity.MemberID `cbor:"9,keyasint,omitempty"`
+	// LaterRanges holds the member numbers issued after each recovery of the
+	// operator directory. The other members are numbered from 1.
+	LaterRanges []MemberRange `cbor:"10,keyasint,omitempty"`
+	// MinPackVersion is above every version that may have been used before a recovery.
+	MinPackVersion uint64 `cbor:"11,keyasint,omitempty"`
+
+	signed []byte
+}
+
+// Origin is one origin server and its fixed fraction of the budget.
+type Origin struct {
+	Address string  `cbor:"1,keyasint"`
+	Share   float64 `cbor:"2,keyasint"`
+}
+
+// Sign returns a signed copy of catalog.
+func Sign(authority *identity.Authority, catalog Catalog) (*Catalog, error) {
+	payload, err := cbor.Marshal(catalog)
+	if err != nil {
+		return nil, fmt.Errorf("encode catalog: %w", err)
+	}
+	return Decode(authority.PublicKey(), authority.Sign(signatureDomain, payload))
+}
+
+// Decode verifies and parses a signed catalog. It does not keep signed.
+func Decode(operatorKey ed25519.PublicKey, signed []byte) (*Catalog, error) {
+	if len(signed) > MaxSize {
+		return nil, fmt.Errorf("catalog has %d bytes, more than the limit of %d", len(signed), MaxSize)
+	}
+	payload, err := identity.Verify(operatorKey, signatureDomain, signed)
+	if err != nil {
+		return nil, err
+	}
+	catalog := &Catalog{signed: slices.Clone(signed)}
+	if err = cbor.Unmarshal(payload, catalog); err == nil {
+		err = catalog.validate()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("decode catalog: %w", err)
+	}
+	return catalog, nil
+}
+
+func (c *Catalog) validate() error {
+	isNegative := func(numbers MemberRange) bool { return numbers.Count < 0 }
+	if c.Budget < 0 || c.AssistLimit < 0 || slices.ContainsFunc(c.ListMemberRanges(), isNegative) {
+		return errors.New("budget, assist limit or member count is negative")
+	}
+	if !slices.IsSorted(c.Revoked) {
+		return errors.New("revoked members are not in ascending order")
+	}
+	if c.Manifest != nil {
+		return c.Manifest.Validate()
+	}
+	return nil
+}
+
+// Signed returns the bytes to store or send. The caller must not modify them.
+func (c *Catalog) Signed() []byte { return c.signed }
+
+// IsRevoked reports whether the operator has revoked member. A nil catalog
+// revokes nobody.
+func (c *Catalog) IsRevoked(member identity.MemberID) bool {
+	if c == nil {
+		return false
+	}
+	_, found := slices.BinarySearch(c.Revoked, member)
+	return found
+}
+
+// PackVersion returns the manifest's version, or 0 if there is none.
+func (c *Catalog) PackVersion() uint64 {
+	if c == nil || c.Manifest == nil {
+		return 0
+	}
+	return c.Manifest.Version
+}
+
+// PackSize returns the manifest's TotalSize, or 0 if there is none.
+func (c *Catalog) PackSize() int64 {
+	if c == nil || c.Manifest == nil {
+		return 0
+	}
+	return c.Manifest.TotalSize
+}
+
+// NextPackVersion returns the version of the next correction.
+func (c *Catalog) NextPackVersion() uint64 { return max(c.PackVersion()+1, c.MinPackVersion) }
+
+// ContentID identifies the pack by its root and version. It is 0 if there is none.
+func (c *Catalog) ContentID() uint64 {
+	if c == nil || c.Manifest == nil {
+		return 0
+	}
+	return c.Manifest.ContentID()
+}
+
+// Describe returns a phrase by which the operator can tell two catalogs apart.
+func (c *Catalog) Describe() string {
+	pack := "no pack"
+	if c.Manifest != nil {
+		pack = fmt.Sprintf("version %d with root %x", c.Manifest.Version, c.Manifest.Root[:4])
+	}
+	return fmt.Sprintf("catalog %d (%s, %d members, %d revoked)", c.Sequence, pack, c.MemberCount, len(c.Revoked))
+}

@@ -1,0 +1,87 @@
+package catalog
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/manifest"
+)
+
+func newCatalog(sequence, packVersion uint64) Catalog {
+	return Catalog{
+		Sequence: sequence, Name: "Film Week", Budget: 20e6, AssistLimit: 48e9, MemberCount: 120_000,
+		Manifest: &manifest.Header{
+			Version: packVersion, Root: [32]byte{1}, PieceSize: 256 << 10, TotalSize: 48e9, TableSize: 6e6, FileCount: 6000,
+			Published: time.Unix(1_800_000_000, 0), Deadline: time.Unix(1_800_129_600, 0),
+		},
+		Origins:      []Origin{{"pollen.example.org:7401", 1}},
+		Coordinators: []string{"pollen.example.org:7400"},
+		Revoked:      []identity.MemberID{3, 70_000},
+	}
+}
+
+func signCatalog(t testing.TB, authority *identity.Authority, catalog Catalog) []byte {
+	t.Helper()
+	signed, err := Sign(authority, catalog)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return signed.Signed()
+}
+
+func TestRoundTrip(t *testing.T) {
+	authority, expected := identitytest.NewAuthority(t), newCatalog(4, 2)
+	signed := signCatalog(t, authority, expected)
+	actual, err := Decode(authority.PublicKey(), signed)
+	if difference := cmp.Diff(&expected, actual, cmpopts.IgnoreUnexported(Catalog{})); difference != "" {
+		t.Fatalf("error %v, difference (-expected +actual):\n%s", err, difference)
+	}
+	if !actual.IsRevoked(70_000) || actual.IsRevoked(4) {
+		t.Error("expected member 70000 to be revoked, and not member 4")
+	}
+	if len(signed) > 300 {
+		t.Errorf("size: actual %d bytes, expected at most 300, because every member receives it", len(signed))
+	}
+	for offset := range signed {
+		modified := slices.Clone(signed)
+		modified[offset] ^= 1
+		if _, err := Decode(authority.PublicKey(), modified); !errors.Is(err, identity.ErrBadSignature) {
+			t.Errorf("modified at offset %d: actual %v, expected ErrBadSignature", offset, err)
+		}
+	}
+}
+
+func TestRevocationLimit(t *testing.T) {
+	for count, isValid := range map[int]bool{10_000: true, 13_000: false} {
+		catalog := newCatalog(1, 1)
+		for index := range count {
+			catalog.Revoked = append(catalog.Revoked, identity.MemberID(100_000+index))
+		}
+		if _, err := Sign(identitytest.NewAuthority(t), catalog); (err == nil) != isValid {
+			t.Errorf("%d revocations: actual %v, expected valid = %t", count, err, isValid)
+		}
+	}
+}
+
+// FuzzDecode signs its input, so that it reaches the parser.
+func FuzzDecode(f *testing.F) {
+	authority := identitytest.NewAuthority(f)
+	payload, _ := identity.Verify(authority.PublicKey(), signatureDomain, signCatalog(f, authority, newCatalog(1, 1)))
+	f.Add(payload)
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		catalog, err := Decode(authority.PublicKey(), authority.Sign(signatureDomain, payload))
+		if err != nil || catalog.Manifest == nil {
+			return
+		}
+		if count := catalog.Manifest.PieceCount(); count < 1 || count > manifest.MaxPieceCount {
+			t.Errorf("accepted a manifest of %d pieces", count)
+		}
+	})
+}

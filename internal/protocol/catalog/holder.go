@@ -1,0 +1,80 @@
+package catalog
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"slices"
+	"sync"
+
+	"pollen/internal/protocol/identity"
+)
+
+// Holder keeps, in memory, each catalog that a node has seen and that no other
+// supersedes. That is one catalog unless there is a conflict.
+type Holder struct {
+	operatorKey ed25519.PublicKey
+
+	mutex    sync.Mutex
+	catalogs []*Catalog // descending by compareCatalogs; replaced, never modified
+	changed  chan struct{}
+}
+
+// NewHolder returns an empty holder that trusts operatorKey.
+func NewHolder(operatorKey ed25519.PublicKey) *Holder {
+	return &Holder{operatorKey: operatorKey, changed: make(chan struct{})}
+}
+
+// Current returns the catalog with the newest pack, or nil if there is none yet.
+func (h *Holder) Current() *Catalog {
+	current, _ := h.Subscribe()
+	return current
+}
+
+// Subscribe returns Current and a channel that is closed when List changes.
+func (h *Holder) Subscribe() (current *Catalog, changed <-chan struct{}) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if len(h.catalogs) > 0 {
+		current = h.catalogs[0]
+	}
+	return current, h.changed
+}
+
+// List returns Current, followed by the catalogs that conflict with it. The
+// caller must not modify the result.
+func (h *Holder) List() []*Catalog {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.catalogs
+}
+
+// IsRevoked reports whether any catalog in List revokes member.
+func (h *Holder) IsRevoked(member identity.MemberID) bool {
+	return slices.ContainsFunc(h.List(), func(held *Catalog) bool { return held.IsRevoked(member) })
+}
+
+// Decode verifies and parses a catalog of the holder's operator.
+func (h *Holder) Decode(signed []byte) (*Catalog, error) { return Decode(h.operatorKey, signed) }
+
+// Accept is Decode followed by Add.
+func (h *Holder) Accept(signed []byte) (bool, error) {
+	if slices.ContainsFunc(h.List(), func(held *Catalog) bool { return bytes.Equal(held.signed, signed) }) {
+		return false, nil
+	}
+	candidate, err := h.Decode(signed)
+	return err == nil && h.Add(candidate), err
+}
+
+// Add keeps candidate, and reports true, unless a held catalog equals or supersedes it.
+func (h *Holder) Add(candidate *Catalog) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if slices.ContainsFunc(h.catalogs, func(held *Catalog) bool { return held.IsSame(candidate) || held.Supersedes(candidate) }) {
+		return false
+	}
+	h.catalogs = append(slices.DeleteFunc(slices.Clone(h.catalogs), candidate.Supersedes), candidate)
+	slices.SortFunc(h.catalogs, func(left, right *Catalog) int { return compareCatalogs(right, left) })
+	close(h.changed)
+	h.changed = make(chan struct{})
+	return true
+}

@@ -1,0 +1,61 @@
+package catalog
+
+import (
+	"iter"
+	"slices"
+
+	"pollen/internal/protocol/identity"
+)
+
+// MemberRange is Count consecutive member numbers, starting at First.
+type MemberRange struct {
+	First identity.MemberID `cbor:"1,keyasint"`
+	Count int               `cbor:"2,keyasint,omitempty"`
+}
+
+// ListMemberRanges returns the range that starts at 1, followed by LaterRanges.
+func (c *Catalog) ListMemberRanges() []MemberRange {
+	first := MemberRange{First: 1, Count: c.MemberCount}
+	for _, later := range c.LaterRanges {
+		first.Count -= later.Count
+	}
+	return append([]MemberRange{first}, c.LaterRanges...)
+}
+
+// Members yields every issued member number, revoked ones included.
+func (c *Catalog) Members() iter.Seq[identity.MemberID] {
+	return func(yield func(identity.MemberID) bool) {
+		for _, numbers := range c.ListMemberRanges() {
+			for offset := range identity.MemberID(numbers.Count) {
+				if !yield(numbers.First + offset) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// HasMember reports whether the number member has been issued.
+func (c *Catalog) HasMember(member identity.MemberID) bool {
+	return slices.ContainsFunc(c.ListMemberRanges(), func(numbers MemberRange) bool {
+		return member >= numbers.First && member-numbers.First < identity.MemberID(numbers.Count)
+	})
+}
+
+// NextMember returns the number that AddMember issues next.
+func (c *Catalog) NextMember() identity.MemberID {
+	last := c.ListMemberRanges()[len(c.LaterRanges)]
+	return last.First + identity.MemberID(last.Count)
+}
+
+// AddMember extends the last range and returns the new number. c must be a
+// shallow copy that has yet to be signed.
+func (c *Catalog) AddMember() identity.MemberID {
+	member := c.NextMember()
+	c.MemberCount++
+	if len(c.LaterRanges) > 0 {
+		c.LaterRanges = slices.Clone(c.LaterRanges)
+		c.LaterRanges[len(c.LaterRanges)-1].Count++
+	}
+	return member
+}

@@ -1,0 +1,61 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"pollen/internal/protocol/identity"
+)
+
+// IsSame reports whether c and other are the same signed catalog.
+func (c *Catalog) IsSame(other *Catalog) bool { return bytes.Equal(c.signed, other.signed) }
+
+// Supersedes reports whether c replaces other, which may be nil: it has a higher
+// sequence number, no lower pack version, and all of other's members and
+// revocations. Two catalogs of which neither supersedes the other conflict, which
+// means that a stale copy of the operator directory signed one of them.
+func (c *Catalog) Supersedes(other *Catalog) bool {
+	if other == nil {
+		return true
+	}
+	lacksRange := func(numbers MemberRange) bool {
+		return numbers.Count > 0 && !c.HasMember(numbers.First+identity.MemberID(numbers.Count-1))
+	}
+	lacksRevocation := func(member identity.MemberID) bool { return !c.IsRevoked(member) }
+	return c.Sequence > other.Sequence && c.PackVersion() >= other.PackVersion() &&
+		!slices.ContainsFunc(other.ListMemberRanges(), lacksRange) && !slices.ContainsFunc(other.Revoked, lacksRevocation)
+}
+
+// compareCatalogs extends Supersedes to a total order, so that nodes that know
+// the same conflicting catalogs choose the same one.
+func compareCatalogs(left, right *Catalog) int {
+	return cmp.Or(cmp.Compare(left.PackVersion(), right.PackVersion()), cmp.Compare(left.Sequence, right.Sequence), bytes.Compare(left.signed, right.signed))
+}
+
+// Merge returns a catalog that supersedes all of catalogs once it is signed with
+// a higher Sequence. The pack and the settings are those of the first.
+func Merge(catalogs []*Catalog) Catalog {
+	merged := *catalogs[0]
+	merged.Revoked, merged.MemberCount = nil, 0
+	ranges := []MemberRange{{First: 1}}
+	for _, other := range catalogs {
+		merged.Sequence = max(merged.Sequence, other.Sequence)
+		merged.MinPackVersion = max(merged.MinPackVersion, other.MinPackVersion)
+		merged.Revoked = append(merged.Revoked, other.Revoked...)
+		for _, numbers := range other.ListMemberRanges() {
+			index := slices.IndexFunc(ranges, func(known MemberRange) bool { return known.First == numbers.First })
+			if index >= 0 {
+				ranges[index].Count = max(ranges[index].Count, numbers.Count)
+			} else if numbers.Count > 0 {
+				ranges = append(ranges, numbers)
+			}
+		}
+	}
+	slices.Sort(merged.Revoked)
+	merged.Revoked, merged.LaterRanges = slices.Compact(merged.Revoked), ranges[1:]
+	for _, numbers := range ranges {
+		merged.MemberCount += numbers.Count
+	}
+	return merged
+}

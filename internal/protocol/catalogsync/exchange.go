@@ -1,0 +1,99 @@
+// Package catalogsync brings a node's catalog up to date with the servers'.
+//
+// In an exchange, the client offers its catalog; the server accepts it, and answers
+// with every other catalog that it holds and a wire.CatalogStatus. Servers do this
+// with each other, operator commands before they sign, and members with an origin
+// while no coordinator answers. Catalogs are signed, so neither side trusts the other.
+package catalogsync
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/transport"
+)
+
+const (
+	minInterval = 5 * time.Second
+	maxInterval = 24 * time.Hour
+	// Periodic exchanges, of about exchangeBytes each with the handshake, take at
+	// most budgetShare of the budget.
+	exchangeBytes = 2000
+	budgetShare   = 0.005
+)
+
+// Server is one entry of a catalog's lists of origins and coordinators.
+type Server struct {
+	Role    identity.Role
+	Address string
+}
+
+func (s Server) String() string { return s.Role.String() + " " + s.Address }
+
+// ComputeInterval returns the time between two rounds of exchangeCount exchanges.
+func ComputeInterval(current *catalog.Catalog, exchangeCount int) time.Duration {
+	if current.Budget == 0 {
+		return minInterval
+	}
+	seconds := float64(exchangeCount) * exchangeBytes / (budgetShare * float64(current.Budget))
+	return max(minInterval, time.Duration(min(seconds, maxInterval.Seconds())*float64(time.Second)))
+}
+
+// NewDocument returns the message that carries signed.
+func NewDocument(signed *catalog.Catalog) *wire.Document {
+	return &wire.Document{Kind: wire.CatalogDocument, Data: signed.Signed()}
+}
+
+// Exchange sends offer to server, passes each catalog of the answer to accept, and
+// returns the server's status. An empty offer only asks. ctx must have a deadline.
+func Exchange(
+	ctx context.Context, endpoint *transport.Endpoint, server Server, offer *wire.Document, accept func(*wire.Document) error,
+) (*wire.CatalogStatus, error) {
+	conn, err := endpoint.DialServer(ctx, server.Address, server.Role)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	for err = conn.Send(offer); err == nil; {
+		var message wire.Message
+		message, err = conn.Receive()
+		switch message := message.(type) {
+		case *wire.CatalogStatus:
+			return message, nil
+		case *wire.Document:
+			err = accept(message)
+		}
+	}
+	return nil, fmt.Errorf("exchange catalogs with %v: %w", server, err)
+}
+
+// Answer is the server's side of the exchange that offer opened. checkReady may be
+// nil. Its error may name paths, so members do not get it.
+func Answer(conn *transport.Conn, catalogs *catalog.Holder, offer *wire.Document, checkReady func() error) error {
+	if len(offer.Data) > 0 {
+		if _, err := catalogs.Accept(offer.Data); err != nil {
+			return err
+		}
+	}
+	held := catalogs.List()
+	var messages []wire.Message
+	for _, other := range held {
+		if !bytes.Equal(other.Signed(), offer.Data) {
+			messages = append(messages, NewDocument(other))
+		}
+	}
+	status := &wire.CatalogStatus{Content: wire.ContentID(held[0].ContentID())}
+	if conn.Remote().Role != identity.RoleMember && checkReady != nil {
+		if err := checkReady(); err != nil {
+			status.Problem = fmt.Sprintf("%.*s", wire.MaxProblemLength, strings.ToValidUTF8(err.Error(), "?"))
+		}
+	}
+	return conn.Send(append(messages, status)...)
+}

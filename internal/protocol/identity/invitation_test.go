@@ -1,0 +1,61 @@
+package identity_test
+
+import (
+	"errors"
+	"reflect"
+	"strings"
+	"testing"
+
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/identity/identitytest"
+)
+
+func TestParseInvitationAsPasted(t *testing.T) {
+	expected := identitytest.NewAuthority(t).Invite(120_000, []string{"pollen.example.org:7400", "[::1]:7400"})
+	text := expected.Encode()
+	for _, pasted := range []string{
+		text,
+		"\uFEFF  " + text + "\r\n\r\n",
+		strings.ToUpper(text),
+		"“" + text + "”.",
+		"> " + text[:70] + "\r\n> " + text[70:140] + "\u00AD\u200B" + text[140:],
+		"Your invitation: " + text,
+	} {
+		if actual, err := identity.ParseInvitation(pasted); !reflect.DeepEqual(actual, expected) {
+			t.Errorf("%q: actual %+v, %v, expected %+v", pasted, actual, err, expected)
+		}
+	}
+}
+
+func TestParseInvitationNamesTheCause(t *testing.T) {
+	invitation := identitytest.NewAuthority(t).Invite(1, []string{"127.0.0.1:7400"})
+	text := invitation.Encode()
+	invitation.Member = 2
+	for _, test := range []struct{ text, expected string }{
+		{"", `starts with "pollen1"`},
+		{text[7:], `starts with "pollen1"`},
+		{text[:len(text)-8], "incomplete or mistyped"},
+		{text[:20] + "aaaaaaaa" + text[28:], "incomplete or mistyped"},
+		{text + "\n" + text, "holds 2 invitations"},
+		{strings.Repeat(text, 1000), "longer than"},
+		{invitation.Encode(), "invalid signature"},
+	} {
+		_, err := identity.ParseInvitation(test.text)
+		if !errors.Is(err, identity.ErrInvalidInvitation) || !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("%.40q: actual %v, expected %q", test.text, err, test.expected)
+		}
+	}
+}
+
+func FuzzParseInvitation(f *testing.F) {
+	f.Add(identitytest.NewAuthority(f).Invite(1, []string{"127.0.0.1:7400"}).Encode())
+	f.Fuzz(func(t *testing.T, text string) {
+		expected, err := identity.ParseInvitation(text)
+		if err != nil {
+			return
+		}
+		if actual, err := identity.ParseInvitation(expected.Encode()); !reflect.DeepEqual(actual, expected) {
+			t.Errorf("round trip: actual %+v, %v, expected %+v", actual, err, expected)
+		}
+	})
+}

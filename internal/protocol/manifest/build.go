@@ -1,0 +1,150 @@
+package manifest
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path/filepath"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"pollen/internal/protocol/merkle"
+)
+
+// BuildOptions are the parameters of one version of a pack.
+type BuildOptions struct {
+	// Previous is the version that this one corrects, or nil. Earlier are the
+	// versions before it, newest first. Their files need not exist any more.
+	Previous *Source
+	Earlier  []*Source
+	// PreviousHeader stands for a previous version whose table is lost.
+	PreviousHeader *Header
+	// Version defaults to one more than the previous.
+	Version uint64
+	// PieceSize defaults to that of the version that this one corrects or
+	// restores, or else to ChoosePieceSize.
+	PieceSize   int
+	MemberCount int
+	Published   time.Time
+	Deadline    time.Time
+	// Exclude lists patterns of the entries to leave out. Each must pass CheckPattern.
+	Exclude []string
+	// SettleTime is how long every file must have been unmodified. Build waits for the rest of it.
+	SettleTime time.Duration
+	// OnProgress, if not nil, is called concurrently after each piece with its
+	// size and the total number of bytes to hash.
+	OnProgress func(byteCount int, totalSize int64)
+	// Review, if not nil, is called after hashing. Its error fails the build.
+	Review func(*Report) error
+}
+
+// getPreviousHeader returns the zero Header for the first version.
+func (o BuildOptions) getPreviousHeader() Header {
+	if o.Previous != nil {
+		return o.Previous.header
+	}
+	return *cmp.Or(o.PreviousHeader, &Header{})
+}
+
+// Build checks and hashes directory on all cores. Unacceptable paths are
+// reported together in a *PathError before any file is read. A pack equal to
+// the previous one keeps its version.
+func Build(ctx context.Context, directory string, options BuildOptions) (*Source, error) {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return nil, fmt.Errorf("resolve source directory: %w", err)
+	}
+	scanned, err := scanDirectory(directory, options.Exclude)
+	if err != nil {
+		return nil, err
+	}
+	if err := scanned.waitUntilSettled(ctx, directory, options); err != nil {
+		return nil, err
+	}
+	source, err := hashFiles(ctx, directory, &scanned.table, options)
+	if err == nil && options.Review != nil {
+		err = reviewSource(ctx, source, scanned.Omissions, options)
+	}
+	// A concurrent write is the likely cause of any other error, so it comes first.
+	if err := cmp.Or(scanned.checkUnchanged(directory, options.Exclude), err); err != nil {
+		return nil, err
+	}
+	return source, nil
+}
+
+// hashFiles assigns the offsets of table and returns its pack.
+func hashFiles(ctx context.Context, directory string, table *Table, options BuildOptions) (*Source, error) {
+	previous, history := options.getPreviousHeader(), rankVersions(table, options.Previous, options.Earlier)
+	pieceSize := cmp.Or(options.PieceSize, history.choosePieceSize(options.Previous), previous.PieceSize,
+		ChoosePieceSize(table.sumSizes(), options.MemberCount))
+	if err := validateSizes(table.sumSizes(), pieceSize); err != nil {
+		return nil, err
+	}
+	// The stream of data holds only the files.
+	data := &Source{directory: directory, table: table, header: Header{
+		Version:   cmp.Or(options.Version, previous.Version+1),
+		PieceSize: pieceSize,
+		TotalSize: table.assignOffsets(history.listTables(pieceSize), pieceSize),
+		FileCount: len(table.Files),
+		Published: options.Published.Truncate(time.Second),
+		Deadline:  options.Deadline.Truncate(time.Second),
+	}}
+	hashes := make([]merkle.Hash, data.header.PieceCount())
+	err := data.visitPieces(ctx, func(index int, buffer []byte) error {
+		piece, err := data.readData(index, buffer)
+		if err != nil {
+			return err
+		}
+		hashes[index] = merkle.HashPiece(piece)
+		if options.OnProgress != nil {
+			options.OnProgress(len(piece), data.header.TotalSize)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	source, err := data.prependTable(hashes)
+	if err == nil && source.header.Root == previous.Root {
+		source.header.Version, source.header.Published = previous.Version, previous.Published
+	}
+	return source, err
+}
+
+// visitPieces calls visit for every piece, on all cores, with a buffer of one piece.
+func (s *Source) visitPieces(ctx context.Context, visit func(index int, buffer []byte) error) error {
+	var claimedCount atomic.Int64
+	claimPiece := func() int { return int(claimedCount.Add(1)) - 1 }
+	group, ctx := errgroup.WithContext(ctx)
+	for range runtime.GOMAXPROCS(0) {
+		group.Go(func() error {
+			buffer := make([]byte, s.header.PieceSize)
+			for index := claimPiece(); index < s.header.PieceCount() && ctx.Err() == nil; index = claimPiece() {
+				if err := visit(index, buffer); err != nil {
+					return err
+				}
+			}
+			return ctx.Err()
+		})
+	}
+	return group.Wait()
+}
+
+// prependTable completes a Source that holds only the files. It decodes the table
+// that it encoded, so nothing is published that a member would reject.
+func (s *Source) prependTable(dataHashes []merkle.Hash) (*Source, error) {
+	header := s.header
+	encoded := encodeTable(s.table.Files, s.table.Directories, dataHashes)
+	header.TableSize = int64(len(encoded))
+	header.TotalSize += header.DataOffset()
+	table, err := DecodeTable(header, encoded)
+	if err != nil {
+		return nil, err
+	}
+	tree := table.buildUnverifiedTree(header)
+	header.Root = tree.Root()
+	return &Source{directory: s.directory, header: header, table: table, tree: tree}, nil
+}

@@ -1,0 +1,161 @@
+package manifest
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"pollen/internal/protocol/merkle"
+)
+
+const (
+	tableFormatVersion = 1
+	// maxTotalPathSize bounds the memory that prefix compression can expand to.
+	maxTotalPathSize = 128 << 20
+)
+
+// encodeTable returns the stored form of a table. File offsets are relative to
+// the first data piece, because that piece's position depends on the result.
+func encodeTable(files []File, directories []string, dataHashes []merkle.Hash) []byte {
+	encoded := []byte{tableFormatVersion}
+	var previous File
+	for _, file := range files {
+		encoded = appendPath(encoded, previous.Path, file.Path)
+		encoded = binary.AppendUvarint(encoded, uint64(file.Size))
+		attributes := uint64(file.Offset-previous.End()) << 1
+		if file.Executable {
+			attributes |= 1
+		}
+		encoded = binary.AppendUvarint(encoded, attributes)
+		previous = file
+	}
+	encoded = binary.AppendUvarint(encoded, uint64(len(directories)))
+	previousPath := ""
+	for _, path := range directories {
+		encoded = appendPath(encoded, previousPath, path)
+		previousPath = path
+	}
+	encoded = slices.Grow(encoded, len(dataHashes)*merkle.HashSize)
+	for _, hash := range dataHashes {
+		encoded = append(encoded, hash[:]...)
+	}
+	return encoded
+}
+
+// appendPath stores path as the length it shares with previous and the rest.
+func appendPath(encoded []byte, previous, path string) []byte {
+	shared := 0
+	for shared < min(len(previous), len(path)) && previous[shared] == path[shared] {
+		shared++
+	}
+	encoded = binary.AppendUvarint(encoded, uint64(shared))
+	encoded = binary.AppendUvarint(encoded, uint64(len(path)-shared))
+	return append(encoded, path[shared:]...)
+}
+
+// DecodeTable parses the start of a pack's stream, which must hold at least
+// header.TableSize bytes, and keeps a reference to it. It rejects every unsafe
+// path and inconsistent offset, even if the operator signed it.
+func DecodeTable(header Header, stream []byte) (*Table, error) {
+	if err := header.Validate(); err != nil {
+		return nil, err
+	}
+	if int64(len(stream)) < header.TableSize {
+		return nil, fmt.Errorf("file table has %d bytes, expected %d", len(stream), header.TableSize)
+	}
+	if stream[0] != tableFormatVersion {
+		return nil, fmt.Errorf("file table has format version %d, expected %d; update Pollen", stream[0], tableFormatVersion)
+	}
+	table := &Table{encoded: stream[:header.TableSize]}
+	decoder := tableDecoder{remaining: table.encoded[1:]}
+	table.Files = decoder.readFiles(header)
+	table.Directories = decoder.readDirectories(MaxFileCount - header.FileCount)
+	table.dataHashes = decoder.readHashes(header)
+	if decoder.err == nil {
+		decoder.err = newPathError(table.findPathProblems())
+	}
+	if decoder.err != nil {
+		return nil, fmt.Errorf("decode file table: %w", decoder.err)
+	}
+	return table, nil
+}
+
+// tableDecoder consumes an encoded table. After its first error it returns
+// zero values.
+type tableDecoder struct {
+	remaining     []byte
+	totalPathSize int
+	err           error
+}
+
+func (d *tableDecoder) setError(format string, arguments ...any) {
+	if d.err == nil {
+		d.err = fmt.Errorf(format, arguments...)
+	}
+}
+
+func (d *tableDecoder) readFiles(header Header) []File {
+	const minEntrySize = 5
+	files := make([]File, 0, min(header.FileCount, len(d.remaining)/minEntrySize))
+	previous := File{Offset: header.DataOffset()}
+	for len(files) < header.FileCount && d.err == nil {
+		file := File{Path: d.readPath(previous.Path), Size: d.readInteger("file size", header.TotalSize)}
+		attributes := d.readInteger("file attributes", 2*int64(header.PieceSize)-1)
+		file.Offset, file.Executable = previous.End()+attributes>>1, attributes&1 == 1
+		files, previous = append(files, file), file
+	}
+	if previous.End() != header.TotalSize {
+		d.setError("files end at offset %d, expected %d", previous.End(), header.TotalSize)
+	}
+	return files
+}
+
+func (d *tableDecoder) readDirectories(limit int) []string {
+	var directories []string
+	path := ""
+	for count := d.readInteger("directory count", int64(limit)); count > 0 && d.err == nil; count-- {
+		path = d.readPath(path)
+		directories = append(directories, path)
+	}
+	return directories
+}
+
+func (d *tableDecoder) readHashes(header Header) []byte {
+	expected := (header.PieceCount() - header.TablePieceCount()) * merkle.HashSize
+	if len(d.remaining) != expected {
+		d.setError("piece hashes have %d bytes, expected %d", len(d.remaining), expected)
+	}
+	return d.remaining
+}
+
+func (d *tableDecoder) readPath(previous string) string {
+	shared := d.readInteger("shared path length", int64(len(previous)))
+	length := d.readInteger("path suffix length", MaxPathSize-shared)
+	if length > int64(len(d.remaining)) {
+		d.setError("path after %q is truncated", previous)
+		return ""
+	}
+	path := previous[:shared] + string(d.remaining[:length])
+	d.remaining = d.remaining[length:]
+	if path <= previous {
+		d.setError("path %q does not sort after %q", path, previous)
+	}
+	if d.totalPathSize += len(path); d.totalPathSize > maxTotalPathSize {
+		d.setError("paths exceed %d bytes in total", maxTotalPathSize)
+	}
+	return path
+}
+
+func (d *tableDecoder) readInteger(name string, limit int64) int64 {
+	value, size := binary.Uvarint(d.remaining)
+	if size <= 0 {
+		d.setError("%s is truncated or overflows", name)
+	} else if value > uint64(limit) {
+		d.setError("%s %d exceeds %d", name, value, limit)
+	}
+	if d.err != nil {
+		return 0
+	}
+	d.remaining = d.remaining[size:]
+	return int64(value)
+}

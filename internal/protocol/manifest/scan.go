@@ -1,0 +1,116 @@
+package manifest
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+
+	"pollen/internal/platform/disk"
+)
+
+// listing is the content of a source directory at one moment.
+type listing struct {
+	table Table                // without offsets
+	infos map[string]disk.Info // of each file, by path
+	Omissions
+}
+
+// Omissions are the entries of a source directory that are not in its pack. A
+// directory stands for everything in it.
+type Omissions struct {
+	SystemPaths   []string
+	ExcludedPaths []string
+	// UnusedPatterns are those of BuildOptions.Exclude that match nothing.
+	UnusedPatterns []string
+}
+
+// scanDirectory reports all unacceptable paths in one *PathError.
+func scanDirectory(directory string, excludePatterns []string) (*listing, error) {
+	s := scanner{root: directory, excludePatterns: excludePatterns}
+	s.infos, s.UnusedPatterns = make(map[string]disk.Info), slices.Clone(excludePatterns)
+	if err := s.addDirectory(""); err != nil {
+		return nil, fmt.Errorf("read source directory: %w", err)
+	}
+	if s.isFull() {
+		return nil, fmt.Errorf("source directory %s has more than %d files", directory, MaxFileCount)
+	}
+	slices.SortFunc(s.table.Files, comparePaths)
+	slices.Sort(s.table.Directories)
+	if err := newPathError(append(s.problems, s.table.findPathProblems()...)); err != nil {
+		return nil, err
+	}
+	if len(s.table.Files) == 0 {
+		return nil, fmt.Errorf("source directory %s has no files", directory)
+	}
+	return &s.listing, nil
+}
+
+type scanner struct {
+	listing
+	root            string
+	excludePatterns []string
+	problems        []PathProblem
+}
+
+func (s *scanner) isFull() bool {
+	return len(s.table.Files)+len(s.table.Directories)+len(s.problems) > MaxFileCount
+}
+
+func (s *scanner) addDirectory(relativePath string) error {
+	entries, err := os.ReadDir(filepath.Join(s.root, relativePath))
+	if err != nil {
+		return err
+	}
+	entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return s.omitEntry(path.Join(relativePath, entry.Name())) })
+	if len(entries) == 0 && relativePath != "" {
+		s.table.Directories = append(s.table.Directories, relativePath)
+	}
+	for _, entry := range entries {
+		if s.isFull() {
+			break
+		}
+		entryPath := path.Join(relativePath, entry.Name())
+		if err := s.addEntry(entryPath, entry); err != nil {
+			s.problems = append(s.problems, PathProblem{entryPath, fmt.Sprintf("cannot be read: %q", err)})
+		}
+	}
+	return nil
+}
+
+// omitEntry reports whether the entry is left out, and records it if so.
+func (s *scanner) omitEntry(relativePath string) bool {
+	isMatch := func(pattern string) bool { return matchesPattern(pattern, relativePath) }
+	switch {
+	case slices.ContainsFunc(s.excludePatterns, isMatch):
+		s.ExcludedPaths = append(s.ExcludedPaths, relativePath)
+		s.UnusedPatterns = slices.DeleteFunc(s.UnusedPatterns, isMatch)
+	case IsSystemPath(path.Base(relativePath)):
+		s.SystemPaths = append(s.SystemPaths, relativePath)
+	default:
+		return false
+	}
+	return true
+}
+
+func (s *scanner) addEntry(relativePath string, entry fs.DirEntry) error {
+	switch {
+	case entry.IsDir():
+		return s.addDirectory(relativePath)
+	case entry.Type().IsRegular():
+		info, err := entry.Info()
+		if err != nil {
+			return err
+		}
+		s.table.Files = append(s.table.Files, File{Path: relativePath, Size: info.Size(), Executable: info.Mode()&0o100 != 0})
+		s.infos[relativePath], err = disk.OS{}.Lstat(filepath.Join(s.root, relativePath))
+		return err
+	case entry.Type()&fs.ModeSymlink != 0:
+		s.problems = append(s.problems, PathProblem{relativePath, "is a symbolic link; replace it with a copy of its target"})
+	default:
+		s.problems = append(s.problems, PathProblem{relativePath, "is a special file (device, pipe or socket); remove it"})
+	}
+	return nil
+}

@@ -1,0 +1,117 @@
+package manifest
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+	"sort"
+
+	"pollen/internal/protocol/merkle"
+)
+
+// File is one regular file of a pack.
+type File struct {
+	Path       string // relative, separated by "/"
+	Size       int64
+	Offset     int64 // of its first byte in the stream
+	Executable bool
+}
+
+// End returns the stream offset after the file's last byte.
+func (f File) End() int64 { return f.Offset + f.Size }
+
+// Table lists the contents of a pack. Stream bytes that belong to neither the
+// table nor a file are zero.
+type Table struct {
+	Files       []File   // ascending by Path and by Offset
+	Directories []string // empty directories, ascending
+
+	encoded []byte
+	// dataHashes is the suffix of encoded that holds the hash of every
+	// piece after the table.
+	dataHashes []byte
+}
+
+// Encode returns the bytes that DecodeTable reads. The caller must not modify them.
+func (t *Table) Encode() []byte { return t.encoded }
+
+func (t *Table) sumSizes() (size int64) {
+	for _, file := range t.Files {
+		size += file.Size
+	}
+	return size
+}
+
+// findFile returns the index of the file that has the path and the size of file, or -1.
+func (t *Table) findFile(file File) int {
+	index, isFound := slices.BinarySearchFunc(t.Files, file, comparePaths)
+	if !isFound || t.Files[index].Size != file.Size {
+		return -1
+	}
+	return index
+}
+
+func comparePaths(a, b File) int { return cmp.Compare(a.Path, b.Path) }
+
+// Extent is the part of one file that lies in one piece.
+type Extent struct {
+	FileIndex   int
+	FileOffset  int64
+	PieceOffset int
+	Length      int
+}
+
+// Extents yields the non-empty extents of a piece in order.
+func (t *Table) Extents(header Header, pieceIndex int) iter.Seq[Extent] {
+	start := header.PieceOffset(pieceIndex)
+	end := start + int64(header.PieceLength(pieceIndex))
+	return func(yield func(Extent) bool) {
+		index := sort.Search(len(t.Files), func(index int) bool { return t.Files[index].End() > start })
+		for ; index < len(t.Files) && t.Files[index].Offset < end; index++ {
+			file := t.Files[index]
+			low, high := max(start, file.Offset), min(end, file.End())
+			if low < high && !yield(Extent{index, low - file.Offset, int(low - start), int(high - low)}) {
+				return
+			}
+		}
+	}
+}
+
+// PieceRange returns the pieces first <= index < end that hold file's bytes.
+// The range of an empty file is empty.
+func (h Header) PieceRange(file File) (first, end int) {
+	first = int(file.Offset / int64(h.PieceSize))
+	if file.Size == 0 {
+		return first, first
+	}
+	return first, countPieces(file.End(), h.PieceSize)
+}
+
+// FillPiece overwrites data with the bytes of a piece that no file supplies:
+// its part of the encoded table, and zeros everywhere else.
+func (t *Table) FillPiece(header Header, pieceIndex int, data []byte) {
+	offset := min(header.PieceOffset(pieceIndex), int64(len(t.encoded)))
+	clear(data[copy(data, t.encoded[offset:]):])
+}
+
+// BuildTree returns the pack's whole Merkle tree, verified against header. With
+// it a node derives the proof of any piece it holds, so it stores no proofs and
+// can keep unchanged pieces across versions.
+func (t *Table) BuildTree(header Header) (*merkle.Tree, error) {
+	tree := t.buildUnverifiedTree(header)
+	if tree.PieceCount() != header.PieceCount() || tree.Root() != header.Root {
+		return nil, fmt.Errorf("piece hashes of version %d: %w", header.Version, merkle.ErrMismatch)
+	}
+	return tree, nil
+}
+
+func (t *Table) buildUnverifiedTree(header Header) *merkle.Tree {
+	hashes := make([]merkle.Hash, header.TablePieceCount())
+	data := make([]byte, header.PieceSize)
+	for index := range hashes {
+		t.FillPiece(header, index, data)
+		hashes[index] = merkle.HashPiece(data)
+	}
+	return merkle.NewSplitTree(hashes, t.dataHashes)
+}

@@ -1,0 +1,263 @@
+package wire
+
+import (
+	"net/netip"
+	"time"
+
+	"pollen/internal/protocol/identity"
+)
+
+// The messages that find partners. docs/coordinator.md describes their order.
+const (
+	typeRegister = firstControlType + iota
+	typeWelcome
+	typeDocument
+	typeReport
+	typeRouteUpdate
+	typeProbe
+	typeRateEstimate
+	typeCandidateRequest
+	typeCandidates
+	typeSignal
+	typePresence
+	typeShardSubscription
+	typeShardUpdate
+	typeCensusPage
+	typeReservation
+	typeLedgerPosition
+	typeDeviceRecord
+	typeDevicePage
+)
+
+const (
+	// MaxCandidateCount is the most contacts in one Candidates message.
+	MaxCandidateCount = 16
+	// MaxFallbackCount is the most contacts in Welcome.Fallback.
+	MaxFallbackCount = 4
+	// MaxExcludedCount is the most members in CandidateRequest.Excluded.
+	MaxExcludedCount = 256
+	// MaxShardSampleSize is the most entries in one ShardUpdate.
+	MaxShardSampleSize = 512
+	// MaxCensusPageSize is the most rows in one CensusPage.
+	MaxCensusPageSize = 1024
+	// MaxDevicePageSize is the most records in one DevicePage.
+	MaxDevicePageSize = 1024
+	// ProbePaddingBytes is the largest Probe.Padding; with its framing it fits half a TLS record.
+	ProbePaddingBytes = 8000
+
+	maxDocumentBytes = 64 << 10
+	maxContactBytes  = 128
+	maxReportBytes   = 128
+	maxDeviceBytes   = 64
+)
+
+func init() {
+	register[Register](256)
+	register[Welcome](160 + maxDeviceBytes + MaxFallbackCount*maxContactBytes)
+	register[Document](maxDocumentBytes)
+	register[Report](maxReportBytes)
+	register[RouteUpdate](maxContactBytes)
+	register[Probe](ProbePaddingBytes + 1)
+	register[RateEstimate](32)
+	register[CandidateRequest](64 + 5*MaxExcludedCount)
+	register[Candidates](32 + MaxCandidateCount*maxContactBytes)
+	register[Reservation](32)
+	register[LedgerPosition](32)
+	register[DeviceRecord](maxDeviceBytes)
+	register[DevicePage](32 + MaxDevicePageSize*maxDeviceBytes)
+	register[Signal](64 + maxContactBytes)
+	register[Presence](64 + maxContactBytes)
+	register[ShardSubscription](512)
+	register[ShardUpdate](32 + MaxShardSampleSize*(maxContactBytes+32))
+	register[CensusPage](64 + MaxCensusPageSize*(maxReportBytes+16))
+}
+
+// DocumentKind distinguishes the signed documents that every node passes on.
+type DocumentKind uint8
+
+const (
+	// CatalogDocument is the operator's signed catalog.
+	CatalogDocument DocumentKind = iota
+	// StreamDocument is the signed announcement of a live stream.
+	StreamDocument
+
+	// DocumentKindCount is the number of valid DocumentKind values.
+	DocumentKindCount = 2
+)
+
+// Versions holds the version of each kind of document that a node has, or 0.
+type Versions [DocumentKindCount]uint64
+
+// Document carries a signed document, in any direction.
+type Document struct {
+	Kind DocumentKind `cbor:"1,keyasint"`
+	Data []byte       `cbor:"2,keyasint"`
+}
+
+// Register opens a member's session with a coordinator.
+type Register struct {
+	Versions Versions `cbor:"1,keyasint"`
+	Report   Report   `cbor:"2,keyasint"`
+	// HasLedger is false for a process that only fetches the catalog. It replaces no other.
+	HasLedger bool `cbor:"3,keyasint,omitempty"`
+	// Generation is that of the process's previous Welcome, or zero.
+	Generation uint64 `cbor:"4,keyasint,omitempty"`
+	// ListenPort differs from the connection's source port outside Linux.
+	ListenPort uint16 `cbor:"5,keyasint,omitempty"`
+}
+
+// Welcome answers Register, after any Document that the member lacks.
+type Welcome struct {
+	Versions Versions `cbor:"1,keyasint"`
+	// ObservedAddress is the source address of the member's connection.
+	ObservedAddress netip.AddrPort `cbor:"2,keyasint"`
+	// ProbeBytes is how much padding the member may send to have its uplink measured.
+	ProbeBytes int `cbor:"3,keyasint,omitempty"`
+	// Fallback lists members to dial for the pack if no introduction follows.
+	Fallback []Contact `cbor:"4,keyasint,omitempty"`
+	// Generation is that of the registering process. Like Device, it is zero without Register.HasLedger.
+	Generation uint64       `cbor:"5,keyasint,omitempty"`
+	Device     DeviceRecord `cbor:"6,keyasint"`
+	// PositionInterval is the least time between two LedgerPosition messages that no Report accompanies.
+	PositionInterval time.Duration `cbor:"7,keyasint,omitempty"`
+}
+
+// RouteUpdate states how to connect to the sender. A coordinator introduces a
+// member only after its first RouteUpdate.
+type RouteUpdate struct {
+	Route Route `cbor:"1,keyasint"`
+}
+
+// Probe is padding whose arrival times measure the sender's uplink. An empty
+// Probe ends the measurement.
+type Probe struct {
+	Padding []byte
+}
+
+func (m *Probe) appendPayload(buffer []byte) []byte { return append(buffer, m.Padding...) }
+
+func (m *Probe) parsePayload(payload *Cursor) { m.Padding = payload.ReadBytes(payload.Len()) }
+
+// RateEstimate is the result of a probe, and tells the member to stop sending padding.
+type RateEstimate struct {
+	BytesPerSecond int64 `cbor:"1,keyasint"`
+}
+
+// CandidateRequest asks a coordinator for introductions, or a partner for its partners.
+type CandidateRequest struct {
+	Content ContentID `cbor:"1,keyasint"`
+	Count   uint8     `cbor:"2,keyasint,omitempty"`
+	// Excluded lists members that the sender would not connect to.
+	Excluded []identity.MemberID `cbor:"3,keyasint,omitempty"`
+}
+
+// Candidates answers CandidateRequest.
+type Candidates struct {
+	Content  ContentID `cbor:"1,keyasint"`
+	Contacts []Contact `cbor:"2,keyasint,omitempty"`
+}
+
+// Reservation tells a public member what percentage of its upload of Content to
+// keep for restricted members. A coordinator sends it when the value has changed.
+type Reservation struct {
+	Content ContentID `cbor:"1,keyasint"`
+	Percent uint8     `cbor:"2,keyasint,omitempty"`
+}
+
+// Signal asks Target to dial or punch towards Source. It travels through a
+// coordinator or a common partner, which fills in Source.
+type Signal struct {
+	Target identity.MemberID `cbor:"1,keyasint"`
+	Source Contact           `cbor:"2,keyasint"`
+}
+
+// Presence tells a partner the sender's contact and document versions. It is
+// sent when a session starts and when either changes.
+type Presence struct {
+	Contact  Contact  `cbor:"1,keyasint"`
+	Versions Versions `cbor:"2,keyasint"`
+}
+
+// ShardSubscription opens the link between two coordinators; both send it.
+type ShardSubscription struct {
+	// Address is the sender's entry in the catalog.
+	Address  string   `cbor:"1,keyasint"`
+	Versions Versions `cbor:"2,keyasint"`
+	// IncludeCensus asks for CensusPage messages, for the sender's dashboard.
+	IncludeCensus bool `cbor:"3,keyasint,omitempty"`
+}
+
+// Listing is a member together with the contents for which it accepts partners.
+type Listing struct {
+	_       struct{} `cbor:",toarray"`
+	Contact Contact
+	Pack    ContentID
+	Stream  ContentID
+}
+
+// ShardUpdate changes the subscriber's sample of the sender's members.
+type ShardUpdate struct {
+	Removed []identity.MemberID `cbor:"1,keyasint,omitempty"`
+	Listed  []Listing           `cbor:"2,keyasint,omitempty"`
+}
+
+// CensusRow is the last report of one member.
+type CensusRow struct {
+	_            struct{} `cbor:",toarray"`
+	Member       identity.MemberID
+	Online       bool
+	Reachability Reachability
+	Report       Report
+}
+
+// CensusPage carries rows that changed since the previous page on the connection.
+type CensusPage struct {
+	Rows []CensusRow `cbor:"1,keyasint,omitempty"`
+	// EgressBytes is what the coordinator has sent since it started.
+	EgressBytes int64 `cbor:"2,keyasint,omitempty"`
+}
+
+// Type implements Message.
+func (*Register) Type() Type { return typeRegister }
+
+// Type implements Message.
+func (*Welcome) Type() Type { return typeWelcome }
+
+// Type implements Message.
+func (*Document) Type() Type { return typeDocument }
+
+// Type implements Message.
+func (*Report) Type() Type { return typeReport }
+
+// Type implements Message.
+func (*RouteUpdate) Type() Type { return typeRouteUpdate }
+
+// Type implements Message.
+func (*Probe) Type() Type { return typeProbe }
+
+// Type implements Message.
+func (*RateEstimate) Type() Type { return typeRateEstimate }
+
+// Type implements Message.
+func (*CandidateRequest) Type() Type { return typeCandidateRequest }
+
+// Type implements Message.
+func (*Candidates) Type() Type { return typeCandidates }
+
+// Type implements Message.
+func (*Reservation) Type() Type { return typeReservation }
+
+// Type implements Message.
+func (*Signal) Type() Type { return typeSignal }
+
+// Type implements Message.
+func (*Presence) Type() Type { return typePresence }
+
+// Type implements Message.
+func (*ShardSubscription) Type() Type { return typeShardSubscription }
+
+// Type implements Message.
+func (*ShardUpdate) Type() Type { return typeShardUpdate }
+
+// Type implements Message.
+func (*CensusPage) Type() Type { return typeCensusPage }

@@ -1,0 +1,82 @@
+package wire
+
+import (
+	"slices"
+	"time"
+
+	"pollen/internal/protocol/identity"
+)
+
+// VerificationTimeout is how long a member trades with partners, any of which may prove
+// a rollback, before it relies on a ledger that no coordinator could verify.
+const VerificationTimeout = time.Minute
+
+// LedgerPosition identifies one durable state of a member's ledger. As a message
+// it tells a coordinator the latest one.
+type LedgerPosition struct {
+	_ struct{} `cbor:",toarray"`
+	// Run is a random number drawn by the process that wrote the state. A restored
+	// ledger reuses sequence numbers, but never in the same run.
+	Run uint64
+	// Sequence counts the ledger's syncs, from 1.
+	Sequence uint64
+}
+
+// LedgerHistory lists the states through which a ledger has passed.
+type LedgerHistory struct {
+	// Runs holds the last position of each recent run, oldest first.
+	Runs []LedgerPosition `cbor:"1,keyasint,omitempty"`
+	// PrunedSequence is the last sequence number of the runs that are no longer listed.
+	PrunedSequence uint64 `cbor:"2,keyasint,omitempty"`
+	// LossCount is how often the ledger was found to lack an earlier state.
+	LossCount uint32 `cbor:"3,keyasint,omitempty"`
+	// Tag authenticates LastPosition to the ledger's owner.
+	Tag uint64 `cbor:"4,keyasint,omitempty"`
+}
+
+// LastPosition returns the ledger's current position, or zero for an empty history.
+func (h LedgerHistory) LastPosition() LedgerPosition {
+	if len(h.Runs) == 0 {
+		return LedgerPosition{}
+	}
+	return h.Runs[len(h.Runs)-1]
+}
+
+// Lacks reports whether the ledger certainly never passed through position. If
+// the member once stated position, its ledger has since been wiped, rolled back or
+// replaced by another device's.
+func (h LedgerHistory) Lacks(position LedgerPosition) bool {
+	return position.Sequence > h.PrunedSequence && !slices.ContainsFunc(h.Runs, func(last LedgerPosition) bool {
+		return last.Run == position.Run && last.Sequence >= position.Sequence
+	})
+}
+
+// DeviceRecord is what the coordinators remember about one member. As a message it
+// tells the member what they know of its other processes.
+type DeviceRecord struct {
+	_      struct{} `cbor:",toarray"`
+	Member identity.MemberID
+	// Generation is the highest that any process of the member was given. Each gets
+	// a higher one when it first registers, and the others must then stop.
+	Generation uint64
+	// Position is the last one reported, by the process of PositionGeneration.
+	Position           LedgerPosition
+	PositionGeneration uint64
+	// IsFinal is true if a coordinator saw that process close its connection. One that
+	// was cut off may have traded on, far beyond Position.
+	IsFinal bool
+}
+
+// DevicePage carries changed records from one coordinator to another.
+type DevicePage struct {
+	Records []DeviceRecord `cbor:"1,keyasint"`
+}
+
+// Type implements Message.
+func (*LedgerPosition) Type() Type { return typeLedgerPosition }
+
+// Type implements Message.
+func (*DeviceRecord) Type() Type { return typeDeviceRecord }
+
+// Type implements Message.
+func (*DevicePage) Type() Type { return typeDevicePage }

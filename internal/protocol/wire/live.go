@@ -1,0 +1,111 @@
+package wire
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+)
+
+// LiveContent identifies every live stream of an operator. Chunk sequence
+// numbers never repeat, so a pair can settle a swap of an earlier stream.
+const LiveContent ContentID = 1
+
+// The messages about a live stream between the feed, an origin and a viewer.
+// docs/live-design.md describes them.
+const (
+	typeLiveProbe = firstLiveType + iota
+	typeLiveStatus
+	typeLiveChunk
+	typeLiveDemand
+	typeLivePiece
+	typeLiveReceipt
+)
+
+// MaxLiveChunkSize limits the data of one chunk, in bytes.
+const MaxLiveChunkSize = 8 << 20
+
+const maxLiveProofBytes = 1 << 10
+
+func init() {
+	register[LiveProbe](64)
+	register[LiveStatus](512)
+	register[LiveChunk](MaxLiveChunkSize + maxLiveProofBytes)
+	register[LiveDemand](512)
+	register[LivePiece](2*binary.MaxVarintLen64 + maxLiveProofBytes + BlockSize)
+	register[LiveReceipt](64)
+}
+
+// LiveProbe asks for a LiveStatus. A viewer opens its session with one.
+type LiveProbe struct{}
+
+// Type implements Message.
+func (*LiveProbe) Type() Type { return typeLiveProbe }
+
+// LiveStatus answers a LiveProbe, or reports that a stream has started or ended.
+// The feed opens its session with one.
+type LiveStatus struct {
+	// Stream is an encoded live.Stream, or empty if there is none.
+	Stream []byte `cbor:"1,keyasint,omitempty"`
+	// IsReply reports that Time was read after the probe arrived.
+	IsReply bool `cbor:"2,keyasint,omitempty"`
+	// Time is an upper bound on the stream clock.
+	Time time.Duration `cbor:"3,keyasint,omitempty"`
+	// After a restart of the feed, an origin's reply states where the previous epoch
+	// ended, so that a viewer can report the segments of which it saw nothing.
+	PreviousEpoch       uint64 `cbor:"4,keyasint,omitempty"`
+	PreviousNextSegment uint64 `cbor:"5,keyasint,omitempty"`
+	// HasClockJumped is an origin's notice that its clock or the feed's has paused or
+	// stepped, so that the Time of its earlier replies may be wrong.
+	HasClockJumped bool `cbor:"6,keyasint,omitempty"`
+}
+
+// Type implements Message.
+func (*LiveStatus) Type() Type { return typeLiveStatus }
+
+// LiveChunk carries a signed header and its data pieces from the feed to an
+// origin, which computes the parity pieces itself.
+type LiveChunk struct {
+	Header []byte `cbor:"1,keyasint"`
+	Data   []byte `cbor:"2,keyasint"`
+}
+
+// Type implements Message.
+func (*LiveChunk) Type() Type { return typeLiveChunk }
+
+// LiveDemand replaces a viewer's previous demand. policy.LiveDemand documents
+// the fields.
+type LiveDemand struct {
+	Count    int    `cbor:"1,keyasint,omitempty"`
+	Sequence uint64 `cbor:"2,keyasint,omitempty"`
+	Claimed  []byte `cbor:"3,keyasint,omitempty"`
+}
+
+// Type implements Message.
+func (*LiveDemand) Type() Type { return typeLiveDemand }
+
+// LivePiece is a piece that an origin seeds or grants.
+type LivePiece struct {
+	Piece PieceID
+	Proof []byte
+	Data  []byte
+}
+
+// Type implements Message.
+func (*LivePiece) Type() Type { return typeLivePiece }
+
+func (m *LivePiece) appendPayload(buffer []byte) []byte {
+	buffer = AppendUvarints(buffer, uint64(m.Piece), uint64(len(m.Proof)))
+	return append(append(buffer, m.Proof...), m.Data...)
+}
+
+func (m *LivePiece) parsePayload(payload *Cursor) {
+	m.Piece = PieceID(payload.ReadUvarint(math.MaxUint64))
+	m.Proof = payload.ReadBytes(int(payload.ReadUvarint(maxLiveProofBytes)))
+	m.Data = payload.ReadBytes(payload.Len())
+}
+
+// LiveReceipt acknowledges one LivePiece, or one message of the feed.
+type LiveReceipt struct{}
+
+// Type implements Message.
+func (*LiveReceipt) Type() Type { return typeLiveReceipt }

@@ -1,0 +1,101 @@
+package wire
+
+import "time"
+
+// The messages between a member and an origin about a pack. A granted piece
+// travels as Block messages, and a survey is answered with Holdings.
+// docs/origin.md describes their order.
+const (
+	typePackDemand = firstOriginType + iota
+	typePackStatus
+	typePackGrant
+	typePackReceipt
+	typePackSurvey
+	typePackRelease
+)
+
+func init() {
+	register[PackDemand](4 << 10)
+	register[PackStatus](64)
+	register[PackGrant](64)
+	register[PackReceipt](64)
+	register[PackSurvey](64)
+	register[PackRelease](64)
+}
+
+// PackDemand opens a session with an origin, and later replaces the member's
+// previous demand. superseed.Demand documents the fields.
+type PackDemand struct {
+	Content      ContentID `cbor:"1,keyasint"`
+	UploadRate   int64     `cbor:"2,keyasint,omitempty"`
+	MissingCount int       `cbor:"3,keyasint,omitempty"`
+	IsEmpty      bool      `cbor:"4,keyasint,omitempty"`
+	IsStarved    bool      `cbor:"5,keyasint,omitempty"`
+	Shortfall    int       `cbor:"6,keyasint,omitempty"`
+	Candidates   []int     `cbor:"7,keyasint,omitempty"`
+}
+
+// Type implements Message.
+func (*PackDemand) Type() Type { return typePackDemand }
+
+// HasNeed reports whether the member asks for a piece.
+func (m *PackDemand) HasNeed() bool { return m.IsEmpty || m.IsStarved || m.Shortfall > 0 }
+
+// PackStatus answers the first PackDemand, and is repeated when IsSeeding or IsDamaged changes.
+type PackStatus struct {
+	// IsSeeding reports that the origin is dealing the first copy.
+	IsSeeding bool `cbor:"1,keyasint,omitempty"`
+	// UpdateInterval is the least time between demands that only report a changed
+	// upload rate. Acknowledging each one costs the origin a packet.
+	UpdateInterval time.Duration `cbor:"2,keyasint,omitempty"`
+	// Rate is this origin's budget in bytes per second. It differs from the
+	// catalog's if the operator gave another on the command line.
+	Rate int64 `cbor:"3,keyasint,omitempty"`
+	// IsSwarmLarge reports that the member need not offer itself to the other origins.
+	IsSwarmLarge bool `cbor:"4,keyasint,omitempty"`
+	// QueueTime is how long the budget takes for the members that wait for a piece.
+	QueueTime time.Duration `cbor:"5,keyasint,omitempty"`
+	// IsDamaged reports that the origin cannot read some pieces, so the member
+	// should ask the next origin too.
+	IsDamaged bool `cbor:"6,keyasint,omitempty"`
+}
+
+// Type implements Message.
+func (*PackStatus) Type() Type { return typePackStatus }
+
+// PackGrant precedes the blocks of a piece.
+type PackGrant struct {
+	Piece int `cbor:"1,keyasint"`
+	// EndsDemand reports that a member that still has a need must repeat it.
+	EndsDemand bool `cbor:"2,keyasint,omitempty"`
+}
+
+// Type implements Message.
+func (*PackGrant) Type() Type { return typePackGrant }
+
+// PackReceipt reports that a granted piece is verified and stored.
+type PackReceipt struct {
+	Piece int `cbor:"1,keyasint"`
+	// IsDuplicate reports that the member already had the piece.
+	IsDuplicate bool `cbor:"2,keyasint,omitempty"`
+}
+
+// Type implements Message.
+func (*PackReceipt) Type() Type { return typePackReceipt }
+
+// PackSurvey asks for a Holdings message with the member's encoded bitmap.
+type PackSurvey struct{}
+
+// Type implements Message.
+func (*PackSurvey) Type() Type { return typePackSurvey }
+
+// PackRelease ends a session. The member connects again only when it has a
+// need, and not before RetryAfter has passed.
+type PackRelease struct {
+	RetryAfter time.Duration `cbor:"1,keyasint,omitempty"`
+	// LacksContent reports that the origin does not have the demanded content.
+	LacksContent bool `cbor:"2,keyasint,omitempty"`
+}
+
+// Type implements Message.
+func (*PackRelease) Type() Type { return typePackRelease }

@@ -1,0 +1,160 @@
+package wire
+
+import (
+	"encoding/binary"
+	"math"
+
+	"pollen/internal/protocol/merkle"
+)
+
+// The messages between two partners. docs/protocol.md describes their order.
+const (
+	typeHello = firstPeerType + iota
+	typeHoldings
+	typeRequest
+	typeDecline
+	typeBlock
+	typeGoodbye
+	typeConfirm
+)
+
+const (
+	// BlockSize is the size in bytes of every block but the last of a piece.
+	BlockSize = merkle.BlockSize
+	// maxProofBytes fits the block hashes of a 16 MiB piece and its path.
+	maxProofBytes = 40 << 10
+	// maxHoldingsBytes fits a bitmap of 32 million pieces.
+	maxHoldingsBytes = 4<<20 + 64
+)
+
+func init() {
+	register[Hello](8 << 10)
+	register[Holdings](maxHoldingsBytes)
+	register[Request](3 * binary.MaxVarintLen64)
+	register[Decline](binary.MaxVarintLen64)
+	register[Block](3*binary.MaxVarintLen64 + maxProofBytes + BlockSize)
+	register[Confirm](binary.MaxVarintLen64)
+	register[Goodbye](64)
+}
+
+// Hello opens a trading session. The initiator sends it first; the responder
+// answers with its own Hello, or with Goodbye to refuse.
+type Hello struct {
+	// Content is what the session's new swaps exchange.
+	Content ContentID `cbor:"1,keyasint"`
+	// Account is the sender's ledger record of the pair, empty for a stranger.
+	Account []byte `cbor:"2,keyasint,omitempty"`
+	// UploadRate is the sender's estimate in bytes per second, zero if unknown.
+	UploadRate uint64 `cbor:"3,keyasint,omitempty"`
+	// History is that of the ledger which holds Account.
+	History LedgerHistory `cbor:"4,keyasint"`
+	// IsUnverified is true while the sender cannot exclude a rollback of that ledger.
+	IsUnverified bool `cbor:"5,keyasint,omitempty"`
+}
+
+// Type implements Message.
+func (*Hello) Type() Type { return typeHello }
+
+// Holdings announces which pieces the sender holds. The session's content
+// defines the encoding of Data.
+type Holdings struct {
+	Data []byte
+}
+
+// Type implements Message.
+func (*Holdings) Type() Type { return typeHoldings }
+
+func (m *Holdings) appendPayload(buffer []byte) []byte { return append(buffer, m.Data...) }
+
+func (m *Holdings) parsePayload(payload *Cursor) { m.Data = payload.ReadBytes(payload.Len()) }
+
+// Request names the piece that the sender takes in swap number Sequence. The
+// swap is agreed once both partners have sent a Request for it.
+type Request struct {
+	Sequence uint64
+	Piece    PieceID
+	// Received is the last swap whose piece the sender's ledger durably records
+	// as received.
+	Received uint64
+}
+
+// Type implements Message.
+func (*Request) Type() Type { return typeRequest }
+
+func (m *Request) appendPayload(buffer []byte) []byte {
+	return AppendUvarints(buffer, m.Sequence, uint64(m.Piece), m.Received)
+}
+
+func (m *Request) parsePayload(payload *Cursor) {
+	m.Sequence = payload.ReadUvarint(math.MaxUint64)
+	m.Piece = PieceID(payload.ReadUvarint(math.MaxUint64))
+	m.Received = payload.ReadUvarint(math.MaxUint64)
+}
+
+// Decline refuses the partner's Request for Sequence and every later one.
+type Decline struct {
+	Sequence uint64
+}
+
+// Type implements Message.
+func (*Decline) Type() Type { return typeDecline }
+
+func (m *Decline) appendPayload(buffer []byte) []byte { return AppendUvarints(buffer, m.Sequence) }
+
+func (m *Decline) parsePayload(payload *Cursor) { m.Sequence = payload.ReadUvarint(math.MaxUint64) }
+
+// Confirm states that the sender's ledger durably records the agreement of swap
+// number Sequence and of every earlier one.
+type Confirm struct {
+	Sequence uint64
+}
+
+// Type implements Message.
+func (*Confirm) Type() Type { return typeConfirm }
+
+func (m *Confirm) appendPayload(buffer []byte) []byte { return AppendUvarints(buffer, m.Sequence) }
+
+func (m *Confirm) parsePayload(payload *Cursor) { m.Sequence = payload.ReadUvarint(math.MaxUint64) }
+
+// Block carries part of the piece that the sender gives in swap number
+// Sequence. The block with Index zero carries the piece's proof.
+type Block struct {
+	Sequence uint64
+	Index    int
+	Proof    []byte
+	Data     []byte
+}
+
+// Type implements Message.
+func (*Block) Type() Type { return typeBlock }
+
+// FrameSize returns the number of bytes that Append adds for the block.
+func (m *Block) FrameSize() int {
+	var fields [3 * binary.MaxVarintLen64]byte
+	return frameHeaderBytes + len(m.appendFields(fields[:0])) + len(m.Proof) + len(m.Data)
+}
+
+func (m *Block) appendFields(buffer []byte) []byte {
+	return AppendUvarints(buffer, m.Sequence, uint64(m.Index), uint64(len(m.Proof)))
+}
+
+func (m *Block) appendPayload(buffer []byte) []byte {
+	return append(append(m.appendFields(buffer), m.Proof...), m.Data...)
+}
+
+func (m *Block) parsePayload(payload *Cursor) {
+	m.Sequence = payload.ReadUvarint(math.MaxUint64)
+	m.Index = int(payload.ReadUvarint(math.MaxUint16))
+	m.Proof = payload.ReadBytes(int(payload.ReadUvarint(maxProofBytes)))
+	m.Data = payload.ReadBytes(payload.Len())
+}
+
+// Goodbye states that the sender requests nothing more and has received every
+// agreed piece. A session ends when both partners have sent it.
+type Goodbye struct {
+	// Received has the same meaning as in Request.
+	Received uint64 `cbor:"1,keyasint,omitempty"`
+}
+
+// Type implements Message.
+func (*Goodbye) Type() Type { return typeGoodbye }

@@ -1,0 +1,86 @@
+package wire
+
+import "fmt"
+
+// MemberState is the phase of a member's download.
+type MemberState uint8
+
+const (
+	// StateStarting means that the member has no manifest or has not opened its store.
+	StateStarting MemberState = iota
+	// StateDownloading means that the member lacks pieces.
+	StateDownloading
+	// StateVerifying means that the member holds every piece and is hashing its files.
+	StateVerifying
+	// StateComplete means that every file is durably in place and verified.
+	StateComplete
+	// StatePaused means that the user or a storage fault has stopped the member.
+	StatePaused
+)
+
+// String returns the lower-case name of the state.
+func (s MemberState) String() string {
+	return lookUpName(s, "starting", "downloading", "verifying", "complete", "paused")
+}
+
+// StallCause is the reason why a member makes no progress.
+type StallCause uint8
+
+const (
+	// StallNone means that the member is not stalled.
+	StallNone StallCause = iota
+	// StallNoPartners means that the member is connected to no other member.
+	StallNoPartners
+	// StallStarved means that no partner can swap, so the member waits for the origin.
+	StallStarved
+	// StallUserPaused means that the user paused the download.
+	StallUserPaused
+	// StallDiskFull means that the output volume has no free space.
+	StallDiskFull
+	// StallStorageUnavailable means that the output directory cannot be read or written.
+	StallStorageUnavailable
+)
+
+// String returns the cause as a short lower-case phrase, empty for StallNone.
+func (c StallCause) String() string {
+	return lookUpName(c, "", "no partners", "waiting for origin", "paused by user", "disk full", "storage unavailable")
+}
+
+// FullProgress is the Report.Progress of a member that holds every piece.
+const FullProgress = 1000
+
+// Report is a member's own, unverified account of its state. Coordinators use
+// it for matching and for the operator's dashboard.
+type Report struct {
+	// Content is the version of the pack that Progress and State refer to, or 0.
+	Content ContentID `cbor:"1,keyasint,omitempty"`
+	// Progress is the share of pieces held, from 0 to FullProgress.
+	Progress uint16      `cbor:"2,keyasint,omitempty"`
+	State    MemberState `cbor:"3,keyasint,omitempty"`
+	Stall    StallCause  `cbor:"4,keyasint,omitempty"`
+	// UploadRate is the capacity of the uplink in bytes per second, or 0 if unknown.
+	UploadRate int64 `cbor:"5,keyasint,omitempty"`
+	// TradesPack is set while the member accepts new partners for Content.
+	TradesPack bool `cbor:"6,keyasint,omitempty"`
+	// Stream is the live stream for which the member accepts new partners, or 0.
+	Stream ContentID `cbor:"7,keyasint,omitempty"`
+	// OnTimeChunkCount and MissedChunkCount cover the stream watched last.
+	OnTimeChunkCount uint32 `cbor:"8,keyasint,omitempty"`
+	MissedChunkCount uint32 `cbor:"9,keyasint,omitempty"`
+}
+
+// Validate returns an error that wraps ErrMalformed if a field is out of range.
+// State and Stall may have values of a later release, whose name is "unknown".
+func (r *Report) Validate() error {
+	if r.Progress > FullProgress || r.UploadRate < 0 {
+		return fmt.Errorf("%w: report %+v has a field out of range", ErrMalformed, *r)
+	}
+	return nil
+}
+
+// IsTrading reports whether the member accepts partners for any content.
+func (r *Report) IsTrading() bool { return r.TradesPack || r.Stream != 0 }
+
+// AssumedUploadRate, in bytes per second, replaces an upload rate of zero, which a
+// member states until it has measured its uplink.
+const AssumedUploadRate = 1 << 20

@@ -1,0 +1,73 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"pollen/internal/platform/trace"
+)
+
+// promisedPairBound is deliberately not shared with the swap code.
+const promisedPairBound = 2
+
+// excess is a half that raised a pair balance above promisedPairBound.
+type excess struct {
+	halfKey
+	time    time.Time
+	balance int
+}
+
+func (h *history) raiseBalance(key halfKey) {
+	h.balances[key.partner]++
+	balance := h.balances[key.partner]
+	h.result.MaxPairImbalance = max(h.result.MaxPairImbalance, balance)
+	if balance > promisedPairBound {
+		h.excesses = append(h.excesses, excess{key, h.now, balance})
+	}
+}
+
+// applyRollbackEvent records the swaps that the member agrees between a rollback and
+// its detection. A rollback that stays undetected past its deadline excuses nothing.
+func (h *history) applyRollbackEvent(event trace.Event) {
+	switch {
+	case h.detectionDeadline.IsZero():
+	case h.now.After(h.detectionDeadline):
+		clear(h.undetectedAgreements)
+	case event.Kind == trace.HistoryLost:
+		h.detectionDeadline = time.Time{}
+	case event.Kind == trace.SwapAgreed:
+		h.undetectedAgreements[event.Partner] = append(h.undetectedAgreements[event.Partner], h.now)
+	}
+}
+
+// checkExcesses adds a violation for every excess but the residual case.
+func (h *history) checkExcesses(histories historyMap) {
+	for _, e := range h.excesses {
+		if partner := histories[e.partner]; partner != nil && h.isResidualExcess(e, partner) {
+			h.result.ResidualExcessCount++
+		} else {
+			h.addViolationAt(e.time, PairBound, "gave member %d %d pieces more than it received, in swap %d", e.partner, e.balance, e.sequence)
+		}
+	}
+}
+
+// isResidualExcess recognizes the one case that the promise excludes: both members
+// lost history, and then agreed a swap while a rollback of either was undetected.
+// Each loss of the giver's can add at most promisedPairBound to the balance.
+func (h *history) isResidualExcess(e excess, partner *history) bool {
+	followsBothLosses := func(agreed time.Time) bool {
+		return !agreed.After(e.time) && h.countHistoryLosses(agreed) > 0 && partner.countHistoryLosses(agreed) > 0
+	}
+	agreements := slices.Concat(h.undetectedAgreements[e.partner], partner.undetectedAgreements[h.member.ID])
+	return e.balance <= promisedPairBound*(1+h.countHistoryLosses(e.time)) && slices.ContainsFunc(agreements, followsBothLosses)
+}
+
+// countHistoryLosses returns the number of wipes and rollbacks before end.
+func (h *history) countHistoryLosses(end time.Time) (count int) {
+	for _, fault := range h.member.DiskFaults {
+		if fault.Kind != DiskCorrupted && fault.Time.Before(end) {
+			count++
+		}
+	}
+	return count
+}

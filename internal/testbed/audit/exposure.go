@@ -1,0 +1,69 @@
+package audit
+
+import "pollen/internal/platform/trace"
+
+// The exposure limit, which is deliberately not shared with the swap code.
+const (
+	strangerExposureBytes = 16 << 10
+	exposureDivisor       = 8
+)
+
+// exposure is the account in bytes of one partner.
+type exposure struct {
+	// unpaid holds, by swap number, the swaps whose taken half has not arrived whole.
+	unpaid         map[uint64]swapOffsets
+	lastPaid       uint64
+	deliveredBytes int
+}
+
+// swapOffsets holds the highest offset reached in each half, so a resent block counts once.
+type swapOffsets struct{ sent, received int }
+
+// applyExposureEvent checks the exposure limit at every block sent.
+func (h *history) applyExposureEvent(event trace.Event) {
+	if event.Kind != trace.BlockSent && event.Kind != trace.BlockReceived && event.Kind != trace.PieceReceived {
+		return
+	}
+	account, end := h.getExposure(event), int(event.Offset+event.Length)
+	switch {
+	case event.Sequence <= account.lastPaid: // A crash has made the pair repeat a paid swap.
+	case event.Kind == trace.BlockSent:
+		account.advanceSwap(event.Sequence, swapOffsets{sent: end})
+		if actual, limit := account.sumUnpaidBytes(), strangerExposureBytes+account.deliveredBytes/exposureDivisor; actual > limit {
+			h.addViolation(Exposure, "sent member %d %d bytes more than it received, in swap %d; the limit is %d",
+				event.Partner, actual, event.Sequence, limit)
+		}
+	case event.Kind == trace.BlockReceived:
+		account.advanceSwap(event.Sequence, swapOffsets{received: end})
+	default:
+		account.deliveredBytes += account.unpaid[event.Sequence].received
+		account.lastPaid = event.Sequence
+		delete(account.unpaid, event.Sequence)
+	}
+}
+
+func (h *history) getExposure(event trace.Event) *exposure {
+	if h.exposures[event.Partner] == nil {
+		h.exposures[event.Partner] = &exposure{unpaid: map[uint64]swapOffsets{}}
+	}
+	return h.exposures[event.Partner]
+}
+
+// resetExposures runs at a wipe or rollback: unlike the pair bound, the limit holds for one ledger.
+func (h *history) resetExposures() {
+	for _, account := range h.exposures {
+		clear(account.unpaid)
+	}
+}
+
+func (e *exposure) advanceSwap(sequence uint64, reached swapOffsets) {
+	offsets := e.unpaid[sequence]
+	e.unpaid[sequence] = swapOffsets{max(offsets.sent, reached.sent), max(offsets.received, reached.received)}
+}
+
+func (e *exposure) sumUnpaidBytes() (byteCount int) {
+	for _, offsets := range e.unpaid {
+		byteCount += offsets.sent - offsets.received
+	}
+	return byteCount
+}

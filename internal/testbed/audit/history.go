@@ -1,0 +1,124 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+	"time"
+
+	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/identity"
+)
+
+// history is the state of one honest member as of the last replayed event.
+type history struct {
+	run    *Run
+	member Member
+	result Result
+	now    time.Time
+
+	faultCount int    // disk faults that have happened so far
+	corrupted  bool   // the disk may contain injected damage
+	replaced   bool   // the disk was wiped or rolled back since the store was last open
+	device     uint16 // see Member.findDevice
+
+	detectionDeadline    time.Time                         // zero unless a rollback is undetected
+	undetectedAgreements map[identity.MemberID][]time.Time // made during such a rollback
+
+	pieces    map[pieceKey]pieceFlags
+	packs     map[uint64]int // piece count by content
+	halves    map[halfKey]halfState
+	balances  map[identity.MemberID]int // pieces given minus pieces received, across all disk faults
+	excesses  []excess
+	exposures map[identity.MemberID]*exposure
+
+	playback       playback
+	playedSegments map[uint64]bool
+	lastOutcome    time.Time
+
+	newestVersion uint64
+	newestContent uint64
+	firstComplete time.Time // of the newest version
+	lastComplete  time.Time // zero once the report is withdrawn
+}
+
+type historyMap map[identity.MemberID]*history
+
+func newHistory(run *Run, member Member) *history {
+	return &history{
+		run:                  run,
+		member:               member,
+		result:               Result{MemberCount: 1, TracedCompletions: CompletionTimes{member.ID: math.MaxInt64}},
+		pieces:               map[pieceKey]pieceFlags{},
+		packs:                map[uint64]int{},
+		halves:               map[halfKey]halfState{},
+		balances:             map[identity.MemberID]int{},
+		exposures:            map[identity.MemberID]*exposure{},
+		undetectedAgreements: map[identity.MemberID][]time.Time{},
+		playedSegments:       map[uint64]bool{},
+	}
+}
+
+func (h *history) replayTrace(traceDirectory string) error {
+	// A member that never arrived has no trace.
+	if err := trace.ReadDirectory(traceDirectory, h.applyEvent); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if h.member.HasRun && h.result.EventCount == 0 {
+		h.result.AddViolation(MissingEvidence, "member %d ran, but %s has no trace", h.member.ID, traceDirectory)
+	}
+	h.checkOutput()
+	h.checkLastOutcome()
+	h.checkFetchedSegments()
+	return nil
+}
+
+func (h *history) applyEvent(event trace.Event) {
+	h.result.EventCount++
+	h.now = time.Unix(0, event.Time)
+	h.applyDiskFaults()
+	h.applyPieceEvent(event)
+	h.applyRollbackEvent(event)
+	h.applySwapEvent(event)
+	h.applyExposureEvent(event)
+	h.applyLiveEvent(event)
+	if event.Kind == trace.PartnerBanned && !slices.Contains(h.run.Misbehaving, event.Partner) {
+		h.addViolation(Integrity, "banned honest member %d for invalid data", event.Partner)
+	}
+}
+
+func (h *history) applyDiskFaults() {
+	for _, fault := range h.member.DiskFaults[h.faultCount:] {
+		if fault.Time.After(h.now) {
+			return
+		}
+		h.faultCount++
+		switch fault.Kind {
+		case DiskWiped:
+			h.corrupted, h.detectionDeadline = false, time.Time{}
+			h.replaceDisk()
+		case DiskRolledBack: // a copy of a running peer's disk need not be consistent
+			h.corrupted, h.detectionDeadline = true, fault.DetectionDeadline
+			h.replaceDisk()
+		case DiskCorrupted:
+			h.corrupted = true
+		}
+	}
+}
+
+func (h *history) replaceDisk() {
+	h.replaced, h.playback, h.device = true, playback{}, h.member.findDevice(h.now)
+	h.resetExposures()
+}
+
+func (h *history) addViolation(rule Rule, format string, arguments ...any) {
+	h.addViolationAt(h.now, rule, format, arguments...)
+}
+
+func (h *history) addViolationAt(instant time.Time, rule Rule, format string, arguments ...any) {
+	h.result.AddViolation(rule, "member %d by %s: %s", h.member.ID, formatTime(instant), fmt.Sprintf(format, arguments...))
+}
+
+func formatTime(instant time.Time) string { return instant.UTC().Format("15:04:05.000000") }

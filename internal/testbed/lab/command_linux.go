@@ -1,0 +1,118 @@
+package lab
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"pollen/internal/operator"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/testbed/audit"
+	"pollen/internal/testbed/lab/network"
+	"pollen/internal/testbed/scenario"
+)
+
+const invitationFileName = "invitation"
+
+// createNodes describes each local node and creates its directories.
+func (m *machine) createNodes() error {
+	directory, err := operator.Open(m.getOperatorDirectory())
+	if err != nil {
+		return err
+	}
+	authority, err := directory.LoadAuthority()
+	if err != nil {
+		return err
+	}
+	byID := make(map[scenario.Node]*node)
+	for _, id := range m.topology.ListNodes(m.Machine) {
+		n := m.newNode(id)
+		if err := n.createFiles(authority); err != nil {
+			return err
+		}
+		byID[id] = n
+		m.nodes = append(m.nodes, n)
+	}
+	for _, fault := range m.Plan.Faults {
+		// A resumed run skips the faults that ended before it.
+		if n := byID[fault.Node]; n != nil && fault.End >= time.Since(m.Start) {
+			n.faults = append(n.faults, fault)
+		}
+	}
+	return nil
+}
+
+func (m *machine) newNode(id scenario.Node) *node {
+	n := &node{machine: m, id: id, name: id.String(), arrival: -serverLeadTime}
+	n.disk = filepath.Join(m.getDiskDirectory(), n.name)
+	n.recordDirectory = filepath.Join(m.RecordDirectory, n.name)
+	switch id.Role {
+	case scenario.RoleMember:
+		n.configureMember(&m.Plan.Members[id.Index])
+	case scenario.RoleOrigin:
+		n.configureServer()
+	case scenario.RoleCoordinator:
+		n.configureServer("--matching", string(m.Plan.Scenario.Policy.Matching))
+	case network.RoleFeed:
+		n.configureFeed()
+	}
+	if m.Verbose && n.arguments[0] == m.PollenPath {
+		n.arguments = append(n.arguments, "--verbose")
+	}
+	n.arguments = m.network.AddNetworkArguments(id, n.arguments)
+	if n.member != nil {
+		// In a deployment, members do not share cores with the servers or the network.
+		n.arguments = append([]string{"nice", "-n", "10"}, n.arguments...)
+	}
+	return n
+}
+
+func (n *node) configureServer(flags ...string) {
+	m := n.machine
+	n.arguments = append([]string{
+		m.PollenPath, string(n.id.Role), m.getOperatorDirectory(), "--index", strconv.Itoa(n.id.Index), "--state", n.getStateDirectory(),
+	}, flags...)
+}
+
+// configureMember gives a peer no hint of its link rate: it has to measure it.
+func (n *node) configureMember(member *scenario.Member) {
+	m := n.machine
+	n.member, n.arrival = member, member.Arrival
+	n.recordDirectory = audit.MemberDirectory(m.RecordDirectory, member.ID())
+	n.arguments = []string{m.PollenPath, "join"}
+	if member.Behavior != scenario.Honest {
+		n.arguments = []string{m.LabPath, "misbehave", "--behavior", string(member.Behavior)}
+	}
+	mode := "--exit-on-complete"
+	if member.Viewer {
+		mode = "--watch"
+	}
+	n.arguments = append(n.arguments, filepath.Join(n.recordDirectory, invitationFileName), mode, "--no-port-mapping",
+		"--output", n.getOutputDirectory(), "--state", n.getStateDirectory(), "--trace", n.recordDirectory)
+}
+
+func (n *node) configureFeed() {
+	m, live := n.machine, n.machine.Plan.Scenario.Live
+	n.arrival, n.recordDirectory = time.Duration(live.Start), audit.FeedDirectory(m.RecordDirectory)
+	n.arguments = []string{
+		m.PollenPath, "broadcast", m.getOperatorDirectory(), "--trace", n.recordDirectory,
+		"--test-pattern", live.Duration.String(), "--pre-roll", live.PreRoll.String(),
+		"--bitrate", fmt.Sprintf("%.0fB/s", float64(live.Bitrate)), "--size-spread", fmt.Sprint(live.SizeSpread),
+		"--segment-duration", live.ChunkDuration.String(), "--deadline", live.ChunkDeadline.String(),
+	}
+}
+
+func (n *node) createFiles(authority *identity.Authority) error {
+	for _, directory := range []string{n.recordDirectory, n.disk} {
+		if err := os.MkdirAll(directory, 0o755); err != nil {
+			return err
+		}
+	}
+	if n.member == nil {
+		return nil
+	}
+	invitation := authority.Invite(n.member.ID(), n.machine.listAddresses(scenario.RoleCoordinator))
+	return os.WriteFile(filepath.Join(n.recordDirectory, invitationFileName), []byte(invitation.Encode()), 0o600)
+}

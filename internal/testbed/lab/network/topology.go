@@ -1,0 +1,135 @@
+// Package network builds the test bed's network on one Linux machine.
+//
+// A packet passes its sender's upload queue, then the delay line, then its
+// receiver's download queue. The queues are kernel traffic control and also
+// count bytes. The delay line and the download queues exist only if the
+// scenario needs them.
+package network
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+
+	"pollen/internal/testbed/scenario"
+)
+
+// RoleFeed is the role of the node that broadcasts the live stream.
+const RoleFeed scenario.Role = "feed"
+
+// observerPort is the test bed's own port, just below those of the nodes.
+const observerPort = firstPort - 1
+
+// Every node's port is in [firstPort, firstPort+portCount), a range that one
+// mask selects and that lies below the ephemeral ports.
+const (
+	firstPort       = 0x2000
+	portCount       = 0x2000
+	firstMemberPort = 9001
+)
+
+// Topology assigns every node a machine and an address. Servers and members
+// are each assigned round-robin to the machines.
+//
+// On several machines a node has its machine's IP address and is identified by
+// its port. In a private namespace it also has an IP address of its own, whose
+// low 16 bits are the port.
+type Topology struct {
+	plan          *scenario.Plan
+	servers       []scenario.Node
+	hosts         []netip.Addr
+	machineByHost map[netip.Addr]int
+}
+
+// NewTopology places the plan's nodes on hosts, or in one private namespace if
+// hosts is empty.
+func NewTopology(plan *scenario.Plan, hosts []netip.Addr) (*Topology, error) {
+	if len(hosts) > 0 && plan.Scenario.HasNAT() {
+		return nil, fmt.Errorf("[nat] runs in the namespaces of one machine, not on %d hosts", len(hosts))
+	}
+	t := &Topology{plan: plan, hosts: hosts, machineByHost: make(map[netip.Addr]int)}
+	for machine, host := range hosts {
+		if other, exists := t.machineByHost[host]; exists {
+			return nil, fmt.Errorf("hosts %d and %d both have the address %v", other, machine, host)
+		}
+		t.machineByHost[host] = machine
+	}
+	if limit := (firstPort + portCount - firstMemberPort) * t.MachineCount(); len(plan.Members) > limit {
+		return nil, fmt.Errorf("%d members exceed the limit of %d for %d machines", len(plan.Members), limit, t.MachineCount())
+	}
+	for _, role := range []scenario.Role{scenario.RoleOrigin, scenario.RoleCoordinator} {
+		for index := range plan.Scenario.NodeCount(role) {
+			t.servers = append(t.servers, scenario.Node{Role: role, Index: index})
+		}
+	}
+	if plan.Scenario.HasLive() {
+		t.servers = append(t.servers, scenario.Node{Role: RoleFeed})
+	}
+	return t, nil
+}
+
+// MachineCount returns the number of machines in the run.
+func (t *Topology) MachineCount() int { return max(1, len(t.hosts)) }
+
+func (t *Topology) isPrivate() bool { return len(t.hosts) == 0 }
+
+// ListNodes returns the nodes of one machine, servers first.
+func (t *Topology) ListNodes(machine int) []scenario.Node {
+	var nodes []scenario.Node
+	for index := machine; index < len(t.servers); index += t.MachineCount() {
+		nodes = append(nodes, t.servers[index])
+	}
+	for index := machine; index < len(t.plan.Members); index += t.MachineCount() {
+		nodes = append(nodes, t.plan.Members[index].Node())
+	}
+	return nodes
+}
+
+// Address returns the address at which other nodes reach node.
+func (t *Topology) Address(node scenario.Node) netip.AddrPort {
+	basePort, position := firstPort, node.Index
+	switch node.Role {
+	case scenario.RoleMember:
+		basePort = firstMemberPort
+	case scenario.RoleCoordinator:
+		position += t.plan.Scenario.Origin.Count
+	case RoleFeed:
+		position = len(t.servers) - 1
+	}
+	return t.buildAddress(position%t.MachineCount(), uint16(basePort+position/t.MachineCount()))
+}
+
+// ObserverAddress returns the address from which the test bed connects to the
+// nodes of machine. What they send to it is neither shaped nor counted.
+func (t *Topology) ObserverAddress(machine int) netip.AddrPort {
+	return t.buildAddress(machine, observerPort)
+}
+
+func (t *Topology) buildAddress(machine int, port uint16) netip.AddrPort {
+	if t.isPrivate() {
+		// 198.18.0.0/15 is reserved for benchmarks by RFC 2544.
+		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, byte(port >> 8), byte(port)}), port)
+	}
+	return netip.AddrPortFrom(t.hosts[machine], port)
+}
+
+// findNode is the inverse of Address. It returns the zero Node for any other address.
+func (t *Topology) findNode(address netip.AddrPort) scenario.Node {
+	machine, isHost := t.machineByHost[address.Addr()]
+	port := int(address.Port())
+	if t.isPrivate() {
+		octets := address.Addr().As4()
+		port, isHost = int(binary.BigEndian.Uint16(octets[2:])), true
+	}
+	if !isHost || port < firstPort {
+		return scenario.Node{}
+	}
+	if port < firstMemberPort {
+		if position := (port-firstPort)*t.MachineCount() + machine; position < len(t.servers) {
+			return t.servers[position]
+		}
+	} else if index := (port-firstMemberPort)*t.MachineCount() + machine; index < len(t.plan.Members) {
+		return t.plan.Members[index].Node()
+	}
+	return scenario.Node{}
+}

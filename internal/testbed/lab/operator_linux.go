@@ -1,0 +1,95 @@
+package lab
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+
+	"pollen/internal/operator"
+	"pollen/internal/protocol/manifest"
+	"pollen/internal/testbed/scenario"
+)
+
+// fileSizeSigma is the standard deviation of the logarithm of a file's size.
+const fileSizeSigma = 2
+
+func (m *machine) getSourceDirectory() string   { return filepath.Join(m.RecordDirectory, "source") }
+func (m *machine) getOperatorDirectory() string { return filepath.Join(m.RecordDirectory, "operator") }
+
+// createOperatorDirectory yields the same keys and catalog on every machine.
+// Anyone who knows the seed has those keys, so they protect nothing.
+func (m *machine) createOperatorDirectory(ctx context.Context) error {
+	s := m.Plan.Scenario
+	var assistLimit float64
+	if s.Origin.Assist {
+		assistLimit = cmp.Or(float64(s.Origin.AssistLimit), s.BudgetRate()*m.Plan.Deadline().Seconds())
+	}
+	directory, err := operator.Init(m.getOperatorDirectory(), operator.InitOptions{
+		Name:         "Pollen lab",
+		Budget:       fmt.Sprintf("%.0fB/s", s.BudgetRate()),
+		AssistLimit:  fmt.Sprintf("%.0fB", assistLimit),
+		Coordinators: m.listAddresses(scenario.RoleCoordinator),
+		Origins:      m.listAddresses(scenario.RoleOrigin),
+		Random:       s.NewSource("keys"),
+	})
+	if err != nil {
+		return err
+	}
+	if _, err := directory.AddMembers(s.Members); err != nil || !s.HasPack() {
+		return err
+	}
+	_, err = directory.Publish(ctx, m.getSourceDirectory(), manifest.BuildOptions{
+		PieceSize: int(s.Pack.PieceSize), Published: m.Start, Deadline: m.Start.Add(m.Plan.Deadline()),
+	})
+	return err
+}
+
+func (m *machine) listAddresses(role scenario.Role) []string {
+	var addresses []string
+	for index := range m.Plan.Scenario.NodeCount(role) {
+		addresses = append(addresses, m.topology.Address(scenario.Node{Role: role, Index: index}).String())
+	}
+	return addresses
+}
+
+// writePack fills directory with the scenario's files of seeded random bytes.
+func writePack(ctx context.Context, directory string, s *scenario.Scenario) error {
+	if err := os.MkdirAll(directory, 0o755); err != nil || !s.HasPack() {
+		return err
+	}
+	source := s.NewSource("pack")
+	for index, size := range drawFileSizes(rand.New(source), s.Pack) {
+		file, err := os.Create(filepath.Join(directory, fmt.Sprintf("%06d.bin", index)))
+		if err != nil {
+			return err
+		}
+		_, err = io.CopyN(file, source, size)
+		if err := errors.Join(err, file.Close(), ctx.Err()); err != nil {
+			return fmt.Errorf("write the source pack: %w", err)
+		}
+	}
+	return nil
+}
+
+// drawFileSizes returns log-normal sizes of at least one byte that add up to pack.Size.
+func drawFileSizes(random *rand.Rand, pack scenario.Pack) []int64 {
+	cumulativeWeights := make([]float64, pack.Files)
+	totalWeight := 0.0
+	for index := range cumulativeWeights {
+		totalWeight += math.Exp(fileSizeSigma * random.NormFloat64())
+		cumulativeWeights[index] = totalWeight
+	}
+	sizes := make([]int64, pack.Files)
+	var offset int64
+	for index, weight := range cumulativeWeights {
+		end := int64(weight/totalWeight*float64(int64(pack.Size)-int64(pack.Files))) + int64(index+1)
+		sizes[index], offset = end-offset, end
+	}
+	return sizes
+}

@@ -1,0 +1,111 @@
+package livesim
+
+import (
+	"math/rand/v2"
+
+	"pollen/internal/live"
+	"pollen/internal/live/policy"
+	"pollen/internal/origin/budget"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/testbed/report"
+)
+
+// The egress, in bytes, of an origin and of a coordinator that shares its budget.
+const (
+	originJoinBytes      = 2000 // a handshake and the stream's description
+	coordinatorJoinBytes = 4000 // a handshake and the catalog
+	introductionBytes    = 60
+	probeBytes           = 200
+	acknowledgementBytes = 66
+)
+
+type originMessageKind uint8
+
+const (
+	originJoin originMessageKind = iota
+	originDemand
+	originReceipt
+	originIntroduction
+)
+
+// originMessage reaches the sender's origin in the next tick.
+type originMessage struct {
+	kind   originMessageKind
+	sender *viewer
+	demand policy.LiveDemand
+}
+
+// origin serves the viewers that prefer it, from an equal share of the budget.
+type origin struct {
+	*runState
+	seeder     *policy.LiveSeeder
+	joined     map[identity.MemberID]*viewer
+	refillRate float64
+	// credit is the unspent budget in bytes. Control traffic can make it negative.
+	credit       float64
+	measurements report.Measurements
+}
+
+func newOrigin(r *runState, random *rand.Rand) *origin {
+	share := 1 / float64(r.plan.Scenario.Origin.Count)
+	o := &origin{
+		runState:   r,
+		seeder:     policy.NewLiveSeeder(r.parameters, random),
+		joined:     map[identity.MemberID]*viewer{},
+		refillRate: budget.ComputeLimits(int64(share * r.plan.Scenario.BudgetRate())).RefillRate,
+	}
+	o.seeder.SetBudget(o.refillRate/r.stream.PieceCost(), share)
+	return o
+}
+
+// refillCredit adds the budget of one tick, less the replies to clock probes.
+func (o *origin) refillCredit() {
+	seconds := o.parameters.RoundInterval.Seconds()
+	o.credit = min(o.credit, o.stream.PieceCost()) + o.refillRate*seconds
+	o.spendBytes(float64(len(o.joined)) * probeBytes * seconds / live.MaxProbeInterval.Seconds())
+}
+
+func (o *origin) dealPieces() {
+	pieceCost := o.stream.PieceCost()
+	for o.credit >= pieceCost {
+		deal, ok := o.seeder.Next(o.now)
+		if !ok {
+			break
+		}
+		o.spendBytes(pieceCost)
+		if deal.IsGrant {
+			o.measurements.AddDetail("granted_pieces", 1)
+		}
+		target := o.joined[deal.Member]
+		target.inbox = append(target.inbox, message{kind: kindPiece, arrival: o.now + o.plan.ServerDelay() + 1, piece: live.EncodePieceID(deal.Piece)})
+	}
+}
+
+func (o *origin) handleMessage(m originMessage) {
+	member := m.sender.member.ID()
+	switch m.kind {
+	case originJoin:
+		o.joined[member] = m.sender
+		o.seeder.RemoveViewer(member)
+		o.seeder.AddViewer(member)
+		o.spendBytes(originJoinBytes)
+		o.spendCoordinatorBytes(coordinatorJoinBytes)
+	case originDemand:
+		o.seeder.SetDemand(member, m.demand)
+		o.spendBytes(acknowledgementBytes)
+	case originReceipt:
+		o.seeder.Acknowledge(o.now, member)
+	case originIntroduction:
+		o.spendCoordinatorBytes(introductionBytes)
+	}
+}
+
+func (o *origin) spendBytes(byteCount float64) {
+	o.credit -= byteCount
+	o.measurements.OriginBytes += int64(byteCount)
+}
+
+func (o *origin) spendCoordinatorBytes(byteCount float64) {
+	o.credit -= byteCount
+	o.measurements.CoordinatorBytes += int64(byteCount)
+}

@@ -1,0 +1,130 @@
+// Package load measures one coordinator or one origin under the connections of
+// many members. Each emulated member has its own credential, device key, TCP
+// connection and TLS handshake, and speaks the real protocol, but it has no
+// store and no partners, so one process can emulate a whole festival.
+package load
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"pollen/internal/peer/discovery"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+)
+
+const (
+	answerTimeout = 30 * time.Second
+	// membersPerSourceAddress stays well within the ephemeral ports of one loopback address.
+	membersPerSourceAddress = 4096
+)
+
+// Config describes one measurement.
+type Config struct {
+	Authority *identity.Authority
+	// Catalog names the server, the pack and the number of members. Its Manifest must not be nil.
+	Catalog *catalog.Catalog
+	// Target is identity.RoleCoordinator or identity.RoleOrigin.
+	Target identity.Role
+	// ArrivalPeriod is the time over which the members arrive, evenly spaced.
+	ArrivalPeriod time.Duration
+	// HoldPeriod is how long the members stay after the last has arrived.
+	HoldPeriod time.Duration
+	// OnlineLimit is the most members connected at once; the earliest leave first.
+	OnlineLimit int
+	// RequestInterval is the time between one member's requests for candidates.
+	RequestInterval time.Duration
+}
+
+// Run emulates the members and returns what they measured.
+func Run(ctx context.Context, config Config) Result {
+	ctx, cancel := context.WithCancel(ctx)
+	var members sync.WaitGroup
+	var recorded recorder
+	departures := make(chan context.CancelFunc, config.OnlineLimit)
+	start, memberCount := time.Now(), config.Catalog.MemberCount
+	for index := 0; index < memberCount && ctx.Err() == nil; index++ {
+		wait.Sleep(ctx, time.Until(start.Add(config.ArrivalPeriod/time.Duration(memberCount)*time.Duration(index))))
+		if len(departures) == cap(departures) {
+			(<-departures)()
+		}
+		memberContext, leave := context.WithCancel(ctx)
+		departures <- leave
+		emulated := &member{config: &config, id: identity.MemberID(index + 1), recorder: &recorded}
+		members.Go(func() { emulated.run(memberContext) })
+	}
+	wait.Sleep(ctx, config.HoldPeriod)
+	cancel()
+	members.Wait()
+	return recorded.buildResult(memberCount)
+}
+
+// member is one emulated device.
+type member struct {
+	config     *Config
+	id         identity.MemberID
+	recorder   *recorder
+	conn       net.Conn
+	decoder    wire.Decoder
+	heldPieces []int
+	retryAfter time.Duration
+}
+
+// run reconnects after a failure with the product's backoff.
+func (m *member) run(ctx context.Context) {
+	device, err := identity.NewDevice(m.config.Authority.Invite(m.id, nil), rand.Reader)
+	if err != nil {
+		m.recorder.addFailure(err)
+		return
+	}
+	for failureCount := 0; ctx.Err() == nil; failureCount++ {
+		err := m.runSession(ctx, device)
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		m.recorder.addFailure(err)
+		wait.Sleep(ctx, m.retryAfter+discovery.DrawReconnectDelay(m.config.Catalog.MemberCount, failureCount))
+	}
+}
+
+func (m *member) runSession(ctx context.Context, device *identity.Identity) error {
+	address, runProtocol := m.config.Catalog.Coordinators[0], m.requestCandidates
+	if m.config.Target == identity.RoleOrigin {
+		address, runProtocol = m.config.Catalog.Origins[0].Address, m.receivePieces
+	}
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: answerTimeout, KeepAlive: -1}, Config: device.TLSConfig()}
+	dialer.Config.NextProtos = []string{wire.Protocol}
+	if server, _ := netip.ParseAddrPort(address); server.Addr().Is4() && server.Addr().IsLoopback() {
+		block := m.id / membersPerSourceAddress
+		dialer.NetDialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, byte(block>>8), byte(block), 1)}
+	}
+	start := time.Now()
+	conn, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	m.recorder.addConnection(time.Since(start))
+	defer m.recorder.removeConnection()
+	m.conn = conn
+	return runProtocol(ctx)
+}
+
+func (m *member) sendMessages(messages ...wire.Message) (err error) {
+	var frames []byte
+	for _, message := range messages {
+		if frames, err = wire.Append(frames, message); err != nil {
+			return err
+		}
+	}
+	_, err = m.conn.Write(frames)
+	return err
+}

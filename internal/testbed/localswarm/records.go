@@ -1,0 +1,43 @@
+package localswarm
+
+import (
+	"path/filepath"
+
+	"pollen/internal/platform/trace"
+	"pollen/internal/testbed/audit"
+)
+
+// TraceDirectory returns the directory that "pollen-lab audit" reads.
+func (s *Swarm) TraceDirectory() string { return filepath.Join(s.directory, "trace") }
+
+func (s *Swarm) getOriginTraceDirectory() string { return filepath.Join(s.TraceDirectory(), "origin") }
+
+// Audit checks the traces and outputs of the members that have run against the
+// promises. files is the source of the pack's last version. Call Close first.
+func (s *Swarm) Audit(files []audit.File) (audit.Result, error) {
+	run := audit.Run{Files: files}
+	if header := s.Operator.Catalog().Manifest; header != nil {
+		run.Deadline = header.Deadline
+	}
+	for _, member := range s.Members {
+		if member.Process != nil {
+			run.Members = append(run.Members, audit.Member{ID: member.ID, OutputDirectory: member.OutputDirectory})
+		}
+	}
+	if err := audit.WriteRun(s.TraceDirectory(), run); err != nil {
+		return audit.Result{}, err
+	}
+	result, err := audit.Check(s.TraceDirectory())
+	result.CheckWholeRun()
+	return result, err
+}
+
+// CountOriginBytes returns the egress that the server has traced.
+func (s *Swarm) CountOriginBytes() (byteCount int64, err error) {
+	err = trace.ReadDirectory(s.getOriginTraceDirectory(), func(event trace.Event) {
+		if event.Kind == trace.OriginBytes {
+			byteCount += int64(event.Length)
+		}
+	})
+	return byteCount, err
+}

@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"math"
+
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/testbed/scenario"
+)
+
+const (
+	// firstByte as a byte limit lets swaps be agreed, which reserves pieces, and then stops them.
+	firstByte = 1
+	// trustPieceCount is how many pieces a late defector or a wiper swaps before it defects.
+	trustPieceCount = 8
+	// falseRateFactor multiplies the upload rate that a rate liar states.
+	falseRateFactor = 100
+)
+
+// behaviorModel is the effect that a scenario.Behavior has on other nodes.
+type behaviorModel struct {
+	// byteLimit is how many valid bytes the member delivers on one connection.
+	byteLimit float64
+	// isDetected makes partners ban the member at byteLimit instead of waiting for a timeout.
+	isDetected       bool
+	rateFactor       float64
+	claimsAllPieces  bool
+	claimsStarvation bool
+	withholdsGrants  bool
+}
+
+func describeBehavior(behavior scenario.Behavior, pieceSize float64) behaviorModel {
+	model := behaviorModel{byteLimit: math.Inf(1), rateFactor: 1}
+	switch behavior {
+	case scenario.Honest:
+	case scenario.FreeRider, scenario.CounterLiar: // A false counter never authorizes a partner to send.
+		model.byteLimit = firstByte
+	case scenario.Staller:
+		model.byteLimit = pieceSize / 2
+	case scenario.Corrupter:
+		model.byteLimit, model.isDetected = firstByte, true
+	case scenario.HoldingsLiar:
+		model.byteLimit, model.claimsAllPieces = firstByte, true
+	case scenario.Wiper, scenario.LateDefector:
+		model.byteLimit = trustPieceCount * pieceSize
+	case scenario.RateLiar:
+		model.rateFactor = falseRateFactor
+	case scenario.StarvationLiar:
+		model.claimsStarvation = true
+	case scenario.Withholder:
+		model.withholdsGrants = true
+	}
+	return model
+}
+
+// chooseAnnounced returns the bitmap that the partners of a starting member see.
+func (model behaviorModel) chooseAnnounced(held *bitmap.Bitmap) *bitmap.Bitmap {
+	switch {
+	case model.claimsAllPieces:
+		return bitmap.NewFull(held.Len())
+	case model.withholdsGrants:
+		return held.Clone()
+	default:
+		return held
+	}
+}

@@ -1,0 +1,193 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"pollen/internal/coordinator/match"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/testbed/scenario"
+)
+
+const (
+	// introductionBurst is the number of candidate requests that a member can make at once.
+	introductionBurst = 4
+	// defaultNeighborCount is the size of a fixed partner set.
+	defaultNeighborCount = 8
+	// addressSampleSize entries of a member's address book are matched for one attempt.
+	addressSampleSize = 16
+)
+
+// coordination models the coordinators as one matcher over the members that can reach any of them.
+type coordination struct {
+	swarm   *swarm
+	nodes   []node
+	matcher *match.Matcher
+	// addressBook is empty between uses. A member without introductions matches over it.
+	addressBook *match.Matcher
+}
+
+// discovery is a member's state for finding partners.
+type discovery struct {
+	coordinator    *node // nil if not registered
+	registeredRate int64
+	nextReport     time.Duration
+	limiter        *rate.Limiter
+	// shortAnswerCount is the number of consecutive introductions with too few candidates.
+	shortAnswerCount int
+	candidates       []wire.Contact
+	reservedShare    float64
+	expiry           time.Duration
+	// dialTime is when the member's failed connection attempts have ended.
+	dialTime time.Duration
+}
+
+func newDiscovery() discovery { return discovery{limiter: rate.NewLimiter(1, introductionBurst)} }
+
+func newCoordination(s *swarm) coordination {
+	var config match.MatchConfig
+	switch policy := s.plan.Scenario.Policy; policy.Matching {
+	case scenario.MatchingGroups:
+	case scenario.MatchingRandom:
+		config.Policy = match.MatchRandomly
+	case scenario.MatchingFixed:
+		s.assignNeighbors(cmp.Or(policy.Partners, defaultNeighborCount))
+	}
+	return coordination{
+		swarm: s, nodes: slices.Repeat([]node{{isRunning: true}}, s.plan.Scenario.Coordinators),
+		matcher: match.NewMatcher(config, s.random), addressBook: match.NewMatcher(config, s.random),
+	}
+}
+
+// assignNeighbors builds a random regular graph as a union of cycles. An odd count is rounded up.
+func (s *swarm) assignNeighbors(neighborCount int) {
+	for range (neighborCount + 1) / 2 {
+		order := s.random.Perm(len(s.members))
+		for position, index := range order {
+			m, next := &s.members[index], &s.members[order[(position+1)%len(order)]]
+			m.neighbors, next.neighbors = append(m.neighbors, next), append(next.neighbors, m)
+		}
+	}
+}
+
+// updateRegistration keeps m registered with a reachable coordinator and charges its reports.
+func (c *coordination) updateRegistration(m *member) {
+	s, state := c.swarm, &m.discovery
+	if state.coordinator == nil || !m.canReach(state.coordinator) {
+		c.registerMember(m)
+	}
+	if state.coordinator == nil {
+		return
+	}
+	if state.registeredRate != m.getReportedRate() {
+		c.updateContact(m)
+	}
+	for ; state.nextReport <= s.now; state.nextReport += match.ComputeReportInterval(state.nextReport - m.started) {
+		c.matcher.SetProgress(m.plan.ID(), wire.FullProgress*m.announced.Count()/m.announced.Len())
+		state.reservedShare = c.matcher.ComputeReservedShare(c.describeContact(m).Route.Reachability)
+		s.measurements.CoordinatorBytes += acknowledgementBytes
+	}
+}
+
+func (c *coordination) updateContact(m *member) {
+	m.discovery.registeredRate = m.getReportedRate()
+	c.matcher.Put(c.describeContact(m))
+}
+
+func (c *coordination) registerMember(m *member) {
+	c.unregisterMember(m)
+	for offset := range c.nodes {
+		if coordinator := &c.nodes[(m.plan.Index+offset)%len(c.nodes)]; m.canReach(coordinator) {
+			m.discovery.coordinator, m.discovery.nextReport = coordinator, c.swarm.now
+			c.swarm.measurements.CoordinatorBytes += registrationBytes
+			c.swarm.probeUplink(m)
+			c.updateContact(m)
+			return
+		}
+	}
+}
+
+// probeUplink measures the upload rate of m, if it is unknown and the job allows a probe.
+func (s *swarm) probeUplink(m *member) {
+	if byteCount := match.ComputeProbeBytes(s.job.PackSize, s.job.BudgetRate, len(s.members), s.plan.Deadline()); byteCount > 0 && m.measuredRate == 0 {
+		s.setMeasuredRate(m, m.capacity)
+		s.measurements.CoordinatorBytes += int64(byteCount / acknowledgementDivisor)
+	}
+}
+
+func (c *coordination) unregisterMember(m *member) {
+	m.discovery.coordinator = nil
+	c.matcher.Remove(m.plan.ID())
+}
+
+func (c *coordination) describeContact(m *member) wire.Contact {
+	reachability := wire.Restricted
+	if m.plan.NAT == scenario.NATNone {
+		reachability = wire.Public
+	} else if m.plan.NAT == scenario.NATPortPreserving && c.swarm.plan.Scenario.NAT.Punching {
+		reachability = wire.Punchable
+	}
+	return wire.Contact{Member: m.plan.ID(), UploadRate: m.getReportedRate(), Route: wire.Route{Reachability: reachability}}
+}
+
+// findCandidate returns the next member for m to dial, or nil.
+func (c *coordination) findCandidate(m *member) *member {
+	s, state := c.swarm, &m.discovery
+	skip := func(id identity.MemberID) bool { return s.isExcluded(m, s.getMember(id)) }
+	for len(state.candidates) > 0 && (s.now >= state.expiry || skip(state.candidates[0].Member)) {
+		state.candidates = state.candidates[1:]
+	}
+	if len(state.candidates) == 0 && state.coordinator != nil && state.limiter.AllowN(toTime(s.now), 1) {
+		c.requestIntroductions(m, skip)
+	}
+	if len(state.candidates) == 0 {
+		return c.findPartnerOfPartner(m, skip)
+	}
+	candidate := state.candidates[0]
+	state.candidates = state.candidates[1:]
+	return s.getMember(candidate.Member)
+}
+
+func (c *coordination) requestIntroductions(m *member, skip func(identity.MemberID) bool) {
+	s, state := c.swarm, &m.discovery
+	state.candidates = c.matcher.PickCandidates(c.describeContact(m), match.CandidateBatchSize, skip)
+	if state.shortAnswerCount++; len(state.candidates) == match.CandidateBatchSize {
+		state.shortAnswerCount = 0
+	}
+	uptime := s.now - m.started
+	state.limiter.SetLimitAt(toTime(s.now), rate.Every(match.ComputeIntroductionInterval(uptime, state.shortAnswerCount)))
+	state.expiry = s.now + match.ComputeCandidateLifetime(uptime)
+	s.measurements.CoordinatorBytes += introductionBytes
+}
+
+// findPartnerOfPartner matches m among a sample of its former partners and its partners' partners.
+func (c *coordination) findPartnerOfPartner(m *member, skip func(identity.MemberID) bool) *member {
+	sourceCount, random := len(m.edges)+len(m.formerPartners), c.swarm.random
+	if sourceCount == 0 {
+		return nil
+	}
+	var known [addressSampleSize]*member
+	for index := range known {
+		if source := random.IntN(sourceCount); source < len(m.edges) {
+			edges := m.edges[source].partner.edges
+			known[index] = edges[random.IntN(len(edges))].partner
+		} else {
+			known[index] = m.formerPartners[source-len(m.edges)]
+		}
+	}
+	for _, other := range known {
+		c.addressBook.Put(c.describeContact(other))
+	}
+	candidate, found := c.addressBook.PickCandidate(c.describeContact(m), skip)
+	for _, other := range known {
+		c.addressBook.Remove(other.plan.ID())
+	}
+	if !found {
+		return nil
+	}
+	return c.swarm.getMember(candidate.Member)
+}

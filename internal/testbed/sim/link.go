@@ -1,0 +1,141 @@
+package sim
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"pollen/internal/peer/partners"
+	"pollen/internal/peer/swap"
+	"pollen/internal/protocol/wire"
+)
+
+// supersededPiece replaces, in a queue, a piece that an origin has granted since the swap was agreed.
+const supersededPiece = -1
+
+// pair is a connection between two members.
+type pair struct {
+	ends [2]link
+	// byteLimit is the number of bytes each way after which one of the members defects.
+	byteLimit float64
+	roundTrip time.Duration
+	// readyAt is when the handshake and the setup of the queued swaps have finished.
+	readyAt time.Duration
+	// stalledFor is how long no byte could flow because of a fault or a defection.
+	stalledFor time.Duration
+	// isDrained is set if the pair could not agree as many swaps as its rate allows.
+	isDrained bool
+	// The pair is swarm.pairsByColor[color][index]. Pairs of one color have no member in common.
+	color, index int
+}
+
+// link is one member's end of a pair. Both halves of a swap progress at the same rate, so the two
+// ends compute equal counts and offsets independently and need no lock.
+type link struct {
+	*pair
+	owner, partner *member
+	reverse        *link
+	record         *partners.Partner
+
+	// rateOffers is the owner's fair share in bytes per second, by allocation pass.
+	rateOffers [allocationPassCount]float64
+	// demand is the rate that the pair could use in this step, and grant is the owner's allocation.
+	demand, grant float64
+
+	// queue holds the pieces that the owner takes in the agreed swaps, oldest first.
+	queue []int32
+	// receivedBytes includes partialBytes, the received part of the oldest queued piece.
+	receivedBytes, partialBytes float64
+}
+
+// edge repeats two fields of a link, so that a serial phase can search them without cache misses.
+type edge struct {
+	partner *member
+	color   int
+}
+
+// connectPair creates a pair whose handshake ends at readyAt.
+func (s *swarm) connectPair(dialer, listener *member, readyAt time.Duration) {
+	p := &pair{
+		byteLimit: min(dialer.behavior.byteLimit, listener.behavior.byteLimit),
+		roundTrip: computeRoundTrip(dialer, listener), readyAt: readyAt,
+	}
+	members := [2]*member{dialer, listener}
+	p.color = s.findFreeColor(members)
+	for side, owner := range members {
+		end, partner := &p.ends[side], members[1-side]
+		*end = link{pair: p, owner: owner, partner: partner, reverse: &p.ends[1-side], record: owner.partners.Add(toTime(s.now))}
+		end.record.SetReachability(s.coordination.describeContact(partner).Route.Reachability)
+		end.rateOffers[allocationPassCount-1] = owner.fairShare
+		owner.links, owner.holders = append(owner.links, end), append(owner.holders, partner.announced.Words())
+		owner.edges = append(owner.edges, edge{partner, p.color})
+		owner.mayDropPartner = true
+	}
+	p.index = len(s.pairsByColor[p.color])
+	s.pairsByColor[p.color] = append(s.pairsByColor[p.color], p)
+	s.counters.connections++
+}
+
+func (s *swarm) findFreeColor(members [2]*member) int {
+	isUsed := make([]bool, len(s.pairsByColor)+1)
+	for _, m := range members {
+		for _, e := range m.edges {
+			isUsed[e.color] = true
+		}
+	}
+	color := slices.Index(isUsed, false)
+	if color == len(s.pairsByColor) {
+		s.pairsByColor = append(s.pairsByColor, nil)
+	}
+	return color
+}
+
+// disconnectPair removes p. Its agreed swaps are abandoned, and the bytes of a half-done swap are lost.
+func (s *swarm) disconnectPair(p *pair) {
+	for side := range p.ends {
+		end, owner := &p.ends[side], p.ends[side].owner
+		for _, piece := range end.queue {
+			owner.claimed.Clear(int(piece))
+		}
+		index := slices.Index(owner.links, end)
+		owner.links, owner.holders = slices.Delete(owner.links, index, index+1), slices.Delete(owner.holders, index, index+1)
+		owner.edges = slices.Delete(owner.edges, index, index+1)
+		owner.partners.Remove(end.record)
+	}
+	pairs := s.pairsByColor[p.color]
+	last := pairs[len(pairs)-1]
+	pairs[p.index], last.index = last, p.index
+	s.pairsByColor[p.color] = slices.Delete(pairs, len(pairs)-1, len(pairs))
+	if p.ends[0].partialBytes > 0 {
+		s.counters.halfDoneSwaps++
+	}
+}
+
+// supersedeSwap reports whether a swap of m awaits piece. That swap will run and yield nothing.
+func (m *member) supersedeSwap(piece int) bool {
+	for _, l := range m.links {
+		if index := slices.Index(l.queue, int32(piece)); index >= 0 {
+			l.queue[index] = supersededPiece
+			return true
+		}
+	}
+	return false
+}
+
+// isBlocked reports whether a fault or a defection keeps bytes from flowing.
+func (l *link) isBlocked() bool {
+	return l.receivedBytes >= l.byteLimit || !l.owner.canTradeWith(l.partner)
+}
+
+// computeWindowLimit returns the most bytes that the pair can exchange in duration. The bytes in
+// flight are bounded by the exposure, which grows exponentially, and by the pair balance.
+func (l *link) computeWindowLimit(duration time.Duration, pieceSize float64) float64 {
+	tripCount := 2 * float64(duration) / float64(l.roundTrip)
+	// A piece is credited only when whole, so on average half a piece of the balance is unusable.
+	balanceWindow := (swap.MaxBalance - 0.5) * pieceSize
+	exposure := wire.BlockSize + l.receivedBytes/swap.ExposureDivisor
+	if exposure >= balanceWindow {
+		return tripCount * balanceWindow
+	}
+	return min(tripCount*balanceWindow, swap.ExposureDivisor*exposure*math.Expm1(tripCount/swap.ExposureDivisor))
+}

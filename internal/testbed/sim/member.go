@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"pollen/internal/peer/partners"
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/testbed/scenario"
+)
+
+// member is one simulated device.
+type member struct {
+	node
+	process
+	plan     *scenario.Member
+	behavior behaviorModel
+	random   *rand.Rand
+	origins  []*origin // most preferred first
+	// capacity is the payload rate of the slower direction, since every swap uses both.
+	capacity float64
+	bound    time.Duration
+
+	// The pieces received from partners and from origins.
+	swappedCount, grantedCount int
+	isComplete                 bool
+	completion                 time.Duration
+	// neighbors is the partner set under scenario.MatchingFixed.
+	neighbors []*member
+	backoffs  []backoff
+}
+
+// process is the state that a member loses when it stops.
+type process struct {
+	started time.Duration
+	// claimed is the held and the reserved pieces. announced is held, unless the member misbehaves.
+	claimed, announced *bitmap.Bitmap
+
+	// links, edges and holders have one entry per partner. A holder is what the partner announces.
+	links   []*link
+	edges   []edge
+	holders [][]uint64
+	// fairShare is the rate that the member can give one partner.
+	fairShare float64
+	stepBytes float64
+	// meanRate is a moving average of the swap rate. measuredRate is zero until a probe or an upload.
+	meanRate, measuredRate float64
+	// setupDelay is the member's part in the time from storing a piece to starting a swap of it.
+	setupDelay time.Duration
+	// The most swaps that may be open at the start of a step, for requesting and for accepting one.
+	proposalLimit, answerLimit int
+
+	partners *partners.PartnerSet
+	// needsMaintenance is set if a partner is to be dropped or looked for.
+	needsMaintenance bool
+	// mayDropPartner is set if a partner was due to be dropped after the last step, or one has
+	// been added since. It spares the serial phase a cache miss for every other link.
+	mayDropPartner bool
+	formerPartners []*member // most recent first
+	discovery      discovery
+	supply         supply
+}
+
+func (s *swarm) newMember(plan *scenario.Member) member {
+	return member{
+		plan: plan, behavior: describeBehavior(plan.Behavior, s.pieceSize), origins: s.rankOrigins(plan.ID()),
+		random:   rand.New(rand.NewPCG(s.random.Uint64(), s.random.Uint64())),
+		capacity: min(plan.Upload, plan.Download) * payloadShare, bound: s.plan.Bound(plan),
+	}
+}
+
+func (s *swarm) getMember(id identity.MemberID) *member { return &s.members[id-1] }
+
+// startMember starts the process of m on what its disk holds.
+func (s *swarm) startMember(m *member) {
+	if m.held == nil {
+		m.held = bitmap.New(s.pieceCount)
+	}
+	m.isRunning = true
+	m.process = process{
+		started: s.now, claimed: m.held.Clone(), announced: m.behavior.chooseAnnounced(m.held),
+		fairShare: m.capacity, partners: partners.NewPartnerSet(toTime(s.now), s.job), needsMaintenance: true,
+		discovery: newDiscovery(), supply: supply{sessions: make([]originSession, len(s.origins))},
+	}
+	s.setMeasuredRate(m, 0)
+}
+
+// stopMember ends the process of m. The kernel closes its connections, so others notice at once.
+func (s *swarm) stopMember(m *member) {
+	s.dropAllPartners(m)
+	s.coordination.unregisterMember(m)
+	for _, o := range s.origins {
+		o.closeSession(m)
+	}
+	m.isRunning, m.process = false, process{}
+}
+
+func (s *swarm) setMeasuredRate(m *member, bytesPerSecond float64) {
+	job := s.job
+	job.UploadRate, m.measuredRate = bytesPerSecond, bytesPerSecond
+	m.partners.SetJob(job)
+	// The product agrees further swaps as others end, so those of one step come on top of its limit.
+	stepCount := int(math.Ceil(m.capacity * s.step.Seconds() / s.pieceSize))
+	m.proposalLimit, m.answerLimit = job.BacklogLimit()+stepCount, job.AnswerBacklogLimit()+stepCount
+	// On average one round passes before a commit, and half of one before a request.
+	m.setupDelay = m.partners.Timers().Round*3/2 + 2*syncDelay
+}
+
+// finishIfComplete stops m and frees its holdings if it has the whole pack.
+func (s *swarm) finishIfComplete(m *member) bool {
+	if !m.held.IsFull() {
+		return false
+	}
+	s.checkPieceBalance(m)
+	s.stopMember(m)
+	m.isComplete, m.completion, m.held = true, s.now, nil
+	return true
+}
+
+func (m *member) countOpenSwaps() int { return m.claimed.Count() - m.held.Count() }
+
+// getReportedRate returns the upload rate that m states to servers.
+func (m *member) getReportedRate() int64 { return int64(m.measuredRate * m.behavior.rateFactor) }
+
+func (m *member) canTradeWith(other *member) bool {
+	return m.canReach(&other.node) && m.diskFullCount+other.diskFullCount == 0
+}

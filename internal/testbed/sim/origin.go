@@ -1,0 +1,224 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"pollen/internal/origin/budget"
+	"pollen/internal/origin/superseed"
+	"pollen/internal/protocol/bitmap"
+)
+
+const (
+	// pollsPerStep is how often in a step an idle origin looks at demand that waits for time to pass.
+	pollsPerStep = 32
+	// maintenanceInterval is how often within a step the session limit is applied.
+	maintenanceInterval = time.Second
+)
+
+// origin runs a Dealer and a Bucket in continuous time within each step.
+type origin struct {
+	node
+	swarm *swarm
+	index int
+	rate  int64
+	now   time.Duration
+
+	dealer *superseed.Dealer
+	bucket *budget.Bucket
+	// damaged holds the pieces that fail verification when read from the origin's source.
+	damaged   *bitmap.Bitmap
+	transfers []transfer // by arrival
+
+	sessionLimit *superseed.SessionLimit
+	connected    []*member
+	returns      []scheduledReturn // by time
+
+	// controlBytes waits for budget. stepBytes has been sent in this step.
+	controlBytes, stepBytes int
+}
+
+// transfer is a granted piece in flight.
+type transfer struct {
+	superseed.Grant
+	arrival time.Duration
+	serial  int // of the session
+}
+
+func newOrigin(s *swarm, index int) *origin {
+	o := &origin{
+		swarm: s, index: index, damaged: bitmap.New(s.pieceCount),
+		rate: int64(s.job.BudgetRate) / int64(s.plan.Scenario.Origin.Count),
+	}
+	o.start()
+	return o
+}
+
+func (o *origin) start() {
+	s, settings := o.swarm, o.swarm.plan.Scenario.Origin
+	o.isRunning, o.held = true, cmp.Or(o.held, bitmap.New(s.pieceCount))
+	config := superseed.DealerConfig{
+		PieceCount: s.pieceCount, PieceSize: s.job.PieceSize, MemberCount: len(s.members), Rate: o.rate,
+		ShareStart: float64(o.index) / float64(settings.Count), ShareEnd: float64(o.index+1) / float64(settings.Count),
+		Seed: s.plan.Scenario.Seed, Delivered: o.held, StartTime: toTime(s.now), Deadline: toTime(s.plan.Deadline()),
+	}
+	if settings.Assist {
+		config.AssistLimit = cmp.Or(int64(settings.AssistLimit), math.MaxInt64) / int64(settings.Count)
+	}
+	o.dealer, o.bucket = superseed.NewDealer(config, s.random), budget.NewBucket(o.rate, toTime(s.now))
+	o.sessionLimit = superseed.NewSessionLimit(s.maxSessions, s.job.PieceSize)
+}
+
+func (o *origin) stop() {
+	for len(o.connected) > 0 {
+		o.closeSession(o.connected[0])
+	}
+	o.isRunning, o.transfers, o.returns, o.controlBytes = false, nil, nil, 0
+}
+
+func (o *origin) corruptPiece() { o.damaged.Set(o.swarm.random.IntN(o.damaged.Len())) }
+
+func (o *origin) restoreSource() { o.damaged = bitmap.New(o.damaged.Len()) }
+
+// runOrigins passes the members' demands to the origins, which then deal for one step.
+func (s *swarm) runOrigins() {
+	for _, o := range s.origins {
+		o.now, o.stepBytes = s.now, 0
+	}
+	for _, m := range s.active {
+		for _, o := range m.origins {
+			o.updateSession(m)
+		}
+	}
+	for _, o := range s.origins {
+		if o.isOnline() {
+			o.runStep()
+		}
+	}
+}
+
+func (o *origin) runStep() {
+	s := o.swarm
+	o.maintainSessions()
+	o.dealer.SetAbsentCount(o.sessionLimit.CountAbsent(toTime(o.now)))
+	o.surveyHoldings()
+	wasSeeding := o.dealer.IsSeeding()
+	for maintainedAt := o.now; o.now < s.now+s.step; o.now += o.sendNext() {
+		for ; len(o.transfers) > 0 && o.transfers[0].arrival <= o.now; o.transfers = o.transfers[1:] {
+			o.settleTransfer(o.transfers[0])
+		}
+		if o.now-maintainedAt >= maintenanceInterval {
+			maintainedAt = o.now
+			o.maintainSessions()
+		}
+	}
+	if wasSeeding && !o.dealer.IsSeeding() {
+		for _, m := range s.active {
+			m.supply.isOpen = m.supply.isOpen && m.supply.demand.IsEmpty // Other needs lapse with the first copy.
+		}
+	}
+	o.checkBudget()
+}
+
+// sendNext sends control bytes or one piece, if possible, and returns when to try again.
+func (o *origin) sendNext() (delay time.Duration) {
+	s, now := o.swarm, toTime(o.now)
+	if delay := o.bucket.ComputeDelay(now, 0); delay > 0 {
+		return delay
+	}
+	if o.controlBytes > 0 {
+		byteCount := min(o.controlBytes, s.job.PieceSize)
+		o.controlBytes -= byteCount
+		o.chargeBytes(byteCount)
+		return 0
+	}
+	if grant, ok := o.dealer.Next(now); ok {
+		o.startTransfer(grant)
+		return 0
+	}
+	if delay = s.step/pollsPerStep + 1; len(o.transfers) > 0 {
+		delay = min(delay, o.transfers[0].arrival-o.now)
+	}
+	return delay
+}
+
+func (o *origin) chargeBytes(byteCount int) {
+	o.bucket.Charge(toTime(o.now), byteCount)
+	o.stepBytes += byteCount
+	o.swarm.measurements.OriginBytes += int64(byteCount)
+}
+
+func (o *origin) startTransfer(grant superseed.Grant) {
+	s, m := o.swarm, o.swarm.getMember(grant.Member)
+	if o.damaged.Has(grant.Piece) {
+		o.dealer.Settle(toTime(o.now), grant.Member, grant.Piece, superseed.GrantUnreadable)
+		m.supply.isOpen = false
+		return
+	}
+	wireBytes := s.pieceSize / originPayloadShare
+	o.chargeBytes(int(wireBytes))
+	s.counters.grants[grant.Reason]++
+	firstByte := o.now + s.plan.ServerDelay() + m.plan.Delay + queueingDelay
+	m.supply.receivingUntil = max(m.supply.receivingUntil, firstByte) + toDuration(wireBytes/min(m.plan.Download, float64(o.rate)))
+	started := transfer{grant, m.supply.receivingUntil, m.supply.sessions[o.index].serial}
+	index := sort.Search(len(o.transfers), func(index int) bool { return o.transfers[index].arrival > started.arrival })
+	o.transfers = slices.Insert(o.transfers, index, started)
+}
+
+func (o *origin) settleTransfer(t transfer) {
+	m := o.swarm.getMember(t.Member)
+	if !m.isRunning || m.supply.sessions[o.index].serial != t.serial {
+		return
+	}
+	if !m.canReach(&o.node) {
+		o.closeSession(m)
+		return
+	}
+	o.held.Set(t.Piece)
+	o.dealer.Settle(toTime(o.now), t.Member, t.Piece, m.storeGrant(t.Grant))
+	if !t.EndsDemand {
+		return
+	}
+	// A member with partners first tries to trade the piece, in the next step.
+	if m.supply.isOpen = false; len(m.links) == 0 || t.Reason == superseed.GrantAssist {
+		o.renewDemand(m)
+	}
+}
+
+func (m *member) storeGrant(grant superseed.Grant) superseed.GrantOutcome {
+	if grant.Reason >= superseed.GrantRescue {
+		m.supply.answeredCount++
+	}
+	if !m.claimed.Set(grant.Piece) && (!m.supply.isStalled || !m.supersedeSwap(grant.Piece)) {
+		return superseed.GrantDuplicate
+	}
+	m.grantedCount++
+	m.needsMaintenance = true
+	m.held.Set(grant.Piece)
+	if !m.behavior.withholdsGrants {
+		m.announced.Set(grant.Piece)
+	}
+	return superseed.GrantDelivered
+}
+
+func (o *origin) surveyHoldings() {
+	for _, id := range o.dealer.StartSurvey(toTime(o.now)) {
+		if m := o.swarm.getMember(id); m.canReach(&o.node) {
+			o.dealer.AddSurveyReply(id, m.announced)
+		}
+	}
+	o.swarm.counters.lostPieces += o.dealer.FinishSurvey(toTime(o.now))
+}
+
+// checkBudget allows the bucket's burst, and one piece because a piece is charged as a whole.
+func (o *origin) checkBudget() {
+	s := o.swarm
+	limit := float64(o.rate)*s.step.Seconds() + float64(o.bucket.Limits().Burst) + s.pieceSize/originPayloadShare
+	if float64(o.stepBytes) > limit {
+		s.measurements.AddViolation(fmt.Sprintf("origin %d sent %d bytes in the step at %v, over its limit of %.0f", o.index, o.stepBytes, s.now, limit))
+	}
+}

@@ -1,0 +1,184 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"pollen/internal/peer/partners"
+	"pollen/internal/peer/picker"
+	"pollen/internal/testbed/scenario"
+)
+
+const (
+	// defaulterBackoffFactor multiplies the redial interval for a partner that delivered no piece.
+	defaulterBackoffFactor = 16
+	// attemptsPerVacancy bounds a member's connection attempts in one step.
+	attemptsPerVacancy = 4
+)
+
+// backoff keeps a member from dialing another one.
+type backoff struct {
+	other         *member
+	until         time.Duration
+	refuseInbound bool
+}
+
+// observePartners passes the result of the step to the partner policy of m. It runs in parallel.
+func (s *swarm) observePartners(m *member) {
+	now, rate := toTime(s.now+s.step), m.stepBytes/s.step.Seconds()
+	if m.measuredRate == 0 && rate > 0 {
+		s.setMeasuredRate(m, m.capacity)
+	}
+	m.meanRate += (rate - m.meanRate) * min(1, float64(s.step)/float64(m.partners.Timers().Rotation))
+	for _, l := range m.links {
+		m.partners.Observe(now, l.record, len(l.queue) > 0 || !l.isDrained, int64(l.receivedBytes))
+	}
+	packSize := int64(s.plan.Scenario.Pack.Size)
+	m.partners.UpdateReservation(now, partners.ReservationTerms{
+		Share: m.discovery.reservedShare, PackSize: packSize, MissingBytes: packSize - int64(m.claimed.Count())*int64(s.pieceSize),
+		DownloadRate: m.meanRate, TimeLeft: s.plan.Deadline() - s.now,
+	})
+	m.partners.Rotate(now, rate/m.capacity)
+	m.mayDropPartner = slices.ContainsFunc(m.links, func(l *link) bool { return s.shouldDrop(l, now) })
+	m.needsMaintenance = m.mayDropPartner || m.partners.CountVacancies() > 0 || len(m.links) < len(m.neighbors)
+	s.prepareDemand(m, s.now+s.step)
+}
+
+// maintainPartners drops and replaces partners. The first member varies, so that none has priority.
+func (s *swarm) maintainPartners() {
+	first := s.random.IntN(len(s.active) + 1)
+	members := slices.Concat(s.active[first:], s.active[:first])
+	for _, m := range members {
+		if s.coordination.updateRegistration(m); m.needsMaintenance {
+			s.dropPartners(m)
+		}
+	}
+	for _, m := range members {
+		if m.needsMaintenance {
+			s.fillVacancies(m)
+			s.dropPartners(m) // Those that were kept until they had a replacement.
+		}
+	}
+}
+
+func (s *swarm) shouldDrop(l *link, now time.Time) bool {
+	if l.stalledFor > 0 && (l.stalledFor >= l.owner.partners.Timers().Stall || l.partner.behavior.isDetected || l.owner.diskFullCount > 0) {
+		return true
+	}
+	return l.owner.neighbors == nil && l.owner.partners.ShouldDrop(now, l.record)
+}
+
+func (s *swarm) dropPartners(m *member) {
+	if !m.mayDropPartner {
+		return
+	}
+	m.mayDropPartner = false
+	now := toTime(s.now)
+	for _, l := range slices.Backward(m.links) {
+		if s.shouldDrop(l, now) {
+			s.dropPartner(l)
+		}
+	}
+}
+
+func (s *swarm) dropAllPartners(m *member) {
+	for len(m.links) > 0 {
+		s.dropPartner(m.links[0])
+	}
+}
+
+func (s *swarm) dropPartner(l *link) {
+	s.disconnectPair(l.pair)
+	for _, end := range [2]*link{l, l.reverse} {
+		m := end.owner
+		m.needsMaintenance = true
+		keptCount := min(len(m.formerPartners), picker.RescueHolderCount-1)
+		m.formerPartners = slices.Insert(m.formerPartners[:keptCount], 0, end.partner)
+		m.backoffs = slices.DeleteFunc(m.backoffs, func(entry backoff) bool { return entry.until <= s.now })
+		m.backoffs = append(m.backoffs, s.chooseBackoff(end))
+	}
+}
+
+func (s *swarm) chooseBackoff(l *link) backoff {
+	timers := l.owner.partners.Timers()
+	switch {
+	case l.stalledFor > 0 && l.partner.behavior.isDetected:
+		return backoff{l.partner, scenario.Never, true}
+	case l.stalledFor > 0 && l.receivedBytes < s.pieceSize:
+		return backoff{l.partner, s.now + defaulterBackoffFactor*max(timers.Exhaustion, timers.Stall), true}
+	default:
+		return backoff{l.partner, s.now + timers.Exhaustion, false}
+	}
+}
+
+// fillVacancies dials candidates, one attempt per vacancy at a time.
+func (s *swarm) fillVacancies(m *member) {
+	if m.neighbors != nil {
+		s.connectNeighbors(m)
+		return
+	}
+	vacancyCount := m.partners.CountDials(toTime(s.now), m.held.Count())
+	m.discovery.dialTime = max(m.discovery.dialTime, s.now)
+	for attempts := attemptsPerVacancy * vacancyCount; attempts > 0 && vacancyCount > 0 && m.discovery.dialTime < s.now+s.step; attempts-- {
+		candidate := s.coordination.findCandidate(m)
+		if candidate == nil {
+			return
+		}
+		duration, isAccepted := s.attemptConnection(m, candidate)
+		if isAccepted {
+			s.connectPair(m, candidate, m.discovery.dialTime+duration)
+			vacancyCount--
+		} else {
+			m.discovery.dialTime += duration / time.Duration(vacancyCount)
+		}
+	}
+}
+
+func (s *swarm) connectNeighbors(m *member) {
+	for _, neighbor := range m.neighbors {
+		if m.canTradeWith(neighbor) && s.canTraverse(m.plan, neighbor.plan) && !s.isExcluded(m, neighbor) {
+			s.connectPair(m, neighbor, s.now)
+		}
+	}
+}
+
+// attemptConnection returns how long dialer waits for the answer.
+func (s *swarm) attemptConnection(dialer, listener *member) (duration time.Duration, isAccepted bool) {
+	roundTripCount := handshakeRoundTrips
+	if listener.plan.NAT != scenario.NATNone {
+		roundTripCount += punchRoundTrips
+	}
+	duration = time.Duration(roundTripCount) * computeRoundTrip(dialer, listener)
+	if !listener.isRunning && listener.plan.NAT == scenario.NATNone {
+		return duration / handshakeRoundTrips, false // The kernel answers with a reset.
+	}
+	if !dialer.canReach(&listener.node) || !s.canTraverse(dialer.plan, listener.plan) {
+		return connectTimeout, false
+	}
+	isRefused := slices.ContainsFunc(listener.backoffs, func(entry backoff) bool {
+		return entry.other == dialer && entry.refuseInbound && s.now < entry.until
+	})
+	return duration, !isRefused && dialer.canTradeWith(listener) && listener.partners.HasRoom()
+}
+
+// canTraverse reports whether the routers of two members allow a connection. Whether a hole punch
+// works is a fixed property of the pair.
+func (s *swarm) canTraverse(a, b *scenario.Member) bool {
+	if a.NAT == scenario.NATNone || b.NAT == scenario.NATNone || a.Router == b.Router {
+		return true
+	}
+	nat := &s.plan.Scenario.NAT
+	pair := rand.NewPCG(s.plan.Scenario.Seed, uint64(min(a.Router, b.Router))<<32|uint64(max(a.Router, b.Router)))
+	return nat.Punching && a.NAT == scenario.NATPortPreserving && b.NAT == a.NAT && rand.New(pair).Float64() < nat.PunchSuccess
+}
+
+// isExcluded reports whether m would not dial other.
+func (s *swarm) isExcluded(m, other *member) bool {
+	return other == m || slices.ContainsFunc(m.edges, func(e edge) bool { return e.partner == other }) ||
+		slices.ContainsFunc(m.backoffs, func(entry backoff) bool { return entry.other == other && s.now < entry.until })
+}
+
+func computeRoundTrip(a, b *member) time.Duration {
+	return a.plan.Delay + b.plan.Delay + 2*queueingDelay
+}

@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"pollen/internal/origin/superseed"
+	"pollen/internal/testbed/report"
+)
+
+// roundingTolerance is the relative error allowed in a sum of rates.
+const roundingTolerance = 1e-9
+
+// counters holds the totals that become report.Measurements.Details.
+type counters struct {
+	connections      int
+	originHandshakes int
+	halfDoneSwaps    int
+	lostPieces       int
+	grants           [superseed.GrantReasonCount]int
+}
+
+// Progress is a snapshot of a run.
+type Progress struct {
+	Time                       time.Duration
+	ActiveCount, CompleteCount int
+	// Utilization of the uplink and PartnerCount are means over the active members.
+	Utilization, PartnerCount float64
+	OriginCopies              float64
+}
+
+// String formats the snapshot as one line.
+func (p Progress) String() string {
+	return fmt.Sprintf("%10v  %6d active  %6d complete  uplinks %3.0f%%  %4.1f partners  %.3f origin copies",
+		p.Time.Round(time.Second), p.ActiveCount, p.CompleteCount, 100*p.Utilization, p.PartnerCount, p.OriginCopies)
+}
+
+func (s *swarm) measureProgress() Progress {
+	progress := Progress{Time: s.now, ActiveCount: len(s.active), OriginCopies: float64(s.measurements.OriginBytes) / float64(s.job.PackSize)}
+	for index := range s.members {
+		if s.members[index].isComplete {
+			progress.CompleteCount++
+		}
+	}
+	for _, m := range s.active {
+		progress.Utilization += m.stepBytes / s.step.Seconds() / m.capacity / float64(len(s.active))
+		progress.PartnerCount += float64(len(m.links)) / float64(len(s.active))
+	}
+	return progress
+}
+
+func (s *swarm) recordUploads() {
+	var totalBytes float64
+	for _, m := range s.active {
+		totalBytes += m.stepBytes
+		if limit := m.capacity * s.step.Seconds(); m.stepBytes > limit*(1+roundingTolerance) {
+			s.measurements.AddViolation(fmt.Sprintf("%v sent %.0f bytes in the step at %v, over its link's %.0f", m.plan.Node(), m.stepBytes, s.now, limit))
+		}
+	}
+	s.measurements.AddUpload(s.now, s.plan.Deadline(), int64(totalBytes/payloadShare))
+}
+
+// checkPieceBalance fails if m received a piece that it held, or holds one that it never received.
+func (s *swarm) checkPieceBalance(m *member) {
+	if expected := m.swappedCount + m.grantedCount - m.lostCount; m.countHeld() != expected {
+		s.measurements.AddViolation(fmt.Sprintf("%v holds %d pieces at %v, expected %d", m.plan.Node(), m.countHeld(), s.now, expected))
+	}
+}
+
+func (s *swarm) collectMeasurements() *report.Measurements {
+	result := &s.measurements
+	for index := range s.members {
+		m := &s.members[index]
+		if !m.isComplete {
+			s.checkPieceBalance(m)
+		}
+		result.Outcomes = append(result.Outcomes, report.Outcome{
+			Member: index, Complete: m.isComplete, Completion: m.completion, Progress: float64(m.countHeld()) / float64(s.pieceCount),
+			PeerBytes: int64(m.swappedCount) * int64(s.job.PieceSize), OriginBytes: int64(m.grantedCount) * int64(s.job.PieceSize),
+		})
+	}
+	result.AddDetail("step_seconds", s.step.Seconds())
+	result.AddDetail("partners_per_member", 2*float64(s.counters.connections)/float64(len(s.members)))
+	result.AddDetail("origin_handshakes_per_member", float64(s.counters.originHandshakes)/float64(len(s.members)))
+	result.AddDetail("half_done_swaps", float64(s.counters.halfDoneSwaps))
+	result.AddDetail("pieces_dealt_again", float64(s.counters.lostPieces))
+	for reason, name := range map[superseed.GrantReason]string{
+		superseed.GrantFirstPiece: "first_piece_copies", superseed.GrantFirstCopy: "seeding_copies",
+		superseed.GrantRescue: "rescue_copies", superseed.GrantAssist: "assist_copies",
+	} {
+		result.AddDetail(name, float64(s.counters.grants[reason])/float64(s.pieceCount))
+	}
+	return result
+}

@@ -1,0 +1,135 @@
+// Package sim simulates the distribution of a pack at any scale.
+//
+// The decisions are the product's own: piece choice, partner rotation, timers, matching, dealing,
+// rescue and assist come from package schedule, and the token bucket from package budget. Links,
+// disks and the swap protocol are modelled. Time advances in fixed steps, in each of which pairs
+// agree swaps from the holdings at the start of the step and share their uplinks max-min fairly.
+//
+// A result depends only on the plan and the step, not on the number of cores. Every run checks that
+// no uplink or budget is exceeded and that each piece held was swapped or granted exactly once.
+package sim
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"pollen/internal/origin/superseed"
+	"pollen/internal/peer/partners"
+	"pollen/internal/protocol/manifest"
+	"pollen/internal/testbed/report"
+	"pollen/internal/testbed/scenario"
+)
+
+const (
+	// The default step grows with the square root of the deadline, as the product's timers do:
+	// 0.25 s for 259 s, and 30 s for 36 h once maxDefaultStepCount applies.
+	stepPerRootSecond   = time.Second / 64
+	maxDefaultStepCount = 4320
+	maxStepCount        = 10_000_000
+)
+
+// Options adjusts a run. The zero value is the default.
+type Options struct {
+	// Step is the time resolution. Zero derives it from the deadline.
+	Step time.Duration
+	// MaxSessions is the session limit of each origin. Zero means the product's default.
+	MaxSessions int
+	// OnProgress, if set, is called report.ThroughputIntervalCount times over the run.
+	OnProgress func(Progress)
+}
+
+// swarm is the state of one run.
+type swarm struct {
+	plan        *scenario.Plan
+	job         partners.Job // without an upload rate
+	pieceCount  int
+	maxSessions int
+	pieceSize   float64
+	random      *rand.Rand // for the serial phases only
+
+	now, step time.Duration
+	stepIndex int
+	events    []event // not yet applied, by time
+
+	members []member
+	// active lists the members that are running, not paused and incomplete.
+	active       []*member
+	pairsByColor [][]*pair
+	origins      []*origin
+	coordination coordination
+
+	pool         bufferPool
+	counters     counters
+	measurements report.Measurements
+}
+
+// Run simulates the pack of plan until its deadline or until every member is complete.
+func Run(ctx context.Context, plan *scenario.Plan, options Options) (*report.Measurements, error) {
+	step := cmp.Or(options.Step, chooseStep(plan.Deadline()))
+	if step <= 0 || step > plan.Deadline() || plan.Deadline()/step > maxStepCount {
+		return nil, fmt.Errorf("step %v must divide the deadline of %v into 1 to %d steps", step, plan.Deadline(), maxStepCount)
+	}
+	if options.MaxSessions < 0 {
+		return nil, fmt.Errorf("the session limit is %d, expected a positive number", options.MaxSessions)
+	}
+	s := newSwarm(plan, step, cmp.Or(options.MaxSessions, superseed.DefaultMaxSessions))
+	stepsPerReport := max(1, int(plan.Deadline()/step)/report.ThroughputIntervalCount)
+	for s.now+step <= plan.Deadline() && len(s.active)+len(s.events) > 0 {
+		if err := ctx.Err(); err != nil {
+			return nil, fmt.Errorf("simulation stopped at %v: %w", s.now, err)
+		}
+		if s.runStep(); options.OnProgress != nil && s.stepIndex%stepsPerReport == 0 {
+			options.OnProgress(s.measureProgress())
+		}
+	}
+	return s.collectMeasurements(), nil
+}
+
+func chooseStep(deadline time.Duration) time.Duration {
+	return max(time.Duration(math.Sqrt(deadline.Seconds())*float64(stepPerRootSecond)), deadline/maxDefaultStepCount)
+}
+
+func newSwarm(plan *scenario.Plan, step time.Duration, maxSessions int) *swarm {
+	packSize := int64(plan.Scenario.Pack.Size)
+	pieceSize := cmp.Or(int(plan.Scenario.Pack.PieceSize), manifest.ChoosePieceSize(packSize, len(plan.Members)))
+	s := &swarm{
+		plan: plan, step: step, maxSessions: maxSessions, random: rand.New(plan.Scenario.NewSource("sim")),
+		job:        partners.Job{PackSize: packSize, PieceSize: pieceSize, BudgetRate: plan.Scenario.BudgetRate()},
+		pieceCount: manifest.Header{TotalSize: packSize, PieceSize: pieceSize}.PieceCount(), pieceSize: float64(pieceSize),
+		members:      make([]member, len(plan.Members)),
+		measurements: report.Measurements{Mode: report.ModeSimulated},
+	}
+	for index := range plan.Scenario.Origin.Count {
+		s.origins = append(s.origins, newOrigin(s, index))
+	}
+	for index := range s.members {
+		s.members[index] = s.newMember(&plan.Members[index])
+	}
+	s.coordination = newCoordination(s)
+	s.events = s.buildEvents()
+	return s
+}
+
+func (s *swarm) runStep() {
+	s.applyEvents()
+	s.maintainPartners()
+	s.agreeSwaps()
+	s.transferPieces()
+	s.visitActive(s.chooseCandidates)
+	// The origins' pieces arrive during the step, so they can be traded from the next one.
+	s.runOrigins()
+	s.recordUploads()
+	s.now += s.step
+	s.stepIndex++
+	s.active = slices.DeleteFunc(s.active, s.finishIfComplete)
+}
+
+// toTime converts an offset from the start of the run for the product's code.
+func toTime(offset time.Duration) time.Time { return time.Unix(0, int64(offset)) }
+
+func toDuration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
