@@ -77,7 +77,7 @@ checks stop at a member's first injected disk fault. Real power loss and clock s
 | The origin sent data before the file table. A lone member that had lost its state fetched 1,551 of 3,671 pieces that it had | Fixed; it now fetches 8: `TestMemberWithExistingFilesAsksTheOriginForItsTableFirst`, `TestStalledMemberNamesReservedDataOnlyOnceItHasTheTable` |
 | A viewer on a full disk neither played nor reported a killed broadcaster's last segments (seeds 9105, 9106) | Fixed unless the origin restarts too: `TestUnseenSegmentsOfAKilledFeedAreMissed` |
 | In seed 9303, one piece of a correction's table reached only three members in 28 s, and the origin sent about 900 pieces, mostly unchanged. A member with a full copy fetched 198 of 890 | Open. Probably its holders were complete or paused, so the census saw no loss of it but counted the unchanged pieces as lost. It costs budget and time; all members completed |
-| Corrections, crashes and lost spools exhausted 0 to 3 of the 231 pairs that kept their ledgers | The limit that `docs/protocol.md` states |
+| Corrections, crashes and lost spools exhausted 0 to 3 of the 231 pairs that kept their ledgers | The limit that `docs/design/protocol.md` states |
 
 The observer had three blind spots, now closed. It missed every late segment of the broken build, because a viewer with
 an empty playlist does not respond. It counted a half as repaid once it was started, and so saw a balance of 2 in
@@ -153,7 +153,7 @@ It ended on commit 2c229af, with 16 to 40 members in each run.
 | The lab aborted when it corrupted a sparse file on a full disk | Fixed; `check-disks` with seed 7104 reproduced it |
 | **An honest pair reached a balance of 4** when both ledgers lost the same swaps: one rolled back, the other rolled back or wiped | Open. No record of those swaps survives ([ledger-loss.md](ledger-loss.md)). The docs stated this limit only for a lying partner and now state it in full. The audit still reports it, so `check-disks` fails |
 | With 60% behind NAT, a quarter misbehaving and 11 times the promised crash count, 83% completed, and none of the four behind symmetric NAT | One run; the others were at 97% or more and still progressing. In the second check 97% completed |
-| A viewer's process does not report the segments that were pending when it was killed, or were published while it was down | Open, and now in `docs/live.md`. They are never played |
+| A viewer's process does not report the segments that were pending when it was killed, or were published while it was down | Open, and now in `docs/manual/live.md`. They are never played |
 
 That check missed a bug that repeated runs of the lab's own test found: a balance of 3 after one rollback, when the
 restored ledger ended in an unanswered request. The reviewer read its fix, `lacksSwapsOf`, which only raises a write-off.

@@ -70,7 +70,7 @@ func (o *coordinatorOptions) runCoordinator(
 	ctx context.Context, directory *operator.Directory, replica *catalogsync.Replica,
 	meter transport.Meter, observer coordinator.Observer, logger *slog.Logger,
 ) error {
-	policy, isKnown := map[string]match.MatchPolicy{"grouped": match.MatchByRate, "random": match.MatchRandomly}[o.matching]
+	policy, isKnown := map[string]match.Policy{"grouped": match.MatchByRate, "random": match.MatchRandomly}[o.matching]
 	if !isKnown {
 		return fmt.Errorf("--matching is %q, expected grouped or random", o.matching)
 	}
@@ -98,7 +98,7 @@ func (o *coordinatorOptions) runCoordinator(
 	server := coordinator.New(coordinator.Config{
 		Endpoint: endpoint, Address: addresses[o.index], OperatorKey: key.OperatorKey(), Catalogs: directory.Catalogs,
 		RefreshCatalog: directory.RefreshCatalog, CheckReady: directory.CheckCurrent, StateDirectory: stateDirectory,
-		Match: match.MatchConfig{Policy: policy}, Observer: observer, Logger: logger,
+		Match: match.Config{Policy: policy}, Observer: observer, Logger: logger,
 	})
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Run(ctx) })

@@ -6,7 +6,7 @@ import "pollen/internal/protocol/wire"
 // conflicts, and from which followCatalog copies the current one to the board.
 func (c *Coordinator) acceptDocument(document *wire.Document) error {
 	if document.Kind != wire.CatalogDocument {
-		return c.board.Accept(document)
+		return c.documents.Accept(document)
 	}
 	_, err := c.config.Catalogs.Accept(document.Data)
 	return err

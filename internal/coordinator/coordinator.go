@@ -55,7 +55,7 @@ type Config struct {
 	// StateDirectory exists and belongs to this coordinator alone; "" keeps nothing.
 	StateDirectory string
 	// Match is the matching policy for packs.
-	Match match.MatchConfig
+	Match match.Config
 	// Observer, if not nil, receives the member reports of every coordinator.
 	Observer Observer
 	Logger   *slog.Logger
@@ -64,7 +64,7 @@ type Config struct {
 // Coordinator serves one shard of the members.
 type Coordinator struct {
 	config    Config
-	board     *metadata.Board
+	documents *metadata.Cache
 	directory *directory
 	devices   *deviceTable
 	tasks     sync.WaitGroup
@@ -72,7 +72,7 @@ type Coordinator struct {
 
 // New returns a Coordinator that serves once Run is called.
 func New(config Config) *Coordinator {
-	return &Coordinator{config: config, board: metadata.NewBoard(config.OperatorKey), directory: newDirectory(config.Match), devices: newDeviceTable()}
+	return &Coordinator{config: config, documents: metadata.NewCache(config.OperatorKey), directory: newDirectory(config.Match), devices: newDeviceTable()}
 }
 
 // Run serves until ctx is cancelled or the endpoint fails. It closes every
@@ -131,17 +131,17 @@ func (c *Coordinator) serveAnnouncement(conn *transport.Conn) error {
 	if document.Kind == wire.CatalogDocument {
 		return catalogsync.Answer(conn, c.config.Catalogs, document, c.config.CheckReady)
 	}
-	if err := c.board.Accept(document); err != nil {
+	if err := c.documents.Accept(document); err != nil {
 		return err
 	}
-	return conn.Send(&wire.Welcome{Versions: c.board.Snapshot().Versions})
+	return conn.Send(&wire.RegisterResponse{Versions: c.documents.Snapshot().Versions})
 }
 
 // importCatalog copies the operator directory's catalog to the board, and
 // returns a channel that is closed when there is a newer one.
 func (c *Coordinator) importCatalog() <-chan struct{} {
 	current, changed := c.config.Catalogs.Subscribe()
-	if err := c.board.Accept(&wire.Document{Kind: wire.CatalogDocument, Data: current.Signed()}); err != nil {
+	if err := c.documents.Accept(&wire.Document{Kind: wire.CatalogDocument, Data: current.Signed()}); err != nil {
 		c.config.Logger.Error("ignored the catalog of the operator directory", "error", err)
 	}
 	return changed
@@ -160,7 +160,7 @@ func (c *Coordinator) followCatalog(ctx context.Context) {
 func (c *Coordinator) broadcastDocuments(ctx context.Context) {
 	limiter := rate.NewLimiter(documentPushesPerSecond, documentPushesPerSecond/10)
 	for {
-		snapshot := c.board.Snapshot()
+		snapshot := c.documents.Snapshot()
 		for _, session := range c.directory.listSessions() {
 			if limiter.Wait(ctx) != nil {
 				return

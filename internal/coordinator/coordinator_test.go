@@ -171,7 +171,7 @@ func TestInvalidMessageEndsOnlyItsSession(t *testing.T) {
 		&wire.Report{Progress: wire.FullProgress + 1},
 		&wire.Probe{Padding: []byte("not offered")},
 		&wire.Document{Data: []byte("not signed")},
-		&wire.ShardSubscription{IncludeCensus: true},
+		&wire.ShardSubscription{IncludeStatuses: true},
 		&wire.Register{},
 	} {
 		sender := registerMember(t, cluster, 0, 2, tradingReport)
@@ -187,7 +187,7 @@ type recordingObserver struct {
 	sources map[identity.MemberID]string
 }
 
-func (o *recordingObserver) ApplyPage(source string, page *wire.CensusPage) {
+func (o *recordingObserver) ApplyPage(source string, page *wire.StatusBatch) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for _, row := range page.Rows {
@@ -221,7 +221,7 @@ func TestObserverLearnsOfCompletionsFromBeforeItStarted(t *testing.T) {
 	coordinatortest.WaitUntil(t, "the second coordinator is dropped", func() bool { return observer.countMembers() == 1 })
 }
 
-func TestPublicMemberLearnsItsReservationWithoutRequestingCandidates(t *testing.T) {
+func TestPublicMemberLearnsItsQuotaWithoutRequestingCandidates(t *testing.T) {
 	cluster := coordinatortest.StartCluster(t, 1)
 	public, restricted := registerMember(t, cluster, 0, 1, tradingReport), registerMember(t, cluster, 0, 2, tradingReport)
 	restricted.sendMessages(&wire.RouteUpdate{Route: wire.Route{Reachability: wire.Restricted}})
@@ -234,7 +234,7 @@ func TestPublicMemberLearnsItsReservationWithoutRequestingCandidates(t *testing.
 		restricted.sendMessages(&report)
 		restricted.requestCandidates(packContent) // The answer shows that the report has been applied.
 		public.sendMessages(&tradingReport)
-		if actual := receiveNext[*wire.Reservation](public); actual.Content != packContent || (actual.Percent > 0) != test.isReserved {
+		if actual := receiveNext[*wire.UploadQuota](public); actual.Content != packContent || (actual.Percent > 0) != test.isReserved {
 			t.Errorf("%+v: actual reservation %+v", test, actual)
 		}
 	}

@@ -70,7 +70,7 @@ func (c *Coordinator) sendDeviceRecords(ctx context.Context, conn *transport.Con
 	defer c.devices.removeReader(reader)
 	var positionsSent time.Time
 	for active := true; active; active = wait.Sleep(ctx, shardUpdateInterval) {
-		arePositionsDue := time.Since(positionsSent) >= positionReplicationFactor*computePositionInterval(c.board.Snapshot().Catalog)
+		arePositionsDue := time.Since(positionsSent) >= positionReplicationFactor*computePositionInterval(c.documents.Snapshot().Catalog)
 		if arePositionsDue {
 			positionsSent = time.Now()
 		}

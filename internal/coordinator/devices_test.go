@@ -12,15 +12,15 @@ import (
 var reportedPosition = wire.LedgerPosition{Run: 7, Sequence: 100}
 
 // registerProcess registers a process of member 1 that has a ledger.
-func registerProcess(t *testing.T, cluster *coordinatortest.Cluster, index int, generation uint64) (client, wire.Welcome) {
+func registerProcess(t *testing.T, cluster *coordinatortest.Cluster, index int, generation uint64) (client, wire.RegisterResponse) {
 	t.Helper()
 	c := dialCoordinator(t, cluster, index, 1)
 	c.sendMessages(&wire.Register{HasLedger: true, Generation: generation})
-	welcome := *receiveNext[*wire.Welcome](c)
-	if welcome.Generation >= welcome.Device.Generation {
+	registration := *receiveNext[*wire.RegisterResponse](c)
+	if registration.Generation >= registration.Device.Generation {
 		c.requestCandidates(packContent)
 	}
-	return c, welcome
+	return c, registration
 }
 
 func (c client) reportPosition(position wire.LedgerPosition) {
@@ -43,13 +43,13 @@ func TestPositionIsKeptUntilANewerProcessReportsItsOwn(t *testing.T) {
 	registerProcess(t, cluster, 0, 0) // It crashes before it has recorded the loss.
 	cluster.Stop(0)
 	cluster.Start(0, nil)
-	third, welcome := registerProcess(t, cluster, 0, 0)
-	expectPosition(t, "after a restart", welcome.Device, reportedPosition)
+	third, registration := registerProcess(t, cluster, 0, 0)
+	expectPosition(t, "after a restart", registration.Device, reportedPosition)
 
 	restored := wire.LedgerPosition{Run: 8, Sequence: 51}
 	third.reportPosition(restored)
-	_, welcome = registerProcess(t, cluster, 0, 0)
-	expectPosition(t, "after a rollback", welcome.Device, restored)
+	_, registration = registerProcess(t, cluster, 0, 0)
+	expectPosition(t, "after a rollback", registration.Device, restored)
 }
 
 func TestOlderProcessIsToldOfTheNewerOneByEveryCoordinator(t *testing.T) {
@@ -69,12 +69,12 @@ func TestOlderProcessIsToldOfTheNewerOneByEveryCoordinator(t *testing.T) {
 
 func TestDelayedRegistrationOfADeadProcessReplacesNobody(t *testing.T) {
 	cluster := coordinatortest.StartCluster(t, 1)
-	running, welcome := registerProcess(t, cluster, 0, 0)
+	running, registration := registerProcess(t, cluster, 0, 0)
 	dead := dialCoordinator(t, cluster, 0, 1)
 	dead.sendMessages(&wire.Register{HasLedger: true})
 	running.expectDisconnection()
-	if _, again := registerProcess(t, cluster, 0, welcome.Generation); again.Device.Generation != welcome.Generation {
-		t.Errorf("actual newest generation %d, expected the running process's %d", again.Device.Generation, welcome.Generation)
+	if _, again := registerProcess(t, cluster, 0, registration.Generation); again.Device.Generation != registration.Generation {
+		t.Errorf("actual newest generation %d, expected the running process's %d", again.Device.Generation, registration.Generation)
 	}
 }
 
@@ -103,6 +103,6 @@ func TestDamagedDeviceFileIsRebuilt(t *testing.T) {
 	first.reportPosition(reportedPosition)
 	cluster.Stop(0)
 	cluster.Start(0, nil)
-	_, welcome := registerProcess(t, cluster, 0, 0)
-	expectPosition(t, "after a restart", welcome.Device, reportedPosition)
+	_, registration := registerProcess(t, cluster, 0, 0)
+	expectPosition(t, "after a restart", registration.Device, reportedPosition)
 }

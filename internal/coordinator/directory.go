@@ -21,19 +21,19 @@ type directory struct {
 	swarms   swarms
 	// listedLocally holds the members with a session that accept partners, for sampling.
 	listedLocally map[identity.MemberID]struct{}
-	census        census
+	statusTable   statusTable
 	// recentContacts holds the members that registered last, the latest first.
 	recentContacts []wire.Contact
 }
 
-func newDirectory(match match.MatchConfig) *directory {
+func newDirectory(match match.Config) *directory {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	return &directory{
 		sessions:      map[identity.MemberID]*session{},
 		foreign:       map[identity.MemberID]*shardLink{},
 		swarms:        newSwarms(match, random),
 		listedLocally: map[identity.MemberID]struct{}{},
-		census:        census{rows: map[identity.MemberID]censusEntry{}},
+		statusTable:   statusTable{rows: map[identity.MemberID]statusEntry{}},
 	}
 }
 
@@ -72,7 +72,7 @@ func (d *directory) publishSessionLocked(session *session) {
 		d.swarms.removeListing(session.member)
 		delete(d.listedLocally, session.member)
 	}
-	d.census.putRow(wire.CensusRow{Member: session.member, Online: true, Reachability: session.route.Reachability, Report: session.report})
+	d.statusTable.putRow(wire.StatusRow{Member: session.member, Online: true, Reachability: session.route.Reachability, Report: session.report})
 }
 
 func (d *directory) removeSession(session *session) {
@@ -84,7 +84,7 @@ func (d *directory) removeSession(session *session) {
 	delete(d.sessions, session.member)
 	d.swarms.removeListing(session.member)
 	delete(d.listedLocally, session.member)
-	d.census.markOffline(session.member)
+	d.statusTable.markOffline(session.member)
 }
 
 // findSession returns nil unless member is connected to this coordinator.

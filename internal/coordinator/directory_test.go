@@ -17,7 +17,7 @@ func newTradingSession(member identity.MemberID) *session {
 }
 
 func TestSampleStaysBoundedAndFollowsTheShard(t *testing.T) {
-	sender, receiver := newDirectory(match.MatchConfig{}), newDirectory(match.MatchConfig{})
+	sender, receiver := newDirectory(match.Config{}), newDirectory(match.Config{})
 	sample, link := &shardSample{listings: map[identity.MemberID]wire.Listing{}}, &shardLink{}
 	synchronize := func(expectedSize int) {
 		t.Helper()

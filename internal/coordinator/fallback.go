@@ -26,7 +26,7 @@ func (d *directory) pickFallbackContacts(current *catalog.Catalog, member identi
 		contacts = matcher.PickCandidates(requester, wire.MaxFallbackCount, func(identity.MemberID) bool { return false })
 	}
 	d.recentContacts = slices.DeleteFunc(d.recentContacts, func(contact wire.Contact) bool {
-		return contact.Member == member || d.census.rows[contact.Member].row.Reachability != wire.Public
+		return contact.Member == member || d.statusTable.rows[contact.Member].row.Reachability != wire.Public
 	})
 	d.recentContacts = d.recentContacts[:min(len(d.recentContacts), wire.MaxFallbackCount)]
 	contacts = append(contacts, d.recentContacts...)

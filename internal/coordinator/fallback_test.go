@@ -18,7 +18,7 @@ func TestFallbackHasListeningPortsAndNoMemberBehindNAT(t *testing.T) {
 	register := func(member identity.MemberID) (client, []wire.Contact) {
 		c := dialCoordinator(t, cluster, 0, member)
 		c.sendMessages(&wire.Register{ListenPort: uint16(100 + member)})
-		return c, receiveNext[*wire.Welcome](c).Fallback
+		return c, receiveNext[*wire.RegisterResponse](c).Fallback
 	}
 	observer, _ := register(4)
 	cluster.PublishCatalog(0, catalog.Catalog{Sequence: 2, Manifest: &manifest.Header{

@@ -47,8 +47,8 @@ type session struct {
 	probe    *probe
 	// takeOver is called for each message after Register.
 	takeOver func()
-	// reservation is the last one sent.
-	reservation wire.Reservation
+	// quota is the last one sent.
+	quota wire.UploadQuota
 
 	mutex    sync.Mutex
 	versions wire.Versions
@@ -91,7 +91,7 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 		generation, device = c.devices.assignGeneration(conn.Remote().Member, register.Generation, time.Now())
 	}
 	if generation < device.Generation {
-		return conn.Send(&wire.Welcome{Generation: generation, Device: device})
+		return conn.Send(&wire.RegisterResponse{Generation: generation, Device: device})
 	}
 	session := &session{
 		member:         conn.Remote().Member,
@@ -111,17 +111,17 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 	defer c.directory.removeSession(session)
 
 	// The snapshot is taken after addSession, so that broadcastDocuments covers any later one.
-	snapshot := c.board.Snapshot()
+	snapshot := c.documents.Snapshot()
 	if c.config.Catalogs.IsRevoked(session.member) {
 		return conn.Send(snapshot.TakeNewer(&register.Versions)...)
 	}
-	welcome := &wire.Welcome{Versions: snapshot.Versions, ObservedAddress: conn.RemoteAddress()}
-	welcome.Generation, welcome.Device, welcome.PositionInterval = generation, device, computePositionInterval(snapshot.Catalog)
+	registration := &wire.RegisterResponse{Versions: snapshot.Versions, ObservedAddress: conn.RemoteAddress()}
+	registration.Generation, registration.Device, registration.PositionInterval = generation, device, computePositionInterval(snapshot.Catalog)
 	if byteCount := computeProbeBytes(snapshot.Catalog); byteCount > 0 && register.Report.UploadRate == 0 {
-		session.probe, welcome.ProbeBytes = &probe{roundTrip: conn.HandshakeDuration()}, byteCount
+		session.probe, registration.ProbeBytes = &probe{roundTrip: conn.HandshakeDuration()}, byteCount
 	}
-	welcome.Fallback = c.directory.pickFallbackContacts(snapshot.Catalog, session.member, conn.RemoteAddress().Addr(), register.ListenPort)
-	session.pushDocuments(snapshot, welcome)
+	registration.Fallback = c.directory.pickFallbackContacts(snapshot.Catalog, session.member, conn.RemoteAddress().Addr(), register.ListenPort)
+	session.pushDocuments(snapshot, registration)
 	err = c.receiveMemberMessages(ctx, session)
 	c.recordPosition(session, session.isPositionFinal(err))
 	return err
@@ -154,7 +154,7 @@ func (c *Coordinator) handleMemberMessage(session *session, message wire.Message
 		}
 		session.report = *message
 		c.directory.updateSession(session)
-		session.pushReservation(c.directory.computeReservation(session))
+		session.pushQuota(c.directory.computeQuota(session))
 	case *wire.LedgerPosition:
 		session.position = *message
 		c.recordPosition(session, false)

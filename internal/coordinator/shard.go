@@ -31,7 +31,7 @@ type shardLink struct {
 }
 
 func (c *Coordinator) listCoordinators() []string {
-	if current := c.board.Snapshot().Catalog; current != nil {
+	if current := c.documents.Snapshot().Catalog; current != nil {
 		return current.Coordinators
 	}
 	return nil
@@ -42,7 +42,7 @@ func (c *Coordinator) listCoordinators() []string {
 func (c *Coordinator) maintainShardLinks(ctx context.Context) {
 	isDialed := map[string]bool{}
 	for {
-		replaced := c.board.Snapshot().Replaced()
+		replaced := c.documents.Snapshot().Replaced()
 		for _, address := range c.listCoordinators() {
 			if address > c.config.Address && !isDialed[address] {
 				isDialed[address] = true
@@ -72,7 +72,7 @@ func (c *Coordinator) redialShard(ctx context.Context, address string) {
 }
 
 func (c *Coordinator) serveShardLink(ctx context.Context, conn *transport.Conn) error {
-	own := &wire.ShardSubscription{Address: c.config.Address, Versions: c.board.Snapshot().Versions, IncludeCensus: c.config.Observer != nil}
+	own := &wire.ShardSubscription{Address: c.config.Address, Versions: c.documents.Snapshot().Versions, IncludeStatuses: c.config.Observer != nil}
 	if err := conn.Send(own); err != nil {
 		return err
 	}
@@ -93,10 +93,10 @@ func (c *Coordinator) serveShardLink(ctx context.Context, conn *transport.Conn) 
 	group.Go(func() error { return c.receiveShardMessages(link) })
 	group.Go(func() error { return c.sendShardUpdates(ctx, conn, subscription.Versions) })
 	group.Go(func() error { return c.sendDeviceRecords(ctx, conn) })
-	if subscription.IncludeCensus {
+	if subscription.IncludeStatuses {
 		group.Go(func() error {
-			return c.streamCensus(ctx, func(rows []wire.CensusRow) error {
-				return conn.Send(&wire.CensusPage{Rows: rows, EgressBytes: c.config.Endpoint.SentBytes()})
+			return c.streamStatuses(ctx, func(rows []wire.StatusRow) error {
+				return conn.Send(&wire.StatusBatch{Rows: rows, EgressBytes: c.config.Endpoint.SentBytes()})
 			})
 		})
 	}
@@ -107,7 +107,7 @@ func (c *Coordinator) sendShardUpdates(ctx context.Context, conn *transport.Conn
 	sample := &shardSample{listings: map[identity.MemberID]wire.Listing{}}
 	var lastSent time.Time
 	for active := true; active; active = wait.Sleep(ctx, shardUpdateInterval) {
-		documents := c.board.Snapshot().TakeNewer(&versions)
+		documents := c.documents.Snapshot().TakeNewer(&versions)
 		update := c.directory.refreshSample(sample)
 		if len(documents)+len(update.Listed)+len(update.Removed) == 0 && time.Since(lastSent) < shardHeartbeatInterval {
 			continue
@@ -142,7 +142,7 @@ func (c *Coordinator) handleShardMessage(link *shardLink, message wire.Message) 
 		if target := c.directory.findOutbox(message.Target, false); target != nil {
 			target.enqueue(message)
 		}
-	case *wire.CensusPage:
+	case *wire.StatusBatch:
 		if c.config.Observer != nil {
 			c.config.Observer.ApplyPage(link.address, message)
 		}

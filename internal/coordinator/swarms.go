@@ -15,13 +15,13 @@ type swarmKey struct {
 
 // swarms keeps one matcher for each content that has listed members.
 type swarms struct {
-	packPolicy match.MatchConfig
+	packPolicy match.Config
 	random     *rand.Rand
 	listings   map[identity.MemberID]wire.Listing
 	matchers   map[swarmKey]*match.Matcher
 }
 
-func newSwarms(packPolicy match.MatchConfig, random *rand.Rand) swarms {
+func newSwarms(packPolicy match.Config, random *rand.Rand) swarms {
 	return swarms{packPolicy, random, map[identity.MemberID]wire.Listing{}, map[swarmKey]*match.Matcher{}}
 }
 
@@ -43,7 +43,7 @@ func (s swarms) putListing(listing wire.Listing) {
 		if s.matchers[key] == nil {
 			policy := s.packPolicy
 			if key.isLive {
-				policy = match.MatchConfig{Policy: match.MatchRandomly}
+				policy = match.Config{Policy: match.MatchRandomly}
 			}
 			s.matchers[key] = match.NewMatcher(policy, s.random)
 		}

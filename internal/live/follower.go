@@ -188,8 +188,8 @@ func (f *Follower) addSample(now time.Duration, epoch uint64, streamTime time.Du
 }
 
 // DescribeChunk returns what scheduling needs of header, in local time.
-func (f *Follower) DescribeChunk(header *Header) policy.LiveChunkInfo {
-	return policy.LiveChunkInfo{
+func (f *Follower) DescribeChunk(header *Header) policy.ChunkInfo {
+	return policy.ChunkInfo{
 		Sequence:       header.Sequence,
 		DataPieceCount: header.DataPieceCount,
 		Published:      f.Clock.ToLocalTime(header.Published),

@@ -28,13 +28,13 @@ const (
 )
 
 // EncodePieceID returns the number under which piece is traded.
-func EncodePieceID(piece policy.LivePiece) wire.PieceID {
+func EncodePieceID(piece policy.Piece) wire.PieceID {
 	return wire.PieceID(piece.Sequence*MaxPieceCount + uint64(piece.Index))
 }
 
 // DecodePieceID is the inverse of EncodePieceID.
-func DecodePieceID(id wire.PieceID) policy.LivePiece {
-	return policy.LivePiece{Sequence: uint64(id / MaxPieceCount), Index: int(id % MaxPieceCount)}
+func DecodePieceID(id wire.PieceID) policy.Piece {
+	return policy.Piece{Sequence: uint64(id / MaxPieceCount), Index: int(id % MaxPieceCount)}
 }
 
 // Header is what the feed signs for one chunk.

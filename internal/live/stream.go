@@ -90,8 +90,8 @@ func (s Stream) RequiredUploadRate() float64 {
 func (s Stream) MinChunkSpacing() time.Duration { return s.ChunkDuration / 4 }
 
 // Parameters returns the scheduling parameters of the stream.
-func (s Stream) Parameters() policy.LiveParameters {
-	return policy.NewLiveParameters(s.ChunkDuration, s.Deadline, s.CountDataPieces(s.NominalChunkSize()))
+func (s Stream) Parameters() policy.Parameters {
+	return policy.NewParameters(s.ChunkDuration, s.Deadline, s.CountDataPieces(s.NominalChunkSize()))
 }
 
 // Validate returns an error that names the parameter which is out of range.

@@ -87,7 +87,7 @@ func (o *Origin) applyCatalog(current *catalog.Catalog) error {
 	if current.Manifest == nil {
 		return nil
 	}
-	policy, previous := o.buildDealerConfig(current), o.distribution.Load()
+	policy, previous := o.buildSeederConfig(current), o.distribution.Load()
 	if previous != nil && uint64(previous.content) == current.ContentID() {
 		previous.setLimits(policy)
 		return nil
@@ -104,10 +104,10 @@ func (o *Origin) applyCatalog(current *catalog.Catalog) error {
 	return nil
 }
 
-func (o *Origin) buildDealerConfig(current *catalog.Catalog) superseed.DealerConfig {
+func (o *Origin) buildSeederConfig(current *catalog.Catalog) superseed.Config {
 	header := current.Manifest
 	start, end := o.findShare(current)
-	return superseed.DealerConfig{
+	return superseed.Config{
 		PieceCount: header.PieceCount(), TablePieceCount: header.TablePieceCount(), PieceSize: header.PieceSize,
 		Seed: header.ContentID(), ShareStart: start, ShareEnd: end,
 		MemberCount: max(current.MemberCount-len(current.Revoked), 0), Rate: o.computeRate(current),

@@ -20,10 +20,10 @@ import (
 )
 
 const (
-	// dealBurst is the budget time by which dealing may catch up after a late timer.
-	dealBurst = 100 * time.Millisecond
-	// maxGateBacklog is the number of waiting writes at which dealing pauses. Pieces
-	// then leave one after another, and each is dealt on current information.
+	// assignmentBurst is the budget time by which assigning may catch up after a late timer.
+	assignmentBurst = 100 * time.Millisecond
+	// maxGateBacklog is the number of waiting writes at which assigning pauses. Pieces
+	// then leave one after another, and each is assigned on current information.
 	maxGateBacklog = 2
 	// demandPollInterval is how often demand that waits for time is looked at.
 	demandPollInterval = 10 * time.Millisecond
@@ -36,7 +36,7 @@ type distribution struct {
 	source   *manifest.Source
 	header   manifest.Header
 	content  wire.ContentID
-	gate     *budget.Gate
+	gate     *budget.Limiter
 	counters *counters
 	logger   *slog.Logger
 
@@ -50,7 +50,7 @@ type distribution struct {
 	goroutines      sync.WaitGroup
 
 	mutex        sync.Mutex
-	dealer       *superseed.Dealer
+	superSeeder  *superseed.Seeder
 	sessions     map[identity.MemberID]*session
 	sendingCount int   // transfers that have not finished writing
 	isSeeding    bool  // as last announced
@@ -63,7 +63,7 @@ type distribution struct {
 }
 
 // startDistribution starts goroutines that run until close.
-func startDistribution(o *Origin, source *manifest.Source, policy superseed.DealerConfig) *distribution {
+func startDistribution(o *Origin, source *manifest.Source, policy superseed.Config) *distribution {
 	past := o.log.startVersion(source)
 	policy.Delivered, policy.StartTime = past.pieces, time.Now()
 	ctx, cancel := context.WithCancel(context.Background())
@@ -73,17 +73,17 @@ func startDistribution(o *Origin, source *manifest.Source, policy superseed.Deal
 		log: o.log, pastAssistBytes: past.assistBytes, pacer: rate.NewLimiter(1, 1),
 		buffers:  sync.Pool{New: func() any { return new(make([]byte, policy.PieceSize)) }},
 		errorLog: rate.Sometimes{Interval: errorLogInterval}, wake: wait.NewSignal(), cancel: cancel,
-		dealer:   superseed.NewDealer(policy, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
-		sessions: make(map[identity.MemberID]*session), readErrors: make(map[int]error),
+		superSeeder: superseed.NewSeeder(policy, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
+		sessions:    make(map[identity.MemberID]*session), readErrors: make(map[int]error),
 		sessionLimit: superseed.NewSessionLimit(o.config.MaxSessions, policy.PieceSize),
 	}
 	d.sessionLimit.RestoreAbsences(policy.StartTime, past.absenceExpiries)
-	d.dealer.SetAbsentCount(d.sessionLimit.CountAbsent(policy.StartTime))
-	d.isSeeding = d.dealer.IsSeeding()
+	d.superSeeder.SetAbsentCount(d.sessionLimit.CountAbsent(policy.StartTime))
+	d.isSeeding = d.superSeeder.IsSeeding()
 	d.setLimits(policy)
 	d.logger.Info("serving the pack", "version", d.header.Version, "pieces", policy.PieceCount,
-		"undealt_pieces", d.dealer.UndealtCount(), "budget_bytes_per_second", policy.Rate)
-	d.goroutines.Go(func() { d.dealPieces(ctx) })
+		"undealt_pieces", d.superSeeder.UnassignedCount(), "budget_bytes_per_second", policy.Rate)
+	d.goroutines.Go(func() { d.assignPieces(ctx) })
 	d.goroutines.Go(func() { d.maintainSessions(ctx) })
 	d.goroutines.Go(func() { d.monitorSource(ctx) })
 	d.goroutines.Go(func() {
@@ -94,14 +94,14 @@ func startDistribution(o *Origin, source *manifest.Source, policy superseed.Deal
 	return d
 }
 
-func (d *distribution) setLimits(policy superseed.DealerConfig) {
+func (d *distribution) setLimits(policy superseed.Config) {
 	piecesPerSecond := float64(max(policy.Rate, 1)) / float64(policy.PieceSize)
 	d.pacer.SetLimit(rate.Limit(piecesPerSecond))
-	d.pacer.SetBurst(1 + int(piecesPerSecond*dealBurst.Seconds()))
+	d.pacer.SetBurst(1 + int(piecesPerSecond*assignmentBurst.Seconds()))
 	policy.AssistLimit -= d.pastAssistBytes
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.dealer.SetLimits(policy)
+	d.superSeeder.SetLimits(policy)
 	d.budgetRate = max(policy.Rate, 1)
 	d.wake.Notify()
 }
@@ -119,8 +119,8 @@ func (d *distribution) close() {
 	d.goroutines.Wait()
 }
 
-// dealPieces starts one transfer whenever the budget has room for it.
-func (d *distribution) dealPieces(ctx context.Context) {
+// assignPieces starts one transfer whenever the budget has room for it.
+func (d *distribution) assignPieces(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -130,22 +130,22 @@ func (d *distribution) dealPieces(ctx context.Context) {
 		case <-d.wake:
 		case <-timer.C:
 		}
-		if delay, isPending := d.dealAffordablePieces(); isPending {
+		if delay, isPending := d.assignAffordablePieces(); isPending {
 			timer.Reset(delay)
 		}
 	}
 }
 
-// dealAffordablePieces returns how soon to try again without an event.
-func (d *distribution) dealAffordablePieces() (delay time.Duration, isPending bool) {
+// assignAffordablePieces returns how soon to try again without an event.
+func (d *distribution) assignAffordablePieces() (delay time.Duration, isPending bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	defer d.announceStatus()
 	now := time.Now()
 	for d.hasRoomForPiece(now) {
-		grant, ok := d.dealer.Next(now)
+		grant, ok := d.superSeeder.Next(now)
 		if !ok {
-			return demandPollInterval, d.dealer.HasDemand()
+			return demandPollInterval, d.superSeeder.HasDemand()
 		}
 		if d.pacer.TokensAt(now) > 0 { // Aborted transfers leave a debt of at most one piece.
 			d.pacer.ReserveN(now, 1)

@@ -101,7 +101,7 @@ func (f *fixture) startMember(member identity.MemberID, held *bitmap.Bitmap, dem
 	if held == nil {
 		held = bitmap.New(f.source.Header().PieceCount())
 	}
-	consumer := &memoryConsumer{demand: demand, picker: picker.NewPicker(held, 0, mathrand.New(mathrand.NewPCG(uint64(member), 0)))}
+	consumer := &memoryConsumer{demand: demand, picker: picker.New(held, 0, mathrand.New(mathrand.NewPCG(uint64(member), 0)))}
 	config := originclient.Config{Endpoint: f.openEndpoint(member), Member: member, Catalog: f.directory.Catalog(), Consumer: consumer}
 	f.startTask(func(ctx context.Context) { originclient.Run(ctx, config) })
 	return consumer

@@ -10,18 +10,18 @@ import (
 
 const (
 	maintenanceInterval = 250 * time.Millisecond
-	surveyTimeout       = 450 * time.Millisecond
+	sampleTimeout       = 450 * time.Millisecond
 	// A member must send a receipt within receiptTimeout plus the time that one
 	// piece takes at minDownloadRate bytes per second.
 	receiptTimeout  = 5 * time.Second
 	minDownloadRate = 32 << 10
 )
 
-// maintainSessions runs timeouts, the session limit and surveys until ctx is done.
+// maintainSessions runs timeouts, the session limit and availability samples until ctx is done.
 func (d *distribution) maintainSessions(ctx context.Context) {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
-	var surveyDeadline time.Time
+	var sampleDeadline time.Time
 	for {
 		select {
 		case <-ctx.Done():
@@ -32,14 +32,14 @@ func (d *distribution) maintainSessions(ctx context.Context) {
 		now := time.Now()
 		d.dropStalledSessions(now)
 		d.releaseExcessSessions(now)
-		d.dealer.SetAbsentCount(d.sessionLimit.CountAbsent(now))
-		if now.After(surveyDeadline) {
-			d.finishSurvey(now)
+		d.superSeeder.SetAbsentCount(d.sessionLimit.CountAbsent(now))
+		if now.After(sampleDeadline) {
+			d.finishSample(now)
 		}
-		for _, member := range d.dealer.StartSurvey(now) {
+		for _, member := range d.superSeeder.StartSample(now) {
 			s := d.sessions[member]
-			d.goroutines.Go(func() { s.sendControl(&wire.PackSurvey{}) })
-			surveyDeadline = now.Add(surveyTimeout)
+			d.goroutines.Go(func() { s.sendControl(&wire.PackHoldingsRequest{}) })
+			sampleDeadline = now.Add(sampleTimeout)
 		}
 		d.mutex.Unlock()
 	}
@@ -47,8 +47,8 @@ func (d *distribution) maintainSessions(ctx context.Context) {
 
 // The methods of distribution below require its mutex.
 
-func (d *distribution) finishSurvey(now time.Time) {
-	if lostCount := d.dealer.FinishSurvey(now); lostCount > 0 {
+func (d *distribution) finishSample(now time.Time) {
+	if lostCount := d.superSeeder.FinishSample(now); lostCount > 0 {
 		d.logger.Info("dealing lost pieces again", "pieces", lostCount)
 	}
 	d.wake.Notify()

@@ -1,7 +1,7 @@
 // Package origin is the server that holds the pack, and the only node that gives
 // pieces without a swap.
 //
-// superseed.Dealer decides who gets which piece, and budget.Gate when it may be
+// superseed.Super-seeder decides who gets which piece, and budget.Limiter when it may be
 // sent. This package connects them to members, and follows the catalog: a new
 // version, a revocation or a changed budget takes effect without a restart.
 // Every piece is verified against the manifest before it is sent.
@@ -67,7 +67,7 @@ type Config struct {
 // Origin serves a pack within a budget. It is safe for concurrent use.
 type Origin struct {
 	config       Config
-	gate         *budget.Gate
+	gate         *budget.Limiter
 	endpoint     *transport.Endpoint
 	lock         io.Closer
 	log          *deliveryLog
@@ -95,7 +95,7 @@ func New(config Config) (*Origin, error) {
 	if rate < budget.MinRate {
 		return nil, fmt.Errorf("this origin's budget is %d bytes per second and must be at least %d; publish a pack or state the budget in bytes, such as 72GB/h", rate, budget.MinRate)
 	}
-	o.gate = budget.NewGate(rate, config.Trace)
+	o.gate = budget.NewLimiter(rate, config.Trace)
 	self, err := config.Directory.LoadIdentity(identity.RoleOrigin)
 	if err != nil {
 		return nil, err
@@ -115,8 +115,8 @@ func New(config Config) (*Origin, error) {
 	return o, nil
 }
 
-// Gate returns the budget that everything else in the process must share.
-func (o *Origin) Gate() *budget.Gate { return o.gate }
+// Limiter returns the budget that everything else in the process must share.
+func (o *Origin) Gate() *budget.Limiter { return o.gate }
 
 // Endpoint returns the endpoint on which the origin listens.
 func (o *Origin) Endpoint() *transport.Endpoint { return o.endpoint }

@@ -55,8 +55,8 @@ func TestCorrectionIsSeededAtTheSizeOfTheChange(t *testing.T) {
 	f.waitUntil("the member has left", func() bool { return server.Status().SessionCount == 0 })
 	f.writeFile("film1.srt", 100_001)
 	f.publishPack()
-	f.waitUntil("version 2 is served", func() bool { return server.Status().UndealtCount > 0 })
-	changedCount := server.Status().UndealtCount
+	f.waitUntil("version 2 is served", func() bool { return server.Status().UnassignedCount > 0 })
+	changedCount := server.Status().UnassignedCount
 	member := f.startMember(2, nil, originclient.Demand{})
 	f.waitUntil("the change has arrived", func() bool { return member.Demand().HeldCount == changedCount })
 	f.checkCopies(0.99, 1.05, server)

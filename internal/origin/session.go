@@ -121,7 +121,7 @@ func (d *distribution) applyDemand(s *session, demand *wire.PackDemand) error {
 		return fmt.Errorf("%w: %d candidates, limit %d", wire.ErrMalformed, len(demand.Candidates), superseed.MaxCandidateCount)
 	}
 	s.demand, s.hasNeed = *demand, demand.HasNeed()
-	d.dealer.Update(time.Now(), s.member, superseed.Demand{
+	d.superSeeder.Update(time.Now(), s.member, superseed.Demand{
 		UploadRate: demand.UploadRate, MissingCount: demand.MissingCount, IsEmpty: demand.IsEmpty,
 		IsStarved: demand.IsStarved, Shortfall: demand.Shortfall, Candidates: demand.Candidates,
 	})
@@ -140,7 +140,7 @@ func (d *distribution) applyReceipt(s *session, receipt *wire.PackReceipt) error
 	if receipt.IsDuplicate {
 		outcome = superseed.GrantDuplicate
 	}
-	d.dealer.Settle(s.lastProgress, s.member, receipt.Piece, outcome)
+	d.superSeeder.Settle(s.lastProgress, s.member, receipt.Piece, outcome)
 	return nil
 }
 
@@ -149,17 +149,17 @@ func (d *distribution) applyHoldings(s *session, holdings *wire.Holdings) error 
 		return fmt.Errorf("%w: over %d survey replies a second", wire.ErrMalformed, demandRate)
 	}
 	held, err := bitmap.Decode(holdings.Data, d.header.PieceCount())
-	if err == nil && d.dealer.AddSurveyReply(s.member, held) {
-		d.finishSurvey(time.Now())
+	if err == nil && d.superSeeder.AddSampleReply(s.member, held) {
+		d.finishSample(time.Now())
 	}
 	return err
 }
 
 // announceStatus tells every member when the first copy, or damage to the source, begins or ends.
 func (d *distribution) announceStatus() {
-	isSeeding, isDamaged := d.dealer.IsSeeding(), len(d.readErrors) > 0
+	isSeeding, isDamaged := d.superSeeder.IsSeeding(), len(d.readErrors) > 0
 	if isSeeding != d.isSeeding {
-		d.logger.Info("first copy", "undealt_pieces", d.dealer.UndealtCount(), "members", len(d.sessions))
+		d.logger.Info("first copy", "undealt_pieces", d.superSeeder.UnassignedCount(), "members", len(d.sessions))
 	} else if isDamaged == d.isDamaged {
 		return
 	}
@@ -189,8 +189,8 @@ func (d *distribution) buildStatus(now time.Time) *wire.PackStatus {
 		IsDamaged:      d.isDamaged,
 		UpdateInterval: time.Duration(updateSeconds * float64(time.Second)),
 		Rate:           d.budgetRate,
-		IsSwarmLarge:   d.dealer.IsSwarmLarge(),
-		QueueTime:      max(d.dealer.ComputeQueueTime(), d.sessionLimit.ComputeQueueTime(now)),
+		IsSwarmLarge:   d.superSeeder.IsSwarmLarge(),
+		QueueTime:      max(d.superSeeder.ComputeQueueTime(), d.sessionLimit.ComputeQueueTime(now)),
 	}
 }
 
@@ -203,7 +203,7 @@ func (d *distribution) dropSession(s *session) {
 func (d *distribution) removeSession(s *session) {
 	if d.sessions[s.member] == s {
 		delete(d.sessions, s.member)
-		d.dealer.Remove(s.member)
+		d.superSeeder.Remove(s.member)
 		d.wake.Notify()
 	}
 }

@@ -21,7 +21,7 @@ const (
 	operationDuplicate          // acknowledges it as a duplicate
 	operationReconnect          // leaves the previous connection open
 	operationClose
-	operationSurvey // has the origin start a survey, if any could be due
+	operationSample // has the origin start an availability sample, if any could be due
 	operationCount
 
 	maxScriptSteps = 48
@@ -86,10 +86,10 @@ func (m *scriptedMember) runOperation(operation byte, script *bytes.Reader, d *d
 		_ = m.conn.Send(&wire.PackReceipt{Piece: m.lastGrant, IsDuplicate: operation == operationDuplicate})
 	case operationClose:
 		closeConnection(m.conn)
-	case operationSurvey:
+	case operationSample:
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		d.dealer.StartSurvey(time.Now().Add(time.Hour))
+		d.superSeeder.StartSample(time.Now().Add(time.Hour))
 	}
 }
 
@@ -120,8 +120,8 @@ func FuzzMessageSequence(fuzz *testing.F) {
 	for range empty.MissingCount {
 		firstCopy = append(firstCopy, operationReceive, operationAcknowledge)
 	}
-	fuzz.Add(encodeScript(shared, append(firstCopy, starved, operationReceive, negative, operationSurvey, full, operationReceive)...))
-	fuzz.Add(encodeScript(shared, empty, operationReceive, operationDuplicate, operationReceive, operationSurvey, full, operationReconnect, starved))
+	fuzz.Add(encodeScript(shared, append(firstCopy, starved, operationReceive, negative, operationSample, full, operationReceive)...))
+	fuzz.Add(encodeScript(shared, empty, operationReceive, operationDuplicate, operationReceive, operationSample, full, operationReconnect, starved))
 	fuzz.Add(encodeScript(shared, negative, operationReceive, operationAcknowledge, operationAcknowledge, operationClose, operationReconnect, full))
 	fuzz.Fuzz(func(t *testing.T, encoded []byte) {
 		f := &fixture{TB: t, directory: shared.directory, source: shared.source}
@@ -131,7 +131,7 @@ func FuzzMessageSequence(fuzz *testing.F) {
 		f.waitUntil("every session and transfer has ended", func() bool {
 			d.mutex.Lock()
 			defer d.mutex.Unlock()
-			return len(d.sessions) == 0 && d.sendingCount == 0 && !d.dealer.HasDemand()
+			return len(d.sessions) == 0 && d.sendingCount == 0 && !d.superSeeder.HasDemand()
 		})
 		f.waitUntil("another member is complete", f.startMember(3, nil, originclient.Demand{IsStarved: true}).isComplete)
 	})

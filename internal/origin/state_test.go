@@ -54,12 +54,12 @@ func TestRestartedOriginRemembersReleasedMembers(t *testing.T) {
 	time.Sleep(superseed.ReconnectPeriod) // After it, an origin without members takes the swarm for gone.
 	newMember := f.startMember(100, nil, originclient.Demand{UploadRate: 1})
 	f.waitUntil("the new member has a piece", func() bool { return newMember.Demand().HeldCount > 0 })
-	if status := server.Status(); status.UndealtCount > 0 || status.GrantedBytes[superseed.GrantFirstCopy] > 0 {
+	if status := server.Status(); status.UnassignedCount > 0 || status.GrantedBytes[superseed.GrantFirstCopy] > 0 {
 		t.Errorf("actual %+v, expected no second first copy", status)
 	}
 }
 
-func TestRestoredVersionIsNotDealtAgain(t *testing.T) {
+func TestRestoredVersionIsNotAssignedAgain(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, smallPackSize, "100MB/s", 1)
 	server, stop := f.startOrigin(Config{})
@@ -73,7 +73,7 @@ func TestRestoredVersionIsNotDealtAgain(t *testing.T) {
 	f.sourcePath = originalPath
 	f.publishPack()
 	server, _ = f.startOrigin(Config{})
-	if actual := server.Status().UndealtCount; actual != 0 {
+	if actual := server.Status().UnassignedCount; actual != 0 {
 		t.Errorf("undealt pieces: actual %d, expected 0", actual)
 	}
 }
@@ -88,7 +88,7 @@ func TestUnwritableStateStopsNeitherServingNorCorrections(t *testing.T) {
 	f.writeFile("subtitle", 100)
 	f.publishPack()
 	f.waitForVersion(server)
-	expected := server.Status().UndealtCount
+	expected := server.Status().UnassignedCount
 	if expected < 1 || expected > 3 {
 		t.Errorf("undealt pieces of the correction: actual %d, expected 1 to 3", expected)
 	}
@@ -99,7 +99,7 @@ func TestUnwritableStateStopsNeitherServingNorCorrections(t *testing.T) {
 	})
 	stop()
 	server, _ = f.startOrigin(config)
-	if actual := server.Status().UndealtCount; actual != expected {
+	if actual := server.Status().UnassignedCount; actual != expected {
 		t.Errorf("undealt pieces after a restart: actual %d, expected %d", actual, expected)
 	}
 }

@@ -19,8 +19,8 @@ type Status struct {
 	HandshakeCount int64
 	// SessionCount is the number of members connected for the pack.
 	SessionCount int
-	// UndealtCount is the number of pieces of the first copy still to be sent.
-	UndealtCount int
+	// UnassignedCount is the number of pieces of the first copy still to be sent.
+	UnassignedCount int
 	// SourceError names the source files that no longer match the manifest. It is
 	// empty once they have been read correctly.
 	SourceError string
@@ -46,7 +46,7 @@ func (o *Origin) Status() Status {
 	if d := o.distribution.Load(); d != nil {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		status.SessionCount, status.UndealtCount = len(d.sessions), d.dealer.UndealtCount()
+		status.SessionCount, status.UnassignedCount = len(d.sessions), d.superSeeder.UnassignedCount()
 		for _, err := range d.readErrors {
 			status.SourceError = max(status.SourceError, err.Error())
 		}

@@ -43,7 +43,7 @@ func (d *distribution) transferPiece(s *session, grant superseed.Grant) {
 		d.readErrors[grant.Piece] = err
 	}
 	if err != nil {
-		d.dealer.Settle(time.Now(), s.member, grant.Piece, superseed.GrantUnreadable)
+		d.superSeeder.Settle(time.Now(), s.member, grant.Piece, superseed.GrantUnreadable)
 	}
 	d.wake.Notify()
 }

@@ -123,7 +123,7 @@ func (p *Peer) openDownload(current *catalog.Catalog) (*download.Download, error
 		OutputDirectory:  p.config.OutputDirectory,
 		BudgetRate:       float64(current.Budget),
 		Uplink:           p.endpoint.Uplink(),
-		Swarm:            p.mesh,
+		Topology:         p.discovery,
 		Trace:            p.trace,
 		DecisionLock:     p.engine.DecisionLock(),
 		OnHoldingsChange: p.engine.Wake,
@@ -136,9 +136,9 @@ func (p *Peer) openDownload(current *catalog.Catalog) (*download.Download, error
 func (p *Peer) runDownload(ctx context.Context, current *catalog.Catalog, active *download.Download) error {
 	p.setDownload(current, active)
 	stopStore := startTask(context.WithoutCancel(ctx), active.Run)
-	p.engine.AddMarket(active)
+	p.engine.AddSwarm(active)
 
-	err := p.runSupply(ctx, current, active)
+	err := p.runOriginClient(ctx, current, active)
 
 	drainTimeout := finalDrainTimeout
 	if err != nil || ctx.Err() != nil && !errors.Is(context.Cause(ctx), errComplete) {
@@ -146,7 +146,7 @@ func (p *Peer) runDownload(ctx context.Context, current *catalog.Catalog, active
 	}
 	drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
 	defer cancel()
-	p.engine.RemoveMarket(drainContext, active.Terms().Content)
+	p.engine.RemoveSwarm(drainContext, active.Terms().Content)
 	stopStore()
 	return err
 }
@@ -160,19 +160,19 @@ func (p *Peer) setDownload(source *catalog.Catalog, active *download.Download) {
 	}
 }
 
-// runSupply keeps the origin client running with the current list of origins,
+// runOriginClient keeps the origin client running with the current list of origins,
 // until the pack version changes or ctx is done.
-func (p *Peer) runSupply(ctx context.Context, current *catalog.Catalog, active *download.Download) error {
+func (p *Peer) runOriginClient(ctx context.Context, current *catalog.Catalog, active *download.Download) error {
 	for {
 		config := originclient.Config{
 			Endpoint: p.endpoint, Member: p.identity.Member(), Catalog: current,
 			Trace: p.trace, Consumer: active.Consumer(), OnBudget: active.SetBudgetRate, Logger: p.config.Logger,
 		}
-		stopSupply := startTask(ctx, func(ctx context.Context) { originclient.Run(ctx, config) })
+		stopOriginClient := startTask(ctx, func(ctx context.Context) { originclient.Run(ctx, config) })
 		next, err := p.awaitCatalog(ctx, func(c *catalog.Catalog) bool {
 			return c.ContentID() != current.ContentID() || !slices.Equal(c.Origins, current.Origins)
 		})
-		stopSupply()
+		stopOriginClient()
 		if next == nil || next.ContentID() != current.ContentID() {
 			return err
 		}

@@ -42,7 +42,7 @@ func startDevice(t *testing.T, cluster *coordinatortest.Cluster, stateDirectory 
 func startRegisteredDevice(t *testing.T, cluster *coordinatortest.Cluster, stateDirectory string) *testDevice {
 	t.Helper()
 	device := startDevice(t, cluster, stateDirectory)
-	coordinatortest.WaitUntil(t, "the device is registered", device.mesh.IsRegistered)
+	coordinatortest.WaitUntil(t, "the device is registered", device.discovery.IsRegistered)
 	return device
 }
 
@@ -87,8 +87,8 @@ func TestCoordinatorDetectsExactlyTheLosses(t *testing.T) {
 
 			directories := map[string]string{"restart": original, "move": copyStateDirectory(t, original), "rollback": backup, "wipe": t.TempDir()}
 			device = startRegisteredDevice(t, cluster, directories[fault])
-			if actual := device.ledger.History().LossCount; actual != expected || !device.mesh.IsLedgerVerified() {
-				t.Errorf("actual LossCount %d and IsLedgerVerified %t, expected %d and true", actual, device.mesh.IsLedgerVerified(), expected)
+			if actual := device.ledger.History().LossCount; actual != expected || !device.discovery.IsLedgerVerified() {
+				t.Errorf("actual LossCount %d and IsLedgerVerified %t, expected %d and true", actual, device.discovery.IsLedgerVerified(), expected)
 			}
 		})
 	}
@@ -103,7 +103,7 @@ func TestLedgerIsUnverifiedAfterAProcessEndedDuringAnOutage(t *testing.T) {
 	cluster.Start(0, nil)
 	for restartIndex := range 2 {
 		device = startRegisteredDevice(t, cluster, stateDirectory)
-		if device.mesh.IsLedgerVerified() {
+		if device.discovery.IsLedgerVerified() {
 			t.Errorf("restart %d: the ledger is verified, expected unverified", restartIndex)
 		}
 		device.recordSwap(t, cluster)

@@ -12,14 +12,14 @@ import (
 	"pollen/internal/transport/uplink"
 )
 
-// network gives the engine the partners that the mesh finds.
+// network gives the engine the partners that the discovery service finds.
 type network struct{ *Peer }
 
 func (n network) UploadRate() float64 { return n.endpoint.Uplink().Rate() }
 
 func (n network) Connect(ctx context.Context, content wire.ContentID, skip func(identity.MemberID) bool) (trade.Conn, error) {
 	for {
-		conn, err := n.mesh.Connect(ctx, content, func(member identity.MemberID) bool {
+		conn, err := n.discovery.Connect(ctx, content, func(member identity.MemberID) bool {
 			return n.getCatalog().IsRevoked(member) || skip(member)
 		})
 		if err != nil {
@@ -68,7 +68,7 @@ func (p *Peer) disconnectRevoked() {
 	}
 }
 
-// partnerConn shares one connection between the engine and the mesh's gossip.
+// partnerConn shares one connection between the engine and the discovery service's gossip.
 type partnerConn struct {
 	*transport.Conn
 	peer   *Peer
@@ -80,7 +80,7 @@ func (c *partnerConn) Member() identity.MemberID { return c.Remote().Member }
 
 func (c *partnerConn) Establish(terms trade.Terms, post func(wire.Message)) (detach func()) {
 	c.urgent = terms.Urgent
-	c.link = c.peer.mesh.Attach(c.Conn, terms.Content, post)
+	c.link = c.peer.discovery.Attach(c.Conn, terms.Content, post)
 	return c.link.Close
 }
 

@@ -62,15 +62,15 @@ type Config struct {
 
 // Peer is one member's device.
 type Peer struct {
-	config   Config
-	identity *identity.Identity
-	trace    *trace.Recorder
-	ledger   *ledger.Ledger
-	endpoint *transport.Endpoint
-	mesh     *discovery.Mesh
-	engine   *trade.Engine
-	viewer   *viewer.Viewer
-	closers  []io.Closer
+	config    Config
+	identity  *identity.Identity
+	trace     *trace.Recorder
+	ledger    *ledger.Ledger
+	endpoint  *transport.Endpoint
+	discovery *discovery.Service
+	engine    *trade.Engine
+	viewer    *viewer.Viewer
+	closers   []io.Closer
 
 	catalogChanged wait.Signal
 	statusChanged  wait.Signal
@@ -147,7 +147,7 @@ func (p *Peer) openResources() error {
 
 func (p *Peer) createServices() (err error) {
 	config := p.config
-	p.mesh = discovery.New(discovery.Config{
+	p.discovery = discovery.New(discovery.Config{
 		Endpoint:       p.endpoint,
 		Identity:       p.identity,
 		StateDirectory: config.StateDirectory,
@@ -160,12 +160,12 @@ func (p *Peer) createServices() (err error) {
 		Logger:         config.Logger,
 	})
 	p.engine = trade.NewEngine(trade.Config{
-		Self: p.identity.Member(), Ledger: p.ledger, IsLedgerVerified: p.mesh.IsLedgerVerified, Network: network{p},
+		Self: p.identity.Member(), Ledger: p.ledger, IsLedgerVerified: p.discovery.IsLedgerVerified, Network: network{p},
 		Trace: p.trace, Logger: config.Logger,
 	})
 	p.viewer, err = viewer.Open(viewer.Config{
 		OperatorKey: p.identity.OperatorKey(), Member: p.identity.Member(), StateDirectory: config.StateDirectory, AlwaysWatch: config.Watch,
-		Engine: p.engine, Endpoint: p.endpoint, Catalog: p.getCatalog, OnTradingChange: p.mesh.NotifyChange,
+		Engine: p.engine, Endpoint: p.endpoint, Catalog: p.getCatalog, OnTradingChange: p.discovery.NotifyChange,
 		Trace: p.trace, Logger: config.Logger,
 	})
 	return err
@@ -185,8 +185,8 @@ func (p *Peer) Run(ctx context.Context) error {
 	serviceContext, stopServices := context.WithCancel(context.WithoutCancel(ctx))
 	downloadContext, stopDownload := context.WithCancelCause(ctx)
 	var services sync.WaitGroup
-	services.Go(func() { stopDownload(p.mesh.Run(serviceContext)) })
-	services.Go(func() { stopDownload(p.mesh.AwaitReplacement(serviceContext)) })
+	services.Go(func() { stopDownload(p.discovery.Run(serviceContext)) })
+	services.Go(func() { stopDownload(p.discovery.AwaitReplacement(serviceContext)) })
 	services.Go(func() { p.engine.Run(serviceContext) })
 	services.Go(func() { stopDownload(p.viewer.Run(serviceContext)) })
 	services.Go(func() { p.acceptPartners(serviceContext) })

@@ -117,7 +117,7 @@ func (p *Peer) buildStatus(current *catalog.Catalog, progress download.Status) S
 		Output:            p.describeOutput(progress.StorageError),
 		fingerprint:       progress.Fingerprint,
 	}
-	if status.IsComplete() && !p.mesh.IsConfirmed(current) {
+	if status.IsComplete() && !p.discovery.IsConfirmed(current) {
 		status.State, status.Cause = StateUnconfirmed, "no server has confirmed that this is the newest version"
 	}
 	if err := p.endpoint.CheckServerVersions(); err != nil {

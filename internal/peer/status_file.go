@@ -59,7 +59,7 @@ func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) 
 		writtenState, isRefreshDue = status.State, false
 		select {
 		case <-p.statusChanged:
-			p.mesh.NotifyChange()
+			p.discovery.NotifyChange()
 		case <-ticker.C:
 			isRefreshDue = true
 		case <-ctx.Done():

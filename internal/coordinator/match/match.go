@@ -10,14 +10,14 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
-// MatchPolicy selects how a Matcher chooses candidates.
-type MatchPolicy uint8
+// Policy selects how a Matcher chooses candidates.
+type Policy uint8
 
 const (
 	// MatchByRate halves the swarm recursively around the requester's upload
 	// rate. Half of the candidates come from the innermost group, the leaf, and the
 	// rest from the enclosing groups, so that pieces cross between rates.
-	MatchByRate MatchPolicy = iota
+	MatchByRate Policy = iota
 	// MatchRandomly ignores upload rates. The live stream uses it, because all
 	// viewers trade at the stream's bitrate. For the pack it is a baseline: fast
 	// members then wait for slow partners (journal/matching.md).
@@ -36,9 +36,9 @@ const (
 	routerGroupLimit = 16
 )
 
-// MatchConfig parameterizes a Matcher. The zero value is the product's pack policy.
-type MatchConfig struct {
-	Policy MatchPolicy
+// Config parameterizes a Matcher. The zero value is the product's pack policy.
+type Config struct {
+	Policy Policy
 	// LeafSize is the minimum size of the innermost group; 0 scales it with the swarm.
 	LeafSize int
 	// CrossGroupShare is the share of candidates drawn from the enclosing groups; 0 means 0.5.
@@ -49,7 +49,7 @@ type MatchConfig struct {
 // from upload rate and reachability only, which stay true for minutes, and never
 // from holdings. It is not safe for concurrent use.
 type Matcher struct {
-	config  MatchConfig
+	config  Config
 	random  *rand.Rand
 	entries map[identity.MemberID]*matchEntry
 	pools   [wire.ReachabilityCount]ratePool
@@ -59,7 +59,7 @@ type Matcher struct {
 }
 
 // NewMatcher returns an empty Matcher that draws from random.
-func NewMatcher(config MatchConfig, random *rand.Rand) *Matcher {
+func NewMatcher(config Config, random *rand.Rand) *Matcher {
 	config.CrossGroupShare = cmp.Or(config.CrossGroupShare, defaultCrossGroupShare)
 	return &Matcher{config: config, random: random, entries: map[identity.MemberID]*matchEntry{}, routers: routerIndex{}}
 }
@@ -136,7 +136,7 @@ func (m *Matcher) PickCandidate(requester wire.Contact, skip func(identity.Membe
 // The rest mix with punchable members.
 func (m *Matcher) chooseReachability(requester wire.Reachability) wire.Reachability {
 	publicCount := float64(m.pools[wire.Public].size())
-	reservedCount := min(max(float64(m.pools[wire.Restricted].size()), m.ComputeReservedShare(wire.Public)*publicCount), MaxReservedShare*publicCount)
+	reservedCount := min(max(float64(m.pools[wire.Restricted].size()), m.ComputeQuotaShare(wire.Public)*publicCount), MaxQuotaShare*publicCount)
 	spareCount := publicCount - reservedCount
 	switch {
 	case requester == wire.Restricted:

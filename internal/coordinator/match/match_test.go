@@ -14,7 +14,7 @@ import (
 func skipNoMember(identity.MemberID) bool { return false }
 
 // buildStandardMatcher fills a Matcher with the standard upload classes.
-func buildStandardMatcher(config MatchConfig, memberCount int) *Matcher {
+func buildStandardMatcher(config Config, memberCount int) *Matcher {
 	matcher := NewMatcher(config, rand.New(rand.NewPCG(1, 2)))
 	classes := []struct{ megabits, percent int }{{5, 15}, {10, 25}, {20, 35}, {50, 17}, {200, 8}}
 	for _, class := range classes {
@@ -39,11 +39,11 @@ func measureCandidateShare(matcher *Matcher, requester wire.Contact, matches fun
 func TestMatcherPrefersOwnRateAndStillCrossesGroups(t *testing.T) {
 	requester := wire.Contact{UploadRate: 50 * 125_000}
 	for _, test := range []struct {
-		policy           MatchPolicy
+		policy           Policy
 		memberCount      int
 		minimum, maximum float64
 	}{{MatchByRate, 200, 0.75, 0.95}, {MatchByRate, 120_000, 0.75, 0.97}, {MatchRandomly, 200, 0.14, 0.20}} {
-		matcher := buildStandardMatcher(MatchConfig{Policy: test.policy, CrossGroupShare: 0.25}, test.memberCount)
+		matcher := buildStandardMatcher(Config{Policy: test.policy, CrossGroupShare: 0.25}, test.memberCount)
 		actual := measureCandidateShare(matcher, requester, func(c wire.Contact) bool { return c.UploadRate == requester.UploadRate })
 		if actual < test.minimum || actual > test.maximum {
 			t.Errorf("%+v: share of candidates with the requester's rate = %.3f", test, actual)
@@ -52,7 +52,7 @@ func TestMatcherPrefersOwnRateAndStillCrossesGroups(t *testing.T) {
 }
 
 func TestMatcherReservesPublicMembersForRestrictedOnes(t *testing.T) {
-	matcher := NewMatcher(MatchConfig{}, rand.New(rand.NewPCG(1, 2)))
+	matcher := NewMatcher(Config{}, rand.New(rand.NewPCG(1, 2)))
 	for class, count := range []int{wire.Public: 40, wire.Punchable: 130, wire.Restricted: 30} {
 		for range count {
 			matcher.Put(wire.Contact{Member: identity.MemberID(matcher.Len() + 1), Route: wire.Route{Reachability: wire.Reachability(class)}})
@@ -87,7 +87,7 @@ func TestMatcherReturnsExactlyTheEligibleMembers(t *testing.T) {
 		}
 	})
 	rapid.Check(t, func(t *rapid.T) {
-		matcher := NewMatcher(MatchConfig{LeafSize: 2}, rand.New(rand.NewPCG(1, 2)))
+		matcher := NewMatcher(Config{LeafSize: 2}, rand.New(rand.NewPCG(1, 2)))
 		expected := map[identity.MemberID]wire.Contact{}
 		for _, contact := range rapid.SliceOf(contacts).Draw(t, "updates") {
 			matcher.Put(contact)
@@ -117,7 +117,7 @@ func TestMatcherReturnsExactlyTheEligibleMembers(t *testing.T) {
 }
 
 func BenchmarkPickEightCandidates(b *testing.B) {
-	matcher := buildStandardMatcher(MatchConfig{}, 120_000)
+	matcher := buildStandardMatcher(Config{}, 120_000)
 	for b.Loop() {
 		matcher.PickCandidates(wire.Contact{UploadRate: 2_500_000}, 8, skipNoMember)
 	}

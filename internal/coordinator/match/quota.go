@@ -15,18 +15,18 @@ const (
 	// Above it the reserved share rises, and exceeds scarcity from 0.8 on.
 	minScarcity      = 0.4
 	reservationSlope = 2
-	// MaxReservedShare leaves a path for pieces to and from punchable members.
-	MaxReservedShare = 0.9
+	// MaxQuotaShare leaves a path for pieces to and from punchable members.
+	MaxQuotaShare = 0.9
 )
 
-// ComputeReservedShare returns the share of its bytes that a member of class
+// ComputeQuotaShare returns the share of its bytes that a member of class
 // should trade with restricted members.
-func (m *Matcher) ComputeReservedShare(class wire.Reachability) float64 {
+func (m *Matcher) ComputeQuotaShare(class wire.Reachability) float64 {
 	if class != wire.Public {
 		return 0
 	}
 	scarcity := float64(m.missing[wire.Restricted]) / float64(max(1, m.missing[wire.Public]))
-	return min(max(0, reservationSlope*(scarcity-minScarcity)), MaxReservedShare)
+	return min(max(0, reservationSlope*(scarcity-minScarcity)), MaxQuotaShare)
 }
 
 // SetProgress records a member's progress, from 0 to wire.FullProgress. A Put

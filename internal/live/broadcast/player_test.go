@@ -12,7 +12,7 @@ import (
 	"pollen/internal/platform/page/pagetest"
 )
 
-// encoderArguments is the command of docs/live.md, with a generated input and
+// encoderArguments is the command of docs/manual/live.md, with a generated input and
 // one-second segments.
 const encoderArguments = "-re -f lavfi -i testsrc2=size=320x180:rate=25 -f lavfi -i sine" +
 	" -c:v libx264 -preset veryfast -tune zerolatency -pix_fmt yuv420p -b:v 700k -maxrate 700k -bufsize 700k" +

@@ -15,16 +15,16 @@ const liveCandidateCount = 3
 // Pick reserves the piece to take in the next swap with the partner. isAnswering
 // reports that the partner has proposed the swap, and openCount is the number of
 // pieces already requested from it.
-func (l *LivePartner) Pick(isAnswering bool, openCount int) (LivePiece, bool) {
+func (l *Partner) Pick(isAnswering bool, openCount int) (Piece, bool) {
 	p := l.picker
 	if !l.hasCapacity(isAnswering, openCount) || !isAnswering && !l.hasRequest && !p.isBatchDue(l.newestSequence) {
-		return LivePiece{}, false
+		return Piece{}, false
 	}
 	holding, claimed := p.chooseChunk(l.received, isAnswering)
 	if claimed == nil || !isAnswering && !p.canPay(l.received) {
-		return LivePiece{}, false
+		return Piece{}, false
 	}
-	piece := LivePiece{holding.Sequence, p.chooseRarePiece(holding, claimed)}
+	piece := Piece{holding.Sequence, p.chooseRarePiece(holding, claimed)}
 	p.addReservation(piece, l)
 	p.backlogCount++
 	l.hasRequest = true
@@ -33,7 +33,7 @@ func (l *LivePartner) Pick(isAnswering bool, openCount int) (LivePiece, bool) {
 
 // hasCapacity has higher limits for answers. With equal limits, viewers whose own
 // proposals are pending would decline each other.
-func (l *LivePartner) hasCapacity(isAnswering bool, openCount int) bool {
+func (l *Partner) hasCapacity(isAnswering bool, openCount int) bool {
 	p := l.picker
 	openLimit, pendingLimit, backlogLimit := liveBatchSize, p.parameters.MaxPendingCount, p.parameters.MaxBacklogCount
 	pendingLimit += int(time.Duration(pendingLimit) * p.latency / p.parameters.OverdueTimeout)
@@ -50,7 +50,7 @@ func (l *LivePartner) hasCapacity(isAnswering bool, openCount int) bool {
 // isBatchDue reports whether the viewer may start to propose to a partner whose newest
 // chunk is newestSequence. It waits until the quotas leave room for a whole batch,
 // except for the first and the last pieces of a chunk.
-func (p *LivePicker) isBatchDue(newestSequence uint64) bool {
+func (p *Picker) isBatchDue(newestSequence uint64) bool {
 	if !p.IsActive() || newestSequence > p.chunks[0].Sequence {
 		return true
 	}
@@ -77,7 +77,7 @@ const (
 
 // chooseChunk returns the best of the offered holdings and the viewer's claimed
 // pieces of that chunk, which are nil if no holding is useful.
-func (p *LivePicker) chooseChunk(offer *LiveAnnouncement, isAnswering bool) (best LiveHolding, bestClaimed *bitmap.Bitmap) {
+func (p *Picker) chooseChunk(offer *Announcement, isAnswering bool) (best Holding, bestClaimed *bitmap.Bitmap) {
 	bestPriority := priorityAnswerSlack
 	if isAnswering {
 		bestPriority = priorityUnneeded
@@ -91,7 +91,7 @@ func (p *LivePicker) chooseChunk(offer *LiveAnnouncement, isAnswering bool) (bes
 	return best, bestClaimed
 }
 
-func (p *LivePicker) rankChunk(holding LiveHolding) (priority chunkPriority, claimed *bitmap.Bitmap) {
+func (p *Picker) rankChunk(holding Holding) (priority chunkPriority, claimed *bitmap.Bitmap) {
 	chunk := p.findChunk(holding.Sequence)
 	if chunk == nil {
 		return p.rankUnknownChunk(holding)
@@ -110,7 +110,7 @@ func (p *LivePicker) rankChunk(holding LiveHolding) (priority chunkPriority, cla
 
 // rankUnknownChunk allows a few requests for a chunk whose header will arrive
 // with its first piece.
-func (p *LivePicker) rankUnknownChunk(holding LiveHolding) (priority chunkPriority, claimed *bitmap.Bitmap) {
+func (p *Picker) rankUnknownChunk(holding Holding) (priority chunkPriority, claimed *bitmap.Bitmap) {
 	if holding.Sequence < p.firstSequence {
 		return priorityUnneeded, nil
 	}
@@ -132,7 +132,7 @@ func (p *LivePicker) rankUnknownChunk(holding LiveHolding) (priority chunkPriori
 
 // chooseRarePiece returns, of a few random candidates, the one that fewest partners
 // hold. A viewer with only the pieces that were seeded first has nothing to pay with.
-func (p *LivePicker) chooseRarePiece(offer LiveHolding, claimed *bitmap.Bitmap) int {
+func (p *Picker) chooseRarePiece(offer Holding, claimed *bitmap.Bitmap) int {
 	var candidates, holderCounts [liveCandidateCount]int
 	for index := range candidates {
 		candidates[index] = chooseUnclaimed(p.random, offer.Pieces, claimed)
@@ -149,7 +149,7 @@ func (p *LivePicker) chooseRarePiece(offer LiveHolding, claimed *bitmap.Bitmap) 
 }
 
 // canPay reports whether the viewer holds a piece that the partner would accept.
-func (p *LivePicker) canPay(partner *LiveAnnouncement) bool {
+func (p *Picker) canPay(partner *Announcement) bool {
 	for _, chunk := range p.chunks {
 		pieces := partner.findPieces(chunk.Sequence)
 		if pieces == nil && chunk.answerQuota > 0 && chunk.Sequence >= partner.FirstSequence {

@@ -2,8 +2,8 @@ package policy
 
 import "pollen/internal/protocol/bitmap"
 
-// LiveDemand is what a viewer asks of the origin. The zero value asks for nothing.
-type LiveDemand struct {
+// Demand is what a viewer asks of the origin. The zero value asks for nothing.
+type Demand struct {
 	// Count is the number of pieces.
 	Count int
 	// Sequence is the chunk to complete, or zero for a piece of the newest chunk,
@@ -15,7 +15,7 @@ type LiveDemand struct {
 
 // PollDemand returns the demand to send now, if it has changed or is due to be
 // repeated.
-func (p *LivePicker) PollDemand() (LiveDemand, bool) {
+func (p *Picker) PollDemand() (Demand, bool) {
 	demand := p.computeDemand()
 	repeatInterval := 2 * p.parameters.ChunkDuration
 	if demand.Sequence != 0 {
@@ -23,7 +23,7 @@ func (p *LivePicker) PollDemand() (LiveDemand, bool) {
 	}
 	isUnchanged := demand.Sequence == p.demand.Sequence && (demand.Count == 0) == (p.demand.Count == 0)
 	if isUnchanged && (demand.Count == 0 || p.now-p.demandAt < repeatInterval) {
-		return LiveDemand{}, false
+		return Demand{}, false
 	}
 	if demand.Claimed != nil {
 		demand.Claimed = demand.Claimed.Clone()
@@ -33,11 +33,11 @@ func (p *LivePicker) PollDemand() (LiveDemand, bool) {
 }
 
 // ForgetDemand records that the origin no longer knows the last demand.
-func (p *LivePicker) ForgetDemand() { p.demand = LiveDemand{} }
+func (p *Picker) ForgetDemand() { p.demand = Demand{} }
 
-func (p *LivePicker) computeDemand() LiveDemand {
+func (p *Picker) computeDemand() Demand {
 	if !p.IsActive() {
-		return LiveDemand{Count: 1}
+		return Demand{Count: 1}
 	}
 	newest := p.chunks[0]
 	isBehind := !newest.IsLast && p.now-newest.Published > p.parameters.ChunkDuration
@@ -45,12 +45,12 @@ func (p *LivePicker) computeDemand() LiveDemand {
 		// Pending requests do not count here, because they may yet be declined.
 		missingCount := chunk.proposalQuota - chunk.held.Count()
 		if missingCount > 0 && !chunk.IsPadding && p.now-chunk.Published >= p.parameters.RescueAge {
-			return LiveDemand{Count: missingCount, Sequence: chunk.Sequence, Claimed: chunk.claimed}
+			return Demand{Count: missingCount, Sequence: chunk.Sequence, Claimed: chunk.claimed}
 		}
 		isBehind = isBehind || missingCount > 0 && !chunk.IsLast
 	}
 	if isBehind && p.now-p.lastPieceAt >= p.parameters.StarvationTimeout {
-		return LiveDemand{Count: 1}
+		return Demand{Count: 1}
 	}
-	return LiveDemand{}
+	return Demand{}
 }

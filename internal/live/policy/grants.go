@@ -33,13 +33,13 @@ type liveGrants struct {
 	sharedCount int
 }
 
-func (g *liveGrants) addChunk(info LiveChunkInfo) {
+func (g *liveGrants) addChunk(info ChunkInfo) {
 	g.chunkCount++
 	g.allowance = info.DataPieceCount/2 + g.chunkCount/chunksPerAllowedGrant
 	g.sharedCount = 2 * info.DataPieceCount
 }
 
-func (g *liveGrants) setDemand(viewer *seededViewer, demand LiveDemand) {
+func (g *liveGrants) setDemand(viewer *seededViewer, demand Demand) {
 	viewer.demand = demand
 	switch isQueued := viewer.queueIndex >= 0; {
 	case isQueued && demand.Count > 0:
@@ -53,7 +53,7 @@ func (g *liveGrants) setDemand(viewer *seededViewer, demand LiveDemand) {
 	}
 }
 
-func (s *LiveSeeder) dealGrant(now time.Duration) (LiveDeal, bool) {
+func (s *Seeder) assignGrant(now time.Duration) (Assignment, bool) {
 	g, share := &s.grants, grantShare
 	if s.chunks[len(s.chunks)-1].IsPadding {
 		share = preRollGrantShare
@@ -71,7 +71,7 @@ func (s *LiveSeeder) dealGrant(now time.Duration) (LiveDeal, bool) {
 		}
 		piece, ok := s.chooseGrant(viewer.demand)
 		if !ok {
-			g.setDemand(viewer, LiveDemand{})
+			g.setDemand(viewer, Demand{})
 			continue
 		}
 		if isBeyondAllowance {
@@ -81,31 +81,31 @@ func (s *LiveSeeder) dealGrant(now time.Duration) (LiveDeal, bool) {
 		viewer.grantedCount++
 		viewer.demand.Count--
 		g.setDemand(viewer, viewer.demand)
-		return s.recordDeal(now, viewer, LiveDeal{Piece: piece, IsGrant: true}), true
+		return s.recordAssignment(now, viewer, Assignment{Piece: piece, IsGrant: true}), true
 	}
-	return LiveDeal{}, false
+	return Assignment{}, false
 }
 
 // chooseGrant returns false if the demand is expired, too costly or impossible.
-func (s *LiveSeeder) chooseGrant(demand LiveDemand) (LivePiece, bool) {
+func (s *Seeder) chooseGrant(demand Demand) (Piece, bool) {
 	if demand.Sequence == 0 {
 		newest := s.chunks[len(s.chunks)-1]
-		return LivePiece{newest.Sequence, s.random.IntN(2 * newest.DataPieceCount)}, true
+		return Piece{newest.Sequence, s.random.IntN(2 * newest.DataPieceCount)}, true
 	}
 	position := slices.IndexFunc(s.chunks, func(chunk *seededChunk) bool { return chunk.Sequence == demand.Sequence })
 	if position < 0 {
-		return LivePiece{}, false
+		return Piece{}, false
 	}
 	dataPieceCount := s.chunks[position].DataPieceCount
 	// A viewer that has not traded for half of a chunk is too slow or a free rider.
 	isTooCostly := 2*demand.Count > dataPieceCount && len(s.ring) > maxRehearsalViewerCount
 	all := bitmap.NewFull(2 * dataPieceCount)
 	if isTooCostly || countUnclaimed(all, demand.Claimed) == 0 {
-		return LivePiece{}, false
+		return Piece{}, false
 	}
 	index := chooseUnclaimed(s.random, all, demand.Claimed)
 	demand.Claimed.Set(index)
-	return LivePiece{demand.Sequence, index}, true
+	return Piece{demand.Sequence, index}, true
 }
 
 // countCost returns the pieces that the viewer will have been granted once its

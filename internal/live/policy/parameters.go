@@ -4,15 +4,15 @@ import "time"
 
 // The live types take time as a time.Duration on any one clock that never steps.
 
-// LivePiece identifies one coded piece of one chunk.
-type LivePiece struct {
+// Piece identifies one coded piece of one chunk.
+type Piece struct {
 	Sequence uint64
 	Index    int
 }
 
-// LiveParameters are the constants of the paced live policy for one stream.
+// Parameters are the constants of the paced live policy for one stream.
 // journal/live-pacing.md has the measurements behind them.
-type LiveParameters struct {
+type Parameters struct {
 	ChunkDuration time.Duration
 	// Deadline, Ramp, RescueAge and RequestCutoff are ages of a chunk.
 	Deadline time.Duration
@@ -55,16 +55,16 @@ type LiveParameters struct {
 	MaxBacklogCount int
 }
 
-// NewLiveParameters scales the policy to a stream whose chunks typically have
+// NewParameters scales the policy to a stream whose chunks typically have
 // dataPieceCount data pieces.
-func NewLiveParameters(chunkDuration, deadline time.Duration, dataPieceCount int) LiveParameters {
+func NewParameters(chunkDuration, deadline time.Duration, dataPieceCount int) Parameters {
 	// The ramp outlasts the chunk duration, so that the next chunk pays for its end.
 	ramp := chunkDuration + (deadline-chunkDuration)*9/16
 	margin := deadline - ramp
 	pieceInterval := chunkDuration / time.Duration(dataPieceCount)
 	roundInterval := min(pieceInterval, margin/24)
 	partnerCount := min(max(dataPieceCount/2, 10), 16)
-	return LiveParameters{
+	return Parameters{
 		ChunkDuration:      chunkDuration,
 		Deadline:           deadline,
 		Ramp:               ramp,
@@ -98,7 +98,7 @@ const (
 )
 
 // computeQuota returns how many pieces of a chunk a viewer may hold or await.
-func (p *LiveParameters) computeQuota(dataPieceCount int, age time.Duration, isAnswering bool) int {
+func (p *Parameters) computeQuota(dataPieceCount int, age time.Duration, isAnswering bool) int {
 	if age >= p.Ramp {
 		return dataPieceCount
 	}

@@ -7,23 +7,23 @@ import (
 	"pollen/internal/protocol/bitmap"
 )
 
-// LiveAnnouncement is an immutable statement of what a viewer holds.
-type LiveAnnouncement struct {
+// Announcement is an immutable statement of what a viewer holds.
+type Announcement struct {
 	// FirstSequence is the lowest chunk, apart from those in Holdings, that the
 	// viewer takes.
 	FirstSequence uint64
 	// Holdings is ordered newest first.
-	Holdings []LiveHolding
+	Holdings []Holding
 }
 
-// LiveHolding is the set of pieces held of one chunk.
-type LiveHolding struct {
+// Holding is the set of pieces held of one chunk.
+type Holding struct {
 	Sequence uint64
 	Pieces   *bitmap.Bitmap
 }
 
 // findPieces returns nil if a, which may be nil, lists no piece of the chunk.
-func (a *LiveAnnouncement) findPieces(sequence uint64) *bitmap.Bitmap {
+func (a *Announcement) findPieces(sequence uint64) *bitmap.Bitmap {
 	if a == nil {
 		return nil
 	}
@@ -35,32 +35,32 @@ func (a *LiveAnnouncement) findPieces(sequence uint64) *bitmap.Bitmap {
 	return nil
 }
 
-func (a *LiveAnnouncement) countPieces(sequence uint64) int {
+func (a *Announcement) countPieces(sequence uint64) int {
 	if pieces := a.findPieces(sequence); pieces != nil {
 		return pieces.Count()
 	}
 	return 0
 }
 
-// LivePartner is a LivePicker's state for one partner.
-type LivePartner struct {
-	picker         *LivePicker
-	received, sent *LiveAnnouncement
+// Partner is a Picker's state for one partner.
+type Partner struct {
+	picker         *Picker
+	received, sent *Announcement
 	newestSequence uint64 // in received
 	sentAt         time.Duration
 	lastDeliveryAt time.Duration
 	overdueCount   int
 
-	isTrusted    bool // counted in LivePicker.trustedCount
+	isTrusted    bool // counted in Picker.trustedCount
 	hasDelivered bool
 	hasRequest   bool // a piece was picked since the last call of Announce
 	isRemoved    bool
 }
 
-// CountVacancies returns the number of further partners to connect to now. The rate is
+// CountFreeSlots returns the number of further partners to connect to now. The rate is
 // limited, because a handshake costs as much CPU time as several swaps, and other
 // viewers' connections supply half of the partners.
-func (p *LivePicker) CountVacancies() int {
+func (p *Picker) CountFreeSlots() int {
 	if !p.IsActive() {
 		return 0
 	}
@@ -71,20 +71,20 @@ func (p *LivePicker) CountVacancies() int {
 
 // ComputeStallTimeout grows with the latency of all swaps. If they are all slow, the
 // viewer itself is overloaded, and replacing its partners would add to the load.
-func (p *LivePicker) ComputeStallTimeout() time.Duration {
+func (p *Picker) ComputeStallTimeout() time.Duration {
 	const latencyFactor = 4
 	return min(p.parameters.StallTimeout+latencyFactor*p.latency, p.parameters.Deadline)
 }
 
 // PartnerCount returns the number of partners.
-func (p *LivePicker) PartnerCount() int { return len(p.partners) }
+func (p *Picker) PartnerCount() int { return len(p.partners) }
 
 // AddPartner returns nil if the viewer has nothing to trade or no room.
-func (p *LivePicker) AddPartner(isInbound bool) *LivePartner {
+func (p *Picker) AddPartner(isInbound bool) *Partner {
 	if !p.IsActive() || isInbound && len(p.partners) >= p.parameters.MaxPartnerCount {
 		return nil
 	}
-	partner := &LivePartner{picker: p, lastDeliveryAt: p.now}
+	partner := &Partner{picker: p, lastDeliveryAt: p.now}
 	p.partners = append(p.partners, partner)
 	if !isInbound {
 		partner.markTrusted()
@@ -94,9 +94,9 @@ func (p *LivePicker) AddPartner(isInbound bool) *LivePartner {
 }
 
 // Remove frees the partner's slot. Its reservations stay until they are released.
-func (l *LivePartner) Remove() {
+func (l *Partner) Remove() {
 	l.isRemoved = true
-	l.picker.partners = slices.DeleteFunc(l.picker.partners, func(partner *LivePartner) bool { return partner == l })
+	l.picker.partners = slices.DeleteFunc(l.picker.partners, func(partner *Partner) bool { return partner == l })
 	if l.isTrusted {
 		l.picker.trustedCount--
 	}
@@ -105,7 +105,7 @@ func (l *LivePartner) Remove() {
 // ShouldRetire reports whether to end the session. Partners go one at a time: idle
 // ones, unless the viewer is short of partners, and any that are far beyond the target.
 // Otherwise early viewers would fill up, and newcomers could join only each other.
-func (l *LivePartner) ShouldRetire() bool {
+func (l *Partner) ShouldRetire() bool {
 	p, targetCount := l.picker, l.picker.parameters.TargetPartnerCount
 	isIdle := p.now-l.lastDeliveryAt >= p.parameters.IdleTimeout
 	if !p.IsActive() {
@@ -120,7 +120,7 @@ func (l *LivePartner) ShouldRetire() bool {
 }
 
 // ApplyAnnouncement replaces what the partner is known to hold.
-func (l *LivePartner) ApplyAnnouncement(announcement *LiveAnnouncement) {
+func (l *Partner) ApplyAnnouncement(announcement *Announcement) {
 	if l.received = announcement; len(announcement.Holdings) > 0 {
 		l.newestSequence = announcement.Holdings[0].Sequence
 	}
@@ -129,7 +129,7 @@ func (l *LivePartner) ApplyAnnouncement(announcement *LiveAnnouncement) {
 // Announce returns the announcement to send now, or nil. One accompanies each
 // request, so that the partner can choose its half. Any other wakes the partner, so
 // it is sent only with a new offer.
-func (l *LivePartner) Announce() *LiveAnnouncement {
+func (l *Partner) Announce() *Announcement {
 	p, hasRequest := l.picker, l.hasRequest
 	l.hasRequest = false
 	if l.sent != nil {
@@ -142,12 +142,12 @@ func (l *LivePartner) Announce() *LiveAnnouncement {
 	return l.sent
 }
 
-func (l *LivePartner) recordDelivery() {
+func (l *Partner) recordDelivery() {
 	l.lastDeliveryAt, l.hasDelivered = l.picker.now, true
 	l.markTrusted()
 }
 
-func (l *LivePartner) markTrusted() {
+func (l *Partner) markTrusted() {
 	if !l.isTrusted && !l.isRemoved {
 		l.isTrusted = true
 		l.picker.trustedCount++
@@ -157,23 +157,23 @@ func (l *LivePartner) markTrusted() {
 // hasNewOffer reports whether the holdings of a chunk have doubled since they were
 // announced, and exceed twice the partner's. Any k of 2k pieces will do, so an older
 // announcement offers enough, and the viewer can itself propose to a partner with more.
-func (l *LivePartner) hasNewOffer() bool {
+func (l *Partner) hasNewOffer() bool {
 	return slices.ContainsFunc(l.picker.chunks, func(chunk *liveChunk) bool {
 		heldCount := chunk.held.Count()
 		return heldCount >= 2*l.sent.countPieces(chunk.Sequence) && heldCount > 2*l.received.countPieces(chunk.Sequence)
 	})
 }
 
-func (p *LivePicker) describeHoldings() *LiveAnnouncement {
+func (p *Picker) describeHoldings() *Announcement {
 	if p.announcement == nil {
-		holdings := make([]LiveHolding, len(p.chunks))
+		holdings := make([]Holding, len(p.chunks))
 		for index, chunk := range p.chunks {
 			if chunk.snapshot == nil {
 				chunk.snapshot = chunk.held.Clone()
 			}
-			holdings[index] = LiveHolding{chunk.Sequence, chunk.snapshot}
+			holdings[index] = Holding{chunk.Sequence, chunk.snapshot}
 		}
-		p.announcement = &LiveAnnouncement{FirstSequence: p.firstSequence, Holdings: holdings}
+		p.announcement = &Announcement{FirstSequence: p.firstSequence, Holdings: holdings}
 	}
 	return p.announcement
 }

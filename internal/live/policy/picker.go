@@ -11,11 +11,11 @@ import (
 
 const latencySampleCount = 16
 
-// LivePicker is one viewer's policy: which pieces to request and when, which
+// Picker is one viewer's policy: which pieces to request and when, which
 // partners to keep, and what to ask of the origin. Advance sets the time for all
 // other methods.
-type LivePicker struct {
-	parameters LiveParameters
+type Picker struct {
+	parameters Parameters
 	random     *rand.Rand
 	now        time.Duration
 
@@ -27,12 +27,12 @@ type LivePicker struct {
 	// latency is the smoothed time from a request to its piece.
 	latency      time.Duration
 	lastPieceAt  time.Duration
-	announcement *LiveAnnouncement // nil if out of date
+	announcement *Announcement // nil if out of date
 
 	// backlogCount is the upload backlog plus the pieces picked since it was stated.
 	backlogCount int
 
-	partners []*LivePartner
+	partners []*Partner
 	// trustedCount omits the inbound partners that have delivered nothing, so that
 	// free riders cannot displace the partners that the viewer chooses.
 	trustedCount  int
@@ -40,12 +40,12 @@ type LivePicker struct {
 	// dialsRefilledAt is when a whole burst of connections is allowed again.
 	dialsRefilledAt time.Duration
 
-	demand   LiveDemand
+	demand   Demand
 	demandAt time.Duration
 }
 
-// LiveChunkInfo is what scheduling needs of a chunk's header.
-type LiveChunkInfo struct {
+// ChunkInfo is what scheduling needs of a chunk's header.
+type ChunkInfo struct {
 	Sequence       uint64
 	DataPieceCount int
 	Published      time.Duration
@@ -54,7 +54,7 @@ type LiveChunkInfo struct {
 }
 
 type liveChunk struct {
-	LiveChunkInfo
+	ChunkInfo
 	held *bitmap.Bitmap
 	// claimed adds the reserved pieces to held.
 	claimed *bitmap.Bitmap
@@ -66,32 +66,32 @@ type liveChunk struct {
 }
 
 type liveReservation struct {
-	piece      LivePiece
-	partner    *LivePartner // nil for a resumed swap
+	piece      Piece
+	partner    *Partner // nil for a resumed swap
 	reservedAt time.Duration
 	isOverdue  bool
 }
 
-// NewLivePicker returns a picker that has not joined a stream.
-func NewLivePicker(random *rand.Rand) *LivePicker { return &LivePicker{random: random} }
+// NewPicker returns a picker that has not joined a stream.
+func NewPicker(random *rand.Rand) *Picker { return &Picker{random: random} }
 
 // Join starts trading the chunks from firstSequence on. Chunks that were added
 // earlier stay until they expire.
-func (p *LivePicker) Join(parameters LiveParameters, firstSequence uint64) {
+func (p *Picker) Join(parameters Parameters, firstSequence uint64) {
 	p.parameters, p.firstSequence, p.announcement = parameters, firstSequence, nil
 	p.ForgetDemand()
 }
 
 // SetBacklog states, once a round, how many partners' pieces wait for the uplink.
 // An estimated rate would not do: a viewer that kept to a low one would never correct it.
-func (p *LivePicker) SetBacklog(count int) { p.backlogCount = count }
+func (p *Picker) SetBacklog(count int) { p.backlogCount = count }
 
 // Advance moves the time forward, which raises quotas and expires chunks.
-func (p *LivePicker) Advance(now time.Duration) {
+func (p *Picker) Advance(now time.Duration) {
 	p.now = now
 	p.chunks = slices.DeleteFunc(p.chunks, func(chunk *liveChunk) bool {
 		p.updateQuotas(chunk)
-		return p.expireChunk(chunk.LiveChunkInfo)
+		return p.expireChunk(chunk.ChunkInfo)
 	})
 	for index := range p.reservations {
 		reservation := &p.reservations[index]
@@ -107,10 +107,10 @@ func (p *LivePicker) Advance(now time.Duration) {
 }
 
 // IsActive reports whether the viewer holds a piece of an unexpired chunk.
-func (p *LivePicker) IsActive() bool { return len(p.chunks) > 0 }
+func (p *Picker) IsActive() bool { return len(p.chunks) > 0 }
 
 // OldestSequence returns the lowest chunk that is, or may still be, traded.
-func (p *LivePicker) OldestSequence() uint64 {
+func (p *Picker) OldestSequence() uint64 {
 	if len(p.chunks) == 0 {
 		return p.firstSequence
 	}
@@ -119,8 +119,8 @@ func (p *LivePicker) OldestSequence() uint64 {
 
 // MarkHeld records a stored piece of the chunk that info describes, and ends its
 // reservation, if any. It reports whether this piece made the chunk decodable.
-func (p *LivePicker) MarkHeld(info LiveChunkInfo, index int) bool {
-	if reservation := p.removeReservation(LivePiece{info.Sequence, index}); reservation.partner != nil {
+func (p *Picker) MarkHeld(info ChunkInfo, index int) bool {
+	if reservation := p.removeReservation(Piece{info.Sequence, index}); reservation.partner != nil {
 		reservation.partner.recordDelivery()
 		p.latency += (p.now - reservation.reservedAt - p.latency) / latencySampleCount
 	}
@@ -135,7 +135,7 @@ func (p *LivePicker) MarkHeld(info LiveChunkInfo, index int) bool {
 }
 
 // MarkDecoded records that every piece of a chunk is held.
-func (p *LivePicker) MarkDecoded(sequence uint64) {
+func (p *Picker) MarkDecoded(sequence uint64) {
 	if chunk := p.findChunk(sequence); chunk != nil {
 		full := bitmap.NewFull(chunk.held.Len())
 		chunk.held, chunk.claimed, chunk.snapshot, p.announcement = full, full, nil, nil
@@ -143,14 +143,14 @@ func (p *LivePicker) MarkDecoded(sequence uint64) {
 }
 
 // Holds reports whether piece is held and unexpired.
-func (p *LivePicker) Holds(piece LivePiece) bool {
+func (p *Picker) Holds(piece Piece) bool {
 	chunk := p.findChunk(piece.Sequence)
 	return chunk != nil && chunk.held.Has(piece.Index)
 }
 
 // Reserve marks the piece of a resumed swap as requested. It returns false if the
 // piece is not needed.
-func (p *LivePicker) Reserve(piece LivePiece) bool {
+func (p *Picker) Reserve(piece Piece) bool {
 	chunk := p.findChunk(piece.Sequence)
 	if chunk == nil || piece.Index >= chunk.claimed.Len() || chunk.claimed.Has(piece.Index) {
 		return false
@@ -160,9 +160,9 @@ func (p *LivePicker) Reserve(piece LivePiece) bool {
 }
 
 // Release cancels the reservation of piece, if any.
-func (p *LivePicker) Release(piece LivePiece) { p.removeReservation(piece) }
+func (p *Picker) Release(piece Piece) { p.removeReservation(piece) }
 
-func (p *LivePicker) findChunk(sequence uint64) *liveChunk {
+func (p *Picker) findChunk(sequence uint64) *liveChunk {
 	for _, chunk := range p.chunks {
 		if chunk.Sequence == sequence {
 			return chunk
@@ -172,12 +172,12 @@ func (p *LivePicker) findChunk(sequence uint64) *liveChunk {
 }
 
 // findOrAddChunk returns nil for a chunk that is too old.
-func (p *LivePicker) findOrAddChunk(info LiveChunkInfo) *liveChunk {
+func (p *Picker) findOrAddChunk(info ChunkInfo) *liveChunk {
 	if chunk := p.findChunk(info.Sequence); chunk != nil || info.Sequence < p.firstSequence || p.expireChunk(info) {
 		return chunk
 	}
 	pieceCount := 2 * info.DataPieceCount
-	chunk := &liveChunk{LiveChunkInfo: info, held: bitmap.New(pieceCount), claimed: bitmap.New(pieceCount)}
+	chunk := &liveChunk{ChunkInfo: info, held: bitmap.New(pieceCount), claimed: bitmap.New(pieceCount)}
 	for _, reservation := range p.reservations {
 		if reservation.piece.Sequence == info.Sequence {
 			chunk.countReservation(&reservation, 1)
@@ -191,7 +191,7 @@ func (p *LivePicker) findOrAddChunk(info LiveChunkInfo) *liveChunk {
 
 // expireChunk reports whether a chunk is past its deadline, and then excludes it
 // and all earlier ones for good.
-func (p *LivePicker) expireChunk(info LiveChunkInfo) bool {
+func (p *Picker) expireChunk(info ChunkInfo) bool {
 	if p.now-info.Published <= p.parameters.Deadline {
 		return false
 	}
@@ -199,7 +199,7 @@ func (p *LivePicker) expireChunk(info LiveChunkInfo) bool {
 	return true
 }
 
-func (p *LivePicker) updateQuotas(chunk *liveChunk) {
+func (p *Picker) updateQuotas(chunk *liveChunk) {
 	chunk.proposalQuota, chunk.answerQuota = 0, 0
 	if age := p.now - chunk.Published; age < p.parameters.RequestCutoff {
 		age += p.latency // The quota applies when a piece arrives.
@@ -208,14 +208,14 @@ func (p *LivePicker) updateQuotas(chunk *liveChunk) {
 	}
 }
 
-func (p *LivePicker) addReservation(piece LivePiece, partner *LivePartner) {
+func (p *Picker) addReservation(piece Piece, partner *Partner) {
 	reservation := liveReservation{piece: piece, partner: partner, reservedAt: p.now}
 	p.reservations = append(p.reservations, reservation)
 	p.countReservation(&reservation, 1)
 }
 
 // removeReservation returns the zero value if piece is not reserved.
-func (p *LivePicker) removeReservation(piece LivePiece) liveReservation {
+func (p *Picker) removeReservation(piece Piece) liveReservation {
 	for index, reservation := range p.reservations {
 		if reservation.piece == piece {
 			p.reservations = slices.Delete(p.reservations, index, index+1)
@@ -228,7 +228,7 @@ func (p *LivePicker) removeReservation(piece LivePiece) liveReservation {
 
 // countReservation adds (delta 1) or removes (delta -1) a reservation in every
 // value that is derived from p.reservations.
-func (p *LivePicker) countReservation(reservation *liveReservation, delta int) {
+func (p *Picker) countReservation(reservation *liveReservation, delta int) {
 	if !reservation.isOverdue {
 		p.pendingCount += delta
 	} else if reservation.partner != nil {

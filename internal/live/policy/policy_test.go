@@ -13,26 +13,26 @@ import (
 
 const liveTestPieceCount = 100
 
-func newLiveTestParameters() LiveParameters {
-	return NewLiveParameters(4*time.Second, 12*time.Second, liveTestPieceCount)
+func newLiveTestParameters() Parameters {
+	return NewParameters(4*time.Second, 12*time.Second, liveTestPieceCount)
 }
 
-func newLiveTestChunk(sequence uint64) LiveChunkInfo {
-	return LiveChunkInfo{Sequence: sequence, DataPieceCount: liveTestPieceCount, Published: time.Duration(sequence-1) * 4 * time.Second}
+func newLiveTestChunk(sequence uint64) ChunkInfo {
+	return ChunkInfo{Sequence: sequence, DataPieceCount: liveTestPieceCount, Published: time.Duration(sequence-1) * 4 * time.Second}
 }
 
 // newLiveTestPicker returns a picker that holds one piece of chunk 1.
-func newLiveTestPicker() *LivePicker {
-	picker := NewLivePicker(rand.New(rand.NewPCG(1, 1)))
+func newLiveTestPicker() *Picker {
+	picker := NewPicker(rand.New(rand.NewPCG(1, 1)))
 	picker.Join(newLiveTestParameters(), 1)
 	picker.MarkHeld(newLiveTestChunk(1), 0)
 	return picker
 }
 
-func addFullLivePartner(picker *LivePicker, pieceCount int, sequences ...uint64) *LivePartner {
-	partner, announcement := picker.AddPartner(false), &LiveAnnouncement{}
+func addFullLivePartner(picker *Picker, pieceCount int, sequences ...uint64) *Partner {
+	partner, announcement := picker.AddPartner(false), &Announcement{}
 	for _, sequence := range sequences {
-		announcement.Holdings = append(announcement.Holdings, LiveHolding{sequence, bitmap.NewFull(pieceCount)})
+		announcement.Holdings = append(announcement.Holdings, Holding{sequence, bitmap.NewFull(pieceCount)})
 	}
 	partner.ApplyAnnouncement(announcement)
 	return partner
@@ -96,7 +96,7 @@ func TestLiveViewerDialsItsSecondHalfOfPartnersOneAtATime(t *testing.T) {
 	picker := newLiveTestPicker()
 	var actual []int
 	for range 10 {
-		for picker.CountVacancies() > 0 {
+		for picker.CountFreeSlots() > 0 {
 			picker.AddPartner(false)
 		}
 		actual = append(actual, picker.PartnerCount())
@@ -131,7 +131,7 @@ func TestLiveOverduePieceIsRequestedElsewhereThenFromTheOrigin(t *testing.T) {
 func TestLiveFalseAnnouncementLeavesNoReservation(t *testing.T) {
 	picker := newLiveTestPicker()
 	liar := addFullLivePartner(picker, 1024, 2)
-	var pieces []LivePiece
+	var pieces []Piece
 	for piece, ok := liar.Pick(true, 0); ok; piece, ok = liar.Pick(true, 0) {
 		pieces = append(pieces, piece)
 	}
@@ -159,23 +159,23 @@ func TestLiveLatencyThrottlesThePack(t *testing.T) {
 }
 
 // runLiveSeeder runs five chunks with prompt receipts. setDemands runs every 10 ms.
-func runLiveSeeder(viewerCount int, copies float64, setDemands func(*LiveSeeder, LiveChunkInfo)) (seeds map[LivePiece]int, grants map[identity.MemberID]int) {
-	seeder := NewLiveSeeder(newLiveTestParameters(), rand.New(rand.NewPCG(1, 1)))
+func runLiveSeeder(viewerCount int, copies float64, setDemands func(*Seeder, ChunkInfo)) (seeds map[Piece]int, grants map[identity.MemberID]int) {
+	seeder := NewSeeder(newLiveTestParameters(), rand.New(rand.NewPCG(1, 1)))
 	seeder.SetBudget(copies*liveTestPieceCount/4, 1)
 	for member := range identity.MemberID(viewerCount) {
 		seeder.AddViewer(member)
 	}
-	seeds, grants = map[LivePiece]int{}, map[identity.MemberID]int{}
+	seeds, grants = map[Piece]int{}, map[identity.MemberID]int{}
 	for sequence := range uint64(5) {
 		chunk := newLiveTestChunk(sequence + 1)
 		seeder.AddChunk(chunk)
 		for now := chunk.Published; now < chunk.Published+4*time.Second; now += 10 * time.Millisecond {
 			setDemands(seeder, chunk)
-			for deal, ok := seeder.Next(now); ok; deal, ok = seeder.Next(now) {
-				if seeder.Acknowledge(now, deal.Member); deal.IsGrant {
-					grants[deal.Member]++
+			for assignment, ok := seeder.Next(now); ok; assignment, ok = seeder.Next(now) {
+				if seeder.Acknowledge(now, assignment.Member); assignment.IsGrant {
+					grants[assignment.Member]++
 				} else {
-					seeds[deal.Piece]++
+					seeds[assignment.Piece]++
 				}
 			}
 		}
@@ -185,7 +185,7 @@ func runLiveSeeder(viewerCount int, copies float64, setDemands func(*LiveSeeder,
 
 func TestLiveSeederSpendsOnlyWhatTheAudienceNeeds(t *testing.T) {
 	for viewerCount, expectedCopies := range map[int]int{0: 0, 1: 1, 3: 2} {
-		seeds, _ := runLiveSeeder(viewerCount, 50, func(*LiveSeeder, LiveChunkInfo) {})
+		seeds, _ := runLiveSeeder(viewerCount, 50, func(*Seeder, ChunkInfo) {})
 		if expected := 5 * expectedCopies * liveTestPieceCount; len(seeds) != expected {
 			t.Errorf("%d viewers: %d distinct seeds, expected %d", viewerCount, len(seeds), expected)
 		}
@@ -193,16 +193,16 @@ func TestLiveSeederSpendsOnlyWhatTheAudienceNeeds(t *testing.T) {
 }
 
 func TestLiveChunkDelayedByAnOutageIsSeededAfterTheNewest(t *testing.T) {
-	seeder := NewLiveSeeder(newLiveTestParameters(), rand.New(rand.NewPCG(1, 1)))
+	seeder := NewSeeder(newLiveTestParameters(), rand.New(rand.NewPCG(1, 1)))
 	seeder.SetBudget(1e6, 1)
 	seeder.AddChunk(newLiveTestChunk(1))
 	seeder.AddChunk(newLiveTestChunk(2))
 	seeder.AddViewer(1)
 	const now = 8 * time.Second
 	var sequences []uint64
-	for deal, ok := seeder.Next(now); ok; deal, ok = seeder.Next(now) {
+	for assignment, ok := seeder.Next(now); ok; assignment, ok = seeder.Next(now) {
 		seeder.Acknowledge(now, 1)
-		sequences = append(sequences, deal.Piece.Sequence)
+		sequences = append(sequences, assignment.Piece.Sequence)
 	}
 	if count, order := len(sequences), slices.Compact(sequences); count != 2*liveTestPieceCount || !slices.Equal(order, []uint64{2, 1}) {
 		t.Errorf("%d seeds in chunk order %v, expected 200 in order [2 1]", count, order)
@@ -210,9 +210,9 @@ func TestLiveChunkDelayedByAnOutageIsSeededAfterTheNewest(t *testing.T) {
 }
 
 func TestLiveGrantsNeverDisplaceSeeding(t *testing.T) {
-	seeds, grants := runLiveSeeder(1000, 2.5, func(seeder *LiveSeeder, _ LiveChunkInfo) {
+	seeds, grants := runLiveSeeder(1000, 2.5, func(seeder *Seeder, _ ChunkInfo) {
 		for member := range identity.MemberID(1000) {
-			seeder.SetDemand(member, LiveDemand{Count: 1})
+			seeder.SetDemand(member, Demand{Count: 1})
 		}
 	})
 	if len(seeds) < 995 || len(grants) < 200 || len(seeds)+len(grants) > 1250 {
@@ -222,13 +222,13 @@ func TestLiveGrantsNeverDisplaceSeeding(t *testing.T) {
 
 func TestLiveLiarsShareTwoCopiesAndDelayNobody(t *testing.T) {
 	const liarCount = 100
-	_, grants := runLiveSeeder(200, 50, func(seeder *LiveSeeder, chunk LiveChunkInfo) {
+	_, grants := runLiveSeeder(200, 50, func(seeder *Seeder, chunk ChunkInfo) {
 		for liar := range identity.MemberID(liarCount) {
 			seeder.viewers[liar].grantedCount += liveTestPieceCount // beyond its allowance
-			seeder.SetDemand(liar, LiveDemand{Count: liveTestPieceCount / 2, Sequence: chunk.Sequence, Claimed: bitmap.New(2 * liveTestPieceCount)})
+			seeder.SetDemand(liar, Demand{Count: liveTestPieceCount / 2, Sequence: chunk.Sequence, Claimed: bitmap.New(2 * liveTestPieceCount)})
 		}
 		if honest := liarCount + identity.MemberID(chunk.Sequence); seeder.grants.sharedCount == 0 && seeder.viewers[honest].grantedCount == 0 {
-			seeder.SetDemand(honest, LiveDemand{Count: 1})
+			seeder.SetDemand(honest, Demand{Count: 1})
 		}
 	})
 	counts := map[bool]int{}

@@ -19,17 +19,17 @@ const (
 	MaxUnacknowledgedCount = 16
 )
 
-// LiveDeal is one piece for the origin to send.
-type LiveDeal struct {
+// Assignment is one piece for the origin to send.
+type Assignment struct {
 	Member  identity.MemberID
-	Piece   LivePiece
+	Piece   Piece
 	IsGrant bool
 }
 
-// LiveSeeder is an origin's policy for one stream. It seeds every piece of each
+// Seeder is an origin's policy for one stream. It seeds every piece of each
 // chunk once, to the viewers in turn, and grants further pieces on demand.
-type LiveSeeder struct {
-	parameters LiveParameters
+type Seeder struct {
+	parameters Parameters
 	random     *rand.Rand
 	pieceRate  float64
 	share      float64
@@ -43,7 +43,7 @@ type LiveSeeder struct {
 }
 
 type seededChunk struct {
-	LiveChunkInfo
+	ChunkInfo
 	// firstIndex is random, so that several origins start with different pieces.
 	firstIndex int
 	seedCount  int
@@ -58,33 +58,33 @@ type seededViewer struct {
 	lastProgressAt      time.Duration
 
 	grantedCount int
-	demand       LiveDemand
+	demand       Demand
 	queueIndex   int // -1 without a demand
 	queueOrder   uint64
 }
 
-// NewLiveSeeder returns a seeder without viewers or budget.
-func NewLiveSeeder(parameters LiveParameters, random *rand.Rand) *LiveSeeder {
-	return &LiveSeeder{parameters: parameters, random: random, viewers: map[identity.MemberID]*seededViewer{}}
+// NewSeeder returns a seeder without viewers or budget.
+func NewSeeder(parameters Parameters, random *rand.Rand) *Seeder {
+	return &Seeder{parameters: parameters, random: random, viewers: map[identity.MemberID]*seededViewer{}}
 }
 
 // SetBudget states the origin's budget, and its share of the budget of all origins.
-func (s *LiveSeeder) SetBudget(piecesPerSecond, share float64) {
+func (s *Seeder) SetBudget(piecesPerSecond, share float64) {
 	s.pieceRate, s.share = piecesPerSecond, share
 }
 
 // AddChunk starts seeding a chunk that is newer than all earlier ones.
-func (s *LiveSeeder) AddChunk(info LiveChunkInfo) {
+func (s *Seeder) AddChunk(info ChunkInfo) {
 	s.chunks = append(s.chunks, &seededChunk{
-		LiveChunkInfo: info,
-		firstIndex:    s.random.IntN(2 * info.DataPieceCount),
-		sentCounts:    map[identity.MemberID]int{},
+		ChunkInfo:  info,
+		firstIndex: s.random.IntN(2 * info.DataPieceCount),
+		sentCounts: map[identity.MemberID]int{},
 	})
 	s.grants.addChunk(info)
 }
 
 // AddViewer makes member eligible for pieces, if it is not already.
-func (s *LiveSeeder) AddViewer(member identity.MemberID) {
+func (s *Seeder) AddViewer(member identity.MemberID) {
 	viewer := s.viewers[member]
 	if viewer == nil {
 		viewer = &seededViewer{member: member, ringIndex: -1, queueIndex: -1}
@@ -94,32 +94,32 @@ func (s *LiveSeeder) AddViewer(member identity.MemberID) {
 		viewer.ringIndex = len(s.ring)
 		s.ring = append(s.ring, viewer)
 		// Viewers that join together become partners, so that order would put all the
-		// seeds of a chunk in one part of the mesh.
+		// seeds of a chunk in one part of the discovery service.
 		s.swapPositions(viewer, s.ring[s.random.IntN(len(s.ring))])
 	}
 }
 
 // RemoveViewer forgets member's connection and demand.
-func (s *LiveSeeder) RemoveViewer(member identity.MemberID) {
+func (s *Seeder) RemoveViewer(member identity.MemberID) {
 	viewer := s.findViewer(member)
 	if viewer == nil {
 		return
 	}
-	s.grants.setDemand(viewer, LiveDemand{})
+	s.grants.setDemand(viewer, Demand{})
 	s.swapPositions(viewer, s.ring[len(s.ring)-1])
 	s.ring = s.ring[:len(s.ring)-1]
 	viewer.ringIndex, viewer.unacknowledgedCount = -1, 0
 }
 
 // SetDemand replaces member's demand and takes ownership of demand.Claimed.
-func (s *LiveSeeder) SetDemand(member identity.MemberID, demand LiveDemand) {
+func (s *Seeder) SetDemand(member identity.MemberID, demand Demand) {
 	if viewer := s.findViewer(member); viewer != nil {
 		s.grants.setDemand(viewer, demand)
 	}
 }
 
 // Acknowledge records that member has received one piece.
-func (s *LiveSeeder) Acknowledge(now time.Duration, member identity.MemberID) {
+func (s *Seeder) Acknowledge(now time.Duration, member identity.MemberID) {
 	if viewer := s.findViewer(member); viewer != nil && viewer.unacknowledgedCount > 0 {
 		viewer.unacknowledgedCount--
 		viewer.lastProgressAt = now
@@ -128,30 +128,30 @@ func (s *LiveSeeder) Acknowledge(now time.Duration, member identity.MemberID) {
 }
 
 // Next returns the next piece to send, or false if there is no need or no budget.
-func (s *LiveSeeder) Next(now time.Duration) (LiveDeal, bool) {
+func (s *Seeder) Next(now time.Duration) (Assignment, bool) {
 	s.chunks = slices.DeleteFunc(s.chunks, func(chunk *seededChunk) bool {
 		return now-chunk.Published >= s.parameters.RequestCutoff
 	})
 	s.bucket.addTokens(now, s.pieceRate, s.parameters.ChunkDuration/32)
 	if len(s.chunks) == 0 || s.bucket.tokens < 1 {
-		return LiveDeal{}, false
+		return Assignment{}, false
 	}
-	first, second := s.dealGrant, s.dealSeed
+	first, second := s.assignGrant, s.assignSeed
 	if s.isSeedingBehind(now) {
 		first, second = second, first
 	}
-	if deal, ok := first(now); ok {
-		return deal, true
+	if assignment, ok := first(now); ok {
+		return assignment, true
 	}
 	return second(now)
 }
 
-func (s *LiveSeeder) swapPositions(a, b *seededViewer) {
+func (s *Seeder) swapPositions(a, b *seededViewer) {
 	a.ringIndex, b.ringIndex = b.ringIndex, a.ringIndex
 	s.ring[a.ringIndex], s.ring[b.ringIndex] = a, b
 }
 
-func (s *LiveSeeder) findViewer(member identity.MemberID) *seededViewer {
+func (s *Seeder) findViewer(member identity.MemberID) *seededViewer {
 	if viewer := s.viewers[member]; viewer != nil && viewer.ringIndex >= 0 {
 		return viewer
 	}
@@ -160,7 +160,7 @@ func (s *LiveSeeder) findViewer(member identity.MemberID) *seededViewer {
 
 // isSeedingBehind reports whether this origin has sent less of its share of the newest
 // chunk than an even pace requires. Grants get the rest of the budget as evenly.
-func (s *LiveSeeder) isSeedingBehind(now time.Duration) bool {
+func (s *Seeder) isSeedingBehind(now time.Duration) bool {
 	newest := s.chunks[len(s.chunks)-1]
 	elapsedShare := min(1, float64(now-newest.Published)/float64(s.parameters.ChunkDuration))
 	return float64(newest.seedCount) < elapsedShare*s.share*float64(2*newest.DataPieceCount)
@@ -168,7 +168,7 @@ func (s *LiveSeeder) isSeedingBehind(now time.Duration) bool {
 
 // chooseSeededChunk returns the chunk of which the smallest share is out, or nil. A chunk
 // that an outage has delayed comes last, because it may be too late to spread.
-func (s *LiveSeeder) chooseSeededChunk(now time.Duration) (best *seededChunk) {
+func (s *Seeder) chooseSeededChunk(now time.Duration) (best *seededChunk) {
 	isDelayed := func(chunk *seededChunk) bool { return now-chunk.Published > s.parameters.ChunkDuration*3/2 }
 	for _, chunk := range slices.Backward(s.chunks) {
 		extraCount := min(extraSeedFactor*len(s.ring)/chunk.DataPieceCount, int(extraSeedShare*s.pieceRate*s.parameters.ChunkDuration.Seconds()))
@@ -183,10 +183,10 @@ func (s *LiveSeeder) chooseSeededChunk(now time.Duration) (best *seededChunk) {
 	return best
 }
 
-func (s *LiveSeeder) dealSeed(now time.Duration) (LiveDeal, bool) {
+func (s *Seeder) assignSeed(now time.Duration) (Assignment, bool) {
 	best := s.chooseSeededChunk(now)
 	if best == nil {
-		return LiveDeal{}, false
+		return Assignment{}, false
 	}
 	for range s.ring {
 		s.cursor = (s.cursor + 1) % len(s.ring)
@@ -194,26 +194,26 @@ func (s *LiveSeeder) dealSeed(now time.Duration) (LiveDeal, bool) {
 			index := (best.firstIndex + best.seedCount) % (2 * best.DataPieceCount)
 			best.seedCount++
 			best.sentCounts[viewer.member]++
-			return s.recordDeal(now, viewer, LiveDeal{Piece: LivePiece{best.Sequence, index}}), true
+			return s.recordAssignment(now, viewer, Assignment{Piece: Piece{best.Sequence, index}}), true
 		}
 	}
-	return LiveDeal{}, false
+	return Assignment{}, false
 }
 
 // canReceive is false for a viewer that has stopped acknowledging, because a seed
 // sent to it would be lost to the swarm.
-func (s *LiveSeeder) canReceive(now time.Duration, viewer *seededViewer) bool {
+func (s *Seeder) canReceive(now time.Duration, viewer *seededViewer) bool {
 	return viewer.unacknowledgedCount == 0 ||
 		viewer.unacknowledgedCount < MaxUnacknowledgedCount && now-viewer.lastProgressAt < s.parameters.OverdueTimeout
 }
 
-func (s *LiveSeeder) recordDeal(now time.Duration, viewer *seededViewer, deal LiveDeal) LiveDeal {
+func (s *Seeder) recordAssignment(now time.Duration, viewer *seededViewer, assignment Assignment) Assignment {
 	s.bucket.tokens--
 	if viewer.unacknowledgedCount++; viewer.unacknowledgedCount == 1 {
 		viewer.lastProgressAt = now
 	}
-	deal.Member = viewer.member
-	return deal
+	assignment.Member = viewer.member
+	return assignment
 }
 
 // pieceBucket is a token bucket in pieces. The zero value is empty.

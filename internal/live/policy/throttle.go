@@ -27,7 +27,7 @@ func (t *PackThrottle) CountBlock() { t.blockCount++ }
 
 // UpdateLimit returns the limit in blocks per second, or math.MaxFloat64 for none. It
 // falls while the picker's swaps are slow and rises otherwise.
-func (t *PackThrottle) UpdateLimit(picker *LivePicker) float64 {
+func (t *PackThrottle) UpdateLimit(picker *Picker) float64 {
 	if t.limit == 0 || !picker.IsActive() {
 		t.limit, t.blockCount, t.updatedAt = math.MaxFloat64, 0, picker.now
 	}

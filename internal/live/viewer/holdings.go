@@ -12,7 +12,7 @@ import (
 // maxAnnouncedChunkCount exceeds the number of chunks that can be unexpired at once.
 const maxAnnouncedChunkCount = 64
 
-func encodeHoldings(announcement *policy.LiveAnnouncement) []byte {
+func encodeHoldings(announcement *policy.Announcement) []byte {
 	data := wire.AppendUvarints(nil, announcement.FirstSequence, uint64(len(announcement.Holdings)))
 	for _, holding := range announcement.Holdings {
 		pieces := holding.Pieces.Encode()
@@ -22,11 +22,11 @@ func encodeHoldings(announcement *policy.LiveAnnouncement) []byte {
 	return data
 }
 
-func decodeHoldings(data []byte) (*policy.LiveAnnouncement, error) {
+func decodeHoldings(data []byte) (*policy.Announcement, error) {
 	cursor := wire.NewCursor(data)
-	announcement := &policy.LiveAnnouncement{
+	announcement := &policy.Announcement{
 		FirstSequence: cursor.ReadUvarint(live.MaxSequence),
-		Holdings:      make([]policy.LiveHolding, cursor.ReadUvarint(maxAnnouncedChunkCount)),
+		Holdings:      make([]policy.Holding, cursor.ReadUvarint(maxAnnouncedChunkCount)),
 	}
 	for index := range announcement.Holdings {
 		sequence := cursor.ReadUvarint(live.MaxSequence)
@@ -36,7 +36,7 @@ func decodeHoldings(data []byte) (*policy.LiveAnnouncement, error) {
 		if err != nil {
 			return nil, fmt.Errorf("live holdings: %w", err)
 		}
-		announcement.Holdings[index] = policy.LiveHolding{Sequence: sequence, Pieces: pieces}
+		announcement.Holdings[index] = policy.Holding{Sequence: sequence, Pieces: pieces}
 	}
 	if err := cursor.Finish(); err != nil {
 		return nil, fmt.Errorf("live holdings: %w", err)

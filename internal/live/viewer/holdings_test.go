@@ -11,7 +11,7 @@ import (
 func FuzzDecodeHoldings(f *testing.F) {
 	sparse := bitmap.New(184)
 	sparse.Set(100)
-	valid := &policy.LiveAnnouncement{FirstSequence: 7, Holdings: []policy.LiveHolding{
+	valid := &policy.Announcement{FirstSequence: 7, Holdings: []policy.Holding{
 		{Sequence: 9, Pieces: sparse}, {Sequence: 8, Pieces: bitmap.NewFull(150)},
 	}}
 	checkRoundTrip(f, valid)
@@ -23,7 +23,7 @@ func FuzzDecodeHoldings(f *testing.F) {
 	})
 }
 
-func checkRoundTrip(tb testing.TB, expected *policy.LiveAnnouncement) {
+func checkRoundTrip(tb testing.TB, expected *policy.Announcement) {
 	tb.Helper()
 	if actual, err := decodeHoldings(encodeHoldings(expected)); !reflect.DeepEqual(actual, expected) {
 		tb.Errorf("decoded %+v, %v; expected %+v", actual, err, expected)

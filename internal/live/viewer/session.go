@@ -19,7 +19,7 @@ import (
 type session struct {
 	viewer   *Viewer
 	follower live.Follower
-	picker   *policy.LivePicker
+	picker   *policy.Picker
 	playout  live.Playout
 	// arrivals are stored pieces that the next round will count as held.
 	arrivals []live.Holding
@@ -36,7 +36,7 @@ type session struct {
 	hasMissedLast bool
 
 	// The encoding of the last announcement, which most partners share.
-	announcement        *policy.LiveAnnouncement
+	announcement        *policy.Announcement
 	encodedAnnouncement []byte
 }
 
@@ -44,7 +44,7 @@ func newSession(v *Viewer) *session {
 	return &session{
 		viewer:      v,
 		playout:     live.ResumePlayout(v.counts.NextSegment),
-		picker:      policy.NewLivePicker(rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
+		picker:      policy.NewPicker(rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		packLimiter: rate.NewLimiter(rate.Inf, packBurst),
 	}
 }
@@ -104,7 +104,7 @@ func (s *session) applyArrival(arrival live.Holding) {
 	if header.Epoch > s.follower.Stream.Epoch {
 		// The deadline is unknown. Joining that epoch reads the spool again.
 		for _, index := range arrival.Indexes {
-			s.picker.Release(policy.LivePiece{Sequence: header.Sequence, Index: index})
+			s.picker.Release(policy.Piece{Sequence: header.Sequence, Index: index})
 		}
 		s.follower.CheckConnection()
 		return
@@ -168,7 +168,7 @@ func (v *Viewer) traceHolding(holding live.Holding) {
 	isDecodable := holding.Chunk != nil || len(holding.Indexes) >= header.DataPieceCount
 	for index := range header.PieceCount() {
 		if isDecodable || slices.Contains(holding.Indexes, index) {
-			v.tracePiece(trace.PieceHeld, live.EncodePieceID(policy.LivePiece{Sequence: header.Sequence, Index: index}))
+			v.tracePiece(trace.PieceHeld, live.EncodePieceID(policy.Piece{Sequence: header.Sequence, Index: index}))
 		}
 	}
 }

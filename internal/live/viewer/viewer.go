@@ -3,7 +3,7 @@
 //
 // The engine's rounds drive the trading. Stored pieces wait in a queue until the next
 // round, so holdings never change while the engine chooses or announces pieces. The
-// market stays in the engine while nobody watches, so that open swaps can be settled.
+// swarm stays in the engine while nobody watches, so that open swaps can be settled.
 // Playout has its own goroutine, and waits neither for a round nor for a sync.
 //
 // A Viewer is safe for concurrent use. Its spool and its counts of segments survive a
@@ -43,7 +43,7 @@ const (
 
 // Engine is the part of trade.Engine that a Viewer calls.
 type Engine interface {
-	AddMarket(market trade.Market)
+	AddSwarm(swarm trade.Swarm)
 	Wake()
 	FindOpenSwaps(content wire.ContentID) trade.OpenSwaps
 }
@@ -90,7 +90,7 @@ type Viewer struct {
 	counts        playbackCounts
 }
 
-// Open restores the spool, listens for the player and adds the live market to the
+// Open restores the spool, listens for the player and adds the live swarm to the
 // engine. The caller must call Run, which releases the spool and the port.
 func Open(config Config) (*Viewer, error) {
 	if config.Now == nil {
@@ -120,7 +120,7 @@ func Open(config Config) (*Viewer, error) {
 	if config.AlwaysWatch {
 		v.KeepWatching()
 	}
-	config.Engine.AddMarket(market{v})
+	config.Engine.AddSwarm(swarm{v})
 	return v, nil
 }
 

@@ -159,7 +159,7 @@ func TestSavedAnnouncementWithoutTimeIsExpired(t *testing.T) {
 }
 
 func TestPieceMissingFromTheSpoolIsReportedAsLost(t *testing.T) {
-	if _, _, err := (market{newTestViewer(t).Viewer}).ReadPiece(1, nil); !errors.Is(err, trade.ErrPieceLost) {
+	if _, _, err := (swarm{newTestViewer(t).Viewer}).ReadPiece(1, nil); !errors.Is(err, trade.ErrPieceLost) {
 		t.Errorf("error %v, expected %v", err, trade.ErrPieceLost)
 	}
 }

@@ -59,7 +59,7 @@ func (f *fixture) openDashboard(t testing.TB, statePath string) {
 
 func (f *fixture) applyReport(source string, member identity.MemberID, online bool, report wire.Report) {
 	report.Content = testContent
-	f.ApplyPage(source, &wire.CensusPage{Rows: []wire.CensusRow{{Member: member, Online: online, Report: report}}, EgressBytes: f.egressBytes / 20})
+	f.ApplyPage(source, &wire.StatusBatch{Rows: []wire.StatusRow{{Member: member, Online: online, Report: report}}, EgressBytes: f.egressBytes / 20})
 }
 
 func (f *fixture) expectStatusCounts(t *testing.T, expected map[Status]int) {

@@ -23,7 +23,7 @@ import (
 const (
 	sampleSize = 5000
 	// swapEfficiency is the median share of a nominal uplink that becomes received payload, and
-	// originEfficiency the payload share of the origin's egress. See docs/forecast.md.
+	// originEfficiency the payload share of the origin's egress. See docs/manual/forecast.md.
 	swapEfficiency   = 0.92
 	originEfficiency = 0.95
 	// joinBytes is the servers' egress for one member's handshakes and rate probe, and
@@ -111,7 +111,7 @@ func evaluateRelease(release Release, audience scenario.Scenario) Forecast {
 	packSize := float64(release.PackSize)
 	m.sortByArrival()
 	m.firstCopyEnd = m.estimates[0].Arrival + m.computeEmissionTime(packSize)
-	seededBytes := m.dealFirstPieces()
+	seededBytes := m.assignFirstPieces()
 	m.estimateCompletions()
 	assistBytes := m.assistNarrowMisses()
 
@@ -148,9 +148,9 @@ func (m *model) sortByArrival() {
 	slices.SortStableFunc(m.estimates, func(a, b estimate) int { return cmp.Compare(a.Arrival, b.Arrival) })
 }
 
-// dealFirstPieces queues the members for their first piece. It returns the payload of the first copy
-// plus that of the first pieces dealt after it.
-func (m *model) dealFirstPieces() (byteCount float64) {
+// assignFirstPieces queues the members for their first piece. It returns the payload of the first copy
+// plus that of the first pieces assigned after it.
+func (m *model) assignFirstPieces() (byteCount float64) {
 	pieceBytes := m.weight * float64(min(int64(m.PieceSize), m.PackSize))
 	var queueEnd time.Duration
 	for index := range m.estimates {

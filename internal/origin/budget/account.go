@@ -29,7 +29,7 @@ type socketCounters struct {
 	segmentSize       int
 }
 
-// socketAccount is what a Gate knows about one connection. The Gate's mutex
+// socketAccount is what a Limiter knows about one connection. The Limiter's mutex
 // guards it.
 type socketAccount struct {
 	counters     socketCounters
@@ -42,7 +42,7 @@ type socketAccount struct {
 }
 
 // settleAccount charges what the kernel sent beyond what conn paid in advance.
-func (g *Gate) settleAccount(conn *meteredConn, counters socketCounters, isWriteFinished bool) {
+func (g *Limiter) settleAccount(conn *meteredConn, counters socketCounters, isWriteFinished bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	now, account := time.Now(), &conn.account
@@ -63,14 +63,14 @@ func (g *Gate) settleAccount(conn *meteredConn, counters socketCounters, isWrite
 }
 
 // recordActivity has conn polled, because the kernel acknowledges what it received.
-func (g *Gate) recordActivity(conn *meteredConn) {
+func (g *Limiter) recordActivity(conn *meteredConn) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.markActive(time.Now(), conn)
 }
 
 // chargeSegments pays for empty segments that no socket counter shows.
-func (g *Gate) chargeSegments(conn *meteredConn, segmentCount int) {
+func (g *Limiter) chargeSegments(conn *meteredConn, segmentCount int) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	byteCount := segmentCount * conn.headerBytes
@@ -78,7 +78,7 @@ func (g *Gate) chargeSegments(conn *meteredConn, segmentCount int) {
 	g.recordSpend(byteCount)
 }
 
-func (g *Gate) closeAccount(conn *meteredConn) {
+func (g *Limiter) closeAccount(conn *meteredConn) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	conn.account.isClosed = true
@@ -87,7 +87,7 @@ func (g *Gate) closeAccount(conn *meteredConn) {
 }
 
 // pollSockets settles every active socket, then resets the stalled ones.
-func (g *Gate) pollSockets() {
+func (g *Limiter) pollSockets() {
 	g.mutex.Lock()
 	conns := slices.Collect(maps.Keys(g.active))
 	g.mutex.Unlock()
@@ -101,7 +101,7 @@ func (g *Gate) pollSockets() {
 	}
 }
 
-func (g *Gate) isStalled(conn *meteredConn) bool {
+func (g *Limiter) isStalled(conn *meteredConn) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	timeout := stallTimeout
@@ -111,13 +111,13 @@ func (g *Gate) isStalled(conn *meteredConn) bool {
 	return conn.account.counters.queuedBytes > 0 && time.Since(conn.account.lastProgress) > timeout
 }
 
-func (g *Gate) chargeSentBytes(now time.Time, conn *meteredConn, byteCount int) {
+func (g *Limiter) chargeSentBytes(now time.Time, conn *meteredConn, byteCount int) {
 	g.bucket.Charge(now, byteCount)
 	g.recordSpend(byteCount)
 	conn.account.chargedBytes += int64(byteCount)
 }
 
-func (g *Gate) updateQueued(now time.Time, conn *meteredConn) {
+func (g *Limiter) updateQueued(now time.Time, conn *meteredConn) {
 	account, queuedBytes := &conn.account, 0
 	if !account.isClosed {
 		queuedBytes = account.counters.queuedBytes + account.writingBytes
@@ -126,7 +126,7 @@ func (g *Gate) updateQueued(now time.Time, conn *meteredConn) {
 	account.queuedBytes = queuedBytes
 }
 
-func (g *Gate) markActive(now time.Time, conn *meteredConn) {
+func (g *Limiter) markActive(now time.Time, conn *meteredConn) {
 	if conn.account.isClosed {
 		return
 	}

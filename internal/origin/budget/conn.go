@@ -29,11 +29,11 @@ const (
 // keepAlive detects a vanished peer for a quarter of a byte per second.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Minute, Interval: 10 * time.Second, Count: 3}
 
-// meteredConn is a TCP connection whose writes wait for a Gate.
+// meteredConn is a TCP connection whose writes wait for a Limiter.
 type meteredConn struct {
 	net.Conn
 	socket      *net.TCPConn
-	gate        *Gate
+	gate        *Limiter
 	headerBytes int
 	priority    atomic.Uint32
 	segmentSize atomic.Int64
@@ -45,11 +45,11 @@ type meteredConn struct {
 	closed          chan struct{}
 
 	writeMutex     sync.Mutex // one Write at a time
-	reconcileMutex sync.Mutex // counters reach the Gate in the order in which they were read
+	reconcileMutex sync.Mutex // counters reach the Limiter in the order in which they were read
 }
 
 // WrapTCP returns a connection on which every byte is charged to the budget.
-func (g *Gate) WrapTCP(socket *net.TCPConn) net.Conn {
+func (g *Limiter) WrapTCP(socket *net.TCPConn) net.Conn {
 	conn := &meteredConn{
 		Conn: socket, socket: socket, gate: g, headerBytes: ipv6HeaderBytes,
 		deadlineChanged: wait.NewSignal(), closed: make(chan struct{}),
@@ -160,7 +160,7 @@ func (c *meteredConn) SetWriteDeadline(deadline time.Time) error {
 }
 
 // Close discards queued bytes, which the kernel would otherwise send at a time
-// that the Gate no longer accounts for.
+// that the Limiter no longer accounts for.
 func (c *meteredConn) Close() error {
 	c.closeOnce.Do(func() {
 		close(c.closed)

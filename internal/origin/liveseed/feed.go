@@ -16,8 +16,8 @@ const feedTimeout = 2 * time.Minute
 
 var errSuperseded = errors.New("a newer connection replaced this one")
 
-func newPolicy(parameters policy.LiveParameters) *policy.LiveSeeder {
-	return policy.NewLiveSeeder(parameters, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+func newPolicy(parameters policy.Parameters) *policy.Seeder {
+	return policy.NewSeeder(parameters, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 }
 
 func (s *Seeder) serveFeed(feed *session, first wire.Message) error {

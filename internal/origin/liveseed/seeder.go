@@ -1,7 +1,7 @@
 // Package liveseed is the live part of an origin: it takes chunks from the feed, and
 // gives viewers the stream clock, seeds and grants.
 //
-// policy.LiveSeeder decides what to send, and the origin's budget.Gate admits
+// policy.Seeder decides what to send, and the origin's budget.Limiter admits
 // every byte. A chunk is verified before any piece of it is sent. Nothing is stored:
 // after a restart the feed resends its recent chunks and the viewers reconnect. A
 // Seeder is safe for concurrent use.
@@ -26,16 +26,16 @@ import (
 )
 
 const (
-	dealInterval = 10 * time.Millisecond
-	// maxGateBacklog is the budget time that dealt pieces may wait for. Beyond it,
-	// handshakes are using the budget, and more deals would only go stale.
+	assignmentInterval = 10 * time.Millisecond
+	// maxGateBacklog is the budget time that assigned pieces may wait for. Beyond it,
+	// handshakes are using the budget, and more assigns would only go stale.
 	maxGateBacklog = 100 * time.Millisecond
 )
 
 // Config holds a Seeder's dependencies.
 type Config struct {
 	OperatorKey ed25519.PublicKey
-	Gate        *budget.Gate
+	Gate        *budget.Limiter
 	// Share returns this origin's fraction of the budget of all origins.
 	Share func() float64
 	// Now defaults to live.ReadLocalTime.
@@ -61,7 +61,7 @@ type Seeder struct {
 	feed      *session
 	follower  live.Follower
 	previous  live.Stream // as of its replacement by follower.Stream
-	policy    *policy.LiveSeeder
+	policy    *policy.Seeder
 	chunks    []*live.Chunk // unexpired, oldest first
 	unsampled *live.Chunk   // received, and waiting for a clock sample
 	viewers   map[identity.MemberID]*session
@@ -77,7 +77,7 @@ func New(config Config) *Seeder {
 		config:     config,
 		verifier:   live.NewVerifier(config.OperatorKey),
 		chunkAdded: wait.NewSignal(),
-		policy:     newPolicy(policy.LiveParameters{}),
+		policy:     newPolicy(policy.Parameters{}),
 		viewers:    map[identity.MemberID]*session{},
 	}
 }
@@ -96,9 +96,9 @@ func (s *Seeder) Serve(conn *transport.Conn, first wire.Message) error {
 	}
 }
 
-// Run deals pieces until ctx is cancelled.
+// Run assigns pieces until ctx is cancelled.
 func (s *Seeder) Run(ctx context.Context) error {
-	var nextDeal, feedExpiry <-chan time.Time
+	var nextAssignment, feedExpiry <-chan time.Time
 	for {
 		select {
 		case <-ctx.Done():
@@ -107,10 +107,10 @@ func (s *Seeder) Run(ctx context.Context) error {
 			feedExpiry = time.After(feedTimeout)
 		case <-feedExpiry:
 			s.endStream()
-		case <-nextDeal:
+		case <-nextAssignment:
 		}
-		if s.dealPieces() {
-			nextDeal = time.After(dealInterval)
+		if s.assignPieces() {
+			nextAssignment = time.After(assignmentInterval)
 		}
 	}
 }
@@ -124,8 +124,8 @@ func (s *Seeder) Totals() Totals {
 	return totals
 }
 
-// dealPieces queues what the budget allows, and reports whether a chunk is unexpired.
-func (s *Seeder) dealPieces() bool {
+// assignPieces queues what the budget allows, and reports whether a chunk is unexpired.
+func (s *Seeder) assignPieces() bool {
 	refillRate, share := s.config.Gate.Limits().RefillRate, s.config.Share()
 	waiterCount := s.config.Gate.CountWaiters(budget.LiveGrant)
 	s.mutex.Lock()
@@ -137,27 +137,27 @@ func (s *Seeder) dealPieces() bool {
 	pieceRate := refillRate / stream.PieceCost()
 	s.policy.SetBudget(pieceRate, share)
 	for float64(waiterCount) <= pieceRate*maxGateBacklog.Seconds() {
-		deal, ok := s.policy.Next(now)
+		assignment, ok := s.policy.Next(now)
 		if !ok {
 			break
 		}
-		s.queueDeal(deal)
+		s.queueAssignment(assignment)
 	}
 	return len(s.chunks) > 0
 }
 
-// queueDeal requires s.mutex, like findChunk.
-func (s *Seeder) queueDeal(deal policy.LiveDeal) {
-	chunk := s.findChunk(deal.Piece.Sequence)
+// queueAssignment requires s.mutex, like findChunk.
+func (s *Seeder) queueAssignment(assignment policy.Assignment) {
+	chunk := s.findChunk(assignment.Piece.Sequence)
 	if chunk == nil {
 		return
 	}
 	priority, count := budget.LiveSeeding, &s.totals.SeededCount
-	if deal.IsGrant {
+	if assignment.IsGrant {
 		priority, count = budget.LiveGrant, &s.totals.GrantedCount
 	}
 	*count++
-	s.viewers[deal.Member].enqueueMessage(priority, func() (wire.Message, error) { return chunk.ReadPiece(deal.Piece.Index) })
+	s.viewers[assignment.Member].enqueueMessage(priority, func() (wire.Message, error) { return chunk.ReadPiece(assignment.Piece.Index) })
 }
 
 func (s *Seeder) findChunk(sequence uint64) *live.Chunk {

@@ -88,7 +88,7 @@ func (s *Seeder) handleDemand(member identity.MemberID, message *wire.LiveDemand
 	if message.Count < 0 || message.Count > live.MaxDataPieceCount {
 		return fmt.Errorf("%w: demand for %d pieces, expected 0 to %d", wire.ErrMalformed, message.Count, live.MaxDataPieceCount)
 	}
-	var demand policy.LiveDemand
+	var demand policy.Demand
 	if message.Sequence == 0 {
 		demand.Count = min(message.Count, 1)
 	} else if chunk := s.findChunk(message.Sequence); chunk != nil {

@@ -53,7 +53,7 @@ func (a *assistAccount) chargeGrant(r *recipient) {
 	r.demand.Shortfall--
 }
 
-func (d *Dealer) isNarrowMiss(r *recipient) bool {
+func (d *Seeder) isNarrowMiss(r *recipient) bool {
 	return r.demand.Shortfall > 0 && r.demand.Shortfall <= ComputeMaxAssist(d.config.PieceCount)-r.assistedCount
 }
 
@@ -67,7 +67,7 @@ func computeAssistOrder(r *recipient) float64 {
 
 // commitAssist reports whether r has a commitment, and makes one if both the
 // operator's limit and the budget up to the deadline cover its shortfall.
-func (d *Dealer) commitAssist(now time.Time, r *recipient) bool {
+func (d *Seeder) commitAssist(now time.Time, r *recipient) bool {
 	if !now.Before(d.config.Deadline) {
 		return false
 	}

@@ -44,13 +44,13 @@ type Demand struct {
 	MissingCount int
 	// IsEmpty asks for a first piece.
 	IsEmpty bool
-	// IsStarved asks for rescue. While the first copy is being dealt it only
+	// IsStarved asks for rescue. While the first copy is being assigned it only
 	// moves the member ahead in that queue, and must be repeated afterwards.
 	IsStarved bool
 	// Shortfall asks for deadline assist; see ComputeShortfall.
 	Shortfall int
 	// Candidates are the member's rarest missing pieces, as many as
 	// ChooseCandidateCount says. Rescue and assist choose among them. The
-	// Dealer takes ownership.
+	// Super-seeder takes ownership.
 	Candidates []int
 }

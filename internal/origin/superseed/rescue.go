@@ -46,7 +46,7 @@ func IsSwarmActive(grantedCount, candidateCount, missingCount int) bool {
 
 // computeCredit returns the number of grants that demand is worth. The members
 // that are still active can trade among themselves, so each gets only its part.
-func (d *Dealer) computeCredit(demand Demand) int {
+func (d *Seeder) computeCredit(demand Demand) int {
 	if len(demand.Candidates) == 0 {
 		return 0
 	}
@@ -59,9 +59,9 @@ func (d *Dealer) computeCredit(demand Demand) int {
 // swap also gives the partner a piece, so a member that lacks more than all others
 // together cannot trade for the difference. It gets that while it still trades,
 // instead of after they have left. The replies must be sorted, fullest first.
-func (d *Dealer) rescueUntradablePieces(now time.Time) {
-	replies := d.survey.replies
-	if len(replies) < 2 || !d.isCensus(now) {
+func (d *Seeder) rescueUntradablePieces(now time.Time) {
+	replies := d.sample.replies
+	if len(replies) < 2 || !d.isFullSample(now) {
 		return
 	}
 	r, held := replies[len(replies)-1].respondent, replies[len(replies)-1].held
@@ -79,16 +79,16 @@ func (d *Dealer) rescueUntradablePieces(now time.Time) {
 		missing = missing[:missingTableCount]
 	}
 	r.demand.IsStarved, r.demand.Candidates = true, missing[:min(len(missing), MaxCandidateCount)]
-	r.credit, r.hasCensusRescue = min(untradableCount, len(r.demand.Candidates)), true
+	r.credit, r.hasFullSampleRescue = min(untradableCount, len(r.demand.Candidates)), true
 	d.updateQueues(r)
 }
 
 // replaceDemand adopts demand. The member does not know of a rescue that a census
 // started, so only its own claim of starvation replaces that.
-func (d *Dealer) replaceDemand(r *recipient, demand Demand) {
-	r.hasCensusRescue = r.hasCensusRescue && r.credit > 0 && !demand.IsStarved
+func (d *Seeder) replaceDemand(r *recipient, demand Demand) {
+	r.hasFullSampleRescue = r.hasFullSampleRescue && r.credit > 0 && !demand.IsStarved
 	switch {
-	case r.hasCensusRescue:
+	case r.hasFullSampleRescue:
 		demand.IsStarved, demand.Candidates = true, r.demand.Candidates
 	case d.IsSeeding():
 		r.credit = 0
@@ -98,17 +98,17 @@ func (d *Dealer) replaceDemand(r *recipient, demand Demand) {
 	r.demand = demand
 }
 
-func (d *Dealer) countActive() int { return len(d.present) + d.absentCount }
+func (d *Seeder) countActive() int { return len(d.present) + d.absentCount }
 
 // isWithinRescueShare bounds what false claims of starvation can cost: all active
 // members share one copy. The last member, or a lone one, gets all of it.
-func (d *Dealer) isWithinRescueShare(r *recipient) bool {
+func (d *Seeder) isWithinRescueShare(r *recipient) bool {
 	return r.rescuedCount < rescueAllowance+d.config.PieceCount/d.countActive()
 }
 
 // chargeRescue counts a grant. A member beyond its share may be honest and
 // unable to reach the others, so it is slowed down and never refused.
-func (d *Dealer) chargeRescue(now time.Time, r *recipient) {
+func (d *Seeder) chargeRescue(now time.Time, r *recipient) {
 	if !d.isWithinRescueShare(r) {
 		if earliest := now.Add(-excessRescueBurst); d.nextExcessRescue.Before(earliest) {
 			d.nextExcessRescue = earliest
@@ -119,18 +119,18 @@ func (d *Dealer) chargeRescue(now time.Time, r *recipient) {
 }
 
 // computeExcessDelay returns the time that pieceCount pieces take at the reduced rate.
-func (d *Dealer) computeExcessDelay(pieceCount int) time.Duration {
+func (d *Seeder) computeExcessDelay(pieceCount int) time.Duration {
 	return d.computeEmissionTime(pieceCount * min(d.countActive(), maxExcessSlowdown))
 }
 
-// drawCandidate returns the candidate of r that was dealt least recently to
+// drawCandidate returns the candidate of r that was assigned least recently to
 // anybody. That order is one swarm-wide permutation, so a cohort receives
 // distinct pieces and, in total, one copy.
-func (d *Dealer) drawCandidate(r *recipient) (piece int, ok bool) {
+func (d *Seeder) drawCandidate(r *recipient) (piece int, ok bool) {
 	candidates, bestIndex := r.demand.Candidates, -1
 	for index, candidate := range candidates {
-		isOlder := d.deck.isDealable(candidate) &&
-			(bestIndex < 0 || d.deck.lastDeals[candidate].number < d.deck.lastDeals[piece].number)
+		isOlder := d.seedQueue.isAssignable(candidate) &&
+			(bestIndex < 0 || d.seedQueue.lastAssignments[candidate].number < d.seedQueue.lastAssignments[piece].number)
 		if isOlder && !slices.Contains(r.unsettled, candidate) {
 			bestIndex, piece = index, candidate
 		}

@@ -9,7 +9,7 @@ import (
 )
 
 // rescueUntilRefused has members 1 to memberCount claim starvation for as long as it earns them pieces.
-func (f *dealFixture) rescueUntilRefused(memberCount identity.MemberID) (grants []Grant) {
+func (f *seederFixture) rescueUntilRefused(memberCount identity.MemberID) (grants []Grant) {
 	for previousCount := -1; len(grants) > previousCount; {
 		previousCount = len(grants)
 		for member := range memberCount {
@@ -21,12 +21,12 @@ func (f *dealFixture) rescueUntilRefused(memberCount identity.MemberID) (grants 
 }
 
 func TestLoneMemberIsRescuedWithoutDelay(t *testing.T) {
-	f := newDealFixture(skipFirstCopy)
+	f := newSeederFixture(skipFirstCopy)
 	f.addMembers(1, Demand{})
 	checkOneCopy(t, f.rescueUntilRefused(1))
 }
 
-func TestCensusRescuesWhatNoSwapCanSupply(t *testing.T) {
+func TestFullSampleRescuesWhatNoSwapCanSupply(t *testing.T) {
 	for name, test := range map[string]struct {
 		missingCounts          []int
 		firstMissing, expected int
@@ -36,23 +36,23 @@ func TestCensusRescuesWhatNoSwapCanSupply(t *testing.T) {
 		"swaps in flight":        {[]int{46, 40}, 2, 0},
 		"enough for all to swap": {[]int{100, 40, 60}, 2, 0},
 	} {
-		f := newDealFixture(skipFirstCopy)
+		f := newSeederFixture(skipFirstCopy)
 		f.addMembers(len(test.missingCounts), Demand{})
 		for index, missingCount := range test.missingCounts {
-			held := bitmap.NewFull(dealPieceCount)
+			held := bitmap.NewFull(fixturePieceCount)
 			for offset := range missingCount {
 				held.Clear(test.firstMissing + 100*index + offset)
 			}
 			f.held[identity.MemberID(index+1)] = held
 		}
 		f.now = f.now.Add(time.Minute)
-		for _, member := range f.StartSurvey(f.now) {
-			f.AddSurveyReply(member, f.held[member].Clone())
+		for _, member := range f.StartSample(f.now) {
+			f.AddSampleReply(member, f.held[member].Clone())
 		}
-		f.FinishSurvey(f.now)
+		f.FinishSample(f.now)
 		f.Update(f.now, 1, Demand{UploadRate: 1e6})
 		grantCount := len(f.deliverAll())
-		gainedCount := f.held[1].Count() - (dealPieceCount - test.missingCounts[0])
+		gainedCount := f.held[1].Count() - (fixturePieceCount - test.missingCounts[0])
 		if grantCount != test.expected || gainedCount != test.expected {
 			t.Errorf("%s: member 1 gained %d pieces from %d grants, expected %d", name, gainedCount, grantCount, test.expected)
 		}
@@ -60,7 +60,7 @@ func TestCensusRescuesWhatNoSwapCanSupply(t *testing.T) {
 }
 
 func TestMembersThatLackTheSamePiecesGetDistinctOnes(t *testing.T) {
-	f := newDealFixture(skipFirstCopy)
+	f := newSeederFixture(skipFirstCopy)
 	f.addMembers(4, Demand{})
 	for member := range f.held {
 		f.Update(f.now, member, Demand{IsStarved: true, MissingCount: 4, Candidates: []int{5, 6, 7, 8}})
@@ -72,9 +72,9 @@ func TestMembersThatLackTheSamePiecesGetDistinctOnes(t *testing.T) {
 
 func TestStarvationLiarsShareOneCopyAndDelayNobody(t *testing.T) {
 	const liarCount = 20
-	f := newDealFixture(skipFirstCopy)
+	f := newSeederFixture(skipFirstCopy)
 	f.addMembers(liarCount, Demand{})
-	if actual, limit := len(f.rescueUntilRefused(liarCount)), dealPieceCount+liarCount*(rescueAllowance+1); actual > limit {
+	if actual, limit := len(f.rescueUntilRefused(liarCount)), fixturePieceCount+liarCount*(rescueAllowance+1); actual > limit {
 		t.Errorf("pieces for liars: actual %d, expected at most %d", actual, limit)
 	}
 	f.Remove(1)
@@ -93,9 +93,9 @@ func TestStarvationLiarsShareOneCopyAndDelayNobody(t *testing.T) {
 }
 
 func TestStarvationDuringFirstCopyCostsNoExtraPiece(t *testing.T) {
-	f := newDealFixture()
+	f := newSeederFixture()
 	f.addMembers(50, Demand{})
-	grants := f.deliverGrants(dealPieceCount - 1)
+	grants := f.deliverGrants(fixturePieceCount - 1)
 	for member := range f.held {
 		f.requestMissing(member, Demand{IsStarved: true})
 	}

@@ -17,8 +17,8 @@ const (
 	windowDuration     = 500 * time.Millisecond
 )
 
-// DealerConfig describes one origin's part in distributing one pack.
-type DealerConfig struct {
+// Config describes one origin's part in distributing one pack.
+type Config struct {
 	PieceCount      int
 	TablePieceCount int
 	PieceSize       int
@@ -28,7 +28,7 @@ type DealerConfig struct {
 	Rate int64
 	// Seed selects the permutation. All origins of a pack use the same one.
 	Seed uint64
-	// This origin deals the part [ShareStart, ShareEnd) of the permutation.
+	// This origin assigns the part [ShareStart, ShareEnd) of the permutation.
 	// Both zero means all of it.
 	ShareStart, ShareEnd float64
 	// Delivered holds the pieces that the swarm already has. It may be nil.
@@ -41,13 +41,13 @@ type DealerConfig struct {
 	AssistLimit int64
 }
 
-// Dealer decides which member gets which piece from one origin. The caller
+// Seeder decides which member gets which piece from one origin. The caller
 // reports demand with Update, calls Next whenever the budget has room for a
 // piece, and reports the result with Settle. Each takes O(log members).
-type Dealer struct {
-	config DealerConfig
-	random *rand.Rand
-	deck   *pieceDeck
+type Seeder struct {
+	config    Config
+	random    *rand.Rand
+	seedQueue *seedQueue
 
 	recipients  map[identity.MemberID]*recipient // kept after Remove, so reconnecting resets no count
 	present     []*recipient
@@ -55,13 +55,13 @@ type Dealer struct {
 	queues      [GrantReasonCount]recipientQueue
 
 	seeding seedingClock
-	survey  holdingsSurvey
+	sample  availabilitySample
 	assist  assistAccount
 	// nextExcessRescue is when a member beyond its share can next be rescued.
 	nextExcessRescue time.Time
 }
 
-// recipient is a Dealer's record of one member.
+// recipient is a Seeder's record of one member.
 type recipient struct {
 	member       identity.MemberID
 	arrivalOrder int
@@ -72,12 +72,12 @@ type recipient struct {
 	credit    int // grants left for demand.Candidates
 	unsettled []int
 	window    int
-	// hasCensusRescue is set if credit comes from rescueUntradablePieces.
-	hasCensusRescue bool
+	// hasFullSampleRescue is set if credit comes from rescueUntradablePieces.
+	hasFullSampleRescue bool
 
 	lastUploadRate int64
 	virtualStart   float64 // see seedingClock
-	isDemoted      bool    // a piece dealt to it did not spread
+	isDemoted      bool    // a piece assigned to it did not spread
 	hasFirstPiece  bool
 	rescuedCount   int
 	assistedCount  int
@@ -85,52 +85,52 @@ type recipient struct {
 	assistCommitment int
 }
 
-// NewDealer returns a Dealer with no members.
-func NewDealer(config DealerConfig, random *rand.Rand) *Dealer {
-	dealer := &Dealer{
-		config: config, random: random, deck: newPieceDeck(config),
+// NewSeeder returns a Seeder with no members.
+func NewSeeder(config Config, random *rand.Rand) *Seeder {
+	superSeeder := &Seeder{
+		config: config, random: random, seedQueue: newSeedQueue(config),
 		recipients: make(map[identity.MemberID]*recipient),
 	}
-	dealer.SetLimits(config)
+	superSeeder.SetLimits(config)
 	for reason := range GrantReasonCount {
-		dealer.queues[reason].reason = reason
+		superSeeder.queues[reason].reason = reason
 	}
-	return dealer
+	return superSeeder
 }
 
 // SetLimits adopts the Rate, MemberCount, Deadline and AssistLimit of config.
-func (d *Dealer) SetLimits(config DealerConfig) {
+func (d *Seeder) SetLimits(config Config) {
 	d.config.Rate, d.config.MemberCount = config.Rate, config.MemberCount
 	d.config.Deadline, d.config.AssistLimit = config.Deadline, config.AssistLimit
 	d.seeding.setBudget(config.Rate)
 }
 
 // SetAbsentCount states how many removed members are probably still trading.
-func (d *Dealer) SetAbsentCount(memberCount int) { d.absentCount = memberCount }
+func (d *Seeder) SetAbsentCount(memberCount int) { d.absentCount = memberCount }
 
-// IsSeeding reports whether part of this origin's first copy has never been dealt.
-func (d *Dealer) IsSeeding() bool { return d.deck.undealt.Count() > 0 }
+// IsSeeding reports whether part of this origin's first copy has never been assigned.
+func (d *Seeder) IsSeeding() bool { return d.seedQueue.unassigned.Count() > 0 }
 
-// UndealtCount returns the number of pieces of the first copy that have never been dealt.
-func (d *Dealer) UndealtCount() int { return d.deck.undealt.Count() }
+// UnassignedCount returns the number of pieces of the first copy that have never been assigned.
+func (d *Seeder) UnassignedCount() int { return d.seedQueue.unassigned.Count() }
 
-// IsSwarmLarge reports whether an origin can deal the first copy and fill a survey
+// IsSwarmLarge reports whether an origin can assign the first copy and fill an availability sample
 // from the members that prefer it. In a smaller swarm it needs all of them.
-func (d *Dealer) IsSwarmLarge() bool { return d.countActive() > surveyPoolSize }
+func (d *Seeder) IsSwarmLarge() bool { return d.countActive() > samplePoolSize }
 
 // ComputeQueueTime returns how long the budget takes to give one piece to every
 // member that is empty or starved.
-func (d *Dealer) ComputeQueueTime() time.Duration {
+func (d *Seeder) ComputeQueueTime() time.Duration {
 	return d.computeEmissionTime(d.queues[GrantFirstPiece].Len() + d.queues[GrantRescue].Len())
 }
 
 // Update adds member if necessary and replaces its demand.
-func (d *Dealer) Update(now time.Time, member identity.MemberID, demand Demand) {
+func (d *Seeder) Update(now time.Time, member identity.MemberID, demand Demand) {
 	r := d.recipients[member]
 	if r == nil {
 		if demand.IsEmpty && d.isSwarmGone(now) {
-			d.deck.restartFirstCopy()
-			d.survey = holdingsSurvey{}
+			d.seedQueue.restartFirstCopy()
+			d.sample = availabilitySample{}
 		}
 		r = &recipient{member: member, arrivalOrder: len(d.recipients), presentIndex: -1}
 		d.recipients[member] = r
@@ -153,34 +153,34 @@ func (d *Dealer) Update(now time.Time, member identity.MemberID, demand Demand) 
 }
 
 // Remove records that member completed or disconnected. Its unsettled pieces
-// of the first copy are dealt again.
-func (d *Dealer) Remove(member identity.MemberID) {
+// of the first copy are assigned again.
+func (d *Seeder) Remove(member identity.MemberID) {
 	r := d.recipients[member]
 	if r == nil || r.presentIndex < 0 {
 		return
 	}
 	for _, piece := range r.unsettled {
-		d.deck.returnPiece(piece)
+		d.seedQueue.returnPiece(piece)
 	}
 	last := d.present[len(d.present)-1]
 	d.present[r.presentIndex], last.presentIndex = last, r.presentIndex
 	d.present = d.present[:len(d.present)-1]
 	d.seeding.replaceRate(r.demand.UploadRate, 0)
 	d.assist.limitCommitment(r, 0)
-	d.survey.isCurrent = false
+	d.sample.isCurrent = false
 	r.presentIndex, r.demand, r.credit, r.unsettled = -1, Demand{}, 0, nil
 	d.updateQueues(r)
 }
 
 // Next returns the most urgent grant. If there is none, time alone can create
 // one, so the caller should ask again after a while if HasDemand.
-func (d *Dealer) Next(now time.Time) (Grant, bool) {
-	d.deck.retryUnreadable(now)
+func (d *Seeder) Next(now time.Time) (Grant, bool) {
+	d.seedQueue.retryUnreadable(now)
 	for reason := range GrantReasonCount {
 		for r := d.chooseRecipient(reason); r != nil && d.admitGrant(now, r, reason); r = d.chooseRecipient(reason) {
 			piece, ok := d.drawPiece(now, r, reason)
 			if ok {
-				d.deck.markDealt(now, piece, r.member)
+				d.seedQueue.markAssigned(now, piece, r.member)
 				r.unsettled = append(r.unsettled, piece)
 			}
 			if d.updateQueues(r); ok {
@@ -192,14 +192,14 @@ func (d *Dealer) Next(now time.Time) (Grant, bool) {
 }
 
 // HasDemand reports whether Next can return a grant without a further event.
-func (d *Dealer) HasDemand() bool {
-	hasPieces := d.deck.hasPending() || len(d.deck.unreadable) > 0
+func (d *Seeder) HasDemand() bool {
+	hasPieces := d.seedQueue.hasPending() || len(d.seedQueue.unreadable) > 0
 	return hasPieces && d.queues[GrantFirstCopy].Len() > 0 || d.queues[GrantRescue].Len() > 0
 }
 
 // Settle reports the outcome of a grant. It returns false if there is no such
 // unsettled grant.
-func (d *Dealer) Settle(now time.Time, member identity.MemberID, piece int, outcome GrantOutcome) bool {
+func (d *Seeder) Settle(now time.Time, member identity.MemberID, piece int, outcome GrantOutcome) bool {
 	r := d.recipients[member]
 	if r == nil {
 		return false
@@ -210,14 +210,14 @@ func (d *Dealer) Settle(now time.Time, member identity.MemberID, piece int, outc
 	}
 	r.unsettled = slices.Delete(r.unsettled, index, index+1)
 	r.demand.Candidates = slices.DeleteFunc(r.demand.Candidates, func(candidate int) bool { return candidate == piece })
-	d.deck.lastDeals[piece].time = now
+	d.seedQueue.lastAssignments[piece].time = now
 	if outcome == GrantUnreadable {
-		d.deck.markUnreadable(now, piece)
+		d.seedQueue.markUnreadable(now, piece)
 		if r.hasFirstPiece && r.window == initialGrantWindow && r.demand.MissingCount == d.config.PieceCount {
 			r.demand.IsEmpty, r.hasFirstPiece = true, false // It still waits for its first piece.
 		}
 	} else {
-		if isNew := d.deck.delivered.Set(piece); isNew && outcome == GrantDuplicate {
+		if isNew := d.seedQueue.delivered.Set(piece); isNew && outcome == GrantDuplicate {
 			d.handleUnexpectedDuplicate()
 		}
 		windowLimit := d.countPiecesIn(windowDuration) / len(d.present)
@@ -228,9 +228,9 @@ func (d *Dealer) Settle(now time.Time, member identity.MemberID, piece int, outc
 }
 
 // chooseRecipient returns the member to serve next for reason, or nil.
-func (d *Dealer) chooseRecipient(reason GrantReason) *recipient {
-	if reason == GrantFirstCopy && d.deck.lost.Count() > 0 {
-		if carrier := d.survey.takeCarrier(); carrier != nil {
+func (d *Seeder) chooseRecipient(reason GrantReason) *recipient {
+	if reason == GrantFirstCopy && d.seedQueue.lost.Count() > 0 {
+		if carrier := d.sample.takeCarrier(); carrier != nil {
 			return carrier
 		}
 	}
@@ -238,10 +238,10 @@ func (d *Dealer) chooseRecipient(reason GrantReason) *recipient {
 }
 
 // admitGrant reports whether r may be served now.
-func (d *Dealer) admitGrant(now time.Time, r *recipient, reason GrantReason) bool {
+func (d *Seeder) admitGrant(now time.Time, r *recipient, reason GrantReason) bool {
 	switch reason {
 	case GrantFirstCopy:
-		return d.deck.hasPending() && d.seeding.isDue(now, r)
+		return d.seedQueue.hasPending() && d.seeding.isDue(now, r)
 	case GrantRescue:
 		return d.isWithinRescueShare(r) || !now.Before(d.nextExcessRescue)
 	case GrantAssist:
@@ -253,16 +253,16 @@ func (d *Dealer) admitGrant(now time.Time, r *recipient, reason GrantReason) boo
 
 // drawPiece chooses the piece and uses up that much of the demand of r. If no
 // piece fits, it cancels the demand.
-func (d *Dealer) drawPiece(now time.Time, r *recipient, reason GrantReason) (piece int, ok bool) {
+func (d *Seeder) drawPiece(now time.Time, r *recipient, reason GrantReason) (piece int, ok bool) {
 	switch {
 	case reason == GrantFirstCopy:
-		piece, ok = d.deck.drawPending(r.demand.Candidates), true
-		d.seeding.recordDeal(r, d.config.PieceSize)
+		piece, ok = d.seedQueue.drawPending(r.demand.Candidates), true
+		d.seeding.recordAssignment(r, d.config.PieceSize)
 		if r.credit == 0 {
 			r.demand.IsEmpty, r.demand.IsStarved, r.demand.Candidates = false, false, nil
 		}
 	case r.demand.IsEmpty:
-		piece, ok = d.deck.drawAny()
+		piece, ok = d.seedQueue.drawAny()
 		r.demand.IsEmpty, r.demand.IsStarved, r.hasFirstPiece, r.credit = false, false, true, 0
 	default:
 		piece, ok = d.drawCandidate(r)
@@ -276,7 +276,7 @@ func (d *Dealer) drawPiece(now time.Time, r *recipient, reason GrantReason) (pie
 }
 
 // updateQueues puts r in exactly the queues that it qualifies for.
-func (d *Dealer) updateQueues(r *recipient) {
+func (d *Seeder) updateQueues(r *recipient) {
 	isOpen := r.presentIndex >= 0 && len(r.unsettled) < r.window
 	// A member that claims to be empty a second time spends its rescue share.
 	needsRescue := r.demand.IsEmpty && r.hasFirstPiece || r.demand.IsStarved && r.credit > 0
@@ -287,11 +287,11 @@ func (d *Dealer) updateQueues(r *recipient) {
 }
 
 // countPiecesIn returns how many pieces the budget emits in duration.
-func (d *Dealer) countPiecesIn(duration time.Duration) int {
+func (d *Seeder) countPiecesIn(duration time.Duration) int {
 	return int(duration.Seconds() * float64(d.config.Rate) / float64(d.config.PieceSize))
 }
 
 // computeEmissionTime returns how long the budget takes to emit pieceCount pieces.
-func (d *Dealer) computeEmissionTime(pieceCount int) time.Duration {
+func (d *Seeder) computeEmissionTime(pieceCount int) time.Duration {
 	return time.Duration(float64(pieceCount) * float64(d.config.PieceSize) / float64(max(d.config.Rate, 1)) * float64(time.Second))
 }

@@ -12,27 +12,27 @@ import (
 	"pollen/internal/protocol/identity"
 )
 
-const dealPieceCount = 1000
+const fixturePieceCount = 1000
 
-// dealFixture is a Dealer with members that keep every grant and never trade.
-type dealFixture struct {
-	*Dealer
+// seederFixture is a Seeder with members that keep every grant and never trade.
+type seederFixture struct {
+	*Seeder
 	now  time.Time
 	held map[identity.MemberID]*bitmap.Bitmap
 }
 
-func newDealFixture(edits ...func(*DealerConfig)) *dealFixture {
+func newSeederFixture(edits ...func(*Config)) *seederFixture {
 	now := time.Unix(1e9, 0)
-	config := DealerConfig{PieceCount: dealPieceCount, TablePieceCount: 2, PieceSize: 1 << 16, Rate: 100 << 16, Seed: 7, StartTime: now}
+	config := Config{PieceCount: fixturePieceCount, TablePieceCount: 2, PieceSize: 1 << 16, Rate: 100 << 16, Seed: 7, StartTime: now}
 	for _, edit := range edits {
 		edit(&config)
 	}
-	return &dealFixture{NewDealer(config, rand.New(rand.NewPCG(1, 2))), now, make(map[identity.MemberID]*bitmap.Bitmap)}
+	return &seederFixture{NewSeeder(config, rand.New(rand.NewPCG(1, 2))), now, make(map[identity.MemberID]*bitmap.Bitmap)}
 }
 
-func skipFirstCopy(config *DealerConfig) { config.Delivered = bitmap.NewFull(config.PieceCount) }
+func skipFirstCopy(config *Config) { config.Delivered = bitmap.NewFull(config.PieceCount) }
 
-func (f *dealFixture) addMembers(count int, demand Demand) {
+func (f *seederFixture) addMembers(count int, demand Demand) {
 	for range count {
 		member := identity.MemberID(len(f.held) + 1)
 		f.held[member] = bitmap.New(f.config.PieceCount)
@@ -41,7 +41,7 @@ func (f *dealFixture) addMembers(count int, demand Demand) {
 }
 
 // deliverGrants settles up to limit grants without advancing the clock.
-func (f *dealFixture) deliverGrants(limit int) (grants []Grant) {
+func (f *seederFixture) deliverGrants(limit int) (grants []Grant) {
 	for len(grants) < limit {
 		grant, ok := f.Next(f.now)
 		if !ok {
@@ -54,10 +54,10 @@ func (f *dealFixture) deliverGrants(limit int) (grants []Grant) {
 	return grants
 }
 
-func (f *dealFixture) deliverAll() []Grant { return f.deliverGrants(100 * dealPieceCount) }
+func (f *seederFixture) deliverAll() []Grant { return f.deliverGrants(100 * fixturePieceCount) }
 
 // requestMissing completes demand with the member's missing pieces and sends it.
-func (f *dealFixture) requestMissing(member identity.MemberID, demand Demand) {
+func (f *seederFixture) requestMissing(member identity.MemberID, demand Demand) {
 	missing := slices.Collect(f.held[member].Missing())
 	f.random.Shuffle(len(missing), func(i, j int) { missing[i], missing[j] = missing[j], missing[i] })
 	demand.MissingCount, demand.Candidates = len(missing), missing[:min(len(missing), MaxCandidateCount)]
@@ -74,13 +74,13 @@ func countDistinctPieces(grants []Grant) int {
 
 func checkOneCopy(t *testing.T, grants []Grant) {
 	t.Helper()
-	if distinct := countDistinctPieces(grants); len(grants) != dealPieceCount || distinct != dealPieceCount {
-		t.Fatalf("actual %d grants of %d pieces, expected each of %d once", len(grants), distinct, dealPieceCount)
+	if distinct := countDistinctPieces(grants); len(grants) != fixturePieceCount || distinct != fixturePieceCount {
+		t.Fatalf("actual %d grants of %d pieces, expected each of %d once", len(grants), distinct, fixturePieceCount)
 	}
 }
 
 func TestFirstCopyServesEmptyMembersAndThenFollowsUploadRate(t *testing.T) {
-	f := newDealFixture()
+	f := newSeederFixture()
 	f.addMembers(10, Demand{IsEmpty: true, UploadRate: 1e6})
 	f.addMembers(10, Demand{IsEmpty: true, UploadRate: 2e6})
 	grants := f.deliverAll()
@@ -96,16 +96,16 @@ func TestFirstCopyServesEmptyMembersAndThenFollowsUploadRate(t *testing.T) {
 }
 
 func TestUnknownUploadRateCountsAsTheMedian(t *testing.T) {
-	f := newDealFixture()
+	f := newSeederFixture()
 	f.addMembers(1, Demand{UploadRate: 60e3})
 	f.addMembers(1, Demand{})
-	if f.deliverAll(); f.held[1].Count() < dealPieceCount/3 || f.held[2].Count() < dealPieceCount/3 {
+	if f.deliverAll(); f.held[1].Count() < fixturePieceCount/3 || f.held[2].Count() < fixturePieceCount/3 {
 		t.Errorf("pieces: actual %d and %d, expected at least a third each", f.held[1].Count(), f.held[2].Count())
 	}
 }
 
 func TestPairWithSimilarRatesGetsEqualShares(t *testing.T) {
-	f := newDealFixture()
+	f := newSeederFixture()
 	f.addMembers(1, Demand{UploadRate: 36e3})
 	f.addMembers(1, Demand{UploadRate: 70e3})
 	if f.deliverAll(); f.held[1].Count() != f.held[2].Count() {
@@ -114,7 +114,7 @@ func TestPairWithSimilarRatesGetsEqualShares(t *testing.T) {
 }
 
 func TestFalseUploadRateAttractsABoundedShare(t *testing.T) {
-	f := newDealFixture()
+	f := newSeederFixture()
 	f.addMembers(99, Demand{UploadRate: 2e6})
 	f.addMembers(1, Demand{UploadRate: 1 << 62})
 	if f.deliverAll(); f.held[100].Count() > 16*f.held[1].Count() {
@@ -123,7 +123,7 @@ func TestFalseUploadRateAttractsABoundedShare(t *testing.T) {
 }
 
 func TestFirstArrivalWaitsBrieflyForTheRestOfTheRoster(t *testing.T) {
-	f := newDealFixture(func(config *DealerConfig) { config.MemberCount = 200 })
+	f := newSeederFixture(func(config *Config) { config.MemberCount = 200 })
 	f.addMembers(1, Demand{IsEmpty: true, UploadRate: 1e6})
 	early := f.deliverAll()
 	if len(early) > 2 || !f.HasDemand() {
@@ -133,25 +133,25 @@ func TestFirstArrivalWaitsBrieflyForTheRestOfTheRoster(t *testing.T) {
 	checkOneCopy(t, append(early, f.deliverAll()...))
 }
 
-func TestOriginsDealDisjointShares(t *testing.T) {
+func TestOriginsAssignDisjointShares(t *testing.T) {
 	var grants []Grant
 	for _, share := range [][2]float64{{0, 1.0 / 3}, {1.0 / 3, 0.9}, {0.9, 1}} {
-		f := newDealFixture(func(config *DealerConfig) { config.ShareStart, config.ShareEnd = share[0], share[1] })
+		f := newSeederFixture(func(config *Config) { config.ShareStart, config.ShareEnd = share[0], share[1] })
 		f.addMembers(3, Demand{IsEmpty: true})
 		grants = append(grants, f.deliverAll()...)
 	}
 	checkOneCopy(t, grants)
 }
 
-func TestUnsettledAndUnreadablePiecesAreDealtAgain(t *testing.T) {
-	f := newDealFixture()
+func TestUnsettledAndUnreadablePiecesAreAssignedAgain(t *testing.T) {
+	f := newSeederFixture()
 	f.addMembers(2, Demand{IsEmpty: true})
 	unsettled, _ := f.Next(f.now)
 	unreadable, _ := f.Next(f.now)
 	f.Remove(unsettled.Member)
 	f.Settle(f.now, unreadable.Member, unreadable.Piece, GrantUnreadable)
 	grants := f.deliverAll()
-	if len(grants) != dealPieceCount-1 {
+	if len(grants) != fixturePieceCount-1 {
 		t.Errorf("grants before the retry: actual %d, expected all but the unreadable piece", len(grants))
 	}
 	f.now = f.now.Add(unreadableRetryInterval)
@@ -159,8 +159,8 @@ func TestUnsettledAndUnreadablePiecesAreDealtAgain(t *testing.T) {
 }
 
 func TestLateCohortGetsACopyOnlyIfTheSwarmIsGone(t *testing.T) {
-	for uptime, expected := range map[time.Duration]int{0: 5, time.Hour: dealPieceCount} {
-		f := newDealFixture(skipFirstCopy)
+	for uptime, expected := range map[time.Duration]int{0: 5, time.Hour: fixturePieceCount} {
+		f := newSeederFixture(skipFirstCopy)
 		f.now = f.now.Add(uptime)
 		f.addMembers(5, Demand{IsEmpty: true})
 		if grants := f.deliverAll(); len(grants) != expected || countDistinctPieces(grants) != expected {
@@ -169,76 +169,76 @@ func TestLateCohortGetsACopyOnlyIfTheSwarmIsGone(t *testing.T) {
 	}
 }
 
-// answerSurvey has each respondent hold a random part of the pieces from firstHeld on.
+// sendHoldings has each respondent hold a random part of the pieces from firstHeld on.
 // Member 1 claims to hold everything.
-func (f *dealFixture) answerSurvey(firstHeld int, density float64) (askedCount, lostCount int) {
+func (f *seederFixture) sendHoldings(firstHeld int, density float64) (askedCount, lostCount int) {
 	f.now = f.now.Add(time.Minute)
-	members := f.StartSurvey(f.now)
+	members := f.StartSample(f.now)
 	for _, member := range members {
 		held := f.held[member].Clone()
-		for piece := range dealPieceCount {
+		for piece := range fixturePieceCount {
 			if member == 1 || piece >= firstHeld && f.random.Float64() < density {
 				held.Set(piece)
 			}
 		}
-		f.AddSurveyReply(member, held)
+		f.AddSampleReply(member, held)
 	}
-	return len(members), f.FinishSurvey(f.now)
+	return len(members), f.FinishSample(f.now)
 }
 
-func TestSurveyDealsAgainExactlyThePiecesThatDidNotSpread(t *testing.T) {
+func TestSampleAssignsAgainExactlyThePiecesThatDidNotSpread(t *testing.T) {
 	const withheldCount = 10
-	f := newDealFixture()
-	f.addMembers(surveySize, Demand{})
+	f := newSeederFixture()
+	f.addMembers(sampleSize, Demand{})
 	f.deliverAll()
-	if _, lostCount := f.answerSurvey(withheldCount, 0.05); lostCount != 0 {
+	if _, lostCount := f.sendHoldings(withheldCount, 0.05); lostCount != 0 {
 		t.Errorf("a survey at 5%% progress declared %d pieces lost", lostCount)
 	}
-	f.answerSurvey(withheldCount, 0.6)
+	f.sendHoldings(withheldCount, 0.6)
 	grants := f.deliverAll()
 	isWrong := func(grant Grant) bool { return grant.Piece >= withheldCount || f.recipients[grant.Member].isDemoted }
 	if len(grants) != withheldCount || slices.ContainsFunc(grants, isWrong) {
 		t.Errorf("actual grants %v, expected pieces 0 to %d for members that withheld none", grants, withheldCount-1)
 	}
-	f.answerSurvey(0, 0.6)
-	if askedCount, _ := f.answerSurvey(0, 0.6); askedCount != 0 {
+	f.sendHoldings(0, 0.6)
+	if askedCount, _ := f.sendHoldings(0, 0.6); askedCount != 0 {
 		t.Errorf("%d members were asked after a survey that found no loss", askedCount)
 	}
 }
 
-func TestSurveyResumesWhenMembersLeaveWithTheirPieces(t *testing.T) {
-	f := newDealFixture()
+func TestSampleResumesWhenMembersLeaveWithTheirPieces(t *testing.T) {
+	f := newSeederFixture()
 	f.addMembers(4, Demand{})
 	f.Remove(1)
 	f.deliverAll()
-	if _, lostCount := f.answerSurvey(0, 0); lostCount != 0 {
+	if _, lostCount := f.sendHoldings(0, 0); lostCount != 0 {
 		t.Errorf("%d pieces were declared lost while their recipients hold them", lostCount)
 	}
 	f.Remove(2)
-	f.answerSurvey(0, 0)
+	f.sendHoldings(0, 0)
 	if actual, expected := len(f.deliverAll()), f.held[2].Count(); actual != expected {
 		t.Errorf("grants: actual %d, expected the %d pieces of the member that left", actual, expected)
 	}
 }
 
 func TestDuplicateCancelsALargeLoss(t *testing.T) {
-	f := newDealFixture(skipFirstCopy)
+	f := newSeederFixture(skipFirstCopy)
 	f.addMembers(2, Demand{})
 	f.Remove(1)
-	_, lostCount := f.answerSurvey(0, 0)
+	_, lostCount := f.sendHoldings(0, 0)
 	grant, _ := f.Next(f.now)
 	f.Settle(f.now, grant.Member, grant.Piece, GrantDuplicate)
-	if grants := f.deliverAll(); lostCount != dealPieceCount || len(grants) > 0 {
-		t.Errorf("actual %d lost pieces and %d grants after the duplicate, expected %d and none", lostCount, len(grants), dealPieceCount)
+	if grants := f.deliverAll(); lostCount != fixturePieceCount || len(grants) > 0 {
+		t.Errorf("actual %d lost pieces and %d grants after the duplicate, expected %d and none", lostCount, len(grants), fixturePieceCount)
 	}
 }
 
-func TestSurveyEndsASecondCopyAfterLostState(t *testing.T) {
-	f := newDealFixture()
-	f.addMembers(surveySize, Demand{})
+func TestSampleEndsASecondCopyAfterLostState(t *testing.T) {
+	f := newSeederFixture()
+	f.addMembers(sampleSize, Demand{})
 	grant, _ := f.Next(f.now)
 	f.Settle(f.now, grant.Member, grant.Piece, GrantDuplicate)
-	f.answerSurvey(100, 0.8)
+	f.sendHoldings(100, 0.8)
 	if actual := len(f.deliverAll()); actual != 99 {
 		t.Errorf("grants: actual %d, expected the 99 other pieces that the swarm lacks", actual)
 	}
@@ -252,9 +252,9 @@ func drawDemand(t *rapid.T) Demand {
 	}
 }
 
-func TestDealerDeliversEveryPieceWhateverMembersClaim(t *testing.T) {
+func TestSuperSeederDeliversEveryPieceWhateverMembersClaim(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		f := newDealFixture(func(config *DealerConfig) {
+		f := newSeederFixture(func(config *Config) {
 			config.PieceCount, config.Deadline, config.AssistLimit = 30, config.StartTime.Add(time.Hour), 1<<20
 		})
 		members, delivered := rapid.SampledFrom([]identity.MemberID{1, 2, 3}), bitmap.New(30)
@@ -264,7 +264,7 @@ func TestDealerDeliversEveryPieceWhateverMembersClaim(t *testing.T) {
 			"remove": func(t *rapid.T) { f.Remove(members.Draw(t, "member")) },
 			"deal": func(t *rapid.T) {
 				grant, ok := f.Next(f.now)
-				if ok && (f.recipients[grant.Member].presentIndex < 0 || !f.deck.isDealable(grant.Piece)) {
+				if ok && (f.recipients[grant.Member].presentIndex < 0 || !f.seedQueue.isAssignable(grant.Piece)) {
 					t.Fatalf("invalid grant %+v", grant)
 				}
 				if outcome := GrantOutcome(rapid.Uint8Max(3).Draw(t, "outcome")); ok && outcome <= GrantUnreadable {
@@ -288,9 +288,9 @@ func TestDealerDeliversEveryPieceWhateverMembersClaim(t *testing.T) {
 	})
 }
 
-func BenchmarkDealFestivalFirstCopy(b *testing.B) {
+func BenchmarkFestivalFirstCopy(b *testing.B) {
 	for b.Loop() {
-		f := newDealFixture(func(config *DealerConfig) { config.PieceCount = 183_106 })
+		f := newSeederFixture(func(config *Config) { config.PieceCount = 183_106 })
 		for member := range identity.MemberID(120_000) {
 			f.Update(f.now, member+1, Demand{IsEmpty: true, UploadRate: 1e5 + f.random.Int64N(1e7)})
 		}

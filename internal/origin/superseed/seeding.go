@@ -13,7 +13,7 @@ const (
 	// that a false claim attracts a bounded part of the first copy.
 	maxRateOctaves = 1
 	// A member whose uplink has this share of the budget's rate passes pieces on
-	// about as fast as they are dealt. All such members get equal shares, since
+	// about as fast as they are assigned. All such members get equal shares, since
 	// each needs new pieces to trade with those that are up to date.
 	sufficientRateShare = 1.0 / 3
 	// Among up to smallSwarmSize members, rates near the median count as equal. The
@@ -32,17 +32,17 @@ const (
 
 // isSwarmGone reports whether everybody who received the first copy has left, so
 // that a new cohort needs its own.
-func (d *Dealer) isSwarmGone(now time.Time) bool {
+func (d *Seeder) isSwarmGone(now time.Time) bool {
 	return d.countActive() == 0 && d.isReconnectPeriodOver(now)
 }
 
 // isReconnectPeriodOver reports whether the members have had time to connect.
-func (d *Dealer) isReconnectPeriodOver(now time.Time) bool {
+func (d *Seeder) isReconnectPeriodOver(now time.Time) bool {
 	return now.Sub(d.config.StartTime) >= ReconnectPeriod
 }
 
 // seedingClock divides the first copy among members by weighted fair queueing.
-// Virtual time is the bytes dealt to each member over its weight.
+// Virtual time is the bytes assigned to each member over its weight.
 //
 // During a wave of arrivals virtual time does not run ahead of real time, so
 // the first member to connect does not get most of the copy.
@@ -68,7 +68,7 @@ func (s *seedingClock) recordArrival(now time.Time, areMoreExpected bool) {
 	}
 }
 
-// isDue reports whether r may be dealt another piece now.
+// isDue reports whether r may be assigned another piece now.
 func (s *seedingClock) isDue(now time.Time, r *recipient) bool {
 	return !now.Before(s.waveEnd) || r.virtualStart-s.waveStartVirtual <= now.Sub(s.waveStart).Seconds()
 }
@@ -82,8 +82,8 @@ func (s *seedingClock) computeVirtualFinish(r *recipient, pieceSize int) float64
 	return r.virtualStart + float64(pieceSize)/s.computeWeight(r)
 }
 
-// recordDeal records that r was dealt a piece.
-func (s *seedingClock) recordDeal(r *recipient, pieceSize int) {
+// recordAssignment records that r was assigned a piece.
+func (s *seedingClock) recordAssignment(r *recipient, pieceSize int) {
 	uploadSeconds := float64(pieceSize) / s.computeWeight(r)
 	s.virtualTime = max(s.virtualTime, r.virtualStart)
 	r.virtualStart = max(r.virtualStart, s.virtualTime-maxLagPieces*uploadSeconds) + uploadSeconds

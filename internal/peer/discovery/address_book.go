@@ -41,7 +41,7 @@ type addressBook struct {
 
 func newAddressBook() *addressBook {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	return &addressBook{map[identity.MemberID]*bookEntry{}, match.NewMatcher(match.MatchConfig{}, random)}
+	return &addressBook{map[identity.MemberID]*bookEntry{}, match.NewMatcher(match.Config{}, random)}
 }
 
 func (b *addressBook) addContact(contact wire.Contact, content wire.ContentID, now time.Time) *bookEntry {

@@ -29,7 +29,7 @@ type candidateQueue struct {
 	// semaphore lets one call of Connect select at a time.
 	semaphore chan struct{}
 
-	// These fields are guarded by Mesh.mutex.
+	// These fields are guarded by Service.mutex.
 	requested        time.Time // of the unanswered request, or zero
 	members          []identity.MemberID
 	expires          time.Time
@@ -45,7 +45,7 @@ type selection struct {
 	excluded map[identity.MemberID]bool
 }
 
-func (m *Mesh) getQueue(content wire.ContentID) *candidateQueue {
+func (m *Service) getQueue(content wire.ContentID) *candidateQueue {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.queues[content] == nil {
@@ -55,7 +55,7 @@ func (m *Mesh) getQueue(content wire.ContentID) *candidateQueue {
 }
 
 // awaitCandidate returns a member to connect to, reserved in the address book.
-func (m *Mesh) awaitCandidate(ctx context.Context, content wire.ContentID, skip func(identity.MemberID) bool) (wire.Contact, error) {
+func (m *Service) awaitCandidate(ctx context.Context, content wire.ContentID, skip func(identity.MemberID) bool) (wire.Contact, error) {
 	queue := m.getQueue(content)
 	select {
 	case queue.semaphore <- struct{}{}:
@@ -86,9 +86,9 @@ func (m *Mesh) awaitCandidate(ctx context.Context, content wire.ContentID, skip 
 }
 
 // prepareSelection decides for every member in the address book whether it is excluded.
-func (m *Mesh) prepareSelection(content wire.ContentID, skip func(identity.MemberID) bool) selection {
+func (m *Service) prepareSelection(content wire.ContentID, skip func(identity.MemberID) bool) selection {
 	report, self := m.describeSelf()
-	now, snapshot := time.Now(), m.board.Snapshot()
+	now, snapshot := time.Now(), m.documents.Snapshot()
 	m.mutex.Lock()
 	excluded := make(map[identity.MemberID]bool, len(m.book.entries))
 	for member, entry := range m.book.entries {
@@ -107,7 +107,7 @@ func (s selection) isEligible(member identity.MemberID) bool {
 	return isKnown && !isExcluded
 }
 
-func (m *Mesh) takeFromQueue(queue *candidateQueue, selection selection) (wire.Contact, bool) {
+func (m *Service) takeFromQueue(queue *candidateQueue, selection selection) (wire.Contact, bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if time.Now().After(queue.expires) {
@@ -124,7 +124,7 @@ func (m *Mesh) takeFromQueue(queue *candidateQueue, selection selection) (wire.C
 
 // takeFromAddressBook selects from the members in the address book that were
 // seen within maximumAge, the recent ones first.
-func (m *Mesh) takeFromAddressBook(selection selection, maximumAge time.Duration) (wire.Contact, bool) {
+func (m *Service) takeFromAddressBook(selection selection, maximumAge time.Duration) (wire.Contact, bool) {
 	requester, now := selection.self, time.Now()
 	if selection.content == selection.report.Stream {
 		requester.UploadRate = 0 // An unknown rate is matched randomly, as a stream requires.
@@ -155,7 +155,7 @@ func reserveEntry(entry *bookEntry) wire.Contact {
 // allows it. It returns the age up to which the address book may be used
 // meanwhile: zero if an answer is due soon, because many members in the book
 // have completed or left, and unlimited if the coordinator does not answer.
-func (m *Mesh) requestIntroductions(queue *candidateQueue, selection selection) (maximumAge time.Duration) {
+func (m *Service) requestIntroductions(queue *candidateQueue, selection selection) (maximumAge time.Duration) {
 	m.mutex.Lock()
 	session := m.session
 	isDue := session != nil && queue.requested.IsZero() && queue.limiter.Allow()
@@ -179,7 +179,7 @@ func (m *Mesh) requestIntroductions(queue *candidateQueue, selection selection) 
 	return maximumAge
 }
 
-func (m *Mesh) acceptIntroductions(answer *wire.Candidates) {
+func (m *Service) acceptIntroductions(answer *wire.Candidates) {
 	now, uptime := time.Now(), time.Since(m.started)
 	m.updateSources(func() {
 		queue := m.queues[answer.Content]
@@ -199,8 +199,8 @@ func (m *Mesh) acceptIntroductions(answer *wire.Candidates) {
 }
 
 // addFallbackContacts adds contacts as old entries, which are used only without a coordinator.
-func (m *Mesh) addFallbackContacts(contacts []wire.Contact) {
-	current := m.board.Snapshot().Catalog
+func (m *Service) addFallbackContacts(contacts []wire.Contact) {
+	current := m.documents.Snapshot().Catalog
 	if current == nil || current.Manifest == nil {
 		return
 	}

@@ -17,15 +17,15 @@ import (
 // minOriginDelay gives a coordinator time to answer before an origin is asked.
 const minOriginDelay = time.Second
 
-// IsConfirmed reports whether current names the newest pack that the mesh knows,
+// IsConfirmed reports whether current names the newest pack that the discovery service knows,
 // and a server has confirmed that pack, or one that it corrects, since New.
-func (m *Mesh) IsConfirmed(current *catalog.Catalog) bool {
-	return m.isConfirmed.Load() && current.ContentID() == m.board.Snapshot().Catalog.ContentID()
+func (m *Service) IsConfirmed(current *catalog.Catalog) bool {
+	return m.isConfirmed.Load() && current.ContentID() == m.documents.Snapshot().Catalog.ContentID()
 }
 
 // applyCatalogStatus reports whether the server's pack is the member's.
-func (m *Mesh) applyCatalogStatus(status *wire.CatalogStatus) bool {
-	isConfirmed := uint64(status.Content) == m.board.Snapshot().Catalog.ContentID()
+func (m *Service) applyCatalogStatus(status *wire.CatalogStatus) bool {
+	isConfirmed := uint64(status.Content) == m.documents.Snapshot().Catalog.ContentID()
 	m.isConfirmed.Store(isConfirmed)
 	if m.config.OnConfirmation != nil {
 		m.config.OnConfirmation()
@@ -36,18 +36,18 @@ func (m *Mesh) applyCatalogStatus(status *wire.CatalogStatus) bool {
 // reconcileDocuments handles a coordinator's Document or CatalogStatus. If that
 // disagrees with the member's catalog, the coordinator may run from a restored
 // directory, so it is sent the member's.
-func (m *Mesh) reconcileDocuments(conn *transport.Conn, message wire.Message) error {
+func (m *Service) reconcileDocuments(conn *transport.Conn, message wire.Message) error {
 	isAgreed := true
 	switch message := message.(type) {
 	case *wire.Document:
-		if err := m.board.Accept(message); err != nil {
+		if err := m.documents.Accept(message); err != nil {
 			return err
 		}
-		isAgreed = message.Kind != wire.CatalogDocument || bytes.Equal(message.Data, m.board.Snapshot().Catalog.Signed())
+		isAgreed = message.Kind != wire.CatalogDocument || bytes.Equal(message.Data, m.documents.Snapshot().Catalog.Signed())
 	case *wire.CatalogStatus:
 		isAgreed = m.applyCatalogStatus(message)
 	}
-	if own := m.board.Snapshot().Catalog; !isAgreed && own != nil {
+	if own := m.documents.Snapshot().Catalog; !isAgreed && own != nil {
 		return conn.Send(catalogsync.NewDocument(own))
 	}
 	return nil
@@ -55,11 +55,11 @@ func (m *Mesh) reconcileDocuments(conn *transport.Conn, message wire.Message) er
 
 // pollOrigins takes catalogs and confirmation from an origin while no coordinator
 // answers: at once after a start, and then as often as the budget allows.
-func (m *Mesh) pollOrigins(ctx context.Context) {
+func (m *Service) pollOrigins(ctx context.Context) {
 	hasAnswer := false
 	for roundCount := 0; ; roundCount++ {
 		delay, wasConfirmed := minOriginDelay, m.isConfirmed.Load()
-		switch current := m.board.Snapshot().Catalog; {
+		switch current := m.documents.Snapshot().Catalog; {
 		case current == nil:
 		case hasAnswer || wasConfirmed:
 			interval := catalogsync.ComputeInterval(current, current.MemberCount)
@@ -70,7 +70,7 @@ func (m *Mesh) pollOrigins(ctx context.Context) {
 		if !wait.Sleep(ctx, delay) {
 			return
 		}
-		current := m.board.Snapshot().Catalog
+		current := m.documents.Snapshot().Catalog
 		if current != nil && !m.IsRegistered() && m.isConfirmed.Load() == wasConfirmed {
 			hasAnswer = m.askOrigins(ctx, current)
 		}
@@ -78,11 +78,11 @@ func (m *Mesh) pollOrigins(ctx context.Context) {
 }
 
 // askOrigins exchanges catalogs with the first origin that answers, if one does.
-func (m *Mesh) askOrigins(ctx context.Context, current *catalog.Catalog) (hasAnswer bool) {
+func (m *Service) askOrigins(ctx context.Context, current *catalog.Catalog) (hasAnswer bool) {
 	for _, origin := range catalog.RankOrigins(m.config.Identity.Member(), current.Origins) {
 		server := catalogsync.Server{Role: identity.RoleOrigin, Address: origin.Address}
 		exchangeContext, cancel := context.WithTimeout(ctx, answerTimeout)
-		status, err := catalogsync.Exchange(exchangeContext, m.config.Endpoint, server, catalogsync.NewDocument(current), m.board.Accept)
+		status, err := catalogsync.Exchange(exchangeContext, m.config.Endpoint, server, catalogsync.NewDocument(current), m.documents.Accept)
 		cancel()
 		if err == nil {
 			m.applyCatalogStatus(status)

@@ -23,7 +23,7 @@ var errNoSignalPath = errors.New("no coordinator or common partner can signal th
 // Connect blocks until it has connected to one member that trades content and
 // for which skip returns false. It fails only when ctx is cancelled. skip is
 // called on the caller's goroutine, with no lock held.
-func (m *Mesh) Connect(ctx context.Context, content wire.ContentID, skip func(identity.MemberID) bool) (*transport.Conn, error) {
+func (m *Service) Connect(ctx context.Context, content wire.ContentID, skip func(identity.MemberID) bool) (*transport.Conn, error) {
 	for {
 		candidate, err := m.awaitCandidate(ctx, content, skip)
 		if err != nil {
@@ -44,7 +44,7 @@ func (m *Mesh) Connect(ctx context.Context, content wire.ContentID, skip func(id
 
 // newSignaller returns a function that signals target, over another path at each
 // call: first the coordinator, then each common partner.
-func (m *Mesh) newSignaller(target identity.MemberID) func() error {
+func (m *Service) newSignaller(target identity.MemberID) func() error {
 	callCount := 0
 	return func() error {
 		m.mutex.Lock()
@@ -60,7 +60,7 @@ func (m *Mesh) newSignaller(target identity.MemberID) func() error {
 	}
 }
 
-func (m *Mesh) listSignalPathsLocked(target identity.MemberID) (paths []func(wire.Message)) {
+func (m *Service) listSignalPathsLocked(target identity.MemberID) (paths []func(wire.Message)) {
 	if session := m.session; session != nil && !session.conn.IsClosed() {
 		paths = append(paths, func(signal wire.Message) { _ = session.conn.Send(signal) }) // A failure ends the session.
 	}
@@ -72,13 +72,13 @@ func (m *Mesh) listSignalPathsLocked(target identity.MemberID) (paths []func(wir
 	return paths
 }
 
-func (m *Mesh) queueSignal(source wire.Contact) {
-	if !m.board.Snapshot().Catalog.IsRevoked(source.Member) {
+func (m *Service) queueSignal(source wire.Contact) {
+	if !m.documents.Snapshot().Catalog.IsRevoked(source.Member) {
 		trySend(m.signals, source)
 	}
 }
 
-func (m *Mesh) answerSignals(ctx context.Context) {
+func (m *Service) answerSignals(ctx context.Context) {
 	var answers errgroup.Group
 	answers.SetLimit(signalQueueCapacity)
 	for {

@@ -36,7 +36,7 @@ type deviceState struct {
 	replaced         wait.Signal
 
 	mutex      sync.Mutex
-	generation uint64 // zero until the first Welcome
+	generation uint64 // zero until the first RegisterResponse
 	// reportedPosition is the last one sent in the current session.
 	reportedPosition wire.LedgerPosition
 }
@@ -51,11 +51,11 @@ func (d *deviceState) getGeneration() uint64 {
 
 // IsLedgerVerified reports whether Config.Ledger has been checked against the
 // position at which the member's previous process ended.
-func (m *Mesh) IsLedgerVerified() bool { return m.device.isLedgerVerified.Load() }
+func (m *Service) IsLedgerVerified() bool { return m.device.isLedgerVerified.Load() }
 
 // AwaitReplacement returns ErrReplaced once a coordinator knows of a newer process
 // of this member, or nil when ctx is done.
-func (m *Mesh) AwaitReplacement(ctx context.Context) error {
+func (m *Service) AwaitReplacement(ctx context.Context) error {
 	select {
 	case <-m.device.replaced:
 		return ErrReplaced
@@ -65,15 +65,15 @@ func (m *Mesh) AwaitReplacement(ctx context.Context) error {
 }
 
 // acceptGeneration applies the generation and the device record of welcome.
-func (m *Mesh) acceptGeneration(welcome *wire.Welcome) error {
+func (m *Service) acceptGeneration(registration *wire.RegisterResponse) error {
 	m.device.mutex.Lock()
 	isFirst := m.device.generation == 0
-	m.device.generation, m.device.reportedPosition = welcome.Generation, wire.LedgerPosition{}
+	m.device.generation, m.device.reportedPosition = registration.Generation, wire.LedgerPosition{}
 	m.device.mutex.Unlock()
-	if err := m.acceptDeviceRecord(&welcome.Device); err != nil {
+	if err := m.acceptDeviceRecord(&registration.Device); err != nil {
 		return err
 	}
-	if isFirst && m.config.Ledger != nil && coversPreviousProcess(&welcome.Device, m.config.Ledger.History()) {
+	if isFirst && m.config.Ledger != nil && coversPreviousProcess(&registration.Device, m.config.Ledger.History()) {
 		m.device.isLedgerVerified.Store(true)
 	}
 	return nil
@@ -92,7 +92,7 @@ func coversPreviousProcess(record *wire.DeviceRecord, history wire.LedgerHistory
 	return record.IsFinal && record.Position.Run == earlierRuns[len(earlierRuns)-1].Run
 }
 
-func (m *Mesh) acceptDeviceRecord(record *wire.DeviceRecord) error {
+func (m *Service) acceptDeviceRecord(record *wire.DeviceRecord) error {
 	if record.Generation > m.device.getGeneration() {
 		m.device.replaced.Notify()
 		return ErrReplaced
@@ -104,7 +104,7 @@ func (m *Mesh) acceptDeviceRecord(record *wire.DeviceRecord) error {
 }
 
 // appendPosition appends the ledger's position to messages if the coordinator lacks it.
-func (m *Mesh) appendPosition(messages ...wire.Message) []wire.Message {
+func (m *Service) appendPosition(messages ...wire.Message) []wire.Message {
 	if m.config.Ledger == nil {
 		return messages
 	}
@@ -120,7 +120,7 @@ func (m *Mesh) appendPosition(messages ...wire.Message) []wire.Message {
 
 // sendPositions sends each new position of the ledger, at least interval apart, until
 // the session ends. Reports carry the position too, at no cost in acknowledgements.
-func (m *Mesh) sendPositions(session *session, interval time.Duration) {
+func (m *Service) sendPositions(session *session, interval time.Duration) {
 	if m.config.Ledger == nil || interval > maxPositionInterval {
 		return
 	}

@@ -34,16 +34,16 @@ func DrawReconnectDelay(membersPerCoordinator, failedRoundCount int) time.Durati
 }
 
 // listCoordinators returns the addresses in order of preference, and the size of a shard.
-func (m *Mesh) listCoordinators() (addresses []string, membersPerCoordinator int) {
+func (m *Service) listCoordinators() (addresses []string, membersPerCoordinator int) {
 	addresses = m.config.Identity.Coordinators()
-	if current := m.board.Snapshot().Catalog; current != nil && len(current.Coordinators) > 0 {
+	if current := m.documents.Snapshot().Catalog; current != nil && len(current.Coordinators) > 0 {
 		addresses, membersPerCoordinator = current.Coordinators, current.MemberCount/len(current.Coordinators)
 	}
 	return catalog.RankCoordinators(m.config.Identity.Member(), addresses), membersPerCoordinator
 }
 
 // registerUntilNetworkChanges returns nil when the device wakes or changes its address.
-func (m *Mesh) registerUntilNetworkChanges(ctx context.Context) error {
+func (m *Service) registerUntilNetworkChanges(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	networkChanged, result := m.config.Endpoint.NetworkChanged(), make(chan error)
@@ -57,7 +57,7 @@ func (m *Mesh) registerUntilNetworkChanges(ctx context.Context) error {
 	}
 }
 
-func (m *Mesh) maintainRegistration(ctx context.Context) error {
+func (m *Service) maintainRegistration(ctx context.Context) error {
 	hasWarned, timeout := false, firstRegistrationTimeout
 	for failedRoundCount := 0; ctx.Err() == nil; {
 		duration, err := m.tryCoordinators(ctx, &timeout)
@@ -65,7 +65,7 @@ func (m *Mesh) maintainRegistration(ctx context.Context) error {
 		switch {
 		case duration > maximumBackoff:
 			failedRoundCount, hasWarned, timeout = 0, false, firstRegistrationTimeout
-		case errors.Is(err, identity.ErrWrongOperator) && m.board.Snapshot().Catalog == nil:
+		case errors.Is(err, identity.ErrWrongOperator) && m.documents.Snapshot().Catalog == nil:
 			return err
 		case duration == 0 && !hasWarned && ctx.Err() == nil:
 			m.config.Logger.Warn("no coordinator is reachable; retrying", "error", err)
@@ -80,7 +80,7 @@ func (m *Mesh) maintainRegistration(ctx context.Context) error {
 // tryCoordinators runs a session with the first coordinator that answers within
 // timeout, and returns its duration. If none answers it returns an error, which
 // wraps identity.ErrWrongOperator only if that was the cause for all of them.
-func (m *Mesh) tryCoordinators(ctx context.Context, timeout *time.Duration) (time.Duration, error) {
+func (m *Service) tryCoordinators(ctx context.Context, timeout *time.Duration) (time.Duration, error) {
 	addresses, _ := m.listCoordinators()
 	failure := fmt.Errorf("the invitation is not valid at %s: %w", strings.Join(addresses, " or "), identity.ErrWrongOperator)
 	roundTimeout := *timeout

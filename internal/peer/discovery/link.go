@@ -20,32 +20,32 @@ const (
 	linkMessageBurst      = 32
 )
 
-// Link carries the mesh's messages over the connection to one partner.
+// Link carries the discovery service's messages over the connection to one partner.
 type Link struct {
-	mesh    *Mesh
-	partner identity.MemberID
-	content wire.ContentID
-	send    func(wire.Message)
-	limiter *rate.Limiter
+	discovery *Service
+	partner   identity.MemberID
+	content   wire.ContentID
+	send      func(wire.Message)
+	limiter   *rate.Limiter
 
 	// These fields are guarded by mesh.mutex.
-	contact     wire.Contact        // zero until the partner's first Presence
+	contact     wire.Contact        // zero until the partner's first PeerInfo
 	versions    wire.Versions       // the newest that the partner has stated or been sent
 	partners    []identity.MemberID // as the partner last listed them
 	hasVersions bool
-	announced   wire.Presence
+	announced   wire.PeerInfo
 }
 
 // Attach starts gossip with a partner that trades content. send must queue the
 // message without blocking, and be safe for concurrent use, even after Close.
 // Neither Attach nor the methods of Link block or call Config.Report.
-func (m *Mesh) Attach(conn *transport.Conn, content wire.ContentID, send func(wire.Message)) *Link {
+func (m *Service) Attach(conn *transport.Conn, content wire.ContentID, send func(wire.Message)) *Link {
 	return m.addLink(conn.Remote().Member, content, send)
 }
 
-func (m *Mesh) addLink(partner identity.MemberID, content wire.ContentID, send func(wire.Message)) *Link {
+func (m *Service) addLink(partner identity.MemberID, content wire.ContentID, send func(wire.Message)) *Link {
 	link := &Link{
-		mesh: m, partner: partner, content: content, send: send,
+		discovery: m, partner: partner, content: content, send: send,
 		limiter: rate.NewLimiter(linkMessagesPerSecond, linkMessageBurst),
 	}
 	m.mutex.Lock()
@@ -58,18 +58,18 @@ func (m *Mesh) addLink(partner identity.MemberID, content wire.ContentID, send f
 
 // Close ends gossip with the partner.
 func (l *Link) Close() {
-	l.mesh.mutex.Lock()
-	defer l.mesh.mutex.Unlock()
-	if l.mesh.links[l.partner] == l {
-		delete(l.mesh.links, l.partner)
+	l.discovery.mutex.Lock()
+	defer l.discovery.mutex.Unlock()
+	if l.discovery.links[l.partner] == l {
+		delete(l.discovery.links, l.partner)
 	}
 }
 
-// Handle processes a message from the partner, and reports whether its type belongs to the mesh.
+// Handle processes a message from the partner, and reports whether its type belongs to the discovery service.
 func (l *Link) Handle(message wire.Message) bool {
 	var handle func()
 	switch message := message.(type) {
-	case *wire.Presence:
+	case *wire.PeerInfo:
 		handle = func() { l.handlePresence(message) }
 	case *wire.CandidateRequest:
 		handle = func() { l.sendPartners(message.Content) }
@@ -88,35 +88,35 @@ func (l *Link) Handle(message wire.Message) bool {
 	return true
 }
 
-func (l *Link) handlePresence(presence *wire.Presence) {
-	l.mesh.updateSources(func() {
+func (l *Link) handlePresence(presence *wire.PeerInfo) {
+	l.discovery.updateSources(func() {
 		for kind, version := range presence.Versions {
 			l.versions[kind] = max(l.versions[kind], version)
 		}
 		l.hasVersions = true
 		if presence.Contact.Member == l.partner && presence.Contact.Route.Public.IsValid() {
 			l.contact = presence.Contact
-			l.mesh.book.addContact(l.contact, l.content, time.Now())
-			l.mesh.book.recordAttempt(l.partner, true, time.Now())
+			l.discovery.book.addContact(l.contact, l.content, time.Now())
+			l.discovery.book.recordAttempt(l.partner, true, time.Now())
 		}
 	})
 	l.announcePresence()
 }
 
 func (l *Link) handleDocument(document *wire.Document) {
-	if err := l.mesh.board.Accept(document); err != nil {
-		l.mesh.config.Logger.Debug("ignored a partner's document", "member", l.partner, "error", err)
+	if err := l.discovery.documents.Accept(document); err != nil {
+		l.discovery.config.Logger.Debug("ignored a partner's document", "member", l.partner, "error", err)
 	}
 }
 
 // handlePartners replaces the list of members that the partner can signal.
 func (l *Link) handlePartners(partners *wire.Candidates) {
-	l.mesh.updateSources(func() {
+	l.discovery.updateSources(func() {
 		l.partners = l.partners[:0]
 		for _, contact := range partners.Contacts[:min(len(partners.Contacts), wire.MaxCandidateCount)] {
 			// Unreachable members would evict the reachable ones from the address book.
-			if self := l.mesh.self; contact.Member != self.Member && self.Route.CanConnect(contact.Route) {
-				l.mesh.book.addContact(contact, partners.Content, time.Now())
+			if self := l.discovery.self; contact.Member != self.Member && self.Route.CanConnect(contact.Route) {
+				l.discovery.book.addContact(contact, partners.Content, time.Now())
 				l.partners = append(l.partners, contact.Member)
 			}
 		}
@@ -125,13 +125,13 @@ func (l *Link) handlePartners(partners *wire.Candidates) {
 
 // handleSignal answers a signal for this member, and forwards one for another partner.
 func (l *Link) handleSignal(signal *wire.Signal) {
-	if signal.Target == l.mesh.config.Identity.Member() {
-		l.mesh.queueSignal(signal.Source)
+	if signal.Target == l.discovery.config.Identity.Member() {
+		l.discovery.queueSignal(signal.Source)
 		return
 	}
-	l.mesh.mutex.Lock()
-	target, source := l.mesh.links[signal.Target], l.contact
-	l.mesh.mutex.Unlock()
+	l.discovery.mutex.Lock()
+	target, source := l.discovery.links[signal.Target], l.contact
+	l.discovery.mutex.Unlock()
 	if target != nil && source.Member != 0 {
 		target.send(&wire.Signal{Target: signal.Target, Source: source})
 	}
@@ -139,13 +139,13 @@ func (l *Link) handleSignal(signal *wire.Signal) {
 
 func (l *Link) sendPartners(content wire.ContentID) {
 	partners := &wire.Candidates{Content: content}
-	l.mesh.mutex.Lock()
-	for _, other := range l.mesh.links {
+	l.discovery.mutex.Lock()
+	for _, other := range l.discovery.links {
 		if other != l && other.content == content && other.contact.Member != 0 && len(partners.Contacts) < wire.MaxCandidateCount {
 			partners.Contacts = append(partners.Contacts, other.contact)
 		}
 	}
-	l.mesh.mutex.Unlock()
+	l.discovery.mutex.Unlock()
 	l.send(partners)
 }
 
@@ -153,34 +153,34 @@ func (l *Link) sendPartners(content wire.ContentID) {
 // and the documents that the partner lacks.
 func (l *Link) announcePresence() {
 	var messages []wire.Message
-	l.mesh.mutex.Lock()
-	snapshot := l.mesh.board.Snapshot()
-	if presence := (wire.Presence{Contact: l.mesh.self, Versions: snapshot.Versions}); presence != l.announced {
+	l.discovery.mutex.Lock()
+	snapshot := l.discovery.documents.Snapshot()
+	if presence := (wire.PeerInfo{Contact: l.discovery.self, Versions: snapshot.Versions}); presence != l.announced {
 		l.announced, messages = presence, append(messages, &presence)
 	}
 	if l.hasVersions {
 		messages = append(messages, snapshot.TakeNewer(&l.versions)...)
 	}
-	l.mesh.mutex.Unlock()
+	l.discovery.mutex.Unlock()
 	for _, message := range messages {
 		l.send(message)
 	}
 }
 
-func (m *Mesh) listLinks() []*Link {
+func (m *Service) listLinks() []*Link {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return slices.Collect(maps.Values(m.links))
 }
 
-func (m *Mesh) announcePresence() {
+func (m *Service) announcePresence() {
 	for _, link := range m.listLinks() {
 		link.announcePresence()
 	}
 }
 
 // requestGossip asks one random partner for its partners, at a limited rate.
-func (m *Mesh) requestGossip(content wire.ContentID) {
+func (m *Service) requestGossip(content wire.ContentID) {
 	if links := m.listLinks(); len(links) > 0 && m.gossipLimiter.Allow() {
 		links[rand.N(len(links))].send(&wire.CandidateRequest{Content: content})
 	}

@@ -30,9 +30,9 @@ var (
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-// testMember is a Mesh whose partner connections carry gossip and no swaps.
+// testMember is a Service whose partner connections carry gossip and no swaps.
 type testMember struct {
-	*Mesh
+	*Service
 	t        *testing.T
 	stop     func()
 	sessions sync.WaitGroup
@@ -45,7 +45,7 @@ type testMember struct {
 func newMember(t *testing.T, device *identity.Identity, stateDirectory string) *testMember {
 	t.Helper()
 	m := &testMember{t: t}
-	m.Mesh = New(Config{
+	m.Service = New(Config{
 		Endpoint: coordinatortest.Listen(t, device, "127.0.0.1:0"), Identity: device, StateDirectory: stateDirectory,
 		Report:         func() wire.Report { return wire.Report{Content: packContent, TradesPack: true} },
 		OnCatalog:      func(current *catalog.Catalog) { m.sequence.Store(current.Sequence) },

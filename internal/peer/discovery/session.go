@@ -34,7 +34,7 @@ type session struct {
 
 // runSession registers at address within timeout and reports until the session
 // ends. It returns for how long the member was registered, and why it no longer is.
-func (m *Mesh) runSession(ctx context.Context, address string, timeout time.Duration) (time.Duration, error) {
+func (m *Service) runSession(ctx context.Context, address string, timeout time.Duration) (time.Duration, error) {
 	setupContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	conn, err := m.config.Endpoint.DialServer(setupContext, address, identity.RoleCoordinator)
@@ -43,12 +43,12 @@ func (m *Mesh) runSession(ctx context.Context, address string, timeout time.Dura
 	}
 	defer conn.Close()
 	endSetup := context.AfterFunc(setupContext, func() { conn.Close() })
-	welcome, err := m.sendRegistration(conn)
+	registration, err := m.sendRegistration(conn)
 	if err != nil || !endSetup() {
 		return 0, fmt.Errorf("register within %s: %w", timeout, cmp.Or(setupContext.Err(), err))
 	}
 
-	defer m.addFallbackContacts(welcome.Fallback)
+	defer m.addFallbackContacts(registration.Fallback)
 	registered := time.Now()
 	session := &session{conn: conn, estimates: make(chan int64, 1), closed: make(chan struct{})}
 	go func() {
@@ -58,8 +58,8 @@ func (m *Mesh) runSession(ctx context.Context, address string, timeout time.Dura
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(finalReportTimeout, func() { conn.Close() }) })()
 	var positions sync.WaitGroup
 	defer positions.Wait()
-	positions.Go(func() { m.sendPositions(session, welcome.PositionInterval) })
-	if m.publishRoute(ctx, session, welcome) == nil {
+	positions.Go(func() { m.sendPositions(session, registration.PositionInterval) })
+	if m.publishRoute(ctx, session, registration) == nil {
 		m.setSession(session)
 		m.sendReports(ctx, session)
 		m.setSession(nil)
@@ -69,11 +69,11 @@ func (m *Mesh) runSession(ctx context.Context, address string, timeout time.Dura
 	return time.Since(registered), session.err
 }
 
-// sendRegistration sends Register and accepts documents until Welcome arrives.
-func (m *Mesh) sendRegistration(conn *transport.Conn) (*wire.Welcome, error) {
+// sendRegistration sends Register and accepts documents until RegisterResponse arrives.
+func (m *Service) sendRegistration(conn *transport.Conn) (*wire.RegisterResponse, error) {
 	report, _ := m.describeSelf()
 	register := &wire.Register{
-		Versions: m.board.Snapshot().Versions, Report: report, ListenPort: m.config.Endpoint.Address().Port(),
+		Versions: m.documents.Snapshot().Versions, Report: report, ListenPort: m.config.Endpoint.Address().Port(),
 		HasLedger: m.config.Ledger != nil, Generation: m.device.getGeneration(),
 	}
 	if err := conn.Send(register); err != nil {
@@ -82,7 +82,7 @@ func (m *Mesh) sendRegistration(conn *transport.Conn) (*wire.Welcome, error) {
 	for {
 		message, err := conn.Receive()
 		switch message := message.(type) {
-		case *wire.Welcome:
+		case *wire.RegisterResponse:
 			return message, m.acceptGeneration(message)
 		case *wire.Document, *wire.CatalogStatus:
 			err = m.reconcileDocuments(conn, message)
@@ -95,9 +95,9 @@ func (m *Mesh) sendRegistration(conn *transport.Conn) (*wire.Welcome, error) {
 
 // publishRoute learns the member's rate and addresses and sends them, with any
 // document that the coordinator lacks.
-func (m *Mesh) publishRoute(ctx context.Context, session *session, welcome *wire.Welcome) error {
-	route := m.config.Endpoint.DiscoverRoute(ctx, session.conn, welcome.ObservedAddress, m.listServers()...)
-	probedRate := session.probeUplink(ctx, welcome.ProbeBytes)
+func (m *Service) publishRoute(ctx context.Context, session *session, registration *wire.RegisterResponse) error {
+	route := m.config.Endpoint.DiscoverRoute(ctx, session.conn, registration.ObservedAddress, m.listServers()...)
+	probedRate := session.probeUplink(ctx, registration.ProbeBytes)
 	m.mutex.Lock()
 	m.self.Route, m.self.UploadRate = route, cmp.Or(probedRate, m.self.UploadRate)
 	m.mutex.Unlock()
@@ -107,12 +107,12 @@ func (m *Mesh) publishRoute(ctx context.Context, session *session, welcome *wire
 	}
 	report, _ := m.describeSelf()
 	m.announcePresence()
-	return session.conn.Send(append(m.board.Snapshot().TakeNewer(&welcome.Versions), &report, &wire.RouteUpdate{Route: route})...)
+	return session.conn.Send(append(m.documents.Snapshot().TakeNewer(&registration.Versions), &report, &wire.RouteUpdate{Route: route})...)
 }
 
 // listServers returns the addresses that can give a second view of the member's NAT.
-func (m *Mesh) listServers() (addresses []string) {
-	current := m.board.Snapshot().Catalog
+func (m *Service) listServers() (addresses []string) {
+	current := m.documents.Snapshot().Catalog
 	if current == nil {
 		return nil
 	}
@@ -125,7 +125,7 @@ func (m *Mesh) listServers() (addresses []string) {
 // sendReports reports important changes at once and progress periodically,
 // until the session ends. The last report is sent after ctx is cancelled, so a
 // member that exits on completion is counted.
-func (m *Mesh) sendReports(ctx context.Context, session *session) {
+func (m *Service) sendReports(ctx context.Context, session *session) {
 	var sent wire.Report
 	var nextRateReport time.Time // A fluctuating rate must not multiply the reports.
 	timer := time.NewTimer(match.ComputeReportInterval(0))
@@ -168,7 +168,7 @@ func isRateChange(before, after wire.Report) bool {
 	return float64(max(before.UploadRate, after.UploadRate)) > rateChangeFactor*float64(min(before.UploadRate, after.UploadRate))
 }
 
-func (m *Mesh) receiveFromCoordinator(session *session) error {
+func (m *Service) receiveFromCoordinator(session *session) error {
 	for {
 		message, err := session.conn.Receive()
 		switch message := message.(type) {
@@ -181,8 +181,8 @@ func (m *Mesh) receiveFromCoordinator(session *session) error {
 		case *wire.Candidates:
 			err = session.conn.SetReadDeadline(time.Time{})
 			m.acceptIntroductions(message)
-		case *wire.Reservation:
-			m.setReservation(*message)
+		case *wire.UploadQuota:
+			m.setQuota(*message)
 		case *wire.RateEstimate:
 			trySend(session.estimates, message.BytesPerSecond)
 		}
@@ -208,7 +208,7 @@ func (s *session) requestCandidates(report *wire.Report, request *wire.Candidate
 }
 
 // setSession replaces the session, with nil when it has ended.
-func (m *Mesh) setSession(current *session) {
+func (m *Service) setSession(current *session) {
 	m.updateSources(func() {
 		m.session = current
 		for _, queue := range m.queues {

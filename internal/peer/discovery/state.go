@@ -36,8 +36,8 @@ type savedContact struct {
 }
 
 // saveState logs a failure and continues: all of the state can be fetched again.
-func (m *Mesh) saveState() {
-	state := savedState{FormatVersion: stateFormatVersion, Documents: m.board.Snapshot().Documents()}
+func (m *Service) saveState() {
+	state := savedState{FormatVersion: stateFormatVersion, Documents: m.documents.Snapshot().Documents()}
 	if m.config.StateDirectory == "" || len(state.Documents) == 0 {
 		return
 	}
@@ -56,7 +56,7 @@ func (m *Mesh) saveState() {
 	}
 }
 
-func (m *Mesh) loadState() error {
+func (m *Service) loadState() error {
 	if m.config.StateDirectory == "" {
 		return nil
 	}
@@ -74,7 +74,7 @@ func (m *Mesh) loadState() error {
 	return nil
 }
 
-func (m *Mesh) restoreState(data []byte) error {
+func (m *Service) restoreState(data []byte) error {
 	var state savedState
 	if err := cbor.Unmarshal(data, &state); err != nil {
 		return err
@@ -83,7 +83,7 @@ func (m *Mesh) restoreState(data []byte) error {
 		return fmt.Errorf("format version is %d, expected %d", state.FormatVersion, stateFormatVersion)
 	}
 	for _, document := range state.Documents {
-		if err := m.board.Accept(&document); err != nil {
+		if err := m.documents.Accept(&document); err != nil {
 			return err
 		}
 	}

@@ -1,7 +1,7 @@
 // Package download downloads one version of the pack on one member.
 //
 // A Download joins the durable store to the scheduling policy. The trading
-// engine sees it as a trade.Market and the origin client as a supply.Consumer.
+// engine sees it as a trade.Swarm and the origin client as a supply.Consumer.
 // It announces and offers a piece only after the store has reported it durable,
 // and has no state of its own that must survive a crash.
 //
@@ -40,7 +40,7 @@ type Config struct {
 	// BudgetRate is the origins' total budget in bytes per second.
 	BudgetRate float64
 	Uplink     Uplink
-	Swarm      Swarm
+	Topology   Topology
 	Trace      *trace.Recorder
 	// DecisionLock is the engine's. Holdings do not change while it is held.
 	DecisionLock sync.Locker
@@ -59,7 +59,7 @@ type Download struct {
 
 	mutex                            sync.Mutex
 	picker                           *picker.Picker
-	partnerSet                       *partners.PartnerSet
+	partnerSet                       *partners.Set
 	partners                         map[*partner]struct{}
 	guessedRate                      float64 // stands in for the upload rate until the uplink has been full
 	backlogCount                     int     // pieces promised and not sent, as of this round
@@ -89,8 +89,8 @@ func Open(config Config) (*Download, error) {
 		return nil, err
 	}
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	d.picker = picker.NewPicker(d.store.Held(), config.Header.TablePieceCount(), random)
-	d.partnerSet = partners.NewPartnerSet(time.Now(), d.describeJob())
+	d.picker = picker.New(d.store.Held(), config.Header.TablePieceCount(), random)
+	d.partnerSet = partners.NewSet(time.Now(), d.describeJob())
 	d.storeStatus = d.store.Status()
 	return d, nil
 }

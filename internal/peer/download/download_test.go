@@ -22,7 +22,7 @@ func (fixedUplink) Utilization() float64 { return 1 }
 
 type publicSwarm struct{}
 
-func (publicSwarm) ReservedShare(wire.ContentID) float64             { return 0 }
+func (publicSwarm) QuotaShare(wire.ContentID) float64                { return 0 }
 func (publicSwarm) Reachability(identity.MemberID) wire.Reachability { return wire.Public }
 
 func buildSource(t testing.TB) *manifest.Source {
@@ -44,7 +44,7 @@ func openDownload(t testing.TB, source *manifest.Source) *Download {
 	t.Helper()
 	download, err := Open(Config{
 		Header: source.Header(), StateDirectory: t.TempDir(), OutputDirectory: t.TempDir(),
-		BudgetRate: 20e6, Uplink: fixedUplink(25e3), Swarm: publicSwarm{}, OnHoldingsChange: func() {}, OnStatusChange: func() {},
+		BudgetRate: 20e6, Uplink: fixedUplink(25e3), Topology: publicSwarm{}, OnHoldingsChange: func() {}, OnStatusChange: func() {},
 	})
 	if err != nil {
 		t.Fatal(err)

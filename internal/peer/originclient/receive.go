@@ -63,7 +63,7 @@ func (s *session) receiveGrant(ctx context.Context) (*wire.PackGrant, error) {
 			return message, nil
 		case *wire.PackRelease:
 			return nil, &releaseError{*message}
-		case *wire.PackStatus, *wire.PackSurvey:
+		case *wire.PackStatus, *wire.PackHoldingsRequest:
 			s.postEvent(ctx, message)
 		default:
 			return nil, fmt.Errorf("%w: unexpected %T", wire.ErrMalformed, message)

@@ -56,7 +56,7 @@ func (e *releaseError) Error() string {
 type session struct {
 	*link
 	conn *transport.Conn
-	// events carries each PackStatus and PackSurvey, and each PackGrant once its
+	// events carries each PackStatus and PackHoldingsRequest, and each PackGrant once its
 	// piece is stored.
 	events      chan wire.Message
 	hasReceived atomic.Bool
@@ -64,7 +64,7 @@ type session struct {
 	// which would have the piece granted twice.
 	demandMutex sync.Mutex
 	// receiptMutex is held for reading from a piece's write to its receipt. Without
-	// that receipt, the origin would deal the piece that completed the pack again.
+	// that receipt, the origin would assign the piece that completed the pack again.
 	receiptMutex sync.RWMutex
 
 	status wire.PackStatus
@@ -144,7 +144,7 @@ func (s *session) applyEvent(event wire.Message) error {
 		s.applyStatus(event)
 	case *wire.PackGrant:
 		s.applyGrant(event)
-	case *wire.PackSurvey:
+	case *wire.PackHoldingsRequest:
 		return s.conn.Send(&wire.Holdings{Data: s.Consumer.CloneHeld().Encode()})
 	}
 	return nil

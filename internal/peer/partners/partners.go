@@ -31,9 +31,9 @@ const (
 	fewPieceCount = 8
 )
 
-// PartnerSet decides which partners one member keeps for the pack, how many it
+// Set decides which partners one member keeps for the pack, how many it
 // looks for, and when it is starved.
-type PartnerSet struct {
+type Set struct {
 	target   int
 	timers   Timers
 	partners []*Partner
@@ -44,12 +44,12 @@ type PartnerSet struct {
 
 	firstHeld    time.Time // when the member was first seen with a piece to trade
 	lastStarved  time.Time
-	reservation  reservation
+	quota        quota
 	lastRotation time.Time
 	lastTradable time.Time
 }
 
-// Partner is a PartnerSet's record of one partner.
+// Partner is a Set's record of one partner.
 type Partner struct {
 	tradable     bool
 	lastTradable time.Time
@@ -62,46 +62,46 @@ type Partner struct {
 	windowStartBytes int64
 }
 
-// NewPartnerSet returns an empty set.
-func NewPartnerSet(now time.Time, job Job) *PartnerSet {
-	set := &PartnerSet{lastRotation: now, lastTradable: now}
+// NewSet returns an empty set.
+func NewSet(now time.Time, job Job) *Set {
+	set := &Set{lastRotation: now, lastTradable: now}
 	set.SetJob(job)
 	return set
 }
 
 // SetJob adapts the set to a changed upload or budget rate.
-func (s *PartnerSet) SetJob(job Job) { s.target, s.timers = job.PartnerTarget(), job.Timers() }
+func (s *Set) SetJob(job Job) { s.target, s.timers = job.PartnerTarget(), job.Timers() }
 
 // Timers returns the timers of the current job.
-func (s *PartnerSet) Timers() Timers { return s.timers }
+func (s *Set) Timers() Timers { return s.timers }
 
 // Len returns the number of partners.
-func (s *PartnerSet) Len() int { return len(s.partners) }
+func (s *Set) Len() int { return len(s.partners) }
 
 // HasRoom reports whether another partner may be added. The limit is twice the
 // target, so a member that is looking for partners finds some that accept it.
-func (s *PartnerSet) HasRoom() bool { return s.countRoom() > 0 }
+func (s *Set) HasRoom() bool { return s.countRoom() > 0 }
 
-func (s *PartnerSet) countRoom() int { return 2*s.target - len(s.partners) }
+func (s *Set) countRoom() int { return 2*s.target - len(s.partners) }
 
-// CountVacancies returns the number of partners to look for. An exhausted
-// partner leaves a vacancy at once, though it stays in case it gains a piece.
-func (s *PartnerSet) CountVacancies() int {
-	vacancies := s.target
+// CountFreeSlots returns the number of partners to look for. An exhausted
+// partner leaves a free slot at once, though it stays in case it gains a piece.
+func (s *Set) CountFreeSlots() int {
+	freeSlots := s.target
 	for _, partner := range s.partners {
 		if partner.tradable && !partner.retired {
-			vacancies--
+			freeSlots--
 		}
 	}
-	return max(0, min(vacancies, s.countRoom()))
+	return max(0, min(freeSlots, s.countRoom()))
 }
 
 // CountDials returns the number of connections that a member with heldCount
-// pieces should attempt now. Other members fill about half of its vacancies by
+// pieces should attempt now. Other members fill about half of its free slots by
 // connecting to it. One without a piece can trade with nobody and may wait long
 // for the origin, so it only keeps the minimum. One with a few pieces attempts
-// every vacancy, because many partners will already hold them all.
-func (s *PartnerSet) CountDials(now time.Time, heldCount int) int {
+// every free slot, because many partners will already hold them all.
+func (s *Set) CountDials(now time.Time, heldCount int) int {
 	s.repayDebt(float64(now.Sub(s.debtTime)) / float64(s.timers.Exhaustion))
 	s.debtTime = now
 	allowance := max(s.target/2-len(s.partners), 0)
@@ -109,17 +109,17 @@ func (s *PartnerSet) CountDials(now time.Time, heldCount int) int {
 		allowance = max(allowance, int(connectionBurst-s.connectionDebt))
 	}
 	if heldCount > 0 && heldCount < fewPieceCount {
-		return min(s.CountVacancies(), allowance)
+		return min(s.CountFreeSlots(), allowance)
 	}
-	return min((s.CountVacancies()+1)/2, allowance)
+	return min((s.CountFreeSlots()+1)/2, allowance)
 }
 
-func (s *PartnerSet) repayDebt(connections float64) {
+func (s *Set) repayDebt(connections float64) {
 	s.connectionDebt = max(s.connectionDebt-connections, 0)
 }
 
 // Add starts tracking a partner, which counts as tradable until observed.
-func (s *PartnerSet) Add(now time.Time) *Partner {
+func (s *Set) Add(now time.Time) *Partner {
 	partner := &Partner{tradable: true, lastTradable: now, windowStart: now}
 	s.partners = append(s.partners, partner)
 	s.connectionDebt = min(s.connectionDebt+1, connectionBurst)
@@ -127,14 +127,14 @@ func (s *PartnerSet) Add(now time.Time) *Partner {
 }
 
 // Remove stops tracking partner.
-func (s *PartnerSet) Remove(partner *Partner) {
+func (s *Set) Remove(partner *Partner) {
 	s.partners = slices.DeleteFunc(s.partners, func(other *Partner) bool { return other == partner })
 }
 
 // Observe records whether a swap with partner is open or possible, and the
 // total payload received from it.
-func (s *PartnerSet) Observe(now time.Time, partner *Partner, tradable bool, receivedBytes int64) {
-	s.reservation.recordDelivery(now, partner, receivedBytes-partner.receivedBytes)
+func (s *Set) Observe(now time.Time, partner *Partner, tradable bool, receivedBytes int64) {
+	s.quota.recordDelivery(now, partner, receivedBytes-partner.receivedBytes)
 	if tradable || receivedBytes > partner.receivedBytes {
 		partner.lastTradable, s.lastTradable = now, now
 	}
@@ -144,18 +144,18 @@ func (s *PartnerSet) Observe(now time.Time, partner *Partner, tradable bool, rec
 
 // ShouldDrop reports whether to stop agreeing swaps with partner. A slow partner
 // is kept until its replacement has connected.
-func (s *PartnerSet) ShouldDrop(now time.Time, partner *Partner) bool {
+func (s *Set) ShouldDrop(now time.Time, partner *Partner) bool {
 	if now.Sub(partner.lastTradable) >= s.timers.Exhaustion {
 		// In a small swarm there is no replacement, and it may gain a piece.
 		return len(s.partners) > s.target
 	}
-	return partner.retired && s.CountVacancies() == 0
+	return partner.retired && s.CountFreeSlots() == 0
 }
 
 // IsStarved reports whether no swap has been possible for so long that a member with
 // heldCount pieces should ask the origin. One that was starved within the last
 // rotation has already looked for partners, so it waits only for a swap to be agreed.
-func (s *PartnerSet) IsStarved(now time.Time, heldCount int) bool {
+func (s *Set) IsStarved(now time.Time, heldCount int) bool {
 	if heldCount == 0 {
 		return false
 	}
@@ -179,7 +179,7 @@ func (s *PartnerSet) IsStarved(now time.Time, heldCount int) bool {
 
 // Rotate marks slow partners for replacement, at most once per rotation
 // interval. utilization is the share of the uplink in use, or zero if unknown.
-func (s *PartnerSet) Rotate(now time.Time, utilization float64) {
+func (s *Set) Rotate(now time.Time, utilization float64) {
 	if now.Sub(s.lastRotation) < s.timers.Rotation {
 		return
 	}

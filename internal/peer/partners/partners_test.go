@@ -7,14 +7,14 @@ import (
 
 var festivalJob = Job{PackSize: 48e9, PieceSize: 256 << 10, UploadRate: 625e3, BudgetRate: 20e6}
 
-// fillPartnerSet returns a set at its target, one rotation old, in which the
+// fillSet returns a set at its target, one rotation old, in which the
 // first partner has delivered the least.
-func fillPartnerSet() (*PartnerSet, []*Partner, time.Time) {
+func fillSet() (*Set, []*Partner, time.Time) {
 	start := time.Unix(0, 0)
-	set := NewPartnerSet(start, festivalJob)
+	set := NewSet(start, festivalJob)
 	now := start.Add(set.Timers().Rotation)
 	var partners []*Partner
-	for index := 0; set.CountVacancies() > 0; index++ {
+	for index := 0; set.CountFreeSlots() > 0; index++ {
 		partners = append(partners, set.Add(start))
 		set.Observe(now, partners[index], true, int64(1000+index))
 	}
@@ -22,12 +22,12 @@ func fillPartnerSet() (*PartnerSet, []*Partner, time.Time) {
 }
 
 func TestSlowPartnerIsKeptUntilItsReplacementConnects(t *testing.T) {
-	set, partners, now := fillPartnerSet()
+	set, partners, now := fillSet()
 	set.Rotate(now, 0.5)
-	if set.CountVacancies() == 0 || set.ShouldDrop(now, partners[0]) {
+	if set.CountFreeSlots() == 0 || set.ShouldDrop(now, partners[0]) {
 		t.Fatal("expected a vacancy, and the slowest partner to stay until it is filled")
 	}
-	for set.CountVacancies() > 0 {
+	for set.CountFreeSlots() > 0 {
 		set.Add(now)
 	}
 	if !set.ShouldDrop(now, partners[0]) || set.ShouldDrop(now, partners[len(partners)-1]) {
@@ -36,20 +36,20 @@ func TestSlowPartnerIsKeptUntilItsReplacementConnects(t *testing.T) {
 }
 
 func TestBusyUplinkKeepsItsPartners(t *testing.T) {
-	set, partners, now := fillPartnerSet()
+	set, partners, now := fillSet()
 	set.Rotate(now, 1)
-	if actual := set.CountVacancies(); actual != 0 || set.ShouldDrop(now, partners[0]) {
+	if actual := set.CountFreeSlots(); actual != 0 || set.ShouldDrop(now, partners[0]) {
 		t.Fatalf("actual %d vacancies, expected none and no partner dropped", actual)
 	}
 }
 
-func TestExhaustedPartnersLeaveVacanciesAndThenStarveTheMember(t *testing.T) {
-	set, partners, now := fillPartnerSet()
+func TestExhaustedPartnersLeaveFreeSlotsAndThenStarveTheMember(t *testing.T) {
+	set, partners, now := fillSet()
 	set.IsStarved(now.Add(-maxFirstSwapDelay), 1)
 	for index, partner := range partners {
 		set.Observe(now, partner, false, int64(1000+index))
 	}
-	if actual := set.CountVacancies(); actual != len(partners) || set.IsStarved(now, 1) {
+	if actual := set.CountFreeSlots(); actual != len(partners) || set.IsStarved(now, 1) {
 		t.Fatalf("actual %d vacancies, expected %d and no starvation yet", actual, len(partners))
 	}
 	if !set.IsStarved(now.Add(set.Timers().Starvation), 1) {
@@ -58,7 +58,7 @@ func TestExhaustedPartnersLeaveVacanciesAndThenStarveTheMember(t *testing.T) {
 }
 
 func TestMemberTriesToTradeItsFirstPieceBeforeItIsStarved(t *testing.T) {
-	set, _, now := fillPartnerSet()
+	set, _, now := fillSet()
 	now = now.Add(time.Hour)
 	if set.IsStarved(now, 0) || set.IsStarved(now, 1) {
 		t.Fatal("starved on receiving the first piece, expected a delay")
@@ -69,7 +69,7 @@ func TestMemberTriesToTradeItsFirstPieceBeforeItIsStarved(t *testing.T) {
 }
 
 func TestUnproductiveConnectionsAreRateLimited(t *testing.T) {
-	set, partners, now := fillPartnerSet()
+	set, partners, now := fillSet()
 	set.Observe(now, partners[0], false, 1000)
 	set.CountDials(now, 1)
 	for range connectionBurst {

@@ -8,14 +8,14 @@ import (
 )
 
 const (
-	// reservationAllowance is the share of the pack by which a member may run ahead of its quota.
-	reservationAllowance = 0.02
+	// quotaAllowance is the share of the pack by which a member may run ahead of its quota.
+	quotaAllowance = 0.02
 	// deadlineMargin multiplies a member's remaining time before it is compared with the deadline.
 	deadlineMargin = 1.25
 )
 
-// ReservationTerms is what a member's reservation depends on.
-type ReservationTerms struct {
+// QuotaTerms is what a member's reservation depends on.
+type QuotaTerms struct {
 	// Share is a coordinator's last result of ComputeReservedShare.
 	Share                  float64
 	PackSize, MissingBytes int64
@@ -25,8 +25,8 @@ type ReservationTerms struct {
 	TimeLeft time.Duration
 }
 
-// reservation is a quota on the bytes traded with partners that are not restricted.
-type reservation struct {
+// quota is a quota on the bytes traded with partners that are not restricted.
+type quota struct {
 	share       float64
 	excessBytes float64
 	// lastDelivery is when a restricted partner last sent data.
@@ -34,7 +34,7 @@ type reservation struct {
 	isEnforced   bool
 }
 
-func (r *reservation) recordDelivery(now time.Time, partner *Partner, byteCount int64) {
+func (r *quota) recordDelivery(now time.Time, partner *Partner, byteCount int64) {
 	if !partner.isRestricted {
 		r.excessBytes += float64(byteCount) * r.share
 	} else if byteCount > 0 {
@@ -45,18 +45,18 @@ func (r *reservation) recordDelivery(now time.Time, partner *Partner, byteCount 
 // SetReachability records the class that the partner claims.
 func (p *Partner) SetReachability(class wire.Reachability) { p.isRestricted = class == wire.Restricted }
 
-// UpdateReservation decides what MayTrade returns until the next call. A member
+// UpdateQuota decides what MayTrade returns until the next call. A member
 // never waits for restricted partners that do not deliver, or at the risk of
 // missing the deadline itself.
-func (s *PartnerSet) UpdateReservation(now time.Time, terms ReservationTerms) {
-	r := &s.reservation
+func (s *Set) UpdateQuota(now time.Time, terms QuotaTerms) {
+	r := &s.quota
 	isAtRisk := terms.TimeLeft > 0 && deadlineMargin*float64(terms.MissingBytes) > terms.DownloadRate*terms.TimeLeft.Seconds()
-	r.share = min(terms.Share, match.MaxReservedShare)
+	r.share = min(terms.Share, match.MaxQuotaShare)
 	r.isEnforced = r.share > 0 && !isAtRisk && now.Sub(r.lastDelivery) < s.timers.Rotation &&
-		r.excessBytes > reservationAllowance*float64(terms.PackSize)
+		r.excessBytes > quotaAllowance*float64(terms.PackSize)
 }
 
 // MayTrade reports whether the reservation permits another swap with partner.
-func (s *PartnerSet) MayTrade(partner *Partner) bool {
-	return !s.reservation.isEnforced || partner.isRestricted
+func (s *Set) MayTrade(partner *Partner) bool {
+	return !s.quota.isEnforced || partner.isRestricted
 }

@@ -8,7 +8,7 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
-func TestReservationLimitsOtherPartners(t *testing.T) {
+func TestQuotaLimitsOtherPartners(t *testing.T) {
 	const packSize, otherRate = 1e9, 5e6
 	for name, test := range map[string]struct {
 		share          float64
@@ -22,7 +22,7 @@ func TestReservationLimitsOtherPartners(t *testing.T) {
 		"partner does not deliver": {0.8, 0, time.Hour, 0},
 	} {
 		now := time.Unix(0, 0)
-		set := NewPartnerSet(now, Job{PackSize: packSize, PieceSize: 1 << 16, UploadRate: 1e7, BudgetRate: 1e7})
+		set := NewSet(now, Job{PackSize: packSize, PieceSize: 1 << 16, UploadRate: 1e7, BudgetRate: 1e7})
 		restricted, other := set.Add(now), set.Add(now)
 		restricted.SetReachability(wire.Restricted)
 		var restrictedBytes, otherBytes int64
@@ -35,7 +35,7 @@ func TestReservationLimitsOtherPartners(t *testing.T) {
 			}
 			set.Observe(now, restricted, true, restrictedBytes)
 			set.Observe(now, other, true, otherBytes)
-			set.UpdateReservation(now, ReservationTerms{
+			set.UpdateQuota(now, QuotaTerms{
 				Share: test.share, PackSize: packSize, MissingBytes: packSize - restrictedBytes - otherBytes,
 				DownloadRate: 1e6, TimeLeft: test.timeLeft,
 			})

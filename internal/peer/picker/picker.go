@@ -55,9 +55,9 @@ func (h *Holdings) PickableCount() int { return h.pickableCount }
 // NeededCount returns the number of pieces that this peer holds and the partner does not.
 func (h *Holdings) NeededCount() int { return h.neededCount }
 
-// NewPicker returns a Picker that starts from a copy of held and requests the first tablePieceCount
+// New returns a Picker that starts from a copy of held and requests the first tablePieceCount
 // pieces, the file table, before any other.
-func NewPicker(held *bitmap.Bitmap, tablePieceCount int, random *rand.Rand) *Picker {
+func New(held *bitmap.Bitmap, tablePieceCount int, random *rand.Rand) *Picker {
 	return &Picker{held: held.Clone(), claimed: held.Clone(), tablePieceCount: tablePieceCount, random: random}
 }
 

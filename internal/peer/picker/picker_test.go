@@ -66,7 +66,7 @@ func TestPickerMatchesFullScan(t *testing.T) {
 	for seed := range uint64(50) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		length := 1 + random.IntN(400)
-		picker := NewPicker(newRandomBitmap(length, random.Float64(), random), random.IntN(length)/3, random)
+		picker := New(newRandomBitmap(length, random.Float64(), random), random.IntN(length)/3, random)
 		picker.AddPartner(bitmap.New(length))
 		for range 500 {
 			piece, partner := random.IntN(length+2)-1, picker.partners[random.IntN(len(picker.partners))]
@@ -89,7 +89,7 @@ func TestPickerMatchesFullScan(t *testing.T) {
 
 func TestPickBreaksTiesUniformly(t *testing.T) {
 	const length, expected = 150, 400
-	picker := NewPicker(bitmap.New(length), 0, rand.New(rand.NewPCG(1, 0)))
+	picker := New(bitmap.New(length), 0, rand.New(rand.NewPCG(1, 0)))
 	partner, pickCounts := picker.AddPartner(bitmap.NewFull(length)), make([]int, length)
 	for range length * expected {
 		piece, _ := picker.Pick(partner)
@@ -103,7 +103,7 @@ func TestPickBreaksTiesUniformly(t *testing.T) {
 
 func TestRarestMissingReturnsRarestBatch(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 0))
-	picker := NewPicker(newRandomBitmap(5000, 0.5, random), 0, random)
+	picker := New(newRandomBitmap(5000, 0.5, random), 0, random)
 	for range 12 {
 		picker.Pick(picker.AddPartner(newRandomBitmap(5000, 0.5, random)))
 	}
@@ -125,7 +125,7 @@ func TestRarestMissingReturnsRarestBatch(t *testing.T) {
 
 func TestRarestMissingConsidersFormerPartners(t *testing.T) {
 	const length, extinctPiece = 183_106, 99_999
-	picker, pieces := NewPicker(bitmap.New(length), 0, rand.New(rand.NewPCG(3, 0))), bitmap.NewFull(length)
+	picker, pieces := New(bitmap.New(length), 0, rand.New(rand.NewPCG(3, 0))), bitmap.NewFull(length)
 	pieces.Clear(extinctPiece)
 	picker.RemovePartner(picker.AddPartner(pieces))
 	if actual := picker.RarestMissing(1); !slices.Equal(actual, []int{extinctPiece}) {
@@ -138,7 +138,7 @@ func BenchmarkPick(b *testing.B) {
 		for _, partnerCount := range []int{8, 40} {
 			b.Run(fmt.Sprintf("pieces=%d/partners=%d", length, partnerCount), func(b *testing.B) {
 				random := rand.New(rand.NewPCG(1, 0))
-				picker := NewPicker(newRandomBitmap(length, 0.5, random), 0, random)
+				picker := New(newRandomBitmap(length, 0.5, random), 0, random)
 				for range partnerCount {
 					picker.AddPartner(newRandomBitmap(length, 0.5, random))
 				}

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// maxConcurrentDials bounds the connection attempts of one market.
+	// maxConcurrentDials bounds the connection attempts of one swarm.
 	maxConcurrentDials = 8
-	// dialGracePeriod lets an attempt finish after its vacancy has been filled:
+	// dialGracePeriod lets an attempt finish after its free slot has been filled:
 	// cancelling a handshake wastes it on both sides.
 	dialGracePeriod = time.Second
 	// unproductiveBackoffFactor multiplies the redial interval after a session
@@ -29,37 +29,37 @@ type backoff struct {
 	refuseInbound bool
 }
 
-// fillVacancies starts a connection attempt for each vacancy of market that has
+// fillFreeSlots starts a connection attempt for each free slot of swarm that has
 // none. It requires e.mutex.
-func (e *Engine) fillVacancies(ctx context.Context, dials *sync.WaitGroup, market *marketState) {
-	if market.retiring || market.plan.Vacancies <= 0 {
-		if time.Since(market.lastVacancy) > dialGracePeriod {
-			market.stopDialing()
+func (e *Engine) fillFreeSlots(ctx context.Context, dials *sync.WaitGroup, swarm *swarmState) {
+	if swarm.retiring || swarm.plan.FreeSlots <= 0 {
+		if time.Since(swarm.lastFreeSlot) > dialGracePeriod {
+			swarm.stopDialing()
 		}
 		return
 	}
-	market.lastVacancy = time.Now()
-	if market.cancelDials == nil {
-		market.dialContext, market.cancelDials = context.WithCancel(ctx)
+	swarm.lastFreeSlot = time.Now()
+	if swarm.cancelDials == nil {
+		swarm.dialContext, swarm.cancelDials = context.WithCancel(ctx)
 	}
-	for ; market.dialCount < min(market.plan.Vacancies, maxConcurrentDials); market.dialCount++ {
-		dialContext := market.dialContext
-		dials.Go(func() { e.dialPartner(ctx, dialContext, market) })
+	for ; swarm.dialCount < min(swarm.plan.FreeSlots, maxConcurrentDials); swarm.dialCount++ {
+		dialContext := swarm.dialContext
+		dials.Go(func() { e.dialPartner(ctx, dialContext, swarm) })
 	}
 }
 
 // dialPartner connects to one member, within dialContext, and trades with it, within
 // ctx.
-func (e *Engine) dialPartner(ctx, dialContext context.Context, market *marketState) {
+func (e *Engine) dialPartner(ctx, dialContext context.Context, swarm *swarmState) {
 	finishDial := sync.OnceFunc(func() {
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
-		market.dialCount--
+		swarm.dialCount--
 		e.Wake()
 	})
 	defer finishDial()
-	conn, err := e.config.Network.Connect(dialContext, market.terms.Content, func(member identity.MemberID) bool {
-		return e.shouldSkip(member, market)
+	conn, err := e.config.Network.Connect(dialContext, swarm.terms.Content, func(member identity.MemberID) bool {
+		return e.shouldSkip(member, swarm)
 	})
 	if err != nil {
 		return
@@ -67,15 +67,15 @@ func (e *Engine) dialPartner(ctx, dialContext context.Context, market *marketSta
 	s := e.newSession(conn)
 	s.run(ctx, func() error {
 		defer finishDial()
-		return s.initiateHandshake(market)
+		return s.initiateHandshake(swarm)
 	})
 }
 
-func (e *Engine) shouldSkip(member identity.MemberID, market *marketState) bool {
+func (e *Engine) shouldSkip(member identity.MemberID, swarm *swarmState) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if existing := e.sessions[member]; existing != nil {
-		return !market.hasPriorityOver(existing.market)
+		return !swarm.hasPriorityOver(existing.swarm)
 	}
 	return member == e.config.Self || time.Now().Before(e.backoffs[member].until)
 }
@@ -86,21 +86,21 @@ func (e *Engine) recordBackoff(now time.Time, s *session, cause error) {
 	if e.backoffs[s.member].refuseInbound || errors.Is(cause, transport.ErrNetworkChanged) {
 		return
 	}
-	interval := s.market.plan.RedialInterval
-	deliveredNothing := errors.Is(cause, errStalled) && s.load.ReceivedBytes < int64(s.market.terms.PieceSize)
+	interval := s.swarm.plan.RedialInterval
+	deliveredNothing := errors.Is(cause, errStalled) && s.load.ReceivedBytes < int64(s.swarm.terms.PieceSize)
 	if deliveredNothing || errors.Is(cause, errInvalidData) || isPairUnusable(cause) {
-		interval = unproductiveBackoffFactor * max(interval, s.market.plan.StallTimeout)
+		interval = unproductiveBackoffFactor * max(interval, s.swarm.plan.StallTimeout)
 	}
 	e.backoffs[s.member] = backoff{until: now.Add(interval), refuseInbound: deliveredNothing}
 }
 
-func (m *marketState) stopDialing() {
+func (m *swarmState) stopDialing() {
 	if m.cancelDials != nil {
 		m.cancelDials()
 		m.dialContext, m.cancelDials = nil, nil
 	}
 }
 
-func (m *marketState) hasPriorityOver(other *marketState) bool {
+func (m *swarmState) hasPriorityOver(other *swarmState) bool {
 	return m.terms.Urgent && !other.terms.Urgent
 }

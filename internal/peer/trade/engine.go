@@ -1,12 +1,12 @@
 // Package trade runs a peer's sessions with its partners.
 //
 // It is the I/O around package swap. Each session has a receiving and a sending
-// goroutine. One further goroutine runs rounds: it asks every Market what to
+// goroutine. One further goroutine runs rounds: it asks every Swarm what to
 // request, writes the resulting records to the ledger with a single sync, and
 // only then releases the requests and blocks that depend on them. A crash at any
 // instant therefore leaves a ledger that covers everything sent.
 //
-// A member has at most one session, whatever the number of markets, so the pair
+// A member has at most one session, whatever the number of swarms, so the pair
 // balance spans all content. One mutex guards all session state; hashing, disk
 // and network I/O happen outside it. An Engine is safe for concurrent use.
 package trade
@@ -76,14 +76,14 @@ type Config struct {
 	Logger           *slog.Logger
 }
 
-// Engine trades the pieces of its markets with other members.
+// Engine trades the pieces of its swarms with other members.
 type Engine struct {
-	config      Config
-	wake        wait.Signal // starts a round once the round interval has passed
-	marketAdded wait.Signal // starts a round at once
+	config     Config
+	wake       wait.Signal // starts a round once the round interval has passed
+	swarmAdded wait.Signal // starts a round at once
 
 	mutex        sync.Mutex
-	markets      map[wire.ContentID]*marketState
+	swarms       map[wire.ContentID]*swarmState
 	sessions     map[identity.MemberID]*session
 	backoffs     map[identity.MemberID]backoff
 	totals       Totals
@@ -92,23 +92,23 @@ type Engine struct {
 	needsSync bool
 }
 
-// marketState is the engine's state for one Market.
-type marketState struct {
-	Market
+// swarmState is the engine's state for one Swarm.
+type swarmState struct {
+	Swarm
 	terms    Terms
-	volatile VolatileStorage // nil unless the market implements it
+	volatile VolatileStorage // nil unless the swarm implements it
 	buffers  sync.Pool       // of *[]byte, each one piece long
 
 	// Guarded by Engine.mutex.
-	plan        Plan
-	retiring    bool
-	dialCount   int
-	lastVacancy time.Time
-	dialContext context.Context
-	cancelDials context.CancelFunc
+	plan         Plan
+	retiring     bool
+	dialCount    int
+	lastFreeSlot time.Time
+	dialContext  context.Context
+	cancelDials  context.CancelFunc
 }
 
-func (m *marketState) getBuffer() *[]byte {
+func (m *swarmState) getBuffer() *[]byte {
 	if buffer, ok := m.buffers.Get().(*[]byte); ok {
 		return buffer
 	}
@@ -121,35 +121,35 @@ type Totals struct {
 	ReceivedBytes int64
 }
 
-// NewEngine returns an Engine without markets.
+// NewEngine returns an Engine without swarms.
 func NewEngine(config Config) *Engine {
 	return &Engine{
-		config:      config,
-		wake:        wait.NewSignal(),
-		marketAdded: wait.NewSignal(),
-		markets:     map[wire.ContentID]*marketState{},
-		sessions:    map[identity.MemberID]*session{},
-		backoffs:    map[identity.MemberID]backoff{},
+		config:     config,
+		wake:       wait.NewSignal(),
+		swarmAdded: wait.NewSignal(),
+		swarms:     map[wire.ContentID]*swarmState{},
+		sessions:   map[identity.MemberID]*session{},
+		backoffs:   map[identity.MemberID]backoff{},
 	}
 }
 
-// AddMarket starts trading market's content.
-func (e *Engine) AddMarket(market Market) {
-	state := &marketState{Market: market, terms: market.Terms()}
-	state.volatile, _ = market.(VolatileStorage)
+// AddSwarm starts trading swarm's content.
+func (e *Engine) AddSwarm(swarm Swarm) {
+	state := &swarmState{Swarm: swarm, terms: swarm.Terms()}
+	state.volatile, _ = swarm.(VolatileStorage)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	state.plan = market.Plan(time.Now())
-	e.markets[state.terms.Content] = state
-	e.marketAdded.Notify()
+	state.plan = swarm.Plan(time.Now())
+	e.swarms[state.terms.Content] = state
+	e.swarmAdded.Notify()
 	e.Wake()
 }
 
-// RemoveMarket stops agreeing swaps of content, waits until those already
-// agreed have finished or stalled, and forgets the market. Once ctx is done it
+// RemoveSwarm stops agreeing swaps of content, waits until those already
+// agreed have finished or stalled, and forgets the swarm. Once ctx is done it
 // interrupts the remaining sessions instead of waiting.
-func (e *Engine) RemoveMarket(ctx context.Context, content wire.ContentID) {
-	for _, s := range e.retireMarket(content) {
+func (e *Engine) RemoveSwarm(ctx context.Context, content wire.ContentID) {
+	for _, s := range e.retireSwarm(content) {
 		select {
 		case <-s.finished:
 		case <-ctx.Done():
@@ -159,20 +159,20 @@ func (e *Engine) RemoveMarket(ctx context.Context, content wire.ContentID) {
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	delete(e.markets, content)
+	delete(e.swarms, content)
 }
 
-func (e *Engine) retireMarket(content wire.ContentID) (sessions []*session) {
+func (e *Engine) retireSwarm(content wire.ContentID) (sessions []*session) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	market := e.markets[content]
-	if market == nil {
+	swarm := e.swarms[content]
+	if swarm == nil {
 		return nil
 	}
-	market.retiring = true
-	market.stopDialing()
+	swarm.retiring = true
+	swarm.stopDialing()
 	for _, s := range e.sessions {
-		if s.market == market {
+		if s.swarm == swarm {
 			sessions = append(sessions, s)
 		}
 	}
@@ -180,11 +180,11 @@ func (e *Engine) retireMarket(content wire.ContentID) (sessions []*session) {
 	return sessions
 }
 
-// Wake schedules a round. A market calls it when it has something new to
+// Wake schedules a round. A swarm calls it when it has something new to
 // announce or request. It never blocks.
 func (e *Engine) Wake() { e.wake.Notify() }
 
-// DecisionLock returns the lock under which the engine calls a Policy. A market
+// DecisionLock returns the lock under which the engine calls a Policy. A swarm
 // that gains pieces other than the reserved ones holds it while it does, so that
 // no round requests a piece that has just become held.
 func (e *Engine) DecisionLock() sync.Locker { return &e.mutex }
@@ -196,11 +196,11 @@ func (e *Engine) Totals() Totals {
 	return e.totals
 }
 
-// findMarket requires e.mutex.
-func (e *Engine) findMarket(content wire.ContentID) (*marketState, error) {
-	market := e.markets[content]
-	if market == nil {
+// findSwarm requires e.mutex.
+func (e *Engine) findSwarm(content wire.ContentID) (*swarmState, error) {
+	swarm := e.swarms[content]
+	if swarm == nil {
 		return nil, fmt.Errorf("%w: content %x is not traded here", errRefused, content)
 	}
-	return market, nil
+	return swarm, nil
 }

@@ -19,7 +19,7 @@ var (
 func runPair(t *testing.T, secondPieceCount int, test func(t *testing.T, first, second *testNode)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		test(t, startNode(t, 1, newMemoryMarket(packTerms, 0, 100)), startNode(t, 2, newMemoryMarket(packTerms, 100, secondPieceCount)))
+		test(t, startNode(t, 1, newMemorySwarm(packTerms, 0, 100)), startNode(t, 2, newMemorySwarm(packTerms, 100, secondPieceCount)))
 	})
 }
 
@@ -49,11 +49,11 @@ func TestSimultaneousConnectionsLeaveOneSession(t *testing.T) {
 	})
 }
 
-func TestRemovingAMarketFinishesItsAgreedSwaps(t *testing.T) {
+func TestRemovingASwarmFinishesItsAgreedSwaps(t *testing.T) {
 	runPair(t, 100, func(t *testing.T, first, second *testNode) {
 		first.connectTo(second, packTerms.Content)
 		time.Sleep(20 * testSendDelay)
-		first.RemoveMarket(t.Context(), packTerms.Content)
+		first.RemoveSwarm(t.Context(), packTerms.Content)
 		time.Sleep(time.Second)
 		totals := first.Totals()
 		if totals.SentBytes == 0 || totals.SentBytes >= 100*testPieceSize {
@@ -131,11 +131,11 @@ func TestOwnDelayIsNotAPartnersStall(t *testing.T) {
 	})
 }
 
-func TestUrgentMarketTakesOverAPairAndSettlesItsSwaps(t *testing.T) {
+func TestUrgentSwarmTakesOverAPairAndSettlesItsSwaps(t *testing.T) {
 	runPair(t, 100, func(t *testing.T, first, second *testNode) {
-		stream := newMemoryMarket(liveTerms, 0, 10)
-		first.AddMarket(stream)
-		second.AddMarket(newMemoryMarket(liveTerms, 10, 10))
+		stream := newMemorySwarm(liveTerms, 0, 10)
+		first.AddSwarm(stream)
+		second.AddSwarm(newMemorySwarm(liveTerms, 10, 10))
 		first.connectTo(second, packTerms.Content)
 		time.Sleep(20 * testSendDelay)
 		second.connectTo(first, liveTerms.Content)
@@ -152,7 +152,7 @@ func TestPartnerIsRedialedAtOnceOnlyAfterANetworkChange(t *testing.T) {
 			first.connectTo(second, packTerms.Content)
 			synctest.Wait()
 			first.sessions[second.member].stop(cause)
-			expectEqual(t, "skipped after "+cause.Error(), first.shouldSkip(second.member, first.markets[packTerms.Content]), expected)
+			expectEqual(t, "skipped after "+cause.Error(), first.shouldSkip(second.member, first.swarms[packTerms.Content]), expected)
 		})
 	}
 }

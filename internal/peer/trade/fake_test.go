@@ -64,37 +64,37 @@ func (l *testLedger) saveBackup() (restore func()) {
 	}
 }
 
-// memoryMarket trades up to 256 pieces, each filled with its own index.
-type memoryMarket struct {
+// memorySwarm trades up to 256 pieces, each filled with its own index.
+type memorySwarm struct {
 	terms          Terms
 	mutex          sync.Mutex
 	held, reserved map[wire.PieceID]bool
 }
 
-func newMemoryMarket(terms Terms, firstPiece, pieceCount int) *memoryMarket {
-	market := &memoryMarket{terms: terms, held: map[wire.PieceID]bool{}, reserved: map[wire.PieceID]bool{}}
-	market.addPieces(firstPiece, pieceCount)
-	return market
+func newMemorySwarm(terms Terms, firstPiece, pieceCount int) *memorySwarm {
+	swarm := &memorySwarm{terms: terms, held: map[wire.PieceID]bool{}, reserved: map[wire.PieceID]bool{}}
+	swarm.addPieces(firstPiece, pieceCount)
+	return swarm
 }
 
 // addPieces must not be called while an engine runs.
-func (m *memoryMarket) addPieces(firstPiece, pieceCount int) {
+func (m *memorySwarm) addPieces(firstPiece, pieceCount int) {
 	for offset := range pieceCount {
 		m.held[wire.PieceID(firstPiece+offset)] = true
 	}
 }
 
-func (m *memoryMarket) Terms() Terms { return m.terms }
+func (m *memorySwarm) Terms() Terms { return m.terms }
 
-func (m *memoryMarket) ReadPiece(piece wire.PieceID, buffer []byte) (proof, data []byte, err error) {
+func (m *memorySwarm) ReadPiece(piece wire.PieceID, buffer []byte) (proof, data []byte, err error) {
 	return []byte("proof"), bytes.Repeat([]byte{byte(piece)}, len(buffer)), nil
 }
 
-func (m *memoryMarket) VerifyProof(piece wire.PieceID, _ []byte) (BlockVerifier, error) {
+func (m *memorySwarm) VerifyProof(piece wire.PieceID, _ []byte) (BlockVerifier, error) {
 	return fillVerifier(piece), nil
 }
 
-func (m *memoryMarket) WritePiece(piece wire.PieceID, _, _ []byte) error {
+func (m *memorySwarm) WritePiece(piece wire.PieceID, _, _ []byte) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.held[piece] = true
@@ -102,22 +102,22 @@ func (m *memoryMarket) WritePiece(piece wire.PieceID, _, _ []byte) error {
 	return nil
 }
 
-func (m *memoryMarket) Plan(time.Time) Plan {
+func (m *memorySwarm) Plan(time.Time) Plan {
 	return Plan{
 		RoundInterval: time.Millisecond, PollInterval: time.Second, RetryInterval: time.Second,
 		RedialInterval: time.Second, StallTimeout: testStallTimeout,
 	}
 }
 
-func (m *memoryMarket) AddPartner(time.Time, Candidate) (Partner, bool) {
-	return &memoryPartner{market: m}, true
+func (m *memorySwarm) AddPartner(time.Time, Candidate) (Partner, bool) {
+	return &memoryPartner{swarm: m}, true
 }
 
-func (m *memoryMarket) Holds(piece wire.PieceID) bool {
+func (m *memorySwarm) Holds(piece wire.PieceID) bool {
 	return slices.Contains(m.listHeld(), byte(piece))
 }
 
-func (m *memoryMarket) Reserve(piece wire.PieceID) bool {
+func (m *memorySwarm) Reserve(piece wire.PieceID) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.held[piece] || m.reserved[piece] {
@@ -127,13 +127,13 @@ func (m *memoryMarket) Reserve(piece wire.PieceID) bool {
 	return true
 }
 
-func (m *memoryMarket) Release(piece wire.PieceID) {
+func (m *memorySwarm) Release(piece wire.PieceID) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	delete(m.reserved, piece)
 }
 
-func (m *memoryMarket) listHeld() (pieces []byte) {
+func (m *memorySwarm) listHeld() (pieces []byte) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for piece := range m.held {
@@ -142,33 +142,33 @@ func (m *memoryMarket) listHeld() (pieces []byte) {
 	return pieces
 }
 
-func (m *memoryMarket) countReserved() int {
+func (m *memorySwarm) countReserved() int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return len(m.reserved)
 }
 
-// volatileMarket loses its unsynced pieces, the initial ones included, in losePower.
-type volatileMarket struct {
-	*memoryMarket
+// volatileSwarm loses its unsynced pieces, the initial ones included, in losePower.
+type volatileSwarm struct {
+	*memorySwarm
 	synced map[wire.PieceID]bool
 }
 
-func (m *volatileMarket) ReadPiece(piece wire.PieceID, buffer []byte) (proof, data []byte, err error) {
+func (m *volatileSwarm) ReadPiece(piece wire.PieceID, buffer []byte) (proof, data []byte, err error) {
 	if !m.Holds(piece) {
 		return nil, nil, ErrPieceLost
 	}
-	return m.memoryMarket.ReadPiece(piece, buffer)
+	return m.memorySwarm.ReadPiece(piece, buffer)
 }
 
-func (m *volatileMarket) SyncPieces() error {
+func (m *volatileSwarm) SyncPieces() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.synced = maps.Clone(m.held)
 	return nil
 }
 
-func (m *volatileMarket) losePower() {
+func (m *volatileSwarm) losePower() {
 	clear(m.held)
 	maps.Copy(m.held, m.synced)
 }
@@ -185,13 +185,13 @@ func (v fillVerifier) VerifyBlock(_ int, data []byte) error {
 }
 
 type memoryPartner struct {
-	market         *memoryMarket
+	swarm          *memorySwarm
 	holdings       []byte
 	announcedCount int
 }
 
 func (p *memoryPartner) Announce(time.Time) []byte {
-	held := p.market.listHeld()
+	held := p.swarm.listHeld()
 	if len(held) == p.announcedCount {
 		return nil
 	}
@@ -206,11 +206,11 @@ func (p *memoryPartner) ApplyAnnouncement(_ time.Time, data []byte) error {
 
 func (p *memoryPartner) Pick(_ time.Time, load Load) (wire.PieceID, bool) {
 	requestDepth := 4
-	if p.market.terms.Urgent {
+	if p.swarm.terms.Urgent {
 		requestDepth = 2 // as in a live stream
 	}
 	for _, piece := range p.holdings {
-		if (load.Answering || load.OpenCount < requestDepth) && p.market.Reserve(wire.PieceID(piece)) {
+		if (load.Answering || load.OpenCount < requestDepth) && p.swarm.Reserve(wire.PieceID(piece)) {
 			return wire.PieceID(piece), true
 		}
 	}
@@ -285,7 +285,7 @@ type testNode struct {
 	*Engine
 	member       identity.MemberID
 	ledger       *testLedger
-	pack         *memoryMarket
+	pack         *memorySwarm
 	isUnverified bool
 	intercept    func(*wire.Block) bool
 
@@ -294,7 +294,7 @@ type testNode struct {
 	goroutines sync.WaitGroup
 }
 
-func startNode(t testing.TB, member identity.MemberID, pack *memoryMarket) *testNode {
+func startNode(t testing.TB, member identity.MemberID, pack *memorySwarm) *testNode {
 	node := &testNode{member: member, ledger: &testLedger{t: t, fileSystem: disktest.New()}, pack: pack}
 	node.start()
 	t.Cleanup(node.crash)
@@ -307,7 +307,7 @@ func (n *testNode) start() {
 		Self: n.member, Ledger: n.ledger, IsLedgerVerified: func() bool { return !n.isUnverified },
 		Network: passiveNetwork{}, Logger: slog.New(slog.DiscardHandler),
 	})
-	n.AddMarket(n.pack)
+	n.AddSwarm(n.pack)
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.goroutines.Go(func() { n.Run(n.ctx) })
 }
@@ -329,8 +329,8 @@ func (n *testNode) acceptConn(member identity.MemberID) *memoryConn {
 func (n *testNode) connectTo(responder *testNode, content wire.ContentID) {
 	conn := responder.acceptConn(n.member)
 	conn.intercept = n.intercept
-	s, market := n.newSession(conn), n.markets[content]
-	n.goroutines.Go(func() { s.run(n.ctx, func() error { return s.initiateHandshake(market) }) })
+	s, swarm := n.newSession(conn), n.swarms[content]
+	n.goroutines.Go(func() { s.run(n.ctx, func() error { return s.initiateHandshake(swarm) }) })
 }
 
 func (n *testNode) countSessions() int {

@@ -38,14 +38,14 @@ const (
 
 var fuzzTerms = Terms{Content: 3, PieceSize: testPieceSize}
 
-// strictMarket cannot read a piece that it lacks. It fails like a live stream for an odd
+// strictSwarm cannot read a piece that it lacks. It fails like a live stream for an odd
 // piece, and like a pack for an even one.
-type strictMarket struct{ *memoryMarket }
+type strictSwarm struct{ *memorySwarm }
 
-func (m strictMarket) ReadPiece(piece wire.PieceID, buffer []byte) (proof, data []byte, err error) {
+func (m strictSwarm) ReadPiece(piece wire.PieceID, buffer []byte) (proof, data []byte, err error) {
 	switch {
 	case piece <= math.MaxUint8 && m.Holds(piece):
-		return m.memoryMarket.ReadPiece(piece, buffer)
+		return m.memorySwarm.ReadPiece(piece, buffer)
 	case piece%2 == 1:
 		return nil, nil, ErrPieceLost
 	default:
@@ -55,10 +55,10 @@ func (m strictMarket) ReadPiece(piece wire.PieceID, buffer []byte) (proof, data 
 
 // scriptedPartner plays member 2, and records what crosses the connection.
 type scriptedPartner struct {
-	t      *testing.T
-	node   *testNode
-	market strictMarket
-	conn   *memoryConn
+	t     *testing.T
+	node  *testNode
+	swarm strictSwarm
+	conn  *memoryConn
 
 	takenBySequence   map[uint64]wire.PieceID // the engine's requests
 	givenBySequence   map[uint64]wire.PieceID // the script's requests
@@ -103,7 +103,7 @@ func (p *scriptedPartner) runStep(operation, first, second byte, fuzzedAccount [
 	case restartEngine:
 		p.node.crash()
 		p.node.start()
-		p.node.AddMarket(p.market)
+		p.node.AddSwarm(p.swarm)
 	}
 }
 
@@ -183,11 +183,11 @@ func (p *scriptedPartner) receiveFor(duration time.Duration) {
 
 func runScript(t *testing.T, script, fuzzedAccount []byte) *scriptedPartner {
 	p := &scriptedPartner{
-		t: t, node: startNode(t, 1, newMemoryMarket(packTerms, 0, 0)), market: strictMarket{newMemoryMarket(fuzzTerms, 0, firstPartnerPiece)},
+		t: t, node: startNode(t, 1, newMemorySwarm(packTerms, 0, 0)), swarm: strictSwarm{newMemorySwarm(fuzzTerms, 0, firstPartnerPiece)},
 		takenBySequence: map[uint64]wire.PieceID{}, givenBySequence: map[uint64]wire.PieceID{},
 		requested: map[wire.PieceID]bool{}, delivered: map[wire.PieceID]bool{}, obtained: map[wire.PieceID]bool{},
 	}
-	p.node.AddMarket(p.market)
+	p.node.AddSwarm(p.swarm)
 	p.openSession(nil, wire.LedgerHistory{})
 	p.runStep(sendHoldings, firstPartnerPiece, 100, nil)
 	for step := range slices.Chunk(script[:min(len(script)/stepBytes, maxStepCount)*stepBytes], stepBytes) {
@@ -195,13 +195,13 @@ func runScript(t *testing.T, script, fuzzedAccount []byte) *scriptedPartner {
 	}
 	p.conn.close()
 	p.receiveFor(time.Second)
-	for _, piece := range p.market.listHeld() {
+	for _, piece := range p.swarm.listHeld() {
 		if piece >= firstPartnerPiece && !p.delivered[wire.PieceID(piece)] {
 			t.Errorf("the engine holds piece %d, which it never received", piece)
 		}
 	}
 	expectEqual(t, "sessions", p.node.countSessions(), 0)
-	expectEqual(t, "reservations", p.market.countReserved(), 0)
+	expectEqual(t, "reservations", p.swarm.countReserved(), 0)
 	return p
 }
 

@@ -24,11 +24,11 @@ func (e *Engine) Serve(ctx context.Context, conn Conn) {
 }
 
 // initiateHandshake performs the handshake of the side that asked for the session.
-func (s *session) initiateHandshake(market *marketState) error {
+func (s *session) initiateHandshake(swarm *swarmState) error {
 	s.initiator = true
 	var own *wire.Hello
 	err := s.updateState(func() (err error) {
-		own, err = s.prepareHelloLocked(market)
+		own, err = s.prepareHelloLocked(swarm)
 		return err
 	})
 	if err != nil {
@@ -41,8 +41,8 @@ func (s *session) initiateHandshake(market *marketState) error {
 	if err != nil {
 		return err
 	}
-	if hello.Content != market.terms.Content {
-		return fmt.Errorf("%w: Hello for content %x, expected %x", swap.ErrProtocol, hello.Content, market.terms.Content)
+	if hello.Content != swarm.terms.Content {
+		return fmt.Errorf("%w: Hello for content %x, expected %x", swap.ErrProtocol, hello.Content, swarm.terms.Content)
 	}
 	return s.updateState(func() error { return s.openSwaps(own, hello) })
 }
@@ -55,14 +55,14 @@ func (s *session) answerHandshake() error {
 	}
 	var own *wire.Hello
 	err = s.updateState(func() error {
-		market, err := s.engine.findMarket(hello.Content)
+		swarm, err := s.engine.findSwarm(hello.Content)
 		if err != nil {
 			return err
 		}
 		if s.hasOtherDeviceLocked(hello.History) {
 			return fmt.Errorf("%w: another device of the member is connected", errRefused)
 		}
-		own, err = s.prepareHelloLocked(market)
+		own, err = s.prepareHelloLocked(swarm)
 		if err != nil {
 			return err
 		}
@@ -93,13 +93,13 @@ func isPairUnusable(err error) bool {
 }
 
 // prepareHelloLocked claims the member and returns this side's statement.
-func (s *session) prepareHelloLocked(market *marketState) (*wire.Hello, error) {
-	if err := s.claimMember(market); err != nil {
+func (s *session) prepareHelloLocked(swarm *swarmState) (*wire.Hello, error) {
+	if err := s.claimMember(swarm); err != nil {
 		return nil, err
 	}
 	ledger := s.engine.config.Ledger
 	return &wire.Hello{
-		Content: market.terms.Content, Account: ledger.Get(s.member), History: ledger.History(),
+		Content: swarm.terms.Content, Account: ledger.Get(s.member), History: ledger.History(),
 		IsUnverified: s.engine.isLedgerUnverifiedLocked(time.Now()),
 	}, nil
 }
@@ -130,12 +130,12 @@ func (s *session) receiveHello() (*wire.Hello, error) {
 
 // claimMember makes s the member's only session, which gives it exclusive use
 // of the ledger record. It requires the engine's mutex.
-func (s *session) claimMember(market *marketState) error {
+func (s *session) claimMember(swarm *swarmState) error {
 	e := s.engine
 	if entry := e.backoffs[s.member]; s.member == e.config.Self || entry.refuseInbound && time.Now().Before(entry.until) {
 		return fmt.Errorf("%w: the member is this peer or stalled recently", errRefused)
 	}
-	s.market = market
+	s.swarm = swarm
 	if existing := e.sessions[s.member]; existing != nil {
 		if !s.shouldReplace(existing) {
 			return fmt.Errorf("%w: the member is already connected", errRefused)
@@ -150,15 +150,15 @@ func (s *session) claimMember(market *marketState) error {
 // sides. A member that connects again has lost the old connection, unless both
 // connected at once; then the connection from the lower member number stays.
 func (s *session) shouldReplace(existing *session) bool {
-	if s.initiator || s.market.terms.Urgent != existing.market.terms.Urgent {
-		return s.market.hasPriorityOver(existing.market)
+	if s.initiator || s.swarm.terms.Urgent != existing.swarm.terms.Urgent {
+		return s.swarm.hasPriorityOver(existing.swarm)
 	}
 	simultaneous := existing.initiator && time.Since(existing.created) < handshakeTimeout
 	return !simultaneous || s.member < s.engine.config.Self
 }
 
-// openSwaps reconciles the two accounts and offers the member to the market. A member
-// that the market refuses still gets a session to settle open swaps. It requires
+// openSwaps reconciles the two accounts and offers the member to the swarm. A member
+// that the swarm refuses still gets a session to settle open swaps. It requires
 // the engine's mutex.
 func (s *session) openSwaps(own, hello *wire.Hello) error {
 	swaps, err := s.reconcileAccounts(own, hello)
@@ -167,9 +167,9 @@ func (s *session) openSwaps(own, hello *wire.Hello) error {
 	}
 	now := time.Now()
 	s.lastProgress, s.partnerRate = now, float64(hello.UploadRate)
-	if !s.market.retiring {
+	if !s.swarm.retiring {
 		candidate := Candidate{Member: s.member, Inbound: !s.initiator, UploadRate: s.partnerRate}
-		if partner, ok := s.market.AddPartner(now, candidate); ok {
+		if partner, ok := s.swarm.AddPartner(now, candidate); ok {
 			s.partner = partner
 		}
 	}
@@ -189,12 +189,12 @@ func (s *session) resumeOpenSwaps() {
 		s.traceAgreement(agreement)
 	}
 	for _, awaited := range s.swaps.Awaited() {
-		if awaited.Content == s.market.terms.Content && s.market.Reserve(awaited.Take) {
+		if awaited.Content == s.swarm.terms.Content && s.swarm.Reserve(awaited.Take) {
 			s.reserved = append(s.reserved, awaited.Take)
 		}
 	}
 	s.mayHaveLostPieces = slices.ContainsFunc(s.swaps.Owed(), func(owed swap.Swap) bool {
-		return s.market.volatile != nil || owed.Content != s.market.terms.Content
+		return s.swarm.volatile != nil || owed.Content != s.swarm.terms.Content
 	})
 }
 
@@ -223,12 +223,12 @@ func (s *session) reconcileAccounts(ownHello, hello *wire.Hello) (*swap.Session,
 		return nil, err
 	}
 	for _, open := range swaps.Unsettled() {
-		if _, err := s.engine.findMarket(open.Content); err != nil {
+		if _, err := s.engine.findSwarm(open.Content); err != nil {
 			return nil, fmt.Errorf("settle an open swap: %w", err)
 		}
 	}
 	if !s.initiator {
 		swaps.YieldFirstBlock()
 	}
-	return swaps, swaps.CheckLimits(s.market.terms.PieceSize)
+	return swaps, swaps.CheckLimits(s.swarm.terms.PieceSize)
 }

@@ -13,7 +13,7 @@ func tradeBriefly(first, second *testNode) int64 {
 	first.connectTo(second, packTerms.Content)
 	time.Sleep(20 * testSendDelay)
 	for _, node := range []*testNode{first, second} {
-		node.RemoveMarket(node.ctx, packTerms.Content)
+		node.RemoveSwarm(node.ctx, packTerms.Content)
 	}
 	time.Sleep(time.Second)
 	sentBytes := first.Totals().SentBytes + second.Totals().SentBytes
@@ -30,7 +30,7 @@ func (n *testNode) restartAfter(changeDisk func()) {
 
 func TestMembersThatLostTheSameSwapsTradeOnlyWithOthers(t *testing.T) {
 	runPair(t, 50, func(t *testing.T, first, second *testNode) {
-		third := startNode(t, 3, newMemoryMarket(packTerms, 150, 100))
+		third := startNode(t, 3, newMemorySwarm(packTerms, 150, 100))
 		restoreFirst, restoreSecond := first.ledger.saveBackup(), second.ledger.saveBackup()
 		tradeBriefly(first, second)
 		tradeBriefly(first, third)
@@ -52,7 +52,7 @@ func TestInitiatorBacksOffFromAPairWithoutHistory(t *testing.T) {
 		first.connectTo(second, packTerms.Content)
 		time.Sleep(10 * testStallTimeout)
 		expectEqual(t, "sessions", first.countSessions(), 0)
-		expectEqual(t, "skipped", first.shouldSkip(second.member, first.markets[packTerms.Content]), true)
+		expectEqual(t, "skipped", first.shouldSkip(second.member, first.swarms[packTerms.Content]), true)
 	})
 }
 
@@ -70,12 +70,12 @@ func TestSessionAfterALossKeepsThePairThroughThePartnersLoss(t *testing.T) {
 
 func TestSecondDeviceWaitsUntilTheFirstHasFinishedItsSwaps(t *testing.T) {
 	runPair(t, 50, func(t *testing.T, partner, firstDevice *testNode) {
-		secondDevice := startNode(t, firstDevice.member, newMemoryMarket(packTerms, 150, 50))
+		secondDevice := startNode(t, firstDevice.member, newMemorySwarm(packTerms, 150, 50))
 		firstDevice.connectTo(partner, packTerms.Content)
 		time.Sleep(20 * testSendDelay)
 		secondDevice.connectTo(partner, packTerms.Content)
 		time.Sleep(5 * testSendDelay)
-		firstDevice.RemoveMarket(t.Context(), packTerms.Content)
+		firstDevice.RemoveSwarm(t.Context(), packTerms.Content)
 		time.Sleep(time.Minute)
 		secondDevice.connectTo(partner, packTerms.Content)
 		time.Sleep(time.Minute)

@@ -10,8 +10,8 @@ func TestPairStillTradesAfterRepeatedLossOfOwedPieces(t *testing.T) {
 	runPair(t, 100, func(t *testing.T, first, second *testNode) {
 		first.connectTo(second, packTerms.Content)
 		time.Sleep(time.Minute)
-		firstStream := &volatileMarket{memoryMarket: newMemoryMarket(liveTerms, 0, 0)}
-		secondStream := newMemoryMarket(liveTerms, 0, 0)
+		firstStream := &volatileSwarm{memorySwarm: newMemorySwarm(liveTerms, 0, 0)}
+		secondStream := newMemorySwarm(liveTerms, 0, 0)
 		for batch := range powerLossCount + 1 {
 			first.crash()
 			second.crash()
@@ -23,8 +23,8 @@ func TestPairStillTradesAfterRepeatedLossOfOwedPieces(t *testing.T) {
 			if batch > 0 && len(first.FindOpenSwaps(liveTerms.Content).Owed) == 0 {
 				t.Fatalf("power loss %d interrupted no swap", batch)
 			}
-			first.AddMarket(firstStream)
-			second.AddMarket(secondStream)
+			first.AddSwarm(firstStream)
+			second.AddSwarm(secondStream)
 			// The first session after a loss of pieces only delivers the partner's halves.
 			for attempt := 0; first.Totals().SentBytes <= 5*testPieceSize; time.Sleep(testSendDelay / 4) {
 				if first.countSessions() == 0 {

@@ -17,7 +17,7 @@ type receiver struct {
 	*session
 
 	// The piece being received.
-	source   *marketState
+	source   *swarmState
 	buffer   *[]byte
 	proof    []byte
 	verifier BlockVerifier
@@ -66,11 +66,11 @@ func (r *receiver) handleControl(now time.Time, message wire.Message) error {
 		declined, err := r.swaps.HandleDecline(message)
 		for _, entry := range declined {
 			if r.takeReservation(entry) {
-				r.market.Release(entry.Take)
+				r.swarm.Release(entry.Take)
 			}
 		}
 		r.sampleAgreementDelay(now)
-		r.retryInterval = max(r.market.plan.RetryInterval, min(2*r.retryInterval, r.market.plan.MaxRetryInterval))
+		r.retryInterval = max(r.swarm.plan.RetryInterval, min(2*r.retryInterval, r.swarm.plan.MaxRetryInterval))
 		r.retryAt = now.Add(r.retryInterval)
 		return err
 	case *wire.Goodbye:
@@ -96,7 +96,7 @@ func (r *receiver) handleBlock(block *wire.Block) error {
 	var position swap.Position
 	err := r.updateState(func() (err error) {
 		if position, err = r.swaps.ExpectBlock(block); err == nil && block.Index == 0 {
-			r.source, err = r.engine.findMarket(position.Content)
+			r.source, err = r.engine.findSwarm(position.Content)
 		}
 		return err
 	})
@@ -150,7 +150,7 @@ func (r *receiver) creditBlock(position swap.Position, length int, whole bool) {
 	}
 }
 
-// storePiece hands a whole piece to its market. A local failure is not the
+// storePiece hands a whole piece to its swarm. A local failure is not the
 // partner's: its half counts as delivered, and this side still sends its own.
 func (r *receiver) storePiece(piece wire.PieceID, data []byte, reserved bool) {
 	defer r.releaseBuffer()

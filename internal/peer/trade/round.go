@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// idleInterval separates the rounds of an engine without markets.
+	// idleInterval separates the rounds of an engine without swarms.
 	idleInterval = time.Minute
 	// maxLateRoundCount discounted rounds add up to Plan.StallTimeout.
 	maxLateRoundCount = 8
@@ -40,7 +40,7 @@ func (e *Engine) Run(ctx context.Context) {
 		round := e.planRound(ctx, &dials, now, dueTime)
 		e.commitRound(round)
 		dueTime = now.Add(max(round.minInterval, round.maxInterval))
-		waitUntil(now.Add(round.minInterval), e.marketAdded)
+		waitUntil(now.Add(round.minInterval), e.swarmAdded)
 		waitUntil(dueTime, e.wake)
 	}
 }
@@ -49,7 +49,7 @@ func (e *Engine) Run(ctx context.Context) {
 type round struct {
 	checkpoints              []sessionCheckpoint
 	needsSync                bool
-	volatileMarkets          []*marketState // synced before the ledger
+	volatileSwarms           []*swarmState // synced before the ledger
 	minInterval, maxInterval time.Duration
 }
 
@@ -63,12 +63,12 @@ func (e *Engine) planRound(ctx context.Context, dials *sync.WaitGroup, now, dueT
 	defer e.mutex.Unlock()
 	r := round{maxInterval: idleInterval, needsSync: e.needsSync}
 	e.needsSync = false
-	for _, market := range e.markets {
-		market.plan = market.Plan(now)
-		e.fillVacancies(ctx, dials, market)
-		r.maxInterval = min(r.maxInterval, market.plan.PollInterval)
-		if r.minInterval == 0 || market.plan.RoundInterval < r.minInterval {
-			r.minInterval = market.plan.RoundInterval
+	for _, swarm := range e.swarms {
+		swarm.plan = swarm.Plan(now)
+		e.fillFreeSlots(ctx, dials, swarm)
+		r.maxInterval = min(r.maxInterval, swarm.plan.PollInterval)
+		if r.minInterval == 0 || swarm.plan.RoundInterval < r.minInterval {
+			r.minInterval = swarm.plan.RoundInterval
 		}
 	}
 	for _, s := range e.sessions {
@@ -94,8 +94,8 @@ func (r *round) addSession(now time.Time, s *session) {
 	if s.retryAt.After(now) {
 		r.maxInterval = min(r.maxInterval, s.retryAt.Sub(now))
 	}
-	if s.market.volatile != nil && s.swaps.HasWriteOff() && !slices.Contains(r.volatileMarkets, s.market) {
-		r.volatileMarkets = append(r.volatileMarkets, s.market)
+	if s.swarm.volatile != nil && s.swaps.HasWriteOff() && !slices.Contains(r.volatileSwarms, s.swarm) {
+		r.volatileSwarms = append(r.volatileSwarms, s.swarm)
 	}
 	if checkpoint, ok := s.swaps.TakeCheckpoint(); ok {
 		r.checkpoints = append(r.checkpoints, sessionCheckpoint{s, checkpoint})
@@ -109,9 +109,9 @@ func (r *round) addSession(now time.Time, s *session) {
 // commitRound syncs the ledger and releases what waited for it. If the sync
 // fails, nothing is released: the sessions end, and their swaps resume later.
 func (e *Engine) commitRound(r round) {
-	for _, market := range r.volatileMarkets {
-		if err := market.volatile.SyncPieces(); err != nil { // The pair bound does not depend on it.
-			e.config.Logger.Debug("could not sync the pieces", "content", market.terms.Content, "error", err)
+	for _, swarm := range r.volatileSwarms {
+		if err := swarm.volatile.SyncPieces(); err != nil { // The pair bound does not depend on it.
+			e.config.Logger.Debug("could not sync the pieces", "content", swarm.terms.Content, "error", err)
 		}
 	}
 	var syncErr error
@@ -136,7 +136,7 @@ func (e *Engine) commitRound(r round) {
 // round beyond dueTime, from counting as a stall of the partner. Like the methods
 // below, it requires the engine's mutex.
 func (s *session) discountLocalDelay(now, dueTime time.Time) {
-	counted := s.market.plan.StallTimeout / maxLateRoundCount
+	counted := s.swarm.plan.StallTimeout / maxLateRoundCount
 	if delay := min(now.Sub(dueTime)-counted, now.Sub(s.lastProgress)); delay > 0 {
 		s.lastProgress = s.lastProgress.Add(delay)
 	}
@@ -154,7 +154,7 @@ func (s *session) checkProgress(now time.Time) {
 		s.stopLocked(errStalled)
 		return
 	}
-	if s.partner != nil && (s.market.retiring || s.partner.ShouldRetire(now, s.computeLoad())) {
+	if s.partner != nil && (s.swarm.retiring || s.partner.ShouldRetire(now, s.computeLoad())) {
 		s.retirePartner(now)
 	}
 }
@@ -163,8 +163,8 @@ func (s *session) checkProgress(now time.Time) {
 // first. Its rate is only a claim, so the allowance is bounded.
 func (s *session) computeStallTimeout() time.Duration {
 	const queuedBlockCount, maxFactor = 16, 3
-	timeout := s.market.plan.StallTimeout
-	if s.partnerRate == 0 || s.market.terms.Urgent {
+	timeout := s.swarm.plan.StallTimeout
+	if s.partnerRate == 0 || s.swarm.terms.Urgent {
 		return timeout
 	}
 	queueSeconds := min(queuedBlockCount*wire.BlockSize/s.partnerRate, maxFactor*timeout.Seconds())
@@ -199,11 +199,11 @@ func (s *session) announceHoldings(now time.Time) {
 }
 
 // requestPieces answers the partner's requests, then makes new ones, for as long as
-// the market picks pieces.
+// the swarm picks pieces.
 func (s *session) requestPieces(now time.Time) {
 	for s.swaps.CanRequest() {
 		offer, answering := s.swaps.Offer()
-		if answering && !s.market.Holds(offer) || !answering && now.Before(s.retryAt) {
+		if answering && !s.swarm.Holds(offer) || !answering && now.Before(s.retryAt) {
 			return
 		}
 		piece, ok := s.partner.Pick(now, s.computeLoad())
@@ -211,7 +211,7 @@ func (s *session) requestPieces(now time.Time) {
 			return
 		}
 		s.reserved = append(s.reserved, piece)
-		terms := s.market.terms
+		terms := s.swarm.terms
 		agreement, agreed := s.swaps.RequestPiece(swap.Swap{Content: terms.Content, PieceSize: terms.PieceSize, Take: piece})
 		s.tracePiece(trace.SwapRequested, swap.Position{Agreement: agreement}, piece, 0)
 		if agreed {

@@ -30,17 +30,17 @@ type sender struct {
 	blocks [maxBatchBytes / wire.BlockSize]wire.Block
 }
 
-// outgoingPiece is the piece being sent. It has a market from the moment it is
+// outgoingPiece is the piece being sent. It has a swarm from the moment it is
 // due, and a buffer once it has been read.
 type outgoingPiece struct {
-	market      *marketState
+	swarm       *swarmState
 	id          wire.PieceID
 	buffer      *[]byte
 	proof, data []byte
 	batched     bool // its last block is in the batch
 }
 
-func (p *outgoingPiece) needsRead() bool { return p.market != nil && p.buffer == nil }
+func (p *outgoingPiece) needsRead() bool { return p.swarm != nil && p.buffer == nil }
 
 func (s *sender) run() error {
 	defer s.releasePiece()
@@ -103,8 +103,8 @@ func (s *sender) takeBlocks(blockLimit int) {
 			return
 		}
 		if s.piece.buffer == nil {
-			// A removed market leaves this nil, and the session stalls.
-			s.piece.market, s.piece.id = s.engine.markets[position.Content], position.Give
+			// A removed swarm leaves this nil, and the session stalls.
+			s.piece.swarm, s.piece.id = s.engine.swarms[position.Content], position.Give
 			return
 		}
 		end := min(position.Offset+wire.BlockSize, len(s.piece.data))
@@ -124,8 +124,8 @@ func (s *sender) takeBlocks(blockLimit int) {
 
 func (s *sender) readPiece() (err error) {
 	piece := &s.piece
-	piece.buffer = piece.market.getBuffer()
-	piece.proof, piece.data, err = piece.market.ReadPiece(piece.id, *piece.buffer)
+	piece.buffer = piece.swarm.getBuffer()
+	piece.proof, piece.data, err = piece.swarm.ReadPiece(piece.id, *piece.buffer)
 	if errors.Is(err, ErrPieceLost) {
 		s.releasePiece()
 		return s.updateState(func() error {
@@ -164,7 +164,7 @@ func (s *sender) sendBatch() error {
 
 func (s *sender) releasePiece() {
 	if s.piece.buffer != nil {
-		s.piece.market.buffers.Put(s.piece.buffer)
+		s.piece.swarm.buffers.Put(s.piece.buffer)
 	}
 	s.piece = outgoingPiece{}
 	clear(s.blocks[:])

@@ -38,14 +38,14 @@ type session struct {
 	finished    chan struct{} // closed when run returns
 
 	// Guarded by engine.mutex.
-	market            *marketState
+	swarm             *swarmState
 	swaps             *swap.Session // nil until the handshake succeeds
 	partner           Partner       // nil unless the session agrees new swaps
 	load              Load
-	reserved          []wire.PieceID // reservations in market that this session owns
+	reserved          []wire.PieceID // reservations in swarm that this session owns
 	outbox            []wire.Message
 	goodbyeSent       bool
-	mayHaveLostPieces bool // a resumed half is of a volatile market or of another content
+	mayHaveLostPieces bool // a resumed half is of a volatile swarm or of another content
 	lastProgress      time.Time
 	proposedAt        time.Time     // of the oldest request that is being timed
 	writingLastBlock  bool          // a piece counts as sent but still waits for the uplink
@@ -75,7 +75,7 @@ func (s *session) run(ctx context.Context, handshake func() error) {
 		err := handshake()
 		timer.Stop()
 		if err == nil {
-			detach := s.conn.Establish(s.market.terms, s.postMessage)
+			detach := s.conn.Establish(s.swarm.terms, s.postMessage)
 			defer detach()
 			group.Go(func() { s.stop((&sender{session: s}).run()) })
 			err = (&receiver{session: s}).run()
@@ -129,7 +129,7 @@ func (s *session) stopLocked(cause error) {
 	}
 	s.retirePartner(now)
 	for _, piece := range s.reserved {
-		s.market.Release(piece)
+		s.swarm.Release(piece)
 	}
 	if errors.Is(cause, errInvalidData) {
 		s.swaps.BanPartner()
@@ -147,7 +147,7 @@ func (s *session) retirePartner(now time.Time) {
 	if s.partner != nil {
 		s.partner.Remove(now)
 		s.partner = nil
-		s.engine.Wake() // The market has a vacancy.
+		s.engine.Wake() // The swarm has a free slot.
 	}
 }
 
@@ -181,7 +181,7 @@ func (s *session) enqueueMessages(messages ...wire.Message) {
 // swap's Take, which it passes to the caller. It requires the engine's mutex.
 func (s *session) takeReservation(entry swap.Swap) bool {
 	index := slices.Index(s.reserved, entry.Take)
-	if index < 0 || entry.Content != s.market.terms.Content {
+	if index < 0 || entry.Content != s.swarm.terms.Content {
 		return false
 	}
 	s.reserved = slices.Delete(s.reserved, index, index+1)

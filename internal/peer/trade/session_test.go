@@ -53,7 +53,7 @@ func TestHelloStatesOnlyADurableRecord(t *testing.T) {
 func TestOnlyARequestForAHeldPieceIsAgreed(t *testing.T) {
 	runPair(t, 0, func(t *testing.T, node, stranger *testNode) {
 		const heldPiece, missingPiece, offeredPiece = 5, 200, 201
-		node.AddMarket(answeringMarket{node.pack})
+		node.AddSwarm(answeringSwarm{node.pack})
 		conn, _ := openScriptedSession(t, node, stranger)
 		sendMessages(t, conn, &wire.Holdings{Data: []byte{offeredPiece}}, &wire.Request{Sequence: 1, Piece: missingPiece})
 		receiveAnswer[*wire.Decline](t, conn)
@@ -62,11 +62,11 @@ func TestOnlyARequestForAHeldPieceIsAgreed(t *testing.T) {
 	})
 }
 
-// answeringMarket requests a piece only in answer to a request.
-type answeringMarket struct{ *memoryMarket }
+// answeringSwarm requests a piece only in answer to a request.
+type answeringSwarm struct{ *memorySwarm }
 
-func (m answeringMarket) AddPartner(time.Time, Candidate) (Partner, bool) {
-	return answeringPartner{&memoryPartner{market: m.memoryMarket}}, true
+func (m answeringSwarm) AddPartner(time.Time, Candidate) (Partner, bool) {
+	return answeringPartner{&memoryPartner{swarm: m.memorySwarm}}, true
 }
 
 type answeringPartner struct{ *memoryPartner }
@@ -94,24 +94,24 @@ func TestPartnerThatDoesNotReadIsDisconnected(t *testing.T) {
 		synctest.Wait()
 		s := node.sessions[stranger.member]
 		for range connBufferLength + 2000 {
-			s.postMessage(&wire.Presence{})
+			s.postMessage(&wire.PeerInfo{})
 			time.Sleep(testSendDelay)
 		}
 		expectEqual(t, "cause", s.updateState(func() error { return nil }), errStalled)
 	})
 }
 
-// fullMarket has no vacancy.
-type fullMarket struct{ *memoryMarket }
+// fullSwarm has no free slot.
+type fullSwarm struct{ *memorySwarm }
 
-func (fullMarket) AddPartner(time.Time, Candidate) (Partner, bool) { return nil, false }
+func (fullSwarm) AddPartner(time.Time, Candidate) (Partner, bool) { return nil, false }
 
 func TestPairWithoutARequestLeavesNoRecord(t *testing.T) {
 	for name, isRefused := range map[string]bool{"no vacancy": true, "nothing to trade": false} {
 		runPair(t, 0, func(t *testing.T, first, second *testNode) {
-			second.AddMarket(newMemoryMarket(packTerms, 0, 100))
+			second.AddSwarm(newMemorySwarm(packTerms, 0, 100))
 			if isRefused {
-				second.AddMarket(fullMarket{second.pack})
+				second.AddSwarm(fullSwarm{second.pack})
 			}
 			first.connectTo(second, packTerms.Content)
 			time.Sleep(time.Minute)

@@ -22,7 +22,7 @@ func TestUnverifiedMemberTradesWithOthersForAMinuteFirst(t *testing.T) {
 			if hasPartnerLostHistory {
 				partner.ledger.CheckExistence()
 			}
-			intact := startNode(t, 3, newMemoryMarket(packTerms, 0, 0))
+			intact := startNode(t, 3, newMemorySwarm(packTerms, 0, 0))
 			unverified.connectTo(intact, packTerms.Content)
 			partner.connectTo(intact, packTerms.Content)
 			expectEqual(t, "refusal", measureRefusal(unverified, partner).Truncate(5*time.Second), time.Minute)

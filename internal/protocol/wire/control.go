@@ -7,10 +7,10 @@ import (
 	"pollen/internal/protocol/identity"
 )
 
-// The messages that find partners. docs/coordinator.md describes their order.
+// The messages that find partners. docs/design/coordinator.md describes their order.
 const (
 	typeRegister = firstControlType + iota
-	typeWelcome
+	typeRegisterResponse
 	typeDocument
 	typeReport
 	typeRouteUpdate
@@ -19,11 +19,11 @@ const (
 	typeCandidateRequest
 	typeCandidates
 	typeSignal
-	typePresence
+	typePeerInfo
 	typeShardSubscription
 	typeShardUpdate
-	typeCensusPage
-	typeReservation
+	typeStatusBatch
+	typeUploadQuota
 	typeLedgerPosition
 	typeDeviceRecord
 	typeDevicePage
@@ -32,14 +32,14 @@ const (
 const (
 	// MaxCandidateCount is the most contacts in one Candidates message.
 	MaxCandidateCount = 16
-	// MaxFallbackCount is the most contacts in Welcome.Fallback.
+	// MaxFallbackCount is the most contacts in RegisterResponse.Fallback.
 	MaxFallbackCount = 4
 	// MaxExcludedCount is the most members in CandidateRequest.Excluded.
 	MaxExcludedCount = 256
 	// MaxShardSampleSize is the most entries in one ShardUpdate.
 	MaxShardSampleSize = 512
-	// MaxCensusPageSize is the most rows in one CensusPage.
-	MaxCensusPageSize = 1024
+	// MaxStatusBatchSize is the most rows in one StatusBatch.
+	MaxStatusBatchSize = 1024
 	// MaxDevicePageSize is the most records in one DevicePage.
 	MaxDevicePageSize = 1024
 	// ProbePaddingBytes is the largest Probe.Padding; with its framing it fits half a TLS record.
@@ -53,7 +53,7 @@ const (
 
 func init() {
 	register[Register](256)
-	register[Welcome](160 + maxDeviceBytes + MaxFallbackCount*maxContactBytes)
+	register[RegisterResponse](160 + maxDeviceBytes + MaxFallbackCount*maxContactBytes)
 	register[Document](maxDocumentBytes)
 	register[Report](maxReportBytes)
 	register[RouteUpdate](maxContactBytes)
@@ -61,15 +61,15 @@ func init() {
 	register[RateEstimate](32)
 	register[CandidateRequest](64 + 5*MaxExcludedCount)
 	register[Candidates](32 + MaxCandidateCount*maxContactBytes)
-	register[Reservation](32)
+	register[UploadQuota](32)
 	register[LedgerPosition](32)
 	register[DeviceRecord](maxDeviceBytes)
 	register[DevicePage](32 + MaxDevicePageSize*maxDeviceBytes)
 	register[Signal](64 + maxContactBytes)
-	register[Presence](64 + maxContactBytes)
+	register[PeerInfo](64 + maxContactBytes)
 	register[ShardSubscription](512)
 	register[ShardUpdate](32 + MaxShardSampleSize*(maxContactBytes+32))
-	register[CensusPage](64 + MaxCensusPageSize*(maxReportBytes+16))
+	register[StatusBatch](64 + MaxStatusBatchSize*(maxReportBytes+16))
 }
 
 // DocumentKind distinguishes the signed documents that every node passes on.
@@ -100,14 +100,14 @@ type Register struct {
 	Report   Report   `cbor:"2,keyasint"`
 	// HasLedger is false for a process that only fetches the catalog. It replaces no other.
 	HasLedger bool `cbor:"3,keyasint,omitempty"`
-	// Generation is that of the process's previous Welcome, or zero.
+	// Generation is that of the process's previous RegisterResponse, or zero.
 	Generation uint64 `cbor:"4,keyasint,omitempty"`
 	// ListenPort differs from the connection's source port outside Linux.
 	ListenPort uint16 `cbor:"5,keyasint,omitempty"`
 }
 
-// Welcome answers Register, after any Document that the member lacks.
-type Welcome struct {
+// RegisterResponse answers Register, after any Document that the member lacks.
+type RegisterResponse struct {
 	Versions Versions `cbor:"1,keyasint"`
 	// ObservedAddress is the source address of the member's connection.
 	ObservedAddress netip.AddrPort `cbor:"2,keyasint"`
@@ -157,9 +157,9 @@ type Candidates struct {
 	Contacts []Contact `cbor:"2,keyasint,omitempty"`
 }
 
-// Reservation tells a public member what percentage of its upload of Content to
+// UploadQuota tells a public member what percentage of its upload of Content to
 // keep for restricted members. A coordinator sends it when the value has changed.
-type Reservation struct {
+type UploadQuota struct {
 	Content ContentID `cbor:"1,keyasint"`
 	Percent uint8     `cbor:"2,keyasint,omitempty"`
 }
@@ -171,9 +171,9 @@ type Signal struct {
 	Source Contact           `cbor:"2,keyasint"`
 }
 
-// Presence tells a partner the sender's contact and document versions. It is
+// PeerInfo tells a partner the sender's contact and document versions. It is
 // sent when a session starts and when either changes.
-type Presence struct {
+type PeerInfo struct {
 	Contact  Contact  `cbor:"1,keyasint"`
 	Versions Versions `cbor:"2,keyasint"`
 }
@@ -183,8 +183,8 @@ type ShardSubscription struct {
 	// Address is the sender's entry in the catalog.
 	Address  string   `cbor:"1,keyasint"`
 	Versions Versions `cbor:"2,keyasint"`
-	// IncludeCensus asks for CensusPage messages, for the sender's dashboard.
-	IncludeCensus bool `cbor:"3,keyasint,omitempty"`
+	// IncludeStatuses asks for StatusBatch messages, for the sender's dashboard.
+	IncludeStatuses bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Listing is a member together with the contents for which it accepts partners.
@@ -201,8 +201,8 @@ type ShardUpdate struct {
 	Listed  []Listing           `cbor:"2,keyasint,omitempty"`
 }
 
-// CensusRow is the last report of one member.
-type CensusRow struct {
+// StatusRow is the last report of one member.
+type StatusRow struct {
 	_            struct{} `cbor:",toarray"`
 	Member       identity.MemberID
 	Online       bool
@@ -210,9 +210,9 @@ type CensusRow struct {
 	Report       Report
 }
 
-// CensusPage carries rows that changed since the previous page on the connection.
-type CensusPage struct {
-	Rows []CensusRow `cbor:"1,keyasint,omitempty"`
+// StatusBatch carries rows that changed since the previous page on the connection.
+type StatusBatch struct {
+	Rows []StatusRow `cbor:"1,keyasint,omitempty"`
 	// EgressBytes is what the coordinator has sent since it started.
 	EgressBytes int64 `cbor:"2,keyasint,omitempty"`
 }
@@ -221,7 +221,7 @@ type CensusPage struct {
 func (*Register) Type() Type { return typeRegister }
 
 // Type implements Message.
-func (*Welcome) Type() Type { return typeWelcome }
+func (*RegisterResponse) Type() Type { return typeRegisterResponse }
 
 // Type implements Message.
 func (*Document) Type() Type { return typeDocument }
@@ -245,13 +245,13 @@ func (*CandidateRequest) Type() Type { return typeCandidateRequest }
 func (*Candidates) Type() Type { return typeCandidates }
 
 // Type implements Message.
-func (*Reservation) Type() Type { return typeReservation }
+func (*UploadQuota) Type() Type { return typeUploadQuota }
 
 // Type implements Message.
 func (*Signal) Type() Type { return typeSignal }
 
 // Type implements Message.
-func (*Presence) Type() Type { return typePresence }
+func (*PeerInfo) Type() Type { return typePeerInfo }
 
 // Type implements Message.
 func (*ShardSubscription) Type() Type { return typeShardSubscription }
@@ -260,4 +260,4 @@ func (*ShardSubscription) Type() Type { return typeShardSubscription }
 func (*ShardUpdate) Type() Type { return typeShardUpdate }
 
 // Type implements Message.
-func (*CensusPage) Type() Type { return typeCensusPage }
+func (*StatusBatch) Type() Type { return typeStatusBatch }

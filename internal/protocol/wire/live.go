@@ -11,7 +11,7 @@ import (
 const LiveContent ContentID = 1
 
 // The messages about a live stream between the feed, an origin and a viewer.
-// docs/live-design.md describes them.
+// docs/design/live.md describes them.
 const (
 	typeLiveProbe = firstLiveType + iota
 	typeLiveStatus

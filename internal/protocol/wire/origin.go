@@ -3,14 +3,14 @@ package wire
 import "time"
 
 // The messages between a member and an origin about a pack. A granted piece
-// travels as Block messages, and a survey is answered with Holdings.
-// docs/origin.md describes their order.
+// travels as Block messages, and an availability sample is answered with Holdings.
+// docs/design/origin.md describes their order.
 const (
 	typePackDemand = firstOriginType + iota
 	typePackStatus
 	typePackGrant
 	typePackReceipt
-	typePackSurvey
+	typePackHoldingsRequest
 	typePackRelease
 )
 
@@ -19,7 +19,7 @@ func init() {
 	register[PackStatus](64)
 	register[PackGrant](64)
 	register[PackReceipt](64)
-	register[PackSurvey](64)
+	register[PackHoldingsRequest](64)
 	register[PackRelease](64)
 }
 
@@ -43,7 +43,7 @@ func (m *PackDemand) HasNeed() bool { return m.IsEmpty || m.IsStarved || m.Short
 
 // PackStatus answers the first PackDemand, and is repeated when IsSeeding or IsDamaged changes.
 type PackStatus struct {
-	// IsSeeding reports that the origin is dealing the first copy.
+	// IsSeeding reports that the origin is assigning the first copy.
 	IsSeeding bool `cbor:"1,keyasint,omitempty"`
 	// UpdateInterval is the least time between demands that only report a changed
 	// upload rate. Acknowledging each one costs the origin a packet.
@@ -83,11 +83,11 @@ type PackReceipt struct {
 // Type implements Message.
 func (*PackReceipt) Type() Type { return typePackReceipt }
 
-// PackSurvey asks for a Holdings message with the member's encoded bitmap.
-type PackSurvey struct{}
+// PackHoldingsRequest asks for a Holdings message with the member's encoded bitmap.
+type PackHoldingsRequest struct{}
 
 // Type implements Message.
-func (*PackSurvey) Type() Type { return typePackSurvey }
+func (*PackHoldingsRequest) Type() Type { return typePackHoldingsRequest }
 
 // PackRelease ends a session. The member connects again only when it has a
 // need, and not before RetryAfter has passed.

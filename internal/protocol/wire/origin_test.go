@@ -12,7 +12,7 @@ func FuzzDecodeOriginMessage(f *testing.F) {
 		&PackStatus{IsSeeding: true, UpdateInterval: time.Second, Rate: 2e7},
 		&PackGrant{Piece: 7, EndsDemand: true},
 		&PackReceipt{Piece: 7, IsDuplicate: true},
-		&PackSurvey{},
+		&PackHoldingsRequest{},
 		&PackRelease{RetryAfter: time.Minute},
 	} {
 		f.Add(encodeFrame(f, message))

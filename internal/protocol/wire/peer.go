@@ -7,7 +7,7 @@ import (
 	"pollen/internal/protocol/merkle"
 )
 
-// The messages between two partners. docs/protocol.md describes their order.
+// The messages between two partners. docs/design/protocol.md describes their order.
 const (
 	typeHello = firstPeerType + iota
 	typeHoldings

@@ -13,7 +13,7 @@ const (
 	StatusReports     Evidence = "status_reports"     // answers of "pollen status"
 	SampledFiles      Evidence = "sampled_files"      // files hashed during the download
 	VerifiedOutputs   Evidence = "verified_outputs"   // output directories identical to the source
-	CensusRows        Evidence = "census_rows"        // members' reports, from a coordinator
+	StatusRows        Evidence = "census_rows"        // members' reports, from a coordinator
 	PublishedSegments Evidence = "published_segments" // in the feed's trace
 	FetchedSegments   Evidence = "fetched_segments"   // HLS responses
 )

@@ -23,8 +23,8 @@ const (
 type link struct {
 	// The fields that every round reads come first, to share a cache line.
 	owner, target *viewer
-	partner       *policy.LivePartner // nil unless new swaps are agreed
-	swaps         *swap.Session       // nil while dialing
+	partner       *policy.Partner // nil unless new swaps are agreed
+	swaps         *swap.Session   // nil while dialing
 
 	lastProgressAt, retryAt, lastPieceStart time.Duration
 	// isIdle is set while partner is not nil, no swap is open and no message of the

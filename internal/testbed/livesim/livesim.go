@@ -37,9 +37,9 @@ const (
 type runState struct {
 	plan       *scenario.Plan
 	stream     live.Stream
-	parameters policy.LiveParameters
+	parameters policy.Parameters
 	// chunks is indexed by sequence number minus one.
-	chunks             []policy.LiveChunkInfo
+	chunks             []policy.ChunkInfo
 	firstMeasuredIndex int
 	publications       []time.Duration
 
@@ -51,7 +51,7 @@ type runState struct {
 	// publishedCount is the number of chunks that the origins have.
 	publishedCount int
 	// fullAnnouncement lists all pieces of the unexpired chunks, for free riders.
-	fullAnnouncement *policy.LiveAnnouncement
+	fullAnnouncement *policy.Announcement
 	// listed holds the viewers that coordinators introduce.
 	listed []*viewer
 }
@@ -87,7 +87,7 @@ func (r *runState) runTick() {
 		s.originOutbox = s.originOutbox[:0]
 	}
 	for _, o := range r.origins {
-		o.dealPieces()
+		o.assignPieces()
 	}
 	var group sync.WaitGroup
 	for _, s := range r.shards {
@@ -109,7 +109,7 @@ func newRunState(plan *scenario.Plan) (*runState, error) {
 		r.parameters.Ramp = 0
 	}
 	r.planChunks()
-	r.fullAnnouncement = &policy.LiveAnnouncement{}
+	r.fullAnnouncement = &policy.Announcement{}
 	random := rand.New(plan.Scenario.NewSource("live/origin"))
 	for range plan.Scenario.Origin.Count {
 		r.origins = append(r.origins, newOrigin(r, random))
@@ -154,7 +154,7 @@ func (r *runState) planChunks() {
 		if index >= 0 && !isLast {
 			size *= 1 + settings.SizeSpread*(2*random.Float64()-1)
 		}
-		r.chunks = append(r.chunks, policy.LiveChunkInfo{
+		r.chunks = append(r.chunks, policy.ChunkInfo{
 			Sequence:       uint64(len(r.chunks) + 1),
 			DataPieceCount: r.stream.CountDataPieces(int(size)),
 			Published:      r.publications[0] + time.Duration(index)*r.stream.ChunkDuration,
@@ -170,10 +170,10 @@ func (r *runState) publishChunks() {
 		for _, o := range r.origins {
 			o.seeder.AddChunk(chunk)
 		}
-		newest := []policy.LiveHolding{{Sequence: chunk.Sequence, Pieces: bitmap.NewFull(2 * chunk.DataPieceCount)}}
+		newest := []policy.Holding{{Sequence: chunk.Sequence, Pieces: bitmap.NewFull(2 * chunk.DataPieceCount)}}
 		older := r.fullAnnouncement.Holdings
 		older = older[:min(len(older), int(r.stream.Deadline/r.stream.ChunkDuration))]
-		r.fullAnnouncement = &policy.LiveAnnouncement{Holdings: slices.Concat(newest, older)}
+		r.fullAnnouncement = &policy.Announcement{Holdings: slices.Concat(newest, older)}
 	}
 }
 

@@ -32,13 +32,13 @@ const (
 type originMessage struct {
 	kind   originMessageKind
 	sender *viewer
-	demand policy.LiveDemand
+	demand policy.Demand
 }
 
 // origin serves the viewers that prefer it, from an equal share of the budget.
 type origin struct {
 	*runState
-	seeder     *policy.LiveSeeder
+	seeder     *policy.Seeder
 	joined     map[identity.MemberID]*viewer
 	refillRate float64
 	// credit is the unspent budget in bytes. Control traffic can make it negative.
@@ -50,7 +50,7 @@ func newOrigin(r *runState, random *rand.Rand) *origin {
 	share := 1 / float64(r.plan.Scenario.Origin.Count)
 	o := &origin{
 		runState:   r,
-		seeder:     policy.NewLiveSeeder(r.parameters, random),
+		seeder:     policy.NewSeeder(r.parameters, random),
 		joined:     map[identity.MemberID]*viewer{},
 		refillRate: budget.ComputeLimits(int64(share * r.plan.Scenario.BudgetRate())).RefillRate,
 	}
@@ -65,19 +65,19 @@ func (o *origin) refillCredit() {
 	o.spendBytes(float64(len(o.joined)) * probeBytes * seconds / live.MaxProbeInterval.Seconds())
 }
 
-func (o *origin) dealPieces() {
+func (o *origin) assignPieces() {
 	pieceCost := o.stream.PieceCost()
 	for o.credit >= pieceCost {
-		deal, ok := o.seeder.Next(o.now)
+		assignment, ok := o.seeder.Next(o.now)
 		if !ok {
 			break
 		}
 		o.spendBytes(pieceCost)
-		if deal.IsGrant {
+		if assignment.IsGrant {
 			o.measurements.AddDetail("granted_pieces", 1)
 		}
-		target := o.joined[deal.Member]
-		target.inbox = append(target.inbox, message{kind: kindPiece, arrival: o.now + o.plan.ServerDelay() + 1, piece: live.EncodePieceID(deal.Piece)})
+		target := o.joined[assignment.Member]
+		target.inbox = append(target.inbox, message{kind: kindPiece, arrival: o.now + o.plan.ServerDelay() + 1, piece: live.EncodePieceID(assignment.Piece)})
 	}
 }
 

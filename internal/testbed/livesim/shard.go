@@ -28,7 +28,7 @@ type message struct {
 	target  *viewer
 	// link is the target's end of the connection, and source the sender's.
 	link, source *link
-	announcement *policy.LiveAnnouncement
+	announcement *policy.Announcement
 	control      wire.Message
 	piece        wire.PieceID
 }

@@ -30,7 +30,7 @@ type viewer struct {
 	origin *origin
 	inbox  []message
 	// picker is nil while the member is offline.
-	picker       *policy.LivePicker
+	picker       *policy.Picker
 	links        []*link
 	uplinkFreeAt time.Duration
 	listedUntil  time.Duration
@@ -67,7 +67,7 @@ func (v *viewer) runRound() {
 		l.runRound()
 	}
 	v.links = slices.DeleteFunc(v.links, func(l *link) bool { return l.isClosed })
-	v.fillVacancies()
+	v.fillFreeSlots()
 	if demand, isDue := v.picker.PollDemand(); isDue {
 		v.notifyOrigin(originDemand, demand)
 	}
@@ -87,9 +87,9 @@ func (v *viewer) joinStream() {
 		parameters.TargetPartnerCount, parameters.MaxPartnerCount = freeRiderLinkCount, 2*freeRiderLinkCount
 		parameters.MaxPendingCount = 2 * freeRiderLinkCount
 	}
-	v.picker = policy.NewLivePicker(v.random)
+	v.picker = policy.NewPicker(v.random)
 	v.picker.Join(parameters, uint64(max(1, v.publishedCount)))
-	v.notifyOrigin(originJoin, policy.LiveDemand{})
+	v.notifyOrigin(originJoin, policy.Demand{})
 }
 
 // discardState models a crash, which sends no message.
@@ -100,7 +100,7 @@ func (v *viewer) discardState() {
 	v.picker, v.links, v.inbox = nil, nil, nil
 }
 
-func (v *viewer) notifyOrigin(kind originMessageKind, demand policy.LiveDemand) {
+func (v *viewer) notifyOrigin(kind originMessageKind, demand policy.Demand) {
 	v.originOutbox = append(v.originOutbox, originMessage{kind, v, demand})
 }
 
@@ -111,7 +111,7 @@ func (v *viewer) handleMessage(m message) {
 	case m.link == nil:
 		v.outcome.OriginBytes += int64(v.stream.PieceSize())
 		v.storePiece(m.piece)
-		v.notifyOrigin(originReceipt, policy.LiveDemand{})
+		v.notifyOrigin(originReceipt, policy.Demand{})
 	case !m.link.isClosed:
 		m.link.handleMessage(m)
 	}
@@ -129,8 +129,8 @@ func (v *viewer) storePiece(id wire.PieceID) {
 	}
 }
 
-func (v *viewer) fillVacancies() {
-	dialCount := v.picker.CountVacancies()
+func (v *viewer) fillFreeSlots() {
+	dialCount := v.picker.CountFreeSlots()
 	if !v.isFreeRider() {
 		dialCount = min(dialCount, maxConcurrentDials)
 	}
@@ -144,7 +144,7 @@ func (v *viewer) fillVacancies() {
 			l := v.addLink(target)
 			v.postMessage(message{kind: kindDial, target: target, source: l, arrival: v.now + handshakeRoundTrips*(v.member.Delay+target.member.Delay)})
 			if !v.isFreeRider() {
-				v.notifyOrigin(originIntroduction, policy.LiveDemand{})
+				v.notifyOrigin(originIntroduction, policy.Demand{})
 			}
 		}
 	}

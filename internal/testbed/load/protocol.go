@@ -34,11 +34,11 @@ func sendAndReceive[M wire.Message](m *member, messages ...wire.Message) (answer
 func (m *member) requestCandidates(ctx context.Context) error {
 	content := wire.ContentID(m.config.Catalog.Manifest.ContentID())
 	report := wire.Report{Content: content, State: wire.StateDownloading, UploadRate: drawUploadRate(), TradesPack: true}
-	welcome, err := sendAndReceive[*wire.Welcome](m, &wire.Register{Report: report})
+	registration, err := sendAndReceive[*wire.RegisterResponse](m, &wire.Register{Report: report})
 	if err != nil {
 		return err
 	}
-	var update wire.Message = &wire.RouteUpdate{Route: wire.Route{Public: welcome.ObservedAddress}}
+	var update wire.Message = &wire.RouteUpdate{Route: wire.Route{Public: registration.ObservedAddress}}
 	for ; ctx.Err() == nil; wait.Sleep(ctx, m.config.RequestInterval) {
 		start := time.Now()
 		answer, err := sendAndReceive[*wire.Candidates](m, update, &wire.CandidateRequest{Content: content, Count: match.CandidateBatchSize})
@@ -86,7 +86,7 @@ func (m *member) receivePiece() (int, error) {
 		switch message := message.(type) {
 		case *wire.PackRelease:
 			m.retryAfter, err = message.RetryAfter, errReleased
-		case *wire.PackSurvey:
+		case *wire.PackHoldingsRequest:
 			err = m.sendMessages(&wire.Holdings{Data: m.encodeHoldings()})
 		case *wire.PackGrant:
 			piece = message.Piece

@@ -24,7 +24,7 @@ const (
 	StarvationLiar Behavior = "starvation-liar" // always tells the origin that it is starved
 	Wiper          Behavior = "wiper"           // discards its ledger and device key
 	LateDefector   Behavior = "late-defector"   // earns trust, then stops giving
-	Withholder     Behavior = "withholder"      // never offers pieces dealt by the origin
+	Withholder     Behavior = "withholder"      // never offers pieces assigned by the origin
 )
 
 // Misbehaviors lists every Behavior except Honest.

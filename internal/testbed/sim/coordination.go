@@ -40,7 +40,7 @@ type discovery struct {
 	// shortAnswerCount is the number of consecutive introductions with too few candidates.
 	shortAnswerCount int
 	candidates       []wire.Contact
-	reservedShare    float64
+	quotaShare       float64
 	expiry           time.Duration
 	// dialTime is when the member's failed connection attempts have ended.
 	dialTime time.Duration
@@ -49,7 +49,7 @@ type discovery struct {
 func newDiscovery() discovery { return discovery{limiter: rate.NewLimiter(1, introductionBurst)} }
 
 func newCoordination(s *swarm) coordination {
-	var config match.MatchConfig
+	var config match.Config
 	switch policy := s.plan.Scenario.Policy; policy.Matching {
 	case scenario.MatchingGroups:
 	case scenario.MatchingRandom:
@@ -88,7 +88,7 @@ func (c *coordination) updateRegistration(m *member) {
 	}
 	for ; state.nextReport <= s.now; state.nextReport += match.ComputeReportInterval(state.nextReport - m.started) {
 		c.matcher.SetProgress(m.plan.ID(), wire.FullProgress*m.announced.Count()/m.announced.Len())
-		state.reservedShare = c.matcher.ComputeReservedShare(c.describeContact(m).Route.Reachability)
+		state.quotaShare = c.matcher.ComputeQuotaShare(c.describeContact(m).Route.Reachability)
 		s.measurements.CoordinatorBytes += acknowledgementBytes
 	}
 }

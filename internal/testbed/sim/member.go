@@ -52,7 +52,7 @@ type process struct {
 	// The most swaps that may be open at the start of a step, for requesting and for accepting one.
 	proposalLimit, answerLimit int
 
-	partners *partners.PartnerSet
+	partners *partners.Set
 	// needsMaintenance is set if a partner is to be dropped or looked for.
 	needsMaintenance bool
 	// mayDropPartner is set if a partner was due to be dropped after the last step, or one has
@@ -81,7 +81,7 @@ func (s *swarm) startMember(m *member) {
 	m.isRunning = true
 	m.process = process{
 		started: s.now, claimed: m.held.Clone(), announced: m.behavior.chooseAnnounced(m.held),
-		fairShare: m.capacity, partners: partners.NewPartnerSet(toTime(s.now), s.job), needsMaintenance: true,
+		fairShare: m.capacity, partners: partners.NewSet(toTime(s.now), s.job), needsMaintenance: true,
 		discovery: newDiscovery(), supply: supply{sessions: make([]originSession, len(s.origins))},
 	}
 	s.setMeasuredRate(m, 0)

@@ -2,7 +2,7 @@ package sim
 
 import "time"
 
-// The parameters of what is modelled rather than executed. docs/simulator.md gives their sources.
+// The parameters of what is modelled rather than executed. docs/testing/simulator.md gives their sources.
 const (
 	// payloadShare is the part of a member's uplink left after packet headers, acknowledgements,
 	// TLS records, proofs, requests and announcements.

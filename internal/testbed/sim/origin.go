@@ -20,7 +20,7 @@ const (
 	maintenanceInterval = time.Second
 )
 
-// origin runs a Dealer and a Bucket in continuous time within each step.
+// origin runs a Seeder and a Bucket in continuous time within each step.
 type origin struct {
 	node
 	swarm *swarm
@@ -28,8 +28,8 @@ type origin struct {
 	rate  int64
 	now   time.Duration
 
-	dealer *superseed.Dealer
-	bucket *budget.Bucket
+	superSeeder *superseed.Seeder
+	bucket      *budget.Bucket
 	// damaged holds the pieces that fail verification when read from the origin's source.
 	damaged   *bitmap.Bitmap
 	transfers []transfer // by arrival
@@ -61,7 +61,7 @@ func newOrigin(s *swarm, index int) *origin {
 func (o *origin) start() {
 	s, settings := o.swarm, o.swarm.plan.Scenario.Origin
 	o.isRunning, o.held = true, cmp.Or(o.held, bitmap.New(s.pieceCount))
-	config := superseed.DealerConfig{
+	config := superseed.Config{
 		PieceCount: s.pieceCount, PieceSize: s.job.PieceSize, MemberCount: len(s.members), Rate: o.rate,
 		ShareStart: float64(o.index) / float64(settings.Count), ShareEnd: float64(o.index+1) / float64(settings.Count),
 		Seed: s.plan.Scenario.Seed, Delivered: o.held, StartTime: toTime(s.now), Deadline: toTime(s.plan.Deadline()),
@@ -69,7 +69,7 @@ func (o *origin) start() {
 	if settings.Assist {
 		config.AssistLimit = cmp.Or(int64(settings.AssistLimit), math.MaxInt64) / int64(settings.Count)
 	}
-	o.dealer, o.bucket = superseed.NewDealer(config, s.random), budget.NewBucket(o.rate, toTime(s.now))
+	o.superSeeder, o.bucket = superseed.NewSeeder(config, s.random), budget.NewBucket(o.rate, toTime(s.now))
 	o.sessionLimit = superseed.NewSessionLimit(s.maxSessions, s.job.PieceSize)
 }
 
@@ -84,7 +84,7 @@ func (o *origin) corruptPiece() { o.damaged.Set(o.swarm.random.IntN(o.damaged.Le
 
 func (o *origin) restoreSource() { o.damaged = bitmap.New(o.damaged.Len()) }
 
-// runOrigins passes the members' demands to the origins, which then deal for one step.
+// runOrigins passes the members' demands to the origins, which then assign for one step.
 func (s *swarm) runOrigins() {
 	for _, o := range s.origins {
 		o.now, o.stepBytes = s.now, 0
@@ -104,9 +104,9 @@ func (s *swarm) runOrigins() {
 func (o *origin) runStep() {
 	s := o.swarm
 	o.maintainSessions()
-	o.dealer.SetAbsentCount(o.sessionLimit.CountAbsent(toTime(o.now)))
-	o.surveyHoldings()
-	wasSeeding := o.dealer.IsSeeding()
+	o.superSeeder.SetAbsentCount(o.sessionLimit.CountAbsent(toTime(o.now)))
+	o.sampleHoldings()
+	wasSeeding := o.superSeeder.IsSeeding()
 	for maintainedAt := o.now; o.now < s.now+s.step; o.now += o.sendNext() {
 		for ; len(o.transfers) > 0 && o.transfers[0].arrival <= o.now; o.transfers = o.transfers[1:] {
 			o.settleTransfer(o.transfers[0])
@@ -116,7 +116,7 @@ func (o *origin) runStep() {
 			o.maintainSessions()
 		}
 	}
-	if wasSeeding && !o.dealer.IsSeeding() {
+	if wasSeeding && !o.superSeeder.IsSeeding() {
 		for _, m := range s.active {
 			m.supply.isOpen = m.supply.isOpen && m.supply.demand.IsEmpty // Other needs lapse with the first copy.
 		}
@@ -136,7 +136,7 @@ func (o *origin) sendNext() (delay time.Duration) {
 		o.chargeBytes(byteCount)
 		return 0
 	}
-	if grant, ok := o.dealer.Next(now); ok {
+	if grant, ok := o.superSeeder.Next(now); ok {
 		o.startTransfer(grant)
 		return 0
 	}
@@ -155,7 +155,7 @@ func (o *origin) chargeBytes(byteCount int) {
 func (o *origin) startTransfer(grant superseed.Grant) {
 	s, m := o.swarm, o.swarm.getMember(grant.Member)
 	if o.damaged.Has(grant.Piece) {
-		o.dealer.Settle(toTime(o.now), grant.Member, grant.Piece, superseed.GrantUnreadable)
+		o.superSeeder.Settle(toTime(o.now), grant.Member, grant.Piece, superseed.GrantUnreadable)
 		m.supply.isOpen = false
 		return
 	}
@@ -179,7 +179,7 @@ func (o *origin) settleTransfer(t transfer) {
 		return
 	}
 	o.held.Set(t.Piece)
-	o.dealer.Settle(toTime(o.now), t.Member, t.Piece, m.storeGrant(t.Grant))
+	o.superSeeder.Settle(toTime(o.now), t.Member, t.Piece, m.storeGrant(t.Grant))
 	if !t.EndsDemand {
 		return
 	}
@@ -205,13 +205,13 @@ func (m *member) storeGrant(grant superseed.Grant) superseed.GrantOutcome {
 	return superseed.GrantDelivered
 }
 
-func (o *origin) surveyHoldings() {
-	for _, id := range o.dealer.StartSurvey(toTime(o.now)) {
+func (o *origin) sampleHoldings() {
+	for _, id := range o.superSeeder.StartSample(toTime(o.now)) {
 		if m := o.swarm.getMember(id); m.canReach(&o.node) {
-			o.dealer.AddSurveyReply(id, m.announced)
+			o.superSeeder.AddSampleReply(id, m.announced)
 		}
 	}
-	o.swarm.counters.lostPieces += o.dealer.FinishSurvey(toTime(o.now))
+	o.swarm.counters.lostPieces += o.superSeeder.FinishSample(toTime(o.now))
 }
 
 // checkBudget allows the bucket's burst, and one piece because a piece is charged as a whole.

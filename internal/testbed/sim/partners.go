@@ -13,8 +13,8 @@ import (
 const (
 	// defaulterBackoffFactor multiplies the redial interval for a partner that delivered no piece.
 	defaulterBackoffFactor = 16
-	// attemptsPerVacancy bounds a member's connection attempts in one step.
-	attemptsPerVacancy = 4
+	// attemptsPerFreeSlot bounds a member's connection attempts in one step.
+	attemptsPerFreeSlot = 4
 )
 
 // backoff keeps a member from dialing another one.
@@ -35,13 +35,13 @@ func (s *swarm) observePartners(m *member) {
 		m.partners.Observe(now, l.record, len(l.queue) > 0 || !l.isDrained, int64(l.receivedBytes))
 	}
 	packSize := int64(s.plan.Scenario.Pack.Size)
-	m.partners.UpdateReservation(now, partners.ReservationTerms{
-		Share: m.discovery.reservedShare, PackSize: packSize, MissingBytes: packSize - int64(m.claimed.Count())*int64(s.pieceSize),
+	m.partners.UpdateQuota(now, partners.QuotaTerms{
+		Share: m.discovery.quotaShare, PackSize: packSize, MissingBytes: packSize - int64(m.claimed.Count())*int64(s.pieceSize),
 		DownloadRate: m.meanRate, TimeLeft: s.plan.Deadline() - s.now,
 	})
 	m.partners.Rotate(now, rate/m.capacity)
 	m.mayDropPartner = slices.ContainsFunc(m.links, func(l *link) bool { return s.shouldDrop(l, now) })
-	m.needsMaintenance = m.mayDropPartner || m.partners.CountVacancies() > 0 || len(m.links) < len(m.neighbors)
+	m.needsMaintenance = m.mayDropPartner || m.partners.CountFreeSlots() > 0 || len(m.links) < len(m.neighbors)
 	s.prepareDemand(m, s.now+s.step)
 }
 
@@ -56,7 +56,7 @@ func (s *swarm) maintainPartners() {
 	}
 	for _, m := range members {
 		if m.needsMaintenance {
-			s.fillVacancies(m)
+			s.fillFreeSlots(m)
 			s.dropPartners(m) // Those that were kept until they had a replacement.
 		}
 	}
@@ -112,15 +112,15 @@ func (s *swarm) chooseBackoff(l *link) backoff {
 	}
 }
 
-// fillVacancies dials candidates, one attempt per vacancy at a time.
-func (s *swarm) fillVacancies(m *member) {
+// fillFreeSlots dials candidates, one attempt per free slot at a time.
+func (s *swarm) fillFreeSlots(m *member) {
 	if m.neighbors != nil {
 		s.connectNeighbors(m)
 		return
 	}
-	vacancyCount := m.partners.CountDials(toTime(s.now), m.held.Count())
+	freeSlotCount := m.partners.CountDials(toTime(s.now), m.held.Count())
 	m.discovery.dialTime = max(m.discovery.dialTime, s.now)
-	for attempts := attemptsPerVacancy * vacancyCount; attempts > 0 && vacancyCount > 0 && m.discovery.dialTime < s.now+s.step; attempts-- {
+	for attempts := attemptsPerFreeSlot * freeSlotCount; attempts > 0 && freeSlotCount > 0 && m.discovery.dialTime < s.now+s.step; attempts-- {
 		candidate := s.coordination.findCandidate(m)
 		if candidate == nil {
 			return
@@ -128,9 +128,9 @@ func (s *swarm) fillVacancies(m *member) {
 		duration, isAccepted := s.attemptConnection(m, candidate)
 		if isAccepted {
 			s.connectPair(m, candidate, m.discovery.dialTime+duration)
-			vacancyCount--
+			freeSlotCount--
 		} else {
-			m.discovery.dialTime += duration / time.Duration(vacancyCount)
+			m.discovery.dialTime += duration / time.Duration(freeSlotCount)
 		}
 	}
 }

@@ -85,7 +85,7 @@ func (o *origin) sendDemand(m *member, demand superseed.Demand) {
 	}
 	session.reportedRate, session.missingCount = demand.UploadRate, demand.MissingCount
 	o.controlBytes += acknowledgementBytes
-	o.dealer.Update(toTime(o.now), m.plan.ID(), demand)
+	o.superSeeder.Update(toTime(o.now), m.plan.ID(), demand)
 }
 
 // renewDemand has m state its current need in the middle of a step.
@@ -103,7 +103,7 @@ func (o *origin) openSession(m *member) {
 	o.sessionLimit.RecordConnection(m.plan.ID())
 	o.controlBytes += superseed.ReconnectBytes
 	if o == m.findPrimaryOrigin() {
-		m.supply.isSwarmSmall = !o.dealer.IsSwarmLarge()
+		m.supply.isSwarmSmall = !o.superSeeder.IsSwarmLarge()
 	}
 }
 
@@ -116,7 +116,7 @@ func (o *origin) closeSession(m *member) {
 	last := o.connected[len(o.connected)-1]
 	o.connected[session.index], last.supply.sessions[o.index].index = last, session.index
 	o.connected = o.connected[:len(o.connected)-1]
-	o.dealer.Remove(m.plan.ID())
+	o.superSeeder.Remove(m.plan.ID())
 	session.serial, m.supply.isOpen = 0, false
 }
 

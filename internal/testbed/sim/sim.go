@@ -1,6 +1,6 @@
 // Package sim simulates the distribution of a pack at any scale.
 //
-// The decisions are the product's own: piece choice, partner rotation, timers, matching, dealing,
+// The decisions are the product's own: piece choice, partner rotation, timers, matching, assigning,
 // rescue and assist come from package schedule, and the token bucket from package budget. Links,
 // disks and the swap protocol are modelled. Time advances in fixed steps, in each of which pairs
 // agree swaps from the holdings at the start of the step and share their uplinks max-min fairly.

@@ -28,7 +28,7 @@ func appendLoss(announcement []byte, piece int) []byte {
 	return wire.AppendUvarints(announcement, 2*uint64(piece)+1)
 }
 
-// holdingsLiar announces random pieces to partners, and all pieces to a survey.
+// holdingsLiar announces random pieces to partners, and all pieces to an availability sample.
 type holdingsLiar struct{ packObserver }
 
 func (l *holdingsLiar) intercept(conn *transport.Conn, message wire.Message) wire.Message {
@@ -47,7 +47,7 @@ func (l *holdingsLiar) intercept(conn *transport.Conn, message wire.Message) wir
 	return &wire.Holdings{Data: announcement}
 }
 
-// withholder retracts, in every announcement, the pieces that the origin dealt it.
+// withholder retracts, in every announcement, the pieces that the origin assigned it.
 type withholder struct {
 	mutex       sync.Mutex
 	retractions []byte

@@ -1,0 +1,98 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+)
+
+const (
+	statusInterval = 2 * time.Second
+	// statusProgressStep is the change in Report.Progress that is worth passing on.
+	statusProgressStep = 10
+)
+
+// Observer receives member reports. source is the address of the coordinator
+// that they come from. The methods are called concurrently.
+type Observer interface {
+	ApplyPage(source string, page *wire.StatusBatch)
+	// DropSource is called when the link to source is lost.
+	DropSource(source string)
+}
+
+type statusEntry struct {
+	row      wire.StatusRow
+	revision uint64
+}
+
+// statusTable keeps the last report of every member seen since the process started,
+// and numbers the changes so that each reader gets only what is new.
+type statusTable struct {
+	rows     map[identity.MemberID]statusEntry
+	revision uint64
+}
+
+func (c *statusTable) putRow(row wire.StatusRow) {
+	if previous, exists := c.rows[row.Member]; !exists || coarsenRow(previous.row) != coarsenRow(row) {
+		c.revision++
+		c.rows[row.Member] = statusEntry{row, c.revision}
+	}
+}
+
+// coarsenRow removes the detail that changes with every report.
+func coarsenRow(row wire.StatusRow) wire.StatusRow {
+	row.Report.Progress /= statusProgressStep
+	row.Report.UploadRate = min(row.Report.UploadRate, 1)
+	return row
+}
+
+func (c *statusTable) markOffline(member identity.MemberID) {
+	row := c.rows[member].row
+	row.Online = false
+	c.putRow(row)
+}
+
+// takeStatusRows returns the rows that changed after revision, and advances it.
+func (d *directory) takeStatusRows(revision *uint64) []wire.StatusRow {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	var rows []wire.StatusRow
+	for _, entry := range d.statusTable.rows {
+		if entry.revision > *revision {
+			rows = append(rows, entry.row)
+		}
+	}
+	*revision = d.statusTable.revision
+	return rows
+}
+
+// streamStatuses calls deliver with the changed rows every statusInterval, and
+// once more when ctx is cancelled. With no changes it delivers one empty page.
+func (c *Coordinator) streamStatuses(ctx context.Context, deliver func([]wire.StatusRow) error) error {
+	var revision uint64
+	for isLast := false; ; isLast = !wait.Sleep(ctx, statusInterval) {
+		pages := slices.Collect(slices.Chunk(c.directory.takeStatusRows(&revision), wire.MaxStatusBatchSize))
+		if len(pages) == 0 {
+			pages = append(pages, nil)
+		}
+		for _, rows := range pages {
+			if err := deliver(rows); err != nil {
+				return err
+			}
+		}
+		if isLast {
+			return nil
+		}
+	}
+}
+
+func (c *Coordinator) feedObserver(ctx context.Context) {
+	_ = c.streamStatuses(ctx, func(rows []wire.StatusRow) error { // It fails only if this function does.
+		c.config.Observer.ApplyPage(c.config.Address, &wire.StatusBatch{Rows: rows, EgressBytes: c.config.Endpoint.SentBytes()})
+		return nil
+	})
+}

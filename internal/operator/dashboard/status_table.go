@@ -1,0 +1,93 @@
+package dashboard
+
+import "pollen/internal/protocol/wire"
+
+// memberRecord is the last that any coordinator heard from one member. Times are Unix seconds.
+type memberRecord struct {
+	_            struct{} `cbor:",toarray"`
+	Report       wire.Report
+	Reachability wire.Reachability
+	LastSeen     int64
+	// CompletedAt is when the member first reported CompletedContent complete.
+	CompletedAt      int64
+	CompletedContent wire.ContentID
+
+	// source is the coordinator that has the member's session, or "" if it is offline.
+	source string
+	// The baseline is the first report of the current run of downloading.
+	baselineTime     int64
+	baselineProgress uint16
+}
+
+func (r *memberRecord) isOnline() bool { return r.source != "" }
+
+// isNewerThan detects an old offline row, which a coordinator that the member
+// has left repeats on every new link. current is the published content.
+func (r *memberRecord) isNewerThan(source string, row wire.StatusRow, current wire.ContentID) bool {
+	switch {
+	case row.Online || r.LastSeen == 0:
+		return false
+	case r.isOnline():
+		return r.source != source
+	case row.Report.Content != r.Report.Content:
+		return r.Report.Content == current || (r.CompletedAt != 0 && r.CompletedContent == current)
+	default:
+		return row.Report.Progress < r.Report.Progress || row.Report == r.Report || (r.CompletedAt != 0 && r.CompletedContent == row.Report.Content)
+	}
+}
+
+func (r *memberRecord) applyRow(source string, row wire.StatusRow, now int64) {
+	report := row.Report
+	if !r.isOnline() || report.Content != r.Report.Content || r.Report.State != wire.StateDownloading || report.Progress < r.Report.Progress {
+		r.baselineTime, r.baselineProgress = now, report.Progress
+	}
+	lacksPieces := report.State == wire.StateDownloading || report.State == wire.StatePaused && report.Progress < wire.FullProgress
+	switch {
+	case report.State == wire.StateComplete && r.CompletedContent != report.Content:
+		r.CompletedAt, r.CompletedContent = now, report.Content
+	case lacksPieces && r.CompletedContent == report.Content:
+		r.CompletedAt, r.CompletedContent = 0, 0 // The member found a damaged file.
+	}
+	r.Report, r.Reachability, r.source, r.LastSeen = report, row.Reachability, "", now
+	if row.Online {
+		r.source = source
+	}
+}
+
+// coordinatorRecord is the state of the link to one coordinator.
+type coordinatorRecord struct {
+	isLinked    bool
+	egressBytes int64
+}
+
+// ApplyPage implements coordinator.Observer.
+func (d *Dashboard) ApplyPage(source string, page *wire.StatusBatch) {
+	now, current := d.config.Now().Unix(), d.config.GetJob().Content
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.coordinators[source] = coordinatorRecord{isLinked: true, egressBytes: page.EgressBytes}
+	for _, row := range page.Rows {
+		if row.Report.Validate() != nil {
+			continue
+		}
+		if d.members[row.Member] == nil {
+			d.members[row.Member] = &memberRecord{}
+		}
+		if record := d.members[row.Member]; !record.isNewerThan(source, row, current) {
+			record.applyRow(source, row, now)
+		}
+	}
+}
+
+// DropSource implements coordinator.Observer.
+func (d *Dashboard) DropSource(source string) {
+	now := d.config.Now().Unix()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.coordinators[source] = coordinatorRecord{egressBytes: d.coordinators[source].egressBytes}
+	for _, record := range d.members {
+		if record.source == source {
+			record.source, record.LastSeen = "", now
+		}
+	}
+}

@@ -1,0 +1,183 @@
+// Package discovery finds partners for a member.
+//
+// Candidates come from the member's coordinator while one is reachable, and
+// otherwise from an address book of earlier candidates and partners' partners.
+// The same two paths carry the signed documents and the signals that start a
+// reverse dial or a hole punch, so the swarm keeps working with every
+// coordinator down.
+//
+// A Service is safe for concurrent use. Its documents and address book survive a
+// crash: a document is saved before its callback runs, so a restarted member
+// never goes back to an older catalog.
+package discovery
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/metadata"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/transport"
+)
+
+// Config holds the dependencies of a Service. The On callbacks may be nil.
+type Config struct {
+	Endpoint *transport.Endpoint
+	// Identity also supplies the coordinator addresses until a catalog arrives.
+	Identity *identity.Identity
+	// StateDirectory keeps the documents and the address book; "" keeps nothing.
+	StateDirectory string
+	// Ledger is nil in a process that only fetches the catalog.
+	Ledger Ledger
+	// Report returns the member's current state. It is called from several
+	// goroutines, Connect's caller included, and must not block.
+	Report func() wire.Report
+	// OnCatalog receives the saved catalog, if any, and then each newer one.
+	OnCatalog func(*catalog.Catalog)
+	// OnStream does the same for the verified payload of the stream announcement.
+	// One goroutine calls both, OnCatalog first.
+	OnStream func(payload []byte)
+	// OnConfirmation is called when IsConfirmed may have changed. It must not block.
+	OnConfirmation func()
+	// OnRateEstimate receives the upload rate that a coordinator's probe measured.
+	OnRateEstimate func(bytesPerSecond int64)
+	Logger         *slog.Logger
+}
+
+// Service is the discovery service of one member.
+type Service struct {
+	config    Config
+	documents *metadata.Cache
+	started   time.Time
+	device    *deviceState
+	// reportChanged wakes the goroutine that reports to the coordinator.
+	reportChanged wait.Signal
+	// signals holds the members to dial or punch towards; overflow is dropped.
+	signals       chan wire.Contact
+	gossipLimiter *rate.Limiter
+	// isConfirmed is set while the last server to state its pack stated the member's.
+	isConfirmed atomic.Bool
+
+	mutex   sync.Mutex
+	self    wire.Contact
+	session *session // nil unless registered with a coordinator
+	links   map[identity.MemberID]*Link
+	book    *addressBook
+	queues  map[wire.ContentID]*candidateQueue
+	// quota is the last one received. It stays in force without a coordinator.
+	quota wire.UploadQuota
+	// sourcesChanged is closed and replaced when a candidate may have become available.
+	sourcesChanged chan struct{}
+}
+
+// New returns a Service with the state that an earlier process saved, if any.
+func New(config Config) *Service {
+	m := &Service{
+		config:         config,
+		documents:      metadata.NewCache(config.Identity.OperatorKey()),
+		started:        time.Now(),
+		device:         newDeviceState(),
+		reportChanged:  wait.NewSignal(),
+		signals:        make(chan wire.Contact, signalQueueCapacity),
+		gossipLimiter:  rate.NewLimiter(gossipRequestsPerSecond, gossipRequestsPerSecond),
+		self:           wire.Contact{Member: config.Identity.Member()},
+		links:          map[identity.MemberID]*Link{},
+		book:           newAddressBook(),
+		queues:         map[wire.ContentID]*candidateQueue{},
+		sourcesChanged: make(chan struct{}),
+	}
+	if err := m.loadState(); err != nil {
+		config.Logger.Warn("continuing without the saved addresses and catalog", "error", err)
+	}
+	if m.self.Route.Public.IsValid() {
+		config.Endpoint.SetRoute(m.self.Route)
+	}
+	return m
+}
+
+// Run keeps the member registered and delivers documents until ctx is cancelled.
+// It retries every failure but one: with no catalog yet, every coordinator
+// belonging to another operator gives identity.ErrWrongOperator.
+func (m *Service) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer cancel()
+	tasks.Go(func() { m.deliverDocuments(ctx) })
+	tasks.Go(func() { m.answerSignals(ctx) })
+	tasks.Go(func() { m.pollOrigins(ctx) })
+	for ctx.Err() == nil {
+		if err := m.registerUntilNetworkChanges(ctx); err != nil {
+			return err
+		}
+		m.updateSources(m.book.resetBackoffs)
+	}
+	return nil
+}
+
+// NotifyChange tells the coordinator at once if the state, the stall cause or
+// the traded contents in Config.Report have changed. It never blocks.
+func (m *Service) NotifyChange() { m.reportChanged.Notify() }
+
+// IsRegistered reports whether the member has a session with a coordinator.
+func (m *Service) IsRegistered() bool { return m.getSession() != nil }
+
+func (m *Service) getSession() *session {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.session
+}
+
+// updateSources runs change under the mutex and wakes every waiting Connect.
+func (m *Service) updateSources(change func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	change()
+	close(m.sourcesChanged)
+	m.sourcesChanged = make(chan struct{})
+}
+
+// describeSelf returns the member's report and contact. The probed or saved rate
+// stands in until the member has measured its own.
+func (m *Service) describeSelf() (wire.Report, wire.Contact) {
+	report := m.config.Report()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	report.UploadRate = cmp.Or(report.UploadRate, m.self.UploadRate)
+	m.self.UploadRate = report.UploadRate
+	return report, m.self
+}
+
+// deliverDocuments saves each new document, passes it to the callbacks and
+// offers it to the partners. Between documents it saves the address book.
+func (m *Service) deliverDocuments(ctx context.Context) {
+	defer m.saveState()
+	var delivered wire.Versions
+	for {
+		snapshot := m.documents.Snapshot()
+		m.saveState()
+		if snapshot.Versions[wire.CatalogDocument] > delivered[wire.CatalogDocument] && m.config.OnCatalog != nil {
+			m.config.OnCatalog(snapshot.Catalog)
+		}
+		if snapshot.Versions[wire.StreamDocument] > delivered[wire.StreamDocument] && m.config.OnStream != nil {
+			m.config.OnStream(snapshot.Stream)
+		}
+		delivered = snapshot.Versions
+		m.announcePresence()
+		select {
+		case <-ctx.Done():
+			return
+		case <-snapshot.Replaced():
+		case <-time.After(min(max(2*time.Since(m.started), firstSaveDelay), maximumSaveInterval)):
+		}
+	}
+}

@@ -1,0 +1,119 @@
+// Package metadata keeps the newest version of the signed documents that every
+// node passes on: the catalog and the announcement of the live stream.
+//
+// A document is accepted only with a valid signature and a version above the
+// current one, so it does not matter who delivers it. A Cache is safe for
+// concurrent use and keeps nothing on disk.
+package metadata
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"sync"
+
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/wire"
+)
+
+// Snapshot is the immutable content of a Cache at one instant.
+type Snapshot struct {
+	Versions wire.Versions
+	// Catalog is nil until the first one arrives.
+	Catalog *catalog.Catalog
+	// Stream is the verified payload of the stream announcement, or nil.
+	Stream []byte
+
+	documents [wire.DocumentKindCount]*wire.Document
+	replaced  chan struct{}
+}
+
+// Replaced returns a channel that is closed when the Cache accepts a newer document.
+func (s *Snapshot) Replaced() <-chan struct{} { return s.replaced }
+
+// Documents returns every document in its signed form.
+func (s *Snapshot) Documents() []wire.Document {
+	var documents []wire.Document
+	for _, document := range s.documents {
+		if document != nil {
+			documents = append(documents, *document)
+		}
+	}
+	return documents
+}
+
+// TakeNewer returns the documents that a node with the given versions lacks,
+// and raises versions as if they had been delivered.
+func (s *Snapshot) TakeNewer(versions *wire.Versions) []wire.Message {
+	var messages []wire.Message
+	for kind, version := range s.Versions {
+		if version > versions[kind] {
+			versions[kind] = version
+			messages = append(messages, s.documents[kind])
+		}
+	}
+	return messages
+}
+
+// Cache holds the newest verified documents of one operator.
+type Cache struct {
+	operatorKey ed25519.PublicKey
+
+	mutex   sync.Mutex
+	current *Snapshot
+}
+
+// NewCache returns an empty Cache that trusts operatorKey.
+func NewCache(operatorKey ed25519.PublicKey) *Cache {
+	return &Cache{operatorKey: operatorKey, current: &Snapshot{replaced: make(chan struct{})}}
+}
+
+// Snapshot returns the current documents.
+func (b *Cache) Snapshot() *Snapshot {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.current
+}
+
+// Accept verifies document and keeps it if it is newer than the current one of
+// its kind. An older document is ignored without an error.
+func (b *Cache) Accept(document *wire.Document) error {
+	switch document.Kind {
+	case wire.CatalogDocument:
+		verified, err := catalog.Decode(b.operatorKey, document.Data)
+		if err != nil {
+			return fmt.Errorf("accept catalog: %w", err)
+		}
+		b.replaceSnapshot(document, verified.Sequence, func(next *Snapshot) bool {
+			previous := next.Catalog
+			next.Catalog = verified
+			return verified.Supersedes(previous)
+		})
+	case wire.StreamDocument:
+		version, payload, err := verifyStream(b.operatorKey, document.Data)
+		if err != nil {
+			return fmt.Errorf("accept stream announcement: %w", err)
+		}
+		b.replaceSnapshot(document, version, func(next *Snapshot) bool {
+			next.Stream = payload
+			return true
+		})
+	default:
+		return fmt.Errorf("%w: unknown document kind %d", wire.ErrMalformed, document.Kind)
+	}
+	return nil
+}
+
+// replaceSnapshot publishes a copy of the current snapshot as changed by setContent, unless that returns false.
+func (b *Cache) replaceSnapshot(document *wire.Document, version uint64, setContent func(*Snapshot) bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	next := *b.current
+	if version <= next.Versions[document.Kind] || !setContent(&next) {
+		return
+	}
+	next.replaced = make(chan struct{})
+	next.Versions[document.Kind] = version
+	next.documents[document.Kind] = document
+	close(b.current.replaced)
+	b.current = &next
+}
