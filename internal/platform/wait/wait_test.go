@@ -32,3 +32,19 @@ func TestSignalCoalescesNotifications(t *testing.T) {
 		t.Errorf("pending notifications: actual %d, expected 1", actual)
 	}
 }
+
+func TestBroadcastWakesOnlyEarlierWaiters(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var broadcast Broadcast
+		broadcast.Notify()
+		first, second := broadcast.Changed(), broadcast.Changed()
+		broadcast.Notify()
+		<-first
+		<-second
+		select {
+		case <-broadcast.Changed():
+			t.Error("a channel obtained after Notify is closed, expected open")
+		default:
+		}
+	})
+}

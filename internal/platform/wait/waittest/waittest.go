@@ -1,0 +1,22 @@
+// Package waittest lets a test wait for a condition, on the real clock or under synctest.
+package waittest
+
+import (
+	"testing"
+	"time"
+)
+
+const (
+	timeout      = time.Minute
+	pollInterval = 2 * time.Millisecond
+)
+
+// Until polls condition until it is true, and fails the test after timeout.
+func Until(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(pollInterval) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out after %v waiting until %s", timeout, description)
+		}
+	}
+}
