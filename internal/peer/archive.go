@@ -19,31 +19,31 @@ type archiveSwarm struct {
 	header manifest.Header
 }
 
-func (m archiveSwarm) Terms() trade.Terms {
-	return trade.Terms{Content: wire.ContentID(m.header.ContentID()), PieceSize: m.header.PieceSize}
+func (a archiveSwarm) Info() trade.SwarmInfo {
+	return trade.SwarmInfo{Content: wire.ContentID(a.header.ContentID()), PieceSize: a.header.PieceSize}
 }
 
-func (m archiveSwarm) ReadPiece(piece wire.PieceID, buffer []byte) (proof, data []byte, err error) {
-	proof, data, err = m.store.ReadSupersededPiece(m.header, piece.PackIndex(), buffer)
+func (a archiveSwarm) ReadPiece(piece wire.PieceID, buffer []byte) (proof, data []byte, err error) {
+	proof, data, err = a.store.ReadSupersededPiece(a.header, piece.PackIndex(), buffer)
 	if errors.Is(err, store.ErrNotHeld) {
 		err = fmt.Errorf("%w: %w", trade.ErrPieceLost, err)
 	}
 	return proof, data, err
 }
 
-func (m archiveSwarm) VerifyProof(piece wire.PieceID, proof []byte) (trade.BlockVerifier, error) {
-	return m.header.VerifyProof(piece.PackIndex(), proof)
+func (a archiveSwarm) VerifyProof(piece wire.PieceID, proof []byte) (trade.BlockVerifier, error) {
+	return a.header.VerifyProof(piece.PackIndex(), proof)
 }
 
 // WritePiece discards the piece: receiving it has already lowered the pair balance.
 func (archiveSwarm) WritePiece(_ wire.PieceID, _, _ []byte) error { return nil }
 
-func (archiveSwarm) Plan(time.Time) trade.Plan { return trade.SettlementPlan() }
+func (archiveSwarm) PlanRound(time.Time) trade.RoundConfig { return trade.NewSettlementConfig() }
 
-func (archiveSwarm) AddPartner(time.Time, trade.Candidate) (trade.Partner, bool) { return nil, false }
-func (archiveSwarm) Holds(wire.PieceID) bool                                     { return false }
-func (archiveSwarm) Reserve(wire.PieceID) bool                                   { return false }
-func (archiveSwarm) Release(wire.PieceID)                                        {}
+func (archiveSwarm) AddPartner(time.Time, *trade.PartnerStats) trade.Partner { return nil }
+func (archiveSwarm) Holds(wire.PieceID) bool                                 { return false }
+func (archiveSwarm) Reserve(wire.PieceID) bool                               { return false }
+func (archiveSwarm) Release(wire.PieceID)                                    {}
 
 // addArchives adds a swarm for each superseded version in source that has open swaps.
 // The result removes them.
@@ -51,7 +51,7 @@ func (p *Peer) addArchives(source *store.Store) (removeArchives func(context.Con
 	var contents []wire.ContentID
 	for _, header := range source.ListSuperseded() {
 		swarm := archiveSwarm{source, header}
-		if content := swarm.Terms().Content; p.engine.FindOpenSwaps(content).Count > 0 {
+		if content := swarm.Info().Content; p.engine.FindOpenSwaps(content).Count > 0 {
 			p.engine.AddSwarm(swarm)
 			contents = append(contents, content)
 		}

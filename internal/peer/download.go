@@ -39,7 +39,7 @@ func (p *Peer) setCatalog(next *catalog.Catalog) {
 		}
 	}
 	p.catalog = next
-	p.disconnectRevoked()
+	p.engine.SetRevoked(next.IsRevoked)
 	p.catalogChanged.Notify()
 	p.statusChanged.Notify()
 }
@@ -118,16 +118,16 @@ func (p *Peer) downloadVersion(ctx context.Context, current *catalog.Catalog) er
 
 func (p *Peer) openDownload(current *catalog.Catalog) (*download.Download, error) {
 	return download.Open(download.Config{
-		Header:           *current.Manifest,
-		StateDirectory:   p.config.StateDirectory,
-		OutputDirectory:  p.config.OutputDirectory,
-		BudgetRate:       float64(current.Budget),
-		Uplink:           p.endpoint.Uplink(),
-		Topology:         p.discovery,
-		Trace:            p.trace,
-		DecisionLock:     p.engine.DecisionLock(),
-		OnHoldingsChange: p.engine.Wake,
-		OnStatusChange:   p.statusChanged.Notify,
+		Header:          *current.Manifest,
+		StateDirectory:  p.config.StateDirectory,
+		OutputDirectory: p.config.OutputDirectory,
+		BudgetRate:      float64(current.Budget),
+		Uplink:          p.endpoint.Uplink(),
+		Topology:        p.discovery,
+		Trace:           p.trace,
+		Engine:          p.engine,
+		Random:          p.random,
+		OnStatusChange:  p.statusChanged.Notify,
 	})
 }
 
@@ -136,7 +136,7 @@ func (p *Peer) openDownload(current *catalog.Catalog) (*download.Download, error
 func (p *Peer) runDownload(ctx context.Context, current *catalog.Catalog, active *download.Download) error {
 	p.setDownload(current, active)
 	stopStore := startTask(context.WithoutCancel(ctx), active.Run)
-	p.engine.AddSwarm(active)
+	p.engine.AddSwarm(active.Swarm())
 
 	err := p.runOriginClient(ctx, current, active)
 
@@ -146,7 +146,7 @@ func (p *Peer) runDownload(ctx context.Context, current *catalog.Catalog, active
 	}
 	drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
 	defer cancel()
-	p.engine.RemoveSwarm(drainContext, active.Terms().Content)
+	p.engine.RemoveSwarm(drainContext, active.Swarm().Info().Content)
 	stopStore()
 	return err
 }
@@ -166,7 +166,7 @@ func (p *Peer) runOriginClient(ctx context.Context, current *catalog.Catalog, ac
 	for {
 		config := originclient.Config{
 			Endpoint: p.endpoint, Member: p.identity.Member(), Catalog: current,
-			Trace: p.trace, Consumer: active.Consumer(), OnBudget: active.SetBudgetRate, Logger: p.config.Logger,
+			Trace: p.trace, Consumer: active, OnBudget: active.SetBudgetRate, Logger: p.config.Logger,
 		}
 		stopOriginClient := startTask(ctx, func(ctx context.Context) { originclient.Run(ctx, config) })
 		next, err := p.awaitCatalog(ctx, func(c *catalog.Catalog) bool {

@@ -19,13 +19,12 @@ func (n network) UploadRate() float64 { return n.endpoint.Uplink().Rate() }
 
 func (n network) Connect(ctx context.Context, content wire.ContentID, skip func(identity.MemberID) bool) (trade.Conn, error) {
 	for {
-		conn, err := n.discovery.Connect(ctx, content, func(member identity.MemberID) bool {
-			return n.getCatalog().IsRevoked(member) || skip(member)
-		})
+		conn, err := n.discovery.Connect(ctx, content, skip)
 		if err != nil {
 			return nil, err
 		}
-		if partner, ok := n.admitConn(conn); ok {
+		partner, ok := n.admitConn(conn)
+		if ok {
 			return partner, nil
 		}
 	}
@@ -39,33 +38,20 @@ func (p *Peer) acceptPartners(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		if partner, ok := p.admitConn(conn); ok {
+		partner, ok := p.admitConn(conn)
+		if ok {
 			sessions.Go(func() { p.engine.Serve(ctx, partner) })
 		}
 	}
 }
 
-// admitConn tracks conn so that a revocation can close it. It closes conn at
-// once unless the other end is a member that is not revoked.
+// admitConn closes conn unless the other end is a member that is not revoked.
 func (p *Peer) admitConn(conn *transport.Conn) (*partnerConn, bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if remote := conn.Remote(); remote.Role != identity.RoleMember || p.catalog.IsRevoked(remote.Member) {
+	if remote := conn.Remote(); remote.Role != identity.RoleMember || p.getCatalog().IsRevoked(remote.Member) {
 		_ = conn.Close()
 		return nil, false
 	}
-	partner := &partnerConn{Conn: conn, peer: p}
-	p.conns[partner] = struct{}{}
-	return partner, true
-}
-
-// disconnectRevoked requires p.mutex.
-func (p *Peer) disconnectRevoked() {
-	for partner := range p.conns {
-		if p.catalog.IsRevoked(partner.Member()) {
-			_ = partner.Conn.Close()
-		}
-	}
+	return &partnerConn{Conn: conn, peer: p}, true
 }
 
 // partnerConn shares one connection between the engine and the discovery service's gossip.
@@ -78,9 +64,9 @@ type partnerConn struct {
 
 func (c *partnerConn) Member() identity.MemberID { return c.Remote().Member }
 
-func (c *partnerConn) Establish(terms trade.Terms, post func(wire.Message)) (detach func()) {
-	c.urgent = terms.Urgent
-	c.link = c.peer.discovery.Attach(c.Conn, terms.Content, post)
+func (c *partnerConn) Establish(info trade.SwarmInfo, post func(wire.Message)) (detach func()) {
+	c.urgent = info.IsUrgent
+	c.link = c.peer.discovery.Attach(c.Conn, info.Content, post)
 	return c.link.Close
 }
 
@@ -112,11 +98,4 @@ func (c *partnerConn) Receive() (wire.Message, error) {
 			return message, err
 		}
 	}
-}
-
-func (c *partnerConn) Close() error {
-	c.peer.mutex.Lock()
-	defer c.peer.mutex.Unlock()
-	delete(c.peer.conns, c)
-	return c.Conn.Close()
 }

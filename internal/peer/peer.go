@@ -12,6 +12,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -69,6 +70,7 @@ type Peer struct {
 	endpoint  *transport.Endpoint
 	discovery *discovery.Service
 	engine    *trade.Engine
+	random    *rand.Rand // owned by engine
 	viewer    *viewer.Viewer
 	closers   []io.Closer
 
@@ -81,7 +83,6 @@ type Peer struct {
 	download   *download.Download // of catalog.Manifest, or nil
 	openStatus *download.Status   // reported while download is nil
 	paused     bool
-	conns      map[*partnerConn]struct{}
 }
 
 // New opens the state directory and the listening port. The caller must call
@@ -93,7 +94,7 @@ func New(config Config) (*Peer, error) {
 		config:         config,
 		catalogChanged: wait.NewSignal(),
 		statusChanged:  wait.NewSignal(),
-		conns:          map[*partnerConn]struct{}{},
+		random:         rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 	if err := p.openResources(); err != nil {
 		return nil, store.ExplainNoSpace(errors.Join(err, p.closeResources()))
@@ -161,12 +162,12 @@ func (p *Peer) createServices() (err error) {
 	})
 	p.engine = trade.NewEngine(trade.Config{
 		Self: p.identity.Member(), Ledger: p.ledger, IsLedgerVerified: p.discovery.IsLedgerVerified, Network: network{p},
-		Trace: p.trace, Logger: config.Logger,
+		Random: p.random, Trace: p.trace, Logger: config.Logger,
 	})
 	p.viewer, err = viewer.Open(viewer.Config{
 		OperatorKey: p.identity.OperatorKey(), Member: p.identity.Member(), StateDirectory: config.StateDirectory, AlwaysWatch: config.Watch,
 		Engine: p.engine, Endpoint: p.endpoint, Catalog: p.getCatalog, OnTradingChange: p.discovery.NotifyChange,
-		Trace: p.trace, Logger: config.Logger,
+		Random: p.random, Trace: p.trace, Logger: config.Logger,
 	})
 	return err
 }

@@ -27,7 +27,7 @@ func (v *Viewer) SetAnnouncement(payload []byte) {
 
 // isOnAir requires v.mutex.
 func (v *Viewer) isOnAir() bool {
-	if s := v.session; s.hasJoined() && s.follower.Stream.Epoch >= v.announced.Epoch && (s.isEnded() || s.picker.IsActive()) {
+	if s := v.session; s.hasJoined() && s.follower.Stream.Epoch >= v.announced.Epoch && (s.isEnded() || s.trading.isActive) {
 		return !s.isEnded()
 	}
 	return v.announced.Epoch != 0 && !v.announced.IsEnded && v.config.Now()-v.announcedAt < live.AnnouncementLifetime

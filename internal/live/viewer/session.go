@@ -1,7 +1,6 @@
 package viewer
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -14,13 +13,21 @@ import (
 	"pollen/internal/transport/uplink"
 )
 
-// session is the state of one period of watching. Viewer.mutex guards all of it,
-// and the methods in this file require that mutex.
+// session is the state of one period of watching.
 type session struct {
-	viewer   *Viewer
-	follower live.Follower
-	picker   *policy.Picker
-	playout  live.Playout
+	viewer *Viewer
+
+	// Owned by the engine.
+	picker *policy.Picker
+	// The encoding of the last announcement, which most partners share.
+	announcement        *policy.Announcement
+	encodedAnnouncement []byte
+
+	// Guarded by Viewer.mutex.
+	pickerEvents []func(*policy.Picker)
+	trading      tradingSnapshot
+	follower     live.Follower
+	playout      live.Playout
 	// arrivals are stored pieces that the next round will count as held.
 	arrivals []live.Holding
 	// endedEpoch is the last epoch whose end the feed has signed.
@@ -31,20 +38,22 @@ type session struct {
 	packThrottle policy.PackThrottle
 	packLimiter  *rate.Limiter // in blocks; safe for concurrent use
 
-	isTrading     bool
 	hasOutcome    bool
 	hasMissedLast bool
+}
 
-	// The encoding of the last announcement, which most partners share.
-	announcement        *policy.Announcement
-	encodedAnnouncement []byte
+// tradingSnapshot describes the picker as of the last round.
+type tradingSnapshot struct {
+	isActive       bool
+	partnerCount   int
+	oldestSequence uint64
 }
 
 func newSession(v *Viewer) *session {
 	return &session{
 		viewer:      v,
 		playout:     live.ResumePlayout(v.counts.NextSegment),
-		picker:      policy.NewPicker(rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
+		picker:      policy.NewPicker(v.config.Random),
 		packLimiter: rate.NewLimiter(rate.Inf, packBurst),
 	}
 }
@@ -70,7 +79,7 @@ func (s *session) handleStatus(now time.Duration, status *wire.LiveStatus) (bool
 	s.playout.ShortenDeadlines(effect.LostTime)
 	if effect.IsNewEpoch {
 		s.playout.ExpectEpoch(min(status.PreviousEpoch, stream.Epoch), min(status.PreviousNextSegment, stream.Epoch), now)
-		s.picker.Join(stream.Parameters(), findFirstTraded(stream))
+		s.submitLocked(func(picker *policy.Picker) { picker.Join(stream.Parameters(), findFirstTraded(stream)) })
 		s.playout.Join(stream, now)
 	}
 	s.playout.Expect(stream.NextSegment, now+stream.Deadline)
@@ -82,8 +91,21 @@ func (s *session) handleStatus(now time.Duration, status *wire.LiveStatus) (bool
 // far along for a newcomer to catch up.
 func findFirstTraded(stream live.Stream) uint64 { return max(stream.Epoch, stream.NextSequence-1) }
 
-// runRound does the trading work of one round.
-func (s *session) runRound(now time.Duration) {
+// submitLocked queues event for the next round. Unlike Engine.Submit, it takes effect
+// together with the caller's changes to follower and arrivals.
+func (s *session) submitLocked(event func(*policy.Picker)) {
+	s.pickerEvents = append(s.pickerEvents, event)
+}
+
+func (s *session) applyPickerEventsLocked() {
+	for _, event := range s.pickerEvents {
+		event(s.picker)
+	}
+	s.pickerEvents = nil
+}
+
+// runRoundLocked does the trading work of one round.
+func (s *session) runRoundLocked(now time.Duration) {
 	config := &s.viewer.config
 	s.picker.SetBacklog(config.Endpoint.Uplink().CountWaiters(uplink.Live))
 	s.picker.Advance(now)
@@ -93,8 +115,9 @@ func (s *session) runRound(now time.Duration) {
 	s.arrivals = nil
 	s.packLimiter.SetLimit(rate.Limit(s.packThrottle.UpdateLimit(s.picker)))
 	s.sendDemand()
-	if s.isTrading != s.picker.IsActive() {
-		s.isTrading = !s.isTrading
+	wasActive := s.trading.isActive
+	s.trading = tradingSnapshot{s.picker.IsActive(), s.picker.PartnerCount(), s.picker.OldestSequence()}
+	if s.trading.isActive != wasActive {
 		config.OnTradingChange()
 	}
 }

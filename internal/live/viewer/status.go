@@ -41,7 +41,7 @@ func (v *Viewer) Status() Status {
 	status := Status{State: StateIdle, PlayerURL: v.server.URL(), OnTimeCount: v.counts.OnTimeCount, MissedCount: v.counts.MissedCount}
 	if s := v.session; s != nil {
 		status.State, status.Message = s.describeState()
-		status.PartnerCount = s.picker.PartnerCount()
+		status.PartnerCount = s.trading.partnerCount
 	}
 	status.IsOnAir = v.isOnAir()
 	return status
@@ -60,7 +60,7 @@ func (v *Viewer) FillReport(report *wire.Report) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	report.OnTimeChunkCount, report.MissedChunkCount = uint32(v.counts.OnTimeCount), uint32(v.counts.MissedCount)
-	if v.session != nil && v.session.isTrading {
+	if v.session != nil && v.session.trading.isActive {
 		report.Stream = wire.LiveContent
 	}
 }
@@ -83,7 +83,7 @@ func (s *session) describeState() (State, string) {
 			s.follower.Stream.RequiredUploadRate()*megabitsPerByte, s.viewer.config.Endpoint.Uplink().Rate()*megabitsPerByte)
 	case s.hasMissedLast:
 		return StateInterrupted, "A part of the stream did not arrive in time and was skipped."
-	case !s.picker.IsActive():
+	case !s.trading.isActive:
 		return StateInterrupted, "Nothing is arriving. Playback resumes when the stream or the network returns."
 	default:
 		return StatePlaying, ""

@@ -89,7 +89,7 @@ func (s *session) setOutbox(outbox chan wire.Message) {
 	defer s.viewer.mutex.Unlock()
 	s.outbox = outbox
 	s.follower.Reconnect()
-	s.picker.ForgetDemand()
+	s.submitLocked((*policy.Picker).ForgetDemand)
 	_ = s.postProbeIfDue() // A probe opens the session, and none is pending yet.
 }
 

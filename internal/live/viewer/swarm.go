@@ -12,15 +12,19 @@ import (
 )
 
 // swarm implements trade.Swarm.
-type swarm struct{ *Viewer }
-
-var _ trade.VolatileStorage = swarm{}
-
-func (swarm) Terms() trade.Terms {
-	return trade.Terms{Content: wire.LiveContent, PieceSize: live.MaxPieceSize, Urgent: true}
+type swarm struct {
+	*Viewer
+	// current is Viewer.session as of the last round. The engine owns it.
+	current *session
 }
 
-func (m swarm) ReadPiece(id wire.PieceID, _ []byte) (proof, data []byte, err error) {
+var _ trade.VolatileStorage = (*swarm)(nil)
+
+func (*swarm) Info() trade.SwarmInfo {
+	return trade.SwarmInfo{Content: wire.LiveContent, PieceSize: live.MaxPieceSize, IsUrgent: true}
+}
+
+func (m *swarm) ReadPiece(id wire.PieceID, _ []byte) (proof, data []byte, err error) {
 	piece, err := m.spool.ReadPiece(id)
 	if errors.Is(err, live.ErrNotHeld) {
 		err = fmt.Errorf("%w: %w", trade.ErrPieceLost, err)
@@ -31,14 +35,14 @@ func (m swarm) ReadPiece(id wire.PieceID, _ []byte) (proof, data []byte, err err
 	return piece.Proof, piece.Data, nil
 }
 
-func (m swarm) SyncPieces() error { return m.spool.Sync() }
+func (m *swarm) SyncPieces() error { return m.spool.Sync() }
 
-func (m swarm) VerifyProof(id wire.PieceID, proof []byte) (trade.BlockVerifier, error) {
+func (m *swarm) VerifyProof(id wire.PieceID, proof []byte) (trade.BlockVerifier, error) {
 	_, verifier, err := m.verifier.VerifyProof(id, proof)
 	return verifier, err
 }
 
-func (m swarm) WritePiece(id wire.PieceID, proof, data []byte) error {
+func (m *swarm) WritePiece(id wire.PieceID, proof, data []byte) error {
 	header, _, err := m.verifier.VerifyProof(id, proof)
 	if err != nil {
 		return err
@@ -52,10 +56,12 @@ func (v *Viewer) storePiece(header *live.Header, piece *wire.LivePiece) error {
 	position := live.DecodePieceID(piece.Piece)
 	v.mutex.Lock()
 	current := v.session
-	isNeeded := current.hasJoined() && header.Sequence >= current.picker.OldestSequence()
+	isNeeded := current.hasJoined() && header.Sequence >= current.trading.oldestSequence
+	if !isNeeded && current != nil {
+		current.submitLocked(func(picker *policy.Picker) { picker.Release(position) })
+	}
 	v.mutex.Unlock()
 	if !isNeeded {
-		swarm{v}.Release(piece.Piece)
 		return nil
 	}
 	chunk, err := v.spool.WritePiece(header, piece)
@@ -78,18 +84,22 @@ func (s *session) queueArrivalLocked(arrival live.Holding) {
 	s.viewer.config.Engine.Wake()
 }
 
-func (m swarm) Plan(time.Time) trade.Plan {
+func (m *swarm) PlanRound(time.Time) trade.RoundConfig {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	s := m.session
+	m.current = s
+	if s != nil {
+		s.applyPickerEventsLocked()
+	}
 	if s.hasJoined() {
-		s.runRound(m.config.Now())
+		s.runRoundLocked(m.config.Now())
 	}
 	if !s.hasJoined() || s.isFinished() && !s.picker.IsActive() && s.picker.PartnerCount() == 0 {
-		return trade.SettlementPlan()
+		return trade.NewSettlementConfig()
 	}
 	parameters := s.follower.Stream.Parameters()
-	return trade.Plan{
+	return trade.RoundConfig{
 		FreeSlots:      s.picker.CountFreeSlots(),
 		RoundInterval:  parameters.RoundInterval,
 		PollInterval:   parameters.RoundInterval,
@@ -99,45 +109,40 @@ func (m swarm) Plan(time.Time) trade.Plan {
 	}
 }
 
-func (m swarm) AddPartner(_ time.Time, candidate trade.Candidate) (trade.Partner, bool) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.session == nil {
-		return nil, false
+func (m *swarm) AddPartner(_ time.Time, stats *trade.PartnerStats) trade.Partner {
+	if m.current == nil {
+		return nil
 	}
-	state := m.session.picker.AddPartner(candidate.Inbound)
-	return partner{m.session, state}, state != nil
+	state := m.current.picker.AddPartner(stats.IsInbound)
+	if state == nil {
+		return nil
+	}
+	return partner{m.current, m, stats, state}
 }
 
-func (m swarm) Holds(id wire.PieceID) bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.session != nil && m.session.picker.Holds(live.DecodePieceID(id))
+func (m *swarm) Holds(id wire.PieceID) bool {
+	return m.current != nil && m.current.picker.Holds(live.DecodePieceID(id))
 }
 
-func (m swarm) Reserve(id wire.PieceID) bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.session != nil && m.session.picker.Reserve(live.DecodePieceID(id))
+func (m *swarm) Reserve(id wire.PieceID) bool {
+	return m.current != nil && m.current.picker.Reserve(live.DecodePieceID(id))
 }
 
-func (m swarm) Release(id wire.PieceID) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.session != nil {
-		m.session.picker.Release(live.DecodePieceID(id))
+func (m *swarm) Release(id wire.PieceID) {
+	if m.current != nil {
+		m.current.picker.Release(live.DecodePieceID(id))
 	}
 }
 
 // partner implements trade.Partner.
 type partner struct {
 	*session
+	swarm *swarm
+	stats *trade.PartnerStats
 	state *policy.Partner
 }
 
-func (p partner) Announce(time.Time) []byte {
-	p.viewer.mutex.Lock()
-	defer p.viewer.mutex.Unlock()
+func (p partner) Announce() []byte {
 	announcement := p.state.Announce()
 	if announcement == nil {
 		return nil
@@ -148,32 +153,22 @@ func (p partner) Announce(time.Time) []byte {
 	return p.encodedAnnouncement
 }
 
-func (p partner) ApplyAnnouncement(_ time.Time, data []byte) error {
+func (p partner) ApplyAnnouncement(data []byte) error {
 	announcement, err := decodeHoldings(data)
 	if err != nil {
 		return err
 	}
-	p.viewer.mutex.Lock()
-	defer p.viewer.mutex.Unlock()
 	p.state.ApplyAnnouncement(announcement)
 	return nil
 }
 
-func (p partner) Pick(_ time.Time, load trade.Load) (wire.PieceID, bool) {
-	p.viewer.mutex.Lock()
-	defer p.viewer.mutex.Unlock()
-	piece, ok := p.state.Pick(load.Answering, load.OpenCount)
+func (p partner) Pick(_ time.Time, isAnswer bool) (wire.PieceID, bool) {
+	piece, ok := p.state.Pick(isAnswer, p.stats.OpenCount)
 	return live.EncodePieceID(piece), ok
 }
 
-func (p partner) ShouldRetire(time.Time, trade.Load) bool {
-	p.viewer.mutex.Lock()
-	defer p.viewer.mutex.Unlock()
-	return p.viewer.session != p.session || p.state.ShouldRetire()
+func (p partner) ShouldDrain(time.Time) bool {
+	return p.swarm.current != p.session || p.state.ShouldRetire()
 }
 
-func (p partner) Remove(time.Time) {
-	p.viewer.mutex.Lock()
-	defer p.viewer.mutex.Unlock()
-	p.state.Remove()
-}
+func (p partner) Remove() { p.state.Remove() }

@@ -1,8 +1,8 @@
 // Package viewer is the live part of a peer: it trades a stream's pieces on the
 // peer's engine and serves the chunks that arrive in time to a local player.
 //
-// The engine's rounds drive the trading. Stored pieces wait in a queue until the next
-// round, so holdings never change while the engine chooses or announces pieces. The
+// The engine owns the picker. Once in each round it takes Viewer.mutex, to apply the queued
+// pieces and events and to publish a snapshot, so holdings never change during a round. The
 // swarm stays in the engine while nobody watches, so that open swaps can be settled.
 // Playout has its own goroutine, and waits neither for a round nor for a sync.
 //
@@ -15,6 +15,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"path/filepath"
 	"sync"
 	"time"
@@ -57,6 +58,8 @@ type Config struct {
 	AlwaysWatch bool
 	Engine      Engine
 	Endpoint    *transport.Endpoint
+	// Random is used only in the engine's rounds.
+	Random *rand.Rand
 	// Catalog returns the current catalog, or nil.
 	Catalog func() *catalog.Catalog
 	// OnTradingChange is called when FillReport starts or stops naming the stream.
@@ -120,7 +123,7 @@ func Open(config Config) (*Viewer, error) {
 	if config.AlwaysWatch {
 		v.KeepWatching()
 	}
-	config.Engine.AddSwarm(swarm{v})
+	config.Engine.AddSwarm(&swarm{Viewer: v})
 	return v, nil
 }
 
@@ -192,7 +195,7 @@ func (v *Viewer) runSession(ctx context.Context) {
 func (v *Viewer) checkSession() (oldestSequence uint64, isWatching bool) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	oldestSequence = v.session.picker.OldestSequence()
+	oldestSequence = v.session.trading.oldestSequence
 	if !v.config.AlwaysWatch && v.config.Now()-v.lastRequestAt > playerTimeout {
 		v.session, v.counts.NextSegment = nil, 0
 		v.countsChanged.Notify()

@@ -3,6 +3,7 @@ package viewer
 import (
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -35,7 +36,7 @@ func newTestViewer(t *testing.T) *testViewer {
 	config := Config{
 		Engine: trade.NewEngine(trade.Config{}), Endpoint: coordinatortest.Listen(t, identitytest.NewMember(t, v.authority, 1), "127.0.0.1:0"),
 		OperatorKey: v.authority.PublicKey(), StateDirectory: t.TempDir(), FileSystem: disktest.New(), Catalog: func() *catalog.Catalog { return nil },
-		OnTradingChange: func() {}, Now: func() time.Duration { return v.now }, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		Random: rand.New(rand.NewPCG(1, 2)), OnTradingChange: func() {}, Now: func() time.Duration { return v.now }, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}
 	if err := disk.MakeDirectories(config.FileSystem, config.StateDirectory, 0o700); err != nil {
 		t.Fatal(err)
@@ -159,7 +160,7 @@ func TestSavedAnnouncementWithoutTimeIsExpired(t *testing.T) {
 }
 
 func TestPieceMissingFromTheSpoolIsReportedAsLost(t *testing.T) {
-	if _, _, err := (swarm{newTestViewer(t).Viewer}).ReadPiece(1, nil); !errors.Is(err, trade.ErrPieceLost) {
+	if _, _, err := (&swarm{Viewer: newTestViewer(t).Viewer}).ReadPiece(1, nil); !errors.Is(err, trade.ErrPieceLost) {
 		t.Errorf("error %v, expected %v", err, trade.ErrPieceLost)
 	}
 }

@@ -3,7 +3,6 @@ package download
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"pollen/internal/peer/picker"
 	"pollen/internal/protocol/bitmap"
@@ -55,20 +54,17 @@ func (a *announcement) isDue(partner *picker.Holdings) bool {
 		maxStaleDivisor*a.neededCount > partner.NeededCount() || a.sharedCount > partner.OfferedCount()
 }
 
-// announceChanges requires d.mutex.
-func (d *Download) announceChanges(pieces []int, change uint64) {
-	for p := range d.partners {
+func (s *swarm) announceChanges(pieces []int, change uint64) {
+	for _, p := range s.partners {
 		for _, piece := range pieces {
 			p.announcement.addChange(piece, change, p.holdings)
 		}
 	}
-	d.config.OnHoldingsChange()
+	s.config.Engine.Wake()
 }
 
 // Announce implements trade.Partner.
-func (p *partner) Announce(time.Time) []byte {
-	p.download.mutex.Lock()
-	defer p.download.mutex.Unlock()
+func (p *partner) Announce() []byte {
 	if !p.announcement.isDue(p.holdings) {
 		return nil
 	}
@@ -78,10 +74,8 @@ func (p *partner) Announce(time.Time) []byte {
 }
 
 // ApplyAnnouncement implements trade.Partner.
-func (p *partner) ApplyAnnouncement(_ time.Time, data []byte) error {
-	p.download.mutex.Lock()
-	defer p.download.mutex.Unlock()
-	picker := p.download.picker
+func (p *partner) ApplyAnnouncement(data []byte) error {
+	picker := p.swarm.picker
 	pieceCount := picker.Held().Len()
 	cursor := wire.NewCursor(data)
 	if p.holdings == nil {

@@ -5,64 +5,75 @@ import (
 	"time"
 
 	"pollen/internal/peer/originclient"
+	"pollen/internal/peer/store"
 	"pollen/internal/protocol/bitmap"
-	"pollen/internal/protocol/wire"
 )
 
-// Consumer returns the Download as the origin client uses it.
-func (d *Download) Consumer() originclient.Consumer { return consumer{d} }
+// Demand implements originclient.Consumer.
+func (d *Download) Demand() (demand originclient.Demand) {
+	d.applyEvent(func() { demand = d.swarm.computeDemand() })
+	return demand
+}
 
-type consumer struct{ *Download }
+// DemandChanged implements originclient.Consumer.
+func (d *Download) DemandChanged() <-chan struct{} { return d.demandChanged }
 
-func (c consumer) Demand() originclient.Demand {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+// CloneHeld implements originclient.Consumer.
+func (d *Download) CloneHeld() *bitmap.Bitmap { return d.store.Held() }
+
+// RarestMissing implements originclient.Consumer.
+func (d *Download) RarestMissing(pieceCount int) (pieces []int) {
+	d.applyEvent(func() { pieces = d.swarm.selectOriginCandidates(pieceCount) })
+	return pieces
+}
+
+// Reserve implements originclient.Consumer.
+func (d *Download) Reserve(piece int) (wasMissing bool) {
+	d.applyEvent(func() { wasMissing = d.swarm.picker.Reserve(piece) })
+	return wasMissing
+}
+
+// Release implements originclient.Consumer.
+func (d *Download) Release(piece int) {
+	d.applyEvent(func() { d.swarm.picker.Release(piece) })
+	d.config.Engine.Wake()
+}
+
+// WritePiece implements originclient.Consumer.
+func (d *Download) WritePiece(piece int, proof, data []byte) error {
+	return d.store.WritePiece(piece, proof, data)
+}
+
+func (s *swarm) computeDemand() originclient.Demand {
 	now := time.Now()
 	demand := originclient.Demand{
-		HeldCount:    c.picker.Held().Count(),
-		MissingCount: c.picker.MissingCount(),
-		IsStarved:    c.starved,
-		PartnerCount: c.partnerSet.Len(),
-		UploadRate:   int64(c.config.Uplink.Rate()),
-		IsPaused:     c.isPaused() || c.storeStatus.IsImporting, // the origin must not send what is on disk
+		HeldCount:    s.picker.Held().Count(),
+		MissingCount: s.picker.MissingCount(),
+		IsStarved:    s.isStarved,
+		PartnerCount: s.partnerSet.Len(),
+		UploadRate:   int64(s.config.Uplink.Rate()),
+		// During an import, the origin could send pieces that are already on disk.
+		IsPaused: s.isUserPaused.Load() || s.storeStatus.State == store.Paused || s.storeStatus.IsImporting,
 	}
-	if remaining := c.estimateRemainingTime(now); remaining > 0 {
+	if remaining := s.estimateRemainingTime(now); remaining > 0 {
 		demand.ProjectedFinish = now.Add(remaining)
 	}
 	return demand
 }
 
-func (c consumer) DemandChanged() <-chan struct{} { return c.demandChanged }
-
-func (c consumer) CloneHeld() *bitmap.Bitmap {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.picker.Held().Clone()
-}
-
-func (c consumer) RarestMissing(pieceCount int) []int {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+func (s *swarm) selectOriginCandidates(pieceCount int) []int {
 	// Until its file table is whole, a correction or an import does not know which
 	// pieces it already has.
 	var tablePieces []int
-	for piece := range c.picker.Held().Missing() {
-		if piece >= c.config.Header.TablePieceCount() {
+	for piece := range s.picker.Held().Missing() {
+		if piece >= s.config.Header.TablePieceCount() {
 			break
 		}
 		tablePieces = append(tablePieces, piece)
 	}
-	if len(tablePieces) == 0 || c.config.Header.Version == 1 && !c.store.MayReuseFiles() {
-		return c.picker.RarestMissing(pieceCount)
+	if len(tablePieces) == 0 || s.config.Header.Version == 1 && !s.store.MayReuseFiles() {
+		return s.picker.RarestMissing(pieceCount)
 	}
-	tablePieces = slices.DeleteFunc(tablePieces, c.picker.IsReserved)
+	tablePieces = slices.DeleteFunc(tablePieces, s.picker.IsReserved)
 	return tablePieces[:min(len(tablePieces), pieceCount)]
-}
-
-func (c consumer) Reserve(piece int) bool { return c.Download.Reserve(wire.PieceID(piece)) }
-
-func (c consumer) Release(piece int) { c.Download.Release(wire.PieceID(piece)) }
-
-func (c consumer) WritePiece(piece int, proof, data []byte) error {
-	return c.store.WritePiece(piece, proof, data)
 }

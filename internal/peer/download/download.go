@@ -1,27 +1,27 @@
 // Package download downloads one version of the pack on one member.
 //
-// A Download joins the durable store to the scheduling policy. The trading
-// engine sees it as a trade.Swarm and the origin client as a supply.Consumer.
-// It announces and offers a piece only after the store has reported it durable,
-// and has no state of its own that must survive a crash.
+// A Download joins the durable store to the scheduling policy. It announces and offers
+// a piece only after the store has reported it durable, and has no state of its own that
+// must survive a crash.
 //
-// A Download is safe for concurrent use.
+// The trading engine owns the policy's state, which is in type swarm. The store and the
+// origin client reach it through engine events, and Status reads a snapshot. A Download is
+// safe for concurrent use. The engine must run from Open until Close returns.
 package download
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"pollen/internal/peer/partners"
 	"pollen/internal/peer/picker"
 	"pollen/internal/peer/store"
+	"pollen/internal/peer/trade"
 	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/manifest"
-	"pollen/internal/protocol/wire"
 )
 
 // Uplink describes the member's upload link.
@@ -32,7 +32,13 @@ type Uplink interface {
 	Utilization() float64
 }
 
-// Config holds a Download's dependencies. Trace and DecisionLock may be nil.
+// Engine is the part of trade.Engine that a Download calls.
+type Engine interface {
+	Submit(event func())
+	Wake()
+}
+
+// Config holds a Download's dependencies. Trace may be nil.
 type Config struct {
 	Header          manifest.Header
 	StateDirectory  string
@@ -42,58 +48,61 @@ type Config struct {
 	Uplink     Uplink
 	Topology   Topology
 	Trace      *trace.Recorder
-	// DecisionLock is the engine's. Holdings do not change while it is held.
-	DecisionLock sync.Locker
-	// OnHoldingsChange is called when there may be something new to announce or
-	// request, and OnStatusChange when the state or the stall cause has changed.
-	// Neither may block or call the Download.
-	OnHoldingsChange func()
-	OnStatusChange   func()
+	Engine     Engine
+	// Random is used only in the engine's rounds and events.
+	Random *rand.Rand
+	// OnStatusChange is called when the state or the stall cause has changed. It must not block.
+	OnStatusChange func()
 }
 
 // Download is one member's progress on one version of the pack.
 type Download struct {
 	config        Config
 	store         *store.Store
+	swarm         *swarm // owned by the engine
 	demandChanged wait.Signal
-
-	mutex                            sync.Mutex
-	picker                           *picker.Picker
-	partnerSet                       *partners.Set
-	partners                         map[*partner]struct{}
-	guessedRate                      float64 // stands in for the upload rate until the uplink has been full
-	backlogCount                     int     // pieces promised and not sent, as of this round
-	backlogLimit, answerBacklogLimit int
-	heldRate                         rateMeter
-	storeStatus                      store.Status // as of the last OnStateChange
-	userPaused                       bool
-	starved                          bool
+	isUserPaused  atomic.Bool
+	snapshot      atomic.Pointer[progress]
 }
 
 // Open opens the store. The caller must call Run and then Close.
 func Open(config Config) (*Download, error) {
-	d := &Download{config: config, demandChanged: wait.NewSignal(), partners: map[*partner]struct{}{}}
+	d := &Download{config: config, demandChanged: wait.NewSignal()}
+	s := &swarm{Download: d, budgetRate: config.BudgetRate}
 	var err error
 	d.store, err = store.Open(store.Config{
 		StateDirectory:  config.StateDirectory,
 		OutputDirectory: config.OutputDirectory,
 		Header:          config.Header,
-		CommitInterval:  d.describeJob().Timers().Round,
+		CommitInterval:  s.describeJob().Timers().Round,
 		Trace:           config.Trace,
-		HoldingsLock:    config.DecisionLock,
-		OnHeld:          d.markHeld,
-		OnWithdrawn:     d.withdrawPieces,
-		OnStateChange:   d.setStoreStatus,
+		ApplyChange:     d.applyEvent,
+		OnHeld:          s.markHeld,
+		OnWithdrawn:     s.withdrawPieces,
+		OnStateChange:   func(status store.Status) { d.applyEvent(func() { s.setStoreStatus(status) }) },
 	})
 	if err != nil {
 		return nil, err
 	}
-	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	d.picker = picker.New(d.store.Held(), config.Header.TablePieceCount(), random)
-	d.partnerSet = partners.NewSet(time.Now(), d.describeJob())
-	d.storeStatus = d.store.Status()
+	s.picker = picker.New(d.store.Held(), config.Header.TablePieceCount(), config.Random)
+	s.partnerSet = partners.NewSet(time.Now(), s.describeJob())
+	d.swarm, s.storeStatus = s, d.store.Status()
+	s.publishProgress()
 	return d, nil
 }
+
+// applyEvent submits event to the engine and waits until it has run.
+func (d *Download) applyEvent(event func()) {
+	done := make(chan struct{})
+	d.config.Engine.Submit(func() {
+		event()
+		close(done)
+	})
+	<-done
+}
+
+// Swarm returns the swarm to add to the engine.
+func (d *Download) Swarm() trade.Swarm { return d.swarm }
 
 // Run commits pieces and maintains the output files until ctx is done.
 func (d *Download) Run(ctx context.Context) { d.store.Run(ctx) }
@@ -107,77 +116,18 @@ func (d *Download) Store() *store.Store { return d.store }
 // SetPaused stops or resumes the agreement of swaps and requests to the origin.
 // Swaps that are already agreed still finish.
 func (d *Download) SetPaused(paused bool) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.userPaused = paused
+	d.isUserPaused.Store(paused)
 	d.notifyStatusChange()
 }
 
 // SetBudgetRate replaces Config.BudgetRate with the budget that an origin states.
 func (d *Download) SetBudgetRate(bytesPerSecond float64) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.config.BudgetRate = bytesPerSecond
-	d.config.OnHoldingsChange()
-}
-
-func (d *Download) describeJob() partners.Job {
-	return partners.Job{
-		PackSize:   d.config.Header.TotalSize,
-		PieceSize:  d.config.Header.PieceSize,
-		UploadRate: cmp.Or(d.config.Uplink.Rate(), max(d.guessedRate, wire.AssumedUploadRate)),
-		BudgetRate: d.config.BudgetRate,
-	}
-}
-
-// raiseGuessedRate keeps the guess above the rate achieved. A member that has
-// never filled its uplink is then matched with ever faster partners until it does.
-func (d *Download) raiseGuessedRate(now time.Time) {
-	achievedRate := d.heldRate.readRate(now, d.partnerSet.Timers().Rotation)
-	if d.config.Uplink.Rate() == 0 && achievedRate > d.guessedRate*0.75 {
-		d.guessedRate = 2 * achievedRate
-		d.config.OnStatusChange()
-	}
-}
-
-func (d *Download) markHeld(pieces []int) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for _, piece := range pieces {
-		d.picker.MarkHeld(piece)
-	}
-	d.heldRate.addBytes(time.Now(), int64(len(pieces)*d.config.Header.PieceSize), d.partnerSet.Timers().Rotation)
-	d.announceChanges(pieces, changeGained)
-	if d.picker.Held().IsFull() {
-		d.notifyStatusChange()
-	}
-}
-
-func (d *Download) withdrawPieces(pieces []int) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for _, piece := range pieces {
-		d.picker.Withdraw(piece)
-		d.picker.Release(piece)
-	}
-	d.announceChanges(pieces, changeLost)
-	d.notifyStatusChange()
-}
-
-func (d *Download) setStoreStatus(status store.Status) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.storeStatus = status
-	d.notifyStatusChange()
+	d.applyEvent(func() { d.swarm.budgetRate = bytesPerSecond })
+	d.config.Engine.Wake()
 }
 
 func (d *Download) notifyStatusChange() {
 	d.demandChanged.Notify()
-	d.config.OnHoldingsChange()
+	d.config.Engine.Wake()
 	d.config.OnStatusChange()
 }
-
-// isPaused and isTrading require d.mutex.
-func (d *Download) isPaused() bool { return d.userPaused || d.storeStatus.State == store.Paused }
-
-func (d *Download) isTrading() bool { return !d.isPaused() && !d.picker.Held().IsFull() }

@@ -2,6 +2,7 @@ package download
 
 import (
 	"errors"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,12 @@ import (
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )
+
+// inlineEngine runs each event on the goroutine that submits it.
+type inlineEngine struct{}
+
+func (inlineEngine) Submit(event func()) { event() }
+func (inlineEngine) Wake()               {}
 
 type fixedUplink float64
 
@@ -40,11 +47,12 @@ func buildSource(t testing.TB) *manifest.Source {
 
 // openDownload returns a Download on a 200 kbit/s link whose store commits only
 // when the test calls commitPieces.
-func openDownload(t testing.TB, source *manifest.Source) *Download {
+func openDownload(t testing.TB, source *manifest.Source) *swarm {
 	t.Helper()
 	download, err := Open(Config{
 		Header: source.Header(), StateDirectory: t.TempDir(), OutputDirectory: t.TempDir(),
-		BudgetRate: 20e6, Uplink: fixedUplink(25e3), Topology: publicSwarm{}, OnHoldingsChange: func() {}, OnStatusChange: func() {},
+		BudgetRate: 20e6, Uplink: fixedUplink(25e3), Topology: publicSwarm{},
+		Engine: inlineEngine{}, Random: rand.New(rand.NewPCG(1, 2)), OnStatusChange: func() {},
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -54,10 +62,10 @@ func openDownload(t testing.TB, source *manifest.Source) *Download {
 			t.Error(err)
 		}
 	})
-	return download
+	return download.swarm
 }
 
-func writePieces(t *testing.T, download *Download, source *manifest.Source, pieces ...int) {
+func writePieces(t *testing.T, download *swarm, source *manifest.Source, pieces ...int) {
 	t.Helper()
 	for _, piece := range pieces {
 		proof, data, err := source.ReadPiece(piece, make([]byte, wire.BlockSize))
@@ -70,16 +78,16 @@ func writePieces(t *testing.T, download *Download, source *manifest.Source, piec
 	}
 }
 
-func commitPieces(t *testing.T, download *Download) {
+func commitPieces(t *testing.T, download *swarm) {
 	t.Helper()
 	if err := download.store.Flush(); err != nil {
 		t.Fatal(err)
 	}
 }
 
-func addPartner(t testing.TB, download *Download) *partner {
+func addPartner(t testing.TB, download *swarm) *partner {
 	t.Helper()
-	added, _ := download.AddPartner(time.Now(), trade.Candidate{})
+	added := download.AddPartner(time.Now(), &trade.PartnerStats{})
 	result, ok := added.(*partner)
 	if !ok {
 		t.Fatal("the partner was refused")
@@ -89,37 +97,38 @@ func addPartner(t testing.TB, download *Download) *partner {
 
 func TestPartnersLearnOfAPieceOnlyWhileItIsDurable(t *testing.T) {
 	source := buildSource(t)
-	giver, taker := openDownload(t, source), openDownload(t, source)
-	sending, receiving := addPartner(t, giver), addPartner(t, taker)
+	uploader, downloader := openDownload(t, source), openDownload(t, source)
+	sending, receiving := addPartner(t, uploader), addPartner(t, downloader)
 	expectOffered := func(stage string, expected bool) {
 		t.Helper()
-		if err := receiving.ApplyAnnouncement(time.Now(), sending.Announce(time.Now())); err != nil {
+		if err := receiving.ApplyAnnouncement(sending.Announce()); err != nil {
 			t.Fatal(err)
 		}
-		if announced, held := receiving.holdings.Has(7), giver.Holds(7); announced != expected || held != expected {
+		if announced, held := receiving.holdings.Has(7), uploader.Holds(7); announced != expected || held != expected {
 			t.Errorf("%s: actual announced %t and held %t, expected %t", stage, announced, held, expected)
 		}
 	}
-	writePieces(t, giver, source, 7)
+	writePieces(t, uploader, source, 7)
 	expectOffered("written", false)
-	commitPieces(t, giver)
+	commitPieces(t, uploader)
 	expectOffered("committed", true)
-	giver.withdrawPieces([]int{7})
+	uploader.withdrawPieces([]int{7})
 	expectOffered("withdrawn", false)
 }
 
-func TestPauseRetiresPartnersAndNamesItsCause(t *testing.T) {
+func TestPauseDrainsPartnersAndNamesItsCause(t *testing.T) {
 	download := openDownload(t, buildSource(t))
 	p := addPartner(t, download)
 	download.SetPaused(true)
-	_, admitted := download.AddPartner(time.Now(), trade.Candidate{})
-	if admitted || !p.ShouldRetire(time.Now(), trade.Load{}) || !download.Consumer().Demand().IsPaused {
+	admitted := download.AddPartner(time.Now(), &trade.PartnerStats{}) != nil
+	if admitted || !p.ShouldDrain(time.Now()) || !download.Demand().IsPaused {
 		t.Error("a paused download still trades or asks the origin")
 	}
 	if actual := download.Status().Stall; actual != wire.StallUserPaused {
 		t.Errorf("actual stall cause %q, expected %q", actual, wire.StallUserPaused)
 	}
-	if download.SetPaused(false); !download.Status().Trading {
+	download.SetPaused(false)
+	if !download.Status().Trading {
 		t.Error("a resumed download does not trade")
 	}
 }
@@ -127,7 +136,7 @@ func TestPauseRetiresPartnersAndNamesItsCause(t *testing.T) {
 func TestCorrectionAsksTheOriginForItsTableFirst(t *testing.T) {
 	download := openDownload(t, buildSource(t))
 	download.config.Header.Version = 2
-	if actual := download.Consumer().RarestMissing(8); !slices.Equal(actual, []int{0}) {
+	if actual := download.RarestMissing(8); !slices.Equal(actual, []int{0}) {
 		t.Errorf("actual candidates %v, expected only the table piece", actual)
 	}
 }
@@ -140,7 +149,7 @@ func TestMemberWithExistingFilesAsksTheOriginForItsTableFirst(t *testing.T) {
 	if err := errors.Join(writeErr, err); err != nil {
 		t.Fatal(err)
 	}
-	actual := download.Consumer().RarestMissing(8)
+	actual := download.RarestMissing(8)
 	if err := download.Close(); err != nil || !slices.Equal(actual, []int{0}) {
 		t.Errorf("actual candidates %v and error %v, expected only the table piece", actual, err)
 	}
@@ -148,26 +157,27 @@ func TestMemberWithExistingFilesAsksTheOriginForItsTableFirst(t *testing.T) {
 
 func TestNothingIsRequestedWhilePiecesMayBeOnDisk(t *testing.T) {
 	source := buildSource(t)
-	giver, earlier := openDownload(t, source), openDownload(t, source)
-	writePieces(t, giver, source, 7)
-	commitPieces(t, giver)
+	uploader, earlier := openDownload(t, source), openDownload(t, source)
+	writePieces(t, uploader, source, 7)
+	commitPieces(t, uploader)
 	writePieces(t, earlier, source, 0)
 	commitPieces(t, earlier)
 	damagedFilm := make([]byte, source.Table().Files[0].Size)
 	damagedFilm[6*wire.BlockSize] = 1 // in piece 7
 	setupErr := errors.Join(earlier.Close(), os.WriteFile(filepath.Join(earlier.config.OutputDirectory, "film"), damagedFilm, 0o600))
-	download, err := Open(earlier.config)
+	reopened, err := Open(earlier.config)
 	if err := errors.Join(setupErr, err); err != nil {
 		t.Fatal(err)
 	}
+	download := reopened.swarm
 	p := addPartner(t, download)
-	if err := p.ApplyAnnouncement(time.Now(), addPartner(t, giver).Announce(time.Now())); err != nil {
+	if err := p.ApplyAnnouncement(addPartner(t, uploader).Announce()); err != nil {
 		t.Fatal(err)
 	}
-	download.Plan(time.Now())
+	download.PlanRound(time.Now())
 	for _, isImported := range []bool{false, true} {
-		_, asksPartner := p.Pick(time.Now(), trade.Load{})
-		if asksOrigin := !download.Consumer().Demand().IsPaused; asksPartner != isImported || asksOrigin != isImported {
+		_, asksPartner := p.Pick(time.Now(), false)
+		if asksOrigin := !download.Demand().IsPaused; asksPartner != isImported || asksOrigin != isImported {
 			t.Errorf("imported %t: actual asks the partner %t and the origin %t", isImported, asksPartner, asksOrigin)
 		}
 		commitPieces(t, download)
@@ -184,8 +194,8 @@ func FuzzAnnouncement(f *testing.F) {
 	f.Add(append(newSnapshot(bitmap.New(pieceCount)).data, 4, 5))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		p := addPartner(t, download)
-		defer p.Remove(time.Now())
-		if p.ApplyAnnouncement(time.Now(), data) == nil && p.holdings.PickableCount() != p.holdings.Count() {
+		defer p.Remove()
+		if p.ApplyAnnouncement(data) == nil && p.holdings.PickableCount() != p.holdings.Count() {
 			t.Fatalf("actual %d pickable pieces, expected all %d announced", p.holdings.PickableCount(), p.holdings.Count())
 		}
 	})

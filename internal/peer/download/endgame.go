@@ -26,8 +26,8 @@ type deliveryMeter struct {
 	updated       time.Time
 }
 
-func newDeliveryMeter(now time.Time, pieceSize int, claimedRate float64) deliveryMeter {
-	return deliveryMeter{assumedQueueLength * float64(pieceSize) / cmp.Or(claimedRate, wire.AssumedUploadRate), now}
+func newDeliveryMeter(now time.Time, pieceSize int, advertisedRate float64) deliveryMeter {
+	return deliveryMeter{assumedQueueLength * float64(pieceSize) / cmp.Or(advertisedRate, wire.AssumedUploadRate), now}
 }
 
 func (m *deliveryMeter) advanceTime(now time.Time, isActive bool) {
@@ -37,9 +37,8 @@ func (m *deliveryMeter) advanceTime(now time.Time, isActive bool) {
 	m.updated = now
 }
 
-// estimatePieceSeconds and wouldDelayCompletion require Download.mutex.
 func (p *partner) estimatePieceSeconds() float64 {
-	return p.delivery.activeSeconds / (1 + float64(p.load.ReceivedBytes)/float64(p.download.config.Header.PieceSize))
+	return p.delivery.activeSeconds / (1 + float64(p.stats.ReceivedBytes)/float64(p.swarm.config.Header.PieceSize))
 }
 
 // wouldDelayCompletion reports whether the other partners can supply every missing
@@ -49,13 +48,13 @@ func (p *partner) wouldDelayCompletion(openCount int) bool {
 	pieceSeconds := p.estimatePieceSeconds()
 	deliverySeconds := deliveryMargin * float64(openCount+1) * pieceSeconds
 	soonerCount := 0
-	for other := range p.download.partners {
+	for _, other := range p.swarm.partners {
 		otherSeconds := other.estimatePieceSeconds()
 		if other == p || other.holdings == nil || openCount == 0 && otherSeconds >= pieceSeconds {
 			continue
 		}
-		swapCount := int(min(deliverySeconds/otherSeconds, float64(other.holdings.NeededCount()))) - other.load.OpenCount
+		swapCount := int(min(deliverySeconds/otherSeconds, float64(other.holdings.NeededCount()))) - other.stats.OpenCount
 		soonerCount += max(min(swapCount, other.holdings.PickableCount()), 0)
 	}
-	return soonerCount >= p.download.picker.MissingCount()
+	return soonerCount >= p.swarm.picker.MissingCount()
 }

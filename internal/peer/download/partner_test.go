@@ -9,26 +9,26 @@ import (
 )
 
 // openHolding returns a Download that holds the pieces from first up to end.
-func openHolding(t *testing.T, first, end int) *Download {
+func openHolding(t *testing.T, first, end int) *swarm {
 	t.Helper()
 	download := openDownload(t, buildSource(t))
 	for piece := first; piece < end; piece++ {
 		download.markHeld([]int{piece})
 	}
-	download.Plan(time.Now())
+	download.PlanRound(time.Now())
 	return download
 }
 
 // addComplementaryPartner adds a partner that holds exactly what download lacks.
-func addComplementaryPartner(t *testing.T, download *Download, uploadRate float64) trade.Partner {
+func addComplementaryPartner(t *testing.T, download *swarm, uploadRate float64) trade.Partner {
 	t.Helper()
 	offered := bitmap.New(download.picker.Held().Len())
 	for piece := range download.picker.Held().Missing() {
 		offered.Set(piece)
 	}
-	p, _ := download.AddPartner(time.Now(), trade.Candidate{UploadRate: uploadRate})
-	p.Announce(time.Now())
-	if err := p.ApplyAnnouncement(time.Now(), newSnapshot(offered).data); err != nil {
+	p := download.AddPartner(time.Now(), &trade.PartnerStats{UploadRate: uploadRate})
+	p.Announce()
+	if err := p.ApplyAnnouncement(newSnapshot(offered).data); err != nil {
 		t.Fatal(err)
 	}
 	return p
@@ -36,16 +36,19 @@ func addComplementaryPartner(t *testing.T, download *Download, uploadRate float6
 
 func TestSlowMemberKeepsBacklogRoomForAnswers(t *testing.T) {
 	download := openHolding(t, 0, 2)
-	countPicks := func(load trade.Load) (pickedCount int) {
+	countPicks := func(isAnswer bool) (pickedCount int) {
 		for range 8 {
-			if _, ok := addComplementaryPartner(t, download, 0).Pick(time.Now(), load); ok {
+			p := addComplementaryPartner(t, download, 0)
+			_, ok := p.Pick(time.Now(), isAnswer)
+			if ok {
+				download.partners[len(download.partners)-1].stats.UnsentCount++
 				pickedCount++
 			}
 		}
 		return pickedCount
 	}
 	limit := download.describeJob().BacklogLimit()
-	if requestCount, answerCount := countPicks(trade.Load{}), countPicks(trade.Load{Answering: true}); requestCount != limit || answerCount != limit/2 {
+	if requestCount, answerCount := countPicks(false), countPicks(true); requestCount != limit || answerCount != limit/2 {
 		t.Errorf("actual %d requests and %d answers, expected %d and %d", requestCount, answerCount, limit, limit/2)
 	}
 }
@@ -54,18 +57,18 @@ func TestLastPiecesGoToASlowPartnerOnlyAfterTheFastOneFails(t *testing.T) {
 	download := openHolding(t, 0, 38)
 	slow, fast := addComplementaryPartner(t, download, 1e4), addComplementaryPartner(t, download, 1e6)
 	now := time.Now()
-	if _, ok := slow.Pick(now, trade.Load{}); ok {
+	if _, ok := slow.Pick(now, false); ok {
 		t.Fatal("one of the last pieces was requested from the slow partner")
 	}
-	declined, ok := fast.Pick(now, trade.Load{})
+	declined, ok := fast.Pick(now, false)
 	if !ok {
 		t.Fatal("no piece was requested from the fast partner")
 	}
 	download.Release(declined)
 	now = now.Add(time.Minute)
-	download.Plan(now)
-	if _, ok := slow.Pick(now, trade.Load{}); !ok {
-		t.Fatal("a partner that only claims a high rate still keeps the last pieces from the slow one")
+	download.PlanRound(now)
+	if _, ok := slow.Pick(now, false); !ok {
+		t.Fatal("a partner that only advertises a high rate still keeps the last pieces from the slow one")
 	}
 }
 
@@ -74,13 +77,13 @@ func TestMinorAnnouncementWaitsForARequestOrMoreChanges(t *testing.T) {
 	p := addComplementaryPartner(t, download, 0)
 	expectAnnouncement := func(stage string, expected bool) {
 		t.Helper()
-		if actual := p.Announce(time.Now()) != nil; actual != expected {
+		if actual := p.Announce() != nil; actual != expected {
 			t.Errorf("%s: announced %t, expected %t", stage, actual, expected)
 		}
 	}
 	download.markHeld([]int{20})
 	expectAnnouncement("one of 21 offered pieces gained", false)
-	p.Pick(time.Now(), trade.Load{})
+	p.Pick(time.Now(), false)
 	expectAnnouncement("request", true)
 	download.markHeld([]int{21, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31})
 	expectAnnouncement("11 of 20 offered pieces gained", true)
@@ -91,10 +94,11 @@ func TestMinorAnnouncementWaitsForARequestOrMoreChanges(t *testing.T) {
 func TestFirstPieceThatAPartnerNeedsIsAnnouncedAtOnce(t *testing.T) {
 	download := openHolding(t, 0, 0)
 	p := addPartner(t, download)
-	if err := p.ApplyAnnouncement(time.Now(), p.Announce(time.Now())); err != nil {
+	if err := p.ApplyAnnouncement(p.Announce()); err != nil {
 		t.Fatal(err)
 	}
-	if download.markHeld([]int{5}); p.Announce(time.Now()) == nil {
+	download.markHeld([]int{5})
+	if p.Announce() == nil {
 		t.Error("the only piece that the partner needs was not announced")
 	}
 }

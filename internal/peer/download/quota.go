@@ -15,17 +15,16 @@ type Topology interface {
 	Reachability(partner identity.MemberID) wire.Reachability
 }
 
-// updateQuota requires d.mutex.
-func (d *Download) updateQuota(now time.Time) {
-	for p := range d.partners {
-		p.record.SetReachability(d.config.Topology.Reachability(p.member))
+func (s *swarm) updateQuota(now time.Time) {
+	for _, p := range s.partners {
+		p.record.SetReachability(s.config.Topology.Reachability(p.stats.Member))
 	}
-	header := &d.config.Header
-	d.partnerSet.UpdateQuota(now, partners.QuotaTerms{
-		Share:        d.config.Topology.QuotaShare(d.Terms().Content),
+	header := &s.config.Header
+	s.partnerSet.UpdateQuota(now, partners.QuotaTerms{
+		Share:        s.config.Topology.QuotaShare(s.Info().Content),
 		PackSize:     header.TotalSize,
-		MissingBytes: header.TotalSize - d.countHeldBytes(),
-		DownloadRate: d.heldRate.readRate(now, d.partnerSet.Timers().Rotation),
+		MissingBytes: s.missingBytes,
+		DownloadRate: s.readDownloadRate(now),
 		TimeLeft:     header.Deadline.Sub(now),
 	})
 }

@@ -35,23 +35,20 @@ type Status struct {
 
 // Status returns the current progress.
 func (d *Download) Status() Status {
-	stored := d.store.Status()
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	now := time.Now()
+	stored, snapshot, now := d.store.Status(), d.snapshot.Load(), time.Now()
 	status := Status{
 		StorageError:      stored.Cause,
-		Trading:           d.isTrading(),
-		HeldBytes:         max(d.countHeldBytes(), stored.CarriedBytes),
+		Trading:           snapshot.canStorePieces() && !d.isUserPaused.Load(),
+		HeldBytes:         max(d.config.Header.TotalSize-snapshot.missingBytes, stored.CarriedBytes),
 		FinishedFileCount: stored.FinishedFileCount,
 		RecentFiles:       stored.RecentFiles,
 		Fingerprint:       stored.Fingerprint,
-		PartnerCount:      d.partnerSet.Len(),
-		GuessedUploadRate: d.guessedRate,
-		DownloadRate:      d.heldRate.readRate(now, d.partnerSet.Timers().Rotation),
-		RemainingTime:     d.estimateRemainingTime(now),
+		PartnerCount:      snapshot.partnerCount,
+		GuessedUploadRate: snapshot.guessedRate,
+		DownloadRate:      snapshot.readDownloadRate(now),
+		RemainingTime:     snapshot.estimateRemainingTime(now),
 	}
-	status.State, status.Stall = d.classifyState(stored)
+	status.State, status.Stall = d.classifyState(stored, snapshot)
 	return status
 }
 
@@ -64,8 +61,7 @@ func (d *Download) ConfirmStatus() Status {
 	return status
 }
 
-// classifyState and the methods below require d.mutex.
-func (d *Download) classifyState(stored store.Status) (wire.MemberState, wire.StallCause) {
+func (d *Download) classifyState(stored store.Status, snapshot *progress) (wire.MemberState, wire.StallCause) {
 	switch {
 	case stored.State == store.Complete:
 		return wire.StateComplete, wire.StallNone
@@ -75,29 +71,53 @@ func (d *Download) classifyState(stored store.Status) (wire.MemberState, wire.St
 		return wire.StatePaused, wire.StallDiskFull
 	case stored.State == store.Paused:
 		return wire.StatePaused, wire.StallStorageUnavailable
-	case d.userPaused:
+	case d.isUserPaused.Load():
 		return wire.StatePaused, wire.StallUserPaused
-	case d.starved && d.partnerSet.Len() == 0:
+	case snapshot.isStarved && snapshot.partnerCount == 0:
 		return wire.StateDownloading, wire.StallNoPartners
-	case d.starved:
+	case snapshot.isStarved:
 		return wire.StateDownloading, wire.StallStarved
 	default:
 		return wire.StateDownloading, wire.StallNone
 	}
 }
 
-func (d *Download) countHeldBytes() int64 {
-	header, held := d.config.Header, d.picker.Held()
-	byteCount := int64(held.Count()) * int64(header.PieceSize)
-	if last := held.Len() - 1; held.Has(last) {
-		byteCount -= int64(header.PieceSize - header.PieceLength(last))
-	}
-	return byteCount
+// progress is the part of a swarm that Status reads, from a copy.
+type progress struct {
+	storeStatus store.Status // as of the last OnStateChange
+	guessedRate float64      // replaces the upload rate until the uplink has been saturated
+	heldRate    rateMeter
+	isStarved   bool
+	// publishProgress derives these.
+	rateWindow   time.Duration
+	missingBytes int64
+	partnerCount int
 }
 
-func (d *Download) estimateRemainingTime(now time.Time) time.Duration {
-	missingBytes := float64(d.config.Header.TotalSize - d.countHeldBytes())
-	rate := d.heldRate.readRate(now, d.partnerSet.Timers().Rotation)
+// publishProgress replaces the snapshot, and reports a change of the state or the guessed rate.
+func (s *swarm) publishProgress() {
+	header, held := &s.config.Header, s.picker.Held()
+	s.missingBytes = header.TotalSize - int64(held.Count())*int64(header.PieceSize)
+	if last := held.Len() - 1; held.Has(last) {
+		s.missingBytes += int64(header.PieceSize - header.PieceLength(last))
+	}
+	s.rateWindow, s.partnerCount = s.partnerSet.Timers().Rotation, len(s.partners)
+	old := s.snapshot.Swap(new(s.progress))
+	if old != nil && (old.isStarved != s.isStarved || old.guessedRate != s.guessedRate || old.canStorePieces() != s.canStorePieces()) {
+		s.notifyStatusChange()
+	}
+}
+
+func (p *progress) canStorePieces() bool {
+	return p.missingBytes > 0 && p.storeStatus.State != store.Paused
+}
+
+func (p *progress) readDownloadRate(now time.Time) float64 {
+	return p.heldRate.readRate(now, p.rateWindow)
+}
+
+func (p *progress) estimateRemainingTime(now time.Time) time.Duration {
+	missingBytes, rate := float64(p.missingBytes), p.readDownloadRate(now)
 	if missingBytes >= rate*maxEstimate.Seconds() {
 		return 0
 	}

@@ -1,8 +1,12 @@
 package download
 
 import (
+	"cmp"
 	"time"
 
+	"pollen/internal/peer/partners"
+	"pollen/internal/peer/picker"
+	"pollen/internal/peer/store"
 	"pollen/internal/peer/trade"
 	"pollen/internal/protocol/wire"
 )
@@ -11,46 +15,54 @@ import (
 // be a thousand times faster than assumed.
 const maxInitialRound = 100 * time.Millisecond
 
-// Terms implements trade.Swarm.
-func (d *Download) Terms() trade.Terms {
-	return trade.Terms{Content: wire.ContentID(d.config.Header.ContentID()), PieceSize: d.config.Header.PieceSize}
+// swarm is the trading state of a Download. Only the engine's calls and events may use it.
+type swarm struct {
+	*Download
+	progress
+	picker     *picker.Picker
+	partnerSet *partners.Set
+	partners   []*partner // in order of admission
+	budgetRate float64
+	// The limits on the pieces requested by partners or promised to them, and not yet sent.
+	backlogLimit, answerBacklogLimit int
+}
+
+// Info implements trade.Swarm.
+func (s *swarm) Info() trade.SwarmInfo {
+	return trade.SwarmInfo{Content: wire.ContentID(s.config.Header.ContentID()), PieceSize: s.config.Header.PieceSize}
 }
 
 // ReadPiece implements trade.Storage.
-func (d *Download) ReadPiece(piece wire.PieceID, buffer []byte) (proof, data []byte, err error) {
-	return d.store.ReadPiece(piece.PackIndex(), buffer)
+func (s *swarm) ReadPiece(piece wire.PieceID, buffer []byte) (proof, data []byte, err error) {
+	return s.store.ReadPiece(piece.PackIndex(), buffer)
 }
 
 // VerifyProof implements trade.Storage.
-func (d *Download) VerifyProof(piece wire.PieceID, proof []byte) (trade.BlockVerifier, error) {
-	return d.config.Header.VerifyProof(piece.PackIndex(), proof)
+func (s *swarm) VerifyProof(piece wire.PieceID, proof []byte) (trade.BlockVerifier, error) {
+	return s.config.Header.VerifyProof(piece.PackIndex(), proof)
 }
 
 // WritePiece implements trade.Storage.
-func (d *Download) WritePiece(piece wire.PieceID, proof, data []byte) error {
-	return d.store.WritePiece(piece.PackIndex(), proof, data)
+func (s *swarm) WritePiece(piece wire.PieceID, proof, data []byte) error {
+	return s.store.WritePiece(piece.PackIndex(), proof, data)
 }
 
-// Plan implements trade.Policy.
-func (d *Download) Plan(now time.Time) trade.Plan {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.raiseGuessedRate(now)
-	job := d.describeJob()
-	d.partnerSet.SetJob(job)
-	d.updateQuota(now)
-	d.backlogCount, d.backlogLimit, d.answerBacklogLimit = 0, job.BacklogLimit(), job.AnswerBacklogLimit()
-	for p := range d.partners {
+// PlanRound implements trade.Policy.
+func (s *swarm) PlanRound(now time.Time) trade.RoundConfig {
+	s.raiseGuessedRate(now)
+	job := s.describeJob()
+	s.partnerSet.SetJob(job)
+	s.updateQuota(now)
+	s.backlogLimit, s.answerBacklogLimit = job.BacklogLimit(), job.AnswerBacklogLimit()
+	for _, p := range s.partners {
 		p.updateRecord(now)
 	}
-	d.partnerSet.Rotate(now, d.config.Uplink.Utilization())
-	if starved := d.isTrading() && d.partnerSet.IsStarved(now, d.picker.Held().Count()); starved != d.starved {
-		d.starved = starved
-		d.notifyStatusChange()
-	}
-	timers := d.partnerSet.Timers()
-	d.store.SetCommitInterval(2 * timers.Round)
-	plan := trade.Plan{
+	s.partnerSet.Rotate(now, s.config.Uplink.Utilization())
+	s.isStarved = s.isTrading() && s.partnerSet.IsStarved(now, s.picker.Held().Count())
+	s.publishProgress()
+	timers := s.partnerSet.Timers()
+	s.store.SetCommitInterval(2 * timers.Round)
+	config := trade.RoundConfig{
 		RoundInterval:    timers.Round,
 		PollInterval:     timers.Starvation / 4,
 		RetryInterval:    timers.Starvation / 4,
@@ -58,51 +70,88 @@ func (d *Download) Plan(now time.Time) trade.Plan {
 		RedialInterval:   timers.Exhaustion,
 		StallTimeout:     timers.Stall,
 	}
-	if d.config.Uplink.Rate() == 0 && d.guessedRate == 0 {
-		plan.RoundInterval = min(plan.RoundInterval, maxInitialRound)
+	if s.config.Uplink.Rate() == 0 && s.guessedRate == 0 {
+		config.RoundInterval = min(config.RoundInterval, maxInitialRound)
 	}
-	if d.isTrading() {
-		plan.FreeSlots = d.partnerSet.CountDials(now, d.picker.Held().Count())
+	if s.isTrading() {
+		config.FreeSlots = s.partnerSet.CountDials(now, s.picker.Held().Count())
 	} else {
-		plan.PollInterval = timers.Stall
+		config.PollInterval = timers.Stall
 	}
-	return plan
+	return config
 }
 
 // AddPartner implements trade.Policy.
-func (d *Download) AddPartner(now time.Time, candidate trade.Candidate) (trade.Partner, bool) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if !d.isTrading() || !d.partnerSet.HasRoom() {
-		return nil, false
+func (s *swarm) AddPartner(now time.Time, stats *trade.PartnerStats) trade.Partner {
+	if !s.isTrading() || !s.partnerSet.HasRoom() {
+		return nil
 	}
 	p := &partner{
-		download: d, member: candidate.Member, record: d.partnerSet.Add(now),
-		announcement: newSnapshot(d.picker.Held()),
-		delivery:     newDeliveryMeter(now, d.config.Header.PieceSize, candidate.UploadRate),
+		swarm: s, stats: stats, record: s.partnerSet.Add(now),
+		announcement: newSnapshot(s.picker.Held()),
+		delivery:     newDeliveryMeter(now, s.config.Header.PieceSize, stats.UploadRate),
 	}
-	d.partners[p] = struct{}{}
-	return p, true
+	s.partners = append(s.partners, p)
+	return p
 }
 
 // Holds implements trade.Policy.
-func (d *Download) Holds(piece wire.PieceID) bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.picker.Held().Has(piece.PackIndex())
+func (s *swarm) Holds(piece wire.PieceID) bool {
+	return s.picker.Held().Has(piece.PackIndex())
 }
 
 // Reserve implements trade.Policy.
-func (d *Download) Reserve(piece wire.PieceID) bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.picker.Reserve(piece.PackIndex())
+func (s *swarm) Reserve(piece wire.PieceID) bool {
+	return s.picker.Reserve(piece.PackIndex())
 }
 
 // Release implements trade.Policy.
-func (d *Download) Release(piece wire.PieceID) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.picker.Release(piece.PackIndex())
-	d.config.OnHoldingsChange()
+func (s *swarm) Release(piece wire.PieceID) {
+	s.picker.Release(piece.PackIndex())
+	s.config.Engine.Wake()
 }
+
+func (s *swarm) describeJob() partners.Job {
+	return partners.Job{
+		PackSize:   s.config.Header.TotalSize,
+		PieceSize:  s.config.Header.PieceSize,
+		UploadRate: cmp.Or(s.config.Uplink.Rate(), max(s.guessedRate, wire.AssumedUploadRate)),
+		BudgetRate: s.budgetRate,
+	}
+}
+
+// raiseGuessedRate keeps the guess above the rate achieved. A member that has
+// never filled its uplink is then matched with ever faster partners until it does.
+func (s *swarm) raiseGuessedRate(now time.Time) {
+	achievedRate := s.readDownloadRate(now)
+	if s.config.Uplink.Rate() == 0 && achievedRate > s.guessedRate*0.75 {
+		s.guessedRate = 2 * achievedRate
+	}
+}
+
+func (s *swarm) markHeld(pieces []int) {
+	for _, piece := range pieces {
+		s.picker.MarkHeld(piece)
+	}
+	s.heldRate.addBytes(time.Now(), int64(len(pieces)*s.config.Header.PieceSize), s.rateWindow)
+	s.announceChanges(pieces, changeGained)
+	s.publishProgress()
+}
+
+func (s *swarm) withdrawPieces(pieces []int) {
+	for _, piece := range pieces {
+		s.picker.Withdraw(piece)
+		s.picker.Release(piece)
+	}
+	s.announceChanges(pieces, changeLost)
+	s.publishProgress()
+	s.notifyStatusChange()
+}
+
+func (s *swarm) setStoreStatus(status store.Status) {
+	s.storeStatus = status
+	s.publishProgress()
+	s.notifyStatusChange()
+}
+
+func (s *swarm) isTrading() bool { return s.canStorePieces() && !s.isUserPaused.Load() }

@@ -88,36 +88,42 @@ func (s *Store) publishStatus(cause error) {
 
 // announceHeld traces pieces as kind, which says whether they were written or found.
 func (s *Store) announceHeld(kind trace.Kind, pieces []int) {
-	s.config.HoldingsLock.Lock()
-	defer s.config.HoldingsLock.Unlock()
-	s.recordPieces(kind, pieces)
-	s.mutex.Lock()
-	for _, piece := range pieces {
-		s.held.Set(piece)
-		s.accepted.Set(piece)
+	if len(pieces) == 0 {
+		return
 	}
-	s.mutex.Unlock()
-	if len(pieces) > 0 && s.config.OnHeld != nil {
-		s.config.OnHeld(pieces)
-	}
+	s.config.ApplyChange(func() {
+		s.recordPieces(kind, pieces)
+		s.mutex.Lock()
+		for _, piece := range pieces {
+			s.held.Set(piece)
+			s.accepted.Set(piece)
+		}
+		s.mutex.Unlock()
+		if s.config.OnHeld != nil {
+			s.config.OnHeld(pieces)
+		}
+	})
 }
 
 func (s *Store) announceWithdrawn(pieces []int) {
-	s.config.HoldingsLock.Lock()
-	defer s.config.HoldingsLock.Unlock()
-	var lost []int
-	s.mutex.Lock()
-	for _, piece := range pieces {
-		s.accepted.Clear(piece)
-		if s.held.Clear(piece) {
-			lost = append(lost, piece)
+	if len(pieces) == 0 {
+		return
+	}
+	s.config.ApplyChange(func() {
+		var lost []int
+		s.mutex.Lock()
+		for _, piece := range pieces {
+			s.accepted.Clear(piece)
+			if s.held.Clear(piece) {
+				lost = append(lost, piece)
+			}
 		}
-	}
-	s.mutex.Unlock()
-	s.recordPieces(trace.PieceWithdrawn, lost)
-	if len(pieces) > 0 && s.config.OnWithdrawn != nil {
-		s.config.OnWithdrawn(pieces)
-	}
+		s.mutex.Unlock()
+		s.recordPieces(trace.PieceWithdrawn, lost)
+		if s.config.OnWithdrawn != nil {
+			s.config.OnWithdrawn(pieces)
+		}
+	})
 }
 
 func (s *Store) recordEvent(event trace.Event) {

@@ -17,7 +17,7 @@
 // After an I/O error the store pauses, then reloads its state as after a crash.
 //
 // Run, Flush and Close must not overlap; callbacks come from them, with no
-// lock held but Config.HoldingsLock. The other methods are safe for concurrent use.
+// lock held. The other methods are safe for concurrent use.
 package store
 
 import (
@@ -61,9 +61,9 @@ type Config struct {
 	FileSystem  disk.FS
 	Trace       *trace.Recorder
 
-	// HoldingsLock is held while pieces become held or withdrawn, including the
-	// calls of OnHeld and OnWithdrawn. Its owner can decide on exact holdings.
-	HoldingsLock sync.Locker
+	// ApplyChange must call change, on any goroutine, and wait for it. change marks pieces
+	// as held or withdrawn, traces them and calls OnHeld or OnWithdrawn. It does no disk I/O.
+	ApplyChange func(change func())
 	// OnHeld receives pieces that have become held: written ones, and the ones
 	// that a correction keeps once its file table is whole.
 	OnHeld func(pieces []int)
@@ -135,7 +135,9 @@ func Open(config Config) (*Store, error) {
 }
 
 func newStore(config Config) *Store {
-	config.HoldingsLock = cmp.Or[sync.Locker](config.HoldingsLock, new(sync.Mutex))
+	if config.ApplyChange == nil {
+		config.ApplyChange = func(change func()) { change() }
+	}
 	config.CommitInterval = cmp.Or(config.CommitInterval, defaultCommitInterval)
 	config.WorkerCount = cmp.Or(config.WorkerCount, defaultWorkerCount)
 	config.FileSystem = cmp.Or[disk.FS](config.FileSystem, disk.OS{})

@@ -29,12 +29,12 @@ type backoff struct {
 	refuseInbound bool
 }
 
-// fillFreeSlots starts a connection attempt for each free slot of swarm that has
-// none. It requires e.mutex.
-func (e *Engine) fillFreeSlots(ctx context.Context, dials *sync.WaitGroup, swarm *swarmState) {
-	if swarm.retiring || swarm.plan.FreeSlots <= 0 {
+// fillFreeSlotsLocked starts a connection attempt for each free slot of swarm that has
+// none.
+func (e *Engine) fillFreeSlotsLocked(ctx context.Context, dials *sync.WaitGroup, swarm *swarmState) {
+	if swarm.isDraining || swarm.config.FreeSlots <= 0 {
 		if time.Since(swarm.lastFreeSlot) > dialGracePeriod {
-			swarm.stopDialing()
+			swarm.stopDialingLocked()
 		}
 		return
 	}
@@ -42,7 +42,7 @@ func (e *Engine) fillFreeSlots(ctx context.Context, dials *sync.WaitGroup, swarm
 	if swarm.cancelDials == nil {
 		swarm.dialContext, swarm.cancelDials = context.WithCancel(ctx)
 	}
-	for ; swarm.dialCount < min(swarm.plan.FreeSlots, maxConcurrentDials); swarm.dialCount++ {
+	for ; swarm.dialCount < min(swarm.config.FreeSlots, maxConcurrentDials); swarm.dialCount++ {
 		dialContext := swarm.dialContext
 		dials.Go(func() { e.dialPartner(ctx, dialContext, swarm) })
 	}
@@ -58,7 +58,7 @@ func (e *Engine) dialPartner(ctx, dialContext context.Context, swarm *swarmState
 		e.Wake()
 	})
 	defer finishDial()
-	conn, err := e.config.Network.Connect(dialContext, swarm.terms.Content, func(member identity.MemberID) bool {
+	conn, err := e.config.Network.Connect(dialContext, swarm.info.Content, func(member identity.MemberID) bool {
 		return e.shouldSkip(member, swarm)
 	})
 	if err != nil {
@@ -77,30 +77,31 @@ func (e *Engine) shouldSkip(member identity.MemberID, swarm *swarmState) bool {
 	if existing := e.sessions[member]; existing != nil {
 		return !swarm.hasPriorityOver(existing.swarm)
 	}
-	return member == e.config.Self || time.Now().Before(e.backoffs[member].until)
+	return member == e.config.Self || e.isRevoked(member) || time.Now().Before(e.backoffs[member].until)
 }
 
-// recordBackoff adds none after a change of this peer's own address. It requires e.mutex.
-func (e *Engine) recordBackoff(now time.Time, s *session, cause error) {
+// recordBackoffLocked delays the next session with s.member, unless cause is a change of
+// this peer's own address.
+func (e *Engine) recordBackoffLocked(now time.Time, s *session, cause error) {
 	maps.DeleteFunc(e.backoffs, func(_ identity.MemberID, entry backoff) bool { return now.After(entry.until) })
 	if e.backoffs[s.member].refuseInbound || errors.Is(cause, transport.ErrNetworkChanged) {
 		return
 	}
-	interval := s.swarm.plan.RedialInterval
-	deliveredNothing := errors.Is(cause, errStalled) && s.load.ReceivedBytes < int64(s.swarm.terms.PieceSize)
+	interval := s.swarm.config.RedialInterval
+	deliveredNothing := errors.Is(cause, errStalled) && s.stats.ReceivedBytes < int64(s.swarm.info.PieceSize)
 	if deliveredNothing || errors.Is(cause, errInvalidData) || isPairUnusable(cause) {
-		interval = unproductiveBackoffFactor * max(interval, s.swarm.plan.StallTimeout)
+		interval = unproductiveBackoffFactor * max(interval, s.swarm.config.StallTimeout)
 	}
 	e.backoffs[s.member] = backoff{until: now.Add(interval), refuseInbound: deliveredNothing}
 }
 
-func (m *swarmState) stopDialing() {
-	if m.cancelDials != nil {
-		m.cancelDials()
-		m.dialContext, m.cancelDials = nil, nil
+func (s *swarmState) stopDialingLocked() {
+	if s.cancelDials != nil {
+		s.cancelDials()
+		s.dialContext, s.cancelDials = nil, nil
 	}
 }
 
-func (m *swarmState) hasPriorityOver(other *swarmState) bool {
-	return m.terms.Urgent && !other.terms.Urgent
+func (s *swarmState) hasPriorityOver(other *swarmState) bool {
+	return s.info.IsUrgent && !other.info.IsUrgent
 }

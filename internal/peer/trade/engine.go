@@ -1,20 +1,26 @@
 // Package trade runs a peer's sessions with its partners.
 //
-// It is the I/O around package swap. Each session has a receiving and a sending
-// goroutine. One further goroutine runs rounds: it asks every Swarm what to
-// request, writes the resulting records to the ledger with a single sync, and
-// only then releases the requests and blocks that depend on them. A crash at any
-// instant therefore leaves a ledger that covers everything sent.
+// It is the I/O around package swap. The Engine is the only owner of the trading state:
+// its sessions, and the Policy of each Swarm. One private mutex guards that state, and is
+// never held during hashing, disk or network I/O. Other packages change it through Submit.
+//
+// Run applies submitted events and runs rounds, which decide what to request. The committer
+// writes the resulting records to the ledger with one sync, and only then releases the
+// requests and blocks that depend on them, so after a crash the ledger covers everything
+// sent. Each session has a receiving and a sending goroutine.
 //
 // A member has at most one session, whatever the number of swarms, so the pair
-// balance spans all content. One mutex guards all session state; hashing, disk
-// and network I/O happen outside it. An Engine is safe for concurrent use.
+// balance spans all content. An Engine is safe for concurrent use.
 package trade
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -58,7 +64,7 @@ type Conn interface {
 	// Establish reports that the handshake succeeded. The connection may then
 	// use post, which never blocks, to send messages of other protocols, until
 	// the session calls detach.
-	Establish(terms Terms, post func(wire.Message)) (detach func())
+	Establish(info SwarmInfo, post func(wire.Message)) (detach func())
 	// SetExpedited gives the connection more than an equal share of a busy uplink.
 	SetExpedited(expedited bool)
 	// Close unblocks Send and Receive. It may be called more than once.
@@ -72,8 +78,10 @@ type Config struct {
 	Network Network
 	// IsLedgerVerified reports whether a coordinator has excluded an unknown loss. It must not block.
 	IsLedgerVerified func() bool
-	Trace            *trace.Recorder
-	Logger           *slog.Logger
+	// Random is part of the trading state, so the swarms' policies may share it.
+	Random *rand.Rand
+	Trace  *trace.Recorder
+	Logger *slog.Logger
 }
 
 // Engine trades the pieces of its swarms with other members.
@@ -81,11 +89,18 @@ type Engine struct {
 	config     Config
 	wake       wait.Signal // starts a round once the round interval has passed
 	swarmAdded wait.Signal // starts a round at once
+	roundEnded wait.Signal // wakes the committer
+
+	eventMutex     sync.Mutex // no other mutex is taken while it is held
+	events         []func()
+	eventSubmitted wait.Signal
 
 	mutex        sync.Mutex
 	swarms       map[wire.ContentID]*swarmState
 	sessions     map[identity.MemberID]*session
 	backoffs     map[identity.MemberID]backoff
+	isRevoked    func(identity.MemberID) bool
+	roundTime    time.Time // of the last round
 	totals       Totals
 	verification verification
 	// needsSync makes the next round sync the ledger even if no message waits for it.
@@ -95,24 +110,24 @@ type Engine struct {
 // swarmState is the engine's state for one Swarm.
 type swarmState struct {
 	Swarm
-	terms    Terms
+	info     SwarmInfo
 	volatile VolatileStorage // nil unless the swarm implements it
 	buffers  sync.Pool       // of *[]byte, each one piece long
 
 	// Guarded by Engine.mutex.
-	plan         Plan
-	retiring     bool
+	config       RoundConfig
+	isDraining   bool
 	dialCount    int
 	lastFreeSlot time.Time
 	dialContext  context.Context
 	cancelDials  context.CancelFunc
 }
 
-func (m *swarmState) getBuffer() *[]byte {
-	if buffer, ok := m.buffers.Get().(*[]byte); ok {
+func (s *swarmState) getBuffer() *[]byte {
+	if buffer, ok := s.buffers.Get().(*[]byte); ok {
 		return buffer
 	}
-	return new(make([]byte, m.terms.PieceSize))
+	return new(make([]byte, s.info.PieceSize))
 }
 
 // Totals counts an engine's payload since it was created.
@@ -124,23 +139,26 @@ type Totals struct {
 // NewEngine returns an Engine without swarms.
 func NewEngine(config Config) *Engine {
 	return &Engine{
-		config:     config,
-		wake:       wait.NewSignal(),
-		swarmAdded: wait.NewSignal(),
-		swarms:     map[wire.ContentID]*swarmState{},
-		sessions:   map[identity.MemberID]*session{},
-		backoffs:   map[identity.MemberID]backoff{},
+		config:         config,
+		wake:           wait.NewSignal(),
+		swarmAdded:     wait.NewSignal(),
+		roundEnded:     wait.NewSignal(),
+		eventSubmitted: wait.NewSignal(),
+		isRevoked:      func(identity.MemberID) bool { return false },
+		swarms:         map[wire.ContentID]*swarmState{},
+		sessions:       map[identity.MemberID]*session{},
+		backoffs:       map[identity.MemberID]backoff{},
 	}
 }
 
 // AddSwarm starts trading swarm's content.
 func (e *Engine) AddSwarm(swarm Swarm) {
-	state := &swarmState{Swarm: swarm, terms: swarm.Terms()}
+	state := &swarmState{Swarm: swarm, info: swarm.Info()}
 	state.volatile, _ = swarm.(VolatileStorage)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	state.plan = swarm.Plan(time.Now())
-	e.swarms[state.terms.Content] = state
+	state.config = swarm.PlanRound(time.Now())
+	e.swarms[state.info.Content] = state
 	e.swarmAdded.Notify()
 	e.Wake()
 }
@@ -149,7 +167,7 @@ func (e *Engine) AddSwarm(swarm Swarm) {
 // agreed have finished or stalled, and forgets the swarm. Once ctx is done it
 // interrupts the remaining sessions instead of waiting.
 func (e *Engine) RemoveSwarm(ctx context.Context, content wire.ContentID) {
-	for _, s := range e.retireSwarm(content) {
+	for _, s := range e.drainSwarm(content) {
 		select {
 		case <-s.finished:
 		case <-ctx.Done():
@@ -162,32 +180,54 @@ func (e *Engine) RemoveSwarm(ctx context.Context, content wire.ContentID) {
 	delete(e.swarms, content)
 }
 
-func (e *Engine) retireSwarm(content wire.ContentID) (sessions []*session) {
+func (e *Engine) drainSwarm(content wire.ContentID) []*session {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	swarm := e.swarms[content]
 	if swarm == nil {
 		return nil
 	}
-	swarm.retiring = true
-	swarm.stopDialing()
-	for _, s := range e.sessions {
-		if s.swarm == swarm {
-			sessions = append(sessions, s)
-		}
-	}
+	swarm.isDraining = true
+	swarm.stopDialingLocked()
 	e.Wake()
-	return sessions
+	return e.listSessionsLocked(func(s *session) bool { return s.swarm == swarm })
+}
+
+// SetRevoked ends and refuses the sessions of the members for which isRevoked returns true.
+func (e *Engine) SetRevoked(isRevoked func(identity.MemberID) bool) {
+	e.Submit(func() {
+		e.isRevoked = isRevoked
+		for _, s := range e.listSessionsLocked(func(s *session) bool { return isRevoked(s.member) }) {
+			s.stopLocked(errRevoked)
+		}
+	})
 }
 
 // Wake schedules a round. A swarm calls it when it has something new to
 // announce or request. It never blocks.
 func (e *Engine) Wake() { e.wake.Notify() }
 
-// DecisionLock returns the lock under which the engine calls a Policy. A swarm
-// that gains pieces other than the reserved ones holds it while it does, so that
-// no round requests a piece that has just become held.
-func (e *Engine) DecisionLock() sync.Locker { return &e.mutex }
+// Submit queues event and never blocks. Run calls the events in order, as soon as no
+// round is in progress. Like a Policy method, an event may use the policies' state and
+// must not block. Run never waits for I/O, so the queue stays short.
+func (e *Engine) Submit(event func()) {
+	e.eventMutex.Lock()
+	defer e.eventMutex.Unlock()
+	e.events = append(e.events, event)
+	e.eventSubmitted.Notify()
+}
+
+func (e *Engine) applyEvents() {
+	e.eventMutex.Lock()
+	events := e.events
+	e.events = nil
+	e.eventMutex.Unlock()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, event := range events {
+		event()
+	}
+}
 
 // Totals returns the payload traded so far.
 func (e *Engine) Totals() Totals {
@@ -196,8 +236,18 @@ func (e *Engine) Totals() Totals {
 	return e.totals
 }
 
-// findSwarm requires e.mutex.
-func (e *Engine) findSwarm(content wire.ContentID) (*swarmState, error) {
+// listSessionsLocked returns the sessions that satisfy matches, ordered by member.
+func (e *Engine) listSessionsLocked(matches func(*session) bool) []*session {
+	sessions := slices.SortedFunc(maps.Values(e.sessions), func(a, b *session) int { return cmp.Compare(a.member, b.member) })
+	return slices.DeleteFunc(sessions, func(s *session) bool { return !matches(s) })
+}
+
+// listOpenSessionsLocked omits the sessions whose handshake is incomplete.
+func (e *Engine) listOpenSessionsLocked() []*session {
+	return e.listSessionsLocked(func(s *session) bool { return s.swaps != nil })
+}
+
+func (e *Engine) findSwarmLocked(content wire.ContentID) (*swarmState, error) {
 	swarm := e.swarms[content]
 	if swarm == nil {
 		return nil, fmt.Errorf("%w: content %x is not traded here", errRefused, content)

@@ -10,8 +10,8 @@ import (
 )
 
 var (
-	packTerms = Terms{Content: 1, PieceSize: testPieceSize}
-	liveTerms = Terms{Content: 2, PieceSize: testPieceSize, Urgent: true}
+	packInfo = SwarmInfo{Content: 1, PieceSize: testPieceSize}
+	liveInfo = SwarmInfo{Content: 2, PieceSize: testPieceSize, IsUrgent: true}
 )
 
 // runPair runs test on a fake clock with two unconnected nodes that hold
@@ -19,7 +19,7 @@ var (
 func runPair(t *testing.T, secondPieceCount int, test func(t *testing.T, first, second *testNode)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		test(t, startNode(t, 1, newMemorySwarm(packTerms, 0, 100)), startNode(t, 2, newMemorySwarm(packTerms, 100, secondPieceCount)))
+		test(t, startNode(t, 1, newMemorySwarm(packInfo, 0, 100)), startNode(t, 2, newMemorySwarm(packInfo, 100, secondPieceCount)))
 	})
 }
 
@@ -32,7 +32,7 @@ func expectEqual[T comparable](t *testing.T, name string, actual, expected T) {
 
 func TestTradeStopsWhenOneSideHasNothingToGive(t *testing.T) {
 	runPair(t, 30, func(t *testing.T, first, second *testNode) {
-		first.connectTo(second, packTerms.Content)
+		first.connectTo(second, packInfo.Content)
 		time.Sleep(time.Minute)
 		expectEqual(t, "pieces of the first node", len(first.pack.listHeld()), 130)
 		expectEqual(t, "pieces of the second node", len(second.pack.listHeld()), 60)
@@ -41,8 +41,8 @@ func TestTradeStopsWhenOneSideHasNothingToGive(t *testing.T) {
 
 func TestSimultaneousConnectionsLeaveOneSession(t *testing.T) {
 	runPair(t, 100, func(t *testing.T, first, second *testNode) {
-		first.connectTo(second, packTerms.Content)
-		second.connectTo(first, packTerms.Content)
+		first.connectTo(second, packInfo.Content)
+		second.connectTo(first, packInfo.Content)
 		time.Sleep(time.Minute)
 		expectEqual(t, "sessions", first.countSessions()+second.countSessions(), 2)
 		expectEqual(t, "pieces", len(first.pack.listHeld()), 200)
@@ -51,16 +51,16 @@ func TestSimultaneousConnectionsLeaveOneSession(t *testing.T) {
 
 func TestRemovingASwarmFinishesItsAgreedSwaps(t *testing.T) {
 	runPair(t, 100, func(t *testing.T, first, second *testNode) {
-		first.connectTo(second, packTerms.Content)
+		first.connectTo(second, packInfo.Content)
 		time.Sleep(20 * testSendDelay)
-		first.RemoveSwarm(t.Context(), packTerms.Content)
+		first.RemoveSwarm(t.Context(), packInfo.Content)
 		time.Sleep(time.Second)
 		totals := first.Totals()
 		if totals.SentBytes == 0 || totals.SentBytes >= 100*testPieceSize {
-			t.Fatalf("actual %d bytes sent, expected the market to be removed mid-transfer", totals.SentBytes)
+			t.Fatalf("actual %d bytes sent, expected the swarm to be removed mid-transfer", totals.SentBytes)
 		}
 		expectEqual(t, "bytes received by the second node", second.Totals().ReceivedBytes, totals.ReceivedBytes)
-		expectEqual(t, "owed pieces", len(first.FindOpenSwaps(packTerms.Content).Owed)+len(second.FindOpenSwaps(packTerms.Content).Owed), 0)
+		expectEqual(t, "owed pieces", len(first.FindOpenSwaps(packInfo.Content).Owed)+len(second.FindOpenSwaps(packInfo.Content).Owed), 0)
 		expectEqual(t, "reservations", first.pack.countReserved()+second.pack.countReserved(), 0)
 	})
 }
@@ -68,14 +68,14 @@ func TestRemovingASwarmFinishesItsAgreedSwaps(t *testing.T) {
 func TestPairStillTradesAfterFiftyCrashes(t *testing.T) {
 	runPair(t, 100, func(t *testing.T, first, second *testNode) {
 		for crashIndex := range 50 {
-			first.connectTo(second, packTerms.Content)
+			first.connectTo(second, packInfo.Content)
 			time.Sleep(time.Duration(crashIndex%17) * testSendDelay / 2)
 			first.crash()
 			second.crash()
 			first.start()
 			second.start()
 		}
-		first.connectTo(second, packTerms.Content)
+		first.connectTo(second, packInfo.Content)
 		time.Sleep(time.Minute)
 		expectEqual(t, "pieces", len(first.pack.listHeld())+len(second.pack.listHeld()), 400)
 	})
@@ -84,12 +84,12 @@ func TestPairStillTradesAfterFiftyCrashes(t *testing.T) {
 func TestFreeRiderGetsOneBlockAndIsRefused(t *testing.T) {
 	runPair(t, 100, func(t *testing.T, honest, freeRider *testNode) {
 		freeRider.intercept = func(*wire.Block) bool { return false }
-		freeRider.connectTo(honest, packTerms.Content)
+		freeRider.connectTo(honest, packInfo.Content)
 		time.Sleep(time.Minute)
 		expectEqual(t, "bytes sent to an inbound stranger", honest.Totals().SentBytes, 0)
-		honest.connectTo(freeRider, packTerms.Content)
+		honest.connectTo(freeRider, packInfo.Content)
 		time.Sleep(2 * testStallTimeout)
-		freeRider.connectTo(honest, packTerms.Content)
+		freeRider.connectTo(honest, packInfo.Content)
 		time.Sleep(time.Second)
 		expectEqual(t, "bytes sent", honest.Totals().SentBytes, wire.BlockSize)
 		expectEqual(t, "sessions", honest.countSessions(), 0)
@@ -100,11 +100,11 @@ func TestFreeRiderGetsOneBlockAndIsRefused(t *testing.T) {
 func TestCorruptBlockBansItsSenderDurably(t *testing.T) {
 	runPair(t, 100, func(t *testing.T, honest, corrupter *testNode) {
 		corrupter.intercept = func(block *wire.Block) bool { block.Data[0]++; return true }
-		corrupter.connectTo(honest, packTerms.Content)
+		corrupter.connectTo(honest, packInfo.Content)
 		time.Sleep(time.Hour)
 		honest.restartAfter(func() {})
 		corrupter.intercept = nil
-		corrupter.connectTo(honest, packTerms.Content)
+		corrupter.connectTo(honest, packInfo.Content)
 		time.Sleep(time.Minute)
 		expectEqual(t, "bytes credited", honest.Totals().ReceivedBytes, 0)
 		expectEqual(t, "sessions", honest.countSessions(), 0)
@@ -116,7 +116,7 @@ func TestNothingIsSentWhileTheLedgerCannotSync(t *testing.T) {
 		first.ledger.fileSystem.SetFull(true)
 		first.crash()
 		first.start() // A running ledger would still write into its preallocated space.
-		first.connectTo(second, packTerms.Content)
+		first.connectTo(second, packInfo.Content)
 		time.Sleep(time.Minute)
 		expectEqual(t, "bytes sent", first.Totals().SentBytes+second.Totals().SentBytes, 0)
 	})
@@ -125,7 +125,7 @@ func TestNothingIsSentWhileTheLedgerCannotSync(t *testing.T) {
 func TestOwnDelayIsNotAPartnersStall(t *testing.T) {
 	runPair(t, 100, func(t *testing.T, first, second *testNode) {
 		first.ledger.firstSyncDelay, second.ledger.firstSyncDelay = 2*testStallTimeout, 2*testStallTimeout
-		first.connectTo(second, packTerms.Content)
+		first.connectTo(second, packInfo.Content)
 		time.Sleep(time.Hour)
 		expectEqual(t, "pieces", len(first.pack.listHeld())+len(second.pack.listHeld()), 400)
 	})
@@ -133,12 +133,12 @@ func TestOwnDelayIsNotAPartnersStall(t *testing.T) {
 
 func TestUrgentSwarmTakesOverAPairAndSettlesItsSwaps(t *testing.T) {
 	runPair(t, 100, func(t *testing.T, first, second *testNode) {
-		stream := newMemorySwarm(liveTerms, 0, 10)
+		stream := newMemorySwarm(liveInfo, 0, 10)
 		first.AddSwarm(stream)
-		second.AddSwarm(newMemorySwarm(liveTerms, 10, 10))
-		first.connectTo(second, packTerms.Content)
+		second.AddSwarm(newMemorySwarm(liveInfo, 10, 10))
+		first.connectTo(second, packInfo.Content)
 		time.Sleep(20 * testSendDelay)
-		second.connectTo(first, liveTerms.Content)
+		second.connectTo(first, liveInfo.Content)
 		time.Sleep(time.Minute)
 		expectEqual(t, "live pieces", len(stream.listHeld()), 20)
 		expectEqual(t, "pack pieces of the second node", len(second.pack.listHeld()), len(first.pack.listHeld()))
@@ -149,10 +149,10 @@ func TestUrgentSwarmTakesOverAPairAndSettlesItsSwaps(t *testing.T) {
 func TestPartnerIsRedialedAtOnceOnlyAfterANetworkChange(t *testing.T) {
 	for cause, expected := range map[error]bool{transport.ErrNetworkChanged: false, errFinished: true} {
 		runPair(t, 100, func(t *testing.T, first, second *testNode) {
-			first.connectTo(second, packTerms.Content)
+			first.connectTo(second, packInfo.Content)
 			synctest.Wait()
 			first.sessions[second.member].stop(cause)
-			expectEqual(t, "skipped after "+cause.Error(), first.shouldSkip(second.member, first.swarms[packTerms.Content]), expected)
+			expectEqual(t, "skipped after "+cause.Error(), first.shouldSkip(second.member, first.swarms[packInfo.Content]), expected)
 		})
 	}
 }

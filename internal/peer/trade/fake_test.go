@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -66,13 +67,13 @@ func (l *testLedger) saveBackup() (restore func()) {
 
 // memorySwarm trades up to 256 pieces, each filled with its own index.
 type memorySwarm struct {
-	terms          Terms
+	info           SwarmInfo
 	mutex          sync.Mutex
 	held, reserved map[wire.PieceID]bool
 }
 
-func newMemorySwarm(terms Terms, firstPiece, pieceCount int) *memorySwarm {
-	swarm := &memorySwarm{terms: terms, held: map[wire.PieceID]bool{}, reserved: map[wire.PieceID]bool{}}
+func newMemorySwarm(info SwarmInfo, firstPiece, pieceCount int) *memorySwarm {
+	swarm := &memorySwarm{info: info, held: map[wire.PieceID]bool{}, reserved: map[wire.PieceID]bool{}}
 	swarm.addPieces(firstPiece, pieceCount)
 	return swarm
 }
@@ -84,7 +85,7 @@ func (m *memorySwarm) addPieces(firstPiece, pieceCount int) {
 	}
 }
 
-func (m *memorySwarm) Terms() Terms { return m.terms }
+func (m *memorySwarm) Info() SwarmInfo { return m.info }
 
 func (m *memorySwarm) ReadPiece(piece wire.PieceID, buffer []byte) (proof, data []byte, err error) {
 	return []byte("proof"), bytes.Repeat([]byte{byte(piece)}, len(buffer)), nil
@@ -102,15 +103,15 @@ func (m *memorySwarm) WritePiece(piece wire.PieceID, _, _ []byte) error {
 	return nil
 }
 
-func (m *memorySwarm) Plan(time.Time) Plan {
-	return Plan{
+func (m *memorySwarm) PlanRound(time.Time) RoundConfig {
+	return RoundConfig{
 		RoundInterval: time.Millisecond, PollInterval: time.Second, RetryInterval: time.Second,
 		RedialInterval: time.Second, StallTimeout: testStallTimeout,
 	}
 }
 
-func (m *memorySwarm) AddPartner(time.Time, Candidate) (Partner, bool) {
-	return &memoryPartner{swarm: m}, true
+func (m *memorySwarm) AddPartner(_ time.Time, stats *PartnerStats) Partner {
+	return &memoryPartner{swarm: m, stats: stats}
 }
 
 func (m *memorySwarm) Holds(piece wire.PieceID) bool {
@@ -186,11 +187,12 @@ func (v fillVerifier) VerifyBlock(_ int, data []byte) error {
 
 type memoryPartner struct {
 	swarm          *memorySwarm
+	stats          *PartnerStats
 	holdings       []byte
 	announcedCount int
 }
 
-func (p *memoryPartner) Announce(time.Time) []byte {
+func (p *memoryPartner) Announce() []byte {
 	held := p.swarm.listHeld()
 	if len(held) == p.announcedCount {
 		return nil
@@ -199,27 +201,27 @@ func (p *memoryPartner) Announce(time.Time) []byte {
 	return held
 }
 
-func (p *memoryPartner) ApplyAnnouncement(_ time.Time, data []byte) error {
+func (p *memoryPartner) ApplyAnnouncement(data []byte) error {
 	p.holdings = slices.Clone(data)
 	return nil
 }
 
-func (p *memoryPartner) Pick(_ time.Time, load Load) (wire.PieceID, bool) {
+func (p *memoryPartner) Pick(_ time.Time, isAnswer bool) (wire.PieceID, bool) {
 	requestDepth := 4
-	if p.swarm.terms.Urgent {
+	if p.swarm.info.IsUrgent {
 		requestDepth = 2 // as in a live stream
 	}
 	for _, piece := range p.holdings {
-		if (load.Answering || load.OpenCount < requestDepth) && p.swarm.Reserve(wire.PieceID(piece)) {
+		if (isAnswer || p.stats.OpenCount < requestDepth) && p.swarm.Reserve(wire.PieceID(piece)) {
 			return wire.PieceID(piece), true
 		}
 	}
 	return 0, false
 }
 
-func (p *memoryPartner) ShouldRetire(time.Time, Load) bool { return false }
+func (p *memoryPartner) ShouldDrain(time.Time) bool { return false }
 
-func (p *memoryPartner) Remove(time.Time) {}
+func (p *memoryPartner) Remove() {}
 
 // memoryConn is one end of a buffered connection. Frames sent before Close are
 // still delivered.
@@ -235,7 +237,7 @@ type memoryConn struct {
 
 func (c *memoryConn) Member() identity.MemberID { return c.member }
 
-func (c *memoryConn) Establish(Terms, func(wire.Message)) func() { return func() {} }
+func (c *memoryConn) Establish(SwarmInfo, func(wire.Message)) func() { return func() {} }
 
 func (c *memoryConn) SetExpedited(bool) {}
 
@@ -305,7 +307,7 @@ func (n *testNode) start() {
 	n.ledger.reopenAfterPowerLoss()
 	n.Engine = NewEngine(Config{
 		Self: n.member, Ledger: n.ledger, IsLedgerVerified: func() bool { return !n.isUnverified },
-		Network: passiveNetwork{}, Logger: slog.New(slog.DiscardHandler),
+		Network: passiveNetwork{}, Random: rand.New(rand.NewPCG(uint64(n.member), 0)), Logger: slog.New(slog.DiscardHandler),
 	})
 	n.AddSwarm(n.pack)
 	n.ctx, n.cancel = context.WithCancel(context.Background())

@@ -36,7 +36,7 @@ const (
 	firstPartnerPiece = 100
 )
 
-var fuzzTerms = Terms{Content: 3, PieceSize: testPieceSize}
+var fuzzInfo = SwarmInfo{Content: 3, PieceSize: testPieceSize}
 
 // strictSwarm cannot read a piece that it lacks. It fails like a live stream for an odd
 // piece, and like a pack for an even one.
@@ -111,7 +111,7 @@ func (p *scriptedPartner) runStep(operation, first, second byte, fuzzedAccount [
 func (p *scriptedPartner) mirrorAccount(agreed, settled uint64) []byte {
 	record := wire.AppendUvarints(nil, 1, agreed, settled, settled, settled, 0, 0, 0, 0, 0, agreed-settled)
 	for sequence := settled + 1; sequence <= agreed; sequence++ {
-		record = wire.AppendUvarints(record, uint64(fuzzTerms.Content), testPieceSize, uint64(p.givenBySequence[sequence]), uint64(p.takenBySequence[sequence]))
+		record = wire.AppendUvarints(record, uint64(fuzzInfo.Content), testPieceSize, uint64(p.givenBySequence[sequence]), uint64(p.takenBySequence[sequence]))
 	}
 	return record
 }
@@ -127,7 +127,7 @@ func (p *scriptedPartner) openSession(account []byte, history wire.LedgerHistory
 		}
 	}
 	p.conn = p.node.acceptConn(2)
-	p.sendMessage(&wire.Hello{Content: fuzzTerms.Content, Account: account, History: history})
+	p.sendMessage(&wire.Hello{Content: fuzzInfo.Content, Account: account, History: history})
 }
 
 func (p *scriptedPartner) requestPiece(sequence uint64, piece wire.PieceID, received uint64) {
@@ -183,7 +183,7 @@ func (p *scriptedPartner) receiveFor(duration time.Duration) {
 
 func runScript(t *testing.T, script, fuzzedAccount []byte) *scriptedPartner {
 	p := &scriptedPartner{
-		t: t, node: startNode(t, 1, newMemorySwarm(packTerms, 0, 0)), swarm: strictSwarm{newMemorySwarm(fuzzTerms, 0, firstPartnerPiece)},
+		t: t, node: startNode(t, 1, newMemorySwarm(packInfo, 0, 0)), swarm: strictSwarm{newMemorySwarm(fuzzInfo, 0, firstPartnerPiece)},
 		takenBySequence: map[uint64]wire.PieceID{}, givenBySequence: map[uint64]wire.PieceID{},
 		requested: map[wire.PieceID]bool{}, delivered: map[wire.PieceID]bool{}, obtained: map[wire.PieceID]bool{},
 	}

@@ -25,7 +25,6 @@ func (e *Engine) Serve(ctx context.Context, conn Conn) {
 
 // initiateHandshake performs the handshake of the side that asked for the session.
 func (s *session) initiateHandshake(swarm *swarmState) error {
-	s.initiator = true
 	var own *wire.Hello
 	err := s.updateState(func() (err error) {
 		own, err = s.prepareHelloLocked(swarm)
@@ -41,21 +40,22 @@ func (s *session) initiateHandshake(swarm *swarmState) error {
 	if err != nil {
 		return err
 	}
-	if hello.Content != swarm.terms.Content {
-		return fmt.Errorf("%w: Hello for content %x, expected %x", swap.ErrProtocol, hello.Content, swarm.terms.Content)
+	if hello.Content != swarm.info.Content {
+		return fmt.Errorf("%w: Hello for content %x, expected %x", swap.ErrProtocol, hello.Content, swarm.info.Content)
 	}
-	return s.updateState(func() error { return s.openSwaps(own, hello) })
+	return s.updateState(func() error { return s.openSwapsLocked(own, hello) })
 }
 
 // answerHandshake performs the other side's handshake.
 func (s *session) answerHandshake() error {
+	s.stats.IsInbound = true
 	hello, err := s.receiveHello()
 	if err != nil {
 		return err
 	}
 	var own *wire.Hello
 	err = s.updateState(func() error {
-		swarm, err := s.engine.findSwarm(hello.Content)
+		swarm, err := s.engine.findSwarmLocked(hello.Content)
 		if err != nil {
 			return err
 		}
@@ -66,7 +66,7 @@ func (s *session) answerHandshake() error {
 		if err != nil {
 			return err
 		}
-		return s.openSwaps(own, hello)
+		return s.openSwapsLocked(own, hello)
 	})
 	// From a Hello the initiator reaches the same refusal, and so learns its cause.
 	if err != nil && !isPairUnusable(err) && !errors.Is(err, swap.ErrUnverified) {
@@ -92,19 +92,19 @@ func isPairUnusable(err error) bool {
 	return errors.Is(err, swap.ErrExhausted) || errors.Is(err, swap.ErrHistoryLost)
 }
 
-// prepareHelloLocked claims the member and returns this side's statement.
+// prepareHelloLocked registers the session and returns this side's statement.
 func (s *session) prepareHelloLocked(swarm *swarmState) (*wire.Hello, error) {
-	if err := s.claimMember(swarm); err != nil {
+	if err := s.registerSessionLocked(swarm); err != nil {
 		return nil, err
 	}
 	ledger := s.engine.config.Ledger
 	return &wire.Hello{
-		Content: swarm.terms.Content, Account: ledger.Get(s.member), History: ledger.History(),
+		Content: swarm.info.Content, Account: ledger.Get(s.member), History: ledger.History(),
 		IsUnverified: s.engine.isLedgerUnverifiedLocked(time.Now()),
 	}, nil
 }
 
-// sendHello states a record, which the partner may act on, so it syncs first.
+// sendHello syncs the ledger first, because the partner may act on the record in hello.Account.
 func (s *session) sendHello(hello *wire.Hello) error {
 	record := hello.Account
 	if len(record) > 0 {
@@ -128,10 +128,13 @@ func (s *session) receiveHello() (*wire.Hello, error) {
 	return hello, nil
 }
 
-// claimMember makes s the member's only session, which gives it exclusive use
-// of the ledger record. It requires the engine's mutex.
-func (s *session) claimMember(swarm *swarmState) error {
+// registerSessionLocked makes s the member's only session, which gives it exclusive use
+// of the ledger record.
+func (s *session) registerSessionLocked(swarm *swarmState) error {
 	e := s.engine
+	if e.isRevoked(s.member) {
+		return errRevoked
+	}
 	if entry := e.backoffs[s.member]; s.member == e.config.Self || entry.refuseInbound && time.Now().Before(entry.until) {
 		return fmt.Errorf("%w: the member is this peer or stalled recently", errRefused)
 	}
@@ -150,55 +153,50 @@ func (s *session) claimMember(swarm *swarmState) error {
 // sides. A member that connects again has lost the old connection, unless both
 // connected at once; then the connection from the lower member number stays.
 func (s *session) shouldReplace(existing *session) bool {
-	if s.initiator || s.swarm.terms.Urgent != existing.swarm.terms.Urgent {
+	if !s.stats.IsInbound || s.swarm.info.IsUrgent != existing.swarm.info.IsUrgent {
 		return s.swarm.hasPriorityOver(existing.swarm)
 	}
-	simultaneous := existing.initiator && time.Since(existing.created) < handshakeTimeout
+	simultaneous := !existing.stats.IsInbound && time.Since(existing.created) < handshakeTimeout
 	return !simultaneous || s.member < s.engine.config.Self
 }
 
-// openSwaps reconciles the two accounts and offers the member to the swarm. A member
-// that the swarm refuses still gets a session to settle open swaps. It requires
-// the engine's mutex.
-func (s *session) openSwaps(own, hello *wire.Hello) error {
-	swaps, err := s.reconcileAccounts(own, hello)
+// openSwapsLocked reconciles the two accounts and offers the member to the swarm. A member
+// that the swarm refuses still gets a session to settle open swaps.
+func (s *session) openSwapsLocked(own, hello *wire.Hello) error {
+	swaps, err := s.reconcileAccountsLocked(own, hello)
 	if err != nil {
 		return err
 	}
 	now := time.Now()
-	s.lastProgress, s.partnerRate = now, float64(hello.UploadRate)
-	if !s.swarm.retiring {
-		candidate := Candidate{Member: s.member, Inbound: !s.initiator, UploadRate: s.partnerRate}
-		if partner, ok := s.swarm.AddPartner(now, candidate); ok {
-			s.partner = partner
-		}
+	s.lastProgress, s.stats.Member, s.stats.UploadRate = now, s.member, float64(hello.UploadRate)
+	if !s.swarm.isDraining {
+		s.partner = s.swarm.AddPartner(now, &s.stats)
 	}
 	if s.partner == nil && swaps.Settled() {
-		return fmt.Errorf("%w: no vacancy", errRefused)
+		return fmt.Errorf("%w: no free slot", errRefused)
 	}
 	s.swaps = swaps
-	s.resumeOpenSwaps()
-	s.announceHoldings(now)
+	s.resumeOpenSwapsLocked()
+	s.announceHoldingsLocked()
 	s.engine.Wake()
 	return nil
 }
 
-// resumeOpenSwaps requires the engine's mutex.
-func (s *session) resumeOpenSwaps() {
+func (s *session) resumeOpenSwapsLocked() {
 	for _, agreement := range s.swaps.Agreements() {
 		s.traceAgreement(agreement)
 	}
 	for _, awaited := range s.swaps.Awaited() {
-		if awaited.Content == s.swarm.terms.Content && s.swarm.Reserve(awaited.Take) {
+		if awaited.Content == s.swarm.info.Content && s.swarm.Reserve(awaited.Take) {
 			s.reserved = append(s.reserved, awaited.Take)
 		}
 	}
 	s.mayHaveLostPieces = slices.ContainsFunc(s.swaps.Owed(), func(owed swap.Swap) bool {
-		return s.swarm.volatile != nil || owed.Content != s.swarm.terms.Content
+		return s.swarm.volatile != nil || owed.Content != s.swarm.info.Content
 	})
 }
 
-func (s *session) reconcileAccounts(ownHello, hello *wire.Hello) (*swap.Session, error) {
+func (s *session) reconcileAccountsLocked(ownHello, hello *wire.Hello) (*swap.Session, error) {
 	own, err := swap.DecodeAccount(ownHello.Account)
 	if err != nil {
 		return nil, fmt.Errorf("read the ledger: %w", err)
@@ -210,7 +208,8 @@ func (s *session) reconcileAccounts(ownHello, hello *wire.Hello) (*swap.Session,
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", swap.ErrProtocol, err)
 	}
-	// Without the tag, one liar could make all its partners refuse each other.
+	// Without VerifyTag, a member could invent a position for each of its partners. All of
+	// them would record a loss, and then refuse each other with swap.ErrHistoryLost.
 	if position, tag := stated.PartnerPosition(); ownHello.History.Lacks(position) && s.engine.config.Ledger.VerifyTag(position, tag) {
 		s.engine.config.Ledger.CheckPosition(position)
 		s.engine.needsSync = true
@@ -223,12 +222,12 @@ func (s *session) reconcileAccounts(ownHello, hello *wire.Hello) (*swap.Session,
 		return nil, err
 	}
 	for _, open := range swaps.Unsettled() {
-		if _, err := s.engine.findSwarm(open.Content); err != nil {
+		if _, err := s.engine.findSwarmLocked(open.Content); err != nil {
 			return nil, fmt.Errorf("settle an open swap: %w", err)
 		}
 	}
-	if !s.initiator {
+	if !!s.stats.IsInbound {
 		swaps.YieldFirstBlock()
 	}
-	return swaps, swaps.CheckLimits(s.swarm.terms.PieceSize)
+	return swaps, swaps.CheckLimits(s.swarm.info.PieceSize)
 }

@@ -10,10 +10,10 @@ import (
 
 // tradeBriefly runs a short session, restarts both nodes and returns the bytes that they sent.
 func tradeBriefly(first, second *testNode) int64 {
-	first.connectTo(second, packTerms.Content)
+	first.connectTo(second, packInfo.Content)
 	time.Sleep(20 * testSendDelay)
 	for _, node := range []*testNode{first, second} {
-		node.RemoveSwarm(node.ctx, packTerms.Content)
+		node.RemoveSwarm(node.ctx, packInfo.Content)
 	}
 	time.Sleep(time.Second)
 	sentBytes := first.Totals().SentBytes + second.Totals().SentBytes
@@ -30,7 +30,7 @@ func (n *testNode) restartAfter(changeDisk func()) {
 
 func TestMembersThatLostTheSameSwapsTradeOnlyWithOthers(t *testing.T) {
 	runPair(t, 50, func(t *testing.T, first, second *testNode) {
-		third := startNode(t, 3, newMemorySwarm(packTerms, 150, 100))
+		third := startNode(t, 3, newMemorySwarm(packInfo, 150, 100))
 		restoreFirst, restoreSecond := first.ledger.saveBackup(), second.ledger.saveBackup()
 		tradeBriefly(first, second)
 		tradeBriefly(first, third)
@@ -49,10 +49,10 @@ func TestInitiatorBacksOffFromAPairWithoutHistory(t *testing.T) {
 	runPair(t, 100, func(t *testing.T, first, second *testNode) {
 		first.ledger.CheckExistence()
 		second.ledger.CheckExistence()
-		first.connectTo(second, packTerms.Content)
+		first.connectTo(second, packInfo.Content)
 		time.Sleep(10 * testStallTimeout)
 		expectEqual(t, "sessions", first.countSessions(), 0)
-		expectEqual(t, "skipped", first.shouldSkip(second.member, first.swarms[packTerms.Content]), true)
+		expectEqual(t, "skipped", first.shouldSkip(second.member, first.swarms[packInfo.Content]), true)
 	})
 }
 
@@ -70,14 +70,14 @@ func TestSessionAfterALossKeepsThePairThroughThePartnersLoss(t *testing.T) {
 
 func TestSecondDeviceWaitsUntilTheFirstHasFinishedItsSwaps(t *testing.T) {
 	runPair(t, 50, func(t *testing.T, partner, firstDevice *testNode) {
-		secondDevice := startNode(t, firstDevice.member, newMemorySwarm(packTerms, 150, 50))
-		firstDevice.connectTo(partner, packTerms.Content)
+		secondDevice := startNode(t, firstDevice.member, newMemorySwarm(packInfo, 150, 50))
+		firstDevice.connectTo(partner, packInfo.Content)
 		time.Sleep(20 * testSendDelay)
-		secondDevice.connectTo(partner, packTerms.Content)
+		secondDevice.connectTo(partner, packInfo.Content)
 		time.Sleep(5 * testSendDelay)
-		firstDevice.RemoveSwarm(t.Context(), packTerms.Content)
+		firstDevice.RemoveSwarm(t.Context(), packInfo.Content)
 		time.Sleep(time.Minute)
-		secondDevice.connectTo(partner, packTerms.Content)
+		secondDevice.connectTo(partner, packInfo.Content)
 		time.Sleep(time.Minute)
 		account, _ := swap.DecodeAccount(partner.ledger.Get(firstDevice.member))
 		expectEqual(t, "write-off", account.HasWriteOff(), false)

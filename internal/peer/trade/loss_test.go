@@ -8,10 +8,10 @@ import (
 func TestPairStillTradesAfterRepeatedLossOfOwedPieces(t *testing.T) {
 	const powerLossCount, batchSize = 5, 20
 	runPair(t, 100, func(t *testing.T, first, second *testNode) {
-		first.connectTo(second, packTerms.Content)
+		first.connectTo(second, packInfo.Content)
 		time.Sleep(time.Minute)
-		firstStream := &volatileSwarm{memorySwarm: newMemorySwarm(liveTerms, 0, 0)}
-		secondStream := newMemorySwarm(liveTerms, 0, 0)
+		firstStream := &volatileSwarm{memorySwarm: newMemorySwarm(liveInfo, 0, 0)}
+		secondStream := newMemorySwarm(liveInfo, 0, 0)
 		for batch := range powerLossCount + 1 {
 			first.crash()
 			second.crash()
@@ -20,7 +20,7 @@ func TestPairStillTradesAfterRepeatedLossOfOwedPieces(t *testing.T) {
 			secondStream.addPieces((2*batch+1)*batchSize, batchSize)
 			first.start()
 			second.start()
-			if batch > 0 && len(first.FindOpenSwaps(liveTerms.Content).Owed) == 0 {
+			if batch > 0 && len(first.FindOpenSwaps(liveInfo.Content).Owed) == 0 {
 				t.Fatalf("power loss %d interrupted no swap", batch)
 			}
 			first.AddSwarm(firstStream)
@@ -31,7 +31,7 @@ func TestPairStillTradesAfterRepeatedLossOfOwedPieces(t *testing.T) {
 					if attempt++; attempt > 2 {
 						t.Fatalf("the pair does not trade after power loss %d", batch)
 					}
-					first.connectTo(second, liveTerms.Content)
+					first.connectTo(second, liveInfo.Content)
 				}
 			}
 		}

@@ -9,7 +9,7 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
-// delaySmoothing is the number of samples that Load.AgreementDelay averages.
+// delaySmoothing is the number of samples that PartnerStats.AgreementDelay averages.
 const delaySmoothing = 4
 
 // receiver is the goroutine that reads from a session's connection.
@@ -37,7 +37,7 @@ func (r *receiver) run() error {
 			err = r.updateState(func() error { return r.swaps.HandleConfirm(message) })
 			r.sendable.Notify()
 		default:
-			err = r.updateState(func() error { return r.handleControl(time.Now(), message) })
+			err = r.updateState(func() error { return r.handleControlLocked(time.Now(), message) })
 		}
 		if err != nil {
 			return err
@@ -45,58 +45,58 @@ func (r *receiver) run() error {
 	}
 }
 
-// handleControl requires the engine's mutex.
-func (r *receiver) handleControl(now time.Time, message wire.Message) error {
+func (r *receiver) handleControlLocked(now time.Time, message wire.Message) error {
 	r.engine.Wake()
 	switch message := message.(type) {
 	case *wire.Holdings:
 		if r.partner == nil {
 			return nil
 		}
-		return r.partner.ApplyAnnouncement(now, message.Data)
+		return r.partner.ApplyAnnouncement(message.Data)
 	case *wire.Request:
 		agreement, agreed, err := r.swaps.HandleRequest(message)
 		if agreed {
 			r.retryInterval = 0
 			r.traceAgreement(agreement)
-			r.sampleAgreementDelay(now)
+			r.sampleAgreementDelayLocked(now)
 		}
 		return err
 	case *wire.Decline:
 		declined, err := r.swaps.HandleDecline(message)
 		for _, entry := range declined {
-			if r.takeReservation(entry) {
+			if r.takeReservationLocked(entry) {
 				r.swarm.Release(entry.Take)
 			}
 		}
-		r.sampleAgreementDelay(now)
-		r.retryInterval = max(r.swarm.plan.RetryInterval, min(2*r.retryInterval, r.swarm.plan.MaxRetryInterval))
+		r.sampleAgreementDelayLocked(now)
+		r.retryInterval = max(r.swarm.config.RetryInterval, min(2*r.retryInterval, r.swarm.config.MaxRetryInterval))
 		r.retryAt = now.Add(r.retryInterval)
 		return err
 	case *wire.Goodbye:
 		if err := r.swaps.HandleGoodbye(message); err != nil {
 			return err
 		}
-		r.retirePartner(now)
-		return r.checkFinished()
+		r.startDrainLocked()
+		return r.checkFinishedLocked()
 	default:
 		return fmt.Errorf("%w: unexpected %T", swap.ErrProtocol, message)
 	}
 }
 
-func (r *receiver) sampleAgreementDelay(now time.Time) {
+func (r *receiver) sampleAgreementDelayLocked(now time.Time) {
 	if r.proposedAt.IsZero() {
 		return
 	}
-	r.load.AgreementDelay += (now.Sub(r.proposedAt) - r.load.AgreementDelay) / delaySmoothing
+	r.stats.AgreementDelay += (now.Sub(r.proposedAt) - r.stats.AgreementDelay) / delaySmoothing
 	r.proposedAt = time.Time{}
 }
 
 func (r *receiver) handleBlock(block *wire.Block) error {
 	var position swap.Position
 	err := r.updateState(func() (err error) {
-		if position, err = r.swaps.ExpectBlock(block); err == nil && block.Index == 0 {
-			r.source, err = r.engine.findSwarm(position.Content)
+		position, err = r.swaps.ExpectBlock(block)
+		if err == nil && block.Index == 0 {
+			r.source, err = r.engine.findSwarmLocked(position.Content)
 		}
 		return err
 	})
@@ -114,8 +114,8 @@ func (r *receiver) handleBlock(block *wire.Block) error {
 
 	var reserved bool
 	err = r.updateState(func() error {
-		r.creditBlock(position, len(block.Data), whole)
-		reserved = whole && r.takeReservation(position.Swap)
+		r.creditBlockLocked(position, len(block.Data), whole)
+		reserved = whole && r.takeReservationLocked(position.Swap)
 		return nil
 	})
 	if err == nil && whole {
@@ -127,22 +127,22 @@ func (r *receiver) handleBlock(block *wire.Block) error {
 func (r *receiver) verifyBlock(piece wire.PieceID, block *wire.Block) (err error) {
 	if block.Index == 0 {
 		r.proof = append(r.proof[:0], block.Proof...)
-		if r.verifier, err = r.source.VerifyProof(piece, r.proof); err != nil {
+		r.verifier, err = r.source.VerifyProof(piece, r.proof)
+		if err != nil {
 			return err
 		}
 	}
 	return r.verifier.VerifyBlock(block.Index, block.Data)
 }
 
-// creditBlock requires the engine's mutex.
-func (r *receiver) creditBlock(position swap.Position, length int, whole bool) {
+func (r *receiver) creditBlockLocked(position swap.Position, length int, whole bool) {
 	r.tracePiece(trace.BlockReceived, position, position.Take, length)
 	if whole {
 		r.tracePiece(trace.PieceReceived, position, position.Take, 0)
 		r.engine.Wake()
 	}
 	r.swaps.MarkReceived(length, whole)
-	r.load.ReceivedBytes += int64(length)
+	r.stats.ReceivedBytes += int64(length)
 	r.engine.totals.ReceivedBytes += int64(length)
 	r.lastProgress = time.Now()
 	if _, ok := r.swaps.NextBlock(); ok {
@@ -150,8 +150,8 @@ func (r *receiver) creditBlock(position swap.Position, length int, whole bool) {
 	}
 }
 
-// storePiece hands a whole piece to its swarm. A local failure is not the
-// partner's: its half counts as delivered, and this side still sends its own.
+// storePiece hands a whole piece to its swarm. The received counter has advanced even
+// if WritePiece fails, so this side still uploads its piece of the swap.
 func (r *receiver) storePiece(piece wire.PieceID, data []byte, reserved bool) {
 	defer r.releaseBuffer()
 	err := r.source.WritePiece(piece, r.proof, data)

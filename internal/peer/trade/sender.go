@@ -46,9 +46,9 @@ func (s *sender) run() error {
 	defer s.releasePiece()
 	for {
 		uploadRate := s.engine.config.Network.UploadRate()
-		s.conn.SetExpedited(s.partnerRate > expediteRatio*uploadRate)
+		s.conn.SetExpedited(s.stats.UploadRate > expediteRatio*uploadRate)
 		blockLimit := s.computeBlockLimit(uploadRate)
-		if err := s.updateState(func() error { s.fillBatch(blockLimit); return nil }); err != nil {
+		if err := s.updateState(func() error { s.fillBatchLocked(blockLimit); return nil }); err != nil {
 			return err
 		}
 		var err error
@@ -76,27 +76,26 @@ func (s *sender) computeBlockLimit(uploadRate float64) int {
 	return min(1+int(uploadRate*batchDuration.Seconds())/wire.BlockSize, len(s.blocks))
 }
 
-// fillBatch moves the outbox and the permitted blocks of one piece to the batch.
-// It requires the engine's mutex.
-func (s *sender) fillBatch(blockLimit int) {
+// fillBatchLocked moves the outbox and the permitted blocks of one piece to the batch.
+func (s *sender) fillBatchLocked(blockLimit int) {
 	// A Request must precede the blocks of its swap, and a message ahead of the
 	// blocks may get a write of its own. Any other message can follow them.
 	if slices.ContainsFunc(s.outbox, hasType[*wire.Request]) {
-		s.takeOutbox()
+		s.takeOutboxLocked()
 	}
-	s.takeBlocks(blockLimit)
+	s.takeBlocksLocked(blockLimit)
 	if !s.piece.needsRead() {
-		s.takeOutbox()
+		s.takeOutboxLocked()
 	}
 }
 
-func (s *sender) takeOutbox() {
+func (s *sender) takeOutboxLocked() {
 	s.batch = append(s.batch, s.outbox...)
 	clear(s.outbox)
 	s.outbox = s.outbox[:0]
 }
 
-func (s *sender) takeBlocks(blockLimit int) {
+func (s *sender) takeBlocksLocked(blockLimit int) {
 	for index := 0; index < blockLimit && !s.piece.batched; index++ {
 		position, ok := s.swaps.NextBlock()
 		if !ok {
@@ -130,7 +129,7 @@ func (s *sender) readPiece() (err error) {
 		s.releasePiece()
 		return s.updateState(func() error {
 			s.swaps.MarkPieceLost()
-			s.retirePartner(time.Now())
+			s.startDrainLocked()
 			s.engine.Wake()
 			return nil
 		})
@@ -158,7 +157,7 @@ func (s *sender) sendBatch() error {
 		}
 		s.writingLastBlock = false
 		s.goodbyeSent = s.goodbyeSent || hasGoodbye
-		return s.checkFinished()
+		return s.checkFinishedLocked()
 	})
 }
 

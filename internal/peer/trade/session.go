@@ -22,26 +22,25 @@ var (
 	errFinished    = errors.New("all swaps finished")
 	errStalled     = errors.New("the partner stalled")
 	errSuperseded  = errors.New("a newer connection replaced this one")
+	errRevoked     = errors.New("the operator has revoked the partner")
 	errInvalidData = errors.New("the partner sent invalid data")
 )
 
 // session is one connection to one member.
 type session struct {
-	engine      *Engine
-	conn        Conn
-	member      identity.MemberID
-	created     time.Time
-	initiator   bool
-	partnerRate float64       // upload capacity claimed in the Hello
-	sendable    wait.Signal   // wakes the sender
-	stopped     chan struct{} // closed when cause is set
-	finished    chan struct{} // closed when run returns
+	engine   *Engine
+	conn     Conn
+	member   identity.MemberID
+	created  time.Time
+	sendable wait.Signal   // wakes the sender
+	stopped  chan struct{} // closed when cause is set
+	finished chan struct{} // closed when run returns
 
 	// Guarded by engine.mutex.
 	swarm             *swarmState
-	swaps             *swap.Session // nil until the handshake succeeds
-	partner           Partner       // nil unless the session agrees new swaps
-	load              Load
+	swaps             *swap.Session  // nil until the handshake succeeds
+	partner           Partner        // nil unless the session agrees new swaps
+	stats             PartnerStats   // the handshake sets the first three fields, which then never change
 	reserved          []wire.PieceID // reservations in swarm that this session owns
 	outbox            []wire.Message
 	goodbyeSent       bool
@@ -75,7 +74,7 @@ func (s *session) run(ctx context.Context, handshake func() error) {
 		err := handshake()
 		timer.Stop()
 		if err == nil {
-			detach := s.conn.Establish(s.swarm.terms, s.postMessage)
+			detach := s.conn.Establish(s.swarm.info, s.postMessage)
 			defer detach()
 			group.Go(func() { s.stop((&sender{session: s}).run()) })
 			err = (&receiver{session: s}).run()
@@ -90,7 +89,7 @@ func (s *session) run(ctx context.Context, handshake func() error) {
 	_ = s.conn.Close() // The ledger, not the connection, records what was delivered.
 	group.Wait()
 	s.engine.config.Logger.Debug("session ended", "member", s.member, "cause", s.cause,
-		"duration", time.Since(s.created), "received_bytes", s.load.ReceivedBytes)
+		"duration", time.Since(s.created), "received_bytes", s.stats.ReceivedBytes)
 }
 
 // updateState runs change under the engine's mutex, unless the session has stopped.
@@ -118,16 +117,16 @@ func (s *session) stopLocked(cause error) {
 	}
 	s.cause = cause
 	close(s.stopped)
-	e, now := s.engine, time.Now()
+	e := s.engine
 	if e.sessions[s.member] != s {
 		return
 	}
 	delete(e.sessions, s.member)
-	e.recordBackoff(now, s, cause)
+	e.recordBackoffLocked(time.Now(), s, cause)
 	if s.swaps == nil {
 		return
 	}
-	s.retirePartner(now)
+	s.startDrainLocked()
 	for _, piece := range s.reserved {
 		s.swarm.Release(piece)
 	}
@@ -136,24 +135,23 @@ func (s *session) stopLocked(cause error) {
 		e.needsSync = true
 		e.config.Trace.Record(trace.Event{Kind: trace.PartnerBanned, Partner: s.member})
 	}
-	if e.config.Ledger.Get(s.member) != nil { // A pair's first request creates its record.
+	if len(s.swaps.Unsettled()) > 0 || e.config.Ledger.Get(s.member) != nil { // A pair's first request creates its record.
 		e.config.Ledger.Put(s.member, s.swaps.Encode())
 	}
 	e.Wake()
 }
 
-// retirePartner stops agreeing swaps. It requires the engine's mutex.
-func (s *session) retirePartner(now time.Time) {
+// startDrainLocked stops agreeing swaps.
+func (s *session) startDrainLocked() {
 	if s.partner != nil {
-		s.partner.Remove(now)
+		s.partner.Remove()
 		s.partner = nil
 		s.engine.Wake() // The swarm has a free slot.
 	}
 }
 
-// checkFinished returns errFinished once both sides have sent Goodbye. It
-// requires the engine's mutex.
-func (s *session) checkFinished() error {
+// checkFinishedLocked returns errFinished once both sides have sent Goodbye.
+func (s *session) checkFinishedLocked() error {
 	if s.goodbyeSent && s.swaps.GoodbyeReceived() {
 		return errFinished
 	}
@@ -162,14 +160,13 @@ func (s *session) checkFinished() error {
 
 // postMessage queues a message of another protocol. A stopped session discards it.
 func (s *session) postMessage(message wire.Message) {
-	s.engine.mutex.Lock()
-	defer s.engine.mutex.Unlock()
-	s.enqueueMessages(message)
-	s.sendable.Notify()
+	s.engine.Submit(func() {
+		s.enqueueMessagesLocked(message)
+		s.sendable.Notify()
+	})
 }
 
-// enqueueMessages requires the engine's mutex.
-func (s *session) enqueueMessages(messages ...wire.Message) {
+func (s *session) enqueueMessagesLocked(messages ...wire.Message) {
 	if len(s.outbox) >= maxOutboxLength {
 		s.stopLocked(errStalled)
 		return
@@ -177,11 +174,11 @@ func (s *session) enqueueMessages(messages ...wire.Message) {
 	s.outbox = append(s.outbox, messages...)
 }
 
-// takeReservation reports whether the session owned the reservation of the
-// swap's Take, which it passes to the caller. It requires the engine's mutex.
-func (s *session) takeReservation(entry swap.Swap) bool {
+// takeReservationLocked reports whether the session owned the reservation of the
+// swap's Take, which it passes to the caller.
+func (s *session) takeReservationLocked(entry swap.Swap) bool {
 	index := slices.Index(s.reserved, entry.Take)
-	if index < 0 || entry.Content != s.swarm.terms.Content {
+	if index < 0 || entry.Content != s.swarm.info.Content {
 		return false
 	}
 	s.reserved = slices.Delete(s.reserved, index, index+1)

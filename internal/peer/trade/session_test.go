@@ -35,7 +35,7 @@ func receiveAnswer[M wire.Message](t *testing.T, conn *memoryConn) M {
 func openScriptedSession(t *testing.T, node, stranger *testNode) (*memoryConn, *wire.Hello) {
 	t.Helper()
 	conn := node.acceptConn(stranger.member)
-	sendMessages(t, conn, &wire.Hello{Content: packTerms.Content})
+	sendMessages(t, conn, &wire.Hello{Content: packInfo.Content})
 	return conn, receiveAnswer[*wire.Hello](t, conn)
 }
 
@@ -65,17 +65,17 @@ func TestOnlyARequestForAHeldPieceIsAgreed(t *testing.T) {
 // answeringSwarm requests a piece only in answer to a request.
 type answeringSwarm struct{ *memorySwarm }
 
-func (m answeringSwarm) AddPartner(time.Time, Candidate) (Partner, bool) {
-	return answeringPartner{&memoryPartner{swarm: m.memorySwarm}}, true
+func (m answeringSwarm) AddPartner(_ time.Time, stats *PartnerStats) Partner {
+	return answeringPartner{&memoryPartner{swarm: m.memorySwarm, stats: stats}}
 }
 
 type answeringPartner struct{ *memoryPartner }
 
-func (p answeringPartner) Pick(now time.Time, load Load) (wire.PieceID, bool) {
-	if !load.Answering {
+func (p answeringPartner) Pick(now time.Time, isAnswer bool) (wire.PieceID, bool) {
+	if !isAnswer {
 		return 0, false
 	}
-	return p.memoryPartner.Pick(now, load)
+	return p.memoryPartner.Pick(now, isAnswer)
 }
 
 func TestSilentConnectionIsClosedAfterTenSeconds(t *testing.T) {
@@ -104,16 +104,16 @@ func TestPartnerThatDoesNotReadIsDisconnected(t *testing.T) {
 // fullSwarm has no free slot.
 type fullSwarm struct{ *memorySwarm }
 
-func (fullSwarm) AddPartner(time.Time, Candidate) (Partner, bool) { return nil, false }
+func (fullSwarm) AddPartner(time.Time, *PartnerStats) Partner { return nil }
 
 func TestPairWithoutARequestLeavesNoRecord(t *testing.T) {
-	for name, isRefused := range map[string]bool{"no vacancy": true, "nothing to trade": false} {
+	for name, isRefused := range map[string]bool{"no free slot": true, "nothing to trade": false} {
 		runPair(t, 0, func(t *testing.T, first, second *testNode) {
-			second.AddSwarm(newMemorySwarm(packTerms, 0, 100))
+			second.AddSwarm(newMemorySwarm(packInfo, 0, 100))
 			if isRefused {
 				second.AddSwarm(fullSwarm{second.pack})
 			}
-			first.connectTo(second, packTerms.Content)
+			first.connectTo(second, packInfo.Content)
 			time.Sleep(time.Minute)
 			first.crash()
 			second.crash()

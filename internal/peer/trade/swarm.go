@@ -15,19 +15,19 @@ var ErrPieceLost = errors.New("the piece is permanently lost")
 // Swarm is one content that the engine trades: a version of the pack or a
 // live stream.
 type Swarm interface {
-	// Terms returns values that never change for this swarm.
-	Terms() Terms
+	// SwarmInfo returns values that never change for this swarm.
+	Info() SwarmInfo
 	Storage
 	Policy
 }
 
-// Terms identifies a swarm and its unit of trade.
-type Terms struct {
+// SwarmInfo identifies a swarm and its unit of trade.
+type SwarmInfo struct {
 	Content wire.ContentID
 	// PieceSize is the nominal size in bytes. A piece may be shorter.
 	PieceSize int
-	// Urgent swarms take a partner, and the uplink, from the others.
-	Urgent bool
+	// IsUrgent gives the swarm priority over the others, for partners and for the uplink.
+	IsUrgent bool
 }
 
 // Storage moves a swarm's pieces. The engine calls it from many goroutines,
@@ -38,7 +38,7 @@ type Terms struct {
 // held.
 type Storage interface {
 	// ReadPiece returns a piece and its proof, which stay valid while the
-	// caller owns buffer. The length of buffer is Terms.PieceSize. An error other
+	// caller owns buffer. The length of buffer is SwarmInfo.PieceSize. An error other
 	// than ErrPieceLost ends the session and leaves its swaps open for a later one.
 	ReadPiece(piece wire.PieceID, buffer []byte) (proof, data []byte, err error)
 	// VerifyProof checks the proof of a piece. An error bans the partner. The
@@ -51,7 +51,7 @@ type Storage interface {
 
 // VolatileStorage is a Storage that offers pieces before they are durable, so a
 // loss of power can cause a write-off. A second one could exhaust a pair, so the
-// engine syncs the pieces in each round while a pair with a write-off trades them.
+// engine syncs the pieces in each commit while a pair with a write-off trades them.
 type VolatileStorage interface {
 	// SyncPieces makes every written piece durable.
 	SyncPieces() error
@@ -64,15 +64,15 @@ type BlockVerifier interface {
 	VerifyBlock(blockIndex int, data []byte) error
 }
 
-// Policy makes a swarm's decisions. The engine calls it, and every Partner,
-// while holding its own lock: a method must not block, and the only engine
-// method that it may call is Wake.
+// Policy makes a swarm's decisions. The engine owns its state and that of every Partner:
+// it calls their methods and the submitted events one at a time, so they need no lock. A
+// method must not block, and may call no engine method but Wake and Submit.
 type Policy interface {
-	// Plan is called at the start of every round.
-	Plan(now time.Time) Plan
-	// AddPartner admits a member for new swaps, or returns false to refuse it.
-	AddPartner(now time.Time, candidate Candidate) (Partner, bool)
-	// Holds reports whether the peer may agree to give piece.
+	// RoundConfig is called at the start of every round.
+	PlanRound(now time.Time) RoundConfig
+	// AddPartner admits a member for new swaps, or returns nil to refuse it.
+	AddPartner(now time.Time, stats *PartnerStats) Partner
+	// Holds reports whether the peer may agree to upload piece.
 	Holds(piece wire.PieceID) bool
 	// Reserve marks a piece of a resumed swap as in flight. It returns false if
 	// the piece is not needed or already reserved.
@@ -81,12 +81,12 @@ type Policy interface {
 	Release(piece wire.PieceID)
 }
 
-// Plan is what a swarm asks of the engine until the next round.
-type Plan struct {
+// RoundConfig is what a swarm asks of the engine until the next round.
+type RoundConfig struct {
 	// FreeSlots is the number of additional partners to connect to.
 	FreeSlots int
-	// RoundInterval is the shortest time between rounds. A round syncs the
-	// ledger at most once, so it trades the latency of agreement against CPU.
+	// RoundInterval is the shortest time between rounds. A round causes at
+	// most one ledger sync, so it trades the latency of agreement against CPU.
 	RoundInterval time.Duration
 	// PollInterval is the longest time between rounds when nothing happens.
 	PollInterval time.Duration
@@ -95,48 +95,43 @@ type Plan struct {
 	RetryInterval, MaxRetryInterval time.Duration
 	// RedialInterval is the pause before connecting to a former partner again.
 	RedialInterval time.Duration
-	// StallTimeout drops a partner that owes a block or an answer for this long.
+	// StallTimeout drops a partner whose next block or answer is outstanding for this long.
 	StallTimeout time.Duration
 }
 
-// SettlementPlan returns the Plan of a swarm whose sessions only settle open swaps.
-func SettlementPlan() Plan {
-	return Plan{RoundInterval: time.Second, PollInterval: 30 * time.Second, RedialInterval: time.Second, StallTimeout: 10 * time.Second}
-}
-
-// Candidate describes a member whose handshake has completed.
-type Candidate struct {
-	Member identity.MemberID
-	// Inbound is true if the member asked for the session.
-	Inbound bool
-	// UploadRate is the member's unverified claim in bytes per second, or zero.
-	UploadRate float64
+// NewSettlementConfig returns the RoundConfig of a swarm whose sessions only settle open swaps.
+func NewSettlementConfig() RoundConfig {
+	return RoundConfig{RoundInterval: time.Second, PollInterval: 30 * time.Second, RedialInterval: time.Second, StallTimeout: 10 * time.Second}
 }
 
 // Partner is a swarm's state for one session.
 type Partner interface {
 	// Announce returns the holdings update to send this round, or nil. The
 	// engine takes ownership of the slice and never modifies it.
-	Announce(now time.Time) []byte
+	Announce() []byte
 	// ApplyAnnouncement applies the partner's update without keeping data. An
 	// error ends the session.
-	ApplyAnnouncement(now time.Time, data []byte) error
-	// Pick reserves the piece to take in the next swap. A round calls it until
+	ApplyAnnouncement(data []byte) error
+	// Pick reserves the piece to download in the next swap. isAnswer is true if the
+	// partner has already requested its piece of that swap. A round calls Pick until
 	// it returns false, which also declines any unanswered request.
-	Pick(now time.Time, load Load) (wire.PieceID, bool)
-	// ShouldRetire is called once a round, before any partner's Pick. After it
-	// returns true the session agrees nothing more, finishes its swaps and ends.
-	ShouldRetire(now time.Time, load Load) bool
+	Pick(now time.Time, isAnswer bool) (wire.PieceID, bool)
+	// ShouldDrain reports, without side effects, whether the session should agree
+	// nothing more, finish its swaps and end.
+	ShouldDrain(now time.Time) bool
 	// Remove is called once, when the session stops agreeing swaps for any
 	// reason. No other method is called afterwards.
-	Remove(now time.Time)
+	Remove()
 }
 
-// Load describes the swaps of one session.
-type Load struct {
-	// Answering is true if the partner has requested a piece and awaits a
-	// request in return.
-	Answering bool
+// PartnerStats describes one session. The engine updates it at the start of each round
+// and after each request. A Policy may keep the pointer, and only reads through it.
+type PartnerStats struct {
+	Member identity.MemberID
+	// IsInbound is true if the member asked for the session.
+	IsInbound bool
+	// UploadRate is the unverified rate that the member advertises, in bytes per second, or zero.
+	UploadRate float64
 	// OpenCount is the number of pieces requested and not yet received.
 	OpenCount int
 	// UnsentCount is the number of pieces that this side has yet to write if

@@ -31,19 +31,10 @@ func (e *Engine) updateVerificationLocked(now time.Time, openErr error) {
 		if v.deadline.IsZero() {
 			v.deadline = now.Add(wire.VerificationTimeout)
 		}
-	case !errors.Is(openErr, swap.ErrUnverified) || e.hasOpenSessionLocked():
+	case !errors.Is(openErr, swap.ErrUnverified) || len(e.listOpenSessionsLocked()) > 0:
 	case v.isolatedSince.IsZero():
 		v.isolatedSince = now
 	case now.Sub(v.isolatedSince) >= isolationTimeout:
 		v.deadline = now
 	}
-}
-
-func (e *Engine) hasOpenSessionLocked() bool {
-	for _, s := range e.sessions {
-		if s.swaps != nil {
-			return true
-		}
-	}
-	return false
 }

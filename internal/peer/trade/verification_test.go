@@ -9,7 +9,7 @@ import (
 func measureRefusal(first, second *testNode) time.Duration {
 	start := time.Now()
 	for second.Totals().SentBytes == 0 && time.Since(start) < time.Hour {
-		first.connectTo(second, packTerms.Content)
+		first.connectTo(second, packInfo.Content)
 		time.Sleep(time.Second)
 	}
 	return time.Since(start)
@@ -22,9 +22,9 @@ func TestUnverifiedMemberTradesWithOthersForAMinuteFirst(t *testing.T) {
 			if hasPartnerLostHistory {
 				partner.ledger.CheckExistence()
 			}
-			intact := startNode(t, 3, newMemorySwarm(packTerms, 0, 0))
-			unverified.connectTo(intact, packTerms.Content)
-			partner.connectTo(intact, packTerms.Content)
+			intact := startNode(t, 3, newMemorySwarm(packInfo, 0, 0))
+			unverified.connectTo(intact, packInfo.Content)
+			partner.connectTo(intact, packInfo.Content)
 			expectEqual(t, "refusal", measureRefusal(unverified, partner).Truncate(5*time.Second), time.Minute)
 		})
 	}

@@ -36,14 +36,18 @@ func TestHoldingsDoNotChangeWhileTheEngineDecides(t *testing.T) {
 		return active != nil
 	})
 
-	written := make(chan error, 1)
-	device.engine.DecisionLock().Lock()
-	go func() { written <- active.WritePiece(0, proof, data) }()
-	time.Sleep(time.Second) // Many commit intervals. A slow machine can only hide a failure.
-	isHeld := active.Holds(0)
-	device.engine.DecisionLock().Unlock()
+	written, heldDuringEvent := make(chan error, 1), make(chan bool)
+	device.engine.Submit(func() {
+		go func() { written <- active.WritePiece(0, proof, data) }()
+		time.Sleep(time.Second) // Many commit intervals. A slow machine can only hide a failure.
+		heldDuringEvent <- active.Swarm().Holds(0) || active.CloneHeld().Has(0)
+	})
+	isHeld := <-heldDuringEvent
 	if err := <-written; err != nil || isHeld {
-		t.Fatalf("WritePiece = %v and Holds = %t under the engine's lock, expected nil and false", err, isHeld)
+		t.Fatalf("WritePiece = %v and Holds = %t during an engine event, expected nil and false", err, isHeld)
 	}
-	coordinatortest.WaitUntil(t, "the piece is held", func() bool { return active.Holds(0) })
+	coordinatortest.WaitUntil(t, "the piece is held", func() bool {
+		device.engine.Submit(func() { heldDuringEvent <- active.Swarm().Holds(0) })
+		return <-heldDuringEvent
+	})
 }

@@ -1,0 +1,114 @@
+package trade
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"pollen/internal/peer/swap"
+	"pollen/internal/protocol/wire"
+)
+
+// maxLocalDelayCount local delays of any length add up to at most RoundConfig.StallTimeout.
+const maxLocalDelayCount = 8
+
+// commit is the output of all rounds since the previous commit. It waits for one ledger sync.
+type commit struct {
+	sessions       []*session
+	checkpoints    []swap.Checkpoint // checkpoints[i] is that of sessions[i]
+	needsSync      bool
+	volatileSwarms []*swarmState // synced before the ledger
+}
+
+// runCommitter makes the output of the rounds durable and then releases it, until ctx is done.
+func (e *Engine) runCommitter(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-e.roundEnded:
+			pending, startTime := e.prepareCommit(), time.Now()
+			e.finishCommit(pending, startTime, e.syncCommit(pending))
+		}
+	}
+}
+
+// prepareCommit puts the changed records in the ledger. It also ends the stalled
+// sessions, because only now is no partner waiting for a sync of this peer.
+func (e *Engine) prepareCommit() (pending commit) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	pending.needsSync, e.needsSync = e.needsSync, false
+	for _, s := range e.listOpenSessionsLocked() {
+		if e.roundTime.Sub(s.lastProgress) > s.computeStallTimeoutLocked() {
+			s.stopLocked(errStalled)
+			continue
+		}
+		if s.swarm.volatile != nil && s.swaps.HasWriteOff() && !slices.Contains(pending.volatileSwarms, s.swarm) {
+			pending.volatileSwarms = append(pending.volatileSwarms, s.swarm)
+		}
+		checkpoint, ok := s.swaps.TakeCheckpoint()
+		if ok {
+			pending.sessions, pending.checkpoints = append(pending.sessions, s), append(pending.checkpoints, checkpoint)
+		}
+		if checkpoint.Record != nil {
+			e.config.Ledger.Put(s.member, checkpoint.Record)
+			pending.needsSync = true
+		}
+	}
+	return pending
+}
+
+func (e *Engine) syncCommit(pending commit) error {
+	for _, swarm := range pending.volatileSwarms {
+		if err := swarm.volatile.SyncPieces(); err != nil { // The pair bound does not depend on it.
+			e.config.Logger.Debug("could not sync the pieces", "content", swarm.info.Content, "error", err)
+		}
+	}
+	if !pending.needsSync {
+		return nil
+	}
+	return e.config.Ledger.Sync()
+}
+
+// finishCommit releases the messages and blocks that waited for pending. After a syncErr
+// it releases nothing: the sessions end, and their swaps resume in later ones.
+func (e *Engine) finishCommit(pending commit, startTime time.Time, syncErr error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	now := time.Now()
+	for _, s := range e.sessions {
+		s.discountLocalDelayLocked(now, startTime)
+	}
+	e.needsSync = e.needsSync || syncErr != nil
+	for index, s := range pending.sessions {
+		if syncErr != nil {
+			s.stopLocked(fmt.Errorf("sync the ledger: %w", syncErr))
+		} else if s.cause == nil {
+			s.enqueueMessagesLocked(s.swaps.CommitCheckpoint(pending.checkpoints[index])...)
+			s.sendable.Notify()
+		}
+	}
+}
+
+// discountLocalDelayLocked keeps a process pause or a slow sync of this peer, which lasted
+// from startTime until now, from counting as a stall of the partner.
+func (s *session) discountLocalDelayLocked(now, startTime time.Time) {
+	counted := s.swarm.config.StallTimeout / maxLocalDelayCount
+	if delay := min(now.Sub(startTime)-counted, now.Sub(s.lastProgress)); delay > 0 {
+		s.lastProgress = s.lastProgress.Add(delay)
+	}
+}
+
+// computeStallTimeoutLocked allows a slow partner the time to send queuedBlockCount blocks to
+// its other partners first. Its UploadRate is unverified, so maxFactor bounds the allowance.
+func (s *session) computeStallTimeoutLocked() time.Duration {
+	const queuedBlockCount, maxFactor = 16, 3
+	timeout := s.swarm.config.StallTimeout
+	if s.stats.UploadRate == 0 || s.swarm.info.IsUrgent {
+		return timeout
+	}
+	queueSeconds := min(queuedBlockCount*wire.BlockSize/s.stats.UploadRate, maxFactor*timeout.Seconds())
+	return max(timeout, time.Duration(queueSeconds*float64(time.Second)))
+}
