@@ -32,12 +32,12 @@ func TestProtocolViolationsEndTheSession(t *testing.T) {
 	server, _ := f.startOrigin(Config{Logger: logger})
 	f.waitUntil("the first copy is out", f.startMember(1, nil, originclient.Demand{}).isComplete)
 	for expected, messages := range map[string][]wire.Message{
-		"*wire.Goodbye from a viewer": {&wire.Goodbye{}},
-		"unexpected *wire.Goodbye":    {f.newDemand(), &wire.Goodbye{}},
-		"receipt for piece -1":        {f.newDemand(), &wire.PackReceipt{Piece: -1}},
-		"malformed bitmap":            {f.newDemand(), &wire.Holdings{Data: []byte{0xff}}},
-		"candidates, limit":           {f.newDemand(), &wire.PackDemand{IsStarved: true, Candidates: make([]int, superseed.MaxCandidateCount+1)}},
-		"demands a second":            slices.Repeat([]wire.Message{f.newDemand()}, 20*demandBurst),
+		"*wire.Close from a viewer": {&wire.Close{}},
+		"unexpected *wire.Close":    {f.newDemand(), &wire.Close{}},
+		"receipt for piece -1":      {f.newDemand(), &wire.PackReceipt{Piece: -1}},
+		"malformed bitmap":          {f.newDemand(), &wire.Holdings{Data: []byte{0xff}}},
+		"candidates, limit":         {f.newDemand(), &wire.PackDemand{IsStarved: true, Candidates: make([]int, superseed.MaxCandidateCount+1)}},
+		"demands a second":          slices.Repeat([]wire.Message{f.newDemand()}, 20*demandBurst),
 	} {
 		f.exchangeMessages(2, messages...)
 		f.waitUntil("the session ends with the error "+expected, func() bool {

@@ -12,7 +12,7 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
-func TestRevokedMemberGetsNoAnswerToItsHello(t *testing.T) {
+func TestRevokedMemberGetsNoAnswerToItsHandshake(t *testing.T) {
 	const revokedMember, validMember = 2, 3
 	cluster := coordinatortest.StartCluster(t, 1)
 	cluster.PublishCatalog(0, catalog.Catalog{Sequence: 2, MemberCount: 3, Revoked: []identity.MemberID{revokedMember}})
@@ -27,7 +27,7 @@ func TestRevokedMemberGetsNoAnswerToItsHello(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		_ = conn.Send(&wire.Hello{}) // The device may have closed the connection already.
+		_ = conn.Send(&wire.Handshake{}) // The device may have closed the connection already.
 		if answer, err := conn.Receive(); (err == nil) != expected || os.IsTimeout(err) {
 			t.Errorf("member %d: actual answer %T and error %v, expected an answer: %t", member, answer, err, expected)
 		}

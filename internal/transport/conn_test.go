@@ -95,7 +95,7 @@ func TestControlMessagesOvertakeAPacedBlock(t *testing.T) {
 	members[0].Uplink().SetLimit(1)
 	expectDelivery(t, initiated, accepted) // It uses up the limit for minutes.
 	result := make(chan error)
-	go func() { result <- initiated.Send(&wire.Decline{}, newBlock(0)) }()
+	go func() { result <- initiated.Send(&wire.Reject{}, newBlock(0)) }()
 	if message, err := accepted.Receive(); err != nil || isBlock(message) {
 		t.Fatalf("Receive() = %T, %v; expected the message before the block", message, err)
 	}

@@ -108,7 +108,7 @@ func TestAddressChangeSeenByTheCoordinatorClosesOtherConnections(t *testing.T) {
 		}
 	}
 	member.DiscoverRoute(t.Context(), coordinator, netip.MustParseAddrPort("127.9.9.9:1"))
-	if err := other.Send(&wire.Goodbye{}); !errors.Is(err, ErrNetworkChanged) || coordinator.IsClosed() {
+	if err := other.Send(&wire.Close{}); !errors.Is(err, ErrNetworkChanged) || coordinator.IsClosed() {
 		t.Errorf("Send() error = %v, coordinator closed = %t; expected ErrNetworkChanged and false", err, coordinator.IsClosed())
 	}
 }

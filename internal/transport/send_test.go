@@ -11,7 +11,7 @@ func TestMeasuredSizeEqualsEncodedSize(t *testing.T) {
 		&wire.Holdings{Data: make([]byte, 7)},
 		&wire.Block{Sequence: 1 << 40, Proof: make([]byte, 480), Data: make([]byte, wire.BlockSize)},
 		&wire.Block{Sequence: 1, Index: 200, Data: make([]byte, 1)},
-		&wire.Goodbye{},
+		&wire.Close{},
 	}
 	encoded := make([]byte, stampFrameBytes)
 	for index, message := range messages {

@@ -14,7 +14,8 @@ func (v *Viewer) AdmitPackBlock(cancel <-chan struct{}) {
 	if current == nil {
 		return
 	}
-	if delay := current.packLimiter.Reserve().Delay(); delay > 0 {
+	delay := current.packLimiter.Reserve().Delay()
+	if delay > 0 {
 		select {
 		case <-time.After(delay):
 		case <-cancel:

@@ -205,7 +205,7 @@ func (v *Viewer) checkSession() (oldestSequence uint64, isWatching bool) {
 
 func (v *Viewer) pruneSpool(firstSequence uint64) {
 	open := v.config.Engine.FindOpenSwaps(wire.LiveContent)
-	if err := v.spool.Prune(firstSequence, open.Owed, open.Unanswered); err != nil {
+	if err := v.spool.Prune(firstSequence, open.Unacknowledged, open.Unanswered); err != nil {
 		v.config.Logger.Warn("could not prune the live spool", "error", err)
 	}
 }

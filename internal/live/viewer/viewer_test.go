@@ -49,7 +49,8 @@ func newTestViewer(t *testing.T) *testViewer {
 func (v *testViewer) openViewer(config Config) {
 	v.t.Helper()
 	var err error
-	if v.Viewer, err = Open(config); err != nil {
+	v.Viewer, err = Open(config)
+	if err != nil {
 		v.t.Fatal(err)
 	}
 }
@@ -146,7 +147,8 @@ func TestAnnouncementExpiresUnlessRenewed(t *testing.T) {
 			v.now += live.AnnouncementRenewalInterval
 			v.SetAnnouncement(live.Announcement{Stream: v.stream, IssuedAt: time.Now().Add(-test.age)}.Encode())
 		}
-		if v.now += test.idleTime; v.Status().IsOnAir != test.isExpected {
+		v.now += test.idleTime
+		if v.Status().IsOnAir != test.isExpected {
 			t.Errorf("%s: IsOnAir is %v, expected %v", name, !test.isExpected, test.isExpected)
 		}
 	}
@@ -154,7 +156,8 @@ func TestAnnouncementExpiresUnlessRenewed(t *testing.T) {
 
 func TestSavedAnnouncementWithoutTimeIsExpired(t *testing.T) {
 	v := newTestViewer(t)
-	if v.SetAnnouncement(v.stream.Encode()); v.announced != v.stream || v.Status().IsOnAir {
+	v.SetAnnouncement(v.stream.Encode())
+	if v.announced != v.stream || v.Status().IsOnAir {
 		t.Errorf("announced %+v with status %+v, expected %+v and not on air", v.announced, v.Status(), v.stream)
 	}
 }

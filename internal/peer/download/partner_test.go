@@ -57,17 +57,19 @@ func TestLastPiecesGoToASlowPartnerOnlyAfterTheFastOneFails(t *testing.T) {
 	download := openHolding(t, 0, 38)
 	slow, fast := addComplementaryPartner(t, download, 1e4), addComplementaryPartner(t, download, 1e6)
 	now := time.Now()
-	if _, ok := slow.Pick(now, false); ok {
+	_, ok := slow.Pick(now, false)
+	if ok {
 		t.Fatal("one of the last pieces was requested from the slow partner")
 	}
-	declined, ok := fast.Pick(now, false)
+	rejected, ok := fast.Pick(now, false)
 	if !ok {
 		t.Fatal("no piece was requested from the fast partner")
 	}
-	download.Release(declined)
+	download.Release(rejected)
 	now = now.Add(time.Minute)
 	download.PlanRound(now)
-	if _, ok := slow.Pick(now, false); !ok {
+	_, ok = slow.Pick(now, false)
+	if !ok {
 		t.Fatal("a partner that only advertises a high rate still keeps the last pieces from the slow one")
 	}
 }

@@ -52,7 +52,7 @@ func (d *Download) Status() Status {
 	return status
 }
 
-// ConfirmStatus is Status, but checks a claim of completion against the files.
+// ConfirmStatus is Status, but checks StateComplete against the files.
 func (d *Download) ConfirmStatus() Status {
 	status := d.Status()
 	if status.State == wire.StateComplete && !d.store.ConfirmComplete() {

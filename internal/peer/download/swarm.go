@@ -23,7 +23,7 @@ type swarm struct {
 	partnerSet *partners.Set
 	partners   []*partner // in order of admission
 	budgetRate float64
-	// The limits on the pieces requested by partners or promised to them, and not yet sent.
+	// The limits on the sum of the partners' UnsentCount, for a request and for an answer.
 	backlogLimit, answerBacklogLimit int
 }
 

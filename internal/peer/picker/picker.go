@@ -18,7 +18,7 @@ const RescueHolderCount = 16
 // come from the network: an index outside the pack is ignored.
 type Picker struct {
 	held            *bitmap.Bitmap
-	claimed         *bitmap.Bitmap // held or reserved
+	excluded        *bitmap.Bitmap // from picking: held or reserved
 	tablePieceCount int
 	random          *rand.Rand
 
@@ -58,26 +58,26 @@ func (h *Holdings) NeededCount() int { return h.neededCount }
 // New returns a Picker that starts from a copy of held and requests the first tablePieceCount
 // pieces, the file table, before any other.
 func New(held *bitmap.Bitmap, tablePieceCount int, random *rand.Rand) *Picker {
-	return &Picker{held: held.Clone(), claimed: held.Clone(), tablePieceCount: tablePieceCount, random: random}
+	return &Picker{held: held.Clone(), excluded: held.Clone(), tablePieceCount: tablePieceCount, random: random}
 }
 
 // Held returns the held pieces. The caller must not modify the result.
 func (p *Picker) Held() *bitmap.Bitmap { return p.held }
 
 // MissingCount returns the number of pieces that are neither held nor reserved.
-func (p *Picker) MissingCount() int { return p.claimed.Len() - p.claimed.Count() }
+func (p *Picker) MissingCount() int { return p.excluded.Len() - p.excluded.Count() }
 
 // IsReserved reports whether piece is reserved.
-func (p *Picker) IsReserved(piece int) bool { return p.claimed.Has(piece) && !p.held.Has(piece) }
+func (p *Picker) IsReserved(piece int) bool { return p.excluded.Has(piece) && !p.held.Has(piece) }
 
 // AddPartner takes ownership of pieces, which must have the pack's length.
 func (p *Picker) AddPartner(pieces *bitmap.Bitmap) *Holdings {
 	partner := &Holdings{pieces: pieces, pickableWords: bitmap.New(len(pieces.Words()))}
-	held, claimed := p.held.Words(), p.claimed.Words()
+	held, excluded := p.held.Words(), p.excluded.Words()
 	for wordIndex, word := range pieces.Words() {
 		partner.offeredCount += bits.OnesCount64(word &^ held[wordIndex])
 		partner.neededCount += bits.OnesCount64(held[wordIndex] &^ word)
-		if pickable := word &^ claimed[wordIndex]; pickable != 0 {
+		if pickable := word &^ excluded[wordIndex]; pickable != 0 {
 			partner.pickableCount += bits.OnesCount64(pickable)
 			partner.pickableWords.Set(wordIndex)
 		}
@@ -130,22 +130,22 @@ func (p *Picker) Pick(partner *Holdings) (piece int, ok bool) {
 func (p *Picker) RarestMissing(pieceCount int) []int {
 	formerCount := min(len(p.formerHolders), max(0, RescueHolderCount-len(p.holders)))
 	holders := slices.Concat(p.holders, p.formerHolders[:formerCount])
-	return p.sample.SelectRarestMissing(p.claimed, pieceCount, holders, p.random)
+	return p.sample.SelectRarestMissing(p.excluded, pieceCount, holders, p.random)
 }
 
 // Reserve reserves piece and reports whether it was missing.
 func (p *Picker) Reserve(piece int) bool {
-	if !p.isValid(piece) || !p.claimed.Set(piece) {
+	if !p.isValid(piece) || !p.excluded.Set(piece) {
 		return false
 	}
-	p.countClaimChange(piece, -1)
+	p.countMissingChange(piece, -1)
 	return true
 }
 
 // Release makes a reserved piece missing again. It does nothing to a held or missing piece.
 func (p *Picker) Release(piece int) {
-	if !p.held.Has(piece) && p.claimed.Clear(piece) {
-		p.countClaimChange(piece, +1)
+	if !p.held.Has(piece) && p.excluded.Clear(piece) {
+		p.countMissingChange(piece, +1)
 	}
 }
 
@@ -168,7 +168,7 @@ func (p *Picker) Withdraw(piece int) {
 func (p *Picker) isValid(piece int) bool { return piece >= 0 && piece < p.held.Len() }
 
 func (p *Picker) getPickableWord(partner *Holdings, wordIndex int) uint64 {
-	return partner.pieces.Words()[wordIndex] &^ p.claimed.Words()[wordIndex]
+	return partner.pieces.Words()[wordIndex] &^ p.excluded.Words()[wordIndex]
 }
 
 func (p *Picker) sampleTable(partner *Holdings) {
@@ -184,7 +184,8 @@ func (p *Picker) samplePack(partner *Holdings) {
 	wordIndex := p.random.IntN(partner.pickableWords.Len())
 	for range partner.pickableWords.Count() {
 		wordIndex = partner.pickableWords.FindNext(wordIndex)
-		if p.sample.Add(wordIndex, p.getPickableWord(partner, wordIndex)); p.sample.IsSufficient(1) {
+		p.sample.Add(wordIndex, p.getPickableWord(partner, wordIndex))
+		if p.sample.IsSufficient(1) {
 			return
 		}
 	}
@@ -197,7 +198,7 @@ func (p *Picker) countPartnerChange(partner *Holdings, piece, delta int) {
 		return
 	}
 	partner.offeredCount += delta
-	if !p.claimed.Has(piece) {
+	if !p.excluded.Has(piece) {
 		p.countPickable(partner, piece, delta)
 	}
 }
@@ -213,8 +214,8 @@ func (p *Picker) countHeldChange(piece, delta int) {
 	}
 }
 
-// countClaimChange updates the counts after piece became missing (delta +1) or reserved (delta -1).
-func (p *Picker) countClaimChange(piece, delta int) {
+// countMissingChange updates the counts after piece became missing (delta +1) or reserved (delta -1).
+func (p *Picker) countMissingChange(piece, delta int) {
 	for _, partner := range p.partners {
 		if partner.Has(piece) {
 			p.countPickable(partner, piece, delta)

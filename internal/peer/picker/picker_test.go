@@ -77,7 +77,8 @@ func TestPickerMatchesFullScan(t *testing.T) {
 				func(piece int) { picker.RemovePartnerPiece(partner, piece) },
 				func(int) { checkPickerAgainstScan(t, picker, partner) },
 				func(int) {
-					if picker.AddPartner(newRandomBitmap(length, random.Float64(), random)); len(picker.partners) > 40 {
+					picker.AddPartner(newRandomBitmap(length, random.Float64(), random))
+					if len(picker.partners) > 40 {
 						picker.RemovePartner(partner)
 					}
 				},
@@ -113,11 +114,11 @@ func TestRarestMissingReturnsRarestBatch(t *testing.T) {
 		}
 		return slices.Sorted(slices.Values(rarities))
 	}
-	missing := getRarities(slices.Collect(picker.claimed.Missing()))
+	missing := getRarities(slices.Collect(picker.excluded.Missing()))
 	for _, pieceCount := range []int{0, 1, 7, 300, 2000, 5000} {
 		pieces := picker.RarestMissing(pieceCount)
 		actual, expected := getRarities(pieces), missing[:min(pieceCount, len(missing))]
-		if !slices.Equal(actual, expected) || slices.ContainsFunc(pieces, picker.claimed.Has) {
+		if !slices.Equal(actual, expected) || slices.ContainsFunc(pieces, picker.excluded.Has) {
 			t.Errorf("RarestMissing(%d) = %v with holder counts %v, expected %v", pieceCount, pieces, actual, expected)
 		}
 	}

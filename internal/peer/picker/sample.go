@@ -157,7 +157,8 @@ func (s *PieceSample) partitionByCountBit(bit, pieceCount int) (selectedCount in
 func (s *PieceSample) keepRandomCandidates(pieceCount int, random *rand.Rand) {
 	stratum, stratumStart := 0, 0
 	drawRank := func() int {
-		if stratum++; stratum > pieceCount {
+		stratum++
+		if stratum > pieceCount {
 			return s.candidateCount
 		}
 		start := stratumStart
@@ -190,16 +191,16 @@ func IteratePieces(selection []PieceWord) iter.Seq[int] {
 	}
 }
 
-// SelectRarestMissing returns up to pieceCount pieces absent from claimed that the fewest of holders
+// SelectRarestMissing returns up to pieceCount pieces absent from excluded that the fewest of holders
 // contain. It must find an extinct piece anywhere, so it reads on from a random word until it has a
 // sufficient sample of pieces that no holder contains, or has read the whole bitmap.
-func (s *PieceSample) SelectRarestMissing(claimed *bitmap.Bitmap, pieceCount int, holders [][]uint64, random *rand.Rand) []int {
+func (s *PieceSample) SelectRarestMissing(excluded *bitmap.Bitmap, pieceCount int, holders [][]uint64, random *rand.Rand) []int {
 	s.Reset()
-	wordCount, unheldCount := len(claimed.Words()), 0
+	wordCount, unheldCount := len(excluded.Words()), 0
 	start := random.IntN(wordCount)
 	for offset := 0; offset < wordCount && (unheldCount < samplePerPiece*pieceCount || !s.IsSufficient(pieceCount)); offset++ {
 		wordIndex := (start + offset) % wordCount
-		missing := claimed.MissingWord(wordIndex)
+		missing := excluded.MissingWord(wordIndex)
 		if missing == 0 {
 			continue
 		}

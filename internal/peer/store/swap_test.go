@@ -75,9 +75,9 @@ func (r *trader) startProcess() (err error) {
 
 func (r *trader) requestPiece() (bool, error) {
 	for piece := range r.partner.Held().All() {
-		isAwaited := slices.ContainsFunc(r.session.Awaited(), func(s swap.Swap) bool { return int(s.Take) == piece })
-		if !r.accepted.Has(piece) && !isAwaited && len(r.session.Awaited()) < 4 {
-			r.session.RequestPiece(swap.Swap{Content: 1, PieceSize: r.settings.Header.PieceSize, Take: wire.PieceID(piece)})
+		isAwaited := slices.ContainsFunc(r.session.Outstanding(), func(s swap.Swap) bool { return int(s.DownloadPiece) == piece })
+		if !r.accepted.Has(piece) && !isAwaited && len(r.session.Outstanding()) < 4 {
+			r.session.RequestPiece(swap.Swap{Content: 1, PieceSize: r.settings.Header.PieceSize, DownloadPiece: wire.PieceID(piece)})
 			return true, nil
 		}
 	}
@@ -104,14 +104,14 @@ func (r *trader) sendBlock() (bool, error) {
 	if !allowed {
 		return false, nil
 	}
-	_, data, err := r.ReadPiece(int(position.Give), nil)
+	_, data, err := r.ReadPiece(int(position.UploadPiece), nil)
 	if err != nil {
 		return false, err
 	}
 	r.session.MarkSent(position.Offset+wire.BlockSize == len(data))
 	r.partner.inbox = append(r.partner.inbox,
 		&wire.Block{Sequence: position.Sequence, Index: position.Offset / wire.BlockSize, Data: data[position.Offset:][:wire.BlockSize]})
-	if r.given[[2]uint64{position.Sequence, uint64(position.Give)}] = true; len(r.given) > len(r.received)+2 {
+	if r.given[[2]uint64{position.Sequence, uint64(position.UploadPiece)}] = true; len(r.given) > len(r.received)+2 {
 		return false, fmt.Errorf("gave %d pieces and received %d", len(r.given), len(r.received))
 	}
 	return true, nil
@@ -143,13 +143,13 @@ func (r *trader) receiveBlock(block *wire.Block) error {
 	if r.session.MarkReceived(len(block.Data), isWhole); !isWhole {
 		return nil
 	}
-	r.received[[2]uint64{position.Sequence, uint64(position.Take)}] = true
-	return r.WritePiece(int(position.Take), r.source.proofs[position.Take], r.incoming)
+	r.received[[2]uint64{position.Sequence, uint64(position.DownloadPiece)}] = true
+	return r.WritePiece(int(position.DownloadPiece), r.source.proofs[position.DownloadPiece], r.incoming)
 }
 
 func (r *trader) commitStore() (bool, error) { return len(r.pending) > 0, r.Flush() }
 
-// openSessions makes both accounts durable, as before a Hello, and opens the sessions.
+// openSessions makes both accounts durable, as before a Handshake, and opens the sessions.
 func (p *pair) openSessions() (err error) {
 	var accounts [2]swap.Account
 	for side, r := range p.traders {

@@ -1,17 +1,17 @@
 // Package swap decides what a peer may send to one partner.
 //
 // A pair shares one log of swaps, numbered from 1, that outlives connections
-// and restarts. Each side sends its halves in log order, under two limits that
-// depend only on what it has itself received and verified:
+// and restarts. A swap is two transfers, one in each direction. Each side sends its
+// transfers in log order, under two limits that depend only on what it has itself received and verified:
 //
-//   - Pair balance: a half may start only if the pieces started then exceed the
+//   - Pair balance: a transfer may start only if the pieces started then exceed the
 //     pieces received whole by at most MaxBalance.
-//   - Exposure: the bytes sent exceed the bytes received by at most one block
+//   - Credit window: the bytes sent exceed the bytes received by at most one block
 //     plus an eighth of what the partner has ever delivered.
 //
-// Both limits are positions in the log, not running totals, so sending a half
-// again after a failure gives nothing new. A ledger that has forgotten a receipt
-// only lowers them. A half starts only when both ledgers record its agreement, so
+// Both limits are positions in the log, not running totals, so repeating a transfer
+// after a failure uses no further credit. A ledger that has lost a receipt only lowers
+// the limits. A transfer starts only when both ledgers record its agreement, so
 // either record alone bounds both balances.
 //
 // The package does no I/O and is not safe for concurrent use. Its caller
@@ -28,16 +28,15 @@ import (
 )
 
 const (
-	// MaxBalance is the number of pieces that a peer may give a partner beyond
+	// MaxBalance is the number of pieces that a peer may send a partner beyond
 	// those it has received from that partner.
 	MaxBalance = 2
 	// MaxOpen is the number of pieces that a peer may request from a partner
 	// beyond those it has received.
 	MaxOpen = 64
 
-	// ExposureDivisor is the number of delivered bytes that earn one byte of
-	// exposure.
-	ExposureDivisor = 8
+	// CreditDivisor is the number of delivered bytes that add one byte to the credit window.
+	CreditDivisor = 8
 
 	// recordVersion 1 ends after the log.
 	recordVersion = 2
@@ -55,13 +54,13 @@ const (
 type Swap struct {
 	Content wire.ContentID
 	// PieceSize is the content's nominal piece size in bytes.
-	PieceSize int
-	Take      wire.PieceID
-	// Give is known only once the swap is agreed.
-	Give wire.PieceID
+	PieceSize     int
+	DownloadPiece wire.PieceID
+	// UploadPiece is known only once the swap is agreed.
+	UploadPiece wire.PieceID
 }
 
-// Account is one side's record of a pair. The zero value describes a stranger.
+// Account is one side's record of a pair. The zero value describes a new peer.
 type Account struct {
 	// log holds the swaps numbered pruned+1 and up. Those above agreed are this
 	// side's unanswered requests.
@@ -69,20 +68,20 @@ type Account struct {
 	pruned uint64
 	agreed uint64
 
-	received     uint64 // last swap whose Take arrived whole and verified
-	acknowledged uint64 // last swap whose Give the partner durably received
-	started      uint64 // last swap of whose Give any byte may have been sent
+	received     uint64 // last swap whose DownloadPiece arrived whole and verified
+	acknowledged uint64 // last swap whose UploadPiece the partner durably received
+	started      uint64 // last swap of whose UploadPiece any byte may have been sent
 
 	deliveredBytes int64
 
-	// What each side gave in swaps that can no longer be settled.
+	// What each side sent in swaps that can no longer be settled.
 	lostPieces        uint64
 	lostBytes         int64
 	partnerLostPieces uint64
 
 	banned bool
 	// abandoned asks the next session to write off the open swaps, because this
-	// side has lost a piece that it owes.
+	// side has lost the piece of an unacknowledged upload.
 	abandoned bool
 
 	// What the two ledgers stated in the last session: this one's count of losses,
@@ -97,21 +96,21 @@ type Account struct {
 // Banned reports whether the partner has ever sent invalid data.
 func (a *Account) Banned() bool { return a.banned }
 
-// Settled reports whether both halves of every agreed swap are known to have
+// Settled reports whether both transfers of every agreed swap are known to have
 // arrived.
 func (a *Account) Settled() bool { return a.received == a.agreed && a.acknowledged == a.agreed }
 
 // HasWriteOff reports whether a write-off has reduced either side's limits.
 func (a *Account) HasWriteOff() bool { return a.lostPieces+a.partnerLostPieces > 0 }
 
-// Unsettled returns the swaps that are owed, awaited or both.
+// Unsettled returns the swaps that are unacknowledged, outstanding or both.
 func (a *Account) Unsettled() []Swap { return a.log }
 
-// Owed returns the agreed swaps whose Give the partner may still ask for.
-func (a *Account) Owed() []Swap { return a.log[a.acknowledged-a.pruned : a.agreed-a.pruned] }
+// Unacknowledged returns the agreed swaps whose UploadPiece the partner may still ask for.
+func (a *Account) Unacknowledged() []Swap { return a.log[a.acknowledged-a.pruned : a.agreed-a.pruned] }
 
-// Awaited returns the swaps whose Take is requested and not yet received.
-func (a *Account) Awaited() []Swap { return a.log[a.received-a.pruned:] }
+// Outstanding returns the swaps whose DownloadPiece is requested and not yet received.
+func (a *Account) Outstanding() []Swap { return a.log[a.received-a.pruned:] }
 
 // Unanswered returns this side's requests that have no known answer. The partner may
 // have answered them, with any piece that this side held at the time.
@@ -130,10 +129,10 @@ func (a *Account) sumSizes(sequence uint64) (total int64) {
 	return total
 }
 
-func (a *Account) exposureLimit() int64 { return wire.BlockSize + a.deliveredBytes/ExposureDivisor }
+func (a *Account) creditWindow() int64 { return wire.BlockSize + a.deliveredBytes/CreditDivisor }
 
-// availableExposure returns the bytes that this side may send ahead in a settled pair.
-func (a *Account) availableExposure() int64 { return a.exposureLimit() - a.lostBytes }
+// availableCredit returns the bytes that this side may send ahead in a settled pair.
+func (a *Account) availableCredit() int64 { return a.creditWindow() - a.lostBytes }
 
 // acknowledgeReceipt records the partner's durable receipt counter and discards the
 // swaps that both sides have received.
@@ -144,7 +143,7 @@ func (a *Account) acknowledgeReceipt(sequence uint64) {
 	a.pruned = pruned
 }
 
-// Encode returns the record that the ledger stores and a Hello carries.
+// Encode returns the record that the ledger stores and a Handshake carries.
 func (a *Account) Encode() []byte {
 	var flags uint64
 	if a.banned {
@@ -158,12 +157,12 @@ func (a *Account) Encode() []byte {
 		a.lostPieces, uint64(a.lostBytes), a.partnerLostPieces, flags, uint64(len(a.log)))
 	for _, entry := range a.log {
 		record = wire.AppendUvarints(record,
-			uint64(entry.Content), uint64(entry.PieceSize), uint64(entry.Take), uint64(entry.Give))
+			uint64(entry.Content), uint64(entry.PieceSize), uint64(entry.DownloadPiece), uint64(entry.UploadPiece))
 	}
 	return wire.AppendUvarints(record, uint64(a.lossCount), a.partnerPosition.Run, a.partnerPosition.Sequence, a.partnerTag)
 }
 
-// DecodeAccount parses and validates a record. An empty one is a stranger's.
+// DecodeAccount parses and validates a record. An empty one is a new peer's.
 func DecodeAccount(record []byte) (Account, error) {
 	var a Account
 	if len(record) == 0 {
@@ -188,10 +187,10 @@ func DecodeAccount(record []byte) (Account, error) {
 	a.log = make([]Swap, cursor.ReadUvarint(2*MaxOpen))
 	for index := range a.log {
 		a.log[index] = Swap{
-			Content:   wire.ContentID(cursor.ReadUvarint(math.MaxUint64)),
-			PieceSize: int(cursor.ReadUvarint(maxPieceSize)),
-			Take:      wire.PieceID(cursor.ReadUvarint(math.MaxUint64)),
-			Give:      wire.PieceID(cursor.ReadUvarint(math.MaxUint64)),
+			Content:       wire.ContentID(cursor.ReadUvarint(math.MaxUint64)),
+			PieceSize:     int(cursor.ReadUvarint(maxPieceSize)),
+			DownloadPiece: wire.PieceID(cursor.ReadUvarint(math.MaxUint64)),
+			UploadPiece:   wire.PieceID(cursor.ReadUvarint(math.MaxUint64)),
 		}
 	}
 	if version > 1 {

@@ -13,7 +13,7 @@ var ErrHistoryLost = errors.New("both members have lost ledger records since the
 // ErrUnverified reports a pair that must wait until one side can rely on its record.
 var ErrUnverified = errors.New("neither member can yet exclude a loss of ledger records")
 
-// Statement is what one side states in its Hello.
+// Statement is what one side states in its Handshake.
 type Statement struct {
 	Account      Account
 	History      wire.LedgerHistory

@@ -78,11 +78,12 @@ func (l *modelLedger) decodeStatement(t *testing.T) Statement {
 
 func (m *modelPair) runAction(peer *modelPeer) error {
 	switch action := m.random.IntN(10); {
-	case action == 0 && len(peer.Awaited()) < m.requestDepth:
+	case action == 0 && len(peer.Outstanding()) < m.requestDepth:
 		m.lastPiece++
-		peer.RequestPiece(Swap{Content: 1, PieceSize: testPieceSize, Take: m.lastPiece})
+		peer.RequestPiece(Swap{Content: 1, PieceSize: testPieceSize, DownloadPiece: m.lastPiece})
 	case action <= 2:
-		if checkpoint, ok := peer.TakeCheckpoint(); ok {
+		checkpoint, ok := peer.TakeCheckpoint()
+		if ok {
 			if checkpoint.Record != nil {
 				peer.syncRecord(checkpoint.Record)
 			}
@@ -99,12 +100,12 @@ func (m *modelPair) runAction(peer *modelPeer) error {
 func sendModelBlock(peer *modelPeer) {
 	switch position, ok := peer.NextBlock(); {
 	case !ok:
-	case position.Give <= peer.lostUpTo:
+	case position.UploadPiece <= peer.lostUpTo:
 		peer.MarkPieceLost()
 	default:
 		peer.MarkSent(position.Offset+wire.BlockSize == testPieceSize)
 		peer.partner.inbox = append(peer.partner.inbox, &wire.Block{Sequence: position.Sequence, Index: position.Offset / wire.BlockSize})
-		peer.given[position.Give] = true
+		peer.given[position.UploadPiece] = true
 	}
 }
 
@@ -119,7 +120,7 @@ func (p *modelPeer) receiveMessage() error {
 	isLast := position.Offset+wire.BlockSize == testPieceSize
 	p.MarkReceived(wire.BlockSize, isLast)
 	if isLast {
-		p.taken[position.Take] = true
+		p.taken[position.DownloadPiece] = true
 	}
 	return err
 }

@@ -11,7 +11,7 @@ import (
 var ErrExhausted = errors.New("write-offs have exhausted the limits of the pair")
 
 // Open starts a session from the records that the two sides stated in their
-// Hello messages, each of which must be durable before it is sent. Both sides
+// Handshake messages, each of which must be durable before it is sent. Both sides
 // reach the same decision: to resume the recorded swaps, or to write them off if
 // one side has abandoned them or has lost or falsified its ledger. One record that
 // lacks no swap bounds both balances; without one, Open returns ErrHistoryLost.
@@ -34,7 +34,7 @@ func Open(ownStatement, partnerStatement Statement) (*Session, error) {
 		own, partner = own.writeOff(&partner), partner.writeOff(&own)
 	}
 	return &Session{
-		Account: own, partnerExposure: partner.availableExposure(),
+		Account: own, partnerCredit: partner.availableCredit(),
 		confirmed: ownStatement.Account.agreed, partnerConfirmed: partnerStatement.Account.agreed,
 		sent: own.acknowledged, resumed: own.agreed, dirty: !own.Settled(),
 	}, nil
@@ -43,15 +43,15 @@ func Open(ownStatement, partnerStatement Statement) (*Session, error) {
 // CheckLimits returns ErrExhausted unless the write-offs leave one side enough of
 // its limits to begin a swap of pieces of pieceSize bytes. It must follow YieldFirstBlock.
 func (s *Session) CheckLimits(pieceSize int) error {
-	canSendFirst := func(lostPieces, otherLostPieces uint64, exposure int64) bool {
+	canSendFirst := func(lostPieces, otherLostPieces uint64, credit int64) bool {
 		requiredBytes := min(pieceSize, wire.BlockSize)
 		if otherLostPieces == MaxBalance { // The other side must first receive a whole piece.
 			requiredBytes = pieceSize
 		}
-		return lostPieces < MaxBalance && exposure >= int64(requiredBytes)
+		return lostPieces < MaxBalance && credit >= int64(requiredBytes)
 	}
-	if !s.isYielding() && canSendFirst(s.lostPieces, s.partnerLostPieces, s.availableExposure()) ||
-		canSendFirst(s.partnerLostPieces, s.lostPieces, s.partnerExposure) {
+	if !s.isYielding() && canSendFirst(s.lostPieces, s.partnerLostPieces, s.availableCredit()) ||
+		canSendFirst(s.partnerLostPieces, s.lostPieces, s.partnerCredit) {
 		return nil
 	}
 	return fmt.Errorf("%w: %d and %d pieces written off, piece size %d", ErrExhausted, s.lostPieces, s.partnerLostPieces, pieceSize)
@@ -61,7 +61,7 @@ func (s *Session) CheckLimits(pieceSize int) error {
 func (a *Account) adoptWriteOffs(other *Account) {
 	a.partnerLostPieces = max(a.partnerLostPieces, other.lostPieces)
 	if other.partnerLostPieces > a.lostPieces {
-		a.lostPieces, a.lostBytes = other.partnerLostPieces, a.exposureLimit()
+		a.lostPieces, a.lostBytes = other.partnerLostPieces, a.creditWindow()
 	}
 }
 
@@ -71,7 +71,7 @@ func (a *Account) canResume(other *Account) bool {
 	return !a.abandoned && !a.lacksSwapsOf(other) && other.received >= a.acknowledged
 }
 
-// lacksSwapsOf reports whether other has answered a request or received a half
+// lacksSwapsOf reports whether other has answered a request or received a transfer
 // that a does not record. Both are durable before they are sent, so no crash causes that.
 func (a *Account) lacksSwapsOf(other *Account) bool {
 	if other.agreed > a.lastRequested() || other.received > a.agreed {
@@ -79,7 +79,7 @@ func (a *Account) lacksSwapsOf(other *Account) bool {
 	}
 	for sequence := max(a.pruned, other.pruned) + 1; sequence <= other.agreed; sequence++ {
 		own, mirrored := a.getEntry(sequence), other.getEntry(sequence)
-		if own.Content != mirrored.Content || own.Take != mirrored.Give {
+		if own.Content != mirrored.Content || own.DownloadPiece != mirrored.UploadPiece {
 			return true
 		}
 	}
@@ -91,7 +91,7 @@ func (a *Account) lacksSwapsOf(other *Account) bool {
 func (a *Account) resumeSwaps(partner *Account) {
 	for a.agreed < partner.agreed {
 		a.agreed++
-		a.getEntry(a.agreed).Give = partner.getEntry(a.agreed).Take
+		a.getEntry(a.agreed).UploadPiece = partner.getEntry(a.agreed).DownloadPiece
 	}
 	a.log = a.log[:a.agreed-a.pruned]
 	a.started = a.agreed // A restored record can match the partner's and still understate it.
@@ -99,7 +99,7 @@ func (a *Account) resumeSwaps(partner *Account) {
 }
 
 // writeOff returns an account without open swaps that continues above every number
-// that either side has used. What was given in those swaps and not paid for counts
+// that either side has used. What was sent in those swaps and not reciprocated counts
 // against the limits permanently.
 func (a *Account) writeOff(partner *Account) Account {
 	lostPieces, lostBytes := a.computeLoss(partner)
@@ -118,9 +118,9 @@ func (a *Account) writeOff(partner *Account) Account {
 	}
 }
 
-// computeLoss returns upper bounds on a's pair balance and exposure. If a has an old
-// or empty ledger, it may have started every half that other has agreed, so other's
-// claims raise the bounds. They never lower them.
+// computeLoss returns upper bounds on a's pair balance and used credit. If a has an old
+// or empty ledger, it may have started every transfer that other has agreed, so other's
+// counters raise the bounds. They never lower them.
 func (a *Account) computeLoss(other *Account) (pieceCount uint64, byteCount int64) {
 	started := max(a.started, a.received)
 	if a.abandoned || other.abandoned {
@@ -129,13 +129,13 @@ func (a *Account) computeLoss(other *Account) (pieceCount uint64, byteCount int6
 	}
 	pieceCount = min(a.lostPieces+started-a.received, MaxBalance)
 	var largestSize int64
-	for _, entry := range a.Awaited() {
+	for _, entry := range a.Outstanding() {
 		largestSize = max(largestSize, int64(entry.PieceSize))
 	}
-	byteCount = min(a.lostBytes+int64(pieceCount-a.lostPieces)*largestSize, a.exposureLimit())
+	byteCount = min(a.lostBytes+int64(pieceCount-a.lostPieces)*largestSize, a.creditWindow())
 	if a.stale || a.lacksSwapsOf(other) || other.acknowledged > a.received {
-		if claimed := min(other.partnerLostPieces+other.agreed-other.acknowledged, MaxBalance); claimed > pieceCount {
-			return claimed, a.exposureLimit()
+		if statedCount := min(other.partnerLostPieces+other.agreed-other.acknowledged, MaxBalance); statedCount > pieceCount {
+			return statedCount, a.creditWindow()
 		}
 	}
 	return pieceCount, byteCount

@@ -25,15 +25,15 @@ type Session struct {
 	confirmed, partnerConfirmed uint64
 	resumed                     uint64 // last swap that was agreed before this session
 
-	sent          uint64 // last swap whose Give needs no more blocks
+	sent          uint64 // last swap whose UploadPiece needs no more blocks
 	sendOffset    int
 	receiveOffset int
 	yielding      bool
-	pieceLost     bool // the Give of swap sent+1 can never be read
+	pieceLost     bool // the UploadPiece of swap sent+1 can never be read
 
-	partnerExposure int64 // the partner's availableExposure when the session opened
+	partnerCredit int64 // the partner's availableCredit when the session opened
 
-	goodbyeQueued, goodbyeReceived bool
+	closeQueued, closeReceived bool
 }
 
 // Agreement is a swap at the moment that it became agreed.
@@ -60,28 +60,28 @@ func (s *Session) Offer() (wire.PieceID, bool) {
 }
 
 // CanRequest reports whether RequestPiece may be called.
-func (s *Session) CanRequest() bool { return !s.goodbyeQueued && len(s.Awaited()) < MaxOpen }
+func (s *Session) CanRequest() bool { return !s.closeQueued && len(s.Outstanding()) < MaxOpen }
 
-// RequestPiece asks for proposal.Take in the next swap. The second result is true if
+// RequestPiece asks for proposal.DownloadPiece in the next swap. The second result is true if
 // that answers the partner's Offer and so agrees the swap.
 func (s *Session) RequestPiece(proposal Swap) (Agreement, bool) {
 	answering := len(s.offers) > 0
 	if answering {
-		proposal.Give, s.offers = s.offers[0], s.offers[1:]
+		proposal.UploadPiece, s.offers = s.offers[0], s.offers[1:]
 		s.agreed++
 	}
 	s.log = append(s.log, proposal)
 	s.dirty = true
 	s.uncommitted = append(s.uncommitted,
-		&wire.Request{Sequence: s.lastRequested(), Piece: proposal.Take, Received: s.received})
+		&wire.Request{Sequence: s.lastRequested(), Piece: proposal.DownloadPiece, Received: s.received})
 	return Agreement{proposal, s.lastRequested()}, answering
 }
 
-// DeclineOffers refuses all of the partner's unanswered requests.
-func (s *Session) DeclineOffers() {
+// RejectOffers refuses all of the partner's unanswered requests.
+func (s *Session) RejectOffers() {
 	if len(s.offers) > 0 {
 		s.offers = nil
-		s.uncommitted = append(s.uncommitted, &wire.Decline{Sequence: s.agreed + 1})
+		s.uncommitted = append(s.uncommitted, &wire.Reject{Sequence: s.agreed + 1})
 	}
 }
 
@@ -90,13 +90,13 @@ func (s *Session) DeclineOffers() {
 func (s *Session) HandleRequest(request *wire.Request) (Agreement, bool, error) {
 	expected := s.agreed + uint64(len(s.offers)) + 1
 	if request.Sequence > expected {
-		// The partner sent it before it saw a Decline that covers it.
+		// The partner sent it before it saw a Reject that covers it.
 		return Agreement{}, false, nil
 	}
 	if err := s.handleAcknowledgement(request.Received); err != nil {
 		return Agreement{}, false, err
 	}
-	if request.Sequence < expected || request.Sequence > s.acknowledged+MaxOpen || s.goodbyeReceived {
+	if request.Sequence < expected || request.Sequence > s.acknowledged+MaxOpen || s.closeReceived {
 		return Agreement{}, false, fmt.Errorf("%w: unexpected request for swap %d", ErrProtocol, request.Sequence)
 	}
 	if s.lastRequested() == s.agreed {
@@ -104,24 +104,24 @@ func (s *Session) HandleRequest(request *wire.Request) (Agreement, bool, error) 
 		return Agreement{}, false, nil
 	}
 	s.agreed++
-	s.getEntry(s.agreed).Give = request.Piece
+	s.getEntry(s.agreed).UploadPiece = request.Piece
 	s.dirty = true
 	return Agreement{*s.getEntry(s.agreed), s.agreed}, true, nil
 }
 
-// HandleDecline withdraws this side's unanswered requests and returns them. The
+// HandleReject withdraws this side's unanswered requests and returns them. The
 // slice is valid until the next call of any method.
-func (s *Session) HandleDecline(decline *wire.Decline) ([]Swap, error) {
-	if decline.Sequence != s.agreed+1 || s.lastRequested() == s.agreed {
-		return nil, fmt.Errorf("%w: decline of swap %d, which is not requested", ErrProtocol, decline.Sequence)
+func (s *Session) HandleReject(reject *wire.Reject) ([]Swap, error) {
+	if reject.Sequence != s.agreed+1 || s.lastRequested() == s.agreed {
+		return nil, fmt.Errorf("%w: rejection of swap %d, which is not requested", ErrProtocol, reject.Sequence)
 	}
 	agreedCount := s.agreed - s.pruned
-	declined := s.log[agreedCount:]
+	rejected := s.log[agreedCount:]
 	s.log = s.log[:agreedCount]
-	return declined, nil
+	return rejected, nil
 }
 
-// HandleConfirm releases the halves whose agreement the partner has recorded.
+// HandleConfirm releases the transfers whose agreement the partner has recorded.
 func (s *Session) HandleConfirm(confirm *wire.Confirm) error {
 	if confirm.Sequence > s.agreed {
 		return fmt.Errorf("%w: swap %d is confirmed but only %d are agreed", ErrProtocol, confirm.Sequence, s.agreed)
@@ -130,24 +130,24 @@ func (s *Session) HandleConfirm(confirm *wire.Confirm) error {
 	return nil
 }
 
-// QueueGoodbye queues a Goodbye, once, if no piece is awaited.
-func (s *Session) QueueGoodbye() {
-	if s.goodbyeQueued || len(s.Awaited()) > 0 {
+// QueueClose queues a Close, once, if no piece is outstanding.
+func (s *Session) QueueClose() {
+	if s.closeQueued || len(s.Outstanding()) > 0 {
 		return
 	}
-	s.goodbyeQueued = true
+	s.closeQueued = true
 	s.dirty = s.dirty || s.agreed > 0
-	s.uncommitted = append(s.uncommitted, &wire.Goodbye{Received: s.received})
+	s.uncommitted = append(s.uncommitted, &wire.Close{Received: s.received})
 }
 
-// HandleGoodbye records that the partner requests nothing more.
-func (s *Session) HandleGoodbye(goodbye *wire.Goodbye) error {
-	s.goodbyeReceived = true
-	return s.handleAcknowledgement(goodbye.Received)
+// HandleClose records that the partner requests nothing more.
+func (s *Session) HandleClose(message *wire.Close) error {
+	s.closeReceived = true
+	return s.handleAcknowledgement(message.Received)
 }
 
-// GoodbyeReceived reports whether the partner has sent Goodbye.
-func (s *Session) GoodbyeReceived() bool { return s.goodbyeReceived }
+// CloseReceived reports whether the partner has sent Close.
+func (s *Session) CloseReceived() bool { return s.closeReceived }
 
 func (s *Session) handleAcknowledgement(sequence uint64) error {
 	if sequence > s.sent {
@@ -177,7 +177,7 @@ func (s *Session) TakeCheckpoint() (Checkpoint, bool) {
 	}
 	checkpoint := Checkpoint{messages: s.uncommitted, agreed: s.agreed}
 	if s.dirty {
-		// Any agreed half may start before the next record is written.
+		// Any agreed transfer may start before the next record is written.
 		worstCase := s.Account
 		worstCase.started = s.agreed
 		checkpoint.Record = worstCase.Encode()

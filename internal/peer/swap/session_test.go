@@ -58,17 +58,17 @@ func handleControl(receiver *Session, message wire.Message) (err error) {
 		_, _, err = receiver.HandleRequest(message)
 	case *wire.Confirm:
 		err = receiver.HandleConfirm(message)
-	case *wire.Decline:
-		_, err = receiver.HandleDecline(message)
-	case *wire.Goodbye:
-		err = receiver.HandleGoodbye(message)
+	case *wire.Reject:
+		_, err = receiver.HandleReject(message)
+	case *wire.Close:
+		err = receiver.HandleClose(message)
 	}
 	return err
 }
 
 func requestPieces(session *Session, count int) {
 	for range count {
-		session.RequestPiece(Swap{Content: 1, PieceSize: testPieceSize, Take: wire.PieceID(session.lastRequested())})
+		session.RequestPiece(Swap{Content: 1, PieceSize: testPieceSize, DownloadPiece: wire.PieceID(session.lastRequested())})
 	}
 }
 
@@ -109,7 +109,7 @@ func finishSwaps(t *testing.T, first, second *Session) {
 	}
 }
 
-// openTrustedPair returns a pair whose exposure limit exceeds two pieces.
+// openTrustedPair returns a pair whose credit window exceeds two pieces.
 func openTrustedPair(t *testing.T) (first, second *Session) {
 	t.Helper()
 	first, second = openPair(t, nil, nil)
@@ -121,8 +121,8 @@ func openTrustedPair(t *testing.T) (first, second *Session) {
 func closePair(t *testing.T, first, second *Session) {
 	t.Helper()
 	finishSwaps(t, first, second)
-	first.QueueGoodbye()
-	second.QueueGoodbye()
+	first.QueueClose()
+	second.QueueClose()
 	deliverControl(t, first, second)
 	deliverControl(t, second, first)
 	if !first.Settled() || !second.Settled() {
@@ -132,14 +132,15 @@ func closePair(t *testing.T, first, second *Session) {
 
 func expectBlockCount(t *testing.T, sender *Session, expected int) {
 	t.Helper()
-	if actual := sendBlocks(t, sender, nil); actual != expected {
+	actual := sendBlocks(t, sender, nil)
+	if actual != expected {
 		t.Fatalf("actual %d blocks sent, expected %d", actual, expected)
 	}
 }
 
-func TestStrangerGetsOneBlock(t *testing.T) {
-	honest, stranger := openPair(t, nil, nil)
-	agreeSwaps(t, honest, stranger, 5)
+func TestNewPeerGetsOneBlock(t *testing.T) {
+	honest, newPeer := openPair(t, nil, nil)
+	agreeSwaps(t, honest, newPeer, 5)
 	expectBlockCount(t, honest, 1)
 }
 
@@ -163,7 +164,7 @@ func TestNothingIsSentBeforeBothLedgersRecordTheAgreement(t *testing.T) {
 	expectBlockCount(t, second, 1)
 }
 
-func TestPartnerCannotBlockHalvesByWithholdingConfirm(t *testing.T) {
+func TestPartnerCannotBlockTransfersByWithholdingConfirm(t *testing.T) {
 	first, second := openPair(t, nil, nil)
 	requestPieces(first, 1)
 	deliverControl(t, first, second)
@@ -174,16 +175,16 @@ func TestPartnerCannotBlockHalvesByWithholdingConfirm(t *testing.T) {
 	finishSwaps(t, first, second)
 }
 
-func TestDeclinedNumberIsReused(t *testing.T) {
+func TestRejectedNumberIsReused(t *testing.T) {
 	first, second := openPair(t, nil, nil)
 	requestPieces(first, 1)
 	deliverControl(t, first, second)
-	second.DeclineOffers()
-	requestPieces(first, 1) // Crosses the Decline.
+	second.RejectOffers()
+	requestPieces(first, 1) // Crosses the Reject.
 	deliverControl(t, first, second)
 	deliverControl(t, second, first)
-	if _, offered := second.Offer(); offered || len(first.Awaited()) > 0 {
-		t.Fatalf("requests survive a decline: %+v and %+v", first, second)
+	if _, offered := second.Offer(); offered || len(first.Outstanding()) > 0 {
+		t.Fatalf("requests survive a reject: %+v and %+v", first, second)
 	}
 	agreeSwaps(t, second, first, 2)
 	closePair(t, first, second)
@@ -210,16 +211,18 @@ func TestResumedSwapsSettleWhenEachSessionDeliversOnePiece(t *testing.T) {
 	for range swapCount {
 		first, second = openPair(t, firstRecord, secondRecord)
 		second.MarkReceived(testPieceSize, true)
-		if record := deliverControl(t, second, first); record != nil {
+		record := deliverControl(t, second, first)
+		if record != nil {
 			secondRecord = record
 		}
 	}
-	if _, second = openPair(t, firstRecord, secondRecord); len(second.Awaited()) != 0 {
-		t.Fatalf("actual %d pieces awaited after a crash, expected none", len(second.Awaited()))
+	_, second = openPair(t, firstRecord, secondRecord)
+	if len(second.Outstanding()) != 0 {
+		t.Fatalf("actual %d pieces outstanding after a crash, expected none", len(second.Outstanding()))
 	}
 }
 
-func TestLostAnswerIsRecoveredFromTheHello(t *testing.T) {
+func TestLostAnswerIsRecoveredFromTheHandshake(t *testing.T) {
 	first, second := openPair(t, nil, nil)
 	requestPieces(first, 3)
 	firstRecord := deliverControl(t, first, second)
@@ -232,7 +235,7 @@ func TestLostAnswerIsRecoveredFromTheHello(t *testing.T) {
 	}
 }
 
-func TestWipingTheLedgerEarnsNothing(t *testing.T) {
+func TestWipingTheLedgerGainsNoCredit(t *testing.T) {
 	honest, defector := openTrustedPair(t)
 	agreeSwaps(t, honest, defector, 5)
 	sendBlocks(t, honest, nil)
@@ -240,11 +243,11 @@ func TestWipingTheLedgerEarnsNothing(t *testing.T) {
 		t.Fatalf("defector: actual error %v, expected ErrExhausted", err)
 	}
 
-	honest, stranger := openPair(t, nil, nil)
-	agreeSwaps(t, honest, stranger, 1)
+	honest, newPeer := openPair(t, nil, nil)
+	agreeSwaps(t, honest, newPeer, 1)
 	sendBlocks(t, honest, nil)
 	if _, err := openSession(t, honest.Encode(), nil); !errors.Is(err, ErrExhausted) {
-		t.Fatalf("stranger: actual error %v, expected ErrExhausted", err)
+		t.Fatalf("new peer: actual error %v, expected ErrExhausted", err)
 	}
 }
 
@@ -273,15 +276,15 @@ func TestOldLedgerDoesNotGiveTwoPiecesAgain(t *testing.T) {
 
 // The old record ends in an unanswered request, so it has as many swaps as the partner's.
 func TestOldLedgerWithAnUnansweredRequestCountsTheGivenPiece(t *testing.T) {
-	for name, isReplaced := range map[string]bool{"answered and delivered": false, "declined and replaced": true} {
+	for name, isReplaced := range map[string]bool{"answered and delivered": false, "rejected and replaced": true} {
 		t.Run(name, func(t *testing.T) {
 			first, second := openTrustedPair(t)
 			requestPieces(first, 1)
 			oldRecord, receiver := deliverControl(t, first, second), second
 			if isReplaced {
-				second.DeclineOffers()
+				second.RejectOffers()
 				deliverControl(t, second, first)
-				first.RequestPiece(Swap{Content: 1, PieceSize: testPieceSize, Take: 1000})
+				first.RequestPiece(Swap{Content: 1, PieceSize: testPieceSize, DownloadPiece: 1000})
 				deliverControl(t, first, second)
 				receiver = nil
 			}
@@ -298,7 +301,7 @@ func TestOldLedgerWithAnUnansweredRequestCountsTheGivenPiece(t *testing.T) {
 	}
 }
 
-func TestRestoredRecordThatResumesCountsEveryAgreedHalfAsStarted(t *testing.T) {
+func TestRestoredRecordThatResumesCountsEveryAgreedTransferAsStarted(t *testing.T) {
 	first, second := openTrustedPair(t)
 	requestPieces(first, 2)
 	oldRecord := deliverControl(t, first, second)
@@ -314,7 +317,7 @@ func TestRestoredRecordThatResumesCountsEveryAgreedHalfAsStarted(t *testing.T) {
 	}
 }
 
-func TestResponderRefusesAStrangerThatCannotSendFirst(t *testing.T) {
+func TestResponderRefusesANewPeerThatCannotSendFirst(t *testing.T) {
 	responder, err := Open(Statement{Account: Account{partnerLostPieces: MaxBalance}}, Statement{Account: Account{lostPieces: MaxBalance}})
 	if err := errors.Join(err, responder.CheckLimits(wire.BlockSize)); err != nil {
 		t.Fatal(err)
@@ -330,11 +333,11 @@ func TestProtocolViolationsAreRejected(t *testing.T) {
 	agreeSwaps(t, session, partner, 2)
 	_, _, repeatedRequest := session.HandleRequest(&wire.Request{Sequence: 2})
 	_, _, earlyAcknowledgement := session.HandleRequest(&wire.Request{Sequence: 3, Received: 1})
-	_, agreedDecline := session.HandleDecline(&wire.Decline{Sequence: 2})
+	_, agreedReject := session.HandleReject(&wire.Reject{Sequence: 2})
 	earlyConfirm := session.HandleConfirm(&wire.Confirm{Sequence: 3})
 	_, skippedSwap := session.ExpectBlock(&wire.Block{Sequence: 2})
 	_, skippedBlock := session.ExpectBlock(&wire.Block{Sequence: 1, Index: 1})
-	for index, err := range []error{repeatedRequest, earlyAcknowledgement, agreedDecline, earlyConfirm, skippedSwap, skippedBlock} {
+	for index, err := range []error{repeatedRequest, earlyAcknowledgement, agreedReject, earlyConfirm, skippedSwap, skippedBlock} {
 		if !errors.Is(err, ErrProtocol) {
 			t.Errorf("violation %d: actual error %v, expected ErrProtocol", index, err)
 		}

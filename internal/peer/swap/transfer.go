@@ -6,26 +6,26 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
-// Position identifies one block of one half of an agreed swap.
+// Position identifies one block of one transfer of an agreed swap.
 type Position struct {
 	Agreement
 	// Offset is the block's position within the piece, in bytes.
 	Offset int
 }
 
-// Sending reports whether an agreed half still has blocks to send.
+// Sending reports whether an agreed transfer still has blocks to send.
 func (s *Session) Sending() bool { return s.sent < s.agreed }
 
-// Resending reports whether a half of an earlier session still has blocks to send.
+// Resending reports whether a transfer of an earlier session still has blocks to send.
 func (s *Session) Resending() bool { return s.sent < s.resumed }
 
-// CountUnsent returns the number of halves, agreed or only requested, that have
+// CountUnsent returns the number of transfers, agreed or only requested, that have
 // blocks left to send.
 func (s *Session) CountUnsent() int { return int(s.lastRequested() - s.sent) }
 
-// YieldFirstBlock makes this side wait for a stranger's first block before it
+// YieldFirstBlock makes this side wait for a new peer's first block before it
 // sends its own. The responder of a session calls it, so that connecting to many
-// strangers earns nothing.
+// new peers obtains no data.
 func (s *Session) YieldFirstBlock() { s.yielding = true }
 
 func (s *Session) isYielding() bool {
@@ -33,7 +33,7 @@ func (s *Session) isYielding() bool {
 }
 
 // NextBlock returns the block to send next, if both ledgers, the pair balance and
-// the exposure limit all allow it.
+// the credit window all allow it.
 func (s *Session) NextBlock() (Position, bool) {
 	sequence := s.sent + 1
 	if s.pieceLost || sequence > min(s.durableAgreed, s.partnerConfirmed) || sequence+s.lostPieces > s.received+MaxBalance {
@@ -45,7 +45,7 @@ func (s *Session) NextBlock() (Position, bool) {
 	entry := s.getEntry(sequence)
 	sentBytes := s.sumSizes(s.sent) + int64(min(s.sendOffset+wire.BlockSize, entry.PieceSize))
 	receivedBytes := s.sumSizes(s.received) + int64(s.receiveOffset)
-	if sentBytes-receivedBytes > s.availableExposure() {
+	if sentBytes-receivedBytes > s.availableCredit() {
 		return Position{}, false
 	}
 	return Position{Agreement{*entry, sequence}, s.sendOffset}, true
@@ -67,7 +67,7 @@ func (s *Session) MarkSent(lastOfPiece bool) {
 func (s *Session) MarkPieceLost() { s.pieceLost = true }
 
 // TryAbandon reports whether the session must end so that the next one writes off
-// its open swaps. After MarkPieceLost it waits for every half that the partner's
+// its open swaps. After MarkPieceLost it waits for every transfer that the partner's
 // limits allow: each lowers this side's loss, and one side must stay below MaxBalance.
 func (s *Session) TryAbandon() bool {
 	if !s.pieceLost {
@@ -75,7 +75,7 @@ func (s *Session) TryAbandon() bool {
 	}
 	next := s.received + 1
 	s.abandoned = next > s.agreed || next+s.partnerLostPieces > s.sent+MaxBalance ||
-		s.sumSizes(next)-s.sumSizes(s.sent) > s.partnerExposure
+		s.sumSizes(next)-s.sumSizes(s.sent) > s.partnerCredit
 	return s.abandoned
 }
 

@@ -124,7 +124,8 @@ type swarmState struct {
 }
 
 func (s *swarmState) getBuffer() *[]byte {
-	if buffer, ok := s.buffers.Get().(*[]byte); ok {
+	buffer, ok := s.buffers.Get().(*[]byte)
+	if ok {
 		return buffer
 	}
 	return new(make([]byte, s.info.PieceSize))

@@ -60,7 +60,7 @@ func TestRemovingASwarmFinishesItsAgreedSwaps(t *testing.T) {
 			t.Fatalf("actual %d bytes sent, expected the swarm to be removed mid-transfer", totals.SentBytes)
 		}
 		expectEqual(t, "bytes received by the second node", second.Totals().ReceivedBytes, totals.ReceivedBytes)
-		expectEqual(t, "owed pieces", len(first.FindOpenSwaps(packInfo.Content).Owed)+len(second.FindOpenSwaps(packInfo.Content).Owed), 0)
+		expectEqual(t, "unacknowledged pieces", len(first.FindOpenSwaps(packInfo.Content).Unacknowledged)+len(second.FindOpenSwaps(packInfo.Content).Unacknowledged), 0)
 		expectEqual(t, "reservations", first.pack.countReserved()+second.pack.countReserved(), 0)
 	})
 }
@@ -86,7 +86,7 @@ func TestFreeRiderGetsOneBlockAndIsRefused(t *testing.T) {
 		freeRider.intercept = func(*wire.Block) bool { return false }
 		freeRider.connectTo(honest, packInfo.Content)
 		time.Sleep(time.Minute)
-		expectEqual(t, "bytes sent to an inbound stranger", honest.Totals().SentBytes, 0)
+		expectEqual(t, "bytes sent to an inbound new peer", honest.Totals().SentBytes, 0)
 		honest.connectTo(freeRider, packInfo.Content)
 		time.Sleep(2 * testStallTimeout)
 		freeRider.connectTo(honest, packInfo.Content)

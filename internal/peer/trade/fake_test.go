@@ -43,7 +43,8 @@ const ledgerPath = "/ledger"
 func (l *testLedger) reopenAfterPowerLoss() {
 	l.fileSystem.LosePower(nil)
 	var err error
-	if l.Ledger, err = ledger.Open(l.fileSystem, ledgerPath); err != nil {
+	l.Ledger, err = ledger.Open(l.fileSystem, ledgerPath)
+	if err != nil {
 		l.t.Fatal(err)
 	}
 }

@@ -19,8 +19,8 @@ const (
 	connectWithFuzzedAccount
 	sendHoldings
 	sendRequest
-	sendDecline
-	sendGoodbye
+	sendReject
+	sendClose
 	sendBlock
 	sendCorruptBlock
 	sendPiece
@@ -83,10 +83,10 @@ func (p *scriptedPartner) runStep(operation, first, second byte, fuzzedAccount [
 		p.sendMessage(&wire.Holdings{Data: pieces})
 	case sendRequest:
 		p.requestPiece(uint64(first), wire.PieceID(second), 0)
-	case sendDecline:
-		p.sendMessage(&wire.Decline{Sequence: uint64(first)})
-	case sendGoodbye:
-		p.sendMessage(&wire.Goodbye{Received: uint64(first)})
+	case sendReject:
+		p.sendMessage(&wire.Reject{Sequence: uint64(first)})
+	case sendClose:
+		p.sendMessage(&wire.Close{Received: uint64(first)})
 	case sendBlock:
 		p.deliverBlocks(uint64(first), int(second%3))
 	case sendCorruptBlock:
@@ -122,12 +122,12 @@ func (p *scriptedPartner) openSession(account []byte, history wire.LedgerHistory
 		p.receiveFor(testSendDelay)
 	}
 	if stated, err := swap.DecodeAccount(account); err == nil {
-		for _, entry := range stated.Awaited() {
-			p.requested[entry.Take] = true
+		for _, entry := range stated.Outstanding() {
+			p.requested[entry.DownloadPiece] = true
 		}
 	}
 	p.conn = p.node.acceptConn(2)
-	p.sendMessage(&wire.Hello{Content: fuzzInfo.Content, Account: account, History: history})
+	p.sendMessage(&wire.Handshake{Content: fuzzInfo.Content, Account: account, History: history})
 }
 
 func (p *scriptedPartner) requestPiece(sequence uint64, piece wire.PieceID, received uint64) {
@@ -205,7 +205,7 @@ func runScript(t *testing.T, script, fuzzedAccount []byte) *scriptedPartner {
 	return p
 }
 
-// defectionScript earns the full exposure, and then requests without delivering.
+// defectionScript obtains the full credit window, and then requests without delivering.
 var defectionScript = []byte{completeSwaps, 20, 0, sendRequest, 21, 51, sendRequest, 22, 52, sendRequest, 23, 53}
 
 func TestFuzzScriptReachesThePairBound(t *testing.T) {
@@ -218,8 +218,8 @@ func TestFuzzScriptReachesThePairBound(t *testing.T) {
 
 func FuzzEngineMessages(f *testing.F) {
 	for _, script := range [][]byte{
-		{sendRequest, 1, 5, sendBlock, 1, 0, restartEngine, 0, 0, connectWithMirroredAccount, 1, 0, sendPiece, 1, 0, sendGoodbye, 1, 0},
-		{sendDecline, 1, 0, advanceClock, 200, 4, sendRequest, 1, 200, sendRequest, 1, 5, sendCorruptBlock, 1, 255},
+		{sendRequest, 1, 5, sendBlock, 1, 0, restartEngine, 0, 0, connectWithMirroredAccount, 1, 0, sendPiece, 1, 0, sendClose, 1, 0},
+		{sendReject, 1, 0, advanceClock, 200, 4, sendRequest, 1, 200, sendRequest, 1, 5, sendCorruptBlock, 1, 255},
 		slices.Concat(defectionScript, []byte{connectWithMirroredAccount, 23, 20, sendPiece, 21, 0}),
 		slices.Concat(defectionScript, []byte{restartEngine, 0, 0, connectWithFuzzedAccount, 0, 0, sendHoldings, 150, 50, sendRequest, 25, 60}),
 	} {

@@ -11,7 +11,7 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
-// handshakeTimeout bounds the exchange of Hello messages.
+// handshakeTimeout bounds the exchange of Handshake messages.
 const handshakeTimeout = 10 * time.Second
 
 var errRefused = errors.New("session refused")
@@ -25,54 +25,55 @@ func (e *Engine) Serve(ctx context.Context, conn Conn) {
 
 // initiateHandshake performs the handshake of the side that asked for the session.
 func (s *session) initiateHandshake(swarm *swarmState) error {
-	var own *wire.Hello
+	var own *wire.Handshake
 	err := s.updateState(func() (err error) {
-		own, err = s.prepareHelloLocked(swarm)
+		own, err = s.prepareHandshakeLocked(swarm)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	if err := s.sendHello(own); err != nil {
+	if err := s.sendHandshake(own); err != nil {
 		return err
 	}
-	hello, err := s.receiveHello()
+	remote, err := s.receiveHandshake()
 	if err != nil {
 		return err
 	}
-	if hello.Content != swarm.info.Content {
-		return fmt.Errorf("%w: Hello for content %x, expected %x", swap.ErrProtocol, hello.Content, swarm.info.Content)
+	if remote.Content != swarm.info.Content {
+		return fmt.Errorf("%w: Handshake for content %x, expected %x", swap.ErrProtocol, remote.Content, swarm.info.Content)
 	}
-	return s.updateState(func() error { return s.openSwapsLocked(own, hello) })
+	return s.updateState(func() error { return s.openSwapsLocked(own, remote) })
 }
 
 // answerHandshake performs the other side's handshake.
 func (s *session) answerHandshake() error {
 	s.stats.IsInbound = true
-	hello, err := s.receiveHello()
+	remote, err := s.receiveHandshake()
 	if err != nil {
 		return err
 	}
-	var own *wire.Hello
+	var own *wire.Handshake
 	err = s.updateState(func() error {
-		swarm, err := s.engine.findSwarmLocked(hello.Content)
+		swarm, err := s.engine.findSwarmLocked(remote.Content)
 		if err != nil {
 			return err
 		}
-		if s.hasOtherDeviceLocked(hello.History) {
+		if s.hasOtherDeviceLocked(remote.History) {
 			return fmt.Errorf("%w: another device of the member is connected", errRefused)
 		}
-		own, err = s.prepareHelloLocked(swarm)
+		own, err = s.prepareHandshakeLocked(swarm)
 		if err != nil {
 			return err
 		}
-		return s.openSwapsLocked(own, hello)
+		return s.openSwapsLocked(own, remote)
 	})
-	// From a Hello the initiator reaches the same refusal, and so learns its cause.
+	// An error that follows from the two statements is answered with own, from which the
+	// initiator derives the same error.
 	if err != nil && !isPairUnusable(err) && !errors.Is(err, swap.ErrUnverified) {
-		return errors.Join(err, s.conn.Send(&wire.Goodbye{}))
+		return errors.Join(err, s.conn.Send(&wire.Close{}))
 	}
-	return errors.Join(err, s.sendHello(own))
+	return errors.Join(err, s.sendHandshake(own))
 }
 
 // hasOtherDeviceLocked reports whether the member has an open session from a ledger other
@@ -92,40 +93,40 @@ func isPairUnusable(err error) bool {
 	return errors.Is(err, swap.ErrExhausted) || errors.Is(err, swap.ErrHistoryLost)
 }
 
-// prepareHelloLocked registers the session and returns this side's statement.
-func (s *session) prepareHelloLocked(swarm *swarmState) (*wire.Hello, error) {
+// prepareHandshakeLocked registers the session and returns this side's statement.
+func (s *session) prepareHandshakeLocked(swarm *swarmState) (*wire.Handshake, error) {
 	if err := s.registerSessionLocked(swarm); err != nil {
 		return nil, err
 	}
 	ledger := s.engine.config.Ledger
-	return &wire.Hello{
+	return &wire.Handshake{
 		Content: swarm.info.Content, Account: ledger.Get(s.member), History: ledger.History(),
 		IsUnverified: s.engine.isLedgerUnverifiedLocked(time.Now()),
 	}, nil
 }
 
-// sendHello syncs the ledger first, because the partner may act on the record in hello.Account.
-func (s *session) sendHello(hello *wire.Hello) error {
-	record := hello.Account
+// sendHandshake syncs the ledger first, because the partner may act on the record in remote.Account.
+func (s *session) sendHandshake(remote *wire.Handshake) error {
+	record := remote.Account
 	if len(record) > 0 {
 		if err := s.engine.config.Ledger.Sync(); err != nil {
 			return err
 		}
 	}
-	hello.UploadRate = uint64(s.engine.config.Network.UploadRate())
-	return s.conn.Send(hello)
+	remote.UploadRate = uint64(s.engine.config.Network.UploadRate())
+	return s.conn.Send(remote)
 }
 
-func (s *session) receiveHello() (*wire.Hello, error) {
+func (s *session) receiveHandshake() (*wire.Handshake, error) {
 	message, err := s.conn.Receive()
 	if err != nil {
 		return nil, err
 	}
-	hello, ok := message.(*wire.Hello)
+	remote, ok := message.(*wire.Handshake)
 	if !ok {
 		return nil, fmt.Errorf("%w by the partner", errRefused)
 	}
-	return hello, nil
+	return remote, nil
 }
 
 // registerSessionLocked makes s the member's only session, which gives it exclusive use
@@ -162,13 +163,13 @@ func (s *session) shouldReplace(existing *session) bool {
 
 // openSwapsLocked reconciles the two accounts and offers the member to the swarm. A member
 // that the swarm refuses still gets a session to settle open swaps.
-func (s *session) openSwapsLocked(own, hello *wire.Hello) error {
-	swaps, err := s.reconcileAccountsLocked(own, hello)
+func (s *session) openSwapsLocked(own, remote *wire.Handshake) error {
+	swaps, err := s.reconcileAccountsLocked(own, remote)
 	if err != nil {
 		return err
 	}
 	now := time.Now()
-	s.lastProgress, s.stats.Member, s.stats.UploadRate = now, s.member, float64(hello.UploadRate)
+	s.lastProgress, s.stats.Member, s.stats.UploadRate = now, s.member, float64(remote.UploadRate)
 	if !s.swarm.isDraining {
 		s.partner = s.swarm.AddPartner(now, &s.stats)
 	}
@@ -186,37 +187,37 @@ func (s *session) resumeOpenSwapsLocked() {
 	for _, agreement := range s.swaps.Agreements() {
 		s.traceAgreement(agreement)
 	}
-	for _, awaited := range s.swaps.Awaited() {
-		if awaited.Content == s.swarm.info.Content && s.swarm.Reserve(awaited.Take) {
-			s.reserved = append(s.reserved, awaited.Take)
+	for _, outstanding := range s.swaps.Outstanding() {
+		if outstanding.Content == s.swarm.info.Content && s.swarm.Reserve(outstanding.DownloadPiece) {
+			s.reserved = append(s.reserved, outstanding.DownloadPiece)
 		}
 	}
-	s.mayHaveLostPieces = slices.ContainsFunc(s.swaps.Owed(), func(owed swap.Swap) bool {
-		return s.swarm.volatile != nil || owed.Content != s.swarm.info.Content
+	s.mayHaveLostPieces = slices.ContainsFunc(s.swaps.Unacknowledged(), func(unacknowledged swap.Swap) bool {
+		return s.swarm.volatile != nil || unacknowledged.Content != s.swarm.info.Content
 	})
 }
 
-func (s *session) reconcileAccountsLocked(ownHello, hello *wire.Hello) (*swap.Session, error) {
-	own, err := swap.DecodeAccount(ownHello.Account)
+func (s *session) reconcileAccountsLocked(local, remote *wire.Handshake) (*swap.Session, error) {
+	own, err := swap.DecodeAccount(local.Account)
 	if err != nil {
 		return nil, fmt.Errorf("read the ledger: %w", err)
 	}
 	if own.Banned() {
 		return nil, fmt.Errorf("%w in an earlier session", errInvalidData)
 	}
-	stated, err := swap.DecodeAccount(hello.Account)
+	stated, err := swap.DecodeAccount(remote.Account)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", swap.ErrProtocol, err)
 	}
 	// Without VerifyTag, a member could invent a position for each of its partners. All of
 	// them would record a loss, and then refuse each other with swap.ErrHistoryLost.
-	if position, tag := stated.PartnerPosition(); ownHello.History.Lacks(position) && s.engine.config.Ledger.VerifyTag(position, tag) {
+	if position, tag := stated.PartnerPosition(); local.History.Lacks(position) && s.engine.config.Ledger.VerifyTag(position, tag) {
 		s.engine.config.Ledger.CheckPosition(position)
 		s.engine.needsSync = true
 	}
 	swaps, err := swap.Open(
-		swap.Statement{Account: own, History: ownHello.History, IsUnverified: ownHello.IsUnverified},
-		swap.Statement{Account: stated, History: hello.History, IsUnverified: hello.IsUnverified})
+		swap.Statement{Account: own, History: local.History, IsUnverified: local.IsUnverified},
+		swap.Statement{Account: stated, History: remote.History, IsUnverified: remote.IsUnverified})
 	s.engine.updateVerificationLocked(time.Now(), err)
 	if err != nil {
 		return nil, err

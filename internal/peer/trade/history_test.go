@@ -61,7 +61,7 @@ func TestSessionAfterALossKeepsThePairThroughThePartnersLoss(t *testing.T) {
 		first.ledger.CheckExistence()
 		restoreSecond := second.ledger.saveBackup()
 		tradeBriefly(first, second)
-		tradeBriefly(first, second) // Its Hello states a position that the backup lacks.
+		tradeBriefly(first, second) // Its Handshake states a position that the backup lacks.
 		second.restartAfter(restoreSecond)
 		expectEqual(t, "the pair trades", tradeBriefly(second, first) > 0, true)
 		expectEqual(t, "losses", first.ledger.History().LossCount+second.ledger.History().LossCount, 2)

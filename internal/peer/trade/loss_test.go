@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestPairStillTradesAfterRepeatedLossOfOwedPieces(t *testing.T) {
+func TestPairStillTradesAfterRepeatedLossOfUnacknowledgedPieces(t *testing.T) {
 	const powerLossCount, batchSize = 5, 20
 	runPair(t, 100, func(t *testing.T, first, second *testNode) {
 		first.connectTo(second, packInfo.Content)
@@ -20,15 +20,16 @@ func TestPairStillTradesAfterRepeatedLossOfOwedPieces(t *testing.T) {
 			secondStream.addPieces((2*batch+1)*batchSize, batchSize)
 			first.start()
 			second.start()
-			if batch > 0 && len(first.FindOpenSwaps(liveInfo.Content).Owed) == 0 {
+			if batch > 0 && len(first.FindOpenSwaps(liveInfo.Content).Unacknowledged) == 0 {
 				t.Fatalf("power loss %d interrupted no swap", batch)
 			}
 			first.AddSwarm(firstStream)
 			second.AddSwarm(secondStream)
-			// The first session after a loss of pieces only delivers the partner's halves.
+			// The first session after a loss of pieces only delivers the partner's transfers.
 			for attempt := 0; first.Totals().SentBytes <= 5*testPieceSize; time.Sleep(testSendDelay / 4) {
 				if first.countSessions() == 0 {
-					if attempt++; attempt > 2 {
+					attempt++
+					if attempt > 2 {
 						t.Fatalf("the pair does not trade after power loss %d", batch)
 					}
 					first.connectTo(second, liveInfo.Content)

@@ -61,19 +61,19 @@ func (r *receiver) handleControlLocked(now time.Time, message wire.Message) erro
 			r.sampleAgreementDelayLocked(now)
 		}
 		return err
-	case *wire.Decline:
-		declined, err := r.swaps.HandleDecline(message)
-		for _, entry := range declined {
+	case *wire.Reject:
+		rejected, err := r.swaps.HandleReject(message)
+		for _, entry := range rejected {
 			if r.takeReservationLocked(entry) {
-				r.swarm.Release(entry.Take)
+				r.swarm.Release(entry.DownloadPiece)
 			}
 		}
 		r.sampleAgreementDelayLocked(now)
 		r.retryInterval = max(r.swarm.config.RetryInterval, min(2*r.retryInterval, r.swarm.config.MaxRetryInterval))
 		r.retryAt = now.Add(r.retryInterval)
 		return err
-	case *wire.Goodbye:
-		if err := r.swaps.HandleGoodbye(message); err != nil {
+	case *wire.Close:
+		if err := r.swaps.HandleClose(message); err != nil {
 			return err
 		}
 		r.startDrainLocked()
@@ -103,8 +103,8 @@ func (r *receiver) handleBlock(block *wire.Block) error {
 	if err != nil {
 		return err
 	}
-	if err := r.verifyBlock(position.Take, block); err != nil {
-		return fmt.Errorf("%w: block %d of piece %d: %w", errInvalidData, block.Index, position.Take, err)
+	if err := r.verifyBlock(position.DownloadPiece, block); err != nil {
+		return fmt.Errorf("%w: block %d of piece %d: %w", errInvalidData, block.Index, position.DownloadPiece, err)
 	}
 	if r.buffer == nil {
 		r.buffer = r.source.getBuffer()
@@ -119,7 +119,7 @@ func (r *receiver) handleBlock(block *wire.Block) error {
 		return nil
 	})
 	if err == nil && whole {
-		r.storePiece(position.Take, data, reserved)
+		r.storePiece(position.DownloadPiece, data, reserved)
 	}
 	return err
 }
@@ -136,9 +136,9 @@ func (r *receiver) verifyBlock(piece wire.PieceID, block *wire.Block) (err error
 }
 
 func (r *receiver) creditBlockLocked(position swap.Position, length int, whole bool) {
-	r.tracePiece(trace.BlockReceived, position, position.Take, length)
+	r.tracePiece(trace.BlockReceived, position, position.DownloadPiece, length)
 	if whole {
-		r.tracePiece(trace.PieceReceived, position, position.Take, 0)
+		r.tracePiece(trace.PieceReceived, position, position.DownloadPiece, 0)
 		r.engine.Wake()
 	}
 	r.swaps.MarkReceived(length, whole)

@@ -97,9 +97,9 @@ func (s *session) runRoundLocked(now time.Time) {
 	if s.partner != nil && (!s.mayHaveLostPieces || !s.swaps.Resending()) {
 		s.requestPiecesLocked(now)
 	}
-	s.swaps.DeclineOffers()
+	s.swaps.RejectOffers()
 	if s.partner == nil {
-		s.swaps.QueueGoodbye()
+		s.swaps.QueueClose()
 	}
 	s.announceHoldingsLocked()
 }
@@ -133,7 +133,7 @@ func (s *session) requestPiecesLocked(now time.Time) {
 		}
 		s.reserved = append(s.reserved, piece)
 		info := s.swarm.info
-		agreement, agreed := s.swaps.RequestPiece(swap.Swap{Content: info.Content, PieceSize: info.PieceSize, Take: piece})
+		agreement, agreed := s.swaps.RequestPiece(swap.Swap{Content: info.Content, PieceSize: info.PieceSize, DownloadPiece: piece})
 		s.updateStatsLocked()
 		s.tracePiece(trace.SwapRequested, swap.Position{Agreement: agreement}, piece, 0)
 		if agreed {
@@ -145,7 +145,7 @@ func (s *session) requestPiecesLocked(now time.Time) {
 }
 
 func (s *session) updateStatsLocked() {
-	s.stats.OpenCount, s.stats.UnsentCount = len(s.swaps.Awaited()), s.swaps.CountUnsent()
+	s.stats.OpenCount, s.stats.UnsentCount = len(s.swaps.Outstanding()), s.swaps.CountUnsent()
 	if s.writingLastBlock {
 		s.stats.UnsentCount++
 	}

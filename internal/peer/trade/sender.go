@@ -17,7 +17,7 @@ const (
 	maxBatchBytes = 256 << 10
 
 	// A partner whose uplink is faster by expediteRatio is served first. Every
-	// block earns one in return whoever gets it, so this costs the sender nothing,
+	// block is reciprocated whoever gets it, so this costs the sender nothing,
 	// and the faster member needs the throughput to fill its own link.
 	expediteRatio = 1.5
 )
@@ -103,7 +103,7 @@ func (s *sender) takeBlocksLocked(blockLimit int) {
 		}
 		if s.piece.buffer == nil {
 			// A removed swarm leaves this nil, and the session stalls.
-			s.piece.swarm, s.piece.id = s.engine.swarms[position.Content], position.Give
+			s.piece.swarm, s.piece.id = s.engine.swarms[position.Content], position.UploadPiece
 			return
 		}
 		end := min(position.Offset+wire.BlockSize, len(s.piece.data))
@@ -116,7 +116,7 @@ func (s *sender) takeBlocksLocked(blockLimit int) {
 		s.piece.batched = end == len(s.piece.data)
 		s.swaps.MarkSent(s.piece.batched)
 		s.writingLastBlock = s.piece.batched
-		s.tracePiece(trace.BlockSent, position, position.Give, len(block.Data))
+		s.tracePiece(trace.BlockSent, position, position.UploadPiece, len(block.Data))
 		s.engine.totals.SentBytes += int64(len(block.Data))
 	}
 }
@@ -145,7 +145,7 @@ func (s *sender) sendBatch() error {
 		return err
 	}
 	hasBlock := slices.ContainsFunc(s.batch, hasType[*wire.Block])
-	hasGoodbye := slices.ContainsFunc(s.batch, hasType[*wire.Goodbye])
+	hasClose := slices.ContainsFunc(s.batch, hasType[*wire.Close])
 	clear(s.batch)
 	s.batch = s.batch[:0]
 	if s.piece.batched {
@@ -156,7 +156,7 @@ func (s *sender) sendBatch() error {
 			s.lastProgress = time.Now() // The partner may have been waiting for it.
 		}
 		s.writingLastBlock = false
-		s.goodbyeSent = s.goodbyeSent || hasGoodbye
+		s.closeSent = s.closeSent || hasClose
 		return s.checkFinishedLocked()
 	})
 }

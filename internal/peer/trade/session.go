@@ -43,12 +43,12 @@ type session struct {
 	stats             PartnerStats   // the handshake sets the first three fields, which then never change
 	reserved          []wire.PieceID // reservations in swarm that this session owns
 	outbox            []wire.Message
-	goodbyeSent       bool
-	mayHaveLostPieces bool // a resumed half is of a volatile swarm or of another content
+	closeSent         bool
+	mayHaveLostPieces bool // a resumed transfer is of a volatile swarm or of another content
 	lastProgress      time.Time
 	proposedAt        time.Time     // of the oldest request that is being timed
 	writingLastBlock  bool          // a piece counts as sent but still waits for the uplink
-	retryInterval     time.Duration // zero unless the last request was declined
+	retryInterval     time.Duration // zero unless the last request was rejected
 	retryAt           time.Time
 	cause             error
 }
@@ -150,9 +150,9 @@ func (s *session) startDrainLocked() {
 	}
 }
 
-// checkFinishedLocked returns errFinished once both sides have sent Goodbye.
+// checkFinishedLocked returns errFinished once both sides have sent Close.
 func (s *session) checkFinishedLocked() error {
-	if s.goodbyeSent && s.swaps.GoodbyeReceived() {
+	if s.closeSent && s.swaps.CloseReceived() {
 		return errFinished
 	}
 	return nil
@@ -175,9 +175,9 @@ func (s *session) enqueueMessagesLocked(messages ...wire.Message) {
 }
 
 // takeReservationLocked reports whether the session owned the reservation of the
-// swap's Take, which it passes to the caller.
+// swap's DownloadPiece, which it passes to the caller.
 func (s *session) takeReservationLocked(entry swap.Swap) bool {
-	index := slices.Index(s.reserved, entry.Take)
+	index := slices.Index(s.reserved, entry.DownloadPiece)
 	if index < 0 || entry.Content != s.swarm.info.Content {
 		return false
 	}
@@ -188,7 +188,7 @@ func (s *session) takeReservationLocked(entry swap.Swap) bool {
 func (s *session) traceAgreement(agreement swap.Agreement) {
 	s.engine.config.Trace.Record(trace.Event{
 		Kind: trace.SwapAgreed, Partner: s.member, Content: uint64(agreement.Content),
-		Sequence: agreement.Sequence, Piece: uint64(agreement.Give), OtherPiece: uint64(agreement.Take),
+		Sequence: agreement.Sequence, Piece: uint64(agreement.UploadPiece), OtherPiece: uint64(agreement.DownloadPiece),
 	})
 }
 

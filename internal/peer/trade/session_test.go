@@ -31,32 +31,32 @@ func receiveAnswer[M wire.Message](t *testing.T, conn *memoryConn) M {
 	}
 }
 
-// openScriptedSession completes a handshake with node as a stranger, and returns node's Hello.
-func openScriptedSession(t *testing.T, node, stranger *testNode) (*memoryConn, *wire.Hello) {
+// openScriptedSession completes a handshake with node as a new peer, and returns node's Handshake.
+func openScriptedSession(t *testing.T, node, newPeer *testNode) (*memoryConn, *wire.Handshake) {
 	t.Helper()
-	conn := node.acceptConn(stranger.member)
-	sendMessages(t, conn, &wire.Hello{Content: packInfo.Content})
-	return conn, receiveAnswer[*wire.Hello](t, conn)
+	conn := node.acceptConn(newPeer.member)
+	sendMessages(t, conn, &wire.Handshake{Content: packInfo.Content})
+	return conn, receiveAnswer[*wire.Handshake](t, conn)
 }
 
-func TestHelloStatesOnlyADurableRecord(t *testing.T) {
-	runPair(t, 0, func(t *testing.T, node, stranger *testNode) {
+func TestHandshakeStatesOnlyADurableRecord(t *testing.T) {
+	runPair(t, 0, func(t *testing.T, node, newPeer *testNode) {
 		record := new(swap.Account).Encode()
-		node.ledger.Put(stranger.member, record)
-		_, hello := openScriptedSession(t, node, stranger)
+		node.ledger.Put(newPeer.member, record)
+		_, remote := openScriptedSession(t, node, newPeer)
 		node.restartAfter(func() {})
-		expectEqual(t, "stated record", string(hello.Account), string(record))
-		expectEqual(t, "record after a power loss", string(node.ledger.Get(stranger.member)), string(record))
+		expectEqual(t, "stated record", string(remote.Account), string(record))
+		expectEqual(t, "record after a power loss", string(node.ledger.Get(newPeer.member)), string(record))
 	})
 }
 
 func TestOnlyARequestForAHeldPieceIsAgreed(t *testing.T) {
-	runPair(t, 0, func(t *testing.T, node, stranger *testNode) {
+	runPair(t, 0, func(t *testing.T, node, newPeer *testNode) {
 		const heldPiece, missingPiece, offeredPiece = 5, 200, 201
 		node.AddSwarm(answeringSwarm{node.pack})
-		conn, _ := openScriptedSession(t, node, stranger)
+		conn, _ := openScriptedSession(t, node, newPeer)
 		sendMessages(t, conn, &wire.Holdings{Data: []byte{offeredPiece}}, &wire.Request{Sequence: 1, Piece: missingPiece})
-		receiveAnswer[*wire.Decline](t, conn)
+		receiveAnswer[*wire.Reject](t, conn)
 		sendMessages(t, conn, &wire.Request{Sequence: 1, Piece: heldPiece})
 		expectEqual(t, "piece of the answer", receiveAnswer[*wire.Request](t, conn).Piece, offeredPiece)
 	})
@@ -79,8 +79,8 @@ func (p answeringPartner) Pick(now time.Time, isAnswer bool) (wire.PieceID, bool
 }
 
 func TestSilentConnectionIsClosedAfterTenSeconds(t *testing.T) {
-	runPair(t, 0, func(t *testing.T, node, stranger *testNode) {
-		conn := node.acceptConn(stranger.member)
+	runPair(t, 0, func(t *testing.T, node, newPeer *testNode) {
+		conn := node.acceptConn(newPeer.member)
 		time.Sleep(9 * time.Second)
 		expectEqual(t, "closed after 9 s", conn.closed.Err() != nil, false)
 		time.Sleep(2 * time.Second)
@@ -89,10 +89,10 @@ func TestSilentConnectionIsClosedAfterTenSeconds(t *testing.T) {
 }
 
 func TestPartnerThatDoesNotReadIsDisconnected(t *testing.T) {
-	runPair(t, 0, func(t *testing.T, node, stranger *testNode) {
-		openScriptedSession(t, node, stranger)
+	runPair(t, 0, func(t *testing.T, node, newPeer *testNode) {
+		openScriptedSession(t, node, newPeer)
 		synctest.Wait()
-		s := node.sessions[stranger.member]
+		s := node.sessions[newPeer.member]
 		for range connBufferLength + 2000 {
 			s.postMessage(&wire.PeerInfo{})
 			time.Sleep(testSendDelay)

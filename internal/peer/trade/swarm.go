@@ -90,8 +90,8 @@ type RoundConfig struct {
 	RoundInterval time.Duration
 	// PollInterval is the longest time between rounds when nothing happens.
 	PollInterval time.Duration
-	// RetryInterval is the pause in requests to a partner that declined one. It
-	// doubles with each consecutive decline, up to MaxRetryInterval if that is set.
+	// RetryInterval is the pause in requests to a partner that rejected one. It
+	// doubles with each consecutive rejection, up to MaxRetryInterval if that is set.
 	RetryInterval, MaxRetryInterval time.Duration
 	// RedialInterval is the pause before connecting to a former partner again.
 	RedialInterval time.Duration
@@ -114,10 +114,10 @@ type Partner interface {
 	ApplyAnnouncement(data []byte) error
 	// Pick reserves the piece to download in the next swap. isAnswer is true if the
 	// partner has already requested its piece of that swap. A round calls Pick until
-	// it returns false, which also declines any unanswered request.
+	// it returns false, which also rejects any unanswered request.
 	Pick(now time.Time, isAnswer bool) (wire.PieceID, bool)
-	// ShouldDrain reports, without side effects, whether the session should agree
-	// nothing more, finish its swaps and end.
+	// ShouldDrain reports whether the session should agree nothing more, finish its
+	// swaps and end. If so, the engine calls Remove.
 	ShouldDrain(now time.Time) bool
 	// Remove is called once, when the session stops agreeing swaps for any
 	// reason. No other method is called afterwards.

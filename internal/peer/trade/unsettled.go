@@ -10,10 +10,10 @@ import (
 // OpenSwaps describes the unsettled swaps of one content with all partners, connected or not.
 type OpenSwaps struct {
 	Count int
-	// Owed lists the pieces that partners may still claim.
-	Owed []wire.PieceID
+	// Unacknowledged lists the pieces that partners may still ask this peer to upload.
+	Unacknowledged []wire.PieceID
 	// Unanswered lists the pieces that were requested without a known answer. A later
-	// session may reveal one, and so an owed piece that Owed does not list.
+	// session may reveal one, and so an upload that Unacknowledged does not list.
 	Unanswered []wire.PieceID
 }
 
@@ -25,14 +25,14 @@ func (e *Engine) FindOpenSwaps(content wire.ContentID) (open OpenSwaps) {
 	for _, member := range e.config.Ledger.Members() {
 		account, err := swap.DecodeAccount(e.config.Ledger.Get(member))
 		if err != nil {
-			continue // No session can open on this record, so nothing can be claimed.
+			continue // No session can open on this record, so none of its swaps can resume.
 		}
 		open.Count += len(selectContent(account.Unsettled()))
-		for _, owed := range selectContent(account.Owed()) {
-			open.Owed = append(open.Owed, owed.Give)
+		for _, unacknowledged := range selectContent(account.Unacknowledged()) {
+			open.Unacknowledged = append(open.Unacknowledged, unacknowledged.UploadPiece)
 		}
 		for _, request := range selectContent(account.Unanswered()) {
-			open.Unanswered = append(open.Unanswered, request.Take)
+			open.Unanswered = append(open.Unanswered, request.DownloadPiece)
 		}
 	}
 	return open

@@ -46,7 +46,7 @@ func TestDecoderAcceptsTheAdditionsOfALaterRelease(t *testing.T) {
 		"message":          {buildFrame(255, make([]byte, 1<<20)), &Unknown{255, frameHeaderBytes + 1<<20}},
 		"document kind":    {document, &Unknown{typeDocument, len(document)}},
 		"document version": {buildCBORFrame(t, typeRegister, map[int]any{1: append(new(Versions)[:], Versions{}[0])}), &Register{}},
-		"field":            {buildCBORFrame(t, typeGoodbye, map[int]any{1: 5, 99: make([]byte, 1000)}), &Goodbye{Received: 5}},
+		"field":            {buildCBORFrame(t, typeClose, map[int]any{1: 5, 99: make([]byte, 1000)}), &Close{Received: 5}},
 		"route":            {buildCBORFrame(t, typeRouteUpdate, map[int]any{1: append(route, 1, 2)}), &RouteUpdate{Route: Route{Reachability: Restricted, Public: address}}},
 	} {
 		var decoder Decoder

@@ -11,14 +11,14 @@ import (
 
 func listPeerMessages() []Message {
 	return []Message{
-		&Hello{Content: 1 << 63, Account: []byte{1, 2}, UploadRate: 625_000},
+		&Handshake{Content: 1 << 63, Account: []byte{1, 2}, UploadRate: 625_000},
 		&Holdings{Data: bytes.Repeat([]byte{7}, 100_000)},
 		&Request{Sequence: 9, Piece: 183_105, Received: 7},
-		&Decline{Sequence: 300},
+		&Reject{Sequence: 300},
 		&Confirm{Sequence: 299},
 		&Block{Sequence: 2, Proof: []byte("proof"), Data: make([]byte, BlockSize)},
 		&Block{Sequence: 2, Index: 15, Data: []byte("tail")},
-		&Goodbye{Received: 12},
+		&Close{Received: 12},
 	}
 }
 
@@ -55,11 +55,11 @@ func TestDecoderRejectsInvalidFrames(t *testing.T) {
 	}{
 		"reserved type":     {[]byte{0, 0, 0, 0}, ErrMalformed},
 		"truncated unknown": {[]byte{255, 0, 0, 2, 1}, io.ErrUnexpectedEOF},
-		"over the limit":    {[]byte{byte(typeDecline), 255, 255, 255}, ErrMalformed},
-		"trailing bytes":    {[]byte{byte(typeDecline), 0, 0, 2, 1, 1}, ErrMalformed},
+		"over the limit":    {[]byte{byte(typeReject), 255, 255, 255}, ErrMalformed},
+		"trailing bytes":    {[]byte{byte(typeReject), 0, 0, 2, 1, 1}, ErrMalformed},
 		"proof beyond end":  {[]byte{byte(typeBlock), 0, 0, 4, 1, 0, 9, 0}, ErrMalformed},
-		"invalid CBOR":      {[]byte{byte(typeHello), 0, 0, 1, 0xff}, ErrMalformed},
-		"truncated payload": {[]byte{byte(typeDecline), 0, 0, 1}, io.ErrUnexpectedEOF},
+		"invalid CBOR":      {[]byte{byte(typeHandshake), 0, 0, 1, 0xff}, ErrMalformed},
+		"truncated payload": {[]byte{byte(typeReject), 0, 0, 1}, io.ErrUnexpectedEOF},
 	} {
 		if _, err := new(Decoder).Decode(bytes.NewReader(test.frame)); !errors.Is(err, test.expected) {
 			t.Errorf("%s: actual error %v, expected %v", name, err, test.expected)
@@ -68,7 +68,7 @@ func TestDecoderRejectsInvalidFrames(t *testing.T) {
 }
 
 func TestAppendRefusesAnOversizedMessage(t *testing.T) {
-	buffer, err := Append([]byte("kept"), &Hello{Account: make([]byte, 1<<20)})
+	buffer, err := Append([]byte("kept"), &Handshake{Account: make([]byte, 1<<20)})
 	if err == nil || string(buffer) != "kept" {
 		t.Fatalf("actual buffer of %d bytes and error %v, expected the original buffer and an error", len(buffer), err)
 	}

@@ -9,12 +9,12 @@ import (
 
 // The messages between two partners. docs/design/protocol.md describes their order.
 const (
-	typeHello = firstPeerType + iota
+	typeHandshake = firstPeerType + iota
 	typeHoldings
 	typeRequest
-	typeDecline
+	typeReject
 	typeBlock
-	typeGoodbye
+	typeClose
 	typeConfirm
 )
 
@@ -28,21 +28,21 @@ const (
 )
 
 func init() {
-	register[Hello](8 << 10)
+	register[Handshake](8 << 10)
 	register[Holdings](maxHoldingsBytes)
 	register[Request](3 * binary.MaxVarintLen64)
-	register[Decline](binary.MaxVarintLen64)
+	register[Reject](binary.MaxVarintLen64)
 	register[Block](3*binary.MaxVarintLen64 + maxProofBytes + BlockSize)
 	register[Confirm](binary.MaxVarintLen64)
-	register[Goodbye](64)
+	register[Close](64)
 }
 
-// Hello opens a trading session. The initiator sends it first; the responder
-// answers with its own Hello, or with Goodbye to refuse.
-type Hello struct {
+// Handshake opens a trading session. The initiator sends it first; the responder
+// answers with its own Handshake, or with Close to refuse.
+type Handshake struct {
 	// Content is what the session's new swaps exchange.
 	Content ContentID `cbor:"1,keyasint"`
-	// Account is the sender's ledger record of the pair, empty for a stranger.
+	// Account is the sender's ledger record of the pair, empty for a new peer.
 	Account []byte `cbor:"2,keyasint,omitempty"`
 	// UploadRate is the sender's estimate in bytes per second, zero if unknown.
 	UploadRate uint64 `cbor:"3,keyasint,omitempty"`
@@ -53,7 +53,7 @@ type Hello struct {
 }
 
 // Type implements Message.
-func (*Hello) Type() Type { return typeHello }
+func (*Handshake) Type() Type { return typeHandshake }
 
 // Holdings announces which pieces the sender holds. The session's content
 // defines the encoding of Data.
@@ -91,17 +91,17 @@ func (m *Request) parsePayload(payload *Cursor) {
 	m.Received = payload.ReadUvarint(math.MaxUint64)
 }
 
-// Decline refuses the partner's Request for Sequence and every later one.
-type Decline struct {
+// Reject refuses the partner's Request for Sequence and every later one.
+type Reject struct {
 	Sequence uint64
 }
 
 // Type implements Message.
-func (*Decline) Type() Type { return typeDecline }
+func (*Reject) Type() Type { return typeReject }
 
-func (m *Decline) appendPayload(buffer []byte) []byte { return AppendUvarints(buffer, m.Sequence) }
+func (m *Reject) appendPayload(buffer []byte) []byte { return AppendUvarints(buffer, m.Sequence) }
 
-func (m *Decline) parsePayload(payload *Cursor) { m.Sequence = payload.ReadUvarint(math.MaxUint64) }
+func (m *Reject) parsePayload(payload *Cursor) { m.Sequence = payload.ReadUvarint(math.MaxUint64) }
 
 // Confirm states that the sender's ledger durably records the agreement of swap
 // number Sequence and of every earlier one.
@@ -149,12 +149,12 @@ func (m *Block) parsePayload(payload *Cursor) {
 	m.Data = payload.ReadBytes(payload.Len())
 }
 
-// Goodbye states that the sender requests nothing more and has received every
+// Close states that the sender requests nothing more and has received every
 // agreed piece. A session ends when both partners have sent it.
-type Goodbye struct {
+type Close struct {
 	// Received has the same meaning as in Request.
 	Received uint64 `cbor:"1,keyasint,omitempty"`
 }
 
 // Type implements Message.
-func (*Goodbye) Type() Type { return typeGoodbye }
+func (*Close) Type() Type { return typeClose }

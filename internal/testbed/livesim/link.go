@@ -19,7 +19,7 @@ const (
 )
 
 // link is one end of a connection. It follows the rounds of trade.Engine. Every
-// connection is between strangers, as nearly all are in a large swarm.
+// connection is between new peers, as nearly all are in a large swarm.
 type link struct {
 	// The fields that every round reads come first, to share a cache line.
 	owner, target *viewer
@@ -40,19 +40,21 @@ type link struct {
 
 // openSession returns false if the viewer refuses the partner.
 func (l *link) openSession(isInbound bool) bool {
-	if l.partner = l.owner.picker.AddPartner(isInbound); l.partner == nil {
+	l.partner = l.owner.picker.AddPartner(isInbound)
+	if l.partner == nil {
 		return false
 	}
 	var err error
 	l.swaps, err = swap.Open(swap.Statement{}, swap.Statement{})
 	checkProtocol(err)
-	if l.lastProgressAt = l.owner.now; isInbound {
+	l.lastProgressAt = l.owner.now
+	if isInbound {
 		l.swaps.YieldFirstBlock()
 	}
 	return true
 }
 
-func (l *link) retirePartner() {
+func (l *link) startDrain() {
 	if l.partner != nil {
 		l.partner.Remove()
 		l.partner, l.isIdle = nil, false
@@ -60,9 +62,9 @@ func (l *link) retirePartner() {
 }
 
 func (l *link) closeConnection() {
-	l.retirePartner()
+	l.startDrain()
 	if l.swaps != nil {
-		l.releasePieces(l.swaps.Awaited())
+		l.releasePieces(l.swaps.Outstanding())
 	}
 	if l.remote != nil {
 		l.sendMessage(message{kind: kindClose}, controlBytes)
@@ -72,7 +74,7 @@ func (l *link) closeConnection() {
 
 func (l *link) releasePieces(swaps []swap.Swap) {
 	for _, entry := range swaps {
-		l.owner.picker.Release(live.DecodePieceID(entry.Take))
+		l.owner.picker.Release(live.DecodePieceID(entry.DownloadPiece))
 	}
 }
 
@@ -92,7 +94,8 @@ func (l *link) sendMessage(m message, byteCount float64) {
 func (l *link) handleMessage(m message) {
 	switch m.kind {
 	case kindAccept:
-		if l.remote = m.source; !l.openSession(false) {
+		l.remote = m.source
+		if !l.openSession(false) {
 			l.closeConnection()
 		}
 	case kindAnnouncement:
@@ -117,15 +120,15 @@ func (l *link) handleControl(control wire.Message) (err error) {
 	case *wire.Confirm:
 		err = l.swaps.HandleConfirm(control)
 		l.sendPieces()
-	case *wire.Decline:
-		var declined []swap.Swap
-		declined, err = l.swaps.HandleDecline(control)
-		l.releasePieces(declined)
-		l.owner.declineCount += len(declined)
+	case *wire.Reject:
+		var rejected []swap.Swap
+		rejected, err = l.swaps.HandleReject(control)
+		l.releasePieces(rejected)
+		l.owner.rejectCount += len(rejected)
 		l.retryAt = l.owner.now + l.owner.parameters.RetryInterval
-	case *wire.Goodbye:
-		err = l.swaps.HandleGoodbye(control)
-		l.retirePartner()
+	case *wire.Close:
+		err = l.swaps.HandleClose(control)
+		l.startDrain()
 	}
 	return err
 }
@@ -140,7 +143,8 @@ func (l *link) receivePiece() {
 	l.lastProgressAt = v.now
 	v.pieceCount++
 	v.outcome.PeerBytes += int64(v.stream.PieceSize())
-	if v.storePiece(position.Take); v.isFreeRider() {
+	v.storePiece(position.DownloadPiece)
+	if v.isFreeRider() {
 		l.closeConnection()
 	}
 }
@@ -153,7 +157,7 @@ func (l *link) runRound() {
 		return
 	}
 	if l.partner != nil && l.partner.ShouldRetire() {
-		l.retirePartner()
+		l.startDrain()
 	}
 	if l.partner != nil {
 		l.requestPieces()
@@ -166,28 +170,30 @@ func (l *link) runRound() {
 
 // flushSession sends the control messages and the pieces that the session allows.
 func (l *link) flushSession() {
-	if l.swaps.DeclineOffers(); l.partner == nil {
-		l.swaps.QueueGoodbye()
+	l.swaps.RejectOffers()
+	if l.partner == nil {
+		l.swaps.QueueClose()
 	}
-	if checkpoint, ok := l.swaps.TakeCheckpoint(); ok {
+	checkpoint, ok := l.swaps.TakeCheckpoint()
+	if ok {
 		for _, control := range l.swaps.CommitCheckpoint(checkpoint) {
 			l.sendMessage(message{kind: kindControl, control: control}, controlBytes)
 		}
 	}
 	l.sendPieces()
-	l.isIdle = l.partner != nil && l.countAwaited() == 0 && l.swaps.CountUnsent() == 0
+	l.isIdle = l.partner != nil && l.countOutstanding() == 0 && l.swaps.CountUnsent() == 0
 }
 
-func (l *link) countAwaited() int {
+func (l *link) countOutstanding() int {
 	if l.isIdle {
 		return 0
 	}
-	return len(l.swaps.Awaited())
+	return len(l.swaps.Outstanding())
 }
 
 func (l *link) hasEnded() bool {
 	v, timeout := l.owner, l.owner.picker.ComputeStallTimeout()
-	isSettled := l.swaps != nil && l.countAwaited() == 0
+	isSettled := l.swaps != nil && l.countOutstanding() == 0
 	if v.isFreeRider() {
 		return v.now-l.lastProgressAt > freeRiderTimeout
 	}
@@ -198,7 +204,7 @@ func (l *link) hasEnded() bool {
 		v.timeoutCount++
 		return true
 	}
-	return isSettled && !l.isIdle && l.swaps.GoodbyeReceived()
+	return isSettled && !l.isIdle && l.swaps.CloseReceived()
 }
 
 func (l *link) requestPieces() {
@@ -207,12 +213,12 @@ func (l *link) requestPieces() {
 		if isAnswering && !v.isFreeRider() && !v.picker.Holds(live.DecodePieceID(offer)) || !isAnswering && v.now < l.retryAt {
 			return
 		}
-		piece, ok := l.partner.Pick(isAnswering, l.countAwaited())
+		piece, ok := l.partner.Pick(isAnswering, l.countOutstanding())
 		if !ok {
 			return
 		}
 		l.isIdle = false
-		l.swaps.RequestPiece(swap.Swap{Content: wire.LiveContent, PieceSize: live.MaxPieceSize, Take: live.EncodePieceID(piece)})
+		l.swaps.RequestPiece(swap.Swap{Content: wire.LiveContent, PieceSize: live.MaxPieceSize, DownloadPiece: live.EncodePieceID(piece)})
 	}
 }
 

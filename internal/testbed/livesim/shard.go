@@ -44,8 +44,8 @@ type shard struct {
 	outboxes     [2][][]message
 	originOutbox []originMessage
 
-	measurements                                              report.Measurements
-	pieceCount, declineCount, announcementCount, timeoutCount int
+	measurements                                             report.Measurements
+	pieceCount, rejectCount, announcementCount, timeoutCount int
 }
 
 func newShard(r *runState) *shard {
@@ -90,7 +90,7 @@ func (s *shard) collectMeasurements() *report.Measurements {
 		s.measurements.Outcomes = append(s.measurements.Outcomes, v.outcome)
 	}
 	s.measurements.AddDetail("traded_pieces", float64(s.pieceCount))
-	s.measurements.AddDetail("declined_requests", float64(s.declineCount))
+	s.measurements.AddDetail("rejected_requests", float64(s.rejectCount))
 	s.measurements.AddDetail("announcements", float64(s.announcementCount))
 	s.measurements.AddDetail("stalled_sessions", float64(s.timeoutCount))
 	return &s.measurements

@@ -18,7 +18,7 @@ const (
 	routerQueueDelay   = 35 * time.Millisecond
 	maxConcurrentDials = 8
 	// A free rider keeps this many connections and abandons each after freeRiderTimeout.
-	// That is about 50 strangers a second, twice the piece rate of a 3 Mbit/s stream.
+	// That is about 50 new peers a second, twice the piece rate of a 3 Mbit/s stream.
 	freeRiderLinkCount = 40
 	freeRiderTimeout   = 500 * time.Millisecond
 )
@@ -68,10 +68,12 @@ func (v *viewer) runRound() {
 	}
 	v.links = slices.DeleteFunc(v.links, func(l *link) bool { return l.isClosed })
 	v.fillFreeSlots()
-	if demand, isDue := v.picker.PollDemand(); isDue {
+	demand, isDue := v.picker.PollDemand()
+	if isDue {
 		v.notifyOrigin(originDemand, demand)
 	}
-	if v.listedUntil = 0; v.picker.IsActive() {
+	v.listedUntil = 0
+	if v.picker.IsActive() {
 		v.listedUntil = v.now + listingTimeout
 	}
 	if v.isFreeRider() && v.publishedCount > 0 {

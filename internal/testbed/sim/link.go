@@ -133,9 +133,9 @@ func (l *link) computeWindowLimit(duration time.Duration, pieceSize float64) flo
 	tripCount := 2 * float64(duration) / float64(l.roundTrip)
 	// A piece is credited only when whole, so on average half a piece of the balance is unusable.
 	balanceWindow := (swap.MaxBalance - 0.5) * pieceSize
-	exposure := wire.BlockSize + l.receivedBytes/swap.ExposureDivisor
+	exposure := wire.BlockSize + l.receivedBytes/swap.CreditDivisor
 	if exposure >= balanceWindow {
 		return tripCount * balanceWindow
 	}
-	return min(tripCount*balanceWindow, swap.ExposureDivisor*exposure*math.Expm1(tripCount/swap.ExposureDivisor))
+	return min(tripCount*balanceWindow, swap.CreditDivisor*exposure*math.Expm1(tripCount/swap.CreditDivisor))
 }

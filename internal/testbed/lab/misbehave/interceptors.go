@@ -80,8 +80,8 @@ func corruptBlocks(_ *transport.Conn, message wire.Message) wire.Message {
 // either that the pair has no history or that the partner is in debt.
 func misstateCounters(conn *transport.Conn, message wire.Message) wire.Message {
 	switch message := message.(type) {
-	case *wire.Hello:
-		return editCopy(message, func(hello *wire.Hello) {
+	case *wire.Handshake:
+		return editCopy(message, func(hello *wire.Handshake) {
 			if hello.Account = nil; len(message.Account) > 0 && rand.N(2) == 0 {
 				hello.Account = forgeCreditorAccount()
 			}
@@ -91,8 +91,8 @@ func misstateCounters(conn *transport.Conn, message wire.Message) wire.Message {
 			_ = conn.Close()
 		}
 		return editCopy(message, func(request *wire.Request) { request.Received = 0 })
-	case *wire.Goodbye:
-		return &wire.Goodbye{}
+	case *wire.Close:
+		return &wire.Close{}
 	}
 	return message
 }
@@ -107,8 +107,8 @@ func forgeCreditorAccount() []byte {
 // overstateRate lies to partners, coordinators and origins alike.
 func overstateRate(_ *transport.Conn, message wire.Message) wire.Message {
 	switch message := message.(type) {
-	case *wire.Hello:
-		return editCopy(message, func(hello *wire.Hello) { hello.UploadRate = claimedUploadRate })
+	case *wire.Handshake:
+		return editCopy(message, func(hello *wire.Handshake) { hello.UploadRate = claimedUploadRate })
 	case *wire.Report:
 		return editCopy(message, func(report *wire.Report) { report.UploadRate = claimedUploadRate })
 	case *wire.PackDemand:
