@@ -12,6 +12,7 @@ import (
 
 	"pollen/internal/operator/config"
 	"pollen/internal/peer"
+	"pollen/internal/peer/ui"
 	"pollen/internal/platform/progress"
 	"pollen/internal/protocol/identity"
 )
@@ -75,11 +76,13 @@ func joinSwarm(ctx context.Context, options peer.Config, output io.Writer) error
 	if err != nil {
 		return err
 	}
+	stopPlayer := ui.ServePlayer(member, options.Logger)
 	var background sync.WaitGroup
 	backgroundContext, stopBackground := context.WithCancel(ctx)
 	background.Go(func() { member.TuneRuntime(backgroundContext) })
 	background.Go(func() { showProgress(backgroundContext, member, output) })
 	err = member.Run(ctx)
+	stopPlayer()
 	stopBackground()
 	background.Wait()
 	if err != nil {

@@ -1,18 +1,15 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/http"
-	"net/url"
-	"time"
 
 	"github.com/pkg/browser"
 	"github.com/spf13/cobra"
 
 	"pollen/internal/live/hls"
+	"pollen/internal/peer"
 	"pollen/internal/peer/ui"
 )
 
@@ -35,12 +32,12 @@ Without DIR it uses the member that joined through the page of "pollen".`,
 				}
 				arguments = []string{directory}
 			}
-			playerURL, err := findPlayer(command.Context(), arguments[0])
+			playerURL, err := findPlayer(arguments[0])
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Player page: %s\nPlaylist:    %s\n", playerURL, playerURL.JoinPath(hls.BufferedPlaylistName))
-			if !skipsBrowser && browser.OpenURL(playerURL.String()) != nil {
+			fmt.Fprintf(command.OutOrStdout(), "Player page: %s\nPlaylist:    %s\n", playerURL, playerURL+hls.BufferedPlaylistName)
+			if !skipsBrowser && browser.OpenURL(playerURL) != nil {
 				fmt.Fprintln(command.ErrOrStderr(), "No browser could be started; open the player page yourself.")
 			}
 			return nil
@@ -51,19 +48,16 @@ Without DIR it uses the member that joined through the page of "pollen".`,
 }
 
 // findPlayer returns the player page of the member that is running in directory.
-func findPlayer(ctx context.Context, directory string) (*url.URL, error) {
-	playerURL, err := readMemberState(directory, hls.ReadPlayerURL)
+func findPlayer(directory string) (string, error) {
+	status, err := readMemberState(directory, peer.ReadStatus)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf(`%s is not a member's output or state directory; run "pollen watch DIR" with the directory given to "pollen join"`, directory)
+		return "", fmt.Errorf(`%s is not a member's output or state directory; run "pollen watch DIR" with the directory given to "pollen join"`, directory)
 	}
-	if err != nil {
-		return nil, err
+	if err == nil && status.Live.PlayerURL == "" {
+		err = fmt.Errorf("the member in %s has no player; it is %s", directory, describeMember(status))
 	}
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
-	defer cancel()
-	response, err := http.DefaultClient.Do((&http.Request{Method: http.MethodHead, URL: playerURL}).WithContext(ctx))
-	if err != nil {
-		return nil, fmt.Errorf(`the member in %s is not running; start it with "pollen join": %w`, directory, err)
+	if status.State == peer.StateStopped {
+		err = fmt.Errorf(`the member in %s is not running; start it with "pollen join"`, directory)
 	}
-	return playerURL, response.Body.Close()
+	return status.Live.PlayerURL, err
 }

@@ -13,6 +13,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -201,6 +202,16 @@ func (p *Peer) Run(ctx context.Context) error {
 	services.Wait()
 	return errors.Join(err, p.closeResources())
 }
+
+// StateDirectory returns Config.StateDirectory or its default.
+func (p *Peer) StateDirectory() string { return p.config.StateDirectory }
+
+// Player returns the handler of the player page and its playlists, which answers until
+// Run returns. A Peer opens no HTTP socket.
+func (p *Peer) Player() http.Handler { return p.viewer.Player() }
+
+// SetPlayerURL makes the status name url as the address of Player.
+func (p *Peer) SetPlayerURL(url string) { p.viewer.SetPlayerURL(url) }
 
 // Pause stops the pack download once the agreed swaps have finished.
 func (p *Peer) Pause() { p.setPaused(true) }

@@ -16,6 +16,7 @@ import (
 	"pollen/internal/operator"
 	"pollen/internal/origin"
 	"pollen/internal/peer"
+	"pollen/internal/peer/ui"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
@@ -127,6 +128,7 @@ func (s *swarm) startViewer() *testViewer {
 			return message
 		},
 	}))
+	s.Cleanup(ui.ServePlayer(v.Peer, s.logger))
 	s.startTask(v.Run)
 	v.fetchResource("status.json")
 	s.waitUntil("the viewer has connected", func() bool { return !strings.HasPrefix(v.Status().Live.Message, "Connecting") })

@@ -3,7 +3,7 @@ package viewer
 import (
 	"context"
 	"net/http"
-	"sync"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -78,18 +78,8 @@ func TestRestartedViewerCountsBothEpochsOfARestartedFeed(t *testing.T) {
 
 func TestRestartCountsASegmentThatThePlayerNeverSawAsMissed(t *testing.T) {
 	v := playFirstSegment(t)
-	var server sync.WaitGroup
-	ctx, stopServer := context.WithCancel(t.Context())
-	defer stopServer()
-	server.Go(func() { _ = v.server.Run(ctx) })
 	v.window.End()
-	response, err := http.Get(v.server.URL() + hls.PlaylistName)
-	if err != nil {
-		t.Fatal(err)
-	}
-	_ = response.Body.Close()
-	stopServer()
-	server.Wait()
+	v.player.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "http://localhost/"+hls.PlaylistName, nil))
 	v.deliverSegment(101, 0)
 	v.checkCounts(2, 0)
 	v.losePower()

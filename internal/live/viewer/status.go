@@ -38,13 +38,23 @@ type Status struct {
 func (v *Viewer) Status() Status {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	status := Status{State: StateIdle, PlayerURL: v.server.URL(), OnTimeCount: v.counts.OnTimeCount, MissedCount: v.counts.MissedCount}
+	status := Status{State: StateIdle, PlayerURL: v.playerURL, OnTimeCount: v.counts.OnTimeCount, MissedCount: v.counts.MissedCount}
 	if s := v.session; s != nil {
 		status.State, status.Message = s.describeState()
 		status.PartnerCount = s.trading.partnerCount
 	}
 	status.IsOnAir = v.isOnAir()
 	return status
+}
+
+// Player returns the handler of the player page and its playlists.
+func (v *Viewer) Player() *hls.Player { return v.player }
+
+// SetPlayerURL sets Status.PlayerURL.
+func (v *Viewer) SetPlayerURL(url string) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.playerURL = url
 }
 
 // DescribeStatus implements hls.Viewer.

@@ -13,14 +13,11 @@ package viewer
 import (
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"pollen/internal/live"
 	"pollen/internal/live/hls"
@@ -79,7 +76,7 @@ type Viewer struct {
 	verifier *live.Verifier
 	spool    *live.Spool
 	window   *hls.Window
-	server   *hls.Server
+	player   *hls.Player
 	// playerOpened tells Run of a new session. It has capacity one.
 	playerOpened chan struct{}
 	// playoutChanged wakes runPlayout, and countsChanged wakes saveCounts.
@@ -91,10 +88,11 @@ type Viewer struct {
 	announced     live.Stream
 	announcedAt   time.Duration
 	counts        playbackCounts
+	playerURL     string
 }
 
-// Open restores the spool, listens for the player and adds the live swarm to the
-// engine. The caller must call Run, which releases the spool and the port.
+// Open restores the spool and adds the live swarm to the engine. The caller must call
+// Run, which releases the spool.
 func Open(config Config) (*Viewer, error) {
 	if config.Now == nil {
 		config.Now = live.ReadLocalTime
@@ -114,9 +112,7 @@ func Open(config Config) (*Viewer, error) {
 	if v.spool, err = live.OpenSpool(config.FileSystem, filepath.Join(config.StateDirectory, spoolDirectoryName), v.verifier); err != nil {
 		return nil, err
 	}
-	if v.server, err = hls.Listen(config.StateDirectory, v.window, v); err != nil {
-		return nil, err
-	}
+	v.player = hls.NewPlayer(v.window, v)
 	for _, holding := range v.spool.ListHoldings(0, false) {
 		v.traceHolding(holding)
 	}
@@ -127,11 +123,9 @@ func Open(config Config) (*Viewer, error) {
 	return v, nil
 }
 
-// Run serves the player, and watches while one is open, until ctx is cancelled.
+// Run watches while a player is open, until ctx is cancelled.
 func (v *Viewer) Run(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return v.server.Run(ctx) })
-	// The last counts are known only once playout and the server have stopped.
+	// The last counts are known only once playout and the player have stopped.
 	saveContext, stopSaving := context.WithCancel(context.WithoutCancel(ctx))
 	var saver sync.WaitGroup
 	loadedCounts := v.computeFinalCounts()
@@ -148,7 +142,8 @@ func (v *Viewer) Run(ctx context.Context) error {
 			pruneTimer = time.After(maintenanceInterval)
 		}
 	}
-	return errors.Join(group.Wait(), v.spool.Close())
+	v.player.Close()
+	return v.spool.Close()
 }
 
 // KeepWatching implements hls.Viewer.

@@ -1,8 +1,6 @@
 package dashboard
 
 import (
-	"crypto/sha256"
-	"crypto/subtle"
 	"embed"
 	"io"
 	"math"
@@ -22,17 +20,10 @@ const (
 //go:embed assets
 var assets embed.FS
 
-// Handler serves the dashboard. With a password, every path but /healthz and
-// /readyz needs HTTP Basic authentication under any user name. Without one, the
-// Host header must name loopback, which stops another web page from reading the
-// dashboard through DNS rebinding; the caller must then listen on loopback only.
+// Handler serves the dashboard. A page.Guard protects every path but /healthz and
+// /readyz. If password is empty, the caller must listen on loopback only.
 func (d *Dashboard) Handler(password string) http.Handler {
-	protected := http.NewServeMux()
-	protected.HandleFunc("GET /{$}", func(response http.ResponseWriter, request *http.Request) {
-		http.ServeFileFS(response, request, assets, "assets/dashboard.html")
-	})
-	protected.HandleFunc("GET /pollen.css", page.ServeStylesheet)
-	protected.Handle("GET /assets/", http.FileServerFS(assets))
+	protected := page.NewRoutes(assets, "dashboard.html")
 	protected.HandleFunc("GET /api/summary", func(response http.ResponseWriter, _ *http.Request) { page.WriteJSON(response, d.Summarize()) })
 	protected.HandleFunc("GET /api/members", d.serveMembers)
 	protected.HandleFunc("GET /members.csv", d.serveMembers)
@@ -48,35 +39,20 @@ func (d *Dashboard) Handler(password string) http.Handler {
 		}
 		writeHealth(response, job.Alert == "")
 	})
-	routes.Handle("/", guardHandler(protected, password))
+	routes.Handle("/", page.Guard{Password: password}.Protect(limitConcurrency(protected)))
 	return routes
 }
 
-func guardHandler(next http.Handler, password string) http.Handler {
-	expectedDigest := sha256.Sum256([]byte(password))
+func limitConcurrency(next http.Handler) http.HandlerFunc {
 	semaphore := make(chan struct{}, maxConcurrentRequests)
-	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		header := response.Header()
-		header.Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
-		header.Set("X-Content-Type-Options", "nosniff")
-		header.Set("Cache-Control", "no-store")
-		_, supplied, _ := request.BasicAuth()
-		suppliedDigest := sha256.Sum256([]byte(supplied))
-		switch {
-		case password == "" && !page.IsLoopback(request.Host):
-			http.Error(response, "the Host header must name loopback, because the dashboard has no password", http.StatusForbidden)
-		case password != "" && subtle.ConstantTimeCompare(suppliedDigest[:], expectedDigest[:]) != 1:
-			header.Set("WWW-Authenticate", `Basic realm="Pollen", charset="UTF-8"`)
-			http.Error(response, "the dashboard password is missing or wrong", http.StatusUnauthorized)
-		default:
-			select {
-			case semaphore <- struct{}{}:
-				defer func() { <-semaphore }()
-				next.ServeHTTP(response, request)
-			case <-request.Context().Done():
-			}
+	return func(response http.ResponseWriter, request *http.Request) {
+		select {
+		case semaphore <- struct{}{}:
+			defer func() { <-semaphore }()
+			next.ServeHTTP(response, request)
+		case <-request.Context().Done():
 		}
-	})
+	}
 }
 
 func (d *Dashboard) serveMembers(response http.ResponseWriter, request *http.Request) {

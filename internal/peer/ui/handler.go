@@ -2,21 +2,19 @@ package ui
 
 import (
 	"context"
-	"crypto/subtle"
 	"embed"
 	"encoding/json"
 	"net/http"
-	"path"
 
 	"pollen/internal/platform/page"
 )
 
 const maxRequestSize = 128 << 10
 
-//go:embed static
-var staticFiles embed.FS
+//go:embed assets
+var assets embed.FS
 
-// newHandler serves the static files, which hold no data, and the API.
+// newHandler serves the static files, which hold no data, the API and the player.
 func newHandler(a *api, token string) http.Handler {
 	methods := http.NewServeMux()
 	methods.Handle("/api/status", adaptMethod(a.getStatus))
@@ -30,26 +28,15 @@ func newHandler(a *api, token string) http.Handler {
 	methods.Handle("/api/open", adaptMethod(a.openOutput))
 	methods.Handle("/api/quit", adaptMethod(a.quitProgram))
 
-	mux := http.NewServeMux()
-	mux.Handle("POST /api/", requireToken(token, methods))
-	mux.HandleFunc("GET /pollen.css", page.ServeStylesheet)
-	mux.HandleFunc("GET /", func(response http.ResponseWriter, request *http.Request) {
-		http.ServeFileFS(response, request, staticFiles, path.Join("static", request.URL.Path))
-	})
-	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		if !page.IsLoopback(request.Host) { // DNS rebinding
-			http.Error(response, "the Host header is not a loopback address", http.StatusForbidden)
-			return
-		}
-		response.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
-		response.Header().Set("X-Content-Type-Options", "nosniff")
-		mux.ServeHTTP(response, request)
-	})
+	routes := page.NewRoutes(assets, "index.html")
+	routes.Handle("POST /api/", requireToken(token, methods))
+	routes.HandleFunc("GET /", a.member.servePlayer)
+	return page.Guard{}.Protect(routes)
 }
 
 func requireToken(token string, next http.Handler) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
-		if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+token)) != 1 {
+		if !page.MatchesSecret(request.Header.Get("Authorization"), "Bearer "+token) {
 			http.Error(response, "this address has no valid token; start Pollen again to open its page", http.StatusForbidden)
 			return
 		}

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/http"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pollen/internal/peer"
@@ -17,6 +19,8 @@ const restartInterval = 3 * time.Second
 // supervisor keeps one peer running with the current settings.
 type supervisor struct {
 	config Config
+	host   string                           // of the HTTP server, or empty if it could not start
+	player atomic.Pointer[http.HandlerFunc] // of the latest peer
 
 	saveMutex sync.Mutex // serializes updateSettings
 
@@ -68,6 +72,10 @@ func (s *supervisor) runPeer(ctx context.Context, current settings, invitation *
 	if err != nil {
 		return err
 	}
+	if s.host != "" {
+		player := mountPlayer(member, s.host, config.Logger)
+		s.player.Store(&player)
+	}
 	s.setPeer(member, nil)
 	var tuner sync.WaitGroup
 	defer tuner.Wait()
@@ -77,15 +85,22 @@ func (s *supervisor) runPeer(ctx context.Context, current settings, invitation *
 	return member.Run(ctx)
 }
 
+func (s *supervisor) servePlayer(response http.ResponseWriter, request *http.Request) {
+	if player := s.player.Load(); player != nil {
+		player.ServeHTTP(response, request)
+	} else {
+		http.NotFound(response, request)
+	}
+}
+
 func (s *supervisor) setPeer(member *peer.Peer, failure error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.peer, s.failure = member, failure
-	s.applyPreferences()
+	s.applyPreferencesLocked()
 }
 
-// applyPreferences requires mutex.
-func (s *supervisor) applyPreferences() {
+func (s *supervisor) applyPreferencesLocked() {
 	if s.peer == nil {
 		return
 	}
@@ -121,6 +136,6 @@ func (s *supervisor) updateSettings(invitation *identity.Invitation, change func
 		s.restart()
 	}
 	s.settings = next
-	s.applyPreferences()
+	s.applyPreferencesLocked()
 	return nil
 }

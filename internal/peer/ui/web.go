@@ -1,7 +1,7 @@
-// Package ui is the member's page: it takes an invitation and a directory, runs
-// the peer, and shows its progress.
+// Package ui is the member's one local HTTP server. It serves the player and the page,
+// which takes an invitation and a directory, runs the peer, and shows its progress.
 //
-// The page is served on loopback only. Its API needs a random token, which is in
+// It listens on loopback only. The page's API needs a random token, which is in
 // the fragment of the page's URL and in a file that only the user can read, so
 // other web pages can neither drive nor read it. Settings are durable before
 // they take effect, and a restart resumes from them without the invitation.
@@ -13,13 +13,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"path/filepath"
-	"sync"
 
 	"pollen/internal/peer"
 	"pollen/internal/platform/disk"
-	"pollen/internal/platform/page"
 )
 
 const urlFileName = "url"
@@ -59,22 +56,34 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
+	ctx, quit := context.WithCancel(ctx)
+	defer quit()
+	stopServer, err := servePage(&api{config: config, member: member, stop: quit}, urlPath)
+	switch {
+	case err == nil:
+		defer stopServer()
+	case member.settings.StateName == "":
 		return fmt.Errorf("start the page: %w", err)
+	default:
+		config.Logger.Warn(listenerWarning, "error", err)
 	}
-	defer listener.Close()
+	member.supervisePeer(ctx)
+	return nil
+}
+
+// servePage starts the HTTP server of the page and the player, and records the page's URL at urlPath.
+func servePage(a *api, urlPath string) (stop func(), err error) {
+	listener, err := listenOnLoopback(filepath.Join(a.config.ProfileDirectory, a.member.settings.StateName))
+	if err != nil {
+		return nil, err
+	}
 	token := rand.Text()
 	url := fmt.Sprintf("http://%s/#%s", listener.Addr(), token)
 	if err := disk.WriteFile(urlPath, []byte(url), 0o600); err != nil {
-		return err
+		a.config.Logger.Warn("starting Pollen again will not reopen this page", "error", err)
 	}
-
-	var background sync.WaitGroup
-	defer background.Wait()
-	ctx, quit := context.WithCancel(ctx)
-	defer quit()
-	background.Go(func() { member.supervisePeer(ctx) })
-	config.OnReady(url)
-	return page.Serve(ctx, listener, newHandler(&api{config: config, member: member, stop: quit}, token))
+	a.member.host = listener.Addr().String()
+	stop = startServer(listener, newHandler(a, token), a.config.Logger)
+	a.config.OnReady(url)
+	return stop, nil
 }

@@ -10,10 +10,11 @@ import (
 	"testing"
 )
 
-func startPage(t *testing.T) (baseURL, token string) {
+func startPage(t *testing.T, profileDirectory string) (baseURL, token string) {
 	t.Helper()
 	urls, result := make(chan string, 1), make(chan error, 1)
-	config := Config{ProfileDirectory: t.TempDir(), OnReady: func(url string) { urls <- url }, Logger: slog.New(slog.DiscardHandler)}
+	config := Config{ProfileDirectory: profileDirectory, OnReady: func(url string) { urls <- url }, Logger: slog.New(slog.DiscardHandler)}
+	config.Peer.ListenAddress = "127.0.0.1:0"
 	go func() {
 		result <- Run(t.Context(), config)
 		close(urls)
@@ -28,7 +29,7 @@ func startPage(t *testing.T) (baseURL, token string) {
 }
 
 func TestRequestsAreAuthorizedAndValidated(t *testing.T) {
-	baseURL, token := startPage(t)
+	baseURL, token := startPage(t, t.TempDir())
 	for _, test := range []struct {
 		method, path, host, token, body string
 		expectedCode                    int

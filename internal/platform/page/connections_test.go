@@ -14,7 +14,9 @@ func TestSilentSocketsAreEvictedAndBlockNoRequest(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	go func() { _ = Serve(t.Context(), listener, http.HandlerFunc(ServeStylesheet)) }()
+	go func() {
+		_ = Serve(t.Context(), listener, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	}()
 	sockets := make([]net.Conn, maxConnectionCount+1)
 	evictionDeadline := time.Now().Add(readTimeout - time.Second)
 	for index := range sockets {

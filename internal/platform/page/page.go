@@ -1,5 +1,5 @@
-// Package page holds what Pollen's web pages share: the stylesheet, JSON answers,
-// the HTTP server's limits and the test for a loopback host.
+// Package page holds what the member's page, the player and the dashboard share: static
+// files, access control, response headers and the HTTP server's limits.
 package page
 
 import (
@@ -9,11 +9,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net"
 	"net/http"
-	"net/netip"
-	"net/url"
-	"strings"
 	"time"
 )
 
@@ -26,23 +24,25 @@ const (
 //go:embed pollen.css
 var stylesheet string
 
-// ServeStylesheet is the handler for /pollen.css.
-func ServeStylesheet(response http.ResponseWriter, _ *http.Request) {
-	response.Header().Set("Content-Type", "text/css; charset=utf-8")
-	_, _ = io.WriteString(response, stylesheet) // It fails only if the client has gone.
+// NewRoutes serves assets/indexName at the root, the other files of assets under
+// /assets/, and the shared stylesheet.
+func NewRoutes(assets fs.FS, indexName string) *http.ServeMux {
+	routes := http.NewServeMux()
+	routes.HandleFunc("GET /{$}", func(response http.ResponseWriter, request *http.Request) {
+		http.ServeFileFS(response, request, assets, "assets/"+indexName)
+	})
+	routes.Handle("GET /assets/", http.FileServerFS(assets))
+	routes.HandleFunc("GET /pollen.css", func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("Content-Type", "text/css; charset=utf-8")
+		_, _ = io.WriteString(response, stylesheet) // It fails only if the client has gone.
+	})
+	return routes
 }
 
 // WriteJSON answers a request with value.
 func WriteJSON(response http.ResponseWriter, value any) {
 	response.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(response).Encode(value) // It fails only if the client has gone.
-}
-
-// IsLoopback reports whether address, HOST or HOST:PORT, names this machine only.
-func IsLoopback(address string) bool {
-	host := (&url.URL{Host: address}).Hostname()
-	parsed, err := netip.ParseAddr(host)
-	return strings.EqualFold(host, "localhost") || (err == nil && parsed.IsLoopback())
 }
 
 // Serve answers requests on listener until ctx is cancelled, and then closes

@@ -16,6 +16,7 @@ import (
 
 	"pollen/internal/live/broadcast"
 	"pollen/internal/live/hls"
+	"pollen/internal/peer/ui"
 	"pollen/internal/platform/wait"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/report"
@@ -62,7 +63,7 @@ type player struct {
 
 func (p *player) pollPlaylist(ctx context.Context) error {
 	n, checkpoint := p.viewer, p.viewer.machine.checkpoint
-	baseURL, err := hls.ReadPlayerURL(n.getStateDirectory())
+	baseURL, err := ui.ReadPlayerURL(n.getStateDirectory())
 	if err != nil {
 		return err
 	}

@@ -1,12 +1,11 @@
 package hls
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -37,24 +36,17 @@ func (v *testViewer) releaseSegment(number uint64, segment Segment) {
 	v.Add(number, segment, time.Duration(v.now.Load()))
 }
 
-func (v *testViewer) startServer(t *testing.T, stateDirectory string) (url string, stop func()) {
-	t.Helper()
-	server, err := Listen(stateDirectory, v.Window, v)
-	if err != nil {
-		t.Fatal(err)
-	}
-	ctx, cancel := context.WithCancel(t.Context())
-	var group sync.WaitGroup
-	group.Go(func() { _ = server.Run(ctx) })
-	t.Cleanup(group.Wait)
-	return server.URL(), func() { cancel(); group.Wait() }
+func startPlayer(t *testing.T, player *Player) (url string) {
+	server := httptest.NewServer(player)
+	t.Cleanup(server.Close)
+	return server.URL + "/"
 }
 
 func checkResponse(t *testing.T, url, host string, expectedStatus int, expectedText string) {
 	t.Helper()
 	request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
 	request.Host, request.Close = host, true
-	response, err := http.DefaultClient.Do(request)
+	response, err := (&http.Client{Timeout: playlistTimeout / 2}).Do(request)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -98,7 +90,7 @@ func TestSequenceNumbersAreStableAsTheWindowSlides(t *testing.T) {
 
 func TestServerChecksTheClockAtEachRequest(t *testing.T) {
 	v := newTestViewer()
-	url, _ := v.startServer(t, t.TempDir())
+	url := startPlayer(t, NewPlayer(v.Window, v))
 	v.releaseSegment(100, Segment{InitSection: []byte("first")})
 	v.releaseSegment(101, Segment{InitSection: []byte("second")})
 	checkResponse(t, url+PlaylistName, "", http.StatusOK, "#EXT-X-DISCONTINUITY\n#EXT-X-MAP:URI=\"init/1.mp4\"")
@@ -114,19 +106,24 @@ func TestServerChecksTheClockAtEachRequest(t *testing.T) {
 
 func TestOtherPagesCannotStartTheStream(t *testing.T) {
 	v := newTestViewer()
-	url, _ := v.startServer(t, t.TempDir())
+	url := startPlayer(t, NewPlayer(v.Window, v))
 	checkResponse(t, url+"status.json", "rebound.example", http.StatusForbidden, "")
-	checkResponse(t, url[:len(url)-2]+"/status.json", "", http.StatusNotFound, "")
 	checkResponse(t, url+"status.json", "", http.StatusOK, "status")
 	if count := v.requestCount.Load(); count != 1 {
 		t.Errorf("%d requests reached the viewer, expected 1", count)
 	}
 }
 
-func TestAddressSurvivesARestart(t *testing.T) {
-	directory := t.TempDir()
-	url, stop := newTestViewer().startServer(t, directory)
-	stop()
-	newTestViewer().startServer(t, directory)
-	checkResponse(t, url, "", http.StatusOK, "<video")
+func TestCloseEndsWaitingAndLaterRequests(t *testing.T) {
+	v := newTestViewer()
+	player := NewPlayer(v.Window, v)
+	url := startPlayer(t, player)
+	go func() {
+		for v.requestCount.Load() == 0 && t.Context().Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		player.Close()
+	}()
+	checkResponse(t, url+PlaylistName, "", http.StatusServiceUnavailable, "no live segment")
+	checkResponse(t, url+"status.json", "", http.StatusServiceUnavailable, "stopped")
 }

@@ -1,0 +1,96 @@
+package ui
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"pollen/internal/peer"
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/page"
+)
+
+const (
+	// playerURLFileName records the player's port and token, so that an open player
+	// survives a restart of the member.
+	playerURLFileName = "player.url"
+	listenerWarning   = "the local HTTP server is unavailable; the download continues"
+)
+
+// ServePlayer serves the player of a member that has no page, until stop is called.
+// It logs a failure, because the pack does not depend on the player.
+func ServePlayer(member *peer.Peer, logger *slog.Logger) (stop func()) {
+	listener, err := listenOnLoopback(member.StateDirectory())
+	if err != nil {
+		logger.Warn(listenerWarning, "error", err)
+		return func() {}
+	}
+	return startServer(listener, mountPlayer(member, listener.Addr().String(), logger), logger)
+}
+
+// listenOnLoopback prefers the port that stateDirectory records.
+func listenOnLoopback(stateDirectory string) (net.Listener, error) {
+	if saved, err := ReadPlayerURL(stateDirectory); err == nil {
+		listener, err := net.Listen("tcp", saved.Host)
+		if err == nil {
+			return listener, nil
+		}
+	}
+	return net.Listen("tcp", "127.0.0.1:0")
+}
+
+func startServer(listener net.Listener, handler http.Handler, logger *slog.Logger) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var server sync.WaitGroup
+	server.Go(func() {
+		if err := page.Serve(ctx, listener, handler); err != nil {
+			logger.Warn(listenerWarning, "error", err)
+		}
+	})
+	return func() { cancel(); server.Wait() }
+}
+
+// mountPlayer gives member's player a URL on host, and returns the handler for it. The
+// path is a random token, so other web pages can neither read the stream nor start the upload.
+func mountPlayer(member *peer.Peer, host string, logger *slog.Logger) http.HandlerFunc {
+	location, err := ReadPlayerURL(member.StateDirectory())
+	if err != nil || location.Host != host {
+		location = &url.URL{Scheme: "http", Host: host, Path: "/" + rand.Text() + "/"}
+		err := os.WriteFile(filepath.Join(member.StateDirectory(), playerURLFileName), []byte(location.String()), 0o600)
+		if err != nil {
+			logger.Warn("the player's address will change at the next start", "error", err)
+		}
+	}
+	member.SetPlayerURL(location.String())
+	prefix := strings.TrimSuffix(location.Path, "/")
+	player := http.StripPrefix(prefix, member.Player())
+	return func(response http.ResponseWriter, request *http.Request) {
+		if path := request.URL.Path; !page.MatchesSecret(path[:min(len(path), len(prefix))], prefix) {
+			http.NotFound(response, request)
+			return
+		}
+		player.ServeHTTP(response, request)
+	}
+}
+
+// ReadPlayerURL returns the player's URL as of the last start with stateDirectory.
+func ReadPlayerURL(stateDirectory string) (*url.URL, error) {
+	path := filepath.Join(stateDirectory, playerURLFileName)
+	text, err := disk.ReadFile(disk.OS{}, path, maxProfileFileSize)
+	if err != nil {
+		return nil, err
+	}
+	parsed, err := url.Parse(string(text))
+	if err != nil || parsed.Scheme != "http" || !page.IsLoopback(parsed.Host) || len(parsed.Path) < 2 || !strings.HasSuffix(parsed.Path, "/") {
+		return nil, fmt.Errorf("%s does not hold a loopback URL", path)
+	}
+	return parsed, nil
+}
