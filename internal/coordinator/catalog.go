@@ -1,9 +1,22 @@
 package coordinator
 
-import "pollen/internal/protocol/wire"
+import (
+	"context"
 
-// acceptDocument passes a catalog to Config.Catalogs, which also keeps one that
-// conflicts, and from which followCatalog copies the current one to the board.
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/wire"
+)
+
+// followCatalog offers each current catalog to c.documents, which applies the members'
+// rule: it keeps only a catalog that supersedes the previous one.
+func (c *Coordinator) followCatalog(ctx context.Context) {
+	c.config.Catalogs.Follow(ctx, 0, func(current *catalog.Catalog) error {
+		c.documents.AddCatalog(current)
+		return nil
+	})
+}
+
+// acceptDocument passes a catalog to Config.Catalogs, which also keeps one that conflicts.
 func (c *Coordinator) acceptDocument(document *wire.Document) error {
 	if document.Kind != wire.CatalogDocument {
 		return c.documents.Accept(document)
@@ -26,7 +39,7 @@ type statedCatalog struct {
 }
 
 // takeCatalogStatusLocked returns the status if it or the member's catalog has
-// changed. The board follows the holder, so a status can precede its catalog.
+// changed. Coordinator.documents follows s.catalogs, so a status can precede its catalog.
 func (s *session) takeCatalogStatusLocked() []wire.Message {
 	current := statedCatalog{s.versions[wire.CatalogDocument], wire.ContentID(s.catalogs.Current().ContentID())}
 	if s.stated == current {

@@ -81,7 +81,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer c.tasks.Wait()
 	defer cancel()
-	c.importCatalog()
+	c.documents.AddCatalog(c.config.Catalogs.Current())
 	if c.config.StateDirectory != "" {
 		c.persistDevices(ctx)
 	}
@@ -137,30 +137,10 @@ func (c *Coordinator) serveAnnouncement(conn *transport.Conn) error {
 	return conn.Send(&wire.RegisterResponse{Versions: c.documents.Snapshot().Versions})
 }
 
-// importCatalog copies the operator directory's catalog to the board, and
-// returns a channel that is closed when there is a newer one.
-func (c *Coordinator) importCatalog() <-chan struct{} {
-	current, changed := c.config.Catalogs.Subscribe()
-	if err := c.documents.Accept(&wire.Document{Kind: wire.CatalogDocument, Data: current.Signed()}); err != nil {
-		c.config.Logger.Error("ignored the catalog of the operator directory", "error", err)
-	}
-	return changed
-}
-
-func (c *Coordinator) followCatalog(ctx context.Context) {
-	for ctx.Err() == nil {
-		select {
-		case <-ctx.Done():
-		case <-c.importCatalog():
-		}
-	}
-}
-
 // broadcastDocuments sends each new document to every member, and disconnects the revoked ones.
 func (c *Coordinator) broadcastDocuments(ctx context.Context) {
 	limiter := rate.NewLimiter(documentPushesPerSecond, documentPushesPerSecond/10)
-	for {
-		snapshot := c.documents.Snapshot()
+	c.documents.Follow(ctx, func(snapshot *metadata.Snapshot) {
 		for _, session := range c.directory.listSessions() {
 			if limiter.Wait(ctx) != nil {
 				return
@@ -168,15 +148,10 @@ func (c *Coordinator) broadcastDocuments(ctx context.Context) {
 			session.pushDocuments(snapshot)
 			if snapshot.Catalog.IsRevoked(session.member) {
 				c.directory.removeSession(session)
-				session.outbox.closeWhenSent()
+				session.outbox.CloseWhenSent()
 			}
 		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-snapshot.Replaced():
-		}
-	}
+	})
 }
 
 // receiveWithin returns the next message, or an error after timeout.

@@ -42,7 +42,7 @@ func (c *Coordinator) recordGeneration(current, previous *session) {
 	current.pushDeviceRecord(record)
 	if previous != nil {
 		previous.pushDeviceRecord(record)
-		previous.outbox.closeWhenSent()
+		previous.outbox.CloseWhenSent()
 	}
 }
 
@@ -99,6 +99,6 @@ func (c *Coordinator) applyDevicePage(page *wire.DevicePage) {
 func (s *session) pushDeviceRecord(record wire.DeviceRecord) {
 	hasOtherPosition := record.PositionGeneration != s.generation && record.Position != s.welcomedDevice.Position
 	if s.generation != 0 && (record.Generation > s.generation || hasOtherPosition) {
-		s.outbox.enqueue(&record)
+		s.outbox.Enqueue(&record)
 	}
 }

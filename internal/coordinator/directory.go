@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"pollen/internal/coordinator/match"
+	"pollen/internal/platform/outbox"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )
@@ -118,14 +119,14 @@ func (d *directory) pickCandidates(requester *session, request *wire.CandidateRe
 
 // findOutbox returns the next hop towards member, or nil: its session or, with
 // includeForeign, the link to its coordinator.
-func (d *directory) findOutbox(member identity.MemberID, includeForeign bool) *outbox {
+func (d *directory) findOutbox(member identity.MemberID, includeForeign bool) *outbox.Queue[wire.Message] {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if session := d.sessions[member]; session != nil {
-		return &session.outbox
+		return session.outbox
 	}
 	if link := d.foreign[member]; link != nil && includeForeign {
-		return &link.outbox
+		return link.outbox
 	}
 	return nil
 }

@@ -7,13 +7,17 @@ import (
 	"testing"
 
 	"pollen/internal/coordinator/match"
+	"pollen/internal/platform/outbox"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )
 
+// newFullOutbox returns a queue that drops every message.
+func newFullOutbox() *outbox.Queue[wire.Message] { return outbox.New[wire.Message](nil, 0, nil) }
+
 func newTradingSession(member identity.MemberID) *session {
-	return &session{member: member, hasRoute: true, report: wire.Report{Content: 1, TradesPack: true}}
+	return &session{member: member, outbox: newFullOutbox(), hasRoute: true, report: wire.Report{Content: 1, TradesPack: true}}
 }
 
 func TestSampleStaysBoundedAndFollowsTheShard(t *testing.T) {
@@ -62,7 +66,7 @@ func FuzzMemberMessages(f *testing.F) {
 	f.Fuzz(func(t *testing.T, frames []byte) {
 		operatorKey := make([]byte, ed25519.PublicKeySize)
 		server := New(Config{OperatorKey: operatorKey, Catalogs: catalog.NewHolder(operatorKey)})
-		sender := &session{member: 1, probe: &probe{}}
+		sender := &session{member: 1, outbox: newFullOutbox(), probe: &probe{}}
 		server.directory.addSession(sender)
 		server.directory.addSession(newTradingSession(2))
 		var decoder wire.Decoder

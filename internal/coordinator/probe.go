@@ -91,7 +91,7 @@ func (s *session) handleProbe(paddingBytes int) error {
 	}
 	if !probe.answered && (isLast || probe.isDue()) {
 		probe.answered = true
-		s.outbox.enqueue(&wire.RateEstimate{BytesPerSecond: probe.estimateRate()})
+		s.outbox.Enqueue(&wire.RateEstimate{BytesPerSecond: probe.estimateRate()})
 	}
 	return nil
 }

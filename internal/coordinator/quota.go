@@ -22,7 +22,7 @@ func (d *directory) computeQuota(session *session) wire.UploadQuota {
 // partner set full, so it may never send a second one.
 func (s *session) pushQuota(current wire.UploadQuota) {
 	change := max(current.Percent, s.quota.Percent) - min(current.Percent, s.quota.Percent)
-	if (current.Content != s.quota.Content || change >= quotaStepPercent) && s.outbox.enqueue(&current) {
+	if (current.Content != s.quota.Content || change >= quotaStepPercent) && s.outbox.Enqueue(&current) {
 		s.quota = current
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"pollen/internal/coordinator/match"
+	"pollen/internal/platform/outbox"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/metadata"
@@ -32,7 +33,8 @@ const (
 // session is the connection of one member.
 type session struct {
 	member   identity.MemberID
-	outbox   outbox
+	conn     *transport.Conn
+	outbox   *outbox.Queue[wire.Message]
 	started  time.Time
 	catalogs *catalog.Holder
 	// generation is zero for a process without a ledger.
@@ -64,8 +66,8 @@ func (s *session) pushDocuments(snapshot *metadata.Snapshot, trailer ...wire.Mes
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	messages := slices.Concat(snapshot.TakeNewer(&s.versions), s.takeCatalogStatusLocked(), trailer)
-	if len(messages) > 0 && !s.outbox.enqueue(messages...) {
-		s.outbox.closeWhenSent() // The member gets the documents when it registers again.
+	if len(messages) > 0 && !s.outbox.Enqueue(messages...) {
+		s.outbox.CloseWhenSent() // The member gets the documents when it registers again.
 	}
 }
 
@@ -95,7 +97,8 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 	}
 	session := &session{
 		member:         conn.Remote().Member,
-		outbox:         outbox{conn: conn, capacity: memberOutboxCapacity, tasks: &c.tasks},
+		conn:           conn,
+		outbox:         outbox.New(conn, memberOutboxCapacity, conn.Send),
 		started:        time.Now(),
 		generation:     generation,
 		welcomedDevice: device,
@@ -103,9 +106,10 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 		versions:       register.Versions,
 		catalogs:       c.config.Catalogs,
 	}
+	defer session.outbox.Close()
 	previous := c.directory.addSession(session)
 	if previous != nil {
-		time.AfterFunc(replacedSessionTimeout, func() { previous.outbox.conn.Close() })
+		time.AfterFunc(replacedSessionTimeout, func() { previous.conn.Close() })
 	}
 	session.takeOver = sync.OnceFunc(func() { c.recordGeneration(session, previous) })
 	defer c.directory.removeSession(session)
@@ -130,7 +134,7 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 func (c *Coordinator) receiveMemberMessages(ctx context.Context, session *session) error {
 	limiter := rate.NewLimiter(memberMessagesPerSecond, memberMessageBurst)
 	for {
-		message, err := receiveWithin(session.outbox.conn, session.computeSilenceTimeout())
+		message, err := receiveWithin(session.conn, session.computeSilenceTimeout())
 		if err != nil {
 			return err
 		}
@@ -162,10 +166,10 @@ func (c *Coordinator) handleMemberMessage(session *session, message wire.Message
 		session.route, session.hasRoute = message.Route, true
 		c.directory.updateSession(session)
 	case *wire.CandidateRequest:
-		session.outbox.enqueue(c.directory.pickCandidates(session, message))
+		session.outbox.Enqueue(c.directory.pickCandidates(session, message))
 	case *wire.Signal:
 		if target := c.directory.findOutbox(message.Target, true); target != nil {
-			target.enqueue(&wire.Signal{Target: message.Target, Source: session.getContact()})
+			target.Enqueue(&wire.Signal{Target: message.Target, Source: session.getContact()})
 		}
 	case *wire.Document:
 		return c.acceptDocument(message)

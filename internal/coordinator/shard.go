@@ -3,14 +3,15 @@ package coordinator
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"pollen/internal/platform/outbox"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/metadata"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
 )
@@ -27,40 +28,28 @@ const (
 // sample of their members, their documents and their device records, and forward signals.
 type shardLink struct {
 	address string
-	outbox  outbox
-}
-
-func (c *Coordinator) listCoordinators() []string {
-	if current := c.documents.Snapshot().Catalog; current != nil {
-		return current.Coordinators
-	}
-	return nil
+	outbox  *outbox.Queue[wire.Message]
 }
 
 // maintainShardLinks dials the coordinators in the catalog whose address sorts
 // after this one's. The others dial this one, so each pair has one link.
 func (c *Coordinator) maintainShardLinks(ctx context.Context) {
 	isDialed := map[string]bool{}
-	for {
-		replaced := c.documents.Snapshot().Replaced()
-		for _, address := range c.listCoordinators() {
+	c.documents.Follow(ctx, func(snapshot *metadata.Snapshot) {
+		for _, address := range snapshot.Catalog.Coordinators {
 			if address > c.config.Address && !isDialed[address] {
 				isDialed[address] = true
 				c.tasks.Go(func() { c.redialShard(ctx, address) })
 			}
 		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-replaced:
-		}
-	}
+	})
 }
 
 func (c *Coordinator) redialShard(ctx context.Context, address string) {
-	for active := true; active; active = wait.Sleep(ctx, rand.N(shardRedialInterval)) {
-		if !slices.Contains(c.listCoordinators(), address) {
-			continue
+	backoff := wait.Backoff{Initial: shardRedialInterval, Maximum: shardRedialInterval, Jitter: 1}
+	wait.Retry(ctx, backoff.DrawDelay, func(int) wait.Outcome {
+		if !slices.Contains(c.documents.Snapshot().Catalog.Coordinators, address) {
+			return wait.Failed
 		}
 		dialContext, cancel := context.WithTimeout(ctx, shardHeartbeatInterval)
 		conn, err := c.config.Endpoint.Dial(dialContext, address)
@@ -68,7 +57,8 @@ func (c *Coordinator) redialShard(ctx context.Context, address string) {
 		if err == nil {
 			c.serveConnection(ctx, conn)
 		}
-	}
+		return wait.Failed
+	})
 }
 
 func (c *Coordinator) serveShardLink(ctx context.Context, conn *transport.Conn) error {
@@ -80,7 +70,8 @@ func (c *Coordinator) serveShardLink(ctx context.Context, conn *transport.Conn) 
 	if err != nil {
 		return err
 	}
-	link := &shardLink{address: subscription.Address, outbox: outbox{conn: conn, capacity: shardOutboxCapacity, tasks: &c.tasks}}
+	link := &shardLink{address: subscription.Address, outbox: outbox.New(conn, shardOutboxCapacity, conn.Send)}
+	defer link.outbox.Close()
 	defer c.directory.removeShardLink(link)
 	if c.config.Observer != nil {
 		defer c.config.Observer.DropSource(link.address)
@@ -90,7 +81,7 @@ func (c *Coordinator) serveShardLink(ctx context.Context, conn *transport.Conn) 
 
 	group, ctx := errgroup.WithContext(ctx)
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	group.Go(func() error { return c.receiveShardMessages(link) })
+	group.Go(func() error { return c.receiveShardMessages(conn, link) })
 	group.Go(func() error { return c.sendShardUpdates(ctx, conn, subscription.Versions) })
 	group.Go(func() error { return c.sendDeviceRecords(ctx, conn) })
 	if subscription.IncludeStatuses {
@@ -120,9 +111,9 @@ func (c *Coordinator) sendShardUpdates(ctx context.Context, conn *transport.Conn
 	return ctx.Err()
 }
 
-func (c *Coordinator) receiveShardMessages(link *shardLink) error {
+func (c *Coordinator) receiveShardMessages(conn *transport.Conn, link *shardLink) error {
 	for {
-		message, err := receiveWithin(link.outbox.conn, shardSilenceTimeout)
+		message, err := receiveWithin(conn, shardSilenceTimeout)
 		if err != nil {
 			return err
 		}
@@ -140,7 +131,7 @@ func (c *Coordinator) handleShardMessage(link *shardLink, message wire.Message) 
 		c.applyDevicePage(message)
 	case *wire.Signal:
 		if target := c.directory.findOutbox(message.Target, false); target != nil {
-			target.enqueue(message)
+			target.Enqueue(message)
 		}
 	case *wire.StatusBatch:
 		if c.config.Observer != nil {

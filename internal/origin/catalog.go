@@ -22,9 +22,7 @@ const catalogRetryInterval = 2 * time.Second
 // followCatalog applies each new catalog until ctx is done.
 func (o *Origin) followCatalog(ctx context.Context) {
 	errorLog := rate.Sometimes{Interval: errorLogInterval}
-	for {
-		current, changed := o.config.Directory.Catalogs.Subscribe()
-		var retry <-chan time.Time
+	o.config.Directory.Catalogs.Follow(ctx, catalogRetryInterval, func(current *catalog.Catalog) error {
 		err := o.applyCatalog(current)
 		o.mutex.Lock()
 		o.catalogError = err
@@ -33,15 +31,9 @@ func (o *Origin) followCatalog(ctx context.Context) {
 			errorLog.Do(func() {
 				o.config.Logger.Error("cannot serve the current version", "version", current.PackVersion(), "error", err)
 			})
-			retry = time.After(catalogRetryInterval)
 		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-changed:
-		case <-retry:
-		}
-	}
+		return err
+	})
 }
 
 // CheckReady returns why the origin cannot serve all of the current pack from a

@@ -16,6 +16,7 @@ import (
 	"pollen/internal/operator"
 	"pollen/internal/peer/originclient"
 	"pollen/internal/peer/picker"
+	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
@@ -109,11 +110,7 @@ func (f *fixture) startMember(member identity.MemberID, held *bitmap.Bitmap, dem
 
 func (f *fixture) waitUntil(description string, condition func() bool) {
 	f.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			f.Fatalf("timed out waiting until %s", description)
-		}
-	}
+	waittest.Until(f, description, condition)
 }
 
 // checkCopies checks the payload that servers sent together, in copies of the pack.

@@ -16,6 +16,7 @@ import (
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/platform/ledger"
+	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
@@ -137,9 +138,5 @@ func RunService(t testing.TB, endpoint *transport.Endpoint, run func(context.Con
 // WaitUntil fails the test unless condition becomes true within Timeout.
 func WaitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(Timeout); !condition(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
+	waittest.Within(t, Timeout, description, condition)
 }

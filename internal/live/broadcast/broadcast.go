@@ -19,9 +19,9 @@ import (
 	"pollen/internal/live/hls"
 	"pollen/internal/operator/config"
 	"pollen/internal/origin/budget"
-	"pollen/internal/peer/discovery"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/trace"
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/metadata"
@@ -61,8 +61,8 @@ type broadcaster struct {
 
 	mutex     sync.Mutex
 	stream    live.Stream
-	recent    []*live.Chunk // oldest first
-	published chan struct{} // closed and replaced when recent grows
+	recent    []*live.Chunk  // oldest first
+	published wait.Broadcast // notified when recent grows
 }
 
 // Run broadcasts until the source ends or fails or ctx is cancelled. In each case it
@@ -77,7 +77,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	b := &broadcaster{config: config, startedAt: live.ReadLocalTime(), published: make(chan struct{}), stream: live.Stream{
+	b := &broadcaster{config: config, startedAt: live.ReadLocalTime(), stream: live.Stream{
 		Epoch: epoch, NextSequence: epoch, NextSegment: epoch,
 		Rate: config.Rate, ChunkDuration: config.ChunkDuration, Deadline: config.Deadline,
 	}}
@@ -101,7 +101,7 @@ func (b *broadcaster) run(ctx context.Context) error {
 	defer stopDeliveries()
 	var deliveries sync.WaitGroup
 	for _, origin := range b.config.Catalog.Origins {
-		deliveries.Go(func() { b.supplyOrigin(deliveryContext, origin.Address) })
+		deliveries.Go(func() { b.deliverToOrigin(deliveryContext, origin.Address) })
 	}
 	ended := make(chan struct{})
 	deliveries.Go(func() { b.announceStream(deliveryContext, ended) })
@@ -123,7 +123,7 @@ func (b *broadcaster) announceStream(ctx context.Context, ended <-chan struct{})
 			announcement.Stream.IsEnded = isEnded
 		}
 		document := metadata.SignStream(b.config.Feed, announcement.Version(), announcement.Encode())
-		if err := discovery.Announce(ctx, b.endpoint, b.config.Catalog.Coordinators, document); err != nil {
+		if err := metadata.Announce(ctx, b.endpoint, b.config.Catalog.Coordinators, document); err != nil {
 			b.config.Logger.Warn("no coordinator received the stream announcement", "error", err)
 		}
 		if isEnded {
@@ -146,7 +146,7 @@ func (b *broadcaster) getStream() live.Stream {
 func (b *broadcaster) getRecentChunks() (recent []*live.Chunk, published <-chan struct{}) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.recent, b.published
+	return b.recent, b.published.Changed()
 }
 
 func (b *broadcaster) readStreamTime() time.Duration { return live.ReadLocalTime() - b.startedAt }

@@ -17,20 +17,21 @@ const (
 	dialTimeout = 10 * time.Second
 )
 
-// supplyOrigin delivers every chunk to one origin, reconnecting as needed, until the
+// deliverToOrigin delivers every chunk to one origin, reconnecting as needed, until the
 // origin has acknowledged the last one or ctx is cancelled.
-func (b *broadcaster) supplyOrigin(ctx context.Context, address string) {
-	for lastFailure := ""; ; {
+func (b *broadcaster) deliverToOrigin(ctx context.Context, address string) {
+	lastFailure := ""
+	wait.Retry(ctx, wait.Backoff{Initial: redialDelay, Maximum: redialDelay}.DrawDelay, func(int) wait.Outcome {
 		err := b.deliverChunks(ctx, address)
 		if err == nil || ctx.Err() != nil {
-			return
+			return wait.Done
 		}
 		if err.Error() != lastFailure {
 			lastFailure = err.Error()
 			b.config.Logger.Warn("cannot deliver to an origin; retrying", "origin", address, "error", err)
 		}
-		wait.Sleep(ctx, redialDelay)
-	}
+		return wait.Failed
+	})
 }
 
 // deliverChunks starts with the recent chunks, which a restarted origin has lost.

@@ -145,6 +145,5 @@ func (b *broadcaster) addChunk(chunk *live.Chunk) {
 	}
 	b.recent = append(b.recent, chunk)
 	b.stream.NextSequence, b.stream.NextSegment, b.stream.IsEnded = chunk.Sequence+1, chunk.NextSegment(), chunk.IsLast
-	close(b.published)
-	b.published = make(chan struct{})
+	b.published.Notify()
 }

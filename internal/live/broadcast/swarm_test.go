@@ -17,6 +17,7 @@ import (
 	"pollen/internal/origin"
 	"pollen/internal/peer"
 	"pollen/internal/peer/ui"
+	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
@@ -98,11 +99,7 @@ func newTestPattern(segmentCount int) *TestPattern {
 
 func (s *swarm) waitUntil(description string, condition func() bool) {
 	s.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			s.Fatalf("timeout waiting until %s", description)
-		}
-	}
+	waittest.Within(s, testTimeout, description, condition)
 }
 
 type testViewer struct {

@@ -3,7 +3,6 @@ package viewer
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,8 +18,9 @@ import (
 )
 
 const (
-	minRedialDelay     = 250 * time.Millisecond
-	maxRedialDoublings = 5
+	minRedialDelay      = 375 * time.Millisecond
+	maxRedialDelay      = 12 * time.Second
+	catalogPollInterval = 250 * time.Millisecond
 	// stableConnectionTime is how long a connection must last to reset the delay.
 	stableConnectionTime = 8 * time.Second
 	probeCheckInterval   = time.Second
@@ -31,21 +31,19 @@ const (
 // clock, seeds and grants, until ctx is cancelled. Handshakes cost budget, so it makes
 // one attempt at a time and gives each the transport's whole timeout.
 func (s *session) maintainSubscription(ctx context.Context) {
-	for failureCount := 0; ; {
+	backoff := wait.Backoff{Initial: minRedialDelay, Maximum: maxRedialDelay, Jitter: 2.0 / 3}
+	wait.Retry(ctx, backoff.DrawDelay, func(failureCount int) wait.Outcome {
 		conn, err := s.viewer.dialOrigin(ctx, failureCount)
 		connectedAt := time.Now()
 		if err == nil {
 			err = s.runSubscription(ctx, conn)
 		}
 		s.viewer.config.Logger.Debug("no live connection to an origin", "cause", err)
-		if failureCount++; time.Since(connectedAt) > stableConnectionTime {
-			failureCount = 0
+		if time.Since(connectedAt) > stableConnectionTime {
+			return wait.Stable
 		}
-		delay := minRedialDelay << min(failureCount, maxRedialDoublings)
-		if !wait.Sleep(ctx, delay/2+rand.N(delay)) {
-			return
-		}
-	}
+		return wait.Failed
+	})
 }
 
 // dialOrigin tries the origins in the member's order, the next after each failure.
@@ -63,7 +61,7 @@ func (v *Viewer) waitForOrigins(ctx context.Context) []catalog.Origin {
 		if current := v.config.Catalog(); current != nil && len(current.Origins) > 0 {
 			return current.Origins
 		}
-		if !wait.Sleep(ctx, minRedialDelay) {
+		if !wait.Sleep(ctx, catalogPollInterval) {
 			return nil
 		}
 	}

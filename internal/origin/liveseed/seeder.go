@@ -19,6 +19,7 @@ import (
 	"pollen/internal/live"
 	"pollen/internal/live/policy"
 	"pollen/internal/origin/budget"
+	"pollen/internal/platform/outbox"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
@@ -85,7 +86,8 @@ func New(config Config) *Seeder {
 // Serve handles a viewer's or the feed's connection until it is closed or fails.
 func (s *Seeder) Serve(conn *transport.Conn, first wire.Message) error {
 	session := &session{conn: conn}
-	defer session.stopSender()
+	session.outbox = outbox.New(conn, maxQueueLength, session.sendMessages)
+	defer session.outbox.Close()
 	switch role := conn.Remote().Role; role {
 	case identity.RoleFeed:
 		return s.serveFeed(session, first)

@@ -1,11 +1,11 @@
 package liveseed
 
 import (
-	"sync"
 	"time"
 
 	"pollen/internal/live/policy"
 	"pollen/internal/origin/budget"
+	"pollen/internal/platform/outbox"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
 )
@@ -14,15 +14,10 @@ import (
 // reading. Its connection is closed.
 const maxQueueLength = 2 * policy.MaxUnacknowledgedCount
 
-// session is one connection. It has a sending goroutine only while it has something
-// to send, because most viewers receive a piece every few minutes.
+// session is the connection of a viewer or of the feed.
 type session struct {
 	conn   *transport.Conn
-	sender sync.WaitGroup
-
-	mutex    sync.Mutex
-	queue    []outgoing // the first is being sent
-	isClosed bool
+	outbox *outbox.Queue[outgoing]
 }
 
 type outgoing struct {
@@ -50,49 +45,21 @@ func (s *session) enqueueControl(message wire.Message) {
 
 // enqueueMessage never blocks.
 func (s *session) enqueueMessage(priority budget.Priority, build func() (wire.Message, error)) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.isClosed || len(s.queue) >= maxQueueLength {
-		s.closeConnection()
-		return
-	}
-	if s.queue = append(s.queue, outgoing{priority, build}); len(s.queue) == 1 {
-		s.sender.Go(func() { s.sendQueue(outgoing{priority, build}) })
+	if !s.outbox.Enqueue(outgoing{priority, build}) {
+		_ = s.conn.Close() // This makes receiveMessages return.
 	}
 }
 
-func (s *session) sendQueue(next outgoing) {
-	for ok := true; ok; next, ok = s.advanceQueue() {
-		message, err := next.build()
-		if err == nil {
-			budget.SetPriority(s.conn.NetConn(), next.priority)
-			err = s.conn.Send(message)
-		}
+func (s *session) sendMessages(items ...outgoing) error {
+	for _, item := range items {
+		message, err := item.build()
 		if err != nil {
-			s.closeConnection()
-			return
+			return err
+		}
+		budget.SetPriority(s.conn.NetConn(), item.priority)
+		if err := s.conn.Send(message); err != nil {
+			return err
 		}
 	}
-}
-
-func (s *session) advanceQueue() (outgoing, bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.queue = s.queue[1:]; len(s.queue) == 0 {
-		s.queue = nil
-		return outgoing{}, false
-	}
-	return s.queue[0], true
-}
-
-// closeConnection makes receiveMessages return. It does not block.
-func (s *session) closeConnection() { _ = s.conn.Close() }
-
-// stopSender waits for the sending goroutine.
-func (s *session) stopSender() {
-	s.mutex.Lock()
-	s.isClosed = true
-	s.mutex.Unlock()
-	s.closeConnection()
-	s.sender.Wait()
+	return nil
 }

@@ -39,7 +39,7 @@ func (s *Seeder) registerViewer(member identity.MemberID, viewer *session) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if previous := s.viewers[member]; previous != nil {
-		previous.closeConnection()
+		_ = previous.conn.Close()
 		s.policy.RemoveViewer(member)
 	}
 	s.viewers[member] = viewer

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pollen/internal/coordinator/match"
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )
@@ -76,7 +77,7 @@ func (b *addressBook) evictOldest() {
 }
 
 // recordAttempt sets when member may be tried again. The delay grows fourfold
-// with each consecutive failure, so pairs that cannot connect are soon left alone.
+// with each consecutive failure, so pairs that cannot connect are rarely retried.
 func (b *addressBook) recordAttempt(member identity.MemberID, succeeded bool, now time.Time) {
 	switch entry := b.entries[member]; {
 	case entry == nil:
@@ -84,7 +85,7 @@ func (b *addressBook) recordAttempt(member identity.MemberID, succeeded bool, no
 		entry.failureCount, entry.retryAt = 0, now.Add(redialDelay)
 	default:
 		entry.failureCount++
-		entry.retryAt = now.Add(min(firstRetryDelay<<(2*min(entry.failureCount, 8)), maximumRetryDelay))
+		entry.retryAt = now.Add(wait.Backoff{Initial: firstRetryDelay, Maximum: maximumRetryDelay}.ComputeDelay(2 * entry.failureCount))
 	}
 }
 

@@ -63,9 +63,7 @@ func (m *Service) awaitCandidate(ctx context.Context, content wire.ContentID, sk
 	case <-ctx.Done():
 	}
 	for ctx.Err() == nil {
-		m.mutex.Lock()
-		sourcesChanged := m.sourcesChanged
-		m.mutex.Unlock()
+		sourcesChanged := m.sourcesChanged.Changed()
 		selection := m.prepareSelection(content, skip)
 		if candidate, found := m.takeFromQueue(queue, selection); found {
 			return candidate, nil

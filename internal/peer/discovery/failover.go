@@ -30,7 +30,7 @@ const (
 // membersPerCoordinator, so a restarted coordinator is not overrun.
 func DrawReconnectDelay(membersPerCoordinator, failedRoundCount int) time.Duration {
 	spread := time.Duration(membersPerCoordinator) * time.Second / registrationsPerSecond
-	return rand.N(max(spread, min(minimumBackoff<<min(failedRoundCount, 8), maximumBackoff)))
+	return rand.N(max(spread, wait.Backoff{Initial: minimumBackoff, Maximum: maximumBackoff}.ComputeDelay(failedRoundCount)))
 }
 
 // listCoordinators returns the addresses in order of preference, and the size of a shard.
@@ -57,24 +57,28 @@ func (m *Service) registerUntilNetworkChanges(ctx context.Context) error {
 	}
 }
 
-func (m *Service) maintainRegistration(ctx context.Context) error {
+func (m *Service) maintainRegistration(ctx context.Context) (permanentErr error) {
+	drawDelay := func(failedRoundCount int) time.Duration {
+		_, membersPerCoordinator := m.listCoordinators()
+		return DrawReconnectDelay(membersPerCoordinator, failedRoundCount)
+	}
 	hasWarned, timeout := false, firstRegistrationTimeout
-	for failedRoundCount := 0; ctx.Err() == nil; {
+	wait.Retry(ctx, drawDelay, func(int) wait.Outcome {
 		duration, err := m.tryCoordinators(ctx, &timeout)
-		failedRoundCount++
 		switch {
 		case duration > maximumBackoff:
-			failedRoundCount, hasWarned, timeout = 0, false, firstRegistrationTimeout
+			hasWarned, timeout = false, firstRegistrationTimeout
+			return wait.Stable
 		case errors.Is(err, identity.ErrWrongOperator) && m.documents.Snapshot().Catalog == nil:
-			return err
+			permanentErr = err
+			return wait.Done
 		case duration == 0 && !hasWarned && ctx.Err() == nil:
 			m.config.Logger.Warn("no coordinator is reachable; retrying", "error", err)
 			hasWarned = true
 		}
-		_, membersPerCoordinator := m.listCoordinators()
-		wait.Sleep(ctx, DrawReconnectDelay(membersPerCoordinator, failedRoundCount))
-	}
-	return nil
+		return wait.Failed
+	})
+	return permanentErr
 }
 
 // tryCoordinators runs a session with the first coordinator that answers within

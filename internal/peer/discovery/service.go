@@ -75,25 +75,24 @@ type Service struct {
 	queues  map[wire.ContentID]*candidateQueue
 	// quota is the last one received. It stays in force without a coordinator.
 	quota wire.UploadQuota
-	// sourcesChanged is closed and replaced when a candidate may have become available.
-	sourcesChanged chan struct{}
+	// sourcesChanged is notified when a candidate may have become available.
+	sourcesChanged wait.Broadcast
 }
 
 // New returns a Service with the state that an earlier process saved, if any.
 func New(config Config) *Service {
 	m := &Service{
-		config:         config,
-		documents:      metadata.NewCache(config.Identity.OperatorKey()),
-		started:        time.Now(),
-		device:         newDeviceState(),
-		reportChanged:  wait.NewSignal(),
-		signals:        make(chan wire.Contact, signalQueueCapacity),
-		gossipLimiter:  rate.NewLimiter(gossipRequestsPerSecond, gossipRequestsPerSecond),
-		self:           wire.Contact{Member: config.Identity.Member()},
-		links:          map[identity.MemberID]*Link{},
-		book:           newAddressBook(),
-		queues:         map[wire.ContentID]*candidateQueue{},
-		sourcesChanged: make(chan struct{}),
+		config:        config,
+		documents:     metadata.NewCache(config.Identity.OperatorKey()),
+		started:       time.Now(),
+		device:        newDeviceState(),
+		reportChanged: wait.NewSignal(),
+		signals:       make(chan wire.Contact, signalQueueCapacity),
+		gossipLimiter: rate.NewLimiter(gossipRequestsPerSecond, gossipRequestsPerSecond),
+		self:          wire.Contact{Member: config.Identity.Member()},
+		links:         map[identity.MemberID]*Link{},
+		book:          newAddressBook(),
+		queues:        map[wire.ContentID]*candidateQueue{},
 	}
 	if err := m.loadState(); err != nil {
 		config.Logger.Warn("continuing without the saved addresses and catalog", "error", err)
@@ -142,8 +141,7 @@ func (m *Service) updateSources(change func()) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	change()
-	close(m.sourcesChanged)
-	m.sourcesChanged = make(chan struct{})
+	m.sourcesChanged.Notify()
 }
 
 // describeSelf returns the member's report and contact. The probed or saved rate
@@ -163,6 +161,7 @@ func (m *Service) deliverDocuments(ctx context.Context) {
 	defer m.saveState()
 	var delivered wire.Versions
 	for {
+		changed := m.documents.Changed()
 		snapshot := m.documents.Snapshot()
 		m.saveState()
 		if snapshot.Versions[wire.CatalogDocument] > delivered[wire.CatalogDocument] && m.config.OnCatalog != nil {
@@ -176,7 +175,7 @@ func (m *Service) deliverDocuments(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-snapshot.Replaced():
+		case <-changed:
 		case <-time.After(min(max(2*time.Since(m.started), firstSaveDelay), maximumSaveInterval)):
 		}
 	}

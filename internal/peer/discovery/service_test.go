@@ -174,7 +174,7 @@ func TestOnlyTheFeedAnnouncesAStream(t *testing.T) {
 	members := startMembers(t, cluster, 4)
 	announce := func(role identity.Role, version uint64, payload string) error {
 		server := identitytest.NewServer(t, cluster.Authority, role)
-		return Announce(t.Context(), coordinatortest.Listen(t, server, "127.0.0.1:0"), cluster.Addresses[:1], metadata.SignStream(server, version, []byte(payload)))
+		return metadata.Announce(t.Context(), coordinatortest.Listen(t, server, "127.0.0.1:0"), cluster.Addresses[:1], metadata.SignStream(server, version, []byte(payload)))
 	}
 	if announce(identity.RoleOrigin, 9, "wrong role") == nil {
 		t.Error("a coordinator confirmed an announcement that the origin signed")

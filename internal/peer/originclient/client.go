@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -75,7 +74,7 @@ type link struct {
 	refusalCount int
 }
 
-// Run keeps the consumer supplied until ctx is done. Its needs go to the primary
+// Run requests pieces for the consumer until ctx is done. Its demands go to the primary
 // origin, which is the most preferred one that is reachable and has the pack.
 func Run(ctx context.Context, config Config) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
@@ -118,7 +117,13 @@ func (l *link) setFailing(isFailing bool) {
 }
 
 func (l *link) maintainConnection(ctx context.Context) {
-	for redialDelay := minRedialDelay; ctx.Err() == nil; {
+	backoff := wait.Backoff{Initial: minRedialDelay, Maximum: maxRedialDelay, Jitter: 0.5}
+	wait.Retry(ctx, backoff.DrawDelay, func(int) wait.Outcome { return l.runSessions(ctx) })
+}
+
+// runSessions connects whenever shouldConnect is true, until a session fails.
+func (l *link) runSessions(ctx context.Context) wait.Outcome {
+	for ctx.Err() == nil {
 		if !l.shouldConnect() {
 			select {
 			case <-ctx.Done():
@@ -141,12 +146,12 @@ func (l *link) maintainConnection(ctx context.Context) {
 			l.Logger.Debug("origin session ended", "origin", l.origin.Address, "error", err)
 			l.setFailing(true)
 			if time.Since(start) > stableSessionTime {
-				redialDelay = minRedialDelay
+				return wait.Stable
 			}
-			wait.Sleep(ctx, redialDelay/2+rand.N(redialDelay/2))
-			redialDelay = min(2*redialDelay, maxRedialDelay)
+			return wait.Failed
 		}
 	}
+	return wait.Done
 }
 
 // shouldConnect reports whether the member has a need for this origin, or should

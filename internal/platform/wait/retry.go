@@ -12,6 +12,8 @@ type Backoff struct {
 	Initial, Maximum time.Duration
 	// Jitter is the largest fraction, from 0 to 1, by which DrawDelay shortens the delay.
 	Jitter float64
+	// Entropy defaults to the global generator.
+	Entropy rand.Source
 }
 
 // ComputeDelay returns the delay after failureCount failures, without jitter.
@@ -21,7 +23,11 @@ func (b Backoff) ComputeDelay(failureCount int) time.Duration {
 
 // DrawDelay returns the delay after failureCount failures, with jitter.
 func (b Backoff) DrawDelay(failureCount int) time.Duration {
-	return time.Duration(float64(b.ComputeDelay(failureCount)) * (1 - b.Jitter*rand.Float64()))
+	drawFraction := rand.Float64
+	if b.Entropy != nil {
+		drawFraction = rand.New(b.Entropy).Float64
+	}
+	return time.Duration(float64(b.ComputeDelay(failureCount)) * (1 - b.Jitter*drawFraction()))
 }
 
 // Outcome is the result of one attempt of Retry.

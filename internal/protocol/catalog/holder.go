@@ -2,10 +2,13 @@ package catalog
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"slices"
 	"sync"
+	"time"
 
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
 )
 
@@ -16,28 +19,40 @@ type Holder struct {
 
 	mutex    sync.Mutex
 	catalogs []*Catalog // descending by compareCatalogs; replaced, never modified
-	changed  chan struct{}
+	changed  wait.Broadcast
 }
 
 // NewHolder returns an empty holder that trusts operatorKey.
 func NewHolder(operatorKey ed25519.PublicKey) *Holder {
-	return &Holder{operatorKey: operatorKey, changed: make(chan struct{})}
+	return &Holder{operatorKey: operatorKey}
 }
 
 // Current returns the catalog with the newest pack, or nil if there is none yet.
 func (h *Holder) Current() *Catalog {
-	current, _ := h.Subscribe()
-	return current
+	if held := h.List(); len(held) > 0 {
+		return held[0]
+	}
+	return nil
 }
 
-// Subscribe returns Current and a channel that is closed when List changes.
-func (h *Holder) Subscribe() (current *Catalog, changed <-chan struct{}) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if len(h.catalogs) > 0 {
-		current = h.catalogs[0]
+// Changed returns a channel that is closed when List changes.
+func (h *Holder) Changed() <-chan struct{} { return h.changed.Changed() }
+
+// Follow passes Current to apply now, whenever List changes, and retryInterval after
+// apply has failed, until ctx is done.
+func (h *Holder) Follow(ctx context.Context, retryInterval time.Duration, apply func(*Catalog) error) {
+	for ctx.Err() == nil {
+		changed := h.Changed()
+		var retry <-chan time.Time
+		if err := apply(h.Current()); err != nil {
+			retry = time.After(retryInterval)
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		case <-retry:
+		}
 	}
-	return current, h.changed
 }
 
 // List returns Current, followed by the catalogs that conflict with it. The
@@ -74,7 +89,6 @@ func (h *Holder) Add(candidate *Catalog) bool {
 	}
 	h.catalogs = append(slices.DeleteFunc(slices.Clone(h.catalogs), candidate.Supersedes), candidate)
 	slices.SortFunc(h.catalogs, func(left, right *Catalog) int { return compareCatalogs(right, left) })
-	close(h.changed)
-	h.changed = make(chan struct{})
+	h.changed.Notify()
 	return true
 }

@@ -47,7 +47,7 @@ func TestHolderKeepsOnlyNewerAndConflictingCatalogs(t *testing.T) {
 		{5, 2, true, []uint64{5}}, {5, 2, false, []uint64{5}}, {4, 2, false, []uint64{5}}, {6, 1, true, []uint64{5, 6}},
 		{6, 1, false, []uint64{5, 6}}, {7, 2, true, []uint64{7}}, {7, 3, true, []uint64{7, 7}}, {9, 3, true, []uint64{9}},
 	} {
-		_, changed := holder.Subscribe()
+		changed := holder.Changed()
 		isKept, err := holder.Accept(signCatalog(t, authority, newCatalog(step.sequence, step.packVersion)))
 		isNotified := false
 		select {

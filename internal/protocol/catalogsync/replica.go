@@ -23,8 +23,8 @@ const (
 	pollTimeout = 20 * time.Second
 )
 
-// Replica keeps the catalogs of one process level with those of all servers. Its
-// methods are safe for concurrent use.
+// Replica keeps the catalogs of one process synchronized with those of all servers.
+// Its methods are safe for concurrent use.
 type Replica struct {
 	Catalogs *catalog.Holder
 	// LocalIndexes has the index of each server that runs in this process. Those
@@ -88,19 +88,13 @@ func (r *Replica) ListAlerts() []string {
 }
 
 func (r *Replica) saveCatalogs(ctx context.Context, stateDirectory string) {
-	for ctx.Err() == nil {
-		_, changed := r.Catalogs.Subscribe()
-		var retry <-chan time.Time
-		if err := r.Catalogs.SaveRecord(stateDirectory); err != nil {
+	r.Catalogs.Follow(ctx, time.Minute, func(*catalog.Catalog) error {
+		err := r.Catalogs.SaveRecord(stateDirectory)
+		if err != nil {
 			r.Logger.Error("cannot save the catalog", "error", err)
-			retry = time.After(time.Minute)
 		}
-		select {
-		case <-ctx.Done():
-		case <-changed:
-		case <-retry:
-		}
-	}
+		return err
+	})
 }
 
 func (r *Replica) listRemoteServers() []Server {

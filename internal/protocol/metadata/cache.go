@@ -7,10 +7,12 @@
 package metadata
 
 import (
+	"context"
 	"crypto/ed25519"
 	"fmt"
 	"sync"
 
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/wire"
 )
@@ -24,11 +26,7 @@ type Snapshot struct {
 	Stream []byte
 
 	documents [wire.DocumentKindCount]*wire.Document
-	replaced  chan struct{}
 }
-
-// Replaced returns a channel that is closed when the Cache accepts a newer document.
-func (s *Snapshot) Replaced() <-chan struct{} { return s.replaced }
 
 // Documents returns every document in its signed form.
 func (s *Snapshot) Documents() []wire.Document {
@@ -60,40 +58,62 @@ type Cache struct {
 
 	mutex   sync.Mutex
 	current *Snapshot
+	changed wait.Broadcast
 }
 
 // NewCache returns an empty Cache that trusts operatorKey.
 func NewCache(operatorKey ed25519.PublicKey) *Cache {
-	return &Cache{operatorKey: operatorKey, current: &Snapshot{replaced: make(chan struct{})}}
+	return &Cache{operatorKey: operatorKey, current: &Snapshot{}}
 }
 
 // Snapshot returns the current documents.
-func (b *Cache) Snapshot() *Snapshot {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.current
+func (c *Cache) Snapshot() *Snapshot {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.current
+}
+
+// Changed returns a channel that is closed when the Cache accepts a newer document.
+func (c *Cache) Changed() <-chan struct{} { return c.changed.Changed() }
+
+// Follow passes Snapshot to apply now and after each change, until ctx is done.
+func (c *Cache) Follow(ctx context.Context, apply func(*Snapshot)) {
+	for ctx.Err() == nil {
+		changed := c.Changed()
+		apply(c.Snapshot())
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		}
+	}
+}
+
+// AddCatalog keeps verified if it supersedes the current catalog.
+func (c *Cache) AddCatalog(verified *catalog.Catalog) {
+	document := &wire.Document{Kind: wire.CatalogDocument, Data: verified.Signed()}
+	c.replaceSnapshot(document, verified.Sequence, func(next *Snapshot) bool {
+		previous := next.Catalog
+		next.Catalog = verified
+		return verified.Supersedes(previous)
+	})
 }
 
 // Accept verifies document and keeps it if it is newer than the current one of
 // its kind. An older document is ignored without an error.
-func (b *Cache) Accept(document *wire.Document) error {
+func (c *Cache) Accept(document *wire.Document) error {
 	switch document.Kind {
 	case wire.CatalogDocument:
-		verified, err := catalog.Decode(b.operatorKey, document.Data)
+		verified, err := catalog.Decode(c.operatorKey, document.Data)
 		if err != nil {
 			return fmt.Errorf("accept catalog: %w", err)
 		}
-		b.replaceSnapshot(document, verified.Sequence, func(next *Snapshot) bool {
-			previous := next.Catalog
-			next.Catalog = verified
-			return verified.Supersedes(previous)
-		})
+		c.AddCatalog(verified)
 	case wire.StreamDocument:
-		version, payload, err := verifyStream(b.operatorKey, document.Data)
+		version, payload, err := verifyStream(c.operatorKey, document.Data)
 		if err != nil {
 			return fmt.Errorf("accept stream announcement: %w", err)
 		}
-		b.replaceSnapshot(document, version, func(next *Snapshot) bool {
+		c.replaceSnapshot(document, version, func(next *Snapshot) bool {
 			next.Stream = payload
 			return true
 		})
@@ -104,16 +124,15 @@ func (b *Cache) Accept(document *wire.Document) error {
 }
 
 // replaceSnapshot publishes a copy of the current snapshot as changed by setContent, unless that returns false.
-func (b *Cache) replaceSnapshot(document *wire.Document, version uint64, setContent func(*Snapshot) bool) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	next := *b.current
+func (c *Cache) replaceSnapshot(document *wire.Document, version uint64, setContent func(*Snapshot) bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	next := *c.current
 	if version <= next.Versions[document.Kind] || !setContent(&next) {
 		return
 	}
-	next.replaced = make(chan struct{})
 	next.Versions[document.Kind] = version
 	next.documents[document.Kind] = document
-	close(b.current.replaced)
-	b.current = &next
+	c.current = &next
+	c.changed.Notify()
 }

@@ -1,4 +1,4 @@
-package discovery
+package metadata
 
 import (
 	"context"
@@ -6,16 +6,19 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
 )
 
+const announceTimeout = 8 * time.Second
+
 // Announce delivers a server's document to every coordinator in addresses. It
 // succeeds if one of them confirms it, because coordinators and members pass it on.
 func Announce(ctx context.Context, endpoint *transport.Endpoint, addresses []string, document *wire.Document) error {
-	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
 	defer cancel()
 	failures := make([]error, len(addresses))
 	var deliveries sync.WaitGroup
