@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait"
 )
 
@@ -72,11 +73,11 @@ func (e *Endpoint) acceptTCP() {
 
 // acceptSocket starts the handshake of the next socket, and reports whether it could.
 func (e *Endpoint) acceptSocket() bool {
-	socket, err := e.listener.AcceptTCP()
+	socket, err := e.listener.Accept()
 	if err != nil {
 		return false
 	}
-	stream := e.newTCPStream(socket)
+	stream := e.newTCPStream(socket.(host.TCPSocket))
 	if countLowerDescriptors(socket) >= e.inbound.firstReservedDescriptor {
 		stream.release()
 		return false

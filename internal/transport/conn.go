@@ -45,7 +45,7 @@ type Conn struct {
 	priority      atomic.Uint32
 	flow          *uplink.Flow // nil on a server
 
-	sendMutex sync.Mutex
+	sendSlot semaphore // admits one write at a time
 
 	receiveMutex  sync.Mutex
 	reader        frameReader
@@ -64,6 +64,7 @@ func (e *Endpoint) newConn(stream stream, state tls.ConnectionState, address net
 		return nil, exchangeVersions(stream, state)
 	}
 	conn = &Conn{endpoint: e, stream: stream, remoteAddress: convertAddress(address), established: time.Now(), done: make(chan struct{})}
+	conn.sendSlot = make(semaphore, 1)
 	conn.reader.conn, conn.isReversed = conn, state.ServerName == reverseDialName
 	if conn.remote, err = identity.ParseRemote(state); err == nil {
 		if e.isMember() {

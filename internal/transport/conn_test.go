@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"pollen/internal/platform/host"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/wire"
@@ -112,7 +113,7 @@ type countingMeter struct {
 	writeCount, byteCount atomic.Int64
 }
 
-func (m *countingMeter) WrapTCP(socket *net.TCPConn) net.Conn {
+func (m *countingMeter) WrapTCP(socket host.TCPSocket) net.Conn {
 	m.Conn = socket
 	return m
 }

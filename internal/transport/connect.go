@@ -5,11 +5,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"net/netip"
 	"time"
 
+	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
@@ -166,7 +165,7 @@ func (e *Endpoint) dialMemberTCP(ctx context.Context, member identity.MemberID, 
 
 // openMemberSocket dials from the listening port. Two members have only one such
 // address pair, which may be closing or in use.
-func (e *Endpoint) openMemberSocket(ctx context.Context, address netip.AddrPort) (*net.TCPConn, error) {
+func (e *Endpoint) openMemberSocket(ctx context.Context, address netip.AddrPort) (host.TCPSocket, error) {
 	for attempt := 0; ; attempt++ {
 		socket, err := e.openSocket(ctx, address, canSharePort)
 		if attempt == redialCount || !isPortConflict(err) {
@@ -178,7 +177,7 @@ func (e *Endpoint) openMemberSocket(ctx context.Context, address netip.AddrPort)
 			}
 			return e.openSocket(ctx, address, false)
 		}
-		if !wait.Sleep(ctx, rand.N(2*redialInterval<<attempt)) {
+		if !wait.Sleep(ctx, e.config.Host.RandomDuration(2*redialInterval<<attempt)) {
 			return nil, ctx.Err()
 		}
 	}

@@ -66,14 +66,15 @@ func (e *Endpoint) answerObservations() {
 	sources := newKeyedLimiter[netip.Prefix](sourceObservationsPerSecond, sourceObservationsPerSecond)
 	buffer := make([]byte, datagramBytes+1)
 	for e.ctx.Err() == nil {
-		length, source, err := e.udp.ReadFromUDPAddrPort(buffer)
+		length, sender, err := e.udp.ReadFrom(buffer)
 		if err != nil {
 			continue // Windows reports an oversized datagram as an error.
 		}
+		source := convertAddress(sender)
 		request, ok := decodeDatagram(buffer[:length])
 		if ok && request.kind == kindObserve && sources.allowEvent(getSource(source.Addr())) && total.Allow() && e.chargeDatagram(datagramBytes) {
 			answer := datagram{datagramID{kindObserved, request.key}, source}
-			_, _ = e.udp.WriteToUDPAddrPort(answer.encode(), source) // The member repeats its request.
+			_, _ = e.udp.WriteTo(answer.encode(), sender) // The member repeats its request.
 		}
 	}
 }

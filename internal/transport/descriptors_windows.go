@@ -9,4 +9,4 @@ import (
 
 func getDescriptorLimit() int { return math.MaxInt32 }
 
-func countLowerDescriptors(*net.TCPConn) int { return 0 }
+func countLowerDescriptors(net.Conn) int { return 0 }

@@ -10,6 +10,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -23,6 +24,8 @@ import (
 	"github.com/quic-go/quic-go"
 	"golang.org/x/time/rate"
 
+	"pollen/internal/platform/host"
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport/uplink"
@@ -31,7 +34,7 @@ import (
 // Meter charges a server's traffic to its egress budget.
 type Meter interface {
 	// WrapTCP is applied to every TCP connection before its handshake.
-	WrapTCP(conn *net.TCPConn) net.Conn
+	WrapTCP(conn host.TCPSocket) net.Conn
 	// ChargeDatagram reports whether a UDP datagram may be sent.
 	ChargeDatagram(payloadBytes int) bool
 }
@@ -43,6 +46,7 @@ type Interceptor func(conn *Conn, message wire.Message) wire.Message
 // Config configures an Endpoint. Only Identity is required.
 type Config struct {
 	Identity *identity.Identity
+	Host     host.Host
 	// Address is the HOST:PORT for TCP and UDP. An empty host selects every
 	// interface, and port 0 or an empty Address selects a free port.
 	Address string
@@ -62,8 +66,8 @@ type Endpoint struct {
 	config         Config
 	tlsConfig      *tls.Config
 	address        netip.AddrPort
-	listener       *net.TCPListener
-	udp            *net.UDPConn
+	listener       net.Listener
+	udp            net.PacketConn
 	pacer          *uplink.Pacer // nil on a server
 	accepted       chan *Conn
 	sentBytes      atomic.Int64
@@ -80,6 +84,7 @@ type Endpoint struct {
 	quicPermits       quicPermits
 	startQUIC         func() error
 	location          atomic.Pointer[location]
+	networkChanged    wait.Broadcast
 	mappedPort        atomic.Uint32
 	partnerWriteCount atomic.Uint64 // writes received from partners
 	datagrams         mailboxes[datagramID, netip.AddrPort]
@@ -92,15 +97,15 @@ type Endpoint struct {
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 
-	mutex          sync.Mutex
-	conns          map[*Conn]struct{}
-	connsByMember  map[identity.MemberID][]*Conn // oldest first
-	networkChanged chan struct{}
+	mutex         sync.Mutex
+	conns         map[*Conn]struct{}
+	connsByMember map[identity.MemberID][]*Conn // oldest first
 }
 
 // Listen opens the TCP and UDP port. The caller must Close the endpoint.
 func Listen(config Config) (*Endpoint, error) {
-	listener, udp, err := bindPort(config.Address)
+	config.Host.Network = cmp.Or[host.Network](config.Host.Network, SystemNetwork{})
+	listener, udp, err := config.Host.Network.Listen(cmp.Or(config.Address, ":0"))
 	if err != nil {
 		return nil, fmt.Errorf("listen on %q: %w", config.Address, err)
 	}
@@ -116,7 +121,6 @@ func Listen(config Config) (*Endpoint, error) {
 		serverVersions: serverVersions{byServer: make(map[serverKey]int)},
 		conns:          make(map[*Conn]struct{}),
 		connsByMember:  make(map[identity.MemberID][]*Conn),
-		networkChanged: make(chan struct{}),
 
 		inbound:           newInboundLimits(config.Limits, descriptorLimit),
 		dialRate:          rate.NewLimiter(rate.Limit(config.Limits.DialsPerSecond), config.Limits.Handshakes),

@@ -37,7 +37,7 @@ func reservePort(port int) (address string, err error) {
 		return "", err
 	}
 	address = fmt.Sprintf("127.0.0.1:%d", port)
-	listener, socket, err := bindPort(address)
+	listener, socket, err := (SystemNetwork{}).Listen(address)
 	if err != nil {
 		return "", errors.Join(err, lock.Close())
 	}

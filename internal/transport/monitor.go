@@ -30,18 +30,7 @@ var ErrNetworkChanged = fmt.Errorf("the local network changed: %w", net.ErrClose
 // NetworkChanged returns a channel that is closed when the route must be
 // discovered again: after a suspend, a change of address or the loss of a port
 // mapping. Call it again for the change after that.
-func (e *Endpoint) NetworkChanged() <-chan struct{} {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return e.networkChanged
-}
-
-func (e *Endpoint) announceNetworkChange() {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	close(e.networkChanged)
-	e.networkChanged = make(chan struct{})
-}
+func (e *Endpoint) NetworkChanged() <-chan struct{} { return e.networkChanged.Changed() }
 
 // monitorNetwork closes all of a member's connections when they are known to be
 // dead, long before they would time out.
@@ -50,13 +39,14 @@ func (e *Endpoint) monitorNetwork() {
 	var recheckTime time.Time
 	for wait.Sleep(e.ctx, monitorInterval) {
 		current := e.location.Load()
-		traffic := detector.classifyActivity(time.Now(), e.partnerWriteCount.Load())
+		traffic := detector.classifyActivity(e.config.Host.WallTime(), e.partnerWriteCount.Load())
 		if traffic == activityResumed || (traffic != activityReceiving && e.hasAddressChanged(current, traffic == activityLongIdle)) {
 			e.resetNetwork(current)
 			recheckTime = time.Now().Add(staleMappingLifetime)
 		} else if !recheckTime.IsZero() && time.Now().After(recheckTime) {
-			if recheckTime = (time.Time{}); current.route.Reachability == wire.Restricted {
-				e.announceNetworkChange()
+			recheckTime = time.Time{}
+			if current.route.Reachability == wire.Restricted {
+				e.networkChanged.Notify()
 			}
 		}
 	}
@@ -65,7 +55,7 @@ func (e *Endpoint) monitorNetwork() {
 func (e *Endpoint) resetNetwork(stale *location) {
 	e.location.CompareAndSwap(stale, &location{route: stale.route})
 	e.abortConnections(nil)
-	e.announceNetworkChange()
+	e.networkChanged.Notify()
 }
 
 // abortConnections closes every connection except kept, which may be nil, without
@@ -131,7 +121,8 @@ func (d *changeDetector) classifyActivity(now time.Time, writeCount uint64) acti
 	if !d.lastCheck.IsZero() && now.Sub(d.lastCheck) > quicIdleTimeout {
 		d.resumeChecksToRun = resumeCheckCount
 	}
-	if d.silentCheckCount++; writeCount != d.lastWriteCount {
+	d.silentCheckCount++
+	if writeCount != d.lastWriteCount {
 		d.silentCheckCount = 0
 	}
 	d.lastCheck, d.lastWriteCount = now, writeCount

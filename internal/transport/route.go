@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
-	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -71,7 +70,7 @@ func (e *Endpoint) classifyRoute(ctx context.Context, coordinator *Conn, otherSe
 		route.IPv6 = netip.AddrPortFrom(source, e.address.Port())
 	}
 	route.Reachability = wire.Restricted
-	views := e.collectObservedAddresses(ctx, resolveObservers(ctx, coordinator.remoteAddress, otherServers))
+	views := e.collectObservedAddresses(ctx, e.resolveObservers(ctx, coordinator.remoteAddress, otherServers))
 	if len(views) > 0 {
 		route.UDP = views[0]
 	}
@@ -102,12 +101,12 @@ func (e *Endpoint) findReachablePort(ctx context.Context, coordinator *Conn, isT
 func (e *Endpoint) maintainMapping(mapping *portmap.Mapping) {
 	_ = mapping.Maintain(e.ctx) // A mapping that cannot be deleted expires.
 	e.mappedPort.Store(0)
-	e.announceNetworkChange()
+	e.networkChanged.Notify()
 }
 
 // resolveObservers returns distinct servers of the coordinator's address family. Of
 // a host's addresses it prefers the coordinator's, which is known to work.
-func resolveObservers(ctx context.Context, coordinator netip.AddrPort, otherServers []string) []netip.AddrPort {
+func (e *Endpoint) resolveObservers(ctx context.Context, coordinator netip.AddrPort, otherServers []string) []netip.AddrPort {
 	ctx, cancel := context.WithTimeout(ctx, observationTimeout)
 	defer cancel()
 	network := "ip6"
@@ -119,7 +118,7 @@ func resolveObservers(ctx context.Context, coordinator netip.AddrPort, otherServ
 		if len(observers) == maxObserverCount {
 			break
 		}
-		addresses, err := dial.Dialer{}.ResolveAddress(ctx, network, server)
+		addresses, err := dial.Dialer{LookupIP: e.config.Host.Network.LookupNetIP}.ResolveAddress(ctx, network, server)
 		if err != nil {
 			continue
 		}
@@ -178,12 +177,7 @@ func (e *Endpoint) findSourceAddress(target netip.AddrPort) netip.Addr {
 	if !e.address.Addr().IsUnspecified() {
 		return e.address.Addr()
 	}
-	socket, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(target))
-	if err != nil {
-		return netip.Addr{}
-	}
-	defer socket.Close()
-	return convertAddress(socket.LocalAddr()).Addr()
+	return e.config.Host.Network.FindSourceAddress(target)
 }
 
 func isGlobal(address netip.Addr) bool { return address.IsGlobalUnicast() && !address.IsPrivate() }

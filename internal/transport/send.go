@@ -83,8 +83,8 @@ func (c *Conn) sendBatch(messages []wire.Message, hasBlock bool) (err error) {
 			return err
 		}
 	}
-	c.sendMutex.Lock()
-	defer c.sendMutex.Unlock()
+	c.sendSlot <- struct{}{} // Close interrupts the write that holds it.
+	defer c.sendSlot.release()
 	if c.isBetweenMembers() {
 		c.flow.WriteStamp((*[uplink.StampBytes]byte)((*buffer)[1:]), ticket)
 	}

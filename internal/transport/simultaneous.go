@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 
+	"pollen/internal/platform/host"
 	"pollen/internal/protocol/identity"
 )
 
@@ -20,7 +21,7 @@ var errSimultaneousOpen = errors.New("both ends sent a ClientHello")
 
 // negotiateHandshake takes ownership of a socket dialled to member. If this end becomes
 // the server, it returns ErrAlreadyConnected and the connection comes out of Accept.
-func (e *Endpoint) negotiateHandshake(ctx context.Context, socket *net.TCPConn, member identity.MemberID, tlsConfig *tls.Config) (*Conn, error) {
+func (e *Endpoint) negotiateHandshake(ctx context.Context, socket host.TCPSocket, member identity.MemberID, tlsConfig *tls.Config) (*Conn, error) {
 	stream := e.newTCPStream(socket)
 	filter := &helloFilter{Conn: &stream.batcher, shouldYield: e.config.Identity.Member() > member}
 	stream.Conn = tls.Client(filter, tlsConfig)

@@ -34,10 +34,10 @@ type socketCall struct {
 	errno   unix.Errno
 }
 
-func newDirectSocket(socket *net.TCPConn) net.Conn {
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return socket // It is closed, which its first use reports.
+func newDirectSocket(socket net.Conn) net.Conn {
+	raw := getRawConn(socket)
+	if raw == nil {
+		return socket
 	}
 	direct := &directSocket{Conn: socket, raw: raw, lowWaterMark: 1}
 	direct.reader.attempt, direct.writer.attempt = direct.attemptRead, direct.attemptWrite

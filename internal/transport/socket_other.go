@@ -5,4 +5,4 @@ package transport
 import "net"
 
 // newDirectSocket is an optimization that needs Linux's stable system call ABI.
-func newDirectSocket(socket *net.TCPConn) net.Conn { return socket }
+func newDirectSocket(socket net.Conn) net.Conn { return socket }

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"time"
 
+	"pollen/internal/platform/host"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/transport/dial"
 )
@@ -54,7 +55,8 @@ func (e *Endpoint) DialServer(ctx context.Context, address string, role identity
 
 func (e *Endpoint) dialHost(ctx context.Context, address string, ipv6Delay time.Duration) (conn *Conn, err error) {
 	err = e.admitOutbound(ctx, func(ctx context.Context) error {
-		socket, err := dial.Dialer{IPv6Delay: ipv6Delay, OpenSocket: e.openServerSocket}.DialTCP(ctx, address)
+		dialer := dial.Dialer{IPv6Delay: ipv6Delay, OpenSocket: e.openServerSocket, LookupIP: e.config.Host.Network.LookupNetIP}
+		socket, err := dialer.DialTCP(ctx, address)
 		if err != nil {
 			return err
 		}
@@ -84,7 +86,7 @@ func (e *Endpoint) admitOutbound(ctx context.Context, connect func(context.Conte
 	return connect(ctx)
 }
 
-func (e *Endpoint) openServerSocket(ctx context.Context, address netip.AddrPort) (*net.TCPConn, error) {
+func (e *Endpoint) openServerSocket(ctx context.Context, address netip.AddrPort) (host.TCPSocket, error) {
 	socket, err := e.openSocket(ctx, address, canSharePort)
 	if isPortConflict(err) {
 		return e.openSocket(ctx, address, false)
@@ -92,22 +94,18 @@ func (e *Endpoint) openServerSocket(ctx context.Context, address netip.AddrPort)
 	return socket, err
 }
 
-func (e *Endpoint) openSocket(ctx context.Context, address netip.AddrPort, fromListeningPort bool) (*net.TCPConn, error) {
-	source := &net.TCPAddr{}
-	if !e.address.Addr().IsUnspecified() {
-		source.IP = e.address.Addr().AsSlice()
+func (e *Endpoint) openSocket(ctx context.Context, address netip.AddrPort, fromListeningPort bool) (host.TCPSocket, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	source := e.address
+	if !fromListeningPort {
+		source = netip.AddrPortFrom(source.Addr(), 0)
 	}
-	dialer := net.Dialer{LocalAddr: source, Timeout: handshakeTimeout, KeepAlive: -1}
-	if fromListeningPort {
-		source.Port, dialer.Control = int(e.address.Port()), configureSocket
-	}
-	conn, err := dialer.DialContext(ctx, "tcp", address.String())
-	socket, _ := conn.(*net.TCPConn)
-	return socket, err
+	return e.config.Host.Network.DialTCP(ctx, source, address)
 }
 
 // newTCPStream takes ownership of socket. The caller adds the TLS layer.
-func (e *Endpoint) newTCPStream(socket *net.TCPConn) *tcpStream {
+func (e *Endpoint) newTCPStream(socket host.TCPSocket) *tcpStream {
 	stream := &tcpStream{socket: socket, batcher: recordBatcher{sentBytes: &e.sentBytes}}
 	if e.config.Meter != nil {
 		stream.batcher.Conn = e.config.Meter.WrapTCP(socket)

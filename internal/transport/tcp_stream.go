@@ -7,12 +7,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"pollen/internal/platform/host"
 )
 
 // tcpStream is TLS over TCP.
 type tcpStream struct {
 	*tls.Conn
-	socket            *net.TCPConn
+	socket            host.TCPSocket
 	batcher           recordBatcher
 	handshakeDuration time.Duration
 }

@@ -18,21 +18,21 @@ const (
 	congestedStallTimeout = time.Second
 )
 
-// socketCounters is the kernel's view of one TCP connection.
-type socketCounters struct {
-	// wireBytes counts every segment sent, with headers and retransmissions.
-	wireBytes         int64
-	acknowledgedBytes int64
-	// queuedBytes may be sent at any instant without a further write.
-	queuedBytes       int
-	hasUnacknowledged bool
-	segmentSize       int
+// SocketCounters is the kernel's view of one TCP connection.
+type SocketCounters struct {
+	// WireBytes counts every segment sent, with headers and retransmissions.
+	WireBytes         int64
+	AcknowledgedBytes int64
+	// QueuedBytes is the wire size of the unsent data, which may leave without a further write.
+	QueuedBytes       int
+	HasUnacknowledged bool
+	SegmentSize       int
 }
 
 // socketAccount is what a Limiter knows about one connection. The Limiter's mutex
 // guards it.
 type socketAccount struct {
-	counters     socketCounters
+	counters     SocketCounters
 	chargedBytes int64
 	writingBytes int // paid for, and not yet visible in counters
 	queuedBytes  int // this socket's part of the bucket's queued bytes
@@ -42,14 +42,14 @@ type socketAccount struct {
 }
 
 // settleAccount charges what the kernel sent beyond what conn paid in advance.
-func (g *Limiter) settleAccount(conn *meteredConn, counters socketCounters, isWriteFinished bool) {
+func (g *Limiter) settleAccount(conn *meteredConn, counters SocketCounters, isWriteFinished bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	now, account := time.Now(), &conn.account
-	if unpaidBytes := counters.wireBytes - account.chargedBytes; unpaidBytes > 0 {
+	if unpaidBytes := counters.WireBytes - account.chargedBytes; unpaidBytes > 0 {
 		g.chargeSentBytes(now, conn, int(unpaidBytes))
 	}
-	if counters.acknowledgedBytes > account.counters.acknowledgedBytes || account.counters.queuedBytes == 0 {
+	if counters.AcknowledgedBytes > account.counters.AcknowledgedBytes || account.counters.QueuedBytes == 0 {
 		account.lastProgress = now
 	}
 	if isWriteFinished {
@@ -57,7 +57,7 @@ func (g *Limiter) settleAccount(conn *meteredConn, counters socketCounters, isWr
 	}
 	account.counters = counters
 	g.updateQueued(now, conn)
-	if account.queuedBytes == 0 && !counters.hasUnacknowledged && now.Sub(account.lastActivity) > activityLinger {
+	if account.queuedBytes == 0 && !counters.HasUnacknowledged && now.Sub(account.lastActivity) > activityLinger {
 		delete(g.active, conn)
 	}
 }
@@ -108,7 +108,7 @@ func (g *Limiter) isStalled(conn *meteredConn) bool {
 	if g.bucket.queuedBytes > g.bucket.limits.Slack/2 {
 		timeout = congestedStallTimeout
 	}
-	return conn.account.counters.queuedBytes > 0 && time.Since(conn.account.lastProgress) > timeout
+	return conn.account.counters.QueuedBytes > 0 && time.Since(conn.account.lastProgress) > timeout
 }
 
 func (g *Limiter) chargeSentBytes(now time.Time, conn *meteredConn, byteCount int) {
@@ -120,7 +120,7 @@ func (g *Limiter) chargeSentBytes(now time.Time, conn *meteredConn, byteCount in
 func (g *Limiter) updateQueued(now time.Time, conn *meteredConn) {
 	account, queuedBytes := &conn.account, 0
 	if !account.isClosed {
-		queuedBytes = account.counters.queuedBytes + account.writingBytes
+		queuedBytes = account.counters.QueuedBytes + account.writingBytes
 	}
 	g.bucket.AddQueued(now, queuedBytes-account.queuedBytes)
 	account.queuedBytes = queuedBytes

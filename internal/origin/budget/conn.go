@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait"
 )
 
@@ -29,10 +30,22 @@ const (
 // keepAlive detects a vanished peer for a quarter of a byte per second.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Minute, Interval: 10 * time.Second, Count: 3}
 
+// MeasuredSocket is a TCP socket that reports what it has sent.
+type MeasuredSocket interface {
+	host.TCPSocket
+	// ReadCounters counts headerBytes for each segment. It returns zero for a closed socket.
+	ReadCounters(headerBytes int) SocketCounters
+	// LimitUnsentBytes makes a write block while byteCount bytes are unsent.
+	LimitUnsentBytes(byteCount int) error
+}
+
+// systemSocket is the operating system's MeasuredSocket.
+type systemSocket struct{ *net.TCPConn }
+
 // meteredConn is a TCP connection whose writes wait for a Limiter.
 type meteredConn struct {
 	net.Conn
-	socket      *net.TCPConn
+	socket      MeasuredSocket
 	gate        *Limiter
 	headerBytes int
 	priority    atomic.Uint32
@@ -49,7 +62,12 @@ type meteredConn struct {
 }
 
 // WrapTCP returns a connection on which every byte is charged to the budget.
-func (g *Limiter) WrapTCP(socket *net.TCPConn) net.Conn {
+// tcp must be a *net.TCPConn or a MeasuredSocket.
+func (g *Limiter) WrapTCP(tcp host.TCPSocket) net.Conn {
+	socket, ok := tcp.(MeasuredSocket)
+	if !ok {
+		socket = systemSocket{tcp.(*net.TCPConn)}
+	}
 	conn := &meteredConn{
 		Conn: socket, socket: socket, gate: g, headerBytes: ipv6HeaderBytes,
 		deadlineChanged: wait.NewSignal(), closed: make(chan struct{}),
@@ -62,7 +80,7 @@ func (g *Limiter) WrapTCP(socket *net.TCPConn) net.Conn {
 	// These fail only on a socket that is already reset, which the first read reports.
 	_ = socket.SetKeepAliveConfig(keepAlive)
 	_ = socket.SetLinger(0) // A killed process must not leave queued bytes to its successor's window.
-	_ = limitUnsentBytes(socket, computeWriteSize(g.Limits()))
+	_ = socket.LimitUnsentBytes(computeWriteSize(g.Limits()))
 	g.chargeSegments(conn, openSegmentCount)
 	return conn
 }
@@ -164,7 +182,7 @@ func (c *meteredConn) SetWriteDeadline(deadline time.Time) error {
 func (c *meteredConn) Close() error {
 	c.closeOnce.Do(func() {
 		close(c.closed)
-		if c.reconcileCounters(false).queuedBytes == 0 {
+		if c.reconcileCounters(false).QueuedBytes == 0 {
 			_ = c.socket.SetLinger(-1) // It fails only if the socket is already reset.
 		}
 		c.gate.chargeSegments(c, closeSegmentCount)
@@ -173,12 +191,12 @@ func (c *meteredConn) Close() error {
 	return c.Conn.Close()
 }
 
-func (c *meteredConn) reconcileCounters(isWriteFinished bool) socketCounters {
+func (c *meteredConn) reconcileCounters(isWriteFinished bool) SocketCounters {
 	c.reconcileMutex.Lock()
 	defer c.reconcileMutex.Unlock()
-	counters := readSocketCounters(c.socket, c.headerBytes)
-	if counters.segmentSize > 0 {
-		c.segmentSize.Store(int64(counters.segmentSize))
+	counters := c.socket.ReadCounters(c.headerBytes)
+	if counters.SegmentSize > 0 {
+		c.segmentSize.Store(int64(counters.SegmentSize))
 	}
 	c.gate.settleAccount(c, counters, isWriteFinished)
 	return counters

@@ -9,32 +9,30 @@ import (
 
 const hasSocketCounters = true
 
-// readSocketCounters returns zero counters for a closed socket.
-func readSocketCounters(socket *net.TCPConn, headerBytes int) socketCounters {
+func (s systemSocket) ReadCounters(headerBytes int) SocketCounters {
 	var info *unix.TCPInfo
-	err := controlSocket(socket, func(descriptor int) (err error) {
+	err := controlSocket(s.TCPConn, func(descriptor int) (err error) {
 		info, err = unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 		return err
 	})
 	if err != nil {
-		return socketCounters{}
+		return SocketCounters{}
 	}
-	counters := socketCounters{
-		wireBytes:         int64(info.Bytes_sent) + int64(info.Segs_out)*int64(headerBytes),
-		acknowledgedBytes: int64(info.Bytes_acked),
-		segmentSize:       int(info.Snd_mss),
+	counters := SocketCounters{
+		WireBytes:         int64(info.Bytes_sent) + int64(info.Segs_out)*int64(headerBytes),
+		AcknowledgedBytes: int64(info.Bytes_acked),
+		SegmentSize:       int(info.Snd_mss),
 	}
 	if info.State != unix.BPF_TCP_CLOSE {
 		unsentBytes := int(info.Notsent_bytes)
-		counters.queuedBytes = unsentBytes + divideRoundingUp(unsentBytes, max(counters.segmentSize, 1))*headerBytes
-		counters.hasUnacknowledged = info.Unacked > 0
+		counters.QueuedBytes = unsentBytes + divideRoundingUp(unsentBytes, max(counters.SegmentSize, 1))*headerBytes
+		counters.HasUnacknowledged = info.Unacked > 0
 	}
 	return counters
 }
 
-// limitUnsentBytes makes a write block while byteCount bytes are unsent.
-func limitUnsentBytes(socket *net.TCPConn, byteCount int) error {
-	return controlSocket(socket, func(descriptor int) error {
+func (s systemSocket) LimitUnsentBytes(byteCount int) error {
+	return controlSocket(s.TCPConn, func(descriptor int) error {
 		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, byteCount)
 	})
 }

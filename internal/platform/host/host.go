@@ -1,5 +1,5 @@
 // Package host is what a node takes from the machine that it runs on: the file
-// system, the clocks and randomness.
+// system, the network, the clocks and randomness.
 //
 // Intervals and timeouts use package time directly, because testing/synctest
 // replaces that for a whole process. A Host has what differs between machines.
@@ -17,6 +17,7 @@ import (
 // the real machine. A Host and its fields are safe for concurrent use.
 type Host struct {
 	FileSystem disk.FS
+	Network    Network
 	Clock      Clock
 	// Entropy is for scheduling decisions. Keys and tokens use crypto/rand.
 	Entropy rand.Source

@@ -14,6 +14,8 @@ import (
 	"net"
 	"net/netip"
 	"time"
+
+	"pollen/internal/platform/host"
 )
 
 const (
@@ -27,15 +29,15 @@ type Dialer struct {
 	// IPv6Delay is how long IPv4 is tried alone, unless it fails earlier. The default is AttemptDelay.
 	IPv6Delay time.Duration
 	// OpenSocket connects to one address. The default gives up after defaultTimeout.
-	OpenSocket func(ctx context.Context, address netip.AddrPort) (*net.TCPConn, error)
+	OpenSocket func(ctx context.Context, address netip.AddrPort) (host.TCPSocket, error)
 	// LookupIP defaults to net.DefaultResolver.LookupNetIP.
 	LookupIP func(ctx context.Context, network, host string) ([]netip.Addr, error)
 }
 
-type attempt func(context.Context) (*net.TCPConn, error)
+type attempt func(context.Context) (host.TCPSocket, error)
 
 // DialTCP connects to address, a HOST:PORT.
-func (d Dialer) DialTCP(ctx context.Context, address string) (*net.TCPConn, error) {
+func (d Dialer) DialTCP(ctx context.Context, address string) (host.TCPSocket, error) {
 	if d.OpenSocket == nil {
 		d.OpenSocket = openDefaultSocket
 	}
@@ -45,7 +47,7 @@ func (d Dialer) DialTCP(ctx context.Context, address string) (*net.TCPConn, erro
 
 // ResolveAddress returns at least one socket address for a HOST:PORT. network is "ip4" or "ip6".
 func (d Dialer) ResolveAddress(ctx context.Context, network, address string) (resolved []netip.AddrPort, err error) {
-	host, service, err := net.SplitHostPort(address)
+	name, service, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, err
 	}
@@ -56,9 +58,9 @@ func (d Dialer) ResolveAddress(ctx context.Context, network, address string) (re
 	if d.LookupIP == nil {
 		d.LookupIP = net.DefaultResolver.LookupNetIP
 	}
-	ips, err := d.LookupIP(ctx, network, host)
+	ips, err := d.LookupIP(ctx, network, name)
 	if len(ips) == 0 {
-		return nil, cmp.Or[error](err, &net.AddrError{Err: "no address", Addr: host})
+		return nil, cmp.Or[error](err, &net.AddrError{Err: "no address", Addr: name})
 	}
 	for _, ip := range ips {
 		resolved = append(resolved, netip.AddrPortFrom(ip.Unmap(), uint16(port)))
@@ -68,26 +70,22 @@ func (d Dialer) ResolveAddress(ctx context.Context, network, address string) (re
 
 // DialContext is DialTCP with the signature that http.Transport needs.
 func (d Dialer) DialContext(ctx context.Context, _, address string) (net.Conn, error) {
-	socket, err := d.DialTCP(ctx, address)
-	if err != nil {
-		return nil, err
-	}
-	return socket, nil
+	return d.DialTCP(ctx, address)
 }
 
-func openDefaultSocket(ctx context.Context, address netip.AddrPort) (*net.TCPConn, error) {
+func openDefaultSocket(ctx context.Context, address netip.AddrPort) (host.TCPSocket, error) {
 	return (&net.Dialer{Timeout: defaultTimeout}).DialTCP(ctx, "tcp", netip.AddrPort{}, address)
 }
 
 func (d Dialer) newFamilyAttempt(network, address string) attempt {
-	return func(ctx context.Context) (*net.TCPConn, error) {
+	return func(ctx context.Context) (host.TCPSocket, error) {
 		targets, err := d.ResolveAddress(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
 		var attempts []attempt
 		for _, target := range targets {
-			attempts = append(attempts, func(ctx context.Context) (*net.TCPConn, error) { return d.OpenSocket(ctx, target) })
+			attempts = append(attempts, func(ctx context.Context) (host.TCPSocket, error) { return d.OpenSocket(ctx, target) })
 		}
 		return raceAttempts(ctx, AttemptDelay, attempts...)
 	}
@@ -95,11 +93,11 @@ func (d Dialer) newFamilyAttempt(network, address string) attempt {
 
 // raceAttempts starts each attempt after delay, or as soon as an earlier one has
 // failed, and returns the first socket.
-func raceAttempts(ctx context.Context, delay time.Duration, attempts ...attempt) (winner *net.TCPConn, failure error) {
+func raceAttempts(ctx context.Context, delay time.Duration, attempts ...attempt) (winner host.TCPSocket, failure error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
-		socket *net.TCPConn
+		socket host.TCPSocket
 		err    error
 	}
 	results := make(chan result)

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"pollen/internal/platform/host"
 )
 
 // behavior is how a simulated address answers. It is the address's last byte.
@@ -46,7 +48,7 @@ func (h simulatedHost) lookUpIP(ctx context.Context, network, host string) (addr
 	return addresses, nil
 }
 
-func openSimulatedSocket(ctx context.Context, address netip.AddrPort) (*net.TCPConn, error) {
+func openSimulatedSocket(ctx context.Context, address netip.AddrPort) (host.TCPSocket, error) {
 	switch behavior(address.Addr().As16()[15]) {
 	case refuses:
 		return nil, errRefused
@@ -66,7 +68,7 @@ func TestDialReturnsTheFirstAddressThatConnects(t *testing.T) {
 	const ipv6Delay, timeout = 1500 * time.Millisecond, time.Minute
 	for name, test := range map[string]struct {
 		host     simulatedHost
-		socket   *net.TCPConn
+		socket   host.TCPSocket
 		err      error
 		duration time.Duration
 	}{

@@ -3,7 +3,6 @@ package uplink
 import (
 	"encoding/binary"
 	"slices"
-	"sync"
 	"time"
 )
 
@@ -23,8 +22,8 @@ const (
 type Flow struct {
 	pacer     *Pacer
 	isStamped bool
-	waitMutex sync.Mutex  // one Wait at a time
-	admitted  chan Ticket // holds the answer to that Wait
+	waitSlot  chan struct{} // admits one Wait at a time
+	admitted  chan Ticket   // holds the answer to that Wait
 
 	// The fields below require pacer.mutex.
 	priority       Priority
@@ -47,7 +46,7 @@ func (p *Pacer) NewFlow(isStamped bool) *Flow {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.chargeLimit(p.readClock(), handshakeBytes)
-	return &Flow{pacer: p, isStamped: isStamped, drainCount: -1, admitted: make(chan Ticket, 1)}
+	return &Flow{pacer: p, isStamped: isStamped, drainCount: -1, waitSlot: make(chan struct{}, 1), admitted: make(chan Ticket, 1)}
 }
 
 // Charge accounts for a small write that does not wait.
@@ -71,8 +70,8 @@ func (f *Flow) IsBacklogged() bool {
 // Wait blocks until byteCount bytes may be written. It returns false if cancel
 // is closed first.
 func (f *Flow) Wait(byteCount int, priority Priority, cancel <-chan struct{}) (Ticket, bool) {
-	f.waitMutex.Lock()
-	defer f.waitMutex.Unlock()
+	f.waitSlot <- struct{}{}
+	defer func() { <-f.waitSlot }()
 	pacer := f.pacer
 	pacer.mutex.Lock()
 	f.pendingBytes, f.priority = byteCount, priority

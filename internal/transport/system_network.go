@@ -1,20 +1,25 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net"
+	"net/netip"
 	"time"
+
+	"pollen/internal/platform/host"
 )
 
 // bindAttemptCount bounds the search for a port that is free for both TCP and UDP.
 const bindAttemptCount = 16
 
-// bindPort opens the same port for UDP and TCP. The TCP port is shared with
-// outgoing connections, so it is the UDP socket that excludes a second process.
-func bindPort(address string) (*net.TCPListener, *net.UDPConn, error) {
-	requested, err := net.ResolveUDPAddr("udp", cmp.Or(address, ":0"))
+// SystemNetwork is the operating system's host.Network.
+type SystemNetwork struct{ *net.Resolver }
+
+// Listen implements host.Network. The TCP port is shared with outgoing connections,
+// so it is the UDP socket that excludes a second process.
+func (SystemNetwork) Listen(address string) (net.Listener, net.PacketConn, error) {
+	requested, err := net.ResolveUDPAddr("udp", address)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -26,8 +31,8 @@ func bindPort(address string) (*net.TCPListener, *net.UDPConn, error) {
 		config := net.ListenConfig{Control: configureSocket, KeepAlive: -1}
 		config.SetMultipathTCP(false)
 		listener, err := config.Listen(context.Background(), "tcp", udp.LocalAddr().String())
-		if tcp, ok := listener.(*net.TCPListener); ok {
-			return tcp, udp, nil
+		if err == nil {
+			return listener, udp, nil
 		}
 		if err = errors.Join(err, udp.Close()); requested.Port != 0 || attempt == bindAttemptCount {
 			return nil, nil, err
@@ -45,6 +50,31 @@ func listenUDP(address *net.UDPAddr) (*net.UDPConn, error) {
 			return socket, err
 		}
 	}
+}
+
+// DialTCP implements host.Network.
+func (SystemNetwork) DialTCP(ctx context.Context, source, target netip.AddrPort) (host.TCPSocket, error) {
+	local := &net.TCPAddr{Port: int(source.Port())}
+	if !source.Addr().IsUnspecified() {
+		local.IP = source.Addr().AsSlice()
+	}
+	dialer := net.Dialer{LocalAddr: local, KeepAlive: -1}
+	if local.Port != 0 {
+		dialer.Control = configureSocket
+	}
+	conn, err := dialer.DialContext(ctx, "tcp", target.String())
+	socket, _ := conn.(host.TCPSocket)
+	return socket, err
+}
+
+// FindSourceAddress implements host.Network.
+func (SystemNetwork) FindSourceAddress(target netip.AddrPort) netip.Addr {
+	socket, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(target))
+	if err != nil {
+		return netip.Addr{}
+	}
+	defer socket.Close()
+	return convertAddress(socket.LocalAddr()).Addr()
 }
 
 // DeriveListenAddress returns where a server listens whose address in the

@@ -1,0 +1,30 @@
+package host
+
+import (
+	"context"
+	"net"
+	"net/netip"
+)
+
+// Network opens sockets and resolves names. Package transport has the operating system's.
+type Network interface {
+	// Listen opens the same port for TCP and UDP. address is a HOST:PORT. The
+	// listener's connections implement TCPSocket.
+	Listen(address string) (net.Listener, net.PacketConn, error)
+	// DialTCP connects to target. The port of source is 0 or that of a listener, and its
+	// address may be unspecified.
+	DialTCP(ctx context.Context, source, target netip.AddrPort) (TCPSocket, error)
+	// LookupNetIP is the method of net.Resolver.
+	LookupNetIP(ctx context.Context, network, host string) ([]netip.Addr, error)
+	// FindSourceAddress returns the local address for packets to target, or zero
+	// without a route. It sends nothing.
+	FindSourceAddress(target netip.AddrPort) netip.Addr
+}
+
+// TCPSocket has the methods of the same names in *net.TCPConn.
+type TCPSocket interface {
+	net.Conn
+	CloseWrite() error
+	SetLinger(seconds int) error
+	SetKeepAliveConfig(config net.KeepAliveConfig) error
+}
