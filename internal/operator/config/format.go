@@ -2,17 +2,18 @@ package config
 
 import (
 	"fmt"
-	"strconv"
 	"time"
+
+	"pollen/internal/platform/units"
 )
 
 func (d Duration) String() string { return time.Duration(d).String() }
 
 // String rounds to three significant digits, like "96.1 MB".
-func (s Size) String() string { return formatDecimal(float64(s), "B") }
+func (s Size) String() string { return units.FormatSize(s) }
 
 // String rounds to three significant digits, like "2.96 Mbit/s".
-func (r Rate) String() string { return formatDecimal(8*float64(r), "bit/s") }
+func (r Rate) String() string { return units.FormatBitRate(float64(r)) }
 
 func (v Volume) String() string {
 	if v.Copies == 1 {
@@ -31,15 +32,7 @@ func (b Budget) String() string {
 	if b.BytesPerSecond == 0 {
 		return "0"
 	}
-	return formatDecimal(b.BytesPerSecond, "B/s")
-}
-
-func formatDecimal(value float64, unit string) string {
-	prefixes := []string{"", "k", "M", "G", "T", "P", "E"}
-	for value >= 999.5 && len(prefixes) > 1 {
-		value, prefixes = value/1000, prefixes[1:]
-	}
-	return strconv.FormatFloat(value, 'g', 3, 64) + " " + prefixes[0] + unit
+	return units.FormatSize(b.BytesPerSecond) + "/s"
 }
 
 // UnmarshalTOML parses a raw TOML value.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"pollen/internal/operator/config"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/units"
 )
 
 // ErrNoSpace reports that the missing pieces do not fit on the disk.
@@ -117,7 +117,7 @@ type spaceError struct {
 
 func (e *spaceError) Error() string {
 	return fmt.Sprintf("%v: the pack needs another %s in %s, which has %s free; %s", ErrNoSpace,
-		config.Size(e.requiredBytes), e.directory, config.Size(e.availableBytes), noSpaceRemedy)
+		units.FormatSize(e.requiredBytes), e.directory, units.FormatSize(e.availableBytes), noSpaceRemedy)
 }
 
 func (*spaceError) Unwrap() error { return ErrNoSpace }

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 
-	"pollen/internal/operator/config"
 	"pollen/internal/peer"
 	"pollen/internal/peer/autostart"
+	"pollen/internal/platform/units"
 )
 
 // minUploadLimit is 0.1 Mbit/s. A lower value is almost certainly a typing error.
@@ -41,7 +41,7 @@ func (a *api) getStatus(context.Context, struct{}) (any, error) {
 
 func (a *api) setPreferences(_ context.Context, next preferences) (any, error) {
 	if next.UploadLimit != 0 && next.UploadLimit < minUploadLimit {
-		return nil, fmt.Errorf("the upload limit must be at least %v", config.Rate(minUploadLimit))
+		return nil, fmt.Errorf("the upload limit must be at least %v", units.FormatBitRate(minUploadLimit))
 	}
 	return nil, a.member.updateSettings(nil, func(current *settings) { current.preferences = next })
 }

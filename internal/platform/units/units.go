@@ -1,0 +1,20 @@
+// Package units formats quantities for messages, to three significant digits.
+package units
+
+import "strconv"
+
+// FormatSize returns a text like "96.1 MB".
+func FormatSize[T ~int64 | ~float64](byteCount T) string {
+	return formatDecimal(float64(byteCount), "B")
+}
+
+// FormatBitRate returns a text like "2.96 Mbit/s".
+func FormatBitRate(bytesPerSecond float64) string { return formatDecimal(8*bytesPerSecond, "bit/s") }
+
+func formatDecimal(value float64, unit string) string {
+	prefixes := []string{"", "k", "M", "G", "T", "P", "E"}
+	for value >= 999.5 && len(prefixes) > 1 {
+		value, prefixes = value/1000, prefixes[1:]
+	}
+	return strconv.FormatFloat(value, 'g', 3, 64) + " " + prefixes[0] + unit
+}
