@@ -99,6 +99,11 @@ func TestFirstStartOnAFullDiskPausesAndResumes(t *testing.T) {
 		text, _ := os.ReadFile(log.Name())
 		return strings.Contains(string(text), "free some space")
 	})
+	swarm.waitUntil("the status is paused", func() bool {
+		status := member.ReadStatus()
+		return status.State == "paused" && strings.Contains(status.Cause, "disk space")
+	})
+	assertContains(t, runCommand(t, exitFailure, "status", filepath.Join(volume, "absent")), "not enough disk space")
 	requireNoError(t, os.Truncate(filepath.Join(volume, "filler"), 7<<20))
 	swarm.waitUntil("the status names the missing space", func() bool { return strings.Contains(member.ReadStatus().Cause, "the pack needs") })
 	requireNoError(t, os.Remove(filepath.Join(volume, "filler")))

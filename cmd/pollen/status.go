@@ -16,6 +16,7 @@ import (
 	"pollen/internal/operator/config"
 	"pollen/internal/peer"
 	"pollen/internal/peer/store"
+	"pollen/internal/platform/disk"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -49,12 +50,24 @@ func readMemberStatus(directory string) (value any, text string, err error) {
 	status, err := readMemberState(directory, peer.ReadStatus)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%s is not a member's output or state directory, nor an operator directory", directory)
+		if isDiskFull(directory) {
+			err = fmt.Errorf("%s has no member's state, and a member cannot create it there: %w", directory, store.ErrNoSpace)
+		}
 	}
 	text = describeMember(status)
 	if status.State == peer.StateStopped && status.Progress() == 1 {
 		text += `; "pollen verify" checks the files`
 	}
 	return status, text, err
+}
+
+// isDiskFull checks the volume of directory, or of its parent if it does not exist.
+func isDiskFull(directory string) bool {
+	freeBytes, err := disk.OS{}.FreeSpace(directory)
+	if err != nil {
+		freeBytes, err = disk.OS{}.FreeSpace(filepath.Dir(filepath.Clean(directory)))
+	}
+	return err == nil && freeBytes == 0
 }
 
 // readMemberState calls read with the state directory, given either that or the output directory.

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -18,6 +19,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"pollen/internal/live/viewer"
 	"pollen/internal/peer/discovery"
@@ -30,6 +32,7 @@ import (
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
 )
 
@@ -62,6 +65,11 @@ type Config struct {
 	Logger         *slog.Logger
 }
 
+func (c *Config) applyDefaults() {
+	c.StateDirectory = cmp.Or(c.StateDirectory, filepath.Join(c.OutputDirectory, store.DefaultStateName))
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+}
+
 // Peer is one member's device.
 type Peer struct {
 	config    Config
@@ -89,8 +97,7 @@ type Peer struct {
 // New opens the state directory and the listening port. The caller must call
 // Run, which releases them.
 func New(config Config) (*Peer, error) {
-	config.StateDirectory = cmp.Or(config.StateDirectory, filepath.Join(config.OutputDirectory, store.DefaultStateName))
-	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.applyDefaults()
 	p := &Peer{
 		config:         config,
 		catalogChanged: wait.NewSignal(),
@@ -103,13 +110,25 @@ func New(config Config) (*Peer, error) {
 	return p, nil
 }
 
-// NewWithRetry is New, but waits while the disk is full, and logs that once.
+// NewWithRetry is New, but waits while the disk is full. Meanwhile ReadStatus reports
+// the member as paused.
 func NewWithRetry(ctx context.Context, config Config) (*Peer, error) {
+	config.applyDefaults()
 	p, err := New(config)
-	if errors.Is(err, store.ErrNoSpace) && config.Logger != nil {
-		config.Logger.Warn("paused", "cause", err)
+	if !errors.Is(err, store.ErrNoSpace) {
+		return p, err
 	}
-	for errors.Is(err, store.ErrNoSpace) && wait.Sleep(ctx, openRetryInterval) {
+	if isStatusFileLocked(config.StateDirectory) {
+		return nil, fmt.Errorf("lock %s: %w", config.StateDirectory, disk.ErrLocked)
+	}
+	config.Logger.Warn("paused", "cause", err)
+	waiting := &Peer{config: config}
+	defer waiting.lockStatusFile().Close()
+	for errors.Is(err, store.ErrNoSpace) {
+		waiting.writeStatusFile(Status{Time: time.Now(), State: wire.StatePaused.String(), Cause: err.Error()}, replaceStatusFile)
+		if !wait.Sleep(ctx, openRetryInterval) {
+			break
+		}
 		p, err = New(config)
 	}
 	return p, err
