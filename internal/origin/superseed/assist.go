@@ -1,30 +1,10 @@
 package superseed
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
-const (
-	// A miss is narrow if assist covers it with at most 1/narrowMissDivisor of
-	// the pack. That also bounds what a false claim earns.
-	narrowMissDivisor = 10
-	// assistMargin is the part of the remaining time that a projection leaves unused.
-	assistMargin = 0.02
-)
-
-// ComputeShortfall returns how many of its missingCount pieces a member needs
-// from the origin in order to meet deadline, if trading alone would finish at
-// projectedFinish. It is zero in the first half of the time from start to
-// deadline, when projections are unreliable, and if a time is unknown.
-func ComputeShortfall(now, start, deadline, projectedFinish time.Time, missingCount int) int {
-	remaining := deadline.Sub(now)
-	if remaining <= 0 || remaining > now.Sub(start) || !projectedFinish.After(now) {
-		return 0
-	}
-	tradedShare := (1 - assistMargin) * remaining.Seconds() / projectedFinish.Sub(now).Seconds()
-	return int(math.Ceil(float64(missingCount) * max(1-tradedShare, 0)))
-}
+// A miss is narrow if assist covers it with at most 1/narrowMissDivisor of
+// the pack. That also bounds what a false claim earns.
+const narrowMissDivisor = 10
 
 // ComputeMaxAssist returns the most pieces that assist gives to one member.
 func ComputeMaxAssist(pieceCount int) int { return pieceCount / narrowMissDivisor }

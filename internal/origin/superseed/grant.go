@@ -47,7 +47,7 @@ type Demand struct {
 	// IsStarved asks for rescue. While the first copy is being assigned it only
 	// moves the member ahead in that queue, and must be repeated afterwards.
 	IsStarved bool
-	// Shortfall asks for deadline assist; see ComputeShortfall.
+	// Shortfall is the number of pieces of deadline assist that it asks for.
 	Shortfall int
 	// Candidates are the member's rarest missing pieces, as many as
 	// ChooseCandidateCount says. Rescue and assist choose among them. The

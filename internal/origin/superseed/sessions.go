@@ -18,7 +18,8 @@ const (
 
 	absenceScanInterval = 10 * time.Second
 	// A released member counts as active until it should have finished, within these limits.
-	minAbsence = time.Minute
+	// In a shorter job, minAbsence is how long the last member is rescued at the reduced rate.
+	minAbsence = 30 * time.Second
 	maxAbsence = 12 * time.Hour
 	// maxRetryAfter bounds the wait of a member that is released with a need.
 	maxRetryAfter = 15 * time.Minute

@@ -7,28 +7,12 @@
 package originclient
 
 import (
-	"time"
-
+	"pollen/internal/peer/demand"
 	"pollen/internal/protocol/bitmap"
 )
 
 // Demand is a snapshot of a peer's progress on one pack.
-type Demand struct {
-	HeldCount int
-	// MissingCount counts the pieces that are neither held nor reserved.
-	MissingCount int
-	// IsStarved reports that no partner can swap with the peer and that looking
-	// for one has not helped. It must be true within moments for a peer that has
-	// nobody to trade with.
-	IsStarved    bool
-	PartnerCount int
-	// UploadRate is in bytes per second, zero if unknown.
-	UploadRate int64
-	// ProjectedFinish is when trading alone would complete the pack, zero if unknown.
-	ProjectedFinish time.Time
-	// IsPaused reports that the peer cannot store pieces at present.
-	IsPaused bool
-}
+type Demand = demand.Progress
 
 // Consumer is the peer as supply sees it. Its methods are called concurrently.
 type Consumer interface {

@@ -5,27 +5,17 @@ import (
 	"time"
 
 	"pollen/internal/origin/superseed"
+	"pollen/internal/peer/demand"
 	"pollen/internal/peer/partners"
 	"pollen/internal/protocol/wire"
 )
 
 // buildDemand returns the demand for state, without its candidates.
 func (l *link) buildDemand(state Demand) *wire.PackDemand {
-	pieceCount := l.header.PieceCount()
-	if l.observeProgress(state); l.isStalled.Load() {
-		state.IsStarved, state.MissingCount = true, pieceCount-state.HeldCount
-	}
-	demand := &wire.PackDemand{Content: wire.ContentID(l.header.ContentID()), UploadRate: state.UploadRate, MissingCount: state.MissingCount}
-	if state.MissingCount == 0 || !l.isPrimary() {
-		return demand
-	}
-	demand.IsEmpty = state.MissingCount == pieceCount
-	demand.IsStarved = state.IsStarved && !demand.IsEmpty
-	shortfall := superseed.ComputeShortfall(time.Now(), l.header.Published, l.header.Deadline, state.ProjectedFinish, state.MissingCount)
-	if shortfall <= superseed.ComputeMaxAssist(pieceCount) {
-		demand.Shortfall = shortfall
-	}
-	return demand
+	l.observeProgress(state)
+	next := demand.Build(time.Now(), &l.header, state, l.isStalled.Load(), l.isPrimary())
+	next.Content = wire.ContentID(l.header.ContentID())
+	return &next
 }
 
 // observeProgress marks the peer as stalled while no swap completes.

@@ -3,8 +3,8 @@ package sim
 import (
 	"slices"
 
+	"pollen/internal/peer/partners"
 	"pollen/internal/peer/picker"
-	"pollen/internal/peer/swap"
 	"pollen/internal/testbed/scenario"
 )
 
@@ -47,7 +47,10 @@ func (s *swarm) refillQueues(p *pair, buffers *choiceBuffers) {
 	}
 	swapRate := min(l.owner.fairShare, l.partner.fairShare, l.computeWindowLimit(s.step, s.pieceSize)/s.step.Seconds()) / s.pieceSize
 	setupDelay := l.roundTrip + l.owner.setupDelay + l.partner.setupDelay
-	neededCount := int(swapRate*(s.step+setupDelay).Seconds()) + swap.MaxBalance - len(l.queue)
+	// The product keeps depth swaps open at all times, so those that end in this step come on top.
+	round := max(l.owner.partners.Timers().Round, l.partner.partners.Timers().Round)
+	depth := partners.ComputeRequestDepth(swapRate*s.pieceSize, l.roundTrip+4*syncDelay, round, s.job.PieceSize)
+	neededCount := int(swapRate*s.step.Seconds()) + depth - len(l.queue)
 	if neededCount <= 0 {
 		return
 	}

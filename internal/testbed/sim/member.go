@@ -60,7 +60,7 @@ type process struct {
 	mayDropPartner bool
 	formerPartners []*member // most recent first
 	discovery      discovery
-	supply         supply
+	client         originClient
 }
 
 func (s *swarm) newMember(plan *scenario.Member) member {
@@ -82,7 +82,7 @@ func (s *swarm) startMember(m *member) {
 	m.process = process{
 		started: s.now, claimed: m.held.Clone(), announced: m.behavior.chooseAnnounced(m.held),
 		fairShare: m.capacity, partners: partners.NewSet(toTime(s.now), s.job), needsMaintenance: true,
-		discovery: newDiscovery(), supply: supply{sessions: make([]originSession, len(s.origins))},
+		discovery: newDiscovery(), client: originClient{sessions: make([]originSession, len(s.origins))},
 	}
 	s.setMeasuredRate(m, 0)
 }

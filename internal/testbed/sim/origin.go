@@ -30,13 +30,14 @@ type origin struct {
 
 	superSeeder *superseed.Seeder
 	bucket      *budget.Bucket
+	isSeeding   bool // as last announced
 	// damaged holds the pieces that fail verification when read from the origin's source.
 	damaged   *bitmap.Bitmap
 	transfers []transfer // by arrival
 
 	sessionLimit *superseed.SessionLimit
 	connected    []*member
-	returns      []scheduledReturn // by time
+	renewals     []renewal // by time
 
 	// controlBytes waits for budget. stepBytes has been sent in this step.
 	controlBytes, stepBytes int
@@ -77,7 +78,7 @@ func (o *origin) stop() {
 	for len(o.connected) > 0 {
 		o.closeSession(o.connected[0])
 	}
-	o.isRunning, o.transfers, o.returns, o.controlBytes = false, nil, nil, 0
+	o.isRunning, o.transfers, o.renewals, o.controlBytes = false, nil, nil, 0
 }
 
 func (o *origin) corruptPiece() { o.damaged.Set(o.swarm.random.IntN(o.damaged.Len())) }
@@ -103,24 +104,21 @@ func (s *swarm) runOrigins() {
 
 func (o *origin) runStep() {
 	s := o.swarm
-	o.maintainSessions()
+	o.enforceSessionLimit()
 	o.superSeeder.SetAbsentCount(o.sessionLimit.CountAbsent(toTime(o.now)))
 	o.sampleHoldings()
-	wasSeeding := o.superSeeder.IsSeeding()
 	for maintainedAt := o.now; o.now < s.now+s.step; o.now += o.sendNext() {
 		for ; len(o.transfers) > 0 && o.transfers[0].arrival <= o.now; o.transfers = o.transfers[1:] {
 			o.settleTransfer(o.transfers[0])
 		}
+		o.announceStatus()
+		o.renewDemands()
 		if o.now-maintainedAt >= maintenanceInterval {
 			maintainedAt = o.now
-			o.maintainSessions()
+			o.enforceSessionLimit()
 		}
 	}
-	if wasSeeding && !o.superSeeder.IsSeeding() {
-		for _, m := range s.active {
-			m.supply.isOpen = m.supply.isOpen && m.supply.demand.IsEmpty // Other needs lapse with the first copy.
-		}
-	}
+	o.announceStatus()
 	o.checkBudget()
 }
 
@@ -140,7 +138,11 @@ func (o *origin) sendNext() (delay time.Duration) {
 		o.startTransfer(grant)
 		return 0
 	}
-	if delay = s.step/pollsPerStep + 1; len(o.transfers) > 0 {
+	delay = s.step/pollsPerStep + 1
+	if len(o.renewals) > 0 {
+		delay = min(delay, o.renewals[0].time-o.now)
+	}
+	if len(o.transfers) > 0 {
 		delay = min(delay, o.transfers[0].arrival-o.now)
 	}
 	return delay
@@ -156,22 +158,21 @@ func (o *origin) startTransfer(grant superseed.Grant) {
 	s, m := o.swarm, o.swarm.getMember(grant.Member)
 	if o.damaged.Has(grant.Piece) {
 		o.superSeeder.Settle(toTime(o.now), grant.Member, grant.Piece, superseed.GrantUnreadable)
-		m.supply.isOpen = false
 		return
 	}
 	wireBytes := s.pieceSize / originPayloadShare
 	o.chargeBytes(int(wireBytes))
 	s.counters.grants[grant.Reason]++
 	firstByte := o.now + s.plan.ServerDelay() + m.plan.Delay + queueingDelay
-	m.supply.receivingUntil = max(m.supply.receivingUntil, firstByte) + toDuration(wireBytes/min(m.plan.Download, float64(o.rate)))
-	started := transfer{grant, m.supply.receivingUntil, m.supply.sessions[o.index].serial}
+	m.client.receivingUntil = max(m.client.receivingUntil, firstByte) + toDuration(wireBytes/min(m.plan.Download, float64(o.rate)))
+	started := transfer{grant, m.client.receivingUntil, m.client.sessions[o.index].serial}
 	index := sort.Search(len(o.transfers), func(index int) bool { return o.transfers[index].arrival > started.arrival })
 	o.transfers = slices.Insert(o.transfers, index, started)
 }
 
 func (o *origin) settleTransfer(t transfer) {
 	m := o.swarm.getMember(t.Member)
-	if !m.isRunning || m.supply.sessions[o.index].serial != t.serial {
+	if !m.isRunning || m.client.sessions[o.index].serial != t.serial {
 		return
 	}
 	if !m.canReach(&o.node) {
@@ -180,20 +181,22 @@ func (o *origin) settleTransfer(t transfer) {
 	}
 	o.held.Set(t.Piece)
 	o.superSeeder.Settle(toTime(o.now), t.Member, t.Piece, m.storeGrant(t.Grant))
-	if !t.EndsDemand {
-		return
+	schedule := &m.client.sessions[o.index].schedule
+	if schedule.AwaitsCandidate() {
+		m.client.candidateGrantCount++
 	}
-	// A member with partners first tries to trade the piece, in the next step.
-	if m.supply.isOpen = false; len(m.links) == 0 || t.Reason == superseed.GrantAssist {
-		o.renewDemand(m)
+	wasOpen, hasPartners := schedule.IsOpen(), len(m.links) > 0
+	// Swaps are recorded at the end of their step, but cannot use a piece granted during it.
+	lastSwap := m.client.stallDetector.LastProgress().Add(-o.swarm.step)
+	schedule.RecordGrant(toTime(o.now), t.EndsDemand, lastSwap)
+	// Whether a member with partners is still starved is known only after the next step's swaps.
+	if wasOpen && !schedule.IsOpen() && (!hasPartners || t.Reason == superseed.GrantAssist) {
+		o.scheduleRenewal(m, o.now+schedule.ComputeTradeDelay(m.getReportedRate(), hasPartners))
 	}
 }
 
 func (m *member) storeGrant(grant superseed.Grant) superseed.GrantOutcome {
-	if grant.Reason >= superseed.GrantRescue {
-		m.supply.answeredCount++
-	}
-	if !m.claimed.Set(grant.Piece) && (!m.supply.isStalled || !m.supersedeSwap(grant.Piece)) {
+	if !m.claimed.Set(grant.Piece) && (!m.client.isStalled || !m.supersedeSwap(grant.Piece)) {
 		return superseed.GrantDuplicate
 	}
 	m.grantedCount++

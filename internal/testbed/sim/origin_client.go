@@ -5,74 +5,71 @@ import (
 	"time"
 
 	"pollen/internal/origin/superseed"
+	"pollen/internal/peer/demand"
 	"pollen/internal/peer/partners"
 	"pollen/internal/peer/picker"
 )
 
-// supply is a member's state as a client of the origins.
-type supply struct {
+// originClient is a member's state as a client of the origins.
+type originClient struct {
 	sessions []originSession // by origin index
-	// isSwarmSmall is what the primary origin stated when the member connected.
-	isSwarmSmall bool
-	// demand is the latest demand. isPending is set until an origin has it, and isOpen from then
-	// until the origin has served it.
-	demand            superseed.Demand
-	isPending, isOpen bool
-	stallDetector     partners.StallDetector
-	isStalled         bool
-	// answeredCount is the number of pieces granted for candidates.
-	answeredCount int
+	// isSwarmSmall is from the latest status of the primary origin.
+	isSwarmSmall  bool
+	progress      demand.Progress
+	stallDetector partners.StallDetector
+	isStalled     bool
+	// candidateGrantCount is the number of pieces granted for candidates.
+	candidateGrantCount int
 	// receivingUntil is when the last piece that an origin has sent arrives.
 	receivingUntil time.Duration
 }
 
-func hasNeed(demand *superseed.Demand) bool {
-	return demand.IsEmpty || demand.IsStarved || demand.Shortfall > 0
-}
-
-// prepareDemand marks a new demand of m as pending if its need has changed or has been served.
-func (s *swarm) prepareDemand(m *member, now time.Duration) {
-	demand := superseed.Demand{UploadRate: m.getReportedRate(), MissingCount: s.pieceCount - m.claimed.Count()}
-	demand.IsEmpty = demand.MissingCount == s.pieceCount
-	if demand.MissingCount > 0 && !demand.IsEmpty {
-		demand.IsStarved = s.plan.Scenario.Policy.Rescue && (m.behavior.claimsStarvation || m.partners.IsStarved(toTime(now), m.held.Count()))
-		demand.Shortfall = s.computeShortfall(m, now, demand.MissingCount)
+// observeProgress updates the snapshot from which the demands of m are built.
+func (s *swarm) observeProgress(m *member, now time.Duration) {
+	client, allowsRescue := &m.client, s.plan.Scenario.Policy.Rescue
+	client.progress = demand.Progress{
+		HeldCount: m.held.Count(), MissingCount: s.pieceCount - m.claimed.Count(), UploadRate: m.getReportedRate(),
+		IsStarved: allowsRescue && (m.behavior.claimsStarvation || m.partners.IsStarved(toTime(now), m.held.Count())),
 	}
-	state := &m.supply
-	if state.isStalled = s.detectStall(m, now); state.isStalled {
-		demand.IsStarved, demand.MissingCount = true, s.pieceCount-m.held.Count()
+	tradingSeconds := float64(s.pieceCount-m.held.Count()) * s.pieceSize / m.meanRate
+	if s.plan.Scenario.Origin.Assist && tradingSeconds <= s.plan.Deadline().Seconds() {
+		client.progress.ProjectedFinish = toTime(s.now + m.clockOffset + toDuration(tradingSeconds) + s.step)
 	}
-	if state.isPending || state.isOpen != hasNeed(&demand) || state.isOpen && demand.IsStarved != state.demand.IsStarved {
-		state.demand, state.isPending, state.isOpen = demand, true, false
-	}
-}
-
-func (s *swarm) detectStall(m *member, now time.Duration) bool {
-	return s.plan.Scenario.Policy.Rescue && !m.held.IsFull() && m.supply.stallDetector.DetectStall(toTime(now), partners.TradeState{
+	client.isStalled = allowsRescue && !m.held.IsFull() && client.stallDetector.DetectStall(toTime(now), partners.TradeState{
 		PieceCount: s.pieceCount, HeldCount: m.held.Count(), PartnerCount: len(m.links),
 		GrantedCount: m.grantedCount, Timers: m.partners.Timers(),
 	})
 }
 
-func (s *swarm) computeShortfall(m *member, now time.Duration, missingCount int) int {
-	tradingSeconds := float64(s.pieceCount-m.held.Count()) * s.pieceSize / m.meanRate
-	if !s.plan.Scenario.Origin.Assist || tradingSeconds > s.plan.Deadline().Seconds() {
-		return 0
+// prepareDemands runs in parallel, after observeProgress.
+func (s *swarm) prepareDemands(m *member) {
+	for _, o := range m.origins {
+		o.prepareDemand(m, s.now)
 	}
-	now += m.clockOffset
-	shortfall := superseed.ComputeShortfall(toTime(now), toTime(0), toTime(s.plan.Deadline()), toTime(now+toDuration(tradingSeconds)), missingCount)
-	if shortfall > superseed.ComputeMaxAssist(s.pieceCount) {
-		return 0
-	}
-	return shortfall
 }
 
-// chooseCandidates completes a pending demand of m. It reads the holdings of other members.
-func (s *swarm) chooseCandidates(m *member) {
-	demand := &m.supply.demand
-	if !m.supply.isPending || !demand.IsStarved && demand.Shortfall == 0 {
+// prepareDemand builds the demand that m sends to o at now, if one is due.
+func (o *origin) prepareDemand(m *member, now time.Duration) {
+	s, client, session := o.swarm, &m.client, &m.client.sessions[o.index]
+	// The progress includes the swaps of the whole step.
+	next := demand.Build(toTime(s.now+s.step+m.clockOffset), &s.header, client.progress, client.isStalled, o == m.findPrimaryOrigin())
+	if session.serial == 0 {
+		shouldOffer := !session.isReleased && (o == m.origins[0] || client.isSwarmSmall)
+		session.isDue = now >= session.retryAt && (shouldOffer || next.HasNeed())
+	} else {
+		session.isDue = session.schedule.IsDue(toTime(now), &next, len(m.links) > 0)
+	}
+	if !session.isDue {
 		return
 	}
+	if next.IsStarved || next.Shortfall > 0 {
+		next.Candidates = s.chooseCandidates(m)
+	}
+	session.demand = next
+}
+
+// chooseCandidates reads the holdings of other members.
+func (s *swarm) chooseCandidates(m *member) []int {
 	holders := slices.Clone(m.holders)
 	for _, former := range m.formerPartners {
 		if len(holders) < picker.RescueHolderCount && former.isRunning {
@@ -82,8 +79,8 @@ func (s *swarm) chooseCandidates(m *member) {
 	buffers := s.pool.takeBuffers()
 	defer s.pool.returnBuffers(buffers)
 	excluded := m.claimed
-	if m.supply.isStalled && excluded.IsFull() {
+	if m.client.isStalled && excluded.IsFull() {
 		excluded = m.held
 	}
-	demand.Candidates = buffers.samples[0].SelectRarestMissing(excluded, superseed.ChooseCandidateCount(m.supply.answeredCount), holders, m.random)
+	return buffers.samples[0].SelectRarestMissing(excluded, superseed.ChooseCandidateCount(m.client.candidateGrantCount), holders, m.random)
 }

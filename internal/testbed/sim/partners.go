@@ -10,12 +10,8 @@ import (
 	"pollen/internal/testbed/scenario"
 )
 
-const (
-	// defaulterBackoffFactor multiplies the redial interval for a partner that delivered no piece.
-	defaulterBackoffFactor = 16
-	// attemptsPerFreeSlot bounds a member's connection attempts in one step.
-	attemptsPerFreeSlot = 4
-)
+// attemptsPerFreeSlot bounds a member's connection attempts in one step.
+const attemptsPerFreeSlot = 4
 
 // backoff keeps a member from dialing another one.
 type backoff struct {
@@ -42,7 +38,7 @@ func (s *swarm) observePartners(m *member) {
 	m.partners.Rotate(now, rate/m.capacity)
 	m.mayDropPartner = slices.ContainsFunc(m.links, func(l *link) bool { return s.shouldDrop(l, now) })
 	m.needsMaintenance = m.mayDropPartner || m.partners.CountFreeSlots() > 0 || len(m.links) < len(m.neighbors)
-	s.prepareDemand(m, s.now+s.step)
+	s.observeProgress(m, s.now+s.step)
 }
 
 // maintainPartners drops and replaces partners. The first member varies, so that none has priority.
@@ -101,15 +97,11 @@ func (s *swarm) dropPartner(l *link) {
 }
 
 func (s *swarm) chooseBackoff(l *link) backoff {
-	timers := l.owner.partners.Timers()
-	switch {
-	case l.stalledFor > 0 && l.partner.behavior.isDetected:
+	if l.stalledFor > 0 && l.partner.behavior.isDetected {
 		return backoff{l.partner, scenario.Never, true}
-	case l.stalledFor > 0 && l.receivedBytes < s.pieceSize:
-		return backoff{l.partner, s.now + defaulterBackoffFactor*max(timers.Exhaustion, timers.Stall), true}
-	default:
-		return backoff{l.partner, s.now + timers.Exhaustion, false}
 	}
+	timers, deliveredNothing := l.owner.partners.Timers(), l.stalledFor > 0 && l.receivedBytes < s.pieceSize
+	return backoff{l.partner, s.now + partners.ComputeRedialDelay(timers.Exhaustion, timers.Stall, deliveredNothing), deliveredNothing}
 }
 
 // fillFreeSlots dials candidates, one attempt per free slot at a time.

@@ -2,12 +2,15 @@ package sim
 
 import (
 	"slices"
+	"sort"
 	"strconv"
 	"time"
 
 	"pollen/internal/origin/superseed"
+	"pollen/internal/peer/demand"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 )
 
 // originSession is the relation of one member to one origin.
@@ -15,17 +18,18 @@ type originSession struct {
 	// serial is unique to the connection, and zero if there is none.
 	serial int
 	// index is the member's position in origin.connected.
-	index int
-	// reportedRate and missingCount are those of the latest demand sent.
-	reportedRate int64
-	missingCount int
+	index    int
+	schedule demand.Schedule
+	// demand is the latest one. isDue is set until it has been sent.
+	demand wire.PackDemand
+	isDue  bool
 	// A released member connects only with a need, and not before retryAt.
 	isReleased bool
 	retryAt    time.Duration
 }
 
-// scheduledReturn is the time at which a member that was released with a need connects again.
-type scheduledReturn struct {
+// renewal is a time, not at a step boundary, at which a member may send another demand.
+type renewal struct {
 	member *member
 	time   time.Duration
 }
@@ -52,81 +56,89 @@ func (m *member) findPrimaryOrigin() *origin {
 	return nil
 }
 
-// updateSession connects or disconnects m and forwards its pending demand.
+// updateSession connects or disconnects m, and sends its demand if that is due.
 func (o *origin) updateSession(m *member) {
-	state, session := &m.supply, &m.supply.sessions[o.index]
-	switch {
-	case !m.canReach(&o.node) || m.diskFullCount > 0:
+	session := &m.client.sessions[o.index]
+	if !m.canReach(&o.node) || m.diskFullCount > 0 {
 		o.closeSession(m)
-	case o.now < session.retryAt:
-	case state.isPending && o == m.findPrimaryOrigin():
-		state.isPending, state.isOpen = false, hasNeed(&state.demand)
-		if state.isOpen || session.serial != 0 {
-			o.sendDemand(m, state.demand)
-		}
-	case o.isOfferDue(m):
-		o.sendDemand(m, superseed.Demand{UploadRate: m.getReportedRate(), MissingCount: o.swarm.pieceCount - m.claimed.Count()})
+		return
 	}
-}
-
-// isOfferDue reports whether m should offer to take part of the first copy, or restate its rate.
-func (o *origin) isOfferDue(m *member) bool {
-	session := &m.supply.sessions[o.index]
-	if session.serial == 0 {
-		return !session.isReleased && (o == m.origins[0] || m.supply.isSwarmSmall)
+	if !session.isDue {
+		return
 	}
-	return !m.supply.isOpen && session.reportedRate != m.getReportedRate()
-}
-
-func (o *origin) sendDemand(m *member, demand superseed.Demand) {
-	session := &m.supply.sessions[o.index]
-	if session.serial == 0 {
+	isNew, next := session.serial == 0, &session.demand
+	if isNew {
 		o.openSession(m)
 	}
-	session.reportedRate, session.missingCount = demand.UploadRate, demand.MissingCount
+	session.isDue = false
+	session.schedule.RecordDemand(toTime(o.now), next)
 	o.controlBytes += acknowledgementBytes
-	o.superSeeder.Update(toTime(o.now), m.plan.ID(), demand)
+	o.superSeeder.Update(toTime(o.now), m.plan.ID(), superseed.Demand{
+		UploadRate: next.UploadRate, MissingCount: next.MissingCount, IsEmpty: next.IsEmpty,
+		IsStarved: next.IsStarved, Shortfall: next.Shortfall, Candidates: next.Candidates,
+	})
+	if isNew {
+		o.sendStatus(m)
+	}
 }
 
-// renewDemand has m state its current need in the middle of a step.
-func (o *origin) renewDemand(m *member) {
-	o.swarm.prepareDemand(m, o.now)
-	o.swarm.chooseCandidates(m)
-	o.updateSession(m)
+func (o *origin) scheduleRenewal(m *member, time time.Duration) {
+	index := sort.Search(len(o.renewals), func(index int) bool { return o.renewals[index].time > time })
+	o.renewals = slices.Insert(o.renewals, index, renewal{m, time})
+}
+
+// renewDemands applies the renewals that are due.
+func (o *origin) renewDemands() {
+	for ; len(o.renewals) > 0 && o.renewals[0].time <= o.now; o.renewals = o.renewals[1:] {
+		if m := o.renewals[0].member; m.isOnline() {
+			o.swarm.observeProgress(m, o.swarm.now+o.swarm.step)
+			o.prepareDemand(m, o.now)
+			o.updateSession(m)
+		}
+	}
+}
+
+// announceStatus tells every member when initial seeding begins or ends.
+func (o *origin) announceStatus() {
+	if o.isSeeding != o.superSeeder.IsSeeding() {
+		o.isSeeding = !o.isSeeding
+		for _, m := range o.connected {
+			o.sendStatus(m)
+		}
+	}
+}
+
+func (o *origin) sendStatus(m *member) {
+	m.client.sessions[o.index].schedule.RecordStatus(wire.PackStatus{IsSeeding: o.superSeeder.IsSeeding()})
+	if o == m.findPrimaryOrigin() {
+		m.client.isSwarmSmall = !o.superSeeder.IsSwarmLarge()
+	}
 }
 
 func (o *origin) openSession(m *member) {
-	session := &m.supply.sessions[o.index]
+	session := &m.client.sessions[o.index]
 	o.swarm.counters.originHandshakes++
 	session.serial, session.index = o.swarm.counters.originHandshakes, len(o.connected)
 	o.connected = append(o.connected, m)
 	o.sessionLimit.RecordConnection(m.plan.ID())
 	o.controlBytes += superseed.ReconnectBytes
-	if o == m.findPrimaryOrigin() {
-		m.supply.isSwarmSmall = !o.superSeeder.IsSwarmLarge()
-	}
+	session.schedule = demand.NewSchedule(o.swarm.job.PieceSize)
 }
 
 // closeSession does nothing if m is not connected. A need that was open is sent again.
 func (o *origin) closeSession(m *member) {
-	session := &m.supply.sessions[o.index]
+	session := &m.client.sessions[o.index]
 	if session.serial == 0 {
 		return
 	}
 	last := o.connected[len(o.connected)-1]
-	o.connected[session.index], last.supply.sessions[o.index].index = last, session.index
+	o.connected[session.index], last.client.sessions[o.index].index = last, session.index
 	o.connected = o.connected[:len(o.connected)-1]
 	o.superSeeder.Remove(m.plan.ID())
-	session.serial, m.supply.isOpen = 0, false
+	session.serial = 0
 }
 
-// maintainSessions admits the members whose return is due and enforces the session limit.
-func (o *origin) maintainSessions() {
-	for ; len(o.returns) > 0 && o.returns[0].time <= o.now; o.returns = o.returns[1:] {
-		if m := o.returns[0].member; m.isOnline() {
-			o.renewDemand(m)
-		}
-	}
+func (o *origin) enforceSessionLimit() {
 	if o.sessionLimit.IsExceeded(len(o.connected)) {
 		for _, release := range o.sessionLimit.ReleaseExcess(toTime(o.now), o.describeSessions(), o.rate) {
 			o.releaseSession(o.swarm.getMember(release.Member), release.RetryAfter)
@@ -137,10 +149,10 @@ func (o *origin) maintainSessions() {
 func (o *origin) describeSessions() []superseed.SessionState {
 	states := make([]superseed.SessionState, len(o.connected))
 	for index, m := range o.connected {
-		session := &m.supply.sessions[o.index]
+		session := &m.client.sessions[o.index]
 		states[index] = superseed.SessionState{
-			Member: m.plan.ID(), UploadRate: session.reportedRate, MissingCount: session.missingCount,
-			HasNeed: m.supply.isOpen && o == m.findPrimaryOrigin(), IsReceiving: m.supply.receivingUntil > o.now,
+			Member: m.plan.ID(), UploadRate: session.demand.UploadRate, MissingCount: session.demand.MissingCount,
+			HasNeed: session.schedule.IsOpen(), IsReceiving: m.client.receivingUntil > o.now,
 		}
 	}
 	return states
@@ -148,9 +160,9 @@ func (o *origin) describeSessions() []superseed.SessionState {
 
 func (o *origin) releaseSession(m *member, retryAfter time.Duration) {
 	o.closeSession(m)
-	session := &m.supply.sessions[o.index]
+	session := &m.client.sessions[o.index]
 	session.isReleased, session.retryAt = true, o.now+retryAfter
 	if retryAfter > 0 {
-		o.returns = append(o.returns, scheduledReturn{m, session.retryAt})
+		o.scheduleRenewal(m, session.retryAt)
 	}
 }

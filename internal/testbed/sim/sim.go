@@ -1,7 +1,7 @@
 // Package sim simulates the distribution of a pack at any scale.
 //
-// The decisions are the product's own: piece choice, partner rotation, timers, matching, assigning,
-// rescue and assist come from package schedule, and the token bucket from package budget. Links,
+// The decisions are the product's own: piece choice, partner rotation, timers, matching, demands
+// and grants come from packages picker, partners, match, demand, superseed and budget. Links,
 // disks and the swap protocol are modelled. Time advances in fixed steps, in each of which pairs
 // agree swaps from the holdings at the start of the step and share their uplinks max-min fairly.
 //
@@ -47,6 +47,7 @@ type Options struct {
 type swarm struct {
 	plan        *scenario.Plan
 	job         partners.Job // without an upload rate
+	header      manifest.Header
 	pieceCount  int
 	maxSessions int
 	pieceSize   float64
@@ -97,10 +98,11 @@ func chooseStep(deadline time.Duration) time.Duration {
 func newSwarm(plan *scenario.Plan, step time.Duration, maxSessions int) *swarm {
 	packSize := int64(plan.Scenario.Pack.Size)
 	pieceSize := cmp.Or(int(plan.Scenario.Pack.PieceSize), manifest.ChoosePieceSize(packSize, len(plan.Members)))
+	header := manifest.Header{TotalSize: packSize, PieceSize: pieceSize, Published: toTime(0), Deadline: toTime(plan.Deadline())}
 	s := &swarm{
 		plan: plan, step: step, maxSessions: maxSessions, random: rand.New(plan.Scenario.NewSource("sim")),
-		job:        partners.Job{PackSize: packSize, PieceSize: pieceSize, BudgetRate: plan.Scenario.BudgetRate()},
-		pieceCount: manifest.Header{TotalSize: packSize, PieceSize: pieceSize}.PieceCount(), pieceSize: float64(pieceSize),
+		job:    partners.Job{PackSize: packSize, PieceSize: pieceSize, BudgetRate: plan.Scenario.BudgetRate()},
+		header: header, pieceCount: header.PieceCount(), pieceSize: float64(pieceSize),
 		members:      make([]member, len(plan.Members)),
 		measurements: report.Measurements{Mode: report.ModeSimulated},
 	}
@@ -120,7 +122,7 @@ func (s *swarm) runStep() {
 	s.maintainPartners()
 	s.agreeSwaps()
 	s.transferPieces()
-	s.visitActive(s.chooseCandidates)
+	s.visitActive(s.prepareDemands)
 	// The origins' pieces arrive during the step, so they can be traded from the next one.
 	s.runOrigins()
 	s.recordUploads()

@@ -161,10 +161,13 @@ func TestNeedLapsesWhileTheOriginIsUnreachable(t *testing.T) {
 	s := newSwarm(expandScenario(t), time.Second, superseed.DefaultMaxSessions)
 	s.applyEvents()
 	m := s.active[0]
-	s.prepareDemand(m, 0)
+	s.observeProgress(m, 0)
+	s.prepareDemands(m)
 	m.storeGrant(superseed.Grant{})
-	if s.prepareDemand(m, 0); hasNeed(&m.supply.demand) {
-		t.Errorf("demand %+v of a member with a piece, expected no need", m.supply.demand)
+	s.observeProgress(m, 0)
+	s.prepareDemands(m)
+	if actual := m.client.sessions[0].demand; actual.HasNeed() {
+		t.Errorf("demand %+v of a member with a piece, expected no need", actual)
 	}
 }
 
@@ -189,7 +192,7 @@ func TestStalledMemberTakesAReservedPieceFromTheOrigin(t *testing.T) {
 	if actual := m.storeGrant(grant); actual != superseed.GrantDuplicate {
 		t.Errorf("outcome %d without a stall, expected GrantDuplicate", actual)
 	}
-	m.supply.isStalled = true
+	m.client.isStalled = true
 	actual := m.storeGrant(grant)
 	if m.links[0].deliverPieces(1); actual != superseed.GrantDelivered || m.swappedCount != 0 {
 		t.Errorf("outcome %d and %d swapped pieces, expected GrantDelivered and 0", actual, m.swappedCount)

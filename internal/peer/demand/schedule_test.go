@@ -1,0 +1,36 @@
+package demand
+
+import (
+	"testing"
+	"time"
+
+	"pollen/internal/protocol/wire"
+)
+
+func TestTradeDelayDoublesOnlyForAMemberWithPartners(t *testing.T) {
+	// A swap takes 2 s, and the origin ends each batch of 2 pieces after the first.
+	starved := &wire.PackDemand{IsStarved: true, UploadRate: 1000, MissingCount: 100, Candidates: make([]int, 8)}
+	for hasPartners, expectedSeconds := range map[bool][]int{true: {2, 4, 8}, false: {2, 2, 2}} {
+		schedule, now := NewSchedule(1000), time.Unix(1, 0)
+		for batchIndex, seconds := range expectedSeconds {
+			schedule.RecordDemand(now, starved)
+			schedule.RecordGrant(now, true, time.Unix(0, 0))
+			now = now.Add(time.Duration(seconds) * time.Second)
+			if schedule.IsDue(now.Add(-1), starved, hasPartners) || !schedule.IsDue(now, starved, hasPartners) {
+				t.Errorf("hasPartners = %t: expected the next demand exactly %d s after batch %d", hasPartners, seconds, batchIndex)
+			}
+		}
+	}
+}
+
+func TestOnlyAClaimOfStarvationExpiresWithInitialSeeding(t *testing.T) {
+	for _, sent := range []wire.PackDemand{{IsStarved: true}, {IsEmpty: true}} {
+		schedule := NewSchedule(1000)
+		schedule.RecordStatus(wire.PackStatus{IsSeeding: true})
+		schedule.RecordDemand(time.Unix(1, 0), &sent)
+		schedule.RecordStatus(wire.PackStatus{})
+		if actual := schedule.IsOpen(); actual != sent.IsEmpty {
+			t.Errorf("demand %+v: actual IsOpen %t, expected %t", sent, actual, sent.IsEmpty)
+		}
+	}
+}

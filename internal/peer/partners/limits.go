@@ -1,0 +1,28 @@
+package partners
+
+import (
+	"time"
+
+	"pollen/internal/peer/swap"
+)
+
+// unproductiveBackoffFactor multiplies the redial delay after an unproductive session.
+const unproductiveBackoffFactor = 16
+
+// ComputeRedialDelay returns how long a former partner is not dialed. A session is
+// unproductive if the next one is likely to fail in the same way. That delay is a
+// multiple of stallTimeout, or stalling partners could alternate in reserving a piece.
+func ComputeRedialDelay(redialInterval, stallTimeout time.Duration, isUnproductive bool) time.Duration {
+	if isUnproductive {
+		return unproductiveBackoffFactor * max(redialInterval, stallTimeout)
+	}
+	return redialInterval
+}
+
+// ComputeRequestDepth returns the number of open swaps that keeps a pair busy at rate
+// bytes per second: those in flight, plus twice those that finish while the next ones
+// are being agreed. More would only reserve pieces at a partner that may be slow.
+func ComputeRequestDepth(rate float64, agreementDelay, round time.Duration, pieceSize int) int {
+	leadTime := agreementDelay + 2*round
+	return swap.MaxBalance + int(2*rate*leadTime.Seconds())/pieceSize
+}
