@@ -35,6 +35,7 @@ type testLedger struct {
 	fileSystem     *disktest.FS
 	firstSyncDelay time.Duration
 	hasSynced      atomic.Bool
+	syncDelay      atomic.Int64 // in nanoseconds
 }
 
 const ledgerPath = "/ledger"
@@ -53,6 +54,7 @@ func (l *testLedger) Sync() error {
 	if !l.hasSynced.Swap(true) {
 		time.Sleep(l.firstSyncDelay)
 	}
+	time.Sleep(time.Duration(l.syncDelay.Load()))
 	return l.Ledger.Sync()
 }
 
@@ -71,6 +73,7 @@ type memorySwarm struct {
 	info           SwarmInfo
 	mutex          sync.Mutex
 	held, reserved map[wire.PieceID]bool
+	roundCount     atomic.Int64
 }
 
 func newMemorySwarm(info SwarmInfo, firstPiece, pieceCount int) *memorySwarm {
@@ -105,6 +108,7 @@ func (m *memorySwarm) WritePiece(piece wire.PieceID, _, _ []byte) error {
 }
 
 func (m *memorySwarm) PlanRound(time.Time) RoundConfig {
+	m.roundCount.Add(1)
 	return RoundConfig{
 		RoundInterval: time.Millisecond, PollInterval: time.Second, RetryInterval: time.Second,
 		RedialInterval: time.Second, StallTimeout: testStallTimeout,

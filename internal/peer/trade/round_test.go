@@ -1,8 +1,14 @@
 package trade
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 )
 
 func TestLateRoundsPostponeAStallByFewRounds(t *testing.T) {
@@ -17,4 +23,103 @@ func TestLateRoundsPostponeAStallByFewRounds(t *testing.T) {
 			t.Errorf("rounds of %v: %v counted after %v, expected at least %v", roundTime, actual, limit, testStallTimeout)
 		}
 	}
+}
+
+func TestSlowSyncDelaysNoRoundEventOrCommittedSwap(t *testing.T) {
+	runPair(t, 100, func(t *testing.T, first, second *testNode) {
+		first.connectTo(second, packInfo.Content)
+		for first.Totals().SentBytes == 0 {
+			time.Sleep(testSendDelay)
+		}
+		first.ledger.syncDelay.Store(int64(2500 * time.Millisecond))
+		first.Submit(func() { first.needsSync = true })
+		first.Wake()
+		time.Sleep(2 * testSendDelay)
+		sentBytes, roundCount := first.Totals().SentBytes, first.pack.roundCount.Load()
+		applied := make(chan struct{}, 1)
+		first.Submit(func() { applied <- struct{}{} })
+		time.Sleep(2 * time.Second)
+		expectEqual(t, "blocks sent during the sync", first.Totals().SentBytes > sentBytes, true)
+		expectEqual(t, "rounds during the sync", first.pack.roundCount.Load() > roundCount+1, true)
+		expectEqual(t, "events applied during the sync", len(applied), 1)
+		first.ledger.syncDelay.Store(0)
+		time.Sleep(time.Minute)
+		expectEqual(t, "pieces", len(first.pack.listHeld())+len(second.pack.listHeld()), 400)
+	})
+}
+
+func TestFreeRiderIsDroppedWhileEverySyncIsSlow(t *testing.T) {
+	runPair(t, 50, func(t *testing.T, honest, freeRider *testNode) {
+		partner := startNode(t, 3, newMemorySwarm(packInfo, 150, 100))
+		honest.ledger.syncDelay.Store(int64(testStallTimeout / 4))
+		freeRider.intercept = func(*wire.Block) bool { return false }
+		honest.connectTo(partner, packInfo.Content)
+		honest.connectTo(freeRider, packInfo.Content)
+		synctest.Wait()
+		stalled := honest.sessions[freeRider.member]
+		time.Sleep(testSendDelay * 10)
+		freeRider.ledger.syncDelay.Store(int64(time.Minute)) // It must not end the session itself.
+		freeRider.Submit(func() { freeRider.needsSync = true })
+		time.Sleep(5 * testStallTimeout)
+		expectEqual(t, "cause", stalled.updateState(func() error { return nil }), errStalled)
+		expectEqual(t, "sessions", honest.countSessions(), 1)
+	})
+}
+
+// orderRecordingSwarm records the member of each call of Pick.
+type orderRecordingSwarm struct {
+	*memorySwarm
+	members *[]identity.MemberID
+}
+
+func (m orderRecordingSwarm) AddPartner(_ time.Time, stats *PartnerStats) Partner {
+	return orderRecordingPartner{&memoryPartner{swarm: m.memorySwarm, stats: stats}, m.members}
+}
+
+type orderRecordingPartner struct {
+	*memoryPartner
+	members *[]identity.MemberID
+}
+
+func (p orderRecordingPartner) Pick(time.Time, bool) (wire.PieceID, bool) {
+	*p.members = append(*p.members, p.stats.Member)
+	return 0, false
+}
+
+func TestOrderOfPicksDependsOnlyOnTheSeed(t *testing.T) {
+	runPair(t, 0, func(t *testing.T, node, _ *testNode) {
+		const partnerCount = 20
+		var members []identity.MemberID
+		node.AddSwarm(orderRecordingSwarm{node.pack, &members})
+		for index := range identity.MemberID(partnerCount) {
+			openScriptedSession(t, node, &testNode{member: 10 + index})
+		}
+		time.Sleep(10 * testSendDelay)
+		recordRound := func(seed uint64) []identity.MemberID {
+			node.Submit(func() { members, node.config.Random = nil, rand.New(rand.NewPCG(seed, 0)) })
+			synctest.Wait()
+			node.runRound(t.Context(), nil, time.Now(), time.Now())
+			return members
+		}
+		first, repeated, other := recordRound(1), recordRound(1), recordRound(2)
+		if len(first) != partnerCount || !slices.Equal(first, repeated) || slices.Equal(first, other) {
+			t.Errorf("actual orders %v and %v for seed 1 and %v for seed 2, expected one order of %d for each seed", first, repeated, other, partnerCount)
+		}
+	})
+}
+
+func TestRevokedMemberIsDisconnectedAndRefused(t *testing.T) {
+	runPair(t, 100, func(t *testing.T, node, revoked *testNode) {
+		revoked.connectTo(node, packInfo.Content)
+		time.Sleep(20 * testSendDelay)
+		expectEqual(t, "sessions before the revocation", node.countSessions(), 1)
+		node.SetRevoked(func(member identity.MemberID) bool { return member == revoked.member })
+		synctest.Wait()
+		expectEqual(t, "sessions after the revocation", node.countSessions(), 0)
+		time.Sleep(time.Minute)
+		revoked.connectTo(node, packInfo.Content)
+		time.Sleep(time.Minute)
+		expectEqual(t, "sessions after a new connection", node.countSessions(), 0)
+		expectEqual(t, "skipped", node.shouldSkip(revoked.member, node.swarms[packInfo.Content]), true)
+	})
 }
