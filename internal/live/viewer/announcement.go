@@ -25,10 +25,9 @@ func (v *Viewer) SetAnnouncement(payload []byte) {
 	v.playoutChanged.Notify()
 }
 
-// isOnAir requires v.mutex.
-func (v *Viewer) isOnAir() bool {
-	if s := v.session; s.hasJoined() && s.follower.Stream.Epoch >= v.announced.Epoch && (s.isEnded() || s.trading.isActive) {
-		return !s.isEnded()
+func (v *Viewer) isOnAirLocked() bool {
+	if s := v.session; s.hasJoinedLocked() && s.follower.Stream.Epoch >= v.announced.Epoch && (s.isEndedLocked() || s.trading.isActive) {
+		return !s.isEndedLocked()
 	}
 	return v.announced.Epoch != 0 && !v.announced.IsEnded && v.config.Now()-v.announcedAt < live.AnnouncementLifetime
 }

@@ -27,7 +27,7 @@ func (s *session) runPlayout(ctx context.Context) {
 			s.follower.DoubtClock()
 		}
 		delay := s.advancePlayoutLocked()
-		_ = s.postProbeIfDue() // sendMessages reports a timeout.
+		_ = s.postProbeIfDueLocked() // sendMessages reports a timeout.
 		v.mutex.Unlock()
 		select {
 		case <-ctx.Done():
@@ -75,7 +75,7 @@ func (s *session) advancePlayoutLocked() time.Duration {
 	if v.counts != previousCounts {
 		v.countsChanged.Notify()
 	}
-	if s.isFinished() {
+	if s.isFinishedLocked() {
 		v.window.End()
 	}
 	if deadline, ok := s.playout.NextDeadline(); ok {

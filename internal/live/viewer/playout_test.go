@@ -51,7 +51,7 @@ func (v *testViewer) answerProbe(streamTime time.Duration) error {
 	if isDue, err := v.session.follower.PollProbe(v.now); !isDue {
 		v.t.Fatalf("no probe is due at %v: %v", v.now, err)
 	}
-	_, err := v.session.handleStatus(v.now, &wire.LiveStatus{Stream: v.stream.Encode(), IsReply: true, Time: streamTime})
+	_, err := v.session.handleStatusLocked(v.now, &wire.LiveStatus{Stream: v.stream.Encode(), IsReply: true, Time: streamTime})
 	return err
 }
 
@@ -64,7 +64,7 @@ func (v *testViewer) sampleClock(streamTime time.Duration) {
 
 func (v *testViewer) notifyClockJump() {
 	v.t.Helper()
-	if _, err := v.session.handleStatus(v.now, &wire.LiveStatus{Stream: v.stream.Encode(), HasClockJumped: true}); err != nil {
+	if _, err := v.session.handleStatusLocked(v.now, &wire.LiveStatus{Stream: v.stream.Encode(), HasClockJumped: true}); err != nil {
 		v.t.Fatal(err)
 	}
 }
@@ -131,7 +131,7 @@ func TestReplyToAnEarlierProbeResolvesNoDoubt(t *testing.T) {
 	v.joinStream(t)
 	v.session.setOutbox(nil)
 	v.notifyClockJump()
-	if _, err := v.session.handleStatus(v.now, &wire.LiveStatus{Stream: v.stream.Encode(), IsReply: true}); err != nil {
+	if _, err := v.session.handleStatusLocked(v.now, &wire.LiveStatus{Stream: v.stream.Encode(), IsReply: true}); err != nil {
 		t.Fatal(err)
 	}
 	v.deliverSegment(100, 0)

@@ -58,19 +58,19 @@ func newSession(v *Viewer) *session {
 	}
 }
 
-// hasJoined reports whether s, which may be nil, knows a stream and its clock.
-func (s *session) hasJoined() bool { return s != nil && s.follower.Stream.Epoch != 0 }
+// hasJoinedLocked reports whether s, which may be nil, knows a stream and its clock.
+func (s *session) hasJoinedLocked() bool { return s != nil && s.follower.Stream.Epoch != 0 }
 
-// isEnded reports whether the origin or the feed has stated the end of the stream.
-func (s *session) isEnded() bool {
-	return s.hasJoined() && (s.follower.Stream.IsEnded || s.endedEpoch == s.follower.Stream.Epoch)
+// isEndedLocked reports whether the origin or the feed has stated the end of the stream.
+func (s *session) isEndedLocked() bool {
+	return s.hasJoinedLocked() && (s.follower.Stream.IsEnded || s.endedEpoch == s.follower.Stream.Epoch)
 }
 
-// isFinished reports whether, in addition, every segment has an outcome.
-func (s *session) isFinished() bool { return s.isEnded() && s.playout.IsIdle() }
+// isFinishedLocked reports whether, in addition, every segment has an outcome.
+func (s *session) isFinishedLocked() bool { return s.isEndedLocked() && s.playout.IsIdle() }
 
-// handleStatus reports whether the status started a new epoch.
-func (s *session) handleStatus(now time.Duration, status *wire.LiveStatus) (bool, error) {
+// handleStatusLocked reports whether the status started a new epoch.
+func (s *session) handleStatusLocked(now time.Duration, status *wire.LiveStatus) (bool, error) {
 	effect, err := s.follower.HandleStatus(now, status)
 	if !effect.IsUpdated {
 		return false, err
@@ -110,11 +110,11 @@ func (s *session) runRoundLocked(now time.Duration) {
 	s.picker.SetBacklog(config.Endpoint.Uplink().CountWaiters(uplink.Live))
 	s.picker.Advance(now)
 	for _, arrival := range s.arrivals {
-		s.applyArrival(arrival)
+		s.applyArrivalLocked(arrival)
 	}
 	s.arrivals = nil
 	s.packLimiter.SetLimit(rate.Limit(s.packThrottle.UpdateLimit(s.picker)))
-	s.sendDemand()
+	s.sendDemandLocked()
 	wasActive := s.trading.isActive
 	s.trading = tradingSnapshot{s.picker.IsActive(), s.picker.PartnerCount(), s.picker.OldestSequence()}
 	if s.trading.isActive != wasActive {
@@ -122,7 +122,7 @@ func (s *session) runRoundLocked(now time.Duration) {
 	}
 }
 
-func (s *session) applyArrival(arrival live.Holding) {
+func (s *session) applyArrivalLocked(arrival live.Holding) {
 	header := arrival.Header
 	if header.Epoch > s.follower.Stream.Epoch {
 		// The deadline is unknown. Joining that epoch reads the spool again.
@@ -143,12 +143,12 @@ func (s *session) applyArrival(arrival live.Holding) {
 	}
 }
 
-func (s *session) sendDemand() {
-	if s.outbox == nil || s.isFinished() {
+func (s *session) sendDemandLocked() {
+	if s.outbox == nil || s.isFinishedLocked() {
 		return
 	}
 	demand, isDue := s.picker.PollDemand()
-	if !isDue || demand.Sequence != 0 && s.isUplinkTooSlow() {
+	if !isDue || demand.Sequence != 0 && s.isUplinkTooSlowLocked() {
 		return
 	}
 	message := &wire.LiveDemand{Count: demand.Count, Sequence: demand.Sequence}
@@ -158,21 +158,21 @@ func (s *session) sendDemand() {
 	if demand.Count > 0 {
 		s.follower.CheckConnection() // The cause may be a changed network or a wrong clock.
 	}
-	s.postMessage(message)
+	s.postMessageLocked(message)
 }
 
-// postMessage queues a message for the origin. It drops the message if the connection has
+// postMessageLocked queues a message for the origin. It drops the message if the connection has
 // stalled, which the next probe detects.
-func (s *session) postMessage(message wire.Message) {
+func (s *session) postMessageLocked(message wire.Message) {
 	select {
 	case s.outbox <- message:
 	default:
 	}
 }
 
-// isUplinkTooSlow requires a missed segment as well, because in a small swarm the
+// isUplinkTooSlowLocked requires a missed segment as well, because in a small swarm the
 // origin supplies most pieces.
-func (s *session) isUplinkTooSlow() bool {
+func (s *session) isUplinkTooSlowLocked() bool {
 	capacity := s.viewer.config.Endpoint.Uplink().Rate()
 	return s.hasMissedLast && capacity > 0 && capacity < s.follower.Stream.RequiredUploadRate()
 }

@@ -40,10 +40,10 @@ func (v *Viewer) Status() Status {
 	defer v.mutex.Unlock()
 	status := Status{State: StateIdle, PlayerURL: v.playerURL, OnTimeCount: v.counts.OnTimeCount, MissedCount: v.counts.MissedCount}
 	if s := v.session; s != nil {
-		status.State, status.Message = s.describeState()
+		status.State, status.Message = s.describeStateLocked()
 		status.PartnerCount = s.trading.partnerCount
 	}
-	status.IsOnAir = v.isOnAir()
+	status.IsOnAir = v.isOnAirLocked()
 	return status
 }
 
@@ -75,19 +75,18 @@ func (v *Viewer) FillReport(report *wire.Report) {
 	}
 }
 
-// describeState requires the viewer's mutex.
-func (s *session) describeState() (State, string) {
+func (s *session) describeStateLocked() (State, string) {
 	const megabitsPerByte = 8e-6
 	switch {
-	case !s.hasJoined() && s.outbox == nil:
+	case !s.hasJoinedLocked() && s.outbox == nil:
 		return StateWaiting, "Connecting to the operator's server."
-	case s.isFinished():
+	case s.isFinishedLocked():
 		return StateEnded, "The stream has ended."
 	case !s.hasOutcome && s.playout.IsIdle():
 		return StateWaiting, "The stream has not started. It will play as soon as it does."
 	case !s.hasOutcome:
 		return StateBuffering, "Receiving the first seconds of the stream."
-	case s.isUplinkTooSlow():
+	case s.isUplinkTooSlowLocked():
 		return StateTooSlow, fmt.Sprintf("This stream needs %.1f Mbit/s of upload and this device has %.1f. "+
 			"Raise the upload limit, stop other uploads or use a faster connection.",
 			s.follower.Stream.RequiredUploadRate()*megabitsPerByte, s.viewer.config.Endpoint.Uplink().Rate()*megabitsPerByte)

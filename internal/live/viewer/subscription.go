@@ -88,14 +88,13 @@ func (s *session) setOutbox(outbox chan wire.Message) {
 	s.outbox = outbox
 	s.follower.Reconnect()
 	s.submitLocked((*policy.Picker).ForgetDemand)
-	_ = s.postProbeIfDue() // A probe opens the session, and none is pending yet.
+	_ = s.postProbeIfDueLocked() // A probe opens the session, and none is pending yet.
 }
 
-// postProbeIfDue requires the viewer's mutex.
-func (s *session) postProbeIfDue() error {
+func (s *session) postProbeIfDueLocked() error {
 	isDue, err := s.follower.PollProbe(s.viewer.config.Now())
 	if isDue {
-		s.postMessage(&wire.LiveProbe{})
+		s.postMessageLocked(&wire.LiveProbe{})
 	}
 	return err
 }
@@ -109,7 +108,7 @@ func (s *session) sendMessages(ctx context.Context, conn *transport.Conn, outbox
 			err = conn.Send(message)
 		case <-ticks:
 			s.viewer.mutex.Lock()
-			err = s.postProbeIfDue()
+			err = s.postProbeIfDueLocked()
 			s.viewer.mutex.Unlock()
 		}
 	}
@@ -146,7 +145,7 @@ func (s *session) receiveStatus(status *wire.LiveStatus) error {
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	isNewEpoch, err := s.handleStatus(receivedAt, status)
+	isNewEpoch, err := s.handleStatusLocked(receivedAt, status)
 	if err != nil {
 		return err
 	}
@@ -156,7 +155,7 @@ func (s *session) receiveStatus(status *wire.LiveStatus) error {
 		}
 	}
 	v.config.Engine.Wake()
-	return s.postProbeIfDue()
+	return s.postProbeIfDueLocked()
 }
 
 func (s *session) receivePiece(piece *wire.LivePiece) error {
@@ -171,6 +170,6 @@ func (s *session) receivePiece(piece *wire.LivePiece) error {
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	s.postMessage(&wire.LiveReceipt{})
+	s.postMessageLocked(&wire.LiveReceipt{})
 	return nil
 }

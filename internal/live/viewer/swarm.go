@@ -24,8 +24,8 @@ func (*swarm) Info() trade.SwarmInfo {
 	return trade.SwarmInfo{Content: wire.LiveContent, PieceSize: live.MaxPieceSize, IsUrgent: true}
 }
 
-func (m *swarm) ReadPiece(id wire.PieceID, _ []byte) (proof, data []byte, err error) {
-	piece, err := m.spool.ReadPiece(id)
+func (v *swarm) ReadPiece(id wire.PieceID, _ []byte) (proof, data []byte, err error) {
+	piece, err := v.spool.ReadPiece(id)
 	if errors.Is(err, live.ErrNotHeld) {
 		err = fmt.Errorf("%w: %w", trade.ErrPieceLost, err)
 	}
@@ -35,19 +35,19 @@ func (m *swarm) ReadPiece(id wire.PieceID, _ []byte) (proof, data []byte, err er
 	return piece.Proof, piece.Data, nil
 }
 
-func (m *swarm) SyncPieces() error { return m.spool.Sync() }
+func (v *swarm) SyncPieces() error { return v.spool.Sync() }
 
-func (m *swarm) VerifyProof(id wire.PieceID, proof []byte) (trade.BlockVerifier, error) {
-	_, verifier, err := m.verifier.VerifyProof(id, proof)
+func (v *swarm) VerifyProof(id wire.PieceID, proof []byte) (trade.BlockVerifier, error) {
+	_, verifier, err := v.verifier.VerifyProof(id, proof)
 	return verifier, err
 }
 
-func (m *swarm) WritePiece(id wire.PieceID, proof, data []byte) error {
-	header, _, err := m.verifier.VerifyProof(id, proof)
+func (v *swarm) WritePiece(id wire.PieceID, proof, data []byte) error {
+	header, _, err := v.verifier.VerifyProof(id, proof)
 	if err != nil {
 		return err
 	}
-	return m.storePiece(header, &wire.LivePiece{Piece: id, Proof: proof, Data: data})
+	return v.storePiece(header, &wire.LivePiece{Piece: id, Proof: proof, Data: data})
 }
 
 // storePiece spools a verified piece, unless its chunk has expired, and passes it to
@@ -56,7 +56,7 @@ func (v *Viewer) storePiece(header *live.Header, piece *wire.LivePiece) error {
 	position := live.DecodePieceID(piece.Piece)
 	v.mutex.Lock()
 	current := v.session
-	isNeeded := current.hasJoined() && header.Sequence >= current.trading.oldestSequence
+	isNeeded := current.hasJoinedLocked() && header.Sequence >= current.trading.oldestSequence
 	if !isNeeded && current != nil {
 		current.submitLocked(func(picker *policy.Picker) { picker.Release(position) })
 	}
@@ -84,18 +84,18 @@ func (s *session) queueArrivalLocked(arrival live.Holding) {
 	s.viewer.config.Engine.Wake()
 }
 
-func (m *swarm) PlanRound(time.Time) trade.RoundConfig {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	s := m.session
-	m.current = s
+func (v *swarm) PlanRound(time.Time) trade.RoundConfig {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	s := v.session
+	v.current = s
 	if s != nil {
 		s.applyPickerEventsLocked()
 	}
-	if s.hasJoined() {
-		s.runRoundLocked(m.config.Now())
+	if s.hasJoinedLocked() {
+		s.runRoundLocked(v.config.Now())
 	}
-	if !s.hasJoined() || s.isFinished() && !s.picker.IsActive() && s.picker.PartnerCount() == 0 {
+	if !s.hasJoinedLocked() || s.isFinishedLocked() && !s.picker.IsActive() && s.picker.PartnerCount() == 0 {
 		return trade.NewSettlementConfig()
 	}
 	parameters := s.follower.Stream.Parameters()
@@ -109,28 +109,28 @@ func (m *swarm) PlanRound(time.Time) trade.RoundConfig {
 	}
 }
 
-func (m *swarm) AddPartner(_ time.Time, stats *trade.PartnerStats) trade.Partner {
-	if m.current == nil {
+func (v *swarm) AddPartner(_ time.Time, stats *trade.PartnerStats) trade.Partner {
+	if v.current == nil {
 		return nil
 	}
-	state := m.current.picker.AddPartner(stats.IsInbound)
+	state := v.current.picker.AddPartner(stats.IsInbound)
 	if state == nil {
 		return nil
 	}
-	return partner{m.current, m, stats, state}
+	return partner{v.current, v, stats, state}
 }
 
-func (m *swarm) Holds(id wire.PieceID) bool {
-	return m.current != nil && m.current.picker.Holds(live.DecodePieceID(id))
+func (v *swarm) Holds(id wire.PieceID) bool {
+	return v.current != nil && v.current.picker.Holds(live.DecodePieceID(id))
 }
 
-func (m *swarm) Reserve(id wire.PieceID) bool {
-	return m.current != nil && m.current.picker.Reserve(live.DecodePieceID(id))
+func (v *swarm) Reserve(id wire.PieceID) bool {
+	return v.current != nil && v.current.picker.Reserve(live.DecodePieceID(id))
 }
 
-func (m *swarm) Release(id wire.PieceID) {
-	if m.current != nil {
-		m.current.picker.Release(live.DecodePieceID(id))
+func (v *swarm) Release(id wire.PieceID) {
+	if v.current != nil {
+		v.current.picker.Release(live.DecodePieceID(id))
 	}
 }
 

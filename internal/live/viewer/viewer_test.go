@@ -60,7 +60,7 @@ func (v *testViewer) joinStream(t *testing.T) {
 	t.Helper()
 	v.KeepWatching()
 	v.session.setOutbox(nil)
-	if _, err := v.session.handleStatus(v.now, &wire.LiveStatus{Stream: v.stream.Encode(), IsReply: true}); err != nil {
+	if _, err := v.session.handleStatusLocked(v.now, &wire.LiveStatus{Stream: v.stream.Encode(), IsReply: true}); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -98,7 +98,7 @@ func TestUnseenSegmentsOfAKilledFeedAreMissed(t *testing.T) {
 		v.session.setOutbox(nil)
 		v.stream.Epoch, v.stream.NextSequence, v.stream.NextSegment = 200, 200, 200
 		reply := &wire.LiveStatus{Stream: v.stream.Encode(), IsReply: true, PreviousEpoch: previousEpoch, PreviousNextSegment: 103}
-		if _, err := v.session.handleStatus(v.now, reply); err != nil {
+		if _, err := v.session.handleStatusLocked(v.now, reply); err != nil {
 			t.Fatal(err)
 		}
 		v.now += 2 * v.stream.Deadline
