@@ -2,6 +2,7 @@ package transport
 
 import (
 	"encoding/binary"
+	"errors"
 	"net"
 	"net/netip"
 
@@ -65,8 +66,11 @@ func (e *Endpoint) answerObservations() {
 	total := rate.NewLimiter(observationsPerSecond, observationsPerSecond)
 	sources := newKeyedLimiter[netip.Prefix](sourceObservationsPerSecond, sourceObservationsPerSecond)
 	buffer := make([]byte, datagramBytes+1)
-	for e.ctx.Err() == nil {
+	for {
 		length, sender, err := e.udp.ReadFrom(buffer)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
 		if err != nil {
 			continue // Windows reports an oversized datagram as an error.
 		}

@@ -19,7 +19,6 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/quic-go/quic-go"
 	"golang.org/x/time/rate"
@@ -172,7 +171,7 @@ func (e *Endpoint) Close() error {
 	e.cancel()
 	err := e.listener.Close()
 	if !e.isMember() {
-		err = errors.Join(err, e.udp.SetReadDeadline(time.Now()))
+		err = errors.Join(err, e.udp.Close())
 	}
 	for _, conn := range e.listConns() {
 		conn.shutDown()
@@ -181,7 +180,8 @@ func (e *Endpoint) Close() error {
 	if e.startQUIC() == nil { // It fails from now on, unless it has succeeded before.
 		err = errors.Join(err, e.quic.Close())
 	}
-	if err = errors.Join(err, e.udp.Close()); errors.Is(err, net.ErrClosed) {
+	err = errors.Join(err, e.udp.Close())
+	if errors.Is(err, net.ErrClosed) {
 		return nil
 	}
 	return err

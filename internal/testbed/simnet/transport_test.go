@@ -1,0 +1,120 @@
+package simnet_test
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"testing"
+	"time"
+
+	"pollen/internal/platform/host"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/testbed/simnet"
+	"pollen/internal/transport"
+)
+
+func startEndpoint(t *testing.T, machine *simnet.Host, node *identity.Identity) *transport.Endpoint {
+	t.Helper()
+	endpoint, err := transport.Listen(transport.Config{Identity: node, Address: ":7400", Host: host.Host{Network: machine.NewProcess()}})
+	expectError(t, "Listen", err, nil)
+	t.Cleanup(func() { expectError(t, "Close", endpoint.Close(), nil) })
+	return endpoint
+}
+
+// discardMessages returns the number of messages that conn received before it failed.
+func discardMessages(conn *transport.Conn) (messageCount int) {
+	for ; ; messageCount++ {
+		if _, err := conn.Receive(); err != nil {
+			return messageCount
+		}
+	}
+}
+
+// startMembers returns a member behind each NAT, after it has discovered its route.
+func startMembers(t *testing.T, network *simnet.Network, kinds ...simnet.NAT) (members []*transport.Endpoint) {
+	t.Helper()
+	authority := identitytest.NewAuthority(t)
+	coordinator := startEndpoint(t, network.AddHost(simnet.HostConfig{Name: "coordinator.test"}), identitytest.NewServer(t, authority, identity.RoleCoordinator))
+	startEndpoint(t, network.AddHost(simnet.HostConfig{Name: "origin.test"}), identitytest.NewServer(t, authority, identity.RoleOrigin))
+	for index, kind := range kinds {
+		member := startEndpoint(t, network.AddHost(simnet.HostConfig{Link: homeLink, NAT: kind}), identitytest.NewMember(t, authority, identity.MemberID(index+1)))
+		dialed, err := member.Dial(t.Context(), "coordinator.test:7400")
+		expectError(t, "Dial", err, nil)
+		accepted, err := coordinator.Accept(t.Context())
+		expectError(t, "Accept", err, nil)
+		go discardMessages(accepted)
+		member.DiscoverRoute(t.Context(), dialed, accepted.RemoteAddress(), "origin.test:7400")
+		members = append(members, member)
+	}
+	return members
+}
+
+// connectMembers connects member 1 to member 2.
+func connectMembers(t *testing.T, members []*transport.Endpoint) (dialed, accepted *transport.Conn, err error) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	dialed, err = members[0].Connect(ctx, 2, members[1].Route(), func() error {
+		time.AfterFunc(30*time.Millisecond, func() { _ = members[1].Answer(ctx, 1, members[0].Route()) })
+		return nil
+	})
+	if err == nil {
+		accepted, err = members[1].Accept(ctx)
+	}
+	return dialed, accepted, err
+}
+
+func TestMembersConnectThroughEachPairOfNATs(t *testing.T) {
+	expectedPaths := [4][4]string{
+		simnet.NoNAT:           {"TCP", "TCP", "TCP", "TCP"},
+		simnet.PortPreserving:  {"TCP", "TCP", "QUIC", "none"},
+		simnet.PortTranslating: {"TCP", "QUIC", "QUIC", "none"},
+		simnet.Symmetric:       {"TCP", "none", "none", "none"},
+	}
+	if runtime.GOOS != "linux" {
+		expectedPaths[simnet.PortPreserving][simnet.PortPreserving] = "QUIC"
+	}
+	for source, row := range expectedPaths {
+		for target, expected := range row {
+			runInNetwork(t, func(t *testing.T, network *simnet.Network) {
+				dialed, _, err := connectMembers(t, startMembers(t, network, simnet.NAT(source), simnet.NAT(target)))
+				actual := "TCP"
+				switch {
+				case errors.Is(err, transport.ErrUnreachable):
+					actual = "none"
+				case err != nil:
+					actual = err.Error()
+				case dialed.NetConn() == nil:
+					actual = "QUIC"
+				}
+				if actual != expected {
+					t.Errorf("path from NAT %d to NAT %d: actual %s, expected %s", source, target, actual, expected)
+				}
+			})
+		}
+	}
+}
+
+func TestPacerMeasuresTheUplink(t *testing.T) {
+	for _, kind := range []simnet.NAT{simnet.NoNAT, simnet.PortTranslating} {
+		runInNetwork(t, func(t *testing.T, network *simnet.Network) {
+			const duration, blockBytes = 30 * time.Second, 16 << 10
+			members := startMembers(t, network, kind, kind)
+			dialed, accepted, err := connectMembers(t, members)
+			expectError(t, "Connect", err, nil)
+			for _, conn := range []*transport.Conn{dialed, accepted} {
+				go func() {
+					for conn.Send(&wire.Block{Data: make([]byte, blockBytes)}) == nil {
+					}
+				}()
+			}
+			go discardMessages(dialed)
+			expectError(t, "SetReadDeadline", accepted.SetReadDeadline(time.Now().Add(duration)), nil)
+			throughput := float64(discardMessages(accepted)*blockBytes) / duration.Seconds()
+			expectBetween(t, "throughput over the link rate", throughput/homeLink.UplinkBytesPerSecond, 0.8, 1)
+			expectBetween(t, "Pacer.Rate over the link rate", members[0].Uplink().Rate()/homeLink.UplinkBytesPerSecond, 0.8, 1.05)
+		})
+	}
+}
