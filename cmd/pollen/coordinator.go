@@ -83,7 +83,7 @@ func (o *coordinatorOptions) runCoordinator(
 		return err
 	}
 	stateDirectory := o.getStateDirectory(directory)
-	lock, err := disk.LockDirectoryIfWritable(stateDirectory)
+	lock, err := disk.LockDirectoryIfWritable(disk.OS{}, stateDirectory)
 	if err != nil {
 		return fmt.Errorf("lock the coordinator's state directory: %w", err)
 	}

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"pollen/internal/coordinator/match"
+	"pollen/internal/platform/host"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
@@ -58,6 +59,7 @@ type Config struct {
 	Match match.Config
 	// Observer, if not nil, receives the member reports of every coordinator.
 	Observer Observer
+	Host     host.Host
 	Logger   *slog.Logger
 }
 
@@ -72,7 +74,7 @@ type Coordinator struct {
 
 // New returns a Coordinator that serves once Run is called.
 func New(config Config) *Coordinator {
-	return &Coordinator{config: config, documents: metadata.NewCache(config.OperatorKey), directory: newDirectory(config.Match), devices: newDeviceTable()}
+	return &Coordinator{config: config, documents: metadata.NewCache(config.OperatorKey), directory: newDirectory(config.Match, config.Host.NewRandom()), devices: newDeviceTable()}
 }
 
 // Run serves until ctx is cancelled or the endpoint fails. It closes every

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -23,9 +22,10 @@ const (
 
 // deviceFile keeps a deviceTable in a ledger file.
 type deviceFile struct {
-	path    string
-	table   *deviceTable
-	records *ledger.Ledger // nil until loadRecords succeeds
+	fileSystem disk.FS
+	path       string
+	table      *deviceTable
+	records    *ledger.Ledger // nil until loadRecords succeeds
 }
 
 // loadRecords opens the file, unless it is open, and merges it into the table. It
@@ -34,9 +34,9 @@ func (f *deviceFile) loadRecords() (err error) {
 	if f.records != nil {
 		return nil
 	}
-	f.records, err = ledger.Open(disk.OS{}, f.path)
+	f.records, err = ledger.Open(f.fileSystem, f.path)
 	if errors.Is(err, ledger.ErrCorrupt) {
-		return errors.Join(fmt.Errorf("%s is damaged and will be rebuilt", f.path), os.Remove(f.path))
+		return errors.Join(fmt.Errorf("%s is damaged and will be rebuilt", f.path), f.fileSystem.Remove(f.path))
 	} else if err != nil {
 		return err
 	}
@@ -67,7 +67,7 @@ func (f *deviceFile) saveRecords(reader *deviceReader) error {
 // persistDevices loads the device records, and then saves them in the background
 // until ctx is done. While the disk fails, the coordinator serves from memory.
 func (c *Coordinator) persistDevices(ctx context.Context) {
-	file := &deviceFile{path: filepath.Join(c.config.StateDirectory, deviceFileName), table: c.devices}
+	file := &deviceFile{fileSystem: c.config.Host.FS(), path: filepath.Join(c.config.StateDirectory, deviceFileName), table: c.devices}
 	isFailing := false
 	logFirstFailure := func(err error) {
 		if err != nil && !isFailing {

@@ -27,8 +27,7 @@ type directory struct {
 	recentContacts []wire.Contact
 }
 
-func newDirectory(match match.Config) *directory {
-	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+func newDirectory(match match.Config, random *rand.Rand) *directory {
 	return &directory{
 		sessions:      map[identity.MemberID]*session{},
 		foreign:       map[identity.MemberID]*shardLink{},

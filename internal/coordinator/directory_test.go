@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"pollen/internal/coordinator/match"
+	"pollen/internal/platform/host"
 	"pollen/internal/platform/outbox"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
@@ -21,7 +22,7 @@ func newTradingSession(member identity.MemberID) *session {
 }
 
 func TestSampleStaysBoundedAndFollowsTheShard(t *testing.T) {
-	sender, receiver := newDirectory(match.Config{}), newDirectory(match.Config{})
+	sender, receiver := newDirectory(match.Config{}, host.Host{}.NewRandom()), newDirectory(match.Config{}, host.Host{}.NewRandom())
 	sample, link := &shardSample{listings: map[identity.MemberID]wire.Listing{}}, &shardLink{}
 	synchronize := func(expectedSize int) {
 		t.Helper()

@@ -90,7 +90,7 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 	var generation uint64
 	var device wire.DeviceRecord
 	if register.HasLedger {
-		generation, device = c.devices.assignGeneration(conn.Remote().Member, register.Generation, time.Now())
+		generation, device = c.devices.assignGeneration(conn.Remote().Member, register.Generation, c.config.Host.WallTime())
 	}
 	if generation < device.Generation {
 		return conn.Send(&wire.RegisterResponse{Generation: generation, Device: device})

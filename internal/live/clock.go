@@ -14,7 +14,7 @@ const (
 )
 
 // Clock relates the stream clock of one epoch to local time, which is a reading
-// of ReadLocalTime. The zero value has no sample.
+// of host.Host.LocalTime. The zero value has no sample.
 //
 // It errs on one side only: a publication time that it states is never later than
 // the true one. A sample from before a publication keeps that true if the feed's

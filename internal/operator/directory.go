@@ -125,7 +125,7 @@ func (d *Directory) ServerKey() *identity.Identity { return d.serverKey }
 
 // LoadIdentity returns the key of the origins, the coordinators or the feed.
 func (d *Directory) LoadIdentity(role identity.Role) (*identity.Identity, error) {
-	return identity.Load(d.getKeyPath(role))
+	return identity.Load(disk.OS{}, d.getKeyPath(role))
 }
 
 // StateDirectory returns where a server of role keeps its own state by

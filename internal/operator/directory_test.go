@@ -124,7 +124,7 @@ func TestConcurrentCommandsNeverReuseAMemberNumber(t *testing.T) {
 	requireNoError(t, err)
 	_, err = first.AddMembers(2)
 	requireNoError(t, err)
-	lock, err := disk.LockDirectory(first.getPath(PrivateDirectoryName))
+	lock, err := disk.LockDirectory(disk.OS{}, first.getPath(PrivateDirectoryName))
 	requireNoError(t, err)
 	_, err = second.AddMembers(2)
 	assertErrorContains(t, err, disk.ErrLocked.Error())

@@ -132,7 +132,7 @@ func (d *Directory) writeKeys(authority *identity.Authority) error {
 		if err != nil {
 			return err
 		}
-		if err := server.Save(d.getKeyPath(role)); err != nil {
+		if err := server.Save(disk.OS{}, d.getKeyPath(role)); err != nil {
 			return err
 		}
 	}

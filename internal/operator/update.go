@@ -50,7 +50,7 @@ func (d *Directory) runLocked(action func(*identity.Authority) error) (err error
 	if err != nil {
 		return err
 	}
-	lock, err := disk.LockDirectory(d.getPath(PrivateDirectoryName))
+	lock, err := disk.LockDirectory(disk.OS{}, d.getPath(PrivateDirectoryName))
 	if err != nil {
 		return err
 	}

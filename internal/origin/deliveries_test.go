@@ -1,12 +1,14 @@
 package origin
 
 import (
+	"io"
 	"log/slog"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
 )
@@ -14,7 +16,7 @@ import (
 func TestDeliveryLogSurvivesATornTail(t *testing.T) {
 	f, directory := newFixture(t, 1<<20, "1MB/s", 1), t.TempDir()
 	for restartCount := range 3 {
-		log := newDeliveryLog(directory, slog.New(slog.DiscardHandler))
+		log := newDeliveryLog(disk.OS{}, directory, slog.New(slog.DiscardHandler))
 		past := log.startVersion(f.source)
 		if past.pieces.Count() != restartCount || past.assistBytes != int64(100*restartCount) {
 			t.Errorf("after %d restarts: actual pieces %v and %d assist bytes, expected one piece and 100 bytes for each",
@@ -22,7 +24,7 @@ func TestDeliveryLogSurvivesATornTail(t *testing.T) {
 		}
 		log.recordPiece(f.source, restartCount)
 		log.recordAssist(100)
-		_, err := log.file.WriteString("torn")
+		_, err := io.WriteString(log.fileEnd, "torn")
 		f.checkError(err)
 		f.checkError(log.file.Close())
 	}

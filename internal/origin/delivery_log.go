@@ -2,6 +2,7 @@ package origin
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"log/slog"
 	"maps"
@@ -30,19 +31,21 @@ const (
 // and never returned; the content stays in memory until it can be written again. It
 // is safe for concurrent use.
 type deliveryLog struct {
-	path     string
-	logger   *slog.Logger
-	errorLog rate.Sometimes
+	fileSystem disk.FS
+	path       string
+	logger     *slog.Logger
+	errorLog   rate.Sometimes
 
 	mutex         sync.Mutex // held across writes, so that the file has the records in order
 	source        *manifest.Source
 	content       deliveries
-	file          *os.File // nil while the file lacks part of content
+	file          disk.File // nil while the file lacks part of content
+	fileEnd       io.Writer
 	appendedCount int
 }
 
-func newDeliveryLog(directory string, logger *slog.Logger) *deliveryLog {
-	return &deliveryLog{path: filepath.Join(directory, deliveryFileName), logger: logger, errorLog: rate.Sometimes{Interval: errorLogInterval}}
+func newDeliveryLog(fileSystem disk.FS, directory string, logger *slog.Logger) *deliveryLog {
+	return &deliveryLog{fileSystem: fileSystem, path: filepath.Join(directory, deliveryFileName), logger: logger, errorLog: rate.Sometimes{Interval: errorLogInterval}}
 }
 
 // startVersion converts the log to the version of source and returns a copy of its
@@ -60,7 +63,7 @@ func (l *deliveryLog) readContentLocked() []byte {
 	if l.source != nil {
 		return encodeDeliveries(l.content, l.source)
 	}
-	encoded, err := disk.ReadFile(disk.OS{}, l.path, maxDeliveryLogSize)
+	encoded, err := disk.ReadFile(l.fileSystem, l.path, maxDeliveryLogSize)
 	if !errors.Is(err, fs.ErrNotExist) {
 		l.reportError(err)
 	}
@@ -89,7 +92,7 @@ func (l *deliveryLog) addRecord(key, value uint64) {
 		return
 	}
 	l.appendedCount++
-	if _, err := l.file.Write(appendDeliveryRecord(nil, key, value)); err != nil {
+	if _, err := l.fileEnd.Write(appendDeliveryRecord(nil, key, value)); err != nil {
 		l.reportError(errors.Join(err, l.closeFileLocked())) // A partial record would misalign the later ones.
 	}
 }
@@ -111,14 +114,16 @@ func (l *deliveryLog) close() {
 }
 
 func (l *deliveryLog) rewriteFileLocked() (err error) {
-	if err := errors.Join(l.closeFileLocked(), os.MkdirAll(filepath.Dir(l.path), 0o700)); err != nil {
+	if err := errors.Join(l.closeFileLocked(), disk.MakeDirectories(l.fileSystem, filepath.Dir(l.path), 0o700)); err != nil {
 		return err
 	}
-	if err := disk.WriteFile(l.path, encodeDeliveries(l.content, l.source), 0o600); err != nil {
+	encoded := encodeDeliveries(l.content, l.source)
+	if err := disk.ReplaceFile(l.fileSystem, l.path, encoded, 0o600); err != nil {
 		return err
 	}
 	l.appendedCount = 0
-	l.file, err = os.OpenFile(l.path, os.O_WRONLY|os.O_APPEND, 0)
+	l.file, err = l.fileSystem.OpenFile(l.path, os.O_WRONLY, 0)
+	l.fileEnd = io.NewOffsetWriter(l.file, int64(len(encoded)))
 	return err
 }
 

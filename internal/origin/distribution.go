@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -73,7 +72,7 @@ func startDistribution(o *Origin, source *manifest.Source, policy superseed.Conf
 		log: o.log, pastAssistBytes: past.assistBytes, pacer: rate.NewLimiter(1, 1),
 		buffers:  sync.Pool{New: func() any { return new(make([]byte, policy.PieceSize)) }},
 		errorLog: rate.Sometimes{Interval: errorLogInterval}, wake: wait.NewSignal(), cancel: cancel,
-		superSeeder: superseed.NewSeeder(policy, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
+		superSeeder: superseed.NewSeeder(policy, o.config.Host.NewRandom()),
 		sessions:    make(map[identity.MemberID]*session), readErrors: make(map[int]error),
 		sessionLimit: superseed.NewSessionLimit(o.config.MaxSessions, policy.PieceSize),
 	}

@@ -29,6 +29,7 @@ import (
 	"pollen/internal/origin/liveseed"
 	"pollen/internal/origin/superseed"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/host"
 	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
@@ -61,6 +62,7 @@ type Config struct {
 	MaxSessions int
 	// Trace may be nil.
 	Trace  *trace.Recorder
+	Host   host.Host
 	Logger *slog.Logger
 }
 
@@ -100,9 +102,9 @@ func New(config Config) (*Origin, error) {
 	if err != nil {
 		return nil, err
 	}
-	o.live = liveseed.New(liveseed.Config{OperatorKey: self.OperatorKey(), Gate: o.gate, Share: o.getShare, Logger: config.Logger})
-	o.log = newDeliveryLog(config.StateDirectory, config.Logger)
-	o.lock, err = disk.LockDirectoryIfWritable(config.StateDirectory)
+	o.live = liveseed.New(liveseed.Config{OperatorKey: self.OperatorKey(), Gate: o.gate, Share: o.getShare, Host: config.Host, Logger: config.Logger})
+	o.log = newDeliveryLog(config.Host.FS(), config.StateDirectory, config.Logger)
+	o.lock, err = disk.LockDirectoryIfWritable(config.Host.FS(), config.StateDirectory)
 	if err != nil {
 		return nil, fmt.Errorf("lock the origin's state directory: %w", err)
 	}

@@ -53,7 +53,7 @@ func (p *Peer) getCatalog() *catalog.Catalog {
 // followCatalog downloads each version of the pack in turn until ctx is done.
 func (p *Peer) followCatalog(ctx context.Context) error {
 	// An earlier process may have acted on a catalog that it could not save.
-	storedVersion := store.ReadVersion(p.config.StateDirectory)
+	storedVersion := store.ReadVersion(p.config.Host.FS(), p.config.StateDirectory)
 	for {
 		current, err := p.awaitCatalog(ctx, func(c *catalog.Catalog) bool { return c.Manifest != nil && c.PackVersion() >= storedVersion })
 		if current == nil {
@@ -119,6 +119,7 @@ func (p *Peer) downloadVersion(ctx context.Context, current *catalog.Catalog) er
 func (p *Peer) openDownload(current *catalog.Catalog) (*download.Download, error) {
 	return download.Open(download.Config{
 		Header:          *current.Manifest,
+		Host:            p.config.Host,
 		StateDirectory:  p.config.StateDirectory,
 		OutputDirectory: p.config.OutputDirectory,
 		BudgetRate:      float64(current.Budget),

@@ -1,11 +1,9 @@
 package peer
 
 import (
-	"os"
 	"path/filepath"
 
 	"pollen/internal/peer/discovery"
-	"pollen/internal/platform/disk"
 	"pollen/internal/platform/ledger"
 	"pollen/internal/platform/trace"
 )
@@ -18,13 +16,12 @@ var ErrReplaced = discovery.ErrReplaced
 // openMembership opens the ledger, the identity and the trace. A first start
 // creates the ledger before the identity, so an identity alone proves a lost ledger.
 func (p *Peer) openMembership() (err error) {
-	config := p.config
-	_, identityErr := os.Lstat(filepath.Join(config.StateDirectory, identityFileName))
-	if p.ledger, err = ledger.Open(disk.OS{}, filepath.Join(config.StateDirectory, ledgerFileName)); err != nil {
+	config, hadIdentity := p.config, p.hasIdentity()
+	if p.ledger, err = ledger.Open(config.Host.FS(), filepath.Join(config.StateDirectory, ledgerFileName)); err != nil {
 		return err
 	}
 	p.closers = append(p.closers, p.ledger)
-	if p.identity, err = loadIdentity(config.StateDirectory, config.Invitation); err != nil {
+	if p.identity, err = loadIdentity(config.Host.FS(), config.StateDirectory, config.Invitation); err != nil {
 		return err
 	}
 	if p.trace, err = trace.Open(config.TraceDirectory); err != nil {
@@ -37,7 +34,7 @@ func (p *Peer) openMembership() (err error) {
 		p.trace.Record(trace.Event{Kind: trace.HistoryLost})
 		config.Logger.Warn("the ledger lacks earlier swaps of this invitation; trading continues, except with members that have also lost theirs")
 	}
-	if identityErr == nil {
+	if hadIdentity {
 		p.ledger.CheckExistence()
 	}
 	return nil

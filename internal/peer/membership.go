@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"pollen/internal/platform/disk"
@@ -14,11 +13,11 @@ import (
 // selectMembership precedes the opening of the identity and the ledger.
 func (p *Peer) selectMembership() error {
 	// With the state inside it, an absent output directory looks like a first start.
-	if _, err := os.Lstat(filepath.Join(p.config.StateDirectory, identityFileName)); errors.Is(err, fs.ErrNotExist) {
+	if !p.hasIdentity() {
 		p.config.Logger.Info("starting a new download; to continue an earlier one, stop Pollen and connect its drive or give its new location",
 			"output", p.config.OutputDirectory)
 	}
-	return switchMembership(p.config.StateDirectory, p.config.Invitation)
+	return switchMembership(p.config.Host.FS(), p.config.StateDirectory, p.config.Invitation)
 }
 
 // switchMembership lets another invitation of the same operator, which may be nil, take
@@ -27,16 +26,16 @@ func (p *Peer) selectMembership() error {
 //
 // A ledger leaves before its identity and returns after it, so after a crash it never
 // belongs to another member.
-func switchMembership(stateDirectory string, invitation *identity.Invitation) error {
+func switchMembership(fileSystem disk.FS, stateDirectory string, invitation *identity.Invitation) error {
 	identityPath, ledgerPath := filepath.Join(stateDirectory, identityFileName), filepath.Join(stateDirectory, ledgerFileName)
-	device, err := identity.Load(identityPath)
+	device, err := identity.Load(fileSystem, identityPath)
 	var renames []rename
 	switch {
 	case err != nil && (invitation == nil || !errors.Is(err, fs.ErrNotExist)):
 		return err
 	case err != nil: // No member is active.
 	case invitation == nil || device.MatchesInvitation(invitation):
-		return applyRenames(rename{getInactivePath(ledgerPath, device.Member()), ledgerPath})
+		return applyRenames(fileSystem, rename{getInactivePath(ledgerPath, device.Member()), ledgerPath})
 	case !device.OperatorKey().Equal(invitation.OperatorKey):
 		return fmt.Errorf("%s belongs to an invitation from another operator; use that one, or another directory", stateDirectory)
 	default:
@@ -47,7 +46,7 @@ func switchMembership(stateDirectory string, invitation *identity.Invitation) er
 	for _, path := range []string{identityPath, ledgerPath} {
 		renames = append(renames, rename{getInactivePath(path, invitation.Member), path})
 	}
-	return applyRenames(renames...)
+	return applyRenames(fileSystem, renames...)
 }
 
 func getInactivePath(path string, member identity.MemberID) string {
@@ -57,11 +56,11 @@ func getInactivePath(path string, member identity.MemberID) string {
 type rename struct{ oldPath, newPath string }
 
 // applyRenames makes each rename durable before the next, and skips the absent files.
-func applyRenames(renames ...rename) error {
+func applyRenames(fileSystem disk.FS, renames ...rename) error {
 	for _, step := range renames {
-		err := os.Rename(step.oldPath, step.newPath)
+		err := fileSystem.Rename(step.oldPath, step.newPath)
 		if err == nil {
-			err = disk.OS{}.SyncDirectory(filepath.Dir(step.newPath))
+			err = fileSystem.SyncDirectory(filepath.Dir(step.newPath))
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("change the invitation: %w", err)

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 )
@@ -14,10 +15,10 @@ import (
 // invitation finds, and then sets those contents to nextLedger.
 func startMembership(t *testing.T, directory string, invitation *identity.Invitation, nextLedger string) (identity.DeviceKey, string) {
 	t.Helper()
-	if err := switchMembership(directory, invitation); err != nil {
+	if err := switchMembership(disk.OS{}, directory, invitation); err != nil {
 		t.Fatal(err)
 	}
-	device, err := loadIdentity(directory, invitation)
+	device, err := loadIdentity(disk.OS{}, directory, invitation)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -58,7 +59,7 @@ func TestEachInvitationKeepsItsDeviceAndLedger(t *testing.T) {
 func TestInvitationOfAnotherOperatorIsRefused(t *testing.T) {
 	directory := t.TempDir()
 	startMembership(t, directory, identitytest.NewAuthority(t).Invite(1, nil), "")
-	if err := switchMembership(directory, identitytest.NewAuthority(t).Invite(2, nil)); err == nil || !strings.Contains(err.Error(), "another operator") {
+	if err := switchMembership(disk.OS{}, directory, identitytest.NewAuthority(t).Invite(2, nil)); err == nil || !strings.Contains(err.Error(), "another operator") {
 		t.Errorf("switchMembership = %v, expected a refusal", err)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"pollen/internal/peer/store"
-	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/wire"
 )
@@ -24,14 +23,14 @@ type OutputStatus struct {
 // DownloadAgain gives up the files in an unavailable output directory. It changes
 // nothing if the directory is present.
 func (p *Peer) DownloadAgain() error {
-	return store.ResetOutput(disk.OS{}, p.config.StateDirectory, p.config.OutputDirectory)
+	return store.ResetOutput(p.config.Host.FS(), p.config.StateDirectory, p.config.OutputDirectory)
 }
 
 // moveOutput brings the files from the previous output directory, if there is one. It
 // pauses after an error, and reports whether it finished before ctx was done.
 func (p *Peer) moveOutput(ctx context.Context) bool {
 	for {
-		err := store.MoveOutput(ctx, disk.OS{}, p.config.StateDirectory, p.config.OutputDirectory, func(share float64) {
+		err := store.MoveOutput(ctx, p.config.Host.FS(), p.config.StateDirectory, p.config.OutputDirectory, func(share float64) {
 			p.movedShare.Store(&share)
 		})
 		p.movedShare.Store(nil)

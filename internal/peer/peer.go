@@ -27,6 +27,7 @@ import (
 	"pollen/internal/peer/store"
 	"pollen/internal/peer/trade"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/host"
 	"pollen/internal/platform/ledger"
 	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
@@ -61,6 +62,7 @@ type Config struct {
 	// Watch trades a live stream even while no player is open.
 	Watch          bool
 	TraceDirectory string
+	Host           host.Host
 	Intercept      transport.Interceptor
 	Logger         *slog.Logger
 }
@@ -102,7 +104,7 @@ func New(config Config) (*Peer, error) {
 		config:         config,
 		catalogChanged: wait.NewSignal(),
 		statusChanged:  wait.NewSignal(),
-		random:         rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		random:         config.Host.NewRandom(),
 	}
 	if err := p.openResources(); err != nil {
 		return nil, store.ExplainNoSpace(errors.Join(err, p.closeResources()))
@@ -136,10 +138,10 @@ func NewWithRetry(ctx context.Context, config Config) (*Peer, error) {
 
 func (p *Peer) openResources() error {
 	config := p.config
-	if err := checkIdentityAvailable(config.StateDirectory, config.Invitation); err != nil {
+	if err := p.checkIdentityAvailable(); err != nil {
 		return err
 	}
-	lock, err := disk.LockDirectory(config.StateDirectory)
+	lock, err := disk.LockDirectory(config.Host.FS(), config.StateDirectory)
 	if err != nil {
 		return err
 	}
@@ -172,6 +174,7 @@ func (p *Peer) createServices() (err error) {
 		Endpoint:       p.endpoint,
 		Identity:       p.identity,
 		StateDirectory: config.StateDirectory,
+		Host:           config.Host,
 		Ledger:         p.ledger,
 		Report:         p.buildReport,
 		OnCatalog:      p.setCatalog,
@@ -186,6 +189,7 @@ func (p *Peer) createServices() (err error) {
 	})
 	p.viewer, err = viewer.Open(viewer.Config{
 		OperatorKey: p.identity.OperatorKey(), Member: p.identity.Member(), StateDirectory: config.StateDirectory, AlwaysWatch: config.Watch,
+		FileSystem: config.Host.FS(), Now: config.Host.LocalTime,
 		Engine: p.engine, Endpoint: p.endpoint, Catalog: p.getCatalog, OnTradingChange: p.discovery.NotifyChange,
 		Random: p.random, Trace: p.trace, Logger: config.Logger,
 	})

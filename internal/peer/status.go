@@ -100,7 +100,7 @@ func (p *Peer) CachedStatus() Status {
 func (p *Peer) buildStatus(current *catalog.Catalog, progress download.Status) Status {
 	totals := p.engine.Totals()
 	status := Status{
-		Time:              time.Now(),
+		Time:              p.config.Host.WallTime(),
 		Member:            p.identity.Member(),
 		State:             progress.State.String(),
 		Cause:             describeWait(current, progress),

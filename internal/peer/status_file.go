@@ -72,10 +72,11 @@ func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) 
 // lockStatusFile replaces the status of the previous process, and only then marks the
 // file as that of a running one.
 func (p *Peer) lockStatusFile() io.Closer {
-	p.writeStatusFile(Status{Time: time.Now(), State: wire.StateStarting.String()}, replaceStatusFile)
-	lock := flock.New(filepath.Join(p.config.StateDirectory, statusLockName))
-	if err := lock.Lock(); err != nil {
+	p.writeStatusFile(Status{Time: p.config.Host.WallTime(), State: wire.StateStarting.String()}, replaceStatusFile)
+	lock, err := p.config.Host.FS().LockFile(filepath.Join(p.config.StateDirectory, statusLockName), true)
+	if err != nil {
 		p.config.Logger.Warn(`"pollen status" will report this peer as stopped`, "error", err)
+		return io.NopCloser(nil)
 	}
 	return lock
 }
@@ -88,11 +89,11 @@ func isStatusFileLocked(stateDirectory string) bool {
 }
 
 // writeStatusFile does not sync, because the file describes a running process.
-func (p *Peer) writeStatusFile(status Status, write func(path string, data []byte) error) {
+func (p *Peer) writeStatusFile(status Status, write func(fileSystem disk.FS, path string, data []byte) error) {
 	path := filepath.Join(p.config.StateDirectory, statusFileName)
 	data, err := json.Marshal(statusFile{statusFileVersion, status.fingerprint, status})
 	if err == nil {
-		err = write(path, data)
+		err = write(p.config.Host.FS(), path, data)
 	}
 	if err != nil {
 		p.config.Logger.Debug("could not write the status file", "error", err)
@@ -101,24 +102,24 @@ func (p *Peer) writeStatusFile(status Status, write func(path string, data []byt
 
 // replaceStatusFile overwrites path in place if a new file cannot be written, so
 // that the status can name a full disk.
-func replaceStatusFile(path string, data []byte) error {
-	if os.WriteFile(path+".new", data, 0o600) == nil {
-		return os.Rename(path+".new", path)
+func replaceStatusFile(fileSystem disk.FS, path string, data []byte) error {
+	if overwriteStatusFile(fileSystem, path+".new", data) == nil {
+		return fileSystem.Rename(path+".new", path)
 	}
-	return overwriteStatusFile(path, data)
+	return overwriteStatusFile(fileSystem, path, data)
 }
 
 // overwriteStatusFile costs a fraction of the CPU time of creating and renaming a
 // file (journal/viewer-cost.md). It pads data with spaces to the file's size, so
 // that one write replaces the whole contents.
-func overwriteStatusFile(path string, data []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+func overwriteStatusFile(fileSystem disk.FS, path string, data []byte) error {
+	file, err := fileSystem.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	info, err := file.Stat()
+	info, err := fileSystem.Lstat(path)
 	if err == nil {
-		_, err = file.Write(append(data, strings.Repeat(" ", max(0, int(info.Size())-len(data)))...))
+		_, err = file.WriteAt(append(data, strings.Repeat(" ", max(0, int(info.Size)-len(data)))...), 0)
 	}
 	return errors.Join(err, file.Close())
 }

@@ -20,6 +20,7 @@ import (
 	"pollen/internal/operator/config"
 	"pollen/internal/origin/budget"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/host"
 	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
@@ -36,7 +37,7 @@ type Source interface {
 	ReadSegment(ctx context.Context) (hls.Segment, bool, error)
 }
 
-// Config describes one broadcast. Only ListenAddress and Trace may be zero.
+// Config describes one broadcast. Only ListenAddress, Host and Trace may be zero.
 type Config struct {
 	Feed    *identity.Identity
 	Catalog *catalog.Catalog
@@ -48,6 +49,7 @@ type Config struct {
 	Source         Source
 	StateDirectory string
 	ListenAddress  string
+	Host           host.Host
 	Trace          *trace.Recorder
 	Logger         *slog.Logger
 }
@@ -68,16 +70,16 @@ type broadcaster struct {
 // Run broadcasts until the source ends or fails or ctx is cancelled. In each case it
 // then finishes the stream, which takes up to two chunk durations.
 func Run(ctx context.Context, config Config) error {
-	lock, err := disk.LockDirectory(config.StateDirectory)
+	lock, err := disk.LockDirectory(config.Host.FS(), config.StateDirectory)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	epoch, err := chooseEpoch(config.StateDirectory, time.Now())
+	epoch, err := chooseEpoch(config.Host.FS(), config.StateDirectory, config.Host.WallTime())
 	if err != nil {
 		return err
 	}
-	b := &broadcaster{config: config, startedAt: live.ReadLocalTime(), stream: live.Stream{
+	b := &broadcaster{config: config, startedAt: config.Host.LocalTime(), stream: live.Stream{
 		Epoch: epoch, NextSequence: epoch, NextSegment: epoch,
 		Rate: config.Rate, ChunkDuration: config.ChunkDuration, Deadline: config.Deadline,
 	}}
@@ -117,9 +119,10 @@ func (b *broadcaster) run(ctx context.Context) error {
 // has ended. Between renewals it repeats the announcement for restarted coordinators.
 func (b *broadcaster) announceStream(ctx context.Context, ended <-chan struct{}) {
 	var announcement live.Announcement
+	var renewedAt time.Time
 	for isEnded := false; ; {
-		if isEnded || time.Since(announcement.IssuedAt) >= live.AnnouncementRenewalInterval {
-			announcement = live.Announcement{Stream: b.getStream(), IssuedAt: time.Now()}
+		if isEnded || time.Since(renewedAt) >= live.AnnouncementRenewalInterval {
+			announcement, renewedAt = live.Announcement{Stream: b.getStream(), IssuedAt: b.config.Host.WallTime()}, time.Now()
 			announcement.Stream.IsEnded = isEnded
 		}
 		document := metadata.SignStream(b.config.Feed, announcement.Version(), announcement.Encode())
@@ -149,7 +152,7 @@ func (b *broadcaster) getRecentChunks() (recent []*live.Chunk, published <-chan 
 	return b.recent, b.published.Changed()
 }
 
-func (b *broadcaster) readStreamTime() time.Duration { return live.ReadLocalTime() - b.startedAt }
+func (b *broadcaster) readStreamTime() time.Duration { return b.config.Host.LocalTime() - b.startedAt }
 
 // checkBudget returns an error unless the origins can seed all data and parity
 // pieces of a stream of mediaRate. Both rates are in bytes per second.

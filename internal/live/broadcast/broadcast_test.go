@@ -10,6 +10,7 @@ import (
 
 	"pollen/internal/live/hls"
 	"pollen/internal/live/viewer"
+	"pollen/internal/platform/disk"
 )
 
 func (s *swarm) checkRecordings(pattern *TestPattern, viewers ...*testViewer) {
@@ -110,12 +111,12 @@ func TestBitrateBeyondTheBudgetIsRefused(t *testing.T) {
 
 func TestWallClockStepNeverReusesASequenceNumber(t *testing.T) {
 	directory, now := t.TempDir(), time.Date(2027, 1, 1, 20, 0, 0, 0, time.UTC)
-	nextSequence := requireValue(chooseEpoch(directory, now)) + 10
-	if err := saveNextSequence(directory, nextSequence); err != nil {
+	nextSequence := requireValue(chooseEpoch(disk.OS{}, directory, now)) + 10
+	if err := saveNextSequence(disk.OS{}, directory, nextSequence); err != nil {
 		t.Fatal(err)
 	}
 	for _, step := range []time.Duration{-time.Hour, time.Hour} {
-		if epoch := requireValue(chooseEpoch(directory, now.Add(step))); epoch < nextSequence {
+		if epoch := requireValue(chooseEpoch(disk.OS{}, directory, now.Add(step))); epoch < nextSequence {
 			t.Errorf("after a step of %v the epoch is %d, expected at least %d", step, epoch, nextSequence)
 		}
 	}

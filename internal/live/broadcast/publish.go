@@ -103,7 +103,7 @@ func getMaxSegmentDuration(stream live.Stream) time.Duration { return stream.Chu
 // publishChunk publishes segment, or padding if it is empty.
 func (p *publisher) publishChunk(segment hls.Segment, isLast bool) error {
 	stream := p.getStream()
-	if err := saveNextSequence(p.config.StateDirectory, stream.NextSequence+1); err != nil {
+	if err := saveNextSequence(p.config.Host.FS(), p.config.StateDirectory, stream.NextSequence+1); err != nil {
 		return err
 	}
 	time.Sleep(p.earliest - p.readStreamTime())

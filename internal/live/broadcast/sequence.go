@@ -22,10 +22,10 @@ const (
 // chooseEpoch returns a number above every sequence number used before. The saved
 // number guarantees that whatever the wall clock says; the wall clock does so for a
 // feed that has moved to another machine.
-func chooseEpoch(stateDirectory string, now time.Time) (uint64, error) {
+func chooseEpoch(fileSystem disk.FS, stateDirectory string, now time.Time) (uint64, error) {
 	var saved uint64
 	path := filepath.Join(stateDirectory, sequenceFileName)
-	text, err := disk.ReadFile(disk.OS{}, path, 64)
+	text, err := disk.ReadFile(fileSystem, path, 64)
 	if err == nil {
 		if _, err := fmt.Sscanf(string(text), sequenceFileFormat, &saved); err != nil || saved > live.MaxSequence/2 {
 			return 0, fmt.Errorf("%s is damaged; check the system clock and delete the file", path)
@@ -36,6 +36,6 @@ func chooseEpoch(stateDirectory string, now time.Time) (uint64, error) {
 	return max(saved, uint64(max(1, now.Unix()-epochOrigin))), nil
 }
 
-func saveNextSequence(stateDirectory string, sequence uint64) error {
-	return disk.WriteFile(filepath.Join(stateDirectory, sequenceFileName), fmt.Appendf(nil, sequenceFileFormat, sequence), 0o600)
+func saveNextSequence(fileSystem disk.FS, stateDirectory string, sequence uint64) error {
+	return disk.ReplaceFile(fileSystem, filepath.Join(stateDirectory, sequenceFileName), fmt.Appendf(nil, sequenceFileFormat, sequence), 0o600)
 }

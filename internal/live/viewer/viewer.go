@@ -23,6 +23,7 @@ import (
 	"pollen/internal/live/hls"
 	"pollen/internal/peer/trade"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/host"
 	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
@@ -95,7 +96,7 @@ type Viewer struct {
 // Run, which releases the spool.
 func Open(config Config) (*Viewer, error) {
 	if config.Now == nil {
-		config.Now = live.ReadLocalTime
+		config.Now = host.Host{}.LocalTime
 	}
 	if config.FileSystem == nil {
 		config.FileSystem = disk.OS{}

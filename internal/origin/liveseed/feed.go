@@ -3,7 +3,6 @@ package liveseed
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"pollen/internal/live"
@@ -15,10 +14,6 @@ import (
 const feedTimeout = 2 * time.Minute
 
 var errSuperseded = errors.New("a newer connection replaced this one")
-
-func newPolicy(parameters policy.Parameters) *policy.Seeder {
-	return policy.NewSeeder(parameters, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
-}
 
 func (s *Seeder) serveFeed(feed *session, first wire.Message) error {
 	return feed.receiveMessages(first, feedTimeout, func(message wire.Message) error {
@@ -52,13 +47,13 @@ func (s *Seeder) handleFeedStatus(feed *session, status *wire.LiveStatus, isFirs
 	if s.feed != feed {
 		return errSuperseded
 	}
-	effect, err := s.follower.HandleStatus(s.config.Now(), status)
+	effect, err := s.follower.HandleStatus(s.config.Host.LocalTime(), status)
 	if err != nil {
 		return err
 	}
 	stream := s.follower.Stream
 	if effect.IsNewEpoch {
-		s.policy, s.chunks, s.previous = newPolicy(stream.Parameters()), nil, previous
+		s.policy, s.chunks, s.previous = policy.NewSeeder(stream.Parameters(), s.config.Host.NewRandom()), nil, previous
 	}
 	if effect.HasClockJumped {
 		s.config.Logger.Warn("the clock of this origin or of the broadcaster paused or stepped; viewers may miss segments")
@@ -106,7 +101,7 @@ func (s *Seeder) endStream() {
 // answerFeedLocked acknowledges a message of the feed. If the clock needs a sample, the
 // acknowledgement waits for the reply to a probe.
 func (s *Seeder) answerFeedLocked() error {
-	isDue, err := s.follower.PollProbe(s.config.Now())
+	isDue, err := s.follower.PollProbe(s.config.Host.LocalTime())
 	if isDue {
 		s.feed.enqueueControl(&wire.LiveProbe{})
 	} else {

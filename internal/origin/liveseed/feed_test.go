@@ -10,6 +10,8 @@ import (
 	"pollen/internal/coordinator/coordinatortest"
 	"pollen/internal/live"
 	"pollen/internal/origin/budget"
+	"pollen/internal/platform/host"
+	"pollen/internal/platform/host/hosttest"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/wire"
@@ -32,7 +34,8 @@ func startSeeder(t *testing.T) *testSeeder {
 	s.address = endpoint.Address().String()
 	seeder := New(Config{
 		OperatorKey: s.authority.PublicKey(), Gate: budget.NewLimiter(20e6, nil), Share: func() float64 { return 1 },
-		Now: func() time.Duration { return time.Duration(s.now.Load()) }, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		Host:   host.Host{Clock: hosttest.LocalClock(func() time.Duration { return time.Duration(s.now.Load()) })},
+		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})
 	tasks.Go(func() { _ = seeder.Run(t.Context()) })
 	tasks.Go(func() {

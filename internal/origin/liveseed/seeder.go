@@ -19,6 +19,7 @@ import (
 	"pollen/internal/live"
 	"pollen/internal/live/policy"
 	"pollen/internal/origin/budget"
+	"pollen/internal/platform/host"
 	"pollen/internal/platform/outbox"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
@@ -38,9 +39,8 @@ type Config struct {
 	OperatorKey ed25519.PublicKey
 	Gate        *budget.Limiter
 	// Share returns this origin's fraction of the budget of all origins.
-	Share func() float64
-	// Now defaults to live.ReadLocalTime.
-	Now    func() time.Duration
+	Share  func() float64
+	Host   host.Host
 	Logger *slog.Logger
 }
 
@@ -71,14 +71,11 @@ type Seeder struct {
 
 // New returns a Seeder without a stream.
 func New(config Config) *Seeder {
-	if config.Now == nil {
-		config.Now = live.ReadLocalTime
-	}
 	return &Seeder{
 		config:     config,
 		verifier:   live.NewVerifier(config.OperatorKey),
 		chunkAdded: wait.NewSignal(),
-		policy:     newPolicy(policy.Parameters{}),
+		policy:     policy.NewSeeder(policy.Parameters{}, config.Host.NewRandom()),
 		viewers:    map[identity.MemberID]*session{},
 	}
 }
@@ -132,7 +129,7 @@ func (s *Seeder) assignPieces() bool {
 	waiterCount := s.config.Gate.CountWaiters(budget.LiveGrant)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now, stream := s.config.Now(), s.follower.Stream
+	now, stream := s.config.Host.LocalTime(), s.follower.Stream
 	s.chunks = slices.DeleteFunc(s.chunks, func(chunk *live.Chunk) bool {
 		return now-s.follower.Clock.ToLocalTime(chunk.Published) > stream.Deadline
 	})

@@ -64,7 +64,7 @@ func (s *Seeder) handleViewerMessage(member identity.MemberID, viewer *session, 
 	case *wire.LiveProbe:
 		s.answerProbe(member, viewer)
 	case *wire.LiveReceipt:
-		s.policy.Acknowledge(s.config.Now(), member)
+		s.policy.Acknowledge(s.config.Host.LocalTime(), member)
 	case *wire.LiveDemand:
 		return s.handleDemand(member, message)
 	default:
@@ -78,7 +78,7 @@ func (s *Seeder) handleViewerMessage(member identity.MemberID, viewer *session, 
 func (s *Seeder) answerProbe(member identity.MemberID, viewer *session) {
 	status := &wire.LiveStatus{IsReply: true, PreviousEpoch: s.previous.Epoch, PreviousNextSegment: s.previous.NextSegment}
 	if stream := s.follower.Stream; stream.Epoch != 0 {
-		status.Stream, status.Time = stream.Encode(), s.follower.Clock.ToStreamTime(s.config.Now())
+		status.Stream, status.Time = stream.Encode(), s.follower.Clock.ToStreamTime(s.config.Host.LocalTime())
 		s.policy.AddViewer(member)
 	}
 	viewer.enqueueControl(status)

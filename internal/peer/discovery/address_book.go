@@ -40,8 +40,7 @@ type addressBook struct {
 	matcher *match.Matcher
 }
 
-func newAddressBook() *addressBook {
-	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+func newAddressBook(random *rand.Rand) *addressBook {
 	return &addressBook{map[identity.MemberID]*bookEntry{}, match.NewMatcher(match.Config{}, random)}
 }
 

@@ -2,7 +2,6 @@ package discovery
 
 import (
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -182,6 +181,6 @@ func (m *Service) announcePresence() {
 // requestGossip asks one random partner for its partners, at a limited rate.
 func (m *Service) requestGossip(content wire.ContentID) {
 	if links := m.listLinks(); len(links) > 0 && m.gossipLimiter.Allow() {
-		links[rand.N(len(links))].send(&wire.CandidateRequest{Content: content})
+		links[m.config.Host.NewRandom().IntN(len(links))].send(&wire.CandidateRequest{Content: content})
 	}
 }

@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
@@ -36,6 +37,7 @@ type Config struct {
 	Identity *identity.Identity
 	// StateDirectory keeps the documents and the address book; "" keeps nothing.
 	StateDirectory string
+	Host           host.Host
 	// Ledger is nil in a process that only fetches the catalog.
 	Ledger Ledger
 	// Report returns the member's current state. It is called from several
@@ -91,7 +93,7 @@ func New(config Config) *Service {
 		gossipLimiter: rate.NewLimiter(gossipRequestsPerSecond, gossipRequestsPerSecond),
 		self:          wire.Contact{Member: config.Identity.Member()},
 		links:         map[identity.MemberID]*Link{},
-		book:          newAddressBook(),
+		book:          newAddressBook(config.Host.NewRandom()),
 		queues:        map[wire.ContentID]*candidateQueue{},
 	}
 	if err := m.loadState(); err != nil {

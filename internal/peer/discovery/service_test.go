@@ -16,6 +16,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"pollen/internal/coordinator/coordinatortest"
+	"pollen/internal/platform/host"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
@@ -207,7 +208,7 @@ func TestInvitationOfAnotherOperatorIsAnError(t *testing.T) {
 }
 
 func TestAddressBookIsBoundedAndDelaysFailingMembers(t *testing.T) {
-	book, now := newAddressBook(), time.Now()
+	book, now := newAddressBook(host.Host{}.NewRandom()), time.Now()
 	for member := range identity.MemberID(1000) {
 		book.addContact(wire.Contact{Member: member + 1}, packContent, now.Add(time.Duration(member)))
 	}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 const (
 	stateFileName       = "mesh"
 	stateFormatVersion  = 1
+	maxStateFileSize    = 64 << 20
 	firstSaveDelay      = 3 * time.Second
 	maximumSaveInterval = 5 * time.Minute
 )
@@ -49,7 +49,7 @@ func (m *Service) saveState() {
 	m.mutex.Unlock()
 	data, err := cbor.Marshal(state)
 	if err == nil {
-		err = disk.WriteFile(filepath.Join(m.config.StateDirectory, stateFileName), data, 0o600)
+		err = disk.ReplaceFile(m.config.Host.FS(), filepath.Join(m.config.StateDirectory, stateFileName), data, 0o600)
 	}
 	if err != nil {
 		m.config.Logger.Warn("could not save the addresses and catalog", "error", err)
@@ -61,7 +61,7 @@ func (m *Service) loadState() error {
 		return nil
 	}
 	path := filepath.Join(m.config.StateDirectory, stateFileName)
-	data, err := os.ReadFile(path)
+	data, err := disk.ReadFile(m.config.Host.FS(), path, maxStateFileSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

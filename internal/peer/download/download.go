@@ -19,6 +19,7 @@ import (
 	"pollen/internal/peer/picker"
 	"pollen/internal/peer/store"
 	"pollen/internal/peer/trade"
+	"pollen/internal/platform/host"
 	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/manifest"
@@ -41,6 +42,7 @@ type Engine interface {
 // Config holds a Download's dependencies. Trace may be nil.
 type Config struct {
 	Header          manifest.Header
+	Host            host.Host
 	StateDirectory  string
 	OutputDirectory string
 	// BudgetRate is the origins' total budget in bytes per second.
@@ -71,6 +73,7 @@ func Open(config Config) (*Download, error) {
 	s := &swarm{Download: d, budgetRate: config.BudgetRate}
 	var err error
 	d.store, err = store.Open(store.Config{
+		Host:            config.Host,
 		StateDirectory:  config.StateDirectory,
 		OutputDirectory: config.OutputDirectory,
 		Header:          config.Header,

@@ -17,6 +17,7 @@ import (
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/platform/host"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -129,7 +130,7 @@ func newMember(t testing.TB, fileSystem disk.FS, source *testPack) *member {
 	requireSuccess(t, disk.MakeDirectories(fileSystem, directory, 0o700))
 	m := &member{t: t, source: source, settings: Config{
 		StateDirectory: filepath.Join(directory, "state"), OutputDirectory: filepath.Join(directory, "output"),
-		FileSystem: fileSystem, WorkerCount: 1,
+		Host: host.Host{FileSystem: fileSystem}, WorkerCount: 1,
 	}}
 	if _, isReal := fileSystem.(disk.OS); isReal {
 		t.Cleanup(m.closeStore)

@@ -12,7 +12,7 @@ func (s *Store) loadInitialState() (err error) {
 	if err := s.config.Header.Validate(); err != nil {
 		return err
 	}
-	location, err := prepareLocation(s.config.FileSystem, s.config.StateDirectory, s.config.OutputDirectory)
+	location, err := prepareLocation(s.config.FS(), s.config.StateDirectory, s.config.OutputDirectory)
 	if err != nil {
 		return err
 	}
@@ -78,7 +78,7 @@ func (s *Store) loadStorage() (pieceStorage, *bitmap.Bitmap, error) {
 		return spool, spool.held, nil
 	}
 	if err == nil {
-		err = migrateVersions(s.superseded, layout)
+		err = migrateVersions(s.superseded, layout, s.config.WallTime())
 	}
 	if err != nil {
 		return nil, nil, errors.Join(err, spool.close())

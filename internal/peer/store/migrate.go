@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"pollen/internal/protocol/manifest"
 )
@@ -30,7 +31,7 @@ type source struct {
 
 // migrateVersions completes the migration to each version that has a file table. The
 // versions in superseded precede current, oldest first.
-func migrateVersions(superseded []*version, current *layout) error {
+func migrateVersions(superseded []*version, current *layout, now time.Time) error {
 	firstActive := slices.IndexFunc(superseded, func(older *version) bool { return !older.isRetired() })
 	if firstActive < 0 {
 		return nil
@@ -50,7 +51,7 @@ func migrateVersions(superseded []*version, current *layout) error {
 			return err
 		}
 		for _, older := range versions[firstActive:versionIndex] {
-			if err := older.retire(); err != nil {
+			if err := older.retire(now); err != nil {
 				return err
 			}
 		}

@@ -36,7 +36,7 @@ func (v *version) listSuperseded() ([]*version, error) {
 }
 
 // retire durably gives up the version's real names and starts its retention period.
-func (v *version) retire() error {
+func (v *version) retire(now time.Time) error {
 	if v.isRetired() {
 		return nil
 	}
@@ -48,11 +48,11 @@ func (v *version) retire() error {
 	if err != nil {
 		return err
 	}
-	return v.writeRetirementTime()
+	return v.writeRetirementTime(now)
 }
 
-func (v *version) writeRetirementTime() error {
-	return disk.ReplaceFile(v, v.getStatePath(retiredFileName), fmt.Appendf(nil, retiredFormat, time.Now().Unix()), 0o600)
+func (v *version) writeRetirementTime(now time.Time) error {
+	return disk.ReplaceFile(v, v.getStatePath(retiredFileName), fmt.Appendf(nil, retiredFormat, now.Unix()), 0o600)
 }
 
 func (v *version) isRetired() bool {
@@ -62,16 +62,16 @@ func (v *version) isRetired() bool {
 
 // checkExpiry reports whether the retention period has ended. It restarts the period if
 // the stored time is unreadable or in the future.
-func (v *version) checkExpiry() (isExpired bool, err error) {
+func (v *version) checkExpiry(now time.Time) (isExpired bool, err error) {
 	contents, err := disk.ReadFile(v, v.getStatePath(retiredFileName), maxRetiredFileSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
 	var seconds int64
 	_, err = fmt.Sscanf(string(contents), retiredFormat, &seconds)
-	age := time.Since(time.Unix(seconds, 0))
+	age := now.Sub(time.Unix(seconds, 0))
 	if err != nil || age < 0 {
-		return false, v.writeRetirementTime()
+		return false, v.writeRetirementTime(now)
 	}
 	return age >= RetentionPeriod, nil
 }
@@ -102,7 +102,7 @@ func (s *Store) expireVersions() error {
 		return nil
 	}
 	for _, version := range slices.Clone(s.superseded) {
-		isExpired, err := version.checkExpiry()
+		isExpired, err := version.checkExpiry(s.config.WallTime())
 		if isExpired {
 			err = s.removeSuperseded(version)
 		}

@@ -28,7 +28,7 @@ import (
 	"sync"
 	"time"
 
-	"pollen/internal/platform/disk"
+	"pollen/internal/platform/host"
 	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/bitmap"
@@ -48,6 +48,7 @@ var (
 
 // Config configures a Store. Only the directories and Header are required.
 type Config struct {
+	host.Host
 	// StateDirectory must be locked by the caller.
 	StateDirectory  string
 	OutputDirectory string
@@ -58,7 +59,6 @@ type Config struct {
 	CommitInterval time.Duration
 	// WorkerCount limits the goroutines that hash or sync files at once.
 	WorkerCount int
-	FileSystem  disk.FS
 	Trace       *trace.Recorder
 
 	// ApplyChange must call change, on any goroutine, and wait for it. change marks pieces
@@ -140,7 +140,6 @@ func newStore(config Config) *Store {
 	}
 	config.CommitInterval = cmp.Or(config.CommitInterval, defaultCommitInterval)
 	config.WorkerCount = cmp.Or(config.WorkerCount, defaultWorkerCount)
-	config.FileSystem = cmp.Or[disk.FS](config.FileSystem, disk.OS{})
 	return &Store{config: config, wakeup: wait.NewSignal(), scanRequest: wait.NewSignal()}
 }
 

@@ -78,8 +78,8 @@ func (l location) listVersions() ([]*version, error) {
 
 // ReadVersion returns the version number of the header that was last opened in
 // stateDirectory, or zero if there is none or it is unreadable.
-func ReadVersion(stateDirectory string) uint64 {
-	versions, _ := location{FS: disk.OS{}, stateDirectory: stateDirectory}.listVersions()
+func ReadVersion(fileSystem disk.FS, stateDirectory string) uint64 {
+	versions, _ := location{FS: fileSystem, stateDirectory: stateDirectory}.listVersions()
 	if len(versions) == 0 {
 		return 0
 	}

@@ -41,7 +41,7 @@ type Config struct {
 // OnReady and returns.
 func Run(ctx context.Context, config Config) error {
 	urlPath := filepath.Join(config.ProfileDirectory, urlFileName)
-	lock, err := disk.LockDirectory(config.ProfileDirectory)
+	lock, err := disk.LockDirectory(disk.OS{}, config.ProfileDirectory)
 	if errors.Is(err, disk.ErrLocked) {
 		if url, readErr := disk.ReadFile(disk.OS{}, urlPath, maxProfileFileSize); readErr == nil {
 			config.OnReady(string(url))

@@ -41,6 +41,9 @@ type FS interface {
 	CountLinks(path string) (int, error)
 	// FreeSpace returns the bytes this user may still write to path's volume.
 	FreeSpace(path string) (int64, error)
+	// LockFile creates path if necessary and takes its exclusive lock, which lasts until
+	// Close or the end of the process. Unless shouldWait is set, it may fail with ErrLocked.
+	LockFile(path string, shouldWait bool) (io.Closer, error)
 }
 
 // File is an open file. Its methods are safe for concurrent use.

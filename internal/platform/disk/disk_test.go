@@ -121,10 +121,11 @@ func TestReplaceFileIsAtomicAtEveryCrashPoint(t *testing.T) {
 
 func TestLockDirectoryIsExclusiveUntilClosed(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "output", "state")
-	for range 2 {
-		lock, err := disk.LockDirectory(directory)
+	simulated := disktest.New()
+	for _, fileSystem := range []disk.FS{disk.OS{}, disk.OS{}, simulated, simulated} {
+		lock, err := disk.LockDirectory(fileSystem, directory)
 		expectError(t, err, nil)
-		_, err = disk.LockDirectory(directory)
+		_, err = disk.LockDirectory(fileSystem, directory)
 		expectError(t, err, disk.ErrLocked)
 		expectError(t, lock.Close(), nil)
 	}

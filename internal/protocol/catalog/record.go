@@ -24,7 +24,7 @@ type record struct {
 }
 
 // SaveRecord durably writes the held catalogs to stateDirectory.
-func (h *Holder) SaveRecord(stateDirectory string) error {
+func (h *Holder) SaveRecord(fileSystem disk.FS, stateDirectory string) error {
 	saved := record{FormatVersion: recordFormatVersion}
 	for _, held := range h.List() {
 		saved.Catalogs = append(saved.Catalogs, held.signed)
@@ -33,13 +33,13 @@ func (h *Holder) SaveRecord(stateDirectory string) error {
 	if err != nil {
 		return fmt.Errorf("encode catalog record: %w", err)
 	}
-	return disk.WriteFile(filepath.Join(stateDirectory, recordFileName), encoded, 0o644)
+	return disk.ReplaceFile(fileSystem, filepath.Join(stateDirectory, recordFileName), encoded, 0o644)
 }
 
 // LoadRecord accepts the catalogs that SaveRecord wrote to stateDirectory, if any.
-func (h *Holder) LoadRecord(stateDirectory string) error {
+func (h *Holder) LoadRecord(fileSystem disk.FS, stateDirectory string) error {
 	path := filepath.Join(stateDirectory, recordFileName)
-	encoded, err := disk.ReadFile(disk.OS{}, path, maxRecordSize)
+	encoded, err := disk.ReadFile(fileSystem, path, maxRecordSize)
 	if err == nil {
 		err = h.acceptRecord(encoded)
 	}

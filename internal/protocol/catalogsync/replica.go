@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
@@ -30,6 +31,7 @@ type Replica struct {
 	// LocalIndexes has the index of each server that runs in this process. Those
 	// share Catalogs, so they are not asked.
 	LocalIndexes map[identity.Role]int
+	Host         host.Host
 	Logger       *slog.Logger
 
 	mutex  sync.Mutex
@@ -49,7 +51,7 @@ type exchangeResult struct {
 // may not yet have copied that catalog's pack to the servers.
 func (r *Replica) CatchUp(ctx context.Context, self *identity.Identity, stateDirectories []string) error {
 	for _, stateDirectory := range stateDirectories {
-		if err := r.Catalogs.LoadRecord(stateDirectory); err != nil {
+		if err := r.Catalogs.LoadRecord(r.Host.FS(), stateDirectory); err != nil {
 			r.Logger.Warn("continuing without a server's saved catalog", "error", err)
 		}
 	}
@@ -89,7 +91,7 @@ func (r *Replica) ListAlerts() []string {
 
 func (r *Replica) saveCatalogs(ctx context.Context, stateDirectory string) {
 	r.Catalogs.Follow(ctx, time.Minute, func(*catalog.Catalog) error {
-		err := r.Catalogs.SaveRecord(stateDirectory)
+		err := r.Catalogs.SaveRecord(r.Host.FS(), stateDirectory)
 		if err != nil {
 			r.Logger.Error("cannot save the catalog", "error", err)
 		}

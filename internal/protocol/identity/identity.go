@@ -12,7 +12,10 @@ import (
 	"pollen/internal/platform/disk"
 )
 
-const identityFormatVersion = 1
+const (
+	identityFormatVersion = 1
+	maxIdentityFileSize   = 1 << 20
+)
 
 // Identity is a node's device key and the chain that certifies it. It holds
 // all that a member needs to resume, but not the invitation's secret.
@@ -52,13 +55,14 @@ func certifyDevice(operatorKey ed25519.PublicKey, credential []byte, credentialK
 }
 
 // Load reads a file written by Save. A missing file gives fs.ErrNotExist.
-func Load(path string) (*Identity, error) {
-	encoded, err := os.ReadFile(path)
+func Load(fileSystem disk.FS, path string) (*Identity, error) {
+	opened, err := fileSystem.OpenFile(path, os.O_RDONLY, 0) // Unlike disk.ReadFile, this follows a link to a mounted secret.
 	if err != nil {
 		return nil, fmt.Errorf("load identity: %w", err)
 	}
+	defer opened.Close()
 	var file identityFile
-	if err := json.Unmarshal(encoded, &file); err != nil {
+	if err := json.NewDecoder(io.NewSectionReader(opened, 0, maxIdentityFileSize)).Decode(&file); err != nil {
 		return nil, fmt.Errorf("load identity %s: %w", path, err)
 	}
 	identity, err := file.verifyChain()
@@ -91,12 +95,12 @@ func (f identityFile) verifyChain() (*Identity, error) {
 }
 
 // Save durably writes the identity to path, readable by its owner only.
-func (i *Identity) Save(path string) error {
+func (i *Identity) Save(fileSystem disk.FS, path string) error {
 	encoded, err := json.Marshal(identityFile{identityFormatVersion, i.operatorKey, i.deviceKey.Seed(), i.certificate.Raw, i.coordinators})
 	if err != nil {
 		return fmt.Errorf("encode identity: %w", err)
 	}
-	return disk.WriteFile(path, append(encoded, '\n'), 0o600)
+	return disk.ReplaceFile(fileSystem, path, append(encoded, '\n'), 0o600)
 }
 
 // Role returns the node's certified role.

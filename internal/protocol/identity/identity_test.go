@@ -13,6 +13,7 @@ import (
 	"slices"
 	"testing"
 
+	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 )
@@ -102,15 +103,15 @@ func TestEachDeviceOfAMemberHasItsOwnKey(t *testing.T) {
 
 func TestSaveAndLoad(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "device.key")
-	if _, err := identity.Load(path); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := identity.Load(disk.OS{}, path); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("missing file: actual %v, expected fs.ErrNotExist", err)
 	}
 	authority := identitytest.NewAuthority(t)
 	saved := identitytest.NewMember(t, authority, 9, "127.0.0.1:1")
-	if err := saved.Save(path); err != nil {
+	if err := saved.Save(disk.OS{}, path); err != nil {
 		t.Fatal(err)
 	}
-	loaded, err := identity.Load(path)
+	loaded, err := identity.Load(disk.OS{}, path)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -124,7 +125,7 @@ func TestSaveAndLoad(t *testing.T) {
 	if err := os.Truncate(path, 100); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := identity.Load(path); err == nil {
+	if _, err := identity.Load(disk.OS{}, path); err == nil {
 		t.Error("a truncated file was accepted")
 	}
 }

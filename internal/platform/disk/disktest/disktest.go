@@ -26,6 +26,7 @@ type FS struct {
 	names        map[string]*inode
 	durableNames map[string]*inode
 	nameChanges  []nameChange // not yet durable, oldest first
+	locks        map[string]*lock
 	clock        int64
 	bootCount    int
 
@@ -53,7 +54,7 @@ type nameChange struct {
 
 // New returns an empty file system.
 func New() *FS {
-	return &FS{names: map[string]*inode{}, durableNames: map[string]*inode{}}
+	return &FS{names: map[string]*inode{}, durableNames: map[string]*inode{}, locks: map[string]*lock{}}
 }
 
 // Counters returns the totals since New.
@@ -85,12 +86,13 @@ func (f *FS) SetUnplugged(unplugged bool) {
 	f.unplugged = unplugged
 }
 
-// Restart models SIGKILL: open files become invalid, and what was not synced
-// stays visible but is still not durable.
+// Restart models SIGKILL: locks end, open files become invalid, and what was not
+// synced stays visible but is still not durable.
 func (f *FS) Restart() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.bootCount++
+	clear(f.locks)
 	f.crashed, f.writesUntilCrash, f.counters.OpenFileCount = false, 0, 0
 }
 

@@ -1,5 +1,0 @@
-package live
-
-import "golang.org/x/sys/unix"
-
-const suspendAwareClock = unix.CLOCK_BOOTTIME
