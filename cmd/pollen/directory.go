@@ -1,15 +1,12 @@
 package main
 
 import (
-	"context"
-	"log/slog"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"pollen/internal/operator"
 	"pollen/internal/protocol/catalogsync"
-	"pollen/internal/protocol/identity"
 )
 
 // openForSigning opens the operator directory at path with everything that the
@@ -31,12 +28,4 @@ func openForServing(path string) (*operator.Directory, error) {
 		return nil, err
 	}
 	return directory, directory.CheckApplied()
-}
-
-// newReplica catches up before a server listens. The caller runs the result.
-func newReplica(
-	ctx context.Context, directory *operator.Directory, stateDirectory string, localIndexes map[identity.Role]int, logger *slog.Logger,
-) (*catalogsync.Replica, error) {
-	replica := &catalogsync.Replica{Catalogs: directory.Catalogs, LocalIndexes: localIndexes, Logger: logger}
-	return replica, replica.CatchUp(ctx, directory.ServerKey(), append(directory.ListStateDirectories(), stateDirectory))
 }

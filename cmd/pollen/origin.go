@@ -1,20 +1,17 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"pollen/internal/operator"
 	"pollen/internal/operator/config"
+	"pollen/internal/operator/server"
 	"pollen/internal/origin"
 	"pollen/internal/platform/trace"
-	"pollen/internal/protocol/catalogsync"
-	"pollen/internal/protocol/identity"
 )
 
 // originOptions are the flags of a process that contains an origin.
@@ -23,9 +20,6 @@ type originOptions struct {
 	budget         config.Budget
 	traceDirectory string
 }
-
-// originCompanion runs the first coordinator beside an origin until ctx is done.
-type originCompanion func(ctx context.Context, directory *operator.Directory, server *origin.Origin, replica *catalogsync.Replica) error
 
 func newOriginCommand() *cobra.Command {
 	var options originOptions
@@ -52,38 +46,17 @@ func (o *originOptions) addFlags(command *cobra.Command) {
 
 // runOrigin runs the origin of the operator directory at path, and companion
 // unless it is nil, until ctx is done or one of them fails.
-func (o *originOptions) runOrigin(ctx context.Context, path string, logger *slog.Logger, companion originCompanion) (err error) {
+func (o *originOptions) runOrigin(ctx context.Context, path string, logger *slog.Logger, companion server.Companion) (err error) {
 	settings := o.config
 	settings.Logger = logger
 	if settings.Directory, err = openForServing(path); err != nil {
-		return err
-	}
-	settings.StateDirectory = cmp.Or(settings.StateDirectory, settings.Directory.IndexedStateDirectory(identity.RoleOrigin, settings.Index))
-	localIndexes := map[identity.Role]int{identity.RoleOrigin: settings.Index}
-	if companion != nil {
-		localIndexes[identity.RoleCoordinator] = 0
-	}
-	replica, err := newReplica(ctx, settings.Directory, settings.StateDirectory, localIndexes, logger)
-	if err != nil {
 		return err
 	}
 	settings.Budget = o.resolveBudget(settings.Directory)
 	if settings.Trace, err = trace.Open(o.traceDirectory); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, settings.Trace.Close()) }()
-	server, err := origin.New(settings)
-	if err != nil {
-		return err
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return server.Run(ctx) })
-	group.Go(func() error { settings.Directory.WatchCatalog(ctx, logger); return nil })
-	group.Go(func() error { replica.Run(ctx, server.Endpoint(), settings.StateDirectory); return nil })
-	if companion != nil {
-		group.Go(func() error { return companion(ctx, settings.Directory, server, replica) })
-	}
-	return group.Wait()
+	return errors.Join(server.RunOrigin(ctx, settings, companion), settings.Trace.Close())
 }
 
 // resolveBudget returns --budget in bytes per second, or zero if it is not given.

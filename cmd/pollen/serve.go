@@ -45,7 +45,7 @@ func newServeCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.logger = newLogger(command)
 			if stateDirectory := options.origin.config.StateDirectory; stateDirectory != "" {
-				options.coordinator.stateDirectory = filepath.Join(stateDirectory, identity.RoleCoordinator.String())
+				options.coordinator.config.StateDirectory = filepath.Join(stateDirectory, identity.RoleCoordinator.String())
 			}
 			return options.origin.runOrigin(command.Context(), arguments[0], options.logger, options.runBesideOrigin)
 		},
@@ -59,8 +59,9 @@ func newServeCommand() *cobra.Command {
 
 func (o *serveOptions) runBesideOrigin(ctx context.Context, directory *operator.Directory, server *origin.Origin, replica *catalogsync.Replica) error {
 	board := dashboard.Open(directory, server, replica.ListAlerts, o.logger)
+	o.coordinator.config.Meter, o.coordinator.config.Observer = server.Gate(), board
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return o.coordinator.runCoordinator(ctx, directory, nil, server.Gate(), board, o.logger) })
+	group.Go(func() error { return o.coordinator.runCoordinator(ctx, directory, o.logger) })
 	group.Go(func() error { board.Run(ctx); return nil })
 	if o.dashboardAddress != "off" {
 		group.Go(func() error { return o.serveDashboard(ctx, board) })
