@@ -37,7 +37,7 @@ func Check(directory string) (Result, error) {
 	for _, member := range run.Members {
 		if history := histories[member.ID]; history != nil {
 			history.checkExcesses(histories)
-			history.checkHalves(histories)
+			history.checkTransfers(histories)
 			result.Merge(history.result)
 		}
 	}

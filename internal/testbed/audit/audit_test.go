@@ -109,7 +109,7 @@ func (e *evidence) watchStream() *Player {
 	return player
 }
 
-// resizeFirstSwaps gives both halves of member 1's first swap firstSize bytes, and its second gift secondSize.
+// resizeFirstSwaps gives both transfers of member 1's first swap firstSize bytes, and its second gift secondSize.
 func (e *evidence) resizeFirstSwaps(firstSize, secondSize uint32) {
 	e.events[0][e.findEvent(trace.BlockSent, 0)].Length = firstSize
 	e.events[0][e.findEvent(trace.BlockSent, 1)].Length = secondSize
@@ -267,7 +267,7 @@ func TestExcessIsAViolationUnlessBothLostHistoryAndARollbackWasUndetected(t *tes
 	} {
 		e := newEvidence()
 		e.deferReceipts(4)
-		// Before the faults, member 1 starts a half of swap 9, whose agreement member 2 never learns.
+		// Before the faults, member 1 starts a transfer of swap 9, whose agreement member 2 never learns.
 		e.insertAfter(trace.PieceHeld, 2, trace.Event{Kind: trace.SwapRequested, Partner: 2, Sequence: 9, Piece: 3},
 			trace.Event{Kind: trace.SwapAgreed, Partner: 2, Sequence: 9, OtherPiece: 3}, trace.Event{Kind: trace.BlockSent, Partner: 2, Sequence: 9})
 		e.events[1] = slices.Insert(e.events[1], 3, trace.Event{Kind: trace.SwapRequested, Partner: 1, Sequence: 9})
@@ -285,7 +285,7 @@ func TestExcessIsAViolationUnlessBothLostHistoryAndARollbackWasUndetected(t *tes
 	}
 }
 
-func TestResentHalfCountsAgainOnlyOnAnotherDevice(t *testing.T) {
+func TestResentTransferCountsAgainOnlyOnAnotherDevice(t *testing.T) {
 	for snapshotOffset, expected := range map[time.Duration]int{-1: 1, 1: 3} {
 		e := newEvidence()
 		wipeTime := time.Unix(int64(len(e.events[0])), 10)

@@ -10,14 +10,14 @@ import (
 // promisedPairBound is deliberately not shared with the swap code.
 const promisedPairBound = 2
 
-// excess is a half that raised a pair balance above promisedPairBound.
+// excess is a transfer that raised a pair balance above promisedPairBound.
 type excess struct {
-	halfKey
+	transferKey
 	time    time.Time
 	balance int
 }
 
-func (h *history) raiseBalance(key halfKey) {
+func (h *history) raiseBalance(key transferKey) {
 	h.balances[key.partner]++
 	balance := h.balances[key.partner]
 	h.result.MaxPairImbalance = max(h.result.MaxPairImbalance, balance)

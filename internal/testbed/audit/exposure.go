@@ -10,13 +10,13 @@ const (
 
 // exposure is the account in bytes of one partner.
 type exposure struct {
-	// unpaid holds, by swap number, the swaps whose taken half has not arrived whole.
+	// unpaid holds, by swap number, the swaps whose taken transfer has not arrived whole.
 	unpaid         map[uint64]swapOffsets
 	lastPaid       uint64
 	deliveredBytes int
 }
 
-// swapOffsets holds the highest offset reached in each half, so a resent block counts once.
+// swapOffsets holds the highest offset reached in each transfer, so a resent block counts once.
 type swapOffsets struct{ sent, received int }
 
 // applyExposureEvent checks the exposure limit at every block sent.

@@ -29,7 +29,7 @@ type history struct {
 
 	pieces    map[pieceKey]pieceFlags
 	packs     map[uint64]int // piece count by content
-	halves    map[halfKey]halfState
+	transfers map[transferKey]transferState
 	balances  map[identity.MemberID]int // pieces given minus pieces received, across all disk faults
 	excesses  []excess
 	exposures map[identity.MemberID]*exposure
@@ -53,7 +53,7 @@ func newHistory(run *Run, member Member) *history {
 		result:               Result{MemberCount: 1, TracedCompletions: CompletionTimes{member.ID: math.MaxInt64}},
 		pieces:               map[pieceKey]pieceFlags{},
 		packs:                map[uint64]int{},
-		halves:               map[halfKey]halfState{},
+		transfers:            map[transferKey]transferState{},
 		balances:             map[identity.MemberID]int{},
 		exposures:            map[identity.MemberID]*exposure{},
 		undetectedAgreements: map[identity.MemberID][]time.Time{},

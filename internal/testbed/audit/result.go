@@ -48,7 +48,7 @@ type Result struct {
 
 	// MaxPairImbalance is the highest balance by member, without any exemption.
 	MaxPairImbalance int `json:"max_pair_imbalance"`
-	// ResidualExcessCount is the number of halves above the pair bound that the promise excludes.
+	// ResidualExcessCount is the number of transfers above the pair bound that the promise excludes.
 	ResidualExcessCount int `json:"residual_excesses"`
 	// MaxBudgetShare is the highest egress in any window divided by its budget.
 	MaxBudgetShare float64 `json:"max_budget_share"`

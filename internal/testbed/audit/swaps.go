@@ -5,76 +5,76 @@ import (
 	"pollen/internal/protocol/identity"
 )
 
-// halfKey identifies one half of a swap. A resent half has the same key.
-type halfKey struct {
+// transferKey identifies one transfer of a swap. A resent transfer has the same key.
+type transferKey struct {
 	pieceKey
 	sequence uint64
 	partner  identity.MemberID
 }
 
-type halfFlags uint8
+type transferFlags uint8
 
 const (
-	halfRequested halfFlags = 1 << iota
-	halfAgreed
-	halfSent
-	halfReceived
+	transferRequested transferFlags = 1 << iota
+	transferAgreed
+	transferSent
+	transferReceived
 )
 
-type halfState struct {
-	flags halfFlags
-	// device is the one on which the half last entered the pair balance. Another
-	// device cannot resume the half, so there the same key is a new one.
+type transferState struct {
+	flags transferFlags
+	// device is the one on which the transfer last entered the pair balance. Another
+	// device cannot resume the transfer, so there the same key is a new one.
 	device uint16
 }
 
 // applySwapEvent checks the pair bound and the trade rule.
 func (h *history) applySwapEvent(event trace.Event) {
-	key := halfKey{pieceKey{event.Content, event.Piece}, event.Sequence, event.Partner}
+	key := transferKey{pieceKey{event.Content, event.Piece}, event.Sequence, event.Partner}
 	switch event.Kind {
 	case trace.SwapRequested:
-		if h.markHalf(key, halfRequested) && h.pieces[key.pieceKey]&pieceHeld != 0 {
+		if h.markTransfer(key, transferRequested) && h.pieces[key.pieceKey]&pieceHeld != 0 {
 			h.addSwapViolation(TradeRule, key, "requested while held")
 		}
 	case trace.SwapAgreed:
 		h.agreeSwap(key, event.OtherPiece)
 	case trace.BlockSent:
-		if h.countHalf(key, halfSent) {
+		if h.countTransfer(key, transferSent) {
 			h.givePiece(key)
 		}
 	case trace.PieceReceived:
-		if h.countHalf(key, halfReceived) {
+		if h.countTransfer(key, transferReceived) {
 			h.balances[key.partner]--
 		}
 	default:
 	}
 }
 
-// markHalf sets flag on a half and reports whether it was clear.
-func (h *history) markHalf(key halfKey, flag halfFlags) bool {
-	state := h.halves[key]
-	h.halves[key] = halfState{state.flags | flag, state.device}
+// markTransfer sets flag on a transfer and reports whether it was clear.
+func (h *history) markTransfer(key transferKey, flag transferFlags) bool {
+	state := h.transfers[key]
+	h.transfers[key] = transferState{state.flags | flag, state.device}
 	return state.flags&flag == 0
 }
 
-// countHalf sets flag on a half and reports whether that changes the balance.
-func (h *history) countHalf(key halfKey, flag halfFlags) bool {
-	state := h.halves[key]
-	counted := halfState{state.flags | flag, h.device}
-	h.halves[key] = counted
+// countTransfer sets flag on a transfer and reports whether that changes the balance.
+func (h *history) countTransfer(key transferKey, flag transferFlags) bool {
+	state := h.transfers[key]
+	counted := transferState{state.flags | flag, h.device}
+	h.transfers[key] = counted
 	return counted != state
 }
 
-func (h *history) agreeSwap(given halfKey, takenPiece uint64) {
+func (h *history) agreeSwap(given transferKey, takenPiece uint64) {
 	taken := given
 	taken.piece = takenPiece
-	if !h.markHalf(given, halfAgreed) {
+	if !h.markTransfer(given, transferAgreed) {
 		return
 	}
 	if !h.canGive(given.pieceKey) && !h.wasHeldInOlderVersion(given.pieceKey) {
 		h.addSwapViolation(TradeRule, given, "agreed to give while not held")
 	}
-	if h.halves[taken].flags&halfRequested == 0 {
+	if h.transfers[taken].flags&transferRequested == 0 {
 		h.addSwapViolation(TradeRule, taken, "agreed to take without a request")
 	}
 }
@@ -94,7 +94,7 @@ func (h *history) wasHeldInOlderVersion(key pieceKey) bool {
 	return key.content != h.newestContent && h.pieces[key]&pieceEverHeld != 0
 }
 
-func (h *history) givePiece(key halfKey) {
+func (h *history) givePiece(key transferKey) {
 	h.result.GivenCount++
 	h.raiseBalance(key)
 	if !h.canGive(key.pieceKey) {
@@ -102,17 +102,17 @@ func (h *history) givePiece(key halfKey) {
 	}
 }
 
-// getMirroredFlags returns h's view of a half that is key in the trace of owner.
-func (h *history) getMirroredFlags(key halfKey, owner identity.MemberID) halfFlags {
+// getMirroredFlags returns h's view of a transfer that is key in the trace of owner.
+func (h *history) getMirroredFlags(key transferKey, owner identity.MemberID) transferFlags {
 	key.partner = owner
-	return h.halves[key].flags
+	return h.transfers[key].flags
 }
 
-// checkHalves checks that every piece sent was half of an agreed swap and,
+// checkTransfers checks that every piece sent was part of an agreed swap and,
 // where the partner's trace is on this machine, that both traces agree.
-func (h *history) checkHalves(histories historyMap) {
-	for key, state := range h.halves {
-		if state.flags&(halfSent|halfAgreed) == halfSent {
+func (h *history) checkTransfers(histories historyMap) {
+	for key, state := range h.transfers {
+		if state.flags&(transferSent|transferAgreed) == transferSent {
 			h.addSwapViolation(TradeRule, key, "sent without an agreement")
 		}
 		partner := histories[key.partner]
@@ -120,18 +120,18 @@ func (h *history) checkHalves(histories historyMap) {
 			continue
 		}
 		partnerFlags := partner.getMirroredFlags(key, h.member.ID)
-		if state.flags&halfSent != 0 {
+		if state.flags&transferSent != 0 {
 			h.result.CrossCheckedCount++
-			if partnerFlags&halfRequested == 0 {
+			if partnerFlags&transferRequested == 0 {
 				h.addSwapViolation(TradeRule, key, "sent, but the partner never requested it")
 			}
 		}
-		if state.flags&halfReceived != 0 && partnerFlags&halfSent == 0 {
+		if state.flags&transferReceived != 0 && partnerFlags&transferSent == 0 {
 			h.addSwapViolation(PairBound, key, "credited, but the partner never sent it")
 		}
 	}
 }
 
-func (h *history) addSwapViolation(rule Rule, key halfKey, problem string) {
+func (h *history) addSwapViolation(rule Rule, key transferKey, problem string) {
 	h.addViolation(rule, "piece %d in swap %d with member %d: %s", key.piece, key.sequence, key.partner, problem)
 }
