@@ -22,6 +22,11 @@ var (
 // FS is an in-memory file system in which only the root directory exists at
 // first. It is safe for concurrent use.
 type FS struct {
+	// OnCrash is called at the instant of a crash, before any caller sees ErrCrashed. It
+	// must not use the FS. BeforeSync is called at the start of each sync, and may sleep.
+	// Both may be replaced before the FS is shared.
+	OnCrash, BeforeSync func()
+
 	mutex        sync.Mutex
 	names        map[string]*inode
 	durableNames map[string]*inode
@@ -54,7 +59,24 @@ type nameChange struct {
 
 // New returns an empty file system.
 func New() *FS {
-	return &FS{names: map[string]*inode{}, durableNames: map[string]*inode{}, locks: map[string]*lock{}}
+	return &FS{
+		OnCrash: func() {}, BeforeSync: func() {},
+		names: map[string]*inode{}, durableNames: map[string]*inode{}, locks: map[string]*lock{},
+	}
+}
+
+// Clone returns a snapshot in which everything that is visible now is durable.
+func (f *FS) Clone() *FS {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	clone := New()
+	for path, node := range f.names {
+		copied := *node
+		copied.data, copied.durableData, copied.unsynced = slices.Clone(node.data), slices.Clone(node.data), nil
+		clone.names[path] = &copied
+	}
+	clone.durableNames, clone.clock = maps.Clone(clone.names), f.clock
+	return clone
 }
 
 // Counters returns the totals since New.
@@ -70,6 +92,20 @@ func (f *FS) CrashAt(writeNumber int) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.writesUntilCrash = writeNumber
+}
+
+// Crash makes every call fail with ErrCrashed until Restart or LosePower.
+func (f *FS) Crash() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.crashLocked()
+}
+
+func (f *FS) crashLocked() {
+	if !f.crashed {
+		f.crashed = true
+		f.OnCrash()
+	}
 }
 
 // SetFull makes writes of data fail with ErrFull.
@@ -157,7 +193,9 @@ func (f *FS) runOperation(name, path string, isWrite bool, operation func(path s
 	if isWrite {
 		f.clock++
 		f.counters.WriteCount++
-		f.crashed = f.crashed || f.writesUntilCrash == 1
+		if f.writesUntilCrash == 1 {
+			f.crashLocked()
+		}
 		f.writesUntilCrash = max(0, f.writesUntilCrash-1)
 	}
 	var err error

@@ -108,6 +108,7 @@ func (f *file) Truncate(size int64) error {
 func (*file) StartSync() {}
 
 func (f *file) Sync() error {
+	f.fileSystem.BeforeSync()
 	return f.runOperation("sync", true, func() error {
 		f.fileSystem.counters.SyncCount++
 		for _, change := range f.node.unsynced {

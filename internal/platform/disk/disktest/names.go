@@ -142,6 +142,7 @@ func (f *FS) Remove(path string) error {
 
 // SyncDirectory implements disk.FS.
 func (f *FS) SyncDirectory(path string) error {
+	f.BeforeSync()
 	return f.runOperation("sync", path, true, func(path string) error {
 		if !f.isDirectory(path) {
 			return fs.ErrNotExist
