@@ -109,7 +109,7 @@ func New(config Config) (*Origin, error) {
 		return nil, fmt.Errorf("lock the origin's state directory: %w", err)
 	}
 	if err = o.applyFirstCatalog(current); err == nil {
-		o.endpoint, err = transport.Listen(transport.Config{Identity: self, Address: config.ListenAddress, Meter: o.gate})
+		o.endpoint, err = transport.Listen(transport.Config{Identity: self, Host: config.Host, Address: config.ListenAddress, Meter: o.gate})
 	}
 	if err != nil {
 		return nil, errors.Join(err, o.closeState())

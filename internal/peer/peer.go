@@ -153,7 +153,7 @@ func (p *Peer) openResources() error {
 		return err
 	}
 	p.endpoint, err = transport.Listen(transport.Config{
-		Identity: p.identity, Address: config.ListenAddress, PortMapping: config.PortMapping, Intercept: config.Intercept,
+		Identity: p.identity, Host: config.Host, Address: config.ListenAddress, PortMapping: config.PortMapping, Intercept: config.Intercept,
 	})
 	if err != nil {
 		return err

@@ -89,7 +89,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := checkBudget(b.stream, float64(config.Rate), config.Budget); err != nil {
 		return err
 	}
-	if b.endpoint, err = transport.Listen(transport.Config{Identity: config.Feed, Address: config.ListenAddress}); err != nil {
+	if b.endpoint, err = transport.Listen(transport.Config{Identity: config.Feed, Host: config.Host, Address: config.ListenAddress}); err != nil {
 		return err
 	}
 	config.Logger.Info("broadcasting; the pre-roll lasts until the first segment", "epoch", epoch,

@@ -92,7 +92,7 @@ func RunCoordinator(ctx context.Context, config CoordinatorConfig) error {
 	}
 	defer lock.Close()
 	listenAddress := cmp.Or(config.ListenAddress, transport.DeriveListenAddress(addresses[config.Index]))
-	endpoint, err := transport.Listen(transport.Config{Identity: key, Address: listenAddress, Meter: config.Meter})
+	endpoint, err := transport.Listen(transport.Config{Identity: key, Host: config.Host, Address: listenAddress, Meter: config.Meter})
 	if err != nil {
 		return fmt.Errorf("start the coordinator: %w", err)
 	}

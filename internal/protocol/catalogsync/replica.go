@@ -55,7 +55,7 @@ func (r *Replica) CatchUp(ctx context.Context, self *identity.Identity, stateDir
 			r.Logger.Warn("continuing without a server's saved catalog", "error", err)
 		}
 	}
-	endpoint, err := transport.Listen(transport.Config{Identity: self})
+	endpoint, err := transport.Listen(transport.Config{Identity: self, Host: r.Host})
 	if err != nil {
 		return fmt.Errorf("ask the servers for a newer catalog: %w", err)
 	}
