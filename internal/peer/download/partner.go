@@ -53,7 +53,7 @@ func (p *partner) pickPiece(now time.Time, isAnswer bool) (piece int, ok bool) {
 	return s.picker.Pick(p.holdings)
 }
 
-// hasBacklogRoom reports whether one more piece may be promised.
+// hasBacklogRoom reports whether one more piece may be added to the upload backlog.
 func (s *swarm) hasBacklogRoom(isAnswer bool) bool {
 	unsentCount := 0
 	for _, p := range s.partners {

@@ -227,7 +227,7 @@ func (s *session) reconcileAccountsLocked(local, remote *wire.Handshake) (*swap.
 			return nil, fmt.Errorf("settle an open swap: %w", err)
 		}
 	}
-	if !!s.stats.IsInbound {
+	if s.stats.IsInbound {
 		swaps.YieldFirstBlock()
 	}
 	return swaps, swaps.CheckLimits(s.swarm.info.PieceSize)

@@ -48,6 +48,21 @@ func TestSlowSyncDelaysNoRoundEventOrCommittedSwap(t *testing.T) {
 	})
 }
 
+// The live spool is pruned by FindOpenSwaps, so a swap that it omits can lose its piece.
+func TestSwapAgreedDuringASlowSyncIsListedAsOpen(t *testing.T) {
+	runPair(t, 0, func(t *testing.T, node, newPeer *testNode) {
+		const heldPiece, offeredPiece = 5, 201
+		conn, _ := openScriptedSession(t, node, newPeer)
+		node.ledger.syncDelay.Store(int64(time.Minute))
+		node.Submit(func() { node.needsSync = true })
+		time.Sleep(2 * time.Second)
+		sendMessages(t, conn, &wire.Holdings{Data: []byte{offeredPiece}}, &wire.Request{Sequence: 1, Piece: heldPiece})
+		time.Sleep(10 * time.Second)
+		expectEqual(t, "records", len(node.ledger.Members()), 0)
+		expectEqual(t, "listed", slices.Contains(node.FindOpenSwaps(packInfo.Content).Unacknowledged, heldPiece), true)
+	})
+}
+
 func TestFreeRiderIsDroppedWhileEverySyncIsSlow(t *testing.T) {
 	runPair(t, 50, func(t *testing.T, honest, freeRider *testNode) {
 		partner := startNode(t, 3, newMemorySwarm(packInfo, 150, 100))

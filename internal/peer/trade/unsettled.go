@@ -8,6 +8,7 @@ import (
 )
 
 // OpenSwaps describes the unsettled swaps of one content with all partners, connected or not.
+// It includes a swap twice if both a session and the ledger have it.
 type OpenSwaps struct {
 	Count int
 	// Unacknowledged lists the pieces that partners may still ask this peer to upload.
@@ -22,8 +23,8 @@ func (e *Engine) FindOpenSwaps(content wire.ContentID) (open OpenSwaps) {
 	selectContent := func(swaps []swap.Swap) []swap.Swap {
 		return slices.DeleteFunc(slices.Clone(swaps), func(entry swap.Swap) bool { return entry.Content != content })
 	}
-	for _, member := range e.config.Ledger.Members() {
-		account, err := swap.DecodeAccount(e.config.Ledger.Get(member))
+	for _, record := range e.listRecords() {
+		account, err := swap.DecodeAccount(record)
 		if err != nil {
 			continue // No session can open on this record, so none of its swaps can resume.
 		}
@@ -36,4 +37,17 @@ func (e *Engine) FindOpenSwaps(content wire.ContentID) (open OpenSwaps) {
 		}
 	}
 	return open
+}
+
+// listRecords includes the sessions' accounts, which are ahead of the ledger during a slow sync.
+func (e *Engine) listRecords() (records [][]byte) {
+	e.mutex.Lock()
+	for _, s := range e.listOpenSessionsLocked() {
+		records = append(records, s.swaps.Encode())
+	}
+	e.mutex.Unlock()
+	for _, member := range e.config.Ledger.Members() {
+		records = append(records, e.config.Ledger.Get(member))
+	}
+	return records
 }
