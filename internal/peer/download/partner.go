@@ -6,7 +6,6 @@ import (
 
 	"pollen/internal/peer/partners"
 	"pollen/internal/peer/picker"
-	"pollen/internal/peer/swap"
 	"pollen/internal/peer/trade"
 	"pollen/internal/protocol/wire"
 )
@@ -62,18 +61,14 @@ func (s *swarm) hasBacklogRoom(isAnswer bool) bool {
 	return unsentCount < s.backlogLimit || isAnswer && unsentCount < s.answerBacklogLimit
 }
 
-// computeDepth returns the number of open swaps that keeps the pair busy: those
-// in flight, plus those that will finish while the next ones are being agreed.
-// More would only tie pieces to a partner that may be slow to deliver them.
+// computeDepth returns the number of open swaps that keeps the pair busy.
 func (p *partner) computeDepth(now time.Time) int {
 	timers := p.swarm.partnerSet.Timers()
-	leadTime := p.stats.AgreementDelay + 2*timers.Round
 	rate := p.receiveRate.readRate(now, timers.Starvation)
 	if len(p.swarm.partners) == 1 {
 		rate = max(rate, p.swarm.describeJob().UploadRate) // No other partner could deliver them sooner.
 	}
-	leadBytes := rate * leadTime.Seconds()
-	return swap.MaxBalance + int(2*leadBytes)/p.swarm.config.Header.PieceSize
+	return partners.ComputeRequestDepth(rate, p.stats.AgreementDelay, timers.Round, p.swarm.config.Header.PieceSize)
 }
 
 // ShouldDrain implements trade.Partner.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"pollen/internal/peer/partners"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/transport"
 )
@@ -17,9 +18,6 @@ const (
 	// dialGracePeriod lets an attempt finish after its free slot has been filled:
 	// cancelling a handshake wastes it on both sides.
 	dialGracePeriod = time.Second
-	// unproductiveBackoffFactor multiplies the redial interval after a session
-	// that is likely to fail in the same way again.
-	unproductiveBackoffFactor = 16
 )
 
 // backoff keeps the engine from reconnecting to a member too soon.
@@ -87,11 +85,9 @@ func (e *Engine) recordBackoffLocked(now time.Time, s *session, cause error) {
 	if e.backoffs[s.member].refuseInbound || errors.Is(cause, transport.ErrNetworkChanged) {
 		return
 	}
-	interval := s.swarm.config.RedialInterval
 	deliveredNothing := errors.Is(cause, errStalled) && s.stats.ReceivedBytes < int64(s.swarm.info.PieceSize)
-	if deliveredNothing || errors.Is(cause, errInvalidData) || isPairUnusable(cause) {
-		interval = unproductiveBackoffFactor * max(interval, s.swarm.config.StallTimeout)
-	}
+	isUnproductive := deliveredNothing || errors.Is(cause, errInvalidData) || isPairUnusable(cause)
+	interval := partners.ComputeRedialDelay(s.swarm.config.RedialInterval, s.swarm.config.StallTimeout, isUnproductive)
 	e.backoffs[s.member] = backoff{until: now.Add(interval), refuseInbound: deliveredNothing}
 }
 
