@@ -63,7 +63,7 @@ type Config struct {
 	Watch          bool
 	TraceDirectory string
 	Host           host.Host
-	Intercept      transport.Interceptor
+	WrapSender     func(*transport.Conn, transport.Sender) transport.Sender // see transport.Config
 	Logger         *slog.Logger
 }
 
@@ -153,7 +153,7 @@ func (p *Peer) openResources() error {
 		return err
 	}
 	p.endpoint, err = transport.Listen(transport.Config{
-		Identity: p.identity, Host: config.Host, Address: config.ListenAddress, PortMapping: config.PortMapping, Intercept: config.Intercept,
+		Identity: p.identity, Host: config.Host, Address: config.ListenAddress, PortMapping: config.PortMapping, WrapSender: config.WrapSender,
 	})
 	if err != nil {
 		return err

@@ -36,6 +36,7 @@ type stream interface {
 // Conn is an authenticated connection that carries wire messages. It is safe
 // for concurrent use, and the owner must Close it.
 type Conn struct {
+	Sender
 	endpoint      *Endpoint
 	stream        stream
 	remote        identity.Remote
@@ -72,6 +73,10 @@ func (e *Endpoint) newConn(stream stream, state tls.ConnectionState, address net
 		}
 		if conn.remote.Role == identity.RoleMember {
 			conn.decoder.ReserveMemory = conn.reserveFrameMemory
+		}
+		conn.Sender = streamSender{conn}
+		if wrap := e.config.WrapSender; wrap != nil {
+			conn.Sender = wrap(conn, conn.Sender)
 		}
 		err = e.addConn(conn)
 	}

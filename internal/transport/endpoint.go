@@ -38,10 +38,6 @@ type Meter interface {
 	ChargeDatagram(payloadBytes int) bool
 }
 
-// Interceptor replaces an outgoing message, or drops it by returning nil. It
-// may block until conn.Done() to delay it. It must not modify message.
-type Interceptor func(conn *Conn, message wire.Message) wire.Message
-
 // Config configures an Endpoint. Only Identity is required.
 type Config struct {
 	Identity *identity.Identity
@@ -54,7 +50,8 @@ type Config struct {
 	// PortMapping lets a member behind NAT ask its router to forward the port.
 	PortMapping bool
 	Meter       Meter
-	Intercept   Interceptor
+	// WrapSender, if not nil, returns the Sender of each new connection.
+	WrapSender func(conn *Conn, next Sender) Sender
 	// OnVersionError, if not nil, receives each VersionError that DialServer returns.
 	OnVersionError func(error)
 }

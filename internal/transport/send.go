@@ -27,14 +27,21 @@ func getBuffer() *[]byte {
 	return buffer
 }
 
+// Sender is the sending side of a connection.
+type Sender interface {
+	Send(messages ...wire.Message) error
+}
+
+// streamSender is the Sender that writes to a Conn's stream.
+type streamSender struct{ *Conn }
+
 // Send writes messages in order and does not retain them. It blocks while the
 // pacer, the budget or the socket has no room. The messages take one write,
 // except that those before the first block do not wait for the pacer with it.
-func (c *Conn) Send(messages ...wire.Message) error {
+func (c streamSender) Send(messages ...wire.Message) error {
 	if c.IsClosed() {
 		return c.closeCause
 	}
-	messages = c.interceptMessages(messages)
 	blockIndex := slices.IndexFunc(messages, isBlock)
 	if blockIndex > 0 && c.flow != nil && c.flow.IsBacklogged() {
 		if err := c.sendBatch(messages[:blockIndex], false); err != nil {
@@ -48,20 +55,6 @@ func (c *Conn) Send(messages ...wire.Message) error {
 func isBlock(message wire.Message) bool {
 	_, ok := message.(*wire.Block)
 	return ok
-}
-
-func (c *Conn) interceptMessages(messages []wire.Message) []wire.Message {
-	intercept := c.endpoint.config.Intercept
-	if intercept == nil {
-		return messages
-	}
-	var replacements []wire.Message
-	for _, message := range messages {
-		if replacement := intercept(c, message); replacement != nil {
-			replacements = append(replacements, replacement)
-		}
-	}
-	return replacements
 }
 
 func (c *Conn) sendBatch(messages []wire.Message, hasBlock bool) (err error) {

@@ -20,6 +20,7 @@ import (
 	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/testbed/lab/misbehave"
 	"pollen/internal/transport"
 )
 
@@ -116,14 +117,14 @@ func (s *swarm) startViewer() *testViewer {
 	v := &testViewer{}
 	v.Peer = requireValue(peer.New(peer.Config{
 		Invitation: requireValue(identity.ParseInvitation(invitations[0])), OutputDirectory: s.TempDir(), ListenAddress: "127.0.0.1:0", Logger: s.logger,
-		Intercept: func(_ *transport.Conn, message wire.Message) wire.Message {
+		WrapSender: misbehave.Interceptor(func(_ *transport.Conn, message wire.Message) wire.Message {
 			v.uplink.RLock()
 			defer v.uplink.RUnlock()
 			if _, isReceipt := message.(*wire.LiveReceipt); isReceipt && v.dropsReceipts.Load() {
 				return nil
 			}
 			return message
-		},
+		}).WrapSender,
 	}))
 	s.Cleanup(ui.ServePlayer(v.Peer, s.logger))
 	s.startTask(v.Run)

@@ -27,8 +27,8 @@ const (
 )
 
 // NewInterceptor returns the rewriting of outgoing messages that implements behavior.
-func NewInterceptor(behavior scenario.Behavior) (transport.Interceptor, error) {
-	interceptor, ok := map[scenario.Behavior]transport.Interceptor{
+func NewInterceptor(behavior scenario.Behavior) (Interceptor, error) {
+	interceptor, ok := map[scenario.Behavior]Interceptor{
 		scenario.FreeRider:      dropBlocksAndLeave,
 		scenario.Wiper:          dropBlocksAndLeave,
 		scenario.Staller:        stallSwaps,

@@ -27,10 +27,12 @@ var wipedFileNames = [...]string{"identity", "ledger"}
 
 // Run runs one member with behavior until ctx is done or, with
 // config.ExitOnComplete, until its pack is complete.
-func Run(ctx context.Context, behavior scenario.Behavior, config peer.Config) (err error) {
-	if config.Intercept, err = NewInterceptor(behavior); err != nil {
+func Run(ctx context.Context, behavior scenario.Behavior, config peer.Config) error {
+	interceptor, err := NewInterceptor(behavior)
+	if err != nil {
 		return err
 	}
+	config.WrapSender = interceptor.WrapSender
 	if behavior == scenario.Wiper {
 		return runWiper(ctx, config)
 	}
