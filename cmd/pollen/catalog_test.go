@@ -11,8 +11,8 @@ import (
 
 	"pollen/internal/operator"
 	"pollen/internal/peer"
+	"pollen/internal/platform/freeport"
 	"pollen/internal/testbed/localswarm"
-	"pollen/internal/transport"
 )
 
 // findServerAddresses returns the two consecutive addresses that "pollen init"
@@ -193,7 +193,7 @@ func TestMembersFailOverFromAnOriginWithoutTheirPack(t *testing.T) {
 			t.Parallel()
 			s := startTestSwarm(t, 12e6, 3)
 			s.Server.Stop()
-			addresses, err := transport.FindLoopbackAddresses(1)
+			addresses, err := freeport.FindLoopbackAddresses(1)
 			requireNoError(t, err)
 			current := s.Operator.Catalog()
 			// With this share, the second origin is nearly every member's first choice.

@@ -16,6 +16,7 @@ import (
 	"pollen/internal/operator"
 	"pollen/internal/peer/originclient"
 	"pollen/internal/peer/picker"
+	"pollen/internal/platform/freeport"
 	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
@@ -34,7 +35,7 @@ type fixture struct {
 
 func newFixture(tb testing.TB, packSize int, budget string, originCount int) *fixture {
 	f := &fixture{TB: tb, sourcePath: tb.TempDir()}
-	origins, err := transport.FindLoopbackAddresses(originCount)
+	origins, err := freeport.FindLoopbackAddresses(originCount)
 	f.checkError(err)
 	f.directory, err = operator.Init(tb.TempDir(), operator.InitOptions{Budget: budget, Origins: origins})
 	f.checkError(err)

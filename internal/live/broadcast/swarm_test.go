@@ -17,6 +17,7 @@ import (
 	"pollen/internal/origin"
 	"pollen/internal/peer"
 	"pollen/internal/peer/ui"
+	"pollen/internal/platform/freeport"
 	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
@@ -50,7 +51,7 @@ func requireValue[T any](value T, err error) T {
 func startSwarm(t *testing.T) *swarm {
 	t.Helper()
 	t.Parallel()
-	addresses := requireValue(transport.FindLoopbackAddresses(2))
+	addresses := requireValue(freeport.FindLoopbackAddresses(2))
 	address := addresses[0]
 	options := operator.InitOptions{Budget: "20MB/s", Coordinators: []string{address}, Origins: addresses[1:]}
 	s := &swarm{T: t, directory: requireValue(operator.Init(t.TempDir(), options)), logger: slog.New(slog.NewTextHandler(t.Output(), nil))}

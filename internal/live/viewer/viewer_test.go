@@ -12,11 +12,11 @@ import (
 	"pollen/internal/peer/trade"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/platform/freeport"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/wire"
-	"pollen/internal/transport"
 )
 
 // testViewer is a Viewer whose rounds and clock the test drives.
@@ -170,7 +170,7 @@ func TestPieceMissingFromTheSpoolIsReportedAsLost(t *testing.T) {
 
 func TestViewerDialsTheOriginsInItsOrder(t *testing.T) {
 	v := newTestViewer(t)
-	addresses, err := transport.FindLoopbackAddresses(4)
+	addresses, err := freeport.FindLoopbackAddresses(4)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -15,9 +15,9 @@ import (
 	"pollen/internal/operator"
 	"pollen/internal/peer"
 	"pollen/internal/peer/store"
+	"pollen/internal/platform/freeport"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/testbed/audit"
-	"pollen/internal/transport"
 )
 
 const (
@@ -50,7 +50,7 @@ type Member struct {
 // which also receives the logs, traces and outputs. budget is written as in
 // pollen.toml, or empty for the default.
 func New(executable, directory, budget string) (*Swarm, error) {
-	addresses, err := transport.FindLoopbackAddresses(2)
+	addresses, err := freeport.FindLoopbackAddresses(2)
 	if err != nil {
 		return nil, err
 	}

@@ -1,4 +1,4 @@
-package transport
+package freeport
 
 import "testing"
 

@@ -1,4 +1,6 @@
-package transport
+// Package freeport chooses ports for servers whose addresses are signed before they
+// start, as in the demo.
+package freeport
 
 import (
 	"errors"
@@ -37,10 +39,21 @@ func reservePort(port int) (address string, err error) {
 		return "", err
 	}
 	address = fmt.Sprintf("127.0.0.1:%d", port)
-	listener, socket, err := (SystemNetwork{}).Listen(address)
-	if err != nil {
+	if err := checkBindable(address); err != nil {
 		return "", errors.Join(err, lock.Close())
 	}
 	time.AfterFunc(reservationPeriod, func() { _ = lock.Close() }) // It carries no data.
-	return address, errors.Join(listener.Close(), socket.Close())
+	return address, nil
+}
+
+func checkBindable(address string) error {
+	socket, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", address)
+	if err == nil {
+		err = listener.Close()
+	}
+	return errors.Join(err, socket.Close())
 }
