@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"pollen/internal/peer/store"
 	"pollen/internal/protocol/wire"
 )
 
@@ -14,7 +15,7 @@ func TestConfirmedStatusSeesADeletionBeforeAnyScan(t *testing.T) {
 	for piece := range source.Header().PieceCount() {
 		writePieces(t, download, source, piece)
 	}
-	commitPieces(t, download)
+	runStoreUntil(t, download, func(status store.Status) bool { return status.State == store.Complete })
 	before := download.ConfirmStatus().State
 	if err := os.Remove(filepath.Join(download.config.OutputDirectory, "film")); err != nil {
 		t.Fatal(err)

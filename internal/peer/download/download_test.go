@@ -1,15 +1,19 @@
 package download
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"pollen/internal/peer/store"
 	"pollen/internal/peer/trade"
+	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
@@ -46,7 +50,7 @@ func buildSource(t testing.TB) *manifest.Source {
 }
 
 // openDownload returns a Download on a 200 kbit/s link whose store commits only
-// when the test calls commitPieces.
+// when the test runs it.
 func openDownload(t testing.TB, source *manifest.Source) *swarm {
 	t.Helper()
 	download, err := Open(Config{
@@ -78,11 +82,20 @@ func writePieces(t *testing.T, download *swarm, source *manifest.Source, pieces 
 	}
 }
 
-func commitPieces(t *testing.T, download *swarm) {
+func runStoreUntil(t *testing.T, download *swarm, condition func(store.Status) bool) {
 	t.Helper()
-	if err := download.store.Flush(); err != nil {
-		t.Fatal(err)
-	}
+	var task sync.WaitGroup
+	defer task.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	task.Go(func() { download.Run(ctx) })
+	waittest.Until(t, "the store has the expected status", func() bool { return condition(download.store.Status()) })
+}
+
+// commitFirstPiece takes a download to which one piece has been written.
+func commitFirstPiece(t *testing.T, download *swarm) {
+	t.Helper()
+	runStoreUntil(t, download, func(status store.Status) bool { return status.HeldCount > 0 })
 }
 
 func addPartner(t testing.TB, download *swarm) *partner {
@@ -110,7 +123,7 @@ func TestPartnersLearnOfAPieceOnlyWhileItIsDurable(t *testing.T) {
 	}
 	writePieces(t, uploader, source, 7)
 	expectOffered("written", false)
-	commitPieces(t, uploader)
+	commitFirstPiece(t, uploader)
 	expectOffered("committed", true)
 	uploader.withdrawPieces([]int{7})
 	expectOffered("withdrawn", false)
@@ -159,9 +172,9 @@ func TestNothingIsRequestedWhilePiecesMayBeOnDisk(t *testing.T) {
 	source := buildSource(t)
 	uploader, earlier := openDownload(t, source), openDownload(t, source)
 	writePieces(t, uploader, source, 7)
-	commitPieces(t, uploader)
+	commitFirstPiece(t, uploader)
 	writePieces(t, earlier, source, 0)
-	commitPieces(t, earlier)
+	commitFirstPiece(t, earlier)
 	damagedFilm := make([]byte, source.Table().Files[0].Size)
 	damagedFilm[6*wire.BlockSize] = 1 // in piece 7
 	setupErr := errors.Join(earlier.Close(), os.WriteFile(filepath.Join(earlier.config.OutputDirectory, "film"), damagedFilm, 0o600))
@@ -180,7 +193,7 @@ func TestNothingIsRequestedWhilePiecesMayBeOnDisk(t *testing.T) {
 		if asksOrigin := !download.Demand().IsPaused; asksPartner != isImported || asksOrigin != isImported {
 			t.Errorf("imported %t: actual asks the partner %t and the origin %t", isImported, asksPartner, asksOrigin)
 		}
-		commitPieces(t, download)
+		runStoreUntil(t, download, func(status store.Status) bool { return !status.IsImporting })
 	}
 	if err := download.Close(); err != nil {
 		t.Error(err)

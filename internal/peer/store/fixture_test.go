@@ -294,3 +294,15 @@ func (m *member) checkHeldPieces() error {
 	}
 	return nil
 }
+
+// Flush is the synchronous alternative to Run: it scans for changed files and
+// does all outstanding work. After an error the store must be closed.
+func (s *Store) Flush() error {
+	err := s.scanOutput()
+	for hasWork := true; hasWork && err == nil; {
+		err = s.runStep(true)
+		_, hasWork = s.getCommitDelay()
+		hasWork = hasWork || s.pack.needsHashing()
+	}
+	return err
+}

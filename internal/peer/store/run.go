@@ -63,18 +63,6 @@ func (s *Store) Run(ctx context.Context) {
 	}
 }
 
-// Flush is the synchronous alternative to Run: it scans for changed files and
-// does all outstanding work. After an error the store must be closed.
-func (s *Store) Flush() error {
-	err := s.scanOutput()
-	for hasWork := true; hasWork && err == nil; {
-		err = s.runStep(true)
-		_, hasWork = s.getCommitDelay()
-		hasWork = hasWork || s.pack.needsHashing()
-	}
-	return err
-}
-
 func (s *Store) scanOutput() error {
 	if err := s.version.checkPresent(); err != nil || s.pack == nil {
 		return err

@@ -16,7 +16,7 @@
 //
 // After an I/O error the store pauses, then reloads its state as after a crash.
 //
-// Run, Flush and Close must not overlap; callbacks come from them, with no
+// Run and Close must not overlap; callbacks come from them, with no
 // lock held. The other methods are safe for concurrent use.
 package store
 
