@@ -52,8 +52,6 @@ type Config struct {
 	Meter       Meter
 	// WrapSender, if not nil, returns the Sender of each new connection.
 	WrapSender func(conn *Conn, next Sender) Sender
-	// OnVersionError, if not nil, receives each VersionError that DialServer returns.
-	OnVersionError func(error)
 }
 
 // Endpoint is a node's listening port and all of its connections. It is safe

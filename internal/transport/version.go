@@ -104,9 +104,6 @@ type serverVersions struct {
 
 func (e *Endpoint) recordServerVersion(server serverKey, dialErr error) {
 	mismatch, isMismatch := errors.AsType[*VersionError](dialErr)
-	if isMismatch && e.config.OnVersionError != nil {
-		defer e.config.OnVersionError(mismatch)
-	}
 	versions := &e.serverVersions
 	versions.mutex.Lock()
 	defer versions.mutex.Unlock()

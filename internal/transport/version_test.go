@@ -42,14 +42,13 @@ func TestOnlyAnAuthenticatedServerReportsAnotherVersion(t *testing.T) {
 		"member":           {identitytest.NewMember(t, authority, 2), wire.Version + 1, ""},
 		"another operator": {identitytest.NewServer(t, identitytest.NewAuthority(t), identity.RoleCoordinator), wire.Version + 1, ""},
 	} {
-		var notified error
-		member := startEndpoint(t, Config{Identity: identitytest.NewMember(t, authority, 1), OnVersionError: func(err error) { notified = err }})
+		member := startEndpoint(t, Config{Identity: identitytest.NewMember(t, authority, 1)})
 		address := transporttest.ServeVersion(t, "127.0.0.1:0", test.server, test.version)
 		_, dialErr := member.DialServer(newTestContext(t), address, identity.RoleCoordinator)
 		if dialErr == nil {
 			t.Fatalf("%s: DialServer succeeded", name)
 		}
-		for _, err := range []error{dialErr, notified, member.CheckServerVersions()} {
+		for _, err := range []error{dialErr, member.CheckServerVersions()} {
 			mismatch, isMismatch := errors.AsType[*VersionError](err)
 			if isMismatch != (test.expected != "") || (isMismatch && !strings.Contains(mismatch.Error(), test.expected)) {
 				t.Errorf("%s: error = %v, expected the VersionError text %q", name, err, test.expected)

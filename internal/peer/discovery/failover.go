@@ -101,5 +101,8 @@ func (m *Service) tryCoordinators(ctx context.Context, timeout *time.Duration) (
 			failure = err
 		}
 	}
+	if m.config.OnUnreachable != nil {
+		m.config.OnUnreachable()
+	}
 	return 0, failure
 }

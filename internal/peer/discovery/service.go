@@ -50,6 +50,8 @@ type Config struct {
 	OnStream func(payload []byte)
 	// OnConfirmation is called when IsConfirmed may have changed. It must not block.
 	OnConfirmation func()
+	// OnUnreachable is called each time that every coordinator has been tried without success.
+	OnUnreachable func()
 	// OnRateEstimate receives the upload rate that a coordinator's probe measured.
 	OnRateEstimate func(bytesPerSecond int64)
 	Logger         *slog.Logger

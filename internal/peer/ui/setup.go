@@ -61,7 +61,7 @@ func (a *api) fetchCatalog(ctx context.Context, invitation *identity.Invitation)
 	host, _, _ := net.SplitHostPort(a.config.Peer.ListenAddress) // a running peer may have the port
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	endpoint, err := transport.Listen(transport.Config{Identity: device, Address: net.JoinHostPort(host, "0"), OnVersionError: abort})
+	endpoint, err := transport.Listen(transport.Config{Identity: device, Address: net.JoinHostPort(host, "0")})
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +75,12 @@ func (a *api) fetchCatalog(ctx context.Context, invitation *identity.Invitation)
 		Identity:  device,
 		Report:    func() wire.Report { return wire.Report{State: wire.StateStarting} },
 		OnCatalog: func(received *catalog.Catalog) { fetched = received; cancel() },
-		Logger:    a.config.Logger,
+		OnUnreachable: func() {
+			if err := endpoint.CheckServerVersions(); err != nil {
+				abort(err)
+			}
+		},
+		Logger: a.config.Logger,
 	}).Run(ctx)
 	if fetched == nil {
 		return nil, errors.Join(err, context.Cause(ctx))

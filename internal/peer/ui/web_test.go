@@ -1,6 +1,7 @@
 package ui
 
 import (
+	"errors"
 	"io"
 	"log/slog"
 	"net/http"
@@ -8,6 +9,15 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"pollen/internal/coordinator/coordinatortest"
+	"pollen/internal/peer"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/transport"
+	"pollen/internal/transport/transporttest"
 )
 
 func startPage(t *testing.T, profileDirectory string) (baseURL, token string) {
@@ -78,5 +88,22 @@ func TestDamagedSettingsNameTheRemedy(t *testing.T) {
 		if _, err := loadSettings(directory); err == nil || !strings.Contains(err.Error(), "delete it") {
 			t.Errorf("%s: actual %v, expected an error with a remedy", content, err)
 		}
+	}
+}
+
+func TestInvitationCheckNeedsOneCompatibleCoordinator(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	newer := transporttest.ServeVersion(t, "127.0.0.1:0", identitytest.NewServer(t, cluster.Authority, identity.RoleCoordinator), wire.Version+1)
+	addresses, member := []string{newer, cluster.Addresses[0]}, identity.MemberID(1)
+	for catalog.RankCoordinators(member, addresses)[0] != newer {
+		member++
+	}
+	a := &api{config: Config{Peer: peer.Config{ListenAddress: "127.0.0.1:0"}, Logger: slog.New(slog.DiscardHandler)}}
+	if _, err := a.fetchCatalog(t.Context(), cluster.Authority.Invite(member, addresses)); err != nil {
+		t.Errorf("with a compatible second coordinator: actual %v, expected no error", err)
+	}
+	_, err := a.fetchCatalog(t.Context(), cluster.Authority.Invite(member, addresses[:1]))
+	if _, isMismatch := errors.AsType[*transport.VersionError](err); !isMismatch {
+		t.Errorf("without it: actual %v, expected a VersionError", err)
 	}
 }
