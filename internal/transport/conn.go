@@ -67,7 +67,8 @@ func (e *Endpoint) newConn(stream stream, state tls.ConnectionState, address net
 	conn = &Conn{endpoint: e, stream: stream, remoteAddress: convertAddress(address), established: time.Now(), done: make(chan struct{})}
 	conn.sendSlot = make(semaphore, 1)
 	conn.reader.conn, conn.isReversed = conn, state.ServerName == reverseDialName
-	if conn.remote, err = identity.ParseRemote(state); err == nil {
+	conn.remote, err = identity.ParseRemote(state)
+	if err == nil {
 		if e.isMember() {
 			conn.flow = e.pacer.NewFlow(conn.remote.Role == identity.RoleMember)
 		}

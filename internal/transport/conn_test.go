@@ -154,7 +154,7 @@ type recordedStream struct {
 func (s recordedStream) Read(buffer []byte) (int, error) { return s.input.Read(buffer) }
 
 func FuzzReceive(f *testing.F) {
-	frame, err := wire.Append(make([]byte, stampFrameBytes), &wire.Request{Sequence: 1})
+	frame, err := wire.Append(make([]byte, feedbackFrameBytes), &wire.Request{Sequence: 1})
 	requireNoError(f, err)
 	f.Add(frame)
 	endpoint := &Endpoint{config: Config{Identity: identitytest.NewMember(f, identitytest.NewAuthority(f), 1)}}

@@ -39,7 +39,8 @@ var (
 // signal, which must make the member call Answer. ctx should have a deadline.
 func (e *Endpoint) Connect(ctx context.Context, member identity.MemberID, remote wire.Route, signal func() error) (conn *Conn, err error) {
 	err = e.admitOutbound(ctx, func(ctx context.Context) error {
-		if conn, err = e.connectByRoute(ctx, member, remote, signal); err != nil {
+		conn, err = e.connectByRoute(ctx, member, remote, signal)
+		if err != nil {
 			return err
 		}
 		return conn.expectMember(member)
@@ -76,12 +77,13 @@ func (e *Endpoint) connectByRoute(ctx context.Context, member identity.MemberID,
 }
 
 func (e *Endpoint) awaitReverseDial(ctx context.Context, member identity.MemberID, signal func() error) (*Conn, error) {
-	arrived, ok := e.reverseDials.open(member)
+	arrived, ok := e.reverseDials.addWaiter(member)
 	if !ok {
 		return nil, ErrAlreadyConnected
 	}
 	defer func() {
-		if e.reverseDials.remove(member); len(arrived) > 0 {
+		e.reverseDials.removeWaiter(member)
+		if len(arrived) > 0 {
 			(<-arrived).shutDown()
 		}
 	}()

@@ -107,7 +107,8 @@ func TestLostSignalIsRepeated(t *testing.T) {
 	members := startMembers(t, wire.Punchable, wire.Punchable)
 	ctx, signalCount := newTestContext(t), 0
 	initiated, err := members[0].Connect(ctx, 2, members[1].Route(), func() error {
-		if signalCount++; signalCount == 2 {
+		signalCount++
+		if signalCount == 2 {
 			go func() { _ = members[1].Answer(ctx, 1, members[0].Route()) }()
 		}
 		return nil

@@ -31,10 +31,10 @@ const (
 	kindReady
 )
 
-// datagramBytes is the size of every kind, so an answer amplifies nothing.
+// datagramBytes is the size of every kind, so a response is no larger than its request.
 const datagramBytes = 1 + 8 + 16 + 2
 
-// datagram is an unauthenticated hint. It never decides who a node is.
+// datagram is unauthenticated. It only suggests an address, which the TLS handshake then verifies.
 type datagram struct {
 	datagramID
 	address netip.AddrPort

@@ -30,8 +30,8 @@ type dialBackToken = [5]byte
 func (e *Endpoint) requestDialBack(ctx context.Context, coordinator *Conn, port uint16, isUnlikely bool) bool {
 	request := wire.DialBack{Port: port}
 	binary.BigEndian.PutUint32(request.Token[1:], rand.Uint32())
-	arrived, _ := e.dialBacks.open(request.Token)
-	defer e.dialBacks.remove(request.Token)
+	arrived, _ := e.dialBacks.addWaiter(request.Token)
+	defer e.dialBacks.removeWaiter(request.Token)
 	if coordinator.Send(&request) != nil {
 		return false
 	}

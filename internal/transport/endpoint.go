@@ -81,10 +81,10 @@ type Endpoint struct {
 	networkChanged    wait.Broadcast
 	mappedPort        atomic.Uint32
 	partnerWriteCount atomic.Uint64 // writes received from partners
-	datagrams         mailboxes[datagramID, netip.AddrPort]
-	dialBacks         mailboxes[dialBackToken, struct{}]
-	reverseDials      mailboxes[identity.MemberID, *Conn]
-	arrivals          mailboxes[identity.MemberID, struct{}]
+	datagrams         waiterMap[datagramID, netip.AddrPort]
+	dialBacks         waiterMap[dialBackToken, struct{}]
+	reverseDials      waiterMap[identity.MemberID, *Conn]
+	arrivals          waiterMap[identity.MemberID, struct{}]
 	pendingAnswers    sync.Map // The keys are the wire.Contact values of the running calls of Answer.
 
 	ctx    context.Context // ends with Close
@@ -124,7 +124,7 @@ func Listen(config Config) (*Endpoint, error) {
 	}
 	e.tlsConfig.NextProtos = []string{wire.Protocol, versionProtocol, firstProtocol}
 	e.tlsConfig.GetConfigForClient = selectUpgradeNotice
-	e.tlsConfig.DynamicRecordSizingDisabled = true // A block is useless until it is whole.
+	e.tlsConfig.DynamicRecordSizingDisabled = true // Small first records would not deliver a block sooner.
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.startQUIC = sync.OnceValue(e.listenQUIC)
 	e.SetRoute(wire.Route{})
@@ -172,7 +172,7 @@ func (e *Endpoint) Close() error {
 		conn.shutDown()
 	}
 	e.tasks.Wait()
-	if e.startQUIC() == nil { // It fails from now on, unless it has succeeded before.
+	if e.startQUIC() == nil { // After cancel, it succeeds only if QUIC was already running.
 		err = errors.Join(err, e.quic.Close())
 	}
 	err = errors.Join(err, e.udp.Close())

@@ -1,9 +1,10 @@
 package transport
 
 import (
-	"container/heap"
 	"container/list"
 	"sync"
+
+	"pollen/internal/platform/indexheap"
 )
 
 // fairPool bounds a resource that remote nodes hold for as long as they like. Beyond
@@ -17,14 +18,14 @@ type fairPool[K comparable] struct {
 	usedSize   int
 	leaseCount uint64 // since the start
 	owners     map[K]*poolOwner[K]
-	ranking    ownerHeap[K]
+	ranking    *indexheap.Heap[*poolOwner[K]]
 }
 
 type poolOwner[K comparable] struct {
-	key       K
-	usedSize  int
-	leases    list.List // of *lease, oldest first
-	heapIndex int
+	key      K
+	usedSize int
+	leases   list.List // of *lease, oldest first
+	position indexheap.Position
 }
 
 type lease struct {
@@ -35,7 +36,8 @@ type lease struct {
 }
 
 func newFairPool[K comparable](capacity int) *fairPool[K] {
-	return &fairPool[K]{capacity: capacity, owners: make(map[K]*poolOwner[K])}
+	ranking := indexheap.New((*poolOwner[K]).isEvictedBefore, func(owner *poolOwner[K]) *indexheap.Position { return &owner.position })
+	return &fairPool[K]{capacity: capacity, ranking: ranking, owners: make(map[K]*poolOwner[K])}
 }
 
 // acquire leases size units to key. evict must free them, and is called at most
@@ -59,8 +61,8 @@ func (p *fairPool[K]) evictAbove(size int) bool {
 		p.mutex.Unlock()
 		return false
 	}
-	victim := p.ranking[0].getOldestLease()
-	p.removeLeaseLocked(p.ranking[0], victim)
+	victim := p.ranking.Peek().getOldestLease()
+	p.removeLeaseLocked(p.ranking.Peek(), victim)
 	p.mutex.Unlock()
 	victim.evict()
 	return true
@@ -78,11 +80,7 @@ func (p *fairPool[K]) addLease(key K, added *lease) *poolOwner[K] {
 	added.sequence, added.element = p.leaseCount, owner.leases.PushBack(added)
 	p.usedSize += added.size
 	owner.usedSize += added.size
-	if isKnown {
-		heap.Fix(&p.ranking, owner.heapIndex)
-	} else {
-		heap.Push(&p.ranking, owner)
-	}
+	p.ranking.Put(owner)
 	return owner
 }
 
@@ -95,40 +93,19 @@ func (p *fairPool[K]) removeLeaseLocked(owner *poolOwner[K], removed *lease) {
 	p.usedSize -= removed.size
 	owner.usedSize -= removed.size
 	if owner.leases.Len() > 0 {
-		heap.Fix(&p.ranking, owner.heapIndex)
+		p.ranking.Put(owner)
 	} else {
-		heap.Remove(&p.ranking, owner.heapIndex)
+		p.ranking.Remove(owner)
 		delete(p.owners, owner.key)
 	}
 }
 
 func (o *poolOwner[K]) getOldestLease() *lease { return o.leases.Front().Value.(*lease) }
 
-// ownerHeap implements heap.Interface. Its root is the owner of the next victim.
-type ownerHeap[K comparable] []*poolOwner[K]
-
-func (h ownerHeap[K]) Len() int { return len(h) }
-
-func (h ownerHeap[K]) Less(i, j int) bool {
-	if h[i].usedSize != h[j].usedSize {
-		return h[i].usedSize > h[j].usedSize
+// isEvictedBefore orders owners by descending usedSize, then by their oldest lease.
+func (o *poolOwner[K]) isEvictedBefore(other *poolOwner[K]) bool {
+	if o.usedSize != other.usedSize {
+		return o.usedSize > other.usedSize
 	}
-	return h[i].getOldestLease().sequence < h[j].getOldestLease().sequence
-}
-
-func (h ownerHeap[K]) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].heapIndex, h[j].heapIndex = i, j
-}
-
-func (h *ownerHeap[K]) Push(value any) {
-	owner := value.(*poolOwner[K])
-	owner.heapIndex = len(*h)
-	*h = append(*h, owner)
-}
-
-func (h *ownerHeap[K]) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
+	return o.getOldestLease().sequence < other.getOldestLease().sequence
 }

@@ -26,7 +26,7 @@ func TestFairPoolEvictsTheOldestLeaseOfTheLargestOwner(t *testing.T) {
 	for _, release := range slices.Concat(releases, releases) {
 		release()
 	}
-	if pool.usedSize != 0 || len(pool.owners)+len(pool.ranking) != 0 {
+	if pool.usedSize != 0 || len(pool.owners)+pool.ranking.Len() != 0 {
 		t.Errorf("the released pool has size %d and owners %v, expected none", pool.usedSize, pool.owners)
 	}
 }

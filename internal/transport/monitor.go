@@ -13,7 +13,7 @@ import (
 const (
 	monitorInterval = time.Second
 	// resumeCheckCount is the number of checks after a jump of the clock in which
-	// silence confirms a suspend. The first may still see data from before it.
+	// no traffic confirms a suspend. The first may count writes buffered before the suspend.
 	resumeCheckCount = 3
 	// firstObservationCheck is the number of silent checks after which a member
 	// verifies its external address. It does so again at each doubling.
@@ -85,14 +85,14 @@ func (e *Endpoint) hasAddressChanged(previous *location, shouldObserve bool) boo
 	if !shouldObserve || !previous.route.Local.IsValid() {
 		return false
 	}
-	view := e.observeAddress(e.ctx, previous.coordinator)
-	if !view.IsValid() {
+	observation := e.observeAddress(e.ctx, previous.coordinator)
+	if !observation.IsValid() {
 		return false
 	}
 	if previous.route.Reachability == wire.Public {
-		return view.Addr() != previous.route.Public.Addr()
+		return observation.Addr() != previous.route.Public.Addr()
 	}
-	return view.Addr() != previous.route.UDP.Addr() || (previous.route.Reachability == wire.Punchable && view != previous.route.UDP)
+	return observation.Addr() != previous.route.UDP.Addr() || (previous.route.Reachability == wire.Punchable && observation != previous.route.UDP)
 }
 
 // activity is the result of one check of the traffic from partners.

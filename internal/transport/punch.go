@@ -20,11 +20,11 @@ func (e *Endpoint) punchAndDial(ctx context.Context, member identity.MemberID, r
 		return nil, err
 	}
 	readyID := makeReadyID(member, e.config.Identity.Member())
-	ready, ok := e.datagrams.open(readyID)
+	ready, ok := e.datagrams.addWaiter(readyID)
 	if !ok {
 		return nil, ErrAlreadyConnected
 	}
-	defer e.datagrams.remove(readyID)
+	defer e.datagrams.removeWaiter(readyID)
 	targets := listPunchTargets(e.Route(), remote)
 	source, err := repeatUntilDelivery(ctx, ready, func(attempt int) error {
 		e.sendDatagram(datagramID{kind: kindOpen}, targets...)
@@ -42,9 +42,9 @@ func (e *Endpoint) punchAndDial(ctx context.Context, member identity.MemberID, r
 // punchAndAccept is the side of a hole punch that called Answer.
 func (e *Endpoint) punchAndAccept(ctx context.Context, member identity.MemberID, remote wire.Route) error {
 	// A concurrent answer to the same member gets a nil channel, and punches until ctx ends.
-	arrived, isFirst := e.arrivals.open(member)
+	arrived, isFirst := e.arrivals.addWaiter(member)
 	if isFirst {
-		defer e.arrivals.remove(member)
+		defer e.arrivals.removeWaiter(member)
 	}
 	if canPunchTCP(e.Route(), remote) {
 		if conn, err := e.answerTCPPunch(ctx, remote); err == nil {

@@ -40,7 +40,8 @@ func (e *Endpoint) punchBothAndDial(ctx context.Context, member identity.MemberI
 	var tcpErr error
 	isTCPConnected := func() bool { return tcpErr == nil || errors.Is(tcpErr, ErrAlreadyConnected) }
 	tcpPunch.Go(func() {
-		if tcpConn, tcpErr = e.dialMemberTCP(ctx, member, remote.Public, e.tlsConfig); isTCPConnected() {
+		tcpConn, tcpErr = e.dialMemberTCP(ctx, member, remote.Public, e.tlsConfig)
+		if isTCPConnected() {
 			cancel()
 		}
 	})

@@ -94,7 +94,8 @@ func (e *Endpoint) setUpStream(ctx context.Context, session *quic.Conn,
 ) (_ *Conn, err error) {
 	stream := &quicStream{session: session}
 	defer time.AfterFunc(handshakeTimeout, stream.release).Stop()
-	if stream.Stream, err = obtain(ctx); err == nil {
+	stream.Stream, err = obtain(ctx)
+	if err == nil {
 		_, err = transfer(stream.Stream, []byte{0})
 	}
 	if err != nil {

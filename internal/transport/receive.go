@@ -47,7 +47,7 @@ func (c *Conn) Receive() (wire.Message, error) {
 }
 
 func (c *Conn) readFrameLocked() (wire.Message, error) {
-	if err := c.reader.skipStamp(); err != nil {
+	if err := c.reader.consumeFeedback(); err != nil {
 		return nil, err
 	}
 	return c.decoder.Decode(&c.reader)
@@ -82,31 +82,32 @@ func (c *Conn) throttleUnknownLocked(frame *wire.Unknown) error {
 	return nil
 }
 
-// frameReader reads a connection's frames and passes the stamps between them to
+// frameReader reads a connection's frames and passes the delay feedback between them to
 // the pacer.
 type frameReader struct {
 	conn *Conn
-	// lookahead holds a stamp frame, or the first byte of the next frame.
-	lookahead    [stampFrameBytes]byte
+	// lookahead holds a feedback frame, or the first byte of the next frame.
+	lookahead    [feedbackFrameBytes]byte
 	hasLookahead bool
 }
 
-// skipStamp consumes the stamp before the next frame, if there is one.
-func (r *frameReader) skipStamp() error {
+// consumeFeedback consumes the feedback before the next frame, if there is any.
+func (r *frameReader) consumeFeedback() error {
 	if !r.conn.isBetweenMembers() {
 		return nil
 	}
 	if _, err := io.ReadFull(r.conn.stream, r.lookahead[:1]); err != nil {
 		return err
 	}
-	if r.hasLookahead = r.lookahead[0] != stampMarker; r.hasLookahead {
+	r.hasLookahead = r.lookahead[0] != feedbackMarker
+	if r.hasLookahead {
 		return nil
 	}
 	if _, err := io.ReadFull(r.conn.stream, r.lookahead[1:]); err != nil {
 		return err
 	}
 	r.conn.endpoint.partnerWriteCount.Add(1)
-	r.conn.flow.ReadStamp((*[uplink.StampBytes]byte)(r.lookahead[1:]))
+	r.conn.flow.ReadFeedback((*[uplink.FeedbackBytes]byte)(r.lookahead[1:]))
 	return nil
 }
 

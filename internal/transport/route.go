@@ -38,7 +38,7 @@ func (e *Endpoint) SetRoute(route wire.Route) { e.location.Store(&location{route
 
 // DiscoverRoute determines how other members reach this one. observed is the
 // source address that coordinator sees; the coordinator must be in Receive.
-// Comparing its view with those of otherServers, as HOST:PORT, reveals a
+// Comparing its observation with those of otherServers, as HOST:PORT, reveals a
 // symmetric NAT.
 func (e *Endpoint) DiscoverRoute(ctx context.Context, coordinator *Conn, observed netip.AddrPort, otherServers ...string) wire.Route {
 	port, source := e.address.Port(), e.findSourceAddress(coordinator.remoteAddress)
@@ -51,7 +51,7 @@ func (e *Endpoint) DiscoverRoute(ctx context.Context, coordinator *Conn, observe
 		e.classifyRoute(ctx, coordinator, otherServers, &route)
 	}
 	if previous := e.Route(); previous.Public.IsValid() && (ctx.Err() != nil || coordinator.IsClosed()) {
-		return previous // An interrupted test proves nothing.
+		return previous // classifyRoute was interrupted, so route may be wrong.
 	}
 	previous := e.location.Swap(&location{route, coordinator.remoteAddress, source})
 	// A reset from the coordinator can lead here before monitorNetwork has seen the new address.
@@ -70,12 +70,12 @@ func (e *Endpoint) classifyRoute(ctx context.Context, coordinator *Conn, otherSe
 		route.IPv6 = netip.AddrPortFrom(source, e.address.Port())
 	}
 	route.Reachability = wire.Restricted
-	views := e.collectObservedAddresses(ctx, e.resolveObservers(ctx, coordinator.remoteAddress, otherServers))
-	if len(views) > 0 {
-		route.UDP = views[0]
+	observations := e.collectObservedAddresses(ctx, e.resolveObservers(ctx, coordinator.remoteAddress, otherServers))
+	if len(observations) > 0 {
+		route.UDP = observations[0]
 	}
-	// With one view, a preserved port is the only evidence of a stable mapping.
-	if (len(views) > 1 && views[0] == views[1]) || (len(views) == 1 && views[0].Port() == e.address.Port()) {
+	// With one observation, a preserved port is the only evidence of a stable mapping.
+	if (len(observations) > 1 && observations[0] == observations[1]) || (len(observations) == 1 && observations[0].Port() == e.address.Port()) {
 		route.Reachability = wire.Punchable
 	}
 }
@@ -131,7 +131,7 @@ func (e *Endpoint) resolveObservers(ctx context.Context, coordinator netip.AddrP
 }
 
 // collectObservedAddresses returns the UDP socket's address as the first two observers to answer see it.
-func (e *Endpoint) collectObservedAddresses(ctx context.Context, observers []netip.AddrPort) (views []netip.AddrPort) {
+func (e *Endpoint) collectObservedAddresses(ctx context.Context, observers []netip.AddrPort) (observations []netip.AddrPort) {
 	if e.startQUIC() != nil {
 		return nil
 	}
@@ -146,12 +146,12 @@ func (e *Endpoint) collectObservedAddresses(ctx context.Context, observers []net
 	for _, observer := range observers {
 		requests.Go(func() { results <- e.observeAddress(ctx, observer) })
 	}
-	for pending := len(observers); pending > 0 && len(views) < 2; pending-- {
-		if view := <-results; view.IsValid() {
-			views = append(views, view)
+	for pending := len(observers); pending > 0 && len(observations) < 2; pending-- {
+		if observation := <-results; observation.IsValid() {
+			observations = append(observations, observation)
 		}
 	}
-	return views
+	return observations
 }
 
 // observeAddress returns the UDP socket's address as observer sees it, or zero without an answer.
@@ -162,13 +162,13 @@ func (e *Endpoint) observeAddress(ctx context.Context, observer netip.AddrPort) 
 	ctx, cancel := context.WithTimeout(ctx, observationTimeout)
 	defer cancel()
 	answerID := datagramID{kindObserved, rand.Uint64()}
-	answer, _ := e.datagrams.open(answerID)
-	defer e.datagrams.remove(answerID)
-	view, _ := repeatUntilDelivery(ctx, answer, func(int) error {
+	answer, _ := e.datagrams.addWaiter(answerID)
+	defer e.datagrams.removeWaiter(answerID)
+	observation, _ := repeatUntilDelivery(ctx, answer, func(int) error {
 		e.sendDatagram(datagramID{kindObserve, answerID.key}, observer)
 		return nil
 	})
-	return view
+	return observation
 }
 
 // findSourceAddress returns the local address for packets to target, or zero

@@ -103,7 +103,8 @@ func TestAddressChangeSeenByTheCoordinatorClosesOtherConnections(t *testing.T) {
 	other, _ := dialEndpoint(t, member, server)
 	coordinator, _ := dialEndpoint(t, member, server)
 	for range 2 {
-		if member.DiscoverRoute(t.Context(), coordinator, member.Address()); other.IsClosed() {
+		member.DiscoverRoute(t.Context(), coordinator, member.Address())
+		if other.IsClosed() {
 			t.Fatal("a connection was closed although the public address is unchanged")
 		}
 	}
@@ -129,7 +130,8 @@ func TestChangeDetector(t *testing.T) {
 		var actual []activity
 		now := time.Now()
 		for index, writeCount := range test.writeCounts {
-			if now = now.Add(monitorInterval); index == 1 {
+			now = now.Add(monitorInterval)
+			if index == 1 {
 				now = now.Add(test.jump)
 			}
 			actual = append(actual, detector.classifyActivity(now, writeCount))

@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// Between members every write starts with stampMarker and an uplink stamp.
+	// Between members every write starts with feedbackMarker and the pacer's delay feedback.
 	// No frame has the marker as its type.
-	stampMarker     = 0
-	stampFrameBytes = 1 + uplink.StampBytes
+	feedbackMarker     = 0
+	feedbackFrameBytes = 1 + uplink.FeedbackBytes
 	// smallWriteBytes is the size up to which a write fits in one packet and,
 	// unless it has a block, does not wait for the pacer.
 	smallWriteBytes = 1200
@@ -61,33 +61,34 @@ func (c *Conn) sendBatch(messages []wire.Message, hasBlock bool) (err error) {
 	if len(messages) == 0 {
 		return nil
 	}
-	ticket, ok := c.waitForUplink(messages, hasBlock)
+	record, ok := c.waitForUplink(messages, hasBlock)
 	if !ok {
 		return c.closeCause
 	}
 	buffer := getBuffer() // Only now, so that all waiting connections share one.
 	defer bufferPool.Put(buffer)
 	if c.isBetweenMembers() {
-		stampFrame := [stampFrameBytes]byte{stampMarker}
-		*buffer = append(*buffer, stampFrame[:]...)
+		feedbackFrame := [feedbackFrameBytes]byte{feedbackMarker}
+		*buffer = append(*buffer, feedbackFrame[:]...)
 	}
 	for _, message := range messages {
-		if *buffer, err = wire.Append(*buffer, message); err != nil {
+		*buffer, err = wire.Append(*buffer, message)
+		if err != nil {
 			return err
 		}
 	}
 	c.sendSlot <- struct{}{} // Close interrupts the write that holds it.
 	defer c.sendSlot.release()
 	if c.isBetweenMembers() {
-		c.flow.WriteStamp((*[uplink.StampBytes]byte)((*buffer)[1:]), ticket)
+		c.flow.WriteFeedback((*[uplink.FeedbackBytes]byte)((*buffer)[1:]), record)
 	}
 	_, err = c.stream.Write(*buffer)
 	return c.translateError(err)
 }
 
-func (c *Conn) waitForUplink(messages []wire.Message, hasBlock bool) (uplink.Ticket, bool) {
+func (c *Conn) waitForUplink(messages []wire.Message, hasBlock bool) (uplink.SendRecord, bool) {
 	if c.flow == nil {
-		return uplink.Ticket{}, true
+		return uplink.SendRecord{}, true
 	}
 	switch byteCount := measureFrames(messages); {
 	case hasBlock:
@@ -99,11 +100,11 @@ func (c *Conn) waitForUplink(messages []wire.Message, hasBlock bool) (uplink.Tic
 	}
 }
 
-// measureFrames returns the size of a stamped write without copying any block's data.
+// measureFrames returns the size of a write and its feedback without copying any block's data.
 func measureFrames(messages []wire.Message) int {
 	scratch := getBuffer()
 	defer bufferPool.Put(scratch)
-	byteCount := stampFrameBytes
+	byteCount := feedbackFrameBytes
 	for _, message := range messages {
 		if block, ok := message.(*wire.Block); ok {
 			byteCount += block.FrameSize()

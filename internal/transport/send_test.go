@@ -13,10 +13,11 @@ func TestMeasuredSizeEqualsEncodedSize(t *testing.T) {
 		&wire.Block{Sequence: 1, Index: 200, Data: make([]byte, 1)},
 		&wire.Close{},
 	}
-	encoded := make([]byte, stampFrameBytes)
+	encoded := make([]byte, feedbackFrameBytes)
 	for index, message := range messages {
 		var err error
-		if encoded, err = wire.Append(encoded, message); err != nil {
+		encoded, err = wire.Append(encoded, message)
+		if err != nil {
 			t.Fatal(err)
 		}
 		if actual := measureFrames(messages[:index+1]); actual != len(encoded) {

@@ -31,7 +31,8 @@ func TestRecordScannerCountsMissingPayloadAtEveryOffset(t *testing.T) {
 		offset := -1
 		for chunk := range slices.Chunk(stream, chunkLength) {
 			scanner.scanBytes(chunk)
-			if offset += len(chunk); scanner.missingCount != expected[offset] {
+			offset += len(chunk)
+			if scanner.missingCount != expected[offset] {
 				t.Fatalf("chunkLength %d, offset %d: missingCount = %d, expected %d", chunkLength, offset, scanner.missingCount, expected[offset])
 			}
 		}
@@ -69,7 +70,8 @@ func connectSockets(t *testing.T) (dialed net.Conn, accepted *net.TCPConn) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	if dialed, err = new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String()); err == nil {
+	dialed, err = new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
+	if err == nil {
 		accepted, err = listener.AcceptTCP()
 	}
 	if err != nil {

@@ -34,7 +34,8 @@ func (SystemNetwork) Listen(address string) (net.Listener, net.PacketConn, error
 		if err == nil {
 			return listener, udp, nil
 		}
-		if err = errors.Join(err, udp.Close()); requested.Port != 0 || attempt == bindAttemptCount {
+		err = errors.Join(err, udp.Close())
+		if requested.Port != 0 || attempt == bindAttemptCount {
 			return nil, nil, err
 		}
 	}

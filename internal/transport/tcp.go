@@ -127,7 +127,7 @@ func (e *Endpoint) authenticateTCP(ctx context.Context, stream *tcpStream, hands
 	stream.handshakeDuration = time.Since(start)
 	conn, err := e.newConn(stream, stream.ConnectionState(), stream.socket.RemoteAddr())
 	if err == nil && conn.isBetweenMembers() {
-		// A server would pay for answering probes. A failure shows in the next Receive.
+		// Servers get no probes, because the ACKs would use their budget. The next Receive reports a failure.
 		_ = stream.socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveInterval, Interval: keepAliveInterval / 2, Count: 3})
 	}
 	return conn, err

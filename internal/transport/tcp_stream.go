@@ -35,14 +35,14 @@ func (s *tcpStream) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// encryptRecords gives the stamp of a large write its own record. It is then readable
+// encryptRecords gives the feedback of a large write its own record. It is then readable
 // with the first packet, and measures only the queue ahead of the write.
 func (s *tcpStream) encryptRecords(data []byte) error {
-	if len(data) > smallWriteBytes && data[0] == stampMarker {
-		if _, err := s.Conn.Write(data[:stampFrameBytes]); err != nil {
+	if len(data) > smallWriteBytes && data[0] == feedbackMarker {
+		if _, err := s.Conn.Write(data[:feedbackFrameBytes]); err != nil {
 			return err
 		}
-		data = data[stampFrameBytes:]
+		data = data[feedbackFrameBytes:]
 	}
 	_, err := s.Conn.Write(data)
 	return err

@@ -41,13 +41,13 @@ type socketAccount struct {
 	isClosed     bool
 }
 
-// settleAccount charges what the kernel sent beyond what conn paid in advance.
-func (g *Limiter) settleAccount(conn *meteredConn, counters SocketCounters, isWriteFinished bool) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
+// applyCounters charges what the kernel sent beyond what conn paid in advance.
+func (l *Limiter) applyCounters(conn *meteredConn, counters SocketCounters, isWriteFinished bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	now, account := time.Now(), &conn.account
 	if unpaidBytes := counters.WireBytes - account.chargedBytes; unpaidBytes > 0 {
-		g.chargeSentBytes(now, conn, int(unpaidBytes))
+		l.chargeSentBytesLocked(now, conn, int(unpaidBytes))
 	}
 	if counters.AcknowledgedBytes > account.counters.AcknowledgedBytes || account.counters.QueuedBytes == 0 {
 		account.lastProgress = now
@@ -56,83 +56,83 @@ func (g *Limiter) settleAccount(conn *meteredConn, counters SocketCounters, isWr
 		account.writingBytes = 0
 	}
 	account.counters = counters
-	g.updateQueued(now, conn)
+	l.updateQueuedLocked(now, conn)
 	if account.queuedBytes == 0 && !counters.HasUnacknowledged && now.Sub(account.lastActivity) > activityLinger {
-		delete(g.active, conn)
+		delete(l.active, conn)
 	}
 }
 
 // recordActivity has conn polled, because the kernel acknowledges what it received.
-func (g *Limiter) recordActivity(conn *meteredConn) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.markActive(time.Now(), conn)
+func (l *Limiter) recordActivity(conn *meteredConn) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.markActiveLocked(time.Now(), conn)
 }
 
 // chargeSegments pays for empty segments that no socket counter shows.
-func (g *Limiter) chargeSegments(conn *meteredConn, segmentCount int) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
+func (l *Limiter) chargeSegments(conn *meteredConn, segmentCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	byteCount := segmentCount * conn.headerBytes
-	g.bucket.Charge(time.Now(), byteCount)
-	g.recordSpend(byteCount)
+	l.bucket.Charge(time.Now(), byteCount)
+	l.recordSpendLocked(byteCount)
 }
 
-func (g *Limiter) closeAccount(conn *meteredConn) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
+func (l *Limiter) closeAccount(conn *meteredConn) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	conn.account.isClosed = true
-	g.updateQueued(time.Now(), conn)
-	delete(g.active, conn)
+	l.updateQueuedLocked(time.Now(), conn)
+	delete(l.active, conn)
 }
 
-// pollSockets settles every active socket, then resets the stalled ones.
-func (g *Limiter) pollSockets() {
-	g.mutex.Lock()
-	conns := slices.Collect(maps.Keys(g.active))
-	g.mutex.Unlock()
+// pollSockets reconciles every active socket, then resets the stalled ones.
+func (l *Limiter) pollSockets() {
+	l.mutex.Lock()
+	conns := slices.Collect(maps.Keys(l.active))
+	l.mutex.Unlock()
 	for _, conn := range conns {
 		conn.reconcileCounters(false)
 	}
 	for _, conn := range conns {
-		if g.isStalled(conn) {
+		if l.isStalled(conn) {
 			_ = conn.Close() // The connection's reader gets the error.
 		}
 	}
 }
 
-func (g *Limiter) isStalled(conn *meteredConn) bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
+func (l *Limiter) isStalled(conn *meteredConn) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	timeout := stallTimeout
-	if g.bucket.queuedBytes > g.bucket.limits.Slack/2 {
+	if l.bucket.queuedBytes > l.bucket.limits.Slack/2 {
 		timeout = congestedStallTimeout
 	}
 	return conn.account.counters.QueuedBytes > 0 && time.Since(conn.account.lastProgress) > timeout
 }
 
-func (g *Limiter) chargeSentBytes(now time.Time, conn *meteredConn, byteCount int) {
-	g.bucket.Charge(now, byteCount)
-	g.recordSpend(byteCount)
+func (l *Limiter) chargeSentBytesLocked(now time.Time, conn *meteredConn, byteCount int) {
+	l.bucket.Charge(now, byteCount)
+	l.recordSpendLocked(byteCount)
 	conn.account.chargedBytes += int64(byteCount)
 }
 
-func (g *Limiter) updateQueued(now time.Time, conn *meteredConn) {
+func (l *Limiter) updateQueuedLocked(now time.Time, conn *meteredConn) {
 	account, queuedBytes := &conn.account, 0
 	if !account.isClosed {
 		queuedBytes = account.counters.QueuedBytes + account.writingBytes
 	}
-	g.bucket.AddQueued(now, queuedBytes-account.queuedBytes)
+	l.bucket.AddQueued(now, queuedBytes-account.queuedBytes)
 	account.queuedBytes = queuedBytes
 }
 
-func (g *Limiter) markActive(now time.Time, conn *meteredConn) {
+func (l *Limiter) markActiveLocked(now time.Time, conn *meteredConn) {
 	if conn.account.isClosed {
 		return
 	}
-	if len(g.active) == 0 {
-		g.wake.Notify()
+	if len(l.active) == 0 {
+		l.wake.Notify()
 	}
 	conn.account.lastActivity = now
-	g.active[conn] = struct{}{}
+	l.active[conn] = struct{}{}
 }

@@ -2,7 +2,7 @@
 //
 // The invariant: in every interval at least Limits.Window long, the bytes on
 // the wire do not exceed the rate times the interval's length. A Bucket is the
-// pure arithmetic. A Gate shares one Bucket among all connections of a process
+// pure arithmetic. A Limiter shares one Bucket among all connections of a process
 // in priority order and charges packet headers, acknowledgements and
 // retransmissions as well as payload.
 //
@@ -72,7 +72,7 @@ func NewBucket(bytesPerSecond int64, now time.Time) *Bucket {
 // Limits returns the parameters in force.
 func (b *Bucket) Limits() Limits { return b.limits }
 
-// SetRate changes the budget. A debt is kept.
+// SetRate changes the budget. Negative tokens are kept.
 func (b *Bucket) SetRate(now time.Time, bytesPerSecond int64) {
 	b.refillTokens(now)
 	b.limits = ComputeLimits(bytesPerSecond)
@@ -80,7 +80,8 @@ func (b *Bucket) SetRate(now time.Time, bytesPerSecond int64) {
 
 // Take removes byteCount tokens and reports whether there were enough.
 func (b *Bucket) Take(now time.Time, byteCount int) bool {
-	if b.refillTokens(now); b.tokens < float64(byteCount) {
+	b.refillTokens(now)
+	if b.tokens < float64(byteCount) {
 		return false
 	}
 	b.tokens -= float64(byteCount)
@@ -88,7 +89,7 @@ func (b *Bucket) Take(now time.Time, byteCount int) bool {
 }
 
 // Charge removes byteCount tokens for bytes that were already sent, even if
-// that leaves a debt.
+// the tokens become negative.
 func (b *Bucket) Charge(now time.Time, byteCount int) {
 	b.refillTokens(now)
 	b.tokens -= float64(byteCount)

@@ -68,7 +68,8 @@ func TestBucketSustainsRefillRateAndRepaysDebt(t *testing.T) {
 		for range 100 {
 			debt, size := rapid.IntRange(0, 1e5).Draw(t, "debt"), rapid.IntRange(1000, bucket.Limits().Burst).Draw(t, "size")
 			bucket.Charge(now, debt)
-			if now = now.Add(bucket.ComputeDelay(now, size) + 1); !bucket.Take(now, size) {
+			now = now.Add(bucket.ComputeDelay(now, size) + 1)
+			if !bucket.Take(now, size) {
 				t.Fatalf("Take(%d) failed after ComputeDelay", size)
 			}
 			total += debt + size

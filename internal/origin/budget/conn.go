@@ -46,7 +46,7 @@ type systemSocket struct{ *net.TCPConn }
 type meteredConn struct {
 	net.Conn
 	socket      MeasuredSocket
-	gate        *Limiter
+	limiter     *Limiter
 	headerBytes int
 	priority    atomic.Uint32
 	segmentSize atomic.Int64
@@ -63,13 +63,13 @@ type meteredConn struct {
 
 // WrapTCP returns a connection on which every byte is charged to the budget.
 // tcp must be a *net.TCPConn or a MeasuredSocket.
-func (g *Limiter) WrapTCP(tcp host.TCPSocket) net.Conn {
+func (l *Limiter) WrapTCP(tcp host.TCPSocket) net.Conn {
 	socket, ok := tcp.(MeasuredSocket)
 	if !ok {
 		socket = systemSocket{tcp.(*net.TCPConn)}
 	}
 	conn := &meteredConn{
-		Conn: socket, socket: socket, gate: g, headerBytes: ipv6HeaderBytes,
+		Conn: socket, socket: socket, limiter: l, headerBytes: ipv6HeaderBytes,
 		deadlineChanged: wait.NewSignal(), closed: make(chan struct{}),
 	}
 	if address, ok := socket.RemoteAddr().(*net.TCPAddr); ok && address.IP.To4() != nil {
@@ -79,9 +79,9 @@ func (g *Limiter) WrapTCP(tcp host.TCPSocket) net.Conn {
 	conn.segmentSize.Store(assumedSegmentSize)
 	// These fail only on a socket that is already reset, which the first read reports.
 	_ = socket.SetKeepAliveConfig(keepAlive)
-	_ = socket.SetLinger(0) // A killed process must not leave queued bytes to its successor's window.
-	_ = socket.LimitUnsentBytes(computeWriteSize(g.Limits()))
-	g.chargeSegments(conn, openSegmentCount)
+	_ = socket.SetLinger(0) // After SIGKILL, queued bytes would be sent outside the restarted process's budget.
+	_ = socket.LimitUnsentBytes(computeWriteSize(l.Limits()))
+	l.chargeSegments(conn, openSegmentCount)
 	return conn
 }
 
@@ -112,7 +112,7 @@ func (c *meteredConn) Write(data []byte) (writtenBytes int, err error) {
 }
 
 func (c *meteredConn) writePart(data []byte) (int, error) {
-	segmentSize, limit := int(c.segmentSize.Load()), computeWriteSize(c.gate.Limits())
+	segmentSize, limit := int(c.segmentSize.Load()), computeWriteSize(c.limiter.Limits())
 	packetSize := segmentSize + c.headerBytes
 	if limit > packetSize {
 		limit -= limit % packetSize
@@ -128,7 +128,7 @@ func (c *meteredConn) writePart(data []byte) (int, error) {
 
 // waitForTokens blocks until up to byteCount bytes are paid for, and returns how many.
 func (c *meteredConn) waitForTokens(byteCount int) (int, error) {
-	pending := c.gate.requestTokens(c, Priority(c.priority.Load()), byteCount)
+	pending := c.limiter.requestTokens(c, Priority(c.priority.Load()), byteCount)
 	if pending == nil {
 		return byteCount, nil
 	}
@@ -142,10 +142,10 @@ func (c *meteredConn) waitForTokens(byteCount int) (int, error) {
 			return pending.byteCount, nil
 		case <-c.deadlineChanged:
 		case <-timeout:
-			c.gate.cancelWaiter(pending)
+			c.limiter.cancelWaiter(pending)
 			return 0, os.ErrDeadlineExceeded
 		case <-c.closed:
-			c.gate.cancelWaiter(pending)
+			c.limiter.cancelWaiter(pending)
 			return 0, net.ErrClosed
 		}
 	}
@@ -155,9 +155,9 @@ func (c *meteredConn) waitForTokens(byteCount int) (int, error) {
 func (c *meteredConn) Read(buffer []byte) (int, error) {
 	readBytes, err := c.Conn.Read(buffer)
 	if hasSocketCounters {
-		c.gate.recordActivity(c)
+		c.limiter.recordActivity(c)
 	} else {
-		c.gate.chargeSegments(c, divideRoundingUp(readBytes, assumedSegmentSize))
+		c.limiter.chargeSegments(c, divideRoundingUp(readBytes, assumedSegmentSize))
 	}
 	return readBytes, err
 }
@@ -185,8 +185,8 @@ func (c *meteredConn) Close() error {
 		if c.reconcileCounters(false).QueuedBytes == 0 {
 			_ = c.socket.SetLinger(-1) // It fails only if the socket is already reset.
 		}
-		c.gate.chargeSegments(c, closeSegmentCount)
-		c.gate.closeAccount(c)
+		c.limiter.chargeSegments(c, closeSegmentCount)
+		c.limiter.closeAccount(c)
 	})
 	return c.Conn.Close()
 }
@@ -198,7 +198,7 @@ func (c *meteredConn) reconcileCounters(isWriteFinished bool) SocketCounters {
 	if counters.SegmentSize > 0 {
 		c.segmentSize.Store(int64(counters.SegmentSize))
 	}
-	c.gate.settleAccount(c, counters, isWriteFinished)
+	c.limiter.applyCounters(c, counters, isWriteFinished)
 	return counters
 }
 

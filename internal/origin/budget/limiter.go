@@ -60,7 +60,7 @@ func NewLimiter(bytesPerSecond int64, recorder *trace.Recorder) *Limiter {
 }
 
 // Run admits waiting writes and reconciles sockets until ctx is done.
-func (g *Limiter) Run(ctx context.Context) {
+func (l *Limiter) Run(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var lastPoll time.Time
@@ -68,120 +68,120 @@ func (g *Limiter) Run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-g.wake:
+		case <-l.wake:
 		case <-timer.C:
 		}
 		if time.Since(lastPoll) >= pollInterval {
-			g.pollSockets()
+			l.pollSockets()
 			lastPoll = time.Now()
 		}
-		if delay, isBusy := g.admitWaiters(); isBusy {
+		if delay, isBusy := l.admitWaiters(); isBusy {
 			timer.Reset(delay)
 		}
 	}
 }
 
 // SetRate changes the budget.
-func (g *Limiter) SetRate(bytesPerSecond int64) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.bucket.SetRate(time.Now(), bytesPerSecond)
+func (l *Limiter) SetRate(bytesPerSecond int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.bucket.SetRate(time.Now(), bytesPerSecond)
 }
 
 // Limits returns the parameters in force.
-func (g *Limiter) Limits() Limits {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.bucket.Limits()
+func (l *Limiter) Limits() Limits {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.bucket.Limits()
 }
 
 // SpentBytes returns the wire bytes charged since the Limiter was created.
-func (g *Limiter) SpentBytes() int64 {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.spentBytes
+func (l *Limiter) SpentBytes() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.spentBytes
 }
 
 // CountWaiters returns the number of writes that wait at priority or above.
-func (g *Limiter) CountWaiters(priority Priority) int {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.countWaiters(priority)
+func (l *Limiter) CountWaiters(priority Priority) int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.countWaitersLocked(priority)
 }
 
 // ChargeDatagram pays for one UDP datagram. If it returns false, the budget is
 // exhausted and the caller must drop the datagram.
-func (g *Limiter) ChargeDatagram(payloadBytes int) bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
+func (l *Limiter) ChargeDatagram(payloadBytes int) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	byteCount := payloadBytes + datagramHeaderBytes
-	if !g.bucket.Take(time.Now(), byteCount) {
+	if !l.bucket.Take(time.Now(), byteCount) {
 		return false
 	}
-	g.recordSpend(byteCount)
+	l.recordSpendLocked(byteCount)
 	return true
 }
 
 // requestTokens pays for a write of conn at once and returns nil, or queues it.
-func (g *Limiter) requestTokens(conn *meteredConn, priority Priority, byteCount int) *waiter {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.countWaiters(priority) == 0 && g.takeTokens(time.Now(), conn, byteCount) {
+func (l *Limiter) requestTokens(conn *meteredConn, priority Priority, byteCount int) *waiter {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.countWaitersLocked(priority) == 0 && l.takeTokensLocked(time.Now(), conn, byteCount) {
 		return nil
 	}
 	pending := &waiter{conn, byteCount, priority, make(chan struct{})}
-	g.waiters[priority] = append(g.waiters[priority], pending)
-	g.wake.Notify()
+	l.waiters[priority] = append(l.waiters[priority], pending)
+	l.wake.Notify()
 	return pending
 }
 
-func (g *Limiter) cancelWaiter(pending *waiter) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	queue := &g.waiters[pending.priority]
+func (l *Limiter) cancelWaiter(pending *waiter) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	queue := &l.waiters[pending.priority]
 	*queue = slices.DeleteFunc(*queue, func(other *waiter) bool { return other == pending })
 }
 
 // admitWaiters admits writes in strict priority order, and returns when Run has
 // work again.
-func (g *Limiter) admitWaiters() (delay time.Duration, isBusy bool) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
+func (l *Limiter) admitWaiters() (delay time.Duration, isBusy bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	now := time.Now()
-	for priority := range g.waiters {
-		for queue := &g.waiters[priority]; len(*queue) > 0; *queue = (*queue)[1:] {
+	for priority := range l.waiters {
+		for queue := &l.waiters[priority]; len(*queue) > 0; *queue = (*queue)[1:] {
 			head := (*queue)[0]
 			// SetRate may have lowered the burst since the write was queued.
-			head.byteCount = min(head.byteCount, max(g.bucket.limits.Burst, minWriteCost))
-			if !g.takeTokens(now, head.conn, head.byteCount) {
-				return min(max(g.bucket.ComputeDelay(now, head.byteCount), time.Millisecond), pollInterval), true
+			head.byteCount = min(head.byteCount, max(l.bucket.limits.Burst, minWriteCost))
+			if !l.takeTokensLocked(now, head.conn, head.byteCount) {
+				return min(max(l.bucket.ComputeDelay(now, head.byteCount), time.Millisecond), pollInterval), true
 			}
 			close(head.admitted)
 		}
 	}
-	return pollInterval, len(g.active) > 0
+	return pollInterval, len(l.active) > 0
 }
 
-func (g *Limiter) takeTokens(now time.Time, conn *meteredConn, byteCount int) bool {
-	if !g.bucket.Take(now, byteCount) {
+func (l *Limiter) takeTokensLocked(now time.Time, conn *meteredConn, byteCount int) bool {
+	if !l.bucket.Take(now, byteCount) {
 		return false
 	}
-	g.recordSpend(byteCount)
+	l.recordSpendLocked(byteCount)
 	conn.account.chargedBytes += int64(byteCount)
 	conn.account.writingBytes = byteCount
-	g.updateQueued(now, conn)
-	g.markActive(now, conn)
+	l.updateQueuedLocked(now, conn)
+	l.markActiveLocked(now, conn)
 	return true
 }
 
-func (g *Limiter) countWaiters(priority Priority) (waiterCount int) {
-	for _, queue := range g.waiters[:priority+1] {
+func (l *Limiter) countWaitersLocked(priority Priority) (waiterCount int) {
+	for _, queue := range l.waiters[:priority+1] {
 		waiterCount += len(queue)
 	}
 	return waiterCount
 }
 
-func (g *Limiter) recordSpend(byteCount int) {
-	g.spentBytes += int64(byteCount)
-	g.recorder.Record(trace.Event{Kind: trace.OriginBytes, Length: uint32(byteCount)})
+func (l *Limiter) recordSpendLocked(byteCount int) {
+	l.spentBytes += int64(byteCount)
+	l.recorder.Record(trace.Event{Kind: trace.OriginBytes, Length: uint32(byteCount)})
 }

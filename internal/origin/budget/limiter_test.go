@@ -17,40 +17,41 @@ import (
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 func startLimiter(t *testing.T, rate int64) *Limiter {
-	gate := NewLimiter(rate, nil)
+	limiter := NewLimiter(rate, nil)
 	var running sync.WaitGroup
-	running.Go(func() { gate.Run(t.Context()) })
+	running.Go(func() { limiter.Run(t.Context()) })
 	t.Cleanup(running.Wait)
-	return gate
+	return limiter
 }
 
 // connectThrough returns the two ends of a loopback connection; the first is metered.
-func connectThrough(t *testing.T, gate *Limiter) (metered net.Conn, remote *net.TCPConn) {
+func connectThrough(t *testing.T, limiter *Limiter) (metered net.Conn, remote *net.TCPConn) {
 	t.Helper()
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	if remote, err = net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr)); err != nil {
+	remote, err = net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+	if err != nil {
 		t.Fatal(err)
 	}
 	socket, err := listener.AcceptTCP()
 	if err != nil {
 		t.Fatal(err)
 	}
-	metered = gate.WrapTCP(socket)
+	metered = limiter.WrapTCP(socket)
 	t.Cleanup(func() { _, _ = metered.Close(), remote.Close() })
 	return metered, remote
 }
 
-func TestGateAdmitsInPriorityOrder(t *testing.T) {
+func TestLimiterAdmitsInPriorityOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate := startLimiter(t, 1e6)
+		limiter := startLimiter(t, 1e6)
 		admitted := make(chan Priority)
 		for _, priority := range []Priority{Rescue, Control, Assist, LiveSeeding, FirstCopy, LiveGrant} {
 			conn := &meteredConn{account: socketAccount{isClosed: true}}
-			pending := gate.requestTokens(conn, priority, 10_000)
+			pending := limiter.requestTokens(conn, priority, 10_000)
 			go func() { <-pending.admitted; admitted <- priority }()
 		}
 		var order []Priority
@@ -63,11 +64,12 @@ func TestGateAdmitsInPriorityOrder(t *testing.T) {
 	})
 }
 
-func TestGateRefusesDatagramsOverBudget(t *testing.T) {
+func TestLimiterRefusesDatagramsOverBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate, sentCount := startLimiter(t, 1e6), 0
+		limiter, sentCount := startLimiter(t, 1e6), 0
 		for range 10_000 {
-			if time.Sleep(100 * time.Microsecond); gate.ChargeDatagram(1000 - datagramHeaderBytes) {
+			time.Sleep(100 * time.Microsecond)
+			if limiter.ChargeDatagram(1000 - datagramHeaderBytes) {
 				sentCount++
 			}
 		}
@@ -79,14 +81,14 @@ func TestGateRefusesDatagramsOverBudget(t *testing.T) {
 
 func TestConcurrentWritesShareOneBudget(t *testing.T) {
 	const rate, connCount, size = 4e6, 8, 250_000
-	start, gate := time.Now(), startLimiter(t, rate)
+	start, limiter := time.Now(), startLimiter(t, rate)
 	var transfers sync.WaitGroup
 	for range connCount {
-		metered, remote := connectThrough(t, gate)
+		metered, remote := connectThrough(t, limiter)
 		transfers.Go(func() { transferBytes(t, metered, remote, size) })
 	}
 	transfers.Wait()
-	if spent, limit := gate.SpentBytes(), int64(rate*time.Since(start).Seconds()); spent <= connCount*size || spent > limit {
+	if spent, limit := limiter.SpentBytes(), int64(rate*time.Since(start).Seconds()); spent <= connCount*size || spent > limit {
 		t.Errorf("spent bytes: actual %d, expected over the payload of %d and at most %d", spent, connCount*size, limit)
 	}
 }
@@ -101,18 +103,18 @@ func transferBytes(t *testing.T, sender io.Writer, receiver io.Reader, size int)
 }
 
 func TestWaitingWriteEndsAtDeadlineAndOnClose(t *testing.T) {
-	gate := startLimiter(t, MinRate)
+	limiter := startLimiter(t, MinRate)
 	for expected, interrupt := range map[error]func(net.Conn) error{
 		os.ErrDeadlineExceeded: func(conn net.Conn) error { return conn.SetDeadline(time.Now()) },
 		net.ErrClosed:          net.Conn.Close,
 	} {
-		metered, _ := connectThrough(t, gate)
+		metered, _ := connectThrough(t, limiter)
 		time.AfterFunc(20*time.Millisecond, func() { _ = interrupt(metered) })
 		if written, err := metered.Write(make([]byte, 1000)); written != 0 || !errors.Is(err, expected) {
 			t.Errorf("Write: actual (%d, %v), expected (0, %v)", written, err, expected)
 		}
 	}
-	if count := gate.CountWaiters(Assist); count != 0 {
+	if count := limiter.CountWaiters(Assist); count != 0 {
 		t.Errorf("%d cancelled writes are still queued", count)
 	}
 }
@@ -121,28 +123,28 @@ func TestStalledReceiversAreResetAndDoNotBlockOthers(t *testing.T) {
 	if !hasSocketCounters {
 		t.Skip("needs Linux socket counters")
 	}
-	gate := startLimiter(t, 10e6)
+	limiter := startLimiter(t, 10e6)
 	const stalledCount = 24
 	failures := make(chan error, stalledCount)
 	for range stalledCount {
-		metered, _ := connectThrough(t, gate)
+		metered, _ := connectThrough(t, limiter)
 		go func() { _, err := metered.Write(make([]byte, 8<<20)); failures <- err }()
 	}
 	if err := <-failures; !errors.Is(err, net.ErrClosed) {
 		t.Errorf("write to a receiver that never reads: actual %v, expected %v", err, net.ErrClosed)
 	}
-	metered, remote := connectThrough(t, gate)
+	metered, remote := connectThrough(t, limiter)
 	transferBytes(t, metered, remote, 1<<20)
 }
 
 func TestAcknowledgementsAreCharged(t *testing.T) {
-	gate := startLimiter(t, 1e6)
-	metered, remote := connectThrough(t, gate)
+	limiter := startLimiter(t, 1e6)
+	metered, remote := connectThrough(t, limiter)
 	transferBytes(t, remote, metered, 8<<20)
 	if err := metered.Close(); err != nil {
 		t.Fatal(err)
 	}
-	if spent, fixedCost := gate.SpentBytes(), int64((openSegmentCount+closeSegmentCount)*ipv4HeaderBytes); spent <= fixedCost {
+	if spent, fixedCost := limiter.SpentBytes(), int64((openSegmentCount+closeSegmentCount)*ipv4HeaderBytes); spent <= fixedCost {
 		t.Errorf("spent bytes after receiving 8 MiB: actual %d, expected over %d", spent, fixedCost)
 	}
 }

@@ -43,7 +43,8 @@ func Add(ctx context.Context, internalPort uint16) (*Mapping, error) {
 	for _, findClient := range []func(context.Context) (client, error){findPMPClient, findUPnPClient} {
 		mapping := &Mapping{internalPort: internalPort}
 		var err error
-		if mapping.client, err = findClient(ctx); err == nil {
+		mapping.client, err = findClient(ctx)
+		if err == nil {
 			mapping.externalPort, err = mapping.client.addMapping(ctx, internalPort, internalPort)
 		}
 		if err == nil {

@@ -66,7 +66,8 @@ func expectMapping(t *testing.T, requests chan string, isExpectedPort func(uint1
 	for len(requests) > 0 {
 		actual = append(actual, <-requests)
 	}
-	if actual = slices.Compact(actual); !slices.Equal(actual, expectedRequests) {
+	actual = slices.Compact(actual)
+	if !slices.Equal(actual, expectedRequests) {
 		t.Errorf("requests = %q, expected %q", actual, expectedRequests)
 	}
 }

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// StampBytes is the size of a stamp: the number of stamps received (16 bits)
+	// FeedbackBytes is the size of the delay feedback: the number of writes received (16 bits)
 	// and the arrival time of the last one in microseconds (32 bits). Both wrap.
-	StampBytes = 6
+	FeedbackBytes = 6
 	// historyLength is the number of recent writes whose feedback is used.
 	historyLength = 32
 
@@ -20,16 +20,16 @@ const (
 
 // Flow is the pacing state of one connection.
 type Flow struct {
-	pacer     *Pacer
-	isStamped bool
-	waitSlot  chan struct{} // admits one Wait at a time
-	admitted  chan Ticket   // holds the answer to that Wait
+	pacer       *Pacer
+	hasFeedback bool
+	waitSlot    chan struct{}   // admits one Wait at a time
+	admitted    chan SendRecord // receives the result of that Wait
 
 	// The fields below require pacer.mutex.
 	priority       Priority
 	overtakenCount int
 	pendingBytes   int
-	drainCount     int // of the pacer, when the flow last wrote into an empty queue
+	drainCount     int // pacer.drainCount when the flow last wrote into an empty queue
 
 	history       [historyLength]sample
 	sentCount     uint16
@@ -40,20 +40,20 @@ type Flow struct {
 	lastArrival   time.Duration
 }
 
-// NewFlow charges the handshake of a new connection. If isStamped, both ends
-// start every write with a stamp.
-func (p *Pacer) NewFlow(isStamped bool) *Flow {
+// NewFlow charges the handshake of a new connection. If hasFeedback, both ends
+// start every write with delay feedback.
+func (p *Pacer) NewFlow(hasFeedback bool) *Flow {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.chargeLimit(p.readClock(), handshakeBytes)
-	return &Flow{pacer: p, isStamped: isStamped, drainCount: -1, waitSlot: make(chan struct{}, 1), admitted: make(chan Ticket, 1)}
+	p.chargeLimitLocked(p.readClock(), handshakeBytes)
+	return &Flow{pacer: p, hasFeedback: hasFeedback, drainCount: -1, waitSlot: make(chan struct{}, 1), admitted: make(chan SendRecord, 1)}
 }
 
 // Charge accounts for a small write that does not wait.
-func (f *Flow) Charge(byteCount int) Ticket {
+func (f *Flow) Charge(byteCount int) SendRecord {
 	f.pacer.mutex.Lock()
 	defer f.pacer.mutex.Unlock()
-	return f.pacer.chargeWrite(f.pacer.readClock(), byteCount)
+	return f.pacer.chargeWriteLocked(f.pacer.readClock(), byteCount)
 }
 
 // ChargeReceived accounts for the acknowledgements of byteCount received bytes.
@@ -64,22 +64,22 @@ func (f *Flow) IsBacklogged() bool {
 	f.pacer.mutex.Lock()
 	defer f.pacer.mutex.Unlock()
 	now := f.pacer.readClock()
-	return len(f.pacer.waiters) > 0 || f.pacer.computeAdmissionTime(f) > now
+	return len(f.pacer.waiters) > 0 || f.pacer.computeAdmissionTimeLocked(f) > now
 }
 
 // Wait blocks until byteCount bytes may be written. It returns false if cancel
 // is closed first.
-func (f *Flow) Wait(byteCount int, priority Priority, cancel <-chan struct{}) (Ticket, bool) {
+func (f *Flow) Wait(byteCount int, priority Priority, cancel <-chan struct{}) (SendRecord, bool) {
 	f.waitSlot <- struct{}{}
 	defer func() { <-f.waitSlot }()
 	pacer := f.pacer
 	pacer.mutex.Lock()
 	f.pendingBytes, f.priority = byteCount, priority
-	pacer.addWaiter(f)
+	pacer.addWaiterLocked(f)
 	pacer.mutex.Unlock()
 	select {
-	case ticket := <-f.admitted:
-		return ticket, true
+	case record := <-f.admitted:
+		return record, true
 	case <-cancel:
 	}
 	pacer.mutex.Lock()
@@ -89,37 +89,38 @@ func (f *Flow) Wait(byteCount int, priority Priority, cancel <-chan struct{}) (T
 	} else {
 		<-f.admitted
 	}
-	return Ticket{}, false
+	return SendRecord{}, false
 }
 
-// WriteStamp fills in the stamp of the write that holds ticket. Calls must be
+// WriteFeedback fills in the feedback of the write that record describes. Calls must be
 // in the order of the writes, each immediately before its write.
-func (f *Flow) WriteStamp(stamp *[StampBytes]byte, ticket Ticket) {
+func (f *Flow) WriteFeedback(feedback *[FeedbackBytes]byte, record SendRecord) {
 	f.pacer.mutex.Lock()
 	defer f.pacer.mutex.Unlock()
 	f.sentCount++
-	f.history[f.sentCount%historyLength] = sample{Ticket: ticket, sent: f.pacer.readClock()}
-	binary.BigEndian.PutUint16(stamp[:], f.receivedCount)
-	binary.BigEndian.PutUint32(stamp[2:], uint32(f.lastArrival.Microseconds()))
+	f.history[f.sentCount%historyLength] = sample{SendRecord: record, sent: f.pacer.readClock()}
+	binary.BigEndian.PutUint16(feedback[:], f.receivedCount)
+	binary.BigEndian.PutUint32(feedback[2:], uint32(f.lastArrival.Microseconds()))
 }
 
-// ReadStamp handles a stamp that has just arrived. Any content is acceptable.
-func (f *Flow) ReadStamp(stamp *[StampBytes]byte) {
+// ReadFeedback handles feedback that has just arrived. Any content is acceptable.
+func (f *Flow) ReadFeedback(feedback *[FeedbackBytes]byte) {
 	f.pacer.mutex.Lock()
 	defer f.pacer.mutex.Unlock()
 	now := f.pacer.readClock()
 	f.receivedCount++
 	f.lastArrival = now
 
-	count, arrival := binary.BigEndian.Uint16(stamp[:]), binary.BigEndian.Uint32(stamp[2:])
+	count, arrival := binary.BigEndian.Uint16(feedback[:]), binary.BigEndian.Uint32(feedback[2:])
 	age := f.sentCount - count
 	if age >= f.sentCount-f.reportedCount {
 		return // It repeats an earlier report or names a write that was never made.
 	}
-	if f.reportedCount = count; age < historyLength {
+	f.reportedCount = count
+	if age < historyLength {
 		measured := f.history[count%historyLength]
 		measured.delay = f.base.subtractFrom(now, arrival-uint32(measured.sent.Microseconds()))
-		f.pacer.addSample(now, measured)
+		f.pacer.addSampleLocked(now, measured)
 	}
 }
 

@@ -67,21 +67,21 @@ func (l *simulatedLink) runFlow(ctx context.Context, random *rand.Rand) {
 			time.Sleep(l.duration / 20_000)
 		}
 		separateEvents()
-		ticket, _ := sender.Wait(blockBytes, Pack, ctx.Done())
+		record, _ := sender.Wait(blockBytes, Pack, ctx.Done())
 		if ctx.Err() != nil {
 			return
 		}
 		separateEvents()
 		window <- struct{}{}
-		var stamp [StampBytes]byte
-		sender.WriteStamp(&stamp, ticket)
+		var feedback [FeedbackBytes]byte
+		sender.WriteFeedback(&feedback, record)
 		now := l.pacer.readClock()
 		arrival = max(arrival+1, now+l.transmitBlock()+l.roundTrip/2+time.Duration(random.ExpFloat64()*float64(l.noise)))
 		time.AfterFunc(arrival-now, func() {
-			receiver.ReadStamp(&stamp)
-			receiver.WriteStamp(&stamp, Ticket{})
+			receiver.ReadFeedback(&feedback)
+			receiver.WriteFeedback(&feedback, SendRecord{})
 			time.Sleep(l.roundTrip/2 + minTargetDelay)
-			sender.ReadStamp(&stamp)
+			sender.ReadFeedback(&feedback)
 			<-window
 		})
 		time.Sleep(time.Duration(random.ExpFloat64() * float64(l.interval)))

@@ -1,10 +1,10 @@
 // Package uplink paces everything that a member sends, so that the uplink is
 // full while the router's queue stays short.
 //
-// Every write to a partner starts with a stamp, which reports when the
-// partner's latest write arrived. That gives the one-way delay of each
-// connection; what they have in common is the queue of this uplink. Nothing is
-// throttled until such a queue has been seen or the user has set a limit.
+// Every write to a partner starts with delay feedback, which reports when the
+// partner's latest write arrived. That gives the one-way delay of each connection.
+// An increase on all connections is queueing delay on this uplink. Nothing is
+// throttled until such a delay has been measured or the user has set a limit.
 //
 // The package does no I/O, and its types are safe for concurrent use.
 package uplink
@@ -67,7 +67,7 @@ type Pacer struct {
 
 	mutex        sync.Mutex
 	model        queueModel
-	estimate     float64
+	estimate     float64 // bytes per second, like limit and sendRate
 	limit        float64
 	limitPaidAt  time.Duration // when the limit has covered all writes so far
 	sendRate     float64
@@ -88,7 +88,7 @@ func (p *Pacer) SetLimit(bytesPerSecond float64) {
 	defer p.mutex.Unlock()
 	now := p.readClock()
 	p.limit, p.limitPaidAt = max(bytesPerSecond, 0), now
-	p.admitWaiters(now)
+	p.admitWaitersLocked(now)
 }
 
 // SetEstimate supplies a capacity that was measured elsewhere. Rate reports it
@@ -103,9 +103,9 @@ func (p *Pacer) SetEstimate(bytesPerSecond float64) {
 func (p *Pacer) Reset() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.estimate = cmp.Or(p.model.confirmed, p.estimate)
-	p.model = queueModel{round: p.model.round, offset: p.model.offset}
-	p.admitWaiters(p.readClock())
+	p.estimate = cmp.Or(p.model.confirmedRate, p.estimate)
+	p.model = queueModel{period: p.model.period, offset: p.model.offset}
+	p.admitWaitersLocked(p.readClock())
 }
 
 // Rate returns the usable capacity in payload bytes per second. It is 0 if
@@ -113,15 +113,15 @@ func (p *Pacer) Reset() {
 func (p *Pacer) Rate() float64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.computeRate()
+	return p.computeRateLocked()
 }
 
 // Utilization returns the recently used share of Rate, or 0 if Rate is 0.
 func (p *Pacer) Utilization() float64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.updateSendRate(p.readClock(), 0)
-	if rate := p.computeRate(); rate > 0 {
+	p.updateSendRateLocked(p.readClock(), 0)
+	if rate := p.computeRateLocked(); rate > 0 {
 		return min(p.sendRate/rate, 1)
 	}
 	return 0
@@ -143,46 +143,44 @@ func (p *Pacer) readClock() time.Duration { return time.Since(p.epoch) }
 func (p *Pacer) handleTimer() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.admitWaiters(p.readClock())
+	p.admitWaitersLocked(p.readClock())
 }
 
-// The methods below require p.mutex.
-
-func (p *Pacer) computeRate() float64 {
-	capacity, limit := cmp.Or(p.model.confirmed, p.estimate), p.limit/(1+headerShare+acknowledgementShare)
+func (p *Pacer) computeRateLocked() float64 {
+	capacity, limit := cmp.Or(p.model.confirmedRate, p.estimate), p.limit/(1+headerShare+acknowledgementShare)
 	return min(cmp.Or(capacity, limit), cmp.Or(limit, capacity))
 }
 
-func (p *Pacer) updateSendRate(now time.Duration, byteCount int) {
-	window := max(minAveragingTime, computeDuration(averagingBlockCount*blockBytes, p.computeRate())).Seconds()
+func (p *Pacer) updateSendRateLocked(now time.Duration, byteCount int) {
+	window := max(minAveragingTime, computeDuration(averagingBlockCount*blockBytes, p.computeRateLocked())).Seconds()
 	p.sendRate = p.sendRate*math.Exp((p.sendRateTime-now).Seconds()/window) + float64(byteCount)/window
 	p.sendRateTime = now
 }
 
-func (p *Pacer) chargeWrite(now time.Duration, byteCount int) Ticket {
-	p.chargeLimit(now, float64(byteCount)*(1+headerShare)+writeOverheadBytes+float64(p.receivedBytes.Swap(0))*acknowledgementShare)
-	p.updateSendRate(now, byteCount)
+func (p *Pacer) chargeWriteLocked(now time.Duration, byteCount int) SendRecord {
+	p.chargeLimitLocked(now, float64(byteCount)*(1+headerShare)+writeOverheadBytes+float64(p.receivedBytes.Swap(0))*acknowledgementShare)
+	p.updateSendRateLocked(now, byteCount)
 	return p.model.enqueueWrite(now, byteCount)
 }
 
-func (p *Pacer) chargeLimit(now time.Duration, wireBytes float64) {
+func (p *Pacer) chargeLimitLocked(now time.Duration, wireBytes float64) {
 	p.limitPaidAt = max(p.limitPaidAt, now) + computeDuration(wireBytes, p.limit)
 }
 
-// computeAdmissionTime returns when flow may make its next large write. Its
+// computeAdmissionTimeLocked returns when flow may make its next large write. Its
 // first one, and its first after each drain, waits for an empty queue.
-func (p *Pacer) computeAdmissionTime(flow *Flow) time.Duration {
+func (p *Pacer) computeAdmissionTimeLocked(flow *Flow) time.Duration {
 	allowedDelay := p.model.computeTarget()
-	if flow.isStamped && flow.drainCount != p.drainCount {
+	if flow.hasFeedback && flow.drainCount != p.drainCount {
 		allowedDelay = timerSlack
 	}
 	return max(p.model.emptyAt-allowedDelay, p.limitPaidAt-limitBurst, p.drainEnd)
 }
 
-// scheduleDrain briefly pauses a saturated uplink. A flow that only ever saw a
-// standing queue takes it for part of its path, so without the pause the queue
-// would grow with every generation of partners.
-func (p *Pacer) scheduleDrain(now time.Duration) {
+// scheduleDrainLocked briefly pauses a saturated uplink. A flow that never writes into an
+// empty queue includes the queueing delay in its baseDelay, so without the pause the
+// queue would grow each time that partners are replaced.
+func (p *Pacer) scheduleDrainLocked(now time.Duration) {
 	interval := min(max(computeDuration(drainBlockCount*blockBytes, p.model.capacity), minDrainInterval), baseDelayWindow)
 	if now-p.drainEnd >= interval && p.model.emptyAt-now > p.model.computeTarget() {
 		p.drainEnd = p.model.emptyAt + interval/drainIntervalRatio - timerSlack
@@ -190,7 +188,7 @@ func (p *Pacer) scheduleDrain(now time.Duration) {
 	}
 }
 
-func (p *Pacer) addWaiter(flow *Flow) {
+func (p *Pacer) addWaiterLocked(flow *Flow) {
 	index := len(p.waiters)
 	for ; index > 0 && p.waiters[index-1].priority < flow.priority; index-- {
 		if ahead := p.waiters[index-1]; flow.priority == Expedited {
@@ -202,27 +200,27 @@ func (p *Pacer) addWaiter(flow *Flow) {
 	}
 	flow.overtakenCount = 0
 	p.waiters = slices.Insert(p.waiters, index, flow)
-	p.admitWaiters(p.readClock())
+	p.admitWaitersLocked(p.readClock())
 }
 
-// admitWaiters admits the writes that are due and sets the timer for the next one.
-func (p *Pacer) admitWaiters(now time.Duration) {
+// admitWaitersLocked admits the writes that are due and sets the timer for the next one.
+func (p *Pacer) admitWaitersLocked(now time.Duration) {
 	for len(p.waiters) > 0 {
 		flow := p.waiters[0]
-		if wait := p.computeAdmissionTime(flow) - now; wait > 0 {
-			p.setTimer(wait + timerSlack)
+		if wait := p.computeAdmissionTimeLocked(flow) - now; wait > 0 {
+			p.setTimerLocked(wait + timerSlack)
 			return
 		}
 		if p.model.emptyAt-now <= timerSlack {
 			flow.drainCount = p.drainCount
 		}
 		p.waiters = slices.Delete(p.waiters, 0, 1)
-		flow.admitted <- p.chargeWrite(now, flow.pendingBytes)
-		p.scheduleDrain(now)
+		flow.admitted <- p.chargeWriteLocked(now, flow.pendingBytes)
+		p.scheduleDrainLocked(now)
 	}
 }
 
-func (p *Pacer) setTimer(wait time.Duration) {
+func (p *Pacer) setTimerLocked(wait time.Duration) {
 	if p.timer == nil {
 		p.timer = time.AfterFunc(wait, p.handleTimer)
 	} else {
@@ -230,15 +228,15 @@ func (p *Pacer) setTimer(wait time.Duration) {
 	}
 }
 
-func (p *Pacer) addSample(now time.Duration, measured sample) {
+func (p *Pacer) addSampleLocked(now time.Duration, measured sample) {
 	if !p.model.addSample(now, measured) {
 		return
 	}
-	if p.model.confirmed == 0 && p.model.onset.delay == 0 && p.sendRate > p.estimate*estimateReachedShare {
-		p.estimate *= estimateGrowth // It was reached without a queue, so it is too low.
+	if p.model.confirmedRate == 0 && p.model.queueStart.delay == 0 && p.sendRate > p.estimate*estimateReachedShare {
+		p.estimate *= estimateGrowth // sendRate reached the estimate without queueing delay.
 	}
-	if confirmed := p.model.confirmed; confirmed > 0 && p.sendRate > confirmed {
-		p.model.confirmed += (p.sendRate - confirmed) / smoothingRoundCount // The link carries at least this much.
+	if confirmedRate := p.model.confirmedRate; confirmedRate > 0 && p.sendRate > confirmedRate {
+		p.model.confirmedRate += (p.sendRate - confirmedRate) / smoothingPeriodCount // The capacity is at least sendRate.
 	}
-	p.admitWaiters(now)
+	p.admitWaitersLocked(now)
 }

@@ -28,12 +28,12 @@ func TestEstimateThatIsReachedWithoutAQueueGrows(t *testing.T) {
 		pacer := NewPacer()
 		pacer.SetEstimate(sendRate)
 		flow, partner := pacer.NewFlow(true), NewPacer().NewFlow(true)
-		var stamp [StampBytes]byte
+		var feedback [FeedbackBytes]byte
 		for range 1000 {
-			flow.WriteStamp(&stamp, flow.Charge(blockBytes))
-			partner.ReadStamp(&stamp)
-			partner.WriteStamp(&stamp, partner.Charge(StampBytes))
-			flow.ReadStamp(&stamp)
+			flow.WriteFeedback(&feedback, flow.Charge(blockBytes))
+			partner.ReadFeedback(&feedback)
+			partner.WriteFeedback(&feedback, partner.Charge(FeedbackBytes))
+			flow.ReadFeedback(&feedback)
 			time.Sleep(time.Second * blockBytes / sendRate)
 		}
 		if actual, expected := pacer.Rate(), sendRate*estimateGrowth; actual != expected {

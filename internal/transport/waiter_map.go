@@ -9,16 +9,16 @@ import (
 // retransmissionInterval is the first interval of repeatUntilDelivery. Each later one is half as long again.
 const retransmissionInterval = 100 * time.Millisecond
 
-// mailboxes passes values to the goroutines that expect them. The zero value is
+// waiterMap passes a value to the goroutine that waits for its key. The zero value is
 // ready to use, and it is safe for concurrent use.
-type mailboxes[K comparable, V any] struct {
+type waiterMap[K comparable, V any] struct {
 	mutex sync.Mutex
 	byKey map[K]chan V
 }
 
-// open returns the mailbox for key, which holds one value, or false if it is
-// already open. On success the caller must call remove.
-func (m *mailboxes[K, V]) open(key K) (<-chan V, bool) {
+// addWaiter returns a channel that buffers one value for key, or false if key has a
+// waiter. On success the caller must call removeWaiter.
+func (m *waiterMap[K, V]) addWaiter(key K) (<-chan V, bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.byKey[key] != nil {
@@ -31,14 +31,14 @@ func (m *mailboxes[K, V]) open(key K) (<-chan V, bool) {
 	return m.byKey[key], true
 }
 
-func (m *mailboxes[K, V]) remove(key K) {
+func (m *waiterMap[K, V]) removeWaiter(key K) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	delete(m.byKey, key)
 }
 
-// deliverValue reports whether the mailbox for key was open and empty.
-func (m *mailboxes[K, V]) deliverValue(key K, value V) bool {
+// deliverValue reports whether key had a waiter with an empty channel.
+func (m *waiterMap[K, V]) deliverValue(key K, value V) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	select {
@@ -49,15 +49,15 @@ func (m *mailboxes[K, V]) deliverValue(key K, value V) bool {
 	}
 }
 
-// repeatUntilDelivery calls send at growing intervals until mailbox has a value.
+// repeatUntilDelivery calls send at growing intervals until results has a value.
 // It passes the number of earlier calls.
-func repeatUntilDelivery[V any](ctx context.Context, mailbox <-chan V, send func(attempt int) error) (value V, err error) {
+func repeatUntilDelivery[V any](ctx context.Context, results <-chan V, send func(attempt int) error) (value V, err error) {
 	for attempt, interval := 0, retransmissionInterval; ; attempt, interval = attempt+1, interval*3/2 {
 		if err := send(attempt); err != nil {
 			return value, err
 		}
 		select {
-		case value = <-mailbox:
+		case value = <-results:
 			return value, nil
 		case <-ctx.Done():
 			return value, ctx.Err()
