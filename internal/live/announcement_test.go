@@ -13,8 +13,8 @@ func FuzzDecodeAnnouncement(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if parameters := expected.Stream.Parameters(); parameters.RoundInterval <= 0 {
-			t.Errorf("accepted %+v, whose round interval is %v", expected, parameters.RoundInterval)
+		if err := expected.Stream.Validate(); err != nil {
+			t.Errorf("accepted %+v, whose stream is invalid: %v", expected, err)
 		}
 		actual, err := DecodeAnnouncement(expected.Encode())
 		if err != nil || actual.Stream != expected.Stream || !expected.IssuedAt.IsZero() && !actual.IssuedAt.Equal(expected.IssuedAt) {

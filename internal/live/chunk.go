@@ -7,7 +7,6 @@ import (
 
 	"github.com/klauspost/reedsolomon"
 
-	"pollen/internal/live/policy"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/merkle"
 	"pollen/internal/protocol/wire"
@@ -99,7 +98,7 @@ func (c *Chunk) ReadPiece(index int) (*wire.LivePiece, error) {
 	proof := make([]byte, 0, 2+len(c.signed)+merkle.ProofSize(c.PieceCount(), c.PieceSize))
 	proof = append(wire.AppendUvarints(proof, uint64(len(c.signed))), c.signed...)
 	proof, err := c.tree.AppendProof(proof, index, data)
-	id := EncodePieceID(policy.Piece{Sequence: c.Sequence, Index: index})
+	id := EncodePieceID(Piece{Sequence: c.Sequence, Index: index})
 	return &wire.LivePiece{Piece: id, Proof: proof, Data: data}, err
 }
 

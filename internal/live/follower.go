@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"pollen/internal/live/policy"
 	"pollen/internal/protocol/wire"
 )
 
@@ -187,9 +186,18 @@ func (f *Follower) addSample(now time.Duration, epoch uint64, streamTime time.Du
 	return effect
 }
 
+// ChunkInfo is what scheduling needs of a chunk's header.
+type ChunkInfo struct {
+	Sequence       uint64
+	DataPieceCount int
+	Published      time.Duration
+	IsPadding      bool
+	IsLast         bool
+}
+
 // DescribeChunk returns what scheduling needs of header, in local time.
-func (f *Follower) DescribeChunk(header *Header) policy.ChunkInfo {
-	return policy.ChunkInfo{
+func (f *Follower) DescribeChunk(header *Header) ChunkInfo {
+	return ChunkInfo{
 		Sequence:       header.Sequence,
 		DataPieceCount: header.DataPieceCount,
 		Published:      f.Clock.ToLocalTime(header.Published),

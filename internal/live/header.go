@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"pollen/internal/live/policy"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/merkle"
 	"pollen/internal/protocol/wire"
@@ -27,14 +26,20 @@ const (
 	headerCacheSize = 64
 )
 
+// Piece identifies one coded piece of one chunk.
+type Piece struct {
+	Sequence uint64
+	Index    int
+}
+
 // EncodePieceID returns the number under which piece is traded.
-func EncodePieceID(piece policy.Piece) wire.PieceID {
+func EncodePieceID(piece Piece) wire.PieceID {
 	return wire.PieceID(piece.Sequence*MaxPieceCount + uint64(piece.Index))
 }
 
 // DecodePieceID is the inverse of EncodePieceID.
-func DecodePieceID(id wire.PieceID) policy.Piece {
-	return policy.Piece{Sequence: uint64(id / MaxPieceCount), Index: int(id % MaxPieceCount)}
+func DecodePieceID(id wire.PieceID) Piece {
+	return Piece{Sequence: uint64(id / MaxPieceCount), Index: int(id % MaxPieceCount)}
 }
 
 // Header is what the feed signs for one chunk.

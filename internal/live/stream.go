@@ -15,12 +15,11 @@ import (
 	"fmt"
 	"time"
 
-	"pollen/internal/live/policy"
 	"pollen/internal/protocol/wire"
 )
 
 const (
-	// MaxPieceSize is one block, so a stranger is trusted with one piece.
+	// MaxPieceSize is one block, so a new partner gets at most one piece on credit.
 	MaxPieceSize = wire.BlockSize
 	// MaxDataPieceCount limits k.
 	MaxDataPieceCount = wire.MaxLiveChunkSize / MaxPieceSize
@@ -32,8 +31,8 @@ const (
 
 	minChunkDuration = 100 * time.Millisecond
 	maxDeadline      = 2 * time.Minute
-	// The deadline, in chunk durations. The last pieces of a chunk are paid for
-	// with the next chunk, so the two must overlap.
+	// The deadline, in chunk durations. The last pieces of a chunk are swapped for
+	// pieces of the next chunk, so the two must overlap.
 	minDeadlineChunks = 1.5
 	maxDeadlineChunks = 12
 
@@ -70,7 +69,7 @@ func (s Stream) PieceSize() int {
 }
 
 // CountDataPieces returns k for a payload of payloadSize bytes. A small payload is
-// padded, because its pieces must pay for the end of the previous chunk.
+// padded, because its pieces are swapped for the last ones of the previous chunk.
 func (s Stream) CountDataPieces(payloadSize int) int {
 	size := max(payloadSize, s.NominalChunkSize()/4, 4*s.PieceSize())
 	return (size + s.PieceSize() - 1) / s.PieceSize()
@@ -88,11 +87,6 @@ func (s Stream) RequiredUploadRate() float64 {
 
 // MinChunkSpacing returns the least time between two publications.
 func (s Stream) MinChunkSpacing() time.Duration { return s.ChunkDuration / 4 }
-
-// Parameters returns the scheduling parameters of the stream.
-func (s Stream) Parameters() policy.Parameters {
-	return policy.NewParameters(s.ChunkDuration, s.Deadline, s.CountDataPieces(s.NominalChunkSize()))
-}
 
 // Validate returns an error that names the parameter which is out of range.
 func (s Stream) Validate() error {
@@ -123,7 +117,7 @@ func (s Stream) Encode() []byte {
 func DecodeStream(data []byte) (Stream, error) {
 	cursor := wire.NewCursor(data)
 	stream, err := readStream(cursor)
-	if err = errors.Join(err, cursor.Finish()); err != nil {
+	if err := errors.Join(err, cursor.Finish()); err != nil {
 		return Stream{}, fmt.Errorf("decode stream description: %w", err)
 	}
 	return stream, nil

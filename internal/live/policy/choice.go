@@ -6,25 +6,26 @@ import (
 	"slices"
 	"time"
 
+	"pollen/internal/live"
 	"pollen/internal/protocol/bitmap"
 )
 
-// liveCandidateCount is the number of pieces whose rarity one choice compares.
-const liveCandidateCount = 3
+// candidateCount is the number of pieces whose rarity one choice compares.
+const candidateCount = 3
 
 // Pick reserves the piece to take in the next swap with the partner. isAnswering
 // reports that the partner has proposed the swap, and openCount is the number of
 // pieces already requested from it.
-func (l *Partner) Pick(isAnswering bool, openCount int) (Piece, bool) {
+func (l *Partner) Pick(isAnswering bool, openCount int) (live.Piece, bool) {
 	p := l.picker
 	if !l.hasCapacity(isAnswering, openCount) || !isAnswering && !l.hasRequest && !p.isBatchDue(l.newestSequence) {
-		return Piece{}, false
+		return live.Piece{}, false
 	}
-	holding, claimed := p.chooseChunk(l.received, isAnswering)
-	if claimed == nil || !isAnswering && !p.canPay(l.received) {
-		return Piece{}, false
+	holding, excluded := p.chooseChunk(l.received, isAnswering)
+	if excluded == nil || !isAnswering && !p.hasPieceFor(l.received) {
+		return live.Piece{}, false
 	}
-	piece := Piece{holding.Sequence, p.chooseRarePiece(holding, claimed)}
+	piece := live.Piece{Sequence: holding.Sequence, Index: p.chooseRarePiece(holding, excluded)}
 	p.addReservation(piece, l)
 	p.backlogCount++
 	l.hasRequest = true
@@ -35,7 +36,7 @@ func (l *Partner) Pick(isAnswering bool, openCount int) (Piece, bool) {
 // proposals are pending would decline each other.
 func (l *Partner) hasCapacity(isAnswering bool, openCount int) bool {
 	p := l.picker
-	openLimit, pendingLimit, backlogLimit := liveBatchSize, p.parameters.MaxPendingCount, p.parameters.MaxBacklogCount
+	openLimit, pendingLimit, backlogLimit := batchSize, p.parameters.MaxPendingCount, p.parameters.MaxBacklogCount
 	pendingLimit += int(time.Duration(pendingLimit) * p.latency / p.parameters.OverdueTimeout)
 	if isAnswering {
 		openLimit, pendingLimit, backlogLimit = openLimit+1, 2*pendingLimit, 2*backlogLimit
@@ -48,7 +49,7 @@ func (l *Partner) hasCapacity(isAnswering bool, openCount int) bool {
 }
 
 // isBatchDue reports whether the viewer may start to propose to a partner whose newest
-// chunk is newestSequence. It waits until the quotas leave room for a whole batch,
+// chunk is newestSequence. It waits until the quotas allow batchSize more pieces,
 // except for the first and the last pieces of a chunk.
 func (p *Picker) isBatchDue(newestSequence uint64) bool {
 	if !p.IsActive() || newestSequence > p.chunks[0].Sequence {
@@ -61,11 +62,11 @@ func (p *Picker) isBatchDue(newestSequence uint64) bool {
 		}
 		missingCount += max(0, chunk.proposalQuota-chunk.countExpected())
 	}
-	return missingCount >= liveBatchSize
+	return missingCount >= batchSize
 }
 
-// chunkPriority orders the chunks that a partner offers. Ties go to the newest,
-// whose pieces the other viewers lack; the most urgent chunk buys nothing.
+// chunkPriority orders the chunks that a partner offers. Ties go to the newest: other
+// viewers already hold the oldest chunk, so its pieces cannot be swapped again.
 type chunkPriority int
 
 const (
@@ -75,23 +76,23 @@ const (
 	priorityNearlyDecoded
 )
 
-// chooseChunk returns the best of the offered holdings and the viewer's claimed
+// chooseChunk returns the best of the offered holdings and the viewer's excluded
 // pieces of that chunk, which are nil if no holding is useful.
-func (p *Picker) chooseChunk(offer *Announcement, isAnswering bool) (best Holding, bestClaimed *bitmap.Bitmap) {
+func (p *Picker) chooseChunk(offer *Announcement, isAnswering bool) (best Holding, bestExcluded *bitmap.Bitmap) {
 	bestPriority := priorityAnswerSlack
 	if isAnswering {
 		bestPriority = priorityUnneeded
 	}
 	for _, holding := range offer.Holdings {
-		priority, claimed := p.rankChunk(holding)
-		if priority > bestPriority && countUnclaimed(holding.Pieces, claimed) > 0 {
-			best, bestClaimed, bestPriority = holding, claimed, priority
+		priority, excluded := p.rankChunk(holding)
+		if priority > bestPriority && countEligible(holding.Pieces, excluded) > 0 {
+			best, bestExcluded, bestPriority = holding, excluded, priority
 		}
 	}
-	return best, bestClaimed
+	return best, bestExcluded
 }
 
-func (p *Picker) rankChunk(holding Holding) (priority chunkPriority, claimed *bitmap.Bitmap) {
+func (p *Picker) rankChunk(holding Holding) (priority chunkPriority, excluded *bitmap.Bitmap) {
 	chunk := p.findChunk(holding.Sequence)
 	if chunk == nil {
 		return p.rankUnknownChunk(holding)
@@ -100,25 +101,25 @@ func (p *Picker) rankChunk(holding Holding) (priority chunkPriority, claimed *bi
 	case expectedCount >= chunk.answerQuota:
 		return priorityUnneeded, nil
 	case expectedCount >= chunk.proposalQuota:
-		return priorityAnswerSlack, chunk.claimed
+		return priorityAnswerSlack, chunk.excluded
 	case chunk.proposalQuota == chunk.DataPieceCount && 4*expectedCount >= 3*chunk.DataPieceCount && !chunk.IsPadding:
-		return priorityNearlyDecoded, chunk.claimed
+		return priorityNearlyDecoded, chunk.excluded
 	default:
-		return priorityUnderQuota, chunk.claimed
+		return priorityUnderQuota, chunk.excluded
 	}
 }
 
 // rankUnknownChunk allows a few requests for a chunk whose header will arrive
 // with its first piece.
-func (p *Picker) rankUnknownChunk(holding Holding) (priority chunkPriority, claimed *bitmap.Bitmap) {
+func (p *Picker) rankUnknownChunk(holding Holding) (priority chunkPriority, excluded *bitmap.Bitmap) {
 	if holding.Sequence < p.firstSequence {
 		return priorityUnneeded, nil
 	}
-	claimed = bitmap.New(holding.Pieces.Len())
+	excluded = bitmap.New(holding.Pieces.Len())
 	pendingCount := 0
 	for _, reservation := range p.reservations {
-		if reservation.piece.Sequence == holding.Sequence && reservation.piece.Index < claimed.Len() {
-			claimed.Set(reservation.piece.Index)
+		if reservation.piece.Sequence == holding.Sequence && reservation.piece.Index < excluded.Len() {
+			excluded.Set(reservation.piece.Index)
 			if !reservation.isOverdue {
 				pendingCount++
 			}
@@ -127,15 +128,15 @@ func (p *Picker) rankUnknownChunk(holding Holding) (priority chunkPriority, clai
 	if pendingCount >= 2*minQuota {
 		return priorityUnneeded, nil
 	}
-	return priorityUnderQuota, claimed
+	return priorityUnderQuota, excluded
 }
 
 // chooseRarePiece returns, of a few random candidates, the one that fewest partners
-// hold. A viewer with only the pieces that were seeded first has nothing to pay with.
-func (p *Picker) chooseRarePiece(offer Holding, claimed *bitmap.Bitmap) int {
-	var candidates, holderCounts [liveCandidateCount]int
+// hold. The pieces that were seeded first are common, so no partner would request them.
+func (p *Picker) chooseRarePiece(offer Holding, excluded *bitmap.Bitmap) int {
+	var candidates, holderCounts [candidateCount]int
 	for index := range candidates {
-		candidates[index] = chooseUnclaimed(p.random, offer.Pieces, claimed)
+		candidates[index] = chooseEligible(p.random, offer.Pieces, excluded)
 	}
 	for _, partner := range p.partners {
 		pieces := partner.received.findPieces(offer.Sequence)
@@ -148,39 +149,39 @@ func (p *Picker) chooseRarePiece(offer Holding, claimed *bitmap.Bitmap) int {
 	return candidates[slices.Index(holderCounts[:], slices.Min(holderCounts[:]))]
 }
 
-// canPay reports whether the viewer holds a piece that the partner would accept.
-func (p *Picker) canPay(partner *Announcement) bool {
+// hasPieceFor reports whether the viewer holds a piece that the partner would accept.
+func (p *Picker) hasPieceFor(partner *Announcement) bool {
 	for _, chunk := range p.chunks {
 		pieces := partner.findPieces(chunk.Sequence)
 		if pieces == nil && chunk.answerQuota > 0 && chunk.Sequence >= partner.FirstSequence {
 			return true
 		}
-		if pieces != nil && pieces.Count() < chunk.answerQuota && countUnclaimed(chunk.held, pieces) > 0 {
+		if pieces != nil && pieces.Count() < chunk.answerQuota && countEligible(chunk.held, pieces) > 0 {
 			return true
 		}
 	}
 	return false
 }
 
-// countUnclaimed returns the size of offered minus claimed, or zero if a partner
+// countEligible returns the size of offered minus excluded, or zero if a partner
 // has misstated the length.
-func countUnclaimed(offered, claimed *bitmap.Bitmap) (count int) {
-	if offered.Len() != claimed.Len() {
+func countEligible(offered, excluded *bitmap.Bitmap) (count int) {
+	if offered.Len() != excluded.Len() {
 		return 0
 	}
-	claimedWords := claimed.Words()
+	claimedWords := excluded.Words()
 	for index, word := range offered.Words() {
 		count += bits.OnesCount64(word &^ claimedWords[index])
 	}
 	return count
 }
 
-// chooseUnclaimed returns a uniformly random member of offered minus claimed,
+// chooseEligible returns a uniformly random member of offered minus excluded,
 // which must not be empty.
-func chooseUnclaimed(random *rand.Rand, offered, claimed *bitmap.Bitmap) int {
-	rank := random.IntN(countUnclaimed(offered, claimed))
+func chooseEligible(random *rand.Rand, offered, excluded *bitmap.Bitmap) int {
+	rank := random.IntN(countEligible(offered, excluded))
 	for wordIndex := 0; ; wordIndex++ {
-		word := offered.Words()[wordIndex] &^ claimed.Words()[wordIndex]
+		word := offered.Words()[wordIndex] &^ excluded.Words()[wordIndex]
 		if count := bits.OnesCount64(word); rank >= count {
 			rank -= count
 			continue

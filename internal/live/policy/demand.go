@@ -9,8 +9,8 @@ type Demand struct {
 	// Sequence is the chunk to complete, or zero for a piece of the newest chunk,
 	// with which the viewer can start to trade.
 	Sequence uint64
-	// Claimed lists the pieces of chunk Sequence that the viewer holds or awaits.
-	Claimed *bitmap.Bitmap
+	// Excluded lists the pieces of chunk Sequence that the viewer holds or has requested.
+	Excluded *bitmap.Bitmap
 }
 
 // PollDemand returns the demand to send now, if it has changed or is due to be
@@ -25,8 +25,8 @@ func (p *Picker) PollDemand() (Demand, bool) {
 	if isUnchanged && (demand.Count == 0 || p.now-p.demandAt < repeatInterval) {
 		return Demand{}, false
 	}
-	if demand.Claimed != nil {
-		demand.Claimed = demand.Claimed.Clone()
+	if demand.Excluded != nil {
+		demand.Excluded = demand.Excluded.Clone()
 	}
 	p.demand, p.demandAt = demand, p.now
 	return demand, true
@@ -45,7 +45,7 @@ func (p *Picker) computeDemand() Demand {
 		// Pending requests do not count here, because they may yet be declined.
 		missingCount := chunk.proposalQuota - chunk.held.Count()
 		if missingCount > 0 && !chunk.IsPadding && p.now-chunk.Published >= p.parameters.RescueAge {
-			return Demand{Count: missingCount, Sequence: chunk.Sequence, Claimed: chunk.claimed}
+			return Demand{Count: missingCount, Sequence: chunk.Sequence, Excluded: chunk.excluded}
 		}
 		isBehind = isBehind || missingCount > 0 && !chunk.IsLast
 	}

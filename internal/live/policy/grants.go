@@ -1,10 +1,12 @@
 package policy
 
 import (
-	"container/heap"
+	"cmp"
 	"slices"
 	"time"
 
+	"pollen/internal/live"
+	"pollen/internal/platform/indexheap"
 	"pollen/internal/protocol/bitmap"
 )
 
@@ -15,16 +17,16 @@ const (
 	preRollGrantShare = 0.8
 	// chunksPerAllowedGrant is the rate at which a viewer's allowance grows.
 	chunksPerAllowedGrant = 8
-	// maxRehearsalViewerCount is the audience that seeds and shared grants can supply
+	// maxSmallAudienceSize is the audience that seeds and shared grants can serve
 	// without any trade.
-	maxRehearsalViewerCount = 4
+	maxSmallAudienceSize = 4
 )
 
-// liveGrants queues the demands. The origin cannot verify them, so it serves the
-// viewer that will have cost least, and all viewers beyond their allowance share
-// two copies of each chunk. Neither a liar nor a slow uplink then delays others.
-type liveGrants struct {
-	queue      liveGrantQueue
+// grantScheduler queues the demands. The origin cannot verify them, so it serves the
+// viewer with the lowest countCost, and all viewers beyond their allowance share
+// two copies of each chunk. A false demand or a slow uplink then delays no other viewer.
+type grantScheduler struct {
+	queue      *indexheap.Heap[*seededViewer]
 	nextOrder  uint64
 	bucket     pieceBucket
 	chunkCount int
@@ -33,24 +35,23 @@ type liveGrants struct {
 	sharedCount int
 }
 
-func (g *liveGrants) addChunk(info ChunkInfo) {
+func (g *grantScheduler) addChunk(info live.ChunkInfo) {
 	g.chunkCount++
 	g.allowance = info.DataPieceCount/2 + g.chunkCount/chunksPerAllowedGrant
 	g.sharedCount = 2 * info.DataPieceCount
 }
 
-func (g *liveGrants) setDemand(viewer *seededViewer, demand Demand) {
+func (g *grantScheduler) setDemand(viewer *seededViewer, demand Demand) {
 	viewer.demand = demand
-	switch isQueued := viewer.queueIndex >= 0; {
-	case isQueued && demand.Count > 0:
-		heap.Fix(&g.queue, viewer.queueIndex)
-	case isQueued:
-		heap.Remove(&g.queue, viewer.queueIndex)
-	case demand.Count > 0:
+	if demand.Count <= 0 {
+		g.queue.Remove(viewer)
+		return
+	}
+	if viewer.queuePosition == 0 {
 		viewer.queueOrder = g.nextOrder
 		g.nextOrder++
-		heap.Push(&g.queue, viewer)
 	}
+	g.queue.Put(viewer)
 }
 
 func (s *Seeder) assignGrant(now time.Duration) (Assignment, bool) {
@@ -59,14 +60,14 @@ func (s *Seeder) assignGrant(now time.Duration) (Assignment, bool) {
 		share = preRollGrantShare
 	}
 	g.bucket.addTokens(now, share*s.pieceRate, s.parameters.ChunkDuration/8)
-	for g.bucket.tokens >= 1 && len(g.queue) > 0 {
-		viewer := g.queue[0]
+	for g.bucket.tokens >= 1 && g.queue.Len() > 0 {
+		viewer := g.queue.Peek()
 		isBeyondAllowance := viewer.countCost() > g.allowance
 		if isBeyondAllowance && g.sharedCount <= 0 {
 			break
 		}
 		if !s.canReceive(now, viewer) {
-			heap.Pop(&g.queue)
+			g.queue.Remove(viewer)
 			continue
 		}
 		piece, ok := s.chooseGrant(viewer.demand)
@@ -87,56 +88,34 @@ func (s *Seeder) assignGrant(now time.Duration) (Assignment, bool) {
 }
 
 // chooseGrant returns false if the demand is expired, too costly or impossible.
-func (s *Seeder) chooseGrant(demand Demand) (Piece, bool) {
+func (s *Seeder) chooseGrant(demand Demand) (live.Piece, bool) {
 	if demand.Sequence == 0 {
 		newest := s.chunks[len(s.chunks)-1]
-		return Piece{newest.Sequence, s.random.IntN(2 * newest.DataPieceCount)}, true
+		return live.Piece{Sequence: newest.Sequence, Index: s.random.IntN(2 * newest.DataPieceCount)}, true
 	}
 	position := slices.IndexFunc(s.chunks, func(chunk *seededChunk) bool { return chunk.Sequence == demand.Sequence })
 	if position < 0 {
-		return Piece{}, false
+		return live.Piece{}, false
 	}
 	dataPieceCount := s.chunks[position].DataPieceCount
 	// A viewer that has not traded for half of a chunk is too slow or a free rider.
-	isTooCostly := 2*demand.Count > dataPieceCount && len(s.ring) > maxRehearsalViewerCount
+	isTooCostly := 2*demand.Count > dataPieceCount && len(s.ring) > maxSmallAudienceSize
 	all := bitmap.NewFull(2 * dataPieceCount)
-	if isTooCostly || countUnclaimed(all, demand.Claimed) == 0 {
-		return Piece{}, false
+	if isTooCostly || countEligible(all, demand.Excluded) == 0 {
+		return live.Piece{}, false
 	}
-	index := chooseUnclaimed(s.random, all, demand.Claimed)
-	demand.Claimed.Set(index)
-	return Piece{demand.Sequence, index}, true
+	index := chooseEligible(s.random, all, demand.Excluded)
+	demand.Excluded.Set(index)
+	return live.Piece{Sequence: demand.Sequence, Index: index}, true
 }
 
 // countCost returns the pieces that the viewer will have been granted once its
 // demand is met.
 func (v *seededViewer) countCost() int { return v.grantedCount + v.demand.Count }
 
-// liveGrantQueue implements heap.Interface: least cost first, then first come.
-type liveGrantQueue []*seededViewer
-
-func (q liveGrantQueue) Len() int { return len(q) }
-
-func (q liveGrantQueue) Less(i, j int) bool {
-	if a, b := q[i].countCost(), q[j].countCost(); a != b {
-		return a < b
-	}
-	return q[i].queueOrder < q[j].queueOrder
-}
-
-func (q liveGrantQueue) Swap(i, j int) {
-	q[i], q[j] = q[j], q[i]
-	q[i].queueIndex, q[j].queueIndex = i, j
-}
-
-func (q *liveGrantQueue) Push(element any) {
-	viewer, _ := element.(*seededViewer)
-	viewer.queueIndex = len(*q)
-	*q = append(*q, viewer)
-}
-
-func (q *liveGrantQueue) Pop() any {
-	viewer := (*q)[len(*q)-1]
-	*q, viewer.queueIndex = (*q)[:len(*q)-1], -1
-	return viewer
+// newGrantQueue orders the viewers by countCost, and then by the arrival of their demands.
+func newGrantQueue() *indexheap.Heap[*seededViewer] {
+	return indexheap.New(func(left, right *seededViewer) bool {
+		return cmp.Or(cmp.Compare(left.countCost(), right.countCost()), cmp.Compare(left.queueOrder, right.queueOrder)) < 0
+	}, func(viewer *seededViewer) *indexheap.Position { return &viewer.queuePosition })
 }

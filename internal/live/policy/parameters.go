@@ -1,14 +1,12 @@
 package policy
 
-import "time"
+import (
+	"time"
 
-// The live types take time as a time.Duration on any one clock that never steps.
+	"pollen/internal/live"
+)
 
-// Piece identifies one coded piece of one chunk.
-type Piece struct {
-	Sequence uint64
-	Index    int
-}
+// The types of this package take time as a time.Duration on any one clock that never steps.
 
 // Parameters are the constants of the paced live policy for one stream.
 // journal/live-pacing.md has the measurements behind them.
@@ -55,10 +53,15 @@ type Parameters struct {
 	MaxBacklogCount int
 }
 
-// NewParameters scales the policy to a stream whose chunks typically have
+// NewParameters scales the policy to stream.
+func NewParameters(stream live.Stream) Parameters {
+	return computeParameters(stream.ChunkDuration, stream.Deadline, stream.CountDataPieces(stream.NominalChunkSize()))
+}
+
+// computeParameters scales the policy to a stream whose chunks typically have
 // dataPieceCount data pieces.
-func NewParameters(chunkDuration, deadline time.Duration, dataPieceCount int) Parameters {
-	// The ramp outlasts the chunk duration, so that the next chunk pays for its end.
+func computeParameters(chunkDuration, deadline time.Duration, dataPieceCount int) Parameters {
+	// ramp exceeds chunkDuration, so pieces of chunk n+1 can be swapped for the last pieces of chunk n.
 	ramp := chunkDuration + (deadline-chunkDuration)*9/16
 	margin := deadline - ramp
 	pieceInterval := chunkDuration / time.Duration(dataPieceCount)
@@ -71,7 +74,7 @@ func NewParameters(chunkDuration, deadline time.Duration, dataPieceCount int) Pa
 		RescueAge:          ramp + margin*3/7,
 		RequestCutoff:      deadline - margin/12,
 		OverdueTimeout:     margin * 2 / 7,
-		StarvationTimeout:  margin*3/7 + liveBatchSize*pieceInterval,
+		StarvationTimeout:  margin*3/7 + batchSize*pieceInterval,
 		StallTimeout:       deadline / 3,
 		IdleTimeout:        max(deadline/2, 8*pieceInterval*time.Duration(partnerCount)),
 		RoundInterval:      roundInterval,
@@ -81,7 +84,7 @@ func NewParameters(chunkDuration, deadline time.Duration, dataPieceCount int) Pa
 		TargetPartnerCount: partnerCount,
 		MaxPartnerCount:    partnerCount * 3 / 2,
 		MaxPendingCount:    max(dataPieceCount/4, 8),
-		MaxBacklogCount:    min(max(dataPieceCount/20, liveBatchSize), 8),
+		MaxBacklogCount:    min(max(dataPieceCount/20, batchSize), 8),
 	}
 }
 
@@ -92,12 +95,12 @@ const (
 	answerSlackShare = 0.1
 	// minQuota keeps the initial share useful for a chunk of few pieces.
 	minQuota = 2
-	// liveBatchSize is the number of swaps that a viewer proposes to one partner at a
+	// batchSize is the number of swaps that a viewer proposes to one partner at a
 	// time. They share their messages and ledger syncs (journal/viewer-cost.md).
-	liveBatchSize = 3
+	batchSize = 3
 )
 
-// computeQuota returns how many pieces of a chunk a viewer may hold or await.
+// computeQuota returns how many pieces of a chunk a viewer may hold or have requested.
 func (p *Parameters) computeQuota(dataPieceCount int, age time.Duration, isAnswering bool) int {
 	if age >= p.Ramp {
 		return dataPieceCount
@@ -105,7 +108,7 @@ func (p *Parameters) computeQuota(dataPieceCount int, age time.Duration, isAnswe
 	share := initialQuotaShare + (1-initialQuotaShare)*float64(age)/float64(p.Ramp)
 	quota := max(int(share*float64(dataPieceCount)), minQuota)
 	if isAnswering {
-		quota += max(int(answerSlackShare*float64(dataPieceCount)), liveBatchSize)
+		quota += max(int(answerSlackShare*float64(dataPieceCount)), batchSize)
 	}
 	return min(quota, dataPieceCount)
 }

@@ -58,15 +58,13 @@ type Partner struct {
 }
 
 // CountFreeSlots returns the number of further partners to connect to now. The rate is
-// limited, because a handshake costs as much CPU time as several swaps, and other
-// viewers' connections supply half of the partners.
+// limited, because a handshake costs as much CPU time as several swaps, and half of
+// the partners connect inbound.
 func (p *Picker) CountFreeSlots() int {
 	if !p.IsActive() {
 		return 0
 	}
-	targetCount := p.parameters.TargetPartnerCount
-	recentDialCount := int(max(0, p.dialsRefilledAt-p.now+p.parameters.DialInterval-1) / p.parameters.DialInterval)
-	return max(0, min(targetCount-p.trustedCount, targetCount/2-recentDialCount))
+	return max(0, min(p.parameters.TargetPartnerCount-p.trustedCount, int(p.dialLimiter.TokensAt(p.getTime()))))
 }
 
 // ComputeStallTimeout grows with the latency of all swaps. If they are all slow, the
@@ -79,7 +77,7 @@ func (p *Picker) ComputeStallTimeout() time.Duration {
 // PartnerCount returns the number of partners.
 func (p *Picker) PartnerCount() int { return len(p.partners) }
 
-// AddPartner returns nil if the viewer has nothing to trade or no room.
+// AddPartner returns nil if the viewer has nothing to trade or no free slot.
 func (p *Picker) AddPartner(isInbound bool) *Partner {
 	if !p.IsActive() || isInbound && len(p.partners) >= p.parameters.MaxPartnerCount {
 		return nil
@@ -88,7 +86,7 @@ func (p *Picker) AddPartner(isInbound bool) *Partner {
 	p.partners = append(p.partners, partner)
 	if !isInbound {
 		partner.markTrusted()
-		p.dialsRefilledAt = max(p.dialsRefilledAt, p.now) + p.parameters.DialInterval
+		p.dialLimiter.ReserveN(p.getTime(), 1)
 	}
 	return partner
 }
@@ -102,9 +100,9 @@ func (l *Partner) Remove() {
 	}
 }
 
-// ShouldRetire reports whether to end the session. Partners go one at a time: idle
-// ones, unless the viewer is short of partners, and any that are far beyond the target.
-// Otherwise early viewers would fill up, and newcomers could join only each other.
+// ShouldRetire reports whether to end the session. It selects one partner per
+// OverdueTimeout: an idle one if there are TargetPartnerCount, or any if there are far more.
+// Otherwise early viewers would have no free slot, and new ones could join only each other.
 func (l *Partner) ShouldRetire() bool {
 	p, targetCount := l.picker, l.picker.parameters.TargetPartnerCount
 	isIdle := p.now-l.lastDeliveryAt >= p.parameters.IdleTimeout
@@ -121,14 +119,15 @@ func (l *Partner) ShouldRetire() bool {
 
 // ApplyAnnouncement replaces what the partner is known to hold.
 func (l *Partner) ApplyAnnouncement(announcement *Announcement) {
-	if l.received = announcement; len(announcement.Holdings) > 0 {
+	l.received = announcement
+	if len(announcement.Holdings) > 0 {
 		l.newestSequence = announcement.Holdings[0].Sequence
 	}
 }
 
 // Announce returns the announcement to send now, or nil. One accompanies each
-// request, so that the partner can choose its half. Any other wakes the partner, so
-// it is sent only with a new offer.
+// request, so that the partner can choose a piece in return. Any other wakes the
+// partner, so it is sent only if hasNewOffer is true.
 func (l *Partner) Announce() *Announcement {
 	p, hasRequest := l.picker, l.hasRequest
 	l.hasRequest = false
@@ -158,7 +157,7 @@ func (l *Partner) markTrusted() {
 // announced, and exceed twice the partner's. Any k of 2k pieces will do, so an older
 // announcement offers enough, and the viewer can itself propose to a partner with more.
 func (l *Partner) hasNewOffer() bool {
-	return slices.ContainsFunc(l.picker.chunks, func(chunk *liveChunk) bool {
+	return slices.ContainsFunc(l.picker.chunks, func(chunk *chunkState) bool {
 		heldCount := chunk.held.Count()
 		return heldCount >= 2*l.sent.countPieces(chunk.Sequence) && heldCount > 2*l.received.countPieces(chunk.Sequence)
 	})

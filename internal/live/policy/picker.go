@@ -2,10 +2,14 @@ package policy
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"pollen/internal/live"
 	"pollen/internal/protocol/bitmap"
 )
 
@@ -19,11 +23,11 @@ type Picker struct {
 	random     *rand.Rand
 	now        time.Duration
 
-	chunks []*liveChunk // unexpired, newest first
+	chunks []*chunkState // unexpired, newest first
 	// firstSequence is the lowest chunk that may still be added.
 	firstSequence uint64
-	reservations  []liveReservation // oldest first
-	pendingCount  int               // reservations that are not overdue
+	reservations  []pieceReservation // oldest first
+	pendingCount  int                // reservations that are not overdue
 	// latency is the smoothed time from a request to its piece.
 	latency      time.Duration
 	lastPieceAt  time.Duration
@@ -37,27 +41,17 @@ type Picker struct {
 	// free riders cannot displace the partners that the viewer chooses.
 	trustedCount  int
 	lastRetiredAt time.Duration
-	// dialsRefilledAt is when a whole burst of connections is allowed again.
-	dialsRefilledAt time.Duration
+	dialLimiter   *rate.Limiter
 
 	demand   Demand
 	demandAt time.Duration
 }
 
-// ChunkInfo is what scheduling needs of a chunk's header.
-type ChunkInfo struct {
-	Sequence       uint64
-	DataPieceCount int
-	Published      time.Duration
-	IsPadding      bool
-	IsLast         bool
-}
-
-type liveChunk struct {
-	ChunkInfo
+type chunkState struct {
+	live.ChunkInfo
 	held *bitmap.Bitmap
-	// claimed adds the reserved pieces to held.
-	claimed *bitmap.Bitmap
+	// excluded has the pieces that must not be requested: the held and the reserved ones.
+	excluded *bitmap.Bitmap
 	// snapshot is an immutable copy of held, or nil if out of date.
 	snapshot     *bitmap.Bitmap
 	pendingCount int
@@ -65,20 +59,25 @@ type liveChunk struct {
 	proposalQuota, answerQuota int
 }
 
-type liveReservation struct {
-	piece      Piece
+// pieceReservation keeps a requested piece from being requested from another partner.
+type pieceReservation struct {
+	piece      live.Piece
 	partner    *Partner // nil for a resumed swap
 	reservedAt time.Duration
 	isOverdue  bool
 }
 
 // NewPicker returns a picker that has not joined a stream.
-func NewPicker(random *rand.Rand) *Picker { return &Picker{random: random} }
+func NewPicker(random *rand.Rand) *Picker {
+	return &Picker{random: random, dialLimiter: rate.NewLimiter(0, math.MaxInt32)} // It is still full after Join lowers the burst.
+}
 
 // Join starts trading the chunks from firstSequence on. Chunks that were added
 // earlier stay until they expire.
 func (p *Picker) Join(parameters Parameters, firstSequence uint64) {
 	p.parameters, p.firstSequence, p.announcement = parameters, firstSequence, nil
+	p.dialLimiter.SetLimitAt(p.getTime(), rate.Every(parameters.DialInterval))
+	p.dialLimiter.SetBurstAt(p.getTime(), parameters.TargetPartnerCount/2)
 	p.ForgetDemand()
 }
 
@@ -89,7 +88,7 @@ func (p *Picker) SetBacklog(count int) { p.backlogCount = count }
 // Advance moves the time forward, which raises quotas and expires chunks.
 func (p *Picker) Advance(now time.Duration) {
 	p.now = now
-	p.chunks = slices.DeleteFunc(p.chunks, func(chunk *liveChunk) bool {
+	p.chunks = slices.DeleteFunc(p.chunks, func(chunk *chunkState) bool {
 		p.updateQuotas(chunk)
 		return p.expireChunk(chunk.ChunkInfo)
 	})
@@ -106,6 +105,8 @@ func (p *Picker) Advance(now time.Duration) {
 	}
 }
 
+func (p *Picker) getTime() time.Time { return time.Unix(0, int64(p.now)) }
+
 // IsActive reports whether the viewer holds a piece of an unexpired chunk.
 func (p *Picker) IsActive() bool { return len(p.chunks) > 0 }
 
@@ -119,8 +120,8 @@ func (p *Picker) OldestSequence() uint64 {
 
 // MarkHeld records a stored piece of the chunk that info describes, and ends its
 // reservation, if any. It reports whether this piece made the chunk decodable.
-func (p *Picker) MarkHeld(info ChunkInfo, index int) bool {
-	if reservation := p.removeReservation(Piece{info.Sequence, index}); reservation.partner != nil {
+func (p *Picker) MarkHeld(info live.ChunkInfo, index int) bool {
+	if reservation := p.removeReservation(live.Piece{Sequence: info.Sequence, Index: index}); reservation.partner != nil {
 		reservation.partner.recordDelivery()
 		p.latency += (p.now - reservation.reservedAt - p.latency) / latencySampleCount
 	}
@@ -128,7 +129,7 @@ func (p *Picker) MarkHeld(info ChunkInfo, index int) bool {
 	if chunk == nil || !chunk.held.Set(index) {
 		return false
 	}
-	chunk.claimed.Set(index)
+	chunk.excluded.Set(index)
 	chunk.Published = min(chunk.Published, info.Published) // The viewer's clock may have been corrected.
 	chunk.snapshot, p.announcement, p.lastPieceAt = nil, nil, p.now
 	return chunk.held.Count() == chunk.DataPieceCount
@@ -138,21 +139,21 @@ func (p *Picker) MarkHeld(info ChunkInfo, index int) bool {
 func (p *Picker) MarkDecoded(sequence uint64) {
 	if chunk := p.findChunk(sequence); chunk != nil {
 		full := bitmap.NewFull(chunk.held.Len())
-		chunk.held, chunk.claimed, chunk.snapshot, p.announcement = full, full, nil, nil
+		chunk.held, chunk.excluded, chunk.snapshot, p.announcement = full, full, nil, nil
 	}
 }
 
 // Holds reports whether piece is held and unexpired.
-func (p *Picker) Holds(piece Piece) bool {
+func (p *Picker) Holds(piece live.Piece) bool {
 	chunk := p.findChunk(piece.Sequence)
 	return chunk != nil && chunk.held.Has(piece.Index)
 }
 
 // Reserve marks the piece of a resumed swap as requested. It returns false if the
 // piece is not needed.
-func (p *Picker) Reserve(piece Piece) bool {
+func (p *Picker) Reserve(piece live.Piece) bool {
 	chunk := p.findChunk(piece.Sequence)
-	if chunk == nil || piece.Index >= chunk.claimed.Len() || chunk.claimed.Has(piece.Index) {
+	if chunk == nil || piece.Index >= chunk.excluded.Len() || chunk.excluded.Has(piece.Index) {
 		return false
 	}
 	p.addReservation(piece, nil)
@@ -160,9 +161,9 @@ func (p *Picker) Reserve(piece Piece) bool {
 }
 
 // Release cancels the reservation of piece, if any.
-func (p *Picker) Release(piece Piece) { p.removeReservation(piece) }
+func (p *Picker) Release(piece live.Piece) { p.removeReservation(piece) }
 
-func (p *Picker) findChunk(sequence uint64) *liveChunk {
+func (p *Picker) findChunk(sequence uint64) *chunkState {
 	for _, chunk := range p.chunks {
 		if chunk.Sequence == sequence {
 			return chunk
@@ -172,12 +173,12 @@ func (p *Picker) findChunk(sequence uint64) *liveChunk {
 }
 
 // findOrAddChunk returns nil for a chunk that is too old.
-func (p *Picker) findOrAddChunk(info ChunkInfo) *liveChunk {
+func (p *Picker) findOrAddChunk(info live.ChunkInfo) *chunkState {
 	if chunk := p.findChunk(info.Sequence); chunk != nil || info.Sequence < p.firstSequence || p.expireChunk(info) {
 		return chunk
 	}
 	pieceCount := 2 * info.DataPieceCount
-	chunk := &liveChunk{ChunkInfo: info, held: bitmap.New(pieceCount), claimed: bitmap.New(pieceCount)}
+	chunk := &chunkState{ChunkInfo: info, held: bitmap.New(pieceCount), excluded: bitmap.New(pieceCount)}
 	for _, reservation := range p.reservations {
 		if reservation.piece.Sequence == info.Sequence {
 			chunk.countReservation(&reservation, 1)
@@ -185,13 +186,13 @@ func (p *Picker) findOrAddChunk(info ChunkInfo) *liveChunk {
 	}
 	p.updateQuotas(chunk)
 	p.chunks = append(p.chunks, chunk)
-	slices.SortFunc(p.chunks, func(a, b *liveChunk) int { return cmp.Compare(b.Sequence, a.Sequence) })
+	slices.SortFunc(p.chunks, func(a, b *chunkState) int { return cmp.Compare(b.Sequence, a.Sequence) })
 	return chunk
 }
 
 // expireChunk reports whether a chunk is past its deadline, and then excludes it
 // and all earlier ones for good.
-func (p *Picker) expireChunk(info ChunkInfo) bool {
+func (p *Picker) expireChunk(info live.ChunkInfo) bool {
 	if p.now-info.Published <= p.parameters.Deadline {
 		return false
 	}
@@ -199,7 +200,7 @@ func (p *Picker) expireChunk(info ChunkInfo) bool {
 	return true
 }
 
-func (p *Picker) updateQuotas(chunk *liveChunk) {
+func (p *Picker) updateQuotas(chunk *chunkState) {
 	chunk.proposalQuota, chunk.answerQuota = 0, 0
 	if age := p.now - chunk.Published; age < p.parameters.RequestCutoff {
 		age += p.latency // The quota applies when a piece arrives.
@@ -208,14 +209,14 @@ func (p *Picker) updateQuotas(chunk *liveChunk) {
 	}
 }
 
-func (p *Picker) addReservation(piece Piece, partner *Partner) {
-	reservation := liveReservation{piece: piece, partner: partner, reservedAt: p.now}
+func (p *Picker) addReservation(piece live.Piece, partner *Partner) {
+	reservation := pieceReservation{piece: piece, partner: partner, reservedAt: p.now}
 	p.reservations = append(p.reservations, reservation)
 	p.countReservation(&reservation, 1)
 }
 
 // removeReservation returns the zero value if piece is not reserved.
-func (p *Picker) removeReservation(piece Piece) liveReservation {
+func (p *Picker) removeReservation(piece live.Piece) pieceReservation {
 	for index, reservation := range p.reservations {
 		if reservation.piece == piece {
 			p.reservations = slices.Delete(p.reservations, index, index+1)
@@ -223,12 +224,12 @@ func (p *Picker) removeReservation(piece Piece) liveReservation {
 			return reservation
 		}
 	}
-	return liveReservation{}
+	return pieceReservation{}
 }
 
 // countReservation adds (delta 1) or removes (delta -1) a reservation in every
 // value that is derived from p.reservations.
-func (p *Picker) countReservation(reservation *liveReservation, delta int) {
+func (p *Picker) countReservation(reservation *pieceReservation, delta int) {
 	if !reservation.isOverdue {
 		p.pendingCount += delta
 	} else if reservation.partner != nil {
@@ -239,20 +240,20 @@ func (p *Picker) countReservation(reservation *liveReservation, delta int) {
 	}
 }
 
-func (c *liveChunk) countReservation(reservation *liveReservation, delta int) {
+func (c *chunkState) countReservation(reservation *pieceReservation, delta int) {
 	index := reservation.piece.Index
-	if index >= c.claimed.Len() {
+	if index >= c.excluded.Len() {
 		return // A partner announced a piece that does not exist.
 	}
 	if !reservation.isOverdue {
 		c.pendingCount += delta
 	}
 	if delta > 0 {
-		c.claimed.Set(index)
+		c.excluded.Set(index)
 	} else if !c.held.Has(index) {
-		c.claimed.Clear(index)
+		c.excluded.Clear(index)
 	}
 }
 
 // countExpected returns the number of pieces that are held or should arrive soon.
-func (c *liveChunk) countExpected() int { return c.held.Count() + c.pendingCount }
+func (c *chunkState) countExpected() int { return c.held.Count() + c.pendingCount }

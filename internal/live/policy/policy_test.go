@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/live"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
 )
@@ -14,11 +15,11 @@ import (
 const liveTestPieceCount = 100
 
 func newLiveTestParameters() Parameters {
-	return NewParameters(4*time.Second, 12*time.Second, liveTestPieceCount)
+	return computeParameters(4*time.Second, 12*time.Second, liveTestPieceCount)
 }
 
-func newLiveTestChunk(sequence uint64) ChunkInfo {
-	return ChunkInfo{Sequence: sequence, DataPieceCount: liveTestPieceCount, Published: time.Duration(sequence-1) * 4 * time.Second}
+func newLiveTestChunk(sequence uint64) live.ChunkInfo {
+	return live.ChunkInfo{Sequence: sequence, DataPieceCount: liveTestPieceCount, Published: time.Duration(sequence-1) * 4 * time.Second}
 }
 
 // newLiveTestPicker returns a picker that holds one piece of chunk 1.
@@ -62,7 +63,7 @@ func TestLivePacingLimitsHoldingsByAge(t *testing.T) {
 
 func TestLiveProposalsWaitForAWholeBatch(t *testing.T) {
 	// The quota is 5 at age zero, and the partner needs any piece of chunk 2.
-	for heldCount, expectedCount := range map[int]int{2: liveBatchSize, 3: 0} {
+	for heldCount, expectedCount := range map[int]int{2: batchSize, 3: 0} {
 		picker := newLiveTestPicker()
 		for index := range heldCount {
 			picker.MarkHeld(newLiveTestChunk(1), index)
@@ -130,16 +131,16 @@ func TestLiveOverduePieceIsRequestedElsewhereThenFromTheOrigin(t *testing.T) {
 
 func TestLiveFalseAnnouncementLeavesNoReservation(t *testing.T) {
 	picker := newLiveTestPicker()
-	liar := addFullLivePartner(picker, 1024, 2)
-	var pieces []Piece
-	for piece, ok := liar.Pick(true, 0); ok; piece, ok = liar.Pick(true, 0) {
+	dishonest := addFullLivePartner(picker, 1024, 2)
+	var pieces []live.Piece
+	for piece, ok := dishonest.Pick(true, 0); ok; piece, ok = dishonest.Pick(true, 0) {
 		pieces = append(pieces, piece)
 	}
 	picker.MarkHeld(newLiveTestChunk(2), 0)
 	for _, piece := range pieces {
 		picker.Release(piece)
 	}
-	if _, ok := liar.Pick(true, 0); ok || len(pieces) == 0 || picker.pendingCount != 0 || picker.findChunk(2).countExpected() != 1 {
+	if _, ok := dishonest.Pick(true, 0); ok || len(pieces) == 0 || picker.pendingCount != 0 || picker.findChunk(2).countExpected() != 1 {
 		t.Errorf("after releasing %v: picks again: %v, pending: %d", pieces, ok, picker.pendingCount)
 	}
 }
@@ -159,13 +160,13 @@ func TestLiveLatencyThrottlesThePack(t *testing.T) {
 }
 
 // runLiveSeeder runs five chunks with prompt receipts. setDemands runs every 10 ms.
-func runLiveSeeder(viewerCount int, copies float64, setDemands func(*Seeder, ChunkInfo)) (seeds map[Piece]int, grants map[identity.MemberID]int) {
+func runLiveSeeder(viewerCount int, copies float64, setDemands func(*Seeder, live.ChunkInfo)) (seeds map[live.Piece]int, grants map[identity.MemberID]int) {
 	seeder := NewSeeder(newLiveTestParameters(), rand.New(rand.NewPCG(1, 1)))
 	seeder.SetBudget(copies*liveTestPieceCount/4, 1)
 	for member := range identity.MemberID(viewerCount) {
 		seeder.AddViewer(member)
 	}
-	seeds, grants = map[Piece]int{}, map[identity.MemberID]int{}
+	seeds, grants = map[live.Piece]int{}, map[identity.MemberID]int{}
 	for sequence := range uint64(5) {
 		chunk := newLiveTestChunk(sequence + 1)
 		seeder.AddChunk(chunk)
@@ -185,7 +186,7 @@ func runLiveSeeder(viewerCount int, copies float64, setDemands func(*Seeder, Chu
 
 func TestLiveSeederSpendsOnlyWhatTheAudienceNeeds(t *testing.T) {
 	for viewerCount, expectedCopies := range map[int]int{0: 0, 1: 1, 3: 2} {
-		seeds, _ := runLiveSeeder(viewerCount, 50, func(*Seeder, ChunkInfo) {})
+		seeds, _ := runLiveSeeder(viewerCount, 50, func(*Seeder, live.ChunkInfo) {})
 		if expected := 5 * expectedCopies * liveTestPieceCount; len(seeds) != expected {
 			t.Errorf("%d viewers: %d distinct seeds, expected %d", viewerCount, len(seeds), expected)
 		}
@@ -210,7 +211,7 @@ func TestLiveChunkDelayedByAnOutageIsSeededAfterTheNewest(t *testing.T) {
 }
 
 func TestLiveGrantsNeverDisplaceSeeding(t *testing.T) {
-	seeds, grants := runLiveSeeder(1000, 2.5, func(seeder *Seeder, _ ChunkInfo) {
+	seeds, grants := runLiveSeeder(1000, 2.5, func(seeder *Seeder, _ live.ChunkInfo) {
 		for member := range identity.MemberID(1000) {
 			seeder.SetDemand(member, Demand{Count: 1})
 		}
@@ -220,22 +221,22 @@ func TestLiveGrantsNeverDisplaceSeeding(t *testing.T) {
 	}
 }
 
-func TestLiveLiarsShareTwoCopiesAndDelayNobody(t *testing.T) {
-	const liarCount = 100
-	_, grants := runLiveSeeder(200, 50, func(seeder *Seeder, chunk ChunkInfo) {
-		for liar := range identity.MemberID(liarCount) {
-			seeder.viewers[liar].grantedCount += liveTestPieceCount // beyond its allowance
-			seeder.SetDemand(liar, Demand{Count: liveTestPieceCount / 2, Sequence: chunk.Sequence, Claimed: bitmap.New(2 * liveTestPieceCount)})
+func TestLiveFalseDemandsShareTwoCopiesAndDelayNobody(t *testing.T) {
+	const dishonestCount = 100
+	_, grants := runLiveSeeder(200, 50, func(seeder *Seeder, chunk live.ChunkInfo) {
+		for dishonest := range identity.MemberID(dishonestCount) {
+			seeder.viewers[dishonest].grantedCount += liveTestPieceCount // beyond its allowance
+			seeder.SetDemand(dishonest, Demand{Count: liveTestPieceCount / 2, Sequence: chunk.Sequence, Excluded: bitmap.New(2 * liveTestPieceCount)})
 		}
-		if honest := liarCount + identity.MemberID(chunk.Sequence); seeder.grants.sharedCount == 0 && seeder.viewers[honest].grantedCount == 0 {
+		if honest := dishonestCount + identity.MemberID(chunk.Sequence); seeder.grants.sharedCount == 0 && seeder.viewers[honest].grantedCount == 0 {
 			seeder.SetDemand(honest, Demand{Count: 1})
 		}
 	})
 	counts := map[bool]int{}
 	for member, count := range grants {
-		counts[member < liarCount] += count
+		counts[member < dishonestCount] += count
 	}
 	if counts[true] != 5*2*liveTestPieceCount || counts[false] != 5 {
-		t.Errorf("liars got %d pieces and honest viewers %d, expected 1000 and 5", counts[true], counts[false])
+		t.Errorf("dishonest viewers got %d pieces and honest viewers %d, expected 1000 and 5", counts[true], counts[false])
 	}
 }

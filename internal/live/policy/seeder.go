@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"pollen/internal/live"
+	"pollen/internal/platform/indexheap"
 	"pollen/internal/protocol/identity"
 )
 
@@ -22,7 +24,7 @@ const (
 // Assignment is one piece for the origin to send.
 type Assignment struct {
 	Member  identity.MemberID
-	Piece   Piece
+	Piece   live.Piece
 	IsGrant bool
 }
 
@@ -39,11 +41,11 @@ type Seeder struct {
 	viewers map[identity.MemberID]*seededViewer
 	ring    []*seededViewer // the connected viewers, in random order
 	cursor  int             // index in ring
-	grants  liveGrants
+	grants  grantScheduler
 }
 
 type seededChunk struct {
-	ChunkInfo
+	live.ChunkInfo
 	// firstIndex is random, so that several origins start with different pieces.
 	firstIndex int
 	seedCount  int
@@ -57,15 +59,18 @@ type seededViewer struct {
 	unacknowledgedCount int
 	lastProgressAt      time.Duration
 
-	grantedCount int
-	demand       Demand
-	queueIndex   int // -1 without a demand
-	queueOrder   uint64
+	grantedCount  int
+	demand        Demand
+	queuePosition indexheap.Position
+	queueOrder    uint64
 }
 
 // NewSeeder returns a seeder without viewers or budget.
 func NewSeeder(parameters Parameters, random *rand.Rand) *Seeder {
-	return &Seeder{parameters: parameters, random: random, viewers: map[identity.MemberID]*seededViewer{}}
+	return &Seeder{
+		parameters: parameters, random: random, viewers: map[identity.MemberID]*seededViewer{},
+		grants: grantScheduler{queue: newGrantQueue()},
+	}
 }
 
 // SetBudget states the origin's budget, and its share of the budget of all origins.
@@ -74,7 +79,7 @@ func (s *Seeder) SetBudget(piecesPerSecond, share float64) {
 }
 
 // AddChunk starts seeding a chunk that is newer than all earlier ones.
-func (s *Seeder) AddChunk(info ChunkInfo) {
+func (s *Seeder) AddChunk(info live.ChunkInfo) {
 	s.chunks = append(s.chunks, &seededChunk{
 		ChunkInfo:  info,
 		firstIndex: s.random.IntN(2 * info.DataPieceCount),
@@ -87,14 +92,14 @@ func (s *Seeder) AddChunk(info ChunkInfo) {
 func (s *Seeder) AddViewer(member identity.MemberID) {
 	viewer := s.viewers[member]
 	if viewer == nil {
-		viewer = &seededViewer{member: member, ringIndex: -1, queueIndex: -1}
+		viewer = &seededViewer{member: member, ringIndex: -1}
 		s.viewers[member] = viewer
 	}
 	if viewer.ringIndex < 0 {
 		viewer.ringIndex = len(s.ring)
 		s.ring = append(s.ring, viewer)
-		// Viewers that join together become partners, so that order would put all the
-		// seeds of a chunk in one part of the discovery service.
+		// Viewers that join together become partners, so the order of arrival would put
+		// all the seeds of a chunk in one part of the swarm.
 		s.swapPositions(viewer, s.ring[s.random.IntN(len(s.ring))])
 	}
 }
@@ -111,7 +116,7 @@ func (s *Seeder) RemoveViewer(member identity.MemberID) {
 	viewer.ringIndex, viewer.unacknowledgedCount = -1, 0
 }
 
-// SetDemand replaces member's demand and takes ownership of demand.Claimed.
+// SetDemand replaces member's demand and takes ownership of demand.Excluded.
 func (s *Seeder) SetDemand(member identity.MemberID, demand Demand) {
 	if viewer := s.findViewer(member); viewer != nil {
 		s.grants.setDemand(viewer, demand)
@@ -194,7 +199,7 @@ func (s *Seeder) assignSeed(now time.Duration) (Assignment, bool) {
 			index := (best.firstIndex + best.seedCount) % (2 * best.DataPieceCount)
 			best.seedCount++
 			best.sentCounts[viewer.member]++
-			return s.recordAssignment(now, viewer, Assignment{Piece: Piece{best.Sequence, index}}), true
+			return s.recordAssignment(now, viewer, Assignment{Piece: live.Piece{Sequence: best.Sequence, Index: index}}), true
 		}
 	}
 	return Assignment{}, false
@@ -209,21 +214,23 @@ func (s *Seeder) canReceive(now time.Duration, viewer *seededViewer) bool {
 
 func (s *Seeder) recordAssignment(now time.Duration, viewer *seededViewer, assignment Assignment) Assignment {
 	s.bucket.tokens--
-	if viewer.unacknowledgedCount++; viewer.unacknowledgedCount == 1 {
+	viewer.unacknowledgedCount++
+	if viewer.unacknowledgedCount == 1 {
 		viewer.lastProgressAt = now
 	}
 	assignment.Member = viewer.member
 	return assignment
 }
 
-// pieceBucket is a token bucket in pieces. The zero value is empty.
+// pieceBucket is a token bucket in pieces. The zero value is empty. Unlike rate.Limiter,
+// it has a fractional burst and applies a new rate to the time since the last call.
 type pieceBucket struct {
 	tokens    float64
 	updatedAt time.Duration
 }
 
-// addTokens adds rate tokens per second, and keeps at most those of burst, or two.
-func (b *pieceBucket) addTokens(now time.Duration, rate float64, burst time.Duration) {
-	b.tokens = min(b.tokens+rate*(now-b.updatedAt).Seconds(), max(rate*burst.Seconds(), 2))
+// addTokens adds piecesPerSecond tokens a second, up to those of burstDuration, or two.
+func (b *pieceBucket) addTokens(now time.Duration, piecesPerSecond float64, burstDuration time.Duration) {
+	b.tokens = min(b.tokens+piecesPerSecond*(now-b.updatedAt).Seconds(), max(piecesPerSecond*burstDuration.Seconds(), 2))
 	b.updatedAt = now
 }

@@ -79,7 +79,7 @@ func (s *session) handleStatusLocked(now time.Duration, status *wire.LiveStatus)
 	s.playout.ShortenDeadlines(effect.LostTime)
 	if effect.IsNewEpoch {
 		s.playout.ExpectEpoch(min(status.PreviousEpoch, stream.Epoch), min(status.PreviousNextSegment, stream.Epoch), now)
-		s.submitLocked(func(picker *policy.Picker) { picker.Join(stream.Parameters(), findFirstTraded(stream)) })
+		s.submitLocked(func(picker *policy.Picker) { picker.Join(policy.NewParameters(stream), findFirstTraded(stream)) })
 		s.playout.Join(stream, now)
 	}
 	s.playout.Expect(stream.NextSegment, now+stream.Deadline)
@@ -127,7 +127,7 @@ func (s *session) applyArrivalLocked(arrival live.Holding) {
 	if header.Epoch > s.follower.Stream.Epoch {
 		// The deadline is unknown. Joining that epoch reads the spool again.
 		for _, index := range arrival.Indexes {
-			s.picker.Release(policy.Piece{Sequence: header.Sequence, Index: index})
+			s.picker.Release(live.Piece{Sequence: header.Sequence, Index: index})
 		}
 		s.follower.CheckConnection()
 		return
@@ -152,8 +152,8 @@ func (s *session) sendDemandLocked() {
 		return
 	}
 	message := &wire.LiveDemand{Count: demand.Count, Sequence: demand.Sequence}
-	if demand.Claimed != nil {
-		message.Claimed = demand.Claimed.Encode()
+	if demand.Excluded != nil {
+		message.Excluded = demand.Excluded.Encode()
 	}
 	if demand.Count > 0 {
 		s.follower.CheckConnection() // The cause may be a changed network or a wrong clock.
@@ -191,7 +191,7 @@ func (v *Viewer) traceHolding(holding live.Holding) {
 	isDecodable := holding.Chunk != nil || len(holding.Indexes) >= header.DataPieceCount
 	for index := range header.PieceCount() {
 		if isDecodable || slices.Contains(holding.Indexes, index) {
-			v.tracePiece(trace.PieceHeld, live.EncodePieceID(policy.Piece{Sequence: header.Sequence, Index: index}))
+			v.tracePiece(trace.PieceHeld, live.EncodePieceID(live.Piece{Sequence: header.Sequence, Index: index}))
 		}
 	}
 }

@@ -93,7 +93,7 @@ func (s *Seeder) handleDemand(member identity.MemberID, message *wire.LiveDemand
 		demand.Count = min(message.Count, 1)
 	} else if chunk := s.findChunk(message.Sequence); chunk != nil {
 		demand.Count, demand.Sequence = message.Count, message.Sequence
-		if demand.Claimed, err = bitmap.Decode(message.Claimed, chunk.PieceCount()); err != nil {
+		if demand.Excluded, err = bitmap.Decode(message.Excluded, chunk.PieceCount()); err != nil {
 			return err
 		}
 	}

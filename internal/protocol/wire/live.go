@@ -72,12 +72,11 @@ type LiveChunk struct {
 // Type implements Message.
 func (*LiveChunk) Type() Type { return typeLiveChunk }
 
-// LiveDemand replaces a viewer's previous demand. policy.LiveDemand documents
-// the fields.
+// LiveDemand replaces a viewer's previous demand. policy.Demand documents the fields.
 type LiveDemand struct {
 	Count    int    `cbor:"1,keyasint,omitempty"`
 	Sequence uint64 `cbor:"2,keyasint,omitempty"`
-	Claimed  []byte `cbor:"3,keyasint,omitempty"`
+	Excluded []byte `cbor:"3,keyasint,omitempty"`
 }
 
 // Type implements Message.

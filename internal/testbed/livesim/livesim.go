@@ -39,7 +39,7 @@ type runState struct {
 	stream     live.Stream
 	parameters policy.Parameters
 	// chunks is indexed by sequence number minus one.
-	chunks             []policy.ChunkInfo
+	chunks             []live.ChunkInfo
 	firstMeasuredIndex int
 	publications       []time.Duration
 
@@ -105,7 +105,7 @@ func newRunState(plan *scenario.Plan) (*runState, error) {
 	if err := errors.Join(r.stream.Validate(), checkModelled(plan)); err != nil {
 		return nil, err
 	}
-	if r.parameters = r.stream.Parameters(); !plan.Scenario.Policy.LivePacing {
+	if r.parameters = policy.NewParameters(r.stream); !plan.Scenario.Policy.LivePacing {
 		r.parameters.Ramp = 0
 	}
 	r.planChunks()
@@ -154,7 +154,7 @@ func (r *runState) planChunks() {
 		if index >= 0 && !isLast {
 			size *= 1 + settings.SizeSpread*(2*random.Float64()-1)
 		}
-		r.chunks = append(r.chunks, policy.ChunkInfo{
+		r.chunks = append(r.chunks, live.ChunkInfo{
 			Sequence:       uint64(len(r.chunks) + 1),
 			DataPieceCount: r.stream.CountDataPieces(int(size)),
 			Published:      r.publications[0] + time.Duration(index)*r.stream.ChunkDuration,
