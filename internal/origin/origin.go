@@ -132,7 +132,7 @@ func (o *Origin) Run(ctx context.Context) error {
 	group.Go(func() error { return o.live.Run(ctx) })
 	err, status := group.Wait(), o.Status()
 	o.config.Logger.Info("origin stopped", "wire_bytes", status.WireBytes, "handshakes", status.HandshakeCount,
-		"first_piece_bytes", status.GrantedBytes[superseed.GrantFirstPiece], "first_copy_bytes", status.GrantedBytes[superseed.GrantFirstCopy],
+		"first_piece_bytes", status.GrantedBytes[superseed.GrantBootstrap], "first_copy_bytes", status.GrantedBytes[superseed.GrantSeeding],
 		"rescue_bytes", status.GrantedBytes[superseed.GrantRescue], "assist_bytes", status.GrantedBytes[superseed.GrantAssist])
 	return errors.Join(err, o.endpoint.Close(), o.closeState())
 }

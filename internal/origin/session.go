@@ -140,7 +140,7 @@ func (d *distribution) applyReceipt(s *session, receipt *wire.PackReceipt) error
 	if receipt.IsDuplicate {
 		outcome = superseed.GrantDuplicate
 	}
-	d.superSeeder.Settle(s.lastProgress, s.member, receipt.Piece, outcome)
+	d.superSeeder.RecordOutcome(s.lastProgress, s.member, receipt.Piece, outcome)
 	return nil
 }
 

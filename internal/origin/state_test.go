@@ -54,7 +54,7 @@ func TestRestartedOriginRemembersReleasedMembers(t *testing.T) {
 	time.Sleep(superseed.ReconnectPeriod) // After it, an origin without members takes the swarm for gone.
 	newMember := f.startMember(100, nil, originclient.Demand{UploadRate: 1})
 	f.waitUntil("the new member has a piece", func() bool { return newMember.Demand().HeldCount > 0 })
-	if status := server.Status(); status.UnassignedCount > 0 || status.GrantedBytes[superseed.GrantFirstCopy] > 0 {
+	if status := server.Status(); status.UnassignedCount > 0 || status.GrantedBytes[superseed.GrantSeeding] > 0 {
 		t.Errorf("actual %+v, expected no second first copy", status)
 	}
 }

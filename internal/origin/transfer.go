@@ -11,10 +11,10 @@ import (
 )
 
 var grantPriorities = [superseed.GrantReasonCount]budget.Priority{
-	superseed.GrantFirstPiece: budget.FirstCopy,
-	superseed.GrantFirstCopy:  budget.FirstCopy,
-	superseed.GrantRescue:     budget.Rescue,
-	superseed.GrantAssist:     budget.Assist,
+	superseed.GrantBootstrap: budget.FirstCopy,
+	superseed.GrantSeeding:   budget.FirstCopy,
+	superseed.GrantRescue:    budget.Rescue,
+	superseed.GrantAssist:    budget.Assist,
 }
 
 // transferPiece reads, verifies and sends one granted piece. Transfers to the
@@ -43,7 +43,7 @@ func (d *distribution) transferPiece(s *session, grant superseed.Grant) {
 		d.readErrors[grant.Piece] = err
 	}
 	if err != nil {
-		d.superSeeder.Settle(time.Now(), s.member, grant.Piece, superseed.GrantUnreadable)
+		d.superSeeder.RecordOutcome(time.Now(), s.member, grant.Piece, superseed.GrantUnreadable)
 	}
 	d.wake.Notify()
 }

@@ -1,7 +1,6 @@
 package match
 
 import (
-	"cmp"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -28,8 +27,9 @@ const (
 	minimumLeafSize = 8
 	maximumLeafSize = 64
 	// leavesPerSwarm sizes the leaf between those limits.
-	leavesPerSwarm         = 6
-	defaultCrossGroupShare = 0.5
+	leavesPerSwarm = 6
+	// crossGroupShare of the candidates come from the groups that enclose the leaf.
+	crossGroupShare = 0.5
 	// groupScanLimit bounds the members examined in one group for one candidate.
 	groupScanLimit = 256
 	// routerGroupLimit bounds the members indexed behind one public address.
@@ -39,10 +39,6 @@ const (
 // Config parameterizes a Matcher. The zero value is the product's pack policy.
 type Config struct {
 	Policy Policy
-	// LeafSize is the minimum size of the innermost group; 0 scales it with the swarm.
-	LeafSize int
-	// CrossGroupShare is the share of candidates drawn from the enclosing groups; 0 means 0.5.
-	CrossGroupShare float64
 }
 
 // Matcher chooses trading partners among the members of one swarm. It plans
@@ -58,9 +54,8 @@ type Matcher struct {
 	missing [wire.ReachabilityCount]int
 }
 
-// NewMatcher returns an empty Matcher that draws from random.
+// NewMatcher returns an empty Matcher that samples with random.
 func NewMatcher(config Config, random *rand.Rand) *Matcher {
-	config.CrossGroupShare = cmp.Or(config.CrossGroupShare, defaultCrossGroupShare)
 	return &Matcher{config: config, random: random, entries: map[identity.MemberID]*matchEntry{}, routers: routerIndex{}}
 }
 
@@ -131,7 +126,7 @@ func (m *Matcher) PickCandidate(requester wire.Contact, skip func(identity.Membe
 	return wire.Contact{}, false
 }
 
-// chooseReachability draws the class of the next candidate. Restricted members
+// chooseReachability samples the class of the next candidate. Restricted members
 // can pair with public members only, so a share of those is reserved for them.
 // The rest mix with punchable members.
 func (m *Matcher) chooseReachability(requester wire.Reachability) wire.Reachability {
@@ -150,7 +145,7 @@ func (m *Matcher) chooseReachability(requester wire.Reachability) wire.Reachabil
 	}
 }
 
-// pickFromPool draws a group, and moves to the enclosing one while the group
+// pickFromPool samples a group, and moves to the enclosing one while the group
 // has no eligible member.
 func (m *Matcher) pickFromPool(pool *ratePool, uploadRate int64, isEligible func(*matchEntry) bool) *matchEntry {
 	if pool.size() == 0 {
@@ -172,15 +167,15 @@ func (m *Matcher) pickFromPool(pool *ratePool, uploadRate int64, isEligible func
 	}
 }
 
-// chooseGroupSize draws the leaf or, with probability CrossGroupShare, one of
+// chooseGroupSize samples the leaf or, with probability crossGroupShare, one of
 // the enclosing levels, all equally likely.
 func (m *Matcher) chooseGroupSize(poolSize int, uploadRate int64) int {
 	if m.config.Policy == MatchRandomly || uploadRate <= 0 {
 		return poolSize
 	}
-	leafSize := cmp.Or(m.config.LeafSize, min(max(poolSize/leavesPerSwarm, minimumLeafSize), maximumLeafSize))
+	leafSize := min(max(poolSize/leavesPerSwarm, minimumLeafSize), maximumLeafSize)
 	levelCount := bits.Len(uint(poolSize / leafSize))
-	if levelCount == 0 || m.random.Float64() >= m.config.CrossGroupShare {
+	if levelCount == 0 || m.random.Float64() >= crossGroupShare {
 		return leafSize
 	}
 	return leafSize << (1 + m.random.IntN(levelCount))

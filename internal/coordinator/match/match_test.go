@@ -42,8 +42,8 @@ func TestMatcherPrefersOwnRateAndStillCrossesGroups(t *testing.T) {
 		policy           Policy
 		memberCount      int
 		minimum, maximum float64
-	}{{MatchByRate, 200, 0.75, 0.95}, {MatchByRate, 120_000, 0.75, 0.97}, {MatchRandomly, 200, 0.14, 0.20}} {
-		matcher := buildStandardMatcher(Config{Policy: test.policy, CrossGroupShare: 0.25}, test.memberCount)
+	}{{MatchByRate, 200, 0.55, 0.75}, {MatchByRate, 120_000, 0.75, 0.94}, {MatchRandomly, 200, 0.14, 0.20}} {
+		matcher := buildStandardMatcher(Config{Policy: test.policy}, test.memberCount)
 		actual := measureCandidateShare(matcher, requester, func(c wire.Contact) bool { return c.UploadRate == requester.UploadRate })
 		if actual < test.minimum || actual > test.maximum {
 			t.Errorf("%+v: share of candidates with the requester's rate = %.3f", test, actual)
@@ -87,7 +87,7 @@ func TestMatcherReturnsExactlyTheEligibleMembers(t *testing.T) {
 		}
 	})
 	rapid.Check(t, func(t *rapid.T) {
-		matcher := NewMatcher(Config{LeafSize: 2}, rand.New(rand.NewPCG(1, 2)))
+		matcher := NewMatcher(Config{}, rand.New(rand.NewPCG(1, 2)))
 		expected := map[identity.MemberID]wire.Contact{}
 		for _, contact := range rapid.SliceOf(contacts).Draw(t, "updates") {
 			matcher.Put(contact)

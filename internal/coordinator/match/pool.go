@@ -10,17 +10,17 @@ import (
 // Upload rates from 4 KiB/s to 256 MiB/s map to logarithmic buckets that are
 // 9% wide. Members in one bucket count as equally fast.
 const (
-	rateBucketCount      = 128
-	rateBucketsPerOctave = 8
-	lowestBucketRate     = 4 << 10
+	rateBucketCount    = 128
+	bucketsPerDoubling = 8
+	lowestBucketRate   = 4 << 10
 )
 
 func computeRateBucket(bytesPerSecond int64) int {
 	if bytesPerSecond <= lowestBucketRate {
 		return 0
 	}
-	octaves := math.Log2(float64(bytesPerSecond) / lowestBucketRate)
-	return min(int(octaves*rateBucketsPerOctave), rateBucketCount-1)
+	doublingCount := math.Log2(float64(bytesPerSecond) / lowestBucketRate)
+	return min(int(doublingCount*bucketsPerDoubling), rateBucketCount-1)
 }
 
 // matchEntry is a member and its position in a ratePool.

@@ -12,9 +12,9 @@ import (
 const (
 	// Scarcity is what restricted members still need, divided by what public
 	// members will still upload. Up to minScarcity, introductions are enough.
-	// Above it the reserved share rises, and exceeds scarcity from 0.8 on.
-	minScarcity      = 0.4
-	reservationSlope = 2
+	// Above it the quota share rises, and exceeds scarcity from 0.8 on.
+	minScarcity = 0.4
+	quotaSlope  = 2
 	// MaxQuotaShare leaves a path for pieces to and from punchable members.
 	MaxQuotaShare = 0.9
 )
@@ -26,7 +26,7 @@ func (m *Matcher) ComputeQuotaShare(class wire.Reachability) float64 {
 		return 0
 	}
 	scarcity := float64(m.missing[wire.Restricted]) / float64(max(1, m.missing[wire.Public]))
-	return min(max(0, reservationSlope*(scarcity-minScarcity)), MaxQuotaShare)
+	return min(max(0, quotaSlope*(scarcity-minScarcity)), MaxQuotaShare)
 }
 
 // SetProgress records a member's progress, from 0 to wire.FullProgress. A Put

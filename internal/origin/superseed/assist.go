@@ -2,12 +2,12 @@ package superseed
 
 import "time"
 
-// A miss is narrow if assist covers it with at most 1/narrowMissDivisor of
-// the pack. That also bounds what a false claim earns.
-const narrowMissDivisor = 10
+// Assist gives one member at most 1/maxAssistDivisor of the pack, which bounds
+// what a false Shortfall earns. A member that needs more gets nothing.
+const maxAssistDivisor = 10
 
 // ComputeMaxAssist returns the most pieces that assist gives to one member.
-func ComputeMaxAssist(pieceCount int) int { return pieceCount / narrowMissDivisor }
+func ComputeMaxAssist(pieceCount int) int { return pieceCount / maxAssistDivisor }
 
 // assistAccount tracks deadline assist in pieces. A member's whole shortfall is
 // committed before its first grant, so nothing is spent on a member that the
@@ -33,8 +33,8 @@ func (a *assistAccount) chargeGrant(r *recipient) {
 	r.demand.Shortfall--
 }
 
-func (d *Seeder) isNarrowMiss(r *recipient) bool {
-	return r.demand.Shortfall > 0 && r.demand.Shortfall <= ComputeMaxAssist(d.config.PieceCount)-r.assistedCount
+func (s *Seeder) isWithinAssistLimit(r *recipient) bool {
+	return r.demand.Shortfall > 0 && r.demand.Shortfall <= ComputeMaxAssist(s.config.PieceCount)-r.assistedCount
 }
 
 // computeAssistOrder puts members with a commitment first, then the cheapest.
@@ -47,16 +47,16 @@ func computeAssistOrder(r *recipient) float64 {
 
 // commitAssist reports whether r has a commitment, and makes one if both the
 // operator's limit and the budget up to the deadline cover its shortfall.
-func (d *Seeder) commitAssist(now time.Time, r *recipient) bool {
-	if !now.Before(d.config.Deadline) {
+func (s *Seeder) commitAssist(now time.Time, r *recipient) bool {
+	if !now.Before(s.config.Deadline) {
 		return false
 	}
 	affordableCount := min(
-		int(d.config.AssistLimit/int64(d.config.PieceSize))-d.assist.spentCount,
-		d.countPiecesIn(d.config.Deadline.Sub(now)),
+		int(s.config.AssistLimit/int64(s.config.PieceSize))-s.assist.spentCount,
+		s.countPiecesIn(s.config.Deadline.Sub(now)),
 	)
-	if r.assistCommitment == 0 && d.assist.committedCount+r.demand.Shortfall <= affordableCount {
-		d.assist.setCommitment(r, r.demand.Shortfall)
+	if r.assistCommitment == 0 && s.assist.committedCount+r.demand.Shortfall <= affordableCount {
+		s.assist.setCommitment(r, r.demand.Shortfall)
 	}
 	return r.assistCommitment > 0 && affordableCount > 0
 }

@@ -21,7 +21,7 @@ func TestAssistCoversWholeShortfallsCheapestFirst(t *testing.T) {
 		"disabled":           {0, time.Hour, []int{0, 0, 0, 0}},
 		"deadline passed":    {1000, 0, []int{0, 0, 0, 0}},
 	} {
-		f := newSeederFixture(skipFirstCopy, func(config *Config) {
+		f := newSeederFixture(skipSeeding, func(config *Config) {
 			config.Deadline, config.AssistLimit = config.StartTime.Add(test.remaining), test.limitPieces*int64(config.PieceSize)
 		})
 		f.addMembers(len(shortfalls), Demand{})

@@ -7,10 +7,10 @@ type GrantReason uint8
 
 // The reasons for a Grant.
 const (
-	GrantFirstPiece GrantReason = iota // the member holds nothing to trade with
-	GrantFirstCopy                     // the swarm does not have the piece
-	GrantRescue                        // no partner can swap with the member
-	GrantAssist                        // the member would narrowly miss the deadline
+	GrantBootstrap GrantReason = iota // the member holds nothing to trade with
+	GrantSeeding                      // the swarm does not have the piece
+	GrantRescue                       // no partner can swap with the member
+	GrantAssist                       // the member would narrowly miss the deadline
 
 	GrantReasonCount
 )
@@ -36,13 +36,13 @@ type Grant struct {
 
 // Demand is a member's request to the origin. Nothing in it can be verified.
 // A Demand replaces the member's previous one and is used up by its grants; the
-// zero value only offers to take part of the first copy.
+// zero value only offers to receive pieces of the initial seeding.
 type Demand struct {
 	// UploadRate is in bytes per second, zero if unknown.
 	UploadRate int64
 	// MissingCount is the number of pieces that the member lacks.
 	MissingCount int
-	// IsEmpty asks for a first piece.
+	// IsEmpty asks for a bootstrap piece.
 	IsEmpty bool
 	// IsStarved asks for rescue. While the first copy is being assigned it only
 	// moves the member ahead in that queue, and must be repeated afterwards.
@@ -51,6 +51,6 @@ type Demand struct {
 	Shortfall int
 	// Candidates are the member's rarest missing pieces, as many as
 	// ChooseCandidateCount says. Rescue and assist choose among them. The
-	// Super-seeder takes ownership.
+	// Seeder takes ownership.
 	Candidates []int
 }

@@ -21,7 +21,7 @@ func (f *seederFixture) rescueUntilRefused(memberCount identity.MemberID) (grant
 }
 
 func TestLoneMemberIsRescuedWithoutDelay(t *testing.T) {
-	f := newSeederFixture(skipFirstCopy)
+	f := newSeederFixture(skipSeeding)
 	f.addMembers(1, Demand{})
 	checkOneCopy(t, f.rescueUntilRefused(1))
 }
@@ -36,7 +36,7 @@ func TestFullSampleRescuesWhatNoSwapCanSupply(t *testing.T) {
 		"swaps in flight":        {[]int{46, 40}, 2, 0},
 		"enough for all to swap": {[]int{100, 40, 60}, 2, 0},
 	} {
-		f := newSeederFixture(skipFirstCopy)
+		f := newSeederFixture(skipSeeding)
 		f.addMembers(len(test.missingCounts), Demand{})
 		for index, missingCount := range test.missingCounts {
 			held := bitmap.NewFull(fixturePieceCount)
@@ -60,7 +60,7 @@ func TestFullSampleRescuesWhatNoSwapCanSupply(t *testing.T) {
 }
 
 func TestMembersThatLackTheSamePiecesGetDistinctOnes(t *testing.T) {
-	f := newSeederFixture(skipFirstCopy)
+	f := newSeederFixture(skipSeeding)
 	f.addMembers(4, Demand{})
 	for member := range f.held {
 		f.Update(f.now, member, Demand{IsStarved: true, MissingCount: 4, Candidates: []int{5, 6, 7, 8}})
@@ -72,7 +72,7 @@ func TestMembersThatLackTheSamePiecesGetDistinctOnes(t *testing.T) {
 
 func TestStarvationLiarsShareOneCopyAndDelayNobody(t *testing.T) {
 	const liarCount = 20
-	f := newSeederFixture(skipFirstCopy)
+	f := newSeederFixture(skipSeeding)
 	f.addMembers(liarCount, Demand{})
 	if actual, limit := len(f.rescueUntilRefused(liarCount)), fixturePieceCount+liarCount*(rescueAllowance+1); actual > limit {
 		t.Errorf("pieces for liars: actual %d, expected at most %d", actual, limit)
@@ -92,7 +92,7 @@ func TestStarvationLiarsShareOneCopyAndDelayNobody(t *testing.T) {
 	}
 }
 
-func TestStarvationDuringFirstCopyCostsNoExtraPiece(t *testing.T) {
+func TestStarvationDuringInitialSeedingCostsNoExtraPiece(t *testing.T) {
 	f := newSeederFixture()
 	f.addMembers(50, Demand{})
 	grants := f.deliverGrants(fixturePieceCount - 1)

@@ -17,9 +17,9 @@ const unreadableRetryInterval = 5 * time.Second
 type seedQueue struct {
 	permutation []int32 // file table first
 	share       []int32 // this origin's part of permutation
-	// firstCopyIndex is at or before the first unassigned piece of share.
-	firstCopyIndex int
-	// cycleIndex walks permutation repeatedly, for first pieces after the first copy.
+	// seedingIndex is at or before the first unassigned piece of share.
+	seedingIndex int
+	// cycleIndex walks permutation repeatedly, for bootstrap pieces after the first copy.
 	cycleIndex int
 
 	unassigned *bitmap.Bitmap // of this origin's share
@@ -30,7 +30,7 @@ type seedQueue struct {
 	unreadable      []unreadablePiece // by retry time
 	lastAssignments []pieceAssignment
 	assignmentCount uint64
-	lastFirstCopy   time.Time // when an unassigned or lost piece was last assigned
+	lastSeedingTime time.Time // when an unassigned or lost piece was last assigned
 }
 
 type pieceAssignment struct {
@@ -47,7 +47,7 @@ type unreadablePiece struct {
 
 func newSeedQueue(config Config) *seedQueue {
 	pieceCount := config.PieceCount
-	seedQueue := &seedQueue{
+	q := &seedQueue{
 		permutation: buildPermutation(config),
 		unassigned:  bitmap.New(pieceCount), suspended: bitmap.New(pieceCount),
 		lastAssignments: make([]pieceAssignment, pieceCount),
@@ -57,29 +57,29 @@ func newSeedQueue(config Config) *seedQueue {
 		start = int(math.Round(config.ShareStart * float64(pieceCount)))
 		end = int(math.Round(config.ShareEnd * float64(pieceCount)))
 	}
-	seedQueue.share, seedQueue.cycleIndex = seedQueue.permutation[start:end], start
-	seedQueue.restartFirstCopy()
+	q.share, q.cycleIndex = q.permutation[start:end], start
+	q.restartSeeding()
 	if config.Delivered != nil {
 		for piece := range config.Delivered.All() {
-			seedQueue.skipPiece(piece)
+			q.skipPiece(piece)
 		}
 	}
-	return seedQueue
+	return q
 }
 
-func (p *seedQueue) restartFirstCopy() {
-	p.firstCopyIndex, p.lost, p.delivered = 0, bitmap.New(len(p.permutation)), bitmap.New(len(p.permutation))
-	for _, piece := range p.share {
-		if !p.suspended.Has(int(piece)) {
-			p.unassigned.Set(int(piece))
+func (q *seedQueue) restartSeeding() {
+	q.seedingIndex, q.lost, q.delivered = 0, bitmap.New(len(q.permutation)), bitmap.New(len(q.permutation))
+	for _, piece := range q.share {
+		if !q.suspended.Has(int(piece)) {
+			q.unassigned.Set(int(piece))
 		}
 	}
 }
 
 // skipPiece leaves a piece that the swarm already has out of the first copy.
-func (p *seedQueue) skipPiece(piece int) {
-	p.unassigned.Clear(piece)
-	p.delivered.Set(piece)
+func (q *seedQueue) skipPiece(piece int) {
+	q.unassigned.Clear(piece)
+	q.delivered.Set(piece)
 }
 
 func buildPermutation(config Config) []int32 {
@@ -93,34 +93,34 @@ func buildPermutation(config Config) []int32 {
 }
 
 // hasPending reports whether the swarm is known to lack a piece.
-func (p *seedQueue) hasPending() bool { return p.unassigned.Count()+p.lost.Count() > 0 }
+func (q *seedQueue) hasPending() bool { return q.unassigned.Count()+q.lost.Count() > 0 }
 
-func (p *seedQueue) isPending(piece int) bool { return p.unassigned.Has(piece) || p.lost.Has(piece) }
+func (q *seedQueue) isPending(piece int) bool { return q.unassigned.Has(piece) || q.lost.Has(piece) }
 
-// drawPending returns a piece that the swarm lacks, one of preferred if
+// selectPending returns a piece that the swarm lacks, one of preferred if
 // possible. hasPending must be true.
-func (p *seedQueue) drawPending(preferred []int) int {
-	if p.lost.Count() > 0 {
-		return p.lost.FindNext(p.lost.Len() - 1)
+func (q *seedQueue) selectPending(preferred []int) int {
+	if q.lost.Count() > 0 {
+		return q.lost.FindNext(q.lost.Len() - 1)
 	}
-	if index := slices.IndexFunc(preferred, p.unassigned.Has); index >= 0 {
+	if index := slices.IndexFunc(preferred, q.unassigned.Has); index >= 0 {
 		return preferred[index]
 	}
-	for !p.unassigned.Has(int(p.share[p.firstCopyIndex])) {
-		p.firstCopyIndex++
+	for !q.unassigned.Has(int(q.share[q.seedingIndex])) {
+		q.seedingIndex++
 	}
-	return int(p.share[p.firstCopyIndex])
+	return int(q.share[q.seedingIndex])
 }
 
-// drawAny returns a piece for an empty member. Consecutive calls return
+// selectAny returns a piece for an empty member. Consecutive calls return
 // distinct pieces, so that their recipients can trade with each other.
-func (p *seedQueue) drawAny() (piece int, ok bool) {
-	if p.hasPending() {
-		return p.drawPending(nil), true
+func (q *seedQueue) selectAny() (piece int, ok bool) {
+	if q.hasPending() {
+		return q.selectPending(nil), true
 	}
-	for range p.permutation {
-		piece = int(p.permutation[p.cycleIndex%len(p.permutation)])
-		if p.cycleIndex++; !p.suspended.Has(piece) {
+	for range q.permutation {
+		piece = int(q.permutation[q.cycleIndex%len(q.permutation)])
+		if q.cycleIndex++; !q.suspended.Has(piece) {
 			return piece, true
 		}
 	}
@@ -128,37 +128,37 @@ func (p *seedQueue) drawAny() (piece int, ok bool) {
 }
 
 // isAssignable reports whether piece, which may come from the network, exists and is readable.
-func (p *seedQueue) isAssignable(piece int) bool {
-	return piece >= 0 && piece < len(p.permutation) && !p.suspended.Has(piece)
+func (q *seedQueue) isAssignable(piece int) bool {
+	return piece >= 0 && piece < len(q.permutation) && !q.suspended.Has(piece)
 }
 
-func (p *seedQueue) markAssigned(now time.Time, piece int, member identity.MemberID) {
-	p.assignmentCount++
-	p.lastAssignments[piece] = pieceAssignment{p.assignmentCount, now, member, p.lost.Has(piece)}
-	if p.isPending(piece) {
-		p.unassigned.Clear(piece)
-		p.lost.Clear(piece)
-		p.lastFirstCopy = now
+func (q *seedQueue) markAssigned(now time.Time, piece int, member identity.MemberID) {
+	q.assignmentCount++
+	q.lastAssignments[piece] = pieceAssignment{q.assignmentCount, now, member, q.lost.Has(piece)}
+	if q.isPending(piece) {
+		q.unassigned.Clear(piece)
+		q.lost.Clear(piece)
+		q.lastSeedingTime = now
 	}
 }
 
 // returnPiece has piece assigned again unless another member received it.
-func (p *seedQueue) returnPiece(piece int) {
-	if !p.delivered.Has(piece) && !p.suspended.Has(piece) {
-		p.lost.Set(piece)
+func (q *seedQueue) returnPiece(piece int) {
+	if !q.delivered.Has(piece) && !q.suspended.Has(piece) {
+		q.lost.Set(piece)
 	}
 }
 
-func (p *seedQueue) markUnreadable(now time.Time, piece int) {
-	if p.suspended.Set(piece) {
-		p.lost.Clear(piece)
-		p.unreadable = append(p.unreadable, unreadablePiece{piece, now.Add(unreadableRetryInterval)})
+func (q *seedQueue) markUnreadable(now time.Time, piece int) {
+	if q.suspended.Set(piece) {
+		q.lost.Clear(piece)
+		q.unreadable = append(q.unreadable, unreadablePiece{piece, now.Add(unreadableRetryInterval)})
 	}
 }
 
-func (p *seedQueue) retryUnreadable(now time.Time) {
-	for ; len(p.unreadable) > 0 && !now.Before(p.unreadable[0].retryTime); p.unreadable = p.unreadable[1:] {
-		p.suspended.Clear(p.unreadable[0].piece)
-		p.returnPiece(p.unreadable[0].piece)
+func (q *seedQueue) retryUnreadable(now time.Time) {
+	for ; len(q.unreadable) > 0 && !now.Before(q.unreadable[0].retryTime); q.unreadable = q.unreadable[1:] {
+		q.suspended.Clear(q.unreadable[0].piece)
+		q.returnPiece(q.unreadable[0].piece)
 	}
 }

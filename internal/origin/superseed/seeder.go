@@ -1,16 +1,20 @@
 package superseed
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"pollen/internal/platform/indexheap"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
 )
 
 const (
-	// A member's window is the number of its unsettled grants. It starts small
+	// A member's window is the number of its outstanding grants. It starts small
 	// and grows by one with each delivery, up to its share of windowDuration.
 	initialGrantWindow = 2
 	maxGrantWindow     = 128
@@ -43,7 +47,7 @@ type Config struct {
 
 // Seeder decides which member gets which piece from one origin. The caller
 // reports demand with Update, calls Next whenever the budget has room for a
-// piece, and reports the result with Settle. Each takes O(log members).
+// piece, and reports the result with RecordOutcome. Each takes O(log members).
 type Seeder struct {
 	config    Config
 	random    *rand.Rand
@@ -52,13 +56,13 @@ type Seeder struct {
 	recipients  map[identity.MemberID]*recipient // kept after Remove, so reconnecting resets no count
 	present     []*recipient
 	absentCount int
-	queues      [GrantReasonCount]recipientQueue
+	queues      [GrantReasonCount]*indexheap.Heap[*recipient]
 
-	seeding seedingClock
-	sample  availabilitySample
-	assist  assistAccount
-	// nextExcessRescue is when a member beyond its share can next be rescued.
-	nextExcessRescue time.Time
+	fairQueue fairQueue
+	sample    availabilitySample
+	assist    assistAccount
+	// excessRescue paces, in pieces, the members that are beyond their rescue share.
+	excessRescue *rate.Limiter
 }
 
 // recipient is a Seeder's record of one member.
@@ -68,122 +72,132 @@ type recipient struct {
 	presentIndex int // -1 after Remove
 	entries      [GrantReasonCount]queueEntry
 
-	demand    Demand
-	credit    int // grants left for demand.Candidates
-	unsettled []int
-	window    int
+	demand      Demand
+	credit      int // grants left for demand.Candidates
+	outstanding []int
+	window      int
 	// hasFullSampleRescue is set if credit comes from rescueUntradablePieces.
 	hasFullSampleRescue bool
 
-	lastUploadRate int64
-	virtualStart   float64 // see seedingClock
-	isDemoted      bool    // a piece assigned to it did not spread
-	hasFirstPiece  bool
-	rescuedCount   int
-	assistedCount  int
+	lastUploadRate    int64
+	virtualStart      float64 // see fairQueue
+	isDemoted         bool    // a piece assigned to it did not spread
+	hasBootstrapPiece bool
+	rescuedCount      int
+	assistedCount     int
 	// assistCommitment is the number of pieces that assist has reserved for it.
 	assistCommitment int
 }
 
+// queueEntry is a recipient's state in the queue of one GrantReason.
+type queueEntry struct {
+	position indexheap.Position
+	key      float64 // the least is served first, and ties in order of arrival
+}
+
 // NewSeeder returns a Seeder with no members.
 func NewSeeder(config Config, random *rand.Rand) *Seeder {
-	superSeeder := &Seeder{
+	s := &Seeder{
 		config: config, random: random, seedQueue: newSeedQueue(config),
-		recipients: make(map[identity.MemberID]*recipient),
+		recipients:   make(map[identity.MemberID]*recipient),
+		excessRescue: rate.NewLimiter(1, 1),
 	}
-	superSeeder.SetLimits(config)
+	s.SetLimits(config)
 	for reason := range GrantReasonCount {
-		superSeeder.queues[reason].reason = reason
+		s.queues[reason] = indexheap.New(func(left, right *recipient) bool {
+			return cmp.Or(cmp.Compare(left.entries[reason].key, right.entries[reason].key), left.arrivalOrder-right.arrivalOrder) < 0
+		}, func(r *recipient) *indexheap.Position { return &r.entries[reason].position })
 	}
-	return superSeeder
+	return s
 }
 
 // SetLimits adopts the Rate, MemberCount, Deadline and AssistLimit of config.
-func (d *Seeder) SetLimits(config Config) {
-	d.config.Rate, d.config.MemberCount = config.Rate, config.MemberCount
-	d.config.Deadline, d.config.AssistLimit = config.Deadline, config.AssistLimit
-	d.seeding.setBudget(config.Rate)
+func (s *Seeder) SetLimits(config Config) {
+	s.config.Rate, s.config.MemberCount = config.Rate, config.MemberCount
+	s.config.Deadline, s.config.AssistLimit = config.Deadline, config.AssistLimit
+	s.fairQueue.setBudget(config.Rate)
 }
 
 // SetAbsentCount states how many removed members are probably still trading.
-func (d *Seeder) SetAbsentCount(memberCount int) { d.absentCount = memberCount }
+func (s *Seeder) SetAbsentCount(memberCount int) { s.absentCount = memberCount }
 
-// IsSeeding reports whether part of this origin's first copy has never been assigned.
-func (d *Seeder) IsSeeding() bool { return d.seedQueue.unassigned.Count() > 0 }
+// IsSeeding reports whether part of this origin's share of the pack has never been assigned.
+func (s *Seeder) IsSeeding() bool { return s.seedQueue.unassigned.Count() > 0 }
 
-// UnassignedCount returns the number of pieces of the first copy that have never been assigned.
-func (d *Seeder) UnassignedCount() int { return d.seedQueue.unassigned.Count() }
+// UnassignedCount returns the number of pieces of that share that have never been assigned.
+func (s *Seeder) UnassignedCount() int { return s.seedQueue.unassigned.Count() }
 
 // IsSwarmLarge reports whether an origin can assign the first copy and fill an availability sample
 // from the members that prefer it. In a smaller swarm it needs all of them.
-func (d *Seeder) IsSwarmLarge() bool { return d.countActive() > samplePoolSize }
+func (s *Seeder) IsSwarmLarge() bool { return s.countActive() > samplePoolSize }
 
 // ComputeQueueTime returns how long the budget takes to give one piece to every
 // member that is empty or starved.
-func (d *Seeder) ComputeQueueTime() time.Duration {
-	return d.computeEmissionTime(d.queues[GrantFirstPiece].Len() + d.queues[GrantRescue].Len())
+func (s *Seeder) ComputeQueueTime() time.Duration {
+	return s.computeEmissionTime(s.queues[GrantBootstrap].Len() + s.queues[GrantRescue].Len())
 }
 
 // Update adds member if necessary and replaces its demand.
-func (d *Seeder) Update(now time.Time, member identity.MemberID, demand Demand) {
-	r := d.recipients[member]
+func (s *Seeder) Update(now time.Time, member identity.MemberID, demand Demand) {
+	r := s.recipients[member]
 	if r == nil {
-		if demand.IsEmpty && d.isSwarmGone(now) {
-			d.seedQueue.restartFirstCopy()
-			d.sample = availabilitySample{}
+		if demand.IsEmpty && s.isSwarmGone(now) {
+			s.seedQueue.restartSeeding()
+			s.sample = availabilitySample{}
 		}
-		r = &recipient{member: member, arrivalOrder: len(d.recipients), presentIndex: -1}
-		d.recipients[member] = r
-		d.seeding.recordArrival(now, len(d.recipients) < d.config.MemberCount)
+		r = &recipient{member: member, arrivalOrder: len(s.recipients), presentIndex: -1}
+		s.recipients[member] = r
+		s.fairQueue.recordArrival(now, len(s.recipients) < s.config.MemberCount)
 	}
 	if r.presentIndex < 0 {
-		r.presentIndex, r.window = len(d.present), initialGrantWindow
-		r.virtualStart = max(r.virtualStart, d.seeding.virtualTime)
-		d.present = append(d.present, r)
+		r.presentIndex, r.window = len(s.present), initialGrantWindow
+		r.virtualStart = max(r.virtualStart, s.fairQueue.virtualTime)
+		s.present = append(s.present, r)
 	}
 	if demand.UploadRate <= 0 {
 		demand.UploadRate = r.lastUploadRate // A restarted member has not measured it yet.
 	}
 	r.lastUploadRate = demand.UploadRate
-	d.seeding.replaceRate(r.demand.UploadRate, demand.UploadRate)
-	demand.IsEmpty = demand.IsEmpty && len(r.unsettled) == 0
-	d.replaceDemand(r, demand)
-	d.assist.limitCommitment(r, demand.Shortfall)
-	d.updateQueues(r)
+	s.fairQueue.replaceRate(r.demand.UploadRate, demand.UploadRate)
+	demand.IsEmpty = demand.IsEmpty && len(r.outstanding) == 0
+	s.replaceDemand(r, demand)
+	s.assist.limitCommitment(r, demand.Shortfall)
+	s.updateQueues(r)
 }
 
-// Remove records that member completed or disconnected. Its unsettled pieces
-// of the first copy are assigned again.
-func (d *Seeder) Remove(member identity.MemberID) {
-	r := d.recipients[member]
+// Remove records that member completed or disconnected. Its outstanding pieces
+// are assigned again unless another member has received them.
+func (s *Seeder) Remove(member identity.MemberID) {
+	r := s.recipients[member]
 	if r == nil || r.presentIndex < 0 {
 		return
 	}
-	for _, piece := range r.unsettled {
-		d.seedQueue.returnPiece(piece)
+	for _, piece := range r.outstanding {
+		s.seedQueue.returnPiece(piece)
 	}
-	last := d.present[len(d.present)-1]
-	d.present[r.presentIndex], last.presentIndex = last, r.presentIndex
-	d.present = d.present[:len(d.present)-1]
-	d.seeding.replaceRate(r.demand.UploadRate, 0)
-	d.assist.limitCommitment(r, 0)
-	d.sample.isCurrent = false
-	r.presentIndex, r.demand, r.credit, r.unsettled = -1, Demand{}, 0, nil
-	d.updateQueues(r)
+	last := s.present[len(s.present)-1]
+	s.present[r.presentIndex], last.presentIndex = last, r.presentIndex
+	s.present = s.present[:len(s.present)-1]
+	s.fairQueue.replaceRate(r.demand.UploadRate, 0)
+	s.assist.limitCommitment(r, 0)
+	s.sample.isCurrent = false
+	r.presentIndex, r.demand, r.credit, r.outstanding = -1, Demand{}, 0, nil
+	s.updateQueues(r)
 }
 
 // Next returns the most urgent grant. If there is none, time alone can create
 // one, so the caller should ask again after a while if HasDemand.
-func (d *Seeder) Next(now time.Time) (Grant, bool) {
-	d.seedQueue.retryUnreadable(now)
+func (s *Seeder) Next(now time.Time) (Grant, bool) {
+	s.seedQueue.retryUnreadable(now)
 	for reason := range GrantReasonCount {
-		for r := d.chooseRecipient(reason); r != nil && d.admitGrant(now, r, reason); r = d.chooseRecipient(reason) {
-			piece, ok := d.drawPiece(now, r, reason)
+		for r := s.chooseRecipient(reason); r != nil && s.admitGrant(now, r, reason); r = s.chooseRecipient(reason) {
+			piece, ok := s.selectPiece(now, r, reason)
 			if ok {
-				d.seedQueue.markAssigned(now, piece, r.member)
-				r.unsettled = append(r.unsettled, piece)
+				s.seedQueue.markAssigned(now, piece, r.member)
+				r.outstanding = append(r.outstanding, piece)
 			}
-			if d.updateQueues(r); ok {
+			s.updateQueues(r)
+			if ok {
 				return Grant{Member: r.member, Piece: piece, Reason: reason, EndsDemand: r.credit == 0}, true
 			}
 		}
@@ -192,106 +206,116 @@ func (d *Seeder) Next(now time.Time) (Grant, bool) {
 }
 
 // HasDemand reports whether Next can return a grant without a further event.
-func (d *Seeder) HasDemand() bool {
-	hasPieces := d.seedQueue.hasPending() || len(d.seedQueue.unreadable) > 0
-	return hasPieces && d.queues[GrantFirstCopy].Len() > 0 || d.queues[GrantRescue].Len() > 0
+func (s *Seeder) HasDemand() bool {
+	hasPieces := s.seedQueue.hasPending() || len(s.seedQueue.unreadable) > 0
+	return hasPieces && s.queues[GrantSeeding].Len() > 0 || s.queues[GrantRescue].Len() > 0
 }
 
-// Settle reports the outcome of a grant. It returns false if there is no such
-// unsettled grant.
-func (d *Seeder) Settle(now time.Time, member identity.MemberID, piece int, outcome GrantOutcome) bool {
-	r := d.recipients[member]
+// RecordOutcome reports the outcome of a grant. It returns false if there is no such
+// outstanding grant.
+func (s *Seeder) RecordOutcome(now time.Time, member identity.MemberID, piece int, outcome GrantOutcome) bool {
+	r := s.recipients[member]
 	if r == nil {
 		return false
 	}
-	index := slices.Index(r.unsettled, piece)
+	index := slices.Index(r.outstanding, piece)
 	if index < 0 {
 		return false
 	}
-	r.unsettled = slices.Delete(r.unsettled, index, index+1)
+	r.outstanding = slices.Delete(r.outstanding, index, index+1)
 	r.demand.Candidates = slices.DeleteFunc(r.demand.Candidates, func(candidate int) bool { return candidate == piece })
-	d.seedQueue.lastAssignments[piece].time = now
+	s.seedQueue.lastAssignments[piece].time = now
 	if outcome == GrantUnreadable {
-		d.seedQueue.markUnreadable(now, piece)
-		if r.hasFirstPiece && r.window == initialGrantWindow && r.demand.MissingCount == d.config.PieceCount {
-			r.demand.IsEmpty, r.hasFirstPiece = true, false // It still waits for its first piece.
+		s.seedQueue.markUnreadable(now, piece)
+		if r.hasBootstrapPiece && r.window == initialGrantWindow && r.demand.MissingCount == s.config.PieceCount {
+			r.demand.IsEmpty, r.hasBootstrapPiece = true, false // It still waits for its bootstrap piece.
 		}
 	} else {
-		if isNew := d.seedQueue.delivered.Set(piece); isNew && outcome == GrantDuplicate {
-			d.handleUnexpectedDuplicate()
+		isNew := s.seedQueue.delivered.Set(piece)
+		if isNew && outcome == GrantDuplicate {
+			s.handleUnexpectedDuplicate()
 		}
-		windowLimit := d.countPiecesIn(windowDuration) / len(d.present)
+		windowLimit := s.countPiecesIn(windowDuration) / len(s.present)
 		r.window = max(min(r.window+1, windowLimit, maxGrantWindow), initialGrantWindow)
 	}
-	d.updateQueues(r)
+	s.updateQueues(r)
 	return true
 }
 
 // chooseRecipient returns the member to serve next for reason, or nil.
-func (d *Seeder) chooseRecipient(reason GrantReason) *recipient {
-	if reason == GrantFirstCopy && d.seedQueue.lost.Count() > 0 {
-		if carrier := d.sample.takeCarrier(); carrier != nil {
-			return carrier
+func (s *Seeder) chooseRecipient(reason GrantReason) *recipient {
+	if reason == GrantSeeding && s.seedQueue.lost.Count() > 0 {
+		if target := s.sample.takeReseedTarget(); target != nil {
+			return target
 		}
 	}
-	return d.queues[reason].peek()
+	return s.queues[reason].Peek()
 }
 
 // admitGrant reports whether r may be served now.
-func (d *Seeder) admitGrant(now time.Time, r *recipient, reason GrantReason) bool {
+func (s *Seeder) admitGrant(now time.Time, r *recipient, reason GrantReason) bool {
 	switch reason {
-	case GrantFirstCopy:
-		return d.seedQueue.hasPending() && d.seeding.isDue(now, r)
+	case GrantSeeding:
+		return s.seedQueue.hasPending() && s.fairQueue.isDue(now, r)
 	case GrantRescue:
-		return d.isWithinRescueShare(r) || !now.Before(d.nextExcessRescue)
+		return s.isWithinRescueShare(r) || s.excessRescue.TokensAt(now) >= 1
 	case GrantAssist:
-		return d.commitAssist(now, r)
+		return s.commitAssist(now, r)
 	default:
 		return true
 	}
 }
 
-// drawPiece chooses the piece and uses up that much of the demand of r. If no
+// selectPiece chooses the piece and uses up that much of the demand of r. If no
 // piece fits, it cancels the demand.
-func (d *Seeder) drawPiece(now time.Time, r *recipient, reason GrantReason) (piece int, ok bool) {
+func (s *Seeder) selectPiece(now time.Time, r *recipient, reason GrantReason) (piece int, ok bool) {
 	switch {
-	case reason == GrantFirstCopy:
-		piece, ok = d.seedQueue.drawPending(r.demand.Candidates), true
-		d.seeding.recordAssignment(r, d.config.PieceSize)
+	case reason == GrantSeeding:
+		piece, ok = s.seedQueue.selectPending(r.demand.Candidates), true
+		s.fairQueue.recordAssignment(r, s.config.PieceSize)
 		if r.credit == 0 {
 			r.demand.IsEmpty, r.demand.IsStarved, r.demand.Candidates = false, false, nil
 		}
 	case r.demand.IsEmpty:
-		piece, ok = d.seedQueue.drawAny()
-		r.demand.IsEmpty, r.demand.IsStarved, r.hasFirstPiece, r.credit = false, false, true, 0
+		piece, ok = s.seedQueue.selectAny()
+		r.demand.IsEmpty, r.demand.IsStarved, r.hasBootstrapPiece, r.credit = false, false, true, 0
 	default:
-		piece, ok = d.drawCandidate(r)
+		piece, ok = s.selectCandidate(r)
 	}
 	if ok && reason == GrantRescue {
-		d.chargeRescue(now, r)
+		s.chargeRescue(now, r)
 	} else if ok && reason == GrantAssist {
-		d.assist.chargeGrant(r)
+		s.assist.chargeGrant(r)
 	}
 	return piece, ok
 }
 
 // updateQueues puts r in exactly the queues that it qualifies for.
-func (d *Seeder) updateQueues(r *recipient) {
-	isOpen := r.presentIndex >= 0 && len(r.unsettled) < r.window
+func (s *Seeder) updateQueues(r *recipient) {
+	isOpen := r.presentIndex >= 0 && len(r.outstanding) < r.window
 	// A member that claims to be empty a second time spends its rescue share.
-	needsRescue := r.demand.IsEmpty && r.hasFirstPiece || r.demand.IsStarved && r.credit > 0
-	d.queues[GrantFirstPiece].updateEntry(r, isOpen && r.demand.IsEmpty && !r.hasFirstPiece, -d.seeding.computeCreditedRate(r))
-	d.queues[GrantFirstCopy].updateEntry(r, isOpen, d.seeding.computeVirtualFinish(r, d.config.PieceSize))
-	d.queues[GrantRescue].updateEntry(r, isOpen && needsRescue, float64(r.rescuedCount))
-	d.queues[GrantAssist].updateEntry(r, isOpen && r.credit > 0 && d.isNarrowMiss(r), computeAssistOrder(r))
+	needsRescue := r.demand.IsEmpty && r.hasBootstrapPiece || r.demand.IsStarved && r.credit > 0
+	s.updateQueue(GrantBootstrap, r, isOpen && r.demand.IsEmpty && !r.hasBootstrapPiece, -s.fairQueue.computeCreditedRate(r))
+	s.updateQueue(GrantSeeding, r, isOpen, s.fairQueue.computeVirtualFinish(r, s.config.PieceSize))
+	s.updateQueue(GrantRescue, r, isOpen && needsRescue, float64(r.rescuedCount))
+	s.updateQueue(GrantAssist, r, isOpen && r.credit > 0 && s.isWithinAssistLimit(r), computeAssistOrder(r))
+}
+
+func (s *Seeder) updateQueue(reason GrantReason, r *recipient, isQueued bool, key float64) {
+	if isQueued {
+		r.entries[reason].key = key
+		s.queues[reason].Put(r)
+	} else {
+		s.queues[reason].Remove(r)
+	}
 }
 
 // countPiecesIn returns how many pieces the budget emits in duration.
-func (d *Seeder) countPiecesIn(duration time.Duration) int {
-	return int(duration.Seconds() * float64(d.config.Rate) / float64(d.config.PieceSize))
+func (s *Seeder) countPiecesIn(duration time.Duration) int {
+	return int(duration.Seconds() * float64(s.config.Rate) / float64(s.config.PieceSize))
 }
 
 // computeEmissionTime returns how long the budget takes to emit pieceCount pieces.
-func (d *Seeder) computeEmissionTime(pieceCount int) time.Duration {
-	return time.Duration(float64(pieceCount) * float64(d.config.PieceSize) / float64(max(d.config.Rate, 1)) * float64(time.Second))
+func (s *Seeder) computeEmissionTime(pieceCount int) time.Duration {
+	return time.Duration(float64(pieceCount) * float64(s.config.PieceSize) / float64(max(s.config.Rate, 1)) * float64(time.Second))
 }

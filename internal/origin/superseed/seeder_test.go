@@ -30,7 +30,7 @@ func newSeederFixture(edits ...func(*Config)) *seederFixture {
 	return &seederFixture{NewSeeder(config, rand.New(rand.NewPCG(1, 2))), now, make(map[identity.MemberID]*bitmap.Bitmap)}
 }
 
-func skipFirstCopy(config *Config) { config.Delivered = bitmap.NewFull(config.PieceCount) }
+func skipSeeding(config *Config) { config.Delivered = bitmap.NewFull(config.PieceCount) }
 
 func (f *seederFixture) addMembers(count int, demand Demand) {
 	for range count {
@@ -48,7 +48,7 @@ func (f *seederFixture) deliverGrants(limit int) (grants []Grant) {
 			break
 		}
 		f.held[grant.Member].Set(grant.Piece)
-		f.Settle(f.now, grant.Member, grant.Piece, GrantDelivered)
+		f.RecordOutcome(f.now, grant.Member, grant.Piece, GrantDelivered)
 		grants = append(grants, grant)
 	}
 	return grants
@@ -79,15 +79,15 @@ func checkOneCopy(t *testing.T, grants []Grant) {
 	}
 }
 
-func TestFirstCopyServesEmptyMembersAndThenFollowsUploadRate(t *testing.T) {
+func TestInitialSeedingServesEmptyMembersAndThenFollowsUploadRate(t *testing.T) {
 	f := newSeederFixture()
 	f.addMembers(10, Demand{IsEmpty: true, UploadRate: 1e6})
 	f.addMembers(10, Demand{IsEmpty: true, UploadRate: 2e6})
 	grants := f.deliverAll()
 	checkOneCopy(t, grants)
 	for index, grant := range grants {
-		if (grant.Reason == GrantFirstPiece) != (index < 20) || (grant.Piece < 2) != (index < 2) {
-			t.Fatalf("grant %d is %+v; expected the table and 20 first pieces before all others", index, grant)
+		if (grant.Reason == GrantBootstrap) != (index < 20) || (grant.Piece < 2) != (index < 2) {
+			t.Fatalf("grant %d is %+v; expected the table and 20 bootstrap pieces before all others", index, grant)
 		}
 	}
 	if slow, fast := f.held[1].Count(), f.held[20].Count(); slow < 19 || slow > 22 || fast < 78 || fast > 81 {
@@ -143,13 +143,13 @@ func TestOriginsAssignDisjointShares(t *testing.T) {
 	checkOneCopy(t, grants)
 }
 
-func TestUnsettledAndUnreadablePiecesAreAssignedAgain(t *testing.T) {
+func TestOutstandingAndUnreadablePiecesAreAssignedAgain(t *testing.T) {
 	f := newSeederFixture()
 	f.addMembers(2, Demand{IsEmpty: true})
-	unsettled, _ := f.Next(f.now)
+	outstanding, _ := f.Next(f.now)
 	unreadable, _ := f.Next(f.now)
-	f.Remove(unsettled.Member)
-	f.Settle(f.now, unreadable.Member, unreadable.Piece, GrantUnreadable)
+	f.Remove(outstanding.Member)
+	f.RecordOutcome(f.now, unreadable.Member, unreadable.Piece, GrantUnreadable)
 	grants := f.deliverAll()
 	if len(grants) != fixturePieceCount-1 {
 		t.Errorf("grants before the retry: actual %d, expected all but the unreadable piece", len(grants))
@@ -160,7 +160,7 @@ func TestUnsettledAndUnreadablePiecesAreAssignedAgain(t *testing.T) {
 
 func TestLateCohortGetsACopyOnlyIfTheSwarmIsGone(t *testing.T) {
 	for uptime, expected := range map[time.Duration]int{0: 5, time.Hour: fixturePieceCount} {
-		f := newSeederFixture(skipFirstCopy)
+		f := newSeederFixture(skipSeeding)
 		f.now = f.now.Add(uptime)
 		f.addMembers(5, Demand{IsEmpty: true})
 		if grants := f.deliverAll(); len(grants) != expected || countDistinctPieces(grants) != expected {
@@ -192,7 +192,7 @@ func TestSampleAssignsAgainExactlyThePiecesThatDidNotSpread(t *testing.T) {
 	f.addMembers(sampleSize, Demand{})
 	f.deliverAll()
 	if _, lostCount := f.sendHoldings(withheldCount, 0.05); lostCount != 0 {
-		t.Errorf("a survey at 5%% progress declared %d pieces lost", lostCount)
+		t.Errorf("an availability sample at 5%% progress declared %d pieces lost", lostCount)
 	}
 	f.sendHoldings(withheldCount, 0.6)
 	grants := f.deliverAll()
@@ -202,7 +202,7 @@ func TestSampleAssignsAgainExactlyThePiecesThatDidNotSpread(t *testing.T) {
 	}
 	f.sendHoldings(0, 0.6)
 	if askedCount, _ := f.sendHoldings(0, 0.6); askedCount != 0 {
-		t.Errorf("%d members were asked after a survey that found no loss", askedCount)
+		t.Errorf("%d members were asked after an availability sample that found no loss", askedCount)
 	}
 }
 
@@ -222,12 +222,12 @@ func TestSampleResumesWhenMembersLeaveWithTheirPieces(t *testing.T) {
 }
 
 func TestDuplicateCancelsALargeLoss(t *testing.T) {
-	f := newSeederFixture(skipFirstCopy)
+	f := newSeederFixture(skipSeeding)
 	f.addMembers(2, Demand{})
 	f.Remove(1)
 	_, lostCount := f.sendHoldings(0, 0)
 	grant, _ := f.Next(f.now)
-	f.Settle(f.now, grant.Member, grant.Piece, GrantDuplicate)
+	f.RecordOutcome(f.now, grant.Member, grant.Piece, GrantDuplicate)
 	if grants := f.deliverAll(); lostCount != fixturePieceCount || len(grants) > 0 {
 		t.Errorf("actual %d lost pieces and %d grants after the duplicate, expected %d and none", lostCount, len(grants), fixturePieceCount)
 	}
@@ -237,7 +237,7 @@ func TestSampleEndsASecondCopyAfterLostState(t *testing.T) {
 	f := newSeederFixture()
 	f.addMembers(sampleSize, Demand{})
 	grant, _ := f.Next(f.now)
-	f.Settle(f.now, grant.Member, grant.Piece, GrantDuplicate)
+	f.RecordOutcome(f.now, grant.Member, grant.Piece, GrantDuplicate)
 	f.sendHoldings(100, 0.8)
 	if actual := len(f.deliverAll()); actual != 99 {
 		t.Errorf("grants: actual %d, expected the 99 other pieces that the swarm lacks", actual)
@@ -262,13 +262,13 @@ func TestSuperSeederDeliversEveryPieceWhateverMembersClaim(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"update": func(t *rapid.T) { f.Update(f.now, members.Draw(t, "member"), drawDemand(t)) },
 			"remove": func(t *rapid.T) { f.Remove(members.Draw(t, "member")) },
-			"deal": func(t *rapid.T) {
+			"grant": func(t *rapid.T) {
 				grant, ok := f.Next(f.now)
 				if ok && (f.recipients[grant.Member].presentIndex < 0 || !f.seedQueue.isAssignable(grant.Piece)) {
 					t.Fatalf("invalid grant %+v", grant)
 				}
 				if outcome := GrantOutcome(rapid.Uint8Max(3).Draw(t, "outcome")); ok && outcome <= GrantUnreadable {
-					if f.Settle(f.now, grant.Member, grant.Piece, outcome); outcome != GrantUnreadable {
+					if f.RecordOutcome(f.now, grant.Member, grant.Piece, outcome); outcome != GrantUnreadable {
 						delivered.Set(grant.Piece)
 					}
 				}
@@ -288,14 +288,14 @@ func TestSuperSeederDeliversEveryPieceWhateverMembersClaim(t *testing.T) {
 	})
 }
 
-func BenchmarkFestivalFirstCopy(b *testing.B) {
+func BenchmarkFestivalInitialSeeding(b *testing.B) {
 	for b.Loop() {
 		f := newSeederFixture(func(config *Config) { config.PieceCount = 183_106 })
 		for member := range identity.MemberID(120_000) {
 			f.Update(f.now, member+1, Demand{IsEmpty: true, UploadRate: 1e5 + f.random.Int64N(1e7)})
 		}
 		for grant, ok := f.Next(f.now); ok; grant, ok = f.Next(f.now) {
-			f.Settle(f.now, grant.Member, grant.Piece, GrantDelivered)
+			f.RecordOutcome(f.now, grant.Member, grant.Piece, GrantDelivered)
 		}
 	}
 }

@@ -31,7 +31,7 @@ type SessionState struct {
 	// UploadRate and MissingCount are those of the member's latest Demand.
 	UploadRate   int64
 	MissingCount int
-	// HasNeed is set until that Demand is used up, and IsReceiving while a grant is unsettled.
+	// HasNeed is set until that Demand is used up, and IsReceiving while a grant is outstanding.
 	HasNeed, IsReceiving bool
 }
 

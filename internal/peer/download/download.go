@@ -77,7 +77,7 @@ func Open(config Config) (*Download, error) {
 		StateDirectory:  config.StateDirectory,
 		OutputDirectory: config.OutputDirectory,
 		Header:          config.Header,
-		CommitInterval:  s.describeJob().Timers().Round,
+		CommitInterval:  s.buildParameters().Timers().Round,
 		Trace:           config.Trace,
 		ApplyChange:     d.applyEvent,
 		OnHeld:          s.markHeld,
@@ -88,7 +88,7 @@ func Open(config Config) (*Download, error) {
 		return nil, err
 	}
 	s.picker = picker.New(d.store.Held(), config.Header.TablePieceCount(), config.Random)
-	s.partnerSet = partners.NewSet(time.Now(), s.describeJob())
+	s.partnerSet = partners.NewSet(time.Now(), s.buildParameters())
 	d.swarm, s.storeStatus = s, d.store.Status()
 	s.publishProgress()
 	return d, nil

@@ -66,7 +66,7 @@ func (p *partner) computeDepth(now time.Time) int {
 	timers := p.swarm.partnerSet.Timers()
 	rate := p.receiveRate.readRate(now, timers.Starvation)
 	if len(p.swarm.partners) == 1 {
-		rate = max(rate, p.swarm.describeJob().UploadRate) // No other partner could deliver them sooner.
+		rate = max(rate, p.swarm.buildParameters().UploadRate) // No other partner could deliver them sooner.
 	}
 	return partners.ComputeRequestDepth(rate, p.stats.AgreementDelay, timers.Round, p.swarm.config.Header.PieceSize)
 }

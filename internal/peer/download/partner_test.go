@@ -47,7 +47,7 @@ func TestSlowMemberKeepsBacklogRoomForAnswers(t *testing.T) {
 		}
 		return pickedCount
 	}
-	limit := download.describeJob().BacklogLimit()
+	limit := download.buildParameters().BacklogLimit()
 	if requestCount, answerCount := countPicks(false), countPicks(true); requestCount != limit || answerCount != limit/2 {
 		t.Errorf("actual %d requests and %d answers, expected %d and %d", requestCount, answerCount, limit, limit/2)
 	}

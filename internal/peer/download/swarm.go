@@ -50,10 +50,10 @@ func (s *swarm) WritePiece(piece wire.PieceID, proof, data []byte) error {
 // PlanRound implements trade.Policy.
 func (s *swarm) PlanRound(now time.Time) trade.RoundConfig {
 	s.raiseGuessedRate(now)
-	job := s.describeJob()
-	s.partnerSet.SetJob(job)
+	parameters := s.buildParameters()
+	s.partnerSet.SetParameters(parameters)
 	s.updateQuota(now)
-	s.backlogLimit, s.answerBacklogLimit = job.BacklogLimit(), job.AnswerBacklogLimit()
+	s.backlogLimit, s.answerBacklogLimit = parameters.BacklogLimit(), parameters.AnswerBacklogLimit()
 	for _, p := range s.partners {
 		p.updateRecord(now)
 	}
@@ -66,8 +66,8 @@ func (s *swarm) PlanRound(now time.Time) trade.RoundConfig {
 		RoundInterval:    timers.Round,
 		PollInterval:     timers.Starvation / 4,
 		RetryInterval:    timers.Starvation / 4,
-		MaxRetryInterval: timers.Exhaustion,
-		RedialInterval:   timers.Exhaustion,
+		MaxRetryInterval: timers.Idle,
+		RedialInterval:   timers.Idle,
 		StallTimeout:     timers.Stall,
 	}
 	if s.config.Uplink.Rate() == 0 && s.guessedRate == 0 {
@@ -111,8 +111,8 @@ func (s *swarm) Release(piece wire.PieceID) {
 	s.config.Engine.Wake()
 }
 
-func (s *swarm) describeJob() partners.Job {
-	return partners.Job{
+func (s *swarm) buildParameters() partners.Parameters {
+	return partners.Parameters{
 		PackSize:   s.config.Header.TotalSize,
 		PieceSize:  s.config.Header.PieceSize,
 		UploadRate: cmp.Or(s.config.Uplink.Rate(), max(s.guessedRate, wire.AssumedUploadRate)),

@@ -20,13 +20,13 @@ func (l *link) buildDemand(state Demand) *wire.PackDemand {
 
 // observeProgress marks the peer as stalled while no swap completes.
 func (l *link) observeProgress(state Demand) {
-	job := partners.Job{
+	parameters := partners.Parameters{
 		PackSize: l.header.TotalSize, PieceSize: l.header.PieceSize,
 		UploadRate: float64(state.UploadRate), BudgetRate: l.budgetRate / l.origin.Share,
 	}
 	l.isStalled.Store(l.stallDetector.DetectStall(time.Now(), partners.TradeState{
 		PieceCount: l.header.PieceCount(), HeldCount: state.HeldCount, PartnerCount: state.PartnerCount,
-		GrantedCount: int(l.storedCount.Load()), Timers: job.Timers(),
+		GrantedCount: int(l.storedCount.Load()), Timers: parameters.Timers(),
 	}))
 }
 

@@ -22,7 +22,7 @@ const (
 	maxFirstSwapDelay = 10 * time.Second
 
 	// A handshake costs about as much CPU as 50 kB of payload. A member may add
-	// connectionBurst partners at once, and earns another with every exhaustion
+	// connectionBurst partners at once, and earns another with every Timers.Idle
 	// interval and every bytesPerConnection received. Without this limit an
 	// overloaded or starved swarm spends its time reconnecting.
 	connectionBurst    = 24
@@ -63,16 +63,18 @@ type Partner struct {
 }
 
 // NewSet returns an empty set.
-func NewSet(now time.Time, job Job) *Set {
+func NewSet(now time.Time, parameters Parameters) *Set {
 	set := &Set{lastRotation: now, lastTradable: now}
-	set.SetJob(job)
+	set.SetParameters(parameters)
 	return set
 }
 
-// SetJob adapts the set to a changed upload or budget rate.
-func (s *Set) SetJob(job Job) { s.target, s.timers = job.PartnerTarget(), job.Timers() }
+// SetParameters adapts the set to a changed upload or budget rate.
+func (s *Set) SetParameters(parameters Parameters) {
+	s.target, s.timers = parameters.PartnerTarget(), parameters.Timers()
+}
 
-// Timers returns the timers of the current job.
+// Timers returns the timers of the current parameters.
 func (s *Set) Timers() Timers { return s.timers }
 
 // Len returns the number of partners.
@@ -84,7 +86,7 @@ func (s *Set) HasRoom() bool { return s.countRoom() > 0 }
 
 func (s *Set) countRoom() int { return 2*s.target - len(s.partners) }
 
-// CountFreeSlots returns the number of partners to look for. An exhausted
+// CountFreeSlots returns the number of partners to look for. An idle
 // partner leaves a free slot at once, though it stays in case it gains a piece.
 func (s *Set) CountFreeSlots() int {
 	freeSlots := s.target
@@ -102,7 +104,7 @@ func (s *Set) CountFreeSlots() int {
 // for the origin, so it only keeps the minimum. One with a few pieces attempts
 // every free slot, because many partners will already hold them all.
 func (s *Set) CountDials(now time.Time, heldCount int) int {
-	s.repayDebt(float64(now.Sub(s.debtTime)) / float64(s.timers.Exhaustion))
+	s.repayDebt(float64(now.Sub(s.debtTime)) / float64(s.timers.Idle))
 	s.debtTime = now
 	allowance := max(s.target/2-len(s.partners), 0)
 	if heldCount > 0 {
@@ -145,7 +147,7 @@ func (s *Set) Observe(now time.Time, partner *Partner, tradable bool, receivedBy
 // ShouldDrop reports whether to stop agreeing swaps with partner. A slow partner
 // is kept until its replacement has connected.
 func (s *Set) ShouldDrop(now time.Time, partner *Partner) bool {
-	if now.Sub(partner.lastTradable) >= s.timers.Exhaustion {
+	if now.Sub(partner.lastTradable) >= s.timers.Idle {
 		// In a small swarm there is no replacement, and it may gain a piece.
 		return len(s.partners) > s.target
 	}

@@ -5,13 +5,13 @@ import (
 	"time"
 )
 
-var festivalJob = Job{PackSize: 48e9, PieceSize: 256 << 10, UploadRate: 625e3, BudgetRate: 20e6}
+var festivalParameters = Parameters{PackSize: 48e9, PieceSize: 256 << 10, UploadRate: 625e3, BudgetRate: 20e6}
 
 // fillSet returns a set at its target, one rotation old, in which the
 // first partner has delivered the least.
 func fillSet() (*Set, []*Partner, time.Time) {
 	start := time.Unix(0, 0)
-	set := NewSet(start, festivalJob)
+	set := NewSet(start, festivalParameters)
 	now := start.Add(set.Timers().Rotation)
 	var partners []*Partner
 	for index := 0; set.CountFreeSlots() > 0; index++ {
@@ -25,7 +25,7 @@ func TestSlowPartnerIsKeptUntilItsReplacementConnects(t *testing.T) {
 	set, partners, now := fillSet()
 	set.Rotate(now, 0.5)
 	if set.CountFreeSlots() == 0 || set.ShouldDrop(now, partners[0]) {
-		t.Fatal("expected a vacancy, and the slowest partner to stay until it is filled")
+		t.Fatal("expected a free slot, and the slowest partner to stay until it is filled")
 	}
 	for set.CountFreeSlots() > 0 {
 		set.Add(now)
@@ -39,18 +39,18 @@ func TestBusyUplinkKeepsItsPartners(t *testing.T) {
 	set, partners, now := fillSet()
 	set.Rotate(now, 1)
 	if actual := set.CountFreeSlots(); actual != 0 || set.ShouldDrop(now, partners[0]) {
-		t.Fatalf("actual %d vacancies, expected none and no partner dropped", actual)
+		t.Fatalf("actual %d free slots, expected none and no partner dropped", actual)
 	}
 }
 
-func TestExhaustedPartnersLeaveFreeSlotsAndThenStarveTheMember(t *testing.T) {
+func TestIdlePartnersLeaveFreeSlotsAndThenStarveTheMember(t *testing.T) {
 	set, partners, now := fillSet()
 	set.IsStarved(now.Add(-maxFirstSwapDelay), 1)
 	for index, partner := range partners {
 		set.Observe(now, partner, false, int64(1000+index))
 	}
 	if actual := set.CountFreeSlots(); actual != len(partners) || set.IsStarved(now, 1) {
-		t.Fatalf("actual %d vacancies, expected %d and no starvation yet", actual, len(partners))
+		t.Fatalf("actual %d free slots, expected %d and no starvation yet", actual, len(partners))
 	}
 	if !set.IsStarved(now.Add(set.Timers().Starvation), 1) {
 		t.Fatal("expected starvation after its timer")
@@ -87,10 +87,10 @@ func TestUnproductiveConnectionsAreRateLimited(t *testing.T) {
 func TestTimersAreOrderedForEveryJob(t *testing.T) {
 	for _, packSize := range []int64{1, 96e6, 48e9, 1e13} {
 		for _, uploadRate := range []float64{0, 1e3, 625e3, 1e10} {
-			job := Job{PackSize: packSize, PieceSize: 16 << 10, UploadRate: uploadRate, BudgetRate: 20e6}
-			timers := job.Timers()
+			parameters := Parameters{PackSize: packSize, PieceSize: 16 << 10, UploadRate: uploadRate, BudgetRate: 20e6}
+			timers := parameters.Timers()
 			if timers.Round <= 0 || timers.Starvation < 2*timers.Round || timers.Stall < 4*timers.Round || timers.Rotation < timers.Starvation {
-				t.Errorf("job %+v has timers out of order: %+v", job, timers)
+				t.Errorf("parameters %+v has timers out of order: %+v", parameters, timers)
 			}
 		}
 	}

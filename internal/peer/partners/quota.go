@@ -14,9 +14,9 @@ const (
 	deadlineMargin = 1.25
 )
 
-// QuotaTerms is what a member's reservation depends on.
+// QuotaTerms is what a member's quota depends on.
 type QuotaTerms struct {
-	// Share is a coordinator's last result of ComputeReservedShare.
+	// Share is a coordinator's last result of match.Matcher.ComputeQuotaShare.
 	Share                  float64
 	PackSize, MissingBytes int64
 	// DownloadRate is the recent rate in bytes per second.
@@ -25,7 +25,7 @@ type QuotaTerms struct {
 	TimeLeft time.Duration
 }
 
-// quota is a quota on the bytes traded with partners that are not restricted.
+// quota limits the bytes traded with partners that are not restricted.
 type quota struct {
 	share       float64
 	excessBytes float64
@@ -34,11 +34,11 @@ type quota struct {
 	isEnforced   bool
 }
 
-func (r *quota) recordDelivery(now time.Time, partner *Partner, byteCount int64) {
+func (q *quota) recordDelivery(now time.Time, partner *Partner, byteCount int64) {
 	if !partner.isRestricted {
-		r.excessBytes += float64(byteCount) * r.share
+		q.excessBytes += float64(byteCount) * q.share
 	} else if byteCount > 0 {
-		r.excessBytes, r.lastDelivery = max(0, r.excessBytes-float64(byteCount)*(1-r.share)), now
+		q.excessBytes, q.lastDelivery = max(0, q.excessBytes-float64(byteCount)*(1-q.share)), now
 	}
 }
 
@@ -49,14 +49,14 @@ func (p *Partner) SetReachability(class wire.Reachability) { p.isRestricted = cl
 // never waits for restricted partners that do not deliver, or at the risk of
 // missing the deadline itself.
 func (s *Set) UpdateQuota(now time.Time, terms QuotaTerms) {
-	r := &s.quota
+	q := &s.quota
 	isAtRisk := terms.TimeLeft > 0 && deadlineMargin*float64(terms.MissingBytes) > terms.DownloadRate*terms.TimeLeft.Seconds()
-	r.share = min(terms.Share, match.MaxQuotaShare)
-	r.isEnforced = r.share > 0 && !isAtRisk && now.Sub(r.lastDelivery) < s.timers.Rotation &&
-		r.excessBytes > quotaAllowance*float64(terms.PackSize)
+	q.share = min(terms.Share, match.MaxQuotaShare)
+	q.isEnforced = q.share > 0 && !isAtRisk && now.Sub(q.lastDelivery) < s.timers.Rotation &&
+		q.excessBytes > quotaAllowance*float64(terms.PackSize)
 }
 
-// MayTrade reports whether the reservation permits another swap with partner.
+// MayTrade reports whether the quota permits another swap with partner.
 func (s *Set) MayTrade(partner *Partner) bool {
 	return !s.quota.isEnforced || partner.isRestricted
 }

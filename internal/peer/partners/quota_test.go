@@ -22,7 +22,7 @@ func TestQuotaLimitsOtherPartners(t *testing.T) {
 		"partner does not deliver": {0.8, 0, time.Hour, 0},
 	} {
 		now := time.Unix(0, 0)
-		set := NewSet(now, Job{PackSize: packSize, PieceSize: 1 << 16, UploadRate: 1e7, BudgetRate: 1e7})
+		set := NewSet(now, Parameters{PackSize: packSize, PieceSize: 1 << 16, UploadRate: 1e7, BudgetRate: 1e7})
 		restricted, other := set.Add(now), set.Add(now)
 		restricted.SetReachability(wire.Restricted)
 		var restrictedBytes, otherBytes int64

@@ -8,9 +8,9 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
-// Job holds the facts from which one member's timers and partner count follow.
+// Parameters holds the facts from which one member's timers and partner count follow.
 // Sizes are in bytes and rates in bytes per second.
-type Job struct {
+type Parameters struct {
 	PackSize  int64
 	PieceSize int
 	// UploadRate is zero until the member has measured it.
@@ -28,8 +28,8 @@ type Timers struct {
 	Round time.Duration
 	// Rotation is the time over which partners' rates are compared.
 	Rotation time.Duration
-	// Exhaustion is how long a partner is kept while no swap with it is possible.
-	Exhaustion time.Duration
+	// Idle is how long a partner is kept while no swap with it is possible.
+	Idle time.Duration
 	// Starvation is how long no swap is possible before the origin is asked.
 	Starvation time.Duration
 	// Stall is how long a partner may owe a block or an answer.
@@ -38,19 +38,19 @@ type Timers struct {
 
 // Timers derives the intervals from the job's size, so that a job of seconds
 // and one of days need no settings.
-func (j Job) Timers() Timers {
-	linkRate := cmp.Or(j.UploadRate, wire.AssumedUploadRate)
-	jobSeconds := float64(j.PackSize) / min(linkRate, j.BudgetRate)
-	pieceSeconds := float64(j.PieceSize) / linkRate
-	swapSeconds := pieceSeconds * float64(j.PartnerTarget())
+func (p Parameters) Timers() Timers {
+	linkRate := cmp.Or(p.UploadRate, wire.AssumedUploadRate)
+	jobSeconds := float64(p.PackSize) / min(linkRate, p.BudgetRate)
+	pieceSeconds := float64(p.PieceSize) / linkRate
+	swapSeconds := pieceSeconds * float64(p.PartnerTarget())
 
 	// Trying a partner has a fixed cost, and keeping a slow one costs in
 	// proportion to the interval. The sum is least near the job's square root.
 	rotationSeconds := max(math.Sqrt(jobSeconds)/2, 4*swapSeconds, 0.5)
 	return Timers{
-		Round:      clampSeconds(min(float64(j.PackSize)/linkRate/minRoundCount, 4*pieceSeconds), time.Millisecond, time.Second),
+		Round:      clampSeconds(min(float64(p.PackSize)/linkRate/minRoundCount, 4*pieceSeconds), time.Millisecond, time.Second),
 		Rotation:   clampSeconds(rotationSeconds, 0, 5*time.Minute),
-		Exhaustion: clampSeconds(rotationSeconds/2, 0, 30*time.Second),
+		Idle:       clampSeconds(rotationSeconds/2, 0, 30*time.Second),
 		Starvation: clampSeconds(rotationSeconds/4, 0, time.Minute),
 		Stall:      clampSeconds(rotationSeconds, 3*time.Second, 30*time.Second),
 	}
@@ -58,23 +58,23 @@ func (j Job) Timers() Timers {
 
 // PartnerTarget returns the number of productive partners to keep. A pair has
 // at most two pieces in flight, so a faster link needs more pairs.
-func (j Job) PartnerTarget() int {
+func (p Parameters) PartnerTarget() int {
 	const minimum, maximum, ratePerExtraPartner = 8, 20, 1e6
-	return min(minimum+int(j.UploadRate/ratePerExtraPartner), maximum)
+	return min(minimum+int(p.UploadRate/ratePerExtraPartner), maximum)
 }
 
 // BacklogLimit returns the number of unsent pieces above which a member agrees no
 // more swaps. A slow member that promised two pieces to every partner would make
 // each wait so long that they drop it as stalled.
-func (j Job) BacklogLimit() int {
+func (p Parameters) BacklogLimit() int {
 	const minPieceCount, minSeconds, jobShare = 4, 1.5, 1.0 / 50
-	backlogBytes := max(cmp.Or(j.UploadRate, wire.AssumedUploadRate)*minSeconds, float64(j.PackSize)*jobShare)
-	return max(int(backlogBytes)/j.PieceSize, minPieceCount)
+	backlogBytes := max(cmp.Or(p.UploadRate, wire.AssumedUploadRate)*minSeconds, float64(p.PackSize)*jobShare)
+	return max(int(backlogBytes)/p.PieceSize, minPieceCount)
 }
 
 // AnswerBacklogLimit replaces BacklogLimit for a swap that the partner has proposed.
 // Members that filled all of one limit with their own requests would decline each other's.
-func (j Job) AnswerBacklogLimit() int { return j.BacklogLimit() * 3 / 2 }
+func (p Parameters) AnswerBacklogLimit() int { return p.BacklogLimit() * 3 / 2 }
 
 func clampSeconds(seconds float64, lower, upper time.Duration) time.Duration {
 	return max(lower, time.Duration(min(seconds, upper.Seconds())*float64(time.Second)))

@@ -49,7 +49,7 @@ func (s *swarm) refillQueues(p *pair, buffers *choiceBuffers) {
 	setupDelay := l.roundTrip + l.owner.setupDelay + l.partner.setupDelay
 	// The product keeps depth swaps open at all times, so those that end in this step come on top.
 	round := max(l.owner.partners.Timers().Round, l.partner.partners.Timers().Round)
-	depth := partners.ComputeRequestDepth(swapRate*s.pieceSize, l.roundTrip+4*syncDelay, round, s.job.PieceSize)
+	depth := partners.ComputeRequestDepth(swapRate*s.pieceSize, l.roundTrip+4*syncDelay, round, s.parameters.PieceSize)
 	neededCount := int(swapRate*s.step.Seconds()) + depth - len(l.queue)
 	if neededCount <= 0 {
 		return
@@ -82,7 +82,7 @@ func countBacklogRoom(proposer, answerer *member) int {
 
 // orderEndsByProgress puts first the end that has fewer candidates, which bounds the other's scan.
 func (l *link) orderEndsByProgress() [2]*link {
-	if l.owner.claimed.Count() >= l.partner.claimed.Count() {
+	if l.owner.heldOrReserved.Count() >= l.partner.heldOrReserved.Count() {
 		return [2]*link{l, l.reverse}
 	}
 	return [2]*link{l.reverse, l}
@@ -91,22 +91,23 @@ func (l *link) orderEndsByProgress() [2]*link {
 // sampleCandidates fills sample for a choice of pieceCount pieces. It returns the number of
 // candidates in the whole pack, extrapolated from the part that it read.
 func (l *link) sampleCandidates(sample *picker.PieceSample, pieceCount int) int {
-	if sample.Reset(); pieceCount == 0 || l.partner.announced.Count() == 0 {
+	sample.Reset()
+	if pieceCount == 0 || l.partner.announced.Count() == 0 {
 		return 0
 	}
-	offered, claimed := l.partner.announced.Words(), l.owner.claimed.Words()
+	offered, heldOrReserved := l.partner.announced.Words(), l.owner.heldOrReserved.Words()
 	firstIndex, readCount := l.owner.random.IntN(len(offered)), 0
 	for _, part := range [2]struct{ start, end int }{{firstIndex, len(offered)}, {0, firstIndex}} {
-		claimed := claimed[part.start:part.end]
+		heldOrReserved := heldOrReserved[part.start:part.end]
 		for offset, word := range offered[part.start:part.end] {
-			if word &^= claimed[offset]; word == 0 {
+			if word &^= heldOrReserved[offset]; word == 0 {
 				continue
 			}
 			if sample.Add(part.start+offset, word); sample.IsSufficient(pieceCount) {
 				return sample.CandidateCount() * len(offered) / (readCount + offset + 1)
 			}
 		}
-		readCount += len(claimed)
+		readCount += len(heldOrReserved)
 	}
 	return sample.CandidateCount()
 }
@@ -119,7 +120,7 @@ func (s *swarm) reservePieces(l *link, buffers *choiceBuffers, side, pieceCount 
 	}
 	buffers.selection = buffers.samples[side].SelectRarest(buffers.selection[:0], pieceCount, holders, l.owner.random)
 	for _, word := range buffers.selection {
-		l.owner.claimed.SetWord(word.Index, word.Mask)
+		l.owner.heldOrReserved.SetWord(word.Index, word.Mask)
 	}
 	l.queue = slices.Grow(l.queue, pieceCount)
 	for piece := range picker.IteratePieces(buffers.selection) {

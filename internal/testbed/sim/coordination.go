@@ -113,7 +113,7 @@ func (c *coordination) registerMember(m *member) {
 
 // probeUplink measures the upload rate of m, if it is unknown and the job allows a probe.
 func (s *swarm) probeUplink(m *member) {
-	if byteCount := match.ComputeProbeBytes(s.job.PackSize, s.job.BudgetRate, len(s.members), s.plan.Deadline()); byteCount > 0 && m.measuredRate == 0 {
+	if byteCount := match.ComputeProbeBytes(s.parameters.PackSize, s.parameters.BudgetRate, len(s.members), s.plan.Deadline()); byteCount > 0 && m.measuredRate == 0 {
 		s.setMeasuredRate(m, m.capacity)
 		s.measurements.CoordinatorBytes += int64(byteCount / acknowledgementDivisor)
 	}
@@ -155,7 +155,8 @@ func (c *coordination) findCandidate(m *member) *member {
 func (c *coordination) requestIntroductions(m *member, skip func(identity.MemberID) bool) {
 	s, state := c.swarm, &m.discovery
 	state.candidates = c.matcher.PickCandidates(c.describeContact(m), match.CandidateBatchSize, skip)
-	if state.shortAnswerCount++; len(state.candidates) == match.CandidateBatchSize {
+	state.shortAnswerCount++
+	if len(state.candidates) == match.CandidateBatchSize {
 		state.shortAnswerCount = 0
 	}
 	uptime := s.now - m.started

@@ -164,7 +164,7 @@ func (m *member) corruptPiece() {
 	m.held.Clear(piece)
 	m.lostCount++
 	if m.isRunning {
-		m.claimed.Clear(piece)
+		m.heldOrReserved.Clear(piece)
 		m.announced.Clear(piece)
 	}
 }

@@ -29,7 +29,7 @@ type pair struct {
 	color, index int
 }
 
-// link is one member's end of a pair. Both halves of a swap progress at the same rate, so the two
+// link is one member's end of a pair. Both transfers of a swap progress at the same rate, so the two
 // ends compute equal counts and offsets independently and need no lock.
 type link struct {
 	*pair
@@ -95,7 +95,7 @@ func (s *swarm) disconnectPair(p *pair) {
 	for side := range p.ends {
 		end, owner := &p.ends[side], p.ends[side].owner
 		for _, piece := range end.queue {
-			owner.claimed.Clear(int(piece))
+			owner.heldOrReserved.Clear(int(piece))
 		}
 		index := slices.Index(owner.links, end)
 		owner.links, owner.holders = slices.Delete(owner.links, index, index+1), slices.Delete(owner.holders, index, index+1)

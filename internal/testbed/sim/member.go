@@ -35,8 +35,8 @@ type member struct {
 // process is the state that a member loses when it stops.
 type process struct {
 	started time.Duration
-	// claimed is the held and the reserved pieces. announced is held, unless the member misbehaves.
-	claimed, announced *bitmap.Bitmap
+	// announced is the same bitmap as held, unless the member misbehaves.
+	heldOrReserved, announced *bitmap.Bitmap
 
 	// links, edges and holders have one entry per partner. A holder is what the partner announces.
 	links   []*link
@@ -80,8 +80,8 @@ func (s *swarm) startMember(m *member) {
 	}
 	m.isRunning = true
 	m.process = process{
-		started: s.now, claimed: m.held.Clone(), announced: m.behavior.chooseAnnounced(m.held),
-		fairShare: m.capacity, partners: partners.NewSet(toTime(s.now), s.job), needsMaintenance: true,
+		started: s.now, heldOrReserved: m.held.Clone(), announced: m.behavior.chooseAnnounced(m.held),
+		fairShare: m.capacity, partners: partners.NewSet(toTime(s.now), s.parameters), needsMaintenance: true,
 		discovery: newDiscovery(), client: originClient{sessions: make([]originSession, len(s.origins))},
 	}
 	s.setMeasuredRate(m, 0)
@@ -98,12 +98,12 @@ func (s *swarm) stopMember(m *member) {
 }
 
 func (s *swarm) setMeasuredRate(m *member, bytesPerSecond float64) {
-	job := s.job
-	job.UploadRate, m.measuredRate = bytesPerSecond, bytesPerSecond
-	m.partners.SetJob(job)
+	parameters := s.parameters
+	parameters.UploadRate, m.measuredRate = bytesPerSecond, bytesPerSecond
+	m.partners.SetParameters(parameters)
 	// The product agrees further swaps as others end, so those of one step come on top of its limit.
 	stepCount := int(math.Ceil(m.capacity * s.step.Seconds() / s.pieceSize))
-	m.proposalLimit, m.answerLimit = job.BacklogLimit()+stepCount, job.AnswerBacklogLimit()+stepCount
+	m.proposalLimit, m.answerLimit = parameters.BacklogLimit()+stepCount, parameters.AnswerBacklogLimit()+stepCount
 	// On average one round passes before a commit, and half of one before a request.
 	m.setupDelay = m.partners.Timers().Round*3/2 + 2*syncDelay
 }
@@ -119,7 +119,7 @@ func (s *swarm) finishIfComplete(m *member) bool {
 	return true
 }
 
-func (m *member) countOpenSwaps() int { return m.claimed.Count() - m.held.Count() }
+func (m *member) countOpenSwaps() int { return m.heldOrReserved.Count() - m.held.Count() }
 
 // getReportedRate returns the upload rate that m states to servers.
 func (m *member) getReportedRate() int64 { return int64(m.measuredRate * m.behavior.rateFactor) }

@@ -53,7 +53,7 @@ type transfer struct {
 func newOrigin(s *swarm, index int) *origin {
 	o := &origin{
 		swarm: s, index: index, damaged: bitmap.New(s.pieceCount),
-		rate: int64(s.job.BudgetRate) / int64(s.plan.Scenario.Origin.Count),
+		rate: int64(s.parameters.BudgetRate) / int64(s.plan.Scenario.Origin.Count),
 	}
 	o.start()
 	return o
@@ -63,7 +63,7 @@ func (o *origin) start() {
 	s, settings := o.swarm, o.swarm.plan.Scenario.Origin
 	o.isRunning, o.held = true, cmp.Or(o.held, bitmap.New(s.pieceCount))
 	config := superseed.Config{
-		PieceCount: s.pieceCount, PieceSize: s.job.PieceSize, MemberCount: len(s.members), Rate: o.rate,
+		PieceCount: s.pieceCount, PieceSize: s.parameters.PieceSize, MemberCount: len(s.members), Rate: o.rate,
 		ShareStart: float64(o.index) / float64(settings.Count), ShareEnd: float64(o.index+1) / float64(settings.Count),
 		Seed: s.plan.Scenario.Seed, Delivered: o.held, StartTime: toTime(s.now), Deadline: toTime(s.plan.Deadline()),
 	}
@@ -71,7 +71,7 @@ func (o *origin) start() {
 		config.AssistLimit = cmp.Or(int64(settings.AssistLimit), math.MaxInt64) / int64(settings.Count)
 	}
 	o.superSeeder, o.bucket = superseed.NewSeeder(config, s.random), budget.NewBucket(o.rate, toTime(s.now))
-	o.sessionLimit = superseed.NewSessionLimit(s.maxSessions, s.job.PieceSize)
+	o.sessionLimit = superseed.NewSessionLimit(s.maxSessions, s.parameters.PieceSize)
 }
 
 func (o *origin) stop() {
@@ -129,7 +129,7 @@ func (o *origin) sendNext() (delay time.Duration) {
 		return delay
 	}
 	if o.controlBytes > 0 {
-		byteCount := min(o.controlBytes, s.job.PieceSize)
+		byteCount := min(o.controlBytes, s.parameters.PieceSize)
 		o.controlBytes -= byteCount
 		o.chargeBytes(byteCount)
 		return 0
@@ -157,7 +157,7 @@ func (o *origin) chargeBytes(byteCount int) {
 func (o *origin) startTransfer(grant superseed.Grant) {
 	s, m := o.swarm, o.swarm.getMember(grant.Member)
 	if o.damaged.Has(grant.Piece) {
-		o.superSeeder.Settle(toTime(o.now), grant.Member, grant.Piece, superseed.GrantUnreadable)
+		o.superSeeder.RecordOutcome(toTime(o.now), grant.Member, grant.Piece, superseed.GrantUnreadable)
 		return
 	}
 	wireBytes := s.pieceSize / originPayloadShare
@@ -180,7 +180,7 @@ func (o *origin) settleTransfer(t transfer) {
 		return
 	}
 	o.held.Set(t.Piece)
-	o.superSeeder.Settle(toTime(o.now), t.Member, t.Piece, m.storeGrant(t.Grant))
+	o.superSeeder.RecordOutcome(toTime(o.now), t.Member, t.Piece, m.storeGrant(t.Grant))
 	schedule := &m.client.sessions[o.index].schedule
 	if schedule.AwaitsCandidate() {
 		m.client.candidateGrantCount++
@@ -196,7 +196,7 @@ func (o *origin) settleTransfer(t transfer) {
 }
 
 func (m *member) storeGrant(grant superseed.Grant) superseed.GrantOutcome {
-	if !m.claimed.Set(grant.Piece) && (!m.client.isStalled || !m.supersedeSwap(grant.Piece)) {
+	if !m.heldOrReserved.Set(grant.Piece) && (!m.client.isStalled || !m.supersedeSwap(grant.Piece)) {
 		return superseed.GrantDuplicate
 	}
 	m.grantedCount++

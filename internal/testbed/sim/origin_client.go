@@ -28,7 +28,7 @@ type originClient struct {
 func (s *swarm) observeProgress(m *member, now time.Duration) {
 	client, allowsRescue := &m.client, s.plan.Scenario.Policy.Rescue
 	client.progress = demand.Progress{
-		HeldCount: m.held.Count(), MissingCount: s.pieceCount - m.claimed.Count(), UploadRate: m.getReportedRate(),
+		HeldCount: m.held.Count(), MissingCount: s.pieceCount - m.heldOrReserved.Count(), UploadRate: m.getReportedRate(),
 		IsStarved: allowsRescue && (m.behavior.claimsStarvation || m.partners.IsStarved(toTime(now), m.held.Count())),
 	}
 	tradingSeconds := float64(s.pieceCount-m.held.Count()) * s.pieceSize / m.meanRate
@@ -78,7 +78,7 @@ func (s *swarm) chooseCandidates(m *member) []int {
 	}
 	buffers := s.pool.takeBuffers()
 	defer s.pool.returnBuffers(buffers)
-	excluded := m.claimed
+	excluded := m.heldOrReserved
 	if m.client.isStalled && excluded.IsFull() {
 		excluded = m.held
 	}

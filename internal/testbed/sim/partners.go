@@ -32,7 +32,7 @@ func (s *swarm) observePartners(m *member) {
 	}
 	packSize := int64(s.plan.Scenario.Pack.Size)
 	m.partners.UpdateQuota(now, partners.QuotaTerms{
-		Share: m.discovery.quotaShare, PackSize: packSize, MissingBytes: packSize - int64(m.claimed.Count())*int64(s.pieceSize),
+		Share: m.discovery.quotaShare, PackSize: packSize, MissingBytes: packSize - int64(m.heldOrReserved.Count())*int64(s.pieceSize),
 		DownloadRate: m.meanRate, TimeLeft: s.plan.Deadline() - s.now,
 	})
 	m.partners.Rotate(now, rate/m.capacity)
@@ -101,7 +101,7 @@ func (s *swarm) chooseBackoff(l *link) backoff {
 		return backoff{l.partner, scenario.Never, true}
 	}
 	timers, deliveredNothing := l.owner.partners.Timers(), l.stalledFor > 0 && l.receivedBytes < s.pieceSize
-	return backoff{l.partner, s.now + partners.ComputeRedialDelay(timers.Exhaustion, timers.Stall, deliveredNothing), deliveredNothing}
+	return backoff{l.partner, s.now + partners.ComputeRedialDelay(timers.Idle, timers.Stall, deliveredNothing), deliveredNothing}
 }
 
 // fillFreeSlots dials candidates, one attempt per free slot at a time.

@@ -36,7 +36,7 @@ func (p Progress) String() string {
 }
 
 func (s *swarm) measureProgress() Progress {
-	progress := Progress{Time: s.now, ActiveCount: len(s.active), OriginCopies: float64(s.measurements.OriginBytes) / float64(s.job.PackSize)}
+	progress := Progress{Time: s.now, ActiveCount: len(s.active), OriginCopies: float64(s.measurements.OriginBytes) / float64(s.parameters.PackSize)}
 	for index := range s.members {
 		if s.members[index].isComplete {
 			progress.CompleteCount++
@@ -76,7 +76,7 @@ func (s *swarm) collectMeasurements() *report.Measurements {
 		}
 		result.Outcomes = append(result.Outcomes, report.Outcome{
 			Member: index, Complete: m.isComplete, Completion: m.completion, Progress: float64(m.countHeld()) / float64(s.pieceCount),
-			PeerBytes: int64(m.swappedCount) * int64(s.job.PieceSize), OriginBytes: int64(m.grantedCount) * int64(s.job.PieceSize),
+			PeerBytes: int64(m.swappedCount) * int64(s.parameters.PieceSize), OriginBytes: int64(m.grantedCount) * int64(s.parameters.PieceSize),
 		})
 	}
 	result.AddDetail("step_seconds", s.step.Seconds())
@@ -85,7 +85,7 @@ func (s *swarm) collectMeasurements() *report.Measurements {
 	result.AddDetail("half_done_swaps", float64(s.counters.halfDoneSwaps))
 	result.AddDetail("pieces_dealt_again", float64(s.counters.lostPieces))
 	for reason, name := range map[superseed.GrantReason]string{
-		superseed.GrantFirstPiece: "first_piece_copies", superseed.GrantFirstCopy: "seeding_copies",
+		superseed.GrantBootstrap: "first_piece_copies", superseed.GrantSeeding: "seeding_copies",
 		superseed.GrantRescue: "rescue_copies", superseed.GrantAssist: "assist_copies",
 	} {
 		result.AddDetail(name, float64(s.counters.grants[reason])/float64(s.pieceCount))

@@ -46,7 +46,7 @@ type Options struct {
 // swarm is the state of one run.
 type swarm struct {
 	plan        *scenario.Plan
-	job         partners.Job // without an upload rate
+	parameters  partners.Parameters // without an upload rate
 	header      manifest.Header
 	pieceCount  int
 	maxSessions int
@@ -84,7 +84,8 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*report.Mea
 		if err := ctx.Err(); err != nil {
 			return nil, fmt.Errorf("simulation stopped at %v: %w", s.now, err)
 		}
-		if s.runStep(); options.OnProgress != nil && s.stepIndex%stepsPerReport == 0 {
+		s.runStep()
+		if options.OnProgress != nil && s.stepIndex%stepsPerReport == 0 {
 			options.OnProgress(s.measureProgress())
 		}
 	}
@@ -101,8 +102,8 @@ func newSwarm(plan *scenario.Plan, step time.Duration, maxSessions int) *swarm {
 	header := manifest.Header{TotalSize: packSize, PieceSize: pieceSize, Published: toTime(0), Deadline: toTime(plan.Deadline())}
 	s := &swarm{
 		plan: plan, step: step, maxSessions: maxSessions, random: rand.New(plan.Scenario.NewSource("sim")),
-		job:    partners.Job{PackSize: packSize, PieceSize: pieceSize, BudgetRate: plan.Scenario.BudgetRate()},
-		header: header, pieceCount: header.PieceCount(), pieceSize: float64(pieceSize),
+		parameters: partners.Parameters{PackSize: packSize, PieceSize: pieceSize, BudgetRate: plan.Scenario.BudgetRate()},
+		header:     header, pieceCount: header.PieceCount(), pieceSize: float64(pieceSize),
 		members:      make([]member, len(plan.Members)),
 		measurements: report.Measurements{Mode: report.ModeSimulated},
 	}

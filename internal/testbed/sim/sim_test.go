@@ -187,7 +187,7 @@ func TestStalledMemberTakesAReservedPieceFromTheOrigin(t *testing.T) {
 	s.applyEvents()
 	m, grant := s.active[0], superseed.Grant{Piece: 7}
 	s.connectPair(m, s.active[1], 0)
-	m.claimed.Set(grant.Piece)
+	m.heldOrReserved.Set(grant.Piece)
 	m.links[0].queue = []int32{int32(grant.Piece)}
 	if actual := m.storeGrant(grant); actual != superseed.GrantDuplicate {
 		t.Errorf("outcome %d without a stall, expected GrantDuplicate", actual)

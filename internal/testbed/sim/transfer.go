@@ -72,7 +72,8 @@ func (s *swarm) receivePieces(m *member) {
 		l.receivedBytes += byteCount
 		pieceCount := min(int((l.partialBytes+byteCount)/s.pieceSize), len(l.queue))
 		l.partialBytes += byteCount - float64(pieceCount)*s.pieceSize
-		if l.deliverPieces(pieceCount); len(l.queue) == 0 {
+		l.deliverPieces(pieceCount)
+		if len(l.queue) == 0 {
 			l.partialBytes = 0
 		}
 	}

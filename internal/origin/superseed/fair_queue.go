@@ -26,77 +26,78 @@ const (
 	maxLagPieces = 4
 	// ReconnectPeriod is how long members take to return to a restarted origin.
 	ReconnectPeriod = 10 * time.Second
-	// arrivalGap without a new member ends a wave of arrivals.
+	// arrivalGap without a new member ends a burst of arrivals.
 	arrivalGap = 300 * time.Millisecond
 )
 
 // isSwarmGone reports whether everybody who received the first copy has left, so
 // that a new cohort needs its own.
-func (d *Seeder) isSwarmGone(now time.Time) bool {
-	return d.countActive() == 0 && d.isReconnectPeriodOver(now)
+func (s *Seeder) isSwarmGone(now time.Time) bool {
+	return s.countActive() == 0 && s.isReconnectPeriodOver(now)
 }
 
 // isReconnectPeriodOver reports whether the members have had time to connect.
-func (d *Seeder) isReconnectPeriodOver(now time.Time) bool {
-	return now.Sub(d.config.StartTime) >= ReconnectPeriod
+func (s *Seeder) isReconnectPeriodOver(now time.Time) bool {
+	return now.Sub(s.config.StartTime) >= ReconnectPeriod
 }
 
-// seedingClock divides the first copy among members by weighted fair queueing.
+// fairQueue divides the first copy among members by weighted fair queueing.
 // Virtual time is the bytes assigned to each member over its weight.
 //
-// During a wave of arrivals virtual time does not run ahead of real time, so
+// During a burst of arrivals virtual time does not run ahead of real time, so
 // the first member to connect does not get most of the copy.
-type seedingClock struct {
+type fairQueue struct {
 	virtualTime    float64
 	sufficientRate float64 // bytes per second
 
-	waveStart        time.Time
-	waveStartVirtual float64
-	waveEnd          time.Time
+	burstStart        time.Time
+	burstStartVirtual float64
+	burstEnd          time.Time
 
-	octaveCounts [64]int // present members by the bit length of their known rate
+	countsByLog2 [64]int // present members by the bit length of their known rate
 	knownCount   int
-	medianOctave int
+	medianLog2   int
 }
 
-func (s *seedingClock) recordArrival(now time.Time, areMoreExpected bool) {
-	if !now.Before(s.waveEnd) {
-		s.waveStart, s.waveStartVirtual = now, s.virtualTime
+func (q *fairQueue) recordArrival(now time.Time, areMoreExpected bool) {
+	if !now.Before(q.burstEnd) {
+		q.burstStart, q.burstStartVirtual = now, q.virtualTime
 	}
-	if s.waveEnd = now; areMoreExpected {
-		s.waveEnd = now.Add(arrivalGap)
+	q.burstEnd = now
+	if areMoreExpected {
+		q.burstEnd = now.Add(arrivalGap)
 	}
 }
 
 // isDue reports whether r may be assigned another piece now.
-func (s *seedingClock) isDue(now time.Time, r *recipient) bool {
-	return !now.Before(s.waveEnd) || r.virtualStart-s.waveStartVirtual <= now.Sub(s.waveStart).Seconds()
+func (q *fairQueue) isDue(now time.Time, r *recipient) bool {
+	return !now.Before(q.burstEnd) || r.virtualStart-q.burstStartVirtual <= now.Sub(q.burstStart).Seconds()
 }
 
 // computeVirtualFinish returns the position of r in the first copy's queue. A
 // starved member is one piece ahead, which leaves its long-run share unchanged.
-func (s *seedingClock) computeVirtualFinish(r *recipient, pieceSize int) float64 {
+func (q *fairQueue) computeVirtualFinish(r *recipient, pieceSize int) float64 {
 	if r.demand.IsStarved && !r.isDemoted {
 		return r.virtualStart
 	}
-	return r.virtualStart + float64(pieceSize)/s.computeWeight(r)
+	return r.virtualStart + float64(pieceSize)/q.computeWeight(r)
 }
 
 // recordAssignment records that r was assigned a piece.
-func (s *seedingClock) recordAssignment(r *recipient, pieceSize int) {
-	uploadSeconds := float64(pieceSize) / s.computeWeight(r)
-	s.virtualTime = max(s.virtualTime, r.virtualStart)
-	r.virtualStart = max(r.virtualStart, s.virtualTime-maxLagPieces*uploadSeconds) + uploadSeconds
+func (q *fairQueue) recordAssignment(r *recipient, pieceSize int) {
+	uploadSeconds := float64(pieceSize) / q.computeWeight(r)
+	q.virtualTime = max(q.virtualTime, r.virtualStart)
+	r.virtualStart = max(r.virtualStart, q.virtualTime-maxLagPieces*uploadSeconds) + uploadSeconds
 }
 
 // computeCreditedRate returns the upload rate that r is believed to have.
-func (s *seedingClock) computeCreditedRate(r *recipient) float64 {
-	if s.knownCount == 0 {
+func (q *fairQueue) computeCreditedRate(r *recipient) float64 {
+	if q.knownCount == 0 {
 		return wire.AssumedUploadRate
 	}
-	claim, medianCeiling := float64(r.demand.UploadRate), float64(uint64(1)<<s.medianOctave)
+	claim, medianCeiling := float64(r.demand.UploadRate), float64(uint64(1)<<q.medianLog2)
 	limit := medianCeiling * (1 << maxRateOctaves)
-	if claim <= 0 || s.knownCount <= smallSwarmSize && claim > medianCeiling/4 && claim < limit {
+	if claim <= 0 || q.knownCount <= smallSwarmSize && claim > medianCeiling/4 && claim < limit {
 		return medianCeiling / math.Sqrt2 // the middle of the median's octave
 	}
 	return min(claim, limit)
@@ -105,36 +106,36 @@ func (s *seedingClock) computeCreditedRate(r *recipient) float64 {
 // computeWeight returns the share of r, scaled to bytes per second. It is the
 // square of the rate: a fast member passes a piece on sooner, and its partners
 // are fast too. journal/origin-dealing.md compares the alternatives.
-func (s *seedingClock) computeWeight(r *recipient) float64 {
-	rate := min(s.computeCreditedRate(r), s.sufficientRate)
-	weight := rate * rate / min(wire.AssumedUploadRate, s.sufficientRate)
+func (q *fairQueue) computeWeight(r *recipient) float64 {
+	rate := min(q.computeCreditedRate(r), q.sufficientRate)
+	weight := rate * rate / min(wire.AssumedUploadRate, q.sufficientRate)
 	if r.isDemoted {
 		weight /= demotionFactor
 	}
 	return weight
 }
 
-func (s *seedingClock) setBudget(bytesPerSecond int64) {
-	s.sufficientRate = max(float64(bytesPerSecond)*sufficientRateShare, 1)
+func (q *fairQueue) setBudget(bytesPerSecond int64) {
+	q.sufficientRate = max(float64(bytesPerSecond)*sufficientRateShare, 1)
 }
 
 // replaceRate updates the median after one member's claim changed. A rate that
 // is not positive is unknown.
-func (s *seedingClock) replaceRate(previous, current int64) {
+func (q *fairQueue) replaceRate(previous, current int64) {
 	if previous == current {
 		return
 	}
-	s.countRate(previous, -1)
-	s.countRate(current, +1)
-	s.medianOctave = 0
-	for count := 0; 2*count < s.knownCount; count += s.octaveCounts[s.medianOctave] {
-		s.medianOctave++
+	q.countRate(previous, -1)
+	q.countRate(current, +1)
+	q.medianLog2 = 0
+	for count := 0; 2*count < q.knownCount; count += q.countsByLog2[q.medianLog2] {
+		q.medianLog2++
 	}
 }
 
-func (s *seedingClock) countRate(rate int64, delta int) {
+func (q *fairQueue) countRate(rate int64, delta int) {
 	if rate > 0 {
-		s.octaveCounts[bits.Len64(uint64(rate))] += delta
-		s.knownCount += delta
+		q.countsByLog2[bits.Len64(uint64(rate))] += delta
+		q.knownCount += delta
 	}
 }
