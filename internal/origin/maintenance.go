@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"pollen/internal/origin/budget"
 	"pollen/internal/origin/superseed"
 	"pollen/internal/protocol/wire"
 )
@@ -38,7 +39,7 @@ func (d *distribution) maintainSessions(ctx context.Context) {
 		}
 		for _, member := range d.superSeeder.StartSample(now) {
 			s := d.sessions[member]
-			d.goroutines.Go(func() { s.sendControl(&wire.PackHoldingsRequest{}) })
+			s.enqueueWrite(func() { s.sendMessages(budget.Control, &wire.PackHoldingsRequest{}) })
 			sampleDeadline = now.Add(sampleTimeout)
 		}
 		d.mutex.Unlock()
@@ -79,7 +80,7 @@ func (d *distribution) releaseExcessSessions(now time.Time) {
 		d.removeSession(s)
 		d.goroutines.Go(func() {
 			d.log.recordAbsence(release.Member, release.AbsenceExpiry)
-			s.sendControl(&wire.PackRelease{RetryAfter: release.RetryAfter})
+			s.waitForWrite(func() { s.sendMessages(budget.Control, &wire.PackRelease{RetryAfter: release.RetryAfter}) })
 			closeConnection(s.conn)
 		})
 	}

@@ -4,13 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"pollen/internal/origin/budget"
 	"pollen/internal/origin/superseed"
+	"pollen/internal/platform/outbox"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
@@ -25,15 +25,17 @@ const (
 	// Acknowledging updates of the upload rate takes at most updateBudgetShare of the budget.
 	updateBudgetShare    = 0.002
 	acknowledgementBytes = 66
+	// maxQueuedWriteCount is exceeded only by a member that has stopped reading.
+	maxQueuedWriteCount = 1024
 )
 
 var errSessionEnded = errors.New("the session was replaced or released")
 
 // session is one member's connection to a distribution.
 type session struct {
-	member    identity.MemberID
-	conn      *transport.Conn
-	sendMutex sync.Mutex // keeps a priority with its write
+	member identity.MemberID
+	conn   *transport.Conn
+	writes *outbox.Queue[func()] // in turn, so that each keeps its budget priority
 
 	// The distribution's mutex guards the rest.
 	demand       wire.PackDemand
@@ -48,10 +50,12 @@ type session struct {
 // serveMember handles one member's messages until the connection ends.
 func (d *distribution) serveMember(conn *transport.Conn, first *wire.PackDemand) error {
 	s := &session{member: conn.Remote().Member, conn: conn, demandLimit: rate.NewLimiter(demandRate, demandBurst)}
+	s.writes = outbox.New(conn, maxQueuedWriteCount, runWrites)
 	if !d.openSession(s) {
 		return errSessionEnded
 	}
 	defer d.closeSession(s)
+	defer s.writes.Close()
 	d.log.recordConnection(s.member)
 	for message := wire.Message(first); ; {
 		err := d.handleMessage(s, message)
@@ -172,13 +176,11 @@ func (d *distribution) announceStatus() {
 // sendStatus sends, in the background, the status as of the time of the write,
 // so that the last one to arrive is current.
 func (d *distribution) sendStatus(s *session) {
-	d.goroutines.Go(func() {
-		s.sendMutex.Lock()
-		defer s.sendMutex.Unlock()
+	s.enqueueWrite(func() {
 		d.mutex.Lock()
 		status := d.buildStatus(time.Now())
 		d.mutex.Unlock()
-		s.sendLocked(budget.Control, status)
+		s.sendMessages(budget.Control, status)
 	})
 }
 
@@ -208,15 +210,32 @@ func (d *distribution) removeSession(s *session) {
 	}
 }
 
-// sendControl blocks until message is written or the connection has failed.
-func (s *session) sendControl(message wire.Message) {
-	s.sendMutex.Lock()
-	defer s.sendMutex.Unlock()
-	s.sendLocked(budget.Control, message)
+// enqueueWrite never blocks. If write will not run, it closes the connection and reports false.
+func (s *session) enqueueWrite(write func()) bool {
+	isQueued := s.writes.Enqueue(write)
+	if !isQueued {
+		closeConnection(s.conn)
+	}
+	return isQueued
 }
 
-// sendLocked requires sendMutex. A failure ends the session through its reader.
-func (s *session) sendLocked(priority budget.Priority, messages ...wire.Message) {
+// waitForWrite blocks until write has run or the connection is closed.
+func (s *session) waitForWrite(write func()) {
+	done := make(chan struct{})
+	if s.enqueueWrite(func() { write(); close(done) }) {
+		<-done
+	}
+}
+
+func runWrites(writes ...func()) error {
+	for _, write := range writes {
+		write()
+	}
+	return nil
+}
+
+// sendMessages is called by a queued write. A failure ends the session through its reader.
+func (s *session) sendMessages(priority budget.Priority, messages ...wire.Message) {
 	budget.SetPriority(s.conn.NetConn(), priority)
 	if s.conn.Send(messages...) != nil {
 		closeConnection(s.conn)

@@ -60,10 +60,10 @@ func (d *distribution) sendPiece(s *session, grant superseed.Grant, proof, data 
 	}
 	d.logger.Debug("granted", "member", s.member, "piece", grant.Piece, "reason", grant.Reason)
 
-	s.sendMutex.Lock()
-	defer s.sendMutex.Unlock()
-	d.mutex.Lock()
-	s.unreceipted = append(s.unreceipted, grant.Piece)
-	d.mutex.Unlock()
-	s.sendLocked(grantPriorities[grant.Reason], messages...)
+	s.waitForWrite(func() {
+		d.mutex.Lock()
+		s.unreceipted = append(s.unreceipted, grant.Piece)
+		d.mutex.Unlock()
+		s.sendMessages(grantPriorities[grant.Reason], messages...)
+	})
 }
