@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,6 +13,7 @@ import (
 	"pollen/internal/peer"
 	"pollen/internal/peer/ui"
 	"pollen/internal/platform/progress"
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
 )
 
@@ -77,14 +77,12 @@ func joinSwarm(ctx context.Context, options peer.Config, output io.Writer) error
 		return err
 	}
 	stopPlayer := ui.ServePlayer(member, options.Logger)
-	var background sync.WaitGroup
-	backgroundContext, stopBackground := context.WithCancel(ctx)
-	background.Go(func() { member.TuneRuntime(backgroundContext) })
-	background.Go(func() { showProgress(backgroundContext, member, output) })
+	stopTuning := wait.StartTask(ctx, member.TuneRuntime)
+	stopProgress := wait.StartTask(ctx, func(ctx context.Context) { showProgress(ctx, member, output) })
 	err = member.Run(ctx)
 	stopPlayer()
-	stopBackground()
-	background.Wait()
+	stopTuning()
+	stopProgress()
 	if err != nil {
 		return err
 	}

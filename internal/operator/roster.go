@@ -12,11 +12,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 
 	"golang.org/x/text/unicode/norm"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/parallel"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 )
@@ -189,15 +189,8 @@ func (d *Directory) IssueInvitations(members []identity.MemberID) ([]string, err
 	}
 	coordinators := d.Catalog().Coordinators
 	invitations := make([]string, len(members))
-	workerCount := runtime.GOMAXPROCS(0)
-	var workers sync.WaitGroup
-	for first := range workerCount {
-		workers.Go(func() {
-			for index := first; index < len(members); index += workerCount {
-				invitations[index] = authority.Invite(members[index], coordinators).Encode()
-			}
-		})
-	}
-	workers.Wait()
-	return invitations, nil
+	return invitations, parallel.Run(runtime.GOMAXPROCS(0), len(members), func(_, index int) error {
+		invitations[index] = authority.Invite(members[index], coordinators).Encode()
+		return nil
+	})
 }

@@ -2,10 +2,9 @@
 // Streaming (RFC 8216).
 //
 // Ingest reads an encoder's playlist. A Window holds the segments that a viewer has
-// released, and a Server offers them on loopback. A Window is checked against the
+// released, and a Player serves them over HTTP. A Window is checked against the
 // clock at each request, so a device that wakes from suspend serves nothing stale.
-// Window and Server are safe for concurrent use. Nothing but the Server's address
-// survives a restart.
+// Window and Player are safe for concurrent use. Nothing survives a restart.
 package hls
 
 import (
@@ -16,6 +15,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"pollen/internal/platform/wait"
 )
 
 // How long after its deadline a segment stays listed and available, in target
@@ -60,7 +61,7 @@ type Window struct {
 	firstListable  uint64
 	targetDuration time.Duration
 	isEnded        bool
-	changed        chan struct{} // closed and replaced by Add and End
+	changed        wait.Broadcast // notified by Add and End
 	// unlistedCount segments were added since the last request for the playlist, at requestedAt.
 	unlistedCount int
 	requestedAt   time.Duration
@@ -83,7 +84,7 @@ type windowEntry struct {
 // NewWindow returns an empty Window whose deadlines are on the clock now. It calls
 // onListed, which must not block, when a playlist lists a segment for the first time.
 func NewWindow(now func() time.Duration, onListed func()) *Window {
-	return &Window{now: now, onListed: onListed, targetDuration: time.Second, changed: make(chan struct{})}
+	return &Window{now: now, onListed: onListed, targetDuration: time.Second}
 }
 
 // Add appends a segment, whose number must exceed all earlier ones, and keeps its
@@ -109,7 +110,7 @@ func (w *Window) Add(number uint64, segment Segment, deadline time.Duration) boo
 	w.last, w.isEnded = entry, false
 	w.last.Media = nil
 	w.unlistedCount++
-	w.notifyChangeLocked()
+	w.changed.Notify()
 	return true
 }
 
@@ -135,12 +136,7 @@ func (w *Window) End() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.isEnded = true
-	w.notifyChangeLocked()
-}
-
-func (w *Window) notifyChangeLocked() {
-	close(w.changed)
-	w.changed = make(chan struct{})
+	w.changed.Notify()
 }
 
 // CountUnlisted returns the number of segments that an open player has yet to be told
@@ -186,7 +182,7 @@ func (w *Window) getMinLengthLocked() int {
 // duration. VLC reloads only once per target duration, and stalls if it just misses one.
 func (w *Window) waitForImminentSegment(ctx context.Context) {
 	w.mutex.Lock()
-	age, duration, changed, isEnded := w.now()-w.last.addedAt, w.last.Duration, w.changed, w.isEnded
+	age, duration, changed, isEnded := w.now()-w.last.addedAt, w.last.Duration, w.changed.Changed(), w.isEnded
 	w.mutex.Unlock()
 	if isEnded || age < duration/2 {
 		return
@@ -264,7 +260,7 @@ func (w *Window) formatPlaylist(mustBeBuffered bool) (string, <-chan struct{}) {
 	w.requestedAt, w.hasPlayer = w.now(), true
 	entries := w.selectListedLocked()
 	if len(entries) == 0 || mustBeBuffered && !w.isBufferedLocked(w.getMinLengthLocked()) {
-		return "", w.changed
+		return "", w.changed.Changed()
 	}
 	if w.unlistedCount > 0 {
 		w.unlistedCount = 0
@@ -284,7 +280,7 @@ func (w *Window) formatPlaylist(mustBeBuffered bool) (string, <-chan struct{}) {
 	if w.isEnded {
 		text.WriteString("#EXT-X-ENDLIST\n")
 	}
-	return text.String(), w.changed
+	return text.String(), w.changed.Changed()
 }
 
 func (e *windowEntry) writeTags(text *strings.Builder, isFirst bool) {

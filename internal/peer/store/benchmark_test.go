@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/parallel"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -61,7 +62,7 @@ func measureDownload(b *testing.B, source *testPack, bytesPerSecond float64) tim
 	}
 	defer m.startRun()()
 	order := source.shufflePieces(1)
-	requireSuccess(b, runParallel(8, len(order), func(_, index int) error {
+	requireSuccess(b, parallel.Run(8, len(order), func(_, index int) error {
 		arrival := float64(source.Header().PieceOffset(index)) / bytesPerSecond
 		time.Sleep(time.Until(start.Add(time.Duration(arrival * float64(time.Second)))))
 		return m.writePiece(order[index])

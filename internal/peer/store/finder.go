@@ -84,20 +84,11 @@ func (f *finder) readPiece(pieceIndex int, data []byte) (proof []byte, err error
 	for attempt := range attemptCount {
 		proof, err = f.assemblePiece(pieceIndex, data, func(extent manifest.Extent, data []byte) error {
 			paths := f.listPaths(extent.FileIndex)
-			return f.readRange(paths[min(attempt, len(paths)-1)], extent.FileOffset, data)
+			return f.useFileAt(paths[min(attempt, len(paths)-1)], os.O_RDONLY, 0, readInto(data, extent.FileOffset))
 		})
 		if err == nil {
 			break
 		}
 	}
 	return proof, err
-}
-
-func (l *layout) readRange(path string, offset int64, data []byte) error {
-	file, err := l.OpenFile(path, os.O_RDONLY, 0)
-	if err != nil {
-		return err
-	}
-	_, err = file.ReadAt(data, offset)
-	return errors.Join(err, file.Close())
 }

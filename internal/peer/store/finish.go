@@ -1,16 +1,12 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"io/fs"
-	"os"
 	"path"
 	"path/filepath"
-	"runtime"
 
 	"pollen/internal/platform/disk"
-	"pollen/internal/protocol/manifest"
 )
 
 // inspectOutput creates the pack's directories and marks existing files for import.
@@ -56,7 +52,7 @@ func (p *pack) claimNames(files []int) error {
 	for _, index := range files {
 		info, err := p.inspectRealName(index)
 		if p.files[index].adopted = err == nil; err == nil {
-			err = p.checkIdentical(index, info)
+			err = p.syncIdenticalFile(p.getRealPath(index), info, p.getPartialPath(index), func(int64) error { return nil })
 		}
 		if ignoreNotExist(err) != nil {
 			return err
@@ -64,28 +60,6 @@ func (p *pack) claimNames(files []int) error {
 		p.record.claimed.Set(index)
 	}
 	return nil
-}
-
-// checkIdentical compares the file that has a real name with the verified
-// partial file, and makes it durable.
-func (p *pack) checkIdentical(fileIndex int, info disk.Info) error {
-	existing, err := p.OpenFile(p.getRealPath(fileIndex), os.O_RDWR, 0) // Windows syncs only writable files
-	if errors.Is(err, fs.ErrPermission) && runtime.GOOS != "windows" {
-		existing, err = p.OpenFile(p.getRealPath(fileIndex), os.O_RDONLY, 0)
-	}
-	if err != nil {
-		return &ConflictError{p.getRealPath(fileIndex), info}
-	}
-	actual, expected := make([]byte, p.header.PieceSize), make([]byte, p.header.PieceSize)
-	for offset := int64(0); offset < info.Size; offset += int64(len(actual)) {
-		length := min(int64(len(actual)), info.Size-offset)
-		_, err := existing.ReadAt(actual[:length], offset)
-		err = errors.Join(err, p.readExtent(manifest.Extent{FileIndex: fileIndex, FileOffset: offset}, expected[:length]))
-		if err != nil || !bytes.Equal(actual, expected) {
-			return errors.Join(&ConflictError{p.getRealPath(fileIndex), info}, existing.Close())
-		}
-	}
-	return errors.Join(existing.Sync(), existing.Close())
 }
 
 // placeVerifiedFiles gives their real names to the files that the last commit claimed.

@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"pollen/internal/platform/disk"
-	"pollen/internal/protocol/manifest"
 )
 
 // maxOpenFiles is lowered under a low descriptor limit. Each concurrent caller can add one.
@@ -50,14 +49,6 @@ func (c *handleCache) useFile(fileIndex int, open func() (disk.File, error), use
 		return errors.Join(err, surplus.Close())
 	}
 	return err
-}
-
-// readExtent fills data from the start of extent.
-func (c *handleCache) readExtent(extent manifest.Extent, data []byte, open func() (disk.File, error)) error {
-	return c.useFile(extent.FileIndex, open, func(file disk.File) error {
-		_, err := file.ReadAt(data, extent.FileOffset)
-		return err
-	})
 }
 
 // acquireHandle returns the cached handle, or else one for opened if that is

@@ -1,19 +1,22 @@
 package store
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"maps"
-	"os"
 	"path"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"syscall"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/parallel"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/merkle"
 )
@@ -43,12 +46,6 @@ func (l *layout) getPermissions(fileIndex int) fs.FileMode {
 		return 0o777
 	}
 	return 0o666
-}
-
-// readRealExtent reads from whatever file has the real name, claimed or not.
-func (l *layout) readRealExtent(handles *handleCache, extent manifest.Extent, data []byte) error {
-	open := func() (disk.File, error) { return l.OpenFile(l.getRealPath(extent.FileIndex), os.O_RDONLY, 0) }
-	return handles.readExtent(extent, data, open)
 }
 
 // appendPieces appends the indexes of the pieces that hold a file's bytes.
@@ -128,7 +125,7 @@ func (l *layout) isRealFile(fileIndex int) (bool, error) {
 }
 
 func (l *layout) syncDirectories(directories []string, workerCount int) error {
-	return runParallel(workerCount, len(directories), func(_, index int) error {
+	return parallel.Run(disk.LimitOpenFiles(workerCount), len(directories), func(_, index int) error {
 		return l.SyncDirectory(l.getOutputPath(directories[index]))
 	})
 }
@@ -156,7 +153,7 @@ func (l *layout) assemblePiece(pieceIndex int, data []byte, readExtent extentRea
 func (l *layout) hashPieces(pieces []int, buffers [][]byte, readExtent extentReader) ([]int, error) {
 	var mutex sync.Mutex
 	var damaged []int
-	err := runParallel(len(buffers), len(pieces), func(worker, index int) error {
+	err := parallel.Run(disk.LimitOpenFiles(len(buffers)), len(pieces), func(worker, index int) error {
 		if buffers[worker] == nil {
 			buffers[worker] = make([]byte, l.header.PieceSize)
 		}
@@ -170,6 +167,16 @@ func (l *layout) hashPieces(pieces []int, buffers [][]byte, readExtent extentRea
 		return nil
 	})
 	return damaged, err
+}
+
+// hashStoredPieces is hashPieces on all cores, for the files that open returns.
+func (l *layout) hashStoredPieces(ctx context.Context, pieces []int, open func(fileIndex int) (disk.File, error)) ([]int, error) {
+	var handles handleCache
+	damaged, err := l.hashPieces(pieces, make([][]byte, runtime.GOMAXPROCS(0)), func(extent manifest.Extent, data []byte) error {
+		openFile := func() (disk.File, error) { return open(extent.FileIndex) }
+		return cmp.Or(ctx.Err(), handles.useFile(extent.FileIndex, openFile, readInto(data, extent.FileOffset)))
+	})
+	return damaged, errors.Join(err, handles.closeAll())
 }
 
 // isDamage reports whether a read failed because the bytes are wrong, missing or
@@ -187,4 +194,10 @@ type ConflictError struct {
 
 func (e *ConflictError) Error() string {
 	return fmt.Sprintf("%q already exists and was not created by Pollen; move it away or choose another output directory", e.Path)
+}
+
+// sortUnique sorts values in place and removes repeats.
+func sortUnique[T cmp.Ordered](values []T) []T {
+	slices.Sort(values)
+	return slices.Compact(values)
 }

@@ -183,10 +183,7 @@ func (p *pack) readPiece(pieceIndex int, data []byte) ([]byte, error) {
 }
 
 func (p *pack) readExtent(extent manifest.Extent, data []byte) error {
-	return p.useFile(extent.FileIndex, 0, func(file disk.File) error {
-		_, err := file.ReadAt(data, extent.FileOffset)
-		return err
-	})
+	return p.useFile(extent.FileIndex, 0, readInto(data, extent.FileOffset))
 }
 
 // commitPieces syncs the pieces' files and then the record. The same record

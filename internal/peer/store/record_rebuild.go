@@ -1,15 +1,15 @@
 package store
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"io/fs"
 	"os"
-	"runtime"
 	"slices"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/bitmap"
-	"pollen/internal/protocol/manifest"
 )
 
 // loadRecord reads the record or creates it. Partial files without a record, as
@@ -39,7 +39,7 @@ func (v *version) rebuildRecord(stored record, uncertainPieces *bitmap.Bitmap) e
 		return err
 	}
 	pieces := slices.Collect(uncertainPieces.All())
-	absent, err := layout.findAbsentPieces(pieces)
+	absent, err := layout.hashStoredPieces(context.Background(), pieces, layout.openStoredFile)
 	if err != nil {
 		return err
 	}
@@ -52,26 +52,14 @@ func (v *version) rebuildRecord(stored record, uncertainPieces *bitmap.Bitmap) e
 	return v.createRecord(stored)
 }
 
-// findAbsentPieces returns those of pieces that the stored files do not durably contain.
-func (l *layout) findAbsentPieces(pieces []int) ([]int, error) {
-	var handles handleCache
-	absent, err := l.hashPieces(pieces, make([][]byte, runtime.GOMAXPROCS(0)), func(extent manifest.Extent, data []byte) error {
-		return handles.readExtent(extent, data, func() (disk.File, error) { return l.openStoredFile(extent.FileIndex) })
-	})
-	return absent, errors.Join(err, handles.closeAll())
-}
-
 // openStoredFile opens a file's partial name or, if that is absent, its real name. It
 // syncs a partial file, which may have the uncommitted writes of a killed process.
 func (l *layout) openStoredFile(fileIndex int) (disk.File, error) {
 	file, err := l.OpenFile(l.getPartialPath(fileIndex), os.O_RDWR, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		isReal, err := l.isRealFile(fileIndex)
-		switch {
-		case err != nil:
-			return nil, err
-		case !isReal:
-			return nil, fs.ErrNotExist
+		if !isReal {
+			return nil, cmp.Or(err, fs.ErrNotExist)
 		}
 		return l.OpenFile(l.getRealPath(fileIndex), os.O_RDONLY, 0)
 	} else if err != nil {

@@ -33,17 +33,14 @@ func (s stamp) matchesInfo(info disk.Info) bool {
 
 // computeEdgeChecksum returns stamp.EdgeChecksum for the file under f's real name.
 func (f tableFile) computeEdgeChecksum() (uint32, error) {
-	file, err := f.layout.OpenFile(f.layout.getRealPath(f.index), os.O_RDONLY, 0)
-	if err != nil {
-		return 0, err
-	}
 	first, end := f.layout.header.PieceRange(f.File)
 	headSize := min(f.Size, f.layout.header.PieceOffset(first+1)-f.Offset)
 	tailOffset := max(headSize, f.layout.header.PieceOffset(end-1)-f.Offset)
 	edges := make([]byte, headSize+f.Size-tailOffset)
-	_, headErr := file.ReadAt(edges[:headSize], 0)
-	_, tailErr := file.ReadAt(edges[headSize:], tailOffset)
-	return crc32.ChecksumIEEE(edges), errors.Join(headErr, tailErr, file.Close())
+	err := f.layout.useFileAt(f.layout.getRealPath(f.index), os.O_RDONLY, 0, func(file disk.File) error {
+		return errors.Join(readInto(edges[:headSize], 0)(file), readInto(edges[headSize:], tailOffset)(file))
+	})
+	return crc32.ChecksumIEEE(edges), err
 }
 
 // readStamps returns the stamps by file index. They are zero if the file is unreadable.
@@ -84,9 +81,5 @@ func (v *version) syncStamps() error {
 }
 
 func (v *version) useStampsFile(use func(disk.File) error) error {
-	file, err := v.OpenFile(v.getStatePath(stampsFileName), os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	return errors.Join(use(file), file.Close())
+	return v.useFileAt(v.getStatePath(stampsFileName), os.O_WRONLY|os.O_CREATE, 0o600, use)
 }

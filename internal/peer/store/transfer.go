@@ -14,8 +14,7 @@ import (
 
 const (
 	// incomingFileName is the temporary name of a copy from another volume.
-	incomingFileName  = "incoming"
-	transferChunkSize = 256 << 10
+	incomingFileName = "incoming"
 	// holeSize is the unit in which a copy preserves holes: the usual file system block.
 	holeSize = 4 << 10
 )
@@ -164,15 +163,15 @@ func (t *transfer) copyToVolume(ctx context.Context, file transferFile, copyPath
 	if err := errors.Join(ignoreNotExist(t.Remove(copyPath)), t.checkFreeSpace(t.remainingSpace)); err != nil {
 		return err
 	}
-	target, err := t.OpenFile(copyPath, os.O_WRONLY|os.O_CREATE, file.permissions)
-	if err != nil {
-		return err
-	}
-	err = t.readChunks(ctx, file, func(chunk []byte, offset int64) error { return writeSparse(target, chunk, offset) })
-	if err == nil {
-		err = errors.Join(target.Truncate(file.size), target.Sync())
-	}
-	return errors.Join(err, target.Close())
+	return t.useFileAt(copyPath, os.O_WRONLY|os.O_CREATE, file.permissions, func(target disk.File) error {
+		err := t.readChunks(file.sourcePath, file.size, func(chunk []byte, offset int64) error {
+			return errors.Join(writeSparse(target, chunk, offset), t.reportProgress(ctx, offset))
+		})
+		if err != nil {
+			return err
+		}
+		return errors.Join(target.Truncate(file.size), target.Sync())
+	})
 }
 
 // writeSparse writes data at offset, except for its blocks of zeros.
@@ -196,44 +195,12 @@ func writeSparse(target disk.File, data []byte, offset int64) error {
 
 // removeDuplicate removes the source if the target, described by info, has the same bytes.
 func (t *transfer) removeDuplicate(ctx context.Context, file transferFile, info disk.Info) error {
-	conflict := &ConflictError{file.targetPath, info}
 	if !info.Type.IsRegular() || info.Size != file.size {
-		return conflict
+		return &ConflictError{file.targetPath, info}
 	}
-	target, err := t.OpenFile(file.targetPath, os.O_RDWR, 0) // Windows syncs only writable files
-	if err != nil {
-		return err
-	}
-	buffer := make([]byte, min(transferChunkSize, file.size))
-	err = t.readChunks(ctx, file, func(chunk []byte, offset int64) error {
-		_, err := target.ReadAt(buffer[:len(chunk)], offset)
-		if err == nil && !bytes.HasPrefix(buffer, chunk) {
-			return conflict
-		}
-		return err
-	})
-	if err := errors.Join(err, target.Sync(), target.Close()); err != nil {
+	onProgress := func(offset int64) error { return t.reportProgress(ctx, offset) }
+	if err := t.syncIdenticalFile(file.targetPath, info, file.sourcePath, onProgress); err != nil {
 		return err
 	}
 	return t.Remove(file.sourcePath)
-}
-
-// readChunks passes each part of the source to consume.
-func (t *transfer) readChunks(ctx context.Context, file transferFile, consume func(chunk []byte, offset int64) error) error {
-	source, err := t.OpenFile(file.sourcePath, os.O_RDONLY, 0)
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	buffer := make([]byte, min(transferChunkSize, file.size))
-	for offset := int64(0); offset < file.size; offset += transferChunkSize {
-		chunk := buffer[:min(transferChunkSize, file.size-offset)]
-		if _, err := source.ReadAt(chunk, offset); err != nil {
-			return err
-		}
-		if err := errors.Join(consume(chunk, offset), t.reportProgress(ctx, offset)); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -5,10 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"runtime"
+	"os"
 
 	"pollen/internal/platform/disk"
-	"pollen/internal/protocol/manifest"
 )
 
 // ErrNoPack reports a directory that is not the state directory of a store.
@@ -96,16 +95,11 @@ func (l *layout) findProblems(ctx context.Context) ([]string, error) {
 			pieces = l.appendPieces(pieces, index)
 		}
 	}
-	var handles handleCache
-	buffers := make([][]byte, runtime.GOMAXPROCS(0))
-	damaged, err := l.hashPieces(sortUnique(pieces), buffers, func(extent manifest.Extent, data []byte) error {
-		if err := ctx.Err(); err != nil {
-			return err
+	damaged, err := l.hashStoredPieces(ctx, sortUnique(pieces), func(fileIndex int) (disk.File, error) {
+		if reasons[fileIndex] != "" {
+			return nil, fs.ErrNotExist
 		}
-		if reasons[extent.FileIndex] != "" {
-			return fs.ErrNotExist
-		}
-		return l.readRealExtent(&handles, extent, data)
+		return l.OpenFile(l.getRealPath(fileIndex), os.O_RDONLY, 0)
 	})
 	for _, piece := range damaged {
 		files := l.listFiles([]int{piece})
@@ -117,5 +111,5 @@ func (l *layout) findProblems(ctx context.Context) ([]string, error) {
 			}
 		}
 	}
-	return reasons, errors.Join(err, handles.closeAll())
+	return reasons, err
 }

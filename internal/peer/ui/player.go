@@ -11,11 +11,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 
 	"pollen/internal/peer"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/page"
+	"pollen/internal/platform/wait"
 )
 
 const (
@@ -48,14 +48,11 @@ func listenOnLoopback(stateDirectory string) (net.Listener, error) {
 }
 
 func startServer(listener net.Listener, handler http.Handler, logger *slog.Logger) (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	var server sync.WaitGroup
-	server.Go(func() {
+	return wait.StartTask(context.Background(), func(ctx context.Context) {
 		if err := page.Serve(ctx, listener, handler); err != nil {
 			logger.Warn(listenerWarning, "error", err)
 		}
 	})
-	return func() { cancel(); server.Wait() }
 }
 
 // mountPlayer gives member's player a URL on host, and returns the handler for it. The

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pollen/internal/peer"
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
 )
 
@@ -77,11 +78,7 @@ func (s *supervisor) runPeer(ctx context.Context, current settings, invitation *
 		s.player.Store(&player)
 	}
 	s.setPeer(member, nil)
-	var tuner sync.WaitGroup
-	defer tuner.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	tuner.Go(func() { member.TuneRuntime(ctx) })
+	defer wait.StartTask(ctx, member.TuneRuntime)()
 	return member.Run(ctx)
 }
 

@@ -6,11 +6,10 @@ import (
 	"fmt"
 	"path/filepath"
 	"runtime"
-	"sync/atomic"
+	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"pollen/internal/platform/parallel"
 	"pollen/internal/protocol/merkle"
 )
 
@@ -116,21 +115,11 @@ func hashFiles(ctx context.Context, directory string, table *Table, options Buil
 
 // visitPieces calls visit for every piece, on all cores, with a buffer of one piece.
 func (s *Source) visitPieces(ctx context.Context, visit func(index int, buffer []byte) error) error {
-	var claimedCount atomic.Int64
-	claimPiece := func() int { return int(claimedCount.Add(1)) - 1 }
-	group, ctx := errgroup.WithContext(ctx)
-	for range runtime.GOMAXPROCS(0) {
-		group.Go(func() error {
-			buffer := make([]byte, s.header.PieceSize)
-			for index := claimPiece(); index < s.header.PieceCount() && ctx.Err() == nil; index = claimPiece() {
-				if err := visit(index, buffer); err != nil {
-					return err
-				}
-			}
-			return ctx.Err()
-		})
-	}
-	return group.Wait()
+	buffers := make([][]byte, runtime.GOMAXPROCS(0))
+	return parallel.Run(len(buffers), s.header.PieceCount(), func(worker, index int) error {
+		buffers[worker] = slices.Grow(buffers[worker], s.header.PieceSize)
+		return cmp.Or(visit(index, buffers[worker][:s.header.PieceSize]), ctx.Err())
+	})
 }
 
 // prependTable completes a Source that holds only the files. It decodes the table

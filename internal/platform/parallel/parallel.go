@@ -1,18 +1,16 @@
-package store
+// Package parallel divides indexed tasks among goroutines.
+package parallel
 
 import (
 	"cmp"
-	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
-
-	"pollen/internal/platform/disk"
 )
 
-// runParallel calls task for each index below taskCount, until one fails. The
+// Run calls task for each index below taskCount, until one fails. The
 // caller's goroutine is worker 0, so a single worker runs the tasks in order.
-func runParallel(workerCount, taskCount int, task func(worker, index int) error) error {
+func Run(workerCount, taskCount int, task func(worker, index int) error) error {
 	var startedCount atomic.Int64
 	runWorker := func(worker int) error {
 		for index := int(startedCount.Add(1)) - 1; index < taskCount; index = int(startedCount.Add(1)) - 1 {
@@ -24,15 +22,8 @@ func runParallel(workerCount, taskCount int, task func(worker, index int) error)
 		return nil
 	}
 	var group errgroup.Group
-	workerCount = disk.LimitOpenFiles(min(workerCount, taskCount))
-	for worker := 1; worker < workerCount; worker++ {
+	for worker := 1; worker < min(workerCount, taskCount); worker++ {
 		group.Go(func() error { return runWorker(worker) })
 	}
 	return cmp.Or(runWorker(0), group.Wait())
-}
-
-// sortUnique sorts values in place and removes repeats.
-func sortUnique[T cmp.Ordered](values []T) []T {
-	slices.Sort(values)
-	return slices.Compact(values)
 }
