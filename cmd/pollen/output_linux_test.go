@@ -91,6 +91,10 @@ func TestJoinAsksAboutAnAbsentOutputDirectory(t *testing.T) {
 	requireNoError(t, swarm.Join(member, "--state", stateDirectory))
 	swarm.waitUntil("join names the choices", func() bool { return strings.Contains(member.Process.ReadLogTail(), "--download-again") })
 	assertContains(t, runCommand(t, exitSuccess, "status", stateDirectory), "paused ("+member.OutputDirectory+" is unavailable")
+	// The estimate counts a short last piece as a whole one.
+	swarm.waitForStatus(stateDirectory, func(status peer.Status) bool {
+		return status.HeldBytes >= heldBytes && status.HeldBytes < heldBytes+16<<10
+	})
 	member.Process.Stop()
 
 	member.OutputDirectory += "-moved"
@@ -133,4 +137,18 @@ func TestThousandsOfFilesUnderALowDescriptorLimit(t *testing.T) {
 	requireNoError(t, swarm.StartServer(t.Context()))
 	swarm.completeMembers(swarm.Members)
 	runLimited("verify", swarm.Members[0].OutputDirectory)
+}
+
+func TestCorrectionKeepsTheProgressOfAnAbsentOutputDirectory(t *testing.T) {
+	t.Parallel()
+	swarm, stateDirectory := startTestSwarm(t, 1e6, 1), t.TempDir()
+	swarm.startMembers(swarm.Members, "--state", stateDirectory)
+	before := swarm.waitForStatus(stateDirectory, peer.Status.IsComplete)
+	requireNoError(t, os.Rename(swarm.Members[0].OutputDirectory, swarm.Members[0].OutputDirectory+"-moved"))
+	requireNoError(t, os.WriteFile(filepath.Join(swarm.sourceDirectory, "added.srt"), []byte("text"), 0o600))
+	swarm.publishSource()
+	actual := swarm.waitForStatus(stateDirectory, func(status peer.Status) bool { return status.Version == 2 && status.Output.IsUnavailable })
+	if actual.Progress() < 0.9 || actual.Progress() >= 1 || actual.FinishedFileCount != before.FileCount {
+		t.Errorf("actual %+v, expected nearly all bytes and %d files", actual, before.FileCount)
+	}
 }

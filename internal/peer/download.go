@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"pollen/internal/peer/download"
@@ -63,11 +62,8 @@ func (p *Peer) followCatalog(ctx context.Context) error {
 			return nil
 		}
 		switch err := p.downloadVersion(ctx, current); {
-		case errors.Is(err, store.ErrNoSpace):
-			p.setOpenError(err, wire.StallDiskFull)
-			wait.Sleep(ctx, openRetryInterval)
-		case errors.Is(err, store.ErrOutputUnavailable):
-			p.setOpenError(err, wire.StallStorageUnavailable)
+		case errors.Is(err, store.ErrNoSpace) || errors.Is(err, store.ErrOutputUnavailable):
+			p.setOpenError(err)
 			wait.Sleep(ctx, openRetryInterval)
 		case err != nil:
 			return err
@@ -75,13 +71,23 @@ func (p *Peer) followCatalog(ctx context.Context) error {
 	}
 }
 
-func (p *Peer) setOpenError(err error, stall wire.StallCause) {
+// setOpenError reports the peer as paused by err, with its last known progress.
+func (p *Peer) setOpenError(err error) {
+	current, progress := p.readProgress((*download.Download).Status)
+	paused := &download.Status{State: wire.StatePaused, Stall: wire.StallStorageUnavailable, StorageError: err}
+	if errors.Is(err, store.ErrNoSpace) {
+		paused.Stall = wire.StallDiskFull
+	}
+	paused.HeldBytes, paused.FinishedFileCount = progress.HeldBytes, progress.FinishedFileCount
+	if paused.HeldBytes == 0 {
+		paused.HeldBytes, paused.FinishedFileCount = store.EstimateProgress(p.config.Host.FS(), p.config.StateDirectory, *current.Manifest)
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.openStatus == nil || p.openStatus.Stall != stall {
+	if p.openStatus == nil || p.openStatus.Stall != paused.Stall {
 		p.statusChanged.Notify()
 	}
-	p.download, p.openStatus = nil, &download.Status{State: wire.StatePaused, Stall: stall, StorageError: err}
+	p.download, p.openStatus = nil, paused
 }
 
 // awaitCatalog returns the current catalog once it satisfies condition. It
@@ -136,7 +142,7 @@ func (p *Peer) openDownload(current *catalog.Catalog) (*download.Download, error
 // the agreed swaps finish.
 func (p *Peer) runDownload(ctx context.Context, current *catalog.Catalog, active *download.Download) error {
 	p.setDownload(current, active)
-	stopStore := startTask(context.WithoutCancel(ctx), active.Run)
+	stopStore := wait.StartTask(context.WithoutCancel(ctx), active.Run)
 	p.engine.AddSwarm(active.Swarm())
 
 	err := p.runOriginClient(ctx, current, active)
@@ -169,7 +175,7 @@ func (p *Peer) runOriginClient(ctx context.Context, current *catalog.Catalog, ac
 			Endpoint: p.endpoint, Member: p.identity.Member(), Catalog: current,
 			Trace: p.trace, Consumer: active, OnBudget: active.SetBudgetRate, Logger: p.config.Logger,
 		}
-		stopOriginClient := startTask(ctx, func(ctx context.Context) { originclient.Run(ctx, config) })
+		stopOriginClient := wait.StartTask(ctx, func(ctx context.Context) { originclient.Run(ctx, config) })
 		next, err := p.awaitCatalog(ctx, func(c *catalog.Catalog) bool {
 			return c.ContentID() != current.ContentID() || !slices.Equal(c.Origins, current.Origins)
 		})
@@ -178,16 +184,5 @@ func (p *Peer) runOriginClient(ctx context.Context, current *catalog.Catalog, ac
 			return err
 		}
 		current = next
-	}
-}
-
-// startTask runs task in a goroutine. The result cancels it and waits for it.
-func startTask(ctx context.Context, task func(context.Context)) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var group sync.WaitGroup
-	group.Go(func() { task(ctx) })
-	return func() {
-		cancel()
-		group.Wait()
 	}
 }

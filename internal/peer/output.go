@@ -6,7 +6,6 @@ import (
 
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/wait"
-	"pollen/internal/protocol/wire"
 )
 
 // OutputStatus describes the output directory.
@@ -34,14 +33,10 @@ func (p *Peer) moveOutput(ctx context.Context) bool {
 			p.movedShare.Store(&share)
 		})
 		p.movedShare.Store(nil)
-		switch {
-		case err == nil || ctx.Err() != nil:
+		if err == nil || ctx.Err() != nil {
 			return err == nil
-		case errors.Is(err, store.ErrNoSpace):
-			p.setOpenError(err, wire.StallDiskFull)
-		default:
-			p.setOpenError(err, wire.StallStorageUnavailable)
 		}
+		p.setOpenError(err)
 		if !wait.Sleep(ctx, openRetryInterval) {
 			return false
 		}

@@ -19,7 +19,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"pollen/internal/live/viewer"
 	"pollen/internal/peer/discovery"
@@ -127,7 +126,7 @@ func NewWithRetry(ctx context.Context, config Config) (*Peer, error) {
 	waiting := &Peer{config: config}
 	defer waiting.lockStatusFile().Close()
 	for errors.Is(err, store.ErrNoSpace) {
-		waiting.writeStatusFile(Status{Time: time.Now(), State: wire.StatePaused.String(), Cause: err.Error()}, replaceStatusFile)
+		waiting.writeStatusFile(Status{Time: config.Host.WallTime(), State: wire.StatePaused.String(), Cause: err.Error()}, replaceStatusFile)
 		if !wait.Sleep(ctx, openRetryInterval) {
 			break
 		}

@@ -153,7 +153,7 @@ func readStatusFile(stateDirectory string) (file statusFile, err error) {
 		return file, err
 	}
 	if len(data) == 0 { // A full disk can hold a new file, but not its contents.
-		return statusFile{Status: Status{Time: time.Now(), State: wire.StatePaused.String(), Cause: store.ErrNoSpace.Error()}}, nil
+		return statusFile{Status: Status{Time: time.Now(), State: wire.StatePaused.String(), Cause: store.ErrNoSpace.Error() + "; " + store.NoSpaceRemedy}}, nil
 	}
 	if err := json.Unmarshal(data, &file); err != nil {
 		return file, fmt.Errorf("%s is damaged; starting the peer rewrites it: %w", path, err)

@@ -159,6 +159,10 @@ func runOnBothDisks(t *testing.T, test func(t *testing.T, m *member)) {
 
 func (m *member) openStore() (err error) {
 	m.settings.Header = m.source.Header()
+	m.Store = nil
+	if err := disk.MakeDirectories(m.settings.FS(), m.settings.StateDirectory, 0o700); err != nil {
+		return err
+	}
 	m.Store, err = Open(m.settings)
 	return err
 }

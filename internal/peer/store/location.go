@@ -42,6 +42,9 @@ func prepareLocation(fileSystem disk.FS, stateDirectory, outputDirectory string)
 	if err != nil {
 		return location{}, err
 	}
+	if err := requested.checkStatePresent(); err != nil {
+		return location{}, err
+	}
 	if err := requested.prepareOutput(); err != nil {
 		return location{}, err
 	}
@@ -73,9 +76,6 @@ func readLocation(fileSystem disk.FS, stateDirectory string) (location, error) {
 }
 
 func (l location) bindDirectories() error {
-	if err := disk.MakeDirectories(l, l.stateDirectory, 0o700); err != nil {
-		return err
-	}
 	if err := l.restrictClaims((*layout).listStampedFiles); err != nil {
 		return err
 	}

@@ -77,11 +77,7 @@ func (l location) syncMarker() error {
 }
 
 func (l location) createEmptyFile(path string) error {
-	file, err := l.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o666)
-	if err != nil {
-		return err
-	}
-	return file.Close()
+	return l.useFileAt(path, os.O_WRONLY|os.O_CREATE, 0o666, func(disk.File) error { return nil })
 }
 
 // recognizeOutput fails unless the output directory has its marker or, since format 1 has
@@ -127,6 +123,19 @@ func (l location) checkOutputPresent() error {
 		}
 	}
 	return l.writeMarker()
+}
+
+// checkStatePresent fails with ErrOutputUnavailable if the state directory is absent. The
+// caller created it to lock it, so it has been moved or unplugged since.
+func (l location) checkStatePresent() error {
+	_, err := l.Lstat(l.stateDirectory)
+	switch {
+	case err == nil:
+		return nil
+	case l.isStateInOutput():
+		return newUnavailableError(l.outputDirectory, err)
+	}
+	return newUnavailableError(l.stateDirectory, err)
 }
 
 func (v *version) checkPresent() error {

@@ -57,3 +57,23 @@ func TestDamagedOutputPathIsReplaced(t *testing.T) {
 	requireSuccess(t, m.moveOutput(m.settings.OutputDirectory))
 	m.expectProgress(expected)
 }
+
+func TestCorrectionDoesNotRecreateAnAbsentStateDirectory(t *testing.T) {
+	source := publishDefaultPack(t)
+	for _, statePath := range []string{"output/" + DefaultStateName, "state"} {
+		m, drive := newMember(t, disk.OS{}, source), filepath.Join(t.TempDir(), "drive")
+		m.settings.StateDirectory, m.settings.OutputDirectory = filepath.Join(drive, statePath), filepath.Join(drive, "output")
+		m.reopenStore()
+		m.completeDownload()
+		expected, correction := m.Held(), m.settings
+		correction.Header.Version++
+		requireSuccess(t, errors.Join(m.Close(), os.Rename(drive, drive+"-unplugged"), m.moveOutput(m.settings.OutputDirectory)))
+
+		_, err := Open(correction)
+		expectError(t, err, ErrOutputUnavailable)
+		_, err = os.Lstat(drive)
+		expectError(t, err, os.ErrNotExist)
+		requireSuccess(t, os.Rename(drive+"-unplugged", drive))
+		m.expectProgress(expected)
+	}
+}

@@ -1,5 +1,30 @@
 package store
 
+import (
+	"slices"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/manifest"
+)
+
+// EstimateProgress returns the held bytes and finished files of header's pack, from the
+// newest record in stateDirectory. It writes nothing, so it works when Open fails.
+func EstimateProgress(fileSystem disk.FS, stateDirectory string, header manifest.Header) (heldBytes int64, fileCount int) {
+	versions, _ := location{FS: fileSystem, stateDirectory: stateDirectory}.listVersions() // none after an error
+	for _, version := range slices.Backward(versions) {
+		stored, _, err := version.decodeRecordFile()
+		if err != nil {
+			continue
+		}
+		maxBytes := header.TotalSize
+		if version.header.ContentID() != header.ContentID() {
+			maxBytes -= header.DataOffset()
+		}
+		return min(version.header.PieceOffset(stored.held.Count()), maxBytes), min(stored.claimed.Count(), header.FileCount)
+	}
+	return 0, 0
+}
+
 // inheritance is the progress of the superseded versions when the store was opened.
 type inheritance struct {
 	byteCount int64

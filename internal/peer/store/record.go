@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"errors"
 	"hash/crc32"
 	"io"
 	"os"
@@ -47,23 +46,28 @@ func (v *version) newRecord() record {
 // readRecord returns newRecord and false if the file is absent. A file that is
 // damaged or has format 1 is rebuilt from the pack's files and replaced.
 func (v *version) readRecord() (stored record, found bool, err error) {
-	stored = v.newRecord()
-	file, err := v.OpenFile(v.getStatePath(recordFileName), os.O_RDONLY, 0)
+	stored, uncertainPieces, err := v.decodeRecordFile()
 	if err != nil {
 		return stored, false, ignoreNotExist(err)
 	}
-	encoded, err := io.ReadAll(io.NewSectionReader(file, 0, int64(len(stored.appendEncoding(nil)))))
-	if err := errors.Join(err, file.Close()); err != nil {
-		return record{}, false, err
-	}
-	decode := stored.decodeBlocks
-	if len(encoded) == wordSize*(len(stored.held.Words())+len(stored.claimed.Words())) {
-		decode = stored.decodeFormat1
-	}
-	if uncertainPieces, isIntact := decode(encoded); !isIntact {
+	if uncertainPieces != nil {
 		err = v.rebuildRecord(stored, uncertainPieces)
 	}
 	return stored, err == nil, err
+}
+
+// decodeRecordFile writes nothing. uncertainPieces is nil unless the file must be rebuilt.
+func (v *version) decodeRecordFile() (stored record, uncertainPieces *bitmap.Bitmap, err error) {
+	stored = v.newRecord()
+	var encoded []byte
+	err = v.useFileAt(v.getStatePath(recordFileName), os.O_RDONLY, 0, func(file disk.File) (err error) {
+		encoded, err = io.ReadAll(io.NewSectionReader(file, 0, int64(len(stored.appendEncoding(nil)))))
+		return err
+	})
+	if len(encoded) == wordSize*(len(stored.held.Words())+len(stored.claimed.Words())) {
+		return stored, stored.decodeFormat1(encoded), err
+	}
+	return stored, stored.decodeBlocks(encoded), err
 }
 
 func (v *version) createRecord(initial record) error {
@@ -97,9 +101,10 @@ func (r record) computeTrailer(blockIndex int, block []byte) uint64 {
 	return uint64(checksum)<<32 | recordFormat
 }
 
-// decodeBlocks sets the bits of the valid blocks, and returns the pieces of the others.
-func (r record) decodeBlocks(encoded []byte) (uncertainPieces *bitmap.Bitmap, isIntact bool) {
-	uncertainPieces, isIntact = bitmap.New(r.held.Len()), true
+// decodeBlocks sets the bits of the valid blocks, and returns the pieces of the others,
+// or nil if every block is valid.
+func (r record) decodeBlocks(encoded []byte) (uncertainPieces *bitmap.Bitmap) {
+	uncertainPieces, isIntact := bitmap.New(r.held.Len()), true
 	blockIndex := 0
 	for _, bits := range []*bitmap.Bitmap{r.held, r.claimed} {
 		for start := 0; start < len(bits.Words()); start += blockWordCount {
@@ -116,15 +121,18 @@ func (r record) decodeBlocks(encoded []byte) (uncertainPieces *bitmap.Bitmap, is
 			blockIndex++
 		}
 	}
-	return uncertainPieces, isIntact
+	if isIntact {
+		return nil
+	}
+	return uncertainPieces
 }
 
 // decodeFormat1 sets the claims. Without a checksum, every piece is uncertain.
-func (r record) decodeFormat1(encoded []byte) (uncertainPieces *bitmap.Bitmap, isIntact bool) {
+func (r record) decodeFormat1(encoded []byte) (uncertainPieces *bitmap.Bitmap) {
 	for index := range r.claimed.Words() {
 		r.claimed.SetWord(index, decodeWord(encoded, len(r.held.Words())+index))
 	}
-	return bitmap.NewFull(r.held.Len()), false
+	return bitmap.NewFull(r.held.Len())
 }
 
 func decodeWord(encoded []byte, wordIndex int) uint64 {

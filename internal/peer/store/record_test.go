@@ -110,7 +110,7 @@ func TestTornRecordNeedsNoRebuild(t *testing.T) {
 		fileSystem.LosePower(rand.New(rand.NewPCG(seed, 0)))
 		m.rewriteStateFile(recordFileName, func(contents []byte) []byte {
 			actual := m.version.newRecord()
-			if _, isIntact := actual.decodeBlocks(contents); !isIntact {
+			if actual.decodeBlocks(contents) != nil {
 				t.Errorf("seed %d: the torn record has an invalid block", seed)
 			}
 			if actual.held.Count() > oldCount && !actual.held.IsFull() {

@@ -12,7 +12,8 @@ import (
 // ErrNoSpace reports that the missing pieces do not fit on the disk.
 var ErrNoSpace = errors.New("not enough disk space")
 
-const noSpaceRemedy = "free some space and the download continues"
+// NoSpaceRemedy ends each message about ErrNoSpace.
+const NoSpaceRemedy = "free some space and the download continues"
 
 // ExplainNoSpace wraps the error of a write to a full disk in ErrNoSpace, with the
 // remedy. It returns any other error unchanged.
@@ -20,7 +21,7 @@ func ExplainNoSpace(err error) error {
 	if !disk.IsFull(err) {
 		return err
 	}
-	return fmt.Errorf("%w: %w; %s", ErrNoSpace, err, noSpaceRemedy)
+	return fmt.Errorf("%w: %w; %s", ErrNoSpace, err, NoSpaceRemedy)
 }
 
 // checkOutput reports in advance what would keep the download from finishing.
@@ -117,7 +118,7 @@ type spaceError struct {
 
 func (e *spaceError) Error() string {
 	return fmt.Sprintf("%v: the pack needs another %s in %s, which has %s free; %s", ErrNoSpace,
-		units.FormatSize(e.requiredBytes), e.directory, units.FormatSize(e.availableBytes), noSpaceRemedy)
+		units.FormatSize(e.requiredBytes), e.directory, units.FormatSize(e.availableBytes), NoSpaceRemedy)
 }
 
 func (*spaceError) Unwrap() error { return ErrNoSpace }

@@ -49,7 +49,7 @@ var (
 // Config configures a Store. Only the directories and Header are required.
 type Config struct {
 	host.Host
-	// StateDirectory must be locked by the caller.
+	// StateDirectory must exist and be locked by the caller.
 	StateDirectory  string
 	OutputDirectory string
 	Header          manifest.Header
