@@ -14,8 +14,8 @@ import (
 const checkpointFormatVersion = 1
 
 // checkpoint is the last catalog that this directory signed. Its file ends with
-// that file's own disk.ReadFileID, which no copy shares. So a restored backup
-// knows that it is one without asking any other node.
+// that file's own disk.ReadFileID, which no copy shares. So readCheckpoint detects
+// a restored backup without asking any other node.
 type checkpoint struct {
 	FormatVersion int    `cbor:"1,keyasint"`
 	Catalog       []byte `cbor:"2,keyasint"`

@@ -65,7 +65,8 @@ func LoadMemberList(path, keyColumn string) (*MemberList, error) {
 func validateLines(path string, text []byte) error {
 	lineNumber := 0
 	for line := range bytes.Lines(text) {
-		switch lineNumber++; {
+		lineNumber++
+		switch {
 		case !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0:
 			return fmt.Errorf(`%s:%d: not UTF-8 text; save the spreadsheet as "CSV UTF-8"`, path, lineNumber)
 		case len(line) > maxLineSize:
@@ -139,7 +140,8 @@ func readTrimmedRow(reader *csv.Reader) ([]string, error) {
 	}
 	length := 0
 	for index, cell := range row {
-		if row[index] = strings.TrimSpace(cell); row[index] != "" {
+		row[index] = strings.TrimSpace(cell)
+		if row[index] != "" {
 			length = index + 1
 		}
 	}

@@ -113,7 +113,8 @@ func (d *Directory) readPackRecord(version uint64) (packRecord, error) {
 	if err != nil {
 		return record, fmt.Errorf("read pack version %d: %w", version, err)
 	}
-	if err = cbor.Unmarshal(encoded, &record); err == nil && record.FormatVersion != packFormatVersion {
+	err = cbor.Unmarshal(encoded, &record)
+	if err == nil && record.FormatVersion != packFormatVersion {
 		err = fmt.Errorf("format version is %d, expected %d", record.FormatVersion, packFormatVersion)
 	}
 	if err != nil {

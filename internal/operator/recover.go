@@ -63,8 +63,8 @@ func (d *Directory) checkNewestLocked() error {
 		ErrCopied, d.Path)
 }
 
-// ConfirmMove lets a copy sign in place of its original, on the operator's word
-// that it is the newest. It fails if Catalogs disproves that.
+// ConfirmMove lets a copy sign instead of its original, because the operator states
+// that it is the newest. It fails if Catalogs holds a newer catalog.
 func (d *Directory) ConfirmMove() error {
 	return d.runLocked(func(*identity.Authority) error {
 		if err := d.checkNewestLocked(); !errors.Is(err, ErrCopied) {

@@ -60,7 +60,8 @@ func (p *Peer) TuneRuntime(ctx context.Context) {
 		}
 		status := p.CachedStatus()
 		if next := chooseRuntimeSettings(max(status.DownloadRate, status.UploadRate)); next != current {
-			if current = next; current.coreCount > 1 {
+			current = next
+			if current.coreCount > 1 {
 				prepareThreads(2 * current.coreCount) // Half may be blocked in file operations.
 			}
 			current.applyToProcess()

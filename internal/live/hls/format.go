@@ -9,7 +9,7 @@ import (
 	"github.com/asticode/go-astits"
 )
 
-// format is what a player sets itself up for. The zero value is an unknown format.
+// format is the container and the tracks for which a player initializes its decoders. The zero value is an unknown format.
 type format struct {
 	isFragmentedMP4    bool
 	hasVideo, hasAudio bool

@@ -36,7 +36,7 @@ func (f fetcher) loadPlaylist(ctx context.Context, target location) (*loadedPlay
 type playlistFinder struct {
 	fetcher
 	// newest is the most recently modified playlist that a source directory has held. It is
-	// kept while a restarting encoder removes it, so that no leftover takes its place.
+	// kept while a restarting encoder removes it, so that no older playlist is selected.
 	newest fs.FileInfo
 }
 

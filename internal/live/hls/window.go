@@ -139,8 +139,8 @@ func (w *Window) End() {
 	w.changed.Notify()
 }
 
-// CountUnlisted returns the number of segments that an open player has yet to be told
-// of. It is zero if no player is reloading the playlist.
+// CountUnlisted returns the number of segments that no playlist has listed
+// yet. It is zero if no player is reloading the playlist.
 func (w *Window) CountUnlisted() int {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -63,7 +63,8 @@ func (d *Dashboard) findMembers(query memberQuery) (memberList, error) {
 		if query.filter != "" && query.filter != string(result.status) && query.filter != result.cause {
 			continue
 		}
-		if list.MatchCount++; len(list.Rows) < query.rowLimit {
+		list.MatchCount++
+		if len(list.Rows) < query.rowLimit {
 			row := describeMember(d.members[member], result, now)
 			row.Member, row.Label = member, roster[member]
 			list.Rows = append(list.Rows, row)
@@ -79,7 +80,8 @@ func describeMember(record *memberRecord, result assessment, now int64) memberRo
 	}
 	row.UploadRate, row.Reachability = record.Report.UploadRate, record.Reachability.String()
 	row.OnTimeChunks, row.MissedChunks = record.Report.OnTimeChunkCount, record.Report.MissedChunkCount
-	if row.LastSeen = formatTime(record.LastSeen); record.isOnline() {
+	row.LastSeen = formatTime(record.LastSeen)
+	if record.isOnline() {
 		row.LastSeen = formatTime(now)
 	}
 	if result.status == StatusComplete {

@@ -38,7 +38,8 @@ func TestAccessControl(t *testing.T) {
 	} {
 		request, response := httptest.NewRequest(http.MethodGet, test.url, nil), httptest.NewRecorder()
 		request.SetBasicAuth("operator", test.supplied)
-		if f.Handler(test.password).ServeHTTP(response, request); response.Code != test.expected {
+		f.Handler(test.password).ServeHTTP(response, request)
+		if response.Code != test.expected {
 			t.Errorf("%+v: status = %d", test, response.Code)
 		}
 	}

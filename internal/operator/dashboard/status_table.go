@@ -2,7 +2,7 @@ package dashboard
 
 import "pollen/internal/protocol/wire"
 
-// memberRecord is the last that any coordinator heard from one member. Times are Unix seconds.
+// memberRecord is the latest report of one member at any coordinator. Times are Unix seconds.
 type memberRecord struct {
 	_            struct{} `cbor:",toarray"`
 	Report       wire.Report

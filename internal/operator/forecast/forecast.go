@@ -156,7 +156,8 @@ func (m *model) assignFirstPieces() (byteCount float64) {
 	for index := range m.estimates {
 		e := &m.estimates[index]
 		queueEnd = min(max(queueEnd, e.Arrival)+m.computeEmissionTime(pieceBytes), m.Deadline)
-		if e.firstPiece = queueEnd; queueEnd > m.firstCopyEnd && queueEnd < m.Deadline {
+		e.firstPiece = queueEnd
+		if queueEnd > m.firstCopyEnd && queueEnd < m.Deadline {
 			byteCount += pieceBytes
 		}
 	}
@@ -172,7 +173,8 @@ func (m *model) estimateCompletions() {
 		swapRate := min(e.Upload, e.Download) * swapEfficiency
 		downloadRate := min(e.Download, e.Upload+m.BudgetRate) * originEfficiency
 		if e.NAT != scenario.NATNone && (e.NAT != scenario.NATPortPreserving || !nat.Punching) {
-			if reachableCount--; reachableCount < 0 {
+			reachableCount--
+			if reachableCount < 0 {
 				swapRate = 0
 			}
 		}
@@ -180,7 +182,8 @@ func (m *model) estimateCompletions() {
 			seconds := (e.OnlineTime(end) - e.OnlineTime(e.firstPiece)).Seconds()
 			return max(m.computeSwappedBytes()-swapRate*seconds, float64(m.PackSize)-downloadRate*seconds)
 		}
-		if e.shortfall = computeShortfall(m.Deadline); e.shortfall <= 0 && m.firstCopyEnd <= m.Deadline {
+		e.shortfall = computeShortfall(m.Deadline)
+		if e.shortfall <= 0 && m.firstCopyEnd <= m.Deadline {
 			seconds := sort.Search(int(m.Deadline.Seconds()), func(seconds int) bool { return computeShortfall(time.Duration(seconds)*time.Second) <= 0 })
 			e.completion = max(time.Duration(seconds)*time.Second, m.firstCopyEnd)
 		}

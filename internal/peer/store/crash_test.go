@@ -72,7 +72,7 @@ func (c *crashTest) downloadRemainingVersions() error {
 	return nil
 }
 
-// checkVisibleFiles checks that each real name has the contents of some
+// checkVisibleFiles checks that each final path has the contents of some
 // version, and of the current one if that was reported complete. The film that no
 // correction changes must never leave its name.
 func (c *crashTest) checkVisibleFiles() error {

@@ -13,7 +13,7 @@ import (
 // displaced. Further ones are fetched again.
 const maxDeferredSize = 4 * hashBatchSize
 
-// mismatchError reports that a placed file does not have the bytes of a verified piece.
+// mismatchError reports that a finalized file does not have the bytes of a verified piece.
 type mismatchError struct{ fileIndex int }
 
 func (e *mismatchError) Error() string {
@@ -26,7 +26,7 @@ type deferredPiece struct {
 	data  []byte // nil beyond maxDeferredSize
 }
 
-// compareExtent takes the place of a write to a placed file. The hash of a piece cannot
+// compareExtent replaces a write to a finalized file. The hash of a piece cannot
 // tell which of its files is wrong, but the right bytes can.
 func (p *pack) compareExtent(extent manifest.Extent, expected []byte) error {
 	actual := make([]byte, len(expected))
@@ -56,7 +56,7 @@ func (s *Store) writeDeferred() error {
 			s.announceWithdrawn([]int{piece.index})
 			continue
 		}
-		// This reopens the piece's files, and gives up those that are gone.
+		// This reopens the piece's files, and withdraws the pieces of the missing ones.
 		if err := s.withdrawDamage([]int{piece.index}, nil); err != nil {
 			return err
 		}
@@ -84,58 +84,58 @@ func (p *pack) displaceAndWrite(pieceIndex int, data []byte) error {
 	}
 }
 
-// displaceFile takes the real name from a placed file whose own bytes are wrong. The
+// displaceFile vacates the final path of a finalized file whose own bytes are wrong. The
 // file is kept, and a copy of it becomes the partial file, so its right pieces stay held.
 func (p *pack) displaceFile(fileIndex int) error {
 	move, err := p.prepareDisplacement(fileIndex)
 	if err != nil {
 		return err
 	}
-	if err := p.unplaceFile(fileIndex, move); err != nil {
+	if err := p.releaseFinalPath(fileIndex, move); err != nil {
 		return err
 	}
 	return p.saveRecord()
 }
 
-// prepareDisplacement does the slow part of displaceFile and returns the rest.
+// prepareDisplacement copies the file without renameLock, and returns the renames that need it.
 func (p *pack) prepareDisplacement(fileIndex int) (moveFunc, error) {
-	isReal, err := p.isRealFile(fileIndex)
-	if !isReal {
+	exists, err := p.isFileAtFinalPath(fileIndex)
+	if !exists {
 		return skipMove, err
 	}
-	info, err := p.Lstat(p.getRealPath(fileIndex))
+	info, err := p.Lstat(p.getFinalPath(fileIndex))
 	if err != nil {
 		return nil, err
 	}
-	if !p.record.claimed.Has(fileIndex) {
-		return nil, &ConflictError{p.getRealPath(fileIndex), info}
+	if !p.record.owned.Has(fileIndex) {
+		return nil, &ConflictError{p.getFinalPath(fileIndex), info}
 	}
 	outdated, err := p.findOutdatedFile(fileIndex)
 	if err != nil {
 		return nil, err
 	}
 	if outdated != nil && p.checkFreeSpace(info.Size) != nil { // no space to retain it
-		return func(_, realPath string) error {
-			return errors.Join(p.moveToPartial(realPath, fileIndex), p.SyncDirectory(p.partialDirectory))
+		return func(_, finalPath string) error {
+			return errors.Join(p.moveToPartial(finalPath, fileIndex), p.SyncDirectory(p.partialDirectory))
 		}, nil
 	}
-	copyPath, err := p.copyFile(p.getRealPath(fileIndex), fileIndex)
+	copyPath, err := p.copyFile(p.getFinalPath(fileIndex), fileIndex)
 	return func(partialPath, _ string) error {
 		if err := errors.Join(p.Rename(copyPath, partialPath), p.SyncDirectory(p.partialDirectory)); err != nil {
 			return err
 		}
-		return p.vacateRealName(fileIndex, outdated)
+		return p.vacateFinalPath(fileIndex, outdated)
 	}, err
 }
 
-// finishDisplacement completes a displaceFile that a crash interrupted, given a claimed
-// file that has a partial file. A whole file of the right size is being adopted instead.
+// finishDisplacement completes a displaceFile that a crash interrupted, given an owned
+// file that has a partial file. A whole file of the right size is being imported instead.
 func (p *pack) finishDisplacement(fileIndex int) error {
-	switch isReal, err := p.isRealFile(fileIndex); {
+	switch exists, err := p.isFileAtFinalPath(fileIndex); {
 	case err != nil:
 		return err
-	case !isReal: // The rename must be durable before the claim is dropped.
-		return ignoreNotExist(p.syncRealName(fileIndex))
+	case !exists: // The rename must be durable before record.owned is cleared.
+		return ignoreNotExist(p.syncFinalPath(fileIndex))
 	case p.files[fileIndex].missingCount == 0 && p.hasExpectedSize(fileIndex):
 		return nil
 	}
@@ -143,11 +143,11 @@ func (p *pack) finishDisplacement(fileIndex int) error {
 	if err != nil {
 		return err
 	}
-	return p.vacateRealName(fileIndex, outdated)
+	return p.vacateFinalPath(fileIndex, outdated)
 }
 
-// findOutdatedFile returns the file of a superseded version that has the real name of
-// fileIndex, or nil if the file under that name is an edit.
+// findOutdatedFile returns the file of a superseded version at the final path of
+// fileIndex, or nil if the file at that path is an edit.
 func (p *pack) findOutdatedFile(fileIndex int) (*tableFile, error) {
 	if p.files[fileIndex].stamp != (stamp{}) {
 		return nil, nil // It has been right in this version.
@@ -170,14 +170,14 @@ func (p *pack) findOutdatedFile(fileIndex int) (*tableFile, error) {
 	return &p.detector.listFiles(path)[0], nil
 }
 
-// vacateRealName takes the result of findOutdatedFile.
-func (p *pack) vacateRealName(fileIndex int, outdated *tableFile) error {
+// vacateFinalPath retains the file as outdated or, if that is nil, keeps it as an edit.
+func (p *pack) vacateFinalPath(fileIndex int, outdated *tableFile) error {
 	if outdated == nil {
 		return p.keepEdit(p.table.Files[fileIndex].Path)
 	}
-	return errors.Join(outdated.layout.retainFiles([]int{outdated.index}), p.syncRealName(fileIndex))
+	return errors.Join(outdated.layout.retainFiles([]int{outdated.index}), p.syncFinalPath(fileIndex))
 }
 
-func (l *layout) syncRealName(fileIndex int) error {
-	return l.SyncDirectory(filepath.Dir(l.getRealPath(fileIndex)))
+func (l *layout) syncFinalPath(fileIndex int) error {
+	return l.SyncDirectory(filepath.Dir(l.getFinalPath(fileIndex)))
 }

@@ -52,13 +52,13 @@ func (d *editDetector) listFiles(tablePath string) (files []tableFile) {
 	return files
 }
 
-// hasContents reports whether the bytes under the real name of file are right for it.
+// hasContents reports whether the bytes at the final path of file are right for it.
 func (d *editDetector) hasContents(file tableFile) bool {
 	if d.finders[file.layout] == nil {
 		d.finders[file.layout] = file.layout.newFinder(append(slices.Clone(d.superseded), d.current))
 	}
 	reader, buffer := d.finders[file.layout], make([]byte, file.layout.header.PieceSize)
-	reader.paths = map[int][]string{file.index: {reader.getRealPath(file.index)}}
+	reader.paths = map[int][]string{file.index: {reader.getFinalPath(file.index)}}
 	checksum, err := file.computeEdgeChecksum()
 	hasEdges := err == nil && checksum == d.stamps[file.layout][file.index].EdgeChecksum
 	return !file.hasPiece(func(piece int) bool {

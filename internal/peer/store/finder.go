@@ -55,10 +55,10 @@ func (f *finder) listPaths(fileIndex int) []string {
 	if isCached {
 		return paths
 	}
-	candidates := []string{f.getPartialPath(fileIndex), f.getRealPath(fileIndex)}
+	candidates := []string{f.getPartialPath(fileIndex), f.getFinalPath(fileIndex)}
 	for _, other := range f.relatives {
 		if index := other.matches[fileIndex]; index >= 0 {
-			candidates = append(candidates, other.getPartialPath(index), other.getRealPath(index))
+			candidates = append(candidates, other.getPartialPath(index), other.getFinalPath(index))
 		}
 	}
 	for _, path := range candidates {

@@ -35,7 +35,7 @@ func (s *Store) ConfirmComplete() bool {
 
 func (l *layout) readFingerprint() Fingerprint {
 	return l.computeFingerprint(func(fileIndex int) disk.Info {
-		info, _ := l.Lstat(l.getRealPath(fileIndex)) // the zero value equals no file's
+		info, _ := l.Lstat(l.getFinalPath(fileIndex)) // the zero value equals no file's
 		return info
 	})
 }

@@ -10,17 +10,17 @@ import (
 )
 
 // inspectOutput creates the pack's directories and marks existing files for import.
-// It reports a real name that is unusable, or taken by something that cannot be the
+// It reports a final path that is unusable, or taken by something that cannot be the
 // pack's file.
 func (p *pack) inspectOutput() error {
 	if err := p.makeDirectories(p.listDirectories()); err != nil {
 		return err
 	}
 	for index := range p.files {
-		if p.files[index].placed {
+		if p.files[index].finalized {
 			continue
 		}
-		if _, err := p.inspectRealName(index); err == nil {
+		if _, err := p.inspectFinalPath(index); err == nil {
 			p.files[index].importable = true
 		} else if ignoreNotExist(err) != nil {
 			return err
@@ -29,19 +29,18 @@ func (p *pack) inspectOutput() error {
 	return nil
 }
 
-// inspectRealName fails unless a file of the right size has the real name.
-func (p *pack) inspectRealName(fileIndex int) (disk.Info, error) {
-	info, err := p.Lstat(p.getRealPath(fileIndex))
+// inspectFinalPath fails unless a file of the right size is at the final path.
+func (p *pack) inspectFinalPath(fileIndex int) (disk.Info, error) {
+	info, err := p.Lstat(p.getFinalPath(fileIndex))
 	if err == nil && (!info.Type.IsRegular() || info.Size != p.table.Files[fileIndex].Size) {
-		err = &ConflictError{p.getRealPath(fileIndex), info}
+		err = &ConflictError{p.getFinalPath(fileIndex), info}
 	}
 	return info, err
 }
 
-// claimNames sets the claim of each file whose real name is free. A name that
-// already has the right bytes, as after a loss of the state directory, is
-// claimed too.
-func (p *pack) claimNames(files []int) error {
+// acquireFinalPaths sets record.owned for each file whose final path is free or, as after
+// a loss of the state directory, already has the right bytes.
+func (p *pack) acquireFinalPaths(files []int) error {
 	directories := make([]string, len(files))
 	for position, index := range files {
 		directories[position] = path.Dir(p.table.Files[index].Path)
@@ -50,40 +49,41 @@ func (p *pack) claimNames(files []int) error {
 		return err
 	}
 	for _, index := range files {
-		info, err := p.inspectRealName(index)
-		if p.files[index].adopted = err == nil; err == nil {
-			err = p.syncIdenticalFile(p.getRealPath(index), info, p.getPartialPath(index), func(int64) error { return nil })
+		info, err := p.inspectFinalPath(index)
+		p.files[index].imported = err == nil
+		if err == nil {
+			err = p.syncIdenticalFile(p.getFinalPath(index), info, p.getPartialPath(index), func(int64) error { return nil })
 		}
 		if ignoreNotExist(err) != nil {
 			return err
 		}
-		p.record.claimed.Set(index)
+		p.record.owned.Set(index)
 	}
 	return nil
 }
 
-// placeVerifiedFiles gives their real names to the files that the last commit claimed.
-func (p *pack) placeVerifiedFiles() error {
+// finalizeVerifiedFiles renames the files that the last commit marked as owned to their final paths.
+func (p *pack) finalizeVerifiedFiles() error {
 	for _, index := range p.takeFiles(&p.verified, stageVerified) {
 		file := &p.files[index]
 		if !p.isUnchanged(index) {
-			p.record.claimed.Clear(index)
+			p.record.owned.Clear(index)
 			p.queueFile(index)
 			continue
 		}
-		err := p.moveFile(index, true, func(partialPath, realPath string) error {
-			if !file.adopted {
-				return p.RenameExclusive(partialPath, realPath)
+		err := p.moveFile(index, true, func(partialPath, finalPath string) error {
+			if !file.imported {
+				return p.RenameExclusive(partialPath, finalPath)
 			}
 			if p.table.Files[index].Executable {
-				_ = p.SetExecutable(realPath, true) // FAT volumes have no such permission
+				_ = p.SetExecutable(finalPath, true) // FAT volumes have no such permission
 			}
 			return p.Remove(partialPath)
 		})
 		if err != nil {
 			return err
 		}
-		if file.info, err = p.Lstat(p.getRealPath(index)); err != nil { // a rename sets the change time
+		if file.info, err = p.Lstat(p.getFinalPath(index)); err != nil { // a rename sets the change time
 			return err
 		}
 		if err := p.finishFile(index); err != nil {
@@ -93,41 +93,41 @@ func (p *pack) placeVerifiedFiles() error {
 	return nil
 }
 
-// finishFile takes a placed file that has been verified.
+// finishFile moves a finalized, verified file to stageFinished and saves its stamp.
 func (p *pack) finishFile(fileIndex int) error {
-	p.record.claimed.Set(fileIndex)
+	p.record.owned.Set(fileIndex)
 	p.setStage(fileIndex, stageFinished)
 	p.setIntact(fileIndex, true)
 	return p.saveStamp(fileIndex)
 }
 
 // moveFunc changes the name of a file.
-type moveFunc func(partialPath, realPath string) error
+type moveFunc func(partialPath, finalPath string) error
 
 func skipMove(_, _ string) error { return nil }
 
-// unplaceFile gives up a real name, which move vacates. The caller saves the record.
-func (p *pack) unplaceFile(fileIndex int, move moveFunc) error {
+// releaseFinalPath calls move to vacate a final path, and clears record.owned. The caller saves the record.
+func (p *pack) releaseFinalPath(fileIndex int, move moveFunc) error {
 	if err := p.moveFile(fileIndex, false, move); err != nil {
 		return err
 	}
-	p.record.claimed.Clear(fileIndex)
+	p.record.owned.Clear(fileIndex)
 	p.setIntact(fileIndex, false)
 	return nil
 }
 
 // moveFile calls move with the file closed, as Windows requires, and with
 // piece I/O locked out.
-func (p *pack) moveFile(fileIndex int, placed bool, move moveFunc) error {
+func (p *pack) moveFile(fileIndex int, finalized bool, move moveFunc) error {
 	p.renameLock.Lock()
 	defer p.renameLock.Unlock()
 	if err := p.handles.closeFile(fileIndex); err != nil {
 		return err
 	}
-	if err := move(p.getPartialPath(fileIndex), p.getRealPath(fileIndex)); err != nil {
+	if err := move(p.getPartialPath(fileIndex), p.getFinalPath(fileIndex)); err != nil {
 		return err
 	}
-	p.files[fileIndex].placed, p.files[fileIndex].linked = placed, false
+	p.files[fileIndex].finalized, p.files[fileIndex].linked = finalized, false
 	return nil
 }
 
@@ -144,7 +144,8 @@ func (p *pack) checkComplete() error {
 	if err := p.syncDirectories(append(directories, "."), p.workerCount); err != nil {
 		return err
 	}
-	if p.scanFinishedFiles(); p.finishedCount < len(p.files) {
+	p.scanFinishedFiles()
+	if p.finishedCount < len(p.files) {
 		return nil
 	}
 	p.complete = true

@@ -215,7 +215,8 @@ func (m *member) completeDownload() (fetchedCount int) {
 			requireSuccess(m.t, m.deliverPieces(piece))
 			break
 		}
-		if fetchedCount++; fetchedCount > 2*len(m.source.pieces) {
+		fetchedCount++
+		if fetchedCount > 2*len(m.source.pieces) {
 			m.t.Fatalf("not complete after fetching %d pieces", fetchedCount)
 		}
 	}

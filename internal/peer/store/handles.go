@@ -73,7 +73,7 @@ func (c *handleCache) acquireHandle(fileIndex int, opened disk.File) (acquired *
 	return acquired, surplus
 }
 
-// halveCapacity closes idle files for good, because sockets need their descriptors.
+// halveCapacity closes idle files and lowers capacity permanently, because sockets need their descriptors.
 func (c *handleCache) halveCapacity() (err error) {
 	var evicted []disk.File
 	c.mutex.Lock()

@@ -3,13 +3,13 @@ package store
 import "slices"
 
 // importer takes missing pieces from the files that are already on disk: retained
-// ones, placed ones that a correction cuts into other pieces, and unclaimed ones, as
+// ones, finalized ones that a correction cuts into other pieces, and unowned ones, as
 // after a loss of the state directory or a manual copy.
 type importer struct {
 	*finder
 	queue []int // ascending and not empty
-	// copiesUnclaimedFiles means that finishing a file may free a copy.
-	copiesUnclaimedFiles bool
+	// copiesUnownedFiles defers the next batch until hashing ends, since that frees partial copies.
+	copiesUnownedFiles bool
 }
 
 // planImport sets importer if a missing piece may be on disk.
@@ -24,11 +24,11 @@ func (p *pack) planImport(superseded []*version) error {
 	planned := &importer{finder: p.newFinder(layouts)}
 	for index, file := range p.files {
 		missing := p.appendPiecesIf(nil, index, false)
-		if len(missing) > 0 && !file.placed && !file.importable {
+		if len(missing) > 0 && !file.finalized && !file.importable {
 			missing = planned.selectRetainedPieces(index, missing)
 		}
 		planned.queue = append(planned.queue, missing...)
-		planned.copiesUnclaimedFiles = planned.copiesUnclaimedFiles || file.importable
+		planned.copiesUnownedFiles = planned.copiesUnownedFiles || file.importable
 	}
 	planned.queue = sortUnique(planned.queue)
 	if len(planned.queue) > 0 {
@@ -72,7 +72,7 @@ func (p *pack) isImporting() bool { return p != nil && p.countImportPieces()+len
 // received. The files that supply them are only read.
 func (s *Store) importBatch() error {
 	p := s.pack
-	if p.countImportPieces() == 0 || p.importer.copiesUnclaimedFiles && len(p.queued)+len(p.hashing) > 0 {
+	if p.countImportPieces() == 0 || p.importer.copiesUnownedFiles && len(p.queued)+len(p.hashing) > 0 {
 		return nil
 	}
 	source := p.importer

@@ -48,7 +48,7 @@ func TestImportKeepsTheValidPiecesOfADamagedFile(t *testing.T) {
 		requireSuccess(t, m.deliverPieces(0))
 		requireSuccess(t, m.checkHeldPieces())
 		if actual, err := m.readOutput("z.mp4"); err != nil || string(actual[5000:5004]) != "edit" {
-			t.Fatalf("the unclaimed file changed: %v", err)
+			t.Fatalf("the unowned file changed: %v", err)
 		}
 		requireSuccess(t, m.version.Remove(m.getPath("z.mp4")))
 		m.expectFetchedCount(1)

@@ -31,7 +31,7 @@ type layout struct {
 // extentReader fills data from the start of an extent.
 type extentReader func(extent manifest.Extent, data []byte) error
 
-func (l *layout) getRealPath(fileIndex int) string {
+func (l *layout) getFinalPath(fileIndex int) string {
 	return l.getOutputPath(l.table.Files[fileIndex].Path)
 }
 
@@ -113,15 +113,15 @@ func (l *layout) checkDirectory(directory string) error {
 	return err
 }
 
-// isRealFile reports whether a real name is a regular file that is
+// isFileAtFinalPath reports whether a final path is a regular file that is
 // reached through no symbolic link.
-func (l *layout) isRealFile(fileIndex int) (bool, error) {
+func (l *layout) isFileAtFinalPath(fileIndex int) (bool, error) {
 	for _, directory := range addAncestors([]string{path.Dir(l.table.Files[fileIndex].Path)}) {
 		if info, err := l.Lstat(l.getOutputPath(directory)); err != nil || !info.Type.IsDir() {
 			return false, ignoreNotExist(err)
 		}
 	}
-	return l.isRegularFile(l.getRealPath(fileIndex))
+	return l.isRegularFile(l.getFinalPath(fileIndex))
 }
 
 func (l *layout) syncDirectories(directories []string, workerCount int) error {

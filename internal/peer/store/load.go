@@ -40,7 +40,8 @@ func (s *Store) loadInitialState() (err error) {
 	s.setStorage(storage)
 	s.held, s.accepted = held.Clone(), held.Clone()
 	// A download in progress pauses instead of failing, at the first step of Run.
-	if s.failure = s.checkOutput(); s.failure != nil && held.Count() == 0 {
+	s.failure = s.checkOutput()
+	if s.failure != nil && held.Count() == 0 {
 		return s.failure
 	}
 	s.status = s.computeStatus(nil)

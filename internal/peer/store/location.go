@@ -34,8 +34,8 @@ func newLocation(fileSystem disk.FS, stateDirectory, outputDirectory string) (lo
 	return location{fileSystem, stateDirectory, outputDirectory}, errors.Join(stateErr, outputErr)
 }
 
-// prepareLocation binds the state to the output directory, since claims on file names
-// would be false in any other. It creates that directory only until a file table is
+// prepareLocation binds the state to the output directory, since record.owned
+// would be wrong in any other. It creates that directory only until a file table is
 // stored, and fails with ErrOutputUnavailable afterwards.
 func prepareLocation(fileSystem disk.FS, stateDirectory, outputDirectory string) (location, error) {
 	requested, err := newLocation(fileSystem, stateDirectory, outputDirectory)
@@ -76,7 +76,7 @@ func readLocation(fileSystem disk.FS, stateDirectory string) (location, error) {
 }
 
 func (l location) bindDirectories() error {
-	if err := l.restrictClaims((*layout).listStampedFiles); err != nil {
+	if err := l.restrictOwnership((*layout).listStampedFiles); err != nil {
 		return err
 	}
 	return l.writeOutputFile()
@@ -92,9 +92,9 @@ func (l location) writeOutputFile() error {
 
 func (l location) isStateInOutput() bool { return filepath.Dir(l.stateDirectory) == l.outputDirectory }
 
-// restrictClaims durably gives up every real name but those of listOwnFiles. The held
-// pieces remain, so any other file with the right bytes is hashed and claimed again.
-func (l location) restrictClaims(listOwnFiles func(*layout) []int) error {
+// restrictOwnership durably clears record.owned for all but the files of listOwnFiles. The held
+// pieces remain, so any other file with the right bytes is hashed and owned again.
+func (l location) restrictOwnership(listOwnFiles func(*layout) []int) error {
 	versions, err := l.listVersions()
 	if err != nil {
 		return err
@@ -102,7 +102,7 @@ func (l location) restrictClaims(listOwnFiles func(*layout) []int) error {
 	for _, version := range versions {
 		stored, found, err := version.readRecord()
 		if found {
-			stored.claimed = version.filterClaims(stored.claimed, listOwnFiles)
+			stored.owned = version.filterOwned(stored.owned, listOwnFiles)
 			err = version.createRecord(stored)
 		}
 		if err != nil {
@@ -112,14 +112,14 @@ func (l location) restrictClaims(listOwnFiles func(*layout) []int) error {
 	return nil
 }
 
-func (v *version) filterClaims(claimed *bitmap.Bitmap, listOwnFiles func(*layout) []int) *bitmap.Bitmap {
-	kept := bitmap.New(claimed.Len())
+func (v *version) filterOwned(owned *bitmap.Bitmap, listOwnFiles func(*layout) []int) *bitmap.Bitmap {
+	kept := bitmap.New(owned.Len())
 	layout, err := v.readLayout()
 	if err != nil {
-		return kept // Giving up a claim is always safe.
+		return kept // Clearing record.owned is always safe.
 	}
 	for _, index := range listOwnFiles(layout) {
-		if claimed.Has(index) {
+		if owned.Has(index) {
 			kept.Set(index)
 		}
 	}
@@ -130,7 +130,7 @@ func (v *version) filterClaims(claimed *bitmap.Bitmap, listOwnFiles func(*layout
 // stamps, as after the member has moved the directory.
 func (l *layout) listStampedFiles() (files []int) {
 	for index, stamp := range l.readStamps() {
-		if info, err := l.Lstat(l.getRealPath(index)); err == nil && info.Size == stamp.Size && info.Modified == stamp.Modified {
+		if info, err := l.Lstat(l.getFinalPath(index)); err == nil && info.Size == stamp.Size && info.Modified == stamp.Modified {
 			files = append(files, index)
 		}
 	}
@@ -148,7 +148,7 @@ func (l location) syncParents(directories ...string) error {
 	return nil
 }
 
-// getOutputPath returns the real path of a slash-separated path of the table.
+// getOutputPath returns the absolute path of a slash-separated path of the table.
 func (l location) getOutputPath(tablePath string) string {
 	return filepath.Join(l.outputDirectory, tablePath)
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // migration hands the files of the older versions to a new one. A file that may be
-// unchanged stays under its real name or becomes a partial file of the new version.
+// unchanged stays at its final path or becomes a partial file of the new version.
 // Every other file is retained as a partial file of the version that had it.
 //
 // The new record is written before any file is handed over, and the older versions
@@ -121,9 +121,9 @@ func openSource(older relative) (*source, error) {
 	for index := range s.paths {
 		path := s.getPartialPath(index)
 		exists, err := s.isRegularFile(path)
-		if err == nil && !exists && record.claimed.Has(index) {
-			path = s.getRealPath(index)
-			exists, err = s.isRealFile(index)
+		if err == nil && !exists && record.owned.Has(index) {
+			path = s.getFinalPath(index)
+			exists, err = s.isFileAtFinalPath(index)
 		}
 		if err != nil {
 			return nil, err
@@ -135,13 +135,13 @@ func openSource(older relative) (*source, error) {
 	return s, nil
 }
 
-// isStaying reports whether from has a file under its new real name, possibly unchanged.
+// isStaying reports whether from has a file at its new final path, possibly unchanged.
 func (m *migration) isStaying(fileIndex int, from *source) bool {
 	oldIndex := from.matches[fileIndex]
-	return oldIndex >= 0 && from.paths[oldIndex] == m.getRealPath(fileIndex) && m.getFile(fileIndex).mayEqual(from.getFile(oldIndex))
+	return oldIndex >= 0 && from.paths[oldIndex] == m.getFinalPath(fileIndex) && m.getFile(fileIndex).mayEqual(from.getFile(oldIndex))
 }
 
-// keepEdits renames the edited files among those that lose their real names.
+// keepEdits renames the edited files among those that lose their final paths.
 func (m *migration) keepEdits(detector *editDetector) error {
 	for _, from := range m.sources {
 		staying := map[int]bool{}
@@ -151,7 +151,7 @@ func (m *migration) keepEdits(detector *editDetector) error {
 		// All are checked first, because the check of one file can read its neighbours.
 		var edited []int
 		for index, path := range from.paths {
-			if path == from.getRealPath(index) && !staying[index] && detector.isEdited(from.table.Files[index].Path) {
+			if path == from.getFinalPath(index) && !staying[index] && detector.isEdited(from.table.Files[index].Path) {
 				edited = append(edited, index)
 			}
 		}
@@ -202,7 +202,7 @@ func (m *migration) findDonors(fileIndex int) (unchanged, changed *source, err e
 		}
 		oldIndex := from.matches[fileIndex]
 		// The donor of a file that was moved before a crash no longer has it.
-		if oldIndex < 0 || m.record.claimed.Has(fileIndex) || (from.paths[oldIndex] == "") != isMoved {
+		if oldIndex < 0 || m.record.owned.Has(fileIndex) || (from.paths[oldIndex] == "") != isMoved {
 			continue
 		}
 		switch file, oldFile := m.getFile(fileIndex), from.getFile(oldIndex); {
@@ -216,7 +216,7 @@ func (m *migration) findDonors(fileIndex int) (unchanged, changed *source, err e
 	return nil, changed, nil
 }
 
-// writePlan creates the record that is true once the files have been handed over.
+// writePlan creates the record that describes the files as they will be after moveFiles.
 func (m *migration) writePlan() error {
 	for _, from := range m.sources {
 		var exposed []int
@@ -226,7 +226,7 @@ func (m *migration) writePlan() error {
 			}
 			changed := m.keepPieces(index)
 			if m.isStaying(index, from) {
-				m.record.claimed.Set(index)
+				m.record.owned.Set(index)
 			} else if m.getFile(index).mayEqual(from.getFile(from.matches[index])) {
 				exposed = append(exposed, changed...)
 			}
@@ -306,7 +306,7 @@ func (m *migration) moveFiles() error {
 		}
 	}
 	for _, from := range m.sources {
-		if err := m.releaseNames(from); err != nil {
+		if err := m.releaseFinalPaths(from); err != nil {
 			return err
 		}
 	}
@@ -329,19 +329,19 @@ func (m *migration) handOverFile(fileIndex int, from *source) error {
 	return m.moveToPartial(path, fileIndex)
 }
 
-// releaseNames durably retains the files that from still has under real names, and
+// releaseFinalPaths durably retains the files that from still has at final paths, and
 // removes its directories that have become empty.
-func (m *migration) releaseNames(from *source) error {
+func (m *migration) releaseFinalPaths(from *source) error {
 	if from.isRetired() {
 		return nil
 	}
-	var placed []int
+	var finalized []int
 	for index, path := range from.paths {
-		if path == from.getRealPath(index) {
-			placed = append(placed, index)
+		if path == from.getFinalPath(index) {
+			finalized = append(finalized, index)
 		}
 	}
-	if err := from.retainFiles(placed); err != nil {
+	if err := from.retainFiles(finalized); err != nil {
 		return err
 	}
 	required := m.listDirectories()

@@ -82,7 +82,7 @@ func (l location) moveFrom(ctx context.Context, involved []location, onProgress 
 		return err
 	}
 	// The name of a file that no longer exists may be the member's own in the target.
-	if err := l.restrictClaims(func(stored *layout) []int { return stored.listFilesIn(involved) }); err != nil {
+	if err := l.restrictOwnership(func(stored *layout) []int { return stored.listFilesIn(involved) }); err != nil {
 		return err
 	}
 	if err := l.writeMoveFile(append(sources, l)); err != nil {
@@ -107,7 +107,7 @@ func (l location) moveFrom(ctx context.Context, involved []location, onProgress 
 	return nil
 }
 
-// listFilesIn returns the files that have their real name in one of directories.
+// listFilesIn returns the files that are at their final path in one of directories.
 func (l *layout) listFilesIn(directories []location) (files []int) {
 	for index, file := range l.table.Files {
 		if slices.ContainsFunc(directories, func(directory location) bool {

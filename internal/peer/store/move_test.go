@@ -212,7 +212,7 @@ func TestMoveKeepsTheIntactNeighbourOfADeletedFile(t *testing.T) {
 	}
 }
 
-func TestMoveDoesNotClaimAForeignFileUnderADeletedName(t *testing.T) {
+func TestMoveDoesNotOwnAForeignFileUnderADeletedName(t *testing.T) {
 	m, target := newCompleteMember(t, disk.OS{}, publishDefaultPack(t)), t.TempDir()
 	m.closeStore()
 	m.overwriteFile(filepath.Join(target, "z.mp4"), 0, []byte("foreign"))

@@ -65,7 +65,7 @@ func openPack(layout *layout, spool *spool, renameLock sync.Locker, workerCount 
 	return p, nil
 }
 
-// locateFiles finds each file under its partial or real name, without reading
+// locateFiles finds each file at its partial or final path, without reading
 // it, and withdraws the pieces of the files that are gone.
 func (p *pack) locateFiles() error {
 	if err := p.preparePartialDirectory(); err != nil {
@@ -86,7 +86,7 @@ func (p *pack) locateFiles() error {
 		if err := p.locateFile(index, isPartial); err != nil {
 			return err
 		}
-		if !isPartial && !p.files[index].placed {
+		if !isPartial && !p.files[index].finalized {
 			lost = p.appendPiecesIf(lost, index, true)
 		}
 	}
@@ -102,16 +102,16 @@ func (p *pack) locateFile(fileIndex int, isPartial bool) (err error) {
 	}
 	switch {
 	case !isPartial:
-		file.placed, err = p.isPlaced(fileIndex)
-	case p.record.claimed.Has(fileIndex):
+		file.finalized, err = p.isFinalized(fileIndex)
+	case p.record.owned.Has(fileIndex):
 		err = p.finishDisplacement(fileIndex)
 	}
-	if !file.placed {
-		p.record.claimed.Clear(fileIndex)
+	if !file.finalized {
+		p.record.owned.Clear(fileIndex)
 		return err
 	}
-	file.info, err = p.Lstat(p.getRealPath(fileIndex))
-	p.setIntact(fileIndex, p.record.claimed.Has(fileIndex) && (file.stamp == stamp{} || file.stamp.matchesInfo(file.info)))
+	file.info, err = p.Lstat(p.getFinalPath(fileIndex))
+	p.setIntact(fileIndex, p.record.owned.Has(fileIndex) && (file.stamp == stamp{} || file.stamp.matchesInfo(file.info)))
 	return err
 }
 
@@ -125,40 +125,40 @@ func (p *pack) appendPiecesIf(pieces []int, fileIndex int, held bool) []int {
 	return pieces
 }
 
-// isPlaced also accepts an unclaimed name if the file should be whole and has
-// the right size. Such a file is only read, until its hashes earn the claim.
-func (p *pack) isPlaced(fileIndex int) (bool, error) {
-	if !p.record.claimed.Has(fileIndex) && (p.files[fileIndex].missingCount > 0 || !p.hasExpectedSize(fileIndex)) {
+// isFinalized also accepts an unowned final path if all of the file's pieces are held and
+// its size is right. record.owned is set for it after every piece verifies.
+func (p *pack) isFinalized(fileIndex int) (bool, error) {
+	if !p.record.owned.Has(fileIndex) && (p.files[fileIndex].missingCount > 0 || !p.hasExpectedSize(fileIndex)) {
 		return false, nil
 	}
-	return p.isRealFile(fileIndex)
+	return p.isFileAtFinalPath(fileIndex)
 }
 
 func (p *pack) hasExpectedSize(fileIndex int) bool {
-	_, err := p.inspectRealName(fileIndex)
+	_, err := p.inspectFinalPath(fileIndex)
 	return err == nil
 }
 
 func (p *pack) getCurrentPath(fileIndex int) string {
-	if p.files[fileIndex].placed {
-		return p.getRealPath(fileIndex)
+	if p.files[fileIndex].finalized {
+		return p.getFinalPath(fileIndex)
 	}
 	return p.getPartialPath(fileIndex)
 }
 
 // useFile calls use with an open file; createFlag is os.O_CREATE or zero. A
-// placed file is read-only.
+// finalized file is read-only.
 func (p *pack) useFile(fileIndex, createFlag int, use func(disk.File) error) error {
 	return p.handles.useFile(fileIndex, func() (disk.File, error) {
 		flag := os.O_RDWR | createFlag
-		if p.files[fileIndex].placed {
+		if p.files[fileIndex].finalized {
 			flag = os.O_RDONLY
 		}
 		return p.OpenFile(p.getCurrentPath(fileIndex), flag, p.getPermissions(fileIndex))
 	}, use)
 }
 
-// writePiece needs no proof: the table's piece hashes yield every proof.
+// writePiece stores no proof, because readPiece derives it from the table's piece hashes.
 func (p *pack) writePiece(pieceIndex int, _, data []byte) error {
 	for extent := range p.table.Extents(p.header, pieceIndex) {
 		if err := p.writeExtent(extent, data[extent.PieceOffset:][:extent.Length]); err != nil {
@@ -169,7 +169,7 @@ func (p *pack) writePiece(pieceIndex int, _, data []byte) error {
 }
 
 func (p *pack) writeExtent(extent manifest.Extent, data []byte) error {
-	if p.files[extent.FileIndex].placed {
+	if p.files[extent.FileIndex].finalized {
 		return p.compareExtent(extent, data)
 	}
 	return p.useFile(extent.FileIndex, os.O_CREATE, func(file disk.File) error {
@@ -187,21 +187,23 @@ func (p *pack) readExtent(extent manifest.Extent, data []byte) error {
 }
 
 // commitPieces syncs the pieces' files and then the record. The same record
-// write carries the claims of the verified files.
+// write sets record.owned for the verified files.
 func (p *pack) commitPieces(pieces []int) error {
-	if p.verified = p.takeFiles(&p.verified, stageVerified); len(pieces)+len(p.verified) == 0 {
+	p.verified = p.takeFiles(&p.verified, stageVerified)
+	if len(pieces)+len(p.verified) == 0 {
 		return nil
 	}
 	if err := p.syncFiles(p.listFiles(pieces)); err != nil {
 		return err
 	}
-	if err := p.claimNames(p.verified); err != nil {
+	if err := p.acquireFinalPaths(p.verified); err != nil {
 		return err
 	}
 	for _, piece := range pieces {
 		p.record.held.Set(piece)
 		for extent := range p.table.Extents(p.header, piece) {
-			if p.files[extent.FileIndex].missingCount--; p.files[extent.FileIndex].missingCount == 0 {
+			p.files[extent.FileIndex].missingCount--
+			if p.files[extent.FileIndex].missingCount == 0 {
 				p.queueFile(extent.FileIndex)
 			}
 		}
@@ -212,7 +214,7 @@ func (p *pack) commitPieces(pieces []int) error {
 // syncFiles makes partial files and their names durable. It starts the
 // writeback of all of them first, so that they share one journal commit.
 func (p *pack) syncFiles(files []int) error {
-	files = slices.DeleteFunc(files, func(index int) bool { return p.files[index].placed })
+	files = slices.DeleteFunc(files, func(index int) bool { return p.files[index].finalized })
 	linked := true
 	for _, index := range files {
 		if err := p.useFile(index, 0, func(file disk.File) error { file.StartSync(); return nil }); err != nil {

@@ -99,7 +99,7 @@ func (l location) recognizeOutput() error {
 func (l *layout) hasStoredFile() bool {
 	for index, file := range l.table.Files {
 		isPartial, _ := l.isRegularFile(l.getPartialPath(index))
-		if info, err := l.Lstat(l.getRealPath(index)); isPartial || err == nil && info.Size == file.Size {
+		if info, err := l.Lstat(l.getFinalPath(index)); isPartial || err == nil && info.Size == file.Size {
 			return true
 		}
 	}

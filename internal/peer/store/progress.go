@@ -20,7 +20,7 @@ func EstimateProgress(fileSystem disk.FS, stateDirectory string, header manifest
 		if version.header.ContentID() != header.ContentID() {
 			maxBytes -= header.DataOffset()
 		}
-		return min(version.header.PieceOffset(stored.held.Count()), maxBytes), min(stored.claimed.Count(), header.FileCount)
+		return min(version.header.PieceOffset(stored.held.Count()), maxBytes), min(stored.owned.Count(), header.FileCount)
 	}
 	return 0, 0
 }
@@ -39,7 +39,7 @@ func readInheritance(superseded []*version) (largest inheritance, err error) {
 		}
 		if found {
 			largest.byteCount = max(largest.byteCount, version.header.PieceOffset(stored.held.Count()))
-			largest.fileCount = max(largest.fileCount, stored.claimed.Count())
+			largest.fileCount = max(largest.fileCount, stored.owned.Count())
 		}
 	}
 	return largest, nil
@@ -58,7 +58,7 @@ func (s *Store) estimateCarriedBytes() int64 {
 	return 0
 }
 
-// countFinishedFiles returns the number of files under their real names that are not
+// countFinishedFiles returns the number of files at their final paths that are not
 // known to be wrong.
 func (s *Store) countFinishedFiles() int {
 	if s.pack == nil {

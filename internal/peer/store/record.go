@@ -27,9 +27,9 @@ const (
 // so a torn write needs no log.
 type record struct {
 	held *bitmap.Bitmap // by piece
-	// claimed marks the files whose real name belongs to the store, unless their
+	// owned marks the files whose final path belongs to the store, unless their
 	// partial file exists.
-	claimed *bitmap.Bitmap
+	owned *bitmap.Bitmap
 	// checksumSeed makes the blocks of another pack invalid.
 	checksumSeed uint32
 }
@@ -64,7 +64,7 @@ func (v *version) decodeRecordFile() (stored record, uncertainPieces *bitmap.Bit
 		encoded, err = io.ReadAll(io.NewSectionReader(file, 0, int64(len(stored.appendEncoding(nil)))))
 		return err
 	})
-	if len(encoded) == wordSize*(len(stored.held.Words())+len(stored.claimed.Words())) {
+	if len(encoded) == wordSize*(len(stored.held.Words())+len(stored.owned.Words())) {
 		return stored, stored.decodeFormat1(encoded), err
 	}
 	return stored, stored.decodeBlocks(encoded), err
@@ -76,7 +76,7 @@ func (v *version) createRecord(initial record) error {
 
 func (r record) appendEncoding(encoded []byte) []byte {
 	blockIndex := 0
-	for _, bits := range []*bitmap.Bitmap{r.held, r.claimed} {
+	for _, bits := range []*bitmap.Bitmap{r.held, r.owned} {
 		for words := range slices.Chunk(bits.Words(), blockWordCount) {
 			encoded = r.appendBlock(encoded, blockIndex, words)
 			blockIndex++
@@ -106,7 +106,7 @@ func (r record) computeTrailer(blockIndex int, block []byte) uint64 {
 func (r record) decodeBlocks(encoded []byte) (uncertainPieces *bitmap.Bitmap) {
 	uncertainPieces, isIntact := bitmap.New(r.held.Len()), true
 	blockIndex := 0
-	for _, bits := range []*bitmap.Bitmap{r.held, r.claimed} {
+	for _, bits := range []*bitmap.Bitmap{r.held, r.owned} {
 		for start := 0; start < len(bits.Words()); start += blockWordCount {
 			block := encoded[min(blockIndex*blockSize, len(encoded)):]
 			isValid := len(block) >= blockSize && decodeWord(block, blockWordCount) == r.computeTrailer(blockIndex, block)
@@ -127,10 +127,10 @@ func (r record) decodeBlocks(encoded []byte) (uncertainPieces *bitmap.Bitmap) {
 	return uncertainPieces
 }
 
-// decodeFormat1 sets the claims. Without a checksum, every piece is uncertain.
+// decodeFormat1 sets record.owned. Without a checksum, every piece is uncertain.
 func (r record) decodeFormat1(encoded []byte) (uncertainPieces *bitmap.Bitmap) {
-	for index := range r.claimed.Words() {
-		r.claimed.SetWord(index, decodeWord(encoded, len(r.held.Words())+index))
+	for index := range r.owned.Words() {
+		r.owned.SetWord(index, decodeWord(encoded, len(r.held.Words())+index))
 	}
 	return bitmap.NewFull(r.held.Len())
 }

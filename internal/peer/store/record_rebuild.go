@@ -52,16 +52,16 @@ func (v *version) rebuildRecord(stored record, uncertainPieces *bitmap.Bitmap) e
 	return v.createRecord(stored)
 }
 
-// openStoredFile opens a file's partial name or, if that is absent, its real name. It
+// openStoredFile opens a file's partial path or, if that is absent, its final path. It
 // syncs a partial file, which may have the uncommitted writes of a killed process.
 func (l *layout) openStoredFile(fileIndex int) (disk.File, error) {
 	file, err := l.OpenFile(l.getPartialPath(fileIndex), os.O_RDWR, 0)
 	if errors.Is(err, fs.ErrNotExist) {
-		isReal, err := l.isRealFile(fileIndex)
-		if !isReal {
+		exists, err := l.isFileAtFinalPath(fileIndex)
+		if !exists {
 			return nil, cmp.Or(err, fs.ErrNotExist)
 		}
-		return l.OpenFile(l.getRealPath(fileIndex), os.O_RDONLY, 0)
+		return l.OpenFile(l.getFinalPath(fileIndex), os.O_RDONLY, 0)
 	} else if err != nil {
 		return nil, err
 	}

@@ -129,13 +129,13 @@ func TestFormat1IsMigratedWithoutTrustingItsPieces(t *testing.T) {
 	before, _, err := m.version.readRecord()
 	requireSuccess(t, err)
 	m.rewriteStateFile(recordFileName, func([]byte) []byte {
-		return binary.LittleEndian.AppendUint64(bytes.Repeat([]byte{0xff}, wordSize), before.claimed.Words()[0])
+		return binary.LittleEndian.AppendUint64(bytes.Repeat([]byte{0xff}, wordSize), before.owned.Words()[0])
 	})
 	m.rewriteStateFile(headerFileName, func(contents []byte) []byte {
 		return append([]byte("pollen store 1\n"), contents[len(headerMagic):len(contents)-4]...)
 	})
-	if after, _, err := m.version.readRecord(); err != nil || after.claimed.Count() == 0 || !after.claimed.Equal(before.claimed) {
-		t.Errorf("claims: actual %v, %v, expected %v", after.claimed, err, before.claimed)
+	if after, _, err := m.version.readRecord(); err != nil || after.owned.Count() == 0 || !after.owned.Equal(before.owned) {
+		t.Errorf("owned: actual %v, %v, expected %v", after.owned, err, before.owned)
 	}
 	m.expectProgress(expected)
 }

@@ -27,17 +27,19 @@ func (p *pack) needsHashing() bool {
 // caller has withdrawn every damaged piece by then.
 func (p *pack) verifyBatch() (damaged []int, err error) {
 	if len(p.hashing) == 0 {
-		if damaged, err = p.startHashing(); len(damaged) > 0 || err != nil {
+		damaged, err = p.startHashing()
+		if len(damaged) > 0 || err != nil {
 			return damaged, err
 		}
 	}
 	count := min(len(p.unhashed), p.countBatchPieces())
 	damaged, err = p.findDamage(p.unhashed[:count])
-	if p.unhashed = p.unhashed[count:]; len(damaged)+len(p.unhashed) > 0 || err != nil {
+	p.unhashed = p.unhashed[count:]
+	if len(damaged)+len(p.unhashed) > 0 || err != nil {
 		return damaged, err
 	}
 	for _, index := range p.takeFiles(&p.hashing, stageHashing) {
-		if !p.files[index].placed {
+		if !p.files[index].finalized {
 			p.setStage(index, stageVerified)
 			p.verified = append(p.verified, index)
 		} else if err := p.finishFile(index); err != nil {
@@ -52,7 +54,8 @@ func (p *pack) verifyBatch() (damaged []int, err error) {
 func (p *pack) startHashing() (lost []int, err error) {
 	for len(p.queued) > 0 && len(p.unhashed) < p.countBatchPieces() {
 		index := p.queued[0]
-		if p.queued = p.queued[1:]; p.files[index].stage != stageQueued {
+		p.queued = p.queued[1:]
+		if p.files[index].stage != stageQueued {
 			continue
 		}
 		p.hashing = append(p.hashing, index)
@@ -87,7 +90,7 @@ func (p *pack) prepareFile(fileIndex int) (err error) {
 	if err := p.makePartialDirectory(); err != nil {
 		return err
 	}
-	if file.placed {
+	if file.finalized {
 		if err := p.displaceFile(fileIndex); err != nil {
 			return err
 		}
@@ -141,14 +144,14 @@ func (p *pack) isUnchanged(fileIndex int) bool {
 	return err == nil && info == p.files[fileIndex].info
 }
 
-// withdrawPieces durably gives up pieces, and all those of their files that are gone.
-// It returns the ones that were held. No file loses its real name here: any one of a
+// withdrawPieces durably clears record.held for pieces, and all those of their files that are gone.
+// It returns the ones that were held. No file loses its final path here: any one of a
 // piece's files may be the wrong one.
 func (p *pack) withdrawPieces(pieces []int) (withdrawn []int, err error) {
 	if err := p.makePartialDirectory(); err != nil {
 		return nil, err
 	}
-	lost, err := p.unplaceMissingFiles(p.listFiles(pieces))
+	lost, err := p.releaseMissingFiles(p.listFiles(pieces))
 	if err != nil {
 		return nil, err
 	}
@@ -167,20 +170,20 @@ func (p *pack) withdrawPieces(pieces []int) (withdrawn []int, err error) {
 	return withdrawn, p.saveRecord()
 }
 
-// unplaceMissingFiles closes files, and returns the pieces of the placed ones that are
+// releaseMissingFiles closes files, and returns the pieces of the finalized ones that are
 // no longer regular files.
-func (p *pack) unplaceMissingFiles(files []int) (lost []int, err error) {
+func (p *pack) releaseMissingFiles(files []int) (lost []int, err error) {
 	for _, index := range files {
 		if err := p.closeFile(index); err != nil {
 			return nil, err
 		}
-		if !p.files[index].placed {
+		if !p.files[index].finalized {
 			continue
 		}
-		isReal, err := p.isRealFile(index)
-		if err == nil && !isReal {
+		exists, err := p.isFileAtFinalPath(index)
+		if err == nil && !exists {
 			lost = p.appendPieces(lost, index)
-			err = p.unplaceFile(index, skipMove)
+			err = p.releaseFinalPath(index, skipMove)
 		}
 		if err != nil {
 			return nil, err

@@ -67,7 +67,8 @@ func TestCorruptPieceIsWithdrawnInsteadOfServed(t *testing.T) {
 		t.Fatalf("ReadPiece = %d bytes, %v, expected ErrNotHeld", len(data), err)
 	}
 	requireSuccess(t, m.Flush())
-	if m.reopenStore(); m.Held().Has(5) {
+	m.reopenStore()
+	if m.Held().Has(5) {
 		t.Error("piece 5 is still held after a restart")
 	}
 	m.completeDownload()

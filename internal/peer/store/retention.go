@@ -35,14 +35,14 @@ func (v *version) listSuperseded() ([]*version, error) {
 	return slices.DeleteFunc(versions, func(other *version) bool { return other.directory == v.directory }), err
 }
 
-// retire durably gives up the version's real names and starts its retention period.
+// retire durably clears the version's record.owned and starts its retention period.
 func (v *version) retire(now time.Time) error {
 	if v.isRetired() {
 		return nil
 	}
 	stored, found, err := v.readRecord()
 	if found {
-		stored.claimed = v.newRecord().claimed
+		stored.owned = v.newRecord().owned
 		err = v.createRecord(stored)
 	}
 	if err != nil {
@@ -76,13 +76,13 @@ func (v *version) checkExpiry(now time.Time) (isExpired bool, err error) {
 	return age >= RetentionPeriod, nil
 }
 
-// retainFiles moves files of a superseded version from their real to their partial names.
+// retainFiles moves files of a superseded version from their final to their partial paths.
 func (l *layout) retainFiles(files []int) error {
 	if err := l.preparePartialDirectory(); err != nil {
 		return err
 	}
 	for _, index := range files {
-		if err := l.Rename(l.getRealPath(index), l.getPartialPath(index)); err != nil {
+		if err := l.Rename(l.getFinalPath(index), l.getPartialPath(index)); err != nil {
 			return err
 		}
 	}
@@ -183,7 +183,7 @@ func (s *Store) keepSpaceReserve() error {
 	return s.version.reclaimSpace(s.version.getSpaceReserve())
 }
 
-// mayUseRetainedFiles reports whether the current version has yet to take what it can use.
+// mayUseRetainedFiles reports whether the current version has yet to import pieces from retained files.
 func (s *Store) mayUseRetainedFiles() bool { return s.pack == nil || s.pack.isImporting() }
 
 func (v *version) getSpaceReserve() int64 {

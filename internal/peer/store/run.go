@@ -121,7 +121,7 @@ func (s *Store) handleFaults() error {
 	return s.withdrawDamage(s.pack.findDamage(suspects))
 }
 
-// withdrawDamage takes the result of a search for damaged pieces.
+// withdrawDamage withdraws pieces, unless err is set or the output directory is absent.
 func (s *Store) withdrawDamage(pieces []int, err error) error {
 	if err != nil || len(pieces) == 0 {
 		return err
@@ -173,7 +173,7 @@ func (s *Store) commitPending() error {
 	if s.pack == nil {
 		return nil
 	}
-	return s.pack.placeVerifiedFiles()
+	return s.pack.finalizeVerifiedFiles()
 }
 
 // pauseUntilReloaded discards the uncommitted pieces, because the kernel may

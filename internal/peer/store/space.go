@@ -61,8 +61,8 @@ func (s *Store) measureOccupiedSpace() (total int64, err error) {
 	return total, nil
 }
 
-// estimateReusableSpace stands in until the file table is whole. A correction reuses
-// or frees an older version, and existing files may be the whole pack.
+// estimateReusableSpace replaces measureOccupiedSpace until the file table is whole. A
+// correction reuses or frees an older version, and existing files may be the whole pack.
 func (s *Store) estimateReusableSpace() (int64, error) {
 	if index := slices.IndexFunc(s.superseded, func(older *version) bool { return !older.isRetired() }); index >= 0 {
 		return s.superseded[index].header.TotalSize, nil

@@ -8,14 +8,14 @@ import (
 
 const maxRecentFiles = 10
 
-// fileStage is a step on a file's way to its real name. Damage moves it back.
+// fileStage is a file's progress towards its final path. A withdrawn piece resets it.
 type fileStage uint8
 
 const (
 	stageIncomplete fileStage = iota
 	stageQueued               // all of its pieces are held
 	stageHashing
-	stageVerified // waiting for the commit that claims its real name
+	stageVerified // waiting for the commit that sets record.owned
 	stageFinished
 )
 
@@ -24,17 +24,17 @@ type fileState struct {
 	stamp        stamp
 	missingCount int32 // pieces
 	stage        fileStage
-	// placed means that it has its real name, where it is only read. It can lack
+	// finalized means that it is at its final path, where it is only read. It can lack
 	// pieces. Changing it requires renameLock.
-	placed bool
-	// intact means that it is placed and not known to be wrong.
+	finalized bool
+	// intact means that it is finalized and not known to be wrong.
 	intact bool
-	// linked means that its partial name is known to be durable.
+	// linked means that its partial path is known to be durable.
 	linked bool
-	// importable means that an unclaimed file of the right size had the real name at the last load.
+	// importable means that an unowned file of the right size was at the final path at the last load.
 	importable bool
-	// adopted means that its claim found an identical file under the real name.
-	adopted bool
+	// imported means that acquireFinalPaths found an identical file at the final path.
+	imported bool
 }
 
 func (p *pack) setStage(fileIndex int, stage fileStage) {
@@ -44,7 +44,8 @@ func (p *pack) setStage(fileIndex int, stage fileStage) {
 		p.complete = false
 		p.recentFiles = slices.DeleteFunc(slices.Clone(p.recentFiles), func(recent string) bool { return recent == path })
 	}
-	if p.files[fileIndex].stage = stage; stage == stageFinished {
+	p.files[fileIndex].stage = stage
+	if stage == stageFinished {
 		p.finishedCount++
 		p.recentFiles = append([]string{path}, p.recentFiles[:min(len(p.recentFiles), maxRecentFiles-1)]...)
 	}

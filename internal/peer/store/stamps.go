@@ -17,7 +17,7 @@ const (
 	stampSize      = 28
 )
 
-// stamp describes a file as it was last verified under its real name, or is zero.
+// stamp describes a file as it was last verified at its final path, or is zero.
 // Stamps are synced only on completion: a lost or torn one matches no file, and the
 // file is then judged by the piece hashes alone.
 type stamp struct {
@@ -31,13 +31,13 @@ func (s stamp) matchesInfo(info disk.Info) bool {
 	return disk.Info{Size: s.Size, Modified: s.Modified, Changed: s.Changed} == info
 }
 
-// computeEdgeChecksum returns stamp.EdgeChecksum for the file under f's real name.
+// computeEdgeChecksum returns stamp.EdgeChecksum for the file at f's final path.
 func (f tableFile) computeEdgeChecksum() (uint32, error) {
 	first, end := f.layout.header.PieceRange(f.File)
 	headSize := min(f.Size, f.layout.header.PieceOffset(first+1)-f.Offset)
 	tailOffset := max(headSize, f.layout.header.PieceOffset(end-1)-f.Offset)
 	edges := make([]byte, headSize+f.Size-tailOffset)
-	err := f.layout.useFileAt(f.layout.getRealPath(f.index), os.O_RDONLY, 0, func(file disk.File) error {
+	err := f.layout.useFileAt(f.layout.getFinalPath(f.index), os.O_RDONLY, 0, func(file disk.File) error {
 		return errors.Join(readInto(edges[:headSize], 0)(file), readInto(edges[headSize:], tailOffset)(file))
 	})
 	return crc32.ChecksumIEEE(edges), err

@@ -5,13 +5,13 @@
 // spool until the file table is whole. These invariants hold across any crash:
 //
 //   - A piece is reported held only when it is durable.
-//   - A file gets its real name only when it is whole and has been read back.
-//   - The store renames a real name only under a durable claim, which it takes when
-//     the name is free or already has the right bytes.
-//   - A file under its real name is never written or deleted. It loses the name only
+//   - A file gets its final path only when it is whole and has been read back.
+//   - The store renames to or from a final path only while record.owned is durably set.
+//     It sets that when the path is free or already has the right bytes.
+//   - A file at its final path is never written or deleted. It leaves that path only
 //     when it is withdrawn or its own bytes are known to be wrong. It is then
-//     retained for RetentionPeriod or, if the member changed it, kept for good.
-//   - Complete means that every file is durably in place, has been hashed since
+//     retained for RetentionPeriod or, if the member changed it, kept permanently.
+//   - Complete means that every file is durably finalized, has been hashed since
 //     Open, and was unchanged at the last scan.
 //
 // After an I/O error the store pauses, then reloads its state as after a crash.
@@ -147,7 +147,8 @@ func newStore(config Config) *Store {
 func (s *Store) SetCommitInterval(interval time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.config.CommitInterval = interval; len(s.pending) > 0 {
+	s.config.CommitInterval = interval
+	if len(s.pending) > 0 {
 		s.wakeup.Notify()
 	}
 }
@@ -195,7 +196,8 @@ func (s *Store) WritePiece(pieceIndex int, proof, data []byte) error {
 		s.wakeup.Notify()
 		return fmt.Errorf("write piece %d: %w: %w", pieceIndex, ErrPaused, err)
 	}
-	if s.pending = append(s.pending, pieceIndex); len(s.pending) == 1 || s.isCommitUrgent() {
+	s.pending = append(s.pending, pieceIndex)
+	if len(s.pending) == 1 || s.isCommitUrgent() {
 		s.wakeup.Notify()
 	}
 	return nil

@@ -195,7 +195,7 @@ func TestSymbolicLinkInOutputIsNotFollowed(t *testing.T) {
 	}
 }
 
-func TestClaimsDoNotApplyToAnotherOutputDirectory(t *testing.T) {
+func TestOwnershipDoesNotApplyToAnotherOutputDirectory(t *testing.T) {
 	m := newMember(t, disktest.New(), publishPack(t, map[string][]byte{"a": []byte("film")}, manifest.BuildOptions{}))
 	m.reopenStore()
 	m.completeDownload()
@@ -215,8 +215,8 @@ func TestOutputDirectoryCanBeMoved(t *testing.T) {
 				m.settings.StateDirectory = m.getPath(DefaultStateName)
 			}
 			m.reopenStore()
-			if count := m.completeDownload(); count != expected || !m.pack.record.claimed.IsFull() {
-				t.Errorf("default state %v: fetched %d pieces, expected %d and all names claimed", hasDefaultState, count, expected)
+			if count := m.completeDownload(); count != expected || !m.pack.record.owned.IsFull() {
+				t.Errorf("default state %v: fetched %d pieces, expected %d and all names owned", hasDefaultState, count, expected)
 			}
 			moved := filepath.Join(t.TempDir(), "moved")
 			requireSuccess(t, errors.Join(m.Close(), os.Rename(m.settings.OutputDirectory, moved)))

@@ -111,7 +111,8 @@ func (r *trader) sendBlock() (bool, error) {
 	r.session.MarkSent(position.Offset+wire.BlockSize == len(data))
 	r.partner.inbox = append(r.partner.inbox,
 		&wire.Block{Sequence: position.Sequence, Index: position.Offset / wire.BlockSize, Data: data[position.Offset:][:wire.BlockSize]})
-	if r.given[[2]uint64{position.Sequence, uint64(position.UploadPiece)}] = true; len(r.given) > len(r.received)+2 {
+	r.given[[2]uint64{position.Sequence, uint64(position.UploadPiece)}] = true
+	if len(r.given) > len(r.received)+2 {
 		return false, fmt.Errorf("gave %d pieces and received %d", len(r.given), len(r.received))
 	}
 	return true, nil
@@ -140,7 +141,8 @@ func (r *trader) receiveBlock(block *wire.Block) error {
 	}
 	r.incoming = append(r.incoming[:position.Offset], block.Data...)
 	isWhole := len(r.incoming) == position.PieceSize
-	if r.session.MarkReceived(len(block.Data), isWhole); !isWhole {
+	r.session.MarkReceived(len(block.Data), isWhole)
+	if !isWhole {
 		return nil
 	}
 	r.received[[2]uint64{position.Sequence, uint64(position.DownloadPiece)}] = true

@@ -23,7 +23,7 @@ const (
 type transfer struct {
 	location    // the target
 	files       []transferFile
-	sourcePaths map[string]bool // of files, since versions share real names
+	sourcePaths map[string]bool // of files, since versions share final paths
 	directories []string        // whose names it may change
 	onProgress  func(share float64)
 
@@ -60,10 +60,10 @@ func planTransfer(sources []location, target location, onProgress func(share flo
 func (t *transfer) addVersion(from, to *layout) error {
 	var parents []string
 	for index, file := range from.table.Files {
-		isReal, err := from.isRealFile(index)
-		if isReal {
+		exists, err := from.isFileAtFinalPath(index)
+		if exists {
 			parents = append(parents, path.Dir(file.Path))
-			err = t.addFile(transferFile{sourcePath: from.getRealPath(index), targetPath: to.getRealPath(index), permissions: to.getPermissions(index)})
+			err = t.addFile(transferFile{sourcePath: from.getFinalPath(index), targetPath: to.getFinalPath(index), permissions: to.getPermissions(index)})
 		}
 		partial := transferFile{sourcePath: from.getPartialPath(index), targetPath: to.getPartialPath(index), permissions: to.getPermissions(index), isPartial: true}
 		if err := errors.Join(err, ignoreNotExist(t.addFile(partial))); err != nil {
@@ -132,7 +132,7 @@ func (t *transfer) reportProgress(ctx context.Context, offset int64) error {
 	return ctx.Err()
 }
 
-// moveFile replaces a partial file in the target, but never a real name.
+// moveFile replaces a partial file in the target, but never a file at its final path.
 func (t *transfer) moveFile(ctx context.Context, file transferFile) error {
 	rename := t.Rename
 	if !file.isPartial {

@@ -38,7 +38,7 @@ const (
 	reasonUnconfirmed  = "shares an invalid piece with another file"
 )
 
-// Verify hashes the files under their real names against the newest version
+// Verify hashes the files at their final paths against the newest version
 // that stateDirectory knows. It trusts no record and writes nothing, so it can
 // run beside a peer. An empty outputDirectory stands for the store's own.
 func Verify(ctx context.Context, fileSystem disk.FS, stateDirectory, outputDirectory string) (Report, error) {
@@ -84,7 +84,7 @@ func (l *layout) findProblems(ctx context.Context) ([]string, error) {
 	reasons := make([]string, len(l.table.Files))
 	var pieces []int
 	for index, file := range l.table.Files {
-		switch info, err := l.Lstat(l.getRealPath(index)); {
+		switch info, err := l.Lstat(l.getFinalPath(index)); {
 		case errors.Is(err, fs.ErrNotExist):
 			reasons[index] = reasonMissing
 		case err != nil:
@@ -99,7 +99,7 @@ func (l *layout) findProblems(ctx context.Context) ([]string, error) {
 		if reasons[fileIndex] != "" {
 			return nil, fs.ErrNotExist
 		}
-		return l.OpenFile(l.getRealPath(fileIndex), os.O_RDONLY, 0)
+		return l.OpenFile(l.getFinalPath(fileIndex), os.O_RDONLY, 0)
 	})
 	for _, piece := range damaged {
 		files := l.listFiles([]int{piece})

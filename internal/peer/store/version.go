@@ -108,7 +108,7 @@ func (l location) addVersion(header manifest.Header) (*version, error) {
 
 func (v *version) getStatePath(name string) string { return filepath.Join(v.directory, name) }
 
-// getPartialPath names a file by its index, so no real name is ever extended.
+// getPartialPath names a file by its index, so no final path is ever extended.
 func (v *version) getPartialPath(fileIndex int) string {
 	return v.partialDirectory + string(filepath.Separator) + strconv.Itoa(fileIndex)
 }

@@ -161,7 +161,8 @@ func TestBuildRejectsBadArguments(t *testing.T) {
 	assertErrorContains(t, err, "power of two")
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err = Build(ctx, directory, BuildOptions{}); !errors.Is(err, context.Canceled) {
+	_, err = Build(ctx, directory, BuildOptions{})
+	if !errors.Is(err, context.Canceled) {
 		t.Errorf("actual %v, expected context.Canceled", err)
 	}
 }

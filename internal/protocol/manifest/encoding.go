@@ -140,7 +140,8 @@ func (d *tableDecoder) readPath(previous string) string {
 	if path <= previous {
 		d.setError("path %q does not sort after %q", path, previous)
 	}
-	if d.totalPathSize += len(path); d.totalPathSize > maxTotalPathSize {
+	d.totalPathSize += len(path)
+	if d.totalPathSize > maxTotalPathSize {
 		d.setError("paths exceed %d bytes in total", maxTotalPathSize)
 	}
 	return path

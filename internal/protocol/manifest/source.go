@@ -90,7 +90,8 @@ func readFileRange(path string, offset int64, data []byte) error {
 		return err
 	}
 	defer file.Close()
-	if _, err = file.ReadAt(data, offset); errors.Is(err, io.EOF) {
+	_, err = file.ReadAt(data, offset)
+	if errors.Is(err, io.EOF) {
 		return fmt.Errorf("%q is shorter than %d bytes: %w", path, offset+int64(len(data)), merkle.ErrMismatch)
 	}
 	return err

@@ -31,7 +31,8 @@ func (c Config) runInTemporaryDirectory(ctx context.Context, run func(ctx contex
 	if err != nil {
 		return err
 	}
-	if err = run(ctx, directory); ctx.Err() != nil {
+	err = run(ctx, directory)
+	if ctx.Err() != nil {
 		err = ctx.Err() // Ctrl-C also reaches the nodes, whose errors then add nothing.
 	}
 	if c.KeepFiles {
