@@ -285,6 +285,22 @@ func TestExcessIsAViolationUnlessBothLostHistoryAndARollbackWasUndetected(t *tes
 	}
 }
 
+func TestExcessIsAViolationUnlessBothLostASwapOfThePair(t *testing.T) {
+	// Each member's first request is its event at 10 s.
+	lossy := DiskFault{Time: time.Unix(10, 1), Kind: DiskRolledBack, SnapshotTime: time.Unix(9, 1), DetectionDeadline: time.Unix(100, 0)}
+	lossless := lossy
+	lossless.Time, lossless.SnapshotTime = time.Unix(10, 2), time.Unix(10, 1)
+	earlyWipe := DiskFault{Time: time.Unix(0, 1), Kind: DiskWiped}
+	for faults, expected := range map[[2]DiskFault]int{{lossy, lossy}: 0, {lossy, lossless}: 1, {lossless, lossy}: 1, {lossy, earlyWipe}: 1} {
+		e := newEvidence()
+		e.deferReceipts(3, 4)
+		e.run.Members[0].DiskFaults, e.run.Members[1].DiskFaults = faults[:1], faults[1:]
+		if actual := e.runAudit(t); actual.MaxPairImbalance != 3 || actual.ViolationCount() != expected {
+			t.Errorf("%+v: result = %+v, expected a highest balance of 3 and %d violations", faults, actual, expected)
+		}
+	}
+}
+
 func TestResentTransferCountsAgainOnlyOnAnotherDevice(t *testing.T) {
 	for snapshotOffset, expected := range map[time.Duration]int{-1: 1, 1: 3} {
 		e := newEvidence()
@@ -324,6 +340,20 @@ func TestPieceOfAnOlderVersionMustBeRestoredBeforeItIsSent(t *testing.T) {
 		e.run.RequireCompletion = false
 		if actual := e.runAudit(t); actual.ViolationCount() != expected || actual.Violations[Integrity].Count != expected {
 			t.Errorf("%d pieces restored: actual %+v, expected %d violations of integrity only", restoredCount, actual.Violations, expected)
+		}
+	}
+}
+
+func TestOlderVersionMayBeCompleteOnlyOnADiskThatNeverHadTheNewer(t *testing.T) {
+	for snapshotOffset, expected := range map[time.Duration]int{-1: 0, 1: 1} {
+		e := newEvidence()
+		e.run.RequireCompletion = false
+		e.appendEvents(trace.Event{Kind: trace.StoreOpened, Content: testContent + 1, Sequence: 2, Length: 6})
+		opened := time.Unix(int64(len(e.events[0])), 0)
+		e.run.Members[0].DiskFaults = []DiskFault{{Time: opened.Add(2), Kind: DiskRolledBack, SnapshotTime: opened.Add(snapshotOffset)}}
+		e.appendEvents(append(listStartEvents(6), trace.Event{Kind: trace.Complete})...)
+		if actual := e.runAudit(t); actual.ViolationCount() != expected || actual.CompleteCount != 1 {
+			t.Errorf("snapshot %v after the correction: actual %+v, expected %d violations and 1 complete member", snapshotOffset, actual, expected)
 		}
 	}
 }

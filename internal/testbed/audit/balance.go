@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/identity"
 )
 
 // promisedPairBound is deliberately not shared with the swap code.
@@ -51,21 +52,30 @@ func (h *history) checkExcesses(histories historyMap) {
 	}
 }
 
-// isResidualExcess recognizes the one case that the promise excludes: both members
-// lost history, and then agreed a swap while a rollback of either was undetected.
-// Each loss of the giver's can add at most promisedPairBound to the balance.
+// isResidualExcess recognizes the one case that the promise excludes: both members lost
+// swaps of this pair, and then agreed another while a rollback of either was undetected.
+// Each such loss of the giver's can add at most promisedPairBound to the balance.
 func (h *history) isResidualExcess(e excess, partner *history) bool {
 	followsBothLosses := func(agreed time.Time) bool {
-		return !agreed.After(e.time) && h.countHistoryLosses(agreed) > 0 && partner.countHistoryLosses(agreed) > 0
+		return !agreed.After(e.time) && h.countHistoryLosses(e.partner, agreed) > 0 && partner.countHistoryLosses(h.member.ID, agreed) > 0
 	}
 	agreements := slices.Concat(h.undetectedAgreements[e.partner], partner.undetectedAgreements[h.member.ID])
-	return e.balance <= promisedPairBound*(1+h.countHistoryLosses(e.time)) && slices.ContainsFunc(agreements, followsBothLosses)
+	return e.balance <= promisedPairBound*(1+h.countHistoryLosses(e.partner, e.time)) && slices.ContainsFunc(agreements, followsBothLosses)
 }
 
-// countHistoryLosses returns the number of wipes and rollbacks before end.
-func (h *history) countHistoryLosses(end time.Time) (count int) {
+func (h *history) recordSwapTime(event trace.Event) {
+	isSwapEvent := event.Kind >= trace.SwapRequested && event.Kind <= trace.PieceReceived
+	if isSwapEvent && h.faultCount < len(h.member.DiskFaults) {
+		h.swapTimes[event.Partner] = append(h.swapTimes[event.Partner], h.now)
+	}
+}
+
+// countHistoryLosses returns the number of wipes and rollbacks before end that discarded
+// any part of a swap with partner. The SnapshotTime of a wipe is zero.
+func (h *history) countHistoryLosses(partner identity.MemberID, end time.Time) (count int) {
 	for _, fault := range h.member.DiskFaults {
-		if fault.Kind != DiskCorrupted && fault.Time.Before(end) {
+		isDiscarded := func(instant time.Time) bool { return !instant.Before(fault.SnapshotTime) && instant.Before(fault.Time) }
+		if fault.Kind != DiskCorrupted && fault.Time.Before(end) && slices.ContainsFunc(h.swapTimes[partner], isDiscarded) {
 			count++
 		}
 	}

@@ -26,6 +26,7 @@ type history struct {
 
 	detectionDeadline    time.Time                         // zero unless a rollback is undetected
 	undetectedAgreements map[identity.MemberID][]time.Time // made during such a rollback
+	swapTimes            map[identity.MemberID][]time.Time // of the events with each partner, before the last disk fault
 
 	pieces    map[pieceKey]pieceFlags
 	packs     map[uint64]int // piece count by content
@@ -38,6 +39,7 @@ type history struct {
 	playedSegments map[uint64]bool
 	lastOutcome    time.Time
 
+	diskVersions  []diskVersion // oldest first
 	newestVersion uint64
 	newestContent uint64
 	firstComplete time.Time // of the newest version
@@ -57,6 +59,7 @@ func newHistory(run *Run, member Member) *history {
 		balances:             map[identity.MemberID]int{},
 		exposures:            map[identity.MemberID]*exposure{},
 		undetectedAgreements: map[identity.MemberID][]time.Time{},
+		swapTimes:            map[identity.MemberID][]time.Time{},
 		playedSegments:       map[uint64]bool{},
 	}
 }
@@ -81,6 +84,7 @@ func (h *history) applyEvent(event trace.Event) {
 	h.applyDiskFaults()
 	h.applyPieceEvent(event)
 	h.applyRollbackEvent(event)
+	h.recordSwapTime(event)
 	h.applySwapEvent(event)
 	h.applyExposureEvent(event)
 	h.applyLiveEvent(event)
@@ -98,17 +102,19 @@ func (h *history) applyDiskFaults() {
 		switch fault.Kind {
 		case DiskWiped:
 			h.corrupted, h.detectionDeadline = false, time.Time{}
-			h.replaceDisk()
+			h.replaceDisk(fault)
 		case DiskRolledBack: // a copy of a running peer's disk need not be consistent
 			h.corrupted, h.detectionDeadline = true, fault.DetectionDeadline
-			h.replaceDisk()
+			h.replaceDisk(fault)
 		case DiskCorrupted:
 			h.corrupted = true
 		}
 	}
 }
 
-func (h *history) replaceDisk() {
+func (h *history) replaceDisk(fault DiskFault) {
+	restored := h.findDiskVersion(fault.SnapshotTime)
+	h.diskVersions = append(h.diskVersions, diskVersion{fault.Time, restored.version, restored.content})
 	h.replaced, h.playback, h.device = true, playback{}, h.member.findDevice(h.now)
 	h.resetExposures()
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"slices"
 	"time"
 
 	"pollen/internal/platform/trace"
@@ -95,12 +96,31 @@ func (h *history) openStore(event trace.Event) {
 		h.newestVersion, h.firstComplete, h.lastComplete = event.Sequence, time.Time{}, time.Time{}
 		h.newestContent = event.Content
 	}
+	if event.Sequence > h.findDiskVersion(h.now).version {
+		h.diskVersions = append(h.diskVersions, diskVersion{h.now, event.Sequence, event.Content})
+	}
 	h.replaced = false
 }
 
+// diskVersion is the newest version of the pack that a member's disk has had, from start on.
+// Only a wipe or a rollback lowers it.
+type diskVersion struct {
+	start            time.Time
+	version, content uint64
+}
+
+func (h *history) findDiskVersion(instant time.Time) diskVersion {
+	for _, candidate := range slices.Backward(h.diskVersions) {
+		if !candidate.start.After(instant) {
+			return candidate
+		}
+	}
+	return diskVersion{}
+}
+
 func (h *history) reportComplete(content uint64) {
-	if content != h.newestContent {
-		h.addViolation(Completion, "reported content %x complete, but its newest version is %x", content, h.newestContent)
+	if newest := h.findDiskVersion(h.now).content; content != newest {
+		h.addViolation(Completion, "reported content %x complete, but its newest version is %x", content, newest)
 		return
 	}
 	for piece := range uint64(h.packs[content]) {
@@ -110,6 +130,9 @@ func (h *history) reportComplete(content uint64) {
 		}
 	}
 	h.result.TracedCompletions.Merge(CompletionTimes{h.member.ID: h.now.UnixMilli()})
+	if content != h.newestContent {
+		return
+	}
 	h.lastComplete = h.now
 	if h.firstComplete.IsZero() {
 		h.firstComplete = h.now
