@@ -42,5 +42,8 @@ func getFreeSpace(path string) (int64, error) {
 	return int64(volume.Bavail * uint64(volume.Bsize)), err
 }
 
+// ErrFull is the error of a write to a full volume.
+const ErrFull = unix.ENOSPC
+
 // IsFull reports whether err was caused by a full volume or an exhausted quota.
-func IsFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
+func IsFull(err error) bool { return errors.Is(err, ErrFull) || errors.Is(err, unix.EDQUOT) }

@@ -75,8 +75,11 @@ func getChangeTime(info fs.FileInfo) int64 {
 	return info.Sys().(*syscall.Win32FileAttributeData).CreationTime.Nanoseconds()
 }
 
+// ErrFull is the error of a write to a full volume.
+const ErrFull = windows.ERROR_DISK_FULL
+
 // IsFull reports whether err was caused by a full volume or an exhausted quota.
 func IsFull(err error) bool {
-	return errors.Is(err, windows.ERROR_DISK_FULL) || errors.Is(err, windows.ERROR_HANDLE_DISK_FULL) ||
+	return errors.Is(err, ErrFull) || errors.Is(err, windows.ERROR_HANDLE_DISK_FULL) ||
 		errors.Is(err, windows.ERROR_DISK_QUOTA_EXCEEDED)
 }

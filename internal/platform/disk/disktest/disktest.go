@@ -11,12 +11,14 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+
+	"pollen/internal/platform/disk"
 )
 
 // Errors of the injected faults.
 var (
 	ErrCrashed = errors.New("the machine has crashed")
-	ErrFull    = errors.New("no space left on device")
+	ErrFull    = disk.ErrFull
 )
 
 // FS is an in-memory file system in which only the root directory exists at

@@ -1,0 +1,113 @@
+package systemsim
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"sync"
+	"time"
+
+	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/testbed/audit"
+)
+
+// registrationAllowance is the time without an outage in which a member must detect a rollback.
+const registrationAllowance = 5 * time.Second
+
+// evidence collects what is observed from outside the nodes. It is safe for concurrent use.
+type evidence struct {
+	mutex    sync.Mutex
+	observed audit.Result
+	outages  []outage // in order of start
+}
+
+// outage is an interval in which a fault impaired a machine, or any machine if that is nil.
+type outage struct {
+	machine    *machine
+	start, end time.Time
+}
+
+func (e *evidence) addViolation(rule audit.Rule, format string, arguments ...any) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.observed.AddViolation(rule, format, arguments...)
+}
+
+func (e *evidence) countObservation(kind audit.Evidence) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.observed.CountEvidence(kind, 1)
+}
+
+// ApplyPage implements coordinator.Observer.
+func (e *evidence) ApplyPage(_ string, page *wire.StatusBatch) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, row := range page.Rows {
+		if row.Report.State == wire.StateComplete {
+			e.observed.ReportedCompletions.Merge(audit.CompletionTimes{row.Member: time.Now().UnixMilli()})
+		}
+	}
+}
+
+// DropSource implements coordinator.Observer.
+func (*evidence) DropSource(string) {}
+
+func (s *swarm) sleepThroughOutage(m *machine, duration time.Duration) {
+	s.evidence.mutex.Lock()
+	s.evidence.outages = append(s.evidence.outages, outage{m, time.Now(), time.Now().Add(duration)})
+	s.evidence.mutex.Unlock()
+	time.Sleep(duration)
+}
+
+// findDetectionDeadline returns the end of the first registrationAllowance after start in
+// which neither m nor a coordinator had an outage. The history must have ended.
+func (e *evidence) findDetectionDeadline(m *machine, start time.Time) time.Time {
+	for _, o := range e.outages {
+		isRelevant := o.machine == nil || o.machine == m || o.machine.role == coordinatorRole
+		if isRelevant && o.start.Before(start.Add(registrationAllowance)) && o.end.After(start) {
+			start = o.end
+		}
+	}
+	return start.Add(registrationAllowance)
+}
+
+// recordEgress samples the origin's counter before and after a packet, so that the audit sees every window.
+func recordEgress(egress *audit.Origin, wireBytes int) {
+	now, total := time.Now(), egress.Samples[len(egress.Samples)-1].Bytes
+	egress.Samples = append(egress.Samples,
+		audit.CounterSample{Before: now, After: now, Bytes: total}, audit.CounterSample{Before: now, After: now, Bytes: total + int64(wireBytes)})
+}
+
+// describeRun makes the last observations of a history that has ended.
+func (s *swarm) describeRun() audit.Run {
+	run := audit.Run{Deadline: time.Now()}
+	for _, m := range s.members {
+		for index, fault := range m.diskFaults {
+			m.diskFaults[index].DetectionDeadline = s.evidence.findDetectionDeadline(m.machine, fault.Time)
+		}
+		run.Members = append(run.Members, audit.Member{ID: m.invitation.Member, HasRun: true, OutputVerified: m.verifyOutput(), DiskFaults: m.diskFaults})
+	}
+	for _, egress := range s.egress {
+		recordEgress(egress, 0)
+		run.Origins = append(run.Origins, *egress)
+	}
+	run.Observed = s.evidence.observed
+	return run
+}
+
+func (s *swarm) auditHistory(run audit.Run) (Result, error) {
+	if err := audit.WriteRun(s.directory, run); err != nil {
+		return Result{}, err
+	}
+	result, err := audit.Check(s.directory)
+	if err != nil {
+		return Result{}, err
+	}
+	result.CheckWholeRun()
+	digest := sha256.New()
+	for _, m := range s.members {
+		_ = trace.ReadDirectory(m.traceDirectory, func(event trace.Event) { fmt.Fprint(digest, event) }) // The audit reports any error.
+	}
+	return Result{Result: result, TraceDigest: fmt.Sprintf("%.6x", digest.Sum(nil))}, nil
+}

@@ -1,0 +1,153 @@
+package systemsim
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/testbed/audit"
+	"pollen/internal/testbed/simnet"
+)
+
+// FaultKind says what a Fault does.
+type FaultKind string
+
+// The kinds up to Rollback end the machine's process, and start another after the fault's Duration.
+const (
+	Restart      FaultKind = "restart" // an orderly stop
+	Crash        FaultKind = "crash"
+	PowerLoss    FaultKind = "power-loss"
+	Wipe         FaultKind = "wipe"
+	Rollback     FaultKind = "rollback" // the snapshot is taken at Start, and restored some seconds later
+	DiskFull     FaultKind = "disk-full"
+	Offline      FaultKind = "offline"
+	DegradedLink FaultKind = "degraded-link"
+	ClockStep    FaultKind = "clock-step"
+	Partition    FaultKind = "partition"
+	Correction   FaultKind = "correction"
+	Revocation   FaultKind = "revocation"
+)
+
+func listFaultKinds() []FaultKind {
+	return []FaultKind{Restart, Crash, PowerLoss, Wipe, Rollback, DiskFull, Offline, DegradedLink, ClockStep, Partition, Correction, Revocation}
+}
+
+// Fault is one entry of the fault schedule.
+type Fault struct {
+	Kind FaultKind
+	// Machine is the name of the target. It is empty for a Partition or a Correction.
+	Machine string
+	// Start is postponed while an earlier fault has the same resource.
+	Start, Duration time.Duration
+	// Seed determines the details, such as the write at which a process crashes.
+	Seed uint64
+}
+
+// getResource names what the fault needs exclusively.
+func (f Fault) getResource() string {
+	switch f.Kind {
+	case Restart, Crash, PowerLoss, Wipe, Rollback, DiskFull:
+		return f.Machine
+	case Offline, DegradedLink:
+		return f.Machine + " link"
+	default:
+		return string(f.Kind)
+	}
+}
+
+// runSchedule starts each machine at its arrival, and returns when the last fault has ended.
+func (s *swarm) runSchedule() {
+	queues := map[string][]Fault{}
+	var resources []string // in a fixed order, unlike the keys of queues
+	for _, m := range s.machines {
+		resources = append(resources, m.name)
+	}
+	for _, fault := range s.plan.Faults {
+		resource := fault.getResource()
+		if queues[resource] == nil && s.findMachine(resource) == nil {
+			resources = append(resources, resource)
+		}
+		queues[resource] = append(queues[resource], fault)
+	}
+	var tasks sync.WaitGroup
+	for _, resource := range resources {
+		tasks.Go(func() {
+			if m := s.findMachine(resource); m != nil {
+				s.sleepUntil(m.plan.Arrival)
+				m.startProcess()
+			}
+			for _, fault := range queues[resource] {
+				s.sleepUntil(fault.Start)
+				s.logger.Info("fault begins", "kind", fault.Kind, "machine", fault.Machine)
+				s.injectFault(fault, s.findMachine(fault.Machine), rand.New(rand.NewPCG(fault.Seed, 0)))
+				s.logger.Info("fault ends", "kind", fault.Kind, "machine", fault.Machine)
+			}
+		})
+	}
+	tasks.Wait()
+}
+
+func (s *swarm) sleepUntil(offset time.Duration) { time.Sleep(time.Until(s.start.Add(offset))) }
+
+// injectFault returns when the fault has ended.
+func (s *swarm) injectFault(fault Fault, m *machine, random *rand.Rand) {
+	switch fault.Kind {
+	case Restart, Crash, PowerLoss, Wipe, Rollback:
+		s.replaceProcess(fault, m, random)
+	case DiskFull:
+		m.disk.SetFull(true)
+		s.sleepThroughOutage(m, fault.Duration)
+		m.disk.SetFull(false)
+	case Offline:
+		m.network.SetOffline(true)
+		s.sleepThroughOutage(m, fault.Duration)
+		m.network.SetOffline(false)
+	case DegradedLink:
+		link := m.plan.Link
+		link.Delay, link.Loss = drawLogUniform(random, link.Delay, time.Second), drawLogUniform(random, 0.01, 0.3)
+		link.UplinkBytesPerSecond /= drawLogUniform(random, 1.0, 8)
+		m.network.SetLink(link)
+		s.sleepThroughOutage(m, fault.Duration)
+		m.network.SetLink(m.plan.Link)
+	case ClockStep:
+		m.clock.StepWallTime(time.Duration(1-2*random.IntN(2)) * drawLogUniform(random, 100*time.Millisecond, 400*24*time.Hour))
+	case Partition:
+		var side []*simnet.Host
+		for _, index := range random.Perm(len(s.machines))[:1+random.IntN(len(s.machines)/2)] {
+			side = append(side, s.machines[index].network)
+		}
+		s.network.Partition(side...)
+		s.sleepThroughOutage(nil, fault.Duration)
+		s.network.Heal()
+	case Correction:
+		s.publishVersion(s.drawCorrection(random))
+	case Revocation:
+		s.revokeMember(m)
+	}
+}
+
+func (s *swarm) replaceProcess(fault Fault, m *machine, random *rand.Rand) {
+	switch fault.Kind {
+	case Restart:
+		m.stopProcess()
+	case Crash:
+		m.killProcess(random, (*simnet.Process).Crash)
+		m.disk.Restart()
+	case PowerLoss:
+		m.killProcess(random, (*simnet.Process).LosePower)
+		m.disk.LosePower([]*rand.Rand{nil, random}[random.IntN(2)])
+		m.resetLocalTime()
+	case Wipe:
+		m.killProcess(random, (*simnet.Process).Crash)
+		m.replaceDisk(disktest.New(), audit.DiskFault{Kind: audit.DiskWiped})
+	default:
+		snapshot, snapshotTime := m.disk.Clone(), time.Now()
+		time.Sleep(drawLogUniform(random, 100*time.Millisecond, 10*time.Second))
+		m.killProcess(random, []func(*simnet.Process){(*simnet.Process).Crash, (*simnet.Process).LosePower}[random.IntN(2)])
+		m.replaceDisk(snapshot, audit.DiskFault{Kind: audit.DiskRolledBack, SnapshotTime: snapshotTime})
+	}
+	s.checkFinishedFiles(m)
+	s.sleepThroughOutage(m, fault.Duration)
+	m.startProcess()
+}

@@ -1,0 +1,77 @@
+package systemsim
+
+import (
+	"flag"
+	"fmt"
+	"log/slog"
+	"strings"
+	"testing"
+	"testing/cryptotest"
+	"testing/synctest"
+)
+
+const fixedSeedCount, shortSeedCount = 96, 8
+
+var (
+	selectedSeed     = flag.Uint64("seed", 0, "run only the history of this seed")
+	printsLogs       = flag.Bool("logs", false, "print the nodes' logs")
+	recordsDirectory = flag.String("records", "", "with -seed, keep the traces in this new `directory`")
+)
+
+func TestPackHistories(t *testing.T) {
+	runSeeds(t, fixedSeedCount, func(t *testing.T, seed uint64) { checkHistory(t, DrawPlan(seed)) })
+}
+
+// runSeeds calls check in a subtest for each seed from 1 to seedCount, or for -seed alone.
+func runSeeds(t *testing.T, seedCount uint64, check func(*testing.T, uint64)) {
+	if *selectedSeed != 0 {
+		cryptotest.SetGlobalRandom(t, *selectedSeed)
+		check(t, *selectedSeed)
+		return
+	}
+	if testing.Short() {
+		seedCount = min(seedCount, shortSeedCount)
+	}
+	for seed := uint64(1); seed <= seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			check(t, seed)
+		})
+	}
+}
+
+// checkHistory runs plan in a bubble and fails t on any violation.
+func checkHistory(t *testing.T, plan Plan) (result Result) {
+	directory, logger := *recordsDirectory, slog.New(slog.DiscardHandler)
+	if directory == "" {
+		directory = t.TempDir()
+	}
+	if *printsLogs {
+		logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug}))
+	}
+	hasReturned := false // It stays false if synctest panics for a leaked goroutine.
+	defer func() {
+		if t.Failed() || !hasReturned {
+			testName, _, _ := strings.Cut(t.Name(), "/")
+			command := "go test ./internal/testbed/systemsim -run '^%s$' -seed %d -logs"
+			if isRuntimeSeeded {
+				command = "scripts/histories.sh %[2]d %[2]d -test.run '^%[1]s$' -logs"
+			}
+			t.Logf("%v\nreplay: %s", &plan, fmt.Sprintf(command, testName, plan.Seed))
+		}
+	}()
+	synctest.Test(t, func(t *testing.T) {
+		var err error
+		if result, err = Run(plan, directory, logger); err != nil {
+			t.Error(err)
+		}
+		for rule, violations := range result.Violations {
+			t.Errorf("%d violations of %s: %s", violations.Count, rule, strings.Join(violations.Examples, "\n"))
+		}
+		t.Logf("seed=%d members=%d faults=%d events=%d transfers=%d imbalance=%d residual_excesses=%d budget_share=%.3f recovery_seconds=%.0f digest=%s",
+			plan.Seed, result.MemberCount, len(plan.Faults), result.EventCount, result.GivenCount, result.MaxPairImbalance,
+			result.ResidualExcessCount, result.MaxBudgetShare, result.RecoveryTime.Seconds(), result.TraceDigest)
+	})
+	hasReturned = true
+	return result
+}

@@ -1,0 +1,144 @@
+package systemsim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pollen/internal/peer"
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/platform/host"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/testbed/audit"
+)
+
+const (
+	outputDirectory = "/output"
+	pollInterval    = 250 * time.Millisecond
+)
+
+// member is a machine that runs a peer.
+type member struct {
+	*machine
+	invitation *identity.Invitation
+	// status is the last one of the current process, or nil.
+	status             atomic.Pointer[peer.Status]
+	hasExitedAsRevoked atomic.Bool
+}
+
+func (s *swarm) addMembers() error {
+	numbers, err := s.operator.AddMembers(len(s.plan.Members))
+	if err != nil {
+		return err
+	}
+	authority, err := s.operator.LoadAuthority()
+	if err != nil {
+		return err
+	}
+	for index, number := range numbers {
+		added := &member{
+			machine:    s.addMachine(memberRole, int(number), s.plan.Members[index], nil),
+			invitation: authority.Invite(number, s.operator.Catalog().Coordinators),
+		}
+		added.runNode, added.traceDirectory = added.runPeer, audit.MemberDirectory(s.directory, number)
+		s.members = append(s.members, added)
+	}
+	return nil
+}
+
+func (m *member) runPeer(ctx context.Context, nodeHost host.Host) error {
+	m.status.Store(nil)
+	m.hasExitedAsRevoked.Store(false)
+	startVersion := m.swarm.operator.Catalog().PackVersion()
+	node, err := peer.NewWithRetry(ctx, peer.Config{
+		Invitation: m.invitation, OutputDirectory: outputDirectory, ExitOnComplete: m.plan.ExitsOnComplete,
+		TraceDirectory: m.traceDirectory, Host: nodeHost, Logger: m.logger,
+	})
+	if err != nil && ctx.Err() != nil {
+		return nil // It was stopped while it waited for disk space.
+	} else if err != nil {
+		return err
+	}
+	pollContext, stopPolling := context.WithCancel(ctx)
+	var poller sync.WaitGroup
+	poller.Go(func() {
+		for wait.Sleep(pollContext, pollInterval) {
+			m.checkStatus(node, nodeHost.FS(), startVersion)
+		}
+	})
+	err = node.Run(ctx)
+	stopPolling()
+	poller.Wait()
+	m.checkStatus(node, nodeHost.FS(), startVersion)
+	if errors.Is(err, peer.ErrRevoked) && m.isRevoked() {
+		m.hasExitedAsRevoked.Store(true)
+		return nil
+	}
+	return err
+}
+
+func (m *member) isRevoked() bool { return m.swarm.operator.Catalog().IsRevoked(m.invitation.Member) }
+
+// checkStatus compares the output with each new report of completion, which must be of
+// startVersion, the newest when the process started, or a later one.
+func (m *member) checkStatus(node *peer.Peer, fileSystem disk.FS, startVersion uint64) {
+	status := node.Status()
+	previous := m.status.Swap(&status)
+	m.swarm.evidence.countObservation(audit.StatusReports)
+	if !status.IsComplete() || isComplete(previous, status.Version) {
+		return
+	}
+	if status.Version < startVersion {
+		m.swarm.evidence.addViolation(audit.Completion, "%s started after version %d and reported version %d complete", m.name, startVersion, status.Version)
+	}
+	err := compareOutput(fileSystem, m.swarm.listVersions()[status.Version-1])
+	if err != nil && !errors.Is(err, disktest.ErrCrashed) && isComplete(new(node.Status()), status.Version) {
+		m.swarm.evidence.addViolation(audit.Completion, "%s reported version %d complete, but %v", m.name, status.Version, err)
+	}
+}
+
+func isComplete(status *peer.Status, version uint64) bool {
+	return status != nil && status.IsComplete() && status.Version == version
+}
+
+// isFinished reports whether the member has the newest version or, if revoked, has stopped.
+func (m *member) isFinished() bool {
+	if m.isRevoked() {
+		return m.hasExitedAsRevoked.Load()
+	}
+	return isComplete(m.status.Load(), m.swarm.operator.Catalog().PackVersion()) && m.plan.ExitsOnComplete == m.awaitExit(time.Nanosecond)
+}
+
+// awaitMembers checks liveness. It starts again the members that exited with an earlier catalog.
+func (s *swarm) awaitMembers() {
+	var unfinished []*member
+	for deadline := time.Now().Add(recoveryTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		unfinished = slices.DeleteFunc(slices.Clone(s.members), (*member).isFinished)
+		if len(unfinished) == 0 {
+			return
+		}
+		for _, m := range unfinished {
+			if m.plan.ExitsOnComplete && m.awaitExit(time.Nanosecond) && !m.isFinished() {
+				m.startProcess()
+			}
+		}
+	}
+	for _, m := range unfinished {
+		s.evidence.addViolation(Liveness, "%s (revoked: %v) has not finished %v after the last fault: %+v", m.name, m.isRevoked(), recoveryTimeout, m.status.Load())
+	}
+}
+
+func (s *swarm) revokeMember(target *machine) {
+	s.operatorMutex.Lock()
+	defer s.operatorMutex.Unlock()
+	revoked := s.members[slices.IndexFunc(s.members, func(m *member) bool { return m.machine == target })]
+	if _, err := s.operator.Revoke(fmt.Sprint(revoked.invitation.Member)); err != nil {
+		s.evidence.addViolation(Liveness, "revoke %s: %v", target.name, err)
+	}
+}

@@ -1,0 +1,149 @@
+// Package systemsim runs unmodified peers, origins and coordinators in one process, on a
+// simulated network, disk and clock, and checks each history with the audit.
+//
+// A seed determines the swarm and the fault schedule. The nodes' state and output are on
+// simulated disks. The operator directory and the source files, which nodes only read,
+// and the traces are real files. docs/testing/histories.md describes the checks and replay.
+package systemsim
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"pollen/internal/operator"
+	"pollen/internal/operator/server"
+	"pollen/internal/origin"
+	"pollen/internal/origin/budget"
+	"pollen/internal/platform/host"
+	"pollen/internal/testbed/audit"
+	"pollen/internal/testbed/simnet"
+)
+
+// Liveness is the rule that no process fails or hangs, and that every member completes once faults end.
+const Liveness audit.Rule = "liveness"
+
+const (
+	domain         = ".test"
+	serverPort     = ":7400"
+	stateDirectory = "/state"
+	// recoveryTimeout is the time from the end of the last fault by which every member must be complete.
+	recoveryTimeout = 10 * time.Minute
+)
+
+// Result is the outcome of one history.
+type Result struct {
+	audit.Result
+	// RecoveryTime is the simulated time from the end of the last fault until every member was complete.
+	RecoveryTime time.Duration
+	// TraceDigest is equal for two runs only if all members had the same events at the same times.
+	TraceDigest string
+}
+
+// swarm is the state of one history.
+type swarm struct {
+	plan      Plan
+	directory string
+	start     time.Time
+	logger    *slog.Logger
+	network   *simnet.Network
+	machines  []*machine
+	members   []*member
+	egress    []*audit.Origin // guarded by the network until it is closed
+	evidence  evidence
+
+	operatorMutex sync.Mutex
+	operator      *operator.Directory
+	versions      []fileSet // the first is version 1
+}
+
+// Run executes plan and checks the history. It must be called in a testing/synctest bubble,
+// whose end detects leaked goroutines. directory must be empty, and receives the traces.
+func Run(plan Plan, directory string, logger *slog.Logger) (Result, error) {
+	s, err := newSwarm(plan, directory, logger)
+	if err != nil {
+		return Result{}, err
+	}
+	recoveryTime := s.runHistory()
+	result, err := s.auditHistory(s.describeRun())
+	result.RecoveryTime = recoveryTime
+	return result, err
+}
+
+func newSwarm(plan Plan, directory string, logger *slog.Logger) (s *swarm, err error) {
+	time.Sleep(time.Until(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC))) // A bubble begins in 2000, before any live epoch.
+	s = &swarm{plan: plan, directory: directory, start: time.Now(), logger: logger, network: simnet.New(plan.Seed)}
+	options := operator.InitOptions{Budget: fmt.Sprint(plan.Budget, "B/s")}
+	for index := range plan.Origins {
+		options.Origins = append(options.Origins, s.addOrigin(index).name+domain+serverPort)
+	}
+	for index := range plan.Coordinators {
+		options.Coordinators = append(options.Coordinators, s.addCoordinator(index).name+domain+serverPort)
+	}
+	if s.operator, err = operator.Init(filepath.Join(directory, "operator"), options); err == nil {
+		err = s.addMembers()
+	}
+	if err != nil {
+		s.network.Close()
+		return nil, err
+	}
+	s.publishVersion(drawFiles(rand.New(rand.NewPCG(0, plan.Seed)), plan.FileCount, plan.PackSize))
+	return s, nil
+}
+
+func (s *swarm) addOrigin(index int) *machine {
+	rate := float64(s.plan.Budget) / float64(len(s.plan.Origins))
+	egress := &audit.Origin{Name: formatName(originRole, index), BytesPerSecond: rate, Window: budget.ComputeLimits(int64(rate)).Window}
+	egress.Samples = []audit.CounterSample{{Before: s.start, After: s.start}}
+	s.egress = append(s.egress, egress)
+	m := s.addMachine(originRole, index, s.plan.Origins[index], func(wireBytes int) { recordEgress(egress, wireBytes) })
+	m.runNode = func(ctx context.Context, nodeHost host.Host) error {
+		directory, err := operator.Open(s.operator.Path)
+		if err != nil {
+			return err
+		}
+		return server.RunOrigin(ctx, origin.Config{Directory: directory, Index: index, StateDirectory: stateDirectory, Host: nodeHost, Logger: m.logger}, nil)
+	}
+	return m
+}
+
+func (s *swarm) addCoordinator(index int) *machine {
+	m := s.addMachine(coordinatorRole, index, s.plan.Coordinators[index], nil)
+	m.runNode = func(ctx context.Context, nodeHost host.Host) (err error) {
+		config := server.CoordinatorConfig{Index: index, StateDirectory: stateDirectory, Host: nodeHost, Logger: m.logger}
+		if index == 0 {
+			config.Observer = &s.evidence
+		}
+		if config.Directory, err = operator.Open(s.operator.Path); err != nil {
+			return err
+		}
+		return server.RunCoordinator(ctx, config)
+	}
+	return m
+}
+
+// findMachine returns nil for an unknown name.
+func (s *swarm) findMachine(name string) *machine {
+	if index := slices.IndexFunc(s.machines, func(m *machine) bool { return m.name == name }); index >= 0 {
+		return s.machines[index]
+	}
+	return nil
+}
+
+// runHistory runs the schedule, waits for the members, and stops every process and the network.
+func (s *swarm) runHistory() (recoveryTime time.Duration) {
+	s.runSchedule()
+	faultsEnded := time.Now()
+	s.awaitMembers()
+	recoveryTime = time.Since(faultsEnded)
+	for _, m := range slices.Backward(s.machines) {
+		m.stopProcess()
+	}
+	s.network.Close()
+	return recoveryTime
+}
