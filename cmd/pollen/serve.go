@@ -59,7 +59,7 @@ func newServeCommand() *cobra.Command {
 
 func (o *serveOptions) runBesideOrigin(ctx context.Context, directory *operator.Directory, server *origin.Origin, replica *catalogsync.Replica) error {
 	board := dashboard.Open(directory, server, replica.ListAlerts, o.logger)
-	o.coordinator.config.Meter, o.coordinator.config.Observer = server.Gate(), board
+	o.coordinator.config.Meter, o.coordinator.config.Observer = server.Limiter(), board
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return o.coordinator.runCoordinator(ctx, directory, o.logger) })
 	group.Go(func() error { board.Run(ctx); return nil })

@@ -117,7 +117,7 @@ func TestUpgradeContinuesAReleaseOfB943de2(t *testing.T) {
 	const dashboardURL = "http://" + defaultDashboardAddress
 	// At the full budget, the origin could complete one member before it meets the other.
 	requireNoError(t, swarm.StartServer(t.Context(), "--dashboard", defaultDashboardAddress, "--budget", "20kB/s"))
-	assertContains(t, swarm.Server.ReadLogTail(), "undealt_pieces=0")
+	assertContains(t, swarm.Server.ReadLogTail(), "unassigned_pieces=0")
 	var summary dashboard.Summary
 	swarm.waitUntil("the dashboard answers", func() bool { return requestJSON(t, http.MethodGet, dashboardURL+"/api/summary", "", &summary) })
 	if summary.StatusCounts[dashboard.StatusNotJoined] > 2 || summary.EgressBytes < storedEgressBytes || summary.Alert != "" {

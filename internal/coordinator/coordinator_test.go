@@ -28,7 +28,7 @@ var tradingReport = wire.Report{Content: packContent, State: wire.StateDownloadi
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-// client speaks the protocol without the policy of package mesh.
+// client speaks the protocol without the policy of package discovery.
 type client struct {
 	t    *testing.T
 	conn *transport.Conn
@@ -227,15 +227,15 @@ func TestPublicMemberLearnsItsQuotaWithoutRequestingCandidates(t *testing.T) {
 	restricted.sendMessages(&wire.RouteUpdate{Route: wire.Route{Reachability: wire.Restricted}})
 	for _, test := range []struct {
 		restrictedProgress uint16
-		isReserved         bool
+		hasQuota           bool
 	}{{0, true}, {wire.FullProgress - 1, false}} {
 		report := tradingReport
 		report.Progress = test.restrictedProgress
 		restricted.sendMessages(&report)
 		restricted.requestCandidates(packContent) // The answer shows that the report has been applied.
 		public.sendMessages(&tradingReport)
-		if actual := receiveNext[*wire.UploadQuota](public); actual.Content != packContent || (actual.Percent > 0) != test.isReserved {
-			t.Errorf("%+v: actual reservation %+v", test, actual)
+		if actual := receiveNext[*wire.UploadQuota](public); actual.Content != packContent || (actual.Percent > 0) != test.hasQuota {
+			t.Errorf("%+v: actual quota %+v", test, actual)
 		}
 	}
 }

@@ -36,7 +36,7 @@ func computePositionInterval(current *catalog.Catalog) time.Duration {
 }
 
 // recordGeneration stops the member's older processes, now that the process of current
-// has answered its Welcome. previous is the session that it replaces, or nil.
+// has answered its RegisterResponse. previous is the session that it replaces, or nil.
 func (c *Coordinator) recordGeneration(current, previous *session) {
 	record := c.devices.mergeRecord(wire.DeviceRecord{Member: current.member, Generation: current.generation})
 	current.pushDeviceRecord(record)
@@ -58,7 +58,7 @@ func (c *Coordinator) recordPosition(session *session, isFinal bool) {
 // isPositionFinal reports whether a session that ended with cause was closed by the
 // member, with a verified ledger. A restart must not shorten the member's verification.
 func (s *session) isPositionFinal(cause error) bool {
-	previous := s.welcomedDevice
+	previous := s.initialDevice
 	wasVerified := previous.IsFinal || previous.PositionGeneration == 0 || previous.PositionGeneration == s.generation ||
 		time.Since(s.started) >= wire.VerificationTimeout
 	return wasVerified && !os.IsTimeout(cause) && !errors.Is(cause, net.ErrClosed) && !errors.Is(cause, context.Canceled)
@@ -95,9 +95,9 @@ func (c *Coordinator) applyDevicePage(page *wire.DevicePage) {
 }
 
 // pushDeviceRecord queues record if it tells the member's process anything that its
-// Welcome did not.
+// RegisterResponse did not.
 func (s *session) pushDeviceRecord(record wire.DeviceRecord) {
-	hasOtherPosition := record.PositionGeneration != s.generation && record.Position != s.welcomedDevice.Position
+	hasOtherPosition := record.PositionGeneration != s.generation && record.Position != s.initialDevice.Position
 	if s.generation != 0 && (record.Generation > s.generation || hasOtherPosition) {
 		s.outbox.Enqueue(&record)
 	}

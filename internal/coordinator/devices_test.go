@@ -55,11 +55,11 @@ func TestPositionIsKeptUntilANewerProcessReportsItsOwn(t *testing.T) {
 func TestOlderProcessIsToldOfTheNewerOneByEveryCoordinator(t *testing.T) {
 	for newerIndex := range 2 {
 		cluster := coordinatortest.StartCluster(t, 2)
-		older, olderWelcome := registerProcess(t, cluster, 0, 0)
-		newer, newerWelcome := registerProcess(t, cluster, newerIndex, 0)
+		older, olderResponse := registerProcess(t, cluster, 0, 0)
+		newer, newerResponse := registerProcess(t, cluster, newerIndex, 0)
 		pushed := receiveNext[*wire.DeviceRecord](older)
-		returning, refusal := registerProcess(t, cluster, newerIndex, olderWelcome.Generation)
-		if expected := newerWelcome.Generation; expected <= refusal.Generation || pushed.Generation != expected || refusal.Device.Generation != expected {
+		returning, refusal := registerProcess(t, cluster, newerIndex, olderResponse.Generation)
+		if expected := newerResponse.Generation; expected <= refusal.Generation || pushed.Generation != expected || refusal.Device.Generation != expected {
 			t.Errorf("coordinator %d: actual %+v and %+v, expected the newer generation %d", newerIndex, pushed, refusal, expected)
 		}
 		returning.expectDisconnection()

@@ -30,12 +30,14 @@ func TestSampleStaysBoundedAndFollowsTheShard(t *testing.T) {
 		if _, err := wire.Append(nil, update); err != nil {
 			t.Fatal(err)
 		}
-		if receiver.applyShardUpdate(link, update); len(receiver.swarms.listings) != expectedSize {
+		receiver.applyShardUpdate(link, update)
+		if len(receiver.swarms.listings) != expectedSize {
 			t.Fatalf("the receiver lists %d members, expected %d", len(receiver.swarms.listings), expectedSize)
 		}
 	}
 	for count := 1; count <= 5000; count++ {
-		if sender.addSession(newTradingSession(identity.MemberID(count))); count%100 == 0 {
+		sender.addSession(newTradingSession(identity.MemberID(count)))
+		if count%100 == 0 {
 			synchronize(min(count, wire.MaxShardSampleSize))
 		}
 	}

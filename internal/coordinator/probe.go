@@ -32,7 +32,7 @@ func computeProbeBytes(current *catalog.Catalog) int {
 
 // probe estimates an upload rate from the arrival times of padding.
 type probe struct {
-	// roundTrip is not measured from Welcome to the first padding: a member behind
+	// roundTrip is not measured from RegisterResponse to the first padding: a member behind
 	// NAT waits for its dial-back in between. A probe that long overflows the
 	// router's queue, and retransmissions distort the arrival times.
 	roundTrip time.Duration

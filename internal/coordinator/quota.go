@@ -2,7 +2,7 @@ package coordinator
 
 import "pollen/internal/protocol/wire"
 
-// quotaStepPercent is the smallest change of a reservation that is worth a message.
+// quotaStepPercent is the smallest change of UploadQuota.Percent that is sent.
 const quotaStepPercent = 5
 
 // computeQuota returns the zero value unless the member is public and listed for a pack.

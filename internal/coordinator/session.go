@@ -38,8 +38,8 @@ type session struct {
 	started  time.Time
 	catalogs *catalog.Holder
 	// generation is zero for a process without a ledger.
-	generation     uint64
-	welcomedDevice wire.DeviceRecord
+	generation    uint64
+	initialDevice wire.DeviceRecord
 
 	// These fields belong to the goroutine that receives.
 	report   wire.Report
@@ -96,15 +96,15 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 		return conn.Send(&wire.RegisterResponse{Generation: generation, Device: device})
 	}
 	session := &session{
-		member:         conn.Remote().Member,
-		conn:           conn,
-		outbox:         outbox.New(conn, memberOutboxCapacity, conn.Send),
-		started:        time.Now(),
-		generation:     generation,
-		welcomedDevice: device,
-		report:         register.Report,
-		versions:       register.Versions,
-		catalogs:       c.config.Catalogs,
+		member:        conn.Remote().Member,
+		conn:          conn,
+		outbox:        outbox.New(conn, memberOutboxCapacity, conn.Send),
+		started:       time.Now(),
+		generation:    generation,
+		initialDevice: device,
+		report:        register.Report,
+		versions:      register.Versions,
+		catalogs:      c.config.Catalogs,
 	}
 	defer session.outbox.Close()
 	previous := c.directory.addSession(session)

@@ -12,7 +12,7 @@ import (
 
 const (
 	statusInterval = 2 * time.Second
-	// statusProgressStep is the change in Report.Progress that is worth passing on.
+	// statusProgressStep is the change in Report.Progress that is sent to the observer.
 	statusProgressStep = 10
 )
 

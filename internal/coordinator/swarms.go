@@ -54,7 +54,8 @@ func (s swarms) putListing(listing wire.Listing) {
 func (s swarms) removeListing(member identity.MemberID) {
 	for _, key := range listSwarmKeys(s.listings[member]) {
 		if matcher := s.matchers[key]; matcher != nil {
-			if matcher.Remove(member); matcher.Len() == 0 {
+			matcher.Remove(member)
+			if matcher.Len() == 0 {
 				delete(s.matchers, key)
 			}
 		}

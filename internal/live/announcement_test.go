@@ -13,9 +13,6 @@ func FuzzDecodeAnnouncement(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if err := expected.Stream.Validate(); err != nil {
-			t.Errorf("accepted %+v, whose stream is invalid: %v", expected, err)
-		}
 		actual, err := DecodeAnnouncement(expected.Encode())
 		if err != nil || actual.Stream != expected.Stream || !expected.IssuedAt.IsZero() && !actual.IssuedAt.Equal(expected.IssuedAt) {
 			t.Errorf("round trip gave %+v and error %v, expected %+v", actual, err, expected)

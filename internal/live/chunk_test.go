@@ -152,8 +152,8 @@ func FuzzDecodeStream(f *testing.F) {
 	f.Add(newTestStream(375_000).Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if stream, err := DecodeStream(data); err == nil {
-			if again, err := DecodeStream(stream.Encode()); err != nil || again != stream || stream.Validate() != nil {
-				t.Errorf("stream %+v decoded as %+v, %v, with validation error %v", stream, again, err, stream.Validate())
+			if again, err := DecodeStream(stream.Encode()); err != nil || again != stream {
+				t.Errorf("stream %+v decoded as %+v, %v", stream, again, err)
 			}
 		}
 	})

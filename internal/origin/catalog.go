@@ -72,7 +72,7 @@ func (o *Origin) applyFirstCatalog(current *catalog.Catalog) error {
 // applyCatalog is idempotent, and is not called concurrently. It stops serving a
 // replaced pack even if the current one cannot be opened.
 func (o *Origin) applyCatalog(current *catalog.Catalog) error {
-	o.gate.SetRate(o.computeRate(current))
+	o.limiter.SetRate(o.computeRate(current))
 	for _, held := range o.config.Directory.Catalogs.List() {
 		o.disconnectMembers(held.Revoked)
 	}

@@ -18,8 +18,8 @@ func (f *fixture) startOrigins(originCount, maxSessions int) (servers []*Origin)
 	return servers
 }
 
-// awaitFirstPieces starts empty members, a thousand a second, and waits until each has a piece.
-func (f *fixture) awaitFirstPieces(firstIndex, memberCount int) {
+// waitForFirstPieces starts empty members, a thousand a second, and waits until each has a piece.
+func (f *fixture) waitForFirstPieces(firstIndex, memberCount int) {
 	var members []*memoryConsumer
 	for index := firstIndex; index < firstIndex+memberCount; index++ {
 		members = append(members, f.startMember(identity.MemberID(index+1), nil, originclient.Demand{UploadRate: 1e5 << (index % 5)}))
@@ -43,10 +43,10 @@ func TestMemberOfALargeSwarmConnectsToOneOrigin(t *testing.T) {
 	const originCount, earlyCount, lateCount = 2, 400, 20
 	f := newFixture(t, smallPackSize, "100MB/s", originCount)
 	servers := f.startOrigins(originCount, 0)
-	f.awaitFirstPieces(0, earlyCount)
+	f.waitForFirstPieces(0, earlyCount)
 	before := sumStatuses(servers).HandshakeCount
 	for index := range lateCount {
-		f.awaitFirstPieces(earlyCount+index, 1)
+		f.waitForFirstPieces(earlyCount+index, 1)
 	}
 	if actual := sumStatuses(servers).HandshakeCount - before; actual > lateCount*3/2 {
 		t.Errorf("%d members made %d handshakes, expected one each", lateCount, actual)
@@ -68,7 +68,7 @@ func BenchmarkFlashCrowd(b *testing.B) {
 			for b.Loop() {
 				f := newFixture(b, 1<<20, "2MB/s", crowd.originCount)
 				servers := f.startOrigins(crowd.originCount, crowd.maxSessions)
-				f.awaitFirstPieces(0, crowd.memberCount)
+				f.waitForFirstPieces(0, crowd.memberCount)
 				total := sumStatuses(servers)
 				b.ReportMetric(float64(total.HandshakeCount)/float64(crowd.memberCount), "handshakes/member")
 				b.ReportMetric(float64(total.WireBytes)/float64(crowd.memberCount), "bytes/member")

@@ -21,10 +21,10 @@ import (
 const (
 	// assignmentBurst is the budget time by which assigning may catch up after a late timer.
 	assignmentBurst = 100 * time.Millisecond
-	// maxGateBacklog is the number of waiting writes at which assigning pauses. Pieces
+	// maxLimiterBacklog is the number of waiting writes at which assigning pauses. Pieces
 	// then leave one after another, and each is assigned on current information.
-	maxGateBacklog = 2
-	// demandPollInterval is how often demand that waits for time is looked at.
+	maxLimiterBacklog = 2
+	// demandPollInterval is how often a rate-limited demand is checked again.
 	demandPollInterval = 10 * time.Millisecond
 	// errorLogInterval limits how often a recurring local error is logged.
 	errorLogInterval = 10 * time.Second
@@ -35,7 +35,7 @@ type distribution struct {
 	source   *manifest.Source
 	header   manifest.Header
 	content  wire.ContentID
-	gate     *budget.Limiter
+	limiter  *budget.Limiter
 	counters *counters
 	logger   *slog.Logger
 
@@ -68,7 +68,7 @@ func startDistribution(o *Origin, source *manifest.Source, policy superseed.Conf
 	ctx, cancel := context.WithCancel(context.Background())
 	d := &distribution{
 		source: source, header: source.Header(), content: wire.ContentID(source.Header().ContentID()),
-		gate: o.gate, counters: &o.counters, logger: o.config.Logger,
+		limiter: o.limiter, counters: &o.counters, logger: o.config.Logger,
 		log: o.log, pastAssistBytes: past.assistBytes, pacer: rate.NewLimiter(1, 1),
 		buffers:  sync.Pool{New: func() any { return new(make([]byte, policy.PieceSize)) }},
 		errorLog: rate.Sometimes{Interval: errorLogInterval}, wake: wait.NewSignal(), cancel: cancel,
@@ -81,7 +81,7 @@ func startDistribution(o *Origin, source *manifest.Source, policy superseed.Conf
 	d.isSeeding = d.superSeeder.IsSeeding()
 	d.setLimits(policy)
 	d.logger.Info("serving the pack", "version", d.header.Version, "pieces", policy.PieceCount,
-		"undealt_pieces", d.superSeeder.UnassignedCount(), "budget_bytes_per_second", policy.Rate)
+		"unassigned_pieces", d.superSeeder.UnassignedCount(), "budget_bytes_per_second", policy.Rate)
 	d.goroutines.Go(func() { d.assignPieces(ctx) })
 	d.goroutines.Go(func() { d.maintainSessions(ctx) })
 	d.goroutines.Go(func() { d.monitorSource(ctx) })
@@ -118,7 +118,7 @@ func (d *distribution) close() {
 	d.goroutines.Wait()
 }
 
-// assignPieces starts one transfer whenever the budget has room for it.
+// assignPieces starts one transfer whenever the budget allows it.
 func (d *distribution) assignPieces(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -129,24 +129,24 @@ func (d *distribution) assignPieces(ctx context.Context) {
 		case <-d.wake:
 		case <-timer.C:
 		}
-		if delay, isPending := d.assignAffordablePieces(); isPending {
+		if delay, isPending := d.assignPiecesWithinBudget(); isPending {
 			timer.Reset(delay)
 		}
 	}
 }
 
-// assignAffordablePieces returns how soon to try again without an event.
-func (d *distribution) assignAffordablePieces() (delay time.Duration, isPending bool) {
+// assignPiecesWithinBudget returns how soon to try again without an event.
+func (d *distribution) assignPiecesWithinBudget() (delay time.Duration, isPending bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	defer d.announceStatus()
 	now := time.Now()
-	for d.hasRoomForPiece(now) {
+	for d.hasBudgetForPiece(now) {
 		grant, ok := d.superSeeder.Next(now)
 		if !ok {
 			return demandPollInterval, d.superSeeder.HasDemand()
 		}
-		if d.pacer.TokensAt(now) > 0 { // Aborted transfers leave a debt of at most one piece.
+		if d.pacer.TokensAt(now) > 0 { // Aborted transfers leave a deficit of at most one piece.
 			d.pacer.ReserveN(now, 1)
 		}
 		s := d.sessions[grant.Member]
@@ -158,10 +158,10 @@ func (d *distribution) assignAffordablePieces() (delay time.Duration, isPending 
 	return max(d.computePieceTime()/4, time.Millisecond), true
 }
 
-// hasRoomForPiece requires the mutex. The pacer only keeps transfers from
+// hasBudgetForPiece requires the mutex. The pacer only keeps transfers from
 // overlapping, so after one that was cut short the next need not wait for it.
-func (d *distribution) hasRoomForPiece(now time.Time) bool {
-	return (d.sendingCount == 0 || d.pacer.TokensAt(now) >= 1) && d.gate.CountWaiters(budget.Assist) < maxGateBacklog
+func (d *distribution) hasBudgetForPiece(now time.Time) bool {
+	return (d.sendingCount == 0 || d.pacer.TokensAt(now) >= 1) && d.limiter.CountWaiters(budget.Assist) < maxLimiterBacklog
 }
 
 // computePieceTime returns how long the budget takes to emit one piece.

@@ -49,7 +49,8 @@ func newFixture(tb testing.TB, packSize int, budget string, originCount int) *fi
 }
 
 func (f *fixture) checkError(err error) {
-	if f.Helper(); err != nil {
+	f.Helper()
+	if err != nil {
 		f.Fatal(err)
 	}
 }

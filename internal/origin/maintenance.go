@@ -50,7 +50,7 @@ func (d *distribution) maintainSessions(ctx context.Context) {
 
 func (d *distribution) finishSample(now time.Time) {
 	if lostCount := d.superSeeder.FinishSample(now); lostCount > 0 {
-		d.logger.Info("dealing lost pieces again", "pieces", lostCount)
+		d.logger.Info("assigning lost pieces again", "pieces", lostCount)
 	}
 	d.wake.Notify()
 }
@@ -58,7 +58,7 @@ func (d *distribution) finishSample(now time.Time) {
 func (d *distribution) dropStalledSessions(now time.Time) {
 	timeout := receiptTimeout + time.Duration(d.header.PieceSize)*time.Second/minDownloadRate
 	for _, s := range d.sessions {
-		if len(s.unreceipted) > 0 && s.sendingCount == 0 && now.Sub(s.lastProgress) > timeout {
+		if len(s.unacknowledged) > 0 && s.sendingCount == 0 && now.Sub(s.lastProgress) > timeout {
 			d.dropSession(s)
 		}
 	}
@@ -72,7 +72,7 @@ func (d *distribution) releaseExcessSessions(now time.Time) {
 	for _, s := range d.sessions {
 		states = append(states, superseed.SessionState{
 			Member: s.member, UploadRate: s.demand.UploadRate, MissingCount: s.demand.MissingCount,
-			HasNeed: s.hasNeed, IsReceiving: s.sendingCount+len(s.unreceipted) > 0,
+			HasNeed: s.hasNeed, IsReceiving: s.sendingCount+len(s.unacknowledged) > 0,
 		})
 	}
 	for _, release := range d.sessionLimit.ReleaseExcess(now, states, d.budgetRate) {

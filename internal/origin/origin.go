@@ -1,7 +1,7 @@
 // Package origin is the server that holds the pack, and the only node that gives
 // pieces without a swap.
 //
-// superseed.Super-seeder decides who gets which piece, and budget.Limiter when it may be
+// superseed.Seeder decides who gets which piece, and budget.Limiter when it may be
 // sent. This package connects them to members, and follows the catalog: a new
 // version, a revocation or a changed budget takes effect without a restart.
 // Every piece is verified against the manifest before it is sent.
@@ -38,7 +38,7 @@ import (
 )
 
 const (
-	// firstMessageTimeout limits how long a connection may stay without a purpose.
+	// firstMessageTimeout limits the wait for the message that opens a session.
 	firstMessageTimeout = 10 * time.Second
 	// versionRetryInterval is how long a member waits if its version is not the origin's.
 	versionRetryInterval = 2 * time.Second
@@ -69,7 +69,7 @@ type Config struct {
 // Origin serves a pack within a budget. It is safe for concurrent use.
 type Origin struct {
 	config       Config
-	gate         *budget.Limiter
+	limiter      *budget.Limiter
 	endpoint     *transport.Endpoint
 	lock         io.Closer
 	log          *deliveryLog
@@ -97,19 +97,20 @@ func New(config Config) (*Origin, error) {
 	if rate < budget.MinRate {
 		return nil, fmt.Errorf("this origin's budget is %d bytes per second and must be at least %d; publish a pack or state the budget in bytes, such as 72GB/h", rate, budget.MinRate)
 	}
-	o.gate = budget.NewLimiter(rate, config.Trace)
+	o.limiter = budget.NewLimiter(rate, config.Trace)
 	self, err := config.Directory.LoadIdentity(identity.RoleOrigin)
 	if err != nil {
 		return nil, err
 	}
-	o.live = liveseed.New(liveseed.Config{OperatorKey: self.OperatorKey(), Gate: o.gate, Share: o.getShare, Host: config.Host, Logger: config.Logger})
+	o.live = liveseed.New(liveseed.Config{OperatorKey: self.OperatorKey(), Limiter: o.limiter, Share: o.getShare, Host: config.Host, Logger: config.Logger})
 	o.log = newDeliveryLog(config.Host.FS(), config.StateDirectory, config.Logger)
 	o.lock, err = disk.LockDirectoryIfWritable(config.Host.FS(), config.StateDirectory)
 	if err != nil {
 		return nil, fmt.Errorf("lock the origin's state directory: %w", err)
 	}
-	if err = o.applyFirstCatalog(current); err == nil {
-		o.endpoint, err = transport.Listen(transport.Config{Identity: self, Host: config.Host, Address: config.ListenAddress, Meter: o.gate})
+	err = o.applyFirstCatalog(current)
+	if err == nil {
+		o.endpoint, err = transport.Listen(transport.Config{Identity: self, Host: config.Host, Address: config.ListenAddress, Meter: o.limiter})
 	}
 	if err != nil {
 		return nil, errors.Join(err, o.closeState())
@@ -118,7 +119,7 @@ func New(config Config) (*Origin, error) {
 }
 
 // Limiter returns the budget that everything else in the process must share.
-func (o *Origin) Gate() *budget.Limiter { return o.gate }
+func (o *Origin) Limiter() *budget.Limiter { return o.limiter }
 
 // Endpoint returns the endpoint on which the origin listens.
 func (o *Origin) Endpoint() *transport.Endpoint { return o.endpoint }
@@ -126,7 +127,7 @@ func (o *Origin) Endpoint() *transport.Endpoint { return o.endpoint }
 // Run serves members until ctx is done.
 func (o *Origin) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { o.gate.Run(ctx); return nil })
+	group.Go(func() error { o.limiter.Run(ctx); return nil })
 	group.Go(func() error { o.followCatalog(ctx); return nil })
 	group.Go(func() error { return o.acceptConnections(ctx, group) })
 	group.Go(func() error { return o.live.Run(ctx) })

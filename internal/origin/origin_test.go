@@ -177,7 +177,8 @@ func (f *fixture) exchangeMessages(member identity.MemberID, messages ...wire.Me
 	f.checkError(conn.SetReadDeadline(time.Now().Add(30 * time.Second)))
 	for err = conn.Send(messages...); err == nil; {
 		var reply wire.Message
-		if reply, err = conn.Receive(); err == nil {
+		reply, err = conn.Receive()
+		if err == nil {
 			replies = append(replies, reply)
 		}
 	}

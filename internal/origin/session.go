@@ -38,13 +38,13 @@ type session struct {
 	writes *outbox.Queue[func()] // in turn, so that each keeps its budget priority
 
 	// The distribution's mutex guards the rest.
-	demand       wire.PackDemand
-	hasNeed      bool  // demand is not used up
-	sendingCount int   // transfers that have not finished writing
-	unreceipted  []int // pieces whose write has begun
-	lastProgress time.Time
-	demandLimit  *rate.Limiter
-	demandCredit int
+	demand         wire.PackDemand
+	hasNeed        bool  // demand is not used up
+	sendingCount   int   // transfers that have not finished writing
+	unacknowledged []int // pieces whose write has begun
+	lastProgress   time.Time
+	demandLimit    *rate.Limiter
+	demandCredit   int
 }
 
 // serveMember handles one member's messages until the connection ends.
@@ -133,11 +133,11 @@ func (d *distribution) applyDemand(s *session, demand *wire.PackDemand) error {
 }
 
 func (d *distribution) applyReceipt(s *session, receipt *wire.PackReceipt) error {
-	index := slices.Index(s.unreceipted, receipt.Piece)
+	index := slices.Index(s.unacknowledged, receipt.Piece)
 	if index < 0 {
 		return fmt.Errorf("%w: receipt for piece %d, which was not sent", wire.ErrMalformed, receipt.Piece)
 	}
-	s.unreceipted = slices.Delete(s.unreceipted, index, index+1)
+	s.unacknowledged = slices.Delete(s.unacknowledged, index, index+1)
 	s.lastProgress = time.Now()
 	s.demandCredit = min(s.demandCredit+1, demandBurst)
 	outcome := superseed.GrantDelivered
@@ -150,7 +150,7 @@ func (d *distribution) applyReceipt(s *session, receipt *wire.PackReceipt) error
 
 func (d *distribution) applyHoldings(s *session, holdings *wire.Holdings) error {
 	if !s.demandLimit.Allow() {
-		return fmt.Errorf("%w: over %d survey replies a second", wire.ErrMalformed, demandRate)
+		return fmt.Errorf("%w: over %d sample replies a second", wire.ErrMalformed, demandRate)
 	}
 	held, err := bitmap.Decode(holdings.Data, d.header.PieceCount())
 	if err == nil && d.superSeeder.AddSampleReply(s.member, held) {
@@ -163,7 +163,7 @@ func (d *distribution) applyHoldings(s *session, holdings *wire.Holdings) error 
 func (d *distribution) announceStatus() {
 	isSeeding, isDamaged := d.superSeeder.IsSeeding(), len(d.readErrors) > 0
 	if isSeeding != d.isSeeding {
-		d.logger.Info("first copy", "undealt_pieces", d.superSeeder.UnassignedCount(), "members", len(d.sessions))
+		d.logger.Info("first copy", "unassigned_pieces", d.superSeeder.UnassignedCount(), "members", len(d.sessions))
 	} else if isDamaged == d.isDamaged {
 		return
 	}

@@ -74,7 +74,7 @@ func TestRestoredVersionIsNotAssignedAgain(t *testing.T) {
 	f.publishPack()
 	server, _ = f.startOrigin(Config{})
 	if actual := server.Status().UnassignedCount; actual != 0 {
-		t.Errorf("undealt pieces: actual %d, expected 0", actual)
+		t.Errorf("unassigned pieces: actual %d, expected 0", actual)
 	}
 }
 
@@ -90,7 +90,7 @@ func TestUnwritableStateStopsNeitherServingNorCorrections(t *testing.T) {
 	f.waitForVersion(server)
 	expected := server.Status().UnassignedCount
 	if expected < 1 || expected > 3 {
-		t.Errorf("undealt pieces of the correction: actual %d, expected 1 to 3", expected)
+		t.Errorf("unassigned pieces of the correction: actual %d, expected 1 to 3", expected)
 	}
 	f.checkError(os.Remove(obstacle))
 	f.waitUntil("the log is written", func() bool {
@@ -100,7 +100,7 @@ func TestUnwritableStateStopsNeitherServingNorCorrections(t *testing.T) {
 	stop()
 	server, _ = f.startOrigin(config)
 	if actual := server.Status().UnassignedCount; actual != expected {
-		t.Errorf("undealt pieces after a restart: actual %d, expected %d", actual, expected)
+		t.Errorf("unassigned pieces after a restart: actual %d, expected %d", actual, expected)
 	}
 }
 

@@ -37,7 +37,7 @@ type counters struct {
 // Status returns a snapshot.
 func (o *Origin) Status() Status {
 	status := Status{
-		Rate: o.computeRate(o.config.Directory.Catalog()), WireBytes: o.gate.SpentBytes(),
+		Rate: o.computeRate(o.config.Directory.Catalog()), WireBytes: o.limiter.SpentBytes(),
 		HandshakeCount: o.counters.handshakeCount.Load(), Live: o.live.Totals(),
 	}
 	for reason := range status.GrantedBytes {

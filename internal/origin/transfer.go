@@ -62,7 +62,7 @@ func (d *distribution) sendPiece(s *session, grant superseed.Grant, proof, data 
 
 	s.waitForWrite(func() {
 		d.mutex.Lock()
-		s.unreceipted = append(s.unreceipted, grant.Piece)
+		s.unacknowledged = append(s.unacknowledged, grant.Piece)
 		d.mutex.Unlock()
 		s.sendMessages(grantPriorities[grant.Reason], messages...)
 	})

@@ -210,7 +210,7 @@ func (p *Peer) Run(ctx context.Context) error {
 	downloadContext, stopDownload := context.WithCancelCause(ctx)
 	var services sync.WaitGroup
 	services.Go(func() { stopDownload(p.discovery.Run(serviceContext)) })
-	services.Go(func() { stopDownload(p.discovery.AwaitReplacement(serviceContext)) })
+	services.Go(func() { stopDownload(p.discovery.WaitForReplacement(serviceContext)) })
 	services.Go(func() { p.engine.Run(serviceContext) })
 	services.Go(func() { stopDownload(p.viewer.Run(serviceContext)) })
 	services.Go(func() { p.acceptPartners(serviceContext) })

@@ -1,7 +1,7 @@
 // Package broadcast is the feed: it turns an encoder's segments into signed chunks
 // and delivers them to the origins.
 //
-// Viewers pay for one chunk with pieces of the next, so chunks never stop: padding
+// Viewers swap pieces of chunk n+1 for those of chunk n, so chunks never stop: padding
 // fills the pre-roll and every pause of the encoder, and ends the stream. A chunk's
 // sequence number is durably used up before the chunk is signed, so no number is
 // ever signed twice. Each run is a new epoch with a clock of its own.
@@ -89,7 +89,8 @@ func Run(ctx context.Context, config Config) error {
 	if err := checkBudget(b.stream, float64(config.Rate), config.Budget); err != nil {
 		return err
 	}
-	if b.endpoint, err = transport.Listen(transport.Config{Identity: config.Feed, Host: config.Host, Address: config.ListenAddress}); err != nil {
+	b.endpoint, err = transport.Listen(transport.Config{Identity: config.Feed, Host: config.Host, Address: config.ListenAddress})
+	if err != nil {
 		return err
 	}
 	config.Logger.Info("broadcasting; the pre-roll lasts until the first segment", "epoch", epoch,

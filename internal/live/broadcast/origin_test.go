@@ -41,7 +41,8 @@ func TestOriginClosesInvalidSessionsAndKeepsStreaming(t *testing.T) {
 		for err == nil {
 			_, err = conn.Receive()
 		}
-		if err = errors.Join(err, conn.Close(), endpoint.Close()); errors.Is(err, os.ErrDeadlineExceeded) {
+		err = errors.Join(err, conn.Close(), endpoint.Close())
+		if errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Errorf("%s: the origin kept the connection open", name)
 		}
 	}

@@ -92,7 +92,8 @@ func (p *publisher) publishSegment(segment hls.Segment) error {
 		p.config.Logger.Warn("viewers may miss a segment", "segment", stream.NextSegment, "skipped", isTooLarge, "cause", err)
 	}
 	segment.IsDiscontinuity = segment.IsDiscontinuity || p.isDiscontinuous
-	if p.hasMedia, p.isDiscontinuous = true, isTooLarge; isTooLarge {
+	p.hasMedia, p.isDiscontinuous = true, isTooLarge
+	if isTooLarge {
 		return nil
 	}
 	return p.publishChunk(segment, false)

@@ -154,7 +154,8 @@ func TestLiveLatencyThrottlesThePack(t *testing.T) {
 	}
 	actual := []float64{runStep(0), runStep(time.Second), runStep(100 * time.Millisecond)}
 	picker.Advance(time.Minute)
-	if actual = append(actual, runStep(time.Second)); !slices.Equal(actual, []float64{math.MaxFloat64, 75, 78.75, math.MaxFloat64}) {
+	actual = append(actual, runStep(time.Second))
+	if !slices.Equal(actual, []float64{math.MaxFloat64, 75, 78.75, math.MaxFloat64}) {
 		t.Errorf("limits %v, expected none, 75, 78.75, and none after the stream", actual)
 	}
 }
@@ -173,7 +174,8 @@ func runLiveSeeder(viewerCount int, copies float64, setDemands func(*Seeder, liv
 		for now := chunk.Published; now < chunk.Published+4*time.Second; now += 10 * time.Millisecond {
 			setDemands(seeder, chunk)
 			for assignment, ok := seeder.Next(now); ok; assignment, ok = seeder.Next(now) {
-				if seeder.Acknowledge(now, assignment.Member); assignment.IsGrant {
+				seeder.Acknowledge(now, assignment.Member)
+				if assignment.IsGrant {
 					grants[assignment.Member]++
 				} else {
 					seeds[assignment.Piece]++

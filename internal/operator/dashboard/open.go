@@ -18,7 +18,7 @@ func Open(directory *operator.Directory, server *origin.Origin, listServerAlerts
 	return New(Config{
 		StatePath:      filepath.Join(directory.StateDirectory(identity.RoleCoordinator), "dashboard"),
 		GetJob:         func() Job { return describeJob(directory, server, listServerAlerts()) },
-		GetEgressBytes: server.Gate().SpentBytes,
+		GetEgressBytes: server.Limiter().SpentBytes,
 		LoadRoster:     (&rosterCache{directory: directory}).loadRoster,
 		Now:            time.Now,
 		Logger:         logger,

@@ -33,7 +33,7 @@ func startSeeder(t *testing.T) *testSeeder {
 	endpoint := coordinatortest.Listen(t, identitytest.NewServer(t, s.authority, identity.RoleOrigin), "127.0.0.1:0")
 	s.address = endpoint.Address().String()
 	seeder := New(Config{
-		OperatorKey: s.authority.PublicKey(), Gate: budget.NewLimiter(20e6, nil), Share: func() float64 { return 1 },
+		OperatorKey: s.authority.PublicKey(), Limiter: budget.NewLimiter(20e6, nil), Share: func() float64 { return 1 },
 		Host:   host.Host{Clock: hosttest.LocalClock(func() time.Duration { return time.Duration(s.now.Load()) })},
 		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})

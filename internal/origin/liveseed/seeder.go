@@ -29,15 +29,15 @@ import (
 
 const (
 	assignmentInterval = 10 * time.Millisecond
-	// maxGateBacklog is the budget time that assigned pieces may wait for. Beyond it,
-	// handshakes are using the budget, and more assigns would only go stale.
-	maxGateBacklog = 100 * time.Millisecond
+	// maxLimiterBacklog is the budget time that assigned pieces may wait for. Beyond it,
+	// handshakes are using the budget, and further assignments would expire unsent.
+	maxLimiterBacklog = 100 * time.Millisecond
 )
 
 // Config holds a Seeder's dependencies.
 type Config struct {
 	OperatorKey ed25519.PublicKey
-	Gate        *budget.Limiter
+	Limiter     *budget.Limiter
 	// Share returns this origin's fraction of the budget of all origins.
 	Share  func() float64
 	Host   host.Host
@@ -125,8 +125,8 @@ func (s *Seeder) Totals() Totals {
 
 // assignPieces queues what the budget allows, and reports whether a chunk is unexpired.
 func (s *Seeder) assignPieces() bool {
-	refillRate, share := s.config.Gate.Limits().RefillRate, s.config.Share()
-	waiterCount := s.config.Gate.CountWaiters(budget.LiveGrant)
+	refillRate, share := s.config.Limiter.Limits().RefillRate, s.config.Share()
+	waiterCount := s.config.Limiter.CountWaiters(budget.LiveGrant)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now, stream := s.config.Host.LocalTime(), s.follower.Stream
@@ -135,19 +135,18 @@ func (s *Seeder) assignPieces() bool {
 	})
 	pieceRate := refillRate / stream.PieceCost()
 	s.policy.SetBudget(pieceRate, share)
-	for float64(waiterCount) <= pieceRate*maxGateBacklog.Seconds() {
+	for float64(waiterCount) <= pieceRate*maxLimiterBacklog.Seconds() {
 		assignment, ok := s.policy.Next(now)
 		if !ok {
 			break
 		}
-		s.queueAssignment(assignment)
+		s.queueAssignmentLocked(assignment)
 	}
 	return len(s.chunks) > 0
 }
 
-// queueAssignment requires s.mutex, like findChunk.
-func (s *Seeder) queueAssignment(assignment policy.Assignment) {
-	chunk := s.findChunk(assignment.Piece.Sequence)
+func (s *Seeder) queueAssignmentLocked(assignment policy.Assignment) {
+	chunk := s.findChunkLocked(assignment.Piece.Sequence)
 	if chunk == nil {
 		return
 	}
@@ -159,7 +158,7 @@ func (s *Seeder) queueAssignment(assignment policy.Assignment) {
 	s.viewers[assignment.Member].enqueueMessage(priority, func() (wire.Message, error) { return chunk.ReadPiece(assignment.Piece.Index) })
 }
 
-func (s *Seeder) findChunk(sequence uint64) *live.Chunk {
+func (s *Seeder) findChunkLocked(sequence uint64) *live.Chunk {
 	for _, chunk := range s.chunks {
 		if chunk.Sequence == sequence {
 			return chunk

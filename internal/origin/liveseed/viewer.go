@@ -62,20 +62,20 @@ func (s *Seeder) handleViewerMessage(member identity.MemberID, viewer *session, 
 	}
 	switch message := message.(type) {
 	case *wire.LiveProbe:
-		s.answerProbe(member, viewer)
+		s.answerProbeLocked(member, viewer)
 	case *wire.LiveReceipt:
 		s.policy.Acknowledge(s.config.Host.LocalTime(), member)
 	case *wire.LiveDemand:
-		return s.handleDemand(member, message)
+		return s.handleDemandLocked(member, message)
 	default:
 		return fmt.Errorf("%w: unexpected %T from a viewer", wire.ErrMalformed, message)
 	}
 	return nil
 }
 
-// answerProbe also admits the viewer to the current epoch, whose clock it will then
-// have before any piece. Like handleDemand, it requires s.mutex.
-func (s *Seeder) answerProbe(member identity.MemberID, viewer *session) {
+// answerProbeLocked also admits the viewer to the current epoch, whose clock it will then
+// have before any piece.
+func (s *Seeder) answerProbeLocked(member identity.MemberID, viewer *session) {
 	status := &wire.LiveStatus{IsReply: true, PreviousEpoch: s.previous.Epoch, PreviousNextSegment: s.previous.NextSegment}
 	if stream := s.follower.Stream; stream.Epoch != 0 {
 		status.Stream, status.Time = stream.Encode(), s.follower.Clock.ToStreamTime(s.config.Host.LocalTime())
@@ -84,16 +84,17 @@ func (s *Seeder) answerProbe(member identity.MemberID, viewer *session) {
 	viewer.enqueueControl(status)
 }
 
-func (s *Seeder) handleDemand(member identity.MemberID, message *wire.LiveDemand) (err error) {
+func (s *Seeder) handleDemandLocked(member identity.MemberID, message *wire.LiveDemand) (err error) {
 	if message.Count < 0 || message.Count > live.MaxDataPieceCount {
 		return fmt.Errorf("%w: demand for %d pieces, expected 0 to %d", wire.ErrMalformed, message.Count, live.MaxDataPieceCount)
 	}
 	var demand policy.Demand
 	if message.Sequence == 0 {
 		demand.Count = min(message.Count, 1)
-	} else if chunk := s.findChunk(message.Sequence); chunk != nil {
+	} else if chunk := s.findChunkLocked(message.Sequence); chunk != nil {
 		demand.Count, demand.Sequence = message.Count, message.Sequence
-		if demand.Excluded, err = bitmap.Decode(message.Excluded, chunk.PieceCount()); err != nil {
+		demand.Excluded, err = bitmap.Decode(message.Excluded, chunk.PieceCount())
+		if err != nil {
 			return err
 		}
 	}

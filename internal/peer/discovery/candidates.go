@@ -45,32 +45,32 @@ type selection struct {
 	excluded map[identity.MemberID]bool
 }
 
-func (m *Service) getQueue(content wire.ContentID) *candidateQueue {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.queues[content] == nil {
-		m.queues[content] = &candidateQueue{semaphore: make(chan struct{}, 1), limiter: rate.NewLimiter(1, introductionBurst)}
+func (s *Service) getQueue(content wire.ContentID) *candidateQueue {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.queues[content] == nil {
+		s.queues[content] = &candidateQueue{semaphore: make(chan struct{}, 1), limiter: rate.NewLimiter(1, introductionBurst)}
 	}
-	return m.queues[content]
+	return s.queues[content]
 }
 
-// awaitCandidate returns a member to connect to, reserved in the address book.
-func (m *Service) awaitCandidate(ctx context.Context, content wire.ContentID, skip func(identity.MemberID) bool) (wire.Contact, error) {
-	queue := m.getQueue(content)
+// waitForCandidate returns a member to connect to, for which it has called beginAttempt.
+func (s *Service) waitForCandidate(ctx context.Context, content wire.ContentID, skip func(identity.MemberID) bool) (wire.Contact, error) {
+	queue := s.getQueue(content)
 	select {
 	case queue.semaphore <- struct{}{}:
 		defer func() { <-queue.semaphore }()
 	case <-ctx.Done():
 	}
 	for ctx.Err() == nil {
-		sourcesChanged := m.sourcesChanged.Changed()
-		selection := m.prepareSelection(content, skip)
-		if candidate, found := m.takeFromQueue(queue, selection); found {
+		sourcesChanged := s.sourcesChanged.Changed()
+		selection := s.prepareSelection(content, skip)
+		if candidate, found := s.takeFromQueue(queue, selection); found {
 			return candidate, nil
 		}
-		if maximumAge := m.requestIntroductions(queue, selection); maximumAge > 0 {
-			m.requestGossip(content)
-			if candidate, found := m.takeFromAddressBook(selection, maximumAge); found {
+		if maximumAge := s.requestIntroductions(queue, selection); maximumAge > 0 {
+			s.requestGossip(content)
+			if candidate, found := s.takeFromAddressBook(selection, maximumAge); found {
 				return candidate, nil
 			}
 		}
@@ -84,15 +84,15 @@ func (m *Service) awaitCandidate(ctx context.Context, content wire.ContentID, sk
 }
 
 // prepareSelection decides for every member in the address book whether it is excluded.
-func (m *Service) prepareSelection(content wire.ContentID, skip func(identity.MemberID) bool) selection {
-	report, self := m.describeSelf()
-	now, snapshot := time.Now(), m.documents.Snapshot()
-	m.mutex.Lock()
-	excluded := make(map[identity.MemberID]bool, len(m.book.entries))
-	for member, entry := range m.book.entries {
+func (s *Service) prepareSelection(content wire.ContentID, skip func(identity.MemberID) bool) selection {
+	report, self := s.describeSelf()
+	now, snapshot := time.Now(), s.documents.Snapshot()
+	s.mutex.Lock()
+	excluded := make(map[identity.MemberID]bool, len(s.book.entries))
+	for member, entry := range s.book.entries {
 		excluded[member] = now.Before(entry.retryAt)
 	}
-	m.mutex.Unlock()
+	s.mutex.Unlock()
 	for member, isDelayed := range excluded {
 		excluded[member] = isDelayed || snapshot.Catalog.IsRevoked(member) || skip(member)
 	}
@@ -105,16 +105,16 @@ func (s selection) isEligible(member identity.MemberID) bool {
 	return isKnown && !isExcluded
 }
 
-func (m *Service) takeFromQueue(queue *candidateQueue, selection selection) (wire.Contact, bool) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+func (s *Service) takeFromQueue(queue *candidateQueue, selection selection) (wire.Contact, bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if time.Now().After(queue.expires) {
 		queue.members = nil
 	}
 	for index, member := range queue.members {
-		if entry := m.book.entries[member]; entry != nil && selection.isEligible(member) {
+		if entry := s.book.entries[member]; entry != nil && selection.isEligible(member) {
 			queue.members = slices.Delete(queue.members, index, index+1)
-			return reserveEntry(entry), true
+			return beginAttempt(entry), true
 		}
 	}
 	return wire.Contact{}, false
@@ -122,29 +122,29 @@ func (m *Service) takeFromQueue(queue *candidateQueue, selection selection) (wir
 
 // takeFromAddressBook selects from the members in the address book that were
 // seen within maximumAge, the recent ones first.
-func (m *Service) takeFromAddressBook(selection selection, maximumAge time.Duration) (wire.Contact, bool) {
+func (s *Service) takeFromAddressBook(selection selection, maximumAge time.Duration) (wire.Contact, bool) {
 	requester, now := selection.self, time.Now()
 	if selection.content == selection.report.Stream {
 		requester.UploadRate = 0 // An unknown rate is matched randomly, as a stream requires.
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, ageLimit := range []time.Duration{match.ComputeCandidateLifetime(now.Sub(m.started)), maximumAge} {
-		candidate, found := m.book.matcher.PickCandidate(requester, func(member identity.MemberID) bool {
-			entry := m.book.entries[member]
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, ageLimit := range []time.Duration{match.ComputeCandidateLifetime(now.Sub(s.started)), maximumAge} {
+		candidate, found := s.book.matcher.PickCandidate(requester, func(member identity.MemberID) bool {
+			entry := s.book.entries[member]
 			needsSignal := entry.contact.Route.Reachability != wire.Public && !requester.Route.SharesRouter(entry.contact.Route)
 			return now.Sub(entry.lastSeen) > ageLimit || !selection.isEligible(member) || !entry.tradesContent(selection.content) ||
-				(needsSignal && len(m.listSignalPathsLocked(member)) == 0)
+				(needsSignal && len(s.listSignalPathsLocked(member)) == 0)
 		})
 		if found {
-			return reserveEntry(m.book.entries[candidate.Member]), true
+			return beginAttempt(s.book.entries[candidate.Member]), true
 		}
 	}
 	return wire.Contact{}, false
 }
 
-// reserveEntry excludes entry from selection for the duration of a connection attempt.
-func reserveEntry(entry *bookEntry) wire.Contact {
+// beginAttempt excludes entry from selection for the duration of a connection attempt.
+func beginAttempt(entry *bookEntry) wire.Contact {
 	entry.retryAt = time.Now().Add(connectTimeout)
 	return entry.contact
 }
@@ -153,9 +153,9 @@ func reserveEntry(entry *bookEntry) wire.Contact {
 // allows it. It returns the age up to which the address book may be used
 // meanwhile: zero if an answer is due soon, because many members in the book
 // have completed or left, and unlimited if the coordinator does not answer.
-func (m *Service) requestIntroductions(queue *candidateQueue, selection selection) (maximumAge time.Duration) {
-	m.mutex.Lock()
-	session := m.session
+func (s *Service) requestIntroductions(queue *candidateQueue, selection selection) (maximumAge time.Duration) {
+	s.mutex.Lock()
+	session := s.session
 	isDue := session != nil && queue.requested.IsZero() && queue.limiter.Allow()
 	if isDue {
 		queue.requested = time.Now()
@@ -164,9 +164,9 @@ func (m *Service) requestIntroductions(queue *candidateQueue, selection selectio
 	case session == nil || (isPending && time.Since(queue.requested) >= lateAnswerDelay):
 		maximumAge = math.MaxInt64
 	case !isPending && queue.limiter.Limit() < rate.Every(lateAnswerDelay):
-		maximumAge = match.ComputeCandidateLifetime(time.Since(m.started))
+		maximumAge = match.ComputeCandidateLifetime(time.Since(s.started))
 	}
-	m.mutex.Unlock()
+	s.mutex.Unlock()
 	if isDue {
 		session.requestCandidates(&selection.report, &wire.CandidateRequest{
 			Content:  selection.content,
@@ -177,35 +177,36 @@ func (m *Service) requestIntroductions(queue *candidateQueue, selection selectio
 	return maximumAge
 }
 
-func (m *Service) acceptIntroductions(answer *wire.Candidates) {
-	now, uptime := time.Now(), time.Since(m.started)
-	m.updateSources(func() {
-		queue := m.queues[answer.Content]
+func (s *Service) acceptIntroductions(answer *wire.Candidates) {
+	now, uptime := time.Now(), time.Since(s.started)
+	s.updateSources(func() {
+		queue := s.queues[answer.Content]
 		if queue == nil {
 			return
 		}
-		if queue.shortAnswerCount++; len(answer.Contacts) >= match.CandidateBatchSize {
+		queue.shortAnswerCount++
+		if len(answer.Contacts) >= match.CandidateBatchSize {
 			queue.shortAnswerCount = 0
 		}
 		queue.limiter.SetLimit(rate.Every(match.ComputeIntroductionInterval(uptime, queue.shortAnswerCount)))
 		queue.members, queue.requested, queue.expires = nil, time.Time{}, now.Add(match.ComputeCandidateLifetime(uptime))
 		for _, contact := range answer.Contacts {
-			m.book.addContact(contact, answer.Content, now)
+			s.book.addContact(contact, answer.Content, now)
 			queue.members = append(queue.members, contact.Member)
 		}
 	})
 }
 
 // addFallbackContacts adds contacts as old entries, which are used only without a coordinator.
-func (m *Service) addFallbackContacts(contacts []wire.Contact) {
-	current := m.documents.Snapshot().Catalog
+func (s *Service) addFallbackContacts(contacts []wire.Contact) {
+	current := s.documents.Snapshot().Catalog
 	if current == nil || current.Manifest == nil {
 		return
 	}
-	m.updateSources(func() {
+	s.updateSources(func() {
 		for _, contact := range contacts {
-			if m.book.entries[contact.Member] == nil {
-				m.book.addContact(contact, wire.ContentID(current.Manifest.ContentID()), time.Now().Add(-match.MaximumControlInterval))
+			if s.book.entries[contact.Member] == nil {
+				s.book.addContact(contact, wire.ContentID(current.Manifest.ContentID()), time.Now().Add(-match.MaximumControlInterval))
 			}
 		}
 	})

@@ -19,16 +19,16 @@ const minOriginDelay = time.Second
 
 // IsConfirmed reports whether current names the newest pack that the discovery service knows,
 // and a server has confirmed that pack, or one that it corrects, since New.
-func (m *Service) IsConfirmed(current *catalog.Catalog) bool {
-	return m.isConfirmed.Load() && current.ContentID() == m.documents.Snapshot().Catalog.ContentID()
+func (s *Service) IsConfirmed(current *catalog.Catalog) bool {
+	return s.isConfirmed.Load() && current.ContentID() == s.documents.Snapshot().Catalog.ContentID()
 }
 
 // applyCatalogStatus reports whether the server's pack is the member's.
-func (m *Service) applyCatalogStatus(status *wire.CatalogStatus) bool {
-	isConfirmed := uint64(status.Content) == m.documents.Snapshot().Catalog.ContentID()
-	m.isConfirmed.Store(isConfirmed)
-	if m.config.OnConfirmation != nil {
-		m.config.OnConfirmation()
+func (s *Service) applyCatalogStatus(status *wire.CatalogStatus) bool {
+	isConfirmed := uint64(status.Content) == s.documents.Snapshot().Catalog.ContentID()
+	s.isConfirmed.Store(isConfirmed)
+	if s.config.OnConfirmation != nil {
+		s.config.OnConfirmation()
 	}
 	return isConfirmed
 }
@@ -36,18 +36,18 @@ func (m *Service) applyCatalogStatus(status *wire.CatalogStatus) bool {
 // reconcileDocuments handles a coordinator's Document or CatalogStatus. If that
 // disagrees with the member's catalog, the coordinator may run from a restored
 // directory, so it is sent the member's.
-func (m *Service) reconcileDocuments(conn *transport.Conn, message wire.Message) error {
+func (s *Service) reconcileDocuments(conn *transport.Conn, message wire.Message) error {
 	isAgreed := true
 	switch message := message.(type) {
 	case *wire.Document:
-		if err := m.documents.Accept(message); err != nil {
+		if err := s.documents.Accept(message); err != nil {
 			return err
 		}
-		isAgreed = message.Kind != wire.CatalogDocument || bytes.Equal(message.Data, m.documents.Snapshot().Catalog.Signed())
+		isAgreed = message.Kind != wire.CatalogDocument || bytes.Equal(message.Data, s.documents.Snapshot().Catalog.Signed())
 	case *wire.CatalogStatus:
-		isAgreed = m.applyCatalogStatus(message)
+		isAgreed = s.applyCatalogStatus(message)
 	}
-	if own := m.documents.Snapshot().Catalog; !isAgreed && own != nil {
+	if own := s.documents.Snapshot().Catalog; !isAgreed && own != nil {
 		return conn.Send(catalogsync.NewDocument(own))
 	}
 	return nil
@@ -55,11 +55,11 @@ func (m *Service) reconcileDocuments(conn *transport.Conn, message wire.Message)
 
 // pollOrigins takes catalogs and confirmation from an origin while no coordinator
 // answers: at once after a start, and then as often as the budget allows.
-func (m *Service) pollOrigins(ctx context.Context) {
+func (s *Service) pollOrigins(ctx context.Context) {
 	hasAnswer := false
 	for roundCount := 0; ; roundCount++ {
-		delay, wasConfirmed := minOriginDelay, m.isConfirmed.Load()
-		switch current := m.documents.Snapshot().Catalog; {
+		delay, wasConfirmed := minOriginDelay, s.isConfirmed.Load()
+		switch current := s.documents.Snapshot().Catalog; {
 		case current == nil:
 		case hasAnswer || wasConfirmed:
 			interval := catalogsync.ComputeInterval(current, current.MemberCount)
@@ -70,25 +70,25 @@ func (m *Service) pollOrigins(ctx context.Context) {
 		if !wait.Sleep(ctx, delay) {
 			return
 		}
-		current := m.documents.Snapshot().Catalog
-		if current != nil && !m.IsRegistered() && m.isConfirmed.Load() == wasConfirmed {
-			hasAnswer = m.askOrigins(ctx, current)
+		current := s.documents.Snapshot().Catalog
+		if current != nil && !s.IsRegistered() && s.isConfirmed.Load() == wasConfirmed {
+			hasAnswer = s.askOrigins(ctx, current)
 		}
 	}
 }
 
 // askOrigins exchanges catalogs with the first origin that answers, if one does.
-func (m *Service) askOrigins(ctx context.Context, current *catalog.Catalog) (hasAnswer bool) {
-	for _, origin := range catalog.RankOrigins(m.config.Identity.Member(), current.Origins) {
+func (s *Service) askOrigins(ctx context.Context, current *catalog.Catalog) (hasAnswer bool) {
+	for _, origin := range catalog.RankOrigins(s.config.Identity.Member(), current.Origins) {
 		server := catalogsync.Server{Role: identity.RoleOrigin, Address: origin.Address}
 		exchangeContext, cancel := context.WithTimeout(ctx, answerTimeout)
-		status, err := catalogsync.Exchange(exchangeContext, m.config.Endpoint, server, catalogsync.NewDocument(current), m.documents.Accept)
+		status, err := catalogsync.Exchange(exchangeContext, s.config.Endpoint, server, catalogsync.NewDocument(current), s.documents.Accept)
 		cancel()
 		if err == nil {
-			m.applyCatalogStatus(status)
+			s.applyCatalogStatus(status)
 			return true
 		}
-		m.config.Logger.Debug("no catalog from an origin", "error", err)
+		s.config.Logger.Debug("no catalog from an origin", "error", err)
 	}
 	return false
 }

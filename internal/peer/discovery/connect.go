@@ -23,35 +23,35 @@ var errNoSignalPath = errors.New("no coordinator or common partner can signal th
 // Connect blocks until it has connected to one member that trades content and
 // for which skip returns false. It fails only when ctx is cancelled. skip is
 // called on the caller's goroutine, with no lock held.
-func (m *Service) Connect(ctx context.Context, content wire.ContentID, skip func(identity.MemberID) bool) (*transport.Conn, error) {
+func (s *Service) Connect(ctx context.Context, content wire.ContentID, skip func(identity.MemberID) bool) (*transport.Conn, error) {
 	for {
-		candidate, err := m.awaitCandidate(ctx, content, skip)
+		candidate, err := s.waitForCandidate(ctx, content, skip)
 		if err != nil {
 			return nil, err
 		}
 		attemptContext, cancel := context.WithTimeout(ctx, connectTimeout)
-		conn, err := m.config.Endpoint.Connect(attemptContext, candidate.Member, candidate.Route, m.newSignaller(candidate.Member))
+		conn, err := s.config.Endpoint.Connect(attemptContext, candidate.Member, candidate.Route, s.newSignaller(candidate.Member))
 		cancel()
-		m.mutex.Lock()
-		m.book.recordAttempt(candidate.Member, err == nil || ctx.Err() != nil || errors.Is(err, transport.ErrAlreadyConnected), time.Now())
-		m.mutex.Unlock()
+		s.mutex.Lock()
+		s.book.recordAttempt(candidate.Member, err == nil || ctx.Err() != nil || errors.Is(err, transport.ErrAlreadyConnected), time.Now())
+		s.mutex.Unlock()
 		if err == nil {
 			return conn, nil
 		}
-		m.config.Logger.Debug("could not connect to a candidate", "member", candidate.Member, "error", err)
+		s.config.Logger.Debug("could not connect to a candidate", "member", candidate.Member, "error", err)
 	}
 }
 
 // newSignaller returns a function that signals target, over another path at each
 // call: first the coordinator, then each common partner.
-func (m *Service) newSignaller(target identity.MemberID) func() error {
+func (s *Service) newSignaller(target identity.MemberID) func() error {
 	callCount := 0
 	return func() error {
-		m.mutex.Lock()
-		paths := m.listSignalPathsLocked(target)
+		s.mutex.Lock()
+		paths := s.listSignalPathsLocked(target)
 		pathIndex := callCount
 		callCount++
-		m.mutex.Unlock()
+		s.mutex.Unlock()
 		if len(paths) == 0 {
 			return errNoSignalPath
 		}
@@ -60,11 +60,11 @@ func (m *Service) newSignaller(target identity.MemberID) func() error {
 	}
 }
 
-func (m *Service) listSignalPathsLocked(target identity.MemberID) (paths []func(wire.Message)) {
-	if session := m.session; session != nil && !session.conn.IsClosed() {
+func (s *Service) listSignalPathsLocked(target identity.MemberID) (paths []func(wire.Message)) {
+	if session := s.session; session != nil && !session.conn.IsClosed() {
 		paths = append(paths, func(signal wire.Message) { _ = session.conn.Send(signal) }) // A failure ends the session.
 	}
-	for _, link := range m.links {
+	for _, link := range s.links {
 		if slices.Contains(link.partners, target) {
 			paths = append(paths, link.send)
 		}
@@ -72,13 +72,13 @@ func (m *Service) listSignalPathsLocked(target identity.MemberID) (paths []func(
 	return paths
 }
 
-func (m *Service) queueSignal(source wire.Contact) {
-	if !m.documents.Snapshot().Catalog.IsRevoked(source.Member) {
-		trySend(m.signals, source)
+func (s *Service) queueSignal(source wire.Contact) {
+	if !s.documents.Snapshot().Catalog.IsRevoked(source.Member) {
+		trySend(s.signals, source)
 	}
 }
 
-func (m *Service) answerSignals(ctx context.Context) {
+func (s *Service) answerSignals(ctx context.Context) {
 	var answers errgroup.Group
 	answers.SetLimit(signalQueueCapacity)
 	for {
@@ -86,12 +86,12 @@ func (m *Service) answerSignals(ctx context.Context) {
 		case <-ctx.Done():
 			_ = answers.Wait() // No answer returns an error.
 			return
-		case source := <-m.signals:
+		case source := <-s.signals:
 			answers.TryGo(func() error {
 				answerContext, cancel := context.WithTimeout(ctx, connectTimeout)
 				defer cancel()
-				if err := m.config.Endpoint.Answer(answerContext, source.Member, source.Route); err != nil {
-					m.config.Logger.Debug("could not answer a signal", "member", source.Member, "error", err)
+				if err := s.config.Endpoint.Answer(answerContext, source.Member, source.Route); err != nil {
+					s.config.Logger.Debug("could not answer a signal", "member", source.Member, "error", err)
 				}
 				return nil
 			})

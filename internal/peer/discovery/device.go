@@ -51,30 +51,30 @@ func (d *deviceState) getGeneration() uint64 {
 
 // IsLedgerVerified reports whether Config.Ledger has been checked against the
 // position at which the member's previous process ended.
-func (m *Service) IsLedgerVerified() bool { return m.device.isLedgerVerified.Load() }
+func (s *Service) IsLedgerVerified() bool { return s.device.isLedgerVerified.Load() }
 
-// AwaitReplacement returns ErrReplaced once a coordinator knows of a newer process
+// WaitForReplacement returns ErrReplaced once a coordinator knows of a newer process
 // of this member, or nil when ctx is done.
-func (m *Service) AwaitReplacement(ctx context.Context) error {
+func (s *Service) WaitForReplacement(ctx context.Context) error {
 	select {
-	case <-m.device.replaced:
+	case <-s.device.replaced:
 		return ErrReplaced
 	case <-ctx.Done():
 		return nil
 	}
 }
 
-// acceptGeneration applies the generation and the device record of welcome.
-func (m *Service) acceptGeneration(registration *wire.RegisterResponse) error {
-	m.device.mutex.Lock()
-	isFirst := m.device.generation == 0
-	m.device.generation, m.device.reportedPosition = registration.Generation, wire.LedgerPosition{}
-	m.device.mutex.Unlock()
-	if err := m.acceptDeviceRecord(&registration.Device); err != nil {
+// acceptGeneration applies the generation and the device record of registration.
+func (s *Service) acceptGeneration(registration *wire.RegisterResponse) error {
+	s.device.mutex.Lock()
+	isFirst := s.device.generation == 0
+	s.device.generation, s.device.reportedPosition = registration.Generation, wire.LedgerPosition{}
+	s.device.mutex.Unlock()
+	if err := s.acceptDeviceRecord(&registration.Device); err != nil {
 		return err
 	}
-	if isFirst && m.config.Ledger != nil && coversPreviousProcess(&registration.Device, m.config.Ledger.History()) {
-		m.device.isLedgerVerified.Store(true)
+	if isFirst && s.config.Ledger != nil && coversPreviousProcess(&registration.Device, s.config.Ledger.History()) {
+		s.device.isLedgerVerified.Store(true)
 	}
 	return nil
 }
@@ -92,40 +92,40 @@ func coversPreviousProcess(record *wire.DeviceRecord, history wire.LedgerHistory
 	return record.IsFinal && record.Position.Run == earlierRuns[len(earlierRuns)-1].Run
 }
 
-func (m *Service) acceptDeviceRecord(record *wire.DeviceRecord) error {
-	if record.Generation > m.device.getGeneration() {
-		m.device.replaced.Notify()
+func (s *Service) acceptDeviceRecord(record *wire.DeviceRecord) error {
+	if record.Generation > s.device.getGeneration() {
+		s.device.replaced.Notify()
 		return ErrReplaced
 	}
-	if m.config.Ledger != nil {
-		m.config.Ledger.CheckPosition(record.Position)
+	if s.config.Ledger != nil {
+		s.config.Ledger.CheckPosition(record.Position)
 	}
 	return nil
 }
 
 // appendPosition appends the ledger's position to messages if the coordinator lacks it.
-func (m *Service) appendPosition(messages ...wire.Message) []wire.Message {
-	if m.config.Ledger == nil {
+func (s *Service) appendPosition(messages ...wire.Message) []wire.Message {
+	if s.config.Ledger == nil {
 		return messages
 	}
-	position, mayReport := m.config.Ledger.Position()
-	m.device.mutex.Lock()
-	defer m.device.mutex.Unlock()
-	if !mayReport || position == m.device.reportedPosition {
+	position, mayReport := s.config.Ledger.Position()
+	s.device.mutex.Lock()
+	defer s.device.mutex.Unlock()
+	if !mayReport || position == s.device.reportedPosition {
 		return messages
 	}
-	m.device.reportedPosition = position
+	s.device.reportedPosition = position
 	return append(messages, &position)
 }
 
 // sendPositions sends each new position of the ledger, at least interval apart, until
 // the session ends. Reports carry the position too, at no cost in acknowledgements.
-func (m *Service) sendPositions(session *session, interval time.Duration) {
-	if m.config.Ledger == nil || interval > maxPositionInterval {
+func (s *Service) sendPositions(session *session, interval time.Duration) {
+	if s.config.Ledger == nil || interval > maxPositionInterval {
 		return
 	}
 	for {
-		messages := m.appendPosition()
+		messages := s.appendPosition()
 		if len(messages) > 0 {
 			_ = session.conn.Send(messages...) // A failure ends the session.
 		}
@@ -137,7 +137,7 @@ func (m *Service) sendPositions(session *session, interval time.Duration) {
 		select {
 		case <-session.closed:
 			return
-		case <-m.config.Ledger.Synced():
+		case <-s.config.Ledger.Synced():
 		}
 	}
 }

@@ -34,20 +34,20 @@ func DrawReconnectDelay(membersPerCoordinator, failedRoundCount int) time.Durati
 }
 
 // listCoordinators returns the addresses in order of preference, and the size of a shard.
-func (m *Service) listCoordinators() (addresses []string, membersPerCoordinator int) {
-	addresses = m.config.Identity.Coordinators()
-	if current := m.documents.Snapshot().Catalog; current != nil && len(current.Coordinators) > 0 {
+func (s *Service) listCoordinators() (addresses []string, membersPerCoordinator int) {
+	addresses = s.config.Identity.Coordinators()
+	if current := s.documents.Snapshot().Catalog; current != nil && len(current.Coordinators) > 0 {
 		addresses, membersPerCoordinator = current.Coordinators, current.MemberCount/len(current.Coordinators)
 	}
-	return catalog.RankCoordinators(m.config.Identity.Member(), addresses), membersPerCoordinator
+	return catalog.RankCoordinators(s.config.Identity.Member(), addresses), membersPerCoordinator
 }
 
 // registerUntilNetworkChanges returns nil when the device wakes or changes its address.
-func (m *Service) registerUntilNetworkChanges(ctx context.Context) error {
+func (s *Service) registerUntilNetworkChanges(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	networkChanged, result := m.config.Endpoint.NetworkChanged(), make(chan error)
-	go func() { result <- m.maintainRegistration(ctx) }()
+	networkChanged, result := s.config.Endpoint.NetworkChanged(), make(chan error)
+	go func() { result <- s.maintainRegistration(ctx) }()
 	select {
 	case err := <-result:
 		return err
@@ -57,23 +57,23 @@ func (m *Service) registerUntilNetworkChanges(ctx context.Context) error {
 	}
 }
 
-func (m *Service) maintainRegistration(ctx context.Context) (permanentErr error) {
+func (s *Service) maintainRegistration(ctx context.Context) (permanentErr error) {
 	drawDelay := func(failedRoundCount int) time.Duration {
-		_, membersPerCoordinator := m.listCoordinators()
+		_, membersPerCoordinator := s.listCoordinators()
 		return DrawReconnectDelay(membersPerCoordinator, failedRoundCount)
 	}
 	hasWarned, timeout := false, firstRegistrationTimeout
 	wait.Retry(ctx, drawDelay, func(int) wait.Outcome {
-		duration, err := m.tryCoordinators(ctx, &timeout)
+		duration, err := s.tryCoordinators(ctx, &timeout)
 		switch {
 		case duration > maximumBackoff:
 			hasWarned, timeout = false, firstRegistrationTimeout
 			return wait.Stable
-		case errors.Is(err, identity.ErrWrongOperator) && m.documents.Snapshot().Catalog == nil:
+		case errors.Is(err, identity.ErrWrongOperator) && s.documents.Snapshot().Catalog == nil:
 			permanentErr = err
 			return wait.Done
 		case duration == 0 && !hasWarned && ctx.Err() == nil:
-			m.config.Logger.Warn("no coordinator is reachable; retrying", "error", err)
+			s.config.Logger.Warn("no coordinator is reachable; retrying", "error", err)
 			hasWarned = true
 		}
 		return wait.Failed
@@ -84,13 +84,13 @@ func (m *Service) maintainRegistration(ctx context.Context) (permanentErr error)
 // tryCoordinators runs a session with the first coordinator that answers within
 // timeout, and returns its duration. If none answers it returns an error, which
 // wraps identity.ErrWrongOperator only if that was the cause for all of them.
-func (m *Service) tryCoordinators(ctx context.Context, timeout *time.Duration) (time.Duration, error) {
-	addresses, _ := m.listCoordinators()
+func (s *Service) tryCoordinators(ctx context.Context, timeout *time.Duration) (time.Duration, error) {
+	addresses, _ := s.listCoordinators()
 	failure := fmt.Errorf("the invitation is not valid at %s: %w", strings.Join(addresses, " or "), identity.ErrWrongOperator)
 	roundTimeout := *timeout
 	for _, address := range addresses {
-		duration, err := m.runSession(ctx, address, roundTimeout)
-		m.config.Logger.Debug("no session with a coordinator", "address", address, "error", err)
+		duration, err := s.runSession(ctx, address, roundTimeout)
+		s.config.Logger.Debug("no session with a coordinator", "address", address, "error", err)
 		if duration > 0 {
 			return duration, nil
 		}
@@ -101,8 +101,8 @@ func (m *Service) tryCoordinators(ctx context.Context, timeout *time.Duration) (
 			failure = err
 		}
 	}
-	if m.config.OnUnreachable != nil {
-		m.config.OnUnreachable()
+	if s.config.OnUnreachable != nil {
+		s.config.OnUnreachable()
 	}
 	return 0, failure
 }

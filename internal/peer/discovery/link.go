@@ -27,7 +27,7 @@ type Link struct {
 	send      func(wire.Message)
 	limiter   *rate.Limiter
 
-	// These fields are guarded by mesh.mutex.
+	// These fields are guarded by discovery.mutex.
 	contact     wire.Contact        // zero until the partner's first PeerInfo
 	versions    wire.Versions       // the newest that the partner has stated or been sent
 	partners    []identity.MemberID // as the partner last listed them
@@ -38,19 +38,19 @@ type Link struct {
 // Attach starts gossip with a partner that trades content. send must queue the
 // message without blocking, and be safe for concurrent use, even after Close.
 // Neither Attach nor the methods of Link block or call Config.Report.
-func (m *Service) Attach(conn *transport.Conn, content wire.ContentID, send func(wire.Message)) *Link {
-	return m.addLink(conn.Remote().Member, content, send)
+func (s *Service) Attach(conn *transport.Conn, content wire.ContentID, send func(wire.Message)) *Link {
+	return s.addLink(conn.Remote().Member, content, send)
 }
 
-func (m *Service) addLink(partner identity.MemberID, content wire.ContentID, send func(wire.Message)) *Link {
+func (s *Service) addLink(partner identity.MemberID, content wire.ContentID, send func(wire.Message)) *Link {
 	link := &Link{
-		discovery: m, partner: partner, content: content, send: send,
+		discovery: s, partner: partner, content: content, send: send,
 		limiter: rate.NewLimiter(linkMessagesPerSecond, linkMessageBurst),
 	}
-	m.mutex.Lock()
-	m.links[link.partner] = link
-	m.mutex.Unlock()
-	link.announcePresence()
+	s.mutex.Lock()
+	s.links[link.partner] = link
+	s.mutex.Unlock()
+	link.announcePeerInfo()
 	link.sendPartners(content)
 	return link
 }
@@ -69,7 +69,7 @@ func (l *Link) Handle(message wire.Message) bool {
 	var handle func()
 	switch message := message.(type) {
 	case *wire.PeerInfo:
-		handle = func() { l.handlePresence(message) }
+		handle = func() { l.handlePeerInfo(message) }
 	case *wire.CandidateRequest:
 		handle = func() { l.sendPartners(message.Content) }
 	case *wire.Candidates:
@@ -87,19 +87,19 @@ func (l *Link) Handle(message wire.Message) bool {
 	return true
 }
 
-func (l *Link) handlePresence(presence *wire.PeerInfo) {
+func (l *Link) handlePeerInfo(info *wire.PeerInfo) {
 	l.discovery.updateSources(func() {
-		for kind, version := range presence.Versions {
+		for kind, version := range info.Versions {
 			l.versions[kind] = max(l.versions[kind], version)
 		}
 		l.hasVersions = true
-		if presence.Contact.Member == l.partner && presence.Contact.Route.Public.IsValid() {
-			l.contact = presence.Contact
+		if info.Contact.Member == l.partner && info.Contact.Route.Public.IsValid() {
+			l.contact = info.Contact
 			l.discovery.book.addContact(l.contact, l.content, time.Now())
 			l.discovery.book.recordAttempt(l.partner, true, time.Now())
 		}
 	})
-	l.announcePresence()
+	l.announcePeerInfo()
 }
 
 func (l *Link) handleDocument(document *wire.Document) {
@@ -148,14 +148,14 @@ func (l *Link) sendPartners(content wire.ContentID) {
 	l.send(partners)
 }
 
-// announcePresence sends the member's contact and versions if they have changed,
+// announcePeerInfo sends the member's contact and versions if they have changed,
 // and the documents that the partner lacks.
-func (l *Link) announcePresence() {
+func (l *Link) announcePeerInfo() {
 	var messages []wire.Message
 	l.discovery.mutex.Lock()
 	snapshot := l.discovery.documents.Snapshot()
-	if presence := (wire.PeerInfo{Contact: l.discovery.self, Versions: snapshot.Versions}); presence != l.announced {
-		l.announced, messages = presence, append(messages, &presence)
+	if info := (wire.PeerInfo{Contact: l.discovery.self, Versions: snapshot.Versions}); info != l.announced {
+		l.announced, messages = info, append(messages, &info)
 	}
 	if l.hasVersions {
 		messages = append(messages, snapshot.TakeNewer(&l.versions)...)
@@ -166,21 +166,21 @@ func (l *Link) announcePresence() {
 	}
 }
 
-func (m *Service) listLinks() []*Link {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return slices.Collect(maps.Values(m.links))
+func (s *Service) listLinks() []*Link {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Values(s.links))
 }
 
-func (m *Service) announcePresence() {
-	for _, link := range m.listLinks() {
-		link.announcePresence()
+func (s *Service) announcePeerInfo() {
+	for _, link := range s.listLinks() {
+		link.announcePeerInfo()
 	}
 }
 
 // requestGossip asks one random partner for its partners, at a limited rate.
-func (m *Service) requestGossip(content wire.ContentID) {
-	if links := m.listLinks(); len(links) > 0 && m.gossipLimiter.Allow() {
-		links[m.config.Host.NewRandom().IntN(len(links))].send(&wire.CandidateRequest{Content: content})
+func (s *Service) requestGossip(content wire.ContentID) {
+	if links := s.listLinks(); len(links) > 0 && s.gossipLimiter.Allow() {
+		links[s.config.Host.NewRandom().IntN(len(links))].send(&wire.CandidateRequest{Content: content})
 	}
 }

@@ -123,7 +123,8 @@ func (m *testMember) expectConnection(expected identity.MemberID, skipped ...ide
 	if err != nil {
 		m.t.Fatalf("connect to member %d: %v", expected, err)
 	}
-	if m.attachPartner(conn); conn.Remote().Member != expected {
+	m.attachPartner(conn)
+	if conn.Remote().Member != expected {
 		m.t.Fatalf("connected to member %d, expected %d", conn.Remote().Member, expected)
 	}
 }

@@ -85,7 +85,7 @@ type Service struct {
 
 // New returns a Service with the state that an earlier process saved, if any.
 func New(config Config) *Service {
-	m := &Service{
+	s := &Service{
 		config:        config,
 		documents:     metadata.NewCache(config.Identity.OperatorKey()),
 		started:       time.Now(),
@@ -98,89 +98,89 @@ func New(config Config) *Service {
 		book:          newAddressBook(config.Host.NewRandom()),
 		queues:        map[wire.ContentID]*candidateQueue{},
 	}
-	if err := m.loadState(); err != nil {
+	if err := s.loadState(); err != nil {
 		config.Logger.Warn("continuing without the saved addresses and catalog", "error", err)
 	}
-	if m.self.Route.Public.IsValid() {
-		config.Endpoint.SetRoute(m.self.Route)
+	if s.self.Route.Public.IsValid() {
+		config.Endpoint.SetRoute(s.self.Route)
 	}
-	return m
+	return s
 }
 
 // Run keeps the member registered and delivers documents until ctx is cancelled.
 // It retries every failure but one: with no catalog yet, every coordinator
 // belonging to another operator gives identity.ErrWrongOperator.
-func (m *Service) Run(ctx context.Context) error {
+func (s *Service) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancel()
-	tasks.Go(func() { m.deliverDocuments(ctx) })
-	tasks.Go(func() { m.answerSignals(ctx) })
-	tasks.Go(func() { m.pollOrigins(ctx) })
+	tasks.Go(func() { s.deliverDocuments(ctx) })
+	tasks.Go(func() { s.answerSignals(ctx) })
+	tasks.Go(func() { s.pollOrigins(ctx) })
 	for ctx.Err() == nil {
-		if err := m.registerUntilNetworkChanges(ctx); err != nil {
+		if err := s.registerUntilNetworkChanges(ctx); err != nil {
 			return err
 		}
-		m.updateSources(m.book.resetBackoffs)
+		s.updateSources(s.book.resetBackoffs)
 	}
 	return nil
 }
 
 // NotifyChange tells the coordinator at once if the state, the stall cause or
 // the traded contents in Config.Report have changed. It never blocks.
-func (m *Service) NotifyChange() { m.reportChanged.Notify() }
+func (s *Service) NotifyChange() { s.reportChanged.Notify() }
 
 // IsRegistered reports whether the member has a session with a coordinator.
-func (m *Service) IsRegistered() bool { return m.getSession() != nil }
+func (s *Service) IsRegistered() bool { return s.getSession() != nil }
 
-func (m *Service) getSession() *session {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.session
+func (s *Service) getSession() *session {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.session
 }
 
 // updateSources runs change under the mutex and wakes every waiting Connect.
-func (m *Service) updateSources(change func()) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+func (s *Service) updateSources(change func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	change()
-	m.sourcesChanged.Notify()
+	s.sourcesChanged.Notify()
 }
 
 // describeSelf returns the member's report and contact. The probed or saved rate
 // stands in until the member has measured its own.
-func (m *Service) describeSelf() (wire.Report, wire.Contact) {
-	report := m.config.Report()
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	report.UploadRate = cmp.Or(report.UploadRate, m.self.UploadRate)
-	m.self.UploadRate = report.UploadRate
-	return report, m.self
+func (s *Service) describeSelf() (wire.Report, wire.Contact) {
+	report := s.config.Report()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	report.UploadRate = cmp.Or(report.UploadRate, s.self.UploadRate)
+	s.self.UploadRate = report.UploadRate
+	return report, s.self
 }
 
 // deliverDocuments saves each new document, passes it to the callbacks and
 // offers it to the partners. Between documents it saves the address book.
-func (m *Service) deliverDocuments(ctx context.Context) {
-	defer m.saveState()
+func (s *Service) deliverDocuments(ctx context.Context) {
+	defer s.saveState()
 	var delivered wire.Versions
 	for {
-		changed := m.documents.Changed()
-		snapshot := m.documents.Snapshot()
-		m.saveState()
-		if snapshot.Versions[wire.CatalogDocument] > delivered[wire.CatalogDocument] && m.config.OnCatalog != nil {
-			m.config.OnCatalog(snapshot.Catalog)
+		changed := s.documents.Changed()
+		snapshot := s.documents.Snapshot()
+		s.saveState()
+		if snapshot.Versions[wire.CatalogDocument] > delivered[wire.CatalogDocument] && s.config.OnCatalog != nil {
+			s.config.OnCatalog(snapshot.Catalog)
 		}
-		if snapshot.Versions[wire.StreamDocument] > delivered[wire.StreamDocument] && m.config.OnStream != nil {
-			m.config.OnStream(snapshot.Stream)
+		if snapshot.Versions[wire.StreamDocument] > delivered[wire.StreamDocument] && s.config.OnStream != nil {
+			s.config.OnStream(snapshot.Stream)
 		}
 		delivered = snapshot.Versions
-		m.announcePresence()
+		s.announcePeerInfo()
 		select {
 		case <-ctx.Done():
 			return
 		case <-changed:
-		case <-time.After(min(max(2*time.Since(m.started), firstSaveDelay), maximumSaveInterval)):
+		case <-time.After(min(max(2*time.Since(s.started), firstSaveDelay), maximumSaveInterval)):
 		}
 	}
 }

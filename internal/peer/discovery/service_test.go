@@ -74,7 +74,8 @@ func TestSilentCoordinatorIsBypassedAndThenDropped(t *testing.T) {
 	session := member.getSession()
 	_, contact := partner.describeSelf()
 	member.updateSources(func() { member.book.addContact(contact, packContent, time.Now()) })
-	if member.expectConnection(1); member.getSession() != session {
+	member.expectConnection(1)
+	if member.getSession() != session {
 		t.Error("Connect waited for the session to time out")
 	}
 	coordinatortest.WaitUntil(t, "the session ends", func() bool { return member.getSession() != session })

@@ -34,35 +34,35 @@ type session struct {
 
 // runSession registers at address within timeout and reports until the session
 // ends. It returns for how long the member was registered, and why it no longer is.
-func (m *Service) runSession(ctx context.Context, address string, timeout time.Duration) (time.Duration, error) {
+func (s *Service) runSession(ctx context.Context, address string, timeout time.Duration) (time.Duration, error) {
 	setupContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	conn, err := m.config.Endpoint.DialServer(setupContext, address, identity.RoleCoordinator)
+	conn, err := s.config.Endpoint.DialServer(setupContext, address, identity.RoleCoordinator)
 	if err != nil {
 		return 0, err
 	}
 	defer conn.Close()
 	endSetup := context.AfterFunc(setupContext, func() { conn.Close() })
-	registration, err := m.sendRegistration(conn)
+	registration, err := s.sendRegistration(conn)
 	if err != nil || !endSetup() {
 		return 0, fmt.Errorf("register within %s: %w", timeout, cmp.Or(setupContext.Err(), err))
 	}
 
-	defer m.addFallbackContacts(registration.Fallback)
+	defer s.addFallbackContacts(registration.Fallback)
 	registered := time.Now()
 	session := &session{conn: conn, estimates: make(chan int64, 1), closed: make(chan struct{})}
 	go func() {
 		defer close(session.closed)
-		session.err = m.receiveFromCoordinator(session)
+		session.err = s.receiveFromCoordinator(session)
 	}()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(finalReportTimeout, func() { conn.Close() }) })()
 	var positions sync.WaitGroup
 	defer positions.Wait()
-	positions.Go(func() { m.sendPositions(session, registration.PositionInterval) })
-	if m.publishRoute(ctx, session, registration) == nil {
-		m.setSession(session)
-		m.sendReports(ctx, session)
-		m.setSession(nil)
+	positions.Go(func() { s.sendPositions(session, registration.PositionInterval) })
+	if s.publishRoute(ctx, session, registration) == nil {
+		s.setSession(session)
+		s.sendReports(ctx, session)
+		s.setSession(nil)
 	}
 	conn.Close()
 	<-session.closed
@@ -70,11 +70,11 @@ func (m *Service) runSession(ctx context.Context, address string, timeout time.D
 }
 
 // sendRegistration sends Register and accepts documents until RegisterResponse arrives.
-func (m *Service) sendRegistration(conn *transport.Conn) (*wire.RegisterResponse, error) {
-	report, _ := m.describeSelf()
+func (s *Service) sendRegistration(conn *transport.Conn) (*wire.RegisterResponse, error) {
+	report, _ := s.describeSelf()
 	register := &wire.Register{
-		Versions: m.documents.Snapshot().Versions, Report: report, ListenPort: m.config.Endpoint.Address().Port(),
-		HasLedger: m.config.Ledger != nil, Generation: m.device.getGeneration(),
+		Versions: s.documents.Snapshot().Versions, Report: report, ListenPort: s.config.Endpoint.Address().Port(),
+		HasLedger: s.config.Ledger != nil, Generation: s.device.getGeneration(),
 	}
 	if err := conn.Send(register); err != nil {
 		return nil, err
@@ -83,9 +83,9 @@ func (m *Service) sendRegistration(conn *transport.Conn) (*wire.RegisterResponse
 		message, err := conn.Receive()
 		switch message := message.(type) {
 		case *wire.RegisterResponse:
-			return message, m.acceptGeneration(message)
+			return message, s.acceptGeneration(message)
 		case *wire.Document, *wire.CatalogStatus:
-			err = m.reconcileDocuments(conn, message)
+			err = s.reconcileDocuments(conn, message)
 		}
 		if err != nil {
 			return nil, err
@@ -95,24 +95,24 @@ func (m *Service) sendRegistration(conn *transport.Conn) (*wire.RegisterResponse
 
 // publishRoute learns the member's rate and addresses and sends them, with any
 // document that the coordinator lacks.
-func (m *Service) publishRoute(ctx context.Context, session *session, registration *wire.RegisterResponse) error {
-	route := m.config.Endpoint.DiscoverRoute(ctx, session.conn, registration.ObservedAddress, m.listServers()...)
+func (s *Service) publishRoute(ctx context.Context, session *session, registration *wire.RegisterResponse) error {
+	route := s.config.Endpoint.DiscoverRoute(ctx, session.conn, registration.ObservedAddress, s.listServers()...)
 	probedRate := session.probeUplink(ctx, registration.ProbeBytes)
-	m.mutex.Lock()
-	m.self.Route, m.self.UploadRate = route, cmp.Or(probedRate, m.self.UploadRate)
-	m.mutex.Unlock()
-	m.config.Logger.Debug("registered with a coordinator", "reachability", route.Reachability, "probed_bytes_per_second", probedRate)
-	if probedRate > 0 && m.config.OnRateEstimate != nil {
-		m.config.OnRateEstimate(probedRate)
+	s.mutex.Lock()
+	s.self.Route, s.self.UploadRate = route, cmp.Or(probedRate, s.self.UploadRate)
+	s.mutex.Unlock()
+	s.config.Logger.Debug("registered with a coordinator", "reachability", route.Reachability, "probed_bytes_per_second", probedRate)
+	if probedRate > 0 && s.config.OnRateEstimate != nil {
+		s.config.OnRateEstimate(probedRate)
 	}
-	report, _ := m.describeSelf()
-	m.announcePresence()
-	return session.conn.Send(append(m.documents.Snapshot().TakeNewer(&registration.Versions), &report, &wire.RouteUpdate{Route: route})...)
+	report, _ := s.describeSelf()
+	s.announcePeerInfo()
+	return session.conn.Send(append(s.documents.Snapshot().TakeNewer(&registration.Versions), &report, &wire.RouteUpdate{Route: route})...)
 }
 
 // listServers returns the addresses that can give a second view of the member's NAT.
-func (m *Service) listServers() (addresses []string) {
-	current := m.documents.Snapshot().Catalog
+func (s *Service) listServers() (addresses []string) {
+	current := s.documents.Snapshot().Catalog
 	if current == nil {
 		return nil
 	}
@@ -125,7 +125,7 @@ func (m *Service) listServers() (addresses []string) {
 // sendReports reports important changes at once and progress periodically,
 // until the session ends. The last report is sent after ctx is cancelled, so a
 // member that exits on completion is counted.
-func (m *Service) sendReports(ctx context.Context, session *session) {
+func (s *Service) sendReports(ctx context.Context, session *session) {
 	var sent wire.Report
 	var nextRateReport time.Time // A fluctuating rate must not multiply the reports.
 	timer := time.NewTimer(match.ComputeReportInterval(0))
@@ -135,17 +135,17 @@ func (m *Service) sendReports(ctx context.Context, session *session) {
 		select {
 		case <-session.closed:
 			return
-		case <-m.reportChanged:
+		case <-s.reportChanged:
 		case <-ctx.Done():
 		case <-timer.C:
 			isDue = true
 		}
-		report, _ := m.describeSelf()
+		report, _ := s.describeSelf()
 		if isDue || isStateChange(sent, report) || (isRateChange(sent, report) && time.Now().After(nextRateReport)) {
-			if session.conn.Send(m.appendPosition(&report)...) != nil {
+			if session.conn.Send(s.appendPosition(&report)...) != nil {
 				return
 			}
-			m.announcePresence()
+			s.announcePeerInfo()
 			interval := idleReportInterval
 			if report.IsTrading() {
 				interval = match.ComputeReportInterval(time.Since(registered))
@@ -154,8 +154,8 @@ func (m *Service) sendReports(ctx context.Context, session *session) {
 			sent, nextRateReport = report, time.Now().Add(interval/4)
 		}
 	}
-	report, _ := m.describeSelf()
-	_ = session.conn.Send(m.appendPosition(&report)...) // The session ends either way.
+	report, _ := s.describeSelf()
+	_ = session.conn.Send(s.appendPosition(&report)...) // The session ends either way.
 }
 
 func isStateChange(before, after wire.Report) bool {
@@ -168,21 +168,21 @@ func isRateChange(before, after wire.Report) bool {
 	return float64(max(before.UploadRate, after.UploadRate)) > rateChangeFactor*float64(min(before.UploadRate, after.UploadRate))
 }
 
-func (m *Service) receiveFromCoordinator(session *session) error {
+func (s *Service) receiveFromCoordinator(session *session) error {
 	for {
 		message, err := session.conn.Receive()
 		switch message := message.(type) {
 		case *wire.Document, *wire.CatalogStatus:
-			err = m.reconcileDocuments(session.conn, message)
+			err = s.reconcileDocuments(session.conn, message)
 		case *wire.DeviceRecord:
-			err = m.acceptDeviceRecord(message)
+			err = s.acceptDeviceRecord(message)
 		case *wire.Signal:
-			m.queueSignal(message.Source)
+			s.queueSignal(message.Source)
 		case *wire.Candidates:
 			err = session.conn.SetReadDeadline(time.Time{})
-			m.acceptIntroductions(message)
+			s.acceptIntroductions(message)
 		case *wire.UploadQuota:
-			m.setQuota(*message)
+			s.setQuota(*message)
 		case *wire.RateEstimate:
 			trySend(session.estimates, message.BytesPerSecond)
 		}
@@ -208,14 +208,14 @@ func (s *session) requestCandidates(report *wire.Report, request *wire.Candidate
 }
 
 // setSession replaces the session, with nil when it has ended.
-func (m *Service) setSession(current *session) {
-	m.updateSources(func() {
-		m.session = current
-		for _, queue := range m.queues {
+func (s *Service) setSession(current *session) {
+	s.updateSources(func() {
+		s.session = current
+		for _, queue := range s.queues {
 			queue.requested = time.Time{}
 		}
 		if current != nil {
-			m.book.resetBackoffs()
+			s.book.resetBackoffs()
 		}
 	})
 }

@@ -36,37 +36,37 @@ type savedContact struct {
 }
 
 // saveState logs a failure and continues: all of the state can be fetched again.
-func (m *Service) saveState() {
-	state := savedState{FormatVersion: stateFormatVersion, Documents: m.documents.Snapshot().Documents()}
-	if m.config.StateDirectory == "" || len(state.Documents) == 0 {
+func (s *Service) saveState() {
+	state := savedState{FormatVersion: stateFormatVersion, Documents: s.documents.Snapshot().Documents()}
+	if s.config.StateDirectory == "" || len(state.Documents) == 0 {
 		return
 	}
-	m.mutex.Lock()
-	state.Self = m.self
-	for _, entry := range m.book.entries {
+	s.mutex.Lock()
+	state.Self = s.self
+	for _, entry := range s.book.entries {
 		state.Contacts = append(state.Contacts, savedContact{Contact: entry.contact, Contents: entry.contents})
 	}
-	m.mutex.Unlock()
+	s.mutex.Unlock()
 	data, err := cbor.Marshal(state)
 	if err == nil {
-		err = disk.ReplaceFile(m.config.Host.FS(), filepath.Join(m.config.StateDirectory, stateFileName), data, 0o600)
+		err = disk.ReplaceFile(s.config.Host.FS(), filepath.Join(s.config.StateDirectory, stateFileName), data, 0o600)
 	}
 	if err != nil {
-		m.config.Logger.Warn("could not save the addresses and catalog", "error", err)
+		s.config.Logger.Warn("could not save the addresses and catalog", "error", err)
 	}
 }
 
-func (m *Service) loadState() error {
-	if m.config.StateDirectory == "" {
+func (s *Service) loadState() error {
+	if s.config.StateDirectory == "" {
 		return nil
 	}
-	path := filepath.Join(m.config.StateDirectory, stateFileName)
-	data, err := disk.ReadFile(m.config.Host.FS(), path, maxStateFileSize)
+	path := filepath.Join(s.config.StateDirectory, stateFileName)
+	data, err := disk.ReadFile(s.config.Host.FS(), path, maxStateFileSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	if err == nil {
-		err = m.restoreState(data)
+		err = s.restoreState(data)
 	}
 	if err != nil {
 		return fmt.Errorf("load %s: %w", path, err)
@@ -74,7 +74,7 @@ func (m *Service) loadState() error {
 	return nil
 }
 
-func (m *Service) restoreState(data []byte) error {
+func (s *Service) restoreState(data []byte) error {
 	var state savedState
 	if err := cbor.Unmarshal(data, &state); err != nil {
 		return err
@@ -83,13 +83,13 @@ func (m *Service) restoreState(data []byte) error {
 		return fmt.Errorf("format version is %d, expected %d", state.FormatVersion, stateFormatVersion)
 	}
 	for _, document := range state.Documents {
-		if err := m.documents.Accept(&document); err != nil {
+		if err := s.documents.Accept(&document); err != nil {
 			return err
 		}
 	}
-	m.self.UploadRate, m.self.Route = max(state.Self.UploadRate, 0), state.Self.Route
+	s.self.UploadRate, s.self.Route = max(state.Self.UploadRate, 0), state.Self.Route
 	for _, saved := range state.Contacts {
-		m.book.addContact(saved.Contact, 0, time.Now()).contents = saved.Contents
+		s.book.addContact(saved.Contact, 0, time.Now()).contents = saved.Contents
 	}
 	return nil
 }

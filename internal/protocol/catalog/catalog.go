@@ -18,7 +18,7 @@ import (
 	"pollen/internal/protocol/manifest"
 )
 
-// MaxSize limits a signed catalog, in bytes. It has room for over 10,000
+// MaxSize limits a signed catalog, in bytes. It allows over 10,000
 // revocations.
 const MaxSize = 60 << 10
 
@@ -76,7 +76,8 @@ func Decode(operatorKey ed25519.PublicKey, signed []byte) (*Catalog, error) {
 		return nil, err
 	}
 	catalog := &Catalog{signed: slices.Clone(signed)}
-	if err = cbor.Unmarshal(payload, catalog); err == nil {
+	err = cbor.Unmarshal(payload, catalog)
+	if err == nil {
 		err = catalog.validate()
 	}
 	if err != nil {

@@ -57,7 +57,8 @@ func (r Route) MarshalBinary() ([]byte, error) {
 		var encoded []byte
 		if address.IsValid() {
 			var err error
-			if encoded, err = netip.AddrPortFrom(address.Addr().WithZone(""), address.Port()).MarshalBinary(); err != nil {
+			encoded, err = netip.AddrPortFrom(address.Addr().WithZone(""), address.Port()).MarshalBinary()
+			if err != nil {
 				return nil, fmt.Errorf("encode address %s: %w", address, err)
 			}
 		}

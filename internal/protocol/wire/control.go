@@ -210,7 +210,7 @@ type StatusRow struct {
 	Report       Report
 }
 
-// StatusBatch carries rows that changed since the previous page on the connection.
+// StatusBatch carries rows that changed since the previous batch on the connection.
 type StatusBatch struct {
 	Rows []StatusRow `cbor:"1,keyasint,omitempty"`
 	// EgressBytes is what the coordinator has sent since it started.

@@ -9,7 +9,7 @@
 // change raises Version.
 //
 // Decoding never panics and allocates in proportion to the bytes that have
-// arrived, never to a length that the sender merely claims.
+// arrived, never to the length in the frame header.
 package wire
 
 import (
