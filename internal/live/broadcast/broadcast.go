@@ -58,6 +58,7 @@ type Config struct {
 type broadcaster struct {
 	config   Config
 	endpoint *transport.Endpoint
+	history  feedHistory // of the earlier runs
 	// startedAt is the local time at which the stream clock is zero.
 	startedAt time.Duration
 
@@ -75,11 +76,12 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer lock.Close()
-	epoch, err := chooseEpoch(config.Host.FS(), config.StateDirectory, config.Host.WallTime())
+	history, err := loadHistory(config.Host.FS(), config.StateDirectory)
 	if err != nil {
 		return err
 	}
-	b := &broadcaster{config: config, startedAt: config.Host.LocalTime(), stream: live.Stream{
+	epoch := history.chooseEpoch(config.Host.WallTime())
+	b := &broadcaster{config: config, history: history, startedAt: config.Host.LocalTime(), stream: live.Stream{
 		Epoch: epoch, NextSequence: epoch, NextSegment: epoch,
 		Rate: config.Rate, ChunkDuration: config.ChunkDuration, Deadline: config.Deadline,
 	}}

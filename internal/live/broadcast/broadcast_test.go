@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/live"
 	"pollen/internal/live/hls"
 	"pollen/internal/live/viewer"
 	"pollen/internal/platform/disk"
@@ -111,12 +112,12 @@ func TestBitrateBeyondTheBudgetIsRefused(t *testing.T) {
 
 func TestWallClockStepNeverReusesASequenceNumber(t *testing.T) {
 	directory, now := t.TempDir(), time.Date(2027, 1, 1, 20, 0, 0, 0, time.UTC)
-	nextSequence := requireValue(chooseEpoch(disk.OS{}, directory, now)) + 10
-	if err := saveNextSequence(disk.OS{}, directory, nextSequence); err != nil {
+	nextSequence := requireValue(loadHistory(disk.OS{}, directory)).chooseEpoch(now) + 10
+	if err := (feedHistory{}).saveWithStream(disk.OS{}, directory, live.Stream{NextSequence: nextSequence}); err != nil {
 		t.Fatal(err)
 	}
 	for _, step := range []time.Duration{-time.Hour, time.Hour} {
-		if epoch := requireValue(chooseEpoch(disk.OS{}, directory, now.Add(step))); epoch < nextSequence {
+		if epoch := requireValue(loadHistory(disk.OS{}, directory)).chooseEpoch(now.Add(step)); epoch < nextSequence {
 			t.Errorf("after a step of %v the epoch is %d, expected at least %d", step, epoch, nextSequence)
 		}
 	}

@@ -70,7 +70,7 @@ func (b *broadcaster) sendAndConfirm(conn *transport.Conn, message wire.Message)
 		if _, isProbe := reply.(*wire.LiveProbe); !isProbe {
 			return err
 		}
-		message = &wire.LiveStatus{Stream: b.getStream().Encode(), IsReply: true, Time: b.readStreamTime()}
+		message = &wire.LiveStatus{Stream: b.getStream().Encode(), IsReply: true, Time: b.readStreamTime(), EarlierEpochs: b.history.epochs}
 	}
 }
 

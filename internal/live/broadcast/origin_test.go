@@ -58,7 +58,7 @@ func TestOriginStatesTheEndOfThePreviousEpoch(t *testing.T) {
 	if err := conn.Send(&wire.LiveProbe{}); err != nil {
 		t.Fatal(err)
 	}
-	if reply, ok := requireValue(conn.Receive()).(*wire.LiveStatus); !ok || reply.PreviousNextSegment != reply.PreviousEpoch+2 {
+	if reply, ok := requireValue(conn.Receive()).(*wire.LiveStatus); !ok || len(reply.EarlierEpochs) != 1 || reply.EarlierEpochs[0].NextSegment != reply.EarlierEpochs[0].Epoch+2 {
 		t.Errorf("actual reply %+v, expected a previous epoch of 2 segments", reply)
 	}
 }

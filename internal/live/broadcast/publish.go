@@ -104,7 +104,12 @@ func getMaxSegmentDuration(stream live.Stream) time.Duration { return stream.Chu
 // publishChunk publishes segment, or padding if it is empty.
 func (p *publisher) publishChunk(segment hls.Segment, isLast bool) error {
 	stream := p.getStream()
-	if err := saveNextSequence(p.config.Host.FS(), p.config.StateDirectory, stream.NextSequence+1); err != nil {
+	advanced := stream
+	advanced.NextSequence++
+	if len(segment.Media) > 0 {
+		advanced.NextSegment++
+	}
+	if err := p.history.saveWithStream(p.config.Host.FS(), p.config.StateDirectory, advanced); err != nil {
 		return err
 	}
 	time.Sleep(p.earliest - p.readStreamTime())

@@ -1,41 +1,79 @@
 package broadcast
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"pollen/internal/live"
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/wire"
 )
 
 const (
-	sequenceFileName   = "sequence"
-	sequenceFileFormat = "pollen feed 1\nnext %d\n"
+	sequenceFileName     = "sequence"
+	sequenceFileFormat   = "pollen feed %d\nnext %d\n"
+	epochLineFormat      = "segments %d %d\n"
+	sequenceFileVersion  = 2
+	maxSequenceFileBytes = 1 << 10
+	// maxEpochCount bounds the list in each wire.LiveStatus reply, at 13 bytes for each epoch.
+	maxEpochCount = 8
 	// epochOrigin is 2025-01-01 in Unix time. Counting from it keeps the HLS media
 	// sequence within the 31 bits that some players allow.
 	epochOrigin = 1_735_689_600
 )
 
-// chooseEpoch returns a number above every sequence number used before. The saved
-// number guarantees that whatever the wall clock says; the wall clock does so for a
-// feed that has moved to another machine.
-func chooseEpoch(fileSystem disk.FS, stateDirectory string, now time.Time) (uint64, error) {
-	var saved uint64
-	path := filepath.Join(stateDirectory, sequenceFileName)
-	text, err := disk.ReadFile(fileSystem, path, 64)
-	if err == nil {
-		if _, err := fmt.Sscanf(string(text), sequenceFileFormat, &saved); err != nil || saved > live.MaxSequence/2 {
-			return 0, fmt.Errorf("%s is damaged; check the system clock and delete the file", path)
-		}
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return 0, err
-	}
-	return max(saved, uint64(max(1, now.Unix()-epochOrigin))), nil
+// feedHistory is the content of the sequence file.
+type feedHistory struct {
+	nextSequence uint64
+	epochs       []wire.SegmentRange // those with a segment, oldest first
 }
 
-func saveNextSequence(fileSystem disk.FS, stateDirectory string, sequence uint64) error {
-	return disk.ReplaceFile(fileSystem, filepath.Join(stateDirectory, sequenceFileName), fmt.Appendf(nil, sequenceFileFormat, sequence), 0o600)
+// loadHistory returns the zero value if there is no file. Version 1 lists no epochs.
+func loadHistory(fileSystem disk.FS, stateDirectory string) (history feedHistory, err error) {
+	path := filepath.Join(stateDirectory, sequenceFileName)
+	text, err := disk.ReadFile(fileSystem, path, maxSequenceFileBytes)
+	if errors.Is(err, fs.ErrNotExist) {
+		return history, nil
+	} else if err != nil {
+		return history, err
+	}
+	reader, version := bytes.NewReader(text), 0
+	_, err = fmt.Fscanf(reader, sequenceFileFormat, &version, &history.nextSequence)
+	for err == nil && reader.Len() > 0 {
+		var segments wire.SegmentRange
+		_, err = fmt.Fscanf(reader, epochLineFormat, &segments.Epoch, &segments.NextSegment)
+		history.epochs = append(history.epochs, segments)
+	}
+	if version > sequenceFileVersion {
+		return history, fmt.Errorf("%s has version %d, expected at most %d", path, version, sequenceFileVersion)
+	}
+	if err != nil || history.nextSequence > live.MaxSequence/2 || len(history.epochs) > maxEpochCount {
+		return history, fmt.Errorf("%s is damaged; check the system clock and delete the file", path)
+	}
+	return history, nil
+}
+
+// chooseEpoch returns a number above every sequence number used before. nextSequence
+// guarantees that whatever the wall clock says; the wall clock does so for a
+// feed that has moved to another machine.
+func (h feedHistory) chooseEpoch(now time.Time) uint64 {
+	return max(h.nextSequence, uint64(max(1, now.Unix()-epochOrigin)))
+}
+
+// saveWithStream durably saves h together with the numbers that the current run has used.
+func (h feedHistory) saveWithStream(fileSystem disk.FS, stateDirectory string, current live.Stream) error {
+	epochs := slices.Clone(h.epochs)
+	if current.NextSegment > current.Epoch {
+		epochs = append(epochs, wire.SegmentRange{Epoch: current.Epoch, NextSegment: current.NextSegment})
+	}
+	text := fmt.Appendf(nil, sequenceFileFormat, sequenceFileVersion, current.NextSequence)
+	for _, segments := range epochs[max(0, len(epochs)-maxEpochCount):] {
+		text = fmt.Appendf(text, epochLineFormat, segments.Epoch, segments.NextSegment)
+	}
+	return disk.ReplaceFile(fileSystem, filepath.Join(stateDirectory, sequenceFileName), text, 0o600)
 }

@@ -64,16 +64,16 @@ func TestRestartedViewerCountsTheRestOfAnEndedStreamWithoutAnOrigin(t *testing.T
 	v.checkCounts(1, 3)
 }
 
-func TestRestartedViewerCountsBothEpochsOfARestartedFeed(t *testing.T) {
+func TestRestartedViewerCountsEveryEpochOfARestartedFeed(t *testing.T) {
 	v := playFirstSegment(t)
 	v.losePower()
 	v.stream.Epoch, v.stream.NextSequence, v.stream.NextSegment = 200, 202, 202
 	v.session.setOutbox(nil)
-	if err := v.session.receiveStatus(&wire.LiveStatus{Stream: v.stream.Encode(), IsReply: true, PreviousEpoch: 100, PreviousNextSegment: 104}); err != nil {
+	if err := v.session.receiveStatus(&wire.LiveStatus{Stream: v.stream.Encode(), IsReply: true, EarlierEpochs: []wire.SegmentRange{{Epoch: 50, NextSegment: 60}, {Epoch: 100, NextSegment: 104}, {Epoch: 150, NextSegment: 152}}}); err != nil {
 		t.Fatal(err)
 	}
 	v.now += v.stream.Deadline
-	v.checkCounts(1, 5)
+	v.checkCounts(1, 7)
 }
 
 func TestRestartCountsASegmentThatThePlayerNeverSawAsMissed(t *testing.T) {

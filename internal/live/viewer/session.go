@@ -78,7 +78,9 @@ func (s *session) handleStatusLocked(now time.Duration, status *wire.LiveStatus)
 	stream := s.follower.Stream
 	s.playout.ShortenDeadlines(effect.LostTime)
 	if effect.IsNewEpoch {
-		s.playout.ExpectEpoch(min(status.PreviousEpoch, stream.Epoch), min(status.PreviousNextSegment, stream.Epoch), now)
+		for _, earlier := range status.EarlierEpochs {
+			s.playout.ExpectEpoch(min(earlier.Epoch, stream.Epoch), min(earlier.NextSegment, stream.Epoch), now)
+		}
 		s.submitLocked(func(picker *policy.Picker) { picker.Join(policy.NewParameters(stream), findFirstTraded(stream)) })
 		s.playout.Join(stream, now)
 	}

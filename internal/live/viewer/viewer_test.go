@@ -97,7 +97,7 @@ func TestUnseenSegmentsOfAKilledFeedAreMissed(t *testing.T) {
 		v.joinStream(t)
 		v.session.setOutbox(nil)
 		v.stream.Epoch, v.stream.NextSequence, v.stream.NextSegment = 200, 200, 200
-		reply := &wire.LiveStatus{Stream: v.stream.Encode(), IsReply: true, PreviousEpoch: previousEpoch, PreviousNextSegment: 103}
+		reply := &wire.LiveStatus{Stream: v.stream.Encode(), IsReply: true, EarlierEpochs: []wire.SegmentRange{{Epoch: previousEpoch, NextSegment: 103}}}
 		if _, err := v.session.handleStatusLocked(v.now, reply); err != nil {
 			t.Fatal(err)
 		}

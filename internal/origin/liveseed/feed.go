@@ -53,7 +53,7 @@ func (s *Seeder) handleFeedStatus(feed *session, status *wire.LiveStatus, isFirs
 	}
 	stream := s.follower.Stream
 	if effect.IsNewEpoch {
-		s.policy, s.chunks, s.previous = policy.NewSeeder(policy.NewParameters(stream), s.config.Host.NewRandom()), nil, previous
+		s.policy, s.chunks, s.earlierEpochs = policy.NewSeeder(policy.NewParameters(stream), s.config.Host.NewRandom()), nil, status.EarlierEpochs
 	}
 	if effect.HasClockJumped {
 		s.config.Logger.Warn("the clock of this origin or of the broadcaster paused or stepped; viewers may miss segments")

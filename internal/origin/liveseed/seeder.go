@@ -58,15 +58,15 @@ type Seeder struct {
 	// chunkAdded wakes Run; it has capacity one and drops further signals.
 	chunkAdded wait.Signal
 
-	mutex     sync.Mutex
-	feed      *session
-	follower  live.Follower
-	previous  live.Stream // as of its replacement by follower.Stream
-	policy    *policy.Seeder
-	chunks    []*live.Chunk // unexpired, oldest first
-	unsampled *live.Chunk   // received, and waiting for a clock sample
-	viewers   map[identity.MemberID]*session
-	totals    Totals
+	mutex         sync.Mutex
+	feed          *session
+	follower      live.Follower
+	earlierEpochs []wire.SegmentRange
+	policy        *policy.Seeder
+	chunks        []*live.Chunk // unexpired, oldest first
+	unsampled     *live.Chunk   // received, and waiting for a clock sample
+	viewers       map[identity.MemberID]*session
+	totals        Totals
 }
 
 // New returns a Seeder without a stream.

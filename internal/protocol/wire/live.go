@@ -50,10 +50,9 @@ type LiveStatus struct {
 	IsReply bool `cbor:"2,keyasint,omitempty"`
 	// Time is an upper bound on the stream clock.
 	Time time.Duration `cbor:"3,keyasint,omitempty"`
-	// After a restart of the feed, an origin's reply states where the previous epoch
-	// ended, so that a viewer can report the segments of which it saw nothing.
-	PreviousEpoch       uint64 `cbor:"4,keyasint,omitempty"`
-	PreviousNextSegment uint64 `cbor:"5,keyasint,omitempty"`
+	// EarlierEpochs, in a reply, has the segments of the feed's earlier runs in ascending
+	// order, so that a viewer can report as missed those of which it received nothing.
+	EarlierEpochs []SegmentRange `cbor:"7,keyasint,omitempty"`
 	// HasClockJumped is an origin's notice that its clock or the feed's has paused or
 	// stepped, so that the Time of its earlier replies may be wrong.
 	HasClockJumped bool `cbor:"6,keyasint,omitempty"`
@@ -61,6 +60,12 @@ type LiveStatus struct {
 
 // Type implements Message.
 func (*LiveStatus) Type() Type { return typeLiveStatus }
+
+// SegmentRange is the segment numbers of one epoch, from Epoch to below NextSegment.
+type SegmentRange struct {
+	Epoch       uint64 `cbor:"1,keyasint"`
+	NextSegment uint64 `cbor:"2,keyasint"`
+}
 
 // LiveChunk carries a signed header and its data pieces from the feed to an
 // origin, which computes the parity pieces itself.

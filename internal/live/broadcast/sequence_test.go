@@ -1,0 +1,53 @@
+package broadcast
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"pollen/internal/live"
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/wire"
+)
+
+func TestHistoryKeepsTheLatestEpochsThatHaveSegments(t *testing.T) {
+	directory := t.TempDir()
+	var expected []wire.SegmentRange
+	for index := range uint64(2 * maxEpochCount) {
+		stream := live.Stream{Epoch: 100 * index, NextSegment: 100*index + index%3, NextSequence: 100*index + 5}
+		if err := requireValue(loadHistory(disk.OS{}, directory)).saveWithStream(disk.OS{}, directory, stream); err != nil {
+			t.Fatal(err)
+		}
+		if index%3 > 0 {
+			expected = append(expected, wire.SegmentRange{Epoch: stream.Epoch, NextSegment: stream.NextSegment})
+		}
+	}
+	expected = expected[len(expected)-maxEpochCount:]
+	if actual := requireValue(loadHistory(disk.OS{}, directory)).epochs; !slices.Equal(actual, expected) {
+		t.Errorf("actual epochs %v, expected %v", actual, expected)
+	}
+}
+
+func TestSequenceFileVersions(t *testing.T) {
+	for text, expectedError := range map[string]string{
+		"pollen feed 1\nnext 70\n":                 "",
+		"pollen feed 2\nnext 70\nsegments 60 65\n": "",
+		"pollen feed 2\nnext 70\nsegments 60\n":    "damaged",
+		"pollen feed 3\nnext 70\n":                 "has version 3",
+		"":                                         "damaged",
+	} {
+		directory := t.TempDir()
+		if err := os.WriteFile(filepath.Join(directory, sequenceFileName), []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		history, err := loadHistory(disk.OS{}, directory)
+		if expectedError == "" && (err != nil || history.nextSequence != 70) {
+			t.Errorf("%q: actual %+v with error %v, expected next sequence 70", text, history, err)
+		}
+		if expectedError != "" && (err == nil || !strings.Contains(err.Error(), expectedError)) {
+			t.Errorf("%q: actual error %v, expected %q", text, err, expectedError)
+		}
+	}
+}
