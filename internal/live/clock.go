@@ -3,6 +3,8 @@ package live
 import (
 	"slices"
 	"time"
+
+	"pollen/internal/platform/host"
 )
 
 const (
@@ -97,8 +99,8 @@ type PauseDetector struct {
 
 // DetectPause reports a gain since the previous call. It reads the wall clock between
 // two local times, so that being descheduled is not taken for a pause.
-func (d *PauseDetector) DetectPause(readLocalTime func() time.Duration) bool {
-	before, wallTime, after := readLocalTime(), time.Now().Round(0), readLocalTime()
+func (d *PauseDetector) DetectPause(clock host.Clock) bool {
+	before, wallTime, after := clock.LocalTime(), clock.WallTime().Round(0), clock.LocalTime()
 	hasPaused := !d.bootedBy.IsZero() && wallTime.Add(-after).Sub(d.bootedBy) > clockTolerance
 	d.bootedBy = wallTime.Add(-before)
 	return hasPaused

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"pollen/internal/platform/host/hosttest"
 )
 
 func drawDuration(t *rapid.T, limit time.Duration, label string) time.Duration {
@@ -78,7 +80,7 @@ func TestPauseDetectorComparesLocalTimeWithTheWallClock(t *testing.T) {
 		}
 		for index, step := range []struct{ pause, schedulingDelay time.Duration }{{}, {0, time.Second}, {}, {time.Second, 0}, {}} {
 			lostTime, schedulingDelay = lostTime+step.pause, step.schedulingDelay
-			if actual, expected := detector.DetectPause(readLocalTime), step.pause > 0; actual != expected {
+			if actual, expected := detector.DetectPause(hosttest.LocalClock(readLocalTime)), step.pause > 0; actual != expected {
 				t.Errorf("step %d (%+v): actual %v, expected %v", index, step, actual, expected)
 			}
 		}

@@ -188,8 +188,7 @@ func (p *Peer) createServices() (err error) {
 	})
 	p.viewer, err = viewer.Open(viewer.Config{
 		OperatorKey: p.identity.OperatorKey(), Member: p.identity.Member(), StateDirectory: config.StateDirectory, AlwaysWatch: config.Watch,
-		FileSystem: config.Host.FS(), Now: config.Host.LocalTime,
-		Engine: p.engine, Endpoint: p.endpoint, Catalog: p.getCatalog, OnTradingChange: p.discovery.NotifyChange,
+		Host: config.Host, Engine: p.engine, Endpoint: p.endpoint, Catalog: p.getCatalog, OnTradingChange: p.discovery.NotifyChange,
 		Random: p.random, Trace: p.trace, Logger: config.Logger,
 	})
 	return err

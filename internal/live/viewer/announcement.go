@@ -1,8 +1,6 @@
 package viewer
 
 import (
-	"time"
-
 	"pollen/internal/live"
 )
 
@@ -15,11 +13,11 @@ func (v *Viewer) SetAnnouncement(payload []byte) {
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.announcedAt = v.config.Now()
+	v.announcedAt = v.config.Host.LocalTime()
 	if v.announced.Epoch == 0 {
 		// The first one may have any age. Later ones are timed from their arrival, so a
 		// wrong wall clock has no lasting effect.
-		v.announcedAt -= min(max(0, time.Since(announcement.IssuedAt)), live.AnnouncementLifetime)
+		v.announcedAt -= min(max(0, v.config.Host.WallTime().Sub(announcement.IssuedAt)), live.AnnouncementLifetime)
 	}
 	v.announced = announcement.Stream
 	v.playoutChanged.Notify()
@@ -29,5 +27,5 @@ func (v *Viewer) isOnAirLocked() bool {
 	if s := v.session; s.hasJoinedLocked() && s.follower.Stream.Epoch >= v.announced.Epoch && (s.isEndedLocked() || s.trading.isActive) {
 		return !s.isEndedLocked()
 	}
-	return v.announced.Epoch != 0 && !v.announced.IsEnded && v.config.Now()-v.announcedAt < live.AnnouncementLifetime
+	return v.announced.Epoch != 0 && !v.announced.IsEnded && v.config.Host.LocalTime()-v.announcedAt < live.AnnouncementLifetime
 }

@@ -75,9 +75,9 @@ func decodeCounts(data []byte, now time.Time) (playbackCounts, error) {
 func (v *Viewer) loadCounts() (counts playbackCounts) {
 	const sizeLimit = 512
 	path := filepath.Join(v.config.StateDirectory, countsFileName)
-	data, err := disk.ReadFile(v.config.FileSystem, path, sizeLimit)
+	data, err := disk.ReadFile(v.config.Host.FS(), path, sizeLimit)
 	if err == nil {
-		counts, err = decodeCounts(data, time.Now())
+		counts, err = decodeCounts(data, v.config.Host.WallTime())
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		v.config.Logger.Warn("live segments are counted from zero", "path", path, "cause", err)
@@ -116,12 +116,12 @@ func (v *Viewer) computeFinalCounts() playbackCounts {
 }
 
 func (v *Viewer) writeCounts(counts playbackCounts, mayCreateFile bool) error {
-	fileSystem, directory := v.config.FileSystem, v.config.StateDirectory
+	fileSystem, directory := v.config.Host.FS(), v.config.StateDirectory
 	file, err := fileSystem.OpenFile(filepath.Join(directory, countsFileName), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	err = errors.Join(disk.WriteAndSync(file, encodeCounts(counts, time.Now()), 0), file.Close())
+	err = errors.Join(disk.WriteAndSync(file, encodeCounts(counts, v.config.Host.WallTime()), 0), file.Close())
 	if err != nil || !mayCreateFile {
 		return err
 	}

@@ -18,7 +18,7 @@ func (v *testViewer) losePower() {
 	ctx, cancel := context.WithCancel(v.t.Context())
 	cancel()
 	v.saveCounts(ctx, playbackCounts{})
-	v.config.FileSystem.(*disktest.FS).LosePower(nil)
+	v.config.Host.FS().(*disktest.FS).LosePower(nil)
 	v.openViewer(v.config)
 	v.KeepWatching()
 }

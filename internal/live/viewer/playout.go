@@ -23,7 +23,7 @@ func (s *session) runPlayout(ctx context.Context) {
 	v := s.viewer
 	for detector := (live.PauseDetector{}); ctx.Err() == nil; {
 		v.mutex.Lock()
-		if detector.DetectPause(v.config.Now) {
+		if detector.DetectPause(v.config.Host) {
 			s.follower.DoubtClock()
 		}
 		delay := s.advancePlayoutLocked()
@@ -46,7 +46,7 @@ func (s *session) supplyPlayoutLocked(arrival live.Holding) {
 			s.endedEpoch = header.Epoch
 		}
 	}
-	isNewest := s.follower.AddHeader(v.config.Now(), header)
+	isNewest := s.follower.AddHeader(v.config.Host.LocalTime(), header)
 	isReady := arrival.Chunk != nil && !header.IsPadding()
 	if isReady {
 		v.config.Trace.Record(newSegmentEvent(trace.ChunkReady, header.Segment, header.Epoch))
@@ -60,7 +60,7 @@ func (s *session) supplyPlayoutLocked(arrival live.Holding) {
 // advancePlayoutLocked returns the time after which it must be called again.
 func (s *session) advancePlayoutLocked() time.Duration {
 	v := s.viewer
-	now, previousCounts := v.config.Now(), v.counts
+	now, previousCounts := v.config.Host.LocalTime(), v.counts
 	s.applyAnnouncedEndLocked(now)
 	for _, outcome := range s.playout.Advance(now, s.follower.IsDeadlineReliable) {
 		s.hasOutcome, s.hasMissedLast = true, outcome.Chunk == nil || !v.playSegment(outcome)

@@ -10,6 +10,7 @@ import (
 	"pollen/internal/coordinator/coordinatortest"
 	"pollen/internal/live"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/host/hosttest"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/wire"
@@ -178,8 +179,8 @@ func TestPlayoutWaitsForNoRoundAndNoSync(t *testing.T) {
 	v, syncStarted := newTestViewer(t), make(chan struct{})
 	config, reportSync := v.config, sync.OnceFunc(func() { close(syncStarted) })
 	start := time.Now().Round(0)
-	config.Now = func() time.Duration { return time.Since(start) }
-	config.FileSystem = blockingFS{config.FileSystem, func() error {
+	config.Host.Clock = hosttest.LocalClock(func() time.Duration { return time.Since(start) })
+	config.Host.FileSystem = blockingFS{config.Host.FS(), func() error {
 		reportSync()
 		<-ctx.Done()
 		return nil

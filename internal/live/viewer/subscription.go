@@ -92,7 +92,7 @@ func (s *session) setOutbox(outbox chan wire.Message) {
 }
 
 func (s *session) postProbeIfDueLocked() error {
-	isDue, err := s.follower.PollProbe(s.viewer.config.Now())
+	isDue, err := s.follower.PollProbe(s.viewer.config.Host.LocalTime())
 	if isDue {
 		s.postMessageLocked(&wire.LiveProbe{})
 	}
@@ -137,7 +137,7 @@ func (s *session) receiveMessages(conn *transport.Conn) error {
 
 func (s *session) receiveStatus(status *wire.LiveStatus) error {
 	v := s.viewer
-	receivedAt := v.config.Now()
+	receivedAt := v.config.Host.LocalTime()
 	// Read first, so that no round requests a piece that is already in the spool.
 	var holdings []live.Holding
 	if stream, err := live.DecodeStream(status.Stream); err == nil {

@@ -93,7 +93,7 @@ func (v *swarm) PlanRound(time.Time) trade.RoundConfig {
 		s.applyPickerEventsLocked()
 	}
 	if s.hasJoinedLocked() {
-		s.runRoundLocked(v.config.Now())
+		s.runRoundLocked(v.config.Host.LocalTime())
 	}
 	if !s.hasJoinedLocked() || s.isFinishedLocked() && !s.picker.IsActive() && s.picker.PartnerCount() == 0 {
 		return trade.NewSettlementConfig()

@@ -22,7 +22,6 @@ import (
 	"pollen/internal/live"
 	"pollen/internal/live/hls"
 	"pollen/internal/peer/trade"
-	"pollen/internal/platform/disk"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
@@ -47,7 +46,7 @@ type Engine interface {
 	FindOpenSwaps(content wire.ContentID) trade.OpenSwaps
 }
 
-// Config holds a Viewer's dependencies. Only FileSystem, Now and Trace may be nil.
+// Config holds a Viewer's dependencies. Only Host and Trace may be zero.
 type Config struct {
 	OperatorKey    ed25519.PublicKey
 	Member         identity.MemberID
@@ -63,12 +62,9 @@ type Config struct {
 	// OnTradingChange is called when FillReport starts or stops naming the stream.
 	// It must not block or call the Viewer.
 	OnTradingChange func()
-	// FileSystem defaults to disk.OS.
-	FileSystem disk.FS
-	// Now defaults to live.ReadLocalTime.
-	Now    func() time.Duration
-	Trace  *trace.Recorder
-	Logger *slog.Logger
+	Host            host.Host
+	Trace           *trace.Recorder
+	Logger          *slog.Logger
 }
 
 // Viewer watches the operator's live streams.
@@ -95,12 +91,6 @@ type Viewer struct {
 // Open restores the spool and adds the live swarm to the engine. The caller must call
 // Run, which releases the spool.
 func Open(config Config) (*Viewer, error) {
-	if config.Now == nil {
-		config.Now = host.Host{}.LocalTime
-	}
-	if config.FileSystem == nil {
-		config.FileSystem = disk.OS{}
-	}
 	v := &Viewer{
 		config:         config,
 		verifier:       live.NewVerifier(config.OperatorKey),
@@ -108,9 +98,9 @@ func Open(config Config) (*Viewer, error) {
 		playoutChanged: wait.NewSignal(),
 		countsChanged:  wait.NewSignal(),
 	}
-	v.window, v.counts = hls.NewWindow(config.Now, v.countsChanged.Notify), v.loadCounts()
+	v.window, v.counts = hls.NewWindow(config.Host.LocalTime, v.countsChanged.Notify), v.loadCounts()
 	var err error
-	if v.spool, err = live.OpenSpool(config.FileSystem, filepath.Join(config.StateDirectory, spoolDirectoryName), v.verifier); err != nil {
+	if v.spool, err = live.OpenSpool(config.Host.FS(), filepath.Join(config.StateDirectory, spoolDirectoryName), v.verifier); err != nil {
 		return nil, err
 	}
 	v.player = hls.NewPlayer(v.window, v)
@@ -151,7 +141,7 @@ func (v *Viewer) Run(ctx context.Context) error {
 func (v *Viewer) KeepWatching() {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.lastRequestAt = v.config.Now()
+	v.lastRequestAt = v.config.Host.LocalTime()
 	if v.session == nil {
 		if v.counts.NextSegment == 0 {
 			v.counts = playbackCounts{}
@@ -192,7 +182,7 @@ func (v *Viewer) checkSession() (oldestSequence uint64, isWatching bool) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	oldestSequence = v.session.trading.oldestSequence
-	if !v.config.AlwaysWatch && v.config.Now()-v.lastRequestAt > playerTimeout {
+	if !v.config.AlwaysWatch && v.config.Host.LocalTime()-v.lastRequestAt > playerTimeout {
 		v.session, v.counts.NextSegment = nil, 0
 		v.countsChanged.Notify()
 	}

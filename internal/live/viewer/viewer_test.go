@@ -13,6 +13,8 @@ import (
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/platform/freeport"
+	"pollen/internal/platform/host"
+	"pollen/internal/platform/host/hosttest"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
@@ -35,10 +37,11 @@ func newTestViewer(t *testing.T) *testViewer {
 	}}
 	config := Config{
 		Engine: trade.NewEngine(trade.Config{}), Endpoint: coordinatortest.Listen(t, identitytest.NewMember(t, v.authority, 1), "127.0.0.1:0"),
-		OperatorKey: v.authority.PublicKey(), StateDirectory: t.TempDir(), FileSystem: disktest.New(), Catalog: func() *catalog.Catalog { return nil },
-		Random: rand.New(rand.NewPCG(1, 2)), OnTradingChange: func() {}, Now: func() time.Duration { return v.now }, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		OperatorKey: v.authority.PublicKey(), StateDirectory: t.TempDir(), Catalog: func() *catalog.Catalog { return nil },
+		Host:   host.Host{FileSystem: disktest.New(), Clock: hosttest.LocalClock(func() time.Duration { return v.now })},
+		Random: rand.New(rand.NewPCG(1, 2)), OnTradingChange: func() {}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}
-	if err := disk.MakeDirectories(config.FileSystem, config.StateDirectory, 0o700); err != nil {
+	if err := disk.MakeDirectories(config.Host.FS(), config.StateDirectory, 0o700); err != nil {
 		t.Fatal(err)
 	}
 	v.openViewer(config)
@@ -118,10 +121,10 @@ func TestSegmentIsMissedIfTheViewerIsDescheduledWhileReleasingIt(t *testing.T) {
 		t.Fatal(err)
 	}
 	v.session.queueArrival(live.Holding{Header: chunk.Header, Indexes: []int{0}, Chunk: chunk})
-	v.config.Now = func() time.Duration {
+	v.config.Host.Clock = hosttest.LocalClock(func() time.Duration {
 		v.now = v.stream.Deadline + time.Second // Only the window's clock shows this.
 		return 0
-	}
+	})
 	v.session.advancePlayoutLocked()
 	if status := v.Status(); status.OnTimeCount != 0 || status.MissedCount != 1 {
 		t.Errorf("%d segments on time and %d missed, expected 0 and 1", status.OnTimeCount, status.MissedCount)
