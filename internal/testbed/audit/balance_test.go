@@ -8,7 +8,7 @@ import (
 	"pollen/internal/platform/trace"
 )
 
-// startUnpaidSwaps makes member 1 start count halves that are never paid, before its
+// startUnpaidSwaps makes member 1 start count transfers that are never paid, before its
 // other swaps. It returns a time between the two groups.
 func (e *evidence) startUnpaidSwaps(count uint64) time.Time {
 	for index := range count {
@@ -35,7 +35,7 @@ func TestResidualExcessIsLimitedInSizeAndTime(t *testing.T) {
 		"rollback after the excess": {2, time.Minute, 0, 3},
 	} {
 		e := newEvidence()
-		faultTime := e.startUnpaidSwaps(test.unpaidCount) // Each unpaid half beyond 2 is a violation before any fault.
+		faultTime := e.startUnpaidSwaps(test.unpaidCount) // Each unpaid transfer beyond 2 is a violation before any fault.
 		e.run.Members[0].DiskFaults = []DiskFault{{Time: faultTime.Add(test.rollbackDelay), Kind: DiskRolledBack, DetectionDeadline: time.Unix(100, 0)}}
 		e.run.Members[1].DiskFaults = []DiskFault{{Time: faultTime, Kind: DiskWiped}}
 		if actual := e.runAudit(t); actual.ResidualExcessCount != test.expectedResidual || actual.ViolationCount() != test.expectedViolations {
@@ -44,7 +44,7 @@ func TestResidualExcessIsLimitedInSizeAndTime(t *testing.T) {
 	}
 }
 
-func TestRollbackDoesNotExcuseAHalfSentWithoutAnAgreement(t *testing.T) {
+func TestRollbackDoesNotExcuseATransferSentWithoutAnAgreement(t *testing.T) {
 	e := newEvidence()
 	e.insertAfter(trace.PieceHeld, 2, trace.Event{Kind: trace.BlockSent, Partner: 2, Sequence: 9})
 	e.events[1] = slices.Insert(e.events[1], 3, trace.Event{Kind: trace.SwapRequested, Partner: 1, Sequence: 9})

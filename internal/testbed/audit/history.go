@@ -40,6 +40,7 @@ type history struct {
 	lastOutcome    time.Time
 
 	diskVersions  []diskVersion // oldest first
+	diskContent   uint64        // the newest on the disk when the store was last opened
 	newestVersion uint64
 	newestContent uint64
 	firstComplete time.Time // of the newest version

@@ -99,7 +99,7 @@ func (h *history) openStore(event trace.Event) {
 	if event.Sequence > h.findDiskVersion(h.now).version {
 		h.diskVersions = append(h.diskVersions, diskVersion{h.now, event.Sequence, event.Content})
 	}
-	h.replaced = false
+	h.replaced, h.diskContent = false, h.findDiskVersion(h.now).content
 }
 
 // diskVersion is the newest version of the pack that a member's disk has had, from start on.
@@ -119,8 +119,8 @@ func (h *history) findDiskVersion(instant time.Time) diskVersion {
 }
 
 func (h *history) reportComplete(content uint64) {
-	if newest := h.findDiskVersion(h.now).content; content != newest {
-		h.addViolation(Completion, "reported content %x complete, but its newest version is %x", content, newest)
+	if content != h.diskContent {
+		h.addViolation(Completion, "reported content %x complete, but its newest version is %x", content, h.diskContent)
 		return
 	}
 	for piece := range uint64(h.packs[content]) {
