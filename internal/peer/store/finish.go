@@ -9,9 +9,8 @@ import (
 	"pollen/internal/platform/disk"
 )
 
-// inspectOutput creates the pack's directories and marks existing files for import.
-// It reports a final path that is unusable, or taken by something that cannot be the
-// pack's file.
+// inspectOutput creates the pack's directories. It reports a final path that is
+// unusable, or taken by something that cannot be the pack's file.
 func (p *pack) inspectOutput() error {
 	if err := p.makeDirectories(p.listDirectories()); err != nil {
 		return err
@@ -20,9 +19,7 @@ func (p *pack) inspectOutput() error {
 		if p.files[index].finalized {
 			continue
 		}
-		if _, err := p.inspectFinalPath(index); err == nil {
-			p.files[index].importable = true
-		} else if ignoreNotExist(err) != nil {
+		if _, err := p.inspectFinalPath(index); ignoreNotExist(err) != nil {
 			return err
 		}
 	}

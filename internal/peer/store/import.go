@@ -1,6 +1,10 @@
 package store
 
-import "slices"
+import (
+	"slices"
+
+	"pollen/internal/platform/disk"
+)
 
 // importer takes missing pieces from the files that are already on disk: retained
 // ones, finalized ones that a correction cuts into other pieces, and unowned ones, as
@@ -10,6 +14,21 @@ type importer struct {
 	queue []int // ascending and not empty
 	// copiesUnownedFiles defers the next batch until hashing ends, since that frees partial copies.
 	copiesUnownedFiles bool
+}
+
+// findImportableFiles reports whether a file that lacks pieces has appeared or changed at
+// its final path since the last call, as when the member moves it back or undoes an edit.
+func (p *pack) findImportableFiles() (isFound bool) {
+	for index := range p.files {
+		file, info := &p.files[index], disk.Info{}
+		if file.missingCount > 0 {
+			if current, err := p.inspectFinalPath(index); err == nil {
+				info, isFound = current, isFound || current != file.importInfo
+			}
+		}
+		file.importInfo, file.importable = info, info != disk.Info{} && !file.finalized
+	}
+	return isFound
 }
 
 // planImport sets importer if a missing piece may be on disk.

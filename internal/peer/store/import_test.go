@@ -129,3 +129,27 @@ func TestReadOnlyFileIsImportedAndCorrected(t *testing.T) {
 	m.reopenStore()
 	m.completeDownload()
 }
+
+func TestFileThatReturnsWhileTheStoreRunsIsImported(t *testing.T) {
+	runOnBothDisks(t, func(t *testing.T, m *member) {
+		m.completeDownload()
+		film, elsewhere := m.getPath("z.mp4"), m.getPath("elsewhere")
+		moveOut := func() { requireSuccess(t, m.version.Rename(film, elsewhere)) }
+		moveBack := func() { requireSuccess(t, m.version.Rename(elsewhere, film)) }
+		editFile := func() { m.overwriteFile(film, 5000, []byte("edit")) }
+		restoreBytes := func() { m.overwriteFile(film, 0, m.source.files["z.mp4"]) }
+		for index, change := range []struct{ apply, undo func() }{
+			{moveOut, moveBack}, {moveOut, moveBack}, {editFile, restoreBytes}, {moveOut, restoreBytes},
+		} {
+			change.apply()
+			requireSuccess(t, errors.Join(m.Flush(), m.Flush()))
+			m.expectState(Downloading)
+			requireSuccess(t, m.scanOutput())
+			if m.Status().IsImporting {
+				t.Errorf("change %d: unchanged files are imported again", index)
+			}
+			change.undo()
+			m.expectFetchedCount(0)
+		}
+	})
+}

@@ -68,6 +68,11 @@ func (s *Store) scanOutput() error {
 		return err
 	}
 	s.pack.scanFinishedFiles()
+	if !s.pack.isImporting() && s.pack.findImportableFiles() {
+		if err := s.pack.planImport(nil); err != nil {
+			return err
+		}
+	}
 	s.publishStatus(nil)
 	return s.maintainSuperseded()
 }

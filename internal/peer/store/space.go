@@ -30,6 +30,7 @@ func (s *Store) checkOutput() error {
 		if err := s.pack.inspectOutput(); err != nil {
 			return err
 		}
+		s.pack.findImportableFiles()
 		if err := s.pack.planImport(s.superseded); err != nil {
 			return err
 		}

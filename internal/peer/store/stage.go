@@ -21,6 +21,7 @@ const (
 
 type fileState struct {
 	info         disk.Info // from before it was hashed
+	importInfo   disk.Info // of the final path, when an import from it was last planned
 	stamp        stamp
 	missingCount int32 // pieces
 	stage        fileStage
@@ -31,7 +32,7 @@ type fileState struct {
 	intact bool
 	// linked means that its partial path is known to be durable.
 	linked bool
-	// importable means that an unowned file of the right size was at the final path at the last load.
+	// importable means that an unowned file of the right size was at the final path at the last load or scan.
 	importable bool
 	// imported means that acquireFinalPaths found an identical file at the final path.
 	imported bool
