@@ -38,6 +38,9 @@ corrections, unless --exit-on-complete is set.`,
 			}
 			options.UploadLimit, options.PortMapping = float64(uploadLimit), !noPortMapping
 			options.Logger = newLogger(command)
+			if directory, err := ui.FindProfileDirectory(); err == nil {
+				options.ProfileDirectory = directory
+			}
 			return joinSwarm(command.Context(), options, command.ErrOrStderr())
 		},
 	}

@@ -89,7 +89,7 @@ func TestFirstStartOnAFullDiskPausesAndResumes(t *testing.T) {
 	defer log.Close()
 	command := newFullDiskCommand(t, volume, os.Args[0], "join", member.InvitationPath,
 		"--output", filepath.Join(volume, "output"), "--listen", "127.0.0.1:0", "--no-port-mapping")
-	command.Stderr = log
+	command.Stderr, command.Env = log, append(os.Environ(), "XDG_CONFIG_HOME="+volume)
 	requireNoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // The test's context has killed it.
 	volume = filepath.Join("/proc", strconv.Itoa(command.Process.Pid), "root", volume)

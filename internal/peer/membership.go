@@ -10,16 +10,6 @@ import (
 	"pollen/internal/protocol/identity"
 )
 
-// selectMembership precedes the opening of the identity and the ledger.
-func (p *Peer) selectMembership() error {
-	// With the state inside it, an absent output directory looks like a first start.
-	if !p.hasIdentity() {
-		p.config.Logger.Info("starting a new download; to continue an earlier one, stop Pollen and connect its drive or give its new location",
-			"output", p.config.OutputDirectory)
-	}
-	return switchMembership(p.config.Host.FS(), p.config.StateDirectory, p.config.Invitation)
-}
-
 // switchMembership lets another invitation of the same operator, which may be nil, take
 // over the download in stateDirectory. The previous member's identity and ledger are kept
 // under numbered names, and return with that member's invitation.

@@ -49,7 +49,9 @@ type Config struct {
 	OutputDirectory string
 	// StateDirectory defaults to store.DefaultStateName in OutputDirectory.
 	StateDirectory string
-	ListenAddress  string
+	// ProfileDirectory, if set, records the state directories that this user has started.
+	ProfileDirectory string
+	ListenAddress    string
 	// UploadLimit is in bytes per second. Zero means no limit.
 	UploadLimit float64
 	PortMapping bool
@@ -137,7 +139,7 @@ func NewWithRetry(ctx context.Context, config Config) (*Peer, error) {
 
 func (p *Peer) openResources() error {
 	config := p.config
-	if err := p.checkIdentityAvailable(); err != nil {
+	if err := cmp.Or(p.checkIdentityAvailable(), p.checkLocationIsNew()); err != nil {
 		return err
 	}
 	lock, err := disk.LockDirectory(config.Host.FS(), config.StateDirectory)
@@ -145,12 +147,13 @@ func (p *Peer) openResources() error {
 		return err
 	}
 	p.closers = append(p.closers, lock)
-	if err := p.selectMembership(); err != nil {
+	if err := switchMembership(config.Host.FS(), config.StateDirectory, config.Invitation); err != nil {
 		return err
 	}
 	if err := p.openMembership(); err != nil {
 		return err
 	}
+	p.recordLocation()
 	p.endpoint, err = transport.Listen(transport.Config{
 		Identity: p.identity, Host: config.Host, Address: config.ListenAddress, PortMapping: config.PortMapping, WrapSender: config.WrapSender,
 	})

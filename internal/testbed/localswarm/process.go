@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 )
@@ -35,6 +36,9 @@ func (s *Swarm) Start(name string, arguments ...string) (*Process, error) {
 	}
 	defer log.Close()
 	process.command.Stdout, process.command.Stderr = log, log
+	if slices.Contains(arguments, "join") { // Without these variables it writes nothing to the user's profile.
+		process.command.Env = append(os.Environ(), "HOME=", "XDG_CONFIG_HOME=", "AppData=")
+	}
 	process.command.SysProcAttr = newProcessAttributes()
 	if err := process.command.Start(); err != nil {
 		return nil, fmt.Errorf("start %s: %w", name, err)
