@@ -5,11 +5,15 @@ import (
 	"os/exec"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"pollen/internal/testbed/namespacetest"
+	"pollen/internal/testbed/report"
 )
 
-// No member is reachable, so without a path between them the origin would send six copies.
-func TestMembersBehindKernelNATTradeDirectly(t *testing.T) {
+// enterWithNAT is namespacetest.Enter for a test that runs pollen-lab with routers.
+func enterWithNAT(t *testing.T) bool {
+	t.Helper()
 	if testing.Short() {
 		t.Skip("runs only subprocesses")
 	}
@@ -18,7 +22,33 @@ func TestMembersBehindKernelNATTradeDirectly(t *testing.T) {
 		t.Skipf("no NAT with nftables in a user namespace: %v: %s", err, output)
 	}
 	namespacetest.BuildPrograms(t)
-	if !namespacetest.Enter(t) {
+	return namespacetest.Enter(t)
+}
+
+func TestRunAppliesAndReportsEmulation(t *testing.T) {
+	if err := unix.Access("/dev/net/tun", unix.R_OK|unix.W_OK); err != nil {
+		t.Skipf("/dev/net/tun: %v", err)
+	}
+	if !enterWithNAT(t) {
+		return
+	}
+	output := runLab(t, "run", "testdata/impaired.toml", "--json")
+	assertCompleteRun(t, output, "faults_slow-upload")
+	var summary report.Summary
+	if err := json.Unmarshal(output, &summary); err != nil {
+		t.Fatal(err)
+	}
+	if summary.Emulator == nil || summary.Emulator.LossShare < 0.005 || summary.Emulator.LossShare > 0.02 {
+		t.Errorf("actual emulator figures %+v, expected a loss share of 0.01", summary.Emulator)
+	}
+	if len(summary.Routers) != 1 || len(summary.Routers[0].PeakEntries) != 3 || summary.Routers[0].PeakEntriesP50 < 1 {
+		t.Errorf("actual routers %+v, expected 3 with entries", summary.Routers)
+	}
+}
+
+// No member is reachable, so without a path between them the origin would send six copies.
+func TestMembersBehindKernelNATTradeDirectly(t *testing.T) {
+	if !enterWithNAT(t) {
 		return
 	}
 	for name, nat := range map[string]string{

@@ -29,6 +29,9 @@ func newSimCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			for _, key := range plan.Scenario.ListEmulationKeys() {
+				fmt.Fprintf(command.ErrOrStderr(), "warning: the simulator does not model %s; use pollen-lab run to measure its effect\n", key)
+			}
 			measurements, err := simulatePlan(command, plan, packOptions)
 			if err != nil {
 				return err

@@ -67,6 +67,8 @@ func (n *node) listFaultSteps(fault scenario.Fault) []step {
 		return []step{{fault.Start, n.newPauseAction(true)}, {fault.End, n.newPauseAction(false)}}
 	case scenario.FaultDiskFull:
 		return []step{{fault.Start, n.fillDisk}, {fault.End, n.freeDisk}}
+	case scenario.FaultSlowUpload:
+		return []step{n.newUploadStep(fault.Start), n.newUploadStep(fault.End)}
 	case scenario.FaultPowerLoss:
 		return []step{{fault.Start, n.dropUnsyncedWrites}}
 	case scenario.FaultWipe:
@@ -78,6 +80,13 @@ func (n *node) listFaultSteps(fault scenario.Fault) []step {
 	default:
 		return nil
 	}
+}
+
+// newUploadStep sets the member's upload rate to what its faults leave it at the instant.
+func (n *node) newUploadStep(instant time.Duration) step {
+	return step{instant, func() error {
+		return n.machine.network.LimitUpload(n.id, n.member.Upload*scenario.ComputeUploadFactor(n.faults, instant))
+	}}
 }
 
 func (n *node) listRollbackSteps(fault scenario.Fault) []step {

@@ -7,8 +7,10 @@ import (
 	"io"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -130,7 +132,25 @@ func (m *machine) prepareRun(ctx context.Context) (err error) {
 	if err := m.createNodes(); err != nil {
 		return err
 	}
+	if err := m.mountHostsFile(); err != nil {
+		return err
+	}
 	return m.mountImages()
+}
+
+// mountHostsFile resolves the names of dual-stack servers in the run's mount namespace.
+func (m *machine) mountHostsFile() error {
+	if !m.Plan.Scenario.HasIPv6() {
+		return nil
+	}
+	path := filepath.Join(m.RecordDirectory, "hosts")
+	if err := os.WriteFile(path, m.topology.FormatHostsFile(), 0o644); err != nil {
+		return err
+	}
+	if err := syscall.Mount(path, "/etc/hosts", "", syscall.MS_BIND, ""); err != nil {
+		return fmt.Errorf("mount %s on /etc/hosts: %w", path, err)
+	}
+	return nil
 }
 
 func (m *machine) createRun(ctx context.Context) error {
@@ -164,7 +184,8 @@ func (m *machine) runSwarm(parent context.Context, observers ...func(context.Con
 	deadlineContext, cancel := context.WithDeadline(parent, m.Start.Add(m.Plan.Deadline()))
 	defer cancel()
 	group, ctx := errgroup.WithContext(deadlineContext)
-	group.Go(func() error { return m.network.Run(ctx, m.Start) })
+	group.Go(func() error { return m.runNetwork(ctx) })
+	group.Go(func() error { return m.sampleRouters(ctx) })
 	group.Go(func() error { return m.sampleLoad(ctx) })
 	group.Go(func() error { return m.sampleMemory(ctx) })
 	group.Go(func() error { return m.sampleOrigins(ctx) })
@@ -190,6 +211,12 @@ func (m *machine) runSwarm(parent context.Context, observers ...func(context.Con
 	awaited.Wait()
 	cancel()
 	return errors.Join(group.Wait(), parent.Err())
+}
+
+func (m *machine) runNetwork(ctx context.Context) error {
+	counters, err := m.network.Run(ctx, m.Start)
+	m.checkpoint.updateObservations(func(state *observations) { state.Measurements.Emulator.Merge(&counters) })
+	return err
 }
 
 func (m *machine) listMembers() []*node {

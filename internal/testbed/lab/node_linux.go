@@ -91,7 +91,7 @@ func (n *node) startProcess() error {
 	command.Stdout, command.Stderr = log, log
 	// In its own process group, the node does not receive the terminal's Ctrl-C.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	if err := command.Start(); err != nil {
+	if err := n.startCommand(command); err != nil {
 		return err
 	}
 	exit := make(chan *os.ProcessState, 1)
@@ -106,6 +106,13 @@ func (n *node) startProcess() error {
 		exit <- command.ProcessState
 	}()
 	return nil
+}
+
+func (n *node) startCommand(command *exec.Cmd) error {
+	if delay := time.Duration(n.machine.Plan.Scenario.Disk.FlushDelay); delay > 0 && n.member != nil {
+		return startWithFlushDelay(command, delay)
+	}
+	return command.Start()
 }
 
 // restartAfterFailure does nothing if a fault has stopped or restarted the

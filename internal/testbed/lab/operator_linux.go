@@ -53,7 +53,7 @@ func (m *machine) createOperatorDirectory(ctx context.Context) error {
 func (m *machine) listAddresses(role scenario.Role) []string {
 	var addresses []string
 	for index := range m.Plan.Scenario.NodeCount(role) {
-		addresses = append(addresses, m.topology.Address(scenario.Node{Role: role, Index: index}).String())
+		addresses = append(addresses, m.topology.PublishedAddress(scenario.Node{Role: role, Index: index}))
 	}
 	return addresses
 }

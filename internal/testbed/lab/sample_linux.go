@@ -19,6 +19,8 @@ import (
 
 const (
 	originSampleInterval = 100 * time.Millisecond
+	// routerSampleInterval is well below the 10 s for which the shortest entry lasts.
+	routerSampleInterval = 2 * time.Second
 	// minMemoryInterval separates the memory samples of one member.
 	minMemoryInterval = 4 * time.Second
 	// maxMemorySampleRate is per second and core. A sample costs about 1 ms.
@@ -48,6 +50,15 @@ func (m *machine) sampleOrigins(ctx context.Context) error {
 			m.checkpoint.updateNode(n.name, func(observed *nodeObservations) { observed.Samples = append(observed.Samples, sample) })
 		}
 		return nil
+	})
+}
+
+// sampleRouters records the peak entry count of each router.
+func (m *machine) sampleRouters(ctx context.Context) error {
+	return repeatUntilDone(ctx, m.Start, routerSampleInterval, func() error {
+		counts, err := m.network.CountEntries()
+		m.checkpoint.updateObservations(func(state *observations) { state.Measurements.AddRouterEntries(counts) })
+		return err
 	})
 }
 

@@ -82,7 +82,10 @@ type Measurements struct {
 	// UploadBytes is what all members sent in each interval of the run.
 	UploadBytes [ThroughputIntervalCount]int64 `json:"upload_bytes"`
 	// Machines is empty for a simulation.
-	Machines []MachineLoad `json:"machines,omitempty"`
+	Machines []MachineLoad    `json:"machines,omitempty"`
+	Emulator EmulatorCounters `json:"emulator,omitzero"`
+	// PeakRouterEntries has the highest entry count of each router, by its number.
+	PeakRouterEntries map[int]int `json:"peak_router_entries,omitempty"`
 	// Details holds additional figures, which the summary prints unchanged.
 	// Merging adds figures with the same name.
 	Details map[string]float64 `json:"details,omitempty"`
@@ -123,6 +126,8 @@ func (m *Measurements) AddDetail(name string, value float64) {
 func (m *Measurements) Merge(other *Measurements) {
 	m.Outcomes = append(m.Outcomes, other.Outcomes...)
 	m.Machines = append(m.Machines, other.Machines...)
+	m.Emulator.Merge(&other.Emulator)
+	m.AddRouterEntries(other.PeakRouterEntries)
 	m.OriginBytes += other.OriginBytes
 	m.CoordinatorBytes += other.CoordinatorBytes
 	m.MaxPairImbalance = max(m.MaxPairImbalance, other.MaxPairImbalance)

@@ -64,6 +64,13 @@ func (s *Summary) formatTotals(text *bytes.Buffer) {
 		fmt.Fprintf(text, "CPU of %d machines mean/peak p50/peak max\t%.0f%% / %.0f%% / %.0f%%\n",
 			s.Machines, 100*s.MachineCPUMean, 100*s.MachineCPUPeakP50, 100*s.MachineCPUPeakMax)
 	}
+	if e := s.Emulator; e != nil {
+		fmt.Fprintf(text, "emulator packets/lost/overload drops\t%d / %.3f%% / %d\nemulator lateness ms p50/p99\t< %.3g / < %.3g\n",
+			e.Packets, 100*e.LossShare, e.OverloadDrops, e.LatenessMSP50, e.LatenessMSP99)
+	}
+	for _, routers := range s.Routers {
+		fmt.Fprintf(text, "peak router entries p50/max, %s\t%.0f / %.0f\n", routers.Name, routers.PeakEntriesP50, routers.PeakEntriesMax)
+	}
 	for _, name := range slices.Sorted(maps.Keys(s.Details)) {
 		fmt.Fprintf(text, "%s\t%.6g\n", name, s.Details[name])
 	}

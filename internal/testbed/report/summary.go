@@ -26,6 +26,8 @@ type Summary struct {
 	Violations       []string `json:"violations,omitempty"`
 	*CostFigures
 	*LoadFigures
+	Emulator   *EmulatorFigures  `json:"emulator,omitempty"`
+	Routers    []RouterFigures   `json:"routers,omitempty"`
 	Details    map[string]Figure `json:"details,omitempty"`
 	Classes    []Group           `json:"classes"`
 	NATTypes   []Group           `json:"nat_types,omitempty"`
@@ -73,6 +75,8 @@ func Summarize(plan *scenario.Plan, measurements *Measurements) *Summary {
 	if measurements.Mode == ModeReal {
 		summary.CostFigures = summarizeCost(plan, outcomes)
 		summary.LoadFigures = summarizeLoad(measurements.Machines)
+		summary.Emulator = summarizeEmulator(&measurements.Emulator)
+		summary.Routers = summarizeRouters(plan, measurements.PeakRouterEntries)
 	} else if !plan.Scenario.HasLive() {
 		summary.MaxPairImbalance = Figure(math.NaN())
 	}
@@ -89,8 +93,11 @@ func (s *Summary) addGroups(plan *scenario.Plan, outcomes []Outcome) {
 	for class, link := range plan.Scenario.Links {
 		addGroup(&s.Classes, link.Name, func(m *scenario.Member) bool { return isHonest(m) && m.Class == class })
 	}
-	for nat := scenario.NATNone; plan.Scenario.HasNAT() && nat <= scenario.NATUDPBlocked; nat++ {
-		addGroup(&s.NATTypes, nat.String(), func(m *scenario.Member) bool { return isHonest(m) && m.NAT == nat })
+	if plan.Scenario.HasNAT() {
+		addGroup(&s.NATTypes, scenario.NATNone.String(), func(m *scenario.Member) bool { return isHonest(m) && m.Router == 0 })
+	}
+	for index, class := range plan.Scenario.NAT.ListClasses() {
+		addGroup(&s.NATTypes, class.Name, func(m *scenario.Member) bool { return isHonest(m) && m.Router != 0 && m.RouterClass == index })
 	}
 	for _, behavior := range scenario.Misbehaviors() {
 		addGroup(&s.Behaviors, string(behavior), func(m *scenario.Member) bool { return m.Behavior == behavior })

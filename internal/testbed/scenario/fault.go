@@ -38,17 +38,18 @@ type FaultKind string
 // The fault kinds. A clock step and the corruption of a member are
 // instantaneous; every other fault is undone at the end of its interval.
 const (
-	FaultCrash     FaultKind = "crash"      // SIGKILL
-	FaultShutdown  FaultKind = "shutdown"   // SIGTERM
-	FaultPause     FaultKind = "pause"      // SIGSTOP
-	FaultPowerLoss FaultKind = "power-loss" // crash, then restart without the unsynced writes
-	FaultWipe      FaultKind = "wipe"       // crash, then restart with an empty disk
-	FaultRollback  FaultKind = "rollback"   // crash, then restart with the disk as it was Age earlier
-	FaultCorrupt   FaultKind = "corrupt"    // change stored bytes, keeping size and modification time
-	FaultDiskFull  FaultKind = "disk-full"  // writes that need new space fail
-	FaultOutage    FaultKind = "outage"     // the node reaches no other node
-	FaultPartition FaultKind = "partition"  // the node reaches only nodes of the same Group
-	FaultClockStep FaultKind = "clock-step" // the wall clock jumps by Step
+	FaultCrash      FaultKind = "crash"       // SIGKILL
+	FaultShutdown   FaultKind = "shutdown"    // SIGTERM
+	FaultPause      FaultKind = "pause"       // SIGSTOP
+	FaultPowerLoss  FaultKind = "power-loss"  // crash, then restart without the unsynced writes
+	FaultWipe       FaultKind = "wipe"        // crash, then restart with an empty disk
+	FaultRollback   FaultKind = "rollback"    // crash, then restart with the disk as it was Age earlier
+	FaultCorrupt    FaultKind = "corrupt"     // change stored bytes, keeping size and modification time
+	FaultDiskFull   FaultKind = "disk-full"   // writes that need new space fail
+	FaultOutage     FaultKind = "outage"      // the node reaches no other node
+	FaultPartition  FaultKind = "partition"   // the node reaches only nodes of the same Group
+	FaultClockStep  FaultKind = "clock-step"  // the wall clock jumps by Step
+	FaultSlowUpload FaultKind = "slow-upload" // the upload rate is multiplied by Factor
 )
 
 // StopsProcess reports whether the fault ends the node's process, which is
@@ -92,6 +93,8 @@ type FaultRule struct {
 	Age config.Duration `toml:"age"`
 	// Step is negative for a backward clock step.
 	Step config.Duration `toml:"step"`
+	// Factor multiplies the upload rate during a slow-upload.
+	Factor float64 `toml:"factor"`
 }
 
 // Fault is one fault of one node. Faults that stop or pause the same node's
@@ -108,4 +111,6 @@ type Fault struct {
 	Age time.Duration
 	// Step is set for FaultClockStep and is negative for a backward step.
 	Step time.Duration
+	// Factor is set for FaultSlowUpload.
+	Factor float64
 }

@@ -82,10 +82,13 @@ type Member struct {
 	NAT    NATType
 	// Router counts from 1 and is zero for a reachable member. Members with
 	// the same Router share one public address.
-	Router   int
-	Behavior Behavior
-	Viewer   bool
-	Arrival  time.Duration
+	Router int
+	// RouterClass is an index into NAT.ListClasses if Router is not zero.
+	RouterClass int
+	HasIPv6     bool
+	Behavior    Behavior
+	Viewer      bool
+	Arrival     time.Duration
 	// Downtime lists the faults during which the member is not online, ordered
 	// by Start. They can overlap.
 	Downtime []Interval

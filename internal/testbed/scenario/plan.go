@@ -50,6 +50,18 @@ func (p *Plan) Deadline() time.Duration { return time.Duration(p.Scenario.Deadli
 // ServerDelay is the counterpart of Member.Delay for origins and coordinators.
 func (p *Plan) ServerDelay() time.Duration { return time.Duration(p.Scenario.Network.RoundTrip) / 2 }
 
+// ComputeUploadFactor returns the share of its upload rate that a node's faults leave it at
+// the instant: the lowest Factor of those in progress.
+func ComputeUploadFactor(faults []Fault, instant time.Duration) float64 {
+	factor := 1.0
+	for _, fault := range faults {
+		if fault.Kind == FaultSlowUpload && fault.Contains(instant) {
+			factor = min(factor, fault.Factor)
+		}
+	}
+	return factor
+}
+
 // Bound returns the least online time in which the member can complete: the
 // pack at its nominal link rate, or one copy at the budget if that is longer.
 func (p *Plan) Bound(member *Member) time.Duration {
@@ -91,18 +103,6 @@ func (p *Plan) assignArrivals() {
 	})
 }
 
-func (p *Plan) assignRouters() {
-	routerCount, occupancy, routerType := 0, 0, NATNone
-	p.partitionMembers("nat", p.Scenario.listNATShares(), func(member *Member, group int, _ *rand.Rand) {
-		member.NAT = NATPortPreserving + NATType(group)
-		if member.NAT != routerType || occupancy == p.Scenario.NAT.MembersPerRouter {
-			routerCount, occupancy, routerType = routerCount+1, 0, member.NAT
-		}
-		member.Router = routerCount
-		occupancy++
-	})
-}
-
 func (p *Plan) assignBehaviors() {
 	p.partitionMembers("misbehavior", p.Scenario.listMisbehaviorShares(), func(member *Member, group int, _ *rand.Rand) {
 		member.Behavior = p.Scenario.Misbehavior[group].Kind
@@ -125,11 +125,6 @@ func (s *Scenario) listArrivalShares() []float64 {
 
 func (s *Scenario) listMisbehaviorShares() []float64 {
 	return collectShares(s.Misbehavior, func(misbehavior Misbehavior) float64 { return misbehavior.Share })
-}
-
-// listNATShares is ordered like the NATType constants.
-func (s *Scenario) listNATShares() []float64 {
-	return []float64{s.NAT.PortPreserving, s.NAT.Symmetric, s.NAT.UDPBlocked}
 }
 
 func collectShares[T any](items []T, getShare func(T) float64) []float64 {

@@ -36,6 +36,8 @@ type Scenario struct {
 	Origin      Origin        `toml:"origin"`
 	Policy      Policy        `toml:"policy"`
 	Network     Network       `toml:"network"`
+	Broadcaster Broadcaster   `toml:"broadcaster"`
+	Disk        Disk          `toml:"disk"`
 	NAT         NAT           `toml:"nat"`
 	Links       []Link        `toml:"links"`
 	Arrivals    []Arrival     `toml:"arrivals"`
@@ -116,8 +118,9 @@ type Policy struct {
 type Network struct {
 	// RateScale multiplies the upload and download rates of every link.
 	RateScale float64 `toml:"rate_scale"`
-	// RoundTrip applies to the servers and to links that state none.
+	// RoundTrip and Impairment apply to the servers and to links that state none.
 	RoundTrip config.Duration `toml:"round_trip"`
+	Impairment
 	// Queue is the capacity of a link's queue, as time at the link's rate.
 	Queue config.Duration `toml:"queue"`
 	// GSOSize is the largest segment batch that enters a queue as one unit.
@@ -127,19 +130,10 @@ type Network struct {
 	Shaped bool `toml:"shaped"`
 }
 
-// NAT gives the shares of members behind each kind of router. The remaining
-// members are reachable.
-type NAT struct {
-	PortPreserving float64 `toml:"port_preserving"`
-	Symmetric      float64 `toml:"symmetric"`
-	UDPBlocked     float64 `toml:"udp_blocked"`
-	Punching       bool    `toml:"punching"`
-	// RandomTCPPorts makes real routers change TCP source ports, so that only
-	// QUIC can punch.
-	RandomTCPPorts bool `toml:"random_tcp_ports"`
-	// PunchSuccess is the simulated probability that a pair can punch.
-	PunchSuccess     float64 `toml:"punch_success"`
-	MembersPerRouter int     `toml:"members_per_router"`
+// Disk describes the members' disks.
+type Disk struct {
+	// FlushDelay is added to every system call that flushes to stable storage.
+	FlushDelay config.Duration `toml:"flush_delay"`
 }
 
 // Link is one class of access link.
@@ -154,6 +148,7 @@ type Link struct {
 	Spread float64 `toml:"spread"`
 	// RoundTrip is the round-trip time between two members of this class.
 	RoundTrip config.Duration `toml:"round_trip"`
+	Impairment
 }
 
 // Arrival is a wave of members that start uniformly in [Start, Start+Over].
@@ -203,11 +198,6 @@ func (s *Scenario) HasPack() bool { return s.Pack.Size > 0 }
 
 // HasLive reports whether the scenario broadcasts a stream.
 func (s *Scenario) HasLive() bool { return s.Live.Bitrate > 0 }
-
-// HasNAT reports whether any member is behind a router.
-func (s *Scenario) HasNAT() bool { return s.NAT.sumShares() > 0 }
-
-func (n NAT) sumShares() float64 { return n.PortPreserving + n.Symmetric + n.UDPBlocked }
 
 // BudgetRate returns the budget of all origins together, in bytes per second.
 func (s *Scenario) BudgetRate() float64 {

@@ -70,7 +70,7 @@ func (p *Plan) addRepetition(rule FaultRule, group int, indexes []int, random *r
 	for _, index := range indexes {
 		fault := Fault{
 			Kind: rule.Kind, Node: Node{Role: rule.Role, Index: index}, Group: group,
-			Age: time.Duration(rule.Age), Step: time.Duration(rule.Step),
+			Age: time.Duration(rule.Age), Step: time.Duration(rule.Step), Factor: rule.Factor,
 		}
 		fault.Start = drawTime(random, rule.Start, rule.Over)
 		fault.End = fault.Start + time.Duration(rule.Duration)
@@ -123,7 +123,7 @@ func (p *Plan) removeImpossibleFaults() {
 		if fault.Node.Role == RoleMember {
 			arrival = p.Members[fault.Node.Index].Arrival
 		}
-		if fault.Kind.AffectsNetwork() && fault.Contains(arrival) {
+		if (fault.Kind.AffectsNetwork() || fault.Kind == FaultSlowUpload) && fault.Contains(arrival) {
 			fault.Start = arrival
 		}
 		if fault.Start < arrival || fault.Start >= p.Deadline() {

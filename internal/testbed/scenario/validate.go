@@ -60,8 +60,11 @@ func (s *Scenario) validateKeys(v validator) error {
 	requireChoice(v, "policy.matching", s.Policy.Matching, MatchingGroups, MatchingRandom, MatchingFixed)
 	requireChoice(v, "policy.piece_choice", s.Policy.PieceChoice, PieceChoiceRarest, PieceChoiceRandom)
 	requireRange(v, "policy.partners", s.Policy.Partners, 0, 64)
+	requireRange(v, "disk.flush_delay", s.Disk.FlushDelay, 0, maxDelay)
 	s.validateContent(v)
 	s.validateNetwork(v)
+	s.validateBroadcaster(v)
+	s.validateNAT(v)
 	s.validatePopulation(v)
 	for index, rule := range s.Faults {
 		s.validateRule(v, fmt.Sprintf("faults[%d]", index), rule)
@@ -91,9 +94,9 @@ func (s *Scenario) validateContent(v validator) {
 }
 
 func (s *Scenario) validateNetwork(v validator) {
-	const maxDelay = config.Duration(10 * time.Second)
 	requireRange(v, "network.rate_scale", s.Network.RateScale, 1e-4, 1e4)
 	requireRange(v, "network.round_trip", s.Network.RoundTrip, 0, maxDelay)
+	s.validateImpairment(v, "network", s.Network.Impairment)
 	requireRange(v, "network.queue", s.Network.Queue, 0, maxDelay)
 	requireRange(v, "network.gso_size", s.Network.GSOSize, 1500, 64<<10)
 	linkShareSum := v.requireShares("links", s.listLinkShares())
@@ -103,13 +106,8 @@ func (s *Scenario) validateNetwork(v validator) {
 		v.Require(key+".upload", link.Upload > 0, `%s.upload is missing; write it like "5Mbit/s"`, key)
 		requireRange(v, key+".spread", link.Spread, 0, 0.99)
 		requireRange(v, key+".round_trip", link.RoundTrip, 0, maxDelay)
+		s.validateImpairment(v, key, link.Impairment)
 	}
-	for index, share := range s.listNATShares() {
-		requireRange(v, fmt.Sprint("nat.", NATPortPreserving+NATType(index)), share, 0, 1)
-	}
-	v.requireShareSum("nat", s.NAT.sumShares())
-	requireRange(v, "nat.punch_success", s.NAT.PunchSuccess, 0, 1)
-	requireRange(v, "nat.members_per_router", s.NAT.MembersPerRouter, 1, 250)
 }
 
 func (s *Scenario) validatePopulation(v validator) {
@@ -140,7 +138,7 @@ func (v validator) requireWindow(key string, start, over config.Duration) {
 
 func (s *Scenario) validateRule(v validator, key string, rule FaultRule) {
 	requireChoice(v, key+".kind", rule.Kind, FaultCrash, FaultShutdown, FaultPause, FaultPowerLoss, FaultWipe, FaultRollback,
-		FaultCorrupt, FaultDiskFull, FaultOutage, FaultPartition, FaultClockStep)
+		FaultCorrupt, FaultDiskFull, FaultOutage, FaultPartition, FaultClockStep, FaultSlowUpload)
 	requireChoice(v, key+".role", rule.Role, RoleMember, RoleOrigin, RoleCoordinator)
 	requireRange(v, key+".region", rule.Region, 0, s.Regions)
 	v.Require(key, rule.Region == 0 || rule.Role == RoleMember, "%s has a region, but only members are in regions", key)
@@ -164,6 +162,12 @@ func (s *Scenario) validateRule(v validator, key string, rule FaultRule) {
 	v.Require(key, !needsDuration || rule.Permanent || rule.Duration > 0, "%s needs a duration, or permanent = true", key)
 	v.Require(key, (rule.Kind == FaultRollback) == (rule.Age > 0), "%s: a rollback needs an age, and no other kind takes one", key)
 	v.Require(key, (rule.Kind == FaultClockStep) == (rule.Step != 0), "%s: a clock-step needs a step, and no other kind takes one", key)
+	v.Require(key, (rule.Kind == FaultSlowUpload) == (rule.Factor != 0), "%s: a slow-upload needs a factor, and no other kind takes one", key)
+	if rule.Kind == FaultSlowUpload {
+		requireRange(v, key+".factor", rule.Factor, 0.001, 1)
+		v.Require(key, rule.Role == RoleMember && s.Network.Shaped && s.NAT.MembersPerRouter == 1,
+			`%s: a slow-upload needs a rate limit for each node: role = "member", network.shaped = true and nat.members_per_router = 1`, key)
+	}
 }
 
 // estimateFaultCount bounds the size of the timeline before it is built.

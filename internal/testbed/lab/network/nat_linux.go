@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"strconv"
 	"strings"
 
 	"github.com/vishvananda/netns"
@@ -30,40 +31,46 @@ const (
 	vethOptions = "address 02:00:00:00:00:01 arp off"
 )
 
-// routerRules takes a rule that randomizes ports, and the verdict for outgoing UDP.
-const routerRules = `table ip router {
-	chain input { type filter hook input priority filter; policy drop; }
-	chain translate { type nat hook postrouting priority srcnat; %s oifname wan masquerade; }
-	chain forward {
-		type filter hook forward priority filter; policy drop;
-		iifname lan meta l4proto udp %s
-		iifname lan ct state new accept
-		ct state established,related accept
-	}
-}`
-
 // Namespace is a network namespace that exists until it is closed and its last
 // process has exited.
 type Namespace struct{ handle netns.NsHandle }
 
-func createNamespace() (Namespace, error) {
-	var namespace Namespace
+func createNamespace() (namespace Namespace, err error) {
+	err = runAndRestoreNamespace(func() (err error) {
+		namespace.handle, err = netns.New()
+		return err
+	})
+	return namespace, err
+}
+
+// runInside calls action in the namespace. The sockets and sysctl files that it opens stay bound to it.
+func (n Namespace) runInside(action func() error) error {
+	return runAndRestoreNamespace(func() error {
+		if err := netns.Set(n.handle); err != nil {
+			return err
+		}
+		return action()
+	})
+}
+
+// runAndRestoreNamespace calls action on a thread whose network namespace it may change.
+func runAndRestoreNamespace(action func() error) error {
 	result := make(chan error)
 	go func() {
 		// The thread must survive: its exit would signal the processes that it started.
 		runtime.LockOSThread()
 		original, err := netns.Get()
+		var actionErr error
 		if err == nil {
-			namespace.handle, err = netns.New()
-			err = errors.Join(err, netns.Set(original), original.Close())
+			actionErr = action()
+			err = errors.Join(netns.Set(original), original.Close())
 		}
 		if err == nil {
 			runtime.UnlockOSThread()
 		}
-		result <- err
+		result <- errors.Join(actionErr, err)
 	}()
-	err := <-result
-	return namespace, err
+	return <-result
 }
 
 func (n Namespace) getPath() string { return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), int(n.handle)) }
@@ -81,7 +88,9 @@ type Router struct {
 	Device string
 	// PublicAddress has the low 16 bits that select that queue.
 	PublicAddress netip.Addr
-	natType       scenario.NATType
+	// IPv6Address is the address of Home, and is invalid if it has none.
+	IPv6Address netip.Addr
+	class       scenario.RouterClass
 }
 
 // Routers holds the routers of a Network. It is empty in a scenario without NAT.
@@ -101,8 +110,12 @@ func (r *Routers) FindRouter(node scenario.Node) *Router {
 // AddNetworkArguments completes the command line of node with its namespace and its listening address.
 func (r *Routers) AddNetworkArguments(node scenario.Node, arguments []string) []string {
 	address := r.network.topology.Address(node)
-	if router := r.FindRouter(node); router != nil {
-		return append(router.Home.WrapCommand(arguments...), "--listen", fmt.Sprint(":", address.Port()))
+	router := r.FindRouter(node)
+	if router != nil {
+		arguments = router.Home.WrapCommand(arguments...)
+	}
+	if router != nil || r.network.topology.isDualStackServer(node) {
+		return append(arguments, "--listen", fmt.Sprint(":", address.Port()))
 	}
 	return append(arguments, "--listen", address.String())
 }
@@ -132,6 +145,9 @@ func (r *Routers) addRouters() error {
 		echo 0 >/proc/sys/net/ipv4/conf/all/rp_filter
 		ip route add default dev lo
 		ip rule add iif %s lookup %d`, lastStage, routerTable)
+	if err == nil && r.network.plan.Scenario.HasIPv6() {
+		err = r.network.addCoordinatorRoutes()
+	}
 	var setups errgroup.Group
 	setups.SetLimit(runtime.GOMAXPROCS(0))
 	r.byNumber = make(map[int]*Router)
@@ -148,9 +164,14 @@ func (r *Routers) addRouters() error {
 }
 
 func (r *Routers) newRouter(member *scenario.Member) (router *Router, err error) {
-	octets := r.network.topology.Address(member.Node()).Addr().As4()
+	address := r.network.topology.Address(member.Node())
+	octets := address.Addr().As4()
 	octets[1]++
-	router = &Router{Device: fmt.Sprint("router", member.Router), PublicAddress: netip.AddrFrom4(octets), natType: member.NAT}
+	router = &Router{Device: fmt.Sprint("router", member.Router), PublicAddress: netip.AddrFrom4(octets)}
+	router.class = r.network.plan.Scenario.NAT.ListClasses()[member.RouterClass]
+	if member.HasIPv6 {
+		router.IPv6Address = buildIPv6Address(address.Port())
+	}
 	if router.Home, err = createNamespace(); err != nil {
 		return nil, err
 	}
@@ -161,16 +182,7 @@ func (r *Routers) newRouter(member *scenario.Member) (router *Router, err error)
 }
 
 func (r *Routers) configureRouter(router *Router) error {
-	randomPortRule, udpVerdict := "", "continue"
-	if router.natType == scenario.NATSymmetric {
-		randomPortRule = "oifname wan masquerade fully-random;"
-	} else if r.network.plan.Scenario.NAT.RandomTCPPorts {
-		randomPortRule = "oifname wan meta l4proto tcp masquerade fully-random;"
-	}
-	if router.natType == scenario.NATUDPBlocked || !r.network.plan.Scenario.NAT.Punching {
-		udpVerdict = "drop"
-	}
-	return errors.Join(
+	err := errors.Join(
 		runScript(nil, `
 			ip link add %[1]s up %[2]s type veth peer name wan %[2]s netns %[3]s
 			ip route add %[4]v dev %[1]s table %[5]d
@@ -183,9 +195,9 @@ func (r *Routers) configureRouter(router *Router) error {
 			ip address add 192.168.1.1/24 dev lan
 			ip address add %[3]v dev wan
 			ip route add default dev wan
-			echo 1 >/proc/sys/net/ipv4/ip_forward
-			nft '%[4]s'`,
-			vethOptions, router.Home.getPath(), router.PublicAddress, fmt.Sprintf(routerRules, randomPortRule, udpVerdict)),
+			echo 1 >/proc/sys/net/ipv4/ip_forward`,
+			vethOptions, router.Home.getPath(), router.PublicAddress),
+		router.loadRules(r.network.plan.Scenario.NAT),
 		runScript(router.Home.WrapCommand(), `
 			ip link set lo up
 			ip link set eth0 up gso_max_size %d
@@ -193,6 +205,28 @@ func (r *Routers) configureRouter(router *Router) error {
 			ip route add default via 192.168.1.1
 			echo '%s' >/proc/sys/net/ipv4/tcp_congestion_control`,
 			r.network.maxPacketSize, strings.ReplaceAll(r.network.plan.Scenario.Network.CongestionControl, "'", "")))
+	if err != nil || !router.IPv6Address.IsValid() {
+		return err
+	}
+	return router.configureIPv6()
+}
+
+// CountEntries returns the size of each router's connection tracking table, by router number.
+func (r *Routers) CountEntries() (map[int]int, error) {
+	counts := make(map[int]int, len(r.byNumber))
+	for number, router := range r.byNumber {
+		err := router.Gateway.runInside(func() error {
+			text, err := os.ReadFile("/proc/sys/net/netfilter/nf_conntrack_count")
+			if err == nil {
+				counts[number], err = strconv.Atoi(strings.TrimSpace(string(text)))
+			}
+			return err
+		})
+		if err != nil {
+			return nil, fmt.Errorf("count the entries of %s: %w", router.Device, err)
+		}
+	}
+	return counts, nil
 }
 
 func (r *Routers) removeRouters() (err error) {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/vishvananda/netlink"
 
+	"pollen/internal/testbed/report"
 	"pollen/internal/testbed/scenario"
 )
 
@@ -31,6 +32,7 @@ const ethernetMTU = 1500
 type Network struct {
 	topology *Topology
 	plan     *scenario.Plan
+	machine  int
 	nodes    []scenario.Node
 	// devices carry the nodes' traffic.
 	devices []string
@@ -46,7 +48,7 @@ type Network struct {
 // must be created in a new network namespace. Otherwise Create changes the
 // machine's own devices, and first removes what a killed run left on them.
 func Create(topology *Topology, machine int) (_ *Network, err error) {
-	n := &Network{topology: topology, plan: topology.plan, nodes: topology.ListNodes(machine)}
+	n := &Network{topology: topology, plan: topology.plan, machine: machine, nodes: topology.ListNodes(machine)}
 	n.Routers = Routers{network: n}
 	defer func() {
 		if err != nil {
@@ -56,7 +58,7 @@ func Create(topology *Topology, machine int) (_ *Network, err error) {
 	if topology.isPrivate() {
 		err = n.configureNamespace()
 	} else {
-		err = n.configureHost(machine)
+		err = n.configureHost()
 	}
 	if err != nil {
 		return nil, err
@@ -74,7 +76,7 @@ func (n *Network) configureNamespace() error {
 	settings := n.plan.Scenario.Network
 	n.devices, n.queueDevice, n.maxPacketSize = []string{loopbackDevice}, loopbackDevice, int(settings.GSOSize)
 	mtu := ethernetMTU
-	if !settings.Shaped {
+	if !settings.Shaped && !n.plan.Scenario.HasLoss() {
 		mtu = n.maxPacketSize
 	}
 	var commands batch
@@ -94,10 +96,14 @@ func (n *Network) configureNamespace() error {
 
 // configureHost sends the nodes' traffic to local and remote nodes through the
 // same queues, and leaves the machine's other traffic alone.
-func (n *Network) configureHost(machine int) error {
-	link, err := findLink(n.topology.hosts[machine].AsSlice())
+func (n *Network) configureHost() error {
+	link, err := findLink(n.topology.hosts[n.machine].AsSlice())
 	if err != nil {
 		return err
+	}
+	if attributes := link.Attrs(); n.plan.Scenario.HasLoss() && attributes.MTU > ethernetMTU {
+		return fmt.Errorf("loss applies to packets of %d bytes, but %s has an MTU of %d; lower it, or set network.loss, links.loss and broadcaster.loss to 0",
+			ethernetMTU, attributes.Name, attributes.MTU)
 	}
 	n.devices, n.queueDevice = slices.Compact([]string{loopbackDevice, link.Attrs().Name}), uploadDevice
 	n.maxPacketSize = max(link.Attrs().MTU, int(n.plan.Scenario.Network.GSOSize))
@@ -121,12 +127,15 @@ func (n *Network) configureIngress() (err error) {
 	appendStage := func(device string) {
 		for _, source := range sources {
 			commands.addRedirect(source, "ingress", device)
+			if n.plan.Scenario.HasNAT() {
+				commands.addRouterRedirect(source, device)
+			}
 		}
 		sources = []string{device}
 	}
 	hasDownloadLimit := slices.ContainsFunc(n.plan.Members, func(member scenario.Member) bool { return !math.IsInf(member.Download, 1) })
-	if paths := newPathModel(n.plan); !paths.isIdeal() || (hasDownloadLimit && n.plan.Scenario.HasNAT()) {
-		if n.delayLine, err = openDelayLine(n.topology, paths); err != nil {
+	if paths := newPathModel(n.plan); !paths.isIdeal() || n.plan.Scenario.HasIPv6() || (hasDownloadLimit && n.plan.Scenario.HasNAT()) {
+		if n.delayLine, err = openDelayLine(n.topology, n.machine, paths); err != nil {
 			return err
 		}
 		appendStage(delayDevice)
@@ -145,10 +154,10 @@ func (n *Network) configureIngress() (err error) {
 	return commands.runProgram("tc")
 }
 
-// Run forwards delayed packets until ctx is done. Faults are timed from start.
-func (n *Network) Run(ctx context.Context, start time.Time) error {
+// Run forwards delayed packets until ctx is done, and returns their counters. Faults are timed from start.
+func (n *Network) Run(ctx context.Context, start time.Time) (report.EmulatorCounters, error) {
 	if n.delayLine == nil {
-		return nil
+		return report.EmulatorCounters{}, nil
 	}
 	return n.delayLine.forwardPackets(ctx, start)
 }

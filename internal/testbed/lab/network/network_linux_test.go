@@ -14,7 +14,7 @@ import (
 )
 
 // startNetwork runs a private network of four members until the test ends.
-func startNetwork(t *testing.T, overrides ...string) *Network {
+func startNetwork(t testing.TB, overrides ...string) *Network {
 	t.Helper()
 	topology, err := NewTopology(expandPlan(t, append(overrides, "network.congestion_control=reno")...), nil)
 	if err != nil {
@@ -25,7 +25,10 @@ func startNetwork(t *testing.T, overrides ...string) *Network {
 		t.Fatal(err)
 	}
 	result := make(chan error, 1)
-	go func() { result <- network.Run(t.Context(), time.Now()) }()
+	go func() {
+		_, err := network.Run(t.Context(), time.Now())
+		result <- err
+	}()
 	t.Cleanup(func() {
 		if err := errors.Join(<-result, network.Close()); err != nil {
 			t.Error(err)
@@ -34,27 +37,36 @@ func startNetwork(t *testing.T, overrides ...string) *Network {
 	return network
 }
 
-// transferBytes sends byteCount bytes over a new TCP connection between two
-// members, and returns the time from dialing to the last byte's arrival.
-func transferBytes(ctx context.Context, network *Network, sender, receiver, byteCount int) (time.Duration, error) {
+// connectMembers opens a TCP connection between the members at two indexes.
+func connectMembers(ctx context.Context, network *Network, sender, receiver int) (outbound, inbound net.Conn, _ error) {
 	getAddress := func(index int) *net.TCPAddr {
 		return net.TCPAddrFromAddrPort(network.topology.Address(network.plan.Members[index].Node()))
 	}
 	listener, err := net.ListenTCP("tcp", getAddress(receiver))
 	if err != nil {
-		return 0, err
+		return nil, nil, err
 	}
 	defer listener.Close()
+	outbound, err = (&net.Dialer{LocalAddr: getAddress(sender)}).DialContext(ctx, "tcp", listener.Addr().String())
+	if err != nil {
+		return nil, nil, err
+	}
+	inbound, err = listener.Accept()
+	if err != nil {
+		return nil, nil, errors.Join(err, outbound.Close())
+	}
+	return outbound, inbound, nil
+}
+
+// transferBytes sends byteCount bytes over a new TCP connection between two
+// members, and returns the time from dialing to the last byte's arrival.
+func transferBytes(ctx context.Context, network *Network, sender, receiver, byteCount int) (time.Duration, error) {
 	start := time.Now()
-	outbound, err := (&net.Dialer{LocalAddr: getAddress(sender)}).DialContext(ctx, "tcp", listener.Addr().String())
+	outbound, inbound, err := connectMembers(ctx, network, sender, receiver)
 	if err != nil {
 		return 0, err
 	}
 	defer outbound.Close()
-	inbound, err := listener.Accept()
-	if err != nil {
-		return 0, err
-	}
 	defer inbound.Close()
 	go func() { _, _ = outbound.Write(make([]byte, byteCount)) }() // a failure ends the read
 	_, err = io.CopyN(io.Discard, inbound, int64(byteCount))
@@ -81,10 +93,7 @@ func TestQueuesLimitAndCountBytes(t *testing.T) {
 }
 
 func TestDelayLineDelaysAndDrops(t *testing.T) {
-	if _, err := os.Stat("/dev/net/tun"); err != nil {
-		t.Skip(err)
-	}
-	if !namespacetest.Enter(t) {
+	if !enterWithDelayLine(t) {
 		return
 	}
 	network := startNetwork(t, "network.round_trip=200ms", `faults=[{kind="outage", indexes=[3], permanent=true}]`)

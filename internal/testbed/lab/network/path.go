@@ -1,13 +1,14 @@
 package network
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"pollen/internal/testbed/scenario"
 )
 
-// pathModel decides the delay of a packet, and whether a fault drops it. It is
+// pathModel decides the delay and loss rate of a path, and whether a fault cuts it. It is
 // a pure function of the plan, so all machines agree without communicating.
 type pathModel struct {
 	plan   *scenario.Plan
@@ -26,15 +27,38 @@ func newPathModel(plan *scenario.Plan) *pathModel {
 
 // isIdeal reports whether every packet is delivered at once.
 func (p *pathModel) isIdeal() bool {
-	hasDelay := slices.ContainsFunc(p.plan.Members, func(member scenario.Member) bool { return member.Delay > 0 })
-	return !hasDelay && p.plan.ServerDelay() == 0 && len(p.faults) == 0
+	s := p.plan.Scenario
+	hasDelay := slices.ContainsFunc(s.Links, func(link scenario.Link) bool { return link.RoundTrip+link.Jitter > 0 }) ||
+		s.Network.RoundTrip+s.Network.Jitter+s.Broadcaster.RoundTrip+s.Broadcaster.Jitter > 0
+	return !hasDelay && !s.HasLoss() && len(p.faults) == 0
 }
 
-func (p *pathModel) getDelay(sender scenario.Node) time.Duration {
-	if sender.Role == scenario.RoleMember {
-		return p.plan.Members[sender.Index].Delay
+// newPathState returns the state of the direction from sender to receiver, whose first packet arrives now.
+func (p *pathModel) newPathState(sender, receiver scenario.Node, now time.Duration) *pathState {
+	if sender.Role == RoleFeed || receiver.Role == RoleFeed {
+		// The broadcaster's values describe the whole path.
+		sender, receiver = scenario.Node{Role: RoleFeed}, scenario.Node{Role: RoleFeed}
 	}
-	return p.plan.ServerDelay()
+	path := &pathState{correlationEnd: now, lastDue: now}
+	path.delay, path.Impairment = p.describeLink(sender)
+	if _, remote := p.describeLink(receiver); cmp.Or(cmp.Compare(remote.Loss, path.Loss), cmp.Compare(remote.LossBurst, path.LossBurst)) > 0 {
+		path.Loss, path.LossBurst = remote.Loss, remote.LossBurst
+	}
+	return path
+}
+
+// describeLink returns the delay of the packets that node sends, and the impairment of its link.
+func (p *pathModel) describeLink(node scenario.Node) (time.Duration, scenario.Impairment) {
+	s := p.plan.Scenario
+	switch node.Role {
+	case scenario.RoleMember:
+		member := &p.plan.Members[node.Index]
+		return member.Delay, s.Links[member.Class].ApplyDefaults(s.Network.Impairment)
+	case RoleFeed:
+		return cmp.Or(time.Duration(s.Broadcaster.RoundTrip)/2, p.plan.ServerDelay()), s.Broadcaster.ApplyDefaults(s.Network.Impairment)
+	default:
+		return p.plan.ServerDelay(), s.Network.Impairment
+	}
 }
 
 func (p *pathModel) isConnected(a, b scenario.Node, instant time.Duration) bool {

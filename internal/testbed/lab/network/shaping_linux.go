@@ -19,6 +19,12 @@ const (
 	destinationPortOffset    = 22
 )
 
+// Offsets of the low 16 bits of the addresses in an IPv6 packet.
+const (
+	ipv6SourceAddressOffset      = 22
+	ipv6DestinationAddressOffset = 38
+)
+
 const (
 	// unlimitedRate, in bytes per second, is the rate of a queue that only
 	// counts. Servers have it, so that nothing but an origin's own code keeps
@@ -33,64 +39,81 @@ const (
 	redirectPriority = 7400
 )
 
-func (n *Network) addUploadQueues() error {
-	offset, _ := n.getKeyOffsets()
-	return n.addQueues(n.queueDevice, offset, func(member *scenario.Member) float64 { return member.Upload })
+// classifier locates the 16 bits that identify a packet's two ends in one IP version.
+type classifier struct {
+	protocol string
+	// keyOffsets is indexed by sourceEnd and destinationEnd.
+	keyOffsets [2]int
 }
 
-// getKeyOffsets returns the offsets of the 16 bits that identify a packet's two ends.
-func (n *Network) getKeyOffsets() (source, destination int) {
-	if n.topology.isPrivate() {
-		return sourceAddressOffset, destinationAddressOffset
+const sourceEnd, destinationEnd = 0, 1
+
+func (n *Network) listClassifiers() []classifier {
+	if !n.topology.isPrivate() {
+		return []classifier{{"ip", [2]int{sourcePortOffset, destinationPortOffset}}}
 	}
-	return sourcePortOffset, destinationPortOffset
+	classifiers := []classifier{{"ip", [2]int{sourceAddressOffset, destinationAddressOffset}}}
+	if n.plan.Scenario.HasIPv6() {
+		classifiers = append(classifiers, classifier{"ipv6", [2]int{ipv6SourceAddressOffset, ipv6DestinationAddressOffset}})
+	}
+	return classifiers
+}
+
+func (n *Network) addUploadQueues() error {
+	return n.addQueues(n.queueDevice, sourceEnd, func(member *scenario.Member) float64 { return member.Upload })
 }
 
 func (n *Network) addDownloadQueues() error {
 	if err := addQueueDevice(downloadDevice); err != nil {
 		return err
 	}
-	_, offset := n.getKeyOffsets()
-	return n.addQueues(downloadDevice, offset, func(member *scenario.Member) float64 { return member.Download })
+	return n.addQueues(downloadDevice, destinationEnd, func(member *scenario.Member) float64 { return member.Download })
 }
 
-// addQueues gives each node an HTB class on device, numbered like its port. A
-// hash table selects the class by the 16 bits at keyOffset in constant time.
-func (n *Network) addQueues(device string, keyOffset int, getRate func(*scenario.Member) float64) error {
+// addQueues gives each node an HTB class on device, numbered like its port, for
+// the packets of which it is the given end.
+func (n *Network) addQueues(device string, end int, getRate func(*scenario.Member) float64) error {
 	var commands batch
-	filter := "filter add dev " + device + " parent 1: prio 1 protocol ip"
 	commands.addCommand("qdisc add dev %s root handle 1: htb default %x", device, otherClass)
-	commands.addCommand("%s handle 2: u32 divisor 256", filter)
-	n.addObserverClass(&commands, device, filter)
-	commands.addCommand("%s u32 ht 800:: match u32 0 0 hashkey mask %#08x at %d link 2:", filter, 0xff0000>>(keyOffset%4*8), keyOffset/4*4)
+	n.setClass(&commands, device, observerClass, unlimitedRate)
 	n.setClass(&commands, device, otherClass, unlimitedRate)
 	for _, node := range n.nodes {
-		port, rate := n.topology.Address(node).Port(), unlimitedRate
+		rate := unlimitedRate
 		if node.Role == scenario.RoleMember && n.plan.Scenario.Network.Shaped {
 			rate = min(rate, getRate(&n.plan.Members[node.Index]))
 		}
-		n.setClass(&commands, device, port, rate)
-		commands.addCommand("%s u32 ht 2:%x: match u16 %d 0xffff at %d flowid 1:%x", filter, port&0xff, port, keyOffset, port)
+		n.setClass(&commands, device, n.topology.Address(node).Port(), rate)
 	}
+	n.addClassFilters(&commands, device, end)
 	return commands.runProgram("tc")
 }
 
-// addObserverClass keeps the census subscriptions and the HLS responses out of the counters.
-func (n *Network) addObserverClass(commands *batch, device, filter string) {
-	n.setClass(commands, device, observerClass, unlimitedRate)
-	source, destination := n.getKeyOffsets()
-	for _, offset := range []int{source, destination} {
-		commands.addCommand("%s u32 ht 800:: match u16 %d 0xffff at %d flowid 1:%x", filter, observerPort, offset, observerClass)
-	}
-	if n.topology.isPrivate() {
-		commands.addCommand("%s u32 ht 800:: match ip src 127.0.0.1 flowid 1:%x", filter, observerClass)
+// addClassFilters selects a node's class with a hash table, in constant time. It
+// keeps the census subscriptions and the HLS responses out of the counters.
+func (n *Network) addClassFilters(commands *batch, device string, end int) {
+	for index, classifier := range n.listClassifiers() {
+		filter := fmt.Sprintf("filter add dev %s parent 1: prio %d protocol %s", device, 1+index, classifier.protocol)
+		table, keyOffset := 2+index, classifier.keyOffsets[end]
+		commands.addCommand("%s handle %d: u32 divisor 256", filter, table)
+		for _, offset := range classifier.keyOffsets {
+			commands.addCommand("%s u32 match u16 %d 0xffff at %d flowid 1:%x", filter, observerPort, offset, observerClass)
+		}
+		if n.topology.isPrivate() && classifier.protocol == "ip" {
+			commands.addCommand("%s u32 match ip src 127.0.0.1 flowid 1:%x", filter, observerClass)
+		}
+		commands.addCommand("%s u32 match u32 0 0 hashkey mask %#08x at %d link %d:", filter, 0xff0000>>(keyOffset%4*8), keyOffset/4*4, table)
+		for _, node := range n.nodes {
+			port := n.topology.Address(node).Port()
+			commands.addCommand("%s u32 ht %d:%x: match u16 %d 0xffff at %d flowid 1:%x", filter, table, port&0xff, port, keyOffset, port)
+		}
 	}
 }
 
-// LimitUpload shapes a local server like a member with the given rate in bytes per second.
-func (n *Network) LimitUpload(server scenario.Node, rate float64) error {
+// LimitUpload sets the rate of a local node's upload queue in bytes per second.
+// Queued packets stay in the queue.
+func (n *Network) LimitUpload(node scenario.Node, rate float64) error {
 	var commands batch
-	n.setClass(&commands, n.queueDevice, n.topology.Address(server).Port(), rate)
+	n.setClass(&commands, n.queueDevice, n.topology.Address(node).Port(), rate)
 	return commands.runProgram("tc")
 }
 
@@ -112,6 +135,14 @@ func (b *batch) addRedirect(device, direction, target string) {
 		b.addCommand("filter add dev %s %s prio %d protocol ip u32 match u16 %d %#x at %d action mirred egress redirect dev %s",
 			device, direction, redirectPriority, firstPort, 0x10000-portCount, offset, target)
 	}
+}
+
+// addRouterRedirect extends an ingress redirect to IPv6, and to packets between
+// two routers that have both changed their ports.
+func (b *batch) addRouterRedirect(device, target string) {
+	const filter = "filter add dev %s ingress prio %d protocol %s u32 match %s dst %s action mirred egress redirect dev %s"
+	b.addCommand(filter, device, redirectPriority, "ip", "ip", routerPrefix, target)
+	b.addCommand(filter, device, redirectPriority+1, "ipv6", "ip6", ipv6Prefix, target)
 }
 
 func removeRedirects(device string) error {

@@ -28,6 +28,12 @@ const (
 	firstMemberPort = 9001
 )
 
+// Address ranges of a private namespace, which RFC 2544 and RFC 5180 reserve for benchmarks.
+const (
+	routerPrefix = "198.19.0.0/16"
+	ipv6Prefix   = "2001:2::/48"
+)
+
 // Topology assigns every node a machine and an address. Servers and members
 // are each assigned round-robin to the machines.
 //
@@ -113,13 +119,45 @@ func (t *Topology) buildAddress(machine int, port uint16) netip.AddrPort {
 	return netip.AddrPortFrom(t.hosts[machine], port)
 }
 
+// buildIPv6Address returns the address in ipv6Prefix whose subnet and low 16 bits are port.
+func buildIPv6Address(port uint16) netip.Addr {
+	octets := netip.MustParsePrefix(ipv6Prefix).Addr().As16()
+	binary.BigEndian.PutUint16(octets[6:], port)
+	binary.BigEndian.PutUint16(octets[14:], port)
+	return netip.AddrFrom16(octets)
+}
+
+func (t *Topology) isDualStackServer(node scenario.Node) bool {
+	return node.Role == scenario.RoleCoordinator && t.plan.Scenario.HasIPv6()
+}
+
+// PublishedAddress returns the address of server in the catalog. That of a
+// dual-stack server has a host name, which FormatHostsFile resolves.
+func (t *Topology) PublishedAddress(server scenario.Node) string {
+	if t.isDualStackServer(server) {
+		return fmt.Sprintf("%v.test:%d", server, t.Address(server).Port())
+	}
+	return t.Address(server).String()
+}
+
+// FormatHostsFile returns the content of the nodes' /etc/hosts.
+func (t *Topology) FormatHostsFile() []byte {
+	text := []byte("127.0.0.1 localhost\n")
+	for _, server := range t.servers {
+		if address := t.Address(server); t.isDualStackServer(server) {
+			text = fmt.Appendf(text, "%[2]v %[1]v.test\n%[3]v %[1]v.test\n", server, address.Addr(), buildIPv6Address(address.Port()))
+		}
+	}
+	return text
+}
+
 // findNode is the inverse of Address. It returns the zero Node for any other address.
 func (t *Topology) findNode(address netip.AddrPort) scenario.Node {
 	machine, isHost := t.machineByHost[address.Addr()]
 	port := int(address.Port())
 	if t.isPrivate() {
-		octets := address.Addr().As4()
-		port, isHost = int(binary.BigEndian.Uint16(octets[2:])), true
+		octets := address.Addr().As16()
+		port, isHost = int(binary.BigEndian.Uint16(octets[14:])), true
 	}
 	if !isHost || port < firstPort {
 		return scenario.Node{}

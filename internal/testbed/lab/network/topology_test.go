@@ -8,7 +8,7 @@ import (
 	"pollen/internal/testbed/scenario"
 )
 
-func expandPlan(t *testing.T, overrides ...string) *scenario.Plan {
+func expandPlan(t testing.TB, overrides ...string) *scenario.Plan {
 	t.Helper()
 	s, err := scenario.Parse("test.toml", []byte("members = 4\ndeadline = '1h'\npack.size = '1MB'"), overrides...)
 	if err != nil {
