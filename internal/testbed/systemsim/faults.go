@@ -27,6 +27,10 @@ const (
 	Partition    FaultKind = "partition"
 	Correction   FaultKind = "correction"
 	Revocation   FaultKind = "revocation"
+
+	// Only the plans of plan_variants.go have these.
+	AddressChange FaultKind = "address-change"
+	ClockPause    FaultKind = "clock-pause"
 )
 
 func listFaultKinds() []FaultKind {
@@ -49,7 +53,7 @@ func (f Fault) getResource() string {
 	switch f.Kind {
 	case Restart, Crash, PowerLoss, Wipe, Rollback, DiskFull:
 		return f.Machine
-	case Offline, DegradedLink:
+	case Offline, DegradedLink, AddressChange, ClockPause:
 		return f.Machine + " link"
 	default:
 		return string(f.Kind)
@@ -120,11 +124,31 @@ func (s *swarm) injectFault(fault Fault, m *machine, random *rand.Rand) {
 		s.network.Partition(side...)
 		s.sleepThroughOutage(nil, fault.Duration)
 		s.network.Heal()
+	case AddressChange:
+		m.network.ChangeAddress()
+		s.sleepThroughOutage(m, fault.Duration)
+	case ClockPause:
+		s.pauseLocalTime(m, fault.Duration)
 	case Correction:
 		s.publishVersion(s.drawCorrection(random))
 	case Revocation:
 		s.revokeMember(m)
 	}
+}
+
+// pauseLocalTime approximates a paused virtual machine whose wall clock is corrected: m is
+// offline and its local time stands still, although its timers run.
+func (s *swarm) pauseLocalTime(m *machine, duration time.Duration) {
+	const stepInterval = 10 * time.Millisecond
+	var outage sync.WaitGroup
+	m.network.SetOffline(true)
+	outage.Go(func() { s.sleepThroughOutage(m, duration) })
+	for range duration / stepInterval {
+		time.Sleep(stepInterval)
+		m.clock.StepLocalTime(-stepInterval)
+	}
+	outage.Wait()
+	m.network.SetOffline(false)
 }
 
 func (s *swarm) replaceProcess(fault Fault, m *machine, random *rand.Rand) {

@@ -27,6 +27,7 @@ const (
 type member struct {
 	*machine
 	invitation *identity.Invitation
+	player     *player // nil without a stream
 	// status is the last one of the current process, or nil.
 	status             atomic.Pointer[peer.Status]
 	hasExitedAsRevoked atomic.Bool
@@ -72,6 +73,9 @@ func (m *member) runPeer(ctx context.Context, nodeHost host.Host) error {
 			m.checkStatus(node, nodeHost.FS(), startVersion)
 		}
 	})
+	if m.player != nil {
+		defer wait.StartTask(context.WithoutCancel(ctx), func(ctx context.Context) { m.player.playStream(ctx, node.Player()) })()
+	}
 	err = node.Run(ctx)
 	stopPolling()
 	poller.Wait()

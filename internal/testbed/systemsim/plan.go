@@ -20,6 +20,8 @@ type Plan struct {
 	// Budget is that of all origins, in bytes per second.
 	Budget                         int
 	Origins, Coordinators, Members []MachinePlan
+	// Stream is nil in a history without a live stream.
+	Stream *StreamPlan
 	// Faults are in order of Start.
 	Faults []Fault
 }
@@ -145,6 +147,9 @@ func (p *Plan) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d bytes in %d files, pieces of %d, budget %d B/s, %d origins, %d coordinators",
 		p.PackSize, p.FileCount, p.PieceSize, p.Budget, len(p.Origins), len(p.Coordinators))
+	if p.Stream != nil {
+		fmt.Fprintf(&text, "\nstream %+v", *p.Stream)
+	}
 	for index, member := range p.Members {
 		fmt.Fprintf(&text, "\n%s %+v", formatName(memberRole, index+1), member)
 	}

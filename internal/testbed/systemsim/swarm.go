@@ -41,6 +41,7 @@ type Result struct {
 	audit.Result
 	// RecoveryTime is the simulated time from the end of the last fault until every member was complete.
 	RecoveryTime time.Duration
+	Playback     Playback
 	// TraceDigest is equal for two runs only if all members had the same events at the same times.
 	TraceDigest string
 }
@@ -56,6 +57,9 @@ type swarm struct {
 	members   []*member
 	egress    []*audit.Origin // guarded by the network until it is closed
 	evidence  evidence
+	feed      *machine // nil without a stream, like encoder
+	encoder   *encoder
+	playback  Playback
 
 	operatorMutex sync.Mutex
 	operator      *operator.Directory
@@ -70,7 +74,9 @@ func Run(plan Plan, directory string, logger *slog.Logger) (Result, error) {
 		return Result{}, err
 	}
 	recoveryTime := s.runHistory()
+	playback := s.checkPlayers()
 	result, err := s.auditHistory(s.describeRun())
+	result.Playback = playback
 	result.RecoveryTime = recoveryTime
 	return result, err
 }
@@ -93,6 +99,9 @@ func newSwarm(plan Plan, directory string, logger *slog.Logger) (s *swarm, err e
 		return nil, err
 	}
 	s.publishVersion(drawFiles(rand.New(rand.NewPCG(0, plan.Seed)), plan.FileCount, plan.PackSize))
+	if plan.Stream != nil {
+		s.addFeed()
+	}
 	return s, nil
 }
 
@@ -139,6 +148,9 @@ func (s *swarm) findMachine(name string) *machine {
 func (s *swarm) runHistory() (recoveryTime time.Duration) {
 	s.runSchedule()
 	faultsEnded := time.Now()
+	if s.feed != nil {
+		s.finishStream()
+	}
 	s.awaitMembers()
 	recoveryTime = time.Since(faultsEnded)
 	for _, m := range slices.Backward(s.machines) {

@@ -1,0 +1,171 @@
+package systemsim
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"net/http"
+	"net/http/httptest"
+	"path"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"pollen/internal/live/hls"
+	"pollen/internal/live/viewer"
+	"pollen/internal/platform/trace"
+	"pollen/internal/platform/wait"
+	"pollen/internal/testbed/audit"
+)
+
+// reloadInterval is the resolution with which a player detects a late segment.
+const reloadInterval = 100 * time.Millisecond
+
+// player observes a member's stream through its HTTP handler, without trusting its trace.
+// It outlives the member's processes, and is safe for concurrent use.
+type player struct {
+	member *member
+
+	mutex      sync.Mutex
+	listings   []listing
+	hasEndList bool
+}
+
+// listing is the first appearance of a segment in the playlist of one process.
+type listing struct {
+	number uint64
+	// index is the encoder's, or -1 if the process ended before it served the segment.
+	index int
+	// absentUntil is the latest time at which the playlist is known to have lacked the segment.
+	absentUntil time.Time
+}
+
+func requestPath(ctx context.Context, handler http.Handler, path string) *httptest.ResponseRecorder {
+	response := httptest.NewRecorder()
+	handler.ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodGet, "http://127.0.0.1/"+path, nil))
+	return response
+}
+
+// playStream fetches every segment that one process lists, until it is killed or ctx is done.
+func (p *player) playStream(ctx context.Context, handler http.Handler) {
+	isListed, lastNumber := map[uint64]bool{}, uint64(0)
+	for absentUntil := time.Now(); wait.Sleep(ctx, reloadInterval); absentUntil = time.Now() {
+		requestTime := time.Now()
+		playlist := requestPath(ctx, handler, hls.PlaylistName).Body.String()
+		if p.member.process.isKilled.Load() {
+			return
+		}
+		if time.Since(requestTime) > 0 {
+			absentUntil = time.Now() // The handler blocks only while the playlist is empty.
+		}
+		for line := range strings.FieldsSeq(playlist) {
+			number, err := strconv.ParseUint(strings.TrimSuffix(path.Base(line), ".ts"), 10, 64)
+			if err != nil || isListed[number] {
+				continue
+			}
+			if number < lastNumber {
+				p.addViolation(audit.LiveOrder, "listed segment %d after segment %d", number, lastNumber)
+			}
+			isListed[number], lastNumber = true, number
+			p.addListing(listing{number, p.fetchSegment(ctx, handler, line), absentUntil})
+		}
+		p.mutex.Lock()
+		p.hasEndList = strings.Contains(playlist, "#EXT-X-ENDLIST")
+		p.mutex.Unlock()
+	}
+}
+
+// fetchSegment returns listing.index for a listed segment.
+func (p *player) fetchSegment(ctx context.Context, handler http.Handler, path string) int {
+	response, segments := requestPath(ctx, handler, path), p.member.swarm.encoder.listSegments()
+	if response.Code == http.StatusServiceUnavailable {
+		return -1
+	}
+	if media := response.Body.Bytes(); len(media) >= 4 {
+		if index := int(binary.BigEndian.Uint32(media)); index < len(segments) && bytes.Equal(media, segments[index]) {
+			return index
+		}
+	}
+	p.addViolation(audit.Integrity, "answered %s with status %d and %d bytes that are no segment of the encoder", path, response.Code, response.Body.Len())
+	return -1
+}
+
+func (p *player) addViolation(rule audit.Rule, format string, arguments ...any) {
+	p.member.swarm.evidence.addViolation(rule, p.member.name+" "+format, arguments...)
+}
+
+func (p *player) addListing(added listing) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.listings = append(p.listings, added)
+}
+
+func (p *player) readStatus() viewer.Status {
+	if status := p.member.status.Load(); status != nil {
+		return status.Live
+	}
+	return viewer.Status{}
+}
+
+// isSteady reports whether the last steadySegmentCount segments were consecutive, from firstIndex or later.
+func (p *player) isSteady(firstIndex int) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	recent := p.listings[max(0, len(p.listings)-steadySegmentCount):]
+	return len(recent) == steadySegmentCount && recent[0].index >= firstIndex && recent[len(recent)-1].index-recent[0].index == len(recent)-1
+}
+
+// hasSeenEnd needs no playlist from a viewer that missed segments, because its playlist may be empty.
+func (p *player) hasSeenEnd() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	status := p.readStatus()
+	return status.State == viewer.StateEnded && !status.IsOnAir && (p.hasEndList || status.MissedCount > 0)
+}
+
+// checkPlayers compares what the players saw with the feed's trace. The history must have ended.
+func (s *swarm) checkPlayers() Playback {
+	if s.feed == nil {
+		return Playback{}
+	}
+	deadlines := map[uint64]time.Time{}
+	err := trace.ReadDirectory(s.feed.traceDirectory, func(event trace.Event) {
+		if event.Kind != trace.ChunkPublished {
+			return
+		}
+		if !deadlines[event.Sequence].IsZero() {
+			s.evidence.addViolation(audit.LiveOrder, "the feed published segment %d twice", event.Sequence)
+		}
+		deadlines[event.Sequence] = time.Unix(0, event.Time).Add(s.plan.Stream.Deadline)
+	})
+	if err != nil {
+		s.evidence.addViolation(audit.MissingEvidence, "read the feed's trace: %v", err)
+	}
+	for _, m := range s.members {
+		status := m.player.readStatus()
+		m.player.checkListings(deadlines, status)
+		s.playback.OnTimeCount += status.OnTimeCount
+		s.playback.MissedCount += status.MissedCount
+	}
+	return s.playback
+}
+
+func (p *player) checkListings(deadlines map[uint64]time.Time, status viewer.Status) {
+	previous := listing{index: -1}
+	for _, listed := range p.listings {
+		if deadline := deadlines[listed.number]; listed.absentUntil.After(deadline) {
+			p.addViolation(audit.LiveOrder, "listed segment %d after %v, but its deadline is %v", listed.number, listed.absentUntil, deadline)
+		}
+		if listed.index < 0 {
+			continue
+		}
+		if (listed.number > previous.number) != (listed.index > previous.index) {
+			p.addViolation(audit.LiveOrder, "served the encoder's segments %d and %d as %d and %d", previous.index, listed.index, previous.number, listed.number)
+		}
+		previous = listed
+	}
+	if status.OnTimeCount > len(p.listings) && !p.member.isRevoked() {
+		p.addViolation(audit.LiveOrder, "reports %d segments on time, but listed only %d", status.OnTimeCount, len(p.listings))
+	}
+}
