@@ -10,6 +10,7 @@ almost all import blocks, struct fields and command definitions.
 | Send queue | `outbox.Queue`; the caller decides what an overflow means | A channel and a goroutine per session, of which a coordinator has 120,000 |
 | Change notification | `wait.Broadcast` | |
 | Indexed heap | `indexheap.Heap` on `container/heap` | A map from element to index, which adds two look-ups to each exchange of elements |
+| File table before data | `manifest.ListMissingPieces` | |
 | A viewer's dial rate | `rate.Limiter` with an explicit time | |
 
 ## Wrong guesses
@@ -25,7 +26,7 @@ loses a revocation. The rule that they share, `Catalog.Supersedes`, is written o
 decoded catalog from one to the other and does not verify it twice.
 
 **That this would remove 300 to 400 lines.** The copies were 3 to 60 lines each, and the shared versions with their
-documentation are about as long as all the copies together. The gain is one tested implementation of each.
+documentation are longer than all the copies together. The gain is one tested implementation of each.
 
 ## Check
 

@@ -46,7 +46,7 @@ func (c *Coordinator) maintainShardLinks(ctx context.Context) {
 }
 
 func (c *Coordinator) redialShard(ctx context.Context, address string) {
-	backoff := wait.Backoff{Initial: shardRedialInterval, Maximum: shardRedialInterval, Jitter: 1}
+	backoff := wait.Backoff{Initial: shardRedialInterval, Maximum: shardRedialInterval, Jitter: 1, Entropy: c.config.Host}
 	wait.Retry(ctx, backoff.DrawDelay, func(int) wait.Outcome {
 		if !slices.Contains(c.documents.Snapshot().Catalog.Coordinators, address) {
 			return wait.Failed

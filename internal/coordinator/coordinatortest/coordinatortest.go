@@ -39,7 +39,7 @@ type Cluster struct {
 	stops     []func()
 }
 
-// NewCluster reserves count addresses. Start runs a coordinator on one.
+// NewCluster allocates count addresses. Start runs a coordinator on one.
 func NewCluster(t testing.TB, count int) *Cluster {
 	t.Helper()
 	c := &Cluster{Authority: identitytest.NewAuthority(t), t: t, catalogs: make([]*catalog.Holder, count), stops: make([]func(), count)}

@@ -31,7 +31,7 @@ const (
 // clock, seeds and grants, until ctx is cancelled. Handshakes cost budget, so it makes
 // one attempt at a time and gives each the transport's whole timeout.
 func (s *session) maintainSubscription(ctx context.Context) {
-	backoff := wait.Backoff{Initial: minRedialDelay, Maximum: maxRedialDelay, Jitter: 2.0 / 3}
+	backoff := wait.Backoff{Initial: minRedialDelay, Maximum: maxRedialDelay, Jitter: 2.0 / 3, Entropy: s.viewer.config.Host}
 	wait.Retry(ctx, backoff.DrawDelay, func(failureCount int) wait.Outcome {
 		conn, err := s.viewer.dialOrigin(ctx, failureCount)
 		connectedAt := time.Now()

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"pollen/internal/protocol/manifest"
 )
 
 const (
@@ -75,12 +77,7 @@ func (s *Seeder) rescueUntradablePieces(now time.Time) {
 	if untradableCount <= rescueAllowance || r.presentIndex < 0 {
 		return
 	}
-	missing := slices.Collect(held.Missing())
-	// Without its file table a member cannot tell which data it already has on disk.
-	if missingTableCount, _ := slices.BinarySearch(missing, s.config.TablePieceCount); missingTableCount > 0 {
-		missing = missing[:missingTableCount]
-	}
-	r.demand.IsStarved, r.demand.Candidates = true, missing[:min(len(missing), MaxCandidateCount)]
+	r.demand.IsStarved, r.demand.Candidates = true, manifest.ListMissingPieces(held, s.config.TablePieceCount, MaxCandidateCount)
 	r.credit, r.hasFullSampleRescue = min(untradableCount, len(r.demand.Candidates)), true
 	s.updateQueues(r)
 }

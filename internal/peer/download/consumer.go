@@ -7,6 +7,7 @@ import (
 	"pollen/internal/peer/originclient"
 	"pollen/internal/peer/store"
 	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/manifest"
 )
 
 // Demand implements originclient.Consumer.
@@ -62,18 +63,12 @@ func (s *swarm) computeDemand() originclient.Demand {
 }
 
 func (s *swarm) selectOriginCandidates(pieceCount int) []int {
-	// Until its file table is whole, a correction or an import does not know which
-	// pieces it already has.
-	var tablePieces []int
-	for piece := range s.picker.Held().Missing() {
-		if piece >= s.config.Header.TablePieceCount() {
-			break
-		}
-		tablePieces = append(tablePieces, piece)
-	}
-	if len(tablePieces) == 0 || s.config.Header.Version == 1 && !s.store.MayReuseFiles() {
+	tablePieceCount := s.config.Header.TablePieceCount()
+	pieces := manifest.ListMissingPieces(s.picker.Held(), tablePieceCount, tablePieceCount)
+	hasTable := len(pieces) == 0 || pieces[0] >= tablePieceCount
+	if hasTable || s.config.Header.Version == 1 && !s.store.MayReuseFiles() {
 		return s.picker.RarestMissing(pieceCount)
 	}
-	tablePieces = slices.DeleteFunc(tablePieces, s.picker.IsReserved)
-	return tablePieces[:min(len(tablePieces), pieceCount)]
+	pieces = slices.DeleteFunc(pieces, s.picker.IsReserved)
+	return pieces[:min(len(pieces), pieceCount)]
 }

@@ -7,6 +7,7 @@ import (
 	"pollen/internal/origin/superseed"
 	"pollen/internal/peer/demand"
 	"pollen/internal/peer/partners"
+	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )
 
@@ -37,14 +38,8 @@ func (l *link) chooseCandidates() []int {
 	if !l.isStalled.Load() {
 		return candidates
 	}
-	lacksTable := false // Without it, the member may not know which pieces it has.
-	for piece := range l.Consumer.CloneHeld().Missing() {
-		isTablePiece := piece < l.header.TablePieceCount()
-		if len(candidates) >= candidateCount || lacksTable && !isTablePiece {
-			break
-		}
-		lacksTable = isTablePiece
-		if !slices.Contains(candidates, piece) {
+	for _, piece := range manifest.ListMissingPieces(l.Consumer.CloneHeld(), l.header.TablePieceCount(), candidateCount) {
+		if len(candidates) < candidateCount && !slices.Contains(candidates, piece) {
 			candidates = append(candidates, piece)
 		}
 	}
