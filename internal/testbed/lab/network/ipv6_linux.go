@@ -12,12 +12,15 @@ const firstCoordinatorTable = 1000
 // addCoordinatorRoutes makes the coordinators dual-stack. Each listens on the
 // unspecified address, so a rule for its port selects its source address. The
 // rules precede the local table, whose routes would select the destination.
+// A dial-back leaves from another port, and gets the first coordinator's address.
 func (n *Network) addCoordinatorRoutes() error {
 	err := runScript(nil, `
 		echo 1 >/proc/sys/net/ipv6/conf/all/forwarding
-		ip -6 rule add iif %s lookup %d
+		ip -6 rule add iif %[1]s lookup %[2]d
+		ip -4 rule add priority 3 iif lo lookup %[3]d
+		ip -6 rule add priority 3 iif lo lookup %[3]d
 		ip rule add priority 2 lookup local
-		ip rule delete priority 0`, delayDevice, routerTable)
+		ip rule delete priority 0`, delayDevice, routerTable, firstCoordinatorTable)
 	for index := 0; index < n.plan.Scenario.Coordinators && err == nil; index++ {
 		address := n.topology.Address(scenario.Node{Role: scenario.RoleCoordinator, Index: index})
 		err = runScript(nil, `

@@ -191,6 +191,18 @@ func TestRoutersWithChangedPortsReachEachOther(t *testing.T) {
 	sender.receiveUntil("response")
 }
 
+func TestDualStackCoordinatorReachesAFullConeFromAnotherPort(t *testing.T) {
+	if !enterWithNAT(t) {
+		return
+	}
+	network, remotes := startRouters(t, `filtering="endpoint-independent"`, "members=1", "nat.ipv6_share=1")
+	home := listenBehindRouter(t, network.byNumber[1], firstMemberPort)
+	listenPublic(t, netip.IPv6Unspecified(), 0).sendText("dial-back", home.discoverMapping(remotes[0]))
+	if _, source := home.receiveUntil("dial-back"); source.Addr().Unmap() != remotes[2].getAddress().Addr() {
+		t.Errorf("actual source %v, expected the coordinator's address", source)
+	}
+}
+
 func TestIPv6FirewallAcceptsOnlyContactedEndpoints(t *testing.T) {
 	if !enterWithNAT(t) {
 		return
