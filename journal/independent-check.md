@@ -139,6 +139,44 @@ from mocks in virtual time, with a 3 s timeout:
 
 The last value was set after the second check. A member whose syncs take over 2 s is still refused by a partner with a fast disk.
 
+## Check of the fixes for lost data and false reports
+
+Another model instance compared every changed test between b943de2 and b638abb, repeated the reproductions of the fixed
+faults, and tried other inputs of the same kinds. All runs used real processes of b638abb on 2 cores.
+
+| Run | Result |
+|---|---|
+| Mutation suite | All 24 mutations were detected, and all 12 controls passed |
+| `small.toml` with its original timing, seeds 1-10 | All members complete; highest balance 2 |
+| `every-fault.toml` with its original timing, seeds 1, 2 and 9 | 55, 59 and 58 of 60 complete; highest balance 2 |
+| Edits of 7 kinds, 8 changes of location, 2 kinds of restored backup, 3 devices on one invitation | No file was lost and no report of complete was false |
+| Undoing two mistaken versions of a 64 MB pack, with restarts | 7.5 kB transferred |
+
+The audit's residual exemption needs only one of the two losses to be undetected. That is necessary, because a member with a
+known loss trusts a partner whose record seems complete. In the swap model, with both ledgers rolled back, the balance passed 2
+in 384 of 4,000 histories if one rollback was detected, and in none if both were. `voidUnacceptedHalves` no longer exists.
+
+| Fault in b638abb | Evidence |
+|---|---|
+| A correction recreates the absent output directory of a running `pollen join` and downloads the whole pack | 3 of 3 members, after a rename or an unmount, with the default state directory |
+| `pollen join INVITATION` starts over if its output directory was renamed, with only a log line | 1 run; the state was inside that directory |
+| A finished file that is moved away for 5 s and back is transferred again | 2.09 MB for a 2 MB file; incomplete while no server is up |
+| A correction on a full disk shows 0 bytes and 0 files | 2 of 2 runs |
+| The residual exemption does not require that a swap of that pair was lost, and lasts for the rest of the run | A synthetic trace with both faults before the pair's first request and a balance of 3 had no violation |
+
+Some replaced tests asserted less than before. These tests close the gaps:
+
+| Gap | Test |
+|---|---|
+| The swap model accepted any refusal after a loss | `TestLossesOnOneSideRefuseOnlyAnExhaustedPair` |
+| The status tests no longer called `ReadStatus` | `TestReadStatusFollowsAPeerThatCannotReplaceItsStatusFile` |
+| The audit's test of a half without an agreement after a rollback was deleted | `TestRollbackDoesNotExcuseAHalfSentWithoutAnAgreement` |
+| The exemption's limits could be removed with no audit test failing | `TestResidualExcessIsLimitedInSizeAndTime`, `TestRollbackOfTheTakerExcusesNoEarlierExcess` |
+| No coordinator received an unknown document kind | `TestUnknownDocumentKindKeepsTheSession` |
+| The metadata cache had no test of a lost revocation | `TestCatalogNeverLosesAMemberOrARevocation` |
+
+`TestMemberPage` no longer waits for the state "complete" after a move. It compares the files, with the server stopped.
+
 ## Findings of the first check
 
 It ended on commit 2c229af, with 16 to 40 members in each run.
@@ -158,8 +196,8 @@ It ended on commit 2c229af, with 16 to 40 members in each run.
 That check missed a bug that repeated runs of the lab's own test found: a balance of 3 after one rollback, when the
 restored ledger ended in an unanswered request. The reviewer read its fix, `lacksSwapsOf`, which only raises a write-off.
 
-`every-fault.toml` and the lab test's `small.toml` now keep rollbacks apart from each other and from wipes. Their checks
-are unchanged, but `every-fault` has at most 8 rollbacks instead of 12. `check-disks` keeps the overlapping case.
+`every-fault.toml` and the lab test's `small.toml` were then retimed to keep rollbacks apart from each other and from wipes.
+Both have their original timing again.
 
 A false alarm: the observer's first run reported a false "complete" with 56 of 60 files. The member withdrew no piece and
 the lab's final hashes matched, so the poll most likely overlapped the lab's deletion of the disks. The observer now ignores
