@@ -35,6 +35,8 @@ type Follower struct {
 	Clock Clock
 	// Stream belongs to the epoch of Clock. It is zero until the first sample.
 	Stream Stream
+	// LastJumpTime is the field of wire.LiveStatus, for the nodes downstream.
+	LastJumpTime time.Duration
 
 	isPending    bool
 	sentAt       time.Duration
@@ -50,6 +52,8 @@ type Follower struct {
 	resolvedDoubtCount int
 	// firstSampleTime is the lowest stream time sampled in this epoch.
 	firstSampleTime time.Duration
+	// firstReliableTime is LastJumpTime as of the first sample. Earlier chunks have an unknown age.
+	firstReliableTime time.Duration
 }
 
 // clockEvidence is what a Follower has learnt about its clock other than from samples.
@@ -104,7 +108,8 @@ func (f *Follower) AddHeader(now time.Duration, header *Header) bool {
 // The first sample may come from an origin that has yet to notice its own pause. It does
 // so before it seeds another chunk, so older chunks wait until a newer one has arrived.
 func (f *Follower) IsDeadlineReliable(header *Header) bool {
-	return !f.isInDoubt() && (header.Epoch < f.Stream.Epoch || f.evidence.lastPublished >= f.firstSampleTime)
+	isAgeKnown := header.Published >= f.firstReliableTime && f.evidence.lastPublished >= f.firstSampleTime
+	return !f.isInDoubt() && (header.Epoch < f.Stream.Epoch || isAgeKnown)
 }
 
 // PollProbe reports whether to send a wire.LiveProbe now. It returns an error if
@@ -149,7 +154,7 @@ func (f *Follower) HandleStatus(now time.Duration, status *wire.LiveStatus) (eff
 	case status.IsReply && stream.Epoch == f.Stream.Epoch && status.Time+clockTolerance < f.probeEvidence.lastPublished:
 		return effect, fmt.Errorf("stream time %v precedes the signed publication time %v", status.Time, f.probeEvidence.lastPublished)
 	case status.IsReply:
-		effect = f.addSample(now, stream.Epoch, status.Time)
+		effect = f.addSample(now, stream.Epoch, status)
 		if f.isInDoubt() {
 			f.RequestSample()
 		} else if f.Clock.uncertainty > acceptableUncertainty {
@@ -163,11 +168,12 @@ func (f *Follower) HandleStatus(now time.Duration, status *wire.LiveStatus) (eff
 	return effect, nil
 }
 
-func (f *Follower) addSample(now time.Duration, epoch uint64, streamTime time.Duration) (effect StatusEffect) {
-	wasInDoubt := f.isInDoubt()
+func (f *Follower) addSample(now time.Duration, epoch uint64, reply *wire.LiveStatus) (effect StatusEffect) {
+	streamTime, wasInDoubt := reply.Time, f.isInDoubt()
 	f.resolvedDoubtCount = f.probeEvidence.doubtCount
 	if epoch != f.Stream.Epoch {
 		f.Clock, f.firstSampleTime, f.evidence.lastPublished = Clock{}, streamTime, 0
+		f.LastJumpTime, f.firstReliableTime = reply.LastJumpTime, reply.LastJumpTime
 		f.Clock.AddSample(streamTime, f.sentAt, now)
 		if wasInDoubt {
 			effect.LostTime = maxDeadline // The previous epoch's clock can no longer be sampled.
@@ -177,6 +183,10 @@ func (f *Follower) addSample(now time.Duration, epoch uint64, streamTime time.Du
 	}
 	previousTime := f.Clock.ToStreamTime(now)
 	effect.HasClockJumped = f.Clock.isContradictedBy(streamTime, f.sentAt, now)
+	f.LastJumpTime = max(f.LastJumpTime, reply.LastJumpTime)
+	if effect.HasClockJumped {
+		f.LastJumpTime = streamTime
+	}
 	if wasInDoubt {
 		f.Clock.replaceEstimate(streamTime, f.sentAt, now) // A slow reply could hide the pause from AddSample.
 	} else {

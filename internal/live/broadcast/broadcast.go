@@ -66,6 +66,10 @@ type broadcaster struct {
 	stream    live.Stream
 	recent    []*live.Chunk  // oldest first
 	published wait.Broadcast // notified when recent grows
+
+	// Guarded by mutex too.
+	pauseDetector live.PauseDetector
+	lastJumpTime  time.Duration
 }
 
 // Run broadcasts until the source ends or fails or ctx is cancelled. In each case it

@@ -70,8 +70,18 @@ func (b *broadcaster) sendAndConfirm(conn *transport.Conn, message wire.Message)
 		if _, isProbe := reply.(*wire.LiveProbe); !isProbe {
 			return err
 		}
-		message = &wire.LiveStatus{Stream: b.getStream().Encode(), IsReply: true, Time: b.readStreamTime(), EarlierEpochs: b.history.epochs}
+		message = b.answerProbe()
 	}
+}
+
+func (b *broadcaster) answerProbe() *wire.LiveStatus {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	now := b.readStreamTime()
+	if b.pauseDetector.DetectPause(b.config.Host) {
+		b.lastJumpTime = now
+	}
+	return &wire.LiveStatus{Stream: b.stream.Encode(), IsReply: true, Time: now, EarlierEpochs: b.history.epochs, LastJumpTime: b.lastJumpTime}
 }
 
 func (b *broadcaster) waitForChunk(ctx context.Context, firstSequence uint64) (*live.Chunk, error) {

@@ -56,33 +56,45 @@ func encodeCounts(counts playbackCounts, now time.Time) []byte {
 	return record.encodeFields()
 }
 
-// decodeCounts returns zero counts for a record that is older than maxDowntime.
-func decodeCounts(data []byte, now time.Time) (playbackCounts, error) {
+// decodeCounts also reports whether the record is older than maxDowntime by the wall clock.
+func decodeCounts(data []byte, now time.Time) (counts playbackCounts, isExpired bool, err error) {
 	var record countsRecord
-	_, err := binary.Decode(data, binary.LittleEndian, &record)
+	_, err = binary.Decode(data, binary.LittleEndian, &record)
 	switch {
 	case err != nil || record.Checksum != record.computeChecksum() || record.NextSegment > live.MaxSequence:
-		return playbackCounts{}, errors.New("the record is damaged")
+		return counts, false, errors.New("the record is damaged")
 	case record.Version != countsVersion:
-		return playbackCounts{}, fmt.Errorf("the record has version %d, expected %d", record.Version, countsVersion)
-	case now.Sub(time.Unix(record.SavedAt, 0)) > maxDowntime:
-		return playbackCounts{}, nil
+		return counts, false, fmt.Errorf("the record has version %d, expected %d", record.Version, countsVersion)
 	}
-	return playbackCounts{record.NextSegment, int(record.OnTimeCount), int(record.MissedCount)}, nil
+	return playbackCounts{record.NextSegment, int(record.OnTimeCount), int(record.MissedCount)}, now.Sub(time.Unix(record.SavedAt, 0)) > maxDowntime, nil
 }
 
-// loadCounts returns the counts of the previous process, or zero counts.
-func (v *Viewer) loadCounts() (counts playbackCounts) {
+// loadCounts returns the counts of the previous process, if any, as recent or as expired.
+func (v *Viewer) loadCounts() (recent, expired playbackCounts) {
 	const sizeLimit = 512
 	path := filepath.Join(v.config.StateDirectory, countsFileName)
 	data, err := disk.ReadFile(v.config.Host.FS(), path, sizeLimit)
 	if err == nil {
-		counts, err = decodeCounts(data, v.config.Host.WallTime())
+		var isExpired bool
+		recent, isExpired, err = decodeCounts(data, v.config.Host.WallTime())
+		if isExpired {
+			return playbackCounts{}, recent
+		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		v.config.Logger.Warn("live segments are counted from zero", "path", path, "cause", err)
 	}
-	return counts
+	return recent, playbackCounts{}
+}
+
+// restoreExpiredCountsLocked must precede each join. It continues from expiredCounts if
+// stream shows that maxDowntime has not passed, which means that the wall clock stepped.
+func (s *session) restoreExpiredCountsLocked(stream live.Stream) {
+	v := s.viewer
+	if next := v.expiredCounts.NextSegment; next != 0 && stream.NextSegment <= next+uint64(maxDowntime/stream.ChunkDuration) {
+		v.counts, s.playout = v.expiredCounts, live.ResumePlayout(next)
+	}
+	v.expiredCounts = playbackCounts{}
 }
 
 // saveCounts saves the counts whenever they change, and finally when ctx is cancelled. An

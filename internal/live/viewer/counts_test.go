@@ -4,11 +4,13 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"pollen/internal/live"
 	"pollen/internal/live/hls"
+	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/wire"
 )
@@ -96,19 +98,35 @@ func TestClosedPlayerMissesNothing(t *testing.T) {
 	v.checkCounts(0, 0)
 }
 
+func TestStreamDecidesWhetherCountsWithAnOldTimestampAreResumed(t *testing.T) {
+	for nextSegment, expected := range map[uint64]playbackCounts{106: {OnTimeCount: 1, MissedCount: 4}, 2000: {}} {
+		v := playFirstSegment(t)
+		path, record := filepath.Join(v.config.StateDirectory, countsFileName), encodeCounts(v.counts, time.Now().Add(-2*maxDowntime))
+		if err := disk.ReplaceFile(v.config.Host.FS(), path, record, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		v.openViewer(v.config)
+		v.KeepWatching()
+		v.checkCounts(0, 0)
+		v.stream.NextSequence, v.stream.NextSegment = nextSegment, nextSegment
+		v.sampleClock(20 * time.Second)
+		v.checkCounts(expected.OnTimeCount, expected.MissedCount)
+	}
+}
+
 func TestDamagedOrOldCountsAreNotResumed(t *testing.T) {
 	now, expected := time.Now(), playbackCounts{NextSegment: 107, OnTimeCount: 5, MissedCount: 2}
 	data := encodeCounts(expected, now)
-	if actual, err := decodeCounts(data, now); actual != expected {
+	if actual, isExpired, err := decodeCounts(data, now); actual != expected || isExpired {
 		t.Errorf("actual %+v with error %v, expected %+v", actual, err, expected)
 	}
-	if actual, err := decodeCounts(data, now.Add(2*maxDowntime)); actual != (playbackCounts{}) || err != nil {
-		t.Errorf("an old record gave %+v and error %v, expected zero counts", actual, err)
+	if _, isExpired, err := decodeCounts(data, now.Add(2*maxDowntime)); !isExpired || err != nil {
+		t.Errorf("an old record gave isExpired %v and error %v, expected true and nil", isExpired, err)
 	}
 	for offset := range data {
 		data[offset] ^= 1
 		for _, damaged := range [][]byte{data, data[:offset]} {
-			if _, err := decodeCounts(damaged, now); err == nil {
+			if _, _, err := decodeCounts(damaged, now); err == nil {
 				t.Errorf("accepted the damaged record %x", damaged)
 			}
 		}

@@ -201,3 +201,21 @@ func TestPlayoutWaitsForNoRoundAndNoSync(t *testing.T) {
 		t.Errorf("no segment was released while the syncs blocked: %+v", v.Status())
 	}
 }
+
+func TestViewerThatJoinsAfterAPauseUpstreamPlaysNoEarlierChunk(t *testing.T) {
+	for lastJumpTime, expectedCount := range map[time.Duration]int{0: 2, time.Second: 1} {
+		v := newTestViewer(t)
+		v.KeepWatching()
+		v.session.setOutbox(nil)
+		v.stream.NextSequence, v.stream.NextSegment = 101, 101
+		if err := v.session.receiveStatus(&wire.LiveStatus{Stream: v.stream.Encode(), IsReply: true, Time: 2 * time.Second, LastJumpTime: lastJumpTime}); err != nil {
+			t.Fatal(err)
+		}
+		v.now = 3 * time.Second
+		v.deliverSegment(100, 0)
+		v.deliverSegment(101, 4*time.Second)
+		v.session.advancePlayoutLocked()
+		v.now = 11 * time.Second
+		v.checkCounts(expectedCount, 0)
+	}
+}

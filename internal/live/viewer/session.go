@@ -78,6 +78,7 @@ func (s *session) handleStatusLocked(now time.Duration, status *wire.LiveStatus)
 	stream := s.follower.Stream
 	s.playout.ShortenDeadlines(effect.LostTime)
 	if effect.IsNewEpoch {
+		s.restoreExpiredCountsLocked(stream)
 		for _, earlier := range status.EarlierEpochs {
 			s.playout.ExpectEpoch(min(earlier.Epoch, stream.Epoch), min(earlier.NextSegment, stream.Epoch), now)
 		}

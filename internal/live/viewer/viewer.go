@@ -85,6 +85,7 @@ type Viewer struct {
 	announced     live.Stream
 	announcedAt   time.Duration
 	counts        playbackCounts
+	expiredCounts playbackCounts
 	playerURL     string
 }
 
@@ -98,7 +99,8 @@ func Open(config Config) (*Viewer, error) {
 		playoutChanged: wait.NewSignal(),
 		countsChanged:  wait.NewSignal(),
 	}
-	v.window, v.counts = hls.NewWindow(config.Host.LocalTime, v.countsChanged.Notify), v.loadCounts()
+	v.window = hls.NewWindow(config.Host.LocalTime, v.countsChanged.Notify)
+	v.counts, v.expiredCounts = v.loadCounts()
 	var err error
 	if v.spool, err = live.OpenSpool(config.Host.FS(), filepath.Join(config.StateDirectory, spoolDirectoryName), v.verifier); err != nil {
 		return nil, err

@@ -53,6 +53,8 @@ type LiveStatus struct {
 	// EarlierEpochs, in a reply, has the segments of the feed's earlier runs in ascending
 	// order, so that a viewer can report as missed those of which it received nothing.
 	EarlierEpochs []SegmentRange `cbor:"7,keyasint,omitempty"`
+	// LastJumpTime, in a reply, is the stream time of the last sign that a clock upstream paused.
+	LastJumpTime time.Duration `cbor:"8,keyasint,omitempty"`
 	// HasClockJumped is an origin's notice that its clock or the feed's has paused or
 	// stepped, so that the Time of its earlier replies may be wrong.
 	HasClockJumped bool `cbor:"6,keyasint,omitempty"`
