@@ -62,6 +62,9 @@ func (s *session) advancePlayoutLocked() time.Duration {
 	v := s.viewer
 	now, previousCounts := v.config.Host.LocalTime(), v.counts
 	s.applyAnnouncedEndLocked(now)
+	if v.announced.Epoch > s.follower.Stream.Epoch && v.isOnAirLocked() {
+		s.follower.CheckConnection() // The origin should have reported this stream.
+	}
 	for _, outcome := range s.playout.Advance(now, s.follower.IsDeadlineReliable) {
 		s.hasOutcome, s.hasMissedLast = true, outcome.Chunk == nil || !v.playSegment(outcome)
 		if s.hasMissedLast {

@@ -157,6 +157,25 @@ func TestAnnouncementExpiresUnlessRenewed(t *testing.T) {
 	}
 }
 
+func TestAnnouncedStreamMakesAWaitingViewerProbeItsOrigin(t *testing.T) {
+	for _, isAnnounced := range []bool{false, true} {
+		v := newTestViewer(t)
+		v.KeepWatching()
+		v.session.setOutbox(nil)
+		if err := v.session.receiveStatus(&wire.LiveStatus{IsReply: true}); err != nil {
+			t.Fatal(err)
+		}
+		if isAnnounced {
+			v.SetAnnouncement(live.Announcement{Stream: v.stream, IssuedAt: time.Now()}.Encode())
+		}
+		v.now += live.MaxProbeInterval / 4
+		v.session.advancePlayoutLocked()
+		if isDue, _ := v.session.follower.PollProbe(v.now); isDue != isAnnounced {
+			t.Errorf("probe due: actual %v, expected %v", isDue, isAnnounced)
+		}
+	}
+}
+
 func TestSavedAnnouncementWithoutTimeIsExpired(t *testing.T) {
 	v := newTestViewer(t)
 	v.SetAnnouncement(v.stream.Encode())
