@@ -101,35 +101,43 @@ func (c *Coordinator) Run(ctx context.Context) error {
 			}
 			return fmt.Errorf("accept a coordinator connection: %w", err)
 		}
-		c.tasks.Go(func() { c.serveConnection(ctx, conn) })
+		c.tasks.Go(func() { c.serveConnection(ctx, conn, func() error { return c.serveInbound(ctx, conn) }) })
 	}
 }
 
-func (c *Coordinator) serveConnection(ctx context.Context, conn *transport.Conn) {
+func (c *Coordinator) serveConnection(ctx context.Context, conn *transport.Conn, serve func() error) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	var err error
-	switch conn.Remote().Role {
-	case identity.RoleMember:
-		c.refreshCatalog()
-		err = c.serveMember(ctx, conn)
-	case identity.RoleCoordinator:
-		err = c.serveShardLink(ctx, conn)
-	case identity.RoleOrigin, identity.RoleFeed:
-		err = c.serveAnnouncement(conn)
-	}
+	err := serve()
 	if errors.Is(err, wire.ErrMalformed) {
 		c.config.Logger.Warn("closed a connection that broke the protocol",
 			"address", conn.RemoteAddress(), "member", conn.Remote().Member, "error", err)
 	}
 }
 
-// serveAnnouncement accepts one document from a server and confirms it.
-func (c *Coordinator) serveAnnouncement(conn *transport.Conn) error {
-	document, err := receiveFirst[*wire.Document](conn)
+// serveInbound serves a member, or another server, whose first message states its purpose.
+func (c *Coordinator) serveInbound(ctx context.Context, conn *transport.Conn) error {
+	if conn.Remote().Role == identity.RoleMember {
+		c.refreshCatalog()
+		return c.serveMember(ctx, conn)
+	}
+	first, err := receiveWithin(conn, firstMessageTimeout)
 	if err != nil {
 		return err
 	}
+	switch first := first.(type) {
+	case *wire.Document:
+		return c.answerDocument(conn, first)
+	case *wire.ShardSubscription:
+		if conn.Remote().Role == identity.RoleCoordinator {
+			return c.serveShardLink(ctx, conn, first)
+		}
+	}
+	return fmt.Errorf("%w: %T from role %v opens no session", wire.ErrMalformed, first, conn.Remote().Role)
+}
+
+// answerDocument accepts one document from a server and confirms it.
+func (c *Coordinator) answerDocument(conn *transport.Conn, document *wire.Document) error {
 	if document.Kind == wire.CatalogDocument {
 		return catalogsync.Answer(conn, c.config.Catalogs, document, c.config.CheckReady)
 	}

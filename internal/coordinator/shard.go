@@ -52,21 +52,22 @@ func (c *Coordinator) redialShard(ctx context.Context, address string) {
 			return wait.Failed
 		}
 		dialContext, cancel := context.WithTimeout(ctx, shardHeartbeatInterval)
-		conn, err := c.config.Endpoint.Dial(dialContext, address)
+		conn, err := c.config.Endpoint.DialServer(dialContext, address, identity.RoleCoordinator)
 		cancel()
 		if err == nil {
-			c.serveConnection(ctx, conn)
+			c.serveConnection(ctx, conn, func() error { return c.serveShardLink(ctx, conn, nil) })
 		}
 		return wait.Failed
 	})
 }
 
-func (c *Coordinator) serveShardLink(ctx context.Context, conn *transport.Conn) error {
+// serveShardLink runs one link. subscription is the other side's, or nil if it has yet to arrive.
+func (c *Coordinator) serveShardLink(ctx context.Context, conn *transport.Conn, subscription *wire.ShardSubscription) error {
 	own := &wire.ShardSubscription{Address: c.config.Address, Versions: c.documents.Snapshot().Versions, IncludeStatuses: c.config.Observer != nil}
-	if err := conn.Send(own); err != nil {
-		return err
+	err := conn.Send(own)
+	if err == nil && subscription == nil {
+		subscription, err = receiveFirst[*wire.ShardSubscription](conn)
 	}
-	subscription, err := receiveFirst[*wire.ShardSubscription](conn)
 	if err != nil {
 		return err
 	}
