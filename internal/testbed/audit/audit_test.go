@@ -199,6 +199,11 @@ func TestEachCheckFindsItsPlantedViolation(t *testing.T) {
 		{Integrity, "holds piece 0, which never arrived", func(e *evidence) { e.removeEvent(trace.PieceGranted, 0) }},
 		{Integrity, "restored piece 6", func(e *evidence) { e.appendEvents(listStartEvents(7)...) }},
 		{Integrity, "lost piece 5 in a restart", func(e *evidence) { e.appendEvents(listStartEvents(5)...) }},
+		{Integrity, "lost piece 5 in a restart", func(e *evidence) {
+			end := time.Unix(int64(len(e.events[0])), 0)
+			e.run.Members[0].DiskFaults = []DiskFault{{Time: end.Add(1), Kind: DiskRolledBack, SnapshotTime: end, IsAtomic: true}}
+			e.appendEvents(listStartEvents(5)...)
+		}},
 		{Integrity, "undamaged disk", func(e *evidence) { e.appendEvents(trace.Event{Kind: trace.PieceWithdrawn}) }},
 		{Integrity, "sent while not held", func(e *evidence) { e.insertAfter(trace.BlockSent, 0, e.removeEvent(trace.PieceHeld, 0)) }},
 		{Integrity, "banned honest member", func(e *evidence) { e.appendEvents(trace.Event{Kind: trace.PartnerBanned, Partner: 2}) }},

@@ -65,7 +65,7 @@ func (h *history) isResidualExcess(e excess, partner *history) bool {
 
 func (h *history) recordSwapTime(event trace.Event) {
 	isSwapEvent := event.Kind >= trace.SwapRequested && event.Kind <= trace.PieceReceived
-	if isSwapEvent && h.faultCount < len(h.member.DiskFaults) {
+	if isSwapEvent && h.hasLaterDiskFault() {
 		h.swapTimes[event.Partner] = append(h.swapTimes[event.Partner], h.now)
 	}
 }

@@ -21,7 +21,6 @@ type history struct {
 
 	faultCount int    // disk faults that have happened so far
 	corrupted  bool   // the disk may contain injected damage
-	replaced   bool   // the disk was wiped or rolled back since the store was last open
 	device     uint16 // see Member.findDevice
 
 	detectionDeadline    time.Time                         // zero unless a rollback is undetected
@@ -29,7 +28,8 @@ type history struct {
 	swapTimes            map[identity.MemberID][]time.Time // of the events with each partner, before the last disk fault
 
 	pieces    map[pieceKey]pieceFlags
-	packs     map[uint64]int // piece count by content
+	heldSince map[pieceKey]time.Time // kept until the last disk fault
+	packs     map[uint64]int         // piece count by content
 	transfers map[transferKey]transferState
 	balances  map[identity.MemberID]int // pieces given minus pieces received, across all disk faults
 	excesses  []excess
@@ -55,6 +55,7 @@ func newHistory(run *Run, member Member) *history {
 		member:               member,
 		result:               Result{MemberCount: 1, TracedCompletions: CompletionTimes{member.ID: math.MaxInt64}},
 		pieces:               map[pieceKey]pieceFlags{},
+		heldSince:            map[pieceKey]time.Time{},
 		packs:                map[uint64]int{},
 		transfers:            map[transferKey]transferState{},
 		balances:             map[identity.MemberID]int{},
@@ -105,7 +106,7 @@ func (h *history) applyDiskFaults() {
 			h.corrupted, h.detectionDeadline = false, time.Time{}
 			h.replaceDisk(fault)
 		case DiskRolledBack: // a copy of a running peer's disk need not be consistent
-			h.corrupted, h.detectionDeadline = true, fault.DetectionDeadline
+			h.corrupted, h.detectionDeadline = h.corrupted || !fault.IsAtomic, fault.DetectionDeadline
 			h.replaceDisk(fault)
 		case DiskCorrupted:
 			h.corrupted = true
@@ -113,10 +114,13 @@ func (h *history) applyDiskFaults() {
 	}
 }
 
+func (h *history) hasLaterDiskFault() bool { return h.faultCount < len(h.member.DiskFaults) }
+
 func (h *history) replaceDisk(fault DiskFault) {
 	restored := h.findDiskVersion(fault.SnapshotTime)
 	h.diskVersions = append(h.diskVersions, diskVersion{fault.Time, restored.version, restored.content})
-	h.replaced, h.playback, h.device = true, playback{}, h.member.findDevice(h.now)
+	h.discardPieces(fault.SnapshotTime)
+	h.playback, h.device = playback{}, h.member.findDevice(h.now)
 	h.resetExposures()
 }
 

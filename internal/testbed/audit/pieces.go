@@ -19,6 +19,7 @@ const (
 	// pieceKept marks a piece taken from an earlier version. Nothing had reserved
 	// it, so a request for it may already have been under way.
 	pieceKept
+	pieceDiscarded // held, and then lost in a wipe or a rollback
 )
 
 // applyPieceEvent checks the integrity promise and the reports of completion.
@@ -40,6 +41,7 @@ func (h *history) applyPieceEvent(event trace.Event) {
 			h.addViolation(Integrity, "holds piece %d, which never arrived verified", event.Piece)
 		}
 		h.pieces[key] |= pieceHeld | pieceEverHeld
+		h.recordHeldTime(key)
 	case trace.PieceWithdrawn:
 		h.pieces[key] &^= pieceHeld
 		if isPack {
@@ -51,6 +53,21 @@ func (h *history) applyPieceEvent(event trace.Event) {
 	case trace.Complete:
 		h.reportComplete(event.Content)
 	default:
+	}
+}
+
+func (h *history) recordHeldTime(key pieceKey) {
+	if h.hasLaterDiskFault() {
+		h.heldSince[key] = h.now
+	}
+}
+
+// discardPieces excuses the loss of the pieces that the disk of snapshotTime did not hold.
+func (h *history) discardPieces(snapshotTime time.Time) {
+	for key, since := range h.heldSince {
+		if !since.Before(snapshotTime) && h.pieces[key]&(pieceHeld|pieceExpected) != 0 {
+			h.pieces[key] |= pieceDiscarded
+		}
 	}
 }
 
@@ -70,6 +87,7 @@ func (h *history) restorePieces(event trace.Event) {
 		key := pieceKey{event.Content, event.Piece + offset}
 		hasArrived := h.pieces[key]&pieceVerified != 0
 		h.pieces[key] = pieceVerified | pieceEverHeld | pieceHeld
+		h.recordHeldTime(key)
 		switch {
 		case hasArrived:
 		case isCorrection:
@@ -86,9 +104,9 @@ func (h *history) openStore(event trace.Event) {
 		if key.content != event.Content || flags&pieceExpected == 0 {
 			continue
 		}
-		h.pieces[key] &^= pieceExpected
+		h.pieces[key] &^= pieceExpected | pieceDiscarded
 		h.lastComplete = time.Time{}
-		if !h.replaced && !h.corrupted {
+		if flags&pieceDiscarded == 0 && !h.corrupted {
 			h.addViolation(Integrity, "lost piece %d in a restart", key.piece)
 		}
 	}
@@ -99,7 +117,7 @@ func (h *history) openStore(event trace.Event) {
 	if event.Sequence > h.findDiskVersion(h.now).version {
 		h.diskVersions = append(h.diskVersions, diskVersion{h.now, event.Sequence, event.Content})
 	}
-	h.replaced, h.diskContent = false, h.findDiskVersion(h.now).content
+	h.diskContent = h.findDiskVersion(h.now).content
 }
 
 // diskVersion is the newest version of the pack that a member's disk has had, from start on.

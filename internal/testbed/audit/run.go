@@ -104,6 +104,8 @@ type DiskFault struct {
 	Kind DiskFaultKind `json:"kind"`
 	// SnapshotTime is the time of the disk that a rollback restored.
 	SnapshotTime time.Time `json:"snapshot_time,omitzero"`
+	// IsAtomic says that the snapshot is of one instant, so that its files are consistent.
+	IsAtomic bool `json:"atomic,omitempty"`
 	// DetectionDeadline is the time by which a coordinator can have shown a rollback to the member.
 	DetectionDeadline time.Time `json:"detection_deadline,omitzero"`
 }

@@ -3,6 +3,7 @@ package systemsim
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -64,12 +65,25 @@ func (s *swarm) sleepThroughOutage(m *machine, duration time.Duration) {
 // which neither m nor a coordinator had an outage. The history must have ended.
 func (e *evidence) findDetectionDeadline(m *machine, start time.Time) time.Time {
 	for _, o := range e.outages {
-		isRelevant := o.machine == nil || o.machine == m || o.machine.role == coordinatorRole
+		isRelevant := o.machine == nil || o.machine == m || o.machine.hasCoordinator
 		if isRelevant && o.start.Before(start.Add(registrationAllowance)) && o.end.After(start) {
 			start = o.end
 		}
 	}
 	return start.Add(registrationAllowance)
+}
+
+// describeDiskFault sets the detection deadline. There is none if a coordinator also lost
+// its record of the member, and a wipe is then an invisible rollback to an empty disk.
+func (s *swarm) describeDiskFault(m *machine, fault audit.DiskFault) audit.DiskFault {
+	fault.DetectionDeadline = s.evidence.findDetectionDeadline(m, fault.Time)
+	losesRecord := func(other audit.DiskFault) bool {
+		return other.Time.After(fault.SnapshotTime) && other.SnapshotTime.Before(fault.Time) && other.Time.Before(fault.DetectionDeadline)
+	}
+	if slices.ContainsFunc(s.machines, func(m *machine) bool { return m.hasCoordinator && slices.ContainsFunc(m.diskFaults, losesRecord) }) {
+		fault.Kind, fault.IsAtomic, fault.DetectionDeadline = audit.DiskRolledBack, true, time.Now()
+	}
+	return fault
 }
 
 // recordEgress samples the origin's counter before and after a packet, so that the audit sees every window.
@@ -84,7 +98,7 @@ func (s *swarm) describeRun() audit.Run {
 	run := audit.Run{Deadline: time.Now()}
 	for _, m := range s.members {
 		for index, fault := range m.diskFaults {
-			m.diskFaults[index].DetectionDeadline = s.evidence.findDetectionDeadline(m.machine, fault.Time)
+			m.diskFaults[index] = s.describeDiskFault(m.machine, fault)
 		}
 		run.Members = append(run.Members, audit.Member{ID: m.invitation.Member, HasRun: true, OutputVerified: m.verifyOutput(), DiskFaults: m.diskFaults})
 	}
@@ -107,7 +121,12 @@ func (s *swarm) auditHistory(run audit.Run) (Result, error) {
 	result.CheckWholeRun()
 	digest := sha256.New()
 	for _, m := range s.members {
-		_ = trace.ReadDirectory(m.traceDirectory, func(event trace.Event) { fmt.Fprint(digest, event) }) // The audit reports any error.
+		_ = trace.ReadDirectory(m.traceDirectory, func(event trace.Event) { // The audit reports any error.
+			fmt.Fprint(digest, event)
+			if event.Kind == trace.HistoryLost && len(m.diskFaults) == 0 {
+				result.AddViolation(Protocol, "%s recorded a loss of history without a wipe or a rollback", m.name)
+			}
+		})
 	}
 	return Result{Result: result, TraceDigest: fmt.Sprintf("%.6x", digest.Sum(nil))}, nil
 }

@@ -169,7 +169,7 @@ func (s *swarm) replaceProcess(fault Fault, m *machine, random *rand.Rand) {
 		snapshot, snapshotTime := m.disk.Clone(), time.Now()
 		time.Sleep(drawLogUniform(random, 100*time.Millisecond, 10*time.Second))
 		m.killProcess(random, []func(*simnet.Process){(*simnet.Process).Crash, (*simnet.Process).LosePower}[random.IntN(2)])
-		m.replaceDisk(snapshot, audit.DiskFault{Kind: audit.DiskRolledBack, SnapshotTime: snapshotTime})
+		m.replaceDisk(snapshot, audit.DiskFault{Kind: audit.DiskRolledBack, SnapshotTime: snapshotTime, IsAtomic: true})
 	}
 	s.checkFinishedFiles(m)
 	s.sleepThroughOutage(m, fault.Duration)

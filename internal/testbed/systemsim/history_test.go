@@ -19,7 +19,7 @@ var (
 )
 
 func TestPackHistories(t *testing.T) {
-	runSeeds(t, fixedSeedCount, func(t *testing.T, seed uint64) { checkHistory(t, DrawPlan(seed)) })
+	runSeeds(t, fixedSeedCount, func(t *testing.T, seed uint64) { checkHistory(t, DrawPackPlan(seed)) })
 }
 
 // runSeeds calls check in a subtest for each seed from 1 to seedCount, or for -seed alone.

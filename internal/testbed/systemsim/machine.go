@@ -38,13 +38,14 @@ func formatName(role string, number int) string { return fmt.Sprint(role, number
 
 // machine runs one process at a time. One goroutine at a time starts and ends them.
 type machine struct {
-	swarm      *swarm
-	role, name string
-	plan       MachinePlan
-	network    *simnet.Host
-	clock      hosttest.SteppedClock
-	entropy    lockedSource
-	logger     *slog.Logger
+	swarm          *swarm
+	role, name     string
+	hasCoordinator bool
+	plan           MachinePlan
+	network        *simnet.Host
+	clock          hosttest.SteppedClock
+	entropy        lockedSource
+	logger         *slog.Logger
 	// runNode is the main function of each process.
 	runNode func(context.Context, host.Host) error
 	// traceDirectory, if not empty, is on the real file system and so outside all faults.
@@ -77,7 +78,7 @@ func (s *lockedSource) Uint64() uint64 {
 // addMachine returns a machine whose runNode the caller must set. onSend may be nil.
 func (s *swarm) addMachine(role string, number int, plan MachinePlan, onSend func(wireBytes int)) *machine {
 	name := formatName(role, number)
-	m := &machine{swarm: s, role: role, name: name, plan: plan, logger: s.logger.With("node", name)}
+	m := &machine{swarm: s, role: role, name: name, plan: plan, logger: s.newLogger(name)}
 	m.network = s.network.AddHost(simnet.HostConfig{Name: name + domain, Link: plan.Link, NAT: plan.NAT, OnSend: onSend})
 	s.machines = append(s.machines, m)
 	m.entropy.source.Seed(s.plan.Seed, uint64(len(s.machines)))

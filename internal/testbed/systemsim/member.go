@@ -84,6 +84,9 @@ func (m *member) runPeer(ctx context.Context, nodeHost host.Host) error {
 		m.hasExitedAsRevoked.Store(true)
 		return nil
 	}
+	if disk.IsFull(err) && (ctx.Err() != nil || m.plan.ExitsOnComplete && node.Status().IsComplete()) {
+		return nil // An intended exit reports that its last writes failed.
+	}
 	return err
 }
 

@@ -22,6 +22,8 @@ type Plan struct {
 	Origins, Coordinators, Members []MachinePlan
 	// Stream is nil in a history without a live stream.
 	Stream *StreamPlan
+	// SharesFirstServer runs the first origin and the first coordinator as "pollen serve" does.
+	SharesFirstServer bool
 	// Faults are in order of Start.
 	Faults []Fault
 }
@@ -64,6 +66,23 @@ func DrawPlan(seed uint64) Plan {
 		plan.Members = append(plan.Members, drawMember(random, meanRate, faultPeriod))
 	}
 	plan.drawFaults(random, faultPeriod)
+	return plan
+}
+
+// DrawPackPlan returns the plan of seed in which some faults interrupt the response to
+// another, and the first origin and coordinator sometimes share a process.
+func DrawPackPlan(seed uint64) Plan {
+	plan, random := DrawPlan(seed), rand.New(rand.NewPCG(seed, math.MaxUint32))
+	plan.SharesFirstServer = random.IntN(3) == 0
+	for index := range plan.Faults {
+		fault := &plan.Faults[index]
+		if plan.SharesFirstServer && fault.Machine == formatName(coordinatorRole, 0) {
+			fault.Machine = formatName(originRole, 0)
+		}
+		if index > 0 && random.IntN(3) == 0 {
+			fault.Start = min(fault.Start, plan.Faults[index-1].Start+drawInstant(random, crashWindow))
+		}
+	}
 	return plan
 }
 
@@ -145,8 +164,8 @@ func drawLogUniform[T ~int | ~int64 | ~float64](random *rand.Rand, lower, upper 
 // String lists the swarm and the fault schedule.
 func (p *Plan) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%d bytes in %d files, pieces of %d, budget %d B/s, %d origins, %d coordinators",
-		p.PackSize, p.FileCount, p.PieceSize, p.Budget, len(p.Origins), len(p.Coordinators))
+	fmt.Fprintf(&text, "%d bytes in %d files, pieces of %d, budget %d B/s, %d origins, %d coordinators, first server shared: %v",
+		p.PackSize, p.FileCount, p.PieceSize, p.Budget, len(p.Origins), len(p.Coordinators), p.SharesFirstServer)
 	if p.Stream != nil {
 		fmt.Fprintf(&text, "\nstream %+v", *p.Stream)
 	}

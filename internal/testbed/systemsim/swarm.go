@@ -21,6 +21,7 @@ import (
 	"pollen/internal/origin"
 	"pollen/internal/origin/budget"
 	"pollen/internal/platform/host"
+	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/simnet"
 )
@@ -29,9 +30,10 @@ import (
 const Liveness audit.Rule = "liveness"
 
 const (
-	domain         = ".test"
-	serverPort     = ":7400"
-	stateDirectory = "/state"
+	domain          = ".test"
+	coordinatorPort = ":7400"
+	originPort      = ":7401"
+	stateDirectory  = "/state"
 	// recoveryTimeout is the time from the end of the last fault by which every member must be complete.
 	recoveryTimeout = 10 * time.Minute
 )
@@ -86,10 +88,10 @@ func newSwarm(plan Plan, directory string, logger *slog.Logger) (s *swarm, err e
 	s = &swarm{plan: plan, directory: directory, start: time.Now(), logger: logger, network: simnet.New(plan.Seed)}
 	options := operator.InitOptions{Budget: fmt.Sprint(plan.Budget, "B/s")}
 	for index := range plan.Origins {
-		options.Origins = append(options.Origins, s.addOrigin(index).name+domain+serverPort)
+		options.Origins = append(options.Origins, s.addOrigin(index).name+domain+originPort)
 	}
 	for index := range plan.Coordinators {
-		options.Coordinators = append(options.Coordinators, s.addCoordinator(index).name+domain+serverPort)
+		options.Coordinators = append(options.Coordinators, s.addCoordinator(index).name+domain+coordinatorPort)
 	}
 	if s.operator, err = operator.Init(filepath.Join(directory, "operator"), options); err == nil {
 		err = s.addMembers()
@@ -116,24 +118,40 @@ func (s *swarm) addOrigin(index int) *machine {
 		if err != nil {
 			return err
 		}
-		return server.RunOrigin(ctx, origin.Config{Directory: directory, Index: index, StateDirectory: stateDirectory, Host: nodeHost, Logger: m.logger}, nil)
+		config := origin.Config{Directory: directory, Index: index, StateDirectory: stateDirectory, Host: nodeHost, Logger: m.logger}
+		if !m.hasCoordinator {
+			return server.RunOrigin(ctx, config, nil)
+		}
+		return server.RunOrigin(ctx, config, func(ctx context.Context, _ *operator.Directory, running *origin.Origin, _ *catalogsync.Replica) error {
+			return s.runCoordinator(ctx, server.CoordinatorConfig{Directory: directory, Meter: running.Limiter(), Host: nodeHost, Logger: m.logger})
+		})
 	}
 	return m
 }
 
 func (s *swarm) addCoordinator(index int) *machine {
+	if index == 0 && s.plan.SharesFirstServer {
+		s.machines[0].hasCoordinator = true
+		return s.machines[0]
+	}
 	m := s.addMachine(coordinatorRole, index, s.plan.Coordinators[index], nil)
-	m.runNode = func(ctx context.Context, nodeHost host.Host) (err error) {
-		config := server.CoordinatorConfig{Index: index, StateDirectory: stateDirectory, Host: nodeHost, Logger: m.logger}
-		if index == 0 {
-			config.Observer = &s.evidence
-		}
-		if config.Directory, err = operator.Open(s.operator.Path); err != nil {
+	m.hasCoordinator = true
+	m.runNode = func(ctx context.Context, nodeHost host.Host) error {
+		directory, err := operator.Open(s.operator.Path)
+		if err != nil {
 			return err
 		}
-		return server.RunCoordinator(ctx, config)
+		return s.runCoordinator(ctx, server.CoordinatorConfig{Directory: directory, Index: index, Host: nodeHost, Logger: m.logger})
 	}
 	return m
+}
+
+func (s *swarm) runCoordinator(ctx context.Context, config server.CoordinatorConfig) error {
+	config.StateDirectory = filepath.Join(stateDirectory, coordinatorRole)
+	if config.Index == 0 {
+		config.Observer = &s.evidence
+	}
+	return server.RunCoordinator(ctx, config)
 }
 
 // findMachine returns nil for an unknown name.

@@ -1,0 +1,59 @@
+package systemsim
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+
+	"pollen/internal/peer/swap"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/testbed/audit"
+)
+
+// Protocol is the rule that no honest node is accused of breaking a protocol, and that
+// only a lost disk or lost pieces end the trading of a pair.
+const Protocol audit.Rule = "protocol"
+
+// logChecker is a slog.Handler that checks every error that one node logs, at any level.
+type logChecker struct {
+	slog.Handler
+	swarm *swarm
+	name  string
+}
+
+func (s *swarm) newLogger(name string) *slog.Logger {
+	return slog.New(logChecker{s.logger.With("node", name).Handler(), s, name})
+}
+
+func (logChecker) Enabled(context.Context, slog.Level) bool { return true }
+
+func (c logChecker) WithAttrs(attributes []slog.Attr) slog.Handler {
+	return logChecker{c.Handler.WithAttrs(attributes), c.swarm, c.name}
+}
+
+func (c logChecker) Handle(ctx context.Context, record slog.Record) error {
+	for attribute := range record.Attrs {
+		if err, isError := attribute.Value.Any().(error); isError && c.swarm.plan.isForbidden(err) {
+			c.swarm.evidence.addViolation(Protocol, "%s at %v: %s: %v", c.name, record.Time.Sub(c.swarm.start), record.Message, err)
+		}
+	}
+	if !c.Handler.Enabled(ctx, record.Level) {
+		return nil
+	}
+	return c.Handler.Handle(ctx, record)
+}
+
+func (p *Plan) isForbidden(err error) bool {
+	switch {
+	case errors.Is(err, swap.ErrHistoryLost):
+		return !p.hasFault(Wipe, Rollback)
+	case errors.Is(err, swap.ErrExhausted): // A full disk deletes retained versions, and live pieces are not synced.
+		return !p.hasFault(Wipe, Rollback, DiskFull) && p.Stream == nil
+	}
+	return errors.Is(err, swap.ErrProtocol) || errors.Is(err, wire.ErrMalformed)
+}
+
+func (p *Plan) hasFault(kinds ...FaultKind) bool {
+	return slices.ContainsFunc(p.Faults, func(fault Fault) bool { return slices.Contains(kinds, fault.Kind) })
+}
