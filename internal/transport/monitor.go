@@ -21,6 +21,10 @@ const (
 	// staleMappingLifetime is how long a router may keep the mappings of a device's
 	// previous address. They occupy its port, which makes the NAT look symmetric.
 	staleMappingLifetime = 150 * time.Second
+	// A provisional route is discovered again after firstRecheckDelay. The delay grows
+	// quickly, because behind a firewall every attempt costs a registration and fails.
+	firstRecheckDelay  = 30 * time.Second
+	recheckDelayFactor = 4
 )
 
 // ErrNetworkChanged is returned by a connection that the endpoint closed after a
@@ -29,27 +33,34 @@ var ErrNetworkChanged = fmt.Errorf("the local network changed: %w", net.ErrClose
 
 // NetworkChanged returns a channel that is closed when the route must be
 // discovered again: after a suspend, a change of address or the loss of a port
-// mapping. Call it again for the change after that.
+// mapping, and while it is provisional. Call it again for the change after that.
 func (e *Endpoint) NetworkChanged() <-chan struct{} { return e.networkChanged.Changed() }
 
 // monitorNetwork closes all of a member's connections when they are known to be
 // dead, long before they would time out.
 func (e *Endpoint) monitorNetwork() {
 	var detector changeDetector
-	var recheckTime time.Time
-	for wait.Sleep(e.ctx, monitorInterval) {
+	var resetTime time.Time
+	for recheckDelay := firstRecheckDelay; wait.Sleep(e.ctx, monitorInterval); {
 		current := e.location.Load()
 		traffic := detector.classifyActivity(e.config.Host.WallTime(), e.partnerWriteCount.Load())
-		if traffic == activityResumed || (traffic != activityReceiving && e.hasAddressChanged(current, traffic == activityLongIdle)) {
+		switch {
+		case traffic == activityResumed || (traffic != activityReceiving && e.hasAddressChanged(current, traffic == activityLongIdle)):
 			e.resetNetwork(current)
-			recheckTime = time.Now().Add(staleMappingLifetime)
-		} else if !recheckTime.IsZero() && time.Now().After(recheckTime) {
-			recheckTime = time.Time{}
-			if current.route.Reachability == wire.Restricted {
-				e.networkChanged.Notify()
-			}
+			resetTime, recheckDelay = time.Now(), firstRecheckDelay
+		case !current.isProvisional(resetTime):
+			recheckDelay = firstRecheckDelay
+		case time.Since(current.discoveryTime) > recheckDelay:
+			recheckDelay *= recheckDelayFactor
+			e.networkChanged.Notify()
 		}
 	}
+}
+
+// isProvisional reports whether a temporary condition may have made the route worse than it is.
+func (l *location) isProvisional(resetTime time.Time) bool {
+	sinceReset := l.discoveryTime.Sub(resetTime)
+	return l.isInconclusive || (l.route.Reachability == wire.Restricted && sinceReset > 0 && sinceReset < staleMappingLifetime)
 }
 
 func (e *Endpoint) resetNetwork(stale *location) {

@@ -25,9 +25,12 @@ const (
 
 // location is what a member knows about its own addresses.
 type location struct {
-	route       wire.Route
-	coordinator netip.AddrPort
-	source      netip.Addr // the local address of packets to coordinator
+	route         wire.Route
+	coordinator   netip.AddrPort
+	source        netip.Addr // the local address of packets to coordinator
+	discoveryTime time.Time
+	// isInconclusive reports that route rests on a missing answer, which an outage could explain.
+	isInconclusive bool
 }
 
 // Route returns the result of the last DiscoverRoute or SetRoute.
@@ -46,14 +49,15 @@ func (e *Endpoint) DiscoverRoute(ctx context.Context, coordinator *Conn, observe
 	if source != route.Public.Addr() {
 		route.Local = netip.AddrPortFrom(source, port)
 	}
+	isInconclusive := false
 	// A member in the coordinator's own private network needs no test.
 	if route.Local.IsValid() || isGlobal(source) {
-		e.classifyRoute(ctx, coordinator, otherServers, &route)
+		isInconclusive = e.classifyRoute(ctx, coordinator, otherServers, &route)
 	}
 	if previous := e.Route(); previous.Public.IsValid() && (ctx.Err() != nil || coordinator.IsClosed()) {
 		return previous // classifyRoute was interrupted, so route may be wrong.
 	}
-	previous := e.location.Swap(&location{route, coordinator.remoteAddress, source})
+	previous := e.location.Swap(&location{route, coordinator.remoteAddress, source, time.Now(), isInconclusive})
 	// A reset from the coordinator can lead here before monitorNetwork has seen the new address.
 	if previous.coordinator == coordinator.remoteAddress && previous.route.Public.Addr() != route.Public.Addr() {
 		e.abortConnections(coordinator)
@@ -61,10 +65,10 @@ func (e *Endpoint) DiscoverRoute(ctx context.Context, coordinator *Conn, observe
 	return route
 }
 
-func (e *Endpoint) classifyRoute(ctx context.Context, coordinator *Conn, otherServers []string, route *wire.Route) {
+func (e *Endpoint) classifyRoute(ctx context.Context, coordinator *Conn, otherServers []string, route *wire.Route) (isInconclusive bool) {
 	if port, ok := e.findReachablePort(ctx, coordinator, route.Local.IsValid()); ok {
 		route.Public = netip.AddrPortFrom(route.Public.Addr(), port)
-		return
+		return false
 	}
 	if source := e.findSourceAddress(netip.MustParseAddrPort(ipv6RouteProbe)); source.Is6() && isGlobal(source) {
 		route.IPv6 = netip.AddrPortFrom(source, e.address.Port())
@@ -78,6 +82,7 @@ func (e *Endpoint) classifyRoute(ctx context.Context, coordinator *Conn, otherSe
 	if (len(observations) > 1 && observations[0] == observations[1]) || (len(observations) == 1 && observations[0].Port() == e.address.Port()) {
 		route.Reachability = wire.Punchable
 	}
+	return !route.Local.IsValid() || (route.Reachability == wire.Restricted && len(observations) < 2)
 }
 
 // findReachablePort returns an external port at which inbound TCP arrives.

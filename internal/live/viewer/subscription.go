@@ -74,10 +74,7 @@ func (s *session) runSubscription(ctx context.Context, conn *transport.Conn) err
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.sendMessages(ctx, conn, outbox) })
 	group.Go(func() error { return s.receiveMessages(conn) })
-	select {
-	case <-ctx.Done():
-	case <-s.viewer.config.Endpoint.NetworkChanged():
-	}
+	<-ctx.Done()
 	_ = conn.Close() // The group has the cause.
 	return group.Wait()
 }

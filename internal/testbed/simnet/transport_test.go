@@ -32,23 +32,72 @@ func discardMessages(conn *transport.Conn) (messageCount int) {
 	}
 }
 
+// registerMember connects member to coordinator, and returns the route that it discovers.
+func registerMember(t *testing.T, member, coordinator *transport.Endpoint, beforeDiscovery func()) wire.Route {
+	t.Helper()
+	dialed, err := member.Dial(t.Context(), "coordinator.test:7400")
+	expectError(t, "Dial", err, nil)
+	accepted, err := coordinator.Accept(t.Context())
+	expectError(t, "Accept", err, nil)
+	go discardMessages(accepted)
+	beforeDiscovery()
+	return member.DiscoverRoute(t.Context(), dialed, accepted.RemoteAddress(), "origin.test:7400")
+}
+
+// startServers returns the coordinator, and the hosts by role.
+func startServers(t *testing.T, network *simnet.Network, authority *identity.Authority) (*transport.Endpoint, map[identity.Role]*simnet.Host) {
+	t.Helper()
+	hosts := map[identity.Role]*simnet.Host{
+		identity.RoleOrigin:      network.AddHost(simnet.HostConfig{Name: "origin.test"}),
+		identity.RoleCoordinator: network.AddHost(simnet.HostConfig{Name: "coordinator.test"}),
+	}
+	startEndpoint(t, hosts[identity.RoleOrigin], identitytest.NewServer(t, authority, identity.RoleOrigin))
+	return startEndpoint(t, hosts[identity.RoleCoordinator], identitytest.NewServer(t, authority, identity.RoleCoordinator)), hosts
+}
+
 // startMembers returns a member behind each NAT, after it has discovered its route.
 func startMembers(t *testing.T, network *simnet.Network, kinds ...simnet.NAT) (members []*transport.Endpoint) {
 	t.Helper()
 	authority := identitytest.NewAuthority(t)
-	coordinator := startEndpoint(t, network.AddHost(simnet.HostConfig{Name: "coordinator.test"}), identitytest.NewServer(t, authority, identity.RoleCoordinator))
-	startEndpoint(t, network.AddHost(simnet.HostConfig{Name: "origin.test"}), identitytest.NewServer(t, authority, identity.RoleOrigin))
+	coordinator, _ := startServers(t, network, authority)
 	for index, kind := range kinds {
 		member := startEndpoint(t, network.AddHost(simnet.HostConfig{Link: homeLink, NAT: kind}), identitytest.NewMember(t, authority, identity.MemberID(index+1)))
-		dialed, err := member.Dial(t.Context(), "coordinator.test:7400")
-		expectError(t, "Dial", err, nil)
-		accepted, err := coordinator.Accept(t.Context())
-		expectError(t, "Accept", err, nil)
-		go discardMessages(accepted)
-		member.DiscoverRoute(t.Context(), dialed, accepted.RemoteAddress(), "origin.test:7400")
+		registerMember(t, member, coordinator, func() {})
 		members = append(members, member)
 	}
 	return members
+}
+
+func TestRouteDiscoveredDuringAnOutageIsDiscoveredAgain(t *testing.T) {
+	for _, test := range []struct {
+		kind        simnet.NAT
+		offlineRole identity.Role
+		expected    wire.Reachability
+	}{
+		{simnet.NoNAT, identity.RoleCoordinator, wire.Public},
+		{simnet.PortTranslating, identity.RoleOrigin, wire.Punchable},
+		{simnet.Symmetric, identity.RoleOrigin, wire.Restricted},
+	} {
+		runInNetwork(t, func(t *testing.T, network *simnet.Network) {
+			authority := identitytest.NewAuthority(t)
+			coordinator, hosts := startServers(t, network, authority)
+			member := startEndpoint(t, network.AddHost(simnet.HostConfig{Link: homeLink, NAT: test.kind}), identitytest.NewMember(t, authority, 1))
+			route := registerMember(t, member, coordinator, func() { hosts[test.offlineRole].SetOffline(true) })
+			hosts[test.offlineRole].SetOffline(false)
+			recheckCount := 0
+			for isWaiting := true; isWaiting; {
+				select {
+				case <-member.NetworkChanged():
+					route, recheckCount = registerMember(t, member, coordinator, func() {}), recheckCount+1
+				case <-time.After(time.Hour):
+					isWaiting = false
+				}
+			}
+			if route.Reachability != test.expected || recheckCount != 1 {
+				t.Errorf("NAT %d: actual %s after %d more discoveries, expected %s after 1", test.kind, route.Reachability, recheckCount, test.expected)
+			}
+		})
+	}
 }
 
 // connectMembers connects member 1 to member 2.
