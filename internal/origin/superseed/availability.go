@@ -11,47 +11,37 @@ import (
 
 const (
 	// sampleSize members are asked, the fastest of samplePoolSize random ones:
-	// they hold the most, so a piece that they all lack is evidence soonest.
+	// they are the first to hold enough pieces for a conclusive sample.
 	sampleSize     = 48
 	samplePoolSize = 3 * sampleSize
-	// An availability sample is conclusive if the median piece has conclusiveHolderCount holders.
+	// A sample is conclusive if the median piece has conclusiveHolderCount holders.
 	conclusiveHolderCount = 12
 	// A piece is lost if it has under 1/lostHolderRatio of the median's holders.
 	lostHolderRatio = 12
-	// The 1/trimDivisor of the respondents that claim the most are not counted as
+	// The 1/trimDivisor of the respondents that report the most pieces are not counted as
 	// holders: they are about to leave, or they lie.
 	trimDivisor = 8
 	// A loss is large above 1/largeLossDivisor of the pack.
 	largeLossDivisor = 4
-	// The interval is a part of the first copy's duration, and grows while
-	// availability samples are inconclusive.
+	// The sample interval is 1/samplesPerCopy of the time that the budget takes for one copy.
 	samplesPerCopy    = 16
 	minSampleInterval = time.Second
-	// A piece that was assigned again gets this many intervals to spread.
-	respreadIntervalCount = 3
-	// Lost pieces go to the reseedTargetCount respondents that hold the most, since those
-	// trade with the members that will need them first. One that holds more than
-	// maxReseedTargetProgress would leave before passing them on.
-	reseedTargetCount       = 16
-	maxReseedTargetProgress = 0.9
 )
 
 // availabilitySample finds pieces that were delivered and that the swarm cannot get,
 // because their holders left or withhold them. Left to rescue, one such piece
-// would cost the origin a piece for every member: a member that lacks only that
-// piece cannot buy it. An availability sample also finds what the swarm holds after the origin
-// has lost its state.
+// would cost the origin a piece for every member, since each holder of a last missing
+// piece is complete and stops trading. A sample also finds what the swarm holds after
+// the origin has lost its state.
 type availabilitySample struct {
-	isOpen        bool
-	startTime     time.Time
-	pending       []identity.MemberID // asked, and not yet answered
-	replies       []sampleReply
-	reseedTargets []*recipient // least recently used first
+	isOpen    bool
+	startTime time.Time
+	pending   []identity.MemberID // asked, and not yet answered
+	replies   []sampleReply
 
-	lastTime          time.Time
-	inconclusiveCount int
-	totalLostCount    int
-	// isCurrent is true if an availability sample found no loss and nobody has left since it began.
+	lastTime       time.Time
+	totalLostCount int
+	// isCurrent is true if a sample found no loss and nobody has left since it began.
 	// Complete members leave with their pieces, so any departure can cause one.
 	isCurrent         bool
 	suspectsLostState bool
@@ -62,7 +52,7 @@ type sampleReply struct {
 	held       *bitmap.Bitmap
 }
 
-// StartSample returns the members to ask for their holdings, or nil if no availability sample
+// StartSample returns the members to ask for their holdings, or nil if no sample
 // is due. The caller passes the answers to AddSampleReply, then calls FinishSample.
 func (s *Seeder) StartSample(now time.Time) []identity.MemberID {
 	if !s.isSampleDue(now) {
@@ -95,7 +85,7 @@ func (s *Seeder) AddSampleReply(member identity.MemberID, held *bitmap.Bitmap) b
 }
 
 // FinishSample evaluates the replies so far and returns the number of pieces
-// that will be assigned again. It does nothing if no availability sample is open.
+// that will be assigned again. It does nothing if no sample is open.
 func (s *Seeder) FinishSample(now time.Time) (lostCount int) {
 	sample := &s.sample
 	if !sample.isOpen {
@@ -107,32 +97,10 @@ func (s *Seeder) FinishSample(now time.Time) (lostCount int) {
 		s.skipWidespreadPieces()
 	} else {
 		lostCount = s.returnLostPieces(now)
-		sample.chooseReseedTargets()
 		s.rescueUntradablePieces(now)
 	}
 	sample.isOpen, sample.pending, sample.replies = false, nil, nil
 	return lostCount
-}
-
-func (s *availabilitySample) chooseReseedTargets() {
-	s.reseedTargets = s.reseedTargets[:0]
-	for _, reply := range s.replies {
-		progress := float64(reply.held.Count()) / float64(reply.held.Len())
-		if len(s.reseedTargets) < reseedTargetCount && progress <= maxReseedTargetProgress && !reply.respondent.isDemoted {
-			s.reseedTargets = append(s.reseedTargets, reply.respondent)
-		}
-	}
-}
-
-// takeReseedTarget returns the next target with room for a piece, or nil.
-func (s *availabilitySample) takeReseedTarget() *recipient {
-	index := slices.IndexFunc(s.reseedTargets, func(r *recipient) bool { return r.entries[GrantSeeding].position > 0 })
-	if index < 0 {
-		return nil
-	}
-	target := s.reseedTargets[index]
-	s.reseedTargets = append(slices.Delete(s.reseedTargets, index, index+1), target)
-	return target
 }
 
 // handleUnexpectedDuplicate reacts to a member that had a piece believed absent
@@ -159,11 +127,10 @@ func (s *Seeder) isSampleDue(now time.Time) bool {
 }
 
 func (s *Seeder) computeSampleInterval() time.Duration {
-	interval := max(s.computeEmissionTime(s.config.PieceCount)/samplesPerCopy, minSampleInterval)
-	return interval + interval*time.Duration(s.sample.inconclusiveCount)/4
+	return max(s.computeEmissionTime(s.config.PieceCount)/samplesPerCopy, minSampleInterval)
 }
 
-// skipWidespreadPieces removes from the first copy what over a third of the
+// skipWidespreadPieces removes from initial seeding the pieces that over a third of the
 // respondents hold.
 func (s *Seeder) skipWidespreadPieces() {
 	s.sample.suspectsLostState, s.sample.isCurrent = false, false
@@ -188,12 +155,12 @@ func (s *Seeder) countHolders(replies []sampleReply) []uint8 {
 	return holderCounts
 }
 
-// isFullSample reports whether every active member has answered the open availability sample.
+// isFullSample reports whether every active member has answered the open sample.
 func (s *Seeder) isFullSample(now time.Time) bool {
 	return len(s.sample.replies) >= s.countActive() && s.isReconnectPeriodOver(now)
 }
 
-// returnLostPieces evaluates an availability sample that followed the first copy.
+// returnLostPieces evaluates a sample taken after initial seeding.
 func (s *Seeder) returnLostPieces(now time.Time) (lostCount int) {
 	sample, replies := &s.sample, s.sample.replies
 	holderCounts := s.countHolders(replies[len(replies)/trimDivisor:])
@@ -205,12 +172,8 @@ func (s *Seeder) returnLostPieces(now time.Time) (lostCount int) {
 			lostCount++
 		}
 	}
-	if median >= conclusiveHolderCount || isFullSample && len(replies) <= conclusiveHolderCount {
-		sample.inconclusiveCount = 0
-	} else {
-		sample.inconclusiveCount++
-		sample.isCurrent = false
-	}
+	isConclusive := median >= conclusiveHolderCount || isFullSample && len(replies) <= conclusiveHolderCount
+	sample.isCurrent = sample.isCurrent && isConclusive
 	// Replies can be false, so losses beyond one copy are paced like excess rescue.
 	sample.totalLostCount += lostCount
 	if sample.totalLostCount > s.config.PieceCount {
@@ -224,11 +187,7 @@ func (s *Seeder) returnLostPiece(piece int) bool {
 	s.sample.isCurrent = false
 	assignment := s.seedQueue.lastAssignments[piece]
 	if r := s.recipients[assignment.member]; r != nil {
-		spreadTime := s.computeSampleInterval()
-		if assignment.wasLost && r.presentIndex >= 0 {
-			spreadTime *= respreadIntervalCount
-		}
-		if slices.Contains(r.outstanding, piece) || s.sample.startTime.Sub(assignment.time) < spreadTime {
+		if slices.Contains(r.outstanding, piece) || s.sample.startTime.Sub(assignment.time) < s.computeSampleInterval() {
 			return false
 		}
 		r.isDemoted = true

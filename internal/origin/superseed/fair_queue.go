@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// maxRateOctaves caps a claimed rate at 2 to 4 times the median claim, so
-	// that a false claim attracts a bounded part of the first copy.
-	maxRateOctaves = 1
+	// A reported rate counts up to maxRateFactor times the power of two above the
+	// median, so that a false one attracts a bounded share of the pieces.
+	maxRateFactor = 2
 	// A member whose uplink has this share of the budget's rate passes pieces on
 	// about as fast as they are assigned. All such members get equal shares, since
 	// each needs new pieces to trade with those that are up to date.
@@ -30,8 +30,8 @@ const (
 	arrivalGap = 300 * time.Millisecond
 )
 
-// isSwarmGone reports whether everybody who received the first copy has left, so
-// that a new cohort needs its own.
+// isSwarmGone reports whether everybody who took part in initial seeding has left, so
+// that a new cohort must be seeded again.
 func (s *Seeder) isSwarmGone(now time.Time) bool {
 	return s.countActive() == 0 && s.isReconnectPeriodOver(now)
 }
@@ -41,7 +41,7 @@ func (s *Seeder) isReconnectPeriodOver(now time.Time) bool {
 	return now.Sub(s.config.StartTime) >= ReconnectPeriod
 }
 
-// fairQueue divides the first copy among members by weighted fair queueing.
+// fairQueue divides the pieces of initial seeding among members by weighted fair queueing.
 // Virtual time is the bytes assigned to each member over its weight.
 //
 // During a burst of arrivals virtual time does not run ahead of real time, so
@@ -74,12 +74,8 @@ func (q *fairQueue) isDue(now time.Time, r *recipient) bool {
 	return !now.Before(q.burstEnd) || r.virtualStart-q.burstStartVirtual <= now.Sub(q.burstStart).Seconds()
 }
 
-// computeVirtualFinish returns the position of r in the first copy's queue. A
-// starved member is one piece ahead, which leaves its long-run share unchanged.
+// computeVirtualFinish returns the key of r in the queue of GrantSeeding.
 func (q *fairQueue) computeVirtualFinish(r *recipient, pieceSize int) float64 {
-	if r.demand.IsStarved && !r.isDemoted {
-		return r.virtualStart
-	}
 	return r.virtualStart + float64(pieceSize)/q.computeWeight(r)
 }
 
@@ -96,9 +92,9 @@ func (q *fairQueue) computeCreditedRate(r *recipient) float64 {
 		return wire.AssumedUploadRate
 	}
 	claim, medianCeiling := float64(r.demand.UploadRate), float64(uint64(1)<<q.medianLog2)
-	limit := medianCeiling * (1 << maxRateOctaves)
+	limit := medianCeiling * maxRateFactor
 	if claim <= 0 || q.knownCount <= smallSwarmSize && claim > medianCeiling/4 && claim < limit {
-		return medianCeiling / math.Sqrt2 // the middle of the median's octave
+		return medianCeiling / math.Sqrt2 // the geometric mean of the median's log2 bucket
 	}
 	return min(claim, limit)
 }
@@ -119,7 +115,7 @@ func (q *fairQueue) setBudget(bytesPerSecond int64) {
 	q.sufficientRate = max(float64(bytesPerSecond)*sufficientRateShare, 1)
 }
 
-// replaceRate updates the median after one member's claim changed. A rate that
+// replaceRate updates the median after one member's reported rate changed. A rate that
 // is not positive is unknown.
 func (q *fairQueue) replaceRate(previous, current int64) {
 	if previous == current {

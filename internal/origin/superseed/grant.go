@@ -44,8 +44,7 @@ type Demand struct {
 	MissingCount int
 	// IsEmpty asks for a bootstrap piece.
 	IsEmpty bool
-	// IsStarved asks for rescue. While the first copy is being assigned it only
-	// moves the member ahead in that queue, and must be repeated afterwards.
+	// IsStarved asks for rescue. It is ignored during initial seeding, and must be repeated afterwards.
 	IsStarved bool
 	// Shortfall is the number of pieces of deadline assist that it asks for.
 	Shortfall int

@@ -3,7 +3,6 @@ package superseed
 import (
 	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"pollen/internal/protocol/bitmap"
@@ -19,7 +18,7 @@ type seedQueue struct {
 	share       []int32 // this origin's part of permutation
 	// seedingIndex is at or before the first unassigned piece of share.
 	seedingIndex int
-	// cycleIndex walks permutation repeatedly, for bootstrap pieces after the first copy.
+	// cycleIndex walks permutation repeatedly, for bootstrap pieces after initial seeding.
 	cycleIndex int
 
 	unassigned *bitmap.Bitmap // of this origin's share
@@ -34,10 +33,9 @@ type seedQueue struct {
 }
 
 type pieceAssignment struct {
-	number  uint64
-	time    time.Time
-	member  identity.MemberID
-	wasLost bool
+	number uint64
+	time   time.Time
+	member identity.MemberID
 }
 
 type unreadablePiece struct {
@@ -97,14 +95,10 @@ func (q *seedQueue) hasPending() bool { return q.unassigned.Count()+q.lost.Count
 
 func (q *seedQueue) isPending(piece int) bool { return q.unassigned.Has(piece) || q.lost.Has(piece) }
 
-// selectPending returns a piece that the swarm lacks, one of preferred if
-// possible. hasPending must be true.
-func (q *seedQueue) selectPending(preferred []int) int {
+// selectPending returns a piece that the swarm lacks. hasPending must be true.
+func (q *seedQueue) selectPending() int {
 	if q.lost.Count() > 0 {
 		return q.lost.FindNext(q.lost.Len() - 1)
-	}
-	if index := slices.IndexFunc(preferred, q.unassigned.Has); index >= 0 {
-		return preferred[index]
 	}
 	for !q.unassigned.Has(int(q.share[q.seedingIndex])) {
 		q.seedingIndex++
@@ -116,7 +110,7 @@ func (q *seedQueue) selectPending(preferred []int) int {
 // distinct pieces, so that their recipients can trade with each other.
 func (q *seedQueue) selectAny() (piece int, ok bool) {
 	if q.hasPending() {
-		return q.selectPending(nil), true
+		return q.selectPending(), true
 	}
 	for range q.permutation {
 		piece = int(q.permutation[q.cycleIndex%len(q.permutation)])
@@ -134,7 +128,7 @@ func (q *seedQueue) isAssignable(piece int) bool {
 
 func (q *seedQueue) markAssigned(now time.Time, piece int, member identity.MemberID) {
 	q.assignmentCount++
-	q.lastAssignments[piece] = pieceAssignment{q.assignmentCount, now, member, q.lost.Has(piece)}
+	q.lastAssignments[piece] = pieceAssignment{q.assignmentCount, now, member}
 	if q.isPending(piece) {
 		q.unassigned.Clear(piece)
 		q.lost.Clear(piece)

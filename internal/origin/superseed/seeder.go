@@ -127,8 +127,8 @@ func (s *Seeder) IsSeeding() bool { return s.seedQueue.unassigned.Count() > 0 }
 // UnassignedCount returns the number of pieces of that share that have never been assigned.
 func (s *Seeder) UnassignedCount() int { return s.seedQueue.unassigned.Count() }
 
-// IsSwarmLarge reports whether an origin can assign the first copy and fill an availability sample
-// from the members that prefer it. In a smaller swarm it needs all of them.
+// IsSwarmLarge reports whether an origin can seed and take availability samples
+// with only the members that prefer it. In a smaller swarm it needs all of them.
 func (s *Seeder) IsSwarmLarge() bool { return s.countActive() > samplePoolSize }
 
 // ComputeQueueTime returns how long the budget takes to give one piece to every
@@ -190,7 +190,7 @@ func (s *Seeder) Remove(member identity.MemberID) {
 func (s *Seeder) Next(now time.Time) (Grant, bool) {
 	s.seedQueue.retryUnreadable(now)
 	for reason := range GrantReasonCount {
-		for r := s.chooseRecipient(reason); r != nil && s.admitGrant(now, r, reason); r = s.chooseRecipient(reason) {
+		for r := s.queues[reason].Peek(); r != nil && s.admitGrant(now, r, reason); r = s.queues[reason].Peek() {
 			piece, ok := s.selectPiece(now, r, reason)
 			if ok {
 				s.seedQueue.markAssigned(now, piece, r.member)
@@ -242,16 +242,6 @@ func (s *Seeder) RecordOutcome(now time.Time, member identity.MemberID, piece in
 	return true
 }
 
-// chooseRecipient returns the member to serve next for reason, or nil.
-func (s *Seeder) chooseRecipient(reason GrantReason) *recipient {
-	if reason == GrantSeeding && s.seedQueue.lost.Count() > 0 {
-		if target := s.sample.takeReseedTarget(); target != nil {
-			return target
-		}
-	}
-	return s.queues[reason].Peek()
-}
-
 // admitGrant reports whether r may be served now.
 func (s *Seeder) admitGrant(now time.Time, r *recipient, reason GrantReason) bool {
 	switch reason {
@@ -271,7 +261,7 @@ func (s *Seeder) admitGrant(now time.Time, r *recipient, reason GrantReason) boo
 func (s *Seeder) selectPiece(now time.Time, r *recipient, reason GrantReason) (piece int, ok bool) {
 	switch {
 	case reason == GrantSeeding:
-		piece, ok = s.seedQueue.selectPending(r.demand.Candidates), true
+		piece, ok = s.seedQueue.selectPending(), true
 		s.fairQueue.recordAssignment(r, s.config.PieceSize)
 		if r.credit == 0 {
 			r.demand.IsEmpty, r.demand.IsStarved, r.demand.Candidates = false, false, nil

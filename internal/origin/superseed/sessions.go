@@ -89,7 +89,7 @@ func (l *SessionLimit) ReleaseExcess(now time.Time, sessions []SessionState, bud
 
 // chooseExcess returns idle sessions and then those with a need, slowest first.
 // Half of maxSessions is kept for the fastest idle members, which are the best
-// recipients of the first copy and the best respondents of an availability sample.
+// recipients in initial seeding and the best respondents of an availability sample.
 func (l *SessionLimit) chooseExcess(sessions []SessionState) []SessionState {
 	slices.SortFunc(sessions, func(left, right SessionState) int { return cmp.Compare(left.UploadRate, right.UploadRate) })
 	var idle, waiting []SessionState

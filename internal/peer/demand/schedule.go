@@ -15,11 +15,9 @@ const (
 	maxTradeDelayDoublings = 5
 	// minDemandInterval keeps changes of demand under the origin's rate limit.
 	minDemandInterval = 25 * time.Millisecond
-	// An unanswered demand is repeated with fresh candidates, at doubling intervals.
+	// An unanswered demand is repeated with fresh candidates, at doubling intervals:
+	// an origin that can grant none of them drops the demand without a message.
 	minRepeatInterval = time.Second
-	// A demand is renewed after renewalGrantCount grants, half of the largest batch,
-	// so that the origin never waits for the next one.
-	renewalGrantCount = superseed.MaxCandidateCount / 8
 	// An upload rate is reported again once it has changed by rateChangeFactor.
 	rateChangeFactor      = 1.3
 	minRateUpdateInterval = 100 * time.Millisecond
@@ -75,7 +73,7 @@ func (s *Schedule) RecordGrant(now time.Time, endsDemand bool, lastSwap time.Tim
 	}
 	s.lastGrant = now
 	s.grantCount++
-	s.isOpen = s.isOpen && !endsDemand && s.grantCount < renewalGrantCount
+	s.isOpen = s.isOpen && !endsDemand
 }
 
 // AwaitsCandidate reports whether the next grant would be one of the last demand's candidates.

@@ -1,5 +1,5 @@
-// Package originclient is the peer's client of the origins. It receives the peer's
-// part of the first copy and asks for a first piece, rescue and deadline assist.
+// Package originclient is the peer's client of the origins. It sends the demands
+// that package demand schedules, and receives the granted pieces.
 //
 // Every piece is verified against the signed manifest before the Consumer sees
 // it. A peer that needs nothing sends nothing, because even an acknowledgement
@@ -14,7 +14,7 @@ import (
 // Demand is a snapshot of a peer's progress on one pack.
 type Demand = demand.Progress
 
-// Consumer is the peer as supply sees it. Its methods are called concurrently.
+// Consumer is the peer as this package uses it. Its methods are called concurrently.
 type Consumer interface {
 	// Demand must be cheap: it is called after every signal and every piece.
 	Demand() Demand

@@ -13,9 +13,6 @@ const (
 	// slowShare marks a partner as slow if its rate is below this share of the
 	// mean rate of the partners.
 	slowShare = 0.5
-	// isolationTimeout is the longest that a member without partners waits before
-	// it asks the origin. Connecting takes round trips, whatever the job's size.
-	isolationTimeout = 2 * time.Second
 	// maxFirstSwapDelay bounds how long a member that has just started, or just got
 	// its first piece, tries to trade before it may count as starved. Until its first
 	// swap is agreed it looks starved, and the origin would pay for that in every member.
@@ -166,9 +163,6 @@ func (s *Set) IsStarved(now time.Time, heldCount int) bool {
 		return false
 	}
 	timeout := s.timers.Starvation
-	if len(s.partners) == 0 {
-		timeout = min(timeout, isolationTimeout)
-	}
 	if now.Sub(s.lastStarved) < s.timers.Rotation {
 		timeout = min(timeout, 4*s.timers.Round)
 	}
