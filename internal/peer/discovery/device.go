@@ -3,6 +3,7 @@ package discovery
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,8 @@ const maxPositionInterval = time.Minute
 // ErrReplaced reports that a process which started later uses the same invitation.
 var ErrReplaced = errors.New("this invitation is now in use on another device, so Pollen has stopped on this one; " +
 	"an invitation works on one device at a time, and starting Pollen here again stops the other")
+
+var errGenerationRaised = errors.New("an earlier process has a higher generation, so this one registers again")
 
 // Ledger is the member's ledger, whose position the coordinators remember so that
 // the member can detect a wipe or a rollback.
@@ -93,14 +96,28 @@ func coversPreviousProcess(record *wire.DeviceRecord, history wire.LedgerHistory
 }
 
 func (s *Service) acceptDeviceRecord(record *wire.DeviceRecord) error {
-	if record.Generation > s.device.getGeneration() {
+	isHigher := record.Generation > s.device.getGeneration()
+	if isHigher && !s.isPredecessor(record) {
 		s.device.replaced.Notify()
 		return ErrReplaced
 	}
 	if s.config.Ledger != nil {
 		s.config.Ledger.CheckPosition(record.Position)
 	}
+	if isHigher {
+		s.device.mutex.Lock()
+		defer s.device.mutex.Unlock()
+		s.device.generation = record.Generation + 1
+		return errGenerationRaised
+	}
 	return nil
+}
+
+// isPredecessor reports whether the newest process in record wrote this ledger, and so
+// started before this one. Coordinators whose clocks differ can order the two wrongly.
+func (s *Service) isPredecessor(record *wire.DeviceRecord) bool {
+	return s.config.Ledger != nil && record.PositionGeneration == record.Generation &&
+		slices.ContainsFunc(s.config.Ledger.History().Runs, func(last wire.LedgerPosition) bool { return last.Run == record.Position.Run })
 }
 
 // appendPosition appends the ledger's position to messages if the coordinator lacks it.

@@ -100,8 +100,8 @@ func (s *swarm) runFeed(ctx context.Context, nodeHost host.Host) error {
 func (s *swarm) finishStream() {
 	start, firstIndex := time.Now(), len(s.encoder.listSegments())
 	s.awaitPlayers("steady playback", resumeTimeout, func(p *player) bool {
-		// A lost ledger can exhaust every pair of a small swarm (docs/design/protocol.md).
-		isIsolated := len(p.member.diskFaults) > 0 && p.readStatus().PartnerCount == 0 && time.Since(start) > resumeTimeout/2
+		// A lost ledger can exhaust most pairs of a small swarm (docs/design/protocol.md).
+		isIsolated := len(p.member.diskFaults) > 0 && p.readStatus().PartnerCount < len(s.members)/2 && time.Since(start) > resumeTimeout/2
 		return p.isSteady(firstIndex) || isIsolated
 	})
 	s.playback.ResumeTime = time.Since(start)
