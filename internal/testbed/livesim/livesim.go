@@ -105,7 +105,8 @@ func newRunState(plan *scenario.Plan) (*runState, error) {
 	if err := errors.Join(r.stream.Validate(), checkModelled(plan)); err != nil {
 		return nil, err
 	}
-	if r.parameters = policy.NewParameters(r.stream); !plan.Scenario.Policy.LivePacing {
+	r.parameters = policy.NewParameters(r.stream)
+	if !plan.Scenario.Policy.LivePacing {
 		r.parameters.Ramp = 0
 	}
 	r.planChunks()
