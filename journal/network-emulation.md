@@ -24,6 +24,35 @@ Bursts follow the Gilbert model for each direction of each pair. Counted only in
 | 8 Reno | 40 ms, 0.1% | 10.6 | 11.2 |
 | 8 CUBIC | 40 ms, 1% | 2.93 | |
 
+## Against real machines
+
+`wan-80` did not fit on the five cores available, so these are reduced versions: real processes, one run each, with other jobs on the same cores. The delay line dropped 1.00-1.01% of the packets in each, and none from overload.
+
+| Build | Version of `wan-80` | Median stretch of the 20 / 50 / 100 Mbit/s class | Lateness p99 |
+|---|---|---|---|
+| b943de2 | Whole, on about 40 machines, with the network's own delay and loss | 1.14 / 1.52 / 3.4 | |
+| b943de2 | 40 members, 100 MB | 1.21 / 1.84 / 4.39 | < 33 ms |
+| b638abb | 40 members, 100 MB | 1.25 / 1.99 / 3.25 | < 16 ms |
+| b638abb | The same with `loss_burst = 2.5` | 1.22 / 1.60 / 2.97 | < 66 ms |
+| b638abb | 80 members; half the rates and pack, twice the round trip | 1.21 / 2.33 / 4.86 | < 16 ms |
+| b638abb | 40 members, 400 MB, with the first forwarder | 1.19 / 2.45 / 4.48 | < 262 ms |
+
+The lab shows the same failure, that fast members stay far below their uplink, but it is more severe: by 21-61% for the middle class with independent losses. The cause is not known. The builds do not differ clearly. The candidates are CPU peaks of 86-96%, the reduced swarm, and losses on the real network that are not independent. One flow's rate on that network would test the last.
+
+## Cost
+
+80 CUBIC flows at 40 Mbit/s and 40 ms on five cores. The CPU includes both ends of every flow.
+
+| Delay line | Goodput | Cores |
+|---|---|---|
+| Before: a channel and a goroutine for each delay value | 3.05 Gbit/s | 2.80 |
+| Now: a heap, pooled buffers and a polling thread for each queue | 3.06 Gbit/s | 2.86 |
+| Now, with BBR and 1% loss | 1.35 Gbit/s | 3.14 |
+
+Jitter needs the heap. The guess that the rewrite would also save CPU was wrong. In a swarm with 1% loss the lab used about 2 cores for 0.9 Gbit/s, because small windows make small batches. 87% of that was in system calls, and 44% in the receivers' TCP, which runs inside the write to the TUN device. Faster Go code has little to gain.
+
+The first forwarder alternated 128 reads with 128 writes, so under load a frame waited for the backlog before its delay began. Reading now has precedence, and the threads a higher priority. The two changes were not measured apart.
+
 ## Routers
 
 A NAT in the delay line would have given exact entry counts, but Pollen would then be tested against a model from the same hands. The routers stay on the kernel's connection tracking, and nftables maps add the state that flows share.
@@ -34,4 +63,4 @@ Only members behind routers get IPv6. A reachable member gains no partner from i
 
 ## Slow flushes
 
-The test kernels have no device mapper, and FUSE would also slow every read and write. A seccomp filter suspends only the flush calls, and the lab resumes each after the delay. It needs no root and works with any build. It models latency, not a disk's queue.
+The test kernels have no device mapper, and FUSE would also slow every read and write. A seccomp filter suspends only the flush calls, and the lab resumes each after the delay. It needs no root and works with any build. It models latency, not a disk's queue. With 20 ms, the median stretch of six members with a 2 MB pack of 30 files rose from 0.99 to 1.66.

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// batchInterval is how long a busy forwarder sleeps between passes. A
-	// wake-up for each frame costs more than forwarding it (journal/network-emulation.md).
+	// batchInterval is how long a busy forwarder sleeps between passes, so that
+	// it is not woken for each frame.
 	batchInterval = 200 * time.Microsecond
 	// The limits of one pass, in frames. Reading has precedence: it costs a sixth
 	// as much, and a frame's delay starts only when it is read.
