@@ -8,7 +8,7 @@ the demand timing, the redial delay and the request depth.
 
 ## Result
 
-Seven of 81 rules were removed, about 60 lines. **Wrong guess:** that a rule without effect in lab-200 has none. Demotion,
+Seven of 81 rules were removed, about 65 lines. **Wrong guess:** that a rule without effect in lab-200 has none. Demotion,
 the cap at a multiple of the median rate and arrival pacing moved nothing, or almost nothing, in the first 14 scenarios, and
 each paid once a scenario was written for its purpose. The bounded catch-up was removed and put back: the check on fresh
 seeds showed that `straggler` took 19% longer without it.
@@ -177,7 +177,7 @@ without a verdict is kept.
 ## What the shared demand schedule showed
 
 With 200 members, 64 sessions and a 1 MB pack, the last member received one piece every 3.2 s and missed the 60 s deadline
-in 4 of 6 seeds. Released members that had completed still counted as active, so the origin cut its batches, and it doubled
+in 5 of 6 seeds. Released members that had completed still counted as active, so the origin cut its batches, and it doubled
 a delay that was meant for swaps although it had no partner. Not doubling without partners left 1 miss in 24 seeds, at the
 reduced rescue rate. Counting a released member for at least 30 s instead of 60 s left none, with the last completion at
 12-42 s. The cause remains: an origin never learns that a released member has completed.

@@ -139,9 +139,9 @@ func (d *distribution) assignPieces(ctx context.Context) {
 func (d *distribution) assignPiecesWithinBudget() (delay time.Duration, isPending bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	defer d.announceStatus()
+	defer d.announceStatusLocked()
 	now := time.Now()
-	for d.hasBudgetForPiece(now) {
+	for d.hasBudgetForPieceLocked(now) {
 		grant, ok := d.superSeeder.Next(now)
 		if !ok {
 			return demandPollInterval, d.superSeeder.HasDemand()
@@ -158,9 +158,9 @@ func (d *distribution) assignPiecesWithinBudget() (delay time.Duration, isPendin
 	return max(d.computePieceTime()/4, time.Millisecond), true
 }
 
-// hasBudgetForPiece requires the mutex. The pacer only keeps transfers from
+// hasBudgetForPieceLocked reports whether a transfer may start. The pacer only keeps transfers from
 // overlapping, so after one that was cut short the next need not wait for it.
-func (d *distribution) hasBudgetForPiece(now time.Time) bool {
+func (d *distribution) hasBudgetForPieceLocked(now time.Time) bool {
 	return (d.sendingCount == 0 || d.pacer.TokensAt(now) >= 1) && d.limiter.CountWaiters(budget.Assist) < maxLimiterBacklog
 }
 

@@ -31,11 +31,11 @@ func (d *distribution) maintainSessions(ctx context.Context) {
 		}
 		d.mutex.Lock()
 		now := time.Now()
-		d.dropStalledSessions(now)
-		d.releaseExcessSessions(now)
+		d.dropStalledSessionsLocked(now)
+		d.releaseExcessSessionsLocked(now)
 		d.superSeeder.SetAbsentCount(d.sessionLimit.CountAbsent(now))
 		if now.After(sampleDeadline) {
-			d.finishSample(now)
+			d.finishSampleLocked(now)
 		}
 		for _, member := range d.superSeeder.StartSample(now) {
 			s := d.sessions[member]
@@ -46,25 +46,23 @@ func (d *distribution) maintainSessions(ctx context.Context) {
 	}
 }
 
-// The methods of distribution below require its mutex.
-
-func (d *distribution) finishSample(now time.Time) {
+func (d *distribution) finishSampleLocked(now time.Time) {
 	if lostCount := d.superSeeder.FinishSample(now); lostCount > 0 {
 		d.logger.Info("assigning lost pieces again", "pieces", lostCount)
 	}
 	d.wake.Notify()
 }
 
-func (d *distribution) dropStalledSessions(now time.Time) {
+func (d *distribution) dropStalledSessionsLocked(now time.Time) {
 	timeout := receiptTimeout + time.Duration(d.header.PieceSize)*time.Second/minDownloadRate
 	for _, s := range d.sessions {
 		if len(s.unacknowledged) > 0 && s.sendingCount == 0 && now.Sub(s.lastProgress) > timeout {
-			d.dropSession(s)
+			d.dropSessionLocked(s)
 		}
 	}
 }
 
-func (d *distribution) releaseExcessSessions(now time.Time) {
+func (d *distribution) releaseExcessSessionsLocked(now time.Time) {
 	if !d.sessionLimit.IsExceeded(len(d.sessions)) {
 		return
 	}
@@ -77,7 +75,7 @@ func (d *distribution) releaseExcessSessions(now time.Time) {
 	}
 	for _, release := range d.sessionLimit.ReleaseExcess(now, states, d.budgetRate) {
 		s := d.sessions[release.Member]
-		d.removeSession(s)
+		d.removeSessionLocked(s)
 		d.goroutines.Go(func() {
 			d.log.recordAbsence(release.Member, release.AbsenceExpiry)
 			s.waitForWrite(func() { s.sendMessages(budget.Control, &wire.PackRelease{RetryAfter: release.RetryAfter}) })

@@ -78,7 +78,7 @@ func (d *distribution) openSession(s *session) bool {
 		return false
 	}
 	if previous := d.sessions[s.member]; previous != nil {
-		d.dropSession(previous)
+		d.dropSessionLocked(previous)
 	}
 	d.goroutines.Add(1)
 	d.sessions[s.member] = s
@@ -91,7 +91,7 @@ func (d *distribution) closeSession(s *session) {
 	defer d.goroutines.Done()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.removeSession(s)
+	d.removeSessionLocked(s)
 }
 
 func (d *distribution) handleMessage(s *session, message wire.Message) error {
@@ -103,19 +103,17 @@ func (d *distribution) handleMessage(s *session, message wire.Message) error {
 	d.wake.Notify()
 	switch message := message.(type) {
 	case *wire.PackDemand:
-		return d.applyDemand(s, message)
+		return d.applyDemandLocked(s, message)
 	case *wire.PackReceipt:
-		return d.applyReceipt(s, message)
+		return d.applyReceiptLocked(s, message)
 	case *wire.Holdings:
-		return d.applyHoldings(s, message)
+		return d.applyHoldingsLocked(s, message)
 	default:
 		return fmt.Errorf("%w: unexpected %T", wire.ErrMalformed, message)
 	}
 }
 
-// The methods of distribution below require its mutex.
-
-func (d *distribution) applyDemand(s *session, demand *wire.PackDemand) error {
+func (d *distribution) applyDemandLocked(s *session, demand *wire.PackDemand) error {
 	if s.demandCredit > 0 {
 		s.demandCredit--
 	} else if !s.demandLimit.Allow() {
@@ -132,7 +130,7 @@ func (d *distribution) applyDemand(s *session, demand *wire.PackDemand) error {
 	return nil
 }
 
-func (d *distribution) applyReceipt(s *session, receipt *wire.PackReceipt) error {
+func (d *distribution) applyReceiptLocked(s *session, receipt *wire.PackReceipt) error {
 	index := slices.Index(s.unacknowledged, receipt.Piece)
 	if index < 0 {
 		return fmt.Errorf("%w: receipt for piece %d, which was not sent", wire.ErrMalformed, receipt.Piece)
@@ -148,19 +146,19 @@ func (d *distribution) applyReceipt(s *session, receipt *wire.PackReceipt) error
 	return nil
 }
 
-func (d *distribution) applyHoldings(s *session, holdings *wire.Holdings) error {
+func (d *distribution) applyHoldingsLocked(s *session, holdings *wire.Holdings) error {
 	if !s.demandLimit.Allow() {
 		return fmt.Errorf("%w: over %d sample replies a second", wire.ErrMalformed, demandRate)
 	}
 	held, err := bitmap.Decode(holdings.Data, d.header.PieceCount())
 	if err == nil && d.superSeeder.AddSampleReply(s.member, held) {
-		d.finishSample(time.Now())
+		d.finishSampleLocked(time.Now())
 	}
 	return err
 }
 
-// announceStatus tells every member when the first copy, or damage to the source, begins or ends.
-func (d *distribution) announceStatus() {
+// announceStatusLocked tells every member when the first copy, or damage to the source, begins or ends.
+func (d *distribution) announceStatusLocked() {
 	isSeeding, isDamaged := d.superSeeder.IsSeeding(), len(d.readErrors) > 0
 	if isSeeding != d.isSeeding {
 		d.logger.Info("first copy", "unassigned_pieces", d.superSeeder.UnassignedCount(), "members", len(d.sessions))
@@ -178,13 +176,13 @@ func (d *distribution) announceStatus() {
 func (d *distribution) sendStatus(s *session) {
 	s.enqueueWrite(func() {
 		d.mutex.Lock()
-		status := d.buildStatus(time.Now())
+		status := d.buildStatusLocked(time.Now())
 		d.mutex.Unlock()
 		s.sendMessages(budget.Control, status)
 	})
 }
 
-func (d *distribution) buildStatus(now time.Time) *wire.PackStatus {
+func (d *distribution) buildStatusLocked(now time.Time) *wire.PackStatus {
 	updateSeconds := float64(len(d.sessions)) * acknowledgementBytes / (updateBudgetShare * float64(d.budgetRate))
 	return &wire.PackStatus{
 		IsSeeding:      d.isSeeding,
@@ -196,13 +194,13 @@ func (d *distribution) buildStatus(now time.Time) *wire.PackStatus {
 	}
 }
 
-// dropSession removes s and closes its connection.
-func (d *distribution) dropSession(s *session) {
-	d.removeSession(s)
+// dropSessionLocked removes s and closes its connection.
+func (d *distribution) dropSessionLocked(s *session) {
+	d.removeSessionLocked(s)
 	closeConnection(s.conn)
 }
 
-func (d *distribution) removeSession(s *session) {
+func (d *distribution) removeSessionLocked(s *session) {
 	if d.sessions[s.member] == s {
 		delete(d.sessions, s.member)
 		d.superSeeder.Remove(s.member)

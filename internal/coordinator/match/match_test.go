@@ -26,14 +26,14 @@ func buildStandardMatcher(config Config, memberCount int) *Matcher {
 }
 
 func measureCandidateShare(matcher *Matcher, requester wire.Contact, matches func(wire.Contact) bool) float64 {
-	const drawCount = 4000
+	const sampleCount = 4000
 	matchCount := 0
-	for range drawCount {
+	for range sampleCount {
 		if candidate, found := matcher.PickCandidate(requester, skipNoMember); found && matches(candidate) {
 			matchCount++
 		}
 	}
-	return float64(matchCount) / drawCount
+	return float64(matchCount) / sampleCount
 }
 
 func TestMatcherPrefersOwnRateAndStillCrossesGroups(t *testing.T) {

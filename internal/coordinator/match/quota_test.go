@@ -21,7 +21,8 @@ func TestQuotaShareFollowsWhatIsStillMissing(t *testing.T) {
 			t.Errorf("%+v: share = %v", test, actual)
 		}
 	}
-	if matcher.Remove(2); matcher.ComputeQuotaShare(wire.Public) != 0 {
+	matcher.Remove(2)
+	if matcher.ComputeQuotaShare(wire.Public) != 0 {
 		t.Error("a share is reserved after the restricted member has left")
 	}
 }

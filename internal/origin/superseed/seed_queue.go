@@ -74,7 +74,7 @@ func (q *seedQueue) restartSeeding() {
 	}
 }
 
-// skipPiece leaves a piece that the swarm already has out of the first copy.
+// skipPiece leaves a piece that the swarm already has out of initial seeding.
 func (q *seedQueue) skipPiece(piece int) {
 	q.unassigned.Clear(piece)
 	q.delivered.Set(piece)
@@ -114,7 +114,8 @@ func (q *seedQueue) selectAny() (piece int, ok bool) {
 	}
 	for range q.permutation {
 		piece = int(q.permutation[q.cycleIndex%len(q.permutation)])
-		if q.cycleIndex++; !q.suspended.Has(piece) {
+		q.cycleIndex++
+		if !q.suspended.Has(piece) {
 			return piece, true
 		}
 	}

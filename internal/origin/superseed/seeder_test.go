@@ -99,7 +99,8 @@ func TestUnknownUploadRateCountsAsTheMedian(t *testing.T) {
 	f := newSeederFixture()
 	f.addMembers(1, Demand{UploadRate: 60e3})
 	f.addMembers(1, Demand{})
-	if f.deliverAll(); f.held[1].Count() < fixturePieceCount/3 || f.held[2].Count() < fixturePieceCount/3 {
+	f.deliverAll()
+	if f.held[1].Count() < fixturePieceCount/3 || f.held[2].Count() < fixturePieceCount/3 {
 		t.Errorf("pieces: actual %d and %d, expected at least a third each", f.held[1].Count(), f.held[2].Count())
 	}
 }
@@ -108,7 +109,8 @@ func TestPairWithSimilarRatesGetsEqualShares(t *testing.T) {
 	f := newSeederFixture()
 	f.addMembers(1, Demand{UploadRate: 36e3})
 	f.addMembers(1, Demand{UploadRate: 70e3})
-	if f.deliverAll(); f.held[1].Count() != f.held[2].Count() {
+	f.deliverAll()
+	if f.held[1].Count() != f.held[2].Count() {
 		t.Errorf("pieces: actual %d and %d, expected equal counts", f.held[1].Count(), f.held[2].Count())
 	}
 }
@@ -117,7 +119,8 @@ func TestFalseUploadRateAttractsABoundedShare(t *testing.T) {
 	f := newSeederFixture()
 	f.addMembers(99, Demand{UploadRate: 2e6})
 	f.addMembers(1, Demand{UploadRate: 1 << 62})
-	if f.deliverAll(); f.held[100].Count() > 16*f.held[1].Count() {
+	f.deliverAll()
+	if f.held[100].Count() > 16*f.held[1].Count() {
 		t.Errorf("the liar got %d pieces and an honest member %d", f.held[100].Count(), f.held[1].Count())
 	}
 }
@@ -268,7 +271,8 @@ func TestSuperSeederDeliversEveryPieceWhateverMembersClaim(t *testing.T) {
 					t.Fatalf("invalid grant %+v", grant)
 				}
 				if outcome := GrantOutcome(rapid.Uint8Max(3).Draw(t, "outcome")); ok && outcome <= GrantUnreadable {
-					if f.RecordOutcome(f.now, grant.Member, grant.Piece, outcome); outcome != GrantUnreadable {
+					f.RecordOutcome(f.now, grant.Member, grant.Piece, outcome)
+					if outcome != GrantUnreadable {
 						delivered.Set(grant.Piece)
 					}
 				}

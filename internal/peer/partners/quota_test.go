@@ -30,7 +30,8 @@ func TestQuotaLimitsOtherPartners(t *testing.T) {
 			if now.Unix() > 1000 {
 				t.Fatalf("%s: incomplete after %d s", name, now.Unix())
 			}
-			if restrictedBytes += test.restrictedRate; set.MayTrade(other) {
+			restrictedBytes += test.restrictedRate
+			if set.MayTrade(other) {
 				otherBytes += otherRate
 			}
 			set.Observe(now, restricted, true, restrictedBytes)

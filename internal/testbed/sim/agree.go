@@ -100,10 +100,12 @@ func (l *link) sampleCandidates(sample *picker.PieceSample, pieceCount int) int 
 	for _, part := range [2]struct{ start, end int }{{firstIndex, len(offered)}, {0, firstIndex}} {
 		heldOrReserved := heldOrReserved[part.start:part.end]
 		for offset, word := range offered[part.start:part.end] {
-			if word &^= heldOrReserved[offset]; word == 0 {
+			word &^= heldOrReserved[offset]
+			if word == 0 {
 				continue
 			}
-			if sample.Add(part.start+offset, word); sample.IsSufficient(pieceCount) {
+			sample.Add(part.start+offset, word)
+			if sample.IsSufficient(pieceCount) {
 				return sample.CandidateCount() * len(offered) / (readCount + offset + 1)
 			}
 		}

@@ -46,7 +46,8 @@ func (s *swarm) maintainPartners() {
 	first := s.random.IntN(len(s.active) + 1)
 	members := slices.Concat(s.active[first:], s.active[:first])
 	for _, m := range members {
-		if s.coordination.updateRegistration(m); m.needsMaintenance {
+		s.coordination.updateRegistration(m)
+		if m.needsMaintenance {
 			s.dropPartners(m)
 		}
 	}

@@ -99,7 +99,7 @@ func TestFaultsDelayCompletion(t *testing.T) {
 		`kind="crash"`: 26, `kind="shutdown"`: 26, `kind="pause"`: 26, `kind="outage"`: 26,
 		`kind="disk-full"`: 26, `kind="rollback", age="2s"`: 28, `kind="wipe"`: 28.5,
 	} {
-		// The second wave gives the member partners when it returns.
+		// The second cohort gives the member partners when it returns.
 		summary, measurements := runSimulation(t, `arrivals=[{share=0.5, start="22s"}]`, fmt.Sprintf(`faults=[{%s, start="3s", duration="20s"}]`, rule))
 		assertBetween(t, rule+": complete share", summary.CompleteShare, 1, 1)
 		earliest := math.Inf(1)
@@ -157,7 +157,7 @@ func TestReleasedMembersReturnForTheirFirstPiece(t *testing.T) {
 	assertBetween(t, "handshakes per member", report.Figure(measurements.Details["origin_handshakes_per_member"]), 1.68, 3)
 }
 
-func TestNeedLapsesWhileTheOriginIsUnreachable(t *testing.T) {
+func TestDemandExpiresWhileTheOriginIsUnreachable(t *testing.T) {
 	s := newSwarm(expandScenario(t), time.Second, superseed.DefaultMaxSessions)
 	s.applyEvents()
 	m := s.active[0]
@@ -194,7 +194,8 @@ func TestStalledMemberTakesAReservedPieceFromTheOrigin(t *testing.T) {
 	}
 	m.client.isStalled = true
 	actual := m.storeGrant(grant)
-	if m.links[0].deliverPieces(1); actual != superseed.GrantDelivered || m.swappedCount != 0 {
+	m.links[0].deliverPieces(1)
+	if actual != superseed.GrantDelivered || m.swappedCount != 0 {
 		t.Errorf("outcome %d and %d swapped pieces, expected GrantDelivered and 0", actual, m.swappedCount)
 	}
 }

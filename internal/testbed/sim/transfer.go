@@ -88,7 +88,8 @@ func (l *link) deliverPieces(pieceCount int) {
 			continue
 		}
 		m.swappedCount++
-		if m.held.Set(int(piece)); m.announced != m.held {
+		m.held.Set(int(piece))
+		if m.announced != m.held {
 			m.announced.Set(int(piece))
 		}
 	}
