@@ -1,6 +1,7 @@
 package liveseed
 
 import (
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 
 	"pollen/internal/coordinator/coordinatortest"
 	"pollen/internal/live"
+	"pollen/internal/live/policy"
 	"pollen/internal/origin/budget"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/host/hosttest"
@@ -105,5 +107,32 @@ func TestViewersLearnOfAClockJumpBeforeTheNextChunk(t *testing.T) {
 				t.Errorf("the viewer's next message is a %T; notice of a jump: %v, expected %v", first, actual, expected)
 			}
 		})
+	}
+}
+
+func TestChunkThatExpiresInAClockJumpDoesNotBlockAViewer(t *testing.T) {
+	s := startSeeder(t)
+	signer := identitytest.NewServer(t, s.authority, identity.RoleFeed)
+	feed, viewer := s.dialSeeder(signer), s.dialSeeder(identitytest.NewMember(t, s.authority, 1))
+	stream := live.Stream{Epoch: 100, NextSequence: 100, NextSegment: 100, Rate: 4_000, ChunkDuration: 4 * time.Second, Deadline: 12 * time.Second}
+	media := make([]byte, 2*policy.MaxUnacknowledgedCount*stream.PieceSize())
+	s.exchangeMessages(feed, &wire.LiveStatus{Stream: stream.Encode()})
+	s.exchangeMessages(feed, &wire.LiveStatus{Stream: stream.Encode(), IsReply: true})
+	for index, published := range []time.Duration{0, time.Minute} { // The origin's clock stands still.
+		number := 100 + uint64(index)
+		chunk, err := live.SignChunk(signer, stream, live.Header{Epoch: 100, Sequence: number, Segment: number, Published: published}, nil, media)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.exchangeMessages(feed, chunk.Message())
+		s.exchangeMessages(feed, &wire.LiveStatus{Stream: stream.Encode(), IsReply: true, Time: published})
+	}
+	s.now.Store(int64(time.Second))
+	s.exchangeMessages(viewer, &wire.LiveProbe{})
+	for receivedCount, expectedCount := 0, stream.CountDataPieces(len(media)); receivedCount < expectedCount; receivedCount++ {
+		_, err := viewer.Receive()
+		if err := errors.Join(err, viewer.Send(&wire.LiveReceipt{})); err != nil {
+			t.Fatalf("received %d pieces, expected %d: %v", receivedCount, expectedCount, err)
+		}
 	}
 }

@@ -140,14 +140,15 @@ func (s *Seeder) assignPieces() bool {
 		if !ok {
 			break
 		}
-		s.queueAssignmentLocked(assignment)
+		s.queueAssignmentLocked(now, assignment)
 	}
 	return len(s.chunks) > 0
 }
 
-func (s *Seeder) queueAssignmentLocked(assignment policy.Assignment) {
+func (s *Seeder) queueAssignmentLocked(now time.Duration, assignment policy.Assignment) {
 	chunk := s.findChunkLocked(assignment.Piece.Sequence)
-	if chunk == nil {
+	if chunk == nil { // A correction of the clock has expired it, so no receipt will arrive.
+		s.policy.Acknowledge(now, assignment.Member)
 		return
 	}
 	priority, count := budget.LiveSeeding, &s.totals.SeededCount
