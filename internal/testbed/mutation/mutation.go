@@ -30,7 +30,7 @@ type Mutation struct {
 	Overrides []string
 	// Violation is a regular expression that the run and the audit of its records must print.
 	Violation string
-	// Test is the name of a test in Package that must fail.
+	// Test is the name of a test in Package that must fail, and print Violation if that is set.
 	Package, Test string
 }
 

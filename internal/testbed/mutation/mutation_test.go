@@ -30,8 +30,8 @@ func TestEveryMutationAppliesToTheSource(t *testing.T) {
 		if _, err := mutation.WriteOverlay(moduleRoot, t.TempDir()); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
-		if len(mutation.Edits) == 0 || (mutation.Violation == "") == (mutation.Test == "") {
-			t.Errorf("%s: expected edits, and either a violation or a test", name)
+		if len(mutation.Edits) == 0 || mutation.Violation+mutation.Test == "" {
+			t.Errorf("%s: expected edits, and a violation or a test", name)
 		}
 		if mutation.Test != "" && !isTestDeclared(mutation) {
 			t.Errorf("%s: %s has no %s", name, mutation.Package, mutation.Test)
@@ -51,7 +51,7 @@ func TestMutationIsDetected(t *testing.T) {
 	runInParallel(t, loadMutations(t), func(t *testing.T, mutation Mutation, verdict verdict) {
 		t.Helper()
 		pattern := mutation.Violation
-		if mutation.Test != "" {
+		if pattern == "" {
 			pattern = "--- FAIL: " + mutation.Test + " "
 		}
 		match := regexp.MustCompile(".*(" + pattern + ").*").Find(verdict.output)
