@@ -119,6 +119,19 @@ func TestReplaceFileIsAtomicAtEveryCrashPoint(t *testing.T) {
 	}
 }
 
+func TestMakeDirectoriesIsDurableAfterAnInterruptedCall(t *testing.T) {
+	for writeNumber := range 5 {
+		fileSystem := disktest.New()
+		fileSystem.CrashAt(writeNumber)
+		_ = disk.MakeDirectories(fileSystem, "/output/state", 0o700)
+		fileSystem.Restart()
+		expectError(t, disk.MakeDirectories(fileSystem, "/output/state", 0o700), nil)
+		expectError(t, disk.ReplaceFile(fileSystem, "/output/state/ledger", []byte("record"), 0o600), nil)
+		fileSystem.LosePower(nil)
+		expectContents(t, fileSystem, "/output/state/ledger", "record")
+	}
+}
+
 func TestLockDirectoryIsExclusiveUntilClosed(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "output", "state")
 	simulated := disktest.New()

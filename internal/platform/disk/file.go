@@ -67,7 +67,13 @@ func ReadFile(fileSystem FS, path string, sizeLimit int64) ([]byte, error) {
 // MakeDirectories durably creates path and its missing parents.
 func MakeDirectories(fileSystem FS, path string, permissions fs.FileMode) error {
 	parent := filepath.Dir(filepath.Clean(path))
-	if _, err := fileSystem.Lstat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+	_, err := fileSystem.Lstat(path)
+	if err == nil {
+		// A killed process may have created path without this sync. It fails for a
+		// parent that this user may not open, such as a drive's root on Windows.
+		_ = fileSystem.SyncDirectory(parent)
+	}
+	if !errors.Is(err, fs.ErrNotExist) || parent == path {
 		return err
 	}
 	if err := MakeDirectories(fileSystem, parent, permissions); err != nil {
