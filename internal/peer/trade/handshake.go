@@ -209,11 +209,12 @@ func (s *session) reconcileAccountsLocked(local, remote *wire.Handshake) (*swap.
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", swap.ErrProtocol, err)
 	}
+	s.lossCount = local.History.LossCount
 	// Without VerifyTag, a member could invent a position for each of its partners. All of
 	// them would record a loss, and then refuse each other with swap.ErrHistoryLost.
 	if position, tag := stated.PartnerPosition(); local.History.Lacks(position) && s.engine.config.Ledger.VerifyTag(position, tag) {
 		s.engine.config.Ledger.CheckPosition(position)
-		s.engine.needsSync = true
+		s.engine.needsSync, s.lossCount = true, s.engine.config.Ledger.History().LossCount
 	}
 	swaps, err := swap.Open(
 		swap.Statement{Account: own, History: local.History, IsUnverified: local.IsUnverified},

@@ -45,6 +45,20 @@ func TestMembersThatLostTheSameSwapsTradeOnlyWithOthers(t *testing.T) {
 	})
 }
 
+func TestOpenSessionEndsWhenBothMembersLearnOfALoss(t *testing.T) {
+	runPair(t, 100, func(t *testing.T, first, second *testNode) {
+		first.connectTo(second, packInfo.Content)
+		time.Sleep(20 * testSendDelay)
+		first.ledger.CheckExistence()
+		second.ledger.CheckExistence()
+		time.Sleep(20 * testSendDelay)
+		sentBytes := first.Totals().SentBytes
+		time.Sleep(time.Minute)
+		expectEqual(t, "the pair traded before the losses", sentBytes > 0, true)
+		expectEqual(t, "bytes sent", first.Totals().SentBytes, sentBytes)
+	})
+}
+
 func TestInitiatorBacksOffFromAPairWithoutHistory(t *testing.T) {
 	runPair(t, 100, func(t *testing.T, first, second *testNode) {
 		first.ledger.CheckExistence()

@@ -56,6 +56,7 @@ func (e *Engine) runRound(ctx context.Context, dials *sync.WaitGroup, now, dueTi
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.roundTime, maxInterval = now, idleInterval
+	e.stopStaleSessionsLocked()
 	sessions := e.listOpenSessionsLocked()
 	for _, s := range sessions {
 		s.updateStatsLocked()

@@ -19,11 +19,12 @@ const maxOutboxLength = 1024
 
 // The causes of a session's end, other than I/O errors.
 var (
-	errFinished    = errors.New("all swaps finished")
-	errStalled     = errors.New("the partner stalled")
-	errSuperseded  = errors.New("a newer connection replaced this one")
-	errRevoked     = errors.New("the operator has revoked the partner")
-	errInvalidData = errors.New("the partner sent invalid data")
+	errFinished     = errors.New("all swaps finished")
+	errStalled      = errors.New("the partner stalled")
+	errSuperseded   = errors.New("a newer connection replaced this one")
+	errLossRecorded = errors.New("the ledger has recorded a loss since the handshake")
+	errRevoked      = errors.New("the operator has revoked the partner")
+	errInvalidData  = errors.New("the partner sent invalid data")
 )
 
 // session is one connection to one member.
@@ -41,6 +42,7 @@ type session struct {
 	swaps             *swap.Session  // nil until the handshake succeeds
 	partner           Partner        // nil unless the session agrees new swaps
 	stats             PartnerStats   // the handshake sets the first three fields, which then never change
+	lossCount         uint32         // the ledger's losses that the handshake allowed for
 	reserved          []wire.PieceID // reservations in swarm that this session owns
 	outbox            []wire.Message
 	closeSent         bool
