@@ -25,8 +25,8 @@ const (
 )
 
 // Dial connects over TCP to the node at address, a HOST:PORT. The caller checks
-// its role. The source port is the listening port, unless that one is already
-// connected to address.
+// its role. A member's source port is its listening port, unless that one is
+// already connected to address.
 func (e *Endpoint) Dial(ctx context.Context, address string) (*Conn, error) {
 	return e.dialHost(ctx, address, dial.AttemptDelay)
 }
@@ -86,8 +86,10 @@ func (e *Endpoint) admitOutbound(ctx context.Context, connect func(context.Conte
 	return connect(ctx)
 }
 
+// openServerSocket uses the listening port only for a member. Two servers that dialed each
+// other from theirs at once would get one connection, with a TLS client at both ends.
 func (e *Endpoint) openServerSocket(ctx context.Context, address netip.AddrPort) (host.TCPSocket, error) {
-	socket, err := e.openSocket(ctx, address, canSharePort)
+	socket, err := e.openSocket(ctx, address, canSharePort && e.isMember())
 	if isPortConflict(err) {
 		return e.openSocket(ctx, address, false)
 	}
