@@ -38,6 +38,7 @@ type socketAccount struct {
 	queuedBytes  int // this socket's part of the bucket's queued bytes
 	lastActivity time.Time
 	lastProgress time.Time
+	isDraining   bool // closed by its user, with unacknowledged data
 	isClosed     bool
 }
 
@@ -49,7 +50,7 @@ func (l *Limiter) applyCounters(conn *meteredConn, counters SocketCounters, isWr
 	if unpaidBytes := counters.WireBytes - account.chargedBytes; unpaidBytes > 0 {
 		l.chargeSentBytesLocked(now, conn, int(unpaidBytes))
 	}
-	if counters.AcknowledgedBytes > account.counters.AcknowledgedBytes || account.counters.QueuedBytes == 0 {
+	if counters.AcknowledgedBytes > account.counters.AcknowledgedBytes || account.counters.QueuedBytes == 0 && !account.isDraining {
 		account.lastProgress = now
 	}
 	if isWriteFinished {
@@ -57,7 +58,7 @@ func (l *Limiter) applyCounters(conn *meteredConn, counters SocketCounters, isWr
 	}
 	account.counters = counters
 	l.updateQueuedLocked(now, conn)
-	if account.queuedBytes == 0 && !counters.HasUnacknowledged && now.Sub(account.lastActivity) > activityLinger {
+	if account.queuedBytes == 0 && !counters.HasUnacknowledged && !account.isDraining && now.Sub(account.lastActivity) > activityLinger {
 		delete(l.active, conn)
 	}
 }
@@ -93,12 +94,45 @@ func (l *Limiter) pollSockets() {
 	l.mutex.Unlock()
 	for _, conn := range conns {
 		conn.reconcileCounters(false)
+		l.finishDraining(conn)
 	}
 	for _, conn := range conns {
 		if l.isStalled(conn) {
 			_ = conn.Close() // The connection's reader gets the error.
 		}
 	}
+}
+
+// startDraining reports whether Run will close the socket of conn, because it has unacknowledged data.
+func (l *Limiter) startDraining(conn *meteredConn) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	conn.account.isDraining = conn.account.counters.HasUnacknowledged && !l.isStopped
+	l.markActiveLocked(time.Now(), conn)
+	return conn.account.isDraining
+}
+
+// finishDraining closes a draining socket once its data is acknowledged or Run has
+// ended, and resets it after stallTimeout.
+func (l *Limiter) finishDraining(conn *meteredConn) {
+	l.mutex.Lock()
+	account, isStopped := conn.account, l.isStopped
+	l.mutex.Unlock()
+	switch {
+	case !account.isDraining:
+	case time.Since(account.lastProgress) > stallTimeout:
+		_, _ = conn.socket.SetLinger(0), conn.closeSocket() // Nobody is left to report an error to.
+	case isStopped || !account.counters.HasUnacknowledged:
+		_ = conn.closeSocket()
+	}
+}
+
+// stopDraining leaves the unacknowledged data of closed connections to the kernel.
+func (l *Limiter) stopDraining() {
+	l.mutex.Lock()
+	l.isStopped = true
+	l.mutex.Unlock()
+	l.pollSockets()
 }
 
 func (l *Limiter) isStalled(conn *meteredConn) bool {

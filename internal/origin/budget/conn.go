@@ -159,7 +159,12 @@ func (c *meteredConn) Read(buffer []byte) (int, error) {
 	} else {
 		c.limiter.chargeSegments(c, divideRoundingUp(readBytes, assumedSegmentSize))
 	}
-	return readBytes, err
+	select {
+	case <-c.closed:
+		return 0, net.ErrClosed
+	default:
+		return readBytes, err
+	}
 }
 
 // SetDeadline implements net.Conn.
@@ -177,18 +182,27 @@ func (c *meteredConn) SetWriteDeadline(deadline time.Time) error {
 	return c.Conn.SetWriteDeadline(deadline)
 }
 
-// Close discards queued bytes, which the kernel would otherwise send at a time
-// that the Limiter no longer accounts for.
-func (c *meteredConn) Close() error {
+// Close discards queued bytes. The kernel may still retransmit the sent ones, so the
+// socket stays open and metered until they are acknowledged or have stalled.
+func (c *meteredConn) Close() (err error) {
 	c.closeOnce.Do(func() {
 		close(c.closed)
-		if c.reconcileCounters(false).QueuedBytes == 0 {
-			_ = c.socket.SetLinger(-1) // It fails only if the socket is already reset.
+		if counters := c.reconcileCounters(false); counters.QueuedBytes == 0 {
+			// These fail only if the socket is already reset.
+			_, _, _ = c.socket.SetLinger(-1), c.socket.CloseWrite(), c.socket.SetDeadline(time.Now())
+			if c.limiter.startDraining(c) {
+				return
+			}
 		}
-		c.limiter.chargeSegments(c, closeSegmentCount)
-		c.limiter.closeAccount(c)
+		err = c.closeSocket()
 	})
-	return c.Conn.Close()
+	return err
+}
+
+func (c *meteredConn) closeSocket() error {
+	c.limiter.chargeSegments(c, closeSegmentCount)
+	c.limiter.closeAccount(c)
+	return c.socket.Close()
 }
 
 func (c *meteredConn) reconcileCounters(isWriteFinished bool) SocketCounters {

@@ -39,6 +39,7 @@ type Limiter struct {
 	waiters    [priorityCount][]*waiter // at most one for each connection
 	active     map[*meteredConn]struct{}
 	spentBytes int64
+	isStopped  bool // Run has ended
 }
 
 // waiter is a write that waits for tokens.
@@ -61,6 +62,7 @@ func NewLimiter(bytesPerSecond int64, recorder *trace.Recorder) *Limiter {
 
 // Run admits waiting writes and reconciles sockets until ctx is done.
 func (l *Limiter) Run(ctx context.Context) {
+	defer l.stopDraining()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var lastPoll time.Time
