@@ -232,6 +232,10 @@ func TestEachCheckFindsItsPlantedViolation(t *testing.T) {
 		{Integrity, "differ from the broadcast", func(e *evidence) { e.watchStream().AddSegment(2, "a") }},
 		{Exposure, "16385 bytes more", func(e *evidence) { e.resizeFirstSwaps(1<<14+1, 0) }},
 		{Exposure, "the limit is 18432", func(e *evidence) { e.resizeFirstSwaps(1<<14, 18433) }},
+		{Exposure, "32768 bytes more", func(e *evidence) {
+			e.run.Members[0].DiskFaults = []DiskFault{{Time: time.Unix(int64(len(e.events[0])), 1), Kind: DiskWiped}}
+			e.appendEvents(trace.Event{Kind: trace.BlockSent, Partner: 2, Sequence: 1, Length: 1 << 15})
+		}},
 		{MissingEvidence, "0 counter samples", func(e *evidence) { e.run.Origins[0].Samples = nil }},
 		{MissingEvidence, "has no trace", func(e *evidence) { e.run.Members[0].HasRun, e.events[0] = true, nil }},
 		{MissingEvidence, "no status_reports", func(e *evidence) { e.run.Observed.CountEvidence(StatusReports, 0) }},
@@ -360,6 +364,18 @@ func TestOlderVersionMayBeCompleteOnlyOnADiskThatNeverHadTheNewer(t *testing.T) 
 		if actual := e.runAudit(t); actual.ViolationCount() != expected || actual.CompleteCount != 1 {
 			t.Errorf("snapshot %v after the correction: actual %+v, expected %d violations and 1 complete member", snapshotOffset, actual, expected)
 		}
+	}
+}
+
+func TestPieceThatARollbackDiscardedMayBeAgreedButNotSent(t *testing.T) {
+	e := newEvidence()
+	rollbackTime := time.Unix(int64(e.findEvent(trace.SwapRequested, 3)+1), 1)
+	e.run.Members[0].DiskFaults = []DiskFault{{Time: rollbackTime, Kind: DiskRolledBack, SnapshotTime: rollbackTime.Add(-2 * time.Second), IsAtomic: true}}
+	e.insertAfter(trace.SwapRequested, 3, listStartEvents(2)...)
+	e.removeEvent(trace.Complete, 0)
+	e.run.RequireCompletion = false
+	if actual := e.runAudit(t); actual.ViolationCount() != 1 || actual.Violations[Integrity].Count != 1 {
+		t.Errorf("violations = %+v, expected one of integrity, for sending piece 2", actual.Violations)
 	}
 }
 

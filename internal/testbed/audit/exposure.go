@@ -1,6 +1,10 @@
 package audit
 
-import "pollen/internal/platform/trace"
+import (
+	"time"
+
+	"pollen/internal/platform/trace"
+)
 
 // The exposure limit, which is deliberately not shared with the swap code.
 const (
@@ -14,6 +18,13 @@ type exposure struct {
 	unpaid         map[uint64]swapOffsets
 	lastPaid       uint64
 	deliveredBytes int
+	payments       []payment // until the last disk fault
+}
+
+// payment is a change of exposure.lastPaid.
+type payment struct {
+	time     time.Time
+	sequence uint64
 }
 
 // swapOffsets holds the highest offset reached in each transfer, so a resent block counts once.
@@ -39,6 +50,9 @@ func (h *history) applyExposureEvent(event trace.Event) {
 		account.deliveredBytes += account.unpaid[event.Sequence].received
 		account.lastPaid = event.Sequence
 		delete(account.unpaid, event.Sequence)
+		if h.hasLaterDiskFault() {
+			account.payments = append(account.payments, payment{h.now, event.Sequence})
+		}
 	}
 }
 
@@ -50,9 +64,17 @@ func (h *history) getExposure(event trace.Event) *exposure {
 }
 
 // resetExposures runs at a wipe or rollback: unlike the pair bound, the limit holds for one ledger.
-func (h *history) resetExposures() {
+// A pair in which both sides lost records reuses the swap numbers after snapshotTime.
+func (h *history) resetExposures(snapshotTime time.Time) {
 	for _, account := range h.exposures {
 		clear(account.unpaid)
+		account.lastPaid = 0
+		for _, paid := range account.payments {
+			if !paid.time.After(snapshotTime) {
+				account.lastPaid = paid.sequence
+			}
+		}
+		account.payments = append(account.payments, payment{h.now, account.lastPaid})
 	}
 }
 

@@ -119,9 +119,9 @@ func (h *history) hasLaterDiskFault() bool { return h.faultCount < len(h.member.
 func (h *history) replaceDisk(fault DiskFault) {
 	restored := h.findDiskVersion(fault.SnapshotTime)
 	h.diskVersions = append(h.diskVersions, diskVersion{fault.Time, restored.version, restored.content})
-	h.discardPieces(fault.SnapshotTime)
+	h.discardPieces(fault)
 	h.playback, h.device = playback{}, h.member.findDevice(h.now)
-	h.resetExposures()
+	h.resetExposures(fault.SnapshotTime)
 }
 
 func (h *history) addViolation(rule Rule, format string, arguments ...any) {

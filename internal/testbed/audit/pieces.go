@@ -19,7 +19,8 @@ const (
 	// pieceKept marks a piece taken from an earlier version. Nothing had reserved
 	// it, so a request for it may already have been under way.
 	pieceKept
-	pieceDiscarded // held, and then lost in a wipe or a rollback
+	pieceDiscarded  // held, and then lost in a wipe or a rollback, until its store opens
+	pieceRolledBack // discarded by a rollback at some time
 )
 
 // applyPieceEvent checks the integrity promise and the reports of completion.
@@ -62,11 +63,15 @@ func (h *history) recordHeldTime(key pieceKey) {
 	}
 }
 
-// discardPieces excuses the loss of the pieces that the disk of snapshotTime did not hold.
-func (h *history) discardPieces(snapshotTime time.Time) {
+// discardPieces excuses the loss of the pieces that the disk after fault did not hold.
+func (h *history) discardPieces(fault DiskFault) {
+	flags := pieceDiscarded
+	if fault.Kind == DiskRolledBack {
+		flags |= pieceRolledBack
+	}
 	for key, since := range h.heldSince {
-		if !since.Before(snapshotTime) && h.pieces[key]&(pieceHeld|pieceExpected) != 0 {
-			h.pieces[key] |= pieceDiscarded
+		if !since.Before(fault.SnapshotTime) && h.pieces[key]&(pieceHeld|pieceExpected) != 0 {
+			h.pieces[key] |= flags
 		}
 	}
 }

@@ -71,7 +71,7 @@ func (h *history) agreeSwap(given transferKey, takenPiece uint64) {
 	if !h.markTransfer(given, transferAgreed) {
 		return
 	}
-	if !h.canGive(given.pieceKey) && !h.wasHeldInOlderVersion(given.pieceKey) {
+	if !h.canGive(given.pieceKey) && !h.wasHeldWhenAnswered(given.pieceKey) {
 		h.addSwapViolation(TradeRule, given, "agreed to give while not held")
 	}
 	if h.transfers[taken].flags&transferRequested == 0 {
@@ -88,10 +88,10 @@ func (h *history) canGive(key pieceKey) bool {
 	return h.pieces[key]&pieceEverHeld != 0
 }
 
-// wasHeldInOlderVersion allows for an agreement that a handshake reveals after a
-// correction and a restart, before the piece is restored for sending.
-func (h *history) wasHeldInOlderVersion(key pieceKey) bool {
-	return key.content != h.newestContent && h.pieces[key]&pieceEverHeld != 0
+// wasHeldWhenAnswered allows for an agreement that a handshake reveals after a rollback,
+// or after a correction and a restart, before the piece is restored for sending.
+func (h *history) wasHeldWhenAnswered(key pieceKey) bool {
+	return h.pieces[key]&pieceRolledBack != 0 || key.content != h.newestContent && h.pieces[key]&pieceEverHeld != 0
 }
 
 func (h *history) givePiece(key transferKey) {

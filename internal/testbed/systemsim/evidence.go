@@ -3,7 +3,6 @@ package systemsim
 import (
 	"crypto/sha256"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -11,9 +10,6 @@ import (
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/audit"
 )
-
-// registrationAllowance is the time without an outage in which a member must detect a rollback.
-const registrationAllowance = 5 * time.Second
 
 // evidence collects what is observed from outside the nodes. It is safe for concurrent use.
 type evidence struct {
@@ -61,31 +57,6 @@ func (s *swarm) sleepThroughOutage(m *machine, duration time.Duration) {
 	time.Sleep(duration)
 }
 
-// findDetectionDeadline returns the end of the first registrationAllowance after start in
-// which neither m nor a coordinator had an outage. The history must have ended.
-func (e *evidence) findDetectionDeadline(m *machine, start time.Time) time.Time {
-	for _, o := range e.outages {
-		isRelevant := o.machine == nil || o.machine == m || o.machine.hasCoordinator
-		if isRelevant && o.start.Before(start.Add(registrationAllowance)) && o.end.After(start) {
-			start = o.end
-		}
-	}
-	return start.Add(registrationAllowance)
-}
-
-// describeDiskFault sets the detection deadline. There is none if a coordinator also lost
-// its record of the member, and a wipe is then an invisible rollback to an empty disk.
-func (s *swarm) describeDiskFault(m *machine, fault audit.DiskFault) audit.DiskFault {
-	fault.DetectionDeadline = s.evidence.findDetectionDeadline(m, fault.Time)
-	losesRecord := func(other audit.DiskFault) bool {
-		return other.Time.After(fault.SnapshotTime) && other.SnapshotTime.Before(fault.Time) && other.Time.Before(fault.DetectionDeadline)
-	}
-	if slices.ContainsFunc(s.machines, func(m *machine) bool { return m.hasCoordinator && slices.ContainsFunc(m.diskFaults, losesRecord) }) {
-		fault.Kind, fault.IsAtomic, fault.DetectionDeadline = audit.DiskRolledBack, true, time.Now()
-	}
-	return fault
-}
-
 // recordEgress samples the origin's counter before and after a packet, so that the audit sees every window.
 func recordEgress(egress *audit.Origin, wireBytes int) {
 	now, total := time.Now(), egress.Samples[len(egress.Samples)-1].Bytes
@@ -97,8 +68,8 @@ func recordEgress(egress *audit.Origin, wireBytes int) {
 func (s *swarm) describeRun() audit.Run {
 	run := audit.Run{Deadline: time.Now()}
 	for _, m := range s.members {
-		for index, fault := range m.diskFaults {
-			m.diskFaults[index] = s.describeDiskFault(m.machine, fault)
+		for index := range m.diskFaults {
+			m.diskFaults[index] = s.describeDiskFault(m.machine, index)
 		}
 		run.Members = append(run.Members, audit.Member{ID: m.invitation.Member, HasRun: true, OutputVerified: m.verifyOutput(), DiskFaults: m.diskFaults})
 	}

@@ -173,5 +173,8 @@ func (s *swarm) replaceProcess(fault Fault, m *machine, random *rand.Rand) {
 	}
 	s.checkFinishedFiles(m)
 	s.sleepThroughOutage(m, fault.Duration)
+	if fault.Kind == Wipe || fault.Kind == Rollback {
+		m.wasLossProvable = append(m.wasLossProvable, s.canProveLoss(m))
+	}
 	m.startProcess()
 }

@@ -40,6 +40,7 @@ func formatName(role string, number int) string { return fmt.Sprint(role, number
 type machine struct {
 	swarm          *swarm
 	role, name     string
+	number         int
 	hasCoordinator bool
 	plan           MachinePlan
 	network        *simnet.Host
@@ -51,9 +52,11 @@ type machine struct {
 	// traceDirectory, if not empty, is on the real file system and so outside all faults.
 	traceDirectory string
 
-	disk       *disktest.FS
-	diskFaults []audit.DiskFault
-	process    *process
+	disk            *disktest.FS
+	sharedDisk      atomic.Pointer[disktest.FS] // disk, for other goroutines
+	diskFaults      []audit.DiskFault
+	wasLossProvable []bool // by a coordinator, for each of diskFaults
+	process         *process
 }
 
 type process struct {
@@ -78,7 +81,7 @@ func (s *lockedSource) Uint64() uint64 {
 // addMachine returns a machine whose runNode the caller must set. onSend may be nil.
 func (s *swarm) addMachine(role string, number int, plan MachinePlan, onSend func(wireBytes int)) *machine {
 	name := formatName(role, number)
-	m := &machine{swarm: s, role: role, name: name, plan: plan, logger: s.newLogger(name)}
+	m := &machine{swarm: s, role: role, number: number, name: name, plan: plan, logger: s.newLogger(name)}
 	m.network = s.network.AddHost(simnet.HostConfig{Name: name + domain, Link: plan.Link, NAT: plan.NAT, OnSend: onSend})
 	s.machines = append(s.machines, m)
 	m.entropy.source.Seed(s.plan.Seed, uint64(len(s.machines)))
@@ -91,6 +94,7 @@ func (m *machine) resetLocalTime() { m.clock.StepLocalTime(time.Minute - m.clock
 
 func (m *machine) attachDisk(disk *disktest.FS) {
 	m.disk, disk.OnCrash, disk.BeforeSync = disk, m.isolateProcess, runtime.Gosched
+	m.sharedDisk.Store(disk)
 	if isRuntimeSeeded {
 		disk.BeforeSync = func() { time.Sleep(host.Host{Entropy: &m.entropy}.RandomDuration(1 + m.plan.SyncLatency)) }
 	}

@@ -84,7 +84,7 @@ func (m *member) runPeer(ctx context.Context, nodeHost host.Host) error {
 		m.hasExitedAsRevoked.Store(true)
 		return nil
 	}
-	if disk.IsFull(err) && (ctx.Err() != nil || m.plan.ExitsOnComplete && node.Status().IsComplete()) {
+	if disk.IsFull(err) && (ctx.Err() != nil || m.plan.ExitsOnComplete) {
 		return nil // An intended exit reports that its last writes failed.
 	}
 	return err
