@@ -11,7 +11,7 @@ import (
 
 	"pollen/internal/operator"
 	"pollen/internal/peer"
-	"pollen/internal/platform/freeport"
+	"pollen/internal/testbed/freeport"
 	"pollen/internal/testbed/localswarm"
 )
 

@@ -16,12 +16,12 @@ import (
 	"pollen/internal/operator"
 	"pollen/internal/peer/originclient"
 	"pollen/internal/peer/picker"
-	"pollen/internal/platform/freeport"
 	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/testbed/freeport"
 	"pollen/internal/transport"
 )
 

@@ -17,10 +17,10 @@ import (
 	"pollen/internal/origin"
 	"pollen/internal/peer"
 	"pollen/internal/peer/ui"
-	"pollen/internal/platform/freeport"
 	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/testbed/freeport"
 	"pollen/internal/testbed/lab/misbehave"
 	"pollen/internal/transport"
 )

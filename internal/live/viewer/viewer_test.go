@@ -12,13 +12,13 @@ import (
 	"pollen/internal/peer/trade"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
-	"pollen/internal/platform/freeport"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/host/hosttest"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/testbed/freeport"
 )
 
 // testViewer is a Viewer whose rounds and clock the test drives.

@@ -15,9 +15,9 @@ import (
 	"pollen/internal/operator"
 	"pollen/internal/peer"
 	"pollen/internal/peer/store"
-	"pollen/internal/platform/freeport"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/testbed/audit"
+	"pollen/internal/testbed/freeport"
 )
 
 const (
