@@ -44,6 +44,9 @@ func newForecastCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			for _, key := range audience.ListEmulationKeys() {
+				fmt.Fprintf(command.ErrOrStderr(), "warning: the forecast does not model %s\n", key)
+			}
 			result := forecast.Compute(release, audience)
 			if options.useJSON {
 				return json.NewEncoder(command.OutOrStdout()).Encode(result)

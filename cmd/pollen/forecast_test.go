@@ -14,6 +14,8 @@ func TestForecastCommand(t *testing.T) {
 	assertContains(t, runCommand(t, exitFailure, "forecast", directory, "--size", "48GB"), "--members")
 	assertContains(t, runCommand(t, exitSuccess, "forecast", directory,
 		"--size", "48GB", "--members", "120000", "--audience", "../../scenarios/festival.toml"), "97.0% can finish")
+	assertContains(t, runCommand(t, exitSuccess, "forecast", directory,
+		"--size", "1GB", "--members", "100", "--audience", "../../scenarios/wan-80.toml"), "does not model network.loss")
 
 	requireNoError(t, demo.WriteSample(source, 1<<20))
 	runCommand(t, exitSuccess, "publish", directory, source)
