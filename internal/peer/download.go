@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -58,12 +59,14 @@ func (p *Peer) followCatalog(ctx context.Context) error {
 		if current == nil {
 			return err
 		}
-		if !p.moveOutput(ctx) {
-			return nil
+		moveErr := p.moveOutput(ctx)
+		if moveErr == nil {
+			err = p.downloadVersion(ctx, current)
 		}
-		switch err := p.downloadVersion(ctx, current); {
-		case errors.Is(err, store.ErrNoSpace) || errors.Is(err, store.ErrOutputUnavailable):
-			p.setOpenError(err)
+		switch {
+		case errors.Is(moveErr, context.Canceled):
+		case moveErr != nil || errors.Is(err, store.ErrNoSpace) || errors.Is(err, store.ErrOutputUnavailable):
+			p.setOpenError(cmp.Or(moveErr, err))
 			wait.Sleep(ctx, openRetryInterval)
 		case err != nil:
 			return err

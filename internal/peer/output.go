@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"pollen/internal/peer/store"
-	"pollen/internal/platform/wait"
 )
 
 // OutputStatus describes the output directory.
@@ -25,22 +24,12 @@ func (p *Peer) DownloadAgain() error {
 	return store.ResetOutput(p.config.Host.FS(), p.config.StateDirectory, p.config.OutputDirectory)
 }
 
-// moveOutput brings the files from the previous output directory, if there is one. It
-// pauses after an error, and reports whether it finished before ctx was done.
-func (p *Peer) moveOutput(ctx context.Context) bool {
-	for {
-		err := store.MoveOutput(ctx, p.config.Host.FS(), p.config.StateDirectory, p.config.OutputDirectory, func(share float64) {
-			p.movedShare.Store(&share)
-		})
-		p.movedShare.Store(nil)
-		if err == nil || ctx.Err() != nil {
-			return err == nil
-		}
-		p.setOpenError(err)
-		if !wait.Sleep(ctx, openRetryInterval) {
-			return false
-		}
-	}
+// moveOutput brings the files from the previous output directory, if there is one.
+func (p *Peer) moveOutput(ctx context.Context) error {
+	defer p.movedShare.Store(nil)
+	return store.MoveOutput(ctx, p.config.Host.FS(), p.config.StateDirectory, p.config.OutputDirectory, func(share float64) {
+		p.movedShare.Store(&share)
+	})
 }
 
 func (p *Peer) describeOutput(storageError error) OutputStatus {

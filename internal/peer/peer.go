@@ -237,13 +237,8 @@ func (p *Peer) Player() http.Handler { return p.viewer.Player() }
 // SetPlayerURL makes the status name url as the address of Player.
 func (p *Peer) SetPlayerURL(url string) { p.viewer.SetPlayerURL(url) }
 
-// Pause stops the pack download once the agreed swaps have finished.
-func (p *Peer) Pause() { p.setPaused(true) }
-
-// Resume undoes Pause.
-func (p *Peer) Resume() { p.setPaused(false) }
-
-func (p *Peer) setPaused(paused bool) {
+// SetPaused stops the pack download once the agreed swaps have finished, or resumes it.
+func (p *Peer) SetPaused(paused bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.paused = paused

@@ -119,7 +119,7 @@ func (p *pack) prepareDisplacement(fileIndex int) (moveFunc, error) {
 			return errors.Join(p.moveToPartial(finalPath, fileIndex), p.SyncDirectory(p.partialDirectory))
 		}, nil
 	}
-	copyPath, err := p.copyFile(p.getFinalPath(fileIndex), fileIndex)
+	copyPath, err := p.makeRepairCopy(p.getFinalPath(fileIndex), fileIndex)
 	return func(partialPath, _ string) error {
 		if err := errors.Join(p.Rename(copyPath, partialPath), p.SyncDirectory(p.partialDirectory)); err != nil {
 			return err

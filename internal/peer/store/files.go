@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -10,7 +11,11 @@ import (
 	"pollen/internal/platform/disk"
 )
 
-const readChunkSize = 256 << 10
+const (
+	readChunkSize = 256 << 10
+	// holeSize is the unit in which a copy preserves holes: the usual file system block.
+	holeSize = 4 << 10
+)
 
 // useFileAt opens path, calls use and closes the file.
 func (l location) useFileAt(path string, flag int, permissions fs.FileMode, use func(disk.File) error) error {
@@ -21,21 +26,56 @@ func (l location) useFileAt(path string, flag int, permissions fs.FileMode, use 
 	return errors.Join(use(file), file.Close())
 }
 
-// readChunks passes the first size bytes of the file at path to consume, in order.
-func (l location) readChunks(path string, size int64, consume func(chunk []byte, offset int64) error) error {
+// readChunks passes the first size bytes of the file at path to consume, in order. A
+// chunk is short if readErr is not nil.
+func (l location) readChunks(path string, size int64, consume func(chunk []byte, offset int64, readErr error) error) error {
 	return l.useFileAt(path, os.O_RDONLY, 0, func(file disk.File) error {
 		buffer := make([]byte, min(readChunkSize, size))
 		for offset := int64(0); offset < size; offset += readChunkSize {
-			chunk := buffer[:min(readChunkSize, size-offset)]
-			if _, err := file.ReadAt(chunk, offset); err != nil {
-				return err
-			}
-			if err := consume(chunk, offset); err != nil {
+			length, readErr := file.ReadAt(buffer[:min(readChunkSize, size-offset)], offset)
+			if err := consume(buffer[:length], offset, readErr); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
+}
+
+// copyFile writes and syncs a sparse copy of size bytes, and removes it after an error. It
+// calls checkChunk after each read, and continues if that returns nil.
+func (l location) copyFile(path, copyPath string, size int64, permissions fs.FileMode, checkChunk func(offset int64, readErr error) error) error {
+	err := l.useFileAt(copyPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, permissions, func(target disk.File) error {
+		err := l.readChunks(path, size, func(chunk []byte, offset int64, readErr error) error {
+			return errors.Join(writeSparse(target, chunk, offset), checkChunk(offset, readErr))
+		})
+		if err != nil {
+			return err
+		}
+		return errors.Join(target.Truncate(size), target.Sync())
+	})
+	if err != nil {
+		return errors.Join(err, ignoreNotExist(l.Remove(copyPath)))
+	}
+	return nil
+}
+
+// writeSparse writes data at offset, except for its blocks of zeros.
+func writeSparse(target disk.File, data []byte, offset int64) error {
+	isHole := func(start int) bool {
+		block := data[start:min(start+holeSize, len(data))]
+		return bytes.Count(block, []byte{0}) == len(block)
+	}
+	for start := 0; start < len(data); start += holeSize {
+		end := start
+		for !isHole(end) { // The empty block at the end counts as a hole.
+			end = min(end+holeSize, len(data))
+		}
+		if _, err := target.WriteAt(data[start:end], offset+int64(start)); err != nil {
+			return err
+		}
+		start = end
+	}
+	return nil
 }
 
 // syncIdenticalFile syncs the file at path, which info describes, if it has the bytes of
@@ -49,11 +89,11 @@ func (l location) syncIdenticalFile(path string, info disk.Info, referencePath s
 		return &ConflictError{path, info}
 	}
 	buffer := make([]byte, min(readChunkSize, info.Size))
-	err = l.readChunks(referencePath, info.Size, func(chunk []byte, offset int64) error {
+	err = l.readChunks(referencePath, info.Size, func(chunk []byte, offset int64, readErr error) error {
 		if _, err := file.ReadAt(buffer[:len(chunk)], offset); err != nil || !bytes.HasPrefix(buffer, chunk) {
 			return &ConflictError{path, info}
 		}
-		return onProgress(offset)
+		return cmp.Or(readErr, onProgress(offset))
 	})
 	if err == nil {
 		err = file.Sync()

@@ -132,19 +132,9 @@ func (l *layout) syncDirectories(directories []string, workerCount int) error {
 
 // assemblePiece reads a piece into data, verifies it and returns its proof.
 func (l *layout) assemblePiece(pieceIndex int, data []byte, readExtent extentReader) ([]byte, error) {
-	if pieceIndex < l.header.TablePieceCount() {
-		l.table.FillPiece(l.header, pieceIndex, data)
-		return l.tree.AppendProof(nil, pieceIndex, data)
+	if err := l.table.AssemblePiece(l.header, pieceIndex, data, readExtent); err != nil {
+		return nil, err
 	}
-	filled := 0
-	for extent := range l.table.Extents(l.header, pieceIndex) {
-		clear(data[filled:extent.PieceOffset])
-		filled = extent.PieceOffset + extent.Length
-		if err := readExtent(extent, data[extent.PieceOffset:filled]); err != nil {
-			return nil, err
-		}
-	}
-	clear(data[filled:])
 	return l.tree.AppendProof(nil, pieceIndex, data)
 }
 

@@ -61,8 +61,8 @@ func (s *Store) loadSuperseded() (err error) {
 			s.supersededHeaders = append(s.supersededHeaders, version.header)
 		}
 	}
-	s.inheritance, err = readInheritance(s.superseded)
-	return err
+	s.inherited = estimateProgress(s.superseded, s.config.Header)
+	return nil
 }
 
 // loadStorage reads the durable state and returns it with its held pieces.

@@ -8,47 +8,37 @@ import (
 )
 
 // EstimateProgress returns the held bytes and finished files of header's pack, from the
-// newest record in stateDirectory. It writes nothing, so it works when Open fails.
+// versions in stateDirectory that are not retired. It writes nothing, so it works when Open fails.
 func EstimateProgress(fileSystem disk.FS, stateDirectory string, header manifest.Header) (heldBytes int64, fileCount int) {
 	versions, _ := location{FS: fileSystem, stateDirectory: stateDirectory}.listVersions() // none after an error
-	for _, version := range slices.Backward(versions) {
-		stored, _, err := version.decodeRecordFile()
-		if err != nil {
-			continue
-		}
-		maxBytes := header.TotalSize
-		if version.header.ContentID() != header.ContentID() {
-			maxBytes -= header.DataOffset()
-		}
-		return min(version.header.PieceOffset(stored.held.Count()), maxBytes), min(stored.owned.Count(), header.FileCount)
-	}
-	return 0, 0
+	estimate := estimateProgress(slices.DeleteFunc(versions, (*version).isRetired), header)
+	return estimate.byteCount, estimate.fileCount
 }
 
-// inheritance is the progress of the superseded versions when the store was opened.
-type inheritance struct {
+type progress struct {
 	byteCount int64
 	fileCount int
 }
 
-func readInheritance(superseded []*version) (largest inheritance, err error) {
-	for _, version := range superseded {
-		stored, found, err := version.readRecord()
-		if err != nil {
-			return inheritance{}, err
+// estimateProgress returns the largest progress in the records of versions, limited to
+// what each can contribute to header's pack.
+func estimateProgress(versions []*version, header manifest.Header) (largest progress) {
+	for _, version := range versions {
+		maxBytes := header.TotalSize
+		if version.header.ContentID() != header.ContentID() || version.isRetired() {
+			maxBytes -= header.TableSize
 		}
-		if found {
-			largest.byteCount = max(largest.byteCount, version.header.PieceOffset(stored.held.Count()))
-			largest.fileCount = max(largest.fileCount, stored.owned.Count())
+		if stored, _, err := version.decodeRecordFile(); err == nil {
+			largest.byteCount = max(largest.byteCount, min(version.header.PieceOffset(stored.held.Count()), maxBytes))
+			largest.fileCount = max(largest.fileCount, min(stored.owned.Count(), header.FileCount))
 		}
 	}
-	return largest, nil
+	return largest
 }
 
 // estimateCarriedBytes returns Status.CarriedBytes, which is less than the pack's size.
 func (s *Store) estimateCarriedBytes() int64 {
-	header := s.config.Header
-	estimate := min(s.inheritance.byteCount, header.TotalSize-header.TableSize)
+	header, estimate := s.config.Header, s.inherited.byteCount
 	switch {
 	case s.pack == nil:
 		return estimate
@@ -62,7 +52,7 @@ func (s *Store) estimateCarriedBytes() int64 {
 // known to be wrong.
 func (s *Store) countFinishedFiles() int {
 	if s.pack == nil {
-		return min(s.inheritance.fileCount, s.config.Header.FileCount)
+		return s.inherited.fileCount
 	}
 	return s.pack.intactCount
 }

@@ -127,8 +127,11 @@ func (r record) decodeBlocks(encoded []byte) (uncertainPieces *bitmap.Bitmap) {
 	return uncertainPieces
 }
 
-// decodeFormat1 sets record.owned. Without a checksum, every piece is uncertain.
+// decodeFormat1 sets both bitmaps. Without a checksum, every piece is uncertain.
 func (r record) decodeFormat1(encoded []byte) (uncertainPieces *bitmap.Bitmap) {
+	for index := range r.held.Words() {
+		r.held.SetWord(index, decodeWord(encoded, index))
+	}
 	for index := range r.owned.Words() {
 		r.owned.SetWord(index, decodeWord(encoded, len(r.held.Words())+index))
 	}

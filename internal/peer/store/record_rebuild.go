@@ -32,13 +32,16 @@ func (v *version) loadRecord() (record, error) {
 // rebuildRecord marks as held those of uncertainPieces that verify, and replaces
 // the record file. Without the table it leaves that to a later call.
 func (v *version) rebuildRecord(stored record, uncertainPieces *bitmap.Bitmap) error {
+	pieces := slices.DeleteFunc(slices.Collect(uncertainPieces.All()), v.newRecord().held.Has)
+	for _, piece := range pieces {
+		stored.held.Clear(piece)
+	}
 	layout, err := v.readLayout()
 	if errors.Is(err, errNoTable) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	pieces := slices.Collect(uncertainPieces.All())
 	absent, err := layout.hashStoredPieces(context.Background(), pieces, layout.openStoredFile)
 	if err != nil {
 		return err

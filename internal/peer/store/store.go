@@ -99,7 +99,7 @@ type Store struct {
 	// Set by Open.
 	mayReuseFiles     bool
 	supersededHeaders []manifest.Header
-	inheritance       inheritance
+	inherited         progress // of the superseded versions
 
 	// ioMutex is held shared during piece I/O, and exclusively to rename files or
 	// to set the two fields below. It is taken before mutex.

@@ -1,23 +1,18 @@
 package store
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
-	"os"
 	"path"
 	"path/filepath"
 
 	"pollen/internal/platform/disk"
 )
 
-const (
-	// incomingFileName is the temporary name of a copy from another volume.
-	incomingFileName = "incoming"
-	// holeSize is the unit in which a copy preserves holes: the usual file system block.
-	holeSize = 4 << 10
-)
+// incomingFileName is the temporary name of a copy from another volume.
+const incomingFileName = "incoming"
 
 // transfer moves the stored files of some directories into another.
 type transfer struct {
@@ -147,7 +142,7 @@ func (t *transfer) moveFile(ctx context.Context, file transferFile) error {
 	// The volumes differ, or else the copy fails with the cause.
 	incomingPath := t.getReservedPath(incomingFileName)
 	if err := t.copyToVolume(ctx, file, incomingPath); err != nil {
-		return errors.Join(err, ignoreNotExist(t.Remove(incomingPath)))
+		return err
 	}
 	if err := rename(incomingPath, file.targetPath); err != nil {
 		return err
@@ -163,34 +158,9 @@ func (t *transfer) copyToVolume(ctx context.Context, file transferFile, copyPath
 	if err := errors.Join(ignoreNotExist(t.Remove(copyPath)), t.checkFreeSpace(t.remainingSpace)); err != nil {
 		return err
 	}
-	return t.useFileAt(copyPath, os.O_WRONLY|os.O_CREATE, file.permissions, func(target disk.File) error {
-		err := t.readChunks(file.sourcePath, file.size, func(chunk []byte, offset int64) error {
-			return errors.Join(writeSparse(target, chunk, offset), t.reportProgress(ctx, offset))
-		})
-		if err != nil {
-			return err
-		}
-		return errors.Join(target.Truncate(file.size), target.Sync())
+	return t.copyFile(file.sourcePath, copyPath, file.size, file.permissions, func(offset int64, readErr error) error {
+		return cmp.Or(readErr, t.reportProgress(ctx, offset))
 	})
-}
-
-// writeSparse writes data at offset, except for its blocks of zeros.
-func writeSparse(target disk.File, data []byte, offset int64) error {
-	isHole := func(start int) bool {
-		block := data[start:min(start+holeSize, len(data))]
-		return bytes.Count(block, []byte{0}) == len(block)
-	}
-	for start := 0; start < len(data); start += holeSize {
-		end := start
-		for !isHole(end) { // The empty block at the end counts as a hole.
-			end = min(end+holeSize, len(data))
-		}
-		if _, err := target.WriteAt(data[start:end], offset+int64(start)); err != nil {
-			return err
-		}
-		start = end
-	}
-	return nil
 }
 
 // removeDuplicate removes the source if the target, described by info, has the same bytes.

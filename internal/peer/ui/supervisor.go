@@ -98,14 +98,9 @@ func (s *supervisor) setPeer(member *peer.Peer, failure error) {
 }
 
 func (s *supervisor) applyPreferencesLocked() {
-	if s.peer == nil {
-		return
-	}
-	s.peer.SetUploadLimit(s.settings.UploadLimit)
-	if s.settings.IsPaused {
-		s.peer.Pause()
-	} else {
-		s.peer.Resume()
+	if s.peer != nil {
+		s.peer.SetUploadLimit(s.settings.UploadLimit)
+		s.peer.SetPaused(s.settings.IsPaused)
 	}
 }
 

@@ -74,12 +74,11 @@ func (s *Source) readData(pieceIndex int, buffer []byte) ([]byte, error) {
 	defer s.openFiles.Release()
 	length := s.header.PieceLength(pieceIndex)
 	data := slices.Grow(buffer[:0], length)[:length]
-	s.table.FillPiece(s.header, pieceIndex, data)
-	for extent := range s.table.Extents(s.header, pieceIndex) {
-		path := filepath.Join(s.directory, s.table.Files[extent.FileIndex].Path)
-		if err := readFileRange(path, extent.FileOffset, data[extent.PieceOffset:][:extent.Length]); err != nil {
-			return nil, fmt.Errorf("read source file: %w", err)
-		}
+	err := s.table.AssemblePiece(s.header, pieceIndex, data, func(extent Extent, part []byte) error {
+		return readFileRange(filepath.Join(s.directory, s.table.Files[extent.FileIndex].Path), extent.FileOffset, part)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read source file: %w", err)
 	}
 	return data, nil
 }

@@ -88,11 +88,18 @@ func (h Header) PieceRange(file File) (first, end int) {
 	return first, countPieces(file.End(), h.PieceSize)
 }
 
-// FillPiece overwrites data with the bytes of a piece that no file supplies:
-// its part of the encoded table, and zeros everywhere else.
-func (t *Table) FillPiece(header Header, pieceIndex int, data []byte) {
-	offset := min(header.PieceOffset(pieceIndex), int64(len(t.encoded)))
-	clear(data[copy(data, t.encoded[offset:]):])
+// AssemblePiece fills data with a piece, calling readExtent for the part in each file.
+func (t *Table) AssemblePiece(header Header, pieceIndex int, data []byte, readExtent func(extent Extent, data []byte) error) error {
+	filled := copy(data, t.encoded[min(header.PieceOffset(pieceIndex), int64(len(t.encoded))):])
+	for extent := range t.Extents(header, pieceIndex) {
+		clear(data[filled:extent.PieceOffset])
+		filled = extent.PieceOffset + extent.Length
+		if err := readExtent(extent, data[extent.PieceOffset:filled]); err != nil {
+			return err
+		}
+	}
+	clear(data[filled:])
+	return nil
 }
 
 // BuildTree returns the pack's whole Merkle tree, verified against header. With
@@ -110,7 +117,7 @@ func (t *Table) buildUnverifiedTree(header Header) *merkle.Tree {
 	hashes := make([]merkle.Hash, header.TablePieceCount())
 	data := make([]byte, header.PieceSize)
 	for index := range hashes {
-		t.FillPiece(header, index, data)
+		clear(data[copy(data, t.encoded[header.PieceOffset(index):]):])
 		hashes[index] = merkle.HashPiece(data)
 	}
 	return merkle.NewSplitTree(hashes, t.dataHashes)
