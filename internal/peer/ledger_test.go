@@ -94,6 +94,15 @@ func TestCoordinatorDetectsExactlyTheLosses(t *testing.T) {
 	}
 }
 
+func TestIdleDeviceReportsItsPositionAfterALoss(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	original := startRegisteredDevice(t, cluster, t.TempDir())
+	original.recordSwap(t, cluster)
+	original.stop()
+	run := startRegisteredDevice(t, cluster, t.TempDir()).ledger.History().LastPosition().Run
+	cluster.WaitForDevice(0, 1, func(record wire.DeviceRecord) bool { return record.Position.Run == run })
+}
+
 func TestLedgerIsUnverifiedAfterAProcessEndedDuringAnOutage(t *testing.T) {
 	cluster, stateDirectory := coordinatortest.StartCluster(t, 1), t.TempDir()
 	device := startRegisteredDevice(t, cluster, stateDirectory)

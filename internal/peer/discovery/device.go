@@ -31,6 +31,7 @@ type Ledger interface {
 	Synced() <-chan struct{}
 	// CheckPosition receives a position that a process of this member has reported.
 	CheckPosition(wire.LedgerPosition)
+	Sync() error
 }
 
 // deviceState is what the coordinators have told this process about itself.
@@ -103,6 +104,9 @@ func (s *Service) acceptDeviceRecord(record *wire.DeviceRecord) error {
 	}
 	if s.config.Ledger != nil {
 		s.config.Ledger.CheckPosition(record.Position)
+		if _, mayReport := s.config.Ledger.Position(); !mayReport {
+			_ = s.config.Ledger.Sync() // After a failure, positions wait for the engine's next sync.
+		}
 	}
 	if isHigher {
 		s.device.mutex.Lock()
