@@ -175,7 +175,7 @@ func (p *Peer) setDownload(source *catalog.Catalog, active *download.Download) {
 func (p *Peer) runOriginClient(ctx context.Context, current *catalog.Catalog, active *download.Download) error {
 	for {
 		config := originclient.Config{
-			Endpoint: p.endpoint, Member: p.identity.Member(), Catalog: current,
+			Endpoint: p.endpoint, Member: p.identity.Member(), Catalog: current, Host: p.config.Host,
 			Trace: p.trace, Consumer: active, OnBudget: active.SetBudgetRate, Logger: p.config.Logger,
 		}
 		stopOriginClient := wait.StartTask(ctx, func(ctx context.Context) { originclient.Run(ctx, config) })

@@ -3,7 +3,6 @@ package discovery
 import (
 	"bytes"
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"pollen/internal/platform/wait"
@@ -63,9 +62,9 @@ func (s *Service) pollOrigins(ctx context.Context) {
 		case current == nil:
 		case hasAnswer || wasConfirmed:
 			interval := catalogsync.ComputeInterval(current, current.MemberCount)
-			delay = interval/2 + rand.N(interval)
+			delay = interval/2 + s.config.Host.RandomDuration(interval)
 		default:
-			delay += DrawReconnectDelay(current.MemberCount, roundCount)
+			delay += DrawReconnectDelay(s.config.Host, current.MemberCount, roundCount)
 		}
 		if !wait.Sleep(ctx, delay) {
 			return

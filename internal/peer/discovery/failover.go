@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"strings"
 	"time"
 
+	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
@@ -28,9 +28,9 @@ const (
 // DrawReconnectDelay returns a random wait after losing a coordinator, or after
 // failedRoundCount rounds in which none answered. The range grows with
 // membersPerCoordinator, so a restarted coordinator is not overrun.
-func DrawReconnectDelay(membersPerCoordinator, failedRoundCount int) time.Duration {
+func DrawReconnectDelay(machine host.Host, membersPerCoordinator, failedRoundCount int) time.Duration {
 	spread := time.Duration(membersPerCoordinator) * time.Second / registrationsPerSecond
-	return rand.N(max(spread, wait.Backoff{Initial: minimumBackoff, Maximum: maximumBackoff}.ComputeDelay(failedRoundCount)))
+	return machine.RandomDuration(max(spread, wait.Backoff{Initial: minimumBackoff, Maximum: maximumBackoff}.ComputeDelay(failedRoundCount)))
 }
 
 // listCoordinators returns the addresses in order of preference, and the size of a shard.
@@ -60,7 +60,7 @@ func (s *Service) registerUntilNetworkChanges(ctx context.Context) error {
 func (s *Service) maintainRegistration(ctx context.Context) (permanentErr error) {
 	drawDelay := func(failedRoundCount int) time.Duration {
 		_, membersPerCoordinator := s.listCoordinators()
-		return DrawReconnectDelay(membersPerCoordinator, failedRoundCount)
+		return DrawReconnectDelay(s.config.Host, membersPerCoordinator, failedRoundCount)
 	}
 	hasWarned, timeout := false, firstRegistrationTimeout
 	wait.Retry(ctx, drawDelay, func(int) wait.Outcome {

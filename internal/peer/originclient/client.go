@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pollen/internal/peer/partners"
+	"pollen/internal/platform/host"
 	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
@@ -32,6 +33,7 @@ const (
 type Config struct {
 	Endpoint *transport.Endpoint
 	Member   identity.MemberID
+	Host     host.Host
 	// Catalog names the origins and the pack. Its Manifest must not be nil.
 	Catalog  *catalog.Catalog
 	Consumer Consumer
@@ -117,7 +119,7 @@ func (l *link) setFailing(isFailing bool) {
 }
 
 func (l *link) maintainConnection(ctx context.Context) {
-	backoff := wait.Backoff{Initial: minRedialDelay, Maximum: maxRedialDelay, Jitter: 0.5}
+	backoff := wait.Backoff{Initial: minRedialDelay, Maximum: maxRedialDelay, Jitter: 0.5, Entropy: l.Host}
 	wait.Retry(ctx, backoff.DrawDelay, func(int) wait.Outcome { return l.runSessions(ctx) })
 }
 

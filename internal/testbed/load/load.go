@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"pollen/internal/peer/discovery"
+	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
@@ -90,7 +91,7 @@ func (m *member) run(ctx context.Context) {
 			return
 		}
 		m.recorder.addFailure(err)
-		wait.Sleep(ctx, m.retryAfter+discovery.DrawReconnectDelay(m.config.Catalog.MemberCount, failureCount))
+		wait.Sleep(ctx, m.retryAfter+discovery.DrawReconnectDelay(host.Host{}, m.config.Catalog.MemberCount, failureCount))
 	}
 }
 
