@@ -202,6 +202,21 @@ Simulation, seeds 201-220, the build without the seven rules minus the build wit
 | slow | 0 | +0.001 ± 0.002 | +0.005 ± 0.018 | +0.060 ± 0.088 | +0.011 ± 0.025 |  |
 | crowd | 0 | -0.000 ± 0.004 | +0.003 ± 0.009 | +0.014 ± 0.069 | +0.010 ± 0.029 |  |
 
+Real processes: b638abb and this build side by side on 8 shared cores, with 40 members, 24 MB and a deadline of 65 s
+(pair-crash is unchanged). Cells list the seeds from 1. This build also has a restructured engine, so the differences are
+not those of the removals alone.
+
+| Scenario | Build | Stretch p90 | Origin copies | Last honest member, s |
+|---|---|---|---|---|
+| lab | b638abb | 2.13, 1.36, 1.33, 3.21, 1.81, 3.04 | 1.16, 1.14, 1.25, 1.10, 1.11, 1.09 | 46, 47, 45, 46, 46, 46 |
+| lab | this | 2.25, 1.35, 1.36, 3.40, 1.29, 2.93 | 1.10, 1.24, 1.40, 1.12, 1.16, 1.10 | 45, 45, 45, 46, 45, 47 |
+| tight | b638abb | 1.20, 1.19, 1.21 | 1.20, 1.17, 1.22 | 44, 44, 45 |
+| tight | this | 1.19, 1.23, 1.20 | 1.19, 1.13, 1.17 | 44, 45, 44 |
+| misbehaving | b638abb | 5.05, 2.44, 3.25, 4.06, 4.30, 3.63 | 5.09, 4.62, 5.84, 4.86, 5.66, 5.22 | 63, 53, 64, 54, 64, 61 |
+| misbehaving | this | 3.08, 3.00, 3.04, 4.12, 3.41, 2.59 | 4.79, 4.36, 5.25, 5.75, 4.71, 4.47 | 58, 55, missed, missed, 57, 51 |
+| pair-crash | b638abb |  | 1.27, 1.48, 1.50 | 130, 125, 132 |
+| pair-crash | this |  | 1.44, 1.44, 1.44 | 124, 126, 135 |
+
 ## Open
 
 - Among many cheaters, stall detection and the small first batch each cost the fastest honest members 1.5 of stretch p99.
