@@ -217,6 +217,11 @@ not those of the removals alone.
 | pair-crash | b638abb |  | 1.27, 1.48, 1.50 | 130, 125, 132 |
 | pair-crash | this |  | 1.44, 1.44, 1.44 | 124, 126, 135 |
 
+In `misbehaving`, one of the 30 honest members missed the deadline in 2 of 6 runs of this build and in none of b638abb,
+whose last member had under 5 s to spare in four. In 200 simulated seeds of that scenario, somebody missed in 90 with the
+seven rules and in 97 without them; the last completion moved by -0.2 ± 1.2 s and p50 by +0.04. That neither blames the
+removals nor excludes a regression. Seeds 4-6 ran four at a time, with the cores 60-70% busy.
+
 ## Open
 
 - Among many cheaters, stall detection and the small first batch each cost the fastest honest members 1.5 of stretch p99.
