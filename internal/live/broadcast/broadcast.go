@@ -72,6 +72,16 @@ type broadcaster struct {
 	lastJumpTime  time.Duration
 }
 
+func newBroadcaster(config Config, history feedHistory) *broadcaster {
+	epoch := history.chooseEpoch(config.Host.WallTime())
+	b := &broadcaster{config: config, history: history, startedAt: config.Host.LocalTime(), stream: live.Stream{
+		Epoch: epoch, NextSequence: epoch, NextSegment: epoch,
+		Rate: config.Rate, ChunkDuration: config.ChunkDuration, Deadline: config.Deadline,
+	}}
+	b.pauseDetector.DetectPause(config.Host) // A pause may precede the first probe.
+	return b
+}
+
 // Run broadcasts until the source ends or fails or ctx is cancelled. In each case it
 // then finishes the stream, which takes up to two chunk durations.
 func Run(ctx context.Context, config Config) error {
@@ -84,11 +94,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	epoch := history.chooseEpoch(config.Host.WallTime())
-	b := &broadcaster{config: config, history: history, startedAt: config.Host.LocalTime(), stream: live.Stream{
-		Epoch: epoch, NextSequence: epoch, NextSegment: epoch,
-		Rate: config.Rate, ChunkDuration: config.ChunkDuration, Deadline: config.Deadline,
-	}}
+	b := newBroadcaster(config, history)
 	if err := b.stream.Validate(); err != nil {
 		return err
 	}
@@ -99,7 +105,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	config.Logger.Info("broadcasting; the pre-roll lasts until the first segment", "epoch", epoch,
+	config.Logger.Info("broadcasting; the pre-roll lasts until the first segment", "epoch", b.stream.Epoch,
 		"pre_roll_for_all_members", estimatePreRoll(b.stream, config.Catalog.MemberCount, config.Budget))
 	return errors.Join(b.run(ctx), b.endpoint.Close())
 }

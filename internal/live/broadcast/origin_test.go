@@ -5,10 +5,13 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pollen/internal/coordinator/coordinatortest"
 	"pollen/internal/live"
+	"pollen/internal/platform/host"
+	"pollen/internal/platform/host/hosttest"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/wire"
@@ -61,4 +64,19 @@ func TestOriginStatesTheEndOfThePreviousEpoch(t *testing.T) {
 	if reply, ok := requireValue(conn.Receive()).(*wire.LiveStatus); !ok || len(reply.EarlierEpochs) != 1 || reply.EarlierEpochs[0].NextSegment != reply.EarlierEpochs[0].Epoch+2 {
 		t.Errorf("actual reply %+v, expected a previous epoch of 2 segments", reply)
 	}
+}
+
+func TestFeedStatesWhenItsClockLastPaused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var clock hosttest.SteppedClock
+		b := newBroadcaster(Config{Host: host.Host{Clock: &clock}}, feedHistory{})
+		time.Sleep(5 * time.Second)
+		clock.StepLocalTime(-2 * time.Second)
+		for range 2 {
+			if actual, expected := b.answerProbe().LastJumpTime, 3*time.Second; actual != expected {
+				t.Errorf("LastJumpTime: actual %v, expected %v", actual, expected)
+			}
+			time.Sleep(time.Second)
+		}
+	})
 }
