@@ -36,10 +36,12 @@ type publicSwarm struct{}
 func (publicSwarm) QuotaShare(wire.ContentID) float64                { return 0 }
 func (publicSwarm) Reachability(identity.MemberID) wire.Reachability { return wire.Public }
 
-func buildSource(t testing.TB) *manifest.Source {
+func buildSource(t testing.TB) *manifest.Source { return buildSourceOfSize(t, 40*wire.BlockSize) }
+
+func buildSourceOfSize(t testing.TB, size int) *manifest.Source {
 	t.Helper()
 	directory := t.TempDir()
-	if err := os.WriteFile(filepath.Join(directory, "film"), make([]byte, 40*wire.BlockSize), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(directory, "film"), make([]byte, size), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	source, err := manifest.Build(t.Context(), directory, manifest.BuildOptions{Published: time.Now(), Deadline: time.Now().Add(time.Hour)})

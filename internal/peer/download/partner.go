@@ -38,6 +38,9 @@ func (p *partner) pickPiece(now time.Time, isAnswer bool) (piece int, ok bool) {
 	if p.holdings == nil || !s.hasBacklogRoom(isAnswer) || !s.isTrading() || !s.partnerSet.MayTrade(p.record) {
 		return 0, false
 	}
+	if s.store.IsBacklogFull() {
+		return 0, false // A refusal frees the partner at once, but a blocked write would stall it.
+	}
 	if !isAnswer && s.storeStatus.IsImporting {
 		return 0, false // The piece may be on disk.
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/parallel"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -211,26 +212,44 @@ func (p *pack) commitPieces(pieces []int) error {
 	return p.saveRecord()
 }
 
-// syncFiles makes partial files and their names durable. It starts the
-// writeback of all of them first, so that they share one journal commit.
+// syncFiles makes partial files and their names durable. Where each file needs its own
+// sync, the calls are concurrent, so that the kernel merges their flushes of the drive.
 func (p *pack) syncFiles(files []int) error {
 	files = slices.DeleteFunc(files, func(index int) bool { return p.files[index].finalized })
-	linked := true
+	unsynced, err := p.writeBackFiles(files)
+	if err != nil {
+		return err
+	}
+	taskCount := len(unsynced)
 	for _, index := range files {
-		if err := p.useFile(index, 0, func(file disk.File) error { file.StartSync(); return nil }); err != nil {
-			return err
-		}
-		linked, p.files[index].linked = linked && p.files[index].linked, true
-	}
-	for _, index := range slices.Backward(files) { // the last ones are still open
-		if err := p.useFile(index, 0, disk.File.Sync); err != nil {
-			return err
+		if !p.files[index].linked {
+			p.files[index].linked, taskCount = true, len(unsynced)+1
 		}
 	}
-	if linked {
-		return nil
+	return parallel.Run(disk.LimitOpenFiles(p.workerCount), taskCount, func(_, task int) error {
+		if task == len(unsynced) {
+			return p.SyncDirectory(p.partialDirectory)
+		}
+		return p.useFile(unsynced[task], 0, disk.File.Sync)
+	})
+}
+
+// writeBackFiles returns those of files whose Sync makes all of them durable.
+func (p *pack) writeBackFiles(files []int) (unsynced []int, err error) {
+	for position, index := range files {
+		err := p.useFile(index, 0, func(file disk.File) error {
+			isOnDrive, err := file.WriteBack()
+			if !isOnDrive || position == len(files)-1 {
+				unsynced = append(unsynced, index)
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
 	}
-	return p.SyncDirectory(p.partialDirectory)
+	slices.Reverse(unsynced) // The last ones are still open.
+	return unsynced, nil
 }
 
 func (p *pack) saveRecord() error {

@@ -157,7 +157,7 @@ func (s *Store) getCommitDelay() (delay time.Duration, hasWork bool) {
 func (s *Store) isCommitUrgent() bool {
 	tablePieceCount := s.config.Header.TablePieceCount()
 	hasTablePiece := s.pack == nil && slices.ContainsFunc(s.pending, func(piece int) bool { return piece < tablePieceCount })
-	return hasTablePiece || s.accepted.IsFull() || len(s.pending)*urgentCommitRatio >= s.held.Count()
+	return hasTablePiece || s.accepted.IsFull() || s.isBacklogFullLocked() || len(s.pending)*urgentCommitRatio >= s.held.Count()
 }
 
 func (s *Store) commitPending() error {
@@ -172,6 +172,7 @@ func (s *Store) commitPending() error {
 	if err := s.storage.commitPieces(pieces); err != nil {
 		return err
 	}
+	s.recordCommitRate(len(pieces), time.Since(s.lastCommit))
 	imported, received := s.pack.takeImported(pieces)
 	s.announceHeld(trace.PieceRestored, imported)
 	s.announceHeld(trace.PieceHeld, received)

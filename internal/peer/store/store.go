@@ -107,14 +107,15 @@ type Store struct {
 	storage pieceStorage // nil while paused
 	pack    *pack        // storage, if that is a pack
 
-	mutex    sync.Mutex
-	held     *bitmap.Bitmap
-	accepted *bitmap.Bitmap // held, pending or being written
-	pending  []int          // written and not yet committed
-	deferred []deferredPiece
-	suspects []int // failed a read
-	failure  error // of a write
-	status   Status
+	mutex      sync.Mutex
+	held       *bitmap.Bitmap
+	accepted   *bitmap.Bitmap // held, pending or being written
+	pending    []int          // written and not yet committed
+	commitRate float64        // of the last commit, in bytes per second
+	deferred   []deferredPiece
+	suspects   []int // failed a read
+	failure    error // of a write
+	status     Status
 
 	// Owned by Run.
 	superseded    []*version // oldest first

@@ -3,7 +3,8 @@
 // replacement and a directory lock, on Linux, macOS and Windows.
 //
 // Callers may assume only this after a loss of power: a file has the contents
-// of its last Sync, with any subset of the later writes; a name exists or is
+// of its last Sync, or of a WriteBack that another file's Sync has completed, with
+// any subset of the later writes; a name exists or is
 // absent as of the last SyncDirectory of its parent, or as of a later moment;
 // and a rename is atomic, so that syncing either directory makes it durable.
 // Package disktest implements exactly that model.
@@ -52,9 +53,10 @@ type File interface {
 	io.WriterAt
 	io.Closer
 	Truncate(size int64) error
-	// StartSync starts writing dirty pages without waiting. It is a hint that
-	// lets the Sync calls on several files share one journal commit.
-	StartSync()
+	// WriteBack passes the file's dirty pages to the drive, without flushing the drive's
+	// cache. If isOnDrive, a later Sync of any file in the same directory makes this one
+	// durable too. Otherwise it needs its own Sync, which has less left to wait for.
+	WriteBack() (isOnDrive bool, err error)
 	// Sync makes the contents and the size durable.
 	Sync() error
 }

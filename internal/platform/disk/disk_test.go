@@ -47,7 +47,8 @@ func TestContractReadWriteTruncate(t *testing.T) {
 	runContract(t, func(t *testing.T, fileSystem disk.FS, a, _ string) {
 		file, err := fileSystem.OpenFile(a, os.O_RDWR, 0)
 		expectError(t, err, nil)
-		file.StartSync()
+		_, err = file.WriteBack()
+		expectError(t, err, nil)
 		expectError(t, disk.WriteAndSync(file, []byte("xy"), 7), nil)
 		expectContents(t, fileSystem, a, "first\x00\x00xy")
 		expectError(t, file.Truncate(2), nil)
@@ -104,6 +105,22 @@ func TestPowerLossDropsUnsyncedDataAndNames(t *testing.T) {
 	expectError(t, file.Sync(), disktest.ErrCrashed)
 	fileSystem.LosePower(nil)
 	expectContents(t, fileSystem, "/a", "old")
+}
+
+func TestWriteBackIsDurableOnlyAfterASyncInTheSameDirectory(t *testing.T) {
+	for syncedPath, expected := range map[string]string{"/b": "new", "/other/b": "old"} {
+		fileSystem := disktest.New()
+		expectError(t, disk.MakeDirectories(fileSystem, "/other", 0o700), nil)
+		expectError(t, disk.ReplaceFile(fileSystem, "/a", []byte("old"), 0o600), nil)
+		file, err := fileSystem.OpenFile("/a", os.O_RDWR, 0)
+		expectError(t, err, nil)
+		_, writeErr := file.WriteAt([]byte("new"), 0)
+		_, writeBackErr := file.WriteBack()
+		_, err = file.WriteAt([]byte("newest"), 0)
+		expectError(t, errors.Join(writeErr, writeBackErr, err, disk.ReplaceFile(fileSystem, syncedPath, nil, 0o600)), nil)
+		fileSystem.LosePower(nil)
+		expectContents(t, fileSystem, "/a", expected)
+	}
 }
 
 func TestReplaceFileIsAtomicAtEveryCrashPoint(t *testing.T) {

@@ -7,9 +7,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// StartSync does nothing, because macOS has no asynchronous writeback call.
-// Sync is that of os.File: F_FULLFSYNC, which flushes the drive's cache.
-func (osFile) StartSync() {}
+// WriteBack uses fsync(2). Sync is that of os.File: F_FULLFSYNC, which by fcntl(2) also
+// persists everything that fsync has passed to the same device.
+func (f osFile) WriteBack() (isOnDrive bool, err error) {
+	err = f.callUninterrupted("fsync", unix.Fsync)
+	return err == nil, err
+}
 
 func renameExclusive(oldPath, newPath string) error {
 	return unix.RenamexNp(oldPath, newPath, unix.RENAME_EXCL)

@@ -8,24 +8,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// StartSync ignores errors, because the Sync that follows reports them.
-func (f osFile) StartSync() {
+// WriteBack only starts the writes, so that the Sync calls of several files share one
+// journal commit. sync_file_range(2) covers no metadata, and Sync reports its errors.
+func (f osFile) WriteBack() (isOnDrive bool, err error) {
 	_ = unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)
+	return false, nil
 }
 
 // Sync uses fdatasync(2), which covers the size but skips the journal commit
 // when only timestamps changed.
-func (f osFile) Sync() error {
-	for {
-		err := unix.Fdatasync(int(f.Fd()))
-		if err == nil {
-			return nil
-		}
-		if !errors.Is(err, unix.EINTR) {
-			return &fs.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
-		}
-	}
-}
+func (f osFile) Sync() error { return f.callUninterrupted("fdatasync", unix.Fdatasync) }
 
 func renameExclusive(oldPath, newPath string) error {
 	err := unix.Renameat2(unix.AT_FDCWD, oldPath, unix.AT_FDCWD, newPath, unix.RENAME_NOREPLACE)

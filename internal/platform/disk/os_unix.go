@@ -19,6 +19,19 @@ func openFile(path string, flag int, permissions fs.FileMode) (*os.File, error) 
 	return os.OpenFile(path, flag|unix.O_NONBLOCK, permissions)
 }
 
+// callUninterrupted repeats a system call on the file's descriptor while it fails with EINTR.
+func (f osFile) callUninterrupted(name string, call func(descriptor int) error) error {
+	for {
+		err := call(int(f.Fd()))
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, unix.EINTR) {
+			return &fs.PathError{Op: name, Path: f.Name(), Err: err}
+		}
+	}
+}
+
 // isDirectorySyncUnsupported recognizes network and FUSE volumes that have no
 // fsync for directories.
 func isDirectorySyncUnsupported(err error) bool {

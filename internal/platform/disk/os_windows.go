@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/windows"
 )
@@ -13,9 +14,27 @@ import (
 // with backup semantics.
 const directorySyncFlag = os.O_RDWR | windows.FILE_FLAG_BACKUP_SEMANTICS
 
-// StartSync does nothing, because Windows has no asynchronous writeback call.
-// Sync is that of os.File: FlushFileBuffers.
-func (osFile) StartSync() {}
+var ntFlushBuffersFileEx = windows.NewLazySystemDLL("ntdll.dll").NewProc("NtFlushBuffersFileEx")
+
+// WriteBack uses FLUSH_FLAGS_NO_SYNC, which NTFS, FAT and exFAT support. Sync is that of
+// os.File: FlushFileBuffers, which makes the drive persist all of its cache.
+func (f osFile) WriteBack() (isOnDrive bool, err error) {
+	const flushFlagsNoSync = 2
+	status := windows.STATUS_NOT_IMPLEMENTED
+	if ntFlushBuffersFileEx.Find() == nil {
+		var statusBlock windows.IO_STATUS_BLOCK
+		result, _, _ := ntFlushBuffersFileEx.Call(f.Fd(), flushFlagsNoSync, 0, 0, uintptr(unsafe.Pointer(&statusBlock)))
+		status = windows.NTStatus(result)
+	}
+	switch status {
+	case windows.STATUS_SUCCESS:
+		return true, nil
+	case windows.STATUS_NOT_IMPLEMENTED, windows.STATUS_NOT_SUPPORTED, windows.STATUS_INVALID_PARAMETER, windows.STATUS_INVALID_DEVICE_REQUEST:
+		return false, nil
+	default:
+		return false, &fs.PathError{Op: "NtFlushBuffersFileEx", Path: f.Name(), Err: status.Errno()}
+	}
+}
 
 // openFile marks new files as sparse; otherwise NTFS writes zeros up to the
 // offset of each write. FAT and exFAT refuse the request and work without it.

@@ -28,11 +28,15 @@ type FS struct {
 	// must not use the FS. BeforeSync is called at the start of each sync, and may sleep.
 	// Both may be replaced before the FS is shared.
 	OnCrash, BeforeSync func()
+	// IsWriteBackDisabled makes every file need its own Sync, as on Linux. It may be set
+	// before the FS is shared.
+	IsWriteBackDisabled bool
 
 	mutex        sync.Mutex
 	names        map[string]*inode
 	durableNames map[string]*inode
-	nameChanges  []nameChange // not yet durable, oldest first
+	nameChanges  []nameChange        // not yet durable, oldest first
+	writtenBack  map[string][]*inode // by directory, since each may be another drive
 	locks        map[string]*lock
 	clock        int64
 	bootCount    int
@@ -62,7 +66,7 @@ type nameChange struct {
 // New returns an empty file system.
 func New() *FS {
 	return &FS{
-		OnCrash: func() {}, BeforeSync: func() {},
+		OnCrash: func() {}, BeforeSync: func() {}, writtenBack: map[string][]*inode{},
 		names: map[string]*inode{}, durableNames: map[string]*inode{}, locks: map[string]*lock{},
 	}
 }
@@ -75,6 +79,7 @@ func (f *FS) Clone() *FS {
 	for path, node := range f.names {
 		copied := *node
 		copied.data, copied.durableData, copied.unsynced = slices.Clone(node.data), slices.Clone(node.data), nil
+		copied.writtenBackCount = 0
 		clone.names[path] = &copied
 	}
 	clone.durableNames, clone.clock = maps.Clone(clone.names), f.clock

@@ -3,6 +3,7 @@ package disktest
 import (
 	"io"
 	"io/fs"
+	"path/filepath"
 	"slices"
 )
 
@@ -14,6 +15,7 @@ type inode struct {
 	isDirectory       bool
 	data, durableData []byte
 	unsynced          []write
+	writtenBackCount  int // the prefix of unsynced that is in the drive's cache
 	modified, changed int64
 }
 
@@ -47,7 +49,14 @@ func (n *inode) dropUnsynced(survives func() bool) {
 			}
 		}
 	}
-	n.data, n.unsynced = slices.Clone(n.durableData), nil
+	n.data, n.unsynced, n.writtenBackCount = slices.Clone(n.durableData), nil, 0
+}
+
+func (n *inode) persistWrittenBack() {
+	for _, change := range n.unsynced[:n.writtenBackCount] {
+		n.durableData = change.applyTo(n.durableData)
+	}
+	n.unsynced, n.writtenBackCount = slices.Delete(n.unsynced, 0, n.writtenBackCount), 0
 }
 
 type file struct {
@@ -105,16 +114,33 @@ func (f *file) Truncate(size int64) error {
 	})
 }
 
-func (*file) StartSync() {}
+func (f *file) WriteBack() (isOnDrive bool, err error) {
+	err = f.runOperation("write back", true, func() error {
+		isOnDrive = !f.fileSystem.IsWriteBackDisabled
+		if isOnDrive {
+			f.writeBackLocked()
+		}
+		return nil
+	})
+	return isOnDrive, err
+}
+
+func (f *file) writeBackLocked() {
+	directory := filepath.Dir(f.path)
+	f.node.writtenBackCount = len(f.node.unsynced)
+	f.fileSystem.writtenBack[directory] = append(f.fileSystem.writtenBack[directory], f.node)
+}
 
 func (f *file) Sync() error {
 	f.fileSystem.BeforeSync()
 	return f.runOperation("sync", true, func() error {
 		f.fileSystem.counters.SyncCount++
-		for _, change := range f.node.unsynced {
-			f.node.durableData = change.applyTo(f.node.durableData)
+		f.writeBackLocked()
+		directory := filepath.Dir(f.path)
+		for _, node := range f.fileSystem.writtenBack[directory] {
+			node.persistWrittenBack()
 		}
-		f.node.unsynced = nil
+		delete(f.fileSystem.writtenBack, directory)
 		return nil
 	})
 }

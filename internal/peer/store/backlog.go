@@ -1,0 +1,35 @@
+package store
+
+import "time"
+
+// The write backlog is the data that waits for the next commit. Its limit is what the
+// disk commits in targetCommitDuration, because a ledger sync can wait behind a commit,
+// and partners wait for that sync.
+const (
+	targetCommitDuration = time.Second
+	minBacklogLimit      = 2 << 20
+	maxBacklogLimit      = 64 << 20
+)
+
+// IsBacklogFull reports whether pieces arrive faster than the disk commits them. The
+// caller should then request no more until the next OnHeld or OnWithdrawn. WritePiece
+// still accepts those under way.
+func (s *Store) IsBacklogFull() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isBacklogFullLocked()
+}
+
+func (s *Store) isBacklogFullLocked() bool {
+	limit := min(max(s.commitRate*targetCommitDuration.Seconds(), minBacklogLimit), maxBacklogLimit)
+	return float64(len(s.pending)*s.config.Header.PieceSize) >= limit
+}
+
+func (s *Store) recordCommitRate(pieceCount int, duration time.Duration) {
+	if pieceCount == 0 {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.commitRate = float64(pieceCount*s.config.Header.PieceSize) / max(duration, time.Microsecond).Seconds()
+}
