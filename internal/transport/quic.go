@@ -46,7 +46,7 @@ func (e *Endpoint) listenQUIC() error {
 	}
 	// The reset key survives a restart, so partners learn of one from their next packet.
 	resetKey := quic.StatelessResetKey(sha256.Sum256(e.config.Identity.Sign("quic stateless reset", nil)))
-	e.quic = &quic.Transport{Conn: e.udp, StatelessResetKey: &resetKey, ConnContext: e.quicPermits.admitHandshake}
+	e.quic = &quic.Transport{Conn: newQUICSocket(e.udp, e.pacer), StatelessResetKey: &resetKey, ConnContext: e.quicPermits.admitHandshake}
 	listener, err := e.quic.Listen(e.tlsConfig, newQUICConfig())
 	if err != nil {
 		return fmt.Errorf("start QUIC: %w", err)
