@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"encoding/binary"
 	"fmt"
 	"io"
 	"time"
@@ -105,6 +106,9 @@ func (r *frameReader) consumeFeedback() error {
 	}
 	if _, err := io.ReadFull(r.conn.stream, r.lookahead[1:]); err != nil {
 		return err
+	}
+	if tcp, ok := r.conn.stream.(*tcpStream); ok {
+		tcp.expectBytes(int(binary.BigEndian.Uint32(r.lookahead[writeLengthOffset:])))
 	}
 	r.conn.endpoint.partnerWriteCount.Add(1)
 	r.conn.flow.ReadFeedback((*[uplink.FeedbackBytes]byte)(r.lookahead[1:]))

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"encoding/binary"
 	"slices"
 	"sync"
 
@@ -9,10 +10,11 @@ import (
 )
 
 const (
-	// Between members every write starts with feedbackMarker and the pacer's delay feedback.
-	// No frame has the marker as its type.
+	// Between members every write starts with feedbackMarker, the pacer's delay feedback
+	// and a length. No frame has the marker as its type.
 	feedbackMarker     = 0
-	feedbackFrameBytes = 1 + uplink.FeedbackBytes
+	feedbackFrameBytes = writeLengthOffset + 4
+	writeLengthOffset  = 1 + uplink.FeedbackBytes
 	// smallWriteBytes is the size up to which a write fits in one packet and,
 	// unless it has a block, does not wait for the pacer.
 	smallWriteBytes = 1200
@@ -80,10 +82,19 @@ func (c *Conn) sendBatch(messages []wire.Message, hasBlock bool) (err error) {
 	c.sendSlot <- struct{}{} // Close interrupts the write that holds it.
 	defer c.sendSlot.release()
 	if c.isBetweenMembers() {
-		c.flow.WriteFeedback((*[uplink.FeedbackBytes]byte)((*buffer)[1:]), record)
+		c.fillFeedbackFrame(*buffer, record)
 	}
 	_, err = c.stream.Write(*buffer)
 	return c.translateError(err)
+}
+
+// fillFeedbackFrame completes the frame at the start of write. It states the length of
+// the rest only if that has its own TLS records.
+func (c *Conn) fillFeedbackFrame(write []byte, record uplink.SendRecord) {
+	c.flow.WriteFeedback((*[uplink.FeedbackBytes]byte)(write[1:]), record)
+	if len(write) > smallWriteBytes {
+		binary.BigEndian.PutUint32(write[writeLengthOffset:], uint32(len(write)-feedbackFrameBytes))
+	}
 }
 
 func (c *Conn) waitForUplink(messages []wire.Message, hasBlock bool) (uplink.SendRecord, bool) {

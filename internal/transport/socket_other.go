@@ -1,8 +1,8 @@
-//go:build !linux
+//go:build !unix
 
 package transport
 
 import "net"
 
-// newDirectSocket is an optimization that needs Linux's stable system call ABI.
-func newDirectSocket(socket net.Conn) net.Conn { return socket }
+// newBatchReader returns socket, because Winsock does not support SO_RCVLOWAT.
+func newBatchReader(socket net.Conn) net.Conn { return socket }

@@ -108,11 +108,11 @@ func (e *Endpoint) openSocket(ctx context.Context, address netip.AddrPort, fromL
 
 // newTCPStream takes ownership of socket. The caller adds the TLS layer.
 func (e *Endpoint) newTCPStream(socket host.TCPSocket) *tcpStream {
-	stream := &tcpStream{socket: socket, batcher: recordBatcher{sentBytes: &e.sentBytes}}
+	stream := &tcpStream{socket: socket, batcher: recordBatcher{Conn: socket, sentBytes: &e.sentBytes}}
 	if e.config.Meter != nil {
 		stream.batcher.Conn = e.config.Meter.WrapTCP(socket)
-	} else {
-		stream.batcher.Conn = newDirectSocket(socket)
+	} else if e.isMember() {
+		stream.batcher.Conn = newBatchReader(socket)
 	}
 	return stream
 }
@@ -127,6 +127,7 @@ func (e *Endpoint) authenticateTCP(ctx context.Context, stream *tcpStream, hands
 		return nil, fmt.Errorf("TLS handshake: %w", err)
 	}
 	stream.handshakeDuration = time.Since(start)
+	stream.expectBytes(0)
 	conn, err := e.newConn(stream, stream.ConnectionState(), stream.socket.RemoteAddr())
 	if err == nil && conn.isBetweenMembers() {
 		// Servers get no probes, because the ACKs would use their budget. The next Receive reports a failure.

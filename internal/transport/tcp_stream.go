@@ -48,6 +48,13 @@ func (s *tcpStream) encryptRecords(data []byte) error {
 	return err
 }
 
+// expectBytes calls that method of a batchReader, if the stream has one.
+func (s *tcpStream) expectBytes(byteCount int) {
+	if reader, ok := s.batcher.Conn.(interface{ expectBytes(byteCount int) }); ok {
+		reader.expectBytes(byteCount)
+	}
+}
+
 // The errors below mean that the socket is already closed, which is the goal.
 
 func (s *tcpStream) interrupt() { _ = s.batcher.SetDeadline(time.Unix(1, 0)) }

@@ -1,3 +1,5 @@
+//go:build unix
+
 package transport
 
 import (
@@ -15,6 +17,12 @@ import (
 func appendRecord(stream []byte, payloadLength int) []byte {
 	stream = binary.BigEndian.AppendUint16(append(stream, 23, 3, 3), uint16(payloadLength))
 	return append(stream, bytes.Repeat([]byte{0xff}, payloadLength)...)
+}
+
+func (r *recordScanner) scanBytes(data []byte) {
+	for len(data) > 0 {
+		data = data[r.scanRecord(data):]
+	}
 }
 
 func TestRecordScannerCountsMissingPayloadAtEveryOffset(t *testing.T) {
@@ -43,7 +51,7 @@ func TestLowWaterMarkFollowsRecordsAndDoesNotHideEndOfStream(t *testing.T) {
 	sender, receiver := connectSockets(t)
 	received := make(chan []byte)
 	go func() {
-		data, _ := io.ReadAll(newDirectSocket(receiver)) // A failure truncates data.
+		data, _ := io.ReadAll(newEnabledReader(receiver)) // A failure truncates data.
 		received <- data
 	}()
 	stream := appendRecord(appendRecord(nil, 9000), 5000)
@@ -61,6 +69,54 @@ func TestLowWaterMarkFollowsRecordsAndDoesNotHideEndOfStream(t *testing.T) {
 	if actual := <-received; !bytes.Equal(actual, stream[:offset]) {
 		t.Errorf("received %d bytes, expected the first %d of the stream", len(actual), offset)
 	}
+}
+
+func TestBatchReaderWaitsForAWholeWriteAndReturnsSingleRecords(t *testing.T) {
+	sender, receiver := connectSockets(t)
+	stream := appendRecord(appendRecord(appendRecord(nil, 20), 9000), 5000)
+	lengths := make(chan int, len(stream))
+	go func() {
+		defer close(lengths)
+		reader, buffer := newEnabledReader(receiver), make([]byte, len(stream))
+		for offset := 0; offset < len(stream); {
+			count, err := reader.Read(buffer)
+			if err != nil {
+				return
+			}
+			if offset == 0 {
+				reader.expectBytes(len(stream) - count)
+			}
+			offset += count
+			lengths <- count
+		}
+	}()
+	_, err := sender.Write(stream[:1000])
+	requireNoError(t, err)
+	waitForLowWaterMark(t, receiver, len(stream)-1000)
+	_, err = sender.Write(stream[1000:])
+	requireNoError(t, err)
+	for index, expected := range []int{25, 975, 8030, 5005} {
+		if actual := <-lengths; actual != expected {
+			t.Fatalf("read %d returned %d bytes, expected %d", index, actual, expected)
+		}
+	}
+}
+
+func TestBatchReaderHoldsNoBufferDuringTheHandshake(t *testing.T) {
+	sender, receiver := connectSockets(t)
+	_, err := sender.Write(appendRecord(appendRecord(nil, 20), 20))
+	requireNoError(t, err)
+	reader := newBatchReader(receiver).(*batchReader)
+	_, err = readRecord(reader, maxRecordBytes)
+	if err != nil || reader.buffer != nil {
+		t.Errorf("error %v and %d buffered bytes, expected neither", err, len(reader.unread))
+	}
+}
+
+func newEnabledReader(socket net.Conn) *batchReader {
+	reader := newBatchReader(socket).(*batchReader)
+	reader.expectBytes(0)
+	return reader
 }
 
 func connectSockets(t *testing.T) (dialed net.Conn, accepted *net.TCPConn) {
