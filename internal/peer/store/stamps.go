@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"sync"
 
 	"pollen/internal/platform/disk"
 )
@@ -15,7 +16,10 @@ const (
 	stampsFileName = "stamps"
 	stampsMagic    = "pollen stamps 1\n"
 	stampSize      = 28
+	edgeBufferSize = 32 << 10
 )
+
+var edgeBuffers = sync.Pool{New: func() any { return new([edgeBufferSize]byte) }}
 
 // stamp describes a file as it was last verified at its final path, or is zero.
 // Stamps are synced only on completion: a lost or torn one matches no file, and the
@@ -36,11 +40,21 @@ func (f tableFile) computeEdgeChecksum() (uint32, error) {
 	first, end := f.layout.header.PieceRange(f.File)
 	headSize := min(f.Size, f.layout.header.PieceOffset(first+1)-f.Offset)
 	tailOffset := max(headSize, f.layout.header.PieceOffset(end-1)-f.Offset)
-	edges := make([]byte, headSize+f.Size-tailOffset)
+	checksum, buffer := uint32(0), edgeBuffers.Get().(*[edgeBufferSize]byte)
+	defer edgeBuffers.Put(buffer)
 	err := f.layout.useFileAt(f.layout.getFinalPath(f.index), os.O_RDONLY, 0, func(file disk.File) error {
-		return errors.Join(readInto(edges[:headSize], 0)(file), readInto(edges[headSize:], tailOffset)(file))
+		for _, edge := range [][2]int64{{0, headSize}, {tailOffset, f.Size}} {
+			for offset, end := edge[0], edge[1]; offset < end; offset += edgeBufferSize {
+				chunk := buffer[:min(edgeBufferSize, end-offset)]
+				if _, err := file.ReadAt(chunk, offset); err != nil {
+					return err
+				}
+				checksum = crc32.Update(checksum, crc32.IEEETable, chunk)
+			}
+		}
+		return nil
 	})
-	return crc32.ChecksumIEEE(edges), err
+	return checksum, err
 }
 
 // readStamps returns the stamps by file index. They are zero if the file is unreadable.
