@@ -26,10 +26,12 @@ const (
 var version = "development"
 
 func main() {
+	root := newRootCommand()
+	tuneProcess(root, os.Args[1:])
 	cobra.MousetrapHelpText = "" // A double click in Windows Explorer is the normal start.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
-	os.Exit(executeCommand(ctx, newRootCommand()))
+	os.Exit(executeCommand(ctx, root))
 }
 
 // executeCommand runs the command line and maps its outcome to an exit code.

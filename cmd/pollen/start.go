@@ -9,6 +9,7 @@ import (
 	"github.com/pkg/browser"
 	"github.com/spf13/cobra"
 
+	"pollen/internal/peer"
 	"pollen/internal/peer/ui"
 )
 
@@ -68,7 +69,7 @@ func buildLoginCommand(options ui.Config) ([]string, error) {
 // as long as the program that it starts.
 func launchViewer(open func(target string) error, target string) error {
 	result := make(chan error, 1)
-	go func() { result <- open(target) }()
+	go peer.RunWithDefaultTimers(func() { result <- open(target) })
 	select {
 	case err := <-result:
 		return err

@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"sync"
 	"time"
 
 	"pollen/internal/platform/wait"
@@ -17,9 +18,6 @@ const (
 	// parallelRate is the rate in bytes per second above which one core may
 	// become the limit.
 	parallelRate = 40e6
-	// reexecutedVariable marks a process whose GOMAXPROCS variable was set by
-	// ReexecuteTuned and not by the user.
-	reexecutedVariable = "POLLEN_REEXECUTED"
 )
 
 // runtimeSettings holds the values of GOMAXPROCS and GOGC.
@@ -38,7 +36,7 @@ func chooseRuntimeSettings(rate float64) runtimeSettings {
 
 // applyToProcess skips the settings that the user has made in the environment.
 func (s runtimeSettings) applyToProcess() (previous runtimeSettings) {
-	if os.Getenv("GOMAXPROCS") == "" || os.Getenv(reexecutedVariable) != "" {
+	if os.Getenv("GOMAXPROCS") == "" {
 		previous.coreCount = runtime.GOMAXPROCS(s.coreCount)
 	}
 	if os.Getenv("GOGC") == "" {
@@ -67,4 +65,19 @@ func (p *Peer) TuneRuntime(ctx context.Context) {
 			current.applyToProcess()
 		}
 	}
+}
+
+// prepareThreads restores the default timer slack on threadCount of the scheduler's
+// threads. With several cores, a thread sleeps 3 µs before it steals a goroutine,
+// and a larger slack would leave a session's sender and receiver on one core.
+func prepareThreads(threadCount int) {
+	var started sync.WaitGroup
+	started.Add(threadCount)
+	for range threadCount {
+		go RunWithDefaultTimers(func() {
+			started.Done()
+			started.Wait() // Each goroutine must get a different thread.
+		})
+	}
+	started.Wait()
 }

@@ -3,7 +3,6 @@ package peer
 import (
 	"os"
 	"runtime"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,15 +16,24 @@ const timerSlack = 4 * time.Millisecond
 // defaultTimerSlack is the kernel's.
 const defaultTimerSlack = 50 * time.Microsecond
 
+// reexecutedVariable marks a process whose GOMAXPROCS variable was set by
+// ReexecuteTuned and not by the user.
+const reexecutedVariable = "POLLEN_REEXECUTED"
+
 // ReexecuteTuned replaces the process image with the same program, under two
 // settings that must precede the start of the Go runtime: timerSlack, which threads
 // inherit when they are created, and one core, which TuneRuntime raises when needed.
-// That saves a third of a peer's CPU time (journal/peer-cost.md).
+// That saves 13% or more of a peer's CPU time (journal/peer-cost.md).
 //
 // It returns if the process is already tuned, if the user has set GOMAXPROCS, or on
-// a failure, which costs only the saving. It must be called from an init function:
-// those run on the main thread, the only one that has the parent-death signal.
+// a failure, which costs only the saving. It must be called on the main thread, the
+// only one that has the parent-death signal.
 func ReexecuteTuned() {
+	if os.Getenv(reexecutedVariable) != "" {
+		// Child processes must not inherit them. Unsetenv cannot fail on Linux.
+		_, _ = os.Unsetenv(reexecutedVariable), os.Unsetenv("GOMAXPROCS")
+		return
+	}
 	executable, err := os.Executable()
 	if err != nil || os.Getenv("GOMAXPROCS") != "" {
 		return
@@ -35,22 +43,13 @@ func ReexecuteTuned() {
 	}
 }
 
-// prepareThreads restores the default timer slack on threadCount of the scheduler's
-// threads. With several cores, a thread sleeps 3 µs before it steals a goroutine,
-// and timerSlack would leave a session's sender and receiver on one core.
-func prepareThreads(threadCount int) {
-	var locked sync.WaitGroup
-	locked.Add(threadCount)
-	for range threadCount {
-		go func() {
-			runtime.LockOSThread()
-			defer runtime.UnlockOSThread()
-			_ = setTimerSlack(defaultTimerSlack) // A failure costs only speed.
-			locked.Done()
-			locked.Wait() // Each goroutine must get a different thread.
-		}()
-	}
-	locked.Wait()
+// RunWithDefaultTimers calls task on a thread whose timer slack it restores. The
+// processes that task starts inherit that value.
+func RunWithDefaultTimers(task func()) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	_ = setTimerSlack(defaultTimerSlack) // A failure costs only speed.
+	task()
 }
 
 // setTimerSlack affects the calling thread and those that it creates later.

@@ -2,5 +2,8 @@
 
 package peer
 
-// prepareThreads has nothing to undo: only Linux has a timer slack.
-func prepareThreads(int) {}
+// ReexecuteTuned does nothing, because only Linux has a timer slack.
+func ReexecuteTuned() {}
+
+// RunWithDefaultTimers calls task.
+func RunWithDefaultTimers(task func()) { task() }
