@@ -48,7 +48,7 @@ func (c *readCoalescer) waitForBurst(startTime time.Time) {
 // quicSocket applies a readCoalescer to both methods with which quic-go reads.
 type quicSocket struct {
 	*net.UDPConn
-	batchReader *ipv4.PacketConn // also reads IPv6
+	batchSocket *ipv4.PacketConn // also reads IPv6
 	coalescer   readCoalescer
 }
 
@@ -57,7 +57,7 @@ func newQUICSocket(socket net.PacketConn, uplink uplinkMeter) net.PacketConn {
 	if !ok {
 		return socket
 	}
-	return &quicSocket{UDPConn: udp, batchReader: ipv4.NewPacketConn(udp), coalescer: readCoalescer{uplink: uplink}}
+	return &quicSocket{UDPConn: udp, batchSocket: ipv4.NewPacketConn(udp), coalescer: readCoalescer{uplink: uplink}}
 }
 
 // ReadFrom is used on Windows.
@@ -69,5 +69,5 @@ func (s *quicSocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
 // ReadBatch is used on Linux and macOS.
 func (s *quicSocket) ReadBatch(messages []ipv4.Message, flags int) (int, error) {
 	defer s.coalescer.waitForBurst(time.Now())
-	return s.batchReader.ReadBatch(messages, flags)
+	return s.batchSocket.ReadBatch(messages, flags)
 }

@@ -4,5 +4,5 @@ package transport
 
 import "net"
 
-// newBatchReader returns socket, because Winsock does not support SO_RCVLOWAT.
-func newBatchReader(socket net.Conn) net.Conn { return socket }
+// newBatchSocket returns socket, because Winsock does not support SO_RCVLOWAT.
+func newBatchSocket(socket net.Conn) net.Conn { return socket }

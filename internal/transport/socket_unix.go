@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"slices"
 	"syscall"
 
@@ -16,10 +17,10 @@ import (
 // batchBytes bounds the input that one wake-up waits for. It fits a write of four blocks.
 const batchBytes = 72 << 10
 
-// batchReader is a socket that receives the rest of a partner's write with one wake-up
+// batchSocket is a socket that receives the rest of a partner's write with one wake-up
 // and one system call, however many packets that has (journal/peer-cost.md). It holds no
 // buffer while it waits. Only one goroutine at a time may read.
-type batchReader struct {
+type batchSocket struct {
 	net.Conn
 	raw         syscall.RawConn
 	readAttempt func(descriptor uintptr) (isDone bool) // kept to avoid an allocation
@@ -33,70 +34,87 @@ type batchReader struct {
 	lowWaterMark  int
 }
 
-func newBatchReader(socket net.Conn) net.Conn {
+func newBatchSocket(socket net.Conn) net.Conn {
 	raw := getRawConn(socket)
 	if raw == nil {
 		return socket
 	}
-	r := &batchReader{Conn: socket, raw: raw, lowWaterMark: 1}
-	r.readAttempt = func(descriptor uintptr) bool {
-		r.readErr = r.fillBuffer(int(descriptor))
-		return !errors.Is(r.readErr, unix.EAGAIN)
+	s := &batchSocket{Conn: socket, raw: raw, lowWaterMark: 1}
+	s.readAttempt = func(descriptor uintptr) bool {
+		s.readErr = s.fillBuffer(int(descriptor))
+		return !errors.Is(s.readErr, unix.EAGAIN)
 	}
-	return r
+	return s
 }
 
 // expectBytes enables batching, and announces that at least byteCount bytes follow those
 // that Read has returned.
-func (r *batchReader) expectBytes(byteCount int) {
-	r.isEnabled, r.expectedCount = true, byteCount-len(r.unread)
+func (s *batchSocket) expectBytes(byteCount int) {
+	s.isEnabled, s.expectedCount = true, byteCount-len(s.unread)
 }
 
 // Read stops at the end of a TLS record, because crypto/tls permanently doubles a buffer
 // that holds parts of two.
-func (r *batchReader) Read(destination []byte) (int, error) {
-	if !r.isEnabled {
-		partLength := cmp.Or(r.records.missingCount, recordHeaderBytes-r.records.headerLength)
-		count, err := r.Conn.Read(destination[:min(len(destination), partLength)])
-		return r.records.scanRecord(destination[:count]), err
+func (s *batchSocket) Read(destination []byte) (int, error) {
+	if !s.isEnabled {
+		partLength := cmp.Or(s.records.missingCount, recordHeaderBytes-s.records.headerLength)
+		count, err := s.Conn.Read(destination[:min(len(destination), partLength)])
+		return s.records.scanRecord(destination[:count]), err
 	}
-	if len(r.unread) == 0 {
-		pollErr := r.raw.Read(r.readAttempt)
-		if len(r.unread) == 0 {
-			return 0, cmp.Or(pollErr, r.readErr, io.EOF)
+	if len(s.unread) == 0 {
+		pollErr := s.raw.Read(s.readAttempt)
+		if len(s.unread) == 0 {
+			return 0, cmp.Or(pollErr, os.NewSyscallError("read", s.readErr), io.EOF)
 		}
 	}
-	count := r.records.scanRecord(r.unread[:min(len(destination), len(r.unread))])
-	copy(destination, r.unread[:count])
-	r.setUnread(r.unread[count:])
+	count := s.records.scanRecord(s.unread[:min(len(destination), len(s.unread))])
+	copy(destination, s.unread[:count])
+	s.setUnread(s.unread[count:])
 	return count, nil
 }
 
 // fillBuffer does not block. It sets the low-water mark first, because macOS applies that
 // to read(2) as well as to the poller.
-func (r *batchReader) fillBuffer(descriptor int) error {
-	if mark := max(1, r.records.missingCount, min(r.expectedCount, batchBytes)); mark != r.lowWaterMark {
-		r.lowWaterMark = mark
-		// macOS refuses this once the connection has ended, when no read waits any more.
-		_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, mark)
+func (s *batchSocket) fillBuffer(descriptor int) error {
+	if mark := max(1, s.records.missingCount, min(s.expectedCount, batchBytes)); mark != s.lowWaterMark {
+		s.lowWaterMark = mark
+		setLowWaterMark(descriptor, mark)
 	}
-	r.buffer = getBuffer()
-	*r.buffer = slices.Grow(*r.buffer, batchBytes)
-	buffer := (*r.buffer)[:cap(*r.buffer)]
-	count, err := unix.Read(descriptor, buffer)
-	for errors.Is(err, unix.EINTR) {
-		count, err = unix.Read(descriptor, buffer)
-	}
-	r.setUnread(buffer[:max(count, 0)])
-	r.expectedCount = max(0, r.expectedCount-len(r.unread))
+	s.buffer = getBuffer()
+	*s.buffer = slices.Grow(*s.buffer, batchBytes)
+	buffer := (*s.buffer)[:cap(*s.buffer)]
+	count, err := callUninterrupted(readSocket, descriptor, buffer)
+	s.setUnread(buffer[:count])
+	s.expectedCount = max(0, s.expectedCount-len(s.unread))
 	return err
 }
 
-func (r *batchReader) setUnread(unread []byte) {
-	r.unread = unread
+func (s *batchSocket) setUnread(unread []byte) {
+	s.unread = unread
 	if len(unread) == 0 {
-		bufferPool.Put(r.buffer)
-		r.buffer, r.unread = nil, nil
+		bufferPool.Put(s.buffer)
+		s.buffer, s.unread = nil, nil
+	}
+}
+
+func (s *batchSocket) Write(data []byte) (total int, err error) {
+	pollErr := s.raw.Write(func(descriptor uintptr) (isDone bool) {
+		for err = nil; total < len(data) && err == nil; {
+			var count int
+			count, err = callUninterrupted(writeSocket, int(descriptor), data[total:])
+			total += count
+		}
+		return !errors.Is(err, unix.EAGAIN)
+	})
+	return total, cmp.Or(pollErr, os.NewSyscallError("write", err))
+}
+
+func callUninterrupted(transfer func(int, []byte) (int, error), descriptor int, buffer []byte) (int, error) {
+	for {
+		count, err := transfer(descriptor, buffer)
+		if !errors.Is(err, unix.EINTR) {
+			return max(count, 0), err
+		}
 	}
 }
 

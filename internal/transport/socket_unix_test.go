@@ -71,7 +71,7 @@ func TestLowWaterMarkFollowsRecordsAndDoesNotHideEndOfStream(t *testing.T) {
 	}
 }
 
-func TestBatchReaderWaitsForAWholeWriteAndReturnsSingleRecords(t *testing.T) {
+func TestBatchSocketWaitsForAWholeWriteAndReturnsSingleRecords(t *testing.T) {
 	sender, receiver := connectSockets(t)
 	stream := appendRecord(appendRecord(appendRecord(nil, 20), 9000), 5000)
 	lengths := make(chan int, len(stream))
@@ -102,19 +102,19 @@ func TestBatchReaderWaitsForAWholeWriteAndReturnsSingleRecords(t *testing.T) {
 	}
 }
 
-func TestBatchReaderHoldsNoBufferDuringTheHandshake(t *testing.T) {
+func TestBatchSocketHoldsNoBufferDuringTheHandshake(t *testing.T) {
 	sender, receiver := connectSockets(t)
 	_, err := sender.Write(appendRecord(appendRecord(nil, 20), 20))
 	requireNoError(t, err)
-	reader := newBatchReader(receiver).(*batchReader)
+	reader := newBatchSocket(receiver).(*batchSocket)
 	_, err = readRecord(reader, maxRecordBytes)
 	if err != nil || reader.buffer != nil {
 		t.Errorf("error %v and %d buffered bytes, expected neither", err, len(reader.unread))
 	}
 }
 
-func newEnabledReader(socket net.Conn) *batchReader {
-	reader := newBatchReader(socket).(*batchReader)
+func newEnabledReader(socket net.Conn) *batchSocket {
+	reader := newBatchSocket(socket).(*batchSocket)
 	reader.expectBytes(0)
 	return reader
 }

@@ -112,7 +112,7 @@ func (e *Endpoint) newTCPStream(socket host.TCPSocket) *tcpStream {
 	if e.config.Meter != nil {
 		stream.batcher.Conn = e.config.Meter.WrapTCP(socket)
 	} else if e.isMember() {
-		stream.batcher.Conn = newBatchReader(socket)
+		stream.batcher.Conn = newBatchSocket(socket)
 	}
 	return stream
 }

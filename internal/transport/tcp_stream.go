@@ -48,7 +48,7 @@ func (s *tcpStream) encryptRecords(data []byte) error {
 	return err
 }
 
-// expectBytes calls that method of a batchReader, if the stream has one.
+// expectBytes calls that method of a batchSocket, if the stream has one.
 func (s *tcpStream) expectBytes(byteCount int) {
 	if reader, ok := s.batcher.Conn.(interface{ expectBytes(byteCount int) }); ok {
 		reader.expectBytes(byteCount)
