@@ -85,3 +85,12 @@ func TestBacklogLimitFollowsTheCommitRate(t *testing.T) {
 		}
 	})
 }
+
+func TestScansOfManyFilesAreRarerDuringTheDownload(t *testing.T) {
+	for state, expected := range map[State]time.Duration{Downloading: 6 * time.Second, Complete: minScanInterval} {
+		store := Store{config: Config{Header: manifest.Header{FileCount: 600}}, status: Status{State: state}}
+		if actual := store.computeScanInterval(time.Millisecond); actual != expected {
+			t.Errorf("%s: interval = %v, expected %v", state, actual, expected)
+		}
+	}
+}

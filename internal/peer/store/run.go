@@ -17,6 +17,8 @@ const (
 	scanIdleRatio   = 500
 	minScanInterval = 2 * time.Second
 	maxScanInterval = time.Minute
+	// downloadScanIntervalPerFile makes scans rarer until the store claims to be complete.
+	downloadScanIntervalPerFile = 10 * time.Millisecond
 	// urgentCommitRatio makes a commit immediate once it would add this fraction
 	// to the holdings, so that a new member soon has pieces to swap.
 	urgentCommitRatio = 8
@@ -41,7 +43,7 @@ func (s *Store) Run(ctx context.Context) {
 		case <-scanTimer.C:
 			start := time.Now()
 			err = s.scanOutput()
-			scanTimer.Reset(min(max(minScanInterval, scanIdleRatio*time.Since(start)), maxScanInterval))
+			scanTimer.Reset(s.computeScanInterval(time.Since(start)))
 		case <-scrubTicker.C:
 			err = s.scrubBatch()
 		case <-s.wakeup:
@@ -61,6 +63,14 @@ func (s *Store) Run(ctx context.Context) {
 			s.wakeup.Notify()
 		}
 	}
+}
+
+func (s *Store) computeScanInterval(scanDuration time.Duration) time.Duration {
+	interval := max(minScanInterval, scanIdleRatio*scanDuration)
+	if s.status.State == Downloading {
+		interval = max(interval, time.Duration(s.config.Header.FileCount)*downloadScanIntervalPerFile)
+	}
+	return min(interval, maxScanInterval)
 }
 
 func (s *Store) scanOutput() error {
