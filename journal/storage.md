@@ -30,6 +30,30 @@ It shortens the tail by about 20 ms; its effect on throughput is within the nois
 
 **A wrong guess:** that syncs are a large share of a peer's CPU with the 48 GB manifest, so that rarer commits would cut it. In one swarm at 20 Mbit/s, six peers committing every 0.4 s used 4.5-4.7% of a core. Six committing every 10 s used 4.4-4.7% and downloaded 3% less. The interval stays at one trading round.
 
+## One flush for each commit
+
+A commit synced its files one after another. That was invisible on a virtual disk, but with 20 ms for each flush a member committed 50 files a second, whatever its link.
+
+| Option | Verdict |
+|---|---|
+| Pass each file to the drive, then flush the drive once | Chosen for macOS and Windows. Apple's fcntl(2) guarantees that `F_FULLFSYNC` persists what `fsync` passed to the same device. Microsoft documents `FLUSH_FLAGS_NO_SYNC` as data and metadata without the drive's flush. Neither ran on real hardware; the crash test runs on a model of it |
+| The same with `sync_file_range` | It writes no metadata, so a filled hole would not be durable |
+| `syncfs` | As above |
+| Eight concurrent `fdatasync` calls | Chosen for Linux, which merges concurrent flushes |
+
+Eight real members at 50 Mbit/s, 96 MB in 600 files on ext4, both builds at the same time on four cores of a loaded machine. The lab's delay lets concurrent flushes overlap perfectly, which flatters the change: a drive makes a late one wait for two.
+
+| Flush | Build | Stretch p50, by seed | Stretch p90 | Origin copies |
+|---|---|---|---|---|
+| 20 ms | Serial | 1.79, 1.79, 1.77 | 2.00, 2.00, 2.08 | 2.94, 2.99, 3.46 |
+| 20 ms | Concurrent, with back pressure | 1.17, 1.16, 1.14 | 1.20, 1.35, 1.22 | 1.06, 1.14, 1.07 |
+| The disk's own | Serial | 1.02, 1.03 | 1.08, 1.11 | 1.07, 1.07 |
+| The disk's own | Concurrent, with back pressure | 1.01, 1.02 | 1.03, 1.08 | 1.06, 1.06 |
+
+In the run with 1.35, the origin got a SIGKILL that the scenario did not contain. Its sender was not found.
+
+**Back pressure.** Blocking `WritePiece` would stop a session's reader, and its partner would drop the member as stalled. So the member declines new swaps instead. A fixed limit is either a minute of work for a USB stick or too little for an SSD, so the limit is one second at the last commit's rate. It was not measured alone: the lab cannot limit a disk's bandwidth.
+
 ## Proofs
 
 Storing each piece's proof would cost about 1 kB per piece and one more file to sync in each commit. With the piece hashes in the file table (0.012% of the festival pack) the peer computes any proof from the hashing that it does before an upload anyway. The same hashes tell a correction which pieces to keep without reading them, so a member does not download what it already has while it hashes 48 GB.
