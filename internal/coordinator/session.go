@@ -124,6 +124,7 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 	if byteCount := computeProbeBytes(snapshot.Catalog); byteCount > 0 && register.Report.UploadRate == 0 {
 		session.probe, registration.ProbeBytes = &probe{roundTrip: conn.HandshakeDuration()}, byteCount
 	}
+	registration.AddressProof = wire.SignAddress(c.config.Endpoint.Identity(), session.member, conn.RemoteAddress().Addr())
 	registration.Fallback = c.directory.pickFallbackContacts(snapshot.Catalog, session.member, conn.RemoteAddress().Addr(), register.ListenPort)
 	session.pushDocuments(snapshot, registration)
 	err = c.receiveMemberMessages(ctx, session)
@@ -169,7 +170,7 @@ func (c *Coordinator) handleMemberMessage(session *session, message wire.Message
 		session.outbox.Enqueue(c.directory.pickCandidates(session, message))
 	case *wire.Signal:
 		if target := c.directory.findOutbox(message.Target, true); target != nil {
-			target.Enqueue(&wire.Signal{Target: message.Target, Source: session.getContact()})
+			target.Enqueue(&wire.Signal{Target: message.Target, Source: session.getContact(), Search: message.Search})
 		}
 	case *wire.Document:
 		return c.acceptDocument(message)

@@ -42,7 +42,7 @@ type Conn struct {
 	remote        identity.Remote
 	remoteAddress netip.AddrPort
 	established   time.Time
-	isReversed    bool // dialled by Answer
+	serverName    string // tells how the connection was dialled
 	priority      atomic.Uint32
 	flow          *uplink.Flow // nil on a server
 
@@ -66,7 +66,7 @@ func (e *Endpoint) newConn(stream stream, state tls.ConnectionState, address net
 	}
 	conn = &Conn{endpoint: e, stream: stream, remoteAddress: convertAddress(address), established: time.Now(), done: make(chan struct{})}
 	conn.sendSlot = make(semaphore, 1)
-	conn.reader.conn, conn.isReversed = conn, state.ServerName == reverseDialName
+	conn.reader.conn, conn.serverName = conn, state.ServerName
 	conn.remote, err = identity.ParseRemote(state)
 	if err == nil {
 		if e.isMember() {

@@ -37,9 +37,14 @@ var (
 
 // Connect opens a connection to member. Where remote cannot be dialled it calls
 // signal, which must make the member call Answer. ctx should have a deadline.
-func (e *Endpoint) Connect(ctx context.Context, member identity.MemberID, remote wire.Route, signal func() error) (conn *Conn, err error) {
+func (e *Endpoint) Connect(ctx context.Context, member identity.MemberID, remote wire.Route, signal func() error) (*Conn, error) {
+	return e.connectMember(ctx, member, func(ctx context.Context) (*Conn, error) { return e.connectByRoute(ctx, member, remote, signal) })
+}
+
+// connectMember calls connect within the endpoint's limits, and verifies that it reached member.
+func (e *Endpoint) connectMember(ctx context.Context, member identity.MemberID, connect func(context.Context) (*Conn, error)) (conn *Conn, err error) {
 	err = e.admitOutbound(ctx, func(ctx context.Context) error {
-		conn, err = e.connectByRoute(ctx, member, remote, signal)
+		conn, err = connect(ctx)
 		if err != nil {
 			return err
 		}
@@ -140,7 +145,7 @@ func (e *Endpoint) acceptAnswered(conn *Conn, member identity.MemberID) error {
 
 // dispatchInbound passes a connection that the remote node dialled to Connect or to Accept.
 func (e *Endpoint) dispatchInbound(conn *Conn) {
-	if !conn.isReversed {
+	if conn.serverName != reverseDialName {
 		e.arrivals.deliverValue(conn.remote.Member, struct{}{})
 		e.enqueueAccepted(conn)
 	} else if !e.reverseDials.deliverValue(conn.remote.Member, conn) {

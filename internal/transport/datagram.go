@@ -3,6 +3,7 @@ package transport
 import (
 	"encoding/binary"
 	"errors"
+	"iter"
 	"net"
 	"net/netip"
 
@@ -24,11 +25,13 @@ const (
 	kindObserve datagramKind = iota + 1
 	// kindObserved answers with that address and the request's key.
 	kindObserved
-	// kindOpen only opens the sender's NAT. Nobody reads it.
+	// kindOpen opens the NAT of the member that dials. Its key is both member numbers.
 	kindOpen
 	// kindReady opens the NAT of the member that called Answer, and invites a
 	// QUIC handshake. Its key is both member numbers.
 	kindReady
+	// kindTestFilter is kindObserve with the answer sent from another port.
+	kindTestFilter
 )
 
 // datagramBytes is the size of every kind, so a response is no larger than its request.
@@ -65,20 +68,37 @@ func decodeDatagram(data []byte) (datagram, bool) {
 func (e *Endpoint) answerObservations() {
 	total := rate.NewLimiter(observationsPerSecond, observationsPerSecond)
 	sources := newKeyedLimiter[netip.Prefix](sourceObservationsPerSecond, sourceObservationsPerSecond)
-	buffer := make([]byte, datagramBytes+1)
-	for {
-		length, sender, err := e.udp.ReadFrom(buffer)
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		if err != nil {
-			continue // Windows reports an oversized datagram as an error.
-		}
-		source := convertAddress(sender)
-		request, ok := decodeDatagram(buffer[:length])
-		if ok && request.kind == kindObserve && sources.allowEvent(getSource(source.Addr())) && total.Allow() && e.chargeDatagram(datagramBytes) {
+	senders := map[datagramKind]net.PacketConn{kindObserve: e.udp}
+	// Without the second socket, members conclude that their NAT filters by port, which is safe.
+	otherPort, err := e.config.Host.Network.ListenUDP(e.address.Addr())
+	if err == nil {
+		defer otherPort.Close()
+		senders[kindTestFilter] = otherPort
+	}
+	for request, source := range readDatagrams(e.udp) {
+		sender := senders[request.kind]
+		if sender != nil && sources.allowEvent(getSource(source.Addr())) && total.Allow() && e.chargeDatagram(datagramBytes) {
 			answer := datagram{datagramID{kindObserved, request.key}, source}
-			_, _ = e.udp.WriteTo(answer.encode(), sender) // The member repeats its request.
+			_, _ = sender.WriteTo(answer.encode(), net.UDPAddrFromAddrPort(source)) // The member repeats its request.
+		}
+	}
+}
+
+// readDatagrams yields each valid datagram with its source, until socket is closed.
+func readDatagrams(socket net.PacketConn) iter.Seq2[datagram, netip.AddrPort] {
+	return func(yield func(datagram, netip.AddrPort) bool) {
+		buffer := make([]byte, datagramBytes+1)
+		for {
+			length, source, err := socket.ReadFrom(buffer)
+			if errors.Is(err, net.ErrClosed) {
+				return
+			}
+			if err != nil {
+				continue // Windows reports an oversized datagram as an error.
+			}
+			if received, ok := decodeDatagram(buffer[:length]); ok && !yield(received, convertAddress(source)) {
+				return
+			}
 		}
 	}
 }
@@ -96,7 +116,7 @@ func (e *Endpoint) dispatchDatagrams() {
 			return
 		}
 		if received, ok := decodeDatagram(buffer[:length]); ok {
-			if received.kind == kindReady {
+			if received.kind != kindObserved {
 				received.address = convertAddress(source)
 			}
 			e.datagrams.deliverValue(received.datagramID, received.address)

@@ -12,9 +12,9 @@ import (
 
 const (
 	dialBackTimeout = 2500 * time.Millisecond
-	// unlikelyDialBackTimeout applies behind a NAT that is not known to forward
-	// the port. It is two intercontinental round trips.
-	unlikelyDialBackTimeout = 600 * time.Millisecond
+	// unlikelyAnswerTimeout ends the wait for a packet that a NAT has probably
+	// dropped. It is two intercontinental round trips.
+	unlikelyAnswerTimeout = 600 * time.Millisecond
 	// maxDialBackCount per connection covers the listening port and a mapped one.
 	maxDialBackCount = 2
 	// dialBackSYNBytes pays for the SYN segments of an unanswered attempt.
@@ -37,7 +37,7 @@ func (e *Endpoint) requestDialBack(ctx context.Context, coordinator *Conn, port 
 	}
 	timeout := dialBackTimeout
 	if isUnlikely {
-		timeout = unlikelyDialBackTimeout
+		timeout = unlikelyAnswerTimeout
 	}
 	select {
 	case <-arrived:

@@ -85,7 +85,9 @@ type Endpoint struct {
 	dialBacks         waiterMap[dialBackToken, struct{}]
 	reverseDials      waiterMap[identity.MemberID, *Conn]
 	arrivals          waiterMap[identity.MemberID, struct{}]
-	pendingAnswers    sync.Map // The keys are the wire.Contact values of the running calls of Answer.
+	searchSlots       semaphore
+	searchEntries     *rate.Limiter // router entries that port searches may create
+	pendingAnswers    sync.Map      // The keys are the wire.Contact values of the running calls of Answer.
 
 	ctx    context.Context // ends with Close
 	cancel context.CancelFunc
@@ -120,6 +122,8 @@ func Listen(config Config) (*Endpoint, error) {
 		dialRate:          rate.NewLimiter(rate.Limit(config.Limits.DialsPerSecond), config.Limits.Handshakes),
 		dialSlots:         make(semaphore, config.Limits.Handshakes),
 		memberConnections: newKeyedLimiter[identity.MemberID](memberConnectionsPerSecond, memberConnectionBurst),
+		searchSlots:       make(semaphore, maxConcurrentSearches),
+		searchEntries:     rate.NewLimiter(searchEntriesPerSecond, searchEntryBurst),
 		largeFrames:       newFairPool[identity.MemberID](largeFrameBytes),
 	}
 	e.tlsConfig.NextProtos = []string{wire.Protocol, versionProtocol, firstProtocol}
@@ -140,6 +144,9 @@ func Listen(config Config) (*Endpoint, error) {
 
 // Address returns the listening address.
 func (e *Endpoint) Address() netip.AddrPort { return e.address }
+
+// Identity returns the identity with which the endpoint authenticates.
+func (e *Endpoint) Identity() *identity.Identity { return e.config.Identity }
 
 // Uplink returns the pacer of a member's endpoint, and nil for other roles.
 func (e *Endpoint) Uplink() *uplink.Pacer { return e.pacer }

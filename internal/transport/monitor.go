@@ -60,7 +60,7 @@ func (e *Endpoint) monitorNetwork() {
 // isProvisional reports whether a temporary condition may have made the route worse than it is.
 func (l *location) isProvisional(resetTime time.Time) bool {
 	sinceReset := l.discoveryTime.Sub(resetTime)
-	return l.isInconclusive || (l.route.Reachability == wire.Restricted && sinceReset > 0 && sinceReset < staleMappingLifetime)
+	return l.isInconclusive || (l.route.Reachability != wire.Public && !l.route.Reachability.IsCone() && sinceReset > 0 && sinceReset < staleMappingLifetime)
 }
 
 func (e *Endpoint) resetNetwork(stale *location) {
@@ -103,7 +103,7 @@ func (e *Endpoint) hasAddressChanged(previous *location, shouldObserve bool) boo
 	if previous.route.Reachability == wire.Public {
 		return observation.Addr() != previous.route.Public.Addr()
 	}
-	return observation.Addr() != previous.route.UDP.Addr() || (previous.route.Reachability == wire.Punchable && observation != previous.route.UDP)
+	return observation.Addr() != previous.route.UDP.Addr() || (previous.route.Reachability.IsCone() && observation != previous.route.UDP)
 }
 
 // activity is the result of one check of the traffic from partners.

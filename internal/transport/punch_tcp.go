@@ -26,7 +26,7 @@ const (
 
 func canPunchTCP(local, remote wire.Route) bool {
 	preservesPort := func(route wire.Route) bool {
-		return route.Reachability == wire.Punchable && route.UDP.Port() == route.Local.Port()
+		return route.Reachability.IsCone() && route.UDP.Port() == route.Local.Port()
 	}
 	return canSharePort && preservesPort(local) && preservesPort(remote)
 }

@@ -19,6 +19,8 @@ const (
 	observationTimeout = 2 * time.Second
 	// maxObserverCount servers are asked, and two answers decide.
 	maxObserverCount = 3
+	// maxSequentialGap is the largest distance between two mappings of a NAT that counts as sequential.
+	maxSequentialGap = 64
 	// ipv6RouteProbe is a documentation address, used only to look up the default route.
 	ipv6RouteProbe = "[2001:db8::1]:9"
 )
@@ -29,8 +31,15 @@ type location struct {
 	coordinator   netip.AddrPort
 	source        netip.Addr // the local address of packets to coordinator
 	discoveryTime time.Time
-	// isInconclusive reports that route rests on a missing answer, which an outage could explain.
+	classification
+}
+
+// classification is what the tests of a route reveal beyond its class.
+type classification struct {
+	// isInconclusive reports that the class rests on a missing answer, which an outage could explain.
 	isInconclusive bool
+	// isSequential reports a symmetric NAT whose next port is predictable.
+	isSequential bool
 }
 
 // Route returns the result of the last DiscoverRoute or SetRoute.
@@ -49,15 +58,15 @@ func (e *Endpoint) DiscoverRoute(ctx context.Context, coordinator *Conn, observe
 	if source != route.Public.Addr() {
 		route.Local = netip.AddrPortFrom(source, port)
 	}
-	isInconclusive := false
+	var details classification
 	// A member in the coordinator's own private network needs no test.
 	if route.Local.IsValid() || isGlobal(source) {
-		isInconclusive = e.classifyRoute(ctx, coordinator, otherServers, &route)
+		details = e.classifyRoute(ctx, coordinator, otherServers, &route)
 	}
 	if previous := e.Route(); previous.Public.IsValid() && (ctx.Err() != nil || coordinator.IsClosed()) {
 		return previous // classifyRoute was interrupted, so route may be wrong.
 	}
-	previous := e.location.Swap(&location{route, coordinator.remoteAddress, source, time.Now(), isInconclusive})
+	previous := e.location.Swap(&location{route, coordinator.remoteAddress, source, time.Now(), details})
 	// A reset from the coordinator can lead here before monitorNetwork has seen the new address.
 	if previous.coordinator == coordinator.remoteAddress && previous.route.Public.Addr() != route.Public.Addr() {
 		e.abortConnections(coordinator)
@@ -65,30 +74,56 @@ func (e *Endpoint) DiscoverRoute(ctx context.Context, coordinator *Conn, observe
 	return route
 }
 
-func (e *Endpoint) classifyRoute(ctx context.Context, coordinator *Conn, otherServers []string, route *wire.Route) (isInconclusive bool) {
-	if port, ok := e.findReachablePort(ctx, coordinator, route.Local.IsValid()); ok {
+func (e *Endpoint) classifyRoute(ctx context.Context, coordinator *Conn, otherServers []string, route *wire.Route) classification {
+	isPermissive := sync.OnceValue(func() bool { return e.acceptsOtherPorts(ctx, coordinator.remoteAddress) })
+	if route.Local.IsValid() {
+		e.startTask(func() { isPermissive() }) // Its timeout overlaps that of the dial-back.
+	}
+	port, isReachable := e.findReachablePort(ctx, coordinator, route.Local.IsValid(), isPermissive)
+	if isReachable {
 		route.Public = netip.AddrPortFrom(route.Public.Addr(), port)
-		return false
+		return classification{}
 	}
 	if source := e.findSourceAddress(netip.MustParseAddrPort(ipv6RouteProbe)); source.Is6() && isGlobal(source) {
 		route.IPv6 = netip.AddrPortFrom(source, e.address.Port())
 	}
-	route.Reachability = wire.Restricted
 	observations := e.collectObservedAddresses(ctx, e.resolveObservers(ctx, coordinator.remoteAddress, otherServers))
-	if len(observations) > 0 {
-		route.UDP = observations[0]
+	details := classifyMapping(observations, route)
+	if route.Reachability == wire.Punchable && isPermissive() {
+		route.Reachability = wire.Permissive
 	}
-	// With one observation, a preserved port is the only evidence of a stable mapping.
-	if (len(observations) > 1 && observations[0] == observations[1]) || (len(observations) == 1 && observations[0].Port() == e.address.Port()) {
+	details.isInconclusive = details.isInconclusive || !route.Local.IsValid()
+	return details
+}
+
+// classifyMapping sets the class and the UDP address of route, whose Public has the listening port.
+func classifyMapping(observations []netip.AddrPort, route *wire.Route) (details classification) {
+	route.Reachability = wire.Restricted
+	if len(observations) == 0 {
+		return classification{isInconclusive: true}
+	}
+	first, last := observations[0], observations[len(observations)-1]
+	route.UDP = first
+	switch {
+	case len(observations) == 1 && first.Port() != route.Public.Port():
+		details.isInconclusive = true // Only a preserved port would be evidence of a stable mapping.
+	case first == last:
 		route.Reachability = wire.Punchable
+	case first.Addr() == route.Public.Addr() && last.Addr() == first.Addr(): // Probes go to that address only.
+		route.Reachability = wire.Symmetric
+		details.isSequential = min(first.Port()-last.Port(), last.Port()-first.Port()) <= maxSequentialGap
 	}
-	return !route.Local.IsValid() || (route.Reachability == wire.Restricted && len(observations) < 2)
+	return details
 }
 
 // findReachablePort returns an external port at which inbound TCP arrives.
-func (e *Endpoint) findReachablePort(ctx context.Context, coordinator *Conn, isTranslated bool) (uint16, bool) {
+func (e *Endpoint) findReachablePort(ctx context.Context, coordinator *Conn, isTranslated bool, isPermissive func() bool) (uint16, bool) {
 	mappedPort := uint16(e.mappedPort.Load())
-	if port := cmp.Or(mappedPort, e.address.Port()); e.requestDialBack(ctx, coordinator, port, isTranslated && mappedPort == 0) {
+	port, isUnmapped := cmp.Or(mappedPort, e.address.Port()), isTranslated && mappedPort == 0
+	// If the connection to the coordinator left from the listening port, a NAT that
+	// filters by address alone admits the dial-back, but no member.
+	mayBeMisleading := isUnmapped && canSharePort
+	if e.requestDialBack(ctx, coordinator, port, isUnmapped) && (!mayBeMisleading || !isPermissive()) {
 		return port, true
 	}
 	if !e.config.PortMapping || !isTranslated || mappedPort != 0 {
@@ -161,16 +196,25 @@ func (e *Endpoint) collectObservedAddresses(ctx context.Context, observers []net
 
 // observeAddress returns the UDP socket's address as observer sees it, or zero without an answer.
 func (e *Endpoint) observeAddress(ctx context.Context, observer netip.AddrPort) netip.AddrPort {
+	return e.requestObservation(ctx, kindObserve, observer, observationTimeout)
+}
+
+// acceptsOtherPorts reports whether the NAT passes a datagram from a port of observer that was never contacted.
+func (e *Endpoint) acceptsOtherPorts(ctx context.Context, observer netip.AddrPort) bool {
+	return e.requestObservation(ctx, kindTestFilter, observer, unlikelyAnswerTimeout).IsValid()
+}
+
+func (e *Endpoint) requestObservation(ctx context.Context, kind datagramKind, observer netip.AddrPort, timeout time.Duration) netip.AddrPort {
 	if e.startQUIC() != nil {
 		return netip.AddrPort{}
 	}
-	ctx, cancel := context.WithTimeout(ctx, observationTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	answerID := datagramID{kindObserved, rand.Uint64()}
 	answer, _ := e.datagrams.addWaiter(answerID)
 	defer e.datagrams.removeWaiter(answerID)
 	observation, _ := repeatUntilDelivery(ctx, answer, func(int) error {
-		e.sendDatagram(datagramID{kindObserve, answerID.key}, observer)
+		e.sendDatagram(datagramID{kind, answerID.key}, observer)
 		return nil
 	})
 	return observation

@@ -64,7 +64,7 @@ func TestDialBackReachesOnlyTheRequester(t *testing.T) {
 }
 
 func TestDiscoverRouteComparesTwoViews(t *testing.T) {
-	for portShift, expected := range []wire.Reachability{wire.Punchable, wire.Restricted} {
+	for portShift, expected := range []wire.Reachability{wire.Permissive, wire.Restricted} {
 		// The coordinator is not in Receive, so no dial-back arrives.
 		initiated, _ := connectToCoordinator(t)
 		member := initiated.endpoint
@@ -143,7 +143,7 @@ func TestChangeDetector(t *testing.T) {
 }
 
 func FuzzDecodeDatagram(f *testing.F) {
-	f.Add(datagram{makeReadyID(1, 2), netip.MustParseAddrPort("192.0.2.1:7400")}.encode())
+	f.Add(datagram{makePunchID(kindReady, 1, 2), netip.MustParseAddrPort("192.0.2.1:7400")}.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, ok := decodeDatagram(data); ok && !bytes.Equal(decoded.encode(), data) {
 			t.Errorf("%x encodes again as %x", data, decoded.encode())

@@ -53,6 +53,11 @@ func listenUDP(address *net.UDPAddr) (*net.UDPConn, error) {
 	}
 }
 
+// ListenUDP implements host.Network.
+func (SystemNetwork) ListenUDP(address netip.Addr) (net.PacketConn, error) {
+	return new(net.ListenConfig).ListenPacket(context.Background(), "udp", netip.AddrPortFrom(address, 0).String())
+}
+
 // DialTCP implements host.Network.
 func (SystemNetwork) DialTCP(ctx context.Context, source, target netip.AddrPort) (host.TCPSocket, error) {
 	local := &net.TCPAddr{Port: int(source.Port())}

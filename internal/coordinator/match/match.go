@@ -48,7 +48,7 @@ type Matcher struct {
 	config  Config
 	random  *rand.Rand
 	entries map[identity.MemberID]*matchEntry
-	pools   [wire.ReachabilityCount]ratePool
+	pool    ratePool
 	routers routerIndex
 	// missing sums the missing part of the pack over each class.
 	missing [wire.ReachabilityCount]int
@@ -70,7 +70,7 @@ func (m *Matcher) Put(contact wire.Contact) {
 	m.Remove(contact.Member)
 	entry := &matchEntry{contact: contact}
 	m.entries[contact.Member] = entry
-	m.pools[contact.Route.Reachability].addEntry(entry)
+	m.pool.addEntry(entry)
 	m.routers.addEntry(entry)
 }
 
@@ -82,7 +82,7 @@ func (m *Matcher) Remove(member identity.MemberID) {
 	}
 	m.SetProgress(member, wire.FullProgress)
 	delete(m.entries, member)
-	m.pools[entry.contact.Route.Reachability].removeEntry(entry)
+	m.pool.removeEntry(entry)
 	m.routers.removeEntry(entry)
 }
 
@@ -106,17 +106,11 @@ func (m *Matcher) PickCandidates(requester wire.Contact, count int, skip func(id
 // skip returns false. The requester need not be in the Matcher.
 func (m *Matcher) PickCandidate(requester wire.Contact, skip func(identity.MemberID) bool) (wire.Contact, bool) {
 	isEligible := func(entry *matchEntry) bool {
-		return entry.contact.Member != requester.Member && !skip(entry.contact.Member)
+		return entry.contact.Member != requester.Member && requester.Route.CanConnect(entry.contact.Route) && !skip(entry.contact.Member)
 	}
-	preferred := m.chooseReachability(requester.Route.Reachability)
-	for offset := range wire.Reachability(wire.ReachabilityCount) {
-		class := (preferred + offset) % wire.ReachabilityCount
-		if !requester.Route.CanConnect(wire.Route{Reachability: class}) {
-			continue
-		}
-		if entry := m.pickFromPool(&m.pools[class], requester.UploadRate, isEligible); entry != nil {
-			return entry.contact, true
-		}
+	entry := m.pickFromPool(&m.pool, requester.UploadRate, isEligible)
+	if entry != nil {
+		return entry.contact, true
 	}
 	for _, entry := range m.routers[requester.Route.Public.Addr()] {
 		if requester.Route.SharesRouter(entry.contact.Route) && isEligible(entry) {
@@ -124,25 +118,6 @@ func (m *Matcher) PickCandidate(requester wire.Contact, skip func(identity.Membe
 		}
 	}
 	return wire.Contact{}, false
-}
-
-// chooseReachability samples the class of the next candidate. Restricted members
-// can pair with public members only, so a share of those is reserved for them.
-// The rest mix with punchable members.
-func (m *Matcher) chooseReachability(requester wire.Reachability) wire.Reachability {
-	publicCount := float64(m.pools[wire.Public].size())
-	reservedCount := min(max(float64(m.pools[wire.Restricted].size()), m.ComputeQuotaShare(wire.Public)*publicCount), MaxQuotaShare*publicCount)
-	spareCount := publicCount - reservedCount
-	switch {
-	case requester == wire.Restricted:
-		return wire.Public
-	case requester == wire.Public && m.random.Float64()*publicCount < reservedCount:
-		return wire.Restricted
-	case m.random.Float64()*(spareCount+float64(m.pools[wire.Punchable].size())) < spareCount:
-		return wire.Public
-	default:
-		return wire.Punchable
-	}
 }
 
 // pickFromPool samples a group, and moves to the enclosing one while the group

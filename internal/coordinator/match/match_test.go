@@ -51,26 +51,26 @@ func TestMatcherPrefersOwnRateAndStillCrossesGroups(t *testing.T) {
 	}
 }
 
-func TestMatcherReservesPublicMembersForRestrictedOnes(t *testing.T) {
-	matcher := NewMatcher(Config{}, rand.New(rand.NewPCG(1, 2)))
-	for class, count := range []int{wire.Public: 40, wire.Punchable: 130, wire.Restricted: 30} {
-		for range count {
-			matcher.Put(wire.Contact{Member: identity.MemberID(matcher.Len() + 1), Route: wire.Route{Reachability: wire.Reachability(class)}})
-		}
+func TestMatcherMixesTheClassesThatTheRequesterCanReach(t *testing.T) {
+	ipv6 := netip.MustParseAddrPort("[2001:db8::1]:1")
+	routes := []wire.Route{
+		{Reachability: wire.Public},
+		{Reachability: wire.Permissive},
+		{Reachability: wire.Punchable},
+		{Reachability: wire.Symmetric},
+		{Reachability: wire.Symmetric, IPv6: ipv6},
+		{Reachability: wire.Restricted, IPv6: ipv6},
 	}
-	for _, test := range []struct {
-		requester, candidate wire.Reachability
-		minimum, maximum     float64
-	}{
-		{wire.Restricted, wire.Public, 1, 1},
-		{wire.Public, wire.Restricted, 0.7, 0.8},
-		{wire.Punchable, wire.Public, 0.04, 0.1},
-		{wire.Punchable, wire.Restricted, 0, 0},
-	} {
-		requester := wire.Contact{Route: wire.Route{Reachability: test.requester}}
-		actual := measureCandidateShare(matcher, requester, func(c wire.Contact) bool { return c.Route.Reachability == test.candidate })
-		if actual < test.minimum || actual > test.maximum {
-			t.Errorf("%+v: share = %.3f", test, actual)
+	matcher := NewMatcher(Config{}, rand.New(rand.NewPCG(1, 2)))
+	for index := range 100 * len(routes) {
+		matcher.Put(wire.Contact{Member: identity.MemberID(index + 1), Route: routes[index%len(routes)]})
+	}
+	for requester, expected := range []string{"111111", "111110", "111000", "111000", "111010", "100000"} {
+		for candidate, route := range routes {
+			actual := measureCandidateShare(matcher, wire.Contact{Route: routes[requester]}, func(c wire.Contact) bool { return c.Route == route })
+			if isExpected := expected[candidate] == '1'; (isExpected && actual < 0.1) || (!isExpected && actual > 0) {
+				t.Errorf("requester %+v: share of %+v = %.3f", routes[requester], route, actual)
+			}
 		}
 	}
 }
@@ -83,7 +83,7 @@ func TestMatcherReturnsExactlyTheEligibleMembers(t *testing.T) {
 		return wire.Contact{
 			Member:     identity.MemberID(rapid.IntRange(1, routerGroupLimit).Draw(t, "member")),
 			UploadRate: rapid.Int64().Draw(t, "rate"),
-			Route:      wire.Route{Reachability: wire.Reachability(rapid.ByteMax(2).Draw(t, "class")), Public: address, Local: address},
+			Route:      wire.Route{Reachability: wire.Reachability(rapid.ByteMax(wire.ReachabilityCount-1).Draw(t, "class")), Public: address, Local: address},
 		}
 	})
 	rapid.Check(t, func(t *rapid.T) {

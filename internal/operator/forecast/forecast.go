@@ -165,18 +165,13 @@ func (m *model) assignFirstPieces() (byteCount float64) {
 }
 
 func (m *model) estimateCompletions() {
-	// A member that can pair only with reachable ones uses up the whole upload of one of them.
-	nat := m.plan.Scenario.NAT
-	reachableCount := (1 - nat.PortPreserving - nat.Symmetric - nat.UDPBlocked) * sampleSize
+	supply := newPartnerSupply(m.plan.Scenario.NAT)
 	for index := range m.estimates {
 		e := &m.estimates[index]
 		swapRate := min(e.Upload, e.Download) * swapEfficiency
 		downloadRate := min(e.Download, e.Upload+m.BudgetRate) * originEfficiency
-		if e.NAT != scenario.NATNone && (e.NAT != scenario.NATPortPreserving || !nat.Punching) {
-			reachableCount--
-			if reachableCount < 0 {
-				swapRate = 0
-			}
+		if !supply.reservePartner(e.NAT) {
+			swapRate = 0
 		}
 		computeShortfall := func(end time.Duration) float64 {
 			seconds := (e.OnlineTime(end) - e.OnlineTime(e.firstPiece)).Seconds()

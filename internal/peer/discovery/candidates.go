@@ -90,7 +90,7 @@ func (s *Service) prepareSelection(content wire.ContentID, skip func(identity.Me
 	s.mutex.Lock()
 	excluded := make(map[identity.MemberID]bool, len(s.book.entries))
 	for member, entry := range s.book.entries {
-		excluded[member] = now.Before(entry.retryAt)
+		excluded[member] = now.Before(entry.retryAt) || (self.Route.NeedsPortSearch(entry.contact.Route) && !s.config.Endpoint.CanSearchPorts())
 	}
 	s.mutex.Unlock()
 	for member, isDelayed := range excluded {

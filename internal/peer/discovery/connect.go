@@ -29,9 +29,7 @@ func (s *Service) Connect(ctx context.Context, content wire.ContentID, skip func
 		if err != nil {
 			return nil, err
 		}
-		attemptContext, cancel := context.WithTimeout(ctx, connectTimeout)
-		conn, err := s.config.Endpoint.Connect(attemptContext, candidate.Member, candidate.Route, s.newSignaller(candidate.Member))
-		cancel()
+		conn, err := s.connectCandidate(ctx, candidate)
 		s.mutex.Lock()
 		s.book.recordAttempt(candidate.Member, err == nil || ctx.Err() != nil || errors.Is(err, transport.ErrAlreadyConnected), time.Now())
 		s.mutex.Unlock()
@@ -42,27 +40,37 @@ func (s *Service) Connect(ctx context.Context, content wire.ContentID, skip func
 	}
 }
 
-// newSignaller returns a function that signals target, over another path at each
+func (s *Service) connectCandidate(ctx context.Context, candidate wire.Contact) (*transport.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	endpoint := s.config.Endpoint
+	if endpoint.Route().NeedsPortSearch(candidate.Route) {
+		return endpoint.SearchAndDial(ctx, candidate.Member, s.newSearchRequester(candidate.Member))
+	}
+	return endpoint.Connect(ctx, candidate.Member, candidate.Route, s.newSignaller(&wire.Signal{Target: candidate.Member}))
+}
+
+// newSignaller returns a function that sends signal, over another path at each
 // call: first the coordinator, then each common partner.
-func (s *Service) newSignaller(target identity.MemberID) func() error {
+func (s *Service) newSignaller(signal *wire.Signal) func() error {
 	callCount := 0
 	return func() error {
 		s.mutex.Lock()
-		paths := s.listSignalPathsLocked(target)
+		paths := s.listSignalPathsLocked(signal.Target)
 		pathIndex := callCount
 		callCount++
 		s.mutex.Unlock()
 		if len(paths) == 0 {
 			return errNoSignalPath
 		}
-		paths[pathIndex%len(paths)](&wire.Signal{Target: target})
+		paths[pathIndex%len(paths)](signal)
 		return nil
 	}
 }
 
 func (s *Service) listSignalPathsLocked(target identity.MemberID) (paths []func(wire.Message)) {
 	if session := s.session; session != nil && !session.conn.IsClosed() {
-		paths = append(paths, func(signal wire.Message) { _ = session.conn.Send(signal) }) // A failure ends the session.
+		paths = append(paths, session.sendSignal)
 	}
 	for _, link := range s.links {
 		if slices.Contains(link.partners, target) {
@@ -72,9 +80,19 @@ func (s *Service) listSignalPathsLocked(target identity.MemberID) (paths []func(
 	return paths
 }
 
-func (s *Service) queueSignal(source wire.Contact) {
-	if !s.documents.Snapshot().Catalog.IsRevoked(source.Member) {
-		trySend(s.signals, source)
+// receivedSignal is a signal for this member, and the path that it came by.
+type receivedSignal struct {
+	*wire.Signal
+	sendToRelay func(wire.Message)
+}
+
+func (s *Service) acceptSignal(signal receivedSignal) {
+	switch {
+	case s.documents.Snapshot().Catalog.IsRevoked(signal.Source.Member):
+	case signal.Search != nil && signal.Search.Step != wire.SearchRequested:
+		s.deliverSearchResponse(signal.Signal)
+	default:
+		trySend(s.signals, signal)
 	}
 }
 
@@ -86,15 +104,22 @@ func (s *Service) answerSignals(ctx context.Context) {
 		case <-ctx.Done():
 			_ = answers.Wait() // No answer returns an error.
 			return
-		case source := <-s.signals:
+		case signal := <-s.signals:
 			answers.TryGo(func() error {
-				answerContext, cancel := context.WithTimeout(ctx, connectTimeout)
-				defer cancel()
-				if err := s.config.Endpoint.Answer(answerContext, source.Member, source.Route); err != nil {
-					s.config.Logger.Debug("could not answer a signal", "member", source.Member, "error", err)
+				if err := s.answerSignal(ctx, signal); err != nil {
+					s.config.Logger.Debug("could not answer a signal", "member", signal.Source.Member, "error", err)
 				}
 				return nil
 			})
 		}
 	}
+}
+
+func (s *Service) answerSignal(ctx context.Context, signal receivedSignal) error {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	if signal.Search != nil {
+		return s.answerSearch(ctx, signal)
+	}
+	return s.config.Endpoint.Answer(ctx, signal.Source.Member, signal.Source.Route)
 }

@@ -125,14 +125,17 @@ func (l *Link) handlePartners(partners *wire.Candidates) {
 // handleSignal answers a signal for this member, and forwards one for another partner.
 func (l *Link) handleSignal(signal *wire.Signal) {
 	if signal.Target == l.discovery.config.Identity.Member() {
-		l.discovery.queueSignal(signal.Source)
+		// A partner can replay a member's request for probes, so it relays one only during an outage.
+		if signal.Search == nil || !l.discovery.IsRegistered() {
+			l.discovery.acceptSignal(receivedSignal{signal, l.send})
+		}
 		return
 	}
 	l.discovery.mutex.Lock()
 	target, source := l.discovery.links[signal.Target], l.contact
 	l.discovery.mutex.Unlock()
 	if target != nil && source.Member != 0 {
-		target.send(&wire.Signal{Target: signal.Target, Source: source})
+		target.send(&wire.Signal{Target: signal.Target, Source: source, Search: signal.Search})
 	}
 }
 

@@ -66,8 +66,10 @@ type Service struct {
 	// reportChanged wakes the goroutine that reports to the coordinator.
 	reportChanged wait.Signal
 	// signals holds the members to dial or punch towards; overflow is dropped.
-	signals       chan wire.Contact
+	signals       chan receivedSignal
 	gossipLimiter *rate.Limiter
+	// searchResponses maps each member that was asked for a port search to a chan *wire.PortSearch.
+	searchResponses sync.Map
 	// isConfirmed is set while the last server to state its pack stated the member's.
 	isConfirmed atomic.Bool
 
@@ -77,6 +79,8 @@ type Service struct {
 	links   map[identity.MemberID]*Link
 	book    *addressBook
 	queues  map[wire.ContentID]*candidateQueue
+	// addressProof is from the last registration.
+	addressProof wire.AddressProof
 	// quota is the last one received. It stays in force without a coordinator.
 	quota wire.UploadQuota
 	// sourcesChanged is notified when a candidate may have become available.
@@ -91,7 +95,7 @@ func New(config Config) *Service {
 		started:       time.Now(),
 		device:        newDeviceState(),
 		reportChanged: wait.NewSignal(),
-		signals:       make(chan wire.Contact, signalQueueCapacity),
+		signals:       make(chan receivedSignal, signalQueueCapacity),
 		gossipLimiter: rate.NewLimiter(gossipRequestsPerSecond, gossipRequestsPerSecond),
 		self:          wire.Contact{Member: config.Identity.Member()},
 		links:         map[identity.MemberID]*Link{},

@@ -100,6 +100,7 @@ func (s *Service) publishRoute(ctx context.Context, session *session, registrati
 	probedRate := session.probeUplink(ctx, registration.ProbeBytes)
 	s.mutex.Lock()
 	s.self.Route, s.self.UploadRate = route, cmp.Or(probedRate, s.self.UploadRate)
+	s.addressProof = registration.AddressProof
 	s.mutex.Unlock()
 	s.config.Logger.Debug("registered with a coordinator", "reachability", route.Reachability, "probed_bytes_per_second", probedRate)
 	if probedRate > 0 && s.config.OnRateEstimate != nil {
@@ -177,7 +178,7 @@ func (s *Service) receiveFromCoordinator(session *session) error {
 		case *wire.DeviceRecord:
 			err = s.acceptDeviceRecord(message)
 		case *wire.Signal:
-			s.queueSignal(message.Source)
+			s.acceptSignal(receivedSignal{message, session.sendSignal})
 		case *wire.Candidates:
 			err = session.conn.SetReadDeadline(time.Time{})
 			s.acceptIntroductions(message)
@@ -198,6 +199,10 @@ func trySend[T any](channel chan<- T, value T) {
 	case channel <- value:
 	default:
 	}
+}
+
+func (s *session) sendSignal(signal wire.Message) {
+	_ = s.conn.Send(signal) // A failure ends the session.
 }
 
 // requestCandidates sends request, and ends the session unless it is answered within answerTimeout.

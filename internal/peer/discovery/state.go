@@ -23,10 +23,11 @@ const (
 
 // savedState lets a restarted member trade before, or without, reaching a coordinator.
 type savedState struct {
-	FormatVersion int             `cbor:"1,keyasint"`
-	Documents     []wire.Document `cbor:"2,keyasint"`
-	Self          wire.Contact    `cbor:"3,keyasint"`
-	Contacts      []savedContact  `cbor:"4,keyasint"`
+	FormatVersion int               `cbor:"1,keyasint"`
+	Documents     []wire.Document   `cbor:"2,keyasint"`
+	Self          wire.Contact      `cbor:"3,keyasint"`
+	Contacts      []savedContact    `cbor:"4,keyasint"`
+	AddressProof  wire.AddressProof `cbor:"5,keyasint,omitempty"`
 }
 
 type savedContact struct {
@@ -42,7 +43,7 @@ func (s *Service) saveState() {
 		return
 	}
 	s.mutex.Lock()
-	state.Self = s.self
+	state.Self, state.AddressProof = s.self, s.addressProof
 	for _, entry := range s.book.entries {
 		state.Contacts = append(state.Contacts, savedContact{Contact: entry.contact, Contents: entry.contents})
 	}
@@ -88,6 +89,7 @@ func (s *Service) restoreState(data []byte) error {
 		}
 	}
 	s.self.UploadRate, s.self.Route = max(state.Self.UploadRate, 0), state.Self.Route
+	s.addressProof = state.AddressProof
 	for _, saved := range state.Contacts {
 		s.book.addContact(saved.Contact, 0, time.Now()).contents = saved.Contents
 	}

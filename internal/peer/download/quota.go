@@ -13,6 +13,10 @@ type Topology interface {
 	// QuotaShare returns the share of the upload to keep for restricted members.
 	QuotaShare(content wire.ContentID) float64
 	Reachability(partner identity.MemberID) wire.Reachability
+	// IsSymmetric reports whether this member is behind a symmetric NAT.
+	IsSymmetric() bool
+	// IsCostly reports whether the connection to partner took a port search.
+	IsCostly(partner identity.MemberID) bool
 }
 
 func (s *swarm) updateQuota(now time.Time) {

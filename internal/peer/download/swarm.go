@@ -83,7 +83,8 @@ func (s *swarm) PlanRound(now time.Time) trade.RoundConfig {
 
 // AddPartner implements trade.Policy.
 func (s *swarm) AddPartner(now time.Time, stats *trade.PartnerStats) trade.Partner {
-	if !s.isTrading() || !s.partnerSet.HasRoom() {
+	isCostly := s.config.Topology.IsCostly(stats.Member)
+	if !s.isTrading() || !s.partnerSet.HasRoomFor(isCostly) {
 		return nil
 	}
 	p := &partner{
@@ -91,6 +92,7 @@ func (s *swarm) AddPartner(now time.Time, stats *trade.PartnerStats) trade.Partn
 		announcement: newSnapshot(s.picker.Held()),
 		delivery:     newDeliveryMeter(now, s.config.Header.PieceSize, stats.UploadRate),
 	}
+	p.record.SetCostly(isCostly)
 	s.partners = append(s.partners, p)
 	return p
 }
@@ -117,6 +119,8 @@ func (s *swarm) buildParameters() partners.Parameters {
 		PieceSize:  s.config.Header.PieceSize,
 		UploadRate: cmp.Or(s.config.Uplink.Rate(), max(s.guessedRate, wire.AssumedUploadRate)),
 		BudgetRate: s.budgetRate,
+
+		IsSymmetric: s.config.Topology.IsSymmetric(),
 	}
 }
 

@@ -52,6 +52,7 @@ type Partner struct {
 	lastTradable time.Time
 	retired      bool
 	isRestricted bool
+	isCostly     bool
 
 	receivedBytes int64
 	// The window over which the partner's rate is compared with the others'.
@@ -190,7 +191,7 @@ func (s *Set) Rotate(now time.Time, utilization float64) {
 	}
 	for rank, partner := range measured {
 		slow := rank == 0 || rank < len(measured)/3 && partner.computeRate(now) < slowShare*meanRate
-		partner.retired = slow && utilization < busyUtilization
+		partner.retired = slow && !partner.isCostly && utilization < busyUtilization
 		partner.windowStart, partner.windowStartBytes = now, partner.receivedBytes
 	}
 }

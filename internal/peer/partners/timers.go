@@ -16,6 +16,8 @@ type Parameters struct {
 	// UploadRate is zero until the member has measured it.
 	UploadRate float64
 	BudgetRate float64
+	// IsSymmetric is set behind a symmetric NAT.
+	IsSymmetric bool
 }
 
 // minRoundCount is the number of rounds in a job that runs at its link's rate.
@@ -60,7 +62,12 @@ func (p Parameters) Timers() Timers {
 // at most two pieces in flight, so a faster link needs more pairs.
 func (p Parameters) PartnerTarget() int {
 	const minimum, maximum, ratePerExtraPartner = 8, 20, 1e6
-	return min(minimum+int(p.UploadRate/ratePerExtraPartner), maximum)
+	target := min(minimum+int(p.UploadRate/ratePerExtraPartner), maximum)
+	if p.IsSymmetric {
+		// Others exceed their target through inbound connections, and divide their upload among them all.
+		return target * 3 / 2
+	}
+	return target
 }
 
 // BacklogLimit returns the number of unsent pieces above which a member agrees no

@@ -11,6 +11,8 @@ type Network interface {
 	// Listen opens the same port for TCP and UDP. address is a HOST:PORT. The
 	// listener's connections implement TCPSocket.
 	Listen(address string) (net.Listener, net.PacketConn, error)
+	// ListenUDP opens a UDP socket on a free port of address, which may be unspecified.
+	ListenUDP(address netip.Addr) (net.PacketConn, error)
 	// DialTCP connects to target. The port of source is 0 or that of a listener, and its
 	// address may be unspecified.
 	DialTCP(ctx context.Context, source, target netip.AddrPort) (TCPSocket, error)

@@ -14,19 +14,31 @@ type Reachability uint8
 const (
 	// Public members accept inbound TCP connections.
 	Public Reachability = iota
-	// Punchable members are behind a NAT whose UDP mapping is endpoint-independent.
+	// Punchable members are behind a NAT whose UDP mapping is endpoint-independent,
+	// and which filters by address and port.
 	Punchable
-	// Restricted members are behind a symmetric NAT or have UDP blocked. They
-	// can only dial Public members.
+	// Restricted members have UDP blocked, or no stable public IP address.
 	Restricted
+	// Symmetric members are behind a NAT that assigns a UDP port for each destination.
+	Symmetric
+	// Permissive members are like Punchable ones, but their NAT does not filter by port.
+	Permissive
 
 	// ReachabilityCount is the number of valid Reachability values.
-	ReachabilityCount = 3
+	ReachabilityCount = 5
 )
 
 // String returns the lower-case name of the class.
 func (r Reachability) String() string {
-	return lookUpName(r, "public", "punchable", "restricted")
+	return lookUpName(r, "public", "punchable", "restricted", "symmetric", "permissive")
+}
+
+// IsCone reports whether the class has a NAT with one UDP mapping for all destinations.
+func (r Reachability) IsCone() bool { return r == Punchable || r == Permissive }
+
+// CanPunch reports whether a UDP hole punch between the classes needs no port search.
+func (r Reachability) CanPunch(other Reachability) bool {
+	return (r.IsCone() && other.IsCone()) || (r == Symmetric && other == Permissive) || (r == Permissive && other == Symmetric)
 }
 
 // Route lists the addresses of a member. Unknown addresses are zero.
@@ -71,7 +83,10 @@ func (r Route) MarshalBinary() ([]byte, error) {
 // a class of a later release becomes Restricted, and its further fields are ignored.
 func (r *Route) UnmarshalBinary(data []byte) error {
 	cursor := NewCursor(data)
-	*r = Route{Reachability: Reachability(min(cursor.ReadUvarint(math.MaxUint8), uint64(Restricted)))}
+	*r = Route{Reachability: Reachability(cursor.ReadUvarint(math.MaxUint8))}
+	if r.Reachability >= ReachabilityCount {
+		r.Reachability = Restricted
+	}
 	for _, address := range r.listAddresses() {
 		if encoded := cursor.ReadBytes(int(cursor.ReadUvarint(maxAddressBytes))); len(encoded) > 0 {
 			if err := address.UnmarshalBinary(encoded); err != nil {
@@ -88,11 +103,23 @@ func (r Route) SharesRouter(other Route) bool {
 	return r.Local.IsValid() && other.Local.IsValid() && r.Public.Addr() == other.Public.Addr()
 }
 
-// CanConnect reports whether a direct connection between the two routes is possible.
-func (r Route) CanConnect(other Route) bool {
-	return r.Reachability == Public || other.Reachability == Public ||
-		(r.Reachability == Punchable && other.Reachability == Punchable) ||
-		r.SharesRouter(other)
+// SharesIPv6 reports whether both routes have a global IPv6 address, and UDP with which to punch its firewall.
+func (r Route) SharesIPv6(other Route) bool {
+	return r.IPv6.IsValid() && other.IPv6.IsValid() && r.Reachability != Restricted && other.Reachability != Restricted
+}
+
+// CanConnect reports whether the member at r can initiate a connection to the one at other.
+func (r Route) CanConnect(other Route) bool { return r.hasKnownPath(other) || r.NeedsPortSearch(other) }
+
+// NeedsPortSearch reports whether r reaches other by a port search only. The symmetric
+// side always initiates it, because probes go only to a member that asked for them.
+func (r Route) NeedsPortSearch(other Route) bool {
+	return r.Reachability == Symmetric && other.Reachability == Punchable && !r.hasKnownPath(other)
+}
+
+func (r Route) hasKnownPath(other Route) bool {
+	return r.Reachability == Public || other.Reachability == Public || r.Reachability.CanPunch(other.Reachability) ||
+		r.SharesIPv6(other) || r.SharesRouter(other)
 }
 
 // Contact is what one member needs to know to select and connect to another.

@@ -53,7 +53,7 @@ const (
 
 func init() {
 	register[Register](256)
-	register[RegisterResponse](160 + maxDeviceBytes + MaxFallbackCount*maxContactBytes)
+	register[RegisterResponse](160 + maxAddressProofBytes + maxDeviceBytes + MaxFallbackCount*maxContactBytes)
 	register[Document](maxDocumentBytes)
 	register[Report](maxReportBytes)
 	register[RouteUpdate](maxContactBytes)
@@ -65,7 +65,7 @@ func init() {
 	register[LedgerPosition](32)
 	register[DeviceRecord](maxDeviceBytes)
 	register[DevicePage](32 + MaxDevicePageSize*maxDeviceBytes)
-	register[Signal](64 + maxContactBytes)
+	register[Signal](64 + maxAddressProofBytes + maxContactBytes)
 	register[PeerInfo](64 + maxContactBytes)
 	register[ShardSubscription](512)
 	register[ShardUpdate](32 + MaxShardSampleSize*(maxContactBytes+32))
@@ -120,6 +120,8 @@ type RegisterResponse struct {
 	Device     DeviceRecord `cbor:"6,keyasint"`
 	// PositionInterval is the least time between two LedgerPosition messages that no Report accompanies.
 	PositionInterval time.Duration `cbor:"7,keyasint,omitempty"`
+	// AddressProof certifies the IP address of ObservedAddress.
+	AddressProof AddressProof `cbor:"8,keyasint,omitempty"`
 }
 
 // RouteUpdate states how to connect to the sender. A coordinator introduces a
@@ -169,6 +171,7 @@ type UploadQuota struct {
 type Signal struct {
 	Target identity.MemberID `cbor:"1,keyasint"`
 	Source Contact           `cbor:"2,keyasint"`
+	Search *PortSearch       `cbor:"3,keyasint,omitempty"`
 }
 
 // PeerInfo tells a partner the sender's contact and document versions. It is

@@ -28,7 +28,8 @@ type coordination struct {
 	nodes   []node
 	matcher *match.Matcher
 	// addressBook is empty between uses. A member without introductions matches over it.
-	addressBook *match.Matcher
+	addressBook   *match.Matcher
+	routerClasses []scenario.RouterClass
 }
 
 // discovery is a member's state for finding partners.
@@ -60,6 +61,7 @@ func newCoordination(s *swarm) coordination {
 	return coordination{
 		swarm: s, nodes: slices.Repeat([]node{{isRunning: true}}, s.plan.Scenario.Coordinators),
 		matcher: match.NewMatcher(config, s.random), addressBook: match.NewMatcher(config, s.random),
+		routerClasses: s.plan.Scenario.NAT.ListClasses(),
 	}
 }
 
@@ -125,13 +127,7 @@ func (c *coordination) unregisterMember(m *member) {
 }
 
 func (c *coordination) describeContact(m *member) wire.Contact {
-	reachability := wire.Restricted
-	if m.plan.NAT == scenario.NATNone {
-		reachability = wire.Public
-	} else if m.plan.NAT == scenario.NATPortPreserving && c.swarm.plan.Scenario.NAT.Punching {
-		reachability = wire.Punchable
-	}
-	return wire.Contact{Member: m.plan.ID(), UploadRate: m.getReportedRate(), Route: wire.Route{Reachability: reachability}}
+	return wire.Contact{Member: m.plan.ID(), UploadRate: m.getReportedRate(), Route: c.swarm.describeRoute(m.plan)}
 }
 
 // findCandidate returns the next member for m to dial, or nil.

@@ -100,6 +100,7 @@ func (s *swarm) stopMember(m *member) {
 func (s *swarm) setMeasuredRate(m *member, bytesPerSecond float64) {
 	parameters := s.parameters
 	parameters.UploadRate, m.measuredRate = bytesPerSecond, bytesPerSecond
+	parameters.IsSymmetric = m.plan.NAT == scenario.NATSymmetric
 	m.partners.SetParameters(parameters)
 	// The product agrees further swaps as others end, so those of one step come on top of its limit.
 	stepCount := int(math.Ceil(m.capacity * s.step.Seconds() / s.pieceSize))

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -149,21 +148,14 @@ func (s *swarm) attemptConnection(dialer, listener *member) (duration time.Durat
 	if !dialer.canReach(&listener.node) || !s.canTraverse(dialer.plan, listener.plan) {
 		return connectTimeout, false
 	}
+	isCostly := s.needsPortSearch(dialer, listener)
+	if isCostly {
+		duration += portSearchDuration
+	}
 	isRefused := slices.ContainsFunc(listener.backoffs, func(entry backoff) bool {
 		return entry.other == dialer && entry.refuseInbound && s.now < entry.until
 	})
-	return duration, !isRefused && dialer.canTradeWith(listener) && listener.partners.HasRoom()
-}
-
-// canTraverse reports whether the routers of two members allow a connection. Whether a hole punch
-// works is a fixed property of the pair.
-func (s *swarm) canTraverse(a, b *scenario.Member) bool {
-	if a.NAT == scenario.NATNone || b.NAT == scenario.NATNone || a.Router == b.Router {
-		return true
-	}
-	nat := &s.plan.Scenario.NAT
-	pair := rand.NewPCG(s.plan.Scenario.Seed, uint64(min(a.Router, b.Router))<<32|uint64(max(a.Router, b.Router)))
-	return nat.Punching && a.NAT == scenario.NATPortPreserving && b.NAT == a.NAT && rand.New(pair).Float64() < nat.PunchSuccess
+	return duration, !isRefused && dialer.canTradeWith(listener) && listener.partners.HasRoomFor(isCostly)
 }
 
 // isExcluded reports whether m would not dial other.

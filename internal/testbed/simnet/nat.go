@@ -19,6 +19,8 @@ const (
 	PortTranslating
 	// Symmetric draws a port for each destination.
 	Symmetric
+	// Sequential assigns the next port for each destination.
+	Sequential
 )
 
 // These are the shortest idle timeouts that RFC 4787 and RFC 5382 allow.
@@ -27,10 +29,13 @@ const (
 	tcpMappingTimeout = 124 * time.Minute
 )
 
+const firstSequentialPort = 1024
+
 type router struct {
 	kind                   NAT
 	random                 *rand.Rand
 	portMask               uint16 // PortTranslating inverts these bits
+	lastPort               uint16 // of Sequential
 	byInternal, byExternal map[flow]*mapping
 }
 
@@ -49,7 +54,7 @@ type mapping struct {
 func (m *mapping) isActive(now time.Duration) bool { return m != nil && now-m.lastUseTime <= m.timeout }
 
 func newRouter(kind NAT, random *rand.Rand) *router {
-	return &router{kind, random, uint16(1 + random.IntN(1023)), make(map[flow]*mapping), make(map[flow]*mapping)}
+	return &router{kind, random, uint16(1 + random.IntN(1023)), 0, make(map[flow]*mapping), make(map[flow]*mapping)}
 }
 
 // translateOutbound returns the external port of internal, and maps it if necessary.
@@ -72,6 +77,9 @@ func (r *router) selectPort(now time.Duration, internal flow) uint16 {
 		return internal.port ^ r.portMask
 	case Symmetric:
 		return drawPort(r.random, func(port uint16) bool { return r.byExternal[flow{internal.isTCP, port, internal.remote}].isActive(now) })
+	case Sequential:
+		r.lastPort = max(r.lastPort+1, firstSequentialPort)
+		return r.lastPort
 	default:
 		return internal.port
 	}

@@ -3,7 +3,9 @@ package simnet_test
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,11 +15,17 @@ import (
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/simnet"
 	"pollen/internal/transport"
+	"pollen/internal/transport/connecttest"
 )
+
+// counterSource makes the ports of a search the same in every run. It is safe for concurrent use.
+type counterSource struct{ count atomic.Uint64 }
+
+func (s *counterSource) Uint64() uint64 { return rand.NewPCG(s.count.Add(1), 0).Uint64() }
 
 func startEndpoint(t *testing.T, machine *simnet.Host, node *identity.Identity) *transport.Endpoint {
 	t.Helper()
-	endpoint, err := transport.Listen(transport.Config{Identity: node, Address: ":7400", Host: host.Host{Network: machine.NewProcess()}})
+	endpoint, err := transport.Listen(transport.Config{Identity: node, Address: ":7400", Host: host.Host{Network: machine.NewProcess(), Entropy: new(counterSource)}})
 	expectError(t, "Listen", err, nil)
 	t.Cleanup(func() { expectError(t, "Close", endpoint.Close(), nil) })
 	return endpoint
@@ -76,7 +84,7 @@ func TestRouteDiscoveredDuringAnOutageIsDiscoveredAgain(t *testing.T) {
 	}{
 		{simnet.NoNAT, identity.RoleCoordinator, wire.Public},
 		{simnet.PortTranslating, identity.RoleOrigin, wire.Punchable},
-		{simnet.Symmetric, identity.RoleOrigin, wire.Restricted},
+		{simnet.Symmetric, identity.RoleOrigin, wire.Symmetric},
 	} {
 		runInNetwork(t, func(t *testing.T, network *simnet.Network) {
 			authority := identitytest.NewAuthority(t)
@@ -105,22 +113,16 @@ func connectMembers(t *testing.T, members []*transport.Endpoint) (dialed, accept
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
-	dialed, err = members[0].Connect(ctx, 2, members[1].Route(), func() error {
-		time.AfterFunc(30*time.Millisecond, func() { _ = members[1].Answer(ctx, 1, members[0].Route()) })
-		return nil
-	})
-	if err == nil {
-		accepted, err = members[1].Accept(ctx)
-	}
-	return dialed, accepted, err
+	return connecttest.ConnectMembers(ctx, members[0], members[1], 30*time.Millisecond)
 }
 
 func TestMembersConnectThroughEachPairOfNATs(t *testing.T) {
-	expectedPaths := [4][4]string{
+	expectedPaths := [5][4]string{
 		simnet.NoNAT:           {"TCP", "TCP", "TCP", "TCP"},
 		simnet.PortPreserving:  {"TCP", "TCP", "QUIC", "none"},
 		simnet.PortTranslating: {"TCP", "QUIC", "QUIC", "none"},
-		simnet.Symmetric:       {"TCP", "none", "none", "none"},
+		simnet.Symmetric:       {"TCP", "QUIC", "QUIC", "none"},
+		simnet.Sequential:      {"TCP", "QUIC", "QUIC", "none"},
 	}
 	if runtime.GOOS != "linux" {
 		expectedPaths[simnet.PortPreserving][simnet.PortPreserving] = "QUIC"

@@ -30,6 +30,15 @@ func (p *Process) newUDPSocket(port uint16) *udpSocket {
 	return s
 }
 
+// ListenUDP implements host.Network.
+func (p *Process) ListenUDP(netip.Addr) (net.PacketConn, error) {
+	listener, udp, err := p.Listen(":0")
+	if err != nil {
+		return nil, err
+	}
+	return udp, listener.Close()
+}
+
 func (s *udpSocket) enqueueDatagram(received *packet) {
 	if len(s.datagrams) < maxQueuedDatagrams {
 		s.datagrams = append(s.datagrams, received)

@@ -1,0 +1,83 @@
+package discovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/transport"
+)
+
+// searchResponseTimeout covers two round trips to the relay and a retransmission.
+const searchResponseTimeout = time.Second
+
+var errSearchRefused = errors.New("the member refused")
+
+// IsSymmetric reports whether this member is behind a symmetric NAT.
+func (s *Service) IsSymmetric() bool { return s.config.Endpoint.Route().Reachability == wire.Symmetric }
+
+// IsCostly reports whether the connection to partner took a port search.
+func (s *Service) IsCostly(partner identity.MemberID) bool {
+	return s.config.Endpoint.HasSearchedConn(partner)
+}
+
+func (s *Service) newSearchRequester(target identity.MemberID) transport.SearchRequester {
+	return func(ctx context.Context, predictedPort uint16) (netip.AddrPort, error) {
+		responses := make(chan *wire.PortSearch, 1)
+		s.searchResponses.Store(target, responses)
+		defer s.searchResponses.CompareAndDelete(target, responses)
+		sendRequest := s.newSignaller(&wire.Signal{Target: target, Search: s.buildSearchStep(wire.SearchRequested, predictedPort)})
+		if err := sendRequest(); err != nil {
+			return netip.AddrPort{}, err
+		}
+		ctx, cancel := context.WithTimeout(ctx, searchResponseTimeout)
+		defer cancel()
+		select {
+		case response := <-responses:
+			if response.Step != wire.SearchAccepted {
+				return netip.AddrPort{}, errSearchRefused
+			}
+			return s.verifySearchTarget(target, response)
+		case <-ctx.Done():
+			return netip.AddrPort{}, fmt.Errorf("wait for the response: %w", ctx.Err())
+		}
+	}
+}
+
+func (s *Service) buildSearchStep(step wire.SearchStep, port uint16) *wire.PortSearch {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return &wire.PortSearch{Step: step, Port: port, Proof: s.addressProof}
+}
+
+// verifySearchTarget accepts no address on the word of member or of the relay,
+// because either could then direct hundreds of datagrams at a third party.
+func (s *Service) verifySearchTarget(member identity.MemberID, search *wire.PortSearch) (netip.AddrPort, error) {
+	address, err := search.Proof.VerifyAddress(s.config.Identity, member)
+	return netip.AddrPortFrom(address, search.Port), err
+}
+
+func (s *Service) deliverSearchResponse(signal *wire.Signal) {
+	if responses, isExpected := s.searchResponses.Load(signal.Source.Member); isExpected {
+		trySend(responses.(chan *wire.PortSearch), signal.Search)
+	}
+}
+
+func (s *Service) answerSearch(ctx context.Context, request receivedSignal) error {
+	member := request.Source.Member
+	target, err := s.verifySearchTarget(member, request.Search)
+	if err != nil {
+		return err
+	}
+	return s.config.Endpoint.AnswerSearch(ctx, member, target, func(isAccepted bool) {
+		response := &wire.PortSearch{Step: wire.SearchRefused}
+		if isAccepted {
+			response = s.buildSearchStep(wire.SearchAccepted, s.config.Endpoint.Route().UDP.Port())
+		}
+		request.sendToRelay(&wire.Signal{Target: member, Search: response})
+	})
+}

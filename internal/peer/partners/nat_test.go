@@ -1,0 +1,35 @@
+package partners
+
+import (
+	"testing"
+	"time"
+)
+
+func TestCostlyPartnersAreAdmittedAndKept(t *testing.T) {
+	now := time.Unix(0, 0)
+	set := NewSet(now, Parameters{PackSize: 1e8, PieceSize: 1 << 16, BudgetRate: 1e7})
+	for set.HasRoomFor(false) {
+		set.Observe(now, set.Add(now), true, 1e6)
+	}
+	var costlyPartners []*Partner
+	for set.HasRoomFor(true) {
+		partner := set.Add(now)
+		partner.SetCostly(true)
+		costlyPartners = append(costlyPartners, partner)
+	}
+	if len(costlyPartners) != 4 {
+		t.Errorf("actual extra slots %d, expected 4", len(costlyPartners))
+	}
+	set.Rotate(now.Add(time.Hour), 0.1)
+	for _, partner := range costlyPartners {
+		if partner.retired {
+			t.Error("a costly partner was retired")
+		}
+	}
+}
+
+func TestSymmetricMemberLooksForMorePartners(t *testing.T) {
+	if actual, base := (Parameters{IsSymmetric: true}).PartnerTarget(), (Parameters{}).PartnerTarget(); 2*actual != 3*base {
+		t.Errorf("actual target %d, expected 1.5 times %d", actual, base)
+	}
+}
