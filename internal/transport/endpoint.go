@@ -79,6 +79,7 @@ type Endpoint struct {
 	startQUIC         func() error
 	location          atomic.Pointer[location]
 	networkChanged    wait.Broadcast
+	hasDiscovered     atomic.Bool
 	mappedPort        atomic.Uint32
 	partnerWriteCount atomic.Uint64 // writes received from partners
 	datagrams         waiterMap[datagramID, netip.AddrPort]

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/bits"
 	"net"
+	"sync"
 	"time"
 
 	"pollen/internal/platform/wait"
@@ -25,6 +26,9 @@ const (
 	// quickly, because behind a firewall every attempt costs a registration and fails.
 	firstRecheckDelay  = 30 * time.Second
 	recheckDelayFactor = 4
+	// consentDelay after its first discovery, a member that is not public tests once more:
+	// a firewall prompt may have hidden a port that the user had forwarded.
+	consentDelay = 10 * time.Minute
 )
 
 // ErrNetworkChanged is returned by a connection that the endpoint closed after a
@@ -41,6 +45,7 @@ func (e *Endpoint) NetworkChanged() <-chan struct{} { return e.networkChanged.Ch
 func (e *Endpoint) monitorNetwork() {
 	var detector changeDetector
 	var resetTime time.Time
+	retestOnce := sync.OnceFunc(e.networkChanged.Notify)
 	for recheckDelay := firstRecheckDelay; wait.Sleep(e.ctx, monitorInterval); {
 		current := e.location.Load()
 		traffic := detector.classifyActivity(e.config.Host.WallTime(), e.partnerWriteCount.Load())
@@ -48,6 +53,8 @@ func (e *Endpoint) monitorNetwork() {
 		case traffic == activityResumed || (traffic != activityReceiving && e.hasAddressChanged(current, traffic == activityLongIdle)):
 			e.resetNetwork(current)
 			resetTime, recheckDelay = time.Now(), firstRecheckDelay
+		case current.isFirst && current.route.Reachability != wire.Public && time.Since(current.discoveryTime) > consentDelay:
+			retestOnce()
 		case !current.isProvisional(resetTime):
 			recheckDelay = firstRecheckDelay
 		case time.Since(current.discoveryTime) > recheckDelay:

@@ -32,6 +32,7 @@ type location struct {
 	source        netip.Addr // the local address of packets to coordinator
 	discoveryTime time.Time
 	classification
+	isFirst bool // of this process
 }
 
 // classification is what the tests of a route reveal beyond its class.
@@ -66,7 +67,7 @@ func (e *Endpoint) DiscoverRoute(ctx context.Context, coordinator *Conn, observe
 	if previous := e.Route(); previous.Public.IsValid() && (ctx.Err() != nil || coordinator.IsClosed()) {
 		return previous // classifyRoute was interrupted, so route may be wrong.
 	}
-	previous := e.location.Swap(&location{route, coordinator.remoteAddress, source, time.Now(), details})
+	previous := e.location.Swap(&location{route, coordinator.remoteAddress, source, time.Now(), details, !e.hasDiscovered.Swap(true)})
 	// A reset from the coordinator can lead here before monitorNetwork has seen the new address.
 	if previous.coordinator == coordinator.remoteAddress && previous.route.Public.Addr() != route.Public.Addr() {
 		e.abortConnections(coordinator)
@@ -92,7 +93,8 @@ func (e *Endpoint) classifyRoute(ctx context.Context, coordinator *Conn, otherSe
 	if route.Reachability == wire.Punchable && isPermissive() {
 		route.Reachability = wire.Permissive
 	}
-	details.isInconclusive = details.isInconclusive || !route.Local.IsValid()
+	// A firewall, perhaps waiting for the user's consent, or an outage may have stopped a dial-back without NAT or to a mapped port.
+	details.isInconclusive = details.isInconclusive || !route.Local.IsValid() || e.mappedPort.Load() != 0
 	return details
 }
 

@@ -83,6 +83,7 @@ func TestRouteDiscoveredDuringAnOutageIsDiscoveredAgain(t *testing.T) {
 		expected    wire.Reachability
 	}{
 		{simnet.NoNAT, identity.RoleCoordinator, wire.Public},
+		{simnet.PortPreserving, identity.RoleOrigin, wire.Punchable}, // Conclusive, but the first of its process.
 		{simnet.PortTranslating, identity.RoleOrigin, wire.Punchable},
 		{simnet.Symmetric, identity.RoleOrigin, wire.Symmetric},
 	} {

@@ -1,7 +1,8 @@
-// Package portmap asks the default gateway to forward a TCP port, with NAT-PMP
-// or UPnP.
+// Package portmap asks the default gateway to forward a TCP port, with NAT-PMP,
+// PCP or UPnP.
 //
-// A mapping is a lease, so it expires after a crash. A gateway's answer is not
+// A mapping is a lease, so it expires after a crash. Where a gateway grants only permanent
+// ones, the next process takes the same mapping over. A gateway's answer is not
 // proof of reachability: another NAT may be in front of it.
 package portmap
 
@@ -20,7 +21,8 @@ import (
 const (
 	leaseDuration = time.Hour
 	// renewalInterval is short enough to restore the mapping soon after the gateway restarts.
-	renewalInterval = 2 * time.Minute
+	// It is also below the 120 s to which a PCP gateway may shorten the lease.
+	renewalInterval = 100 * time.Second
 	requestTimeout  = time.Second
 )
 
@@ -40,17 +42,16 @@ type Mapping struct {
 // Add forwards an external port to internalPort. The caller must call Maintain.
 func Add(ctx context.Context, internalPort uint16) (*Mapping, error) {
 	var failures error
-	for _, findClient := range []func(context.Context) (client, error){findPMPClient, findUPnPClient} {
-		mapping := &Mapping{internalPort: internalPort}
-		var err error
-		mapping.client, err = findClient(ctx)
-		if err == nil {
-			mapping.externalPort, err = mapping.client.addMapping(ctx, internalPort, internalPort)
-		}
-		if err == nil {
-			return mapping, nil
-		}
+	for _, findClients := range []func(context.Context) ([]client, error){findGatewayClients, findUPnPClients} {
+		clients, err := findClients(ctx)
 		failures = errors.Join(failures, err)
+		for _, client := range clients {
+			externalPort, err := client.addMapping(ctx, internalPort, internalPort)
+			if err == nil {
+				return &Mapping{client, internalPort, externalPort}, nil
+			}
+			failures = errors.Join(failures, err)
+		}
 	}
 	return nil, fmt.Errorf("map TCP port %d: %w", internalPort, failures)
 }
@@ -58,13 +59,14 @@ func Add(ctx context.Context, internalPort uint16) (*Mapping, error) {
 // ExternalPort returns the port on the gateway's external address.
 func (m *Mapping) ExternalPort() uint16 { return m.externalPort }
 
-// Maintain renews the mapping until ctx ends, then deletes it. It returns early
-// if the external port is lost.
+// Maintain renews the mapping until ctx ends or the external port is lost, then deletes it.
 func (m *Mapping) Maintain(ctx context.Context) error {
-	for {
-		if !wait.Sleep(ctx, renewalInterval) {
-			return m.client.deleteMapping(context.WithoutCancel(ctx), m.internalPort, m.externalPort)
-		}
+	err := m.renewLease(ctx)
+	return errors.Join(err, m.client.deleteMapping(context.WithoutCancel(ctx), m.internalPort, m.externalPort))
+}
+
+func (m *Mapping) renewLease(ctx context.Context) error {
+	for wait.Sleep(ctx, renewalInterval) {
 		port, err := m.client.addMapping(context.WithoutCancel(ctx), m.internalPort, m.externalPort)
 		if err == nil && port != m.externalPort {
 			err = fmt.Errorf("the gateway assigned port %d", port)
@@ -73,16 +75,17 @@ func (m *Mapping) Maintain(ctx context.Context) error {
 			return fmt.Errorf("renew external port %d: %w", m.externalPort, err)
 		}
 	}
+	return nil
 }
 
 type pmpClient struct{ gateway *natpmp.Client }
 
-func findPMPClient(context.Context) (client, error) {
+func findGatewayClients(context.Context) ([]client, error) {
 	address, err := gateway.DiscoverGateway()
 	if err != nil {
 		return nil, fmt.Errorf("find the default gateway: %w", err)
 	}
-	return pmpClient{natpmp.NewClientWithTimeout(address, requestTimeout)}, nil
+	return []client{pmpClient{natpmp.NewClientWithTimeout(address, requestTimeout)}, newPCPClient(address)}, nil
 }
 
 func (c pmpClient) addMapping(_ context.Context, internalPort, preferredPort uint16) (uint16, error) {

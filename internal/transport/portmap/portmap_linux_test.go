@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/huin/goupnp/dcps/internetgateway2"
 
@@ -91,12 +92,18 @@ func TestUPnPGatewayWithAConflictAndPermanentLeases(t *testing.T) {
 		return
 	}
 	requests := make(chan string, 16)
-	server := httptest.NewUnstartedServer(upnpGateway(requests))
+	startUPnPGateway(t, upnpGateway(requests))
+	expectMapping(t, requests, func(port uint16) bool { return port >= firstDynamicPort }, "add "+gatewayIP+":7400", "delete")
+}
+
+func startUPnPGateway(t *testing.T, handler http.Handler) {
+	t.Helper()
+	server := httptest.NewUnstartedServer(handler)
 	var err error
 	server.Listener, err = net.Listen("tcp", gatewayIP+":0")
 	requireNoError(t, err)
 	server.Start()
-	defer server.Close()
+	t.Cleanup(server.Close)
 	link, err := net.InterfaceByName("lan")
 	requireNoError(t, err)
 	socket, err := net.ListenMulticastUDP("udp4", link, &net.UDPAddr{IP: net.IPv4(239, 255, 255, 250), Port: 1900})
@@ -104,7 +111,80 @@ func TestUPnPGatewayWithAConflictAndPermanentLeases(t *testing.T) {
 	go answerDatagrams(socket, func([]byte) []byte {
 		return fmt.Appendf(nil, "HTTP/1.1 200 OK\r\nST: %s\r\nUSN: uuid:1\r\nLOCATION: %s\r\n\r\n", internetgateway2.URN_WANConnectionDevice_1, server.URL)
 	})
-	expectMapping(t, requests, func(port uint16) bool { return port >= firstDynamicPort }, "add "+gatewayIP+":7400", "delete")
+}
+
+func TestUPnPTriesEveryServiceOnTheDefaultInterface(t *testing.T) {
+	if !enterNamespace(t) {
+		return
+	}
+	const script = `ip link add vpn up type veth peer name peer; ip address add 10.9.0.2/24 dev vpn
+		nft 'table ip firewall { chain output { type filter hook output priority 0; oifname vpn drop; }; }'`
+	if output, err := exec.CommandContext(t.Context(), "sh", "-ec", script).CombinedOutput(); err != nil {
+		t.Skipf("no interface that refuses multicast: %v: %s", err, output)
+	}
+	routes := http.NewServeMux()
+	routes.Handle("POST /connected", upnpGateway(make(chan string, 16)))
+	routes.HandleFunc("GET /", func(response http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(response, describeGateway("/first", "/connected", "/last"))
+	})
+	startUPnPGateway(t, routes)
+	crashed, err := Add(t.Context(), 7400)
+	requireNoError(t, err)
+	restarted, err := Add(t.Context(), 7400)
+	requireNoError(t, err)
+	if restarted.ExternalPort() != crashed.ExternalPort() {
+		t.Errorf("actual port %d after a restart, expected the permanent mapping of %d", restarted.ExternalPort(), crashed.ExternalPort())
+	}
+}
+
+func TestPCPGatewayThatLosesARequest(t *testing.T) {
+	if !enterNamespace(t) {
+		return
+	}
+	socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.ParseIP(gatewayIP), Port: 5351})
+	requireNoError(t, err)
+	requests := make(chan string, 16)
+	var nonce []byte
+	go answerDatagrams(socket, func(request []byte) []byte {
+		if request[0] != 2 || len(request) != 60 {
+			return append([]byte{2, 128, 0, 1}, make([]byte, 20)...) // UNSUPP_VERSION
+		}
+		if nonce == nil {
+			nonce = slices.Clone(request[24:36])
+			return nil
+		}
+		requests <- fmt.Sprintf("%s protocol %d port %d lease %d", net.IP(request[8:24]), request[36], binary.BigEndian.Uint16(request[40:]), binary.BigEndian.Uint32(request[4:]))
+		return slices.Concat([]byte{2, 129, 0, 0}, request[4:8], make([]byte, 16), nonce, request[36:42], binary.BigEndian.AppendUint16(nil, 50000), request[44:])
+	})
+	expectMapping(t, requests, func(port uint16) bool { return port == 50000 }, gatewayIP+" protocol 6 port 7400 lease 3600", gatewayIP+" protocol 6 port 7400 lease 0")
+}
+
+// failingClient refuses every renewal.
+type failingClient struct{ isDeleted bool }
+
+func (*failingClient) addMapping(context.Context, uint16, uint16) (uint16, error) { return 0, io.EOF }
+
+func (c *failingClient) deleteMapping(context.Context, uint16, uint16) error {
+	c.isDeleted = true
+	return nil
+}
+
+func TestFailedRenewalDeletesTheMapping(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var gateway failingClient
+		err := (&Mapping{client: &gateway}).Maintain(t.Context())
+		if err == nil || !gateway.isDeleted {
+			t.Errorf("Maintain() = %v, deleted = %t; expected an error and true", err, gateway.isDeleted)
+		}
+	})
+}
+
+func describeGateway(controlPaths ...string) string {
+	var services []byte
+	for _, path := range controlPaths {
+		services = fmt.Appendf(services, "<service><serviceType>%s</serviceType><controlURL>%s</controlURL></service>", internetgateway2.URN_WANIPConnection_1, path)
+	}
+	return fmt.Sprintf(`<root xmlns="urn:schemas-upnp-org:device-1-0"><device><serviceList>%s</serviceList></device></root>`, services)
 }
 
 func TestNoGatewayAnswers(t *testing.T) {
@@ -121,8 +201,7 @@ type upnpGateway chan string
 
 func (g upnpGateway) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	if request.Method == http.MethodGet {
-		_, _ = io.WriteString(response, `<root xmlns="urn:schemas-upnp-org:device-1-0"><device><serviceList><service><serviceType>`+
-			internetgateway2.URN_WANIPConnection_1+`</serviceType><controlURL>/control</controlURL></service></serviceList></device></root>`)
+		_, _ = io.WriteString(response, describeGateway("/control"))
 		return
 	}
 	var call struct {

@@ -4,11 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"hash/crc32"
+	"net/http"
+	"time"
 
 	"github.com/huin/goupnp"
 	"github.com/huin/goupnp/dcps/internetgateway2"
+	"github.com/huin/goupnp/httpu"
 	"github.com/huin/goupnp/soap"
+	"github.com/huin/goupnp/ssdp"
+	"github.com/jackpal/gateway"
 )
 
 const (
@@ -18,6 +23,11 @@ const (
 
 	upnpAttemptCount = 4
 	firstDynamicPort = 49152
+
+	searchTimeout   = 2 * time.Second
+	searchSendCount = 3
+	// These bound the time that a faulty device can take.
+	maxDeviceCount, maxServiceCount = 4, 4
 )
 
 // wanConnection is the part that all three kinds of WAN service share.
@@ -32,40 +42,68 @@ type upnpClient struct {
 	internalHost string
 }
 
-// findUPnPClient searches for version 1, which gateways of version 2 answer too.
-func findUPnPClient(ctx context.Context) (client, error) {
-	devices, err := goupnp.DiscoverDevicesCtx(ctx, internetgateway2.URN_WANConnectionDevice_1)
+// findUPnPClients returns a client for each WAN service, because a gateway may list disconnected
+// ones. It searches for version 1, which gateways of version 2 answer too. It uses only the
+// interface of the default route: a mapping on another would not be at the public address.
+func findUPnPClients(ctx context.Context) (clients []client, err error) {
+	internalHost, err := gateway.DiscoverInterface()
 	if err != nil {
-		return nil, fmt.Errorf("UPnP: %w", err)
+		return nil, fmt.Errorf("find the default interface: %w", err)
 	}
-	for _, device := range devices {
-		if device.Err != nil {
-			continue
-		}
-		if connection := findWANConnection(device.Root); connection != nil {
-			return upnpClient{connection, device.LocalAddr.String()}, nil
+	responses, err := searchGateways(ctx, internalHost.String())
+	for _, response := range responses[:min(len(responses), maxDeviceCount)] {
+		connections, fetchErr := fetchWANConnections(ctx, response)
+		err = errors.Join(err, fetchErr)
+		for _, connection := range connections[:min(len(connections), maxServiceCount)] {
+			clients = append(clients, upnpClient{connection, internalHost.String()})
 		}
 	}
-	return nil, errors.New("no UPnP gateway answered")
+	if len(clients) == 0 {
+		return nil, errors.Join(errors.New("no UPnP gateway answered"), err)
+	}
+	return clients, nil
 }
 
-func findWANConnection(root *goupnp.RootDevice) (connection wanConnection) {
+func searchGateways(ctx context.Context, internalHost string) ([]*http.Response, error) {
+	searcher, err := httpu.NewHTTPUClientAddr(internalHost)
+	if err != nil {
+		return nil, err
+	}
+	defer searcher.Close()
+	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
+	defer cancel()
+	return ssdp.RawSearch(ctx, searcher, internetgateway2.URN_WANConnectionDevice_1, searchSendCount)
+}
+
+func fetchWANConnections(ctx context.Context, searchResponse *http.Response) (connections []wanConnection, err error) {
+	location, err := searchResponse.Location()
+	if err != nil {
+		return nil, err
+	}
+	root, err := goupnp.DeviceByURLCtx(ctx, location)
+	if err != nil {
+		return nil, err
+	}
 	root.Device.VisitServices(func(service *goupnp.Service) {
 		serviceClient := goupnp.ServiceClient{SOAPClient: service.NewSOAPClient(), RootDevice: root, Service: service}
 		switch service.ServiceType {
 		case internetgateway2.URN_WANIPConnection_1:
-			connection = &internetgateway2.WANIPConnection1{ServiceClient: serviceClient}
+			connections = append(connections, &internetgateway2.WANIPConnection1{ServiceClient: serviceClient})
 		case internetgateway2.URN_WANIPConnection_2:
-			connection = &internetgateway2.WANIPConnection2{ServiceClient: serviceClient}
+			connections = append(connections, &internetgateway2.WANIPConnection2{ServiceClient: serviceClient})
 		case internetgateway2.URN_WANPPPConnection_1:
-			connection = &internetgateway2.WANPPPConnection1{ServiceClient: serviceClient}
+			connections = append(connections, &internetgateway2.WANPPPConnection1{ServiceClient: serviceClient})
 		}
 	})
-	return connection
+	return connections, nil
 }
 
 func (c upnpClient) addMapping(ctx context.Context, internalPort, preferredPort uint16) (uint16, error) {
-	ctx, cancel := context.WithTimeout(ctx, upnpAttemptCount*requestTimeout)
+	if ctx.Err() != nil {
+		return 0, ctx.Err()
+	}
+	// A cancelled request could create a mapping that nobody deletes.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), upnpAttemptCount*requestTimeout)
 	defer cancel()
 	port, leaseSeconds := preferredPort, uint32(leaseDuration.Seconds())
 	for attempt := 1; ; attempt++ {
@@ -74,7 +112,8 @@ func (c upnpClient) addMapping(ctx context.Context, internalPort, preferredPort 
 		case err == nil:
 			return port, nil
 		case attempt < upnpAttemptCount && code == codePortConflict:
-			port = firstDynamicPort + rand.N[uint16](1<<16-firstDynamicPort)
+			// Random ports would leave another permanent mapping after each crash.
+			port = firstDynamicPort | uint16(crc32.ChecksumIEEE(fmt.Append(nil, c.internalHost, internalPort, attempt)))
 		case attempt < upnpAttemptCount && code == codeOnlyPermanentLeases:
 			leaseSeconds = 0
 		default:
