@@ -96,9 +96,11 @@ func (s *Store) maintainSuperseded() error {
 	return errors.Join(s.archive.unload(), s.expireVersions())
 }
 
-// expireVersions deletes the superseded versions that are too old or too many.
+// expireVersions deletes the superseded versions that are too old or too many. It waits
+// while a file has no stamp of the current version, because only theirs tell it from an edit.
 func (s *Store) expireVersions() error {
-	if s.mayUseRetainedFiles() {
+	isInherited := func(file fileState) bool { return file.finalized && file.stamp == stamp{} }
+	if s.mayUseRetainedFiles() || slices.ContainsFunc(s.pack.files, isInherited) {
 		return nil
 	}
 	for _, version := range slices.Clone(s.superseded) {

@@ -102,6 +102,23 @@ func TestRetainedDataIsDeletedAfterTheRetentionPeriod(t *testing.T) {
 	})
 }
 
+func TestExpiryDuringADownloadDoesNotTurnADeliveredFileIntoAnEdit(t *testing.T) {
+	original := publishDefaultPack(t)
+	// The subtitle shares a piece with the film, which therefore stays unverified in second.
+	second := original.publishChange(t, "a.srt", generateBytes("corrected", 700))
+	third := second.publishChange(t, filmPath, nil)
+	synctest.Test(t, func(t *testing.T) {
+		m := newCompleteMember(t, disktest.New(), original)
+		m.switchVersion(second)
+		requireSuccess(t, m.deliverPieces(0))
+		time.Sleep(RetentionPeriod)
+		requireSuccess(t, m.Flush())
+		m.switchVersion(third)
+		m.completeDownload()
+		m.expectOutput(third.files)
+	})
+}
+
 func TestManySmallCorrectionsDoNotEvictAWithdrawnFilm(t *testing.T) {
 	original := publishDefaultPack(t)
 	m := newCompleteMember(t, disktest.New(), original)
