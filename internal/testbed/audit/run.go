@@ -69,12 +69,13 @@ type Member struct {
 }
 
 // findDevice numbers the device whose disk the member had at instant, from 0. A
-// wipe begins a new device, and a rollback returns to that of its snapshot.
+// wipe, or a rollback to an empty disk, begins a new device. Any other rollback returns
+// to the device of its snapshot.
 func (m *Member) findDevice(instant time.Time) uint16 {
 	for index, fault := range slices.Backward(m.DiskFaults) {
 		switch {
 		case fault.Time.After(instant):
-		case fault.Kind == DiskWiped:
+		case fault.Kind == DiskWiped, fault.IsAtomic && fault.SnapshotTime.IsZero():
 			return uint16(index + 1)
 		case fault.Kind == DiskRolledBack:
 			instant = fault.SnapshotTime
