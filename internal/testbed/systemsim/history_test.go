@@ -10,7 +10,9 @@ import (
 	"testing/synctest"
 )
 
-const fixedSeedCount, shortSeedCount = 96, 8
+const fixedSeedCount = 96
+
+var shortSeedCount uint64 = 8
 
 var (
 	selectedSeed     = flag.Uint64("seed", 0, "run only the history of this seed")

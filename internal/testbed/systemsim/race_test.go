@@ -1,0 +1,16 @@
+//go:build race
+
+package systemsim
+
+import (
+	"runtime"
+	"testing"
+)
+
+// TestMain uses one core. In Go 1.26 all timers of a bubble share one context of the race
+// detector, which crashes if two threads use it at once. A history also takes ten times as long.
+func TestMain(m *testing.M) {
+	runtime.GOMAXPROCS(1)
+	shortSeedCount = 2
+	m.Run()
+}
