@@ -1,0 +1,75 @@
+# The real system in simulation
+
+## Problem
+
+Faults of whole nodes were tested only in the lab, in real time and as root, a few runs at a time. The simulators are fast,
+but they model the nodes. A defect that needs two faults within milliseconds was out of reach of both.
+
+## Dependencies
+
+| Option | Verdict |
+|---|---|
+| A field for each dependency in each configuration | Four fields and their defaults in eight structures |
+| A clock interface for every timer | Needless: `testing/synctest` replaces package `time`, also inside TLS and QUIC |
+| One `host.Host`, whose zero value is the operating system | Chosen. It has only what differs between machines |
+
+Goroutines cannot be killed. A crash therefore cuts the disk, the sockets and the trace under the disk's mutex, and then
+cancels the process.
+
+## Replay
+
+Injected randomness and one owner of the trading state do not make a run repeat, because the runtime has randomness of its own.
+
+| Option | Verdict |
+|---|---|
+| One event loop for a whole node | Would mean rewriting everything that blocks, including TLS |
+| An overlay of five runtime files, for the test binary only | Chosen for bulk runs and debugging: 775 of 800 seeds repeat exactly on another machine |
+| The overlay under `go test` too | It recompiles every dependency, and breaks with a new Go version |
+
+The other 25 were not traced. Maps with pointer keys are the suspect, since their order follows heap addresses. All 19
+failing seeds that were rerun failed again, with logging turned on.
+
+## Runs
+
+Pack histories, simulated, on 16 eight-core machines. A history took about 1.3 core-seconds.
+
+| Build | Seeded runtime: histories, failures | Standard runtime | With a residual excess |
+|---|---|---|---|
+| First | 10,000, 19 | 2,000, 6 | 51 |
+| After the first fixes, new seeds | 18,000, 5 | 3,000, 1 | 92 |
+FINALROW
+## Defects of the product
+
+| Found by | Defect | Fix |
+|---|---|---|
+| 69 of 150 seeds, once logged errors were checked | A coordinator took another's catalog exchange for a malformed shard link | The first message states the purpose |
+| Seed 1295 | A session that opened before both members learned of their wipes went on agreeing swaps, to a balance of 3 | A recorded loss ends the older sessions |
+| Seed 3897 | The origin reached 1.0004 times its budget: the kernel retransmits after `Close`, which nothing charged | The socket stays metered until it is acknowledged |
+| The log of seed 3897 | Servers that polled each other at once from their listening ports got one connection with two TLS clients, and stayed in step | Only members dial from that port |
+| Seed 4754 | A crash between `mkdir` and the parent's sync, and a later loss of power, removed the whole state directory | An existing directory's parent is synced too |
+| Seeds 21289, 24542 | A superseded version expired during the next download. Without its stamps, unedited files were kept as edits | It stays until those files are verified again |
+| Seeds 423, 2127, 2446 | A lone device stopped as replaced by its own dead process, after a coordinator's clock stepped | It recognizes its predecessor's position, and reports one even when idle |
+
+The last is not closed. A wiped member cannot recognize its predecessor, and two coordinators without a link have only their
+clocks to order the two processes (seeds 5885, 21578, 24147). Letting a process contest a generation from the future would
+help there, but would stop the wrong one of two real devices whenever the clocks differ.
+
+## Errors of the audit
+
+| Wrong result | Change |
+|---|---|
+| Any wipe or rollback excused an excess, even one that lost no swap of the pair (a review by a model) | Each side must have lost part of such a swap |
+| A rollback excused every later loss of a piece | An atomic snapshot excuses only the pieces that came after it |
+| A restored disk's older version was "falsely complete" | The audit follows each disk's version. The harness checks what the member reports |
+| After both sides reused swap numbers, their swaps escaped the exposure check and earned no credit | The last paid number returns to the snapshot's |
+| A wipe that no coordinator could prove was a violation, although the protocol states that exception | The harness reads the coordinators' records, and describes such a wipe as a rollback without a detection deadline |
+
+Seed 18109 is that exception too, but its undetected session had only requests. The audit asks for an agreement, and was left so.
+
+## Wrong guesses
+
+- Most findings were expected in the swap protocol and the store's commits. Those have model tests and crash tests, and held.
+  The defects were between components.
+- The false edits were first blamed on stamps lost with the power. Replay showed the edit before any loss of power.
+- Recoveries of nearly 4 minutes looked like a deadlock. They follow a coordinator's loss of power: an idle member notices
+  the dead connection only with its next report, and learns of a correction that late.
