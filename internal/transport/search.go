@@ -30,6 +30,8 @@ const (
 	socketsPerPredictedRound = 2
 	// maxConcurrentSearches bounds the peak rate of probes and the open sockets.
 	maxConcurrentSearches = 2
+	// searchQueueTimeout leaves a search that had to wait enough of its caller's timeout.
+	searchQueueTimeout = 2500 * time.Millisecond
 	// Each socket and probe creates an entry in the sender's router. One that keeps them for
 	// 30 s, as Linux does, holds at most 3,008. At 120 s the sustained rate keeps 3,840.
 	searchEntryBurst       = 2048

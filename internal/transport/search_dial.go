@@ -38,8 +38,10 @@ func (e *Endpoint) SearchAndDial(ctx context.Context, member identity.MemberID, 
 
 // searchPath returns a socket that exchanges datagrams with member. The caller must close it.
 func (e *Endpoint) searchPath(ctx context.Context, member identity.MemberID, request SearchRequester) (hit socketHit, err error) {
-	if err := e.searchSlots.acquire(ctx); err != nil {
-		return hit, err
+	queueContext, cancel := context.WithTimeout(ctx, searchQueueTimeout)
+	defer cancel()
+	if e.searchSlots.acquire(queueContext) != nil {
+		return hit, errSearchLimit
 	}
 	defer e.searchSlots.release()
 	if !e.CanSearchPorts() {

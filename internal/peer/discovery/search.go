@@ -12,8 +12,9 @@ import (
 	"pollen/internal/transport"
 )
 
-// searchResponseTimeout covers two round trips to the relay and a retransmission.
-const searchResponseTimeout = time.Second
+// searchResponseTimeout covers two round trips to the relay and a retransmission. After an
+// acceptance that arrives later, the other member sends all of its probes in vain.
+const searchResponseTimeout = 2 * time.Second
 
 var errSearchRefused = errors.New("the member refused")
 

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/huin/goupnp"
@@ -50,9 +50,9 @@ func findUPnPClients(ctx context.Context) (clients []client, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("find the default interface: %w", err)
 	}
-	responses, err := searchGateways(ctx, internalHost.String())
-	for _, response := range responses[:min(len(responses), maxDeviceCount)] {
-		connections, fetchErr := fetchWANConnections(ctx, response)
+	locations, err := searchGateways(ctx, internalHost.String())
+	for _, location := range locations[:min(len(locations), maxDeviceCount)] {
+		connections, fetchErr := fetchWANConnections(ctx, location)
 		err = errors.Join(err, fetchErr)
 		for _, connection := range connections[:min(len(connections), maxServiceCount)] {
 			clients = append(clients, upnpClient{connection, internalHost.String()})
@@ -64,7 +64,8 @@ func findUPnPClients(ctx context.Context) (clients []client, err error) {
 	return clients, nil
 }
 
-func searchGateways(ctx context.Context, internalHost string) ([]*http.Response, error) {
+// searchGateways returns the location of each device description.
+func searchGateways(ctx context.Context, internalHost string) (locations []*url.URL, err error) {
 	searcher, err := httpu.NewHTTPUClientAddr(internalHost)
 	if err != nil {
 		return nil, err
@@ -72,14 +73,16 @@ func searchGateways(ctx context.Context, internalHost string) ([]*http.Response,
 	defer searcher.Close()
 	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
 	defer cancel()
-	return ssdp.RawSearch(ctx, searcher, internetgateway2.URN_WANConnectionDevice_1, searchSendCount)
+	responses, err := ssdp.RawSearch(ctx, searcher, internetgateway2.URN_WANConnectionDevice_1, searchSendCount) //nolint:bodyclose // Each is a parsed datagram.
+	for _, response := range responses {
+		if location, err := response.Location(); err == nil {
+			locations = append(locations, location)
+		}
+	}
+	return locations, err
 }
 
-func fetchWANConnections(ctx context.Context, searchResponse *http.Response) (connections []wanConnection, err error) {
-	location, err := searchResponse.Location()
-	if err != nil {
-		return nil, err
-	}
+func fetchWANConnections(ctx context.Context, location *url.URL) (connections []wanConnection, err error) {
 	root, err := goupnp.DeviceByURLCtx(ctx, location)
 	if err != nil {
 		return nil, err
