@@ -27,6 +27,7 @@ func newApplyCommand() *cobra.Command {
 			for _, origin := range current.Origins {
 				fmt.Fprintf(command.OutOrStdout(), "  origin %s, %.4g%% of the budget\n", origin.Address, 100*origin.Share)
 			}
+			printOrder(command.OutOrStdout(), directory)
 			return nil
 		},
 	}

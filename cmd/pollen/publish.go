@@ -82,6 +82,7 @@ func publishPack(command *cobra.Command, directory *operator.Directory, sourceDi
 		fmt.Fprintln(command.OutOrStdout(), "No file changed, so the version stays.")
 	}
 	printPublishedPack(command.OutOrStdout(), directory.Catalog())
+	printOrder(command.OutOrStdout(), directory)
 	return nil
 }
 

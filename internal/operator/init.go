@@ -45,6 +45,9 @@ cost_per_gb = 0.0
 # Files and directories that "pollen publish" leaves out.
 # exclude = ["*.psd", "/Drafts"]
 
+# Files and directories that members get first, like ["Opening Night*", "/Shorts"].
+order = [%s]
+
 # The addresses that members dial. Open each port for TCP and UDP.
 coordinators = [%s]
 `
@@ -62,6 +65,7 @@ type InitOptions struct {
 	AssistLimit  string   // as written in pollen.toml
 	Coordinators []string // default: DefaultAddress
 	Origins      []string // with equal shares; default: the first coordinator's next port
+	Order        []string
 	// Random supplies the 32 bytes from which every key is derived.
 	Random io.Reader
 }
@@ -106,17 +110,18 @@ func (o InitOptions) formatConfig() ([]byte, error) {
 		}
 		o.Origins = []string{net.JoinHostPort(host, strconv.Itoa(port+1))}
 	}
-	text := fmt.Appendf(nil, configTemplate, o.Name, cmp.Or(o.Budget, DefaultBudget), cmp.Or(o.AssistLimit, "1copy"), formatAddresses(o.Coordinators))
+	text := fmt.Appendf(nil, configTemplate, o.Name, cmp.Or(o.Budget, DefaultBudget), cmp.Or(o.AssistLimit, "1copy"),
+		formatStrings(o.Order), formatStrings(o.Coordinators))
 	for _, address := range o.Origins {
 		text = fmt.Appendf(text, originTemplate, address, 1/float64(len(o.Origins)))
 	}
 	return text, nil
 }
 
-func formatAddresses(addresses []string) string {
+func formatStrings(values []string) string {
 	var quoted []string
-	for _, address := range addresses {
-		quoted = append(quoted, strconv.Quote(address))
+	for _, value := range values {
+		quoted = append(quoted, strconv.Quote(value))
 	}
 	return strings.Join(quoted, ", ")
 }

@@ -116,7 +116,7 @@ func drawRangeStart(known []catalog.MemberRange) (identity.MemberID, error) {
 // formatSettings returns the settings of signed in the syntax of pollen.toml.
 func formatSettings(signed *catalog.Catalog) string {
 	text := fmt.Appendf(nil, "name = %q\nbudget = \"%dB/s\"\nassist_limit = \"%dB\"\ncoordinators = [%s]\n",
-		signed.Name, signed.Budget, signed.AssistLimit, formatAddresses(signed.Coordinators))
+		signed.Name, signed.Budget, signed.AssistLimit, formatStrings(signed.Coordinators))
 	for _, origin := range signed.Origins {
 		text = fmt.Appendf(text, originTemplate, origin.Address, origin.Share)
 	}

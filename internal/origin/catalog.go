@@ -13,6 +13,7 @@ import (
 	"pollen/internal/origin/superseed"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/manifest"
 	"pollen/internal/transport"
 )
 
@@ -92,6 +93,8 @@ func (o *Origin) applyCatalog(current *catalog.Catalog) error {
 	if err != nil {
 		return err
 	}
+	files := source.Table().Files
+	policy.PieceRanks = source.Header().RankPieces(files, manifest.RankFiles(files, current.Order))
 	o.distribution.Store(startDistribution(o, source, policy))
 	return nil
 }

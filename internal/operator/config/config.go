@@ -33,6 +33,8 @@ type Config struct {
 	// SourceDirectory replaces the published path on an origin that has the
 	// files elsewhere. It may be relative to pollen.toml.
 	SourceDirectory string `toml:"source_directory"`
+	// Order lists patterns of the files and directories that members fetch first.
+	Order []string `toml:"order"`
 	// Exclude lists patterns of the files and directories that publishing leaves out.
 	Exclude      []string  `toml:"exclude"`
 	Coordinators []Address `toml:"coordinators"`
@@ -71,6 +73,8 @@ func (c Config) validateSettings(document *Document) {
 	document.Require("budget", c.Budget != Budget{}, `budget is zero; set it to a rate such as "1.5copies/h"`)
 	document.Require("cost_per_gb", c.CostPerGB >= 0 && !math.IsInf(c.CostPerGB, 0),
 		"cost_per_gb is %v; set it to a price of 0 or more", c.CostPerGB)
+	orderErr := manifest.CheckOrder(c.Order)
+	document.Require("order", orderErr == nil, "%v", orderErr)
 	for _, pattern := range c.Exclude {
 		err := manifest.CheckPattern(pattern)
 		document.Require("exclude", err == nil, "%v", err)

@@ -1,8 +1,10 @@
 package superseed
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"pollen/internal/protocol/bitmap"
@@ -15,7 +17,7 @@ const unreadableRetryInterval = 5 * time.Second
 // seedQueue is the swarm-wide permutation of the pieces and what has been assigned of it.
 type seedQueue struct {
 	permutation []int32 // file table first
-	share       []int32 // this origin's part of permutation
+	share       []int32 // this origin's part of permutation, in the order of assignment
 	// seedingIndex is at or before the first unassigned piece of share.
 	seedingIndex int
 	// cycleIndex walks permutation repeatedly, for bootstrap pieces after initial seeding.
@@ -56,6 +58,10 @@ func newSeedQueue(config Config) *seedQueue {
 		end = int(math.Round(config.ShareEnd * float64(pieceCount)))
 	}
 	q.share, q.cycleIndex = q.permutation[start:end], start
+	if ranks := config.PieceRanks; ranks != nil {
+		// Members can finish a file only once all of it has been assigned.
+		q.share = slices.SortedFunc(slices.Values(q.share), func(a, b int32) int { return cmp.Or(cmp.Compare(ranks[a], ranks[b]), cmp.Compare(a, b)) })
+	}
 	q.restartSeeding()
 	if config.Delivered != nil {
 		for piece := range config.Delivered.All() {

@@ -43,6 +43,8 @@ type Config struct {
 	// of either disables it.
 	Deadline    time.Time
 	AssistLimit int64
+	// PieceRanks, unless nil, orders the first copy by ascending rank and then by index.
+	PieceRanks []uint8
 }
 
 // Seeder decides which member gets which piece from one origin. The caller

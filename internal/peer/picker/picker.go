@@ -12,13 +12,18 @@ import (
 const RescueHolderCount = 16
 
 // Picker chooses which piece one peer requests from which partner. A piece is missing, reserved
-// (requested from one source and not yet durable) or held.
+// (requested from one source and not yet durable) or held. A skipped piece is never picked and does
+// not count as missing, but it can be reserved and held, as when an origin grants it.
 //
 // Every per-piece operation is O(partners), and memory is one bitmap per partner. Piece indexes may
 // come from the network: an index outside the pack is ignored.
 type Picker struct {
 	held            *bitmap.Bitmap
-	excluded        *bitmap.Bitmap // from picking: held or reserved
+	heldOrReserved  *bitmap.Bitmap
+	skipped         *bitmap.Bitmap
+	heldOrSkipped   *bitmap.Bitmap
+	excluded        *bitmap.Bitmap // from picking: held, reserved or skipped
+	order           *FileOrder
 	tablePieceCount int
 	random          *rand.Rand
 
@@ -58,17 +63,38 @@ func (h *Holdings) NeededCount() int { return h.neededCount }
 // New returns a Picker that starts from a copy of held and requests the first tablePieceCount
 // pieces, the file table, before any other.
 func New(held *bitmap.Bitmap, tablePieceCount int, random *rand.Rand) *Picker {
-	return &Picker{held: held.Clone(), excluded: held.Clone(), tablePieceCount: tablePieceCount, random: random}
+	return &Picker{
+		held: held.Clone(), heldOrReserved: held.Clone(), skipped: bitmap.New(held.Len()),
+		heldOrSkipped: held.Clone(), excluded: held.Clone(), tablePieceCount: tablePieceCount, random: random,
+	}
 }
+
+// SetOrder takes ownership of order, which Pick follows from then on.
+func (p *Picker) SetOrder(order *FileOrder) { p.order = order }
+
+// SetSkipped replaces the set of skipped pieces. Nobody may modify skipped afterwards.
+func (p *Picker) SetSkipped(skipped *bitmap.Bitmap) {
+	affected := p.skipped.Union(skipped)
+	p.skipped = skipped
+	for piece := range affected.All() {
+		p.updateExclusion(piece)
+	}
+}
+
+// Skipped returns the immutable set of skipped pieces.
+func (p *Picker) Skipped() *bitmap.Bitmap { return p.skipped }
+
+// HeldOrSkipped returns the pieces that the download does not wait for. The caller must not modify the result.
+func (p *Picker) HeldOrSkipped() *bitmap.Bitmap { return p.heldOrSkipped }
 
 // Held returns the held pieces. The caller must not modify the result.
 func (p *Picker) Held() *bitmap.Bitmap { return p.held }
 
-// MissingCount returns the number of pieces that are neither held nor reserved.
+// MissingCount returns the number of pieces that are not held, reserved or skipped.
 func (p *Picker) MissingCount() int { return p.excluded.Len() - p.excluded.Count() }
 
 // IsReserved reports whether piece is reserved.
-func (p *Picker) IsReserved(piece int) bool { return p.excluded.Has(piece) && !p.held.Has(piece) }
+func (p *Picker) IsReserved(piece int) bool { return p.heldOrReserved.Has(piece) && !p.held.Has(piece) }
 
 // AddPartner takes ownership of pieces, which must have the pack's length.
 func (p *Picker) AddPartner(pieces *bitmap.Bitmap) *Holdings {
@@ -111,10 +137,14 @@ func (p *Picker) RemovePartnerPiece(partner *Holdings, piece int) {
 	}
 }
 
-// Pick reserves and returns the piece to request from partner: a file table piece if possible, the
+// Pick reserves and returns the piece to request from partner: a file table piece if possible, or
+// else usually one of the earliest file in the order that partner can supply. Among those it is the
 // rarest among the current partners, ties at random. ok is false if partner.PickableCount() is 0.
 func (p *Picker) Pick(partner *Holdings) (piece int, ok bool) {
 	p.sampleTable(partner)
+	if p.sample.CandidateCount() == 0 && partner.pickableCount > 0 && p.order.CountOrderedPicks(1, partner.pickableCount, partner.neededCount, p.random) > 0 {
+		p.sample.AddEarliestFiles(1, p.order, Choice{Held: p.heldOrSkipped, Excluded: p.excluded, Offered: partner.pieces, Random: p.random})
+	}
 	if p.sample.CandidateCount() == 0 && partner.pickableCount > 0 {
 		p.samplePack(partner)
 	}
@@ -135,24 +165,25 @@ func (p *Picker) RarestMissing(pieceCount int) []int {
 
 // Reserve reserves piece and reports whether it was missing.
 func (p *Picker) Reserve(piece int) bool {
-	if !p.isValid(piece) || !p.excluded.Set(piece) {
+	if !p.isValid(piece) || !p.heldOrReserved.Set(piece) {
 		return false
 	}
-	p.countMissingChange(piece, -1)
+	p.updateExclusion(piece)
 	return true
 }
 
 // Release makes a reserved piece missing again. It does nothing to a held or missing piece.
 func (p *Picker) Release(piece int) {
-	if !p.held.Has(piece) && p.excluded.Clear(piece) {
-		p.countMissingChange(piece, +1)
+	if !p.held.Has(piece) && p.heldOrReserved.Clear(piece) {
+		p.updateExclusion(piece)
 	}
 }
 
 // MarkHeld records that piece, reserved or not, is verified and durable.
 func (p *Picker) MarkHeld(piece int) {
 	if p.isValid(piece) && p.held.Set(piece) {
-		p.Reserve(piece)
+		p.heldOrReserved.Set(piece)
+		p.updateExclusion(piece)
 		p.countHeldChange(piece, +1)
 	}
 }
@@ -162,6 +193,22 @@ func (p *Picker) Withdraw(piece int) {
 	if p.held.Clear(piece) {
 		p.countHeldChange(piece, -1)
 		p.Release(piece)
+	}
+}
+
+// updateExclusion brings the derived sets and counts up to date after a change to piece.
+func (p *Picker) updateExclusion(piece int) {
+	isSkipped := p.skipped.Has(piece)
+	if isSkipped || p.held.Has(piece) {
+		p.heldOrSkipped.Set(piece)
+	} else if p.heldOrSkipped.Clear(piece) {
+		p.order.Rewind()
+	}
+	isExcluded := isSkipped || p.heldOrReserved.Has(piece)
+	if isExcluded && p.excluded.Set(piece) {
+		p.countMissingChange(piece, -1)
+	} else if !isExcluded && p.excluded.Clear(piece) {
+		p.countMissingChange(piece, +1)
 	}
 }
 

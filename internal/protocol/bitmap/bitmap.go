@@ -156,3 +156,21 @@ func (b *Bitmap) invert() {
 	}
 	b.count = b.length - b.count
 }
+
+// Union returns the indexes that are set in b or in other, which must have the same length.
+func (b *Bitmap) Union(other *Bitmap) *Bitmap {
+	union := b.Clone()
+	for wordIndex, word := range other.words {
+		union.SetWord(wordIndex, word)
+	}
+	return union
+}
+
+// Difference returns the indexes that are set in b and not in other, which must have the same length.
+func (b *Bitmap) Difference(other *Bitmap) *Bitmap {
+	difference := New(b.length)
+	for wordIndex, word := range b.words {
+		difference.SetWord(wordIndex, word&^other.words[wordIndex])
+	}
+	return difference
+}

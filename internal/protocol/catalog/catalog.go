@@ -47,6 +47,8 @@ type Catalog struct {
 	LaterRanges []MemberRange `cbor:"10,keyasint,omitempty"`
 	// MinPackVersion is above every version that may have been used before a recovery.
 	MinPackVersion uint64 `cbor:"11,keyasint,omitempty"`
+	// Order lists patterns of the files that members fetch first, for manifest.RankFiles.
+	Order []string `cbor:"20,keyasint,omitempty"`
 
 	signed []byte
 }
@@ -93,6 +95,9 @@ func (c *Catalog) validate() error {
 	}
 	if !slices.IsSorted(c.Revoked) {
 		return errors.New("revoked members are not in ascending order")
+	}
+	if err := manifest.CheckOrder(c.Order); err != nil {
+		return err
 	}
 	if c.Manifest != nil {
 		return c.Manifest.Validate()

@@ -15,3 +15,12 @@ func ListMissingPieces(held *bitmap.Bitmap, tablePieceCount, limit int) (pieces 
 	}
 	return pieces
 }
+
+// SumPieceLengths returns the size in bytes of a set of the pack's pieces.
+func (h Header) SumPieceLengths(pieces *bitmap.Bitmap) int64 {
+	size := int64(pieces.Count()) * int64(h.PieceSize)
+	if last := pieces.Len() - 1; pieces.Has(last) {
+		size -= int64(h.PieceSize - h.PieceLength(last))
+	}
+	return size
+}

@@ -11,6 +11,7 @@ import (
 	"pollen/internal/operator"
 	"pollen/internal/origin/budget"
 	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/report"
@@ -47,13 +48,17 @@ func (m *machine) collectOutcomes() ([]report.Outcome, error) {
 	if err != nil {
 		return nil, err
 	}
+	pack, err := directory.OpenSource(directory.Catalog().Manifest)
+	if err != nil && !errors.Is(err, operator.ErrNoPack) {
+		return nil, err
+	}
 	members := m.listMembers()
 	outcomes := make([]report.Outcome, len(members))
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index, n := range members {
 		group.Go(func() (err error) {
-			outcomes[index], err = n.collectOutcome(directory.Catalog().Manifest)
+			outcomes[index], err = n.collectOutcome(pack)
 			return err
 		})
 	}
@@ -61,18 +66,19 @@ func (m *machine) collectOutcomes() ([]report.Outcome, error) {
 }
 
 // collectOutcome takes the time of completion from the member's trace, and
-// accepts it only if the output is identical to the source. header is nil
+// accepts it only if the output is identical to the source. pack is nil
 // without a pack.
-func (n *node) collectOutcome(header *manifest.Header) (report.Outcome, error) {
+func (n *node) collectOutcome(pack *manifest.Source) (report.Outcome, error) {
 	m, observed := n.machine, n.machine.checkpoint.getNode(n.name)
-	reader := outcomeReader{start: m.Start, header: header}
+	reader := outcomeReader{start: m.Start}
 	var publications []time.Duration
 	if n.member.Viewer {
 		publications = report.ListPublications(m.Plan.Scenario.Live)
 		reader.playTimes = make([]time.Duration, len(publications))
 	}
-	if header != nil {
-		reader.contentID = header.ContentID()
+	if pack != nil {
+		reader.header, reader.files = new(pack.Header()), pack.Table().Files
+		reader.contentID, reader.held = reader.header.ContentID(), bitmap.New(reader.header.PieceCount())
 	}
 	if err := trace.ReadDirectory(n.recordDirectory, reader.addEvent); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return report.Outcome{}, err
@@ -83,8 +89,8 @@ func (n *node) collectOutcome(header *manifest.Header) (report.Outcome, error) {
 		outcome.Complete = observed.IsVerified || n.describeMember().CompareOutput(m.sourceFiles) == nil
 		m.checkpoint.updateNode(n.name, func(observed *nodeObservations) { observed.IsVerified = outcome.Complete })
 	}
-	if !outcome.Complete && header != nil {
-		outcome.Progress = float64(reader.heldCount) / float64(header.PieceCount())
+	if !outcome.Complete && pack != nil {
+		outcome.Progress = float64(reader.held.Count()) / float64(reader.held.Len())
 	}
 	if n.member.Viewer {
 		countPlayback(&outcome, m.Plan, publications, reader.playTimes)
@@ -111,7 +117,8 @@ type outcomeReader struct {
 	header    *manifest.Header
 	contentID uint64
 	outcome   report.Outcome
-	heldCount int
+	files     []manifest.File
+	held      *bitmap.Bitmap
 	// playTimes has one element per chunk, which is zero until it is played.
 	playTimes []time.Duration
 }
@@ -120,8 +127,8 @@ func (r *outcomeReader) addEvent(event trace.Event) {
 	instant := time.Unix(0, event.Time).Sub(r.start)
 	isPack := r.header != nil && event.Content == r.contentID
 	switch {
-	case event.Kind == trace.ProcessStarted:
-		r.heldCount = 0
+	case event.Kind == trace.ProcessStarted && r.held != nil:
+		r.held = bitmap.New(r.held.Len())
 	case event.Kind == trace.BlockReceived:
 		r.outcome.PeerBytes += int64(event.Length)
 	case event.Kind == trace.ChunkPlayed && event.Sequence-event.Piece < uint64(len(r.playTimes)):
@@ -130,12 +137,11 @@ func (r *outcomeReader) addEvent(event trace.Event) {
 	case !isPack:
 	case event.Kind == trace.PieceGranted:
 		r.outcome.OriginBytes += int64(r.header.PieceLength(int(event.Piece)))
-	case event.Kind == trace.PieceRestored:
-		r.heldCount += int(event.Length)
-	case event.Kind == trace.PieceHeld:
-		r.heldCount++
+	case event.Kind == trace.PieceRestored || event.Kind == trace.PieceHeld:
+		r.held.SetRange(int(event.Piece), int(event.Piece)+int(event.Length))
+		r.outcome.WholeFileShares.ObserveHeld(r.held, r.header, r.files)
 	case event.Kind == trace.PieceWithdrawn:
-		r.heldCount--
+		r.held.Clear(int(event.Piece))
 		r.outcome.Completion = 0
 	case event.Kind == trace.Complete && r.outcome.Completion == 0:
 		r.outcome.Completion = instant

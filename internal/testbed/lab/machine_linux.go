@@ -105,7 +105,7 @@ func newMachine(config Config) (m *machine, err error) {
 // checkSupported refuses what only the simulator can do.
 func checkSupported(s *scenario.Scenario) error {
 	policy := s.Policy
-	if policy.Matching == scenario.MatchingFixed || policy.PieceChoice != scenario.PieceChoiceRarest ||
+	if policy.Matching == scenario.MatchingFixed || policy.PieceChoice != scenario.PieceChoiceFiles ||
 		policy.Partners != 0 || !policy.Rescue || !policy.LivePacing {
 		return errors.New(`real nodes support no [policy] other than matching = "random"; use pollen-lab sim`)
 	}

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 
@@ -15,9 +13,6 @@ import (
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/testbed/scenario"
 )
-
-// fileSizeSigma is the standard deviation of the logarithm of a file's size.
-const fileSizeSigma = 2
 
 func (m *machine) getSourceDirectory() string   { return filepath.Join(m.RecordDirectory, "source") }
 func (m *machine) getOperatorDirectory() string { return filepath.Join(m.RecordDirectory, "operator") }
@@ -36,6 +31,7 @@ func (m *machine) createOperatorDirectory(ctx context.Context) error {
 		AssistLimit:  fmt.Sprintf("%.0fB", assistLimit),
 		Coordinators: m.listAddresses(scenario.RoleCoordinator),
 		Origins:      m.listAddresses(scenario.RoleOrigin),
+		Order:        s.Pack.ListOrder(),
 		Random:       s.NewSource("keys"),
 	})
 	if err != nil {
@@ -64,32 +60,15 @@ func writePack(ctx context.Context, directory string, s *scenario.Scenario) erro
 		return err
 	}
 	source := s.NewSource("pack")
-	for index, size := range drawFileSizes(rand.New(source), s.Pack) {
-		file, err := os.Create(filepath.Join(directory, fmt.Sprintf("%06d.bin", index)))
+	for _, drawn := range s.DrawFiles() {
+		file, err := os.Create(filepath.Join(directory, drawn.Path))
 		if err != nil {
 			return err
 		}
-		_, err = io.CopyN(file, source, size)
+		_, err = io.CopyN(file, source, drawn.Size)
 		if err := errors.Join(err, file.Close(), ctx.Err()); err != nil {
 			return fmt.Errorf("write the source pack: %w", err)
 		}
 	}
 	return nil
-}
-
-// drawFileSizes returns log-normal sizes of at least one byte that add up to pack.Size.
-func drawFileSizes(random *rand.Rand, pack scenario.Pack) []int64 {
-	cumulativeWeights := make([]float64, pack.Files)
-	totalWeight := 0.0
-	for index := range cumulativeWeights {
-		totalWeight += math.Exp(fileSizeSigma * random.NormFloat64())
-		cumulativeWeights[index] = totalWeight
-	}
-	sizes := make([]int64, pack.Files)
-	var offset int64
-	for index, weight := range cumulativeWeights {
-		end := int64(weight/totalWeight*float64(int64(pack.Size)-int64(pack.Files))) + int64(index+1)
-		sizes[index], offset = end-offset, end
-	}
-	return sizes
 }

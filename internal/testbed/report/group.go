@@ -34,6 +34,9 @@ type PackFigures struct {
 	CompletionSecondsP99 Figure `json:"completion_seconds_p99"`
 	// StrandedProgressP50 covers the feasible members that did not finish.
 	StrandedProgressP50 Figure `json:"stranded_progress_p50"`
+	// The median share of held bytes that is in whole files, on first holding 50% and 80% of the pack.
+	WholeFileShareAt50 Figure `json:"whole_file_share_at_50"`
+	WholeFileShareAt80 Figure `json:"whole_file_share_at_80"`
 	// The payload that a member received from each source, in packs.
 	FromPeersMean  Figure `json:"from_peers_mean"`
 	FromPeersMax   Figure `json:"from_peers_max"`
@@ -153,6 +156,8 @@ func summarizePack(plan *scenario.Plan, outcomes []*Outcome) *PackFigures {
 		CompletionSecondsP50:  Percentile(completions, 50),
 		CompletionSecondsP90:  Percentile(completions, 90),
 		CompletionSecondsP99:  Percentile(completions, 99),
+		WholeFileShareAt50:    computeWholeFileShare(outcomes, 0),
+		WholeFileShareAt80:    computeWholeFileShare(outcomes, 1),
 		StrandedProgressP50:   Percentile(strandedProgress, 50),
 		FromPeersMean:         computeRatio(float64(peerBytes), packSize*float64(len(outcomes))),
 		FromPeersMax:          computeRatio(float64(maxPeerBytes), packSize),

@@ -38,7 +38,8 @@ type Outcome struct {
 	Complete   bool          `json:"complete,omitzero"`
 	Completion time.Duration `json:"completion,omitzero"`
 	// Progress is the share of the pack that an incomplete member holds.
-	Progress float64 `json:"progress,omitzero"`
+	Progress        float64         `json:"progress,omitzero"`
+	WholeFileShares WholeFileShares `json:"whole_file_shares,omitempty"`
 	// PeerBytes and OriginBytes are the payload received from each source.
 	PeerBytes   int64 `json:"peer_bytes,omitzero"`
 	OriginBytes int64 `json:"origin_bytes,omitzero"`

@@ -49,7 +49,7 @@ func newDefaultScenario(name string) *Scenario {
 		Pack:    Pack{Files: 1},
 		Live:    Live{ChunkDuration: 4 * second, ChunkDeadline: 12 * second, ViewerShare: 1, MinOnTimeShare: 0.5},
 		Origin:  Origin{Count: 1, Budget: config.Budget{BytesPerSecond: 20e6}},
-		Policy:  Policy{Matching: MatchingGroups, PieceChoice: PieceChoiceRarest, Rescue: true, LivePacing: true},
+		Policy:  Policy{Matching: MatchingGroups, PieceChoice: PieceChoiceFiles, Rescue: true, LivePacing: true},
 		Network: Network{RateScale: 1, Queue: second / 10, GSOSize: 32 << 10, CongestionControl: "bbr", Shaped: true},
 		NAT:     NAT{Punching: true, PunchSuccess: 1, MembersPerRouter: 1},
 		Crashes: Crashes{Downtime: 2 * second},

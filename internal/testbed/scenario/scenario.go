@@ -52,6 +52,10 @@ type Pack struct {
 	// Size is zero in a scenario with only a live stream.
 	Size  config.Size `toml:"size"`
 	Files int         `toml:"files"`
+	// Films makes the first files equal in size and, together, 95% of the pack.
+	Films int `toml:"films"`
+	// OrderedFiles is the number of files, from the first, in the operator's order.
+	OrderedFiles int `toml:"ordered_files"`
 	// PieceSize is zero to use the size that publishing would choose.
 	PieceSize config.Size `toml:"piece_size"`
 }
@@ -100,6 +104,7 @@ type PieceChoice string
 
 // The piece choice policies.
 const (
+	PieceChoiceFiles  PieceChoice = "files"
 	PieceChoiceRarest PieceChoice = "rarest"
 	PieceChoiceRandom PieceChoice = "random"
 )

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pollen/internal/operator/config"
+	"pollen/internal/protocol/manifest"
 )
 
 // Limits of a scenario.
@@ -58,7 +59,7 @@ func (s *Scenario) validateKeys(v validator) error {
 	requireRange(v, "origin.count", s.Origin.Count, 1, config.MaxServerCount)
 	v.Require("origin.budget", s.BudgetRate() > 0, `origin.budget is zero; without a pack, state it in bytes, like "20MB/s"`)
 	requireChoice(v, "policy.matching", s.Policy.Matching, MatchingGroups, MatchingRandom, MatchingFixed)
-	requireChoice(v, "policy.piece_choice", s.Policy.PieceChoice, PieceChoiceRarest, PieceChoiceRandom)
+	requireChoice(v, "policy.piece_choice", s.Policy.PieceChoice, PieceChoiceFiles, PieceChoiceRarest, PieceChoiceRandom)
 	requireRange(v, "policy.partners", s.Policy.Partners, 0, 64)
 	requireRange(v, "disk.flush_delay", s.Disk.FlushDelay, 0, maxDelay)
 	s.validateContent(v)
@@ -79,6 +80,8 @@ func (s *Scenario) validateContent(v validator) {
 	v.Require("pack.size", s.HasPack() || s.HasLive(), "there is nothing to distribute; set pack.size or live.bitrate")
 	if s.HasPack() {
 		requireRange(v, "pack.files", int64(s.Pack.Files), 1, min(MaxFiles, int64(s.Pack.Size)))
+		requireRange(v, "pack.films", s.Pack.Films, 0, s.Pack.Files)
+		requireRange(v, "pack.ordered_files", s.Pack.OrderedFiles, 0, min(s.Pack.Files, manifest.MaxOrderLength))
 	}
 	if s.HasLive() {
 		requireRange(v, "live.start", s.Live.Start, 0, MaxDuration)

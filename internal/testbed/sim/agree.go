@@ -5,7 +5,6 @@ import (
 
 	"pollen/internal/peer/partners"
 	"pollen/internal/peer/picker"
-	"pollen/internal/testbed/scenario"
 )
 
 // A pair may agree at once the swaps for 1/batchesPerJob of the faster member's job, if those are at
@@ -58,6 +57,7 @@ func (s *swarm) refillQueues(p *pair, buffers *choiceBuffers) {
 	ends := l.orderEndsByProgress()
 	for side, end := range ends {
 		possibleCount := end.sampleCandidates(&buffers.samples[side], swapCount)
+		buffers.possibleCounts[side] = possibleCount
 		swapCount = min(swapCount, buffers.samples[side].CandidateCount(), max(neededCount, possibleCount/batchSurplus))
 	}
 	p.isDrained = swapCount < neededCount
@@ -112,20 +112,4 @@ func (l *link) sampleCandidates(sample *picker.PieceSample, pieceCount int) int 
 		readCount += len(heldOrReserved)
 	}
 	return sample.CandidateCount()
-}
-
-// reservePieces appends pieceCount pieces of one side's sample to the queue of l.
-func (s *swarm) reservePieces(l *link, buffers *choiceBuffers, side, pieceCount int) {
-	holders := l.owner.holders
-	if s.plan.Scenario.Policy.PieceChoice == scenario.PieceChoiceRandom {
-		holders = nil
-	}
-	buffers.selection = buffers.samples[side].SelectRarest(buffers.selection[:0], pieceCount, holders, l.owner.random)
-	for _, word := range buffers.selection {
-		l.owner.heldOrReserved.SetWord(word.Index, word.Mask)
-	}
-	l.queue = slices.Grow(l.queue, pieceCount)
-	for piece := range picker.IteratePieces(buffers.selection) {
-		l.queue = append(l.queue, int32(piece))
-	}
 }

@@ -162,6 +162,7 @@ func (m *member) corruptPiece() {
 	}
 	piece := m.held.FindNext(m.random.IntN(m.held.Len()))
 	m.held.Clear(piece)
+	m.fileOrder.Rewind()
 	m.lostCount++
 	if m.isRunning {
 		m.heldOrReserved.Clear(piece)

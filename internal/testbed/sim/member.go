@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"pollen/internal/peer/partners"
+	"pollen/internal/peer/picker"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/testbed/report"
 	"pollen/internal/testbed/scenario"
 )
 
@@ -27,6 +29,7 @@ type member struct {
 	swappedCount, grantedCount int
 	isComplete                 bool
 	completion                 time.Duration
+	wholeFileShares            report.WholeFileShares
 	// neighbors is the partner set under scenario.MatchingFixed.
 	neighbors []*member
 	backoffs  []backoff
@@ -37,6 +40,7 @@ type process struct {
 	started time.Duration
 	// announced is the same bitmap as held, unless the member misbehaves.
 	heldOrReserved, announced *bitmap.Bitmap
+	fileOrder                 *picker.FileOrder
 
 	// links, edges and holders have one entry per partner. A holder is what the partner announces.
 	links   []*link
@@ -84,6 +88,7 @@ func (s *swarm) startMember(m *member) {
 		fairShare: m.capacity, partners: partners.NewSet(toTime(s.now), s.parameters), needsMaintenance: true,
 		discovery: newDiscovery(), client: originClient{sessions: make([]originSession, len(s.origins))},
 	}
+	m.fileOrder = s.newFileOrder(m)
 	s.setMeasuredRate(m, 0)
 }
 
@@ -111,6 +116,7 @@ func (s *swarm) setMeasuredRate(m *member, bytesPerSecond float64) {
 
 // finishIfComplete stops m and frees its holdings if it has the whole pack.
 func (s *swarm) finishIfComplete(m *member) bool {
+	m.wholeFileShares.ObserveHeld(m.held, &s.header, s.files)
 	if !m.held.IsFull() {
 		return false
 	}

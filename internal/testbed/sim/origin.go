@@ -65,7 +65,8 @@ func (o *origin) start() {
 	config := superseed.Config{
 		PieceCount: s.pieceCount, PieceSize: s.parameters.PieceSize, MemberCount: len(s.members), Rate: o.rate,
 		ShareStart: float64(o.index) / float64(settings.Count), ShareEnd: float64(o.index+1) / float64(settings.Count),
-		Seed: s.plan.Scenario.Seed, Delivered: o.held, StartTime: toTime(s.now), Deadline: toTime(s.plan.Deadline()),
+		PieceRanks: s.rankPieces(),
+		Seed:       s.plan.Scenario.Seed, Delivered: o.held, StartTime: toTime(s.now), Deadline: toTime(s.plan.Deadline()),
 	}
 	if settings.Assist {
 		config.AssistLimit = cmp.Or(int64(settings.AssistLimit), math.MaxInt64) / int64(settings.Count)

@@ -45,6 +45,8 @@ func (s *swarm) visitActive(visit func(*member)) {
 type choiceBuffers struct {
 	samples   [2]picker.PieceSample // one for each end of a pair
 	selection []picker.PieceWord
+	// possibleCounts estimates the candidates of each sample in the whole pack.
+	possibleCounts [2]int
 }
 
 // bufferPool reuses choiceBuffers across goroutines.

@@ -48,6 +48,8 @@ type swarm struct {
 	plan        *scenario.Plan
 	parameters  partners.Parameters // without an upload rate
 	header      manifest.Header
+	files       []manifest.File
+	fileRanks   []int
 	pieceCount  int
 	maxSessions int
 	pieceSize   float64
@@ -107,6 +109,8 @@ func newSwarm(plan *scenario.Plan, step time.Duration, maxSessions int) *swarm {
 		members:      make([]member, len(plan.Members)),
 		measurements: report.Measurements{Mode: report.ModeSimulated},
 	}
+	s.files = plan.Scenario.DrawFiles()
+	s.fileRanks = manifest.RankFiles(s.files, plan.Scenario.Pack.ListOrder())
 	for index := range plan.Scenario.Origin.Count {
 		s.origins = append(s.origins, newOrigin(s, index))
 	}

@@ -230,8 +230,13 @@ func TestAssistCompletesNarrowMisses(t *testing.T) {
 	const members, pack, budget = "members=100", "pack.size=36MB", "origin.budget=20MB/s"
 	unassisted, _ := runSimulation(t, members, pack, budget)
 	assertBetween(t, "complete share without assist", unassisted.CompleteShare, 0, 0.05)
-	assisted, _ := runSimulation(t, members, pack, budget, "origin.assist=true")
-	assertBetween(t, "complete share with assist", assisted.CompleteShare, 0.9, 1)
+	const seedCount = 10 // One run varies by three points either way.
+	var meanShare report.Figure
+	for seed := 1; seed <= seedCount; seed++ {
+		assisted, _ := runSimulation(t, members, pack, budget, "origin.assist=true", fmt.Sprint("seed=", seed))
+		meanShare += assisted.CompleteShare / seedCount
+	}
+	assertBetween(t, "mean complete share with assist", meanShare, 0.9, 1)
 }
 
 func TestChecksReportPlantedViolations(t *testing.T) {
