@@ -94,6 +94,8 @@ func joinSwarm(ctx context.Context, options peer.Config, output io.Writer) error
 	switch {
 	case !options.ExitOnComplete || status.IsComplete():
 		return nil
+	case status.IsPartial():
+		return fmt.Errorf("the pack is not complete, because %d files are skipped or removed; all others are finished", status.SkippedFileCount)
 	case ctx.Err() != nil:
 		return fmt.Errorf("stopped before the pack was complete: %w", ctx.Err())
 	default: // A correction arrived while the complete peer was exiting.

@@ -73,7 +73,7 @@ func newRootCommand() *cobra.Command {
 		newDemoCommand(), newStatusCommand(),
 		newInitCommand(), newApplyCommand(), newPublishCommand(), newInviteCommand(), newRevokeCommand(), newRecoverCommand(), newForecastCommand(),
 		newServeCommand(), newOriginCommand(), newCoordinatorCommand(), newBroadcastCommand(),
-		defaultCommand, newJoinCommand(), newWatchCommand(), newVerifyCommand(),
+		defaultCommand, newJoinCommand(), newWatchCommand(), newVerifyCommand(), newFilesCommand(),
 	)
 	return root
 }

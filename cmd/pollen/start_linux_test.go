@@ -104,7 +104,7 @@ func TestMemberPage(t *testing.T) {
 	browser.Click("#pause")
 	browser.WaitForText("#state", "complete")
 	browser.WaitForText("#finished", "60 of 60")
-	browser.WaitUntil(`document.querySelectorAll("#files li").length === 10`)
+	browser.WaitUntil(`document.querySelectorAll("#library .tag.good").length === 4`)
 	browser.CheckLayouts("member-complete")
 	requireNoError(t, audit.CompareOutput(filepath.Join(drive, "Pollen files"), swarm.hashSource()))
 

@@ -95,6 +95,12 @@ func describeMember(status peer.Status) string {
 		text += fmt.Sprintf(": %s of %s, %d of %d files",
 			config.Size(status.HeldBytes), config.Size(status.TotalBytes), status.FinishedFileCount, status.FileCount)
 	}
+	if status.SkippedFileCount > 0 {
+		text += fmt.Sprintf(", %d skipped or removed", status.SkippedFileCount)
+	}
+	if status.WasComplete {
+		text += " after completion"
+	}
 	if remaining := status.RemainingTime(); remaining > 0 {
 		text += fmt.Sprintf(", %s, %s left", config.Rate(status.DownloadRate), remaining.Round(time.Second))
 	}

@@ -1,12 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -36,11 +36,7 @@ func newVerifyCommand() *cobra.Command {
 			} else {
 				printVerification(command.OutOrStdout(), report)
 			}
-			if err == nil && !report.Verified {
-				err = fmt.Errorf("%d of %d files failed verification; run \"pollen join\" to fetch what is missing or damaged",
-					len(report.Problems), report.FileCount)
-			}
-			return err
+			return cmp.Or(err, explainReport(report))
 		},
 	}
 	command.Flags().StringVar(&stateDirectory, "state", "", "state `directory`, if join was given one and DIR is the output")
@@ -52,14 +48,27 @@ func verifyDirectory(ctx context.Context, directory, stateDirectory string) (sto
 	if stateDirectory != "" {
 		return store.Verify(ctx, disk.OS{}, stateDirectory, directory)
 	}
-	report, err := store.Verify(ctx, disk.OS{}, filepath.Join(directory, store.DefaultStateName), "")
-	if errors.Is(err, store.ErrNoPack) {
-		report, err = store.Verify(ctx, disk.OS{}, directory, "")
-	}
+	var report store.Report
+	err := useStateDirectory(directory, func(stateDirectory string) (err error) {
+		report, err = store.Verify(ctx, disk.OS{}, stateDirectory, "")
+		return err
+	})
 	if errors.Is(err, store.ErrNoPack) {
 		err = fmt.Errorf("%w; if join was given --state, give it to verify too", err)
 	}
 	return report, err
+}
+
+// explainReport returns nil only if the whole pack is verified.
+func explainReport(report store.Report) error {
+	switch {
+	case report.Verified:
+		return nil
+	case report.SkippedCount == len(report.Problems):
+		return fmt.Errorf(`%d of %d files are skipped or removed, and all others are right; "pollen files get" selects them again`,
+			report.SkippedCount, report.FileCount)
+	}
+	return fmt.Errorf(`%d of %d files failed verification; run "pollen join" to fetch what is missing or damaged`, len(report.Problems), report.FileCount)
 }
 
 func printVerification(output io.Writer, report store.Report) {

@@ -39,6 +39,9 @@ func (p *Peer) setCatalog(next *catalog.Catalog) {
 		}
 	}
 	p.catalog = next
+	if p.download != nil {
+		p.download.Store().SetOrder(next.Order)
+	}
 	p.engine.SetRevoked(next.IsRevoked)
 	p.catalogChanged.Notify()
 	p.statusChanged.Notify()
@@ -131,6 +134,8 @@ func (p *Peer) openDownload(current *catalog.Catalog) (*download.Download, error
 		Host:            p.config.Host,
 		StateDirectory:  p.config.StateDirectory,
 		OutputDirectory: p.config.OutputDirectory,
+		Order:           current.Order,
+		FindOwedPieces:  p.newOwedPieceFinder(current.Manifest),
 		BudgetRate:      float64(current.Budget),
 		Uplink:          p.endpoint.Uplink(),
 		Topology:        p.discovery,
@@ -167,6 +172,7 @@ func (p *Peer) setDownload(source *catalog.Catalog, active *download.Download) {
 	if source.ContentID() == p.catalog.ContentID() {
 		p.download, p.openStatus = active, nil
 		active.SetPaused(p.paused)
+		active.Store().SetOrder(p.catalog.Order)
 	}
 }
 

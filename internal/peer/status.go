@@ -40,6 +40,11 @@ type Status struct {
 	HeldBytes         int64 `json:"held_bytes"`
 	FileCount         int   `json:"files"`
 	FinishedFileCount int   `json:"finished_files"`
+	// SkippedBytes and SkippedFileCount are what the member lacks because it skips or has removed it.
+	SkippedBytes     int64 `json:"skipped_bytes"`
+	SkippedFileCount int   `json:"skipped_files"`
+	// WasComplete means that this version was complete before the member removed files.
+	WasComplete bool `json:"was_complete,omitempty"`
 	// RecentFiles are the last files to finish, newest first.
 	RecentFiles []string `json:"recent_files"`
 	// RemainingSeconds is zero if there is no estimate.
@@ -66,6 +71,9 @@ func (s Status) Progress() float64 { return float64(s.HeldBytes) / float64(max(s
 // IsComplete reports whether every file of the current version is in place and verified.
 func (s Status) IsComplete() bool { return s.State == wire.StateComplete.String() }
 
+// IsPartial reports whether every file is finished except some that the member skips or has removed.
+func (s Status) IsPartial() bool { return s.State == wire.StatePartial.String() }
+
 // RemainingTime returns the estimated time to completion, or zero.
 func (s Status) RemainingTime() time.Duration {
 	return time.Duration(s.RemainingSeconds * float64(time.Second))
@@ -83,7 +91,7 @@ func (s Status) RequiredRate() float64 {
 	if seconds <= 0 {
 		return 0
 	}
-	return float64(s.TotalBytes-s.HeldBytes) / seconds
+	return float64(max(s.TotalBytes-s.SkippedBytes-s.HeldBytes, 0)) / seconds
 }
 
 // Status returns the current state. It is complete only if every file is unchanged
@@ -106,6 +114,9 @@ func (p *Peer) buildStatus(current *catalog.Catalog, progress download.Status) S
 		Cause:             describeWait(current, progress),
 		HeldBytes:         progress.HeldBytes,
 		FinishedFileCount: progress.FinishedFileCount,
+		SkippedBytes:      progress.SkippedBytes,
+		SkippedFileCount:  progress.SkippedFileCount,
+		WasComplete:       progress.WasComplete,
 		RecentFiles:       progress.RecentFiles,
 		RemainingSeconds:  progress.RemainingTime.Seconds(),
 		PartnerCount:      progress.PartnerCount,
@@ -167,10 +178,11 @@ func describeWait(current *catalog.Catalog, progress download.Status) string {
 func (p *Peer) buildReport() wire.Report {
 	current, progress := p.readProgress((*download.Download).ConfirmStatus)
 	report := wire.Report{
-		State:      progress.State,
-		Stall:      progress.Stall,
-		UploadRate: int64(cmp.Or(p.endpoint.Uplink().Rate(), progress.GuessedUploadRate)),
-		TradesPack: progress.Trading,
+		State:       progress.State,
+		Stall:       progress.Stall,
+		UploadRate:  int64(cmp.Or(p.endpoint.Uplink().Rate(), progress.GuessedUploadRate)),
+		TradesPack:  progress.Trading,
+		WasComplete: progress.WasComplete,
 	}
 	if progress.State != wire.StateStarting {
 		report.Content = wire.ContentID(current.Manifest.ContentID())

@@ -48,7 +48,7 @@ func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) 
 	defer ticker.Stop()
 	for writtenState, isRefreshDue := "", false; ; {
 		status := p.CachedStatus()
-		if p.config.ExitOnComplete && status.IsComplete() && p.Status().IsComplete() {
+		if p.config.ExitOnComplete && (status.IsPartial() && p.discovery.IsConfirmed(p.getCatalog()) || status.IsComplete() && p.Status().IsComplete()) {
 			stop(errComplete)
 		}
 		if status.State != writtenState {

@@ -84,7 +84,7 @@ func describeMember(record *memberRecord, result assessment, now int64) memberRo
 	if record.isOnline() {
 		row.LastSeen = formatTime(now)
 	}
-	if result.status == StatusComplete {
+	if result.hasCompleted() {
 		row.ReportedFinish = formatTime(result.finishTime)
 	} else {
 		row.EstimatedFinish = formatTime(result.finishTime)

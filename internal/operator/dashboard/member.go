@@ -13,6 +13,8 @@ type Status string
 const (
 	StatusComplete         Status = "complete"
 	StatusProbablyComplete Status = "probably complete"
+	StatusRemoved          Status = "removed files"
+	StatusPartial          Status = "skipped files"
 	StatusVerifying        Status = "verifying"
 	StatusDownloading      Status = "downloading"
 	StatusStalled          Status = "stalled"
@@ -37,8 +39,13 @@ type assessment struct {
 	status   Status
 	cause    string
 	progress uint16
-	// finishTime is in Unix seconds: reported if status is StatusComplete, else estimated, or 0.
+	// finishTime is in Unix seconds: reported if hasCompleted, else estimated, or 0.
 	finishTime int64
+}
+
+// hasCompleted reports whether the member has reported the pack complete, whatever it removed since.
+func (a assessment) hasCompleted() bool {
+	return a.status == StatusComplete || a.status == StatusRemoved
 }
 
 // assessMember classifies record, which is nil for a member that never connected.
@@ -46,6 +53,8 @@ func assessMember(record *memberRecord, job *Job, now int64) assessment {
 	switch {
 	case record == nil:
 		return assessment{status: StatusNotJoined}
+	case record.Report.WasComplete && record.Report.Content == job.Content:
+		return assessment{status: StatusRemoved, progress: record.Report.Progress, finishTime: record.CompletedAt}
 	case record.CompletedAt != 0 && record.CompletedContent == job.Content:
 		return assessment{status: StatusComplete, progress: wire.FullProgress, finishTime: record.CompletedAt}
 	}
@@ -54,6 +63,8 @@ func assessMember(record *memberRecord, job *Job, now int64) assessment {
 		result.progress = report.Progress
 	}
 	switch {
+	case report.State == wire.StatePartial && report.Content == job.Content:
+		result.status = StatusPartial
 	case !record.isOnline() && result.progress == wire.FullProgress:
 		result.status = StatusProbablyComplete
 	case !record.isOnline():

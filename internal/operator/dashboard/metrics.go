@@ -36,7 +36,8 @@ func (t *metricsText) addFamily(name, help, label string, values map[string]int)
 func formatMetrics(summary *Summary) string {
 	statuses, linked, sessions, egress := map[string]int{}, map[string]int{}, map[string]int{}, map[string]int{}
 	for _, status := range []Status{
-		StatusComplete, StatusProbablyComplete, StatusVerifying, StatusDownloading, StatusStalled, StatusOffline, StatusNotJoined,
+		StatusComplete, StatusProbablyComplete, StatusRemoved, StatusPartial,
+		StatusVerifying, StatusDownloading, StatusStalled, StatusOffline, StatusNotJoined,
 	} {
 		statuses[string(status)] = summary.StatusCounts[status]
 	}

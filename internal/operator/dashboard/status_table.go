@@ -31,6 +31,8 @@ func (r *memberRecord) isNewerThan(source string, row wire.StatusRow, current wi
 		return r.source != source
 	case row.Report.Content != r.Report.Content:
 		return r.Report.Content == current || (r.CompletedAt != 0 && r.CompletedContent == current)
+	case row.Report.WasComplete && !r.Report.WasComplete:
+		return false // A removal follows the completion.
 	default:
 		return row.Report.Progress < r.Report.Progress || row.Report == r.Report || (r.CompletedAt != 0 && r.CompletedContent == row.Report.Content)
 	}
@@ -41,11 +43,12 @@ func (r *memberRecord) applyRow(source string, row wire.StatusRow, now int64) {
 	if !r.isOnline() || report.Content != r.Report.Content || r.Report.State != wire.StateDownloading || report.Progress < r.Report.Progress {
 		r.baselineTime, r.baselineProgress = now, report.Progress
 	}
-	lacksPieces := report.State == wire.StateDownloading || report.State == wire.StatePaused && report.Progress < wire.FullProgress
+	lacksPieces := report.State == wire.StateDownloading || report.State == wire.StatePartial ||
+		report.State == wire.StatePaused && report.Progress < wire.FullProgress
 	switch {
-	case report.State == wire.StateComplete && r.CompletedContent != report.Content:
+	case (report.State == wire.StateComplete || report.WasComplete) && r.CompletedContent != report.Content:
 		r.CompletedAt, r.CompletedContent = now, report.Content
-	case lacksPieces && r.CompletedContent == report.Content:
+	case lacksPieces && !report.WasComplete && r.CompletedContent == report.Content:
 		r.CompletedAt, r.CompletedContent = 0, 0 // The member found a damaged file.
 	}
 	r.Report, r.Reachability, r.source, r.LastSeen = report, row.Reachability, "", now

@@ -71,7 +71,7 @@ func (d *Dashboard) Summarize() *Summary {
 		summary.addMember(record, result)
 		memberCounts[record.source]++
 		switch {
-		case result.status == StatusComplete:
+		case result.hasCompleted():
 			reportedTimes = append(reportedTimes, result.finishTime)
 		case result.status == StatusProbablyComplete || result.finishTime != 0:
 			estimatedTimes = append(estimatedTimes, max(result.finishTime, summary.Now+1))
@@ -92,7 +92,7 @@ func (s *Summary) addMember(record *memberRecord, result assessment) {
 	if result.cause != "" {
 		s.CauseCounts[result.cause]++
 	}
-	if result.status != StatusComplete {
+	if !result.hasCompleted() {
 		s.Histogram[min(int(result.progress)*histogramBinCount/wire.FullProgress, histogramBinCount-1)]++
 	}
 	if record.isOnline() {

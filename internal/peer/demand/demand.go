@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pollen/internal/origin/superseed"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )
@@ -18,7 +19,9 @@ const deadlineMargin = 0.02
 
 // Progress is a snapshot of a member's download of one pack.
 type Progress struct {
+	// HeldCount includes the pieces of Skipped, which the member does not fetch. That may be nil.
 	HeldCount int
+	Skipped   *bitmap.Bitmap
 	// MissingCount counts the pieces that are neither held nor reserved.
 	MissingCount int
 	// IsStarved reports that no partner can swap with the member and that looking

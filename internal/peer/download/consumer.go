@@ -48,7 +48,8 @@ func (d *Download) WritePiece(piece int, proof, data []byte) error {
 func (s *swarm) computeDemand() originclient.Demand {
 	now := time.Now()
 	demand := originclient.Demand{
-		HeldCount:    s.picker.Held().Count(),
+		HeldCount:    s.picker.HeldOrSkipped().Count(),
+		Skipped:      s.picker.Skipped(),
 		MissingCount: s.picker.MissingCount(),
 		IsStarved:    s.isStarved,
 		PartnerCount: s.partnerSet.Len(),

@@ -45,6 +45,8 @@ type Config struct {
 	Host            host.Host
 	StateDirectory  string
 	OutputDirectory string
+	Order           []string // see store.Config
+	FindOwedPieces  store.OwedPieceFinder
 	// BudgetRate is the origins' total budget in bytes per second.
 	BudgetRate float64
 	Uplink     Uplink
@@ -80,6 +82,9 @@ func Open(config Config) (*Download, error) {
 		CommitInterval:  s.buildParameters().Timers().Round,
 		Trace:           config.Trace,
 		ApplyChange:     d.applyEvent,
+		Order:           config.Order,
+		FindOwedPieces:  config.FindOwedPieces,
+		OnSelection:     s.applySelection,
 		OnHeld:          s.markHeld,
 		OnWithdrawn:     s.withdrawPieces,
 		OnStateChange:   func(status store.Status) { d.applyEvent(func() { s.setStoreStatus(status) }) },
@@ -90,6 +95,9 @@ func Open(config Config) (*Download, error) {
 	s.picker = picker.New(d.store.Held(), config.Header.TablePieceCount(), config.Random)
 	s.partnerSet = partners.NewSet(time.Now(), s.buildParameters())
 	d.swarm, s.storeStatus = s, d.store.Status()
+	if selection := d.store.Selection(); selection != nil {
+		s.applySelection(selection)
+	}
 	s.publishProgress()
 	return d, nil
 }

@@ -23,6 +23,10 @@ type Status struct {
 	FinishedFileCount int
 	RecentFiles       []string
 	PartnerCount      int
+	// What the member lacks by its own choice; see store.Status.
+	SkippedBytes     int64
+	SkippedFileCount int
+	WasComplete      bool
 	// Rates are in bytes per second. GuessedUploadRate is meaningful only while
 	// the uplink's own rate is unknown.
 	GuessedUploadRate float64
@@ -39,7 +43,10 @@ func (d *Download) Status() Status {
 	status := Status{
 		StorageError:      stored.Cause,
 		Trading:           snapshot.canStorePieces() && !d.isUserPaused.Load(),
-		HeldBytes:         max(d.config.Header.TotalSize-snapshot.missingBytes, stored.CarriedBytes),
+		HeldBytes:         max(snapshot.heldBytes, stored.CarriedBytes),
+		SkippedBytes:      d.config.Header.TotalSize - snapshot.heldBytes - snapshot.missingBytes,
+		SkippedFileCount:  stored.SkippedFileCount,
+		WasComplete:       stored.WasComplete,
 		FinishedFileCount: stored.FinishedFileCount,
 		RecentFiles:       stored.RecentFiles,
 		Fingerprint:       stored.Fingerprint,
@@ -65,6 +72,8 @@ func (d *Download) classifyState(stored store.Status, snapshot *progress) (wire.
 	switch {
 	case stored.State == store.Complete:
 		return wire.StateComplete, wire.StallNone
+	case stored.State == store.Partial:
+		return wire.StatePartial, wire.StallNone
 	case stored.State == store.Verifying:
 		return wire.StateVerifying, wire.StallNone
 	case errors.Is(stored.Cause, store.ErrNoSpace):
@@ -90,17 +99,15 @@ type progress struct {
 	isStarved   bool
 	// publishProgress derives these.
 	rateWindow   time.Duration
-	missingBytes int64
+	heldBytes    int64
+	missingBytes int64 // neither held nor skipped
 	partnerCount int
 }
 
 // publishProgress replaces the snapshot, and reports a change of the state or the guessed rate.
 func (s *swarm) publishProgress() {
-	header, held := &s.config.Header, s.picker.Held()
-	s.missingBytes = header.TotalSize - int64(held.Count())*int64(header.PieceSize)
-	if last := held.Len() - 1; held.Has(last) {
-		s.missingBytes += int64(header.PieceSize - header.PieceLength(last))
-	}
+	header := &s.config.Header
+	s.heldBytes, s.missingBytes = header.SumPieceLengths(s.picker.Held()), header.TotalSize-header.SumPieceLengths(s.picker.HeldOrSkipped())
 	s.rateWindow, s.partnerCount = s.partnerSet.Timers().Rotation, len(s.partners)
 	old := s.snapshot.Swap(new(s.progress))
 	if old != nil && (old.isStarved != s.isStarved || old.guessedRate != s.guessedRate || old.canStorePieces() != s.canStorePieces()) {

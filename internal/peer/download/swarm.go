@@ -8,6 +8,7 @@ import (
 	"pollen/internal/peer/picker"
 	"pollen/internal/peer/store"
 	"pollen/internal/peer/trade"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/wire"
 )
 
@@ -20,6 +21,7 @@ type swarm struct {
 	*Download
 	progress
 	picker     *picker.Picker
+	removed    *bitmap.Bitmap // store.Selection.Removed, or nil
 	partnerSet *partners.Set
 	partners   []*partner // in order of admission
 	budgetRate float64
@@ -34,7 +36,8 @@ func (s *swarm) Info() trade.SwarmInfo {
 
 // ReadPiece implements trade.Storage.
 func (s *swarm) ReadPiece(piece wire.PieceID, buffer []byte) (proof, data []byte, err error) {
-	return s.store.ReadPiece(piece.PackIndex(), buffer)
+	proof, data, err = s.store.ReadPiece(piece.PackIndex(), buffer)
+	return proof, data, s.explainReadError(piece.PackIndex(), err)
 }
 
 // VerifyProof implements trade.Storage.
@@ -58,7 +61,7 @@ func (s *swarm) PlanRound(now time.Time) trade.RoundConfig {
 		p.updateRecord(now)
 	}
 	s.partnerSet.Rotate(now, s.config.Uplink.Utilization())
-	s.isStarved = s.isTrading() && s.partnerSet.IsStarved(now, s.picker.Held().Count())
+	s.isStarved = s.isTrading() && s.partnerSet.IsStarved(now, s.picker.HeldOrSkipped().Count())
 	s.publishProgress()
 	timers := s.partnerSet.Timers()
 	s.store.SetCommitInterval(2 * timers.Round)
@@ -74,7 +77,7 @@ func (s *swarm) PlanRound(now time.Time) trade.RoundConfig {
 		config.RoundInterval = min(config.RoundInterval, maxInitialRound)
 	}
 	if s.isTrading() {
-		config.FreeSlots = s.partnerSet.CountDials(now, s.picker.Held().Count())
+		config.FreeSlots = s.partnerSet.CountDials(now, s.picker.HeldOrSkipped().Count())
 	} else {
 		config.PollInterval = timers.Stall
 	}
@@ -134,11 +137,8 @@ func (s *swarm) raiseGuessedRate(now time.Time) {
 }
 
 func (s *swarm) markHeld(pieces []int) {
-	for _, piece := range pieces {
-		s.picker.MarkHeld(piece)
-	}
+	s.offerPieces(pieces)
 	s.heldRate.addBytes(time.Now(), int64(len(pieces)*s.config.Header.PieceSize), s.rateWindow)
-	s.announceChanges(pieces, changeGained)
 	s.publishProgress()
 }
 

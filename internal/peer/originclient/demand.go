@@ -38,7 +38,11 @@ func (l *link) chooseCandidates() []int {
 	if !l.isStalled.Load() {
 		return candidates
 	}
-	for _, piece := range manifest.ListMissingPieces(l.Consumer.CloneHeld(), l.header.TablePieceCount(), candidateCount) {
+	unneeded := l.Consumer.CloneHeld()
+	if skipped := l.Consumer.Demand().Skipped; skipped != nil {
+		unneeded = unneeded.Union(skipped)
+	}
+	for _, piece := range manifest.ListMissingPieces(unneeded, l.header.TablePieceCount(), candidateCount) {
 		if len(candidates) < candidateCount && !slices.Contains(candidates, piece) {
 			candidates = append(candidates, piece)
 		}

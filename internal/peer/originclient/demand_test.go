@@ -11,10 +11,11 @@ import (
 // reservedConsumer has reserved every piece that it would name to an origin.
 type reservedConsumer struct {
 	Consumer
-	held *bitmap.Bitmap
+	held, skipped *bitmap.Bitmap
 }
 
 func (reservedConsumer) RarestMissing(int) []int     { return nil }
+func (c reservedConsumer) Demand() Demand            { return Demand{Skipped: c.skipped} }
 func (c reservedConsumer) CloneHeld() *bitmap.Bitmap { return c.held.Clone() }
 
 func TestStalledMemberNamesReservedDataOnlyOnceItHasTheTable(t *testing.T) {
@@ -27,5 +28,16 @@ func TestStalledMemberNamesReservedDataOnlyOnceItHasTheTable(t *testing.T) {
 		if actual := l.chooseCandidates(); !slices.Equal(actual, expected) {
 			t.Errorf("%d pieces held: actual candidates %v, expected %v", held.Count(), actual, expected)
 		}
+	}
+}
+
+func TestStalledMemberNamesNoSkippedPiece(t *testing.T) {
+	header := manifest.Header{PieceSize: 1024, TotalSize: 4096}
+	consumer := reservedConsumer{held: bitmap.New(4), skipped: bitmap.New(4)}
+	consumer.skipped.SetRange(1, 3)
+	l := &link{client: &client{Config: Config{Consumer: consumer}, header: header}}
+	l.isStalled.Store(true)
+	if actual, expected := l.chooseCandidates(), []int{0, 3}; !slices.Equal(actual, expected) {
+		t.Errorf("actual candidates %v, expected %v", actual, expected)
 	}
 }

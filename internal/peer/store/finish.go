@@ -16,7 +16,7 @@ func (p *pack) inspectOutput() error {
 		return err
 	}
 	for index := range p.files {
-		if p.files[index].finalized {
+		if p.files[index].finalized || p.files[index].isOmitted() {
 			continue
 		}
 		if _, err := p.inspectFinalPath(index); ignoreNotExist(err) != nil {
@@ -144,6 +144,9 @@ func (p *pack) checkComplete() error {
 	p.scanFinishedFiles()
 	if p.finishedCount < len(p.files) {
 		return nil
+	}
+	if err := p.createMarker(completedMarkerName); err != nil {
+		return err
 	}
 	p.complete = true
 	// A directory that is not empty stays; the parent usually holds the state.

@@ -42,6 +42,9 @@ func (p *pack) planImport(superseded []*version) error {
 	}
 	planned := &importer{finder: p.newFinder(layouts)}
 	for index, file := range p.files {
+		if file.isOmitted() {
+			continue
+		}
 		missing := p.appendPiecesIf(nil, index, false)
 		if len(missing) > 0 && !file.finalized && !file.importable {
 			missing = planned.selectRetainedPieces(index, missing)

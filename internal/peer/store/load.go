@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"io/fs"
+	"slices"
 
 	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/bitmap"
@@ -39,6 +40,9 @@ func (s *Store) loadInitialState() (err error) {
 	}
 	s.setStorage(storage)
 	s.held, s.accepted = held.Clone(), held.Clone()
+	if err := s.loadSelection(); err != nil {
+		return err
+	}
 	// A download in progress pauses instead of failing, at the first step of Run.
 	s.failure = s.checkOutput()
 	if s.failure != nil && held.Count() == 0 {
@@ -77,6 +81,9 @@ func (s *Store) loadStorage() (pieceStorage, *bitmap.Bitmap, error) {
 	}
 	if errors.Is(err, errNoTable) {
 		return spool, spool.held, nil
+	}
+	if err == nil {
+		err = layout.inheritRules(s.superseded)
 	}
 	if err == nil {
 		err = migrateVersions(s.superseded, layout, s.config.WallTime())
@@ -125,6 +132,9 @@ func (s *Store) reloadStorage() error {
 	}
 	s.announceWithdrawn(lost)
 	s.announceHeld(trace.PieceRestored, gained)
+	if err := s.reloadSelection(); err != nil {
+		return err
+	}
 	return s.checkOutput()
 }
 
@@ -171,13 +181,7 @@ func (s *Store) setStorage(storage pieceStorage) {
 }
 
 func subtractPieces(minuend, subtrahend *bitmap.Bitmap) []int {
-	var difference []int
-	for piece := range minuend.All() {
-		if !subtrahend.Has(piece) {
-			difference = append(difference, piece)
-		}
-	}
-	return difference
+	return slices.Collect(minuend.Difference(subtrahend).All())
 }
 
 func ignoreNotExist(err error) error {

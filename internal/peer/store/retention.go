@@ -55,10 +55,7 @@ func (v *version) writeRetirementTime(now time.Time) error {
 	return disk.ReplaceFile(v, v.getStatePath(retiredFileName), fmt.Appendf(nil, retiredFormat, now.Unix()), 0o600)
 }
 
-func (v *version) isRetired() bool {
-	_, err := v.Lstat(v.getStatePath(retiredFileName))
-	return err == nil
-}
+func (v *version) isRetired() bool { return v.hasMarker(retiredFileName) }
 
 // checkExpiry reports whether the retention period has ended. It restarts the period if
 // the stored time is unreadable or in the future.

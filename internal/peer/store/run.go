@@ -31,6 +31,8 @@ func (s *Store) Run(ctx context.Context) {
 	defer scanTimer.Stop()
 	scrubTicker := time.NewTicker(scrubInterval)
 	defer scrubTicker.Stop()
+	rulesTicker := time.NewTicker(rulesPollInterval)
+	defer rulesTicker.Stop()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for ctx.Err() == nil {
@@ -44,6 +46,10 @@ func (s *Store) Run(ctx context.Context) {
 			start := time.Now()
 			err = s.scanOutput()
 			scanTimer.Reset(s.computeScanInterval(time.Since(start)))
+		case <-rulesTicker.C:
+			if s.isSelectionStale() {
+				scanTimer.Reset(0)
+			}
 		case <-scrubTicker.C:
 			err = s.scrubBatch()
 		case <-s.wakeup:
@@ -77,7 +83,16 @@ func (s *Store) scanOutput() error {
 	if err := s.version.checkPresent(); err != nil || s.pack == nil {
 		return err
 	}
+	if s.isSelectionStale() {
+		if err := s.reloadSelection(); err != nil {
+			return err
+		}
+		if err := s.checkOutput(); err != nil {
+			return err
+		}
+	}
 	s.pack.scanFinishedFiles()
+	s.isRemovalDue = true
 	if !s.pack.isImporting() && s.pack.findImportableFiles() {
 		if err := s.pack.planImport(nil); err != nil {
 			return err
@@ -91,6 +106,9 @@ func (s *Store) scanOutput() error {
 // hold up commits.
 func (s *Store) runStep(commit bool) error {
 	if err := s.handleFaults(); err != nil {
+		return err
+	}
+	if err := s.removeFiles(); err != nil {
 		return err
 	}
 	if err := s.keepSpaceReserve(); err != nil {
@@ -212,6 +230,9 @@ func (s *Store) pauseUntilReloaded(ctx context.Context, cause error) {
 
 // tryResume makes the cheap checks first, since a pause can last for hours.
 func (s *Store) tryResume(cause error) error {
+	if s.isSelectionStale() { // The member may have skipped what did not fit.
+		return s.reloadStorage()
+	}
 	if conflict, ok := errors.AsType[*ConflictError](cause); ok {
 		if info, err := s.version.Lstat(conflict.Path); err == nil && info == conflict.info {
 			return cause

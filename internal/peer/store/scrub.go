@@ -11,10 +11,10 @@ const (
 	scrubBatchSize = 8 << 20
 )
 
-// scrubBatch hashes the next pieces of a complete pack, to find the damage that
+// scrubBatch hashes the next pieces of a finished download, to find the damage that
 // changes no timestamp: a write through a memory mapping, or decay of the medium.
 func (s *Store) scrubBatch() error {
-	if s.pack == nil || !s.pack.complete {
+	if s.pack == nil || !s.pack.complete && s.status.State != Partial {
 		return nil
 	}
 	header := s.config.Header

@@ -40,11 +40,14 @@ func (s *Store) checkOutput() error {
 		return err
 	}
 	s.requiredSpace = s.config.Header.TotalSize - max(occupied, s.config.Header.PieceOffset(s.held.Count()))
+	if s.pack != nil { // The held pieces of removed files are about to be deleted.
+		s.requiredSpace -= s.config.Header.PieceOffset(s.held.Count() - s.held.Difference(s.Selection().Removed).Count())
+	}
 	return s.checkSpace(s.requiredSpace)
 }
 
 // measureOccupiedSpace can exceed the size of the held pieces: a volume without
-// sparse files allocates ahead, and files may await their import.
+// sparse files allocates ahead, files may await their import, and skipped ones need no more space.
 func (s *Store) measureOccupiedSpace() (total int64, err error) {
 	if s.pack == nil {
 		return s.estimateReusableSpace()
@@ -54,7 +57,7 @@ func (s *Store) measureOccupiedSpace() (total int64, err error) {
 		if ignoreNotExist(err) != nil {
 			return 0, err
 		}
-		if s.pack.files[index].importable {
+		if s.pack.files[index].importable || s.pack.files[index].isOmitted() {
 			size = s.pack.table.Files[index].Size
 		}
 		total += size

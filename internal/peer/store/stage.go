@@ -25,6 +25,7 @@ type fileState struct {
 	stamp        stamp
 	missingCount int32 // pieces
 	stage        fileStage
+	preference   Preference
 	// finalized means that it is at its final path, where it is only read. It can lack
 	// pieces. Changing it requires renameLock.
 	finalized bool
@@ -37,6 +38,9 @@ type fileState struct {
 	// imported means that acquireFinalPaths found an identical file at the final path.
 	imported bool
 }
+
+// isOmitted reports whether the file stays a partial file even if all of its pieces are held.
+func (f *fileState) isOmitted() bool { return f.preference.IsSkipped() && !f.finalized }
 
 func (p *pack) setStage(fileIndex int, stage fileStage) {
 	path := p.table.Files[fileIndex].Path
@@ -63,6 +67,9 @@ func (p *pack) setIntact(fileIndex int, intact bool) {
 }
 
 func (p *pack) queueFile(fileIndex int) {
+	if p.files[fileIndex].isOmitted() {
+		return
+	}
 	p.setStage(fileIndex, stageQueued)
 	p.queued = append(p.queued, fileIndex)
 }

@@ -11,9 +11,11 @@ type State string
 // The states of a store.
 const (
 	Downloading State = "downloading"
-	// Verifying means that all pieces are held and some file is not yet finished.
+	// Verifying means that all pieces are held or skipped, and some file is not yet finished.
 	Verifying State = "verifying"
 	Complete  State = "complete"
+	// Partial means that every file is finished except some that the member skips.
+	Partial State = "partial"
 	// Paused means that the disk is unusable. The store resumes by itself.
 	Paused State = "paused"
 )
@@ -30,6 +32,10 @@ type Status struct {
 	// IsImporting means that missing pieces may yet be found on disk.
 	IsImporting       bool
 	FinishedFileCount int
+	// SkippedFileCount counts the files that the member lacks because it skips or has removed them.
+	SkippedFileCount int
+	// WasComplete means that SkippedFileCount is not zero, and that this version has been Complete.
+	WasComplete bool
 	// RecentFiles are the paths of the last files to finish, newest first. The
 	// caller must not modify them.
 	RecentFiles []string
@@ -61,12 +67,13 @@ func (s *Store) computeStatus(cause error) Status {
 	default:
 		status.RecentFiles = s.pack.recentFiles
 		if s.pack.complete {
-			status.State, status.layout = Complete, s.pack.layout
+			status.State, status.layout, status.SkippedFileCount = Complete, s.pack.layout, 0
 			status.Fingerprint = s.pack.computeFingerprint(func(fileIndex int) disk.Info { return s.pack.files[fileIndex].info })
-		} else if s.pack.record.held.IsFull() {
-			status.State = Verifying
+		} else {
+			status.State, status.SkippedFileCount = s.pack.classifyProgress(s.Selection())
 		}
 	}
+	status.WasComplete = status.SkippedFileCount > 0 && s.version.hasMarker(completedMarkerName)
 	status.FinishedFileCount, status.CarriedBytes, status.IsImporting = s.countFinishedFiles(), s.estimateCarriedBytes(), s.pack.isImporting()
 	return status
 }
@@ -119,7 +126,7 @@ func (s *Store) announceWithdrawn(pieces []int) {
 			}
 		}
 		s.mutex.Unlock()
-		s.recordPieces(trace.PieceWithdrawn, lost)
+		s.recordLosses(lost)
 		if s.config.OnWithdrawn != nil {
 			s.config.OnWithdrawn(pieces)
 		}
@@ -134,6 +141,17 @@ func (s *Store) recordEvent(event trace.Event) {
 func (s *Store) recordPieces(kind trace.Kind, pieces []int) {
 	for _, piece := range pieces {
 		s.recordEvent(trace.Event{Kind: kind, Piece: uint64(piece), Length: 1})
+	}
+}
+
+func (s *Store) recordLosses(pieces []int) {
+	selection := s.Selection()
+	for _, piece := range pieces {
+		kind := trace.PieceWithdrawn
+		if selection != nil && selection.Removed.Has(piece) {
+			kind = trace.PieceRemoved
+		}
+		s.recordPieces(kind, []int{piece})
 	}
 }
 

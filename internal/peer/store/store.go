@@ -11,6 +11,7 @@
 //   - A file at its final path is never written or deleted. It leaves that path only
 //     when it is withdrawn or its own bytes are known to be wrong. It is then
 //     retained for RetentionPeriod or, if the member changed it, kept permanently.
+//     The one exception is an unchanged file that the member asks to remove.
 //   - Complete means that every file is durably finalized, has been hashed since
 //     Open, and was unchanged at the last scan.
 //
@@ -26,6 +27,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pollen/internal/platform/host"
@@ -53,6 +55,9 @@ type Config struct {
 	StateDirectory  string
 	OutputDirectory string
 	Header          manifest.Header
+	// Order is the operator's order of the files, for manifest.RankFiles.
+	Order          []string
+	FindOwedPieces OwedPieceFinder
 
 	// CommitInterval is the least time between two commits, except for the
 	// first and the last pieces of the pack.
@@ -71,7 +76,13 @@ type Config struct {
 	OnWithdrawn func(pieces []int)
 	// OnStateChange is called when Status.State or Status.IsImporting has changed.
 	OnStateChange func(Status)
+	// OnSelection receives, through ApplyChange, each Selection that follows the one of Open.
+	OnSelection func(*Selection)
 }
+
+// OwedPieceFinder returns the pieces that partners are owed in open swaps, and whether the
+// answer to a request may still add one.
+type OwedPieceFinder func() (owed *bitmap.Bitmap, awaitsAnswer bool)
 
 type pieceReader interface {
 	// readPiece fills and verifies data.
@@ -96,6 +107,10 @@ type Store struct {
 
 	archive archive
 
+	order       atomic.Pointer[[]string]
+	reloadCount atomic.Int64 // calls of ReloadPreferences
+	selection   atomic.Pointer[Selection]
+
 	// Set by Open.
 	mayReuseFiles     bool
 	supersededHeaders []manifest.Header
@@ -118,10 +133,12 @@ type Store struct {
 	status     Status
 
 	// Owned by Run.
-	superseded    []*version // oldest first
-	lastCommit    time.Time
-	requiredSpace int64 // bytes, as of the last load
-	scrubIndex    int   // of the next piece
+	selectionInputs selectionInputs
+	isRemovalDue    bool       // after a scan or a change of the selection
+	superseded      []*version // oldest first
+	lastCommit      time.Time
+	requiredSpace   int64 // bytes, as of the last load
+	scrubIndex      int   // of the next piece
 }
 
 // Open loads the store, reading no piece that was committed to a pack file. It
@@ -141,7 +158,9 @@ func newStore(config Config) *Store {
 	}
 	config.CommitInterval = cmp.Or(config.CommitInterval, defaultCommitInterval)
 	config.WorkerCount = cmp.Or(config.WorkerCount, defaultWorkerCount)
-	return &Store{config: config, wakeup: wait.NewSignal(), scanRequest: wait.NewSignal()}
+	store := &Store{config: config, wakeup: wait.NewSignal(), scanRequest: wait.NewSignal()}
+	store.order.Store(&config.Order)
+	return store
 }
 
 // SetCommitInterval replaces Config.CommitInterval.

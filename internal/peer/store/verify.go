@@ -22,6 +22,8 @@ type Report struct {
 	// Verified means that every byte of every file is right.
 	Verified bool      `json:"verified"`
 	Problems []Problem `json:"problems"`
+	// SkippedCount counts the Problems that are files which the member skips or has removed.
+	SkippedCount int `json:"skipped_files"`
 }
 
 // Problem says why one file failed verification.
@@ -33,6 +35,7 @@ type Problem struct {
 // The values of Problem.Reason.
 const (
 	reasonMissing      = "missing"
+	reasonSkipped      = "skipped or removed"
 	reasonWrongSize    = "wrong size or type"
 	reasonWrongContent = "wrong content"
 	reasonUnconfirmed  = "shares an invalid piece with another file"
@@ -53,6 +56,9 @@ func Verify(ctx context.Context, fileSystem disk.FS, stateDirectory, outputDirec
 	report := Report{OutputDirectory: layout.outputDirectory, Version: layout.header.Version, FileCount: len(reasons), Problems: []Problem{}}
 	for index, file := range layout.table.Files {
 		report.ByteCount += file.Size
+		if reasons[index] == reasonSkipped {
+			report.SkippedCount++
+		}
 		if reasons[index] != "" {
 			report.Problems = append(report.Problems, Problem{file.Path, reasons[index]})
 		}
@@ -81,10 +87,17 @@ func readNewestLayout(fileSystem disk.FS, stateDirectory, outputDirectory string
 
 // findProblems returns a reason for each file, empty if the file is right.
 func (l *layout) findProblems(ctx context.Context) ([]string, error) {
+	rules, err := l.readRules()
+	if err != nil {
+		return nil, err
+	}
+	preferences, _ := matchRules(l.table.Files, rules)
 	reasons := make([]string, len(l.table.Files))
 	var pieces []int
 	for index, file := range l.table.Files {
 		switch info, err := l.Lstat(l.getFinalPath(index)); {
+		case errors.Is(err, fs.ErrNotExist) && preferences[index].IsSkipped():
+			reasons[index] = reasonSkipped
 		case errors.Is(err, fs.ErrNotExist):
 			reasons[index] = reasonMissing
 		case err != nil:
@@ -96,6 +109,9 @@ func (l *layout) findProblems(ctx context.Context) ([]string, error) {
 		}
 	}
 	damaged, err := l.hashStoredPieces(ctx, sortUnique(pieces), func(fileIndex int) (disk.File, error) {
+		if reasons[fileIndex] == reasonSkipped { // It keeps its part of the pieces that it shares.
+			return l.OpenFile(l.getPartialPath(fileIndex), os.O_RDONLY, 0)
+		}
 		if reasons[fileIndex] != "" {
 			return nil, fs.ErrNotExist
 		}

@@ -2,7 +2,6 @@ package ui
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"pollen/internal/peer"
@@ -58,7 +57,7 @@ func (a *api) setLocation(_ context.Context, text string) (any, error) {
 func (a *api) downloadAgain(context.Context, struct{}) (any, error) {
 	_, member, _ := a.member.getState()
 	if member == nil {
-		return nil, errors.New("the download is not running; try again in a moment")
+		return nil, errNotRunning
 	}
 	return nil, member.DownloadAgain()
 }

@@ -24,6 +24,8 @@ func newHandler(a *api, token string) http.Handler {
 	methods.Handle("/api/location", adaptMethod(a.setLocation))
 	methods.Handle("/api/download-again", adaptMethod(a.downloadAgain))
 	methods.Handle("/api/preferences", adaptMethod(a.setPreferences))
+	methods.Handle("/api/library", adaptMethod(a.listLibrary))
+	methods.Handle("/api/file-preference", adaptMethod(a.setFilePreference))
 	methods.Handle("/api/autostart", adaptMethod(a.setAutostart))
 	methods.Handle("/api/open", adaptMethod(a.openOutput))
 	methods.Handle("/api/quit", adaptMethod(a.quitProgram))

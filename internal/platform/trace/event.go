@@ -63,6 +63,8 @@ const (
 	ChunkMissed
 	// HistoryLost reports that the peer has learned that its ledger lacks earlier records.
 	HistoryLost
+	// PieceRemoved is PieceWithdrawn for a piece whose files the member has asked to remove.
+	PieceRemoved
 
 	kindLimit
 )

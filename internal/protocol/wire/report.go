@@ -16,11 +16,13 @@ const (
 	StateComplete
 	// StatePaused means that the user or a storage fault has stopped the member.
 	StatePaused
+	// StatePartial means that the member has every file except some that it skips or has removed.
+	StatePartial
 )
 
 // String returns the lower-case name of the state.
 func (s MemberState) String() string {
-	return lookUpName(s, "starting", "downloading", "verifying", "complete", "paused")
+	return lookUpName(s, "starting", "downloading", "verifying", "complete", "paused", "partial")
 }
 
 // StallCause is the reason why a member makes no progress.
@@ -67,6 +69,8 @@ type Report struct {
 	// OnTimeChunkCount and MissedChunkCount cover the stream watched last.
 	OnTimeChunkCount uint32 `cbor:"8,keyasint,omitempty"`
 	MissedChunkCount uint32 `cbor:"9,keyasint,omitempty"`
+	// WasComplete is set if the member completed Content and has removed files since.
+	WasComplete bool `cbor:"20,keyasint,omitempty"`
 }
 
 // Validate returns an error that wraps ErrMalformed if a field is out of range.

@@ -43,12 +43,12 @@ func (h *history) applyPieceEvent(event trace.Event) {
 		}
 		h.pieces[key] |= pieceHeld | pieceEverHeld
 		h.recordHeldTime(key)
-	case trace.PieceWithdrawn:
+	case trace.PieceWithdrawn, trace.PieceRemoved:
 		h.pieces[key] &^= pieceHeld
 		if isPack {
 			h.lastComplete = time.Time{}
 		}
-		if isPack && !h.corrupted {
+		if isPack && !h.corrupted && event.Kind == trace.PieceWithdrawn {
 			h.addViolation(Integrity, "lost piece %d from an undamaged disk", event.Piece)
 		}
 	case trace.Complete:

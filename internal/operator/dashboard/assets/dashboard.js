@@ -6,6 +6,7 @@ import { formatBitRate, formatBytes, formatCount, formatDate, formatDecimal, for
 const REFRESH_INTERVAL_MS = 3000;
 const STATUS_CLASSES = {
   complete: "good", "probably complete": "", verifying: "active", downloading: "active", stalled: "error", offline: "", "not joined": "",
+  "removed files": "good", "skipped files": "",
 };
 
 const getElement = (id) => document.getElementById(id);

@@ -1,3 +1,4 @@
+import { refreshLibrary } from "./library.js";
 import { callMethod, getElement, handleEvent, isViewShown, showView } from "./page.js";
 import { renderProgress } from "./progress.js";
 import { showLocationView } from "./setup.js";
@@ -21,6 +22,7 @@ async function refreshStatus() {
   }
   renderProgress(status);
   showView("progress");
+  await refreshLibrary().catch(() => {}); // The status names the cause.
 }
 
 async function changePreferences(change) {

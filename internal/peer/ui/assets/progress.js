@@ -1,7 +1,7 @@
 // The view of a member that has joined.
 
 import { formatCount, formatDuration, formatRate, formatSize, formatTime } from "./format.js";
-import { createElement, getElement, setTexts } from "./page.js";
+import { getElement, setTexts } from "./page.js";
 
 // describeOutlook returns a colour class, and whether the download will finish
 // on time or what to do about it.
@@ -13,6 +13,10 @@ function describeOutlook({ peer, settings, late, required_rate }) {
     return ["active", "All files are here and checked. Pollen has not yet reached the organizer's server to ask for a newer version."];
   }
   if (peer.state === "complete") return ["good", "All files are here, and every one has been checked."];
+  if (peer.state === "partial") {
+    const history = peer.was_complete ? "You had all files, and have since" : "The files that you chose are here and checked. You have";
+    return ["good", `${history} skipped or removed ${formatCount(peer.skipped_files, "file")}.`];
+  }
   if (peer.state === "verifying") return ["active", "Checking your files."];
   if (peer.state === "stopped") return ["error", peer.cause ? `Stopped: ${peer.cause}.` : ""];
   if (peer.cause === "paused by user") return ["active", "Paused. Choose Resume to continue."];
@@ -36,11 +40,12 @@ export function renderProgress(status) {
   const isAmountKnown = peer.total_bytes > 0 && !moving && !unavailable;
   const share = moving ? moved_share : peer.held_bytes / Math.max(peer.total_bytes, 1);
   const [tone, outlook] = describeOutlook(status);
+  const skipped = peer.skipped_bytes ? `, ${formatSize(peer.skipped_bytes)} skipped` : "";
   setTexts({
     title: peer.name ?? "Your download",
     percent: isAmountKnown || moving ? `${Math.floor(100 * share)}%` : "–",
     state: moving ? "moving" : peer.state,
-    amount: isAmountKnown ? `${formatSize(peer.held_bytes)} of ${formatSize(peer.total_bytes)}` : "",
+    amount: isAmountKnown ? `${formatSize(peer.held_bytes)} of ${formatSize(peer.total_bytes)}${skipped}` : "",
     outlook,
     pause: settings.paused ? "Resume" : "Pause",
     remaining: peer.remaining_seconds ? formatDuration(peer.remaining_seconds) : "–",
@@ -55,12 +60,11 @@ export function renderProgress(status) {
   getElement("state").className = `tag sentence ${tone}`;
   getElement("outlook").className = `notice ${tone}`;
   Object.assign(getElement("bar"), { value: share, className: isComplete ? "good" : "" });
-  getElement("pause").hidden = isComplete && !settings.paused;
+  getElement("pause").hidden = (isComplete || peer.state === "partial") && !settings.paused;
   getElement("actions").hidden = Boolean(unavailable);
   getElement("unavailable-actions").hidden = !unavailable;
   getElement("files").hidden = !isAmountKnown;
   getElement("rates").hidden = peer.state !== "downloading";
   getElement("live").hidden = !peer.live.on_air;
   getElement("watch").href = peer.live.player_url;
-  getElement("files").replaceChildren(...(peer.recent_files ?? []).map((path) => createElement("li", { textContent: path })));
 }

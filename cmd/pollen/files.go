@@ -1,0 +1,98 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"pollen/internal/operator/config"
+	"pollen/internal/peer/store"
+	"pollen/internal/platform/disk"
+)
+
+func newFilesCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "files",
+		Short: "List a member's files, or choose which to get first, skip or remove",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(
+		newListFilesCommand(),
+		newPreferenceCommand("first", store.PreferFirst, "Get files before all others, in the order given"),
+		newPreferenceCommand("skip", store.PreferSkip, "Stop fetching files, and keep what is stored of them"),
+		newPreferenceCommand("remove", store.PreferRemove, "Delete files, and do not fetch them again"),
+		newPreferenceCommand("get", store.PreferNormal, "Get files in the usual order; this undoes first, skip and remove"),
+	)
+	return command
+}
+
+func newListFilesCommand() *cobra.Command {
+	var useJSON bool
+	command := &cobra.Command{
+		Use:   "list DIR",
+		Short: "List every file with its progress",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			var files []store.FileProgress
+			err := useStateDirectory(arguments[0], func(stateDirectory string) (err error) {
+				files, err = store.ListFiles(disk.OS{}, stateDirectory)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			if useJSON {
+				return json.NewEncoder(command.OutOrStdout()).Encode(files)
+			}
+			return printFiles(command.OutOrStdout(), files)
+		},
+	}
+	command.Flags().BoolVar(&useJSON, "json", false, "print one JSON array")
+	return command
+}
+
+func newPreferenceCommand(name string, preference store.Preference, summary string) *cobra.Command {
+	return &cobra.Command{
+		Use:   name + " DIR PATH...",
+		Short: summary,
+		Long: summary + `.
+
+DIR is the output or the state directory of "pollen join". Each PATH is a file or
+directory as "pollen files list" shows it, or "." for the whole pack. A running
+member applies the change within seconds, and a stopped one when it starts.`,
+		Args: cobra.MinimumNArgs(2),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			return useStateDirectory(arguments[0], func(stateDirectory string) error {
+				return store.SetPreference(disk.OS{}, stateDirectory, preference, arguments[1:]...)
+			})
+		},
+	}
+}
+
+// useStateDirectory calls use with the state directory of a store, given either that or the output directory.
+func useStateDirectory(directory string, use func(stateDirectory string) error) error {
+	err := use(filepath.Join(directory, store.DefaultStateName))
+	if errors.Is(err, store.ErrNoPack) {
+		return use(directory)
+	}
+	return err
+}
+
+func printFiles(output io.Writer, files []store.FileProgress) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "PROGRESS\tPREFERENCE\tSIZE\tPATH")
+	for _, file := range files {
+		progress := "ready"
+		if !file.IsReady {
+			progress = fmt.Sprintf("%d%%", 100*file.HeldBytes/max(file.Size, 1))
+		}
+		fmt.Fprintf(table, "%s\t%s\t%v\t%q\n", progress, file.Preference, config.Size(file.Size), file.Path)
+	}
+	return table.Flush()
+}

@@ -1,0 +1,45 @@
+package download
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"pollen/internal/peer/picker"
+	"pollen/internal/peer/store"
+	"pollen/internal/peer/trade"
+)
+
+// applySelection orders the picks, and stops or resumes offering the pieces of removed files.
+// The store keeps those readable until no open swap needs them.
+func (s *swarm) applySelection(selection *store.Selection) {
+	s.removed = selection.Removed
+	s.picker.SetSkipped(selection.Skipped)
+	offered := s.store.Held().Difference(s.removed)
+	s.offerPieces(slices.Collect(offered.Difference(s.picker.Held()).All()))
+	s.withdrawPieces(slices.Collect(s.picker.Held().Difference(offered).All()))
+	s.picker.SetOrder(picker.NewFileOrder(s.config.Header, selection.Files, selection.Ranks, offered, s.config.Random))
+}
+
+// offerPieces announces held pieces, except those of removed files.
+func (s *swarm) offerPieces(pieces []int) {
+	offered := make([]int, 0, len(pieces))
+	for _, piece := range pieces {
+		if s.removed != nil && s.removed.Has(piece) {
+			s.picker.Release(piece)
+		} else {
+			s.picker.MarkHeld(piece)
+			offered = append(offered, piece)
+		}
+	}
+	s.announceChanges(offered, changeGained)
+}
+
+// explainReadError marks a piece as lost if it is neither held nor going to be fetched again,
+// so that the pair writes off its swap instead of waiting for it.
+func (s *swarm) explainReadError(piece int, err error) error {
+	if selection := s.store.Selection(); errors.Is(err, store.ErrNotHeld) && selection != nil && selection.Skipped.Has(piece) {
+		return fmt.Errorf("%w: %w", trade.ErrPieceLost, err)
+	}
+	return err
+}

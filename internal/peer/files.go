@@ -1,0 +1,50 @@
+package peer
+
+import (
+	"pollen/internal/peer/store"
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/wire"
+)
+
+// ListFiles returns the pack's files, ascending by path, or none until the file table is whole.
+func (p *Peer) ListFiles() ([]store.FileProgress, error) {
+	if active := p.getStore(); active != nil {
+		return active.ListFiles()
+	}
+	return nil, nil
+}
+
+// SetPreference is store.SetPreference, with immediate effect.
+func (p *Peer) SetPreference(preference store.Preference, paths ...string) error {
+	if err := store.SetPreference(p.config.Host.FS(), p.config.StateDirectory, preference, paths...); err != nil {
+		return err
+	}
+	if active := p.getStore(); active != nil {
+		active.ReloadPreferences()
+	}
+	return nil
+}
+
+// getStore returns nil while no download is open.
+func (p *Peer) getStore() *store.Store {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.download == nil {
+		return nil
+	}
+	return p.download.Store()
+}
+
+// newOwedPieceFinder returns store.Config.FindOwedPieces for the pack of header.
+func (p *Peer) newOwedPieceFinder(header *manifest.Header) store.OwedPieceFinder {
+	return func() (*bitmap.Bitmap, bool) {
+		open, owed := p.engine.FindOpenSwaps(wire.ContentID(header.ContentID())), bitmap.New(header.PieceCount())
+		for _, piece := range open.Unacknowledged {
+			if index := piece.PackIndex(); index >= 0 && index < owed.Len() {
+				owed.Set(index)
+			}
+		}
+		return owed, len(open.Unanswered) > 0
+	}
+}

@@ -1,0 +1,146 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/manifest"
+)
+
+// rulesPollInterval separates the checks for a SetPreference of another process.
+const rulesPollInterval = 2 * time.Second
+
+// Selection is the operator's order and the member's preferences, applied to a file table.
+// It is immutable.
+type Selection struct {
+	Files []manifest.File
+	// Ranks has one entry for each file. Lower ranks are to be fetched first.
+	Ranks []int
+	// Skipped has the pieces that only skipped files need. Removed, a subset, has those
+	// that the store will delete, and that must no longer be offered to partners.
+	Skipped, Removed *bitmap.Bitmap
+
+	preferences      []Preference // by file index
+	skippedFileCount int
+	created          time.Time
+}
+
+// selectionInputs identifies what a Selection was built from.
+type selectionInputs struct {
+	rulesInfo disk.Info // zero without a file
+	order     *[]string
+	// reloadCount covers two changes that the file's timestamps are too coarse to tell apart.
+	reloadCount int64
+}
+
+func (l *layout) buildSelection(order []string, rules []rule) *Selection {
+	files := l.table.Files
+	preferences, ruleIndexes := matchRules(files, rules)
+	selection := &Selection{
+		Files: files, Ranks: manifest.RankFiles(files, order), preferences: preferences, created: time.Now(),
+		Skipped: l.findExclusivePieces(func(index int) bool { return preferences[index].IsSkipped() }),
+		Removed: l.findExclusivePieces(func(index int) bool { return preferences[index] == PreferRemove }),
+	}
+	for index, preference := range preferences {
+		if preference == PreferFirst { // The operator's order still applies within one rule.
+			selection.Ranks[index] -= (ruleIndexes[index] + 1) * (len(order) + 1)
+		} else if preference.IsSkipped() {
+			selection.skippedFileCount++
+		}
+	}
+	return selection
+}
+
+// findExclusivePieces returns the pieces that hold bytes of included files, and of no others.
+func (l *layout) findExclusivePieces(isIncluded func(fileIndex int) bool) *bitmap.Bitmap {
+	included, others := bitmap.New(l.header.PieceCount()), bitmap.New(l.header.PieceCount())
+	for index, file := range l.table.Files {
+		if isIncluded(index) {
+			included.SetRange(l.header.PieceRange(file))
+		} else {
+			others.SetRange(l.header.PieceRange(file))
+		}
+	}
+	return included.Difference(others)
+}
+
+// Selection returns the current selection, or nil until the file table is whole.
+func (s *Store) Selection() *Selection { return s.selection.Load() }
+
+// SetOrder replaces Config.Order.
+func (s *Store) SetOrder(order []string) {
+	if !slices.Equal(*s.order.Load(), order) {
+		s.order.Store(&order)
+		s.scanRequest.Notify()
+	}
+}
+
+// ReloadPreferences makes Run apply a SetPreference at once.
+func (s *Store) ReloadPreferences() {
+	s.reloadCount.Add(1)
+	s.scanRequest.Notify()
+}
+
+func (s *Store) readSelectionInputs() selectionInputs {
+	info, _ := s.version.Lstat(s.version.getRulesPath()) // readRules reports an error
+	return selectionInputs{info, s.order.Load(), s.reloadCount.Load()}
+}
+
+func (s *Store) isSelectionStale() bool { return s.readSelectionInputs() != s.selectionInputs }
+
+// loadSelection builds the selection and applies it to the pack, if there is one.
+func (s *Store) loadSelection() error {
+	s.selectionInputs = s.readSelectionInputs()
+	rules, err := s.version.readRules()
+	if err != nil || s.pack == nil {
+		return err
+	}
+	selection := s.pack.buildSelection(*s.selectionInputs.order, rules)
+	for index, preference := range selection.preferences {
+		s.pack.setPreference(index, preference)
+	}
+	s.selection.Store(selection)
+	s.isRemovalDue = true
+	return nil
+}
+
+// reloadSelection is loadSelection with a call of OnSelection.
+func (s *Store) reloadSelection() error {
+	err := s.loadSelection()
+	if err == nil && s.pack != nil && s.config.OnSelection != nil {
+		s.config.ApplyChange(func() { s.config.OnSelection(s.Selection()) })
+	}
+	return err
+}
+
+func (p *pack) setPreference(fileIndex int, preference Preference) {
+	file := &p.files[fileIndex]
+	file.preference = preference
+	if file.isOmitted() {
+		p.setStage(fileIndex, stageIncomplete)
+	} else if file.stage == stageIncomplete && file.missingCount == 0 {
+		p.queueFile(fileIndex)
+	}
+}
+
+// classifyProgress returns the state of a pack that is not complete, and the number of
+// skipped files that it lacks.
+func (p *pack) classifyProgress(selection *Selection) (state State, skippedCount int) {
+	if selection.skippedFileCount == 0 && !p.record.held.IsFull() {
+		return Downloading, 0
+	}
+	for index := range p.files {
+		if file := &p.files[index]; file.stage == stageIncomplete && file.preference.IsSkipped() {
+			skippedCount++
+		}
+	}
+	switch {
+	case !p.record.held.Union(selection.Skipped).IsFull():
+		return Downloading, skippedCount
+	case skippedCount > 0 && p.finishedCount+skippedCount == len(p.files):
+		return Partial, skippedCount
+	}
+	return Verifying, skippedCount
+}

@@ -1,0 +1,256 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/protocol/bitmap"
+)
+
+func (m *member) setPreference(preference Preference, paths ...string) {
+	m.t.Helper()
+	requireSuccess(m.t, SetPreference(m.settings.FS(), m.settings.StateDirectory, preference, paths...))
+	m.ReloadPreferences()
+}
+
+func (m *member) applyPreference(preference Preference, paths ...string) {
+	m.t.Helper()
+	m.setPreference(preference, paths...)
+	requireSuccess(m.t, m.Flush())
+}
+
+func (m *member) deliverTable() {
+	m.t.Helper()
+	for piece := range m.source.header.TablePieceCount() {
+		requireSuccess(m.t, m.deliverPieces(piece))
+	}
+}
+
+// fetchSelection delivers the pieces that are neither held nor skipped, and returns their count.
+func (m *member) fetchSelection() int {
+	m.t.Helper()
+	m.deliverTable()
+	pieces := slices.Collect(m.Held().Union(m.Selection().Skipped).Missing())
+	requireSuccess(m.t, m.deliverPieces(pieces...))
+	return len(pieces)
+}
+
+// expectAllFilesExcept checks the state, the output and Verify of a member that skips paths.
+func (m *member) expectAllFilesExcept(paths ...string) {
+	m.t.Helper()
+	expected := m.source.files
+	var problems []Problem
+	for _, path := range paths {
+		expected, problems = changeFile(expected, path, nil), append(problems, Problem{path, reasonSkipped})
+	}
+	m.expectState(Partial)
+	m.expectOutput(expected)
+	requireSuccess(m.t, m.checkHeldPieces())
+	report, err := Verify(m.t.Context(), m.settings.FS(), m.settings.StateDirectory, "")
+	if err != nil || report.Verified || !slices.Equal(report.Problems, problems) || m.Status().SkippedFileCount != len(paths) {
+		m.t.Fatalf("Verify = %+v, %v with status %+v, expected problems %v", report, err, m.Status(), problems)
+	}
+}
+
+// listStoredFilmPieces returns the pieces that have a nonzero byte in the partial file of filmPath.
+func (m *member) listStoredFilmPieces() (pieces []int) {
+	index, _ := m.pack.findFile(filmPath)
+	data, _ := m.readOutput(fmt.Sprintf("%s/%s%d/%d", DefaultStateName, partialPrefix, m.version.generation, index))
+	for offset, value := range data {
+		if value != 0 {
+			pieces = append(pieces, (int(m.pack.table.Files[index].Offset)+offset)/testPieceSize)
+		}
+	}
+	return slices.Compact(pieces)
+}
+
+func (m *member) getFilmPieces() (first, last int) {
+	index, _ := m.pack.findFile(filmPath)
+	first, end := m.source.header.PieceRange(m.pack.table.Files[index])
+	return first, end - 1
+}
+
+func (m *member) expectStoredFilmPieces(expected ...int) {
+	m.t.Helper()
+	if actual := m.listStoredFilmPieces(); !slices.Equal(actual, expected) {
+		m.t.Fatalf("the removed film has bytes of pieces %v, expected %v", actual, expected)
+	}
+}
+
+func TestSkippedFilesAreNeitherFetchedNorCreated(t *testing.T) {
+	runOnBothDisks(t, func(t *testing.T, m *member) {
+		m.deliverTable()
+		m.applyPreference(PreferSkip, "films")
+		m.applyPreference(PreferRemove, "empty")
+		m.applyPreference(PreferNormal, "films/extras/c")
+		m.fetchSelection()
+		m.expectAllFilesExcept("empty", filmPath, "films/extras/b")
+		if m.Status().WasComplete {
+			t.Error("WasComplete is set, but the member never had every file")
+		}
+		m.applyPreference(PreferNormal, ".")
+		m.completeDownload()
+	})
+}
+
+func TestHoldingEveryPieceIsNotCompleteWithoutEveryFile(t *testing.T) {
+	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
+	m.applyPreference(PreferSkip, "a.srt")
+	m.expectState(Complete)
+	m.applyPreference(PreferRemove, "a.srt")
+	m.expectAllFilesExcept("a.srt")
+	m.applyPreference(PreferNormal, "a.srt")
+	if count := m.completeDownload(); count != 0 {
+		t.Errorf("fetched %d pieces for a file within its neighbor's piece, expected none", count)
+	}
+}
+
+func TestRemovalLastsAcrossRestartsAndCorrections(t *testing.T) {
+	runOnBothDisks(t, func(t *testing.T, m *member) {
+		m.completeDownload()
+		m.applyPreference(PreferRemove, filmPath, "z.mp4")
+		m.expectStoredFilmPieces(m.getFilmPieces())
+		m.reopenStore()
+		if count := m.fetchSelection(); count != 0 || !m.Status().WasComplete {
+			t.Errorf("fetched %d pieces with status %+v, expected none and WasComplete", count, m.Status())
+		}
+		m.expectAllFilesExcept(filmPath, "z.mp4")
+
+		m.switchVersion(publishCorrection(t, m.source))
+		m.fetchSelection()
+		m.expectAllFilesExcept(filmPath, "y.mp4") // the new name of z.mp4
+		m.applyPreference(PreferNormal, ".")
+		m.completeDownload()
+	})
+}
+
+func TestRemovalKeepsEditsAndTheMembersOwnFiles(t *testing.T) {
+	runOnBothDisks(t, func(_ *testing.T, m *member) {
+		m.completeDownload()
+		edited := slices.Clone(m.source.files[filmPath])
+		edited[5000]++
+		m.overwriteFile(m.getPath(filmPath), 0, edited)
+		m.overwriteFile(m.getPath("films/notes"), 0, []byte("notes"))
+		m.applyPreference(PreferRemove, ".")
+		m.expectOutput(map[string][]byte{filmPath: edited, "films/notes": []byte("notes")})
+		m.expectState(Partial)
+	})
+}
+
+func TestRemovalKeepsPiecesWhilePartnersMayAskForThem(t *testing.T) {
+	source := publishDefaultPack(t)
+	synctest.Test(t, func(t *testing.T) {
+		m, owed := newMember(t, disktest.New(), source), bitmap.New(len(source.pieces))
+		m.settings.FindOwedPieces = func() (*bitmap.Bitmap, bool) { return owed, true }
+		m.reopenStore()
+		m.completeDownload()
+		first, last := m.getFilmPieces()
+		m.applyPreference(PreferRemove, filmPath)
+		m.expectAllFilesExcept(filmPath)
+		if !m.Held().IsFull() {
+			t.Error("pieces were deleted while a request was unanswered")
+		}
+		owed.Set(first + 3)
+		time.Sleep(answerTimeout)
+		requireSuccess(t, m.Flush())
+		m.expectStoredFilmPieces(first, first+3, last)
+		_, _, err := m.ReadPiece(first+3, nil)
+		requireSuccess(t, err)
+		owed.Clear(first + 3)
+		requireSuccess(t, m.Flush())
+		m.expectStoredFilmPieces(first, last)
+	})
+}
+
+func TestCrashAtEveryWriteOfARemoval(t *testing.T) {
+	source := publishDefaultPack(t)
+	for seed := range uint64(6) {
+		for writeNumber, hasCrashed := 1, true; hasCrashed; writeNumber++ {
+			fileSystem := disktest.New()
+			m := newCompleteMember(t, fileSystem, source)
+			m.setPreference(PreferRemove, filmPath)
+			fileSystem.CrashAt(writeNumber)
+			hasCrashed = errors.Is(m.Flush(), disktest.ErrCrashed)
+			if seed == 0 {
+				fileSystem.Restart()
+			} else {
+				fileSystem.LosePower(rand.New(rand.NewPCG(seed, uint64(writeNumber))))
+			}
+			fileSystem.CrashAt(0)
+			t.Logf("seed %d, crash at write %d", seed, writeNumber)
+			m.reopenStore()
+			requireSuccess(t, errors.Join(m.checkHeldPieces(), m.Flush()))
+			requireSuccess(t, m.Flush()) // A file whose timestamps changed is removed by the scan after its hashing.
+			m.expectAllFilesExcept(filmPath)
+			m.expectStoredFilmPieces(m.getFilmPieces())
+		}
+	}
+}
+
+func TestRunAppliesThePreferenceOfAnotherProcessEvenWhilePaused(t *testing.T) {
+	source := publishDefaultPack(t)
+	synctest.Test(t, func(t *testing.T) {
+		m := newMember(t, disktest.New(), source)
+		m.reopenStore()
+		m.deliverTable()
+		m.overwriteFile(m.getPath("z.mp4"), 0, []byte("the member's own"))
+		m.reopenStore()
+		defer m.startRun()()
+		for _, step := range []struct {
+			path     string
+			expected State
+		}{{"films", Paused}, {"z.mp4", Downloading}, {".", Partial}} {
+			requireSuccess(t, SetPreference(m.settings.FS(), m.settings.StateDirectory, PreferSkip, step.path))
+			time.Sleep(2 * rulesPollInterval)
+			m.expectState(step.expected)
+		}
+	})
+}
+
+func TestMembersOrderPrecedesTheOperators(t *testing.T) {
+	m := newMember(t, disktest.New(), publishDefaultPack(t))
+	m.reopenStore()
+	m.deliverTable()
+	m.SetOrder([]string{"*.srt", "c", "b"})
+	m.applyPreference(PreferRemove, "FILMS\\Ame\u0301lie.mp4")
+	m.applyPreference(PreferFirst, "./films/")
+	m.applyPreference(PreferFirst, m.getPath("z.mp4"), "stills")
+	selection, previousRank := m.Selection(), -1000
+	for _, path := range []string{"z.mp4", "stills/d", "films/extras/c", "films/extras/b", "a.srt", "empty"} {
+		index, _ := m.pack.findFile(path)
+		if selection.Ranks[index] <= previousRank {
+			t.Errorf("%s has rank %d, expected more than %d", path, selection.Ranks[index], previousRank)
+		}
+		previousRank = selection.Ranks[index]
+	}
+	if selection.Removed.Count() == 0 {
+		t.Error("moving a directory to the front undid a removal in it")
+	}
+}
+
+func TestInvalidPreferencesAreRefusedAndChangeNothing(t *testing.T) {
+	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
+	for _, path := range []string{"", "film", "..", "/", "z.mp4/a"} {
+		err := SetPreference(m.settings.FS(), m.settings.StateDirectory, PreferRemove, "a.srt", path)
+		if err == nil || !strings.Contains(err.Error(), "no file at or below") {
+			t.Errorf("SetPreference(%q) = %v, expected an error about the path", path, err)
+		}
+	}
+	if err := SetPreference(m.settings.FS(), m.settings.StateDirectory, "", "a.srt"); err == nil {
+		t.Error("SetPreference accepted an empty preference")
+	}
+	requireSuccess(t, m.Flush())
+	m.expectState(Complete)
+
+	m.overwriteFile(m.version.getRulesPath(), 0, []byte(`{"format":1,"rules":[{"path":"a.srt","preference":"other"}]}`))
+	if err := m.openStore(); err == nil || !strings.Contains(err.Error(), rulesFileName) {
+		t.Errorf("Open = %v, expected an error that names %s", err, rulesFileName)
+	}
+}
