@@ -86,9 +86,8 @@ type Endpoint struct {
 	dialBacks         waiterMap[dialBackToken, struct{}]
 	reverseDials      waiterMap[identity.MemberID, *Conn]
 	arrivals          waiterMap[identity.MemberID, struct{}]
-	searchSlots       semaphore
-	searchEntries     *rate.Limiter // router entries that port searches may create
-	pendingAnswers    sync.Map      // The keys are the wire.Contact values of the running calls of Answer.
+	searchLimits      searchLimits
+	pendingAnswers    sync.Map // The keys are the wire.Contact values of the running calls of Answer.
 
 	ctx    context.Context // ends with Close
 	cancel context.CancelFunc
@@ -123,8 +122,7 @@ func Listen(config Config) (*Endpoint, error) {
 		dialRate:          rate.NewLimiter(rate.Limit(config.Limits.DialsPerSecond), config.Limits.Handshakes),
 		dialSlots:         make(semaphore, config.Limits.Handshakes),
 		memberConnections: newKeyedLimiter[identity.MemberID](memberConnectionsPerSecond, memberConnectionBurst),
-		searchSlots:       make(semaphore, maxConcurrentSearches),
-		searchEntries:     rate.NewLimiter(searchEntriesPerSecond, searchEntryBurst),
+		searchLimits:      newSearchLimits(descriptorLimit),
 		largeFrames:       newFairPool[identity.MemberID](largeFrameBytes),
 	}
 	e.tlsConfig.NextProtos = []string{wire.Protocol, versionProtocol, firstProtocol}

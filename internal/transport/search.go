@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"pollen/internal/protocol/identity"
 )
 
@@ -28,8 +30,10 @@ const (
 	// With a predicted port, predictedRoundCount rounds that probe the ports above it come first.
 	predictedRoundCount      = 4
 	socketsPerPredictedRound = 2
-	// maxConcurrentSearches bounds the peak rate of probes and the open sockets.
-	maxConcurrentSearches = 2
+	// maxEntriesPerRound bounds the peak rate of a member's concurrent searches.
+	maxEntriesPerRound = 64
+	// The sockets of all searches take at most one in searchDescriptorDivisor of the process's descriptors.
+	searchDescriptorDivisor = 4
 	// searchQueueTimeout leaves a search that had to wait enough of its caller's timeout.
 	searchQueueTimeout = 2500 * time.Millisecond
 	// Each socket and probe creates an entry in the sender's router. One that keeps them for
@@ -44,6 +48,22 @@ const (
 
 var errSearchLimit = errors.New("reached the limit of port searches")
 
+// searchLimits bounds the port searches of one endpoint.
+type searchLimits struct {
+	dialSlots, probeSlots semaphore
+	entries               *rate.Limiter
+	socketsPerSearch      int
+}
+
+func newSearchLimits(descriptorLimit int) searchLimits {
+	socketCount := descriptorLimit / searchDescriptorDivisor
+	dialCount := max(1, min(socketCount/(socketsPerRound*searchRoundCount), maxEntriesPerRound/socketsPerRound))
+	return searchLimits{
+		dialSlots: make(semaphore, dialCount), probeSlots: make(semaphore, maxEntriesPerRound/probesPerRound),
+		entries: rate.NewLimiter(searchEntriesPerSecond, searchEntryBurst), socketsPerSearch: socketCount / dialCount,
+	}
+}
+
 // HasSearchedConn reports whether a connection to member took a port search.
 func (e *Endpoint) HasSearchedConn(member identity.MemberID) bool {
 	e.mutex.Lock()
@@ -55,18 +75,18 @@ func (e *Endpoint) HasSearchedConn(member identity.MemberID) bool {
 func (e *Endpoint) CanSearchPorts() bool { return e.hasSearchBudget(socketsPerRound) }
 
 func (e *Endpoint) hasSearchBudget(entriesPerRound int) bool {
-	return e.searchEntries.Tokens() >= float64(entriesPerRound*searchRoundCount/2)
+	return e.searchLimits.entries.Tokens() >= float64(entriesPerRound*searchRoundCount/2)
 }
 
 // AnswerSearch is the prober's side of a port search. target must have the IP address
 // that a coordinator observed for member, and its predicted port or 0. respond is called
 // once, before any probe. The connection comes out of Accept. ctx should have a deadline.
 func (e *Endpoint) AnswerSearch(ctx context.Context, member identity.MemberID, target netip.AddrPort, respond func(isAccepted bool)) error {
-	if e.startQUIC() != nil || !e.hasSearchBudget(probesPerRound) || !e.searchSlots.tryAcquire() {
+	if e.startQUIC() != nil || !e.hasSearchBudget(probesPerRound) || !e.searchLimits.probeSlots.tryAcquire() {
 		respond(false)
 		return errSearchLimit
 	}
-	releaseSlot := sync.OnceFunc(e.searchSlots.release)
+	releaseSlot := sync.OnceFunc(e.searchLimits.probeSlots.release)
 	defer releaseSlot()
 	punch := e.expectPunch(member, []netip.AddrPort{target})
 	defer punch.stop()
@@ -120,7 +140,7 @@ func listRoundSizes(predictedPort uint16, predictedSize, randomSize int) (sizes 
 // runSearchRounds calls createEntry, within the endpoint's budget, until hits has a value.
 func runSearchRounds[V any](ctx context.Context, e *Endpoint, hits <-chan V, roundSizes []int, createEntry func() error) (hit V, err error) {
 	for round, size := range roundSizes {
-		if !e.searchEntries.AllowN(time.Now(), size) {
+		if !e.searchLimits.entries.AllowN(time.Now(), size) {
 			size = 0 // The other side can still hit the existing entries.
 		}
 		for range size {

@@ -40,10 +40,10 @@ func (e *Endpoint) SearchAndDial(ctx context.Context, member identity.MemberID, 
 func (e *Endpoint) searchPath(ctx context.Context, member identity.MemberID, request SearchRequester) (hit socketHit, err error) {
 	queueContext, cancel := context.WithTimeout(ctx, searchQueueTimeout)
 	defer cancel()
-	if e.searchSlots.acquire(queueContext) != nil {
+	if e.searchLimits.dialSlots.acquire(queueContext) != nil {
 		return hit, errSearchLimit
 	}
-	defer e.searchSlots.release()
+	defer e.searchLimits.dialSlots.release()
 	if !e.CanSearchPorts() {
 		return hit, errSearchLimit
 	}
@@ -100,6 +100,9 @@ func (e *Endpoint) newSocketGroup(target netip.AddrPort, request, response datag
 }
 
 func (g *socketGroup) addSocket() error {
+	if len(g.sockets) >= g.endpoint.searchLimits.socketsPerSearch {
+		return nil
+	}
 	socket, err := g.endpoint.config.Host.Network.ListenUDP(g.endpoint.address.Addr())
 	if err != nil {
 		return err
