@@ -71,6 +71,23 @@ func TestMembersSkipAndRemoveFilesWhileTrading(t *testing.T) {
 	swarm.checkPromises()
 }
 
+func TestLoneMemberIsNotSentWhatItSkips(t *testing.T) {
+	swarm := startTestSwarm(t, 64e6, 1)
+	member := swarm.Members[0]
+	swarm.Server.Stop()
+	requireNoError(t, swarm.StartServer(t.Context(), "--budget", "1MB/s"))
+	swarm.startMembers(swarm.Members)
+	swarm.waitForFileTable(member)
+	member.Process.Stop()
+	runCommand(t, exitSuccess, "files", "skip", member.OutputDirectory, ".")
+	runCommand(t, exitSuccess, "files", "get", member.OutputDirectory, "港の灯/stills/12.jpg")
+	swarm.startMembers(swarm.Members)
+	swarm.waitUntil("the member has the last file", func() bool { return member.ReadStatus().IsPartial() })
+	if status := member.ReadStatus(); status.Progress() > 0.5 {
+		t.Errorf("actual status %+v, expected far less than half of the pack", status)
+	}
+}
+
 func TestMembersFollowThePublishedOrder(t *testing.T) {
 	swarm := startTestSwarm(t, 8e6, 4)
 	configPath := filepath.Join(swarm.Operator.Path, operator.ConfigFileName)

@@ -143,6 +143,7 @@ func (d *distribution) applyReceiptLocked(s *session, receipt *wire.PackReceipt)
 		outcome = superseed.GrantDuplicate
 	}
 	d.superSeeder.RecordOutcome(s.lastProgress, s.member, receipt.Piece, outcome)
+	d.superSeeder.RecordSkip(s.member, receipt.Piece, receipt.SkippedCount)
 	return nil
 }
 

@@ -74,7 +74,7 @@ func (s *Seeder) rescueUntradablePieces(now time.Time) {
 		untradableCount -= s.config.PieceCount - reply.held.Count()
 	}
 	// A smaller difference may consist of swaps of which one half has arrived.
-	if untradableCount <= rescueAllowance || r.presentIndex < 0 {
+	if untradableCount <= rescueAllowance || r.presentIndex < 0 || r.skipsPieces() {
 		return
 	}
 	r.demand.IsStarved, r.demand.Candidates = true, manifest.ListMissingPieces(held, s.config.TablePieceCount, MaxCandidateCount)

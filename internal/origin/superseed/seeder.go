@@ -80,6 +80,7 @@ type recipient struct {
 	window      int
 	// hasFullSampleRescue is set if credit comes from rescueUntradablePieces.
 	hasFullSampleRescue bool
+	skipped             pieceRange // of the last RecordSkip
 
 	lastUploadRate    int64
 	virtualStart      float64 // see fairQueue

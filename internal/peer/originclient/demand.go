@@ -21,6 +21,7 @@ func (l *link) buildDemand(state Demand) *wire.PackDemand {
 
 // observeProgress marks the peer as stalled while no swap completes.
 func (l *link) observeProgress(state Demand) {
+	l.skipped.Store(state.Skipped)
 	parameters := partners.Parameters{
 		PackSize: l.header.TotalSize, PieceSize: l.header.PieceSize,
 		UploadRate: float64(state.UploadRate), BudgetRate: l.budgetRate / l.origin.Share,
@@ -39,7 +40,7 @@ func (l *link) chooseCandidates() []int {
 		return candidates
 	}
 	unneeded := l.Consumer.CloneHeld()
-	if skipped := l.Consumer.Demand().Skipped; skipped != nil {
+	if skipped := l.skipped.Load(); skipped != nil {
 		unneeded = unneeded.Union(skipped)
 	}
 	for _, piece := range manifest.ListMissingPieces(unneeded, l.header.TablePieceCount(), candidateCount) {

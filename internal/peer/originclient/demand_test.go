@@ -11,11 +11,10 @@ import (
 // reservedConsumer has reserved every piece that it would name to an origin.
 type reservedConsumer struct {
 	Consumer
-	held, skipped *bitmap.Bitmap
+	held *bitmap.Bitmap
 }
 
 func (reservedConsumer) RarestMissing(int) []int     { return nil }
-func (c reservedConsumer) Demand() Demand            { return Demand{Skipped: c.skipped} }
 func (c reservedConsumer) CloneHeld() *bitmap.Bitmap { return c.held.Clone() }
 
 func TestStalledMemberNamesReservedDataOnlyOnceItHasTheTable(t *testing.T) {
@@ -33,10 +32,11 @@ func TestStalledMemberNamesReservedDataOnlyOnceItHasTheTable(t *testing.T) {
 
 func TestStalledMemberNamesNoSkippedPiece(t *testing.T) {
 	header := manifest.Header{PieceSize: 1024, TotalSize: 4096}
-	consumer := reservedConsumer{held: bitmap.New(4), skipped: bitmap.New(4)}
-	consumer.skipped.SetRange(1, 3)
+	consumer, skipped := reservedConsumer{held: bitmap.New(4)}, bitmap.New(4)
+	skipped.SetRange(1, 3)
 	l := &link{client: &client{Config: Config{Consumer: consumer}, header: header}}
 	l.isStalled.Store(true)
+	l.skipped.Store(skipped)
 	if actual, expected := l.chooseCandidates(), []int{0, 3}; !slices.Equal(actual, expected) {
 		t.Errorf("actual candidates %v, expected %v", actual, expected)
 	}

@@ -78,6 +78,8 @@ type PackReceipt struct {
 	Piece int `cbor:"1,keyasint"`
 	// IsDuplicate reports that the member already had the piece.
 	IsDuplicate bool `cbor:"2,keyasint,omitempty"`
+	// SkippedCount is the number of consecutive pieces, from Piece on, that the member skips.
+	SkippedCount int `cbor:"3,keyasint,omitempty"`
 }
 
 // Type implements Message.
