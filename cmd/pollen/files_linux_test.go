@@ -93,7 +93,7 @@ func TestMembersFollowThePublishedOrder(t *testing.T) {
 	configPath := filepath.Join(swarm.Operator.Path, operator.ConfigFileName)
 	text, err := os.ReadFile(configPath)
 	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(configPath, []byte(strings.Replace(string(text), "order = []", `order = ["/Low Tide", "typo"]`, 1)), 0o644))
+	requireNoError(t, os.WriteFile(configPath, append([]byte(`order = ["/Low Tide", "typo"]`+"\n"), text...), 0o644))
 	expectCommandOutput(t, exitSuccess, `"typo" selects no file`, "apply", swarm.Operator.Path)
 	swarm.Server.Stop()
 	requireNoError(t, swarm.StartServer(t.Context()))

@@ -45,8 +45,8 @@ cost_per_gb = 0.0
 # Files and directories that "pollen publish" leaves out.
 # exclude = ["*.psd", "/Drafts"]
 
-# Files and directories that members get first, like ["Opening Night*", "/Shorts"].
-order = [%s]
+# Files and directories that members get first, in this order.
+%s
 
 # The addresses that members dial. Open each port for TCP and UDP.
 coordinators = [%s]
@@ -110,8 +110,12 @@ func (o InitOptions) formatConfig() ([]byte, error) {
 		}
 		o.Origins = []string{net.JoinHostPort(host, strconv.Itoa(port+1))}
 	}
+	orderLine := `# order = ["Opening Night*", "/Shorts"]`
+	if len(o.Order) > 0 {
+		orderLine = "order = [" + formatStrings(o.Order) + "]"
+	}
 	text := fmt.Appendf(nil, configTemplate, o.Name, cmp.Or(o.Budget, DefaultBudget), cmp.Or(o.AssistLimit, "1copy"),
-		formatStrings(o.Order), formatStrings(o.Coordinators))
+		orderLine, formatStrings(o.Coordinators))
 	for _, address := range o.Origins {
 		text = fmt.Appendf(text, originTemplate, address, 1/float64(len(o.Origins)))
 	}
