@@ -12,6 +12,7 @@ func TestMemberThatLacksFilesIsNotCompleteButKeepsItsCompletion(t *testing.T) {
 	f.applyReport(firstSource, 1, false, buildReport(wire.FullProgress, 0))
 	f.applyReport(firstSource, 1, false, removed)
 	f.applyReport(firstSource, 2, true, removed)
+	f.applyReport(firstSource, 2, true, wire.Report{State: wire.StateStarting})
 	f.applyReport(firstSource, 3, false, wire.Report{State: wire.StatePartial, Progress: wire.FullProgress})
 	if err := f.Save(); err != nil {
 		t.Fatal(err)

@@ -40,6 +40,10 @@ func (r *memberRecord) isNewerThan(source string, row wire.StatusRow, current wi
 
 func (r *memberRecord) applyRow(source string, row wire.StatusRow, now int64) {
 	report := row.Report
+	// A member that restarts, or fetches the removed files again, still lacks them.
+	if r.Report.WasComplete && report.State != wire.StateComplete && (report.Content == 0 || report.Content == r.CompletedContent) {
+		report.Content, report.WasComplete = r.CompletedContent, true
+	}
 	if !r.isOnline() || report.Content != r.Report.Content || r.Report.State != wire.StateDownloading || report.Progress < r.Report.Progress {
 		r.baselineTime, r.baselineProgress = now, report.Progress
 	}

@@ -48,8 +48,9 @@ func (s *Store) removeFiles() error {
 	if err := s.withdrawDamage(pieces, nil); err != nil {
 		return err
 	}
+	isSparse := s.pack.supportsHoles()
 	for _, index := range files {
-		if err := s.trimFile(index); err != nil {
+		if err := s.trimFile(index, isSparse); err != nil {
 			return err
 		}
 	}
@@ -64,11 +65,7 @@ func (s *Store) removeFiles() error {
 func (p *pack) releaseRemovedFiles() error {
 	var directories []string
 	for index := range p.files {
-		file := &p.files[index]
-		if file.preference != PreferRemove || !file.finalized {
-			continue
-		}
-		if info, err := p.Lstat(p.getFinalPath(index)); err != nil || !file.stamp.matchesInfo(info) {
+		if file := &p.files[index]; file.preference != PreferRemove || !file.finalized || !p.isAsDelivered(index) {
 			continue
 		}
 		if err := p.makePartialDirectory(); err != nil {
@@ -89,6 +86,21 @@ func (p *pack) releaseRemovedFiles() error {
 	return p.saveRecord()
 }
 
+// isAsDelivered reports whether a finalized file is known to have no edit. One that a correction
+// left in place has no stamp, and gets none while it lacks a skipped piece.
+func (p *pack) isAsDelivered(fileIndex int) bool {
+	file := &p.files[fileIndex]
+	info, err := p.Lstat(p.getFinalPath(fileIndex))
+	if err != nil || file.stamp != (stamp{}) || file.stage != stageIncomplete || info == file.editInfo {
+		return err == nil && file.stamp.matchesInfo(info)
+	}
+	outdated, err := p.findOutdatedFile(fileIndex)
+	if outdated == nil && err == nil {
+		file.editInfo = info
+	}
+	return outdated != nil
+}
+
 // listDeletablePieces returns the held pieces of selection.Removed that no partner may ask for.
 func (s *Store) listDeletablePieces(selection *Selection) []int {
 	isFinalized := func(fileIndex int) bool { return s.pack.files[fileIndex].finalized }
@@ -105,8 +117,9 @@ func (s *Store) listDeletablePieces(selection *Selection) []int {
 	return slices.DeleteFunc(pieces, owed.Has)
 }
 
-// trimFile replaces a partial file by a sparse copy of its accepted pieces, with piece I/O locked out.
-func (s *Store) trimFile(fileIndex int) error {
+// trimFile replaces a partial file by a sparse copy of its accepted pieces, with piece I/O locked
+// out. Unless isSparse, a copy would only need more space, so it deletes the file or nothing.
+func (s *Store) trimFile(fileIndex int, isSparse bool) error {
 	p := s.pack
 	if p.files[fileIndex].finalized {
 		return nil
@@ -118,12 +131,26 @@ func (s *Store) trimFile(fileIndex int) error {
 		if kept.CountRange(p.header.PieceRange(p.table.Files[fileIndex])) == 0 {
 			return ignoreNotExist(p.Remove(partialPath))
 		}
+		if !isSparse {
+			return nil
+		}
 		err := p.useFileAt(partialPath, os.O_RDONLY, 0, func(source disk.File) error { return p.copyPieces(source, fileIndex, kept) })
 		if err != nil {
 			return ignoreNotExist(err)
 		}
 		return p.Rename(p.getCopyPath(), partialPath)
 	})
+}
+
+// supportsHoles reports whether the volume of the partial files is not known to allocate unwritten bytes.
+func (l *layout) supportsHoles() bool {
+	const probeSize = 1 << 20
+	probePath := l.getCopyPath()
+	// An error recurs in the copy that follows.
+	_ = l.useFileAt(probePath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600, func(file disk.File) error { return file.Truncate(probeSize) })
+	allocatedSize, _ := l.AllocatedSize(probePath)
+	_ = l.Remove(probePath)
+	return allocatedSize < probeSize
 }
 
 // copyPieces writes and syncs, at the copy path, the bytes of source that are in pieces.

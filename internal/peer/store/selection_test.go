@@ -10,9 +10,15 @@ import (
 	"testing/synctest"
 	"time"
 
+	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/bitmap"
 )
+
+// sparseFS hides that the fake disk allocates unwritten bytes.
+type sparseFS struct{ disk.FS }
+
+func (sparseFS) AllocatedSize(string) (int64, error) { return 0, nil }
 
 func (m *member) setPreference(preference Preference, paths ...string) {
 	m.t.Helper()
@@ -113,22 +119,20 @@ func TestHoldingEveryPieceIsNotCompleteWithoutEveryFile(t *testing.T) {
 }
 
 func TestRemovalLastsAcrossRestartsAndCorrections(t *testing.T) {
-	runOnBothDisks(t, func(t *testing.T, m *member) {
-		m.completeDownload()
-		m.applyPreference(PreferRemove, filmPath, "z.mp4")
-		m.expectStoredFilmPieces(m.getFilmPieces())
-		m.reopenStore()
-		if count := m.fetchSelection(); count != 0 || !m.Status().WasComplete {
-			t.Errorf("fetched %d pieces with status %+v, expected none and WasComplete", count, m.Status())
-		}
-		m.expectAllFilesExcept(filmPath, "z.mp4")
+	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
+	m.applyPreference(PreferRemove, filmPath, "z.mp4")
+	m.expectStoredFilmPieces(m.getFilmPieces())
+	m.reopenStore()
+	if count := m.fetchSelection(); count != 0 || !m.Status().WasComplete {
+		t.Errorf("fetched %d pieces with status %+v, expected none and WasComplete", count, m.Status())
+	}
+	m.expectAllFilesExcept(filmPath, "z.mp4")
 
-		m.switchVersion(publishCorrection(t, m.source))
-		m.fetchSelection()
-		m.expectAllFilesExcept(filmPath, "y.mp4") // the new name of z.mp4
-		m.applyPreference(PreferNormal, ".")
-		m.completeDownload()
-	})
+	m.switchVersion(publishCorrection(t, m.source))
+	m.fetchSelection()
+	m.expectAllFilesExcept(filmPath, "y.mp4") // the new name of z.mp4
+	m.applyPreference(PreferNormal, ".")
+	m.completeDownload()
 }
 
 func TestRemovalKeepsEditsAndTheMembersOwnFiles(t *testing.T) {
@@ -147,7 +151,7 @@ func TestRemovalKeepsEditsAndTheMembersOwnFiles(t *testing.T) {
 func TestRemovalKeepsPiecesWhilePartnersMayAskForThem(t *testing.T) {
 	source := publishDefaultPack(t)
 	synctest.Test(t, func(t *testing.T) {
-		m, owed := newMember(t, disktest.New(), source), bitmap.New(len(source.pieces))
+		m, owed := newMember(t, sparseFS{disktest.New()}, source), bitmap.New(len(source.pieces))
 		m.settings.FindOwedPieces = func() (*bitmap.Bitmap, bool) { return owed, true }
 		m.reopenStore()
 		m.completeDownload()
@@ -174,7 +178,7 @@ func TestCrashAtEveryWriteOfARemoval(t *testing.T) {
 	for seed := range uint64(6) {
 		for writeNumber, hasCrashed := 1, true; hasCrashed; writeNumber++ {
 			fileSystem := disktest.New()
-			m := newCompleteMember(t, fileSystem, source)
+			m := newCompleteMember(t, sparseFS{fileSystem}, source)
 			m.setPreference(PreferRemove, filmPath)
 			fileSystem.CrashAt(writeNumber)
 			hasCrashed = errors.Is(m.Flush(), disktest.ErrCrashed)
@@ -252,5 +256,67 @@ func TestInvalidPreferencesAreRefusedAndChangeNothing(t *testing.T) {
 	m.overwriteFile(m.version.getRulesPath(), 0, []byte(`{"format":1,"rules":[{"path":"a.srt","preference":"other"}]}`))
 	if err := m.openStore(); err == nil || !strings.Contains(err.Error(), rulesFileName) {
 		t.Errorf("Open = %v, expected an error that names %s", err, rulesFileName)
+	}
+}
+
+func TestRemovalCopiesNothingOnAVolumeWithoutSparseFiles(t *testing.T) {
+	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
+	m.applyPreference(PreferRemove, filmPath)
+	m.expectAllFilesExcept(filmPath)
+	if first, last := m.getFilmPieces(); len(m.listStoredFilmPieces()) != last+1-first {
+		t.Errorf("the partial file has pieces %v, expected the unchanged film", m.listStoredFilmPieces())
+	}
+	m.applyPreference(PreferRemove, ".")
+	m.expectStoredFilmPieces()
+}
+
+func TestRandomPreferencesDeliveriesRestartsAndCorrections(t *testing.T) {
+	skipIfShort(t)
+	original := publishDefaultPack(t)
+	versions := []*testPack{original, publishCorrection(t, original), original.republish(3)}
+	for seed := range uint64(300) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			random, fileSystem := rand.New(rand.NewPCG(seed, 0)), disktest.New()
+			m := newMember(t, fileSystem, original)
+			for _, version := range versions {
+				m.switchVersion(version)
+				m.deliverTable()
+				for range 8 {
+					m.takeRandomStep(random, fileSystem)
+					requireSuccess(t, m.checkHeldPieces())
+				}
+			}
+			m.applyPreference(PreferNormal, ".")
+			m.completeDownload()
+			m.expectOutput(original.files)
+		})
+	}
+}
+
+func (m *member) takeRandomStep(random *rand.Rand, fileSystem *disktest.FS) {
+	files := m.source.Table().Files
+	switch random.IntN(5) {
+	case 0:
+		requireSuccess(m.t, m.deliverPieces(m.source.shufflePieces(random.Uint64())[:6]...))
+	case 1:
+		fileSystem.LosePower(random)
+		m.reopenStore()
+	case 2:
+		m.fetchSelection()
+		requireSuccess(m.t, m.Flush()) // A file is removed by the scan after its hashing.
+		expectedState := Complete
+		for index, file := range files {
+			err, preference := m.compareFiles(map[string][]byte{file.Path: m.source.files[file.Path]}), m.Selection().preferences[index]
+			if err != nil && !preference.IsSkipped() || err == nil && preference == PreferRemove {
+				m.t.Fatalf("%s has preference %s, and comparing it gives %v", file.Path, preference, err)
+			} else if err != nil {
+				expectedState = Partial
+			}
+		}
+		if state := m.Status().State; state != expectedState && (state != Partial || m.Selection().skippedFileCount == 0) {
+			m.t.Fatalf("state = %s, expected %s", state, expectedState)
+		}
+	default:
+		m.applyPreference([]Preference{PreferNormal, PreferFirst, PreferSkip, PreferRemove}[random.IntN(4)], files[random.IntN(len(files))].Path)
 	}
 }

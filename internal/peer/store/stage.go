@@ -22,6 +22,7 @@ const (
 type fileState struct {
 	info         disk.Info // from before it was hashed
 	importInfo   disk.Info // of the final path, when an import from it was last planned
+	editInfo     disk.Info // of the final path, when a removal last found it edited
 	stamp        stamp
 	missingCount int32 // pieces
 	stage        fileStage
