@@ -31,13 +31,16 @@ failing seeds that were rerun failed again, with logging turned on.
 
 ## Runs
 
-Pack histories, simulated, on 16 eight-core machines. A history took about 1.3 core-seconds.
+Pack histories, simulated, on 16 eight-core machines. A history took about 1.4 core-seconds.
 
 | Build | Seeded runtime: histories, failures | Standard runtime | With a residual excess |
 |---|---|---|---|
 | First | 10,000, 19 | 2,000, 6 | 51 |
 | After the first fixes, new seeds | 18,000, 5 | 3,000, 1 | 92 |
-FINALROW
+| After all fixes, new seeds | 10,000, 4 | | 36 |
+
+The last 4 are all the false replacement below. The fixed seeds of `go test`, live and NAT included, passed 154 of 154 runs.
+
 ## Defects of the product
 
 | Found by | Defect | Fix |
