@@ -100,5 +100,15 @@ swap now counts as started. Both model tests then held for 150,000 histories eac
 At first a `Register` alone took over. In `every-fault` one member stopped with no second device, most likely because an abandoned
 registration arrived after an outage. A process now takes over only once it has answered its `Welcome`.
 
+A higher generation used to stop a process. Coordinators without a link order generations by their clocks, so a lone device
+could stop for its own dead predecessor, and a laptop that woke stopped for a device that had long been switched off.
+
+| A process stops | Verdict |
+|---|---|
+| Unless its ledger has the other's position | Built first. It misses a wiped member, and a predecessor that reported no position |
+| Unless the record says that the other has ended | No coordinator sees a loss of power |
+| Only after both have registered once more | Needs no expiry at the coordinators. But the old device would first record a loss, which ends its sessions in mid-swap |
+| For a recent answer to a response that contained its own generation | Chosen. Causality replaces the clocks, and an ordinary takeover costs no further round trip |
+
 The new device's connections also replaced the old one's in mid-swap, which exhausted those pairs: in one run of 7 members it
 kept 3 partners and took 685 of 1,224 pieces from the origin. A partner now lets the old device finish first.

@@ -51,11 +51,9 @@ The last 4 are all the false replacement below. The fixed seeds of `go test`, li
 | The log of seed 3897 | Servers that polled each other at once from their listening ports got one connection with two TLS clients, and stayed in step | Only members dial from that port |
 | Seed 4754 | A crash between `mkdir` and the parent's sync, and a later loss of power, removed the whole state directory | An existing directory's parent is synced too |
 | Seeds 21289, 24542 | A superseded version expired during the next download. Without its stamps, unedited files were kept as edits | It stays until those files are verified again |
-| Seeds 423, 2127, 2446 | A lone device stopped as replaced by its own dead process, after a coordinator's clock stepped | It recognizes its predecessor's position, and reports one even when idle |
+| Seeds 423, 2127, 2446 | A lone device stopped as replaced by its own dead process, after a coordinator's clock stepped | It stops only on [proof that the other process runs](ledger-loss.md#one-invitation-on-two-devices) |
 
-The last is not closed. A wiped member cannot recognize its predecessor, and two coordinators without a link have only their
-clocks to order the two processes (seeds 5885, 21578, 24147). Letting a process contest a generation from the future would
-help there, but would stop the wrong one of two real devices whenever the clocks differ.
+The first fix of the last was to recognize the predecessor's position, which a wiped member cannot (seeds 5885, 21578, 24147).
 
 ## Errors of the audit
 

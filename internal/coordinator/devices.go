@@ -6,9 +6,13 @@ import (
 	"sync"
 	"time"
 
+	"pollen/internal/platform/host"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )
+
+// takeoverLifetime is how long a coordinator passes on a wire.Takeover. Its process may have ended since.
+const takeoverLifetime = 2 * time.Second
 
 // deviceTable holds a wire.DeviceRecord for every member that has registered with
 // any coordinator. Records merge to the same result in any order.
@@ -30,14 +34,17 @@ func newDeviceTable() *deviceTable {
 }
 
 // assignGeneration returns the generation of a registering process and the member's
-// record. A process that states no generation gets the highest. It is taken from
-// the clock, so that coordinators without a link still agree on the order. It is
-// not recorded yet, because the registration may be the delayed one of a dead process.
-func (t *deviceTable) assignGeneration(member identity.MemberID, statedGeneration uint64, now time.Time) (uint64, wire.DeviceRecord) {
+// record. The generation is the highest, unless the process must stop. It is not
+// recorded yet, because the registration may be the delayed one of a dead process.
+func (t *deviceTable) assignGeneration(member identity.MemberID, register *wire.Register, machine host.Host) (uint64, wire.DeviceRecord) {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	generation := cmp.Or(statedGeneration, max(uint64(now.UnixNano()), t.records[member].Generation+1))
-	return generation, t.records[member]
+	known := t.records[member]
+	t.mutex.Unlock()
+	if register.Generation >= max(1, known.Generation) || known.Takeover.Replaces(register.FirstGeneration, register.Generation) {
+		return register.Generation, known
+	}
+	// Between coordinators without a link, the clock gives the likely order and the random part prevents a tie.
+	return max(uint64(machine.WallTime().UnixNano()), known.Generation+1) + uint64(machine.RandomDuration(time.Millisecond)), known
 }
 
 // mergeRecord returns the result.
@@ -45,7 +52,11 @@ func (t *deviceTable) mergeRecord(record wire.DeviceRecord) wire.DeviceRecord {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	known := t.records[record.Member]
-	record.Generation = max(record.Generation, known.Generation)
+	if record.Generation <= known.Generation {
+		record.Generation, record.Takeover = known.Generation, known.Takeover
+	} else if record.Takeover != (wire.Takeover{}) {
+		time.AfterFunc(takeoverLifetime, func() { t.expireTakeover(record.Member, record.Generation) })
+	}
 	switch cmp.Or(cmp.Compare(record.PositionGeneration, known.PositionGeneration), cmp.Compare(record.Position.Sequence, known.Position.Sequence)) {
 	case -1:
 		record.Position, record.PositionGeneration, record.IsFinal = known.Position, known.PositionGeneration, known.IsFinal
@@ -64,6 +75,15 @@ func (t *deviceTable) mergeRecord(record wire.DeviceRecord) wire.DeviceRecord {
 		}
 	}
 	return record
+}
+
+func (t *deviceTable) expireTakeover(member identity.MemberID, generation uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if record := t.records[member]; record.Generation == generation {
+		record.Takeover = wire.Takeover{}
+		t.records[member] = record
+	}
 }
 
 // addReader returns a reader to which every record is new.

@@ -35,11 +35,17 @@ func computePositionInterval(current *catalog.Catalog) time.Duration {
 	return max(minPositionInterval, time.Duration(min(seconds, time.Hour.Seconds())*float64(time.Second)))
 }
 
-// recordGeneration stops the member's older processes, now that the process of current
+// recordGeneration tells the member's other processes of current, now that its process
 // has answered its RegisterResponse. previous is the session that it replaces, or nil.
-func (c *Coordinator) recordGeneration(current, previous *session) {
-	record := c.devices.mergeRecord(wire.DeviceRecord{Member: current.member, Generation: current.generation})
-	current.pushDeviceRecord(record)
+func (c *Coordinator) recordGeneration(current, previous *session, firstGeneration uint64) {
+	record := wire.DeviceRecord{Member: current.member, Generation: current.generation}
+	if current.initialDevice.Generation != 0 {
+		record.Takeover = wire.Takeover{FirstGeneration: firstGeneration, PreviousGeneration: current.initialDevice.Generation}
+	}
+	record = c.devices.mergeRecord(record)
+	if latest := c.directory.findSession(current.member); latest != nil {
+		latest.pushDeviceRecord(record)
+	}
 	if previous != nil {
 		previous.pushDeviceRecord(record)
 		previous.outbox.CloseWhenSent()

@@ -15,7 +15,7 @@ var reportedPosition = wire.LedgerPosition{Run: 7, Sequence: 100}
 func registerProcess(t *testing.T, cluster *coordinatortest.Cluster, index int, generation uint64) (client, wire.RegisterResponse) {
 	t.Helper()
 	c := dialCoordinator(t, cluster, index, 1)
-	c.sendMessages(&wire.Register{HasLedger: true, Generation: generation})
+	c.sendMessages(&wire.Register{HasLedger: true, FirstGeneration: generation, Generation: generation})
 	registration := *receiveNext[*wire.RegisterResponse](c)
 	if registration.Generation >= registration.Device.Generation {
 		c.requestCandidates(packContent)
@@ -58,11 +58,9 @@ func TestOlderProcessIsToldOfTheNewerOneByEveryCoordinator(t *testing.T) {
 		older, olderResponse := registerProcess(t, cluster, 0, 0)
 		newer, newerResponse := registerProcess(t, cluster, newerIndex, 0)
 		pushed := receiveNext[*wire.DeviceRecord](older)
-		returning, refusal := registerProcess(t, cluster, newerIndex, olderResponse.Generation)
-		if expected := newerResponse.Generation; expected <= refusal.Generation || pushed.Generation != expected || refusal.Device.Generation != expected {
-			t.Errorf("coordinator %d: actual %+v and %+v, expected the newer generation %d", newerIndex, pushed, refusal, expected)
+		if generation := olderResponse.Generation; !pushed.Takeover.Replaces(generation, generation) || pushed.Generation != newerResponse.Generation {
+			t.Errorf("coordinator %d: actual %+v, expected that generation %d replaces %d", newerIndex, pushed, newerResponse.Generation, generation)
 		}
-		returning.expectDisconnection()
 		newer.requestCandidates(packContent)
 	}
 }

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -90,7 +91,7 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 	var generation uint64
 	var device wire.DeviceRecord
 	if register.HasLedger {
-		generation, device = c.devices.assignGeneration(conn.Remote().Member, register.Generation, c.config.Host.WallTime())
+		generation, device = c.devices.assignGeneration(conn.Remote().Member, register, c.config.Host)
 	}
 	if generation < device.Generation {
 		return conn.Send(&wire.RegisterResponse{Generation: generation, Device: device})
@@ -111,7 +112,7 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 	if previous != nil {
 		time.AfterFunc(replacedSessionTimeout, func() { previous.conn.Close() })
 	}
-	session.takeOver = sync.OnceFunc(func() { c.recordGeneration(session, previous) })
+	session.takeOver = sync.OnceFunc(func() { c.recordGeneration(session, previous, cmp.Or(register.FirstGeneration, generation)) })
 	defer c.directory.removeSession(session)
 
 	// The snapshot is taken after addSession, so that broadcastDocuments covers any later one.

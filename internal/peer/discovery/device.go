@@ -1,9 +1,9 @@
 package discovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,11 +15,11 @@ import (
 // maxPositionInterval is the interval beyond which reports alone carry the position as often.
 const maxPositionInterval = time.Minute
 
-// ErrReplaced reports that a process which started later uses the same invitation.
+// ErrReplaced reports that a running process which started later uses the same invitation.
 var ErrReplaced = errors.New("this invitation is now in use on another device, so Pollen has stopped on this one; " +
 	"an invitation works on one device at a time, and starting Pollen here again stops the other")
 
-var errGenerationRaised = errors.New("an earlier process has a higher generation, so this one registers again")
+var errGenerationOutdated = errors.New("another process of this member, which may have ended, has a higher generation")
 
 // Ledger is the member's ledger, whose position the coordinators remember so that
 // the member can detect a wipe or a rollback.
@@ -37,28 +37,29 @@ type Ledger interface {
 // deviceState is what the coordinators have told this process about itself.
 type deviceState struct {
 	isLedgerVerified atomic.Bool
+	isReplaced       atomic.Bool
 	replaced         wait.Signal
 
-	mutex      sync.Mutex
-	generation uint64 // zero until the first RegisterResponse
+	mutex                       sync.Mutex
+	firstGeneration, generation uint64 // zero until the first RegisterResponse
 	// reportedPosition is the last one sent in the current session.
 	reportedPosition wire.LedgerPosition
 }
 
 func newDeviceState() *deviceState { return &deviceState{replaced: wait.NewSignal()} }
 
-func (d *deviceState) getGeneration() uint64 {
+func (d *deviceState) getGenerations() (first, current uint64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.generation
+	return d.firstGeneration, d.generation
 }
 
 // IsLedgerVerified reports whether Config.Ledger has been checked against the
 // position at which the member's previous process ended.
 func (s *Service) IsLedgerVerified() bool { return s.device.isLedgerVerified.Load() }
 
-// WaitForReplacement returns ErrReplaced once a coordinator knows of a newer process
-// of this member, or nil when ctx is done.
+// WaitForReplacement returns ErrReplaced once a coordinator proves that a newer process
+// of this member is running, or nil when ctx is done.
 func (s *Service) WaitForReplacement(ctx context.Context) error {
 	select {
 	case <-s.device.replaced:
@@ -72,6 +73,7 @@ func (s *Service) WaitForReplacement(ctx context.Context) error {
 func (s *Service) acceptGeneration(registration *wire.RegisterResponse) error {
 	s.device.mutex.Lock()
 	isFirst := s.device.generation == 0
+	s.device.firstGeneration = cmp.Or(s.device.firstGeneration, registration.Generation)
 	s.device.generation, s.device.reportedPosition = registration.Generation, wire.LedgerPosition{}
 	s.device.mutex.Unlock()
 	if err := s.acceptDeviceRecord(&registration.Device); err != nil {
@@ -97,8 +99,9 @@ func coversPreviousProcess(record *wire.DeviceRecord, history wire.LedgerHistory
 }
 
 func (s *Service) acceptDeviceRecord(record *wire.DeviceRecord) error {
-	isHigher := record.Generation > s.device.getGeneration()
-	if isHigher && !s.isPredecessor(record) {
+	firstGeneration, generation := s.device.getGenerations()
+	if record.Takeover.Replaces(firstGeneration, generation) {
+		s.device.isReplaced.Store(true)
 		s.device.replaced.Notify()
 		return ErrReplaced
 	}
@@ -108,20 +111,10 @@ func (s *Service) acceptDeviceRecord(record *wire.DeviceRecord) error {
 			_ = s.config.Ledger.Sync() // After a failure, positions wait for the engine's next sync.
 		}
 	}
-	if isHigher {
-		s.device.mutex.Lock()
-		defer s.device.mutex.Unlock()
-		s.device.generation = record.Generation + 1
-		return errGenerationRaised
+	if record.Generation > generation {
+		return errGenerationOutdated
 	}
 	return nil
-}
-
-// isPredecessor reports whether the newest process in record wrote this ledger, and so
-// started before this one. Coordinators whose clocks differ can order the two wrongly.
-func (s *Service) isPredecessor(record *wire.DeviceRecord) bool {
-	return s.config.Ledger != nil && record.PositionGeneration == record.Generation &&
-		slices.ContainsFunc(s.config.Ledger.History().Runs, func(last wire.LedgerPosition) bool { return last.Run == record.Position.Run })
 }
 
 // appendPosition appends the ledger's position to messages if the coordinator lacks it.
@@ -141,14 +134,18 @@ func (s *Service) appendPosition(messages ...wire.Message) []wire.Message {
 
 // sendPositions sends each new position of the ledger, at least interval apart, until
 // the session ends. Reports carry the position too, at no cost in acknowledgements.
+// The first is sent at any interval, because a takeover waits for the first message.
 func (s *Service) sendPositions(session *session, interval time.Duration) {
-	if s.config.Ledger == nil || interval > maxPositionInterval {
+	if s.config.Ledger == nil {
 		return
 	}
 	for {
 		messages := s.appendPosition()
 		if len(messages) > 0 {
 			_ = session.conn.Send(messages...) // A failure ends the session.
+		}
+		if interval > maxPositionInterval {
+			return
 		}
 		select {
 		case <-session.closed:

@@ -89,7 +89,14 @@ func (s *Service) tryCoordinators(ctx context.Context, timeout *time.Duration) (
 	failure := fmt.Errorf("the invitation is not valid at %s: %w", strings.Join(addresses, " or "), identity.ErrWrongOperator)
 	roundTimeout := *timeout
 	for _, address := range addresses {
+		if s.device.isReplaced.Load() {
+			<-ctx.Done() // A registration would end the session of the other device.
+			return 0, ErrReplaced
+		}
 		duration, err := s.runSession(ctx, address, roundTimeout)
+		if errors.Is(err, errGenerationOutdated) { // Two devices may be trading, so there is no backoff.
+			duration, err = s.runSession(ctx, address, roundTimeout)
+		}
 		s.config.Logger.Debug("no session with a coordinator", "address", address, "error", err)
 		if duration > 0 {
 			return duration, nil

@@ -74,8 +74,9 @@ func (s *Service) sendRegistration(conn *transport.Conn) (*wire.RegisterResponse
 	report, _ := s.describeSelf()
 	register := &wire.Register{
 		Versions: s.documents.Snapshot().Versions, Report: report, ListenPort: s.config.Endpoint.Address().Port(),
-		HasLedger: s.config.Ledger != nil, Generation: s.device.getGeneration(),
+		HasLedger: s.config.Ledger != nil,
 	}
+	register.FirstGeneration, register.Generation = s.device.getGenerations()
 	if err := conn.Send(register); err != nil {
 		return nil, err
 	}

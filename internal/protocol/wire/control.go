@@ -104,6 +104,8 @@ type Register struct {
 	Generation uint64 `cbor:"4,keyasint,omitempty"`
 	// ListenPort differs from the connection's source port outside Linux.
 	ListenPort uint16 `cbor:"5,keyasint,omitempty"`
+	// FirstGeneration is that of the process's first RegisterResponse, or zero.
+	FirstGeneration uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // RegisterResponse answers Register, after any Document that the member lacks.

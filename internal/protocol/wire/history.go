@@ -57,7 +57,7 @@ type DeviceRecord struct {
 	_      struct{} `cbor:",toarray"`
 	Member identity.MemberID
 	// Generation is the highest that any process of the member was given. Each gets
-	// a higher one when it first registers, and the others must then stop.
+	// a higher one when it first registers, and whenever it registers after another process.
 	Generation uint64
 	// Position is the last one reported, by the process of PositionGeneration.
 	Position           LedgerPosition
@@ -65,6 +65,22 @@ type DeviceRecord struct {
 	// IsFinal is true if a coordinator saw that process close its connection. One that
 	// was cut off may have traded on, far beyond Position.
 	IsFinal bool
+	// Takeover is zero unless the process of Generation answered a coordinator seconds ago.
+	Takeover Takeover
+}
+
+// Takeover proves that two processes of one member ran at the same time: one answered
+// a RegisterResponse that already contained the other's generation.
+type Takeover struct {
+	_ struct{} `cbor:",toarray"`
+	// FirstGeneration is that of the answering process, PreviousGeneration the one in the response.
+	FirstGeneration, PreviousGeneration uint64
+}
+
+// Replaces reports whether the process with these generations must stop. First
+// generations never change, so two processes cannot replace each other.
+func (t Takeover) Replaces(firstGeneration, generation uint64) bool {
+	return generation != 0 && t.PreviousGeneration == generation && t.FirstGeneration > firstGeneration
 }
 
 // DevicePage carries changed records from one coordinator to another.
