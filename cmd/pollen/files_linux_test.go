@@ -71,18 +71,21 @@ func TestMembersSkipAndRemoveFilesWhileTrading(t *testing.T) {
 	swarm.checkPromises()
 }
 
-func TestLoneMemberIsNotSentWhatItSkips(t *testing.T) {
+func TestOriginFollowsThePreferencesOfALoneMember(t *testing.T) {
 	swarm := startTestSwarm(t, 64e6, 1)
 	member := swarm.Members[0]
 	swarm.Server.Stop()
 	requireNoError(t, swarm.StartServer(t.Context(), "--budget", "1MB/s"))
 	swarm.startMembers(swarm.Members)
 	swarm.waitForFileTable(member)
-	member.Process.Stop()
+	runCommand(t, exitSuccess, "files", "first", member.OutputDirectory, "港の灯/stills/01.jpg")
+	swarm.waitUntil("the member has that file", func() bool { return !isAbsent(member.OutputDirectory, "港の灯/stills/01.jpg") })
 	runCommand(t, exitSuccess, "files", "skip", member.OutputDirectory, ".")
 	runCommand(t, exitSuccess, "files", "get", member.OutputDirectory, "港の灯/stills/12.jpg")
 	swarm.startMembers(swarm.Members)
-	swarm.waitUntil("the member has the last file", func() bool { return member.ReadStatus().IsPartial() })
+	swarm.waitUntil("the member has the last file", func() bool {
+		return !isAbsent(member.OutputDirectory, "港の灯/stills/12.jpg") && member.ReadStatus().IsPartial()
+	})
 	if status := member.ReadStatus(); status.Progress() > 0.5 {
 		t.Errorf("actual status %+v, expected far less than half of the pack", status)
 	}

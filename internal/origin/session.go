@@ -144,6 +144,7 @@ func (d *distribution) applyReceiptLocked(s *session, receipt *wire.PackReceipt)
 	}
 	d.superSeeder.RecordOutcome(s.lastProgress, s.member, receipt.Piece, outcome)
 	d.superSeeder.RecordSkip(s.member, receipt.Piece, receipt.SkippedCount)
+	d.superSeeder.RecordPreference(s.member, receipt.PreferredFirst, receipt.PreferredEnd)
 	return nil
 }
 

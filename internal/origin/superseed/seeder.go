@@ -80,7 +80,8 @@ type recipient struct {
 	window      int
 	// hasFullSampleRescue is set if credit comes from rescueUntradablePieces.
 	hasFullSampleRescue bool
-	skipped             pieceRange // of the last RecordSkip
+	// The arguments of the last RecordSkip and RecordPreference.
+	skipped, preferred pieceRange
 
 	lastUploadRate    int64
 	virtualStart      float64 // see fairQueue
@@ -264,7 +265,7 @@ func (s *Seeder) admitGrant(now time.Time, r *recipient, reason GrantReason) boo
 func (s *Seeder) selectPiece(now time.Time, r *recipient, reason GrantReason) (piece int, ok bool) {
 	switch {
 	case reason == GrantSeeding:
-		piece, ok = s.seedQueue.selectPending(), true
+		piece, ok = s.selectSeedingPiece(r), true
 		s.fairQueue.recordAssignment(r, s.config.PieceSize)
 		if r.credit == 0 {
 			r.demand.IsEmpty, r.demand.IsStarved, r.demand.Candidates = false, false, nil

@@ -22,6 +22,8 @@ type Progress struct {
 	// HeldCount includes the pieces of Skipped, which the member does not fetch. That may be nil.
 	HeldCount int
 	Skipped   *bitmap.Bitmap
+	// PreferredFirst and PreferredEnd are the results of picker.Picker.FindPreferredRange.
+	PreferredFirst, PreferredEnd int
 	// MissingCount counts the pieces that are neither held nor reserved.
 	MissingCount int
 	// IsStarved reports that no partner can swap with the member and that looking

@@ -57,6 +57,7 @@ func (s *swarm) computeDemand() originclient.Demand {
 		// During an import, the origin could send pieces that are already on disk.
 		IsPaused: s.isUserPaused.Load() || s.storeStatus.State == store.Paused || s.storeStatus.IsImporting,
 	}
+	demand.PreferredFirst, demand.PreferredEnd = s.picker.FindPreferredRange()
 	if remaining := s.estimateRemainingTime(now); remaining > 0 {
 		demand.ProjectedFinish = now.Add(remaining)
 	}

@@ -14,7 +14,6 @@ import (
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
-	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
@@ -75,7 +74,7 @@ type link struct {
 	timeoutCount int
 	// refusalCount is the number of consecutive sessions in which the origin lacked the pack.
 	refusalCount int
-	skipped      atomic.Pointer[bitmap.Bitmap] // of the last Demand
+	lastDemand   atomic.Pointer[Demand] // nil until the first
 }
 
 // Run requests pieces for the consumer until ctx is done. Its demands go to the primary

@@ -1,6 +1,7 @@
 package originclient
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,7 +22,7 @@ func (l *link) buildDemand(state Demand) *wire.PackDemand {
 
 // observeProgress marks the peer as stalled while no swap completes.
 func (l *link) observeProgress(state Demand) {
-	l.skipped.Store(state.Skipped)
+	l.lastDemand.Store(&state)
 	parameters := partners.Parameters{
 		PackSize: l.header.TotalSize, PieceSize: l.header.PieceSize,
 		UploadRate: float64(state.UploadRate), BudgetRate: l.budgetRate / l.origin.Share,
@@ -40,7 +41,7 @@ func (l *link) chooseCandidates() []int {
 		return candidates
 	}
 	unneeded := l.Consumer.CloneHeld()
-	if skipped := l.skipped.Load(); skipped != nil {
+	if skipped := l.getLastDemand().Skipped; skipped != nil {
 		unneeded = unneeded.Union(skipped)
 	}
 	for _, piece := range manifest.ListMissingPieces(unneeded, l.header.TablePieceCount(), candidateCount) {
@@ -50,3 +51,15 @@ func (l *link) chooseCandidates() []int {
 	}
 	return candidates
 }
+
+// buildReceipt also tells the origin, which assigns the first copy unasked, what the member prefers.
+func (l *link) buildReceipt(piece int, isDuplicate bool) *wire.PackReceipt {
+	state := l.getLastDemand()
+	receipt := &wire.PackReceipt{Piece: piece, IsDuplicate: isDuplicate, PreferredFirst: state.PreferredFirst, PreferredEnd: state.PreferredEnd}
+	for state.Skipped != nil && state.Skipped.Has(piece+receipt.SkippedCount) {
+		receipt.SkippedCount++
+	}
+	return receipt
+}
+
+func (l *link) getLastDemand() *Demand { return cmp.Or(l.lastDemand.Load(), &Demand{}) }

@@ -36,7 +36,7 @@ func TestStalledMemberNamesNoSkippedPiece(t *testing.T) {
 	skipped.SetRange(1, 3)
 	l := &link{client: &client{Config: Config{Consumer: consumer}, header: header}}
 	l.isStalled.Store(true)
-	l.skipped.Store(skipped)
+	l.lastDemand.Store(&Demand{Skipped: skipped})
 	if actual, expected := l.chooseCandidates(), []int{0, 3}; !slices.Equal(actual, expected) {
 		t.Errorf("actual candidates %v, expected %v", actual, expected)
 	}

@@ -108,13 +108,9 @@ func (s *session) storePiece(piece *grantedPiece) error {
 			return fmt.Errorf("store piece %d: %w", pieceIndex, err)
 		}
 	}
-	receipt := &wire.PackReceipt{Piece: pieceIndex, IsDuplicate: !isMissing}
-	for skipped := s.skipped.Load(); skipped != nil && skipped.Has(pieceIndex+receipt.SkippedCount); {
-		receipt.SkippedCount++
-	}
 	s.demandMutex.Lock()
 	defer s.demandMutex.Unlock()
-	return s.conn.Send(receipt)
+	return s.conn.Send(s.buildReceipt(pieceIndex, !isMissing))
 }
 
 func (s *session) postEvent(ctx context.Context, event wire.Message) {

@@ -105,6 +105,14 @@ func TestSkippedPiecesAreNeverPickedButCanBeHeld(t *testing.T) {
 	}
 }
 
+func TestMemberWithoutPartnersAsksTheOriginForItsPreferredFile(t *testing.T) {
+	picker := newOrderedPicker(bitmap.New(3*testFilePieceCount), 3, []int{0, -1, 0}, rand.New(rand.NewPCG(1, 0)))
+	pieces := picker.RarestMissing(100)
+	if len(pieces) != 100 || slices.ContainsFunc(pieces, func(piece int) bool { return piece/testFilePieceCount != 1 }) {
+		t.Errorf("RarestMissing(100) = %v, expected pieces of file 1", pieces)
+	}
+}
+
 // BenchmarkOrderedDownload reports the mean time to pick and hold one piece, over whole downloads.
 func BenchmarkOrderedDownload(b *testing.B) {
 	for _, length := range []int{183_106, 1_831_060} {

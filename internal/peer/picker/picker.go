@@ -143,7 +143,7 @@ func (p *Picker) RemovePartnerPiece(partner *Holdings, piece int) {
 func (p *Picker) Pick(partner *Holdings) (piece int, ok bool) {
 	p.sampleTable(partner)
 	if p.sample.CandidateCount() == 0 && partner.pickableCount > 0 && p.order.CountOrderedPicks(1, partner.pickableCount, partner.neededCount, p.random) > 0 {
-		p.sample.AddEarliestFiles(1, p.order, Choice{Held: p.heldOrSkipped, Excluded: p.excluded, Offered: partner.pieces, Random: p.random})
+		p.sample.AddEarliestFiles(1, p.order, p.buildChoice(partner.pieces))
 	}
 	if p.sample.CandidateCount() == 0 && partner.pickableCount > 0 {
 		p.samplePack(partner)
@@ -157,10 +157,28 @@ func (p *Picker) Pick(partner *Holdings) (piece int, ok bool) {
 
 // RarestMissing returns up to pieceCount missing pieces that the fewest current and recent partners
 // hold, without reserving them. It can read the whole bitmap, so it is for origin requests only.
+// Without a partner, it considers only FindPreferredRange while that has a missing piece.
 func (p *Picker) RarestMissing(pieceCount int) []int {
+	if first, end := p.FindPreferredRange(); len(p.partners) == 0 && p.excluded.CountRange(first, end) < end-first {
+		p.sample.AddEarliestFiles(pieceCount, p.order, p.buildChoice(bitmap.NewFull(p.held.Len())))
+		return slices.Collect(IteratePieces(p.sample.SelectRarest(nil, pieceCount, p.formerHolders, p.random)))
+	}
 	formerCount := min(len(p.formerHolders), max(0, RescueHolderCount-len(p.holders)))
 	holders := slices.Concat(p.holders, p.formerHolders[:formerCount])
 	return p.sample.SelectRarestMissing(p.excluded, pieceCount, holders, p.random)
+}
+
+// FindPreferredRange returns the pieces first <= index < end of the next files that the member has
+// moved to the front, or an empty range.
+func (p *Picker) FindPreferredRange() (first, end int) {
+	if p.order == nil {
+		return 0, 0
+	}
+	groups := p.order.listRemainingGroups(p.heldOrSkipped)
+	if len(groups) == 0 || groups[0].rank >= 0 {
+		return 0, 0
+	}
+	return groups[0].first, groups[0].end
 }
 
 // Reserve reserves piece and reports whether it was missing.
@@ -210,6 +228,10 @@ func (p *Picker) updateExclusion(piece int) {
 	} else if !isExcluded && p.excluded.Clear(piece) {
 		p.countMissingChange(piece, +1)
 	}
+}
+
+func (p *Picker) buildChoice(offered *bitmap.Bitmap) Choice {
+	return Choice{Held: p.heldOrSkipped, Excluded: p.excluded, Offered: offered, Random: p.random}
 }
 
 func (p *Picker) isValid(piece int) bool { return piece >= 0 && piece < p.held.Len() }

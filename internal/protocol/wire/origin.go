@@ -80,6 +80,9 @@ type PackReceipt struct {
 	IsDuplicate bool `cbor:"2,keyasint,omitempty"`
 	// SkippedCount is the number of consecutive pieces, from Piece on, that the member skips.
 	SkippedCount int `cbor:"3,keyasint,omitempty"`
+	// The member has moved the pieces in [PreferredFirst, PreferredEnd) to the front.
+	PreferredFirst int `cbor:"4,keyasint,omitempty"`
+	PreferredEnd   int `cbor:"5,keyasint,omitempty"`
 }
 
 // Type implements Message.

@@ -41,3 +41,15 @@ func TestFirstCopyOmitsOnlyWhatEveryMemberSkips(t *testing.T) {
 		t.Errorf("a sample with a new member returned %d pieces, expected 200", actual)
 	}
 }
+
+func TestFirstCopyBeginsWithWhatAMemberPrefers(t *testing.T) {
+	f := newSeederFixture()
+	f.addMembers(1, Demand{})
+	f.RecordPreference(1, 900, math.MaxInt)
+	f.now = f.now.Add(time.Minute)
+	grants := f.deliverAll()
+	checkOneCopy(t, grants)
+	if slices.ContainsFunc(grants[:100], func(grant Grant) bool { return grant.Piece < 900 }) {
+		t.Errorf("the first grants are %v, expected pieces 900 and up", grants[:100])
+	}
+}

@@ -32,3 +32,21 @@ func (s *Seeder) RecordSkip(member identity.MemberID, firstPiece, pieceCount int
 }
 
 func (r *recipient) skipsPieces() bool { return r.skipped != pieceRange{} }
+
+// RecordPreference makes member's part of the first copy begin with the pieces in [first, end),
+// which may come from the network.
+func (s *Seeder) RecordPreference(member identity.MemberID, first, end int) {
+	if r := s.recipients[member]; r != nil {
+		r.preferred = pieceRange{max(first, 1), min(end, s.config.PieceCount)} // Piece 0 is the file table's.
+	}
+}
+
+// selectSeedingPiece returns a piece that the swarm lacks. hasPending must be true.
+func (s *Seeder) selectSeedingPiece(r *recipient) int {
+	if r.preferred.first < r.preferred.end {
+		if piece := s.seedQueue.unassigned.FindNext(r.preferred.first - 1); r.preferred.first <= piece && piece < r.preferred.end {
+			return piece
+		}
+	}
+	return s.seedQueue.selectPending()
+}
