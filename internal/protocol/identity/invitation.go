@@ -54,7 +54,7 @@ func (i *Invitation) Encode() string {
 
 // ParseInvitation decodes and verifies an invitation. It ignores what mail
 // programs and editors add: letter case, line breaks, spaces, quotation marks
-// and other punctuation, and any text before the prefix.
+// and other punctuation, and any text around the invitation, which may repeat it.
 func ParseInvitation(text string) (*Invitation, error) {
 	body, err := decodeInvitationBody(text)
 	if err != nil {
@@ -76,24 +76,49 @@ func ParseInvitation(text string) (*Invitation, error) {
 	return invitation, nil
 }
 
-// decodeInvitationBody returns the bytes in text, without their checksum.
+// decodeInvitationBody returns the bytes of the one invitation in text, without their checksum.
 func decodeInvitationBody(text string) ([]byte, error) {
 	if len(text) > MaxInvitationSize {
-		return nil, fmt.Errorf("the text is longer than %d bytes; use a single invitation", MaxInvitationSize)
+		return nil, fmt.Errorf("the text is longer than %d bytes; copy only the part with the invitation", MaxInvitationSize)
 	}
 	parts := strings.Split(strings.Map(normalizeInvitationRune, text), invitationPrefix)
 	if len(parts) == 1 {
 		return nil, fmt.Errorf("expected text that starts with %q", invitationPrefix)
 	}
-	if len(parts) > 2 {
-		return nil, fmt.Errorf("the text holds %d invitations; each device takes exactly one", len(parts)-1)
+	var body []byte
+	distinctBodies := make(map[string]bool)
+	for _, part := range parts[1:] {
+		if candidate := decodeLeadingBody(part); candidate != nil {
+			body, distinctBodies[string(candidate)] = candidate, true
+		}
 	}
-	body, err := newInvitationEncoding().DecodeString(parts[1])
-	size := len(body) - crc32.Size
-	if err != nil || size < invitationCoordinatorsOffset || crc32.ChecksumIEEE(body[:size]) != binary.BigEndian.Uint32(body[size:]) {
-		return nil, errors.New("it is incomplete or mistyped; copy the whole invitation and nothing after it")
+	if body == nil {
+		return nil, errors.New("it is incomplete or mistyped; copy the whole invitation")
 	}
-	return body[:size], nil
+	if len(distinctBodies) > 1 {
+		return nil, fmt.Errorf("the text holds %d invitations; each device takes exactly one", len(distinctBodies))
+	}
+	return body, nil
+}
+
+// decodeLeadingBody returns the longest body at the start of text that is followed
+// by its checksum, or nil. The format has neither a length nor a terminator.
+func decodeLeadingBody(text string) (body []byte) {
+	encoded := text[:len(text)-len(strings.TrimLeft(text, invitationAlphabet))]
+	// Zeros complete the last group, because base32 does not allow every length.
+	const zeroGroup = "aaaaaaaa"
+	decoded, err := newInvitationEncoding().DecodeString(encoded + zeroGroup[len(encoded)%len(zeroGroup):])
+	if err != nil {
+		return nil
+	}
+	var checksum uint32
+	for size := 0; size+crc32.Size <= len(decoded); size++ {
+		if size >= invitationCoordinatorsOffset && checksum == binary.BigEndian.Uint32(decoded[size:]) {
+			body = decoded[:size]
+		}
+		checksum = crc32.Update(checksum, crc32.IEEETable, decoded[size:size+1])
+	}
+	return body
 }
 
 func normalizeInvitationRune(r rune) rune {

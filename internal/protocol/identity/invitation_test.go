@@ -20,6 +20,11 @@ func TestParseInvitationAsPasted(t *testing.T) {
 		"“" + text + "”.",
 		"> " + text[:70] + "\r\n> " + text[70:140] + "\u00AD\u200B" + text[140:],
 		"Your invitation: " + text,
+		text + "\nEnjoy the films!",
+		text + " a", text + " ab", text + " abc", text + " abcd", text + " abcde", text + " abcdef", text + " abcdefg",
+		"Install Pollen\n1. Paste the word that starts with pollen1:\n" + text + "\n2. Grüße, 映画祭 2027",
+		text + "\n\nYou wrote:\n> " + text[:70] + "\n> " + text[70:],
+		"Subject: " + text[:60] + "…\n\n" + text + "\nPollen 1.0",
 	} {
 		if actual, err := identity.ParseInvitation(pasted); !reflect.DeepEqual(actual, expected) {
 			t.Errorf("%q: actual %+v, %v, expected %+v", pasted, actual, err, expected)
@@ -36,7 +41,8 @@ func TestParseInvitationNamesTheCause(t *testing.T) {
 		{text[7:], `starts with "pollen1"`},
 		{text[:len(text)-8], "incomplete or mistyped"},
 		{text[:20] + "aaaaaaaa" + text[28:], "incomplete or mistyped"},
-		{text + "\n" + text, "holds 2 invitations"},
+		{text[:len(text)-8] + "\nEnjoy the films!", "incomplete or mistyped"},
+		{text + "\nor\n" + identitytest.NewAuthority(t).Invite(3, nil).Encode(), "holds 2 invitations"},
 		{strings.Repeat(text, 1000), "longer than"},
 		{invitation.Encode(), "invalid signature"},
 	} {
