@@ -12,7 +12,7 @@ import (
 
 func newInviteCommand() *cobra.Command {
 	var count int
-	var keyColumn string
+	var options listOptions
 	command := &cobra.Command{
 		Use:   "invite DIR (--count N | MEMBERS.csv)",
 		Short: "Issue invitations, one for each device",
@@ -36,11 +36,13 @@ was invited before gets the same invitation again.`,
 			if len(arguments) == 1 {
 				return inviteCount(command, directory, count)
 			}
-			return inviteList(command, directory, arguments[1], keyColumn)
+			options.path = arguments[1]
+			return options.processList(func(list *operator.MemberList) error { return inviteList(command, directory, list) })
 		},
 	}
 	command.Flags().IntVar(&count, "count", 0, "invite `N` members without names")
-	command.Flags().StringVar(&keyColumn, "key-column", "", "`NAME` of the column that identifies a member (default: the email column)")
+	options.addFlags(command)
+	command.MarkFlagsMutuallyExclusive("count", "bad-rows")
 	command.MarkFlagsMutuallyExclusive("count", "key-column")
 	return command
 }
@@ -58,11 +60,7 @@ func inviteCount(command *cobra.Command, directory *operator.Directory, count in
 	return err
 }
 
-func inviteList(command *cobra.Command, directory *operator.Directory, path, keyColumn string) error {
-	list, err := operator.LoadMemberList(path, keyColumn)
-	if err != nil {
-		return fmt.Errorf("nobody was invited:\n%w", err)
-	}
+func inviteList(command *cobra.Command, directory *operator.Directory, list *operator.MemberList) error {
 	result, err := directory.InviteList(list, command.OutOrStdout())
 	if err != nil {
 		return err

@@ -71,7 +71,8 @@ func newRootCommand() *cobra.Command {
 	root.PersistentFlags().Bool("log-json", false, "write logs as JSON lines")
 	root.AddCommand(
 		newDemoCommand(), newStatusCommand(),
-		newInitCommand(), newApplyCommand(), newPublishCommand(), newInviteCommand(), newRevokeCommand(), newRecoverCommand(), newForecastCommand(),
+		newInitCommand(), newApplyCommand(), newPublishCommand(), newRecoverCommand(), newForecastCommand(),
+		newInviteCommand(), newLookupCommand(), newReplaceCommand(), newRevokeCommand(),
 		newServeCommand(), newOriginCommand(), newCoordinatorCommand(), newBroadcastCommand(),
 		defaultCommand, newJoinCommand(), newWatchCommand(), newVerifyCommand(), newFilesCommand(),
 	)

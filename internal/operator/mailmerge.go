@@ -3,10 +3,12 @@ package operator
 import (
 	"encoding/csv"
 	"io"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 
+	"pollen/internal/platform/parallel"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 )
@@ -36,30 +38,43 @@ func (d *Directory) InviteList(list *MemberList, output io.Writer) (InviteResult
 	if err != nil {
 		return result, err
 	}
-	invitations, err := d.IssueInvitations(members)
-	if err != nil {
-		return result, err
-	}
-	records := [][]string{list.formatRecord(list.header, memberColumn, invitationColumn)}
-	for index, member := range members {
+	for _, member := range members {
 		switch {
 		case d.Catalog().IsRevoked(member):
 			result.RevokedCount++
-			continue
 		case !previous.HasMember(member):
 			result.NewCount++
 		default:
 			result.ExistingCount++
 		}
-		records = append(records, list.formatRecord(list.rows[index], strconv.Itoa(int(member)), invitations[index]))
 	}
+	return result, d.WriteMailMerge(list, members, output)
+}
+
+// WriteMailMerge writes each row of list with the number and the invitation of the
+// member at the same index. It leaves out revoked members.
+func (d *Directory) WriteMailMerge(list *MemberList, members []identity.MemberID, output io.Writer) error {
+	invitations, err := d.IssueInvitations(members)
+	if err != nil {
+		return err
+	}
+	records := [][]string{list.formatRecord(list.header, memberColumn, invitationColumn)}
+	for index, member := range members {
+		if !d.Catalog().IsRevoked(member) {
+			records = append(records, list.formatRecord(list.rows[index], strconv.Itoa(int(member)), invitations[index]))
+		}
+	}
+	return list.writeRecords(output, records)
+}
+
+func (l *MemberList) writeRecords(output io.Writer, records [][]string) error {
 	// Without a byte-order mark, Excel reads UTF-8 in the system's code page.
 	if _, err := io.WriteString(output, "\uFEFF"); err != nil {
-		return result, err
+		return err
 	}
 	writer := csv.NewWriter(output)
-	writer.Comma = list.separator
-	return result, writer.WriteAll(records)
+	writer.Comma = l.separator
+	return writer.WriteAll(records)
 }
 
 // restoreLabels gives a recovered directory the labels that its backup lacked,
@@ -73,14 +88,24 @@ func (d *Directory) restoreLabels(list *MemberList) error {
 		return err
 	}
 	return d.updateMembers(func(next *catalog.Catalog, roster Roster) error {
-		known := roster.indexByLabel()
-		for index, label := range list.Labels() {
-			if known[normalizeLabel(label)] != 0 {
-				continue
+		known, labels := newMemberIndex(next, roster), list.Labels()
+		members := make([]identity.MemberID, len(labels))
+		err := parallel.Run(runtime.GOMAXPROCS(0), len(labels), func(_, index int) error {
+			// After a recovery, a known label may have a replacement that the backup lacked.
+			if len(next.LaterRanges) == 0 && len(known.findByLabel(labels[index])) > 0 {
+				return nil
 			}
-			invitation, err := identity.ParseInvitation(list.invitations[index])
-			if err == nil && invitation.OperatorKey.Equal(authority.PublicKey()) && mayBeIssued(next, invitation.Member) && roster[invitation.Member] == "" {
-				roster[invitation.Member] = label
+			if invitation, err := identity.ParseInvitation(list.invitations[index]); err == nil && invitation.OperatorKey.Equal(authority.PublicKey()) {
+				members[index] = invitation.Member
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		for index, member := range members {
+			if mayBeIssued(next, member) && roster[member] == "" {
+				roster[member] = labels[index]
 			}
 		}
 		return d.writeRoster(roster)
@@ -113,11 +138,6 @@ func (l *MemberList) removeGeneratedColumns() {
 			l.removeColumn(column)
 		}
 	}
-	for _, row := range l.rows {
-		if label := strings.TrimPrefix(row[l.keyColumn], "'"); EscapeCell(label) == row[l.keyColumn] {
-			row[l.keyColumn] = label
-		}
-	}
 }
 
 func (l *MemberList) removeColumn(column int) {
@@ -136,6 +156,14 @@ func (l *MemberList) removeColumn(column int) {
 func EscapeCell(cell string) string {
 	if cell != "" && strings.IndexByte("=+-@\t\r", cell[0]) >= 0 {
 		return "'" + cell
+	}
+	return cell
+}
+
+// unescapeCell reverses EscapeCell.
+func unescapeCell(cell string) string {
+	if original := strings.TrimPrefix(cell, "'"); EscapeCell(original) == cell {
+		return original
 	}
 	return cell
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
-	"net/mail"
 	"slices"
 	"strings"
 	"unicode"
@@ -25,8 +24,10 @@ const (
 
 // MemberList is a validated spreadsheet export with one member in each row.
 type MemberList struct {
+	path      string
 	header    []string
 	rows      [][]string
+	lines     []int // the line number of each row
 	keyColumn int
 	separator rune
 	// invitations has each row's pollen_invitation, if InviteList wrote the list.
@@ -35,7 +36,8 @@ type MemberList struct {
 
 // LoadMemberList reads a CSV file separated by commas, semicolons, tabs or
 // vertical bars. The column named keyColumn identifies a member; if keyColumn is
-// empty, the email column does. The error names every bad or duplicate row.
+// empty, the email column does, and a file of one address per line needs no
+// header. Bad and duplicate rows give a *BadRowsError.
 func LoadMemberList(path, keyColumn string) (*MemberList, error) {
 	text, err := config.ReadTextFile(path, maxMemberListSize)
 	if err != nil {
@@ -50,9 +52,13 @@ func LoadMemberList(path, keyColumn string) (*MemberList, error) {
 		return nil, fmt.Errorf("%s: no header row has a column named %q", path, keyColumn)
 	}
 	if list == nil {
+		list, reader = openAddressLines(text)
+	}
+	if list == nil {
 		return nil, fmt.Errorf(`%s: no header row has an "email" column; add one, or name the column that identifies a member with --key-column`, path)
 	}
-	if err := list.readRows(path, reader); err != nil {
+	list.path = path
+	if err := list.readRows(reader); err != nil {
 		return nil, err
 	}
 	if len(list.rows) == 0 {
@@ -105,9 +111,20 @@ func findHeader(text []byte, keyColumn string) (*MemberList, *csv.Reader) {
 	return best, reader
 }
 
+// openAddressLines is findHeader for text whose first line is an address. Each
+// line is one cell, because a display name may contain commas and quotation marks.
+func openAddressLines(text []byte) (*MemberList, *csv.Reader) {
+	firstLine, _, _ := bytes.Cut(bytes.TrimSpace(text), []byte("\n"))
+	if !isEmailAddress(string(firstLine)) {
+		return nil, nil
+	}
+	quoted := `"` + strings.NewReplacer(`"`, `""`, "\n", "\"\n\"").Replace(string(text)) + `"`
+	return &MemberList{header: []string{"email"}, separator: ','}, newListReader([]byte(quoted), ',')
+}
+
 func findKeyColumn(row []string, keyColumn string) int {
 	if keyColumn != "" {
-		return slices.IndexFunc(row, func(name string) bool { return normalizeLabel(name) == normalizeLabel(keyColumn) })
+		return slices.IndexFunc(row, func(name string) bool { return NormalizeLabel(name) == NormalizeLabel(keyColumn) })
 	}
 	if slices.ContainsFunc(row, isEmailAddress) {
 		return -1
@@ -118,11 +135,6 @@ func findKeyColumn(row []string, keyColumn string) int {
 func isEmailColumn(name string) bool {
 	words := strings.FieldsFunc(strings.ToLower(name), func(r rune) bool { return !unicode.IsLetter(r) })
 	return slices.Contains([]string{"email", "emailaddress", "mail"}, strings.Join(words, ""))
-}
-
-func isEmailAddress(text string) bool {
-	address, err := mail.ParseAddress(text)
-	return err == nil && address.Address == text
 }
 
 func newListReader(text []byte, separator rune) *csv.Reader {
@@ -141,33 +153,40 @@ func readTrimmedRow(reader *csv.Reader) ([]string, error) {
 	length := 0
 	for index, cell := range row {
 		row[index] = strings.TrimSpace(cell)
-		if row[index] != "" {
+		if strings.TrimSpace(removeInvisible(cell)) != "" {
 			length = index + 1
 		}
 	}
 	return row[:length], nil
 }
 
-func (l *MemberList) readRows(path string, reader *csv.Reader) error {
-	var problems []error
+func (l *MemberList) readRows(reader *csv.Reader) error {
+	var badRows []badRow
 	lineByLabel := make(map[string]int)
-	for len(problems) < maxReportedRows {
+	hasAddresses := isEmailColumn(l.header[l.keyColumn])
+	for {
 		row, err := readTrimmedRow(reader)
 		if syntaxError, ok := errors.AsType[*csv.ParseError](err); ok {
-			problems = append(problems, fmt.Errorf("%s:%d: %w; fix the quotation marks", path, syntaxError.StartLine, syntaxError.Err))
+			badRows = append(badRows, badRow{line: syntaxError.StartLine, err: fmt.Errorf("%w; fix the quotation marks", syntaxError.Err)})
 		} else if err != nil { // io.EOF: the input is in memory
-			return errors.Join(problems...)
+			return l.joinBadRows(badRows)
 		}
 		if len(row) == 0 {
 			continue
 		}
+		if l.keyColumn < len(row) {
+			row[l.keyColumn] = unescapeCell(row[l.keyColumn])
+		}
 		line, _ := reader.FieldPos(0)
 		if err := l.validateRow(row, line, lineByLabel); err != nil {
-			problems = append(problems, fmt.Errorf("%s:%d: %w", path, line, err))
+			badRows = append(badRows, badRow{line, row, err})
+			continue
 		}
-		l.rows = append(l.rows, row)
+		if hasAddresses {
+			row[l.keyColumn] = extractAddress(row[l.keyColumn])
+		}
+		l.rows, l.lines = append(l.rows, row), append(l.lines, line)
 	}
-	return errors.Join(append(problems, fmt.Errorf("stopped after %d bad rows", maxReportedRows))...)
 }
 
 func (l *MemberList) validateRow(row []string, line int, lineByLabel map[string]int) error {
@@ -175,11 +194,11 @@ func (l *MemberList) validateRow(row []string, line int, lineByLabel map[string]
 	if len(row) > len(l.header) {
 		return fmt.Errorf("the row has %d cells but the header has %d; name every column, and quote values that contain %q", len(row), len(l.header), l.separator)
 	}
-	if len(row) <= l.keyColumn || row[l.keyColumn] == "" {
+	if len(row) <= l.keyColumn || extractAddress(row[l.keyColumn]) == "" {
 		return fmt.Errorf("column %q is empty; fill it in or delete the row", column)
 	}
 	label := row[l.keyColumn]
-	key := normalizeLabel(label)
+	key := NormalizeLabel(label)
 	switch {
 	case len(label) > maxLabelSize:
 		return fmt.Errorf("column %q exceeds the limit of %d bytes", column, maxLabelSize)

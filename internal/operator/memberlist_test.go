@@ -21,6 +21,9 @@ func loadList(t testing.TB, text, keyColumn string) (*MemberList, error) {
 func TestLoadMemberListAsSpreadsheetsSave(t *testing.T) {
 	for _, text := range []string{
 		validList,
+		"\na@example.org\n\nb@example.org",
+		"\"One, Member\" <a@example.org>;\nTwo, Member <b@example.org>\n",
+		"Email\nMember One <a@example.org>\n\u200b\n\u200bb@example.org\n",
 		"\uFEFF" + strings.ReplaceAll(validList, "\n", "\r\n"),
 		strings.ReplaceAll(validList, "\n", "\r"),
 		"sep=;\n" + strings.ReplaceAll(validList, ",", ";"),
@@ -53,11 +56,11 @@ func TestLoadMemberListNamesEveryBadRow(t *testing.T) {
 func TestLoadMemberListRejectsUnusableFile(t *testing.T) {
 	for text, expected := range map[string]string{
 		"":                                       "--key-column",
-		"a@example.org\nb@example.org\n":         "--key-column",
+		"One,a@example.org\nTwo,b@example.org\n": "--key-column",
 		"email\n":                                "no rows",
 		"name,email\nRen\xe9,a@example.org":      "members.csv:2: not UTF-8",
 		strings.Repeat(",", 2*maxLineSize):       "exceeds the limit",
-		"email\n" + strings.Repeat("bad\n", 500): "stopped after 100 bad rows",
+		"email\n" + strings.Repeat("bad\n", 500): "400 more bad rows",
 	} {
 		_, err := loadList(t, text, "")
 		assertErrorContains(t, err, expected)

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -11,9 +12,6 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
-	"strings"
-
-	"golang.org/x/text/unicode/norm"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/parallel"
@@ -72,19 +70,6 @@ func (d *Directory) writeRoster(roster Roster) error {
 	return disk.WriteFile(d.getPath(PrivateDirectoryName, rosterFileName), text.Bytes(), 0o600)
 }
 
-// indexByLabel maps each normalized label to its member.
-func (r Roster) indexByLabel() map[string]identity.MemberID {
-	index := make(map[string]identity.MemberID, len(r))
-	for member, label := range r {
-		index[normalizeLabel(label)] = member
-	}
-	return index
-}
-
-func normalizeLabel(label string) string {
-	return norm.NFC.String(strings.ToLower(strings.Join(strings.Fields(label), " ")))
-}
-
 // updateMembers is updateCatalog with the roster loaded. The roster is written
 // before the catalog, so it may know members that the catalog does not count.
 func (d *Directory) updateMembers(change func(next *catalog.Catalog, roster Roster) error) error {
@@ -121,53 +106,40 @@ func (d *Directory) AddMembers(count int) ([]identity.MemberID, error) {
 func (d *Directory) RegisterLabels(labels []string) ([]identity.MemberID, error) {
 	members := make([]identity.MemberID, len(labels))
 	err := d.updateMembers(func(next *catalog.Catalog, roster Roster) error {
-		known := roster.indexByLabel()
+		known := newMemberIndex(next, roster)
 		for index, label := range labels {
-			key := normalizeLabel(label)
-			if known[key] == 0 {
-				known[key] = next.AddMember()
-				roster[known[key]] = label
+			if matches := known.findByLabel(label); len(matches) > 0 {
+				members[index] = cmp.Or(known.findUnrevoked(matches), matches[0])
+			} else {
+				members[index] = known.addMember(label)
 			}
-			members[index] = known[key]
 		}
-		if next.MemberCount > MaxMemberCount {
-			return fmt.Errorf("%d members exceed the limit of %d", next.MemberCount, MaxMemberCount)
-		}
-		return d.writeRoster(roster)
+		return d.commitRoster(next, roster)
 	})
 	return members, err
 }
 
-// Revoke excludes a member from the swarm. reference is a label, a member
-// number, or a member number after "#" where a label has the same digits.
-func (d *Directory) Revoke(reference string) (identity.MemberID, error) {
-	var member identity.MemberID
-	err := d.updateMembers(func(next *catalog.Catalog, roster Roster) (err error) {
-		if member, err = roster.resolveMember(reference, next); err != nil {
-			return err
-		}
-		if index, found := slices.BinarySearch(next.Revoked, member); !found {
-			next.Revoked = slices.Insert(slices.Clone(next.Revoked), index, member)
-		}
-		return nil
-	})
-	return member, err
+// commitRoster writes roster unless next is over a limit. The next command would
+// otherwise count the members of a catalog that was never signed.
+func (d *Directory) commitRoster(next *catalog.Catalog, roster Roster) error {
+	if err := d.checkLimits(next); err != nil {
+		return err
+	}
+	return d.writeRoster(roster)
 }
 
-func (r Roster) resolveMember(reference string, current *catalog.Catalog) (identity.MemberID, error) {
-	key := normalizeLabel(reference)
-	labelled := r.indexByLabel()[key]
-	number, err := strconv.ParseUint(strings.TrimPrefix(key, "#"), 10, 32)
-	isNumber := err == nil && mayBeIssued(current, identity.MemberID(number))
-	switch {
-	case isNumber && labelled != 0 && uint64(labelled) != number && key[0] != '#':
-		return 0, fmt.Errorf("%q is both a member number and the label of member %d; write \"#%d\" or \"#%d\"", reference, labelled, number, labelled)
-	case isNumber:
-		return identity.MemberID(number), nil
-	case labelled != 0:
-		return labelled, nil
+func (d *Directory) checkLimits(next *catalog.Catalog) error {
+	if next.MemberCount > MaxMemberCount {
+		return fmt.Errorf("%d members exceed the limit of %d", next.MemberCount, MaxMemberCount)
 	}
-	return 0, fmt.Errorf("no member matches %q; give an invited address or the number of one of the %d members", reference, current.MemberCount)
+	authority, err := d.LoadAuthority()
+	if err != nil {
+		return err
+	}
+	if _, err := catalog.Sign(authority, d.applyConfig(*next)); err != nil {
+		return fmt.Errorf("cannot sign a catalog with %d revocations, so nothing was changed: %w", len(next.Revoked), err)
+	}
+	return nil
 }
 
 // mayBeIssued also covers the numbers that a recovery skipped, since a lost

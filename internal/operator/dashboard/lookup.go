@@ -31,7 +31,7 @@ type memberRow struct {
 
 // memberQuery selects members. An empty field selects all.
 type memberQuery struct {
-	// text is a member number, or part of a label in any letter case.
+	// text is a member number, or part of a label in any spelling.
 	text string
 	// filter is a Status or a cause.
 	filter   string
@@ -49,14 +49,20 @@ func (d *Dashboard) findMembers(query memberQuery) (memberList, error) {
 		return memberList{}, err
 	}
 	job, now := d.config.GetJob(), d.config.Now().Unix()
-	text := strings.ToLower(strings.TrimSpace(query.text))
+	text := operator.NormalizeLabel(query.text)
 	number, _ := strconv.Atoi(strings.TrimPrefix(text, "#")) // 0, which is no member, unless text is a number.
 	list := memberList{Rows: []memberRow{}}
+	isMatch := map[identity.MemberID]bool{}
+	for member, label := range roster {
+		if text != "" && strings.Contains(operator.NormalizeLabel(label), text) {
+			isMatch[member] = true
+		}
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	issued := catalog.Catalog{MemberCount: job.MemberCount, LaterRanges: job.LaterRanges}
 	for member := range issued.Members() {
-		if int(member) != number && !strings.Contains(strings.ToLower(roster[member]), text) {
+		if text != "" && int(member) != number && !isMatch[member] {
 			continue
 		}
 		result := assessMember(d.members[member], &job, now)

@@ -1,0 +1,21 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"pollen/internal/operator"
+)
+
+func newLookupCommand() *cobra.Command {
+	return addSelection(&cobra.Command{
+		Use:     "lookup",
+		Short:   "Print lost invitations again, by email address or member number",
+		Example: "  pollen lookup festival one@example.org",
+	}, func(command *cobra.Command, directory *operator.Directory, selection operator.Selection) error {
+		members, err := directory.FindMembers(selection)
+		if err != nil {
+			return err
+		}
+		return printInvitations(command, directory, selection, members)
+	})
+}

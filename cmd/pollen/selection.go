@@ -1,0 +1,86 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"pollen/internal/operator"
+	"pollen/internal/protocol/identity"
+)
+
+// listOptions are the options of every command that reads a member list.
+type listOptions struct {
+	path, keyColumn, badRowsPath string
+}
+
+func (o *listOptions) addFlags(command *cobra.Command) {
+	command.Flags().StringVar(&o.keyColumn, "key-column", "", "`NAME` of the column that identifies a member (default: the email column)")
+	command.Flags().StringVar(&o.badRowsPath, "bad-rows", "", "if the list has bad rows, write all of them to the CSV `FILE`")
+}
+
+// processList loads the list, calls action and exports the bad rows of either step.
+func (o *listOptions) processList(action func(*operator.MemberList) error) error {
+	listInfo, _ := os.Stat(o.path) // SameFile is false after an error.
+	exportInfo, _ := os.Stat(o.badRowsPath)
+	if os.SameFile(listInfo, exportInfo) {
+		return fmt.Errorf("--bad-rows %s would overwrite the member list", o.badRowsPath)
+	}
+	list, err := operator.LoadMemberList(o.path, o.keyColumn)
+	if err == nil {
+		err = action(list)
+	}
+	badRows, ok := errors.AsType[*operator.BadRowsError](err)
+	if !ok || o.badRowsPath == "" {
+		return err
+	}
+	var export bytes.Buffer
+	exportErr := errors.Join(badRows.WriteCSV(&export), os.WriteFile(o.badRowsPath, export.Bytes(), 0o600))
+	if exportErr != nil {
+		return fmt.Errorf("%w\n--bad-rows: %w", err, exportErr)
+	}
+	return fmt.Errorf("%w\nwrote every bad row to %s", err, o.badRowsPath)
+}
+
+// addSelection makes command call action with DIR and either MEMBER or the list in --file.
+func addSelection(command *cobra.Command, action func(*cobra.Command, *operator.Directory, operator.Selection) error) *cobra.Command {
+	var options listOptions
+	options.addFlags(command)
+	command.Flags().StringVar(&options.path, "file", "", "read the members from `FILE`: a member list, or one address per line")
+	command.Use += " DIR (MEMBER | --file MEMBERS.csv)"
+	command.Args = func(_ *cobra.Command, arguments []string) error {
+		if (len(arguments) == 1 && options.path != "") || (len(arguments) == 2 && options == listOptions{}) {
+			return nil
+		}
+		return errors.New("expected DIR and either one email address or member number, or --file with its options")
+	}
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		directory, err := openForSigning(command, arguments[0])
+		if err != nil {
+			return err
+		}
+		if len(arguments) == 2 {
+			return action(command, directory, operator.Reference(arguments[1]))
+		}
+		return options.processList(func(list *operator.MemberList) error { return action(command, directory, list) })
+	}
+	return command
+}
+
+// printInvitations prints a CSV for mail merge if selection is a list, and
+// otherwise the invitation of its one member.
+func printInvitations(command *cobra.Command, directory *operator.Directory, selection operator.Selection, members []identity.MemberID) error {
+	if list, ok := selection.(*operator.MemberList); ok {
+		return directory.WriteMailMerge(list, members, command.OutOrStdout())
+	}
+	invitations, err := directory.IssueInvitations(members)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "Invitation of member %d:\n", members[0])
+	_, err = fmt.Fprintln(command.OutOrStdout(), invitations[0])
+	return err
+}

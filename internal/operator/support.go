@@ -1,0 +1,97 @@
+package operator
+
+import (
+	"fmt"
+	"slices"
+
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+)
+
+// FindMembers returns the unrevoked member of each entry of selection. It writes nothing.
+func (d *Directory) FindMembers(selection Selection) ([]identity.MemberID, error) {
+	if _, err := d.LoadAuthority(); err != nil { // A machine without the key has no roster either.
+		return nil, err
+	}
+	roster, err := d.LoadRoster()
+	if err != nil {
+		return nil, err
+	}
+	var members []identity.MemberID
+	known := newMemberIndex(d.Catalog(), roster)
+	err = selection.visitEntries(known, func(matches []identity.MemberID) error {
+		if member := known.findUnrevoked(matches); member != 0 {
+			members = append(members, member)
+			return nil
+		}
+		if successor := known.findUnrevoked(known.findByLabel(roster[matches[0]])); successor != 0 {
+			return fmt.Errorf("member %d was replaced by member %d", matches[0], successor)
+		}
+		return newRevokedError(matches[0])
+	})
+	return members, err
+}
+
+// Revoke is RevokeMembers for one Reference.
+func (d *Directory) Revoke(reference string) ([]identity.MemberID, error) {
+	return d.RevokeMembers(Reference(reference))
+}
+
+// RevokeMembers excludes every member that matches selection from the swarm, or
+// none if it fails. The result includes those that were already revoked.
+func (d *Directory) RevokeMembers(selection Selection) ([]identity.MemberID, error) {
+	var members []identity.MemberID
+	err := d.updateMembers(func(next *catalog.Catalog, roster Roster) error {
+		err := selection.visitEntries(newMemberIndex(next, roster), func(matches []identity.MemberID) error {
+			members = append(members, matches...)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		addRevocations(next, members)
+		return d.checkLimits(next)
+	})
+	return members, err
+}
+
+// ReplaceMembers returns a new member for each entry of selection, under the same
+// label. One catalog adds it and revokes the label's other members, so after an
+// interruption the call can be repeated. The number of a member that was already
+// replaced gives its successor. Any other revoked member is an error unless mayReadmit.
+func (d *Directory) ReplaceMembers(selection Selection, mayReadmit bool) ([]identity.MemberID, error) {
+	var successors, replaced []identity.MemberID
+	err := d.updateMembers(func(next *catalog.Catalog, roster Roster) error {
+		known := newMemberIndex(next, roster)
+		err := selection.visitEntries(known, func(matches []identity.MemberID) error {
+			label := roster[matches[0]]
+			labelled := known.findByLabel(label)
+			successor := known.findUnrevoked(labelled)
+			switch {
+			case known.findUnrevoked(matches) != 0, successor == 0 && mayReadmit:
+				replaced = append(append(replaced, matches...), labelled...)
+				successor = known.addMember(label)
+			case successor == 0:
+				return newRevokedError(matches[0])
+			}
+			successors = append(successors, successor)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		addRevocations(next, replaced)
+		return d.commitRoster(next, roster)
+	})
+	return successors, err
+}
+
+func addRevocations(next *catalog.Catalog, members []identity.MemberID) {
+	revoked := slices.Concat(next.Revoked, members)
+	slices.Sort(revoked)
+	next.Revoked = slices.Compact(revoked)
+}
+
+func newRevokedError(member identity.MemberID) error {
+	return fmt.Errorf(`member %d is revoked; "pollen replace --readmit" issues a new invitation`, member)
+}

@@ -1,0 +1,127 @@
+package operator
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pollen/internal/protocol/identity"
+)
+
+// expectMembers returns a function that checks the results of a call.
+func expectMembers(t *testing.T, expected ...identity.MemberID) func([]identity.MemberID, error) {
+	return func(actual []identity.MemberID, err error) {
+		t.Helper()
+		if err != nil || !slices.Equal(actual, expected) {
+			t.Fatalf("actual members %v, %v, expected %v", actual, err, expected)
+		}
+	}
+}
+
+func initWithTwoMembers(t *testing.T) *Directory {
+	t.Helper()
+	directory := initDirectory(t)
+	inviteText(t, directory, validList, InviteResult{NewCount: 2})
+	return directory
+}
+
+func TestSpellingsOfAnAddressAreDuplicates(t *testing.T) {
+	const address = "o'a-b@bücher.example"
+	for _, spelling := range []string{
+		"\u200b" + address, "\u202a" + address + "\u202c", "o'a\u00ad-b\ufe0f@\u2060bücher\u3164.example",
+		"O’A\u2011B＠BU\u0308CHER.example", "o'a-b@XN--bcher-kva.example.", "MAILTO:" + address, "“" + address + "”",
+		`"B, A" <` + address + ">;", address + "<mailto:" + address + ">",
+	} {
+		_, err := loadList(t, address+"\n"+spelling, "")
+		assertErrorContains(t, err, fmt.Sprintf("%q duplicates line 1", spelling))
+	}
+	_, err := loadList(t, "ab@example.org\na.b@example.org\nab+c@example.org\näb@example.org", "")
+	requireNoError(t, err)
+	_, err = loadList(t, "a@example.org\nb@example.org, C <c@example.org>", "")
+	assertErrorContains(t, err, "not an email address")
+}
+
+func TestRevokeCoversEveryStoredSpelling(t *testing.T) {
+	directory := initWithTwoMembers(t)
+	requireNoError(t, directory.writeRoster(Roster{1: "\u200ba@example.org", 2: "A@example.org"}))
+	expectMembers(t, 1)(directory.RegisterLabels([]string{"a@example.org"}))
+	expectMembers(t, 1)(directory.FindMembers(Reference("One <a@example.org>")))
+	expectMembers(t, 1, 2)(directory.Revoke("a@example.org"))
+}
+
+func TestRevokeListChangesNothingUnlessEveryRowMatches(t *testing.T) {
+	directory := initWithTwoMembers(t)
+	list, err := loadList(t, "card\na@example.org\n2\n", "card")
+	requireNoError(t, err)
+	_, err = directory.RevokeMembers(list)
+	assertErrorContains(t, err, `members.csv:3: no member matches "2"`)
+	expectMembers(t)(directory.Catalog().Revoked, nil)
+	list, err = loadList(t, "pollen_member\n2\n", memberColumn)
+	requireNoError(t, err)
+	expectMembers(t, 2)(directory.RevokeMembers(list))
+}
+
+func TestReplaceKeepsTheLabel(t *testing.T) {
+	const address = Reference("a@example.org")
+	directory := initWithTwoMembers(t)
+	for range 2 {
+		expectMembers(t, 3)(directory.ReplaceMembers(Reference("1"), false))
+	}
+	expectMembers(t, 4)(directory.ReplaceMembers(address, false))
+	expectMembers(t, 1, 3)(directory.Catalog().Revoked, nil)
+	expectMembers(t, 4)(directory.FindMembers(address))
+	expectMembers(t, 4)(directory.RegisterLabels([]string{string(address)}))
+	expectMembers(t, 1, 3, 4)(directory.RevokeMembers(address))
+	_, err := directory.ReplaceMembers(address, false)
+	assertErrorContains(t, err, "--readmit")
+	expectMembers(t, 5)(directory.ReplaceMembers(address, true))
+}
+
+func TestReplaceAfterCrashBetweenRosterAndCatalog(t *testing.T) {
+	directory := initWithTwoMembers(t)
+	requireNoError(t, directory.writeRoster(Roster{1: "a@example.org", 2: "b@example.org", 3: "a@example.org"}))
+	expectMembers(t, 1)(directory.FindMembers(Reference("a@example.org")))
+	expectMembers(t, 4)(directory.ReplaceMembers(Reference("a@example.org"), false))
+	expectMembers(t, 1, 3)(directory.Catalog().Revoked, nil)
+}
+
+func TestReplaceOverTheRevocationLimitChangesNothing(t *testing.T) {
+	directory := initDirectory(t)
+	var text []byte
+	const memberCount = 21_000
+	for index := range memberCount {
+		text = fmt.Appendf(text, "%d@example.org\n", index)
+	}
+	list, err := loadList(t, string(text), "")
+	requireNoError(t, err)
+	_, err = directory.RegisterLabels(list.Labels())
+	requireNoError(t, err)
+	_, err = directory.ReplaceMembers(list, false)
+	assertErrorContains(t, err, "21000 revocations")
+	expectMembers(t, memberCount+1)(directory.AddMembers(1))
+}
+
+func TestReplacementSurvivesRecovery(t *testing.T) {
+	original := initWithTwoMembers(t)
+	backup := copyDirectory(t, original)
+	list, err := loadList(t, "a@example.org", "")
+	requireNoError(t, err)
+	members, err := original.ReplaceMembers(list, false)
+	requireNoError(t, err)
+	var mailed strings.Builder
+	requireNoError(t, original.WriteMailMerge(list, members, &mailed))
+	for _, isKnownToServers := range []bool{true, false} {
+		restored := copyDirectory(t, backup)
+		if isKnownToServers {
+			restored.Catalogs.Add(original.Catalog())
+		}
+		_, err = restored.ReplaceMembers(list, false)
+		assertErrorContains(t, err, "pollen recover")
+		requireNoError(t, restored.Recover(time.Now()))
+		inviteText(t, restored, mailed.String(), InviteResult{ExistingCount: 1})
+		expectMembers(t, restored.Catalog().LaterRanges[0].First)(restored.ReplaceMembers(list, false))
+		expectMembers(t, 1, 3)(restored.Catalog().Revoked, nil)
+	}
+}
