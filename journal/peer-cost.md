@@ -61,8 +61,7 @@ delivered the same bytes within 1%.
 and it then polls every 20 µs until the process is idle again. Timer slack turns that into one poll. Threads inherit the
 slack, and the monitor exists before `main`. `syscall.AllThreadsSyscall` reaches it, but fails in a binary linked with
 cgo, which a plain `go build` produces. So `pollen join` sets the slack and executes itself again. That also starts the
-runtime on one core, which saves 1 MB of per-core caches and stacks. `pollen start` does not do it, because the browser
-that it opens would inherit the slack.
+runtime on one core, which saves 1 MB of per-core caches and stacks.
 
 **The low-water mark** gains little in the lab, where a packet holds up to 32 KiB. It should gain more on a real link,
 where a block is eleven packets; that was not measured.
@@ -92,11 +91,86 @@ The first touch of a page of a virtual machine's memory is a fault on the host, 
 fresh machine libtorrent took 7.3 s for the unshaped pair and on a used one 3.3 s; a peer with the 48 GB manifest took
 3.2% of a core and then 2.2%. Write and delete as much data as the run needs before timing it.
 
+## Third round: the cost of a write
+
+Real processes on four cores of a machine whose other cores were busy. The builds of one comparison ran at the same time,
+in separate swarms; figures from different comparisons differ by up to 30% and must not be compared.
+
+**Roofline.** A member at 20 Mbit/s made 1,036 context switches in 3 s and used 137 ms of CPU, about 20 s/GB. The 5.3 s/GB of
+an unshaped peer leave 100 µs for each switch, cold caches and the emulated links included. Half of libtorrent's 18 to
+21 s/GB therefore allows about three switches for each 64 KiB piece. The member made ten, and now makes eight. One write for
+each piece already needs three (the pacer's timer, the delay feedback, the rest of the write), before the swap is agreed, the
+piece committed or the monitor thread woken. So the target needs writes much longer than 25 ms, or swaps agreed in bulk.
+
+Eleven members at 10 Mbit/s, the first 30 s of 96 MB in 600 files, three seeds. Each row removes one thing:
+
+| Build | CPU s/GB | Gain of that thing |
+|---|---|---|
+| All changes | 18.6, 17.2, 18.8 | |
+| A wake-up for each TLS record, not for the rest of a write | 20.1, 18.5, 20.0 | 7% |
+| A scan of the output every 2 s, not every 6 s | 19.3, 18.2, 18.9 | 3% |
+| No raw socket calls | 19.9, 18.7, 20.4 | 7% |
+| No timer slack | 23.0, 22.7, 22.9 | 20% |
+
+`pollen start` had no timer slack, and now has it. Reading a whole write with one call, and a reused buffer for the edge
+checksum, which made 28% of all allocated bytes, were measured only together: 1% and 0.2 MB in one run.
+
+**A wrong guess** was that fewer wake-ups would make the raw calls needless. One run at 20 Mbit/s agreed (14.3 against 14.5), and
+they were deleted. At 10 Mbit/s with 256 KiB pieces that build was slower than the old one (17.4 against 16.1), so they are back.
+
+**Longer writes** gain most, and were rejected again. Twelve members at 10 Mbit/s, one run each; the delay is that of the first
+minute behind a 1 s queue, with 256 KiB pieces, so its p95 is mostly start-up:
+
+| Blocks in a write | CPU time | Added delay p50 / p95, ms |
+|---|---|---|
+| 2 (25 ms, rounded up) | | 53 / 257 |
+| 3 (50 ms, rounded down) | -12% | 86 / 446 |
+| 4 (50 ms, rounded up) | -10%, with 64 KiB pieces | 91 / 374 |
+
+With the kept changes, `BenchmarkHomeRouter -short` adds 43 / 77 ms, against 43 / 78 ms before.
+
+Two more were rejected by arithmetic. Stored block hashes would save the upload's hashing, 5% of the profile, but add a write,
+a read and two checksums for each piece. Prefetching the next piece holds one more buffer for each partner, and helps only
+a pair that is not limited by its link.
+
+All kept changes together, old and new by seed:
+
+| Swarm | Figure | Old | New | libtorrent |
+|---|---|---|---|---|
+| lab-200 with 20 members | CPU s/GB | 20.9, 23.1, 25.2 | 19.6, 21.1, 23.5 | 18.0, 18.2, 21.0 |
+| | Memory p50, MB | 8.9, 8.8, 8.7 | 8.9, 8.4, 8.6 | 13.7, 13.8, 14.0 |
+| | Stretch p50 | 1.107, 1.089, 1.127 | 1.125, 1.096, 1.155 | |
+| 16 members at 10 to 50 Mbit/s, 64 MB | CPU s/GB | 28.7, 28.7, 30.3 | 27.2, 28.1, 28.9 | |
+| | Stretch p50 | 1.124, 1.104, 1.112 | 1.110, 1.119, 1.111 | |
+| The same, 40 ms and 1% loss, cores over 80% busy | Stretch p50 | 1.506, 1.550 | 1.450, 1.495 | |
+| Two unshaped peers, 1 GB, alternately | Seconds | 3.6, 4.4, 3.5 | 3.5, 3.5, 3.8 | |
+
+The first swarm's stretch was worse with every seed. The next five runs were made for that reason, and did not repeat it.
+
+## QUIC
+
+With every member behind a router that changes TCP ports, a member needs about three times the CPU time of TCP. `sendmsg`
+takes a quarter of it, most of that in the emulated routers. quic-go acknowledged every second datagram, and its pacer sends one
+or two datagrams each millisecond. Seven or eight members, 40 ms round trips, whole jobs:
+
+| Change | Path | CPU s/GB without, with | Stretch p50 without, with | Kept |
+|---|---|---|---|---|
+| Read in bursts 10 ms apart while the uplink is full | 20 Mbit/s | 57.4, 53.6 | 1.085, 1.089 | yes |
+| | 0.5% loss | 60.1, 50.8 and 58.3, 51.8 | 1.116, 1.117 and 1.127, 1.145 | |
+| | 10 Mbit/s without GSO, as on Windows and macOS | 90.7, 75.1 | 1.060, 1.057 | |
+| Also write in bursts ("Feed QUIC streams in aligned bursts") | 20 Mbit/s | 48.9, 45.7 | 1.059, 1.066 | no |
+| | 10 Mbit/s without GSO | 75.1, 77.6 | 1.057, 1.077 | |
+
+The guess was that burst reads would halve the cost. They cut `recvmmsg` calls from 6,400 to 1,200 in 3 s, but context
+switches only from 5,400 to 5,100: Go's poller wakes for each datagram even when no goroutine waits for it, and quic-go's
+pacing interval cannot be configured.
+
 ## What remains
 
-The aim was half of libtorrent's CPU time, and Pollen needs 1.0 to 1.3 times as much (`docs/results.md`). It encrypts,
-hashes three times and syncs, which libtorrent does not, but that is the smaller part. With 100 members, context switches
-and wake-up interrupts are 25% of the profile and SHA-256 is 10%. A 64 KiB piece still takes about three writes, two
-fifths of them without a block, and each wakes the partner. Fewer and larger writes would trade against the router's queue
-and against stretch. With 200 members both programs cost about 44 CPU s/GB. The suspected cause is the one lock
-that all emulated links share (waiting for kernel locks is 4.5% at 100 members); that run was not profiled.
+The aim was half of libtorrent's CPU time and memory. With 20 members Pollen needs 1.1 to 1.2 times its CPU time and 0.6 to 0.65
+of its memory. It encrypts, hashes three times and syncs, which libtorrent does not, but wake-ups are the larger part. A TCP
+punch on Windows and macOS would save more than any change to the QUIC path.
+
+Of 8.3 MB, the live heap is 2.8: piece buffers 0.8, TLS input 0.55, send buffers 0.35 and frame buffers 0.25. The runtime's own
+structures take about 1.9 MB, stacks 0.85, and fragmentation and collection headroom the rest. The target of 6.9 MB would need
+most of those buffers to go. Reading a piece only after its wait in the pacer would free up to 0.5 MB; it was not built.

@@ -23,7 +23,7 @@ const reexecutedVariable = "POLLEN_REEXECUTED"
 // ReexecuteTuned replaces the process image with the same program, under two
 // settings that must precede the start of the Go runtime: timerSlack, which threads
 // inherit when they are created, and one core, which TuneRuntime raises when needed.
-// That saves 13% or more of a peer's CPU time (journal/peer-cost.md).
+// That saves a fifth of a peer's CPU time (journal/peer-cost.md).
 //
 // It returns if the process is already tuned, if the user has set GOMAXPROCS, or on
 // a failure, which costs only the saving. It must be called on the main thread, the
