@@ -18,7 +18,7 @@ minute:
 The origin sent 1.08 copies and the coordinator 0.023. The worst pair balance was 2, with no violation. A peer used 33 CPU
 s per GB and 13.8 MB of anonymous memory (p99 25.7).
 
-The fast classes' figures are mostly the busy machine: `docs/results.md` has the same commit on a quiet one. That misled
+The fast classes' figures are mostly the busy machine: [first-release-results.md](first-release-results.md) has the same commit on a quiet one. That misled
 the first analysis, which blamed partner choice for links that were 60% full. On a quiet machine they were already at the
 limit that headers allow.
 
@@ -53,7 +53,7 @@ explains the difference is not known.
 
 ## After the punch fixes
 
-The host was contended again, most in the third pair. `docs/results.md` has the set after one further fix.
+The host was contended again, most in the third pair. [first-release-results.md](first-release-results.md) has the set after one further fix.
 
 | | Baseline `b277176` | `f448d21` | Target |
 |---|---|---|---|
@@ -64,3 +64,44 @@ The host was contended again, most in the third pair. `docs/results.md` has the 
 | Origin copies | 1.98, 1.22, 1.17 | **1.33**, 1.24, 1.24 | 1.25 |
 | Peer CPU s/GB | 40.8, 41.7, 103.7 | 25.1, 27.8, 66.0 | |
 | Peer anonymous memory p50, MB | 13.8, 14.1, 15.4 | 9.4, 9.3, 9.3 | |
+
+## After the restructuring
+
+Between b638abb and dc44b80, the engine became the only owner of the trading state and [seven rules were removed](ablation.md).
+The two builds ran alternately, with real processes and the commands in [results.md](../docs/results.md). Cells list seeds
+7401 to 7403. The host withheld 7, 28 and 5 CPU s from the old build's runs, and 12, 10 and 4 from the new one's.
+
+The pack scenarios shared 24 cores and started 25 s apart, because each needs over 20 cores at its peak and would saturate
+8 of its own. The stream lasted 3 minutes instead of 10. In all 24 runs, every honest member completed or played every chunk
+on time, with no violation.
+
+| Scenario | Figure | b638abb | dc44b80 |
+|---|---|---|---|
+| `lab-200` | Stretch p50 | 1.131, 1.132, 1.127 | 1.125, 1.122, 1.125 |
+| | Stretch p90 | 1.250, 1.270, 1.263 | 1.259, 1.223, 1.232 |
+| | Stretch p99 | 2.23, 2.09, 2.21 | **2.30, 2.13, 2.25** |
+| | Origin copies | 1.29, 1.30, 1.30 | 1.21, 1.26, 1.27 |
+| | Peer CPU s/GB | 27.0, 24.7, 23.6 | 25.7, 25.8, 24.5 |
+| `chaos-200` | Stretch p50 | 1.147, 1.148, 1.153 | 1.142, 1.142, 1.143 |
+| | Stretch p50 at 50 Mbit/s | 1.19, 1.19, 1.20 | **1.22, 1.22, 1.21** |
+| | Stretch p90 | 1.330, 1.338, 1.358 | 1.330, 1.370, 1.359 |
+| | Stretch p99 | 2.48, 2.48, 2.24 | 2.29, 2.30, 2.40 |
+| | Origin copies | 1.28, 1.26, 1.27 | 1.29, 1.22, 1.27 |
+| | Peer CPU s/GB | 25.3, 25.2, 24.9 | 25.0, 24.8, 25.3 |
+| `misbehaving-200` | Stretch p50 | 1.147, 1.141, 1.139 | 1.150, 1.137, 1.148 |
+| | Stretch p90 | 1.328, 1.268, 1.301 | 1.257, 1.269, 1.257 |
+| | Stretch p99 | 2.66, 3.13, 4.06 | **3.30, 3.24, 4.40** |
+| | Completion p99, s of 259 | 175, 182, 179 | 178, 180, 179 |
+| | Origin copies | 3.37, 3.35, 3.45 | **3.54, 3.44, 3.63** |
+| | Coordinator copies | 0.089, 0.091, 0.096 | **0.094, 0.092, 0.097** |
+| | Peer CPU s/GB | 26.6, 26.6, 25.1 | 25.9, 26.3, 25.8 |
+| `live-200` | Startup p90, s | 8.76, 8.65, 8.65 | 8.71, 8.84, 8.68 |
+| | Origin copies | 2.34, 2.34, 2.34 | 2.33, 2.33, 2.33 |
+| | Peer CPU s/GB | 41.6, 41.1, 38.8 | **41.9, 41.4, 41.0** |
+
+Bold figures are worse in all three pairs. Chance alone does that to one figure in eight, and no cause was traced. Median
+anonymous memory differed by at most 0.3 MB.
+
+The missed deadlines among misbehaving members in [ablation.md](ablation.md#the-removals-together) did not recur. This
+scenario leaves the slowest members about 80 s to spare, and that one often under 5 s, so a delay of a few seconds would
+miss no deadline here. Completion p99 shows none either.
