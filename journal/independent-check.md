@@ -156,13 +156,13 @@ The audit's residual exemption needs only one of the two losses to be undetected
 known loss trusts a partner whose record seems complete. In the swap model, with both ledgers rolled back, the balance passed 2
 in 384 of 4,000 histories if one rollback was detected, and in none if both were. `voidUnacceptedHalves` no longer exists.
 
-| Fault in b638abb | Evidence |
-|---|---|
-| A correction recreates the absent output directory of a running `pollen join` and downloads the whole pack | 3 of 3 members, after a rename or an unmount, with the default state directory |
-| `pollen join INVITATION` starts over if its output directory was renamed, with only a log line | 1 run; the state was inside that directory |
-| A finished file that is moved away for 5 s and back is transferred again | 2.09 MB for a 2 MB file; incomplete while no server is up |
-| A correction on a full disk shows 0 bytes and 0 files | 2 of 2 runs |
-| The residual exemption does not require that a swap of that pair was lost, and lasts for the rest of the run | A synthetic trace with both faults before the pair's first request and a balance of 3 had no violation |
+| Fault in b638abb | Evidence | Outcome |
+|---|---|---|
+| A correction recreates the absent output directory of a running `pollen join` and downloads the whole pack | 3 of 3 members, after a rename or an unmount, with the default state directory | Fixed: `TestCorrectionDoesNotRecreateAnAbsentStateDirectory` |
+| `pollen join INVITATION` starts over if its output directory was renamed, with only a log line | 1 run; the state was inside that directory | Fixed: `TestInvitationDoesNotRestartADownloadThatHasDisappeared` |
+| A finished file that is moved away for 5 s and back is transferred again | 2.09 MB for a 2 MB file; incomplete while no server is up | Fixed: `TestFileThatReturnsWhileTheStoreRunsIsImported` |
+| A correction on a full disk shows 0 bytes and 0 files | 2 of 2 runs | Fixed for any store that cannot open: `TestCorrectionKeepsTheProgressOfAnAbsentOutputDirectory`, which removes the directory and fills no disk |
+| The residual exemption does not require that a swap of that pair was lost, and lasts for the rest of the run | A synthetic trace with both faults before the pair's first request and a balance of 3 had no violation | Fixed: `TestExcessIsAViolationUnlessBothLostASwapOfThePair`. A pair that qualifies still keeps its higher limit for the rest of the run |
 
 Some replaced tests asserted less than before. These tests close the gaps:
 
@@ -170,12 +170,34 @@ Some replaced tests asserted less than before. These tests close the gaps:
 |---|---|
 | The swap model accepted any refusal after a loss | `TestLossesOnOneSideRefuseOnlyAnExhaustedPair` |
 | The status tests no longer called `ReadStatus` | `TestReadStatusFollowsAPeerThatCannotReplaceItsStatusFile` |
-| The audit's test of a half without an agreement after a rollback was deleted | `TestRollbackDoesNotExcuseAHalfSentWithoutAnAgreement` |
+| The audit's test of a half without an agreement after a rollback was deleted | `TestRollbackDoesNotExcuseATransferSentWithoutAnAgreement` |
 | The exemption's limits could be removed with no audit test failing | `TestResidualExcessIsLimitedInSizeAndTime`, `TestRollbackOfTheTakerExcusesNoEarlierExcess` |
 | No coordinator received an unknown document kind | `TestUnknownDocumentKindKeepsTheSession` |
 | The metadata cache had no test of a lost revocation | `TestCatalogNeverLosesAMemberOrARevocation` |
 
-`TestMemberPage` no longer waits for the state "complete" after a move. It compares the files, with the server stopped.
+## Check of the tests after the restructuring
+
+Another model instance compared b638abb with dc44b80. A script listed the test functions whose numbers, comparisons or
+assertion counts had changed; it does not see fixtures. The reviewer read those changes and every change to the audit, and
+planted defects with `go test -overlay`. It did not repeat the whole mutation suite.
+
+| Test | Verdict |
+|---|---|
+| `TestMatcherReturnsExactlyTheEligibleMembers` | **Weaker**: its members hardly filled one leaf of the product's size. A matcher that never widens its group failed 3 of 20 runs, against 14 before. With up to 64 members it fails 20 |
+| `TestMemberPage` | **Weaker** since before b638abb: no wait for "complete" after a move, because the state is "unconfirmed" while the server is stopped. It now compares the files, starts the server and waits |
+| `TestSlowMemberKeepsBacklogRoomForAnswers` | The same limits, but the test now raises `UnsentCount` itself. `TestUnsentCountIncludesEarlierRequestsOfTheRound` was added for the engine's part |
+| `TestHoldingsDoNotChangeWhileTheEngineDecides` | As strict; it checks the store's bitmap too, and fails under its mutation |
+| `TestMatcherPrefersOwnRateAndStillCrossesGroups` | Other ranges, no wider, for the product's cross-group share instead of a test's. It fails for shares of 0 and 1 |
+| The live fuzz targets | The removed assertion is in `FuzzDecodedStreamHasRoundInterval` |
+| The player's token and stable address | Both are in `TestPlayerNeedsItsTokenAndKeepsItsAddressAcrossRestarts` |
+| `TestOnlyAnAuthenticatedServerReportsAnotherVersion` | It lost only the check of a callback that no longer exists |
+
+The audit is stricter about the residual exemption, pieces lost after an atomic rollback, and exposure under reused swap
+numbers. It accepts three things that it did not:
+
+- An agreement to give a piece that a rollback discarded, since a handshake can reveal one. Sending it is still a violation.
+- "Complete" for an older version on a restored disk that never had the newer one. That does not count towards the 90%.
+- Since dc44b80, the loss of a piece that the trace calls removed on request. The audit takes the peer's word for the request.
 
 ## Findings of the first check
 
@@ -210,7 +232,7 @@ an honest taker whose whole trace shows neither the agreement nor a verified blo
 obtained. It did not hide the balance of 4. It is weaker than "given from its first byte", in two ways:
 
 - It also erased the evidence of a half sent *without an agreement*, which breaks the trade rule. It now voids agreed
-  halves only: `TestRollbackDoesNotExcuseAHalfSentWithoutAnAgreement`.
+  halves only: `TestRollbackDoesNotExcuseATransferSentWithoutAnAgreement`.
 - It does not know the age of the restored disk, so it can void a half that the restored ledger still has. This remains.
 
 ## The replaced workload of pair-crash
@@ -245,7 +267,7 @@ recovers complete. It ended about 40 of 368 pieces short.
 | Fault | Test |
 |---|---|
 | A stall near the end | `TestMemberCompletesWhileItsOnlyPartnerIsSuspended`\*, `TestStatusNamesTheCauseOfAWait`\*, `TestPiecesReservedByStalledSwapsAreRescued`, `TestMemberCompletesAfterAllOthersLeft` |
-| A complete file of zeros | `TestChangedFileIsReportedAndRepaired`, `TestCrashAtEveryWriteOfADownloadAndItsCorrection` |
+| A complete file of zeros | `TestChangedFileIsReportedAndRepaired`, `TestCrashAtEveryWriteOfADownloadItsCorrectionAndTheUndoing` |
 | Rehashing after a crash | `TestRestartReadsNoCommittedPiece` |
 | Totals reset by a crash | `TestSwapSurvivesACrashAtEveryBoundary`, `TestTornLastBatchIsDiscarded` |
 | Unicode normalization, letter case, reserved names | `TestBuildListsEveryUnportablePath`, `TestDecomposedAndLongNamesArriveUnchanged`\* |

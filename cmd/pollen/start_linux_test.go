@@ -120,9 +120,16 @@ func TestMemberPage(t *testing.T) {
 		browser.WaitForText("#finished", "60 of 60")
 		requireNoError(t, audit.CompareOutput(directory, swarm.hashSource()))
 	}
+	// The state is "complete" only once a server has confirmed the version.
+	confirmCompletion := func() {
+		requireNoError(t, swarm.StartServer(t.Context(), "--budget", "20MB/s"))
+		browser.WaitForText("#state", "complete")
+	}
 	waitForAllFiles(moved)
+	confirmCompletion()
 
 	t.Log("the member renames the directory and finds it again, by one of its subdirectories")
+	swarm.Server.Stop()
 	requireNoError(t, os.Rename(moved, renamed))
 	browser.Click("#locate")
 	browser.Click("#browse")
@@ -132,12 +139,13 @@ func TestMemberPage(t *testing.T) {
 	browser.Click("#choose")
 	browser.Click("#start")
 	waitForAllFiles(renamed)
+	confirmCompletion()
 
 	t.Log("the member deletes the directory and chooses to download it again")
 	requireNoError(t, os.Rename(renamed, filepath.Join(home, "Trash")))
-	requireNoError(t, swarm.StartServer(t.Context(), "--budget", "20MB/s"))
 	browser.Click("#download-again")
 	waitForAllFiles(renamed)
+	browser.WaitForText("#state", "complete")
 }
 
 func TestPageKeepsPartialFilesForAReplacementInvitation(t *testing.T) {

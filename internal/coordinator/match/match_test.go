@@ -79,9 +79,12 @@ func TestMatcherMixesTheClassesThatTheRequesterCanReach(t *testing.T) {
 // the current members that the requester can connect to and did not skip.
 func TestMatcherReturnsExactlyTheEligibleMembers(t *testing.T) {
 	contacts := rapid.Custom(func(t *rapid.T) wire.Contact {
-		address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, rapid.ByteMax(3).Draw(t, "router")}), 1)
+		// The members fill several leaves, and at most routerGroupLimit of them share a router.
+		index := rapid.ByteMax(4*routerGroupLimit-1).Draw(t, "member")
+		router := 4*(index/routerGroupLimit) + rapid.ByteMax(3).Draw(t, "router")
+		address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, router}), 1)
 		return wire.Contact{
-			Member:     identity.MemberID(rapid.IntRange(1, routerGroupLimit).Draw(t, "member")),
+			Member:     identity.MemberID(index + 1),
 			UploadRate: rapid.Int64().Draw(t, "rate"),
 			Route:      wire.Route{Reachability: wire.Reachability(rapid.ByteMax(wire.ReachabilityCount-1).Draw(t, "class")), Public: address, Local: address},
 		}
@@ -89,7 +92,8 @@ func TestMatcherReturnsExactlyTheEligibleMembers(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		matcher := NewMatcher(Config{}, rand.New(rand.NewPCG(1, 2)))
 		expected := map[identity.MemberID]wire.Contact{}
-		for _, contact := range rapid.SliceOf(contacts).Draw(t, "updates") {
+		minUpdateCount := rapid.IntRange(0, 100).Draw(t, "minimum update count")
+		for _, contact := range rapid.SliceOfN(contacts, minUpdateCount, -1).Draw(t, "updates") {
 			matcher.Put(contact)
 			expected[contact.Member] = contact
 			if rapid.IntRange(0, 3).Draw(t, "remove") == 0 {
