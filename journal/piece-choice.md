@@ -19,7 +19,7 @@ so a batch of 100 costs little more than its sample.
 
 ## Measurements
 
-`go test ./internal/schedule -bench 'Pick$'`, µs per pick, one run each on a busy machine:
+`go test ./internal/peer/picker -bench 'Pick$'`, µs per pick, one run each on a busy machine:
 
 | Pieces, partners | Ripple-carry, one holder at a time | Carry-save, four at a time |
 |---|---|---|

@@ -25,7 +25,7 @@ a path of an earlier version does not, so undoing that mistake needs no confirma
 
 Three things must remember the earlier version: the member (its data), `publish` (its layout) and the origin (that it was
 delivered). The third was not in the first plan. The delivery log kept the hashes of one version, so the origin would have
-dealt a whole copy to members that needed nothing: 257 of 257 pieces in `TestRestoredVersionIsNotDealtAgain`.
+dealt a whole copy to members that needed nothing: 257 of 257 pieces in `TestRestoredVersionIsNotAssignedAgain`.
 
 Choosing one earlier version as the base was rejected on paper. If a version drops one film and adds another, the repair
 needs the alignment of both, so each run of files takes it from the most similar version that has it.

@@ -15,7 +15,7 @@ Built: a model of the router's queue, corrected from one-way delays. Feedback ri
 
 ## Changes, each measured alone
 
-"Virtual" is the link model in `internal/uplink/link_test.go`. "Loopback" is nine endpoints exchanging blocks one for one under HTB with a 1 s queue. "Home" is `BenchmarkHomeRouter`, with real peers. Both real setups used BBR on a machine whose cores other jobs kept busy.
+"Virtual" is the link model in `internal/transport/uplink/link_test.go`. "Loopback" is nine endpoints exchanging blocks one for one under HTB with a 1 s queue. "Home" is `BenchmarkHomeRouter`, with real peers. Both real setups used BBR on a machine whose cores other jobs kept busy.
 
 | Change | Setup | Before | After |
 |---|---|---|---|

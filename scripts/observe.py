@@ -151,10 +151,10 @@ class Member:
         for giver in {event.partner for event in events if event.kind == BLOCK_RECEIVED} & set(giver_traces):
             gifts = [event for event in events if event.kind == BLOCK_RECEIVED and event.offset == 0 and event.partner == giver]
             repayments = [event for event in giver_traces[giver] if event.kind == RECEIVED and event.partner == self.number]
-            halves: dict[int, set[tuple[int, int, int]]] = defaultdict(set)
+            transfers: dict[int, set[tuple[int, int, int]]] = defaultdict(set)
             for event in sorted(gifts + repayments):
-                halves[event.kind].add((event.content, event.sequence, event.piece))
-                balance = len(halves[BLOCK_RECEIVED]) - len(halves[RECEIVED])
+                transfers[event.kind].add((event.content, event.sequence, event.piece))
+                balance = len(transfers[BLOCK_RECEIVED]) - len(transfers[RECEIVED])
                 self.result.record_maximum("pair balance", balance)
                 self.result.record_check("pair bound", balance <= PAIR_BOUND, f"{giver} gave {self.number} {balance} pieces")
 

@@ -20,7 +20,7 @@ const (
 	// The limits on expired data: 17 MB of pieces and, at 3 Mbit/s, 38 MB of chunks.
 	maxOwedPieceCount = 1024
 	maxKeptChunkCount = 24
-	// maxAnswerDistance is how many chunks apart the halves of a swap can be, with a
+	// maxAnswerDistance is how many chunks apart the two pieces of a swap can be, with a
 	// deadline of three chunk durations.
 	maxAnswerDistance = 3
 )

@@ -73,7 +73,7 @@ func (s *Seeder) rescueUntradablePieces(now time.Time) {
 	for _, reply := range replies[:len(replies)-1] {
 		untradableCount -= s.config.PieceCount - reply.held.Count()
 	}
-	// A smaller difference may consist of swaps of which one half has arrived.
+	// A smaller difference may consist of swaps of which one transfer has arrived.
 	if untradableCount <= rescueAllowance || r.presentIndex < 0 || r.skipsPieces() {
 		return
 	}

@@ -21,8 +21,7 @@ import (
 )
 
 const (
-	// The delay before a reconnect doubles between these limits. A member without
-	// a need stops at maxRedialDelay too, so a restarted origin soon knows the swarm.
+	// The delay before a reconnect doubles between these limits.
 	minRedialDelay = 100 * time.Millisecond
 	maxRedialDelay = 5 * time.Second
 	// stableSessionTime is how long a session must last to reset the delay.

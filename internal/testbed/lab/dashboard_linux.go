@@ -23,7 +23,7 @@ const (
 )
 
 // observeDashboard receives what members report to the local coordinators. It
-// subscribes to their census as the dashboard of "pollen serve" does.
+// subscribes to their status rows as the dashboard of "pollen serve" does.
 func (m *machine) observeDashboard(ctx context.Context) error {
 	coordinators := slices.DeleteFunc(slices.Clone(m.nodes), func(n *node) bool { return n.id.Role != scenario.RoleCoordinator })
 	if len(coordinators) == 0 {
@@ -32,7 +32,7 @@ func (m *machine) observeDashboard(ctx context.Context) error {
 	m.requireEvidence(audit.StatusRows)
 	endpoint, err := m.openObserverEndpoint()
 	if err != nil {
-		return fmt.Errorf("subscribe to the census: %w", err)
+		return fmt.Errorf("subscribe to the status rows: %w", err)
 	}
 	var subscriptions sync.WaitGroup
 	for _, n := range coordinators {

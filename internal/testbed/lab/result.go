@@ -4,7 +4,7 @@
 // Every machine derives the plan, the keys and the pack from the scenario's
 // seed, so machines exchange nothing but the swarm's own traffic. Each one
 // measures its nodes from outside (kernel counters, files, "pollen status", the
-// coordinators' census, HLS responses), audits their traces and produces a
+// coordinators' status rows, HLS responses), audits their traces and produces a
 // Result. Merge combines the results.
 package lab
 

@@ -89,7 +89,7 @@ func (n *Network) addQueues(device string, end int, getRate func(*scenario.Membe
 }
 
 // addClassFilters selects a node's class with a hash table, in constant time. It
-// keeps the census subscriptions and the HLS responses out of the counters.
+// keeps the status subscriptions and the HLS responses out of the counters.
 func (n *Network) addClassFilters(commands *batch, device string, end int) {
 	for index, classifier := range n.listClassifiers() {
 		filter := fmt.Sprintf("filter add dev %s parent 1: prio %d protocol %s", device, 1+index, classifier.protocol)
