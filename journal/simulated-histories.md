@@ -67,6 +67,13 @@ The first fix of the last was to recognize the predecessor's position, which a w
 
 Seed 18109 is that exception too, but its undetected session had only requests. The audit asks for an agreement, and was left so.
 
+## Viewers without partners
+
+Some viewers never played again after a lost ledger. No remedy keeps the promises: the write-offs are the only safe bound on
+both balances, and an origin that served such a viewer would serve any free rider. The first exemption from the recovery check, for
+fewer than half of the swarm as partners, would also have hidden a viewer that stopped dialling. It now needs a logged permanent
+refusal of all pairs but one. Requiring all failed on live seed 307: with one partner, a viewer can pay only with the origin's pieces.
+
 ## Wrong guesses
 
 - Most findings were expected in the swap protocol and the store's commits. Those have model tests and crash tests, and held.

@@ -7,15 +7,23 @@ import (
 	"time"
 
 	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/audit"
 )
 
 // evidence collects what is observed from outside the nodes. It is safe for concurrent use.
 type evidence struct {
+	refusedPairs sync.Map // The keys are the pairs that were refused permanently.
+
 	mutex    sync.Mutex
 	observed audit.Result
 	outages  []outage // in order of start
+}
+
+type pair struct {
+	memberName string
+	partner    identity.MemberID
 }
 
 // outage is an interval in which a fault impaired a machine, or any machine if that is nil.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"pollen/internal/peer/swap"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/audit"
 )
@@ -33,9 +34,18 @@ func (c logChecker) WithAttrs(attributes []slog.Attr) slog.Handler {
 }
 
 func (c logChecker) Handle(ctx context.Context, record slog.Record) error {
+	var partner identity.MemberID
 	for attribute := range record.Attrs {
-		if err, isError := attribute.Value.Any().(error); isError && c.swarm.plan.isForbidden(err) {
-			c.swarm.evidence.addViolation(Protocol, "%s at %v: %s: %v", c.name, record.Time.Sub(c.swarm.start), record.Message, err)
+		switch value := attribute.Value.Any().(type) {
+		case identity.MemberID:
+			partner = value
+		case error:
+			if c.swarm.plan.isForbidden(value) {
+				c.swarm.evidence.addViolation(Protocol, "%s at %v: %s: %v", c.name, record.Time.Sub(c.swarm.start), record.Message, value)
+			}
+			if errors.Is(value, swap.ErrExhausted) || errors.Is(value, swap.ErrHistoryLost) {
+				c.swarm.evidence.refusedPairs.Store(pair{c.name, partner}, true)
+			}
 		}
 	}
 	if !c.Handler.Enabled(ctx, record.Level) {

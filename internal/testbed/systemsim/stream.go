@@ -24,6 +24,8 @@ const (
 	// consecutive segments that were encoded after that fault.
 	resumeTimeout      = 5 * time.Minute
 	steadySegmentCount = 4
+	// minUsablePairCount partners let a viewer pay each with the pieces of another.
+	minUsablePairCount = 2
 	// endTimeout is the time after the feed's exit in which every player must see the end.
 	endTimeout = time.Minute
 )
@@ -100,13 +102,22 @@ func (s *swarm) runFeed(ctx context.Context, nodeHost host.Host) error {
 func (s *swarm) finishStream() {
 	start, firstIndex := time.Now(), len(s.encoder.listSegments())
 	s.awaitPlayers("steady playback", resumeTimeout, func(p *player) bool {
-		// A lost ledger can exhaust most pairs of a small swarm (docs/design/protocol.md).
-		isIsolated := len(p.member.diskFaults) > 0 && p.readStatus().PartnerCount < len(s.members)/2 && time.Since(start) > resumeTimeout/2
+		// The pair bound can leave a viewer of a small swarm too few partners (docs/design/protocol.md).
+		isIsolated := len(p.member.diskFaults) > 0 && s.countUsablePairs(p.member) < minUsablePairCount && time.Since(start) > resumeTimeout/2
 		return p.isSteady(firstIndex) || isIsolated
 	})
 	s.playback.ResumeTime = time.Since(start)
 	s.feed.stopProcess()
 	s.awaitPlayers("the end of the stream", endTimeout, (*player).hasSeenEnd)
+}
+
+func (s *swarm) countUsablePairs(m *member) (count int) {
+	for _, other := range s.members {
+		if _, isRefused := s.evidence.refusedPairs.Load(pair{m.name, other.invitation.Member}); other != m && !isRefused && !other.isRevoked() {
+			count++
+		}
+	}
+	return count
 }
 
 func (s *swarm) awaitPlayers(description string, timeout time.Duration, condition func(*player) bool) {
@@ -115,6 +126,7 @@ func (s *swarm) awaitPlayers(description string, timeout time.Duration, conditio
 		waiting = slices.DeleteFunc(waiting, func(m *member) bool { return m.isRevoked() || condition(m.player) })
 	}
 	for _, m := range waiting {
-		s.evidence.addViolation(Liveness, "%s did not reach %s in the %v before %v: %+v", m.name, description, timeout, time.Since(s.start), m.player.readStatus())
+		s.evidence.addViolation(Liveness, "%s did not reach %s in the %v before %v, with %d usable pairs: %+v",
+			m.name, description, timeout, time.Since(s.start), s.countUsablePairs(m), m.player.readStatus())
 	}
 }
