@@ -51,6 +51,7 @@ The last 4 are all the false replacement below. The fixed seeds of `go test`, li
 | The log of seed 3897 | Servers that polled each other at once from their listening ports got one connection with two TLS clients, and stayed in step | Only members dial from that port |
 | Seed 4754 | A crash between `mkdir` and the parent's sync, and a later loss of power, removed the whole state directory | An existing directory's parent is synced too |
 | Seeds 21289, 24542 | A superseded version expired during the next download. Without its stamps, unedited files were kept as edits | It stays until those files are verified again |
+| Seed 18109 | An unanswered request to a partner with an undetected wipe made a stale record current. The pair later traded to a balance of 3, when both knew of their losses | The record stays stale until a swap is agreed |
 | Seeds 423, 2127, 2446 | A lone device stopped as replaced by its own dead process, after a coordinator's clock stepped | It stops only on [proof that the other process runs](ledger-loss.md#one-invitation-on-two-devices) |
 
 The first fix of the last was to recognize the predecessor's position, which a wiped member cannot (seeds 5885, 21578, 24147).
@@ -65,7 +66,7 @@ The first fix of the last was to recognize the predecessor's position, which a w
 | After both sides reused swap numbers, their swaps escaped the exposure check and earned no credit | The last paid number returns to the snapshot's |
 | A wipe that no coordinator could prove was a violation, although the protocol states that exception | The harness reads the coordinators' records, and describes such a wipe as a rollback without a detection deadline |
 
-Seed 18109 is that exception too, but its undetected session had only requests. The audit asks for an agreement, and was left so.
+Live seed 1338 showed the last two: its traces pass the corrected exposure check, and its only coordinator was wiped with the members.
 
 ## Viewers without partners
 

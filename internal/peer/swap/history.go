@@ -27,7 +27,7 @@ func (a *Account) PartnerPosition() (position wire.LedgerPosition, tag uint64) {
 }
 
 // isStale reports whether s.Account may lack swaps: its ledger has recorded a loss
-// since the pair's last session, or lacks the position that it stated in that session.
+// since the pair's last agreement, or lacks the position that it stated in the last session.
 func (s *Statement) isStale(other *Statement) bool {
 	return s.Account.lossCount != s.History.LossCount || s.History.Lacks(other.Account.partnerPosition)
 }

@@ -34,7 +34,7 @@ func Open(ownStatement, partnerStatement Statement) (*Session, error) {
 		own, partner = own.writeOff(&partner), partner.writeOff(&own)
 	}
 	return &Session{
-		Account: own, partnerCredit: partner.availableCredit(),
+		Account: own, partnerCredit: partner.availableCredit(), statedLossCount: ownStatement.Account.lossCount,
 		confirmed: ownStatement.Account.agreed, partnerConfirmed: partnerStatement.Account.agreed,
 		sent: own.acknowledged, resumed: own.agreed, dirty: !own.Settled(),
 	}, nil

@@ -31,7 +31,8 @@ type Session struct {
 	yielding      bool
 	pieceLost     bool // the UploadPiece of swap sent+1 can never be read
 
-	partnerCredit int64 // the partner's availableCredit when the session opened
+	partnerCredit   int64  // the partner's availableCredit when the session opened
+	statedLossCount uint32 // the lossCount of the record before this session
 
 	closeQueued, closeReceived bool
 }
@@ -180,6 +181,9 @@ func (s *Session) TakeCheckpoint() (Checkpoint, bool) {
 		// Any agreed transfer may start before the next record is written.
 		worstCase := s.Account
 		worstCase.started = s.agreed
+		if s.agreed == s.resumed { // A stale record stays so, because the partner may yet learn of a loss.
+			worstCase.lossCount = s.statedLossCount
+		}
 		checkpoint.Record = worstCase.Encode()
 	}
 	s.uncommitted, s.dirty = nil, false

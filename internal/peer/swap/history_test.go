@@ -1,0 +1,31 @@
+package swap
+
+import (
+	"errors"
+	"testing"
+
+	"pollen/internal/protocol/wire"
+)
+
+// The partner has lost its ledger too, and learns of that only after the first session.
+func TestRecordStaysStaleUntilASwapIsAgreed(t *testing.T) {
+	for isAnswered, expected := range map[bool]error{false: ErrHistoryLost, true: nil} {
+		afterLoss := wire.LedgerHistory{LossCount: 1}
+		session, err := Open(Statement{History: afterLoss}, Statement{})
+		if err == nil && isAnswered {
+			_, _, err = session.HandleRequest(&wire.Request{Sequence: 1, Piece: 2})
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		session.RequestPiece(Swap{PieceSize: wire.BlockSize, DownloadPiece: 1})
+		checkpoint, _ := session.TakeCheckpoint()
+		stored, err := DecodeAccount(checkpoint.Record)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Open(Statement{Account: stored, History: afterLoss}, Statement{History: afterLoss}); !errors.Is(err, expected) {
+			t.Errorf("isAnswered %t: actual error %v, expected %v", isAnswered, err, expected)
+		}
+	}
+}
