@@ -36,7 +36,10 @@ func (s *swarm) describeDiskFault(m *machine, index int) audit.DiskFault {
 	losesRecord := func(other audit.DiskFault) bool {
 		return other.Time.After(fault.SnapshotTime) && other.SnapshotTime.Before(fault.Time) && other.Time.Before(fault.DetectionDeadline)
 	}
-	if !m.wasLossProvable[index] || slices.ContainsFunc(s.machines, func(m *machine) bool { return m.hasCoordinator && slices.ContainsFunc(m.diskFaults, losesRecord) }) {
+	// A coordinator that fails to store a position must not excuse itself.
+	hadTimeToReport := s.evidence.findDetectionDeadline(m, s.start.Add(m.plan.Arrival)).Before(fault.Time)
+	requiresProof := m.wasLossProvable[index] || fault.Kind == audit.DiskWiped && hadTimeToReport
+	if !requiresProof || slices.ContainsFunc(s.machines, func(m *machine) bool { return m.hasCoordinator && slices.ContainsFunc(m.diskFaults, losesRecord) }) {
 		fault.Kind, fault.IsAtomic, fault.DetectionDeadline = audit.DiskRolledBack, true, time.Now()
 	}
 	return fault
