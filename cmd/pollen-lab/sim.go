@@ -42,6 +42,8 @@ func newSimCommand() *cobra.Command {
 	options.addFlags(command)
 	command.Flags().Var((*config.Duration)(&packOptions.Step), "step", "time resolution for the pack; 0 derives it from the deadline")
 	command.Flags().IntVar(&packOptions.MaxSessions, "max-sessions", superseed.DefaultMaxSessions, "pack sessions per origin; scale it down with members")
+	command.Flags().UintVar(&packOptions.AssistWeight, "assist-weight", 1, "times that assist counts against the budget; the factor by which members are scaled down")
+	command.Flags().BoolVar(&packOptions.StatesHours, "stated-hours", false, "members state their offline hours in advance")
 	return command
 }
 

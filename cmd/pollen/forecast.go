@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -40,7 +41,7 @@ func newForecastCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			audience, err := options.loadAudience(command, release.Deadline)
+			audience, assumptions, err := options.loadAudience(release.Deadline)
 			if err != nil {
 				return err
 			}
@@ -48,6 +49,7 @@ func newForecastCommand() *cobra.Command {
 				fmt.Fprintf(command.ErrOrStderr(), "warning: the forecast does not model %s\n", key)
 			}
 			result := forecast.Compute(release, audience)
+			result.Assumptions = assumptions
 			if options.useJSON {
 				return json.NewEncoder(command.OutOrStdout()).Encode(result)
 			}
@@ -79,6 +81,7 @@ func (o *forecastOptions) describeRelease(directory *operator.Directory) (foreca
 	release.Deadline = cmp.Or(time.Duration(o.deadline), release.Deadline)
 	release.BudgetRate = float64(cmp.Or(o.budget, directory.Config.Budget).Rate(release.PackSize))
 	release.AssistLimit = int64(directory.Config.AssistLimit.Size(release.PackSize))
+	release.EgressLimit = int64(directory.Config.ComputeEgressLimit())
 	switch {
 	case release.PackSize <= 0:
 		return release, fmt.Errorf("%w, or give --size", operator.ErrNoPack)
@@ -91,14 +94,20 @@ func (o *forecastOptions) describeRelease(directory *operator.Directory) (foreca
 	return release, nil
 }
 
-func (o *forecastOptions) loadAudience(command *cobra.Command, deadline time.Duration) (*scenario.Scenario, error) {
+func (o *forecastOptions) loadAudience(deadline time.Duration) (_ *scenario.Scenario, assumptions []string, _ error) {
 	if o.audiencePath == "" {
-		fmt.Fprintln(command.ErrOrStderr(), "Assuming uplinks of 5 to 200 Mbit/s, online from the release. Describe your members with --audience.")
-		return forecast.ParseAudience("forecast", nil, deadline)
+		return forecast.LoadHouseholds(), []string{forecast.HouseholdsAssumption}, nil
 	}
 	text, err := config.ReadTextFile(o.audiencePath, config.MaxTOMLSize)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return forecast.ParseAudience(o.audiencePath, text, deadline)
+	if len(bytes.TrimSpace(text)) == 0 {
+		return nil, nil, fmt.Errorf("%s is empty; describe the members in it, or omit --audience to assume households", o.audiencePath)
+	}
+	audience, err := forecast.ParseAudience(o.audiencePath, text, deadline)
+	if err != nil {
+		return nil, nil, err
+	}
+	return audience, forecast.ListAssumptions(audience), nil
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -21,5 +22,11 @@ func TestForecastCommand(t *testing.T) {
 	runCommand(t, exitSuccess, "publish", directory, source)
 	runCommand(t, exitSuccess, "invite", directory, "--count", "7")
 	assertContains(t, runCommand(t, exitSuccess, "forecast", directory), "to 7 members in 36.0 h")
+	assertContains(t, runCommand(t, exitSuccess, "forecast", directory), "Assuming a household audience")
+	audiencePath := filepath.Join(t.TempDir(), "audience.toml")
+	requireNoError(t, os.WriteFile(audiencePath, []byte("\r\n"), 0o600))
+	assertContains(t, runCommand(t, exitFailure, "forecast", directory, "--audience", audiencePath), "is empty")
+	requireNoError(t, os.WriteFile(audiencePath, []byte("# links = []"), 0o600))
+	assertContains(t, runCommand(t, exitSuccess, "forecast", directory, "--audience", audiencePath), "Assuming uplinks of 5 to 200 Mbit/s")
 	assertContains(t, runCommand(t, exitSuccess, "forecast", directory, "--deadline", "1m", "--json"), `"completion_seconds_p50":null`)
 }

@@ -49,6 +49,7 @@ corrections, unless --exit-on-complete is set.`,
 	flags.StringVar(&options.StateDirectory, "state", "", "`directory` for the device key and ledger (default OUTPUT/.pollen)")
 	flags.StringVar(&options.ListenAddress, "listen", "", "`HOST:PORT` for other members (default: a free port)")
 	flags.Var(&uploadLimit, "upload-limit", "limit on all traffic sent, such as 5Mbit/s")
+	flags.Var(&options.OnlineHours, "online-hours", "local times at which this computer is on, such as 07:00-23:30 (default: always)")
 	flags.BoolVar(&noPortMapping, "no-port-mapping", false, "do not ask the router to forward the port")
 	flags.BoolVar(&options.ExitOnComplete, "exit-on-complete", false, "exit once the pack is complete")
 	flags.BoolVar(&options.DownloadAgain, "download-again", false, "if the output directory is missing, start over instead of waiting for it")

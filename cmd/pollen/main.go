@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"pollen/internal/origin/budget"
 )
 
 // Exit codes.
@@ -19,6 +21,7 @@ const (
 	exitSuccess     = 0
 	exitFailure     = 1
 	exitUsage       = 2
+	exitTotalSpent  = 3
 	exitInterrupted = 130
 )
 
@@ -53,6 +56,9 @@ func executeCommand(ctx context.Context, root *cobra.Command) int {
 		return exitUsage
 	}
 	fmt.Fprintf(root.ErrOrStderr(), "pollen: %v\n", err)
+	if errors.Is(err, budget.ErrTotalSpent) {
+		return exitTotalSpent
+	}
 	return exitFailure
 }
 
@@ -72,7 +78,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newDemoCommand(), newStatusCommand(),
 		newInitCommand(), newApplyCommand(), newPublishCommand(), newRecoverCommand(), newForecastCommand(),
-		newInviteCommand(), newLookupCommand(), newReplaceCommand(), newRevokeCommand(),
+		newInviteCommand(), newLookupCommand(), newReplaceCommand(), newRevokeCommand(), newAssistCommand(),
 		newServeCommand(), newOriginCommand(), newCoordinatorCommand(), newBroadcastCommand(),
 		defaultCommand, newJoinCommand(), newWatchCommand(), newVerifyCommand(), newFilesCommand(),
 	)

@@ -39,6 +39,10 @@ assist_limit = %q
 # The price of 1 GB of origin egress, for the dashboard and the forecast.
 cost_per_gb = 0.0
 
+# The most that all origins together ever send, in bytes or in money. They stop there.
+# egress_limit = "2.5TB"
+# cost_limit = 200.0
+
 # Where an origin finds the files if they are not at the published path.
 # source_directory = "../pack"
 

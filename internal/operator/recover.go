@@ -117,6 +117,9 @@ func drawRangeStart(known []catalog.MemberRange) (identity.MemberID, error) {
 func formatSettings(signed *catalog.Catalog) string {
 	text := fmt.Appendf(nil, "name = %q\nbudget = \"%dB/s\"\nassist_limit = \"%dB\"\ncoordinators = [%s]\n",
 		signed.Name, signed.Budget, signed.AssistLimit, formatStrings(signed.Coordinators))
+	if signed.EgressLimit > 0 {
+		text = fmt.Appendf(text, "egress_limit = \"%dB\"\n", signed.EgressLimit)
+	}
 	for _, origin := range signed.Origins {
 		text = fmt.Appendf(text, originTemplate, origin.Address, origin.Share)
 	}

@@ -71,6 +71,7 @@ func (d *Directory) ReplaceMembers(selection Selection, mayReadmit bool) ([]iden
 			case known.findUnrevoked(matches) != 0, successor == 0 && mayReadmit:
 				replaced = append(append(replaced, matches...), labelled...)
 				successor = known.addMember(label)
+				transferPriority(next, matches, successor)
 			case successor == 0:
 				return newRevokedError(matches[0])
 			}

@@ -111,6 +111,7 @@ func (d *Directory) applyConfig(next catalog.Catalog) catalog.Catalog {
 	next.Budget = int64(d.Config.Budget.Rate(next.PackSize()))
 	next.AssistLimit = int64(d.Config.AssistLimit.Size(next.PackSize()))
 	next.Order = append([]string(nil), d.Config.Order...) // nil if empty, as when decoded
+	next.EgressLimit = int64(d.Config.ComputeEgressLimit())
 	next.Coordinators, next.Origins = nil, nil
 	for _, address := range d.Config.Coordinators {
 		next.Coordinators = append(next.Coordinators, string(address))

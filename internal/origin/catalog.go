@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"pollen/internal/origin/budget"
 	"pollen/internal/origin/superseed"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
@@ -74,6 +75,7 @@ func (o *Origin) applyFirstCatalog(current *catalog.Catalog) error {
 // replaced pack even if the current one cannot be opened.
 func (o *Origin) applyCatalog(current *catalog.Catalog) error {
 	o.limiter.SetRate(o.computeRate(current))
+	o.total.SetLimit(o.computeEgressLimit(current))
 	for _, held := range o.config.Directory.Catalogs.List() {
 		o.disconnectMembers(held.Revoked)
 	}
@@ -106,7 +108,8 @@ func (o *Origin) buildSeederConfig(current *catalog.Catalog) superseed.Config {
 		PieceCount: header.PieceCount(), TablePieceCount: header.TablePieceCount(), PieceSize: header.PieceSize,
 		Seed: header.ContentID(), ShareStart: start, ShareEnd: end,
 		MemberCount: max(current.MemberCount-len(current.Revoked), 0), Rate: o.computeRate(current),
-		Deadline: header.Deadline, AssistLimit: int64(float64(current.AssistLimit) * (end - start)),
+		PriorityMembers: current.PriorityMembers,
+		Published:       header.Published, Deadline: header.Deadline, AssistLimit: int64(float64(current.AssistLimit) * (end - start)),
 	}
 }
 
@@ -117,6 +120,18 @@ func (o *Origin) computeRate(current *catalog.Catalog) int64 {
 		return 0
 	}
 	return int64(float64(cmp.Or(o.config.Budget, current.Budget)) * current.Origins[o.config.Index].Share)
+}
+
+// computeEgressLimit returns this origin's share of the operator's total, in bytes.
+func (o *Origin) computeEgressLimit(current *catalog.Catalog) int64 {
+	switch {
+	case current.EgressLimit == 0:
+		return budget.Unlimited
+	case o.config.Index >= len(current.Origins):
+		return 0
+	default:
+		return int64(float64(current.EgressLimit) * current.Origins[o.config.Index].Share)
+	}
 }
 
 // getShare returns this origin's current fraction of the budget.

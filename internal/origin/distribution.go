@@ -36,6 +36,7 @@ type distribution struct {
 	header   manifest.Header
 	content  wire.ContentID
 	limiter  *budget.Limiter
+	total    *budget.Total
 	counters *counters
 	logger   *slog.Logger
 
@@ -68,7 +69,7 @@ func startDistribution(o *Origin, source *manifest.Source, policy superseed.Conf
 	ctx, cancel := context.WithCancel(context.Background())
 	d := &distribution{
 		source: source, header: source.Header(), content: wire.ContentID(source.Header().ContentID()),
-		limiter: o.limiter, counters: &o.counters, logger: o.config.Logger,
+		limiter: o.limiter, total: o.total, counters: &o.counters, logger: o.config.Logger,
 		log: o.log, pastAssistBytes: past.assistBytes, pacer: rate.NewLimiter(1, 1),
 		buffers:  sync.Pool{New: func() any { return new(make([]byte, policy.PieceSize)) }},
 		errorLog: rate.Sometimes{Interval: errorLogInterval}, wake: wait.NewSignal(), cancel: cancel,
@@ -141,6 +142,7 @@ func (d *distribution) assignPiecesWithinBudget() (delay time.Duration, isPendin
 	defer d.mutex.Unlock()
 	defer d.announceStatusLocked()
 	now := time.Now()
+	d.superSeeder.SetRemainingEgress(d.total.RemainingBytes())
 	for d.hasBudgetForPieceLocked(now) {
 		grant, ok := d.superSeeder.Next(now)
 		if !ok {

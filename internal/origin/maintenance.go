@@ -69,7 +69,7 @@ func (d *distribution) releaseExcessSessionsLocked(now time.Time) {
 	states := make([]superseed.SessionState, 0, len(d.sessions))
 	for _, s := range d.sessions {
 		states = append(states, superseed.SessionState{
-			Member: s.member, UploadRate: s.demand.UploadRate, MissingCount: s.demand.MissingCount,
+			Member: s.member, UploadRate: s.demand.UploadRate, MissingCount: s.demand.MissingCount, Shortfall: s.demand.Shortfall,
 			HasNeed: s.hasNeed, IsReceiving: s.sendingCount+len(s.unacknowledged) > 0,
 		})
 	}

@@ -6,9 +6,9 @@
 // version, a revocation or a changed budget takes effect without a restart.
 // Every piece is verified against the manifest before it is sent.
 //
-// The only stored state is a log of delivered pieces and released members, which
+// A stored log of delivered pieces and released members
 // saves a second copy after a restart. Losing it costs bytes, and never breaks the
-// budget or stops the origin.
+// budget or stops the origin. The only other state is the count of budget.Total.
 package origin
 
 import (
@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +43,8 @@ const (
 	firstMessageTimeout = 10 * time.Second
 	// versionRetryInterval is how long a member waits if its version is not the origin's.
 	versionRetryInterval = 2 * time.Second
+
+	totalFileName = "egress"
 )
 
 // Config configures an Origin.
@@ -70,6 +73,7 @@ type Config struct {
 type Origin struct {
 	config       Config
 	limiter      *budget.Limiter
+	total        *budget.Total
 	endpoint     *transport.Endpoint
 	lock         io.Closer
 	log          *deliveryLog
@@ -108,7 +112,11 @@ func New(config Config) (*Origin, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock the origin's state directory: %w", err)
 	}
+	o.total = budget.OpenTotal(o.limiter, config.Host.FS(), filepath.Join(config.StateDirectory, totalFileName))
 	err = o.applyFirstCatalog(current)
+	if err == nil {
+		err = o.total.Reserve()
+	}
 	if err == nil {
 		o.endpoint, err = transport.Listen(transport.Config{Identity: self, Host: config.Host, Address: config.ListenAddress, Meter: o.limiter})
 	}
@@ -124,10 +132,11 @@ func (o *Origin) Limiter() *budget.Limiter { return o.limiter }
 // Endpoint returns the endpoint on which the origin listens.
 func (o *Origin) Endpoint() *transport.Endpoint { return o.endpoint }
 
-// Run serves members until ctx is done.
+// Run serves members until ctx is done or the operator's total is spent.
 func (o *Origin) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { o.limiter.Run(ctx); return nil })
+	group.Go(func() error { return o.total.Run(ctx) })
 	group.Go(func() error { o.followCatalog(ctx); return nil })
 	group.Go(func() error { return o.acceptConnections(ctx, group) })
 	group.Go(func() error { return o.live.Run(ctx) })
@@ -143,6 +152,9 @@ func (o *Origin) closeState() error {
 		current.close()
 	}
 	o.log.close()
+	if err := o.total.Close(); err != nil {
+		o.config.Logger.Warn("the stored egress count is not exact", "error", err)
+	}
 	return o.lock.Close()
 }
 

@@ -10,6 +10,7 @@ import (
 	"go.uber.org/goleak"
 
 	"pollen/internal/origin/superseed"
+	"pollen/internal/peer/demand"
 	"pollen/internal/peer/originclient"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
@@ -151,7 +152,7 @@ func TestAssistServesANarrowMissOnly(t *testing.T) {
 	f := newFixture(t, smallPackSize, "100MB/s", 1)
 	server, _ := f.startOrigin(Config{})
 	f.waitUntil("the first copy is out", f.startMember(1, nil, originclient.Demand{}).isComplete)
-	late := originclient.Demand{PartnerCount: 8, UploadRate: 1000, ProjectedFinish: time.Now().Add(2 * time.Hour)}
+	late := originclient.Demand{PartnerCount: 8, UploadRate: 1000, SwapRate: demand.SwapRate{BytesPerSecond: 0.01, MeasuredTime: 24 * time.Hour}}
 	almostAll, one := bitmap.NewFull(f.source.Header().PieceCount()), bitmap.New(f.source.Header().PieceCount())
 	for piece := range 4 {
 		almostAll.Clear(piece)

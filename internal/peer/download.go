@@ -182,7 +182,7 @@ func (p *Peer) runOriginClient(ctx context.Context, current *catalog.Catalog, ac
 	for {
 		config := originclient.Config{
 			Endpoint: p.endpoint, Member: p.identity.Member(), Catalog: current, Host: p.config.Host,
-			Trace: p.trace, Consumer: active, OnBudget: active.SetBudgetRate, Logger: p.config.Logger,
+			Trace: p.trace, Consumer: plannedDownload{active, p}, OnBudget: active.SetBudgetRate, Logger: p.config.Logger,
 		}
 		stopOriginClient := wait.StartTask(ctx, func(ctx context.Context) { originclient.Run(ctx, config) })
 		next, err := p.awaitCatalog(ctx, func(c *catalog.Catalog) bool {

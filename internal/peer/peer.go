@@ -31,6 +31,7 @@ import (
 	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/completion"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
@@ -54,6 +55,8 @@ type Config struct {
 	ListenAddress    string
 	// UploadLimit is in bytes per second. Zero means no limit.
 	UploadLimit float64
+	// OnlineHours is when the member says that its computer is on.
+	OnlineHours completion.Hours
 	PortMapping bool
 	// ExitOnComplete makes Run return once the pack is complete and every agreed
 	// swap has finished.
@@ -88,6 +91,7 @@ type Peer struct {
 
 	catalogChanged wait.Signal
 	statusChanged  wait.Signal
+	onlineHours    atomic.Pointer[completion.Hours]
 	movedShare     atomic.Pointer[float64] // nil unless moveOutput is moving files
 
 	mutex      sync.Mutex
@@ -107,6 +111,7 @@ func New(config Config) (*Peer, error) {
 		statusChanged:  wait.NewSignal(),
 		random:         config.Host.NewRandom(),
 	}
+	p.SetOnlineHours(config.OnlineHours)
 	if err := p.openResources(); err != nil {
 		return nil, store.ExplainNoSpace(errors.Join(err, p.closeResources()))
 	}

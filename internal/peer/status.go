@@ -35,6 +35,8 @@ type Status struct {
 	Name     string    `json:"name,omitempty"`
 	Version  uint64    `json:"version"`
 	Deadline time.Time `json:"deadline,omitzero"`
+	// OfflineSeconds is the time before Deadline that is outside the member's online hours.
+	OfflineSeconds float64 `json:"offline_seconds,omitzero"`
 
 	TotalBytes        int64 `json:"total_bytes"`
 	HeldBytes         int64 `json:"held_bytes"`
@@ -91,7 +93,7 @@ func (s Status) RequiredRate() float64 {
 	if seconds <= 0 {
 		return 0
 	}
-	return float64(max(s.TotalBytes-s.SkippedBytes-s.HeldBytes, 0)) / seconds
+	return float64(max(s.TotalBytes-s.SkippedBytes-s.HeldBytes, 0)) / max(seconds-s.OfflineSeconds, min(seconds, 1))
 }
 
 // Status returns the current state. It is complete only if every file is unchanged
@@ -118,7 +120,7 @@ func (p *Peer) buildStatus(current *catalog.Catalog, progress download.Status) S
 		SkippedFileCount:  progress.SkippedFileCount,
 		WasComplete:       progress.WasComplete,
 		RecentFiles:       progress.RecentFiles,
-		RemainingSeconds:  progress.RemainingTime.Seconds(),
+		RemainingSeconds:  p.addOfflineTime(progress.RemainingTime).Seconds(),
 		PartnerCount:      progress.PartnerCount,
 		DownloadRate:      progress.DownloadRate,
 		UploadRate:        p.endpoint.Uplink().Rate(),
@@ -140,6 +142,7 @@ func (p *Peer) buildStatus(current *catalog.Catalog, progress download.Status) S
 	status.Name = current.Name
 	if header := current.Manifest; header != nil {
 		status.Version, status.Deadline = header.Version, header.Deadline
+		status.OfflineSeconds = p.computeOfflineTime(status.Time, header.Deadline).Seconds()
 		status.TotalBytes, status.FileCount = header.TotalSize, header.FileCount
 	}
 	return status
@@ -178,11 +181,12 @@ func describeWait(current *catalog.Catalog, progress download.Status) string {
 func (p *Peer) buildReport() wire.Report {
 	current, progress := p.readProgress((*download.Download).ConfirmStatus)
 	report := wire.Report{
-		State:       progress.State,
-		Stall:       progress.Stall,
-		UploadRate:  int64(cmp.Or(p.endpoint.Uplink().Rate(), progress.GuessedUploadRate)),
-		TradesPack:  progress.Trading,
-		WasComplete: progress.WasComplete,
+		State:        progress.State,
+		Stall:        progress.Stall,
+		UploadRate:   int64(cmp.Or(p.endpoint.Uplink().Rate(), progress.GuessedUploadRate)),
+		TradesPack:   progress.Trading,
+		WasComplete:  progress.WasComplete,
+		DownloadRate: int64(progress.DownloadRate),
 	}
 	if progress.State != wire.StateStarting {
 		report.Content = wire.ContentID(current.Manifest.ContentID())

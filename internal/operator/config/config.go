@@ -18,6 +18,8 @@ import (
 const (
 	MaxServerCount = 64  // origins, and coordinators
 	MaxNameSize    = 200 // bytes
+
+	minEgressLimit Size = 1e6
 )
 
 // Config is the content of pollen.toml.
@@ -28,6 +30,10 @@ type Config struct {
 	Budget Budget `toml:"budget"`
 	// AssistLimit caps the total that deadline assist spends; zero disables it.
 	AssistLimit Volume `toml:"assist_limit"`
+	// EgressLimit caps what all origins together ever send, and CostLimit its price at
+	// CostPerGB. Nil is no limit.
+	EgressLimit *Size    `toml:"egress_limit"`
+	CostLimit   *float64 `toml:"cost_limit"`
 	// CostPerGB is the price of 10^9 bytes of origin egress, in any currency.
 	CostPerGB float64 `toml:"cost_per_gb"`
 	// SourceDirectory replaces the published path on an origin that has the
@@ -68,6 +74,19 @@ func Parse(path string, text []byte) (Config, error) {
 	return config, document.Err()
 }
 
+// ComputeEgressLimit returns the lower of EgressLimit and CostLimit in bytes, or zero if neither is set.
+func (c Config) ComputeEgressLimit() (limit Size) {
+	if c.CostLimit != nil {
+		limit = Size(min(c.convertCostLimit(), maxQuantity))
+	}
+	if c.EgressLimit != nil && (limit == 0 || *c.EgressLimit < limit) {
+		limit = *c.EgressLimit
+	}
+	return limit
+}
+
+func (c Config) convertCostLimit() (byteCount float64) { return *c.CostLimit / c.CostPerGB * 1e9 }
+
 func (c Config) validateSettings(document *Document) {
 	document.Require("name", len(c.Name) <= MaxNameSize, "name has %d bytes; shorten it to %d", len(c.Name), MaxNameSize)
 	document.Require("budget", c.Budget != Budget{}, `budget is zero; set it to a rate such as "1.5copies/h"`)
@@ -75,6 +94,13 @@ func (c Config) validateSettings(document *Document) {
 		"cost_per_gb is %v; set it to a price of 0 or more", c.CostPerGB)
 	orderErr := manifest.CheckOrder(c.Order)
 	document.Require("order", orderErr == nil, "%v", orderErr)
+	document.Require("egress_limit", c.EgressLimit == nil || *c.EgressLimit >= minEgressLimit,
+		`egress_limit is below %v; write a size such as "2TB", or remove the key for no limit`, minEgressLimit)
+	if c.CostLimit != nil {
+		document.Require("cost_limit", c.CostPerGB > 0, "cost_limit needs a cost_per_gb above 0")
+		document.Require("cost_limit", c.CostPerGB <= 0 || c.convertCostLimit() >= float64(minEgressLimit),
+			"cost_limit is %v, which pays for less than %v; raise it, or remove the key for no limit", *c.CostLimit, minEgressLimit)
+	}
 	for _, pattern := range c.Exclude {
 		err := manifest.CheckPattern(pattern)
 		document.Require("exclude", err == nil, "%v", err)

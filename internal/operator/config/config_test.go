@@ -57,6 +57,9 @@ func TestLoadNamesTheCause(t *testing.T) {
 		{`["Pollen.example.org:7400"]`, "'a:1'", "pollen.toml:3: expected a list"},
 		{"share = 1", "share = nan", "pollen.toml:6: this [[origins]] section needs a share above 0"},
 		{"share = 1", "", "pollen.toml:4: this [[origins]] section needs a share above 0"},
+		{"budget", "egress_limit = '0'\nbudget", "pollen.toml:2: egress_limit is below"},
+		{"budget", "cost_limit = 200\nbudget", "pollen.toml:2: cost_limit needs a cost_per_gb"},
+		{"budget", "cost_limit = nan\ncost_per_gb = 1\nbudget", "pollen.toml:2: cost_limit is NaN"},
 		{"budget", "Cost_per_GB = -1\nbudget", "pollen.toml:2: cost_per_gb is -1"},
 		{"share = 1", "share = 1\n[[origins]]\naddress = 'b:1'\nshare = 0.5", "pollen.toml:7: the origins' shares add up to 1.5"},
 		{"Ciné", strings.Repeat("x", MaxTOMLSize), "larger than the limit"},
@@ -65,6 +68,18 @@ func TestLoadNamesTheCause(t *testing.T) {
 		_, err := loadText(t, strings.Replace(validConfig, test.original, test.replacement, 1))
 		if err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("%.40q: actual %v, expected %q", test.replacement, err, test.expected)
+		}
+	}
+}
+
+func TestTheLowerTotalApplies(t *testing.T) {
+	for text, expected := range map[string]Size{
+		"": 0, "egress_limit = '2TB'": 2e12, "cost_limit = 200": 1.6e12,
+		"egress_limit = '2TB'\ncost_limit = 200": 1.6e12, "egress_limit = '1TB'\ncost_limit = 200": 1e12,
+	} {
+		loaded, err := loadText(t, text+"\ncost_per_gb = 0.125\n"+validConfig)
+		if actual := loaded.ComputeEgressLimit(); actual != expected || err != nil {
+			t.Errorf("%q: actual %v, %v, expected %v", text, actual, err, expected)
 		}
 	}
 }

@@ -7,7 +7,6 @@ package forecast
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"slices"
 	"sort"
@@ -26,10 +25,8 @@ const (
 	// originEfficiency the payload share of the origin's egress. See docs/manual/forecast.md.
 	swapEfficiency   = 0.92
 	originEfficiency = 0.95
-	// joinBytes is the servers' egress for one member's handshakes and rate probe, and
-	// controlRate that for its reports and introductions, in bytes per second.
-	joinBytes   = 30_000
-	controlRate = 1.5
+	// assistEfficiency is the share of assist that a member turns out to need and to finish with.
+	assistEfficiency = 0.5
 )
 
 // Release holds the operator's choices. Sizes are in bytes and rates in bytes per second.
@@ -41,12 +38,16 @@ type Release struct {
 	Deadline    time.Duration
 	BudgetRate  float64
 	AssistLimit int64
+	// EgressLimit is zero for no limit.
+	EgressLimit int64
 	CostPerGB   float64
 }
 
 // Forecast is the expected outcome of a Release.
 type Forecast struct {
 	Group
+	// Assumptions describes what the operator has not stated about the audience. The caller sets it.
+	Assumptions []string `json:"assumptions,omitempty"`
 	// RequiredUpload is the least nominal upload rate, in bytes per second, that meets the deadline.
 	RequiredUpload config.Rate `json:"required_upload"`
 	// OriginCopies includes AssistCopies. Cost covers the egress of origins and coordinators.
@@ -54,8 +55,10 @@ type Forecast struct {
 	AssistCopies report.Figure `json:"assist_copies"`
 	EgressBytes  config.Size   `json:"egress_bytes"`
 	Cost         report.Figure `json:"cost"`
-	Classes      []Group       `json:"classes"`
-	Remedies     []Remedy      `json:"remedies"`
+	// ExceedsTotal reports that the origins would stop before they have sent EgressBytes.
+	ExceedsTotal bool     `json:"exceeds_total"`
+	Classes      []Group  `json:"classes"`
+	Remedies     []Remedy `json:"remedies"`
 }
 
 // Group is the outcome for a set of members. A time is infinite if it is after the deadline.
@@ -65,13 +68,6 @@ type Group struct {
 	CompleteShare        report.Figure `json:"complete_share"`
 	CompletionSecondsP50 report.Figure `json:"completion_seconds_p50"`
 	CompletionSecondsP90 report.Figure `json:"completion_seconds_p90"`
-}
-
-// ParseAudience reads the links, arrivals, offline hours, crashes and NAT types of the members from
-// the text of a scenario file. An empty text is the standard link classes, online from the release.
-func ParseAudience(path string, text []byte, deadline time.Duration) (*scenario.Scenario, error) {
-	return scenario.Parse(path, text, fmt.Sprint("members=", sampleSize), fmt.Sprintf("deadline=%q", deadline),
-		`pack.size="1TB"`) // Any valid size: a Release supplies the real one.
 }
 
 // Compute returns the forecast of release for an audience from ParseAudience. The pack size, member
@@ -122,6 +118,7 @@ func evaluateRelease(release Release, audience scenario.Scenario) Forecast {
 		RequiredUpload: config.Rate(m.computeSwappedBytes() / release.Deadline.Seconds() / swapEfficiency),
 		OriginCopies:   report.Figure(originBytes / packSize), AssistCopies: report.Figure(assistBytes / originEfficiency / packSize),
 		EgressBytes: config.Size(egressBytes), Cost: report.Figure(egressBytes / 1e9 * release.CostPerGB),
+		ExceedsTotal: release.EgressLimit > 0 && egressBytes > float64(release.EgressLimit),
 	}
 	for class, link := range audience.Links {
 		result.Classes = append(result.Classes, m.summarizeGroup(link.Name, func(member *scenario.Member) bool { return member.Class == class }))
@@ -185,17 +182,21 @@ func (m *model) estimateCompletions() {
 	}
 }
 
-// assistNarrowMisses completes the cheapest members that the assist limit and the budget of the
-// second half of the time cover. It returns the payload spent.
+// assistNarrowMisses completes the cheapest members that the operator's limits and the budget
+// after the first copy cover. It returns the payload spent.
 func (m *model) assistNarrowMisses() (byteCount float64) {
 	pieceCount := manifest.Header{TotalSize: m.PackSize, PieceSize: m.PieceSize}.PieceCount()
-	maxShortfall := float64(superseed.ComputeMaxAssist(pieceCount)) * float64(m.PieceSize)
-	limit := min(float64(m.AssistLimit), m.BudgetRate*originEfficiency*(m.Deadline-max(m.Deadline/2, m.firstCopyEnd)).Seconds())
+	maxShortfall := float64(superseed.ComputeMaxAssist(pieceCount, false)) * float64(m.PieceSize)
+	limit := min(float64(m.AssistLimit), m.BudgetRate*originEfficiency*(m.Deadline-m.firstCopyEnd).Seconds())
+	if m.EgressLimit > 0 {
+		origin := superseed.Config{PieceCount: pieceCount, PieceSize: m.PieceSize, MemberCount: m.MemberCount}
+		limit = min(limit, float64(origin.ComputeSpareEgress(m.EgressLimit-m.PackSize, m.MemberCount, m.Deadline)))
+	}
 	slices.SortStableFunc(m.estimates, func(a, b estimate) int { return cmp.Compare(a.shortfall, b.shortfall) })
 	for index := range m.estimates {
 		e := &m.estimates[index]
 		isOffline := slices.ContainsFunc(e.Downtime, func(downtime scenario.Interval) bool { return downtime.Contains(m.Deadline) })
-		if cost := e.shortfall * m.weight; e.shortfall > 0 && e.shortfall <= maxShortfall && !isOffline && byteCount+cost <= limit {
+		if cost := min(e.shortfall/assistEfficiency, maxShortfall) * m.weight; e.shortfall > 0 && e.shortfall <= maxShortfall && !isOffline && byteCount+cost <= limit {
 			byteCount, e.completion = byteCount+cost, m.Deadline
 		}
 	}
@@ -204,7 +205,7 @@ func (m *model) assistNarrowMisses() (byteCount float64) {
 
 func (m *model) computeControlBytes() (byteCount float64) {
 	for _, e := range m.estimates {
-		byteCount += m.weight * (joinBytes + controlRate*e.OnlineTime(min(e.completion, m.Deadline)).Seconds())
+		byteCount += m.weight * (superseed.JoinBytes + superseed.ControlRate*e.OnlineTime(min(e.completion, m.Deadline)).Seconds())
 	}
 	return byteCount
 }

@@ -2,6 +2,8 @@ package forecast
 
 import (
 	"math"
+	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -65,7 +67,8 @@ func TestRemedyMatchesForecastOfChangedRelease(t *testing.T) {
 	assertNear(t, "cost", baseline.Cost, report.Figure(baseline.EgressBytes)*0.05e-9, 1e-6)
 	extended := festival
 	extended.Deadline = 45 * time.Hour
-	expected := Remedy{"extend the deadline to 45.0 h", 1, computeForAudience(t, extended, links).EgressBytes}
+	changed := computeForAudience(t, extended, links)
+	expected := Remedy{"release 9.0 h earlier, or extend the deadline to 45.0 h", 1, changed.EgressBytes, changed.Cost}
 	if len(baseline.Remedies) != 2 || baseline.Remedies[0] != expected {
 		t.Errorf("remedies %+v, expected %+v and a smaller pack", baseline.Remedies, expected)
 	}
@@ -74,9 +77,9 @@ func TestRemedyMatchesForecastOfChangedRelease(t *testing.T) {
 func TestAssistStaysWithinItsLimit(t *testing.T) {
 	release := festival
 	release.AssistLimit = 10 * release.PackSize
-	// Each member lacks about 0.9 GB, so 480 GB completes about 530 of them.
+	// Each member lacks about 0.9 GB, so 480 GB completes about 530 of them if none is wasted.
 	actual := computeForAudience(t, release, `links = [{ upload = "3.16Mbit/s", share = 1.0 }]`)
-	assertNear(t, "complete share", actual.CompleteShare, 530.0/120_000, 0.0005)
+	assertNear(t, "complete share", actual.CompleteShare, 530*assistEfficiency/120_000, 0.0005)
 	assertNear(t, "assist payload in copies", actual.AssistCopies*originEfficiency, 9.5, 0.5)
 }
 
@@ -113,5 +116,33 @@ func TestParseAudienceNamesUnknownKey(t *testing.T) {
 	_, err := ParseAudience("audience.toml", []byte("uplinks = 3"), time.Hour)
 	if err == nil || !strings.Contains(err.Error(), "uplinks") {
 		t.Errorf("error %v, expected it to name the key", err)
+	}
+}
+
+func TestDefaultAudienceIsThatOfTheHouseholdsScenario(t *testing.T) {
+	text, err := os.ReadFile("../../../scenarios/households.toml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	actual, expected := Compute(festival, LoadHouseholds()), computeForAudience(t, festival, string(text))
+	if actual.Group != expected.Group {
+		t.Errorf("actual %+v, expected %+v", actual.Group, expected.Group)
+	}
+	for _, change := range []string{"assist_limit", "earlier", "reduce the pack"} {
+		if !slices.ContainsFunc(actual.Remedies, func(remedy Remedy) bool { return strings.Contains(remedy.Change, change) && remedy.Cost > 0 }) {
+			t.Errorf("remedies %+v, expected a price for %q", actual.Remedies, change)
+		}
+	}
+}
+
+func TestTotalLimitsAssistAndIsReportedIfTooLow(t *testing.T) {
+	release := festival
+	release.AssistLimit, release.EgressLimit = 45*release.PackSize, 500e9
+	if actual := Compute(release, LoadHouseholds()); actual.ExceedsTotal || actual.AssistCopies < 3 {
+		t.Errorf("actual egress %v with %.1f copies of assist, expected assist within 500 GB", actual.EgressBytes, actual.AssistCopies)
+	}
+	release.EgressLimit = 50e9
+	if actual := Compute(release, LoadHouseholds()); !actual.ExceedsTotal {
+		t.Errorf("an egress of %v is not reported as above 50 GB", actual.EgressBytes)
 	}
 }

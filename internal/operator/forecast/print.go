@@ -15,10 +15,19 @@ func (f *Forecast) Print(output io.Writer, release Release) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "%v to %d members in %s, with a budget of %v/s.\n",
 		config.Size(release.PackSize), release.MemberCount, formatSeconds(release.Deadline.Seconds()), config.Size(release.BudgetRate))
+	for _, assumption := range f.Assumptions {
+		fmt.Fprintf(table, "Assuming %s.\n", assumption)
+	}
+	if len(f.Assumptions) > 0 {
+		fmt.Fprint(table, "Describe your own members in a file for --audience.\n\n")
+	}
 	fmt.Fprintf(table, "%.1f%% can finish. A member that is always online needs %v of upload.\n", 100*f.CompleteShare, f.RequiredUpload)
 	fmt.Fprintf(table, "The origin sends %.2f copies; with control traffic the egress is %v", f.OriginCopies, f.EgressBytes)
 	if release.CostPerGB > 0 {
 		fmt.Fprintf(table, " and costs %.2f", f.Cost)
+	}
+	if f.ExceedsTotal {
+		fmt.Fprintf(table, ".\nThat is above the total of %v in pollen.toml, at which the origins stop. These figures need a higher total", config.Size(release.EgressLimit))
 	}
 	fmt.Fprint(table, ".\n\nuplink\tmembers\tfinish\thalf by\t90% by\n")
 	printGroup(table, "all", f.Group)
@@ -26,10 +35,14 @@ func (f *Forecast) Print(output io.Writer, release Release) error {
 		printGroup(table, class.Name, class)
 	}
 	if len(f.Remedies) > 0 {
-		fmt.Fprint(table, "\nchange\tfinish\tegress\n")
+		fmt.Fprint(table, "\nchange\tfinish\tegress\tcost\n")
 	}
 	for _, remedy := range f.Remedies {
-		fmt.Fprintf(table, "%s\t%.1f%%\t%v\n", remedy.Change, 100*remedy.CompleteShare, remedy.EgressBytes)
+		cost := "set cost_per_gb"
+		if release.CostPerGB > 0 {
+			cost = fmt.Sprintf("%.2f (%+.2f)", remedy.Cost, remedy.Cost-f.Cost)
+		}
+		fmt.Fprintf(table, "%s\t%.1f%%\t%v\t%s\n", remedy.Change, 100*remedy.CompleteShare, remedy.EgressBytes, cost)
 	}
 	return table.Flush()
 }

@@ -13,8 +13,6 @@ import (
 const (
 	// minRemedyGain is the least gain in complete share for which a remedy is listed.
 	minRemedyGain = 0.002
-	// extraAssistCopies is the increase of the assist limit that is tried.
-	extraAssistCopies = 20
 )
 
 // Remedy is one change, evaluated by itself, that would raise the complete share.
@@ -22,6 +20,7 @@ type Remedy struct {
 	Change        string        `json:"change"`
 	CompleteShare report.Figure `json:"complete_share"`
 	EgressBytes   config.Size   `json:"egress_bytes"`
+	Cost          report.Figure `json:"cost"`
 }
 
 // change modifies a copy of the inputs and returns its description.
@@ -40,7 +39,7 @@ func findRemedies(release Release, audience *scenario.Scenario, baseline *Foreca
 			changedRelease, changedAudience := release, *audience
 			description := apply(&changedRelease, &changedAudience)
 			if changed := evaluateRelease(changedRelease, changedAudience); changed.CompleteShare >= baseline.CompleteShare+minRemedyGain {
-				remedies = append(remedies, Remedy{description, changed.CompleteShare, changed.EgressBytes})
+				remedies = append(remedies, Remedy{description, changed.CompleteShare, changed.EgressBytes, changed.Cost})
 				break
 			}
 		}
@@ -51,8 +50,9 @@ func findRemedies(release Release, audience *scenario.Scenario, baseline *Foreca
 
 func extendDeadline(factor float64) change {
 	return func(release *Release, _ *scenario.Scenario) string {
-		release.Deadline = scaleValue(release.Deadline, factor)
-		return fmt.Sprint("extend the deadline to ", formatSeconds(release.Deadline.Seconds()))
+		extension := scaleValue(release.Deadline, factor-1)
+		release.Deadline += extension
+		return fmt.Sprintf("release %s earlier, or extend the deadline to %s", formatSeconds(extension.Seconds()), formatSeconds(release.Deadline.Seconds()))
 	}
 }
 
@@ -65,9 +65,15 @@ func shrinkPack(factor float64) change {
 
 func scaleValue[T ~int64](value T, factor float64) T { return T(float64(value) * factor) }
 
+// raiseAssistLimit allows all that the budget can send.
 func raiseAssistLimit(release *Release, _ *scenario.Scenario) string {
-	release.AssistLimit += extraAssistCopies * release.PackSize
-	return fmt.Sprint("raise assist_limit to ", config.Size(release.AssistLimit))
+	release.AssistLimit = max(release.AssistLimit, int64(min(release.BudgetRate*release.Deadline.Seconds(), float64(release.PackSize)*float64(release.MemberCount), 1<<62)))
+	description := fmt.Sprint("raise assist_limit to ", config.Size(release.AssistLimit))
+	if release.EgressLimit > 0 && release.EgressLimit < release.AssistLimit {
+		release.EgressLimit = release.AssistLimit
+		description += ", and the total too"
+	}
+	return description
 }
 
 func doubleBudget(release *Release, _ *scenario.Scenario) string {

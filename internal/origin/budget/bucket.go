@@ -6,8 +6,9 @@
 // in priority order and charges packet headers, acknowledgements and
 // retransmissions as well as payload.
 //
-// Nothing is stored. A Bucket starts empty and runs on the monotonic clock, so
-// a restart, a lost disk or a step of the wall clock never creates budget.
+// A Bucket starts empty and runs on the monotonic clock, so
+// a restart, a lost disk or a step of the wall clock never creates budget. Only a
+// Total, which limits the sum over all time, is stored.
 package budget
 
 import (

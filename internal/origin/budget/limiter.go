@@ -33,13 +33,17 @@ const datagramHeaderBytes = 14 + 40 + 8
 type Limiter struct {
 	recorder *trace.Recorder
 	wake     wait.Signal
+	// renewalDue tells a Total that spentBytes has passed renewalThreshold.
+	renewalDue wait.Signal
 
 	mutex      sync.Mutex
 	bucket     *Bucket
 	waiters    [priorityCount][]*waiter // at most one for each connection
 	active     map[*meteredConn]struct{}
 	spentBytes int64
-	isStopped  bool // Run has ended
+	// allowance is the value of spentBytes up to which writes are admitted.
+	allowance, renewalThreshold int64
+	isStopped                   bool // Run has ended
 }
 
 // waiter is a write that waits for tokens.
@@ -53,10 +57,12 @@ type waiter struct {
 // NewLimiter returns a Limiter for a budget in bytes per second. recorder may be nil.
 func NewLimiter(bytesPerSecond int64, recorder *trace.Recorder) *Limiter {
 	return &Limiter{
-		recorder: recorder,
-		wake:     wait.NewSignal(),
-		bucket:   NewBucket(bytesPerSecond, time.Now()),
-		active:   make(map[*meteredConn]struct{}),
+		recorder:   recorder,
+		wake:       wait.NewSignal(),
+		renewalDue: wait.NewSignal(),
+		allowance:  Unlimited,
+		bucket:     NewBucket(bytesPerSecond, time.Now()),
+		active:     make(map[*meteredConn]struct{}),
 	}
 }
 
@@ -117,7 +123,7 @@ func (l *Limiter) ChargeDatagram(payloadBytes int) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	byteCount := payloadBytes + datagramHeaderBytes
-	if !l.bucket.Take(time.Now(), byteCount) {
+	if !l.admitBytesLocked(time.Now(), byteCount) {
 		return false
 	}
 	l.recordSpendLocked(byteCount)
@@ -165,7 +171,7 @@ func (l *Limiter) admitWaiters() (delay time.Duration, isBusy bool) {
 }
 
 func (l *Limiter) takeTokensLocked(now time.Time, conn *meteredConn, byteCount int) bool {
-	if !l.bucket.Take(now, byteCount) {
+	if !l.admitBytesLocked(now, byteCount) {
 		return false
 	}
 	l.recordSpendLocked(byteCount)
@@ -174,6 +180,10 @@ func (l *Limiter) takeTokensLocked(now time.Time, conn *meteredConn, byteCount i
 	l.updateQueuedLocked(now, conn)
 	l.markActiveLocked(now, conn)
 	return true
+}
+
+func (l *Limiter) admitBytesLocked(now time.Time, byteCount int) bool {
+	return l.spentBytes+int64(byteCount) <= l.allowance && l.bucket.Take(now, byteCount)
 }
 
 func (l *Limiter) countWaitersLocked(priority Priority) (waiterCount int) {
@@ -185,5 +195,8 @@ func (l *Limiter) countWaitersLocked(priority Priority) (waiterCount int) {
 
 func (l *Limiter) recordSpendLocked(byteCount int) {
 	l.spentBytes += int64(byteCount)
+	if l.spentBytes > l.renewalThreshold {
+		l.renewalDue.Notify()
+	}
 	l.recorder.Record(trace.Event{Kind: trace.OriginBytes, Length: uint32(byteCount)})
 }

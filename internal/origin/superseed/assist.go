@@ -1,13 +1,53 @@
 package superseed
 
-import "time"
+import (
+	"math"
+	"slices"
+	"time"
+)
 
-// Assist gives one member at most 1/maxAssistDivisor of the pack, which bounds
-// what a false Shortfall earns. A member that needs more gets nothing.
-const maxAssistDivisor = 10
+const (
+	// Assist gives one member at most 1/maxAssistDivisor of the pack, which bounds what a
+	// false Shortfall earns. A member that needs more gets nothing, unless it has priority.
+	maxAssistDivisor = 10
+	// receivedAssistWeight is how much of the assist that a member has received counts as shortfall
+	// in the order. It is below 1, so that a member whose estimate was too low is still completed.
+	receivedAssistWeight = 0.25
+	marginPerRootSecond  = time.Second / 3
+	// assistPayloadShare is the part of an amount of egress that assist plans to use for payload.
+	assistPayloadShare = 0.9
+
+	// JoinBytes is the servers' egress for one member's handshakes and rate probe.
+	JoinBytes = 30_000
+	// ControlRate is their egress for its reports and introductions, in bytes per second.
+	ControlRate = 1.5
+)
 
 // ComputeMaxAssist returns the most pieces that assist gives to one member.
-func ComputeMaxAssist(pieceCount int) int { return pieceCount / maxAssistDivisor }
+func ComputeMaxAssist(pieceCount int, hasPriority bool) int {
+	if hasPriority {
+		return pieceCount
+	}
+	return pieceCount / maxAssistDivisor
+}
+
+// ComputeAssistTarget returns when assisted members are planned to finish. The margin before
+// deadline grows as the trading timers do: 5 s for a job of four minutes, and 2 min for 36 h.
+func ComputeAssistTarget(published, deadline time.Time) time.Time {
+	return deadline.Add(-time.Duration(math.Sqrt(max(deadline.Sub(published).Seconds(), 0)) * float64(marginPerRootSecond)))
+}
+
+// ComputeSpareEgress returns the payload that assist may take from egressBytes. It leaves one copy
+// for rescue, the first pieces of unseenCount members, and everybody's control traffic for remainingTime.
+func (c *Config) ComputeSpareEgress(egressBytes int64, unseenCount int, remainingTime time.Duration) int64 {
+	share := c.ShareEnd - c.ShareStart
+	if share == 0 {
+		share = 1
+	}
+	pieceBytes := share * float64(c.PieceCount+unseenCount) * float64(c.PieceSize)
+	controlBytes := float64(unseenCount)*JoinBytes + float64(c.MemberCount)*ControlRate*remainingTime.Seconds()
+	return int64(max((float64(egressBytes)-controlBytes)*assistPayloadShare-pieceBytes, 0))
+}
 
 // assistAccount tracks deadline assist in pieces. A member's whole shortfall is
 // committed before its first grant, so nothing is spent on a member that the
@@ -15,6 +55,8 @@ func ComputeMaxAssist(pieceCount int) int { return pieceCount / maxAssistDivisor
 type assistAccount struct {
 	spentCount     int
 	committedCount int
+	// remainingEgress is what the operator's total leaves this origin, in bytes on the wire.
+	remainingEgress int64
 }
 
 func (a *assistAccount) limitCommitment(r *recipient, pieceCount int) {
@@ -33,30 +75,70 @@ func (a *assistAccount) chargeGrant(r *recipient) {
 	r.demand.Shortfall--
 }
 
+// SetRemainingEgress states how many more bytes this origin may send in total.
+func (s *Seeder) SetRemainingEgress(byteCount int64) { s.assist.remainingEgress = byteCount }
+
+func (s *Seeder) hasPriority(r *recipient) bool {
+	_, isListed := slices.BinarySearch(s.config.PriorityMembers, r.member)
+	return isListed
+}
+
 func (s *Seeder) isWithinAssistLimit(r *recipient) bool {
-	return r.demand.Shortfall > 0 && r.demand.Shortfall <= ComputeMaxAssist(s.config.PieceCount)-r.assistedCount
+	shortfall := r.demand.Shortfall
+	return shortfall > 0 && shortfall <= ComputeMaxAssist(s.config.PieceCount, s.hasPriority(r))-r.assistedCount
 }
 
-// computeAssistOrder puts members with a commitment first, then the cheapest.
-func computeAssistOrder(r *recipient) float64 {
+// computeAssistOrder puts members with priority first. Within either class those with a commitment
+// come first, and then the smallest shortfall. Repeated small claims move a member back.
+func (s *Seeder) computeAssistOrder(r *recipient) float64 {
+	order := float64(r.demand.Shortfall) + receivedAssistWeight*float64(r.assistedCount)
 	if r.assistCommitment > 0 {
-		return -1 / float64(r.assistCommitment)
+		order = -1 / float64(r.assistCommitment)
 	}
-	return float64(r.demand.Shortfall)
+	if r.demand.Shortfall > 0 && s.hasPriority(r) {
+		return -1 - 1/(order+2) // The same order, below every other member's.
+	}
+	return order
 }
 
-// commitAssist reports whether r has a commitment, and makes one if both the
-// operator's limit and the budget up to the deadline cover its shortfall.
+// commitAssist reports whether r has a commitment, and makes one if the plan covers its shortfall.
 func (s *Seeder) commitAssist(now time.Time, r *recipient) bool {
 	if !now.Before(s.config.Deadline) {
 		return false
 	}
-	affordableCount := min(
-		int(s.config.AssistLimit/int64(s.config.PieceSize))-s.assist.spentCount,
-		s.countPiecesIn(s.config.Deadline.Sub(now)),
-	)
-	if r.assistCommitment == 0 && s.assist.committedCount+r.demand.Shortfall <= affordableCount {
+	affordableCount, dueCount := s.planAssist(now)
+	if s.hasPriority(r) {
+		dueCount = affordableCount
+	}
+	if r.assistCommitment == 0 && s.assist.committedCount+r.demand.Shortfall <= dueCount {
 		s.assist.setCommitment(r, r.demand.Shortfall)
 	}
 	return r.assistCommitment > 0 && affordableCount > 0
+}
+
+// dequeueUnaffordable removes the members with priority whose shortfall cannot be covered, so that
+// they do not block smaller ones. Their next demand queues them again.
+func (s *Seeder) dequeueUnaffordable(now time.Time) {
+	queue := s.queues[GrantAssist]
+	for r := queue.Peek(); r != nil && (s.hasPriority(r) || !now.Before(s.config.Deadline)) && !s.commitAssist(now, r); r = queue.Peek() {
+		queue.Remove(r)
+	}
+}
+
+// planAssist returns how many more pieces the limits and the budget cover up to the deadline, and
+// how many of them may be committed by now. Spending late is cheaper, because more members have
+// arrived and their shortfalls are known. So the limit is released along a convex curve, and ahead
+// of it only as far as the budget could not send it later. journal/assist.md compares other plans.
+func (s *Seeder) planAssist(now time.Time) (affordableCount, dueCount int) {
+	config, spentCount := &s.config, s.assist.spentCount
+	remainingTime, pieceSize := config.Deadline.Sub(now), int64(config.PieceSize)
+	spareBytes := config.ComputeSpareEgress(s.assist.remainingEgress, max(config.MemberCount-len(s.recipients), 0), remainingTime)
+	unspentCount := int(min(config.AssistLimit/pieceSize-int64(spentCount), spareBytes/pieceSize))
+	budgetCount := s.countPiecesIn(remainingTime)
+	affordableCount = min(unspentCount, budgetCount)
+
+	target := ComputeAssistTarget(config.Published, config.Deadline)
+	elapsedShare := min(max(now.Sub(config.Published).Seconds(), 0)/max(target.Sub(config.Published), 1).Seconds(), 1)
+	deferredCount := min(float64(spentCount+unspentCount)*(1-elapsedShare*elapsedShare*elapsedShare), float64(budgetCount)*assistPayloadShare)
+	return affordableCount, min(unspentCount-int(deferredCount), affordableCount)
 }

@@ -2,6 +2,7 @@ package superseed
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -45,6 +46,10 @@ type Config struct {
 	AssistLimit int64
 	// PieceRanks, unless nil, orders the first copy by ascending rank and then by index.
 	PieceRanks []uint8
+	// Published is the start of the time over which assist is planned.
+	Published time.Time
+	// PriorityMembers, in ascending order, get assist first.
+	PriorityMembers []identity.MemberID
 }
 
 // Seeder decides which member gets which piece from one origin. The caller
@@ -104,6 +109,7 @@ func NewSeeder(config Config, random *rand.Rand) *Seeder {
 	s := &Seeder{
 		config: config, random: random, seedQueue: newSeedQueue(config),
 		recipients:   make(map[identity.MemberID]*recipient),
+		assist:       assistAccount{remainingEgress: math.MaxInt64},
 		excessRescue: rate.NewLimiter(1, 1),
 	}
 	s.SetLimits(config)
@@ -115,10 +121,10 @@ func NewSeeder(config Config, random *rand.Rand) *Seeder {
 	return s
 }
 
-// SetLimits adopts the Rate, MemberCount, Deadline and AssistLimit of config.
+// SetLimits adopts the Rate, MemberCount, Deadline, AssistLimit and PriorityMembers of config.
 func (s *Seeder) SetLimits(config Config) {
 	s.config.Rate, s.config.MemberCount = config.Rate, config.MemberCount
-	s.config.Deadline, s.config.AssistLimit = config.Deadline, config.AssistLimit
+	s.config.Deadline, s.config.AssistLimit, s.config.PriorityMembers = config.Deadline, config.AssistLimit, config.PriorityMembers
 	s.fairQueue.setBudget(config.Rate)
 }
 
@@ -193,6 +199,7 @@ func (s *Seeder) Remove(member identity.MemberID) {
 // one, so the caller should ask again after a while if HasDemand.
 func (s *Seeder) Next(now time.Time) (Grant, bool) {
 	s.seedQueue.retryUnreadable(now)
+	s.dequeueUnaffordable(now)
 	for reason := range GrantReasonCount {
 		for r := s.queues[reason].Peek(); r != nil && s.admitGrant(now, r, reason); r = s.queues[reason].Peek() {
 			piece, ok := s.selectPiece(now, r, reason)
@@ -212,7 +219,7 @@ func (s *Seeder) Next(now time.Time) (Grant, bool) {
 // HasDemand reports whether Next can return a grant without a further event.
 func (s *Seeder) HasDemand() bool {
 	hasPieces := s.seedQueue.hasPending() || len(s.seedQueue.unreadable) > 0
-	return hasPieces && s.queues[GrantSeeding].Len() > 0 || s.queues[GrantRescue].Len() > 0
+	return hasPieces && s.queues[GrantSeeding].Len() > 0 || s.queues[GrantRescue].Len()+s.queues[GrantAssist].Len() > 0
 }
 
 // RecordOutcome reports the outcome of a grant. It returns false if there is no such
@@ -292,7 +299,7 @@ func (s *Seeder) updateQueues(r *recipient) {
 	s.updateQueue(GrantBootstrap, r, isOpen && r.demand.IsEmpty && !r.hasBootstrapPiece, -s.fairQueue.computeCreditedRate(r))
 	s.updateQueue(GrantSeeding, r, isOpen, s.fairQueue.computeVirtualFinish(r, s.config.PieceSize))
 	s.updateQueue(GrantRescue, r, isOpen && needsRescue, float64(r.rescuedCount))
-	s.updateQueue(GrantAssist, r, isOpen && r.credit > 0 && s.isWithinAssistLimit(r), computeAssistOrder(r))
+	s.updateQueue(GrantAssist, r, isOpen && r.credit > 0 && s.isWithinAssistLimit(r), s.computeAssistOrder(r))
 }
 
 func (s *Seeder) updateQueue(reason GrantReason, r *recipient, isQueued bool, key float64) {

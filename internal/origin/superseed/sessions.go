@@ -28,9 +28,10 @@ const (
 // SessionState describes one member's connection to an origin.
 type SessionState struct {
 	Member identity.MemberID
-	// UploadRate and MissingCount are those of the member's latest Demand.
+	// UploadRate, MissingCount and Shortfall are those of the member's latest Demand.
 	UploadRate   int64
 	MissingCount int
+	Shortfall    int
 	// HasNeed is set until that Demand is used up, and IsReceiving while a grant is outstanding.
 	HasNeed, IsReceiving bool
 }
@@ -102,6 +103,8 @@ func (l *SessionLimit) chooseExcess(sessions []SessionState) []SessionState {
 			idle = append(idle, session)
 		}
 	}
+	// Assist serves the largest shortfalls last.
+	slices.SortStableFunc(waiting, func(left, right SessionState) int { return cmp.Compare(right.Shortfall, left.Shortfall) })
 	candidates := slices.Concat(idle[:max(len(idle)-l.maxSessions/2, 0)], waiting)
 	return candidates[:min(len(candidates), max(len(sessions)-l.maxSessions, 0))]
 }

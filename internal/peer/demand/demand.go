@@ -5,17 +5,14 @@
 package demand
 
 import (
-	"math"
 	"time"
 
 	"pollen/internal/origin/superseed"
 	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/completion"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )
-
-// deadlineMargin is the share of the time to the deadline that a projection leaves unused.
-const deadlineMargin = 0.02
 
 // Progress is a snapshot of a member's download of one pack.
 type Progress struct {
@@ -32,8 +29,13 @@ type Progress struct {
 	PartnerCount int
 	// UploadRate is in bytes per second, zero if unknown.
 	UploadRate int64
-	// ProjectedFinish is when trading alone would complete the pack, zero if unknown.
+	// ProjectedFinish is when the pack would be complete at the current rate, zero if unknown.
 	ProjectedFinish time.Time
+	SwapRate        SwapRate
+	// Schedule holds the absences that the member has stated.
+	Schedule completion.Schedule
+	// HasPriority reports that the catalog names the member for assist.
+	HasPriority bool
 	// IsPaused reports that the member cannot store pieces at present.
 	IsPaused bool
 }
@@ -51,22 +53,9 @@ func Build(now time.Time, header *manifest.Header, progress Progress, isStalled,
 	}
 	demand.IsEmpty = progress.MissingCount == pieceCount
 	demand.IsStarved = progress.IsStarved && !demand.IsEmpty
-	shortfall := computeShortfall(now, header.Published, header.Deadline, progress.ProjectedFinish, progress.MissingCount)
-	if shortfall <= superseed.ComputeMaxAssist(pieceCount) {
+	shortfall := EstimateShortfall(now, header, progress)
+	if shortfall <= superseed.ComputeMaxAssist(pieceCount, progress.HasPriority) {
 		demand.Shortfall = shortfall
 	}
 	return demand
-}
-
-// computeShortfall returns how many of its missingCount pieces a member needs
-// from the origin in order to meet deadline, if trading alone would finish at
-// projectedFinish. It is zero in the first half of the time from start to
-// deadline, when projections are unreliable, and if a time is unknown.
-func computeShortfall(now, start, deadline, projectedFinish time.Time, missingCount int) int {
-	remaining := deadline.Sub(now)
-	if remaining <= 0 || remaining > now.Sub(start) || !projectedFinish.After(now) {
-		return 0
-	}
-	tradedShare := (1 - deadlineMargin) * remaining.Seconds() / projectedFinish.Sub(now).Seconds()
-	return int(math.Ceil(float64(missingCount) * max(1-tradedShare, 0)))
 }

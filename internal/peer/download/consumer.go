@@ -30,13 +30,21 @@ func (d *Download) RarestMissing(pieceCount int) (pieces []int) {
 
 // Reserve implements originclient.Consumer.
 func (d *Download) Reserve(piece int) (wasMissing bool) {
-	d.applyEvent(func() { wasMissing = d.swarm.picker.Reserve(piece) })
+	d.applyEvent(func() {
+		wasMissing = d.swarm.picker.Reserve(piece)
+		if wasMissing {
+			d.swarm.grantedPieces[piece] = true
+		}
+	})
 	return wasMissing
 }
 
 // Release implements originclient.Consumer.
 func (d *Download) Release(piece int) {
-	d.applyEvent(func() { d.swarm.picker.Release(piece) })
+	d.applyEvent(func() {
+		d.swarm.picker.Release(piece)
+		delete(d.swarm.grantedPieces, piece)
+	})
 	d.config.Engine.Wake()
 }
 
@@ -51,6 +59,7 @@ func (s *swarm) computeDemand() originclient.Demand {
 		HeldCount:    s.picker.HeldOrSkipped().Count(),
 		Skipped:      s.picker.Skipped(),
 		MissingCount: s.picker.MissingCount(),
+		SwapRate:     s.swapMeter.ReadRate(now, &s.config.Header),
 		IsStarved:    s.isStarved,
 		PartnerCount: s.partnerSet.Len(),
 		UploadRate:   int64(s.config.Uplink.Rate()),

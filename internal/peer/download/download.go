@@ -72,7 +72,7 @@ type Download struct {
 // Open opens the store. The caller must call Run and then Close.
 func Open(config Config) (*Download, error) {
 	d := &Download{config: config, demandChanged: wait.NewSignal()}
-	s := &swarm{Download: d, budgetRate: config.BudgetRate}
+	s := &swarm{Download: d, budgetRate: config.BudgetRate, grantedPieces: map[int]bool{}}
 	var err error
 	d.store, err = store.Open(store.Config{
 		Host:            config.Host,

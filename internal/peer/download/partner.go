@@ -7,6 +7,7 @@ import (
 	"pollen/internal/peer/partners"
 	"pollen/internal/peer/picker"
 	"pollen/internal/peer/trade"
+	"pollen/internal/protocol/completion"
 	"pollen/internal/protocol/wire"
 )
 
@@ -18,7 +19,7 @@ type partner struct {
 	record       *partners.Partner
 	holdings     *picker.Holdings // nil until the first announcement
 	announcement announcement
-	receiveRate  rateMeter
+	receiveRate  completion.RateMeter
 	meteredBytes int64 // the part of stats.ReceivedBytes that receiveRate has counted
 	delivery     deliveryMeter
 	isDeferred   bool // the last Pick left the missing pieces to faster partners
@@ -67,7 +68,7 @@ func (s *swarm) hasBacklogRoom(isAnswer bool) bool {
 // computeDepth returns the number of open swaps that keeps the pair busy.
 func (p *partner) computeDepth(now time.Time) int {
 	timers := p.swarm.partnerSet.Timers()
-	rate := p.receiveRate.readRate(now, timers.Starvation)
+	rate := p.receiveRate.ReadRate(now, timers.Starvation)
 	if len(p.swarm.partners) == 1 {
 		rate = max(rate, p.swarm.buildParameters().UploadRate) // No other partner could deliver them sooner.
 	}
@@ -80,7 +81,7 @@ func (p *partner) ShouldDrain(now time.Time) bool {
 }
 
 func (p *partner) updateRecord(now time.Time) {
-	p.receiveRate.addBytes(now, p.stats.ReceivedBytes-p.meteredBytes, p.swarm.partnerSet.Timers().Starvation)
+	p.receiveRate.AddBytes(now, p.stats.ReceivedBytes-p.meteredBytes, p.swarm.partnerSet.Timers().Starvation)
 	p.meteredBytes = p.stats.ReceivedBytes
 	tradable := p.stats.OpenCount > 0 || p.holdings != nil && p.holdings.PickableCount() > 0 && p.holdings.NeededCount() > 0
 	p.delivery.advanceTime(now, p.stats.OpenCount > 0 || tradable && !p.isDeferred)

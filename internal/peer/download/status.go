@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pollen/internal/peer/store"
+	"pollen/internal/protocol/completion"
 	"pollen/internal/protocol/wire"
 )
 
@@ -95,7 +96,7 @@ func (d *Download) classifyState(stored store.Status, snapshot *progress) (wire.
 type progress struct {
 	storeStatus store.Status // as of the last OnStateChange
 	guessedRate float64      // replaces the upload rate until the uplink has been saturated
-	heldRate    rateMeter
+	heldRate    completion.RateMeter
 	isStarved   bool
 	// publishProgress derives these.
 	rateWindow   time.Duration
@@ -120,7 +121,7 @@ func (p *progress) canStorePieces() bool {
 }
 
 func (p *progress) readDownloadRate(now time.Time) float64 {
-	return p.heldRate.readRate(now, p.rateWindow)
+	return p.heldRate.ReadRate(now, p.rateWindow)
 }
 
 func (p *progress) estimateRemainingTime(now time.Time) time.Duration {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"pollen/internal/peer/demand"
 	"pollen/internal/peer/partners"
 	"pollen/internal/peer/picker"
 	"pollen/internal/peer/store"
@@ -27,6 +28,10 @@ type swarm struct {
 	budgetRate float64
 	// The limits on the sum of the partners' UnsentCount, for a request and for an answer.
 	backlogLimit, answerBacklogLimit int
+
+	swapMeter demand.SwapMeter
+	// grantedPieces are reserved for an origin.
+	grantedPieces map[int]bool
 }
 
 // Info implements trade.Swarm.
@@ -137,8 +142,14 @@ func (s *swarm) raiseGuessedRate(now time.Time) {
 }
 
 func (s *swarm) markHeld(pieces []int) {
+	for _, piece := range pieces {
+		if s.picker.IsReserved(piece) && !s.grantedPieces[piece] {
+			s.swapMeter.AddBytes(time.Now(), &s.config.Header, int64(s.config.Header.PieceSize))
+		}
+		delete(s.grantedPieces, piece)
+	}
 	s.offerPieces(pieces)
-	s.heldRate.addBytes(time.Now(), int64(len(pieces)*s.config.Header.PieceSize), s.rateWindow)
+	s.heldRate.AddBytes(time.Now(), int64(len(pieces)*s.config.Header.PieceSize), s.rateWindow)
 	s.publishProgress()
 }
 

@@ -30,7 +30,7 @@ func (l *link) observeProgress(state Demand) {
 	l.isStalled.Store(l.stallDetector.DetectStall(time.Now(), partners.TradeState{
 		PieceCount: l.header.PieceCount(), HeldCount: state.HeldCount, PartnerCount: state.PartnerCount,
 		GrantedCount: int(l.storedCount.Load()), Timers: parameters.Timers(),
-	}))
+	}) || demand.AreSwapsOverdue(time.Now(), &l.header, state))
 }
 
 // chooseCandidates returns the pieces from which the origin may grant.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/completion"
 )
 
 const (
@@ -30,8 +31,9 @@ type settings struct {
 
 // preferences are the settings that the page changes while the peer runs.
 type preferences struct {
-	UploadLimit float64 `json:"upload_limit"` // bytes per second; 0 is no limit
-	IsPaused    bool    `json:"paused"`
+	UploadLimit float64          `json:"upload_limit"` // bytes per second; 0 is no limit
+	IsPaused    bool             `json:"paused"`
+	OnlineHours completion.Hours `json:"online_hours,omitzero"`
 }
 
 // FindProfileDirectory returns the current user's default profile directory.

@@ -100,6 +100,7 @@ func (s *supervisor) setPeer(member *peer.Peer, failure error) {
 func (s *supervisor) applyPreferencesLocked() {
 	if s.peer != nil {
 		s.peer.SetUploadLimit(s.settings.UploadLimit)
+		s.peer.SetOnlineHours(s.settings.OnlineHours)
 		s.peer.SetPaused(s.settings.IsPaused)
 	}
 }

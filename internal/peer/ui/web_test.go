@@ -56,6 +56,7 @@ func TestRequestsAreAuthorizedAndValidated(t *testing.T) {
 		{"POST", "api/preview", "", token, `"hello"`, 400, "invalid invitation"},
 		{"POST", "api/preview", "", token, `"` + strings.Repeat("a", maxRequestSize), 400, "too large"},
 		{"POST", "api/directory", "", token, `"films"`, 400, "not a full path"},
+		{"POST", "api/preferences", "", token, `{"online_hours":"9am-5pm"}`, 400, "24-hour clock"},
 		{"POST", "api/preferences", "", token, `{"upload_limit":-1}`, 400, "at least 100 kbit/s"},
 	} {
 		request, err := http.NewRequestWithContext(t.Context(), test.method, baseURL+test.path, strings.NewReader(test.body))

@@ -49,6 +49,10 @@ type Catalog struct {
 	MinPackVersion uint64 `cbor:"11,keyasint,omitempty"`
 	// Order lists patterns of the files that members fetch first, for manifest.RankFiles.
 	Order []string `cbor:"20,keyasint,omitempty"`
+	// EgressLimit caps what all origins together ever send, in bytes. Zero is no limit.
+	EgressLimit int64 `cbor:"12,keyasint,omitempty"`
+	// PriorityMembers is ascending. Deadline assist serves them first.
+	PriorityMembers []identity.MemberID `cbor:"13,keyasint,omitempty"`
 
 	signed []byte
 }
@@ -90,11 +94,11 @@ func Decode(operatorKey ed25519.PublicKey, signed []byte) (*Catalog, error) {
 
 func (c *Catalog) validate() error {
 	isNegative := func(numbers MemberRange) bool { return numbers.Count < 0 }
-	if c.Budget < 0 || c.AssistLimit < 0 || slices.ContainsFunc(c.ListMemberRanges(), isNegative) {
-		return errors.New("budget, assist limit or member count is negative")
+	if c.Budget < 0 || c.AssistLimit < 0 || c.EgressLimit < 0 || slices.ContainsFunc(c.ListMemberRanges(), isNegative) {
+		return errors.New("budget, assist limit, egress limit or member count is negative")
 	}
-	if !slices.IsSorted(c.Revoked) {
-		return errors.New("revoked members are not in ascending order")
+	if !slices.IsSorted(c.Revoked) || !slices.IsSorted(c.PriorityMembers) {
+		return errors.New("revoked or priority members are not in ascending order")
 	}
 	if err := manifest.CheckOrder(c.Order); err != nil {
 		return err
@@ -115,6 +119,12 @@ func (c *Catalog) IsRevoked(member identity.MemberID) bool {
 		return false
 	}
 	_, found := slices.BinarySearch(c.Revoked, member)
+	return found
+}
+
+// HasPriority reports whether member is one of PriorityMembers.
+func (c *Catalog) HasPriority(member identity.MemberID) bool {
+	_, found := slices.BinarySearch(c.PriorityMembers, member)
 	return found
 }
 

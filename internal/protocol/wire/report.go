@@ -71,12 +71,14 @@ type Report struct {
 	MissedChunkCount uint32 `cbor:"9,keyasint,omitempty"`
 	// WasComplete is set if the member completed Content and has removed files since.
 	WasComplete bool `cbor:"20,keyasint,omitempty"`
+	// DownloadRate is the recent gain of pieces in bytes per second, or 0 if unknown.
+	DownloadRate int64 `cbor:"15,keyasint,omitempty"`
 }
 
 // Validate returns an error that wraps ErrMalformed if a field is out of range.
 // State and Stall may have values of a later release, whose name is "unknown".
 func (r *Report) Validate() error {
-	if r.Progress > FullProgress || r.UploadRate < 0 {
+	if r.Progress > FullProgress || r.UploadRate < 0 || r.DownloadRate < 0 {
 		return fmt.Errorf("%w: report %+v has a field out of range", ErrMalformed, *r)
 	}
 	return nil

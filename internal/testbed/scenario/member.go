@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen/internal/protocol/completion"
 	"pollen/internal/protocol/identity"
 )
 
@@ -92,6 +93,18 @@ type Member struct {
 	// Downtime lists the faults during which the member is not online, ordered
 	// by Start. They can overlap.
 	Downtime []Interval
+	// OfflineHours holds the recurring part of Downtime, each with the member's own Start.
+	OfflineHours []Offline
+}
+
+// BuildSchedule returns the member's OfflineHours for a run that begins at start.
+func (m *Member) BuildSchedule(start time.Time) (schedule completion.Schedule) {
+	for _, offline := range m.OfflineHours {
+		schedule = append(schedule, completion.Absence{
+			Start: start.Add(time.Duration(offline.Start)), Duration: time.Duration(offline.Duration), Period: time.Duration(offline.Period),
+		})
+	}
+	return schedule
 }
 
 // ID returns the member's number in the operator's roster.

@@ -56,7 +56,9 @@ func (p *Plan) addCrashes() {
 
 func (p *Plan) addOfflineHours(purpose string, offline Offline) {
 	p.partitionMembers(purpose, []float64{offline.Share}, func(member *Member, _ int, random *rand.Rand) {
-		for start := drawTime(random, offline.Start, offline.Over); start < p.Deadline(); start += time.Duration(offline.Period) {
+		first := drawTime(random, offline.Start, offline.Over)
+		member.OfflineHours = append(member.OfflineHours, Offline{Start: config.Duration(first), Duration: offline.Duration, Period: offline.Period})
+		for start := first; start < p.Deadline(); start += time.Duration(offline.Period) {
 			interval := Interval{Start: start, End: start + time.Duration(offline.Duration)}
 			p.Faults = append(p.Faults, Fault{Interval: interval, Kind: FaultShutdown, Node: member.Node()})
 			if interval.Contains(member.Arrival) {

@@ -8,6 +8,7 @@ import (
 	"pollen/internal/peer/partners"
 	"pollen/internal/peer/picker"
 	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/completion"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/testbed/report"
 	"pollen/internal/testbed/scenario"
@@ -24,6 +25,8 @@ type member struct {
 	// capacity is the payload rate of the slower direction, since every swap uses both.
 	capacity float64
 	bound    time.Duration
+	// statedSchedule is empty unless the member says when its computer is on.
+	statedSchedule completion.Schedule
 
 	// The pieces received from partners and from origins.
 	swappedCount, grantedCount int

@@ -163,6 +163,9 @@ func (o *origin) startTransfer(grant superseed.Grant) {
 	}
 	wireBytes := s.pieceSize / originPayloadShare
 	o.chargeBytes(int(wireBytes))
+	if grant.Reason == superseed.GrantAssist {
+		o.bucket.Charge(toTime(o.now), int(s.extraAssistWeight*wireBytes))
+	}
 	s.counters.grants[grant.Reason]++
 	firstByte := o.now + s.plan.ServerDelay() + m.plan.Delay + queueingDelay
 	m.client.receivingUntil = max(m.client.receivingUntil, firstByte) + toDuration(wireBytes/min(m.plan.Download, float64(o.rate)))

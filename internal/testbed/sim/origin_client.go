@@ -16,6 +16,7 @@ type originClient struct {
 	// isSwarmSmall is from the latest status of the primary origin.
 	isSwarmSmall  bool
 	progress      demand.Progress
+	swapMeter     demand.SwapMeter
 	stallDetector partners.StallDetector
 	isStalled     bool
 	// candidateGrantCount is the number of pieces granted for candidates.
@@ -31,14 +32,13 @@ func (s *swarm) observeProgress(m *member, now time.Duration) {
 		HeldCount: m.held.Count(), MissingCount: s.pieceCount - m.heldOrReserved.Count(), UploadRate: m.getReportedRate(),
 		IsStarved: allowsRescue && (m.behavior.claimsStarvation || m.partners.IsStarved(toTime(now), m.held.Count())),
 	}
-	tradingSeconds := float64(s.pieceCount-m.held.Count()) * s.pieceSize / m.meanRate
-	if s.plan.Scenario.Origin.Assist && tradingSeconds <= s.plan.Deadline().Seconds() {
-		client.progress.ProjectedFinish = toTime(s.now + m.clockOffset + toDuration(tradingSeconds) + s.step)
+	if s.plan.Scenario.Origin.Assist {
+		client.progress.SwapRate, client.progress.Schedule = client.swapMeter.ReadRate(toTime(now), &s.header), m.statedSchedule
 	}
-	client.isStalled = allowsRescue && !m.held.IsFull() && client.stallDetector.DetectStall(toTime(now), partners.TradeState{
+	client.isStalled = allowsRescue && !m.held.IsFull() && (client.stallDetector.DetectStall(toTime(now), partners.TradeState{
 		PieceCount: s.pieceCount, HeldCount: m.held.Count(), PartnerCount: len(m.links),
 		GrantedCount: m.grantedCount, Timers: m.partners.Timers(),
-	})
+	}) || demand.AreSwapsOverdue(toTime(now+m.clockOffset), &s.header, client.progress))
 }
 
 // prepareDemands runs in parallel, after observeProgress.

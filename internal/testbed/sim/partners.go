@@ -25,6 +25,9 @@ func (s *swarm) observePartners(m *member) {
 	if m.measuredRate == 0 && rate > 0 {
 		s.setMeasuredRate(m, m.capacity)
 	}
+	if rate > 0 {
+		m.client.swapMeter.AddBytes(now, &s.header, int64(m.stepBytes))
+	}
 	m.meanRate += (rate - m.meanRate) * min(1, float64(s.step)/float64(m.partners.Timers().Rotation))
 	for _, l := range m.links {
 		m.partners.Observe(now, l.record, len(l.queue) > 0 || !l.isDrained, int64(l.receivedBytes))

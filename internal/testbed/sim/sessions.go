@@ -152,7 +152,7 @@ func (o *origin) describeSessions() []superseed.SessionState {
 		session := &m.client.sessions[o.index]
 		states[index] = superseed.SessionState{
 			Member: m.plan.ID(), UploadRate: session.demand.UploadRate, MissingCount: session.demand.MissingCount,
-			HasNeed: session.schedule.IsOpen(), IsReceiving: m.client.receivingUntil > o.now,
+			Shortfall: session.demand.Shortfall, HasNeed: session.schedule.IsOpen(), IsReceiving: m.client.receivingUntil > o.now,
 		}
 	}
 	return states

@@ -39,6 +39,11 @@ type Options struct {
 	Step time.Duration
 	// MaxSessions is the session limit of each origin. Zero means the product's default.
 	MaxSessions int
+	// AssistWeight is how many times an assist piece counts against the budget; zero means once. With
+	// 1/AssistWeight of the members, each then gets the full job's assist and the first copy is as fast.
+	AssistWeight uint
+	// StatesHours makes every member state its offline hours in advance.
+	StatesHours bool
 	// OnProgress, if set, is called report.ThroughputIntervalCount times over the run.
 	OnProgress func(Progress)
 }
@@ -53,7 +58,9 @@ type swarm struct {
 	pieceCount  int
 	maxSessions int
 	pieceSize   float64
-	random      *rand.Rand // for the serial phases only
+	// extraAssistWeight is Options.AssistWeight less one.
+	extraAssistWeight float64
+	random            *rand.Rand // for the serial phases only
 
 	now, step time.Duration
 	stepIndex int
@@ -81,6 +88,12 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*report.Mea
 		return nil, fmt.Errorf("the session limit is %d, expected a positive number", options.MaxSessions)
 	}
 	s := newSwarm(plan, step, cmp.Or(options.MaxSessions, superseed.DefaultMaxSessions))
+	s.extraAssistWeight = float64(max(options.AssistWeight, 1) - 1)
+	if options.StatesHours {
+		for index := range s.members {
+			s.members[index].statedSchedule = plan.Members[index].BuildSchedule(toTime(0))
+		}
+	}
 	stepsPerReport := max(1, int(plan.Deadline()/step)/report.ThroughputIntervalCount)
 	for s.now+step <= plan.Deadline() && len(s.active)+len(s.events) > 0 {
 		if err := ctx.Err(); err != nil {

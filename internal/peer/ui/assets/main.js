@@ -16,6 +16,7 @@ async function refreshStatus() {
   if (!settings.state_name) return showView("invitation");
   if (!isViewShown("progress")) {
     getElement("limit").value = settings.upload_limit / bytesPerMegabit || "";
+    getElement("hours").value = settings.online_hours ?? "";
     getElement("autostart").checked = status.starts_at_login;
     getElement("directory").value = settings.output_directory;
     getElement("cancel").hidden = false;
@@ -31,7 +32,10 @@ async function changePreferences(change) {
 }
 
 handleEvent("pause", "click", () => changePreferences({ paused: !settings.paused }));
-handleEvent("settings", "submit", () => changePreferences({ upload_limit: getElement("limit").value * bytesPerMegabit }));
+handleEvent("settings", "submit", () => changePreferences({
+  upload_limit: getElement("limit").value * bytesPerMegabit,
+  online_hours: getElement("hours").value,
+}));
 handleEvent("autostart", "change", ({ target }) => callMethod("autostart", target.checked));
 handleEvent("open", "click", () => callMethod("open"));
 handleEvent("change", "click", () => showView("invitation"));

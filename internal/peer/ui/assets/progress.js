@@ -26,6 +26,7 @@ function describeOutlook({ peer, settings, late, required_rate }) {
   if (settings.upload_limit && settings.upload_limit < required_rate) {
     return ["error", `${requirement} Raise or remove your upload limit below.`];
   }
+  if (late && peer.offline_seconds) return ["error", `${requirement} Leave this computer on for more hours, and enter them below.`];
   if (late) {
     return ["error", `Too slow at the moment. ${requirement} Stop other uploads, use a network cable, or move to a faster connection.`];
   }

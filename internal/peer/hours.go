@@ -1,0 +1,38 @@
+package peer
+
+import (
+	"time"
+
+	"pollen/internal/peer/download"
+	"pollen/internal/peer/originclient"
+	"pollen/internal/protocol/completion"
+)
+
+// SetOnlineHours replaces Config.OnlineHours. They change only estimates: the peer trades whenever it runs.
+func (p *Peer) SetOnlineHours(hours completion.Hours) { p.onlineHours.Store(&hours) }
+
+// addOfflineTime returns how long the peer takes to be online for onlineTime.
+func (p *Peer) addOfflineTime(onlineTime time.Duration) time.Duration {
+	now := p.config.Host.WallTime()
+	remainder := completion.Download{Missing: onlineTime.Seconds(), Rate: 1, Schedule: p.onlineHours.Load().BuildSchedule(now)}
+	return remainder.EstimateFinish(now).Sub(now)
+}
+
+// computeOfflineTime returns how much of the time from now to deadline is outside the online hours.
+func (p *Peer) computeOfflineTime(now, deadline time.Time) time.Duration {
+	return max(deadline.Sub(now), 0) - p.onlineHours.Load().BuildSchedule(now).ComputeOnlineTime(now, deadline)
+}
+
+// plannedDownload adds the member's online hours and priority to the demand of a Download.
+type plannedDownload struct {
+	*download.Download
+	peer *Peer
+}
+
+// Demand implements originclient.Consumer.
+func (d plannedDownload) Demand() originclient.Demand {
+	demand := d.Download.Demand()
+	demand.Schedule = d.peer.onlineHours.Load().BuildSchedule(time.Now())
+	demand.HasPriority = d.peer.getCatalog().HasPriority(d.peer.identity.Member())
+	return demand
+}
