@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -47,6 +48,7 @@ func (c *statusTable) putRow(row wire.StatusRow) {
 func coarsenRow(row wire.StatusRow) wire.StatusRow {
 	row.Report.Progress /= statusProgressStep
 	row.Report.UploadRate = min(row.Report.UploadRate, 1)
+	row.Report.DownloadRate = int64(bits.Len64(uint64(row.Report.DownloadRate)))
 	return row
 }
 

@@ -45,6 +45,8 @@ type Job struct {
 	OriginCount int `json:"origin_count"`
 	// BudgetRate is this server's share of the budget in bytes per second.
 	BudgetRate int64 `json:"budget_rate"`
+	// FirstCopyEnd is the earliest time by which this origin can have sent every piece once.
+	FirstCopyEnd time.Time `json:"-"`
 	// PricePerGB is the price of 10^9 bytes of egress.
 	PricePerGB           float64  `json:"price_per_gb"`
 	CoordinatorAddresses []string `json:"-"`

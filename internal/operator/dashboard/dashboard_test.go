@@ -116,9 +116,10 @@ func TestEstimatesAreNotCountedAsReportedCompletions(t *testing.T) {
 	f.expectStatusCounts(t, map[Status]int{
 		StatusComplete: 1, StatusProbablyComplete: 1, StatusDownloading: 2, StatusStalled: 1, StatusOffline: 1, StatusNotJoined: 1,
 	})
+	// Members 1 to 3 finish, 4 and 5 do not, 6 probably returns, and 7 probably joins with a fast link.
 	summary := f.Summarize()
-	if reported := summary.ReportedCurve[curvePointCount-1].Value; reported != 1 || summary.ForecastCount != 3 {
-		t.Errorf("reported %d and forecast %d, expected 1 and 3", reported, summary.ForecastCount)
+	if reported := summary.ReportedCurve[curvePointCount-1].Value; reported != 1 || summary.ForecastCount != 5 {
+		t.Errorf("reported %d and forecast %d, expected 1 and 5", reported, summary.ForecastCount)
 	}
 	if expected := map[string]int{causeTooSlow: 1, "disk full": 1}; !cmp.Equal(summary.CauseCounts, expected) {
 		t.Errorf("causes = %v, expected %v", summary.CauseCounts, expected)

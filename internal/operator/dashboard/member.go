@@ -2,7 +2,9 @@ package dashboard
 
 import (
 	"cmp"
+	"time"
 
+	"pollen/internal/protocol/completion"
 	"pollen/internal/protocol/wire"
 )
 
@@ -32,6 +34,8 @@ const (
 	typicalStretch = 1.15
 	// minimumObservedProgress is the progress from which the observed rate is used instead.
 	minimumObservedProgress = wire.FullProgress / 20
+	// rateChangeFactor separates a changed rate from the fluctuation of a steady one.
+	rateChangeFactor = 1.5
 )
 
 // assessment is what the dashboard concludes about one member at one instant.
@@ -76,7 +80,9 @@ func assessMember(record *memberRecord, job *Job, now int64) assessment {
 	case report.State == wire.StateVerifying:
 		result.status, result.finishTime = StatusVerifying, now
 	default:
-		result.finishTime = estimateFinishTime(record, job.PackBytes, now)
+		if download := record.describeDownload(job, now); download.Rate > 0 {
+			result.finishTime = job.estimateFinishTime(download, time.Unix(now, 0))
+		}
 		if result.finishTime > job.Deadline.Unix() {
 			result.cause = causeTooSlow
 		}
@@ -84,15 +90,34 @@ func assessMember(record *memberRecord, job *Job, now int64) assessment {
 	return result
 }
 
-// estimateFinishTime assumes that the member stays online at its current rate.
-// It returns 0 if the rate is unknown.
-func estimateFinishTime(record *memberRecord, packBytes, now int64) int64 {
-	progressPerSecond := float64(record.Report.UploadRate) / typicalStretch / float64(max(packBytes, 1)) * wire.FullProgress
-	if observed := record.Report.Progress - record.baselineProgress; observed >= minimumObservedProgress && now > record.baselineTime {
-		progressPerSecond = float64(observed) / float64(now-record.baselineTime)
+// describeDownload returns what has been observed of the member, in bytes. Rate is zero if unknown.
+func (r *memberRecord) describeDownload(job *Job, now int64) completion.Download {
+	bytesPerProgress := float64(job.PackBytes) / wire.FullProgress
+	download := completion.Download{Missing: float64(job.PackBytes), Rate: float64(r.Report.UploadRate) / typicalStretch}
+	if r.Report.Content == job.Content {
+		download.Missing -= float64(r.Report.Progress) * bytesPerProgress
 	}
-	if progressPerSecond == 0 {
-		return 0
+	if !r.isOnline() {
+		now = r.LastSeen
 	}
-	return now + int64(float64(wire.FullProgress-record.Report.Progress)/progressPerSecond)
+	if r.Report.State == wire.StateDownloading {
+		current := float64(r.Report.DownloadRate)
+		download.Rate = cmp.Or(current, download.Rate)
+		if observed := r.Report.Progress - r.baselineProgress; observed >= minimumObservedProgress && r.baselineTime != 0 && now > r.baselineTime {
+			// The mean is more exact than the current rate, until that departs from it.
+			if mean := float64(observed) * bytesPerProgress / float64(now-r.baselineTime); current == 0 || max(current/mean, mean/current) < rateChangeFactor {
+				download.Rate = mean
+			}
+		}
+	}
+	if r.absence != (absence{}) {
+		duration := time.Duration(r.absence.End-r.absence.Start) * time.Second
+		download.Schedule = completion.Schedule{{Start: time.Unix(r.absence.Start, 0), Duration: duration, Period: completion.Day}}
+	}
+	return download
+}
+
+// estimateFinishTime returns the Unix time at which download, continued from start, is complete.
+func (j *Job) estimateFinishTime(download completion.Download, start time.Time) int64 {
+	return max(download.EstimateFinish(start).Unix(), j.FirstCopyEnd.Unix())
 }

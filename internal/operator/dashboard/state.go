@@ -22,13 +22,20 @@ type savedState struct {
 	Members       map[identity.MemberID]*memberRecord `cbor:"2,keyasint"`
 	EgressBytes   int64                               `cbor:"3,keyasint"`
 	EgressCurve   []Point                             `cbor:"4,keyasint"`
+	Absences      map[identity.MemberID]absence       `cbor:"5,keyasint,omitempty"`
 }
 
 // Save durably replaces the state file. Calls must not overlap with Run.
 func (d *Dashboard) Save() error {
 	egressBytes := d.getEgressBytes()
 	d.mutex.Lock()
-	data, err := cbor.Marshal(savedState{stateFormatVersion, d.members, egressBytes, d.egressCurve})
+	absences := map[identity.MemberID]absence{}
+	for member, record := range d.members {
+		if record.absence != (absence{}) {
+			absences[member] = record.absence
+		}
+	}
+	data, err := cbor.Marshal(savedState{stateFormatVersion, d.members, egressBytes, d.egressCurve, absences})
 	d.mutex.Unlock()
 	if err != nil {
 		return fmt.Errorf("encode the dashboard state: %w", err)
@@ -68,9 +75,10 @@ func (d *Dashboard) restoreState(data []byte) error {
 		return fmt.Errorf("format version is %d, expected %d", state.FormatVersion, stateFormatVersion)
 	}
 	for member, record := range state.Members {
-		if record == nil || record.Report.Validate() != nil {
+		if record == nil || record.Report.Validate() != nil || !state.Absences[member].isValid() {
 			return fmt.Errorf("the record of member %d is invalid", member)
 		}
+		record.absence = state.Absences[member]
 	}
 	maps.Copy(d.members, state.Members)
 	d.earlierEgressBytes, d.egressCurve = state.EgressBytes, state.EgressCurve

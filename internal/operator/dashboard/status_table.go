@@ -1,6 +1,13 @@
 package dashboard
 
-import "pollen/internal/protocol/wire"
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"pollen/internal/protocol/completion"
+	"pollen/internal/protocol/wire"
+)
 
 // memberRecord is the latest report of one member at any coordinator. Times are Unix seconds.
 type memberRecord struct {
@@ -17,6 +24,21 @@ type memberRecord struct {
 	// The baseline is the first report of the current run of downloading.
 	baselineTime     int64
 	baselineProgress uint16
+	// firstSeen is the time of the first report to this process.
+	firstSeen int64
+	absence   absence
+	// hasLeft is set if a coordinator saw the member disconnect, which an outage of the servers does not imply.
+	hasLeft bool
+}
+
+// absence is the latest time that a member spent offline for between minAbsence and a day, in Unix seconds.
+type absence struct {
+	_          struct{} `cbor:",toarray"`
+	Start, End int64
+}
+
+func (a absence) isValid() bool {
+	return a == absence{} || a.Start > 0 && a.End > a.Start && a.End <= math.MaxUint32 && a.End-a.Start < int64(completion.Day/time.Second)
 }
 
 func (r *memberRecord) isOnline() bool { return r.source != "" }
@@ -44,6 +66,10 @@ func (r *memberRecord) applyRow(source string, row wire.StatusRow, now int64) {
 	if r.Report.WasComplete && report.State != wire.StateComplete && (report.Content == 0 || report.Content == r.CompletedContent) {
 		report.Content, report.WasComplete = r.CompletedContent, true
 	}
+	if offlineTime := time.Duration(now-r.LastSeen) * time.Second; r.hasLeft && offlineTime >= minAbsence && offlineTime < completion.Day {
+		r.absence = absence{Start: r.LastSeen, End: now}
+	}
+	r.firstSeen, r.hasLeft = cmp.Or(r.firstSeen, now), !row.Online
 	if !r.isOnline() || report.Content != r.Report.Content || r.Report.State != wire.StateDownloading || report.Progress < r.Report.Progress {
 		r.baselineTime, r.baselineProgress = now, report.Progress
 	}

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -42,7 +43,7 @@ type Summary struct {
 	OnlineCount  int            `json:"online_count"`
 	StatusCounts map[Status]int `json:"status_counts"`
 	CauseCounts  map[string]int `json:"cause_counts"`
-	// ForecastCount estimates the completions at the deadline, from the members online now.
+	// ForecastCount estimates the completions at the deadline.
 	ForecastCount int64   `json:"forecast_count"`
 	ReportedCurve []Point `json:"reported_curve"`
 	ForecastCurve []Point `json:"forecast_curve"`
@@ -66,14 +67,16 @@ func (d *Dashboard) Summarize() *Summary {
 	summary.MemberCount = max(summary.MemberCount, len(d.members))
 	summary.StatusCounts[StatusNotJoined] = summary.MemberCount - len(d.members)
 	summary.EgressCurve = append([]Point{}, d.egressCurve...)
-	for _, record := range d.members {
+	future := newEstimator(&summary.Job, summary.Now)
+	for member, record := range d.members {
 		result := assessMember(record, &summary.Job, summary.Now)
 		summary.addMember(record, result)
+		future.addMember(member, record, result)
 		memberCounts[record.source]++
 		switch {
 		case result.hasCompleted():
 			reportedTimes = append(reportedTimes, result.finishTime)
-		case result.status == StatusProbablyComplete || result.finishTime != 0:
+		case result.status == StatusProbablyComplete || result.status == StatusVerifying:
 			estimatedTimes = append(estimatedTimes, max(result.finishTime, summary.Now+1))
 		}
 	}
@@ -83,7 +86,7 @@ func (d *Dashboard) Summarize() *Summary {
 	}
 	d.mutex.Unlock()
 
-	summary.addCurves(reportedTimes, estimatedTimes)
+	summary.addCurves(slices.Concat(reportedTimes, estimatedTimes), future)
 	return summary
 }
 
@@ -105,14 +108,20 @@ func (s *Summary) addMember(record *memberRecord, result assessment) {
 	s.Live.MissedChunkCount += int64(record.Report.MissedChunkCount)
 }
 
-func (s *Summary) addCurves(reportedTimes, estimatedTimes []int64) {
-	allTimes := slices.Concat(reportedTimes, estimatedTimes)
-	slices.Sort(allTimes)
-	s.ForecastCount = countUpTo(allTimes, s.Deadline.Unix())
-	s.ReportedCurve = buildCurve(allTimes, min(s.Published.Unix(), s.Now), s.Now)
+// addCurves combines the finish times of the members that hold every piece with those that future draws.
+func (s *Summary) addCurves(knownTimes []int64, future *estimator) {
+	drawnTimes := future.drawFinishTimes()
+	slices.Sort(knownTimes)
+	slices.Sort(drawnTimes)
+	countKnown := func(limit int64) int64 { return countUpTo(knownTimes, limit) }
+	countExpected := func(limit int64) int64 {
+		return countKnown(limit) + int64(math.Round(float64(countUpTo(drawnTimes, limit))/float64(future.drawCount)))
+	}
+	s.ForecastCount = countExpected(s.Deadline.Unix())
+	s.ReportedCurve = buildCurve(countKnown, min(s.Published.Unix(), s.Now), s.Now)
 	margin := s.Deadline.Sub(s.Published) / 10
 	if end := s.Deadline.Add(max(margin, time.Second)).Unix(); end > s.Now {
-		s.ForecastCurve = buildCurve(allTimes, s.Now, end)
+		s.ForecastCurve = buildCurve(countExpected, s.Now, end)
 	}
 }
 
@@ -120,12 +129,12 @@ func countUpTo(sortedTimes []int64, limit int64) int64 {
 	return int64(sort.Search(len(sortedTimes), func(index int) bool { return sortedTimes[index] > limit }))
 }
 
-// buildCurve samples the cumulative count of sortedTimes from start to end inclusive.
-func buildCurve(sortedTimes []int64, start, end int64) []Point {
+// buildCurve samples countCompletions from start to end inclusive.
+func buildCurve(countCompletions func(limit int64) int64, start, end int64) []Point {
 	curve := make([]Point, curvePointCount)
 	for index := range curve {
 		instant := start + (end-start)*int64(index)/(curvePointCount-1)
-		curve[index] = Point{Time: instant, Value: countUpTo(sortedTimes, instant)}
+		curve[index] = Point{Time: instant, Value: countCompletions(instant)}
 	}
 	return curve
 }

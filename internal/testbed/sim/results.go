@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pollen/internal/origin/superseed"
+	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/report"
 )
 
@@ -27,6 +28,8 @@ type Progress struct {
 	// Utilization of the uplink and PartnerCount are means over the active members.
 	Utilization, PartnerCount float64
 	OriginCopies              float64
+	// ListStatusRows returns what the coordinators would tell the dashboard. It is valid during OnProgress.
+	ListStatusRows func() []wire.StatusRow
 }
 
 // String formats the snapshot as one line.
@@ -36,7 +39,7 @@ func (p Progress) String() string {
 }
 
 func (s *swarm) measureProgress() Progress {
-	progress := Progress{Time: s.now, ActiveCount: len(s.active), OriginCopies: float64(s.measurements.OriginBytes) / float64(s.parameters.PackSize)}
+	progress := Progress{ListStatusRows: s.listStatusRows, Time: s.now, ActiveCount: len(s.active), OriginCopies: float64(s.measurements.OriginBytes) / float64(s.parameters.PackSize)}
 	for index := range s.members {
 		if s.members[index].isComplete {
 			progress.CompleteCount++
@@ -47,6 +50,23 @@ func (s *swarm) measureProgress() Progress {
 		progress.PartnerCount += float64(len(m.links)) / float64(len(s.active))
 	}
 	return progress
+}
+
+func (s *swarm) listStatusRows() (rows []wire.StatusRow) {
+	for index := range s.members {
+		m := &s.members[index]
+		row := wire.StatusRow{Member: m.plan.ID(), Online: m.isOnline(), Report: wire.Report{
+			State: wire.StateDownloading, Progress: uint16(m.countHeld() * wire.FullProgress / s.pieceCount),
+			UploadRate: int64(m.plan.Upload * m.behavior.rateFactor), DownloadRate: int64(m.meanRate),
+		}}
+		if m.isComplete {
+			row.Report.State, row.Report.Progress = wire.StateComplete, wire.FullProgress
+		}
+		if m.plan.Arrival < s.now {
+			rows = append(rows, row)
+		}
+	}
+	return rows
 }
 
 func (s *swarm) recordUploads() {
