@@ -196,9 +196,14 @@ func (m *model) assistNarrowMisses() (byteCount float64) {
 	for index := range m.estimates {
 		e := &m.estimates[index]
 		isOffline := slices.ContainsFunc(e.Downtime, func(downtime scenario.Interval) bool { return downtime.Contains(m.Deadline) })
-		if cost := min(e.shortfall/assistEfficiency, maxShortfall) * m.weight; e.shortfall > 0 && e.shortfall <= maxShortfall && !isOffline && byteCount+cost <= limit {
-			byteCount, e.completion = byteCount+cost, m.Deadline
+		if e.shortfall <= 0 || e.shortfall > maxShortfall || isOffline {
+			continue
 		}
+		byteCount += min(e.shortfall/assistEfficiency, maxShortfall) * m.weight
+		if byteCount > limit {
+			return max(limit, 0) // Some of the members that e stands for use the remainder.
+		}
+		e.completion = m.Deadline
 	}
 	return byteCount
 }

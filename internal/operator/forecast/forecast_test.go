@@ -80,7 +80,7 @@ func TestAssistStaysWithinItsLimit(t *testing.T) {
 	// Each member lacks about 0.9 GB, so 480 GB completes about 530 of them if none is wasted.
 	actual := computeForAudience(t, release, `links = [{ upload = "3.16Mbit/s", share = 1.0 }]`)
 	assertNear(t, "complete share", actual.CompleteShare, 530*assistEfficiency/120_000, 0.0005)
-	assertNear(t, "assist payload in copies", actual.AssistCopies*originEfficiency, 9.5, 0.5)
+	assertNear(t, "assist payload in copies", actual.AssistCopies*originEfficiency, 10, 0.01)
 }
 
 func TestNobodyFinishesBeforeTheFirstCopy(t *testing.T) {

@@ -27,7 +27,7 @@ type Absence struct {
 func (a Absence) findNext(instant time.Time) (start, end time.Time) {
 	start = a.Start
 	if elapsed := instant.Sub(start.Add(a.Duration)); elapsed >= 0 {
-		start = start.Add((elapsed/a.Period + 1) * a.Period)
+		start = start.Add(elapsed.Truncate(a.Period) + a.Period)
 	}
 	return start, start.Add(a.Duration)
 }
