@@ -30,3 +30,5 @@ the figures below test the method, not the assumption. Simulation of 600 members
 | Seed | After 9 h | 18 h | 27 h | Outcome |
 |---|---|---|---|---|
 | 1 | 84.7% | 85.5% | 86.5% | 86.7% |
+| 2 | 85.7% | 85.7% | 86.3% | 86.8% |
+| 3 | 85.0% | 84.5% | 85.7% | 86.5% |
