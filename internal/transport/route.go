@@ -41,6 +41,8 @@ type classification struct {
 	isInconclusive bool
 	// isSequential reports a symmetric NAT whose next port is predictable.
 	isSequential bool
+	// observers are the servers that were asked for the UDP address.
+	observers []netip.AddrPort
 }
 
 // Route returns the result of the last DiscoverRoute or SetRoute.
@@ -88,8 +90,9 @@ func (e *Endpoint) classifyRoute(ctx context.Context, coordinator *Conn, otherSe
 	if source := e.findSourceAddress(netip.MustParseAddrPort(ipv6RouteProbe)); source.Is6() && isGlobal(source) {
 		route.IPv6 = netip.AddrPortFrom(source, e.address.Port())
 	}
-	observations := e.collectObservedAddresses(ctx, e.resolveObservers(ctx, coordinator.remoteAddress, otherServers))
-	details := classifyMapping(observations, route)
+	observers := e.resolveObservers(ctx, coordinator.remoteAddress, otherServers)
+	details := classifyMapping(e.collectObservedAddresses(ctx, observers), route)
+	details.observers = observers
 	if route.Reachability == wire.Punchable && isPermissive() {
 		route.Reachability = wire.Permissive
 	}

@@ -40,6 +40,9 @@ const (
 	// 30 s, as Linux does, holds at most 3,008. At 120 s the sustained rate keeps 3,840.
 	searchEntryBurst       = 2048
 	searchEntriesPerSecond = 32
+	// These replace them once the table has been full. They fit 1,024 entries that are kept for 30 s.
+	reducedEntryBurst       = 512
+	reducedEntriesPerSecond = 8
 	// firstMappedPort is the lowest port that a NAT assigns to an unprivileged socket.
 	firstMappedPort = 1024
 	// searchDialName is the TLS server name of a connection that SearchAndDial dials.
@@ -160,5 +163,23 @@ func runSearchRounds[V any](ctx context.Context, e *Endpoint, hits <-chan V, rou
 		case <-time.After(timeout):
 		}
 	}
+	e.startTask(e.checkRouterTable)
 	return hit, fmt.Errorf("no common port after %d rounds", len(roundSizes))
+}
+
+// checkRouterTable reduces the budget of entries if no server answers a new flow. A full
+// table harms every program of the household, so the reduction lasts as long as the endpoint.
+func (e *Endpoint) checkRouterTable() {
+	observers := e.location.Load().observers
+	isAnswering := func(observer netip.AddrPort) bool {
+		ctx, cancel := context.WithTimeout(e.ctx, observationTimeout)
+		defer cancel()
+		return e.observeNewFlow(ctx, observer).IsValid()
+	}
+	if len(observers) > 0 && !slices.ContainsFunc(observers, isAnswering) {
+		entries := e.searchLimits.entries
+		entries.SetLimit(reducedEntriesPerSecond)
+		entries.SetBurst(reducedEntryBurst)
+		entries.AllowN(time.Now(), int(entries.Tokens()))
+	}
 }

@@ -70,11 +70,16 @@ func (e *Endpoint) predictPort(ctx context.Context) uint16 {
 	}
 	ctx, cancel := context.WithTimeout(ctx, unlikelyAnswerTimeout)
 	defer cancel()
+	return e.observeNewFlow(ctx, current.coordinator).Port()
+}
+
+// observeNewFlow returns the address of a new socket as observer sees it, or zero if ctx ends first.
+func (e *Endpoint) observeNewFlow(ctx context.Context, observer netip.AddrPort) netip.AddrPort {
 	key := rand.Uint64()
-	group := e.newSocketGroup(current.coordinator, datagramID{kindObserve, key}, datagramID{kindObserved, key})
+	group := e.newSocketGroup(observer, datagramID{kindObserve, key}, datagramID{kindObserved, key})
 	defer group.closeExcept(nil)
 	hit, _ := repeatUntilDelivery(ctx, group.hits, func(int) error { return group.addSocket() })
-	return hit.observed.Port()
+	return hit.observed
 }
 
 // socketGroup is a set of UDP sockets that each send request to target and wait for

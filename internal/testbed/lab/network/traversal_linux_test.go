@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"pollen/internal/platform/host"
+	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/wire"
@@ -177,4 +178,18 @@ func TestMembersConnectThroughKernelNAT(t *testing.T) {
 	}
 	checkTraversal(t, [2]routerKind{cones[2], symmetric[0]})
 	checkTraversal(t, [2]routerKind{symmetric[0], symmetric[0]}, "nat.ipv6_share=1")
+}
+
+func TestFullRouterTableStopsPortSearches(t *testing.T) {
+	if !enterWithNAT(t) {
+		return
+	}
+	kinds := [2]routerKind{{"random", `port_allocation="random", table_size=64`, wire.Symmetric}, {"preserving", `port_allocation="preserving"`, wire.Punchable}}
+	pair := startRouterPair(t, kinds)
+	source, silentTarget := pair.startMember(0, 0), pair.startMember(1, 0)
+	_, err := source.SearchAndDial(t.Context(), 2, func(context.Context, uint16) (netip.AddrPort, error) { return silentTarget.Route().UDP, nil })
+	if err == nil {
+		t.Fatal("the search succeeded without probes")
+	}
+	waittest.Until(t, "the budget is empty", func() bool { return !source.CanSearchPorts() })
 }
