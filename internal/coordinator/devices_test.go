@@ -56,6 +56,7 @@ func TestOlderProcessIsToldOfTheNewerOneByEveryCoordinator(t *testing.T) {
 	for newerIndex := range 2 {
 		cluster := coordinatortest.StartCluster(t, 2)
 		older, olderResponse := registerProcess(t, cluster, 0, 0)
+		cluster.WaitForDevice(newerIndex, 1, func(record wire.DeviceRecord) bool { return record.Generation == olderResponse.Generation })
 		newer, newerResponse := registerProcess(t, cluster, newerIndex, 0)
 		pushed := receiveNext[*wire.DeviceRecord](older)
 		if generation := olderResponse.Generation; !pushed.Takeover.Replaces(generation, generation) || pushed.Generation != newerResponse.Generation {
