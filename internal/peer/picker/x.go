@@ -1,0 +1,8 @@
+package picker
+
+import (
+	"os"
+	"strconv"
+)
+
+var farAheadRatio, _ = strconv.ParseFloat(os.Getenv("K"), 64)
