@@ -133,47 +133,22 @@ func (o *FileOrder) listRemainingGroups(held *bitmap.Bitmap) []fileGroup {
 type Choice struct {
 	// Excluded contains Held and every other piece that must not be selected.
 	Held, Excluded, Offered *bitmap.Bitmap
-	// Holders are the Words of all partners' bitmaps, including Offered, and HolderPieceCount
-	// is the sum of their counts.
-	Holders          [][]uint64
-	HolderPieceCount int
-	Random           *rand.Rand
-}
-
-// isPartnerFarAhead reports whether the partner will complete, and leave, long before the others.
-func (c *Choice) isPartnerFarAhead() bool {
-	return float64(c.Offered.Count()*(len(c.Holders)-1)) > farAheadRatio*float64(c.HolderPieceCount-c.Offered.Count())
-}
-
-// maskExclusivePieces returns those of candidates, in word wordIndex, that have one holder.
-func (c *Choice) maskExclusivePieces(wordIndex int, candidates uint64) uint64 {
-	var seen uint64
-	for i := 0; i < len(c.Holders) && candidates != 0; i++ {
-		candidates &^= seen & c.Holders[i][wordIndex]
-		seen |= c.Holders[i][wordIndex]
-	}
-	return candidates
+	Random                  *rand.Rand
 }
 
 // AddEarliestFiles adds to an empty sample the candidates, for a choice of pieceCount pieces, of the
-// earliest files in order that have any. There may be fewer than pieceCount. From a partner that is
-// far ahead it first takes what no other has, since the origin would have to send that again.
-func (s *PieceSample) AddEarliestFiles(pieceCount int, order *FileOrder, choice *Choice) {
-	groups := order.listRemainingGroups(choice.Held)
-	if choice.isPartnerFarAhead() {
-		s.addEarliestGroup(groups, pieceCount, choice, true)
-	}
-	s.addEarliestGroup(groups, pieceCount, choice, false)
-}
-
-func (s *PieceSample) addEarliestGroup(groups []fileGroup, pieceCount int, choice *Choice, isExclusive bool) {
-	for i := 0; i < len(groups) && s.candidateCount == 0; i++ {
-		s.addGroup(groups[i], pieceCount, choice, isExclusive)
+// earliest files in order that have any. There may be fewer than pieceCount.
+func (s *PieceSample) AddEarliestFiles(pieceCount int, order *FileOrder, choice Choice) {
+	for _, group := range order.listRemainingGroups(choice.Held) {
+		s.addGroup(group, pieceCount, choice)
+		if s.candidateCount > 0 {
+			return
+		}
 	}
 }
 
 // addGroup adds the candidates of group until the sample is sufficient for pieceCount pieces.
-func (s *PieceSample) addGroup(group fileGroup, pieceCount int, choice *Choice, isExclusive bool) {
+func (s *PieceSample) addGroup(group fileGroup, pieceCount int, choice Choice) {
 	offered, excluded := choice.Offered.Words(), choice.Excluded.Words()
 	firstWord, lastWord := group.first/bitmap.WordBits, (group.end-1)/bitmap.WordBits
 	wordIndex, wordCount := firstWord, lastWord-firstWord+1
@@ -181,11 +156,7 @@ func (s *PieceSample) addGroup(group fileGroup, pieceCount int, choice *Choice, 
 		wordIndex += choice.Random.IntN(wordCount)
 	}
 	for range wordCount {
-		candidates := offered[wordIndex] &^ excluded[wordIndex] & bitmap.MaskRange(wordIndex, group.first, group.end)
-		if isExclusive {
-			candidates = choice.maskExclusivePieces(wordIndex, candidates)
-		}
-		if candidates != 0 {
+		if candidates := offered[wordIndex] &^ excluded[wordIndex] & bitmap.MaskRange(wordIndex, group.first, group.end); candidates != 0 {
 			s.Add(wordIndex, candidates)
 			if s.IsSufficient(pieceCount) {
 				return

@@ -230,12 +230,8 @@ func (p *Picker) updateExclusion(piece int) {
 	}
 }
 
-func (p *Picker) buildChoice(offered *bitmap.Bitmap) *Choice {
-	choice := &Choice{Held: p.heldOrSkipped, Excluded: p.excluded, Offered: offered, Holders: p.holders, Random: p.random}
-	for _, partner := range p.partners {
-		choice.HolderPieceCount += partner.Count()
-	}
-	return choice
+func (p *Picker) buildChoice(offered *bitmap.Bitmap) Choice {
+	return Choice{Held: p.heldOrSkipped, Excluded: p.excluded, Offered: offered, Random: p.random}
 }
 
 func (p *Picker) isValid(piece int) bool { return piece >= 0 && piece < p.held.Len() }

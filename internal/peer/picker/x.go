@@ -1,8 +1,0 @@
-package picker
-
-import (
-	"os"
-	"strconv"
-)
-
-var farAheadRatio, _ = strconv.ParseFloat(os.Getenv("K"), 64)
