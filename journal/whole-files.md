@@ -86,6 +86,39 @@ On households, a late member took the opening film, which everybody had, and the
 The last rule is used, but only under a published order: without one it added 0.03 copies on festival
 in each of three seeds. So ordering the whole pack still costs about 5% of stretch.
 
+The code of the rejected rows is in the commit "Try other file orders, selected by environment variables".
+
+## Results
+
+Simulated, each against `policy.piece_choice=rarest` in parentheses. Every feasible member completed in
+all of these runs, and in two or three seeds each of 12 more scenarios with faults and NAT.
+
+| Scenario | Seeds | Whole at 50%, 80% | Stretch p90 | Origin copies |
+|---|---|---|---|---|
+| `festival`, 7,500 members, 4 MiB pieces | 1 | 94%, 97% | 1.153 (1.156) | 1.108 (1.108) |
+| `households`, the same | 1 | 93%, 97% | 1.140 (1.142) | 1.498 (1.498) |
+| `festival`, 300 members, 183,106 pieces | 1 | 93%, 97% | | |
+| The same with 14 films | 1 | 81%, 94% | | |
+| `lab-200` | 16 | 81%, 94% | 1.333 (1.326) | 1.100 (1.095) |
+| `lab-200`, 80 members | 12 | 81%, 93% | 1.270 (1.271) | **1.098** (1.072) |
+| `lab-200`, 40 members | 16 | 80%, 93% | 1.239 (1.235) | **1.160** (1.063) |
+| `lab-200`, 20 members | 12 | **73%**, 91% | 1.255 (1.232) | **1.457** (1.272) |
+| `lab-200-tight` | 8 | 92%, 92% | 1.200 (1.195) | **1.253** (1.166) |
+| `nat-200-coordinators-down` | 2 | 82%, 94% | **1.650** (1.519) | **1.155** (1.093) |
+| `wan-80` | 8 | **42%**, 85% | 1.154 (1.163) | **1.192** (1.120) |
+| `cluster-100` | 1 | **2%, 2%** | 1.302 (1.284) | **24.3** (23.8) |
+
+Of all 7,500 members of `households`, 86.28% completed (86.31%). A pick among 183,106 pieces and 16
+partners takes 2.9-3.3 µs (2.6), by `BenchmarkOrderedDownload` on a busy machine.
+
+The bold figures miss the goal, and two remedies failed:
+
+- In a small swarm, the extra copies are probably pieces that fast members take with them. Taking first
+  what only a partner with 1.5 times the others' pieces holds gave 1.122 copies with 40 members, but
+  only 76% whole (commit "Try taking exclusive pieces first from a partner that is far ahead").
+- The last two scenarios have few files, of very unequal sizes. Not favoring a file above a quarter of
+  the pack gave `wan-80` 59% at half, but 75% at four fifths and 1.30 copies.
+
 ## Skipping and removing
 
 These were decided by argument, not measurement.

@@ -41,6 +41,7 @@ func TestMembersSkipAndRemoveFilesWhileTrading(t *testing.T) {
 	const film = "Low Tide/film.mp4"
 	swarm := startTestSwarm(t, 16e6, 4)
 	skipper, remover := swarm.Members[0], swarm.Members[1]
+	skipper.RemovesFiles, remover.RemovesFiles = true, true
 	swarm.startMembers(swarm.Members, "--upload-limit", "16Mbit/s")
 	swarm.waitForFileTable(skipper)
 	expectCommandOutput(t, exitFailure, "no file at or below", "files", "skip", skipper.OutputDirectory, "Night")

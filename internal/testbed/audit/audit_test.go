@@ -205,6 +205,11 @@ func TestEachCheckFindsItsPlantedViolation(t *testing.T) {
 			e.appendEvents(listStartEvents(5)...)
 		}},
 		{Integrity, "undamaged disk", func(e *evidence) { e.appendEvents(trace.Event{Kind: trace.PieceWithdrawn}) }},
+		{Integrity, "undamaged disk", func(e *evidence) { e.appendEvents(trace.Event{Kind: trace.PieceRemoved}) }},
+		{Integrity, "undamaged disk", func(e *evidence) {
+			e.run.Members[0].RemovesFiles = true
+			e.appendEvents(trace.Event{Kind: trace.PieceWithdrawn})
+		}},
 		{Integrity, "sent while not held", func(e *evidence) { e.insertAfter(trace.BlockSent, 0, e.removeEvent(trace.PieceHeld, 0)) }},
 		{Integrity, "banned honest member", func(e *evidence) { e.appendEvents(trace.Event{Kind: trace.PartnerBanned, Partner: 2}) }},
 		{PairBound, "3 pieces more", func(e *evidence) { e.deferReceipts(3, 4) }},

@@ -48,7 +48,8 @@ func (h *history) applyPieceEvent(event trace.Event) {
 		if isPack {
 			h.lastComplete = time.Time{}
 		}
-		if isPack && !h.corrupted && event.Kind == trace.PieceWithdrawn {
+		isRequested := event.Kind == trace.PieceRemoved && h.member.RemovesFiles
+		if isPack && !h.corrupted && !isRequested {
 			h.addViolation(Integrity, "lost piece %d from an undamaged disk", event.Piece)
 		}
 	case trace.Complete:

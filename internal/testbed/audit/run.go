@@ -59,6 +59,8 @@ type Member struct {
 	// identical to the source, so it may have been deleted since.
 	OutputVerified bool        `json:"output_verified"`
 	DiskFaults     []DiskFault `json:"disk_faults,omitempty"`
+	// RemovesFiles says that the test bed told the member to remove files.
+	RemovesFiles bool `json:"removes_files,omitempty"`
 	// HasRun says that the member was seen running, so it must have a trace.
 	HasRun bool `json:"has_run"`
 	// WatchingSince is the time from which the stream was on air and no fault kept

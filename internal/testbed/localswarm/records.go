@@ -21,7 +21,7 @@ func (s *Swarm) Audit(files []audit.File) (audit.Result, error) {
 	}
 	for _, member := range s.Members {
 		if member.Process != nil {
-			run.Members = append(run.Members, audit.Member{ID: member.ID, OutputDirectory: member.OutputDirectory})
+			run.Members = append(run.Members, audit.Member{ID: member.ID, OutputDirectory: member.OutputDirectory, RemovesFiles: member.RemovesFiles})
 		}
 	}
 	if err := audit.WriteRun(s.TraceDirectory(), run); err != nil {

@@ -42,6 +42,8 @@ type Member struct {
 	ID              identity.MemberID
 	InvitationPath  string
 	OutputDirectory string
+	// RemovesFiles tells Audit that the test asked the member to remove files.
+	RemovesFiles bool
 	// Process is the latest that Join started.
 	Process *Process
 }
