@@ -75,6 +75,11 @@ both balances, and an origin that served such a viewer would serve any free ride
 fewer than half of the swarm as partners, would also have hidden a viewer that stopped dialling. It now needs a logged permanent
 refusal of all pairs but one. Requiring all failed on live seed 307: with one partner, a viewer can pay only with the origin's pieces.
 
+The narrower check failed on live seed 70033, where 11 of 14 members are wiped. Two viewers with two and three partners played 14% and 34%
+of the segments. They also failed 215 times to connect to each other: only the responder could send first, and each refusal renewed
+its backoff. That refusal now leaves it free to dial, and the seed passed in one run, with 2 such refusals.
+Whether a policy could play steadily with so few partners is open.
+
 ## Wrong guesses
 
 - Most findings were expected in the swap protocol and the store's commits. Those have model tests and crash tests, and held.

@@ -10,6 +10,9 @@ import (
 // ErrExhausted reports a pair in which neither side may send first any more.
 var ErrExhausted = errors.New("write-offs have exhausted the limits of the pair")
 
+// ErrInitiatorExhausted reports a pair that can trade only if the responder asks for the session.
+var ErrInitiatorExhausted = errors.New("write-offs keep the initiator from sending the first block")
+
 // Open starts a session from the records that the two sides stated in their
 // Handshake messages, each of which must be durable before it is sent. Both sides
 // reach the same decision: to resume the recorded swaps, or to write them off if
@@ -41,7 +44,8 @@ func Open(ownStatement, partnerStatement Statement) (*Session, error) {
 }
 
 // CheckLimits returns ErrExhausted unless the write-offs leave one side enough of
-// its limits to begin a swap of pieces of pieceSize bytes. It must follow YieldFirstBlock.
+// its limits to begin a swap of pieces of pieceSize bytes. It returns ErrInitiatorExhausted
+// if only a yielding side has, and must follow YieldFirstBlock.
 func (s *Session) CheckLimits(pieceSize int) error {
 	canSendFirst := func(lostPieces, otherLostPieces uint64, credit int64) bool {
 		requiredBytes := min(pieceSize, wire.BlockSize)
@@ -50,9 +54,12 @@ func (s *Session) CheckLimits(pieceSize int) error {
 		}
 		return lostPieces < MaxBalance && credit >= int64(requiredBytes)
 	}
-	if !s.isYielding() && canSendFirst(s.lostPieces, s.partnerLostPieces, s.availableCredit()) ||
-		canSendFirst(s.partnerLostPieces, s.lostPieces, s.partnerCredit) {
+	canBegin := canSendFirst(s.lostPieces, s.partnerLostPieces, s.availableCredit())
+	if canBegin && !s.isYielding() || canSendFirst(s.partnerLostPieces, s.lostPieces, s.partnerCredit) {
 		return nil
+	}
+	if canBegin {
+		return ErrInitiatorExhausted
 	}
 	return fmt.Errorf("%w: %d and %d pieces written off, piece size %d", ErrExhausted, s.lostPieces, s.partnerLostPieces, pieceSize)
 }

@@ -323,8 +323,8 @@ func TestResponderRefusesANewPeerThatCannotSendFirst(t *testing.T) {
 		t.Fatal(err)
 	}
 	responder.YieldFirstBlock()
-	if err := responder.CheckLimits(wire.BlockSize); !errors.Is(err, ErrExhausted) {
-		t.Fatalf("actual error %v, expected ErrExhausted", err)
+	if err := responder.CheckLimits(wire.BlockSize); !errors.Is(err, ErrInitiatorExhausted) {
+		t.Fatalf("actual error %v, expected ErrInitiatorExhausted", err)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pollen/internal/peer/partners"
+	"pollen/internal/peer/swap"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/transport"
 )
@@ -79,10 +80,10 @@ func (e *Engine) shouldSkip(member identity.MemberID, swarm *swarmState) bool {
 }
 
 // recordBackoffLocked delays the next session with s.member, unless cause is a change of
-// this peer's own address.
+// this peer's own address or requires this peer to dial.
 func (e *Engine) recordBackoffLocked(now time.Time, s *session, cause error) {
 	maps.DeleteFunc(e.backoffs, func(_ identity.MemberID, entry backoff) bool { return now.After(entry.until) })
-	if e.backoffs[s.member].refuseInbound || errors.Is(cause, transport.ErrNetworkChanged) {
+	if e.backoffs[s.member].refuseInbound || errors.Is(cause, transport.ErrNetworkChanged) || errors.Is(cause, swap.ErrInitiatorExhausted) {
 		return
 	}
 	deliveredNothing := errors.Is(cause, errStalled) && s.stats.ReceivedBytes < int64(s.swarm.info.PieceSize)
