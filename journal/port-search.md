@@ -37,6 +37,32 @@ Simulated `cgnat-200`, median of seeds 1-5 with the worst in brackets. Each row 
 
 Without any NAT, seed 1 has a p90 of 1.36.
 
+## Real processes
+
+`cgnat-200` with 100 members, on five cores that other programs also used. They were 80-99% busy in the first seconds, when the members that decide p90 run, so p90 says little. One run each; the builds are cumulative and include unrelated changes. The pack has 24 MB in the first three rows and 12 MB after them, with the links scaled alike.
+
+| Build | Seed | Feasible complete | Stretch p50 / p90 | Symmetric members' p50 | Origin copies |
+|---|---|---|---|---|---|
+| Before | 1 | 76% | 1.37 / infinite | infinite | 8.69 |
+| Port search | 1 | 100% | 1.29 / 3.72 | 1.87 | 2.15 |
+| The partner rules above, and 32 entries a second instead of 16 | 1 | 100% | 1.32 / 2.29 | 1.52 | 1.26 |
+| The same at 12 MB | 1 | 100% | 1.27 / 1.76 | 1.32 | 1.64 |
+| Control: punchable instead of symmetric members | 1 | 100% | 1.23 / 1.46 | | 1.34 |
+| 2 s for a response instead of 1 | 2 | 100% | 1.26 / 1.72 | 1.41 | 1.58 |
+| Four concurrent searches instead of two, on busier cores | 1, 2 | 100% | 1.29 / 2.11, 1.34 / 2.58 | 1.37, 1.62 | 1.47, 1.76 |
+| A test for a full table, with a timeout of 0.6 s | 3, 4 | 100% | 1.38 / 2.46, 1.33 / 2.16 | 1.51, 1.48 | 2.62, 2.72 |
+| **The same with 2 s** | 3 | 100% | 1.30 / 1.89 | 1.32 | 1.52 |
+| That with two concurrent searches | 4 | 100% | 1.28 / 1.82 | 1.47 | 2.53 |
+| The same on four cores that were 97% busy throughout | 3 | 92% | 3.38 / 35 | 6.1 | 9.05 |
+
+These runs do not show whether four concurrent searches beat two. The short timeout probably took a queued uplink for a full table.
+
+Routers' peak counts were about 2,700 in the median and up to 4,700, against 50 without searches. The budget allows 3,008 in 30 s; the kernel's count probably includes expired entries. Most members use their whole budget, because a job of minutes changes partners every few seconds.
+
+### Small tables
+
+With `nat.table_size = 1024` the searches filled the tables, and ordinary dials failed too: stretch p50 1.57 and 10.95 origin copies. Reducing the budget after a full table gave 1.39 and 10.03. Everybody completed, but symmetric members could not afford enough partners, and the origin paid. That is unsolved. Fewer changes of partner, or a search within a carrier's block of ports, would be next.
+
 ## The upload quota stays
 
 It no longer applies to symmetric members, but those without UDP still need it. Simulated with the search alone, seeds 1-5: complete share and origin copies, median.

@@ -1,5 +1,7 @@
 # Members behind NAT
 
+Members behind symmetric NAT were restricted when this was measured. [Port searches](port-search.md) came later.
+
 ## Who gets the public members' upload
 
 The first real run of `nat-200` classified all 200 members correctly and almost every punch worked, yet only 4 of the 30 members behind symmetric NAT finished. The cause is conservation. They need 30 packs, the 40 public members upload 40 in total, and only about half of that reached them. Introductions favoured them, but punchable members dialled public ones too, and the public members finished and left.

@@ -30,6 +30,9 @@ func newSimCommand() *cobra.Command {
 				return err
 			}
 			for _, key := range plan.Scenario.ListEmulationKeys() {
+				if !plan.Scenario.HasLive() && (key == "nat.routers" || key == "nat.ipv6_share") {
+					continue
+				}
 				fmt.Fprintf(command.ErrOrStderr(), "warning: the simulator does not model %s; use pollen-lab run to measure its effect\n", key)
 			}
 			measurements, err := simulatePlan(command, plan, packOptions)
