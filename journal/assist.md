@@ -22,9 +22,16 @@ with perfect knowledge. The gain grows with the square root of the bytes.
 | Whole window, swap rate over 3 h, margin of 2 min | 0.21 / 0.21 / 0.35 | 41 |
 | The same with a margin of 6 min, and reserved pieces counted as missing | 0.29 / 0.48 / 0.37 | 41 |
 | The second row with stated hours | 0.35 / 0.32 / 0.37 | 45 |
-| The second row, and the origin replaces swaps that are open in the margin | 0.75 / 0.85 / 0.85 | 41 |
+| **Chosen:** the second row, and the origin replaces swaps that are open in the margin | 0.75 / 0.85 / 0.85 | 41 |
 | The same, asking only for a shortfall above 4% of the remaining swaps | 0.56 / 0.59 / 0.48 | 39 |
 | The same with 10% | 0.40 / 0.37 / 0.37 | 29 |
+| Chosen, with stated hours | 0.88 / 0.69 / 0.77 | 45 |
+| Chosen, with a margin of 1 min | 0.72 / 0.80 / 0.75 | 41 |
+| Chosen, with a margin of 6 min | 0.75 / 0.61 / 0.80 | 41 |
+| Chosen, ordering by the shortfall alone | 0.85 / 0.77 / 0.93 | 41 |
+
+The aim was 1 point, and 0.82 misses it. The rows from the fifth on are compared with runs without assist that also lack the
+replacement of open swaps; that rule alone may account for up to 0.1 points.
 
 The first guess was that more time and a better rate were enough. They made it worse. A list of every assisted member
 showed why: about a dozen ended one to three pieces short, since a piece that is reserved for a swap with a slow partner
@@ -35,7 +42,19 @@ it saved, probably because the requests then come at the end, when the budget's 
 
 What remains is spent before the first night on members that then switch off. With 45 copies that budget could not be sent
 later anyway. A small limit can, so it is released with the cube of the elapsed time: an eighth by half time. The exponent
-and the weight of 0.25 for assist already received were chosen by argument, not measured.
+was not varied. Stated hours remove that waste and yet gain nothing: members with a long night ahead then get early assist,
+and several of them would have finished without it. That is the next thing to remove.
+
+A short job with one copy of assist (5 Mbit/s ± 15%, 60 s), before and after:
+
+| Run | Complete before | After | Origin copies before | After |
+|---|---|---|---|---|
+| Simulation, 60 members, 33 MB, five seeds | 68-93%, mean 79% | 82-92%, mean 87% | | |
+| Real processes, 24 members, 31 MB, three seeds | 100 / 100 / 96% | 100 / 100 / 100% | 1.34 / 1.21 / 1.37 | 1.68 / 1.53 / 1.76 |
+
+So where nearly everybody finishes anyway, the earlier start and the larger margin use a third of a copy more of the limit.
+Half the margin gave 94% in that simulation. Its real runs were on overloaded cores, where almost nobody finished with any
+build, so the margin stays.
 
 The cap of a tenth of the pack stays. With 45 copies the largest shortfall worth serving is about 5.5%, so the cap binds
 only liars. Named members are exempt, since the operator vouches for them.
