@@ -128,4 +128,4 @@ These were decided by argument, not measurement.
 | What names a file | Its index, which a correction changes | Its path or a directory's |
 | How the command line reaches a peer | A socket, which a stopped peer lacks | A file that the peer polls |
 | Pieces shared with a neighbor | Dropping them: the neighbor could never be verified again | The removed file becomes a sparse partial file, a state that repairs, moves and corrections already handle. It frees no space on exFAT |
-| Pieces owed | Writing the swaps off, at the partner's cost | Stop offering first, and delete once the ledger owes none |
+| Pieces owed | Writing the swaps off, at the partner's cost | Stop offering first, and delete once the ledger owes none. Waiting only for unanswered requests was not enough: in one run of 20 the audit found a swap agreed for a deleted piece, since requests can cross |

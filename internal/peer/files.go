@@ -39,12 +39,14 @@ func (p *Peer) getStore() *store.Store {
 // newOwedPieceFinder returns store.Config.FindOwedPieces for the pack of header.
 func (p *Peer) newOwedPieceFinder(header *manifest.Header) store.OwedPieceFinder {
 	return func() (*bitmap.Bitmap, bool) {
+		// A partner's request may cross the announcement of a withdrawal, and be agreed.
+		hasPartners := p.CachedStatus().PartnerCount > 0
 		open, owed := p.engine.FindOpenSwaps(wire.ContentID(header.ContentID())), bitmap.New(header.PieceCount())
 		for _, piece := range open.Unacknowledged {
 			if index := piece.PackIndex(); index >= 0 && index < owed.Len() {
 				owed.Set(index)
 			}
 		}
-		return owed, len(open.Unanswered) > 0
+		return owed, hasPartners || len(open.Unanswered) > 0
 	}
 }

@@ -80,8 +80,8 @@ type Config struct {
 	OnSelection func(*Selection)
 }
 
-// OwedPieceFinder returns the pieces that partners are owed in open swaps, and whether the
-// answer to a request may still add one.
+// OwedPieceFinder returns the pieces that partners are owed in open swaps, and whether a
+// message in flight may still add one.
 type OwedPieceFinder func() (owed *bitmap.Bitmap, awaitsAnswer bool)
 
 type pieceReader interface {
