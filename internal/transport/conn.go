@@ -47,6 +47,7 @@ type Conn struct {
 	flow          *uplink.Flow // nil on a server
 
 	sendSlot semaphore // admits one write at a time
+	transmit transmitState
 
 	receiveMutex  sync.Mutex
 	reader        frameReader

@@ -28,7 +28,7 @@ func configureSocket(_, _ string, socket syscall.RawConn) error {
 // avoidBBR selects a loss-based congestion control where BBR is the default. BBR
 // paces a connection at its recent rate, and each transfer of a swap waits for the
 // other, so neither side measures a higher rate (journal/partners.md).
-// The uplink pacer keeps the queue short instead.
+// The uplink pacer keeps the queue short instead. See also adaptCongestionControl.
 func avoidBBR(descriptor int) {
 	current, _ := unix.GetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
 	if strings.HasPrefix(current, "bbr") && unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") != nil {

@@ -84,8 +84,7 @@ func (c *Conn) sendBatch(messages []wire.Message, hasBlock bool) (err error) {
 	if c.isBetweenMembers() {
 		c.fillFeedbackFrame(*buffer, record)
 	}
-	_, err = c.stream.Write(*buffer)
-	return c.translateError(err)
+	return c.translateError(c.writeToStream(*buffer))
 }
 
 // fillFeedbackFrame completes the frame at the start of write. It states the length of

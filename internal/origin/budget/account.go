@@ -27,6 +27,7 @@ type SocketCounters struct {
 	QueuedBytes       int
 	HasUnacknowledged bool
 	SegmentSize       int
+	CongestionWindow  int // in segments
 }
 
 // socketAccount is what a Limiter knows about one connection. The Limiter's mutex

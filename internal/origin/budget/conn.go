@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pollen/internal/platform/host"
+	"pollen/internal/platform/sendqueue"
 	"pollen/internal/platform/wait"
 )
 
@@ -45,12 +46,12 @@ type systemSocket struct{ *net.TCPConn }
 // meteredConn is a TCP connection whose writes wait for a Limiter.
 type meteredConn struct {
 	net.Conn
-	socket      MeasuredSocket
-	limiter     *Limiter
-	headerBytes int
-	priority    atomic.Uint32
-	segmentSize atomic.Int64
-	account     socketAccount
+	socket                        MeasuredSocket
+	limiter                       *Limiter
+	headerBytes                   int
+	priority                      atomic.Uint32
+	segmentSize, congestionWindow atomic.Int64 // from the latest SocketCounters
+	account                       socketAccount
 
 	writeDeadline   atomic.Pointer[time.Time]
 	deadlineChanged wait.Signal
@@ -114,6 +115,14 @@ func (c *meteredConn) Write(data []byte) (writtenBytes int, err error) {
 func (c *meteredConn) writePart(data []byte) (int, error) {
 	segmentSize, limit := int(c.segmentSize.Load()), computeWriteSize(c.limiter.Limits())
 	packetSize := segmentSize + c.headerBytes
+	// Unsent bytes displace tokens. If every slow connection held limit bytes, a few of
+	// them would use all of Limits.Slack, so each gets one congestion window at a time.
+	if windowSegments := int(c.congestionWindow.Load()); windowSegments > 0 && windowSegments*packetSize < limit {
+		limit = windowSegments * packetSize
+		if err := sendqueue.WaitUntilBelow(c.socket, segmentSize); err != nil {
+			return 0, err
+		}
+	}
 	if limit > packetSize {
 		limit -= limit % packetSize
 	}
@@ -211,6 +220,7 @@ func (c *meteredConn) reconcileCounters(isWriteFinished bool) SocketCounters {
 	counters := c.socket.ReadCounters(c.headerBytes)
 	if counters.SegmentSize > 0 {
 		c.segmentSize.Store(int64(counters.SegmentSize))
+		c.congestionWindow.Store(int64(counters.CongestionWindow))
 	}
 	c.limiter.applyCounters(c, counters, isWriteFinished)
 	return counters

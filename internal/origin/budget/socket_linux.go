@@ -22,6 +22,7 @@ func (s systemSocket) ReadCounters(headerBytes int) SocketCounters {
 		WireBytes:         int64(info.Bytes_sent) + int64(info.Segs_out)*int64(headerBytes),
 		AcknowledgedBytes: int64(info.Bytes_acked),
 		SegmentSize:       int(info.Snd_mss),
+		CongestionWindow:  int(info.Snd_cwnd),
 	}
 	if info.State != unix.BPF_TCP_CLOSE {
 		unsentBytes := int(info.Notsent_bytes)

@@ -122,6 +122,18 @@ func (s *tcpSocket) Write(data []byte) (writtenBytes int, err error) {
 	return writtenBytes, net.ErrClosed
 }
 
+// WaitUntilUnsentBelow implements sendqueue.Waiter.
+func (s *tcpSocket) WaitUntilUnsentBelow(byteCount int) error {
+	s.network.mutex.Lock()
+	defer s.network.mutex.Unlock()
+	for ; s.unsentBytes >= byteCount && !s.isClosed && s.failure == nil; s.writers.waitForChange() {
+		if s.writers.isExpired() {
+			return os.ErrDeadlineExceeded
+		}
+	}
+	return nil
+}
+
 func (s *tcpSocket) CloseWrite() error { return s.controlSocket(s.enqueueFIN) }
 
 func (s *tcpSocket) SetLinger(seconds int) error {
@@ -148,6 +160,7 @@ func (s *tcpSocket) ReadCounters(headerBytes int) (counters budget.SocketCounter
 			QueuedBytes:       s.unsentBytes + countPackets(s.unsentBytes)*headerBytes,
 			HasUnacknowledged: len(s.unacknowledged) > 0,
 			SegmentSize:       packetPayloadBytes,
+			CongestionWindow:  int(s.congestionWindow),
 		}
 	})
 	return counters

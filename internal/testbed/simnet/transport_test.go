@@ -149,22 +149,27 @@ func TestMembersConnectThroughEachPairOfNATs(t *testing.T) {
 	}
 }
 
+// exchangeBlocks sends blocks in both directions for duration, and returns the rate of one.
+func exchangeBlocks(t *testing.T, dialed, accepted *transport.Conn, duration time.Duration) (bytesPerSecond float64) {
+	t.Helper()
+	for _, conn := range []*transport.Conn{dialed, accepted} {
+		go func() {
+			for conn.Send(&wire.Block{Data: make([]byte, wire.BlockSize)}) == nil {
+			}
+		}()
+	}
+	go discardMessages(dialed)
+	expectError(t, "SetReadDeadline", accepted.SetReadDeadline(time.Now().Add(duration)), nil)
+	return float64(discardMessages(accepted)*wire.BlockSize) / duration.Seconds()
+}
+
 func TestPacerMeasuresTheUplink(t *testing.T) {
 	for _, kind := range []simnet.NAT{simnet.NoNAT, simnet.PortTranslating} {
 		runInNetwork(t, func(t *testing.T, network *simnet.Network) {
-			const duration, blockBytes = 30 * time.Second, 16 << 10
 			members := startMembers(t, network, kind, kind)
 			dialed, accepted, err := connectMembers(t, members)
 			expectError(t, "Connect", err, nil)
-			for _, conn := range []*transport.Conn{dialed, accepted} {
-				go func() {
-					for conn.Send(&wire.Block{Data: make([]byte, blockBytes)}) == nil {
-					}
-				}()
-			}
-			go discardMessages(dialed)
-			expectError(t, "SetReadDeadline", accepted.SetReadDeadline(time.Now().Add(duration)), nil)
-			throughput := float64(discardMessages(accepted)*blockBytes) / duration.Seconds()
+			throughput := exchangeBlocks(t, dialed, accepted, 30*time.Second)
 			expectBetween(t, "throughput over the link rate", throughput/homeLink.UplinkBytesPerSecond, 0.8, 1)
 			expectBetween(t, "Pacer.Rate over the link rate", members[0].Uplink().Rate()/homeLink.UplinkBytesPerSecond, 0.8, 1.05)
 		})

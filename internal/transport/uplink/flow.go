@@ -103,6 +103,16 @@ func (f *Flow) WriteFeedback(feedback *[FeedbackBytes]byte, record SendRecord) {
 	binary.BigEndian.PutUint32(feedback[2:], uint32(f.lastArrival.Microseconds()))
 }
 
+// MarkTransmitted reports that the latest write, of byteCount bytes, which had to wait in its socket, has
+// only now begun to leave. That wait is not queueing delay of the uplink.
+func (f *Flow) MarkTransmitted(byteCount int) {
+	f.pacer.mutex.Lock()
+	defer f.pacer.mutex.Unlock()
+	now := f.pacer.readClock()
+	latest := &f.history[f.sentCount%historyLength]
+	latest.SendRecord, latest.socketWait = f.pacer.model.requeueWrite(now, byteCount), now-latest.sent
+}
+
 // ReadFeedback handles feedback that has just arrived. Any content is acceptable.
 func (f *Flow) ReadFeedback(feedback *[FeedbackBytes]byte) {
 	f.pacer.mutex.Lock()
@@ -120,6 +130,9 @@ func (f *Flow) ReadFeedback(feedback *[FeedbackBytes]byte) {
 	if age < historyLength {
 		measured := f.history[count%historyLength]
 		measured.delay = f.base.subtractFrom(now, arrival-uint32(measured.sent.Microseconds()))
+		// socketWait is too long if its goroutine ran late, so it must not lower the base.
+		socketWait := min(measured.socketWait, measured.delay)
+		measured.sent, measured.delay = measured.sent+socketWait, measured.delay-socketWait
 		f.pacer.addSampleLocked(now, measured)
 	}
 }

@@ -14,6 +14,9 @@ const (
 	// transmission time of one.
 	blockBytes = 16 << 10
 	// The target delay grows by noiseFactor times the jitter between samples, which is capped at maxNoise.
+	// Jitter under minNoise is ignored: most of it comes from errors in the flows' base delays,
+	// which a longer queue would increase.
+	minNoise    = 25 * time.Millisecond
 	maxNoise    = 150 * time.Millisecond
 	noiseFactor = 4
 
@@ -52,6 +55,7 @@ type SendRecord struct {
 type sample struct {
 	SendRecord
 	sent, delay time.Duration
+	socketWait  time.Duration // see Flow.MarkTransmitted
 }
 
 func (s sample) computeDeparture() time.Duration { return s.sent + s.delay }
@@ -69,6 +73,7 @@ type queueModel struct {
 	confirmedRate float64 // average capacity of the periods that predicted a queue correctly
 	noise         time.Duration
 	lead          time.Duration // how much sooner recent writes departed than capacity predicts
+	emptyShare    float64       // of the recent periods that measured no queue
 	offset        int64
 	emptyAt       time.Duration
 
@@ -87,11 +92,28 @@ func (m *queueModel) enqueueWrite(now time.Duration, byteCount int) SendRecord {
 	return record
 }
 
+// requeueWrite returns the position of an enqueued write that all others have overtaken.
+func (m *queueModel) requeueWrite(now time.Duration, byteCount int) SendRecord {
+	departure := m.emptyAt - computeDuration(float64(byteCount), m.capacity)
+	return SendRecord{period: m.period, offset: m.offset - int64(byteCount), departure: max(departure, now)}
+}
+
 // computeTarget returns the predicted delay up to which writes are admitted.
 // The uplink's queue delays all samples alike. Their spread comes from CPU
 // scheduling and other paths, and sending less would not reduce it.
 func (m *queueModel) computeTarget() time.Duration {
-	return max(minTargetDelay, computeDuration(blockBytes, m.capacity), minTargetDelay/2+noiseFactor*m.noise)
+	target := max(minTargetDelay, computeDuration(blockBytes, m.capacity))
+	if m.noise < minNoise {
+		return target
+	}
+	return max(target, minTargetDelay/2+noiseFactor*m.noise)
+}
+
+// isCapacityDoubtful reports whether most recent periods measured no queue. Retransmissions
+// can resemble a queue for long enough to set a capacity that is too low.
+func (m *queueModel) isCapacityDoubtful() bool {
+	const minEmptyShare = 0.6
+	return m.capacity > 0 && m.emptyShare > minEmptyShare
 }
 
 // addSample reports whether measured ended a period.
@@ -110,6 +132,10 @@ func (m *queueModel) addSample(now time.Duration, measured sample) bool {
 	// The lower tercile ignores both slow partners and those that report no delay.
 	slices.SortFunc(m.samples, func(a, b sample) int { return cmp.Compare(a.computeError(), b.computeError()) })
 	tercile := m.samples[count/3]
+	m.emptyShare -= m.emptyShare / smoothingPeriodCount
+	if m.samples[count/2].delay < minTargetDelay/2 {
+		m.emptyShare += 1.0 / smoothingPeriodCount
+	}
 	if m.capacity == 0 {
 		m.detectQueue(tercile)
 	} else {
@@ -131,7 +157,10 @@ func (m *queueModel) updateNoise() {
 		differences = append(differences, (later.computeError() - m.samples[index].computeError()).Abs())
 	}
 	slices.Sort(differences)
-	m.noise += (min(differences[len(differences)/3], m.computeTarget()/2, maxNoise) - m.noise) / smoothingPeriodCount
+	const minStep = 10 * time.Millisecond
+	// Bounded steps follow the median of the periods, which retransmissions do not raise.
+	maxStep := max(m.noise/2, minStep)
+	m.noise += min(max(min(differences[len(differences)/3], maxNoise)-m.noise, -maxStep), maxStep) / smoothingPeriodCount
 }
 
 // detectQueue sets the first capacity, from the rate at which a queue that has

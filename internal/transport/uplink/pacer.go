@@ -58,6 +58,8 @@ const (
 	// An estimate grows by estimateGrowth when estimateReachedShare of it is in use.
 	estimateReachedShare = 0.9
 	estimateGrowth       = 1.5
+	// maxDoubtfulUtilization is reported for a capacity that is reached without a queue.
+	maxDoubtfulUtilization = 0.75
 )
 
 // Pacer is shared by all connections of a process.
@@ -116,15 +118,23 @@ func (p *Pacer) Rate() float64 {
 	return p.computeRateLocked()
 }
 
-// Utilization returns the recently used share of Rate, or 0 if Rate is 0.
+// Utilization returns the recently used share of Rate, or 0 if Rate is 0. Rate can be
+// wrong in either direction, so the presence or lasting absence of a queue overrides it.
 func (p *Pacer) Utilization() float64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.updateSendRateLocked(p.readClock(), 0)
-	if rate := p.computeRateLocked(); rate > 0 {
+	rate := p.computeRateLocked()
+	switch {
+	case rate == 0:
+		return 0
+	case p.limit == 0 && p.model.isCapacityDoubtful():
+		return min(p.sendRate/rate, maxDoubtfulUtilization)
+	case len(p.waiters) > 1 || p.model.capacity == 0 && p.model.queueStart.delay > 0:
+		return 1
+	default:
 		return min(p.sendRate/rate, 1)
 	}
-	return 0
 }
 
 // CountWaiters returns the number of connections whose next write waits for the

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package sendqueue
+
+import "syscall"
+
+func waitForSystemSocket(syscall.Conn, int) error { return nil }
