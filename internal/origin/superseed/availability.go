@@ -26,6 +26,9 @@ const (
 	// The sample interval is 1/samplesPerCopy of the time that the budget takes for one copy.
 	samplesPerCopy    = 16
 	minSampleInterval = time.Second
+	// A piece that some member may hold gets spreadIntervalCount intervals to spread. Each
+	// hop waits behind the swaps that its pair has already agreed.
+	spreadIntervalCount = 5
 )
 
 // availabilitySample finds pieces that were delivered and that the swarm cannot get,
@@ -168,7 +171,7 @@ func (s *Seeder) returnLostPieces(now time.Time) (lostCount int) {
 	isFullSample := s.isFullSample(now)
 	for piece, holderCount := range holderCounts {
 		isUnavailable := isFullSample && !slices.ContainsFunc(replies, func(reply sampleReply) bool { return reply.held.Has(piece) })
-		if (isUnavailable || int(holderCount+1)*lostHolderRatio <= median) && s.returnLostPiece(piece) {
+		if (isUnavailable || int(holderCount+1)*lostHolderRatio <= median) && s.returnLostPiece(piece, isUnavailable) {
 			lostCount++
 		}
 	}
@@ -183,11 +186,15 @@ func (s *Seeder) returnLostPieces(now time.Time) (lostCount int) {
 }
 
 // returnLostPiece has a rare piece assigned again, unless it has had no time to spread.
-func (s *Seeder) returnLostPiece(piece int) bool {
+// isUnavailable is true if no active member holds it.
+func (s *Seeder) returnLostPiece(piece int, isUnavailable bool) bool {
 	s.sample.isCurrent = false
-	assignment := s.seedQueue.lastAssignments[piece]
+	assignment, spreadTime := s.seedQueue.lastAssignments[piece], s.computeSampleInterval()
+	if !isUnavailable {
+		spreadTime *= spreadIntervalCount
+	}
 	if r := s.recipients[assignment.member]; r != nil {
-		if slices.Contains(r.outstanding, piece) || s.sample.startTime.Sub(assignment.time) < s.computeSampleInterval() {
+		if slices.Contains(r.outstanding, piece) || s.sample.startTime.Sub(assignment.time) < spreadTime {
 			return false
 		}
 		r.isDemoted = true

@@ -176,6 +176,10 @@ func TestLateCohortGetsACopyOnlyIfTheSwarmIsGone(t *testing.T) {
 // Member 1 claims to hold everything.
 func (f *seederFixture) sendHoldings(firstHeld int, density float64) (askedCount, lostCount int) {
 	f.now = f.now.Add(time.Minute)
+	return f.sendHoldingsNow(firstHeld, density)
+}
+
+func (f *seederFixture) sendHoldingsNow(firstHeld int, density float64) (askedCount, lostCount int) {
 	members := f.StartSample(f.now)
 	for _, member := range members {
 		held := f.held[member].Clone()
@@ -206,6 +210,19 @@ func TestSampleAssignsAgainExactlyThePiecesThatDidNotSpread(t *testing.T) {
 	f.sendHoldings(0, 0.6)
 	if askedCount, _ := f.sendHoldings(0, 0.6); askedCount != 0 {
 		t.Errorf("%d members were asked after an availability sample that found no loss", askedCount)
+	}
+}
+
+func TestRecentPiecesGetTimeToSpread(t *testing.T) {
+	const rareCount = 10
+	f := newSeederFixture()
+	f.addMembers(sampleSize, Demand{})
+	f.deliverAll()
+	for _, expected := range []int{0, rareCount} {
+		f.now = f.now.Add(3 * f.computeSampleInterval())
+		if askedCount, actual := f.sendHoldingsNow(rareCount, 0.6); askedCount == 0 || actual != expected {
+			t.Errorf("actual %d lost pieces after asking %d members, expected %d", actual, askedCount, expected)
+		}
 	}
 }
 
