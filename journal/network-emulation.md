@@ -23,6 +23,7 @@ Bursts follow the Gilbert model for each direction of each pair. Counted only in
 | 8 Reno | 150 ms, 1% | 0.92 | 0.94 |
 | 8 Reno | 40 ms, 0.1% | 10.6 | 11.2 |
 | 8 CUBIC | 40 ms, 1% | 2.93 | |
+| 8 CUBIC for 8 s between two machines, with their network's delay and loss | 40 ms, 1% | 3.26 | |
 
 ## Against real machines
 

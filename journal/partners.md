@@ -47,6 +47,8 @@ dropped. One more open swap and a third more partners were kept for a while, and
 With 200 members the lab's delay line appears to be the limit. With 8 queues the swarm's links were 50-75% full, against
 about 90% with 100 members. With 24 queues they were about 90% full in one run and 55-70% in two.
 
+[loss-and-distance.md](loss-and-distance.md) continues from here.
+
 ## Slow links
 
 With links scaled to 4% (200 kbit/s to 8 Mbit/s), a 3 MB pack and 120 members, on a busy machine, one run each:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pollen/internal/coordinator/match"
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
@@ -61,6 +62,9 @@ func (s *Service) runSession(ctx context.Context, address string, timeout time.D
 	positions.Go(func() { s.sendPositions(session, registration.PositionInterval) })
 	if s.publishRoute(ctx, session, registration) == nil {
 		s.setSession(session)
+		if session.isDistant() && wait.Sleep(ctx, conn.HandshakeDuration()) { // The first CandidateRequest precedes the padding.
+			s.measureUploadRate(ctx, session, registration.ProbeBytes)
+		}
 		s.sendReports(ctx, session)
 		s.setSession(nil)
 	}
@@ -98,15 +102,14 @@ func (s *Service) sendRegistration(conn *transport.Conn) (*wire.RegisterResponse
 // document that the coordinator lacks.
 func (s *Service) publishRoute(ctx context.Context, session *session, registration *wire.RegisterResponse) error {
 	route := s.config.Endpoint.DiscoverRoute(ctx, session.conn, registration.ObservedAddress, s.listServers()...)
-	probedRate := session.probeUplink(ctx, registration.ProbeBytes)
+	if !session.isDistant() {
+		s.measureUploadRate(ctx, session, registration.ProbeBytes)
+	}
 	s.mutex.Lock()
-	s.self.Route, s.self.UploadRate = route, cmp.Or(probedRate, s.self.UploadRate)
+	s.self.Route = route
 	s.addressProof = registration.AddressProof
 	s.mutex.Unlock()
-	s.config.Logger.Debug("registered with a coordinator", "reachability", route.Reachability, "probed_bytes_per_second", probedRate)
-	if probedRate > 0 && s.config.OnRateEstimate != nil {
-		s.config.OnRateEstimate(probedRate)
-	}
+	s.config.Logger.Debug("registered with a coordinator", "reachability", route.Reachability)
 	report, _ := s.describeSelf()
 	s.announcePeerInfo()
 	return session.conn.Send(append(s.documents.Snapshot().TakeNewer(&registration.Versions), &report, &wire.RouteUpdate{Route: route})...)

@@ -14,8 +14,8 @@ const (
 	// assumedQueueLength is the number of pieces that a new partner is assumed to
 	// send in the time that it takes to deliver one to this member.
 	assumedQueueLength = 4
-	// deliveryMargin is the ratio of a late delivery to the mean one.
-	deliveryMargin = 3
+	// A late delivery takes the time of marginPieceCount pieces longer than the mean one.
+	marginPieceCount = 4
 )
 
 // deliveryMeter measures how long a partner takes for each piece.
@@ -41,20 +41,27 @@ func (p *partner) estimatePieceSeconds() float64 {
 	return p.delivery.activeSeconds / (1 + float64(p.stats.ReceivedBytes)/float64(p.swarm.config.Header.PieceSize))
 }
 
-// wouldDelayCompletion reports whether the other partners can supply every missing
-// piece before p delivers one beyond its openCount open swaps. It is false for
-// the fastest partner while that has no open swap, so trading never stops.
-func (p *partner) wouldDelayCompletion(openCount int) bool {
+// wouldDelayCompletion reports whether the other partners can supply piece, which is reserved,
+// and every missing piece before p delivers one beyond its openCount open swaps. It is false
+// for the fastest partner while that has no open swap, so trading never stops.
+func (p *partner) wouldDelayCompletion(piece, openCount int) bool {
 	pieceSeconds := p.estimatePieceSeconds()
-	deliverySeconds := deliveryMargin * float64(openCount+1) * pieceSeconds
-	soonerCount := 0
+	deliverySeconds := float64(openCount+1+marginPieceCount) * pieceSeconds
+	soonerCount, hasOtherSource := 0, false
 	for _, other := range p.swarm.partners {
 		otherSeconds := other.estimatePieceSeconds()
 		if other == p || other.holdings == nil || openCount == 0 && otherSeconds >= pieceSeconds {
 			continue
 		}
-		swapCount := int(min(deliverySeconds/otherSeconds, float64(other.holdings.NeededCount()))) - other.stats.OpenCount
-		soonerCount += max(min(swapCount, other.holdings.PickableCount()), 0)
+		swapCount := int(min(deliverySeconds/otherSeconds-marginPieceCount, float64(other.holdings.NeededCount()))) - other.stats.OpenCount
+		if swapCount <= 0 {
+			continue
+		}
+		pickableCount := other.holdings.PickableCount()
+		if other.holdings.Has(piece) {
+			pickableCount, hasOtherSource = pickableCount+1, true
+		}
+		soonerCount += min(swapCount, pickableCount)
 	}
-	return soonerCount >= p.swarm.picker.MissingCount()
+	return hasOtherSource && soonerCount > p.swarm.picker.MissingCount()
 }

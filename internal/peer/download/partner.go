@@ -49,11 +49,13 @@ func (p *partner) pickPiece(now time.Time, isAnswer bool) (piece int, ok bool) {
 	if !isAnswer && p.stats.OpenCount >= min(p.holdings.NeededCount(), p.computeDepth(now)) {
 		return 0, false
 	}
-	p.isDeferred = p.wouldDelayCompletion(p.stats.OpenCount)
+	piece, ok = s.picker.Pick(p.holdings)
+	p.isDeferred = ok && p.wouldDelayCompletion(piece, p.stats.OpenCount)
 	if p.isDeferred {
+		s.picker.Release(piece)
 		return 0, false
 	}
-	return s.picker.Pick(p.holdings)
+	return piece, ok
 }
 
 // hasBacklogRoom reports whether one more piece may be added to the upload backlog.

@@ -74,6 +74,28 @@ func TestLastPiecesGoToASlowPartnerOnlyAfterTheFastOneFails(t *testing.T) {
 	}
 }
 
+func TestLastPieceOfASlowPartnerIsRequestedIfNoOtherHoldsIt(t *testing.T) {
+	download := openHolding(t, 0, 38)
+	slow := addComplementaryPartner(t, download, 1e4)
+	for index := range 2 {
+		addComplementaryPartner(t, download, 1e6)
+		download.picker.RemovePartnerPiece(download.partners[1+index].holdings, 38)
+	}
+	download.picker.RemovePartnerPiece(download.partners[0].holdings, 39)
+	piece, ok := slow.Pick(time.Now(), false)
+	if !ok || piece != 38 {
+		t.Errorf("actual pick %d, %t, expected piece 38", piece, ok)
+	}
+}
+
+func TestRoundsAreShortForTheFirstPieces(t *testing.T) {
+	for heldCount, expected := range map[int]bool{1: true, 20: false} {
+		if actual := openHolding(t, 0, heldCount).isLatencyBound(); actual != expected {
+			t.Errorf("%d pieces held: actual %t, expected %t", heldCount, actual, expected)
+		}
+	}
+}
+
 func TestMinorAnnouncementWaitsForARequestOrMoreChanges(t *testing.T) {
 	download := openHolding(t, 0, 20)
 	p := addComplementaryPartner(t, download, 0)

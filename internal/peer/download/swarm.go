@@ -17,6 +17,14 @@ import (
 // be a thousand times faster than assumed.
 const maxInitialRound = 100 * time.Millisecond
 
+// The first and last latencyBoundCount pieces, and at most 1/latencyBoundDivisor of the pack,
+// have too few open swaps to hide a round's delay. Their rounds take latencyBoundRound.
+const (
+	latencyBoundCount   = 32
+	latencyBoundDivisor = 32
+	latencyBoundRound   = 20 * time.Millisecond
+)
+
 // swarm is the trading state of a Download. Only the engine's calls and events may use it.
 type swarm struct {
 	*Download
@@ -58,17 +66,20 @@ func (s *swarm) WritePiece(piece wire.PieceID, proof, data []byte) error {
 // PlanRound implements trade.Policy.
 func (s *swarm) PlanRound(now time.Time) trade.RoundConfig {
 	s.raiseGuessedRate(now)
-	parameters := s.buildParameters()
-	s.partnerSet.SetParameters(parameters)
+	s.partnerSet.SetParameters(s.buildParameters())
 	s.updateQuota(now)
-	s.backlogLimit, s.answerBacklogLimit = parameters.BacklogLimit(), parameters.AnswerBacklogLimit()
+	s.backlogLimit, s.answerBacklogLimit = s.partnerSet.BacklogLimits()
 	for _, p := range s.partners {
 		p.updateRecord(now)
 	}
+	s.partnerSet.AdaptTarget(now, s.config.Uplink.Utilization())
 	s.partnerSet.Rotate(now, s.config.Uplink.Utilization())
 	s.isStarved = s.isTrading() && s.partnerSet.IsStarved(now, s.picker.HeldOrSkipped().Count())
 	s.publishProgress()
 	timers := s.partnerSet.Timers()
+	if s.isLatencyBound() {
+		timers.Round = min(timers.Round, latencyBoundRound)
+	}
 	s.store.SetCommitInterval(2 * timers.Round)
 	config := trade.RoundConfig{
 		RoundInterval:    timers.Round,
@@ -87,6 +98,12 @@ func (s *swarm) PlanRound(now time.Time) trade.RoundConfig {
 		config.PollInterval = timers.Stall
 	}
 	return config
+}
+
+func (s *swarm) isLatencyBound() bool {
+	held := s.picker.Held()
+	missingCount := int(s.missingBytes / int64(s.config.Header.PieceSize))
+	return s.isTrading() && min(held.Count(), missingCount) <= min(latencyBoundCount, held.Len()/latencyBoundDivisor)
 }
 
 // AddPartner implements trade.Policy.

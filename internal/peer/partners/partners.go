@@ -31,19 +31,21 @@ const (
 // Set decides which partners one member keeps for the pack, how many it
 // looks for, and when it is starved.
 type Set struct {
-	target   int
-	timers   Timers
-	partners []*Partner
+	parameters Parameters
+	target     int
+	timers     Timers
+	partners   []*Partner
 
 	// connectionDebt is the part of connectionBurst in use at debtTime.
 	connectionDebt float64
 	debtTime       time.Time
 
-	firstHeld    time.Time // when the member was first seen with a piece to trade
-	lastStarved  time.Time
-	quota        quota
-	lastRotation time.Time
-	lastTradable time.Time
+	firstHeld      time.Time // when the member was first seen with a piece to trade
+	lastStarved    time.Time
+	quota          quota
+	lastRotation   time.Time
+	lastAdaptation time.Time
+	lastTradable   time.Time
 }
 
 // Partner is a Set's record of one partner.
@@ -69,7 +71,8 @@ func NewSet(now time.Time, parameters Parameters) *Set {
 
 // SetParameters adapts the set to a changed upload or budget rate.
 func (s *Set) SetParameters(parameters Parameters) {
-	s.target, s.timers = parameters.PartnerTarget(), parameters.Timers()
+	s.parameters, s.timers = parameters, parameters.Timers()
+	s.setTarget(s.target)
 }
 
 // Timers returns the timers of the current parameters.
@@ -82,18 +85,21 @@ func (s *Set) Len() int { return len(s.partners) }
 // target, so a member that is looking for partners finds some that accept it.
 func (s *Set) HasRoom() bool { return s.countRoom() > 0 }
 
-func (s *Set) countRoom() int { return 2*s.target - len(s.partners) }
+func (s *Set) countRoom() int { return min(2*s.target, maxPartnerCount) - len(s.partners) }
 
 // CountFreeSlots returns the number of partners to look for. An idle
 // partner leaves a free slot at once, though it stays in case it gains a piece.
 func (s *Set) CountFreeSlots() int {
-	freeSlots := s.target
+	return max(0, min(s.target-s.countProductive(), s.countRoom()))
+}
+
+func (s *Set) countProductive() (partnerCount int) {
 	for _, partner := range s.partners {
 		if partner.tradable && !partner.retired {
-			freeSlots--
+			partnerCount++
 		}
 	}
-	return max(0, min(freeSlots, s.countRoom()))
+	return partnerCount
 }
 
 // CountDials returns the number of connections that a member with heldCount
@@ -104,7 +110,7 @@ func (s *Set) CountFreeSlots() int {
 func (s *Set) CountDials(now time.Time, heldCount int) int {
 	s.repayDebt(float64(now.Sub(s.debtTime)) / float64(s.timers.Idle))
 	s.debtTime = now
-	allowance := max(s.target/2-len(s.partners), 0)
+	allowance := max(s.target-(s.parameters.PartnerTarget()+1)/2-len(s.partners), 0)
 	if heldCount > 0 {
 		allowance = max(allowance, int(connectionBurst-s.connectionDebt))
 	}
@@ -143,13 +149,13 @@ func (s *Set) Observe(now time.Time, partner *Partner, tradable bool, receivedBy
 }
 
 // ShouldDrop reports whether to stop agreeing swaps with partner. A slow partner
-// is kept until its replacement has connected.
+// is kept until its replacement has connected. A lowered target drops the partners beyond the limit.
 func (s *Set) ShouldDrop(now time.Time, partner *Partner) bool {
 	if now.Sub(partner.lastTradable) >= s.timers.Idle {
 		// In a small swarm there is no replacement, and it may gain a piece.
 		return len(s.partners) > s.target
 	}
-	return partner.retired && s.CountFreeSlots() == 0
+	return partner.retired && s.CountFreeSlots() == 0 || s.countRoom() < 0 && !partner.isCostly
 }
 
 // IsStarved reports whether no swap has been possible for so long that a member with

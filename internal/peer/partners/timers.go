@@ -58,7 +58,7 @@ func (p Parameters) Timers() Timers {
 	}
 }
 
-// PartnerTarget returns the number of productive partners to keep. A pair has
+// PartnerTarget returns the least number of productive partners to keep. A pair has
 // at most two pieces in flight, so a faster link needs more pairs.
 func (p Parameters) PartnerTarget() int {
 	const minimum, maximum, ratePerExtraPartner = 8, 20, 1e6
@@ -78,10 +78,6 @@ func (p Parameters) BacklogLimit() int {
 	backlogBytes := max(cmp.Or(p.UploadRate, wire.AssumedUploadRate)*minSeconds, float64(p.PackSize)*jobShare)
 	return max(int(backlogBytes)/p.PieceSize, minPieceCount)
 }
-
-// AnswerBacklogLimit replaces BacklogLimit for a swap that the partner has proposed.
-// Members that filled all of one limit with their own requests would decline each other's.
-func (p Parameters) AnswerBacklogLimit() int { return p.BacklogLimit() * 3 / 2 }
 
 func clampSeconds(seconds float64, lower, upper time.Duration) time.Duration {
 	return max(lower, time.Duration(min(seconds, upper.Seconds())*float64(time.Second)))

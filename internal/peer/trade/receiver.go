@@ -1,6 +1,7 @@
 package trade
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -87,7 +88,9 @@ func (r *receiver) sampleAgreementDelayLocked(now time.Time) {
 	if r.proposedAt.IsZero() {
 		return
 	}
-	r.stats.AgreementDelay += (now.Sub(r.proposedAt) - r.stats.AgreementDelay) / delaySmoothing
+	delay := now.Sub(r.proposedAt)
+	previous := cmp.Or(r.stats.AgreementDelay, delay)
+	r.stats.AgreementDelay = previous + (delay-previous)/delaySmoothing
 	r.proposedAt = time.Time{}
 }
 

@@ -15,6 +15,10 @@ const (
 	// Larger writes cost less CPU but hold up the other sessions.
 	batchDuration = 25 * time.Millisecond
 	maxBatchBytes = 256 << 10
+	// A Request or Confirm waits behind the previous write, so that is also limited to
+	// pairBatchDuration at the pair's own rate, or to minPairBatchBlocks.
+	pairBatchDuration  = 250 * time.Millisecond
+	minPairBatchBlocks = 4
 
 	// A partner whose uplink is faster by expediteRatio is served first. Every
 	// block is reciprocated whoever gets it, so this costs the sender nothing,
@@ -76,6 +80,11 @@ func (s *sender) computeBlockLimit(uploadRate float64) int {
 	return min(1+int(uploadRate*batchDuration.Seconds())/wire.BlockSize, len(s.blocks))
 }
 
+func (s *sender) computePairBlockLimitLocked() int {
+	byteCount := s.stats.ReceivedBytes / int64(1+time.Since(s.created)/pairBatchDuration)
+	return max(int(min(byteCount, maxBatchBytes))/wire.BlockSize, minPairBatchBlocks)
+}
+
 // fillBatchLocked moves the outbox and the permitted blocks of one piece to the batch.
 func (s *sender) fillBatchLocked(blockLimit int) {
 	// A Request must precede the blocks of its swap, and a message ahead of the
@@ -83,7 +92,7 @@ func (s *sender) fillBatchLocked(blockLimit int) {
 	if slices.ContainsFunc(s.outbox, hasType[*wire.Request]) {
 		s.takeOutboxLocked()
 	}
-	s.takeBlocksLocked(blockLimit)
+	s.takeBlocksLocked(min(blockLimit, s.computePairBlockLimitLocked()))
 	if !s.piece.needsRead() {
 		s.takeOutboxLocked()
 	}

@@ -112,7 +112,8 @@ func (s *swarm) setMeasuredRate(m *member, bytesPerSecond float64) {
 	m.partners.SetParameters(parameters)
 	// The product agrees further swaps as others end, so those of one step come on top of its limit.
 	stepCount := int(math.Ceil(m.capacity * s.step.Seconds() / s.pieceSize))
-	m.proposalLimit, m.answerLimit = parameters.BacklogLimit()+stepCount, parameters.AnswerBacklogLimit()+stepCount
+	requestLimit, answerLimit := m.partners.BacklogLimits()
+	m.proposalLimit, m.answerLimit = requestLimit+stepCount, answerLimit+stepCount
 	// On average one round passes before a commit, and half of one before a request.
 	m.setupDelay = m.partners.Timers().Round*3/2 + 2*syncDelay
 }
