@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pollen/internal/platform/sendqueue"
+	"pollen/internal/protocol/identity"
 )
 
 const (
@@ -25,14 +26,14 @@ type transmitState struct {
 	isCongestionControlFinal bool
 }
 
-// writeToStream writes data. On a member it returns only after the first byte has left the
+// writeToStream writes data. Between members it returns only after the first byte has left the
 // connection's buffer, and reports that time to the pacer. The buffer therefore holds at
 // most two writes, and the wait for the congestion window never counts as a router queue.
 func (c *Conn) writeToStream(data []byte) error {
 	head, start := data[:c.computeHeadLength(len(data))], time.Now()
 	_, err := c.stream.Write(head)
 	tcp, isTCP := c.stream.(*tcpStream)
-	if err == nil && isTCP && c.flow != nil {
+	if err == nil && isTCP && c.waitsForTransmission(len(data)) {
 		err = sendqueue.WaitUntilBelow(tcp.socket, len(head))
 	}
 	if now := time.Now(); c.isBetweenMembers() && now.Sub(start) >= minReportedWait {
@@ -46,6 +47,12 @@ func (c *Conn) writeToStream(data []byte) error {
 		_, err = c.stream.Write(data[len(head):])
 	}
 	return err
+}
+
+// waitsForTransmission is also true for a probe's padding, so that little of it
+// precedes the member's next message to its coordinator.
+func (c *Conn) waitsForTransmission(byteCount int) bool {
+	return c.isBetweenMembers() || c.flow != nil && c.remote.Role == identity.RoleCoordinator && byteCount > smallWriteBytes
 }
 
 // computeHeadLength returns how many of byteCount bytes are written before the wait.
