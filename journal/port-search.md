@@ -54,6 +54,7 @@ Without any NAT, seed 1 has a p90 of 1.36.
 | **The same with 2 s** | 3 | 100% | 1.30 / 1.89 | 1.32 | 1.52 |
 | That with two concurrent searches | 4 | 100% | 1.28 / 1.82 | 1.47 | 2.53 |
 | The same on four cores that were 97% busy throughout | 3 | 92% | 3.38 / 35 | 6.1 | 9.05 |
+| Four concurrent searches on those cores, 82% busy | 4 | 100% | 3.64 / 9.46 | | 5.52 |
 
 These runs do not show whether four concurrent searches beat two. The short timeout probably took a queued uplink for a full table.
 
