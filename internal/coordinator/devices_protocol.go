@@ -70,23 +70,23 @@ func (s *session) isPositionFinal(cause error) bool {
 	return wasVerified && !os.IsTimeout(cause) && !errors.Is(cause, net.ErrClosed) && !errors.Is(cause, context.Canceled)
 }
 
-// sendDeviceRecords sends every record to another coordinator, and then the changes.
-func (c *Coordinator) sendDeviceRecords(ctx context.Context, conn *transport.Conn) error {
-	reader := c.devices.addReader()
-	defer c.devices.removeReader(reader)
-	var positionsSent time.Time
-	for active := true; active; active = wait.Sleep(ctx, shardUpdateInterval) {
+// sendDeviceRecords sends records to another coordinator, and then the changes that reader lists.
+func (c *Coordinator) sendDeviceRecords(ctx context.Context, conn *transport.Conn, records []wire.DeviceRecord, reader *deviceReader) error {
+	for positionsSent := time.Now(); ; {
+		for page := range slices.Chunk(records, wire.MaxDevicePageSize) {
+			if err := conn.Send(&wire.DevicePage{Records: page}); err != nil {
+				return err
+			}
+		}
+		if !wait.Sleep(ctx, shardUpdateInterval) {
+			return ctx.Err()
+		}
 		arePositionsDue := time.Since(positionsSent) >= positionReplicationFactor*computePositionInterval(c.documents.Snapshot().Catalog)
 		if arePositionsDue {
 			positionsSent = time.Now()
 		}
-		for records := range slices.Chunk(c.devices.takeRecords(reader, arePositionsDue), wire.MaxDevicePageSize) {
-			if err := conn.Send(&wire.DevicePage{Records: records}); err != nil {
-				return err
-			}
-		}
+		records = c.devices.takeRecords(reader, arePositionsDue)
 	}
-	return ctx.Err()
 }
 
 // applyDevicePage merges another coordinator's records. A member that registered

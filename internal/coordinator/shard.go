@@ -80,11 +80,17 @@ func (c *Coordinator) serveShardLink(ctx context.Context, conn *transport.Conn, 
 	c.config.Logger.Info("linked to another coordinator", "address", link.address)
 	defer c.config.Logger.Info("the link to another coordinator ended", "address", link.address)
 
+	// The other side's records can replace a position that proves a member's loss, so
+	// this side's are copied before any is received.
+	reader := c.devices.addReader()
+	defer c.devices.removeReader(reader)
+	initialRecords := c.devices.takeRecords(reader, true)
+
 	group, ctx := errgroup.WithContext(ctx)
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	group.Go(func() error { return c.receiveShardMessages(conn, link) })
 	group.Go(func() error { return c.sendShardUpdates(ctx, conn, subscription.Versions) })
-	group.Go(func() error { return c.sendDeviceRecords(ctx, conn) })
+	group.Go(func() error { return c.sendDeviceRecords(ctx, conn, initialRecords, reader) })
 	if subscription.IncludeStatuses {
 		group.Go(func() error {
 			return c.streamStatuses(ctx, func(rows []wire.StatusRow) error {
