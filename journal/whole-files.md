@@ -111,12 +111,24 @@ all of these runs, and in two or three seeds each of 12 more scenarios with faul
 Of all 7,500 members of `households`, 86.28% completed (86.31%). A pick among 183,106 pieces and 16
 partners takes 2.9-3.3 µs (2.6), by `BenchmarkOrderedDownload` on a busy machine.
 
+With real processes, alternating with the preceding build (in parentheses): `lab-200` with 40% of the
+uplinks at 5 Mbit/s, 40% at 10 and 20% at 20, on two or four cores of a busy machine. Every member
+completed, with no violation. The last pair was short of CPU, so its stretch and copies mean little.
+
+| Members, seed | Whole at 50%, 80% | Stretch p90 | Origin copies |
+|---|---|---|---|
+| 50, 1 | 76%, 92% (10%, 23%) | 1.146 (1.172) | **1.136** (1.093) |
+| 50, 2 | 75%, 92% (10%, 21%) | 1.134 (1.158) | **1.203** (1.088) |
+| 100, 1 | 79%, 93% (10%, 22%) | 1.94 (2.44) | 1.157 (1.267) |
+
+Two overloaded runs of 40 members with the default links gave 77% and **72%** at half.
+
 The bold figures miss the goal, and two remedies failed:
 
 - In a small swarm, the extra copies are probably pieces that fast members take with them. Taking first
   what only a partner with 1.5 times the others' pieces holds gave 1.122 copies with 40 members, but
   only 76% whole (commit "Try taking exclusive pieces first from a partner that is far ahead").
-- The last two scenarios have few files, of very unequal sizes. Not favoring a file above a quarter of
+- `wan-80` and `cluster-100` have few files, of very unequal sizes. Not favoring a file above a quarter of
   the pack gave `wan-80` 59% at half, but 75% at four fifths and 1.30 copies.
 
 ## Skipping and removing
