@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"pollen/internal/coordinator/coordinatortest"
 	"pollen/internal/protocol/wire"
@@ -57,12 +58,22 @@ func TestOlderProcessIsToldOfTheNewerOneByEveryCoordinator(t *testing.T) {
 		cluster := coordinatortest.StartCluster(t, 2)
 		older, olderResponse := registerProcess(t, cluster, 0, 0)
 		cluster.WaitForDevice(newerIndex, 1, func(record wire.DeviceRecord) bool { return record.Generation == olderResponse.Generation })
+		takeoverTime := time.Now()
 		newer, newerResponse := registerProcess(t, cluster, newerIndex, 0)
 		pushed := receiveNext[*wire.DeviceRecord](older)
 		if generation := olderResponse.Generation; !pushed.Takeover.Replaces(generation, generation) || pushed.Generation != newerResponse.Generation {
 			t.Errorf("coordinator %d: actual %+v, expected that generation %d replaces %d", newerIndex, pushed, newerResponse.Generation, generation)
 		}
 		newer.requestCandidates(packContent)
+
+		returning, refusal := registerProcess(t, cluster, newerIndex, olderResponse.Generation)
+		if time.Since(takeoverTime) >= 2*time.Second {
+			t.Skip("the takeover expired before the older process registered again")
+		}
+		if expected := newerResponse.Generation; expected <= refusal.Generation || refusal.Device.Generation != expected {
+			t.Errorf("coordinator %d: actual %+v, expected a refusal for generation %d", newerIndex, refusal, expected)
+		}
+		returning.expectDisconnection()
 	}
 }
 

@@ -1,8 +1,10 @@
 package match
 
 import (
+	"math"
 	"math/rand/v2"
 	"net/netip"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -62,13 +64,15 @@ func TestMatcherMixesTheClassesThatTheRequesterCanReach(t *testing.T) {
 		{Reachability: wire.Restricted, IPv6: ipv6},
 	}
 	matcher := NewMatcher(Config{}, rand.New(rand.NewPCG(1, 2)))
-	for index := range 100 * len(routes) {
+	// The matcher scans on from an ineligible member, so a periodic order would favor one class.
+	for _, index := range rand.New(rand.NewPCG(3, 4)).Perm(100 * len(routes)) {
 		matcher.Put(wire.Contact{Member: identity.MemberID(index + 1), Route: routes[index%len(routes)]})
 	}
 	for requester, expected := range []string{"111111", "111110", "111000", "111000", "111010", "100000"} {
 		for candidate, route := range routes {
 			actual := measureCandidateShare(matcher, wire.Contact{Route: routes[requester]}, func(c wire.Contact) bool { return c.Route == route })
-			if isExpected := expected[candidate] == '1'; (isExpected && actual < 0.1) || (!isExpected && actual > 0) {
+			equalShare := 1 / float64(strings.Count(expected, "1"))
+			if isExpected := expected[candidate] == '1'; (isExpected && math.Abs(actual-equalShare) > 0.05) || (!isExpected && actual > 0) {
 				t.Errorf("requester %+v: share of %+v = %.3f", routes[requester], route, actual)
 			}
 		}

@@ -234,6 +234,9 @@ func TestAssistCompletesNarrowMisses(t *testing.T) {
 	var meanShare report.Figure
 	for seed := 1; seed <= seedCount; seed++ {
 		assisted, _ := runSimulation(t, members, pack, budget, "origin.assist=true", fmt.Sprint("seed=", seed))
+		if seed == 1 {
+			assertBetween(t, "complete share with assist", assisted.CompleteShare, 0.9, 1)
+		}
 		meanShare += assisted.CompleteShare / seedCount
 	}
 	assertBetween(t, "mean complete share with assist", meanShare, 0.9, 1)

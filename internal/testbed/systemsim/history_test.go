@@ -12,7 +12,7 @@ import (
 
 const fixedSeedCount = 96
 
-var shortSeedCount uint64 = 8
+const shortSeedCount = 8
 
 var (
 	selectedSeed     = flag.Uint64("seed", 0, "run only the history of this seed")

@@ -8,9 +8,8 @@ import (
 )
 
 // TestMain uses one core. In Go 1.26 all timers of a bubble share one context of the race
-// detector, which crashes if two threads use it at once. A history also takes ten times as long.
+// detector, which crashes if two threads use it at once.
 func TestMain(m *testing.M) {
 	runtime.GOMAXPROCS(1)
-	shortSeedCount = 2
 	m.Run()
 }
