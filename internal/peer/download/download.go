@@ -37,6 +37,7 @@ type Uplink interface {
 type Engine interface {
 	Submit(event func())
 	Wake()
+	IsOverloaded() bool
 }
 
 // Config holds a Download's dependencies. Trace may be nil.

@@ -24,6 +24,7 @@ import (
 type inlineEngine struct{}
 
 func (inlineEngine) Submit(event func()) { event() }
+func (inlineEngine) IsOverloaded() bool  { return false }
 func (inlineEngine) Wake()               {}
 
 type fixedUplink float64

@@ -72,7 +72,7 @@ func (s *swarm) PlanRound(now time.Time) trade.RoundConfig {
 	for _, p := range s.partners {
 		p.updateRecord(now)
 	}
-	s.partnerSet.AdaptTarget(now, s.config.Uplink.Utilization())
+	s.partnerSet.AdaptTarget(now, s.readBottleneckUtilization())
 	s.partnerSet.Rotate(now, s.config.Uplink.Utilization())
 	s.isStarved = s.isTrading() && s.partnerSet.IsStarved(now, s.picker.HeldOrSkipped().Count())
 	s.publishProgress()
@@ -98,6 +98,14 @@ func (s *swarm) PlanRound(now time.Time) trade.RoundConfig {
 		config.PollInterval = timers.Stall
 	}
 	return config
+}
+
+// readBottleneckUtilization is 1 on an overloaded CPU, to which more partners would only add.
+func (s *swarm) readBottleneckUtilization() float64 {
+	if s.config.Engine.IsOverloaded() {
+		return 1
+	}
+	return s.config.Uplink.Utilization()
 }
 
 func (s *swarm) isLatencyBound() bool {

@@ -22,6 +22,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pollen/internal/platform/trace"
@@ -87,9 +88,10 @@ type Config struct {
 // Engine trades the pieces of its swarms with other members.
 type Engine struct {
 	config     Config
-	wake       wait.Signal // starts a round once the round interval has passed
-	swarmAdded wait.Signal // starts a round at once
-	roundEnded wait.Signal // wakes the committer
+	wake       wait.Signal  // starts a round once the round interval has passed
+	swarmAdded wait.Signal  // starts a round at once
+	roundEnded wait.Signal  // wakes the committer
+	timerDelay atomic.Int64 // mean, in nanoseconds
 
 	eventMutex     sync.Mutex // no other mutex is taken while it is held
 	events         []func()

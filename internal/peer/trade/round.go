@@ -16,6 +16,12 @@ import (
 // idleInterval separates the rounds of an engine without swarms.
 const idleInterval = time.Minute
 
+// The process is overloaded while its last timerDelaySmoothing timers were on average overloadTimerDelay late.
+const (
+	overloadTimerDelay  = 10 * time.Millisecond
+	timerDelaySmoothing = 8
+)
+
 // Run applies events, runs rounds and connects to partners until ctx is done. It
 // returns once the sessions that it opened have ended.
 func (e *Engine) Run(ctx context.Context) {
@@ -30,9 +36,19 @@ func (e *Engine) Run(ctx context.Context) {
 		e.roundEnded.Notify()
 		dueTime = now.Add(max(minInterval, maxInterval))
 		e.applyEventsUntil(ctx, timer, now.Add(minInterval), e.swarmAdded)
+		e.recordTimerDelay(time.Since(now) - minInterval)
 		e.applyEventsUntil(ctx, timer, dueTime, e.wake)
 	}
 }
+
+// recordTimerDelay adds the lateness of one timer to the mean. Only Run calls it.
+func (e *Engine) recordTimerDelay(delay time.Duration) {
+	sample := min(max(delay, 0), timerDelaySmoothing*overloadTimerDelay/2) // One pause is no overload.
+	e.timerDelay.Add((int64(sample) - e.timerDelay.Load()) / timerDelaySmoothing)
+}
+
+// IsOverloaded reports whether the process waits for the CPU. It never blocks.
+func (e *Engine) IsOverloaded() bool { return time.Duration(e.timerDelay.Load()) > overloadTimerDelay }
 
 // applyEventsUntil applies submitted events until deadline or a notification of wake.
 func (e *Engine) applyEventsUntil(ctx context.Context, timer *time.Timer, deadline time.Time, wake wait.Signal) {

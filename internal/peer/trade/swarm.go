@@ -66,7 +66,7 @@ type BlockVerifier interface {
 
 // Policy makes a swarm's decisions. The engine owns its state and that of every Partner:
 // it calls their methods and the submitted events one at a time, so they need no lock. A
-// method must not block, and may call no engine method but Wake and Submit.
+// method must not block, and may call no engine method but Wake, Submit and IsOverloaded.
 type Policy interface {
 	// RoundConfig is called at the start of every round.
 	PlanRound(now time.Time) RoundConfig
