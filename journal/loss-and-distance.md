@@ -58,3 +58,25 @@ partners with one open swap each for the last five pieces per partner.
 Not built: several connections for one pair, which gain only in a swarm too small for 64 partners; another congestion control
 for QUIC, where quic-go offers only NewReno and Prague; and matching by round trip, which these scenarios cannot measure because all
 their paths are equal.
+
+## An overloaded CPU
+
+A member that waits for the CPU never fills its uplink either. In a local `lab-200` with saturated cores, the 50 Mbit/s class met
+76-78 partners against 41-44 before, and its median stretch rose from 1.25-1.28 to 1.37-1.44. The target now falls while the engine's
+timers are 10 ms late on average. One further pair of runs gave 37 partners for both, and 1.45 against 1.55 before.
+
+## Result
+
+Seeds 101 to 105, none used for tuning, on 40 machines. Only `wan-80`'s seed 104 had the overload rule.
+
+| | 101 | 102 | 103 | 104 | 105 |
+|---|---|---|---|---|---|
+| `wan-80`, stretch p50 / p90 | 1.108 / 1.217 | 1.100 / 1.284 | 1.103 / 1.292 | 1.095 / 1.252 | 1.107 / 1.354 |
+| `lab-200` at 150 ms | 1.160 / 1.602 | 1.157 / 1.666 | 1.167 / 1.602 | 1.161 / 1.716 | 1.162 / 1.551 |
+
+Both classes that set p90 use about 90% of their link in mid-download. At 150 ms that begins only after 8 s, and in both
+scenarios the last 1% takes 2 to 3 s.
+
+`lab-200`'s seed 101 took 1.41 copies of payload from the origin, against 1.02-1.03 for the others. In the simulator that seed costs 1.66
+copies with the file-by-file piece order and 1.09 with rarest first, and 2.07 and 1.17 without the longer time to spread. The
+origin's test for a lost piece compares it with the median piece, which probably misjudges files that members fetch late.
