@@ -193,6 +193,8 @@ func TestOnlyTheFeedAnnouncesAStream(t *testing.T) {
 func TestRegistrationProbesTheUplink(t *testing.T) {
 	t.Parallel()
 	member := startAfterPublishing(t, coordinatortest.StartCluster(t, 1))
+	// After a slow handshake, the probe follows the registration.
+	coordinatortest.WaitUntil(t, "the probe has a result", func() bool { return member.rateEstimate.Load() > 0 })
 	if report, _ := member.describeSelf(); report.UploadRate <= 0 || report.UploadRate != member.rateEstimate.Load() {
 		t.Errorf("reported rate = %d, expected the positive estimate %d", report.UploadRate, member.rateEstimate.Load())
 	}
