@@ -21,7 +21,8 @@ const (
 // PromisedCompleteShare is the share of members in the completion promise.
 const PromisedCompleteShare = 0.9
 
-const maxExamplesPerRule = 3
+// maxExamplesPerRule is high enough that one check of a rule rarely hides the others in a small swarm.
+const maxExamplesPerRule = 16
 
 // Violations counts the violations of one rule and describes the first few.
 type Violations struct {
