@@ -3,19 +3,9 @@
 package transport
 
 import (
-	"math"
 	"net"
 	"syscall"
 )
-
-// getDescriptorLimit returns how many descriptors the process may open.
-func getDescriptorLimit() int {
-	var limit syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
-		return math.MaxInt32
-	}
-	return int(min(limit.Cur, math.MaxInt32))
-}
 
 // countLowerDescriptors returns how many descriptors, at least, the whole process had
 // open before socket. POSIX assigns the lowest free number.

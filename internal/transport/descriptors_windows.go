@@ -1,12 +1,6 @@
 package transport
 
-import (
-	"math"
-	"net"
-)
+import "net"
 
-// Windows has no limit on handles that Limits could reach.
-
-func getDescriptorLimit() int { return math.MaxInt32 }
-
+// countLowerDescriptors returns 0, because Windows has no limit on handles that Limits could reach.
 func countLowerDescriptors(net.Conn) int { return 0 }

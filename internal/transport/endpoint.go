@@ -23,6 +23,7 @@ import (
 	"github.com/quic-go/quic-go"
 	"golang.org/x/time/rate"
 
+	"pollen/internal/platform/disk"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
@@ -105,7 +106,7 @@ func Listen(config Config) (*Endpoint, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen on %q: %w", config.Address, err)
 	}
-	descriptorLimit := getDescriptorLimit()
+	descriptorLimit := disk.DescriptorLimit()
 	config.Limits = config.Limits.applyDefaults(config.Identity.Role(), descriptorLimit)
 	e := &Endpoint{
 		config:         config,

@@ -16,7 +16,7 @@ const (
 // LimitOpenFiles lowers count, the number of files that one task would keep open, to
 // its share of the process's descriptor limit. That share is at least 1.
 func LimitOpenFiles(count int) int {
-	return min(count, max(1, (getDescriptorLimit()-reservedDescriptorCount)/descriptorShareDivisor))
+	return min(count, max(1, (DescriptorLimit()-reservedDescriptorCount)/descriptorShareDivisor))
 }
 
 // OpenFileLimiter makes concurrent users of files wait for their share of the

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// getDescriptorLimit returns the soft limit, which the Go runtime has raised to the hard one.
-func getDescriptorLimit() int {
+// DescriptorLimit returns the soft limit, which the Go runtime has raised to the hard one.
+func DescriptorLimit() int {
 	var limit unix.Rlimit
 	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
 		return math.MaxInt32
