@@ -19,9 +19,9 @@ import (
 
 const (
 	// Version numbers the wire format. Nodes of different versions exchange no frames.
-	Version = 2
+	Version = 3
 	// Protocol is the ALPN name of Version.
-	Protocol = "pollen/2"
+	Protocol = "pollen/3"
 )
 
 // ContentID identifies one version of a pack or one live stream.
