@@ -23,13 +23,18 @@ const fetchTimeout = 10 * time.Second
 type fetcher struct {
 	source    location
 	client    *http.Client
-	transport *http.Transport
+	transport http.RoundTripper
 }
 
-func newFetcher(source location) fetcher {
+func newHTTPTransport() *http.Transport {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.DialContext = dial.Dialer{}.DialContext
+	return transport
+}
+
+func newFetcher(source location, transport http.RoundTripper) fetcher {
 	jar, _ := cookiejar.New(nil) // It never fails.
-	f := fetcher{source: source, transport: http.DefaultTransport.(*http.Transport).Clone()}
-	f.transport.DialContext = dial.Dialer{}.DialContext
+	f := fetcher{source: source, transport: transport}
 	f.client = &http.Client{Jar: jar, Timeout: fetchTimeout, Transport: f}
 	return f
 }

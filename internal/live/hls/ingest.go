@@ -1,7 +1,6 @@
 package hls
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -14,10 +13,8 @@ import (
 )
 
 const (
+	// pollInterval applies to a playlist file, and to retries of a segment.
 	pollInterval = 100 * time.Millisecond
-	// maxBacklog is the number of segments taken from a playlist that does not
-	// continue the previous one. More would add their duration to the latency.
-	maxBacklog = 3
 	// stallDurations segment durations without a segment mean that the encoder has stopped.
 	stallDurations = 2
 )
@@ -53,14 +50,18 @@ type Ingest struct {
 	followed      location
 	followedUntil time.Time
 	// The latest playlist, and the index of its first entry not yet read.
-	playlist  *loadedPlaylist
-	nextIndex int
+	playlist     *loadedPlaylist
+	nextIndex    int
+	nextReloadAt time.Time
+	divergence   *divergence // nil unless the last reload was ignored as stale
 
-	// lastMedia is the content of the segment before nextIndex, or nil if unknown.
-	lastMedia       []byte
+	// lastHash is that of the segment before nextIndex, or zero if unknown.
+	lastHash        mediaHash
+	lastReadAt      time.Time
+	knownHashes     []mediaHash // oldest first
 	isDiscontinuous bool
 	hasStarted      bool // a segment has been returned
-	isSilent        bool
+	lastFormat      format
 	lastFailure     string
 }
 
@@ -72,13 +73,20 @@ func OpenIngest(ctx context.Context, config IngestConfig) (*Ingest, error) {
 	if err != nil {
 		return nil, err
 	}
-	i := &Ingest{config: config, finder: playlistFinder{fetcher: newFetcher(source)}, playlist: &loadedPlaylist{}}
+	return openIngest(ctx, config, newFetcher(source, newHTTPTransport()))
+}
+
+func openIngest(ctx context.Context, config IngestConfig, source fetcher) (*Ingest, error) {
+	i := &Ingest{config: config, finder: playlistFinder{fetcher: source}, playlist: &loadedPlaylist{}}
 	if err := i.pollPlaylist(ctx); err != nil {
 		return nil, err
 	}
 	if count := len(i.playlist.entries); count > 0 {
 		i.nextIndex, i.playlist.isEnded = count, false
-		i.lastMedia, _, _ = i.readResource(ctx, i.playlist.entries[count-1].media) // It stays unknown on failure.
+		for _, entry := range i.playlist.entries[max(0, count-maxBacklog):] {
+			media, _, _ := i.readResource(ctx, i.playlist, entry.media) // It stays unknown on failure.
+			i.recordMedia(media)
+		}
 	}
 	return i, nil
 }
@@ -104,7 +112,7 @@ func (i *Ingest) ReadSegment(ctx context.Context) (Segment, bool, error) {
 		if i.playlist.isEnded {
 			return Segment{}, false, nil
 		}
-		if !wait.Sleep(ctx, pollInterval) {
+		if !wait.Sleep(ctx, time.Until(i.nextReloadAt)) {
 			return Segment{}, false, ctx.Err()
 		}
 		if err := i.pollPlaylist(ctx); err != nil {
@@ -135,50 +143,15 @@ func (i *Ingest) pollPlaylist(ctx context.Context) error {
 	return nil
 }
 
-func (i *Ingest) reloadPlaylist(ctx context.Context) error {
-	if time.Now().After(i.followedUntil) {
-		followed, err := i.finder.findMediaPlaylist(ctx, i.config.Rate)
-		if err != nil {
-			return err
-		}
-		i.followed, i.followedUntil = followed, time.Now().Add(i.config.SegmentDuration/4)
-	}
-	playlist, err := i.finder.loadPlaylist(ctx, i.followed)
-	if err != nil || len(playlist.entries) == 0 || bytes.Equal(playlist.text, i.playlist.text) {
-		return err
-	}
-	previous := i.playlist
-	// A sequence that went back or skipped ahead gives an index beyond the entries.
-	nextIndex := previous.firstSequence + uint64(i.nextIndex) - playlist.firstSequence
-	i.playlist = playlist
-	if isFirst := len(previous.entries) == 0; isFirst || !i.isContinuation(ctx, nextIndex) {
-		i.nextIndex, i.lastMedia, i.isDiscontinuous = max(0, len(playlist.entries)-maxBacklog), nil, !isFirst
-	} else {
-		i.nextIndex = int(nextIndex)
-	}
-	return nil
-}
-
-// isContinuation reports whether the entry before nextIndex is the last one read.
-func (i *Ingest) isContinuation(ctx context.Context, nextIndex uint64) bool {
-	if nextIndex > uint64(len(i.playlist.entries)) {
-		return false
-	}
-	if nextIndex == 0 || i.lastMedia == nil {
-		return true
-	}
-	media, _, err := i.readResource(ctx, i.playlist.entries[nextIndex-1].media)
-	return err != nil || bytes.Equal(media, i.lastMedia)
-}
-
 func (i *Ingest) takeSegment(ctx context.Context) (Segment, error) {
 	entry := i.playlist.entries[i.nextIndex]
 	segment, err := i.readEntryWithRetry(ctx, entry)
 	if err == nil {
-		err = i.checkAudio(segment.detectFormat())
+		err = i.checkTracks(segment.detectFormat())
 	}
 	segment.IsDiscontinuity = entry.isDiscontinuity || i.isDiscontinuous
-	i.nextIndex, i.lastMedia, i.isDiscontinuous = i.nextIndex+1, segment.Media, err != nil
+	i.nextIndex, i.isDiscontinuous = i.nextIndex+1, err != nil
+	i.recordMedia(segment.Media)
 	if err == nil {
 		i.hasStarted, i.followedUntil = true, time.Now().Add(i.getStallTimeout())
 	}
@@ -205,9 +178,9 @@ func (i *Ingest) readEntryWithRetry(ctx context.Context, entry playlistEntry) (S
 func (i *Ingest) readEntry(ctx context.Context, entry playlistEntry) (segment Segment, err error) {
 	var isMediaForeign, isInitForeign bool
 	segment.Duration, segment.TargetDuration = entry.duration, i.playlist.targetDuration
-	segment.Media, isMediaForeign, err = i.readResource(ctx, entry.media)
+	segment.Media, isMediaForeign, err = i.readResource(ctx, i.playlist, entry.media)
 	if err == nil && entry.initSection.uri != "" {
-		segment.InitSection, isInitForeign, err = i.readResource(ctx, entry.initSection)
+		segment.InitSection, isInitForeign, err = i.readResource(ctx, i.playlist, entry.initSection)
 	}
 	// Otherwise a playlist could have any page that this machine can reach sent to every viewer.
 	if err == nil && (isMediaForeign || isInitForeign) && !segment.isMedia() {
@@ -217,27 +190,30 @@ func (i *Ingest) readEntry(ctx context.Context, entry playlistEntry) (segment Se
 }
 
 // readResource also reports whether the data came from another server than the playlist.
-func (i *Ingest) readResource(ctx context.Context, resource reference) (data []byte, isForeign bool, err error) {
-	target, err := i.playlist.base.resolveReference(resource.uri)
+func (i *Ingest) readResource(ctx context.Context, playlist *loadedPlaylist, resource reference) (data []byte, isForeign bool, err error) {
+	target, err := playlist.base.resolveReference(resource.uri)
 	if err == nil {
 		data, target, err = i.finder.readContents(ctx, target, resource.byteRange, wire.MaxLiveChunkSize)
 	}
 	if err != nil {
 		return nil, false, err
 	}
-	return data, !target.isSameServer(i.playlist.base), nil
+	return data, !target.isSameServer(playlist.base), nil
 }
 
-// checkAudio refuses a first segment without audio. Once the audience is watching, a
+// checkTracks refuses a first segment without audio. Once the audience is watching, a
 // silent picture is better than none, so it only warns.
-func (i *Ingest) checkAudio(detected format) error {
-	wasSilent := i.isSilent
-	i.isSilent = detected.hasVideo && !detected.hasAudio && !i.config.AllowSilent
-	if i.isSilent && !i.hasStarted {
+func (i *Ingest) checkTracks(detected format) error {
+	isSilent := detected.hasVideo && !detected.hasAudio && !i.config.AllowSilent
+	switch {
+	case isSilent && !i.hasStarted:
 		return fmt.Errorf("%w: %w", ErrUnsupported, errNoAudio)
-	}
-	if i.isSilent && !wasSilent {
+	case detected == i.lastFormat:
+	case isSilent:
 		i.config.Logger.Warn("viewers have lost the sound", "cause", errNoAudio)
+	case detected.hasAudio && !detected.hasVideo && (i.finder.expectsVideo || i.lastFormat.hasVideo):
+		i.config.Logger.Warn("viewers get no picture, because the segments have no video track; check the encoder and its playlist")
 	}
+	i.lastFormat = detected
 	return nil
 }

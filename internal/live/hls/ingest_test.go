@@ -127,6 +127,7 @@ func TestEncoderRestartReusesFileNames(t *testing.T) {
 }
 
 func TestIngestSkipsOldAndMissingSegmentsOverHTTP(t *testing.T) {
+	t.Parallel()
 	encoder := &testEncoder{T: t, directory: t.TempDir()}
 	server := httptest.NewServer(http.FileServer(http.Dir(encoder.directory)))
 	defer server.Close()
@@ -175,7 +176,11 @@ func TestOrdinaryPlaylistsAreFollowed(t *testing.T) {
 		"changing init section":  {"#EXT-X-MAP:URI=\"b 1%.ts\"\n#EXTINF:4,\na.ts\n#EXT-X-MAP:URI=\"b 1%.ts\",BYTERANGE=\"1@2\"\n#EXTINF:4,\na.ts\n", "defabc fabc"},
 		"long history":           {strings.Repeat("#EXTINF:4,\na.ts\n", 900), "abc abc abc"},
 		"one variant":            {"#EXT-X-STREAM-INF:BANDWIDTH=1\nhigh/live.m3u8\n", "high"},
-		"three variants":         {variants, "high"},
+		"audio-only variant": {"#EXT-X-STREAM-INF:BANDWIDTH=140800,CODECS=\"mp4a.40.2\"\naudio.m3u8\n" +
+			"#EXT-X-STREAM-INF:BANDWIDTH=6740800,CODECS=\"mp4a.40.2,avc1.42c01e\"\nhigh/live.m3u8\n", "high"},
+		"mean below the peak": {"#EXT-X-STREAM-INF:BANDWIDTH=5000000\nhighest.m3u8\n" +
+			"#EXT-X-STREAM-INF:BANDWIDTH=6600000,AVERAGE-BANDWIDTH=2900000\nhigh/live.m3u8\n", "high"},
+		"three variants": {variants, "high"},
 	} {
 		runEncoder(t, func(e *testEncoder) {
 			e.writeFile("a.ts", "abc")

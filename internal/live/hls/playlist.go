@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -9,7 +10,10 @@ import (
 	"time"
 )
 
-var attributePattern = regexp.MustCompile(`([A-Z0-9-]+)=(?:"([^"]*)"|([^,]*))`)
+var (
+	attributePattern   = regexp.MustCompile(`([A-Z0-9-]+)=(?:"([^"]*)"|([^,]*))`)
+	audioCodecsPattern = regexp.MustCompile(`(?i)^(\s*(mp4a|ac-3|ec-3|ac-4|opus|flac|alac|mp3)[^,]*,?)+$`)
+)
 
 // sourcePlaylist is an encoder's media playlist or, if it has variants, its multivariant
 // playlist (RFC 8216, section 4).
@@ -24,8 +28,10 @@ type sourcePlaylist struct {
 
 type variant struct {
 	uri string
-	// rate is in bytes per second.
+	// rate is the mean in bytes per second or, if the playlist omits that, the peak.
 	rate int64
+	// isAudioOnly reports that the playlist lists only audio codecs and no resolution.
+	isAudioOnly bool
 }
 
 type playlistEntry struct {
@@ -99,15 +105,15 @@ func (p *playlistParser) parseLine(line string) (err error) {
 	case "#EXT-X-ENDLIST":
 		p.isEnded = true
 	case "#EXT-X-STREAM-INF":
-		bitsPerSecond, _ := strconv.ParseUint(parseAttributes(value)["BANDWIDTH"], 10, 64) // It only guides the choice.
-		p.nextVariant = &variant{rate: int64(bitsPerSecond / 8)}
+		p.nextVariant = parseVariant(parseAttributes(value))
 	}
 	return err
 }
 
 func (p *playlistParser) addURI(uri string) {
 	if p.nextVariant != nil {
-		p.variants, p.nextVariant = append(p.variants, variant{uri, p.nextVariant.rate}), nil
+		p.nextVariant.uri = uri
+		p.variants, p.nextVariant = append(p.variants, *p.nextVariant), nil
 		return
 	}
 	entry := p.nextEntry
@@ -115,6 +121,12 @@ func (p *playlistParser) addURI(uri string) {
 	p.entries = append(p.entries, entry)
 	p.nextEntry = playlistEntry{initSection: entry.initSection}
 	p.nextEntry.media.offset = entry.media.offset + entry.media.length
+}
+
+func parseVariant(attributes map[string]string) *variant {
+	// An invalid rate is taken as zero, because it only guides the choice.
+	bitsPerSecond, _ := strconv.ParseUint(cmp.Or(attributes["AVERAGE-BANDWIDTH"], attributes["BANDWIDTH"]), 10, 64)
+	return &variant{rate: int64(bitsPerSecond / 8), isAudioOnly: attributes["RESOLUTION"] == "" && audioCodecsPattern.MatchString(attributes["CODECS"])}
 }
 
 func parseDuration(value string) time.Duration {

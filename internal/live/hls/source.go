@@ -17,7 +17,9 @@ const maxPlaylistSize = 4 << 20
 type loadedPlaylist struct {
 	sourcePlaylist
 	base location
-	text []byte
+	// source is the location that was requested. It differs from base after a redirect.
+	source location
+	text   []byte
 }
 
 func (f fetcher) loadPlaylist(ctx context.Context, target location) (*loadedPlaylist, error) {
@@ -29,7 +31,7 @@ func (f fetcher) loadPlaylist(ctx context.Context, target location) (*loadedPlay
 	if err != nil {
 		return nil, fmt.Errorf("read %v: %w", base, err)
 	}
-	return &loadedPlaylist{*parsed, base, text}, nil
+	return &loadedPlaylist{*parsed, base, target, text}, nil
 }
 
 // playlistFinder finds the media playlist that a source stands for.
@@ -38,22 +40,36 @@ type playlistFinder struct {
 	// newest is the most recently modified playlist that a source directory has held. It is
 	// kept while a restarting encoder removes it, so that no older playlist is selected.
 	newest fs.FileInfo
+	// expectsVideo reports that the source lists a variant which is not declared as audio only.
+	expectsVideo bool
 }
 
-// findMediaPlaylist takes, of several variants, the one nearest to rate in bytes per second.
-func (f *playlistFinder) findMediaPlaylist(ctx context.Context, rate int64) (location, error) {
+// findMediaPlaylist loads the media playlist. Of several variants it takes the one with
+// video that is nearest to rate, in bytes per second.
+func (f *playlistFinder) findMediaPlaylist(ctx context.Context, rate int64) (*loadedPlaylist, error) {
 	target, err := f.findPlaylist(ctx)
 	if err != nil {
-		return location{}, err
+		return nil, err
 	}
 	playlist, err := f.loadPlaylist(ctx, target)
-	if err != nil || len(playlist.variants) == 0 {
-		return target, err
+	if err != nil {
+		return nil, err
 	}
-	nearest := slices.MinFunc(playlist.variants, func(a, b variant) int {
+	variants := slices.DeleteFunc(slices.Clone(playlist.variants), func(listed variant) bool { return listed.isAudioOnly })
+	f.expectsVideo = len(variants) > 0
+	if len(variants) == 0 {
+		variants = playlist.variants
+	}
+	if len(variants) == 0 {
+		return playlist, nil
+	}
+	nearest := slices.MinFunc(variants, func(a, b variant) int {
 		return cmp.Compare(max(a.rate-rate, rate-a.rate), max(b.rate-rate, rate-b.rate))
 	})
-	return playlist.base.resolveReference(nearest.uri)
+	if target, err = playlist.base.resolveReference(nearest.uri); err != nil {
+		return nil, err
+	}
+	return f.loadPlaylist(ctx, target)
 }
 
 // findPlaylist returns the source, unless that is a directory. It then returns the playlist
