@@ -97,11 +97,15 @@ type PauseDetector struct {
 	bootedBy time.Time
 }
 
-// DetectPause reports a gain since the previous call. It reads the wall clock between
-// two local times, so that being descheduled is not taken for a pause.
-func (d *PauseDetector) DetectPause(clock host.Clock) bool {
+// MeasurePause returns the gain since the previous call, or zero if it is within
+// clockTolerance. It reads the wall clock between two local times, so that being
+// descheduled is not taken for a pause.
+func (d *PauseDetector) MeasurePause(clock host.Clock) time.Duration {
 	before, wallTime, after := clock.LocalTime(), clock.WallTime().Round(0), clock.LocalTime()
-	hasPaused := !d.bootedBy.IsZero() && wallTime.Add(-after).Sub(d.bootedBy) > clockTolerance
+	previous := d.bootedBy
 	d.bootedBy = wallTime.Add(-before)
-	return hasPaused
+	if gain := wallTime.Add(-after).Sub(previous); !previous.IsZero() && gain > clockTolerance {
+		return gain
+	}
+	return 0
 }

@@ -80,7 +80,7 @@ func TestPauseDetectorComparesLocalTimeWithTheWallClock(t *testing.T) {
 		}
 		for index, step := range []struct{ pause, schedulingDelay time.Duration }{{}, {0, time.Second}, {}, {time.Second, 0}, {}} {
 			lostTime, schedulingDelay = lostTime+step.pause, step.schedulingDelay
-			if actual, expected := detector.DetectPause(hosttest.LocalClock(readLocalTime)), step.pause > 0; actual != expected {
+			if actual, expected := detector.MeasurePause(hosttest.LocalClock(readLocalTime)), step.pause; actual != expected {
 				t.Errorf("step %d (%+v): actual %v, expected %v", index, step, actual, expected)
 			}
 		}

@@ -78,7 +78,7 @@ func newBroadcaster(config Config, history feedHistory) *broadcaster {
 		Epoch: epoch, NextSequence: epoch, NextSegment: epoch,
 		Rate: config.Rate, ChunkDuration: config.ChunkDuration, Deadline: config.Deadline,
 	}}
-	b.pauseDetector.DetectPause(config.Host) // A pause may precede the first probe.
+	b.pauseDetector.MeasurePause(config.Host) // A pause may precede the first probe.
 	return b
 }
 

@@ -78,7 +78,7 @@ func (b *broadcaster) answerProbe() *wire.LiveStatus {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	now := b.readStreamTime()
-	if b.pauseDetector.DetectPause(b.config.Host) {
+	if b.pauseDetector.MeasurePause(b.config.Host) > 0 {
 		b.lastJumpTime = now
 	}
 	return &wire.LiveStatus{Stream: b.stream.Encode(), IsReply: true, Time: now, EarlierEpochs: b.history.epochs, LastJumpTime: b.lastJumpTime}

@@ -31,7 +31,7 @@ var assets embed.FS
 
 // Viewer is the source of a Player's stream.
 type Viewer interface {
-	// KeepWatching is called at each request that shows a player to be open.
+	// KeepWatching is called before each answer to a player. It may change the Window.
 	KeepWatching()
 	// DescribeStatus returns the value that the player page receives as JSON.
 	DescribeStatus() any
@@ -71,13 +71,17 @@ func (p *Player) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 // Close makes waiting and later requests fail. It may be called once.
 func (p *Player) Close() { close(p.closed) }
 
-func (p *Player) serveStatus(response http.ResponseWriter, _ *http.Request) {
+func (p *Player) recordRequest() {
 	p.viewer.KeepWatching()
+	p.window.recordRequest()
+}
+
+func (p *Player) serveStatus(response http.ResponseWriter, _ *http.Request) {
+	p.recordRequest()
 	page.WriteJSON(response, p.viewer.DescribeStatus())
 }
 
 func (p *Player) servePlaylist(response http.ResponseWriter, request *http.Request) {
-	p.viewer.KeepWatching()
 	ctx, cancel := context.WithTimeout(request.Context(), playlistTimeout)
 	defer cancel()
 	isBuffered := path.Base(request.URL.Path) == BufferedPlaylistName
@@ -85,6 +89,7 @@ func (p *Player) servePlaylist(response http.ResponseWriter, request *http.Reque
 		p.window.waitForImminentSegment(ctx)
 	}
 	for {
+		p.recordRequest()
 		playlist, changed := p.window.formatPlaylist(isBuffered)
 		if playlist != "" {
 			serveBytes(response, request, "application/vnd.apple.mpegurl", []byte(playlist))
@@ -103,7 +108,8 @@ func (p *Player) servePlaylist(response http.ResponseWriter, request *http.Reque
 
 func (p *Player) serveSegment(response http.ResponseWriter, request *http.Request) {
 	number, err := parseNumber(request)
-	segment, isFound := p.window.findSegment(number)
+	p.recordRequest()
+	segment, isFound := p.window.takeSegment(number)
 	if err != nil || !isFound {
 		http.NotFound(response, request)
 		return

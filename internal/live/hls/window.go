@@ -3,7 +3,7 @@
 //
 // Ingest reads an encoder's playlist. A Window holds the segments that a viewer has
 // released, and a Player serves them over HTTP. A Window is checked against the
-// clock at each request, so a device that wakes from suspend serves nothing stale.
+// clock at each request, and its viewer withdraws what expired during a suspend.
 // Window and Player are safe for concurrent use. Nothing survives a restart.
 package hls
 
@@ -51,7 +51,7 @@ type Segment struct {
 // Window is a sliding media playlist and its segments.
 type Window struct {
 	now      func() time.Duration
-	onListed func()
+	onServed func()
 
 	mutex   sync.Mutex
 	entries []windowEntry
@@ -62,10 +62,11 @@ type Window struct {
 	targetDuration time.Duration
 	isEnded        bool
 	changed        wait.Broadcast // notified by Add and End
-	// unlistedCount segments were added since the last request for the playlist, at requestedAt.
-	unlistedCount int
-	requestedAt   time.Duration
-	hasPlayer     bool
+	// lastServed is the highest number that a player has fetched.
+	lastServed uint64
+	// requestedAt is the time of a player's last request, if hasPlayer is set.
+	requestedAt time.Duration
+	hasPlayer   bool
 }
 
 type windowEntry struct {
@@ -82,9 +83,9 @@ type windowEntry struct {
 }
 
 // NewWindow returns an empty Window whose deadlines are on the clock now. It calls
-// onListed, which must not block, when a playlist lists a segment for the first time.
-func NewWindow(now func() time.Duration, onListed func()) *Window {
-	return &Window{now: now, onListed: onListed, targetDuration: time.Second}
+// onServed, which must not block, when a player fetches a segment for the first time.
+func NewWindow(now func() time.Duration, onServed func()) *Window {
+	return &Window{now: now, onServed: onServed, targetDuration: time.Second}
 }
 
 // Add appends a segment, whose number must exceed all earlier ones, and keeps its
@@ -109,7 +110,6 @@ func (w *Window) Add(number uint64, segment Segment, deadline time.Duration) boo
 	w.targetDuration = max(w.targetDuration, segment.TargetDuration, segment.Duration.Round(time.Second))
 	w.last, w.isEnded = entry, false
 	w.last.Media = nil
-	w.unlistedCount++
 	w.changed.Notify()
 	return true
 }
@@ -139,15 +139,41 @@ func (w *Window) End() {
 	w.changed.Notify()
 }
 
-// CountUnlisted returns the number of segments that no playlist has listed
-// yet. It is zero if no player is reloading the playlist.
-func (w *Window) CountUnlisted() int {
+// CountUnserved returns the number of segments that an open player has yet to fetch.
+func (w *Window) CountUnserved() int {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if !w.hasPlayer || w.now()-w.requestedAt > listedDurations*w.targetDuration {
+	return w.countUnservedLocked(w.now())
+}
+
+func (w *Window) countUnservedLocked(now time.Duration) (count int) {
+	if !w.hasPlayer || now-w.requestedAt > listedDurations*w.targetDuration {
 		return 0
 	}
-	return w.unlistedCount
+	for _, entry := range w.entries {
+		if entry.number > w.lastServed {
+			count++
+		}
+	}
+	return count
+}
+
+// WithdrawExpired removes the segments whose deadline precedes resumedAt, the end of a
+// suspend. It returns the number of those that a player open at suspendedAt had yet to fetch.
+func (w *Window) WithdrawExpired(suspendedAt, resumedAt time.Duration) (unservedCount int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	unservedCount = w.countUnservedLocked(suspendedAt)
+	for len(w.entries) > 0 && w.entries[0].deadline < resumedAt {
+		w.entries = w.entries[1:]
+	}
+	return unservedCount - w.countUnservedLocked(suspendedAt)
+}
+
+func (w *Window) recordRequest() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.requestedAt, w.hasPlayer = w.now(), true
 }
 
 // PlaylistState is what the player page needs to start its player at the right time.
@@ -229,11 +255,16 @@ func (w *Window) selectRecentLocked(durationCount int) []windowEntry {
 	return entries
 }
 
-func (w *Window) findSegment(number uint64) (Segment, bool) {
+// takeSegment returns a segment for a player, and records it as served.
+func (w *Window) takeSegment(number uint64) (Segment, bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for _, entry := range w.selectAvailableLocked() {
 		if entry.number == number {
+			if number > w.lastServed {
+				w.lastServed = number
+				w.onServed()
+			}
 			return entry.Segment, true
 		}
 	}
@@ -257,14 +288,9 @@ func (w *Window) findInitSection(discontinuitySequence uint64) ([]byte, bool) {
 func (w *Window) formatPlaylist(mustBeBuffered bool) (string, <-chan struct{}) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.requestedAt, w.hasPlayer = w.now(), true
 	entries := w.selectListedLocked()
 	if len(entries) == 0 || mustBeBuffered && !w.isBufferedLocked(w.getMinLengthLocked()) {
 		return "", w.changed.Changed()
-	}
-	if w.unlistedCount > 0 {
-		w.unlistedCount = 0
-		w.onListed()
 	}
 	discontinuitySequence := entries[0].discontinuitySequence
 	if entries[0].IsDiscontinuity {

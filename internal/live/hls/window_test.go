@@ -42,7 +42,7 @@ func TestPlaylistNeverShrinksBelowThreeTargetDurations(t *testing.T) {
 	}
 	for range listedDurations + 1 {
 		v.checkListedCount(t, false, 3)
-		if _, isFound := v.findSegment(102); !isFound {
+		if _, isFound := v.takeSegment(102); !isFound {
 			t.Error("segment 102 is listed but not available")
 		}
 		v.now.Add(int64(4 * time.Second))

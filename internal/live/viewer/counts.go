@@ -30,6 +30,13 @@ type playbackCounts struct {
 	OnTimeCount, MissedCount int
 }
 
+// recountAsMissed returns the counts after lostCount released segments have become
+// unavailable to the player.
+func (c playbackCounts) recountAsMissed(lostCount int) playbackCounts {
+	lostCount = min(lostCount, c.OnTimeCount)
+	return playbackCounts{c.NextSegment, c.OnTimeCount - lostCount, c.MissedCount + lostCount}
+}
+
 // countsRecord is the whole file, in little-endian byte order. It lies within one sector
 // and is overwritten in place, so that it survives SIGKILL without waiting for a sync.
 type countsRecord struct {
@@ -119,12 +126,11 @@ func (v *Viewer) saveCounts(ctx context.Context, saved playbackCounts) {
 }
 
 // computeFinalCounts returns the counts that hold if the process ends now, which would
-// lose the released segments that the player has not been told of.
+// lose the released segments that the player has not fetched.
 func (v *Viewer) computeFinalCounts() playbackCounts {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	lostCount := min(v.window.CountUnlisted(), v.counts.OnTimeCount)
-	return playbackCounts{v.counts.NextSegment, v.counts.OnTimeCount - lostCount, v.counts.MissedCount + lostCount}
+	return v.counts.recountAsMissed(v.window.CountUnserved())
 }
 
 func (v *Viewer) writeCounts(counts playbackCounts, mayCreateFile bool) error {

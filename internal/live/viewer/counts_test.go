@@ -3,13 +3,11 @@ package viewer
 import (
 	"context"
 	"net/http"
-	"net/http/httptest"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"pollen/internal/live"
-	"pollen/internal/live/hls"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/wire"
@@ -80,8 +78,7 @@ func TestRestartedViewerCountsEveryEpochOfARestartedFeed(t *testing.T) {
 
 func TestRestartCountsASegmentThatThePlayerNeverSawAsMissed(t *testing.T) {
 	v := playFirstSegment(t)
-	v.window.End()
-	v.player.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "http://localhost/"+hls.PlaylistName, nil))
+	v.checkSegmentRequest(100, http.StatusOK)
 	v.deliverSegment(101, 0)
 	v.checkCounts(2, 0)
 	v.losePower()
@@ -90,8 +87,9 @@ func TestRestartCountsASegmentThatThePlayerNeverSawAsMissed(t *testing.T) {
 
 func TestClosedPlayerMissesNothing(t *testing.T) {
 	v := playFirstSegment(t)
-	v.now += 2 * playerTimeout
-	v.checkSession()
+	for isWatching := true; isWatching && v.now < 2*playerTimeout; v.now += maintenanceInterval {
+		_, isWatching = v.checkSession()
+	}
 	v.losePower()
 	v.stream.NextSequence, v.stream.NextSegment = 160, 160
 	v.sampleClock(v.now)

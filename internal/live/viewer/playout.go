@@ -15,17 +15,15 @@ const (
 	// what NTP can slew a clock between two samples.
 	releaseMargin = 100 * time.Millisecond
 	// maxPlayoutInterval bounds the wait after a suspend, during which timers stop.
-	maxPlayoutInterval = 2 * time.Second
+	maxPlayoutInterval = time.Second
 )
 
 // runPlayout decides each segment's outcome as soon as it is final, until ctx is cancelled.
 func (s *session) runPlayout(ctx context.Context) {
 	v := s.viewer
-	for detector := (live.PauseDetector{}); ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		v.mutex.Lock()
-		if detector.DetectPause(v.config.Host) {
-			s.follower.DoubtClock()
-		}
+		s.detectSuspendLocked()
 		delay := s.advancePlayoutLocked()
 		_ = s.postProbeIfDueLocked() // sendMessages reports a timeout.
 		v.mutex.Unlock()

@@ -24,10 +24,16 @@ type session struct {
 	encodedAnnouncement []byte
 
 	// Guarded by Viewer.mutex.
-	pickerEvents []func(*policy.Picker)
-	trading      tradingSnapshot
-	follower     live.Follower
-	playout      live.Playout
+	pickerEvents  []func(*policy.Picker)
+	trading       tradingSnapshot
+	follower      live.Follower
+	playout       live.Playout
+	pauseDetector live.PauseDetector
+	// lastRunningAt is the local time of the last check for a suspend.
+	lastRunningAt time.Duration
+	// idleTime is the time since the player's last request. It omits any suspend, during
+	// which an open player makes no request either.
+	idleTime time.Duration
 	// arrivals are stored pieces that the next round will count as held.
 	arrivals []live.Holding
 	// endedEpoch is the last epoch whose end the feed has signed.
@@ -51,10 +57,11 @@ type tradingSnapshot struct {
 
 func newSession(v *Viewer) *session {
 	return &session{
-		viewer:      v,
-		playout:     live.ResumePlayout(v.counts.NextSegment),
-		picker:      policy.NewPicker(v.config.Random),
-		packLimiter: rate.NewLimiter(rate.Inf, packBurst),
+		viewer:        v,
+		lastRunningAt: v.config.Host.LocalTime(),
+		playout:       live.ResumePlayout(v.counts.NextSegment),
+		picker:        policy.NewPicker(v.config.Random),
+		packLimiter:   rate.NewLimiter(rate.Inf, packBurst),
 	}
 }
 
@@ -77,6 +84,7 @@ func (s *session) handleStatusLocked(now time.Duration, status *wire.LiveStatus)
 	}
 	stream := s.follower.Stream
 	s.playout.ShortenDeadlines(effect.LostTime)
+	s.withdrawStaleLocked(now, effect.LostTime)
 	if effect.IsNewEpoch {
 		s.restoreExpiredCountsLocked(stream)
 		for _, earlier := range status.EarlierEpochs {

@@ -81,7 +81,6 @@ type Viewer struct {
 
 	mutex         sync.Mutex
 	session       *session // nil while nobody watches
-	lastRequestAt time.Duration
 	announced     live.Stream
 	announcedAt   time.Duration
 	counts        playbackCounts
@@ -143,7 +142,6 @@ func (v *Viewer) Run(ctx context.Context) error {
 func (v *Viewer) KeepWatching() {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.lastRequestAt = v.config.Host.LocalTime()
 	if v.session == nil {
 		if v.counts.NextSegment == 0 {
 			v.counts = playbackCounts{}
@@ -151,6 +149,8 @@ func (v *Viewer) KeepWatching() {
 		v.session = newSession(v)
 		v.playerOpened <- struct{}{} // Only runSession, after receiving, clears v.session.
 	}
+	v.session.idleTime = 0
+	v.session.detectSuspendLocked()
 }
 
 // runSession runs the current session until the player has gone.
@@ -179,12 +179,14 @@ func (v *Viewer) runSession(ctx context.Context) {
 	v.config.Engine.Wake()
 }
 
-// checkSession returns the oldest chunk in use, and ends a session without player.
+// checkSession runs once per maintenanceInterval. It returns the oldest chunk in use,
+// and ends a session without player.
 func (v *Viewer) checkSession() (oldestSequence uint64, isWatching bool) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	oldestSequence = v.session.trading.oldestSequence
-	if !v.config.AlwaysWatch && v.config.Host.LocalTime()-v.lastRequestAt > playerTimeout {
+	v.session.idleTime += maintenanceInterval
+	if !v.config.AlwaysWatch && v.session.idleTime > playerTimeout {
 		v.session, v.counts.NextSegment = nil, 0
 		v.countsChanged.Notify()
 	}

@@ -28,17 +28,22 @@ type testViewer struct {
 	authority *identity.Authority
 	stream    live.Stream
 	now       time.Duration
+	wallTime  time.Time
 }
+
+func (v *testViewer) LocalTime() time.Duration { return v.now }
+
+func (v *testViewer) WallTime() time.Time { return v.wallTime }
 
 func newTestViewer(t *testing.T) *testViewer {
 	t.Helper()
-	v := &testViewer{t: t, authority: identitytest.NewAuthority(t), stream: live.Stream{
+	v := &testViewer{t: t, wallTime: time.Now(), authority: identitytest.NewAuthority(t), stream: live.Stream{
 		Epoch: 100, NextSequence: 100, NextSegment: 100, Rate: 4_000, ChunkDuration: 4 * time.Second, Deadline: 12 * time.Second,
 	}}
 	config := Config{
 		Engine: trade.NewEngine(trade.Config{}), Endpoint: coordinatortest.Listen(t, identitytest.NewMember(t, v.authority, 1), "127.0.0.1:0"),
 		OperatorKey: v.authority.PublicKey(), StateDirectory: t.TempDir(), Catalog: func() *catalog.Catalog { return nil },
-		Host:   host.Host{FileSystem: disktest.New(), Clock: hosttest.LocalClock(func() time.Duration { return v.now })},
+		Host:   host.Host{FileSystem: disktest.New(), Clock: v},
 		Random: rand.New(rand.NewPCG(1, 2)), OnTradingChange: func() {}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}
 	if err := disk.MakeDirectories(config.Host.FS(), config.StateDirectory, 0o700); err != nil {

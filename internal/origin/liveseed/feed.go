@@ -54,6 +54,8 @@ func (s *Seeder) handleFeedStatus(feed *session, status *wire.LiveStatus, isFirs
 	stream := s.follower.Stream
 	if effect.IsNewEpoch {
 		s.policy, s.chunks, s.earlierEpochs = policy.NewSeeder(policy.NewParameters(stream), s.config.Host.NewRandom()), nil, status.EarlierEpochs
+		// The feed may have paused unnoticed before this origin's first sample.
+		s.follower.LastJumpTime = status.Time
 	}
 	if effect.HasClockJumped {
 		s.config.Logger.Warn("the clock of this origin or of the broadcaster paused or stepped; viewers may miss segments")

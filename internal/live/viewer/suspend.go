@@ -1,0 +1,29 @@
+package viewer
+
+import "time"
+
+// minSuspendDuration separates a suspend from a delay in scheduling. It exceeds
+// maxPlayoutInterval.
+const minSuspendDuration = 1500 * time.Millisecond
+
+// detectSuspendLocked must precede each release and each answer to a player. A suspend
+// shows as a gap between two calls or, if local time stopped too, as a gain of the wall clock.
+func (s *session) detectSuspendLocked() {
+	clock := s.viewer.config.Host
+	wallClockGain := s.pauseDetector.MeasurePause(clock)
+	if wallClockGain > 0 {
+		s.follower.DoubtClock()
+	}
+	s.withdrawStaleLocked(clock.LocalTime(), wallClockGain)
+}
+
+// withdrawStaleLocked keeps the player from fetching segments that expired during a
+// suspend, of which local time omits lostTime.
+func (s *session) withdrawStaleLocked(now, lostTime time.Duration) {
+	v := s.viewer
+	if now-s.lastRunningAt+lostTime >= minSuspendDuration {
+		v.counts = v.counts.recountAsMissed(v.window.WithdrawExpired(s.lastRunningAt, now+lostTime))
+		v.countsChanged.Notify()
+	}
+	s.lastRunningAt = now
+}

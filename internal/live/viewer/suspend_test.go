@@ -1,0 +1,79 @@
+package viewer
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+)
+
+func (v *testViewer) checkSegmentRequest(segment uint64, expectedStatus int) {
+	v.t.Helper()
+	response := httptest.NewRecorder()
+	v.player.ServeHTTP(response, httptest.NewRequest(http.MethodGet, fmt.Sprintf("http://localhost/segments/%d.ts", segment), nil))
+	if response.Code != expectedStatus {
+		v.t.Errorf("segment %d at %v: status %d, expected %d", segment, v.now, response.Code, expectedStatus)
+	}
+}
+
+// releaseThreeSegments returns a viewer at 9 s whose player has fetched segment 100, but
+// neither 101 nor 102, which expire at 16 s and 20 s.
+func releaseThreeSegments(t *testing.T) *testViewer {
+	t.Helper()
+	v := playFirstSegment(t)
+	for ; v.now < 9*time.Second; v.now += maxPlayoutInterval {
+		v.session.detectSuspendLocked()
+	}
+	v.deliverSegment(101, 4*time.Second)
+	v.deliverSegment(102, 8*time.Second)
+	v.checkCounts(3, 0)
+	v.checkSegmentRequest(100, http.StatusOK)
+	return v
+}
+
+func TestSegmentThatExpiresDuringASuspendIsMissedAndNotServed(t *testing.T) {
+	const duration = 8 * time.Second
+	for name, suspend := range map[string]func(*testViewer){
+		"all clocks run":   func(v *testViewer) { v.now, v.wallTime = v.now+duration, v.wallTime.Add(duration) },
+		"local time stops": func(v *testViewer) { v.wallTime = v.wallTime.Add(duration) },
+		"all clocks stop": func(v *testViewer) {
+			v.session.follower.RequestSample()
+			v.sampleClock(v.now + duration)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			v := releaseThreeSegments(t)
+			suspend(v)
+			v.checkSegmentRequest(101, http.StatusNotFound)
+			v.checkSegmentRequest(100, http.StatusNotFound)
+			v.checkSegmentRequest(102, http.StatusOK)
+			v.checkCounts(2, 1)
+		})
+	}
+}
+
+func TestRunningViewerKeepsSegmentsForThePlayersBuffer(t *testing.T) {
+	v := releaseThreeSegments(t)
+	for ; v.now < 18*time.Second; v.now += maxPlayoutInterval {
+		v.session.detectSuspendLocked()
+	}
+	v.checkSegmentRequest(101, http.StatusOK)
+	v.checkCounts(3, 0)
+}
+
+func TestEverySegmentOfALongSuspendIsCounted(t *testing.T) {
+	for _, duration := range []time.Duration{playerTimeout + 16*time.Second, 2 * maxDowntime} {
+		v := releaseThreeSegments(t)
+		v.now += duration
+		if _, isWatching := v.checkSession(); !isWatching {
+			t.Fatalf("a suspend of %v ended the session", duration)
+		}
+		publishedCount := 3 + int(duration/v.stream.ChunkDuration)
+		v.stream.NextSegment += uint64(publishedCount)
+		v.stream.NextSequence = v.stream.NextSegment
+		v.sampleClock(v.now)
+		v.now += v.stream.Deadline
+		v.checkCounts(1, publishedCount-1)
+	}
+}
