@@ -108,3 +108,12 @@ func (s *session) pushDeviceRecord(record wire.DeviceRecord) {
 		s.outbox.Enqueue(&record)
 	}
 }
+
+func (c *Coordinator) handleLedgerReport(session *session, report *wire.LedgerReport) {
+	session.position = *report
+	c.recordPosition(session, false)
+}
+
+func (c *Coordinator) recordSessionEnd(session *session, cause error) {
+	c.recordPosition(session, session.isPositionFinal(cause))
+}

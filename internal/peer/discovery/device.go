@@ -159,3 +159,13 @@ func (s *Service) sendPositions(session *session, interval time.Duration) {
 		}
 	}
 }
+
+func (s *Service) handleDeviceRecord(_ *session, record *wire.DeviceRecord) error {
+	return s.acceptDeviceRecord(record)
+}
+
+func (s *Service) sendLastLedgerReport(_ context.Context, session *session) {
+	if messages := s.appendPosition(); len(messages) > 0 {
+		_ = session.conn.Send(messages...) // The session ends either way.
+	}
+}

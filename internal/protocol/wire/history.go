@@ -96,3 +96,6 @@ func (*DeviceRecord) Type() Type { return typeDeviceRecord }
 
 // Type implements Message.
 func (*DevicePage) Type() Type { return typeDevicePage }
+
+// LedgerReport tells a coordinator the state of the sender's ledger.
+type LedgerReport = LedgerPosition
