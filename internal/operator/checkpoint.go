@@ -61,6 +61,6 @@ func (d *Directory) readCheckpoint() (signed *catalog.Catalog, isCopy bool, err 
 	if err != nil {
 		return nil, false, fmt.Errorf("%s is damaged; \"pollen recover\" replaces it: %w", path, err)
 	}
-	fileID, err := disk.ReadFileID(path)
-	return signed, len(savedID) > 0 && string(savedID) != fileID, err
+	isOriginal, err := disk.HasFileID(path, string(savedID))
+	return signed, len(savedID) > 0 && !isOriginal, err
 }

@@ -2,23 +2,68 @@ package disk
 
 import (
 	"fmt"
+	"io/fs"
 	"os"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 )
 
-// ReadFileID returns a value that stays the same when the file is written or
-// changes its owner, and that differs for a copy. Inode numbers are reused, so it
-// includes the birth time where the file system has one.
+// atHandleFID is AT_HANDLE_FID of name_to_handle_at(2). With it, Linux 6.6 gives a file in
+// an overlay the same handle before and after copying it to the upper layer.
+const atHandleFID = 0x200
+
+// fileID has the parts of ReadFileID's result. Inode numbers are reused, so one alone
+// does not identify a file.
+type fileID struct {
+	inode         string
+	birthTime     string // zero where the file system has none
+	overlayHandle string // empty outside an overlay, and before Linux 6.6
+}
+
+// ReadFileID returns a value by which HasFileID tells the file from a copy.
 func ReadFileID(path string) (string, error) {
+	id, _, err := readFileID(path)
+	return strings.TrimSuffix(id.inode+"/"+id.birthTime+"/"+id.overlayHandle, "/"), err
+}
+
+// HasFileID reports whether the file at path is the one for which ReadFileID returned
+// savedID, even if it has been written, has a new owner or was mounted again.
+func HasFileID(path, savedID string) (bool, error) {
+	parts := append(strings.Split(savedID, "/"), "", "")
+	saved := fileID{parts[0], parts[1], parts[2]}
+	current, fileSystemType, err := readFileID(path)
+	switch fileSystemType {
+	case unix.MSDOS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC, unix.FUSE_SUPER_MAGIC:
+		// These number their files anew at each mount.
+		return saved.birthTime == current.birthTime, err
+	case unix.OVERLAYFS_SUPER_MAGIC:
+		// Any change copies the file to the upper layer, which gives it a new birth time.
+		return saved.inode == current.inode && (saved.birthTime == current.birthTime || saved.overlayHandle == current.overlayHandle), err
+	}
+	return saved == current, err
+}
+
+func readFileID(path string) (id fileID, fileSystemType int64, err error) {
 	info, err := os.Stat(path)
 	if err != nil {
-		return "", err
+		return id, 0, err
+	}
+	var fileSystem unix.Statfs_t
+	if err := unix.Statfs(path, &fileSystem); err != nil {
+		return id, 0, &fs.PathError{Op: "statfs", Path: path, Err: err}
 	}
 	var extended unix.Statx_t
 	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &extended) != nil || extended.Mask&unix.STATX_BTIME == 0 {
 		extended.Btime = unix.StatxTimestamp{}
 	}
-	return fmt.Sprintf("%d/%d.%09d", info.Sys().(*syscall.Stat_t).Ino, extended.Btime.Sec, extended.Btime.Nsec), nil
+	id.inode = fmt.Sprint(info.Sys().(*syscall.Stat_t).Ino)
+	id.birthTime = fmt.Sprintf("%d.%09d", extended.Btime.Sec, extended.Btime.Nsec)
+	if fileSystem.Type == unix.OVERLAYFS_SUPER_MAGIC {
+		if handle, _, err := unix.NameToHandleAt(unix.AT_FDCWD, path, atHandleFID); err == nil {
+			id.overlayHandle = fmt.Sprintf("%x", handle.Bytes())
+		}
+	}
+	return id, fileSystem.Type, nil
 }

@@ -1,0 +1,9 @@
+//go:build !linux
+
+package disk
+
+// HasFileID reports whether the file at path is the one for which ReadFileID returned savedID.
+func HasFileID(path, savedID string) (bool, error) {
+	current, err := ReadFileID(path)
+	return current == savedID, err
+}
