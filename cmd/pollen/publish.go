@@ -51,7 +51,7 @@ the earlier files again.`,
 			}
 			now := time.Now()
 			options := manifest.BuildOptions{PieceSize: int(pieceSize), Published: now, Deadline: now.Add(time.Duration(deadline))}
-			if previous := directory.Catalog().Manifest; previous != nil && previous.Deadline.After(now) && !command.Flags().Changed("deadline") {
+			if previous := directory.Catalog().Manifest; previous != nil && !command.Flags().Changed("deadline") {
 				options.Deadline = previous.Deadline
 			}
 			options.SettleTime = settleTime
@@ -93,6 +93,8 @@ func printPublishedPack(output io.Writer, current *catalog.Catalog) {
 	if remaining := time.Until(header.Deadline); remaining > 0 {
 		fmt.Fprintf(output, "Deadline: %s. A member needs %v of upload to meet it.\n",
 			header.Deadline.Local().Format(deadlineLayout), config.Rate(float64(header.TotalSize)/remaining.Seconds()))
+	} else {
+		fmt.Fprintf(output, "The deadline passed at %s. Members still get this version; --deadline sets a new one.\n", header.Deadline.Local().Format(deadlineLayout))
 	}
 	copyTime := time.Duration(math.Ceil(float64(header.TotalSize)/float64(max(1, current.Budget)))) * time.Second
 	fmt.Fprintf(output, "Budget: %v/s. The origin needs %v to send one copy; nobody finishes sooner.\n", config.Size(current.Budget), copyTime)

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"pollen/internal/operator"
 	"pollen/internal/protocol/manifest"
@@ -171,4 +172,21 @@ func TestUndoingAMistakeTransfersUnderOnePercent(t *testing.T) {
 	if actual := swarm.countFetchedPieces(swarm.Members[0]) - fetchedCount; 100*actual >= pieceCount {
 		t.Errorf("fetched %d of %d pieces again, expected under 1%%", actual, pieceCount)
 	}
+}
+
+func TestCorrectionKeepsADeadlineThatHasPassed(t *testing.T) {
+	runWithPublication(t, func(t *testing.T, p *publication) {
+		readHeader := func() *manifest.Header {
+			directory, err := operator.Open(p.directory)
+			requireNoError(t, err)
+			return directory.Catalog().Manifest
+		}
+		expected := readHeader().Deadline
+		time.Sleep(2 * defaultDeadline)
+		p.writeFile("Films/0.srt", 900)
+		output := p.publishSource(exitSuccess, ".")
+		if actual := readHeader(); actual.Version != 2 || !actual.Deadline.Equal(expected) || !strings.Contains(output, "deadline passed") {
+			t.Errorf("actual version %d with deadline %v, expected 2 with %v; output:\n%s", actual.Version, actual.Deadline, expected, output)
+		}
+	})
 }
