@@ -17,11 +17,10 @@ func newRevokeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		summary := fmt.Sprintf("%d invitations", len(members))
-		if len(members) == 1 {
-			summary = fmt.Sprintf("member %d", members[0])
+		if err := printMembers(command.OutOrStdout(), "Revoked", directory, members); err != nil {
+			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Revoked %s. Servers that read %s pass this on to the swarm.\n", summary, directory.Path)
+		fmt.Fprintf(command.OutOrStdout(), "Servers that read %s pass this on to the swarm.\n", directory.Path)
 		return nil
 	})
 }

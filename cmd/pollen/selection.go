@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -55,7 +56,7 @@ func addSelection(command *cobra.Command, action func(*cobra.Command, *operator.
 		if (len(arguments) == 1 && options.path != "") || (len(arguments) == 2 && options == listOptions{}) {
 			return nil
 		}
-		return errors.New("expected DIR and either one email address or member number, or --file with its options")
+		return errors.New("expected DIR and either one email address or quoted \"#NUMBER\", or --file with its options")
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		directory, err := openForSigning(command, arguments[0])
@@ -80,7 +81,18 @@ func printInvitations(command *cobra.Command, directory *operator.Directory, sel
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(command.ErrOrStderr(), "Invitation of member %d:\n", members[0])
+	if err := printMembers(command.ErrOrStderr(), "Invitation of", directory, members); err != nil {
+		return err
+	}
 	_, err = fmt.Fprintln(command.OutOrStdout(), invitations[0])
+	return err
+}
+
+// printMembers writes a line with prefix for each of members, so that the operator sees whom a command acted on.
+func printMembers(output io.Writer, prefix string, directory *operator.Directory, members []identity.MemberID) error {
+	roster, err := directory.LoadRoster()
+	for _, member := range members {
+		fmt.Fprintln(output, prefix, roster.DescribeMember(member))
+	}
 	return err
 }

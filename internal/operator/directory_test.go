@@ -146,7 +146,7 @@ func TestRevoke(t *testing.T) {
 	directory := initDirectory(t)
 	_, err := directory.RegisterLabels([]string{"a@example.org", "b@example.org", "1", "d@example.org"})
 	requireNoError(t, err)
-	for _, reference := range []string{"4", " B@Example.org", "2", "#1"} {
+	for _, reference := range []string{"#4", " B@Example.org", "#2", "#1"} {
 		_, err := directory.Revoke(reference)
 		requireNoError(t, err)
 	}

@@ -28,10 +28,16 @@ type InviteResult struct {
 
 // InviteList registers the members of list and writes it to output as a CSV for
 // mail merge, with the columns pollen_member and pollen_invitation appended.
-func (d *Directory) InviteList(list *MemberList, output io.Writer) (InviteResult, error) {
+// isKeyColumnConfirmed overrides ErrOtherKeyColumn.
+func (d *Directory) InviteList(list *MemberList, isKeyColumnConfirmed bool, output io.Writer) (InviteResult, error) {
 	var result InviteResult
 	if err := d.restoreLabels(list); err != nil {
 		return result, err
+	}
+	if !isKeyColumnConfirmed {
+		if err := d.checkKeyColumn(list); err != nil {
+			return result, err
+		}
 	}
 	previous := d.Catalog()
 	members, err := d.RegisterLabels(list.Labels())

@@ -5,21 +5,12 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
-	"unicode"
-	"unicode/utf8"
-
-	"pollen/internal/operator/config"
 )
 
-// Limits of a member list.
 const (
-	maxMemberListSize = 256 << 20
-	maxLineSize       = 64 << 10
-	maxLabelSize      = 320
-	maxTitleRowCount  = 20 // rows above the header
-	maxReportedRows   = 100
+	maxLabelSize    = 320
+	maxReportedRows = 100
 )
 
 // MemberList is a validated spreadsheet export with one member in each row.
@@ -39,26 +30,26 @@ type MemberList struct {
 // empty, the email column does, and a file of one address per line needs no
 // header. Bad and duplicate rows give a *BadRowsError.
 func LoadMemberList(path, keyColumn string) (*MemberList, error) {
-	text, err := config.ReadTextFile(path, maxMemberListSize)
+	text, err := readListText(path)
 	if err != nil {
 		return nil, err
 	}
-	text = []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)))
-	if err := validateLines(path, text); err != nil {
-		return nil, err
-	}
-	list, reader := findHeader(text, keyColumn)
+	list, headerRowCount := findHeader(text, keyColumn)
 	if list == nil && keyColumn != "" {
 		return nil, fmt.Errorf("%s: no header row has a column named %q", path, keyColumn)
 	}
 	if list == nil {
-		list, reader = openAddressLines(text)
+		if text = quoteAddressLines(text); text == nil {
+			return nil, fmt.Errorf(`%s: no header row has an "email" column; add one, or name the column that identifies a member with --key-column`, path)
+		}
+		list = &MemberList{header: []string{"email"}, separator: ','}
 	}
-	if list == nil {
-		return nil, fmt.Errorf(`%s: no header row has an "email" column; add one, or name the column that identifies a member with --key-column`, path)
+	if laterNames := list.header[list.keyColumn+1:]; findKeyColumn(laterNames, keyColumn) >= 0 {
+		return nil, fmt.Errorf("%s: the columns %q and %q could both identify a member; rename one, or choose with --key-column",
+			path, list.header[list.keyColumn], laterNames[findKeyColumn(laterNames, keyColumn)])
 	}
 	list.path = path
-	if err := list.readRows(reader); err != nil {
+	if err := list.readRows(newListReader(text, list.separator), headerRowCount); err != nil {
 		return nil, err
 	}
 	if len(list.rows) == 0 {
@@ -66,75 +57,6 @@ func LoadMemberList(path, keyColumn string) (*MemberList, error) {
 	}
 	list.removeGeneratedColumns()
 	return list, nil
-}
-
-func validateLines(path string, text []byte) error {
-	lineNumber := 0
-	for line := range bytes.Lines(text) {
-		lineNumber++
-		switch {
-		case !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0:
-			return fmt.Errorf(`%s:%d: not UTF-8 text; save the spreadsheet as "CSV UTF-8"`, path, lineNumber)
-		case len(line) > maxLineSize:
-			return fmt.Errorf("%s:%d: the line exceeds the limit of %d bytes", path, lineNumber, maxLineSize)
-		case lineNumber > 2*MaxMemberCount:
-			return fmt.Errorf("%s exceeds the limit of %d lines", path, 2*MaxMemberCount)
-		}
-	}
-	return nil
-}
-
-// findHeader returns an empty list and a reader positioned after its header,
-// or nil. Of the first rows that name the key column under any separator, the
-// header is the one with the most column names; a title has only one.
-func findHeader(text []byte, keyColumn string) (*MemberList, *csv.Reader) {
-	var best *MemberList
-	var bestNameCount, bestRowCount int
-	for _, separator := range ",;\t|" {
-		reader := newListReader(text, separator)
-		for rowCount := 1; rowCount <= maxTitleRowCount+1; rowCount++ {
-			row, _ := readTrimmedRow(reader) // a malformed title row is skipped
-			nameCount := len(slices.DeleteFunc(slices.Clone(row), func(cell string) bool { return cell == "" }))
-			if column := findKeyColumn(row, keyColumn); column >= 0 && nameCount > bestNameCount {
-				best = &MemberList{header: row, keyColumn: column, separator: separator}
-				bestNameCount, bestRowCount = nameCount, rowCount
-			}
-		}
-	}
-	if best == nil {
-		return nil, nil
-	}
-	reader := newListReader(text, best.separator)
-	for range bestRowCount {
-		_, _ = reader.Read()
-	}
-	return best, reader
-}
-
-// openAddressLines is findHeader for text whose first line is an address. Each
-// line is one cell, because a display name may contain commas and quotation marks.
-func openAddressLines(text []byte) (*MemberList, *csv.Reader) {
-	firstLine, _, _ := bytes.Cut(bytes.TrimSpace(text), []byte("\n"))
-	if !isEmailAddress(string(firstLine)) {
-		return nil, nil
-	}
-	quoted := `"` + strings.NewReplacer(`"`, `""`, "\n", "\"\n\"").Replace(string(text)) + `"`
-	return &MemberList{header: []string{"email"}, separator: ','}, newListReader([]byte(quoted), ',')
-}
-
-func findKeyColumn(row []string, keyColumn string) int {
-	if keyColumn != "" {
-		return slices.IndexFunc(row, func(name string) bool { return NormalizeLabel(name) == NormalizeLabel(keyColumn) })
-	}
-	if slices.ContainsFunc(row, isEmailAddress) {
-		return -1
-	}
-	return slices.IndexFunc(row, isEmailColumn)
-}
-
-func isEmailColumn(name string) bool {
-	words := strings.FieldsFunc(strings.ToLower(name), func(r rune) bool { return !unicode.IsLetter(r) })
-	return slices.Contains([]string{"email", "emailaddress", "mail"}, strings.Join(words, ""))
 }
 
 func newListReader(text []byte, separator rune) *csv.Reader {
@@ -160,8 +82,8 @@ func readTrimmedRow(reader *csv.Reader) ([]string, error) {
 	return row[:length], nil
 }
 
-func (l *MemberList) readRows(reader *csv.Reader) error {
-	var badRows []badRow
+func (l *MemberList) readRows(reader *csv.Reader, headerRowCount int) error {
+	badRows := l.skipHeader(reader, headerRowCount)
 	lineByLabel := make(map[string]int)
 	hasAddresses := isEmailColumn(l.header[l.keyColumn])
 	for {

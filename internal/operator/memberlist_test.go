@@ -3,6 +3,7 @@ package operator
 import (
 	"bytes"
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -57,6 +58,9 @@ func TestLoadMemberListRejectsUnusableFile(t *testing.T) {
 	for text, expected := range map[string]string{
 		"":                                       "--key-column",
 		"One,a@example.org\nTwo,b@example.org\n": "--key-column",
+		"Email,Mail\na@example.org,b@example.org":                                "could both identify",
+		strings.Repeat("a\n", maxLineCount+1):                                    "limit of 2000000 lines",
+		strings.Repeat(strings.Repeat(";", 1000)+"\n", maxSeparatorCount/1000+1): "cells",
 		"email\n":                                "no rows",
 		"name,email\nRen\xe9,a@example.org":      "members.csv:2: not UTF-8",
 		strings.Repeat(",", 2*maxLineSize):       "exceeds the limit",
@@ -79,7 +83,7 @@ func inviteText(t *testing.T, directory *Directory, text string, expected Invite
 	list, err := loadList(t, text, "")
 	requireNoError(t, err)
 	var output bytes.Buffer
-	if actual, err := directory.InviteList(list, &output); err != nil || actual != expected {
+	if actual, err := directory.InviteList(list, false, &output); err != nil || actual != expected {
 		t.Fatalf("actual %+v, %v, expected %+v", actual, err, expected)
 	}
 	records, err := csv.NewReader(&output).ReadAll()
@@ -135,7 +139,55 @@ func BenchmarkInviteList(b *testing.B) {
 	for b.Loop() {
 		list, err := loadList(b, string(text), "")
 		requireNoError(b, err)
-		_, err = initDirectory(b).InviteList(list, io.Discard)
+		_, err = initDirectory(b).InviteList(list, false, io.Discard)
 		requireNoError(b, err)
 	}
+}
+
+func TestLoadMemberListRefusesMembersAboveTheHeader(t *testing.T) {
+	for _, test := range []struct{ text, keyColumn string }{
+		{"a@example.org\nEmail\nt@example.org\n", ""},
+		{"a@example\nEmail\nt@example.org\n", ""},
+		{"One, Ann <a@example.org>\nEmail\nt@example.org\n", ""},
+		{"Ann;a@example.org\nName;Email\nTom;t@example.org\n", ""},
+		{"007\nCard\nX8\n", "card"},
+		{"A-7\nCard,Name\nX-8,Tom\n", "card"},
+		{"Ann Lee,jury\nName,Role\nTom Lee,press\n", "name"},
+	} {
+		_, err := loadList(t, test.text, test.keyColumn)
+		assertErrorContains(t, err, "members.csv:1: the row is above the header")
+	}
+	for text, keyColumn := range map[string]string{
+		"Exported by office@example.org\nEmail\nt@example.org\n": "",
+		"Members 2027\nCard,Name\n007,Tom\n":                     "card",
+	} {
+		_, err := loadList(t, text, keyColumn)
+		requireNoError(t, err)
+	}
+}
+
+func TestInviteListRefusesAnotherKeyColumn(t *testing.T) {
+	const text = "Card,Login,Email,Work address\n007,ann,a@example.org,a@example.com\n008,bob,b@example.org,b@example.com\n"
+	for _, test := range []struct{ firstColumn, secondColumn, secondText string }{
+		{"email", "card", text}, {"card", "email", text}, {"card", "login", text}, {"email", "work address", text},
+		{"email", "card", "Card\n007\n008\n"},
+	} {
+		directory := initDirectory(t)
+		inviteBy := func(text, keyColumn string, isConfirmed bool) error {
+			list, err := loadList(t, text, keyColumn)
+			requireNoError(t, err)
+			_, err = directory.InviteList(list, isConfirmed, io.Discard)
+			return err
+		}
+		requireNoError(t, inviteBy(text, test.firstColumn, false))
+		if err := inviteBy(test.secondText, test.secondColumn, false); !errors.Is(err, ErrOtherKeyColumn) || directory.Catalog().MemberCount != 2 {
+			t.Errorf("%+v: actual %v with %d members, expected a refusal", test, err, directory.Catalog().MemberCount)
+		}
+		requireNoError(t, inviteBy(test.secondText, test.secondColumn, true))
+	}
+}
+
+func TestInviteListAcceptsAReferenceToAnotherRow(t *testing.T) {
+	const text = "Email,Referred by\na@example.org\nb@example.org\nc@example.org,a@example.org\n"
+	inviteText(t, initWithTwoMembers(t), text, InviteResult{NewCount: 1, ExistingCount: 2})
 }

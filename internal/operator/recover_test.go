@@ -124,7 +124,7 @@ func TestRecoveryWithoutAnyServerReusesNoNumber(t *testing.T) {
 			}
 		}
 		for _, reference := range []string{"3", strconv.Itoa(int(members[0])), "new@example.org"} {
-			_, err = restored.Revoke(reference)
+			_, err = restored.Revoke("#" + reference)
 			requireNoError(t, err)
 		}
 		forks = append(forks, restored)
@@ -166,7 +166,7 @@ func TestMailedInvitationsRestoreLostLabels(t *testing.T) {
 		list, err := LoadMemberList(writeTemporaryFile(t, "members.csv", text), "")
 		requireNoError(t, err)
 		var output strings.Builder
-		result, err := directory.InviteList(list, &output)
+		result, err := directory.InviteList(list, false, &output)
 		requireNoError(t, err)
 		return result, output.String()
 	}

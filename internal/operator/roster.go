@@ -29,6 +29,14 @@ const rosterHeader = "member_v1,label\n"
 // identifies its row in a member list. Members invited by count have none.
 type Roster map[identity.MemberID]string
 
+// DescribeMember returns the number and the label of member, for a message.
+func (r Roster) DescribeMember(member identity.MemberID) string {
+	if r[member] == "" {
+		return fmt.Sprintf("member %d", member)
+	}
+	return fmt.Sprintf("member %d (%q)", member, r[member])
+}
+
 // LoadRoster reads the roster. It is empty on a machine without the private
 // subdirectory.
 func (d *Directory) LoadRoster() (Roster, error) {

@@ -44,9 +44,11 @@ func (m *memberIndex) findByLabel(label string) []identity.MemberID {
 }
 
 // findByNumber returns the one member whose number is text, after an optional "#", or nil.
+// Pollen never prints leading zeros, so a number with them is somebody else's.
 func (m *memberIndex) findByNumber(text string) []identity.MemberID {
-	number, err := strconv.ParseUint(strings.TrimPrefix(NormalizeLabel(text), "#"), 10, 32)
-	if err != nil || !mayBeIssued(m.catalog, identity.MemberID(number)) {
+	digits := strings.TrimPrefix(NormalizeLabel(text), "#")
+	number, err := strconv.ParseUint(digits, 10, 32)
+	if err != nil || digits[0] == '0' || !mayBeIssued(m.catalog, identity.MemberID(number)) {
 		return nil
 	}
 	return []identity.MemberID{identity.MemberID(number)}
@@ -70,21 +72,27 @@ type Selection interface {
 	visitEntries(known *memberIndex, visit func(matches []identity.MemberID) error) error
 }
 
-// Reference is a label, a member number, or a member number after "#" where a
-// label has the same digits.
+// Reference is a label, or a member number after "#". The "#" is optional only while no
+// member has a label, because a festival with a member list has numbers of its own.
 type Reference string
 
 func (r Reference) visitEntries(known *memberIndex, visit func([]identity.MemberID) error) error {
 	labelled, numbered := known.findByLabel(string(r)), known.findByNumber(string(r))
+	hasPrefix := strings.HasPrefix(NormalizeLabel(string(r)), "#")
 	switch {
 	case numbered == nil && labelled == nil:
-		return fmt.Errorf("no member matches %q; give an invited address or the number of one of the %d members", r, known.catalog.MemberCount)
+		return fmt.Errorf(`no member matches %q; give an invited address, or "#" and the %s number of one of the %d members`, r, memberColumn, known.catalog.MemberCount)
 	case numbered == nil || slices.Contains(labelled, numbered[0]):
 		return visit(labelled)
-	case labelled == nil || strings.Contains(string(r), "#"):
+	case labelled == nil && (hasPrefix || len(known.roster) == 0):
 		return visit(numbered)
+	case labelled == nil:
+		return fmt.Errorf(`%q may be a number of your own; give the address, or write "#%d" if you mean %s`, r, numbered[0], known.roster.DescribeMember(numbered[0]))
 	}
 	other := cmp.Or(known.findUnrevoked(labelled), labelled[0])
+	if hasPrefix {
+		return fmt.Errorf("%q is both a member number and the label of member %d; use --file with --key-column", r, other)
+	}
 	return fmt.Errorf(`%q is both a member number and the label of member %d; write "#%d" or "#%d"`, r, other, numbered[0], other)
 }
 

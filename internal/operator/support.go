@@ -25,9 +25,9 @@ func (d *Directory) FindMembers(selection Selection) ([]identity.MemberID, error
 			return nil
 		}
 		if successor := known.findUnrevoked(known.findByLabel(roster[matches[0]])); successor != 0 {
-			return fmt.Errorf("member %d was replaced by member %d", matches[0], successor)
+			return fmt.Errorf("%s was replaced by member %d", roster.DescribeMember(matches[0]), successor)
 		}
-		return newRevokedError(matches[0])
+		return newRevokedError(roster, matches[0])
 	})
 	return members, err
 }
@@ -73,7 +73,7 @@ func (d *Directory) ReplaceMembers(selection Selection, mayReadmit bool) ([]iden
 				successor = known.addMember(label)
 				transferPriority(next, matches, successor)
 			case successor == 0:
-				return newRevokedError(matches[0])
+				return newRevokedError(roster, matches[0])
 			}
 			successors = append(successors, successor)
 			return nil
@@ -93,6 +93,6 @@ func addRevocations(next *catalog.Catalog, members []identity.MemberID) {
 	next.Revoked = slices.Compact(revoked)
 }
 
-func newRevokedError(member identity.MemberID) error {
-	return fmt.Errorf(`member %d is revoked; "pollen replace --readmit" issues a new invitation`, member)
+func newRevokedError(roster Roster, member identity.MemberID) error {
+	return fmt.Errorf(`%s is revoked; "pollen replace --readmit" issues a new invitation`, roster.DescribeMember(member))
 }

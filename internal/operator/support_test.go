@@ -67,7 +67,7 @@ func TestReplaceKeepsTheLabel(t *testing.T) {
 	const address = Reference("a@example.org")
 	directory := initWithTwoMembers(t)
 	for range 2 {
-		expectMembers(t, 3)(directory.ReplaceMembers(Reference("1"), false))
+		expectMembers(t, 3)(directory.ReplaceMembers(Reference("#1"), false))
 	}
 	expectMembers(t, 4)(directory.ReplaceMembers(address, false))
 	expectMembers(t, 1, 3)(directory.Catalog().Revoked, nil)
@@ -124,4 +124,21 @@ func TestReplacementSurvivesRecovery(t *testing.T) {
 		expectMembers(t, restored.Catalog().LaterRanges[0].First)(restored.ReplaceMembers(list, false))
 		expectMembers(t, 1, 3)(restored.Catalog().Revoked, nil)
 	}
+}
+
+func TestNumberOfTheFestivalSelectsNobodyElse(t *testing.T) {
+	directory := initDirectory(t)
+	_, err := directory.RegisterLabels([]string{"a@example.org", "b@example.org", "0001", "#3"})
+	requireNoError(t, err)
+	for reference, expected := range map[Reference]string{
+		"2": `write "#2" if you mean member 2 ("b@example.org")`, "0002": "no member matches", "#02": "no member matches", "+2": "no member matches",
+		"#3": "both a member number and the label of member 4",
+	} {
+		_, err := directory.RevokeMembers(reference)
+		assertErrorContains(t, err, expected)
+		_, err = directory.FindMembers(reference)
+		assertErrorContains(t, err, expected)
+	}
+	expectMembers(t)(directory.Catalog().Revoked, nil)
+	expectMembers(t, 3)(directory.FindMembers(Reference("0001")))
 }
