@@ -87,6 +87,9 @@ func listRisks(report *manifest.Report) (risks []string) {
 	if previous.PieceSize != 0 && previous.PieceSize != report.Header.PieceSize {
 		addRisk("it changes the piece size from %d KiB to %d KiB, so unfinished downloads lose pieces", previous.PieceSize>>10, report.Header.PieceSize>>10)
 	}
+	for _, pattern := range report.AmbiguousPatterns {
+		addRisk("the exclude pattern %q matches nothing, because its brackets stand for themselves; write alternatives as {a,b} or [a-c]", pattern)
+	}
 	for _, problem := range report.Incomplete {
 		addRisk("%q %s", problem.Path, problem.Reason)
 	}

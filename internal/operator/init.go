@@ -36,6 +36,10 @@ budget = %q
 # "1copy", "50GB", or "0" for nothing.
 assist_limit = %q
 
+# The most that a member with time to spare uploads extra, in percent of the pack, to
+# members who would otherwise miss the deadline. With 0, every swap is one piece for one.
+uneven_swaps_percent = %d
+
 # The price of 1 GB of origin egress, for the dashboard and the forecast.
 cost_per_gb = 0.0
 
@@ -64,12 +68,13 @@ share = %v # of the budget; all shares add up to at most 1
 
 // InitOptions are the first values of pollen.toml. Every field has a default.
 type InitOptions struct {
-	Name         string
-	Budget       string   // as written in pollen.toml
-	AssistLimit  string   // as written in pollen.toml
-	Coordinators []string // default: DefaultAddress
-	Origins      []string // with equal shares; default: the first coordinator's next port
-	Order        []string
+	Name               string
+	Budget             string   // as written in pollen.toml
+	AssistLimit        string   // as written in pollen.toml
+	Coordinators       []string // default: DefaultAddress
+	Origins            []string // with equal shares; default: the first coordinator's next port
+	Order              []string
+	UnevenSwapsPercent int
 	// Random supplies the 32 bytes from which every key is derived.
 	Random io.Reader
 }
@@ -119,7 +124,7 @@ func (o InitOptions) formatConfig() ([]byte, error) {
 		orderLine = "order = [" + formatStrings(o.Order) + "]"
 	}
 	text := fmt.Appendf(nil, configTemplate, o.Name, cmp.Or(o.Budget, DefaultBudget), cmp.Or(o.AssistLimit, "1copy"),
-		orderLine, formatStrings(o.Coordinators))
+		o.UnevenSwapsPercent, orderLine, formatStrings(o.Coordinators))
 	for _, address := range o.Origins {
 		text = fmt.Appendf(text, originTemplate, address, 1/float64(len(o.Origins)))
 	}

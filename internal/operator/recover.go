@@ -112,16 +112,3 @@ func drawRangeStart(known []catalog.MemberRange) (identity.MemberID, error) {
 	}
 	return 0, fmt.Errorf("no member numbers are left beside the %d ranges in use", len(known))
 }
-
-// formatSettings returns the settings of signed in the syntax of pollen.toml.
-func formatSettings(signed *catalog.Catalog) string {
-	text := fmt.Appendf(nil, "name = %q\nbudget = \"%dB/s\"\nassist_limit = \"%dB\"\ncoordinators = [%s]\n",
-		signed.Name, signed.Budget, signed.AssistLimit, formatStrings(signed.Coordinators))
-	if signed.EgressLimit > 0 {
-		text = fmt.Appendf(text, "egress_limit = \"%dB\"\n", signed.EgressLimit)
-	}
-	for _, origin := range signed.Origins {
-		text = fmt.Appendf(text, originTemplate, origin.Address, origin.Share)
-	}
-	return string(text)
-}

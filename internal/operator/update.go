@@ -101,23 +101,3 @@ func (d *Directory) storeCatalog(signed *catalog.Catalog) error {
 	}
 	return d.loadCatalog()
 }
-
-func (d *Directory) matchesConfig(signed *catalog.Catalog) bool {
-	return reflect.DeepEqual(d.applyConfig(*signed), *signed)
-}
-
-func (d *Directory) applyConfig(next catalog.Catalog) catalog.Catalog {
-	next.Name = d.Config.Name
-	next.Budget = int64(d.Config.Budget.Rate(next.PackSize()))
-	next.AssistLimit = int64(d.Config.AssistLimit.Size(next.PackSize()))
-	next.Order = append([]string(nil), d.Config.Order...) // nil if empty, as when decoded
-	next.EgressLimit = int64(d.Config.ComputeEgressLimit())
-	next.Coordinators, next.Origins = nil, nil
-	for _, address := range d.Config.Coordinators {
-		next.Coordinators = append(next.Coordinators, string(address))
-	}
-	for _, origin := range d.Config.Origins {
-		next.Origins = append(next.Origins, catalog.Origin{Address: string(origin.Address), Share: origin.Share})
-	}
-	return next
-}

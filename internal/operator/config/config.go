@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -30,6 +31,8 @@ type Config struct {
 	Budget Budget `toml:"budget"`
 	// AssistLimit caps the total that deadline assist spends; zero disables it.
 	AssistLimit Volume `toml:"assist_limit"`
+	// UnevenSwapsPercent caps a donor's extra upload, in percent of the pack; zero disables uneven swaps.
+	UnevenSwapsPercent int `toml:"uneven_swaps_percent"`
 	// EgressLimit caps what all origins together ever send, and CostLimit its price at
 	// CostPerGB. Nil is no limit.
 	EgressLimit *Size    `toml:"egress_limit"`
@@ -92,6 +95,8 @@ func (c Config) validateSettings(document *Document) {
 	document.Require("budget", c.Budget != Budget{}, `budget is zero; set it to a rate such as "1.5copies/h"`)
 	document.Require("cost_per_gb", c.CostPerGB >= 0 && !math.IsInf(c.CostPerGB, 0),
 		"cost_per_gb is %v; set it to a price of 0 or more", c.CostPerGB)
+	document.Require("uneven_swaps_percent", c.UnevenSwapsPercent >= 0 && c.UnevenSwapsPercent <= catalog.MaxDonorPercent,
+		"uneven_swaps_percent is %d; set it to a whole number from 0 to %d", c.UnevenSwapsPercent, catalog.MaxDonorPercent)
 	orderErr := manifest.CheckOrder(c.Order)
 	document.Require("order", orderErr == nil, "%v", orderErr)
 	document.Require("egress_limit", c.EgressLimit == nil || *c.EgressLimit >= minEgressLimit,
@@ -101,10 +106,8 @@ func (c Config) validateSettings(document *Document) {
 		document.Require("cost_limit", c.CostPerGB <= 0 || c.convertCostLimit() >= float64(minEgressLimit),
 			"cost_limit is %v, which pays for less than %v; raise it, or remove the key for no limit", *c.CostLimit, minEgressLimit)
 	}
-	for _, pattern := range c.Exclude {
-		err := manifest.CheckPattern(pattern)
-		document.Require("exclude", err == nil, "%v", err)
-	}
+	excludeErr := manifest.CheckExclusions(c.Exclude)
+	document.Require("exclude", excludeErr == nil, "%v", excludeErr)
 }
 
 func (c Config) validateServers(document *Document) {

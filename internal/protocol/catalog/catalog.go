@@ -22,6 +22,9 @@ import (
 // revocations.
 const MaxSize = 60 << 10
 
+// MaxDonorPercent limits Catalog.DonorPercent.
+const MaxDonorPercent = 50
+
 const signatureDomain = "catalog/1"
 
 // Catalog is the operator's current description of the swarm.
@@ -53,6 +56,9 @@ type Catalog struct {
 	EgressLimit int64 `cbor:"12,keyasint,omitempty"`
 	// PriorityMembers is ascending. Deadline assist serves them first.
 	PriorityMembers []identity.MemberID `cbor:"13,keyasint,omitempty"`
+	// DonorPercent caps what a member uploads in uneven swaps beyond what it receives, in
+	// percent of the pack. Zero disables uneven swaps.
+	DonorPercent uint8 `cbor:"21,keyasint,omitempty"`
 
 	signed []byte
 }
@@ -99,6 +105,9 @@ func (c *Catalog) validate() error {
 	}
 	if !slices.IsSorted(c.Revoked) || !slices.IsSorted(c.PriorityMembers) {
 		return errors.New("revoked or priority members are not in ascending order")
+	}
+	if c.DonorPercent > MaxDonorPercent {
+		return fmt.Errorf("donor percent is %d, more than the limit of %d", c.DonorPercent, MaxDonorPercent)
 	}
 	if err := manifest.CheckOrder(c.Order); err != nil {
 		return err

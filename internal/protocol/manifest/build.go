@@ -29,7 +29,7 @@ type BuildOptions struct {
 	MemberCount int
 	Published   time.Time
 	Deadline    time.Time
-	// Exclude lists patterns of the entries to leave out. Each must pass CheckPattern.
+	// Exclude lists patterns of the entries to leave out. It must pass CheckExclusions.
 	Exclude []string
 	// SettleTime is how long every file must have been unmodified. Build waits for the rest of it.
 	SettleTime time.Duration

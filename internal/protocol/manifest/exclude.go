@@ -2,16 +2,14 @@ package manifest
 
 import (
 	"fmt"
-	"path"
 	"slices"
 	"strings"
 
 	"github.com/bmatcuk/doublestar/v4"
-	"golang.org/x/text/unicode/norm"
 )
 
-// maxPatternBranches bounds the backtracking of one match.
-const maxPatternBranches = 4
+// MaxExclusionCount limits BuildOptions.Exclude, since each pattern is tried on each entry.
+const MaxExclusionCount = 1000
 
 // systemNames are the files and directories that operating systems, file servers
 // and editors create beside a user's files, in lower case. They hold deleted or
@@ -41,29 +39,10 @@ func IsSystemPath(relativePath string) bool {
 	})
 }
 
-// CheckPattern returns an error unless pattern is valid in BuildOptions.Exclude.
-func CheckPattern(pattern string) error {
-	if len(pattern) > MaxPathSize || strings.Count(pattern, "{")+strings.Count(pattern, "**") > maxPatternBranches {
-		return fmt.Errorf("pattern %.40q has over %d bytes, or over %d of { and **; split it", pattern, MaxPathSize, maxPatternBranches)
+// CheckExclusions returns an error unless patterns is valid as BuildOptions.Exclude.
+func CheckExclusions(patterns []string) error {
+	if len(patterns) > MaxExclusionCount {
+		return fmt.Errorf("there are %d exclude patterns, more than the limit of %d; name directories or use wildcards", len(patterns), MaxExclusionCount)
 	}
-	if strings.Trim(pattern, "./ ") == "" || strings.HasPrefix(pattern, "!") || !doublestar.ValidatePattern(normalizePattern(pattern)) {
-		return fmt.Errorf(`%q is not a pattern; write it like "*.psd", "/Drafts" or "Press/**/raw"`, pattern)
-	}
-	return nil
-}
-
-// matchesPattern reports whether pattern names the entry at relativePath. A pattern
-// with a slash before its end starts at the root; any other applies at every depth.
-// A literal name always matches itself, even with brackets in it.
-func matchesPattern(pattern, relativePath string) bool {
-	pattern, name := strings.TrimSuffix(normalizePattern(pattern), "/"), normalizePattern(relativePath)
-	if !strings.Contains(pattern, "/") {
-		name = path.Base(name)
-	}
-	pattern = path.Clean("/" + pattern)[1:]
-	return pattern == name || doublestar.MatchUnvalidated(pattern, name)
-}
-
-func normalizePattern(pattern string) string {
-	return norm.NFC.String(strings.ToLower(strings.ReplaceAll(strings.TrimSpace(pattern), `\`, "/")))
+	return checkPatterns(patterns)
 }

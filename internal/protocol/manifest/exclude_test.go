@@ -1,6 +1,11 @@
 package manifest
 
-import "testing"
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+)
 
 func TestIsSystemPath(t *testing.T) {
 	for expected, paths := range map[bool][]string{
@@ -33,15 +38,39 @@ func TestMatchesPattern(t *testing.T) {
 		{`Press\Drafts`, "Press/Drafts", true},
 		{"Press/*.jpg", "Press/2026/a.jpg", false},
 		{"Press/**/*.jpg", "Press/2026/a.jpg", true},
+		{"*[draft].mkv", "Moth [DRAFT].mkv", true},
+		{"*[draft].mkv", "Night.mkv", false},
+		{"*[work-in-progress]*", "Moth [work-in-progress].mkv", true},
+		{"*[2026-27]*", "Reel 2.mkv", false},
+		{"*[]*", "Moth [].mkv", true},
+		{"*{imdb-tt01}*", "Moth {imdb-tt01}.mkv", true},
+		{"*{draft}.mkv", "Overdraft.mkv", false},
+		{"{*[draft]*,*.psd}", "Moth [draft].mkv", true},
+		{"{*[draft]*,*.psd}", "Night.mkv", false},
+		{"Reel[1-3a-c].mov", "Reel2.mov", true},
+		{"Reel[!1-3].mov", "Reel2.mov", false},
 		{"Film [draft].mp4", "Film [draft].mp4", true},
 		{" Am\u00e9lie.* ", "Ame\u0301lie.srt", true},
 	} {
-		requireNoError(t, CheckPattern(test.pattern))
-		if actual := matchesPattern(test.pattern, test.path); actual != test.expected {
+		requireNoError(t, CheckExclusions([]string{test.pattern}))
+		if actual := compilePattern(test.pattern).matches(normalizeName(test.path)); actual != test.expected {
 			t.Errorf("%+v: actual %v", test, actual)
 		}
 	}
 	for _, pattern := range []string{"", "/", "[", "!keep", "{a,b}{a,b}{a,b}{a,b}{a,b}"} {
-		assertErrorContains(t, CheckPattern(pattern), "pattern")
+		assertErrorContains(t, CheckExclusions([]string{pattern}), "pattern")
+	}
+	assertErrorContains(t, CheckExclusions(slices.Repeat([]string{"*.psd"}, MaxExclusionCount+1)), "limit of 1000")
+}
+
+func TestScanReportsBracketsThatMatchOnlyAsAClass(t *testing.T) {
+	directory := t.TempDir()
+	for _, name := range []string{"Moth [draft].mkv", "Night.mkv", "Reel1.mov"} {
+		requireNoError(t, os.WriteFile(filepath.Join(directory, name), nil, 0o644))
+	}
+	actual, err := scanDirectory(directory, []string{"*[draft].mkv", "Reel[12].mov", "*[old].avi"})
+	requireNoError(t, err)
+	if !slices.Equal(actual.ExcludedPaths, []string{"Moth [draft].mkv"}) || !slices.Equal(actual.AmbiguousPatterns, []string{"Reel[12].mov"}) {
+		t.Errorf("actual %+v, expected the draft excluded and the pattern of the reels ambiguous", actual.Omissions)
 	}
 }

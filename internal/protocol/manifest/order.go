@@ -19,18 +19,13 @@ func CheckOrder(patterns []string) error {
 		return fmt.Errorf("the order has %d patterns of %d bytes, more than the limit of %d or %d bytes; name directories or use wildcards",
 			len(patterns), size, MaxOrderLength, MaxOrderSize)
 	}
-	for _, pattern := range patterns {
-		if err := CheckPattern(pattern); err != nil {
-			return err
-		}
-	}
-	return nil
+	return checkPatterns(patterns)
 }
 
 // RankFiles returns, for each file, the index of the first of patterns that names the file or a
 // directory above it, or len(patterns) if none does.
 func RankFiles(files []File, patterns []string) []int {
-	pathRanks := map[string]int{".": len(patterns)}
+	compiled, pathRanks := compilePatterns(patterns), map[string]int{".": len(patterns)}
 	var rankPath func(relativePath string) int
 	rankPath = func(relativePath string) int {
 		rank, isKnown := pathRanks[relativePath]
@@ -38,7 +33,7 @@ func RankFiles(files []File, patterns []string) []int {
 			return rank
 		}
 		rank = rankPath(path.Dir(relativePath))
-		if index := slices.IndexFunc(patterns[:rank], func(pattern string) bool { return matchesPattern(pattern, relativePath) }); index >= 0 {
+		if index := compiled[:rank].findMatch(relativePath); index >= 0 {
 			rank = index
 		}
 		pathRanks[relativePath] = rank

@@ -25,12 +25,14 @@ type Omissions struct {
 	ExcludedPaths []string
 	// UnusedPatterns are those of BuildOptions.Exclude that match nothing.
 	UnusedPatterns []string
+	// AmbiguousPatterns are the unused ones that match something if their brackets list characters.
+	AmbiguousPatterns []string
 }
 
 // scanDirectory reports all unacceptable paths in one *PathError.
 func scanDirectory(directory string, excludePatterns []string) (*listing, error) {
-	s := scanner{root: directory, excludePatterns: excludePatterns}
-	s.infos, s.UnusedPatterns = make(map[string]disk.Info), slices.Clone(excludePatterns)
+	s := scanner{root: directory, excludePatterns: compilePatterns(excludePatterns)}
+	s.infos, s.unusedPatterns = make(map[string]disk.Info), slices.Clone(s.excludePatterns)
 	if err := s.addDirectory(""); err != nil {
 		return nil, fmt.Errorf("read source directory: %w", err)
 	}
@@ -45,13 +47,16 @@ func scanDirectory(directory string, excludePatterns []string) (*listing, error)
 	if len(s.table.Files) == 0 {
 		return nil, fmt.Errorf("source directory %s has no files", directory)
 	}
+	s.recordUnusedPatterns()
 	return &s.listing, nil
 }
 
 type scanner struct {
 	listing
 	root            string
-	excludePatterns []string
+	excludePatterns patternList
+	unusedPatterns  patternList
+	includedNames   []string // from normalizeName
 	problems        []PathProblem
 }
 
@@ -82,17 +87,28 @@ func (s *scanner) addDirectory(relativePath string) error {
 
 // omitEntry reports whether the entry is left out, and records it if so.
 func (s *scanner) omitEntry(relativePath string) bool {
-	isMatch := func(pattern string) bool { return matchesPattern(pattern, relativePath) }
+	name := normalizeName(relativePath)
+	isMatch := func(p pattern) bool { return p.matches(name) }
 	switch {
 	case slices.ContainsFunc(s.excludePatterns, isMatch):
 		s.ExcludedPaths = append(s.ExcludedPaths, relativePath)
-		s.UnusedPatterns = slices.DeleteFunc(s.UnusedPatterns, isMatch)
+		s.unusedPatterns = slices.DeleteFunc(s.unusedPatterns, isMatch)
 	case IsSystemPath(path.Base(relativePath)):
 		s.SystemPaths = append(s.SystemPaths, relativePath)
 	default:
+		s.includedNames = append(s.includedNames, name)
 		return false
 	}
 	return true
+}
+
+func (s *scanner) recordUnusedPatterns() {
+	for _, unused := range s.unusedPatterns {
+		s.UnusedPatterns = append(s.UnusedPatterns, unused.text)
+		if unused.glob != unused.normalized && slices.ContainsFunc(s.includedNames, unused.matchesInShell) {
+			s.AmbiguousPatterns = append(s.AmbiguousPatterns, unused.text)
+		}
+	}
 }
 
 func (s *scanner) addEntry(relativePath string, entry fs.DirEntry) error {

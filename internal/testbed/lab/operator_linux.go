@@ -26,13 +26,14 @@ func (m *machine) createOperatorDirectory(ctx context.Context) error {
 		assistLimit = cmp.Or(float64(s.Origin.AssistLimit), s.BudgetRate()*m.Plan.Deadline().Seconds())
 	}
 	directory, err := operator.Init(m.getOperatorDirectory(), operator.InitOptions{
-		Name:         "Pollen lab",
-		Budget:       fmt.Sprintf("%.0fB/s", s.BudgetRate()),
-		AssistLimit:  fmt.Sprintf("%.0fB", assistLimit),
-		Coordinators: m.listAddresses(scenario.RoleCoordinator),
-		Origins:      m.listAddresses(scenario.RoleOrigin),
-		Order:        s.Pack.ListOrder(),
-		Random:       s.NewSource("keys"),
+		Name:               "Pollen lab",
+		Budget:             fmt.Sprintf("%.0fB/s", s.BudgetRate()),
+		AssistLimit:        fmt.Sprintf("%.0fB", assistLimit),
+		Coordinators:       m.listAddresses(scenario.RoleCoordinator),
+		Origins:            m.listAddresses(scenario.RoleOrigin),
+		Order:              s.Pack.ListOrder(),
+		UnevenSwapsPercent: s.UnevenSwapsPercent,
+		Random:             s.NewSource("keys"),
 	})
 	if err != nil {
 		return err

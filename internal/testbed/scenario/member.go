@@ -23,6 +23,7 @@ const (
 	CounterLiar    Behavior = "counter-liar"    // states false pair counters
 	RateLiar       Behavior = "rate-liar"       // overstates its upload rate
 	StarvationLiar Behavior = "starvation-liar" // always tells the origin that it is starved
+	NeedLiar       Behavior = "need-liar"       // overstates its shortfall at the deadline
 	Wiper          Behavior = "wiper"           // discards its ledger and device key
 	LateDefector   Behavior = "late-defector"   // earns trust, then stops giving
 	Withholder     Behavior = "withholder"      // never offers pieces assigned by the origin
@@ -32,7 +33,7 @@ const (
 func Misbehaviors() []Behavior {
 	return []Behavior{
 		FreeRider, Staller, Corrupter, HoldingsLiar, CounterLiar,
-		RateLiar, StarvationLiar, Wiper, LateDefector, Withholder,
+		RateLiar, StarvationLiar, NeedLiar, Wiper, LateDefector, Withholder,
 	}
 }
 

@@ -30,6 +30,8 @@ type Scenario struct {
 	// Regions divides the members into equal ranges of consecutive indexes.
 	Regions      int `toml:"regions"`
 	Coordinators int `toml:"coordinators"`
+	// UnevenSwapsPercent is the operator's setting of the same name.
+	UnevenSwapsPercent int `toml:"uneven_swaps_percent"`
 
 	Pack        Pack          `toml:"pack"`
 	Live        Live          `toml:"live"`

@@ -1,0 +1,47 @@
+package operator
+
+import (
+	"fmt"
+	"reflect"
+
+	"pollen/internal/protocol/catalog"
+)
+
+func (d *Directory) matchesConfig(signed *catalog.Catalog) bool {
+	return reflect.DeepEqual(d.applyConfig(*signed), *signed)
+}
+
+// applyConfig returns next with the signed settings of pollen.toml.
+func (d *Directory) applyConfig(next catalog.Catalog) catalog.Catalog {
+	next.Name = d.Config.Name
+	next.Budget = int64(d.Config.Budget.Rate(next.PackSize()))
+	next.AssistLimit = int64(d.Config.AssistLimit.Size(next.PackSize()))
+	next.Order = append([]string(nil), d.Config.Order...) // nil if empty, as when decoded
+	next.EgressLimit = int64(d.Config.ComputeEgressLimit())
+	next.DonorPercent = uint8(d.Config.UnevenSwapsPercent)
+	next.Coordinators, next.Origins = nil, nil
+	for _, address := range d.Config.Coordinators {
+		next.Coordinators = append(next.Coordinators, string(address))
+	}
+	for _, origin := range d.Config.Origins {
+		next.Origins = append(next.Origins, catalog.Origin{Address: string(origin.Address), Share: origin.Share})
+	}
+	return next
+}
+
+// formatSettings is the inverse of applyConfig: it returns the settings of signed as a pollen.toml.
+func formatSettings(signed *catalog.Catalog) string {
+	text := fmt.Appendf(nil, "name = %q\n", signed.Name)
+	if signed.Budget > 0 { // A budget in copies is zero without a pack, as the default is.
+		text = fmt.Appendf(text, "budget = \"%dB/s\"\n", signed.Budget)
+	}
+	if signed.EgressLimit > 0 {
+		text = fmt.Appendf(text, "egress_limit = \"%dB\"\n", signed.EgressLimit)
+	}
+	text = fmt.Appendf(text, "assist_limit = \"%dB\"\nuneven_swaps_percent = %d\norder = [%s]\ncoordinators = [%s]\n",
+		signed.AssistLimit, signed.DonorPercent, formatStrings(signed.Order), formatStrings(signed.Coordinators))
+	for _, origin := range signed.Origins {
+		text = fmt.Appendf(text, originTemplate, origin.Address, origin.Share)
+	}
+	return string(text)
+}
