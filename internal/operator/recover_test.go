@@ -123,8 +123,8 @@ func TestRecoveryWithoutAnyServerReusesNoNumber(t *testing.T) {
 				t.Errorf("member %d or version %d is not new to %s", members[0], version, other.Describe())
 			}
 		}
-		for _, reference := range []string{"3", strconv.Itoa(int(members[0])), "new@example.org"} {
-			_, err = restored.Revoke("#" + reference)
+		for _, reference := range []string{"#3", "#" + strconv.Itoa(int(members[0])), "new@example.org"} {
+			_, err = restored.Revoke(reference)
 			requireNoError(t, err)
 		}
 		forks = append(forks, restored)
