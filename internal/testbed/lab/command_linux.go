@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
 	"pollen/internal/operator"
+	"pollen/internal/platform/host"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/lab/network"
@@ -63,8 +65,10 @@ func (m *machine) newNode(id scenario.Node) *node {
 	}
 	n.arguments = m.network.AddNetworkArguments(id, n.arguments)
 	if n.member != nil {
+		settings := m.Plan.Scenario.Network
+		restrictions := host.Restrictions{IsPortable: settings.Portable, ForcesQUIC: settings.ForceQUIC}
 		// In a deployment, members do not share cores with the servers or the network.
-		n.arguments = append([]string{"nice", "-n", "10"}, n.arguments...)
+		n.arguments = slices.Concat([]string{"nice", "-n", "10", "env"}, restrictions.FormatEnvironment(), n.arguments)
 	}
 	return n
 }

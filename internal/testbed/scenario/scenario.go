@@ -135,6 +135,10 @@ type Network struct {
 	CongestionControl string      `toml:"congestion_control"`
 	// Shaped is false to run real processes without rate limits.
 	Shaped bool `toml:"shaped"`
+	// Portable gives members only the system calls that Windows has.
+	Portable bool `toml:"portable"`
+	// ForceQUIC puts every pair of members on UDP.
+	ForceQUIC bool `toml:"force_quic"`
 }
 
 // Disk describes the members' disks.
