@@ -11,21 +11,21 @@ import (
 )
 
 // atHandleFID is AT_HANDLE_FID of name_to_handle_at(2). With it, Linux 6.6 gives a file in
-// an overlay the same handle before and after copying it to the upper layer.
+// an overlay a handle that ends with that of its original in the lower layer.
 const atHandleFID = 0x200
 
 // fileID has the parts of ReadFileID's result. Inode numbers are reused, so one alone
 // does not identify a file.
 type fileID struct {
-	inode         string
-	birthTime     string // zero where the file system has none
-	overlayHandle string // empty outside an overlay, and before Linux 6.6
+	inode     string
+	birthTime string // zero where the file system has none
+	handle    string // empty before Linux 6.6
 }
 
 // ReadFileID returns a value by which HasFileID tells the file from a copy.
 func ReadFileID(path string) (string, error) {
 	id, _, err := readFileID(path)
-	return strings.TrimSuffix(id.inode+"/"+id.birthTime+"/"+id.overlayHandle, "/"), err
+	return strings.TrimSuffix(id.inode+"/"+id.birthTime+"/"+id.handle, "/"), err
 }
 
 // HasFileID reports whether the file at path is the one for which ReadFileID returned
@@ -40,9 +40,11 @@ func HasFileID(path, savedID string) (bool, error) {
 		return saved.birthTime == current.birthTime, err
 	case unix.OVERLAYFS_SUPER_MAGIC:
 		// Any change copies the file to the upper layer, which gives it a new birth time.
-		return saved.inode == current.inode && (saved.birthTime == current.birthTime || saved.overlayHandle == current.overlayHandle), err
+		if current.handle == "" || (saved.handle != "" && strings.HasSuffix(current.handle, saved.handle)) {
+			return saved.inode == current.inode, err
+		}
 	}
-	return saved == current, err
+	return saved.inode == current.inode && saved.birthTime == current.birthTime, err
 }
 
 func readFileID(path string) (id fileID, fileSystemType int64, err error) {
@@ -60,10 +62,8 @@ func readFileID(path string) (id fileID, fileSystemType int64, err error) {
 	}
 	id.inode = fmt.Sprint(info.Sys().(*syscall.Stat_t).Ino)
 	id.birthTime = fmt.Sprintf("%d.%09d", extended.Btime.Sec, extended.Btime.Nsec)
-	if fileSystem.Type == unix.OVERLAYFS_SUPER_MAGIC {
-		if handle, _, err := unix.NameToHandleAt(unix.AT_FDCWD, path, atHandleFID); err == nil {
-			id.overlayHandle = fmt.Sprintf("%x", handle.Bytes())
-		}
+	if handle, _, err := unix.NameToHandleAt(unix.AT_FDCWD, path, atHandleFID); err == nil {
+		id.handle = fmt.Sprintf("%x", handle.Bytes())
 	}
 	return id, fileSystem.Type, nil
 }

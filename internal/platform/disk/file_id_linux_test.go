@@ -18,6 +18,7 @@ func TestFileIDSurvivesEverythingButACopy(t *testing.T) {
 	}{
 		{"plain", "touch volume/file", "echo text >> volume/file && chmod 600 volume/file", true},
 		{"overlay", "mkdir lower upper work && touch lower/file && " + mountOverlay, "chown 1 volume/file", true},
+		{"image", "touch volume/file", "mv volume lower && mkdir volume upper work && (" + mountOverlay + " || mv lower/file volume) && touch volume/file", true},
 		{
 			"exFAT", "truncate -s 8M image && mkfs.exfat image && " + mountExFAT + " && touch volume/a volume/b volume/file",
 			"umount volume && " + mountExFAT, false,
