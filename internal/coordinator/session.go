@@ -46,7 +46,7 @@ type session struct {
 	report   wire.Report
 	route    wire.Route
 	hasRoute bool
-	position wire.LedgerPosition
+	position wire.LedgerReport
 	probe    *probe
 	// takeOver is called for each message after Register.
 	takeOver func()
@@ -129,7 +129,7 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 	registration.Fallback = c.directory.pickFallbackContacts(snapshot.Catalog, session.member, conn.RemoteAddress().Addr(), register.ListenPort)
 	session.pushDocuments(snapshot, registration)
 	err = c.receiveMemberMessages(ctx, session)
-	c.recordPosition(session, session.isPositionFinal(err))
+	c.recordSessionEnd(session, err)
 	return err
 }
 
@@ -161,9 +161,8 @@ func (c *Coordinator) handleMemberMessage(session *session, message wire.Message
 		session.report = *message
 		c.directory.updateSession(session)
 		session.pushQuota(c.directory.computeQuota(session))
-	case *wire.LedgerPosition:
-		session.position = *message
-		c.recordPosition(session, false)
+	case *wire.LedgerReport:
+		c.handleLedgerReport(session, message)
 	case *wire.RouteUpdate:
 		session.route, session.hasRoute = message.Route, true
 		c.directory.updateSession(session)

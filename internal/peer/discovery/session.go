@@ -68,6 +68,7 @@ func (s *Service) runSession(ctx context.Context, address string, timeout time.D
 		s.sendReports(ctx, session)
 		s.setSession(nil)
 	}
+	s.sendLastLedgerReport(ctx, session)
 	conn.Close()
 	<-session.closed
 	return time.Since(registered), session.err
@@ -180,7 +181,7 @@ func (s *Service) receiveFromCoordinator(session *session) error {
 		case *wire.Document, *wire.CatalogStatus:
 			err = s.reconcileDocuments(session.conn, message)
 		case *wire.DeviceRecord:
-			err = s.acceptDeviceRecord(message)
+			err = s.handleDeviceRecord(session, message)
 		case *wire.Signal:
 			s.acceptSignal(receivedSignal{message, session.sendSignal})
 		case *wire.Candidates:

@@ -48,7 +48,7 @@ const (
 	maxDocumentBytes = 64 << 10
 	maxContactBytes  = 128
 	maxReportBytes   = 128
-	maxDeviceBytes   = 64
+	maxDeviceBytes   = 96
 )
 
 func init() {
@@ -62,7 +62,7 @@ func init() {
 	register[CandidateRequest](64 + 5*MaxExcludedCount)
 	register[Candidates](32 + MaxCandidateCount*maxContactBytes)
 	register[UploadQuota](32)
-	register[LedgerPosition](32)
+	register[LedgerReport](64)
 	register[DeviceRecord](maxDeviceBytes)
 	register[DevicePage](32 + MaxDevicePageSize*maxDeviceBytes)
 	register[Signal](64 + maxAddressProofBytes + maxContactBytes)
