@@ -12,6 +12,7 @@ import (
 
 	"pollen/internal/operator/config"
 	"pollen/internal/testbed/lab"
+	"pollen/internal/testbed/scenario"
 )
 
 // maxResultSize is several times the result of the fullest machine, in bytes.
@@ -41,13 +42,15 @@ func newMergeCommand() *cobra.Command {
 		},
 	}
 	options.addFlags(command)
-	command.Flags().Func("lost", "`INDEX=TIME` of a machine that was lost for good, such as 17=90s; repeatable", func(value string) error {
-		indexText, timeText, _ := strings.Cut(value, "=")
-		var lossTime config.Duration
-		index, indexErr := strconv.Atoi(indexText)
-		timeErr := lossTime.Set(timeText)
+	command.Flags().Func("lost", "`INDEX[=TIME]` of a machine that was lost for good, such as 17=90s; repeatable", func(value string) error {
+		indexText, timeText, hasTime := strings.Cut(value, "=")
+		index, err := strconv.Atoi(indexText)
+		lossTime := scenario.MaxDuration // Any doubt counts as online time.
+		if hasTime {
+			err = errors.Join(err, lossTime.Set(timeText))
+		}
 		lossTimes[index] = time.Duration(lossTime)
-		return errors.Join(indexErr, timeErr)
+		return err
 	})
 	return command
 }
@@ -58,6 +61,9 @@ func readResults(paths []string) ([]*lab.Result, error) {
 		text, err := config.ReadTextFile(path, maxResultSize)
 		if err != nil {
 			return nil, err
+		}
+		if len(text) == 0 { // The machine ended before it printed a result.
+			continue
 		}
 		result := new(lab.Result)
 		if err := json.Unmarshal(text, result); err != nil {

@@ -27,6 +27,7 @@ type observations struct {
 	Interruptions []scenario.Interval
 	Nodes         map[string]*nodeObservations
 	Load          report.MachineLoad
+	ClockSamples  clockSamples
 	// Measurements has no Outcomes yet.
 	Measurements report.Measurements
 	// Audit is the result of the checks made during the run.

@@ -40,6 +40,7 @@ func (m *machine) collectResult() (*Result, error) {
 		return nil, err
 	}
 	result.Audit, err = audit.Check(m.RecordDirectory)
+	m.applyClockOffsets(result)
 	return result, err
 }
 

@@ -37,6 +37,10 @@ type Result struct {
 	Machine      int                 `json:"machine"`
 	Measurements report.Measurements `json:"measurements"`
 	Audit        audit.Result        `json:"audit"`
+	// MaxClockOffset is the largest measured difference from the clock of the feed's machine,
+	// and MaxClockError the most by which a measurement can be wrong.
+	MaxClockOffset time.Duration `json:"max_clock_offset,omitempty"`
+	MaxClockError  time.Duration `json:"max_clock_error,omitempty"`
 }
 
 // Merge combines one result per machine and concludes the audit. lossTimes
@@ -52,16 +56,49 @@ func Merge(plan *scenario.Plan, results []*Result, lossTimes map[int]time.Durati
 		measurements.Merge(&result.Measurements)
 		verdict.Merge(result.Audit)
 	}
+	addMachineDetails(measurements, plan, results)
 	measurements.Outcomes = measurements.IndexOutcomes(len(plan.Members))
 	applyMachineLosses(measurements.Outcomes, results[0].MachineCount, lossTimes)
 	// The machines' audits know neither the loss times nor the members without a result.
 	honestCount, completeCount := report.CountCompletions(plan, measurements.Outcomes)
 	verdict.MemberCount, verdict.CompleteCount = honestCount, min(verdict.CompleteCount, completeCount)
+	if plan.Scenario.HasLive() && !hasServerResult(results, countServers(plan.Scenario)) {
+		verdict.AddViolation(audit.MissingEvidence, "the feed's machine has no result, so no deadline is known")
+		verdict.Live = nil
+	}
 	countLateChunks(measurements.Outcomes, verdict.Live)
 	verdict.CheckWholeRun()
 	checkShares(plan, report.Summarize(plan, measurements), &verdict)
 	addVerdict(measurements, &verdict)
 	return measurements, nil
+}
+
+// countServers returns the number of origins and coordinators. The feed's index follows theirs.
+func countServers(s *scenario.Scenario) int { return s.Origin.Count + s.Coordinators }
+
+// hasServerResult reports whether results include the machine of the server at serverIndex.
+func hasServerResult(results []*Result, serverIndex int) bool {
+	return slices.ContainsFunc(results, func(result *Result) bool { return result.Machine == serverIndex%result.MachineCount })
+}
+
+// addMachineDetails states what the figures lack, and how exactly the clocks are known.
+func addMachineDetails(measurements *report.Measurements, plan *scenario.Plan, results []*Result) {
+	if missingCount := results[0].MachineCount - len(results); missingCount > 0 {
+		measurements.AddDetail("machines_without_result", float64(missingCount))
+	}
+	for index := range countServers(plan.Scenario) {
+		if !hasServerResult(results, index) {
+			measurements.AddDetail("servers_without_result", 1)
+		}
+	}
+	var maxOffset, maxError time.Duration
+	for _, result := range results {
+		maxOffset, maxError = max(maxOffset, result.MaxClockOffset), max(maxError, result.MaxClockError)
+	}
+	if maxError > 0 {
+		measurements.AddDetail("max_clock_offset_ms", 1000*maxOffset.Seconds())
+		measurements.AddDetail("max_clock_error_ms", 1000*maxError.Seconds())
+	}
 }
 
 // checkShares fails a run that kept its promises only by delivering too little.
@@ -95,9 +132,10 @@ func checkResults(plan *scenario.Plan, results []*Result, lossTimes map[int]time
 		}
 		hasResult[result.Machine] = true
 	}
+	var missing []error
 	for machine := range expected.MachineCount {
 		if _, isLost := lossTimes[machine]; !hasResult[machine] && !isLost {
-			return fmt.Errorf("machine %d of %d has no result and is not declared lost", machine, expected.MachineCount)
+			missing = append(missing, fmt.Errorf("machine %d of %d has no result and is not declared lost", machine, expected.MachineCount))
 		}
 	}
 	for machine := range lossTimes {
@@ -105,7 +143,7 @@ func checkResults(plan *scenario.Plan, results []*Result, lossTimes map[int]time
 			return fmt.Errorf("lost machine %d is not from 0 to %d", machine, expected.MachineCount-1)
 		}
 	}
-	return nil
+	return errors.Join(missing...)
 }
 
 // applyMachineLosses makes each member of a lost machine offline from the time

@@ -118,3 +118,21 @@ func TestRunThatDeliversTooLittleHasAViolation(t *testing.T) {
 		}
 	}
 }
+
+func TestMergeSaysWhatIsMissingWithoutAServersMachine(t *testing.T) {
+	s, err := scenario.Parse("merge.toml", nil, "members=4", "live.bitrate=1Mbit/s", "live.duration=8s", "live.min_on_time_share=0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	survivor := &Result{
+		RunIdentity: RunIdentity{Format: resultFormat, ScenarioDigest: s.Digest(), MachineCount: 4}, Machine: 3,
+		Audit: audit.Result{Live: audit.LiveEvidence{1: {LastPlayed: 1, LastViewer: 4}}},
+	}
+	actual, err := Merge(s.Expand(), []*Result{survivor}, map[int]time.Duration{0: 0, 1: 0, 2: 0})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if actual.Details["servers_without_result"] != 2 || len(actual.Violations) != 1 || !strings.Contains(actual.Violations[0], "feed's machine") {
+		t.Errorf("actual details %v and violations %q, expected 2 servers and the feed to be missing", actual.Details, actual.Violations)
+	}
+}
