@@ -91,7 +91,25 @@ func (n *Network) configureNamespace() error {
 	if err := os.WriteFile("/proc/sys/net/ipv4/tcp_congestion_control", []byte(settings.CongestionControl), 0); err != nil {
 		return fmt.Errorf("network.congestion_control %q is not available; try \"reno\": %w", settings.CongestionControl, err)
 	}
-	return nil
+	if !settings.Shaped {
+		return nil
+	}
+	return n.addUploadDevice((*batch).addFullRedirect)
+}
+
+// addUploadDevice moves the upload queues to a device of their own. The redirect detaches
+// each packet from its socket, as the cable to a router does. Linux would otherwise keep only
+// about two of a TCP connection's packets in the queue (journal/network-emulation.md).
+func (n *Network) addUploadDevice(addRedirect func(commands *batch, device, direction, target string)) error {
+	n.queueDevice = uploadDevice
+	if err := addQueueDevice(uploadDevice); err != nil {
+		return err
+	}
+	var commands batch
+	for _, device := range n.devices {
+		addRedirect(&commands, device, "egress", uploadDevice)
+	}
+	return commands.runProgram("tc")
 }
 
 // configureHost sends the nodes' traffic to local and remote nodes through the
@@ -105,19 +123,12 @@ func (n *Network) configureHost() error {
 		return fmt.Errorf("loss applies to packets of %d bytes, but %s has an MTU of %d; lower it, or set network.loss, links.loss and broadcaster.loss to 0",
 			ethernetMTU, attributes.Name, attributes.MTU)
 	}
-	n.devices, n.queueDevice = slices.Compact([]string{loopbackDevice, link.Attrs().Name}), uploadDevice
+	n.devices = slices.Compact([]string{loopbackDevice, link.Attrs().Name})
 	n.maxPacketSize = max(link.Attrs().MTU, int(n.plan.Scenario.Network.GSOSize))
 	if err := n.removeDevices(); err != nil {
 		return err
 	}
-	if err := addQueueDevice(uploadDevice); err != nil {
-		return err
-	}
-	var commands batch
-	for _, device := range n.devices {
-		commands.addRedirect(device, "egress", uploadDevice)
-	}
-	return commands.runProgram("tc")
+	return n.addUploadDevice((*batch).addRedirect)
 }
 
 // configureIngress chains the delay line and the download queues.

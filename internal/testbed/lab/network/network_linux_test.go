@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"pollen/internal/testbed/namespacetest"
 	"pollen/internal/testbed/scenario"
 )
@@ -89,6 +91,34 @@ func TestQueuesLimitAndCountBytes(t *testing.T) {
 				t.Errorf("actual counters %v, %v, expected payload and headers from the first member", counters, err)
 			}
 		})
+	}
+}
+
+func TestQueuedPacketsAreNotChargedToTheirSocket(t *testing.T) {
+	if !namespacetest.Enter(t) {
+		return
+	}
+	network := startNetwork(t, `links=[{share=1, upload="10kB/s"}]`)
+	getAddress := func(index int) *net.UDPAddr {
+		return net.UDPAddrFromAddrPort(network.topology.Address(network.plan.Members[index].Node()))
+	}
+	socket, err := net.ListenUDP("udp", getAddress(0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	for range 80 { // This exceeds the link's burst by two seconds of its rate.
+		if _, err := socket.WriteTo(make([]byte, 1000), getAddress(1)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var chargedBytes int
+	err = controlSocket(socket, func(descriptor int) (err error) {
+		chargedBytes, err = unix.IoctlGetInt(descriptor, unix.SIOCOUTQ)
+		return err
+	})
+	if err != nil || chargedBytes != 0 {
+		t.Errorf("actual %d bytes, %v, expected none: a socket cannot see a router's queue", chargedBytes, err)
 	}
 }
 

@@ -137,6 +137,13 @@ func (b *batch) addRedirect(device, direction, target string) {
 	}
 }
 
+// addFullRedirect is addRedirect for every packet.
+func (b *batch) addFullRedirect(device, direction, target string) {
+	b.addCommand("qdisc replace dev %s clsact", device)
+	b.addCommand("filter add dev %s %s prio %d protocol all u32 match u32 0 0 action mirred egress redirect dev %s",
+		device, direction, redirectPriority, target)
+}
+
 // addRouterRedirect extends an ingress redirect to IPv6, and to packets between
 // two routers that have both changed their ports.
 func (b *batch) addRouterRedirect(device, target string) {
