@@ -6,12 +6,16 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"pollen/internal/operator"
 	"pollen/internal/protocol/identity"
 )
+
+// listMemoryLimit is a soft limit, in bytes, that keeps the longest list within 1 GiB.
+const listMemoryLimit = 700 << 20
 
 // listOptions are the options of every command that reads a member list.
 type listOptions struct {
@@ -30,6 +34,7 @@ func (o *listOptions) processList(action func(*operator.MemberList) error) error
 	if os.SameFile(listInfo, exportInfo) {
 		return fmt.Errorf("--bad-rows %s would overwrite the member list", o.badRowsPath)
 	}
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(listMemoryLimit))
 	list, err := operator.LoadMemberList(o.path, o.keyColumn)
 	if err == nil {
 		err = action(list)

@@ -59,6 +59,7 @@ func TestLoadMemberListRejectsUnusableFile(t *testing.T) {
 		"":                                       "--key-column",
 		"One,a@example.org\nTwo,b@example.org\n": "--key-column",
 		"Email,Mail\na@example.org,b@example.org":                                "could both identify",
+		strings.Repeat("\n", maxLineCount+1):                                     "limit of 2000000 lines",
 		strings.Repeat("a\n", maxLineCount+1):                                    "limit of 2000000 lines",
 		strings.Repeat(strings.Repeat(";", 1000)+"\n", maxSeparatorCount/1000+1): "cells",
 		"email\n":                                "no rows",

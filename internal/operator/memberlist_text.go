@@ -13,7 +13,7 @@ import (
 const (
 	maxMemberListSize = 256 << 20
 	maxLineSize       = 64 << 10
-	maxLineCount      = MaxMemberCount + maxTitleRowCount + 1 // without empty lines
+	maxLineCount      = MaxMemberCount + maxTitleRowCount + 1 // and as many empty ones
 	maxSeparatorCount = 20_000_000
 )
 
@@ -56,7 +56,7 @@ func validateText(path string, text []byte) error {
 			return fmt.Errorf(`%s:%d: not UTF-8 text; save the spreadsheet as "CSV UTF-8"`, path, lineNumber)
 		case len(line) > maxLineSize:
 			return fmt.Errorf("%s:%d: the line exceeds the limit of %d bytes", path, lineNumber, maxLineSize)
-		case lineCount > maxLineCount:
+		case lineCount > maxLineCount || lineNumber-lineCount > maxLineCount:
 			return fmt.Errorf("%s exceeds the limit of %d lines", path, MaxMemberCount)
 		}
 	}
