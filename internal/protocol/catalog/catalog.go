@@ -52,8 +52,10 @@ type Catalog struct {
 	MinPackVersion uint64 `cbor:"11,keyasint,omitempty"`
 	// Order lists patterns of the files that members fetch first, for manifest.RankFiles.
 	Order []string `cbor:"20,keyasint,omitempty"`
-	// EgressLimit caps what all origins together ever send, in bytes. Zero is no limit.
+	// EgressLimit caps what all servers together ever send, in bytes. Zero is no limit.
 	EgressLimit int64 `cbor:"12,keyasint,omitempty"`
+	// EgressAccount is the ID of the first origin's account that counts against EgressLimit.
+	EgressAccount string `cbor:"14,keyasint,omitempty"`
 	// PriorityMembers is ascending. Deadline assist serves them first.
 	PriorityMembers []identity.MemberID `cbor:"13,keyasint,omitempty"`
 	// DonorPercent caps what a member uploads in uneven swaps beyond what it receives, in
