@@ -13,6 +13,7 @@ import (
 	"pollen/internal/operator"
 	"pollen/internal/operator/config"
 	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 )
 
@@ -22,7 +23,7 @@ type broadcastOptions struct {
 	segmentDuration, deadline config.Duration
 	patternDuration, preRoll  config.Duration
 	sizeSpread                float64
-	allowSilent               bool
+	allowSilent, isStandby    bool
 	listenAddress             string
 	traceDirectory            string
 }
@@ -43,7 +44,9 @@ Of several variants, the one nearest to --bitrate is broadcast.
 
 Start it some minutes before the programme: until the first segment it sends a
 pre-roll, during which viewers connect. The encoder may be restarted at any time.
-The stream ends with the playlist (EXT-X-ENDLIST) or on Ctrl-C.`,
+The stream ends with the playlist (EXT-X-ENDLIST) or on Ctrl-C.
+
+With --standby, on a second machine, it takes over if the broadcaster on air fails.`,
 		Args: func(command *cobra.Command, arguments []string) error {
 			if options.patternDuration > 0 {
 				return cobra.ExactArgs(1)(command, arguments)
@@ -60,6 +63,7 @@ The stream ends with the playlist (EXT-X-ENDLIST) or on Ctrl-C.`,
 	flags.Var(&options.deadline, "deadline", "time after publication at which a segment counts as missed")
 	flags.Var(&options.budget, "budget", "the value of --budget that the origins were started with, if any")
 	flags.BoolVar(&options.allowSilent, "allow-silent", false, "accept video that has no audio track")
+	flags.BoolVar(&options.isStandby, "standby", false, "broadcast only if the broadcaster on air, its connection or its encoder fails")
 	flags.Var(&options.patternDuration, "test-pattern", "broadcast a built-in test pattern for this long, without an encoder")
 	flags.Var(&options.preRoll, "pre-roll", "time before the first segment of --test-pattern")
 	flags.Float64Var(&options.sizeSpread, "size-spread", 0, "vary the segment sizes of --test-pattern by this fraction")
@@ -89,6 +93,8 @@ func runBroadcast(command *cobra.Command, arguments []string, options broadcastO
 	err = broadcast.Run(command.Context(), broadcast.Config{
 		Feed:           feed,
 		Catalog:        current,
+		ReloadCatalog:  func() *catalog.Catalog { directory.RefreshCatalog(); return directory.Catalog() },
+		IsStandby:      options.isStandby,
 		Budget:         cmp.Or(int64(options.budget.Rate(current.PackSize())), current.Budget),
 		Rate:           int64(options.bitrate),
 		ChunkDuration:  time.Duration(options.segmentDuration),

@@ -1,7 +1,9 @@
 package live
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"pollen/internal/protocol/wire"
@@ -13,6 +15,8 @@ const (
 	// AnnouncementLifetime is how long a stream counts as on air without a renewal.
 	// It allows for one that is lost.
 	AnnouncementLifetime = 10 * time.Minute
+	// MaxEpochCount bounds every list of epochs, at about 13 bytes for each.
+	MaxEpochCount = 16
 )
 
 // Announcement tells every member, through the coordinators, that a stream is on
@@ -21,6 +25,27 @@ type Announcement struct {
 	Stream Stream
 	// IssuedAt is the feed's wall clock, in whole seconds. No deadline depends on it.
 	IssuedAt time.Time
+	// IsCheckpoint marks one that the feed signs for the origins with each chunk. An origin
+	// passes it on once the feed is lost, so it does not show that the stream is on air.
+	IsCheckpoint bool
+	// EarlierEpochs has the segments of the feed's earlier runs, in ascending order.
+	EarlierEpochs []wire.SegmentRange
+}
+
+// ListEpochs returns the segments of the earlier runs and of this one.
+func (a Announcement) ListEpochs() []wire.SegmentRange {
+	return MergeEpochs(a.EarlierEpochs, wire.SegmentRange{Epoch: a.Stream.Epoch, NextSegment: a.Stream.NextSegment})
+}
+
+// MergeEpochs returns the longest range of each of the latest MaxEpochCount epochs that
+// have a segment, in ascending order.
+func MergeEpochs(epochs []wire.SegmentRange, added ...wire.SegmentRange) []wire.SegmentRange {
+	merged := slices.DeleteFunc(slices.Concat(epochs, added), func(segments wire.SegmentRange) bool { return segments.NextSegment <= segments.Epoch })
+	slices.SortFunc(merged, func(a, b wire.SegmentRange) int {
+		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(b.NextSegment, a.NextSegment))
+	})
+	merged = slices.CompactFunc(merged, func(a, b wire.SegmentRange) bool { return a.Epoch == b.Epoch })
+	return merged[max(0, len(merged)-MaxEpochCount):]
 }
 
 // Version grows with each chunk, at the end of the stream and with each epoch.
@@ -30,11 +55,15 @@ func (a Announcement) Version() uint64 {
 
 // Encode returns the form that DecodeAnnouncement reads.
 func (a Announcement) Encode() []byte {
-	return wire.AppendUvarints(a.Stream.Encode(), uint64(max(0, a.IssuedAt.Unix())))
+	data := wire.AppendUvarints(a.Stream.Encode(), uint64(max(0, a.IssuedAt.Unix())), encodeFlag(a.IsCheckpoint), uint64(len(a.EarlierEpochs)))
+	for _, segments := range a.EarlierEpochs {
+		data = wire.AppendUvarints(data, segments.Epoch, segments.NextSegment)
+	}
+	return data
 }
 
 // DecodeAnnouncement parses and validates an encoded Announcement. A state
-// directory may hold one without IssuedAt, which then stays zero.
+// directory may hold one that ends before IssuedAt or before IsCheckpoint.
 func DecodeAnnouncement(data []byte) (Announcement, error) {
 	cursor := wire.NewCursor(data)
 	stream, err := readStream(cursor)
@@ -44,6 +73,13 @@ func DecodeAnnouncement(data []byte) (Announcement, error) {
 	announcement := Announcement{Stream: stream}
 	if cursor.Len() > 0 {
 		announcement.IssuedAt = time.Unix(int64(cursor.ReadUvarint(math.MaxInt64)), 0)
+	}
+	if cursor.Len() > 0 {
+		announcement.IsCheckpoint = cursor.ReadUvarint(1) == 1
+		for range cursor.ReadUvarint(MaxEpochCount) {
+			segments := wire.SegmentRange{Epoch: cursor.ReadUvarint(MaxSequence), NextSegment: cursor.ReadUvarint(MaxSequence)}
+			announcement.EarlierEpochs = append(announcement.EarlierEpochs, segments)
+		}
 	}
 	return announcement, cursor.Finish()
 }

@@ -43,20 +43,6 @@ func SignChunk(feed *identity.Identity, stream Stream, header Header, initSectio
 	return chunk, nil
 }
 
-// VerifyChunk restores the chunk that Chunk.Message described.
-func (v *Verifier) VerifyChunk(message *wire.LiveChunk) (*Chunk, error) {
-	header, err := v.verifyHeader(message.Header)
-	if err != nil {
-		return nil, err
-	}
-	chunk := allocateChunk(header)
-	copy(chunk.pieces, message.Data)
-	if err := chunk.computeParity(); err != nil {
-		return nil, err
-	}
-	return chunk, chunk.checkRoot()
-}
-
 // decodeChunk restores a chunk from the pieces with the given indexes, of which
 // there must be at least header.DataPieceCount.
 func decodeChunk(header *Header, indexes []int, readPiece func(index int) (*wire.LivePiece, error)) (*Chunk, error) {
@@ -83,11 +69,6 @@ func (c *Chunk) InitSection() []byte { return c.pieces[:c.InitSize] }
 
 // Media returns the media segment.
 func (c *Chunk) Media() []byte { return c.pieces[c.InitSize:][:c.MediaSize] }
-
-// Message returns the chunk without its parity pieces.
-func (c *Chunk) Message() *wire.LiveChunk {
-	return &wire.LiveChunk{Header: c.signed, Data: c.pieces[:len(c.pieces)/2]}
-}
 
 // ReadPiece returns piece index with its proof. The data aliases the chunk.
 func (c *Chunk) ReadPiece(index int) (*wire.LivePiece, error) {

@@ -3,6 +3,7 @@ package live
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
 	"slices"
@@ -100,21 +101,31 @@ func TestOnlyTheOperatorsFeedSignsChunks(t *testing.T) {
 		"foreign feed": newTestFeed(t, 4_000).signer,
 	} {
 		feed.signer = signer
-		if _, err := feed.verifier.VerifyChunk(feed.signChunk(100, 16_000).Message()); err == nil {
+		if _, err := feed.verifier.VerifyPiece(feed.readPiece(feed.signChunk(100, 16_000), 0)); err == nil {
 			t.Errorf("accepted a chunk signed by the %s", name)
 		}
 	}
 }
 
-func TestVerifyChunkChecksTheData(t *testing.T) {
+func TestAssemblyServesEachPieceOnceItHasArrived(t *testing.T) {
 	feed := newTestFeed(t, 4_000)
-	message := feed.signChunk(100, 16_000).Message()
-	if _, err := feed.verifier.VerifyChunk(message); err != nil {
-		t.Fatal(err)
+	chunk := feed.signChunk(100, 16_000)
+	assembly := NewAssembly(chunk.Header)
+	for index := 1; index <= chunk.DataPieceCount; index++ {
+		if _, err := assembly.ReadPiece(0); !errors.Is(err, ErrNotHeld) {
+			t.Fatalf("before piece %d: error %v, expected %v", index, err, ErrNotHeld)
+		}
+		for _, isFirstCopy := range []bool{true, false} {
+			if isCompleted, err := assembly.AddPiece(feed.readPiece(chunk, index)); err != nil || isCompleted != (isFirstCopy && index == chunk.DataPieceCount) {
+				t.Fatalf("piece %d of %d: completed %v with error %v", index, chunk.DataPieceCount, isCompleted, err)
+			}
+		}
+		if _, err := assembly.ReadPiece(index); err != nil {
+			t.Fatal(err)
+		}
 	}
-	message.Data[77] ^= 1
-	if _, err := feed.verifier.VerifyChunk(message); err == nil {
-		t.Error("accepted changed data")
+	if actual, err := assembly.ReadPiece(0); err != nil || !bytes.Equal(actual.Data, feed.readPiece(chunk, 0).Data) {
+		t.Errorf("piece 0 was not restored: %v", err)
 	}
 }
 

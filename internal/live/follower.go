@@ -37,13 +37,13 @@ type Follower struct {
 	Stream Stream
 	// LastJumpTime is the field of wire.LiveStatus, for the nodes downstream.
 	LastJumpTime time.Duration
+	// LacksStream is set while the last reply had no stream, as from a restarted origin.
+	LacksStream bool
 
 	isPending    bool
 	sentAt       time.Duration
 	interval     time.Duration // from sentAt to the next probe; zero before the first reply
 	replyTimeout time.Duration // zero before the first reply
-	// lacksStream is set while the last reply had no stream, as from a restarted origin.
-	lacksStream bool
 
 	evidence clockEvidence
 	// probeEvidence is evidence as of sentAt.
@@ -135,11 +135,11 @@ func (f *Follower) HandleStatus(now time.Duration, status *wire.LiveStatus) (eff
 	retryInterval := min(max(2*f.interval, minProbeInterval), MaxProbeInterval)
 	switch {
 	case status.IsReply:
-		f.isPending, f.interval, f.lacksStream = false, MaxProbeInterval, len(status.Stream) == 0
+		f.isPending, f.interval, f.LacksStream = false, MaxProbeInterval, len(status.Stream) == 0
 		f.replyTimeout = min(max(replyTimeoutFactor*(now-f.sentAt), minReplyTimeout), maxReplyTimeout)
 	case status.HasClockJumped:
 		f.DoubtClock()
-	case f.lacksStream:
+	case f.LacksStream:
 		f.RequestSample() // An origin admits a viewer only at a probe that it can answer.
 	}
 	if len(status.Stream) == 0 {

@@ -1,9 +1,19 @@
 package live
 
-import "time"
+import (
+	"math"
+	"slices"
+	"time"
 
-// maxReportedGap bounds the missed segments that one outage reports.
-const maxReportedGap = 1 << 16
+	"pollen/internal/protocol/wire"
+)
+
+const (
+	// maxReportedGap bounds the missed segments that one outage reports.
+	maxReportedGap = 1 << 16
+	// expiredDeadline precedes every local time, and can be shortened without overflow.
+	expiredDeadline time.Duration = math.MinInt64 / 2
+)
 
 // Outcome is the final result for one segment.
 type Outcome struct {
@@ -26,7 +36,12 @@ type Playout struct {
 	// Segments below firstDue were published before the viewer joined. They are
 	// played if they arrive, and otherwise not reported.
 	firstDue uint64
+	gaps     []epochGap // oldest first
 }
+
+// epochGap is the numbers from first to below end, which lie between two epochs and are
+// not known to have been published.
+type epochGap struct{ first, end uint64 }
 
 // ResumePlayout returns a Playout that continues one of an earlier process, whose
 // NextOutcome was nextSegment.
@@ -41,17 +56,46 @@ func (p *Playout) Join(stream Stream, now time.Duration) {
 	if p.firstDue == 0 {
 		p.firstDue, p.nextSegment = stream.NextSegment, stream.NextSegment-1
 	}
-	p.nextSegment = max(p.nextSegment, stream.Epoch)
+	for index := range p.pending {
+		if entry := &p.pending[index]; !entry.hasHeader && entry.Segment < max(stream.Epoch, stream.NextSegment-1) {
+			entry.Deadline = min(entry.Deadline, now)
+		}
+	}
+	p.skipToEpoch(stream.Epoch)
 	p.appendPending(stream.NextSegment-1, now)
 }
 
-// ExpectEpoch is Expect for an epoch that may not have been joined, because it began or
-// ended during an outage. It does nothing before the viewer's first Join.
-func (p *Playout) ExpectEpoch(epoch, nextSegment uint64, deadline time.Duration) {
-	if p.firstDue != 0 {
-		p.nextSegment = max(p.nextSegment, epoch)
-		p.appendPending(nextSegment, deadline)
+// ExpectEpochs records that the segments of epochs, which is ascending, were published.
+// Those not yet known are due by deadline. It does nothing before the viewer's first Join.
+func (p *Playout) ExpectEpochs(epochs []wire.SegmentRange, deadline time.Duration) {
+	if p.firstDue == 0 {
+		return
 	}
+	for _, segments := range epochs {
+		p.narrowGaps(segments)
+		p.skipToEpoch(segments.Epoch)
+		p.appendPending(segments.NextSegment, deadline)
+	}
+}
+
+func (p *Playout) skipToEpoch(epoch uint64) {
+	if epoch > p.nextSegment {
+		p.gaps = append(p.gaps[max(0, len(p.gaps)+1-MaxEpochCount):], epochGap{p.nextSegment, epoch})
+		p.nextSegment = epoch
+	}
+}
+
+// narrowGaps makes the next Advance report as missed those of segments that the viewer has
+// passed unknowingly. A feed that takes over may learn of its predecessor's last ones late.
+func (p *Playout) narrowGaps(segments wire.SegmentRange) {
+	var revealed []Outcome
+	for index := range p.gaps {
+		gap := &p.gaps[index]
+		for segment := max(gap.first, segments.Epoch); segment < min(gap.end, segments.NextSegment) && len(revealed) < maxReportedGap; segment++ {
+			revealed, gap.first = append(revealed, Outcome{Segment: segment, Deadline: expiredDeadline}), segment+1
+		}
+	}
+	p.pending = slices.Insert(p.pending, 0, revealed...)
 }
 
 // Expect records that segment nextSegment-1 is due by deadline at the latest. That

@@ -88,6 +88,15 @@ func (s Stream) RequiredUploadRate() float64 {
 // MinChunkSpacing returns the least time between two publications.
 func (s Stream) MinChunkSpacing() time.Duration { return s.ChunkDuration / 4 }
 
+// MaxUploadTime returns the age by which a chunk must be complete at an origin. Beyond it,
+// the feed is falling behind.
+func (s Stream) MaxUploadTime() time.Duration { return s.ChunkDuration * 5 / 4 }
+
+// Supersedes reports whether s is another run than other, and has reached its numbers.
+func (s Stream) Supersedes(other Stream) bool {
+	return s.Epoch != other.Epoch && s.NextSequence > other.Epoch
+}
+
 // Validate returns an error that names the parameter which is out of range.
 func (s Stream) Validate() error {
 	if s.ChunkDuration < minChunkDuration {

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,14 +23,13 @@ import (
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/trace"
-	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
-	"pollen/internal/protocol/metadata"
 	"pollen/internal/transport"
 )
 
-const announceInterval = 30 * time.Second
+// ErrSuperseded reports that the origins follow another broadcaster.
+var ErrSuperseded = errors.New("another broadcaster has taken over the stream; start this one again to take it back, or with --standby to replace that one if it fails")
 
 // Source supplies the media.
 type Source interface {
@@ -37,10 +37,15 @@ type Source interface {
 	ReadSegment(ctx context.Context) (hls.Segment, bool, error)
 }
 
-// Config describes one broadcast. Only ListenAddress, Host and Trace may be zero.
+// Config describes one broadcast. Only ReloadCatalog, IsStandby, ListenAddress, Host and
+// Trace may be zero.
 type Config struct {
 	Feed    *identity.Identity
 	Catalog *catalog.Catalog
+	// ReloadCatalog returns the current catalog, whose servers replace those of Catalog.
+	ReloadCatalog func() *catalog.Catalog
+	// IsStandby broadcasts only once another broadcaster has failed.
+	IsStandby bool
 	// Budget is that of all origins together, and Rate the nominal media rate.
 	// Both are in bytes per second.
 	Budget, Rate            int64
@@ -54,118 +59,119 @@ type Config struct {
 	Logger         *slog.Logger
 }
 
-// broadcaster is the state of one run.
-type broadcaster struct {
-	config   Config
-	endpoint *transport.Endpoint
-	history  feedHistory // of the earlier runs
-	// startedAt is the local time at which the stream clock is zero.
-	startedAt time.Duration
-
-	mutex     sync.Mutex
-	stream    live.Stream
-	recent    []*live.Chunk  // oldest first
-	published wait.Broadcast // notified when recent grows
-
-	// Guarded by mutex too.
-	pauseDetector live.PauseDetector
-	lastJumpTime  time.Duration
+func (c *Config) describeStream(epoch uint64) live.Stream {
+	return live.Stream{Epoch: epoch, NextSequence: epoch, NextSegment: epoch, Rate: c.Rate, ChunkDuration: c.ChunkDuration, Deadline: c.Deadline}
 }
 
-func newBroadcaster(config Config, history feedHistory) *broadcaster {
-	epoch := history.chooseEpoch(config.Host.WallTime())
-	b := &broadcaster{config: config, history: history, startedAt: config.Host.LocalTime(), stream: live.Stream{
-		Epoch: epoch, NextSequence: epoch, NextSegment: epoch,
-		Rate: config.Rate, ChunkDuration: config.ChunkDuration, Deadline: config.Deadline,
-	}}
-	b.pauseDetector.MeasurePause(config.Host) // A pause may precede the first probe.
-	return b
+// feed is the state that outlives a run.
+type feed struct {
+	config   Config
+	endpoint *transport.Endpoint
+	history  feedHistory
+	// segments is closed after the source's last.
+	segments chan hls.Segment
 }
 
 // Run broadcasts until the source ends or fails or ctx is cancelled. In each case it
-// then finishes the stream, which takes up to two chunk durations.
+// then finishes the stream, which takes up to two and a quarter chunk durations. If another
+// broadcaster takes over, it returns ErrSuperseded or, with IsStandby, stands by again.
 func Run(ctx context.Context, config Config) error {
+	stream := config.describeStream(1)
+	if err := stream.Validate(); err != nil {
+		return err
+	}
+	if err := checkBudget(stream, float64(config.Rate), config.Budget); err != nil {
+		return err
+	}
 	lock, err := disk.LockDirectory(config.Host.FS(), config.StateDirectory)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	history, err := loadHistory(config.Host.FS(), config.StateDirectory)
-	if err != nil {
+	f := &feed{config: config, segments: make(chan hls.Segment)}
+	if f.history, err = loadHistory(config.Host.FS(), config.StateDirectory); err != nil {
 		return err
 	}
-	b := newBroadcaster(config, history)
-	if err := b.stream.Validate(); err != nil {
+	if f.endpoint, err = transport.Listen(transport.Config{Identity: config.Feed, Host: config.Host, Address: config.ListenAddress}); err != nil {
 		return err
 	}
-	if err := checkBudget(b.stream, float64(config.Rate), config.Budget); err != nil {
-		return err
-	}
-	b.endpoint, err = transport.Listen(transport.Config{Identity: config.Feed, Host: config.Host, Address: config.ListenAddress})
-	if err != nil {
-		return err
-	}
-	config.Logger.Info("broadcasting; the pre-roll lasts until the first segment", "epoch", b.stream.Epoch,
-		"pre_roll_for_all_members", estimatePreRoll(b.stream, config.Catalog.MemberCount, config.Budget))
-	return errors.Join(b.run(ctx), b.endpoint.Close())
+	ctx, cancel := context.WithCancel(ctx)
+	sourceResult := make(chan error, 1)
+	go func() { sourceResult <- f.readSegments(ctx) }()
+	err = f.runEpochs(ctx)
+	cancel()
+	return errors.Join(<-sourceResult, err, f.endpoint.Close())
 }
 
-func (b *broadcaster) run(ctx context.Context) error {
-	// The deliveries outlive ctx, because they carry the last chunk.
-	deliveryContext, stopDeliveries := context.WithCancel(context.WithoutCancel(ctx))
-	defer stopDeliveries()
-	var deliveries sync.WaitGroup
-	for _, origin := range b.config.Catalog.Origins {
-		deliveries.Go(func() { b.deliverToOrigin(deliveryContext, origin.Address) })
+func (f *feed) runEpochs(ctx context.Context) error {
+	if !f.config.IsStandby {
+		f.surveyOrigins(ctx)
+		return newBroadcaster(f).run(ctx, nil)
 	}
-	ended := make(chan struct{})
-	deliveries.Go(func() { b.announceStream(deliveryContext, ended) })
-
-	err := b.publishStream(ctx)
-	close(ended)
-	defer time.AfterFunc(b.config.ChunkDuration, stopDeliveries).Stop()
-	deliveries.Wait()
-	return err
+	for {
+		pending, isNeeded := f.waitForTakeover(ctx)
+		if !isNeeded {
+			return nil
+		}
+		if err := newBroadcaster(f).run(ctx, pending); !errors.Is(err, ErrSuperseded) {
+			return err
+		}
+		f.config.Logger.Warn("another broadcaster has taken over the stream")
+	}
 }
 
-// announceStream tells every member that the stream is on air, and finally that it
-// has ended. Between renewals it repeats the announcement for restarted coordinators.
-func (b *broadcaster) announceStream(ctx context.Context, ended <-chan struct{}) {
-	var announcement live.Announcement
-	var renewedAt time.Time
-	for isEnded := false; ; {
-		if isEnded || time.Since(renewedAt) >= live.AnnouncementRenewalInterval {
-			announcement, renewedAt = live.Announcement{Stream: b.getStream(), IssuedAt: b.config.Host.WallTime()}, time.Now()
-			announcement.Stream.IsEnded = isEnded
+func (f *feed) readSegments(ctx context.Context) error {
+	defer close(f.segments)
+	for {
+		segment, ok, err := f.config.Source.ReadSegment(ctx)
+		if !ok && ctx.Err() == nil {
+			return err
 		}
-		document := metadata.SignStream(b.config.Feed, announcement.Version(), announcement.Encode())
-		if err := metadata.Announce(ctx, b.endpoint, b.config.Catalog.Coordinators, document); err != nil {
-			b.config.Logger.Warn("no coordinator received the stream announcement", "error", err)
-		}
-		if isEnded {
-			return
+		if !ok {
+			return nil // Cancellation is an ordinary end of the stream.
 		}
 		select {
-		case <-ended:
-			isEnded = true
-		case <-time.After(announceInterval):
+		case f.segments <- segment:
+		case <-ctx.Done():
+			return nil
 		}
 	}
 }
 
-func (b *broadcaster) getStream() live.Stream {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.stream
+func (f *feed) getCatalog() *catalog.Catalog {
+	if f.config.ReloadCatalog == nil {
+		return f.config.Catalog
+	}
+	return f.config.ReloadCatalog()
 }
 
-func (b *broadcaster) getRecentChunks() (recent []*live.Chunk, published <-chan struct{}) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.recent, b.published.Changed()
+// serveOrigins calls serve for each origin, with a context that ends when the catalog no
+// longer lists it. Once stopFollowing is closed, it waits for those calls and returns.
+func (f *feed) serveOrigins(ctx context.Context, stopFollowing <-chan struct{}, serve func(ctx context.Context, address string)) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	for cancels := make(map[string]context.CancelFunc); ; {
+		origins := f.getCatalog().Origins
+		for address, cancel := range cancels {
+			if !slices.ContainsFunc(origins, func(origin catalog.Origin) bool { return origin.Address == address }) {
+				cancel()
+				delete(cancels, address)
+			}
+		}
+		for _, origin := range origins {
+			if cancels[origin.Address] == nil {
+				originContext, cancel := context.WithCancel(ctx)
+				cancels[origin.Address] = cancel
+				tasks.Go(func() { serve(originContext, origin.Address) })
+			}
+		}
+		select {
+		case <-stopFollowing:
+			return
+		case <-time.After(f.config.ChunkDuration):
+		}
+	}
 }
-
-func (b *broadcaster) readStreamTime() time.Duration { return b.config.Host.LocalTime() - b.startedAt }
 
 // checkBudget returns an error unless the origins can seed all data and parity
 // pieces of a stream of mediaRate. Both rates are in bytes per second.

@@ -2,10 +2,13 @@ package broadcast
 
 import (
 	"context"
-	"slices"
+	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"pollen/internal/live"
+	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
@@ -17,12 +20,39 @@ const (
 	dialTimeout = 10 * time.Second
 )
 
+// connectToOrigin passes serve a new connection, which it closes when ctx is cancelled.
+func connectToOrigin(ctx context.Context, endpoint *transport.Endpoint, address string, serve func(*transport.Conn) error) error {
+	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	conn, err := endpoint.DialServer(dialContext, address, identity.RoleOrigin)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	return serve(conn)
+}
+
+// exchangeMessages sends request and returns the reply. After timeout it closes conn.
+func exchangeMessages[Reply wire.Message](conn *transport.Conn, request wire.Message, timeout time.Duration) (reply Reply, err error) {
+	defer time.AfterFunc(timeout, func() { _ = conn.Close() }).Stop()
+	if err := conn.Send(request); err != nil {
+		return reply, err
+	}
+	message, err := conn.Receive()
+	reply, isExpected := message.(Reply)
+	if err == nil && !isExpected {
+		err = fmt.Errorf("%w: the origin answered %T with %T", wire.ErrMalformed, request, message)
+	}
+	return reply, err
+}
+
 // deliverToOrigin delivers every chunk to one origin, reconnecting as needed, until the
-// origin has acknowledged the last one or ctx is cancelled.
+// origin has the last one or ctx is cancelled.
 func (b *broadcaster) deliverToOrigin(ctx context.Context, address string) {
 	lastFailure := ""
 	wait.Retry(ctx, wait.Backoff{Initial: redialDelay, Maximum: redialDelay}.DrawDelay, func(int) wait.Outcome {
-		err := b.deliverChunks(ctx, address)
+		err := connectToOrigin(ctx, b.endpoint, address, func(conn *transport.Conn) error { return b.deliverStream(ctx, conn, address) })
 		if err == nil || ctx.Err() != nil {
 			return wait.Done
 		}
@@ -34,66 +64,98 @@ func (b *broadcaster) deliverToOrigin(ctx context.Context, address string) {
 	})
 }
 
-// deliverChunks starts with the recent chunks, which a restarted origin has lost.
-func (b *broadcaster) deliverChunks(ctx context.Context, address string) error {
-	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	conn, err := b.endpoint.DialServer(dialContext, address, identity.RoleOrigin)
+// deliverStream runs the control connection conn, and the upload that depends on it.
+func (b *broadcaster) deliverStream(ctx context.Context, conn *transport.Conn, address string) error {
+	offer, _ := b.describeStatus(false)
+	greeting, err := exchangeMessages[*wire.LiveStatus](conn, offer, b.config.Deadline)
+	if err == nil {
+		err = b.mergeCheckpoint(greeting.Announcement)
+	}
 	if err != nil {
 		return err
 	}
-	defer conn.Close()
+	group, ctx := errgroup.WithContext(ctx)
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	if err := b.sendAndConfirm(conn, &wire.LiveStatus{Stream: b.getStream().Encode()}); err != nil {
+	stream, err := b.answerProbe(conn)
+	if err != nil {
 		return err
 	}
-	for nextSequence := uint64(0); ; {
-		chunk, err := b.waitForChunk(ctx, nextSequence)
-		if err == nil {
-			err = b.sendAndConfirm(conn, chunk.Message())
-		}
-		if err != nil || chunk.IsLast {
-			return err
-		}
-		nextSequence = chunk.Sequence + 1
-	}
+	group.Go(func() error { b.uploadChunks(ctx, address); return nil })
+	group.Go(func() error { return b.reportPublications(ctx, conn, stream) })
+	return group.Wait()
 }
 
-// sendAndConfirm sends message, and answers clock probes until its receipt arrives.
-func (b *broadcaster) sendAndConfirm(conn *transport.Conn, message wire.Message) error {
-	defer time.AfterFunc(b.config.Deadline, func() { _ = conn.Close() }).Stop()
-	for {
-		if err := conn.Send(message); err != nil {
-			return err
-		}
-		reply, err := conn.Receive()
-		if _, isProbe := reply.(*wire.LiveProbe); !isProbe {
-			return err
-		}
-		message = b.answerProbe()
+// reportPublications lets the origin sample the clock after each publication that follows
+// reported, until the last.
+func (b *broadcaster) reportPublications(ctx context.Context, conn *transport.Conn, reported live.Stream) (err error) {
+	for err == nil && !reported.IsEnded {
+		// Receiving meanwhile shows at once if the origin restarts.
+		group, ctx := errgroup.WithContext(ctx)
+		nextSequence := reported.NextSequence
+		group.Go(func() error { return b.sendNotice(ctx, conn, nextSequence) })
+		group.Go(func() (err error) { reported, err = b.answerProbe(conn); return err })
+		err = group.Wait()
 	}
+	return err
 }
 
-func (b *broadcaster) answerProbe() *wire.LiveStatus {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	now := b.readStreamTime()
-	if b.pauseDetector.MeasurePause(b.config.Host) > 0 {
-		b.lastJumpTime = now
-	}
-	return &wire.LiveStatus{Stream: b.stream.Encode(), IsReply: true, Time: now, EarlierEpochs: b.history.epochs, LastJumpTime: b.lastJumpTime}
-}
-
-func (b *broadcaster) waitForChunk(ctx context.Context, firstSequence uint64) (*live.Chunk, error) {
-	for {
-		recent, published := b.getRecentChunks()
-		if index := slices.IndexFunc(recent, func(chunk *live.Chunk) bool { return chunk.Sequence >= firstSequence }); index >= 0 {
-			return recent[index], nil
-		}
+// sendNotice tells the origin as soon as chunk sequence is published.
+func (b *broadcaster) sendNotice(ctx context.Context, conn *transport.Conn, sequence uint64) error {
+	for published := b.published.Changed(); b.getStream().NextSequence <= sequence; published = b.published.Changed() {
 		select {
 		case <-published:
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return ctx.Err()
 		}
 	}
+	notice, _ := b.describeStatus(false)
+	return conn.Send(notice)
+}
+
+// answerProbe waits for a probe, and returns the stream whose receipt the origin has confirmed.
+func (b *broadcaster) answerProbe(conn *transport.Conn) (live.Stream, error) {
+	timeout := time.AfterFunc(b.config.Deadline, func() { _ = conn.Close() })
+	_, err := conn.Receive()
+	timeout.Stop()
+	if err != nil {
+		return live.Stream{}, err
+	}
+	reply, stream := b.describeStatus(true)
+	if _, err := exchangeMessages[*wire.LiveReceipt](conn, reply, b.config.Deadline); err != nil {
+		return live.Stream{}, err
+	}
+	b.config.Trace.Record(trace.Event{Kind: trace.ChunkReady, Content: uint64(wire.LiveContent), Sequence: stream.NextSegment - 1, Piece: stream.Epoch})
+	b.markSampled()
+	return stream, nil
+}
+
+func (b *broadcaster) describeStatus(isReply bool) (*wire.LiveStatus, live.Stream) {
+	announcement := b.describeAnnouncement()
+	announcement.IsCheckpoint = true
+	status := &wire.LiveStatus{Stream: announcement.Stream.Encode(), IsReply: isReply, Announcement: b.signAnnouncement(announcement)}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	status.Time = b.readStreamTime()
+	if b.pauseDetector.MeasurePause(b.config.Host) > 0 {
+		b.lastJumpTime = status.Time
+	}
+	status.LastJumpTime = b.lastJumpTime
+	return status, announcement.Stream
+}
+
+// mergeCheckpoint takes over what an origin knows of other runs. It stops this run if
+// another has superseded it.
+func (b *broadcaster) mergeCheckpoint(document *wire.Document) error {
+	checkpoint, err := verifyCheckpoint(b.config.Feed, document)
+	if err != nil {
+		return err
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if checkpoint.Stream.Supersedes(b.stream) {
+		b.abort(ErrSuperseded)
+		return ErrSuperseded
+	}
+	b.history = b.history.mergeAnnouncement(checkpoint)
+	return nil
 }

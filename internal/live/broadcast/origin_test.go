@@ -61,7 +61,7 @@ func TestOriginStatesTheEndOfThePreviousEpoch(t *testing.T) {
 	if err := conn.Send(&wire.LiveProbe{}); err != nil {
 		t.Fatal(err)
 	}
-	if reply, ok := requireValue(conn.Receive()).(*wire.LiveStatus); !ok || len(reply.EarlierEpochs) != 1 || reply.EarlierEpochs[0].NextSegment != reply.EarlierEpochs[0].Epoch+2 {
+	if reply, ok := requireValue(conn.Receive()).(*wire.LiveStatus); !ok || len(reply.Epochs) != 2 || reply.Epochs[0].NextSegment != reply.Epochs[0].Epoch+2 {
 		t.Errorf("actual reply %+v, expected a previous epoch of 2 segments", reply)
 	}
 }
@@ -69,11 +69,12 @@ func TestOriginStatesTheEndOfThePreviousEpoch(t *testing.T) {
 func TestFeedStatesWhenItsClockLastPaused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var clock hosttest.SteppedClock
-		b := newBroadcaster(Config{Host: host.Host{Clock: &clock}}, feedHistory{})
+		b := newBroadcaster(&feed{config: Config{Feed: identitytest.NewServer(t, identitytest.NewAuthority(t), identity.RoleFeed), Host: host.Host{Clock: &clock}}})
 		time.Sleep(5 * time.Second)
 		clock.StepLocalTime(-2 * time.Second)
 		for range 2 {
-			if actual, expected := b.answerProbe().LastJumpTime, 3*time.Second; actual != expected {
+			reply, _ := b.describeStatus(true)
+			if actual, expected := reply.LastJumpTime, 3*time.Second; actual != expected {
 				t.Errorf("LastJumpTime: actual %v, expected %v", actual, expected)
 			}
 			time.Sleep(time.Second)

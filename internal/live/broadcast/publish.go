@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"pollen/internal/live"
@@ -23,45 +22,32 @@ type publisher struct {
 	isDiscontinuous      bool
 }
 
-func (b *broadcaster) publishStream(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	segments := make(chan hls.Segment)
-	var reader sync.WaitGroup
-	var sourceErr error
-	reader.Go(func() {
-		defer close(segments)
-		sourceErr = readSegments(ctx, b.config.Source, segments)
-	})
-
-	p := &publisher{broadcaster: b, isDiscontinuous: true}
-	err := p.publishSegments(segments)
-	cancel()
-	reader.Wait()
-	return errors.Join(sourceErr, err, p.publishChunk(hls.Segment{}, true))
-}
-
-func readSegments(ctx context.Context, source Source, segments chan<- hls.Segment) error {
-	for {
-		segment, ok, err := source.ReadSegment(ctx)
-		if !ok && ctx.Err() == nil {
-			return err
-		}
-		if !ok {
-			return nil // Cancellation is an ordinary end of the stream.
-		}
-		select {
-		case segments <- segment:
-		case <-ctx.Done():
-			return nil
-		}
+// publishStream ends the stream after the last segment. If ctx is cancelled, it only stops.
+func (b *broadcaster) publishStream(ctx context.Context, pending []hls.Segment) (err error) {
+	// A viewer plays no chunk from before its origin's first clock sample.
+	select {
+	case <-b.sampled:
+		time.Sleep(b.readStreamTime() / 2) // for the other origins
+	case <-time.After(b.config.ChunkDuration / 2):
 	}
+	p := &publisher{broadcaster: b, isDiscontinuous: true}
+	for _, segment := range pending {
+		err = errors.Join(err, p.publishSegment(segment))
+	}
+	if err == nil {
+		err = p.publishSegments(ctx)
+	}
+	if ctx.Err() != nil {
+		return err
+	}
+	return errors.Join(err, p.publishChunk(hls.Segment{}, true))
 }
 
-func (p *publisher) publishSegments(segments <-chan hls.Segment) (err error) {
-	for err == nil {
+func (p *publisher) publishSegments(ctx context.Context) (err error) {
+	for err == nil && ctx.Err() == nil {
 		select {
-		case segment, ok := <-segments:
+		case <-ctx.Done():
+		case segment, ok := <-p.segments:
 			if !ok {
 				return nil
 			}
@@ -109,7 +95,8 @@ func (p *publisher) publishChunk(segment hls.Segment, isLast bool) error {
 	if len(segment.Media) > 0 {
 		advanced.NextSegment++
 	}
-	if err := p.history.saveWithStream(p.config.Host.FS(), p.config.StateDirectory, advanced); err != nil {
+	history := feedHistory{epochs: p.describeAnnouncement().EarlierEpochs}
+	if err := history.saveWithStream(p.config.Host.FS(), p.config.StateDirectory, advanced); err != nil {
 		return err
 	}
 	time.Sleep(p.earliest - p.readStreamTime())

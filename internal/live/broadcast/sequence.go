@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"pollen/internal/live"
@@ -20,8 +19,9 @@ const (
 	epochLineFormat      = "segments %d %d\n"
 	sequenceFileVersion  = 2
 	maxSequenceFileBytes = 1 << 10
-	// maxEpochCount bounds the list in each wire.LiveStatus reply, at 13 bytes for each epoch.
-	maxEpochCount = 8
+	// takeoverMargin sequence numbers are left to a run on another machine, which keeps
+	// signing for as long as it reaches no origin that knows of its successor.
+	takeoverMargin = 1 << 16
 	// epochOrigin is 2025-01-01 in Unix time. Counting from it keeps the HLS media
 	// sequence within the 31 bits that some players allow.
 	epochOrigin = 1_735_689_600
@@ -52,7 +52,7 @@ func loadHistory(fileSystem disk.FS, stateDirectory string) (history feedHistory
 	if version > sequenceFileVersion {
 		return history, fmt.Errorf("%s has version %d, expected at most %d", path, version, sequenceFileVersion)
 	}
-	if err != nil || history.nextSequence > live.MaxSequence/2 || len(history.epochs) > maxEpochCount {
+	if err != nil || history.nextSequence > live.MaxSequence/2 || len(history.epochs) > live.MaxEpochCount {
 		return history, fmt.Errorf("%s is damaged; check the system clock and delete the file", path)
 	}
 	return history, nil
@@ -60,19 +60,24 @@ func loadHistory(fileSystem disk.FS, stateDirectory string) (history feedHistory
 
 // chooseEpoch returns a number above every sequence number used before. nextSequence
 // guarantees that whatever the wall clock says; the wall clock does so for a
-// feed that has moved to another machine.
+// feed that has moved to another machine and reaches no origin.
 func (h feedHistory) chooseEpoch(now time.Time) uint64 {
 	return max(h.nextSequence, uint64(max(1, now.Unix()-epochOrigin)))
 }
 
+// mergeAnnouncement returns h with the numbers that announcement shows to be used.
+func (h feedHistory) mergeAnnouncement(announcement live.Announcement) feedHistory {
+	if stream := announcement.Stream; stream.NextSequence > h.nextSequence {
+		h.nextSequence = stream.NextSequence + takeoverMargin
+	}
+	h.epochs = live.MergeEpochs(h.epochs, announcement.ListEpochs()...)
+	return h
+}
+
 // saveWithStream durably saves h together with the numbers that the current run has used.
 func (h feedHistory) saveWithStream(fileSystem disk.FS, stateDirectory string, current live.Stream) error {
-	epochs := slices.Clone(h.epochs)
-	if current.NextSegment > current.Epoch {
-		epochs = append(epochs, wire.SegmentRange{Epoch: current.Epoch, NextSegment: current.NextSegment})
-	}
 	text := fmt.Appendf(nil, sequenceFileFormat, sequenceFileVersion, current.NextSequence)
-	for _, segments := range epochs[max(0, len(epochs)-maxEpochCount):] {
+	for _, segments := range (live.Announcement{Stream: current, EarlierEpochs: h.epochs}).ListEpochs() {
 		text = fmt.Appendf(text, epochLineFormat, segments.Epoch, segments.NextSegment)
 	}
 	return disk.ReplaceFile(fileSystem, filepath.Join(stateDirectory, sequenceFileName), text, 0o600)

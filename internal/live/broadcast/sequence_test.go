@@ -15,7 +15,7 @@ import (
 func TestHistoryKeepsTheLatestEpochsThatHaveSegments(t *testing.T) {
 	directory := t.TempDir()
 	var expected []wire.SegmentRange
-	for index := range uint64(2 * maxEpochCount) {
+	for index := range uint64(2 * live.MaxEpochCount) {
 		stream := live.Stream{Epoch: 100 * index, NextSegment: 100*index + index%3, NextSequence: 100*index + 5}
 		if err := requireValue(loadHistory(disk.OS{}, directory)).saveWithStream(disk.OS{}, directory, stream); err != nil {
 			t.Fatal(err)
@@ -24,7 +24,7 @@ func TestHistoryKeepsTheLatestEpochsThatHaveSegments(t *testing.T) {
 			expected = append(expected, wire.SegmentRange{Epoch: stream.Epoch, NextSegment: stream.NextSegment})
 		}
 	}
-	expected = expected[len(expected)-maxEpochCount:]
+	expected = expected[len(expected)-live.MaxEpochCount:]
 	if actual := requireValue(loadHistory(disk.OS{}, directory)).epochs; !slices.Equal(actual, expected) {
 		t.Errorf("actual epochs %v, expected %v", actual, expected)
 	}

@@ -2,12 +2,10 @@ package policy
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"pollen/internal/live"
 	"pollen/internal/platform/indexheap"
-	"pollen/internal/protocol/bitmap"
 )
 
 const (
@@ -91,20 +89,19 @@ func (s *Seeder) assignGrant(now time.Duration) (Assignment, bool) {
 func (s *Seeder) chooseGrant(demand Demand) (live.Piece, bool) {
 	if demand.Sequence == 0 {
 		newest := s.chunks[len(s.chunks)-1]
-		return live.Piece{Sequence: newest.Sequence, Index: s.random.IntN(2 * newest.DataPieceCount)}, true
+		return live.Piece{Sequence: newest.Sequence, Index: newest.order[s.random.IntN(len(newest.order))]}, true
 	}
-	position := slices.IndexFunc(s.chunks, func(chunk *seededChunk) bool { return chunk.Sequence == demand.Sequence })
-	if position < 0 {
+	position, isFound := s.findChunk(demand.Sequence)
+	if !isFound {
 		return live.Piece{}, false
 	}
-	dataPieceCount := s.chunks[position].DataPieceCount
+	chunk := s.chunks[position]
 	// A viewer that has not traded for half of a chunk is too slow or a free rider.
-	isTooCostly := 2*demand.Count > dataPieceCount && len(s.ring) > maxSmallAudienceSize
-	all := bitmap.NewFull(2 * dataPieceCount)
-	if isTooCostly || countEligible(all, demand.Excluded) == 0 {
+	isTooCostly := 2*demand.Count > chunk.DataPieceCount && len(s.ring) > maxSmallAudienceSize
+	if isTooCostly || countEligible(chunk.available, demand.Excluded) == 0 {
 		return live.Piece{}, false
 	}
-	index := chooseEligible(s.random, all, demand.Excluded)
+	index := chooseEligible(s.random, chunk.available, demand.Excluded)
 	demand.Excluded.Set(index)
 	return live.Piece{Sequence: demand.Sequence, Index: index}, true
 }

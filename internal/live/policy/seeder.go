@@ -1,12 +1,14 @@
 package policy
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"pollen/internal/live"
 	"pollen/internal/platform/indexheap"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
 )
 
@@ -46,8 +48,9 @@ type Seeder struct {
 
 type seededChunk struct {
 	live.ChunkInfo
-	// firstIndex is random, so that several origins start with different pieces.
-	firstIndex int
+	// order lists the pieces of available in the order in which they are seeded.
+	order      []int
+	available  *bitmap.Bitmap
 	seedCount  int
 	sentCounts map[identity.MemberID]int
 }
@@ -78,14 +81,30 @@ func (s *Seeder) SetBudget(piecesPerSecond, share float64) {
 	s.pieceRate, s.share = piecesPerSecond, share
 }
 
-// AddChunk starts seeding a chunk that is newer than all earlier ones.
+// AddChunk makes every piece of a chunk available. Their order is random, so that several
+// origins start with different pieces.
 func (s *Seeder) AddChunk(info live.ChunkInfo) {
-	s.chunks = append(s.chunks, &seededChunk{
-		ChunkInfo:  info,
-		firstIndex: s.random.IntN(2 * info.DataPieceCount),
-		sentCounts: map[identity.MemberID]int{},
-	})
-	s.grants.addChunk(info)
+	s.AddPieces(info, s.random.Perm(2*info.DataPieceCount))
+}
+
+// AddPieces makes at least one piece of a chunk available.
+func (s *Seeder) AddPieces(info live.ChunkInfo, indexes []int) {
+	position, isFound := s.findChunk(info.Sequence)
+	if !isFound {
+		added := &seededChunk{ChunkInfo: info, available: bitmap.New(2 * info.DataPieceCount), sentCounts: map[identity.MemberID]int{}}
+		s.chunks = slices.Insert(s.chunks, position, added)
+		s.grants.addChunk(info)
+	}
+	chunk := s.chunks[position]
+	for _, index := range indexes {
+		if chunk.available.Set(index) {
+			chunk.order = append(chunk.order, index)
+		}
+	}
+}
+
+func (s *Seeder) findChunk(sequence uint64) (position int, isFound bool) {
+	return slices.BinarySearchFunc(s.chunks, sequence, func(chunk *seededChunk, sequence uint64) int { return cmp.Compare(chunk.Sequence, sequence) })
 }
 
 // AddViewer makes member eligible for pieces, if it is not already.
@@ -177,7 +196,8 @@ func (s *Seeder) chooseSeededChunk(now time.Duration) (best *seededChunk) {
 	isDelayed := func(chunk *seededChunk) bool { return now-chunk.Published > s.parameters.ChunkDuration*3/2 }
 	for _, chunk := range slices.Backward(s.chunks) {
 		extraCount := min(extraSeedFactor*len(s.ring)/chunk.DataPieceCount, int(extraSeedShare*s.pieceRate*s.parameters.ChunkDuration.Seconds()))
-		if chunk.seedCount >= min(2*chunk.DataPieceCount+extraCount, len(s.ring)*chunk.DataPieceCount) ||
+		awaitsPieces := chunk.seedCount >= len(chunk.order) && len(chunk.order) < 2*chunk.DataPieceCount
+		if awaitsPieces || chunk.seedCount >= min(2*chunk.DataPieceCount+extraCount, len(s.ring)*chunk.DataPieceCount) ||
 			isDelayed(chunk) && (best != nil || chunk.seedCount >= 2*chunk.DataPieceCount) {
 			continue
 		}
@@ -196,7 +216,7 @@ func (s *Seeder) assignSeed(now time.Duration) (Assignment, bool) {
 	for range s.ring {
 		s.cursor = (s.cursor + 1) % len(s.ring)
 		if viewer := s.ring[s.cursor]; s.canReceive(now, viewer) && best.sentCounts[viewer.member] < best.DataPieceCount {
-			index := (best.firstIndex + best.seedCount) % (2 * best.DataPieceCount)
+			index := best.order[best.seedCount%len(best.order)]
 			best.seedCount++
 			best.sentCounts[viewer.member]++
 			return s.recordAssignment(now, viewer, Assignment{Piece: live.Piece{Sequence: best.Sequence, Index: index}}), true

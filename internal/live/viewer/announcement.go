@@ -13,19 +13,30 @@ func (v *Viewer) SetAnnouncement(payload []byte) {
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.announcedAt = v.config.Host.LocalTime()
-	if v.announced.Epoch == 0 {
+	switch now := v.config.Host.LocalTime(); {
+	case announcement.IsCheckpoint && v.announced.Stream.Epoch == announcement.Stream.Epoch:
+	case announcement.IsCheckpoint:
+		v.announcedAt = now - live.AnnouncementLifetime
+	case v.announced.Stream.Epoch == 0:
 		// The first one may have any age. Later ones are timed from their arrival, so a
 		// wrong wall clock has no lasting effect.
-		v.announcedAt -= min(max(0, v.config.Host.WallTime().Sub(announcement.IssuedAt)), live.AnnouncementLifetime)
+		v.announcedAt = now - min(max(0, v.config.Host.WallTime().Sub(announcement.IssuedAt)), live.AnnouncementLifetime)
+	default:
+		v.announcedAt = now
 	}
-	v.announced = announcement.Stream
+	v.announced = announcement
 	v.playoutChanged.Notify()
 }
 
 func (v *Viewer) isOnAirLocked() bool {
-	if s := v.session; s.hasJoinedLocked() && s.follower.Stream.Epoch >= v.announced.Epoch && (s.isEndedLocked() || s.trading.isActive) {
+	if s := v.session; s.hasJoinedLocked() && s.follower.Stream.Epoch >= v.announced.Stream.Epoch && (s.isEndedLocked() || s.trading.isActive) {
 		return !s.isEndedLocked()
 	}
-	return v.announced.Epoch != 0 && !v.announced.IsEnded && v.config.Host.LocalTime()-v.announcedAt < live.AnnouncementLifetime
+	return v.isAnnouncedLocked()
+}
+
+// isAnnouncedLocked reports whether an unexpired announcement states that a stream is on air.
+func (v *Viewer) isAnnouncedLocked() bool {
+	stream := v.announced.Stream
+	return stream.Epoch != 0 && !stream.IsEnded && v.config.Host.LocalTime()-v.announcedAt < live.AnnouncementLifetime
 }

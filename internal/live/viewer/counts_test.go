@@ -69,7 +69,7 @@ func TestRestartedViewerCountsEveryEpochOfARestartedFeed(t *testing.T) {
 	v.losePower()
 	v.stream.Epoch, v.stream.NextSequence, v.stream.NextSegment = 200, 202, 202
 	v.session.setOutbox(nil)
-	if err := v.session.receiveStatus(&wire.LiveStatus{Stream: v.stream.Encode(), IsReply: true, EarlierEpochs: []wire.SegmentRange{{Epoch: 50, NextSegment: 60}, {Epoch: 100, NextSegment: 104}, {Epoch: 150, NextSegment: 152}}}); err != nil {
+	if err := v.session.receiveStatus(&wire.LiveStatus{Stream: v.stream.Encode(), IsReply: true, Epochs: []wire.SegmentRange{{Epoch: 50, NextSegment: 60}, {Epoch: 100, NextSegment: 104}, {Epoch: 150, NextSegment: 152}}}); err != nil {
 		t.Fatal(err)
 	}
 	v.now += v.stream.Deadline

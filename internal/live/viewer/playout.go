@@ -8,6 +8,7 @@ import (
 	"pollen/internal/live"
 	"pollen/internal/live/hls"
 	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/wire"
 )
 
 const (
@@ -41,9 +42,10 @@ func (s *session) supplyPlayoutLocked(arrival live.Holding) {
 	if header.Epoch == stream.Epoch {
 		s.playout.AddHeader(header, s.follower.Clock.ToLocalTime(header.Published)+stream.Deadline-releaseMargin)
 		if header.IsLast {
-			s.endedEpoch = header.Epoch
+			s.endedEpoch = max(s.endedEpoch, header.Epoch)
 		}
 	}
+	s.newestSequence = max(s.newestSequence, header.Sequence)
 	isNewest := s.follower.AddHeader(v.config.Host.LocalTime(), header)
 	isReady := arrival.Chunk != nil && !header.IsPadding()
 	if isReady {
@@ -59,8 +61,8 @@ func (s *session) supplyPlayoutLocked(arrival live.Holding) {
 func (s *session) advancePlayoutLocked() time.Duration {
 	v := s.viewer
 	now, previousCounts := v.config.Host.LocalTime(), v.counts
-	s.applyAnnouncedEndLocked(now)
-	if v.announced.Epoch > s.follower.Stream.Epoch && v.isOnAirLocked() {
+	s.applyAnnouncementLocked(now)
+	if v.announced.Stream.Epoch > s.follower.Stream.Epoch && v.isOnAirLocked() {
 		s.follower.CheckConnection() // The origin should have reported this stream.
 	}
 	for _, outcome := range s.playout.Advance(now, s.follower.IsDeadlineReliable) {
@@ -85,17 +87,23 @@ func (s *session) advancePlayoutLocked() time.Duration {
 	return maxPlayoutInterval
 }
 
-// applyAnnouncedEndLocked needs no origin, so it also serves a viewer that restarts after
+// applyAnnouncementLocked needs no origin, so it also serves a viewer that restarts after
 // the origins have been shut down.
-func (s *session) applyAnnouncedEndLocked(now time.Duration) {
-	switch stream := s.viewer.announced; {
-	case !stream.IsEnded:
-	case stream.Epoch == s.follower.Stream.Epoch:
-		s.playout.Expect(stream.NextSegment, now+stream.Deadline)
-		s.endedEpoch = stream.Epoch
-	case stream.Epoch <= s.playout.NextOutcome():
-		s.playout.ExpectEpoch(stream.Epoch, stream.NextSegment, now)
+func (s *session) applyAnnouncementLocked(now time.Duration) {
+	announced := s.viewer.announced
+	s.expectEpochsLocked(now, announced.ListEpochs())
+	if announced.Stream.IsEnded {
+		s.endedEpoch = max(s.endedEpoch, announced.Stream.Epoch)
 	}
+}
+
+// expectEpochsLocked records segments that were published at some time before now.
+func (s *session) expectEpochsLocked(now time.Duration, epochs []wire.SegmentRange) {
+	deadline := now + s.follower.Stream.Deadline
+	if announced := s.viewer.announced.Stream; !announced.IsEnded {
+		deadline = max(deadline, now+announced.Deadline)
+	}
+	s.playout.ExpectEpochs(epochs, deadline)
 }
 
 // playSegment returns false if the deadline has passed since outcome was decided.

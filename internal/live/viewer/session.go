@@ -38,6 +38,8 @@ type session struct {
 	arrivals []live.Holding
 	// endedEpoch is the last epoch whose end the feed has signed.
 	endedEpoch uint64
+	// newestSequence is the highest chunk of which a piece has arrived.
+	newestSequence uint64
 	// outbox is nil while there is no connection to an origin.
 	outbox chan wire.Message
 
@@ -68,9 +70,14 @@ func newSession(v *Viewer) *session {
 // hasJoinedLocked reports whether s, which may be nil, knows a stream and its clock.
 func (s *session) hasJoinedLocked() bool { return s != nil && s.follower.Stream.Epoch != 0 }
 
-// isEndedLocked reports whether the origin or the feed has stated the end of the stream.
+// isEndedLocked reports whether the origin or the feed has stated the end of the stream, or
+// a restarted origin has had no feed until the announcement expired.
 func (s *session) isEndedLocked() bool {
-	return s.hasJoinedLocked() && (s.follower.Stream.IsEnded || s.endedEpoch == s.follower.Stream.Epoch)
+	if !s.hasJoinedLocked() {
+		return false
+	}
+	isAbandoned := s.follower.LacksStream && !s.trading.isActive && !s.viewer.isAnnouncedLocked()
+	return s.follower.Stream.IsEnded || s.endedEpoch >= s.follower.Stream.Epoch || isAbandoned
 }
 
 // isFinishedLocked reports whether, in addition, every segment has an outcome.
@@ -80,6 +87,7 @@ func (s *session) isFinishedLocked() bool { return s.isEndedLocked() && s.playou
 func (s *session) handleStatusLocked(now time.Duration, status *wire.LiveStatus) (bool, error) {
 	effect, err := s.follower.HandleStatus(now, status)
 	if !effect.IsUpdated {
+		s.expectEpochsLocked(now, status.Epochs)
 		return false, err
 	}
 	stream := s.follower.Stream
@@ -87,9 +95,9 @@ func (s *session) handleStatusLocked(now time.Duration, status *wire.LiveStatus)
 	s.withdrawStaleLocked(now, effect.LostTime)
 	if effect.IsNewEpoch {
 		s.restoreExpiredCountsLocked(stream)
-		for _, earlier := range status.EarlierEpochs {
-			s.playout.ExpectEpoch(min(earlier.Epoch, stream.Epoch), min(earlier.NextSegment, stream.Epoch), now)
-		}
+	}
+	s.playout.ExpectEpochs(status.Epochs, now+stream.Deadline)
+	if effect.IsNewEpoch {
 		s.submitLocked(func(picker *policy.Picker) { picker.Join(policy.NewParameters(stream), findFirstTraded(stream)) })
 		s.playout.Join(stream, now)
 	}

@@ -2,6 +2,7 @@ package viewer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -25,15 +26,21 @@ const (
 	stableConnectionTime = 8 * time.Second
 	probeCheckInterval   = time.Second
 	outboxCapacity       = 4 * policy.MaxUnacknowledgedCount
+	// maxOriginLag is the number of chunks by which an origin may be behind the swarm.
+	maxOriginLag = 2
 )
+
+var errOriginBehind = errors.New("the origin does not receive the stream")
 
 // maintainSubscription keeps a connection to an origin, which supplies the stream
 // clock, seeds and grants, until ctx is cancelled. Handshakes cost budget, so it makes
 // one attempt at a time and gives each the transport's whole timeout.
 func (s *session) maintainSubscription(ctx context.Context) {
 	backoff := wait.Backoff{Initial: minRedialDelay, Maximum: maxRedialDelay, Jitter: 2.0 / 3, Entropy: s.viewer.config.Host}
-	wait.Retry(ctx, backoff.DrawDelay, func(failureCount int) wait.Outcome {
-		conn, err := s.viewer.dialOrigin(ctx, failureCount)
+	attemptCount := 0
+	wait.Retry(ctx, backoff.DrawDelay, func(int) wait.Outcome {
+		conn, err := s.viewer.dialOrigin(ctx, attemptCount)
+		attemptCount++
 		connectedAt := time.Now()
 		if err == nil {
 			err = s.runSubscription(ctx, conn)
@@ -46,13 +53,13 @@ func (s *session) maintainSubscription(ctx context.Context) {
 	})
 }
 
-// dialOrigin tries the origins in the member's order, the next after each failure.
-func (v *Viewer) dialOrigin(ctx context.Context, failureCount int) (*transport.Conn, error) {
+// dialOrigin tries the origins in the member's order, the next at each attempt.
+func (v *Viewer) dialOrigin(ctx context.Context, attemptCount int) (*transport.Conn, error) {
 	origins := catalog.RankOrigins(v.config.Member, v.waitForOrigins(ctx))
 	if len(origins) == 0 {
 		return nil, ctx.Err()
 	}
-	return v.config.Endpoint.DialServer(ctx, origins[failureCount%len(origins)].Address, identity.RoleOrigin)
+	return v.config.Endpoint.DialServer(ctx, origins[attemptCount%len(origins)].Address, identity.RoleOrigin)
 }
 
 // waitForOrigins returns nil if ctx is cancelled before a catalog names an origin.
@@ -137,11 +144,17 @@ func (s *session) receiveStatus(status *wire.LiveStatus) error {
 	receivedAt := v.config.Host.LocalTime()
 	// Read first, so that no round requests a piece that is already in the spool.
 	var holdings []live.Holding
-	if stream, err := live.DecodeStream(status.Stream); err == nil {
+	stream, err := live.DecodeStream(status.Stream)
+	if err == nil {
 		holdings = v.spool.ListHoldings(findFirstTraded(stream), true)
 	}
+	current := v.config.Catalog()
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	if current != nil && len(current.Origins) > 1 && s.isOriginBehindLocked(stream) {
+		s.expectEpochsLocked(receivedAt, status.Epochs)
+		return errOriginBehind
+	}
 	isNewEpoch, err := s.handleStatusLocked(receivedAt, status)
 	if err != nil {
 		return err
@@ -153,6 +166,14 @@ func (s *session) receiveStatus(status *wire.LiveStatus) error {
 	}
 	v.config.Engine.Wake()
 	return s.postProbeIfDueLocked()
+}
+
+// isOriginBehindLocked reports whether an origin that states offered, which is zero for no
+// stream, lacks chunks that the feed is known to deliver elsewhere.
+func (s *session) isOriginBehindLocked(offered live.Stream) bool {
+	v := s.viewer
+	isOtherEpoch := v.announced.Stream.Epoch > offered.Epoch
+	return v.isAnnouncedLocked() && (isOtherEpoch || max(s.newestSequence, v.announced.Stream.NextSequence) > offered.NextSequence+maxOriginLag)
 }
 
 func (s *session) receivePiece(piece *wire.LivePiece) error {

@@ -81,7 +81,7 @@ type Viewer struct {
 
 	mutex         sync.Mutex
 	session       *session // nil while nobody watches
-	announced     live.Stream
+	announced     live.Announcement
 	announcedAt   time.Duration
 	counts        playbackCounts
 	expiredCounts playbackCounts

@@ -105,7 +105,7 @@ func TestUnseenSegmentsOfAKilledFeedAreMissed(t *testing.T) {
 		v.joinStream(t)
 		v.session.setOutbox(nil)
 		v.stream.Epoch, v.stream.NextSequence, v.stream.NextSegment = 200, 200, 200
-		reply := &wire.LiveStatus{Stream: v.stream.Encode(), IsReply: true, EarlierEpochs: []wire.SegmentRange{{Epoch: previousEpoch, NextSegment: 103}}}
+		reply := &wire.LiveStatus{Stream: v.stream.Encode(), IsReply: true, Epochs: []wire.SegmentRange{{Epoch: previousEpoch, NextSegment: 103}}}
 		if _, err := v.session.handleStatusLocked(v.now, reply); err != nil {
 			t.Fatal(err)
 		}
@@ -184,7 +184,7 @@ func TestAnnouncedStreamMakesAWaitingViewerProbeItsOrigin(t *testing.T) {
 func TestSavedAnnouncementWithoutTimeIsExpired(t *testing.T) {
 	v := newTestViewer(t)
 	v.SetAnnouncement(v.stream.Encode())
-	if v.announced != v.stream || v.Status().IsOnAir {
+	if v.announced.Stream != v.stream || v.Status().IsOnAir {
 		t.Errorf("announced %+v with status %+v, expected %+v and not on air", v.announced, v.Status(), v.stream)
 	}
 }
@@ -211,6 +211,46 @@ func TestViewerDialsTheOriginsInItsOrder(t *testing.T) {
 	for failureCount := range 3 * len(origins) {
 		if _, err := v.dialOrigin(t.Context(), failureCount); (err == nil) != (failureCount%len(origins) == runningIndex) {
 			t.Errorf("after %d failures: error %v, with only origin %d of the ranking running", failureCount, err, runningIndex)
+		}
+	}
+}
+
+func TestSegmentsOfAKilledFeedAreCountedAfterTheOriginRestarts(t *testing.T) {
+	for source, revealSegments := range map[string]func(*testViewer, *wire.LiveStatus){
+		"origin's checkpoint": func(_ *testViewer, reply *wire.LiveStatus) {
+			reply.Epochs = []wire.SegmentRange{{Epoch: 100, NextSegment: 103}}
+		},
+		"another origin's checkpoint": func(v *testViewer, _ *wire.LiveStatus) {
+			v.stream.NextSequence, v.stream.NextSegment = 103, 103
+			v.SetAnnouncement(live.Announcement{Stream: v.stream, IssuedAt: v.wallTime, IsCheckpoint: true}.Encode())
+		},
+	} {
+		t.Run(source, func(t *testing.T) {
+			v, reply := playFirstSegment(t), &wire.LiveStatus{IsReply: true}
+			v.session.setOutbox(nil)
+			revealSegments(v, reply)
+			if err := v.session.receiveStatus(reply); err != nil {
+				t.Fatal(err)
+			}
+			v.checkCounts(1, 0)
+			v.now += v.stream.Deadline
+			v.checkCounts(1, 2)
+			if status := v.Status(); status.IsOnAir || status.State != StateEnded {
+				t.Errorf("status %+v, expected an ended stream", status)
+			}
+		})
+	}
+}
+
+func TestViewerLeavesAnOriginThatTheFeedDoesNotReach(t *testing.T) {
+	for originCount, expected := range map[int]error{1: nil, 2: errOriginBehind} {
+		v := newTestViewer(t)
+		v.config.Catalog = func() *catalog.Catalog { return &catalog.Catalog{Origins: make([]catalog.Origin, originCount)} }
+		v.SetAnnouncement(live.Announcement{Stream: v.stream, IssuedAt: v.wallTime}.Encode())
+		v.joinStream(t)
+		v.deliverSegment(130, 0)
+		if err := v.session.receiveStatus(&wire.LiveStatus{Stream: v.stream.Encode()}); !errors.Is(err, expected) {
+			t.Errorf("%d origins: error %v, expected %v", originCount, err, expected)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package liveseed
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"pollen/internal/live"
@@ -10,52 +11,103 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
-// feedTimeout ends a stream without chunks, so that its viewers stop asking.
-const feedTimeout = 2 * time.Minute
-
 var errSuperseded = errors.New("a newer connection replaced this one")
 
+// feedChunk is a chunk of which at least one piece has arrived.
+type feedChunk struct {
+	*live.Assembly
+	// unofferedIndexes are the pieces that the policy has yet to be told of.
+	unofferedIndexes []int
+	isComplete       bool
+}
+
+// serveFeed serves any connection of a broadcaster: its control connection, one of those
+// that carry pieces, or one on which it only observes the stream.
 func (s *Seeder) serveFeed(feed *session, first wire.Message) error {
 	return feed.receiveMessages(first, feedTimeout, func(message wire.Message) error {
 		switch message := message.(type) {
+		case *wire.LiveProbe:
+			feed.enqueueControl(s.describeFeed())
+			return nil
 		case *wire.LiveStatus:
-			return s.handleFeedStatus(feed, message, message == first)
-		case *wire.LiveChunk:
-			chunk, err := s.verifier.VerifyChunk(message)
-			if err != nil {
-				return err
+			if message == first && !s.admitFeed(feed, message) {
+				return nil
 			}
-			return s.handleChunk(feed, chunk)
+			return s.handleFeedStatus(feed, message)
+		case *wire.LivePiece:
+			return s.handleFeedPiece(feed, message)
 		default:
 			return fmt.Errorf("%w: unexpected %T from the feed", wire.ErrMalformed, message)
 		}
 	})
 }
 
-func (s *Seeder) handleFeedStatus(feed *session, status *wire.LiveStatus, isFirst bool) error {
-	offered, err := live.DecodeStream(status.Stream)
-	if err != nil {
-		return err
+func (s *Seeder) describeFeed() *wire.LiveStatus {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, document := s.checkpoint.getLatest()
+	return &wire.LiveStatus{Announcement: document, FeedIdleTime: s.config.Host.LocalTime() - s.health.completedAt}
+}
+
+// admitFeed makes feed the control connection, unless another run supersedes its offer.
+func (s *Seeder) admitFeed(feed *session, offer *wire.LiveStatus) bool {
+	feed.enqueueControl(s.describeFeed())
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	latest, _ := s.checkpoint.getLatest()
+	if offered, err := live.DecodeStream(offer.Stream); err != nil || latest.Stream.Supersedes(offered) {
+		feed.outbox.CloseWhenSent()
+		return false
+	}
+	if s.feed != nil {
+		_ = s.feed.conn.Close()
+	}
+	s.feed = feed
+	s.follower.Reconnect()
+	return true
+}
+
+// handleFeedStatus answers a notice with a probe, and the reply to that with a receipt.
+func (s *Seeder) handleFeedStatus(feed *session, status *wire.LiveStatus) error {
+	receivedAt := s.config.Host.LocalTime()
+	if status.Announcement != nil {
+		if err := s.checkpoint.documents.Accept(&wire.Document{Kind: wire.StreamDocument, Data: slices.Clone(status.Announcement.Data)}); err != nil {
+			return err
+		}
+	}
+	if status.IsReply {
+		s.checkpoint.waitUntilSaved()
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	previous := s.follower.Stream
-	if isFirst && offered.Epoch >= previous.Epoch {
-		s.feed, s.unsampled = feed, nil
-		s.follower.Reconnect()
-	}
 	if s.feed != feed {
 		return errSuperseded
 	}
-	effect, err := s.follower.HandleStatus(s.config.Host.LocalTime(), status)
+	if status.IsReply {
+		feed.enqueueControl(&wire.LiveReceipt{})
+		return s.applyFeedReplyLocked(receivedAt, status)
+	}
+	s.follower.RequestSample()
+	isDue, err := s.follower.PollProbe(s.config.Host.LocalTime())
+	if isDue {
+		feed.enqueueControl(&wire.LiveProbe{})
+	}
+	return err
+}
+
+func (s *Seeder) applyFeedReplyLocked(receivedAt time.Duration, reply *wire.LiveStatus) error {
+	previous := s.follower.Stream
+	effect, err := s.follower.HandleStatus(receivedAt, reply)
 	if err != nil {
 		return err
 	}
 	stream := s.follower.Stream
+	s.health.repliedAt = receivedAt
 	if effect.IsNewEpoch {
-		s.policy, s.chunks, s.earlierEpochs = policy.NewSeeder(policy.NewParameters(stream), s.config.Host.NewRandom()), nil, status.EarlierEpochs
+		s.policy, s.chunks = policy.NewSeeder(policy.NewParameters(stream), s.config.Host.NewRandom()), nil
+		s.health = feedHealth{repliedAt: receivedAt, completedAt: receivedAt}
 		// The feed may have paused unnoticed before this origin's first sample.
-		s.follower.LastJumpTime = status.Time
+		s.follower.LastJumpTime = reply.Time
 	}
 	if effect.HasClockJumped {
 		s.config.Logger.Warn("the clock of this origin or of the broadcaster paused or stepped; viewers may miss segments")
@@ -63,53 +115,78 @@ func (s *Seeder) handleFeedStatus(feed *session, status *wire.LiveStatus, isFirs
 	if effect.IsNewEpoch || effect.HasClockJumped || stream.IsEnded != previous.IsEnded {
 		s.notifyViewersLocked(effect.HasClockJumped)
 	}
-	if status.IsReply && s.unsampled != nil {
-		s.chunks = append(s.chunks, s.unsampled)
-		s.policy.AddChunk(s.follower.DescribeChunk(s.unsampled.Header))
-		s.unsampled = nil
-		s.chunkAdded.Notify()
+	for _, chunk := range s.chunks {
+		s.offerPiecesLocked(chunk)
 	}
-	return s.answerFeedLocked()
+	return nil
 }
 
-// handleChunk holds a chunk until the next clock sample. If a clock has paused, the
-// viewers thus learn of it before they get any piece of a later chunk.
-func (s *Seeder) handleChunk(feed *session, chunk *live.Chunk) error {
+func (s *Seeder) handleFeedPiece(feed *session, piece *wire.LivePiece) error {
+	header, err := s.verifier.VerifyPiece(piece)
+	if err != nil {
+		return err
+	}
+	chunk, err := s.findOrAddChunk(header)
+	if err != nil {
+		return err
+	}
+	isCompleted, err := chunk.AddPiece(piece)
+	if err != nil {
+		return err
+	}
+	feed.enqueueControl(&wire.LiveReceipt{})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.feed != feed {
-		return errSuperseded
+	if !slices.Contains(s.chunks, chunk) {
+		return nil // It has expired.
 	}
-	if epoch := s.follower.Stream.Epoch; chunk.Epoch != epoch {
-		return fmt.Errorf("%w: chunk of epoch %d, expected %d", wire.ErrMalformed, chunk.Epoch, epoch)
+	chunk.unofferedIndexes = append(chunk.unofferedIndexes, live.DecodePieceID(piece.Piece).Index)
+	if isCompleted {
+		chunk.isComplete, s.health.completedAt = true, s.config.Host.LocalTime()
+		s.health.isEncoderStalled = header.IsPadding() && header.Segment > header.Epoch
 	}
-	// A feed that reconnects sends its recent chunks again.
-	if len(s.chunks) == 0 || chunk.Sequence > s.chunks[len(s.chunks)-1].Sequence {
-		s.unsampled = chunk
-		s.follower.RequestSample()
-	}
-	return s.answerFeedLocked()
+	s.offerPiecesLocked(chunk)
+	return nil
 }
 
-func (s *Seeder) endStream() {
+// findOrAddChunk does not add an expired chunk to s.chunks.
+func (s *Seeder) findOrAddChunk(header *live.Header) (*feedChunk, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.follower.Stream.IsEnded {
-		s.follower.Stream.IsEnded = true
-		s.notifyViewersLocked(false)
+	stream := s.follower.Stream
+	if header.Epoch != stream.Epoch {
+		return nil, fmt.Errorf("piece of epoch %d, expected %d: %w", header.Epoch, stream.Epoch, errSuperseded)
 	}
+	chunk := s.findChunkLocked(header.Sequence)
+	if chunk != nil {
+		return chunk, nil
+	}
+	chunk = &feedChunk{Assembly: live.NewAssembly(header)}
+	if !s.isExpiredLocked(s.config.Host.LocalTime(), header) {
+		s.chunks = append(s.chunks, chunk)
+	}
+	return chunk, nil
 }
 
-// answerFeedLocked acknowledges a message of the feed. If the clock needs a sample, the
-// acknowledgement waits for the reply to a probe.
-func (s *Seeder) answerFeedLocked() error {
-	isDue, err := s.follower.PollProbe(s.config.Host.LocalTime())
-	if isDue {
-		s.feed.enqueueControl(&wire.LiveProbe{})
-	} else {
-		s.feed.enqueueControl(&wire.LiveReceipt{})
+// isExpiredLocked is false until a clock sample has followed the publication.
+func (s *Seeder) isExpiredLocked(now time.Duration, header *live.Header) bool {
+	return header.Sequence < s.follower.Stream.NextSequence && s.getAgeLocked(now, header) > s.follower.Stream.Deadline
+}
+
+// offerPiecesLocked lets the policy seed what has arrived of chunk, once a clock sample
+// has followed its publication. If a clock has paused, the viewers thus learn of it before
+// they get any piece of a later chunk.
+func (s *Seeder) offerPiecesLocked(chunk *feedChunk) {
+	if chunk.Sequence >= s.follower.Stream.NextSequence || len(chunk.unofferedIndexes) == 0 {
+		return
 	}
-	return err
+	info := s.follower.DescribeChunk(chunk.Header)
+	s.policy.AddPieces(info, chunk.unofferedIndexes)
+	if chunk.isComplete {
+		s.policy.AddChunk(info)
+	}
+	chunk.unofferedIndexes = nil
+	s.piecesOffered.Notify()
 }
 
 func (s *Seeder) notifyViewersLocked(hasClockJumped bool) {

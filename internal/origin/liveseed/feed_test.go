@@ -77,6 +77,48 @@ func (s *testSeeder) exchangeMessages(conn *transport.Conn, message wire.Message
 	return reply
 }
 
+// testFeed is a feed's control connection and one connection for pieces.
+type testFeed struct {
+	*testSeeder
+	signer          *identity.Identity
+	control, pieces *transport.Conn
+	stream          live.Stream
+}
+
+// connectFeed returns a feed whose clock the origin has sampled at time zero.
+func (s *testSeeder) connectFeed() *testFeed {
+	signer := identitytest.NewServer(s, s.authority, identity.RoleFeed)
+	stream := live.Stream{Epoch: 100, NextSequence: 100, NextSegment: 100, Rate: 4_000, ChunkDuration: 4 * time.Second, Deadline: 12 * time.Second}
+	f := &testFeed{s, signer, s.dialSeeder(signer), s.dialSeeder(signer), stream}
+	s.exchangeMessages(f.control, &wire.LiveStatus{Stream: stream.Encode()})
+	if _, err := f.control.Receive(); err != nil {
+		s.Fatal(err)
+	}
+	s.exchangeMessages(f.control, &wire.LiveStatus{Stream: stream.Encode(), IsReply: true})
+	return f
+}
+
+// deliverChunk uploads a whole chunk, and only then lets the origin sample the clock.
+func (f *testFeed) deliverChunk(media []byte, published, sampled time.Duration) {
+	header := live.Header{Epoch: 100, Sequence: f.stream.NextSequence, Segment: f.stream.NextSegment, Published: published}
+	chunk, err := live.SignChunk(f.signer, f.stream, header, nil, media)
+	if err != nil {
+		f.Fatal(err)
+	}
+	for index := range chunk.DataPieceCount {
+		piece, err := chunk.ReadPiece(index)
+		if err != nil {
+			f.Fatal(err)
+		}
+		f.exchangeMessages(f.pieces, piece)
+	}
+	f.stream.NextSequence, f.stream.NextSegment = chunk.Sequence+1, chunk.NextSegment()
+	if reply := f.exchangeMessages(f.control, &wire.LiveStatus{Stream: f.stream.Encode()}); reply.Type() != new(wire.LiveProbe).Type() {
+		f.Fatalf("the origin answered a notice with %T, expected a probe", reply)
+	}
+	f.exchangeMessages(f.control, &wire.LiveStatus{Stream: f.stream.Encode(), IsReply: true, Time: sampled})
+}
+
 func TestViewersLearnOfAClockJumpBeforeTheNextChunk(t *testing.T) {
 	for name, test := range map[string]struct{ originElapsed, feedElapsed time.Duration }{
 		"no pause":      {9 * time.Second, 9 * time.Second},
@@ -85,22 +127,11 @@ func TestViewersLearnOfAClockJumpBeforeTheNextChunk(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startSeeder(t)
-			signer := identitytest.NewServer(t, s.authority, identity.RoleFeed)
-			feed, viewer := s.dialSeeder(signer), s.dialSeeder(identitytest.NewMember(t, s.authority, 1))
-			stream := live.Stream{Epoch: 100, NextSequence: 100, NextSegment: 100, Rate: 4_000, ChunkDuration: 4 * time.Second, Deadline: 12 * time.Second}
-			s.exchangeMessages(feed, &wire.LiveStatus{Stream: stream.Encode()})
-			s.exchangeMessages(feed, &wire.LiveStatus{Stream: stream.Encode(), IsReply: true})
+			feed, viewer := s.connectFeed(), s.dialSeeder(identitytest.NewMember(t, s.authority, 1))
 			s.exchangeMessages(viewer, &wire.LiveProbe{})
 
 			s.now.Store(int64(test.originElapsed))
-			chunk, err := live.SignChunk(signer, stream, live.Header{Epoch: 100, Sequence: 100, Segment: 100, Published: time.Second}, nil, nil)
-			if err != nil {
-				t.Fatal(err)
-			}
-			if reply := s.exchangeMessages(feed, chunk.Message()); reply.Type() != new(wire.LiveProbe).Type() {
-				t.Fatalf("the origin answered a chunk with %T, expected a probe", reply)
-			}
-			s.exchangeMessages(feed, &wire.LiveStatus{Stream: stream.Encode(), IsReply: true, Time: test.feedElapsed})
+			feed.deliverChunk(nil, time.Second, test.feedElapsed)
 			first := s.exchangeMessages(viewer, &wire.LiveDemand{Count: 1})
 			status, isStatus := first.(*wire.LiveStatus)
 			if actual, expected := isStatus && status.HasClockJumped, test.originElapsed != test.feedElapsed; actual != expected {
@@ -112,20 +143,11 @@ func TestViewersLearnOfAClockJumpBeforeTheNextChunk(t *testing.T) {
 
 func TestChunkThatExpiresInAClockJumpDoesNotBlockAViewer(t *testing.T) {
 	s := startSeeder(t)
-	signer := identitytest.NewServer(t, s.authority, identity.RoleFeed)
-	feed, viewer := s.dialSeeder(signer), s.dialSeeder(identitytest.NewMember(t, s.authority, 1))
-	stream := live.Stream{Epoch: 100, NextSequence: 100, NextSegment: 100, Rate: 4_000, ChunkDuration: 4 * time.Second, Deadline: 12 * time.Second}
+	feed, viewer := s.connectFeed(), s.dialSeeder(identitytest.NewMember(t, s.authority, 1))
+	stream := feed.stream
 	media := make([]byte, 2*policy.MaxUnacknowledgedCount*stream.PieceSize())
-	s.exchangeMessages(feed, &wire.LiveStatus{Stream: stream.Encode()})
-	s.exchangeMessages(feed, &wire.LiveStatus{Stream: stream.Encode(), IsReply: true})
-	for index, published := range []time.Duration{0, time.Minute} { // The origin's clock stands still.
-		number := 100 + uint64(index)
-		chunk, err := live.SignChunk(signer, stream, live.Header{Epoch: 100, Sequence: number, Segment: number, Published: published}, nil, media)
-		if err != nil {
-			t.Fatal(err)
-		}
-		s.exchangeMessages(feed, chunk.Message())
-		s.exchangeMessages(feed, &wire.LiveStatus{Stream: stream.Encode(), IsReply: true, Time: published})
+	for _, published := range []time.Duration{0, time.Minute} { // The origin's clock stands still.
+		feed.deliverChunk(media, published, published)
 	}
 	s.now.Store(int64(time.Second))
 	s.exchangeMessages(viewer, &wire.LiveProbe{})

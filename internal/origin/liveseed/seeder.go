@@ -2,9 +2,9 @@
 // gives viewers the stream clock, seeds and grants.
 //
 // policy.Seeder decides what to send, and the origin's budget.Limiter admits
-// every byte. A chunk is verified before any piece of it is sent. Nothing is stored:
-// after a restart the feed resends its recent chunks and the viewers reconnect. A
-// Seeder is safe for concurrent use.
+// every byte. Each piece is verified, and then seeded without waiting for the rest of its
+// chunk. Only the feed's last announcement is stored: after a restart the feed resends its
+// recent chunks and the viewers reconnect. A Seeder is safe for concurrent use.
 package liveseed
 
 import (
@@ -39,9 +39,13 @@ type Config struct {
 	OperatorKey ed25519.PublicKey
 	Limiter     *budget.Limiter
 	// Share returns this origin's fraction of the budget of all origins.
-	Share  func() float64
-	Host   host.Host
-	Logger *slog.Logger
+	Share func() float64
+	// StateDirectory holds the feed's last announcement. If it is empty, nothing is stored.
+	StateDirectory string
+	// Announce, unless nil, delivers a document to the coordinators.
+	Announce func(context.Context, *wire.Document) error
+	Host     host.Host
+	Logger   *slog.Logger
 }
 
 // Totals counts a Seeder's work since it was created.
@@ -49,34 +53,40 @@ type Totals struct {
 	ViewerCount  int
 	SeededCount  int64
 	GrantedCount int64
+	// Alert tells the operator, in whole sentences, why viewers are missing chunks. It is
+	// empty while the feed is healthy or absent.
+	Alert string
 }
 
 // Seeder distributes the newest stream that a feed offers.
 type Seeder struct {
-	config   Config
-	verifier *live.Verifier
-	// chunkAdded wakes Run; it has capacity one and drops further signals.
-	chunkAdded wait.Signal
+	config     Config
+	verifier   *live.Verifier
+	checkpoint *checkpointStore
+	// piecesOffered wakes Run; it has capacity one and drops further signals.
+	piecesOffered wait.Signal
 
-	mutex         sync.Mutex
-	feed          *session
-	follower      live.Follower
-	earlierEpochs []wire.SegmentRange
-	policy        *policy.Seeder
-	chunks        []*live.Chunk // unexpired, oldest first
-	unsampled     *live.Chunk   // received, and waiting for a clock sample
-	viewers       map[identity.MemberID]*session
-	totals        Totals
+	mutex    sync.Mutex
+	feed     *session // the control connection
+	follower live.Follower
+	health   feedHealth
+	policy   *policy.Seeder
+	chunks   []*feedChunk // unexpired
+	viewers  map[identity.MemberID]*session
+	totals   Totals
 }
 
 // New returns a Seeder without a stream.
 func New(config Config) *Seeder {
+	now := config.Host.LocalTime()
 	return &Seeder{
-		config:     config,
-		verifier:   live.NewVerifier(config.OperatorKey),
-		chunkAdded: wait.NewSignal(),
-		policy:     policy.NewSeeder(policy.Parameters{}, config.Host.NewRandom()),
-		viewers:    map[identity.MemberID]*session{},
+		config:        config,
+		verifier:      live.NewVerifier(config.OperatorKey),
+		checkpoint:    openCheckpointStore(config),
+		health:        feedHealth{repliedAt: now, completedAt: now},
+		piecesOffered: wait.NewSignal(),
+		policy:        policy.NewSeeder(policy.Parameters{}, config.Host.NewRandom()),
+		viewers:       map[identity.MemberID]*session{},
 	}
 }
 
@@ -97,15 +107,16 @@ func (s *Seeder) Serve(conn *transport.Conn, first wire.Message) error {
 
 // Run assigns pieces until ctx is cancelled.
 func (s *Seeder) Run(ctx context.Context) error {
-	var nextAssignment, feedExpiry <-chan time.Time
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { s.checkpoint.saveChanges(ctx) })
+	tasks.Go(func() { s.monitorFeed(ctx) })
+	var nextAssignment <-chan time.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-s.chunkAdded:
-			feedExpiry = time.After(feedTimeout)
-		case <-feedExpiry:
-			s.endStream()
+		case <-s.piecesOffered:
 		case <-nextAssignment:
 		}
 		if s.assignPieces() {
@@ -119,7 +130,7 @@ func (s *Seeder) Totals() Totals {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	totals := s.totals
-	totals.ViewerCount = len(s.viewers)
+	totals.ViewerCount, totals.Alert = len(s.viewers), s.describeAlertLocked()
 	return totals
 }
 
@@ -130,9 +141,12 @@ func (s *Seeder) assignPieces() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now, stream := s.config.Host.LocalTime(), s.follower.Stream
-	s.chunks = slices.DeleteFunc(s.chunks, func(chunk *live.Chunk) bool {
-		return now-s.follower.Clock.ToLocalTime(chunk.Published) > stream.Deadline
-	})
+	for _, chunk := range s.chunks {
+		if !chunk.isComplete && s.getAgeLocked(now, chunk.Header) > stream.MaxUploadTime() {
+			s.health.lateUntil = now + lateAlertDuration
+		}
+	}
+	s.chunks = slices.DeleteFunc(s.chunks, func(chunk *feedChunk) bool { return s.isExpiredLocked(now, chunk.Header) })
 	pieceRate := refillRate / stream.PieceCost()
 	s.policy.SetBudget(pieceRate, share)
 	for float64(waiterCount) <= pieceRate*maxLimiterBacklog.Seconds() {
@@ -159,7 +173,7 @@ func (s *Seeder) queueAssignmentLocked(now time.Duration, assignment policy.Assi
 	s.viewers[assignment.Member].enqueueMessage(priority, func() (wire.Message, error) { return chunk.ReadPiece(assignment.Piece.Index) })
 }
 
-func (s *Seeder) findChunkLocked(sequence uint64) *live.Chunk {
+func (s *Seeder) findChunkLocked(sequence uint64) *feedChunk {
 	for _, chunk := range s.chunks {
 		if chunk.Sequence == sequence {
 			return chunk

@@ -76,7 +76,8 @@ func (s *Seeder) handleViewerMessage(member identity.MemberID, viewer *session, 
 // answerProbeLocked also admits the viewer to the current epoch, whose clock it will then
 // have before any piece.
 func (s *Seeder) answerProbeLocked(member identity.MemberID, viewer *session) {
-	status := &wire.LiveStatus{IsReply: true, EarlierEpochs: s.earlierEpochs, LastJumpTime: s.follower.LastJumpTime}
+	latest, _ := s.checkpoint.getLatest()
+	status := &wire.LiveStatus{IsReply: true, Epochs: latest.ListEpochs(), LastJumpTime: s.follower.LastJumpTime}
 	if stream := s.follower.Stream; stream.Epoch != 0 {
 		status.Stream, status.Time = stream.Encode(), s.follower.Clock.ToStreamTime(s.config.Host.LocalTime())
 		s.policy.AddViewer(member)

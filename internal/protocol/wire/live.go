@@ -15,7 +15,6 @@ const LiveContent ContentID = 1
 const (
 	typeLiveProbe = firstLiveType + iota
 	typeLiveStatus
-	typeLiveChunk
 	typeLiveDemand
 	typeLivePiece
 	typeLiveReceipt
@@ -28,21 +27,21 @@ const maxLiveProofBytes = 1 << 10
 
 func init() {
 	register[LiveProbe](64)
-	register[LiveStatus](512)
-	register[LiveChunk](MaxLiveChunkSize + maxLiveProofBytes)
+	register[LiveStatus](1 << 10)
 	register[LiveDemand](512)
 	register[LivePiece](2*binary.MaxVarintLen64 + maxLiveProofBytes + BlockSize)
 	register[LiveReceipt](64)
 }
 
-// LiveProbe asks for a LiveStatus. A viewer opens its session with one.
+// LiveProbe asks for a LiveStatus. A viewer opens its session with one, and so does a
+// broadcaster that only observes the stream.
 type LiveProbe struct{}
 
 // Type implements Message.
 func (*LiveProbe) Type() Type { return typeLiveProbe }
 
-// LiveStatus answers a LiveProbe, or reports that a stream has started or ended.
-// The feed opens its session with one.
+// LiveStatus answers a LiveProbe, or reports that a stream has started, advanced or ended.
+// The feed opens its control connection with one.
 type LiveStatus struct {
 	// Stream is an encoded live.Stream, or empty if there is none.
 	Stream []byte `cbor:"1,keyasint,omitempty"`
@@ -50,9 +49,13 @@ type LiveStatus struct {
 	IsReply bool `cbor:"2,keyasint,omitempty"`
 	// Time is an upper bound on the stream clock.
 	Time time.Duration `cbor:"3,keyasint,omitempty"`
-	// EarlierEpochs, in a reply, has the segments of the feed's earlier runs in ascending
-	// order, so that a viewer can report as missed those of which it received nothing.
-	EarlierEpochs []SegmentRange `cbor:"7,keyasint,omitempty"`
+	// Epochs, in a reply to a viewer, has the segments of the feed's latest runs in ascending
+	// order, so that the viewer can report as missed those of which it received nothing.
+	Epochs []SegmentRange `cbor:"7,keyasint,omitempty"`
+	// Announcement, between a broadcaster and an origin, is the newest that the sender has.
+	Announcement *Document `cbor:"9,keyasint,omitempty"`
+	// FeedIdleTime, from an origin to a broadcaster, is the time since it completed a chunk.
+	FeedIdleTime time.Duration `cbor:"10,keyasint,omitempty"`
 	// LastJumpTime, in a reply, is the stream time of the last sign that a clock upstream paused.
 	LastJumpTime time.Duration `cbor:"8,keyasint,omitempty"`
 	// HasClockJumped is an origin's notice that its clock or the feed's has paused or
@@ -69,16 +72,6 @@ type SegmentRange struct {
 	NextSegment uint64 `cbor:"2,keyasint"`
 }
 
-// LiveChunk carries a signed header and its data pieces from the feed to an
-// origin, which computes the parity pieces itself.
-type LiveChunk struct {
-	Header []byte `cbor:"1,keyasint"`
-	Data   []byte `cbor:"2,keyasint"`
-}
-
-// Type implements Message.
-func (*LiveChunk) Type() Type { return typeLiveChunk }
-
 // LiveDemand replaces a viewer's previous demand. policy.Demand documents the fields.
 type LiveDemand struct {
 	Count    int    `cbor:"1,keyasint,omitempty"`
@@ -89,7 +82,7 @@ type LiveDemand struct {
 // Type implements Message.
 func (*LiveDemand) Type() Type { return typeLiveDemand }
 
-// LivePiece is a piece that an origin seeds or grants.
+// LivePiece is a piece that the feed uploads, or that an origin seeds or grants.
 type LivePiece struct {
 	Piece PieceID
 	Proof []byte
@@ -110,7 +103,7 @@ func (m *LivePiece) parsePayload(payload *Cursor) {
 	m.Data = payload.ReadBytes(payload.Len())
 }
 
-// LiveReceipt acknowledges one LivePiece, or one message of the feed.
+// LiveReceipt acknowledges one LivePiece, or the feed's reply to a LiveProbe.
 type LiveReceipt struct{}
 
 // Type implements Message.

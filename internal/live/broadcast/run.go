@@ -1,0 +1,122 @@
+package broadcast
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"pollen/internal/live"
+	"pollen/internal/live/hls"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/metadata"
+	"pollen/internal/protocol/wire"
+)
+
+const announceInterval = 30 * time.Second
+
+// broadcaster is the state of one run, which is one epoch.
+type broadcaster struct {
+	*feed
+	// startedAt is the local time at which the stream clock is zero.
+	startedAt time.Duration
+	// abort stops the run without ending the stream.
+	abort context.CancelCauseFunc
+	// markSampled closes sampled, once an origin has sampled the clock.
+	sampled     chan struct{}
+	markSampled func()
+
+	mutex         sync.Mutex // also guards feed.history
+	stream        live.Stream
+	recent        []*live.Chunk  // oldest first
+	published     wait.Broadcast // notified when recent grows
+	pauseDetector live.PauseDetector
+	lastJumpTime  time.Duration
+}
+
+func newBroadcaster(f *feed) *broadcaster {
+	clock := f.config.Host
+	b := &broadcaster{feed: f, startedAt: clock.LocalTime(), sampled: make(chan struct{}), stream: f.config.describeStream(f.history.chooseEpoch(clock.WallTime()))}
+	b.markSampled = sync.OnceFunc(func() { close(b.sampled) })
+	b.pauseDetector.MeasurePause(clock) // A pause may precede the first probe.
+	return b
+}
+
+// run broadcasts pending and then the source's segments, until those end or another run
+// supersedes this one.
+func (b *broadcaster) run(ctx context.Context, pending []hls.Segment) error {
+	reserved := b.stream
+	reserved.NextSequence++ // No later run may have this epoch, even if no chunk follows.
+	if err := b.history.saveWithStream(b.config.Host.FS(), b.config.StateDirectory, reserved); err != nil {
+		return err
+	}
+	b.config.Logger.Info("broadcasting; the pre-roll lasts until the first segment", "epoch", b.stream.Epoch,
+		"pre_roll_for_all_members", estimatePreRoll(b.stream, b.getCatalog().MemberCount, b.config.Budget))
+	// The deliveries outlive ctx, because they carry the last chunk.
+	ctx, b.abort = context.WithCancelCause(context.WithoutCancel(ctx))
+	defer b.abort(nil)
+	var deliveries sync.WaitGroup
+	ended := make(chan struct{})
+	deliveries.Go(func() { b.serveOrigins(ctx, ended, b.deliverToOrigin) })
+	deliveries.Go(func() { b.announceStream(ctx, ended) })
+
+	err := b.publishStream(ctx, pending)
+	close(ended)
+	defer time.AfterFunc(b.getStream().MaxUploadTime(), func() { b.abort(nil) }).Stop()
+	deliveries.Wait()
+	b.history = feedHistory{b.stream.NextSequence, b.describeAnnouncement().ListEpochs()}
+	if errors.Is(context.Cause(ctx), ErrSuperseded) {
+		return ErrSuperseded
+	}
+	return err
+}
+
+// announceStream tells every member that the stream is on air, and finally that it
+// has ended. Between renewals it repeats the announcement for restarted coordinators.
+func (b *broadcaster) announceStream(ctx context.Context, ended <-chan struct{}) {
+	var document *wire.Document
+	var renewedAt time.Time
+	for isEnded := false; ctx.Err() == nil; {
+		if isEnded || time.Since(renewedAt) >= live.AnnouncementRenewalInterval {
+			announcement := b.describeAnnouncement()
+			announcement.Stream.IsEnded = isEnded
+			document, renewedAt = b.signAnnouncement(announcement), time.Now()
+		}
+		err := metadata.Announce(ctx, b.endpoint, b.getCatalog().Coordinators, document)
+		if err != nil && !errors.Is(context.Cause(ctx), ErrSuperseded) {
+			b.config.Logger.Warn("no coordinator received the stream announcement", "error", err)
+		}
+		if isEnded {
+			return
+		}
+		select {
+		case <-ended:
+			isEnded = true
+		case <-time.After(announceInterval):
+		}
+	}
+}
+
+func (b *broadcaster) describeAnnouncement() live.Announcement {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return live.Announcement{Stream: b.stream, IssuedAt: b.config.Host.WallTime(), EarlierEpochs: b.history.epochs}
+}
+
+func (b *broadcaster) signAnnouncement(announcement live.Announcement) *wire.Document {
+	return metadata.SignStream(b.config.Feed, announcement.Version(), announcement.Encode())
+}
+
+func (b *broadcaster) getStream() live.Stream {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.stream
+}
+
+func (b *broadcaster) getRecentChunks() (recent []*live.Chunk, published <-chan struct{}) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.recent, b.published.Changed()
+}
+
+func (b *broadcaster) readStreamTime() time.Duration { return b.config.Host.LocalTime() - b.startedAt }

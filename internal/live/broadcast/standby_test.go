@@ -1,0 +1,90 @@
+package broadcast
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"pollen/internal/live/hls"
+	"pollen/internal/testbed/simnet"
+)
+
+// stallingSource delivers nothing more once isStalled is set.
+type stallingSource struct {
+	Source
+	isStalled atomic.Bool
+}
+
+func (s *stallingSource) ReadSegment(ctx context.Context) (segment hls.Segment, ok bool, err error) {
+	segment, ok, err = s.Source.ReadSegment(ctx)
+	if s.isStalled.Load() {
+		<-ctx.Done()
+	}
+	return segment, ok && ctx.Err() == nil, err
+}
+
+func TestStandbyTakesOverWithinThreeSegments(t *testing.T) {
+	const segmentCount = 12
+	for _, fault := range []string{"none", "killed", "offline", "encoder stalled"} {
+		for offset := time.Second / 10; offset < venueChunkDuration; offset += 1900 * time.Millisecond {
+			t.Run(fmt.Sprint(fault, " at ", offset), func(t *testing.T) {
+				runVenue(t, ceremonyRate/10, func(v *venue) {
+					v.connectViewer(v.recordArrivals)
+					machine, source := v.addMachine(simnet.Link{}), &stallingSource{Source: v.newPattern(segmentCount)}
+					primary := v.startBroadcaster(machine, source, false)
+					standby := v.startBroadcaster(v.addMachine(simnet.Link{}), v.newPattern(segmentCount), true)
+					time.Sleep(5*venueChunkDuration + offset)
+					machine.SetOffline(fault == "offline")
+					source.isStalled.Store(fault == "encoder stalled")
+					if fault == "killed" {
+						primary.kill()
+					}
+					err := <-standby.result
+					time.Sleep(2 * venueChunkDuration)
+					log, arrivals := v.getResults()
+					v.Logf("%d segments were lost", segmentCount-len(arrivals))
+					if err != nil || len(arrivals) < segmentCount-3 || len(arrivals) > segmentCount || strings.Contains(log, "taking over") == (fault == "none") {
+						v.Errorf("%d of %d segments arrived, with error %v and log:\n%s", len(arrivals), segmentCount, err, log)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestOnlyOneBroadcasterStaysOnAir(t *testing.T) {
+	runVenue(t, ceremonyRate/10, func(v *venue) {
+		machine := v.addMachine(simnet.Link{})
+		primary := v.startBroadcaster(machine, v.newPattern(100), false)
+		standby := v.startBroadcaster(v.addMachine(simnet.Link{}), v.newPattern(100), true)
+		for _, isOffline := range []bool{true, false} {
+			time.Sleep(5 * venueChunkDuration)
+			machine.SetOffline(isOffline)
+		}
+		if err := <-primary.result; !errors.Is(err, ErrSuperseded) {
+			v.Errorf("the primary returned %v after its outage, expected %v", err, ErrSuperseded)
+		}
+		start := time.Now()
+		err := errors.Join(<-v.startBroadcaster(machine, v.newPattern(5), false).result, <-standby.result)
+		if log, _ := v.getResults(); err != nil || strings.Count(log, "standing by") != 2 || time.Since(start) > 10*venueChunkDuration {
+			v.Errorf("expected the standby to yield to a new primary and to end with it; error %v, log:\n%s", err, log)
+		}
+	})
+}
+
+func TestStandbyIgnoresAStreamThatWasKilledEarlier(t *testing.T) {
+	runVenue(t, ceremonyRate/10, func(v *venue) {
+		rehearsal := v.startBroadcaster(v.addMachine(simnet.Link{}), v.newPattern(100), false)
+		time.Sleep(5 * venueChunkDuration)
+		rehearsal.kill()
+		time.Sleep(time.Minute)
+		err := <-v.startBroadcaster(v.addMachine(simnet.Link{}), v.newPattern(10), true).result
+		if log, _ := v.getResults(); err != nil || strings.Contains(log, "taking over") {
+			v.Errorf("error %v, log:\n%s", err, log)
+		}
+	})
+}
