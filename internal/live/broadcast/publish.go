@@ -108,7 +108,7 @@ func (p *publisher) publishChunk(segment hls.Segment, isLast bool) error {
 	p.planNextChunk(stream, header)
 	if len(segment.Media) > 0 {
 		p.config.Trace.Record(trace.Event{
-			Kind: trace.ChunkPublished, Content: uint64(wire.LiveContent), Sequence: header.Segment, Length: uint32(stream.Deadline.Milliseconds()),
+			Kind: trace.ChunkPublished, Content: uint64(wire.LiveContent), Sequence: header.Segment, Piece: header.Epoch, Length: uint32(stream.Deadline.Milliseconds()),
 		})
 		p.config.Logger.Info("published a segment", "index", header.Segment-header.Epoch, "bytes", len(segment.Media), "discontinuity", header.IsDiscontinuity)
 	}

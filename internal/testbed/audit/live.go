@@ -2,6 +2,7 @@ package audit
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"path/filepath"
@@ -21,6 +22,10 @@ type LiveEvidence map[uint64]SegmentEvidence
 type SegmentEvidence struct {
 	// Deadline comes from the feed's trace. It is zero for an unpublished segment.
 	Deadline int64 `json:"deadline,omitempty"`
+	// IsUnconfirmed reports that no origin acknowledged the segment's number to the feed.
+	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
+	// MayBeReplaced reports that, in addition, the run had a standby, which cannot know of it.
+	MayBeReplaced bool `json:"may_be_replaced,omitempty"`
 	// LastPlayed is the latest release to a player, by LastViewer.
 	LastPlayed int64             `json:"last_played,omitempty"`
 	LastViewer identity.MemberID `json:"last_viewer,omitempty"`
@@ -32,17 +37,40 @@ type SegmentEvidence struct {
 // records are in directory.
 func FeedDirectory(directory string) string { return filepath.Join(directory, "feed") }
 
-// readPublications returns the deadlines, if the feed ran on this machine.
-func readPublications(directory string) (evidence LiveEvidence, err error) {
-	err = trace.ReadDirectory(FeedDirectory(directory), func(event trace.Event) {
-		if event.Kind == trace.ChunkPublished {
-			evidence.addSegment(event.Sequence, SegmentEvidence{Deadline: event.Time + int64(event.Length)*int64(time.Millisecond)})
+// StandbyDirectory is FeedDirectory for a standby broadcaster.
+func StandbyDirectory(directory string) string { return filepath.Join(directory, "standby") }
+
+// ReadPublications returns the evidence of the broadcasters that ran on this machine.
+func ReadPublications(directory string) (LiveEvidence, error) { return readPublications(directory) }
+
+func readPublications(directory string) (LiveEvidence, error) {
+	evidence, confirmedBelow, epochs := LiveEvidence{}, map[uint64]uint64{}, map[uint64]uint64{}
+	var failures []error
+	hasStandby := false
+	for index, traceDirectory := range []string{FeedDirectory(directory), StandbyDirectory(directory)} {
+		err := trace.ReadDirectory(traceDirectory, func(event trace.Event) {
+			// Piece is the epoch. A feed traces ChunkReady at each receipt of an origin.
+			if event.Kind == trace.ChunkReady {
+				confirmedBelow[event.Piece], hasStandby = max(confirmedBelow[event.Piece], event.Sequence+1), index > 0
+			}
+			if event.Kind != trace.ChunkPublished {
+				return
+			}
+			if _, isRepeated := evidence[event.Sequence]; isRepeated {
+				failures = append(failures, fmt.Errorf("the feed published segment %d twice", event.Sequence))
+			}
+			evidence[event.Sequence], epochs[event.Sequence] = SegmentEvidence{Deadline: event.Time + int64(event.Length)*int64(time.Millisecond)}, event.Piece
+		})
+		if !errors.Is(err, fs.ErrNotExist) {
+			failures = append(failures, err)
 		}
-	})
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
 	}
-	return evidence, err
+	for segment, published := range evidence {
+		published.IsUnconfirmed = segment >= confirmedBelow[epochs[segment]]
+		published.MayBeReplaced = published.IsUnconfirmed && hasStandby
+		evidence[segment] = published
+	}
+	return evidence, errors.Join(failures...)
 }
 
 func (e *LiveEvidence) mergeSegments(other LiveEvidence) {
@@ -57,6 +85,7 @@ func (e *LiveEvidence) addSegment(segment uint64, added SegmentEvidence) {
 	}
 	total := (*e)[segment]
 	total.Deadline, total.SkippedBy = max(total.Deadline, added.Deadline), max(total.SkippedBy, added.SkippedBy)
+	total.IsUnconfirmed, total.MayBeReplaced = total.IsUnconfirmed || added.IsUnconfirmed, total.MayBeReplaced || added.MayBeReplaced
 	if added.LastPlayed > total.LastPlayed {
 		total.LastPlayed, total.LastViewer = added.LastPlayed, added.LastViewer
 	}
@@ -73,7 +102,7 @@ func (e LiveEvidence) checkSegments(result *Result) {
 		case evidence.LastPlayed > evidence.Deadline:
 			result.AddViolation(LiveOrder, "member %d played segment %d %v after its deadline",
 				evidence.LastViewer, segment, time.Duration(evidence.LastPlayed-evidence.Deadline))
-		case evidence.Deadline != 0 && evidence.SkippedBy != 0:
+		case evidence.Deadline != 0 && evidence.SkippedBy != 0 && !evidence.MayBeReplaced:
 			result.AddViolation(LiveOrder, "member %d neither played segment %d nor reported it missed", evidence.SkippedBy, segment)
 		}
 	}
@@ -85,7 +114,11 @@ type playback struct {
 	// any process since the last wipe or rollback.
 	lastSegment, highestSegment uint64
 	ready                       []uint64
+	gaps                        []outcomeGap
 }
+
+// outcomeGap is the numbers from first to below end, which have no outcome.
+type outcomeGap struct{ first, end uint64 }
 
 // applyLiveEvent checks the order of one member's outcomes, and collects the rest of
 // the evidence in h.result.Live.
@@ -103,9 +136,26 @@ func (h *history) applyLiveEvent(event trace.Event) {
 		h.result.Live.addSegment(segment, SegmentEvidence{LastPlayed: h.checkRelease(event), LastViewer: h.member.ID})
 		h.checkOutcomeOrder(segment)
 	case trace.ChunkMissed:
-		h.checkOutcomeOrder(segment)
+		if !h.narrowGap(segment) {
+			h.checkOutcomeOrder(segment)
+		}
 	default:
 	}
+}
+
+// narrowGap reports whether the missed segment is the first of a gap. After a takeover, a
+// viewer may learn of the previous epoch's last segments late.
+func (h *history) narrowGap(segment uint64) bool {
+	gaps := h.playback.gaps
+	index := slices.IndexFunc(gaps, func(gap outcomeGap) bool { return gap.first == segment && segment < gap.end })
+	if index < 0 {
+		return false
+	}
+	delete(h.result.Live, segment)
+	if gaps[index].first++; segment+1 < gaps[index].end {
+		h.result.Live.addSegment(segment+1, SegmentEvidence{SkippedBy: h.member.ID})
+	}
+	return true
 }
 
 func (h *history) checkOutcomeOrder(segment uint64) {
@@ -117,6 +167,7 @@ func (h *history) checkOutcomeOrder(segment uint64) {
 	// A restart of the feed also leaves a gap, but of numbers that it never published.
 	if state.highestSegment != 0 && segment > state.highestSegment+1 {
 		h.result.Live.addSegment(state.highestSegment+1, SegmentEvidence{SkippedBy: h.member.ID})
+		state.gaps = append(state.gaps, outcomeGap{state.highestSegment + 1, segment})
 	}
 	state.lastSegment, state.highestSegment, h.lastOutcome = segment, max(state.highestSegment, segment), h.now
 	state.ready = slices.DeleteFunc(state.ready, func(ready uint64) bool { return ready <= segment })

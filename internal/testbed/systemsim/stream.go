@@ -9,13 +9,16 @@ import (
 	"sync"
 	"time"
 
+	"pollen/internal/live"
 	"pollen/internal/live/broadcast"
 	"pollen/internal/live/hls"
+	"pollen/internal/live/viewer"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/testbed/audit"
+	"pollen/internal/testbed/simnet"
 )
 
 const (
@@ -28,6 +31,8 @@ const (
 	minUsablePairCount = 2
 	// endTimeout is the time after the feed's exit in which every player must see the end.
 	endTimeout = time.Minute
+	// feedRestartDelay is how soon the operator restarts a broadcaster that has exited.
+	feedRestartDelay = 10 * time.Second
 )
 
 // Playback summarizes the stream of one history.
@@ -47,20 +52,25 @@ type encoder struct {
 	mutex    sync.Mutex
 	random   *rand.Rand
 	segments [][]byte
+	// lastOffset is the time after start at which the last segment was written.
+	lastOffset time.Duration
 }
 
 // ReadSegment returns a segment at each multiple of the chunk duration after the pre-roll.
 func (e *encoder) ReadSegment(ctx context.Context) (hls.Segment, bool, error) {
 	duration := e.plan.ChunkDuration
-	if !wait.Sleep(ctx, time.Until(e.start.Add(max(time.Since(e.start), e.plan.PreRoll).Truncate(duration)+duration))) {
+	offset := max(time.Since(e.start), e.plan.PreRoll).Truncate(duration) + duration
+	if !wait.Sleep(ctx, time.Until(e.start.Add(offset))) {
 		return hls.Segment{}, false, ctx.Err()
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	media := drawBytes(e.random, int(float64(e.plan.Rate)*duration.Seconds()*drawLogUniform(e.random, 0.7, 1.3)))
-	binary.BigEndian.PutUint32(media, uint32(len(e.segments)))
-	e.segments = append(e.segments, media)
-	return hls.Segment{Media: slices.Clone(media), Duration: duration}, true, nil
+	if offset > e.lastOffset {
+		media := drawBytes(e.random, int(float64(e.plan.Rate)*duration.Seconds()*drawLogUniform(e.random, 0.7, 1.3)))
+		binary.BigEndian.PutUint32(media, uint32(len(e.segments)))
+		e.segments, e.lastOffset = append(e.segments, media), offset
+	}
+	return hls.Segment{Media: slices.Clone(e.segments[len(e.segments)-1]), Duration: duration}, true, nil
 }
 
 func (e *encoder) listSegments() [][]byte {
@@ -72,43 +82,93 @@ func (e *encoder) listSegments() [][]byte {
 // addFeed adds the broadcaster, and opens a player on every member.
 func (s *swarm) addFeed() {
 	s.encoder = &encoder{plan: s.plan.Stream, start: s.start, random: rand.New(rand.NewPCG(1, s.plan.Seed))}
-	s.feed = s.addMachine(feedRole, 0, s.plan.Stream.Feed, nil)
-	s.feed.runNode, s.feed.traceDirectory = s.runFeed, audit.FeedDirectory(s.directory)
+	s.feed = s.addBroadcaster(0, s.plan.Stream.Feed, audit.FeedDirectory(s.directory))
+	if standby := s.plan.Stream.Standby; standby != nil {
+		s.addBroadcaster(1, *standby, audit.StandbyDirectory(s.directory))
+	}
 	for _, m := range s.members {
 		m.player = &player{member: m}
 	}
 }
 
-func (s *swarm) runFeed(ctx context.Context, nodeHost host.Host) error {
+func (s *swarm) addBroadcaster(number int, plan MachinePlan, traceDirectory string) *machine {
+	m := s.addMachine(feedRole, number, plan, nil)
+	m.traceDirectory = traceDirectory
+	m.runNode = func(ctx context.Context, nodeHost host.Host) error {
+		for ; ctx.Err() == nil; wait.Sleep(ctx, feedRestartDelay) {
+			if err := s.runFeed(ctx, m, nodeHost); err != nil && !errors.Is(err, broadcast.ErrSuperseded) {
+				return err
+			}
+		}
+		return nil
+	}
+	return m
+}
+
+func (s *swarm) runFeed(ctx context.Context, m *machine, nodeHost host.Host) error {
 	feed, err := s.operator.LoadIdentity(identity.RoleFeed)
 	if err != nil {
 		return err
 	}
-	recorder, err := trace.Open(s.feed.traceDirectory)
+	recorder, err := trace.Open(m.traceDirectory)
 	if err != nil {
 		return err
 	}
 	stream := s.plan.Stream
 	err = broadcast.Run(ctx, broadcast.Config{
-		Feed: feed, Catalog: s.operator.Catalog(), Budget: int64(s.plan.Budget),
+		Feed: feed, Catalog: s.operator.Catalog(), ReloadCatalog: s.operator.Catalog, IsStandby: m != s.feed, Budget: int64(s.plan.Budget),
 		Rate: stream.Rate, ChunkDuration: stream.ChunkDuration, Deadline: stream.Deadline,
-		Source: s.encoder, StateDirectory: stateDirectory, Host: nodeHost, Trace: recorder, Logger: s.feed.logger,
+		Source: s.encoder, StateDirectory: stateDirectory, Host: nodeHost, Trace: recorder, Logger: m.logger,
 	})
 	return errors.Join(err, recorder.Close())
 }
 
-// finishStream checks that playback resumes after the last fault. It then stops the
-// feed, and checks that every player sees the end.
+// finishStream checks that playback resumes after the last fault, and again once a standby
+// has had to take over. It then ends the stream, and checks that every player sees the end.
 func (s *swarm) finishStream() {
+	s.playback.ResumeTime = s.awaitSteadyPlayback()
+	onAir, random := s.feed, rand.New(rand.NewPCG(2, s.plan.Seed))
+	if standby := s.findMachine(formatName(feedRole, 1)); standby != nil {
+		time.Sleep(2*feedRestartDelay + 2*s.plan.Stream.Deadline) // It may have been on air itself.
+		s.feed.killProcess(random, (*simnet.Process).LosePower)
+		s.awaitSteadyPlayback()
+		onAir = standby
+	}
+	if !s.plan.Stream.EndsWithKill {
+		onAir.stopProcess()
+		s.awaitPlayers("the end of the stream", endTimeout, (*player).hasSeenEnd)
+		return
+	}
+	s.killFeedAndOrigins(onAir, random)
+	s.awaitPlayers("the end of the killed stream", live.AnnouncementLifetime+endTimeout, func(p *player) bool {
+		status := p.readStatus() // The playlist has expired by then.
+		return status.State == viewer.StateEnded && !status.IsOnAir
+	})
+}
+
+// killFeedAndOrigins restarts only the origins. One viewer receives nothing of the last segments.
+func (s *swarm) killFeedAndOrigins(feed *machine, random *rand.Rand) {
+	offline := s.members[random.IntN(len(s.members))].network
+	offline.SetOffline(true)
+	defer offline.SetOffline(false)
+	time.Sleep(drawInstant(random, s.plan.Stream.Deadline))
+	feed.killProcess(random, (*simnet.Process).LosePower)
+	for _, m := range s.machines {
+		if m.role == originRole {
+			s.replaceProcess(Fault{Kind: PowerLoss, Duration: time.Second}, m, random)
+		}
+	}
+}
+
+// awaitSteadyPlayback returns the time that it took.
+func (s *swarm) awaitSteadyPlayback() time.Duration {
 	start, firstIndex := time.Now(), len(s.encoder.listSegments())
 	s.awaitPlayers("steady playback", resumeTimeout, func(p *player) bool {
 		// The pair bound can leave a viewer of a small swarm too few partners (docs/design/protocol.md).
 		isIsolated := len(p.member.diskFaults) > 0 && s.countUsablePairs(p.member) < minUsablePairCount && time.Since(start) > resumeTimeout/2
 		return p.isSteady(firstIndex) || isIsolated
 	})
-	s.playback.ResumeTime = time.Since(start)
-	s.feed.stopProcess()
-	s.awaitPlayers("the end of the stream", endTimeout, (*player).hasSeenEnd)
+	return time.Since(start)
 }
 
 func (s *swarm) countUsablePairs(m *member) (count int) {
@@ -129,4 +189,30 @@ func (s *swarm) awaitPlayers(description string, timeout time.Duration, conditio
 		s.evidence.addViolation(Liveness, "%s did not reach %s in the %v before %v, with %d usable pairs: %+v",
 			m.name, description, timeout, time.Since(s.start), s.countUsablePairs(m), m.player.readStatus())
 	}
+}
+
+// checkPublications returns the deadline of each published segment. It checks that every
+// viewer has an outcome for the last one that an origin knew of.
+func (s *swarm) checkPublications() map[uint64]time.Time {
+	publications, err := audit.ReadPublications(s.directory)
+	if err != nil {
+		s.evidence.addViolation(audit.LiveOrder, "read the broadcasters' traces: %v", err)
+	}
+	deadlines, lastConfirmed := map[uint64]time.Time{}, uint64(0)
+	for segment, published := range publications {
+		deadlines[segment] = time.Unix(0, published.Deadline)
+		if !published.IsUnconfirmed {
+			lastConfirmed = max(lastConfirmed, segment)
+		}
+	}
+	for _, m := range s.members {
+		hasOutcome := m.isRevoked()
+		err := trace.ReadDirectory(m.traceDirectory, func(event trace.Event) {
+			hasOutcome = hasOutcome || event.Sequence == lastConfirmed && (event.Kind == trace.ChunkPlayed || event.Kind == trace.ChunkMissed)
+		})
+		if !hasOutcome {
+			s.evidence.addViolation(audit.LiveOrder, "%s neither played the last segment, %d, nor reported it missed; trace error: %v", m.name, lastConfirmed, err)
+		}
+	}
+	return deadlines
 }

@@ -12,6 +12,10 @@ import (
 // StreamPlan describes a live stream that every member watches.
 type StreamPlan struct {
 	Feed MachinePlan
+	// Standby, unless nil, runs a second broadcaster on the same encoder.
+	Standby *MachinePlan
+	// EndsWithKill replaces the orderly end by a loss of power of the feed and every origin.
+	EndsWithKill bool
 	// Rate is the nominal media rate in bytes per second.
 	Rate                             int64
 	ChunkDuration, Deadline, PreRoll time.Duration
