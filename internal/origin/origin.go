@@ -34,6 +34,7 @@ import (
 	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/metadata"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
 )
@@ -106,7 +107,10 @@ func New(config Config) (*Origin, error) {
 	if err != nil {
 		return nil, err
 	}
-	o.live = liveseed.New(liveseed.Config{OperatorKey: self.OperatorKey(), Limiter: o.limiter, Share: o.getShare, Host: config.Host, Logger: config.Logger})
+	o.live = liveseed.New(liveseed.Config{
+		OperatorKey: self.OperatorKey(), Limiter: o.limiter, Share: o.getShare, StateDirectory: config.StateDirectory,
+		Announce: o.announceDocument, Host: config.Host, Logger: config.Logger,
+	})
 	o.log = newDeliveryLog(config.Host.FS(), config.StateDirectory, config.Logger)
 	o.lock, err = disk.LockDirectoryIfWritable(config.Host.FS(), config.StateDirectory)
 	if err != nil {
@@ -145,6 +149,10 @@ func (o *Origin) Run(ctx context.Context) error {
 		"first_piece_bytes", status.GrantedBytes[superseed.GrantBootstrap], "first_copy_bytes", status.GrantedBytes[superseed.GrantSeeding],
 		"rescue_bytes", status.GrantedBytes[superseed.GrantRescue], "assist_bytes", status.GrantedBytes[superseed.GrantAssist])
 	return errors.Join(err, o.endpoint.Close(), o.closeState())
+}
+
+func (o *Origin) announceDocument(ctx context.Context, document *wire.Document) error {
+	return metadata.Announce(ctx, o.endpoint, o.config.Directory.Catalog().Coordinators, document)
 }
 
 func (o *Origin) closeState() error {
