@@ -51,12 +51,13 @@ type Host struct {
 	localAddress  netip.Addr
 	router        *router // nil without NAT
 
-	isOffline, isPoweredOff, isPartitioned bool
+	isOffline, isPoweredOff, isSuspended, isPartitioned bool
 
 	queueEmptyTime   time.Duration
 	lastExitTime     time.Duration // when the latest packet leaves the link
 	packetsUntilLoss int
 	sentBytes        int64
+	flows            flowTracker
 
 	listeners  map[uint16]*listener
 	udpSockets map[uint16]*udpSocket
@@ -83,6 +84,7 @@ func (n *Network) AddHost(config HostConfig) *Host {
 		network:    n,
 		config:     config,
 		random:     rand.New(rand.NewPCG(n.seed, uint64(len(n.hosts)))),
+		flows:      flowTracker{lastUseTimes: make(map[flow]time.Time)},
 		listeners:  make(map[uint16]*listener),
 		udpSockets: make(map[uint16]*udpSocket),
 		tcpSockets: make(map[addressPair]*tcpSocket),
@@ -116,6 +118,11 @@ func (h *Host) SetLink(link Link) {
 
 // SetOffline sets whether all packets from and to the host are dropped.
 func (h *Host) SetOffline(isOffline bool) { h.network.runWithMutex(func() { h.isOffline = isOffline }) }
+
+// SetSuspended is SetOffline, except that no packet counts as sent or reaches the router.
+func (h *Host) SetSuspended(isSuspended bool) {
+	h.network.runWithMutex(func() { h.isSuspended = isSuspended })
+}
 
 // ChangeAddress assigns a new public address. A NAT loses its mappings, and its machine
 // keeps the local address. Without NAT, existing TCP connections become silent.
@@ -153,9 +160,10 @@ func drawPort(random *rand.Rand, isUsed func(port uint16) bool) uint16 {
 
 // sendPacket takes ownership of sent, and passes it through the NAT and the uplink.
 func (h *Host) sendPacket(sent *packet) {
-	if sent.source.Addr() != h.localAddress {
+	if h.isSuspended || sent.source.Addr() != h.localAddress {
 		return
 	}
+	h.flows.recordPacket(flow{sent.isTCP, sent.source.Port(), sent.target}, true)
 	wireBytes := len(sent.payload) + udpHeaderBytes
 	if sent.isTCP {
 		wireBytes = len(sent.payload) + sent.packetCount*tcpHeaderBytes
@@ -196,7 +204,7 @@ func (h *Host) enqueuePackets(now time.Duration, packetCount, wireBytes int) (ex
 }
 
 func (h *Host) receivePacket(received *packet) {
-	if h.isOffline || h.isPoweredOff || received.target.Addr() != h.publicAddress {
+	if h.isOffline || h.isPoweredOff || h.isSuspended || received.target.Addr() != h.publicAddress {
 		return
 	}
 	if h.router != nil {
@@ -206,6 +214,7 @@ func (h *Host) receivePacket(received *packet) {
 		}
 		received.target = netip.AddrPortFrom(h.localAddress, port)
 	}
+	h.flows.recordPacket(flow{received.isTCP, received.target.Port(), received.source}, false)
 	if received.isTCP {
 		h.dispatchTCP(received)
 	} else if socket := h.udpSockets[received.target.Port()]; socket != nil {

@@ -8,47 +8,110 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"pollen/internal/platform/ledger"
+	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/audit"
 )
 
-// registrationAllowance is the time without an outage in which a member must detect a rollback.
-const registrationAllowance = 5 * time.Second
+const (
+	// registrationAllowance is the time without an outage in which a member must register with a coordinator.
+	registrationAllowance = 5 * time.Second
+	// reportAllowance is the time in which the coordinators must store the position of a registered member.
+	reportAllowance = 2 * time.Second
+)
 
-// findDetectionDeadline returns the end of the first registrationAllowance after start in
-// which neither m nor a coordinator had an outage. The history must have ended.
-func (e *evidence) findDetectionDeadline(m *machine, start time.Time) time.Time {
+// lossRestart is the first start of a member after a wipe or a rollback.
+type lossRestart struct {
+	time            time.Time
+	wasLossProvable bool // by what the coordinators had stored
+}
+
+func (m *member) restartAfterLoss() {
+	m.restarts = append(m.restarts, lossRestart{time.Now(), m.swarm.canProveLoss(m)})
+	m.startProcess()
+}
+
+// findQuietPeriodEnd returns the end of the first period of duration after start in which
+// neither m nor a coordinator had an outage. The history must have ended.
+func (e *evidence) findQuietPeriodEnd(m *machine, start time.Time, duration time.Duration) time.Time {
 	for _, o := range e.outages {
 		isRelevant := o.machine == nil || o.machine == m || o.machine.hasCoordinator
-		if isRelevant && o.start.Before(start.Add(registrationAllowance)) && o.end.After(start) {
+		if isRelevant && o.start.Before(start.Add(duration)) && o.end.After(start) {
 			start = o.end
 		}
 	}
-	return start.Add(registrationAllowance)
+	return start.Add(duration)
 }
 
-// describeDiskFault sets the detection deadline. There is none if the coordinators
-// lack or lose the proof, and a wipe is then an invisible rollback to an empty disk.
-func (s *swarm) describeDiskFault(m *machine, index int) audit.DiskFault {
-	fault := m.diskFaults[index]
-	fault.DetectionDeadline = s.evidence.findDetectionDeadline(m, fault.Time)
+// describeDiskFault sets the detection deadline. There is none if the plan keeps the proof from the
+// coordinators, and a wipe is then an invisible rollback to an empty disk. A loss that is not
+// hidden, by that or by an outage, must be detected before the first swap.
+func (m *member) describeDiskFault(index int) (fault audit.DiskFault, isHidden bool) {
+	fault, restart := m.diskFaults[index], m.restarts[index]
+	fault.DetectionDeadline = m.swarm.evidence.findQuietPeriodEnd(m.machine, fault.Time, registrationAllowance)
 	losesRecord := func(other audit.DiskFault) bool {
 		return other.Time.After(fault.SnapshotTime) && other.SnapshotTime.Before(fault.Time) && other.Time.Before(fault.DetectionDeadline)
 	}
+	isRecordLost := slices.ContainsFunc(m.swarm.machines, func(server *machine) bool {
+		return server.hasCoordinator && slices.ContainsFunc(server.diskFaults, losesRecord)
+	})
 	// A coordinator that fails to store a position must not excuse itself.
-	hadTimeToReport := s.evidence.findDetectionDeadline(m, s.start.Add(m.plan.Arrival)).Before(fault.Time)
-	requiresProof := m.wasLossProvable[index] || fault.Kind == audit.DiskWiped && hadTimeToReport
-	if !requiresProof || slices.ContainsFunc(s.machines, func(m *machine) bool { return m.hasCoordinator && slices.ContainsFunc(m.diskFaults, losesRecord) }) {
+	if requiresProof := restart.wasLossProvable || m.hadTimeToReport(fault); !requiresProof || isRecordLost {
 		fault.Kind, fault.IsAtomic, fault.DetectionDeadline = audit.DiskRolledBack, true, time.Now()
+		return fault, true
 	}
-	return fault
+	if fault.DetectionDeadline.After(restart.time.Add(registrationAllowance)) {
+		return fault, true
+	}
+	m.checkDetection(fault)
+	fault.DetectionDeadline = fault.Time
+	return fault, false
+}
+
+// hadTimeToReport decides from the schedule and the trace of m whether the coordinators must know
+// a position that fault discards. A swap is in the ledger before its first block is sent.
+func (m *member) hadTimeToReport(fault audit.DiskFault) bool {
+	start := m.swarm.start.Add(m.plan.Arrival)
+	if fault.Kind == audit.DiskRolledBack {
+		swapTime := m.findFirstSwap(fault.SnapshotTime)
+		if swapTime.IsZero() {
+			return false
+		}
+		start = slices.MaxFunc([]time.Time{start, swapTime.Add(reportAllowance - registrationAllowance)}, time.Time.Compare)
+	}
+	return m.swarm.evidence.findQuietPeriodEnd(m.machine, start, registrationAllowance).Before(fault.Time)
+}
+
+// findFirstSwap returns when m first sent a block in a swap that it had not requested by start, or the zero time.
+func (m *member) findFirstSwap(start time.Time) (first time.Time) {
+	isEarlier := map[[2]uint64]bool{}
+	m.visitEvents(func(event trace.Event) {
+		key, instant := [2]uint64{uint64(event.Partner), event.Sequence}, time.Unix(0, event.Time)
+		if !instant.After(start) {
+			isEarlier[key] = true
+		} else if event.Kind == trace.BlockSent && !isEarlier[key] && first.IsZero() {
+			first = instant
+		}
+	})
+	return first
+}
+
+// checkDetection requires that m records the loss by the deadline of fault, if the history lasts that long.
+func (m *member) checkDetection(fault audit.DiskFault) {
+	swapTime, isDetected := m.findFirstSwap(fault.SnapshotTime), false
+	m.visitEvents(func(event trace.Event) {
+		isDetected = isDetected || event.Kind == trace.HistoryLost && event.Time >= fault.Time.UnixNano()
+	})
+	if !isDetected && !swapTime.IsZero() && swapTime.Add(reportAllowance).Before(fault.Time) && fault.DetectionDeadline.Before(m.swarm.end) && !m.isRevoked() {
+		m.swarm.evidence.addViolation(Protocol, "%s never detected that it lost swaps at %v", m.name, fault.Time.Sub(m.swarm.start))
+	}
 }
 
 // canProveLoss reports whether a coordinator has stored a position that the ledger of m lacks.
 // The last positions before a crash or during an outage reach none.
-func (s *swarm) canProveLoss(m *machine) bool {
-	own, err := ledger.Open(m.disk.Clone(), path.Join(outputDirectory, ".pollen", "ledger"))
+func (s *swarm) canProveLoss(m *member) bool {
+	own, err := ledger.Open(m.disk.Clone(), path.Join(m.getStateDirectory(), "ledger"))
 	var history wire.LedgerHistory // A wiped disk has no state directory.
 	if err == nil {
 		history = own.History()

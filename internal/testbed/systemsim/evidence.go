@@ -73,23 +73,43 @@ func recordEgress(egress *audit.Origin, wireBytes int) {
 }
 
 // describeRun makes the last observations of a history that has ended.
-func (s *swarm) describeRun() audit.Run {
-	run := audit.Run{Deadline: time.Now()}
+func (s *swarm) describeRun() (run audit.Run, hiddenLossCount int) {
+	run.Deadline = time.Now()
 	for _, m := range s.members {
+		m.visitEvents(m.checkEvent)
+		described := audit.Member{ID: m.invitation.Member, HasRun: true, OutputVerified: m.verifyOutput(), RemovesFiles: m.removesFiles()}
 		for index := range m.diskFaults {
-			m.diskFaults[index] = s.describeDiskFault(m.machine, index)
+			fault, isHidden := m.describeDiskFault(index)
+			described.DiskFaults = append(described.DiskFaults, fault)
+			if isHidden {
+				hiddenLossCount++
+			}
 		}
-		run.Members = append(run.Members, audit.Member{ID: m.invitation.Member, HasRun: true, OutputVerified: m.verifyOutput(), DiskFaults: m.diskFaults})
+		run.Members = append(run.Members, described)
 	}
 	for _, egress := range s.egress {
 		recordEgress(egress, 0)
 		run.Origins = append(run.Origins, *egress)
 	}
 	run.Observed = s.evidence.observed
-	return run
+	return run, hiddenLossCount
 }
 
-func (s *swarm) auditHistory(run audit.Run) (Result, error) {
+func (m *member) visitEvents(visit func(trace.Event)) {
+	_ = trace.ReadDirectory(m.traceDirectory, visit) // The audit reports any error.
+}
+
+func (m *member) checkEvent(event trace.Event) {
+	if event.Kind == trace.SwapRequested {
+		m.checkRequest(event)
+	}
+	if event.Kind == trace.HistoryLost && len(m.diskFaults) == 0 {
+		m.swarm.evidence.addViolation(Protocol, "%s recorded a loss of history without a wipe or a rollback", m.name)
+	}
+}
+
+func (s *swarm) auditHistory() (Result, error) {
+	run, hiddenLossCount := s.describeRun()
 	if err := audit.WriteRun(s.directory, run); err != nil {
 		return Result{}, err
 	}
@@ -100,12 +120,7 @@ func (s *swarm) auditHistory(run audit.Run) (Result, error) {
 	result.CheckWholeRun()
 	digest := sha256.New()
 	for _, m := range s.members {
-		_ = trace.ReadDirectory(m.traceDirectory, func(event trace.Event) { // The audit reports any error.
-			fmt.Fprint(digest, event)
-			if event.Kind == trace.HistoryLost && len(m.diskFaults) == 0 {
-				result.AddViolation(Protocol, "%s recorded a loss of history without a wipe or a rollback", m.name)
-			}
-		})
+		m.visitEvents(func(event trace.Event) { fmt.Fprint(digest, event) })
 	}
-	return Result{Result: result, TraceDigest: fmt.Sprintf("%.6x", digest.Sum(nil))}, nil
+	return Result{Result: result, HiddenLossCount: hiddenLossCount, TraceDigest: fmt.Sprintf("%.6x", digest.Sum(nil))}, nil
 }

@@ -28,7 +28,16 @@ const (
 	Correction   FaultKind = "correction"
 	Revocation   FaultKind = "revocation"
 
-	// Only the plans of plan_variants.go have these.
+	// Plan.addUserActions draws these.
+	FileChoice     FaultKind = "file-choice"
+	Reorganization FaultKind = "reorganization"
+	OrderChange    FaultKind = "order-change"
+	Move           FaultKind = "move"
+	Sleep          FaultKind = "sleep"
+	SecondDevice   FaultKind = "second-device"
+	SlowDisk       FaultKind = "slow-disk"
+
+	// Only the NAT and live plans have these.
 	AddressChange FaultKind = "address-change"
 	ClockPause    FaultKind = "clock-pause"
 )
@@ -40,7 +49,7 @@ func listFaultKinds() []FaultKind {
 // Fault is one entry of the fault schedule.
 type Fault struct {
 	Kind FaultKind
-	// Machine is the name of the target. It is empty for a Partition or a Correction.
+	// Machine is the name of the target. It is empty for a Partition and for what the operator does.
 	Machine string
 	// Start is postponed while an earlier fault has the same resource.
 	Start, Duration time.Duration
@@ -51,8 +60,12 @@ type Fault struct {
 // getResource names what the fault needs exclusively.
 func (f Fault) getResource() string {
 	switch f.Kind {
-	case Restart, Crash, PowerLoss, Wipe, Rollback, DiskFull:
+	case Restart, Crash, PowerLoss, Wipe, Rollback, DiskFull, FileChoice, Move, Sleep, SecondDevice:
 		return f.Machine
+	case SlowDisk:
+		return f.Machine + " disk"
+	case Reorganization:
+		return string(Correction)
 	case Offline, DegradedLink, AddressChange, ClockPause:
 		return f.Machine + " link"
 	default:
@@ -132,7 +145,23 @@ func (s *swarm) injectFault(fault Fault, m *machine, random *rand.Rand) {
 	case Correction:
 		s.publishVersion(s.drawCorrection(random))
 	case Revocation:
-		s.revokeMember(m)
+		s.revokeMember(s.findMember(m))
+	case Reorganization:
+		s.reorganizePack(random, fault.Duration)
+	case OrderChange:
+		s.changeOrder(random)
+	case FileChoice:
+		s.findMember(m).makeChoice(random, fault.Duration)
+	case Move:
+		s.findMember(m).changeLocation(random, fault.Duration)
+	case Sleep:
+		s.findMember(m).sleepDevice(random, fault.Duration)
+	case SecondDevice:
+		s.findMember(m).useSecondDevice(random, fault.Duration)
+	case SlowDisk:
+		m.extraSyncLatency.Store(int64(drawLogUniform(random, 100*time.Millisecond, 2*time.Second)))
+		s.sleepThroughOutage(m, fault.Duration)
+		m.extraSyncLatency.Store(0)
 	}
 }
 
@@ -173,8 +202,9 @@ func (s *swarm) replaceProcess(fault Fault, m *machine, random *rand.Rand) {
 	}
 	s.checkFinishedFiles(m)
 	s.sleepThroughOutage(m, fault.Duration)
-	if fault.Kind == Wipe || fault.Kind == Rollback {
-		m.wasLossProvable = append(m.wasLossProvable, s.canProveLoss(m))
+	if target := s.findMember(m); target != nil && (fault.Kind == Wipe || fault.Kind == Rollback) {
+		target.restartAfterLoss()
+	} else {
+		m.startProcess()
 	}
-	m.startProcess()
 }

@@ -70,9 +70,12 @@ func checkHistory(t *testing.T, plan Plan) (result Result) {
 		for rule, violations := range result.Violations {
 			t.Errorf("%d violations of %s: %s", violations.Count, rule, strings.Join(violations.Examples, "\n"))
 		}
-		t.Logf("seed=%d members=%d faults=%d events=%d transfers=%d imbalance=%d residual_excesses=%d budget_share=%.3f recovery_seconds=%.0f digest=%s",
+		if result.ResidualExcessCount > 0 && result.HiddenLossCount == 0 {
+			t.Errorf("%d residual excesses, expected none in a plan that hides no loss from the coordinators", result.ResidualExcessCount)
+		}
+		t.Logf("seed=%d members=%d faults=%d events=%d transfers=%d imbalance=%d residual_excesses=%d budget_share=%.3f router_entries=%d recovery_seconds=%.0f digest=%s",
 			plan.Seed, result.MemberCount, len(plan.Faults), result.EventCount, result.GivenCount, result.MaxPairImbalance,
-			result.ResidualExcessCount, result.MaxBudgetShare, result.RecoveryTime.Seconds(), result.TraceDigest)
+			result.ResidualExcessCount, result.MaxBudgetShare, result.MaxRouterEntryCount, result.RecoveryTime.Seconds(), result.TraceDigest)
 	})
 	hasReturned = true
 	return result

@@ -57,9 +57,9 @@ func (c logChecker) Handle(ctx context.Context, record slog.Record) error {
 func (p *Plan) isForbidden(err error) bool {
 	switch {
 	case errors.Is(err, swap.ErrHistoryLost):
-		return !p.hasFault(Wipe, Rollback)
+		return !p.hasFault(Wipe, Rollback, SecondDevice)
 	case errors.Is(err, swap.ErrExhausted): // A full disk deletes retained versions, and live pieces are not synced.
-		return !p.hasFault(Wipe, Rollback, DiskFull) && p.Stream == nil
+		return !p.hasFault(Wipe, Rollback, SecondDevice, DiskFull) && p.Stream == nil
 	}
 	return errors.Is(err, swap.ErrProtocol) || errors.Is(err, wire.ErrMalformed)
 }

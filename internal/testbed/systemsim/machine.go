@@ -14,7 +14,6 @@ import (
 
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/platform/host"
-	"pollen/internal/platform/host/hosttest"
 	"pollen/internal/platform/trace"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/simnet"
@@ -44,7 +43,7 @@ type machine struct {
 	hasCoordinator bool
 	plan           MachinePlan
 	network        *simnet.Host
-	clock          hosttest.SteppedClock
+	clock          suspendableClock
 	entropy        lockedSource
 	logger         *slog.Logger
 	// runNode is the main function of each process.
@@ -52,11 +51,11 @@ type machine struct {
 	// traceDirectory, if not empty, is on the real file system and so outside all faults.
 	traceDirectory string
 
-	disk            *disktest.FS
-	sharedDisk      atomic.Pointer[disktest.FS] // disk, for other goroutines
-	diskFaults      []audit.DiskFault
-	wasLossProvable []bool // by a coordinator, for each of diskFaults
-	process         *process
+	disk             *disktest.FS
+	sharedDisk       atomic.Pointer[disktest.FS] // disk, for other goroutines
+	diskFaults       []audit.DiskFault
+	extraSyncLatency atomic.Int64 // a time.Duration that is added to plan.SyncLatency
+	process          *process
 }
 
 type process struct {
@@ -96,7 +95,9 @@ func (m *machine) attachDisk(disk *disktest.FS) {
 	m.disk, disk.OnCrash, disk.BeforeSync = disk, m.isolateProcess, runtime.Gosched
 	m.sharedDisk.Store(disk)
 	if isRuntimeSeeded {
-		disk.BeforeSync = func() { time.Sleep(host.Host{Entropy: &m.entropy}.RandomDuration(1 + m.plan.SyncLatency)) }
+		disk.BeforeSync = func() {
+			time.Sleep(host.Host{Entropy: &m.entropy}.RandomDuration(1 + m.plan.SyncLatency + time.Duration(m.extraSyncLatency.Load())))
+		}
 	}
 }
 
@@ -111,7 +112,7 @@ func (m *machine) replaceDisk(disk *disktest.FS, fault audit.DiskFault) {
 func (m *machine) startProcess() {
 	ctx, cancel := context.WithCancel(context.Background())
 	started := &process{sockets: m.network.NewProcess(), cancel: cancel, exited: make(chan struct{})}
-	nodeHost := host.Host{FileSystem: m.disk, Network: started.sockets, Clock: &m.clock, Entropy: &m.entropy}
+	nodeHost := host.Host{FileSystem: twoVolumeFS{m.disk}, Network: started.sockets, Clock: &m.clock, Entropy: &m.entropy}
 	m.process = started
 	go func() {
 		defer close(started.exited)

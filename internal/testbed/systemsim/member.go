@@ -18,10 +18,7 @@ import (
 	"pollen/internal/testbed/audit"
 )
 
-const (
-	outputDirectory = "/output"
-	pollInterval    = 250 * time.Millisecond
-)
+const pollInterval = 250 * time.Millisecond
 
 // member is a machine that runs a peer.
 type member struct {
@@ -31,6 +28,12 @@ type member struct {
 	// status is the last one of the current process, or nil.
 	status             atomic.Pointer[peer.Status]
 	hasExitedAsRevoked atomic.Bool
+	mayBeReplaced      atomic.Bool // while two of its devices run
+
+	// These belong to the goroutine that starts the processes.
+	locationIndex int // into listOutputDirectories
+	choices       []choice
+	restarts      []lossRestart // for each of diskFaults
 }
 
 func (s *swarm) addMembers() error {
@@ -58,8 +61,8 @@ func (m *member) runPeer(ctx context.Context, nodeHost host.Host) error {
 	m.hasExitedAsRevoked.Store(false)
 	startVersion := m.swarm.operator.Catalog().PackVersion()
 	node, err := peer.NewWithRetry(ctx, peer.Config{
-		Invitation: m.invitation, OutputDirectory: outputDirectory, ExitOnComplete: m.plan.ExitsOnComplete,
-		TraceDirectory: m.traceDirectory, Host: nodeHost, Logger: m.logger,
+		Invitation: m.invitation, OutputDirectory: m.getOutputDirectory(), StateDirectory: m.getStateDirectory(),
+		ExitOnComplete: m.plan.ExitsOnComplete, TraceDirectory: m.traceDirectory, Host: nodeHost, Logger: m.logger,
 	})
 	if err != nil && ctx.Err() != nil {
 		return nil // It was stopped while it waited for disk space.
@@ -80,7 +83,10 @@ func (m *member) runPeer(ctx context.Context, nodeHost host.Host) error {
 	stopPolling()
 	poller.Wait()
 	m.checkStatus(node, nodeHost.FS(), startVersion)
-	if errors.Is(err, peer.ErrRevoked) && m.isRevoked() {
+	if m.isExpectedReplacement(err) {
+		return nil
+	}
+	if m.isExpectedRevocation(err) {
 		m.hasExitedAsRevoked.Store(true)
 		return nil
 	}
@@ -91,6 +97,10 @@ func (m *member) runPeer(ctx context.Context, nodeHost host.Host) error {
 }
 
 func (m *member) isRevoked() bool { return m.swarm.operator.Catalog().IsRevoked(m.invitation.Member) }
+
+func (m *member) isExpectedRevocation(err error) bool {
+	return errors.Is(err, peer.ErrRevoked) && m.isRevoked()
+}
 
 // checkStatus compares the output with each new report of completion, which must be of
 // startVersion, the newest when the process started, or a later one.
@@ -104,7 +114,7 @@ func (m *member) checkStatus(node *peer.Peer, fileSystem disk.FS, startVersion u
 	if status.Version < startVersion {
 		m.swarm.evidence.addViolation(audit.Completion, "%s started after version %d and reported version %d complete", m.name, startVersion, status.Version)
 	}
-	err := compareOutput(fileSystem, m.swarm.listVersions()[status.Version-1])
+	err := m.compareOutput(fileSystem, m.swarm.listVersions()[status.Version-1], nil)
 	if err != nil && !errors.Is(err, disktest.ErrCrashed) && isComplete(new(node.Status()), status.Version) {
 		m.swarm.evidence.addViolation(audit.Completion, "%s reported version %d complete, but %v", m.name, status.Version, err)
 	}
@@ -114,12 +124,16 @@ func isComplete(status *peer.Status, version uint64) bool {
 	return status != nil && status.IsComplete() && status.Version == version
 }
 
-// isFinished reports whether the member has the newest version or, if revoked, has stopped.
+// isFinished reports whether the member has what it chose of the newest version or, if revoked, has stopped.
 func (m *member) isFinished() bool {
 	if m.isRevoked() {
 		return m.hasExitedAsRevoked.Load()
 	}
-	return isComplete(m.status.Load(), m.swarm.operator.Catalog().PackVersion()) && m.plan.ExitsOnComplete == m.awaitExit(time.Nanosecond)
+	status, version := m.status.Load(), m.swarm.operator.Catalog().PackVersion()
+	if len(m.choices) > 0 { // The status may precede the last choice.
+		return status != nil && status.Version == version && (status.IsComplete() || status.IsPartial()) && m.compareWithChoices() == nil
+	}
+	return isComplete(status, version) && m.plan.ExitsOnComplete == m.awaitExit(time.Nanosecond)
 }
 
 // awaitMembers checks liveness. It starts again the members that exited with an earlier catalog.
@@ -141,11 +155,10 @@ func (s *swarm) awaitMembers() {
 	}
 }
 
-func (s *swarm) revokeMember(target *machine) {
+func (s *swarm) revokeMember(revoked *member) {
 	s.operatorMutex.Lock()
 	defer s.operatorMutex.Unlock()
-	revoked := s.members[slices.IndexFunc(s.members, func(m *member) bool { return m.machine == target })]
 	if _, err := s.operator.Revoke(fmt.Sprint(revoked.invitation.Member)); err != nil {
-		s.evidence.addViolation(Liveness, "revoke %s: %v", target.name, err)
+		s.evidence.addViolation(Liveness, "revoke %s: %v", revoked.name, err)
 	}
 }

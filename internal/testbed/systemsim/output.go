@@ -13,9 +13,9 @@ import (
 	"pollen/internal/testbed/audit"
 )
 
-// readOutput adds the files at or under relativePath to files, without the member's state.
-func readOutput(fileSystem disk.FS, relativePath string, files fileSet) error {
-	fullPath := path.Join(outputDirectory, relativePath)
+// readOutput adds the files at or under relativePath in directory to files, without the member's state.
+func readOutput(fileSystem disk.FS, directory, relativePath string, files fileSet) error {
+	fullPath := path.Join(directory, relativePath)
 	info, err := fileSystem.Lstat(fullPath)
 	if err != nil || relativePath == ".pollen" {
 		return err
@@ -26,26 +26,59 @@ func readOutput(fileSystem disk.FS, relativePath string, files fileSet) error {
 	}
 	names, err := fileSystem.ListDirectory(fullPath)
 	for _, name := range names {
-		err = errors.Join(err, readOutput(fileSystem, path.Join(relativePath, name), files))
+		err = errors.Join(err, readOutput(fileSystem, directory, path.Join(relativePath, name), files))
 	}
 	return err
 }
 
-// compareOutput returns the first difference between the output directory and expected.
-func compareOutput(fileSystem disk.FS, expected fileSet) error {
+// readFinishedFiles returns the files in all output directories, as of one instant.
+func (m *member) readFinishedFiles() fileSet {
+	files, snapshot := fileSet{}, m.disk.Clone()
+	for _, directory := range listOutputDirectories() {
+		_ = readOutput(snapshot, directory, "", files) // The directory may not exist.
+	}
+	return files
+}
+
+// compareOutput is compareFiles for the output directory.
+func (m *member) compareOutput(fileSystem disk.FS, version fileSet, choices []choice) error {
 	actual := fileSet{}
-	if err := readOutput(fileSystem, "", actual); err != nil {
+	if err := readOutput(fileSystem, m.getOutputDirectory(), "", actual); err != nil {
 		return err
 	}
-	if !slices.Equal(actual.listPaths(), expected.listPaths()) {
-		return fmt.Errorf("the output has the files %q, expected %q", actual.listPaths(), expected.listPaths())
-	}
-	for _, path := range actual.listPaths() {
-		if !expected.hasFile(path, actual[path]) {
-			return fmt.Errorf("%q differs from the source", path)
+	return m.swarm.compareFiles(actual, version, choices)
+}
+
+// compareFiles returns the first difference between actual, which it consumes, and what choices leave of version.
+func (s *swarm) compareFiles(actual, version fileSet, choices []choice) error {
+	versions := s.listVersions()
+	for _, path := range version.listPaths() {
+		expected := computeExpectation(versions, choices, path, version[path])
+		switch data, isPresent := actual[path]; {
+		case !isPresent && !expected.mayBeAbsent:
+			return fmt.Errorf("the output lacks %q, of %d bytes", path, len(version[path]))
+		case isPresent && !expected.mayBePresent:
+			return fmt.Errorf("the output has the removed file %q, of %d bytes", path, len(version[path]))
+		case isPresent && !version.hasFile(path, data):
+			return fmt.Errorf("%q differs from the source, of %d bytes", path, len(version[path]))
 		}
+		delete(actual, path)
+	}
+	if len(actual) > 0 {
+		return fmt.Errorf("the output has the files %q, which are not in the version", actual.listPaths())
 	}
 	return nil
+}
+
+// compareWithChoices is compareOutput for the newest version. No file may be left in a former output directory.
+func (m *member) compareWithChoices() error {
+	for _, directory := range listOutputDirectories() {
+		if files := (fileSet{}); directory != m.getOutputDirectory() && readOutput(m.disk, directory, "", files) == nil && len(files) > 0 {
+			return fmt.Errorf("the former output directory %s has the files %q", directory, files.listPaths())
+		}
+	}
+	versions := m.swarm.listVersions()
+	return m.compareOutput(m.disk, versions[len(versions)-1], m.listChoices(time.Now()))
 }
 
 func (f fileSet) hasFile(path string, data []byte) bool {
@@ -56,27 +89,31 @@ func (f fileSet) hasFile(path string, data []byte) bool {
 // checkFinishedFiles requires that every file under a final name on the disk of m, which
 // has no process, is whole and belongs to a published version.
 func (s *swarm) checkFinishedFiles(m *machine) {
-	actual := fileSet{}
-	if err := readOutput(m.disk, "", actual); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		s.evidence.addViolation(audit.MissingEvidence, "read the output of %s: %v", m.name, err)
-	}
-	for _, path := range actual.listPaths() {
-		if !slices.ContainsFunc(s.listVersions(), func(version fileSet) bool { return version.hasFile(path, actual[path]) }) {
-			s.evidence.addViolation(audit.Integrity, "%s at %v: %q differs from that file in every version", m.name, time.Since(s.start), path)
+	for _, directory := range listOutputDirectories() {
+		actual := fileSet{}
+		if err := readOutput(m.disk, directory, "", actual); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			s.evidence.addViolation(audit.MissingEvidence, "read the output of %s: %v", m.name, err)
+		}
+		for _, path := range actual.listPaths() {
+			if !slices.ContainsFunc(s.listVersions(), func(version fileSet) bool { return version.hasFile(path, actual[path]) }) {
+				s.evidence.addViolation(audit.Integrity, "%s at %v: %q differs from that file in every version", m.name, time.Since(s.start), path)
+			}
 		}
 	}
 }
 
 // verifyOutput reports whether the stopped member has exactly the files of a version. Unless
-// it is revoked, that must be the newest version, even after a loss of power.
+// it is revoked, those must be what it chose of the newest version, even after a loss of power.
 func (m *member) verifyOutput() bool {
 	m.disk.LosePower(nil)
 	m.swarm.checkFinishedFiles(m.machine)
 	versions := m.swarm.listVersions()
 	if m.isRevoked() {
-		return slices.ContainsFunc(versions, func(version fileSet) bool { return compareOutput(m.disk, version) == nil })
+		return slices.ContainsFunc(versions, func(version fileSet) bool {
+			return m.swarm.compareFiles(m.readFinishedFiles(), version, m.listChoices(time.Now())) == nil
+		})
 	}
-	if err := compareOutput(m.disk, versions[len(versions)-1]); err != nil {
+	if err := m.compareWithChoices(); err != nil {
 		m.swarm.evidence.addViolation(audit.Completion, "%s at the end: %v", m.name, err)
 		return false
 	}

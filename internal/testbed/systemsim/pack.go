@@ -25,9 +25,16 @@ type fileSet map[string][]byte
 
 func (f fileSet) listPaths() []string { return slices.Sorted(maps.Keys(f)) }
 
-// drawFiles returns files of very unequal sizes, some of them empty, that add up to totalSize.
-func drawFiles(random *rand.Rand, fileCount, totalSize int) fileSet {
-	files := fileSet{}
+// drawFiles returns files of very unequal sizes, some of them empty, that add up to the
+// pack size. The files of equal size, if any, take half of that.
+func (p *Plan) drawFiles() fileSet {
+	random, files := rand.New(rand.NewPCG(0, p.Seed)), fileSet{}
+	fileCount, totalSize := p.FileCount, p.PackSize
+	for index := range p.EqualSizeFileCount {
+		data := drawBytes(random, p.PackSize/2/p.EqualSizeFileCount)
+		files[drawPath(random, fileCount+index)] = data
+		totalSize -= len(data)
+	}
 	for index := range fileCount {
 		size := totalSize
 		if index < fileCount-1 {
@@ -52,37 +59,6 @@ func drawBytes(random *rand.Rand, size int) []byte {
 	return data[:size]
 }
 
-// drawCorrection returns an earlier version, or the newest with a few files changed.
-func (s *swarm) drawCorrection(random *rand.Rand) fileSet {
-	versions := s.listVersions()
-	if len(versions) > 1 && random.IntN(4) == 0 {
-		return versions[random.IntN(len(versions)-1)]
-	}
-	files := maps.Clone(versions[len(versions)-1])
-	for range 1 + random.IntN(3) {
-		paths := files.listPaths()
-		changed, other := paths[random.IntN(len(paths))], paths[random.IntN(len(paths))]
-		data, added := files[changed], drawBytes(random, drawLogUniform(random, 1, s.plan.PackSize/4))
-		switch offset := random.IntN(len(data) + 1); random.IntN(6) {
-		case 0:
-			files[changed] = slices.Concat(data[:offset], added, data[min(offset+len(added), len(data)):])
-		case 1:
-			files[changed] = slices.Concat(data[:offset], added)
-		case 2:
-			files[changed], files[other] = files[other], data
-		case 3:
-			delete(files, changed)
-			files[drawPath(random, random.IntN(100))] = data
-		case 4:
-			delete(files, changed)
-			fallthrough
-		default:
-			files[drawPath(random, random.IntN(100))] = added
-		}
-	}
-	return files
-}
-
 // publishVersion does nothing if files equal the newest version.
 func (s *swarm) publishVersion(files fileSet) {
 	s.operatorMutex.Lock()
@@ -94,15 +70,17 @@ func (s *swarm) publishVersion(files fileSet) {
 	for path, data := range files {
 		source[path] = &fstest.MapFile{Data: data}
 	}
+	var published *manifest.Source
 	err := os.CopyFS(sourceDirectory, source)
 	if err == nil {
 		options := manifest.BuildOptions{PieceSize: s.plan.PieceSize, Published: time.Now(), Deadline: s.start.Add(packLifetime)}
-		_, err = s.operator.Publish(context.Background(), sourceDirectory, options)
+		published, err = s.operator.Publish(context.Background(), sourceDirectory, options)
 	}
 	if err != nil {
 		s.evidence.addViolation(Liveness, "publish version %d: %v", len(s.versions)+1, err)
+		return
 	}
-	s.versions = append(s.versions, files)
+	s.versions, s.sources = append(s.versions, files), append(s.sources, published)
 }
 
 func (s *swarm) listVersions() []fileSet {

@@ -17,6 +17,8 @@ type Plan struct {
 	// Seed also determines the files' contents, the network's losses and the nodes' entropy.
 	Seed                           uint64
 	PackSize, PieceSize, FileCount int
+	// EqualSizeFileCount files of one size are in the pack besides FileCount.
+	EqualSizeFileCount int
 	// Budget is that of all origins, in bytes per second.
 	Budget                         int
 	Origins, Coordinators, Members []MachinePlan
@@ -35,8 +37,8 @@ type MachinePlan struct {
 	Arrival time.Duration
 	// SyncLatency is the longest time that a sync takes, if isRuntimeSeeded.
 	SyncLatency time.Duration
-	// ExitsOnComplete applies to members.
-	ExitsOnComplete bool
+	// ExitsOnComplete applies to members, like HasSeparateState, which puts the state directory outside the output.
+	ExitsOnComplete, HasSeparateState bool
 }
 
 // DrawPlan returns the plan of seed. Most plans take about a second of CPU time.
@@ -83,6 +85,7 @@ func DrawPackPlan(seed uint64) Plan {
 			fault.Start = min(fault.Start, plan.Faults[index-1].Start+drawInstant(random, crashWindow))
 		}
 	}
+	plan.addUserActions()
 	return plan
 }
 
@@ -157,6 +160,10 @@ func drawInstant(random *rand.Rand, period time.Duration) time.Duration {
 	return time.Duration(random.Int64N(int64(period))).Round(time.Millisecond)
 }
 
+func drawElement[T any](random *rand.Rand, elements []T) T {
+	return elements[random.IntN(len(elements))]
+}
+
 func drawLogUniform[T ~int | ~int64 | ~float64](random *rand.Rand, lower, upper T) T {
 	return T(float64(lower) * math.Pow(float64(upper)/float64(lower), random.Float64()))
 }
@@ -165,7 +172,7 @@ func drawLogUniform[T ~int | ~int64 | ~float64](random *rand.Rand, lower, upper 
 func (p *Plan) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d bytes in %d files, pieces of %d, budget %d B/s, %d origins, %d coordinators, first server shared: %v",
-		p.PackSize, p.FileCount, p.PieceSize, p.Budget, len(p.Origins), len(p.Coordinators), p.SharesFirstServer)
+		p.PackSize, p.FileCount+p.EqualSizeFileCount, p.PieceSize, p.Budget, len(p.Origins), len(p.Coordinators), p.SharesFirstServer)
 	if p.Stream != nil {
 		fmt.Fprintf(&text, "\nstream %+v", *p.Stream)
 	}

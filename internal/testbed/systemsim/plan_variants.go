@@ -14,6 +14,7 @@ import (
 func DrawNATPlan(seed uint64) Plan {
 	plan := DrawPlan(seed)
 	plan.drawNATs(rand.New(rand.NewPCG(seed, math.MaxUint64)), simnet.NoNAT, simnet.PortPreserving, simnet.PortTranslating, simnet.Symmetric)
+	plan.addUserActions()
 	return plan
 }
 

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -27,9 +28,11 @@ const reloadInterval = 100 * time.Millisecond
 type player struct {
 	member *member
 
-	mutex      sync.Mutex
-	listings   []listing
-	hasEndList bool
+	mutex       sync.Mutex
+	listings    []listing
+	hasEndList  bool
+	isSuspended bool
+	resumeTime  time.Time // of the last suspend
 }
 
 // listing is the first appearance of a segment in the playlist of one process.
@@ -39,6 +42,8 @@ type listing struct {
 	index int
 	// absentUntil is the latest time at which the playlist is known to have lacked the segment.
 	absentUntil time.Time
+	// resumeTime is the end of the last suspend before the segment was fetched.
+	resumeTime time.Time
 }
 
 func requestPath(ctx context.Context, handler http.Handler, path string) *httptest.ResponseRecorder {
@@ -51,6 +56,9 @@ func requestPath(ctx context.Context, handler http.Handler, path string) *httpte
 func (p *player) playStream(ctx context.Context, handler http.Handler) {
 	isListed, lastNumber := map[uint64]bool{}, uint64(0)
 	for absentUntil := time.Now(); wait.Sleep(ctx, reloadInterval); absentUntil = time.Now() {
+		if !p.waitUntilAwake(ctx) {
+			return
+		}
 		requestTime := time.Now()
 		playlist := requestPath(ctx, handler, hls.PlaylistName).Body.String()
 		if p.member.process.isKilled.Load() {
@@ -68,11 +76,35 @@ func (p *player) playStream(ctx context.Context, handler http.Handler) {
 				p.addViolation(audit.LiveOrder, "listed segment %d after segment %d", number, lastNumber)
 			}
 			isListed[number], lastNumber = true, number
-			p.addListing(listing{number, p.fetchSegment(ctx, handler, line), absentUntil})
+			p.addListing(listing{number: number, index: p.fetchSegment(ctx, handler, line), absentUntil: absentUntil})
 		}
 		p.mutex.Lock()
 		p.hasEndList = strings.Contains(playlist, "#EXT-X-ENDLIST")
 		p.mutex.Unlock()
+	}
+}
+
+func (p *player) suspendRequests() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isSuspended = true
+}
+
+func (p *player) resumeRequests() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isSuspended, p.resumeTime = false, time.Now()
+}
+
+// waitUntilAwake returns false if ctx is done first.
+func (p *player) waitUntilAwake(ctx context.Context) bool {
+	for {
+		p.mutex.Lock()
+		isSuspended := p.isSuspended
+		p.mutex.Unlock()
+		if !isSuspended || !wait.Sleep(ctx, reloadInterval) {
+			return !isSuspended
+		}
 	}
 }
 
@@ -98,6 +130,7 @@ func (p *player) addViolation(rule audit.Rule, format string, arguments ...any) 
 func (p *player) addListing(added listing) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	added.resumeTime = p.resumeTime
 	p.listings = append(p.listings, added)
 }
 
@@ -145,6 +178,7 @@ func (s *swarm) checkPlayers() Playback {
 	for _, m := range s.members {
 		status := m.player.readStatus()
 		m.player.checkListings(deadlines, status)
+		m.player.checkCounts(deadlines, status)
 		s.playback.OnTimeCount += status.OnTimeCount
 		s.playback.MissedCount += status.MissedCount
 	}
@@ -160,6 +194,9 @@ func (p *player) checkListings(deadlines map[uint64]time.Time, status viewer.Sta
 		if listed.index < 0 {
 			continue
 		}
+		if deadline := deadlines[listed.number]; listed.resumeTime.After(deadline) {
+			p.addViolation(audit.LiveOrder, "served segment %d after a suspend that ended %v past its deadline", listed.number, listed.resumeTime.Sub(deadline))
+		}
 		if (listed.number > previous.number) != (listed.index > previous.index) {
 			p.addViolation(audit.LiveOrder, "served the encoder's segments %d and %d as %d and %d", previous.index, listed.index, previous.number, listed.number)
 		}
@@ -167,5 +204,24 @@ func (p *player) checkListings(deadlines map[uint64]time.Time, status viewer.Sta
 	}
 	if status.OnTimeCount > len(p.listings) && !p.member.isRevoked() {
 		p.addViolation(audit.LiveOrder, "reports %d segments on time, but listed only %d", status.OnTimeCount, len(p.listings))
+	}
+}
+
+// checkCounts requires that the viewer has counted every published segment from the first that it
+// listed, as on time or as missed. The counts are not synced, so they need a disk that lost nothing.
+func (p *player) checkCounts(deadlines map[uint64]time.Time, status viewer.Status) {
+	m := p.member
+	losesPower := func(fault Fault) bool { return fault.Kind == PowerLoss && fault.Machine == m.name }
+	if len(p.listings) == 0 || len(m.diskFaults) > 0 || m.isRevoked() || slices.ContainsFunc(m.swarm.plan.Faults, losesPower) {
+		return
+	}
+	minCount := 0
+	for number := range deadlines {
+		if number >= p.listings[0].number {
+			minCount++
+		}
+	}
+	if status.OnTimeCount+status.MissedCount < minCount {
+		p.addViolation(audit.LiveOrder, "counts %d segments on time and %d missed, expected a sum of at least %d", status.OnTimeCount, status.MissedCount, minCount)
 	}
 }

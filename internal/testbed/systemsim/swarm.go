@@ -10,7 +10,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -22,6 +21,7 @@ import (
 	"pollen/internal/origin/budget"
 	"pollen/internal/platform/host"
 	"pollen/internal/protocol/catalogsync"
+	"pollen/internal/protocol/manifest"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/simnet"
 )
@@ -44,28 +44,34 @@ type Result struct {
 	// RecoveryTime is the simulated time from the end of the last fault until every member was complete.
 	RecoveryTime time.Duration
 	Playback     Playback
+	// MaxRouterEntryCount is the most entries that a member created in its router in one window.
+	MaxRouterEntryCount int
+	// HiddenLossCount is the number of wipes and rollbacks that the plan kept a coordinator
+	// from proving at the member's next start. Only those can force a residual excess.
+	HiddenLossCount int
 	// TraceDigest is equal for two runs only if all members had the same events at the same times.
 	TraceDigest string
 }
 
 // swarm is the state of one history.
 type swarm struct {
-	plan      Plan
-	directory string
-	start     time.Time
-	logger    *slog.Logger
-	network   *simnet.Network
-	machines  []*machine
-	members   []*member
-	egress    []*audit.Origin // guarded by the network until it is closed
-	evidence  evidence
-	feed      *machine // nil without a stream, like encoder
-	encoder   *encoder
-	playback  Playback
+	plan       Plan
+	directory  string
+	start, end time.Time // end is when the processes begin to be stopped
+	logger     *slog.Logger
+	network    *simnet.Network
+	machines   []*machine
+	members    []*member
+	egress     []*audit.Origin // guarded by the network until it is closed
+	evidence   evidence
+	feed       *machine // nil without a stream, like encoder
+	encoder    *encoder
+	playback   Playback
 
 	operatorMutex sync.Mutex
 	operator      *operator.Directory
-	versions      []fileSet // the first is version 1
+	versions      []fileSet          // the first is version 1
+	sources       []*manifest.Source // of each version
 }
 
 // Run executes plan and checks the history. It must be called in a testing/synctest bubble,
@@ -76,10 +82,9 @@ func Run(plan Plan, directory string, logger *slog.Logger) (Result, error) {
 		return Result{}, err
 	}
 	recoveryTime := s.runHistory()
-	playback := s.checkPlayers()
-	result, err := s.auditHistory(s.describeRun())
-	result.Playback = playback
-	result.RecoveryTime = recoveryTime
+	playback, routerEntryCount := s.checkPlayers(), s.checkRouterEntries()
+	result, err := s.auditHistory()
+	result.Playback, result.RecoveryTime, result.MaxRouterEntryCount = playback, recoveryTime, routerEntryCount
 	return result, err
 }
 
@@ -100,7 +105,7 @@ func newSwarm(plan Plan, directory string, logger *slog.Logger) (s *swarm, err e
 		s.network.Close()
 		return nil, err
 	}
-	s.publishVersion(drawFiles(rand.New(rand.NewPCG(0, plan.Seed)), plan.FileCount, plan.PackSize))
+	s.publishVersion(plan.drawFiles())
 	if plan.Stream != nil {
 		s.addFeed()
 	}
@@ -162,6 +167,14 @@ func (s *swarm) findMachine(name string) *machine {
 	return nil
 }
 
+// findMember returns nil if target is not the machine of a member.
+func (s *swarm) findMember(target *machine) *member {
+	if target.role != memberRole {
+		return nil
+	}
+	return s.members[target.number-1]
+}
+
 // runHistory runs the schedule, waits for the members, and stops every process and the network.
 func (s *swarm) runHistory() (recoveryTime time.Duration) {
 	s.runSchedule()
@@ -170,10 +183,10 @@ func (s *swarm) runHistory() (recoveryTime time.Duration) {
 		s.finishStream()
 	}
 	s.awaitMembers()
-	recoveryTime = time.Since(faultsEnded)
+	s.end = time.Now()
 	for _, m := range slices.Backward(s.machines) {
 		m.stopProcess()
 	}
 	s.network.Close()
-	return recoveryTime
+	return s.end.Sub(faultsEnded)
 }

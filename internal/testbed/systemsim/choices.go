@@ -1,0 +1,128 @@
+package systemsim
+
+import (
+	"math/rand/v2"
+	"path"
+	"slices"
+	"time"
+
+	"pollen/internal/peer/store"
+	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/manifest"
+	"pollen/internal/testbed/audit"
+)
+
+// Choices is the rule that a member has the files that it kept, and fetches none that it skips or removed.
+const Choices audit.Rule = "choices"
+
+// choiceAllowance is the time in which a running peer must stop requesting a skipped file.
+const choiceAllowance = 10 * time.Second
+
+// choice is one run of "pollen files".
+type choice struct {
+	time       time.Time
+	preference store.Preference
+	path       string
+	// versions are those that the member's file list may have shown.
+	versions []fileSet
+	// finishedFiles were in the output directory before and after the command.
+	finishedFiles fileSet
+	// hasFailed means that the command returned an error, so that it may have had no effect.
+	hasFailed bool
+}
+
+// makeChoice runs "pollen files" beside the peer, on a full disk, or while the peer is stopped.
+func (m *member) makeChoice(random *rand.Rand, duration time.Duration) {
+	switch random.IntN(8) {
+	case 0:
+		m.disk.SetFull(true)
+		m.setPreference(random)
+		m.swarm.sleepThroughOutage(m.machine, duration)
+		m.disk.SetFull(false)
+	case 1, 2:
+		m.stopProcess()
+		m.setPreference(random)
+		m.swarm.sleepThroughOutage(m.machine, duration)
+		m.startProcess()
+	default:
+		m.setPreference(random)
+	}
+}
+
+// setPreference does nothing if the member has no file list yet.
+func (m *member) setPreference(random *rand.Rand) {
+	listed, _ := store.ListFiles(m.disk, m.getStateDirectory())
+	if len(listed) == 0 {
+		return
+	}
+	preferences := []store.Preference{store.PreferSkip, store.PreferSkip, store.PreferRemove, store.PreferRemove, store.PreferFirst, store.PreferNormal}
+	made := choice{preference: drawElement(random, preferences), path: drawElement(random, listed).Path, finishedFiles: fileSet{}}
+	for random.IntN(3) == 0 {
+		made.path = path.Dir(made.path)
+	}
+	before := m.readFinishedFiles()
+	err := store.SetPreference(m.disk, m.getStateDirectory(), made.preference, made.path)
+	for name, data := range m.readFinishedFiles() {
+		if before.hasFile(name, data) {
+			made.finishedFiles[name] = data
+		}
+	}
+	listedAfter, _ := store.ListFiles(m.disk, m.getStateDirectory())
+	for _, version := range m.swarm.listVersions() {
+		if version.matchesList(listed) || version.matchesList(listedAfter) {
+			made.versions = append(made.versions, version)
+		}
+	}
+	if len(made.versions) == 0 {
+		m.swarm.evidence.addViolation(Choices, "%s listed %v, which are not the files of any version", m.name, listed)
+	}
+	made.time, made.hasFailed = time.Now(), err != nil
+	m.logger.Info("preference set", "preference", made.preference, "path", made.path, "finished", made.finishedFiles.listPaths(), "error", err)
+	m.choices = append(m.choices, made)
+}
+
+func (f fileSet) matchesList(listed []store.FileProgress) bool {
+	return slices.EqualFunc(f.listPaths(), listed, func(name string, file store.FileProgress) bool {
+		return name == file.Path && int64(len(f[name])) == file.Size
+	})
+}
+
+// listChoices returns the choices that the disk of m had at instant, oldest first.
+func (m *member) listChoices(instant time.Time) (kept []choice) {
+	var start time.Time
+	for _, fault := range slices.Backward(m.diskFaults) {
+		if !fault.Time.After(instant) {
+			start, kept = fault.Time, m.listChoices(fault.SnapshotTime)
+			break
+		}
+	}
+	for _, made := range m.choices {
+		if made.time.After(start) && !made.time.After(instant) {
+			kept = append(kept, made)
+		}
+	}
+	return kept
+}
+
+func (m *member) removesFiles() bool {
+	return slices.ContainsFunc(m.choices, func(made choice) bool { return made.preference == store.PreferRemove })
+}
+
+// checkRequest reports a request for a piece that lies inside a file which m has skipped or
+// removed for choiceAllowance.
+func (m *member) checkRequest(request trace.Event) {
+	instant := time.Unix(0, request.Time)
+	choices := m.listChoices(instant)
+	index := slices.IndexFunc(m.swarm.sources, func(source *manifest.Source) bool { return source.Header().ContentID() == request.Content })
+	if index < 0 || len(choices) == 0 || m.swarm.evidence.findQuietPeriodEnd(m.machine, choices[len(choices)-1].time, choiceAllowance).After(instant) {
+		return
+	}
+	source, versions := m.swarm.sources[index], m.swarm.listVersions()
+	start, end := source.Header().PieceOffset(int(request.Piece)), source.Header().PieceOffset(int(request.Piece)+1)
+	for _, file := range source.Table().Files {
+		if file.Offset <= start && end <= file.End() && !computeExpectation(versions, choices, file.Path, versions[index][file.Path]).mayBeFetched {
+			m.swarm.evidence.addViolation(Choices, "%s at %v requested piece %d of version %d, which is inside the skipped file %q",
+				m.name, instant.Sub(m.swarm.start), request.Piece, index+1, file.Path)
+		}
+	}
+}

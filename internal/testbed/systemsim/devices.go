@@ -1,0 +1,125 @@
+package systemsim
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"pollen/internal/peer"
+	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/platform/host"
+	"pollen/internal/platform/host/hosttest"
+	"pollen/internal/platform/wait"
+	"pollen/internal/testbed/audit"
+	"pollen/internal/testbed/simnet"
+)
+
+const (
+	// A computer needs minSleepDuration to suspend and resume. longSleepDuration exceeds every idle timeout.
+	minSleepDuration, longSleepDuration = 3 * time.Second, 130 * time.Second
+	// maxPlayerLag is how long before a suspend the player may have made its last request.
+	maxPlayerLag = 3 * time.Second
+)
+
+// suspendableClock shows no time passing during a suspend, and all of it at the resume.
+type suspendableClock struct {
+	hosttest.SteppedClock
+	suspendedAt atomic.Pointer[clockReading] // nil while the machine is awake
+}
+
+type clockReading struct {
+	wallTime  time.Time
+	localTime time.Duration
+}
+
+func (c *suspendableClock) readTimes() clockReading {
+	if reading := c.suspendedAt.Load(); reading != nil {
+		return *reading
+	}
+	return clockReading{c.SteppedClock.WallTime(), c.SteppedClock.LocalTime()}
+}
+
+func (c *suspendableClock) WallTime() time.Time      { return c.readTimes().wallTime }
+func (c *suspendableClock) LocalTime() time.Duration { return c.readTimes().localTime }
+
+// suspendDuring approximates a laptop that sleeps until action returns. Its clocks stand
+// still, and it has no packets and no player, although its timers run.
+func (m *member) suspendDuring(random *rand.Rand, action func()) {
+	if m.player != nil {
+		m.player.suspendRequests()
+		defer m.player.resumeRequests()
+		time.Sleep(drawInstant(random, maxPlayerLag))
+	}
+	m.network.SetSuspended(true)
+	m.clock.suspendedAt.Store(new(m.clock.readTimes()))
+	action()
+	m.clock.suspendedAt.Store(nil)
+	m.network.SetSuspended(false)
+}
+
+func (m *member) sleepDevice(random *rand.Rand, duration time.Duration) {
+	duration += drawElement(random, []time.Duration{minSleepDuration, minSleepDuration, 4 * minSleepDuration, 4 * minSleepDuration, longSleepDuration})
+	m.suspendDuring(random, func() { m.swarm.sleepThroughOutage(m.machine, duration) })
+}
+
+// useSecondDevice uses the invitation of m on an empty disk for duration, while the first
+// device is asleep, running or stopped. The member then returns to the first.
+func (m *member) useSecondDevice(random *rand.Rand, duration time.Duration) {
+	switch random.IntN(4) {
+	case 0:
+		m.suspendDuring(random, func() {
+			m.runIdleDevice(duration)
+			m.swarm.sleepThroughOutage(m.machine, drawLogUniform(random, minSleepDuration, 4*minSleepDuration))
+		})
+	case 1:
+		m.mayBeReplaced.Store(true)
+		m.runIdleDevice(duration)
+		m.stopProcess()
+		m.mayBeReplaced.Store(false)
+		m.startProcess()
+	case 2:
+		m.stopProcess()
+		m.runIdleDevice(duration)
+		m.startProcess()
+	default:
+		m.runTradingDevice(duration)
+	}
+}
+
+// runIdleDevice runs a paused peer of m on another machine. It makes no swap, so it needs no
+// trace, and the first device has lost no history.
+func (m *member) runIdleDevice(duration time.Duration) {
+	sockets := m.swarm.network.AddHost(simnet.HostConfig{Link: m.plan.Link, NAT: m.plan.NAT}).NewProcess()
+	defer sockets.Crash()
+	node, err := peer.New(peer.Config{
+		Invitation: m.invitation, OutputDirectory: m.getOutputDirectory(), Logger: m.swarm.newLogger(m.name + "-second"),
+		Host: host.Host{FileSystem: disktest.New(), Network: sockets, Clock: &hosttest.SteppedClock{}, Entropy: &m.entropy},
+	})
+	if err == nil {
+		node.SetPaused(true)
+		stopDevice := wait.StartTask(context.Background(), func(ctx context.Context) { err = node.Run(ctx) })
+		m.swarm.sleepThroughOutage(m.machine, duration)
+		stopDevice()
+	}
+	if err != nil && !m.isExpectedReplacement(err) && !m.isExpectedRevocation(err) {
+		m.swarm.evidence.addViolation(Liveness, "the second device of %s exited by %v: %v", m.name, time.Since(m.swarm.start), err)
+	}
+}
+
+// runTradingDevice is a wipe and a rollback to the disk of the stopped process.
+func (m *member) runTradingDevice(duration time.Duration) {
+	m.stopProcess()
+	first, stopTime := m.disk, time.Now()
+	m.replaceDisk(disktest.New(), audit.DiskFault{Kind: audit.DiskWiped})
+	m.restartAfterLoss()
+	time.Sleep(duration)
+	m.stopProcess()
+	m.replaceDisk(first, audit.DiskFault{Kind: audit.DiskRolledBack, SnapshotTime: stopTime, IsAtomic: true})
+	m.restartAfterLoss()
+}
+
+func (m *member) isExpectedReplacement(err error) bool {
+	return errors.Is(err, peer.ErrReplaced) && m.mayBeReplaced.Load()
+}

@@ -1,0 +1,53 @@
+package systemsim
+
+import (
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path"
+	"path/filepath"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"pollen/internal/operator"
+	"pollen/internal/operator/config"
+	"pollen/internal/platform/disk"
+)
+
+// applySettings replaces keys of pollen.toml, and runs "pollen apply".
+func (s *swarm) applySettings(changed map[string]any) error {
+	s.operatorMutex.Lock()
+	defer s.operatorMutex.Unlock()
+	configPath, settings := filepath.Join(s.operator.Path, operator.ConfigFileName), map[string]any{}
+	text, err := os.ReadFile(configPath)
+	if err == nil {
+		err = toml.Unmarshal(text, &settings)
+	}
+	if err != nil {
+		return err
+	}
+	maps.Copy(settings, changed)
+	if text, err = toml.Marshal(settings); err != nil {
+		return err
+	}
+	if s.operator.Config, err = config.Parse(configPath, text); err != nil {
+		return err
+	}
+	return errors.Join(disk.WriteFile(configPath, text, 0o644), s.operator.Apply())
+}
+
+// changeOrder makes members fetch some files and directories first.
+func (s *swarm) changeOrder(random *rand.Rand) {
+	versions, patterns := s.listVersions(), []string{}
+	for range random.IntN(4) {
+		name := drawElement(random, versions[len(versions)-1].listPaths())
+		if directory := path.Dir(name); directory != "." && random.IntN(2) == 0 {
+			name = directory
+		}
+		patterns = append(patterns, "/"+name)
+	}
+	if err := s.applySettings(map[string]any{"order": patterns}); err != nil {
+		s.evidence.addViolation(Liveness, "apply the order %q: %v", patterns, err)
+	}
+}
