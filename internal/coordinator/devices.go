@@ -33,13 +33,17 @@ func newDeviceTable() *deviceTable {
 	return &deviceTable{records: map[identity.MemberID]wire.DeviceRecord{}, readers: map[*deviceReader]struct{}{}}
 }
 
+func (t *deviceTable) getRecord(member identity.MemberID) wire.DeviceRecord {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.records[member]
+}
+
 // assignGeneration returns the generation of a registering process and the member's
 // record. The generation is the highest, unless the process must stop. It is not
 // recorded yet, because the registration may be the delayed one of a dead process.
 func (t *deviceTable) assignGeneration(member identity.MemberID, register *wire.Register, machine host.Host) (uint64, wire.DeviceRecord) {
-	t.mutex.Lock()
-	known := t.records[member]
-	t.mutex.Unlock()
+	known := t.getRecord(member)
 	if register.Generation >= max(1, known.Generation) || known.Takeover.Replaces(register.FirstGeneration, register.Generation) {
 		return register.Generation, known
 	}
@@ -60,15 +64,21 @@ func (t *deviceTable) mergeRecord(record wire.DeviceRecord) wire.DeviceRecord {
 	switch cmp.Or(cmp.Compare(record.PositionGeneration, known.PositionGeneration), cmp.Compare(record.Position.Sequence, known.Position.Sequence)) {
 	case -1:
 		record.Position, record.PositionGeneration, record.IsFinal = known.Position, known.PositionGeneration, known.IsFinal
+		record.LastChange, record.HasExited = known.LastChange, known.HasExited
 	case 0:
 		record.Position, record.IsFinal = known.Position, record.IsFinal || known.IsFinal
+		record.LastChange, record.HasExited = known.LastChange, record.HasExited || known.HasExited
+	}
+	if record.HasExited && record.PositionGeneration == record.Generation {
+		record.Takeover = wire.Takeover{}
 	}
 	if record == known {
 		return record
 	}
 	t.records[record.Member] = record
 	for reader := range t.readers {
-		if record.Generation == known.Generation && record.PositionGeneration == known.PositionGeneration && record.IsFinal == known.IsFinal {
+		if record.Generation == known.Generation && record.PositionGeneration == known.PositionGeneration &&
+			record.IsFinal == known.IsFinal && record.HasExited == known.HasExited {
 			reader.advanced[record.Member] = struct{}{}
 		} else {
 			reader.restarted[record.Member] = struct{}{}

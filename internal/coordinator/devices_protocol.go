@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"slices"
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	// The acknowledgements of the members' LedgerPosition messages, of
+	// The acknowledgements of the members' LedgerReport messages, of
 	// acknowledgementBytes each, may take positionBudgetShare of the egress budget.
 	acknowledgementBytes = 80
 	positionBudgetShare  = 0.005
@@ -25,7 +26,7 @@ const (
 	positionReplicationFactor = 4
 )
 
-// computePositionInterval returns the least time between two LedgerPosition
+// computePositionInterval returns the least time between two LedgerReport
 // messages that a member sends apart from its reports.
 func computePositionInterval(current *catalog.Catalog) time.Duration {
 	if current == nil || current.Budget <= 0 {
@@ -43,21 +44,38 @@ func (c *Coordinator) recordGeneration(current, previous *session, firstGenerati
 		record.Takeover = wire.Takeover{FirstGeneration: firstGeneration, PreviousGeneration: current.initialDevice.Generation}
 	}
 	record = c.devices.mergeRecord(record)
-	if latest := c.directory.findSession(current.member); latest != nil {
-		latest.pushDeviceRecord(record)
-	}
+	c.forwardDeviceRecord(record)
 	if previous != nil {
 		previous.pushDeviceRecord(record)
-		previous.outbox.CloseWhenSent()
 	}
 }
 
-// recordPosition merges the last position that session has reported, if any.
-func (c *Coordinator) recordPosition(session *session, isFinal bool) {
-	if session.position.Sequence > 0 {
-		c.devices.mergeRecord(wire.DeviceRecord{
-			Member: session.member, Position: session.position, PositionGeneration: session.generation, IsFinal: isFinal,
-		})
+func (c *Coordinator) handleLedgerReport(session *session, report *wire.LedgerReport) {
+	session.position = *report
+	record := c.devices.mergeRecord(session.buildDeviceRecord(nil))
+	if report.IsQuery {
+		record.Takeover.IsAnswer = true
+		session.outbox.Enqueue(&record)
+	}
+}
+
+// recordSessionEnd also tells the member's next process, which may be waiting for the last report of this one.
+func (c *Coordinator) recordSessionEnd(session *session, cause error) {
+	c.devices.expireTakeover(session.member, session.generation)
+	c.forwardDeviceRecord(c.devices.mergeRecord(session.buildDeviceRecord(cause)))
+}
+
+// buildDeviceRecord returns what the session has reported. endCause is nil while it runs.
+func (s *session) buildDeviceRecord(endCause error) wire.DeviceRecord {
+	report := s.position
+	if report.Position.Sequence == 0 {
+		return wire.DeviceRecord{Member: s.member}
+	}
+	return wire.DeviceRecord{
+		Member: s.member, Position: report.Position, LastChange: report.LastChange, PositionGeneration: s.generation,
+		IsFinal: endCause != nil && !report.KeepsRunning && s.isPositionFinal(endCause),
+		// Unlike a reset, the end of the stream follows all that the process has written.
+		HasExited: errors.Is(endCause, io.EOF) && !report.KeepsRunning,
 	}
 }
 
@@ -94,26 +112,23 @@ func (c *Coordinator) sendDeviceRecords(ctx context.Context, conn *transport.Con
 func (c *Coordinator) applyDevicePage(page *wire.DevicePage) {
 	for _, record := range page.Records {
 		c.devices.mergeRecord(record)
-		if session := c.directory.findSession(record.Member); session != nil {
-			session.pushDeviceRecord(record)
-		}
+		c.forwardDeviceRecord(record)
+	}
+}
+
+// forwardDeviceRecord offers record to its member's latest session, if there is one.
+func (c *Coordinator) forwardDeviceRecord(record wire.DeviceRecord) {
+	if session := c.directory.findSession(record.Member); session != nil {
+		session.pushDeviceRecord(record)
 	}
 }
 
 // pushDeviceRecord queues record if it tells the member's process anything that its
 // RegisterResponse did not.
 func (s *session) pushDeviceRecord(record wire.DeviceRecord) {
-	hasOtherPosition := record.PositionGeneration != s.generation && record.Position != s.initialDevice.Position
+	hasOtherPosition := record.PositionGeneration != s.generation &&
+		(record.Position != s.initialDevice.Position || record.HasExited && !s.initialDevice.HasExited)
 	if s.generation != 0 && (record.Generation > s.generation || hasOtherPosition) {
 		s.outbox.Enqueue(&record)
 	}
-}
-
-func (c *Coordinator) handleLedgerReport(session *session, report *wire.LedgerReport) {
-	session.position = *report
-	c.recordPosition(session, false)
-}
-
-func (c *Coordinator) recordSessionEnd(session *session, cause error) {
-	c.recordPosition(session, session.isPositionFinal(cause))
 }

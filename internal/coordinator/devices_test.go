@@ -1,13 +1,22 @@
 package coordinator_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
+	"testing/synctest"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"pollen/internal/coordinator/coordinatortest"
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/host"
+	"pollen/internal/platform/ledger"
+	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/testbed/simnet"
+	"pollen/internal/transport"
 )
 
 var reportedPosition = wire.LedgerPosition{Run: 7, Sequence: 100}
@@ -15,7 +24,11 @@ var reportedPosition = wire.LedgerPosition{Run: 7, Sequence: 100}
 // registerProcess registers a process of member 1 that has a ledger.
 func registerProcess(t *testing.T, cluster *coordinatortest.Cluster, index int, generation uint64) (client, wire.RegisterResponse) {
 	t.Helper()
-	c := dialCoordinator(t, cluster, index, 1)
+	return dialCoordinator(t, cluster, index, 1).registerProcess(generation)
+}
+
+func (c client) registerProcess(generation uint64) (client, wire.RegisterResponse) {
+	c.t.Helper()
 	c.sendMessages(&wire.Register{HasLedger: true, FirstGeneration: generation, Generation: generation})
 	registration := *receiveNext[*wire.RegisterResponse](c)
 	if registration.Generation >= registration.Device.Generation {
@@ -26,7 +39,7 @@ func registerProcess(t *testing.T, cluster *coordinatortest.Cluster, index int, 
 
 func (c client) reportPosition(position wire.LedgerPosition) {
 	c.t.Helper()
-	c.sendMessages(&position)
+	c.sendMessages(&wire.LedgerReport{Position: position, LastChange: position})
 	c.requestCandidates(packContent) // The answer shows that the position has been applied.
 }
 
@@ -55,25 +68,59 @@ func TestPositionIsKeptUntilANewerProcessReportsItsOwn(t *testing.T) {
 
 func TestOlderProcessIsToldOfTheNewerOneByEveryCoordinator(t *testing.T) {
 	for newerIndex := range 2 {
-		cluster := coordinatortest.StartCluster(t, 2)
-		older, olderResponse := registerProcess(t, cluster, 0, 0)
-		cluster.WaitForDevice(newerIndex, 1, func(record wire.DeviceRecord) bool { return record.Generation == olderResponse.Generation })
-		takeoverTime := time.Now()
-		newer, newerResponse := registerProcess(t, cluster, newerIndex, 0)
-		pushed := receiveNext[*wire.DeviceRecord](older)
-		if generation := olderResponse.Generation; !pushed.Takeover.Replaces(generation, generation) || pushed.Generation != newerResponse.Generation {
-			t.Errorf("coordinator %d: actual %+v, expected that generation %d replaces %d", newerIndex, pushed, newerResponse.Generation, generation)
-		}
-		newer.requestCandidates(packContent)
+		synctest.Test(t, func(t *testing.T) {
+			cluster, network := coordinatortest.StartSimulatedCluster(t, 2)
+			register := func(index int, generation uint64) (client, wire.RegisterResponse) {
+				return dialSimulatedCoordinator(t, cluster, network, index).registerProcess(generation)
+			}
+			older, olderResponse := register(0, 0)
+			cluster.WaitForDevice(newerIndex, 1, func(record wire.DeviceRecord) bool { return record.Generation == olderResponse.Generation })
+			newer, newerResponse := register(newerIndex, 0)
+			pushed := receiveNext[*wire.DeviceRecord](older)
+			if generation := olderResponse.Generation; !pushed.Takeover.Replaces(generation, generation) || pushed.Generation != newerResponse.Generation {
+				t.Errorf("coordinator %d: actual %+v, expected that generation %d replaces %d", newerIndex, pushed, newerResponse.Generation, generation)
+			}
+			newer.requestCandidates(packContent)
 
-		returning, refusal := registerProcess(t, cluster, newerIndex, olderResponse.Generation)
-		if time.Since(takeoverTime) >= 2*time.Second {
-			t.Skip("the takeover expired before the older process registered again")
-		}
-		if expected := newerResponse.Generation; expected <= refusal.Generation || refusal.Device.Generation != expected {
-			t.Errorf("coordinator %d: actual %+v, expected a refusal for generation %d", newerIndex, refusal, expected)
-		}
-		returning.expectDisconnection()
+			returning, refusal := register(newerIndex, olderResponse.Generation)
+			if expected := newerResponse.Generation; expected <= refusal.Generation || refusal.Device.Generation != expected {
+				t.Errorf("coordinator %d: actual %+v, expected a refusal for generation %d", newerIndex, refusal, expected)
+			}
+			returning.expectDisconnection()
+		})
+	}
+}
+
+func dialSimulatedCoordinator(t *testing.T, cluster *coordinatortest.Cluster, network *simnet.Network, index int) client {
+	t.Helper()
+	machine := host.Host{Network: network.AddHost(simnet.HostConfig{}).NewProcess()}
+	endpoint, err := transport.Listen(transport.Config{Identity: identitytest.NewMember(t, cluster.Authority, 1), Host: machine, Address: ":7410"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = endpoint.Close() })
+	conn, err := endpoint.Dial(t.Context(), cluster.Addresses[index])
+	if err != nil {
+		t.Fatal(err)
+	}
+	return client{t, conn}
+}
+
+func TestVersion1DeviceRecordOpens(t *testing.T) {
+	cluster := coordinatortest.NewCluster(t, 1)
+	records, err := ledger.Open(disk.OS{}, filepath.Join(cluster.StateDirectories[0], "devices"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	encoded, err := cbor.Marshal([]any{1, 20, reportedPosition, 10, true, []int{0, 0}})
+	records.Put(1, encoded)
+	if err := errors.Join(err, records.Close()); err != nil {
+		t.Fatal(err)
+	}
+	cluster.Start(0, nil)
+	expected := wire.DeviceRecord{Member: 1, Generation: 20, Position: reportedPosition, LastChange: reportedPosition, PositionGeneration: 10, IsFinal: true}
+	if _, registration := registerProcess(t, cluster, 0, 0); registration.Device != expected {
+		t.Errorf("actual %+v, expected %+v", registration.Device, expected)
 	}
 }
 

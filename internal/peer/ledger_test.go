@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"pollen/internal/coordinator/coordinatortest"
 	"pollen/internal/peer/swap"
@@ -17,20 +18,23 @@ import (
 type testDevice struct {
 	*Peer
 	cancel context.CancelFunc
-	// awaitExit returns the result of Run, which is cancelled after coordinatortest.Timeout.
+	// awaitExit returns the result of Run, which is cancelled after a timeout.
 	awaitExit func() error
 }
 
 func startDevice(t *testing.T, cluster *coordinatortest.Cluster, stateDirectory string) *testDevice {
 	t.Helper()
-	p, err := New(Config{
-		Invitation: cluster.Authority.Invite(1, cluster.Addresses), ListenAddress: "127.0.0.1:0",
-		OutputDirectory: t.TempDir(), StateDirectory: stateDirectory,
-	})
+	return runDevice(t, cluster, Config{StateDirectory: stateDirectory, ListenAddress: "127.0.0.1:0"}, coordinatortest.Timeout)
+}
+
+func runDevice(t *testing.T, cluster *coordinatortest.Cluster, config Config, timeout time.Duration) *testDevice {
+	t.Helper()
+	config.Invitation, config.OutputDirectory = cluster.Authority.Invite(1, cluster.Addresses), t.TempDir()
+	p, err := New(config)
 	if err != nil {
 		t.Fatal(err)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), coordinatortest.Timeout)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	result := make(chan error)
 	go func() { result <- p.Run(ctx) }()
 	device := &testDevice{p, cancel, sync.OnceValue(func() error { return <-result })}
@@ -51,13 +55,18 @@ func (d *testDevice) stop() {
 	_ = d.awaitExit()
 }
 
-// recordSwap syncs a record and waits until the coordinator has its position.
-func (d *testDevice) recordSwap(t *testing.T, cluster *coordinatortest.Cluster) {
+func (d *testDevice) syncSwap(t *testing.T) {
 	t.Helper()
 	d.ledger.Put(2, new(swap.Account).Encode())
 	if err := d.ledger.Sync(); err != nil {
 		t.Fatal(err)
 	}
+}
+
+// recordSwap syncs a record and waits until the coordinator has its position.
+func (d *testDevice) recordSwap(t *testing.T, cluster *coordinatortest.Cluster) {
+	t.Helper()
+	d.syncSwap(t)
 	position := d.ledger.History().LastPosition()
 	cluster.WaitForDevice(0, 1, func(record wire.DeviceRecord) bool { return record.Position == position })
 }

@@ -1,7 +1,6 @@
 package discovery
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -12,41 +11,35 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
-// maxPositionInterval is the interval beyond which reports alone carry the position as often.
-const maxPositionInterval = time.Minute
-
 // ErrReplaced reports that a running process which started later uses the same invitation.
 var ErrReplaced = errors.New("this invitation is now in use on another device, so Pollen has stopped on this one; " +
 	"an invitation works on one device at a time, and starting Pollen here again stops the other")
 
 var errGenerationOutdated = errors.New("another process of this member, which may have ended, has a higher generation")
 
-// Ledger is the member's ledger, whose position the coordinators remember so that
-// the member can detect a wipe or a rollback.
-type Ledger interface {
-	// Position returns false while no position may be reported.
-	Position() (wire.LedgerPosition, bool)
-	History() wire.LedgerHistory
-	// Synced signals each change of Position.
-	Synced() <-chan struct{}
-	// CheckPosition receives a position that a process of this member has reported.
-	CheckPosition(wire.LedgerPosition)
-	Sync() error
-}
-
-// deviceState is what the coordinators have told this process about itself.
+// deviceState is what the coordinators have told this process about itself and the member's other processes.
 type deviceState struct {
 	isLedgerVerified atomic.Bool
 	isReplaced       atomic.Bool
 	replaced         wait.Signal
+	exitAwaited      wait.Signal // awaitedExits has grown
+	exitResolved     wait.Signal // awaitedExits has shrunk
 
 	mutex                       sync.Mutex
-	firstGeneration, generation uint64 // zero until the first RegisterResponse
-	// reportedPosition is the last one sent in the current session.
-	reportedPosition wire.LedgerPosition
+	firstGeneration, generation uint64            // zero until the first RegisterResponse
+	firstRecord                 wire.DeviceRecord // of that response
+	lastReport                  wire.LedgerReport // in the current session
+	// The ledger lacks a position of each of these runs, none of which has reported a swap that it lacks.
+	awaitedExits map[uint64]wire.LedgerPosition
+	exitedRuns   map[uint64]bool
 }
 
-func newDeviceState() *deviceState { return &deviceState{replaced: wait.NewSignal()} }
+func newDeviceState() *deviceState {
+	return &deviceState{
+		replaced: wait.NewSignal(), exitAwaited: wait.NewSignal(), exitResolved: wait.NewSignal(),
+		awaitedExits: map[uint64]wire.LedgerPosition{}, exitedRuns: map[uint64]bool{},
+	}
+}
 
 func (d *deviceState) getGenerations() (first, current uint64) {
 	d.mutex.Lock()
@@ -54,48 +47,43 @@ func (d *deviceState) getGenerations() (first, current uint64) {
 	return d.firstGeneration, d.generation
 }
 
-// IsLedgerVerified reports whether Config.Ledger has been checked against the
-// position at which the member's previous process ended.
-func (s *Service) IsLedgerVerified() bool { return s.device.isLedgerVerified.Load() }
-
-// WaitForReplacement returns ErrReplaced once a coordinator proves that a newer process
-// of this member is running, or nil when ctx is done.
+// WaitForReplacement returns ErrReplaced once a coordinator proves that a newer process of this
+// member is running, or nil when ctx is done. Until then it times the wait for older ones to exit.
 func (s *Service) WaitForReplacement(ctx context.Context) error {
-	select {
-	case <-s.device.replaced:
-		return ErrReplaced
-	case <-ctx.Done():
-		return nil
+	var exitDeadline <-chan time.Time
+	for {
+		select {
+		case <-s.device.replaced:
+			return ErrReplaced
+		case <-ctx.Done():
+			return nil
+		case <-s.device.exitAwaited:
+			exitDeadline = time.After(exitTimeout)
+		case <-exitDeadline:
+			s.expireAwaitedExits()
+		}
 	}
 }
 
 // acceptGeneration applies the generation and the device record of registration.
 func (s *Service) acceptGeneration(registration *wire.RegisterResponse) error {
 	s.device.mutex.Lock()
-	isFirst := s.device.generation == 0
-	s.device.firstGeneration = cmp.Or(s.device.firstGeneration, registration.Generation)
-	s.device.generation, s.device.reportedPosition = registration.Generation, wire.LedgerPosition{}
+	if s.device.generation == 0 {
+		s.device.firstGeneration, s.device.firstRecord = registration.Generation, registration.Device
+	}
+	s.device.generation, s.device.lastReport = registration.Generation, wire.LedgerReport{}
 	s.device.mutex.Unlock()
-	if err := s.acceptDeviceRecord(&registration.Device); err != nil {
-		return err
-	}
-	if isFirst && s.config.Ledger != nil && coversPreviousProcess(&registration.Device, s.config.Ledger.History()) {
-		s.device.isLedgerVerified.Store(true)
-	}
-	return nil
+	return s.acceptDeviceRecord(&registration.Device)
 }
 
-// coversPreviousProcess reports whether record accounts for all that the member did
-// before the last run of history, which is this process's.
-func coversPreviousProcess(record *wire.DeviceRecord, history wire.LedgerHistory) bool {
-	if history.Lacks(record.Position) {
-		return true // The loss is recorded, so no earlier record is relied on.
+// handleDeviceRecord asks whether a takeover still holds before it accepts one.
+func (s *Service) handleDeviceRecord(session *session, record *wire.DeviceRecord) error {
+	if record.Takeover.Replaces(s.device.getGenerations()) && !record.Takeover.IsAnswer {
+		report, _ := s.takeLedgerReport()
+		report.IsQuery = true
+		return session.conn.Send(&report)
 	}
-	earlierRuns := history.Runs[:max(0, len(history.Runs)-1)]
-	if len(earlierRuns) == 0 {
-		return record.IsFinal || record.PositionGeneration == 0
-	}
-	return record.IsFinal && record.Position.Run == earlierRuns[len(earlierRuns)-1].Run
+	return s.acceptDeviceRecord(record)
 }
 
 func (s *Service) acceptDeviceRecord(record *wire.DeviceRecord) error {
@@ -106,66 +94,10 @@ func (s *Service) acceptDeviceRecord(record *wire.DeviceRecord) error {
 		return ErrReplaced
 	}
 	if s.config.Ledger != nil {
-		s.config.Ledger.CheckPosition(record.Position)
-		if _, mayReport := s.config.Ledger.Position(); !mayReport {
-			_ = s.config.Ledger.Sync() // After a failure, positions wait for the engine's next sync.
-		}
+		s.checkLedger(record)
 	}
 	if record.Generation > generation {
 		return errGenerationOutdated
 	}
 	return nil
-}
-
-// appendPosition appends the ledger's position to messages if the coordinator lacks it.
-func (s *Service) appendPosition(messages ...wire.Message) []wire.Message {
-	if s.config.Ledger == nil {
-		return messages
-	}
-	position, mayReport := s.config.Ledger.Position()
-	s.device.mutex.Lock()
-	defer s.device.mutex.Unlock()
-	if !mayReport || position == s.device.reportedPosition {
-		return messages
-	}
-	s.device.reportedPosition = position
-	return append(messages, &position)
-}
-
-// sendPositions sends each new position of the ledger, at least interval apart, until
-// the session ends. Reports carry the position too, at no cost in acknowledgements.
-// The first is sent at any interval, because a takeover waits for the first message.
-func (s *Service) sendPositions(session *session, interval time.Duration) {
-	if s.config.Ledger == nil {
-		return
-	}
-	for {
-		messages := s.appendPosition()
-		if len(messages) > 0 {
-			_ = session.conn.Send(messages...) // A failure ends the session.
-		}
-		if interval > maxPositionInterval {
-			return
-		}
-		select {
-		case <-session.closed:
-			return
-		case <-time.After(interval):
-		}
-		select {
-		case <-session.closed:
-			return
-		case <-s.config.Ledger.Synced():
-		}
-	}
-}
-
-func (s *Service) handleDeviceRecord(_ *session, record *wire.DeviceRecord) error {
-	return s.acceptDeviceRecord(record)
-}
-
-func (s *Service) sendLastLedgerReport(_ context.Context, session *session) {
-	if messages := s.appendPosition(); len(messages) > 0 {
-		_ = session.conn.Send(messages...) // The session ends either way.
-	}
 }

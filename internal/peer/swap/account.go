@@ -195,7 +195,7 @@ func DecodeAccount(record []byte) (Account, error) {
 	}
 	if version > 1 {
 		a.lossCount = uint32(cursor.ReadUvarint(math.MaxUint32))
-		a.partnerPosition = wire.LedgerPosition{Run: cursor.ReadUvarint(math.MaxUint64), Sequence: cursor.ReadUvarint(math.MaxUint64)}
+		a.partnerPosition = cursor.ReadLedgerPosition()
 		a.partnerTag = cursor.ReadUvarint(math.MaxUint64)
 	}
 	if err := cursor.Finish(); err != nil {

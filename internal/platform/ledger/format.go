@@ -15,15 +15,16 @@ import (
 // A batch is: CRC-32 of the rest (4 bytes), length of the entries (4), entries.
 // An entry is: member (4), length of the record (2), record.
 const (
-	fileMagic = "pollen ledger 3\n"
-	// version2Magic starts a file that has the same layout and no header entry.
-	version2Magic = "pollen ledger 2\n"
-	copyCount     = 2
+	fileMagic = "pollen ledger 4\n"
+	copyCount = 2
 	// minLogSize is the least space for batches after a snapshot.
 	minLogSize      = 64 << 10
 	batchHeaderSize = 8
 	entryHeaderSize = 6
 )
+
+// readableMagics start the files of this layout. Version 2 has no header entry, and version 3 a shorter one.
+var readableMagics = []string{fileMagic, "pollen ledger 3\n", "pollen ledger 2\n"}
 
 // headerMember is the key of the header's entry. No member has that number.
 const headerMember identity.MemberID = 0
@@ -89,7 +90,7 @@ func decodeFile(contents []byte, records map[identity.MemberID][]byte) error {
 func splitCopies(contents []byte) ([][]byte, error) {
 	for _, candidate := range [][]byte{contents, contents[len(contents)/copyCount:]} {
 		entries, valid := readBatch(len(fileMagic), candidate)
-		if !valid || !bytes.HasPrefix(candidate, []byte(fileMagic)) && !bytes.HasPrefix(candidate, []byte(version2Magic)) {
+		if !valid || !slices.Contains(readableMagics, string(candidate[:len(fileMagic)])) {
 			continue
 		}
 		copySize := computeCopySize(len(fileMagic) + batchHeaderSize + len(entries))

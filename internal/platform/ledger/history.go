@@ -20,7 +20,8 @@ type header struct {
 	history wire.LedgerHistory // without Tag
 	tagKey  [16]byte
 	// lostRuns are the runs whose loss history.LossCount already counts.
-	lostRuns []uint64
+	lostRuns   []uint64
+	lastChange wire.LedgerPosition // see wire.LedgerReport
 }
 
 func newHeader() (h header) {
@@ -52,20 +53,26 @@ func encodeHeader(h header) []byte {
 	for _, last := range h.history.Runs {
 		record = wire.AppendUvarints(record, last.Run, last.Sequence)
 	}
-	return wire.AppendUvarints(wire.AppendUvarints(record, uint64(len(h.lostRuns))), h.lostRuns...)
+	record = wire.AppendUvarints(wire.AppendUvarints(record, uint64(len(h.lostRuns))), h.lostRuns...)
+	return wire.AppendUvarints(record, h.lastChange.Run, h.lastChange.Sequence)
 }
 
-func decodeHeader(record []byte) (h header, err error) {
+// decodeHeader takes the last sync of a version 3 header for a change, unless the ledger is unused.
+func decodeHeader(record []byte, hasRecords bool) (h header, err error) {
 	cursor := wire.NewCursor(record)
 	copy(h.tagKey[:], cursor.ReadBytes(len(h.tagKey)))
 	h.history.LossCount = uint32(cursor.ReadUvarint(math.MaxUint32))
 	h.history.PrunedSequence = cursor.ReadUvarint(math.MaxUint64)
 	for range cursor.ReadUvarint(maxRunCount) {
-		last := wire.LedgerPosition{Run: cursor.ReadUvarint(math.MaxUint64), Sequence: cursor.ReadUvarint(math.MaxUint64)}
-		h.history.Runs = append(h.history.Runs, last)
+		h.history.Runs = append(h.history.Runs, cursor.ReadLedgerPosition())
 	}
 	for range cursor.ReadUvarint(maxRunCount) {
 		h.lostRuns = append(h.lostRuns, cursor.ReadUvarint(math.MaxUint64))
+	}
+	if cursor.Len() > 0 {
+		h.lastChange = cursor.ReadLedgerPosition()
+	} else if hasRecords || h.history.LossCount > 0 {
+		h.lastChange = h.history.LastPosition()
 	}
 	if err := cursor.Finish(); err != nil {
 		return header{}, fmt.Errorf("header: %w: %w", err, ErrCorrupt)
@@ -82,16 +89,17 @@ func (l *Ledger) History() wire.LedgerHistory {
 	return history
 }
 
-// Position returns the position to report to a coordinator. The report replaces the
+// Report returns the state to report to a coordinator. The report replaces the
 // coordinator's evidence of a loss, so the second result is false until every
 // recorded loss is durable.
-func (l *Ledger) Position() (wire.LedgerPosition, bool) {
+func (l *Ledger) Report() (wire.LedgerReport, bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.header.history.LastPosition(), l.syncedLossCount == l.header.history.LossCount
+	report := wire.LedgerReport{Position: l.header.history.LastPosition(), LastChange: l.header.lastChange}
+	return report, l.syncedLossCount == l.header.history.LossCount
 }
 
-// Synced returns the channel on which one receiver learns that Position has changed.
+// Synced returns the channel on which one receiver learns that Report has changed.
 func (l *Ledger) Synced() <-chan struct{} { return l.synced }
 
 // VerifyTag reports whether this ledger, or a copy of it, issued tag for position.
@@ -108,7 +116,7 @@ func (l *Ledger) CheckPosition(position wire.LedgerPosition) {
 	isNewLoss := l.header.history.Lacks(position) && !slices.Contains(l.header.lostRuns, position.Run)
 	if isNewLoss {
 		l.header.lostRuns = append(l.header.lostRuns[max(0, len(l.header.lostRuns)+1-maxRunCount):], position.Run)
-		l.countLossLocked()
+		l.countLossLocked(position)
 	}
 	l.mutex.Unlock()
 	if isNewLoss {
@@ -121,13 +129,20 @@ func (l *Ledger) CheckPosition(position wire.LedgerPosition) {
 func (l *Ledger) CheckExistence() {
 	if l.isNew {
 		l.mutex.Lock()
-		l.countLossLocked()
+		l.countLossLocked(l.header.history.LastPosition())
 		l.mutex.Unlock()
 		l.OnLoss()
 	}
 }
 
-func (l *Ledger) countLossLocked() {
+// countLossLocked also makes the loss the last change, so that a ledger which replaces this
+// one counts it too. If this one is unused, a ledger that has position need not.
+func (l *Ledger) countLossLocked(position wire.LedgerPosition) {
 	l.header.history.LossCount++
 	l.changeCount++
+	if l.header.lastChange.Sequence == 0 && l.lastChangeCount == 0 {
+		l.header.lastChange = position
+	} else {
+		l.lastChangeCount = l.changeCount
+	}
 }

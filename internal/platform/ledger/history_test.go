@@ -1,10 +1,12 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )
 
@@ -14,8 +16,7 @@ func syncRecord(t *testing.T, ledger *Ledger) wire.LedgerPosition {
 	if err := ledger.Sync(); err != nil {
 		t.Fatal(err)
 	}
-	position, _ := ledger.Position()
-	return position
+	return ledger.History().LastPosition()
 }
 
 // openCopy opens a copy of ledger's file on another disk.
@@ -67,14 +68,14 @@ func TestRollbackIsCountedOnceEvenIfTheSequenceHasCaughtUp(t *testing.T) {
 		syncRecord(t, restored)
 	}
 	expectLossCount(t, "restored", restored, 1, firstLost)
-	if _, mayReport := restored.Position(); mayReport {
-		t.Error("Position may be reported before the loss is durable")
+	if _, mayReport := restored.Report(); mayReport {
+		t.Error("the position may be reported before the loss is durable")
 	}
 	if err := restored.Sync(); err != nil {
 		t.Fatal(err)
 	}
-	if _, mayReport := restored.Position(); !mayReport {
-		t.Error("Position may not be reported after Sync")
+	if _, mayReport := restored.Report(); !mayReport {
+		t.Error("the position may not be reported after Sync")
 	}
 	expectLossCount(t, "restarted", openCopy(t, restored), 1, secondLost)
 }
@@ -86,5 +87,31 @@ func TestWipeIsALossAndInvalidatesTags(t *testing.T) {
 	later := wire.LedgerPosition{Run: position.Run, Sequence: position.Sequence + 1}
 	if !openCopy(t, original).VerifyTag(position, tag) || original.VerifyTag(later, tag) || wiped.VerifyTag(position, tag) {
 		t.Error("expected the tag to verify only for its own position, in a copy of its own ledger")
+	}
+}
+
+func TestLastChangeSurvivesRestarts(t *testing.T) {
+	ledger := openCopy(t, openLedger(t, disktest.New(), "/ledger"))
+	if report, _ := ledger.Report(); report.LastChange.Sequence != 0 {
+		t.Errorf("unused ledger: actual %+v, expected no LastChange", report)
+	}
+	expected := syncRecord(t, ledger)
+	if report, _ := openCopy(t, openCopy(t, ledger)).Report(); report.LastChange != expected {
+		t.Errorf("actual %+v, expected LastChange %+v", report, expected)
+	}
+}
+
+func TestVersion3FileOpensWithItsHistory(t *testing.T) {
+	position := wire.LedgerPosition{Run: 7, Sequence: 9}
+	records := map[identity.MemberID][]byte{headerMember: append(make([]byte, 16), 0, 0, 1, 7, 9, 0), 1: []byte("record")}
+	for expected, members := range map[wire.LedgerPosition][]identity.MemberID{{}: {headerMember}, position: {headerMember, 1}} {
+		ledger, err := openContents(t, encodeFile(appendBatch([]byte("pollen ledger 3\n"), members, records)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		expectLossCount(t, "version 3", ledger, 0, position)
+		if report, _ := ledger.Report(); report.LastChange != expected || !slices.Equal(ledger.Members(), members[1:]) {
+			t.Errorf("actual %+v and members %v, expected LastChange %+v and %v", report, ledger.Members(), expected, members[1:])
+		}
 	}
 }

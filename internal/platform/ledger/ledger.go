@@ -53,6 +53,7 @@ type Ledger struct {
 	records         map[identity.MemberID][]byte
 	dirty           map[identity.MemberID]struct{}
 	changeCount     uint64
+	lastChangeCount uint64 // changeCount as of the last change that moves header.lastChange
 	header          header // with durable positions only
 	syncedLossCount uint32
 
@@ -96,7 +97,7 @@ func (l *Ledger) loadFile() error {
 		return err
 	}
 	if record, hasHeader := l.records[headerMember]; hasHeader {
-		if l.header, err = decodeHeader(record); err != nil {
+		if l.header, err = decodeHeader(record, len(l.records) > 1); err != nil {
 			return err
 		}
 		l.syncedLossCount = l.header.history.LossCount
@@ -141,6 +142,7 @@ func (l *Ledger) Put(member identity.MemberID, record []byte) {
 	l.records[member] = append(l.records[member][:0], record...)
 	l.dirty[member] = struct{}{}
 	l.changeCount++
+	l.lastChangeCount = l.changeCount
 }
 
 // Sync makes every earlier Put durable. After a failure, such as a full disk,
@@ -203,6 +205,9 @@ func (l *Ledger) writeBatch() error {
 // stageHeaderLocked puts the header of the next sync among the records and returns it.
 func (l *Ledger) stageHeaderLocked() header {
 	staged := l.header.advancePosition(l.run)
+	if l.lastChangeCount > l.syncedChangeCount {
+		staged.lastChange = staged.history.LastPosition()
+	}
 	l.records[headerMember] = encodeHeader(staged)
 	return staged
 }
@@ -212,6 +217,9 @@ func (l *Ledger) commitHeader(staged header) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.header.history.Runs, l.header.history.PrunedSequence = staged.history.Runs, staged.history.PrunedSequence
+	if staged.lastChange == staged.history.LastPosition() {
+		l.header.lastChange = staged.lastChange
+	}
 	l.syncedLossCount = staged.history.LossCount
 	l.synced.Notify()
 }

@@ -110,7 +110,7 @@ func FuzzDecode(f *testing.F) {
 		expected, actual := map[identity.MemberID][]byte{}, map[identity.MemberID][]byte{}
 		_ = decodeFile(data, expected)
 		_ = decodeFile(encodeFile(data), expected)
-		_, _ = decodeHeader(data)
+		_, _ = decodeHeader(data, true)
 		_ = applyEntries(data, expected) // behind a checksum that a fuzzer cannot guess
 		err := decodeFile(encodeFile(encodeSnapshot(expected)), actual)
 		if err != nil || !maps.EqualFunc(actual, expected, bytes.Equal) {

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -11,8 +12,7 @@ import (
 // a rollback, before it relies on a ledger that no coordinator could verify.
 const VerificationTimeout = time.Minute
 
-// LedgerPosition identifies one durable state of a member's ledger. As a message
-// it tells a coordinator the latest one.
+// LedgerPosition identifies one durable state of a member's ledger.
 type LedgerPosition struct {
 	_ struct{} `cbor:",toarray"`
 	// Run is a random number drawn by the process that wrote the state. A restored
@@ -20,6 +20,11 @@ type LedgerPosition struct {
 	Run uint64
 	// Sequence counts the ledger's syncs, from 1.
 	Sequence uint64
+}
+
+// ReadLedgerPosition reads Run and Sequence as uvarints.
+func (c *Cursor) ReadLedgerPosition() LedgerPosition {
+	return LedgerPosition{Run: c.ReadUvarint(math.MaxUint64), Sequence: c.ReadUvarint(math.MaxUint64)}
 }
 
 // LedgerHistory lists the states through which a ledger has passed.
@@ -46,9 +51,27 @@ func (h LedgerHistory) LastPosition() LedgerPosition {
 // the member once stated position, its ledger has since been wiped, rolled back or
 // replaced by another device's.
 func (h LedgerHistory) Lacks(position LedgerPosition) bool {
-	return position.Sequence > h.PrunedSequence && !slices.ContainsFunc(h.Runs, func(last LedgerPosition) bool {
+	return position.Sequence > h.PrunedSequence && !h.Contains(position)
+}
+
+// Contains reports whether the ledger certainly passed through position. Every ledger starts at the zero position.
+func (h LedgerHistory) Contains(position LedgerPosition) bool {
+	return position.Sequence == 0 || slices.ContainsFunc(h.Runs, func(last LedgerPosition) bool {
 		return last.Run == position.Run && last.Sequence >= position.Sequence
 	})
+}
+
+// LedgerReport tells a coordinator the latest durable state of the sender's ledger.
+type LedgerReport struct {
+	Position LedgerPosition `cbor:"1,keyasint"`
+	// LastChange is a position whose ledger has every swap that the sender's has, or is known
+	// to lack. It is zero if there are none. While it differs from Position, the sender
+	// reports a change without delay.
+	LastChange LedgerPosition `cbor:"2,keyasint"`
+	// KeepsRunning announces that the sender closes the connection without exiting.
+	KeepsRunning bool `cbor:"3,keyasint,omitempty"`
+	// IsQuery asks for the member's current DeviceRecord.
+	IsQuery bool `cbor:"4,keyasint,omitempty"`
 }
 
 // DeviceRecord is what the coordinators remember about one member. As a message it
@@ -67,6 +90,10 @@ type DeviceRecord struct {
 	IsFinal bool
 	// Takeover is zero unless the process of Generation answered a coordinator seconds ago.
 	Takeover Takeover
+	// LastChange is the one reported with Position.
+	LastChange LedgerPosition
+	// HasExited is true if that process has ended and all of its reports have arrived.
+	HasExited bool
 }
 
 // Takeover proves that two processes of one member ran at the same time: one answered
@@ -75,6 +102,9 @@ type Takeover struct {
 	_ struct{} `cbor:",toarray"`
 	// FirstGeneration is that of the answering process, PreviousGeneration the one in the response.
 	FirstGeneration, PreviousGeneration uint64
+	// IsAnswer is true in the answer to LedgerReport.IsQuery. Any other DeviceRecord
+	// message may have waited for a sleeping device until the process had ended.
+	IsAnswer bool
 }
 
 // Replaces reports whether the process with these generations must stop. First
@@ -89,13 +119,10 @@ type DevicePage struct {
 }
 
 // Type implements Message.
-func (*LedgerPosition) Type() Type { return typeLedgerPosition }
+func (*LedgerReport) Type() Type { return typeLedgerPosition }
 
 // Type implements Message.
 func (*DeviceRecord) Type() Type { return typeDeviceRecord }
 
 // Type implements Message.
 func (*DevicePage) Type() Type { return typeDevicePage }
-
-// LedgerReport tells a coordinator the state of the sender's ledger.
-type LedgerReport = LedgerPosition
