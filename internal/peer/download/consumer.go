@@ -8,6 +8,7 @@ import (
 	"pollen/internal/peer/store"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/wire"
 )
 
 // Demand implements originclient.Consumer.
@@ -41,11 +42,7 @@ func (d *Download) Reserve(piece int) (wasMissing bool) {
 
 // Release implements originclient.Consumer.
 func (d *Download) Release(piece int) {
-	d.applyEvent(func() {
-		d.swarm.picker.Release(piece)
-		delete(d.swarm.grantedPieces, piece)
-	})
-	d.config.Engine.Wake()
+	d.applyEvent(func() { d.swarm.Release(wire.PieceID(piece)) })
 }
 
 // WritePiece implements originclient.Consumer.

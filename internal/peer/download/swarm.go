@@ -29,16 +29,17 @@ const (
 type swarm struct {
 	*Download
 	progress
-	picker     *picker.Picker
-	removed    *bitmap.Bitmap // store.Selection.Removed, or nil
-	partnerSet *partners.Set
-	partners   []*partner // in order of admission
-	budgetRate float64
+	picker             *picker.Picker
+	removed            *bitmap.Bitmap // store.Selection.Removed, or nil
+	partnerSet         *partners.Set
+	partners           []*partner // in order of admission
+	unevenPartnerCount int
+	budgetRate         float64
 	// The limits on the sum of the partners' UnsentCount, for a request and for an answer.
 	backlogLimit, answerBacklogLimit int
 
 	swapMeter demand.SwapMeter
-	// grantedPieces are reserved for an origin.
+	// grantedPieces are reserved for an origin or as a donor's extra pieces. swapMeter omits them.
 	grantedPieces map[int]bool
 }
 
@@ -143,6 +144,7 @@ func (s *swarm) Reserve(piece wire.PieceID) bool {
 // Release implements trade.Policy.
 func (s *swarm) Release(piece wire.PieceID) {
 	s.picker.Release(piece.PackIndex())
+	delete(s.grantedPieces, piece.PackIndex())
 	s.config.Engine.Wake()
 }
 

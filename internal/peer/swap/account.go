@@ -7,7 +7,8 @@
 //   - Pair balance: a transfer may start only if the pieces started then exceed the
 //     pieces received whole by at most MaxBalance.
 //   - Credit window: the bytes sent exceed the bytes received by at most one block
-//     plus an eighth of what the partner has ever delivered.
+//     plus an eighth of what the partner has ever delivered. The extra pieces of an
+//     uneven swap stop counting as sent once the donor has its piece.
 //
 // Both limits are positions in the log, not running totals, so repeating a transfer
 // after a failure uses no further credit. A ledger that has lost a receipt only lowers
@@ -38,8 +39,8 @@ const (
 	// CreditDivisor is the number of delivered bytes that add one byte to the credit window.
 	CreditDivisor = 8
 
-	// recordVersion 1 ends after the log.
-	recordVersion = 2
+	// recordVersion 1 ends after the log, and 2 after the partner's tag.
+	recordVersion = 3
 	maxCounter    = 1 << 56
 	maxPieceSize  = 1 << 30
 )
@@ -73,8 +74,10 @@ type Account struct {
 	started      uint64 // last swap of whose UploadPiece any byte may have been sent
 
 	deliveredBytes int64
+	// The extra pieces of the pair's uneven swap, in either direction.
+	donatedBytes, receivedDonationBytes int64
 
-	// What each side sent in swaps that can no longer be settled.
+	// What each side sent in swaps that can no longer be settled, or as extra pieces.
 	lostPieces        uint64
 	lostBytes         int64
 	partnerLostPieces uint64
@@ -129,15 +132,38 @@ func (a *Account) sumSizes(sequence uint64) (total int64) {
 	return total
 }
 
-func (a *Account) creditWindow() int64 { return wire.BlockSize + a.deliveredBytes/CreditDivisor }
+func (a *Account) creditWindow() int64 {
+	return wire.BlockSize + a.deliveredBytes/CreditDivisor + a.receivedDonationBytes
+}
 
 // availableCredit returns the bytes that this side may send ahead in a settled pair.
 func (a *Account) availableCredit() int64 { return a.creditWindow() - a.lostBytes }
 
-// acknowledgeReceipt records the partner's durable receipt counter and discards the
-// swaps that both sides have received.
+// acknowledgeReceipt records the partner's durable receipt counter.
 func (a *Account) acknowledgeReceipt(sequence uint64) {
-	a.acknowledged = max(a.acknowledged, min(sequence, a.agreed))
+	for a.acknowledged < min(sequence, a.agreed) {
+		a.acknowledged++
+		if a.getEntry(a.acknowledged).UploadPiece == NoPiece {
+			a.partnerLostPieces = min(a.partnerLostPieces+1, MaxBalance)
+		}
+	}
+	a.pruneLog()
+}
+
+// withdrawRequests discards this side's unanswered requests and returns them.
+func (a *Account) withdrawRequests() []Swap {
+	withdrawn := a.Unanswered()
+	a.log = a.log[:a.agreed-a.pruned]
+	for _, entry := range withdrawn {
+		if entry.DownloadPiece == NoPiece {
+			a.donatedBytes -= int64(entry.PieceSize)
+		}
+	}
+	return withdrawn
+}
+
+// pruneLog discards the swaps that both sides have received.
+func (a *Account) pruneLog() {
 	pruned := min(a.received, a.acknowledged)
 	a.log = append(a.log[:0], a.log[pruned-a.pruned:]...)
 	a.pruned = pruned
@@ -159,7 +185,8 @@ func (a *Account) Encode() []byte {
 		record = wire.AppendUvarints(record,
 			uint64(entry.Content), uint64(entry.PieceSize), uint64(entry.DownloadPiece), uint64(entry.UploadPiece))
 	}
-	return wire.AppendUvarints(record, uint64(a.lossCount), a.partnerPosition.Run, a.partnerPosition.Sequence, a.partnerTag)
+	return wire.AppendUvarints(record, uint64(a.lossCount), a.partnerPosition.Run, a.partnerPosition.Sequence, a.partnerTag,
+		uint64(a.donatedBytes), uint64(a.receivedDonationBytes))
 }
 
 // DecodeAccount parses and validates a record. An empty one is a new peer's.
@@ -197,6 +224,9 @@ func DecodeAccount(record []byte) (Account, error) {
 		a.lossCount = uint32(cursor.ReadUvarint(math.MaxUint32))
 		a.partnerPosition = cursor.ReadLedgerPosition()
 		a.partnerTag = cursor.ReadUvarint(math.MaxUint64)
+	}
+	if version > 2 {
+		a.donatedBytes, a.receivedDonationBytes = int64(cursor.ReadUvarint(maxCounter)), int64(cursor.ReadUvarint(maxCounter))
 	}
 	if err := cursor.Finish(); err != nil {
 		return Account{}, fmt.Errorf("account record: %w", err)

@@ -9,7 +9,7 @@ import (
 // pass if Open refused every pair after a loss.
 func TestLossesOnOneSideRefuseOnlyAnExhaustedPair(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(*modelSeedCount) {
+	for seed := range 2 * uint64(*modelSeedCount) {
 		pair := newModelPair(t, seed)
 		peer, isDetected := pair.peers[0], seed%2 == 0
 		for sessionIndex := range 10 {

@@ -9,7 +9,7 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
-var modelSeedCount = flag.Int("model-seeds", 4000, "number of histories in each model test")
+var modelSeedCount = flag.Int("model-seeds", 4000, "number of histories without uneven swaps in each model test, and of those with them")
 
 // modelLedger is one durable state of a ledger.
 type modelLedger struct {
@@ -37,11 +37,17 @@ type modelPair struct {
 	random       *rand.Rand
 	lastPiece    wire.PieceID
 	requestDepth int
+	// donor is set in the first unevenSessionCount sessions.
+	donor              *modelPeer
+	unevenSessionCount int
 }
 
 func newModelPair(t *testing.T, seed uint64) *modelPair {
 	pair := &modelPair{peers: [2]*modelPeer{{}, {}}, random: rand.New(rand.NewPCG(seed, 0))}
 	pair.requestDepth = 1 + pair.random.IntN(4)
+	if seed >= uint64(*modelSeedCount) {
+		pair.unevenSessionCount = 1 + pair.random.IntN(10)
+	}
 	pair.peers[0].Session, pair.peers[1].Session = openTrustedPair(t)
 	for side, peer := range pair.peers {
 		peer.partner, peer.ledger = pair.peers[1-side], &modelLedger{}
@@ -78,9 +84,10 @@ func (l *modelLedger) decodeStatement(t *testing.T) Statement {
 
 func (m *modelPair) runAction(peer *modelPeer) error {
 	switch action := m.random.IntN(10); {
+	case action == 0 && m.donor != nil:
+		m.requestUnevenSwap(peer)
 	case action == 0 && len(peer.Outstanding()) < m.requestDepth:
-		m.lastPiece++
-		peer.RequestPiece(Swap{Content: 1, PieceSize: testPieceSize, DownloadPiece: m.lastPiece})
+		peer.RequestPiece(m.drawProposal())
 	case action <= 2:
 		checkpoint, ok := peer.TakeCheckpoint()
 		if ok {
@@ -95,6 +102,24 @@ func (m *modelPair) runAction(peer *modelPeer) error {
 		return peer.receiveMessage()
 	}
 	return nil
+}
+
+func (m *modelPair) drawProposal() Swap {
+	m.lastPiece++
+	return Swap{Content: 1, PieceSize: testPieceSize, DownloadPiece: m.lastPiece}
+}
+
+func (m *modelPair) requestUnevenSwap(peer *modelPeer) {
+	switch {
+	case peer == m.donor && peer.CanDonate():
+		peer.RequestUnevenSwap(m.drawProposal())
+	case peer.HasUnevenOffer() && m.random.IntN(4) == 0:
+		peer.RejectOffers()
+	case peer.HasUnevenOffer():
+		for range 1 + ExtraPieceCount {
+			peer.RequestPiece(m.drawProposal())
+		}
+	}
 }
 
 func sendModelBlock(peer *modelPeer) {
@@ -128,6 +153,10 @@ func (p *modelPeer) receiveMessage() error {
 // runSession opens a session and ends it, on each side by a crash or a disconnection.
 // It returns the highest balance, or why the pair was refused.
 func (m *modelPair) runSession(t *testing.T) (maxBalance int, refusal error) {
+	if m.donor = nil; m.unevenSessionCount > 0 {
+		m.donor = m.peers[m.random.IntN(2)]
+		m.unevenSessionCount--
+	}
 	for _, peer := range m.peers {
 		session, err := Open(peer.ledger.decodeStatement(t), peer.partner.ledger.decodeStatement(t))
 		if err == nil {
@@ -173,7 +202,7 @@ func (m *modelPair) drawLostLedger(peer *modelPeer) modelLedger {
 // checkPairBound runs seeded histories. Between sessions a peer may lose its pieces, and loseLedger may be called.
 func checkPairBound(t *testing.T, loseLedger func(*modelPair)) {
 	t.Parallel()
-	for seed := range uint64(*modelSeedCount) {
+	for seed := range 2 * uint64(*modelSeedCount) {
 		pair, hasLostState := newModelPair(t, seed), false
 		for sessionIndex := range 20 {
 			maxBalance, refusal := pair.runSession(t)

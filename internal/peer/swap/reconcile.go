@@ -36,11 +36,14 @@ func Open(ownStatement, partnerStatement Statement) (*Session, error) {
 	} else {
 		own, partner = own.writeOff(&partner), partner.writeOff(&own)
 	}
-	return &Session{
+	session := &Session{
 		Account: own, partnerCredit: partner.availableCredit(), statedLossCount: ownStatement.Account.lossCount,
 		confirmed: ownStatement.Account.agreed, partnerConfirmed: partnerStatement.Account.agreed,
 		sent: own.acknowledged, resumed: own.agreed, dirty: !own.Settled(),
-	}, nil
+		partnerDueBytes: partner.sumDueDonationBytes(),
+	}
+	session.skipEmptyTransfers()
+	return session, nil
 }
 
 // CheckLimits returns ErrExhausted unless the write-offs leave one side enough of
@@ -54,8 +57,8 @@ func (s *Session) CheckLimits(pieceSize int) error {
 		}
 		return lostPieces < MaxBalance && credit >= int64(requiredBytes)
 	}
-	canBegin := canSendFirst(s.lostPieces, s.partnerLostPieces, s.availableCredit())
-	if canBegin && !s.isYielding() || canSendFirst(s.partnerLostPieces, s.lostPieces, s.partnerCredit) {
+	canBegin := canSendFirst(s.lostPieces, s.partnerLostPieces, s.availableCredit()+s.sumDueDonationBytes())
+	if canBegin && !s.isYielding() || canSendFirst(s.partnerLostPieces, s.lostPieces, s.partnerCredit+s.partnerDueBytes) {
 		return nil
 	}
 	if canBegin {
@@ -100,7 +103,7 @@ func (a *Account) resumeSwaps(partner *Account) {
 		a.agreed++
 		a.getEntry(a.agreed).UploadPiece = partner.getEntry(a.agreed).DownloadPiece
 	}
-	a.log = a.log[:a.agreed-a.pruned]
+	a.withdrawRequests()
 	a.started = a.agreed // A restored record can match the partner's and still understate it.
 	a.acknowledgeReceipt(partner.received)
 }
@@ -109,20 +112,12 @@ func (a *Account) resumeSwaps(partner *Account) {
 // that either side has used. What was sent in those swaps and not reciprocated counts
 // against the limits permanently.
 func (a *Account) writeOff(partner *Account) Account {
-	lostPieces, lostBytes := a.computeLoss(partner)
-	partnerLostPieces, _ := partner.computeLoss(a)
-	last := max(a.lastRequested(), partner.lastRequested())
-	return Account{
-		pruned: last, agreed: last, received: last, acknowledged: last, started: last,
-		deliveredBytes:    a.deliveredBytes,
-		lostPieces:        lostPieces,
-		lostBytes:         lostBytes,
-		partnerLostPieces: partnerLostPieces,
-		banned:            a.banned,
-		lossCount:         a.lossCount,
-		partnerPosition:   a.partnerPosition,
-		partnerTag:        a.partnerTag,
-	}
+	settled, last := *a, max(a.lastRequested(), partner.lastRequested())
+	settled.log, settled.abandoned, settled.stale = nil, false, false
+	settled.pruned, settled.agreed, settled.received, settled.acknowledged, settled.started = last, last, last, last, last
+	settled.lostPieces, settled.lostBytes = a.computeLoss(partner)
+	settled.partnerLostPieces, _ = partner.computeLoss(a)
+	return settled
 }
 
 // computeLoss returns upper bounds on a's pair balance and used credit. If a has an old

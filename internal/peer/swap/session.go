@@ -3,6 +3,7 @@ package swap
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"pollen/internal/protocol/wire"
 )
@@ -32,6 +33,7 @@ type Session struct {
 	pieceLost     bool // the UploadPiece of swap sent+1 can never be read
 
 	partnerCredit   int64  // the partner's availableCredit when the session opened
+	partnerDueBytes int64  // the partner's sumDueDonationBytes at that time
 	statedLossCount uint32 // the lossCount of the record before this session
 
 	closeQueued, closeReceived bool
@@ -71,11 +73,17 @@ func (s *Session) RequestPiece(proposal Swap) (Agreement, bool) {
 		proposal.UploadPiece, s.offers = s.offers[0], s.offers[1:]
 		s.agreed++
 	}
+	requested := s.appendRequest(proposal, false)
+	s.skipEmptyTransfers()
+	return requested, answering
+}
+
+func (s *Session) appendRequest(proposal Swap, isUneven bool) Agreement {
 	s.log = append(s.log, proposal)
 	s.dirty = true
 	s.uncommitted = append(s.uncommitted,
-		&wire.Request{Sequence: s.lastRequested(), Piece: proposal.DownloadPiece, Received: s.received})
-	return Agreement{proposal, s.lastRequested()}, answering
+		&wire.Request{Sequence: s.lastRequested(), Piece: proposal.DownloadPiece, Received: s.received, IsUneven: isUneven})
+	return Agreement{proposal, s.lastRequested()}
 }
 
 // RejectOffers refuses all of the partner's unanswered requests.
@@ -97,17 +105,24 @@ func (s *Session) HandleRequest(request *wire.Request) (Agreement, bool, error) 
 	if err := s.handleAcknowledgement(request.Received); err != nil {
 		return Agreement{}, false, err
 	}
-	if request.Sequence < expected || request.Sequence > s.acknowledged+MaxOpen || s.closeReceived {
+	isAnswer := s.lastRequested() > s.agreed
+	if request.Sequence < expected || request.Sequence > s.acknowledged+MaxOpen || s.closeReceived ||
+		request.Piece == NoPiece || request.IsUneven && isAnswer {
 		return Agreement{}, false, fmt.Errorf("%w: unexpected request for swap %d", ErrProtocol, request.Sequence)
 	}
-	if s.lastRequested() == s.agreed {
+	if !isAnswer {
 		s.offers = append(s.offers, request.Piece)
+		if request.IsUneven {
+			s.offers = append(s.offers, slices.Repeat([]wire.PieceID{NoPiece}, ExtraPieceCount)...)
+		}
 		return Agreement{}, false, nil
 	}
 	s.agreed++
 	s.getEntry(s.agreed).UploadPiece = request.Piece
 	s.dirty = true
-	return Agreement{*s.getEntry(s.agreed), s.agreed}, true, nil
+	agreement := Agreement{*s.getEntry(s.agreed), s.agreed}
+	s.skipEmptyTransfers()
+	return agreement, true, nil
 }
 
 // HandleReject withdraws this side's unanswered requests and returns them. The
@@ -116,10 +131,7 @@ func (s *Session) HandleReject(reject *wire.Reject) ([]Swap, error) {
 	if reject.Sequence != s.agreed+1 || s.lastRequested() == s.agreed {
 		return nil, fmt.Errorf("%w: rejection of swap %d, which is not requested", ErrProtocol, reject.Sequence)
 	}
-	agreedCount := s.agreed - s.pruned
-	rejected := s.log[agreedCount:]
-	s.log = s.log[:agreedCount]
-	return rejected, nil
+	return s.withdrawRequests(), nil
 }
 
 // HandleConfirm releases the transfers whose agreement the partner has recorded.

@@ -59,6 +59,7 @@ func (s *Session) MarkSent(lastOfPiece bool) {
 	if lastOfPiece {
 		s.sent++
 		s.sendOffset = 0
+		s.skipEmptyTransfers()
 	}
 }
 
@@ -98,7 +99,10 @@ func (s *Session) MarkReceived(length int, lastOfPiece bool) {
 		// backlog prevents requests, so every further crash would repeat all of it.
 		s.dirty = s.dirty || s.received <= s.resumed
 		s.deliveredBytes += int64(s.receiveOffset)
+		if s.getEntry(s.received).UploadPiece == NoPiece {
+			s.receivedDonationBytes += int64(s.receiveOffset)
+		}
 		s.receiveOffset = 0
-		s.acknowledgeReceipt(s.acknowledged)
+		s.skipEmptyTransfers()
 	}
 }

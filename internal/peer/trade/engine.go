@@ -64,7 +64,7 @@ type Conn interface {
 	Receive() (wire.Message, error)
 	// Establish reports that the handshake succeeded. The connection may then
 	// use post, which never blocks, to send messages of other protocols, until
-	// the session calls detach.
+	// the session calls detach. It is not called for an uneven swap.
 	Establish(info SwarmInfo, post func(wire.Message)) (detach func())
 	// SetExpedited gives the connection more than an equal share of a busy uplink.
 	SetExpedited(expedited bool)
@@ -133,16 +133,18 @@ func (s *swarmState) getBuffer() *[]byte {
 	return new(make([]byte, s.info.PieceSize))
 }
 
-// Totals counts an engine's payload since it was created.
+// Totals counts an engine's payload since it was created, and the donations in its ledger.
 type Totals struct {
 	SentBytes     int64
 	ReceivedBytes int64
+	Donations
 }
 
 // NewEngine returns an Engine without swarms.
 func NewEngine(config Config) *Engine {
 	return &Engine{
 		config:         config,
+		totals:         Totals{Donations: sumDonations(config.Ledger)},
 		wake:           wait.NewSignal(),
 		swarmAdded:     wait.NewSignal(),
 		roundEnded:     wait.NewSignal(),

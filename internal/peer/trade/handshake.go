@@ -53,6 +53,7 @@ func (s *session) answerHandshake() error {
 	if err != nil {
 		return err
 	}
+	s.isUneven = remote.IsUneven
 	var own *wire.Handshake
 	err = s.updateState(func() error {
 		swarm, err := s.engine.findSwarmLocked(remote.Content)
@@ -101,20 +102,19 @@ func (s *session) prepareHandshakeLocked(swarm *swarmState) (*wire.Handshake, er
 	ledger := s.engine.config.Ledger
 	return &wire.Handshake{
 		Content: swarm.info.Content, Account: ledger.Get(s.member), History: ledger.History(),
-		IsUnverified: s.engine.isLedgerUnverifiedLocked(time.Now()),
+		IsUnverified: s.engine.isLedgerUnverifiedLocked(time.Now()), IsUneven: s.isUneven,
 	}, nil
 }
 
-// sendHandshake syncs the ledger first, because the partner may act on the record in remote.Account.
-func (s *session) sendHandshake(remote *wire.Handshake) error {
-	record := remote.Account
-	if len(record) > 0 {
+// sendHandshake syncs the ledger first, because the partner may act on the record in own.Account.
+func (s *session) sendHandshake(own *wire.Handshake) error {
+	if len(own.Account) > 0 {
 		if err := s.engine.config.Ledger.Sync(); err != nil {
 			return err
 		}
 	}
-	remote.UploadRate = uint64(s.engine.config.Network.UploadRate())
-	return s.conn.Send(remote)
+	own.UploadRate = uint64(s.engine.config.Network.UploadRate())
+	return s.conn.Send(own)
 }
 
 func (s *session) receiveHandshake() (*wire.Handshake, error) {
@@ -170,8 +170,12 @@ func (s *session) openSwapsLocked(own, remote *wire.Handshake) error {
 	}
 	now := time.Now()
 	s.lastProgress, s.stats.Member, s.stats.UploadRate = now, s.member, float64(remote.UploadRate)
-	if !s.swarm.isDraining {
+	switch policy, hasUnevenPolicy := s.swarm.Swarm.(UnevenPolicy); {
+	case s.swarm.isDraining:
+	case !s.isUneven:
 		s.partner = s.swarm.AddPartner(now, &s.stats)
+	case hasUnevenPolicy && swaps.CanDonate():
+		s.partner = policy.AddUnevenPartner(now, &s.stats)
 	}
 	if s.partner == nil && swaps.Settled() {
 		return fmt.Errorf("%w: no free slot", errRefused)
@@ -209,7 +213,7 @@ func (s *session) reconcileAccountsLocked(local, remote *wire.Handshake) (*swap.
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", swap.ErrProtocol, err)
 	}
-	s.lossCount = local.History.LossCount
+	s.lossCount, s.countedDonations = local.History.LossCount, getDonations(&own)
 	// Without VerifyTag, a member could invent a position for each of its partners. All of
 	// them would record a loss, and then refuse each other with swap.ErrHistoryLost.
 	if position, tag := stated.PartnerPosition(); local.History.Lacks(position) && s.engine.config.Ledger.VerifyTag(position, tag) {

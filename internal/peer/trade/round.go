@@ -110,8 +110,14 @@ func (s *session) runRoundLocked(now time.Time) {
 	if s.partner != nil && (s.swarm.isDraining || s.partner.ShouldDrain(now)) {
 		s.startDrainLocked()
 	}
-	// If the piece of a resumed upload turns out to be lost, new swaps would enlarge the write-off.
-	if s.partner != nil && (!s.mayHaveLostPieces || !s.swaps.Resending()) {
+	switch {
+	case s.partner == nil:
+	case s.mayHaveLostPieces && s.swaps.Resending(): // If a piece turns out to be lost, new swaps would enlarge the write-off.
+	case s.isUneven && s.stats.IsInbound:
+		s.answerUnevenSwapLocked(now)
+	case s.isUneven:
+		s.offerUnevenSwapLocked(now)
+	default:
 		s.requestPiecesLocked(now)
 	}
 	s.swaps.RejectOffers()
@@ -148,16 +154,24 @@ func (s *session) requestPiecesLocked(now time.Time) {
 		if !ok {
 			return
 		}
-		s.reserved = append(s.reserved, piece)
-		info := s.swarm.info
-		agreement, agreed := s.swaps.RequestPiece(swap.Swap{Content: info.Content, PieceSize: info.PieceSize, DownloadPiece: piece})
-		s.updateStatsLocked()
-		s.tracePiece(trace.SwapRequested, swap.Position{Agreement: agreement}, piece, 0)
-		if agreed {
-			s.traceAgreement(agreement)
-		} else if s.proposedAt.IsZero() {
+		s.recordRequestLocked(s.swaps.RequestPiece(s.buildProposal(piece)))
+		if !isAnswer && s.proposedAt.IsZero() {
 			s.proposedAt = now
 		}
+	}
+}
+
+func (s *session) buildProposal(piece wire.PieceID) swap.Swap {
+	return swap.Swap{Content: s.swarm.info.Content, PieceSize: s.swarm.info.PieceSize, DownloadPiece: piece}
+}
+
+// recordRequestLocked takes over the reservation of the requested piece.
+func (s *session) recordRequestLocked(requested swap.Agreement, isAgreed bool) {
+	s.reserved = append(s.reserved, requested.DownloadPiece)
+	s.updateStatsLocked()
+	s.tracePiece(trace.SwapRequested, swap.Position{Agreement: requested}, requested.DownloadPiece, 0)
+	if isAgreed {
+		s.traceAgreement(requested)
 	}
 }
 

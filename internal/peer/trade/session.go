@@ -37,6 +37,10 @@ type session struct {
 	stopped  chan struct{} // closed when cause is set
 	finished chan struct{} // closed when run returns
 
+	// These are set before the session is registered.
+	isUneven    bool  // the session is for one uneven swap
+	donationCap int64 // in bytes
+
 	// Guarded by engine.mutex.
 	swarm             *swarmState
 	swaps             *swap.Session  // nil until the handshake succeeds
@@ -44,6 +48,7 @@ type session struct {
 	stats             PartnerStats   // the handshake sets the first three fields, which then never change
 	lossCount         uint32         // the ledger's losses that the handshake allowed for
 	reserved          []wire.PieceID // reservations in swarm that this session owns
+	countedDonations  Donations      // the pair's part of Engine.totals
 	outbox            []wire.Message
 	closeSent         bool
 	mayHaveLostPieces bool // a resumed transfer is of a volatile swarm or of another content
@@ -75,9 +80,11 @@ func (s *session) run(ctx context.Context, handshake func() error) {
 		timer := time.AfterFunc(handshakeTimeout, func() { s.stop(context.DeadlineExceeded) })
 		err := handshake()
 		timer.Stop()
-		if err == nil {
+		if err == nil && !s.isUneven {
 			detach := s.conn.Establish(s.swarm.info, s.postMessage)
 			defer detach()
+		}
+		if err == nil {
 			group.Go(func() { s.stop((&sender{session: s}).run()) })
 			err = (&receiver{session: s}).run()
 		}
@@ -129,6 +136,7 @@ func (s *session) stopLocked(cause error) {
 		return
 	}
 	s.startDrainLocked()
+	s.countDonationsLocked()
 	for _, piece := range s.reserved {
 		s.swarm.Release(piece)
 	}

@@ -15,7 +15,7 @@ var ErrPieceLost = errors.New("the piece is permanently lost")
 // Swarm is one content that the engine trades: a version of the pack or a
 // live stream.
 type Swarm interface {
-	// SwarmInfo returns values that never change for this swarm.
+	// Info returns values that never change for this swarm.
 	Info() SwarmInfo
 	Storage
 	Policy
@@ -68,7 +68,7 @@ type BlockVerifier interface {
 // it calls their methods and the submitted events one at a time, so they need no lock. A
 // method must not block, and may call no engine method but Wake, Submit and IsOverloaded.
 type Policy interface {
-	// RoundConfig is called at the start of every round.
+	// PlanRound is called at the start of every round.
 	PlanRound(now time.Time) RoundConfig
 	// AddPartner admits a member for new swaps, or returns nil to refuse it.
 	AddPartner(now time.Time, stats *PartnerStats) Partner

@@ -30,7 +30,7 @@ const (
 func init() {
 	register[Handshake](8 << 10)
 	register[Holdings](maxHoldingsBytes)
-	register[Request](3 * binary.MaxVarintLen64)
+	register[Request](3*binary.MaxVarintLen64 + 1)
 	register[Reject](binary.MaxVarintLen64)
 	register[Block](3*binary.MaxVarintLen64 + maxProofBytes + BlockSize)
 	register[Confirm](binary.MaxVarintLen64)
@@ -50,6 +50,8 @@ type Handshake struct {
 	History LedgerHistory `cbor:"4,keyasint"`
 	// IsUnverified is true while the sender cannot exclude a rollback of that ledger.
 	IsUnverified bool `cbor:"5,keyasint,omitempty"`
+	// IsUneven asks for a session of one uneven swap, whose donor is the initiator.
+	IsUneven bool `cbor:"6,keyasint,omitempty"`
 }
 
 // Type implements Message.
@@ -76,19 +78,26 @@ type Request struct {
 	// Received is the last swap whose piece the sender's ledger durably records
 	// as received.
 	Received uint64
+	// IsUneven also requests the next two numbers, in which the sender takes no piece.
+	IsUneven bool
 }
 
 // Type implements Message.
 func (*Request) Type() Type { return typeRequest }
 
 func (m *Request) appendPayload(buffer []byte) []byte {
-	return AppendUvarints(buffer, m.Sequence, uint64(m.Piece), m.Received)
+	buffer = AppendUvarints(buffer, m.Sequence, uint64(m.Piece), m.Received)
+	if m.IsUneven {
+		return append(buffer, 1)
+	}
+	return buffer
 }
 
 func (m *Request) parsePayload(payload *Cursor) {
 	m.Sequence = payload.ReadUvarint(math.MaxUint64)
 	m.Piece = PieceID(payload.ReadUvarint(math.MaxUint64))
 	m.Received = payload.ReadUvarint(math.MaxUint64)
+	m.IsUneven = payload.Len() > 0 && payload.ReadUvarint(1) == 1
 }
 
 // Reject refuses the partner's Request for Sequence and every later one.

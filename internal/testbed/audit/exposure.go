@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"cmp"
+	"maps"
 	"time"
 
 	"pollen/internal/platform/trace"
@@ -18,7 +20,9 @@ type exposure struct {
 	unpaid         map[uint64]swapOffsets
 	lastPaid       uint64
 	deliveredBytes int
-	payments       []payment // until the last disk fault
+	// extraBytes is the part of deliveredBytes for which nothing was to be sent.
+	extraBytes int
+	payments   []payment // until the last disk fault
 }
 
 // payment is a change of exposure.lastPaid.
@@ -36,11 +40,13 @@ func (h *history) applyExposureEvent(event trace.Event) {
 		return
 	}
 	account, end := h.getExposure(event), int(event.Offset+event.Length)
+	// An extra piece is paid for together with the first piece of its swap.
+	paidSequence := cmp.Or(h.donor.mutualSequences[swapKey{event.Content, event.Sequence, event.Partner}], event.Sequence)
 	switch {
-	case event.Sequence <= account.lastPaid: // A crash has made the pair repeat a paid swap.
+	case paidSequence <= account.lastPaid: // This includes a swap that a crash has made the pair repeat.
 	case event.Kind == trace.BlockSent:
 		account.advanceSwap(event.Sequence, swapOffsets{sent: end})
-		if actual, limit := account.sumUnpaidBytes(), strangerExposureBytes+account.deliveredBytes/exposureDivisor; actual > limit {
+		if actual, limit := account.sumUnpaidBytes()-account.extraBytes, strangerExposureBytes+account.deliveredBytes/exposureDivisor; actual > limit {
 			h.addViolation(Exposure, "sent member %d %d bytes more than it received, in swap %d; the limit is %d",
 				event.Partner, actual, event.Sequence, limit)
 		}
@@ -48,8 +54,13 @@ func (h *history) applyExposureEvent(event trace.Event) {
 		account.advanceSwap(event.Sequence, swapOffsets{received: end})
 	default:
 		account.deliveredBytes += account.unpaid[event.Sequence].received
+		if h.transfers[transferKey{pieceKey{event.Content, noPiece}, event.Sequence, event.Partner}].flags&transferAgreed != 0 {
+			account.extraBytes += account.unpaid[event.Sequence].received
+		}
 		account.lastPaid = event.Sequence
-		delete(account.unpaid, event.Sequence)
+		maps.DeleteFunc(account.unpaid, func(sequence uint64, _ swapOffsets) bool {
+			return sequence == event.Sequence || h.donor.mutualSequences[swapKey{event.Content, sequence, event.Partner}] == event.Sequence
+		})
 		if h.hasLaterDiskFault() {
 			account.payments = append(account.payments, payment{h.now, event.Sequence})
 		}

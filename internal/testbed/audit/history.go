@@ -34,6 +34,7 @@ type history struct {
 	balances  map[identity.MemberID]int // pieces given minus pieces received, across all disk faults
 	excesses  []excess
 	exposures map[identity.MemberID]*exposure
+	donor     donorState
 
 	playback       playback
 	playedSegments map[uint64]bool
@@ -62,6 +63,7 @@ func newHistory(run *Run, member Member) *history {
 		exposures:            map[identity.MemberID]*exposure{},
 		undetectedAgreements: map[identity.MemberID][]time.Time{},
 		swapTimes:            map[identity.MemberID][]time.Time{},
+		donor:                newDonorState(),
 		playedSegments:       map[uint64]bool{},
 	}
 }
@@ -75,6 +77,7 @@ func (h *history) replayTrace(traceDirectory string) error {
 		h.result.AddViolation(MissingEvidence, "member %d ran, but %s has no trace", h.member.ID, traceDirectory)
 	}
 	h.checkOutput()
+	h.checkDonorCap()
 	h.checkLastOutcome()
 	h.checkFetchedSegments()
 	return nil
@@ -87,6 +90,7 @@ func (h *history) applyEvent(event trace.Event) {
 	h.applyPieceEvent(event)
 	h.applyRollbackEvent(event)
 	h.recordSwapTime(event)
+	h.applyUnevenEvent(event)
 	h.applySwapEvent(event)
 	h.applyExposureEvent(event)
 	h.applyLiveEvent(event)

@@ -1,6 +1,10 @@
 package audit
 
-import "fmt"
+import (
+	"fmt"
+
+	"pollen/internal/protocol/identity"
+)
 
 // Rule names a promise, or another condition that every run must meet.
 type Rule string
@@ -14,6 +18,7 @@ const (
 	Completion Rule = "completion"
 	TradeRule  Rule = "trade_rule"
 	Exposure   Rule = "exposure"
+	DonorCap   Rule = "donor_cap"
 	// MissingEvidence means that a check had nothing to examine.
 	MissingEvidence Rule = "missing_evidence"
 )
@@ -51,6 +56,10 @@ type Result struct {
 	MaxPairImbalance int `json:"max_pair_imbalance"`
 	// ResidualExcessCount is the number of transfers above the pair bound that the promise excludes.
 	ResidualExcessCount int `json:"residual_excesses"`
+	// ExtraPieceCounts has the extra pieces that honest donors gave, by recipient.
+	ExtraPieceCounts map[identity.MemberID]int `json:"extra_pieces,omitempty"`
+	// MaxDonorShare is the most that one donor gave as extra pieces, divided by the size of the pack.
+	MaxDonorShare float64 `json:"max_donor_share"`
 	// MaxBudgetShare is the highest egress in any window divided by its budget.
 	MaxBudgetShare float64 `json:"max_budget_share"`
 
@@ -70,6 +79,9 @@ func (r *Result) Merge(other Result) {
 	for kind, count := range other.EvidenceCounts {
 		r.CountEvidence(kind, count)
 	}
+	for recipient, pieceCount := range other.ExtraPieceCounts {
+		r.addExtraPieces(recipient, pieceCount)
+	}
 	r.Live.mergeSegments(other.Live)
 	r.ReportedCompletions.Merge(other.ReportedCompletions)
 	r.TracedCompletions.Merge(other.TracedCompletions)
@@ -82,6 +94,7 @@ func (r *Result) Merge(other Result) {
 	r.CompleteCount += other.CompleteCount
 	r.RequireCompletion = r.RequireCompletion || other.RequireCompletion
 	r.MaxPairImbalance = max(r.MaxPairImbalance, other.MaxPairImbalance)
+	r.MaxDonorShare = max(r.MaxDonorShare, other.MaxDonorShare)
 	r.MaxBudgetShare = max(r.MaxBudgetShare, other.MaxBudgetShare)
 }
 

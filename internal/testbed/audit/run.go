@@ -26,6 +26,8 @@ type Run struct {
 	// RequireCompletion says that the scenario is within the conditions of the
 	// completion promise, so that under 90% by Deadline is a violation.
 	RequireCompletion bool `json:"require_completion"`
+	// UnevenSwapsPercent is the highest cap on a donor's extra pieces that the operator signed.
+	UnevenSwapsPercent int `json:"uneven_swaps_percent,omitempty"`
 	// Files is the source of the pack's last version.
 	Files []File `json:"files"`
 	// Members are the members on this machine.

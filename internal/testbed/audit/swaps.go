@@ -71,10 +71,10 @@ func (h *history) agreeSwap(given transferKey, takenPiece uint64) {
 	if !h.markTransfer(given, transferAgreed) {
 		return
 	}
-	if !h.canGive(given.pieceKey) && !h.wasHeldWhenAnswered(given.pieceKey) {
+	if given.piece != noPiece && !h.canGive(given.pieceKey) && !h.wasHeldWhenAnswered(given.pieceKey) {
 		h.addSwapViolation(TradeRule, given, "agreed to give while not held")
 	}
-	if h.transfers[taken].flags&transferRequested == 0 {
+	if taken.piece != noPiece && h.transfers[taken].flags&transferRequested == 0 {
 		h.addSwapViolation(TradeRule, taken, "agreed to take without a request")
 	}
 }
@@ -97,6 +97,7 @@ func (h *history) wasHeldWhenAnswered(key pieceKey) bool {
 func (h *history) givePiece(key transferKey) {
 	h.result.GivenCount++
 	h.raiseBalance(key)
+	h.countExtraPiece(key)
 	if !h.canGive(key.pieceKey) {
 		h.addSwapViolation(Integrity, key, "sent while not held")
 	}

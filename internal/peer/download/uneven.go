@@ -1,0 +1,91 @@
+package download
+
+import (
+	"time"
+
+	"pollen/internal/peer/trade"
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/wire"
+)
+
+const (
+	// maxUnevenPartnerCount bounds the sessions that are negotiating an uneven swap.
+	maxUnevenPartnerCount = 16
+	// offerSampleSize is the number of pieces that a recipient announces. Its whole
+	// bitmap would add up to a tenth to the upload that it is short of.
+	offerSampleSize = 32
+)
+
+// unevenPartner is the swarm's record of a session for one uneven swap. It is not
+// in swarm.partners or swarm.partnerSet, so it takes no slot and gets one announcement.
+type unevenPartner struct {
+	partner
+	deadline  time.Time
+	pickCount int
+}
+
+// AddUnevenPartner implements trade.UnevenPolicy.
+func (s *swarm) AddUnevenPartner(now time.Time, stats *trade.PartnerStats) trade.Partner {
+	if !s.isTrading() || s.storeStatus.IsImporting || s.unevenPartnerCount >= maxUnevenPartnerCount {
+		return nil
+	}
+	s.unevenPartnerCount++
+	p := &unevenPartner{partner: partner{swarm: s, stats: stats}, deadline: now.Add(s.partnerSet.Timers().Stall)}
+	if !stats.IsInbound {
+		p.announcement = newSnapshot(s.picker.Held())
+	}
+	return p
+}
+
+// Announce implements trade.Partner.
+func (p *unevenPartner) Announce() (data []byte) {
+	data, p.announcement = p.announcement.data, announcement{}
+	return data
+}
+
+// ApplyAnnouncement implements trade.Partner. A recipient answers the first with pieces that the donor lacks.
+func (p *unevenPartner) ApplyAnnouncement(data []byte) error {
+	isFirst := p.holdings == nil
+	err := p.partner.ApplyAnnouncement(data)
+	if err == nil && isFirst && p.stats.IsInbound {
+		p.announcement = newSnapshot(p.sampleNeededPieces())
+	}
+	return err
+}
+
+// sampleNeededPieces returns the first offerSampleSize held pieces that the partner lacks, from a random index on.
+func (p *unevenPartner) sampleNeededPieces() *bitmap.Bitmap {
+	held := p.swarm.picker.Held()
+	sample, piece := bitmap.New(held.Len()), p.swarm.config.Random.IntN(held.Len())
+	for sample.Count() < min(offerSampleSize, p.holdings.NeededCount()) {
+		if piece = held.FindNext(piece); !p.holdings.Has(piece) {
+			sample.Set(piece)
+		}
+	}
+	return sample
+}
+
+// Pick implements trade.Partner.
+func (p *unevenPartner) Pick(time.Time, bool) (wire.PieceID, bool) {
+	if p.holdings == nil || p.swarm.store.IsBacklogFull() {
+		return 0, false
+	}
+	piece, ok := p.swarm.picker.Pick(p.holdings)
+	if p.pickCount++; ok && p.pickCount > 1 {
+		p.swarm.grantedPieces[piece] = true
+	}
+	return wire.PieceID(piece), ok
+}
+
+// ShouldDrain implements trade.Partner.
+func (p *unevenPartner) ShouldDrain(now time.Time) bool {
+	return !p.swarm.isTrading() || p.pickCount > 0 || now.After(p.deadline)
+}
+
+// Remove implements trade.Partner.
+func (p *unevenPartner) Remove() {
+	p.swarm.unevenPartnerCount--
+	if p.holdings != nil {
+		p.swarm.picker.RemovePartner(p.holdings)
+	}
+}

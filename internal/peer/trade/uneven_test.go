@@ -1,0 +1,101 @@
+package trade
+
+import (
+	"testing"
+	"time"
+
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+)
+
+// extraBytes is what a donor gives beyond one for one in an uneven swap.
+const extraBytes = 2 * testPieceSize
+
+func (m *memorySwarm) AddUnevenPartner(now time.Time, stats *PartnerStats) Partner {
+	return m.AddPartner(now, stats)
+}
+
+func (n *testNode) donateTo(recipient *testNode, capBytes int64) {
+	conn := recipient.acceptConn(n.member)
+	n.goroutines.Go(func() { _ = n.Donate(n.ctx, conn, packInfo.Content, capBytes) })
+}
+
+func TestPairMakesOneUnevenSwapAndThenTradesOneForOne(t *testing.T) {
+	runPair(t, 30, func(t *testing.T, donor, recipient *testNode) {
+		for range 2 {
+			donor.donateTo(recipient, 10*extraBytes)
+			time.Sleep(time.Minute)
+			recipient.donateTo(donor, 10*extraBytes)
+			time.Sleep(time.Minute)
+			expectEqual(t, "pieces of the donor", len(donor.pack.listHeld()), 101)
+			expectEqual(t, "pieces of the recipient", len(recipient.pack.listHeld()), 33)
+			expectEqual(t, "sessions", donor.countSessions()+recipient.countSessions(), 0)
+			expectEqual(t, "donor's totals", donor.Totals().Donations, Donations{DonatedBytes: extraBytes})
+			expectEqual(t, "recipient's totals", recipient.Totals().Donations, Donations{DonationReceivedBytes: extraBytes})
+			expectEqual(t, "CanDonate", donor.CanDonate(recipient.member, packInfo.Content, 10*extraBytes), false)
+			donor.restartAfter(func() {})
+			recipient.restartAfter(func() {})
+		}
+		donor.connectTo(recipient, packInfo.Content)
+		time.Sleep(time.Minute)
+		expectEqual(t, "final pieces of the donor", len(donor.pack.listHeld()), 130)
+		expectEqual(t, "final pieces of the recipient", len(recipient.pack.listHeld()), 62)
+	})
+}
+
+func TestCapHoldsAcrossConcurrentSessionsAndRestarts(t *testing.T) {
+	runPair(t, 0, func(t *testing.T, donor, _ *testNode) {
+		const capBytes = 3*extraBytes + testPieceSize
+		for batch := range identity.MemberID(2) {
+			for index := range identity.MemberID(5) {
+				member := 100 + 5*batch + index
+				donor.donateTo(startNode(t, member, newMemorySwarm(packInfo, int(member), 1)), capBytes)
+			}
+			time.Sleep(time.Minute)
+			expectEqual(t, "pieces of the donor", len(donor.pack.listHeld()), 103)
+			donor.restartAfter(func() {})
+		}
+	})
+}
+
+func TestDonorThatMayHaveLostRecordsHasNoRoom(t *testing.T) {
+	runPair(t, 1, func(t *testing.T, unverified, wiped *testNode) {
+		unverified.isUnverified = true
+		wiped.ledger.CheckExistence()
+		expectEqual(t, "room", unverified.DonationRoom(extraBytes)+wiped.DonationRoom(extraBytes), 0)
+	})
+}
+
+func TestRejectedUnevenSwapUsesNoRoomAndReservesNothing(t *testing.T) {
+	runPair(t, 2, func(t *testing.T, recipient, donor *testNode) {
+		donor.donateTo(recipient, extraBytes)
+		time.Sleep(time.Minute)
+		expectEqual(t, "bytes sent", donor.Totals().SentBytes+recipient.Totals().SentBytes, 0)
+		expectEqual(t, "reservations", donor.pack.countReserved()+recipient.pack.countReserved(), 0)
+		expectEqual(t, "CanDonate", donor.CanDonate(recipient.member, packInfo.Content, extraBytes), true)
+	})
+}
+
+func TestRecipientThatSendsNothingGetsOneBlock(t *testing.T) {
+	runPair(t, 30, func(t *testing.T, donor, recipient *testNode) {
+		recipient.intercept = func(*wire.Block) bool { return false }
+		donor.donateTo(recipient, extraBytes)
+		time.Sleep(time.Minute)
+		expectEqual(t, "bytes sent", donor.Totals().SentBytes, wire.BlockSize)
+	})
+}
+
+func TestUnevenSwapIsWholeOrAbsentAfterALossOfPowerAtAnyTime(t *testing.T) {
+	for step := range time.Duration(60) {
+		runPair(t, 1, func(t *testing.T, donor, recipient *testNode) {
+			donor.donateTo(recipient, extraBytes)
+			time.Sleep(step * testSendDelay / 2)
+			donor.restartAfter(func() { recipient.restartAfter(func() {}) })
+			recipient.connectTo(donor, packInfo.Content)
+			time.Sleep(time.Minute)
+			donor.crash()
+			expectEqual(t, "pieces of the donor", len(donor.pack.listHeld()), 101)
+			expectEqual(t, "pieces of the recipient", len(recipient.pack.listHeld()), 2+2*int(donor.Totals().DonatedBytes/extraBytes))
+		})
+	}
+}
