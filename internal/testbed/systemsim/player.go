@@ -15,7 +15,6 @@ import (
 
 	"pollen/internal/live/hls"
 	"pollen/internal/live/viewer"
-	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
 	"pollen/internal/testbed/audit"
 )
@@ -162,19 +161,7 @@ func (s *swarm) checkPlayers() Playback {
 	if s.feed == nil {
 		return Playback{}
 	}
-	deadlines := map[uint64]time.Time{}
-	err := trace.ReadDirectory(s.feed.traceDirectory, func(event trace.Event) {
-		if event.Kind != trace.ChunkPublished {
-			return
-		}
-		if !deadlines[event.Sequence].IsZero() {
-			s.evidence.addViolation(audit.LiveOrder, "the feed published segment %d twice", event.Sequence)
-		}
-		deadlines[event.Sequence] = time.Unix(0, event.Time).Add(s.plan.Stream.Deadline)
-	})
-	if err != nil {
-		s.evidence.addViolation(audit.MissingEvidence, "read the feed's trace: %v", err)
-	}
+	deadlines := s.checkPublications()
 	for _, m := range s.members {
 		status := m.player.readStatus()
 		m.player.checkListings(deadlines, status)
