@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"pollen/internal/platform/parallel"
@@ -33,8 +34,8 @@ type BuildOptions struct {
 	Exclude []string
 	// SettleTime is how long every file must have been unmodified. Build waits for the rest of it.
 	SettleTime time.Duration
-	// OnProgress, if not nil, is called concurrently after each piece with its
-	// size and the total number of bytes to hash.
+	// OnProgress, if not nil, is called concurrently with the bytes just hashed and
+	// the total size of the files.
 	OnProgress func(byteCount int, totalSize int64)
 	// Review, if not nil, is called after hashing. Its error fails the build.
 	Review func(*Report) error
@@ -46,6 +47,16 @@ func (o BuildOptions) getPreviousHeader() Header {
 		return o.Previous.header
 	}
 	return *cmp.Or(o.PreviousHeader, &Header{})
+}
+
+// newProgressReporter halves the counts, since each byte is hashed for a Digest and in a piece.
+func (o BuildOptions) newProgressReporter(totalSize int64) func(byteCount int) {
+	var hashedSize atomic.Int64
+	return func(byteCount int) {
+		if end := hashedSize.Add(int64(byteCount)); o.OnProgress != nil {
+			o.OnProgress(int(end/2-(end-int64(byteCount))/2), totalSize)
+		}
+	}
 }
 
 // Build checks and hashes directory on all cores. Unacceptable paths are
@@ -82,6 +93,10 @@ func hashFiles(ctx context.Context, directory string, table *Table, options Buil
 	if err := validateSizes(table.sumSizes(), pieceSize); err != nil {
 		return nil, err
 	}
+	reportProgress := options.newProgressReporter(table.sumSizes())
+	if err := table.computeDigests(ctx, directory, reportProgress); err != nil {
+		return nil, err
+	}
 	// The stream of data holds only the files.
 	data := &Source{directory: directory, table: table, header: Header{
 		Version:   cmp.Or(options.Version, previous.Version+1),
@@ -98,8 +113,8 @@ func hashFiles(ctx context.Context, directory string, table *Table, options Buil
 			return err
 		}
 		hashes[index] = merkle.HashPiece(piece)
-		if options.OnProgress != nil {
-			options.OnProgress(len(piece), data.header.TotalSize)
+		for extent := range table.Extents(data.header, index) {
+			reportProgress(extent.Length)
 		}
 		return nil
 	})
@@ -107,10 +122,10 @@ func hashFiles(ctx context.Context, directory string, table *Table, options Buil
 		return nil, err
 	}
 	source, err := data.prependTable(hashes)
-	if err == nil && source.header.Root == previous.Root {
-		source.header.Version, source.header.Published = previous.Version, previous.Published
+	if err != nil {
+		return nil, err
 	}
-	return source, err
+	return source.keepVersion(previous)
 }
 
 // visitPieces calls visit for every piece, on all cores, with a buffer of one piece.

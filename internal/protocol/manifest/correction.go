@@ -11,19 +11,22 @@ import (
 const minAlignedRunPieces = 8
 
 // MatchFiles returns, for each file of t, the index of the file in previous
-// that probably holds the same bytes, or -1: the file with the same path or,
-// for a new path, a removed file of the same size, preferably of the same name.
+// that probably holds the same bytes, or -1: a file with the same digest, or else
+// the same path, or else the same size. Equal paths, and then names, are preferred.
 // No index occurs twice. A match is only a hint; piece hashes decide what is kept.
 func (t *Table) MatchFiles(previous *Table) []int {
 	matches, isMatched := slices.Repeat([]int{-1}, len(t.Files)), make([]bool, len(previous.Files))
 	for _, getKey := range []func(File) File{
+		func(file File) File { return file.getContentKey(file.Path) },
+		func(file File) File { return file.getContentKey(path.Base(file.Path)) },
+		func(file File) File { return file.getContentKey("") },
 		func(file File) File { return File{Path: file.Path} },
 		func(file File) File { return File{Path: path.Base(file.Path), Size: file.Size} },
-		func(file File) File { return File{Size: file.Size} },
+		func(file File) File { return File{Path: ".", Size: file.Size} },
 	} {
 		candidates := make(map[File][]int)
 		for index, file := range previous.Files {
-			if key := getKey(file); !isMatched[index] {
+			if key := getKey(file); !isMatched[index] && key != (File{}) {
 				candidates[key] = append(candidates[key], index)
 			}
 		}
@@ -35,6 +38,14 @@ func (t *Table) MatchFiles(previous *Table) []int {
 		}
 	}
 	return matches
+}
+
+// getContentKey returns the zero value, which matches nothing, if the digest is unknown.
+func (f File) getContentKey(name string) File {
+	if f.Digest == 0 {
+		return File{}
+	}
+	return File{Path: name, Size: f.Size, Digest: f.Digest}
 }
 
 // rankedVersion is a published version in relation to a new table.

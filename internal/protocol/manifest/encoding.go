@@ -9,7 +9,9 @@ import (
 )
 
 const (
-	tableFormatVersion = 1
+	tableFormatVersion = 2
+	// tableFormatWithoutDigests is also read.
+	tableFormatWithoutDigests = 1
 	// maxTotalPathSize bounds the memory that prefix compression can expand to.
 	maxTotalPathSize = 128 << 20
 )
@@ -18,6 +20,10 @@ const (
 // the first data piece, because that piece's position depends on the result.
 func encodeTable(files []File, directories []string, dataHashes []merkle.Hash) []byte {
 	encoded := []byte{tableFormatVersion}
+	hasDigests := slices.ContainsFunc(files, func(file File) bool { return file.Digest != 0 })
+	if !hasDigests {
+		encoded[0] = tableFormatWithoutDigests
+	}
 	var previous File
 	for _, file := range files {
 		encoded = appendPath(encoded, previous.Path, file.Path)
@@ -27,6 +33,9 @@ func encodeTable(files []File, directories []string, dataHashes []merkle.Hash) [
 			attributes |= 1
 		}
 		encoded = binary.AppendUvarint(encoded, attributes)
+		if hasDigests {
+			encoded = binary.LittleEndian.AppendUint64(encoded, uint64(file.Digest))
+		}
 		previous = file
 	}
 	encoded = binary.AppendUvarint(encoded, uint64(len(directories)))
@@ -63,12 +72,12 @@ func DecodeTable(header Header, stream []byte) (*Table, error) {
 	if int64(len(stream)) < header.TableSize {
 		return nil, fmt.Errorf("file table has %d bytes, expected %d", len(stream), header.TableSize)
 	}
-	if stream[0] != tableFormatVersion {
+	if stream[0] != tableFormatVersion && stream[0] != tableFormatWithoutDigests {
 		return nil, fmt.Errorf("file table has format version %d, expected %d; update Pollen", stream[0], tableFormatVersion)
 	}
 	table := &Table{encoded: stream[:header.TableSize]}
 	decoder := tableDecoder{remaining: table.encoded[1:]}
-	table.Files = decoder.readFiles(header)
+	table.Files = decoder.readFiles(header, stream[0] == tableFormatVersion)
 	table.Directories = decoder.readDirectories(MaxFileCount - header.FileCount)
 	table.dataHashes = decoder.readHashes(header)
 	if decoder.err == nil {
@@ -94,7 +103,7 @@ func (d *tableDecoder) setError(format string, arguments ...any) {
 	}
 }
 
-func (d *tableDecoder) readFiles(header Header) []File {
+func (d *tableDecoder) readFiles(header Header, hasDigests bool) []File {
 	const minEntrySize = 5
 	files := make([]File, 0, min(header.FileCount, len(d.remaining)/minEntrySize))
 	previous := File{Offset: header.DataOffset()}
@@ -102,12 +111,25 @@ func (d *tableDecoder) readFiles(header Header) []File {
 		file := File{Path: d.readPath(previous.Path), Size: d.readInteger("file size", header.TotalSize)}
 		attributes := d.readInteger("file attributes", 2*int64(header.PieceSize)-1)
 		file.Offset, file.Executable = previous.End()+attributes>>1, attributes&1 == 1
+		if hasDigests {
+			file.Digest = d.readDigest()
+		}
 		files, previous = append(files, file), file
 	}
 	if previous.End() != header.TotalSize {
 		d.setError("files end at offset %d, expected %d", previous.End(), header.TotalSize)
 	}
 	return files
+}
+
+func (d *tableDecoder) readDigest() Digest {
+	if len(d.remaining) < digestSize {
+		d.setError("file digest has %d bytes, expected %d", len(d.remaining), digestSize)
+		return 0
+	}
+	digest := binary.LittleEndian.Uint64(d.remaining)
+	d.remaining = d.remaining[digestSize:]
+	return Digest(digest)
 }
 
 func (d *tableDecoder) readDirectories(limit int) []string {

@@ -16,6 +16,7 @@ type File struct {
 	Size       int64
 	Offset     int64 // of its first byte in the stream
 	Executable bool
+	Digest     Digest
 }
 
 // End returns the stream offset after the file's last byte.

@@ -1,0 +1,98 @@
+package manifest
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"path/filepath"
+	"runtime"
+	"slices"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/parallel"
+	"pollen/internal/protocol/merkle"
+)
+
+const (
+	digestSize      = 8
+	digestChunkSize = 1 << 20
+)
+
+// Digest identifies a file's contents across versions, which piece hashes cannot, since they
+// depend on its offset and its neighbours. It is the start of the SHA-256 of the SHA-256 of
+// each chunk, with the lowest bit set, or zero if unknown. It authenticates nothing.
+type Digest uint64
+
+// HasSameDigest reports whether the digests show that both files have the same contents.
+func (f File) HasSameDigest(other File) bool {
+	return f.Digest != 0 && f.Digest == other.Digest && f.Size == other.Size
+}
+
+// Differs reports whether the sizes or the digests show that the contents differ.
+func (f File) Differs(other File) bool {
+	return f.Size != other.Size || f.Digest != 0 && other.Digest != 0 && f.Digest != other.Digest
+}
+
+// computeDigests reads the files in directory on all cores. It calls onProgress concurrently.
+func (t *Table) computeDigests(ctx context.Context, directory string, onProgress func(byteCount int)) error {
+	var chunks []Extent
+	hashes := make([][]byte, len(t.Files))
+	for index, file := range t.Files {
+		hashes[index] = make([]byte, countPieces(file.Size, digestChunkSize)*sha256.Size)
+		for offset := int64(0); offset < file.Size; offset += digestChunkSize {
+			chunks = append(chunks, Extent{FileIndex: index, FileOffset: offset, Length: int(min(digestChunkSize, file.Size-offset))})
+		}
+	}
+	buffers := make([][]byte, disk.LimitOpenFiles(runtime.GOMAXPROCS(0)))
+	err := parallel.Run(len(buffers), len(chunks), func(worker, index int) error {
+		chunk := chunks[index]
+		buffers[worker] = slices.Grow(buffers[worker], chunk.Length)
+		data := buffers[worker][:chunk.Length]
+		err := readFileRange(filepath.Join(directory, t.Files[chunk.FileIndex].Path), chunk.FileOffset, data)
+		hash := sha256.Sum256(data)
+		copy(hashes[chunk.FileIndex][chunk.FileOffset/digestChunkSize*sha256.Size:], hash[:])
+		onProgress(chunk.Length)
+		return cmp.Or(ctx.Err(), err)
+	})
+	if err != nil {
+		return fmt.Errorf("read source file: %w", err)
+	}
+	for index := range t.Files {
+		hash := sha256.Sum256(hashes[index])
+		t.Files[index].Digest = Digest(binary.LittleEndian.Uint64(hash[:]) | 1)
+	}
+	return nil
+}
+
+// RemoveDigests returns the same pack with a table of format 1, which has no digests.
+func (s *Source) RemoveDigests() (*Source, error) {
+	data := &Source{directory: s.directory, header: s.header, table: &Table{Files: slices.Clone(s.table.Files), Directories: s.table.Directories}}
+	data.header.TotalSize -= s.header.DataOffset()
+	for index := range data.table.Files {
+		data.table.Files[index].Digest = 0
+		data.table.Files[index].Offset -= s.header.DataOffset()
+	}
+	var hashes []merkle.Hash
+	for hash := range slices.Chunk(s.table.dataHashes, merkle.HashSize) {
+		hashes = append(hashes, merkle.Hash(hash))
+	}
+	return data.prependTable(hashes)
+}
+
+// keepVersion returns s as the version of previous if that has the same files, in either
+// format of the table, and otherwise s.
+func (s *Source) keepVersion(previous Header) (*Source, error) {
+	converted, err := s.RemoveDigests()
+	if err != nil {
+		return nil, err
+	}
+	for _, candidate := range []*Source{s, converted} {
+		if candidate.header.Root == previous.Root {
+			candidate.header.Version, candidate.header.Published = previous.Version, previous.Published
+			return candidate, nil
+		}
+	}
+	return s, nil
+}
