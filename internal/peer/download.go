@@ -70,6 +70,7 @@ func (p *Peer) followCatalog(ctx context.Context) error {
 		case errors.Is(moveErr, context.Canceled):
 		case moveErr != nil || errors.Is(err, store.ErrNoSpace) || errors.Is(err, store.ErrOutputUnavailable):
 			p.setOpenError(cmp.Or(moveErr, err))
+			p.reclaimSpaceAfter(err)
 			wait.Sleep(ctx, openRetryInterval)
 		case err != nil:
 			return err
@@ -86,7 +87,8 @@ func (p *Peer) setOpenError(err error) {
 	}
 	paused.HeldBytes, paused.FinishedFileCount = progress.HeldBytes, progress.FinishedFileCount
 	if paused.HeldBytes == 0 {
-		paused.HeldBytes, paused.FinishedFileCount = store.EstimateProgress(p.config.Host.FS(), p.config.StateDirectory, *current.Manifest)
+		estimate := store.EstimateProgress(p.config.Host.FS(), p.config.StateDirectory, *current.Manifest)
+		paused.HeldBytes, paused.FinishedFileCount = estimate.HeldBytes, estimate.FinishedFileCount
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -135,7 +137,7 @@ func (p *Peer) openDownload(current *catalog.Catalog) (*download.Download, error
 		StateDirectory:  p.config.StateDirectory,
 		OutputDirectory: p.config.OutputDirectory,
 		Order:           current.Order,
-		FindOwedPieces:  p.newOwedPieceFinder(current.Manifest),
+		FindOwedPieces:  p.findOwedPieces,
 		BudgetRate:      float64(current.Budget),
 		Uplink:          p.endpoint.Uplink(),
 		Topology:        p.discovery,
@@ -159,11 +161,25 @@ func (p *Peer) runDownload(ctx context.Context, current *catalog.Catalog, active
 	if err != nil || ctx.Err() != nil && !errors.Is(context.Cause(ctx), errComplete) {
 		drainTimeout = shutdownDrainTimeout
 	}
-	drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	drainContext, cancel := newDrainContext(nil, drainTimeout)
 	defer cancel()
 	p.engine.RemoveSwarm(drainContext, active.Swarm().Info().Content)
 	stopStore()
 	return err
+}
+
+// newDrainContext returns a context that ends after timeout, or shutdownDrainTimeout after
+// shutdown is closed.
+func newDrainContext(shutdown <-chan struct{}, timeout time.Duration) (context.Context, context.CancelFunc) {
+	drainContext, cancel := context.WithTimeout(context.Background(), timeout)
+	return drainContext, wait.StartTask(drainContext, func(ctx context.Context) {
+		defer cancel()
+		select {
+		case <-shutdown:
+			wait.Sleep(ctx, shutdownDrainTimeout)
+		case <-ctx.Done():
+		}
+	})
 }
 
 func (p *Peer) setDownload(source *catalog.Catalog, active *download.Download) {

@@ -12,7 +12,8 @@ func (p *Peer) ListFiles() ([]store.FileProgress, error) {
 	if active := p.getStore(); active != nil {
 		return active.ListFiles()
 	}
-	return nil, nil
+	files, _ := store.ListFiles(p.config.Host.FS(), p.config.StateDirectory) // The status names any fault.
+	return files, nil
 }
 
 // SetPreference is store.SetPreference, with immediate effect.
@@ -36,17 +37,15 @@ func (p *Peer) getStore() *store.Store {
 	return p.download.Store()
 }
 
-// newOwedPieceFinder returns store.Config.FindOwedPieces for the pack of header.
-func (p *Peer) newOwedPieceFinder(header *manifest.Header) store.OwedPieceFinder {
-	return func() (*bitmap.Bitmap, bool) {
-		// A partner's request may cross the announcement of a withdrawal, and be agreed.
-		hasPartners := p.CachedStatus().PartnerCount > 0
-		open, owed := p.engine.FindOpenSwaps(wire.ContentID(header.ContentID())), bitmap.New(header.PieceCount())
-		for _, piece := range open.Unacknowledged {
-			if index := piece.PackIndex(); index >= 0 && index < owed.Len() {
-				owed.Set(index)
-			}
+// findOwedPieces is a store.OwedPieceFinder.
+func (p *Peer) findOwedPieces(header manifest.Header) (owed *bitmap.Bitmap, awaitsAnswer bool) {
+	// A partner's request may cross the announcement of a withdrawal, and be agreed.
+	hasPartners := p.CachedStatus().PartnerCount > 0
+	open, owed := p.engine.FindOpenSwaps(wire.ContentID(header.ContentID())), bitmap.New(header.PieceCount())
+	for _, piece := range open.Unacknowledged {
+		if index := piece.PackIndex(); index >= 0 && index < owed.Len() {
+			owed.Set(index)
 		}
-		return owed, hasPartners || len(open.Unanswered) > 0
 	}
+	return owed, hasPartners || len(open.Unanswered) > 0
 }

@@ -38,3 +38,10 @@ func (p *Peer) describeOutput(storageError error) OutputStatus {
 	}
 	return OutputStatus{IsUnavailable: errors.Is(storageError, store.ErrOutputUnavailable)}
 }
+
+// reclaimSpaceAfter applies the member's removals if err means that the disk is too full to start.
+func (p *Peer) reclaimSpaceAfter(err error) {
+	if errors.Is(store.ExplainNoSpace(err), store.ErrNoSpace) {
+		store.ReclaimSpace(p.config.Host.FS(), p.config.StateDirectory)
+	}
+}

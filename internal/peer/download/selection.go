@@ -38,7 +38,8 @@ func (s *swarm) offerPieces(pieces []int) {
 // explainReadError marks a piece as lost if it is neither held nor going to be fetched again,
 // so that the pair writes off its swap instead of waiting for it.
 func (s *swarm) explainReadError(piece int, err error) error {
-	if selection := s.store.Selection(); errors.Is(err, store.ErrNotHeld) && selection != nil && selection.Skipped.Has(piece) {
+	isAbsent := errors.Is(err, store.ErrNotHeld) && !errors.Is(err, store.ErrUnreadable)
+	if selection := s.store.Selection(); isAbsent && selection != nil && selection.Skipped.Has(piece) {
 		return fmt.Errorf("%w: %w", trade.ErrPieceLost, err)
 	}
 	return err

@@ -2,6 +2,8 @@ package download
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"pollen/internal/peer/store"
@@ -35,16 +37,44 @@ func TestMemberThatSkipsEverythingRequestsNothing(t *testing.T) {
 	source := buildSource(t)
 	download := openDownload(t, source)
 	writePieces(t, download, source, 0)
-	runStoreUntil(t, download, func(store.Status) bool { return download.store.Selection() != nil })
-	if err := store.SetPreference(download.config.Host.FS(), download.config.StateDirectory, store.PreferSkip, "."); err != nil {
-		t.Fatal(err)
-	}
-	download.store.ReloadPreferences()
-	runStoreUntil(t, download, func(status store.Status) bool { return status.State == store.Partial })
+	skipEverything(t, download)
 	if demand := download.Demand(); demand.MissingCount != 0 || download.Status().Trading {
 		t.Errorf("actual demand %+v and status %+v, expected no missing piece and no trading", demand, download.Status())
 	}
 	if _, _, err := download.ReadPiece(7, nil); !errors.Is(err, trade.ErrPieceLost) {
 		t.Errorf("reading a skipped piece: actual %v, expected %v", err, trade.ErrPieceLost)
 	}
+}
+
+func TestTransientReadErrorOfASkippedPieceIsNotALoss(t *testing.T) {
+	source := buildSource(t)
+	download := openDownload(t, source)
+	writePieces(t, download, source, 0, 7)
+	skipEverything(t, download)
+	path := filepath.Join(download.config.OutputDirectory, store.DefaultStateName, "partial-1", "0")
+	contents, err := os.ReadFile(path)
+	if err := errors.Join(err, os.Truncate(path, 0)); err != nil {
+		t.Fatal(err)
+	}
+	for attempt := range 2 {
+		if _, _, err := download.ReadPiece(7, nil); err == nil || errors.Is(err, trade.ErrPieceLost) {
+			t.Errorf("read %d: actual %v, expected an error other than %v", attempt, err, trade.ErrPieceLost)
+		}
+	}
+	if err := os.WriteFile(path, contents, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	runStoreUntil(t, download, func(store.Status) bool {
+		_, _, err := download.ReadPiece(7, nil)
+		return err == nil
+	})
+}
+
+func skipEverything(t *testing.T, download *swarm) {
+	runStoreUntil(t, download, func(store.Status) bool { return download.store.Selection() != nil })
+	if err := store.SetPreference(download.config.Host.FS(), download.config.StateDirectory, store.PreferSkip, "."); err != nil {
+		t.Fatal(err)
+	}
+	download.store.ReloadPreferences()
+	runStoreUntil(t, download, func(status store.Status) bool { return status.State == store.Partial })
 }

@@ -45,7 +45,7 @@ func (d *Download) Status() Status {
 		StorageError:      stored.Cause,
 		Trading:           snapshot.canStorePieces() && !d.isUserPaused.Load(),
 		HeldBytes:         max(snapshot.heldBytes, stored.CarriedBytes),
-		SkippedBytes:      d.config.Header.TotalSize - snapshot.heldBytes - snapshot.missingBytes,
+		SkippedBytes:      max(d.config.Header.TotalSize-snapshot.heldBytes-snapshot.missingBytes, stored.CarriedSkippedBytes),
 		SkippedFileCount:  stored.SkippedFileCount,
 		WasComplete:       stored.WasComplete,
 		FinishedFileCount: stored.FinishedFileCount,

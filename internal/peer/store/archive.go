@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"pollen/internal/platform/disk"
 	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/manifest"
 )
@@ -52,7 +53,7 @@ func (a *archive) readPiece(current *version, header manifest.Header, pieceIndex
 	}
 	for _, reader := range readers {
 		proof, err := reader.readPiece(pieceIndex, data)
-		if !isDamage(err) {
+		if !isDamage(err) || disk.IsMediumError(err) { // An I/O error may be transient.
 			return proof, err
 		}
 	}

@@ -39,9 +39,9 @@ func (f tableFile) differsAt(piece int, other tableFile) bool {
 	return isInside && exists && f.layout.tree.PieceHash(piece) != other.layout.tree.PieceHash(counterpart)
 }
 
-// mayEqual reports whether neither the sizes nor any hash tell the files apart.
+// mayEqual reports whether no size, digest or piece hash tells the files apart.
 func (f tableFile) mayEqual(other tableFile) bool {
-	return f.Size == other.Size && !f.hasPiece(func(piece int) bool { return f.differsAt(piece, other) })
+	return !f.Differs(other.File) && !f.hasPiece(func(piece int) bool { return f.differsAt(piece, other) })
 }
 
 func (f tableFile) hasEqualPiece(other tableFile) bool {
@@ -49,6 +49,22 @@ func (f tableFile) hasEqualPiece(other tableFile) bool {
 		_, exists := f.findEqualPiece(piece, other)
 		return exists
 	})
+}
+
+// sharesContents reports whether the digests or most piece hashes are equal. Equal sizes
+// alone show nothing.
+func (f tableFile) sharesContents(other tableFile) bool {
+	if f.HasSameDigest(other.File) {
+		return true
+	}
+	first, end := f.layout.header.PieceRange(f.File)
+	equalCount := 0
+	for piece := first; piece < end; piece++ {
+		if _, isEqual := f.findEqualPiece(piece, other); isEqual {
+			equalCount++
+		}
+	}
+	return 2*equalCount > end-first
 }
 
 // isEdge reports whether piece is the file's first or last, which it may share.

@@ -57,7 +57,7 @@ func (s *Store) writeDeferred() error {
 			continue
 		}
 		// This reopens the piece's files, and withdraws the pieces of the missing ones.
-		if err := s.withdrawDamage([]int{piece.index}, nil); err != nil {
+		if err := s.withdrawPieces([]int{piece.index}); err != nil {
 			return err
 		}
 		if err := s.pack.displaceAndWrite(piece.index, piece.data); err != nil {
@@ -91,7 +91,7 @@ func (p *pack) displaceFile(fileIndex int) error {
 	if err != nil {
 		return err
 	}
-	if err := p.releaseFinalPath(fileIndex, move); err != nil {
+	if err := p.releaseFinalPath(fileIndex, eventVacated, move); err != nil {
 		return err
 	}
 	return p.saveRecord()
@@ -128,14 +128,16 @@ func (p *pack) prepareDisplacement(fileIndex int) (moveFunc, error) {
 	}, err
 }
 
-// finishDisplacement completes a displaceFile that a crash interrupted, given an owned
-// file that has a partial file. A whole file of the right size is being imported instead.
+// finishDisplacement completes a displaceFile or trimFile that a crash interrupted, given an
+// owned file that has a partial file. A whole file of the right size is being imported instead.
 func (p *pack) finishDisplacement(fileIndex int) error {
 	switch exists, err := p.isFileAtFinalPath(fileIndex); {
 	case err != nil:
 		return err
 	case !exists: // The rename must be durable before record.owned is cleared.
 		return ignoreNotExist(p.syncFinalPath(fileIndex))
+	case p.hasMarker(trimmingMarkerName) && p.isUnmodified(fileIndex, p.files[fileIndex].metadata):
+		return errors.Join(p.Remove(p.getFinalPath(fileIndex)), p.syncFinalPath(fileIndex))
 	case p.files[fileIndex].missingCount == 0 && p.hasExpectedSize(fileIndex):
 		return nil
 	}
@@ -149,7 +151,7 @@ func (p *pack) finishDisplacement(fileIndex int) error {
 // findOutdatedFile returns the file of a superseded version at the final path of
 // fileIndex, or nil if the file at that path is an edit.
 func (p *pack) findOutdatedFile(fileIndex int) (*tableFile, error) {
-	if p.files[fileIndex].stamp != (stamp{}) {
+	if p.files[fileIndex].metadata != (verifiedMetadata{}) {
 		return nil, nil // It has been right in this version.
 	}
 	if p.detector == nil {

@@ -18,28 +18,28 @@ const maxExtensionSize = 16
 type editDetector struct {
 	superseded []*layout // oldest first
 	current    *layout
-	stamps     map[*layout][]stamp
+	metadata   map[*layout][]verifiedMetadata
 	finders    map[*layout]*finder
 }
 
 func newEditDetector(superseded []*layout, current *layout) *editDetector {
-	d := &editDetector{superseded: superseded, current: current, stamps: map[*layout][]stamp{}, finders: map[*layout]*finder{}}
+	d := &editDetector{superseded: superseded, current: current, metadata: map[*layout][]verifiedMetadata{}, finders: map[*layout]*finder{}}
 	for _, layout := range superseded {
-		d.stamps[layout] = layout.readStamps()
+		d.metadata[layout] = layout.readMetadata()
 	}
 	return d
 }
 
 // isEdited reports whether the file at tablePath cannot be shown to be as a superseded
-// version delivered it. It reads the file only if it matches no stamp.
+// version delivered it. It reads the file only if it matches no verifiedMetadata.
 func (d *editDetector) isEdited(tablePath string) bool {
 	info, err := d.current.Lstat(d.current.getOutputPath(tablePath))
 	if err != nil {
 		return true
 	}
 	candidates := slices.DeleteFunc(d.listFiles(tablePath), func(file tableFile) bool { return file.Size != info.Size })
-	hasStamp := func(file tableFile) bool { return d.stamps[file.layout][file.index].matchesInfo(info) }
-	return !slices.ContainsFunc(candidates, hasStamp) && !slices.ContainsFunc(candidates, d.hasContents)
+	hasMetadata := func(file tableFile) bool { return d.metadata[file.layout][file.index].matchesInfo(info) }
+	return !slices.ContainsFunc(candidates, hasMetadata) && !slices.ContainsFunc(candidates, d.hasContents)
 }
 
 // listFiles returns the files of the superseded versions at tablePath, newest first.
@@ -60,7 +60,7 @@ func (d *editDetector) hasContents(file tableFile) bool {
 	reader, buffer := d.finders[file.layout], make([]byte, file.layout.header.PieceSize)
 	reader.paths = map[int][]string{file.index: {reader.getFinalPath(file.index)}}
 	checksum, err := file.computeEdgeChecksum()
-	hasEdges := err == nil && checksum == d.stamps[file.layout][file.index].EdgeChecksum
+	hasEdges := err == nil && checksum == d.metadata[file.layout][file.index].EdgeChecksum
 	return !file.hasPiece(func(piece int) bool {
 		if hasEdges && file.isEdge(piece) {
 			return false
@@ -70,7 +70,8 @@ func (d *editDetector) hasContents(file tableFile) bool {
 	})
 }
 
-// keepEdit durably renames the file at tablePath to the first free edited name.
+// keepEdit durably renames the file at tablePath to the first free edited name, or
+// deletes it if an earlier one has the same bytes.
 func (l *layout) keepEdit(tablePath string) error {
 	for number := 1; ; number++ {
 		editedPath := getEditedPath(tablePath, number)
@@ -78,6 +79,9 @@ func (l *layout) keepEdit(tablePath string) error {
 			continue
 		}
 		err := l.RenameExclusive(l.getOutputPath(tablePath), l.getOutputPath(editedPath))
+		if errors.Is(err, fs.ErrExist) && l.isDurableCopy(l.getOutputPath(editedPath), l.getOutputPath(tablePath)) {
+			err = l.Remove(l.getOutputPath(tablePath))
+		}
 		if err == nil {
 			return l.SyncDirectory(l.getOutputPath(path.Dir(tablePath)))
 		}

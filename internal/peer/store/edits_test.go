@@ -132,10 +132,10 @@ func TestSecondEditDoesNotReplaceTheFirst(t *testing.T) {
 	})
 }
 
-func TestEditsAreToldByTheirHashesWithoutStamps(t *testing.T) {
+func TestEditsAreToldByTheirHashesWithoutMetadata(t *testing.T) {
 	original := publishDefaultPack(t)
 	m := newCompleteMember(t, disktest.New(), original)
-	requireSuccess(t, m.version.Remove(m.version.getStatePath(stampsFileName)))
+	requireSuccess(t, m.version.Remove(m.version.getStatePath(metadataFileName)))
 	edit := slices.Concat(original.files["z.mp4"][:5000], make([]byte, 4000))
 	m.saveFile("z.mp4", edit)
 	m.switchVersion(publishCorrection(t, original))
@@ -202,5 +202,17 @@ func TestEditedPath(t *testing.T) {
 		if actual := getEditedPath(path, 2); actual != expected {
 			t.Errorf("getEditedPath(%q, 2) = %q, expected %q", path, actual, expected)
 		}
+	}
+}
+
+func TestRepeatedEditIsKeptOnce(t *testing.T) {
+	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
+	expected := m.source.files
+	for round := range 5 {
+		edit := slices.Concat([]byte(fmt.Sprint("tag", round%2)), m.source.files[filmPath][4:])
+		m.saveFile(filmPath, edit)
+		m.completeDownload()
+		expected = changeFile(expected, getEditedPath(filmPath, 1+round%2), edit)
+		m.expectOutput(expected)
 	}
 }

@@ -101,6 +101,14 @@ func (l location) syncIdenticalFile(path string, info disk.Info, referencePath s
 	return errors.Join(err, file.Close())
 }
 
+// isDurableCopy reports whether two regular files have the same bytes, and syncs the first.
+func (l location) isDurableCopy(copyPath, path string) bool {
+	copyInfo, copyErr := l.Lstat(copyPath)
+	info, err := l.Lstat(path)
+	return cmp.Or(copyErr, err) == nil && (copyInfo.Type | info.Type).IsRegular() && copyInfo.Size == info.Size &&
+		l.syncIdenticalFile(copyPath, copyInfo, path, func(int64) error { return nil }) == nil
+}
+
 // readInto returns a function that fills data from offset.
 func readInto(data []byte, offset int64) func(disk.File) error {
 	return func(file disk.File) error {

@@ -14,12 +14,12 @@ import (
 // record, because a piece is returned only if its hash matches.
 type finder struct {
 	*layout
-	relatives []relative       // newest first
-	paths     map[int][]string // a cache of listPaths
+	matchedVersions []matchedVersion // newest first
+	paths           map[int][]string // a cache of listPaths
 }
 
-// relative is another version, matched with a given one.
-type relative struct {
+// matchedVersion is another version, matched with a given one.
+type matchedVersion struct {
 	*layout
 	matches []int // its file index by that of the given version, or -1
 }
@@ -43,7 +43,7 @@ func (l *layout) newFinder(layouts []*layout) *finder {
 	f := &finder{layout: l, paths: map[int][]string{}}
 	for _, other := range slices.Backward(layouts) {
 		if other != l {
-			f.relatives = append(f.relatives, relative{other, l.table.MatchFiles(other.table)})
+			f.matchedVersions = append(f.matchedVersions, matchedVersion{other, l.table.MatchFiles(other.table)})
 		}
 	}
 	return f
@@ -56,7 +56,7 @@ func (f *finder) listPaths(fileIndex int) []string {
 		return paths
 	}
 	candidates := []string{f.getPartialPath(fileIndex), f.getFinalPath(fileIndex)}
-	for _, other := range f.relatives {
+	for _, other := range f.matchedVersions {
 		if index := other.matches[fileIndex]; index >= 0 {
 			candidates = append(candidates, other.getPartialPath(index), other.getFinalPath(index))
 		}

@@ -16,7 +16,7 @@ func (p *pack) inspectOutput() error {
 		return err
 	}
 	for index := range p.files {
-		if p.files[index].finalized || p.files[index].isOmitted() {
+		if p.files[index].isFinalized() || p.files[index].isOmitted() {
 			continue
 		}
 		if _, err := p.inspectFinalPath(index); ignoreNotExist(err) != nil {
@@ -47,8 +47,8 @@ func (p *pack) acquireFinalPaths(files []int) error {
 	}
 	for _, index := range files {
 		info, err := p.inspectFinalPath(index)
-		p.files[index].imported = err == nil
 		if err == nil {
+			p.applyEvent(index, eventDuplicateFound)
 			err = p.syncIdenticalFile(p.getFinalPath(index), info, p.getPartialPath(index), func(int64) error { return nil })
 		}
 		if ignoreNotExist(err) != nil {
@@ -61,15 +61,15 @@ func (p *pack) acquireFinalPaths(files []int) error {
 
 // finalizeVerifiedFiles renames the files that the last commit marked as owned to their final paths.
 func (p *pack) finalizeVerifiedFiles() error {
-	for _, index := range p.takeFiles(&p.verified, stageVerified) {
+	for index := range p.verified.Clone().All() {
 		file := &p.files[index]
 		if !p.isUnchanged(index) {
 			p.record.owned.Clear(index)
-			p.queueFile(index)
+			p.applyEvent(index, eventModified)
 			continue
 		}
-		err := p.moveFile(index, true, func(partialPath, finalPath string) error {
-			if !file.imported {
+		err := p.moveFile(index, eventFinalized, func(partialPath, finalPath string) error {
+			if file.getState() != stateDuplicate {
 				return p.RenameExclusive(partialPath, finalPath)
 			}
 			if p.table.Files[index].Executable {
@@ -83,19 +83,18 @@ func (p *pack) finalizeVerifiedFiles() error {
 		if file.info, err = p.Lstat(p.getFinalPath(index)); err != nil { // a rename sets the change time
 			return err
 		}
-		if err := p.finishFile(index); err != nil {
+		if err := p.recordFinishedFile(index); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// finishFile moves a finalized, verified file to stageFinished and saves its stamp.
-func (p *pack) finishFile(fileIndex int) error {
+// recordFinishedFile notes the ownership and the metadata of a file in stateFinished.
+func (p *pack) recordFinishedFile(fileIndex int) error {
 	p.record.owned.Set(fileIndex)
-	p.setStage(fileIndex, stageFinished)
-	p.setIntact(fileIndex, true)
-	return p.saveStamp(fileIndex)
+	p.hashed[p.table.Files[fileIndex].Path] = p.files[fileIndex].info
+	return p.saveMetadata(fileIndex)
 }
 
 // moveFunc changes the name of a file.
@@ -104,18 +103,17 @@ type moveFunc func(partialPath, finalPath string) error
 func skipMove(_, _ string) error { return nil }
 
 // releaseFinalPath calls move to vacate a final path, and clears record.owned. The caller saves the record.
-func (p *pack) releaseFinalPath(fileIndex int, move moveFunc) error {
-	if err := p.moveFile(fileIndex, false, move); err != nil {
+func (p *pack) releaseFinalPath(fileIndex int, event fileEvent, move moveFunc) error {
+	if err := p.moveFile(fileIndex, event, move); err != nil {
 		return err
 	}
 	p.record.owned.Clear(fileIndex)
-	p.setIntact(fileIndex, false)
 	return nil
 }
 
 // moveFile calls move with the file closed, as Windows requires, and with
-// piece I/O locked out.
-func (p *pack) moveFile(fileIndex int, finalized bool, move moveFunc) error {
+// piece I/O locked out. It then applies event.
+func (p *pack) moveFile(fileIndex int, event fileEvent, move moveFunc) error {
 	p.renameLock.Lock()
 	defer p.renameLock.Unlock()
 	if err := p.handles.closeFile(fileIndex); err != nil {
@@ -124,25 +122,26 @@ func (p *pack) moveFile(fileIndex int, finalized bool, move moveFunc) error {
 	if err := move(p.getPartialPath(fileIndex), p.getFinalPath(fileIndex)); err != nil {
 		return err
 	}
-	p.files[fileIndex].finalized, p.files[fileIndex].linked = finalized, false
+	p.syncedNames.Clear(fileIndex)
+	p.applyEvent(fileIndex, event)
 	return nil
 }
 
 // checkComplete sets complete once every file is finished, durably named and
 // unchanged since it was hashed.
 func (p *pack) checkComplete() error {
-	if p.complete || p.finishedCount < len(p.files) || !p.record.held.IsFull() {
+	if p.complete || p.finished.Count() < len(p.files) || !p.record.held.IsFull() {
 		return nil
 	}
 	directories := p.listDirectories()
-	if err := errors.Join(p.saveRecord(), p.syncStamps(), p.makeDirectories(directories)); err != nil {
+	if err := errors.Join(p.saveRecord(), p.syncMetadata(), p.makeDirectories(directories)); err != nil {
 		return err
 	}
 	if err := p.syncDirectories(append(directories, "."), p.workerCount); err != nil {
 		return err
 	}
-	p.scanFinishedFiles()
-	if p.finishedCount < len(p.files) {
+	p.scanIntactFiles()
+	if p.finished.Count() < len(p.files) {
 		return nil
 	}
 	if err := p.createMarker(completedMarkerName); err != nil {

@@ -72,6 +72,17 @@ func publishPack(t testing.TB, files map[string][]byte, options manifest.BuildOp
 	}
 	source, err := manifest.Build(t.Context(), directory, options)
 	requireSuccess(t, err)
+	return newTestPack(t, source, files)
+}
+
+// removeDigests returns the pack with a table of format 1.
+func (p *testPack) removeDigests(t testing.TB) *testPack {
+	source, err := p.RemoveDigests()
+	requireSuccess(t, err)
+	return newTestPack(t, source, p.files)
+}
+
+func newTestPack(t testing.TB, source *manifest.Source, files map[string][]byte) *testPack {
 	pack := &testPack{Source: source, header: source.Header(), files: files}
 	for index := range source.Header().PieceCount() {
 		proof, data, err := source.ReadPiece(index, nil)

@@ -57,6 +57,9 @@ func (h *historyTest) publishVersion() {
 		files[path] = h.changeContents(files[path])
 	}
 	h.source = publishPack(h.t, files, options)
+	if h.random.IntN(2) == 0 {
+		h.source = h.source.removeDigests(h.t)
+	}
 	h.published = append(h.published, h.source)
 }
 
@@ -95,7 +98,7 @@ func (h *historyTest) downloadUntilCrash() {
 }
 
 // checkOutput expects each edit beside the files of the current version. The neighbour of
-// an edited file is kept as well if its stamp was lost.
+// an edited file is kept as well if its verifiedMetadata was lost.
 func (h *historyTest) checkOutput() {
 	paths := slices.DeleteFunc(h.listOutput("."), func(path string) bool { return h.source.files[path] != nil })
 	editCount := 0

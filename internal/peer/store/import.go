@@ -26,7 +26,7 @@ func (p *pack) findImportableFiles() (isFound bool) {
 				info, isFound = current, isFound || current != file.importInfo
 			}
 		}
-		file.importInfo, file.importable = info, info != disk.Info{} && !file.finalized
+		file.importInfo = info
 	}
 	return isFound
 }
@@ -41,16 +41,17 @@ func (p *pack) planImport(superseded []*version) error {
 		return err
 	}
 	planned := &importer{finder: p.newFinder(layouts)}
-	for index, file := range p.files {
+	for index := range p.files {
+		file := &p.files[index]
 		if file.isOmitted() {
 			continue
 		}
 		missing := p.appendPiecesIf(nil, index, false)
-		if len(missing) > 0 && !file.finalized && !file.importable {
+		if len(missing) > 0 && !file.isFinalized() && !file.isImportable() {
 			missing = planned.selectRetainedPieces(index, missing)
 		}
 		planned.queue = append(planned.queue, missing...)
-		planned.copiesUnownedFiles = planned.copiesUnownedFiles || file.importable
+		planned.copiesUnownedFiles = planned.copiesUnownedFiles || file.isImportable()
 	}
 	planned.queue = sortUnique(planned.queue)
 	if len(planned.queue) > 0 {
@@ -62,11 +63,11 @@ func (p *pack) planImport(superseded []*version) error {
 // selectRetainedPieces returns those of a file's pieces that a superseded version may
 // supply. The first and the last one can also be composed of files that were moved.
 func (i *importer) selectRetainedPieces(fileIndex int, pieces []int) []int {
-	if len(i.relatives) == 0 || len(i.listPaths(fileIndex)) == 0 {
+	if len(i.matchedVersions) == 0 || len(i.listPaths(fileIndex)) == 0 {
 		return nil
 	}
 	var retained []tableFile
-	for _, other := range i.relatives {
+	for _, other := range i.matchedVersions {
 		if index := other.matches[fileIndex]; index >= 0 && slices.Contains(i.listPaths(fileIndex), other.getPartialPath(index)) {
 			retained = append(retained, other.getFile(index))
 		}
@@ -94,7 +95,7 @@ func (p *pack) isImporting() bool { return p != nil && p.countImportPieces()+len
 // received. The files that supply them are only read.
 func (s *Store) importBatch() error {
 	p := s.pack
-	if p.countImportPieces() == 0 || p.importer.copiesUnownedFiles && len(p.queued)+len(p.hashing) > 0 {
+	if p.countImportPieces() == 0 || p.importer.copiesUnownedFiles && p.queued.Count()+p.hashing.Count() > 0 {
 		return nil
 	}
 	source := p.importer

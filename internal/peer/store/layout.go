@@ -13,7 +13,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/parallel"
@@ -172,7 +171,7 @@ func (l *layout) hashStoredPieces(ctx context.Context, pieces []int, open func(f
 // isDamage reports whether a read failed because the bytes are wrong, missing or
 // unreadable from the medium.
 func isDamage(err error) bool {
-	return errors.Is(err, merkle.ErrMismatch) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)
+	return errors.Is(err, merkle.ErrMismatch) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || disk.IsMediumError(err)
 }
 
 // ConflictError reports that a name of the pack is taken by something that the

@@ -1,11 +1,6 @@
 package store
 
-import (
-	"fmt"
-
-	"pollen/internal/platform/disk"
-	"pollen/internal/protocol/manifest"
-)
+import "pollen/internal/platform/disk"
 
 // FileProgress is the durable state of one file.
 type FileProgress struct {
@@ -15,49 +10,54 @@ type FileProgress struct {
 	// IsReady means that the file was verified and given its final path, and is not known to be damaged.
 	IsReady    bool       `json:"ready"`
 	Preference Preference `json:"preference"`
+	Change     Change     `json:"change,omitempty"`
 }
 
-// ListFiles returns the files of the newest pack in stateDirectory, ascending by path. It
-// writes nothing, so it can run beside a peer.
+// ListFiles returns the files of the pack in stateDirectory, ascending by path: those of the
+// previous version while the file table of a correction is arriving. It writes nothing, so
+// it can run beside a peer.
 func ListFiles(fileSystem disk.FS, stateDirectory string) ([]FileProgress, error) {
-	layout, err := readNewestLayout(fileSystem, stateDirectory, "")
+	layout, err := readActiveLayout(fileSystem, stateDirectory)
 	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", stateDirectory, err)
+		return nil, err
 	}
-	return layout.readFileProgress(layout.table.Files)
+	return layout.readFileProgress()
 }
 
 // ListFiles is the function ListFiles without the cost of reading the file table. The list
-// is empty until that is whole.
+// is empty until the first one is whole.
 func (s *Store) ListFiles() ([]FileProgress, error) {
-	selection := s.Selection()
-	if selection == nil {
+	layout := s.listedLayout.Load()
+	if layout == nil {
 		return nil, nil
 	}
-	return s.version.readFileProgress(selection.Files)
+	return layout.readFileProgress()
 }
 
-func (v *version) readFileProgress(files []manifest.File) ([]FileProgress, error) {
-	rules, err := v.readRules()
+func (l *layout) readFileProgress() ([]FileProgress, error) {
+	rules, err := l.readRules()
 	if err != nil {
 		return nil, err
 	}
-	stored, _, err := v.decodeRecordFile()
+	stored, _, err := l.decodeRecordFile()
 	if err != nil {
 		return nil, err
 	}
-	preferences, _ := matchRules(files, rules)
-	list := make([]FileProgress, len(files))
-	for index, file := range files {
+	matched, changes := newRuleSet(rules), l.readChanges()
+	list := make([]FileProgress, len(l.table.Files))
+	for index, file := range l.table.Files {
 		heldBytes := file.Size
-		if first, end := v.header.PieceRange(file); first < end {
+		if first, end := l.header.PieceRange(file); first < end {
 			heldBytes = int64(float64(file.Size) * (float64(stored.held.CountRange(first, end)) / float64(end-first)))
 		}
-		isReady := stored.owned.Has(index) && heldBytes == file.Size
-		if !isReady && preferences[index] == PreferRemove {
+		isReady, chosen := stored.owned.Has(index) && heldBytes == file.Size, matched.findRule(file.Path)
+		if !isReady {
+			chosen.Preference = chosen.getPreference(file)
+		}
+		if !isReady && chosen.Preference == PreferRemove {
 			heldBytes = 0 // What remains is kept for other files or for partners.
 		}
-		list[index] = FileProgress{file.Path, file.Size, heldBytes, isReady, preferences[index]}
+		list[index] = FileProgress{file.Path, file.Size, heldBytes, isReady, chosen.Preference, changes.Files[index]}
 	}
 	return list, nil
 }

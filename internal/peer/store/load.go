@@ -29,11 +29,11 @@ func (s *Store) loadInitialState() (err error) {
 	if err := location.syncParents(s.version.directory, location.stateDirectory, location.outputDirectory); err != nil {
 		return err
 	}
-	reusableBytes, err := s.estimateReusableSpace()
+	names, err := location.ListDirectory(location.outputDirectory)
 	if err != nil {
 		return err
 	}
-	s.mayReuseFiles = reusableBytes > 0
+	s.mayReuseFiles = len(s.superseded) > 0 || slices.ContainsFunc(names, func(name string) bool { return name != DefaultStateName })
 	storage, held, err := s.loadStorage()
 	if err != nil {
 		return err
@@ -65,7 +65,11 @@ func (s *Store) loadSuperseded() (err error) {
 			s.supersededHeaders = append(s.supersededHeaders, version.header)
 		}
 	}
-	s.inherited = estimateProgress(s.superseded, s.config.Header)
+	if !s.version.hasMarker(recordFileName) {
+		previous, _ := s.version.readActiveLayout() // nil before the first file table
+		s.listedLayout.Store(previous)
+		s.inherited = previous.estimateProgress(s.config.Header)
+	}
 	return nil
 }
 
@@ -83,7 +87,7 @@ func (s *Store) loadStorage() (pieceStorage, *bitmap.Bitmap, error) {
 		return spool, spool.held, nil
 	}
 	if err == nil {
-		err = layout.inheritRules(s.superseded)
+		err = layout.saveInheritedRules()
 	}
 	if err == nil {
 		err = migrateVersions(s.superseded, layout, s.config.WallTime())
@@ -98,6 +102,8 @@ func (s *Store) loadStorage() (pieceStorage, *bitmap.Bitmap, error) {
 	if err := spool.close(); err != nil {
 		return nil, nil, errors.Join(err, pack.close())
 	}
+	pack.hashed, pack.changes = s.config.HashedFiles, layout.readChanges()
+	s.listedLayout.Store(layout)
 	return pack, pack.record.held, nil
 }
 
@@ -170,7 +176,7 @@ func (s *Store) closeStorage() error {
 	}
 	s.setStorage(nil)
 	s.mutex.Lock()
-	s.pending, s.deferred, s.suspects, s.failure = nil, nil, nil, nil
+	s.pending, s.deferred, s.failedReadPieces, s.failure = nil, nil, nil, nil
 	s.mutex.Unlock()
 	return errors.Join(storage.close(), s.archive.unload())
 }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/bitmap"
@@ -76,7 +77,7 @@ func readLocation(fileSystem disk.FS, stateDirectory string) (location, error) {
 }
 
 func (l location) bindDirectories() error {
-	if err := l.restrictOwnership((*layout).listStampedFiles); err != nil {
+	if err := l.restrictOwnership((*layout).listUnmodifiedFiles); err != nil {
 		return err
 	}
 	return l.writeOutputFile()
@@ -126,11 +127,10 @@ func (v *version) filterOwned(owned *bitmap.Bitmap, listOwnFiles func(*layout) [
 	return kept
 }
 
-// listStampedFiles returns the files whose size and modification time are those of their
-// stamps, as after the member has moved the directory.
-func (l *layout) listStampedFiles() (files []int) {
-	for index, stamp := range l.readStamps() {
-		if info, err := l.Lstat(l.getFinalPath(index)); err == nil && info.Size == stamp.Size && info.Modified == stamp.Modified {
+// listUnmodifiedFiles recognizes the files after the member has moved the directory.
+func (l *layout) listUnmodifiedFiles() (files []int) {
+	for index, metadata := range l.readMetadata() {
+		if l.isUnmodified(index, metadata) {
 			files = append(files, index)
 		}
 	}
@@ -169,6 +169,26 @@ func (l location) removeFlatDirectory(directory string) error {
 		return err
 	}
 	return l.SyncDirectory(filepath.Dir(directory))
+}
+
+// removeUnusedDirectory removes a directory of the table, unless it has more than the
+// metadata of file managers. It reports whether it did.
+func (l location) removeUnusedDirectory(tablePath string) bool {
+	directory := l.getOutputPath(tablePath)
+	names, _ := l.ListDirectory(directory) // After any error the last Remove fails.
+	if slices.ContainsFunc(names, func(name string) bool { return !isFileManagerMetadata(name) }) {
+		return false
+	}
+	for _, name := range names {
+		_ = l.Remove(filepath.Join(directory, name))
+	}
+	return l.Remove(directory) == nil
+}
+
+// isFileManagerMetadata recognizes the files that Finder, Explorer and Dolphin create.
+func isFileManagerMetadata(name string) bool {
+	names := []string{".ds_store", ".localized", "thumbs.db", "ehthumbs.db", "desktop.ini", ".directory"}
+	return strings.HasPrefix(name, "._") || slices.Contains(names, strings.ToLower(name))
 }
 
 func (l location) isRegularFile(path string) (bool, error) {

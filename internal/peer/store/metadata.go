@@ -13,29 +13,36 @@ import (
 )
 
 const (
-	stampsFileName = "stamps"
-	stampsMagic    = "pollen stamps 1\n"
-	stampSize      = 28
-	edgeBufferSize = 32 << 10
+	metadataFileName = "stamps"
+	metadataMagic    = "pollen stamps 1\n"
+	metadataSize     = 28
+	edgeBufferSize   = 32 << 10
 )
 
 var edgeBuffers = sync.Pool{New: func() any { return new([edgeBufferSize]byte) }}
 
-// stamp describes a file as it was last verified at its final path, or is zero.
-// Stamps are synced only on completion: a lost or torn one matches no file, and the
+// verifiedMetadata describes a file as it was last verified at its final path, or is zero.
+// It is synced only on completion: a lost or torn one matches no file, and the
 // file is then judged by the piece hashes alone.
-type stamp struct {
+type verifiedMetadata struct {
 	Size, Modified, Changed int64
 	// EdgeChecksum covers the file's bytes in its first and last piece, whose hashes
 	// can also fail because of another file.
 	EdgeChecksum uint32
 }
 
-func (s stamp) matchesInfo(info disk.Info) bool {
+func (s verifiedMetadata) matchesInfo(info disk.Info) bool {
 	return disk.Info{Size: s.Size, Modified: s.Modified, Changed: s.Changed} == info
 }
 
-// computeEdgeChecksum returns stamp.EdgeChecksum for the file at f's final path.
+// isUnmodified reports whether the file at a final path has the size and the modification time
+// of metadata. Unlike the change time, these outlast a rename or an unlink of another name.
+func (l *layout) isUnmodified(fileIndex int, metadata verifiedMetadata) bool {
+	info, err := l.Lstat(l.getFinalPath(fileIndex))
+	return err == nil && info.Size == metadata.Size && info.Modified == metadata.Modified
+}
+
+// computeEdgeChecksum returns verifiedMetadata.EdgeChecksum for the file at f's final path.
 func (f tableFile) computeEdgeChecksum() (uint32, error) {
 	first, end := f.layout.header.PieceRange(f.File)
 	headSize := min(f.Size, f.layout.header.PieceOffset(first+1)-f.Offset)
@@ -57,22 +64,24 @@ func (f tableFile) computeEdgeChecksum() (uint32, error) {
 	return checksum, err
 }
 
-// readStamps returns the stamps by file index. They are zero if the file is unreadable.
-func (v *version) readStamps() []stamp {
-	stamps := make([]stamp, v.header.FileCount)
-	encoded, _ := disk.ReadFile(v, v.getStatePath(stampsFileName), getStampOffset(len(stamps)))
-	if encoded, hasMagic := bytes.CutPrefix(encoded, []byte(stampsMagic)); hasMagic {
-		_, _ = binary.Decode(encoded, binary.LittleEndian, stamps[:len(encoded)/stampSize]) // the length fits
+// readMetadata returns the verifiedMetadata by file index. They are zero if the file is unreadable.
+func (v *version) readMetadata() []verifiedMetadata {
+	metadata := make([]verifiedMetadata, v.header.FileCount)
+	encoded, _ := disk.ReadFile(v, v.getStatePath(metadataFileName), getMetadataOffset(len(metadata)))
+	if encoded, hasMagic := bytes.CutPrefix(encoded, []byte(metadataMagic)); hasMagic {
+		_, _ = binary.Decode(encoded, binary.LittleEndian, metadata[:len(encoded)/metadataSize]) // the length fits
 	}
-	return stamps
+	return metadata
 }
 
-func getStampOffset(fileIndex int) int64 { return int64(len(stampsMagic) + fileIndex*stampSize) }
+func getMetadataOffset(fileIndex int) int64 {
+	return int64(len(metadataMagic) + fileIndex*metadataSize)
+}
 
-// saveStamp stores the stamp of a finished file, if it has changed.
-func (p *pack) saveStamp(fileIndex int) error {
+// saveMetadata stores the verifiedMetadata of a finished file, if it has changed.
+func (p *pack) saveMetadata(fileIndex int) error {
 	file := &p.files[fileIndex]
-	if file.stamp.matchesInfo(file.info) {
+	if file.metadata.matchesInfo(file.info) {
 		return nil
 	}
 	checksum, err := p.getFile(fileIndex).computeEdgeChecksum()
@@ -82,18 +91,18 @@ func (p *pack) saveStamp(fileIndex int) error {
 	case err != nil:
 		return err
 	}
-	file.stamp = stamp{file.info.Size, file.info.Modified, file.info.Changed, checksum}
-	return p.useStampsFile(func(stampsFile disk.File) error {
-		_, err := stampsFile.WriteAt([]byte(stampsMagic), 0)
-		writer := io.NewOffsetWriter(stampsFile, getStampOffset(fileIndex))
-		return errors.Join(err, binary.Write(writer, binary.LittleEndian, file.stamp))
+	file.metadata = verifiedMetadata{file.info.Size, file.info.Modified, file.info.Changed, checksum}
+	return p.useMetadataFile(func(metadataFile disk.File) error {
+		_, err := metadataFile.WriteAt([]byte(metadataMagic), 0)
+		writer := io.NewOffsetWriter(metadataFile, getMetadataOffset(fileIndex))
+		return errors.Join(err, binary.Write(writer, binary.LittleEndian, file.metadata))
 	})
 }
 
-func (v *version) syncStamps() error {
-	return errors.Join(v.useStampsFile(disk.File.Sync), v.SyncDirectory(v.directory))
+func (v *version) syncMetadata() error {
+	return errors.Join(v.useMetadataFile(disk.File.Sync), v.SyncDirectory(v.directory))
 }
 
-func (v *version) useStampsFile(use func(disk.File) error) error {
-	return v.useFileAt(v.getStatePath(stampsFileName), os.O_WRONLY|os.O_CREATE, 0o600, use)
+func (v *version) useMetadataFile(use func(disk.File) error) error {
+	return v.useFileAt(v.getStatePath(metadataFileName), os.O_WRONLY|os.O_CREATE, 0o600, use)
 }

@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -17,16 +19,24 @@ import (
 // are retired afterwards. After a crash in between, the remaining moves are repeated.
 type migration struct {
 	*layout
-	record  record
-	sources []*source // newest first
-	donors  []*source // by file index; nil for a file that starts empty
+	record         record
+	sources        []*source // newest first
+	sourceVersions []*source // by file index; nil for a file that starts empty
 }
 
 // source is an older version in a migration.
 type source struct {
-	relative
+	matchedVersion
 	record record
-	paths  []string // by its own file index; empty if it does not have the file
+	states []fileState // by its own file index
+}
+
+func (s *source) applyEvent(fileIndex int, event fileEvent) {
+	s.states[fileIndex] = s.states[fileIndex].getNextState(event)
+}
+
+func (s *source) getCurrentPath(fileIndex int) string {
+	return s.getPath(fileIndex, s.states[fileIndex])
 }
 
 // migrateVersions completes the migration to each version that has a file table. The
@@ -69,9 +79,9 @@ func migrateFiles(older []*layout, target *layout) error {
 			return err
 		}
 	}
-	m := migration{layout: target, record: record, donors: make([]*source, len(target.table.Files))}
-	for _, relative := range target.newFinder(older).relatives {
-		source, err := openSource(relative)
+	m := migration{layout: target, record: record, sourceVersions: make([]*source, len(target.table.Files))}
+	for _, matched := range target.newFinder(older).matchedVersions {
+		source, err := openSource(matched)
 		if err != nil {
 			return err
 		}
@@ -80,7 +90,7 @@ func migrateFiles(older []*layout, target *layout) error {
 	if err := m.keepEdits(newEditDetector(older, target)); err != nil {
 		return err
 	}
-	if err := m.chooseDonors(); err != nil {
+	if err := m.chooseSourceVersions(); err != nil {
 		return err
 	}
 	if !isPlanned {
@@ -112,24 +122,28 @@ func recoverPacks(layouts []*layout) error {
 	return nil
 }
 
-func openSource(older relative) (*source, error) {
+func openSource(older matchedVersion) (*source, error) {
 	record, _, err := older.readRecord()
 	if err != nil {
 		return nil, err
 	}
-	s := &source{relative: older, record: record, paths: make([]string, len(older.table.Files))}
-	for index := range s.paths {
-		path := s.getPartialPath(index)
-		exists, err := s.isRegularFile(path)
-		if err == nil && !exists && record.owned.Has(index) {
-			path = s.getFinalPath(index)
-			exists, err = s.isFileAtFinalPath(index)
+	partialNames, err := older.ListDirectory(older.partialDirectory)
+	if ignoreNotExist(err) != nil {
+		return nil, err
+	}
+	s, isRetired := &source{older, record, make([]fileState, len(older.table.Files))}, older.isRetired()
+	for index := range s.states {
+		_, exists := slices.BinarySearch(partialNames, strconv.Itoa(index))
+		if !exists && record.owned.Has(index) {
+			if exists, err = s.isFileAtFinalPath(index); err != nil {
+				return nil, err
+			}
+			s.applyEvent(index, eventFound)
+		} else if isRetired {
+			s.applyEvent(index, eventSuperseded)
 		}
-		if err != nil {
-			return nil, err
-		}
-		if exists {
-			s.paths[index] = path
+		if !exists {
+			s.states[index] = stateReleased
 		}
 	}
 	return s, nil
@@ -138,7 +152,7 @@ func openSource(older relative) (*source, error) {
 // isStaying reports whether from has a file at its new final path, possibly unchanged.
 func (m *migration) isStaying(fileIndex int, from *source) bool {
 	oldIndex := from.matches[fileIndex]
-	return oldIndex >= 0 && from.paths[oldIndex] == m.getFinalPath(fileIndex) && m.getFile(fileIndex).mayEqual(from.getFile(oldIndex))
+	return oldIndex >= 0 && from.getCurrentPath(oldIndex) == m.getFinalPath(fileIndex) && m.getFile(fileIndex).mayEqual(from.getFile(oldIndex))
 }
 
 // keepEdits renames the edited files among those that lose their final paths.
@@ -150,8 +164,8 @@ func (m *migration) keepEdits(detector *editDetector) error {
 		}
 		// All are checked first, because the check of one file can read its neighbours.
 		var edited []int
-		for index, path := range from.paths {
-			if path == from.getFinalPath(index) && !staying[index] && detector.isEdited(from.table.Files[index].Path) {
+		for index, state := range from.states {
+			if state.isFinalized() && !staying[index] && detector.isEdited(from.table.Files[index].Path) {
 				edited = append(edited, index)
 			}
 		}
@@ -159,29 +173,29 @@ func (m *migration) keepEdits(detector *editDetector) error {
 			if err := m.keepEdit(from.table.Files[index].Path); err != nil {
 				return err
 			}
-			from.paths[index] = ""
+			from.applyEvent(index, eventKeptAsEdit)
 		}
 	}
 	return nil
 }
 
-// chooseDonors selects, for each file, the newest version that can hand it over. A
+// chooseSourceVersions selects, for each file, the newest version that can hand it over. A
 // changed file is retained and copied, unless there is no space for both.
-func (m *migration) chooseDonors() error {
+func (m *migration) chooseSourceVersions() error {
 	spareBytes, err := m.FreeSpace(m.outputDirectory)
 	if err != nil {
 		return err
 	}
 	spareBytes -= m.getSpaceReserve()
 	for index, file := range m.table.Files {
-		unchanged, changed, err := m.findDonors(index)
+		unchanged, changed, err := m.findSourceVersions(index)
 		switch {
 		case err != nil:
 			return err
 		case unchanged != nil:
-			m.donors[index] = unchanged
+			m.sourceVersions[index] = unchanged
 		case file.Size > spareBytes:
-			m.donors[index] = changed
+			m.sourceVersions[index] = changed
 		case changed != nil:
 			spareBytes -= file.Size
 		}
@@ -189,9 +203,9 @@ func (m *migration) chooseDonors() error {
 	return nil
 }
 
-// findDonors returns the newest version whose file may be unchanged or, without one,
+// findSourceVersions returns the newest version whose file may be unchanged or, without one,
 // the newest whose file has some of the same pieces.
-func (m *migration) findDonors(fileIndex int) (unchanged, changed *source, err error) {
+func (m *migration) findSourceVersions(fileIndex int) (unchanged, changed *source, err error) {
 	isMoved, err := m.isRegularFile(m.getPartialPath(fileIndex))
 	if err != nil {
 		return nil, nil, err
@@ -201,8 +215,8 @@ func (m *migration) findDonors(fileIndex int) (unchanged, changed *source, err e
 			return from, nil, nil
 		}
 		oldIndex := from.matches[fileIndex]
-		// The donor of a file that was moved before a crash no longer has it.
-		if oldIndex < 0 || m.record.owned.Has(fileIndex) || (from.paths[oldIndex] == "") != isMoved {
+		// The source version of a file that was moved before a crash no longer has it.
+		if oldIndex < 0 || m.record.owned.Has(fileIndex) || (from.states[oldIndex] == stateReleased) != isMoved {
 			continue
 		}
 		switch file, oldFile := m.getFile(fileIndex), from.getFile(oldIndex); {
@@ -220,8 +234,8 @@ func (m *migration) findDonors(fileIndex int) (unchanged, changed *source, err e
 func (m *migration) writePlan() error {
 	for _, from := range m.sources {
 		var exposed []int
-		for index, donor := range m.donors {
-			if donor != from {
+		for index, chosen := range m.sourceVersions {
+			if chosen != from {
 				continue
 			}
 			changed := m.keepPieces(index)
@@ -235,13 +249,16 @@ func (m *migration) writePlan() error {
 			return err
 		}
 	}
+	if err := m.writeChanges(); err != nil {
+		return err
+	}
 	return m.createRecord(m.record)
 }
 
-// keepPieces marks the pieces of a file that its donor holds with the same hash and in
-// the same files. It returns the other pieces that the donor holds in that file.
+// keepPieces marks the pieces of a file that its source version holds with the same hash and in
+// the same files. It returns the other pieces that the source version holds in that file.
 func (m *migration) keepPieces(fileIndex int) (changed []int) {
-	from := m.donors[fileIndex]
+	from := m.sourceVersions[fileIndex]
 	file, oldFile := m.getFile(fileIndex), from.getFile(from.matches[fileIndex])
 	for _, piece := range m.appendPieces(nil, fileIndex) {
 		switch oldPiece, isEqual := file.findEqualPiece(piece, oldFile); {
@@ -260,7 +277,7 @@ func (m *migration) keepPieces(fileIndex int) (changed []int) {
 func (m *migration) hasSameExtents(piece int, from *source, oldPiece int) bool {
 	var extents []manifest.Extent
 	for extent := range m.table.Extents(m.header, piece) {
-		if m.donors[extent.FileIndex] != from {
+		if m.sourceVersions[extent.FileIndex] != from {
 			return false
 		}
 		extent.FileIndex = from.matches[extent.FileIndex]
@@ -297,7 +314,7 @@ func (m *migration) moveFiles() error {
 	if err := m.preparePartialDirectory(); err != nil {
 		return err
 	}
-	for index, from := range m.donors {
+	for index, from := range m.sourceVersions {
 		if from == nil {
 			continue
 		}
@@ -315,11 +332,11 @@ func (m *migration) moveFiles() error {
 
 func (m *migration) handOverFile(fileIndex int, from *source) error {
 	oldIndex := from.matches[fileIndex]
-	path, isStaying := from.paths[oldIndex], m.isStaying(fileIndex, from)
+	path, isStaying := from.getCurrentPath(oldIndex), m.isStaying(fileIndex, from)
 	if path == "" {
 		return nil
 	}
-	from.paths[oldIndex] = ""
+	from.applyEvent(oldIndex, eventHandedOver)
 	if executable := m.table.Files[fileIndex].Executable; executable != from.table.Files[oldIndex].Executable {
 		_ = m.SetExecutable(path, executable) // FAT volumes have no such permission
 	}
@@ -336,10 +353,11 @@ func (m *migration) releaseFinalPaths(from *source) error {
 		return nil
 	}
 	var finalized []int
-	for index, path := range from.paths {
-		if path == from.getFinalPath(index) {
+	for index, state := range from.states {
+		if state.isFinalized() {
 			finalized = append(finalized, index)
 		}
+		from.applyEvent(index, eventSuperseded)
 	}
 	if err := from.retainFiles(finalized); err != nil {
 		return err
@@ -353,9 +371,22 @@ func (m *migration) releaseFinalPaths(from *source) error {
 		if err := m.SyncDirectory(m.getOutputPath(directory)); err != nil {
 			return err
 		}
-		if _, isRequired := slices.BinarySearch(required, directory); !isRequired {
-			_ = m.Remove(m.getOutputPath(directory)) // fails if it holds the member's own files
+		if _, isRequired := slices.BinarySearch(required, directory); isRequired {
+			continue
+		}
+		if err := m.releaseDirectory(directory); err != nil {
+			return err
 		}
 	}
 	return m.SyncDirectory(m.outputDirectory)
+}
+
+// releaseDirectory removes a directory that the new version lacks. One with the member's own
+// files stays, under an edited name if a file of the new version has its path.
+func (m *migration) releaseDirectory(directory string) error {
+	hasPath := func(file manifest.File) bool { return strings.EqualFold(file.Path, directory) }
+	if m.removeUnusedDirectory(directory) || !slices.ContainsFunc(m.table.Files, hasPath) {
+		return nil
+	}
+	return m.keepEdit(directory)
 }

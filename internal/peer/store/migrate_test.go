@@ -7,6 +7,7 @@ import (
 	"maps"
 	"testing"
 
+	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
 )
@@ -106,4 +107,32 @@ func TestCorrectionNeverReportsAReturnToZero(t *testing.T) {
 		}
 		m.completeDownload()
 	}
+}
+
+func TestDirectoryWithOtherFilesCanBecomeAFile(t *testing.T) {
+	for name, keptPath := range map[string]string{".DS_Store": "", "Thumbs.db": "", "._d": "", "notes": "stills (edited)/notes"} {
+		m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
+		m.saveFile("stills/"+name, []byte(name))
+		m.switchVersion(publishCorrection(t, m.source))
+		m.completeDownload()
+		m.expectOutput(changeFile(changeFile(m.source.files, keptPath, []byte(name)), "", nil))
+	}
+}
+
+func TestCorrectionHashesOnlyWhatChanged(t *testing.T) {
+	const filmSize = 4 << 20
+	fileSystem, files := disktest.New(), map[string][]byte{"a.srt": []byte("first"), "film": generateBytes("film", filmSize)}
+	m := newMember(t, fileSystem, publishPack(t, files, manifest.BuildOptions{PieceSize: 16 << 10}))
+	m.settings.HashedFiles = HashedFiles{}
+	m.reopenStore()
+	m.completeDownload()
+	before := fileSystem.Counters().ReadByteCount
+	m.followCorrection(changeFile(files, "a.srt", []byte("corrected")))
+	m.expectState(Complete)
+	if count := fileSystem.Counters().ReadByteCount - before; count > filmSize/10 {
+		t.Errorf("read %d bytes, expected less than %d", count, filmSize/10)
+	}
+	m.overwriteFile(m.getPath("film"), filmSize/2, []byte("edit"))
+	m.switchVersion(m.source.publishChange(t, "a.srt", []byte("corrected again")))
+	m.completeDownload()
 }

@@ -34,7 +34,8 @@ func MoveOutput(ctx context.Context, fileSystem disk.FS, stateDirectory, outputD
 	if len(sources) == 0 || err != nil {
 		return err
 	}
-	if err := target.moveFrom(ctx, sources, onProgress); err != nil {
+	move := func() error { return target.moveFrom(ctx, sources, onProgress) }
+	if err := WriteWithReserve(fileSystem, stateDirectory, move); err != nil {
 		return fmt.Errorf("move the files to %s: %w", target.outputDirectory, ExplainNoSpace(err))
 	}
 	return nil
@@ -46,10 +47,38 @@ func (l location) findMoveSources() ([]location, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return l.findPreviousOutput()
 	}
-	for _, source := range sources {
-		err = errors.Join(err, source.checkOutputPresent())
+	if err != nil {
+		return nil, err
 	}
-	return sources, err
+	sources = slices.DeleteFunc(sources, func(source location) bool {
+		presenceErr := source.checkOutputPresent()
+		err = errors.Join(err, presenceErr)
+		return presenceErr != nil
+	})
+	if err != nil && (len(sources) == 0 || !l.hasAllFilesIn(sources)) {
+		return nil, err
+	}
+	return sources, nil
+}
+
+// hasAllFilesIn reports whether directories have every file with a held piece, so that a move
+// needs no other directory. Retained files do not count.
+func (l location) hasAllFilesIn(directories []location) bool {
+	layout, err := l.readActiveLayout()
+	if err != nil {
+		return false
+	}
+	stored, _, err := layout.decodeRecordFile()
+	absent := layout.listFiles(slices.Collect(stored.held.All()))
+	for _, directory := range directories {
+		moved := directory.newVersion(versionPrefix, layout.generation)
+		absent = slices.DeleteFunc(absent, func(index int) bool {
+			isPartial, _ := l.isRegularFile(moved.getPartialPath(index)) // false after an error
+			isFinalized, _ := l.isRegularFile(moved.getOutputPath(layout.table.Files[index].Path))
+			return isPartial || isFinalized
+		})
+	}
+	return err == nil && len(absent) == 0
 }
 
 func (l location) findPreviousOutput() ([]location, error) {
@@ -144,7 +173,7 @@ func (l location) removeEmptyDirectories() {
 	for _, layout := range layouts {
 		for _, directory := range slices.Backward(layout.listDirectories()) {
 			if layout.checkDirectory(directory) == nil {
-				_ = l.Remove(l.getOutputPath(directory))
+				l.removeUnusedDirectory(directory)
 			}
 		}
 		_ = l.Remove(layout.partialDirectory)

@@ -220,3 +220,12 @@ func TestMoveDoesNotOwnAForeignFileUnderADeletedName(t *testing.T) {
 	m.reopenStore()
 	expectConflict(t, m.Flush(), m.getPath("z.mp4"))
 }
+
+func TestFailedMoveCanBeUndoneWithoutItsTarget(t *testing.T) {
+	m, expected := newUnfinishedMember(t, disk.OS{}, publishDefaultPack(t))
+	m.settings.FileSystem = smallDisk{twoVolumeDisk{disk.OS{}}}
+	original := m.settings.OutputDirectory
+	expectError(t, m.moveOutput(original+otherVolumeSuffix), ErrNoSpace)
+	requireSuccess(t, errors.Join(os.RemoveAll(original+otherVolumeSuffix), m.moveOutput(original)))
+	m.expectProgress(expected)
+}

@@ -9,6 +9,7 @@ import (
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/parallel"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -24,19 +25,18 @@ type pack struct {
 	recordFile    disk.File
 	encodedRecord []byte
 
-	files         []fileState
-	queued        []int // file indexes, some of which may have left the stage
-	hashing       []int
-	verified      []int
-	unhashed      []int         // the remaining pieces of the files in hashing
-	importer      *importer     // nil without work
-	imported      []int         // ascending pieces that await their commit
-	detector      *editDetector // loaded on demand
-	hashBuffers   [][]byte
-	finishedCount int
-	intactCount   int
-	recentFiles   []string // shared with Status, so replaced and never modified
-	complete      bool
+	files []packFile
+	fileSets
+	syncedNames *bitmap.Bitmap // the files whose partial path is known to be durable
+	hashed      HashedFiles
+	changes     changeList
+	unhashed    []int         // the remaining pieces of the files in hashing
+	importer    *importer     // nil without work
+	imported    []int         // ascending pieces that await their commit
+	detector    *editDetector // loaded on demand
+	hashBuffers [][]byte
+	recentFiles []string // shared with Status, so replaced and never modified
+	complete    bool
 }
 
 // openPack locates the files and moves the pieces of spool into them.
@@ -50,7 +50,9 @@ func openPack(layout *layout, spool *spool, renameLock sync.Locker, workerCount 
 		renameLock:  new(sync.Mutex), // no piece I/O can reach the pack yet
 		workerCount: workerCount,
 		record:      record,
-		files:       make([]fileState, len(layout.table.Files)),
+		files:       make([]packFile, len(layout.table.Files)),
+		fileSets:    newFileSets(len(layout.table.Files)),
+		syncedNames: bitmap.New(len(layout.table.Files)),
 		hashBuffers: make([][]byte, workerCount),
 	}
 	if p.recordFile, err = p.OpenFile(p.getStatePath(recordFileName), os.O_WRONLY, 0); err != nil {
@@ -81,13 +83,13 @@ func (p *pack) locateFiles() error {
 		return err
 	}
 	var lost []int
-	for index, stamp := range p.readStamps() {
-		p.files[index].stamp = stamp
+	for index, metadata := range p.readMetadata() {
+		p.files[index].metadata = metadata
 		_, isPartial := slices.BinarySearch(partialNames, strconv.Itoa(index))
 		if err := p.locateFile(index, isPartial); err != nil {
 			return err
 		}
-		if !isPartial && !p.files[index].finalized {
+		if !isPartial && !p.files[index].isFinalized() {
 			lost = p.appendPiecesIf(lost, index, true)
 		}
 	}
@@ -96,23 +98,26 @@ func (p *pack) locateFiles() error {
 }
 
 func (p *pack) locateFile(fileIndex int, isPartial bool) (err error) {
-	file := &p.files[fileIndex]
+	file, isFinalized := &p.files[fileIndex], false
 	file.missingCount = int32(len(p.appendPiecesIf(nil, fileIndex, false)))
-	if file.missingCount == 0 {
-		p.queueFile(fileIndex)
-	}
 	switch {
 	case !isPartial:
-		file.finalized, err = p.isFinalized(fileIndex)
+		isFinalized, err = p.findFinalizedFile(fileIndex)
 	case p.record.owned.Has(fileIndex):
 		err = p.finishDisplacement(fileIndex)
 	}
-	if !file.finalized {
+	if !isFinalized {
 		p.record.owned.Clear(fileIndex)
+		if file.missingCount == 0 {
+			p.applyEvent(fileIndex, eventPiecesHeld)
+		}
 		return err
 	}
+	p.applyEvent(fileIndex, eventFound)
 	file.info, err = p.Lstat(p.getFinalPath(fileIndex))
-	p.setIntact(fileIndex, p.record.owned.Has(fileIndex) && (file.stamp == stamp{} || file.stamp.matchesInfo(file.info)))
+	if !p.record.owned.Has(fileIndex) || file.metadata != (verifiedMetadata{}) && !file.metadata.matchesInfo(file.info) {
+		p.applyEvent(fileIndex, eventModified)
+	}
 	return err
 }
 
@@ -126,9 +131,9 @@ func (p *pack) appendPiecesIf(pieces []int, fileIndex int, held bool) []int {
 	return pieces
 }
 
-// isFinalized also accepts an unowned final path if all of the file's pieces are held and
+// findFinalizedFile also accepts an unowned final path if all of the file's pieces are held and
 // its size is right. record.owned is set for it after every piece verifies.
-func (p *pack) isFinalized(fileIndex int) (bool, error) {
+func (p *pack) findFinalizedFile(fileIndex int) (bool, error) {
 	if !p.record.owned.Has(fileIndex) && (p.files[fileIndex].missingCount > 0 || !p.hasExpectedSize(fileIndex)) {
 		return false, nil
 	}
@@ -141,7 +146,7 @@ func (p *pack) hasExpectedSize(fileIndex int) bool {
 }
 
 func (p *pack) getCurrentPath(fileIndex int) string {
-	if p.files[fileIndex].finalized {
+	if p.files[fileIndex].isFinalized() {
 		return p.getFinalPath(fileIndex)
 	}
 	return p.getPartialPath(fileIndex)
@@ -152,7 +157,7 @@ func (p *pack) getCurrentPath(fileIndex int) string {
 func (p *pack) useFile(fileIndex, createFlag int, use func(disk.File) error) error {
 	return p.handles.useFile(fileIndex, func() (disk.File, error) {
 		flag := os.O_RDWR | createFlag
-		if p.files[fileIndex].finalized {
+		if p.files[fileIndex].isFinalized() {
 			flag = os.O_RDONLY
 		}
 		return p.OpenFile(p.getCurrentPath(fileIndex), flag, p.getPermissions(fileIndex))
@@ -170,7 +175,7 @@ func (p *pack) writePiece(pieceIndex int, _, data []byte) error {
 }
 
 func (p *pack) writeExtent(extent manifest.Extent, data []byte) error {
-	if p.files[extent.FileIndex].finalized {
+	if p.files[extent.FileIndex].isFinalized() {
 		return p.compareExtent(extent, data)
 	}
 	return p.useFile(extent.FileIndex, os.O_CREATE, func(file disk.File) error {
@@ -190,14 +195,13 @@ func (p *pack) readExtent(extent manifest.Extent, data []byte) error {
 // commitPieces syncs the pieces' files and then the record. The same record
 // write sets record.owned for the verified files.
 func (p *pack) commitPieces(pieces []int) error {
-	p.verified = p.takeFiles(&p.verified, stageVerified)
-	if len(pieces)+len(p.verified) == 0 {
+	if len(pieces)+p.verified.Count() == 0 {
 		return nil
 	}
 	if err := p.syncFiles(p.listFiles(pieces)); err != nil {
 		return err
 	}
-	if err := p.acquireFinalPaths(p.verified); err != nil {
+	if err := p.acquireFinalPaths(slices.Collect(p.verified.All())); err != nil {
 		return err
 	}
 	for _, piece := range pieces {
@@ -205,7 +209,7 @@ func (p *pack) commitPieces(pieces []int) error {
 		for extent := range p.table.Extents(p.header, piece) {
 			p.files[extent.FileIndex].missingCount--
 			if p.files[extent.FileIndex].missingCount == 0 {
-				p.queueFile(extent.FileIndex)
+				p.applyEvent(extent.FileIndex, eventPiecesHeld)
 			}
 		}
 	}
@@ -215,15 +219,15 @@ func (p *pack) commitPieces(pieces []int) error {
 // syncFiles makes partial files and their names durable. Where each file needs its own
 // sync, the calls are concurrent, so that the kernel merges their flushes of the drive.
 func (p *pack) syncFiles(files []int) error {
-	files = slices.DeleteFunc(files, func(index int) bool { return p.files[index].finalized })
+	files = slices.DeleteFunc(files, func(index int) bool { return p.files[index].isFinalized() })
 	unsynced, err := p.writeBackFiles(files)
 	if err != nil {
 		return err
 	}
 	taskCount := len(unsynced)
 	for _, index := range files {
-		if !p.files[index].linked {
-			p.files[index].linked, taskCount = true, len(unsynced)+1
+		if p.syncedNames.Set(index) {
+			taskCount = len(unsynced) + 1
 		}
 	}
 	return parallel.Run(disk.LimitOpenFiles(p.workerCount), taskCount, func(_, task int) error {

@@ -1,44 +1,53 @@
 package store
 
 import (
-	"slices"
-
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/manifest"
 )
 
-// EstimateProgress returns the held bytes and finished files of header's pack, from the
-// versions in stateDirectory that are not retired. It writes nothing, so it works when Open fails.
-func EstimateProgress(fileSystem disk.FS, stateDirectory string, header manifest.Header) (heldBytes int64, fileCount int) {
-	versions, _ := location{FS: fileSystem, stateDirectory: stateDirectory}.listVersions() // none after an error
-	estimate := estimateProgress(slices.DeleteFunc(versions, (*version).isRetired), header)
-	return estimate.byteCount, estimate.fileCount
+// Progress is an estimate of what a member has of a pack whose files it has not examined.
+type Progress struct {
+	HeldBytes         int64
+	FinishedFileCount int
+	// What the member lacks because it skips or has removed it.
+	SkippedBytes     int64
+	SkippedFileCount int
 }
 
-type progress struct {
-	byteCount int64
-	fileCount int
+// EstimateProgress returns the progress on header's pack from the records in stateDirectory. It
+// writes nothing, so it works when Open fails.
+func EstimateProgress(fileSystem disk.FS, stateDirectory string, header manifest.Header) Progress {
+	layout, _ := readActiveLayout(fileSystem, stateDirectory) // nil after an error
+	return layout.estimateProgress(header)
 }
 
-// estimateProgress returns the largest progress in the records of versions, limited to
-// what each can contribute to header's pack.
-func estimateProgress(versions []*version, header manifest.Header) (largest progress) {
-	for _, version := range versions {
-		maxBytes := header.TotalSize
-		if version.header.ContentID() != header.ContentID() || version.isRetired() {
-			maxBytes -= header.TableSize
-		}
-		if stored, _, err := version.decodeRecordFile(); err == nil {
-			largest.byteCount = max(largest.byteCount, min(version.header.PieceOffset(stored.held.Count()), maxBytes))
-			largest.fileCount = max(largest.fileCount, min(stored.owned.Count(), header.FileCount))
+// estimateProgress returns the progress on l, which may be nil, limited to what it can
+// contribute to header's pack.
+func (l *layout) estimateProgress(header manifest.Header) (estimate Progress) {
+	if l == nil {
+		return estimate
+	}
+	maxBytes := header.TotalSize
+	if l.header.ContentID() != header.ContentID() {
+		maxBytes -= header.TableSize
+	}
+	stored, _, _ := l.decodeRecordFile() // empty after an error, like files
+	files, _ := l.readFileProgress()
+	for _, file := range files {
+		if !file.IsReady && file.Preference.IsSkipped() {
+			estimate.SkippedBytes += file.Size - file.HeldBytes
+			estimate.SkippedFileCount++
 		}
 	}
-	return largest
+	estimate.HeldBytes, estimate.FinishedFileCount = min(l.header.PieceOffset(stored.held.Count()), maxBytes), min(stored.owned.Count(), header.FileCount)
+	estimate.SkippedBytes = min(estimate.SkippedBytes, maxBytes-estimate.HeldBytes)
+	estimate.SkippedFileCount = min(estimate.SkippedFileCount, header.FileCount-estimate.FinishedFileCount)
+	return estimate
 }
 
 // estimateCarriedBytes returns Status.CarriedBytes, which is less than the pack's size.
 func (s *Store) estimateCarriedBytes() int64 {
-	header, estimate := s.config.Header, s.inherited.byteCount
+	header, estimate := s.config.Header, s.inherited.HeldBytes
 	switch {
 	case s.pack == nil:
 		return estimate
@@ -52,7 +61,7 @@ func (s *Store) estimateCarriedBytes() int64 {
 // known to be wrong.
 func (s *Store) countFinishedFiles() int {
 	if s.pack == nil {
-		return s.inherited.fileCount
+		return s.inherited.FinishedFileCount
 	}
-	return s.pack.intactCount
+	return s.pack.intact.Count()
 }

@@ -2,19 +2,17 @@ package store
 
 import (
 	"errors"
-	"os"
 	"path"
 	"slices"
 	"time"
-
-	"pollen/internal/platform/disk"
-	"pollen/internal/protocol/bitmap"
 )
 
 const (
 	// answerTimeout is how long a removal waits for the answers to earlier requests, which
 	// may name any piece that was offered then.
 	answerTimeout = time.Minute
+	// edgePieceCount is the most pieces that a file shares with others.
+	edgePieceCount = 2
 
 	// Empty files in a version's directory. The first exists once the version has been
 	// complete, the second while partial files may have the bytes of deleted pieces.
@@ -30,55 +28,84 @@ func (s *Store) removeFiles() error {
 		return nil
 	}
 	s.isRemovalDue = false
-	if err := s.pack.releaseRemovedFiles(); err != nil {
+	unwritable, err := s.pack.releaseRemovedFiles()
+	if err != nil {
 		return err
 	}
 	s.publishStatus(nil)
-	pieces := s.listDeletablePieces(selection)
-	if len(pieces) == 0 && !s.version.hasMarker(trimmingMarkerName) {
+	if err := s.trimRetainedFiles(selection); err != nil {
+		return err
+	}
+	pieces, isKnown := s.listDeletablePieces(selection, unwritable)
+	if !isKnown || len(pieces)+len(unwritable) == 0 && !s.version.hasMarker(trimmingMarkerName) {
 		return nil
 	}
 	files := s.pack.listFiles(pieces)
 	if s.version.hasMarker(trimmingMarkerName) {
 		files = s.pack.listFiles(slices.Collect(selection.Removed.All()))
 	}
+	if err := s.deletePieces(pieces, sortUnique(append(files, unwritable...)), unwritable); err != nil || s.shortage == nil {
+		return err
+	}
+	return s.checkOutput()
+}
+
+// deletePieces withdraws pieces and trims files. Of the finalized ones, it trims only those in unwritable.
+func (s *Store) deletePieces(pieces, files, unwritable []int) error {
 	if err := s.version.createMarker(trimmingMarkerName); err != nil {
 		return err
 	}
-	if err := s.withdrawDamage(pieces, nil); err != nil {
+	if err := s.withdrawPieces(pieces); err != nil {
 		return err
 	}
 	isSparse := s.pack.supportsHoles()
 	for _, index := range files {
-		if err := s.trimFile(index, isSparse); err != nil {
+		if s.pack.files[index].isFinalized() && !slices.Contains(unwritable, index) {
+			continue
+		}
+		if err := s.trimRemovedFile(index, isSparse); err != nil {
 			return err
 		}
 	}
-	if err := s.pack.SyncDirectory(s.pack.partialDirectory); err != nil {
+	if err := s.pack.commitRemoval(unwritable); err != nil {
 		return err
 	}
 	return s.version.Remove(s.version.getStatePath(trimmingMarkerName))
 }
 
-// releaseRemovedFiles durably moves the removed files to their partial paths, if they are
-// as they were last verified.
-func (p *pack) releaseRemovedFiles() error {
-	var directories []string
+// releaseRemovedFiles durably moves the removed files to their partial paths, if they are as
+// they were last verified. It returns those that cannot become partial files, because they
+// are read-only or have another hard link.
+func (p *pack) releaseRemovedFiles() (unwritable []int, err error) {
+	var released []int
 	for index := range p.files {
-		if file := &p.files[index]; file.preference != PreferRemove || !file.finalized || !p.isAsDelivered(index) {
+		if file := &p.files[index]; file.preference != PreferRemove || !file.isFinalized() || !p.isAsDelivered(index) {
 			continue
 		}
-		if err := p.makePartialDirectory(); err != nil {
-			return err
+		isWritable, err := p.isWritableInPlace(p.getFinalPath(index))
+		if err := errors.Join(err, p.makePartialDirectory()); err != nil {
+			return nil, err
 		}
-		if err := p.releaseFinalPath(index, func(_, finalPath string) error { return p.moveToPartial(finalPath, index) }); err != nil {
-			return err
+		if !isWritable {
+			unwritable = append(unwritable, index)
+			continue
 		}
-		p.setStage(index, stageIncomplete)
-		directories = append(directories, path.Dir(p.table.Files[index].Path))
+		if err := p.releaseFinalPath(index, eventRemoved, func(partialPath, finalPath string) error { return p.Rename(finalPath, partialPath) }); err != nil {
+			return nil, err
+		}
+		released = append(released, index)
 	}
-	if len(directories) == 0 {
-		return nil
+	if len(released) == 0 {
+		return unwritable, nil
+	}
+	return unwritable, p.commitRemoval(released)
+}
+
+// commitRemoval syncs the partial directory, the directories that files have left, and then the record.
+func (p *pack) commitRemoval(files []int) error {
+	var directories []string
+	for _, index := range files {
+		directories = append(directories, path.Dir(p.table.Files[index].Path))
 	}
 	if err := errors.Join(p.SyncDirectory(p.partialDirectory), p.syncDirectories(sortUnique(directories), p.workerCount)); err != nil {
 		return err
@@ -87,12 +114,12 @@ func (p *pack) releaseRemovedFiles() error {
 }
 
 // isAsDelivered reports whether a finalized file is known to have no edit. One that a correction
-// left in place has no stamp, and gets none while it lacks a skipped piece.
+// left in place has no verifiedMetadata, and gets none while it lacks a skipped piece.
 func (p *pack) isAsDelivered(fileIndex int) bool {
 	file := &p.files[fileIndex]
 	info, err := p.Lstat(p.getFinalPath(fileIndex))
-	if err != nil || file.stamp != (stamp{}) || file.stage != stageIncomplete || info == file.editInfo {
-		return err == nil && file.stamp.matchesInfo(info)
+	if err != nil || file.metadata != (verifiedMetadata{}) || !file.getState().isIdle() || info == file.editInfo {
+		return err == nil && file.metadata.matchesInfo(info)
 	}
 	outdated, err := p.findOutdatedFile(fileIndex)
 	if outdated == nil && err == nil {
@@ -101,87 +128,100 @@ func (p *pack) isAsDelivered(fileIndex int) bool {
 	return outdated != nil
 }
 
-// listDeletablePieces returns the held pieces of selection.Removed that no partner may ask for.
-func (s *Store) listDeletablePieces(selection *Selection) []int {
-	isFinalized := func(fileIndex int) bool { return s.pack.files[fileIndex].finalized }
-	pieces := slices.DeleteFunc(slices.Collect(selection.Removed.All()), func(piece int) bool {
-		return !s.pack.record.held.Has(piece) || slices.ContainsFunc(s.pack.listFiles([]int{piece}), isFinalized)
+// listDeletablePieces returns the held pieces of selection.Removed that no partner may ask
+// for, and that no edited file has. They are not known while an answer is awaited.
+func (s *Store) listDeletablePieces(selection *Selection, unwritable []int) (pieces []int, isKnown bool) {
+	isKept := func(fileIndex int) bool {
+		return s.pack.files[fileIndex].isFinalized() && !slices.Contains(unwritable, fileIndex)
+	}
+	pieces = slices.DeleteFunc(slices.Collect(selection.Removed.All()), func(piece int) bool {
+		return !s.pack.record.held.Has(piece) || slices.ContainsFunc(s.pack.listFiles([]int{piece}), isKept)
 	})
-	if len(pieces) == 0 || s.config.FindOwedPieces == nil {
-		return pieces
+	if len(pieces) == 0 {
+		return nil, true
 	}
-	owed, awaitsAnswer := s.config.FindOwedPieces()
-	if awaitsAnswer && time.Since(selection.created) < answerTimeout {
-		return nil
-	}
-	return slices.DeleteFunc(pieces, owed.Has)
+	owed, awaitsAnswer := s.config.FindOwedPieces(s.config.Header)
+	return slices.DeleteFunc(pieces, owed.Has), !awaitsAnswer || time.Since(selection.created) >= answerTimeout
 }
 
-// trimFile replaces a partial file by a sparse copy of its accepted pieces, with piece I/O locked
-// out. Unless isSparse, a copy would only need more space, so it deletes the file or nothing.
-func (s *Store) trimFile(fileIndex int, isSparse bool) error {
+// trimRemovedFile reduces a file to its accepted pieces, with piece I/O locked out. Unless
+// isSparse, that would free no space, so it deletes a partial file or leaves it.
+func (s *Store) trimRemovedFile(fileIndex int, isSparse bool) error {
 	p := s.pack
-	if p.files[fileIndex].finalized {
-		return nil
-	}
-	return p.moveFile(fileIndex, false, func(partialPath, _ string) error {
+	return p.releaseFinalPath(fileIndex, eventRemoved, func(_, _ string) error {
 		s.mutex.Lock()
 		kept := s.accepted.Clone()
 		s.mutex.Unlock()
-		if kept.CountRange(p.header.PieceRange(p.table.Files[fileIndex])) == 0 {
-			return ignoreNotExist(p.Remove(partialPath))
-		}
-		if !isSparse {
+		if !isSparse && !p.files[fileIndex].isFinalized() && kept.CountRange(p.header.PieceRange(p.table.Files[fileIndex])) > 0 {
 			return nil
 		}
-		err := p.useFileAt(partialPath, os.O_RDONLY, 0, func(source disk.File) error { return p.copyPieces(source, fileIndex, kept) })
-		if err != nil {
-			return ignoreNotExist(err)
-		}
-		return p.Rename(p.getCopyPath(), partialPath)
+		return p.trimFile(p.getCurrentPath(fileIndex), fileIndex, kept)
 	})
 }
 
-// supportsHoles reports whether the volume of the partial files is not known to allocate unwritten bytes.
-func (l *layout) supportsHoles() bool {
-	const probeSize = 1 << 20
-	probePath := l.getCopyPath()
-	// An error recurs in the copy that follows.
-	_ = l.useFileAt(probePath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600, func(file disk.File) error { return file.Truncate(probeSize) })
-	allocatedSize, _ := l.AllocatedSize(probePath)
-	_ = l.Remove(probePath)
-	return allocatedSize < probeSize
-}
-
-// copyPieces writes and syncs, at the copy path, the bytes of source that are in pieces.
-func (l *layout) copyPieces(source disk.File, fileIndex int, pieces *bitmap.Bitmap) error {
-	file, buffer := l.table.Files[fileIndex], make([]byte, l.header.PieceSize)
-	return l.useFileAt(l.getCopyPath(), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, l.getPermissions(fileIndex), func(target disk.File) error {
-		for _, piece := range l.appendPieces(nil, fileIndex) {
-			if !pieces.Has(piece) {
+// trimRetainedFiles deletes the earlier versions of the removed files, except for owed pieces.
+func (s *Store) trimRetainedFiles(selection *Selection) error {
+	if s.trimmedSelection == selection || s.pack.isImporting() || !slices.Contains(selection.preferences, PreferRemove) {
+		return nil
+	}
+	newer, preferences := s.pack.layout, selection.preferences
+	for _, version := range slices.Backward(s.superseded) {
+		older, err := version.readLayout()
+		if errors.Is(err, errNoTable) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		// A file that newer withdrew may have returned since.
+		olderPreferences := make([]Preference, len(older.table.Files))
+		older.copyPreferences(olderPreferences, newer, preferences)
+		older.copyPreferences(olderPreferences, s.pack.layout, selection.preferences)
+		owed, _ := s.config.FindOwedPieces(older.header)
+		for index, preference := range olderPreferences {
+			if preference != PreferRemove {
 				continue
 			}
-			start, end := max(l.header.PieceOffset(piece)-file.Offset, 0), min(l.header.PieceOffset(piece+1)-file.Offset, file.Size)
-			length, err := source.ReadAt(buffer[:end-start], start)
-			if err == nil || isDamage(err) { // The next read of a damaged piece withdraws it.
-				_, err = target.WriteAt(buffer[:length], start)
-			}
-			if err != nil {
+			if err := older.trimFile(older.getPartialPath(index), index, owed); err != nil {
 				return err
 			}
 		}
-		return target.Sync()
-	})
-}
-
-func (v *version) hasMarker(name string) bool {
-	_, err := v.Lstat(v.getStatePath(name))
-	return err == nil
-}
-
-func (v *version) createMarker(name string) error {
-	if err := v.useFileAt(v.getStatePath(name), os.O_WRONLY|os.O_CREATE, 0o600, disk.File.Sync); err != nil {
-		return err
+		newer, preferences = older, olderPreferences
 	}
-	return v.SyncDirectory(v.directory)
+	s.trimmedSelection = selection
+	return nil
+}
+
+// copyPreferences gives each file of l the preference of its successor in newer, if it has one.
+func (l *layout) copyPreferences(preferences []Preference, newer *layout, newerPreferences []Preference) {
+	for index, oldIndex := range newer.traceLineage(l).predecessors {
+		if oldIndex >= 0 {
+			preferences[oldIndex] = newerPreferences[index]
+		}
+	}
+}
+
+// deleteRemovedFiles is the removal for a disk that is too full to load the storage. The next
+// load finds the files missing, and the pieces that they shared are fetched again.
+func (l location) deleteRemovedFiles() {
+	stored, _ := l.readRulesFile() // Any error recurs in that load.
+	if !slices.ContainsFunc(stored.Rules, func(entry rule) bool { return entry.Preference == PreferRemove }) {
+		return
+	}
+	layout, err := l.readActiveLayout()
+	if err != nil {
+		return
+	}
+	rules, _ := layout.readRules()
+	record, _, _ := layout.decodeRecordFile()
+	metadata := layout.readMetadata()
+	for index, preference := range newRuleSet(rules).listPreferences(layout.table.Files) {
+		if preference != PreferRemove {
+			continue
+		}
+		if info, err := l.Lstat(layout.getFinalPath(index)); err == nil && record.owned.Has(index) && metadata[index].matchesInfo(info) {
+			_ = l.Remove(layout.getFinalPath(index))
+		} else if record.held.CountRange(layout.header.PieceRange(layout.table.Files[index])) > edgePieceCount {
+			_ = l.Remove(layout.getPartialPath(index))
+		}
+	}
 }

@@ -17,16 +17,19 @@ const (
 	minWorkerShare = 1 << 20
 )
 
+// HashedFiles has the metadata that files had when they were hashed, by their path in the table.
+type HashedFiles map[string]disk.Info
+
 // needsHashing reports whether verifyBatch or importBatch has work. A nil pack has none.
 func (p *pack) needsHashing() bool {
-	return p != nil && len(p.queued)+len(p.hashing)+p.countImportPieces() > 0
+	return p != nil && p.queued.Count()+p.hashing.Count()+p.countImportPieces() > 0
 }
 
 // verifyBatch reads back the next part of the whole files, and returns the
 // damaged pieces. Files finish only in a call that found no damage, so the
 // caller has withdrawn every damaged piece by then.
 func (p *pack) verifyBatch() (damaged []int, err error) {
-	if len(p.hashing) == 0 {
+	if p.hashing.Count() == 0 {
 		damaged, err = p.startHashing()
 		if len(damaged) > 0 || err != nil {
 			return damaged, err
@@ -38,11 +41,11 @@ func (p *pack) verifyBatch() (damaged []int, err error) {
 	if len(damaged)+len(p.unhashed) > 0 || err != nil {
 		return damaged, err
 	}
-	for _, index := range p.takeFiles(&p.hashing, stageHashing) {
-		if !p.files[index].finalized {
-			p.setStage(index, stageVerified)
-			p.verified = append(p.verified, index)
-		} else if err := p.finishFile(index); err != nil {
+	for index := range p.hashing.Clone().All() {
+		if p.applyEvent(index, eventHashed); !p.finished.Has(index) {
+			continue
+		}
+		if err := p.recordFinishedFile(index); err != nil {
 			return nil, err
 		}
 	}
@@ -52,15 +55,16 @@ func (p *pack) verifyBatch() (damaged []int, err error) {
 // startHashing takes a batch of queued files together, so that a piece which
 // they share is hashed once. It returns the pieces of files that are gone.
 func (p *pack) startHashing() (lost []int, err error) {
-	for len(p.queued) > 0 && len(p.unhashed) < p.countBatchPieces() {
-		index := p.queued[0]
-		p.queued = p.queued[1:]
-		if p.files[index].stage != stageQueued {
-			continue
+	p.unhashed = nil
+	for index := range p.queued.Clone().All() {
+		if len(p.unhashed) >= p.countBatchPieces() {
+			break
 		}
-		p.hashing = append(p.hashing, index)
-		p.setStage(index, stageHashing)
-		switch err := p.prepareFile(index); {
+		err := p.prepareFile(index)
+		p.queued.Clear(index)
+		p.hashing.Set(index)
+		switch {
+		case err == nil && p.isAlreadyHashed(index):
 		case err == nil:
 			p.unhashed = p.appendPieces(p.unhashed, index)
 		case errors.Is(err, fs.ErrNotExist) && p.table.Files[index].Size > 0:
@@ -71,6 +75,13 @@ func (p *pack) startHashing() (lost []int, err error) {
 	}
 	p.unhashed = sortUnique(p.unhashed)
 	return lost, nil
+}
+
+// isAlreadyHashed reports whether a file is unchanged since this process hashed it, for any
+// version. Each of its pieces then has the hash of a verified one, or was compared with it.
+func (p *pack) isAlreadyHashed(fileIndex int) bool {
+	info, exists := p.hashed[p.table.Files[fileIndex].Path]
+	return exists && p.files[fileIndex].getState() == stateUnchecked && p.files[fileIndex].info == info
 }
 
 // prepareFile corrects what piece hashes do not cover: a file's size, and the
@@ -90,7 +101,7 @@ func (p *pack) prepareFile(fileIndex int) (err error) {
 	if err := p.makePartialDirectory(); err != nil {
 		return err
 	}
-	if file.finalized {
+	if file.isFinalized() {
 		if err := p.displaceFile(fileIndex); err != nil {
 			return err
 		}
@@ -125,15 +136,11 @@ func (p *pack) findDamage(pieces []int) ([]int, error) {
 	return p.hashPieces(pieces, p.hashBuffers[:workerCount], p.readExtent)
 }
 
-// scanFinishedFiles queues the finished files that were edited, replaced or deleted.
-func (p *pack) scanFinishedFiles() {
-	for index := range p.files {
-		if !p.files[index].intact || p.isUnchanged(index) {
-			continue
-		}
-		p.setIntact(index, false)
-		if p.files[index].stage == stageFinished {
-			p.queueFile(index)
+// scanIntactFiles finds the files that were edited, replaced or deleted.
+func (p *pack) scanIntactFiles() {
+	for index := range p.intact.Clone().All() {
+		if !p.isUnchanged(index) {
+			p.applyEvent(index, eventModified)
 		}
 	}
 }
@@ -160,11 +167,13 @@ func (p *pack) withdrawPieces(pieces []int) (withdrawn []int, err error) {
 			continue
 		}
 		withdrawn = append(withdrawn, piece)
-		files := p.listFiles([]int{piece})
+		files, event := p.listFiles([]int{piece}), eventOwnPieceLost
+		if len(files) > 1 {
+			event = eventSharedPieceLost
+		}
 		for _, index := range files {
 			p.files[index].missingCount++
-			p.setStage(index, stageIncomplete)
-			p.setIntact(index, p.files[index].intact && len(files) > 1)
+			p.applyEvent(index, event)
 		}
 	}
 	return withdrawn, p.saveRecord()
@@ -177,13 +186,13 @@ func (p *pack) releaseMissingFiles(files []int) (lost []int, err error) {
 		if err := p.closeFile(index); err != nil {
 			return nil, err
 		}
-		if !p.files[index].finalized {
+		if !p.files[index].isFinalized() {
 			continue
 		}
 		exists, err := p.isFileAtFinalPath(index)
 		if err == nil && !exists {
 			lost = p.appendPieces(lost, index)
-			err = p.releaseFinalPath(index, skipMove)
+			err = p.releaseFinalPath(index, eventVacated, skipMove)
 		}
 		if err != nil {
 			return nil, err

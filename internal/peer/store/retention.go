@@ -94,10 +94,9 @@ func (s *Store) maintainSuperseded() error {
 }
 
 // expireVersions deletes the superseded versions that are too old or too many. It waits
-// while a file has no stamp of the current version, because only theirs tell it from an edit.
+// while a file has no verifiedMetadata of the current version, because only theirs tell it from an edit.
 func (s *Store) expireVersions() error {
-	isInherited := func(file fileState) bool { return file.finalized && file.stamp == stamp{} }
-	if s.mayUseRetainedFiles() || slices.ContainsFunc(s.pack.files, isInherited) {
+	if s.mayUseRetainedFiles() || s.pack.hasInheritedFile() {
 		return nil
 	}
 	for _, version := range slices.Clone(s.superseded) {
@@ -118,6 +117,15 @@ func (s *Store) expireVersions() error {
 		}
 	}
 	return nil
+}
+
+func (p *pack) hasInheritedFile() bool {
+	for index := range p.files {
+		if file := &p.files[index]; file.isFinalized() && file.metadata == (verifiedMetadata{}) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *Store) removeSuperseded(removed *version) error {
@@ -142,10 +150,11 @@ func (v *version) listRetainedFiles() []string {
 	return paths
 }
 
+// measureRetainedSpace returns an upper bound, so that retained files never cause a pause.
 func (v *version) measureRetainedSpace() (total int64) {
 	for _, path := range v.listRetainedFiles() {
-		size, _ := v.AllocatedSize(path) // zero on error
-		total += size
+		info, _ := v.Lstat(path) // zero on error
+		total += info.Size
 	}
 	return total
 }
@@ -183,7 +192,9 @@ func (s *Store) keepSpaceReserve() error {
 }
 
 // mayUseRetainedFiles reports whether the current version has yet to import pieces from retained files.
-func (s *Store) mayUseRetainedFiles() bool { return s.pack == nil || s.pack.isImporting() }
+func (s *Store) mayUseRetainedFiles() bool {
+	return s.pack == nil || s.shortage != nil || s.pack.isImporting()
+}
 
 func (v *version) getSpaceReserve() int64 {
 	return min(max(v.header.TotalSize/spaceReserveRatio, minSpaceReserve), maxSpaceReserve)

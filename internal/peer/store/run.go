@@ -91,7 +91,7 @@ func (s *Store) scanOutput() error {
 			return err
 		}
 	}
-	s.pack.scanFinishedFiles()
+	s.pack.scanIntactFiles()
 	s.isRemovalDue = true
 	if !s.pack.isImporting() && s.pack.findImportableFiles() {
 		if err := s.pack.planImport(nil); err != nil {
@@ -99,6 +99,7 @@ func (s *Store) scanOutput() error {
 		}
 	}
 	s.publishStatus(nil)
+	s.version.createReserveFile()
 	return s.maintainSuperseded()
 }
 
@@ -109,6 +110,9 @@ func (s *Store) runStep(commit bool) error {
 		return err
 	}
 	if err := s.removeFiles(); err != nil {
+		return err
+	}
+	if err := s.recheckShortage(); err != nil {
 		return err
 	}
 	if err := s.keepSpaceReserve(); err != nil {
@@ -128,10 +132,7 @@ func (s *Store) runStep(commit bool) error {
 		}
 	}
 	if s.pack != nil {
-		if err := s.withdrawDamage(s.pack.verifyBatch()); err != nil {
-			return err
-		}
-		if err := s.pack.checkComplete(); err != nil {
+		if err := s.verifyFiles(); err != nil {
 			return err
 		}
 	}
@@ -139,25 +140,40 @@ func (s *Store) runStep(commit bool) error {
 	return nil
 }
 
+func (s *Store) verifyFiles() error {
+	damaged, err := s.pack.verifyBatch()
+	if err != nil {
+		return err
+	}
+	if err := s.withdrawPieces(damaged); err != nil {
+		return err
+	}
+	return s.pack.checkComplete()
+}
+
 // handleFaults acts on the failures of WritePiece and ReadPiece.
 func (s *Store) handleFaults() error {
 	s.mutex.Lock()
-	failure, suspects := s.failure, s.suspects
-	s.suspects = nil
+	failure, failedReadPieces := s.failure, s.failedReadPieces
+	s.failedReadPieces = nil
 	s.mutex.Unlock()
 	switch {
-	case failure != nil || len(suspects) == 0:
+	case failure != nil || len(failedReadPieces) == 0:
 		return failure
 	case s.pack == nil:
 		return s.reloadStorage()
 	}
-	return s.withdrawDamage(s.pack.findDamage(suspects))
+	damaged, err := s.pack.findDamage(failedReadPieces)
+	if err != nil {
+		return err
+	}
+	return s.withdrawPieces(damaged)
 }
 
-// withdrawDamage withdraws pieces, unless err is set or the output directory is absent.
-func (s *Store) withdrawDamage(pieces []int, err error) error {
-	if err != nil || len(pieces) == 0 {
-		return err
+// withdrawPieces withdraws damaged or removed pieces, unless the output directory is absent.
+func (s *Store) withdrawPieces(pieces []int) (err error) {
+	if len(pieces) == 0 {
+		return nil
 	}
 	// The files of an unplugged drive are missing, but not lost.
 	if err := s.version.checkPresent(); err != nil {
@@ -175,7 +191,7 @@ func (s *Store) withdrawDamage(pieces []int, err error) error {
 func (s *Store) getCommitDelay() (delay time.Duration, hasWork bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	hasWork = len(s.pending)+len(s.deferred) > 0 || s.pack != nil && len(s.pack.verified)+len(s.pack.imported) > 0
+	hasWork = len(s.pending)+len(s.deferred) > 0 || s.pack != nil && s.pack.verified.Count()+len(s.pack.imported) > 0
 	if s.isCommitUrgent() {
 		return 0, hasWork
 	}
@@ -213,12 +229,17 @@ func (s *Store) commitPending() error {
 // pauseUntilReloaded discards the uncommitted pieces, because the kernel may
 // have dropped their pages after a failed write or sync.
 func (s *Store) pauseUntilReloaded(ctx context.Context, cause error) {
+	var appliedInputs selectionInputs
 	for cause != nil {
 		if err := s.version.checkPresent(); err != nil {
 			cause = err
 		}
 		s.publishStatus(ExplainNoSpace(errors.Join(cause, s.unloadStorage())))
 		s.announceWithdrawn(subtractPieces(s.accepted, s.held))
+		if inputs := s.readSelectionInputs(); errors.Is(s.status.Cause, ErrNoSpace) && inputs != appliedInputs {
+			appliedInputs = inputs
+			s.version.deleteRemovedFiles()
+		}
 		if !wait.Sleep(ctx, resumeInterval) {
 			return
 		}

@@ -37,7 +37,8 @@ type selectionInputs struct {
 
 func (l *layout) buildSelection(order []string, rules []rule) *Selection {
 	files := l.table.Files
-	preferences, ruleIndexes := matchRules(files, rules)
+	matched := newRuleSet(rules)
+	preferences := matched.listPreferences(files)
 	selection := &Selection{
 		Files: files, Ranks: manifest.RankFiles(files, order), preferences: preferences, created: time.Now(),
 		Skipped: l.findExclusivePieces(func(index int) bool { return preferences[index].IsSkipped() }),
@@ -45,7 +46,7 @@ func (l *layout) buildSelection(order []string, rules []rule) *Selection {
 	}
 	for index, preference := range preferences {
 		if preference == PreferFirst { // The operator's order still applies within one rule.
-			selection.Ranks[index] -= (ruleIndexes[index] + 1) * (len(order) + 1)
+			selection.Ranks[index] -= matched.findRule(files[index].Path).number * (len(order) + 1)
 		} else if preference.IsSkipped() {
 			selection.skippedFileCount++
 		}
@@ -93,8 +94,11 @@ func (s *Store) isSelectionStale() bool { return s.readSelectionInputs() != s.se
 // loadSelection builds the selection and applies it to the pack, if there is one.
 func (s *Store) loadSelection() error {
 	s.selectionInputs = s.readSelectionInputs()
-	rules, err := s.version.readRules()
-	if err != nil || s.pack == nil {
+	if s.pack == nil {
+		return nil
+	}
+	rules, err := s.pack.readRules()
+	if err != nil {
 		return err
 	}
 	selection := s.pack.buildSelection(*s.selectionInputs.order, rules)
@@ -116,14 +120,15 @@ func (s *Store) reloadSelection() error {
 }
 
 func (p *pack) setPreference(fileIndex int, preference Preference) {
-	file := &p.files[fileIndex]
-	file.preference = preference
-	if file.isOmitted() {
-		p.setStage(fileIndex, stageIncomplete)
-	} else if file.stage == stageIncomplete && file.missingCount == 0 {
-		p.queueFile(fileIndex)
+	p.files[fileIndex].preference = preference
+	if preference.IsSkipped() {
+		p.applyEvent(fileIndex, eventSkipped)
+	} else {
+		p.applyEvent(fileIndex, eventSelected)
 	}
 }
+
+func (f *packFile) isLackedByChoice() bool { return f.preference.IsSkipped() && f.getState().isIdle() }
 
 // classifyProgress returns the state of a pack that is not complete, and the number of
 // skipped files that it lacks.
@@ -132,14 +137,14 @@ func (p *pack) classifyProgress(selection *Selection) (state State, skippedCount
 		return Downloading, 0
 	}
 	for index := range p.files {
-		if file := &p.files[index]; file.stage == stageIncomplete && file.preference.IsSkipped() {
+		if file := &p.files[index]; file.isLackedByChoice() {
 			skippedCount++
 		}
 	}
 	switch {
 	case !p.record.held.Union(selection.Skipped).IsFull():
 		return Downloading, skippedCount
-	case skippedCount > 0 && p.finishedCount+skippedCount == len(p.files):
+	case skippedCount > 0 && p.finished.Count()+skippedCount == len(p.files):
 		return Partial, skippedCount
 	}
 	return Verifying, skippedCount

@@ -13,12 +13,21 @@ import (
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/manifest"
 )
 
 // sparseFS hides that the fake disk allocates unwritten bytes.
 type sparseFS struct{ disk.FS }
 
 func (sparseFS) AllocatedSize(string) (int64, error) { return 0, nil }
+
+// linkedFS reports linkCount hard links to every file.
+type linkedFS struct {
+	disk.FS
+	linkCount int
+}
+
+func (l linkedFS) CountLinks(string) (int, error) { return l.linkCount, nil }
 
 func (m *member) setPreference(preference Preference, paths ...string) {
 	m.t.Helper()
@@ -56,8 +65,12 @@ func (m *member) expectAllFilesExcept(paths ...string) {
 	for _, path := range paths {
 		expected, problems = changeFile(expected, path, nil), append(problems, Problem{path, reasonSkipped})
 	}
-	m.expectState(Partial)
 	m.expectOutput(expected)
+	if len(paths) == 0 {
+		m.expectState(Complete)
+		return
+	}
+	m.expectState(Partial)
 	requireSuccess(m.t, m.checkHeldPieces())
 	report, err := Verify(m.t.Context(), m.settings.FS(), m.settings.StateDirectory, "")
 	if err != nil || report.Verified || !slices.Equal(report.Problems, problems) || m.Status().SkippedFileCount != len(paths) {
@@ -152,7 +165,7 @@ func TestRemovalKeepsPiecesWhilePartnersMayAskForThem(t *testing.T) {
 	source := publishDefaultPack(t)
 	synctest.Test(t, func(t *testing.T) {
 		m, owed := newMember(t, sparseFS{disktest.New()}, source), bitmap.New(len(source.pieces))
-		m.settings.FindOwedPieces = func() (*bitmap.Bitmap, bool) { return owed, true }
+		m.settings.FindOwedPieces = func(manifest.Header) (*bitmap.Bitmap, bool) { return owed, true }
 		m.reopenStore()
 		m.completeDownload()
 		first, last := m.getFilmPieces()
@@ -175,14 +188,14 @@ func TestRemovalKeepsPiecesWhilePartnersMayAskForThem(t *testing.T) {
 
 func TestCrashAtEveryWriteOfARemoval(t *testing.T) {
 	source := publishDefaultPack(t)
-	for seed := range uint64(6) {
+	for seed := range uint64(12) {
 		for writeNumber, hasCrashed := 1, true; hasCrashed; writeNumber++ {
 			fileSystem := disktest.New()
-			m := newCompleteMember(t, sparseFS{fileSystem}, source)
+			m := newCompleteMember(t, sparseFS{linkedFS{fileSystem, 1 + int(seed/6)}}, source)
 			m.setPreference(PreferRemove, filmPath)
 			fileSystem.CrashAt(writeNumber)
 			hasCrashed = errors.Is(m.Flush(), disktest.ErrCrashed)
-			if seed == 0 {
+			if seed%6 == 0 {
 				fileSystem.Restart()
 			} else {
 				fileSystem.LosePower(rand.New(rand.NewPCG(seed, uint64(writeNumber))))

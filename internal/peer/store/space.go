@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/units"
@@ -24,7 +23,7 @@ func ExplainNoSpace(err error) error {
 	return fmt.Errorf("%w: %w; %s", ErrNoSpace, err, NoSpaceRemedy)
 }
 
-// checkOutput reports in advance what would keep the download from finishing.
+// checkOutput finds in advance what would keep the download from finishing.
 func (s *Store) checkOutput() error {
 	if s.pack != nil {
 		if err := s.pack.inspectOutput(); err != nil {
@@ -34,48 +33,62 @@ func (s *Store) checkOutput() error {
 		if err := s.pack.planImport(s.superseded); err != nil {
 			return err
 		}
+		s.version.createReserveFile()
 	}
-	occupied, err := s.measureOccupiedSpace()
-	if err != nil {
+	return s.checkRequiredSpace()
+}
+
+// checkRequiredSpace sets or clears shortage. A shortage stops transfers and imports, but
+// leaves the storage loaded, so that files can be listed, skipped and removed.
+func (s *Store) checkRequiredSpace() (err error) {
+	if s.requiredSpace, err = s.measureRequiredSpace(); err != nil {
 		return err
 	}
-	s.requiredSpace = s.config.Header.TotalSize - max(occupied, s.config.Header.PieceOffset(s.held.Count()))
-	if s.pack != nil { // The held pieces of removed files are about to be deleted.
-		s.requiredSpace -= s.config.Header.PieceOffset(s.held.Count() - s.held.Difference(s.Selection().Removed).Count())
+	if err = s.checkSpace(s.requiredSpace); err != nil && !errors.Is(err, ErrNoSpace) {
+		return err
 	}
-	return s.checkSpace(s.requiredSpace)
+	if s.shortage = err; s.shortage != nil && s.pack != nil {
+		s.pack.importer = nil
+	}
+	return nil
+}
+
+func (s *Store) recheckShortage() error {
+	if s.shortage == nil {
+		return nil
+	}
+	if s.shortage = s.checkSpace(s.requiredSpace); errors.Is(s.shortage, ErrNoSpace) {
+		return nil
+	}
+	return s.checkOutput()
+}
+
+// measureRequiredSpace counts only the file table, in the spool and in its file, until that is whole.
+func (s *Store) measureRequiredSpace() (int64, error) {
+	header := s.config.Header
+	if s.pack == nil {
+		return header.DataOffset() + header.TableSize, nil
+	}
+	occupied, err := s.measureOccupiedSpace()
+	removedCount := s.held.Count() - s.held.Difference(s.Selection().Removed).Count() // about to be deleted
+	return header.TotalSize - max(occupied, header.PieceOffset(s.held.Count())) - header.PieceOffset(removedCount), err
 }
 
 // measureOccupiedSpace can exceed the size of the held pieces: a volume without
 // sparse files allocates ahead, files may await their import, and skipped ones need no more space.
 func (s *Store) measureOccupiedSpace() (total int64, err error) {
-	if s.pack == nil {
-		return s.estimateReusableSpace()
-	}
+	total = s.config.Header.TotalSize // The table and the padding need no more space.
 	for index := range s.pack.files {
 		size, err := s.pack.AllocatedSize(s.pack.getCurrentPath(index))
 		if ignoreNotExist(err) != nil {
 			return 0, err
 		}
-		if s.pack.files[index].importable || s.pack.files[index].isOmitted() {
+		if s.pack.files[index].isImportable() || s.pack.files[index].isOmitted() {
 			size = s.pack.table.Files[index].Size
 		}
-		total += size
+		total -= max(0, s.pack.table.Files[index].Size-size)
 	}
 	return total, nil
-}
-
-// estimateReusableSpace replaces measureOccupiedSpace until the file table is whole. A
-// correction reuses or frees an older version, and existing files may be the whole pack.
-func (s *Store) estimateReusableSpace() (int64, error) {
-	if index := slices.IndexFunc(s.superseded, func(older *version) bool { return !older.isRetired() }); index >= 0 {
-		return s.superseded[index].header.TotalSize, nil
-	}
-	names, err := s.version.ListDirectory(s.version.outputDirectory)
-	if slices.ContainsFunc(names, func(name string) bool { return name != DefaultStateName }) {
-		return s.config.Header.TotalSize, nil
-	}
-	return 0, err
 }
 
 // recoverSpace frees the space whose lack was cause, if retained files have enough.

@@ -1,83 +1,133 @@
 package store
 
-import (
-	"slices"
-
-	"pollen/internal/platform/disk"
-)
-
-const maxRecentFiles = 10
-
-// fileStage is a file's progress towards its final path. A withdrawn piece resets it.
-type fileStage uint8
+// fileState is the state of one file of one version. It changes only through transitions, and
+// is derived from the record and the directories at each load.
+type fileState uint32
 
 const (
-	stageIncomplete fileStage = iota
-	stageQueued               // all of its pieces are held
-	stageHashing
-	stageVerified // waiting for the commit that sets record.owned
-	stageFinished
+	// In these states the file is at its partial path, or not yet created.
+	statePartial   fileState = iota // It lacks pieces.
+	stateOmitted                    // The member skips or removed it, so it gets no final path.
+	stateAssembled                  // It is whole, and awaits hashing.
+	stateVerified                   // It awaits the commit that sets record.owned.
+	stateDuplicate                  // As stateVerified, with an identical file at the final path.
+
+	// In these it is at its final path, where it is only read.
+	stateUnconfirmed // It lacks pieces, but is not known to be wrong.
+	stateUnchecked   // It is whole and not known to be wrong, and awaits hashing.
+	stateDamaged     // It lacks pieces, and is probably wrong.
+	stateModified    // It is whole with changed metadata, and awaits hashing.
+	stateFinished
+
+	// These belong to superseded versions.
+	stateRetained // It is at its partial path until it expires.
+	stateReleased // The version no longer has it.
+	fileStateCount
 )
 
-type fileState struct {
-	info         disk.Info // from before it was hashed
-	importInfo   disk.Info // of the final path, when an import from it was last planned
-	editInfo     disk.Info // of the final path, when a removal last found it edited
-	stamp        stamp
-	missingCount int32 // pieces
-	stage        fileStage
-	preference   Preference
-	// finalized means that it is at its final path, where it is only read. It can lack
-	// pieces. Changing it requires renameLock.
-	finalized bool
-	// intact means that it is finalized and not known to be wrong.
-	intact bool
-	// linked means that its partial path is known to be durable.
-	linked bool
-	// importable means that an unowned file of the right size was at the final path at the last load or scan.
-	importable bool
-	// imported means that acquireFinalPaths found an identical file at the final path.
-	imported bool
+// fileEvent is a cause of a transition.
+type fileEvent uint8
+
+const (
+	// The download.
+	eventPiecesHeld fileEvent = iota
+	eventHashed
+	eventDuplicateFound
+	eventFinalized
+
+	// Edits and damage.
+	eventModified
+	eventSharedPieceLost // Another file of the piece may be the wrong one.
+	eventOwnPieceLost
+	eventVacated // The file at the final path is gone, or was displaced.
+
+	// The member's preferences.
+	eventSkipped
+	eventSelected
+	eventRemoved
+
+	// eventFound means that a load found the file at its final path: after a restart, a
+	// move of the output directory, or a correction that left it there.
+	eventFound
+
+	// Corrections.
+	eventHandedOver
+	eventKeptAsEdit
+	eventSuperseded
+	fileEventCount
+)
+
+// transitions maps an event and a state to the next state. Any other pair changes nothing.
+var transitions = [fileEventCount]map[fileState]fileState{
+	eventPiecesHeld:     {statePartial: stateAssembled, stateUnconfirmed: stateUnchecked, stateDamaged: stateModified},
+	eventHashed:         {stateAssembled: stateVerified, stateUnchecked: stateFinished, stateModified: stateFinished},
+	eventDuplicateFound: {stateVerified: stateDuplicate},
+	eventFinalized:      {stateVerified: stateFinished, stateDuplicate: stateFinished},
+
+	eventModified: {
+		stateVerified: stateAssembled, stateDuplicate: stateAssembled,
+		stateUnconfirmed: stateDamaged, stateUnchecked: stateModified, stateFinished: stateModified,
+	},
+	eventSharedPieceLost: {
+		stateAssembled: statePartial, stateVerified: statePartial, stateDuplicate: statePartial,
+		stateUnchecked: stateUnconfirmed, stateFinished: stateUnconfirmed, stateModified: stateDamaged,
+	},
+	eventOwnPieceLost: {
+		stateAssembled: statePartial, stateVerified: statePartial, stateDuplicate: statePartial,
+		stateUnconfirmed: stateDamaged, stateUnchecked: stateDamaged, stateFinished: stateDamaged, stateModified: stateDamaged,
+	},
+	eventVacated: {
+		stateUnconfirmed: statePartial, stateDamaged: statePartial,
+		stateUnchecked: stateAssembled, stateModified: stateAssembled, stateFinished: stateAssembled,
+	},
+
+	eventSkipped:  {statePartial: stateOmitted, stateAssembled: stateOmitted, stateVerified: stateOmitted},
+	eventSelected: {stateOmitted: statePartial},
+	eventRemoved: {
+		stateUnconfirmed: stateOmitted, stateUnchecked: stateOmitted, stateFinished: stateOmitted,
+		stateDamaged: stateOmitted, stateModified: stateOmitted,
+	},
+
+	eventFound: {statePartial: stateUnconfirmed},
+
+	eventHandedOver: {statePartial: stateReleased, stateUnconfirmed: stateReleased, stateRetained: stateReleased},
+	eventKeptAsEdit: {stateUnconfirmed: stateReleased},
+	eventSuperseded: {statePartial: stateRetained, stateUnconfirmed: stateRetained},
 }
 
-// isOmitted reports whether the file stays a partial file even if all of its pieces are held.
-func (f *fileState) isOmitted() bool { return f.preference.IsSkipped() && !f.finalized }
-
-func (p *pack) setStage(fileIndex int, stage fileStage) {
-	path := p.table.Files[fileIndex].Path
-	if p.files[fileIndex].stage == stageFinished {
-		p.finishedCount--
-		p.complete = false
-		p.recentFiles = slices.DeleteFunc(slices.Clone(p.recentFiles), func(recent string) bool { return recent == path })
+func (s fileState) getNextState(event fileEvent) fileState {
+	if next, exists := transitions[event][s]; exists {
+		return next
 	}
-	p.files[fileIndex].stage = stage
-	if stage == stageFinished {
-		p.finishedCount++
-		p.recentFiles = append([]string{path}, p.recentFiles[:min(len(p.recentFiles), maxRecentFiles-1)]...)
-	}
+	return s
 }
 
-func (p *pack) setIntact(fileIndex int, intact bool) {
-	if p.files[fileIndex].intact {
-		p.intactCount--
-	}
-	p.files[fileIndex].intact = intact
-	if intact {
-		p.intactCount++
-	}
+// isFinalized reports whether the file is at its final path.
+func (s fileState) isFinalized() bool { return s.isIntact() || s == stateDamaged || s == stateModified }
+
+// isIntact reports whether the file is at its final path and not known to be wrong.
+func (s fileState) isIntact() bool {
+	return s == stateUnconfirmed || s == stateUnchecked || s == stateFinished
 }
 
-func (p *pack) queueFile(fileIndex int) {
-	if p.files[fileIndex].isOmitted() {
-		return
-	}
-	p.setStage(fileIndex, stageQueued)
-	p.queued = append(p.queued, fileIndex)
+func (s fileState) awaitsHashing() bool {
+	return s == stateAssembled || s == stateUnchecked || s == stateModified
 }
 
-// takeFiles empties a stage's list and returns the files still in that stage.
-func (p *pack) takeFiles(list *[]int, stage fileStage) []int {
-	files := slices.DeleteFunc(sortUnique(*list), func(index int) bool { return p.files[index].stage != stage })
-	*list = nil
-	return files
+func (s fileState) awaitsCommit() bool { return s == stateVerified || s == stateDuplicate }
+
+// isIdle reports whether only a piece or another preference can finish the file.
+func (s fileState) isIdle() bool {
+	return s != stateFinished && !s.awaitsHashing() && !s.awaitsCommit()
+}
+
+// getPath returns where a file in state is, or "" for stateReleased.
+func (l *layout) getPath(fileIndex int, state fileState) string {
+	switch {
+	case state == stateReleased:
+		return ""
+	case state.isFinalized():
+		return l.getFinalPath(fileIndex)
+	}
+	return l.getPartialPath(fileIndex)
 }

@@ -29,12 +29,16 @@ type Status struct {
 	// CarriedBytes estimates the held bytes while a correction has not yet found out
 	// what it keeps. It is otherwise zero.
 	CarriedBytes int64
+	// CarriedSkippedBytes is Progress.SkippedBytes of the previous version until the file table is whole.
+	CarriedSkippedBytes int64
+	Correction          Correction
 	// IsImporting means that missing pieces may yet be found on disk.
 	IsImporting       bool
 	FinishedFileCount int
 	// SkippedFileCount counts the files that the member lacks because it skips or has removed them.
 	SkippedFileCount int
-	// WasComplete means that SkippedFileCount is not zero, and that this version has been Complete.
+	// WasComplete means that SkippedFileCount is not zero, and that each such file
+	// was part of a version that has been Complete.
 	WasComplete bool
 	// RecentFiles are the paths of the last files to finish, newest first. The
 	// caller must not modify them.
@@ -63,9 +67,9 @@ func (s *Store) computeStatus(cause error) Status {
 		status.State = Paused
 		return status
 	case s.pack == nil:
-		status.RecentFiles = nil
+		status.RecentFiles, status.SkippedFileCount, status.CarriedSkippedBytes = nil, s.inherited.SkippedFileCount, s.inherited.SkippedBytes
 	default:
-		status.RecentFiles = s.pack.recentFiles
+		status.RecentFiles, status.CarriedSkippedBytes, status.Correction = s.pack.recentFiles, 0, s.pack.changes.Correction
 		if s.pack.complete {
 			status.State, status.layout, status.SkippedFileCount = Complete, s.pack.layout, 0
 			status.Fingerprint = s.pack.computeFingerprint(func(fileIndex int) disk.Info { return s.pack.files[fileIndex].info })
@@ -73,7 +77,10 @@ func (s *Store) computeStatus(cause error) Status {
 			status.State, status.SkippedFileCount = s.pack.classifyProgress(s.Selection())
 		}
 	}
-	status.WasComplete = status.SkippedFileCount > 0 && s.version.hasMarker(completedMarkerName)
+	status.WasComplete = status.SkippedFileCount > 0 && (s.version.hasMarker(completedMarkerName) || status.State == Partial && s.pack.hadLackedFiles())
+	if s.shortage != nil {
+		status.State, status.Cause = Paused, s.shortage
+	}
 	status.FinishedFileCount, status.CarriedBytes, status.IsImporting = s.countFinishedFiles(), s.estimateCarriedBytes(), s.pack.isImporting()
 	return status
 }

@@ -12,9 +12,10 @@
 //     when it is withdrawn or its own bytes are known to be wrong. It is then
 //     retained for RetentionPeriod or, if the member changed it, kept permanently.
 //     The one exception is an unchanged file that the member asks to remove.
-//   - Complete means that every file is durably finalized, has been hashed since
-//     Open, and was unchanged at the last scan.
+//   - Complete means that every file is durably finalized, has been hashed by this
+//     process, and was unchanged at the last scan.
 //
+// Each file follows the state machine in state.go.
 // After an I/O error the store pauses, then reloads its state as after a crash.
 //
 // Run and Close must not overlap; callbacks come from them, with no
@@ -46,6 +47,9 @@ const (
 var (
 	ErrPaused  = errors.New("storage is paused")
 	ErrNotHeld = errors.New("piece is not held")
+	// ErrUnreadable is an ErrNotHeld that may be transient: Run reads the piece again
+	// before it withdraws it.
+	ErrUnreadable = fmt.Errorf("%w until it is checked", ErrNotHeld)
 )
 
 // Config configures a Store. Only the directories and Header are required.
@@ -58,6 +62,9 @@ type Config struct {
 	// Order is the operator's order of the files, for manifest.RankFiles.
 	Order          []string
 	FindOwedPieces OwedPieceFinder
+	// HashedFiles may be passed from one Store to the next, so that a correction hashes
+	// only the files that it changes. The Store owns it until Close.
+	HashedFiles HashedFiles
 
 	// CommitInterval is the least time between two commits, except for the
 	// first and the last pieces of the pack.
@@ -80,9 +87,9 @@ type Config struct {
 	OnSelection func(*Selection)
 }
 
-// OwedPieceFinder returns the pieces that partners are owed in open swaps, and whether a
-// message in flight may still add one.
-type OwedPieceFinder func() (owed *bitmap.Bitmap, awaitsAnswer bool)
+// OwedPieceFinder returns the pieces of a version that partners are owed in open swaps, and
+// whether a message in flight may still add one.
+type OwedPieceFinder func(manifest.Header) (owed *bitmap.Bitmap, awaitsAnswer bool)
 
 type pieceReader interface {
 	// readPiece fills and verifies data.
@@ -107,14 +114,14 @@ type Store struct {
 
 	archive archive
 
-	order       atomic.Pointer[[]string]
-	reloadCount atomic.Int64 // calls of ReloadPreferences
-	selection   atomic.Pointer[Selection]
+	order        atomic.Pointer[[]string]
+	reloadCount  atomic.Int64 // calls of ReloadPreferences
+	selection    atomic.Pointer[Selection]
+	listedLayout atomic.Pointer[layout] // the previous one until the file table is whole
 
 	// Set by Open.
 	mayReuseFiles     bool
 	supersededHeaders []manifest.Header
-	inherited         progress // of the superseded versions
 
 	// ioMutex is held shared during piece I/O, and exclusively to rename files or
 	// to set the two fields below. It is taken before mutex.
@@ -122,28 +129,30 @@ type Store struct {
 	storage pieceStorage // nil while paused
 	pack    *pack        // storage, if that is a pack
 
-	mutex      sync.Mutex
-	held       *bitmap.Bitmap
-	accepted   *bitmap.Bitmap // held, pending or being written
-	pending    []int          // written and not yet committed
-	commitRate float64        // of the last commit, in bytes per second
-	deferred   []deferredPiece
-	suspects   []int // failed a read
-	failure    error // of a write
-	status     Status
+	mutex            sync.Mutex
+	held             *bitmap.Bitmap
+	accepted         *bitmap.Bitmap // held, pending or being written
+	pending          []int          // written and not yet committed
+	commitRate       float64        // of the last commit, in bytes per second
+	deferred         []deferredPiece
+	failedReadPieces []int // failed a read
+	failure          error // of a write
+	status           Status
 
 	// Owned by Run.
-	selectionInputs selectionInputs
-	isRemovalDue    bool       // after a scan or a change of the selection
-	superseded      []*version // oldest first
-	lastCommit      time.Time
-	requiredSpace   int64 // bytes, as of the last load
-	scrubIndex      int   // of the next piece
+	selectionInputs  selectionInputs
+	inherited        Progress   // of the previous version
+	isRemovalDue     bool       // after a scan or a change of the selection
+	superseded       []*version // oldest first
+	lastCommit       time.Time
+	requiredSpace    int64      // bytes, as of the last checkRequiredSpace
+	shortage         error      // set while requiredSpace is not available
+	trimmedSelection *Selection // the last one that was applied to retained files
+	scrubIndex       int        // of the next piece
 }
 
-// Open loads the store, reading no piece that was committed to a pack file. It
-// fails if a download that has not begun would not fit. Any header but the stored
-// one is a correction, whatever its version number.
+// Open loads the store, reading no piece that was committed to a pack file.
+// Any header but the stored one is a correction, whatever its version number.
 func Open(config Config) (*Store, error) {
 	store := newStore(config)
 	if err := store.loadInitialState(); err != nil {
@@ -155,6 +164,12 @@ func Open(config Config) (*Store, error) {
 func newStore(config Config) *Store {
 	if config.ApplyChange == nil {
 		config.ApplyChange = func(change func()) { change() }
+	}
+	if config.FindOwedPieces == nil {
+		config.FindOwedPieces = func(header manifest.Header) (*bitmap.Bitmap, bool) { return bitmap.New(header.PieceCount()), false }
+	}
+	if config.HashedFiles == nil {
+		config.HashedFiles = HashedFiles{}
 	}
 	config.CommitInterval = cmp.Or(config.CommitInterval, defaultCommitInterval)
 	config.WorkerCount = cmp.Or(config.WorkerCount, defaultWorkerCount)
@@ -232,10 +247,13 @@ func (s *Store) ReadPiece(pieceIndex int, buffer []byte) (proof, data []byte, er
 		return nil, nil, ErrPaused
 	}
 	s.mutex.Lock()
-	isHeld := s.held.Has(pieceIndex) && !slices.Contains(s.suspects, pieceIndex)
+	isHeld, hasFailed := s.held.Has(pieceIndex), slices.Contains(s.failedReadPieces, pieceIndex)
 	s.mutex.Unlock()
 	if !isHeld {
 		return nil, nil, fmt.Errorf("read piece %d: %w", pieceIndex, ErrNotHeld)
+	}
+	if hasFailed {
+		return nil, nil, fmt.Errorf("read piece %d: %w", pieceIndex, ErrUnreadable)
 	}
 	length := s.config.Header.PieceLength(pieceIndex)
 	data = slices.Grow(buffer[:0], length)[:length]
@@ -245,9 +263,9 @@ func (s *Store) ReadPiece(pieceIndex int, buffer []byte) (proof, data []byte, er
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.suspects = append(s.suspects, pieceIndex)
+	s.failedReadPieces = append(s.failedReadPieces, pieceIndex)
 	s.wakeup.Notify()
-	return nil, nil, fmt.Errorf("read piece %d: %w: %w", pieceIndex, ErrNotHeld, err)
+	return nil, nil, fmt.Errorf("read piece %d: %w: %w", pieceIndex, ErrUnreadable, err)
 }
 
 // Close commits the written pieces and closes all files.

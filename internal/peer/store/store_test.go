@@ -138,12 +138,6 @@ type smallDisk struct{ disk.FS }
 
 func (smallDisk) FreeSpace(string) (int64, error) { return 5000, nil }
 
-func TestTooSmallDiskIsRefusedBeforeTransfer(t *testing.T) {
-	if err := newMember(t, smallDisk{disktest.New()}, publishDefaultPack(t)).openStore(); !errors.Is(err, ErrNoSpace) {
-		t.Fatalf("Open = %v, expected ErrNoSpace", err)
-	}
-}
-
 func TestSpaceAllocatedAheadIsNotRequiredAgain(t *testing.T) {
 	m := newMember(t, disktest.New(), publishDefaultPack(t))
 	m.reopenStore()

@@ -23,14 +23,14 @@ type transfer struct {
 	onProgress  func(share float64)
 
 	totalBytes, movedBytes int64
-	remainingSpace         int64 // bytes that the files not yet moved occupy
+	remainingSpace         int64 // bytes that the files not yet moved occupy, except retained ones
 }
 
 type transferFile struct {
 	sourcePath, targetPath string
 	size, allocatedSize    int64
 	permissions            fs.FileMode
-	isPartial              bool
+	state                  fileState // statePartial, stateRetained, or stateUnchecked for a final path
 }
 
 // planTransfer lists the files of every stored version, and creates their directories in target.
@@ -54,13 +54,17 @@ func planTransfer(sources []location, target location, onProgress func(share flo
 
 func (t *transfer) addVersion(from, to *layout) error {
 	var parents []string
+	partialState := statePartial
+	if from.isRetired() {
+		partialState = stateRetained
+	}
 	for index, file := range from.table.Files {
 		exists, err := from.isFileAtFinalPath(index)
 		if exists {
 			parents = append(parents, path.Dir(file.Path))
-			err = t.addFile(transferFile{sourcePath: from.getFinalPath(index), targetPath: to.getFinalPath(index), permissions: to.getPermissions(index)})
+			err = t.addFile(transferFile{sourcePath: from.getFinalPath(index), targetPath: to.getFinalPath(index), permissions: to.getPermissions(index), state: stateUnchecked})
 		}
-		partial := transferFile{sourcePath: from.getPartialPath(index), targetPath: to.getPartialPath(index), permissions: to.getPermissions(index), isPartial: true}
+		partial := transferFile{sourcePath: from.getPartialPath(index), targetPath: to.getPartialPath(index), permissions: to.getPermissions(index), state: partialState}
 		if err := errors.Join(err, ignoreNotExist(t.addFile(partial))); err != nil {
 			return err
 		}
@@ -86,7 +90,9 @@ func (t *transfer) addFile(file transferFile) error {
 	}
 	t.sourcePaths[file.sourcePath] = true
 	file.size = info.Size
-	file.allocatedSize, err = t.AllocatedSize(file.sourcePath)
+	if file.state != stateRetained {
+		file.allocatedSize, err = t.AllocatedSize(file.sourcePath)
+	}
 	t.files = append(t.files, file)
 	t.totalBytes += file.size
 	t.remainingSpace += file.allocatedSize
@@ -130,7 +136,7 @@ func (t *transfer) reportProgress(ctx context.Context, offset int64) error {
 // moveFile replaces a partial file in the target, but never a file at its final path.
 func (t *transfer) moveFile(ctx context.Context, file transferFile) error {
 	rename := t.Rename
-	if !file.isPartial {
+	if file.state.isFinalized() {
 		if info, err := t.Lstat(file.targetPath); err == nil {
 			return t.removeDuplicate(ctx, file, info)
 		}
@@ -140,6 +146,9 @@ func (t *transfer) moveFile(ctx context.Context, file transferFile) error {
 		return nil
 	}
 	// The volumes differ, or else the copy fails with the cause.
+	if file.state == stateRetained && errors.Is(t.checkFreeSpace(t.remainingSpace+file.size), ErrNoSpace) {
+		return t.Remove(file.sourcePath)
+	}
 	incomingPath := t.getReservedPath(incomingFileName)
 	if err := t.copyToVolume(ctx, file, incomingPath); err != nil {
 		return err

@@ -91,7 +91,7 @@ func (l *layout) findProblems(ctx context.Context) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	preferences, _ := matchRules(l.table.Files, rules)
+	preferences := newRuleSet(rules).listPreferences(l.table.Files)
 	reasons := make([]string, len(l.table.Files))
 	var pieces []int
 	for index, file := range l.table.Files {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -74,6 +75,33 @@ func (l location) listVersions() ([]*version, error) {
 	}
 	slices.SortStableFunc(versions, func(a, b *version) int { return cmp.Compare(a.generation, b.generation) })
 	return versions, nil
+}
+
+// readActiveLayout returns the newest version that has a record, and so describes the files.
+// It is not the newest version while the file table of a correction is arriving.
+func (l location) readActiveLayout() (*layout, error) {
+	versions, err := l.listVersions()
+	if err != nil || len(versions) == 0 {
+		return nil, cmp.Or(ignoreNotExist(err), ErrNoPack)
+	}
+	for _, version := range slices.Backward(versions) {
+		if version.hasMarker(recordFileName) {
+			return version.readLayout()
+		}
+	}
+	return nil, errNoTable
+}
+
+// readActiveLayout is location.readActiveLayout for another process.
+func readActiveLayout(fileSystem disk.FS, stateDirectory string) (active *layout, err error) {
+	location, err := readLocation(fileSystem, stateDirectory)
+	if ignoreNotExist(err) == nil {
+		active, err = location.readActiveLayout()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", stateDirectory, err)
+	}
+	return active, nil
 }
 
 // ReadVersion returns the version number of the header that was last opened in
@@ -157,4 +185,16 @@ func (v *version) makePartialDirectory() error {
 // may have created.
 func (v *version) preparePartialDirectory() error {
 	return errors.Join(v.makePartialDirectory(), v.syncParents(v.partialDirectory, filepath.Dir(v.partialDirectory)))
+}
+
+func (v *version) hasMarker(name string) bool {
+	_, err := v.Lstat(v.getStatePath(name))
+	return err == nil
+}
+
+func (v *version) createMarker(name string) error {
+	if err := v.useFileAt(v.getStatePath(name), os.O_WRONLY|os.O_CREATE, 0o600, disk.File.Sync); err != nil {
+		return err
+	}
+	return v.SyncDirectory(v.directory)
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/completion"
 )
@@ -80,5 +81,7 @@ func (s settings) writeFile(profileDirectory string) error {
 	if err != nil {
 		return fmt.Errorf("encode settings: %w", err)
 	}
-	return disk.WriteFile(filepath.Join(profileDirectory, settingsFileName), encoded, 0o600)
+	return store.WriteWithReserve(disk.OS{}, filepath.Join(profileDirectory, s.StateName), func() error {
+		return disk.WriteFile(filepath.Join(profileDirectory, settingsFileName), encoded, 0o600)
+	})
 }

@@ -60,3 +60,6 @@ const ErrFull = unix.ENOSPC
 
 // IsFull reports whether err was caused by a full volume or an exhausted quota.
 func IsFull(err error) bool { return errors.Is(err, ErrFull) || errors.Is(err, unix.EDQUOT) }
+
+// IsMediumError reports whether err means that the drive could not read or write the data.
+func IsMediumError(err error) bool { return errors.Is(err, unix.EIO) }

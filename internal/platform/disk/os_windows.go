@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 	"syscall"
 	"unsafe"
 
@@ -99,6 +100,14 @@ const ErrFull = windows.ERROR_DISK_FULL
 
 // IsFull reports whether err was caused by a full volume or an exhausted quota.
 func IsFull(err error) bool {
-	return errors.Is(err, ErrFull) || errors.Is(err, windows.ERROR_HANDLE_DISK_FULL) ||
-		errors.Is(err, windows.ERROR_DISK_QUOTA_EXCEEDED)
+	return isAnyOf(err, ErrFull, windows.ERROR_HANDLE_DISK_FULL, windows.ERROR_DISK_QUOTA_EXCEEDED)
+}
+
+// IsMediumError reports whether err means that the drive could not read or write the data.
+func IsMediumError(err error) bool {
+	return isAnyOf(err, windows.ERROR_CRC, windows.ERROR_SECTOR_NOT_FOUND, windows.ERROR_READ_FAULT, windows.ERROR_IO_DEVICE)
+}
+
+func isAnyOf(err error, targets ...error) bool {
+	return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
 }

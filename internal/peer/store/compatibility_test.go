@@ -1,0 +1,53 @@
+package store
+
+import (
+	"archive/zip"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/manifest"
+)
+
+// The archive has the directory of a member that ran release e5322c3, and the source of
+// version 2. The member completed version 1, removed "removed" and skipped "harbour". Version 2
+// withdrew "withdrawn".
+func TestStateOfThePreviousReleaseOpensWhole(t *testing.T) {
+	archive, err := zip.OpenReader("testdata/e5322c3.zip")
+	requireSuccess(t, err)
+	defer archive.Close()
+	directory := t.TempDir()
+	requireSuccess(t, os.CopyFS(directory, archive))
+	readFile := func(path string) []byte {
+		data, err := fs.ReadFile(archive, path)
+		requireSuccess(t, err)
+		return data
+	}
+	m := newMember(t, disk.OS{}, nil)
+	m.settings.OutputDirectory = filepath.Join(directory, "output")
+	m.settings.StateDirectory = m.getPath(DefaultStateName)
+	stored, err := readActiveLayout(disk.OS{}, m.settings.StateDirectory)
+	// An unreadable time restarts the retention period, which has ended since.
+	requireSuccess(t, errors.Join(err, os.Truncate(m.getPath(".pollen/pack-1/retired"), 0)))
+	source, err := manifest.OpenSource(filepath.Join(directory, "source"), stored.header, stored.table.Encode())
+	requireSuccess(t, err)
+	files := map[string][]byte{}
+	for _, file := range stored.table.Files {
+		files[file.Path] = readFile("source/" + file.Path)
+	}
+	m.switchVersion(newTestPack(t, source, files))
+	if count := m.fetchSelection(); count != 0 {
+		t.Errorf("fetched %d pieces, expected none", count)
+	}
+	m.expectAllFilesExcept("removed")
+
+	files = renameFiles(changeFile(files, "withdrawn", readFile("withdrawn")), "harbour/film", "port/film", "removed", "renamed")
+	m.switchVersion(publishPack(t, files, manifest.BuildOptions{Previous: source}))
+	if count := m.fetchSelection(); count > 1 {
+		t.Errorf("fetched %d pieces, expected at most the one that the retained file shares", count)
+	}
+	m.expectAllFilesExcept("renamed")
+}

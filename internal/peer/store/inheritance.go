@@ -1,0 +1,114 @@
+package store
+
+import (
+	"maps"
+	"slices"
+
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/manifest"
+)
+
+// maxWithdrawnRules bounds the rules that are kept for the contents of earlier versions.
+const maxWithdrawnRules = 1 << 15
+
+// inheritRules restates rules, which name the paths of previous, for those of l.
+func (l *layout) inheritRules(previous *layout, rules []rule) ([]rule, error) {
+	stored, _, err := previous.decodeRecordFile()
+	if ignoreNotExist(err) != nil {
+		return nil, err
+	}
+	i := inheritance{lineage: l.traceLineage(previous), oldRules: newRuleSet(rules), delivered: stored.owned}
+	i.markDeliveredFiles()
+	i.rules = maps.Clone(i.oldRules)
+	i.followRenames()
+	withdrawn := i.exchangeWithdrawnRules(rules)
+	i.protectKeptFiles()
+	return sortRules(slices.AppendSeq(withdrawn, maps.Values(i.rules))), nil
+}
+
+type inheritance struct {
+	lineage
+	oldRules, rules ruleSet
+	delivered       *bitmap.Bitmap // by file index in previous
+}
+
+// markDeliveredFiles gives a rule of its own to each skipped file that has its final path.
+func (i *inheritance) markDeliveredFiles() {
+	for index := range i.delivered.All() {
+		file := i.previous.table.Files[index]
+		if entry := i.oldRules.findRule(file.Path); entry.Preference == PreferSkip {
+			entry.choice = choice{PreferSkip, file.Size, file.Digest, true}
+			i.oldRules[file.Path] = entry
+		}
+	}
+}
+
+func (i *inheritance) followRenames() {
+	paths := i.current.indexFoldedPaths()
+	moveRule := func(former, current string) {
+		if former == "" {
+			return
+		}
+		if paths[foldPath(former)] != former {
+			delete(i.rules, former)
+		}
+		i.rules.setRule(current, i.oldRules.findRule(former))
+	}
+	for _, directory := range i.current.listDirectories() {
+		moveRule(i.directories[directory], directory)
+	}
+	for index, file := range i.current.table.Files {
+		if oldIndex := i.predecessors[index]; oldIndex >= 0 {
+			moveRule(i.previous.table.Files[oldIndex].Path, file.Path)
+		}
+	}
+}
+
+// exchangeWithdrawnRules applies the withdrawn rules whose contents have returned. It returns
+// the others, and one for the contents of each file that the current version lacks.
+func (i *inheritance) exchangeWithdrawnRules(rules []rule) (withdrawn []numberedRule) {
+	added := map[manifest.File][]string{}
+	for index, file := range i.current.table.Files {
+		if contents := (manifest.File{Size: file.Size, Digest: file.Digest}); !i.isUnchanged(index) {
+			added[contents] = append(added[contents], file.Path)
+		}
+	}
+	for index, entry := range rules {
+		if !entry.IsWithdrawn {
+			continue
+		}
+		for _, path := range added[entry.getContents()] {
+			i.rules.setRule(path, numberedRule{rule{choice: entry.choice}, index + 1})
+		}
+		if added[entry.getContents()] == nil {
+			withdrawn = append(withdrawn, numberedRule{entry, index + 1})
+		}
+	}
+	withdrawn = withdrawn[max(0, len(withdrawn)-maxWithdrawnRules):]
+	for oldIndex := range i.findUnchangedFiles().Missing() {
+		if file := i.previous.table.Files[oldIndex]; file.Digest != 0 && file.Size > 0 {
+			entry := i.oldRules.findRule(file.Path)
+			entry.choice, entry.IsWithdrawn = choice{entry.Preference, file.Size, file.Digest, entry.getPreference(file) != entry.Preference}, true
+			withdrawn = append(withdrawn, entry)
+		}
+	}
+	return withdrawn
+}
+
+// protectKeptFiles selects each file that may have the contents of a kept file which has no
+// certain successor, as when a table has no digests.
+func (i *inheritance) protectKeptFiles() {
+	bySize := map[int64][]tableFile{}
+	for oldIndex := range i.findUnchangedFiles().Missing() {
+		if file := i.previous.getFile(oldIndex); i.delivered.Has(oldIndex) && i.oldRules.findRule(file.Path).Preference != PreferRemove {
+			bySize[file.Size] = append(bySize[file.Size], file)
+		}
+	}
+	for index, file := range i.current.table.Files {
+		entry := i.rules.findRule(file.Path)
+		if entry.getPreference(file).IsSkipped() && slices.ContainsFunc(bySize[file.Size], i.current.getFile(index).mayEqual) {
+			entry.choice = choice{PreferSkip, file.Size, file.Digest, true}
+			i.rules.setRule(file.Path, entry)
+		}
+	}
+}

@@ -1,0 +1,161 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/protocol/manifest"
+)
+
+// renameFiles takes pairs of an old and a new path, and renames them all at once.
+func renameFiles(files map[string][]byte, pairs ...string) map[string][]byte {
+	renamed := maps.Clone(files)
+	for pair := range slices.Chunk(pairs, 2) {
+		delete(renamed, pair[0])
+	}
+	for pair := range slices.Chunk(pairs, 2) {
+		renamed[pair[1]] = files[pair[0]]
+	}
+	return renamed
+}
+
+// followCorrection publishes files as the next version, and fetches what the member selects.
+func (m *member) followCorrection(files map[string][]byte) {
+	m.t.Helper()
+	m.switchVersion(publishPack(m.t, files, manifest.BuildOptions{Previous: m.source.Source}))
+	m.fetchSelection()
+	requireSuccess(m.t, m.Flush()) // A file is removed by the scan after its hashing.
+}
+
+func TestPreferencesFollowContents(t *testing.T) {
+	type contents map[string]string // the seed of each file, by path; all files have one size
+	original := contents{"audio/English": "en", "audio/German": "de", "extras/interview": "interview", "film": "film"}
+	for name, test := range map[string]struct {
+		preference Preference
+		path       string
+		versions   []contents
+		absent     []string
+	}{
+		"renames reverse the order": {PreferRemove, "audio/German", []contents{{"audio/de": "de", "audio/en": "en"}}, []string{"audio/de"}},
+		"names are exchanged":       {PreferRemove, "audio/German", []contents{{"audio/English": "de", "audio/German": "en"}}, []string{"audio/English"}},
+		"kept file takes the name":  {PreferRemove, "audio/German", []contents{{"audio/German": "en"}}, nil},
+		"unrelated file is added":   {PreferRemove, "audio/German", []contents{{"audio/English": "en", "audio/French": "fr"}}, nil},
+		"former name is reused":     {PreferRemove, "film", []contents{{"old": "film"}, {"old": "film", "film": "new"}}, []string{"old"}},
+		"file is replaced":          {PreferRemove, "film", []contents{{"film": "new", "notes": "notes"}}, []string{"film"}},
+		"file returns renamed":      {PreferRemove, "film", []contents{{"notes": "notes"}, {"feature": "film", "notes": "notes"}}, []string{"feature"}},
+		"kept file enters":          {PreferRemove, "extras", []contents{{"extras/film": "film", "extras/interview": "interview"}}, []string{"extras/interview"}},
+		"directory later gains a file": {
+			PreferRemove, "extras", []contents{{"new/bonus/talk": "interview"}, {"new/bonus/panel": "panel", "new/bonus/talk": "interview", "new/x": "x"}},
+			[]string{"new/bonus/panel", "new/bonus/talk"},
+		},
+		"directory replaces a file": {PreferRemove, "audio", []contents{{"sound/English": "en", "sound/German": "new"}}, []string{"sound/English", "sound/German"}},
+		"directory changes case":    {PreferRemove, "extras", []contents{{"Extras/interview": "new", "film": "film"}}, []string{"Extras/interview"}},
+		"directories merge":         {PreferRemove, "extras", []contents{{"all/en": "en", "all/new": "new", "all/talk": "interview"}}, []string{"all/talk"}},
+		"unrelated directory":       {PreferRemove, "extras", []contents{{"premiere/interview": "new"}}, nil},
+		"skip, rename":              {PreferSkip, "extras", []contents{{"bonus/interview": "interview", "bonus/panel": "panel"}}, []string{"bonus/panel"}},
+		"skip, undone withdrawal":   {PreferSkip, ".", []contents{{"notes": "notes"}, original}, nil},
+		"skip, undone replacement":  {PreferSkip, ".", []contents{{"film": "mistake"}, original}, nil},
+		"skip, return renamed":      {PreferSkip, ".", []contents{{"notes": "notes"}, {"feature": "film"}}, nil},
+	} {
+		for _, size := range []int{300, 3000, 12_345} {
+			t.Run(fmt.Sprint(name, ", size ", size), func(t *testing.T) {
+				generate := func(seeds contents) map[string][]byte {
+					files := map[string][]byte{}
+					for path, seed := range seeds {
+						files[path] = generateBytes(seed, size)
+					}
+					return files
+				}
+				m := newCompleteMember(t, sparseFS{disktest.New()}, publishPack(t, generate(original), manifest.BuildOptions{PieceSize: testPieceSize}))
+				m.applyPreference(test.preference, test.path)
+				for _, version := range test.versions {
+					m.followCorrection(generate(version))
+				}
+				m.expectAllFilesExcept(test.absent...)
+			})
+		}
+	}
+}
+
+func TestKeptFileStaysIfATableHasNoDigests(t *testing.T) {
+	files := map[string][]byte{"en": generateBytes("en", 3000), "removed/de": generateBytes("de", 3000)}
+	m := newCompleteMember(t, disktest.New(), publishPack(t, files, manifest.BuildOptions{PieceSize: testPieceSize}).removeDigests(t))
+	m.applyPreference(PreferRemove, "removed")
+	m.followCorrection(renameFiles(files, "en", "removed/z", "removed/de", "removed/a"))
+	requireSuccess(t, m.compareFiles(map[string][]byte{"removed/z": files["en"]}))
+}
+
+func TestWasCompleteLastsUntilAnUnseenFileIsSkipped(t *testing.T) {
+	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
+	m.applyPreference(PreferRemove, "films")
+	for _, path := range []string{"a.srt", "notes", "films/new"} {
+		m.followCorrection(changeFile(m.source.files, path, generateBytes("corrected", 5000)))
+		if actual, expected := m.Status().WasComplete, path != "films/new"; actual != expected {
+			t.Errorf("WasComplete after a correction of %s = %t, expected %t", path, actual, expected)
+		}
+	}
+}
+
+func TestPreviousVersionIsReportedUntilTheTableArrives(t *testing.T) {
+	m := newCompleteMember(t, sparseFS{disktest.New()}, publishDefaultPack(t))
+	m.followCorrection(changeFile(m.source.files, "a.srt", []byte("second")))
+	m.applyPreference(PreferRemove, filmPath, "z.mp4")
+	expectedBytes := m.source.header.PieceOffset(m.Held().Count())
+	expected, err := m.ListFiles()
+	m.switchVersion(publishCorrection(t, m.source))
+	inside, insideErr := m.ListFiles()
+	outside, outsideErr := ListFiles(m.settings.FS(), m.settings.StateDirectory)
+	requireSuccess(t, errors.Join(err, insideErr, outsideErr))
+	if status := m.Status(); status.CarriedBytes != expectedBytes || status.SkippedFileCount != 2 || !slices.Equal(inside, expected) || !slices.Equal(outside, expected) {
+		t.Errorf("status %+v and lists %v and %v, expected %d bytes, 2 skipped files and %v", status, inside, outside, expectedBytes, expected)
+	}
+	m.applyPreference(PreferNormal, "z.mp4")
+	m.fetchSelection()
+	m.expectAllFilesExcept(filmPath)
+	if actual, expected := m.Status().Correction, (Correction{AddedCount: 1, ReplacedCount: 2, RenamedCount: 1, WithdrawnCount: 1}); actual != expected {
+		t.Errorf("Correction = %+v, expected %+v", actual, expected)
+	}
+}
+
+// Each version gives random paths to a random subset of the same contents.
+func FuzzPreferencesThroughRenamesAndCrashes(f *testing.F) {
+	for seed := range uint64(60) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		h := &historyTest{fileSystem: disktest.New(), random: rand.New(rand.NewPCG(seed, 0))}
+		files, isRemoved := map[string][]byte{}, map[string]bool{}
+		for range 8 {
+			files[h.choosePath()] = h.generateContents()
+		}
+		h.member = newCompleteMember(t, sparseFS{h.fileSystem}, publishPack(t, files, manifest.BuildOptions{PieceSize: testPieceSize}))
+		paths := slices.Sorted(maps.Keys(files))
+		for _, path := range paths {
+			preference := []Preference{PreferNormal, PreferSkip, PreferRemove}[h.random.IntN(3)]
+			h.setPreference(preference, path)
+			isRemoved[path] = preference == PreferRemove
+		}
+		for round := range 5 {
+			next, absent := map[string][]byte{}, []string{}
+			for index, number := range h.random.Perm(9)[:len(paths)] {
+				if path := fmt.Sprint(number/3, "/", number%3); index == 0 || h.random.IntN(6) > 0 {
+					if next[path] = files[paths[index]]; isRemoved[paths[index]] {
+						absent = append(absent, path)
+					}
+				}
+			}
+			h.source = publishPack(t, next, manifest.BuildOptions{Previous: h.source.Source, PieceSize: testPieceSize << h.random.IntN(2)})
+			if h.downloadUntilCrash(); round%2 == 0 {
+				h.reopenStore()
+				h.fetchSelection()
+				requireSuccess(t, h.Flush())
+				h.expectAllFilesExcept(sortUnique(absent)...)
+			}
+		}
+	})
+}

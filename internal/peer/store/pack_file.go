@@ -1,0 +1,80 @@
+package store
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/bitmap"
+)
+
+const maxRecentFiles = 10
+
+// packFile is one file of the current version.
+type packFile struct {
+	// state is a fileState. Piece I/O reads it, so a change of isFinalized requires renameLock.
+	state        atomic.Uint32
+	missingCount int32 // pieces
+	preference   Preference
+	metadata     verifiedMetadata
+	info         disk.Info // from before it was hashed
+	importInfo   disk.Info // of the final path, when an import from it was last planned
+	editInfo     disk.Info // of the final path, when a removal last found it edited
+}
+
+func (f *packFile) getState() fileState { return fileState(f.state.Load()) }
+
+func (f *packFile) isFinalized() bool { return f.getState().isFinalized() }
+
+func (f *packFile) isOmitted() bool { return f.getState() == stateOmitted }
+
+// isImportable reports whether findImportableFiles saw an unowned file of the right size.
+func (f *packFile) isImportable() bool { return f.importInfo != disk.Info{} && !f.isFinalized() }
+
+// fileSets indexes the files of a pack by their state.
+type fileSets struct {
+	queued, hashing *bitmap.Bitmap // together, those that await hashing
+	verified        *bitmap.Bitmap // await a commit
+	intact          *bitmap.Bitmap
+	finished        *bitmap.Bitmap
+}
+
+func newFileSets(fileCount int) fileSets {
+	newSet := func() *bitmap.Bitmap { return bitmap.New(fileCount) }
+	return fileSets{newSet(), newSet(), newSet(), newSet(), newSet()}
+}
+
+// applyEvent makes a transition, and then those that the file's preference and pieces imply.
+func (p *pack) applyEvent(fileIndex int, event fileEvent) {
+	file := &p.files[fileIndex]
+	state := file.getState().getNextState(event)
+	if state == statePartial && file.preference.IsSkipped() {
+		state = state.getNextState(eventSkipped)
+	}
+	if file.missingCount == 0 {
+		state = state.getNextState(eventPiecesHeld)
+	}
+	if file.state.Swap(uint32(state)) != uint32(state) {
+		p.indexFile(fileIndex, state)
+	}
+}
+
+func (p *pack) indexFile(fileIndex int, state fileState) {
+	assign := func(set *bitmap.Bitmap, isMember bool) {
+		if set.Clear(fileIndex); isMember {
+			set.Set(fileIndex)
+		}
+	}
+	switch path := p.table.Files[fileIndex].Path; {
+	case state == stateFinished:
+		p.recentFiles = append([]string{path}, p.recentFiles[:min(len(p.recentFiles), maxRecentFiles-1)]...)
+	case p.finished.Has(fileIndex):
+		p.complete = false
+		p.recentFiles = slices.DeleteFunc(slices.Clone(p.recentFiles), func(recent string) bool { return recent == path })
+	}
+	assign(p.queued, state.awaitsHashing())
+	assign(p.hashing, false)
+	assign(p.verified, state.awaitsCommit())
+	assign(p.intact, state.isIntact())
+	assign(p.finished, state == stateFinished)
+}

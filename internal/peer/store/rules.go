@@ -1,0 +1,211 @@
+package store
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"path/filepath"
+	"slices"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/manifest"
+)
+
+const (
+	rulesFileName = "selection.json"
+	rulesLockName = "selection.lock"
+	// rulesFormat 1, which is also read, has only each rule's path and preference.
+	rulesFormat      = 2
+	maxRulesFileSize = 64 << 20
+)
+
+// rule applies to Path and all below it that has no rule of its own.
+type rule struct {
+	Path string `json:"path"`
+	choice
+	// IsWithdrawn means that the rule instead awaits the return of its contents, under any path.
+	IsWithdrawn bool `json:"withdrawn,omitempty"`
+}
+
+// choice is the part of a rule that follows a file through corrections.
+type choice struct {
+	Preference Preference `json:"preference"`
+	// Size and Digest are those of a file that was delivered or withdrawn.
+	Size   int64           `json:"bytes,omitempty"`
+	Digest manifest.Digest `json:"digest,omitempty,string"`
+	// IsDelivered means that the file had its final path, so that PreferSkip does not
+	// apply to those contents.
+	IsDelivered bool `json:"delivered,omitempty"`
+}
+
+func (c choice) getContents() manifest.File { return manifest.File{Size: c.Size, Digest: c.Digest} }
+
+func (c choice) getPreference(file manifest.File) Preference {
+	if c.IsDelivered && !file.Differs(c.getContents()) {
+		return PreferNormal
+	}
+	return c.Preference
+}
+
+// numberedRule has the position of a rule in its list, from 1.
+type numberedRule struct {
+	rule
+	number int
+}
+
+// ruleSet has the newest rule for each path.
+type ruleSet map[string]numberedRule
+
+func newRuleSet(rules []rule) ruleSet {
+	set := make(ruleSet, len(rules))
+	for index, entry := range rules {
+		if !entry.IsWithdrawn {
+			set[entry.Path] = numberedRule{entry, index + 1}
+		}
+	}
+	return set
+}
+
+// findRule returns the rule that applies to tablePath, restated for that path. The default
+// is PreferNormal, with number 0.
+func (s ruleSet) findRule(tablePath string) numberedRule {
+	name := tablePath
+	for name != "." && s[name].Path == "" {
+		name = path.Dir(name)
+	}
+	found := s[name]
+	found.Path, found.Preference = tablePath, cmp.Or(found.Preference, PreferNormal)
+	return found
+}
+
+// setRule makes entry apply to tablePath, unless it already does.
+func (s ruleSet) setRule(tablePath string, entry numberedRule) {
+	if entry.Path = tablePath; s.findRule(tablePath) != entry {
+		s[tablePath] = entry
+	}
+}
+
+func (s ruleSet) listPreferences(files []manifest.File) []Preference {
+	preferences := make([]Preference, len(files))
+	for index, file := range files {
+		preferences[index] = s.findRule(file.Path).getPreference(file)
+	}
+	return preferences
+}
+
+// sortRules returns the rules, oldest first.
+func sortRules(numbered []numberedRule) (rules []rule) {
+	compare := func(a, b numberedRule) int { return cmp.Or(a.number-b.number, cmp.Compare(b.Path, a.Path)) }
+	for _, entry := range slices.SortedStableFunc(slices.Values(numbered), compare) {
+		rules = append(rules, entry.rule)
+	}
+	return rules
+}
+
+// appendRules omits each rule that a later one in added replaces. Moving a directory to the
+// front does not bring back what the member has skipped or removed in it.
+func appendRules(rules, added []rule) (result []rule) {
+	addedSet := newRuleSet(added)
+	for index, old := range slices.Concat(rules, added) {
+		isReplaced := slices.ContainsFunc(append(addAncestors([]string{old.Path}), "."), func(name string) bool {
+			next, exists := addedSet[name]
+			isLater := exists && len(rules)+next.number > index+1
+			return isLater && (name == old.Path || next.Preference != PreferFirst || !old.Preference.IsSkipped())
+		})
+		if !isReplaced {
+			result = append(result, old)
+		}
+	}
+	return result
+}
+
+type rulesFile struct {
+	Format int `json:"format"`
+	// Generation is that of the version whose paths the rules name, or 0 in format 1.
+	Generation uint64 `json:"generation"`
+	Rules      []rule `json:"rules"` // oldest first
+}
+
+func (f rulesFile) validate() error {
+	if f.Format < 1 || f.Format > rulesFormat {
+		return fmt.Errorf("format is %d, expected %d", f.Format, rulesFormat)
+	}
+	for _, entry := range f.Rules {
+		if !fs.ValidPath(entry.Path) {
+			return fmt.Errorf("path %.100q is not relative to the pack", entry.Path)
+		}
+	}
+	return nil
+}
+
+func (l location) getRulesPath() string { return filepath.Join(l.stateDirectory, rulesFileName) }
+
+func (l location) readRulesFile() (file rulesFile, err error) {
+	data, err := disk.ReadFile(l, l.getRulesPath(), maxRulesFileSize)
+	if err != nil {
+		return file, ignoreNotExist(err)
+	}
+	if err = json.Unmarshal(data, &file); err == nil {
+		err = file.validate()
+	}
+	if err != nil {
+		return rulesFile{}, fmt.Errorf("decode %s: %w; deleting it selects every file again", l.getRulesPath(), err)
+	}
+	return file, nil
+}
+
+// readRules returns the rules for the paths of l, whichever version they were stored for.
+func (l *layout) readRules() ([]rule, error) {
+	stored, err := l.readRulesFile()
+	if len(stored.Rules) == 0 || stored.Generation == l.generation {
+		return stored.Rules, err
+	}
+	others, err := l.listSuperseded()
+	if err != nil {
+		return nil, err
+	}
+	layouts, err := readLayouts(slices.DeleteFunc(others, func(other *version) bool {
+		if stored.Generation == 0 {
+			return other.generation > l.generation || other.isRetired()
+		}
+		return other.generation != stored.Generation
+	}))
+	if len(layouts) == 0 {
+		return stored.Rules, err
+	}
+	return l.inheritRules(layouts[len(layouts)-1], stored.Rules)
+}
+
+// saveInheritedRules stores the rules for l. It must precede the retirement of the previous version.
+func (l *layout) saveInheritedRules() error {
+	if stored, err := l.readRulesFile(); len(stored.Rules) == 0 || stored.Generation == l.generation {
+		return err
+	}
+	return l.addRules(nil)
+}
+
+// addRules replaces the rules file under a lock that excludes other processes.
+func (l *layout) addRules(added []rule) error {
+	return WriteWithReserve(l, l.stateDirectory, func() (err error) {
+		lock, err := l.LockFile(filepath.Join(l.stateDirectory, rulesLockName), true)
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, lock.Close()) }()
+		rules, err := l.readRules()
+		if err != nil {
+			return err
+		}
+		data, err := json.Marshal(rulesFile{rulesFormat, l.generation, appendRules(rules, added)})
+		if err != nil {
+			return err
+		}
+		if len(data) > maxRulesFileSize {
+			return fmt.Errorf("the preferences take %d bytes, more than the limit of %d; name directories instead of files", len(data), maxRulesFileSize)
+		}
+		return disk.ReplaceFile(l, l.getRulesPath(), data, 0o600)
+	})
+}
