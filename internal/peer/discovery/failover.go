@@ -11,6 +11,7 @@ import (
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/transport"
 )
 
 const (
@@ -44,15 +45,15 @@ func (s *Service) listCoordinators() (addresses []string, membersPerCoordinator 
 
 // registerUntilNetworkChanges returns nil when the device wakes or changes its address.
 func (s *Service) registerUntilNetworkChanges(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	networkChanged, result := s.config.Endpoint.NetworkChanged(), make(chan error)
 	go func() { result <- s.maintainRegistration(ctx) }()
 	select {
 	case err := <-result:
 		return err
 	case <-networkChanged:
-		cancel()
+		cancel(transport.ErrNetworkChanged)
 		return <-result
 	}
 }
