@@ -15,7 +15,7 @@ import (
 )
 
 // listMemoryLimit is a soft limit, in bytes, that keeps the longest list within 1 GiB.
-const listMemoryLimit = 700 << 20
+const listMemoryLimit = 500 << 20
 
 // listOptions are the options of every command that reads a member list.
 type listOptions struct {

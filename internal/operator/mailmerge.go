@@ -19,6 +19,9 @@ const (
 	invitationColumn = "pollen_invitation"
 )
 
+// invitationBatchSize bounds the invitations that are in memory at once.
+const invitationBatchSize = 10_000
+
 // InviteResult counts the rows of a member list by outcome.
 type InviteResult struct {
 	NewCount      int // received a new member number
@@ -60,27 +63,37 @@ func (d *Directory) InviteList(list *MemberList, isKeyColumnConfirmed bool, outp
 // WriteMailMerge writes each row of list with the number and the invitation of the
 // member at the same index. It leaves out revoked members.
 func (d *Directory) WriteMailMerge(list *MemberList, members []identity.MemberID, output io.Writer) error {
-	invitations, err := d.IssueInvitations(members)
+	writer, err := list.startCSV(output)
 	if err != nil {
 		return err
 	}
 	records := [][]string{list.formatRecord(list.header, memberColumn, invitationColumn)}
-	for index, member := range members {
-		if !d.Catalog().IsRevoked(member) {
-			records = append(records, list.formatRecord(list.rows[index], strconv.Itoa(int(member)), invitations[index]))
+	for start := 0; start < len(members); start += invitationBatchSize {
+		batch := members[start:min(start+invitationBatchSize, len(members))]
+		invitations, err := d.IssueInvitations(batch)
+		if err != nil {
+			return err
 		}
+		for index, member := range batch {
+			if !d.Catalog().IsRevoked(member) {
+				records = append(records, list.formatRecord(list.rows[start+index], strconv.Itoa(int(member)), invitations[index]))
+			}
+		}
+		if err := writer.WriteAll(records); err != nil {
+			return err
+		}
+		records = records[:0]
 	}
-	return list.writeRecords(output, records)
+	return nil
 }
 
-func (l *MemberList) writeRecords(output io.Writer, records [][]string) error {
+// startCSV returns a writer with the list's separator.
+func (l *MemberList) startCSV(output io.Writer) (*csv.Writer, error) {
 	// Without a byte-order mark, Excel reads UTF-8 in the system's code page.
-	if _, err := io.WriteString(output, "\uFEFF"); err != nil {
-		return err
-	}
+	_, err := io.WriteString(output, "\uFEFF")
 	writer := csv.NewWriter(output)
 	writer.Comma = l.separator
-	return writer.WriteAll(records)
+	return writer, err
 }
 
 // restoreLabels gives a recovered directory the labels that its backup lacked,

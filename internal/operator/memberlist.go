@@ -48,7 +48,8 @@ func LoadMemberList(path, keyColumn string) (*MemberList, error) {
 		return nil, fmt.Errorf("%s: the columns %q and %q could both identify a member; rename one, or choose with --key-column",
 			path, list.header[list.keyColumn], laterNames[findKeyColumn(laterNames, keyColumn)])
 	}
-	list.path = path
+	lineCount := bytes.Count(text, []byte("\n")) + 1
+	list.path, list.rows, list.lines = path, make([][]string, 0, lineCount), make([]int, 0, lineCount)
 	if err := list.readRows(newListReader(text, list.separator), headerRowCount); err != nil {
 		return nil, err
 	}

@@ -20,6 +20,13 @@ type badRow struct {
 	err   error
 }
 
+// unknownLabelError is formatted only on demand, because every row of a wrong list has one.
+type unknownLabelError string
+
+func (e unknownLabelError) Error() string {
+	return fmt.Sprintf("no member matches %q; correct it or delete the row", string(e))
+}
+
 // joinBadRows returns a *BadRowsError, or nil if rows is empty.
 func (l *MemberList) joinBadRows(rows []badRow) error {
 	if len(rows) == 0 {
@@ -51,5 +58,9 @@ func (e *BadRowsError) WriteCSV(output io.Writer) error {
 			record[index] = EscapeCell(cell)
 		}
 	}
-	return e.list.writeRecords(output, records)
+	writer, err := e.list.startCSV(output)
+	if err != nil {
+		return err
+	}
+	return writer.WriteAll(records)
 }

@@ -103,13 +103,13 @@ func (l *MemberList) visitEntries(known *memberIndex, visit func([]identity.Memb
 	if l.header[l.keyColumn] == memberColumn {
 		findMatches = known.findByNumber
 	}
-	var badRows []badRow
+	badRows := make([]badRow, 0, len(l.rows))
 	for index, label := range l.Labels() {
 		var err error
 		if matches := findMatches(label); matches != nil {
 			err = visit(matches)
 		} else {
-			err = fmt.Errorf("no member matches %q; correct it or delete the row", label)
+			err = unknownLabelError(label)
 		}
 		if err != nil {
 			badRows = append(badRows, badRow{l.lines[index], l.rows[index], err})
