@@ -48,6 +48,7 @@ type Config struct {
 	OutputDirectory string
 	Order           []string // see store.Config
 	FindOwedPieces  store.OwedPieceFinder
+	HashedFiles     store.HashedFiles
 	// BudgetRate is the origins' total budget in bytes per second.
 	BudgetRate float64
 	Uplink     Uplink
@@ -85,6 +86,7 @@ func Open(config Config) (*Download, error) {
 		ApplyChange:     d.applyEvent,
 		Order:           config.Order,
 		FindOwedPieces:  config.FindOwedPieces,
+		HashedFiles:     config.HashedFiles,
 		OnSelection:     s.applySelection,
 		OnHeld:          s.markHeld,
 		OnWithdrawn:     s.withdrawPieces,
