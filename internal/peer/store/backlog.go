@@ -22,7 +22,7 @@ func (s *Store) IsBacklogFull() bool {
 
 func (s *Store) isBacklogFullLocked() bool {
 	limit := min(max(s.commitRate*targetCommitDuration.Seconds(), minBacklogLimit), maxBacklogLimit)
-	return float64(len(s.pending)*s.config.Header.PieceSize) >= limit
+	return float64((len(s.pending)+len(s.deferred))*s.config.Header.PieceSize) >= limit
 }
 
 func (s *Store) recordCommitRate(pieceCount int, duration time.Duration) {

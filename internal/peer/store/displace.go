@@ -20,7 +20,7 @@ func (e *mismatchError) Error() string {
 	return fmt.Sprintf("file %d differs from a verified piece", e.fileIndex)
 }
 
-// deferredPiece is a piece whose write failed with a mismatchError.
+// deferredPiece is a piece whose write failed with a mismatchError or errNeedsExtension.
 type deferredPiece struct {
 	index int
 	data  []byte // nil beyond maxDeferredSize
@@ -72,6 +72,11 @@ func (s *Store) writeDeferred() error {
 
 // displaceAndWrite writes a piece, after displacing each file that differs from it.
 func (p *pack) displaceAndWrite(pieceIndex int, data []byte) error {
+	if p.needsExtension {
+		if err := p.extendFiles(pieceIndex); err != nil {
+			return err
+		}
+	}
 	for {
 		err := p.writePiece(pieceIndex, nil, data)
 		mismatch, isMismatch := errors.AsType[*mismatchError](err)

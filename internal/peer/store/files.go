@@ -86,7 +86,7 @@ func (l location) syncIdenticalFile(path string, info disk.Info, referencePath s
 		file, err = l.OpenFile(path, os.O_RDONLY, 0)
 	}
 	if err != nil {
-		return &ConflictError{path, info}
+		return err
 	}
 	buffer := make([]byte, min(readChunkSize, info.Size))
 	err = l.readChunks(referencePath, info.Size, func(chunk []byte, offset int64, readErr error) error {

@@ -61,33 +61,44 @@ func (p *pack) acquireFinalPaths(files []int) error {
 
 // finalizeVerifiedFiles renames the files that the last commit marked as owned to their final paths.
 func (p *pack) finalizeVerifiedFiles() error {
+	isRecordStale := false
 	for index := range p.verified.Clone().All() {
-		file := &p.files[index]
-		if !p.isUnchanged(index) {
+		if err := p.blockIfInaccessible(index, p.finalizeFile(index)); err != nil {
+			return err
+		}
+		if !p.files[index].isFinalized() {
 			p.record.owned.Clear(index)
-			p.applyEvent(index, eventModified)
-			continue
-		}
-		err := p.moveFile(index, eventFinalized, func(partialPath, finalPath string) error {
-			if file.getState() != stateDuplicate {
-				return p.RenameExclusive(partialPath, finalPath)
-			}
-			if p.table.Files[index].Executable {
-				_ = p.SetExecutable(finalPath, true) // FAT volumes have no such permission
-			}
-			return p.Remove(partialPath)
-		})
-		if err != nil {
-			return err
-		}
-		if file.info, err = p.Lstat(p.getFinalPath(index)); err != nil { // a rename sets the change time
-			return err
-		}
-		if err := p.recordFinishedFile(index); err != nil {
-			return err
+			isRecordStale = true
 		}
 	}
+	if isRecordStale {
+		return p.saveRecord()
+	}
 	return nil
+}
+
+func (p *pack) finalizeFile(fileIndex int) error {
+	file := &p.files[fileIndex]
+	if !p.isUnchanged(fileIndex) {
+		p.applyEvent(fileIndex, eventModified)
+		return nil
+	}
+	err := p.moveFile(fileIndex, eventFinalized, func(partialPath, finalPath string) error {
+		if file.getState() != stateDuplicate {
+			return p.RenameExclusive(partialPath, finalPath)
+		}
+		if p.table.Files[fileIndex].Executable {
+			_ = p.SetExecutable(finalPath, true) // FAT volumes have no such permission
+		}
+		return p.Remove(partialPath)
+	})
+	if err != nil {
+		return err
+	}
+	if file.info, err = p.Lstat(p.getFinalPath(fileIndex)); err != nil { // a rename sets the change time
+		return err
+	}
+	return p.recordFinishedFile(fileIndex)
 }
 
 // recordFinishedFile notes the ownership and the metadata of a file in stateFinished.
@@ -127,17 +138,27 @@ func (p *pack) moveFile(fileIndex int, event fileEvent, move moveFunc) error {
 	return nil
 }
 
+// syncFinishedFiles makes the names and the metadata of the finished files durable.
+func (p *pack) syncFinishedFiles() error {
+	var directories []string
+	for index := range p.finished.All() {
+		directories = append(directories, path.Dir(p.table.Files[index].Path))
+	}
+	err := errors.Join(p.saveRecord(), p.syncMetadata(), p.syncDirectories(append(addAncestors(directories), "."), p.workerCount))
+	p.isSynced = err == nil
+	return err
+}
+
 // checkComplete sets complete once every file is finished, durably named and
 // unchanged since it was hashed.
 func (p *pack) checkComplete() error {
 	if p.complete || p.finished.Count() < len(p.files) || !p.record.held.IsFull() {
 		return nil
 	}
-	directories := p.listDirectories()
-	if err := errors.Join(p.saveRecord(), p.syncMetadata(), p.makeDirectories(directories)); err != nil {
+	if err := p.makeDirectories(p.listDirectories()); err != nil {
 		return err
 	}
-	if err := p.syncDirectories(append(directories, "."), p.workerCount); err != nil {
+	if err := p.syncFinishedFiles(); err != nil {
 		return err
 	}
 	p.scanIntactFiles()

@@ -88,7 +88,7 @@ func (p *pack) saveMetadata(fileIndex int) error {
 	switch {
 	case isDamage(err) || !p.isUnchanged(fileIndex):
 		return nil // The next scan or scrub finds the change.
-	case err != nil:
+	case err != nil && !disk.IsInaccessible(err): // A wrong checksum only makes piece hashes decide.
 		return err
 	}
 	file.metadata = verifiedMetadata{file.info.Size, file.info.Modified, file.info.Changed, checksum}

@@ -36,10 +36,22 @@ func MoveOutput(ctx context.Context, fileSystem disk.FS, stateDirectory, outputD
 	}
 	move := func() error { return target.moveFrom(ctx, sources, onProgress) }
 	if err := WriteWithReserve(fileSystem, stateDirectory, move); err != nil {
-		return fmt.Errorf("move the files to %s: %w", target.outputDirectory, ExplainNoSpace(err))
+		return &MoveError{sources[0].outputDirectory, target.outputDirectory, ExplainNoSpace(err)}
 	}
 	return nil
 }
+
+// MoveError reports that some or all files are still in Source.
+type MoveError struct {
+	Source, Target string
+	Err            error
+}
+
+func (e *MoveError) Error() string {
+	return fmt.Sprintf("move the files from %s to %s: %v", e.Source, e.Target, e.Err)
+}
+
+func (e *MoveError) Unwrap() error { return e.Err }
 
 // findMoveSources returns the directories that a move to l involves, or none if no move is needed.
 func (l location) findMoveSources() ([]location, error) {

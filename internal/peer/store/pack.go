@@ -27,16 +27,18 @@ type pack struct {
 
 	files []packFile
 	fileSets
-	syncedNames *bitmap.Bitmap // the files whose partial path is known to be durable
-	hashed      HashedFiles
-	changes     changeList
-	unhashed    []int         // the remaining pieces of the files in hashing
-	importer    *importer     // nil without work
-	imported    []int         // ascending pieces that await their commit
-	detector    *editDetector // loaded on demand
-	hashBuffers [][]byte
-	recentFiles []string // shared with Status, so replaced and never modified
-	complete    bool
+	syncedNames    *bitmap.Bitmap // the files whose partial path is known to be durable
+	hashed         HashedFiles
+	changes        changeList
+	unhashed       []int         // the remaining pieces of the files in hashing
+	importer       *importer     // nil without work
+	imported       []int         // ascending pieces that await their commit
+	detector       *editDetector // loaded on demand
+	hashBuffers    [][]byte
+	recentFiles    []string // shared with Status, so replaced and never modified
+	needsExtension bool     // see maxExtension
+	isSynced       bool     // covers the names of the finished files
+	complete       bool
 }
 
 // openPack locates the files and moves the pieces of spool into them.
@@ -64,7 +66,7 @@ func openPack(layout *layout, spool *spool, renameLock sync.Locker, workerCount 
 	if err := spool.drainInto(p); err != nil {
 		return nil, errors.Join(err, p.close())
 	}
-	p.renameLock = renameLock
+	p.renameLock, p.needsExtension = renameLock, p.needsGradualExtension()
 	return p, nil
 }
 
@@ -177,6 +179,9 @@ func (p *pack) writePiece(pieceIndex int, _, data []byte) error {
 func (p *pack) writeExtent(extent manifest.Extent, data []byte) error {
 	if p.files[extent.FileIndex].isFinalized() {
 		return p.compareExtent(extent, data)
+	}
+	if p.needsExtension && extent.FileOffset > p.getPartialSize(extent.FileIndex)+maxExtension {
+		return errNeedsExtension
 	}
 	return p.useFile(extent.FileIndex, os.O_CREATE, func(file disk.File) error {
 		_, err := file.WriteAt(data, extent.FileOffset)

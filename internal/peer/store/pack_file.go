@@ -37,11 +37,12 @@ type fileSets struct {
 	verified        *bitmap.Bitmap // await a commit
 	intact          *bitmap.Bitmap
 	finished        *bitmap.Bitmap
+	blocked         map[int]string // the path of the locked file, which may be a neighbour
 }
 
 func newFileSets(fileCount int) fileSets {
 	newSet := func() *bitmap.Bitmap { return bitmap.New(fileCount) }
-	return fileSets{newSet(), newSet(), newSet(), newSet(), newSet()}
+	return fileSets{newSet(), newSet(), newSet(), newSet(), newSet(), map[int]string{}}
 }
 
 // applyEvent makes a transition, and then those that the file's preference and pieces imply.
@@ -67,11 +68,13 @@ func (p *pack) indexFile(fileIndex int, state fileState) {
 	}
 	switch path := p.table.Files[fileIndex].Path; {
 	case state == stateFinished:
+		p.isSynced = false
 		p.recentFiles = append([]string{path}, p.recentFiles[:min(len(p.recentFiles), maxRecentFiles-1)]...)
 	case p.finished.Has(fileIndex):
 		p.complete = false
 		p.recentFiles = slices.DeleteFunc(slices.Clone(p.recentFiles), func(recent string) bool { return recent == path })
 	}
+	delete(p.blocked, fileIndex)
 	assign(p.queued, state.awaitsHashing())
 	assign(p.hashing, false)
 	assign(p.verified, state.awaitsCommit())

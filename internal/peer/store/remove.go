@@ -82,18 +82,19 @@ func (p *pack) releaseRemovedFiles() (unwritable []int, err error) {
 		if file := &p.files[index]; file.preference != PreferRemove || !file.isFinalized() || !p.isAsDelivered(index) {
 			continue
 		}
+		if err := p.makePartialDirectory(); err != nil {
+			return nil, err
+		}
 		isWritable, err := p.isWritableInPlace(p.getFinalPath(index))
-		if err := errors.Join(err, p.makePartialDirectory()); err != nil {
-			return nil, err
-		}
-		if !isWritable {
+		if err == nil && !isWritable {
 			unwritable = append(unwritable, index)
-			continue
+		} else if err == nil {
+			released = append(released, index)
+			err = p.releaseFinalPath(index, eventRemoved, func(partialPath, finalPath string) error { return p.Rename(finalPath, partialPath) })
 		}
-		if err := p.releaseFinalPath(index, eventRemoved, func(partialPath, finalPath string) error { return p.Rename(finalPath, partialPath) }); err != nil {
+		if err := p.blockIfInaccessible(index, err); err != nil {
 			return nil, err
 		}
-		released = append(released, index)
 	}
 	if len(released) == 0 {
 		return unwritable, nil

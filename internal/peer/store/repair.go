@@ -2,12 +2,15 @@ package store
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"runtime"
 	"slices"
+	"sync"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/manifest"
 )
 
 const (
@@ -131,9 +134,25 @@ func (p *pack) countBatchPieces() int {
 	return p.countHashWorkers() * hashBatchSize / p.header.PieceSize
 }
 
+// findDamage hashes pieces. One that a locked file keeps from being read is not damaged.
 func (p *pack) findDamage(pieces []int) ([]int, error) {
 	workerCount := min(p.countHashWorkers(), 1+len(pieces)*p.header.PieceSize/minWorkerShare)
-	return p.hashPieces(pieces, p.hashBuffers[:workerCount], p.readExtent)
+	var lockedFiles sync.Map // file index by piece
+	damaged, err := p.hashPieces(pieces, p.hashBuffers[:workerCount], func(extent manifest.Extent, data []byte) error {
+		err := p.readExtent(extent, data)
+		if !disk.IsInaccessible(err) {
+			return err
+		}
+		lockedFiles.Store(int((p.table.Files[extent.FileIndex].Offset+extent.FileOffset)/int64(p.header.PieceSize)), extent.FileIndex)
+		return io.EOF // It makes hashPieces continue and return the piece.
+	})
+	return slices.DeleteFunc(damaged, func(piece int) bool {
+		fileIndex, isLocked := lockedFiles.Load(piece)
+		if isLocked {
+			p.blockFilesOfPiece(piece, fileIndex.(int))
+		}
+		return isLocked
+	}), err
 }
 
 // scanIntactFiles finds the files that were edited, replaced or deleted.

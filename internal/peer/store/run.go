@@ -92,6 +92,7 @@ func (s *Store) scanOutput() error {
 		}
 	}
 	s.pack.scanIntactFiles()
+	s.pack.retryBlockedFiles()
 	s.isRemovalDue = true
 	if !s.pack.isImporting() && s.pack.findImportableFiles() {
 		if err := s.pack.planImport(nil); err != nil {
@@ -147,6 +148,9 @@ func (s *Store) verifyFiles() error {
 	}
 	if err := s.withdrawPieces(damaged); err != nil {
 		return err
+	}
+	if state, _ := s.pack.classifyProgress(s.Selection()); state == Partial && !s.pack.isSynced {
+		return s.pack.syncFinishedFiles()
 	}
 	return s.pack.checkComplete()
 }

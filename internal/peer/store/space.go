@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -47,14 +48,14 @@ func (s *Store) checkRequiredSpace() (err error) {
 	if err = s.checkSpace(s.requiredSpace); err != nil && !errors.Is(err, ErrNoSpace) {
 		return err
 	}
-	if s.shortage = err; s.shortage != nil && s.pack != nil {
+	if s.shortage = cmp.Or(s.pack.checkFileSizes(s.Selection()), err); s.shortage != nil && s.pack != nil {
 		s.pack.importer = nil
 	}
 	return nil
 }
 
 func (s *Store) recheckShortage() error {
-	if s.shortage == nil {
+	if !errors.Is(s.shortage, ErrNoSpace) {
 		return nil
 	}
 	if s.shortage = s.checkSpace(s.requiredSpace); errors.Is(s.shortage, ErrNoSpace) {
@@ -94,8 +95,8 @@ func (s *Store) measureOccupiedSpace() (total int64, err error) {
 // recoverSpace frees the space whose lack was cause, if retained files have enough.
 func (s *Store) recoverSpace(cause error) error {
 	requiredBytes := s.requiredSpace
-	if shortage, ok := errors.AsType[*spaceError](cause); ok {
-		requiredBytes = shortage.requiredBytes
+	if shortage, ok := errors.AsType[*SpaceError](cause); ok {
+		requiredBytes = shortage.RequiredBytes
 	}
 	if err := s.checkSpace(requiredBytes); err != nil {
 		return err
@@ -106,14 +107,14 @@ func (s *Store) recoverSpace(cause error) error {
 // checkSpace counts the space of retained files as free.
 func (s *Store) checkSpace(requiredBytes int64) error {
 	err := s.version.checkFreeSpace(requiredBytes)
-	shortage, ok := errors.AsType[*spaceError](err)
+	shortage, ok := errors.AsType[*SpaceError](err)
 	if !ok {
 		return err
 	}
 	for _, version := range s.superseded {
-		shortage.availableBytes += version.measureRetainedSpace()
+		shortage.AvailableBytes += version.measureRetainedSpace()
 	}
-	if shortage.availableBytes >= requiredBytes {
+	if shortage.AvailableBytes >= requiredBytes {
 		return nil
 	}
 	return shortage
@@ -122,20 +123,46 @@ func (s *Store) checkSpace(requiredBytes int64) error {
 func (l location) checkFreeSpace(requiredBytes int64) error {
 	availableBytes, err := l.FreeSpace(l.outputDirectory)
 	if err == nil && availableBytes < requiredBytes {
-		return &spaceError{l.outputDirectory, requiredBytes, availableBytes}
+		return &SpaceError{l.outputDirectory, requiredBytes, availableBytes}
 	}
 	return err
 }
 
-// spaceError is an ErrNoSpace that was found before any write failed.
-type spaceError struct {
-	directory                     string
-	requiredBytes, availableBytes int64
+// SpaceError is an ErrNoSpace that was found before any write failed.
+type SpaceError struct {
+	Directory                     string
+	RequiredBytes, AvailableBytes int64
 }
 
-func (e *spaceError) Error() string {
+func (e *SpaceError) Error() string {
 	return fmt.Sprintf("%v: the pack needs another %s in %s, which has %s free; %s", ErrNoSpace,
-		units.FormatSize(e.requiredBytes), e.directory, units.FormatSize(e.availableBytes), NoSpaceRemedy)
+		units.FormatSize(e.RequiredBytes), e.Directory, units.FormatSize(e.AvailableBytes), NoSpaceRemedy)
 }
 
-func (*spaceError) Unwrap() error { return ErrNoSpace }
+func (*SpaceError) Unwrap() error { return ErrNoSpace }
+
+// FileSizeError reports a file that is larger than its volume allows.
+type FileSizeError struct {
+	Path        string // in the table
+	Size, Limit int64
+}
+
+func (e *FileSizeError) Error() string {
+	return fmt.Sprintf("%q has %s, but the file system allows at most %s in one file; choose a drive that is not FAT32",
+		e.Path, units.FormatSize(e.Size), units.FormatSize(e.Limit))
+}
+
+// checkFileSizes fails if a file cannot be stored. That includes a skipped one whose last
+// piece its neighbour needs. A nil pack has none.
+func (p *pack) checkFileSizes(selection *Selection) error {
+	if p == nil {
+		return nil
+	}
+	limit := p.MaxFileSize(p.outputDirectory)
+	for index, file := range p.table.Files {
+		if _, end := p.header.PieceRange(file); file.Size > limit && !selection.Skipped.Has(end-1) && !p.files[index].isFinalized() {
+			return &FileSizeError{file.Path, file.Size, limit}
+		}
+	}
+	return nil
+}

@@ -43,6 +43,9 @@ type Status struct {
 	// RecentFiles are the paths of the last files to finish, newest first. The
 	// caller must not modify them.
 	RecentFiles []string
+	// LockedFiles are the first paths that another program or their permissions keep from
+	// being hashed, finalized or removed.
+	LockedFiles []string
 	// Fingerprint is that of the files as they were hashed, for State Complete.
 	Fingerprint Fingerprint
 
@@ -70,12 +73,16 @@ func (s *Store) computeStatus(cause error) Status {
 		status.RecentFiles, status.SkippedFileCount, status.CarriedSkippedBytes = nil, s.inherited.SkippedFileCount, s.inherited.SkippedBytes
 	default:
 		status.RecentFiles, status.CarriedSkippedBytes, status.Correction = s.pack.recentFiles, 0, s.pack.changes.Correction
+		status.LockedFiles = s.pack.listLockedFiles()
 		if s.pack.complete {
 			status.State, status.layout, status.SkippedFileCount = Complete, s.pack.layout, 0
 			status.Fingerprint = s.pack.computeFingerprint(func(fileIndex int) disk.Info { return s.pack.files[fileIndex].info })
 		} else {
 			status.State, status.SkippedFileCount = s.pack.classifyProgress(s.Selection())
 		}
+	}
+	if status.State == Partial && !s.pack.isSynced {
+		status.State = Verifying
 	}
 	status.WasComplete = status.SkippedFileCount > 0 && (s.version.hasMarker(completedMarkerName) || status.State == Partial && s.pack.hadLackedFiles())
 	if s.shortage != nil {
@@ -113,8 +120,12 @@ func (s *Store) announceHeld(kind trace.Kind, pieces []int) {
 			s.accepted.Set(piece)
 		}
 		s.mutex.Unlock()
-		if s.config.OnHeld != nil {
-			s.config.OnHeld(pieces)
+		notify := s.config.OnHeld
+		if kind == trace.PieceRestored {
+			notify = s.config.OnRestored
+		}
+		if notify != nil {
+			notify(pieces)
 		}
 	})
 }

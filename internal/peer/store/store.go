@@ -76,9 +76,10 @@ type Config struct {
 	// ApplyChange must call change, on any goroutine, and wait for it. change marks pieces
 	// as held or withdrawn, traces them and calls OnHeld or OnWithdrawn. It does no disk I/O.
 	ApplyChange func(change func())
-	// OnHeld receives pieces that have become held: written ones, and the ones
-	// that a correction keeps once its file table is whole.
+	// OnHeld receives written pieces that have become held.
 	OnHeld func(pieces []int)
+	// OnRestored receives the pieces that were found on disk after Open. It defaults to OnHeld.
+	OnRestored func(pieces []int)
 	// OnWithdrawn receives held or written pieces that must be fetched again.
 	OnWithdrawn func(pieces []int)
 	// OnStateChange is called when Status.State or Status.IsImporting has changed.
@@ -168,6 +169,9 @@ func newStore(config Config) *Store {
 	if config.FindOwedPieces == nil {
 		config.FindOwedPieces = func(header manifest.Header) (*bitmap.Bitmap, bool) { return bitmap.New(header.PieceCount()), false }
 	}
+	if config.OnRestored == nil {
+		config.OnRestored = config.OnHeld
+	}
 	if config.HashedFiles == nil {
 		config.HashedFiles = HashedFiles{}
 	}
@@ -222,7 +226,7 @@ func (s *Store) WritePiece(pieceIndex int, proof, data []byte) error {
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if _, isMismatch := errors.AsType[*mismatchError](err); isMismatch {
+	if _, isMismatch := errors.AsType[*mismatchError](err); isMismatch || errors.Is(err, errNeedsExtension) {
 		s.deferPieceLocked(pieceIndex, data)
 		return nil
 	}

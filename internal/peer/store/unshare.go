@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"pollen/internal/platform/disk"
 )
 
 // copyFileName is the temporary name of a copy in the partial directory.
@@ -25,10 +27,11 @@ func (l *layout) moveToPartial(path string, fileIndex int) error {
 	return l.Rename(path, l.getPartialPath(fileIndex))
 }
 
+// isWritableInPlace fails if the file cannot even be read.
 func (l *layout) isWritableInPlace(path string) (bool, error) {
 	file, err := l.OpenFile(path, os.O_RDWR, 0)
 	if errors.Is(err, fs.ErrPermission) {
-		return false, nil
+		return false, l.useFileAt(path, os.O_RDONLY, 0, func(disk.File) error { return nil })
 	} else if err != nil {
 		return false, err
 	}

@@ -42,6 +42,8 @@ type FS interface {
 	CountLinks(path string) (int, error)
 	// FreeSpace returns the bytes this user may still write to path's volume.
 	FreeSpace(path string) (int64, error)
+	// MaxFileSize returns the largest size of a file in directory, or math.MaxInt64 if no limit is known.
+	MaxFileSize(directory string) int64
 	// LockFile creates path if necessary and takes its exclusive lock, which lasts until
 	// Close or the end of the process. Unless shouldWait is set, it may fail with ErrLocked.
 	LockFile(path string, shouldWait bool) (io.Closer, error)

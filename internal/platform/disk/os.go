@@ -6,6 +6,9 @@ import (
 	"os"
 )
 
+// maxFATFileSize is the limit of FAT16 and FAT32.
+const maxFATFileSize = 1<<32 - 1
+
 // OS is the operating system's file system.
 type OS struct{}
 
@@ -27,7 +30,7 @@ func (OS) Lstat(path string) (Info, error) {
 		return Info{}, err
 	}
 	return Info{
-		Type:     info.Mode().Type(),
+		Type:     getFileType(info),
 		Size:     info.Size(),
 		Modified: info.ModTime().UnixNano(),
 		Changed:  getChangeTime(info),
@@ -126,4 +129,12 @@ func (OS) FreeSpace(path string) (int64, error) {
 		return 0, &fs.PathError{Op: "query free space", Path: path, Err: err}
 	}
 	return byteCount, nil
+}
+
+// MaxFileSize implements FS.
+func (OS) MaxFileSize(directory string) int64 {
+	if isFAT(directory) {
+		return min(maxFATFileSize, getProcessFileSizeLimit())
+	}
+	return getProcessFileSizeLimit()
 }

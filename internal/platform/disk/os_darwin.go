@@ -21,3 +21,8 @@ func renameExclusive(oldPath, newPath string) error {
 func getChangeTime(info fs.FileInfo) int64 {
 	return info.Sys().(*syscall.Stat_t).Ctimespec.Nano()
 }
+
+func isFAT(directory string) bool {
+	var volume unix.Statfs_t
+	return unix.Statfs(directory, &volume) == nil && unix.ByteSliceToString(volume.Fstypename[:]) == "msdos"
+}

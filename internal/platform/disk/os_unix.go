@@ -5,6 +5,7 @@ package disk
 import (
 	"errors"
 	"io/fs"
+	"math"
 	"os"
 	"syscall"
 
@@ -63,3 +64,19 @@ func IsFull(err error) bool { return errors.Is(err, ErrFull) || errors.Is(err, u
 
 // IsMediumError reports whether err means that the drive could not read or write the data.
 func IsMediumError(err error) bool { return errors.Is(err, unix.EIO) }
+
+// IsInaccessible reports whether err means that one file is locked or closed to this user.
+func IsInaccessible(err error) bool {
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EBUSY)
+}
+
+// IsReadOnly reports whether err was caused by a read-only volume.
+func IsReadOnly(err error) bool { return errors.Is(err, unix.EROFS) }
+
+func getFileType(info fs.FileInfo) fs.FileMode { return info.Mode().Type() }
+
+func getProcessFileSizeLimit() int64 {
+	limit := unix.Rlimit{Cur: math.MaxInt64}
+	_ = unix.Getrlimit(unix.RLIMIT_FSIZE, &limit) // It fails only for an invalid argument.
+	return int64(min(limit.Cur, math.MaxInt64))
+}

@@ -3,8 +3,10 @@ package disk
 import (
 	"errors"
 	"io/fs"
+	"math"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"unsafe"
 
@@ -107,6 +109,33 @@ func IsFull(err error) bool {
 func IsMediumError(err error) bool {
 	return isAnyOf(err, windows.ERROR_CRC, windows.ERROR_SECTOR_NOT_FOUND, windows.ERROR_READ_FAULT, windows.ERROR_IO_DEVICE)
 }
+
+// IsInaccessible reports whether err means that one file is locked or closed to this user.
+func IsInaccessible(err error) bool {
+	return isAnyOf(err, fs.ErrPermission, windows.ERROR_SHARING_VIOLATION, windows.ERROR_LOCK_VIOLATION, windows.ERROR_USER_MAPPED_FILE)
+}
+
+// IsReadOnly reports whether err was caused by a read-only volume.
+func IsReadOnly(err error) bool { return errors.Is(err, windows.ERROR_WRITE_PROTECT) }
+
+// getFileType counts a cloud placeholder as regular. Package os reports a file with that
+// reparse tag as irregular.
+func getFileType(info fs.FileInfo) fs.FileMode {
+	if info.Sys().(*syscall.Win32FileAttributeData).FileAttributes&windows.FILE_ATTRIBUTE_DIRECTORY == 0 {
+		return info.Mode().Type() &^ fs.ModeIrregular
+	}
+	return info.Mode().Type()
+}
+
+func isFAT(directory string) bool {
+	var root, name [windows.MAX_PATH + 1]uint16
+	path, err := windows.UTF16PtrFromString(directory)
+	return err == nil && windows.GetVolumePathName(path, &root[0], uint32(len(root))) == nil &&
+		windows.GetVolumeInformation(&root[0], nil, 0, nil, nil, nil, &name[0], uint32(len(name))) == nil &&
+		strings.HasPrefix(windows.UTF16ToString(name[:]), "FAT")
+}
+
+func getProcessFileSizeLimit() int64 { return math.MaxInt64 }
 
 func isAnyOf(err error, targets ...error) bool {
 	return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })

@@ -2,6 +2,7 @@ package disktest
 
 import (
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -170,3 +171,6 @@ func (f *FS) FreeSpace(path string) (byteCount int64, err error) {
 	})
 	return byteCount, err
 }
+
+// MaxFileSize implements disk.FS.
+func (*FS) MaxFileSize(string) int64 { return math.MaxInt64 }

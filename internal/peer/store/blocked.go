@@ -1,0 +1,57 @@
+package store
+
+import (
+	"maps"
+	"slices"
+
+	"pollen/internal/platform/disk"
+)
+
+// A file is blocked while another program or its permissions keep it from being read or
+// renamed. It keeps its state, the other files continue, and each scan tries it again.
+
+// blockIfInaccessible returns nil if err blocks the file, and otherwise err.
+func (p *pack) blockIfInaccessible(fileIndex int, err error) error {
+	if !disk.IsInaccessible(err) {
+		return err
+	}
+	p.blockFile(fileIndex)
+	return nil
+}
+
+func (p *pack) blockFile(fileIndex int) {
+	p.queued.Clear(fileIndex)
+	p.hashing.Clear(fileIndex)
+	p.verified.Clear(fileIndex)
+	p.blocked[fileIndex] = p.table.Files[fileIndex].Path
+}
+
+// blockFilesOfPiece blocks the files that await the hash of a piece which one of them keeps
+// from being read.
+func (p *pack) blockFilesOfPiece(piece, lockedIndex int) {
+	for _, index := range p.listFiles([]int{piece}) {
+		if p.hashing.Has(index) {
+			p.blockFile(index)
+			p.blocked[index] = p.table.Files[lockedIndex].Path
+		}
+	}
+}
+
+func (p *pack) retryBlockedFiles() {
+	for index := range p.blocked {
+		switch state := p.files[index].getState(); {
+		case state.awaitsCommit():
+			p.verified.Set(index)
+		case !state.awaitsHashing():
+			delete(p.blocked, index) // The next removal blocks it again.
+		case !p.hashing.Has(index):
+			p.queued.Set(index)
+		}
+	}
+}
+
+// listLockedFiles returns Status.LockedFiles.
+func (p *pack) listLockedFiles() []string {
+	paths := slices.Compact(slices.Sorted(maps.Values(p.blocked)))
+	return paths[:min(len(paths), maxRecentFiles)]
+}
