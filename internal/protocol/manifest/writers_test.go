@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,7 +24,10 @@ func TestBuildNamesAFileThatIsBeingWritten(t *testing.T) {
 				time.AfterFunc(time.Second, write)
 				return BuildOptions{SettleTime: 2 * time.Second}
 			},
-			"hashing": func(write func()) BuildOptions { return BuildOptions{OnProgress: func(int, int64) { write() }} },
+			"hashing": func(write func()) BuildOptions {
+				write = sync.OnceFunc(write)
+				return BuildOptions{OnProgress: func(int, int64) { write() }}
+			},
 			"review": func(write func()) BuildOptions {
 				return BuildOptions{Review: func(*Report) error { write(); return nil }}
 			},
