@@ -12,8 +12,6 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
-
-	"pollen/internal/origin/budget"
 )
 
 // Exit codes.
@@ -21,7 +19,6 @@ const (
 	exitSuccess     = 0
 	exitFailure     = 1
 	exitUsage       = 2
-	exitTotalSpent  = 3
 	exitInterrupted = 130
 )
 
@@ -56,9 +53,6 @@ func executeCommand(ctx context.Context, root *cobra.Command) int {
 		return exitUsage
 	}
 	fmt.Fprintf(root.ErrOrStderr(), "pollen: %v\n", err)
-	if errors.Is(err, budget.ErrTotalSpent) {
-		return exitTotalSpent
-	}
 	return exitFailure
 }
 

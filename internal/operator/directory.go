@@ -54,6 +54,9 @@ type Directory struct {
 	// MinSequence is the lowest sequence number to sign. Commands set it from the
 	// clock, so that even a disk image that was rolled back repeats no number.
 	MinSequence uint64
+	// FirstOriginAccount is the ID of the egress account with which the first origin is
+	// running, if it has answered the command.
+	FirstOriginAccount string
 
 	serverKey *identity.Identity
 	stored    atomic.Pointer[catalog.Catalog] // the catalog file as last read or written

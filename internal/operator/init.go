@@ -42,8 +42,9 @@ uneven_swaps_percent = %d
 
 # The price of 1 GB of origin egress, for the dashboard and the forecast.
 cost_per_gb = 0.0
+# currency = "EUR"
 
-# The most that all origins together ever send, in bytes or in money. They stop there.
+# The most that all servers together ever send, in bytes or in money. They stop there.
 # egress_limit = "2.5TB"
 # cost_limit = 200.0
 

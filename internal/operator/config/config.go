@@ -20,6 +20,8 @@ const (
 	MaxServerCount = 64  // origins, and coordinators
 	MaxNameSize    = 200 // bytes
 
+	maxCurrencySize = 16 // bytes
+
 	minEgressLimit Size = 1e6
 )
 
@@ -33,12 +35,14 @@ type Config struct {
 	AssistLimit Volume `toml:"assist_limit"`
 	// UnevenSwapsPercent caps a donor's extra upload, in percent of the pack; zero disables uneven swaps.
 	UnevenSwapsPercent int `toml:"uneven_swaps_percent"`
-	// EgressLimit caps what all origins together ever send, and CostLimit its price at
+	// EgressLimit caps what all servers together ever send, and CostLimit its price at
 	// CostPerGB. Nil is no limit.
 	EgressLimit *Size    `toml:"egress_limit"`
 	CostLimit   *float64 `toml:"cost_limit"`
 	// CostPerGB is the price of 10^9 bytes of origin egress, in any currency.
 	CostPerGB float64 `toml:"cost_per_gb"`
+	// Currency follows each cost that is shown.
+	Currency string `toml:"currency"`
 	// SourceDirectory replaces the published path on an origin that has the
 	// files elsewhere. It may be relative to pollen.toml.
 	SourceDirectory string `toml:"source_directory"`
@@ -88,10 +92,16 @@ func (c Config) ComputeEgressLimit() (limit Size) {
 	return limit
 }
 
+// FormatCost returns the price of byteCount bytes of egress, with the currency.
+func (c Config) FormatCost(byteCount int64) string {
+	return strings.TrimSpace(fmt.Sprintf("%.2f %s", float64(byteCount)/1e9*c.CostPerGB, c.Currency))
+}
+
 func (c Config) convertCostLimit() (byteCount float64) { return *c.CostLimit / c.CostPerGB * 1e9 }
 
 func (c Config) validateSettings(document *Document) {
 	document.Require("name", len(c.Name) <= MaxNameSize, "name has %d bytes; shorten it to %d", len(c.Name), MaxNameSize)
+	document.Require("currency", len(c.Currency) <= maxCurrencySize, `currency has %d bytes; write a code such as "EUR"`, len(c.Currency))
 	document.Require("budget", c.Budget != Budget{}, `budget is zero; set it to a rate such as "1.5copies/h"`)
 	document.Require("cost_per_gb", c.CostPerGB >= 0 && !math.IsInf(c.CostPerGB, 0),
 		"cost_per_gb is %v; set it to a price of 0 or more", c.CostPerGB)
