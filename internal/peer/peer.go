@@ -78,16 +78,18 @@ func (c *Config) applyDefaults() {
 
 // Peer is one member's device.
 type Peer struct {
-	config    Config
-	identity  *identity.Identity
-	trace     *trace.Recorder
-	ledger    *ledger.Ledger
-	endpoint  *transport.Endpoint
-	discovery *discovery.Service
-	engine    *trade.Engine
-	random    *rand.Rand // owned by engine
-	viewer    *viewer.Viewer
-	closers   []io.Closer
+	config      Config
+	identity    *identity.Identity
+	trace       *trace.Recorder
+	ledger      *ledger.Ledger
+	endpoint    *transport.Endpoint
+	discovery   *discovery.Service
+	engine      *trade.Engine
+	random      *rand.Rand // owned by engine
+	viewer      *viewer.Viewer
+	closers     []io.Closer
+	shutdown    <-chan struct{}   // of the context of Run
+	hashedFiles store.HashedFiles // owned by the open download
 
 	catalogChanged wait.Signal
 	statusChanged  wait.Signal
@@ -109,6 +111,7 @@ func New(config Config) (*Peer, error) {
 		config:         config,
 		catalogChanged: wait.NewSignal(),
 		statusChanged:  wait.NewSignal(),
+		hashedFiles:    store.HashedFiles{},
 		random:         config.Host.NewRandom(),
 	}
 	p.SetOnlineHours(config.OnlineHours)
@@ -142,7 +145,7 @@ func NewWithRetry(ctx context.Context, config Config) (*Peer, error) {
 	return p, err
 }
 
-func (p *Peer) openResources() error {
+func (p *Peer) openResources() (err error) {
 	config := p.config
 	if err := cmp.Or(p.checkIdentityAvailable(), p.checkLocationIsNew()); err != nil {
 		return err
@@ -152,6 +155,7 @@ func (p *Peer) openResources() error {
 		return err
 	}
 	p.closers = append(p.closers, lock)
+	defer func() { p.reclaimSpaceAfter(err) }()
 	if err := switchMembership(config.Host.FS(), config.StateDirectory, config.Invitation); err != nil {
 		return err
 	}
@@ -212,6 +216,7 @@ func (p *Peer) closeResources() (err error) {
 // Run trades until ctx is done, and then returns nil. It returns an error for a
 // condition that waiting cannot resolve. It may be called once.
 func (p *Peer) Run(ctx context.Context) error {
+	p.shutdown = ctx.Done()
 	// The services outlive the download, whose last swaps need them.
 	serviceContext, stopServices := context.WithCancel(context.WithoutCancel(ctx))
 	downloadContext, stopDownload := context.WithCancelCause(ctx)
