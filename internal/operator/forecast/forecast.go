@@ -14,6 +14,7 @@ import (
 
 	"pollen/internal/operator/config"
 	"pollen/internal/origin/superseed"
+	"pollen/internal/protocol/grants"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/testbed/report"
 	"pollen/internal/testbed/scenario"
@@ -186,7 +187,7 @@ func (m *model) estimateCompletions() {
 // after the first copy cover. It returns the payload spent.
 func (m *model) assistNarrowMisses() (byteCount float64) {
 	pieceCount := manifest.Header{TotalSize: m.PackSize, PieceSize: m.PieceSize}.PieceCount()
-	maxShortfall := float64(superseed.ComputeMaxAssist(pieceCount, false)) * float64(m.PieceSize)
+	maxShortfall := float64(grants.ComputeMaxAssist(pieceCount, false)) * float64(m.PieceSize)
 	limit := min(float64(m.AssistLimit), m.BudgetRate*originEfficiency*(m.Deadline-m.firstCopyEnd).Seconds())
 	if m.EgressLimit > 0 {
 		origin := superseed.Config{PieceCount: pieceCount, PieceSize: m.PieceSize, MemberCount: m.MemberCount}

@@ -7,9 +7,9 @@ package demand
 import (
 	"time"
 
-	"pollen/internal/origin/superseed"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/completion"
+	"pollen/internal/protocol/grants"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )
@@ -54,7 +54,7 @@ func Build(now time.Time, header *manifest.Header, progress Progress, isStalled,
 	demand.IsEmpty = progress.MissingCount == pieceCount
 	demand.IsStarved = progress.IsStarved && !demand.IsEmpty
 	shortfall := EstimateShortfall(now, header, progress)
-	if shortfall <= superseed.ComputeMaxAssist(pieceCount, progress.HasPriority) {
+	if shortfall <= grants.ComputeMaxAssist(pieceCount, progress.HasPriority) {
 		demand.Shortfall = shortfall
 	}
 	return demand

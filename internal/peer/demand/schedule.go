@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"pollen/internal/origin/superseed"
+	"pollen/internal/protocol/grants"
 	"pollen/internal/protocol/wire"
 )
 
@@ -106,7 +106,7 @@ func (s *Schedule) IsDue(now time.Time, demand *wire.PackDemand, hasPartners boo
 // active swarm it covers one swap at uploadRate, and doubles with every batch that
 // led to no swap with a partner.
 func (s *Schedule) ComputeTradeDelay(uploadRate int64, hasPartners bool) time.Duration {
-	if !s.status.IsSeeding && superseed.IsSwarmActive(s.grantCount, len(s.sent.Candidates), s.sent.MissingCount) {
+	if !s.status.IsSeeding && grants.IsSwarmActive(s.grantCount, len(s.sent.Candidates), s.sent.MissingCount) {
 		swapTime := 2 * time.Duration(s.pieceSize) * time.Second / time.Duration(cmp.Or(uploadRate, wire.AssumedUploadRate))
 		if !hasPartners {
 			// It may be the last member: an origin counts released members that have completed.

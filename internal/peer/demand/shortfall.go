@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
-	"pollen/internal/origin/superseed"
 	"pollen/internal/protocol/completion"
+	"pollen/internal/protocol/grants"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -55,7 +55,7 @@ func computeRateWindow(header *manifest.Header) time.Duration {
 // EstimateShortfall returns how many pieces one-for-one swaps would leave missing at the
 // deadline. It is zero after the deadline, and until the rate has been measured for long enough.
 func EstimateShortfall(now time.Time, header *manifest.Header, progress Progress) int {
-	target := superseed.ComputeAssistTarget(header.Published, header.Deadline)
+	target := grants.ComputeAssistTarget(header.Published, header.Deadline)
 	if !now.Before(header.Deadline) || progress.SwapRate.MeasuredTime <= progress.Schedule.ComputeOnlineTime(now, target)/maxExtrapolation {
 		return 0
 	}
@@ -70,5 +70,5 @@ func EstimateShortfall(now time.Time, header *manifest.Header, progress Progress
 // AreSwapsOverdue reports whether the deadline is imminent and every missing piece is reserved for a
 // swap. The member then counts as stalled, so that one slow partner cannot make it late.
 func AreSwapsOverdue(now time.Time, header *manifest.Header, progress Progress) bool {
-	return progress.MissingCount == 0 && now.Before(header.Deadline) && now.After(superseed.ComputeAssistTarget(header.Published, header.Deadline))
+	return progress.MissingCount == 0 && now.Before(header.Deadline) && now.After(grants.ComputeAssistTarget(header.Published, header.Deadline))
 }

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"pollen/internal/origin/superseed"
 	"pollen/internal/protocol/completion"
+	"pollen/internal/protocol/grants"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -14,7 +14,7 @@ import (
 var shortfallHeader = manifest.Header{TotalSize: 36e6, PieceSize: 3600, Published: time.Unix(0, 0), Deadline: time.Unix(36*3600, 0)}
 
 func TestBuildRequestsTheShortfall(t *testing.T) {
-	now := superseed.ComputeAssistTarget(shortfallHeader.Published, shortfallHeader.Deadline).Add(-25 * time.Hour)
+	now := grants.ComputeAssistTarget(shortfallHeader.Published, shortfallHeader.Deadline).Add(-25 * time.Hour)
 	measured := SwapRate{BytesPerSecond: 100, MeasuredTime: 10 * time.Hour}
 	night := completion.Schedule{{Start: now.Add(2 * time.Hour), Duration: 9 * time.Hour, Period: completion.Day}}
 	for name, test := range map[string]struct {

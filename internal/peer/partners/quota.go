@@ -3,7 +3,7 @@ package partners
 import (
 	"time"
 
-	"pollen/internal/coordinator/match"
+	"pollen/internal/protocol/match"
 	"pollen/internal/protocol/wire"
 )
 

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/origin/superseed"
 	"pollen/internal/peer/demand"
 	"pollen/internal/peer/partners"
 	"pollen/internal/peer/picker"
+	"pollen/internal/protocol/grants"
 )
 
 // originClient is a member's state as a client of the origins.
@@ -82,5 +82,5 @@ func (s *swarm) chooseCandidates(m *member) []int {
 	if m.client.isStalled && excluded.IsFull() {
 		excluded = m.held
 	}
-	return buffers.samples[0].SelectRarestMissing(excluded, superseed.ChooseCandidateCount(m.client.candidateGrantCount), holders, m.random)
+	return buffers.samples[0].SelectRarestMissing(excluded, grants.ChooseCandidateCount(m.client.candidateGrantCount), holders, m.random)
 }
