@@ -16,6 +16,7 @@ uneven_swaps_percent = 10
 egress_limit = "2TB"
 cost_limit = 70.0
 cost_per_gb = 0.09
+currency = "EUR"
 source_directory = "pack"
 order = ["Opening*", 'Shorts\Łódź']
 exclude = ["*.psd"]
