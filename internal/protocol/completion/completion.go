@@ -21,15 +21,29 @@ const Day = 24 * time.Hour
 type Absence struct {
 	Start            time.Time
 	Duration, Period time.Duration
+	// FollowsClock makes it daily between the same local times, also across a change of the UTC offset.
+	FollowsClock bool
 }
 
 // findNext returns the first occurrence that ends after instant.
 func (a Absence) findNext(instant time.Time) (start, end time.Time) {
+	if a.FollowsClock {
+		return a.findNextByClock(instant)
+	}
 	start = a.Start
 	if elapsed := instant.Sub(start.Add(a.Duration)); elapsed >= 0 {
 		start = start.Add(elapsed.Truncate(a.Period) + a.Period)
 	}
 	return start, start.Add(a.Duration)
+}
+
+func (a Absence) findNextByClock(instant time.Time) (start, end time.Time) {
+	year, month, day := instant.In(a.Start.Location()).Date()
+	for day--; !end.After(instant); day++ {
+		start = time.Date(year, month, day, a.Start.Hour(), a.Start.Minute(), 0, 0, a.Start.Location())
+		end = time.Date(year, month, day, a.Start.Hour(), a.Start.Minute(), int(a.Duration.Seconds()), 0, a.Start.Location())
+	}
+	return start, end
 }
 
 // Schedule lists a member's absences, which may overlap. An empty one is always online.

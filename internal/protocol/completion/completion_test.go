@@ -35,7 +35,7 @@ func TestEstimates(t *testing.T) {
 }
 
 func TestHoursRejectAmbiguousText(t *testing.T) {
-	for _, text := range []string{"9am-5pm", "7", "7-7", "24-3", "7-24:01", "7:60-9", strings.Repeat("1-2,", maxRangeCount+1)} {
+	for _, text := range []string{"9am-5", "7", "7-7", "24-3", "7-24:01", "7:60-9", strings.Repeat("1-2,", maxRangeCount+1)} {
 		if err := new(Hours).Set(text); err == nil {
 			t.Errorf("%q was accepted", text)
 		}
