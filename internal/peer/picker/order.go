@@ -15,7 +15,7 @@ const (
 	// Adjacent files are fetched together up to 1/groupsPerPack of the pack, which bounds the
 	// cost of a pick and the number of pieces that straddle two groups.
 	groupsPerPack = 128
-	// rarestShare of the picks ignore the order, and spread the pieces that nobody wants yet.
+	// rarestShare of the picks ignore the order, and spread the pieces that nobody requests yet.
 	rarestShare = 0.05
 	// A group's progress counts in steps of 1/progressSteps, which those picks alone do not reach.
 	progressSteps = 16
@@ -40,7 +40,7 @@ type fileGroup struct {
 	randomKey  float64
 }
 
-// NewFileOrder returns an order that is random, so that partners want different pieces. Files that
+// NewFileOrder returns an order that is random, so that partners request different pieces. Files that
 // held has begun come early, so that a restart continues them, and large files tend to.
 //
 // ranks has one entry for each file, and overrides that. Negative ranks, the member's own, come first

@@ -98,7 +98,33 @@ func (p *Picker) IsReserved(piece int) bool { return p.heldOrReserved.Has(piece)
 
 // AddPartner takes ownership of pieces, which must have the pack's length.
 func (p *Picker) AddPartner(pieces *bitmap.Bitmap) *Holdings {
-	partner := &Holdings{pieces: pieces, pickableWords: bitmap.New(len(pieces.Words()))}
+	partner := new(Holdings)
+	p.countHoldings(partner, pieces)
+	p.partners, p.holders = append(p.partners, partner), append(p.holders, pieces.Words())
+	return partner
+}
+
+// ReplacePartnerPieces takes ownership of pieces, which partner announced in place of all earlier ones.
+func (p *Picker) ReplacePartnerPieces(partner *Holdings, pieces *bitmap.Bitmap) {
+	p.countHoldings(partner, pieces)
+	p.holders[slices.Index(p.partners, partner)] = pieces.Words()
+}
+
+// ApplyBatch calls change, in which an operation on this peer's own pieces takes constant time, and
+// then counts every partner's holdings anew. change must not pick, or add or remove a partner.
+func (p *Picker) ApplyBatch(change func()) {
+	partners := p.partners
+	p.partners = nil
+	change()
+	p.partners = partners
+	for _, partner := range partners {
+		p.countHoldings(partner, partner.pieces)
+	}
+}
+
+// countHoldings resets partner to pieces, 64 of them per operation.
+func (p *Picker) countHoldings(partner *Holdings, pieces *bitmap.Bitmap) {
+	*partner = Holdings{pieces: pieces, pickableWords: bitmap.New(len(pieces.Words()))}
 	held, excluded := p.held.Words(), p.excluded.Words()
 	for wordIndex, word := range pieces.Words() {
 		partner.offeredCount += bits.OnesCount64(word &^ held[wordIndex])
@@ -108,8 +134,6 @@ func (p *Picker) AddPartner(pieces *bitmap.Bitmap) *Holdings {
 			partner.pickableWords.Set(wordIndex)
 		}
 	}
-	p.partners, p.holders = append(p.partners, partner), append(p.holders, pieces.Words())
-	return partner
 }
 
 // RemovePartner stops tracking partner, which must not be passed to the Picker again.

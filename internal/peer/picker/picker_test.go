@@ -73,6 +73,8 @@ func TestPickerMatchesFullScan(t *testing.T) {
 			operations := []func(int){
 				picker.Release, picker.MarkHeld, picker.Withdraw,
 				func(piece int) { picker.Reserve(piece) },
+				func(int) { picker.ReplacePartnerPieces(partner, newRandomBitmap(length, random.Float64(), random)) },
+				func(piece int) { picker.ApplyBatch(func() { picker.Withdraw(piece); picker.MarkHeld(piece / 2) }) },
 				func(piece int) { picker.AddPartnerPiece(partner, piece) },
 				func(piece int) { picker.RemovePartnerPiece(partner, piece) },
 				func(int) { checkPickerAgainstScan(t, picker, partner) },
@@ -149,6 +151,19 @@ func BenchmarkPick(b *testing.B) {
 					picker.Release(piece)
 				}
 			})
+		}
+	}
+}
+
+func TestRarestPieceIsFoundAtEveryHolderCount(t *testing.T) {
+	for rareCount := range MaxHolderCount {
+		picker := New(bitmap.New(2), 0, rand.New(rand.NewPCG(uint64(rareCount), 0)))
+		for range rareCount {
+			picker.AddPartner(bitmap.NewFull(2))
+		}
+		picker.AddPartnerPiece(picker.AddPartner(bitmap.New(2)), 1)
+		if actual := picker.RarestMissing(1); !slices.Equal(actual, []int{0}) {
+			t.Errorf("with %d and %d holders: actual %v, expected [0]", rareCount, rareCount+1, actual)
 		}
 	}
 }

@@ -16,9 +16,10 @@ const (
 	minSampleWords = 32
 	samplePerPiece = 8
 
-	// holderCountBits is the width of a per-piece holder counter. Holders past maxHolders are ignored.
-	holderCountBits = 6
-	maxHolders      = 1<<holderCountBits - 1
+	// holderCountBits is the width of a per-piece holder counter.
+	holderCountBits = 7
+	// MaxHolderCount is the most holders that a choice counts. No member has more partners.
+	MaxHolderCount  = 1<<holderCountBits - 1
 	holderGroupSize = 8
 )
 
@@ -68,7 +69,7 @@ func (s *PieceSample) IsSufficient(pieceCount int) bool {
 // of holders contain, and empties the sample. Each holder is the Words of a bitmap.
 func (s *PieceSample) SelectRarest(selection []PieceWord, pieceCount int, holders [][]uint64, random *rand.Rand) []PieceWord {
 	if pieceCount < s.candidateCount {
-		holders = holders[:min(len(holders), maxHolders)]
+		holders = holders[:min(len(holders), MaxHolderCount)]
 		s.countHolders(holders)
 		for bit := bits.Len(uint(len(holders))) - 1; bit >= 0; bit-- {
 			pieceCount -= s.partitionByCountBit(bit, pieceCount)
@@ -116,7 +117,9 @@ func (s *PieceSample) countHolderGroup(group *[holderGroupSize][]uint64) {
 		twos, secondFours := addBits(twos, firstTwos, secondTwos)
 		fours, eights := addBits(counts[2], firstFours, secondFours)
 		sixteens := counts[3] & eights
-		counts[5] ^= counts[4] & sixteens
+		thirtyTwos := counts[4] & sixteens
+		counts[6] ^= counts[5] & thirtyTwos
+		counts[5] ^= thirtyTwos
 		counts[4] ^= sixteens
 		counts[3] ^= eights
 		counts[0], counts[1], counts[2] = ones, twos, fours
