@@ -1,8 +1,10 @@
 package download
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"pollen/internal/peer/picker"
 	"pollen/internal/protocol/bitmap"
@@ -11,14 +13,20 @@ import (
 
 // A session's first announcement starts with the length and bytes of the
 // sender's bitmap. The rest of it, and every later one, is a list of changes,
-// each a uvarint of twice the piece index plus one of these values.
+// each a uvarint of twice the piece index plus one of these values. A later one
+// may start with twice the piece count and another bitmap, which replaces the first.
 const (
 	changeGained = 0
 	changeLost   = 1
 )
 
-// maxStaleDivisor bounds the unannounced part of the pieces that a partner needs.
-const maxStaleDivisor = 4
+const (
+	// maxStaleDivisor bounds the unannounced part of the pieces that a partner needs.
+	maxStaleDivisor = 4
+	// From minSnapshotChangeCount changes on, a bitmap is sent if it is smaller than their list.
+	minSnapshotChangeCount = 256
+	bytesPerChange         = 3
+)
 
 // announcement holds the changes that one partner has not been told. In a packet
 // of its own a change costs a hundred times its size, so it waits for the next
@@ -29,11 +37,12 @@ type announcement struct {
 	neededCount, sharedCount int
 	// isForced sends the announcement in the current round.
 	isForced bool
+	isFirst  bool // of the session
 }
 
 func newSnapshot(held *bitmap.Bitmap) announcement {
 	encoded := held.Encode()
-	return announcement{data: append(wire.AppendUvarints(nil, uint64(len(encoded))), encoded...), isForced: true}
+	return announcement{data: append(wire.AppendUvarints(nil, uint64(len(encoded))), encoded...), isForced: true, isFirst: true}
 }
 
 // addChange and isDue accept nil for a partner whose holdings are unknown.
@@ -55,12 +64,32 @@ func (a *announcement) isDue(partner *picker.Holdings) bool {
 }
 
 func (s *swarm) announceChanges(pieces []int, change uint64) {
+	defer s.config.Engine.Wake()
+	if len(pieces) >= max(minSnapshotChangeCount, bitmap.MaxEncodedSize(s.picker.Held().Len())/bytesPerChange) {
+		s.announceSnapshot()
+		return
+	}
 	for _, p := range s.partners {
 		for _, piece := range pieces {
 			p.announcement.addChange(piece, change, p.holdings)
 		}
 	}
-	s.config.Engine.Wake()
+}
+
+// announceSnapshot replaces every pending announcement with one shared encoding of the held pieces.
+func (s *swarm) announceSnapshot() {
+	marker := encodeSnapshotMarker(s.picker.Held().Len())
+	data := slices.Clip(slices.Concat(marker, newSnapshot(s.picker.Held()).data))
+	for _, p := range s.partners {
+		p.announcement.data, p.announcement.isForced = data, true
+		if p.announcement.isFirst {
+			p.announcement.data = data[len(marker):]
+		}
+	}
+}
+
+func encodeSnapshotMarker(pieceCount int) []byte {
+	return wire.AppendUvarints(nil, 2*uint64(pieceCount))
 }
 
 // Announce implements trade.Partner.
@@ -77,14 +106,22 @@ func (p *partner) Announce() []byte {
 func (p *partner) ApplyAnnouncement(data []byte) error {
 	picker := p.swarm.picker
 	pieceCount := picker.Held().Len()
+	hasSnapshot := true
+	if p.holdings != nil {
+		data, hasSnapshot = bytes.CutPrefix(data, encodeSnapshotMarker(pieceCount))
+	}
 	cursor := wire.NewCursor(data)
-	if p.holdings == nil {
+	if hasSnapshot {
 		encoded := cursor.ReadBytes(int(cursor.ReadUvarint(uint64(bitmap.MaxEncodedSize(pieceCount)))))
 		snapshot, err := bitmap.Decode(encoded, pieceCount)
 		if err != nil {
 			return fmt.Errorf("decode the partner's bitmap: %w", errors.Join(err, cursor.Finish()))
 		}
-		p.holdings = picker.AddPartner(snapshot)
+		if p.holdings == nil {
+			p.holdings = picker.AddPartner(snapshot)
+		} else {
+			picker.ReplacePartnerPieces(p.holdings, snapshot)
+		}
 	}
 	for cursor.Len() > 0 {
 		// After an error this applies one change to piece 0, and the session ends.
