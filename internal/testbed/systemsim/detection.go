@@ -64,7 +64,9 @@ func (m *member) describeDiskFault(index int) (fault audit.DiskFault, isHidden b
 	if fault.DetectionDeadline.After(restart.time.Add(registrationAllowance)) {
 		return fault, true
 	}
-	m.checkDetection(fault)
+	if index+1 == len(m.diskFaults) || m.diskFaults[index+1].Time.After(fault.DetectionDeadline) {
+		m.checkDetection(fault)
+	}
 	fault.DetectionDeadline = fault.Time
 	return fault, false
 }
@@ -97,7 +99,7 @@ func (m *member) findFirstSwap(start time.Time) (first time.Time) {
 	return first
 }
 
-// checkDetection requires that m records the loss by the deadline of fault, if the history lasts that long.
+// checkDetection requires that m records a loss of swaps, if the history lasts until the deadline of fault.
 func (m *member) checkDetection(fault audit.DiskFault) {
 	swapTime, isDetected := m.findFirstSwap(fault.SnapshotTime), false
 	m.visitEvents(func(event trace.Event) {

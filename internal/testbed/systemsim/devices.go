@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,7 +20,7 @@ import (
 const (
 	// A computer needs minSleepDuration to suspend and resume. longSleepDuration exceeds every idle timeout.
 	minSleepDuration, longSleepDuration = 3 * time.Second, 130 * time.Second
-	// maxPlayerLag is how long before a suspend the player may have made its last request.
+	// maxPlayerLag is the longest time between a suspend and the requests of the player before and after it.
 	maxPlayerLag = 3 * time.Second
 )
 
@@ -48,9 +49,13 @@ func (c *suspendableClock) LocalTime() time.Duration { return c.readTimes().loca
 // still, and it has no packets and no player, although its timers run.
 func (m *member) suspendDuring(random *rand.Rand, action func()) {
 	if m.player != nil {
-		m.player.suspendRequests()
-		defer m.player.resumeRequests()
+		m.player.isIdle.Store(true)
 		time.Sleep(drawInstant(random, maxPlayerLag))
+		defer func() {
+			m.player.recordResume()
+			time.Sleep(drawInstant(random, maxPlayerLag))
+			m.player.isIdle.Store(false)
+		}()
 	}
 	m.network.SetSuspended(true)
 	m.clock.suspendedAt.Store(new(m.clock.readTimes()))
@@ -88,9 +93,24 @@ func (m *member) useSecondDevice(random *rand.Rand, duration time.Duration) {
 	}
 }
 
+// idleRun is the lifetime of a second device that made no swap.
+type idleRun struct {
+	start        time.Time
+	duration     time.Duration
+	isConcurrent bool // with the first device
+}
+
+// mayLackExitReport reports whether the first device may find no proof that run made no swap.
+func (s *swarm) mayLackExitReport(run idleRun) bool {
+	period := run.duration + registrationAllowance
+	return run.isConcurrent || s.evidence.findQuietPeriodEnd(nil, run.start, period).After(run.start.Add(period)) ||
+		slices.ContainsFunc(s.machines, func(server *machine) bool { return server.hasCoordinator && len(server.diskFaults) > 0 })
+}
+
 // runIdleDevice runs a paused peer of m on another machine. It makes no swap, so it needs no
 // trace, and the first device has lost no history.
 func (m *member) runIdleDevice(duration time.Duration) {
+	m.idleRuns = append(m.idleRuns, idleRun{time.Now(), duration, m.mayBeReplaced.Load()})
 	sockets := m.swarm.network.AddHost(simnet.HostConfig{Link: m.plan.Link, NAT: m.plan.NAT}).NewProcess()
 	defer sockets.Crash()
 	node, err := peer.New(peer.Config{

@@ -3,6 +3,7 @@ package systemsim
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -103,7 +104,7 @@ func (m *member) checkEvent(event trace.Event) {
 	if event.Kind == trace.SwapRequested {
 		m.checkRequest(event)
 	}
-	if event.Kind == trace.HistoryLost && len(m.diskFaults) == 0 {
+	if event.Kind == trace.HistoryLost && len(m.diskFaults) == 0 && !slices.ContainsFunc(m.idleRuns, m.swarm.mayLackExitReport) {
 		m.swarm.evidence.addViolation(Protocol, "%s recorded a loss of history without a wipe or a rollback", m.name)
 	}
 }

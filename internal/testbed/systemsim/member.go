@@ -32,6 +32,7 @@ type member struct {
 
 	// These belong to the goroutine that starts the processes.
 	locationIndex int // into listOutputDirectories
+	idleRuns      []idleRun
 	choices       []choice
 	restarts      []lossRestart // for each of diskFaults
 }

@@ -49,7 +49,7 @@ func (p *Plan) addMoves(random *rand.Rand, period time.Duration) {
 
 func (p *Plan) addDeviceChanges(random *rand.Rand, period time.Duration) {
 	for range drawLogUniform(random, 1, 8) {
-		p.addAction(random, drawElement(random, []FaultKind{Sleep}), formatName(memberRole, 1+random.IntN(len(p.Members))), drawInstant(random, period))
+		p.addAction(random, drawElement(random, []FaultKind{Sleep, SecondDevice}), formatName(memberRole, 1+random.IntN(len(p.Members))), drawInstant(random, period))
 	}
 }
 

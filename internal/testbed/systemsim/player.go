@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pollen/internal/live/hls"
@@ -26,12 +27,12 @@ const reloadInterval = 100 * time.Millisecond
 // It outlives the member's processes, and is safe for concurrent use.
 type player struct {
 	member *member
+	isIdle atomic.Bool // from shortly before a suspend until shortly after it
 
-	mutex       sync.Mutex
-	listings    []listing
-	hasEndList  bool
-	isSuspended bool
-	resumeTime  time.Time // of the last suspend
+	mutex      sync.Mutex
+	listings   []listing
+	hasEndList bool
+	resumeTime time.Time // of the last suspend
 }
 
 // listing is the first appearance of a segment in the playlist of one process.
@@ -55,7 +56,7 @@ func requestPath(ctx context.Context, handler http.Handler, path string) *httpte
 func (p *player) playStream(ctx context.Context, handler http.Handler) {
 	isListed, lastNumber := map[uint64]bool{}, uint64(0)
 	for absentUntil := time.Now(); wait.Sleep(ctx, reloadInterval); absentUntil = time.Now() {
-		if !p.waitUntilAwake(ctx) {
+		if !p.waitUntilActive(ctx, handler) {
 			return
 		}
 		requestTime := time.Now()
@@ -83,28 +84,21 @@ func (p *player) playStream(ctx context.Context, handler http.Handler) {
 	}
 }
 
-func (p *player) suspendRequests() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.isSuspended = true
-}
-
-func (p *player) resumeRequests() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.isSuspended, p.resumeTime = false, time.Now()
-}
-
-// waitUntilAwake returns false if ctx is done first.
-func (p *player) waitUntilAwake(ctx context.Context) bool {
-	for {
-		p.mutex.Lock()
-		isSuspended := p.isSuspended
-		p.mutex.Unlock()
-		if !isSuspended || !wait.Sleep(ctx, reloadInterval) {
-			return !isSuspended
+// waitUntilActive returns false if ctx is done first. The viewer's timers run during a simulated
+// suspend, so the player then reads the status, which keeps them from counting it as closed.
+func (p *player) waitUntilActive(ctx context.Context, handler http.Handler) bool {
+	for p.isIdle.Load() && wait.Sleep(ctx, reloadInterval) {
+		if p.member.clock.suspendedAt.Load() != nil {
+			requestPath(ctx, handler, "status.json")
 		}
 	}
+	return ctx.Err() == nil
+}
+
+func (p *player) recordResume() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.resumeTime = time.Now()
 }
 
 // fetchSegment returns listing.index for a listed segment.
