@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -120,5 +122,14 @@ func TestWallClockStepNeverReusesASequenceNumber(t *testing.T) {
 		if epoch := requireValue(loadHistory(disk.OS{}, directory)).chooseEpoch(now.Add(step)); epoch < nextSequence {
 			t.Errorf("after a step of %v the epoch is %d, expected at least %d", step, epoch, nextSequence)
 		}
+	}
+}
+
+func TestUplinkTestNeedsNoStream(t *testing.T) {
+	v := startSwarm(t).startViewer()
+	response := requireValue(http.Post(v.Status().Live.PlayerURL+"uplink-test", "", nil))
+	defer response.Body.Close()
+	if result := string(requireValue(io.ReadAll(response.Body))); !strings.Contains(result, "is enough for a stream of") {
+		t.Errorf("result %q, expected a rate", result)
 	}
 }

@@ -112,3 +112,28 @@ func TestChromiumFollowsAChangeOfFormat(t *testing.T) {
 		})
 	}
 }
+
+// Chromium allows autoplay in tests, so this replaces play with what other profiles do.
+const refuseAutoplayScript = `{
+	const play = video.play.bind(video);
+	video.play = () => video.muted ? play() : Promise.reject(new DOMException("", "NotAllowedError"));
+}; null`
+
+func TestChromiumOffersSoundAndExplainsAFrozenPicture(t *testing.T) {
+	s := startSwarm(t)
+	playlist, v := s.startIngest(), s.startViewer()
+	browser := pagetest.Open(t, v.Status().Live.PlayerURL)
+	pagetest.Evaluate[any](browser, refuseAutoplayScript)
+	stopEncoder := s.startEncoder(playlist, "")
+	browser.WaitForText("#state", "Live")
+	browser.WaitUntil("video.muted")
+	browser.CheckLayouts("player-muted")
+	browser.Click("#unmute")
+	browser.WaitUntil("!video.muted && !video.paused && unmute.hidden")
+
+	stopEncoder()
+	browser.WaitForText("#notice", "sending no picture")
+	browser.WaitUntil("video.textTracks[0].cues[0].text == notice.textContent")
+	pagetest.Evaluate[any](browser, `fetch = (_, {signal}) => new Promise((_, reject) => { signal.onabort = () => reject(signal.reason); }); null`)
+	browser.WaitForText("#state", "Not responding")
+}

@@ -4,14 +4,18 @@ import (
 	"bytes"
 	"context"
 	"embed"
+	"encoding/json"
+	"errors"
 	"net/http"
 	"path"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"pollen/internal/platform/page"
+	"pollen/internal/platform/wait"
 )
 
 const (
@@ -21,9 +25,13 @@ const (
 	// withheld until it is long enough to start with, and while the next segment is imminent.
 	BufferedPlaylistName = "buffered.m3u8"
 
+	statusName = "status.json"
+
 	// playlistTimeout bounds the wait for a first segment. Most players treat an
 	// empty playlist as a fatal error.
 	playlistTimeout = 100 * time.Second
+	// maxPollInterval exceeds the interval at which an open player page asks for the status.
+	maxPollInterval = 1500 * time.Millisecond
 )
 
 //go:embed assets
@@ -35,6 +43,8 @@ type Viewer interface {
 	KeepWatching()
 	// DescribeStatus returns the value that the player page receives as JSON.
 	DescribeStatus() any
+	// TestUplink measures the upload speed, and returns the result or the failure as sentences.
+	TestUplink(ctx context.Context) string
 }
 
 // Player is the http.Handler for a Window's playlists and segments, with the player
@@ -43,33 +53,58 @@ type Player struct {
 	window  *Window
 	viewer  Viewer
 	handler http.Handler
-	closed  chan struct{}
+	// closed is cancelled by Close, with its cause.
+	closed     context.Context
+	markClosed context.CancelCauseFunc
+	// pageRequestTime is the time of the last request for the status, or nil.
+	pageRequestTime atomic.Pointer[time.Time]
+	causeServed     wait.Signal
 }
 
 // NewPlayer returns a Player that reports each request for the stream to viewer.
 func NewPlayer(window *Window, viewer Viewer) *Player {
-	p := &Player{window: window, viewer: viewer, closed: make(chan struct{})}
+	p := &Player{window: window, viewer: viewer, causeServed: wait.NewSignal()}
+	p.closed, p.markClosed = context.WithCancelCause(context.Background())
 	routes := page.NewRoutes(assets, "player.html")
-	routes.HandleFunc("GET /status.json", p.serveStatus)
+	routes.HandleFunc("GET /"+statusName, p.serveStatus)
+	routes.HandleFunc("POST /uplink-test", p.serveUplinkTest)
 	routes.HandleFunc("GET /"+PlaylistName, p.servePlaylist)
 	routes.HandleFunc("GET /"+BufferedPlaylistName, p.servePlaylist)
 	routes.HandleFunc("GET /segments/{name}", p.serveSegment)
 	routes.HandleFunc("GET /init/{name}", p.serveInitSection)
-	p.handler = page.Guard{ContentSources: "media-src 'self' blob:; worker-src blob:"}.Protect(routes)
+	p.handler = page.Guard{ContentSources: "media-src 'self' blob:; worker-src blob:"}.Protect(http.NewCrossOriginProtection().Handler(routes))
 	return p
 }
 
 func (p *Player) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	select {
-	case <-p.closed:
-		http.Error(response, "the member has stopped", http.StatusServiceUnavailable)
-	default:
-		p.handler.ServeHTTP(response, request)
+	if p.closed.Err() == nil {
+		ctx, cancel := context.WithCancel(request.Context())
+		defer cancel()
+		defer context.AfterFunc(p.closed, cancel)()
+		p.handler.ServeHTTP(response, request.WithContext(ctx))
+		return
+	}
+	status := map[string]string{"state": "stopped"}
+	if cause := context.Cause(p.closed); !errors.Is(cause, context.Canceled) && page.IsLoopback(request.Host) {
+		status["message"] = cause.Error()
+	}
+	body, _ := json.Marshal(status) // It accepts every map of strings.
+	response.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	response.WriteHeader(http.StatusServiceUnavailable)
+	_, _ = response.Write(body)
+	if path.Base(request.URL.Path) == statusName && http.NewResponseController(response).Flush() == nil {
+		p.causeServed.Notify()
 	}
 }
 
-// Close makes waiting and later requests fail. It may be called once.
-func (p *Player) Close() { close(p.closed) }
+// Close makes waiting and later requests fail. Unless cause is context.Canceled, it waits
+// until an open player page has fetched cause, because the process may exit next.
+func (p *Player) Close(cause error) {
+	p.markClosed(cause)
+	if requestTime := p.pageRequestTime.Load(); requestTime != nil && !errors.Is(cause, context.Canceled) {
+		waitForChange(context.Background(), p.causeServed, maxPollInterval-time.Since(*requestTime))
+	}
+}
 
 func (p *Player) recordRequest() {
 	p.viewer.KeepWatching()
@@ -78,14 +113,21 @@ func (p *Player) recordRequest() {
 
 func (p *Player) serveStatus(response http.ResponseWriter, _ *http.Request) {
 	p.recordRequest()
+	p.pageRequestTime.Store(new(time.Now()))
 	page.WriteJSON(response, p.viewer.DescribeStatus())
+}
+
+func (p *Player) serveUplinkTest(response http.ResponseWriter, request *http.Request) {
+	serveBytes(response, request, "text/plain; charset=utf-8", []byte(p.viewer.TestUplink(request.Context())))
 }
 
 func (p *Player) servePlaylist(response http.ResponseWriter, request *http.Request) {
 	ctx, cancel := context.WithTimeout(request.Context(), playlistTimeout)
 	defer cancel()
 	isBuffered := path.Base(request.URL.Path) == BufferedPlaylistName
-	if isBuffered {
+	if sequence, err := strconv.ParseUint(request.FormValue("_HLS_msn"), 10, 64); err == nil {
+		p.window.waitForSequence(ctx, sequence)
+	} else if isBuffered {
 		p.window.waitForImminentSegment(ctx)
 	}
 	for {
@@ -98,7 +140,6 @@ func (p *Player) servePlaylist(response http.ResponseWriter, request *http.Reque
 		select {
 		case <-changed:
 			continue
-		case <-p.closed:
 		case <-ctx.Done():
 		}
 		http.Error(response, "no live segment is available yet", http.StatusServiceUnavailable)

@@ -1,6 +1,8 @@
 package hls
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -8,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/bluenviron/gohlslib/v2/pkg/playlist"
@@ -28,6 +31,8 @@ func newTestViewer() *testViewer {
 func (v *testViewer) KeepWatching() { v.requestCount.Add(1) }
 
 func (*testViewer) DescribeStatus() any { return "status" }
+
+func (*testViewer) TestUplink(context.Context) string { return "" }
 
 // releaseSegment advances the clock to the deadline of segment number and adds it.
 func (v *testViewer) releaseSegment(number uint64, segment Segment) {
@@ -122,8 +127,38 @@ func TestCloseEndsWaitingAndLaterRequests(t *testing.T) {
 		for v.requestCount.Load() == 0 && t.Context().Err() == nil {
 			time.Sleep(time.Millisecond)
 		}
-		player.Close()
+		player.Close(context.Canceled)
 	}()
 	checkResponse(t, url+PlaylistName, "", http.StatusServiceUnavailable, "no live segment")
 	checkResponse(t, url+"status.json", "", http.StatusServiceUnavailable, "stopped")
+}
+
+func requestPath(player *Player, path string) string {
+	response := httptest.NewRecorder()
+	player.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "http://localhost/"+path, nil))
+	return response.Body.String()
+}
+
+func TestCloseWaitsUntilAnOpenPageHasTheCause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, start, bodies := newTestViewer(), time.Now(), make(chan string, 1)
+		player := NewPlayer(v.Window, v)
+		requestPath(player, statusName)
+		time.AfterFunc(time.Second, func() { bodies <- requestPath(player, statusName) })
+		player.Close(errors.New("revoked"))
+		if elapsed, body := time.Since(start), <-bodies; elapsed != time.Second || !strings.Contains(body, "revoked") {
+			t.Errorf("Close took %v and the page got %q, expected 1s and the cause", elapsed, body)
+		}
+	})
+}
+
+func TestBlockingReloadReturnsWithTheNextSegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, start := newTestViewer(), time.Now()
+		v.releaseSegment(100, Segment{})
+		time.AfterFunc(time.Second, func() { v.releaseSegment(101, Segment{}) })
+		if body := requestPath(NewPlayer(v.Window, v), PlaylistName+"?_HLS_msn=101"); time.Since(start) != time.Second || !strings.Contains(body, "101.ts") {
+			t.Errorf("after %v, expected segment 101 after 1s in:\n%s", time.Since(start), body)
+		}
+	})
 }

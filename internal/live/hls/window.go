@@ -34,6 +34,8 @@ const (
 	// minFragmentedCount replaces it for fMP4, which VLC reads further ahead
 	// (journal/live-playlist.md).
 	minFragmentedCount = 6
+	// loadMargin is the time that the page's player may take to fetch and append a segment.
+	loadMargin = 500 * time.Millisecond
 )
 
 // Segment is one media segment.
@@ -178,8 +180,10 @@ func (w *Window) recordRequest() {
 
 // PlaylistState is what the player page needs to start its player at the right time.
 type PlaylistState struct {
-	// IsBuffered reports that a player that starts now will not run out of segments.
-	IsBuffered bool `json:"buffered"`
+	HasSegments bool `json:"has_segments"`
+	IsEnded     bool `json:"ended"`
+	// RequiredBufferSeconds is the playing time that lasts until the next segment's deadline.
+	RequiredBufferSeconds float64 `json:"required_buffer_seconds"`
 	// FormatID changes with the container or the tracks, which requires a new player.
 	FormatID uint64 `json:"format_id"`
 }
@@ -188,12 +192,13 @@ type PlaylistState struct {
 func (w *Window) DescribePlaylist() PlaylistState {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return PlaylistState{w.isBufferedLocked(minSegmentCount), w.last.formatID}
+	requiredBuffer := max(0, w.last.deadline+w.last.Duration+loadMargin-w.now())
+	return PlaylistState{len(w.selectListedLocked()) > 0, w.isEnded, requiredBuffer.Seconds(), w.last.formatID}
 }
 
-func (w *Window) isBufferedLocked(minCount int) bool {
+func (w *Window) isBufferedLocked() bool {
 	count := len(w.selectListedLocked())
-	return count >= minCount || count > 0 && w.isEnded
+	return count >= w.getMinLengthLocked() || count > 0 && w.isEnded
 }
 
 // getMinLengthLocked returns the number of segments that any player needs.
@@ -210,13 +215,27 @@ func (w *Window) waitForImminentSegment(ctx context.Context) {
 	w.mutex.Lock()
 	age, duration, changed, isEnded := w.now()-w.last.addedAt, w.last.Duration, w.changed.Changed(), w.isEnded
 	w.mutex.Unlock()
-	if isEnded || age < duration/2 {
-		return
+	if !isEnded && age >= duration/2 {
+		waitForChange(ctx, changed, duration*3/2-age)
 	}
+}
+
+// waitForSequence is a blocking reload: it waits up to three target durations for the
+// segment with mediaSequence.
+func (w *Window) waitForSequence(ctx context.Context, mediaSequence uint64) {
+	w.mutex.Lock()
+	mustWait, changed, timeout := !w.isEnded && w.last.mediaSequence < mediaSequence, w.changed.Changed(), 3*w.targetDuration
+	w.mutex.Unlock()
+	if mustWait {
+		waitForChange(ctx, changed, timeout)
+	}
+}
+
+func waitForChange(ctx context.Context, changed <-chan struct{}, timeout time.Duration) {
 	select {
 	case <-ctx.Done():
 	case <-changed:
-	case <-time.After(duration*3/2 - age):
+	case <-time.After(timeout):
 	}
 }
 
@@ -289,7 +308,7 @@ func (w *Window) formatPlaylist(mustBeBuffered bool) (string, <-chan struct{}) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	entries := w.selectListedLocked()
-	if len(entries) == 0 || mustBeBuffered && !w.isBufferedLocked(w.getMinLengthLocked()) {
+	if len(entries) == 0 || mustBeBuffered && !w.isBufferedLocked() {
 		return "", w.changed.Changed()
 	}
 	discontinuitySequence := entries[0].discontinuitySequence
@@ -298,6 +317,9 @@ func (w *Window) formatPlaylist(mustBeBuffered bool) (string, <-chan struct{}) {
 	}
 	var text strings.Builder
 	fmt.Fprintf(&text, "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:%d\n", w.targetDuration/time.Second)
+	if !mustBeBuffered {
+		text.WriteString("#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n")
+	}
 	fmt.Fprintf(&text, "#EXT-X-MEDIA-SEQUENCE:%d\n", entries[0].mediaSequence)
 	fmt.Fprintf(&text, "#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", discontinuitySequence)
 	for index, entry := range entries {

@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// minPackRate, in blocks per second, lets the agreed pack swaps finish.
-	minPackRate = 2
+	// MinPackRate, in blocks per second, lets the agreed pack swaps finish.
+	MinPackRate = 2
 	// The factors are applied eight times per chunk.
 	packRateDecrease = 0.75
 	packRateIncrease = 1.05
@@ -36,7 +36,7 @@ func (t *PackThrottle) UpdateLimit(picker *Picker) float64 {
 		return t.limit
 	}
 	if picker.latency > picker.parameters.OverdueTimeout/4+2*picker.parameters.RoundInterval {
-		t.limit = max(minPackRate, packRateDecrease*min(t.limit, float64(t.blockCount)/elapsed.Seconds()))
+		t.limit = max(MinPackRate, packRateDecrease*min(t.limit, float64(t.blockCount)/elapsed.Seconds()))
 	} else {
 		t.limit = min(packRateIncrease*t.limit, math.MaxFloat64)
 	}

@@ -45,7 +45,9 @@ func (s *session) supplyPlayoutLocked(arrival live.Holding) {
 			s.endedEpoch = max(s.endedEpoch, header.Epoch)
 		}
 	}
-	s.newestSequence = max(s.newestSequence, header.Sequence)
+	if header.Sequence > s.newest.Sequence {
+		s.newest, s.newestAt = *header, v.config.Host.LocalTime()
+	}
 	isNewest := s.follower.AddHeader(v.config.Host.LocalTime(), header)
 	isReady := arrival.Chunk != nil && !header.IsPadding()
 	if isReady {

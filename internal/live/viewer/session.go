@@ -38,8 +38,9 @@ type session struct {
 	arrivals []live.Holding
 	// endedEpoch is the last epoch whose end the feed has signed.
 	endedEpoch uint64
-	// newestSequence is the highest chunk of which a piece has arrived.
-	newestSequence uint64
+	// newest is the highest chunk of which a piece has arrived, at local time newestAt.
+	newest   live.Header
+	newestAt time.Duration
 	// outbox is nil while there is no connection to an origin.
 	outbox chan wire.Message
 

@@ -7,6 +7,8 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
+const megabitsPerByte = 8e-6
+
 // State is what the viewer is doing.
 type State string
 
@@ -16,7 +18,7 @@ const (
 	StateWaiting     State = "waiting"
 	StateBuffering   State = "buffering"
 	StatePlaying     State = "playing"
-	StateInterrupted State = "interrupted" // the latest segment was missed
+	StateInterrupted State = "interrupted" // the latest segment was missed, or none arrives
 	StateTooSlow     State = "too_slow"
 	StateEnded       State = "ended"
 )
@@ -76,24 +78,30 @@ func (v *Viewer) FillReport(report *wire.Report) {
 }
 
 func (s *session) describeStateLocked() (State, string) {
-	const megabitsPerByte = 8e-6
+	stream := s.follower.Stream
+	isStarved := s.viewer.config.Host.LocalTime()-s.newestAt > min(stream.Deadline, 5*stream.ChunkDuration/2)
+	hasNothingToPlay := s.playout.IsIdle() && s.newest.IsPadding() && !isStarved
 	switch {
 	case !s.hasJoinedLocked() && s.outbox == nil:
 		return StateWaiting, "Connecting to the operator's server."
 	case s.isFinishedLocked():
 		return StateEnded, "The stream has ended."
-	case !s.hasOutcome && s.playout.IsIdle():
+	case !s.hasOutcome && s.playout.IsIdle() || hasNothingToPlay && s.newest.Segment == s.newest.Epoch:
 		return StateWaiting, "The stream has not started. It will play as soon as it does."
 	case !s.hasOutcome:
 		return StateBuffering, "Receiving the first seconds of the stream."
 	case s.isUplinkTooSlowLocked():
 		return StateTooSlow, fmt.Sprintf("This stream needs %.1f Mbit/s of upload and this device has %.1f. "+
 			"Raise the upload limit, stop other uploads or use a faster connection.",
-			s.follower.Stream.RequiredUploadRate()*megabitsPerByte, s.viewer.config.Endpoint.Uplink().Rate()*megabitsPerByte)
+			stream.RequiredUploadRate()*megabitsPerByte, s.viewer.config.Endpoint.Uplink().Rate()*megabitsPerByte)
+	case isStarved && s.outbox == nil:
+		return StateInterrupted, "The operator's server cannot be reached. Playback resumes when it or this device's network returns."
+	case isStarved:
+		return StateInterrupted, "Nothing is arriving. Playback resumes when the stream or the network returns."
+	case hasNothingToPlay:
+		return StateInterrupted, "The broadcaster is sending no picture at the moment. Playback resumes by itself."
 	case s.hasMissedLast:
 		return StateInterrupted, "A part of the stream did not arrive in time and was skipped."
-	case !s.trading.isActive:
-		return StateInterrupted, "Nothing is arriving. Playback resumes when the stream or the network returns."
 	default:
 		return StatePlaying, ""
 	}

@@ -173,7 +173,7 @@ func (s *session) receiveStatus(status *wire.LiveStatus) error {
 func (s *session) isOriginBehindLocked(offered live.Stream) bool {
 	v := s.viewer
 	isOtherEpoch := v.announced.Stream.Epoch > offered.Epoch
-	return v.isAnnouncedLocked() && (isOtherEpoch || max(s.newestSequence, v.announced.Stream.NextSequence) > offered.NextSequence+maxOriginLag)
+	return v.isAnnouncedLocked() && (isOtherEpoch || max(s.newest.Sequence, v.announced.Stream.NextSequence) > offered.NextSequence+maxOriginLag)
 }
 
 func (s *session) receivePiece(piece *wire.LivePiece) error {

@@ -17,10 +17,15 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"pollen/internal/live"
 	"pollen/internal/live/hls"
+	"pollen/internal/live/policy"
 	"pollen/internal/peer/trade"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/trace"
@@ -78,6 +83,11 @@ type Viewer struct {
 	playerOpened chan struct{}
 	// playoutChanged wakes runPlayout, and countsChanged wakes saveCounts.
 	playoutChanged, countsChanged wait.Signal
+	// uplinkTest makes concurrent requests share one test.
+	uplinkTest      singleflight.Group
+	isTestingUplink atomic.Bool
+	// testLimiter throttles the pack during an uplink test, in blocks.
+	testLimiter *rate.Limiter
 
 	mutex         sync.Mutex
 	session       *session // nil while nobody watches
@@ -97,6 +107,7 @@ func Open(config Config) (*Viewer, error) {
 		playerOpened:   make(chan struct{}, 1),
 		playoutChanged: wait.NewSignal(),
 		countsChanged:  wait.NewSignal(),
+		testLimiter:    rate.NewLimiter(policy.MinPackRate, packBurst),
 	}
 	v.window = hls.NewWindow(config.Host.LocalTime, v.countsChanged.Notify)
 	v.counts, v.expiredCounts = v.loadCounts()
@@ -134,7 +145,7 @@ func (v *Viewer) Run(ctx context.Context) error {
 			pruneTimer = time.After(maintenanceInterval)
 		}
 	}
-	v.player.Close()
+	v.player.Close(context.Cause(ctx))
 	return v.spool.Close()
 }
 

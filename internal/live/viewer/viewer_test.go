@@ -21,6 +21,15 @@ import (
 	"pollen/internal/testbed/freeport"
 )
 
+// idleEngine runs no round.
+type idleEngine struct{}
+
+func (idleEngine) AddSwarm(trade.Swarm) {}
+
+func (idleEngine) Wake() {}
+
+func (idleEngine) FindOpenSwaps(wire.ContentID) trade.OpenSwaps { return trade.OpenSwaps{} }
+
 // testViewer is a Viewer whose rounds and clock the test drives.
 type testViewer struct {
 	*Viewer
@@ -41,7 +50,7 @@ func newTestViewer(t *testing.T) *testViewer {
 		Epoch: 100, NextSequence: 100, NextSegment: 100, Rate: 4_000, ChunkDuration: 4 * time.Second, Deadline: 12 * time.Second,
 	}}
 	config := Config{
-		Engine: trade.NewEngine(trade.Config{}), Endpoint: coordinatortest.Listen(t, identitytest.NewMember(t, v.authority, 1), "127.0.0.1:0"),
+		Engine: idleEngine{}, Endpoint: coordinatortest.Listen(t, identitytest.NewMember(t, v.authority, 1), "127.0.0.1:0"),
 		OperatorKey: v.authority.PublicKey(), StateDirectory: t.TempDir(), Catalog: func() *catalog.Catalog { return nil },
 		Host:   host.Host{FileSystem: disktest.New(), Clock: v},
 		Random: rand.New(rand.NewPCG(1, 2)), OnTradingChange: func() {}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),

@@ -99,6 +99,9 @@ func (s *Seeder) Serve(conn *transport.Conn, first wire.Message) error {
 	case identity.RoleFeed:
 		return s.serveFeed(session, first)
 	case identity.RoleMember:
+		if _, isTest := first.(*wire.LiveUplinkTest); isTest {
+			return serveUplinkTest(session, first)
+		}
 		return s.serveViewer(session, first)
 	default:
 		return fmt.Errorf("%w: role %v has no live session", wire.ErrMalformed, role)

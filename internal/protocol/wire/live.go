@@ -18,10 +18,14 @@ const (
 	typeLiveDemand
 	typeLivePiece
 	typeLiveReceipt
+	typeLiveUplinkTest
 )
 
 // MaxLiveChunkSize limits the data of one chunk, in bytes.
 const MaxLiveChunkSize = 8 << 20
+
+// MaxUplinkTestSize limits the filler that an origin takes on one connection, in bytes.
+const MaxUplinkTestSize = 4 << 20
 
 const maxLiveProofBytes = 1 << 10
 
@@ -31,6 +35,7 @@ func init() {
 	register[LiveDemand](512)
 	register[LivePiece](2*binary.MaxVarintLen64 + maxLiveProofBytes + BlockSize)
 	register[LiveReceipt](64)
+	register[LiveUplinkTest](BlockSize + 64)
 }
 
 // LiveProbe asks for a LiveStatus. A viewer opens its session with one, and so does a
@@ -108,3 +113,12 @@ type LiveReceipt struct{}
 
 // Type implements Message.
 func (*LiveReceipt) Type() Type { return typeLiveReceipt }
+
+// LiveUplinkTest measures a member's upload speed, on a connection of its own. An origin
+// answers one without Filler with a LiveReceipt.
+type LiveUplinkTest struct {
+	Filler []byte `cbor:"1,keyasint,omitempty"`
+}
+
+// Type implements Message.
+func (*LiveUplinkTest) Type() Type { return typeLiveUplinkTest }

@@ -50,5 +50,13 @@ func DrawLivePlan(seed uint64) Plan {
 	if random.IntN(3) == 0 {
 		plan.drawNATs(random, simnet.NoNAT, simnet.PortPreserving, simnet.PortTranslating)
 	}
+	plan.Stream.EndsWithKill = random.IntN(4) == 0
+	if random.IntN(3) == 0 {
+		plan.Stream.Standby = new(drawServer(random))
+		for range random.IntN(3) {
+			plan.addFault(random, feedFaults[random.IntN(len(feedFaults))], formatName(feedRole, 1))
+		}
+	}
+	plan.addUserActions()
 	return plan
 }

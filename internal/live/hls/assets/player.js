@@ -1,89 +1,97 @@
-// Plays the viewer's playlist and shows its status.
+// Shows the viewer's status, and connects the page's controls.
 
-const POLL_INTERVAL_MS = 1000;
+import { Playback } from "./playback.js";
+
+const POLL_INTERVAL_MS = 500;
+const STATUS_TIMEOUT_MS = 3000;
+const FREEZE_TIMEOUT_MS = 1500;
 const STATES = {
   waiting: { label: "Waiting", tone: "" },
   buffering: { label: "Buffering", tone: "active" },
   playing: { label: "Live", tone: "good" },
+  paused: { label: "Paused", tone: "" },
   interrupted: { label: "Interrupted", tone: "error" },
   too_slow: { label: "Upload too slow", tone: "error" },
   ended: { label: "Ended", tone: "" },
-  offline: { label: "Not running", tone: "error" },
+  unresponsive: { label: "Not responding", tone: "error" },
+  stopped: { label: "Not running", tone: "error" },
 };
 
-const video = document.getElementById("video");
-const playlistUrl = new URL("live.m3u8", location.href).href;
-let player = null;
-let isAttached = false;
-let formatId = null; // of the playlist that was attached last
+const getElement = (id) => document.getElementById(id);
+const video = getElement("video");
+const playback = new Playback(video);
+// A video in fullscreen hides the page, but shows its own text tracks.
+const messageTrack = video.addTextTrack("captions", "Pollen messages");
+let stopCause = "";
+let lastProgress = { position: 0, time: -Infinity };
 
-function attachPlayer(playlist) {
-  isAttached = true;
-  formatId = playlist.format_id;
-  player?.destroy();
-  if (Hls.isSupported()) {
-    player = new Hls({ backBufferLength: 30 });
-    player.on(Hls.Events.ERROR, (_, error) => { isAttached &&= !error.fatal; });
-    player.loadSource(playlistUrl);
-    player.attachMedia(video);
-  } else {
-    video.src = playlistUrl;
+async function fetchStatus() {
+  try {
+    const response = await fetch("status.json", { signal: AbortSignal.timeout(STATUS_TIMEOUT_MS) });
+    const status = await response.json();
+    stopCause = status.state === "stopped" ? status.message : "";
+    if (response.ok) {
+      return status;
+    }
+  } catch (error) {
+    if (error.name === "TimeoutError") {
+      return { state: "unresponsive", message: "Pollen is not responding. If this lasts, restart it." };
+    }
   }
+  return { state: "stopped", message: stopCause ? `Pollen has stopped: ${stopCause}.` : "Pollen is not running on this device. Start it again to continue." };
 }
 
-// Browsers refuse to start with sound before the first click on a page.
-async function startPlayback() {
-  try {
-    await video.play();
-  } catch (error) {
-    if (error.name === "NotAllowedError" && !video.muted) {
-      video.muted = true;
-      await startPlayback();
-    }
+// The stream counts as live only while the picture moves.
+function applyVideoState(status) {
+  if (video.currentTime !== lastProgress.position && !video.paused) {
+    lastProgress = { position: video.currentTime, time: performance.now() };
+  }
+  if (status.state !== "playing" || performance.now() - lastProgress.time < FREEZE_TIMEOUT_MS) {
+    return status;
+  }
+  return playback.isPausedByUser ? { ...status, state: "paused" } : { ...status, state: "buffering", message: "Playback starts in a few seconds." };
+}
+
+function showFullscreenMessage(text) {
+  messageTrack.mode = text && (document.fullscreenElement || video.webkitDisplayingFullscreen) ? "showing" : "hidden";
+  if (messageTrack.cues[0]?.text !== text) {
+    [...messageTrack.cues].forEach((cue) => messageTrack.removeCue(cue));
+    messageTrack.addCue(Object.assign(new VTTCue(0, Number.MAX_SAFE_INTEGER, text), { line: 0 }));
   }
 }
 
 function renderStatus(status) {
   const { label, tone } = STATES[status.state] ?? STATES.waiting;
-  Object.assign(document.getElementById("state"), { textContent: label, className: `tag ${tone}` });
-  Object.assign(document.getElementById("notice"), { textContent: status.message, className: `notice ${tone}`, hidden: !status.message });
-  if (status.state !== "offline") {
-    document.getElementById("counts").textContent =
+  Object.assign(getElement("state"), { textContent: label, className: `tag ${tone}` });
+  Object.assign(getElement("notice"), { className: `notice ${tone}`, hidden: !status.message });
+  if (getElement("notice").textContent !== status.message) {
+    getElement("notice").textContent = status.message; // A screen reader announces every assignment.
+  }
+  getElement("unmute").hidden = !video.muted && (!video.paused || navigator.userActivation?.hasBeenActive !== false);
+  showFullscreenMessage(status.message);
+  if (status.playlist) {
+    getElement("counts").textContent =
       `Segments on time: ${status.on_time_count} · Missed: ${status.missed_count} · Partners: ${status.partner_count}`;
-  }
-}
-
-async function fetchStatus() {
-  try {
-    return await (await fetch("status.json")).json();
-  } catch {
-    return { state: "offline", message: "Pollen is not running on this device. Start it again to continue." };
-  }
-}
-
-function updatePlayer({ state, playlist }) {
-  if (state === "playing") {
-    isAttached &&= playlist.format_id === formatId;
-    if (!isAttached && playlist.buffered) {
-      attachPlayer(playlist);
-    }
-  } else if (state === "ended" || state === "offline") {
-    if (playlist?.buffered && playlist.format_id !== formatId) {
-      attachPlayer(playlist);
-    }
-    isAttached = false; // What is buffered plays on; a later stream needs a new player.
   }
 }
 
 async function pollStatus() {
   const status = await fetchStatus();
-  updatePlayer(status);
-  const isBuffering = status.state === "playing" && !isAttached;
-  renderStatus(isBuffering ? { ...status, state: "buffering", message: "Playback starts in a few seconds." } : status);
   setTimeout(pollStatus, POLL_INTERVAL_MS);
+  if (status.state !== "unresponsive") {
+    playback.update(status.playlist);
+  }
+  renderStatus(applyVideoState(status));
 }
 
-document.getElementById("playlist").textContent = new URL("buffered.m3u8", location.href).href;
-video.addEventListener("loadedmetadata", startPlayback);
-video.addEventListener("error", () => { isAttached = false; });
+async function testUplink() {
+  const [button, result] = [getElement("uplink-test"), getElement("uplink-result")];
+  [button.disabled, result.textContent] = [true, "Testing…"];
+  const text = await fetch("uplink-test", { method: "POST" }).then((response) => response.text()).catch(() => "Pollen is not running.");
+  [button.disabled, result.textContent] = [false, text];
+}
+
+getElement("playlist").textContent = new URL("buffered.m3u8", location.href).href;
+getElement("uplink-test").addEventListener("click", testUplink);
+getElement("unmute").addEventListener("click", () => { [video.muted, getElement("unmute").hidden] = [false, true]; });
 pollStatus();

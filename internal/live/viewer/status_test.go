@@ -1,0 +1,41 @@
+package viewer
+
+import (
+	"strings"
+	"testing"
+
+	"pollen/internal/live"
+	"pollen/internal/protocol/wire"
+)
+
+func TestStatusNamesWhyThePictureIsFrozen(t *testing.T) {
+	deliverPadding := func(v *testViewer, epoch, segment uint64) {
+		v.session.queueArrival(live.Holding{Header: &live.Header{Epoch: epoch, Sequence: segment, Segment: segment, DataPieceCount: 16}, Indexes: []int{0}})
+	}
+	for expected, freezePicture := range map[string]func(*testViewer){
+		"sending no picture": func(v *testViewer) { deliverPadding(v, 100, 101) },
+		"has not started": func(v *testViewer) {
+			v.stream.Epoch, v.stream.NextSequence, v.stream.NextSegment = 200, 200, 200
+			v.joinStream(t)
+			deliverPadding(v, 200, 200)
+		},
+		"server cannot be reached": func(v *testViewer) {
+			v.deliverPieces(v.signSegment(101, 0), 0, 1)
+			v.now += v.stream.Deadline
+		},
+		"Nothing is arriving": func(v *testViewer) {
+			v.session.outbox = make(chan wire.Message)
+			v.now += v.stream.Deadline
+		},
+	} {
+		v := playFirstSegment(t)
+		if status := v.Status(); status.State != StatePlaying {
+			t.Fatalf("status %+v, expected %s", status, StatePlaying)
+		}
+		freezePicture(v)
+		v.session.advancePlayoutLocked()
+		if status := v.Status(); status.State == StatePlaying || !strings.Contains(status.Message, expected) {
+			t.Errorf("status %+v, expected a message with %q", status, expected)
+		}
+	}
+}
