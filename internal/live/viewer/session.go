@@ -84,6 +84,12 @@ func (s *session) isEndedLocked() bool {
 // isFinishedLocked reports whether, in addition, every segment has an outcome.
 func (s *session) isFinishedLocked() bool { return s.isEndedLocked() && s.playout.IsIdle() }
 
+// isStarvedLocked reports whether the next chunk is overdue.
+func (s *session) isStarvedLocked() bool {
+	stream := s.follower.Stream
+	return s.viewer.config.Host.LocalTime()-s.newestAt > min(stream.Deadline, 5*stream.ChunkDuration/2)
+}
+
 // handleStatusLocked reports whether the status started a new epoch.
 func (s *session) handleStatusLocked(now time.Duration, status *wire.LiveStatus) (bool, error) {
 	effect, err := s.follower.HandleStatus(now, status)
@@ -101,6 +107,7 @@ func (s *session) handleStatusLocked(now time.Duration, status *wire.LiveStatus)
 	if effect.IsNewEpoch {
 		s.submitLocked(func(picker *policy.Picker) { picker.Join(policy.NewParameters(stream), findFirstTraded(stream)) })
 		s.playout.Join(stream, now)
+		s.newestAt = now
 	}
 	s.playout.Expect(stream.NextSegment, now+stream.Deadline)
 	s.viewer.playoutChanged.Notify()

@@ -78,8 +78,7 @@ func (v *Viewer) FillReport(report *wire.Report) {
 }
 
 func (s *session) describeStateLocked() (State, string) {
-	stream := s.follower.Stream
-	isStarved := s.viewer.config.Host.LocalTime()-s.newestAt > min(stream.Deadline, 5*stream.ChunkDuration/2)
+	stream, isStarved := s.follower.Stream, s.isStarvedLocked()
 	hasNothingToPlay := s.playout.IsIdle() && s.newest.IsPadding() && !isStarved
 	switch {
 	case !s.hasJoinedLocked() && s.outbox == nil:

@@ -27,3 +27,9 @@ func (s *session) withdrawStaleLocked(now, lostTime time.Duration) {
 	}
 	s.lastRunningAt = now
 }
+
+// mayBeInStandbyLocked reports whether the viewer was cut off from a running stream within
+// maxDowntime. Some standby modes stop the network and the player, but not every process.
+func (s *session) mayBeInStandbyLocked() bool {
+	return s.hasJoinedLocked() && !s.isEndedLocked() && s.isStarvedLocked() && s.viewer.config.Host.LocalTime()-s.newestAt < maxDowntime
+}

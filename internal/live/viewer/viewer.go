@@ -196,7 +196,9 @@ func (v *Viewer) checkSession() (oldestSequence uint64, isWatching bool) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	oldestSequence = v.session.trading.oldestSequence
-	v.session.idleTime += maintenanceInterval
+	if !v.session.mayBeInStandbyLocked() {
+		v.session.idleTime += maintenanceInterval
+	}
 	if !v.config.AlwaysWatch && v.session.idleTime > playerTimeout {
 		v.session, v.counts.NextSegment = nil, 0
 		v.countsChanged.Notify()

@@ -191,8 +191,8 @@ func (s *swarm) awaitPlayers(description string, timeout time.Duration, conditio
 	}
 }
 
-// checkPublications returns the deadline of each published segment. It checks that every
-// viewer has an outcome for the last one that an origin knew of.
+// checkPublications returns the deadline of each published segment, except those that only a
+// lost broadcaster knew of. It checks that every viewer has an outcome for the last one.
 func (s *swarm) checkPublications() map[uint64]time.Time {
 	publications, err := audit.ReadPublications(s.directory)
 	if err != nil {
@@ -200,10 +200,18 @@ func (s *swarm) checkPublications() map[uint64]time.Time {
 	}
 	deadlines, lastConfirmed := map[uint64]time.Time{}, uint64(0)
 	for segment, published := range publications {
-		deadlines[segment] = time.Unix(0, published.Deadline)
 		if !published.IsUnconfirmed {
 			lastConfirmed = max(lastConfirmed, segment)
 		}
+	}
+	for segment, published := range publications {
+		isListed := func(m *member) bool {
+			return slices.ContainsFunc(m.player.listings, func(listed listing) bool { return listed.number == segment })
+		}
+		if (published.MayBeReplaced || published.IsUnconfirmed && s.plan.Stream.EndsWithKill && segment > lastConfirmed) && !slices.ContainsFunc(s.members, isListed) {
+			continue
+		}
+		deadlines[segment] = time.Unix(0, published.Deadline)
 	}
 	for _, m := range s.members {
 		hasOutcome := m.isRevoked()
