@@ -14,10 +14,12 @@ import (
 // The store keeps those readable until no open swap needs them.
 func (s *swarm) applySelection(selection *store.Selection) {
 	s.removed = selection.Removed
-	s.picker.SetSkipped(selection.Skipped)
 	offered := s.store.Held().Difference(s.removed)
-	s.offerPieces(slices.Collect(offered.Difference(s.picker.Held()).All()))
-	s.withdrawPieces(slices.Collect(s.picker.Held().Difference(offered).All()))
+	s.picker.ApplyBatch(func() {
+		s.picker.SetSkipped(selection.Skipped)
+		s.offerPieces(slices.Collect(offered.Difference(s.picker.Held()).All()))
+		s.withdrawPieces(slices.Collect(s.picker.Held().Difference(offered).All()))
+	})
 	s.picker.SetOrder(picker.NewFileOrder(s.config.Header, selection.Files, selection.Ranks, offered, s.config.Random))
 }
 
