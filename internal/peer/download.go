@@ -36,6 +36,8 @@ func (p *Peer) setCatalog(next *catalog.Catalog) {
 			State:             wire.StateStarting,
 			HeldBytes:         min(progress.HeldBytes, next.Manifest.TotalSize-next.Manifest.DataOffset()),
 			FinishedFileCount: min(progress.FinishedFileCount, next.Manifest.FileCount),
+			SkippedFileCount:  min(progress.SkippedFileCount, next.Manifest.FileCount),
+			SkippedBytes:      min(progress.SkippedBytes, max(next.Manifest.TotalSize-progress.HeldBytes, 0)),
 		}
 	}
 	p.catalog = next
@@ -138,6 +140,7 @@ func (p *Peer) openDownload(current *catalog.Catalog) (*download.Download, error
 		OutputDirectory: p.config.OutputDirectory,
 		Order:           current.Order,
 		FindOwedPieces:  p.findOwedPieces,
+		HashedFiles:     p.hashedFiles,
 		BudgetRate:      float64(current.Budget),
 		Uplink:          p.endpoint.Uplink(),
 		Topology:        p.discovery,
@@ -161,7 +164,7 @@ func (p *Peer) runDownload(ctx context.Context, current *catalog.Catalog, active
 	if err != nil || ctx.Err() != nil && !errors.Is(context.Cause(ctx), errComplete) {
 		drainTimeout = shutdownDrainTimeout
 	}
-	drainContext, cancel := newDrainContext(nil, drainTimeout)
+	drainContext, cancel := newDrainContext(p.shutdown, drainTimeout)
 	defer cancel()
 	p.engine.RemoveSwarm(drainContext, active.Swarm().Info().Content)
 	stopStore()

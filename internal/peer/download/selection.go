@@ -37,6 +37,12 @@ func (s *swarm) offerPieces(pieces []int) {
 	s.announceChanges(offered, changeGained)
 }
 
+// markRestored is markHeld for pieces that were found on disk, which count towards no rate.
+func (s *swarm) markRestored(pieces []int) {
+	s.offerPieces(pieces)
+	s.publishProgress()
+}
+
 // explainReadError marks a piece as lost if it is neither held nor going to be fetched again,
 // so that the pair writes off its swap instead of waiting for it.
 func (s *swarm) explainReadError(piece int, err error) error {
