@@ -218,7 +218,7 @@ func (p *Peer) closeResources() (err error) {
 func (p *Peer) Run(ctx context.Context) error {
 	p.shutdown = ctx.Done()
 	// The services outlive the download, whose last swaps need them.
-	serviceContext, stopServices := context.WithCancel(context.WithoutCancel(ctx))
+	serviceContext, stopServices := context.WithCancelCause(context.WithoutCancel(ctx))
 	downloadContext, stopDownload := context.WithCancelCause(ctx)
 	var services sync.WaitGroup
 	services.Go(func() { stopDownload(p.discovery.Run(serviceContext)) })
@@ -232,7 +232,7 @@ func (p *Peer) Run(ctx context.Context) error {
 	if cause := context.Cause(downloadContext); ctx.Err() == nil && !errors.Is(cause, errComplete) {
 		err = errors.Join(err, cause)
 	}
-	stopServices()
+	stopServices(err) // An open player page shows the cause.
 	services.Wait()
 	return errors.Join(err, p.closeResources())
 }
