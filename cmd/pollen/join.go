@@ -12,6 +12,7 @@ import (
 	"pollen/internal/operator/config"
 	"pollen/internal/peer"
 	"pollen/internal/peer/ui"
+	"pollen/internal/platform/buildversion"
 	"pollen/internal/platform/progress"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
@@ -37,7 +38,7 @@ corrections, unless --exit-on-complete is set.`,
 				}
 			}
 			options.UploadLimit, options.PortMapping = float64(uploadLimit), !noPortMapping
-			options.Logger = newLogger(command)
+			options.Logger, options.Version = newLogger(command), buildversion.Version(version)
 			if directory, err := ui.FindProfileDirectory(); err == nil {
 				options.ProfileDirectory = directory
 			}

@@ -29,6 +29,11 @@ const configTemplate = `# After changing this file, run "pollen apply DIR" to si
 # The title that members see.
 name = %q
 
+# What the members' page also shows, and when their programs stop starting at login.
+# message = "The opening film is ready."
+# support = "help@example.org"
+# release_end = "2030-05-08 23:00+02:00"
+
 # The most that all origins together may send: "1.5copies/h", "72GB/h", "160Mbit/s".
 budget = %q
 

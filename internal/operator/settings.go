@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 
+	"pollen/internal/operator/config"
 	"pollen/internal/protocol/catalog"
 )
 
@@ -19,6 +20,7 @@ func (d *Directory) applyConfig(next catalog.Catalog) catalog.Catalog {
 	next.Order = append([]string(nil), d.Config.Order...) // nil if empty, as when decoded
 	next.EgressLimit = int64(d.Config.ComputeEgressLimit())
 	next.DonorPercent = uint8(d.Config.UnevenSwapsPercent)
+	next.Notice = d.Config.BuildNotice()
 	next.Coordinators, next.Origins = nil, nil
 	for _, address := range d.Config.Coordinators {
 		next.Coordinators = append(next.Coordinators, string(address))
@@ -37,6 +39,13 @@ func formatSettings(signed *catalog.Catalog) string {
 	}
 	if signed.EgressLimit > 0 {
 		text = fmt.Appendf(text, "egress_limit = \"%dB\"\n", signed.EgressLimit)
+	}
+	if notice := signed.Notice; notice != (catalog.Notice{}) {
+		text = fmt.Appendf(text, "message = %q\nsupport = %q\nmin_client_version = %q\nclient_download_url = %q\n",
+			notice.Message, notice.Support, notice.MinVersion, notice.DownloadURL)
+	}
+	if signed.Notice.End != 0 {
+		text = fmt.Appendf(text, "release_end = %v\n", config.Instant(signed.Notice.End))
 	}
 	text = fmt.Appendf(text, "assist_limit = \"%dB\"\nuneven_swaps_percent = %d\norder = [%s]\ncoordinators = [%s]\n",
 		signed.AssistLimit, signed.DonorPercent, formatStrings(signed.Order), formatStrings(signed.Coordinators))

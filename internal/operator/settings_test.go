@@ -19,6 +19,13 @@ cost_per_gb = 0.09
 currency = "EUR"
 source_directory = "pack"
 order = ["Opening*", 'Shorts\Łódź']
+message = """
+Welcome.
+Doors open at 19:00."""
+support = "help@example.org"
+min_client_version = "1.4.0"
+client_download_url = "https://example.org/pollen"
+release_end = 2030-05-08 23:00:00+02:00
 exclude = ["*.psd"]
 coordinators = ["a.example.org:7400", "b.example.org:7400"]
 origins = [{address = "a.example.org:7401", share = 0.25}, {address = "b.example.org:7401", share = 0.75}]

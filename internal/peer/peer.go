@@ -25,6 +25,7 @@ import (
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
 	"pollen/internal/peer/trade"
+	"pollen/internal/platform/buildversion"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/ledger"
@@ -64,7 +65,9 @@ type Config struct {
 	// DownloadAgain makes New call Peer.DownloadAgain.
 	DownloadAgain bool
 	// Watch trades a live stream even while no player is open.
-	Watch          bool
+	Watch bool
+	// Version is that of this build.
+	Version        buildversion.Version
 	TraceDirectory string
 	Host           host.Host
 	WrapSender     func(*transport.Conn, transport.Sender) transport.Sender // see transport.Config
@@ -91,10 +94,11 @@ type Peer struct {
 	shutdown    <-chan struct{}   // of the context of Run
 	hashedFiles store.HashedFiles // owned by the open download
 
-	catalogChanged wait.Signal
-	statusChanged  wait.Signal
-	onlineHours    atomic.Pointer[completion.Hours]
-	movedShare     atomic.Pointer[float64] // nil unless moveOutput is moving files
+	catalogChanged   wait.Signal
+	statusChanged    wait.Signal
+	isPausedByMember atomic.Bool
+	onlineHours      atomic.Pointer[completion.Hours]
+	movedShare       atomic.Pointer[float64] // nil unless moveOutput is moving files
 
 	mutex      sync.Mutex
 	catalog    *catalog.Catalog
@@ -188,7 +192,7 @@ func (p *Peer) createServices() (err error) {
 		Host:           config.Host,
 		Ledger:         p.ledger,
 		Report:         p.buildReport,
-		OnCatalog:      p.setCatalog,
+		OnCatalog:      func(next *catalog.Catalog) { p.setCatalog(next); p.updatePause() },
 		OnConfirmation: p.statusChanged.Notify,
 		OnStream:       func(payload []byte) { p.viewer.SetAnnouncement(payload) },
 		OnRateEstimate: func(bytesPerSecond int64) { p.endpoint.Uplink().SetEstimate(float64(bytesPerSecond)) },
@@ -249,11 +253,16 @@ func (p *Peer) SetPlayerURL(url string) { p.viewer.SetPlayerURL(url) }
 
 // SetPaused stops the pack download once the agreed swaps have finished, or resumes it.
 func (p *Peer) SetPaused(paused bool) {
+	p.isPausedByMember.Store(paused)
+	p.updatePause()
+}
+
+func (p *Peer) updatePause() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.paused = paused
+	p.paused = p.isPausedByMember.Load() || p.getNoticeLocked().IsOutdated
 	if p.download != nil {
-		p.download.SetPaused(paused)
+		p.download.SetPaused(p.paused)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"pollen/internal/platform/buildversion"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
 )
@@ -49,7 +50,14 @@ type Config struct {
 	// Order lists patterns of the files and directories that members fetch first.
 	Order []string `toml:"order"`
 	// Exclude lists patterns of the files and directories that publishing leaves out.
-	Exclude      []string  `toml:"exclude"`
+	Exclude []string `toml:"exclude"`
+	// These make up the catalog.Notice.
+	Message           string  `toml:"message"`
+	Support           string  `toml:"support"`
+	MinClientVersion  string  `toml:"min_client_version"`
+	ClientDownloadURL string  `toml:"client_download_url"`
+	ReleaseEnd        Instant `toml:"release_end"`
+
 	Coordinators []Address `toml:"coordinators"`
 	Origins      []Origin  `toml:"origins"`
 }
@@ -97,6 +105,14 @@ func (c Config) FormatCost(byteCount int64) string {
 	return strings.TrimSpace(fmt.Sprintf("%.2f %s", float64(byteCount)/1e9*c.CostPerGB, c.Currency))
 }
 
+// BuildNotice returns what members are told.
+func (c Config) BuildNotice() catalog.Notice {
+	return catalog.Notice{
+		Message: strings.TrimSpace(strings.ReplaceAll(c.Message, "\r\n", "\n")), Support: strings.TrimSpace(c.Support),
+		MinVersion: buildversion.Version(strings.TrimSpace(c.MinClientVersion)), DownloadURL: strings.TrimSpace(c.ClientDownloadURL), End: int64(c.ReleaseEnd),
+	}
+}
+
 func (c Config) convertCostLimit() (byteCount float64) { return *c.CostLimit / c.CostPerGB * 1e9 }
 
 func (c Config) validateSettings(document *Document) {
@@ -107,6 +123,8 @@ func (c Config) validateSettings(document *Document) {
 		"cost_per_gb is %v; set it to a price of 0 or more", c.CostPerGB)
 	document.Require("uneven_swaps_percent", c.UnevenSwapsPercent >= 0 && c.UnevenSwapsPercent <= catalog.MaxDonorPercent,
 		"uneven_swaps_percent is %d; set it to a whole number from 0 to %d", c.UnevenSwapsPercent, catalog.MaxDonorPercent)
+	noticeKey, noticeErr := c.BuildNotice().Validate()
+	document.Require(noticeKey, noticeErr == nil, "%v", noticeErr)
 	orderErr := manifest.CheckOrder(c.Order)
 	document.Require("order", orderErr == nil, "%v", orderErr)
 	document.Require("egress_limit", c.EgressLimit == nil || *c.EgressLimit >= minEgressLimit,

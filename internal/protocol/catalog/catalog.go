@@ -60,7 +60,8 @@ type Catalog struct {
 	PriorityMembers []identity.MemberID `cbor:"13,keyasint,omitempty"`
 	// DonorPercent caps what a member uploads in uneven swaps beyond what it receives, in
 	// percent of the pack. Zero disables uneven swaps.
-	DonorPercent uint8 `cbor:"21,keyasint,omitempty"`
+	DonorPercent uint8  `cbor:"21,keyasint,omitempty"`
+	Notice       Notice `cbor:"22,keyasint,omitzero"`
 
 	signed []byte
 }
@@ -110,6 +111,9 @@ func (c *Catalog) validate() error {
 	}
 	if c.DonorPercent > MaxDonorPercent {
 		return fmt.Errorf("donor percent is %d, more than the limit of %d", c.DonorPercent, MaxDonorPercent)
+	}
+	if _, err := c.Notice.Validate(); err != nil {
+		return err
 	}
 	if err := manifest.CheckOrder(c.Order); err != nil {
 		return err

@@ -1,0 +1,40 @@
+package config
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// Instant is a date and time, in seconds since the Unix epoch. Zero is unset.
+type Instant int64
+
+// UnmarshalTOML parses a raw TOML value. It needs a UTC offset, because every server
+// reads the file in its own time zone.
+func (i *Instant) UnmarshalTOML(raw []byte) error {
+	return setFromTOML(func(text string) error {
+		parsed, err := ParseTime(text, nil)
+		*i = Instant(parsed.Unix())
+		return err
+	}, raw)
+}
+
+func (i Instant) String() string { return time.Unix(int64(i), 0).UTC().Format(time.RFC3339) }
+
+// ParseTime parses RFC 3339, in which the seconds are optional and a space may replace the "T".
+// Text without a UTC offset is in location, or an error if location is nil.
+func ParseTime(text string, location *time.Location) (time.Time, error) {
+	compact := strings.NewReplacer(" ", "", "UTC", "Z", "T", "").Replace(strings.ToUpper(text))
+	for _, layout := range []string{"2006-01-0215:04", "2006-01-0215:04:05"} {
+		if parsed, err := time.Parse(layout+"Z07:00", compact); err == nil {
+			return parsed, nil
+		}
+		if location == nil {
+			continue
+		}
+		if parsed, err := time.ParseInLocation(layout, compact, location); err == nil {
+			return parsed, nil
+		}
+	}
+	return time.Time{}, fmt.Errorf(`%q is not a date and time; write it like "2030-05-01 18:00+02:00"`, text)
+}
