@@ -3,14 +3,16 @@ package main
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/pkg/browser"
 	"github.com/spf13/cobra"
 
 	"pollen/internal/peer"
+	"pollen/internal/peer/desktop"
 	"pollen/internal/peer/ui"
+	"pollen/internal/platform/buildversion"
+	"pollen/internal/platform/power"
 )
 
 // launchTimeout is how long a browser or file manager has to report a failure.
@@ -31,7 +33,8 @@ func newStartCommand() *cobra.Command {
 				}
 			}
 			options.Peer.PortMapping, options.Logger = !noPortMapping, newLogger(command)
-			if options.LoginCommand, err = buildLoginCommand(options); err != nil {
+			options.Peer.Version = buildversion.Version(version)
+			if options.Desktop, err = describeProgram(options); err != nil {
 				return err
 			}
 			options.OpenDirectory = func(path string) error { return launchViewer(browser.OpenFile, path) }
@@ -52,16 +55,13 @@ func newStartCommand() *cobra.Command {
 	return command
 }
 
-// buildLoginCommand returns the command line that repeats this start silently.
-func buildLoginCommand(options ui.Config) ([]string, error) {
+func describeProgram(options ui.Config) (desktop.Program, error) {
 	executable, err := os.Executable()
-	if err != nil {
-		return nil, err
-	}
-	profileDirectory, err := filepath.Abs(options.ProfileDirectory)
-	return []string{
-		executable, "start", "--no-browser", "--profile=" + profileDirectory, "--listen=" + options.Peer.ListenAddress,
-		fmt.Sprintf("--no-port-mapping=%t", !options.Peer.PortMapping),
+	return desktop.Program{
+		ProfileDirectory: options.ProfileDirectory, Version: options.Peer.Version, Executable: executable, Power: power.System{},
+		LoginArguments: []string{
+			"start", "--no-browser", "--listen=" + options.Peer.ListenAddress, fmt.Sprintf("--no-port-mapping=%t", !options.Peer.PortMapping),
+		},
 	}, err
 }
 

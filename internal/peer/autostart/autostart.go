@@ -26,4 +26,13 @@ func Disable() error {
 }
 
 // IsEnabled reports whether a command is registered.
-func IsEnabled() bool { return statEntry() == nil }
+func IsEnabled() bool {
+	_, err := readEntry()
+	return err == nil
+}
+
+// HasArgument reports whether a command with argument is registered.
+func HasArgument(argument string) bool {
+	entry, err := readEntry()
+	return err == nil && containsArgument(entry, argument)
+}

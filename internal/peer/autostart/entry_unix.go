@@ -3,8 +3,10 @@
 package autostart
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"pollen/internal/platform/disk"
 )
@@ -17,7 +19,7 @@ func writeEntry(command []string) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	return disk.WriteFile(path, []byte(formatEntry(command)), 0o644)
+	return disk.WriteFile(path, fmt.Appendf(nil, entryTemplate, formatArguments(command)), 0o644)
 }
 
 func removeEntry() error {
@@ -28,10 +30,23 @@ func removeEntry() error {
 	return os.Remove(path)
 }
 
-func statEntry() error {
+func readEntry() (string, error) {
 	path, err := getEntryPath()
-	if err == nil {
-		_, err = os.Stat(path)
+	if err != nil {
+		return "", err
 	}
-	return err
+	entry, err := os.ReadFile(path)
+	return string(entry), err
+}
+
+func containsArgument(entry, argument string) bool {
+	return strings.Contains(entry, formatArgument(argument))
+}
+
+func formatArguments(command []string) string {
+	var arguments []string
+	for _, argument := range command {
+		arguments = append(arguments, formatArgument(argument))
+	}
+	return strings.Join(arguments, " ")
 }

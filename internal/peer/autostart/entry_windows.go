@@ -1,6 +1,8 @@
 package autostart
 
 import (
+	"slices"
+
 	"golang.org/x/sys/windows"
 	"golang.org/x/sys/windows/registry"
 )
@@ -20,11 +22,17 @@ func removeEntry() error {
 	return useRunKey(func(key registry.Key) error { return key.DeleteValue(valueName) })
 }
 
-func statEntry() error {
-	return useRunKey(func(key registry.Key) error {
-		_, _, err := key.GetStringValue(valueName)
+func readEntry() (entry string, err error) {
+	err = useRunKey(func(key registry.Key) (err error) {
+		entry, _, err = key.GetStringValue(valueName)
 		return err
 	})
+	return entry, err
+}
+
+func containsArgument(entry, argument string) bool {
+	command, err := windows.DecomposeCommandLine(entry)
+	return err == nil && slices.Contains(command, argument)
 }
 
 func useRunKey(use func(registry.Key) error) error {

@@ -1,14 +1,12 @@
 package autostart
 
 import (
-	"fmt"
 	"html"
 	"os"
 	"path/filepath"
-	"strings"
 )
 
-const launchAgentTemplate = `<?xml version="1.0" encoding="UTF-8"?>
+const entryTemplate = `<?xml version="1.0" encoding="UTF-8"?>
 <plist version="1.0">
 <dict>
 	<key>Label</key><string>pollen.member</string>
@@ -23,10 +21,6 @@ func getEntryPath() (string, error) {
 	return filepath.Join(home, "Library", "LaunchAgents", "pollen.member.plist"), err
 }
 
-func formatEntry(command []string) string {
-	var arguments strings.Builder
-	for _, argument := range command {
-		fmt.Fprintf(&arguments, "<string>%s</string>", html.EscapeString(argument))
-	}
-	return fmt.Sprintf(launchAgentTemplate, &arguments)
+func formatArgument(argument string) string {
+	return "<string>" + html.EscapeString(argument) + "</string>"
 }

@@ -8,18 +8,16 @@ import (
 	"strings"
 )
 
+const entryTemplate = "[Desktop Entry]\nType=Application\nName=Pollen\nExec=%s\n"
+
 func getEntryPath() (string, error) {
 	directory, err := os.UserConfigDir()
 	return filepath.Join(directory, "autostart", "pollen.desktop"), err
 }
 
-// formatEntry returns a desktop entry. Its Exec value is unescaped twice, first
+// formatArgument returns a part of the Exec value, which is unescaped twice, first
 // as a string and then as quoted arguments, so each backslash is doubled.
-func formatEntry(command []string) string {
+func formatArgument(argument string) string {
 	escaper := strings.NewReplacer(`\`, `\\\\`, `"`, `\\"`, "`", "\\\\`", "$", `\\$`, "%", "%%", "\n", `\n`)
-	var arguments []string
-	for _, argument := range command {
-		arguments = append(arguments, `"`+escaper.Replace(argument)+`"`)
-	}
-	return "[Desktop Entry]\nType=Application\nName=Pollen\nExec=" + strings.Join(arguments, " ") + "\n"
+	return `"` + escaper.Replace(argument) + `"`
 }

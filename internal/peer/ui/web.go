@@ -10,16 +10,16 @@ package ui
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"path/filepath"
 
 	"pollen/internal/peer"
+	"pollen/internal/peer/desktop"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/wait"
 )
-
-const urlFileName = "url"
 
 // Config configures Run. Every field is required.
 type Config struct {
@@ -29,6 +29,7 @@ type Config struct {
 	Peer peer.Config
 	// LoginCommand is what "start at login" registers.
 	LoginCommand []string
+	Desktop      desktop.Program
 	// OnReady receives the page's URL.
 	OnReady func(url string)
 	// OpenDirectory shows a directory in the file manager.
@@ -37,19 +38,16 @@ type Config struct {
 }
 
 // Run serves the page and runs the member until ctx is done or the user quits.
-// If another process already uses the profile, Run passes that one's URL to
-// OnReady and returns.
+// If the profile is in use by a build that is not older, Run passes that one's
+// URL to OnReady and returns.
 func Run(ctx context.Context, config Config) error {
-	urlPath := filepath.Join(config.ProfileDirectory, urlFileName)
-	lock, err := disk.LockDirectory(disk.OS{}, config.ProfileDirectory)
-	if errors.Is(err, disk.ErrLocked) {
-		if url, readErr := disk.ReadFile(disk.OS{}, urlPath, maxProfileFileSize); readErr == nil {
-			config.OnReady(string(url))
-			return nil
-		}
-	}
+	lock, runningURL, err := lockProfile(ctx, config)
 	if err != nil {
 		return err
+	}
+	if lock == nil {
+		config.OnReady(runningURL)
+		return nil
 	}
 	defer lock.Close()
 	member, err := newSupervisor(config)
@@ -58,32 +56,45 @@ func Run(ctx context.Context, config Config) error {
 	}
 	ctx, quit := context.WithCancel(ctx)
 	defer quit()
-	stopServer, err := servePage(&api{config: config, member: member, stop: quit}, urlPath)
+	stopServer, err := servePage(&api{config: config, member: member, stop: quit})
 	switch {
 	case err == nil:
-		defer stopServer()
+		// The page ends before the peer does, so that a new process does not take this one for running.
+		defer wait.StartTask(ctx, func(ctx context.Context) { <-ctx.Done(); stopServer() })()
 	case member.settings.StateName == "":
 		return fmt.Errorf("start the page: %w", err)
 	default:
 		config.Logger.Warn(listenerWarning, "error", err)
 	}
+	defer wait.StartTask(ctx, func(ctx context.Context) { config.Desktop.Run(ctx, member.getActivity, config.Logger) })()
 	member.supervisePeer(ctx)
 	return nil
 }
 
-// servePage starts the HTTP server of the page and the player, and records the page's URL at urlPath.
-func servePage(a *api, urlPath string) (stop func(), err error) {
-	listener, err := listenOnLoopback(filepath.Join(a.config.ProfileDirectory, a.member.settings.StateName))
+// servePage starts the HTTP server of the page and the player, and records the page's URL.
+func servePage(a *api) (stop func(), err error) {
+	listener, token, err := listenForPage(a.config.ProfileDirectory, a.member.settings.StateName)
 	if err != nil {
 		return nil, err
 	}
-	token := rand.Text()
 	url := fmt.Sprintf("http://%s/#%s", listener.Addr(), token)
-	if err := disk.WriteFile(urlPath, []byte(url), 0o600); err != nil {
+	if err := disk.WriteFile(filepath.Join(a.config.ProfileDirectory, urlFileName), []byte(url), 0o600); err != nil {
 		a.config.Logger.Warn("starting Pollen again will not reopen this page", "error", err)
 	}
 	a.member.host = listener.Addr().String()
 	stop = startServer(listener, newHandler(a, token), a.config.Logger)
 	a.config.OnReady(url)
 	return stop, nil
+}
+
+// listenForPage prefers the port and the token of the last start, so that an open page continues.
+// If another program has that port, the page may have sent it the token, which is then replaced.
+func listenForPage(profileDirectory, stateName string) (listener net.Listener, token string, err error) {
+	if previous := readPageURL(profileDirectory); previous != nil {
+		if listener, err := net.Listen("tcp", previous.Host); err == nil {
+			return listener, previous.Fragment, nil
+		}
+	}
+	listener, err = listenOnLoopback(filepath.Join(profileDirectory, stateName))
+	return listener, rand.Text(), err
 }

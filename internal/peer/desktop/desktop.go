@@ -1,0 +1,52 @@
+// Package desktop lets the member's program work unattended: it keeps the computer awake
+// while there is work, and starts the program at login until the release ends.
+//
+// Its only state is in the profile directory and the system's login items, so a Program
+// is a plain value. Only the process that holds the profile's lock may use it.
+package desktop
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"pollen/internal/platform/buildversion"
+	"pollen/internal/platform/wait"
+)
+
+const pollInterval = 2 * time.Second
+
+// Program describes the running program.
+type Program struct {
+	ProfileDirectory string
+	Version          buildversion.Version
+	// Executable and LoginArguments repeat this start silently.
+	Executable     string
+	LoginArguments []string
+	// Power may be nil, which lets the computer sleep.
+	Power Power
+}
+
+// Activity is what the member is doing.
+type Activity struct {
+	IsDownloading, IsWatching bool
+	HasReleaseEnded           bool
+}
+
+// Run follows getActivity until ctx is done. It logs failures, because the download does not depend on it.
+func (p Program) Run(ctx context.Context, getActivity func() Activity, logger *slog.Logger) {
+	if p.StartsAtLogin() {
+		if err := p.SetStartAtLogin(true); err != nil {
+			logger.Warn("an earlier build will start at login", "error", err)
+		}
+	}
+	request := powerRequest{power: p.Power, logger: logger}
+	defer request.update("")
+	for wait.Sleep(ctx, pollInterval) {
+		activity := getActivity()
+		request.update(p.chooseReason(activity))
+		if activity.HasReleaseEnded && p.StartsAtLogin() {
+			logger.Info("turning off start at login, because the release has ended", "error", p.SetStartAtLogin(false))
+		}
+	}
+}

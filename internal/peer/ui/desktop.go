@@ -1,0 +1,53 @@
+package ui
+
+import (
+	"context"
+	"net/http"
+
+	"pollen/internal/live/viewer"
+	"pollen/internal/peer"
+	"pollen/internal/peer/desktop"
+	"pollen/internal/platform/buildversion"
+	"pollen/internal/protocol/wire"
+)
+
+// desktopResponse describes the program itself. A later build reads Version to decide whether to take over.
+type desktopResponse struct {
+	Version       buildversion.Version `json:"version"`
+	StartsAtLogin bool                 `json:"starts_at_login"`
+	KeepsAwake    bool                 `json:"keeps_awake"`
+	Notice        peer.Notice          `json:"notice"`
+}
+
+func (a *api) addDesktopMethods(methods *http.ServeMux) {
+	program := a.config.Desktop
+	methods.Handle("/api/desktop", adaptMethod(a.describeDesktop))
+	methods.Handle("/api/autostart", adaptSwitch(program.SetStartAtLogin))
+	methods.Handle("/api/keep-awake", adaptSwitch(program.SetKeepAwake))
+}
+
+func adaptSwitch(set func(isEnabled bool) error) http.HandlerFunc {
+	return adaptMethod(func(_ context.Context, isEnabled bool) (any, error) { return nil, set(isEnabled) })
+}
+
+func (a *api) describeDesktop(context.Context, struct{}) (any, error) {
+	program := a.config.Desktop
+	response := desktopResponse{Version: program.Version, StartsAtLogin: program.StartsAtLogin(), KeepsAwake: program.KeepsAwake()}
+	if _, member, _ := a.member.getState(); member != nil {
+		response.Notice = member.Notice()
+	}
+	return response, nil
+}
+
+func (s *supervisor) getActivity() desktop.Activity {
+	_, member, _ := s.getState()
+	if member == nil {
+		return desktop.Activity{}
+	}
+	status := member.CachedStatus()
+	return desktop.Activity{
+		IsDownloading:   status.State == wire.StateDownloading.String() || status.State == wire.StateVerifying.String() || status.Output.IsMoving,
+		IsWatching:      status.Live.IsOnAir && status.Live.State != viewer.StateIdle,
+		HasReleaseEnded: member.Notice().HasEnded,
+	}
+}

@@ -1,0 +1,17 @@
+package power
+
+import (
+	"testing"
+	"unsafe"
+)
+
+func TestPreventSleep(t *testing.T) {
+	if context, status := unsafe.Sizeof(reasonContext{}), unsafe.Sizeof(systemPowerStatus{}); context != 32 || status != 12 {
+		t.Errorf("actual structure sizes %d and %d, expected 32 and 12", context, status)
+	}
+	release, err := System{}.PreventSleep("a test")
+	if err != nil {
+		t.Fatal(err)
+	}
+	release()
+}
