@@ -7,7 +7,8 @@ import (
 )
 
 func newApplyCommand() *cobra.Command {
-	return &cobra.Command{
+	var accountID string
+	command := &cobra.Command{
 		Use:   "apply DIR",
 		Short: "Sign the settings in pollen.toml after editing it",
 		Args:  cobra.ExactArgs(1),
@@ -16,7 +17,12 @@ func newApplyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := directory.Apply(); err != nil {
+			if command.Flags().Changed("new-total") {
+				err = directory.StartNewTotal(accountID)
+			} else {
+				err = directory.Apply()
+			}
+			if err != nil {
 				return err
 			}
 			current := directory.Catalog()
@@ -27,8 +33,11 @@ func newApplyCommand() *cobra.Command {
 			for _, origin := range current.Origins {
 				fmt.Fprintf(command.OutOrStdout(), "  origin %s, %.4g%% of the budget\n", origin.Address, 100*origin.Share)
 			}
+			fmt.Fprintln(command.OutOrStdout(), directory.DescribeTotal())
 			printOrder(command.OutOrStdout(), directory)
 			return nil
 		},
 	}
+	command.Flags().StringVar(&accountID, "new-total", "", "count the egress total anew, in the `ACCOUNT` that a first origin without its count shows")
+	return command
 }

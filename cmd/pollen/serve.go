@@ -5,21 +5,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
+	"math"
 	"net"
-	"path/filepath"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"pollen/internal/operator"
 	"pollen/internal/operator/config"
 	"pollen/internal/operator/dashboard"
-	"pollen/internal/origin"
+	"pollen/internal/operator/server"
 	"pollen/internal/platform/page"
-	"pollen/internal/protocol/catalogsync"
-	"pollen/internal/protocol/identity"
 )
 
 const (
@@ -29,11 +26,10 @@ const (
 )
 
 type serveOptions struct {
-	origin           originOptions
-	coordinator      coordinatorOptions
+	serverOptions
+	listenAddress    string
 	dashboardAddress string
 	passwordPath     string
-	logger           *slog.Logger
 }
 
 func newServeCommand() *cobra.Command {
@@ -43,25 +39,39 @@ func newServeCommand() *cobra.Command {
 		Short: "Run the first origin and the first coordinator on one budget, with the dashboard",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			options.logger = newLogger(command)
-			if stateDirectory := options.origin.config.StateDirectory; stateDirectory != "" {
-				options.coordinator.config.StateDirectory = filepath.Join(stateDirectory, identity.RoleCoordinator.String())
+			if err := options.splitListenAddress(); err != nil {
+				return err
 			}
-			return options.origin.runOrigin(command.Context(), arguments[0], options.logger, options.runBesideOrigin)
+			return options.runServer(command, arguments[0], options.runProcess)
 		},
 	}
-	options.origin.addFlags(command)
-	options.coordinator.addFlags(command)
-	command.Flags().StringVar(&options.dashboardAddress, "dashboard", "", "serve the dashboard on `HOST:PORT`, or \"off\" (default "+defaultDashboardAddress+")")
-	command.Flags().StringVar(&options.passwordPath, "dashboard-password-file", "", "require the password in `FILE`; needed for any address but loopback")
+	options.addStateFlag(command)
+	options.addOrigin(command)
+	options.addCoordinator(command)
+	flags := command.Flags()
+	flags.StringVar(&options.listenAddress, "listen", "", "listen on `HOST[:PORT]`, with the origin on the next port (default: the ports in pollen.toml)")
+	flags.StringVar(&options.dashboardAddress, "dashboard", "", "serve the dashboard on `HOST:PORT`, or \"off\" (default "+defaultDashboardAddress+")")
+	flags.StringVar(&options.passwordPath, "dashboard-password-file", "", "require the password in `FILE`; needed for any address but loopback")
 	return command
 }
 
-func (o *serveOptions) runBesideOrigin(ctx context.Context, directory *operator.Directory, server *origin.Origin, replica *catalogsync.Replica) error {
-	board := dashboard.Open(directory, server, replica.ListAlerts, o.logger)
-	o.coordinator.config.Meter, o.coordinator.config.Observer = server.Limiter(), board
+// splitListenAddress gives each role its address from --listen.
+func (o *serveOptions) splitListenAddress() error {
+	o.config.Coordinator.ListenAddress, o.config.Origin.ListenAddress = o.listenAddress, o.listenAddress
+	if host, portText, err := net.SplitHostPort(o.listenAddress); err == nil {
+		port, err := strconv.Atoi(portText)
+		if err != nil || port < 1 || port >= math.MaxUint16 {
+			return fmt.Errorf("--listen has the port %q, expected 1 to %d", portText, math.MaxUint16-1)
+		}
+		o.config.Origin.ListenAddress = net.JoinHostPort(host, strconv.Itoa(port+1))
+	}
+	return nil
+}
+
+func (o *serveOptions) runProcess(ctx context.Context, process *server.Process) error {
+	board := dashboard.Open(o.config.Directory, process, o.config.Logger)
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return o.coordinator.runCoordinator(ctx, directory, o.logger) })
+	group.Go(func() error { return process.Run(ctx, board) })
 	group.Go(func() error { board.Run(ctx); return nil })
 	if o.dashboardAddress != "off" {
 		group.Go(func() error { return o.serveDashboard(ctx, board) })
@@ -88,7 +98,7 @@ func (o *serveOptions) serveDashboard(ctx context.Context, board *dashboard.Dash
 	if err != nil {
 		return fmt.Errorf("start the dashboard: %w", err)
 	}
-	o.logger.Info("dashboard listening", "url", "http://"+listener.Addr().String()+"/")
+	o.config.Logger.Info("dashboard listening", "url", "http://"+listener.Addr().String()+"/")
 	return page.Serve(ctx, listener, board.Handler(password))
 }
 

@@ -49,7 +49,11 @@ func TestDashboardKeepsCompletionsAcrossRestart(t *testing.T) {
 func TestServersRefuseInvalidFlags(t *testing.T) {
 	t.Parallel()
 	s := startTestSwarm(t, 1<<20, 1)
+	for _, role := range []string{"origin", "coordinator"} {
+		assertContains(t, runCommand(t, exitFailure, role, s.Operator.Path), "another Pollen process")
+	}
 	s.Server.Stop()
+	assertContains(t, runCommand(t, exitFailure, "serve", s.Operator.Path, "--listen", "127.0.0.1:http"), "expected 1 to 65534")
 	assertContains(t, runCommand(t, exitFailure, "serve", s.Operator.Path, "--dashboard", ":0"), "needs --dashboard-password-file")
 	assertContains(t, runCommand(t, exitFailure, "serve", s.Operator.Path, "--dashboard-password-file", os.DevNull), "expected at least 12")
 	assertContains(t, runCommand(t, exitFailure, "serve", s.Operator.Path, "--dashboard", "7480"), "or HOST:PORT")

@@ -51,8 +51,8 @@ type Config struct {
 	Catalogs *catalog.Holder
 	// RefreshCatalog, if not nil, updates Catalogs before a member is answered.
 	RefreshCatalog func()
-	// CheckReady, if not nil, returns the fault to report to other servers.
-	CheckReady func() error
+	// DescribeServer, if not nil, returns what other servers are told about the process.
+	DescribeServer func() wire.ServerStatus
 	// StateDirectory exists and belongs to this coordinator alone; "" keeps nothing.
 	StateDirectory string
 	// Match is the matching policy for packs.
@@ -139,7 +139,7 @@ func (c *Coordinator) serveInbound(ctx context.Context, conn *transport.Conn) er
 // answerDocument accepts one document from a server and confirms it.
 func (c *Coordinator) answerDocument(conn *transport.Conn, document *wire.Document) error {
 	if document.Kind == wire.CatalogDocument {
-		return catalogsync.Answer(conn, c.config.Catalogs, document, c.config.CheckReady)
+		return catalogsync.Answer(conn, c.config.Catalogs, document, c.config.DescribeServer)
 	}
 	if err := c.documents.Accept(document); err != nil {
 		return err

@@ -75,7 +75,6 @@ func (o *Origin) applyFirstCatalog(current *catalog.Catalog) error {
 // replaced pack even if the current one cannot be opened.
 func (o *Origin) applyCatalog(current *catalog.Catalog) error {
 	o.limiter.SetRate(o.computeRate(current))
-	o.total.SetLimit(o.computeEgressLimit(current))
 	for _, held := range o.config.Directory.Catalogs.List() {
 		o.disconnectMembers(held.Revoked)
 	}
@@ -122,16 +121,14 @@ func (o *Origin) computeRate(current *catalog.Catalog) int64 {
 	return int64(float64(cmp.Or(o.config.Budget, current.Budget)) * current.Origins[o.config.Index].Share)
 }
 
-// computeEgressLimit returns this origin's share of the operator's total, in bytes.
-func (o *Origin) computeEgressLimit(current *catalog.Catalog) int64 {
-	switch {
-	case current.EgressLimit == 0:
-		return budget.Unlimited
-	case o.config.Index >= len(current.Origins):
-		return 0
-	default:
-		return int64(float64(current.EgressLimit) * current.Origins[o.config.Index].Share)
+// computeRemainingEgress returns this origin's share of what is left of the operator's total, in bytes.
+func (o *Origin) computeRemainingEgress() int64 {
+	if o.config.Account != nil {
+		if remainingBytes := o.config.Account.Status().RemainingBytes; remainingBytes != budget.Unlimited {
+			return int64(float64(remainingBytes) * o.getShare())
+		}
 	}
+	return budget.Unlimited
 }
 
 // getShare returns this origin's current fraction of the budget.

@@ -36,9 +36,10 @@ type distribution struct {
 	header   manifest.Header
 	content  wire.ContentID
 	limiter  *budget.Limiter
-	total    *budget.Total
 	counters *counters
 	logger   *slog.Logger
+
+	computeRemainingEgress func() int64
 
 	log             *deliveryLog
 	pastAssistBytes int64
@@ -69,7 +70,7 @@ func startDistribution(o *Origin, source *manifest.Source, policy superseed.Conf
 	ctx, cancel := context.WithCancel(context.Background())
 	d := &distribution{
 		source: source, header: source.Header(), content: wire.ContentID(source.Header().ContentID()),
-		limiter: o.limiter, total: o.total, counters: &o.counters, logger: o.config.Logger,
+		limiter: o.limiter, computeRemainingEgress: o.computeRemainingEgress, counters: &o.counters, logger: o.config.Logger,
 		log: o.log, pastAssistBytes: past.assistBytes, pacer: rate.NewLimiter(1, 1),
 		buffers:  sync.Pool{New: func() any { return new(make([]byte, policy.PieceSize)) }},
 		errorLog: rate.Sometimes{Interval: errorLogInterval}, wake: wait.NewSignal(), cancel: cancel,
@@ -142,7 +143,7 @@ func (d *distribution) assignPiecesWithinBudget() (delay time.Duration, isPendin
 	defer d.mutex.Unlock()
 	defer d.announceStatusLocked()
 	now := time.Now()
-	d.superSeeder.SetRemainingEgress(d.total.RemainingBytes())
+	d.superSeeder.SetRemainingEgress(d.computeRemainingEgress())
 	for d.hasBudgetForPieceLocked(now) {
 		grant, ok := d.superSeeder.Next(now)
 		if !ok {

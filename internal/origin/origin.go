@@ -8,7 +8,7 @@
 //
 // A stored log of delivered pieces and released members
 // saves a second copy after a restart. Losing it costs bytes, and never breaks the
-// budget or stops the origin. The only other state is the count of budget.Total.
+// budget or stops the origin.
 package origin
 
 import (
@@ -18,7 +18,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,12 +25,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/egress"
 	"pollen/internal/origin/budget"
 	"pollen/internal/origin/liveseed"
 	"pollen/internal/origin/superseed"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/host"
-	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/metadata"
@@ -44,8 +43,6 @@ const (
 	firstMessageTimeout = 10 * time.Second
 	// versionRetryInterval is how long a member waits if its version is not the origin's.
 	versionRetryInterval = 2 * time.Second
-
-	totalFileName = "egress"
 )
 
 // Config configures an Origin.
@@ -57,26 +54,29 @@ type Config struct {
 	// ListenAddress defaults to the catalog's port on every interface, or to the
 	// catalog's address if that is a loopback address.
 	ListenAddress string
-	// StateDirectory defaults to a subdirectory of Directory.
+	// StateDirectory defaults to a subdirectory of Directory. The caller locks it.
 	StateDirectory string
 	// Budget, in bytes per second for all origins together, replaces the
 	// catalog's unless it is zero.
 	Budget int64
 	// MaxSessions bounds the open pack sessions; zero means superseed.DefaultMaxSessions.
 	MaxSessions int
-	// Trace may be nil.
-	Trace  *trace.Recorder
-	Host   host.Host
-	Logger *slog.Logger
+	// Limiter is that of the whole process, and the caller runs it. The origin sets its
+	// rate. With nil, the origin runs one of its own.
+	Limiter *budget.Limiter
+	// Account limits Limiter to the operator's total. With nil there is no total.
+	Account *egress.Account
+	// DescribeServer, if not nil, returns what other servers are told about the process.
+	DescribeServer func() wire.ServerStatus
+	Host           host.Host
+	Logger         *slog.Logger
 }
 
 // Origin serves a pack within a budget. It is safe for concurrent use.
 type Origin struct {
 	config       Config
 	limiter      *budget.Limiter
-	total        *budget.Total
 	endpoint     *transport.Endpoint
-	lock         io.Closer
 	log          *deliveryLog
 	live         *liveseed.Seeder
 	distribution atomic.Pointer[distribution] // nil until a pack is published
@@ -102,7 +102,7 @@ func New(config Config) (*Origin, error) {
 	if rate < budget.MinRate {
 		return nil, fmt.Errorf("this origin's budget is %d bytes per second and must be at least %d; publish a pack or state the budget in bytes, such as 72GB/h", rate, budget.MinRate)
 	}
-	o.limiter = budget.NewLimiter(rate, config.Trace)
+	o.limiter = cmp.Or(config.Limiter, budget.NewLimiter(rate, nil))
 	self, err := config.Directory.LoadIdentity(identity.RoleOrigin)
 	if err != nil {
 		return nil, err
@@ -112,20 +112,14 @@ func New(config Config) (*Origin, error) {
 		Announce: o.announceDocument, Host: config.Host, Logger: config.Logger,
 	})
 	o.log = newDeliveryLog(config.Host.FS(), config.StateDirectory, config.Logger)
-	o.lock, err = disk.LockDirectoryIfWritable(config.Host.FS(), config.StateDirectory)
-	if err != nil {
-		return nil, fmt.Errorf("lock the origin's state directory: %w", err)
-	}
-	o.total = budget.OpenTotal(o.limiter, config.Host.FS(), filepath.Join(config.StateDirectory, totalFileName))
+	_ = disk.MakeDirectories(config.Host.FS(), config.StateDirectory, 0o700) // The writes report a failure.
 	err = o.applyFirstCatalog(current)
-	if err == nil {
-		err = o.total.Reserve()
-	}
 	if err == nil {
 		o.endpoint, err = transport.Listen(transport.Config{Identity: self, Host: config.Host, Address: config.ListenAddress, Meter: o.limiter})
 	}
 	if err != nil {
-		return nil, errors.Join(err, o.closeState())
+		o.closeState()
+		return nil, err
 	}
 	return o, nil
 }
@@ -136,11 +130,12 @@ func (o *Origin) Limiter() *budget.Limiter { return o.limiter }
 // Endpoint returns the endpoint on which the origin listens.
 func (o *Origin) Endpoint() *transport.Endpoint { return o.endpoint }
 
-// Run serves members until ctx is done or the operator's total is spent.
+// Run serves members until ctx is done.
 func (o *Origin) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { o.limiter.Run(ctx); return nil })
-	group.Go(func() error { return o.total.Run(ctx) })
+	if o.config.Limiter == nil {
+		group.Go(func() error { o.limiter.Run(ctx); return nil })
+	}
 	group.Go(func() error { o.followCatalog(ctx); return nil })
 	group.Go(func() error { return o.acceptConnections(ctx, group) })
 	group.Go(func() error { return o.live.Run(ctx) })
@@ -148,22 +143,19 @@ func (o *Origin) Run(ctx context.Context) error {
 	o.config.Logger.Info("origin stopped", "wire_bytes", status.WireBytes, "handshakes", status.HandshakeCount,
 		"first_piece_bytes", status.GrantedBytes[superseed.GrantBootstrap], "first_copy_bytes", status.GrantedBytes[superseed.GrantSeeding],
 		"rescue_bytes", status.GrantedBytes[superseed.GrantRescue], "assist_bytes", status.GrantedBytes[superseed.GrantAssist])
-	return errors.Join(err, o.endpoint.Close(), o.closeState())
+	defer o.closeState()
+	return errors.Join(err, o.endpoint.Close())
 }
 
 func (o *Origin) announceDocument(ctx context.Context, document *wire.Document) error {
 	return metadata.Announce(ctx, o.endpoint, o.config.Directory.Catalog().Coordinators, document)
 }
 
-func (o *Origin) closeState() error {
+func (o *Origin) closeState() {
 	if current := o.distribution.Load(); current != nil {
 		current.close()
 	}
 	o.log.close()
-	if err := o.total.Close(); err != nil {
-		o.config.Logger.Warn("the stored egress count is not exact", "error", err)
-	}
-	return o.lock.Close()
 }
 
 func (o *Origin) acceptConnections(ctx context.Context, group *errgroup.Group) error {
@@ -197,7 +189,10 @@ func (o *Origin) serveConnection(ctx context.Context, conn *transport.Conn) erro
 		return err
 	}
 	if offer, isExchange := first.(*wire.Document); isExchange {
-		return catalogsync.Answer(conn, o.config.Directory.Catalogs, offer, o.CheckReady)
+		return catalogsync.Answer(conn, o.config.Directory.Catalogs, offer, o.config.DescribeServer)
+	}
+	if _, isLease := first.(*wire.LeaseRequest); isLease && o.config.Account != nil {
+		return o.config.Account.ServeLeases(conn, first)
 	}
 	demand, isPack := first.(*wire.PackDemand)
 	switch current := o.distribution.Load(); {

@@ -202,9 +202,8 @@ func TestNewRefusesInvalidConfigurations(t *testing.T) {
 	f := newFixture(t, 4096, "1MB/s", 1)
 	f.startOrigin(Config{})
 	for expected, config := range map[string]Config{
-		"origin index 1":         {Index: 1},
-		"must be at least":       {Budget: 1},
-		"another Pollen process": {},
+		"origin index 1":   {Index: 1},
+		"must be at least": {Budget: 1},
 	} {
 		config.Directory = f.directory
 		if _, err := New(config); err == nil || !strings.Contains(err.Error(), expected) {

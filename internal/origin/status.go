@@ -13,8 +13,6 @@ type Status struct {
 	Rate int64
 	// WireBytes is everything charged to the budget.
 	WireBytes int64
-	// TotalBytes also includes earlier processes. It counts against TotalLimit, which may be budget.Unlimited.
-	TotalBytes, TotalLimit int64
 	// GrantedBytes is the pack's payload by the reason for which it was sent.
 	GrantedBytes [superseed.GrantReasonCount]int64
 	// HandshakeCount is the number of connections accepted.
@@ -40,7 +38,6 @@ type counters struct {
 func (o *Origin) Status() Status {
 	status := Status{
 		Rate: o.computeRate(o.config.Directory.Catalog()), WireBytes: o.limiter.SpentBytes(),
-		TotalBytes: o.total.SpentBytes(), TotalLimit: o.computeEgressLimit(o.config.Directory.Catalog()),
 		HandshakeCount: o.counters.handshakeCount.Load(), Live: o.live.Totals(),
 	}
 	for reason := range status.GrantedBytes {

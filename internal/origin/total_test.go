@@ -1,48 +1,59 @@
 package origin
 
 import (
-	"errors"
-	"log/slog"
 	"testing"
 	"time"
 
 	"pollen/internal/operator"
 	"pollen/internal/operator/config"
+	"pollen/internal/operator/egress"
 	"pollen/internal/origin/budget"
 	"pollen/internal/origin/superseed"
 	"pollen/internal/peer/demand"
 	"pollen/internal/peer/originclient"
 	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/identity"
 )
 
-func TestOriginStopsAtItsShareOfTheTotal(t *testing.T) {
-	const limit = 4e6
-	f := newFixture(t, 2*limit, "100MB/s", 2)
-	f.directory.Config.EgressLimit = new(config.Size(limit))
+func TestAssistStartsOnlyIfTheTotalCoversTheShortfall(t *testing.T) {
+	f := newFixture(t, smallPackSize, "100MB/s", 1)
+	f.directory.Config.EgressLimit = new(config.Size(2*smallPackSize + 1e6))
 	f.checkError(f.directory.Apply())
-	settings := Config{Directory: f.directory, Logger: slog.New(slog.DiscardHandler)}
-	server, err := New(settings)
+	self, err := f.directory.LoadIdentity(identity.RoleOrigin)
 	f.checkError(err)
-	f.startMember(1, nil, originclient.Demand{})
-	err = server.Run(t.Context())
-	if actual := server.Status().TotalBytes; !errors.Is(err, budget.ErrTotalSpent) || actual > limit/2 || actual < limit/4 {
-		t.Errorf("actual %d bytes and error %v, expected up to half of %v and ErrTotalSpent", actual, err, limit)
+	limiter := budget.NewLimiter(0, nil)
+	account := egress.Open(t.Context(), egress.Config{
+		Catalogs: f.directory.Catalogs, Limiter: limiter, Identity: self, StateDirectory: f.directory.IndexedStateDirectory(identity.RoleOrigin, 0),
+	})
+	f.startTask(limiter.Run)
+	f.startTask(account.Run)
+	server, late := f.startLateMember(Config{Limiter: limiter, Account: account})
+	d := server.distribution.Load()
+	f.waitUntil("the origin has decided on the shortfall", func() bool {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		return late.isComplete() || d.sessions[1] != nil && d.sessions[1].demand.Shortfall > 0 && !d.superSeeder.HasDemand() && d.sendingCount == 0
+	})
+	if actual := server.Status().GrantedBytes[superseed.GrantAssist]; actual != 0 {
+		t.Errorf("assist bytes: actual %d, expected 0, because one copy is kept for rescue", actual)
 	}
-	if _, err := New(settings); !errors.Is(err, budget.ErrTotalSpent) {
-		t.Errorf("restart: actual error %v, expected ErrTotalSpent", err)
-	}
+}
+
+// startLateMember returns a named member that cannot swap and that arrives after the first copy.
+func (f *fixture) startLateMember(config Config) (*Origin, *memoryConsumer) {
+	_, err := f.directory.SetPriority(operator.Reference("1"), true)
+	f.checkError(err)
+	server, _ := f.startOrigin(config)
+	f.waitUntil("the first copy is out", f.startMember(2, nil, originclient.Demand{}).isComplete)
+	held := bitmap.New(f.source.Header().PieceCount())
+	held.Set(0)
+	return server, f.startMember(1, held, originclient.Demand{PartnerCount: 8, SwapRate: demand.SwapRate{MeasuredTime: 24 * time.Hour}, HasPriority: true})
 }
 
 func TestAssistGivesANamedMemberItsWholeShortfall(t *testing.T) {
 	f := newFixture(t, smallPackSize, "100MB/s", 1)
-	_, err := f.directory.SetPriority(operator.Reference("1"), true)
-	f.checkError(err)
-	server, _ := f.startOrigin(Config{})
-	f.waitUntil("the first copy is out", f.startMember(2, nil, originclient.Demand{}).isComplete)
-	held := bitmap.New(f.source.Header().PieceCount())
-	held.Set(0)
-	late := originclient.Demand{PartnerCount: 8, SwapRate: demand.SwapRate{MeasuredTime: 24 * time.Hour}, HasPriority: true}
-	f.waitUntil("the named member is complete", f.startMember(1, held, late).isComplete)
+	server, late := f.startLateMember(Config{})
+	f.waitUntil("the named member is complete", late.isComplete)
 	if actual := server.Status().GrantedBytes[superseed.GrantAssist]; actual != smallPackSize {
 		t.Errorf("assist bytes: actual %d, expected %d", actual, smallPackSize)
 	}

@@ -52,8 +52,8 @@ type Job struct {
 	CoordinatorAddresses []string `json:"-"`
 	// Alert describes a fault that the operator must repair, or is empty.
 	Alert string `json:"alert"`
-	// IsOutdated reports that Alert is about an outdated operator directory.
-	IsOutdated bool `json:"outdated"`
+	// Problem is why the server is not ready, or nil.
+	Problem error `json:"-"`
 	// ServerAlerts describes the faults of other servers, which leave this one ready.
 	ServerAlerts []string `json:"server_alerts,omitempty"`
 	// LaterRanges is that of the catalog.
@@ -62,10 +62,10 @@ type Job struct {
 
 // Config holds the dependencies of a Dashboard. Its functions are called concurrently.
 type Config struct {
-	// StatePath is the file that keeps the reports across restarts.
-	StatePath string
-	GetJob    func() Job
-	// GetEgressBytes returns the bytes on the wire since the process started.
+	// StatePath is the file that keeps the reports across restarts. FormerStatePath is read if it is absent.
+	StatePath, FormerStatePath string
+	GetJob                     func() Job
+	// GetEgressBytes returns the bytes on the wire across restarts.
 	GetEgressBytes func() int64
 	// LoadRoster returns the members' labels.
 	LoadRoster func() (operator.Roster, error)
@@ -76,8 +76,6 @@ type Config struct {
 // Dashboard adds up the reports of every coordinator.
 type Dashboard struct {
 	config Config
-	// earlierEgressBytes is the egress of the earlier processes.
-	earlierEgressBytes int64
 
 	mutex        sync.Mutex
 	members      map[identity.MemberID]*memberRecord
@@ -112,7 +110,7 @@ func (d *Dashboard) Run(ctx context.Context) {
 	}
 }
 
-func (d *Dashboard) getEgressBytes() int64 { return d.earlierEgressBytes + d.config.GetEgressBytes() }
+func (d *Dashboard) getEgressBytes() int64 { return d.config.GetEgressBytes() }
 
 // sampleEgress extends the egress curve, keeping its points about evenly spaced.
 func (d *Dashboard) sampleEgress() (memberCount int) {

@@ -169,22 +169,17 @@ func TestPausedMemberIsCompleteOnlyWithEveryPiece(t *testing.T) {
 	f.expectStatusCounts(t, map[Status]int{StatusStalled: 1})
 }
 
-func TestRestartKeepsCompletionsAndEgress(t *testing.T) {
+func TestRestartKeepsCompletions(t *testing.T) {
 	const memberCount = 140_000 // Above the CBOR decoder's default limit.
 	f := newFixture(t, memberCount)
 	for member := range identity.MemberID(memberCount) {
 		f.applyReport(firstSource, member+1, true, buildReport(500+500*int(member%2), 0))
 	}
-	f.egressBytes = 5000
 	if err := f.Save(); err != nil {
 		t.Fatal(err)
 	}
-	f.egressBytes = 30
 	f.openDashboard(t, f.config.StatePath)
 	f.expectStatusCounts(t, map[Status]int{StatusComplete: memberCount / 2, StatusOffline: memberCount / 2})
-	if actual := f.Summarize().EgressBytes; actual != 5030 {
-		t.Errorf("egress = %d, expected 5030", actual)
-	}
 }
 
 func TestDamagedStateFileIsReportedAndKept(t *testing.T) {

@@ -1,7 +1,6 @@
 package dashboard
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -10,7 +9,7 @@ import (
 
 	"pollen/internal/operator"
 	"pollen/internal/operator/config"
-	"pollen/internal/origin"
+	"pollen/internal/operator/server"
 	"pollen/internal/protocol/completion"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
@@ -19,31 +18,39 @@ import (
 // totalAlertShare is the spent share of the operator's total from which the page shows an alert.
 const totalAlertShare = 0.8
 
-// Open returns the Dashboard of an operator directory and the origin that runs from it.
-func Open(directory *operator.Directory, server *origin.Origin, listServerAlerts func() []string, logger *slog.Logger) *Dashboard {
+// Open returns the Dashboard of an operator directory and the server that runs from it.
+func Open(directory *operator.Directory, process *server.Process, logger *slog.Logger) *Dashboard {
 	return New(Config{
-		StatePath:      filepath.Join(directory.StateDirectory(identity.RoleCoordinator), "dashboard"),
-		GetJob:         func() Job { return describeJob(directory, server, listServerAlerts()) },
-		GetEgressBytes: server.Limiter().SpentBytes,
-		LoadRoster:     (&rosterCache{directory: directory}).loadRoster,
-		Now:            time.Now,
-		Logger:         logger,
+		StatePath:       filepath.Join(process.CoordinatorStateDirectory(), "dashboard"),
+		FormerStatePath: filepath.Join(directory.StateDirectory(identity.RoleCoordinator), "dashboard"),
+		GetJob:          func() Job { return describeJob(directory, process.Status()) },
+		GetEgressBytes:  func() int64 { egress := process.Status().Egress; return egress.SentBytes + egress.OthersSentBytes },
+		LoadRoster:      (&rosterCache{directory: directory}).loadRoster,
+		Now:             time.Now,
+		Logger:          logger,
 	})
 }
 
-func describeJob(directory *operator.Directory, server *origin.Origin, serverAlerts []string) Job {
-	current, status := directory.Catalog(), server.Status()
+func describeJob(directory *operator.Directory, process server.Status) Job {
+	current, status := directory.Catalog(), process.Origin
 	job := Job{
 		Name: current.Name, MemberCount: current.MemberCount, CoordinatorAddresses: current.Coordinators,
-		OriginCount: len(current.Origins), BudgetRate: status.Rate, PricePerGB: directory.Config.CostPerGB, Alert: status.SourceError,
-		ServerAlerts: serverAlerts, LaterRanges: current.LaterRanges,
+		OriginCount: len(current.Origins), BudgetRate: status.Rate, PricePerGB: directory.Config.CostPerGB,
+		LaterRanges: current.LaterRanges,
 	}
-	if float64(status.TotalBytes) > totalAlertShare*float64(status.TotalLimit) {
-		job.ServerAlerts = append(job.ServerAlerts, fmt.Sprintf("This server has sent %v of its total of %v, and stops when that is spent",
-			config.Size(status.TotalBytes), config.Size(status.TotalLimit)))
+	for _, other := range process.Others {
+		if fault := other.DescribeFault(); fault != "" {
+			job.ServerAlerts = append(job.ServerAlerts, fault)
+		}
 	}
-	if err := server.CheckCatalog(); err != nil {
-		job.Alert, job.IsOutdated = err.Error(), errors.Is(err, operator.ErrOutdated)
+	if sentBytes := process.Egress.SentBytes + process.Egress.OthersSentBytes; current.EgressLimit > 0 && float64(sentBytes) > totalAlertShare*float64(current.EgressLimit) {
+		job.ServerAlerts = append(job.ServerAlerts, fmt.Sprintf("The servers have sent %v of the total of %v", config.Size(sentBytes), config.Size(current.EgressLimit)))
+	}
+	if alert := status.Live.Alert; alert != "" {
+		job.ServerAlerts = append(job.ServerAlerts, alert)
+	}
+	if err := process.Problem; err != nil {
+		job.Alert, job.Problem = err.Error(), err
 	}
 	if header := current.Manifest; header != nil {
 		job.Content, job.Version = wire.ContentID(header.ContentID()), header.Version
@@ -52,7 +59,7 @@ func describeJob(directory *operator.Directory, server *origin.Origin, serverAle
 		firstCopy := completion.Download{Missing: float64(status.UnassignedCount) * float64(header.PieceSize), Rate: float64(status.Rate)}
 		job.FirstCopyEnd = firstCopy.EstimateFinish(time.Now())
 	} else {
-		job.Alert = operator.ErrNoPack.Error()
+		job.Alert, job.Problem = operator.ErrNoPack.Error(), operator.ErrNoPack
 	}
 	return job
 }

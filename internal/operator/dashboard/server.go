@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"strings"
 
-	"pollen/internal/operator"
+	"pollen/internal/operator/server"
 	"pollen/internal/platform/page"
 )
 
@@ -29,16 +29,7 @@ func (d *Dashboard) Handler(password string) http.Handler {
 	protected.HandleFunc("GET /members.csv", d.serveMembers)
 	protected.HandleFunc("GET /metrics", d.serveMetrics)
 
-	routes := http.NewServeMux()
-	routes.HandleFunc("GET /healthz", func(response http.ResponseWriter, _ *http.Request) { writeHealth(response, true) })
-	routes.HandleFunc("GET /readyz", func(response http.ResponseWriter, _ *http.Request) {
-		job := d.config.GetJob()
-		if job.IsOutdated {
-			http.Error(response, "not ready: "+operator.ErrOutdated.Error()+"; the dashboard shows the remedy", http.StatusServiceUnavailable)
-			return
-		}
-		writeHealth(response, job.Alert == "")
-	})
+	routes := server.NewHealthRoutes(func() error { return d.config.GetJob().Problem })
 	routes.Handle("/", page.Guard{Password: password}.Protect(limitConcurrency(protected)))
 	return routes
 }
@@ -76,12 +67,4 @@ func (d *Dashboard) serveMembers(response http.ResponseWriter, request *http.Req
 func (d *Dashboard) serveMetrics(response http.ResponseWriter, _ *http.Request) {
 	response.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
 	_, _ = io.WriteString(response, formatMetrics(d.Summarize()))
-}
-
-func writeHealth(response http.ResponseWriter, isHealthy bool) {
-	if !isHealthy {
-		http.Error(response, "not ready; the dashboard shows the cause", http.StatusServiceUnavailable)
-		return
-	}
-	_, _ = io.WriteString(response, "ok\n")
 }

@@ -22,7 +22,7 @@ func (f *fixture) requestPath(path string) *httptest.ResponseRecorder {
 
 func TestAccessControl(t *testing.T) {
 	f := newFixture(t, 1)
-	f.job.Alert = "no pack is published"
+	f.job.Problem = operator.ErrNoPack
 	for _, test := range []struct {
 		password, supplied, url string
 		expected                int

@@ -50,6 +50,9 @@ func (d *Dashboard) Save() error {
 func (d *Dashboard) loadState() error {
 	data, err := os.ReadFile(d.config.StatePath)
 	if errors.Is(err, fs.ErrNotExist) {
+		data, err = os.ReadFile(d.config.FormerStatePath)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	if err == nil {
@@ -81,6 +84,6 @@ func (d *Dashboard) restoreState(data []byte) error {
 		record.absence = state.Absences[member]
 	}
 	maps.Copy(d.members, state.Members)
-	d.earlierEgressBytes, d.egressCurve = state.EgressBytes, state.EgressCurve
+	d.egressCurve = state.EgressCurve
 	return nil
 }

@@ -73,11 +73,7 @@ func (l *Limiter) recordActivity(conn *meteredConn) {
 
 // chargeSegments pays for empty segments that no socket counter shows.
 func (l *Limiter) chargeSegments(conn *meteredConn, segmentCount int) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	byteCount := segmentCount * conn.headerBytes
-	l.bucket.Charge(time.Now(), byteCount)
-	l.recordSpendLocked(byteCount)
+	l.ChargeBytes(segmentCount * conn.headerBytes)
 }
 
 func (l *Limiter) closeAccount(conn *meteredConn) {

@@ -7,8 +7,8 @@
 // retransmissions as well as payload.
 //
 // A Bucket starts empty and runs on the monotonic clock, so
-// a restart, a lost disk or a step of the wall clock never creates budget. Only a
-// Total, which limits the sum over all time, is stored.
+// a restart, a lost disk or a step of the wall clock never creates budget. Nothing
+// is stored: package egress limits the sum over all time through SetAllowance.
 package budget
 
 import (

@@ -2,6 +2,7 @@ package budget
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -25,6 +26,9 @@ const (
 	priorityCount
 )
 
+// Unlimited is the allowance of a Limiter that only its rate limits.
+const Unlimited = math.MaxInt64
+
 // datagramHeaderBytes is the size of the Ethernet, IPv6 and UDP headers.
 const datagramHeaderBytes = 14 + 40 + 8
 
@@ -33,7 +37,7 @@ const datagramHeaderBytes = 14 + 40 + 8
 type Limiter struct {
 	recorder *trace.Recorder
 	wake     wait.Signal
-	// renewalDue tells a Total that spentBytes has passed renewalThreshold.
+	// renewalDue signals that spentBytes has passed renewalThreshold.
 	renewalDue wait.Signal
 
 	mutex      sync.Mutex
@@ -110,6 +114,29 @@ func (l *Limiter) SpentBytes() int64 {
 	return l.spentBytes
 }
 
+// SetAllowance admits writes until SpentBytes reaches allowance, and has RenewalDue
+// signal when it exceeds renewalThreshold.
+func (l *Limiter) SetAllowance(allowance, renewalThreshold int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.allowance, l.renewalThreshold = allowance, renewalThreshold
+	if l.spentBytes > renewalThreshold {
+		l.renewalDue.Notify()
+	}
+	l.wake.Notify()
+}
+
+// RenewalDue is for the one goroutine that calls SetAllowance.
+func (l *Limiter) RenewalDue() <-chan struct{} { return l.renewalDue }
+
+// ChargeBytes pays for bytes that are sent without admission, even if the budget is exhausted.
+func (l *Limiter) ChargeBytes(byteCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.bucket.Charge(time.Now(), byteCount)
+	l.recordSpendLocked(byteCount)
+}
+
 // CountWaiters returns the number of writes that wait at priority or above.
 func (l *Limiter) CountWaiters(priority Priority) int {
 	l.mutex.Lock()
@@ -159,8 +186,8 @@ func (l *Limiter) admitWaiters() (delay time.Duration, isBusy bool) {
 	for priority := range l.waiters {
 		for queue := &l.waiters[priority]; len(*queue) > 0; *queue = (*queue)[1:] {
 			head := (*queue)[0]
-			// SetRate may have lowered the burst since the write was queued.
-			head.byteCount = min(head.byteCount, max(l.bucket.limits.Burst, minWriteCost))
+			// SetRate may have lowered the burst since the write was queued, and the allowance may cover only a part.
+			head.byteCount = min(head.byteCount, int(max(min(int64(l.bucket.limits.Burst), l.allowance-l.spentBytes), minWriteCost)))
 			if !l.takeTokensLocked(now, head.conn, head.byteCount) {
 				return min(max(l.bucket.ComputeDelay(now, head.byteCount), time.Millisecond), pollInterval), true
 			}

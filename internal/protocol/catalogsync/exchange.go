@@ -26,6 +26,8 @@ const (
 	// most budgetShare of the budget.
 	exchangeBytes = 2000
 	budgetShare   = 0.005
+	// dialBytes is the cost of an attempt that gets no answer.
+	dialBytes = 256
 )
 
 // Server is one entry of a catalog's lists of origins and coordinators.
@@ -35,6 +37,20 @@ type Server struct {
 }
 
 func (s Server) String() string { return s.Role.String() + " " + s.Address }
+
+// ListServers returns the origins or the coordinators of current, in its order.
+func ListServers(current *catalog.Catalog, role identity.Role) (servers []Server) {
+	if role == identity.RoleOrigin {
+		for _, origin := range current.Origins {
+			servers = append(servers, Server{role, origin.Address})
+		}
+		return servers
+	}
+	for _, address := range current.Coordinators {
+		servers = append(servers, Server{role, address})
+	}
+	return servers
+}
 
 // ComputeInterval returns the time between two rounds of exchangeCount exchanges.
 func ComputeInterval(current *catalog.Catalog, exchangeCount int) time.Duration {
@@ -74,9 +90,9 @@ func Exchange(
 	return nil, fmt.Errorf("exchange catalogs with %v: %w", server, err)
 }
 
-// Answer is the server's side of the exchange that offer opened. checkReady may be
-// nil. Its error may name paths, so members do not get it.
-func Answer(conn *transport.Conn, catalogs *catalog.Holder, offer *wire.Document, checkReady func() error) error {
+// Answer is the server's side of the exchange that offer opened. describeServer may be
+// nil. Its result may name paths, so members do not get it.
+func Answer(conn *transport.Conn, catalogs *catalog.Holder, offer *wire.Document, describeServer func() wire.ServerStatus) error {
 	if len(offer.Data) > 0 {
 		if _, err := catalogs.Accept(offer.Data); err != nil {
 			return err
@@ -90,10 +106,13 @@ func Answer(conn *transport.Conn, catalogs *catalog.Holder, offer *wire.Document
 		}
 	}
 	status := &wire.CatalogStatus{Content: wire.ContentID(held[0].ContentID())}
-	if conn.Remote().Role != identity.RoleMember && checkReady != nil {
-		if err := checkReady(); err != nil {
-			status.Problem = fmt.Sprintf("%.*s", wire.MaxProblemLength, strings.ToValidUTF8(err.Error(), "?"))
-		}
+	if conn.Remote().Role != identity.RoleMember && describeServer != nil {
+		status.Server = new(describeServer())
+		status.Server.Problem, status.Server.LiveAlert = truncateText(status.Server.Problem), truncateText(status.Server.LiveAlert)
 	}
 	return conn.Send(append(messages, status)...)
+}
+
+func truncateText(text string) string {
+	return fmt.Sprintf("%.*s", wire.MaxProblemLength, strings.ToValidUTF8(text, "?"))
 }

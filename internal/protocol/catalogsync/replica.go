@@ -1,11 +1,11 @@
 package catalogsync
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -34,15 +34,26 @@ type Replica struct {
 	Host         host.Host
 	Logger       *slog.Logger
 
-	mutex  sync.Mutex
-	alerts []string
+	mutex   sync.Mutex
+	results []Result
 }
 
-// exchangeResult has either status or err.
-type exchangeResult struct {
-	server Server
-	status *wire.CatalogStatus
-	err    error
+// Result is the outcome of an exchange with one server. Status is nil if it did not answer.
+type Result struct {
+	Server Server
+	Status *wire.ServerStatus
+}
+
+// DescribeFault returns "" for a server that is ready.
+func (r Result) DescribeFault() string {
+	switch {
+	case r.Status == nil:
+		return fmt.Sprintf("%v does not answer", r.Server)
+	case r.Status.Problem != "":
+		return fmt.Sprintf("%v is not ready: %s", r.Server, r.Status.Problem)
+	default:
+		return ""
+	}
 }
 
 // CatchUp accepts the catalogs that servers saved in stateDirectories, and then
@@ -63,33 +74,62 @@ func (r *Replica) CatchUp(ctx context.Context, self *identity.Identity, stateDir
 	return errors.Join(ctx.Err(), endpoint.Close())
 }
 
-// Run saves each new catalog in stateDirectory, and asks the other servers
-// periodically through endpoint, until ctx is done.
-func (r *Replica) Run(ctx context.Context, endpoint *transport.Endpoint, stateDirectory string) {
-	var saver sync.WaitGroup
-	defer saver.Wait()
-	saver.Go(func() { r.saveCatalogs(ctx, stateDirectory) })
+// PollServers asks the other servers periodically through endpoint, until ctx is done.
+func (r *Replica) PollServers(ctx context.Context, endpoint *transport.Endpoint) {
+	r.setResults(nil) // Those of CatchUp include the servers that were still starting.
+	defer r.setResults(nil)
+	loggedFaults := map[Server]string{}
 	for {
 		serverCount := len(r.LocalIndexes) + len(r.listRemoteServers())
 		if !wait.Sleep(ctx, ComputeInterval(r.Catalogs.Current(), serverCount*(serverCount-1))) {
 			return
 		}
-		results := r.askServers(ctx, endpoint, NewDocument(r.Catalogs.Current()), pollTimeout)
-		if ctx.Err() == nil {
-			r.updateAlerts(results)
+		r.askServers(ctx, endpoint, NewDocument(r.Catalogs.Current()), pollTimeout)
+		for _, result := range r.ListResults() {
+			fault := result.DescribeFault()
+			if fault != "" && fault != loggedFaults[result.Server] && ctx.Err() == nil {
+				r.Logger.Warn("another server has a fault", "alert", fault)
+			}
+			loggedFaults[result.Server] = fault
 		}
 	}
 }
 
-// ListAlerts describes each other server that was unreachable or not ready when
-// Run last asked it.
-func (r *Replica) ListAlerts() []string {
+// ListResults returns the outcomes of the last round of exchanges. The caller must not modify them.
+func (r *Replica) ListResults() []Result {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return slices.Clone(r.alerts)
+	return r.results
 }
 
-func (r *Replica) saveCatalogs(ctx context.Context, stateDirectory string) {
+func (r *Replica) setResults(results []Result) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.results = results
+}
+
+// EstimateRoundBytes returns about what the last round of exchanges has sent.
+func (r *Replica) EstimateRoundBytes() (byteCount int) {
+	for _, result := range r.ListResults() {
+		if byteCount += dialBytes; result.Status != nil {
+			byteCount += exchangeBytes
+		}
+	}
+	return byteCount
+}
+
+// FindFirstOriginAccount returns the ID of the first origin's egress account, or "" if it has not answered.
+func (r *Replica) FindFirstOriginAccount() string {
+	for _, result := range r.ListResults() {
+		if result.Status != nil && result.Server == ListServers(r.Catalogs.Current(), identity.RoleOrigin)[0] {
+			return result.Status.Account
+		}
+	}
+	return ""
+}
+
+// SaveCatalogs saves each new catalog in stateDirectory until ctx is done.
+func (r *Replica) SaveCatalogs(ctx context.Context, stateDirectory string) {
 	r.Catalogs.Follow(ctx, time.Minute, func(*catalog.Catalog) error {
 		err := r.Catalogs.SaveRecord(r.Host.FS(), stateDirectory)
 		if err != nil {
@@ -99,59 +139,37 @@ func (r *Replica) saveCatalogs(ctx context.Context, stateDirectory string) {
 	})
 }
 
-func (r *Replica) listRemoteServers() []Server {
-	current := r.Catalogs.Current()
-	var servers []Server
-	addServer := func(role identity.Role, index int, address string) {
-		if localIndex, hasRole := r.LocalIndexes[role]; !hasRole || index != localIndex {
-			servers = append(servers, Server{role, address})
+func (r *Replica) listRemoteServers() (servers []Server) {
+	for _, role := range []identity.Role{identity.RoleCoordinator, identity.RoleOrigin} {
+		for index, server := range ListServers(r.Catalogs.Current(), role) {
+			if localIndex, hasRole := r.LocalIndexes[role]; !hasRole || index != localIndex {
+				servers = append(servers, server)
+			}
 		}
-	}
-	for index, address := range current.Coordinators {
-		addServer(identity.RoleCoordinator, index, address)
-	}
-	for index, origin := range current.Origins {
-		addServer(identity.RoleOrigin, index, origin.Address)
 	}
 	return servers
 }
 
-func (r *Replica) askServers(ctx context.Context, endpoint *transport.Endpoint, offer *wire.Document, timeout time.Duration) []exchangeResult {
+func (r *Replica) askServers(ctx context.Context, endpoint *transport.Endpoint, offer *wire.Document, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	servers := r.listRemoteServers()
-	results := make([]exchangeResult, len(servers))
+	results := make([]Result, len(servers))
 	var exchanges sync.WaitGroup
 	for index, server := range servers {
+		results[index].Server = server
 		exchanges.Go(func() {
 			status, err := Exchange(ctx, endpoint, server, offer, func(document *wire.Document) error {
 				_, err := r.Catalogs.Accept(document.Data)
 				return err
 			})
-			results[index] = exchangeResult{server, status, err}
+			if err != nil {
+				r.Logger.Debug("no catalog exchange", "error", err)
+				return
+			}
+			results[index].Status = cmp.Or(status.Server, &wire.ServerStatus{})
 		})
 	}
 	exchanges.Wait()
-	return results
-}
-
-func (r *Replica) updateAlerts(results []exchangeResult) {
-	var alerts []string
-	for _, result := range results {
-		if result.err != nil {
-			r.Logger.Debug("no catalog exchange", "error", result.err)
-			alerts = append(alerts, fmt.Sprintf("%v does not answer", result.server))
-		} else if result.status.Problem != "" {
-			alerts = append(alerts, fmt.Sprintf("%v is not ready: %s", result.server, result.status.Problem))
-		}
-	}
-	previous := r.ListAlerts()
-	for _, alert := range alerts {
-		if !slices.Contains(previous, alert) {
-			r.Logger.Warn("another server has a fault", "alert", alert)
-		}
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.alerts = alerts
+	r.setResults(results)
 }

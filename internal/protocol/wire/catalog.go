@@ -3,18 +3,18 @@ package wire
 // typeCatalogStatus is the last of the control types.
 const typeCatalogStatus = firstOriginType - 1
 
-// MaxProblemLength limits CatalogStatus.Problem, in Unicode code points.
+// MaxProblemLength limits each text of a ServerStatus, in Unicode code points.
 const MaxProblemLength = 500
 
-func init() { register[CatalogStatus](32 + 4*MaxProblemLength) }
+func init() { register[CatalogStatus](128 + 8*MaxProblemLength) }
 
 // CatalogStatus is a server's statement of the current pack. It ends a catalog
 // exchange, and a coordinator sends it to a member whenever Content is new to it.
 type CatalogStatus struct {
 	// Content is 0 if no pack is published.
 	Content ContentID `cbor:"1,keyasint,omitempty"`
-	// Problem tells another server why the sender is not ready.
-	Problem string `cbor:"2,keyasint,omitempty"`
+	// Server is nil in the answer to a member.
+	Server *ServerStatus `cbor:"3,keyasint,omitempty"`
 }
 
 // Type implements Message.

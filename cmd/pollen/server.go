@@ -1,0 +1,66 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"pollen/internal/coordinator/match"
+	"pollen/internal/operator/config"
+	"pollen/internal/operator/server"
+	"pollen/internal/platform/trace"
+)
+
+// serverOptions are the flags of a process that runs an origin, a coordinator or both.
+type serverOptions struct {
+	config         server.Config
+	budget         config.Budget
+	traceDirectory string
+	matching       string
+}
+
+func (o *serverOptions) addStateFlag(command *cobra.Command) {
+	command.Flags().StringVar(&o.config.StateDirectory, "state", "", "keep the server's state in `DIRECTORY` (default: inside DIR)")
+}
+
+func (o *serverOptions) addOrigin(command *cobra.Command) *server.OriginConfig {
+	o.config.Origin = &server.OriginConfig{}
+	command.Flags().Var(&o.budget, "budget", "egress `RATE` of all origins together, such as 72GB/h or 1.5copies/h (default: pollen.toml)")
+	command.Flags().StringVar(&o.traceDirectory, "trace", "", "record events for pollen-lab audit in `DIRECTORY`")
+	return o.config.Origin
+}
+
+func (o *serverOptions) addCoordinator(command *cobra.Command) *server.CoordinatorConfig {
+	o.config.Coordinator = &server.CoordinatorConfig{}
+	command.Flags().StringVar(&o.matching, "matching", "grouped", "match pack members by `POLICY`: grouped (by upload rate) or random")
+	return o.config.Coordinator
+}
+
+// runServer opens the process of the operator directory at path, and passes it to run.
+func (o *serverOptions) runServer(command *cobra.Command, path string, run func(context.Context, *server.Process) error) (err error) {
+	settings := &o.config
+	settings.Logger = newLogger(command)
+	if settings.Coordinator != nil {
+		policy, isKnown := map[string]match.Policy{"grouped": match.MatchByRate, "random": match.MatchRandomly}[o.matching]
+		if !isKnown {
+			return fmt.Errorf("--matching is %q, expected grouped or random", o.matching)
+		}
+		settings.Coordinator.Match.Policy = policy
+	}
+	if settings.Directory, err = openForServing(path); err != nil {
+		return err
+	}
+	if o.budget != (config.Budget{}) {
+		settings.Origin.Budget = max(int64(o.budget.Rate(settings.Directory.Catalog().PackSize())), 1)
+	}
+	if settings.Trace, err = trace.Open(o.traceDirectory); err != nil {
+		return err
+	}
+	process, err := server.Open(command.Context(), *settings)
+	if err == nil {
+		err = run(command.Context(), process)
+	}
+	return errors.Join(err, settings.Trace.Close())
+}

@@ -1,0 +1,302 @@
+// Package egress keeps what all servers together ever send under the operator's total.
+//
+// Each server process has an Account: a random ID and a count of its bytes on the
+// wire. The catalog names the account of the first origin, which alone may spend the
+// total. Every other server sends only within a lease from it, and the first origin
+// counts each lease as spent until it is returned. So the list of servers and their
+// shares play no part in the bound.
+//
+// Counts and leases are stored before the bytes are sent, so a crash never lowers
+// them. A file that is missing, damaged or may be outdated is replaced by an account
+// with another ID. That account has no lease, and no catalog names it until the
+// operator starts a new total. An Account is safe for concurrent use.
+package egress
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pollen/internal/operator/config"
+	"pollen/internal/origin/budget"
+	"pollen/internal/platform/host"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+)
+
+const (
+	// A reservation covers reservationTime at the budget's rate, but at most 1/headroomDivisor of
+	// the total and 1/reservationDivisor of what the process has sent, and at least
+	// minReservationBytes. A crash counts the unused part as spent.
+	reservationDivisor  = 8
+	reservationTime     = 10 * time.Second
+	minReservationBytes = 256 << 10
+	// minUsableBytes is the remainder at which a server stops.
+	minUsableBytes = 16 << 10
+	// The last 1/headroomDivisor of the total, and at least minHeadroomBytes, is left for the
+	// packets that the kernel sends without a write, up to the close of every connection.
+	headroomDivisor  = 100
+	minHeadroomBytes = 256 << 10
+	// storeInterval is the longest time between two writes of the file.
+	storeInterval = 10 * time.Second
+	// An account is replaced if over 1/maxUnknownDivisor of the total may have been sent since its last write.
+	maxUnknownDivisor = 10
+)
+
+// The causes for which a server sends nothing.
+var (
+	ErrSpent        = errors.New("the egress total is spent")
+	ErrUnknownCount = errors.New("the egress so far is unknown")
+	ErrNoLease      = errors.New("this server has no lease of the egress total")
+)
+
+// Config configures an Account.
+type Config struct {
+	Catalogs *catalog.Holder
+	// Limiter admits every write of the process. It must not have admitted any yet.
+	Limiter *budget.Limiter
+	// Identity and Index are those of the process's origin, or else of its coordinator.
+	Identity *identity.Identity
+	Index    int
+	// StateDirectory is locked by the caller.
+	StateDirectory string
+	// PreparedDirectory is where PrepareAccount may have created the first origin's account.
+	PreparedDirectory string
+	Host              host.Host
+}
+
+// Status is a snapshot of an Account.
+type Status struct {
+	Account string
+	// SentBytes is the count of this server, across restarts.
+	SentBytes int64
+	// At the first origin, OthersSentBytes is what the other servers had sent when they last renewed
+	// their leases, and LeasedBytes how much more those allow.
+	OthersSentBytes, LeasedBytes int64
+	// RemainingBytes is the part of the total that is neither sent nor leased to another
+	// server, or budget.Unlimited.
+	RemainingBytes int64
+	// StopCause is not nil while the process must keep its sockets closed.
+	StopCause error
+}
+
+// Account limits one process to its part of the total.
+type Account struct {
+	config   Config
+	status   atomic.Pointer[Status]
+	changed  wait.Broadcast
+	leaseDue wait.Signal
+	// loadError is why the file could not be read. It is then never replaced.
+	loadError error
+
+	// mutex is held while the file is written. Writes to the network do not take it.
+	mutex sync.Mutex
+	state state
+	// countOffset converts the Limiter's count to the account's.
+	countOffset int64
+	// leaseError and unleasedBytes are the outcome of the last request for a lease.
+	leaseError    error
+	unleasedBytes int64
+}
+
+// Open continues the account in config.StateDirectory. The caller must call Run and then Close.
+func Open(ctx context.Context, config Config) *Account {
+	a := &Account{config: config, leaseDue: wait.NewSignal()}
+	a.state, _, a.loadError = loadState(config.Host.FS(), config.StateDirectory)
+	current := config.Catalogs.Current()
+	totalID := getTotalID(current)
+	if a.state.ID == legacyID && (totalID != legacyID || !a.isFirstOrigin()) {
+		a.state.ID = drawID()
+	}
+	if totalID != "" && a.loadError == nil {
+		a.chargeDowntime(current)
+		if a.isFirstOrigin() && a.state.ID != totalID {
+			if prepared, ok := takeState(config.PreparedDirectory, totalID); ok {
+				a.state = prepared
+			}
+		}
+	}
+	a.countOffset = a.state.Count
+	config.Limiter.SetAllowance(0, 0)
+	_ = a.renewLease(ctx, firstLeaseTimeout) // Status reports a failure that matters.
+	return a
+}
+
+// chargeDowntime assumes that the whole budget was spent between the last write and the
+// machine's start, because a restored disk image cannot be told from a machine that was off.
+func (a *Account) chargeDowntime(current *catalog.Catalog) {
+	bootTime := a.config.Host.WallTime().Add(-a.config.Host.LocalTime())
+	downtime := bootTime.Sub(time.Unix(a.state.StoredAt, 0))
+	if a.state.StoredAt == 0 || downtime <= 0 {
+		return
+	}
+	unknownBytes := float64(current.Budget) * downtime.Seconds()
+	if unknownBytes <= float64(current.EgressLimit/maxUnknownDivisor) {
+		a.state.Count += int64(unknownBytes)
+		return
+	}
+	a.state = newState(fmt.Errorf("the stored count of %d bytes was %v older than this machine's start, as in a restored disk image",
+		a.state.Count, downtime.Round(time.Second)))
+}
+
+// getTotalID returns the ID of the account that may spend the total, or "" without a total.
+func getTotalID(current *catalog.Catalog) string {
+	if current.EgressLimit == 0 {
+		return ""
+	}
+	return cmp.Or(current.EgressAccount, legacyID)
+}
+
+func (a *Account) isFirstOrigin() bool {
+	return a.config.Identity.Role() == identity.RoleOrigin && a.config.Index == 0
+}
+
+// Status returns a snapshot. It does not wait for the disk.
+func (a *Account) Status() Status {
+	status, spentBytes := *a.status.Load(), a.config.Limiter.SpentBytes()
+	status.SentBytes += spentBytes
+	if status.RemainingBytes != budget.Unlimited {
+		status.RemainingBytes = max(status.RemainingBytes-spentBytes, 0)
+	}
+	return status
+}
+
+// Changed returns a channel that is closed when Status.StopCause may have changed.
+func (a *Account) Changed() <-chan struct{} { return a.changed.Changed() }
+
+// Run renews the reservation and the lease until ctx is done.
+func (a *Account) Run(ctx context.Context) {
+	defer wait.StartTask(ctx, a.maintainLease)()
+	for ctx.Err() == nil {
+		catalogChanged := a.config.Catalogs.Changed()
+		a.mutex.Lock()
+		a.reserveLocked()
+		a.mutex.Unlock()
+		select {
+		case <-ctx.Done():
+		case <-catalogChanged:
+		case <-a.config.Limiter.RenewalDue():
+		case <-time.After(storeInterval):
+		}
+	}
+}
+
+// Close stores the exact count and returns the unused lease. The Limiter admits nothing afterwards.
+func (a *Account) Close() error {
+	a.config.Limiter.SetAllowance(0, 0)
+	a.returnLease()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.state.Count = a.countSentLocked()
+	return a.storeLocked()
+}
+
+func (a *Account) countSentLocked() int64 { return a.countOffset + a.config.Limiter.SpentBytes() }
+
+// resetLocked starts a count from zero in next.
+func (a *Account) resetLocked(next state) {
+	a.config.Limiter.SetAllowance(0, 0)
+	a.state, a.countOffset = next, -a.config.Limiter.SpentBytes()
+}
+
+// followCatalogLocked returns the current catalog, and drops a count or a lease that it has replaced.
+func (a *Account) followCatalogLocked() *catalog.Catalog {
+	current := a.config.Catalogs.Current()
+	totalID := getTotalID(current)
+	if totalID == "" || a.isFirstOrigin() && a.state.ID != totalID {
+		return current
+	}
+	if a.state.TotalID != "" && a.state.TotalID != totalID {
+		next := newState(errors.New("the stored count belonged to an earlier total"))
+		if a.state.ID == totalID {
+			next.ID = totalID
+		}
+		a.resetLocked(next)
+	}
+	a.state.TotalID = totalID
+	if current.EgressLimit < a.state.Held.Limit {
+		a.state.Held.Ceiling = 0
+	}
+	return current
+}
+
+// reserveLocked stores a count above the bytes sent, and lets the Limiter reach it.
+func (a *Account) reserveLocked() {
+	current, limiter := a.followCatalogLocked(), a.config.Limiter
+	sentBytes := a.countSentLocked()
+	status, ceiling := a.assessLocked(current, sentBytes)
+	size := min(int64(limiter.Limits().RefillRate*reservationTime.Seconds()), cmp.Or(current.EgressLimit, budget.Unlimited)/headroomDivisor)
+	size = min(max(min(size, limiter.SpentBytes()/reservationDivisor), minReservationBytes), ceiling-sentBytes)
+	allowance, renewalThreshold := sentBytes+size-a.countOffset, sentBytes+size/2-a.countOffset
+	if size < minUsableBytes {
+		allowance, renewalThreshold = 0, budget.Unlimited
+	}
+	if current.EgressLimit == 0 {
+		limiter.SetAllowance(budget.Unlimited, renewalThreshold)
+	} else { // The stored count may fall, but never below what the Limiter admits.
+		limiter.SetAllowance(min(allowance, a.state.Count-a.countOffset), budget.Unlimited)
+	}
+	a.state.Count = max(allowance+a.countOffset, a.countSentLocked())
+	switch err := a.storeLocked(); {
+	case current.EgressLimit == 0:
+	case err != nil:
+		limiter.SetAllowance(0, budget.Unlimited)
+		status.StopCause, a.state.Count = err, a.countSentLocked()
+	default:
+		limiter.SetAllowance(allowance, renewalThreshold)
+	}
+	a.status.Store(&status)
+	a.changed.Notify()
+}
+
+// assessLocked returns the count up to which this server may send, and the Status for a Limiter at zero.
+func (a *Account) assessLocked(current *catalog.Catalog, sentBytes int64) (status Status, ceiling int64) {
+	status = Status{Account: a.state.ID, SentBytes: a.countOffset}
+	switch held := a.state.Held; {
+	case current.EgressLimit == 0:
+		status.RemainingBytes, ceiling = budget.Unlimited, budget.Unlimited
+	case !a.isFirstOrigin():
+		ceiling = held.Ceiling
+		status.RemainingBytes = a.unleasedBytes + ceiling - a.countOffset
+		if ceiling-sentBytes < minUsableBytes {
+			status.StopCause = a.leaseError
+		}
+		if ceiling-sentBytes < max((ceiling-held.SentBytes)/2, minUsableBytes) {
+			a.leaseDue.Notify()
+		}
+	case a.state.ID != getTotalID(current):
+		status.StopCause = fmt.Errorf(`%w, because %s; set egress_limit or cost_limit to what may still be sent, and run "pollen apply DIR --new-total %s"`,
+			ErrUnknownCount, cmp.Or(a.state.ResetCause, "the catalog names another account"), a.state.ID)
+	default:
+		status.OthersSentBytes, status.LeasedBytes = a.sumGrantedLocked()
+		ceiling = computeUsableBytes(current.EgressLimit) - status.OthersSentBytes - status.LeasedBytes
+		status.RemainingBytes = ceiling - a.countOffset
+		if ceiling-sentBytes < minUsableBytes {
+			status.StopCause = newSpentError(current.EgressLimit)
+		}
+	}
+	return status, ceiling
+}
+
+func computeUsableBytes(limit int64) int64 {
+	return limit - max(limit/headroomDivisor, minHeadroomBytes)
+}
+
+func newSpentError(limit int64) error {
+	return fmt.Errorf(`%w (%v); raise egress_limit or cost_limit and run "pollen apply DIR"`, ErrSpent, config.Size(limit))
+}
+
+func (a *Account) storeLocked() error {
+	if a.loadError != nil {
+		return a.loadError
+	}
+	if err := storeState(a.config.Host.FS(), a.config.StateDirectory, a.state, a.config.Host.WallTime()); err != nil {
+		return fmt.Errorf("store the egress count: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,84 @@
+package egress
+
+import (
+	"fmt"
+
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/transport"
+)
+
+const (
+	// A lease grows to its full size over the first rampRequestCount requests of an account,
+	// so that a server that loses its disk at every start forfeits little.
+	rampRequestCount = 16
+	minLeaseBytes    = 4 * minUsableBytes
+)
+
+// ServeLeases answers message and the further requests on conn, until the other server closes it.
+func (a *Account) ServeLeases(conn *transport.Conn, message wire.Message) error {
+	for role := conn.Remote().Role; ; {
+		request, isRequest := message.(*wire.LeaseRequest)
+		if !isRequest || role != identity.RoleOrigin && role != identity.RoleCoordinator {
+			return fmt.Errorf("%w: %T from role %v is no server's lease request", wire.ErrMalformed, message, role)
+		}
+		response, err := a.grantLease(request)
+		if err != nil {
+			return err
+		}
+		if err := conn.Send(response); err != nil {
+			return err
+		}
+		if message, err = conn.Receive(); err != nil {
+			return err
+		}
+	}
+}
+
+func (a *Account) grantLease(request *wire.LeaseRequest) (*wire.LeaseResponse, error) {
+	if err := request.Validate(); err != nil {
+		return nil, err
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.reserveLocked() // A reservation under an earlier total may cover all of this one.
+	defer a.reserveLocked()
+	current := a.followCatalogLocked()
+	previous := a.state.Granted[request.Account]
+	switch {
+	case !a.isFirstOrigin() || request.Total != a.state.ID || request.Total != getTotalID(current):
+		return &wire.LeaseResponse{HasOtherTotal: true}, nil
+	case request.GrantedSequence > previous.Sequence:
+		a.resetLocked(newState(fmt.Errorf("the stored count of %d bytes was older than another server's lease", a.state.Count)))
+		return &wire.LeaseResponse{HasOtherTotal: true}, nil
+	case request.Sequence <= previous.Sequence:
+		return &wire.LeaseResponse{IsRepeated: true}, nil
+	}
+	limit := min(current.EgressLimit, request.Limit)
+	sentBytes, leasedBytes := a.sumGrantedLocked()
+	availableBytes := max(computeUsableBytes(limit)-max(a.state.Count, a.countSentLocked())-sentBytes-leasedBytes+previous.Ceiling-request.SentBytes, 0)
+	var size int64
+	if request.Fraction > 0 {
+		fraction := request.Fraction * min(float64(request.Sequence)/rampRequestCount, 1)
+		size = min(max(int64(fraction*float64(availableBytes)), minLeaseBytes), availableBytes)
+	}
+	if a.state.Granted == nil {
+		a.state.Granted = map[string]lease{}
+	}
+	// The server may reach request.Ceiling before the response arrives.
+	ceiling := request.SentBytes + size
+	a.state.Granted[request.Account] = lease{Sequence: request.Sequence, Ceiling: max(ceiling, request.Ceiling), SentBytes: request.SentBytes}
+	if err := a.storeLocked(); err != nil {
+		return nil, err
+	}
+	return &wire.LeaseResponse{Ceiling: ceiling, Limit: limit, UnleasedBytes: availableBytes - size}, nil
+}
+
+// sumGrantedLocked returns what the other servers have reported as sent, and how much more they may send.
+func (a *Account) sumGrantedLocked() (sentBytes, leasedBytes int64) {
+	for _, granted := range a.state.Granted {
+		sentBytes += granted.SentBytes
+		leasedBytes += granted.Ceiling - granted.SentBytes
+	}
+	return sentBytes, leasedBytes
+}

@@ -1,0 +1,156 @@
+package egress
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"pollen/internal/platform/disk"
+)
+
+const (
+	fileName        = "egress"
+	fileMagic       = "pollen egress 2\n"
+	legacyFileMagic = "pollen egress 1\n"
+	maxFileSize     = 16 << 20
+
+	// IDLength is the number of base32 characters in an account's ID.
+	IDLength = 10
+	// legacyID is the ID of a file of format 1, and of a total that was signed without one.
+	legacyID = "1"
+)
+
+// The reasons for which a stored count is not used.
+var (
+	errMissing = errors.New("there was no stored count")
+	errDamaged = errors.New("the stored count was damaged")
+	errCopied  = errors.New("the stored count was a copy or a restored backup")
+)
+
+// state is the content of an account's file.
+type state struct {
+	ID string `cbor:"1,keyasint"`
+	// TotalID is the ID of the first origin's account, against whose total Count was last limited.
+	TotalID string `cbor:"2,keyasint,omitempty"`
+	// Count is never less than the bytes sent.
+	Count int64 `cbor:"3,keyasint,omitempty"`
+	// Held is this server's lease, and Granted has those that it gave, by account ID.
+	Held    lease            `cbor:"4,keyasint"`
+	Granted map[string]lease `cbor:"5,keyasint,omitempty"`
+	// RequestSequence is that of the last wire.LeaseRequest that may have been sent.
+	RequestSequence uint64 `cbor:"6,keyasint,omitempty"`
+	// ResetCause says why this account replaced the previous one.
+	ResetCause string `cbor:"7,keyasint,omitempty"`
+	// StoredAt, in Unix seconds, and FileID, from disk.ReadFileID, describe the last write.
+	StoredAt int64  `cbor:"8,keyasint,omitempty"`
+	FileID   string `cbor:"9,keyasint,omitempty"`
+}
+
+// lease lets a server send until its count reaches Ceiling.
+type lease struct {
+	// Sequence is that of the last request that was granted.
+	Sequence uint64 `cbor:"1,keyasint,omitempty"`
+	Ceiling  int64  `cbor:"2,keyasint,omitempty"`
+	// SentBytes and Limit are the server's count and the total at that request.
+	SentBytes int64 `cbor:"3,keyasint,omitempty"`
+	Limit     int64 `cbor:"4,keyasint,omitempty"`
+}
+
+func drawID() string { return rand.Text()[:IDLength] }
+
+func newState(cause error) state { return state{ID: drawID(), ResetCause: cause.Error()} }
+
+// loadState returns the state in directory, or a new one if that is missing, damaged or a copy.
+func loadState(fileSystem disk.FS, directory string) (_ state, isNew bool, err error) {
+	path := filepath.Join(directory, fileName)
+	encoded, err := disk.ReadFile(fileSystem, path, maxFileSize)
+	if errors.Is(err, fs.ErrNotExist) {
+		return newState(errMissing), true, nil
+	}
+	if err != nil {
+		return newState(err), true, fmt.Errorf("read the egress count: %w", err)
+	}
+	stored, err := decodeState(encoded)
+	if err != nil {
+		return newState(err), true, nil
+	}
+	if stored.FileID != "" {
+		if isOriginal, err := disk.HasFileID(path, stored.FileID); !isOriginal {
+			return newState(fmt.Errorf("%w, made at %d bytes", errCopied, stored.Count)), true, err
+		}
+	}
+	return stored, false, nil
+}
+
+func decodeState(encoded []byte) (decoded state, err error) {
+	end := len(encoded) - crc32.Size
+	if end < 0 || binary.BigEndian.Uint32(encoded[end:]) != crc32.ChecksumIEEE(encoded[:end]) {
+		return state{}, errDamaged
+	}
+	if count, isLegacy := bytes.CutPrefix(encoded[:end], []byte(legacyFileMagic)); isLegacy && len(count) == 8 {
+		return state{ID: legacyID, Count: int64(binary.BigEndian.Uint64(count))}, nil
+	}
+	if payload, hasMagic := bytes.CutPrefix(encoded[:end], []byte(fileMagic)); !hasMagic || cbor.Unmarshal(payload, &decoded) != nil {
+		return state{}, errDamaged
+	}
+	return decoded, nil
+}
+
+// storeState durably replaces the file in directory. The file contains its own ID, which
+// is that of the temporary file that disk.ReplaceFile renames.
+func storeState(fileSystem disk.FS, directory string, stored state, now time.Time) (err error) {
+	path := filepath.Join(directory, fileName)
+	stored.StoredAt, stored.FileID = now.Unix(), ""
+	if _, hasFileIDs := fileSystem.(disk.OS); hasFileIDs {
+		if err = os.WriteFile(path+".tmp", nil, 0o600); err != nil {
+			return err
+		}
+		if stored.FileID, err = disk.ReadFileID(path + ".tmp"); err != nil {
+			return err
+		}
+	}
+	payload, err := cbor.Marshal(stored)
+	if err != nil {
+		return err
+	}
+	encoded := append([]byte(fileMagic), payload...)
+	return disk.ReplaceFile(fileSystem, path, binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded)), 0o600)
+}
+
+// PrepareAccount returns the ID of the account in stateDirectory, and creates one if there is none.
+func PrepareAccount(stateDirectory string) (id string, err error) {
+	stored, isNew, err := loadState(disk.OS{}, stateDirectory)
+	if err != nil || !isNew && stored.ID != legacyID {
+		return stored.ID, err
+	}
+	lock, err := disk.LockDirectory(disk.OS{}, stateDirectory)
+	if err != nil {
+		return "", err
+	}
+	stored.ID = drawID()
+	return stored.ID, errors.Join(storeState(disk.OS{}, stateDirectory, stored, time.Now()), lock.Close())
+}
+
+// takeState removes the account with id from directory, and returns it. It fails if
+// a server uses that directory.
+func takeState(directory, id string) (_ state, ok bool) {
+	if stored, _, _ := loadState(disk.OS{}, directory); stored.ID != id {
+		return state{}, false
+	}
+	lock, err := disk.LockDirectory(disk.OS{}, directory)
+	if err != nil {
+		return state{}, false
+	}
+	defer lock.Close()
+	stored, _, _ := loadState(disk.OS{}, directory) // A failure gives another ID.
+	return stored, stored.ID == id && os.Remove(filepath.Join(directory, fileName)) == nil && disk.OS{}.SyncDirectory(directory) == nil
+}

@@ -1,0 +1,73 @@
+package server
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"pollen/internal/coordinator"
+	"pollen/internal/origin"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/transport"
+)
+
+// runRoles serves until ctx is done, the account stops the process or a role fails.
+func (p *Process) runRoles(ctx context.Context, observer coordinator.Observer) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	for _, served := range p.roles {
+		if served.identity.Role() == identity.RoleOrigin {
+			running, err := p.openOrigin(served)
+			if err != nil {
+				return err
+			}
+			group.Go(func() error { return p.runOrigin(ctx, running) })
+		} else {
+			group.Go(func() error { return p.runCoordinator(ctx, served, observer) })
+		}
+	}
+	p.waitForAccount(ctx, true)
+	cancel()
+	return group.Wait()
+}
+
+func (p *Process) openOrigin(served *role) (*origin.Origin, error) {
+	running, err := origin.New(origin.Config{
+		Directory: p.config.Directory, Index: served.index, ListenAddress: served.listenAddress, StateDirectory: served.stateDirectory,
+		Budget: p.config.Origin.Budget, Limiter: p.limiter, Account: p.account, DescribeServer: p.describeServer,
+		Host: p.config.Host, Logger: p.config.Logger,
+	})
+	p.origin.Store(running)
+	return running, err
+}
+
+func (p *Process) runOrigin(ctx context.Context, running *origin.Origin) error {
+	defer p.origin.Store(nil)
+	defer p.startPolling(ctx, running.Endpoint())()
+	return running.Run(ctx)
+}
+
+func (p *Process) runCoordinator(ctx context.Context, served *role, observer coordinator.Observer) error {
+	config := p.config
+	endpoint, err := transport.Listen(transport.Config{Identity: served.identity, Host: config.Host, Address: served.listenAddress, Meter: p.limiter})
+	if err != nil {
+		return fmt.Errorf("start the coordinator: %w", err)
+	}
+	defer endpoint.Close()
+	if config.Origin == nil {
+		defer p.startPolling(ctx, endpoint)()
+	}
+	config.Logger.Info("coordinator listening", "address", endpoint.Address())
+	return coordinator.New(coordinator.Config{
+		Endpoint: endpoint, Address: served.address, OperatorKey: served.identity.OperatorKey(), Catalogs: config.Directory.Catalogs,
+		RefreshCatalog: config.Directory.RefreshCatalog, DescribeServer: p.describeServer, StateDirectory: served.stateDirectory,
+		Match: config.Coordinator.Match, Observer: observer, Host: config.Host, Logger: config.Logger,
+	}).Run(ctx)
+}
+
+func (p *Process) startPolling(ctx context.Context, endpoint *transport.Endpoint) (stop func()) {
+	return wait.StartTask(ctx, func(ctx context.Context) { p.replica.PollServers(ctx, endpoint) })
+}

@@ -1,0 +1,60 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"pollen/internal/operator/config"
+	"pollen/internal/operator/egress"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+)
+
+// StartNewTotal is Apply, and makes the first origin's account with accountID count the total.
+// The operator thereby accepts that earlier accounts' bytes no longer count.
+func (d *Directory) StartNewTotal(accountID string) error {
+	accountID = strings.ToUpper(strings.TrimSpace(accountID))
+	switch {
+	case d.Config.ComputeEgressLimit() == 0:
+		return errors.New(ConfigFileName + " has neither egress_limit nor cost_limit")
+	case !regexp.MustCompile(fmt.Sprintf("^[A-Z2-7]{%d}$", egress.IDLength)).MatchString(accountID):
+		return fmt.Errorf("account %q is not the %d letters and digits that the first origin shows in its log and on the dashboard", accountID, egress.IDLength)
+	case d.FirstOriginAccount != "" && d.FirstOriginAccount != accountID:
+		return fmt.Errorf("account %q is not that of the first origin, which is running with account %s", accountID, d.FirstOriginAccount)
+	}
+	return d.updateCatalog(func(next *catalog.Catalog) error {
+		next.EgressAccount = accountID
+		return nil
+	})
+}
+
+// assignEgressAccount names the first origin's account in next, if next introduces a total.
+func (d *Directory) assignEgressAccount(next *catalog.Catalog) (err error) {
+	switch {
+	case next.EgressLimit == 0:
+		next.EgressAccount = ""
+	case next.EgressAccount != "" || d.Catalog().EgressLimit > 0:
+	case d.FirstOriginAccount != "":
+		next.EgressAccount = d.FirstOriginAccount
+	default:
+		if next.EgressAccount, err = egress.PrepareAccount(d.IndexedStateDirectory(identity.RoleOrigin, 0)); err != nil {
+			return fmt.Errorf("prepare the count of the egress total: %w", err)
+		}
+	}
+	return nil
+}
+
+// DescribeTotal returns a sentence with the signed total in bytes and in money.
+func (d *Directory) DescribeTotal() string {
+	limit := d.Catalog().EgressLimit
+	if limit == 0 {
+		return "No egress total is signed, so the servers never stop sending."
+	}
+	text := fmt.Sprintf("The signed egress total of all servers is %v (%d bytes)", config.Size(limit), limit)
+	if d.Config.CostPerGB == 0 {
+		return text + "; set cost_per_gb to see its cost."
+	}
+	return fmt.Sprintf("%s, which costs %s at %g per GB.", text, d.Config.FormatCost(limit), d.Config.CostPerGB)
+}

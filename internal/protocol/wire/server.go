@@ -1,0 +1,71 @@
+package wire
+
+import "fmt"
+
+// The messages by which a server leases a part of the operator's egress total from the
+// first origin. They are the last of the origin's types. Package egress describes them.
+const (
+	typeLeaseRequest = firstLiveType - 2 + iota
+	typeLeaseResponse
+)
+
+func init() {
+	register[LeaseRequest](128)
+	register[LeaseResponse](64)
+}
+
+// ServerStatus is what a server process tells other servers and the operator's commands about itself.
+type ServerStatus struct {
+	// Problem is why the process is not ready.
+	Problem string `cbor:"1,keyasint,omitempty"`
+	// LiveAlert describes a fault of the live stream's broadcaster.
+	LiveAlert string `cbor:"2,keyasint,omitempty"`
+	// Account is the ID of the process's egress account, and SentBytes its count.
+	Account   string `cbor:"3,keyasint,omitempty"`
+	SentBytes int64  `cbor:"4,keyasint,omitempty"`
+	// SessionCount is the number of members that are connected to the process's origin.
+	SessionCount int `cbor:"5,keyasint,omitempty"`
+}
+
+// LeaseRequest replaces the sender's lease with Fraction of what is left of the total.
+type LeaseRequest struct {
+	// Total and Limit are the account ID and the total in the sender's catalog.
+	Total string `cbor:"1,keyasint"`
+	Limit int64  `cbor:"2,keyasint"`
+	// Account is the ID of the sender's account.
+	Account string `cbor:"3,keyasint"`
+	// Sequence increases with every request. GrantedSequence is that of the last one that was granted.
+	Sequence        uint64 `cbor:"4,keyasint"`
+	GrantedSequence uint64 `cbor:"5,keyasint,omitempty"`
+	// SentBytes is the sender's count, which stays below Ceiling unless the response raises that.
+	SentBytes int64   `cbor:"6,keyasint,omitempty"`
+	Ceiling   int64   `cbor:"7,keyasint,omitempty"`
+	Fraction  float64 `cbor:"8,keyasint,omitempty"`
+}
+
+// Type implements Message.
+func (*LeaseRequest) Type() Type { return typeLeaseRequest }
+
+// Validate returns an error that wraps ErrMalformed if a field is out of range.
+func (m *LeaseRequest) Validate() error {
+	if min(m.SentBytes, m.Ceiling, m.Limit) >= 0 && m.Fraction >= 0 && m.Fraction <= 1 {
+		return nil
+	}
+	return fmt.Errorf("%w: lease request %+v has a field out of range", ErrMalformed, *m)
+}
+
+// LeaseResponse answers LeaseRequest.
+type LeaseResponse struct {
+	// Ceiling is the count up to which the requester may send, under a total of Limit.
+	Ceiling int64 `cbor:"1,keyasint,omitempty"`
+	Limit   int64 `cbor:"2,keyasint,omitempty"`
+	// UnleasedBytes is what is left of the total.
+	UnleasedBytes int64 `cbor:"3,keyasint,omitempty"`
+	// HasOtherTotal refuses a request whose Total the sender does not keep, and IsRepeated
+	// one whose Sequence it has seen before.
+	HasOtherTotal bool `cbor:"4,keyasint,omitempty"`
+	IsRepeated    bool `cbor:"5,keyasint,omitempty"`
+}
+
+// Type implements Message.
+func (*LeaseResponse) Type() Type { return typeLeaseResponse }
