@@ -20,8 +20,9 @@ const (
 	deliveryHeaderSize = len(deliveryMagic) + 8 // the magic and the content ID
 	deliveryRecordSize = 16
 
-	assistKey       uint64 = math.MaxUint64     // the value is the bytes that deadline assist spent
+	assistKey       uint64 = math.MaxUint64     // the value is bytes that deadline assist spent on unrecorded members
 	earlierPieceKey uint64 = math.MaxUint64 - 1 // the value is the hash prefix of a piece of an earlier version
+	firstAssistKey  uint64 = 1 << 62            // plus a member; the value is bytes that deadline assist gave it
 	firstAbsenceKey uint64 = 1 << 63            // plus a member; the value is an expiry in Unix seconds, or 0 after its return
 
 	maxEarlierHashes = manifest.MaxPieceCount
@@ -33,7 +34,8 @@ type deliveries struct {
 	// earlierHashes are the delivered pieces that only earlier versions have, oldest
 	// first. Members retain them, so a version that restores them needs no first copy.
 	earlierHashes []uint64
-	assistBytes   int64
+	// assistedBytes has what each member got from deadline assist in any version, and under 0 what assistKey counts.
+	assistedBytes map[identity.MemberID]int64
 	// absenceExpiries says until when each released member counts as active. Such a
 	// member does not reconnect after a restart of the origin.
 	absenceExpiries map[identity.MemberID]time.Time
@@ -44,7 +46,7 @@ type deliveries struct {
 // the size of the change, and drops the absences, since every member reconnects.
 func decodeDeliveries(encoded []byte, source *manifest.Source) deliveries {
 	header := source.Header()
-	past := deliveries{pieces: bitmap.New(header.PieceCount()), absenceExpiries: make(map[identity.MemberID]time.Time)}
+	past := deliveries{pieces: bitmap.New(header.PieceCount()), assistedBytes: map[identity.MemberID]int64{}, absenceExpiries: map[identity.MemberID]time.Time{}}
 	if len(encoded) < deliveryHeaderSize || !bytes.HasPrefix(encoded, []byte(deliveryMagic)) {
 		return past
 	}
@@ -54,7 +56,7 @@ func decodeDeliveries(encoded []byte, source *manifest.Source) deliveries {
 		switch key, value := binary.LittleEndian.Uint64(record), binary.LittleEndian.Uint64(record[8:]); {
 		case key == earlierPieceKey, !isSameVersion && key < manifest.MaxPieceCount:
 			past.earlierHashes = append(past.earlierHashes, value)
-		case key == assistKey, isSameVersion:
+		case key == assistKey, isMemberKey(key, firstAssistKey), isSameVersion:
 			past.applyRecord(key, value, source)
 		}
 	}
@@ -62,12 +64,23 @@ func decodeDeliveries(encoded []byte, source *manifest.Source) deliveries {
 	return past
 }
 
+func isMemberKey(key, firstKey uint64) bool { return key == firstKey+uint64(identity.MemberID(key)) }
+
+func (d *deliveries) sumAssistedBytes() (byteCount int64) {
+	for _, memberBytes := range d.assistedBytes {
+		byteCount = max(byteCount, byteCount+memberBytes)
+	}
+	return byteCount
+}
+
 // applyRecord reports whether a record of the version of source changed d.
 func (d *deliveries) applyRecord(key, value uint64, source *manifest.Source) bool {
 	switch member := identity.MemberID(key); {
 	case key == assistKey:
-		d.assistBytes = max(d.assistBytes, d.assistBytes+int64(value))
-	case key != firstAbsenceKey+uint64(member):
+		return d.applyRecord(firstAssistKey, value, source)
+	case isMemberKey(key, firstAssistKey):
+		d.assistedBytes[member] = max(d.assistedBytes[member], d.assistedBytes[member]+int64(value))
+	case !isMemberKey(key, firstAbsenceKey):
 		return key < uint64(d.pieces.Len()) && value == getHashPrefix(source, int(key)) && d.pieces.Set(int(key))
 	case value == 0:
 		_, wasAbsent := d.absenceExpiries[member]
@@ -98,7 +111,9 @@ func (d *deliveries) restoreEarlierPieces(source *manifest.Source) {
 
 func encodeDeliveries(past deliveries, source *manifest.Source) []byte {
 	encoded := binary.LittleEndian.AppendUint64([]byte(deliveryMagic), source.Header().ContentID())
-	encoded = appendDeliveryRecord(encoded, assistKey, uint64(past.assistBytes))
+	for member, byteCount := range past.assistedBytes {
+		encoded = appendDeliveryRecord(encoded, firstAssistKey+uint64(member), uint64(byteCount))
+	}
 	for _, hash := range past.earlierHashes {
 		encoded = appendDeliveryRecord(encoded, earlierPieceKey, hash)
 	}

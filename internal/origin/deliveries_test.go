@@ -18,12 +18,13 @@ func TestDeliveryLogSurvivesATornTail(t *testing.T) {
 	for restartCount := range 3 {
 		log := newDeliveryLog(disk.OS{}, directory, slog.New(slog.DiscardHandler))
 		past := log.startVersion(f.source)
-		if past.pieces.Count() != restartCount || past.assistBytes != int64(100*restartCount) {
+		if past.pieces.Count() != restartCount || past.sumAssistedBytes() != int64(100*restartCount) {
 			t.Errorf("after %d restarts: actual pieces %v and %d assist bytes, expected one piece and 100 bytes for each",
-				restartCount, slices.Collect(past.pieces.All()), past.assistBytes)
+				restartCount, slices.Collect(past.pieces.All()), past.sumAssistedBytes())
 		}
 		log.recordPiece(f.source, restartCount)
-		log.recordAssist(100)
+		log.recordAssist(7, 60)
+		log.addRecord(assistKey, 40)
 		_, err := io.WriteString(log.fileEnd, "torn")
 		f.checkError(err)
 		f.checkError(log.file.Close())
@@ -32,11 +33,11 @@ func TestDeliveryLogSurvivesATornTail(t *testing.T) {
 
 func FuzzDecodeDeliveries(f *testing.F) {
 	source := newFixture(f, 1<<18, "1MB/s", 1).source
-	f.Add(encodeDeliveries(deliveries{bitmap.NewFull(source.Header().PieceCount()), []uint64{7}, 5, map[identity.MemberID]time.Time{3: time.Unix(9, 0)}}, source))
+	f.Add(encodeDeliveries(deliveries{bitmap.NewFull(source.Header().PieceCount()), []uint64{7}, map[identity.MemberID]int64{2: 5}, map[identity.MemberID]time.Time{3: time.Unix(9, 0)}}, source))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		expected := decodeDeliveries(encoded, source)
 		actual := decodeDeliveries(encodeDeliveries(expected, source), source)
-		if expected.assistBytes < 0 || actual.assistBytes != expected.assistBytes || !actual.pieces.Equal(expected.pieces) ||
+		if expected.sumAssistedBytes() < 0 || actual.sumAssistedBytes() != expected.sumAssistedBytes() || !actual.pieces.Equal(expected.pieces) ||
 			!slices.Equal(actual.earlierHashes, expected.earlierHashes) || !maps.Equal(actual.absenceExpiries, expected.absenceExpiries) {
 			t.Errorf("after a round trip: actual %+v, expected %+v", actual, expected)
 		}

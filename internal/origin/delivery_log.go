@@ -56,7 +56,7 @@ func (l *deliveryLog) startVersion(source *manifest.Source) deliveries {
 	l.content = decodeDeliveries(l.readContentLocked(), source)
 	l.source = source
 	l.reportError(l.rewriteFileLocked())
-	return deliveries{pieces: l.content.pieces.Clone(), assistBytes: l.content.assistBytes, absenceExpiries: maps.Clone(l.content.absenceExpiries)}
+	return deliveries{pieces: l.content.pieces.Clone(), assistedBytes: maps.Clone(l.content.assistedBytes), absenceExpiries: maps.Clone(l.content.absenceExpiries)}
 }
 
 func (l *deliveryLog) readContentLocked() []byte {
@@ -74,7 +74,9 @@ func (l *deliveryLog) recordPiece(source *manifest.Source, piece int) {
 	l.addRecord(uint64(piece), getHashPrefix(source, piece))
 }
 
-func (l *deliveryLog) recordAssist(byteCount int) { l.addRecord(assistKey, uint64(byteCount)) }
+func (l *deliveryLog) recordAssist(member identity.MemberID, byteCount int) {
+	l.addRecord(firstAssistKey+uint64(member), uint64(byteCount))
+}
 
 func (l *deliveryLog) recordAbsence(member identity.MemberID, expiry time.Time) {
 	l.addRecord(firstAbsenceKey+uint64(member), uint64(expiry.Unix()))

@@ -66,12 +66,12 @@ type distribution struct {
 // startDistribution starts goroutines that run until close.
 func startDistribution(o *Origin, source *manifest.Source, policy superseed.Config) *distribution {
 	past := o.log.startVersion(source)
-	policy.Delivered, policy.StartTime = past.pieces, time.Now()
+	policy.Delivered, policy.AssistedBytes, policy.StartTime = past.pieces, past.assistedBytes, time.Now()
 	ctx, cancel := context.WithCancel(context.Background())
 	d := &distribution{
 		source: source, header: source.Header(), content: wire.ContentID(source.Header().ContentID()),
 		limiter: o.limiter, computeRemainingEgress: o.computeRemainingEgress, counters: &o.counters, logger: o.config.Logger,
-		log: o.log, pastAssistBytes: past.assistBytes, pacer: rate.NewLimiter(1, 1),
+		log: o.log, pastAssistBytes: past.sumAssistedBytes(), pacer: rate.NewLimiter(1, 1),
 		buffers:  sync.Pool{New: func() any { return new(make([]byte, policy.PieceSize)) }},
 		errorLog: rate.Sometimes{Interval: errorLogInterval}, wake: wait.NewSignal(), cancel: cancel,
 		superSeeder: superseed.NewSeeder(policy, o.config.Host.NewRandom()),

@@ -58,3 +58,32 @@ func TestAssistGivesANamedMemberItsWholeShortfall(t *testing.T) {
 		t.Errorf("assist bytes: actual %d, expected %d", actual, smallPackSize)
 	}
 }
+
+func TestAssistCapOfAMemberSurvivesARestartAndACorrection(t *testing.T) {
+	f := newFixture(t, smallPackSize, "100MB/s", 1)
+	pieceCount := f.source.Header().PieceCount()
+	// claimAssist reports whether an origin without sessions assists member with a tenth of the pack.
+	claimAssist := func(server *Origin, member identity.MemberID) bool {
+		d := server.distribution.Load()
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		defer d.superSeeder.Remove(member)
+		d.superSeeder.Update(time.Now(), member, superseed.Demand{MissingCount: 1, Shortfall: pieceCount / 10, Candidates: []int{1}})
+		grant, isGranted := d.superSeeder.Next(time.Now().Add(time.Hour - time.Minute))
+		return isGranted && grant.Reason == superseed.GrantAssist
+	}
+	for step, name := range []string{"first process", "restart", "correction"} {
+		if name == "correction" {
+			f.writeFile("subtitles", 100)
+			f.publishPack()
+		}
+		server, stop := f.startOrigin(Config{})
+		f.waitUntil("the first copy is out", f.startMember(identity.MemberID(10+step), nil, originclient.Demand{IsStarved: true}).isComplete)
+		if step == 0 {
+			server.log.recordAssist(1, f.source.Header().PieceSize)
+		} else if claimAssist(server, 1) || !claimAssist(server, 2) {
+			t.Errorf("after a %s: expected a tenth of the pack only for the member that has had no assist", name)
+		}
+		stop()
+	}
+}

@@ -32,13 +32,26 @@ func TestFirstCopyOmitsOnlyWhatEveryMemberSkips(t *testing.T) {
 	if actual := len(f.deliverAll()); actual != fixturePieceCount-200 {
 		t.Errorf("granted %d pieces, expected all but the 200 that both skip", actual)
 	}
+	f.Remove(1)
+	f.Update(f.now, 1, Demand{})
+	if actual := f.UnassignedCount(); actual != 0 {
+		t.Errorf("%d pieces are unassigned after a member that skips them reconnected, expected 0", actual)
+	}
 	f.addMembers(1, Demand{})
 	f.now = f.now.Add(time.Minute)
-	for _, member := range f.StartSample(f.now) {
-		f.AddSampleReply(member, f.held[member].Clone())
+	if actual := len(f.deliverAll()); actual != 200 {
+		t.Errorf("granted %d pieces after a new member arrived, expected 200", actual)
 	}
-	if actual := f.FinishSample(f.now); actual != 200 {
-		t.Errorf("a sample with a new member returned %d pieces, expected 200", actual)
+}
+
+func TestOneEarlyMemberCannotCancelTheFirstCopyOfALargeSwarm(t *testing.T) {
+	for _, skippedCount := range []int{400, 600, 999} {
+		f := newSeederFixture(func(config *Config) { config.MemberCount = 120_000 })
+		f.addMembers(1, Demand{})
+		f.RecordSkip(1, fixturePieceCount-skippedCount, skippedCount)
+		f.addMembers(200, Demand{IsEmpty: true, MissingCount: fixturePieceCount})
+		f.now = f.now.Add(time.Minute)
+		checkOneCopy(t, f.deliverAll())
 	}
 }
 

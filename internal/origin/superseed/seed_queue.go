@@ -25,6 +25,7 @@ type seedQueue struct {
 
 	unassigned *bitmap.Bitmap // of this origin's share
 	lost       *bitmap.Bitmap // assigned, and to be assigned again
+	omitted    *bitmap.Bitmap // taken from unassigned, because every active member skips them
 	delivered  *bitmap.Bitmap
 	suspended  *bitmap.Bitmap // the pieces of unreadable
 
@@ -49,7 +50,7 @@ func newSeedQueue(config Config) *seedQueue {
 	pieceCount := config.PieceCount
 	q := &seedQueue{
 		permutation: buildPermutation(config),
-		unassigned:  bitmap.New(pieceCount), suspended: bitmap.New(pieceCount),
+		unassigned:  bitmap.New(pieceCount), omitted: bitmap.New(pieceCount), suspended: bitmap.New(pieceCount),
 		lastAssignments: make([]pieceAssignment, pieceCount),
 	}
 	start, end := 0, pieceCount
@@ -84,6 +85,28 @@ func (q *seedQueue) restartSeeding() {
 func (q *seedQueue) skipPiece(piece int) {
 	q.unassigned.Clear(piece)
 	q.delivered.Set(piece)
+}
+
+func (q *seedQueue) omitPiece(piece int) {
+	if q.unassigned.Has(piece) {
+		q.omitted.Set(piece)
+	}
+	q.unassigned.Clear(piece)
+	q.lost.Clear(piece)
+}
+
+// restoreOmitted returns the omitted pieces outside skipped to initial seeding.
+func (q *seedQueue) restoreOmitted(skipped pieceRange) {
+	if q.omitted.Count() == 0 {
+		return
+	}
+	for piece := range q.omitted.Clone().All() {
+		if piece < skipped.first || piece >= skipped.end {
+			q.omitted.Clear(piece)
+			q.unassigned.Set(piece)
+			q.seedingIndex = 0
+		}
+	}
 }
 
 func buildPermutation(config Config) []int32 {
@@ -135,6 +158,7 @@ func (q *seedQueue) isAssignable(piece int) bool {
 
 func (q *seedQueue) markAssigned(now time.Time, piece int, member identity.MemberID) {
 	q.assignmentCount++
+	q.omitted.Clear(piece)
 	q.lastAssignments[piece] = pieceAssignment{q.assignmentCount, now, member}
 	if q.isPending(piece) {
 		q.unassigned.Clear(piece)

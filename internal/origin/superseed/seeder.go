@@ -38,6 +38,8 @@ type Config struct {
 	ShareStart, ShareEnd float64
 	// Delivered holds the pieces that the swarm already has. It may be nil.
 	Delivered *bitmap.Bitmap
+	// AssistedBytes has what each member has received from assist before. It may be nil.
+	AssistedBytes map[identity.MemberID]int64
 	// StartTime is when the origin started.
 	StartTime time.Time
 	// Deadline and AssistLimit, in bytes, bound deadline assist. A zero value
@@ -156,6 +158,7 @@ func (s *Seeder) Update(now time.Time, member identity.MemberID, demand Demand) 
 			s.sample = availabilitySample{}
 		}
 		r = &recipient{member: member, arrivalOrder: len(s.recipients), presentIndex: -1}
+		r.assistedCount = int(math.Ceil(float64(s.config.AssistedBytes[member]) / float64(s.config.PieceSize)))
 		s.recipients[member] = r
 		s.fairQueue.recordArrival(now, len(s.recipients) < s.config.MemberCount)
 	}
@@ -163,6 +166,7 @@ func (s *Seeder) Update(now time.Time, member identity.MemberID, demand Demand) 
 		r.presentIndex, r.window = len(s.present), initialGrantWindow
 		r.virtualStart = max(r.virtualStart, s.fairQueue.virtualTime)
 		s.present = append(s.present, r)
+		s.seedQueue.restoreOmitted(r.skipped)
 	}
 	if demand.UploadRate <= 0 {
 		demand.UploadRate = r.lastUploadRate // A restarted member has not measured it yet.
