@@ -30,7 +30,9 @@ const (
 	leavesPerSwarm = 6
 	// crossGroupShare of the candidates come from the groups that enclose the leaf.
 	crossGroupShare = 0.5
-	// groupScanLimit bounds the members examined in one group for one candidate.
+	// A candidate is drawn from a group up to drawLimit times. Only then are up to groupScanLimit
+	// members scanned, which favors one that follows many ineligible ones.
+	drawLimit      = 16
 	groupScanLimit = 256
 	// routerGroupLimit bounds the members indexed behind one public address.
 	routerGroupLimit = 16
@@ -129,6 +131,11 @@ func (m *Matcher) pickFromPool(pool *ratePool, uploadRate int64, isEligible func
 	bucket := computeRateBucket(uploadRate)
 	for minimumSize := m.chooseGroupSize(pool.size(), uploadRate); ; {
 		first, size := pool.findGroup(bucket, minimumSize)
+		for range drawLimit {
+			if entry := pool.getEntry(first + m.random.IntN(size)); isEligible(entry) {
+				return entry
+			}
+		}
 		start := m.random.IntN(size)
 		for offset := range min(size, groupScanLimit) {
 			if entry := pool.getEntry(first + (start+offset)%size); isEligible(entry) {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 
@@ -54,6 +55,12 @@ func TestMatcherPrefersOwnRateAndStillCrossesGroups(t *testing.T) {
 }
 
 func TestMatcherMixesTheClassesThatTheRequesterCanReach(t *testing.T) {
+	order := rand.New(rand.NewPCG(3, 4)).Perm(600)
+	t.Run("permuted", func(t *testing.T) { checkClassShares(t, order) })
+	t.Run("periodic", func(t *testing.T) { checkClassShares(t, slices.Sorted(slices.Values(order))) })
+}
+
+func checkClassShares(t *testing.T, insertionOrder []int) {
 	ipv6 := netip.MustParseAddrPort("[2001:db8::1]:1")
 	routes := []wire.Route{
 		{Reachability: wire.Public},
@@ -64,8 +71,7 @@ func TestMatcherMixesTheClassesThatTheRequesterCanReach(t *testing.T) {
 		{Reachability: wire.Restricted, IPv6: ipv6},
 	}
 	matcher := NewMatcher(Config{}, rand.New(rand.NewPCG(1, 2)))
-	// The matcher scans on from an ineligible member, so a periodic order would favor one class.
-	for _, index := range rand.New(rand.NewPCG(3, 4)).Perm(100 * len(routes)) {
+	for _, index := range insertionOrder {
 		matcher.Put(wire.Contact{Member: identity.MemberID(index + 1), Route: routes[index%len(routes)]})
 	}
 	for requester, expected := range []string{"111111", "111110", "111000", "111000", "111010", "100000"} {
