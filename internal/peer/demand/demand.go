@@ -1,4 +1,4 @@
-// Package demand decides what a member requests from an origin, and when.
+// Package demand decides what a member requests from an origin or from donors, and when.
 //
 // It performs no I/O and reads no clock, so the product and the simulator run the
 // same code. No type is safe for concurrent use, and none has durable state.
@@ -34,6 +34,8 @@ type Progress struct {
 	SwapRate        SwapRate
 	// Schedule holds the absences that the member has stated.
 	Schedule completion.Schedule
+	// HasStatedHours tells a member that is always on from one that has stated nothing.
+	HasStatedHours bool
 	// HasPriority reports that the catalog names the member for assist.
 	HasPriority bool
 	// IsPaused reports that the member cannot store pieces at present.
