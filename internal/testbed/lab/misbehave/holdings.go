@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"pollen/internal/origin/superseed"
 	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/grants"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
 )
@@ -93,7 +93,7 @@ func (l *starvationLiar) intercept(conn *transport.Conn, message wire.Message) w
 		}
 		return editCopy(message, func(demand *wire.PackDemand) {
 			missing := slices.Collect(l.claimed.Missing())
-			demand.IsStarved, demand.Candidates = true, missing[:min(len(missing), superseed.MaxCandidateCount)]
+			demand.IsStarved, demand.Candidates = true, missing[:min(len(missing), grants.MaxCandidateCount)]
 		})
 	}
 	return message
