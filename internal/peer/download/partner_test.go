@@ -43,6 +43,8 @@ func TestSlowMemberKeepsBacklogRoomForAnswers(t *testing.T) {
 			if ok {
 				download.partners[len(download.partners)-1].stats.UnsentCount++
 				pickedCount++
+			} else {
+				p.Remove()
 			}
 		}
 		return pickedCount
