@@ -89,6 +89,7 @@ func Open(config Config) (*Download, error) {
 		HashedFiles:     config.HashedFiles,
 		OnSelection:     s.applySelection,
 		OnHeld:          s.markHeld,
+		OnRestored:      s.markRestored,
 		OnWithdrawn:     s.withdrawPieces,
 		OnStateChange:   func(status store.Status) { d.applyEvent(func() { s.setStoreStatus(status) }) },
 	})
