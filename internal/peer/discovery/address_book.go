@@ -4,9 +4,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"pollen/internal/coordinator/match"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/match"
 	"pollen/internal/protocol/wire"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"pollen/internal/coordinator/match"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/match"
 	"pollen/internal/protocol/wire"
 )
 
