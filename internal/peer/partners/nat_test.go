@@ -17,8 +17,8 @@ func TestCostlyPartnersAreAdmittedAndKept(t *testing.T) {
 		partner.SetCostly(true)
 		costlyPartners = append(costlyPartners, partner)
 	}
-	if len(costlyPartners) != 4 {
-		t.Errorf("actual extra slots %d, expected 4", len(costlyPartners))
+	if expected := set.parameters.PartnerTarget() / 2; len(costlyPartners) != expected {
+		t.Errorf("actual extra slots %d, expected %d", len(costlyPartners), expected)
 	}
 	set.Rotate(now.Add(time.Hour), 0.1)
 	for _, partner := range costlyPartners {
