@@ -88,6 +88,7 @@ func TestRestartCountsASegmentThatThePlayerNeverSawAsMissed(t *testing.T) {
 func TestClosedPlayerMissesNothing(t *testing.T) {
 	v := playFirstSegment(t)
 	for isWatching := true; isWatching && v.now < 2*playerTimeout; v.now += maintenanceInterval {
+		v.deliverPieces(v.signSegment(101+uint64(v.now/maintenanceInterval), v.now), 0, 1)
 		_, isWatching = v.checkSession()
 	}
 	v.losePower()

@@ -77,3 +77,13 @@ func TestEverySegmentOfALongSuspendIsCounted(t *testing.T) {
 		v.checkCounts(1, publishedCount-1)
 	}
 }
+
+func TestSessionOutlastsAStandbyWithoutNetwork(t *testing.T) {
+	v := playFirstSegment(t)
+	for isWatching := true; isWatching && v.now < 2*maxDowntime; v.now += maintenanceInterval {
+		_, isWatching = v.checkSession()
+	}
+	if v.now < maxDowntime || v.now >= 2*maxDowntime {
+		t.Errorf("the session ended at %v, expected soon after %v", v.now, maxDowntime)
+	}
+}
