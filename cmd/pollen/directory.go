@@ -18,7 +18,9 @@ func openForSigning(command *cobra.Command, path string) (*operator.Directory, e
 	}
 	directory.MinSequence = uint64(time.Now().UnixMilli())
 	replica := &catalogsync.Replica{Catalogs: directory.Catalogs, Logger: newLogger(command)}
-	return directory, replica.CatchUp(command.Context(), directory.ServerKey(), directory.ListStateDirectories())
+	err = replica.CatchUp(command.Context(), directory.ServerKey(), directory.ListStateDirectories())
+	directory.FirstOriginAccount = replica.FindFirstOriginAccount()
+	return directory, err
 }
 
 // openForServing opens the operator directory at path, whose settings must be signed.

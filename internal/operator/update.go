@@ -81,6 +81,9 @@ func (d *Directory) updateCatalog(change func(next *catalog.Catalog) error) erro
 // each new catalog is sent to every member.
 func (d *Directory) writeCatalog(authority *identity.Authority, next catalog.Catalog) error {
 	next = d.applyConfig(next)
+	if err := d.assignEgressAccount(&next); err != nil {
+		return err
+	}
 	if reflect.DeepEqual(&next, d.Catalog()) {
 		return d.storeCatalog(&next) // An interrupted command may have written only the checkpoint.
 	}
