@@ -122,6 +122,7 @@ type operatorStatus struct {
 	MemberCount  int       `json:"members"`
 	RevokedCount int       `json:"revoked_members"`
 	BudgetRate   int64     `json:"budget_rate"`
+	EgressLimit  int64     `json:"egress_limit,omitempty"`
 }
 
 func readOperatorStatus(path string) (value any, text string, err error) {
@@ -130,7 +131,7 @@ func readOperatorStatus(path string) (value any, text string, err error) {
 		return nil, "", err
 	}
 	current := directory.Catalog()
-	status := operatorStatus{MemberCount: current.MemberCount, RevokedCount: len(current.Revoked), BudgetRate: current.Budget}
+	status := operatorStatus{MemberCount: current.MemberCount, RevokedCount: len(current.Revoked), BudgetRate: current.Budget, EgressLimit: current.EgressLimit}
 	text = "no pack is published"
 	if header := current.Manifest; header != nil {
 		status.Version, status.Deadline = header.Version, header.Deadline
@@ -138,5 +139,5 @@ func readOperatorStatus(path string) (value any, text string, err error) {
 		text = fmt.Sprintf("version %d: %d files, %s, budget %s/s, deadline %s", header.Version, header.FileCount,
 			config.Size(header.TotalSize), config.Size(current.Budget), header.Deadline.Local().Format(deadlineLayout))
 	}
-	return status, fmt.Sprintf("%s\n%d members invited, %d revoked", text, status.MemberCount, status.RevokedCount), nil
+	return status, fmt.Sprintf("%s\n%d members invited, %d revoked\n%s", text, status.MemberCount, status.RevokedCount, directory.DescribeTotal()), nil
 }
