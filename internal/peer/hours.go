@@ -33,6 +33,7 @@ type plannedDownload struct {
 func (d plannedDownload) Demand() originclient.Demand {
 	demand := d.Download.Demand()
 	demand.Schedule = d.peer.onlineHours.Load().BuildSchedule(time.Now())
+	demand.HasStatedHours = d.peer.onlineHours.Load().String() != ""
 	demand.HasPriority = d.peer.getCatalog().HasPriority(d.peer.identity.Member())
 	return demand
 }

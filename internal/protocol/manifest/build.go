@@ -25,11 +25,12 @@ type BuildOptions struct {
 	// Version defaults to one more than the previous.
 	Version uint64
 	// PieceSize defaults to that of the version that this one corrects or
-	// restores, or else to ChoosePieceSize.
-	PieceSize   int
-	MemberCount int
-	Published   time.Time
-	Deadline    time.Time
+	// restores, or else to ChooseDefaultPieceSize.
+	PieceSize      int
+	MemberCount    int
+	HasUnevenSwaps bool
+	Published      time.Time
+	Deadline       time.Time
 	// Exclude lists patterns of the entries to leave out. It must pass CheckExclusions.
 	Exclude []string
 	// SettleTime is how long every file must have been unmodified. Build waits for the rest of it.
@@ -89,7 +90,7 @@ func Build(ctx context.Context, directory string, options BuildOptions) (*Source
 func hashFiles(ctx context.Context, directory string, table *Table, options BuildOptions) (*Source, error) {
 	previous, history := options.getPreviousHeader(), rankVersions(table, options.Previous, options.Earlier)
 	pieceSize := cmp.Or(options.PieceSize, history.choosePieceSize(options.Previous), previous.PieceSize,
-		ChoosePieceSize(table.sumSizes(), options.MemberCount))
+		ChooseDefaultPieceSize(table.sumSizes(), options.MemberCount, options.HasUnevenSwaps))
 	if err := validateSizes(table.sumSizes(), pieceSize); err != nil {
 		return nil, err
 	}
