@@ -19,13 +19,13 @@ type receiver struct {
 
 	// The piece being received.
 	source   *swarmState
-	buffer   *[]byte
+	blocks   blockList
 	proof    []byte
 	verifier BlockVerifier
 }
 
 func (r *receiver) run() error {
-	defer r.releaseBuffer()
+	defer r.blocks.releaseAll()
 	for {
 		message, err := r.conn.Receive()
 		if err != nil {
@@ -109,11 +109,8 @@ func (r *receiver) handleBlock(block *wire.Block) error {
 	if err := r.verifyBlock(position.DownloadPiece, block); err != nil {
 		return fmt.Errorf("%w: block %d of piece %d: %w", errInvalidData, block.Index, position.DownloadPiece, err)
 	}
-	if r.buffer == nil {
-		r.buffer = r.source.getBuffer()
-	}
-	data := append((*r.buffer)[:position.Offset], block.Data...)
-	whole := len(data) == r.verifier.Length()
+	r.blocks.appendCopy(block.Data)
+	whole := position.Offset+len(block.Data) == r.verifier.Length()
 
 	var reserved bool
 	err = r.updateState(func() error {
@@ -122,7 +119,7 @@ func (r *receiver) handleBlock(block *wire.Block) error {
 		return nil
 	})
 	if err == nil && whole {
-		r.storePiece(position.DownloadPiece, data, reserved)
+		r.storePiece(position.DownloadPiece, reserved)
 	}
 	return err
 }
@@ -155,9 +152,10 @@ func (r *receiver) creditBlockLocked(position swap.Position, length int, whole b
 
 // storePiece hands a whole piece to its swarm. The received counter has advanced even
 // if WritePiece fails, so this side still uploads its piece of the swap.
-func (r *receiver) storePiece(piece wire.PieceID, data []byte, reserved bool) {
-	defer r.releaseBuffer()
-	err := r.source.WritePiece(piece, r.proof, data)
+func (r *receiver) storePiece(piece wire.PieceID, reserved bool) {
+	buffer := r.source.getBuffer()
+	defer r.source.buffers.Put(buffer)
+	err := r.source.WritePiece(piece, r.proof, r.blocks.moveTo(*buffer))
 	if err == nil {
 		return
 	}
@@ -166,12 +164,5 @@ func (r *receiver) storePiece(piece wire.PieceID, data []byte, reserved bool) {
 		r.engine.mutex.Lock()
 		defer r.engine.mutex.Unlock()
 		r.source.Release(piece)
-	}
-}
-
-func (r *receiver) releaseBuffer() {
-	if r.buffer != nil {
-		r.source.buffers.Put(r.buffer)
-		r.buffer = nil
 	}
 }
