@@ -44,7 +44,7 @@ func (h *history) applyPieceEvent(event trace.Event) {
 		h.pieces[key] |= pieceHeld | pieceEverHeld
 		h.recordHeldTime(key)
 	case trace.PieceWithdrawn, trace.PieceRemoved:
-		h.pieces[key] &^= pieceHeld
+		h.pieces[key] &^= pieceHeld | pieceExpected
 		if isPack {
 			h.lastComplete = time.Time{}
 		}
