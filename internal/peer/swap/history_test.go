@@ -29,3 +29,15 @@ func TestRecordStaysStaleUntilASwapIsAgreed(t *testing.T) {
 		}
 	}
 }
+
+func TestWipedMemberMaySendFirstAfterOneOpenSwap(t *testing.T) {
+	first, second := openTrustedPair(t)
+	agreeSwaps(t, first, second, 1)
+	wiped, err := Open(Statement{History: wire.LedgerHistory{LossCount: 1}}, Statement{Account: second.Account})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if wiped.lostPieces != 1 || wiped.availableCredit() != wire.BlockSize {
+		t.Errorf("actual lostPieces %d and credit %d, expected 1 and one block", wiped.lostPieces, wiped.availableCredit())
+	}
+}

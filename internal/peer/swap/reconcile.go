@@ -135,10 +135,12 @@ func (a *Account) computeLoss(other *Account) (pieceCount uint64, byteCount int6
 		largestSize = max(largestSize, int64(entry.PieceSize))
 	}
 	byteCount = min(a.lostBytes+int64(pieceCount-a.lostPieces)*largestSize, a.creditWindow())
-	if a.stale || a.lacksSwapsOf(other) || other.acknowledged > a.received {
-		if statedCount := min(other.partnerLostPieces+other.agreed-other.acknowledged, MaxBalance); statedCount > pieceCount {
-			return statedCount, a.creditWindow()
-		}
+	statedCount := min(other.partnerLostPieces+other.agreed-other.acknowledged, MaxBalance)
+	switch {
+	case a.stale: // Unlike the pair balance, the credit window covers one ledger only.
+		return max(pieceCount, statedCount), byteCount
+	case statedCount > pieceCount && (a.lacksSwapsOf(other) || other.acknowledged > a.received):
+		return statedCount, a.creditWindow()
 	}
 	return pieceCount, byteCount
 }

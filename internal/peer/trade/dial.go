@@ -24,6 +24,8 @@ const (
 // backoff keeps the engine from reconnecting to a member too soon.
 type backoff struct {
 	until time.Time
+	// isUrgent is that of the session's swarm. A pair that is exhausted for a pack may still trade a stream's smaller pieces.
+	isUrgent bool
 	// refuseInbound is set for a member that stalled without delivering a piece.
 	refuseInbound bool
 }
@@ -76,7 +78,9 @@ func (e *Engine) shouldSkip(member identity.MemberID, swarm *swarmState) bool {
 	if existing := e.sessions[member]; existing != nil {
 		return !swarm.hasPriorityOver(existing.swarm)
 	}
-	return member == e.config.Self || e.isRevoked(member) || time.Now().Before(e.backoffs[member].until)
+	entry := e.backoffs[member]
+	isBackingOff := time.Now().Before(entry.until) && (entry.isUrgent || entry.refuseInbound || !swarm.info.IsUrgent)
+	return member == e.config.Self || e.isRevoked(member) || isBackingOff
 }
 
 // recordBackoffLocked delays the next session with s.member, unless cause is a change of
@@ -89,7 +93,7 @@ func (e *Engine) recordBackoffLocked(now time.Time, s *session, cause error) {
 	deliveredNothing := errors.Is(cause, errStalled) && s.stats.ReceivedBytes < int64(s.swarm.info.PieceSize)
 	isUnproductive := deliveredNothing || errors.Is(cause, errInvalidData) || isPairUnusable(cause)
 	interval := partners.ComputeRedialDelay(s.swarm.config.RedialInterval, s.swarm.config.StallTimeout, isUnproductive)
-	e.backoffs[s.member] = backoff{until: now.Add(interval), refuseInbound: deliveredNothing}
+	e.backoffs[s.member] = backoff{until: now.Add(interval), isUrgent: s.swarm.info.IsUrgent, refuseInbound: deliveredNothing}
 }
 
 func (s *swarmState) stopDialingLocked() {

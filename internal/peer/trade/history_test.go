@@ -70,6 +70,18 @@ func TestInitiatorBacksOffFromAPairWithoutHistory(t *testing.T) {
 	})
 }
 
+func TestBackoffOfAPackSessionDoesNotDelayAStream(t *testing.T) {
+	runPair(t, 100, func(t *testing.T, first, second *testNode) {
+		first.connectTo(second, packInfo.Content)
+		time.Sleep(20 * testSendDelay)
+		second.crash()
+		time.Sleep(20 * testSendDelay)
+		first.AddSwarm(newMemorySwarm(liveInfo, 0, 1))
+		expectEqual(t, "skipped for the pack", first.shouldSkip(second.member, first.swarms[packInfo.Content]), true)
+		expectEqual(t, "skipped for the stream", first.shouldSkip(second.member, first.swarms[liveInfo.Content]), false)
+	})
+}
+
 func TestSessionAfterALossKeepsThePairThroughThePartnersLoss(t *testing.T) {
 	runPair(t, 100, func(t *testing.T, first, second *testNode) {
 		first.ledger.CheckExistence()
