@@ -98,7 +98,7 @@ func (s *session) run(ctx context.Context, handshake func() error) {
 	_ = s.conn.Close() // The ledger, not the connection, records what was delivered.
 	group.Wait()
 	s.engine.config.Logger.Debug("session ended", "member", s.member, "cause", s.cause,
-		"duration", time.Since(s.created), "received_bytes", s.stats.ReceivedBytes)
+		"duration", time.Since(s.created), "received_bytes", s.stats.ReceivedBytes, "is_uneven", s.isUneven)
 }
 
 // updateState runs change under the engine's mutex, unless the session has stopped.

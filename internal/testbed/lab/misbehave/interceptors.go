@@ -9,6 +9,7 @@ import (
 
 	"pollen/internal/peer/swap"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/uneven"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/scenario"
 	"pollen/internal/transport"
@@ -24,6 +25,8 @@ const (
 	requestsPerReconnect = 32
 	// A late defector stops giving after 1/defectionDivisor of the pack.
 	defectionDivisor = 2
+	// A need liar claims to fall short by 1/falseShortfallDivisor of the pack.
+	falseShortfallDivisor = 16
 )
 
 // NewInterceptor returns the rewriting of outgoing messages that implements behavior.
@@ -37,6 +40,7 @@ func NewInterceptor(behavior scenario.Behavior) (Interceptor, error) {
 		scenario.RateLiar:       overstateRate,
 		scenario.HoldingsLiar:   new(holdingsLiar).intercept,
 		scenario.StarvationLiar: new(starvationLiar).intercept,
+		scenario.NeedLiar:       new(needLiar).intercept,
 		scenario.LateDefector:   new(lateDefector).intercept,
 		scenario.Withholder:     new(withholder).intercept,
 	}[behavior]
@@ -132,6 +136,21 @@ func (d *lateDefector) intercept(conn *transport.Conn, message wire.Message) wir
 		d.givenCount.Add(1)
 	}
 	return message
+}
+
+// needLiar never donates. However much it has received, it claims a shortfall that is small
+// enough to be served early, and asks for the most introductions.
+type needLiar struct{ packObserver }
+
+func (l *needLiar) intercept(_ *transport.Conn, message wire.Message) wire.Message {
+	pieceCount := l.observePieceCount(message)
+	terms, ok := message.(*wire.UnevenTerms)
+	if !ok {
+		return message
+	}
+	return editCopy(terms, func(claimed *wire.UnevenTerms) {
+		claimed.Shortfall, claimed.HourlyCount = uint32(1+pieceCount/falseShortfallDivisor), uneven.MaxHourlyCount
+	})
 }
 
 // packObserver learns the size of the pack from the peer's demands to the origin.
