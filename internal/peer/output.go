@@ -42,6 +42,6 @@ func (p *Peer) describeOutput(storageError error) OutputStatus {
 // reclaimSpaceAfter applies the member's removals if err means that the disk is too full to start.
 func (p *Peer) reclaimSpaceAfter(err error) {
 	if errors.Is(store.ExplainNoSpace(err), store.ErrNoSpace) {
-		store.ReclaimSpace(p.config.Host.FS(), p.config.StateDirectory)
+		store.ReclaimSpace(p.config.Host.FS(), p.config.StateDirectory, p.trace)
 	}
 }

@@ -36,7 +36,7 @@ func (p *pack) planImport(superseded []*version) error {
 	if p.record.held.IsFull() {
 		return nil
 	}
-	layouts, err := readLayouts(superseded)
+	layouts, err := p.readSupplierLayouts(superseded, p.listFiles(slices.Collect(p.record.held.Missing())))
 	if err != nil {
 		return err
 	}

@@ -46,7 +46,7 @@ func migrateVersions(superseded []*version, current *layout, now time.Time) erro
 	if firstActive < 0 {
 		return nil
 	}
-	layouts, err := readLayouts(superseded)
+	layouts, err := readLayouts(superseded[firstActive:])
 	if err != nil {
 		return err
 	}
@@ -57,7 +57,11 @@ func migrateVersions(superseded []*version, current *layout, now time.Time) erro
 		if versionIndex <= firstActive || target.isRetired() {
 			continue
 		}
-		if err := migrateFiles(layouts[:layoutIndex], target); err != nil {
+		retired, err := target.readRetiredSources(superseded[:firstActive], layouts[:layoutIndex])
+		if err != nil {
+			return err
+		}
+		if err := migrateFiles(append(retired, layouts[:layoutIndex]...), target); err != nil {
 			return err
 		}
 		for _, older := range versions[firstActive:versionIndex] {
@@ -67,6 +71,21 @@ func migrateVersions(superseded []*version, current *layout, now time.Time) erro
 		}
 	}
 	return nil
+}
+
+// readRetiredSources returns the retired versions that a migration to l needs besides active. If
+// a file has no verifiedMetadata in active, any of them may tell it from an edit.
+func (l *layout) readRetiredSources(retired []*version, active []*layout) ([]*layout, error) {
+	if len(active) != 1 || l.hasMarker(recordFileName) || active[0].hasUnverifiedFile() {
+		return readLayouts(retired)
+	}
+	var changed []int
+	for index, oldIndex := range l.table.MatchFiles(active[0].table) {
+		if oldIndex < 0 || !l.table.Files[index].HasSameDigest(active[0].table.Files[oldIndex]) {
+			changed = append(changed, index)
+		}
+	}
+	return l.readSupplierLayouts(retired, changed)
 }
 
 func migrateFiles(older []*layout, target *layout) error {

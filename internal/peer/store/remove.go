@@ -5,6 +5,8 @@ import (
 	"path"
 	"slices"
 	"time"
+
+	"pollen/internal/platform/trace"
 )
 
 const (
@@ -203,7 +205,7 @@ func (l *layout) copyPreferences(preferences []Preference, newer *layout, newerP
 
 // deleteRemovedFiles is the removal for a disk that is too full to load the storage. The next
 // load finds the files missing, and the pieces that they shared are fetched again.
-func (l location) deleteRemovedFiles() {
+func (l location) deleteRemovedFiles(recorder *trace.Recorder) {
 	stored, _ := l.readRulesFile() // Any error recurs in that load.
 	if !slices.ContainsFunc(stored.Rules, func(entry rule) bool { return entry.Preference == PreferRemove }) {
 		return
@@ -219,10 +221,20 @@ func (l location) deleteRemovedFiles() {
 		if preference != PreferRemove {
 			continue
 		}
+		path := layout.getPartialPath(index)
 		if info, err := l.Lstat(layout.getFinalPath(index)); err == nil && record.owned.Has(index) && metadata[index].matchesInfo(info) {
-			_ = l.Remove(layout.getFinalPath(index))
-		} else if record.held.CountRange(layout.header.PieceRange(layout.table.Files[index])) > edgePieceCount {
-			_ = l.Remove(layout.getPartialPath(index))
+			path = layout.getFinalPath(index)
+		} else if record.held.CountRange(layout.header.PieceRange(layout.table.Files[index])) <= edgePieceCount {
+			continue
 		}
+		if exists, _ := l.isRegularFile(path); !exists {
+			continue
+		}
+		for _, piece := range layout.appendPieces(nil, index) {
+			if record.held.Has(piece) {
+				recorder.Record(trace.Event{Kind: trace.PieceRemoved, Content: layout.header.ContentID(), Piece: uint64(piece), Length: 1})
+			}
+		}
+		_ = l.Remove(path)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/trace"
 )
 
 // The reserve file occupies space in the state directory, so that the remedies for a full disk
@@ -45,10 +46,10 @@ func WriteWithReserve(fileSystem disk.FS, stateDirectory string, write func() er
 }
 
 // ReclaimSpace deletes removed and retained files when a full disk keeps a store from opening.
-// The caller must have locked stateDirectory.
-func ReclaimSpace(fileSystem disk.FS, stateDirectory string) {
+// The caller must have locked stateDirectory. recorder may be nil.
+func ReclaimSpace(fileSystem disk.FS, stateDirectory string, recorder *trace.Recorder) {
 	if location, err := readLocation(fileSystem, stateDirectory); err == nil {
-		location.deleteRemovedFiles()
+		location.deleteRemovedFiles(recorder)
 		_ = location.reclaimSpace(minSpaceReserve) // Open repeats it.
 	}
 }

@@ -96,7 +96,7 @@ func (s *Store) maintainSuperseded() error {
 // expireVersions deletes the superseded versions that are too old or too many. It waits
 // while a file has no verifiedMetadata of the current version, because only theirs tell it from an edit.
 func (s *Store) expireVersions() error {
-	if s.mayUseRetainedFiles() || s.pack.hasInheritedFile() {
+	if len(s.superseded) == 0 || s.mayUseRetainedFiles() || s.version.hasUnverifiedFile() {
 		return nil
 	}
 	for _, version := range slices.Clone(s.superseded) {
@@ -119,13 +119,15 @@ func (s *Store) expireVersions() error {
 	return nil
 }
 
-func (p *pack) hasInheritedFile() bool {
-	for index := range p.files {
-		if file := &p.files[index]; file.isFinalized() && file.metadata == (verifiedMetadata{}) {
+// hasUnverifiedFile reports whether an owned file may lack verifiedMetadata of this version.
+func (v *version) hasUnverifiedFile() bool {
+	stored, _, err := v.decodeRecordFile()
+	for index, metadata := range v.readMetadata() {
+		if stored.owned.Has(index) && metadata == (verifiedMetadata{}) {
 			return true
 		}
 	}
-	return false
+	return err != nil
 }
 
 func (s *Store) removeSuperseded(removed *version) error {

@@ -131,6 +131,10 @@ func TestManySmallCorrectionsDoNotEvictAWithdrawnFilm(t *testing.T) {
 	if versions, err := m.version.listSuperseded(); err != nil || len(versions) != maxRetainedVersions {
 		t.Errorf("%d superseded versions, error %v, expected %d", len(versions), err, maxRetainedVersions)
 	}
+	notesIndex, _ := m.pack.findFile("notes")
+	if layouts, err := m.pack.readSupplierLayouts(m.superseded, []int{notesIndex}); err != nil || len(layouts) != 1 {
+		t.Errorf("%d tables stay loaded for one file, error %v, expected 1", len(layouts), err)
+	}
 	m.switchVersion(original.republish(100))
 	m.expectFetchedCount(0)
 }

@@ -242,7 +242,7 @@ func (s *Store) pauseUntilReloaded(ctx context.Context, cause error) {
 		s.announceWithdrawn(subtractPieces(s.accepted, s.held))
 		if inputs := s.readSelectionInputs(); errors.Is(s.status.Cause, ErrNoSpace) && inputs != appliedInputs {
 			appliedInputs = inputs
-			s.version.deleteRemovedFiles()
+			s.version.deleteRemovedFiles(s.config.Trace)
 		}
 		if !wait.Sleep(ctx, resumeInterval) {
 			return

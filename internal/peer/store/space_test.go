@@ -80,7 +80,7 @@ func TestRemovalWorksWhenAFullDiskRefusesACorrection(t *testing.T) {
 	m.source = m.source.publishChange(t, "a", []byte("corrected"))
 	expectError(t, m.openStore(), ErrNoSpace)
 	requireSuccess(t, SetPreference(m.settings.FS(), m.settings.StateDirectory, PreferRemove, "film"))
-	ReclaimSpace(m.settings.FS(), m.settings.StateDirectory)
+	ReclaimSpace(m.settings.FS(), m.settings.StateDirectory, nil)
 	_, err := m.readOutput("film")
 	expectError(t, err, fs.ErrNotExist)
 	m.reopenStore()

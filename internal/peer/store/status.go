@@ -1,6 +1,9 @@
 package store
 
 import (
+	"cmp"
+	"time"
+
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/trace"
 )
@@ -43,6 +46,9 @@ type Status struct {
 	// RecentFiles are the paths of the last files to finish, newest first. The
 	// caller must not modify them.
 	RecentFiles []string
+	// LastReceipt is when a piece from the network was last committed, and ReceiptInterval the time before that.
+	LastReceipt     time.Time
+	ReceiptInterval time.Duration
 	// LockedFiles are the first paths that another program or their permissions keep from
 	// being hashed, finalized or removed.
 	LockedFiles []string
@@ -115,6 +121,9 @@ func (s *Store) announceHeld(kind trace.Kind, pieces []int) {
 	s.config.ApplyChange(func() {
 		s.recordPieces(kind, pieces)
 		s.mutex.Lock()
+		if now := time.Now(); kind == trace.PieceHeld {
+			s.status.LastReceipt, s.status.ReceiptInterval = now, now.Sub(cmp.Or(s.status.LastReceipt, now))
+		}
 		for _, piece := range pieces {
 			s.held.Set(piece)
 			s.accepted.Set(piece)
