@@ -3,6 +3,7 @@ package completion
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -13,7 +14,14 @@ const (
 	maxRangeCount = 12
 )
 
-var rangePattern = regexp.MustCompile(`^(\d\d?)(?:[:.]([0-5]\d))?[-–](\d\d?)(?:[:.]([0-5]\d))?$`)
+const timePattern = `(\d\d?)(?:[:.h]([0-5]\d)|h)?(?:([ap])\.?m\.?)?`
+
+var (
+	rangePattern = regexp.MustCompile(`^(?:from)?` + timePattern + `(?:[-–—]|to|until)` + timePattern + `$`)
+	// exactRangePattern is certainly on the 24-hour clock.
+	exactRangePattern = regexp.MustCompile(`^\d\d:\d\d\D+\d\d:\d\d$`)
+	wordReplacer      = strings.NewReplacer("noon", "12pm", "midnight", "12am")
+)
 
 // Hours are the local times of day at which a member says that its computer is on, such as
 // "07:00-09:00,18:00-01:00". The zero value is the whole day. It is a flag value and JSON text.
@@ -29,13 +37,17 @@ func (r minuteRange) contains(minute int) bool {
 	return minute >= r.start && minute < r.end
 }
 
-// Set parses text. An empty text is the whole day.
+// Set parses text. An empty text, or "always", is the whole day.
 func (h *Hours) Set(text string) error {
 	var ranges []minuteRange
-	for field := range strings.FieldsFuncSeq(strings.Join(strings.Fields(text), ""), func(r rune) bool { return r == ',' || r == ';' }) {
+	text = wordReplacer.Replace(strings.ToLower(strings.Join(strings.Fields(text), "")))
+	if slices.Contains([]string{"always", "allday", "24/7"}, text) {
+		text = "0-24"
+	}
+	for field := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ',' || r == ';' }) {
 		parsed, ok := parseRange(field)
 		if !ok {
-			return fmt.Errorf(`%.40q is not a range of hours; write two different times on the 24-hour clock, like "07:00-23:30"`, field)
+			return fmt.Errorf(`%.40q is not a clear range of hours; write two different times on the 24-hour clock, like "09:00-17:30", or like "9am-5:30pm"`, field)
 		}
 		if len(ranges) == maxRangeCount {
 			return fmt.Errorf("the online hours have more than %d ranges", maxRangeCount)
@@ -46,17 +58,36 @@ func (h *Hours) Set(text string) error {
 	return nil
 }
 
+// parseRange refuses "9-5" and "6-11pm", which have two readings.
 func parseRange(text string) (parsed minuteRange, ok bool) {
 	match := rangePattern.FindStringSubmatch(text)
 	if match == nil {
 		return parsed, false
 	}
-	var numbers [4]int
-	for index := range numbers {
-		numbers[index], _ = strconv.Atoi(match[index+1]) // Omitted minutes are zero.
+	start, isStartClear := parseTime(match[1], match[2], match[3])
+	end, isEndClear := parseTime(match[4], match[5], match[6])
+	isClear := isStartClear && isEndClear
+	if match[3]+match[6] == "" {
+		isClear = isStartClear || isEndClear || start < end || exactRangePattern.MatchString(text)
 	}
-	parsed = minuteRange{60*numbers[0] + numbers[1], 60*numbers[2] + numbers[3]}
-	return parsed, parsed.start < minutesPerDay && parsed.end <= minutesPerDay && parsed.start != parsed.end
+	return minuteRange{start, end}, isClear && start < minutesPerDay && end <= minutesPerDay && start != end
+}
+
+// parseTime returns the minutes after midnight, which exceed minutesPerDay for an invalid time,
+// and whether the half of the day is certain. half is "a", "p" or empty.
+func parseTime(hourText, minuteText, half string) (minutes int, isClear bool) {
+	hour, _ := strconv.Atoi(hourText)
+	minute, _ := strconv.Atoi(minuteText) // Omitted minutes are zero.
+	isOn12HourClock := 1 <= hour && hour <= 12
+	switch {
+	case half == "":
+		return 60*hour + minute, !isOn12HourClock
+	case !isOn12HourClock:
+		return minutesPerDay + 1, true
+	case half == "p":
+		minute += minutesPerDay / 2
+	}
+	return hour%12*60 + minute, true
 }
 
 // String returns the text that Set parses.
@@ -77,7 +108,7 @@ func (h Hours) MarshalText() ([]byte, error) { return []byte(h.String()), nil }
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (h *Hours) UnmarshalText(text []byte) error { return h.Set(string(text)) }
 
-// BuildSchedule returns the absences from now on, at the UTC offset that now has.
+// BuildSchedule returns the absences from now on, in the time zone of now.
 func (h Hours) BuildSchedule(now time.Time) (schedule Schedule) {
 	for _, ending := range h.ranges {
 		start, gap := ending.end%minutesPerDay, minutesPerDay
@@ -88,8 +119,11 @@ func (h Hours) BuildSchedule(now time.Time) (schedule Schedule) {
 			}
 		}
 		if gap > 0 {
-			yesterday := time.Date(now.Year(), now.Month(), now.Day()-1, 0, start, 0, 0, time.FixedZone(now.Zone()))
-			schedule = append(schedule, Absence{Start: yesterday, Duration: time.Duration(gap) * time.Minute, Period: Day})
+			yesterday := time.Date(now.Year(), now.Month(), now.Day()-1, 0, start, 0, 0, now.Location())
+			if 60*yesterday.Hour()+yesterday.Minute() != start { // Daylight saving skipped that time.
+				yesterday = time.Date(now.Year(), now.Month(), now.Day()-2, 0, start, 0, 0, now.Location())
+			}
+			schedule = append(schedule, Absence{Start: yesterday, Duration: time.Duration(gap) * time.Minute, Period: Day, FollowsClock: true})
 		}
 	}
 	return schedule
