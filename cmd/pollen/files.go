@@ -2,10 +2,8 @@ package main
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -39,10 +37,8 @@ func newListFilesCommand() *cobra.Command {
 		Short: "List every file with its progress",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			var files []store.FileProgress
-			err := useStateDirectory(arguments[0], func(stateDirectory string) (err error) {
-				files, err = store.ListFiles(disk.OS{}, stateDirectory)
-				return err
+			files, err := readMemberState(arguments[0], func(stateDirectory string) ([]store.FileProgress, error) {
+				return store.ListFiles(disk.OS{}, stateDirectory)
 			})
 			if err != nil {
 				return err
@@ -63,25 +59,17 @@ func newPreferenceCommand(name string, preference store.Preference, summary stri
 		Short: summary,
 		Long: summary + `.
 
-DIR is the output or the state directory of "pollen join". Each PATH is a file or
+DIR is the member's output or state directory. Each PATH is a file or
 directory as "pollen files list" shows it, or "." for the whole pack. A running
 member applies the change within seconds, and a stopped one when it starts.`,
 		Args: cobra.MinimumNArgs(2),
 		RunE: func(_ *cobra.Command, arguments []string) error {
-			return useStateDirectory(arguments[0], func(stateDirectory string) error {
-				return store.SetPreference(disk.OS{}, stateDirectory, preference, arguments[1:]...)
+			_, err := readMemberState(arguments[0], func(stateDirectory string) (any, error) {
+				return nil, store.SetPreference(disk.OS{}, stateDirectory, preference, arguments[1:]...)
 			})
+			return err
 		},
 	}
-}
-
-// useStateDirectory calls use with the state directory of a store, given either that or the output directory.
-func useStateDirectory(directory string, use func(stateDirectory string) error) error {
-	err := use(filepath.Join(directory, store.DefaultStateName))
-	if errors.Is(err, store.ErrNoPack) {
-		return use(directory)
-	}
-	return err
 }
 
 func printFiles(output io.Writer, files []store.FileProgress) error {

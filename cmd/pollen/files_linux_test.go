@@ -180,4 +180,14 @@ func TestLibraryPage(t *testing.T) {
 			t.Errorf("the film of %s is absent: actual %t, expected %t", directory, actual, expected)
 		}
 	}
+
+	t.Log("a correction is announced, and the commands accept the output directory")
+	requireNoError(t, os.WriteFile(filepath.Join(swarm.sourceDirectory, "港の灯", "film.mp4"), []byte("corrected"), 0o644))
+	swarm.publishSource()
+	browser.WaitForText("#correction", "replaced 1 file")
+	browser.Click("#changes")
+	browser.WaitUntil(`library.children.length === 1 && library.querySelector('[value="open"]').checkVisibility()`)
+	browser.WaitForText(selectInRow("港の灯/film.mp4", ".change"), "replaced")
+	expectCommandOutput(t, exitSuccess, "Low Tide/film.mp4", "files", "list", filepath.Join(home, "Films"))
+	expectCommandOutput(t, exitSuccess, "skipped or removed", "status", filepath.Join(home, "Films"))
 }

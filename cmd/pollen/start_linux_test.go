@@ -82,9 +82,13 @@ func TestMemberPage(t *testing.T) {
 	t.Log("a second start finds the first; quit ends it")
 	browser.Click("#pause")
 	browser.WaitForText("#state", "paused")
-	browser.TypeText("#limit", "40")
+	browser.TypeText("#hours", "invalid")
+	browser.TypeText("#limit", "40,5")
 	browser.Click("#apply")
-	browser.WaitUntil(`!document.querySelector("#settings").inert`)
+	browser.WaitForText("#limit-saved", "40.5 Mbit/s")
+	setInputValue(browser, "#hours", "12am to 11:59pm")
+	browser.Click("#apply-hours")
+	browser.WaitForText("#hours-saved", "00:00-23:59")
 	if _, actual := swarm.startPage("second"); actual != url {
 		t.Errorf("second start: actual %s, expected %s", actual, url)
 	}
@@ -100,7 +104,7 @@ func TestMemberPage(t *testing.T) {
 	browser.WaitForText("#outlook", "connect its drive")
 	requireNoError(t, os.Rename(drive+".unplugged", drive))
 	browser.WaitForText("#outlook", "Choose Resume")
-	browser.WaitUntil(`document.querySelector("#limit").value === "40"`)
+	browser.WaitUntil(`document.querySelector("#limit").value === "40.5"`)
 	browser.Click("#pause")
 	browser.WaitForText("#state", "complete")
 	browser.WaitForText("#finished", "60 of 60")
@@ -144,6 +148,7 @@ func TestMemberPage(t *testing.T) {
 	t.Log("the member deletes the directory and chooses to download it again")
 	requireNoError(t, os.Rename(renamed, filepath.Join(home, "Trash")))
 	browser.Click("#download-again")
+	browser.Click("#confirm-reset")
 	waitForAllFiles(renamed)
 	browser.WaitForText("#state", "complete")
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"pollen/internal/operator/config"
 	"pollen/internal/peer"
 	"pollen/internal/peer/store"
+	"pollen/internal/peer/ui"
 	"pollen/internal/platform/disk"
 )
 
@@ -72,9 +74,10 @@ func isDiskFull(directory string) bool {
 
 // readMemberState calls read with the state directory, given either that or the output directory.
 func readMemberState[T any](directory string, read func(stateDirectory string) (T, error)) (T, error) {
+	isAbsent := func(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, store.ErrNoPack) }
 	value, err := read(filepath.Join(directory, store.DefaultStateName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return read(directory)
+	if isAbsent(err) {
+		return read(cmp.Or(ui.FindStateDirectoryOf(directory), directory))
 	}
 	return value, err
 }

@@ -48,10 +48,8 @@ func verifyDirectory(ctx context.Context, directory, stateDirectory string) (sto
 	if stateDirectory != "" {
 		return store.Verify(ctx, disk.OS{}, stateDirectory, directory)
 	}
-	var report store.Report
-	err := useStateDirectory(directory, func(stateDirectory string) (err error) {
-		report, err = store.Verify(ctx, disk.OS{}, stateDirectory, "")
-		return err
+	report, err := readMemberState(directory, func(stateDirectory string) (store.Report, error) {
+		return store.Verify(ctx, disk.OS{}, stateDirectory, "")
 	})
 	if errors.Is(err, store.ErrNoPack) {
 		err = fmt.Errorf("%w; if join was given --state, give it to verify too", err)

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"pollen/internal/live/viewer"
@@ -46,13 +47,21 @@ type Status struct {
 	SkippedBytes     int64 `json:"skipped_bytes"`
 	SkippedFileCount int   `json:"skipped_files"`
 	// WasComplete means that this version was complete before the member removed files.
-	WasComplete bool `json:"was_complete,omitempty"`
+	WasComplete bool             `json:"was_complete,omitempty"`
+	Correction  store.Correction `json:"correction,omitzero"`
+	// LockedFiles are some of the files that another program or their permissions keep from being used.
+	LockedFiles []string `json:"locked_files,omitempty"`
 	// RecentFiles are the last files to finish, newest first.
 	RecentFiles []string `json:"recent_files"`
 	// RemainingSeconds is zero if there is no estimate.
 	RemainingSeconds float64 `json:"remaining_seconds"`
 
-	PartnerCount int `json:"partners"`
+	// IsImporting means that files on disk are being searched for missing pieces.
+	IsImporting bool `json:"importing,omitempty"`
+	// IsReceiving means that pieces are arriving, and IsRegistered that a coordinator answers.
+	IsReceiving  bool `json:"receiving,omitempty"`
+	IsRegistered bool `json:"registered,omitempty"`
+	PartnerCount int  `json:"partners"`
 	// Rates are in bytes per second. UploadRate is the capacity of the uplink
 	// within the upload limit, or zero if it is unknown.
 	DownloadRate float64 `json:"download_rate"`
@@ -60,9 +69,17 @@ type Status struct {
 	// SentBytes and ReceivedBytes count the swaps of this process.
 	SentBytes     int64 `json:"sent_bytes"`
 	ReceivedBytes int64 `json:"received_bytes"`
+	// DonatedBytes and DonationReceivedBytes count the extra pieces of all uneven swaps.
+	// DonorCapBytes limits the first, and is zero unless the operator enables them.
+	DonatedBytes          int64 `json:"donated_bytes,omitempty"`
+	DonationReceivedBytes int64 `json:"donation_received_bytes,omitempty"`
+	DonorCapBytes         int64 `json:"donor_cap_bytes,omitempty"`
 
 	Output OutputStatus  `json:"output"`
 	Live   viewer.Status `json:"live"`
+
+	// StorageError is the error that Cause states, if there is one.
+	StorageError error `json:"-"`
 
 	fingerprint store.Fingerprint // if IsComplete
 }
@@ -110,25 +127,36 @@ func (p *Peer) CachedStatus() Status {
 func (p *Peer) buildStatus(current *catalog.Catalog, progress download.Status) Status {
 	totals := p.engine.Totals()
 	status := Status{
-		Time:              p.config.Host.WallTime(),
-		Member:            p.identity.Member(),
-		State:             progress.State.String(),
-		Cause:             describeWait(current, progress),
-		HeldBytes:         progress.HeldBytes,
-		FinishedFileCount: progress.FinishedFileCount,
-		SkippedBytes:      progress.SkippedBytes,
-		SkippedFileCount:  progress.SkippedFileCount,
-		WasComplete:       progress.WasComplete,
-		RecentFiles:       progress.RecentFiles,
-		RemainingSeconds:  p.addOfflineTime(progress.RemainingTime).Seconds(),
-		PartnerCount:      progress.PartnerCount,
-		DownloadRate:      progress.DownloadRate,
-		UploadRate:        p.endpoint.Uplink().Rate(),
-		SentBytes:         totals.SentBytes,
-		ReceivedBytes:     totals.ReceivedBytes,
-		Live:              p.viewer.Status(),
-		Output:            p.describeOutput(progress.StorageError),
-		fingerprint:       progress.Fingerprint,
+		Time:                  p.config.Host.WallTime(),
+		Member:                p.identity.Member(),
+		State:                 progress.State.String(),
+		Cause:                 describeWait(current, progress),
+		HeldBytes:             progress.HeldBytes,
+		FinishedFileCount:     progress.FinishedFileCount,
+		SkippedBytes:          progress.SkippedBytes,
+		SkippedFileCount:      progress.SkippedFileCount,
+		WasComplete:           progress.WasComplete,
+		RecentFiles:           progress.RecentFiles,
+		RemainingSeconds:      p.addOfflineTime(progress.RemainingTime).Seconds(),
+		PartnerCount:          progress.PartnerCount,
+		DownloadRate:          progress.DownloadRate,
+		UploadRate:            p.endpoint.Uplink().Rate(),
+		SentBytes:             totals.SentBytes,
+		ReceivedBytes:         totals.ReceivedBytes,
+		Live:                  p.viewer.Status(),
+		Output:                p.describeOutput(progress.StorageError),
+		Correction:            progress.Correction,
+		LockedFiles:           progress.LockedFiles,
+		IsImporting:           progress.IsImporting,
+		IsReceiving:           progress.IsReceiving,
+		IsRegistered:          p.discovery.IsRegistered(),
+		DonatedBytes:          totals.DonatedBytes,
+		DonationReceivedBytes: totals.DonationReceivedBytes,
+		StorageError:          progress.StorageError,
+		fingerprint:           progress.Fingerprint,
+	}
+	if !status.IsReceiving {
+		status.RemainingSeconds, status.DownloadRate = 0, 0
 	}
 	if status.IsComplete() && !p.discovery.IsConfirmed(current) {
 		status.State, status.Cause = StateUnconfirmed, "no server has confirmed that this is the newest version"
@@ -144,6 +172,7 @@ func (p *Peer) buildStatus(current *catalog.Catalog, progress download.Status) S
 		status.Version, status.Deadline = header.Version, header.Deadline
 		status.OfflineSeconds = p.computeOfflineTime(status.Time, header.Deadline).Seconds()
 		status.TotalBytes, status.FileCount = header.TotalSize, header.FileCount
+		status.DonorCapBytes = header.TotalSize * int64(current.DonorPercent) / 100
 	}
 	return status
 }
@@ -172,6 +201,10 @@ func describeWait(current *catalog.Catalog, progress download.Status) string {
 		return "no pack is published yet"
 	case progress.StorageError != nil:
 		return progress.StorageError.Error()
+	case len(progress.LockedFiles) > 0:
+		return fmt.Sprintf("%q is locked or unreadable", progress.LockedFiles[0])
+	case progress.State == wire.StateDownloading && progress.IsReceiving:
+		return ""
 	default:
 		return progress.Stall.String()
 	}

@@ -168,5 +168,6 @@ func markStopped(status Status) Status {
 	status.State, status.Cause, status.Output = StateStopped, "", OutputStatus{}
 	status.Live = viewer.Status{OnTimeCount: status.Live.OnTimeCount, MissedCount: status.Live.MissedCount}
 	status.PartnerCount, status.DownloadRate, status.RemainingSeconds = 0, 0, 0
+	status.IsImporting, status.IsReceiving, status.IsRegistered = false, false, false
 	return status
 }

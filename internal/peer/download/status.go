@@ -12,6 +12,13 @@ import (
 // maxEstimate is the longest remaining time that is reported as an estimate.
 const maxEstimate = 365 * 24 * time.Hour
 
+// A piece is overdue after receiptTimeoutRatio times the interval between the last two, within these bounds.
+const (
+	receiptTimeoutRatio = 3
+	minReceiptTimeout   = 8 * time.Second
+	maxReceiptTimeout   = time.Minute
+)
+
 // Status is a snapshot of a Download.
 type Status struct {
 	State wire.MemberState
@@ -28,6 +35,11 @@ type Status struct {
 	SkippedBytes     int64
 	SkippedFileCount int
 	WasComplete      bool
+	Correction       store.Correction
+	LockedFiles      []string
+	IsImporting      bool
+	// IsReceiving means that the next piece is not overdue.
+	IsReceiving bool
 	// Rates are in bytes per second. GuessedUploadRate is meaningful only while
 	// the uplink's own rate is unknown.
 	GuessedUploadRate float64
@@ -50,6 +62,10 @@ func (d *Download) Status() Status {
 		WasComplete:       stored.WasComplete,
 		FinishedFileCount: stored.FinishedFileCount,
 		RecentFiles:       stored.RecentFiles,
+		Correction:        stored.Correction,
+		LockedFiles:       stored.LockedFiles,
+		IsImporting:       stored.IsImporting,
+		IsReceiving:       now.Sub(stored.LastReceipt) < min(max(receiptTimeoutRatio*stored.ReceiptInterval, minReceiptTimeout), maxReceiptTimeout),
 		Fingerprint:       stored.Fingerprint,
 		PartnerCount:      snapshot.partnerCount,
 		GuessedUploadRate: snapshot.guessedRate,

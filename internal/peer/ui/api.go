@@ -1,11 +1,16 @@
 package ui
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
 
 	"pollen/internal/peer"
 	"pollen/internal/peer/autostart"
+	"pollen/internal/peer/store"
 	"pollen/internal/platform/units"
 )
 
@@ -25,6 +30,7 @@ type statusResponse struct {
 	Peer          peer.Status `json:"peer"`
 	IsLate        bool        `json:"late"`
 	RequiredRate  float64     `json:"required_rate"`
+	Outlook       outlook     `json:"outlook"`
 }
 
 func (a *api) getStatus(context.Context, struct{}) (any, error) {
@@ -35,7 +41,7 @@ func (a *api) getStatus(context.Context, struct{}) (any, error) {
 	} else if failure != nil {
 		status.Cause = failure.Error()
 	}
-	return statusResponse{current, autostart.IsEnabled(), status, status.IsLate(), status.RequiredRate()}, nil
+	return statusResponse{current, autostart.IsEnabled(), status, status.IsLate(), status.RequiredRate(), buildOutlook(status, current.preferences, failure)}, nil
 }
 
 func (a *api) setPreferences(_ context.Context, next preferences) (any, error) {
@@ -69,9 +75,33 @@ func (a *api) setAutostart(_ context.Context, isEnabled bool) (any, error) {
 	return nil, autostart.Disable()
 }
 
-func (a *api) openOutput(context.Context, struct{}) (any, error) {
+type openRequest struct {
+	// Path is a ready file of the pack, or empty for the output directory.
+	Path string `json:"path"`
+}
+
+func (a *api) openOutput(_ context.Context, request openRequest) (any, error) {
 	current, _, _ := a.member.getState()
-	return nil, a.config.OpenDirectory(current.OutputDirectory)
+	path := current.OutputDirectory
+	if request.Path != "" {
+		files, err := a.listFiles()
+		if !slices.ContainsFunc(files, func(file store.FileProgress) bool { return file.Path == request.Path && isViewable(file) }) {
+			return nil, cmp.Or(err, fmt.Errorf("%q is not a finished film, recording, picture or document", request.Path))
+		}
+		path = filepath.Join(path, request.Path)
+	}
+	if err := a.config.OpenDirectory(path); err != nil {
+		a.config.Logger.Warn("could not open a file", "path", path, "error", err)
+		return nil, fmt.Errorf("this computer has no program that opens %s; find it in your file manager", path)
+	}
+	return nil, nil
+}
+
+// isViewable reports whether file is ready, and of a type that cannot run as a program.
+func isViewable(file store.FileProgress) bool {
+	const extensions = ".mp4 .m4v .mkv .mov .avi .webm .mpg .mpeg .ts .m2ts .mxf .wmv .ogv .mp3 .m4a .aac .flac .wav .ogg .opus " +
+		".jpg .jpeg .png .gif .webp .tif .tiff .pdf .txt .srt .vtt .epub"
+	return file.IsReady && slices.Contains(strings.Fields(extensions), strings.ToLower(filepath.Ext(file.Path)))
 }
 
 func (a *api) quitProgram(context.Context, struct{}) (any, error) {

@@ -53,10 +53,9 @@ func (a *api) describeDirectory(_ context.Context, text string) (any, error) {
 // one is never nested in another, or else a subdirectory of path.
 func (a *api) chooseOutputDirectory(path string) string {
 	current, _, _ := a.member.getState()
-	stateDirectory := filepath.Join(a.config.ProfileDirectory, current.StateName)
 	for ancestor := path; ; ancestor = filepath.Dir(ancestor) {
 		if strings.EqualFold(filepath.Base(ancestor), outputDirectoryName) || ancestor == current.OutputDirectory ||
-			store.IsOutputDirectory(disk.OS{}, stateDirectory, ancestor) {
+			store.IsOutputDirectory(disk.OS{}, a.getStateDirectory(), ancestor) {
 			return ancestor
 		}
 		if ancestor == filepath.Dir(ancestor) {
@@ -87,17 +86,33 @@ func listLinks(path string) []directoryLink {
 	return links
 }
 
-// createOutputDirectory does not create the current one, which may be on an unplugged drive.
+// createOutputDirectory refuses a location that cannot take the downloaded files. It does not
+// create the current one, which may be on an unplugged drive.
 func (a *api) createOutputDirectory(text string) (string, error) {
 	current, _, _ := a.member.getState()
 	path, err := parseDirectoryPath(text)
 	if err != nil || path == current.OutputDirectory {
 		return path, err
 	}
-	if err := os.MkdirAll(path, 0o777); err != nil {
-		return "", fmt.Errorf("choose another location: %w", err)
+	if parent := filepath.Dir(path); !isDirectory(parent) && path != suggestOutputDirectory() {
+		return "", fmt.Errorf("there is no directory %s; check its spelling and that its drive is connected", parent)
 	}
-	return path, nil
+	isNew := !isDirectory(path)
+	if err = os.MkdirAll(path, 0o777); err == nil {
+		err = store.CheckOutput(disk.OS{}, a.getStateDirectory(), path)
+	}
+	if err == nil {
+		return path, nil
+	}
+	if isNew && isDirectory(path) {
+		_ = os.Remove(path) // An empty directory does no harm.
+	}
+	return "", fmt.Errorf("the files cannot be saved in %s, because %s; choose another location", path, describeStorageFault(err))
+}
+
+func (a *api) getStateDirectory() string {
+	current, _, _ := a.member.getState()
+	return filepath.Join(a.config.ProfileDirectory, current.StateName)
 }
 
 // parseDirectoryPath accepts a path as typed or as a file manager copies it.

@@ -56,7 +56,7 @@ func adaptMethod[Input any](method func(context.Context, Input) (any, error)) ht
 			output, err = method(request.Context(), input)
 		}
 		if err != nil {
-			http.Error(response, err.Error(), http.StatusBadRequest)
+			http.Error(response, describeError(err), http.StatusBadRequest)
 			return
 		}
 		page.WriteJSON(response, output)

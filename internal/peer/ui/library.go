@@ -1,15 +1,19 @@
 package ui
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
 	"strings"
 	"unicode"
 
+	"golang.org/x/text/collate"
+	"golang.org/x/text/language"
 	"golang.org/x/text/unicode/norm"
 
 	"pollen/internal/peer/store"
+	"pollen/internal/platform/disk"
 )
 
 // libraryPageSize is the most entries in one response.
@@ -17,12 +21,23 @@ const libraryPageSize = 100
 
 var errNotRunning = errors.New("the download is not running; try again in a moment")
 
+// action is a button of the library: the name of a store.Preference, or one of the constants.
+type action = string
+
+const (
+	actionOpen action = "open"
+	// actionUndoFirst differs from store.PreferNormal by leaving skipped files skipped.
+	actionUndoFirst action = "undo-first"
+)
+
 type libraryQuery struct {
 	// Directory is a path of the pack, or empty for its root. A Search, which lists every entry
 	// whose path has all of its words, ignores it.
 	Directory string `json:"directory"`
 	Search    string `json:"search"`
-	Page      int    `json:"page"` // from 0
+	// IsChangesOnly lists the files that the last correction changed, in every directory.
+	IsChangesOnly bool `json:"changes"`
+	Page          int  `json:"page"` // from 0
 }
 
 type libraryPage struct {
@@ -40,37 +55,60 @@ type libraryEntry struct {
 	FileCount   int    `json:"files"`
 	ReadyCount  int    `json:"ready_files"`
 	State       string `json:"state"`
-	// Actions are the preferences that the page offers.
-	Actions []store.Preference `json:"actions"`
+	// Change is a store.Change, or "changed" for a directory with any.
+	Change  string   `json:"change,omitempty"`
+	Actions []action `json:"actions"`
 
 	// unreadyCounts counts the files that are not ready.
 	unreadyCounts map[store.Preference]int
+	sortKey       []byte
 }
 
 func (a *api) listLibrary(_ context.Context, query libraryQuery) (any, error) {
-	_, member, _ := a.member.getState()
-	if member == nil {
-		return buildLibraryPage(nil, query), nil
-	}
-	files, err := member.ListFiles()
+	files, err := a.listFiles()
 	return buildLibraryPage(files, query), err
 }
 
+// listFiles also works without a peer, which a full disk can keep from starting.
+func (a *api) listFiles() ([]store.FileProgress, error) {
+	if _, member, _ := a.member.getState(); member != nil {
+		return member.ListFiles()
+	}
+	files, _ := store.ListFiles(disk.OS{}, a.getStateDirectory()) // The status names any fault.
+	return files, nil
+}
+
 type preferenceRequest struct {
-	Path       string           `json:"path"`
-	Preference store.Preference `json:"preference"`
+	Path   string `json:"path"`
+	Action action `json:"preference"`
 }
 
 func (a *api) setFilePreference(_ context.Context, request preferenceRequest) (any, error) {
-	_, member, _ := a.member.getState()
-	if member == nil {
-		return nil, errNotRunning
+	preference, paths := store.Preference(request.Action), []string{request.Path}
+	if request.Action == actionUndoFirst {
+		files, err := a.listFiles()
+		if err != nil {
+			return nil, err
+		}
+		preference, paths = store.PreferNormal, nil
+		for _, file := range files {
+			if file.Preference == store.PreferFirst && strings.HasPrefix(file.Path+"/", request.Path+"/") {
+				paths = append(paths, file.Path)
+			}
+		}
 	}
-	return nil, member.SetPreference(request.Preference, request.Path)
+	if _, member, _ := a.member.getState(); member != nil {
+		return nil, member.SetPreference(preference, paths...)
+	}
+	return nil, store.SetPreference(disk.OS{}, a.getStateDirectory(), preference, paths...)
 }
 
 func buildLibraryPage(files []store.FileProgress, query libraryQuery) libraryPage {
 	entries := collectEntries(files, query.newFilter())
+	if query.IsChangesOnly {
+		entries = slices.DeleteFunc(entries, func(entry *libraryEntry) bool { return entry.IsDirectory || entry.Change == "" })
+	}
+	sortEntries(entries)
 	pageCount := (len(entries) + libraryPageSize - 1) / libraryPageSize
 	page := max(min(query.Page, pageCount-1), 0)
 	entries = entries[page*libraryPageSize : min((page+1)*libraryPageSize, len(entries))]
@@ -82,7 +120,7 @@ func buildLibraryPage(files []store.FileProgress, query libraryQuery) libraryPag
 
 func (q libraryQuery) newFilter() (isListed func(path string) bool) {
 	words := strings.Fields(foldText(q.Search))
-	if len(words) == 0 {
+	if len(words) == 0 && !q.IsChangesOnly {
 		return func(path string) bool { return path[:max(strings.LastIndex(path, "/"), 0)] == q.Directory }
 	}
 	return func(path string) bool {
@@ -91,14 +129,31 @@ func (q libraryQuery) newFilter() (isListed func(path string) bool) {
 	}
 }
 
-// foldText removes the differences of letter case and accents.
+// letterReplacer covers the characters that have no Unicode decomposition.
+var letterReplacer = strings.NewReplacer(
+	"ł", "l", "ø", "o", "đ", "d", "ð", "d", "ħ", "h", "ı", "i", "ß", "ss", "æ", "ae", "œ", "oe", "þ", "th", "ς", "σ",
+	"‘", "'", "’", "'", "ʼ", "'", "“", `"`, "”", `"`, "„", `"`, "‐", "-", "–", "-", "—", "-")
+
+// foldText removes the differences of letter case, accents and typographic punctuation.
 func foldText(text string) string {
-	return strings.Map(func(r rune) rune {
+	return letterReplacer.Replace(strings.Map(func(r rune) rune {
 		if unicode.Is(unicode.Mn, r) {
 			return -1
 		}
 		return unicode.ToLower(r)
-	}, norm.NFD.String(text))
+	}, norm.NFKD.String(text)))
+}
+
+// sortEntries puts directories first, and sorts numbers in paths by their value.
+func sortEntries(entries []*libraryEntry) {
+	collator, buffer := collate.New(language.Und, collate.Numeric), new(collate.Buffer)
+	for _, entry := range entries {
+		entry.sortKey = append([]byte{1}, collator.KeyFromString(buffer, entry.Path)...)
+		if entry.IsDirectory {
+			entry.sortKey[0] = 0
+		}
+	}
+	slices.SortStableFunc(entries, func(a, b *libraryEntry) int { return bytes.Compare(a.sortKey, b.sortKey) })
 }
 
 // collectEntries returns the listed directories, and then the listed files.
@@ -126,6 +181,9 @@ func collectEntries(files []store.FileProgress, isListed func(path string) bool)
 		if isListed(file.Path) {
 			entry := newLibraryEntry(file.Path, false)
 			entry.addFile(file)
+			if entry.Change = string(file.Change); isViewable(file) {
+				entry.Actions = []action{actionOpen}
+			}
 			entries = append(entries, entry)
 		}
 	}
@@ -140,6 +198,9 @@ func (e *libraryEntry) addFile(file store.FileProgress) {
 	e.FileCount++
 	e.Size += file.Size
 	e.HeldBytes += file.HeldBytes
+	if file.Change != "" {
+		e.Change = "changed"
+	}
 	if file.IsReady {
 		e.ReadyCount++
 	} else {
@@ -165,13 +226,15 @@ func (e *libraryEntry) deriveState() {
 	default:
 		e.State = "unfinished"
 	}
-	if pendingCount > 0 {
-		e.Actions = append(e.Actions, store.PreferFirst, store.PreferSkip)
+	if e.State == "first" {
+		e.Actions = append(e.Actions, actionUndoFirst, action(store.PreferSkip))
+	} else if pendingCount > 0 {
+		e.Actions = append(e.Actions, action(store.PreferFirst), action(store.PreferSkip))
 	}
 	if skippedCount > 0 {
-		e.Actions = append(e.Actions, store.PreferNormal)
+		e.Actions = append(e.Actions, action(store.PreferNormal))
 	}
 	if e.ReadyCount > 0 || pendingCount == 0 && e.HeldBytes > 0 {
-		e.Actions = append(e.Actions, store.PreferRemove)
+		e.Actions = append(e.Actions, action(store.PreferRemove))
 	}
 }

@@ -57,6 +57,17 @@ func FindStateDirectory() (string, error) {
 	return filepath.Join(profileDirectory, saved.StateName), err
 }
 
+// FindStateDirectoryOf is FindStateDirectory if that member uses outputDirectory, and otherwise empty.
+func FindStateDirectoryOf(outputDirectory string) string {
+	profileDirectory, _ := FindProfileDirectory() // SameFile is false after any error.
+	saved, _ := loadSettings(profileDirectory)
+	savedInfo, _ := os.Stat(saved.OutputDirectory)
+	if info, _ := os.Stat(outputDirectory); !os.SameFile(info, savedInfo) {
+		return ""
+	}
+	return filepath.Join(profileDirectory, saved.StateName)
+}
+
 func loadSettings(profileDirectory string) (settings, error) {
 	path := filepath.Join(profileDirectory, settingsFileName)
 	loaded := settings{Format: settingsFormatVersion}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -39,7 +40,8 @@ func startPage(t *testing.T, profileDirectory string) (baseURL, token string) {
 }
 
 func TestRequestsAreAuthorizedAndValidated(t *testing.T) {
-	baseURL, token := startPage(t, t.TempDir())
+	profileDirectory := t.TempDir()
+	baseURL, token := startPage(t, profileDirectory)
 	for _, test := range []struct {
 		method, path, host, token, body string
 		expectedCode                    int
@@ -56,7 +58,10 @@ func TestRequestsAreAuthorizedAndValidated(t *testing.T) {
 		{"POST", "api/preview", "", token, `"hello"`, 400, "invalid invitation"},
 		{"POST", "api/preview", "", token, `"` + strings.Repeat("a", maxRequestSize), 400, "too large"},
 		{"POST", "api/directory", "", token, `"films"`, 400, "not a full path"},
-		{"POST", "api/preferences", "", token, `{"online_hours":"9am-5pm"}`, 400, "24-hour clock"},
+		{"POST", "api/preferences", "", token, `{"online_hours":"9-5"}`, 400, "24-hour clock"},
+		{"POST", "api/location", "", token, strconv.Quote(filepath.Join(t.TempDir(), "Flims", "new")), 400, "check its spelling"},
+		{"POST", "api/location", "", token, strconv.Quote(filepath.Join(profileDirectory, urlFileName)), 400, "cannot be saved"},
+		{"POST", "api/open", "", token, `{"path":"../film.mp4"}`, 400, "not a finished film"},
 		{"POST", "api/preferences", "", token, `{"upload_limit":-1}`, 400, "at least 100 kbit/s"},
 	} {
 		request, err := http.NewRequestWithContext(t.Context(), test.method, baseURL+test.path, strings.NewReader(test.body))

@@ -3,10 +3,10 @@
 import { formatCount, formatSize } from "./format.js";
 import { callMethod, createElement, getElement, handleEvent, setTexts } from "./page.js";
 
-const actionLabels = { first: "Get first", skip: "Skip", normal: "Get", remove: "Remove" };
+const actionLabels = { open: "Open", first: "Get first", "undo-first": "Usual order", skip: "Skip", normal: "Get", remove: "Remove" };
 const stateTones = { ready: "good", first: "active" };
 
-let query = { directory: "", search: "", page: 0 };
+let query = { directory: "", search: "", changes: false, page: 0 };
 let requestCount = 0;
 let shownRequest = 0;
 // Rows are updated in place, so that a refresh keeps the focus and any click in progress.
@@ -14,17 +14,21 @@ let rowsByPath = new Map();
 
 const getParentPath = (path) => path.split("/").slice(0, -1).join("/");
 
+const isFiltered = () => query.search.trim() !== "" || query.changes;
+
 function updateRow(row, entry) {
-  const name = query.search.trim() ? entry.path : entry.path.split("/").at(-1);
+  const name = isFiltered() ? entry.path : entry.path.split("/").at(-1);
   const counts = entry.directory ? `${entry.ready_files.toLocaleString()} of ${formatCount(entry.files, "file")}, ` : "";
   const share = entry.state === "ready" ? 1 : entry.held_bytes / Math.max(entry.bytes, 1);
+  const percentage = `${Math.floor(100 * share)}%`;
   const tone = stateTones[entry.state] ?? "";
   const setProperties = (selector, properties) => Object.assign(row.querySelector(selector), properties);
   row.dataset.path = entry.path;
   setProperties(".directory-name", { textContent: `${name}/`, hidden: !entry.directory });
   setProperties(".file-name", { textContent: name, hidden: entry.directory });
   setProperties(".muted", { textContent: counts + formatSize(entry.bytes) });
-  setProperties(".tag", { textContent: entry.state === "unfinished" ? `${Math.floor(100 * share)}%` : entry.state, className: `tag ${tone}` });
+  setProperties(".change", { textContent: entry.change ?? "" });
+  setProperties(".tag", { textContent: { unfinished: percentage, first: `first, ${percentage}` }[entry.state] ?? entry.state, className: `tag ${tone}` });
   setProperties("progress", { value: share, className: entry.state === "ready" ? tone : "", ariaLabel: `Progress of ${name}` });
   for (const [action, label] of Object.entries(actionLabels)) {
     setProperties(`[value="${action}"]`, { hidden: !entry.actions.includes(action), ariaLabel: `${label}: ${name}` });
@@ -51,7 +55,8 @@ function renderLibrary({ entries, page, pages }) {
     "library-page": `Page ${page + 1} of ${pages}`,
     "library-empty": isSearch ? "No file or directory has that name." : "No files are listed here yet.",
   });
-  getElement("library-location").hidden = isSearch || !query.directory;
+  getElement("library-location").hidden = isFiltered() || !query.directory;
+  getElement("first-hint").hidden = !entries.some((entry) => entry.state === "first");
   getElement("library-empty").hidden = rows.length > 0;
   getElement("library-pages").hidden = pages < 2;
   getElement("library-previous").disabled = page === 0;
@@ -81,8 +86,11 @@ handleEvent("library", "click", async ({ target }) => {
   const { path } = target.closest("li").dataset;
   if (target.matches(".directory-name")) {
     getElement("search").value = "";
-    await changeQuery({ directory: path, search: "" });
+    getElement("changes").checked = false;
+    await changeQuery({ directory: path, search: "", changes: false });
     getElement("library-up").focus();
+  } else if (target.value === "open") {
+    await callMethod("open", { path });
   } else if (target.value === "remove") {
     setTexts({ "removal-path": path });
     getElement("removal").showModal();
@@ -92,6 +100,7 @@ handleEvent("library", "click", async ({ target }) => {
 });
 handleEvent("confirm-removal", "click", () => setPreference(getElement("removal-path").textContent, "remove"));
 handleEvent("search", "input", ({ target }) => changeQuery({ search: target.value }));
+handleEvent("changes", "change", ({ target }) => changeQuery({ changes: target.checked }));
 handleEvent("library-up", "click", () => changeQuery({ directory: getParentPath(query.directory) }));
 handleEvent("library-previous", "click", () => changeQuery({ page: query.page - 1 }));
 handleEvent("library-next", "click", () => changeQuery({ page: query.page + 1 }));

@@ -1,12 +1,17 @@
+import { parseDecimal } from "./format.js";
 import { refreshLibrary } from "./library.js";
-import { callMethod, getElement, handleEvent, isViewShown, showView } from "./page.js";
+import { callMethod, getElement, handleEvent, isViewShown, setTexts, showView } from "./page.js";
 import { renderProgress } from "./progress.js";
 import { showLocationView } from "./setup.js";
 
 const refreshMilliseconds = 1000;
+// A report of "complete" costs the program one stat call for each file.
+const completeRefreshMilliseconds = 5000;
 const bytesPerMegabit = 125_000;
 
 let settings;
+let nextRefreshTime = 0;
+let listedProgress;
 
 async function refreshStatus() {
   const status = await callMethod("status").catch(() => null);
@@ -23,7 +28,10 @@ async function refreshStatus() {
   }
   renderProgress(status);
   showView("progress");
-  await refreshLibrary().catch(() => {}); // The status names the cause.
+  const { state, version, held_bytes, finished_files, skipped_files } = status.peer;
+  const progress = [state, version, held_bytes, finished_files, skipped_files].join();
+  nextRefreshTime = state === "complete" ? performance.now() + completeRefreshMilliseconds : 0;
+  if (progress !== listedProgress) listedProgress = await refreshLibrary().then(() => progress, () => null); // The status names the cause.
 }
 
 async function changePreferences(change) {
@@ -32,18 +40,27 @@ async function changePreferences(change) {
 }
 
 handleEvent("pause", "click", () => changePreferences({ paused: !settings.paused }));
-handleEvent("settings", "submit", () => changePreferences({
-  upload_limit: getElement("limit").value * bytesPerMegabit,
-  online_hours: getElement("hours").value,
-}));
+handleEvent("settings", "submit", async () => {
+  setTexts({ "limit-saved": "" });
+  const limit = parseDecimal(getElement("limit").value);
+  await changePreferences({ upload_limit: limit * bytesPerMegabit });
+  setTexts({ "limit-saved": limit ? `Saved: ${limit} Mbit/s` : "Saved: no limit" });
+});
+handleEvent("hours-form", "submit", async () => {
+  setTexts({ "hours-saved": "" });
+  await changePreferences({ online_hours: getElement("hours").value });
+  setTexts({ "hours-saved": `Saved: ${settings.online_hours ?? "always"}` });
+});
 handleEvent("autostart", "change", ({ target }) => callMethod("autostart", target.checked));
 handleEvent("open", "click", () => callMethod("open"));
 handleEvent("change", "click", () => showView("invitation"));
 handleEvent("move", "click", showLocationView);
 handleEvent("locate", "click", showLocationView);
-handleEvent("download-again", "click", () => callMethod("download-again"));
+handleEvent("download-again", "click", () => getElement("reset").showModal());
+handleEvent("confirm-reset", "click", () => callMethod("download-again"));
 // The program may exit before it answers.
 handleEvent("quit", "click", () => callMethod("quit").catch(() => {}).then(refreshStatus));
 
-setInterval(refreshStatus, refreshMilliseconds);
+setInterval(() => document.hidden || performance.now() < nextRefreshTime || refreshStatus(), refreshMilliseconds);
+document.addEventListener("visibilitychange", refreshStatus);
 refreshStatus();

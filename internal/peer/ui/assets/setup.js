@@ -20,8 +20,9 @@ export function showLocationView() {
 async function showFreeSpace() {
   const { free_bytes } = await callMethod("directory", getElement("directory").value);
   const shortage = packSize - free_bytes;
-  const advice = shortage > 0 ? ` Free another ${formatSize(shortage)}, or choose another drive.` : "";
+  const advice = shortage > 0 ? ` Free another ${formatSize(shortage)}, or choose another drive, or start and then skip files.` : "";
   setTexts({ "free-space": `${formatSize(free_bytes)} is free there.${advice}` });
+  if (!isChangingLocation) setTexts({ start: shortage > 0 ? "Start and choose files" : "Start download" });
   getElement("free-space").className = shortage > 0 ? "notice error" : "muted";
 }
 

@@ -1,0 +1,74 @@
+package ui
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+
+	"pollen/internal/peer/store"
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/units"
+)
+
+// describeError returns the text of err for a member, in which no error of the system appears.
+func describeError(err error) string {
+	switch {
+	case errors.Is(err, store.ErrNoSpace) || findErrorPath(err) != "":
+		return describeStorageError(err)
+	case errors.As(err, new(*net.OpError)):
+		return "Pollen cannot use the network; check that no firewall blocks it and no other program has its port"
+	}
+	return err.Error()
+}
+
+// describeStorageError returns the fault and its remedy.
+func describeStorageError(err error) string {
+	fault := describeStorageFault(err)
+	switch {
+	case errors.Is(store.ExplainNoSpace(err), store.ErrNoSpace):
+		return fault + "; free some space, skip or remove files, or choose another location"
+	case errors.As(err, new(*store.ConflictError)):
+		return fault + "; move it away, or skip it"
+	case errors.As(err, new(*store.FileSizeError)):
+		return fault + "; choose a location on a drive that is not formatted as FAT32"
+	case findErrorPath(err) == "":
+		return err.Error()
+	case disk.IsInaccessible(err):
+		return fmt.Sprintf("Pollen cannot use %s, because %s; close that program, or check the permissions", findErrorPath(err), fault)
+	}
+	return fmt.Sprintf("Pollen cannot use %s, because %s; check the drive, or choose another location", findErrorPath(err), fault)
+}
+
+func describeStorageFault(err error) string {
+	if shortage, ok := errors.AsType[*store.SpaceError](err); ok {
+		return fmt.Sprintf("there is not enough disk space: %s is needed and %s is free", units.FormatSize(shortage.RequiredBytes), units.FormatSize(shortage.AvailableBytes))
+	}
+	if conflict, ok := errors.AsType[*store.ConflictError](err); ok {
+		return conflict.Path + " already exists and was not created by Pollen"
+	}
+	if excess, ok := errors.AsType[*store.FileSizeError](err); ok {
+		return fmt.Sprintf("%s has %s, and the drive allows only %s in one file", excess.Path, units.FormatSize(excess.Size), units.FormatSize(excess.Limit))
+	}
+	switch {
+	case errors.Is(store.ExplainNoSpace(err), store.ErrNoSpace):
+		return "there is not enough disk space"
+	case disk.IsReadOnly(err):
+		return "the drive is read-only"
+	case disk.IsInaccessible(err):
+		return "it is protected, or open in another program"
+	}
+	return "the drive reports a fault"
+}
+
+// findErrorPath returns the path that a failed file operation names, or "".
+func findErrorPath(err error) string {
+	if pathError, ok := errors.AsType[*fs.PathError](err); ok {
+		return pathError.Path
+	}
+	if linkError, ok := errors.AsType[*os.LinkError](err); ok {
+		return linkError.Old
+	}
+	return ""
+}

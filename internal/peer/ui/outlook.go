@@ -1,0 +1,156 @@
+package ui
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"pollen/internal/peer"
+	"pollen/internal/peer/store"
+	"pollen/internal/platform/units"
+	"pollen/internal/protocol/wire"
+)
+
+const deadlineLayout = "Mon 2 Jan 15:04"
+
+// The tones are classes of the style sheet.
+const (
+	toneGood   = "good"
+	toneActive = "active"
+	toneError  = "error"
+)
+
+// verdict is the one condition that the page states, with its remedy.
+type verdict struct {
+	Condition string `json:"condition"`
+	Tone      string `json:"tone"`
+	Message   string `json:"message"`
+}
+
+// outlook is everything that the page concludes from a status. An empty text is not shown.
+type outlook struct {
+	verdict
+	// Share is the progress on the selected files, or of a move, from 0 to 1. It is nil if unknown.
+	Share       *float64 `json:"share"`
+	Correction  string   `json:"correction"`
+	LockedFiles string   `json:"locked_files"`
+	Donations   string   `json:"donations"`
+}
+
+// buildOutlook takes the error that stopped the peer, if there is one.
+func buildOutlook(status peer.Status, chosen preferences, failure error) outlook {
+	result := outlook{verdict: judgeStatus(status, chosen, failure), Share: computeShare(status), Correction: describeCorrection(status.Correction)}
+	if len(status.LockedFiles) > 0 {
+		result.LockedFiles = fmt.Sprintf("Pollen cannot use %s. Close any program that has it open, or check its permissions. The other files continue.",
+			strings.Join(status.LockedFiles, ", "))
+	}
+	if status.DonorCapBytes > 0 {
+		result.Donations = fmt.Sprintf("The organizer lets fast computers help slow ones. You have given %s extra (at most %s, and only while you are on time) and received %s extra.",
+			units.FormatSize(status.DonatedBytes), units.FormatSize(status.DonorCapBytes), units.FormatSize(status.DonationReceivedBytes))
+	}
+	return result
+}
+
+func computeShare(status peer.Status) *float64 {
+	switch {
+	case status.Output.IsMoving:
+		return &status.Output.MovedShare
+	case status.TotalBytes == 0 || status.Output.IsUnavailable:
+		return nil
+	case status.IsPartial():
+		return new(1.0)
+	}
+	return new(min(float64(status.HeldBytes)/float64(max(status.TotalBytes-status.SkippedBytes, 1)), 1))
+}
+
+func judgeStatus(status peer.Status, chosen preferences, failure error) verdict {
+	moveError, isMoveFailed := errors.AsType[*store.MoveError](status.StorageError)
+	switch {
+	case failure != nil:
+		return verdict{"stopped", toneError, fmt.Sprintf("Stopped: %s.", describeError(failure))}
+	case status.IsIncompatible:
+		return verdict{"incompatible", toneError, fmt.Sprintf("Cannot connect: %s.", status.Cause)}
+	case status.Output.IsMoving:
+		return verdict{"moving", toneActive, "Moving your files to the new location. Keep both drives connected."}
+	case status.Output.IsUnavailable:
+		return verdict{"unavailable", toneError, "Pollen cannot find the directory with your files: connect its drive, or show Pollen where it is now. " +
+			"Nothing is downloaded again unless you choose that."}
+	case isMoveFailed:
+		return verdict{"move-failed", toneError, fmt.Sprintf("Your files cannot be moved to %s, because %s. Those not yet moved are still in %s. Correct that, or choose Change location.",
+			moveError.Target, describeStorageFault(moveError.Err), moveError.Source)}
+	case status.StorageError != nil:
+		return verdict{"storage-fault", toneError, fmt.Sprintf("Paused: %s. Pollen then continues by itself.", describeStorageError(status.StorageError))}
+	case status.State == peer.StateUnconfirmed:
+		return verdict{"unconfirmed", toneActive, "All files are here and checked. Pollen has not yet reached the organizer's server to ask for a newer version."}
+	case status.IsComplete():
+		return verdict{"complete", toneGood, "All files are here, and every one has been checked."}
+	case status.IsPartial() && status.WasComplete:
+		return verdict{"partial", toneGood, fmt.Sprintf("You had all files, and have since skipped or removed %s.", formatFileCount(status.SkippedFileCount))}
+	case status.IsPartial():
+		return verdict{"partial", toneGood, fmt.Sprintf("The files that you chose are here and checked. You have skipped or removed %s.", formatFileCount(status.SkippedFileCount))}
+	case status.State == wire.StateVerifying.String() || status.IsImporting:
+		return verdict{"verifying", toneActive, "Checking your files."}
+	case chosen.IsPaused:
+		return verdict{"paused", toneActive, "Paused. Choose Resume to continue."}
+	case !status.IsReceiving:
+		return judgeWait(status)
+	}
+	return judgeDeadline(status, chosen.UploadLimit)
+}
+
+func judgeWait(status peer.Status) verdict {
+	switch {
+	case status.State == peer.StateStopped || status.State == wire.StateStarting.String() && status.TotalBytes > 0:
+		return verdict{"starting", toneActive, "Starting."}
+	case !status.IsRegistered && status.PartnerCount == 0:
+		return verdict{"offline", toneError, "No connection to the organizer's server or to another member. Check your internet connection. Pollen keeps trying by itself."}
+	case status.TotalBytes == 0:
+		return verdict{"unpublished", toneActive, "The files are not published yet. The download starts by itself when they are."}
+	case status.PartnerCount == 0:
+		return verdict{"no-partners", toneActive, "Looking for members to trade with. Pollen keeps trying by itself."}
+	}
+	return verdict{"starved", toneActive, "Waiting until the other members have something to trade. Pollen keeps trying by itself."}
+}
+
+func judgeDeadline(status peer.Status, uploadLimit float64) verdict {
+	requiredRate := status.RequiredRate()
+	requirement := fmt.Sprintf("To finish by %s you need %s of upload.", status.Deadline.Local().Format(deadlineLayout), units.FormatBitRate(requiredRate))
+	alwaysOnline := status
+	alwaysOnline.OfflineSeconds = 0
+	switch {
+	case !status.Deadline.After(status.Time):
+		return verdict{"overdue", toneActive, "The deadline has passed. The download continues."}
+	case uploadLimit > 0 && uploadLimit < requiredRate:
+		return verdict{"limit-too-low", toneError, requirement + " Raise or remove your upload limit below."}
+	case status.RemainingSeconds == 0:
+		return verdict{"measuring", toneActive, "Measuring your speed."}
+	case !status.IsLate():
+		return verdict{"on-time", toneGood, "On time. Keep this computer switched on and connected."}
+	case status.DownloadRate >= alwaysOnline.RequiredRate():
+		return verdict{"too-few-hours", toneError, requirement + " Leave this computer on for more hours, and enter them below."}
+	case status.PartnerCount == 0:
+		return verdict{"late-without-partners", toneActive, "Too slow at the moment, because only the organizer's server is sending. Pollen is looking for members to trade with."}
+	}
+	return verdict{"too-slow", toneError, "Too slow at the moment. " + requirement + " Stop other uploads, use a network cable, or move to a faster connection."}
+}
+
+func describeCorrection(correction store.Correction) string {
+	var parts []string
+	counts := []int{correction.ReplacedCount, correction.AddedCount, correction.RenamedCount, correction.WithdrawnCount}
+	for index, verb := range []string{"replaced", "added", "renamed", "withdrew"} {
+		if counts[index] > 0 {
+			parts = append(parts, verb+" "+formatFileCount(counts[index]))
+		}
+	}
+	if len(parts) == 0 {
+		return ""
+	}
+	return "The organizer's last correction " + strings.Join(parts, ", ") + "."
+}
+
+func formatFileCount(count int) string {
+	if count == 1 {
+		return "1 file"
+	}
+	return fmt.Sprintf("%d files", count)
+}

@@ -1,0 +1,116 @@
+package ui
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"net/http/httptest"
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"pollen/internal/peer"
+	"pollen/internal/peer/store"
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/page"
+	"pollen/internal/platform/page/pagetest"
+)
+
+type outlookCase struct {
+	condition, expectedText string
+	response                statusResponse
+}
+
+// listOutlookCases changes the status of a member that is on time into each other condition.
+func listOutlookCases() (cases []outlookCase) {
+	type input struct {
+		peer.Status
+		preferences
+		failure error
+	}
+	add := func(condition, expectedText string, change func(*input)) {
+		now := time.Now()
+		in := input{Status: peer.Status{
+			Time: now, Deadline: now.Add(10 * time.Hour), State: "downloading", TotalBytes: 4e9, HeldBytes: 4e8, FileCount: 9,
+			IsRegistered: true, IsReceiving: true, PartnerCount: 3, DownloadRate: 1e6, RemainingSeconds: 3600,
+		}}
+		change(&in)
+		cases = append(cases, outlookCase{condition, expectedText, statusResponse{
+			Settings: settings{StateName: "member", preferences: in.preferences}, Peer: in.Status, Outlook: buildOutlook(in.Status, in.preferences, in.failure),
+		}})
+	}
+	addFault := func(condition, expectedText string, err error) {
+		add(condition, expectedText, func(in *input) { in.State, in.StorageError, in.Cause = "paused", err, err.Error() })
+	}
+	wrap := func(err error) error { return &fs.PathError{Op: "mkdir", Path: "/films", Err: err} }
+
+	add("on-time", "On time", func(in *input) { in.PartnerCount = 0 })
+	add("on-time", "replaced 2 files, withdrew 1 file", func(in *input) { in.Correction = store.Correction{ReplacedCount: 2, WithdrawnCount: 1} })
+	add("on-time", "cannot use a.mp4", func(in *input) { in.LockedFiles = []string{"a.mp4"} })
+	add("on-time", "given 12 MB extra (at most 400 MB", func(in *input) { in.DonatedBytes, in.DonorCapBytes = 12e6, 4e8 })
+	add("measuring", "Measuring", func(in *input) { in.RemainingSeconds = 0 })
+	add("overdue", "has passed", func(in *input) { in.Deadline = in.Time })
+	add("limit-too-low", "800 kbit/s of upload. Raise", func(in *input) { in.UploadLimit = 5e4 })
+	add("too-few-hours", "more hours", func(in *input) { in.OfflineSeconds, in.RemainingSeconds = 35_000, 1e5 })
+	add("too-slow", "network cable", func(in *input) { in.OfflineSeconds, in.RemainingSeconds, in.DownloadRate = 3600, 1e6, 3600 })
+	add("late-without-partners", "server is sending", func(in *input) { in.PartnerCount, in.RemainingSeconds, in.DownloadRate = 0, 1e6, 3600 })
+	add("starved", "something to trade", func(in *input) { in.IsReceiving, in.IsRegistered, in.Cause = false, false, "waiting for origin" })
+	add("no-partners", "Looking for members", func(in *input) { in.IsReceiving, in.PartnerCount = false, 0 })
+	add("offline", "No connection", func(in *input) { in.IsReceiving, in.IsRegistered, in.PartnerCount = false, false, 0 })
+	add("unpublished", "not published", func(in *input) { in.Status = peer.Status{State: "starting", IsRegistered: true} })
+	add("starting", "Starting.", func(in *input) { in.Status = peer.Status{State: peer.StateStopped} })
+	add("paused", "Choose Resume", func(in *input) { in.IsPaused = true })
+	add("verifying", "Checking", func(in *input) { in.IsImporting = true })
+	add("partial", "100%", func(in *input) { in.State, in.SkippedBytes, in.SkippedFileCount = "partial", 36e8, 2 })
+	add("partial", "You had all files", func(in *input) { in.State, in.WasComplete = "partial", true })
+	add("unconfirmed", "newer version", func(in *input) { in.State = peer.StateUnconfirmed })
+	add("moving", "25%", func(in *input) { in.Output = peer.OutputStatus{IsMoving: true, MovedShare: 0.25} })
+	add("unavailable", "cannot find", func(in *input) { in.Output.IsUnavailable = true })
+	add("incompatible", "update Pollen", func(in *input) { in.IsIncompatible, in.Cause = true, "update Pollen" })
+	add("stopped", "revoked", func(in *input) { in.failure = peer.ErrRevoked })
+	add("stopped", "cannot use /films, because it is protected", func(in *input) { in.failure = wrap(fs.ErrPermission) })
+	addFault("move-failed", "still in /old", &store.MoveError{Source: "/old", Target: "/new", Err: wrap(disk.ErrFull)})
+	addFault("storage-fault", "3 GB is needed and 1 GB is free", &store.SpaceError{RequiredBytes: 3e9, AvailableBytes: 1e9})
+	addFault("storage-fault", "disk space; free some space, skip", wrap(disk.ErrFull))
+	addFault("storage-fault", "/films/a already exists", &store.ConflictError{Path: "/films/a"})
+	addFault("storage-fault", "FAT32", &store.FileSizeError{Path: "a", Size: 5e9, Limit: 1 << 32})
+	addFault("storage-fault", "check the drive", wrap(fs.ErrInvalid))
+	add("complete", "every one has been checked", func(in *input) { in.State = "complete" })
+	return cases
+}
+
+func TestOutlookNamesEachConditionWithoutSystemErrors(t *testing.T) {
+	jargon := regexp.MustCompile(`mkdir|\borigin\b|coordinator|denied|device|invalid argument`)
+	for _, test := range listOutlookCases() {
+		actual := test.response.Outlook
+		text := fmt.Sprint(actual)
+		if actual.Share != nil {
+			text += fmt.Sprint(100**actual.Share, "%")
+		}
+		if actual.Condition != test.condition || !strings.Contains(text, test.expectedText) || jargon.MatchString(text) {
+			t.Errorf("actual %s, expected condition %s with %q and nothing of %s", text, test.condition, test.expectedText, jargon)
+		}
+	}
+}
+
+func TestPageShowsEachCondition(t *testing.T) {
+	var current atomic.Pointer[statusResponse]
+	cases := listOutlookCases()
+	current.Store(&cases[0].response)
+	routes := page.NewRoutes(assets, "index.html")
+	routes.Handle("POST /api/status", adaptMethod(func(context.Context, struct{}) (any, error) { return current.Load(), nil }))
+	server := httptest.NewServer(routes)
+	defer server.Close()
+	browser := pagetest.Open(t, server.URL)
+	for _, test := range cases {
+		current.Store(&test.response)
+		pagetest.Evaluate[bool](browser, `document.dispatchEvent(new Event("visibilitychange"))`)
+		browser.WaitUntil(fmt.Sprintf(`[%q, %q].every((text) => document.body.innerText.includes(text))`, test.expectedText, test.response.Outlook.Message))
+		if text := pagetest.Evaluate[string](browser, "document.body.innerText"); regexp.MustCompile(`undefined|NaN|null|Invalid Date`).MatchString(text) {
+			t.Errorf("%s: the page has a missing value:\n%s", test.condition, text)
+		}
+		browser.CheckLayouts("member-" + test.condition)
+	}
+}
