@@ -62,7 +62,6 @@ func TestMemberPage(t *testing.T) {
 	browser.Click(`#chooser-links [value$="Drive"]`)
 	browser.WaitForText("#chooser-path", drive)
 	browser.Click("#choose")
-	browser.Click("#setup-autostart")
 	swarm.startMembers(swarm.Members[1:], "--upload-limit", "12Mbit/s")
 	browser.Click("#start")
 	browser.WaitUntil(`document.querySelector("#bar")?.value > 0.3`)

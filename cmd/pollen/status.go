@@ -60,6 +60,12 @@ func readMemberStatus(directory string) (value any, text string, err error) {
 	if status.State == peer.StateStopped && status.Progress() == 1 {
 		text += `; "pollen verify" checks the files`
 	}
+	if status.Notice.Message != "" {
+		text += "\nMessage from the organizer: " + status.Notice.Message
+	}
+	if status.Notice.Support != "" {
+		text += "\nHelp: " + status.Notice.Support
+	}
 	return status, text, err
 }
 

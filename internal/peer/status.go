@@ -75,6 +75,7 @@ type Status struct {
 	DonationReceivedBytes int64 `json:"donation_received_bytes,omitempty"`
 	DonorCapBytes         int64 `json:"donor_cap_bytes,omitempty"`
 
+	Notice Notice        `json:"notice,omitzero"`
 	Output OutputStatus  `json:"output"`
 	Live   viewer.Status `json:"live"`
 
@@ -153,13 +154,20 @@ func (p *Peer) buildStatus(current *catalog.Catalog, progress download.Status) S
 		DonatedBytes:          totals.DonatedBytes,
 		DonationReceivedBytes: totals.DonationReceivedBytes,
 		StorageError:          progress.StorageError,
+		Notice:                p.Notice(),
 		fingerprint:           progress.Fingerprint,
 	}
 	if !status.IsReceiving {
 		status.RemainingSeconds, status.DownloadRate = 0, 0
 	}
+	if progress.Stall == wire.StallNoPartners && !status.IsReceiving && !status.IsRegistered {
+		status.Cause = "no partners, and no server answers"
+	}
 	if status.IsComplete() && !p.discovery.IsConfirmed(current) {
 		status.State, status.Cause = StateUnconfirmed, "no server has confirmed that this is the newest version"
+	}
+	if status.Notice.IsOutdated && progress.Stall == wire.StallUserPaused {
+		status.Cause = fmt.Sprintf("install Pollen %s or later from %s", status.Notice.MinVersion, status.Notice.DownloadURL)
 	}
 	if err := p.endpoint.CheckServerVersions(); err != nil {
 		status.IsIncompatible, status.Cause = true, err.Error()

@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"pollen/internal/peer"
-	"pollen/internal/peer/autostart"
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/units"
 )
@@ -25,12 +24,11 @@ type api struct {
 }
 
 type statusResponse struct {
-	Settings      settings    `json:"settings"`
-	StartsAtLogin bool        `json:"starts_at_login"`
-	Peer          peer.Status `json:"peer"`
-	IsLate        bool        `json:"late"`
-	RequiredRate  float64     `json:"required_rate"`
-	Outlook       outlook     `json:"outlook"`
+	Settings     settings    `json:"settings"`
+	Peer         peer.Status `json:"peer"`
+	IsLate       bool        `json:"late"`
+	RequiredRate float64     `json:"required_rate"`
+	Outlook      outlook     `json:"outlook"`
 }
 
 func (a *api) getStatus(context.Context, struct{}) (any, error) {
@@ -41,7 +39,7 @@ func (a *api) getStatus(context.Context, struct{}) (any, error) {
 	} else if failure != nil {
 		status.Cause = failure.Error()
 	}
-	return statusResponse{current, autostart.IsEnabled(), status, status.IsLate(), status.RequiredRate(), buildOutlook(status, current.preferences, failure)}, nil
+	return statusResponse{current, status, status.IsLate(), status.RequiredRate(), buildOutlook(status, current.preferences, failure)}, nil
 }
 
 func (a *api) setPreferences(_ context.Context, next preferences) (any, error) {
@@ -66,13 +64,6 @@ func (a *api) downloadAgain(context.Context, struct{}) (any, error) {
 		return nil, errNotRunning
 	}
 	return nil, member.DownloadAgain()
-}
-
-func (a *api) setAutostart(_ context.Context, isEnabled bool) (any, error) {
-	if isEnabled {
-		return nil, autostart.Enable(a.config.LoginCommand)
-	}
-	return nil, autostart.Disable()
 }
 
 type openRequest struct {

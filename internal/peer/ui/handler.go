@@ -26,7 +26,7 @@ func newHandler(a *api, token string) http.Handler {
 	methods.Handle("/api/preferences", adaptMethod(a.setPreferences))
 	methods.Handle("/api/library", adaptMethod(a.listLibrary))
 	methods.Handle("/api/file-preference", adaptMethod(a.setFilePreference))
-	methods.Handle("/api/autostart", adaptMethod(a.setAutostart))
+	a.addDesktopMethods(methods)
 	methods.Handle("/api/open", adaptMethod(a.openOutput))
 	methods.Handle("/api/quit", adaptMethod(a.quitProgram))
 

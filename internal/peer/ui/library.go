@@ -1,15 +1,14 @@
 package ui
 
 import (
-	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
 
-	"golang.org/x/text/collate"
-	"golang.org/x/text/language"
 	"golang.org/x/text/unicode/norm"
 
 	"pollen/internal/peer/store"
@@ -61,7 +60,7 @@ type libraryEntry struct {
 
 	// unreadyCounts counts the files that are not ready.
 	unreadyCounts map[store.Preference]int
-	sortKey       []byte
+	sortKey       string
 }
 
 func (a *api) listLibrary(_ context.Context, query libraryQuery) (any, error) {
@@ -144,16 +143,18 @@ func foldText(text string) string {
 	}, norm.NFKD.String(text)))
 }
 
+var numberPattern = regexp.MustCompile(`\d+`)
+
 // sortEntries puts directories first, and sorts numbers in paths by their value.
 func sortEntries(entries []*libraryEntry) {
-	collator, buffer := collate.New(language.Und, collate.Numeric), new(collate.Buffer)
 	for _, entry := range entries {
-		entry.sortKey = append([]byte{1}, collator.KeyFromString(buffer, entry.Path)...)
+		padded := numberPattern.ReplaceAllStringFunc(foldText(entry.Path), func(number string) string { return fmt.Sprintf("%020s", number) })
+		entry.sortKey = "1" + padded
 		if entry.IsDirectory {
-			entry.sortKey[0] = 0
+			entry.sortKey = "0" + padded
 		}
 	}
-	slices.SortStableFunc(entries, func(a, b *libraryEntry) int { return bytes.Compare(a.sortKey, b.sortKey) })
+	slices.SortStableFunc(entries, func(a, b *libraryEntry) int { return strings.Compare(a.sortKey, b.sortKey) })
 }
 
 // collectEntries returns the listed directories, and then the listed files.

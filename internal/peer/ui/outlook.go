@@ -80,9 +80,9 @@ func judgeStatus(status peer.Status, chosen preferences, failure error) verdict 
 			moveError.Target, describeStorageFault(moveError.Err), moveError.Source)}
 	case status.StorageError != nil:
 		return verdict{"storage-fault", toneError, fmt.Sprintf("Paused: %s. Pollen then continues by itself.", describeStorageError(status.StorageError))}
-	case status.State == peer.StateUnconfirmed:
+	case status.State == peer.StateUnconfirmed && !status.Notice.HasEnded:
 		return verdict{"unconfirmed", toneActive, "All files are here and checked. Pollen has not yet reached the organizer's server to ask for a newer version."}
-	case status.IsComplete():
+	case status.State == peer.StateUnconfirmed || status.IsComplete():
 		return verdict{"complete", toneGood, "All files are here, and every one has been checked."}
 	case status.IsPartial() && status.WasComplete:
 		return verdict{"partial", toneGood, fmt.Sprintf("You had all files, and have since skipped or removed %s.", formatFileCount(status.SkippedFileCount))}
@@ -90,6 +90,8 @@ func judgeStatus(status peer.Status, chosen preferences, failure error) verdict 
 		return verdict{"partial", toneGood, fmt.Sprintf("The files that you chose are here and checked. You have skipped or removed %s.", formatFileCount(status.SkippedFileCount))}
 	case status.State == wire.StateVerifying.String() || status.IsImporting:
 		return verdict{"verifying", toneActive, "Checking your files."}
+	case status.Notice.IsOutdated:
+		return verdict{"outdated", toneError, fmt.Sprintf("Paused until you install Pollen %s or later. Your progress is kept.", status.Notice.MinVersion)}
 	case chosen.IsPaused:
 		return verdict{"paused", toneActive, "Paused. Choose Resume to continue."}
 	case !status.IsReceiving:
@@ -102,6 +104,8 @@ func judgeWait(status peer.Status) verdict {
 	switch {
 	case status.State == peer.StateStopped || status.State == wire.StateStarting.String() && status.TotalBytes > 0:
 		return verdict{"starting", toneActive, "Starting."}
+	case status.Notice.HasEnded && !status.IsRegistered:
+		return verdict{"ended", toneActive, "The release has ended, so the remaining files may no longer be available."}
 	case !status.IsRegistered && status.PartnerCount == 0:
 		return verdict{"offline", toneError, "No connection to the organizer's server or to another member. Check your internet connection. Pollen keeps trying by itself."}
 	case status.TotalBytes == 0:

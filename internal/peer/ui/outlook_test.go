@@ -61,6 +61,8 @@ func listOutlookCases() (cases []outlookCase) {
 	add("offline", "No connection", func(in *input) { in.IsReceiving, in.IsRegistered, in.PartnerCount = false, false, 0 })
 	add("unpublished", "not published", func(in *input) { in.Status = peer.Status{State: "starting", IsRegistered: true} })
 	add("starting", "Starting.", func(in *input) { in.Status = peer.Status{State: peer.StateStopped} })
+	add("outdated", "until you install", func(in *input) { in.Notice.IsOutdated, in.Notice.MinVersion = true, "1.2.0" })
+	add("ended", "has ended", func(in *input) { in.Notice.HasEnded, in.IsRegistered, in.IsReceiving = true, false, false })
 	add("paused", "Choose Resume", func(in *input) { in.IsPaused = true })
 	add("verifying", "Checking", func(in *input) { in.IsImporting = true })
 	add("partial", "100%", func(in *input) { in.State, in.SkippedBytes, in.SkippedFileCount = "partial", 36e8, 2 })

@@ -1,3 +1,4 @@
+import "./desktop.js";
 import { parseDecimal } from "./format.js";
 import { refreshLibrary } from "./library.js";
 import { callMethod, getElement, handleEvent, isViewShown, setTexts, showView } from "./page.js";
@@ -22,7 +23,6 @@ async function refreshStatus() {
   if (!isViewShown("progress")) {
     getElement("limit").value = settings.upload_limit / bytesPerMegabit || "";
     getElement("hours").value = settings.online_hours ?? "";
-    getElement("autostart").checked = status.starts_at_login;
     getElement("directory").value = settings.output_directory;
     getElement("cancel").hidden = false;
   }
@@ -51,7 +51,6 @@ handleEvent("hours-form", "submit", async () => {
   await changePreferences({ online_hours: getElement("hours").value });
   setTexts({ "hours-saved": `Saved: ${settings.online_hours ?? "always"}` });
 });
-handleEvent("autostart", "change", ({ target }) => callMethod("autostart", target.checked));
 handleEvent("open", "click", () => callMethod("open"));
 handleEvent("change", "click", () => showView("invitation"));
 handleEvent("move", "click", showLocationView);

@@ -33,7 +33,7 @@ export function renderProgress(status) {
   getElement("state").className = `tag sentence ${tone}`;
   getElement("outlook").className = `notice ${tone}`;
   Object.assign(getElement("bar"), { value: share ?? 0, className: isFinished ? "good" : "" });
-  getElement("pause").hidden = isFinished && !settings.paused;
+  getElement("pause").hidden = isFinished && !settings.paused || outlook.condition === "outdated";
   getElement("actions").hidden = Boolean(unavailable);
   getElement("unavailable-actions").hidden = !unavailable;
   getElement("files").hidden = Boolean(moving || unavailable);
