@@ -70,7 +70,8 @@ func (o *forecastOptions) describeRelease(directory *operator.Directory) (foreca
 	current := directory.Catalog()
 	release := forecast.Release{
 		PackSize: int64(o.packSize), Deadline: defaultDeadline, CostPerGB: directory.Config.CostPerGB,
-		MemberCount: cmp.Or(o.memberCount, current.MemberCount-len(current.Revoked)),
+		UnevenSwapsPercent: directory.Config.UnevenSwapsPercent,
+		MemberCount:        cmp.Or(o.memberCount, current.MemberCount-len(current.Revoked)),
 	}
 	if header := current.Manifest; header != nil {
 		release.Deadline = time.Until(header.Deadline).Round(time.Second)

@@ -2,7 +2,7 @@
 //
 // Under the trade rule a member downloads as fast as it uploads, almost independently of the other
 // members. The forecast therefore evaluates a seeded sample of members one by one, instead of
-// simulating swaps. Its functions are pure and take well under a second at any member count.
+// simulating swaps. Its functions are pure and take at most a few seconds at any member count.
 package forecast
 
 import (
@@ -39,6 +39,8 @@ type Release struct {
 	Deadline    time.Duration
 	BudgetRate  float64
 	AssistLimit int64
+	// UnevenSwapsPercent is zero without uneven swaps.
+	UnevenSwapsPercent int
 	// EgressLimit is zero for no limit.
 	EgressLimit int64
 	CostPerGB   float64
@@ -94,6 +96,9 @@ type model struct {
 type estimate struct {
 	*scenario.Member
 	firstPiece time.Duration
+	swapRate   float64
+	// What the member gives and takes in uneven swaps beyond one for one.
+	donatedBytes, extraBytes float64
 	// completion is scenario.Never for a member that lacks shortfall bytes at the deadline.
 	completion time.Duration
 	shortfall  float64
@@ -103,17 +108,22 @@ func evaluateRelease(release Release, audience scenario.Scenario) Forecast {
 	// The crash rate per hour is a property of the audience, not of the deadline.
 	audience.Crashes.PerMember *= float64(release.Deadline) / float64(audience.Deadline)
 	audience.Deadline = config.Duration(release.Deadline)
-	release.PieceSize = cmp.Or(release.PieceSize, manifest.ChoosePieceSize(release.PackSize, release.MemberCount))
+	release.PieceSize = cmp.Or(release.PieceSize, manifest.ChooseDefaultPieceSize(release.PackSize, release.MemberCount, release.UnevenSwapsPercent > 0))
 	m := model{Release: release, plan: audience.Expand(), weight: float64(release.MemberCount) / sampleSize}
 	packSize := float64(release.PackSize)
 	m.sortByArrival()
 	m.firstCopyEnd = m.estimates[0].Arrival + m.computeEmissionTime(packSize)
 	seededBytes := m.assignFirstPieces()
+	m.assignSwapRates()
+	var introductionBytes float64
+	if release.UnevenSwapsPercent > 0 {
+		introductionBytes = m.runUnevenSwaps()
+	}
 	m.estimateCompletions()
 	assistBytes := m.assistNarrowMisses()
 
 	originBytes := (seededBytes + assistBytes) / originEfficiency
-	egressBytes := originBytes + m.computeControlBytes()
+	egressBytes := originBytes + m.computeControlBytes() + introductionBytes
 	result := Forecast{
 		Group:          m.summarizeGroup("", func(*scenario.Member) bool { return true }),
 		RequiredUpload: config.Rate(m.computeSwappedBytes() / release.Deadline.Seconds() / swapEfficiency),
@@ -162,18 +172,22 @@ func (m *model) assignFirstPieces() (byteCount float64) {
 	return min(byteCount+float64(m.PackSize), m.BudgetRate*originEfficiency*m.Deadline.Seconds())
 }
 
-func (m *model) estimateCompletions() {
+func (m *model) assignSwapRates() {
 	supply := newPartnerSupply(m.plan.Scenario.NAT)
 	for index := range m.estimates {
-		e := &m.estimates[index]
-		swapRate := min(e.Upload, e.Download) * swapEfficiency
-		downloadRate := min(e.Download, e.Upload+m.BudgetRate) * originEfficiency
-		if !supply.reservePartner(e.NAT) {
-			swapRate = 0
+		if e := &m.estimates[index]; supply.reservePartner(e.NAT) {
+			e.swapRate = min(e.Upload, e.Download) * swapEfficiency
 		}
+	}
+}
+
+func (m *model) estimateCompletions() {
+	for index := range m.estimates {
+		e := &m.estimates[index]
+		downloadRate := min(e.Download, e.Upload+m.BudgetRate) * originEfficiency
 		computeShortfall := func(end time.Duration) float64 {
 			seconds := (e.OnlineTime(end) - e.OnlineTime(e.firstPiece)).Seconds()
-			return max(m.computeSwappedBytes()-swapRate*seconds, float64(m.PackSize)-downloadRate*seconds)
+			return max(m.computeSwappedBytes()+e.donatedBytes-e.extraBytes-e.swapRate*seconds, float64(m.PackSize)-downloadRate*seconds)
 		}
 		e.shortfall = computeShortfall(m.Deadline)
 		if e.shortfall <= 0 && m.firstCopyEnd <= m.Deadline {
@@ -196,8 +210,7 @@ func (m *model) assistNarrowMisses() (byteCount float64) {
 	slices.SortStableFunc(m.estimates, func(a, b estimate) int { return cmp.Compare(a.shortfall, b.shortfall) })
 	for index := range m.estimates {
 		e := &m.estimates[index]
-		isOffline := slices.ContainsFunc(e.Downtime, func(downtime scenario.Interval) bool { return downtime.Contains(m.Deadline) })
-		if e.shortfall <= 0 || e.shortfall > maxShortfall || isOffline {
+		if e.shortfall <= 0 || e.shortfall > maxShortfall || e.isOffline(m.Deadline) {
 			continue
 		}
 		byteCount += min(e.shortfall/assistEfficiency, maxShortfall) * m.weight

@@ -69,8 +69,8 @@ func TestRemedyMatchesForecastOfChangedRelease(t *testing.T) {
 	extended.Deadline = 45 * time.Hour
 	changed := computeForAudience(t, extended, links)
 	expected := Remedy{"release 9.0 h earlier, or extend the deadline to 45.0 h", 1, changed.EgressBytes, changed.Cost}
-	if len(baseline.Remedies) != 2 || baseline.Remedies[0] != expected {
-		t.Errorf("remedies %+v, expected %+v and a smaller pack", baseline.Remedies, expected)
+	if len(baseline.Remedies) != 3 || baseline.Remedies[0] != expected {
+		t.Errorf("remedies %+v, expected %+v, a smaller pack and uneven swaps", baseline.Remedies, expected)
 	}
 }
 
@@ -128,7 +128,7 @@ func TestDefaultAudienceIsThatOfTheHouseholdsScenario(t *testing.T) {
 	if actual.Group != expected.Group {
 		t.Errorf("actual %+v, expected %+v", actual.Group, expected.Group)
 	}
-	for _, change := range []string{"assist_limit", "earlier", "reduce the pack"} {
+	for _, change := range []string{"assist_limit", "earlier", "uneven_swaps_percent", "reduce the pack"} {
 		if !slices.ContainsFunc(actual.Remedies, func(remedy Remedy) bool { return strings.Contains(remedy.Change, change) && remedy.Cost > 0 }) {
 			t.Errorf("remedies %+v, expected a price for %q", actual.Remedies, change)
 		}
@@ -145,4 +145,18 @@ func TestTotalLimitsAssistAndIsReportedIfTooLow(t *testing.T) {
 	if actual := Compute(release, LoadHouseholds()); !actual.ExceedsTotal {
 		t.Errorf("an egress of %v is not reported as above 50 GB", actual.EgressBytes)
 	}
+}
+
+func TestUnevenSwapsGainWithTheDonorsAndThePieceSize(t *testing.T) {
+	computeGain := func(memberCount, pieceSize int) report.Figure {
+		release := festival
+		release.MemberCount, release.PieceSize = memberCount, pieceSize
+		without := evaluateRelease(release, *LoadHouseholds())
+		release.UnevenSwapsPercent = 10
+		return evaluateRelease(release, *LoadHouseholds()).CompleteShare - without.CompleteShare
+	}
+	assertNear(t, "gain with the default piece size", computeGain(120_000, 0), 0.06, 0.01)
+	assertNear(t, "gain with 256 KiB pieces", computeGain(120_000, 256<<10), 0.035, 0.01)
+	// 1,000 members can give one recipient at most 1% of the pack.
+	assertNear(t, "gain with 1,000 members", computeGain(1000, 256<<10), 0.001, 0.001)
 }

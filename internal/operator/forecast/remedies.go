@@ -12,7 +12,8 @@ import (
 
 const (
 	// minRemedyGain is the least gain in complete share for which a remedy is listed.
-	minRemedyGain = 0.002
+	minRemedyGain               = 0.002
+	suggestedUnevenSwapsPercent = 10
 )
 
 // Remedy is one change, evaluated by itself, that would raise the complete share.
@@ -32,7 +33,7 @@ func findRemedies(release Release, audience *scenario.Scenario, baseline *Foreca
 	for _, alternatives := range [][]change{
 		{extendDeadline(1.25), extendDeadline(1.5), extendDeadline(2), extendDeadline(4)},
 		{shrinkPack(0.75), shrinkPack(0.5), shrinkPack(0.25)},
-		{raiseAssistLimit}, {doubleBudget}, {removeArrivalDelay}, {removeOfflineHours},
+		{enableUnevenSwaps}, {raiseAssistLimit}, {doubleBudget}, {removeArrivalDelay}, {removeOfflineHours},
 	} {
 		// Only the smallest effective alternative is listed.
 		for _, apply := range alternatives {
@@ -72,6 +73,15 @@ func raiseAssistLimit(release *Release, _ *scenario.Scenario) string {
 	if release.EgressLimit > 0 && release.EgressLimit < release.AssistLimit {
 		release.EgressLimit = release.AssistLimit
 		description += ", and the total too"
+	}
+	return description
+}
+
+func enableUnevenSwaps(release *Release, _ *scenario.Scenario) string {
+	release.UnevenSwapsPercent = max(release.UnevenSwapsPercent, suggestedUnevenSwapsPercent)
+	description := fmt.Sprint("set uneven_swaps_percent to ", release.UnevenSwapsPercent)
+	if release.PieceSize == 0 {
+		description += " before publishing"
 	}
 	return description
 }
