@@ -36,16 +36,16 @@ type Set struct {
 	timers     Timers
 	partners   []*Partner
 
-	// connectionDebt is the part of connectionBurst in use at debtTime.
-	connectionDebt float64
-	debtTime       time.Time
+	// usedConnectionTokens is the part of connectionBurst in use at tokenTime.
+	usedConnectionTokens float64
+	tokenTime            time.Time
 
-	firstHeld      time.Time // when the member was first seen with a piece to trade
-	lastStarved    time.Time
-	quota          quota
-	lastRotation   time.Time
-	lastAdaptation time.Time
-	lastTradable   time.Time
+	firstHeld    time.Time // when the member was first seen with a piece to trade
+	lastStarved  time.Time
+	quota        quota
+	lastRotation time.Time
+	adaptation   adaptation
+	lastTradable time.Time
 }
 
 // Partner is a Set's record of one partner.
@@ -55,7 +55,9 @@ type Partner struct {
 	retired      bool
 	isRestricted bool
 	isCostly     bool
+	isSurplus    bool
 
+	added         time.Time
 	receivedBytes int64
 	// The window over which the partner's rate is compared with the others'.
 	windowStart      time.Time
@@ -81,11 +83,13 @@ func (s *Set) Timers() Timers { return s.timers }
 // Len returns the number of partners.
 func (s *Set) Len() int { return len(s.partners) }
 
-// HasRoom reports whether another partner may be added. The limit is twice the
-// target, so a member that is looking for partners finds some that accept it.
+// HasRoom reports whether another partner may be added. The limit exceeds the target by
+// Parameters.PartnerTarget, so a member that is looking for partners finds some that accept it.
 func (s *Set) HasRoom() bool { return s.countRoom() > 0 }
 
-func (s *Set) countRoom() int { return min(2*s.target, maxPartnerCount) - len(s.partners) }
+func (s *Set) countRoom() int {
+	return min(s.target+s.parameters.PartnerTarget(), maxPartnerCount) - len(s.partners)
+}
 
 // CountFreeSlots returns the number of partners to look for. An idle
 // partner leaves a free slot at once, though it stays in case it gains a piece.
@@ -108,11 +112,11 @@ func (s *Set) countProductive() (partnerCount int) {
 // for the origin, so it only keeps the minimum. One with a few pieces attempts
 // every free slot, because many partners will already hold them all.
 func (s *Set) CountDials(now time.Time, heldCount int) int {
-	s.repayDebt(float64(now.Sub(s.debtTime)) / float64(s.timers.Idle))
-	s.debtTime = now
+	s.refillTokens(float64(now.Sub(s.tokenTime)) / float64(s.timers.Idle))
+	s.tokenTime = now
 	allowance := max(s.target-(s.parameters.PartnerTarget()+1)/2-len(s.partners), 0)
 	if heldCount > 0 {
-		allowance = max(allowance, int(connectionBurst-s.connectionDebt))
+		allowance = max(allowance, int(connectionBurst-s.usedConnectionTokens))
 	}
 	if heldCount > 0 && heldCount < fewPieceCount {
 		return min(s.CountFreeSlots(), allowance)
@@ -120,15 +124,15 @@ func (s *Set) CountDials(now time.Time, heldCount int) int {
 	return min((s.CountFreeSlots()+1)/2, allowance)
 }
 
-func (s *Set) repayDebt(connections float64) {
-	s.connectionDebt = max(s.connectionDebt-connections, 0)
+func (s *Set) refillTokens(tokenCount float64) {
+	s.usedConnectionTokens = max(s.usedConnectionTokens-tokenCount, 0)
 }
 
 // Add starts tracking a partner, which counts as tradable until observed.
 func (s *Set) Add(now time.Time) *Partner {
-	partner := &Partner{tradable: true, lastTradable: now, windowStart: now}
+	partner := &Partner{tradable: true, lastTradable: now, added: now, windowStart: now}
 	s.partners = append(s.partners, partner)
-	s.connectionDebt = min(s.connectionDebt+1, connectionBurst)
+	s.usedConnectionTokens = min(s.usedConnectionTokens+1, connectionBurst)
 	return partner
 }
 
@@ -144,18 +148,18 @@ func (s *Set) Observe(now time.Time, partner *Partner, tradable bool, receivedBy
 	if tradable || receivedBytes > partner.receivedBytes {
 		partner.lastTradable, s.lastTradable = now, now
 	}
-	s.repayDebt(float64(receivedBytes-partner.receivedBytes) / bytesPerConnection)
+	s.refillTokens(float64(receivedBytes-partner.receivedBytes) / bytesPerConnection)
 	partner.tradable, partner.receivedBytes = tradable, receivedBytes
 }
 
 // ShouldDrop reports whether to stop agreeing swaps with partner. A slow partner
-// is kept until its replacement has connected. A lowered target drops the partners beyond the limit.
+// is kept until its replacement has connected. A lowered target drops the slowest partners beyond the limit.
 func (s *Set) ShouldDrop(now time.Time, partner *Partner) bool {
 	if now.Sub(partner.lastTradable) >= s.timers.Idle {
 		// In a small swarm there is no replacement, and it may gain a piece.
 		return len(s.partners) > s.target
 	}
-	return partner.retired && s.CountFreeSlots() == 0 || s.countRoom() < 0 && !partner.isCostly
+	return partner.retired && s.CountFreeSlots() == 0 || partner.isSurplus
 }
 
 // IsStarved reports whether no swap has been possible for so long that a member with

@@ -1,7 +1,9 @@
 package partners
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"pollen/internal/peer/swap"
@@ -9,7 +11,7 @@ import (
 )
 
 // Loss and round-trip time limit the rate of each pair, so a member whose uplink is not
-// full adds partners until it is (journal/loss-and-distance.md).
+// full adds partners until it is (journal/steady-partners.md).
 const (
 	// maxTarget and maxPartnerCount bound the connections and router entries of the pack.
 	maxTarget       = 64
@@ -19,23 +21,66 @@ const (
 	// The target grows by at most maxTargetGrowth times in each adaptationInterval.
 	adaptationInterval = 500 * time.Millisecond
 	maxTargetGrowth    = 2
+	// The utilization is averaged over 1/windowsPerAge of the time since it was first known.
+	windowsPerAge = 8
+	// The target grows below filledUtilization.
+	filledUtilization = 0.95
+	// From saturatedUtilization on, the target falls by 1/targetDecayDivisor in each window.
+	saturatedUtilization = 0.98
+	targetDecayDivisor   = 6
+	maxHoldRotations     = 16
 	// A partner counts once it has delivered minMeasuredBytes. That takes long on a slow
 	// uplink, whose utilization is therefore known before its target can grow.
 	minMeasuredBytes = 128 << 10
 )
 
-// AdaptTarget raises the partner target to the count that would fill the uplink at the
-// current rate per partner, or lowers it by one if the uplink is full. utilization is
-// the share of the uplink in use, or zero if unknown.
+// adaptation is the state of AdaptTarget.
+type adaptation struct {
+	started, lastSample time.Time
+	// busyTime is the integral of the utilization since windowStart.
+	windowStart time.Time
+	busyTime    time.Duration
+	// A target that had to be raised after it was lowered is not lowered before heldUntil.
+	wasLowered bool
+	holdTime   time.Duration
+	heldUntil  time.Time
+}
+
+// addSample returns the mean utilization at the end of each window. Windows grow with the time since
+// the first sample up to maxWindow, so that a start is fast and a later fluctuation changes nothing.
+func (a *adaptation) addSample(now time.Time, utilization float64, maxWindow time.Duration) (mean float64, isWindowEnd bool) {
+	if a.started.IsZero() {
+		a.started, a.windowStart, a.lastSample = now, now, now
+		return utilization, true
+	}
+	a.busyTime += time.Duration(utilization * float64(now.Sub(a.lastSample)))
+	a.lastSample = now
+	window := now.Sub(a.windowStart)
+	if window < max(min(now.Sub(a.started)/windowsPerAge, maxWindow), adaptationInterval) {
+		return 0, false
+	}
+	mean = float64(a.busyTime) / float64(window)
+	a.windowStart, a.busyTime = now, 0
+	return mean, true
+}
+
+// AdaptTarget raises the partner target to the count that would fill the uplink at the current rate
+// per partner, or lowers it if the uplink is saturated. Between filledUtilization and
+// saturatedUtilization it changes nothing. utilization is the share of the uplink in use, or zero if unknown.
 func (s *Set) AdaptTarget(now time.Time, utilization float64) {
-	if utilization == 0 || now.Sub(s.lastAdaptation) < adaptationInterval {
+	if utilization == 0 {
 		return
 	}
-	s.lastAdaptation = now
-	if utilization >= busyUtilization {
-		s.setTarget(s.target - 1)
-		return
+	switch mean, isWindowEnd := s.adaptation.addSample(now, utilization, s.timers.Rotation); {
+	case !isWindowEnd:
+	case mean < filledUtilization:
+		s.raiseTarget(now, mean)
+	case mean >= saturatedUtilization && !now.Before(s.adaptation.heldUntil):
+		s.lowerTarget(now)
 	}
+}
+
+func (s *Set) raiseTarget(now time.Time, utilization float64) {
 	measuredCount := 0
 	for _, partner := range s.partners {
 		if partner.tradable && partner.receivedBytes >= minMeasuredBytes {
@@ -45,6 +90,31 @@ func (s *Set) AdaptTarget(now time.Time, utilization float64) {
 	// Partners beyond the target chose this member. Counting them would make room for ever more.
 	neededCount := float64(min(measuredCount, s.target)) * min(1/utilization, maxTargetGrowth)
 	s.setTarget(max(s.target, int(math.Ceil(neededCount))))
+	if a := &s.adaptation; a.wasLowered {
+		a.holdTime = min(max(2*a.holdTime, s.timers.Rotation), maxHoldRotations*s.timers.Rotation)
+		a.wasLowered, a.heldUntil = false, now.Add(a.holdTime)
+	}
+}
+
+// lowerTarget marks the slowest partners beyond the new limit as surplus.
+func (s *Set) lowerTarget(now time.Time) {
+	s.setTarget(s.target - max(s.target/targetDecayDivisor, 1))
+	if s.countRoom() >= 0 {
+		return
+	}
+	droppable := slices.DeleteFunc(slices.Clone(s.partners), func(partner *Partner) bool { return partner.isCostly })
+	slices.SortStableFunc(droppable, func(a, b *Partner) int { return cmp.Compare(a.computeMeanRate(now), b.computeMeanRate(now)) })
+	for _, partner := range droppable[:min(-s.countRoom(), len(droppable))] {
+		partner.isSurplus, s.adaptation.wasLowered = true, true
+	}
+}
+
+// computeMeanRate covers the whole session. It is negative for a surplus partner, which is still draining.
+func (p *Partner) computeMeanRate(now time.Time) float64 {
+	if p.isSurplus {
+		return -1
+	}
+	return float64(p.receivedBytes) / max(now.Sub(p.added), 1).Seconds()
 }
 
 func (s *Set) setTarget(target int) {

@@ -1,8 +1,12 @@
 package partners
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
+
+	"pollen/internal/peer/picker"
 )
 
 // adaptToPairRate fills the free slots of set for a minute, with partners that each deliver
@@ -46,7 +50,7 @@ func TestPartnerCountFollowsThePairRate(t *testing.T) {
 }
 
 func TestPartnerCountIsBounded(t *testing.T) {
-	for uploadRate, expected := range map[float64]int{100e6: maxPartnerCount, 100e3: 16} {
+	for uploadRate, expected := range map[float64]int{100e6: maxPartnerCount, 100e3: 8} {
 		set := newSetWithRate(uploadRate)
 		adaptToPairRate(set, 5e3)
 		for set.HasRoom() {
@@ -66,5 +70,80 @@ func TestPartnersThatDeliverNothingDoNotRaiseTheTarget(t *testing.T) {
 	set.AdaptTarget(set.lastTradable, 0.1)
 	if actual := set.CountFreeSlots(); actual != 0 {
 		t.Errorf("actual %d free slots, expected 0", actual)
+	}
+}
+
+// tradeForOneInterval gives each partner its share of the uplink, by pairRate, and returns the dropped ones.
+func tradeForOneInterval(set *Set, pairRate func(*Partner) float64, noise float64) (dropped []*Partner, utilization float64) {
+	now := set.lastTradable.Add(adaptationInterval)
+	for _, partner := range set.partners {
+		utilization += pairRate(partner) / set.parameters.UploadRate
+	}
+	for _, partner := range set.partners {
+		set.Observe(now, partner, true, partner.receivedBytes+int64(pairRate(partner)/max(utilization, 1)*adaptationInterval.Seconds()))
+	}
+	set.AdaptTarget(now, min(utilization, 1)-noise)
+	dropped = slices.DeleteFunc(slices.Clone(set.partners), func(partner *Partner) bool { return !set.ShouldDrop(now, partner) })
+	for _, partner := range dropped {
+		set.Remove(partner)
+	}
+	return dropped, min(utilization, 1)
+}
+
+func TestSteadyPairRatesKeepThePartnerSet(t *testing.T) {
+	const intervalCount = int(10 * time.Minute / adaptationInterval)
+	for name, test := range map[string]struct {
+		hasInbound bool
+		dipShare   float64
+	}{"outbound only": {}, "inbound": {hasInbound: true}, "inbound, fluctuating utilization": {true, 0.1}} {
+		set, random := newSetWithRate(6.25e6), rand.New(rand.NewPCG(1, 2))
+		droppedCount, meanUtilization := 0, 0.0
+		for range intervalCount {
+			for range set.CountDials(set.lastTradable, fewPieceCount) {
+				set.Add(set.lastTradable)
+			}
+			if test.hasInbound && set.HasRoom() {
+				set.Add(set.lastTradable)
+			}
+			noise := 0.0
+			if random.Float64() < test.dipShare {
+				noise = 0.15
+			}
+			dropped, utilization := tradeForOneInterval(set, func(*Partner) float64 { return 160e3 }, noise)
+			droppedCount, meanUtilization = droppedCount+len(dropped), meanUtilization+utilization/float64(intervalCount)
+		}
+		// 39 partners fill the uplink.
+		if droppedCount > 20 || meanUtilization < filledUtilization || set.Len() > 50 {
+			t.Errorf("%s: actual %d dropped, %d kept and utilization %.3f; expected at most 20 and 50, and a full uplink", name, droppedCount, set.Len(), meanUtilization)
+		}
+	}
+}
+
+func TestLoweredTargetDropsTheSlowestPartners(t *testing.T) {
+	set := newSetWithRate(6.25e6)
+	set.setTarget(maxTarget)
+	rates := map[*Partner]float64{}
+	for _, rank := range rand.New(rand.NewPCG(1, 2)).Perm(maxTarget) {
+		rates[set.Add(set.lastTradable)] = float64(1+rank) * 1e5
+	}
+	for range time.Minute / adaptationInterval {
+		tradeForOneInterval(set, func(partner *Partner) float64 { return rates[partner] }, 0)
+	}
+	keptCount := 2 * set.parameters.PartnerTarget()
+	for _, partner := range set.partners {
+		if set.Len() != keptCount || rates[partner] <= float64(maxTarget-keptCount)*1e5 {
+			t.Fatalf("actual %d partners, one at %v bytes per second; expected the %d fastest", set.Len(), rates[partner], keptCount)
+		}
+	}
+}
+
+func TestPickerCountsEveryPartner(t *testing.T) {
+	set := newSetWithRate(100e6)
+	set.setTarget(maxTarget)
+	for set.HasRoomFor(true) {
+		set.Add(time.Time{})
+	}
+	if set.Len() > picker.MaxHolderCount {
+		t.Errorf("actual %d partners, expected at most %d", set.Len(), picker.MaxHolderCount)
 	}
 }
