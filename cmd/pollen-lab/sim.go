@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"runtime/debug"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -25,7 +26,7 @@ func newSimCommand() *cobra.Command {
 		Short: "Simulate a scenario with the product's scheduling code over modelled links",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			plan, err := options.loadPlan(arguments[0])
+			plan, err := loadScaledPlan(options, arguments[0], packOptions.Scale)
 			if err != nil {
 				return err
 			}
@@ -44,10 +45,23 @@ func newSimCommand() *cobra.Command {
 	}
 	options.addFlags(command)
 	command.Flags().Var((*config.Duration)(&packOptions.Step), "step", "time resolution for the pack; 0 derives it from the deadline")
-	command.Flags().IntVar(&packOptions.MaxSessions, "max-sessions", superseed.DefaultMaxSessions, "pack sessions per origin; scale it down with members")
-	command.Flags().UintVar(&packOptions.AssistWeight, "assist-weight", 1, "times that assist counts against the budget; the factor by which members are scaled down")
+	command.Flags().IntVar(&packOptions.MaxSessions, "max-sessions", superseed.DefaultMaxSessions, "pack sessions per origin")
+	command.Flags().IntVar(&packOptions.Scale, "scale", 1, "model a pack with 1/`N` of its members and pieces; a power of two")
 	command.Flags().BoolVar(&packOptions.StatesHours, "stated-hours", false, "members state their offline hours in advance")
 	return command
+}
+
+func loadScaledPlan(options scenarioOptions, path string, scale int) (*scenario.Plan, error) {
+	plan, err := options.loadPlan(path)
+	if err != nil || scale == 1 {
+		return plan, err
+	}
+	overrides, err := sim.ListScaleOverrides(plan.Scenario, scale)
+	if err != nil {
+		return nil, err
+	}
+	options.overrides = slices.Concat(options.overrides, overrides)
+	return options.loadPlan(path)
 }
 
 func simulatePlan(command *cobra.Command, plan *scenario.Plan, packOptions sim.Options) (*report.Measurements, error) {

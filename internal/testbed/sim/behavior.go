@@ -14,6 +14,9 @@ const (
 	trustPieceCount = 8
 	// falseRateFactor multiplies the upload rate that a rate liar states.
 	falseRateFactor = 100
+	// A need liar claims to fall short by these parts of the pack, which earn it the most.
+	falseAssistDivisor = 100
+	falseUnevenDivisor = 5
 )
 
 // behaviorModel is the effect that a scenario.Behavior has on other nodes.
@@ -25,6 +28,7 @@ type behaviorModel struct {
 	rateFactor       float64
 	claimsAllPieces  bool
 	claimsStarvation bool
+	claimsNeed       bool
 	withholdsGrants  bool
 }
 
@@ -46,6 +50,8 @@ func describeBehavior(behavior scenario.Behavior, pieceSize float64) behaviorMod
 		model.rateFactor = falseRateFactor
 	case scenario.StarvationLiar:
 		model.claimsStarvation = true
+	case scenario.NeedLiar:
+		model.claimsNeed = true
 	case scenario.Withholder:
 		model.withholdsGrants = true
 	}

@@ -2,13 +2,13 @@ package sim
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/match"
+	"pollen/internal/protocol/uneven"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/scenario"
 )
@@ -25,16 +25,25 @@ const (
 // coordination models the coordinators as one matcher over the members that can reach any of them.
 type coordination struct {
 	swarm   *swarm
-	nodes   []node
+	nodes   []coordinator
 	matcher *match.Matcher
 	// addressBook is empty between uses. A member without introductions matches over it.
-	addressBook   *match.Matcher
-	routerClasses []scenario.RouterClass
+	addressBook *match.Matcher
+}
+
+// coordinator arranges the uneven swaps among its own members.
+type coordinator struct {
+	node
+	scheduler *uneven.Scheduler
+}
+
+func (s *swarm) startCoordinator(c *coordinator) {
+	c.isRunning, c.scheduler = true, uneven.NewScheduler(s.random)
 }
 
 // discovery is a member's state for finding partners.
 type discovery struct {
-	coordinator    *node // nil if not registered
+	coordinator    *coordinator // nil if not registered
 	registeredRate int64
 	nextReport     time.Duration
 	limiter        *rate.Limiter
@@ -58,10 +67,13 @@ func newCoordination(s *swarm) coordination {
 	case scenario.MatchingFixed:
 		s.assignNeighbors(cmp.Or(policy.Partners, defaultNeighborCount))
 	}
+	nodes := make([]coordinator, s.plan.Scenario.Coordinators)
+	for index := range nodes {
+		s.startCoordinator(&nodes[index])
+	}
 	return coordination{
-		swarm: s, nodes: slices.Repeat([]node{{isRunning: true}}, s.plan.Scenario.Coordinators),
+		swarm: s, nodes: nodes,
 		matcher: match.NewMatcher(config, s.random), addressBook: match.NewMatcher(config, s.random),
-		routerClasses: s.plan.Scenario.NAT.ListClasses(),
 	}
 }
 
@@ -79,7 +91,7 @@ func (s *swarm) assignNeighbors(neighborCount int) {
 // updateRegistration keeps m registered with a reachable coordinator and charges its reports.
 func (c *coordination) updateRegistration(m *member) {
 	s, state := c.swarm, &m.discovery
-	if state.coordinator == nil || !m.canReach(state.coordinator) {
+	if state.coordinator == nil || !m.canReach(&state.coordinator.node) {
 		c.registerMember(m)
 	}
 	if state.coordinator == nil {
@@ -103,7 +115,7 @@ func (c *coordination) updateContact(m *member) {
 func (c *coordination) registerMember(m *member) {
 	c.unregisterMember(m)
 	for offset := range c.nodes {
-		if coordinator := &c.nodes[(m.plan.Index+offset)%len(c.nodes)]; m.canReach(coordinator) {
+		if coordinator := &c.nodes[(m.plan.Index+offset)%len(c.nodes)]; m.canReach(&coordinator.node) {
 			m.discovery.coordinator, m.discovery.nextReport = coordinator, c.swarm.now
 			c.swarm.measurements.CoordinatorBytes += registrationBytes
 			c.swarm.probeUplink(m)
@@ -122,12 +134,16 @@ func (s *swarm) probeUplink(m *member) {
 }
 
 func (c *coordination) unregisterMember(m *member) {
+	if m.uneven.sentTerms != (wire.UnevenTerms{}) {
+		m.uneven.sentTerms = wire.UnevenTerms{}
+		m.discovery.coordinator.scheduler.SetTerms(m.plan.ID(), m.route, wire.UnevenTerms{})
+	}
 	m.discovery.coordinator = nil
 	c.matcher.Remove(m.plan.ID())
 }
 
 func (c *coordination) describeContact(m *member) wire.Contact {
-	return wire.Contact{Member: m.plan.ID(), UploadRate: m.getReportedRate(), Route: c.swarm.describeRoute(m.plan)}
+	return wire.Contact{Member: m.plan.ID(), UploadRate: m.getReportedRate(), Route: m.route}
 }
 
 // findCandidate returns the next member for m to dial, or nil.

@@ -107,8 +107,8 @@ func (s *swarm) findTarget(target scenario.Node) (_ faultTarget, isPresent bool)
 		o := s.origins[target.Index]
 		return faultTarget{&o.node, o.start, o.stop, o.corruptPiece, o.restoreSource}, true
 	case scenario.RoleCoordinator:
-		n := &s.coordination.nodes[target.Index]
-		return faultTarget{n, func() { n.isRunning = true }, func() { n.isRunning = false }, nil, nil}, true
+		c := &s.coordination.nodes[target.Index]
+		return faultTarget{&c.node, func() { s.startCoordinator(c) }, func() { c.isRunning = false }, nil, nil}, true
 	default:
 		m := &s.members[target.Index]
 		return faultTarget{&m.node, func() { s.startMember(m) }, func() { s.stopMember(m) }, m.corruptPiece, nil}, !m.isComplete

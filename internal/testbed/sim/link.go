@@ -19,6 +19,8 @@ type pair struct {
 	// byteLimit is the number of bytes each way after which one of the members defects.
 	byteLimit float64
 	roundTrip time.Duration
+	// lossRate is the most bytes per second that congestion control reaches under the path's loss.
+	lossRate float64
 	// readyAt is when the handshake and the setup of the queued swaps have finished.
 	readyAt time.Duration
 	// stalledFor is how long no byte could flow because of a fault or a defection.
@@ -60,13 +62,14 @@ func (s *swarm) connectPair(dialer, listener *member, readyAt time.Duration) {
 		byteLimit: min(dialer.behavior.byteLimit, listener.behavior.byteLimit),
 		roundTrip: computeRoundTrip(dialer, listener), readyAt: readyAt,
 	}
+	p.lossRate = lossWindowBytes / math.Sqrt(max(dialer.loss, listener.loss)) / p.roundTrip.Seconds()
 	members := [2]*member{dialer, listener}
 	p.color = s.findFreeColor(members)
 	for side, owner := range members {
 		end, partner := &p.ends[side], members[1-side]
 		*end = link{pair: p, owner: owner, partner: partner, reverse: &p.ends[1-side], record: owner.partners.Add(toTime(s.now))}
-		end.record.SetReachability(s.coordination.describeContact(partner).Route.Reachability)
-		end.record.SetCostly(s.needsPortSearch(dialer, listener))
+		end.record.SetReachability(partner.route.Reachability)
+		end.record.SetCostly(dialer.route.NeedsPortSearch(listener.route))
 		end.rateOffers[allocationPassCount-1] = owner.fairShare
 		owner.links, owner.holders = append(owner.links, end), append(owner.holders, partner.announced.Words())
 		owner.edges = append(owner.edges, edge{partner, p.color})
@@ -129,14 +132,15 @@ func (l *link) isBlocked() bool {
 }
 
 // computeWindowLimit returns the most bytes that the pair can exchange in duration. The bytes in
-// flight are bounded by the exposure, which grows exponentially, and by the pair balance.
+// flight are bounded by the credit window, which grows exponentially, by the pair balance and by loss.
 func (l *link) computeWindowLimit(duration time.Duration, pieceSize float64) float64 {
 	tripCount := 2 * float64(duration) / float64(l.roundTrip)
 	// A piece is credited only when whole, so on average half a piece of the balance is unusable.
 	balanceWindow := (swap.MaxBalance - 0.5) * pieceSize
-	exposure := wire.BlockSize + l.receivedBytes/swap.CreditDivisor
-	if exposure >= balanceWindow {
-		return tripCount * balanceWindow
+	steadyLimit := min(tripCount*balanceWindow, l.lossRate*duration.Seconds())
+	creditWindow := wire.BlockSize + l.receivedBytes/swap.CreditDivisor
+	if creditWindow >= balanceWindow {
+		return steadyLimit
 	}
-	return min(tripCount*balanceWindow, swap.CreditDivisor*exposure*math.Expm1(tripCount/swap.CreditDivisor))
+	return min(steadyLimit, swap.CreditDivisor*creditWindow*math.Expm1(tripCount/swap.CreditDivisor))
 }

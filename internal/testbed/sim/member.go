@@ -10,6 +10,7 @@ import (
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/completion"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/report"
 	"pollen/internal/testbed/scenario"
 )
@@ -20,19 +21,23 @@ type member struct {
 	process
 	plan     *scenario.Member
 	behavior behaviorModel
+	route    wire.Route
 	random   *rand.Rand
 	origins  []*origin // most preferred first
 	// capacity is the payload rate of the slower direction, since every swap uses both.
 	capacity float64
+	loss     float64 // the probability for each packet
 	bound    time.Duration
 	// statedSchedule is empty unless the member says when its computer is on.
 	statedSchedule completion.Schedule
 
 	// The pieces received from partners and from origins.
 	swappedCount, grantedCount int
-	isComplete                 bool
-	completion                 time.Duration
-	wholeFileShares            report.WholeFileShares
+	// The extra pieces of uneven swaps that it has given and taken, and its hole punches as a donor.
+	donatedCount, extraCount, unevenPunchCount int
+	isComplete                                 bool
+	completion                                 time.Duration
+	wholeFileShares                            report.WholeFileShares
 	// neighbors is the partner set under scenario.MatchingFixed.
 	neighbors []*member
 	backoffs  []backoff
@@ -51,7 +56,8 @@ type process struct {
 	holders [][]uint64
 	// fairShare is the rate that the member can give one partner.
 	fairShare float64
-	stepBytes float64
+	// In this step the member has sent stepBytes, and gained swapBytes one for one.
+	stepBytes, swapBytes float64
 	// meanRate is a moving average of the swap rate. measuredRate is zero until a probe or an upload.
 	meanRate, measuredRate float64
 	// setupDelay is the member's part in the time from storing a piece to starting a swap of it.
@@ -68,13 +74,15 @@ type process struct {
 	formerPartners []*member // most recent first
 	discovery      discovery
 	client         originClient
+	uneven         unevenState
 }
 
 func (s *swarm) newMember(plan *scenario.Member) member {
+	loss := s.plan.Scenario.Links[plan.Class].Impairment.ApplyDefaults(s.plan.Scenario.Network.Impairment).Loss
 	return member{
-		plan: plan, behavior: describeBehavior(plan.Behavior, s.pieceSize), origins: s.rankOrigins(plan.ID()),
+		plan: plan, route: s.describeRoute(plan), behavior: describeBehavior(plan.Behavior, s.pieceSize), origins: s.rankOrigins(plan.ID()),
 		random:   rand.New(rand.NewPCG(s.random.Uint64(), s.random.Uint64())),
-		capacity: min(plan.Upload, plan.Download) * payloadShare, bound: s.plan.Bound(plan),
+		capacity: min(plan.Upload, plan.Download) * payloadShare * (1 - loss), loss: loss, bound: s.plan.Bound(plan),
 	}
 }
 
@@ -110,12 +118,16 @@ func (s *swarm) setMeasuredRate(m *member, bytesPerSecond float64) {
 	parameters.UploadRate, m.measuredRate = bytesPerSecond, bytesPerSecond
 	parameters.IsSymmetric = m.plan.NAT == scenario.NATSymmetric
 	m.partners.SetParameters(parameters)
+	s.updateBacklogLimits(m)
+	// On average one round passes before a commit, and half of one before a request.
+	m.setupDelay = m.partners.Timers().Round*3/2 + 2*syncDelay
+}
+
+func (s *swarm) updateBacklogLimits(m *member) {
 	// The product agrees further swaps as others end, so those of one step come on top of its limit.
 	stepCount := int(math.Ceil(m.capacity * s.step.Seconds() / s.pieceSize))
 	requestLimit, answerLimit := m.partners.BacklogLimits()
 	m.proposalLimit, m.answerLimit = requestLimit+stepCount, answerLimit+stepCount
-	// On average one round passes before a commit, and half of one before a request.
-	m.setupDelay = m.partners.Timers().Round*3/2 + 2*syncDelay
 }
 
 // finishIfComplete stops m and frees its holdings if it has the whole pack.

@@ -11,6 +11,8 @@ const (
 	originPayloadShare = 0.95
 	// queueingDelay is the one-way delay of a paced uplink's queue.
 	queueingDelay = 20 * time.Millisecond
+	// lossWindowBytes, divided by the square root of the loss probability, is the mean congestion window.
+	lossWindowBytes = 1.22 * 1448
 	// syncDelay is one write and sync of the store or the ledger.
 	syncDelay = 3 * time.Millisecond
 
@@ -23,6 +25,13 @@ const (
 	registrationBytes    = 3000
 	introductionBytes    = 300
 	acknowledgementBytes = 66
+	// A list of donors or recipients has the headers of a packet, a TLS record and a frame. A contact in it has
+	// a three-byte member number, an IPv4 address and two ports.
+	messageBytes        = 104
+	compactContactBytes = 13
+
+	// handshakeBytes is what each side of a new session sends, apart from its bitmap.
+	handshakeBytes = 5000
 
 	// acknowledgementDivisor is the size of a rate probe divided by that of its acknowledgements.
 	acknowledgementDivisor = 40

@@ -21,7 +21,7 @@ func (s *swarm) describeRoute(m *scenario.Member) (route wire.Route) {
 		return wire.Route{Reachability: wire.Restricted}
 	case m.NAT == scenario.NATSymmetric:
 		route.Reachability = wire.Symmetric
-	case s.coordination.routerClasses[m.RouterClass].Filtering == scenario.AddressAndPortDependent:
+	case s.plan.Scenario.NAT.ListClasses()[m.RouterClass].Filtering == scenario.AddressAndPortDependent:
 		route.Reachability = wire.Punchable
 	default:
 		route.Reachability = wire.Permissive
@@ -32,16 +32,13 @@ func (s *swarm) describeRoute(m *scenario.Member) (route wire.Route) {
 	return route
 }
 
-func (s *swarm) needsPortSearch(dialer, listener *member) bool {
-	return s.describeRoute(dialer.plan).NeedsPortSearch(s.describeRoute(listener.plan))
-}
-
-// canTraverse reports whether the routers allow a connection from dialer to listener. Whether a
+// canTraverse reports whether the routers allow a connection from one member to another. Whether a
 // hole punch works is a fixed property of the pair.
-func (s *swarm) canTraverse(dialer, listener *scenario.Member) bool {
+func (s *swarm) canTraverse(from, to *member) bool {
+	dialer, listener := from.plan, to.plan
 	if dialer.NAT == scenario.NATNone || listener.NAT == scenario.NATNone || dialer.Router == listener.Router {
 		return true
 	}
 	pair := rand.NewPCG(s.plan.Scenario.Seed, uint64(min(dialer.Router, listener.Router))<<32|uint64(max(dialer.Router, listener.Router)))
-	return s.describeRoute(dialer).CanConnect(s.describeRoute(listener)) && rand.New(pair).Float64() < s.plan.Scenario.NAT.PunchSuccess
+	return from.route.CanConnect(to.route) && rand.New(pair).Float64() < s.plan.Scenario.NAT.PunchSuccess
 }

@@ -31,9 +31,7 @@ func (s *swarm) observeProgress(m *member, now time.Duration) {
 	client.progress = demand.Progress{
 		HeldCount: m.held.Count(), MissingCount: s.pieceCount - m.heldOrReserved.Count(), UploadRate: m.getReportedRate(),
 		IsStarved: allowsRescue && (m.behavior.claimsStarvation || m.partners.IsStarved(toTime(now), m.held.Count())),
-	}
-	if s.plan.Scenario.Origin.Assist {
-		client.progress.SwapRate, client.progress.Schedule = client.swapMeter.ReadRate(toTime(now), &s.header), m.statedSchedule
+		SwapRate:  client.swapMeter.ReadRate(toTime(now), &s.header), Schedule: m.statedSchedule, HasStatedHours: s.statesHours,
 	}
 	client.isStalled = allowsRescue && !m.held.IsFull() && (client.stallDetector.DetectStall(toTime(now), partners.TradeState{
 		PieceCount: s.pieceCount, HeldCount: m.held.Count(), PartnerCount: len(m.links),
@@ -53,6 +51,11 @@ func (o *origin) prepareDemand(m *member, now time.Duration) {
 	s, client, session := o.swarm, &m.client, &m.client.sessions[o.index]
 	// The progress includes the swaps of the whole step.
 	next := demand.Build(toTime(s.now+s.step+m.clockOffset), &s.header, client.progress, client.isStalled, o == m.findPrimaryOrigin())
+	if !s.plan.Scenario.Origin.Assist {
+		next.Shortfall = 0
+	} else if m.behavior.claimsNeed {
+		next.Shortfall = min(1+s.pieceCount/falseAssistDivisor, next.MissingCount)
+	}
 	if session.serial == 0 {
 		shouldOffer := !session.isReleased && (o == m.origins[0] || client.isSwarmSmall)
 		session.isDue = now >= session.retryAt && (shouldOffer || next.HasNeed())

@@ -25,10 +25,10 @@ func (s *swarm) observePartners(m *member) {
 	if m.measuredRate == 0 && rate > 0 {
 		s.setMeasuredRate(m, m.capacity)
 	}
-	if rate > 0 {
-		m.client.swapMeter.AddBytes(now, &s.header, int64(m.stepBytes))
+	if m.swapBytes > 0 {
+		m.client.swapMeter.AddBytes(now, &s.header, int64(m.swapBytes))
 	}
-	m.meanRate += (rate - m.meanRate) * min(1, float64(s.step)/float64(m.partners.Timers().Rotation))
+	m.meanRate += (m.swapBytes/s.step.Seconds() - m.meanRate) * min(1, float64(s.step)/float64(m.partners.Timers().Rotation))
 	for _, l := range m.links {
 		m.partners.Observe(now, l.record, len(l.queue) > 0 || !l.isDrained, int64(l.receivedBytes))
 	}
@@ -37,6 +37,8 @@ func (s *swarm) observePartners(m *member) {
 		Share: m.discovery.quotaShare, PackSize: packSize, MissingBytes: packSize - int64(m.heldOrReserved.Count())*int64(s.pieceSize),
 		DownloadRate: m.meanRate, TimeLeft: s.plan.Deadline() - s.now,
 	})
+	m.partners.AdaptTarget(now, rate/m.capacity)
+	s.updateBacklogLimits(m)
 	m.partners.Rotate(now, rate/m.capacity)
 	m.mayDropPartner = slices.ContainsFunc(m.links, func(l *link) bool { return s.shouldDrop(l, now) })
 	m.needsMaintenance = m.mayDropPartner || m.partners.CountFreeSlots() > 0 || len(m.links) < len(m.neighbors)
@@ -132,7 +134,7 @@ func (s *swarm) fillFreeSlots(m *member) {
 
 func (s *swarm) connectNeighbors(m *member) {
 	for _, neighbor := range m.neighbors {
-		if m.canTradeWith(neighbor) && s.canTraverse(m.plan, neighbor.plan) && !s.isExcluded(m, neighbor) {
+		if m.canTradeWith(neighbor) && s.canTraverse(m, neighbor) && !s.isExcluded(m, neighbor) {
 			s.connectPair(m, neighbor, s.now)
 		}
 	}
@@ -148,10 +150,10 @@ func (s *swarm) attemptConnection(dialer, listener *member) (duration time.Durat
 	if !listener.isRunning && listener.plan.NAT == scenario.NATNone {
 		return duration / handshakeRoundTrips, false // The kernel answers with a reset.
 	}
-	if !dialer.canReach(&listener.node) || !s.canTraverse(dialer.plan, listener.plan) {
+	if !dialer.canReach(&listener.node) || !s.canTraverse(dialer, listener) {
 		return connectTimeout, false
 	}
-	isCostly := s.needsPortSearch(dialer, listener)
+	isCostly := dialer.route.NeedsPortSearch(listener.route)
 	if isCostly {
 		duration += portSearchDuration
 	}
@@ -163,8 +165,12 @@ func (s *swarm) attemptConnection(dialer, listener *member) (duration time.Durat
 
 // isExcluded reports whether m would not dial other.
 func (s *swarm) isExcluded(m, other *member) bool {
-	return other == m || slices.ContainsFunc(m.edges, func(e edge) bool { return e.partner == other }) ||
+	return other == m || m.hasPartner(other) ||
 		slices.ContainsFunc(m.backoffs, func(entry backoff) bool { return entry.other == other && s.now < entry.until })
+}
+
+func (m *member) hasPartner(other *member) bool {
+	return slices.ContainsFunc(m.edges, func(e edge) bool { return e.partner == other })
 }
 
 func computeRoundTrip(a, b *member) time.Duration {

@@ -14,11 +14,14 @@ const roundingTolerance = 1e-9
 
 // counters holds the totals that become report.Measurements.Details.
 type counters struct {
-	connections      int
-	originHandshakes int
-	halfDoneSwaps    int
-	lostPieces       int
-	grants           [superseed.GrantReasonCount]int
+	connections                             int
+	originHandshakes                        int
+	halfDoneSwaps                           int
+	lostPieces                              int
+	unevenIntroductions, unevenControlBytes int
+	// memberSteps counts the active members of every step, and partnerSteps their partners.
+	memberSteps, partnerSteps int
+	grants                    [superseed.GrantReasonCount]int
 }
 
 // Progress is a snapshot of a run.
@@ -73,6 +76,8 @@ func (s *swarm) recordUploads() {
 	var totalBytes float64
 	for _, m := range s.active {
 		totalBytes += m.stepBytes
+		s.counters.memberSteps++
+		s.counters.partnerSteps += len(m.links)
 		if limit := m.capacity * s.step.Seconds(); m.stepBytes > limit*(1+roundingTolerance) {
 			s.measurements.AddViolation(fmt.Sprintf("%v sent %.0f bytes in the step at %v, over its link's %.0f", m.plan.Node(), m.stepBytes, s.now, limit))
 		}
@@ -102,6 +107,7 @@ func (s *swarm) collectMeasurements() *report.Measurements {
 	}
 	result.AddDetail("step_seconds", s.step.Seconds())
 	result.AddDetail("partners_per_member", 2*float64(s.counters.connections)/float64(len(s.members)))
+	result.AddDetail("mean_partners", float64(s.counters.partnerSteps)/float64(max(s.counters.memberSteps, 1)))
 	result.AddDetail("origin_handshakes_per_member", float64(s.counters.originHandshakes)/float64(len(s.members)))
 	result.AddDetail("half_done_swaps", float64(s.counters.halfDoneSwaps))
 	result.AddDetail("pieces_dealt_again", float64(s.counters.lostPieces))
@@ -110,6 +116,10 @@ func (s *swarm) collectMeasurements() *report.Measurements {
 		superseed.GrantRescue: "rescue_copies", superseed.GrantAssist: "assist_copies",
 	} {
 		result.AddDetail(name, float64(s.counters.grants[reason])/float64(s.pieceCount))
+	}
+	result.AddDetail("coordinator_bytes_per_member", float64(result.CoordinatorBytes)/float64(len(s.members)))
+	if s.plan.Scenario.UnevenSwapsPercent > 0 {
+		s.addUnevenDetails(result)
 	}
 	return result
 }

@@ -1,7 +1,7 @@
 // Package sim simulates the distribution of a pack at any scale.
 //
 // The decisions are the product's own: piece choice, partner rotation, timers, matching, demands
-// and grants come from packages picker, partners, match, demand, superseed and budget. Links,
+// and grants come from packages picker, partners, match, demand, uneven, superseed and budget. Links,
 // disks and the swap protocol are modelled. Time advances in fixed steps, in each of which pairs
 // agree swaps from the holdings at the start of the step and share their uplinks max-min fairly.
 //
@@ -21,6 +21,7 @@ import (
 	"pollen/internal/origin/superseed"
 	"pollen/internal/peer/partners"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/report"
 	"pollen/internal/testbed/scenario"
 )
@@ -39,9 +40,8 @@ type Options struct {
 	Step time.Duration
 	// MaxSessions is the session limit of each origin. Zero means the product's default.
 	MaxSessions int
-	// AssistWeight is how many times an assist piece counts against the budget; zero means once. With
-	// 1/AssistWeight of the members, each then gets the full job's assist and the first copy is as fast.
-	AssistWeight uint
+	// Scale is the argument of ListScaleOverrides, if the plan has those. It divides MaxSessions.
+	Scale int
 	// StatesHours makes every member state its offline hours in advance.
 	StatesHours bool
 	// OnProgress, if set, is called report.ThroughputIntervalCount times over the run.
@@ -53,18 +53,21 @@ type swarm struct {
 	plan        *scenario.Plan
 	parameters  partners.Parameters // without an upload rate
 	header      manifest.Header
+	content     wire.ContentID
 	files       []manifest.File
 	fileRanks   []int
 	pieceCount  int
 	maxSessions int
+	statesHours bool
 	pieceSize   float64
-	// extraAssistWeight is Options.AssistWeight less one.
-	extraAssistWeight float64
-	random            *rand.Rand // for the serial phases only
+	// scale is the number of the full job's members, and of its pieces, that each simulated one stands for.
+	scale  int
+	random *rand.Rand // for the serial phases only
 
-	now, step time.Duration
-	stepIndex int
-	events    []event // not yet applied, by time
+	now, step       time.Duration
+	stepIndex       int
+	nextUnevenRound time.Duration
+	events          []event // not yet applied, by time
 
 	members []member
 	// active lists the members that are running, not paused and incomplete.
@@ -87,8 +90,9 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*report.Mea
 	if options.MaxSessions < 0 {
 		return nil, fmt.Errorf("the session limit is %d, expected a positive number", options.MaxSessions)
 	}
-	s := newSwarm(plan, step, cmp.Or(options.MaxSessions, superseed.DefaultMaxSessions))
-	s.extraAssistWeight = float64(max(options.AssistWeight, 1) - 1)
+	scale := max(options.Scale, 1)
+	s := newSwarm(plan, step, max(cmp.Or(options.MaxSessions, superseed.DefaultMaxSessions)/scale, 1))
+	s.scale, s.statesHours = scale, options.StatesHours
 	if options.StatesHours {
 		for index := range s.members {
 			s.members[index].statedSchedule = plan.Members[index].BuildSchedule(toTime(0))
@@ -113,12 +117,12 @@ func chooseStep(deadline time.Duration) time.Duration {
 
 func newSwarm(plan *scenario.Plan, step time.Duration, maxSessions int) *swarm {
 	packSize := int64(plan.Scenario.Pack.Size)
-	pieceSize := cmp.Or(int(plan.Scenario.Pack.PieceSize), manifest.ChoosePieceSize(packSize, len(plan.Members)))
+	pieceSize := choosePieceSize(plan.Scenario)
 	header := manifest.Header{TotalSize: packSize, PieceSize: pieceSize, Published: toTime(0), Deadline: toTime(plan.Deadline())}
 	s := &swarm{
-		plan: plan, step: step, maxSessions: maxSessions, random: rand.New(plan.Scenario.NewSource("sim")),
+		plan: plan, scale: 1, step: step, maxSessions: maxSessions, random: rand.New(plan.Scenario.NewSource("sim")),
 		parameters: partners.Parameters{PackSize: packSize, PieceSize: pieceSize, BudgetRate: plan.Scenario.BudgetRate()},
-		header:     header, pieceCount: header.PieceCount(), pieceSize: float64(pieceSize),
+		header:     header, content: wire.ContentID(header.ContentID()), pieceCount: header.PieceCount(), pieceSize: float64(pieceSize),
 		members:      make([]member, len(plan.Members)),
 		measurements: report.Measurements{Mode: report.ModeSimulated},
 	}
@@ -138,6 +142,7 @@ func newSwarm(plan *scenario.Plan, step time.Duration, maxSessions int) *swarm {
 func (s *swarm) runStep() {
 	s.applyEvents()
 	s.maintainPartners()
+	s.runUnevenSwaps()
 	s.agreeSwaps()
 	s.transferPieces()
 	s.visitActive(s.prepareDemands)

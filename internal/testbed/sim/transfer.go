@@ -34,7 +34,7 @@ func (s *swarm) allocateUplink(m *member, pass int) {
 		}
 		l.grant = min(l.demand, l.reverse.rateOffers[previousPass])
 	}
-	m.fairShare = computeFairShare(m.links, m.capacity)
+	m.fairShare = computeFairShare(m.links, m.capacity*(1-s.computeUnevenShare(m)))
 	for _, l := range m.links {
 		l.grant, l.rateOffers[pass] = min(l.grant, m.fairShare), m.fairShare
 	}
@@ -77,6 +77,8 @@ func (s *swarm) receivePieces(m *member) {
 			l.partialBytes = 0
 		}
 	}
+	m.swapBytes = m.stepBytes
+	s.finishUnevenSwaps(m)
 	s.observePartners(m)
 }
 

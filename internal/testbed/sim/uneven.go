@@ -1,0 +1,214 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"pollen/internal/peer/demand"
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/uneven"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/testbed/report"
+	"pollen/internal/testbed/scenario"
+)
+
+// unevenSwap is one introduction of a donor to a recipient.
+type unevenSwap struct {
+	donor, recipient *member
+	time             time.Duration
+	isAgreed         bool
+}
+
+// unevenState is what a member's process knows of uneven swaps.
+type unevenState struct {
+	terms, sentTerms wire.UnevenTerms
+	swaps            []*unevenSwap
+	// lastMessage is the time of the last round that sent the member introductions.
+	lastMessage time.Duration
+	// received holds the pieces of this step's swapCount swaps.
+	received  link
+	swapCount int
+	// linkTime is how long the swaps so far still occupy the member's link.
+	linkTime time.Duration
+}
+
+func (s *swarm) computeDonationCap() int {
+	return int(uneven.ComputeDonationCap(&s.header, s.plan.Scenario.UnevenSwapsPercent) / int64(s.header.PieceSize))
+}
+
+// runUnevenSwaps agrees the uneven swaps that are due in this step and reserves their pieces.
+func (s *swarm) runUnevenSwaps() {
+	if s.plan.Scenario.UnevenSwapsPercent == 0 {
+		return
+	}
+	if s.now >= s.nextUnevenRound {
+		s.visitActive(s.computeUnevenTerms)
+		for _, m := range s.active {
+			s.sendUnevenTerms(m)
+		}
+	}
+	for ; s.nextUnevenRound <= s.now; s.nextUnevenRound += uneven.ComputeInterval(&s.header) {
+		for index := range s.coordination.nodes {
+			if c := &s.coordination.nodes[index]; c.isOnline() {
+				pairLimit := uneven.ComputePairLimit(len(s.members)) / len(s.coordination.nodes) / s.scale
+				c.scheduler.PlanRound(toTime(s.nextUnevenRound), &s.header, pairLimit, s.introduceDonor)
+			}
+		}
+	}
+	s.visitActive(s.agreeDonations)
+	s.visitActive(s.reserveUnevenPieces)
+}
+
+func (s *swarm) computeUnevenTerms(m *member) {
+	terms := demand.BuildUnevenTerms(toTime(s.now+m.clockOffset), &s.header, m.client.progress, s.computeDonationCap()-m.donatedCount)
+	if m.behavior.claimsNeed {
+		terms = wire.UnevenTerms{Shortfall: uint32(1 + s.pieceCount/falseUnevenDivisor), HourlyCount: uneven.MaxHourlyCount}
+	}
+	terms.HourlyCount = min(terms.HourlyCount, uint32(uneven.MaxHourlyCount/s.scale))
+	terms.Content = s.content
+	m.uneven.terms = terms
+}
+
+func (s *swarm) sendUnevenTerms(m *member) {
+	if c := m.discovery.coordinator; c != nil && uneven.IsUpdateDue(m.uneven.sentTerms, m.uneven.terms) {
+		m.uneven.sentTerms = m.uneven.terms
+		c.scheduler.SetTerms(m.plan.ID(), m.route, m.uneven.terms)
+		s.chargeUnevenControl(acknowledgementBytes)
+	}
+}
+
+func (s *swarm) chargeUnevenControl(byteCount int) {
+	s.counters.unevenControlBytes += byteCount
+	s.measurements.CoordinatorBytes += int64(byteCount)
+}
+
+func (s *swarm) introduceDonor(donor, recipient identity.MemberID) {
+	swap := &unevenSwap{donor: s.getMember(donor), recipient: s.getMember(recipient), time: s.now + uneven.ComputeConnectDelay(&s.header, donor, recipient)}
+	s.counters.unevenIntroductions++
+	for _, m := range [2]*member{swap.donor, swap.recipient} {
+		m.uneven.swaps = append(m.uneven.swaps, swap)
+		if m == swap.recipient && !uneven.NeedsDonorContact(m.route) {
+			continue
+		}
+		s.chargeUnevenControl(s.scale * compactContactBytes)
+		if m.uneven.lastMessage != s.nextUnevenRound {
+			m.uneven.lastMessage = s.nextUnevenRound
+			s.chargeUnevenControl(messageBytes)
+		}
+	}
+}
+
+func (s *swarm) isDue(swap *unevenSwap) bool { return swap.time < s.now+s.step }
+
+// agreeDonations decides the swaps in which m is the donor. It changes no member's pieces.
+func (s *swarm) agreeDonations(m *member) {
+	missingCount := s.pieceCount - m.heldOrReserved.Count()
+	for _, swap := range m.uneven.swaps {
+		recipient := swap.recipient
+		if swap.donor != m || !s.isDue(swap) || swap.time < s.now || missingCount == 0 || m.donatedCount+uneven.ExtraPieceCount > s.computeDonationCap() {
+			continue
+		}
+		if m.plan.NAT != scenario.NATNone && recipient.plan.NAT != scenario.NATNone {
+			m.unevenPunchCount++
+		}
+		swap.isAgreed = m.canTradeWith(recipient) && s.canTraverse(m, recipient) && slices.Contains(recipient.uneven.swaps, swap) &&
+			min(m.behavior.byteLimit, recipient.behavior.byteLimit) >= s.pieceSize && !m.hasPartner(recipient) &&
+			max(s.computeUnevenShare(m), s.computeUnevenShare(recipient)) < 1 &&
+			m.canTakeFrom(recipient, 1) && recipient.canTakeFrom(m, 1+uneven.ExtraPieceCount)
+		if swap.isAgreed {
+			m.donatedCount += uneven.ExtraPieceCount
+			missingCount--
+		}
+	}
+}
+
+// canTakeFrom reports whether other offers pieceCount pieces that m neither holds nor has reserved.
+func (m *member) canTakeFrom(other *member, pieceCount int) bool {
+	excluded := m.heldOrReserved.Words()
+	for index, word := range other.announced.Words() {
+		for word &^= excluded[index]; word != 0; word &= word - 1 {
+			if pieceCount--; pieceCount == 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// reserveUnevenPieces picks the pieces that m takes in its agreed swaps, and charges its link for them.
+func (s *swarm) reserveUnevenPieces(m *member) {
+	state := &m.uneven
+	if len(state.swaps) == 0 {
+		return
+	}
+	buffers := s.pool.takeBuffers()
+	defer s.pool.returnBuffers(buffers)
+	// A piece stands for s.scale of the full job's, each with a session of its own.
+	recipientBytes := s.pieceSize + float64(s.scale*handshakeBytes)
+	donorBytes := recipientBytes + uneven.ExtraPieceCount*s.pieceSize + float64(s.scale*bitmap.MaxEncodedSize(s.scale*s.pieceCount))
+	for _, swap := range state.swaps {
+		if !swap.isAgreed {
+			continue
+		}
+		other, takenCount, upload, download := swap.recipient, 1, donorBytes, recipientBytes
+		if m == swap.recipient {
+			other, takenCount, upload, download = swap.donor, 1+uneven.ExtraPieceCount, recipientBytes, donorBytes
+			m.extraCount += uneven.ExtraPieceCount
+		}
+		state.linkTime += toDuration(max(upload/m.plan.Upload, download/m.plan.Download) / payloadShare)
+		state.received.owner, state.received.partner = m, other
+		possibleCount := state.received.sampleCandidates(&buffers.samples[0], takenCount)
+		buffers.possibleCounts = [2]int{possibleCount, possibleCount}
+		s.reservePieces(&state.received, buffers, 0, min(takenCount, buffers.samples[0].CandidateCount()))
+		state.swapCount++
+	}
+	state.swaps = slices.DeleteFunc(state.swaps, s.isDue)
+}
+
+// computeUnevenShare returns the part of the link of m that uneven swaps take in this step. A scaled
+// swap stands for s.scale that are spread over time, and would otherwise interrupt the member's partners.
+func (s *swarm) computeUnevenShare(m *member) float64 {
+	return min(float64(m.uneven.linkTime)/float64(s.step)/max(float64(s.scale)/2, 1), 1)
+}
+
+// finishUnevenSwaps delivers the pieces of this step. The extra ones are not part of swapBytes.
+func (s *swarm) finishUnevenSwaps(m *member) {
+	state := &m.uneven
+	m.stepBytes += s.computeUnevenShare(m) * m.capacity * s.step.Seconds()
+	m.swapBytes += float64(state.swapCount) * s.pieceSize
+	state.received.deliverPieces(len(state.received.queue))
+	state.swapCount, state.linkTime = 0, state.linkTime-toDuration(s.computeUnevenShare(m)*s.step.Seconds())
+}
+
+// addUnevenDetails states counts per member of the full job, and bytes as shares of the pack.
+func (s *swarm) addUnevenDetails(result *report.Measurements) {
+	var donatedShares, liarShares []float64
+	var swapCount, punchCount, recipientCount int
+	for index := range s.members {
+		m := &s.members[index]
+		swapCount += m.donatedCount / uneven.ExtraPieceCount
+		punchCount += m.unevenPunchCount
+		recipientCount += cmp.Compare(m.extraCount, 0)
+		if m.donatedCount > 0 {
+			donatedShares = append(donatedShares, float64(m.donatedCount)/float64(s.pieceCount))
+		}
+		if m.behavior.claimsNeed {
+			liarShares = append(liarShares, float64(m.extraCount)/float64(s.pieceCount))
+		}
+	}
+	for name, total := range map[string]int{
+		"uneven_introductions_per_member": s.scale * s.counters.unevenIntroductions, "uneven_punches_per_member": s.scale * punchCount,
+		"uneven_swaps_per_member": s.scale * swapCount, "uneven_control_bytes_per_member": s.counters.unevenControlBytes,
+		"donor_share": len(donatedShares), "recipient_share": recipientCount,
+	} {
+		result.AddDetail(name, float64(total)/float64(len(s.members)))
+	}
+	for name, shares := range map[string][]float64{"donor_extra_upload": donatedShares, "liar_extra_download": liarShares} {
+		if len(shares) > 0 {
+			result.AddDetail(name+"_p50", float64(report.Percentile(shares, 50)))
+			result.AddDetail(name+"_max", slices.Max(shares))
+		}
+	}
+}
