@@ -26,7 +26,7 @@ const (
 	// A late defector stops giving after 1/defectionDivisor of the pack.
 	defectionDivisor = 2
 	// A need liar claims to fall short by 1/falseShortfallDivisor of the pack.
-	falseShortfallDivisor = 16
+	falseShortfallDivisor = 5
 )
 
 // NewInterceptor returns the rewriting of outgoing messages that implements behavior.
