@@ -65,16 +65,20 @@ type Config struct {
 
 // Coordinator serves one shard of the members.
 type Coordinator struct {
-	config    Config
-	documents *metadata.Cache
-	directory *directory
-	devices   *deviceTable
-	tasks     sync.WaitGroup
+	config      Config
+	documents   *metadata.Cache
+	directory   *directory
+	unevenSwaps *unevenSwaps
+	devices     *deviceTable
+	tasks       sync.WaitGroup
 }
 
 // New returns a Coordinator that serves once Run is called.
 func New(config Config) *Coordinator {
-	return &Coordinator{config: config, documents: metadata.NewCache(config.OperatorKey), directory: newDirectory(config.Match, config.Host.NewRandom()), devices: newDeviceTable()}
+	return &Coordinator{
+		config: config, documents: metadata.NewCache(config.OperatorKey), directory: newDirectory(config.Match, config.Host.NewRandom()),
+		devices: newDeviceTable(), unevenSwaps: newUnevenSwaps(config.Host.NewRandom()),
+	}
 }
 
 // Run serves until ctx is cancelled or the endpoint fails. It closes every
@@ -89,6 +93,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	}
 	c.tasks.Go(func() { c.followCatalog(ctx) })
 	c.tasks.Go(func() { c.broadcastDocuments(ctx) })
+	c.tasks.Go(func() { c.unevenSwaps.introduceDonors(ctx, c.documents) })
 	c.tasks.Go(func() { c.maintainShardLinks(ctx) })
 	if c.config.Observer != nil {
 		c.tasks.Go(func() { c.feedObserver(ctx) })

@@ -114,6 +114,7 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 	}
 	session.takeOver = sync.OnceFunc(func() { c.recordGeneration(session, previous, cmp.Or(register.FirstGeneration, generation)) })
 	defer c.directory.removeSession(session)
+	defer c.unevenSwaps.removeSession(session)
 
 	// The snapshot is taken after addSession, so that broadcastDocuments covers any later one.
 	snapshot := c.documents.Snapshot()
@@ -168,6 +169,8 @@ func (c *Coordinator) handleMemberMessage(session *session, message wire.Message
 		c.directory.updateSession(session)
 	case *wire.CandidateRequest:
 		session.outbox.Enqueue(c.directory.pickCandidates(session, message))
+	case *wire.UnevenTerms:
+		c.unevenSwaps.setTerms(session, *message)
 	case *wire.Signal:
 		if target := c.directory.findOutbox(message.Target, true); target != nil {
 			target.Enqueue(&wire.Signal{Target: message.Target, Source: session.getContact(), Search: message.Search})

@@ -26,11 +26,12 @@ const (
 // session is a registration with one coordinator.
 type session struct {
 	conn *transport.Conn
-	// The receiving goroutine sends on estimates without blocking, and
-	// closes closed after setting err.
-	estimates chan int64
-	closed    chan struct{}
-	err       error
+	// The receiving goroutine sends on estimates and unevenIntroductions without
+	// blocking, and closes closed after setting err.
+	estimates           chan int64
+	unevenIntroductions chan *wire.UnevenIntroductions
+	closed              chan struct{}
+	err                 error
 }
 
 // runSession registers at address within timeout and reports until the session
@@ -51,7 +52,7 @@ func (s *Service) runSession(ctx context.Context, address string, timeout time.D
 
 	defer s.addFallbackContacts(registration.Fallback)
 	registered := time.Now()
-	session := &session{conn: conn, estimates: make(chan int64, 1), closed: make(chan struct{})}
+	session := &session{conn: conn, estimates: make(chan int64, 1), unevenIntroductions: make(chan *wire.UnevenIntroductions, 1), closed: make(chan struct{})}
 	go func() {
 		defer close(session.closed)
 		session.err = s.receiveFromCoordinator(session)
@@ -189,6 +190,8 @@ func (s *Service) receiveFromCoordinator(session *session) error {
 			s.acceptIntroductions(message)
 		case *wire.UploadQuota:
 			s.setQuota(*message)
+		case *wire.UnevenIntroductions:
+			trySend(session.unevenIntroductions, message)
 		case *wire.RateEstimate:
 			trySend(session.estimates, message.BytesPerSecond)
 		}
