@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"pollen/internal/coordinator/match"
 	"pollen/internal/operator/config"
 	"pollen/internal/operator/server"
 	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/match"
 )
 
 // serverOptions are the flags of a process that runs an origin, a coordinator or both.

@@ -22,11 +22,11 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"pollen/internal/coordinator/match"
 	"pollen/internal/platform/host"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/match"
 	"pollen/internal/protocol/metadata"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"sync"
 
-	"pollen/internal/coordinator/match"
 	"pollen/internal/platform/outbox"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/match"
 	"pollen/internal/protocol/wire"
 )
 

@@ -6,11 +6,11 @@ import (
 	"net/netip"
 	"testing"
 
-	"pollen/internal/coordinator/match"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/outbox"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/match"
 	"pollen/internal/protocol/wire"
 )
 

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"pollen/internal/coordinator/match"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/match"
 	"pollen/internal/protocol/wire"
 )
 

@@ -10,10 +10,10 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"pollen/internal/coordinator/match"
 	"pollen/internal/platform/outbox"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/match"
 	"pollen/internal/protocol/metadata"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"

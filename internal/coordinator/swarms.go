@@ -3,8 +3,8 @@ package coordinator
 import (
 	"math/rand/v2"
 
-	"pollen/internal/coordinator/match"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/match"
 	"pollen/internal/protocol/wire"
 )
 

@@ -12,6 +12,7 @@ import (
 	"pollen/internal/origin/superseed"
 	"pollen/internal/platform/outbox"
 	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/grants"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
@@ -119,8 +120,8 @@ func (d *distribution) applyDemandLocked(s *session, demand *wire.PackDemand) er
 	} else if !s.demandLimit.Allow() {
 		return fmt.Errorf("%w: over %d demands a second", wire.ErrMalformed, demandRate)
 	}
-	if len(demand.Candidates) > superseed.MaxCandidateCount {
-		return fmt.Errorf("%w: %d candidates, limit %d", wire.ErrMalformed, len(demand.Candidates), superseed.MaxCandidateCount)
+	if len(demand.Candidates) > grants.MaxCandidateCount {
+		return fmt.Errorf("%w: %d candidates, limit %d", wire.ErrMalformed, len(demand.Candidates), grants.MaxCandidateCount)
 	}
 	s.demand, s.hasNeed = *demand, demand.HasNeed()
 	d.superSeeder.Update(time.Now(), s.member, superseed.Demand{

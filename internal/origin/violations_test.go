@@ -9,8 +9,8 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"pollen/internal/origin/superseed"
 	"pollen/internal/peer/originclient"
+	"pollen/internal/protocol/grants"
 	"pollen/internal/protocol/wire"
 )
 
@@ -36,7 +36,7 @@ func TestProtocolViolationsEndTheSession(t *testing.T) {
 		"unexpected *wire.Close":    {f.newDemand(), &wire.Close{}},
 		"receipt for piece -1":      {f.newDemand(), &wire.PackReceipt{Piece: -1}},
 		"malformed bitmap":          {f.newDemand(), &wire.Holdings{Data: []byte{0xff}}},
-		"candidates, limit":         {f.newDemand(), &wire.PackDemand{IsStarved: true, Candidates: make([]int, superseed.MaxCandidateCount+1)}},
+		"candidates, limit":         {f.newDemand(), &wire.PackDemand{IsStarved: true, Candidates: make([]int, grants.MaxCandidateCount+1)}},
 		"demands a second":          slices.Repeat([]wire.Message{f.newDemand()}, 20*demandBurst),
 	} {
 		f.exchangeMessages(2, messages...)

@@ -17,7 +17,6 @@ import (
 	"sync/atomic"
 
 	"pollen/internal/coordinator"
-	"pollen/internal/coordinator/match"
 	"pollen/internal/operator"
 	"pollen/internal/operator/egress"
 	"pollen/internal/origin"
@@ -28,6 +27,7 @@ import (
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/match"
 	"pollen/internal/transport"
 )
 

@@ -1,19 +1,16 @@
 package superseed
 
 import (
-	"math"
 	"slices"
 	"time"
+
+	"pollen/internal/protocol/grants"
 )
 
 const (
-	// Assist gives one member at most 1/maxAssistDivisor of the pack, which bounds what a
-	// false Shortfall earns. A member that needs more gets nothing, unless it has priority.
-	maxAssistDivisor = 10
 	// receivedAssistWeight is how much of the assist that a member has received counts as shortfall
 	// in the order. It is below 1, so that a member whose estimate was too low is still completed.
 	receivedAssistWeight = 0.25
-	marginPerRootSecond  = time.Second / 3
 	// assistPayloadShare is the part of an amount of egress that assist plans to use for payload.
 	assistPayloadShare = 0.9
 
@@ -22,20 +19,6 @@ const (
 	// ControlRate is their egress for its reports and introductions, in bytes per second.
 	ControlRate = 1.5
 )
-
-// ComputeMaxAssist returns the most pieces that assist gives to one member.
-func ComputeMaxAssist(pieceCount int, hasPriority bool) int {
-	if hasPriority {
-		return pieceCount
-	}
-	return pieceCount / maxAssistDivisor
-}
-
-// ComputeAssistTarget returns when assisted members are planned to finish. The margin before
-// deadline grows as the trading timers do: 5 s for a job of four minutes, and 2 min for 36 h.
-func ComputeAssistTarget(published, deadline time.Time) time.Time {
-	return deadline.Add(-time.Duration(math.Sqrt(max(deadline.Sub(published).Seconds(), 0)) * float64(marginPerRootSecond)))
-}
 
 // ComputeSpareEgress returns the payload that assist may take from egressBytes. It leaves one copy
 // for rescue, the first pieces of unseenCount members, and everybody's control traffic for remainingTime.
@@ -85,7 +68,7 @@ func (s *Seeder) hasPriority(r *recipient) bool {
 
 func (s *Seeder) isWithinAssistLimit(r *recipient) bool {
 	shortfall := r.demand.Shortfall
-	return shortfall > 0 && shortfall <= ComputeMaxAssist(s.config.PieceCount, s.hasPriority(r))-r.assistedCount
+	return shortfall > 0 && shortfall <= grants.ComputeMaxAssist(s.config.PieceCount, s.hasPriority(r))-r.assistedCount
 }
 
 // computeAssistOrder puts members with priority first. Within either class those with a commitment
@@ -137,7 +120,7 @@ func (s *Seeder) planAssist(now time.Time) (affordableCount, dueCount int) {
 	budgetCount := s.countPiecesIn(remainingTime)
 	affordableCount = min(unspentCount, budgetCount)
 
-	target := ComputeAssistTarget(config.Published, config.Deadline)
+	target := grants.ComputeAssistTarget(config.Published, config.Deadline)
 	elapsedShare := min(max(now.Sub(config.Published).Seconds(), 0)/max(target.Sub(config.Published), 1).Seconds(), 1)
 	deferredCount := min(float64(spentCount+unspentCount)*(1-elapsedShare*elapsedShare*elapsedShare), float64(budgetCount)*assistPayloadShare)
 	return affordableCount, min(unspentCount-int(deferredCount), affordableCount)

@@ -49,7 +49,7 @@ type Demand struct {
 	// Shortfall is the number of pieces of deadline assist that it asks for.
 	Shortfall int
 	// Candidates are the member's rarest missing pieces, as many as
-	// ChooseCandidateCount says. Rescue and assist choose among them. The
+	// grants.ChooseCandidateCount says. Rescue and assist choose among them. The
 	// Seeder takes ownership.
 	Candidates []int
 }

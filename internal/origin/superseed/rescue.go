@@ -6,17 +6,11 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"pollen/internal/protocol/grants"
 	"pollen/internal/protocol/manifest"
 )
 
 const (
-	// MaxCandidateCount is the most Candidates that a Demand has.
-	MaxCandidateCount = 512
-	// candidatesPerGrant leaves the origin a choice, so that members who lack the
-	// same pieces get distinct ones and can trade them.
-	candidatesPerGrant = 4
-	// smallBatchSize is the first batch that a member asks for.
-	smallBatchSize = 2
 	// rescueAllowance is the number of pieces that any member gets without delay,
 	// on top of its share of one copy.
 	rescueAllowance = 8
@@ -26,35 +20,13 @@ const (
 	excessRescueBurst = time.Second
 )
 
-// ChooseCandidateCount returns how many Candidates a member names after it has
-// been granted grantedCount of them. The batch doubles with each round, so a
-// brief starvation costs little and a lone member soon gets the full rate.
-func ChooseCandidateCount(grantedCount int) int {
-	return min(max(grantedCount, smallBatchSize)*candidatesPerGrant, MaxCandidateCount)
-}
-
-// computeBatchSize returns the most grants that a demand can earn.
-func computeBatchSize(candidateCount, missingCount int) int {
-	if candidateCount < missingCount {
-		return candidateCount / candidatesPerGrant
-	}
-	return candidateCount
-}
-
-// IsSwarmActive reports whether grantedCount grants for a whole demand show that
-// many other members are active. The member should then look for partners rather
-// than ask again at once.
-func IsSwarmActive(grantedCount, candidateCount, missingCount int) bool {
-	return grantedCount <= smallBatchSize && grantedCount < computeBatchSize(candidateCount, missingCount)
-}
-
 // computeCredit returns the number of grants that demand is worth. The members
 // that are still active can trade among themselves, so each gets only its part.
 func (s *Seeder) computeCredit(demand Demand) int {
 	if len(demand.Candidates) == 0 {
 		return 0
 	}
-	batchSize := computeBatchSize(len(demand.Candidates), demand.MissingCount)
+	batchSize := grants.ComputeBatchSize(len(demand.Candidates), demand.MissingCount)
 	partCount := (demand.MissingCount + s.countActive() - 1) / s.countActive()
 	return max(min(max(partCount, demand.Shortfall), batchSize), 1)
 }
@@ -77,7 +49,7 @@ func (s *Seeder) rescueUntradablePieces(now time.Time) {
 	if untradableCount <= rescueAllowance || r.presentIndex < 0 || r.skipsPieces() {
 		return
 	}
-	r.demand.IsStarved, r.demand.Candidates = true, manifest.ListMissingPieces(held, s.config.TablePieceCount, MaxCandidateCount)
+	r.demand.IsStarved, r.demand.Candidates = true, manifest.ListMissingPieces(held, s.config.TablePieceCount, grants.MaxCandidateCount)
 	r.credit, r.hasFullSampleRescue = min(untradableCount, len(r.demand.Candidates)), true
 	s.updateQueues(r)
 }

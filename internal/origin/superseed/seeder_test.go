@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/grants"
 	"pollen/internal/protocol/identity"
 )
 
@@ -60,7 +61,7 @@ func (f *seederFixture) deliverAll() []Grant { return f.deliverGrants(100 * fixt
 func (f *seederFixture) requestMissing(member identity.MemberID, demand Demand) {
 	missing := slices.Collect(f.held[member].Missing())
 	f.random.Shuffle(len(missing), func(i, j int) { missing[i], missing[j] = missing[j], missing[i] })
-	demand.MissingCount, demand.Candidates = len(missing), missing[:min(len(missing), MaxCandidateCount)]
+	demand.MissingCount, demand.Candidates = len(missing), missing[:min(len(missing), grants.MaxCandidateCount)]
 	f.Update(f.now, member, demand)
 }
 

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"pollen/internal/coordinator/match"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/match"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
 )

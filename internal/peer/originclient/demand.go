@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"pollen/internal/origin/superseed"
 	"pollen/internal/peer/demand"
 	"pollen/internal/peer/partners"
+	"pollen/internal/protocol/grants"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )
@@ -35,7 +35,7 @@ func (l *link) observeProgress(state Demand) {
 
 // chooseCandidates returns the pieces from which the origin may grant.
 func (l *link) chooseCandidates() []int {
-	candidateCount := superseed.ChooseCandidateCount(l.grantedCount)
+	candidateCount := grants.ChooseCandidateCount(l.grantedCount)
 	candidates := l.Consumer.RarestMissing(candidateCount)
 	if !l.isStalled.Load() {
 		return candidates

@@ -6,9 +6,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"pollen/internal/coordinator/match"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/match"
 	"pollen/internal/protocol/wire"
 )
 
