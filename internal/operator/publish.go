@@ -51,6 +51,7 @@ func (d *Directory) Publish(ctx context.Context, sourceDirectory string, options
 	err := d.updateCatalog(func(next *catalog.Catalog) (err error) {
 		options.Version = next.NextPackVersion()
 		options.MemberCount = cmp.Or(options.MemberCount, next.MemberCount)
+		options.HasUnevenSwaps = d.Config.UnevenSwapsPercent > 0
 		options.Exclude, options.PreviousHeader = d.Config.Exclude, next.Manifest
 		options.Previous, _ = d.OpenSource(next.Manifest) // A lost record must not block a correction.
 		options.Earlier = d.openVersionsBefore(next.PackVersion())
