@@ -15,6 +15,7 @@ const (
 	MaxHourlyCount = 5400
 	// maxExtrapolation is how many times longer than its measurement a swap rate is assumed to last.
 	maxExtrapolation = 512
+	minMeasuredCount = 8
 	// maxRecipientUploadShare leaves a recipient the partners from which it gets pieces to give.
 	maxRecipientUploadShare = 0.75
 	// A recipient leaves this part of the release, and a donor also this part of its online time, for
@@ -44,7 +45,8 @@ type Member struct {
 // short in its planned online time, and a donor as far as it would finish in much less.
 func (m Member) ComputeTerms(now time.Time, header *manifest.Header) wire.UnevenTerms {
 	timeLeft := header.Deadline.Sub(now)
-	if m.MissingCount == 0 || timeLeft <= 0 || m.MeasuredTime <= timeLeft/maxExtrapolation {
+	isMeasured := m.MeasuredTime > timeLeft/maxExtrapolation && m.SwapRate*m.MeasuredTime.Seconds() >= minMeasuredCount
+	if m.MissingCount == 0 || timeLeft <= 0 || !isMeasured {
 		return wire.UnevenTerms{}
 	}
 	plannedTime, safeTime := m.planOnlineTime(now, header)
