@@ -1,0 +1,52 @@
+package discovery
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"pollen/internal/coordinator/coordinatortest"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/transport"
+)
+
+// recordingTrader has fixed terms, and records its recipients.
+type recordingTrader struct {
+	terms      wire.UnevenTerms
+	recipients sync.Map
+}
+
+func (r *recordingTrader) ComputeTerms() wire.UnevenTerms   { return r.terms }
+func (r *recordingTrader) CanDonate(identity.MemberID) bool { return true }
+
+func (r *recordingTrader) Donate(_ context.Context, conn *transport.Conn) error {
+	r.recipients.Store(conn.Remote().Member, nil)
+	return conn.Close()
+}
+
+func TestDonorConnectsOnlyToTheRecipientWithATicket(t *testing.T) {
+	header := *testHeader
+	header.Published = time.Now().Truncate(time.Second)
+	header.Deadline = header.Published.Add(5 * time.Minute)
+	cluster := coordinatortest.StartCluster(t, 1)
+	cluster.PublishCatalog(0, catalog.Catalog{Sequence: 2, Manifest: &header, MemberCount: 3, DonorPercent: 10})
+	traders := make([]recordingTrader, 3)
+	// The third member claims more than any ticket covers.
+	for index, member := range startMembers(t, cluster, len(traders)) {
+		traders[index].terms = wire.UnevenTerms{Shortfall: []uint32{0, 500, 1400}[index], HourlyCount: 3600}
+		t.Cleanup(wait.StartTask(t.Context(), func(ctx context.Context) { member.ArrangeUnevenSwaps(ctx, &header, &traders[index]) }))
+	}
+	coordinatortest.WaitUntil(t, "member 1 has donated to member 2", func() bool {
+		_, found := traders[0].recipients.LoadAndDelete(identity.MemberID(2))
+		return found
+	})
+	for index := range traders {
+		for recipient := range traders[index].recipients.Range {
+			t.Errorf("member %d also donated to member %d", index+1, recipient)
+		}
+	}
+}

@@ -1,0 +1,56 @@
+package peer
+
+import (
+	"context"
+	"time"
+
+	"pollen/internal/peer/demand"
+	"pollen/internal/peer/download"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/uneven"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/transport"
+)
+
+// unevenTrader implements discovery.UnevenTrader for one version of the pack.
+type unevenTrader struct {
+	peer     *Peer
+	header   *manifest.Header
+	content  wire.ContentID
+	download plannedDownload
+}
+
+// startUnevenSwaps has active take part in uneven swaps whenever the catalog enables them. Only stop
+// interrupts the swaps that are open.
+func (p *Peer) startUnevenSwaps(ctx context.Context, header *manifest.Header, active *download.Download) (stop func()) {
+	trader := unevenTrader{p, header, wire.ContentID(header.ContentID()), plannedDownload{active, p}}
+	return wait.StartTask(context.WithoutCancel(ctx), func(ctx context.Context) { p.discovery.ArrangeUnevenSwaps(ctx, header, trader) })
+}
+
+func (t unevenTrader) computeCapBytes() int64 {
+	return uneven.ComputeDonationCap(t.header, int(t.peer.getCatalog().DonorPercent))
+}
+
+// ComputeTerms leaves the uplink and the router's entries of a viewer to its stream.
+func (t unevenTrader) ComputeTerms() wire.UnevenTerms {
+	capBytes := t.computeCapBytes()
+	if capBytes == 0 || t.peer.buildReport().Stream != 0 {
+		return wire.UnevenTerms{}
+	}
+	donationRoom := int(t.peer.engine.DonationRoom(capBytes) / int64(t.header.PieceSize))
+	return demand.BuildUnevenTerms(time.Now(), t.header, t.download.Demand(), donationRoom)
+}
+
+func (t unevenTrader) CanDonate(recipient identity.MemberID) bool {
+	return t.peer.engine.CanDonate(recipient, t.content, t.computeCapBytes())
+}
+
+func (t unevenTrader) Donate(ctx context.Context, conn *transport.Conn) error {
+	recipient, isAdmitted := t.peer.admitConn(conn)
+	if !isAdmitted {
+		return nil
+	}
+	return t.peer.engine.Donate(ctx, recipient, t.content, t.computeCapBytes())
+}
