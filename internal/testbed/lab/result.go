@@ -75,6 +75,7 @@ func Merge(plan *scenario.Plan, results []*Result, lossTimes map[int]time.Durati
 	verdict.CheckWholeRun()
 	checkShares(plan, report.Summarize(plan, measurements), &verdict)
 	addVerdict(measurements, &verdict)
+	addUnevenDetails(measurements, plan, &verdict)
 	return measurements, nil
 }
 
