@@ -26,6 +26,9 @@ const (
 var version = "development"
 
 func main() {
+	if detachFromBundle() {
+		return
+	}
 	root := newRootCommand()
 	tuneProcess(root, os.Args[1:])
 	cobra.MousetrapHelpText = "" // A double click in Windows Explorer is the normal start.
@@ -53,6 +56,7 @@ func executeCommand(ctx context.Context, root *cobra.Command) int {
 		return exitUsage
 	}
 	fmt.Fprintf(root.ErrOrStderr(), "pollen: %v\n", err)
+	showErrorDialog(err)
 	return exitFailure
 }
 

@@ -26,10 +26,8 @@ type Config struct {
 	// ProfileDirectory holds the settings and the peer's state.
 	ProfileDirectory string
 	// Peer supplies the network options; the page sets the rest.
-	Peer peer.Config
-	// LoginCommand is what "start at login" registers.
-	LoginCommand []string
-	Desktop      desktop.Program
+	Peer    peer.Config
+	Desktop desktop.Program
 	// OnReady receives the page's URL.
 	OnReady func(url string)
 	// OpenDirectory shows a directory in the file manager.

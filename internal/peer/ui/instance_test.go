@@ -1,0 +1,79 @@
+package ui
+
+import (
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"pollen/internal/peer/desktop"
+	"pollen/internal/platform/buildversion"
+	"pollen/internal/platform/disk"
+)
+
+// startBuild returns the URL that a build shows, and a channel that is closed when it has exited.
+func startBuild(t *testing.T, profile string, version buildversion.Version) (url string, exited <-chan struct{}) {
+	urls, done := make(chan string, 1), make(chan struct{})
+	go func() {
+		defer close(done)
+		defer close(urls)
+		err := Run(t.Context(), Config{
+			ProfileDirectory: profile, Desktop: desktop.Program{ProfileDirectory: profile, Version: version},
+			OnReady: func(url string) { urls <- url }, Logger: slog.New(slog.DiscardHandler),
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	}()
+	t.Cleanup(func() { <-done })
+	return <-urls, done
+}
+
+func checkRunningVersion(t *testing.T, profile string, expected buildversion.Version) {
+	t.Helper()
+	var actual desktopResponse
+	if code := callRunningProcess(t.Context(), readPageURL(profile), "desktop", &actual); actual.Version != expected {
+		t.Errorf("actual version %q with status %d, expected %q", actual.Version, code, expected)
+	}
+}
+
+func TestOnlyANewerBuildTakesOver(t *testing.T) {
+	profile := t.TempDir()
+	expectedURL, firstExited := startBuild(t, profile, "1.1")
+	for _, test := range []struct{ started, expected buildversion.Version }{{"1.0", "1.1"}, {"1.1", "1.1"}, {"development", "1.1"}, {"1.2", "1.2"}} {
+		if actual, _ := startBuild(t, profile, test.started); actual != expectedURL {
+			t.Errorf("build %s: actual URL %s, expected that of the open page, %s", test.started, actual, expectedURL)
+		}
+		checkRunningVersion(t, profile, test.expected)
+	}
+	<-firstExited
+}
+
+func TestStartDirectlyAfterQuitKeepsRunning(t *testing.T) {
+	profile := t.TempDir()
+	for range 20 {
+		startBuild(t, profile, "1.0")
+		checkRunningVersion(t, profile, "1.0")
+		callRunningProcess(t.Context(), readPageURL(profile), "quit", new(any))
+	}
+}
+
+func TestBuildWithoutAVersionMethodIsOlder(t *testing.T) {
+	profile := t.TempDir()
+	lock, err := disk.LockDirectory(disk.OS{}, profile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	methods, unlock := http.NewServeMux(), sync.OnceValue(lock.Close)
+	methods.HandleFunc("/api/quit", func(http.ResponseWriter, *http.Request) { _ = unlock() })
+	server := httptest.NewServer(methods)
+	defer server.Close()
+	if err := os.WriteFile(filepath.Join(profile, urlFileName), []byte(server.URL+"/#token"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	startBuild(t, profile, "1.0")
+	checkRunningVersion(t, profile, "1.0")
+}
