@@ -157,6 +157,7 @@ func (p *Peer) runDownload(ctx context.Context, current *catalog.Catalog, active
 	p.setDownload(current, active)
 	stopStore := wait.StartTask(context.WithoutCancel(ctx), active.Run)
 	p.engine.AddSwarm(active.Swarm())
+	defer p.startUnevenSwaps(ctx, current.Manifest, active)()
 
 	err := p.runOriginClient(ctx, current, active)
 
