@@ -53,7 +53,7 @@ func (e *Engine) prepareCommit() (pending commit) {
 			pending.sessions, pending.checkpoints = append(pending.sessions, s), append(pending.checkpoints, checkpoint)
 		}
 		if checkpoint.Record != nil {
-			e.config.Ledger.Put(s.member, checkpoint.Record)
+			s.putRecordLocked(checkpoint.Record)
 			pending.needsSync = true
 		}
 	}

@@ -105,6 +105,8 @@ type Engine struct {
 	roundTime    time.Time // of the last round
 	totals       Totals
 	verification verification
+	// unsettledMembers are those whose record in the ledger has open swaps.
+	unsettledMembers map[identity.MemberID]struct{}
 	// needsSync makes the next round sync the ledger even if no message waits for it.
 	needsSync bool
 }
@@ -142,9 +144,8 @@ type Totals struct {
 
 // NewEngine returns an Engine without swarms.
 func NewEngine(config Config) *Engine {
-	return &Engine{
+	e := &Engine{
 		config:         config,
-		totals:         Totals{Donations: sumDonations(config.Ledger)},
 		wake:           wait.NewSignal(),
 		swarmAdded:     wait.NewSignal(),
 		roundEnded:     wait.NewSignal(),
@@ -153,7 +154,11 @@ func NewEngine(config Config) *Engine {
 		swarms:         map[wire.ContentID]*swarmState{},
 		sessions:       map[identity.MemberID]*session{},
 		backoffs:       map[identity.MemberID]backoff{},
+
+		unsettledMembers: map[identity.MemberID]struct{}{},
 	}
+	e.loadAccounts()
+	return e
 }
 
 // AddSwarm starts trading swarm's content.

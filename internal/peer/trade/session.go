@@ -146,7 +146,7 @@ func (s *session) stopLocked(cause error) {
 		e.config.Trace.Record(trace.Event{Kind: trace.PartnerBanned, Partner: s.member})
 	}
 	if len(s.swaps.Unsettled()) > 0 || e.config.Ledger.Get(s.member) != nil { // A pair's first request creates its record.
-		e.config.Ledger.Put(s.member, s.swaps.Encode())
+		s.putRecordLocked(s.swaps.Encode())
 	}
 	e.Wake()
 }

@@ -80,15 +80,6 @@ func (d *Donations) replaceTerm(previous, current Donations) {
 	d.DonationReceivedBytes += current.DonationReceivedBytes - previous.DonationReceivedBytes
 }
 
-func sumDonations(ledger Ledger) (total Donations) {
-	for _, member := range ledger.Members() {
-		if account, err := swap.DecodeAccount(ledger.Get(member)); err == nil {
-			total.replaceTerm(Donations{}, getDonations(&account))
-		}
-	}
-	return total
-}
-
 // countDonationsLocked brings the engine's totals up to date with the session's account.
 func (s *session) countDonationsLocked() {
 	current := getDonations(&s.swaps.Account)

@@ -1,9 +1,11 @@
 package trade
 
 import (
+	"maps"
 	"slices"
 
 	"pollen/internal/peer/swap"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )
 
@@ -18,7 +20,7 @@ type OpenSwaps struct {
 	Unanswered []wire.PieceID
 }
 
-// FindOpenSwaps reads the whole ledger.
+// FindOpenSwaps takes time in proportion to the unsettled pairs, not to the ledger.
 func (e *Engine) FindOpenSwaps(content wire.ContentID) (open OpenSwaps) {
 	selectContent := func(swaps []swap.Swap) []swap.Swap {
 		return slices.DeleteFunc(slices.Clone(swaps), func(entry swap.Swap) bool { return entry.Content != content })
@@ -42,12 +44,35 @@ func (e *Engine) FindOpenSwaps(content wire.ContentID) (open OpenSwaps) {
 // listRecords includes the sessions' accounts, which are ahead of the ledger during a slow sync.
 func (e *Engine) listRecords() (records [][]byte) {
 	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	for _, s := range e.listOpenSessionsLocked() {
 		records = append(records, s.swaps.Encode())
 	}
-	e.mutex.Unlock()
-	for _, member := range e.config.Ledger.Members() {
+	for _, member := range slices.Sorted(maps.Keys(e.unsettledMembers)) {
 		records = append(records, e.config.Ledger.Get(member))
 	}
 	return records
+}
+
+// loadAccounts derives the engine's summaries of its ledger.
+func (e *Engine) loadAccounts() {
+	for _, member := range e.config.Ledger.Members() {
+		account, _ := swap.DecodeAccount(e.config.Ledger.Get(member)) // A handshake reports the error.
+		e.totals.replaceTerm(Donations{}, getDonations(&account))
+		e.markUnsettledLocked(member, &account)
+	}
+}
+
+// putRecordLocked stores record, which encodes the session's account.
+func (s *session) putRecordLocked(record []byte) {
+	s.engine.config.Ledger.Put(s.member, record)
+	s.engine.markUnsettledLocked(s.member, &s.swaps.Account)
+}
+
+func (e *Engine) markUnsettledLocked(member identity.MemberID, account *swap.Account) {
+	if len(account.Unsettled()) > 0 {
+		e.unsettledMembers[member] = struct{}{}
+	} else {
+		delete(e.unsettledMembers, member)
+	}
 }

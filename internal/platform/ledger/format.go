@@ -54,9 +54,12 @@ func computeCopySize(snapshotSize int) int { return snapshotSize + max(snapshotS
 
 // encodeFile returns a file in which each copy is snapshot and an empty log.
 func encodeFile(snapshot []byte) []byte {
-	padded := make([]byte, computeCopySize(len(snapshot)))
-	copy(padded, snapshot)
-	return bytes.Repeat(padded, copyCount)
+	copySize := computeCopySize(len(snapshot))
+	contents := make([]byte, copyCount*copySize)
+	for copyIndex := range copyCount {
+		copy(contents[copyIndex*copySize:], snapshot)
+	}
+	return contents
 }
 
 // decodeFile applies each batch to records, from any copy in which it is valid. A
