@@ -1,6 +1,9 @@
 package systemsim
 
 import (
+	"bytes"
+	"fmt"
+	"maps"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -8,7 +11,6 @@ import (
 
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/trace"
-	"pollen/internal/protocol/manifest"
 	"pollen/internal/testbed/audit"
 )
 
@@ -16,7 +18,7 @@ import (
 const Choices audit.Rule = "choices"
 
 // choiceAllowance is the time in which a running peer must stop requesting a skipped file.
-const choiceAllowance = 10 * time.Second
+const choiceAllowance = 5 * time.Second
 
 // choice is one run of "pollen files".
 type choice struct {
@@ -108,21 +110,71 @@ func (m *member) removesFiles() bool {
 	return slices.ContainsFunc(m.choices, func(made choice) bool { return made.preference == store.PreferRemove })
 }
 
-// checkRequest reports a request for a piece that lies inside a file which m has skipped or
-// removed for choiceAllowance.
-func (m *member) checkRequest(request trace.Event) {
-	instant := time.Unix(0, request.Time)
-	choices := m.listChoices(instant)
-	index := slices.IndexFunc(m.swarm.sources, func(source *manifest.Source) bool { return source.Header().ContentID() == request.Content })
-	if index < 0 || len(choices) == 0 || m.swarm.evidence.findQuietPeriodEnd(m.machine, choices[len(choices)-1].time, choiceAllowance).After(instant) {
-		return
+// checkRequests reports each request for a piece that lies inside a skipped or removed file,
+// once m has had both its last choice and the file table for choiceAllowance.
+func (m *member) checkRequests() {
+	for index, source := range m.swarm.sources {
+		header, tablePieces, tableTime := source.Header(), map[uint64]bool{}, time.Time{}
+		m.visitEvents(func(event trace.Event) {
+			switch instant := time.Unix(0, event.Time); {
+			case event.Kind == trace.ProcessStarted:
+				clear(tablePieces)
+			case event.Content != header.ContentID():
+			case event.Kind == trace.PieceHeld || event.Kind == trace.PieceRestored:
+				for piece := event.Piece; piece < min(event.Piece+uint64(event.Length), uint64(header.TablePieceCount())); piece++ {
+					tablePieces[piece], tableTime = true, instant
+				}
+			case event.Kind == trace.SwapRequested && len(tablePieces) == header.TablePieceCount():
+				if path := m.findSkippedFile(index, int(event.Piece), instant); path != "" && m.hadTimeToApply(tableTime, instant) {
+					m.swarm.evidence.addViolation(Choices, "%s at %v requested piece %d of version %d, which is inside the skipped file %q",
+						m.name, instant.Sub(m.swarm.start), event.Piece, index+1, path)
+				}
+			}
+		})
 	}
-	source, versions := m.swarm.sources[index], m.swarm.listVersions()
-	start, end := source.Header().PieceOffset(int(request.Piece)), source.Header().PieceOffset(int(request.Piece)+1)
+}
+
+func (m *member) hadTimeToApply(start, end time.Time) bool {
+	return m.swarm.evidence.findQuietPeriodEnd(m.machine, start, choiceAllowance).Before(end)
+}
+
+// findSkippedFile returns the file that contains all of a piece, if m must not fetch it at instant.
+func (m *member) findSkippedFile(versionIndex, pieceIndex int, instant time.Time) (path string) {
+	choices, versions, source := m.listChoices(instant), m.swarm.listVersions(), m.swarm.sources[versionIndex]
+	if len(choices) == 0 || !m.hadTimeToApply(choices[len(choices)-1].time, instant) {
+		return ""
+	}
+	start, end := source.Header().PieceOffset(pieceIndex), source.Header().PieceOffset(pieceIndex+1)
 	for _, file := range source.Table().Files {
-		if file.Offset <= start && end <= file.End() && !computeExpectation(versions, choices, file.Path, versions[index][file.Path]).mayBeFetched {
-			m.swarm.evidence.addViolation(Choices, "%s at %v requested piece %d of version %d, which is inside the skipped file %q",
-				m.name, instant.Sub(m.swarm.start), request.Piece, index+1, file.Path)
+		if file.Offset <= start && end <= file.End() && !computeExpectation(versions, choices, file.Path, versions[versionIndex][file.Path]).mayBeFetched {
+			return file.Path
 		}
 	}
+	return ""
+}
+
+// findRemovedData returns an error if the disk has most of a large removed file under any name.
+func (m *member) findRemovedData() error {
+	const minPieceCount, sampleSize = 16, 32
+	versions, choices, pieceSize := m.swarm.listVersions(), m.listChoices(time.Now()), m.swarm.plan.PieceSize
+	hidden := fileSet{}
+	for _, directory := range listOutputDirectories() {
+		_ = readOutput(m.disk, "/", path.Join(directory, ".pollen"), hidden) // The directory may not exist.
+	}
+	hiddenData := slices.Concat(slices.Collect(maps.Values(hidden))...)
+	for name, data := range versions[len(versions)-1] {
+		pieceCount, foundCount := len(data)/pieceSize, 0
+		if pieceCount < minPieceCount || computeExpectation(versions, choices, name, data) != expectRemoved {
+			continue
+		}
+		for index := range pieceCount {
+			if bytes.Contains(hiddenData, data[index*pieceSize:][:sampleSize]) {
+				foundCount++
+			}
+		}
+		if foundCount > pieceCount/2 {
+			return fmt.Errorf(".pollen has %d of the %d pieces of the removed file %q", foundCount, pieceCount, name)
+		}
+	}
+	return nil
 }

@@ -77,7 +77,10 @@ func recordEgress(egress *audit.Origin, wireBytes int) {
 func (s *swarm) describeRun() (run audit.Run, hiddenLossCount int) {
 	run.Deadline = time.Now()
 	for _, m := range s.members {
-		m.visitEvents(m.checkEvent)
+		m.visitEvents(m.checkLossEvent)
+		if len(m.choices) > 0 {
+			m.checkRequests()
+		}
 		described := audit.Member{ID: m.invitation.Member, HasRun: true, OutputVerified: m.verifyOutput(), RemovesFiles: m.removesFiles()}
 		for index := range m.diskFaults {
 			fault, isHidden := m.describeDiskFault(index)
@@ -100,10 +103,7 @@ func (m *member) visitEvents(visit func(trace.Event)) {
 	_ = trace.ReadDirectory(m.traceDirectory, visit) // The audit reports any error.
 }
 
-func (m *member) checkEvent(event trace.Event) {
-	if event.Kind == trace.SwapRequested {
-		m.checkRequest(event)
-	}
+func (m *member) checkLossEvent(event trace.Event) {
 	if event.Kind == trace.HistoryLost && len(m.diskFaults) == 0 && !slices.ContainsFunc(m.idleRuns, m.swarm.mayLackExitReport) {
 		m.swarm.evidence.addViolation(Protocol, "%s recorded a loss of history without a wipe or a rollback", m.name)
 	}

@@ -132,13 +132,14 @@ func (m *member) isFinished() bool {
 	}
 	status, version := m.status.Load(), m.swarm.operator.Catalog().PackVersion()
 	if len(m.choices) > 0 { // The status may precede the last choice.
-		return status != nil && status.Version == version && (status.IsComplete() || status.IsPartial()) && m.compareWithChoices() == nil
+		return status != nil && status.Version == version && (status.IsComplete() || status.IsPartial()) && m.compareWithChoices() == nil && m.findRemovedData() == nil
 	}
 	return isComplete(status, version) && m.plan.ExitsOnComplete == m.awaitExit(time.Nanosecond)
 }
 
 // awaitMembers checks liveness. It starts again the members that exited with an earlier catalog.
 func (s *swarm) awaitMembers() {
+	time.Sleep(time.Nanosecond) // A process that the last fault has started first discards the status of the previous one.
 	var unfinished []*member
 	for deadline := time.Now().Add(recoveryTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
 		unfinished = slices.DeleteFunc(slices.Clone(s.members), (*member).isFinished)
@@ -152,7 +153,7 @@ func (s *swarm) awaitMembers() {
 		}
 	}
 	for _, m := range unfinished {
-		s.evidence.addViolation(Liveness, "%s (revoked: %v) has not finished %v after the last fault: %+v", m.name, m.isRevoked(), recoveryTimeout, m.status.Load())
+		s.evidence.addViolation(Liveness, "%s (revoked: %v) has not finished %v after the last fault: %v: %+v", m.name, m.isRevoked(), recoveryTimeout, m.findRemovedData(), m.status.Load())
 	}
 }
 

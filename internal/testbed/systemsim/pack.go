@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -24,6 +25,14 @@ const packLifetime = time.Hour
 type fileSet map[string][]byte
 
 func (f fileSet) listPaths() []string { return slices.Sorted(maps.Keys(f)) }
+
+// String lists each file's path, size and checksum.
+func (f fileSet) String() (text string) {
+	for _, path := range f.listPaths() {
+		text += fmt.Sprintf("%s:%d:%08x ", path, len(f[path]), crc32.ChecksumIEEE(f[path]))
+	}
+	return text
+}
 
 // drawFiles returns files of very unequal sizes, some of them empty, that add up to the
 // pack size. The files of equal size, if any, take half of that.
@@ -80,6 +89,7 @@ func (s *swarm) publishVersion(files fileSet) {
 		s.evidence.addViolation(Liveness, "publish version %d: %v", len(s.versions)+1, err)
 		return
 	}
+	s.logger.Info("version published", "version", len(s.versions)+1, "files", files)
 	s.versions, s.sources = append(s.versions, files), append(s.sources, published)
 }
 
