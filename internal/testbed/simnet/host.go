@@ -57,6 +57,7 @@ type Host struct {
 	lastExitTime     time.Duration // when the latest packet leaves the link
 	packetsUntilLoss int
 	sentBytes        int64
+	refusalBytes     int64
 	flows            flowTracker
 
 	listeners  map[uint16]*listener
@@ -105,6 +106,12 @@ func (h *Host) Address() (address netip.Addr) {
 // headers, acknowledgements, retransmissions and the packets that were then dropped.
 func (h *Host) SentBytes() (byteCount int64) {
 	h.network.runWithMutex(func() { byteCount = h.sentBytes })
+	return byteCount
+}
+
+// RefusalBytes returns the part of SentBytes that reset packets for which no socket existed.
+func (h *Host) RefusalBytes() (byteCount int64) {
+	h.network.runWithMutex(func() { byteCount = h.refusalBytes })
 	return byteCount
 }
 

@@ -86,6 +86,7 @@ func (h *Host) dispatchTCP(received *packet) {
 	if socket != nil && (received.receiverID == 0 || received.receiverID == socket.id) {
 		socket.handlePacket(received)
 	} else if received.kind != kindReset {
+		h.refusalBytes += tcpHeaderBytes
 		header := tcpHeader{kind: kindReset, receiverID: received.senderID}
 		h.sendPacket(&packet{source: received.target, target: received.source, packetCount: 1, isTCP: true, tcpHeader: header})
 	}

@@ -122,7 +122,7 @@ func (s *swarm) canProveLoss(m *member) bool {
 		if !server.hasCoordinator {
 			return false
 		}
-		devices, err := ledger.Open(server.sharedDisk.Load().Clone(), path.Join(stateDirectory, coordinatorRole, "devices"))
+		devices, err := ledger.Open(server.sharedDisk.Load().Clone(), path.Join(coordinatorStateDirectory, "devices"))
 		var record wire.DeviceRecord
 		return err == nil && cbor.Unmarshal(devices.Get(identity.MemberID(m.number)), &record) == nil && history.Lacks(record.Position)
 	})

@@ -59,10 +59,14 @@ func (e *evidence) ApplyPage(_ string, page *wire.StatusBatch) {
 // DropSource implements coordinator.Observer.
 func (*evidence) DropSource(string) {}
 
+func (e *evidence) addOutage(m *machine, duration time.Duration) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.outages = append(e.outages, outage{m, time.Now(), time.Now().Add(duration)})
+}
+
 func (s *swarm) sleepThroughOutage(m *machine, duration time.Duration) {
-	s.evidence.mutex.Lock()
-	s.evidence.outages = append(s.evidence.outages, outage{m, time.Now(), time.Now().Add(duration)})
-	s.evidence.mutex.Unlock()
+	s.evidence.addOutage(m, duration)
 	time.Sleep(duration)
 }
 
@@ -75,7 +79,7 @@ func recordEgress(egress *audit.Origin, wireBytes int) {
 
 // describeRun makes the last observations of a history that has ended.
 func (s *swarm) describeRun() (run audit.Run, hiddenLossCount int) {
-	run.Deadline = time.Now()
+	run.Deadline, run.UnevenSwapsPercent = time.Now(), s.plan.UnevenSwapsPercent
 	for _, m := range s.members {
 		m.visitEvents(m.checkLossEvent)
 		if len(m.choices) > 0 {

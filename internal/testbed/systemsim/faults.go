@@ -36,6 +36,8 @@ const (
 	Sleep          FaultKind = "sleep"
 	SecondDevice   FaultKind = "second-device"
 	SlowDisk       FaultKind = "slow-disk"
+	Delisting      FaultKind = "delisting"
+	TotalChange    FaultKind = "total-change"
 
 	// Only the NAT and live plans have these.
 	AddressChange FaultKind = "address-change"
@@ -60,7 +62,7 @@ type Fault struct {
 // getResource names what the fault needs exclusively.
 func (f Fault) getResource() string {
 	switch f.Kind {
-	case Restart, Crash, PowerLoss, Wipe, Rollback, DiskFull, FileChoice, Move, Sleep, SecondDevice:
+	case Restart, Crash, PowerLoss, Wipe, Rollback, DiskFull, FileChoice, Move, Sleep, SecondDevice, Delisting:
 		return f.Machine
 	case SlowDisk:
 		return f.Machine + " disk"
@@ -150,6 +152,10 @@ func (s *swarm) injectFault(fault Fault, m *machine, random *rand.Rand) {
 		s.reorganizePack(random, fault.Duration)
 	case OrderChange:
 		s.changeOrder(random)
+	case Delisting:
+		s.delistServer(fault, random)
+	case TotalChange:
+		s.total.drawLimit(random)
 	case FileChoice:
 		s.findMember(m).makeChoice(random, fault.Duration)
 	case Move:
@@ -199,6 +205,9 @@ func (s *swarm) replaceProcess(fault Fault, m *machine, random *rand.Rand) {
 		time.Sleep(drawLogUniform(random, 100*time.Millisecond, 10*time.Second))
 		m.killProcess(random, []func(*simnet.Process){(*simnet.Process).Crash, (*simnet.Process).LosePower}[random.IntN(2)])
 		m.replaceDisk(snapshot, audit.DiskFault{Kind: audit.DiskRolledBack, SnapshotTime: snapshotTime, IsAtomic: true})
+		if s.plan.EgressLimit > 0 && m == s.servers[0].machine { // A disk image. The total does not cover a rollback without a reboot.
+			m.resetLocalTime()
+		}
 	}
 	s.checkFinishedFiles(m)
 	s.sleepThroughOutage(m, fault.Duration)

@@ -73,9 +73,10 @@ func checkHistory(t *testing.T, plan Plan) (result Result) {
 		if result.ResidualExcessCount > 0 && result.HiddenLossCount == 0 {
 			t.Errorf("%d residual excesses, expected none in a plan that hides no loss from the coordinators", result.ResidualExcessCount)
 		}
-		t.Logf("seed=%d members=%d faults=%d events=%d transfers=%d imbalance=%d residual_excesses=%d budget_share=%.3f router_entries=%d recovery_seconds=%.0f digest=%s",
+		t.Logf("seed=%d members=%d faults=%d events=%d transfers=%d imbalance=%d residual_excesses=%d budget_share=%.3f total_share=%.3f router_entries=%d recipients=%d recovery_seconds=%.0f digest=%s",
 			plan.Seed, result.MemberCount, len(plan.Faults), result.EventCount, result.GivenCount, result.MaxPairImbalance,
-			result.ResidualExcessCount, result.MaxBudgetShare, result.MaxRouterEntryCount, result.RecoveryTime.Seconds(), result.TraceDigest)
+			result.ResidualExcessCount, result.MaxBudgetShare, result.MaxTotalShare, result.MaxRouterEntryCount, len(result.ExtraPieceCounts),
+			result.RecoveryTime.Seconds(), result.TraceDigest)
 	})
 	hasReturned = true
 	return result

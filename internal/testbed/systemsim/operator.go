@@ -15,10 +15,17 @@ import (
 	"pollen/internal/platform/disk"
 )
 
-// applySettings replaces keys of pollen.toml, and runs "pollen apply".
-func (s *swarm) applySettings(changed map[string]any) error {
+// applySettings replaces keys of pollen.toml, and calls sign.
+func (s *swarm) applySettings(changed map[string]any, sign func() error) {
 	s.operatorMutex.Lock()
 	defer s.operatorMutex.Unlock()
+	s.logger.Info("settings changed", "settings", changed)
+	if err := errors.Join(s.editConfig(changed), sign()); err != nil {
+		s.evidence.addViolation(Liveness, "apply %v: %v", changed, err)
+	}
+}
+
+func (s *swarm) editConfig(changed map[string]any) error {
 	configPath, settings := filepath.Join(s.operator.Path, operator.ConfigFileName), map[string]any{}
 	text, err := os.ReadFile(configPath)
 	if err == nil {
@@ -34,7 +41,7 @@ func (s *swarm) applySettings(changed map[string]any) error {
 	if s.operator.Config, err = config.Parse(configPath, text); err != nil {
 		return err
 	}
-	return errors.Join(disk.WriteFile(configPath, text, 0o644), s.operator.Apply())
+	return disk.WriteFile(configPath, text, 0o644)
 }
 
 // changeOrder makes members fetch some files and directories first.
@@ -47,7 +54,5 @@ func (s *swarm) changeOrder(random *rand.Rand) {
 		}
 		patterns = append(patterns, "/"+name)
 	}
-	if err := s.applySettings(map[string]any{"order": patterns}); err != nil {
-		s.evidence.addViolation(Liveness, "apply the order %q: %v", patterns, err)
-	}
+	s.applySettings(map[string]any{"order": patterns}, s.operator.Apply)
 }

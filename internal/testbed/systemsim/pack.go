@@ -2,6 +2,7 @@ package systemsim
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -17,9 +18,6 @@ import (
 
 	"pollen/internal/protocol/manifest"
 )
-
-// packLifetime is the time from the start of a history to the pack's deadline.
-const packLifetime = time.Hour
 
 // fileSet maps relative paths, with slashes, to contents that are never modified.
 type fileSet map[string][]byte
@@ -82,7 +80,7 @@ func (s *swarm) publishVersion(files fileSet) {
 	var published *manifest.Source
 	err := os.CopyFS(sourceDirectory, source)
 	if err == nil {
-		options := manifest.BuildOptions{PieceSize: s.plan.PieceSize, Published: time.Now(), Deadline: s.start.Add(packLifetime)}
+		options := manifest.BuildOptions{PieceSize: s.plan.PieceSize, Published: time.Now(), Deadline: time.Now().Add(cmp.Or(s.plan.PackLifetime, time.Hour))}
 		published, err = s.operator.Publish(context.Background(), sourceDirectory, options)
 	}
 	if err != nil {

@@ -22,6 +22,11 @@ type Plan struct {
 	// Budget is that of all origins, in bytes per second.
 	Budget                         int
 	Origins, Coordinators, Members []MachinePlan
+	// EgressLimit is the first total of all servers in bytes, or zero.
+	EgressLimit int64
+	// PackLifetime is the time from each publication to its deadline. The default is an hour.
+	PackLifetime       time.Duration
+	UnevenSwapsPercent int
 	// Stream is nil in a history without a live stream.
 	Stream *StreamPlan
 	// SharesFirstServer runs the first origin and the first coordinator as "pollen serve" does.
@@ -173,6 +178,7 @@ func (p *Plan) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d bytes in %d files, pieces of %d, budget %d B/s, %d origins, %d coordinators, first server shared: %v",
 		p.PackSize, p.FileCount+p.EqualSizeFileCount, p.PieceSize, p.Budget, len(p.Origins), len(p.Coordinators), p.SharesFirstServer)
+	fmt.Fprintf(&text, "\ntotal %d bytes, pack lifetime %v, uneven swaps %d%%", p.EgressLimit, p.PackLifetime, p.UnevenSwapsPercent)
 	if p.Stream != nil {
 		fmt.Fprintf(&text, "\nstream %+v", *p.Stream)
 	}

@@ -16,11 +16,7 @@ import (
 	"time"
 
 	"pollen/internal/operator"
-	"pollen/internal/operator/server"
-	"pollen/internal/origin"
-	"pollen/internal/origin/budget"
-	"pollen/internal/platform/host"
-	"pollen/internal/protocol/catalogsync"
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/simnet"
@@ -30,10 +26,9 @@ import (
 const Liveness audit.Rule = "liveness"
 
 const (
-	domain          = ".test"
-	coordinatorPort = ":7400"
-	originPort      = ":7401"
-	stateDirectory  = "/state"
+	domain                    = ".test"
+	stateDirectory            = "/state"
+	coordinatorStateDirectory = stateDirectory + "/coordinator"
 	// recoveryTimeout is the time from the end of the last fault by which every member must be complete.
 	recoveryTimeout = 10 * time.Minute
 )
@@ -46,6 +41,8 @@ type Result struct {
 	Playback     Playback
 	// MaxRouterEntryCount is the most entries that a member created in its router in one window.
 	MaxRouterEntryCount int
+	// MaxTotalShare is the highest share of an egress total that the servers sent.
+	MaxTotalShare float64
 	// HiddenLossCount is the number of wipes and rollbacks that the plan kept a coordinator
 	// from proving at the member's next start. Only those can force a residual excess.
 	HiddenLossCount int
@@ -62,6 +59,8 @@ type swarm struct {
 	network    *simnet.Network
 	machines   []*machine
 	members    []*member
+	servers    []*serverMachine // the first origin first
+	total      total
 	egress     []*audit.Origin // guarded by the network until it is closed
 	evidence   evidence
 	feed       *machine // nil without a stream, like encoder
@@ -82,22 +81,19 @@ func Run(plan Plan, directory string, logger *slog.Logger) (Result, error) {
 		return Result{}, err
 	}
 	recoveryTime := s.runHistory()
-	playback, routerEntryCount := s.checkPlayers(), s.checkRouterEntries()
+	playback, routerEntryCount, totalShare := s.checkPlayers(), s.checkRouterEntries(), s.total.checkAtEnd()
 	result, err := s.auditHistory()
-	result.Playback, result.RecoveryTime, result.MaxRouterEntryCount = playback, recoveryTime, routerEntryCount
+	result.Playback, result.RecoveryTime, result.MaxRouterEntryCount, result.MaxTotalShare = playback, recoveryTime, routerEntryCount, totalShare
 	return result, err
 }
 
 func newSwarm(plan Plan, directory string, logger *slog.Logger) (s *swarm, err error) {
 	time.Sleep(time.Until(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC))) // A bubble begins in 2000, before any live epoch.
 	s = &swarm{plan: plan, directory: directory, start: time.Now(), logger: logger, network: simnet.New(plan.Seed)}
-	options := operator.InitOptions{Budget: fmt.Sprint(plan.Budget, "B/s")}
-	for index := range plan.Origins {
-		options.Origins = append(options.Origins, s.addOrigin(index).name+domain+originPort)
-	}
-	for index := range plan.Coordinators {
-		options.Coordinators = append(options.Coordinators, s.addCoordinator(index).name+domain+coordinatorPort)
-	}
+	s.total.swarm = s
+	s.addServers()
+	options := operator.InitOptions{Budget: fmt.Sprint(plan.Budget, "B/s"), UnevenSwapsPercent: plan.UnevenSwapsPercent}
+	options.Origins, options.Coordinators = s.listServerAddresses()
 	if s.operator, err = operator.Init(filepath.Join(directory, "operator"), options); err == nil {
 		err = s.addMembers()
 	}
@@ -110,53 +106,6 @@ func newSwarm(plan Plan, directory string, logger *slog.Logger) (s *swarm, err e
 		s.addFeed()
 	}
 	return s, nil
-}
-
-func (s *swarm) addOrigin(index int) *machine {
-	rate := float64(s.plan.Budget) / float64(len(s.plan.Origins))
-	egress := &audit.Origin{Name: formatName(originRole, index), BytesPerSecond: rate, Window: budget.ComputeLimits(int64(rate)).Window}
-	egress.Samples = []audit.CounterSample{{Before: s.start, After: s.start}}
-	s.egress = append(s.egress, egress)
-	m := s.addMachine(originRole, index, s.plan.Origins[index], func(wireBytes int) { recordEgress(egress, wireBytes) })
-	m.runNode = func(ctx context.Context, nodeHost host.Host) error {
-		directory, err := operator.Open(s.operator.Path)
-		if err != nil {
-			return err
-		}
-		config := origin.Config{Directory: directory, Index: index, StateDirectory: stateDirectory, Host: nodeHost, Logger: m.logger}
-		if !m.hasCoordinator {
-			return server.RunOrigin(ctx, config, nil)
-		}
-		return server.RunOrigin(ctx, config, func(ctx context.Context, _ *operator.Directory, running *origin.Origin, _ *catalogsync.Replica) error {
-			return s.runCoordinator(ctx, server.CoordinatorConfig{Directory: directory, Meter: running.Limiter(), Host: nodeHost, Logger: m.logger})
-		})
-	}
-	return m
-}
-
-func (s *swarm) addCoordinator(index int) *machine {
-	if index == 0 && s.plan.SharesFirstServer {
-		s.machines[0].hasCoordinator = true
-		return s.machines[0]
-	}
-	m := s.addMachine(coordinatorRole, index, s.plan.Coordinators[index], nil)
-	m.hasCoordinator = true
-	m.runNode = func(ctx context.Context, nodeHost host.Host) error {
-		directory, err := operator.Open(s.operator.Path)
-		if err != nil {
-			return err
-		}
-		return s.runCoordinator(ctx, server.CoordinatorConfig{Directory: directory, Index: index, Host: nodeHost, Logger: m.logger})
-	}
-	return m
-}
-
-func (s *swarm) runCoordinator(ctx context.Context, config server.CoordinatorConfig) error {
-	config.StateDirectory = filepath.Join(stateDirectory, coordinatorRole)
-	if config.Index == 0 {
-		config.Observer = &s.evidence
-	}
-	return server.RunCoordinator(ctx, config)
 }
 
 // findMachine returns nil for an unknown name.
@@ -177,6 +126,11 @@ func (s *swarm) findMember(target *machine) *member {
 
 // runHistory runs the schedule, waits for the members, and stops every process and the network.
 func (s *swarm) runHistory() (recoveryTime time.Duration) {
+	stopOperator := func() {}
+	if s.plan.EgressLimit > 0 {
+		s.total.changeLimit(s.operator.Apply, func(int64) int64 { return s.plan.EgressLimit })
+		stopOperator = wait.StartTask(context.Background(), s.total.respondToStops)
+	}
 	s.runSchedule()
 	faultsEnded := time.Now()
 	if s.feed != nil {
@@ -184,6 +138,7 @@ func (s *swarm) runHistory() (recoveryTime time.Duration) {
 	}
 	s.awaitMembers()
 	s.end = time.Now()
+	stopOperator()
 	for _, m := range slices.Backward(s.machines) {
 		m.stopProcess()
 	}

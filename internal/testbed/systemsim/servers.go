@@ -1,0 +1,126 @@
+package systemsim
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"pollen/internal/coordinator"
+	"pollen/internal/operator"
+	"pollen/internal/operator/server"
+	"pollen/internal/origin/budget"
+	"pollen/internal/platform/host"
+	"pollen/internal/platform/wait"
+	"pollen/internal/testbed/audit"
+)
+
+const coordinatorPort, originPort = ":7400", ":7401"
+
+// serverMachine runs an origin, a coordinator or both.
+type serverMachine struct {
+	*machine
+	isDelisted atomic.Bool // while pollen.toml lacks it
+	running    atomic.Pointer[server.Process]
+}
+
+func (s *swarm) addServers() {
+	for index, plan := range s.plan.Origins {
+		rate := float64(s.plan.Budget) / float64(len(s.plan.Origins))
+		if s.plan.hasFault(Delisting) {
+			rate = float64(s.plan.Budget) // The shares change.
+		}
+		egress := &audit.Origin{Name: formatName(originRole, index), BytesPerSecond: rate, Window: budget.ComputeLimits(int64(rate)).Window}
+		egress.Samples = []audit.CounterSample{{Before: s.start, After: s.start}}
+		s.egress = append(s.egress, egress)
+		s.addServer(s.addMachine(originRole, index, plan, func(wireBytes int) { recordEgress(egress, wireBytes) }))
+	}
+	for index, plan := range s.plan.Coordinators {
+		if index == 0 && s.plan.SharesFirstServer {
+			s.servers[0].hasCoordinator = true
+		} else {
+			s.addServer(s.addMachine(coordinatorRole, index, plan, nil))
+		}
+	}
+}
+
+func (s *swarm) addServer(m *machine) {
+	added := &serverMachine{machine: m}
+	m.runNode, m.hasCoordinator = added.runServer, m.role == coordinatorRole
+	s.servers = append(s.servers, added)
+}
+
+func (m *serverMachine) runServer(ctx context.Context, nodeHost host.Host) error {
+	for m.isDelisted.Load() {
+		if !wait.Sleep(ctx, pollInterval) {
+			return nil
+		}
+	}
+	directory, err := operator.Open(m.swarm.operator.Path)
+	if err != nil {
+		return err
+	}
+	config := server.Config{Directory: directory, StateDirectory: coordinatorStateDirectory, Host: nodeHost, Logger: m.logger}
+	if m.role == originRole {
+		config.Origin, config.StateDirectory = &server.OriginConfig{Index: m.number}, stateDirectory
+	}
+	var observer coordinator.Observer
+	if m.hasCoordinator {
+		config.Coordinator = &server.CoordinatorConfig{Index: m.number}
+		if m.number == 0 {
+			observer = &m.swarm.evidence
+		}
+	}
+	running, err := server.Open(ctx, config)
+	if err != nil && m.isDelisted.Load() {
+		return nil // The operator removed it while it started.
+	} else if err != nil {
+		return err
+	}
+	m.running.Store(running)
+	defer m.running.Store(nil)
+	return running.Run(ctx, observer)
+}
+
+// listServerAddresses returns the servers that pollen.toml must list.
+func (s *swarm) listServerAddresses() (origins, coordinators []string) {
+	for _, m := range s.servers {
+		if m.role == originRole && !m.isDelisted.Load() {
+			origins = append(origins, m.name+domain+originPort)
+		}
+		if m.hasCoordinator && !m.isDelisted.Load() {
+			coordinators = append(coordinators, m.name+domain+coordinatorPort)
+		}
+	}
+	return origins, coordinators
+}
+
+// delistServer removes the last origin or coordinator from pollen.toml. The operator later stops
+// that server or discards its disk, and then adds it again.
+func (s *swarm) delistServer(fault Fault, random *rand.Rand) {
+	m := s.servers[slices.IndexFunc(s.servers, func(m *serverMachine) bool { return m.name == fault.Machine })]
+	m.isDelisted.Store(true)
+	s.applyServerList(random)
+	s.sleepThroughOutage(m.machine, drawFaultDuration(random))
+	fault.Kind = drawElement(random, []FaultKind{Restart, Wipe})
+	s.replaceProcess(fault, m.machine, random)
+	m.stopProcess()
+	m.isDelisted.Store(false)
+	s.applyServerList(random)
+	m.startProcess()
+}
+
+// applyServerList gives the origins unequal shares.
+func (s *swarm) applyServerList(random *rand.Rand) {
+	addresses, coordinators := s.listServerAddresses()
+	var origins []map[string]any
+	remainingShare := 1.0
+	for index, address := range addresses {
+		share := remainingShare
+		if index < len(addresses)-1 {
+			share *= drawLogUniform(random, 0.3, 0.7)
+		}
+		origins, remainingShare = append(origins, map[string]any{"address": address, "share": share}), remainingShare-share
+	}
+	s.applySettings(map[string]any{"origins": origins, "coordinators": coordinators}, s.operator.Apply)
+}
