@@ -156,6 +156,9 @@ func (m *member) findSkippedFile(versionIndex, pieceIndex int, instant time.Time
 // findRemovedData returns an error if the disk has most of a large removed file under any name.
 func (m *member) findRemovedData() error {
 	const minPieceCount, sampleSize = 16, 32
+	if !m.plan.HasSparseFiles { // The member guide promises no space then.
+		return nil
+	}
 	versions, choices, pieceSize := m.swarm.listVersions(), m.listChoices(time.Now()), m.swarm.plan.PieceSize
 	hidden := fileSet{}
 	for _, directory := range listOutputDirectories() {

@@ -118,7 +118,7 @@ func (m *machine) replaceDisk(disk *disktest.FS, fault audit.DiskFault) {
 func (m *machine) startProcess() {
 	ctx, cancel := context.WithCancel(context.Background())
 	started := &process{sockets: m.network.NewProcess(), cancel: cancel, exited: make(chan struct{})}
-	nodeHost := host.Host{FileSystem: twoVolumeFS{m.disk}, Network: started.sockets, Clock: &m.clock, Entropy: &m.entropy}
+	nodeHost := host.Host{FileSystem: volumeFS{m.disk, m.plan.HasSparseFiles}, Network: started.sockets, Clock: &m.clock, Entropy: &m.entropy}
 	m.process = started
 	go func() {
 		defer close(started.exited)

@@ -41,7 +41,8 @@ type MachinePlan struct {
 	NAT     simnet.NAT
 	Arrival time.Duration
 	// SyncLatency is the longest time that a sync takes, if isRuntimeSeeded.
-	SyncLatency time.Duration
+	SyncLatency    time.Duration
+	HasSparseFiles bool
 	// ExitsOnComplete applies to members, like HasSeparateState, which puts the state directory outside the output.
 	ExitsOnComplete, HasSeparateState bool
 }

@@ -30,7 +30,7 @@ func (p *Plan) addChoices(random *rand.Rand, period time.Duration) {
 	p.EqualSizeFileCount = drawElement(random, []int{0, 2, 2, 3, 8})
 	for range drawLogUniform(random, 2, 16) {
 		index := random.IntN(min(len(p.Members), 6))
-		p.Members[index].ExitsOnComplete = false
+		p.Members[index].ExitsOnComplete, p.Members[index].HasSparseFiles = false, index != 1
 		p.addAction(random, FileChoice, formatName(memberRole, index+1), drawInstant(random, period*3/2))
 	}
 	for range random.IntN(4) {

@@ -1,0 +1,56 @@
+package systemsim
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"slices"
+	"strings"
+
+	"pollen/internal/platform/disk"
+)
+
+const (
+	// externalVolume is the mount point of a second drive.
+	externalVolume      = "/drive/"
+	allocationBlockSize = 4096
+)
+
+var errCrossVolume = errors.New("the paths of a rename are on different volumes")
+
+// volumeFS adds a second volume to a simulated disk, so that a move must copy, and optionally sparse files.
+type volumeFS struct {
+	disk.FS
+	hasSparseFiles bool
+}
+
+func (f volumeFS) Rename(oldPath, newPath string) error {
+	return renameWithinVolume(f.FS.Rename, oldPath, newPath)
+}
+
+func (f volumeFS) RenameExclusive(oldPath, newPath string) error {
+	return renameWithinVolume(f.FS.RenameExclusive, oldPath, newPath)
+}
+
+func renameWithinVolume(rename func(oldPath, newPath string) error, oldPath, newPath string) error {
+	if strings.HasPrefix(oldPath, externalVolume) != strings.HasPrefix(newPath, externalVolume) {
+		return errCrossVolume
+	}
+	return rename(oldPath, newPath)
+}
+
+// AllocatedSize takes each block of zeros for a hole.
+func (f volumeFS) AllocatedSize(path string) (int64, error) {
+	size, err := f.FS.AllocatedSize(path)
+	if size == 0 || !f.hasSparseFiles {
+		return size, err
+	}
+	data, err := disk.ReadFile(f.FS, path, math.MaxInt32)
+	size = 0
+	for block := range slices.Chunk(data, allocationBlockSize) {
+		if bytes.Count(block, []byte{0}) < len(block) {
+			size += int64(len(block))
+		}
+	}
+	return size, err
+}
