@@ -13,6 +13,10 @@ func BenchmarkFindOpenSwapsAmongSettledPairs(b *testing.B) {
 	for index := range identity.MemberID(45_000) {
 		node.ledger.Put(2+index, new(swap.Account).Encode())
 	}
+	if err := node.ledger.Sync(); err != nil {
+		b.Fatal(err)
+	}
+	node.restartAfter(func() {})
 	for b.Loop() {
 		node.FindOpenSwaps(packInfo.Content)
 	}
