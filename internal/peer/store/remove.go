@@ -5,8 +5,6 @@ import (
 	"path"
 	"slices"
 	"time"
-
-	"pollen/internal/platform/trace"
 )
 
 const (
@@ -160,81 +158,4 @@ func (s *Store) trimRemovedFile(fileIndex int, isSparse bool) error {
 		}
 		return p.trimFile(p.getCurrentPath(fileIndex), fileIndex, kept)
 	})
-}
-
-// trimRetainedFiles deletes the earlier versions of the removed files, except for owed pieces.
-func (s *Store) trimRetainedFiles(selection *Selection) error {
-	if s.trimmedSelection == selection || s.pack.isImporting() || !slices.Contains(selection.preferences, PreferRemove) {
-		return nil
-	}
-	newer, preferences := s.pack.layout, selection.preferences
-	for _, version := range slices.Backward(s.superseded) {
-		older, err := version.readLayout()
-		if errors.Is(err, errNoTable) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		// A file that newer withdrew may have returned since.
-		olderPreferences := make([]Preference, len(older.table.Files))
-		older.copyPreferences(olderPreferences, newer, preferences)
-		older.copyPreferences(olderPreferences, s.pack.layout, selection.preferences)
-		owed, _ := s.config.FindOwedPieces(older.header)
-		for index, preference := range olderPreferences {
-			if preference != PreferRemove {
-				continue
-			}
-			if err := older.trimFile(older.getPartialPath(index), index, owed); err != nil {
-				return err
-			}
-		}
-		newer, preferences = older, olderPreferences
-	}
-	s.trimmedSelection = selection
-	return nil
-}
-
-// copyPreferences gives each file of l the preference of its successor in newer, if it has one.
-func (l *layout) copyPreferences(preferences []Preference, newer *layout, newerPreferences []Preference) {
-	for index, oldIndex := range newer.traceLineage(l).predecessors {
-		if oldIndex >= 0 {
-			preferences[oldIndex] = newerPreferences[index]
-		}
-	}
-}
-
-// deleteRemovedFiles is the removal for a disk that is too full to load the storage. The next
-// load finds the files missing, and the pieces that they shared are fetched again.
-func (l location) deleteRemovedFiles(recorder *trace.Recorder) {
-	stored, _ := l.readRulesFile() // Any error recurs in that load.
-	if !slices.ContainsFunc(stored.Rules, func(entry rule) bool { return entry.Preference == PreferRemove }) {
-		return
-	}
-	layout, err := l.readActiveLayout()
-	if err != nil {
-		return
-	}
-	rules, _ := layout.readRules()
-	record, _, _ := layout.decodeRecordFile()
-	metadata := layout.readMetadata()
-	for index, preference := range newRuleSet(rules).listPreferences(layout.table.Files) {
-		if preference != PreferRemove {
-			continue
-		}
-		path := layout.getPartialPath(index)
-		if info, err := l.Lstat(layout.getFinalPath(index)); err == nil && record.owned.Has(index) && metadata[index].matchesInfo(info) {
-			path = layout.getFinalPath(index)
-		} else if record.held.CountRange(layout.header.PieceRange(layout.table.Files[index])) <= edgePieceCount {
-			continue
-		}
-		if exists, _ := l.isRegularFile(path); !exists {
-			continue
-		}
-		for _, piece := range layout.appendPieces(nil, index) {
-			if record.held.Has(piece) {
-				recorder.Record(trace.Event{Kind: trace.PieceRemoved, Content: layout.header.ContentID(), Piece: uint64(piece), Length: 1})
-			}
-		}
-		_ = l.Remove(path)
-	}
 }

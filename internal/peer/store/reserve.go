@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/trace"
@@ -35,21 +36,73 @@ func (v *version) createReserveFile() {
 	})
 }
 
-// WriteWithReserve calls write. If the disk is full, it frees the space that a store has
-// reserved in stateDirectory and calls write again.
+// WriteWithReserve calls write. While the disk is full, it frees half of the space that a store
+// has reserved in stateDirectory and calls write again.
 func WriteWithReserve(fileSystem disk.FS, stateDirectory string, write func() error) error {
 	err := write()
-	if disk.IsFull(err) && fileSystem.Remove(filepath.Join(stateDirectory, reserveFileName)) == nil {
-		return write()
+	for disk.IsFull(err) && (location{FS: fileSystem, stateDirectory: stateDirectory}).halveReserveFile() {
+		err = write()
 	}
 	return err
 }
 
-// ReclaimSpace deletes removed and retained files when a full disk keeps a store from opening.
-// The caller must have locked stateDirectory. recorder may be nil.
+// halveReserveFile reports whether it made the file smaller.
+func (l location) halveReserveFile() bool {
+	path := filepath.Join(l.stateDirectory, reserveFileName)
+	info, _ := l.Lstat(path) // zero after an error
+	return info.Size > 0 && l.useFileAt(path, os.O_WRONLY, 0, func(file disk.File) error { return file.Truncate(info.Size / 2) }) == nil
+}
+
+// ReclaimSpace frees removed, retained and reserved space when a full disk keeps a store from
+// opening. The caller must have locked stateDirectory. recorder may be nil.
 func ReclaimSpace(fileSystem disk.FS, stateDirectory string, recorder *trace.Recorder) {
 	if location, err := readLocation(fileSystem, stateDirectory); err == nil {
 		location.deleteRemovedFiles(recorder)
+		location.halveReserveFile()
 		_ = location.reclaimSpace(minSpaceReserve) // Open repeats it.
+	}
+}
+
+// removeFilesWithoutPack calls deleteRemovedFiles once for each change of the preferences.
+func (s *Store) removeFilesWithoutPack() {
+	if inputs := s.readSelectionInputs(); inputs != s.removalInputs {
+		s.removalInputs = inputs
+		s.version.deleteRemovedFiles(s.config.Trace)
+	}
+}
+
+// deleteRemovedFiles is the removal for a disk that is too full to load the storage. The next
+// load finds the files missing, and the pieces that they shared are fetched again.
+func (l location) deleteRemovedFiles(recorder *trace.Recorder) {
+	stored, _ := l.readRulesFile() // Any error recurs in that load.
+	if !slices.ContainsFunc(stored.Rules, func(entry rule) bool { return entry.Preference == PreferRemove }) {
+		return
+	}
+	layout, err := l.readActiveLayout()
+	if err != nil {
+		return
+	}
+	rules, _ := layout.readRules()
+	record, _, _ := layout.decodeRecordFile()
+	metadata := layout.readMetadata()
+	for index, preference := range newRuleSet(rules).listPreferences(layout.table.Files) {
+		if preference != PreferRemove {
+			continue
+		}
+		path := layout.getPartialPath(index)
+		if info, err := l.Lstat(layout.getFinalPath(index)); err == nil && record.owned.Has(index) && metadata[index].matchesInfo(info) {
+			path = layout.getFinalPath(index)
+		} else if record.held.CountRange(layout.header.PieceRange(layout.table.Files[index])) <= edgePieceCount {
+			continue
+		}
+		if exists, _ := l.isRegularFile(path); !exists {
+			continue
+		}
+		for _, piece := range layout.appendPieces(nil, index) {
+			if record.held.Has(piece) {
+				recorder.Record(trace.Event{Kind: trace.PieceRemoved, Content: layout.header.ContentID(), Piece: uint64(piece), Length: 1})
+			}
+		}
+		_ = l.Remove(path)
 	}
 }

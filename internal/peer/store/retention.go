@@ -201,3 +201,44 @@ func (s *Store) mayUseRetainedFiles() bool {
 func (v *version) getSpaceReserve() int64 {
 	return min(max(v.header.TotalSize/spaceReserveRatio, minSpaceReserve), maxSpaceReserve)
 }
+
+// trimRetainedFiles deletes the earlier versions of the removed files, except for owed pieces.
+func (s *Store) trimRetainedFiles(selection *Selection) error {
+	if s.trimmedSelection == selection || s.pack.isImporting() || !slices.Contains(selection.preferences, PreferRemove) {
+		return nil
+	}
+	newer, preferences := s.pack.layout, selection.preferences
+	for _, version := range slices.Backward(s.superseded) {
+		older, err := version.readLayout()
+		if errors.Is(err, errNoTable) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		// A file that newer withdrew may have returned since.
+		olderPreferences := make([]Preference, len(older.table.Files))
+		older.copyPreferences(olderPreferences, newer, preferences)
+		older.copyPreferences(olderPreferences, s.pack.layout, selection.preferences)
+		owed, _ := s.config.FindOwedPieces(older.header)
+		for index, preference := range olderPreferences {
+			if preference != PreferRemove {
+				continue
+			}
+			if err := older.trimFile(older.getPartialPath(index), index, owed); err != nil {
+				return err
+			}
+		}
+		newer, preferences = older, olderPreferences
+	}
+	s.trimmedSelection = selection
+	return nil
+}
+
+// copyPreferences gives each file of l the preference of its successor in newer, if it has one.
+func (l *layout) copyPreferences(preferences []Preference, newer *layout, newerPreferences []Preference) {
+	for index, oldIndex := range newer.traceLineage(l).predecessors {
+		if oldIndex >= 0 {
+			preferences[oldIndex] = newerPreferences[index]
+		}
+	}
+}

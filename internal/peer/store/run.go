@@ -233,16 +233,14 @@ func (s *Store) commitPending() error {
 // pauseUntilReloaded discards the uncommitted pieces, because the kernel may
 // have dropped their pages after a failed write or sync.
 func (s *Store) pauseUntilReloaded(ctx context.Context, cause error) {
-	var appliedInputs selectionInputs
 	for cause != nil {
 		if err := s.version.checkPresent(); err != nil {
 			cause = err
 		}
 		s.publishStatus(ExplainNoSpace(errors.Join(cause, s.unloadStorage())))
 		s.announceWithdrawn(subtractPieces(s.accepted, s.held))
-		if inputs := s.readSelectionInputs(); errors.Is(s.status.Cause, ErrNoSpace) && inputs != appliedInputs {
-			appliedInputs = inputs
-			s.version.deleteRemovedFiles(s.config.Trace)
+		if errors.Is(s.status.Cause, ErrNoSpace) {
+			s.removeFilesWithoutPack()
 		}
 		if !wait.Sleep(ctx, resumeInterval) {
 			return

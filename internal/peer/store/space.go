@@ -58,6 +58,9 @@ func (s *Store) recheckShortage() error {
 	if !errors.Is(s.shortage, ErrNoSpace) {
 		return nil
 	}
+	if s.pack == nil {
+		s.removeFilesWithoutPack()
+	}
 	if s.shortage = s.checkSpace(s.requiredSpace); errors.Is(s.shortage, ErrNoSpace) {
 		return nil
 	}

@@ -137,3 +137,12 @@ func TestRetainedFilesDoNotPreventAMove(t *testing.T) {
 	requireSuccess(t, errors.Join(m.Close(), m.moveOutput(m.settings.OutputDirectory+otherVolumeSuffix)))
 	m.expectProgress(m.Held())
 }
+
+func TestRemovalMakesSpaceForTheTableOfACorrection(t *testing.T) {
+	m := newCompleteMember(t, disk.OS{}, publishLargePieces(t))
+	m.limitFreeSpace(-minSpaceReserve)
+	m.switchVersion(m.source.publishChange(t, "a", []byte("corrected")))
+	m.expectState(Paused)
+	m.applyPreference(PreferRemove, "film")
+	m.expectState(Downloading)
+}

@@ -141,6 +141,7 @@ type Store struct {
 	status           Status
 
 	// Owned by Run.
+	removalInputs    selectionInputs // of the last removeFilesWithoutPack
 	selectionInputs  selectionInputs
 	inherited        Progress   // of the previous version
 	isRemovalDue     bool       // after a scan or a change of the selection
