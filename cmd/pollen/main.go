@@ -76,7 +76,8 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newDemoCommand(), newStatusCommand(),
 		newInitCommand(), newApplyCommand(), newPublishCommand(), newRecoverCommand(), newForecastCommand(),
-		newInviteCommand(), newLookupCommand(), newReplaceCommand(), newRevokeCommand(), newAssistCommand(),
+		newInviteCommand(), newAddDeviceCommand(), newAddressCommand(),
+		newLookupCommand(), newReplaceCommand(), newRevokeCommand(), newAssistCommand(),
 		newServeCommand(), newOriginCommand(), newCoordinatorCommand(), newBroadcastCommand(),
 		defaultCommand, newJoinCommand(), newWatchCommand(), newVerifyCommand(), newFilesCommand(),
 	)

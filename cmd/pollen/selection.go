@@ -83,13 +83,11 @@ func printInvitations(command *cobra.Command, directory *operator.Directory, sel
 		return directory.WriteMailMerge(list, members, command.OutOrStdout())
 	}
 	invitations, err := directory.IssueInvitations(members)
-	if err != nil {
-		return err
+	for index := 0; err == nil && index < len(members); index++ {
+		if err = printMembers(command.ErrOrStderr(), "Invitation of", directory, members[index:index+1]); err == nil {
+			_, err = fmt.Fprintln(command.OutOrStdout(), invitations[index])
+		}
 	}
-	if err := printMembers(command.ErrOrStderr(), "Invitation of", directory, members); err != nil {
-		return err
-	}
-	_, err = fmt.Fprintln(command.OutOrStdout(), invitations[0])
 	return err
 }
 

@@ -16,7 +16,7 @@ const MaxPriorityCount = 1000
 // them, and returns the new list. If it fails, nothing changes.
 func (d *Directory) SetPriority(selection Selection, hasPriority bool) (members []identity.MemberID, err error) {
 	err = d.updateMembers(func(next *catalog.Catalog, roster Roster) error {
-		err := selection.visitEntries(newMemberIndex(next, roster), func(matches []identity.MemberID) error {
+		err := selection.visitDevices(newMemberIndex(next, roster), func(matches []identity.MemberID) error {
 			members = append(members, matches...)
 			return nil
 		})

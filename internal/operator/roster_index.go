@@ -18,16 +18,40 @@ type memberIndex struct {
 	catalog *catalog.Catalog
 	roster  Roster
 	byLabel map[string][]identity.MemberID
+	// laterDevices has the labels with a deviceSuffix, by normalized address.
+	laterDevices map[string][]string
 }
 
 func newMemberIndex(current *catalog.Catalog, roster Roster) *memberIndex {
-	byLabel := make(map[string][]identity.MemberID, len(roster))
+	m := &memberIndex{current, roster, make(map[string][]identity.MemberID, len(roster)), make(map[string][]string)}
 	for _, member := range slices.Sorted(maps.Keys(roster)) {
-		if key := NormalizeLabel(roster[member]); key != "" && mayBeIssued(current, member) {
-			byLabel[key] = append(byLabel[key], member)
+		key := NormalizeLabel(roster[member])
+		if key == "" || !mayBeIssued(current, member) {
+			continue
+		}
+		if address, suffix := splitLabel(roster[member]); suffix != "" && m.byLabel[key] == nil {
+			address = NormalizeLabel(address)
+			m.laterDevices[address] = append(m.laterDevices[address], roster[member])
+		}
+		m.byLabel[key] = append(m.byLabel[key], member)
+	}
+	return m
+}
+
+// listDeviceLabels returns address, followed by the labels of its other devices.
+func (m *memberIndex) listDeviceLabels(address string) []string {
+	return append([]string{address}, m.laterDevices[NormalizeLabel(address)]...)
+}
+
+// listUnrevokedDevices is listDeviceLabels without the revoked ones, or only address if all are.
+func (m *memberIndex) listUnrevokedDevices(address string) []string {
+	if len(m.laterDevices) > 0 {
+		isRevoked := func(label string) bool { return m.findUnrevoked(m.findByLabel(label)) == 0 }
+		if labels := slices.DeleteFunc(m.listDeviceLabels(address), isRevoked); len(labels) > 0 {
+			return labels
 		}
 	}
-	return &memberIndex{current, roster, byLabel}
+	return []string{address}
 }
 
 // addMember adds a member to the catalog and, unless label is empty, to the roster.
@@ -70,6 +94,8 @@ type Selection interface {
 	// visitEntries calls visit with the members that match each entry, in order.
 	// An entry without a match is an error.
 	visitEntries(known *memberIndex, visit func(matches []identity.MemberID) error) error
+	// visitDevices is visitEntries with one entry for each unrevoked device of an address.
+	visitDevices(known *memberIndex, visit func(matches []identity.MemberID) error) error
 }
 
 // Reference is a label, or a member number after "#". The "#" is optional only while no
@@ -96,15 +122,44 @@ func (r Reference) visitEntries(known *memberIndex, visit func([]identity.Member
 	return fmt.Errorf(`%q is both a member number and the label of member %d; write "#%d" or "#%d"`, r, other, numbered[0], other)
 }
 
+func (r Reference) visitDevices(known *memberIndex, visit func([]identity.MemberID) error) error {
+	for _, label := range known.listUnrevokedDevices(string(r)) {
+		if err := Reference(label).visitEntries(known, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// visitDevices repeats the row of an address for each device, as its mail merge needs.
+func (l *MemberList) visitDevices(known *memberIndex, visit func([]identity.MemberID) error) error {
+	if len(known.laterDevices) == 0 || l.header[l.keyColumn] == memberColumn {
+		return l.visitEntries(known, visit)
+	}
+	var labels []string
+	rows, lines := l.rows, l.lines
+	l.rows, l.lines = nil, nil
+	for index, row := range rows {
+		for _, label := range known.listUnrevokedDevices(row[l.keyColumn]) {
+			labels, l.rows, l.lines = append(labels, label), append(l.rows, row), append(l.lines, lines[index])
+		}
+	}
+	return l.visitLabels(known, labels, visit)
+}
+
+func (l *MemberList) visitEntries(known *memberIndex, visit func([]identity.MemberID) error) error {
+	return l.visitLabels(known, l.Labels(), visit)
+}
+
 // Only the column pollen_member holds member numbers. A card number that was never
 // invited must not select the member with the same digits.
-func (l *MemberList) visitEntries(known *memberIndex, visit func([]identity.MemberID) error) error {
+func (l *MemberList) visitLabels(known *memberIndex, labels []string, visit func([]identity.MemberID) error) error {
 	findMatches := known.findByLabel
 	if l.header[l.keyColumn] == memberColumn {
 		findMatches = known.findByNumber
 	}
 	badRows := make([]badRow, 0, len(l.rows))
-	for index, label := range l.Labels() {
+	for index, label := range labels {
 		var err error
 		if matches := findMatches(label); matches != nil {
 			err = visit(matches)

@@ -19,7 +19,7 @@ func (d *Directory) FindMembers(selection Selection) ([]identity.MemberID, error
 	}
 	var members []identity.MemberID
 	known := newMemberIndex(d.Catalog(), roster)
-	err = selection.visitEntries(known, func(matches []identity.MemberID) error {
+	err = selection.visitDevices(known, func(matches []identity.MemberID) error {
 		if member := known.findUnrevoked(matches); member != 0 {
 			members = append(members, member)
 			return nil
@@ -42,7 +42,7 @@ func (d *Directory) Revoke(reference string) ([]identity.MemberID, error) {
 func (d *Directory) RevokeMembers(selection Selection) ([]identity.MemberID, error) {
 	var members []identity.MemberID
 	err := d.updateMembers(func(next *catalog.Catalog, roster Roster) error {
-		err := selection.visitEntries(newMemberIndex(next, roster), func(matches []identity.MemberID) error {
+		err := selection.visitDevices(newMemberIndex(next, roster), func(matches []identity.MemberID) error {
 			members = append(members, matches...)
 			return nil
 		})
@@ -63,7 +63,7 @@ func (d *Directory) ReplaceMembers(selection Selection, mayReadmit bool) ([]iden
 	var successors, replaced []identity.MemberID
 	err := d.updateMembers(func(next *catalog.Catalog, roster Roster) error {
 		known := newMemberIndex(next, roster)
-		err := selection.visitEntries(known, func(matches []identity.MemberID) error {
+		err := selection.visitDevices(known, func(matches []identity.MemberID) error {
 			label := roster[matches[0]]
 			labelled := known.findByLabel(label)
 			successor := known.findUnrevoked(labelled)

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -89,18 +90,20 @@ func TestReplaceAfterCrashBetweenRosterAndCatalog(t *testing.T) {
 
 func TestReplaceOverTheRevocationLimitChangesNothing(t *testing.T) {
 	directory := initDirectory(t)
-	var text []byte
-	const memberCount = 21_000
-	for index := range memberCount {
-		text = fmt.Appendf(text, "%d@example.org\n", index)
+	_, err := directory.AddMembers(MaxMemberCount / 2)
+	requireNoError(t, err)
+	text := []byte(memberColumn + "\n")
+	for _, index := range rand.New(rand.NewPCG(1, 1)).Perm(MaxMemberCount / 2)[:120_000] {
+		text = fmt.Appendf(text, "%d\n", index+1)
 	}
-	list, err := loadList(t, string(text), "")
+	list, err := loadList(t, string(text), memberColumn)
 	requireNoError(t, err)
-	_, err = directory.RegisterLabels(list.Labels())
+	first, err := directory.FindMembers(Reference(list.Labels()[0]))
 	requireNoError(t, err)
+	requireNoError(t, directory.writeRoster(Roster{first[0]: "a@example.org"})) // Its successor would be in the roster.
 	_, err = directory.ReplaceMembers(list, false)
-	assertErrorContains(t, err, "21000 revocations")
-	expectMembers(t, memberCount+1)(directory.AddMembers(1))
+	assertErrorContains(t, err, "120000 revocations")
+	expectMembers(t, MaxMemberCount/2+1)(directory.AddMembers(1))
 }
 
 func TestReplacementSurvivesRecovery(t *testing.T) {

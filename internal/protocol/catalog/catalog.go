@@ -18,8 +18,8 @@ import (
 	"pollen/internal/protocol/manifest"
 )
 
-// MaxSize limits a signed catalog, in bytes. It allows over 10,000
-// revocations.
+// MaxSize limits a signed catalog, in bytes. It allows revoking any
+// subset of 250,000 members.
 const MaxSize = 60 << 10
 
 // MaxDonorPercent limits Catalog.DonorPercent.
@@ -42,9 +42,8 @@ type Catalog struct {
 	// AssistLimit caps what deadline assist spends in total, in bytes.
 	AssistLimit int64 `cbor:"7,keyasint,omitempty"`
 	// MemberCount counts the issued member numbers; it includes revoked members.
-	MemberCount int `cbor:"8,keyasint,omitempty"`
-	// Revoked is ascending.
-	Revoked []identity.MemberID `cbor:"9,keyasint,omitempty"`
+	MemberCount int       `cbor:"8,keyasint,omitempty"`
+	Revoked     MemberSet `cbor:"9,keyasint,omitzero"`
 	// LaterRanges holds the member numbers issued after each recovery of the
 	// operator directory. The other members are numbered from 1.
 	LaterRanges []MemberRange `cbor:"10,keyasint,omitempty"`

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -59,13 +60,15 @@ func TestRoundTrip(t *testing.T) {
 }
 
 func TestRevocationLimit(t *testing.T) {
-	for count, isValid := range map[int]bool{10_000: true, 13_000: false} {
-		catalog := newCatalog(1, 1)
+	for count, isValid := range map[int]bool{250_000: true, 500_000: false} {
+		catalog, random := newCatalog(1, 1), rand.New(rand.NewPCG(1, 1))
 		for index := range count {
-			catalog.Revoked = append(catalog.Revoked, identity.MemberID(100_000+index))
+			if random.IntN(2) == 0 { // A random half compresses least.
+				catalog.Revoked = append(catalog.Revoked, identity.MemberID(100_000+index))
+			}
 		}
 		if _, err := Sign(identitytest.NewAuthority(t), catalog); (err == nil) != isValid {
-			t.Errorf("%d revocations: actual %v, expected valid = %t", count, err, isValid)
+			t.Errorf("half of %d members revoked: actual %v, expected valid = %t", count, err, isValid)
 		}
 	}
 }

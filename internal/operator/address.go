@@ -1,0 +1,89 @@
+package operator
+
+import (
+	"fmt"
+	"regexp"
+
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+)
+
+// maxDeviceCount limits the devices of one address.
+const maxDeviceCount = 20
+
+// deviceSuffix ends the label of every device of an address but the first. Each device is a
+// member of its own, with its own invitation and ledger.
+var deviceSuffix = regexp.MustCompile(` \(device [0-9]+\)$`)
+
+// splitLabel returns the address or other key in label, and its deviceSuffix.
+func splitLabel(label string) (address, suffix string) {
+	suffix = deviceSuffix.FindString(label)
+	return label[:len(label)-len(suffix)], suffix
+}
+
+// AddDevices returns one more member for the address of each entry of selection.
+func (d *Directory) AddDevices(selection Selection) (members []identity.MemberID, err error) {
+	err = d.updateMembers(func(next *catalog.Catalog, roster Roster) error {
+		known := newMemberIndex(next, roster)
+		err := selection.visitEntries(known, func(matches []identity.MemberID) error {
+			address, _ := splitLabel(roster[matches[0]])
+			if address == "" {
+				return fmt.Errorf(`member %d has no address; use "pollen invite --count 1"`, matches[0])
+			}
+			if known.findUnrevoked(matches) == 0 {
+				return newRevokedError(roster, matches[0])
+			}
+			for number := 2; number <= maxDeviceCount; number++ {
+				if label := fmt.Sprintf("%s (device %d)", address, number); known.findByLabel(label) == nil {
+					members = append(members, known.addMember(label))
+					return nil
+				}
+			}
+			return fmt.Errorf("%q has the limit of %d devices", address, maxDeviceCount)
+		})
+		if err != nil {
+			return err
+		}
+		return d.commitRoster(next, roster)
+	})
+	return members, err
+}
+
+// ChangeAddress gives newAddress to every member, revoked or not, that has the address of
+// reference, and returns that address. An empty newAddress erases it. Invitations stay valid.
+func (d *Directory) ChangeAddress(reference Reference, newAddress string) (oldAddress string, err error) {
+	newAddress = extractAddress(newAddress)
+	err = d.updateMembers(func(next *catalog.Catalog, roster Roster) error {
+		known := newMemberIndex(next, roster)
+		return reference.visitEntries(known, func(matches []identity.MemberID) error {
+			oldAddress, _ = splitLabel(roster[matches[0]])
+			if err := checkNewAddress(known, oldAddress, newAddress); err != nil {
+				return err
+			}
+			for _, label := range known.listDeviceLabels(oldAddress) {
+				matches = append(matches, known.findByLabel(label)...)
+			}
+			for _, member := range matches {
+				if _, suffix := splitLabel(roster[member]); newAddress == "" {
+					delete(roster, member)
+				} else {
+					roster[member] = newAddress + suffix
+				}
+			}
+			return d.writeRoster(roster)
+		})
+	})
+	return oldAddress, err
+}
+
+func checkNewAddress(known *memberIndex, oldAddress, newAddress string) error {
+	switch owners := known.findByLabel(newAddress); {
+	case newAddress == "":
+		return nil
+	case len(newAddress) > maxLabelSize || deviceSuffix.MatchString(newAddress) || isEmailAddress(oldAddress) && !isEmailAddress(newAddress):
+		return fmt.Errorf("%.80q is not an email address", newAddress)
+	case owners != nil && NormalizeLabel(newAddress) != NormalizeLabel(oldAddress):
+		return fmt.Errorf("the new address already belongs to %s", known.roster.DescribeMember(owners[0]))
+	}
+	return nil
+}

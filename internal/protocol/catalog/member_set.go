@@ -1,0 +1,66 @@
+package catalog
+
+import (
+	"bytes"
+	"compress/flate"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"pollen/internal/protocol/identity"
+)
+
+const (
+	memberSetFormat = 2
+	// maxMemberSetSize limits the decompressed differences, in bytes.
+	maxMemberSetSize = 4 << 20
+)
+
+// MemberSet is ascending. Format 1 is a CBOR array. Format 2 is a byte string: the format, then
+// the differences as varints under DEFLATE, which takes under 2 bits for each member of a dense set.
+type MemberSet []identity.MemberID
+
+// MarshalCBOR writes format 2.
+func (s MemberSet) MarshalCBOR() ([]byte, error) {
+	var differences []byte
+	var previous identity.MemberID
+	for _, member := range s {
+		differences, previous = binary.AppendUvarint(differences, uint64(member-previous)), member
+	}
+	encoded := bytes.NewBuffer([]byte{memberSetFormat})
+	writer, _ := flate.NewWriter(encoded, flate.DefaultCompression) // The level is valid.
+	_, err := writer.Write(differences)
+	if err := errors.Join(err, writer.Close()); err != nil {
+		return nil, err
+	}
+	return cbor.Marshal(encoded.Bytes())
+}
+
+// UnmarshalCBOR reads either format. The caller checks the order.
+func (s *MemberSet) UnmarshalCBOR(data []byte) error {
+	if cbor.Unmarshal(data, (*[]identity.MemberID)(s)) == nil {
+		return nil
+	}
+	var encoded []byte
+	if err := cbor.Unmarshal(data, &encoded); err != nil {
+		return err
+	}
+	compressed, hasFormat := bytes.CutPrefix(encoded, []byte{memberSetFormat})
+	if !hasFormat {
+		return fmt.Errorf("member set does not have format %d", memberSetFormat)
+	}
+	differences, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(compressed)), maxMemberSetSize+1))
+	var member identity.MemberID
+	for err == nil && len(differences) > 0 {
+		difference, size := binary.Uvarint(differences)
+		if size <= 0 || len(differences) > maxMemberSetSize {
+			return errors.New("member set is truncated or too large")
+		}
+		member += identity.MemberID(difference)
+		*s, differences = append(*s, member), differences[size:]
+	}
+	return err
+}
