@@ -24,7 +24,7 @@ func splitLabel(label string) (address, suffix string) {
 // AddDevices returns one more member for the address of each entry of selection.
 func (d *Directory) AddDevices(selection Selection) (members []identity.MemberID, err error) {
 	err = d.updateMembers(func(next *catalog.Catalog, roster Roster) error {
-		known := newMemberIndex(next, roster)
+		known, predecessors := newMemberIndex(next, roster), make(map[identity.MemberID][]identity.MemberID)
 		err := selection.visitEntries(known, func(matches []identity.MemberID) error {
 			address, _ := splitLabel(roster[matches[0]])
 			if address == "" {
@@ -35,7 +35,8 @@ func (d *Directory) AddDevices(selection Selection) (members []identity.MemberID
 			}
 			for number := 2; number <= maxDeviceCount; number++ {
 				if label := fmt.Sprintf("%s (device %d)", address, number); known.findByLabel(label) == nil {
-					members = append(members, known.addMember(label))
+					added := known.addMember(label)
+					members, predecessors[added] = append(members, added), matches
 					return nil
 				}
 			}
@@ -44,6 +45,7 @@ func (d *Directory) AddDevices(selection Selection) (members []identity.MemberID
 		if err != nil {
 			return err
 		}
+		inheritMemberships(next, predecessors)
 		return d.commitRoster(next, roster)
 	})
 	return members, err

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/text/unicode/norm"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/catalog"
@@ -35,33 +36,102 @@ type packRecord struct {
 	Header          manifest.Header `cbor:"2,keyasint"`
 	SourceDirectory []byte          `cbor:"3,keyasint"` // not necessarily UTF-8
 	Table           []byte          `cbor:"4,keyasint"`
+	PackName        string          `cbor:"5,keyasint,omitempty"`
 }
 
-// Publish checks, hashes and signs sourceDirectory as the next version of the
-// pack. It sets the published versions and the exclusions in options, and defaults
-// options.MemberCount to the number of invited members. If no file changed, the
-// version stays and only the deadline and the pack record are updated.
+// Everybody is the PackOptions.Group of a pack that is for all members.
+const Everybody = "everybody"
+
+// PackOptions selects the pack to publish. The zero value is the default pack.
+type PackOptions struct {
+	Name string
+	// Group is the audience of a named pack. Empty keeps it, or means Everybody for a new pack.
+	Group string
+}
+
+// Publish is PublishPack for the default pack.
 func (d *Directory) Publish(ctx context.Context, sourceDirectory string, options manifest.BuildOptions) (*manifest.Source, error) {
+	return d.PublishPack(ctx, PackOptions{}, sourceDirectory, options)
+}
+
+// PublishPack checks, hashes and signs sourceDirectory as the next version of a pack. It sets
+// the published versions and the exclusions in options, and defaults options.MemberCount to
+// the audience's size. If no file changed, the version stays and only the deadline, the
+// audience and the pack record are updated.
+func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceDirectory string, options manifest.BuildOptions) (*manifest.Source, error) {
 	for _, name := range []string{PrivateDirectoryName, keyDirectoryName} {
 		if err := checkKeysOutside(sourceDirectory, d.getPath(name)); err != nil {
 			return nil, err
 		}
 	}
 	var source *manifest.Source
-	err := d.updateCatalog(func(next *catalog.Catalog) (err error) {
-		options.Version = next.NextPackVersion()
-		options.MemberCount = cmp.Or(options.MemberCount, next.MemberCount)
-		options.HasUnevenSwaps = d.Config.UnevenSwapsPercent > 0
-		options.Exclude, options.PreviousHeader = d.Config.Exclude, next.Manifest
-		options.Previous, _ = d.OpenSource(next.Manifest) // A lost record must not block a correction.
-		options.Earlier = d.openVersionsBefore(next.PackVersion())
+	err := d.updateCatalog(func(next *catalog.Catalog) error {
+		pack, err := SelectPack(next, target)
+		if err != nil {
+			return err
+		}
+		options.Version, options.Exclude = next.NextPackVersion(), d.Config.Exclude
+		options.MemberCount, options.HasUnevenSwaps = cmp.Or(options.MemberCount, next.CountAudience(pack)), d.Config.UnevenSwapsPercent > 0
+		if previous := pack.Manifest; previous.Version > 0 {
+			options.PreviousHeader, options.Earlier = &previous, d.openEarlierVersions(pack)
+			options.Previous, _ = d.OpenSource(&previous) // A lost record must not block a correction.
+		}
 		if source, err = manifest.Build(ctx, sourceDirectory, options); err != nil {
 			return err
 		}
-		next.Manifest = new(source.Header())
-		return d.writePackRecord(source)
+		pack.Manifest = source.Header()
+		next.SetPack(pack)
+		if err := d.checkPackDirectories(next, pack, source); err != nil {
+			return err
+		}
+		return d.writePackRecord(pack.Name, source)
 	})
 	return source, err
+}
+
+// SelectPack returns the pack that target names in any letter case, with target's audience.
+// The version of a pack that is not yet published is zero.
+func SelectPack(current *catalog.Catalog, target PackOptions) (catalog.Pack, error) {
+	pack := catalog.Pack{Name: norm.NFC.String(strings.TrimSpace(target.Name))}
+	for _, existing := range current.ListPacks() {
+		if manifest.IsSameName(existing.Name, pack.Name) {
+			pack = existing
+		}
+	}
+	group := NormalizeLabel(target.Group)
+	switch {
+	case group == Everybody:
+		pack.Group = ""
+	case group != "" && target.Name == "":
+		return pack, errors.New("the default pack is for everybody; name the group's pack with --pack")
+	case group != "":
+		if err := checkGroupExists(current, group); err != nil {
+			return pack, err
+		}
+		pack.Group = group
+	}
+	if target.Name == "" {
+		return pack, nil
+	}
+	return pack, manifest.CheckPackName(pack.Name)
+}
+
+// checkPackDirectories refuses a default pack with a path inside the directory of a named one.
+func (d *Directory) checkPackDirectories(next *catalog.Catalog, published catalog.Pack, source *manifest.Source) (err error) {
+	if next.Manifest == nil {
+		return nil
+	}
+	if published.Name != "" {
+		if source, err = d.OpenSource(next.Manifest); err != nil {
+			return err
+		}
+	}
+	for _, pack := range next.Packs {
+		if source.Table().HasRootEntry(pack.Name) {
+			return fmt.Errorf("%q is both a pack and an entry of the default pack, so members would have them at one path; rename one", pack.Name)
+		}
+	}
+	return nil
 }
 
 // OpenSource returns the verified reader for a catalog's manifest, or ErrNoPack
@@ -74,7 +144,7 @@ func (d *Directory) OpenSource(header *manifest.Header) (*manifest.Source, error
 	if err != nil {
 		return nil, err
 	}
-	directory := cmp.Or(d.Config.SourceDirectory, string(record.SourceDirectory))
+	directory := cmp.Or(d.Config.FindPack(record.PackName).SourceDirectory, string(record.SourceDirectory))
 	if !filepath.IsAbs(directory) {
 		directory = d.getPath(directory)
 	}
@@ -85,20 +155,23 @@ func (d *Directory) OpenSource(header *manifest.Header) (*manifest.Source, error
 	return source, nil
 }
 
-// openVersionsBefore returns the newest versions below limit, newest first. It skips
+// openEarlierVersions returns the newest versions of pack before its current one, newest first. It skips
 // damaged records, because they only save transfers.
-func (d *Directory) openVersionsBefore(limit uint64) (sources []*manifest.Source) {
+func (d *Directory) openEarlierVersions(pack catalog.Pack) (sources []*manifest.Source) {
 	names, _ := disk.OS{}.ListDirectory(d.getPath(packDirectoryName))
 	var versions []uint64
 	for _, name := range names {
-		if version, err := strconv.ParseUint(strings.TrimSuffix(name, packFileExtension), 10, 64); err == nil && version < limit {
+		if version, err := strconv.ParseUint(strings.TrimSuffix(name, packFileExtension), 10, 64); err == nil && version < pack.Manifest.Version {
 			versions = append(versions, version)
 		}
 	}
 	slices.Sort(versions)
-	for _, version := range slices.Backward(versions[max(len(versions)-maxEarlierVersions, 0):]) {
+	for _, version := range slices.Backward(versions) {
+		if len(sources) == maxEarlierVersions {
+			break
+		}
 		record, err := d.readPackRecord(version)
-		if err != nil {
+		if err != nil || record.PackName != pack.Name {
 			continue
 		}
 		if source, err := manifest.OpenSource("", record.Header, record.Table); err == nil {
@@ -124,8 +197,8 @@ func (d *Directory) readPackRecord(version uint64) (packRecord, error) {
 	return record, nil
 }
 
-func (d *Directory) writePackRecord(source *manifest.Source) error {
-	encoded, err := cbor.Marshal(packRecord{packFormatVersion, source.Header(), []byte(source.Directory()), source.Table().Encode()})
+func (d *Directory) writePackRecord(packName string, source *manifest.Source) error {
+	encoded, err := cbor.Marshal(packRecord{packFormatVersion, source.Header(), []byte(source.Directory()), source.Table().Encode(), packName})
 	if err != nil {
 		return fmt.Errorf("encode pack record: %w", err)
 	}

@@ -88,7 +88,7 @@ func (d *Directory) Recover(now time.Time) error {
 			return fmt.Errorf("signing would undo newer settings; first put them in %s:\n%s", d.getPath(ConfigFileName), formatSettings(newest))
 		}
 		merged := catalog.Merge(known)
-		merged.EgressAccount = newest.EgressAccount
+		merged.EgressAccount, merged.Groups, merged.PriorityMembers = newest.EgressAccount, newest.Groups, newest.PriorityMembers
 		first, err := drawRangeStart(merged.ListMemberRanges())
 		if err != nil {
 			return err

@@ -3,6 +3,7 @@ package operator
 import (
 	"fmt"
 	"reflect"
+	"slices"
 
 	"pollen/internal/operator/config"
 	"pollen/internal/protocol/catalog"
@@ -15,12 +16,16 @@ func (d *Directory) matchesConfig(signed *catalog.Catalog) bool {
 // applyConfig returns next with the signed settings of pollen.toml.
 func (d *Directory) applyConfig(next catalog.Catalog) catalog.Catalog {
 	next.Name = d.Config.Name
-	next.Budget = int64(d.Config.Budget.Rate(next.PackSize()))
-	next.AssistLimit = int64(d.Config.AssistLimit.Size(next.PackSize()))
+	next.Budget = int64(d.Config.Budget.Rate(next.TotalPackSize()))
+	next.AssistLimit = int64(d.Config.AssistLimit.Size(next.TotalPackSize()))
 	next.Order = append([]string(nil), d.Config.Order...) // nil if empty, as when decoded
 	next.EgressLimit = int64(d.Config.ComputeEgressLimit())
 	next.DonorPercent = uint8(d.Config.UnevenSwapsPercent)
 	next.Notice = d.Config.BuildNotice()
+	next.Packs = slices.Clone(next.Packs)
+	for index, pack := range next.Packs {
+		next.Packs[index].Order = append([]string(nil), d.Config.FindPack(pack.Name).Order...)
+	}
 	next.Coordinators, next.Origins = nil, nil
 	for _, address := range d.Config.Coordinators {
 		next.Coordinators = append(next.Coordinators, string(address))
@@ -51,6 +56,9 @@ func formatSettings(signed *catalog.Catalog) string {
 		signed.AssistLimit, signed.DonorPercent, formatStrings(signed.Order), formatStrings(signed.Coordinators))
 	for _, origin := range signed.Origins {
 		text = fmt.Appendf(text, originTemplate, origin.Address, origin.Share)
+	}
+	for _, pack := range signed.Packs {
+		text = fmt.Appendf(text, "\n[packs.%q]\norder = [%s]\n", pack.Name, formatStrings(pack.Order))
 	}
 	return string(text)
 }

@@ -29,6 +29,8 @@ release_end = 2030-05-08 23:00:00+02:00
 exclude = ["*.psd"]
 coordinators = ["a.example.org:7400", "b.example.org:7400"]
 origins = [{address = "a.example.org:7401", share = 0.25}, {address = "b.example.org:7401", share = 0.75}]
+[packs."day 1"]
+order = ["Matinee*"]
 `
 
 func TestFormatSettingsRestoresEverySignedSetting(t *testing.T) {
@@ -43,7 +45,7 @@ func TestFormatSettingsRestoresEverySignedSetting(t *testing.T) {
 		}
 	}
 	for _, original := range []*Directory{{Config: parseConfig(everySetting)}, initDirectory(t)} {
-		expected := original.applyConfig(catalog.Catalog{})
+		expected := original.applyConfig(catalog.Catalog{Packs: []catalog.Pack{{Name: "Day 1"}}})
 		restored := Directory{Config: parseConfig(formatSettings(&expected))}
 		if !restored.matchesConfig(&expected) {
 			t.Errorf("actual %+v, expected %+v", restored.applyConfig(expected), expected)

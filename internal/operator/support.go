@@ -40,8 +40,15 @@ func (d *Directory) Revoke(reference string) ([]identity.MemberID, error) {
 // RevokeMembers excludes every member that matches selection from the swarm, or
 // none if it fails. The result includes those that were already revoked.
 func (d *Directory) RevokeMembers(selection Selection) ([]identity.MemberID, error) {
-	var members []identity.MemberID
-	err := d.updateMembers(func(next *catalog.Catalog, roster Roster) error {
+	return d.updateSelected(selection, func(next *catalog.Catalog, members []identity.MemberID) error {
+		addRevocations(next, members)
+		return d.checkLimits(next)
+	})
+}
+
+// updateSelected is updateCatalog with every member that matches selection, which it returns.
+func (d *Directory) updateSelected(selection Selection, change func(*catalog.Catalog, []identity.MemberID) error) (members []identity.MemberID, err error) {
+	err = d.updateMembers(func(next *catalog.Catalog, roster Roster) error {
 		err := selection.visitDevices(newMemberIndex(next, roster), func(matches []identity.MemberID) error {
 			members = append(members, matches...)
 			return nil
@@ -49,8 +56,7 @@ func (d *Directory) RevokeMembers(selection Selection) ([]identity.MemberID, err
 		if err != nil {
 			return err
 		}
-		addRevocations(next, members)
-		return d.checkLimits(next)
+		return change(next, members)
 	})
 	return members, err
 }
@@ -62,7 +68,7 @@ func (d *Directory) RevokeMembers(selection Selection) ([]identity.MemberID, err
 func (d *Directory) ReplaceMembers(selection Selection, mayReadmit bool) ([]identity.MemberID, error) {
 	var successors, replaced []identity.MemberID
 	err := d.updateMembers(func(next *catalog.Catalog, roster Roster) error {
-		known := newMemberIndex(next, roster)
+		known, predecessors := newMemberIndex(next, roster), make(map[identity.MemberID][]identity.MemberID)
 		err := selection.visitDevices(known, func(matches []identity.MemberID) error {
 			label := roster[matches[0]]
 			labelled := known.findByLabel(label)
@@ -71,7 +77,7 @@ func (d *Directory) ReplaceMembers(selection Selection, mayReadmit bool) ([]iden
 			case known.findUnrevoked(matches) != 0, successor == 0 && mayReadmit:
 				replaced = append(append(replaced, matches...), labelled...)
 				successor = known.addMember(label)
-				transferPriority(next, matches, successor)
+				predecessors[successor] = matches
 			case successor == 0:
 				return newRevokedError(roster, matches[0])
 			}
@@ -82,6 +88,7 @@ func (d *Directory) ReplaceMembers(selection Selection, mayReadmit bool) ([]iden
 			return err
 		}
 		addRevocations(next, replaced)
+		inheritMemberships(next, predecessors)
 		return d.commitRoster(next, roster)
 	})
 	return successors, err

@@ -4,6 +4,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"net"
@@ -60,6 +61,27 @@ type Config struct {
 
 	Coordinators []Address `toml:"coordinators"`
 	Origins      []Origin  `toml:"origins"`
+	// Packs has the settings of named packs.
+	Packs map[string]Pack `toml:"packs"`
+}
+
+// Pack has the settings that each pack has for itself.
+type Pack struct {
+	SourceDirectory string   `toml:"source_directory"`
+	Order           []string `toml:"order"`
+}
+
+// FindPack returns the settings of the pack called name, which is empty for the default pack.
+func (c Config) FindPack(name string) Pack {
+	if name == "" {
+		return Pack{c.SourceDirectory, c.Order}
+	}
+	for other, pack := range c.Packs {
+		if manifest.IsSameName(name, other) {
+			return pack
+		}
+	}
+	return Pack{}
 }
 
 // Origin is one origin server and its fraction of the budget.
@@ -133,6 +155,13 @@ func (c Config) validateSettings(document *Document) {
 		document.Require("cost_limit", c.CostPerGB > 0, "cost_limit needs a cost_per_gb above 0")
 		document.Require("cost_limit", c.CostPerGB <= 0 || c.convertCostLimit() >= float64(minEgressLimit),
 			"cost_limit is %v, which pays for less than %v; raise it, or remove the key for no limit", *c.CostLimit, minEgressLimit)
+	}
+	for name, pack := range c.Packs {
+		err := cmp.Or(manifest.CheckPackName(name), manifest.CheckOrder(pack.Order))
+		document.Require("packs."+name, err == nil, "%v", err)
+		for other := range c.Packs {
+			document.Require("packs."+name, other <= name || !manifest.IsSameName(name, other), "%q and %q name one pack; merge their sections", name, other)
+		}
 	}
 	excludeErr := manifest.CheckExclusions(c.Exclude)
 	document.Require("exclude", excludeErr == nil, "%v", excludeErr)

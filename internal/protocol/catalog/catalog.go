@@ -1,5 +1,5 @@
 // Package catalog defines the one document that the operator signs for the
-// whole swarm: the current pack, the servers, the budget and the revocations.
+// whole swarm: the current packs, the servers, the budget and the revocations.
 //
 // Any node may pass a catalog on, because its signature and Supersedes decide
 // whether it is accepted. A decoded Catalog is immutable; a Holder is
@@ -7,6 +7,7 @@
 package catalog
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -61,6 +62,10 @@ type Catalog struct {
 	// percent of the pack. Zero disables uneven swaps.
 	DonorPercent uint8  `cbor:"21,keyasint,omitempty"`
 	Notice       Notice `cbor:"22,keyasint,omitzero"`
+	// Packs are the named packs, by name. Manifest and Order describe the default pack.
+	Packs []Pack `cbor:"23,keyasint,omitempty"`
+	// Groups are the audiences of packs that are not for everybody.
+	Groups map[string]MemberSet `cbor:"24,keyasint,omitempty"`
 
 	signed []byte
 }
@@ -73,7 +78,8 @@ type Origin struct {
 
 // Sign returns a signed copy of catalog.
 func Sign(authority *identity.Authority, catalog Catalog) (*Catalog, error) {
-	payload, err := cbor.Marshal(catalog)
+	encoder, _ := cbor.EncOptions{Sort: cbor.SortBytewiseLexical}.EncMode() // The options are valid.
+	payload, err := encoder.Marshal(catalog)
 	if err != nil {
 		return nil, fmt.Errorf("encode catalog: %w", err)
 	}
@@ -114,7 +120,7 @@ func (c *Catalog) validate() error {
 	if _, err := c.Notice.Validate(); err != nil {
 		return err
 	}
-	if err := manifest.CheckOrder(c.Order); err != nil {
+	if err := cmp.Or(manifest.CheckOrder(c.Order), c.validatePacks()); err != nil {
 		return err
 	}
 	if c.Manifest != nil {
@@ -129,17 +135,12 @@ func (c *Catalog) Signed() []byte { return c.signed }
 // IsRevoked reports whether the operator has revoked member. A nil catalog
 // revokes nobody.
 func (c *Catalog) IsRevoked(member identity.MemberID) bool {
-	if c == nil {
-		return false
-	}
-	_, found := slices.BinarySearch(c.Revoked, member)
-	return found
+	return c != nil && c.Revoked.Contains(member)
 }
 
 // HasPriority reports whether member is one of PriorityMembers.
 func (c *Catalog) HasPriority(member identity.MemberID) bool {
-	_, found := slices.BinarySearch(c.PriorityMembers, member)
-	return found
+	return MemberSet(c.PriorityMembers).Contains(member)
 }
 
 // PackVersion returns the manifest's version, or 0 if there is none.
@@ -159,7 +160,7 @@ func (c *Catalog) PackSize() int64 {
 }
 
 // NextPackVersion returns the version of the next correction.
-func (c *Catalog) NextPackVersion() uint64 { return max(c.PackVersion()+1, c.MinPackVersion) }
+func (c *Catalog) NextPackVersion() uint64 { return max(c.NewestVersion()+1, c.MinPackVersion) }
 
 // ContentID identifies the pack by its root and version. It is 0 if there is none.
 func (c *Catalog) ContentID() uint64 {
@@ -174,6 +175,9 @@ func (c *Catalog) Describe() string {
 	pack := "no pack"
 	if c.Manifest != nil {
 		pack = fmt.Sprintf("version %d with root %x", c.Manifest.Version, c.Manifest.Root[:4])
+	}
+	if len(c.Packs) > 0 {
+		pack = fmt.Sprintf("%d packs up to version %d", len(c.ListPacks()), c.NewestVersion())
 	}
 	return fmt.Sprintf("catalog %d (%s, %d members, %d revoked)", c.Sequence, pack, c.MemberCount, len(c.Revoked))
 }

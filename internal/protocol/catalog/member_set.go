@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -22,6 +23,12 @@ const (
 // MemberSet is ascending. Format 1 is a CBOR array. Format 2 is a byte string: the format, then
 // the differences as varints under DEFLATE, which takes under 2 bits for each member of a dense set.
 type MemberSet []identity.MemberID
+
+// Contains reports whether member is in s.
+func (s MemberSet) Contains(member identity.MemberID) bool {
+	_, found := slices.BinarySearch(s, member)
+	return found
+}
 
 // MarshalCBOR writes format 2.
 func (s MemberSet) MarshalCBOR() ([]byte, error) {

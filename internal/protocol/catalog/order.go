@@ -12,7 +12,7 @@ import (
 func (c *Catalog) IsSame(other *Catalog) bool { return bytes.Equal(c.signed, other.signed) }
 
 // Supersedes reports whether c replaces other, which may be nil: it has a higher
-// sequence number, no lower pack version, and all of other's members and
+// sequence number, no lower version of any pack, and all of other's members and
 // revocations. Two catalogs of which neither supersedes the other conflict, which
 // means that a stale copy of the operator directory signed one of them.
 func (c *Catalog) Supersedes(other *Catalog) bool {
@@ -22,19 +22,20 @@ func (c *Catalog) Supersedes(other *Catalog) bool {
 	lacksRange := func(numbers MemberRange) bool {
 		return numbers.Count > 0 && !c.HasMember(numbers.First+identity.MemberID(numbers.Count-1))
 	}
+	lacksVersion := func(pack Pack) bool { return !c.hasVersion(pack) }
 	lacksRevocation := func(member identity.MemberID) bool { return !c.IsRevoked(member) }
-	return c.Sequence > other.Sequence && c.PackVersion() >= other.PackVersion() &&
+	return c.Sequence > other.Sequence && !slices.ContainsFunc(other.ListPacks(), lacksVersion) &&
 		!slices.ContainsFunc(other.ListMemberRanges(), lacksRange) && !slices.ContainsFunc(other.Revoked, lacksRevocation)
 }
 
 // compareCatalogs extends Supersedes to a total order, so that nodes that know
 // the same conflicting catalogs choose the same one.
 func compareCatalogs(left, right *Catalog) int {
-	return cmp.Or(cmp.Compare(left.PackVersion(), right.PackVersion()), cmp.Compare(left.Sequence, right.Sequence), bytes.Compare(left.signed, right.signed))
+	return cmp.Or(cmp.Compare(left.NewestVersion(), right.NewestVersion()), cmp.Compare(left.Sequence, right.Sequence), bytes.Compare(left.signed, right.signed))
 }
 
 // Merge returns a catalog that supersedes all of catalogs once it is signed with
-// a higher Sequence. The pack and the settings are those of the first.
+// a higher Sequence. The settings and the groups are those of the first.
 func Merge(catalogs []*Catalog) Catalog {
 	merged := *catalogs[0]
 	merged.Revoked, merged.MemberCount = nil, 0
@@ -42,6 +43,11 @@ func Merge(catalogs []*Catalog) Catalog {
 	for _, other := range catalogs {
 		merged.Sequence = max(merged.Sequence, other.Sequence)
 		merged.MinPackVersion = max(merged.MinPackVersion, other.MinPackVersion)
+		for _, pack := range other.ListPacks() {
+			if !merged.hasVersion(pack) {
+				merged.SetPack(pack)
+			}
+		}
 		merged.Revoked = append(merged.Revoked, other.Revoked...)
 		for _, numbers := range other.ListMemberRanges() {
 			index := slices.IndexFunc(ranges, func(known MemberRange) bool { return known.First == numbers.First })

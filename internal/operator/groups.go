@@ -1,0 +1,86 @@
+package operator
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+)
+
+// Every member receives the groups and the list of members with priority.
+const (
+	MaxPriorityCount = 1000
+	maxGroupNameSize = 64
+)
+
+// SetPriority adds the members that match selection to those that assist serves first, or removes
+// them, and returns the new list. If it fails, nothing changes.
+func (d *Directory) SetPriority(selection Selection, hasPriority bool) (members []identity.MemberID, err error) {
+	_, err = d.updateSelected(selection, func(next *catalog.Catalog, selected []identity.MemberID) error {
+		next.PriorityMembers = changeMembership(next, next.PriorityMembers, selected, hasPriority)
+		if members = next.PriorityMembers; len(members) > MaxPriorityCount {
+			return fmt.Errorf("%d members would have priority, more than the limit of %d", len(members), MaxPriorityCount)
+		}
+		return nil
+	})
+	return members, err
+}
+
+// SetGroup adds the members that match selection to a group, which it creates if needed, or
+// removes them. It returns those members. If it fails, nothing changes.
+func (d *Directory) SetGroup(name string, selection Selection, isIncluded bool) ([]identity.MemberID, error) {
+	if name = NormalizeLabel(name); name == "" || name == Everybody || len(name) > maxGroupNameSize {
+		return nil, fmt.Errorf("the group's name is %.80q, expected 1 to %d bytes other than %q", name, maxGroupNameSize, Everybody)
+	}
+	return d.updateSelected(selection, func(next *catalog.Catalog, selected []identity.MemberID) error {
+		if err := checkGroupExists(next, name); err != nil && !isIncluded {
+			return err
+		}
+		setGroup(next, name, changeMembership(next, next.Groups[name], selected, isIncluded))
+		return nil
+	})
+}
+
+func checkGroupExists(current *catalog.Catalog, name string) error {
+	if _, exists := current.Groups[name]; !exists {
+		return fmt.Errorf(`there is no group %q, only %q; "pollen group" creates one`, name, slices.Sorted(maps.Keys(current.Groups)))
+	}
+	return nil
+}
+
+func setGroup(next *catalog.Catalog, name string, members catalog.MemberSet) {
+	next.Groups = maps.Collect(maps.All(next.Groups)) // Unlike Clone, this never gives nil.
+	next.Groups[name] = members
+}
+
+// changeMembership returns a copy of set with or without members. It drops revoked members.
+func changeMembership(current *catalog.Catalog, set, members []identity.MemberID, isIncluded bool) []identity.MemberID {
+	isListed := make(map[identity.MemberID]bool)
+	for _, member := range set {
+		isListed[member] = true
+	}
+	for _, member := range members {
+		isListed[member] = isIncluded
+	}
+	maps.DeleteFunc(isListed, func(member identity.MemberID, isKept bool) bool { return !isKept || current.IsRevoked(member) })
+	return slices.Sorted(maps.Keys(isListed))
+}
+
+// inheritMemberships gives each new member the priority and the groups of its predecessors.
+func inheritMemberships(next *catalog.Catalog, predecessors map[identity.MemberID][]identity.MemberID) {
+	addSuccessors := func(set catalog.MemberSet) []identity.MemberID {
+		var successors []identity.MemberID
+		for successor, members := range predecessors {
+			if slices.ContainsFunc(members, set.Contains) {
+				successors = append(successors, successor)
+			}
+		}
+		return changeMembership(next, set, successors, true)
+	}
+	next.PriorityMembers = addSuccessors(next.PriorityMembers)
+	for name, members := range next.Groups {
+		setGroup(next, name, addSuccessors(members))
+	}
+}
