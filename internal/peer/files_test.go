@@ -24,12 +24,15 @@ func encodeAgreedSwap(t *testing.T, header manifest.Header, uploadPiece wire.Pie
 }
 
 func TestPiecesOfOpenSwapsAreProtectedFromRemoval(t *testing.T) {
-	device := startDevice(t, coordinatortest.StartCluster(t, 1), t.TempDir())
+	cluster, stateDirectory := coordinatortest.StartCluster(t, 1), t.TempDir()
+	device := startDevice(t, cluster, stateDirectory)
 	first := manifest.Header{Version: 1, PieceSize: wire.BlockSize, TotalSize: 10 * wire.BlockSize}
 	second := first
 	second.Version++
 	device.ledger.Put(2, encodeAgreedSwap(t, first, 5))
 	device.ledger.Put(3, encodeAgreedSwap(t, second, 7))
+	device.stop()
+	device = startDevice(t, cluster, stateDirectory)
 	for header, expected := range map[manifest.Header][]int{first: {5}, second: {7}} {
 		owed, _ := device.findOwedPieces(header)
 		if actual := slices.Collect(owed.All()); !slices.Equal(actual, expected) {
