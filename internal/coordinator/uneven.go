@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/metadata"
@@ -25,6 +24,7 @@ type unevenSwaps struct {
 type participant struct {
 	session *session
 	contact wire.Contact
+	content wire.ContentID
 }
 
 func newUnevenSwaps(random *rand.Rand) *unevenSwaps {
@@ -35,8 +35,11 @@ func newUnevenSwaps(random *rand.Rand) *unevenSwaps {
 func (u *unevenSwaps) setTerms(session *session, terms wire.UnevenTerms) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
+	if current := u.participants[session.member]; current != nil && current.content != terms.Content && terms.HourlyCount == 0 {
+		return // The member has already moved on to another pack.
+	}
 	if session.hasRoute {
-		u.participants[session.member] = &participant{session, session.getContact()}
+		u.participants[session.member] = &participant{session, session.getContact(), terms.Content}
 		u.scheduler.SetTerms(session.member, session.route, terms)
 	}
 }
@@ -51,18 +54,22 @@ func (u *unevenSwaps) removeSession(session *session) {
 }
 
 // planRound returns the message for each participant that has an uneven swap in the next interval.
-func (u *unevenSwaps) planRound(current *catalog.Catalog) map[*participant]*wire.UnevenIntroductions {
-	content, messages := wire.ContentID(current.ContentID()), map[*participant]*wire.UnevenIntroductions{}
+func (u *unevenSwaps) planRound(current *catalog.Catalog, pack catalog.Pack) map[*participant]*wire.UnevenIntroductions {
+	content, messages := wire.ContentID(pack.Manifest.ContentID()), map[*participant]*wire.UnevenIntroductions{}
 	addContact := func(receiver, other *participant, isDonor bool) {
 		if messages[receiver] == nil {
 			messages[receiver] = &wire.UnevenIntroductions{Content: content, IsDonor: isDonor}
 		}
 		messages[receiver].Contacts = append(messages[receiver].Contacts, other.contact)
 	}
-	pairLimit := uneven.ComputePairLimit(current.MemberCount) / max(len(current.Coordinators), 1)
+	share := float64(pack.Manifest.TotalSize) / float64(current.TotalPackSize()) / float64(max(len(current.Coordinators), 1))
+	pairLimit := int(share * float64(uneven.ComputePairLimit(current.MemberCount)))
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	u.scheduler.PlanRound(time.Now(), current.Manifest, pairLimit, func(donorID, recipientID identity.MemberID) {
+	u.scheduler.PlanRound(time.Now(), &pack.Manifest, pairLimit, func(donorID, recipientID identity.MemberID) {
+		if !current.IsInAudience(pack, donorID) || !current.IsInAudience(pack, recipientID) {
+			return
+		}
 		donor, recipient := u.participants[donorID], u.participants[recipientID]
 		addContact(donor, recipient, true)
 		if uneven.NeedsDonorContact(recipient.contact.Route) {
@@ -72,21 +79,27 @@ func (u *unevenSwaps) planRound(current *catalog.Catalog) map[*participant]*wire
 	return messages
 }
 
-// introduceDonors runs the rounds while the catalog enables uneven swaps, until ctx is done.
+// introduceDonors runs each pack's rounds while the catalog enables uneven swaps, until ctx is done.
 func (u *unevenSwaps) introduceDonors(ctx context.Context, documents *metadata.Cache) {
+	nextRounds := map[string]time.Time{}
 	for ctx.Err() == nil {
-		changed := documents.Changed()
-		current := documents.Snapshot().Catalog
-		if current == nil || current.Manifest == nil || current.DonorPercent == 0 {
-			select {
-			case <-ctx.Done():
-			case <-changed:
+		changed, current, delay := documents.Changed(), documents.Snapshot().Catalog, time.Hour
+		for _, pack := range current.ListPacks() {
+			if current.DonorPercent == 0 || time.Now().After(pack.Manifest.Deadline) {
+				continue
 			}
-			continue
+			if time.Until(nextRounds[pack.Name]) <= 0 {
+				nextRounds[pack.Name] = time.Now().Add(uneven.ComputeInterval(&pack.Manifest))
+				for receiver, message := range u.planRound(current, pack) {
+					receiver.session.outbox.Enqueue(message)
+				}
+			}
+			delay = min(delay, time.Until(nextRounds[pack.Name]))
 		}
-		for receiver, message := range u.planRound(current) {
-			receiver.session.outbox.Enqueue(message)
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		case <-time.After(delay):
 		}
-		wait.Sleep(ctx, uneven.ComputeInterval(current.Manifest))
 	}
 }

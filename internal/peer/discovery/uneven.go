@@ -32,8 +32,13 @@ func (s *Service) ArrangeUnevenSwaps(ctx context.Context, header *manifest.Heade
 	var swaps sync.WaitGroup
 	defer swaps.Wait()
 	content, ticks := wire.ContentID(header.ContentID()), time.Tick(uneven.ComputeInterval(header))
-	informed, sent := new(session), wire.UnevenTerms{}
+	var informed *session
+	var sent wire.UnevenTerms
 	for {
+		var answers <-chan *wire.UnevenIntroductions // Without terms, those are for another pack.
+		if sent.HourlyCount > 0 {
+			answers = informed.unevenIntroductions
+		}
 		select {
 		case <-ctx.Done():
 			return
@@ -46,9 +51,9 @@ func (s *Service) ArrangeUnevenSwaps(ctx context.Context, header *manifest.Heade
 				sent, terms.Content = terms, content
 				_ = current.conn.Send(&terms) // A failure ends the session.
 			}
-		case introductions := <-informed.unevenIntroductions:
-			// Terms that have been withdrawn or reversed may have been in force at the coordinator.
-			if introductions.Content != content || sent.HourlyCount == 0 || introductions.IsDonor != (sent.Shortfall == 0) {
+		case introductions := <-answers:
+			// Earlier terms may still have been in force at the coordinator.
+			if introductions.Content != content || introductions.IsDonor != (sent.Shortfall == 0) {
 				continue
 			}
 			for _, contact := range introductions.Contacts {

@@ -70,27 +70,27 @@ func (p *donorPool) addDonor(donor *entry) {
 
 // takeDonors visits up to count donors that recipient has not met, and charges their credit. All
 // searches of a round begin at the same start, so that few donors get a message, and those a full one.
-func (p *donorPool) takeDonors(recipient *entry, count, start int, visit func(donor *entry)) {
+func (p *donorPool) takeDonors(recipient *entry, count, start int, visit func(donor *entry)) (takenCount int) {
 	for _, class := range reachableClasses[recipient.class] {
 		available := p.available[class]
 		recipient.metDonors = growWords(recipient.metDonors, len(available))
 		wordIndex := start / bitmap.WordBits
-		for remainingCount := len(available); remainingCount > 0 && count > 0; remainingCount, wordIndex = remainingCount-1, wordIndex+1 {
+		for remainingCount := len(available); remainingCount > 0 && takenCount < count; remainingCount, wordIndex = remainingCount-1, wordIndex+1 {
 			if wordIndex >= len(available) {
 				wordIndex = 0
 			}
-			for word := available[wordIndex] &^ recipient.metDonors[wordIndex]; word != 0 && count > 0; word &= word - 1 {
+			for word := available[wordIndex] &^ recipient.metDonors[wordIndex]; word != 0 && takenCount < count; word &= word - 1 {
 				donor, bit := p.entries[wordIndex*bitmap.WordBits+bits.TrailingZeros64(word)], word&-word
 				if donor.credit--; donor.credit < 1 {
 					available[wordIndex] &^= bit
 				}
 				recipient.metDonors[wordIndex] |= bit
-				recipient.metCount++
-				count--
+				takenCount++
 				visit(donor)
 			}
 		}
 	}
+	return takenCount
 }
 
 func growWords(words []uint64, length int) []uint64 {

@@ -29,7 +29,7 @@ const (
 func ComputePairLimit(memberCount int) int { return memberCount * (memberBytes / PairBytes) }
 
 // Scheduler pairs the donors and recipients at one coordinator. Like the donors' ledgers, it
-// remembers the pairs across versions of the pack.
+// remembers the pairs across packs and versions.
 type Scheduler struct {
 	random *rand.Rand
 	// entries keeps a member that has left, so that it cannot reset its count by reconnecting.
@@ -49,9 +49,11 @@ type entry struct {
 	credit float64
 	// donorIndex is the member's position in donorPool.entries, or -1 if it has never offered.
 	donorIndex int
-	// metDonors has a bit for the donorIndex of each of the member's metCount donors.
+	// metDonors has a bit for the donorIndex of each of the member's donors.
 	metDonors []uint64
-	metCount  int
+	metCounts map[wire.ContentID]int
+	// order is lowest for the recipient to serve first in this round.
+	order float64
 }
 
 // NewScheduler returns a Scheduler without members.
@@ -63,7 +65,7 @@ func NewScheduler(random *rand.Rand) *Scheduler {
 func (s *Scheduler) SetTerms(member identity.MemberID, route wire.Route, terms wire.UnevenTerms) {
 	e := s.byMember[member]
 	if e == nil {
-		e = &entry{member: member, donorIndex: -1, credit: s.random.Float64()}
+		e = &entry{member: member, donorIndex: -1, metCounts: map[wire.ContentID]int{}, credit: s.random.Float64()}
 		s.entries, s.byMember[member] = append(s.entries, e), e
 	}
 	terms.HourlyCount = min(terms.HourlyCount, MaxHourlyCount)
@@ -92,15 +94,17 @@ func (s *Scheduler) PlanRound(now time.Time, header *manifest.Header, pairLimit 
 		switch e.credit = min(e.credit-math.Floor(e.credit)+count, wire.MaxUnevenIntroductionCount); {
 		case e.credit < 1:
 		case e.terms.Shortfall > 0:
+			// Repeated small claims move a member back.
+			e.order = float64(e.terms.Shortfall) + receivedWeight*e.countReceived()
 			recipients = append(recipients, e)
 		default:
 			s.donors.addDonor(e)
 		}
 	}
-	slices.SortFunc(recipients, func(a, b *entry) int { return cmp.Compare(a.computeOrder(), b.computeOrder()) })
+	slices.SortFunc(recipients, func(a, b *entry) int { return cmp.Compare(a.order, b.order) })
 	start := s.random.IntN(len(s.donors.entries) + 1)
 	for _, recipient := range recipients {
-		s.donors.takeDonors(recipient, int(min(recipient.credit, s.pairCredit)), start, func(donor *entry) {
+		recipient.metCounts[content] += s.donors.takeDonors(recipient, int(min(recipient.credit, s.pairCredit)), start, func(donor *entry) {
 			s.pairCredit--
 			introduce(donor.member, recipient.member)
 		})
@@ -116,13 +120,13 @@ func computeReservedShare(header *manifest.Header, timeLeft time.Duration) float
 
 // computeTicket returns the number of introductions to which a recipient is entitled until the deadline.
 func (e *entry) computeTicket(pieceCount int) float64 {
-	if float64(e.terms.Shortfall)+ExtraPieceCount*float64(e.metCount) > maxGainShare*float64(pieceCount) {
+	if float64(e.terms.Shortfall)+e.countReceived() > maxGainShare*float64(pieceCount) {
 		return 0
 	}
 	return math.Ceil(float64(e.terms.Shortfall) / ExtraPieceCount)
 }
 
-// computeOrder is lowest for the recipient to serve first. Repeated small claims move a member back.
-func (e *entry) computeOrder() float64 {
-	return float64(e.terms.Shortfall) + receivedWeight*ExtraPieceCount*float64(e.metCount)
+// countReceived returns the member's extra pieces of its present content, had every introduction led to a swap.
+func (e *entry) countReceived() float64 {
+	return ExtraPieceCount * float64(e.metCounts[e.terms.Content])
 }
