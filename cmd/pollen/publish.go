@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math"
@@ -25,7 +26,7 @@ const (
 )
 
 func newPublishCommand() *cobra.Command {
-	deadline := config.Duration(defaultDeadline)
+	var deadline futureTime
 	var pieceSize config.Size
 	var isConfirmed bool
 	command := &cobra.Command{
@@ -42,16 +43,13 @@ confirmation for a large withdrawal or replacement. To undo a mistake, publish
 the earlier files again.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if deadline <= 0 {
-				return fmt.Errorf("--deadline is %v, expected a positive duration such as 36h", deadline)
-			}
 			directory, err := openForSigning(command, arguments[0])
 			if err != nil {
 				return err
 			}
 			now := time.Now()
-			options := manifest.BuildOptions{PieceSize: int(pieceSize), Published: now, Deadline: now.Add(time.Duration(deadline))}
-			if previous := directory.Catalog().Manifest; previous != nil && !command.Flags().Changed("deadline") {
+			options := manifest.BuildOptions{PieceSize: int(pieceSize), Published: now, Deadline: cmp.Or(deadline.Time, now.Add(defaultDeadline))}
+			if previous := directory.Catalog().Manifest; previous != nil && deadline.IsZero() {
 				options.Deadline = previous.Deadline
 			}
 			options.SettleTime = settleTime
@@ -59,7 +57,7 @@ the earlier files again.`,
 			return publishPack(command, directory, arguments[1], options)
 		},
 	}
-	command.Flags().Var(&deadline, "deadline", "time from now by which members should have the pack")
+	command.Flags().Var(&deadline, "deadline", `when members should have the pack: a time from now (default 36h), or a local "2030-05-01 18:00"`)
 	command.Flags().Var(&pieceSize, "piece-size", "a power of two from 1KiB to 1MiB; 0 derives it from pack size and member count")
 	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "confirm a large withdrawal or replacement, or a file that looks unfinished")
 	return command

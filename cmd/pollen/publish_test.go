@@ -190,3 +190,20 @@ func TestCorrectionKeepsADeadlineThatHasPassed(t *testing.T) {
 		}
 	})
 }
+
+func TestDeadlineTakesADurationOrADate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		expected := time.Now().Add(36 * time.Hour)
+		for _, text := range []string{"36h", "2000-01-02 14:00+02:00", " 2000-01-02t12:00:00z", "2000-01-02 12:00 UTC", expected.Local().Format(time.DateTime)} {
+			var actual futureTime
+			if err := actual.Set(text); err != nil || !actual.Equal(expected) {
+				t.Errorf("%q: actual %v, %v, expected %v", text, actual.Time, err, expected)
+			}
+		}
+		for _, text := range []string{"0s", "36", "2000-01-02", "01/02/2000 12:00", "1999-12-01 12:00"} {
+			if new(futureTime).Set(text) == nil {
+				t.Errorf("%q was accepted", text)
+			}
+		}
+	})
+}

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"pollen/internal/operator/config"
+)
+
+// futureTime is a flag that takes a duration from now, or a date and time. Zero is unset.
+type futureTime struct{ time.Time }
+
+func (f *futureTime) Set(text string) error {
+	var duration config.Duration
+	now := time.Now()
+	parsed, timeErr := config.ParseTime(text, time.Local)
+	if timeErr != nil {
+		if err := duration.Set(text); err != nil {
+			return errors.Join(err, timeErr)
+		}
+		parsed = now.Add(time.Duration(duration))
+	}
+	if !parsed.After(now) {
+		return fmt.Errorf("%s has passed; expected a later time, or a positive duration such as 36h", parsed.Format(deadlineLayout))
+	}
+	f.Time = parsed
+	return nil
+}
+
+func (f *futureTime) String() string {
+	if f.IsZero() {
+		return ""
+	}
+	return f.Format(deadlineLayout)
+}
+
+func (*futureTime) Type() string { return "time" }
