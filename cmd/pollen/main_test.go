@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"os"
 	"path/filepath"
@@ -15,8 +16,12 @@ import (
 // start real processes, with the race detector if the tests have it.
 const runMainVariable = "POLLEN_TEST_RUN_MAIN"
 
+// versionVariable replaces the version that the linker sets in a release.
+const versionVariable = "POLLEN_TEST_VERSION"
+
 func TestMain(m *testing.M) {
 	if os.Getenv(runMainVariable) != "" {
+		version = cmp.Or(os.Getenv(versionVariable), version)
 		main()
 	}
 	os.Setenv(runMainVariable, "1")

@@ -46,24 +46,27 @@ func TestPageNamesAnIncompatibleServer(t *testing.T) {
 		t.Skip("starts a browser")
 	}
 	swarm := startTestSwarm(t, 1e6, 2)
-	pasteInvitation := func(member *localswarm.Member) *pagetest.Browser {
-		home := t.TempDir()
-		t.Cleanup(swarm.Close) // before home is removed
-		t.Setenv("HOME", home)
-		t.Setenv("XDG_CONFIG_HOME", filepath.Join(home, ".config"))
-		invitation, err := os.ReadFile(member.InvitationPath)
-		requireNoError(t, err)
-		_, url := swarm.startPage(filepath.Base(member.OutputDirectory))
-		browser := pagetest.Open(t, url)
-		browser.TypeText("#invitation", strings.TrimSpace(string(invitation)))
-		browser.Click("#continue")
-		return browser
-	}
-	joined := pasteInvitation(swarm.Members[0])
+	joined := swarm.pasteInvitation(swarm.Members[0])
 	joined.WaitForText("#free-space", "is free there")
 	joined.Click("#start")
 	joined.WaitForText("#state", "complete")
 	swarm.replaceCoordinator(wire.Version + 1)
 	joined.WaitForText("#outlook", "install the current version")
-	pasteInvitation(swarm.Members[1]).WaitForText("#error", "install the current version")
+	swarm.pasteInvitation(swarm.Members[1]).WaitForText("#error", "install the current version")
+}
+
+// pasteInvitation opens the page of a new user, and enters the invitation of member.
+func (s *testSwarm) pasteInvitation(member *localswarm.Member) *pagetest.Browser {
+	t := s.t
+	home := t.TempDir()
+	t.Cleanup(s.Close) // before home is removed
+	t.Setenv("HOME", home)
+	t.Setenv("XDG_CONFIG_HOME", filepath.Join(home, ".config"))
+	invitation, err := os.ReadFile(member.InvitationPath)
+	requireNoError(t, err)
+	_, url := s.startPage(filepath.Base(member.OutputDirectory))
+	browser := pagetest.Open(t, url)
+	browser.TypeText("#invitation", strings.TrimSpace(string(invitation)))
+	browser.Click("#continue")
+	return browser
 }
