@@ -22,6 +22,7 @@ import (
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -49,6 +50,8 @@ type Config struct {
 	Order           []string // see store.Config
 	FindOwedPieces  store.OwedPieceFinder
 	HashedFiles     store.HashedFiles
+	// IsInAudience, unless nil, reports whether a member may have the pack. It must not block.
+	IsInAudience func(identity.MemberID) bool
 	// BudgetRate is the origins' total budget in bytes per second.
 	BudgetRate float64
 	Uplink     Uplink

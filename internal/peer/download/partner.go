@@ -79,7 +79,7 @@ func (p *partner) computeDepth(now time.Time) int {
 
 // ShouldDrain implements trade.Partner.
 func (p *partner) ShouldDrain(now time.Time) bool {
-	return !p.swarm.isTrading() || p.swarm.partnerSet.ShouldDrop(now, p.record)
+	return !p.swarm.mayTradeWith(p.stats.Member) || p.swarm.partnerSet.ShouldDrop(now, p.record)
 }
 
 func (p *partner) updateRecord(now time.Time) {

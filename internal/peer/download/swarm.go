@@ -10,6 +10,7 @@ import (
 	"pollen/internal/peer/store"
 	"pollen/internal/peer/trade"
 	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )
 
@@ -34,6 +35,7 @@ type swarm struct {
 	partnerSet         *partners.Set
 	partners           []*partner // in order of admission
 	unevenPartnerCount int
+	withdrawnCount     int // pieces, since Open
 	budgetRate         float64
 	// The limits on the sum of the partners' UnsentCount, for a request and for an answer.
 	backlogLimit, answerBacklogLimit int
@@ -118,7 +120,7 @@ func (s *swarm) isLatencyBound() bool {
 // AddPartner implements trade.Policy.
 func (s *swarm) AddPartner(now time.Time, stats *trade.PartnerStats) trade.Partner {
 	isCostly := s.config.Topology.IsCostly(stats.Member)
-	if !s.isTrading() || !s.partnerSet.HasRoomFor(isCostly) {
+	if !s.mayTradeWith(stats.Member) || !s.partnerSet.HasRoomFor(isCostly) {
 		return nil
 	}
 	p := &partner{
@@ -185,6 +187,7 @@ func (s *swarm) withdrawPieces(pieces []int) {
 		s.picker.Withdraw(piece)
 		s.picker.Release(piece)
 	}
+	s.withdrawnCount += len(pieces)
 	s.announceChanges(pieces, changeLost)
 	s.publishProgress()
 	s.notifyStatusChange()
@@ -197,3 +200,7 @@ func (s *swarm) setStoreStatus(status store.Status) {
 }
 
 func (s *swarm) isTrading() bool { return s.canStorePieces() && !s.isUserPaused.Load() }
+
+func (s *swarm) mayTradeWith(member identity.MemberID) bool {
+	return s.isTrading() && (s.config.IsInAudience == nil || s.config.IsInAudience(member))
+}

@@ -22,15 +22,17 @@ type unevenPartner struct {
 	partner
 	deadline  time.Time
 	pickCount int
+	// withdrawnCount is the swarm's at admission. After a change, the announcement may name a piece that is gone.
+	withdrawnCount int
 }
 
 // AddUnevenPartner implements trade.UnevenPolicy.
 func (s *swarm) AddUnevenPartner(now time.Time, stats *trade.PartnerStats) trade.Partner {
-	if !s.isTrading() || s.storeStatus.IsImporting || s.unevenPartnerCount >= maxUnevenPartnerCount {
+	if !s.mayTradeWith(stats.Member) || s.storeStatus.IsImporting || s.unevenPartnerCount >= maxUnevenPartnerCount {
 		return nil
 	}
 	s.unevenPartnerCount++
-	p := &unevenPartner{partner: partner{swarm: s, stats: stats}, deadline: now.Add(s.partnerSet.Timers().Stall)}
+	p := &unevenPartner{partner: partner{swarm: s, stats: stats}, deadline: now.Add(s.partnerSet.Timers().Stall), withdrawnCount: s.withdrawnCount}
 	if !stats.IsInbound {
 		p.announcement = newSnapshot(s.picker.Held())
 	}
@@ -79,7 +81,7 @@ func (p *unevenPartner) Pick(time.Time, bool) (wire.PieceID, bool) {
 
 // ShouldDrain implements trade.Partner.
 func (p *unevenPartner) ShouldDrain(now time.Time) bool {
-	return !p.swarm.isTrading() || p.pickCount > 0 || now.After(p.deadline)
+	return !p.swarm.mayTradeWith(p.stats.Member) || p.pickCount > 0 || p.withdrawnCount != p.swarm.withdrawnCount || now.After(p.deadline)
 }
 
 // Remove implements trade.Partner.

@@ -27,25 +27,19 @@ type history struct {
 	undetectedAgreements map[identity.MemberID][]time.Time // made during such a rollback
 	swapTimes            map[identity.MemberID][]time.Time // of the events with each partner, before the last disk fault
 
-	pieces    map[pieceKey]pieceFlags
-	heldSince map[pieceKey]time.Time // kept until the last disk fault
-	packs     map[uint64]int         // piece count by content
-	transfers map[transferKey]transferState
-	balances  map[identity.MemberID]int // pieces given minus pieces received, across all disk faults
-	excesses  []excess
-	exposures map[identity.MemberID]*exposure
-	donor     donorState
+	pieces     map[pieceKey]pieceFlags
+	heldSince  map[pieceKey]time.Time // kept until the last disk fault
+	packs      map[uint64]int         // piece count by content
+	packStates map[string]*packState  // by name
+	transfers  map[transferKey]transferState
+	balances   map[identity.MemberID]int // pieces given minus pieces received, across all disk faults
+	excesses   []excess
+	exposures  map[identity.MemberID]*exposure
+	donor      donorState
 
 	playback       playback
 	playedSegments map[uint64]bool
 	lastOutcome    time.Time
-
-	diskVersions  []diskVersion // oldest first
-	diskContent   uint64        // the newest on the disk when the store was last opened
-	newestVersion uint64
-	newestContent uint64
-	firstComplete time.Time // of the newest version
-	lastComplete  time.Time // zero once the report is withdrawn
 }
 
 type historyMap map[identity.MemberID]*history
@@ -58,6 +52,7 @@ func newHistory(run *Run, member Member) *history {
 		pieces:               map[pieceKey]pieceFlags{},
 		heldSince:            map[pieceKey]time.Time{},
 		packs:                map[uint64]int{},
+		packStates:           map[string]*packState{},
 		transfers:            map[transferKey]transferState{},
 		balances:             map[identity.MemberID]int{},
 		exposures:            map[identity.MemberID]*exposure{},
@@ -94,6 +89,7 @@ func (h *history) applyEvent(event trace.Event) {
 	h.applySwapEvent(event)
 	h.applyExposureEvent(event)
 	h.applyLiveEvent(event)
+	h.checkAudience(event)
 	if event.Kind == trace.PartnerBanned && !slices.Contains(h.run.Misbehaving, event.Partner) {
 		h.addViolation(Integrity, "banned honest member %d for invalid data", event.Partner)
 	}
@@ -121,8 +117,10 @@ func (h *history) applyDiskFaults() {
 func (h *history) hasLaterDiskFault() bool { return h.faultCount < len(h.member.DiskFaults) }
 
 func (h *history) replaceDisk(fault DiskFault) {
-	restored := h.findDiskVersion(fault.SnapshotTime)
-	h.diskVersions = append(h.diskVersions, diskVersion{fault.Time, restored.version, restored.content})
+	for _, pack := range h.packStates {
+		restored := pack.findDiskVersion(fault.SnapshotTime)
+		pack.diskVersions = append(pack.diskVersions, diskVersion{fault.Time, restored.version, restored.content})
+	}
 	h.discardPieces(fault)
 	h.playback, h.device = playback{}, h.member.findDevice(h.now)
 	h.resetExposures(fault.SnapshotTime)

@@ -46,7 +46,7 @@ func (h *history) applyPieceEvent(event trace.Event) {
 	case trace.PieceWithdrawn, trace.PieceRemoved:
 		h.pieces[key] &^= pieceHeld | pieceExpected
 		if isPack {
-			h.lastComplete = time.Time{}
+			h.getPackState(event.Content).lastComplete = time.Time{}
 		}
 		isRequested := event.Kind == trace.PieceRemoved && h.member.RemovesFiles
 		if isPack && !h.corrupted && !isRequested {
@@ -87,8 +87,7 @@ func (h *history) restartProcess() {
 
 func (h *history) restorePieces(event trace.Event) {
 	// A correction takes its unchanged pieces from an earlier version.
-	_, isKnown := h.packs[event.Content]
-	isCorrection := len(h.packs) > 1 || len(h.packs) == 1 && !isKnown
+	isCorrection := slices.ContainsFunc(h.getPackState(event.Content).contents, func(content uint64) bool { return content != event.Content })
 	for offset := range uint64(event.Length) {
 		key := pieceKey{event.Content, event.Piece + offset}
 		hasArrived := h.pieces[key]&pieceVerified != 0
@@ -111,70 +110,10 @@ func (h *history) openStore(event trace.Event) {
 			continue
 		}
 		h.pieces[key] &^= pieceExpected | pieceDiscarded
-		h.lastComplete = time.Time{}
+		h.getPackState(event.Content).lastComplete = time.Time{}
 		if flags&pieceDiscarded == 0 && !h.corrupted {
 			h.addViolation(Integrity, "lost piece %d in a restart", key.piece)
 		}
 	}
-	if event.Sequence > h.newestVersion {
-		h.newestVersion, h.firstComplete, h.lastComplete = event.Sequence, time.Time{}, time.Time{}
-		h.newestContent = event.Content
-	}
-	if event.Sequence > h.findDiskVersion(h.now).version {
-		h.diskVersions = append(h.diskVersions, diskVersion{h.now, event.Sequence, event.Content})
-	}
-	h.diskContent = h.findDiskVersion(h.now).content
-}
-
-// diskVersion is the newest version of the pack that a member's disk has had, from start on.
-// Only a wipe or a rollback lowers it.
-type diskVersion struct {
-	start            time.Time
-	version, content uint64
-}
-
-func (h *history) findDiskVersion(instant time.Time) diskVersion {
-	for _, candidate := range slices.Backward(h.diskVersions) {
-		if !candidate.start.After(instant) {
-			return candidate
-		}
-	}
-	return diskVersion{}
-}
-
-func (h *history) reportComplete(content uint64) {
-	if content != h.diskContent {
-		h.addViolation(Completion, "reported content %x complete, but its newest version is %x", content, h.diskContent)
-		return
-	}
-	for piece := range uint64(h.packs[content]) {
-		if h.pieces[pieceKey{content, piece}]&pieceHeld == 0 {
-			h.addViolation(Completion, "reported complete without piece %d", piece)
-			return
-		}
-	}
-	h.result.TracedCompletions.Merge(CompletionTimes{h.member.ID: h.now.UnixMilli()})
-	if content != h.newestContent {
-		return
-	}
-	h.lastComplete = h.now
-	if h.firstComplete.IsZero() {
-		h.firstComplete = h.now
-	}
-}
-
-// checkOutput compares the disk with the last report of completion, unless the
-// test bed changed the disk after that report.
-func (h *history) checkOutput() {
-	faults := h.member.DiskFaults
-	isCurrent := !h.lastComplete.IsZero() && (len(faults) == 0 || faults[len(faults)-1].Time.Before(h.lastComplete))
-	if isCurrent && !h.member.OutputVerified {
-		if err := h.member.CompareOutput(h.run.Files); err != nil {
-			h.addViolation(Completion, "reported complete, but %v", err)
-			return
-		}
-	}
-	if !h.firstComplete.IsZero() && !h.firstComplete.After(h.run.Deadline) {
-		h.result.CompleteCount++
-	}
+	h.getPackState(event.Content).openVersion(h.now, event.Sequence, event.Content)
 }

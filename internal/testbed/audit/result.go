@@ -19,6 +19,7 @@ const (
 	TradeRule  Rule = "trade_rule"
 	Exposure   Rule = "exposure"
 	DonorCap   Rule = "donor_cap"
+	Audience   Rule = "audience"
 	// MissingEvidence means that a check had nothing to examine.
 	MissingEvidence Rule = "missing_evidence"
 )

@@ -21,15 +21,17 @@ const (
 // Run is what the test bed observed on one machine, from outside the nodes.
 type Run struct {
 	Format int `json:"format"`
-	// Deadline is the pack's deadline.
+	// Deadline is the default pack's deadline.
 	Deadline time.Time `json:"deadline"`
 	// RequireCompletion says that the scenario is within the conditions of the
 	// completion promise, so that under 90% by Deadline is a violation.
 	RequireCompletion bool `json:"require_completion"`
 	// UnevenSwapsPercent is the highest cap on a donor's extra pieces that the operator signed.
 	UnevenSwapsPercent int `json:"uneven_swaps_percent,omitempty"`
-	// Files is the source of the pack's last version.
+	// Files is the source of the default pack's last version.
 	Files []File `json:"files"`
+	// NamedPacks are the other packs. A member is complete once it has all that it may have.
+	NamedPacks []NamedPack `json:"named_packs,omitempty"`
 	// Members are the members on this machine.
 	Members []Member `json:"members"`
 	// Misbehaving lists the dishonest members of all machines. Their own traces

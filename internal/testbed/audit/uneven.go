@@ -28,7 +28,7 @@ type donorState struct {
 	// mutualSequences maps the number of each extra piece to that of the piece which the donor gets for it.
 	mutualSequences map[swapKey]uint64
 	extraPieces     []extraPiece
-	pieceSizes      map[uint64]int64 // by content, the highest offset sent
+	pieceSizes      map[uint64]int64 // by content, the highest offset transferred
 }
 
 // extraPiece is one that a donor has begun to send.
@@ -45,7 +45,7 @@ func newDonorState() donorState {
 func (h *history) applyUnevenEvent(event trace.Event) {
 	key := swapKey{event.Content, event.Sequence, event.Partner}
 	switch {
-	case event.Kind == trace.BlockSent:
+	case event.Kind == trace.BlockSent, event.Kind == trace.BlockReceived:
 		h.donor.pieceSizes[key.content] = max(h.donor.pieceSizes[key.content], int64(event.Offset+event.Length))
 	case event.Kind != trace.SwapAgreed:
 	case event.OtherPiece != noPiece:
@@ -80,11 +80,15 @@ func (h *history) countExtraPiece(transfer transferKey) {
 	h.result.addExtraPieces(transfer.partner, 1)
 }
 
-// checkDonorCap compares the extra pieces with Run.UnevenSwapsPercent of the largest version of the pack.
+// checkDonorCap compares the extra pieces with Run.UnevenSwapsPercent of the largest version of each pack.
 func (h *history) checkDonorCap() {
 	var packBytes, extraBytes int64
-	for content, pieceCount := range h.packs {
-		packBytes = max(packBytes, int64(pieceCount)*h.donor.pieceSizes[content])
+	for _, pack := range h.packStates {
+		var largestBytes int64
+		for _, content := range pack.contents {
+			largestBytes = max(largestBytes, int64(h.packs[content])*h.donor.pieceSizes[content])
+		}
+		packBytes += largestBytes
 	}
 	for _, given := range h.donor.extraPieces {
 		extraBytes += h.donor.pieceSizes[given.content]
