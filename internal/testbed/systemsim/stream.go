@@ -224,3 +224,8 @@ func (s *swarm) checkPublications() map[uint64]time.Time {
 	}
 	return deadlines
 }
+
+// findSegment returns the index of the segment that equals media, or -1.
+func (e *encoder) findSegment(media []byte) int {
+	return slices.IndexFunc(e.listSegments(), func(segment []byte) bool { return slices.Equal(segment, media) })
+}
