@@ -1,9 +1,7 @@
 package systemsim
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
 	"net/http"
 	"net/http/httptest"
 	"path"
@@ -103,14 +101,12 @@ func (p *player) recordResume() {
 
 // fetchSegment returns listing.index for a listed segment.
 func (p *player) fetchSegment(ctx context.Context, handler http.Handler, path string) int {
-	response, segments := requestPath(ctx, handler, path), p.member.swarm.encoder.listSegments()
+	response := requestPath(ctx, handler, path)
 	if response.Code == http.StatusServiceUnavailable {
 		return -1
 	}
-	if media := response.Body.Bytes(); len(media) >= 4 {
-		if index := int(binary.BigEndian.Uint32(media)); index < len(segments) && bytes.Equal(media, segments[index]) {
-			return index
-		}
+	if index := p.member.swarm.encoder.findSegment(response.Body.Bytes()); index >= 0 {
+		return index
 	}
 	p.addViolation(audit.Integrity, "answered %s with status %d and %d bytes that are no segment of the encoder", path, response.Code, response.Body.Len())
 	return -1
