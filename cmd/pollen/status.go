@@ -60,6 +60,10 @@ func readMemberStatus(directory string) (value any, text string, err error) {
 	if status.State == peer.StateStopped && status.Progress() == 1 {
 		text += `; "pollen verify" checks the files`
 	}
+	for _, pack := range status.Packs {
+		text += fmt.Sprintf("\n  %s: %s, %s of %s, %d of %d files, due %s", cmp.Or(pack.Name, "default pack"), pack.State,
+			config.Size(pack.HeldBytes), config.Size(pack.TotalBytes), pack.FinishedFileCount, pack.FileCount, pack.Deadline.Local().Format(deadlineLayout))
+	}
 	if status.Notice.Message != "" {
 		text += "\nMessage from the organizer: " + status.Notice.Message
 	}

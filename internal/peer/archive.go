@@ -15,7 +15,7 @@ import (
 // archiveSwarm is the trade.Swarm of a superseded version of the pack. It agrees
 // no swap and only settles the open ones.
 type archiveSwarm struct {
-	store  *store.Store
+	store  *store.Store // nil for a pack that the member no longer gets
 	header manifest.Header
 }
 
@@ -24,6 +24,9 @@ func (a archiveSwarm) Info() trade.SwarmInfo {
 }
 
 func (a archiveSwarm) ReadPiece(piece wire.PieceID, buffer []byte) (proof, data []byte, err error) {
+	if a.store == nil {
+		return nil, nil, trade.ErrPieceLost
+	}
 	proof, data, err = a.store.ReadSupersededPiece(a.header, piece.PackIndex(), buffer)
 	if errors.Is(err, store.ErrNotHeld) {
 		err = fmt.Errorf("%w: %w", trade.ErrPieceLost, err)
@@ -45,11 +48,11 @@ func (archiveSwarm) Holds(wire.PieceID) bool                                 { r
 func (archiveSwarm) Reserve(wire.PieceID) bool                               { return false }
 func (archiveSwarm) Release(wire.PieceID)                                    {}
 
-// addArchives adds a swarm for each superseded version in source that has open swaps.
+// addArchives adds a swarm for each of headers that has open swaps.
 // The result removes them.
-func (p *Peer) addArchives(source *store.Store) (removeArchives func(context.Context)) {
+func (p *Peer) addArchives(source *store.Store, headers []manifest.Header) (removeArchives func(context.Context)) {
 	var contents []wire.ContentID
-	for _, header := range source.ListSuperseded() {
+	for _, header := range headers {
 		swarm := archiveSwarm{source, header}
 		if content := swarm.Info().Content; p.engine.FindOpenSwaps(content).Count > 0 {
 			p.engine.AddSwarm(swarm)

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -12,6 +11,8 @@ import (
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )
 
@@ -25,54 +26,29 @@ const (
 // openRetryInterval separates the attempts to start, as on a full disk.
 const openRetryInterval = time.Second
 
-func (p *Peer) setCatalog(next *catalog.Catalog) {
-	previous, progress := p.readProgress((*download.Download).Status)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if previous != nil && next.ContentID() != previous.ContentID() {
-		// The old version must not be reported complete again. Its progress stands
-		// in until the store has counted what the correction keeps.
-		p.download, p.openStatus = nil, &download.Status{
-			State:             wire.StateStarting,
-			HeldBytes:         min(progress.HeldBytes, next.Manifest.TotalSize-next.Manifest.DataOffset()),
-			FinishedFileCount: min(progress.FinishedFileCount, next.Manifest.FileCount),
-			SkippedFileCount:  min(progress.SkippedFileCount, next.Manifest.FileCount),
-			SkippedBytes:      min(progress.SkippedBytes, max(next.Manifest.TotalSize-progress.HeldBytes, 0)),
-		}
-	}
-	p.catalog = next
-	if p.download != nil {
-		p.download.Store().SetOrder(next.Order)
-	}
-	p.engine.SetRevoked(next.IsRevoked)
-	p.catalogChanged.Notify()
-	p.statusChanged.Notify()
-}
-
-func (p *Peer) getCatalog() *catalog.Catalog {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.catalog
-}
-
-// followCatalog downloads each version of the pack in turn until ctx is done.
-func (p *Peer) followCatalog(ctx context.Context) error {
+// followVersions downloads each version of the pack in turn until ctx is done.
+func (m *memberPack) followVersions(ctx context.Context) error {
 	// An earlier process may have acted on a catalog that it could not save.
-	storedVersion := store.ReadVersion(p.config.Host.FS(), p.config.StateDirectory)
+	storedVersion := store.ReadVersion(m.peer.config.Host.FS(), m.peer.config.StateDirectory, m.name)
 	for {
-		current, err := p.awaitCatalog(ctx, func(c *catalog.Catalog) bool { return c.Manifest != nil && c.PackVersion() >= storedVersion })
+		current, state := m.awaitState(ctx, func(_ *catalog.Catalog, state packState) bool {
+			return state.published.Manifest.Version >= storedVersion
+		})
 		if current == nil {
-			return err
+			return nil
 		}
-		moveErr := p.moveOutput(ctx)
-		if moveErr == nil {
-			err = p.downloadVersion(ctx, current)
+		active, isTransient, err := m.openDownload(ctx, current, state.published)
+		if err == nil {
+			removeArchives := m.peer.addArchives(active.Store(), active.Store().ListSuperseded())
+			m.runDownload(ctx, &state.published.Manifest, active)
+			removeArchives(ctx)
+			err = active.Close()
 		}
 		switch {
-		case errors.Is(moveErr, context.Canceled):
-		case moveErr != nil || errors.Is(err, store.ErrNoSpace) || errors.Is(err, store.ErrOutputUnavailable):
-			p.setOpenError(cmp.Or(moveErr, err))
-			p.reclaimSpaceAfter(err)
+		case errors.Is(err, context.Canceled):
+		case isTransient || errors.Is(err, store.ErrNoSpace) || errors.Is(err, store.ErrOutputUnavailable):
+			m.setOpenError(err, state.published.Manifest)
+			m.peer.reclaimSpaceAfter(err)
 			wait.Sleep(ctx, openRetryInterval)
 		case err != nil:
 			return err
@@ -80,96 +56,108 @@ func (p *Peer) followCatalog(ctx context.Context) error {
 	}
 }
 
-// setOpenError reports the peer as paused by err, with its last known progress.
-func (p *Peer) setOpenError(err error) {
-	current, progress := p.readProgress((*download.Download).Status)
-	paused := &download.Status{State: wire.StatePaused, Stall: wire.StallStorageUnavailable, StorageError: err}
+// awaitState returns the catalog and the pack's state once they satisfy condition, or a nil
+// catalog when ctx is done.
+func (m *memberPack) awaitState(ctx context.Context, condition func(*catalog.Catalog, packState) bool) (*catalog.Catalog, packState) {
+	for ctx.Err() == nil {
+		if current, state := m.getState(); condition(current, state) {
+			return current, state
+		}
+		select {
+		case <-ctx.Done():
+		case <-m.changed:
+		}
+	}
+	return nil, packState{}
+}
+
+func (m *memberPack) getState() (*catalog.Catalog, packState) {
+	m.peer.mutex.Lock()
+	defer m.peer.mutex.Unlock()
+	return m.peer.catalog, m.packState
+}
+
+// setOpenError reports the pack as paused by err, with its last known progress.
+func (m *memberPack) setOpenError(err error, header manifest.Header) {
+	p := m.peer
+	_, state := m.getState()
+	progress := state.readProgress((*download.Download).Status)
+	paused := download.Status{State: wire.StatePaused, Stall: wire.StallStorageUnavailable, StorageError: err}
 	if errors.Is(err, store.ErrNoSpace) {
 		paused.Stall = wire.StallDiskFull
 	}
 	paused.HeldBytes, paused.FinishedFileCount = progress.HeldBytes, progress.FinishedFileCount
 	if paused.HeldBytes == 0 {
-		estimate := store.EstimateProgress(p.config.Host.FS(), p.config.StateDirectory, *current.Manifest)
+		estimate := store.EstimateProgress(p.config.Host.FS(), p.config.StateDirectory, m.name, header)
 		paused.HeldBytes, paused.FinishedFileCount = estimate.HeldBytes, estimate.FinishedFileCount
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.openStatus == nil || p.openStatus.Stall != paused.Stall {
-		p.statusChanged.Notify()
+	if m.download != nil || m.openStatus.Stall != paused.Stall {
+		p.notifyProgress()
 	}
-	p.download, p.openStatus = nil, paused
+	m.download, m.openStatus = nil, paused
 }
 
-// awaitCatalog returns the current catalog once it satisfies condition. It
-// returns nil when ctx is done, and with ErrRevoked when the member is revoked.
-func (p *Peer) awaitCatalog(ctx context.Context, condition func(*catalog.Catalog) bool) (*catalog.Catalog, error) {
-	for ctx.Err() == nil {
-		current := p.getCatalog()
-		if current.IsRevoked(p.identity.Member()) {
-			return nil, ErrRevoked
-		}
-		if current != nil && condition(current) {
-			return current, nil
-		}
-		select {
-		case <-ctx.Done():
-		case <-p.catalogChanged:
-		}
-	}
-	return nil, nil
+func (p *Peer) notifyProgress() {
+	p.statusChanged.Notify()
+	p.packsChanged.Notify()
 }
 
-// downloadVersion gets and then maintains the version in current, until another
-// replaces it or ctx is done.
-func (p *Peer) downloadVersion(ctx context.Context, current *catalog.Catalog) error {
-	active, err := p.openDownload(current)
-	if err != nil {
-		return err
+// openDownload first completes any move of the output directory, whose errors are transient.
+func (m *memberPack) openDownload(ctx context.Context, current *catalog.Catalog, published catalog.Pack) (active *download.Download, isTransient bool, err error) {
+	p := m.peer
+	p.openPermit <- struct{}{}
+	defer func() { <-p.openPermit }()
+	if err := p.moveOutput(ctx); err != nil {
+		return nil, true, err
 	}
-	removeArchives := p.addArchives(active.Store())
-	err = p.runDownload(ctx, current, active)
-	removeArchives(ctx)
-	return errors.Join(err, active.Close())
-}
-
-func (p *Peer) openDownload(current *catalog.Catalog) (*download.Download, error) {
-	return download.Open(download.Config{
-		Header:          *current.Manifest,
+	active, err = download.Open(download.Config{
+		Header:          published.Manifest,
 		Host:            p.config.Host,
 		StateDirectory:  p.config.StateDirectory,
 		OutputDirectory: p.config.OutputDirectory,
-		Order:           current.Order,
+		Order:           published.Order,
 		FindOwedPieces:  p.findOwedPieces,
-		HashedFiles:     p.hashedFiles,
+		HashedFiles:     m.hashedFiles,
+		IsInAudience:    func(member identity.MemberID) bool { return (*m.audience.Load())(member) },
 		BudgetRate:      float64(current.Budget),
 		Uplink:          p.endpoint.Uplink(),
 		Topology:        p.discovery,
 		Trace:           p.trace,
 		Engine:          p.engine,
 		Random:          p.random,
-		OnStatusChange:  p.statusChanged.Notify,
+		OnStatusChange:  p.notifyProgress,
 	})
+	return active, false, err
 }
 
 // runDownload trades until the version is replaced or ctx is done, and then lets
 // the agreed swaps finish.
-func (p *Peer) runDownload(ctx context.Context, current *catalog.Catalog, active *download.Download) error {
-	p.setDownload(current, active)
-	stopStore := wait.StartTask(context.WithoutCancel(ctx), active.Run)
+func (m *memberPack) runDownload(ctx context.Context, header *manifest.Header, active *download.Download) {
+	p := m.peer
+	m.setDownload(header, active)
+	p.selectCurrentPack()
+	defer wait.StartTask(context.WithoutCancel(ctx), active.Run)()
 	p.engine.AddSwarm(active.Swarm())
-	defer p.startUnevenSwaps(ctx, current.Manifest, active)()
 
-	err := p.runOriginClient(ctx, current, active)
+	stopUnevenSwaps := func() {}
+	for m.awaitTurn(ctx, header) {
+		stopUnevenSwaps = p.startUnevenSwaps(ctx, header, active)
+		if !m.runOriginClient(ctx, header, active) {
+			break
+		}
+		stopUnevenSwaps()
+	}
+	defer stopUnevenSwaps()
 
 	drainTimeout := finalDrainTimeout
-	if err != nil || ctx.Err() != nil && !errors.Is(context.Cause(ctx), errComplete) {
+	if ctx.Err() != nil && !errors.Is(context.Cause(ctx), errComplete) {
 		drainTimeout = shutdownDrainTimeout
 	}
 	drainContext, cancel := newDrainContext(p.shutdown, drainTimeout)
 	defer cancel()
 	p.engine.RemoveSwarm(drainContext, active.Swarm().Info().Content)
-	stopStore()
-	return err
 }
 
 // newDrainContext returns a context that ends after timeout, or shutdownDrainTimeout after
@@ -186,32 +174,36 @@ func newDrainContext(shutdown <-chan struct{}, timeout time.Duration) (context.C
 	})
 }
 
-func (p *Peer) setDownload(source *catalog.Catalog, active *download.Download) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if source.ContentID() == p.catalog.ContentID() {
-		p.download, p.openStatus = active, nil
-		active.SetPaused(p.paused)
-		active.Store().SetOrder(p.catalog.Order)
+func (m *memberPack) setDownload(header *manifest.Header, active *download.Download) {
+	m.peer.mutex.Lock()
+	defer m.peer.mutex.Unlock()
+	if m.hasVersion(header) {
+		m.download = active
+		active.Store().SetOrder(m.published.Order)
 	}
 }
 
-// runOriginClient keeps the origin client running with the current list of origins,
-// until the pack version changes or ctx is done.
-func (p *Peer) runOriginClient(ctx context.Context, current *catalog.Catalog, active *download.Download) error {
-	for {
+// awaitTurn waits until the pack is the current one. It returns false if header is replaced or ctx is done first.
+func (m *memberPack) awaitTurn(ctx context.Context, header *manifest.Header) bool {
+	current, state := m.awaitState(ctx, func(_ *catalog.Catalog, state packState) bool { return state.isCurrent || !state.hasVersion(header) })
+	return current != nil && state.hasVersion(header)
+}
+
+// runOriginClient keeps the origin client running with the newest list of origins, while the
+// pack is the current one. It returns false if header is replaced or ctx is done first.
+func (m *memberPack) runOriginClient(ctx context.Context, header *manifest.Header, active *download.Download) bool {
+	p := m.peer
+	current, state := m.getState()
+	for current != nil && state.isCurrent && state.hasVersion(header) {
 		config := originclient.Config{
 			Endpoint: p.endpoint, Member: p.identity.Member(), Catalog: current, Host: p.config.Host,
 			Trace: p.trace, Consumer: plannedDownload{active, p}, OnBudget: active.SetBudgetRate, Logger: p.config.Logger,
 		}
 		stopOriginClient := wait.StartTask(ctx, func(ctx context.Context) { originclient.Run(ctx, config) })
-		next, err := p.awaitCatalog(ctx, func(c *catalog.Catalog) bool {
-			return c.ContentID() != current.ContentID() || !slices.Equal(c.Origins, current.Origins)
+		current, state = m.awaitState(ctx, func(next *catalog.Catalog, state packState) bool {
+			return !state.isCurrent || !state.hasVersion(header) || !slices.Equal(next.Origins, config.Catalog.Origins)
 		})
 		stopOriginClient()
-		if next == nil || next.ContentID() != current.ContentID() {
-			return err
-		}
-		current = next
 	}
+	return current != nil && state.hasVersion(header)
 }

@@ -1,19 +1,26 @@
 package peer
 
 import (
+	"errors"
+
 	"pollen/internal/peer/store"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )
 
-// ListFiles returns the pack's files, ascending by path, or none until the file table is whole.
-func (p *Peer) ListFiles() ([]store.FileProgress, error) {
-	if active := p.getStore(); active != nil {
-		return active.ListFiles()
+// ListFiles returns the files of each pack whose file table is whole, ascending by path.
+func (p *Peer) ListFiles() (all []store.FileProgress, err error) {
+	_, states := p.getPackStates()
+	for _, state := range states {
+		if state.download == nil {
+			all, _ = store.ListFiles(p.config.Host.FS(), p.config.StateDirectory) // The status names any fault.
+			return all, nil
+		}
+		files, listErr := state.download.Store().ListFiles()
+		all, err = append(all, files...), errors.Join(err, listErr)
 	}
-	files, _ := store.ListFiles(p.config.Host.FS(), p.config.StateDirectory) // The status names any fault.
-	return files, nil
+	return all, err
 }
 
 // SetPreference is store.SetPreference, with immediate effect.
@@ -21,20 +28,13 @@ func (p *Peer) SetPreference(preference store.Preference, paths ...string) error
 	if err := store.SetPreference(p.config.Host.FS(), p.config.StateDirectory, preference, paths...); err != nil {
 		return err
 	}
-	if active := p.getStore(); active != nil {
-		active.ReloadPreferences()
+	_, states := p.getPackStates()
+	for _, state := range states {
+		if state.download != nil {
+			state.download.Store().ReloadPreferences()
+		}
 	}
 	return nil
-}
-
-// getStore returns nil while no download is open.
-func (p *Peer) getStore() *store.Store {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.download == nil {
-		return nil
-	}
-	return p.download.Store()
 }
 
 // findOwedPieces is a store.OwedPieceFinder.

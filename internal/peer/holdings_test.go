@@ -30,9 +30,9 @@ func TestHoldingsDoNotChangeWhileTheEngineDecides(t *testing.T) {
 	device := startDevice(t, cluster, t.TempDir())
 	var active *download.Download
 	coordinatortest.WaitUntil(t, "the download is open", func() bool {
-		device.mutex.Lock()
-		defer device.mutex.Unlock()
-		active = device.download
+		if _, states := device.getPackStates(); len(states) > 0 {
+			active = states[0].download
+		}
 		return active != nil
 	})
 

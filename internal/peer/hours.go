@@ -11,10 +11,13 @@ import (
 // SetOnlineHours replaces Config.OnlineHours. They change only estimates: the peer trades whenever it runs.
 func (p *Peer) SetOnlineHours(hours completion.Hours) { p.onlineHours.Store(&hours) }
 
-// addOfflineTime returns how long the peer takes to be online for onlineTime.
-func (p *Peer) addOfflineTime(onlineTime time.Duration) time.Duration {
+// estimateDuration returns how long byteCount takes at rate, offline hours included, or zero without a rate.
+func (p *Peer) estimateDuration(byteCount int64, rate float64) time.Duration {
+	if rate == 0 {
+		return 0
+	}
 	now := p.config.Host.WallTime()
-	remainder := completion.Download{Missing: onlineTime.Seconds(), Rate: 1, Schedule: p.onlineHours.Load().BuildSchedule(now)}
+	remainder := completion.Download{Missing: float64(byteCount), Rate: rate, Schedule: p.onlineHours.Load().BuildSchedule(now)}
 	return remainder.EstimateFinish(now).Sub(now)
 }
 

@@ -1,7 +1,7 @@
 // Package peer is the process that runs on a member's device.
 //
 // It connects the member's identity, ledger and network endpoint to the trading
-// engine, and follows the operator's catalog from one version of the pack to the
+// engine, and follows the operator's catalog from one version of each pack to the
 // next. Everything that it needs to resume is in the state directory, which one
 // process uses at a time. A Peer is safe for concurrent use.
 package peer
@@ -22,7 +22,6 @@ import (
 
 	"pollen/internal/live/viewer"
 	"pollen/internal/peer/discovery"
-	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
 	"pollen/internal/peer/trade"
 	"pollen/internal/platform/buildversion"
@@ -81,30 +80,28 @@ func (c *Config) applyDefaults() {
 
 // Peer is one member's device.
 type Peer struct {
-	config      Config
-	identity    *identity.Identity
-	trace       *trace.Recorder
-	ledger      *ledger.Ledger
-	endpoint    *transport.Endpoint
-	discovery   *discovery.Service
-	engine      *trade.Engine
-	random      *rand.Rand // owned by engine
-	viewer      *viewer.Viewer
-	closers     []io.Closer
-	shutdown    <-chan struct{}   // of the context of Run
-	hashedFiles store.HashedFiles // owned by the open download
+	config     Config
+	identity   *identity.Identity
+	trace      *trace.Recorder
+	ledger     *ledger.Ledger
+	endpoint   *transport.Endpoint
+	discovery  *discovery.Service
+	engine     *trade.Engine
+	random     *rand.Rand // owned by engine
+	viewer     *viewer.Viewer
+	closers    []io.Closer
+	shutdown   <-chan struct{} // of the context of Run
+	openPermit chan struct{}   // full while a pack moves or opens its store
 
-	catalogChanged   wait.Signal
+	packsChanged     wait.Signal
 	statusChanged    wait.Signal
 	isPausedByMember atomic.Bool
 	onlineHours      atomic.Pointer[completion.Hours]
 	movedShare       atomic.Pointer[float64] // nil unless moveOutput is moving files
 
-	mutex      sync.Mutex
-	catalog    *catalog.Catalog
-	download   *download.Download // of catalog.Manifest, or nil
-	openStatus *download.Status   // reported while download is nil
-	paused     bool
+	mutex   sync.Mutex
+	catalog *catalog.Catalog
+	packs   []*memberPack // the member's packs in catalog, earliest deadline first
 }
 
 // New opens the state directory and the listening port. The caller must call
@@ -112,11 +109,11 @@ type Peer struct {
 func New(config Config) (*Peer, error) {
 	config.applyDefaults()
 	p := &Peer{
-		config:         config,
-		catalogChanged: wait.NewSignal(),
-		statusChanged:  wait.NewSignal(),
-		hashedFiles:    store.HashedFiles{},
-		random:         config.Host.NewRandom(),
+		config:        config,
+		packsChanged:  wait.NewSignal(),
+		statusChanged: wait.NewSignal(),
+		openPermit:    make(chan struct{}, 1),
+		random:        config.Host.NewRandom(),
 	}
 	p.SetOnlineHours(config.OnlineHours)
 	if err := p.openResources(); err != nil {
@@ -192,7 +189,7 @@ func (p *Peer) createServices() (err error) {
 		Host:           config.Host,
 		Ledger:         p.ledger,
 		Report:         p.buildReport,
-		OnCatalog:      func(next *catalog.Catalog) { p.setCatalog(next); p.updatePause() },
+		OnCatalog:      p.setCatalog,
 		OnConfirmation: p.statusChanged.Notify,
 		OnStream:       func(payload []byte) { p.viewer.SetAnnouncement(payload) },
 		OnRateEstimate: func(bytesPerSecond int64) { p.endpoint.Uplink().SetEstimate(float64(bytesPerSecond)) },
@@ -254,16 +251,7 @@ func (p *Peer) SetPlayerURL(url string) { p.viewer.SetPlayerURL(url) }
 // SetPaused stops the pack download once the agreed swaps have finished, or resumes it.
 func (p *Peer) SetPaused(paused bool) {
 	p.isPausedByMember.Store(paused)
-	p.updatePause()
-}
-
-func (p *Peer) updatePause() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.paused = p.isPausedByMember.Load() || p.getNoticeLocked().IsOutdated
-	if p.download != nil {
-		p.download.SetPaused(p.paused)
-	}
+	p.selectCurrentPack()
 }
 
 // SetUploadLimit caps all traffic at bytesPerSecond. Zero removes the cap.

@@ -3,6 +3,7 @@ package peer
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"pollen/internal/live/viewer"
@@ -33,9 +34,14 @@ type Status struct {
 	// IsIncompatible reports that the servers have another wire version. Cause has the remedy.
 	IsIncompatible bool `json:"incompatible,omitempty"`
 
-	Name     string    `json:"name,omitempty"`
-	Version  uint64    `json:"version"`
-	Deadline time.Time `json:"deadline,omitzero"`
+	Name string `json:"name,omitempty"`
+	// Packs is empty if the member has only the default pack. The other fields cover all packs: Version
+	// is the highest, and Deadline the one that needs the highest rate.
+	Packs    []PackStatus `json:"packs,omitempty"`
+	Version  uint64       `json:"version"`
+	Deadline time.Time    `json:"deadline,omitzero"`
+	// LaterBytes are missing from packs that are due after Deadline.
+	LaterBytes int64 `json:"later_bytes,omitempty"`
 	// OfflineSeconds is the time before Deadline that is outside the member's online hours.
 	OfflineSeconds float64 `json:"offline_seconds,omitzero"`
 
@@ -53,7 +59,7 @@ type Status struct {
 	LockedFiles []string `json:"locked_files,omitempty"`
 	// RecentFiles are the last files to finish, newest first.
 	RecentFiles []string `json:"recent_files"`
-	// RemainingSeconds is zero if there is no estimate.
+	// RemainingSeconds covers what is due by Deadline. It is zero if there is no estimate.
 	RemainingSeconds float64 `json:"remaining_seconds"`
 
 	// IsImporting means that files on disk are being searched for missing pieces.
@@ -88,7 +94,7 @@ type Status struct {
 // Progress returns the share of the pack that is held, from 0 to 1.
 func (s Status) Progress() float64 { return float64(s.HeldBytes) / float64(max(s.TotalBytes, 1)) }
 
-// IsComplete reports whether every file of the current version is in place and verified.
+// IsComplete reports whether every file of every pack is in place and verified.
 func (s Status) IsComplete() bool { return s.State == wire.StateComplete.String() }
 
 // IsPartial reports whether every file is finished except some that the member skips or has removed.
@@ -111,7 +117,11 @@ func (s Status) RequiredRate() float64 {
 	if seconds <= 0 {
 		return 0
 	}
-	return float64(max(s.TotalBytes-s.SkippedBytes-s.HeldBytes, 0)) / max(seconds-s.OfflineSeconds, min(seconds, 1))
+	return float64(s.countDueBytes()) / max(seconds-s.OfflineSeconds, min(seconds, 1))
+}
+
+func (s Status) countDueBytes() int64 {
+	return max(s.TotalBytes-s.SkippedBytes-s.HeldBytes-s.LaterBytes, 0)
 }
 
 // Status returns the current state. It is complete only if every file is unchanged
@@ -125,20 +135,19 @@ func (p *Peer) CachedStatus() Status {
 	return p.buildStatus(p.readProgress((*download.Download).Status))
 }
 
-func (p *Peer) buildStatus(current *catalog.Catalog, progress download.Status) Status {
-	totals := p.engine.Totals()
+func (p *Peer) buildStatus(current *catalog.Catalog, packs []packProgress) Status {
+	totals, progress := p.engine.Totals(), sumProgress(packs)
 	status := Status{
 		Time:                  p.config.Host.WallTime(),
 		Member:                p.identity.Member(),
 		State:                 progress.State.String(),
-		Cause:                 describeWait(current, progress),
+		Cause:                 describeWait(current, len(packs), progress),
 		HeldBytes:             progress.HeldBytes,
 		FinishedFileCount:     progress.FinishedFileCount,
 		SkippedBytes:          progress.SkippedBytes,
 		SkippedFileCount:      progress.SkippedFileCount,
 		WasComplete:           progress.WasComplete,
 		RecentFiles:           progress.RecentFiles,
-		RemainingSeconds:      p.addOfflineTime(progress.RemainingTime).Seconds(),
 		PartnerCount:          progress.PartnerCount,
 		DownloadRate:          progress.DownloadRate,
 		UploadRate:            p.endpoint.Uplink().Rate(),
@@ -158,7 +167,7 @@ func (p *Peer) buildStatus(current *catalog.Catalog, progress download.Status) S
 		fingerprint:           progress.Fingerprint,
 	}
 	if !status.IsReceiving {
-		status.RemainingSeconds, status.DownloadRate = 0, 0
+		status.DownloadRate = 0
 	}
 	if progress.Stall == wire.StallNoPartners && !status.IsReceiving && !status.IsRegistered {
 		status.Cause = "no partners, and no server answers"
@@ -176,36 +185,18 @@ func (p *Peer) buildStatus(current *catalog.Catalog, progress download.Status) S
 		return status
 	}
 	status.Name = current.Name
-	if header := current.Manifest; header != nil {
-		status.Version, status.Deadline = header.Version, header.Deadline
-		status.OfflineSeconds = p.computeOfflineTime(status.Time, header.Deadline).Seconds()
-		status.TotalBytes, status.FileCount = header.TotalSize, header.FileCount
-		status.DonorCapBytes = header.TotalSize * int64(current.DonorPercent) / 100
-	}
+	status.addPacks(packs, p.discovery.IsConfirmed(current))
+	status.OfflineSeconds = p.computeOfflineTime(status.Time, status.Deadline).Seconds()
+	status.RemainingSeconds = p.estimateDuration(status.countDueBytes(), status.DownloadRate).Seconds()
+	status.DonorCapBytes = status.TotalBytes * int64(current.DonorPercent) / 100
 	return status
 }
 
-// readProgress returns the catalog, which may be nil, and the progress on its
-// version of the pack.
-func (p *Peer) readProgress(getStatus func(*download.Download) download.Status) (*catalog.Catalog, download.Status) {
-	p.mutex.Lock()
-	current, active, openStatus := p.catalog, p.download, p.openStatus
-	p.mutex.Unlock()
-	switch {
-	case active != nil:
-		return current, getStatus(active)
-	case openStatus != nil:
-		return current, *openStatus
-	default:
-		return current, download.Status{State: wire.StateStarting}
-	}
-}
-
-func describeWait(current *catalog.Catalog, progress download.Status) string {
+func describeWait(current *catalog.Catalog, packCount int, progress download.Status) string {
 	switch {
 	case current == nil:
 		return "waiting for a coordinator"
-	case current.Manifest == nil:
+	case packCount == 0:
 		return "no pack is published yet"
 	case progress.StorageError != nil:
 		return progress.StorageError.Error()
@@ -220,7 +211,11 @@ func describeWait(current *catalog.Catalog, progress download.Status) string {
 
 // buildReport returns the state as the coordinators need it.
 func (p *Peer) buildReport() wire.Report {
-	current, progress := p.readProgress((*download.Download).ConfirmStatus)
+	_, packs := p.readProgress((*download.Download).ConfirmStatus)
+	progress := packProgress{Status: download.Status{State: wire.StateStarting}}
+	if index := slices.IndexFunc(packs, func(pack packProgress) bool { return pack.isCurrent }); index >= 0 {
+		progress = packs[index]
+	}
 	report := wire.Report{
 		State:        progress.State,
 		Stall:        progress.Stall,
@@ -230,8 +225,8 @@ func (p *Peer) buildReport() wire.Report {
 		DownloadRate: int64(progress.DownloadRate),
 	}
 	if progress.State != wire.StateStarting {
-		report.Content = wire.ContentID(current.Manifest.ContentID())
-		report.Progress = uint16(progress.HeldBytes * wire.FullProgress / current.Manifest.TotalSize)
+		report.Content = wire.ContentID(progress.Manifest.ContentID())
+		report.Progress = uint16(progress.HeldBytes * wire.FullProgress / progress.Manifest.TotalSize)
 	}
 	p.viewer.FillReport(&report)
 	return report

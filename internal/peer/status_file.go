@@ -139,6 +139,11 @@ func ReadStatus(stateDirectory string) (Status, error) {
 	case file.Fingerprint != "" && !file.Fingerprint.Matches(disk.OS{}, stateDirectory):
 		file.State, file.Cause = wire.StateVerifying.String(), ""
 	}
+	for index, pack := range file.Packs {
+		if pack.Fingerprint != "" && !file.IsComplete() && !pack.Fingerprint.Matches(disk.OS{}, stateDirectory, pack.Name) {
+			file.Packs[index].State = wire.StateVerifying.String()
+		}
+	}
 	return file.Status, nil
 }
 
@@ -166,6 +171,9 @@ func readStatusFile(stateDirectory string) (file statusFile, err error) {
 
 func markStopped(status Status) Status {
 	status.State, status.Cause, status.Output = StateStopped, "", OutputStatus{}
+	for index := range status.Packs {
+		status.Packs[index].State = StateStopped
+	}
 	status.Live = viewer.Status{OnTimeCount: status.Live.OnTimeCount, MissedCount: status.Live.MissedCount}
 	status.PartnerCount, status.DownloadRate, status.RemainingSeconds = 0, 0, 0
 	status.IsImporting, status.IsReceiving, status.IsRegistered = false, false, false

@@ -26,11 +26,13 @@ type Status struct {
 	// StorageError is the reason for a stall caused by the disk.
 	StorageError error
 	// Trading is true while the member accepts new partners.
-	Trading           bool
-	HeldBytes         int64
-	FinishedFileCount int
-	RecentFiles       []string
-	PartnerCount      int
+	Trading bool
+	// NeedsPieces is Trading without regard to IsPaused, the value of SetPaused.
+	NeedsPieces, IsPaused bool
+	HeldBytes             int64
+	FinishedFileCount     int
+	RecentFiles           []string
+	PartnerCount          int
 	// What the member lacks by its own choice; see store.Status.
 	SkippedBytes     int64
 	SkippedFileCount int
@@ -56,6 +58,8 @@ func (d *Download) Status() Status {
 	status := Status{
 		StorageError:      stored.Cause,
 		Trading:           snapshot.canStorePieces() && !d.isUserPaused.Load(),
+		NeedsPieces:       snapshot.canStorePieces(),
+		IsPaused:          d.isUserPaused.Load(),
 		HeldBytes:         max(snapshot.heldBytes, stored.CarriedBytes),
 		SkippedBytes:      max(d.config.Header.TotalSize-snapshot.heldBytes-snapshot.missingBytes, stored.CarriedSkippedBytes),
 		SkippedFileCount:  stored.SkippedFileCount,

@@ -29,7 +29,7 @@ func TestStateOfThePreviousReleaseOpensWhole(t *testing.T) {
 	m := newMember(t, disk.OS{}, nil)
 	m.settings.OutputDirectory = filepath.Join(directory, "output")
 	m.settings.StateDirectory = m.getPath(DefaultStateName)
-	stored, err := readActiveLayout(disk.OS{}, m.settings.StateDirectory)
+	stored, err := location{FS: disk.OS{}, stateDirectory: m.settings.StateDirectory}.readActiveLayout()
 	// An unreadable time restarts the retention period, which has ended since.
 	requireSuccess(t, errors.Join(err, os.Truncate(m.getPath(".pollen/pack-1/retired"), 0)))
 	source, err := manifest.OpenSource(filepath.Join(directory, "source"), stored.header, stored.table.Encode())

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"slices"
 
 	"pollen/internal/platform/disk"
 )
@@ -12,11 +13,25 @@ import (
 // it, any process can check that a complete pack is unchanged since it was hashed.
 type Fingerprint string
 
-// Matches reports whether the files of the newest version in stateDirectory have this
-// fingerprint now. It writes nothing, so it can run beside a peer.
-func (f Fingerprint) Matches(fileSystem disk.FS, stateDirectory string) bool {
-	layout, err := readNewestLayout(fileSystem, stateDirectory, "")
-	return err == nil && layout.readFingerprint() == f
+// Matches reports whether f is the current fingerprints of packNames, or else of all packs,
+// joined by JoinFingerprints. It writes nothing, so it can run beside a peer.
+func (f Fingerprint) Matches(fileSystem disk.FS, stateDirectory string, packNames ...string) bool {
+	versions, listErr := listNewestVersions(fileSystem, stateDirectory, "")
+	versions = slices.DeleteFunc(versions, func(v *version) bool { return len(packNames) > 0 && !slices.Contains(packNames, v.packName) })
+	layouts, err := readLayouts(versions)
+	var fingerprints []Fingerprint
+	for _, layout := range layouts {
+		fingerprints = append(fingerprints, layout.readFingerprint())
+	}
+	return listErr == nil && err == nil && len(layouts) == len(versions) && JoinFingerprints(fingerprints) == f
+}
+
+// JoinFingerprints returns the fingerprint of several packs, given in any order.
+func JoinFingerprints(fingerprints []Fingerprint) (joined Fingerprint) {
+	for _, fingerprint := range slices.Sorted(slices.Values(fingerprints)) {
+		joined += fingerprint
+	}
+	return joined
 }
 
 // ConfirmComplete reports whether the state is Complete and every file is unchanged

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -321,4 +322,17 @@ func (s *Store) Flush() error {
 		hasWork = hasWork || s.pack.needsHashing()
 	}
 	return err
+}
+
+// createSymbolicLink also fails under Wine, which reports success and creates nothing.
+func createSymbolicLink(target, path string) error {
+	err := os.Symlink(target, path)
+	_, statErr := os.Lstat(path)
+	return errors.Join(err, statErr)
+}
+
+func (m *member) skipWithoutSparseFiles() {
+	if requireSuccess(m.t, m.pack.makePartialDirectory()); !m.pack.supportsHoles() {
+		m.t.Skip("the volume has no sparse files, as under Wine")
+	}
 }

@@ -116,9 +116,7 @@ func (h *historyTest) checkOutput() {
 }
 
 func FuzzHistoryOfCorrectionsEditsAndCrashes(f *testing.F) {
-	for seed := range uint64(120) {
-		f.Add(seed)
-	}
+	addSeeds(f, 120)
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		t.Parallel()
 		h := &historyTest{fileSystem: disktest.New(), random: rand.New(rand.NewPCG(seed, 0))}
@@ -144,4 +142,14 @@ func FuzzHistoryOfCorrectionsEditsAndCrashes(f *testing.F) {
 		h.completeDownload()
 		h.checkOutput()
 	})
+}
+
+// addSeeds adds a tenth of count with -short.
+func addSeeds(f *testing.F, count uint64) {
+	if testing.Short() {
+		count /= 10
+	}
+	for seed := range count {
+		f.Add(seed)
+	}
 }

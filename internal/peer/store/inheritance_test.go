@@ -124,9 +124,7 @@ func TestPreviousVersionIsReportedUntilTheTableArrives(t *testing.T) {
 
 // Each version gives random paths to a random subset of the same contents.
 func FuzzPreferencesThroughRenamesAndCrashes(f *testing.F) {
-	for seed := range uint64(60) {
-		f.Add(seed)
-	}
+	addSeeds(f, 60)
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		h := &historyTest{fileSystem: disktest.New(), random: rand.New(rand.NewPCG(seed, 0))}
 		files, isRemoved := map[string][]byte{}, map[string]bool{}

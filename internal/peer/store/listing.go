@@ -1,6 +1,10 @@
 package store
 
-import "pollen/internal/platform/disk"
+import (
+	"errors"
+
+	"pollen/internal/platform/disk"
+)
 
 // FileProgress is the durable state of one file.
 type FileProgress struct {
@@ -13,15 +17,16 @@ type FileProgress struct {
 	Change     Change     `json:"change,omitempty"`
 }
 
-// ListFiles returns the files of the pack in stateDirectory, ascending by path: those of the
+// ListFiles returns the files of each pack in stateDirectory, ascending by path: those of the
 // previous version while the file table of a correction is arriving. It writes nothing, so
 // it can run beside a peer.
-func ListFiles(fileSystem disk.FS, stateDirectory string) ([]FileProgress, error) {
-	layout, err := readActiveLayout(fileSystem, stateDirectory)
-	if err != nil {
-		return nil, err
+func ListFiles(fileSystem disk.FS, stateDirectory string) (all []FileProgress, err error) {
+	layouts, err := readActiveLayouts(fileSystem, stateDirectory)
+	for _, layout := range layouts {
+		files, readErr := layout.readFileProgress()
+		all, err = append(all, files...), errors.Join(err, ignoreNotExist(readErr))
 	}
-	return layout.readFileProgress()
+	return all, err
 }
 
 // ListFiles is the function ListFiles without the cost of reading the file table. The list

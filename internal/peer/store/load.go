@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"io/fs"
+	"path/filepath"
 	"slices"
 
 	"pollen/internal/platform/trace"
@@ -20,19 +21,23 @@ func (s *Store) loadInitialState() (err error) {
 	if err := location.reclaimSpace(minSpaceReserve); err != nil {
 		return err
 	}
-	if s.version, err = location.addVersion(s.config.Header); err != nil {
+	if s.version, err = location.selectPack(s.config.PackName).addVersion(s.config.Header); err != nil {
 		return err
 	}
 	if err := s.loadSuperseded(); err != nil {
 		return err
 	}
-	if err := location.syncParents(s.version.directory, location.stateDirectory, location.outputDirectory); err != nil {
+	directories := []string{s.version.directory, location.stateDirectory, location.outputDirectory}
+	if packDirectory := s.version.getPackDirectory(); s.config.PackName != "" {
+		directories = append(directories, packDirectory, filepath.Dir(packDirectory))
+	}
+	if err := location.syncParents(directories...); err != nil {
 		return err
 	}
-	names, err := location.ListDirectory(location.outputDirectory)
-	if err != nil {
+	if err := ignoreNotExist(location.Remove(s.version.getInactiveMarkerPath())); err != nil {
 		return err
 	}
+	names, _ := location.ListDirectory(location.getOutputPath(s.config.PackName)) // none until it is created
 	s.mayReuseFiles = len(s.superseded) > 0 || slices.ContainsFunc(names, func(name string) bool { return name != DefaultStateName })
 	storage, held, err := s.loadStorage()
 	if err != nil {

@@ -27,12 +27,13 @@ type location struct {
 	disk.FS
 	stateDirectory  string
 	outputDirectory string
+	packName        string // empty for the default pack
 }
 
 func newLocation(fileSystem disk.FS, stateDirectory, outputDirectory string) (location, error) {
 	stateDirectory, stateErr := filepath.Abs(stateDirectory)
 	outputDirectory, outputErr := filepath.Abs(outputDirectory)
-	return location{fileSystem, stateDirectory, outputDirectory}, errors.Join(stateErr, outputErr)
+	return location{fileSystem, stateDirectory, outputDirectory, ""}, errors.Join(stateErr, outputErr)
 }
 
 // prepareLocation binds the state to the output directory, since record.owned
@@ -73,7 +74,7 @@ func readLocation(fileSystem disk.FS, stateDirectory string) (location, error) {
 	if !filepath.IsAbs(outputDirectory) {
 		outputDirectory = filepath.Join(stateDirectory, outputDirectory)
 	}
-	return location{fileSystem, stateDirectory, outputDirectory}, err
+	return location{fileSystem, stateDirectory, outputDirectory, ""}, err
 }
 
 func (l location) bindDirectories() error {
@@ -96,7 +97,7 @@ func (l location) isStateInOutput() bool { return filepath.Dir(l.stateDirectory)
 // restrictOwnership durably clears record.owned for all but the files of listOwnFiles. The held
 // pieces remain, so any other file with the right bytes is hashed and owned again.
 func (l location) restrictOwnership(listOwnFiles func(*layout) []int) error {
-	versions, err := l.listVersions()
+	versions, err := l.listAllVersions()
 	if err != nil {
 		return err
 	}

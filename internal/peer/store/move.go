@@ -76,14 +76,19 @@ func (l location) findMoveSources() ([]location, error) {
 // hasAllFilesIn reports whether directories have every file with a held piece, so that a move
 // needs no other directory. Retained files do not count.
 func (l location) hasAllFilesIn(directories []location) bool {
+	packs, err := l.listPacks()
+	return err == nil && !slices.ContainsFunc(packs, func(pack location) bool { return !pack.hasPackIn(directories) })
+}
+
+func (l location) hasPackIn(directories []location) bool {
 	layout, err := l.readActiveLayout()
 	if err != nil {
-		return false
+		return errors.Is(err, errNoTable)
 	}
 	stored, _, err := layout.decodeRecordFile()
 	absent := layout.listFiles(slices.Collect(stored.held.All()))
 	for _, directory := range directories {
-		moved := directory.newVersion(versionPrefix, layout.generation)
+		moved := directory.selectPack(l.packName).newVersion(versionPrefix, layout.generation)
 		absent = slices.DeleteFunc(absent, func(index int) bool {
 			isPartial, _ := l.isRegularFile(moved.getPartialPath(index)) // false after an error
 			isFinalized, _ := l.isRegularFile(moved.getOutputPath(layout.table.Files[index].Path))
@@ -208,7 +213,7 @@ func (l location) readMoveFile() ([]location, error) {
 	}
 	var involved []location
 	for _, directory := range fields[1:] {
-		involved = append(involved, location{l.FS, l.stateDirectory, directory})
+		involved = append(involved, location{l.FS, l.stateDirectory, directory, ""})
 	}
 	return involved, nil
 }

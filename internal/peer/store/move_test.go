@@ -112,7 +112,7 @@ func TestCrashAtEveryWriteOfAMove(t *testing.T) {
 func TestMoveToAnotherNameOfTheSameDirectoryDeletesNothing(t *testing.T) {
 	m, expected := newUnfinishedMember(t, disk.OS{}, publishDefaultPack(t))
 	alias := filepath.Join(t.TempDir(), "alias")
-	if err := os.Symlink(m.settings.OutputDirectory, alias); err != nil {
+	if err := createSymbolicLink(m.settings.OutputDirectory, alias); err != nil {
 		t.Skipf("symbolic links are unavailable: %v", err)
 	}
 	requireSuccess(t, m.moveOutput(alias))

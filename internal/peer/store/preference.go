@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"path"
 	"path/filepath"
@@ -43,29 +44,37 @@ func (p Preference) validate() error {
 }
 
 // SetPreference durably sets the preference of files or directories, given by their paths in
-// ListFiles; "." is the whole pack. It can run beside a peer, which applies the change within
+// ListFiles; "." is all of them. It can run beside a peer, which applies the change within
 // seconds. A stopped peer applies it when it starts.
 func SetPreference(fileSystem disk.FS, stateDirectory string, preference Preference, paths ...string) error {
 	if err := preference.validate(); err != nil {
 		return err
 	}
-	layout, err := readActiveLayout(fileSystem, stateDirectory)
+	layouts, err := readActiveLayouts(fileSystem, stateDirectory)
 	if err != nil {
 		return err
 	}
-	tablePaths := layout.indexFoldedPaths()
-	var added []rule
-	for _, text := range slices.Backward(paths) { // The newest rule comes first in the order.
-		if relative, err := filepath.Rel(layout.outputDirectory, text); err == nil && filepath.IsAbs(text) {
-			text = relative
+	added, isKnown := make([][]rule, len(layouts)), make([]bool, len(paths))
+	for layoutIndex, layout := range layouts {
+		tablePaths := layout.indexFoldedPaths()
+		for index, text := range slices.Backward(paths) { // The newest rule comes first in the order.
+			if relative, err := filepath.Rel(layout.outputDirectory, text); err == nil && filepath.IsAbs(text) {
+				text = relative
+			}
+			if tablePath, exists := tablePaths[path.Clean(foldPath(strings.ReplaceAll(text, `\`, "/")))]; exists && text != "" {
+				added[layoutIndex], isKnown[index] = append(added[layoutIndex], rule{Path: tablePath, choice: choice{Preference: preference}}), true
+			}
 		}
-		tablePath, exists := tablePaths[path.Clean(foldPath(strings.ReplaceAll(text, `\`, "/")))]
-		if !exists || text == "" {
-			return fmt.Errorf("the pack has no file at or below %q", text)
-		}
-		added = append(added, rule{Path: tablePath, choice: choice{Preference: preference}})
 	}
-	return ExplainNoSpace(layout.addRules(added))
+	if index := slices.Index(isKnown, false); index >= 0 {
+		return fmt.Errorf("the pack has no file at or below %q", paths[index])
+	}
+	for index, layout := range layouts {
+		if len(added[index]) > 0 {
+			err = errors.Join(err, layout.addRules(added[index]))
+		}
+	}
+	return ExplainNoSpace(err)
 }
 
 // foldPath removes the differences of letter case and Unicode normalization. No two paths of

@@ -50,7 +50,7 @@ func ResetOutput(fileSystem disk.FS, stateDirectory, outputDirectory string) err
 // IsOutputDirectory reports whether directory is the output directory of some store,
 // or has a file of a pack that stateDirectory knows.
 func IsOutputDirectory(fileSystem disk.FS, stateDirectory, directory string) bool {
-	return location{fileSystem, stateDirectory, directory}.recognizeOutput() == nil
+	return location{fileSystem, stateDirectory, directory, ""}.recognizeOutput() == nil
 }
 
 // getReservedPath returns the path of one of the store's own names in the output directory.
@@ -106,9 +106,9 @@ func (l *layout) hasStoredFile() bool {
 	return false
 }
 
-// listLayouts returns the stored versions that have their file table.
+// listLayouts returns the versions of all packs that have their file table.
 func (l location) listLayouts() ([]*layout, error) {
-	versions, err := l.listVersions()
+	versions, err := l.listAllVersions()
 	if err != nil {
 		return nil, ignoreNotExist(err)
 	}

@@ -16,8 +16,8 @@ type Progress struct {
 
 // EstimateProgress returns the progress on header's pack from the records in stateDirectory. It
 // writes nothing, so it works when Open fails.
-func EstimateProgress(fileSystem disk.FS, stateDirectory string, header manifest.Header) Progress {
-	layout, _ := readActiveLayout(fileSystem, stateDirectory) // nil after an error
+func EstimateProgress(fileSystem disk.FS, stateDirectory, packName string, header manifest.Header) Progress {
+	layout, _ := location{FS: fileSystem, stateDirectory: stateDirectory, packName: packName}.readActiveLayout() // nil after an error
 	return layout.estimateProgress(header)
 }
 

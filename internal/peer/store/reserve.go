@@ -57,7 +57,10 @@ func (l location) halveReserveFile() bool {
 // opening. The caller must have locked stateDirectory. recorder may be nil.
 func ReclaimSpace(fileSystem disk.FS, stateDirectory string, recorder *trace.Recorder) {
 	if location, err := readLocation(fileSystem, stateDirectory); err == nil {
-		location.deleteRemovedFiles(recorder)
+		packs, _ := location.listPacks()
+		for _, pack := range packs {
+			pack.deleteRemovedFiles(recorder)
+		}
 		location.halveReserveFile()
 		_ = location.reclaimSpace(minSpaceReserve) // Open repeats it.
 	}

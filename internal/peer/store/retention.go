@@ -167,10 +167,10 @@ func (l location) reclaimSpace(requiredBytes int64) error {
 	if err := l.checkFreeSpace(requiredBytes); !errors.Is(err, ErrNoSpace) {
 		return err
 	}
-	versions, err := l.listVersions()
+	versions, err := l.listAllVersions()
 	for _, version := range versions {
 		for _, path := range version.listRetainedFiles() {
-			if err := l.Remove(path); err != nil {
+			if err := l.Remove(path); ignoreNotExist(err) != nil {
 				return err
 			}
 			if err := l.checkFreeSpace(requiredBytes); !errors.Is(err, ErrNoSpace) {

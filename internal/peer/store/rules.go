@@ -141,7 +141,7 @@ func (f rulesFile) validate() error {
 	return nil
 }
 
-func (l location) getRulesPath() string { return filepath.Join(l.stateDirectory, rulesFileName) }
+func (l location) getRulesPath() string { return filepath.Join(l.getPackDirectory(), rulesFileName) }
 
 func (l location) readRulesFile() (file rulesFile, err error) {
 	data, err := disk.ReadFile(l, l.getRulesPath(), maxRulesFileSize)
@@ -190,7 +190,7 @@ func (l *layout) saveInheritedRules() error {
 // addRules replaces the rules file under a lock that excludes other processes.
 func (l *layout) addRules(added []rule) error {
 	return WriteWithReserve(l, l.stateDirectory, func() (err error) {
-		lock, err := l.LockFile(filepath.Join(l.stateDirectory, rulesLockName), true)
+		lock, err := l.LockFile(filepath.Join(l.getPackDirectory(), rulesLockName), true)
 		if err != nil {
 			return err
 		}

@@ -40,7 +40,7 @@ func (l *layout) buildSelection(order []string, rules []rule) *Selection {
 	matched := newRuleSet(rules)
 	preferences := matched.listPreferences(files)
 	selection := &Selection{
-		Files: files, Ranks: manifest.RankFiles(files, order), preferences: preferences, created: time.Now(),
+		Files: files, Ranks: l.rankFiles(order), preferences: preferences, created: time.Now(),
 		Skipped: l.findExclusivePieces(func(index int) bool { return preferences[index].IsSkipped() }),
 		Removed: l.findExclusivePieces(func(index int) bool { return preferences[index] == PreferRemove }),
 	}

@@ -133,6 +133,7 @@ func TestHoldingEveryPieceIsNotCompleteWithoutEveryFile(t *testing.T) {
 
 func TestRemovalLastsAcrossRestartsAndCorrections(t *testing.T) {
 	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
+	m.skipWithoutSparseFiles()
 	m.applyPreference(PreferRemove, filmPath, "z.mp4")
 	m.expectStoredFilmPieces(m.getFilmPieces())
 	m.reopenStore()
@@ -187,6 +188,7 @@ func TestRemovalKeepsPiecesWhilePartnersMayAskForThem(t *testing.T) {
 }
 
 func TestCrashAtEveryWriteOfARemoval(t *testing.T) {
+	skipIfShort(t)
 	source := publishDefaultPack(t)
 	for seed := range uint64(12) {
 		for writeNumber, hasCrashed := 1, true; hasCrashed; writeNumber++ {

@@ -64,6 +64,7 @@ func TestSmallDiskPausesAfterTheTableUntilTheRestFits(t *testing.T) {
 
 func TestRemovalNeedsNoFreeSpace(t *testing.T) {
 	m := newCompleteMember(t, disk.OS{}, publishLargePieces(t))
+	m.skipWithoutSparseFiles()
 	m.fillDisk()
 	m.reopenStore()
 	m.applyPreference(PreferRemove, "film")

@@ -58,7 +58,9 @@ type Config struct {
 	// StateDirectory must exist and be locked by the caller.
 	StateDirectory  string
 	OutputDirectory string
-	Header          manifest.Header
+	// PackName is empty for the default pack. Calls of Open for one state directory must not overlap.
+	PackName string
+	Header   manifest.Header
 	// Order is the operator's order of the files, for manifest.RankFiles.
 	Order          []string
 	FindOwedPieces OwedPieceFinder

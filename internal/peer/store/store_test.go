@@ -180,7 +180,7 @@ func TestSymbolicLinkInOutputIsNotFollowed(t *testing.T) {
 	m.reopenStore()
 	requireSuccess(t, m.deliverPieces(0))
 	requireSuccess(t, os.RemoveAll(m.getPath("films")))
-	if err := os.Symlink(outside, m.getPath("films")); err != nil {
+	if err := createSymbolicLink(outside, m.getPath("films")); err != nil {
 		t.Skipf("symbolic links are unavailable: %v", err)
 	}
 	expectConflict(t, m.deliverPieces(m.source.shufflePieces(1)...), m.getPath("films"))

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,7 @@ type Problem struct {
 
 // The values of Problem.Reason.
 const (
+	reasonNoTable      = "the download of this pack has not begun"
 	reasonMissing      = "missing"
 	reasonSkipped      = "skipped or removed"
 	reasonWrongSize    = "wrong size or type"
@@ -41,48 +43,46 @@ const (
 	reasonUnconfirmed  = "shares an invalid piece with another file"
 )
 
-// Verify hashes the files at their final paths against the newest version
+// Verify hashes the files at their final paths against the newest version of each pack
 // that stateDirectory knows. It trusts no record and writes nothing, so it can
 // run beside a peer. An empty outputDirectory stands for the store's own.
 func Verify(ctx context.Context, fileSystem disk.FS, stateDirectory, outputDirectory string) (Report, error) {
-	layout, err := readNewestLayout(fileSystem, stateDirectory, outputDirectory)
-	if err != nil {
-		return Report{}, fmt.Errorf("read %s: %w", stateDirectory, err)
-	}
-	reasons, err := layout.findProblems(ctx)
+	versions, err := listNewestVersions(fileSystem, stateDirectory, outputDirectory)
 	if err != nil {
 		return Report{}, err
 	}
-	report := Report{OutputDirectory: layout.outputDirectory, Version: layout.header.Version, FileCount: len(reasons), Problems: []Problem{}}
-	for index, file := range layout.table.Files {
-		report.ByteCount += file.Size
-		if reasons[index] == reasonSkipped {
-			report.SkippedCount++
-		}
-		if reasons[index] != "" {
-			report.Problems = append(report.Problems, Problem{file.Path, reasons[index]})
+	report := Report{OutputDirectory: versions[0].outputDirectory, Problems: []Problem{}}
+	for _, version := range versions {
+		report.Version, report.FileCount = max(report.Version, version.header.Version), report.FileCount+version.header.FileCount
+		if err := report.addPack(ctx, version); errors.Is(err, errNoTable) && len(versions) > 1 {
+			report.Problems = append(report.Problems, Problem{cmp.Or(version.packName, "."), reasonNoTable})
+		} else if err != nil {
+			return Report{}, err
 		}
 	}
 	report.Verified = len(report.Problems) == 0
 	return report, nil
 }
 
-func readNewestLayout(fileSystem disk.FS, stateDirectory, outputDirectory string) (*layout, error) {
-	location, err := readLocation(fileSystem, stateDirectory)
-	if outputDirectory != "" {
-		location.outputDirectory = outputDirectory
+func (r *Report) addPack(ctx context.Context, version *version) error {
+	layout, err := version.readLayout()
+	if err != nil {
+		return fmt.Errorf("read %s: %w", version.stateDirectory, err)
 	}
-	var versions []*version
-	if err == nil {
-		versions, err = location.listVersions()
+	reasons, err := layout.findProblems(ctx)
+	if err != nil {
+		return err
 	}
-	if ignoreNotExist(err) != nil {
-		return nil, err
+	for index, file := range layout.table.Files {
+		r.ByteCount += file.Size
+		if reasons[index] == reasonSkipped {
+			r.SkippedCount++
+		}
+		if reasons[index] != "" {
+			r.Problems = append(r.Problems, Problem{file.Path, reasons[index]})
+		}
 	}
-	if len(versions) == 0 {
-		return nil, ErrNoPack
-	}
-	return versions[len(versions)-1].readLayout()
+	return nil
 }
 
 // findProblems returns a reason for each file, empty if the file is right.

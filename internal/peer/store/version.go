@@ -44,19 +44,23 @@ type version struct {
 // newVersion takes versionPrefix or archivePrefix.
 func (l location) newVersion(prefix string, generation uint64) *version {
 	number := strconv.FormatUint(generation, 10)
+	partialName := partialPrefix + number
+	if l.packName != "" {
+		partialName += "-" + l.packName
+	}
 	return &version{
 		location:         l,
 		generation:       generation,
-		directory:        filepath.Join(l.stateDirectory, prefix+number),
-		partialDirectory: filepath.Join(l.outputDirectory, DefaultStateName, partialPrefix+number),
+		directory:        filepath.Join(l.getPackDirectory(), prefix+number),
+		partialDirectory: l.getReservedPath(partialName),
 	}
 }
 
-// listVersions returns the stored versions, oldest first. The last is the current one.
+// listVersions returns the pack's versions, oldest first. The last is the current one.
 func (l location) listVersions() ([]*version, error) {
-	names, err := l.ListDirectory(l.stateDirectory)
+	names, err := l.ListDirectory(l.getPackDirectory())
 	if err != nil {
-		return nil, err
+		return nil, ignoreNotExist(err)
 	}
 	var versions []*version
 	for _, name := range names {
@@ -81,8 +85,8 @@ func (l location) listVersions() ([]*version, error) {
 // It is not the newest version while the file table of a correction is arriving.
 func (l location) readActiveLayout() (*layout, error) {
 	versions, err := l.listVersions()
-	if err != nil || len(versions) == 0 {
-		return nil, cmp.Or(ignoreNotExist(err), ErrNoPack)
+	if err != nil {
+		return nil, err
 	}
 	for _, version := range slices.Backward(versions) {
 		if version.hasMarker(recordFileName) {
@@ -92,22 +96,10 @@ func (l location) readActiveLayout() (*layout, error) {
 	return nil, errNoTable
 }
 
-// readActiveLayout is location.readActiveLayout for another process.
-func readActiveLayout(fileSystem disk.FS, stateDirectory string) (active *layout, err error) {
-	location, err := readLocation(fileSystem, stateDirectory)
-	if ignoreNotExist(err) == nil {
-		active, err = location.readActiveLayout()
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", stateDirectory, err)
-	}
-	return active, nil
-}
-
 // ReadVersion returns the version number of the header that was last opened in
 // stateDirectory, or zero if there is none or it is unreadable.
-func ReadVersion(fileSystem disk.FS, stateDirectory string) uint64 {
-	versions, _ := location{FS: fileSystem, stateDirectory: stateDirectory}.listVersions()
+func ReadVersion(fileSystem disk.FS, stateDirectory, packName string) uint64 {
+	versions, _ := location{FS: fileSystem, stateDirectory: stateDirectory, packName: packName}.listVersions()
 	if len(versions) == 0 {
 		return 0
 	}
@@ -165,6 +157,7 @@ func (v *version) decodeLayout(encoded []byte) (*layout, error) {
 	if err != nil {
 		return nil, err
 	}
+	v.prefixPaths(table)
 	return &layout{version: v, table: table, tree: tree}, nil
 }
 

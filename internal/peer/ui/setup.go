@@ -44,10 +44,7 @@ func (a *api) previewInvitation(ctx context.Context, text string) (any, error) {
 	if current.IsRevoked(invitation.Member) {
 		return nil, peer.ErrRevoked
 	}
-	pack := peer.Status{Time: time.Now(), Name: current.Name}
-	if header := current.Manifest; header != nil {
-		pack.TotalBytes, pack.FileCount, pack.Deadline = header.TotalSize, header.FileCount, header.Deadline
-	}
+	pack := peer.PreviewStatus(current, invitation.Member, time.Now())
 	return previewResponse{pack, pack.RequiredRate(), suggestOutputDirectory()}, nil
 }
 

@@ -1,7 +1,19 @@
 // The view of a member that has joined. The program decides what it says, in outlook.go.
 
 import { formatCount, formatDuration, formatRate, formatSize, formatTime } from "./format.js";
-import { getElement, setTexts } from "./page.js";
+import { createElement, getElement, setTexts } from "./page.js";
+
+function createPackRow({ name, state, deadline, held_bytes, total_bytes, skipped_bytes }) {
+  const isFinished = state === "complete" || state === "partial";
+  const amount = `${formatSize(held_bytes)} of ${formatSize(total_bytes - skipped_bytes)}`;
+  const row = createElement("li", { className: "row" });
+  row.append(
+    createElement("strong", { className: "grow", textContent: name || "Main pack" }),
+    createElement("span", { className: "muted", textContent: isFinished ? amount : `${amount}, due ${formatTime(deadline)}` }),
+    createElement("span", { className: `tag ${isFinished ? "good" : ""}`, textContent: state }),
+  );
+  return row;
+}
 
 export function renderProgress(status) {
   const { peer, settings, outlook } = status;
@@ -30,6 +42,7 @@ export function renderProgress(status) {
     "live-message": peer.live.on_air ? peer.live.message || "A live broadcast has started." : "The player starts by itself when a live broadcast does, and can test your upload speed.",
     watch: peer.live.on_air ? "Watch live" : "Open the live player",
   });
+  getElement("packs").replaceChildren(...(peer.packs ?? []).map(createPackRow));
   getElement("state").className = `tag sentence ${tone}`;
   getElement("outlook").className = `notice ${tone}`;
   Object.assign(getElement("bar"), { value: share ?? 0, className: isFinished ? "good" : "" });

@@ -1,0 +1,126 @@
+package peer
+
+import (
+	"slices"
+	"time"
+
+	"pollen/internal/peer/download"
+	"pollen/internal/peer/store"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+)
+
+// StateQueued is the PackStatus.State of a pack that waits for one with an earlier deadline.
+const StateQueued = "queued"
+
+// PackStatus is the part of a Status that concerns one pack.
+type PackStatus struct {
+	// Name is empty for the default pack.
+	Name              string    `json:"name"`
+	State             string    `json:"state"`
+	Version           uint64    `json:"version"`
+	Deadline          time.Time `json:"deadline"`
+	TotalBytes        int64     `json:"total_bytes"`
+	HeldBytes         int64     `json:"held_bytes"`
+	SkippedBytes      int64     `json:"skipped_bytes"`
+	FileCount         int       `json:"files"`
+	FinishedFileCount int       `json:"finished_files"`
+	// Fingerprint lets another process check a complete pack.
+	Fingerprint store.Fingerprint `json:"fingerprint,omitempty"`
+}
+
+// packProgress is a snapshot of one pack.
+type packProgress struct {
+	catalog.Pack
+	download.Status
+	isCurrent bool
+}
+
+func (p packProgress) countMissingBytes() int64 {
+	return max(p.Manifest.TotalSize-p.SkippedBytes-p.HeldBytes, 0)
+}
+
+func (p packProgress) isQueued() bool { return !p.isCurrent && p.Stall == wire.StallUserPaused }
+
+// rankState is lowest for the pack whose state is the member's.
+func (p packProgress) rankState() int {
+	isFinished := p.State == wire.StateComplete || p.State == wire.StatePartial
+	return slices.Index([]bool{p.StorageError != nil, p.isCurrent && !isFinished, !isFinished, p.State == wire.StatePartial, true}, true)
+}
+
+// readProgress returns the catalog, which may be nil, and the member's packs in it, earliest deadline first.
+func (p *Peer) readProgress(getStatus func(*download.Download) download.Status) (current *catalog.Catalog, packs []packProgress) {
+	current, states := p.getPackStates()
+	for _, state := range states {
+		packs = append(packs, packProgress{state.published, state.readProgress(getStatus), state.isCurrent})
+	}
+	return current, packs
+}
+
+// sumProgress returns the progress on all of packs, which is complete only if each is.
+func sumProgress(packs []packProgress) download.Status {
+	if len(packs) == 0 {
+		return download.Status{State: wire.StateStarting}
+	}
+	leading := slices.MinFunc(packs, func(a, b packProgress) int { return a.rankState() - b.rankState() })
+	sum, fingerprints, correctedVersion := leading.Status, []store.Fingerprint{}, uint64(0)
+	if leading.isQueued() { // It is about to become the current one.
+		sum.State, sum.Stall = wire.StateDownloading, wire.StallNone
+	}
+	for _, pack := range packs {
+		fingerprints = append(fingerprints, pack.Fingerprint)
+		if pack.Correction != (store.Correction{}) && pack.Manifest.Version > correctedVersion {
+			sum.Correction, correctedVersion = pack.Correction, pack.Manifest.Version
+		}
+		if pack.Name == leading.Name {
+			continue
+		}
+		sum.HeldBytes += pack.HeldBytes
+		sum.FinishedFileCount += pack.FinishedFileCount
+		sum.SkippedBytes += pack.SkippedBytes
+		sum.SkippedFileCount += pack.SkippedFileCount
+		sum.WasComplete = sum.WasComplete && (pack.WasComplete || pack.State == wire.StateComplete)
+		sum.LockedFiles = slices.Concat(sum.LockedFiles, pack.LockedFiles)
+	}
+	if sum.State == wire.StateComplete {
+		sum.Fingerprint = store.JoinFingerprints(fingerprints)
+	}
+	return sum
+}
+
+// addPacks sets the sizes of s, and the deadline that needs the highest rate.
+func (s *Status) addPacks(packs []packProgress, isConfirmed bool) {
+	dueBytes, highestRate := int64(0), 0.0
+	for _, pack := range packs {
+		header := pack.Manifest
+		s.Version, s.TotalBytes, s.FileCount = max(s.Version, header.Version), s.TotalBytes+header.TotalSize, s.FileCount+header.FileCount
+		dueBytes, s.LaterBytes = dueBytes+pack.countMissingBytes(), s.LaterBytes+pack.countMissingBytes()
+		if rate := (Status{Time: s.Time, Deadline: header.Deadline, TotalBytes: dueBytes}).RequiredRate(); rate >= highestRate {
+			highestRate, s.Deadline, s.LaterBytes = rate, header.Deadline, 0
+		}
+		state := pack.State.String()
+		if pack.isQueued() {
+			state = StateQueued
+		} else if pack.State == wire.StateComplete && !isConfirmed {
+			state = StateUnconfirmed
+		}
+		if len(packs) > 1 || pack.Name != "" {
+			s.Packs = append(s.Packs, PackStatus{
+				pack.Name, state, header.Version, header.Deadline, header.TotalSize, pack.HeldBytes, pack.SkippedBytes, header.FileCount, pack.FinishedFileCount,
+				pack.Fingerprint,
+			})
+		}
+	}
+}
+
+// PreviewStatus returns the sizes and the deadline for a member that has nothing yet.
+func PreviewStatus(current *catalog.Catalog, member identity.MemberID, now time.Time) Status {
+	var packs []packProgress
+	for _, pack := range current.ListPacksOf(member) {
+		packs = append(packs, packProgress{Pack: pack})
+	}
+	status := Status{Time: now, Name: current.Name}
+	status.addPacks(packs, false)
+	return status
+}

@@ -1,0 +1,200 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"pollen/internal/peer/download"
+	"pollen/internal/peer/store"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/wire"
+)
+
+// memberPack is one pack that the member gets. All are open at once, but only the current one
+// agrees swaps and asks the origins. The others maintain their files and settle open swaps.
+type memberPack struct {
+	peer        *Peer
+	name        string
+	changed     wait.Signal
+	hashedFiles store.HashedFiles // owned by the open download
+
+	audience atomic.Pointer[func(identity.MemberID) bool]
+
+	packState // guarded by peer.mutex
+}
+
+type packState struct {
+	published  catalog.Pack
+	download   *download.Download // of published, or nil
+	openStatus download.Status    // reported while download is nil
+	isCurrent  bool
+}
+
+func (s packState) hasVersion(header *manifest.Header) bool {
+	return s.published.Manifest.ContentID() == header.ContentID()
+}
+
+func (s packState) readProgress(getStatus func(*download.Download) download.Status) download.Status {
+	if s.download == nil {
+		return s.openStatus
+	}
+	return getStatus(s.download)
+}
+
+func (p *Peer) setCatalog(next *catalog.Catalog) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var packs []*memberPack
+	for _, published := range next.ListPacksOf(p.identity.Member()) {
+		pack := &memberPack{peer: p, name: published.Name, changed: wait.NewSignal(), hashedFiles: store.HashedFiles{}}
+		if index := slices.IndexFunc(p.packs, func(other *memberPack) bool { return other.name == pack.name }); index >= 0 {
+			pack = p.packs[index]
+		}
+		pack.audience.Store(new(func(member identity.MemberID) bool { return next.IsInAudience(published, member) }))
+		pack.setPublishedLocked(published)
+		packs = append(packs, pack)
+	}
+	p.catalog, p.packs = next, packs
+	p.engine.SetRevoked(next.IsRevoked)
+	p.packsChanged.Notify()
+	p.statusChanged.Notify()
+}
+
+func (m *memberPack) setPublishedLocked(next catalog.Pack) {
+	if header := next.Manifest; !m.hasVersion(&header) {
+		// The old version must not be reported complete again. Its progress stands
+		// in until the store has counted what the correction keeps.
+		progress := m.readProgress((*download.Download).Status)
+		m.download, m.openStatus = nil, download.Status{
+			State:             wire.StateStarting,
+			NeedsPieces:       true,
+			HeldBytes:         min(progress.HeldBytes, header.TotalSize-header.DataOffset()),
+			FinishedFileCount: min(progress.FinishedFileCount, header.FileCount),
+			SkippedFileCount:  min(progress.SkippedFileCount, header.FileCount),
+			SkippedBytes:      min(progress.SkippedBytes, max(header.TotalSize-progress.HeldBytes, 0)),
+		}
+	}
+	if m.published = next; m.download != nil {
+		m.download.Store().SetOrder(next.Order)
+	}
+	m.changed.Notify()
+}
+
+func (p *Peer) getCatalog() *catalog.Catalog {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.catalog
+}
+
+// getPackStates returns the catalog, which may be nil, and the member's packs in it, earliest deadline first.
+func (p *Peer) getPackStates() (current *catalog.Catalog, states []packState) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, pack := range p.packs {
+		states = append(states, pack.packState)
+	}
+	return p.catalog, states
+}
+
+// followCatalog runs each pack of the member until ctx is done or one fails.
+func (p *Peer) followCatalog(ctx context.Context) (err error) {
+	packContext, stopPacks := context.WithCancel(ctx)
+	running, removeArchives := map[*memberPack]func() error{}, func(context.Context) {}
+	defer func() {
+		stopPacks()
+		for _, stop := range running {
+			err = errors.Join(err, stop())
+		}
+	}()
+	for applied := (*catalog.Catalog)(nil); packContext.Err() == nil; {
+		p.mutex.Lock()
+		current, packs := p.catalog, p.packs
+		p.mutex.Unlock()
+		if current.IsRevoked(p.identity.Member()) {
+			return ErrRevoked
+		}
+		if current != applied {
+			if err := p.stopFormerPacks(running, packs); err != nil {
+				return err
+			}
+			removeArchives(packContext)
+			applied, removeArchives = current, p.addArchives(nil, p.markActivePacks(packs))
+		}
+		p.selectCurrentPack()
+		for _, pack := range packs {
+			if running[pack] == nil {
+				running[pack] = pack.startFollowing(packContext, stopPacks)
+			}
+		}
+		select {
+		case <-packContext.Done():
+		case <-p.packsChanged:
+		}
+	}
+	return nil
+}
+
+// startFollowing calls onFailure if followVersions fails. stop returns that error.
+func (m *memberPack) startFollowing(ctx context.Context, onFailure func()) (stop func() error) {
+	var err error
+	stopTask := wait.StartTask(ctx, func(ctx context.Context) {
+		if err = m.followVersions(ctx); err != nil {
+			onFailure()
+		}
+	})
+	return func() error {
+		stopTask()
+		return err
+	}
+}
+
+// stopFormerPacks stops those of running that are not in packs. Their files stay.
+func (p *Peer) stopFormerPacks(running map[*memberPack]func() error, packs []*memberPack) (err error) {
+	for pack, stop := range running {
+		if !slices.Contains(packs, pack) {
+			delete(running, pack)
+			err = errors.Join(err, stop())
+		}
+	}
+	return err
+}
+
+// markActivePacks returns the stored versions of all other packs.
+func (p *Peer) markActivePacks(packs []*memberPack) []manifest.Header {
+	var names []string
+	for _, pack := range packs {
+		names = append(names, pack.name)
+	}
+	inactive, err := store.SetActivePacks(p.config.Host.FS(), p.config.StateDirectory, names)
+	if err != nil {
+		p.config.Logger.Warn(`"pollen verify" may include a pack that this member no longer gets`, "error", err)
+	}
+	return inactive
+}
+
+// selectCurrentPack chooses the earliest pack that needs pieces, if there is one, and pauses the others.
+func (p *Peer) selectCurrentPack() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	isPaused := p.isPausedByMember.Load() || p.getNoticeLocked().IsOutdated
+	currentIndex := slices.IndexFunc(p.packs, func(pack *memberPack) bool { return pack.readProgress((*download.Download).Status).NeedsPieces })
+	if currentIndex < 0 {
+		currentIndex = max(0, slices.IndexFunc(p.packs, func(pack *memberPack) bool { return pack.isCurrent }))
+	}
+	for index, pack := range p.packs {
+		if pack.isCurrent != (index == currentIndex) {
+			pack.isCurrent = index == currentIndex
+			pack.changed.Notify()
+			p.statusChanged.Notify()
+		}
+		if shouldPause := isPaused || !pack.isCurrent; pack.download != nil && pack.download.Status().IsPaused != shouldPause {
+			pack.download.SetPaused(shouldPause)
+			pack.download.Store().ReloadPreferences() // Another pack may have used the free space.
+		}
+	}
+}
