@@ -46,6 +46,8 @@ type Status struct {
 	// the uplink's own rate is unknown.
 	GuessedUploadRate float64
 	DownloadRate      float64
+	// SwapRate is the mean gain from swaps, or zero without a partner or a measurement.
+	SwapRate float64
 	// RemainingTime is zero if there is no estimate.
 	RemainingTime time.Duration
 	// Fingerprint is that of the files of a complete pack.
@@ -74,6 +76,7 @@ func (d *Download) Status() Status {
 		PartnerCount:      snapshot.partnerCount,
 		GuessedUploadRate: snapshot.guessedRate,
 		DownloadRate:      snapshot.readDownloadRate(now),
+		SwapRate:          snapshot.swapRate,
 		RemainingTime:     snapshot.estimateRemainingTime(now),
 	}
 	status.State, status.Stall = d.classifyState(stored, snapshot)
@@ -123,6 +126,7 @@ type progress struct {
 	heldBytes    int64
 	missingBytes int64 // neither held nor skipped
 	partnerCount int
+	swapRate     float64
 }
 
 // publishProgress replaces the snapshot, and reports a change of the state or the guessed rate.
@@ -130,6 +134,10 @@ func (s *swarm) publishProgress() {
 	header := &s.config.Header
 	s.heldBytes, s.missingBytes = header.SumPieceLengths(s.picker.Held()), header.TotalSize-header.SumPieceLengths(s.picker.HeldOrSkipped())
 	s.rateWindow, s.partnerCount = s.partnerSet.Timers().Rotation, len(s.partners)
+	s.swapRate = 0
+	if measured := s.swapMeter.ReadRate(time.Now(), header); s.partnerCount > 0 && measured.MeasuredTime >= s.rateWindow {
+		s.swapRate = measured.BytesPerSecond
+	}
 	old := s.snapshot.Swap(new(s.progress))
 	if old != nil && (old.isStarved != s.isStarved || old.guessedRate != s.guessedRate || old.canStorePieces() != s.canStorePieces()) {
 		s.notifyStatusChange()
