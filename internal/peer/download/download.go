@@ -44,6 +44,7 @@ type Engine interface {
 // Config holds a Download's dependencies. Trace may be nil.
 type Config struct {
 	Header          manifest.Header
+	PackName        string // see store.Config
 	Host            host.Host
 	StateDirectory  string
 	OutputDirectory string
@@ -84,6 +85,7 @@ func Open(config Config) (*Download, error) {
 		StateDirectory:  config.StateDirectory,
 		OutputDirectory: config.OutputDirectory,
 		Header:          config.Header,
+		PackName:        config.PackName,
 		CommitInterval:  s.buildParameters().Timers().Round,
 		Trace:           config.Trace,
 		ApplyChange:     d.applyEvent,
