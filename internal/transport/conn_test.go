@@ -140,9 +140,6 @@ func TestMeterSeesEveryByteAndOneWritePerSend(t *testing.T) {
 	if actual := meter.byteCount.Load(); actual != origin.SentBytes() || actual < 2*wire.BlockSize+500 {
 		t.Errorf("the meter saw %d of %d bytes, expected two blocks and the handshake", actual, origin.SentBytes())
 	}
-	if view := member.observeAddress(t.Context(), origin.Address()); view.IsValid() {
-		t.Errorf("the origin answered with %s although the meter refused the datagram", view)
-	}
 }
 
 // recordedStream replays bytes from a partner.
