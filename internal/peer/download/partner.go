@@ -61,6 +61,9 @@ func (p *partner) pickPiece(now time.Time, isAnswer bool) (piece int, ok bool) {
 // hasBacklogRoom reports whether one more piece may be added to the upload backlog.
 func (s *swarm) hasBacklogRoom(isAnswer bool) bool {
 	unsentCount := 0
+	for _, p := range s.unevenPartners {
+		unsentCount += min(p.stats.UnsentCount, 1) // The other transfers are empty.
+	}
 	for _, p := range s.partners {
 		unsentCount += p.stats.UnsentCount
 	}

@@ -30,13 +30,13 @@ const (
 type swarm struct {
 	*Download
 	progress
-	picker             *picker.Picker
-	removed            *bitmap.Bitmap // store.Selection.Removed, or nil
-	partnerSet         *partners.Set
-	partners           []*partner // in order of admission
-	unevenPartnerCount int
-	withdrawnCount     int // pieces, since Open
-	budgetRate         float64
+	picker         *picker.Picker
+	removed        *bitmap.Bitmap // store.Selection.Removed, or nil
+	partnerSet     *partners.Set
+	partners       []*partner // in order of admission
+	unevenPartners []*unevenPartner
+	withdrawnCount int // pieces, since Open
+	budgetRate     float64
 	// The limits on the sum of the partners' UnsentCount, for a request and for an answer.
 	backlogLimit, answerBacklogLimit int
 

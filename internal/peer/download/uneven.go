@@ -1,6 +1,7 @@
 package download
 
 import (
+	"slices"
 	"time"
 
 	"pollen/internal/peer/trade"
@@ -9,7 +10,7 @@ import (
 )
 
 const (
-	// maxUnevenPartnerCount bounds the sessions that are negotiating an uneven swap.
+	// maxUnevenPartnerCount bounds the sessions in which an uneven swap is yet to be agreed, or a recipient's piece to be sent.
 	maxUnevenPartnerCount = 16
 	// offerSampleSize is the number of pieces that a recipient announces. Its whole
 	// bitmap would add up to a tenth to the upload that it is short of.
@@ -21,21 +22,21 @@ const (
 type unevenPartner struct {
 	partner
 	deadline  time.Time
-	pickCount int
+	hasPicked bool
 	// withdrawnCount is the swarm's at admission. After a change, the announcement may name a piece that is gone.
 	withdrawnCount int
 }
 
 // AddUnevenPartner implements trade.UnevenPolicy.
 func (s *swarm) AddUnevenPartner(now time.Time, stats *trade.PartnerStats) trade.Partner {
-	if !s.mayTradeWith(stats.Member) || s.storeStatus.IsImporting || s.unevenPartnerCount >= maxUnevenPartnerCount {
+	if !s.mayTradeWith(stats.Member) || s.storeStatus.IsImporting || len(s.unevenPartners) >= maxUnevenPartnerCount {
 		return nil
 	}
-	s.unevenPartnerCount++
 	p := &unevenPartner{partner: partner{swarm: s, stats: stats}, deadline: now.Add(s.partnerSet.Timers().Stall), withdrawnCount: s.withdrawnCount}
 	if !stats.IsInbound {
 		p.announcement = newSnapshot(s.picker.Held())
 	}
+	s.unevenPartners = append(s.unevenPartners, p)
 	return p
 }
 
@@ -73,20 +74,24 @@ func (p *unevenPartner) Pick(time.Time, bool) (wire.PieceID, bool) {
 		return 0, false
 	}
 	piece, ok := p.swarm.picker.Pick(p.holdings)
-	if p.pickCount++; ok && p.pickCount > 1 {
+	if ok && p.hasPicked {
 		p.swarm.grantedPieces[piece] = true
 	}
+	p.hasPicked = true
 	return wire.PieceID(piece), ok
 }
 
 // ShouldDrain implements trade.Partner.
 func (p *unevenPartner) ShouldDrain(now time.Time) bool {
-	return !p.swarm.mayTradeWith(p.stats.Member) || p.pickCount > 0 || p.withdrawnCount != p.swarm.withdrawnCount || now.After(p.deadline)
+	if p.hasPicked {
+		return p.stats.UnsentCount == 0
+	}
+	return !p.swarm.mayTradeWith(p.stats.Member) || p.withdrawnCount != p.swarm.withdrawnCount || now.After(p.deadline)
 }
 
 // Remove implements trade.Partner.
 func (p *unevenPartner) Remove() {
-	p.swarm.unevenPartnerCount--
+	p.swarm.unevenPartners = slices.DeleteFunc(p.swarm.unevenPartners, func(other *unevenPartner) bool { return other == p })
 	if p.holdings != nil {
 		p.swarm.picker.RemovePartner(p.holdings)
 	}

@@ -37,11 +37,12 @@ func (e *Engine) runCommitter(ctx context.Context) {
 // prepareCommit puts the changed records in the ledger. It also ends the stalled
 // sessions, because only now is no partner waiting for a sync of this peer.
 func (e *Engine) prepareCommit() (pending commit) {
+	uploadRate := e.config.Network.UploadRate()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	pending.needsSync, e.needsSync = e.needsSync, false
 	for _, s := range e.listOpenSessionsLocked() {
-		if e.roundTime.Sub(s.lastProgress) > s.computeStallTimeoutLocked() {
+		if e.roundTime.Sub(s.lastProgress) > s.computeStallTimeoutLocked(uploadRate) {
 			s.stopLocked(errStalled)
 			continue
 		}
@@ -101,14 +102,16 @@ func (s *session) discountLocalDelayLocked(now, startTime time.Time) {
 	}
 }
 
-// computeStallTimeoutLocked allows a slow partner the time to send queuedBlockCount blocks to
-// its other partners first. Its UploadRate is unverified, so maxFactor bounds the allowance.
-func (s *session) computeStallTimeoutLocked() time.Duration {
+// computeStallTimeoutLocked allows the slower side the time to send queuedBlockCount blocks to its other partners
+// first, since the faster one waits for it. The partner's rate is unverified, so maxFactor bounds the allowance.
+func (s *session) computeStallTimeoutLocked(ownUploadRate float64) time.Duration {
 	const queuedBlockCount, maxFactor = 16, 3
-	timeout := s.swarm.config.StallTimeout
-	if s.stats.UploadRate == 0 || s.swarm.info.IsUrgent {
-		return timeout
+	minSeconds := s.swarm.config.StallTimeout.Seconds()
+	seconds := minSeconds
+	for _, uploadRate := range [...]float64{ownUploadRate, s.stats.UploadRate} {
+		if uploadRate > 0 && !s.swarm.info.IsUrgent {
+			seconds = max(seconds, min(queuedBlockCount*wire.BlockSize/uploadRate, maxFactor*minSeconds))
+		}
 	}
-	queueSeconds := min(queuedBlockCount*wire.BlockSize/s.stats.UploadRate, maxFactor*timeout.Seconds())
-	return max(timeout, time.Duration(queueSeconds*float64(time.Second)))
+	return time.Duration(seconds * float64(time.Second))
 }

@@ -283,9 +283,12 @@ func (c *memoryConn) Close() error {
 }
 
 // passiveNetwork leaves it to the test to connect engines.
-type passiveNetwork struct{ Network }
+type passiveNetwork struct {
+	Network
+	uploadRate float64
+}
 
-func (passiveNetwork) UploadRate() float64 { return 0 }
+func (n passiveNetwork) UploadRate() float64 { return n.uploadRate }
 
 // testNode is an engine that a test can crash and restart.
 type testNode struct {
@@ -294,6 +297,7 @@ type testNode struct {
 	ledger       *testLedger
 	pack         *memorySwarm
 	isUnverified bool
+	uploadRate   float64 // read at a start
 	intercept    func(*wire.Block) bool
 
 	ctx        context.Context
@@ -312,7 +316,7 @@ func (n *testNode) start() {
 	n.ledger.reopenAfterPowerLoss()
 	n.Engine = NewEngine(Config{
 		Self: n.member, Ledger: n.ledger, IsLedgerVerified: func() bool { return !n.isUnverified },
-		Network: passiveNetwork{}, Random: rand.New(rand.NewPCG(uint64(n.member), 0)), Logger: slog.New(slog.DiscardHandler),
+		Network: passiveNetwork{uploadRate: n.uploadRate}, Random: rand.New(rand.NewPCG(uint64(n.member), 0)), Logger: slog.New(slog.DiscardHandler),
 	})
 	n.AddSwarm(n.pack)
 	n.ctx, n.cancel = context.WithCancel(context.Background())

@@ -81,6 +81,22 @@ func TestFreeRiderIsDroppedWhileEverySyncIsSlow(t *testing.T) {
 	})
 }
 
+func TestQueueOnASlowUplinkIsNoStallOfThePartner(t *testing.T) {
+	runPair(t, 1, func(t *testing.T, fast, slow *testNode) {
+		const queueDelay = 2 * testStallTimeout
+		slow.restartAfter(func() { slow.uploadRate = 10 * wire.BlockSize / queueDelay.Seconds() })
+		slow.intercept = func(block *wire.Block) bool {
+			if block.Index == 0 {
+				time.Sleep(queueDelay)
+			}
+			return true
+		}
+		slow.connectTo(fast, packInfo.Content)
+		time.Sleep(time.Minute)
+		expectEqual(t, "pieces", len(slow.pack.listHeld()), 2)
+	})
+}
+
 // orderRecordingSwarm records the member of each call of Pick.
 type orderRecordingSwarm struct {
 	*memorySwarm

@@ -100,28 +100,30 @@ func (s *session) offerUnevenSwapLocked(now time.Time) {
 	}
 }
 
-// answerUnevenSwapLocked agrees the whole of the donor's offer, or none of it.
+// answerUnevenSwapLocked keeps the Partner until the recipient's piece is sent, so that the swarm can count it.
 func (s *session) answerUnevenSwapLocked(now time.Time) {
 	offer, hasOffer := s.swaps.Offer()
-	if !hasOffer {
-		return
+	isUnused := s.swaps.CanDonate()
+	if isUnused && s.swaps.HasUnevenOffer() && s.swarm.Holds(offer) {
+		for _, piece := range s.pickAllOrNoneLocked(now, 1+swap.ExtraPieceCount) {
+			s.recordRequestLocked(s.swaps.RequestPiece(s.buildProposal(piece)))
+		}
 	}
-	defer s.startDrainLocked()
-	if !s.swaps.HasUnevenOffer() || !s.swarm.Holds(offer) {
-		return
+	if (hasOffer || !isUnused) && s.stats.UnsentCount == 0 {
+		s.startDrainLocked()
 	}
-	var pieces []wire.PieceID
-	for range 1 + swap.ExtraPieceCount {
+}
+
+func (s *session) pickAllOrNoneLocked(now time.Time, pieceCount int) (pieces []wire.PieceID) {
+	for range pieceCount {
 		piece, ok := s.partner.Pick(now, true)
 		if !ok {
 			for _, picked := range pieces {
 				s.swarm.Release(picked)
 			}
-			return
+			return nil
 		}
 		pieces = append(pieces, piece)
 	}
-	for _, piece := range pieces {
-		s.recordRequestLocked(s.swaps.RequestPiece(s.buildProposal(piece)))
-	}
+	return pieces
 }
