@@ -24,6 +24,11 @@ const lingerTimeout = 2 * time.Second
 type stream interface {
 	io.ReadWriter
 	SetReadDeadline(deadline time.Time) error
+	// waitForWindow blocks while a large write would only wait in the stream, or until cancel is closed.
+	waitForWindow(pacer *uplink.Pacer, cancel <-chan struct{})
+	// transmit writes data. Unless flow is nil, it keeps a wait for the congestion window
+	// out of the delay that flow measures.
+	transmit(data []byte, flow *uplink.Flow) error
 	// interrupt makes blocked calls of Read and Write return.
 	interrupt()
 	// drain ends the outgoing direction, then discards input until the remote
@@ -47,7 +52,8 @@ type Conn struct {
 	flow          *uplink.Flow // nil on a server
 
 	sendSlot semaphore // admits one write at a time
-	transmit transmitState
+	// admission holds the pacer's record from Admit until the next write of blocks.
+	admission atomic.Pointer[uplink.SendRecord]
 
 	receiveMutex  sync.Mutex
 	reader        frameReader

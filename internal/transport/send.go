@@ -40,18 +40,45 @@ type streamSender struct{ *Conn }
 // Send writes messages in order and does not retain them. It blocks while the
 // pacer, the budget or the socket has no room. The messages take one write,
 // except that those before the first block do not wait for the pacer with it.
-func (c streamSender) Send(messages ...wire.Message) error {
+func (c streamSender) Send(messages ...wire.Message) (err error) {
 	if c.IsClosed() {
 		return c.closeCause
 	}
-	blockIndex := slices.IndexFunc(messages, isBlock)
-	if blockIndex > 0 && c.flow != nil && c.flow.IsBacklogged() {
-		if err := c.sendBatch(messages[:blockIndex], false); err != nil {
+	if c.admission.Load() == nil {
+		if messages, err = c.sendPrefix(c, messages); err != nil {
 			return err
 		}
-		messages = messages[blockIndex:]
 	}
-	return c.sendBatch(messages, blockIndex >= 0)
+	return c.sendBatch(messages)
+}
+
+// sendPrefix passes the messages before the first block to sender if that block
+// has to wait, and returns the others.
+func (c *Conn) sendPrefix(sender Sender, messages []wire.Message) (unsent []wire.Message, _ error) {
+	blockIndex := slices.IndexFunc(messages, isBlock)
+	if blockIndex <= 0 || c.flow == nil || !c.flow.IsBacklogged() {
+		return messages, nil
+	}
+	return messages[blockIndex:], sender.Send(messages[:blockIndex]...)
+}
+
+// Admit makes the waits of a Send in advance, and returns the messages that the caller must
+// send next. It sends those before the first block itself if they would have to wait. It uses
+// only the length of a block's Data, so the caller needs no buffer during the wait.
+func (c *Conn) Admit(messages []wire.Message) (unsent []wire.Message, err error) {
+	if !slices.ContainsFunc(messages, isBlock) {
+		return messages, nil
+	}
+	if messages, err = c.sendPrefix(c.Sender, messages); err != nil {
+		return nil, err
+	}
+	c.admission.Store(nil) // A wrapping Sender may have dropped the last blocks.
+	record, ok := c.waitForUplink(messages)
+	if !ok {
+		return nil, c.closeCause
+	}
+	c.admission.Store(&record)
+	return messages, nil
 }
 
 func isBlock(message wire.Message) bool {
@@ -59,11 +86,11 @@ func isBlock(message wire.Message) bool {
 	return ok
 }
 
-func (c *Conn) sendBatch(messages []wire.Message, hasBlock bool) (err error) {
+func (c *Conn) sendBatch(messages []wire.Message) (err error) {
 	if len(messages) == 0 {
 		return nil
 	}
-	record, ok := c.waitForUplink(messages, hasBlock)
+	record, ok := c.waitForUplink(messages)
 	if !ok {
 		return c.closeCause
 	}
@@ -81,10 +108,11 @@ func (c *Conn) sendBatch(messages []wire.Message, hasBlock bool) (err error) {
 	}
 	c.sendSlot <- struct{}{} // Close interrupts the write that holds it.
 	defer c.sendSlot.release()
-	if c.isBetweenMembers() {
-		c.fillFeedbackFrame(*buffer, record)
+	if !c.isBetweenMembers() {
+		return c.translateError(c.stream.transmit(*buffer, nil))
 	}
-	return c.translateError(c.writeToStream(*buffer))
+	c.fillFeedbackFrame(*buffer, record)
+	return c.translateError(c.stream.transmit(*buffer, c.flow))
 }
 
 // fillFeedbackFrame completes the frame at the start of write. It states the length of
@@ -96,18 +124,21 @@ func (c *Conn) fillFeedbackFrame(write []byte, record uplink.SendRecord) {
 	}
 }
 
-func (c *Conn) waitForUplink(messages []wire.Message, hasBlock bool) (uplink.SendRecord, bool) {
+func (c *Conn) waitForUplink(messages []wire.Message) (uplink.SendRecord, bool) {
 	if c.flow == nil {
 		return uplink.SendRecord{}, true
 	}
-	switch byteCount := measureFrames(messages); {
-	case hasBlock:
-		return c.flow.Wait(byteCount, uplink.Priority(c.priority.Load()), c.done)
-	case byteCount > smallWriteBytes:
-		return c.flow.Wait(byteCount, uplink.Control, c.done)
-	default:
+	byteCount, priority := measureFrames(messages), uplink.Control
+	if slices.ContainsFunc(messages, isBlock) {
+		if record := c.admission.Swap(nil); record != nil {
+			return *record, true
+		}
+		priority = uplink.Priority(c.priority.Load())
+	} else if byteCount <= smallWriteBytes {
 		return c.flow.Charge(byteCount), true
 	}
+	c.stream.waitForWindow(c.endpoint.pacer, c.done)
+	return c.flow.Wait(byteCount, priority, c.done)
 }
 
 // measureFrames returns the size of a write and its feedback without copying any block's data.

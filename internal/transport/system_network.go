@@ -13,6 +13,9 @@ import (
 // bindAttemptCount bounds the search for a port that is free for both TCP and UDP.
 const bindAttemptCount = 16
 
+// canSharePort says that TCP connections leave from the listening port.
+const canSharePort = true
+
 // SystemNetwork is the operating system's host.Network.
 type SystemNetwork struct{ *net.Resolver }
 
@@ -28,9 +31,7 @@ func (SystemNetwork) Listen(address string) (net.Listener, net.PacketConn, error
 		if err != nil {
 			return nil, nil, err
 		}
-		config := net.ListenConfig{Control: configureSocket, KeepAlive: -1}
-		config.SetMultipathTCP(false)
-		listener, err := config.Listen(context.Background(), "tcp", udp.LocalAddr().String())
+		listener, err := listenSharedTCP(udp.LocalAddr().String())
 		if err == nil {
 			return listener, udp, nil
 		}
@@ -39,6 +40,15 @@ func (SystemNetwork) Listen(address string) (net.Listener, net.PacketConn, error
 			return nil, nil, err
 		}
 	}
+}
+
+func listenSharedTCP(address string) (net.Listener, error) {
+	if err := checkPortIsFree(address); err != nil {
+		return nil, err
+	}
+	config := net.ListenConfig{Control: configureSocket, KeepAlive: -1}
+	config.SetMultipathTCP(false)
+	return config.Listen(context.Background(), "tcp", address)
 }
 
 // listenUDP waits briefly for a port that is in use. A socket that was just closed
@@ -58,8 +68,8 @@ func (SystemNetwork) ListenUDP(address netip.Addr) (net.PacketConn, error) {
 	return new(net.ListenConfig).ListenPacket(context.Background(), "udp", netip.AddrPortFrom(address, 0).String())
 }
 
-// DialTCP implements host.Network.
-func (SystemNetwork) DialTCP(ctx context.Context, source, target netip.AddrPort) (host.TCPSocket, error) {
+// DialTCP implements host.Network. It uses a free port where a listener's cannot be shared.
+func (n SystemNetwork) DialTCP(ctx context.Context, source, target netip.AddrPort) (host.TCPSocket, error) {
 	local := &net.TCPAddr{Port: int(source.Port())}
 	if !source.Addr().IsUnspecified() {
 		local.IP = source.Addr().AsSlice()
@@ -69,6 +79,9 @@ func (SystemNetwork) DialTCP(ctx context.Context, source, target netip.AddrPort)
 		dialer.Control = configureSocket
 	}
 	conn, err := dialer.DialContext(ctx, "tcp", target.String())
+	if local.Port != 0 && isSharingRefused(err) {
+		return n.DialTCP(ctx, netip.AddrPortFrom(source.Addr(), 0), target)
+	}
 	socket, _ := conn.(host.TCPSocket)
 	return socket, err
 }

@@ -17,6 +17,10 @@ type tcpStream struct {
 	socket            host.TCPSocket
 	batcher           recordBatcher
 	handshakeDuration time.Duration
+
+	// windowOpenTime, if not nil, is a time before which the last write keeps the window full.
+	windowOpenTime           atomic.Pointer[time.Time]
+	isCongestionControlFinal bool // requires Conn.sendSlot
 }
 
 // Write encrypts data and passes all of its records to the socket at once.

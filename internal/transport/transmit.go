@@ -1,11 +1,65 @@
 package transport
 
 import (
+	"math/bits"
 	"time"
 
 	"pollen/internal/platform/sendqueue"
-	"pollen/internal/protocol/identity"
+	"pollen/internal/transport/uplink"
 )
+
+// This file keeps the wait for a connection's congestion window apart from the wait in the
+// router's queue, which the pacer measures (journal/portable-transport.md).
+
+// pollBackoffDivisor makes the polls of a stalled connection rare: a pause is at least this
+// fraction of the wait so far.
+const pollBackoffDivisor = 32
+
+// waitForWindow blocks until a write would begin to leave at once, so that the socket holds
+// little that a control message must wait behind. It polls, because Windows has no notification
+// for that, and therefore does not wait on a path whose round trip is shorter than a tick.
+func (s *tcpStream) waitForWindow(pacer *uplink.Pacer, cancel <-chan struct{}) {
+	for start := time.Now(); ; {
+		pause := time.Since(start) / pollBackoffDivisor
+		if openTime := s.windowOpenTime.Swap(nil); openTime != nil && openTime.After(start) {
+			pause = openTime.Sub(start)
+		} else if window := sendqueue.ReadWindow(s.socket); !window.IsFull() || window.RoundTrip < uplink.TickInterval {
+			return
+		}
+		select {
+		case <-time.After(pacer.AlignWait(pause)):
+		case <-cancel:
+			return
+		}
+	}
+}
+
+// transmit writes data, and discards its delay sample if it has to wait in the socket.
+func (s *tcpStream) transmit(data []byte, flow *uplink.Flow) error {
+	if flow != nil {
+		window := sendqueue.ReadWindow(s.socket)
+		if window.IsFull() {
+			flow.DiscardSample()
+		}
+		if duration := estimateFullDuration(window, len(data)); duration > 0 {
+			s.windowOpenTime.Store(new(time.Now().Add(duration)))
+			s.isCongestionControlFinal = s.isCongestionControlFinal || adaptCongestionControl(s.socket)
+		}
+	}
+	_, err := s.Write(data)
+	return err
+}
+
+// estimateFullDuration returns a low estimate of how long a write of byteCount bytes keeps window
+// full. It assumes that the window doubles in each round trip, and that those become shorter.
+func estimateFullDuration(window sendqueue.Window, byteCount int) time.Duration {
+	const maxRoundTrip = 200 * time.Millisecond // A longer one is mostly a queue, which may be gone.
+	if window.RoundTrip < uplink.TickInterval || byteCount <= window.FreeBytes {
+		return 0
+	}
+	roundCount := bits.Len(uint((byteCount - window.FreeBytes) / max(window.Size, 1)))
+	return time.Duration(roundCount) * min(window.RoundTrip, maxRoundTrip) * 3 / 4
+}
 
 const (
 	// minReportedWait is above the duration of a write that does not block.
@@ -13,56 +67,20 @@ const (
 	// quicHeadBytes exceeds the one packet that quic-go buffers, so a write of that size
 	// returns only after its first byte has been sent.
 	quicHeadBytes = 2048
-	// Behind more than maxTCPHeadBytes, a small send buffer is reported writable long after
-	// the first byte has left. Splitting a write costs a packet, so it is done only for
-	// splitDuration after a wait.
-	maxTCPHeadBytes = 20 << 10
-	splitDuration   = 2 * time.Second
 )
 
-// transmitState describes the waits of a connection. It requires Conn.sendSlot.
-type transmitState struct {
-	lastWait                 time.Time
-	isCongestionControlFinal bool
-}
+// waitForWindow returns at once, because transmit returns only when data has been sent.
+func (s *quicStream) waitForWindow(*uplink.Pacer, <-chan struct{}) {}
 
-// writeToStream writes data. Between members it returns only after the first byte has left the
-// connection's buffer, and reports that time to the pacer. The buffer therefore holds at
-// most two writes, and the wait for the congestion window never counts as a router queue.
-func (c *Conn) writeToStream(data []byte) error {
-	head, start := data[:c.computeHeadLength(len(data))], time.Now()
-	_, err := c.stream.Write(head)
-	tcp, isTCP := c.stream.(*tcpStream)
-	if err == nil && isTCP && c.waitsForTransmission(len(data)) {
-		err = sendqueue.WaitUntilBelow(tcp.socket, len(head))
+// transmit writes data, and reports when its first byte left.
+func (s *quicStream) transmit(data []byte, flow *uplink.Flow) error {
+	headLength, start := min(len(data), quicHeadBytes), time.Now()
+	if _, err := s.Write(data[:headLength]); err != nil {
+		return err
 	}
-	if now := time.Now(); c.isBetweenMembers() && now.Sub(start) >= minReportedWait {
-		c.flow.MarkTransmitted(len(data))
-		c.transmit.lastWait = now
-		if isTCP && !c.transmit.isCongestionControlFinal {
-			c.transmit.isCongestionControlFinal = adaptCongestionControl(tcp.socket)
-		}
+	if flow != nil && time.Since(start) >= minReportedWait {
+		flow.MarkTransmitted(len(data))
 	}
-	if err == nil && len(head) < len(data) {
-		_, err = c.stream.Write(data[len(head):])
-	}
+	_, err := s.Write(data[headLength:])
 	return err
-}
-
-// waitsForTransmission is also true for a probe's padding, so that little of it
-// precedes the member's next message to its coordinator.
-func (c *Conn) waitsForTransmission(byteCount int) bool {
-	return c.isBetweenMembers() || c.flow != nil && c.remote.Role == identity.RoleCoordinator && byteCount > smallWriteBytes
-}
-
-// computeHeadLength returns how many of byteCount bytes are written before the wait.
-func (c *Conn) computeHeadLength(byteCount int) int {
-	switch _, isTCP := c.stream.(*tcpStream); {
-	case !isTCP:
-		return min(byteCount, quicHeadBytes)
-	case byteCount > maxTCPHeadBytes && time.Since(c.transmit.lastWait) < splitDuration:
-		return feedbackFrameBytes
-	default:
-		return byteCount
-	}
 }

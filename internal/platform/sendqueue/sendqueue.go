@@ -1,4 +1,4 @@
-// Package sendqueue waits for the kernel to transmit what was written to a TCP socket.
+// Package sendqueue tells when the kernel transmits what was written to a TCP socket.
 //
 // On a lossy or distant path the congestion window keeps written bytes in the socket for
 // many round trips, which a write does not show. The package has no state.

@@ -7,6 +7,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // connectWithUnsentBytes returns a connection whose receiver's window is full.
@@ -32,6 +34,12 @@ func connectWithUnsentBytes(t *testing.T) (sender, receiver net.Conn) {
 
 func TestWaitEndsOnceTheBytesAreSent(t *testing.T) {
 	sender, receiver := connectWithUnsentBytes(t)
+	raw, _ := sender.(*net.TCPConn).SyscallConn()
+	var ioctlErr error
+	_ = raw.Control(func(descriptor uintptr) { _, ioctlErr = unix.IoctlGetUint32(int(descriptor), unix.SIOCOUTQNSD) })
+	if errors.Is(ioctlErr, unix.ENOSYS) || errors.Is(ioctlErr, unix.ENOTTY) {
+		t.Skip("qemu-user does not implement SIOCOUTQNSD")
+	}
 	_ = sender.SetWriteDeadline(time.Now().Add(50 * time.Millisecond))
 	if err := WaitUntilBelow(sender, 1); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("before the receiver reads: actual %v, expected the deadline", err)
@@ -40,6 +48,20 @@ func TestWaitEndsOnceTheBytesAreSent(t *testing.T) {
 	go func() { _, _ = io.Copy(io.Discard, receiver) }()
 	if err := WaitUntilBelow(sender, 1); err != nil {
 		t.Errorf("while the receiver reads: %v", err)
+	}
+}
+
+func TestWindowIsFullOnlyWhileALiveConnectionCannotSend(t *testing.T) {
+	sender, receiver := connectWithUnsentBytes(t)
+	if window := ReadWindow(sender); !window.IsFull() || window.RoundTrip <= 0 {
+		t.Errorf("with unsent bytes: actual %+v, expected a full window and a round trip", window)
+	}
+	if window := ReadWindow(receiver); window.Size == 0 || window.FreeBytes != window.Size {
+		t.Errorf("idle: actual %+v, expected a free window", window)
+	}
+	_ = receiver.Close()
+	if _, err := sender.Read(make([]byte, 1)); err == nil || ReadWindow(sender).IsFull() {
+		t.Errorf("after a reset: actual %+v and read error %v, expected no full window", ReadWindow(sender), err)
 	}
 }
 

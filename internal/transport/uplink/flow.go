@@ -113,6 +113,13 @@ func (f *Flow) MarkTransmitted(byteCount int) {
 	latest.SendRecord, latest.socketWait = f.pacer.model.requeueWrite(now, byteCount), now-latest.sent
 }
 
+// DiscardSample reports that the latest write waits in its socket for an unknown time.
+func (f *Flow) DiscardSample() {
+	f.pacer.mutex.Lock()
+	defer f.pacer.mutex.Unlock()
+	f.history[f.sentCount%historyLength].isDiscarded = true
+}
+
 // ReadFeedback handles feedback that has just arrived. Any content is acceptable.
 func (f *Flow) ReadFeedback(feedback *[FeedbackBytes]byte) {
 	f.pacer.mutex.Lock()
@@ -127,8 +134,7 @@ func (f *Flow) ReadFeedback(feedback *[FeedbackBytes]byte) {
 		return // It repeats an earlier report or names a write that was never made.
 	}
 	f.reportedCount = count
-	if age < historyLength {
-		measured := f.history[count%historyLength]
+	if measured := f.history[count%historyLength]; age < historyLength && !measured.isDiscarded {
 		measured.delay = f.base.subtractFrom(now, arrival-uint32(measured.sent.Microseconds()))
 		// socketWait is too long if its goroutine ran late, so it must not lower the base.
 		socketWait := min(measured.socketWait, measured.delay)

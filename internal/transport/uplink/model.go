@@ -56,6 +56,7 @@ type sample struct {
 	SendRecord
 	sent, delay time.Duration
 	socketWait  time.Duration // see Flow.MarkTransmitted
+	isDiscarded bool
 }
 
 func (s sample) computeDeparture() time.Duration { return s.sent + s.delay }

@@ -44,6 +44,8 @@ const (
 )
 
 const (
+	// TickInterval is the grid of AlignWait.
+	TickInterval = 20 * time.Millisecond
 	// timerSlack postpones the timer so that it admits several writes at once.
 	timerSlack = 5 * time.Millisecond
 	// The queue is drained every minDrainInterval or drainBlockCount blocks,
@@ -228,6 +230,11 @@ func (p *Pacer) admitWaitersLocked(now time.Duration) {
 		flow.admitted <- p.chargeWriteLocked(now, flow.pendingBytes)
 		p.scheduleDrainLocked(now)
 	}
+}
+
+// AlignWait extends wait to the next tick, so that all timers of a tick share one wake-up.
+func (p *Pacer) AlignWait(wait time.Duration) time.Duration {
+	return wait + TickInterval - (p.readClock()+wait)%TickInterval
 }
 
 func (p *Pacer) setTimerLocked(wait time.Duration) {

@@ -27,3 +27,24 @@ func TestSocketWaitChangesNeitherTheDelayNorItsBase(t *testing.T) {
 		}
 	})
 }
+
+func TestDiscardedSampleDoesNotReachTheModel(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer := NewPacer()
+		flow, partner := pacer.NewFlow(true), NewPacer().NewFlow(true)
+		for _, waitsInSocket := range []bool{false, true, false} {
+			var feedback [FeedbackBytes]byte
+			flow.WriteFeedback(&feedback, flow.Charge(blockBytes))
+			if waitsInSocket {
+				flow.DiscardSample()
+				time.Sleep(time.Second)
+			}
+			partner.ReadFeedback(&feedback)
+			partner.WriteFeedback(&feedback, SendRecord{})
+			flow.ReadFeedback(&feedback)
+		}
+		if actual := pacer.model.samples; len(actual) != 2 || actual[1].delay != 0 {
+			t.Errorf("actual samples %+v, expected 2 without queueing delay", actual)
+		}
+	})
+}

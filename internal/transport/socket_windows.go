@@ -1,0 +1,43 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+	"syscall"
+
+	"golang.org/x/sys/windows"
+)
+
+// configureSocket prepares a socket that uses the listening port.
+func configureSocket(_, _ string, socket syscall.RawConn) error {
+	var optionErr error
+	err := socket.Control(func(descriptor uintptr) {
+		optionErr = windows.SetsockoptInt(windows.Handle(descriptor), windows.SOL_SOCKET, windows.SO_REUSEADDR, 1)
+	})
+	return errors.Join(err, optionErr)
+}
+
+// checkPortIsFree binds address without SO_REUSEADDR, with which Windows would let the
+// listener take the port from another program.
+func checkPortIsFree(address string) error {
+	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return err
+	}
+	return listener.Close()
+}
+
+// isSharingRefused reports whether a dial may have failed because the system does not let it
+// bind the listening port, as Wine 8 does not.
+func isSharingRefused(err error) bool { return errors.Is(err, windows.WSAEACCES) }
+
+// isPortConflict reports whether a dial failed because another connection, which may be in
+// TIME_WAIT, has the same source and destination. A simulated network returns EADDRNOTAVAIL.
+func isPortConflict(err error) bool {
+	return errors.Is(err, windows.WSAEADDRINUSE) || errors.Is(err, windows.ERROR_DUP_NAME) || errors.Is(err, syscall.EADDRNOTAVAIL)
+}
+
+// setLowWaterMark does nothing. Winsock has no SO_RCVLOWAT, but it holds a pending receive
+// until the buffer is full or a segment has PSH set, as the last one of a write does.
+func setLowWaterMark(uintptr, int) {}
