@@ -29,22 +29,19 @@ const (
 // sender is the goroutine that writes to a session's connection.
 type sender struct {
 	*session
-	piece  outgoingPiece
-	batch  []wire.Message
-	blocks [maxBatchBytes / wire.BlockSize]wire.Block
+	piece outgoingPiece
+	batch []wire.Message
+	// The first blockCount of blocks are in batch.
+	blocks     [maxBatchBytes / wire.BlockSize]wire.Block
+	blockCount int
 }
 
-// outgoingPiece is the piece being sent. It has a swarm from the moment it is
-// due, and a buffer once it has been read.
-type outgoingPiece struct {
-	swarm       *swarmState
-	id          wire.PieceID
-	buffer      *[]byte
-	proof, data []byte
-	batched     bool // its last block is in the batch
+// PacedConn is a Conn that can wait for the uplink before the blocks of a write are in memory.
+type PacedConn interface {
+	// Admit may send a prefix of messages that has no block. It returns the rest, which the
+	// next Send writes without a wait. It uses only the length of a block's Data.
+	Admit(messages []wire.Message) (unsent []wire.Message, err error)
 }
-
-func (p *outgoingPiece) needsRead() bool { return p.swarm != nil && p.buffer == nil }
 
 func (s *sender) run() error {
 	defer s.releasePiece()
@@ -110,19 +107,15 @@ func (s *sender) takeBlocksLocked(blockLimit int) {
 		if !ok {
 			return
 		}
-		if s.piece.buffer == nil {
+		if !s.piece.isRead() {
 			// A removed swarm leaves this nil, and the session stalls.
 			s.piece.swarm, s.piece.id = s.engine.swarms[position.Content], position.UploadPiece
 			return
 		}
-		end := min(position.Offset+wire.BlockSize, len(s.piece.data))
 		block := &s.blocks[index]
-		*block = wire.Block{Sequence: position.Sequence, Index: position.Offset / wire.BlockSize, Data: s.piece.data[position.Offset:end]}
-		if block.Index == 0 {
-			block.Proof = s.piece.proof
-		}
-		s.batch = append(s.batch, block)
-		s.piece.batched = end == len(s.piece.data)
+		*block = s.piece.describeBlock(position)
+		s.batch, s.blockCount = append(s.batch, block), index+1
+		s.piece.batched = position.Offset+len(block.Data) == s.piece.length
 		s.swaps.MarkSent(s.piece.batched)
 		s.writingLastBlock = s.piece.batched
 		s.tracePiece(trace.BlockSent, position, position.UploadPiece, len(block.Data))
@@ -130,10 +123,8 @@ func (s *sender) takeBlocksLocked(blockLimit int) {
 	}
 }
 
-func (s *sender) readPiece() (err error) {
-	piece := &s.piece
-	piece.buffer = piece.swarm.getBuffer()
-	piece.proof, piece.data, err = piece.swarm.ReadPiece(piece.id, *piece.buffer)
+func (s *sender) readPiece() error {
+	err := s.piece.readWhole()
 	if errors.Is(err, ErrPieceLost) {
 		s.releasePiece()
 		return s.updateState(func() error {
@@ -144,19 +135,19 @@ func (s *sender) readPiece() (err error) {
 		})
 	}
 	if err != nil {
-		return fmt.Errorf("read piece %d: %w", piece.id, err)
+		return fmt.Errorf("read piece %d: %w", s.piece.id, err)
 	}
 	return nil
 }
 
 func (s *sender) sendBatch() error {
-	if err := s.conn.Send(s.batch...); err != nil {
+	if err := s.writeBatch(); err != nil {
 		return err
 	}
 	hasBlock := slices.ContainsFunc(s.batch, hasType[*wire.Block])
 	hasClose := slices.ContainsFunc(s.batch, hasType[*wire.Close])
 	clear(s.batch)
-	s.batch = s.batch[:0]
+	s.batch, s.blockCount = s.batch[:0], 0
 	if s.piece.batched {
 		s.releasePiece()
 	}
@@ -170,10 +161,26 @@ func (s *sender) sendBatch() error {
 	})
 }
 
-func (s *sender) releasePiece() {
-	if s.piece.buffer != nil {
-		s.piece.swarm.buffers.Put(s.piece.buffer)
+// writeBatch holds no piece in memory while it waits, unless the batch has all of it.
+func (s *sender) writeBatch() (err error) {
+	unsent, blocks := s.batch, s.blocks[:s.blockCount]
+	if len(blocks) > 0 && !s.piece.batched {
+		s.piece.evictData()
 	}
+	if conn, ok := s.conn.(PacedConn); ok {
+		if unsent, err = conn.Admit(unsent); err != nil {
+			return err
+		}
+	}
+	if err := s.piece.loadBlocks(blocks); err != nil {
+		return fmt.Errorf("read piece %d again: %w", s.piece.id, err)
+	}
+	defer s.piece.unloadBlocks(blocks)
+	return s.conn.Send(unsent...)
+}
+
+func (s *sender) releasePiece() {
+	s.piece.releaseBuffer()
 	s.piece = outgoingPiece{}
 	clear(s.blocks[:])
 }
