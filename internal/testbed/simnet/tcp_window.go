@@ -1,0 +1,17 @@
+package simnet
+
+import "pollen/internal/platform/sendqueue"
+
+// ReadWindow implements sendqueue.WindowReader.
+func (s *tcpSocket) ReadWindow() (window sendqueue.Window) {
+	_ = s.controlSocket(func() { // A closed socket has the zero Window.
+		if s.failure != nil {
+			return
+		}
+		window.Size, window.RoundTrip = int(s.congestionWindow)*packetPayloadBytes, s.roundTripTime
+		if s.unsentBytes == 0 {
+			window.FreeBytes = max(s.countSendablePackets(), 0) * packetPayloadBytes
+		}
+	})
+	return window
+}
