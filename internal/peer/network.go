@@ -81,14 +81,14 @@ func (c *partnerConn) SetExpedited(expedited bool) {
 	}
 }
 
-// Send holds back the blocks of the pack for as long as a live stream needs the uplink.
-func (c *partnerConn) Send(messages ...wire.Message) error {
+// Admit holds back the blocks of the pack for as long as a live stream needs the uplink.
+func (c *partnerConn) Admit(messages []wire.Message) ([]wire.Message, error) {
 	for _, message := range messages {
 		if _, isBlock := message.(*wire.Block); isBlock && !c.urgent {
 			c.peer.viewer.AdmitPackBlock(c.Done())
 		}
 	}
-	return c.Conn.Send(messages...)
+	return c.Conn.Admit(messages)
 }
 
 func (c *partnerConn) Receive() (wire.Message, error) {
