@@ -47,7 +47,7 @@ func (s *sender) run() error {
 	defer s.releasePiece()
 	for {
 		uploadRate := s.engine.config.Network.UploadRate()
-		s.conn.SetExpedited(s.stats.UploadRate > expediteRatio*uploadRate)
+		s.conn.SetExpedited(s.isUneven && s.stats.IsInbound || s.stats.UploadRate > expediteRatio*uploadRate)
 		blockLimit := s.computeBlockLimit(uploadRate)
 		if err := s.updateState(func() error { s.fillBatchLocked(blockLimit); return nil }); err != nil {
 			return err
