@@ -29,8 +29,16 @@ func (p *Peer) startUnevenSwaps(ctx context.Context, header *manifest.Header, ac
 	return wait.StartTask(context.WithoutCancel(ctx), func(ctx context.Context) { p.discovery.ArrangeUnevenSwaps(ctx, header, trader) })
 }
 
-func (t unevenTrader) computeCapBytes() int64 {
-	return uneven.ComputeDonationCap(t.header, int(t.peer.getCatalog().DonorPercent))
+// computeCapBytes includes the caps of the member's earlier packs, because the ledger has one sum for all.
+func (t unevenTrader) computeCapBytes() (capBytes int64) {
+	current := t.peer.getCatalog()
+	for _, pack := range current.ListPacksOf(t.peer.identity.Member()) {
+		capBytes += uneven.ComputeDonationCap(&pack.Manifest, int(current.DonorPercent))
+		if pack.Manifest.Version == t.header.Version {
+			return capBytes
+		}
+	}
+	return 0
 }
 
 // ComputeTerms leaves the uplink and the router's entries of a viewer to its stream.
