@@ -96,7 +96,7 @@ func (e *Endpoint) acceptSocket() bool {
 		if err == nil {
 			e.dispatchInbound(conn)
 		} else if header, ok := errors.AsType[recordHeaderError](err); ok {
-			e.dialBacks.deliverValue(header, struct{}{})
+			e.dialBacks.DeliverValue(header, struct{}{})
 		}
 	})
 	return true

@@ -13,6 +13,7 @@ import (
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/transport/nat"
 )
 
 func TestImmediateRedialKeepsTheListeningPort(t *testing.T) {
@@ -20,7 +21,7 @@ func TestImmediateRedialKeepsTheListeningPort(t *testing.T) {
 	for round := range 24 {
 		source := members[round/2%2]
 		initiated, accepted := connectMembers(t, source, members[1-round/2%2])
-		if actual := accepted.RemoteAddress(); canSharePort && actual != source.Address() {
+		if actual := accepted.RemoteAddress(); runtime.GOOS == "linux" && actual != source.Address() {
 			t.Fatalf("round %d: source is %s, expected %s", round, actual, source.Address())
 		}
 		expectDelivery(t, initiated, accepted)
@@ -124,7 +125,7 @@ func TestAnswerToAPreviousAddressDoesNotBlockTheCurrentOne(t *testing.T) {
 	defer previous.Close()
 	previousRoute := wire.Route{Reachability: wire.Punchable, UDP: convertAddress(previous.LocalAddr())}
 	go func() { _ = members[1].Answer(t.Context(), 1, previousRoute) }()
-	_, err = previous.Read(make([]byte, datagramBytes))
+	_, err = previous.Read(make([]byte, nat.DatagramBytes))
 	requireNoError(t, err)
 	initiated, accepted := connectMembers(t, members[0], members[1])
 	expectDelivery(t, initiated, accepted)
@@ -137,6 +138,20 @@ func TestMembersBehindOneRouterUseLocalAddresses(t *testing.T) {
 	}
 	initiated, accepted := connectMembers(t, members[0], members[1])
 	expectDelivery(t, initiated, accepted)
+}
+
+func TestForcedQUICConnectsEveryPair(t *testing.T) {
+	t.Setenv("POLLEN_FORCE_QUIC", "true")
+	for _, source := range []wire.Reachability{wire.Public, wire.Punchable} {
+		for _, target := range []wire.Reachability{wire.Public, wire.Punchable} {
+			members := startMembers(t, source, target)
+			initiated, accepted := connectMembers(t, members[0], members[1])
+			if initiated.NetConn() != nil {
+				t.Errorf("%s to %s: actual TCP, expected QUIC", source, target)
+			}
+			expectDelivery(t, initiated, accepted)
+		}
+	}
 }
 
 func TestLimitsRefuseTheThirdConnection(t *testing.T) {

@@ -8,13 +8,11 @@ import (
 	"time"
 
 	"pollen/internal/protocol/wire"
+	"pollen/internal/transport/nat"
+	"pollen/internal/transport/nat/entries"
 )
 
 const (
-	dialBackTimeout = 2500 * time.Millisecond
-	// unlikelyAnswerTimeout ends the wait for a packet that a NAT has probably
-	// dropped. It is two intercontinental round trips.
-	unlikelyAnswerTimeout = 600 * time.Millisecond
 	// maxDialBackCount per connection covers the listening port and a mapped one.
 	maxDialBackCount = 2
 	// dialBackSYNBytes pays for the SYN segments of an unanswered attempt.
@@ -25,27 +23,22 @@ const (
 // which no record starts with, so the listener needs no second protocol.
 type dialBackToken = [5]byte
 
-// requestDialBack reports whether the coordinator reaches this endpoint at port.
+// requestDialBack reports whether the coordinator reaches this endpoint at port before ctx ends.
 // The token tells it from another member behind the same router.
-func (e *Endpoint) requestDialBack(ctx context.Context, coordinator *Conn, port uint16, isUnlikely bool) bool {
+func (e *Endpoint) requestDialBack(ctx context.Context, coordinator *Conn, port uint16) bool {
 	request := wire.DialBack{Port: port}
 	binary.BigEndian.PutUint32(request.Token[1:], rand.Uint32())
-	arrived, _ := e.dialBacks.addWaiter(request.Token)
-	defer e.dialBacks.removeWaiter(request.Token)
+	arrived, _ := e.dialBacks.AddWaiter(request.Token)
+	defer e.dialBacks.RemoveWaiter(request.Token)
 	if coordinator.Send(&request) != nil {
 		return false
-	}
-	timeout := dialBackTimeout
-	if isUnlikely {
-		timeout = unlikelyAnswerTimeout
 	}
 	select {
 	case <-arrived:
 		return true
-	case <-time.After(timeout):
 	case <-ctx.Done():
+		return false
 	}
-	return false
 }
 
 // dialBack runs on a coordinator. It connects only to the address that the
@@ -54,9 +47,9 @@ func (e *Endpoint) dialBack(source netip.Addr, request *wire.DialBack) {
 	if !e.chargeDatagram(dialBackSYNBytes) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(e.ctx, dialBackTimeout)
+	ctx, cancel := context.WithTimeout(e.ctx, nat.DialBackTimeout)
 	defer cancel()
-	socket, err := e.openSocket(ctx, netip.AddrPortFrom(source, request.Port), false)
+	socket, err := e.openSocket(ctx, entries.Server, netip.AddrPortFrom(source, request.Port), false)
 	if err != nil {
 		return
 	}

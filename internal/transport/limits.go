@@ -24,6 +24,8 @@ const (
 	// descriptorShareDivisor. As many, up to maxReservedDescriptors, are left to files.
 	descriptorShareDivisor = 8
 	maxReservedDescriptors = 512
+	// The sockets of all port searches take at most one in searchDescriptorDivisor.
+	searchDescriptorDivisor = 4
 )
 
 // ErrConnectionLimit reports that a connection was refused or closed because too many are open.
@@ -48,8 +50,6 @@ type Limits struct {
 func (l Limits) applyDefaults(role identity.Role, descriptorLimit int) Limits {
 	defaults := Limits{Connections: 250_000, Handshakes: 256, DialsPerSecond: 20_000, PendingSockets: 2048, SourceHandshakesPerSecond: 1000}
 	if role == identity.RoleMember {
-		// A home router keeps a closed connection for up to 120 s, so 10 per
-		// second stay well inside a small NAT table of 4,096 entries.
 		defaults = Limits{Connections: 160, Handshakes: 64, DialsPerSecond: 10, PendingSockets: 256, SourceHandshakesPerSecond: 200}
 	}
 	return Limits{

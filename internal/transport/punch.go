@@ -2,137 +2,130 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"slices"
-	"sync"
+
+	"github.com/quic-go/quic-go"
 
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/transport/nat"
+	"pollen/internal/transport/nat/entries"
 )
 
-// Both members send datagrams to each other's external address. Each one opens
-// the sender's NAT, so the first sent after both have started gets through.
-// The signal that starts the second member is the only timing needed.
+// searchDialName is the TLS server name of a connection that SearchAndDial dials.
+const searchDialName = "search"
+
+// errArrived ends the context of expectHandshake.
+var errArrived = errors.New("the member has connected")
 
 // punchAndDial is the side of a hole punch that called Connect.
 func (e *Endpoint) punchAndDial(ctx context.Context, member identity.MemberID, remote wire.Route, signal func() error) (*Conn, error) {
-	if err := e.startQUIC(); err != nil {
-		return nil, err
-	}
-	readyID := makePunchID(kindReady, member, e.config.Identity.Member())
-	ready, ok := e.datagrams.addWaiter(readyID)
-	if !ok {
+	address, err := e.traversal.Punch(ctx, member, e.listPunchTargets(remote), func(attempt int) error { return repeatSignal(attempt, signal) })
+	if errors.Is(err, nat.ErrAlreadyPunching) {
 		return nil, ErrAlreadyConnected
 	}
-	defer e.datagrams.removeWaiter(readyID)
-	targets := listPunchTargets(e.Route(), remote)
-	source, err := repeatUntilDelivery(ctx, ready, func(attempt int) error {
-		e.sendDatagram(makePunchID(kindOpen, e.config.Identity.Member(), member), targets...)
-		return repeatSignal(attempt, signal)
-	})
-	if err == nil {
-		err = checkPunchSource(source, targets)
-	}
 	if err != nil {
-		return nil, fmt.Errorf("punch towards %v: %w", targets, err)
+		return nil, err
 	}
-	return e.dialQUIC(ctx, source)
+	return e.admitAndDialQUIC(ctx, address)
+}
+
+func (e *Endpoint) admitAndDialQUIC(ctx context.Context, address netip.AddrPort) (*Conn, error) {
+	if err := e.entries.AdmitFlow(entries.Dial, entries.IdentifyFlow("udp", e.address.Port(), address)); err != nil {
+		return nil, err
+	}
+	return e.dialQUIC(ctx, address)
+}
+
+// listPunchTargets treats a public member, which punches only if QUIC is forced, as a permissive one.
+func (e *Endpoint) listPunchTargets(remote wire.Route) []netip.AddrPort {
+	routes := [2]wire.Route{e.Route(), remote}
+	for index, route := range routes {
+		if route.Reachability == wire.Public {
+			routes[index].Reachability, routes[index].UDP = wire.Permissive, route.Public
+		}
+	}
+	return nat.ListPunchTargets(routes[0], routes[1])
 }
 
 // punchAndAccept is the side of a hole punch that called Answer.
 func (e *Endpoint) punchAndAccept(ctx context.Context, member identity.MemberID, remote wire.Route) error {
-	punch := e.expectPunch(member, listPunchTargets(e.Route(), remote))
-	defer punch.stop()
-	if canPunchTCP(e.Route(), remote) {
-		if conn, err := e.answerTCPPunch(ctx, remote); err == nil {
-			return e.acceptAnswered(conn, member)
-		} else if len(punch.arrived) > 0 || hasJustConnected(e.findOpenConn(remote.Public)) {
-			return nil
-		}
+	targets := e.listPunchTargets(remote)
+	if len(targets) == 0 {
+		return ErrUnreachable
 	}
-	if err := e.startQUIC(); err != nil {
-		return err
-	}
-	return e.inviteHandshake(ctx, punch)
-}
-
-// inboundPunch is the state of the side that accepts the handshake.
-type inboundPunch struct {
-	readyID datagramID
-	targets []netip.AddrPort
-	// opened has the source of the dialer's kindOpen, and arrived reports its connection.
-	// A concurrent punch for the same member has nil channels, and runs until its timeout.
-	opened  <-chan netip.AddrPort
-	arrived <-chan struct{}
-	stop    func()
-}
-
-// expectPunch admits the datagrams and the handshake of member until stop is called.
-func (e *Endpoint) expectPunch(member identity.MemberID, targets []netip.AddrPort) *inboundPunch {
-	self := e.config.Identity.Member()
-	openID := makePunchID(kindOpen, member, self)
-	opened, ownsOpened := e.datagrams.addWaiter(openID)
-	arrived, ownsArrived := e.arrivals.addWaiter(member)
-	revokePermits := e.quicPermits.permitTargets(targets)
-	return &inboundPunch{makePunchID(kindReady, self, member), targets, opened, arrived, func() {
-		revokePermits()
-		if ownsOpened {
-			e.datagrams.removeWaiter(openID)
-		}
-		if ownsArrived {
-			e.arrivals.removeWaiter(member)
-		}
-	}}
-}
-
-// inviteHandshake sends kindReady until the dialer has connected. It also answers each
-// kindOpen at its source, because a symmetric NAT gives that a port that no route lists.
-func (e *Endpoint) inviteHandshake(ctx context.Context, punch *inboundPunch) error {
-	var responder sync.WaitGroup
-	defer responder.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	responder.Go(func() {
-		for {
-			select {
-			case source := <-punch.opened:
-				if checkPunchSource(source, punch.targets) == nil {
-					e.sendDatagram(punch.readyID, source)
-				}
-			case <-ctx.Done():
-				return
+	return e.expectHandshake(ctx, member, targets, func(ctx context.Context) error {
+		if !e.forcesQUIC && canPunchTCP(e.Route(), remote) {
+			if conn, err := e.answerTCPPunch(ctx, remote); err == nil {
+				return e.acceptAnswered(conn, member)
+			} else if hasJustConnected(e.findOpenConn(remote.Public)) || ctx.Err() != nil {
+				return ctx.Err()
 			}
 		}
+		return e.traversal.InviteHandshake(ctx, member, targets)
 	})
-	_, err := repeatUntilDelivery(ctx, punch.arrived, func(int) error {
-		e.sendDatagram(punch.readyID, punch.targets...)
-		return nil
-	})
-	return err
 }
 
-func checkPunchSource(source netip.AddrPort, targets []netip.AddrPort) error {
-	if !slices.ContainsFunc(targets, func(target netip.AddrPort) bool { return target.Addr() == source.Addr() }) {
-		return fmt.Errorf("the answer came from %s", source)
+// expectHandshake admits QUIC handshakes from targets while invite runs. It cancels
+// invite, and succeeds, when member has connected.
+func (e *Endpoint) expectHandshake(ctx context.Context, member identity.MemberID, targets []netip.AddrPort, invite func(context.Context) error) error {
+	defer e.quicPermits.permitTargets(targets)()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	e.expectedArrivals.Store(&cancel, member)
+	defer e.expectedArrivals.Delete(&cancel)
+	if err := invite(ctx); !errors.Is(context.Cause(ctx), errArrived) {
+		return err
 	}
 	return nil
 }
 
-func makePunchID(kind datagramKind, sender, receiver identity.MemberID) datagramID {
-	return datagramID{kind, uint64(sender)<<32 | uint64(receiver)}
+// reportArrival ends the calls of expectHandshake for member.
+func (e *Endpoint) reportArrival(member identity.MemberID) {
+	for cancel, expected := range e.expectedArrivals.Range {
+		if expected == member {
+			(*cancel.(*context.CancelCauseFunc))(errArrived)
+		}
+	}
 }
 
-// listPunchTargets returns the addresses of remote at which a punch can succeed.
-func listPunchTargets(local, remote wire.Route) (targets []netip.AddrPort) {
-	if local.SharesRouter(remote) {
-		targets = append(targets, remote.Local)
-	}
-	if local.SharesIPv6(remote) {
-		targets = append(targets, remote.IPv6)
-	}
-	if local.Reachability.CanPunch(remote.Reachability) && remote.UDP.IsValid() {
-		targets = append(targets, remote.UDP)
-	}
-	return targets
+// SearchAndDial is Connect for routes that need a port search. ctx should have a deadline.
+func (e *Endpoint) SearchAndDial(ctx context.Context, member identity.MemberID, request nat.SearchRequester) (*Conn, error) {
+	return e.connectMember(ctx, member, func(ctx context.Context) (*Conn, error) {
+		socket, address, err := e.traversal.Search(ctx, member, request)
+		if err != nil {
+			return nil, fmt.Errorf("port search: %w", err)
+		}
+		tlsConfig := e.tlsConfig.Clone()
+		tlsConfig.ServerName = searchDialName
+		session, err := quic.Dial(ctx, socket, net.UDPAddrFromAddrPort(address), tlsConfig, newQUICConfig())
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("QUIC handshake with %s: %w", address, err), socket.Close())
+		}
+		context.AfterFunc(session.Context(), func() { socket.Close() })
+		return e.setUpStream(ctx, session, session.OpenStreamSync, (*quic.Stream).Write)
+	})
+}
+
+// AnswerSearch is the other side of SearchAndDial, with the parameters of
+// nat.Traversal.AnswerSearch. The connection comes out of Accept. ctx should have a deadline.
+func (e *Endpoint) AnswerSearch(ctx context.Context, member identity.MemberID, address netip.Addr, ports nat.PortRange, respond func(isAccepted bool)) error {
+	return e.expectHandshake(ctx, member, []netip.AddrPort{netip.AddrPortFrom(address, 0)}, func(ctx context.Context) error {
+		source, err := e.traversal.AnswerSearch(ctx, member, address, ports, respond)
+		if err != nil {
+			return err
+		}
+		return e.traversal.InviteHandshake(ctx, member, []netip.AddrPort{source})
+	})
+}
+
+// HasSearchedConn reports whether a connection to member took a port search.
+func (e *Endpoint) HasSearchedConn(member identity.MemberID) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return slices.ContainsFunc(e.connsByMember[member], func(conn *Conn) bool { return conn.serverName == searchDialName })
 }

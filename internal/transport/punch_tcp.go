@@ -11,6 +11,7 @@ import (
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/transport/nat/entries"
 )
 
 // Between two NATs that preserve ports, the SYN of each member opens the way
@@ -26,9 +27,9 @@ const (
 
 func canPunchTCP(local, remote wire.Route) bool {
 	preservesPort := func(route wire.Route) bool {
-		return route.Reachability.IsCone() && route.UDP.Port() == route.Local.Port()
+		return route.Reachability.IsCone() && route.UDP.Port() == route.Local.Port() && route.Public.Port() == route.Local.Port()
 	}
-	return canSharePort && preservesPort(local) && preservesPort(remote)
+	return preservesPort(local) && preservesPort(remote)
 }
 
 // punchBothAndDial returns the connection of whichever punch the other member completes.
@@ -40,7 +41,7 @@ func (e *Endpoint) punchBothAndDial(ctx context.Context, member identity.MemberI
 	var tcpErr error
 	isTCPConnected := func() bool { return tcpErr == nil || errors.Is(tcpErr, ErrAlreadyConnected) }
 	tcpPunch.Go(func() {
-		tcpConn, tcpErr = e.dialMemberTCP(ctx, member, remote.Public, e.tlsConfig)
+		tcpConn, tcpErr = e.dialMemberTCP(ctx, entries.Dial, member, remote.Public, e.tlsConfig)
 		if isTCPConnected() {
 			cancel()
 		}
@@ -81,7 +82,7 @@ func (e *Endpoint) answerTCPPunch(ctx context.Context, remote wire.Route) (*Conn
 	defer cancel()
 	timer := time.AfterFunc(tcpPunchTimeout, cancel)
 	defer timer.Stop()
-	socket, err := e.openSocket(ctx, remote.Public, true)
+	socket, err := e.openSocket(ctx, entries.Answer, remote.Public, true)
 	if isPortConflict(err) {
 		<-ctx.Done() // The other SYN has probably reached the listener.
 	}

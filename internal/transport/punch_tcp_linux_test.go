@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"testing"
 
@@ -12,7 +13,7 @@ import (
 // with two TLS servers. A listener that never writes stands in for the other answer.
 func TestSilentTCPPunchFallsBackToQUIC(t *testing.T) {
 	members := startMembers(t, wire.Punchable, wire.Punchable)
-	silent, err := net.Listen("tcp", "127.0.0.2:0")
+	silent, err := net.Listen("tcp", fmt.Sprint("127.0.0.2:", members[0].Address().Port()))
 	requireNoError(t, err)
 	defer silent.Close()
 	sourceRoute, targetRoute := members[0].Route(), members[1].Route()

@@ -12,6 +12,7 @@ import (
 	"pollen/internal/platform/host"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/transport/dial"
+	"pollen/internal/transport/nat/entries"
 )
 
 const (
@@ -89,19 +90,23 @@ func (e *Endpoint) admitOutbound(ctx context.Context, connect func(context.Conte
 // openServerSocket uses the listening port only for a member. Two servers that dialed each
 // other from theirs at once would get one connection, with a TLS client at both ends.
 func (e *Endpoint) openServerSocket(ctx context.Context, address netip.AddrPort) (host.TCPSocket, error) {
-	socket, err := e.openSocket(ctx, address, canSharePort && e.isMember())
+	socket, err := e.openSocket(ctx, entries.Server, address, e.isMember())
 	if isPortConflict(err) {
-		return e.openSocket(ctx, address, false)
+		return e.openSocket(ctx, entries.Server, address, false)
 	}
 	return socket, err
 }
 
-func (e *Endpoint) openSocket(ctx context.Context, address netip.AddrPort, fromListeningPort bool) (host.TCPSocket, error) {
+// openSocket starts every outbound TCP connection.
+func (e *Endpoint) openSocket(ctx context.Context, purpose entries.Purpose, address netip.AddrPort, fromListeningPort bool) (host.TCPSocket, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	source := e.address
 	if !fromListeningPort {
 		source = netip.AddrPortFrom(source.Addr(), 0)
+	}
+	if err := e.entries.AdmitFlow(purpose, entries.IdentifyFlow("tcp", source.Port(), address)); err != nil {
+		return nil, err
 	}
 	return e.config.Host.Network.DialTCP(ctx, source, address)
 }

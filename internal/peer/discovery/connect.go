@@ -8,14 +8,19 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
+	"pollen/internal/transport/nat/entries"
 )
 
 const (
 	connectTimeout      = 5 * time.Second
 	signalQueueCapacity = 16
+	// The last lowEntryCount router entries are spent evenly over their lifetime. A member
+	// that spent them at once could not replace a partner for up to two minutes.
+	lowEntryCount = 32
 )
 
 var errNoSignalPath = errors.New("no coordinator or common partner can signal the member")
@@ -25,18 +30,30 @@ var errNoSignalPath = errors.New("no coordinator or common partner can signal th
 // called on the caller's goroutine, with no lock held.
 func (s *Service) Connect(ctx context.Context, content wire.ContentID, skip func(identity.MemberID) bool) (*transport.Conn, error) {
 	for {
+		s.waitForFreeEntries(ctx)
 		candidate, err := s.waitForCandidate(ctx, content, skip)
 		if err != nil {
 			return nil, err
 		}
 		conn, err := s.connectCandidate(ctx, candidate)
+		isLocalFailure := ctx.Err() != nil || errors.Is(err, transport.ErrAlreadyConnected) || errors.Is(err, entries.ErrLimit)
 		s.mutex.Lock()
-		s.book.recordAttempt(candidate.Member, err == nil || ctx.Err() != nil || errors.Is(err, transport.ErrAlreadyConnected), time.Now())
+		s.book.recordAttempt(candidate.Member, err == nil || isLocalFailure, time.Now())
 		s.mutex.Unlock()
 		if err == nil {
 			return conn, nil
 		}
 		s.config.Logger.Debug("could not connect to a candidate", "member", candidate.Member, "error", err)
+	}
+}
+
+// waitForFreeEntries returns when the limit of router entries allows a dial, or ctx has ended.
+func (s *Service) waitForFreeEntries(ctx context.Context) {
+	for {
+		freeCount := s.config.Endpoint.CountFreeEntries(entries.Dial)
+		if freeCount > lowEntryCount || (freeCount > 0 && s.lowEntryDials.Allow()) || !wait.Sleep(ctx, candidatePollInterval) {
+			return
+		}
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
-	"pollen/internal/transport"
+	"pollen/internal/transport/nat"
 )
 
 // searchResponseTimeout covers two round trips to the relay and a retransmission. After an
@@ -26,12 +26,12 @@ func (s *Service) IsCostly(partner identity.MemberID) bool {
 	return s.config.Endpoint.HasSearchedConn(partner)
 }
 
-func (s *Service) newSearchRequester(target identity.MemberID) transport.SearchRequester {
-	return func(ctx context.Context, predictedPort uint16) (netip.AddrPort, error) {
+func (s *Service) newSearchRequester(target identity.MemberID) nat.SearchRequester {
+	return func(ctx context.Context, ports nat.PortRange) (netip.AddrPort, error) {
 		responses := make(chan *wire.PortSearch, 1)
 		s.searchResponses.Store(target, responses)
 		defer s.searchResponses.CompareAndDelete(target, responses)
-		sendRequest := s.newSignaller(&wire.Signal{Target: target, Search: s.buildSearchStep(wire.SearchRequested, predictedPort)})
+		sendRequest := s.newSignaller(&wire.Signal{Target: target, Search: s.buildSearchStep(wire.SearchRequested, ports)})
 		if err := sendRequest(); err != nil {
 			return netip.AddrPort{}, err
 		}
@@ -49,10 +49,10 @@ func (s *Service) newSearchRequester(target identity.MemberID) transport.SearchR
 	}
 }
 
-func (s *Service) buildSearchStep(step wire.SearchStep, port uint16) *wire.PortSearch {
+func (s *Service) buildSearchStep(step wire.SearchStep, ports nat.PortRange) *wire.PortSearch {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return &wire.PortSearch{Step: step, Port: port, Proof: s.addressProof}
+	return &wire.PortSearch{Step: step, Port: ports.First, PortCount: ports.Count, Proof: s.addressProof}
 }
 
 // verifySearchTarget accepts no address on the word of member or of the relay,
@@ -74,10 +74,10 @@ func (s *Service) answerSearch(ctx context.Context, request receivedSignal) erro
 	if err != nil {
 		return err
 	}
-	return s.config.Endpoint.AnswerSearch(ctx, member, target, func(isAccepted bool) {
+	return s.config.Endpoint.AnswerSearch(ctx, member, target.Addr(), nat.PortRange{First: target.Port(), Count: request.Search.PortCount}, func(isAccepted bool) {
 		response := &wire.PortSearch{Step: wire.SearchRefused}
 		if isAccepted {
-			response = s.buildSearchStep(wire.SearchAccepted, s.config.Endpoint.Route().UDP.Port())
+			response = s.buildSearchStep(wire.SearchAccepted, nat.PortRange{First: s.config.Endpoint.Route().UDP.Port()})
 		}
 		request.sendToRelay(&wire.Signal{Target: member, Search: response})
 	})

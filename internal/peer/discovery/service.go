@@ -28,6 +28,7 @@ import (
 	"pollen/internal/protocol/metadata"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
+	"pollen/internal/transport/nat/entries"
 )
 
 // Config holds the dependencies of a Service. The On callbacks may be nil.
@@ -68,6 +69,7 @@ type Service struct {
 	// signals holds the members to dial or punch towards; overflow is dropped.
 	signals       chan receivedSignal
 	gossipLimiter *rate.Limiter
+	lowEntryDials *rate.Limiter
 	// searchResponses maps each member that was asked for a port search to a chan *wire.PortSearch.
 	searchResponses sync.Map
 	// isConfirmed is set while the last server to state its pack stated the member's.
@@ -97,6 +99,7 @@ func New(config Config) *Service {
 		reportChanged: wait.NewSignal(),
 		signals:       make(chan receivedSignal, signalQueueCapacity),
 		gossipLimiter: rate.NewLimiter(gossipRequestsPerSecond, gossipRequestsPerSecond),
+		lowEntryDials: rate.NewLimiter(rate.Every(entries.Lifetime/lowEntryCount), lowEntryCount/4),
 		self:          wire.Contact{Member: config.Identity.Member()},
 		links:         map[identity.MemberID]*Link{},
 		book:          newAddressBook(config.Host.NewRandom()),

@@ -21,8 +21,9 @@ const (
 // PortSearch is the part of a Signal that negotiates a port search.
 type PortSearch struct {
 	Step SearchStep `cbor:"1,keyasint,omitempty"`
-	// Port is the sender's external UDP port. In a request it is the last that a sequential NAT assigned, or 0.
-	Port uint16 `cbor:"2,keyasint,omitempty"`
+	// Port is the sender's external UDP port. In a request it is the first of PortCount ports to probe.
+	Port      uint16 `cbor:"2,keyasint,omitempty"`
+	PortCount uint16 `cbor:"4,keyasint,omitempty"`
 	// Proof names the only IP address to which the receiver sends datagrams. A refusal has none.
 	Proof AddressProof `cbor:"3,keyasint,omitempty"`
 }

@@ -4,9 +4,18 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"time"
+
+	"pollen/internal/operator/config"
 )
 
-const maxTableSize = 65536
+const (
+	maxTableSize      = 65536
+	maxPortBlockSize  = 32768
+	maxEntryRateScale = 100
+	// defaultUDPTimeout is the least that RFC 4787 allows. Linux keeps an unanswered flow for 30 s.
+	defaultUDPTimeout = 2 * time.Minute
+)
 
 // NAT gives the shares of members behind each class of router. The remaining
 // members are reachable.
@@ -20,7 +29,7 @@ type NAT struct {
 	// RandomTCPPorts makes real routers change TCP source ports, so that only
 	// QUIC can punch.
 	RandomTCPPorts bool `toml:"random_tcp_ports"`
-	// PunchSuccess is the simulated probability that a pair can punch.
+	// PunchSuccess is the probability that members behind two given routers can connect.
 	PunchSuccess     float64 `toml:"punch_success"`
 	MembersPerRouter int     `toml:"members_per_router"`
 	// TableSize applies to the classes that state none.
@@ -28,6 +37,11 @@ type NAT struct {
 	// IPv6Share is the share of each class's routers that also forward IPv6,
 	// through a stateful firewall.
 	IPv6Share float64 `toml:"ipv6_share"`
+	// UDPTimeout applies to the classes that state none.
+	UDPTimeout config.Duration `toml:"udp_timeout"`
+	// EntryRateScale multiplies each member's limit of new router entries, in a scenario
+	// that compresses hours into minutes. Zero is the product's limit.
+	EntryRateScale float64 `toml:"entry_rate_scale"`
 }
 
 // Dependence is the part of a remote endpoint that a router's mapping or
@@ -63,6 +77,11 @@ type RouterClass struct {
 	// packets of new ones. Zero is no limit.
 	TableSize  int  `toml:"table_size"`
 	UDPBlocked bool `toml:"udp_blocked"`
+	// PortBlock, unless zero, is the number of consecutive ports from which a random
+	// allocation draws, as a carrier assigns them to a subscriber (RFC 7422).
+	PortBlock int `toml:"port_block"`
+	// UDPTimeout is how long the router keeps the entry of an idle UDP flow.
+	UDPTimeout config.Duration `toml:"udp_timeout"`
 }
 
 // ListClasses returns the three predefined classes and then Routers, with defaults applied.
@@ -79,6 +98,11 @@ func (n NAT) ListClasses() []RouterClass {
 }
 
 func (n NAT) applyDefaults(class RouterClass) RouterClass {
+	if class.PortBlock != 0 {
+		class.PortAllocation = cmp.Or(class.PortAllocation, AllocationRandom)
+		class.Name = cmp.Or(class.Name, fmt.Sprint("port-block-", class.PortBlock))
+	}
+	class.UDPTimeout = cmp.Or(class.UDPTimeout, n.UDPTimeout, config.Duration(defaultUDPTimeout))
 	class.PortAllocation = cmp.Or(class.PortAllocation, AllocationPreserving)
 	defaultMapping := AddressAndPortDependent
 	if class.PortAllocation == AllocationPreserving {
@@ -125,6 +149,8 @@ func (s *Scenario) validateNAT(v validator) {
 	requireRange(v, "nat.symmetric", s.NAT.Symmetric, 0, 1)
 	requireRange(v, "nat.udp_blocked", s.NAT.UDPBlocked, 0, 1)
 	requireRange(v, "nat.table_size", s.NAT.TableSize, 0, maxTableSize)
+	requireRange(v, "nat.entry_rate_scale", s.NAT.EntryRateScale, 0, maxEntryRateScale)
+	v.requireUDPTimeout("nat", s.NAT.applyDefaults(RouterClass{}))
 	for index, class := range s.NAT.Routers {
 		v.requireRouterClass(fmt.Sprintf("nat.routers[%d]", index), s.NAT.applyDefaults(class))
 	}
@@ -141,8 +167,23 @@ func (v validator) requireRouterClass(key string, class RouterClass) {
 	requireChoice(v, key+".mapping", class.Mapping, EndpointIndependent, AddressDependent, AddressAndPortDependent)
 	requireChoice(v, key+".filtering", class.Filtering, EndpointIndependent, AddressDependent, AddressAndPortDependent)
 	requireRange(v, key+".table_size", class.TableSize, 0, maxTableSize)
+	requireRange(v, key+".port_block", class.PortBlock, 0, maxPortBlockSize)
+	v.requireUDPTimeout(key, class)
+	v.Require(key+".port_block", class.PortBlock == 0 || class.PortAllocation == AllocationRandom,
+		"%s.port_block needs a port_allocation of %q, not %q", key, AllocationRandom, class.PortAllocation)
 	v.Require(key+".mapping", class.PortAllocation != AllocationPreserving || class.Mapping == EndpointIndependent,
 		"%s.mapping is %q, which needs a port_allocation of %q or %q", key, class.Mapping, AllocationSequential, AllocationRandom)
+}
+
+func (v validator) requireUDPTimeout(key string, class RouterClass) {
+	requireRange(v, key+".udp_timeout", class.UDPTimeout, config.Duration(time.Second), config.Duration(time.Hour))
+}
+
+// CanPunch reports whether packets pass between two routers, given by their numbers. The
+// result is the same in both directions and for the whole run.
+func (p *Plan) CanPunch(router, otherRouter int) bool {
+	pair := uint64(min(router, otherRouter))<<32 | uint64(max(router, otherRouter))
+	return router == otherRouter || rand.New(rand.NewPCG(p.Scenario.Seed, pair)).Float64() < p.Scenario.NAT.PunchSuccess
 }
 
 func (p *Plan) assignRouters() {

@@ -21,6 +21,8 @@ const (
 	Symmetric
 	// Sequential assigns the next port for each destination.
 	Sequential
+	// PortBlock is Symmetric within one block of portBlockSize ports (RFC 7422).
+	PortBlock
 )
 
 // These are the shortest idle timeouts that RFC 4787 and RFC 5382 allow.
@@ -29,12 +31,15 @@ const (
 	tcpMappingTimeout = 124 * time.Minute
 )
 
-const firstSequentialPort = 1024
+const (
+	firstSequentialPort = 1024
+	portBlockSize       = 1024
+)
 
 type router struct {
 	kind                   NAT
 	random                 *rand.Rand
-	portMask               uint16 // PortTranslating inverts these bits
+	portMask               uint16 // PortTranslating inverts these bits, and they select the block of PortBlock
 	lastPort               uint16 // of Sequential
 	byInternal, byExternal map[flow]*mapping
 }
@@ -77,6 +82,14 @@ func (r *router) selectPort(now time.Duration, internal flow) uint16 {
 		return internal.port ^ r.portMask
 	case Symmetric:
 		return drawPort(r.random, func(port uint16) bool { return r.byExternal[flow{internal.isTCP, port, internal.remote}].isActive(now) })
+	case PortBlock:
+		firstPort, offset := (1+r.portMask%63)*portBlockSize, r.random.IntN(portBlockSize)
+		for index := range portBlockSize {
+			if port := firstPort + uint16((offset+index)%portBlockSize); !r.byExternal[flow{internal.isTCP, port, internal.remote}].isActive(now) {
+				return port
+			}
+		}
+		return firstPort
 	case Sequential:
 		r.lastPort = max(r.lastPort+1, firstSequentialPort)
 		return r.lastPort

@@ -4,62 +4,79 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/simnet"
-	"pollen/internal/transport"
+	"pollen/internal/transport/nat"
+	"pollen/internal/transport/nat/entries"
 )
 
-func TestPortPredictionSavesRouterEntries(t *testing.T) {
-	runInNetwork(t, func(t *testing.T, network *simnet.Network) {
-		members := startMembers(t, network, simnet.Sequential, simnet.PortPreserving)
-		for range 20 { // The budget covers about five random searches.
-			dialed, accepted, err := connectMembers(t, members)
-			expectError(t, "Connect", err, nil)
-			expectError(t, "Close", errors.Join(dialed.Close(), accepted.Close()), nil)
-		}
-	})
-}
-
-// The other side never answers, so every search runs to its end.
-func TestPortSearchesBoundTheirDatagrams(t *testing.T) {
-	type search = func(context.Context, *transport.Endpoint, identity.MemberID, netip.Addr) error
-	for name, runSearch := range map[string]search{
-		"prober": func(ctx context.Context, member *transport.Endpoint, other identity.MemberID, target netip.Addr) error {
-			return member.AnswerSearch(ctx, other, netip.AddrPortFrom(target, 0), func(bool) {})
-		},
-		"dialer": func(ctx context.Context, member *transport.Endpoint, other identity.MemberID, target netip.Addr) error {
-			_, err := member.SearchAndDial(ctx, other, func(context.Context, uint16) (netip.AddrPort, error) { return netip.AddrPortFrom(target, 1), nil })
-			return err
-		},
-	} {
+func TestSearchOfAKnownRangeTakesFewRouterEntries(t *testing.T) {
+	const searchCount = 40
+	for kind, maxMeanEntries := range map[simnet.NAT]float64{simnet.Sequential: 10, simnet.PortBlock: 45} {
 		runInNetwork(t, func(t *testing.T, network *simnet.Network) {
-			target := startMembers(t, network, simnet.Symmetric)[0].Route().Public.Addr()
-			start, totalCount, firstSecondCount := time.Now(), 0.0, 0.0
-			machine := network.AddHost(simnet.HostConfig{OnSend: func(int) {
-				totalCount++
-				if time.Since(start) < time.Second {
-					firstSecondCount++
+			members := startMembers(t, network, kind, simnet.PortPreserving)
+			successCount, entryCount := 0, 0
+			for range searchCount {
+				time.Sleep(entries.Lifetime + time.Second)
+				if dialed, accepted, err := connectMembers(t, members); err == nil {
+					successCount++
+					expectError(t, "Close", errors.Join(dialed.Close(), accepted.Close()), nil)
+				} else {
+					t.Log(err)
 				}
-			}})
-			member := startEndpoint(t, machine, identitytest.NewMember(t, identitytest.NewAuthority(t), 1))
-			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-			defer cancel()
-			var searches sync.WaitGroup
-			for other := range identity.MemberID(8) {
-				searches.Go(func() {
-					for runSearch(ctx, member, 2+other, target) != nil && ctx.Err() == nil {
-						time.Sleep(100 * time.Millisecond)
-					}
-				})
+				for _, member := range members {
+					entryCount += entries.Limit - member.CountFreeEntries(entries.Server)
+				}
 			}
-			searches.Wait()
-			expectBetween(t, name+": datagrams in the first second", firstSecondCount, 600, 1280)
-			expectBetween(t, name+": datagrams in 30 s", totalCount, 2048, 3008)
+			expectBetween(t, "successes", float64(successCount), searchCount-3, searchCount)
+			expectBetween(t, "mean entries of one side", float64(entryCount)/searchCount/2, 1, maxMeanEntries)
 		})
 	}
+}
+
+// No other member ever answers, so every attempt runs to its end.
+func TestAllKindsOfFlowsShareTheLimitAndLeaveRoomForServers(t *testing.T) {
+	runInNetwork(t, func(t *testing.T, network *simnet.Network) {
+		authority, silent := identitytest.NewAuthority(t), netip.MustParseAddr("192.0.2.200")
+		coordinator, _ := startServers(t, network, authority)
+		machine := network.AddHost(simnet.HostConfig{Link: homeLink, NAT: simnet.PortPreserving})
+		member := startEndpoint(t, machine, identitytest.NewMember(t, authority, 1))
+		registerMember(t, member, coordinator, func() {})
+		var attempts sync.WaitGroup
+		for index := range uint16(1500) {
+			other, address := identity.MemberID(2+index), netip.AddrPortFrom(silent, 2000+index*40)
+			route := wire.Route{Reachability: []wire.Reachability{wire.Public, wire.Punchable}[index/4%2], Public: address, UDP: address, Local: address}
+			attempts.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+				defer cancel()
+				switch index % 4 {
+				case 0:
+					_ = member.AnswerSearch(ctx, other, silent, nat.PortRange{First: address.Port(), Count: 60000}, func(bool) {})
+				case 1:
+					_, _ = member.SearchAndDial(ctx, other, func(context.Context, nat.PortRange) (netip.AddrPort, error) { return address, nil })
+				case 2:
+					_ = member.Answer(ctx, other, route)
+				default:
+					_, _ = member.Connect(ctx, other, route, func() error { return nil })
+				}
+			})
+			time.Sleep(200 * time.Millisecond)
+		}
+		_, err := member.Dial(t.Context(), "origin.test:7400")
+		expectError(t, "Dial", err, nil)
+		attempts.Wait()
+		times, peakCount := machine.ListFlowTimes(), 0
+		for index, start := range times {
+			end, _ := slices.BinarySearchFunc(times, start.Add(entries.Lifetime), time.Time.Compare)
+			peakCount = max(peakCount, end-index)
+		}
+		expectBetween(t, "new flows in 120 s", float64(peakCount), 200, 256)
+	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"pollen/internal/testbed/simnet"
 	"pollen/internal/transport"
 	"pollen/internal/transport/connecttest"
+	"pollen/internal/transport/nat/entries"
 )
 
 // counterSource makes the ports of a search the same in every run. It is safe for concurrent use.
@@ -118,20 +118,24 @@ func connectMembers(t *testing.T, members []*transport.Endpoint) (dialed, accept
 }
 
 func TestMembersConnectThroughEachPairOfNATs(t *testing.T) {
-	expectedPaths := [5][4]string{
+	expectedPaths := [6][4]string{
 		simnet.NoNAT:           {"TCP", "TCP", "TCP", "TCP"},
 		simnet.PortPreserving:  {"TCP", "TCP", "QUIC", "none"},
 		simnet.PortTranslating: {"TCP", "QUIC", "QUIC", "none"},
 		simnet.Symmetric:       {"TCP", "QUIC", "QUIC", "none"},
+		simnet.PortBlock:       {"TCP", "QUIC", "QUIC", "none"},
 		simnet.Sequential:      {"TCP", "QUIC", "QUIC", "none"},
-	}
-	if runtime.GOOS != "linux" {
-		expectedPaths[simnet.PortPreserving][simnet.PortPreserving] = "QUIC"
 	}
 	for source, row := range expectedPaths {
 		for target, expected := range row {
 			runInNetwork(t, func(t *testing.T, network *simnet.Network) {
-				dialed, _, err := connectMembers(t, startMembers(t, network, simnet.NAT(source), simnet.NAT(target)))
+				members := startMembers(t, network, simnet.NAT(source), simnet.NAT(target))
+				dialed, _, err := connectMembers(t, members)
+				// Within the limit of router entries, a search of all ports succeeds two times in five.
+				for attempt := 1; err != nil && simnet.NAT(source) == simnet.Symmetric && attempt < 30; attempt++ {
+					time.Sleep(entries.Lifetime)
+					dialed, _, err = connectMembers(t, members)
+				}
 				actual := "TCP"
 				switch {
 				case errors.Is(err, transport.ErrUnreachable):

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pollen/internal/transport"
+	"pollen/internal/transport/nat"
 )
 
 // ErrSearchRefused reports that the target of ConnectMembers refused a port search.
@@ -18,10 +19,10 @@ var ErrSearchRefused = errors.New("the port search was refused")
 func ConnectMembers(ctx context.Context, source, target *transport.Endpoint, signalDelay time.Duration) (dialed, accepted *transport.Conn, err error) {
 	sourceID, targetID := source.Identity().Member(), target.Identity().Member()
 	if source.Route().NeedsPortSearch(target.Route()) {
-		dialed, err = source.SearchAndDial(ctx, targetID, func(_ context.Context, predictedPort uint16) (netip.AddrPort, error) {
-			responses, address := make(chan bool), netip.AddrPortFrom(source.Route().Public.Addr(), predictedPort)
+		dialed, err = source.SearchAndDial(ctx, targetID, func(_ context.Context, ports nat.PortRange) (netip.AddrPort, error) {
+			responses := make(chan bool)
 			time.AfterFunc(signalDelay, func() {
-				_ = target.AnswerSearch(ctx, sourceID, address, func(isAccepted bool) {
+				_ = target.AnswerSearch(ctx, sourceID, source.Route().Public.Addr(), ports, func(isAccepted bool) {
 					time.AfterFunc(signalDelay, func() { responses <- isAccepted })
 				})
 			})

@@ -9,11 +9,14 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"time"
 
+	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netns"
 	"golang.org/x/sync/errgroup"
 
 	"pollen/internal/testbed/scenario"
+	"pollen/internal/transport/nat/entries"
 )
 
 // A member behind NAT runs in a home namespace, behind a router namespace:
@@ -148,19 +151,36 @@ func (r *Routers) addRouters() error {
 	if err == nil && r.network.plan.Scenario.HasIPv6() {
 		err = r.network.addCoordinatorRoutes()
 	}
-	var setups errgroup.Group
-	setups.SetLimit(runtime.GOMAXPROCS(0))
 	r.byNumber = make(map[int]*Router)
 	for index := 0; index < len(r.network.plan.Members) && err == nil; index++ {
 		if member := &r.network.plan.Members[index]; member.Router != 0 && r.byNumber[member.Router] == nil {
 			var router *Router
 			if router, err = r.newRouter(member); err == nil {
 				r.byNumber[member.Router] = router
-				setups.Go(func() error { return r.configureRouter(router) })
 			}
 		}
 	}
-	return errors.Join(err, setups.Wait())
+	if err != nil {
+		return err
+	}
+	var setups errgroup.Group
+	setups.SetLimit(runtime.GOMAXPROCS(0))
+	for number, router := range r.byNumber {
+		setups.Go(func() error { return r.configureRouter(router, r.listBlockedAddresses(number)) })
+	}
+	return setups.Wait()
+}
+
+func (r *Routers) listBlockedAddresses(routerNumber int) (addresses []netip.Addr) {
+	for number, other := range r.byNumber {
+		if !r.network.plan.CanPunch(routerNumber, number) {
+			addresses = append(addresses, other.PublicAddress)
+			if other.IPv6Address.IsValid() {
+				addresses = append(addresses, other.IPv6Address)
+			}
+		}
+	}
+	return addresses
 }
 
 func (r *Routers) newRouter(member *scenario.Member) (router *Router, err error) {
@@ -181,7 +201,7 @@ func (r *Routers) newRouter(member *scenario.Member) (router *Router, err error)
 	return router, nil
 }
 
-func (r *Routers) configureRouter(router *Router) error {
+func (r *Routers) configureRouter(router *Router, blockedAddresses []netip.Addr) error {
 	err := errors.Join(
 		runScript(nil, `
 			ip link add %[1]s up %[2]s type veth peer name wan %[2]s netns %[3]s
@@ -197,7 +217,10 @@ func (r *Routers) configureRouter(router *Router) error {
 			ip route add default dev wan
 			echo 1 >/proc/sys/net/ipv4/ip_forward`,
 			vethOptions, router.Home.getPath(), router.PublicAddress),
-		router.loadRules(r.network.plan.Scenario.NAT),
+		router.loadRules(r.network.plan.Scenario.NAT, blockedAddresses),
+		runScript(router.Gateway.WrapCommand(), `
+			echo %[1]d >/proc/sys/net/netfilter/nf_conntrack_udp_timeout
+			echo %[1]d >/proc/sys/net/netfilter/nf_conntrack_udp_timeout_stream`, int(time.Duration(router.class.UDPTimeout).Seconds())),
 		runScript(router.Home.WrapCommand(), `
 			ip link set lo up
 			ip link set eth0 up gso_max_size %d
@@ -215,11 +238,8 @@ func (r *Routers) configureRouter(router *Router) error {
 func (r *Routers) CountEntries() (map[int]int, error) {
 	counts := make(map[int]int, len(r.byNumber))
 	for number, router := range r.byNumber {
-		err := router.Gateway.runInside(func() error {
-			text, err := os.ReadFile("/proc/sys/net/netfilter/nf_conntrack_count")
-			if err == nil {
-				counts[number], err = strconv.Atoi(strings.TrimSpace(string(text)))
-			}
+		err := router.Gateway.runInside(func() (err error) {
+			counts[number], err = countConntrackEntries()
 			return err
 		})
 		if err != nil {
@@ -227,6 +247,20 @@ func (r *Routers) CountEntries() (map[int]int, error) {
 		}
 	}
 	return counts, nil
+}
+
+// countConntrackEntries reads the kernel's counter, which includes expired entries until they
+// are collected. Above the members' limit it takes the slower, exact count of a listing.
+func countConntrackEntries() (int, error) {
+	text, err := os.ReadFile("/proc/sys/net/netfilter/nf_conntrack_count")
+	if err != nil {
+		return 0, err
+	}
+	if count, err := strconv.Atoi(strings.TrimSpace(string(text))); err != nil || count <= entries.Limit {
+		return count, err
+	}
+	flows, err := netlink.ConntrackTableList(netlink.ConntrackTable, netlink.FAMILY_ALL)
+	return len(flows), err
 }
 
 func (r *Routers) removeRouters() (err error) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	_ "embed"
 	"fmt"
+	"net/netip"
 	"os/exec"
 	"text/template"
 
@@ -16,6 +17,9 @@ const (
 	sequentialPortCount = 2048
 )
 
+// firstBlockPort starts the block of a router that has one.
+const firstBlockPort = 30720
+
 //go:embed router.nft.tmpl
 var routerTemplateText string
 
@@ -27,15 +31,19 @@ type routerRules struct {
 	RandomTCPPorts  bool
 	Protocols       []mappedProtocol
 	SequentialPorts []int
+	BlockRange      string
+	// BlockedAddresses belong to the routers with which every punch fails.
+	BlockedAddresses []netip.Addr
 }
 
 // mappedProtocol gives the time after the last outgoing packet for which new flows can use a mapping.
 type mappedProtocol struct{ Name, Timeout string }
 
 // loadRules configures the NAT and the firewall of router.
-func (router *Router) loadRules(settings scenario.NAT) error {
+func (router *Router) loadRules(settings scenario.NAT, blockedAddresses []netip.Addr) error {
 	rules := routerRules{
-		RouterClass: router.class, RandomTCPPorts: settings.RandomTCPPorts,
+		RouterClass: router.class, RandomTCPPorts: settings.RandomTCPPorts, BlockedAddresses: blockedAddresses,
+		BlockRange: fmt.Sprintf("%d-%d", firstBlockPort, firstBlockPort+router.class.PortBlock-1),
 		// The least that RFC 4787 and RFC 5382 allow.
 		Protocols: []mappedProtocol{{"udp", "2m"}, {"tcp", "2h4m"}},
 	}

@@ -13,13 +13,14 @@ import (
 	"time"
 
 	"pollen/internal/platform/host"
-	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/scenario"
 	"pollen/internal/transport"
 	"pollen/internal/transport/connecttest"
+	"pollen/internal/transport/nat"
+	"pollen/internal/transport/nat/entries"
 )
 
 // trialDirectoryVariable names a directory. If it is set, each pair of routers is
@@ -108,8 +109,9 @@ func (p *routerPair) startEndpoint(config transport.Config) *transport.Endpoint 
 // startMember returns a new member behind the router at side, after it has discovered its route.
 func (p *routerPair) startMember(side, trial int) *transport.Endpoint {
 	member := p.startEndpoint(transport.Config{
-		Identity: identitytest.NewMember(p.t, p.authority, identity.MemberID(1+side+2*trial)),
-		Address:  fmt.Sprint(":", firstMemberPort+trial), Host: host.Host{Network: homeNetwork{home: p.byNumber[1+side].Home}},
+		Identity:       identitytest.NewMember(p.t, p.authority, identity.MemberID(1+side+2*trial)),
+		EntryRateScale: p.plan.Scenario.NAT.EntryRateScale,
+		Address:        fmt.Sprint(":", firstMemberPort+trial), Host: host.Host{Network: homeNetwork{home: p.byNumber[1+side].Home}},
 	})
 	dialed, err := member.Dial(p.t.Context(), p.coordinator.Address().String())
 	p.requireNoError(err)
@@ -145,7 +147,8 @@ func checkTraversal(t *testing.T, kinds [2]routerKind, overrides ...string) {
 		if !enterWithNAT(t) {
 			return
 		}
-		pair, directory := startRouterPair(t, kinds, overrides...), os.Getenv(trialDirectoryVariable)
+		// A whole search of all ports takes 545 entries.
+		pair, directory := startRouterPair(t, kinds, append(overrides, "nat.entry_rate_scale=3")...), os.Getenv(trialDirectoryVariable)
 		var records []byte
 		for trial, failureCount := 0, 0; trial < measuredTrialCount; trial++ {
 			record, err := pair.runTrial(trial)
@@ -170,7 +173,11 @@ func TestMembersConnectThroughKernelNAT(t *testing.T) {
 		{"address-filtering", `filtering="address-dependent"`, wire.Permissive},
 		{"full-cone", `filtering="endpoint-independent"`, wire.Permissive},
 	}
-	symmetric := []routerKind{{"random", `port_allocation="random"`, wire.Symmetric}, {"sequential", `port_allocation="sequential"`, wire.Symmetric}}
+	symmetric := []routerKind{
+		{"random", `port_allocation="random"`, wire.Symmetric},
+		{"sequential", `port_allocation="sequential"`, wire.Symmetric},
+		{"port-block", `port_block=1024`, wire.Symmetric},
+	}
 	for index, target := range cones {
 		for _, source := range slices.Concat(cones[:index+1], symmetric) {
 			checkTraversal(t, [2]routerKind{source, target})
@@ -180,16 +187,21 @@ func TestMembersConnectThroughKernelNAT(t *testing.T) {
 	checkTraversal(t, [2]routerKind{symmetric[0], symmetric[0]}, "nat.ipv6_share=1")
 }
 
-func TestFullRouterTableStopsPortSearches(t *testing.T) {
+func TestPortSearchesLeaveRoomInTheRouterTable(t *testing.T) {
 	if !enterWithNAT(t) {
 		return
 	}
-	kinds := [2]routerKind{{"random", `port_allocation="random", table_size=64`, wire.Symmetric}, {"preserving", `port_allocation="preserving"`, wire.Punchable}}
+	kinds := [2]routerKind{{"random", `port_allocation="random"`, wire.Symmetric}, {"preserving", `port_allocation="preserving"`, wire.Punchable}}
 	pair := startRouterPair(t, kinds)
 	source, silentTarget := pair.startMember(0, 0), pair.startMember(1, 0)
-	_, err := source.SearchAndDial(t.Context(), 2, func(context.Context, uint16) (netip.AddrPort, error) { return silentTarget.Route().UDP, nil })
-	if err == nil {
-		t.Fatal("the search succeeded without probes")
+	for range 8 {
+		if _, err := source.SearchAndDial(t.Context(), 2, func(context.Context, nat.PortRange) (netip.AddrPort, error) { return silentTarget.Route().UDP, nil }); err == nil {
+			t.Fatal("the search succeeded without probes")
+		}
 	}
-	waittest.Until(t, "the budget is empty", func() bool { return !source.CanSearchPorts() })
+	counts, err := pair.CountEntries()
+	pair.requireNoError(err)
+	if counts[1] < entries.Limit/2 || counts[1] > entries.Limit {
+		t.Errorf("actual entries %d, expected %d to %d", counts[1], entries.Limit/2, entries.Limit)
+	}
 }

@@ -1,9 +1,8 @@
-package transport
+package nat
 
 import (
-	"fmt"
+	"context"
 	"math/bits"
-	"net"
 	"sync"
 	"time"
 
@@ -13,6 +12,8 @@ import (
 
 const (
 	monitorInterval = time.Second
+	// minSuspendDuration is the time after which partners close an idle connection.
+	minSuspendDuration = 25 * time.Second
 	// resumeCheckCount is the number of checks after a jump of the clock in which
 	// no traffic confirms a suspend. The first may count writes buffered before the suspend.
 	resumeCheckCount = 3
@@ -31,35 +32,37 @@ const (
 	consentDelay = 10 * time.Minute
 )
 
-// ErrNetworkChanged is returned by a connection that the endpoint closed after a
-// suspend or a change of address. The remote node is not at fault.
-var ErrNetworkChanged = fmt.Errorf("the local network changed: %w", net.ErrClosed)
-
 // NetworkChanged returns a channel that is closed when the route must be
 // discovered again: after a suspend, a change of address or the loss of a port
 // mapping, and while it is provisional. Call it again for the change after that.
-func (e *Endpoint) NetworkChanged() <-chan struct{} { return e.networkChanged.Changed() }
+func (t *Traversal) NetworkChanged() <-chan struct{} { return t.networkChanged.Changed() }
 
 // monitorNetwork closes all of a member's connections when they are known to be
 // dead, long before they would time out.
-func (e *Endpoint) monitorNetwork() {
+func (t *Traversal) monitorNetwork(ctx context.Context) {
 	var detector changeDetector
 	var resetTime time.Time
-	retestOnce := sync.OnceFunc(e.networkChanged.Notify)
-	for recheckDelay := firstRecheckDelay; wait.Sleep(e.ctx, monitorInterval); {
-		current := e.location.Load()
-		traffic := detector.classifyActivity(e.config.Host.WallTime(), e.partnerWriteCount.Load())
+	retestOnce := sync.OnceFunc(t.networkChanged.Notify)
+	for recheckDelay := firstRecheckDelay; wait.Sleep(ctx, monitorInterval); {
+		current := t.location.Load()
+		traffic := detector.classifyActivity(t.config.Host.WallTime(), t.config.Endpoint.CountPartnerWrites())
 		switch {
-		case traffic == activityResumed || (traffic != activityReceiving && e.hasAddressChanged(current, traffic == activityLongIdle)):
-			e.resetNetwork(current)
+		case traffic == activityResumed || (traffic != activityReceiving && t.hasAddressChanged(ctx, current, traffic == activityLongIdle)):
+			t.config.Endpoint.AbortConnections()
+			t.invalidateLocation(current)
 			resetTime, recheckDelay = time.Now(), firstRecheckDelay
+		case t.hasIPv6Changed(current):
+			t.config.Endpoint.AbortIPv6Paths()
+			t.invalidateLocation(current)
+		case current.coordinator.IsValid() && current.route.Local.IsValid() && current.testedPort == 0 && t.forwarding.getPort() != 0:
+			t.invalidateLocation(current) // The router granted the mapping after the discovery.
 		case current.isFirst && current.route.Reachability != wire.Public && time.Since(current.discoveryTime) > consentDelay:
 			retestOnce()
 		case !current.isProvisional(resetTime):
 			recheckDelay = firstRecheckDelay
 		case time.Since(current.discoveryTime) > recheckDelay:
 			recheckDelay *= recheckDelayFactor
-			e.networkChanged.Notify()
+			t.networkChanged.Notify()
 		}
 	}
 }
@@ -70,40 +73,34 @@ func (l *location) isProvisional(resetTime time.Time) bool {
 	return l.isInconclusive || (l.route.Reachability != wire.Public && !l.route.Reachability.IsCone() && sinceReset > 0 && sinceReset < staleMappingLifetime)
 }
 
-func (e *Endpoint) resetNetwork(stale *location) {
-	e.location.CompareAndSwap(stale, &location{route: stale.route})
-	e.abortConnections(nil)
-	e.networkChanged.Notify()
+// invalidateLocation keeps only the route of stale, and requests a discovery.
+func (t *Traversal) invalidateLocation(stale *location) {
+	t.location.CompareAndSwap(stale, &location{route: stale.route})
+	t.networkChanged.Notify()
 }
 
-// abortConnections closes every connection except kept, which may be nil, without
-// delivering its unsent data, and resets the pacer.
-func (e *Endpoint) abortConnections(kept *Conn) {
-	for _, conn := range e.listConns() {
-		if conn == kept {
-			continue
-		}
-		if tcp, ok := conn.stream.(*tcpStream); ok {
-			// Retransmissions would block the address pair for minutes. It fails only on a closed socket.
-			_ = tcp.socket.SetLinger(0)
-		}
-		conn.abortWithCause(ErrNetworkChanged)
+// hasIPv6Changed reports a new source address, which a device takes about once a day (RFC 8981).
+// Datagrams then leave from that one, and partners' firewalls drop them.
+func (t *Traversal) hasIPv6Changed(previous *location) bool {
+	if !previous.coordinator.IsValid() || (previous.route.Reachability == wire.Public && previous.route.Public.Addr().Is4()) {
+		return false
 	}
-	e.pacer.Reset()
+	source := t.findIPv6Source()
+	return source.IsValid() && source != previous.ipv6Source
 }
 
 // hasAddressChanged compares the local address, and if shouldObserve the external one, with previous.
-func (e *Endpoint) hasAddressChanged(previous *location, shouldObserve bool) bool {
+func (t *Traversal) hasAddressChanged(ctx context.Context, previous *location, shouldObserve bool) bool {
 	if !previous.coordinator.IsValid() {
 		return false
 	}
-	if source := e.findSourceAddress(previous.coordinator); source != previous.source {
+	if source := t.findSourceAddress(previous.coordinator); source != previous.source {
 		return source.IsValid() // Connections survive an outage that ends with the same address.
 	}
 	if !shouldObserve || !previous.route.Local.IsValid() {
 		return false
 	}
-	observation := e.observeAddress(e.ctx, previous.coordinator)
+	observation := t.observeAddress(ctx, previous.coordinator)
 	if !observation.IsValid() {
 		return false
 	}
@@ -136,7 +133,7 @@ type changeDetector struct {
 func (d *changeDetector) classifyActivity(now time.Time, writeCount uint64) activity {
 	now = now.Round(0) // The monotonic clock stops during a suspend.
 	d.resumeChecksToRun = max(d.resumeChecksToRun-1, 0)
-	if !d.lastCheck.IsZero() && now.Sub(d.lastCheck) > quicIdleTimeout {
+	if !d.lastCheck.IsZero() && now.Sub(d.lastCheck) > minSuspendDuration {
 		d.resumeChecksToRun = resumeCheckCount
 	}
 	d.silentCheckCount++

@@ -1,4 +1,4 @@
-package transport
+package wait
 
 import (
 	"context"
@@ -6,19 +6,19 @@ import (
 	"time"
 )
 
-// retransmissionInterval is the first interval of repeatUntilDelivery. Each later one is half as long again.
+// retransmissionInterval is the first interval of RepeatUntilDelivery. Each later one is half as long again.
 const retransmissionInterval = 100 * time.Millisecond
 
-// waiterMap passes a value to the goroutine that waits for its key. The zero value is
+// Map passes a value to the goroutine that waits for its key. The zero value is
 // ready to use, and it is safe for concurrent use.
-type waiterMap[K comparable, V any] struct {
+type Map[K comparable, V any] struct {
 	mutex sync.Mutex
 	byKey map[K]chan V
 }
 
-// addWaiter returns a channel that buffers one value for key, or false if key has a
-// waiter. On success the caller must call removeWaiter.
-func (m *waiterMap[K, V]) addWaiter(key K) (<-chan V, bool) {
+// AddWaiter returns a channel that buffers one value for key, or false if key has a
+// waiter. On success the caller must call RemoveWaiter.
+func (m *Map[K, V]) AddWaiter(key K) (<-chan V, bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.byKey[key] != nil {
@@ -31,14 +31,14 @@ func (m *waiterMap[K, V]) addWaiter(key K) (<-chan V, bool) {
 	return m.byKey[key], true
 }
 
-func (m *waiterMap[K, V]) removeWaiter(key K) {
+func (m *Map[K, V]) RemoveWaiter(key K) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	delete(m.byKey, key)
 }
 
-// deliverValue reports whether key had a waiter with an empty channel.
-func (m *waiterMap[K, V]) deliverValue(key K, value V) bool {
+// DeliverValue reports whether key had a waiter with an empty channel.
+func (m *Map[K, V]) DeliverValue(key K, value V) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	select {
@@ -49,9 +49,9 @@ func (m *waiterMap[K, V]) deliverValue(key K, value V) bool {
 	}
 }
 
-// repeatUntilDelivery calls send at growing intervals until results has a value.
+// RepeatUntilDelivery calls send at growing intervals until results has a value.
 // It passes the number of earlier calls.
-func repeatUntilDelivery[V any](ctx context.Context, results <-chan V, send func(attempt int) error) (value V, err error) {
+func RepeatUntilDelivery[V any](ctx context.Context, results <-chan V, send func(attempt int) error) (value V, err error) {
 	for attempt, interval := 0, retransmissionInterval; ; attempt, interval = attempt+1, interval*3/2 {
 		if err := send(attempt); err != nil {
 			return value, err

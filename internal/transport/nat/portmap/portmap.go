@@ -1,8 +1,8 @@
 // Package portmap asks the default gateway to forward a TCP port, with NAT-PMP,
-// PCP or UPnP.
+// UPnP or PCP.
 //
-// A mapping is a lease, so it expires after a crash. Where a gateway grants only permanent
-// ones, the next process takes the same mapping over. A gateway's answer is not
+// A mapping is a lease, so it expires after a crash. Until then, or where a gateway grants
+// only permanent ones, the next process takes it over. A gateway's answer is not
 // proof of reachability: another NAT may be in front of it.
 package portmap
 
@@ -21,8 +21,8 @@ import (
 const (
 	leaseDuration = time.Hour
 	// renewalInterval is short enough to restore the mapping soon after the gateway restarts.
-	// It is also below the 120 s to which a PCP gateway may shorten the lease.
-	renewalInterval = 100 * time.Second
+	// It is also half of the 120 s to which a PCP gateway may shorten the lease (RFC 6887, section 11.2.1).
+	renewalInterval = time.Minute
 	requestTimeout  = time.Second
 )
 
@@ -39,11 +39,23 @@ type Mapping struct {
 	internalPort, externalPort uint16
 }
 
-// Add forwards an external port to internalPort. The caller must call Maintain.
-func Add(ctx context.Context, internalPort uint16) (*Mapping, error) {
+// Add forwards an external port to internalPort. secret must be the same after a restart,
+// because a PCP gateway lets only its holder renew the mapping. The caller must call Maintain.
+func Add(ctx context.Context, internalPort uint16, secret []byte) (*Mapping, error) {
+	address, err := gateway.DiscoverGateway()
+	if err != nil {
+		return nil, fmt.Errorf("find the default gateway: %w", err)
+	}
 	var failures error
-	for _, findClients := range []func(context.Context) ([]client, error){findGatewayClients, findUPnPClients} {
-		clients, err := findClients(ctx)
+	for _, findClients := range []func() ([]client, error){
+		func() ([]client, error) {
+			return []client{pmpClient{natpmp.NewClientWithTimeout(address, requestTimeout)}}, nil
+		},
+		func() ([]client, error) { return findUPnPClients(ctx) },
+		// PCP is last, because it takes the longest to give up on a silent gateway.
+		func() ([]client, error) { return []client{newPCPClient(address, secret)}, nil },
+	} {
+		clients, err := findClients()
 		failures = errors.Join(failures, err)
 		for _, client := range clients {
 			externalPort, err := client.addMapping(ctx, internalPort, internalPort)
@@ -67,11 +79,11 @@ func (m *Mapping) Maintain(ctx context.Context) error {
 
 func (m *Mapping) renewLease(ctx context.Context) error {
 	for wait.Sleep(ctx, renewalInterval) {
-		port, err := m.client.addMapping(context.WithoutCancel(ctx), m.internalPort, m.externalPort)
+		port, err := m.client.addMapping(ctx, m.internalPort, m.externalPort)
 		if err == nil && port != m.externalPort {
 			err = fmt.Errorf("the gateway assigned port %d", port)
 		}
-		if err != nil {
+		if err != nil && ctx.Err() == nil {
 			return fmt.Errorf("renew external port %d: %w", m.externalPort, err)
 		}
 	}
@@ -79,14 +91,6 @@ func (m *Mapping) renewLease(ctx context.Context) error {
 }
 
 type pmpClient struct{ gateway *natpmp.Client }
-
-func findGatewayClients(context.Context) ([]client, error) {
-	address, err := gateway.DiscoverGateway()
-	if err != nil {
-		return nil, fmt.Errorf("find the default gateway: %w", err)
-	}
-	return []client{pmpClient{natpmp.NewClientWithTimeout(address, requestTimeout)}, newPCPClient(address)}, nil
-}
 
 func (c pmpClient) addMapping(_ context.Context, internalPort, preferredPort uint16) (uint16, error) {
 	result, err := c.gateway.AddPortMappingWithDuration("tcp", int(internalPort), int(preferredPort), leaseDuration)

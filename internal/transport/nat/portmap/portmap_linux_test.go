@@ -13,6 +13,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/huin/goupnp/dcps/internetgateway2"
 
@@ -52,11 +53,13 @@ func answerDatagrams(socket *net.UDPConn, buildAnswer func(request []byte) []byt
 	}
 }
 
+var testSecret = []byte("secret")
+
 // expectMapping maps and unmaps port 7400, and compares what the gateway was asked.
 func expectMapping(t *testing.T, requests chan string, isExpectedPort func(uint16) bool, expectedRequests ...string) {
 	t.Helper()
 	ctx, cancel := context.WithCancel(t.Context())
-	mapping, err := Add(ctx, 7400)
+	mapping, err := Add(ctx, 7400, testSecret)
 	cancel()
 	requireNoError(t, err)
 	if !isExpectedPort(mapping.ExternalPort()) {
@@ -128,12 +131,40 @@ func TestUPnPTriesEveryServiceOnTheDefaultInterface(t *testing.T) {
 		_, _ = io.WriteString(response, describeGateway("/first", "/connected", "/last"))
 	})
 	startUPnPGateway(t, routes)
-	crashed, err := Add(t.Context(), 7400)
+	crashed, err := Add(t.Context(), 7400, testSecret)
 	requireNoError(t, err)
-	restarted, err := Add(t.Context(), 7400)
+	restarted, err := Add(t.Context(), 7400, testSecret)
 	requireNoError(t, err)
 	if restarted.ExternalPort() != crashed.ExternalPort() {
 		t.Errorf("actual port %d after a restart, expected the permanent mapping of %d", restarted.ExternalPort(), crashed.ExternalPort())
+	}
+}
+
+// The gateway answers after a second, and renews a mapping only for the nonce that created it.
+func TestRestartedProcessRenewsItsPCPMapping(t *testing.T) {
+	if !enterNamespace(t) {
+		return
+	}
+	socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.ParseIP(gatewayIP), Port: 5351})
+	requireNoError(t, err)
+	var nonce []byte
+	go answerDatagrams(socket, func(request []byte) []byte {
+		const notAuthorized = 2
+		if request[0] != 2 {
+			return append([]byte{2, 128, 0, 1}, make([]byte, 20)...) // UNSUPP_VERSION
+		}
+		resultCode := byte(0)
+		if nonce == nil {
+			nonce = slices.Clone(request[24:36])
+			time.Sleep(time.Second)
+		} else if !slices.Equal(nonce, request[24:36]) {
+			resultCode = notAuthorized
+		}
+		return slices.Concat([]byte{2, 129, 0, resultCode}, request[4:])
+	})
+	for range 2 {
+		_, err := Add(t.Context(), 7400, testSecret)
+		requireNoError(t, err)
 	}
 }
 
@@ -191,7 +222,7 @@ func TestNoGatewayAnswers(t *testing.T) {
 	if !enterNamespace(t) {
 		return
 	}
-	if mapping, err := Add(t.Context(), 7400); err == nil {
+	if mapping, err := Add(t.Context(), 7400, testSecret); err == nil {
 		t.Errorf("Add() mapped port %d without a gateway", mapping.ExternalPort())
 	}
 }
