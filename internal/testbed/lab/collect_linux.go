@@ -95,6 +95,7 @@ func (n *node) collectOutcome(pack *manifest.Source) (report.Outcome, error) {
 	}
 	if n.member.Viewer {
 		countPlayback(&outcome, m.Plan, publications, reader.playTimes)
+		outcome.Playback.SummarizeReleases(m.Plan, reader.releases)
 	}
 	return outcome, nil
 }
@@ -122,6 +123,7 @@ type outcomeReader struct {
 	held      *bitmap.Bitmap
 	// playTimes has one element per chunk, which is zero until it is played.
 	playTimes []time.Duration
+	releases  []report.Release
 }
 
 func (r *outcomeReader) addEvent(event trace.Event) {
@@ -135,6 +137,7 @@ func (r *outcomeReader) addEvent(event trace.Event) {
 	case event.Kind == trace.ChunkPlayed && event.Sequence-event.Piece < uint64(len(r.playTimes)):
 		// Sequence is the segment number, and Piece that of the stream's first segment.
 		r.playTimes[event.Sequence-event.Piece] = instant
+		r.releases = append(r.releases, report.Release{Delay: time.Duration(event.Length) * time.Millisecond, Rendition: int(event.Offset)})
 	case !isPack:
 	case event.Kind == trace.PieceGranted:
 		r.outcome.OriginBytes += int64(r.header.PieceLength(int(event.Piece)))

@@ -103,8 +103,11 @@ func (n *node) configureFeed() {
 	n.arguments = []string{
 		m.PollenPath, "broadcast", m.getOperatorDirectory(), "--trace", n.recordDirectory,
 		"--test-pattern", live.Duration.String(), "--pre-roll", live.PreRoll.String(),
-		"--bitrate", fmt.Sprintf("%.0fB/s", float64(live.Bitrate)), "--size-spread", fmt.Sprint(live.SizeSpread),
+		"--size-spread", fmt.Sprint(live.SizeSpread),
 		"--segment-duration", live.ChunkDuration.String(), "--deadline", live.ChunkDeadline.String(),
+	}
+	for _, rate := range live.ListRates() {
+		n.arguments = append(n.arguments, "--bitrate", fmt.Sprintf("%dB/s", rate))
 	}
 }
 

@@ -43,18 +43,6 @@ type PackFigures struct {
 	FromOriginMean Figure `json:"from_origin_mean"`
 }
 
-// LiveFigures summarizes the stream for a group of members.
-type LiveFigures struct {
-	Viewers int `json:"viewers"`
-	// CapableViewers have links of at least 1.5 times the bitrate.
-	// OnTimeShare and StartupSecondsP90 cover only them.
-	CapableViewers    int    `json:"capable_viewers"`
-	OnTimeShare       Figure `json:"on_time_share"`
-	OnTimeShareAll    Figure `json:"on_time_share_all"`
-	LatePlayedCount   int    `json:"late_played_count"`
-	StartupSecondsP90 Figure `json:"startup_seconds_p90"`
-}
-
 // Group summarizes a set of members. A pointer is nil if the scenario has no
 // such content.
 type Group struct {
@@ -163,39 +151,4 @@ func summarizePack(plan *scenario.Plan, outcomes []*Outcome) *PackFigures {
 		FromPeersMax:          computeRatio(float64(maxPeerBytes), packSize),
 		FromOriginMean:        computeRatio(float64(originBytes), packSize*float64(len(outcomes))),
 	}
-}
-
-func summarizeLive(plan *scenario.Plan, outcomes []*Outcome) *LiveFigures {
-	var figures LiveFigures
-	var all, capable Playback
-	var startups []float64
-	for _, outcome := range outcomes {
-		member, playback := &plan.Members[outcome.Member], outcome.Playback
-		if !member.Viewer {
-			continue
-		}
-		figures.Viewers++
-		all.addCounts(playback)
-		if min(member.Upload, member.Download) < capableMargin*float64(plan.Scenario.Live.Bitrate) {
-			continue
-		}
-		capable.addCounts(playback)
-		startup := math.Inf(1)
-		if playback.Started {
-			startup = playback.Startup.Seconds()
-		}
-		startups = append(startups, startup)
-	}
-	figures.CapableViewers = len(startups)
-	figures.OnTimeShare = computeRatio(capable.OnTime, capable.OnTime+capable.Missed)
-	figures.OnTimeShareAll = computeRatio(all.OnTime, all.OnTime+all.Missed)
-	figures.LatePlayedCount = all.LatePlayed
-	figures.StartupSecondsP90 = Percentile(startups, 90)
-	return &figures
-}
-
-func (p *Playback) addCounts(other Playback) {
-	p.OnTime += other.OnTime
-	p.Missed += other.Missed
-	p.LatePlayed += other.LatePlayed
 }

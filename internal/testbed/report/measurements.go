@@ -50,17 +50,6 @@ type Outcome struct {
 	Usage         Usage               `json:"usage,omitzero"`
 }
 
-// Playback counts a viewer's measured chunks.
-type Playback struct {
-	OnTime     int `json:"on_time,omitzero"`
-	Missed     int `json:"missed,omitzero"`
-	LatePlayed int `json:"late_played,omitzero"`
-	// Started means that a chunk became playable, Startup after the later of
-	// the viewer's arrival and the start of the stream.
-	Started bool          `json:"started,omitzero"`
-	Startup time.Duration `json:"startup,omitzero"`
-}
-
 // Usage is the cost of a real node: total CPU time and peak memory.
 type Usage struct {
 	CPU            time.Duration `json:"cpu,omitzero"`

@@ -45,10 +45,10 @@ func formatPackTable(text *bytes.Buffer, groups []Group) {
 }
 
 func formatLiveTable(text *bytes.Buffer, groups []Group) {
-	text.WriteString("live\tviewers\tcapable\ton time (capable)\ton time (all)\tplayed late\tstartup p90\n")
+	text.WriteString("live\tviewers\tcapable\ton time (capable)\ton time (all)\tplayed late\tstartup p90\tdelay p50\tbest quality\n")
 	for _, g := range groups {
-		fmt.Fprintf(text, "%s\t%d\t%d\t%.3f%%\t%.3f%%\t%d\t%.1f s\n",
-			g.Name, g.Viewers, g.CapableViewers, 100*g.OnTimeShare, 100*g.OnTimeShareAll, g.LatePlayedCount, g.StartupSecondsP90)
+		fmt.Fprintf(text, "%s\t%d\t%d\t%.3f%%\t%.3f%%\t%d\t%.1f s\t%.1f s\t%.1f%%\n",
+			g.Name, g.Viewers, g.CapableViewers, 100*g.OnTimeShare, 100*g.OnTimeShareAll, g.LatePlayedCount, g.StartupSecondsP90, g.DelaySecondsP50, 100*g.TopRenditionShare)
 	}
 	text.WriteString("\n")
 }

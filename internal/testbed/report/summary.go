@@ -107,7 +107,11 @@ func (s *Summary) addGroups(plan *scenario.Plan, outcomes []Outcome) {
 func isHonest(member *scenario.Member) bool { return member.Behavior == scenario.Honest }
 
 func computeCopySize(s *scenario.Scenario) float64 {
-	return float64(s.Pack.Size) + float64(s.Live.Bitrate)*time.Duration(s.Live.PreRoll+s.Live.Duration).Seconds()
+	var liveRate int64
+	for _, rate := range s.Live.ListRates() {
+		liveRate += rate
+	}
+	return float64(s.Pack.Size) + float64(liveRate)*time.Duration(s.Live.PreRoll+s.Live.Duration).Seconds()
 }
 
 func summarizeThroughput(plan *scenario.Plan, measurements *Measurements) Throughput {

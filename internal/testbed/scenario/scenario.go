@@ -10,6 +10,7 @@ package scenario
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"time"
 
 	"pollen/internal/operator/config"
@@ -66,7 +67,9 @@ type Pack struct {
 // that are not measured, followed by Duration of chunks that are.
 type Live struct {
 	// Bitrate is zero in a scenario with only a pack.
-	Bitrate       config.Rate     `toml:"bitrate"`
+	Bitrate config.Rate `toml:"bitrate"`
+	// LowerBitrates are those of further renditions.
+	LowerBitrates []config.Rate   `toml:"lower_bitrates"`
 	Start         config.Duration `toml:"start"`
 	PreRoll       config.Duration `toml:"pre_roll"`
 	Duration      config.Duration `toml:"duration"`
@@ -79,6 +82,14 @@ type Live struct {
 	ViewerShare float64 `toml:"viewer_share"`
 	// MinOnTimeShare is the on_time_share below which a real run has a violation.
 	MinOnTimeShare float64 `toml:"min_on_time_share"`
+}
+
+// ListRates returns the rate of each rendition in bytes per second, in ascending order.
+func (l Live) ListRates() (rates []int64) {
+	for _, rate := range append(slices.Sorted(slices.Values(l.LowerBitrates)), l.Bitrate) {
+		rates = append(rates, int64(rate))
+	}
+	return rates
 }
 
 // Origin describes the origins, which share Budget equally.

@@ -91,6 +91,9 @@ func (s *Scenario) validateContent(v validator) {
 		requireRange(v, "live.duration", s.Live.Duration, minDuration, MaxDuration)
 		requireRange(v, "live.chunk_duration", s.Live.ChunkDuration, minDuration, MaxDuration)
 		requireRange(v, "live.chunk_deadline", s.Live.ChunkDeadline, minDuration, MaxDuration)
+		for _, rate := range s.Live.LowerBitrates {
+			requireRange(v, "live.lower_bitrates", rate, 1, s.Live.Bitrate-1)
+		}
 		requireRange(v, "live.size_spread", s.Live.SizeSpread, 0, 0.99)
 		v.Require("deadline", s.Live.End() <= time.Duration(s.Deadline), "deadline is %v, but the stream ends at %v", s.Deadline, s.Live.End())
 	}
