@@ -21,6 +21,7 @@ const (
 	pieceKept
 	pieceDiscarded  // held, and then lost in a wipe or a rollback, until its store opens
 	pieceRolledBack // discarded by a rollback at some time
+	pieceRemoved    // deleted at the member's request at some time
 )
 
 // applyPieceEvent checks the integrity promise and the reports of completion.
@@ -49,6 +50,9 @@ func (h *history) applyPieceEvent(event trace.Event) {
 			h.getPackState(event.Content).lastComplete = time.Time{}
 		}
 		isRequested := event.Kind == trace.PieceRemoved && h.member.RemovesFiles
+		if isRequested {
+			h.pieces[key] |= pieceRemoved
+		}
 		if isPack && !h.corrupted && !isRequested {
 			h.addViolation(Integrity, "lost piece %d from an undamaged disk", event.Piece)
 		}

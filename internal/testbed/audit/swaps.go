@@ -89,9 +89,10 @@ func (h *history) canGive(key pieceKey) bool {
 }
 
 // wasHeldWhenAnswered allows for an agreement that a handshake reveals after a rollback,
-// or after a correction and a restart, before the piece is restored for sending.
+// or after a correction and a restart, before the piece is restored for sending. A partner's
+// answer may also cross a removal.
 func (h *history) wasHeldWhenAnswered(key pieceKey) bool {
-	return h.pieces[key]&pieceRolledBack != 0 || key.content != h.getPackState(key.content).newestContent && h.pieces[key]&pieceEverHeld != 0
+	return h.pieces[key]&(pieceRolledBack|pieceRemoved) != 0 || key.content != h.getPackState(key.content).newestContent && h.pieces[key]&pieceEverHeld != 0
 }
 
 func (h *history) givePiece(key transferKey) {
