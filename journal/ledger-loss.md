@@ -112,3 +112,44 @@ could stop for its own dead predecessor, and a laptop that woke stopped for a de
 
 The new device's connections also replaced the old one's in mid-swap, which exhausted those pairs: in one run of 7 members it
 kept 3 partners and took 685 of 1,224 pieces from the origin. A partner now lets the old device finish first.
+
+A pushed takeover could also be old. It waited in the TCP connection of a sleeping laptop, which woke and stopped for a device
+that had quit 5 s before.
+
+| A pushed takeover | Verdict |
+|---|---|
+| Carries a time | The member's clock may be wrong, and a stopped process cannot time the message's wait |
+| Makes the process register again | A large swarm delays registrations beyond the takeover's 2 s, so the two devices would take turns |
+| Makes the process ask, on the same connection | Chosen. One round trip, and the answer is newer than the waking |
+
+## A device that made no swap
+
+Eight members tried their invitation, quit, and joined from another directory. Each lacked the position of its first start, so all
+refused each other: 0 of 15 live segments, and 7 origin copies of a pack. Afterwards it was 15 of 15, and 1.11 copies.
+
+| Option | Verdict |
+|---|---|
+| Report no position before the first swap | Weakens the bound: a process that is cut off, trades and is wiped leaves no evidence |
+| Excuse a loss while nothing has been published | Misses a member who changes devices after the publication |
+| Accept only a statement sent at an orderly exit | Sound, but it misses a killed process |
+| Count the loss, and retract it on proof | Records written in between would look current after the next real loss |
+| Report the last change, the first one at once, and excuse a process whose stream ended in order | Chosen |
+
+The first plan was to reuse "the coordinator saw the connection close". That is also true after a reset, which discards unsent
+data, and after a member has given up on a slow coordinator and trades on. So the proof is a separate field, and a member that
+closes without exiting says so.
+
+## Pairs that a wipe or rollback exhausts
+
+The guess was that two open live swaps exhaust most pairs, and that the remedy was a session in which the restored member only
+receives what its partner owes. Forty simulated histories with one wipe or rollback of a viewer had 199 such pairs:
+
+| | Exhausted | Of those, at 2 pieces on both sides |
+|---|---|---|
+| What the partner's record says was sent takes the whole credit window | 4 (one run) | 2 |
+| It takes its own size, which is all the credit of a wiped member | 8 (one run) | 4 |
+| It takes no credit (chosen, for a stale record) | 2 and 3 | 2 and 2 |
+
+The counts are small and the histories are not exactly repeatable. They show that the receive-only session would save about one pair in a
+hundred, so it was not built. In seed 70033, where most members lose their ledgers, most refusals are of pairs in which both did.
+That history also showed pairs that were exhausted only for the pack's larger pieces, and whose backoff kept the stream from dialling.
