@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -59,9 +60,13 @@ func ReadFile(fileSystem FS, path string, sizeLimit int64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	data := make([]byte, info.Size)
-	_, err = io.ReadFull(io.NewSectionReader(file, 0, info.Size), data)
-	return data, errors.Join(err, file.Close())
+	// The file may have been replaced since Lstat, so its size is only a hint.
+	data := bytes.NewBuffer(make([]byte, 0, info.Size+bytes.MinRead))
+	size, err := data.ReadFrom(io.NewSectionReader(file, 0, max(sizeLimit, sizeLimit+1)))
+	if size > sizeLimit {
+		err = fmt.Errorf("read %s: %w: limit %d bytes", path, ErrTooLarge, sizeLimit)
+	}
+	return data.Bytes(), errors.Join(err, file.Close())
 }
 
 // MakeDirectories durably creates path and its missing parents.
