@@ -18,10 +18,10 @@ import (
 // memberPack is one pack that the member gets. All are open at once, but only the current one
 // agrees swaps and asks the origins. The others maintain their files and settle open swaps.
 type memberPack struct {
-	peer        *Peer
-	name        string
-	changed     wait.Signal
-	hashedFiles store.HashedFiles // owned by the open download
+	peer    *Peer
+	name    string
+	changed wait.Signal
+	cache   store.Cache // owned by the open download
 
 	audience atomic.Pointer[func(identity.MemberID) bool]
 
@@ -51,7 +51,7 @@ func (p *Peer) setCatalog(next *catalog.Catalog) {
 	defer p.mutex.Unlock()
 	var packs []*memberPack
 	for _, published := range next.ListPacksOf(p.identity.Member()) {
-		pack := &memberPack{peer: p, name: published.Name, changed: wait.NewSignal(), hashedFiles: store.HashedFiles{}}
+		pack := &memberPack{peer: p, name: published.Name, changed: wait.NewSignal()}
 		if index := slices.IndexFunc(p.packs, func(other *memberPack) bool { return other.name == pack.name }); index >= 0 {
 			pack = p.packs[index]
 		}

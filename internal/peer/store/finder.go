@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"os"
@@ -16,6 +17,7 @@ type finder struct {
 	*layout
 	matchedVersions []matchedVersion // newest first
 	paths           map[int][]string // a cache of listPaths
+	contents        map[int][]byte   // files that are in memory instead
 }
 
 // matchedVersion is another version, matched with a given one.
@@ -109,13 +111,17 @@ func (f *finder) readPiece(pieceIndex int, data []byte) (proof []byte, err error
 	attemptCount := 1
 	for extent := range f.table.Extents(f.header, pieceIndex) {
 		pathCount := len(f.listPaths(extent.FileIndex))
-		if pathCount == 0 {
+		if pathCount == 0 && f.contents[extent.FileIndex] == nil {
 			return nil, fs.ErrNotExist
 		}
 		attemptCount = max(attemptCount, pathCount)
 	}
 	for attempt := range attemptCount {
 		proof, err = f.assemblePiece(pieceIndex, data, func(extent manifest.Extent, data []byte) error {
+			if contents := f.contents[extent.FileIndex]; contents != nil {
+				_, err := bytes.NewReader(contents).ReadAt(data, extent.FileOffset)
+				return err
+			}
 			paths := f.listPaths(extent.FileIndex)
 			return f.useFileAt(paths[min(attempt, len(paths)-1)], os.O_RDONLY, 0, readInto(data, extent.FileOffset))
 		})

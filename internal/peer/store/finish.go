@@ -104,8 +104,9 @@ func (p *pack) finalizeFile(fileIndex int) error {
 // recordFinishedFile notes the ownership and the metadata of a file in stateFinished.
 func (p *pack) recordFinishedFile(fileIndex int) error {
 	p.record.owned.Set(fileIndex)
-	p.hashed[p.table.Files[fileIndex].Path] = p.files[fileIndex].info
-	return p.saveMetadata(fileIndex)
+	err := p.saveMetadata(fileIndex)
+	p.cache.hashedFiles[p.table.Files[fileIndex].Path] = hashedFile{p.files[fileIndex].metadata, p.getFile(fileIndex).findEdges()}
+	return err
 }
 
 // moveFunc changes the name of a file.

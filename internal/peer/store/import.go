@@ -31,8 +31,8 @@ func (p *pack) findImportableFiles() (isFound bool) {
 	return isFound
 }
 
-// planImport sets importer if a missing piece may be on disk.
-func (p *pack) planImport(superseded []*version) error {
+// planImport sets importer if a missing piece may be on disk, or in the contents of a patch.
+func (p *pack) planImport(superseded []*version, contents map[int][]byte) error {
 	if p.record.held.IsFull() {
 		return nil
 	}
@@ -41,13 +41,14 @@ func (p *pack) planImport(superseded []*version) error {
 		return err
 	}
 	planned := &importer{finder: p.newFinder(layouts)}
+	planned.contents = contents
 	for index := range p.files {
 		file := &p.files[index]
 		if file.isOmitted() {
 			continue
 		}
 		missing := p.appendPiecesIf(nil, index, false)
-		if len(missing) > 0 && !file.isFinalized() && !file.isImportable() {
+		if len(missing) > 0 && !file.isFinalized() && !file.isImportable() && contents[index] == nil {
 			missing = planned.selectRetainedPieces(index, missing)
 		}
 		planned.queue = append(planned.queue, missing...)

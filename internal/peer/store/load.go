@@ -21,6 +21,7 @@ func (s *Store) loadInitialState() (err error) {
 	if err := location.reclaimSpace(minSpaceReserve); err != nil {
 		return err
 	}
+	location.cache = s.config.HashedFiles
 	if s.version, err = location.selectPack(s.config.PackName).addVersion(s.config.Header); err != nil {
 		return err
 	}
@@ -107,7 +108,10 @@ func (s *Store) loadStorage() (pieceStorage, *bitmap.Bitmap, error) {
 	if err := spool.close(); err != nil {
 		return nil, nil, errors.Join(err, pack.close())
 	}
-	pack.hashed, pack.changes = s.config.HashedFiles, layout.readChanges()
+	pack.changes = layout.readChanges()
+	if s.version.cache.findLayout(s.version) == nil {
+		s.version.cache.addLayout(layout)
+	}
 	s.listedLayout.Store(layout)
 	return pack, pack.record.held, nil
 }

@@ -27,13 +27,14 @@ type location struct {
 	disk.FS
 	stateDirectory  string
 	outputDirectory string
+	cache           *Cache // nil outside a Store
 	packName        string // empty for the default pack
 }
 
 func newLocation(fileSystem disk.FS, stateDirectory, outputDirectory string) (location, error) {
 	stateDirectory, stateErr := filepath.Abs(stateDirectory)
 	outputDirectory, outputErr := filepath.Abs(outputDirectory)
-	return location{fileSystem, stateDirectory, outputDirectory, ""}, errors.Join(stateErr, outputErr)
+	return location{FS: fileSystem, stateDirectory: stateDirectory, outputDirectory: outputDirectory}, errors.Join(stateErr, outputErr)
 }
 
 // prepareLocation binds the state to the output directory, since record.owned
@@ -74,7 +75,7 @@ func readLocation(fileSystem disk.FS, stateDirectory string) (location, error) {
 	if !filepath.IsAbs(outputDirectory) {
 		outputDirectory = filepath.Join(stateDirectory, outputDirectory)
 	}
-	return location{fileSystem, stateDirectory, outputDirectory, ""}, err
+	return location{FS: fileSystem, stateDirectory: stateDirectory, outputDirectory: outputDirectory}, err
 }
 
 func (l location) bindDirectories() error {

@@ -42,15 +42,22 @@ func (l *layout) isUnmodified(fileIndex int, metadata verifiedMetadata) bool {
 	return err == nil && info.Size == metadata.Size && info.Modified == metadata.Modified
 }
 
+// findEdges returns the offsets in f at which its first piece ends and its last one starts.
+func (f tableFile) findEdges() [2]int64 {
+	first, end := f.layout.header.PieceRange(f.File)
+	if end-first <= edgePieceCount {
+		return [2]int64{f.Size, f.Size}
+	}
+	return [2]int64{f.layout.header.PieceOffset(first+1) - f.Offset, f.layout.header.PieceOffset(end-1) - f.Offset}
+}
+
 // computeEdgeChecksum returns verifiedMetadata.EdgeChecksum for the file at f's final path.
 func (f tableFile) computeEdgeChecksum() (uint32, error) {
-	first, end := f.layout.header.PieceRange(f.File)
-	headSize := min(f.Size, f.layout.header.PieceOffset(first+1)-f.Offset)
-	tailOffset := max(headSize, f.layout.header.PieceOffset(end-1)-f.Offset)
+	edges := f.findEdges()
 	checksum, buffer := uint32(0), edgeBuffers.Get().(*[edgeBufferSize]byte)
 	defer edgeBuffers.Put(buffer)
 	err := f.layout.useFileAt(f.layout.getFinalPath(f.index), os.O_RDONLY, 0, func(file disk.File) error {
-		for _, edge := range [][2]int64{{0, headSize}, {tailOffset, f.Size}} {
+		for _, edge := range [][2]int64{{0, edges[0]}, {edges[1], f.Size}} {
 			for offset, end := edge[0], edge[1]; offset < end; offset += edgeBufferSize {
 				chunk := buffer[:min(edgeBufferSize, end-offset)]
 				if _, err := file.ReadAt(chunk, offset); err != nil {
@@ -79,12 +86,16 @@ func getMetadataOffset(fileIndex int) int64 {
 }
 
 // saveMetadata stores the verifiedMetadata of a finished file, if it has changed.
-func (p *pack) saveMetadata(fileIndex int) error {
+func (p *pack) saveMetadata(fileIndex int) (err error) {
 	file := &p.files[fileIndex]
 	if file.metadata.matchesInfo(file.info) {
 		return nil
 	}
-	checksum, err := p.getFile(fileIndex).computeEdgeChecksum()
+	hashed := p.cache.hashedFiles[p.table.Files[fileIndex].Path]
+	checksum := hashed.EdgeChecksum
+	if !hashed.matchesInfo(file.info) || hashed.edges != p.getFile(fileIndex).findEdges() {
+		checksum, err = p.getFile(fileIndex).computeEdgeChecksum()
+	}
 	switch {
 	case isDamage(err) || !p.isUnchanged(fileIndex):
 		return nil // The next scan or scrub finds the change.

@@ -119,18 +119,24 @@ func TestDirectoryWithOtherFilesCanBecomeAFile(t *testing.T) {
 	}
 }
 
-func TestCorrectionHashesOnlyWhatChanged(t *testing.T) {
+func TestPatchedCorrectionFetchesNothingAndHashesOnlyWhatChanged(t *testing.T) {
 	const filmSize = 4 << 20
 	fileSystem, files := disktest.New(), map[string][]byte{"a.srt": []byte("first"), "film": generateBytes("film", filmSize)}
 	m := newMember(t, fileSystem, publishPack(t, files, manifest.BuildOptions{PieceSize: 16 << 10}))
-	m.settings.HashedFiles = HashedFiles{}
+	m.settings.HashedFiles = new(Cache)
 	m.reopenStore()
 	m.completeDownload()
 	before := fileSystem.Counters().ReadByteCount
-	m.followCorrection(changeFile(files, "a.srt", []byte("corrected")))
+	base := m.source.Table()
+	m.switchVersion(m.source.publishChange(t, "a.srt", []byte("corrected")))
+	if other := m.source.publishChange(t, "a.srt", []byte("different")); m.ApplyPatch(other.BuildPatch(base)) == nil {
+		t.Error("the patch of another version was applied")
+	}
+	requireSuccess(t, m.ApplyPatch(m.source.BuildPatch(base)))
+	requireSuccess(t, m.Flush())
 	m.expectState(Complete)
-	if count := fileSystem.Counters().ReadByteCount - before; count > filmSize/10 {
-		t.Errorf("read %d bytes, expected less than %d", count, filmSize/10)
+	if count := fileSystem.Counters().ReadByteCount - before; count > filmSize/50 {
+		t.Errorf("read %d bytes, expected less than %d", count, filmSize/50)
 	}
 	m.overwriteFile(m.getPath("film"), filmSize/2, []byte("edit"))
 	m.switchVersion(m.source.publishChange(t, "a.srt", []byte("corrected again")))

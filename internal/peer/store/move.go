@@ -213,7 +213,7 @@ func (l location) readMoveFile() ([]location, error) {
 	}
 	var involved []location
 	for _, directory := range fields[1:] {
-		involved = append(involved, location{l.FS, l.stateDirectory, directory, ""})
+		involved = append(involved, location{FS: l.FS, stateDirectory: l.stateDirectory, outputDirectory: directory})
 	}
 	return involved, nil
 }

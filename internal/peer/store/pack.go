@@ -28,7 +28,6 @@ type pack struct {
 	files []packFile
 	fileSets
 	syncedNames    *bitmap.Bitmap // the files whose partial path is known to be durable
-	hashed         HashedFiles
 	changes        changeList
 	unhashed       []int         // the remaining pieces of the files in hashing
 	importer       *importer     // nil without work

@@ -50,7 +50,7 @@ func ResetOutput(fileSystem disk.FS, stateDirectory, outputDirectory string) err
 // IsOutputDirectory reports whether directory is the output directory of some store,
 // or has a file of a pack that stateDirectory knows.
 func IsOutputDirectory(fileSystem disk.FS, stateDirectory, directory string) bool {
-	return location{fileSystem, stateDirectory, directory, ""}.recognizeOutput() == nil
+	return location{FS: fileSystem, stateDirectory: stateDirectory, outputDirectory: directory}.recognizeOutput() == nil
 }
 
 // getReservedPath returns the path of one of the store's own names in the output directory.

@@ -20,9 +20,6 @@ const (
 	minWorkerShare = 1 << 20
 )
 
-// HashedFiles has the metadata that files had when they were hashed, by their path in the table.
-type HashedFiles map[string]disk.Info
-
 // needsHashing reports whether verifyBatch or importBatch has work. A nil pack has none.
 func (p *pack) needsHashing() bool {
 	return p != nil && p.queued.Count()+p.hashing.Count()+p.countImportPieces() > 0
@@ -83,8 +80,8 @@ func (p *pack) startHashing() (lost []int, err error) {
 // isAlreadyHashed reports whether a file is unchanged since this process hashed it, for any
 // version. Each of its pieces then has the hash of a verified one, or was compared with it.
 func (p *pack) isAlreadyHashed(fileIndex int) bool {
-	info, exists := p.hashed[p.table.Files[fileIndex].Path]
-	return exists && p.files[fileIndex].getState() == stateUnchecked && p.files[fileIndex].info == info
+	hashed, exists := p.cache.hashedFiles[p.table.Files[fileIndex].Path]
+	return exists && p.files[fileIndex].getState() == stateUnchecked && hashed.matchesInfo(p.files[fileIndex].info)
 }
 
 // prepareFile corrects what piece hashes do not cover: a file's size, and the

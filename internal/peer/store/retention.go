@@ -90,6 +90,7 @@ func (l *layout) retainFiles(files []int) error {
 // longer need. It requires a pack.
 func (s *Store) maintainSuperseded() error {
 	s.pack.detector = nil
+	s.pack.cache.addLayout(s.pack.layout)
 	return errors.Join(s.archive.unload(), s.expireVersions())
 }
 

@@ -95,7 +95,7 @@ func (s *Store) scanOutput() error {
 	s.pack.retryBlockedFiles()
 	s.isRemovalDue = true
 	if !s.pack.isImporting() && s.pack.findImportableFiles() {
-		if err := s.pack.planImport(nil); err != nil {
+		if err := s.pack.planImport(nil, nil); err != nil {
 			return err
 		}
 	}

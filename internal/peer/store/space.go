@@ -31,7 +31,7 @@ func (s *Store) checkOutput() error {
 			return err
 		}
 		s.pack.findImportableFiles()
-		if err := s.pack.planImport(s.superseded); err != nil {
+		if err := s.pack.planImport(s.superseded, s.patchContents); err != nil {
 			return err
 		}
 		s.version.createReserveFile()

@@ -64,9 +64,7 @@ type Config struct {
 	// Order is the operator's order of the files, for manifest.RankFiles.
 	Order          []string
 	FindOwedPieces OwedPieceFinder
-	// HashedFiles may be passed from one Store to the next, so that a correction hashes
-	// only the files that it changes. The Store owns it until Close.
-	HashedFiles HashedFiles
+	HashedFiles    *Cache
 
 	// CommitInterval is the least time between two commits, except for the
 	// first and the last pieces of the pack.
@@ -145,9 +143,10 @@ type Store struct {
 	// Owned by Run.
 	removalInputs    selectionInputs // of the last removeFilesWithoutPack
 	selectionInputs  selectionInputs
-	inherited        Progress   // of the previous version
-	isRemovalDue     bool       // after a scan or a change of the selection
-	superseded       []*version // oldest first
+	inherited        Progress       // of the previous version
+	patchContents    map[int][]byte // during ApplyPatch
+	isRemovalDue     bool           // after a scan or a change of the selection
+	superseded       []*version     // oldest first
 	lastCommit       time.Time
 	requiredSpace    int64      // bytes, as of the last checkRequiredSpace
 	shortage         error      // set while requiredSpace is not available
@@ -176,7 +175,10 @@ func newStore(config Config) *Store {
 		config.OnRestored = config.OnHeld
 	}
 	if config.HashedFiles == nil {
-		config.HashedFiles = HashedFiles{}
+		config.HashedFiles = new(Cache)
+	}
+	if config.HashedFiles.hashedFiles == nil {
+		config.HashedFiles.hashedFiles = map[string]hashedFile{}
 	}
 	config.CommitInterval = cmp.Or(config.CommitInterval, defaultCommitInterval)
 	config.WorkerCount = cmp.Or(config.WorkerCount, defaultWorkerCount)

@@ -135,6 +135,9 @@ func (v *version) getPartialPath(fileIndex int) string {
 
 // readLayout loads the table file and verifies it against the header's root.
 func (v *version) readLayout() (*layout, error) {
+	if cached := v.cache.findLayout(v); cached != nil && v.hasMarker(tableFileName) {
+		return cached, nil
+	}
 	encoded, err := disk.ReadFile(v, v.getStatePath(tableFileName), v.header.TableSize)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrTooLarge) {
 		return nil, errNoTable
@@ -167,7 +170,11 @@ func (v *version) writeLayout(stream []byte) (*layout, error) {
 	if err != nil {
 		return nil, err
 	}
-	return layout, disk.ReplaceFile(v, v.getStatePath(tableFileName), layout.table.Encode(), 0o600)
+	if err := disk.ReplaceFile(v, v.getStatePath(tableFileName), layout.table.Encode(), 0o600); err != nil {
+		return nil, err
+	}
+	v.cache.addLayout(layout)
+	return layout, nil
 }
 
 func (v *version) makePartialDirectory() error {

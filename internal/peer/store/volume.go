@@ -10,7 +10,7 @@ import (
 // CheckOutput reports what would keep the existing outputDirectory from taking the files that
 // stateDirectory knows, if any: it is not writable, or its volume is too small for them.
 func CheckOutput(fileSystem disk.FS, stateDirectory, outputDirectory string) error {
-	target, probeName := location{fileSystem, stateDirectory, outputDirectory, ""}, ".probe-"+rand.Text()
+	target, probeName := location{FS: fileSystem, stateDirectory: stateDirectory, outputDirectory: outputDirectory}, ".probe-"+rand.Text()
 	probePath := target.getOutputPath(probeName)
 	if err := target.createEmptyFile(probePath); err != nil {
 		return err

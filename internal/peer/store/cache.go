@@ -1,0 +1,47 @@
+package store
+
+import (
+	"sync"
+)
+
+// Cache passes what one Store has verified to the next one of the same pack, so that a correction
+// reads only what it changes. The zero value is empty. One open Store uses it at a time.
+type Cache struct {
+	hashedFiles map[string]hashedFile // by path in the table; owned by Run
+
+	mutex   sync.Mutex
+	layouts [2]*layout // the current one and, during a correction, the previous one
+}
+
+// hashedFile describes a file as this process verified it.
+type hashedFile struct {
+	verifiedMetadata
+	edges [2]int64 // see findEdges
+}
+
+// findLayout returns nil unless the table of v is cached. c may be nil.
+func (c *Cache) findLayout(v *version) *layout {
+	if c == nil {
+		return nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, cached := range c.layouts {
+		if cached != nil && cached.header.Root == v.header.Root && cached.directory == v.directory {
+			return &layout{v, cached.table, cached.tree}
+		}
+	}
+	return nil
+}
+
+// addLayout evicts the older entry, so that adding one layout twice evicts any other. c may be nil.
+func (c *Cache) addLayout(added *layout) {
+	if c != nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.layouts = [2]*layout{added, c.layouts[0]}
+	}
+}
+
+// HashedFiles is the former name of *Cache.
+type HashedFiles = *Cache
