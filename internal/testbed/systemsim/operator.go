@@ -2,6 +2,7 @@ package systemsim
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -19,7 +20,7 @@ import (
 func (s *swarm) applySettings(changed map[string]any, sign func() error) {
 	s.operatorMutex.Lock()
 	defer s.operatorMutex.Unlock()
-	s.logger.Info("settings changed", "settings", changed)
+	s.logger.Info("settings changed", "settings", fmt.Sprint(changed)) // Formatting a map uses the runtime's randomness, so -logs must not decide it.
 	if err := errors.Join(s.editConfig(changed), sign()); err != nil {
 		s.evidence.addViolation(Liveness, "apply %v: %v", changed, err)
 	}

@@ -87,7 +87,7 @@ func (s *swarm) publishVersion(files fileSet) {
 		s.evidence.addViolation(Liveness, "publish version %d: %v", len(s.versions)+1, err)
 		return
 	}
-	s.logger.Info("version published", "version", len(s.versions)+1, "files", files)
+	s.logger.Info("version published", "version", len(s.versions)+1, "files", files.String())
 	s.versions, s.sources = append(s.versions, files), append(s.sources, published)
 }
 

@@ -72,14 +72,15 @@ func (m *serverMachine) runServer(ctx context.Context, nodeHost host.Host) error
 		}
 	}
 	running, err := server.Open(ctx, config)
-	if err != nil && m.isDelisted.Load() {
-		return nil // The operator removed it while it started.
-	} else if err != nil {
-		return err
+	if err == nil {
+		m.running.Store(running)
+		err = running.Run(ctx, observer)
+		m.running.Store(nil)
 	}
-	m.running.Store(running)
-	defer m.running.Store(nil)
-	return running.Run(ctx, observer)
+	if m.isDelisted.Load() {
+		return nil // It may exit once the catalog lacks it.
+	}
+	return err
 }
 
 // listServerAddresses returns the servers that pollen.toml must list.
