@@ -14,6 +14,7 @@ import (
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/completion"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/testbed/audit"
 )
@@ -61,9 +62,15 @@ func (m *member) runPeer(ctx context.Context, nodeHost host.Host) error {
 	m.status.Store(nil)
 	m.hasExitedAsRevoked.Store(false)
 	startVersion := m.swarm.operator.Catalog().PackVersion()
+	var hours completion.Hours
+	if m.plan.IsAlwaysOn {
+		if err := hours.Set("always"); err != nil {
+			return err
+		}
+	}
 	node, err := peer.NewWithRetry(ctx, peer.Config{
 		Invitation: m.invitation, OutputDirectory: m.getOutputDirectory(), StateDirectory: m.getStateDirectory(),
-		ExitOnComplete: m.plan.ExitsOnComplete, TraceDirectory: m.traceDirectory, Host: nodeHost, Logger: m.logger,
+		OnlineHours: hours, ExitOnComplete: m.plan.ExitsOnComplete, TraceDirectory: m.traceDirectory, Host: nodeHost, Logger: m.logger,
 	})
 	if err != nil && ctx.Err() != nil {
 		return nil // It was stopped while it waited for disk space.

@@ -43,8 +43,9 @@ type MachinePlan struct {
 	// SyncLatency is the longest time that a sync takes, if isRuntimeSeeded.
 	SyncLatency    time.Duration
 	HasSparseFiles bool
-	// ExitsOnComplete applies to members, like HasSeparateState, which puts the state directory outside the output.
-	ExitsOnComplete, HasSeparateState bool
+	// These apply to members. HasSeparateState puts the state directory outside the output, and
+	// IsAlwaysOn states the online hours.
+	ExitsOnComplete, HasSeparateState, IsAlwaysOn bool
 }
 
 // DrawPlan returns the plan of seed. Most plans take about a second of CPU time.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/testbed/simnet"
 )
 
@@ -25,6 +26,28 @@ func (p *Plan) drawNATs(random *rand.Rand, kinds ...simnet.NAT) {
 	for range random.IntN(6) {
 		p.addFault(random, AddressChange, formatName(memberRole, 1+random.IntN(len(p.Members))))
 	}
+}
+
+// DrawUnevenPlan returns the plan of seed with uneven swaps. It has more members than partner
+// slots, because partners make none, and the slowest third would miss the deadline.
+func DrawUnevenPlan(seed uint64) Plan {
+	const memberCount, pieceCount, pieceSize, slowRate = 12, 320, 4 << 10, 20e3
+	plan, random := DrawPlan(seed), rand.New(rand.NewPCG(seed, math.MaxUint64-2))
+	for len(plan.Members) < memberCount {
+		plan.Members = append(plan.Members, drawMember(random, slowRate, 10*time.Second))
+	}
+	for index := range plan.Members {
+		member := &plan.Members[index]
+		member.Link.UplinkBytesPerSecond = math.Round(slowRate * drawElement(random, []float64{1, 2.5, 3}) * drawLogUniform(random, 1.0, 1.3))
+		member.Link.QueueDuration, member.IsAlwaysOn = time.Second, random.IntN(4) > 0
+	}
+	if random.IntN(4) == 0 {
+		plan.drawNATs(random, simnet.NoNAT, simnet.PortPreserving, simnet.PortTranslating)
+	}
+	plan.addUserActions()
+	plan.PackSize, plan.PieceSize = pieceCount*pieceSize, pieceSize
+	plan.PackLifetime, plan.UnevenSwapsPercent = 70*time.Second, drawElement(random, []int{1, 10, catalog.MaxDonorPercent})
+	return plan
 }
 
 // addFault adds a fault within the period of the existing ones.

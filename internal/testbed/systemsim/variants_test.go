@@ -1,8 +1,11 @@
 package systemsim
 
-import "testing"
+import (
+	"sync/atomic"
+	"testing"
+)
 
-const natSeedCount, liveSeedCount = 16, 12
+const natSeedCount, liveSeedCount, unevenSeedCount = 16, 12, 6
 
 func TestNATHistories(t *testing.T) {
 	runSeeds(t, natSeedCount, func(t *testing.T, seed uint64) { checkHistory(t, DrawNATPlan(seed)) })
@@ -12,5 +15,17 @@ func TestLiveHistories(t *testing.T) {
 	runSeeds(t, liveSeedCount, func(t *testing.T, seed uint64) {
 		playback := checkHistory(t, DrawLivePlan(seed)).Playback
 		t.Logf("on_time=%d missed=%d resume_seconds=%.0f", playback.OnTimeCount, playback.MissedCount, playback.ResumeTime.Seconds())
+	})
+}
+
+func TestUnevenHistories(t *testing.T) {
+	var recipientCount atomic.Int64
+	t.Cleanup(func() {
+		if recipientCount.Load() == 0 && *selectedSeed == 0 {
+			t.Error("no history had an uneven swap, expected some")
+		}
+	})
+	runSeeds(t, unevenSeedCount, func(t *testing.T, seed uint64) {
+		recipientCount.Add(int64(len(checkHistory(t, DrawUnevenPlan(seed)).ExtraPieceCounts)))
 	})
 }
