@@ -25,9 +25,9 @@ func TestSupportCommands(t *testing.T) {
 	invitation, _, _ := strings.Cut(runCommand(t, exitSuccess, "lookup", directory, "B@example.org"), "\n")
 	assertContains(t, invited, "\nb@example.org,2,"+invitation+"\n")
 	assertContains(t, runCommand(t, exitSuccess, "replace", directory, "--file", list), "b@example.org,4,pollen1")
-	assertContains(t, runCommand(t, exitFailure, "lookup", directory, "2"), "replaced by member 4")
+	assertContains(t, runCommand(t, exitFailure, "lookup", directory, "#2"), "replaced by member 4")
 	runCommand(t, exitUsage, "revoke", directory, "1", "--file", list)
-	runCommand(t, exitSuccess, "revoke", directory, "--file", list)
-	assertContains(t, runCommand(t, exitFailure, "lookup", directory, "--file", list), "members.csv:2: member 2 is revoked")
-	assertContains(t, runCommand(t, exitSuccess, "replace", directory, "a@example.org", "--readmit"), "member 5")
+	assertContains(t, runCommand(t, exitSuccess, "revoke", directory, "--file", list), `Revoked member 4 ("b@example.org")`)
+	assertContains(t, runCommand(t, exitFailure, "lookup", directory, "--file", list), `members.csv:2: member 2 ("b@example.org") is revoked`)
+	assertContains(t, runCommand(t, exitSuccess, "replace", directory, "a@example.org", "--readmit"), `member 5 ("a@example.org")`)
 }
