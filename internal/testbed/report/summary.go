@@ -72,6 +72,9 @@ func Summarize(plan *scenario.Plan, measurements *Measurements) *Summary {
 	for name, value := range measurements.Details {
 		summary.Details[name] = Figure(value)
 	}
+	if scale := plan.Scenario.NAT.EntryRateScale; scale > 1 {
+		summary.Details["entry_rate_scale"] = Figure(scale)
+	}
 	if measurements.Mode == ModeReal {
 		summary.CostFigures = summarizeCost(plan, outcomes)
 		summary.LoadFigures = summarizeLoad(measurements.Machines)
