@@ -41,7 +41,7 @@ type statedCatalog struct {
 // takeCatalogStatusLocked returns the status if it or the member's catalog has
 // changed. Coordinator.documents follows s.catalogs, so a status can precede its catalog.
 func (s *session) takeCatalogStatusLocked() []wire.Message {
-	current := statedCatalog{s.versions[wire.CatalogDocument], wire.ContentID(s.catalogs.Current().ContentID())}
+	current := statedCatalog{s.versions[wire.CatalogDocument], wire.ContentID(s.catalogs.Current().CombinedContentID())}
 	if s.stated == current {
 		return nil
 	}

@@ -94,7 +94,7 @@ func (c *Coordinator) serveShardLink(ctx context.Context, conn *transport.Conn, 
 	if subscription.IncludeStatuses {
 		group.Go(func() error {
 			return c.streamStatuses(ctx, func(rows []wire.StatusRow) error {
-				return conn.Send(&wire.StatusBatch{Rows: rows, EgressBytes: c.config.Endpoint.SentBytes()})
+				return conn.Send(&wire.StatusBatch{Rows: rows})
 			})
 		})
 	}

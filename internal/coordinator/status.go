@@ -1,8 +1,10 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"math/bits"
+	"reflect"
 	"slices"
 	"time"
 
@@ -38,7 +40,7 @@ type statusTable struct {
 }
 
 func (c *statusTable) putRow(row wire.StatusRow) {
-	if previous, exists := c.rows[row.Member]; !exists || coarsenRow(previous.row) != coarsenRow(row) {
+	if previous, exists := c.rows[row.Member]; !exists || !reflect.DeepEqual(coarsenRow(previous.row), coarsenRow(row)) {
 		c.revision++
 		c.rows[row.Member] = statusEntry{row, c.revision}
 	}
@@ -48,7 +50,7 @@ func (c *statusTable) putRow(row wire.StatusRow) {
 func coarsenRow(row wire.StatusRow) wire.StatusRow {
 	row.Report.Progress /= statusProgressStep
 	row.Report.UploadRate = min(row.Report.UploadRate, 1)
-	row.Report.DownloadRate = int64(bits.Len64(uint64(row.Report.DownloadRate)))
+	row.Report.DownloadRate, row.Report.SwapRate = int64(bits.Len64(uint64(cmp.Or(row.Report.SwapRate, row.Report.DownloadRate)))), 0
 	return row
 }
 
@@ -94,7 +96,7 @@ func (c *Coordinator) streamStatuses(ctx context.Context, deliver func([]wire.St
 
 func (c *Coordinator) feedObserver(ctx context.Context) {
 	_ = c.streamStatuses(ctx, func(rows []wire.StatusRow) error { // It fails only if this function does.
-		c.config.Observer.ApplyPage(c.config.Address, &wire.StatusBatch{Rows: rows, EgressBytes: c.config.Endpoint.SentBytes()})
+		c.config.Observer.ApplyPage(c.config.Address, &wire.StatusBatch{Rows: rows})
 		return nil
 	})
 }

@@ -3,7 +3,7 @@
 //
 // Its input is what members report to the coordinators, which nobody verifies.
 // Completions that members reported are always kept apart from estimates. The
-// reports and the egress total are saved periodically and at shutdown; a crash
+// reports and the egress curve are saved periodically and at shutdown; a crash
 // loses at most one period, and members that are still online report again.
 // A Dashboard is safe for concurrent use.
 package dashboard
@@ -16,11 +16,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"pollen/internal/operator"
 	"pollen/internal/platform/wait"
-	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
-	"pollen/internal/protocol/wire"
 )
 
 const (
@@ -31,63 +28,34 @@ const (
 	egressCurveCapacity = 240
 )
 
-// Job is what the operator has published.
-type Job struct {
-	Name        string         `json:"name"`
-	Content     wire.ContentID `json:"-"`
-	Version     uint64         `json:"version"`
-	PackBytes   int64          `json:"pack_bytes"`
-	FileCount   int            `json:"file_count"`
-	Published   time.Time      `json:"published"`
-	Deadline    time.Time      `json:"deadline"`
-	MemberCount int            `json:"member_count"`
-	// OriginCount includes the origins on other servers, whose egress is unknown here.
-	OriginCount int `json:"origin_count"`
-	// BudgetRate is this server's share of the budget in bytes per second.
-	BudgetRate int64 `json:"budget_rate"`
-	// FirstCopyEnd is the earliest time by which this origin can have sent every piece once.
-	FirstCopyEnd time.Time `json:"-"`
-	// PricePerGB is the price of 10^9 bytes of egress.
-	PricePerGB           float64  `json:"price_per_gb"`
-	CoordinatorAddresses []string `json:"-"`
-	// Alert describes a fault that the operator must repair, or is empty.
-	Alert string `json:"alert"`
-	// Problem is why the server is not ready, or nil.
-	Problem error `json:"-"`
-	// ServerAlerts describes the faults of other servers, which leave this one ready.
-	ServerAlerts []string `json:"server_alerts,omitempty"`
-	// LaterRanges is that of the catalog.
-	LaterRanges []catalog.MemberRange `json:"-"`
-}
-
 // Config holds the dependencies of a Dashboard. Its functions are called concurrently.
 type Config struct {
 	// StatePath is the file that keeps the reports across restarts. FormerStatePath is read if it is absent.
 	StatePath, FormerStatePath string
 	GetJob                     func() Job
-	// GetEgressBytes returns the bytes on the wire across restarts.
-	GetEgressBytes func() int64
-	// LoadRoster returns the members' labels.
-	LoadRoster func() (operator.Roster, error)
-	Now        func() time.Time
-	Logger     *slog.Logger
+	// AdoptEgressCount receives the count from a file of format 1, which was the only one of the first release.
+	AdoptEgressCount func(byteCount int64)
+	LoadPeople       func() (People, error)
+	Now              func() time.Time
+	Logger           *slog.Logger
 }
 
 // Dashboard adds up the reports of every coordinator.
 type Dashboard struct {
 	config Config
 
-	mutex        sync.Mutex
-	members      map[identity.MemberID]*memberRecord
-	coordinators map[string]coordinatorRecord
-	egressCurve  []Point
+	mutex   sync.Mutex
+	members map[identity.MemberID]*memberRecord
+	// release lasts from the first publication to the deadline.
+	release     timeRange
+	egressCurve []Point
 }
 
 // New returns a Dashboard with the state that an earlier process saved, if any.
 func New(config Config) *Dashboard {
-	d := &Dashboard{config: config, members: map[identity.MemberID]*memberRecord{}, coordinators: map[string]coordinatorRecord{}}
+	d := &Dashboard{config: config, members: map[identity.MemberID]*memberRecord{}}
 	if err := d.loadState(); err != nil {
-		config.Logger.Error("the dashboard starts without the earlier completions and egress", "error", err)
+		config.Logger.Error("the dashboard starts without the earlier reports", "error", err)
 	}
 	return d
 }
@@ -110,11 +78,24 @@ func (d *Dashboard) Run(ctx context.Context) {
 	}
 }
 
-func (d *Dashboard) getEgressBytes() int64 { return d.config.GetEgressBytes() }
+// getJob returns the job with the time of its first version as Published, since a correction starts no new release.
+func (d *Dashboard) getJob() Job {
+	job := d.config.GetJob()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if job.Version > 0 {
+		if job.Published.Unix() > d.release.End { // It follows the previous deadline.
+			d.release.Start = job.Published.Unix()
+		}
+		d.release.End = max(job.Deadline.Unix(), job.Published.Unix())
+		job.Published = time.Unix(d.release.Start, 0)
+	}
+	return job
+}
 
 // sampleEgress extends the egress curve, keeping its points about evenly spaced.
 func (d *Dashboard) sampleEgress() (memberCount int) {
-	point := Point{Time: d.config.Now().Unix(), Value: d.getEgressBytes()}
+	point := Point{Time: d.config.Now().Unix(), Value: d.getJob().EgressBytes}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	curve := d.egressCurve

@@ -14,6 +14,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"pollen/internal/operator"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )
@@ -27,10 +28,10 @@ const (
 // fixture is a Dashboard with inputs that a test sets directly.
 type fixture struct {
 	*Dashboard
-	job         Job
-	now         time.Time
-	egressBytes int64
-	roster      operator.Roster
+	job    Job
+	now    time.Time
+	names  map[string]string
+	roster operator.Roster
 }
 
 func newFixture(t testing.TB, memberCount int) *fixture {
@@ -38,8 +39,9 @@ func newFixture(t testing.TB, memberCount int) *fixture {
 	published := time.Date(2027, 5, 6, 9, 0, 0, 0, time.UTC)
 	f := &fixture{now: published, roster: operator.Roster{}, job: Job{
 		Name: "Porthaven Film Week", Content: testContent, Version: 1, PackBytes: 48e9, FileCount: 6000,
-		Published: published, Deadline: published.Add(36 * time.Hour), MemberCount: memberCount,
-		OriginCount: 2, BudgetRate: 20e6, PricePerGB: 0.08, CoordinatorAddresses: []string{firstSource, secondSource},
+		Published: published, Deadline: published.Add(36 * time.Hour), Catalog: &catalog.Catalog{MemberCount: memberCount},
+		BudgetRate: 20e6, EgressLimit: 2.5e12, PricePerGB: 0.08, Currency: "EUR",
+		Servers: []ServerSummary{{"origin", "one.example:7401", ServerReady, 0, 0}, {"coordinator", firstSource, ServerReady, 0, 0}, {"coordinator", secondSource, ServerReady, 0, 0}},
 	}}
 	f.openDashboard(t, filepath.Join(t.TempDir(), "dashboard"))
 	return f
@@ -48,18 +50,18 @@ func newFixture(t testing.TB, memberCount int) *fixture {
 func (f *fixture) openDashboard(t testing.TB, statePath string) {
 	t.Helper()
 	f.Dashboard = New(Config{
-		StatePath:      statePath,
-		GetJob:         func() Job { return f.job },
-		GetEgressBytes: func() int64 { return f.egressBytes },
-		LoadRoster:     func() (operator.Roster, error) { return f.roster, nil },
-		Now:            func() time.Time { return f.now },
-		Logger:         slog.New(slog.DiscardHandler),
+		StatePath:        statePath,
+		GetJob:           func() Job { return f.job },
+		AdoptEgressCount: func(byteCount int64) { f.job.EgressBytes = byteCount },
+		LoadPeople:       func() (People, error) { return NewPeople(f.roster, f.names), nil },
+		Now:              func() time.Time { return f.now },
+		Logger:           slog.New(slog.DiscardHandler),
 	})
 }
 
 func (f *fixture) applyReport(source string, member identity.MemberID, online bool, report wire.Report) {
 	report.Content = testContent
-	f.ApplyPage(source, &wire.StatusBatch{Rows: []wire.StatusRow{{Member: member, Online: online, Report: report}}, EgressBytes: f.egressBytes / 20})
+	f.ApplyPage(source, &wire.StatusBatch{Rows: []wire.StatusRow{{Member: member, Online: online, Report: report}}})
 }
 
 func (f *fixture) expectStatusCounts(t *testing.T, expected map[Status]int) {
@@ -83,19 +85,21 @@ func newFestivalFixture(t testing.TB, memberCount int) *fixture {
 	f := newFixture(t, memberCount)
 	for elapsed := time.Duration(0); elapsed <= 14*time.Hour; elapsed += 20 * time.Minute {
 		f.now = f.job.Published.Add(elapsed)
-		f.egressBytes = int64(17e6*min(elapsed.Seconds(), 2800) + 3e5*elapsed.Seconds())
+		f.job.EgressBytes = int64(17e6*min(elapsed.Seconds(), 2800) + 3e5*elapsed.Seconds())
+		f.job.Servers[0].MemberCount, f.job.Servers[0].EgressBytes, f.job.Servers[2].EgressBytes = min(memberCount, 4096), f.job.EgressBytes/10*9, f.job.EgressBytes/10
 		f.sampleEgress()
 		random := rand.New(rand.NewPCG(1, 2))
 		for member := identity.MemberID(1); int(member) <= memberCount; member++ {
 			rate := []int64{2, 5, 10, 10, 10, 20, 20, 20, 20, 50, 50, 200}[random.IntN(12)] * (100_000 + random.Int64N(50_000))
 			online := elapsed - time.Duration(random.ExpFloat64()*float64(4*time.Hour))
 			report := buildReport(int(online.Seconds()*float64(rate)/48e6), rate)
+			report.ClientVersion = "1.1.0"
 			report.OnTimeChunkCount, report.MissedChunkCount = 150, uint32(random.IntN(50)/49)
 			if stall := random.IntN(400); report.State != wire.StateComplete && stall < 16 {
 				report.Stall = wire.StallCause(1 + stall*stall/64)
 			}
 			if online > 0 {
-				f.applyReport(f.job.CoordinatorAddresses[member%2], member, member%17 != 0, report)
+				f.applyReport([]string{firstSource, secondSource}[member%2], member, member%17 != 0, report)
 			}
 		}
 	}
@@ -121,7 +125,7 @@ func TestEstimatesAreNotCountedAsReportedCompletions(t *testing.T) {
 	if reported := summary.ReportedCurve[curvePointCount-1].Value; reported != 1 || summary.ForecastCount != 5 {
 		t.Errorf("reported %d and forecast %d, expected 1 and 5", reported, summary.ForecastCount)
 	}
-	if expected := map[string]int{causeTooSlow: 1, "disk full": 1}; !cmp.Equal(summary.CauseCounts, expected) {
+	if expected := map[string]int{causeTooSlow: 1, "disk full": 1, "offline": 1, "not joined": 1}; !cmp.Equal(summary.CauseCounts, expected) {
 		t.Errorf("causes = %v, expected %v", summary.CauseCounts, expected)
 	}
 }

@@ -59,7 +59,7 @@ type pendingMember struct {
 func newEstimator(job *Job, now int64) *estimator {
 	return &estimator{
 		job: job, now: time.Unix(now, 0), random: rand.New(rand.NewPCG(uint64(job.Content), 0)),
-		drawCount: min(max(totalDrawCount/max(job.MemberCount, 1), 1), maxDrawCount),
+		drawCount: min(max(totalDrawCount/max(job.Catalog.MemberCount, 1), 1), maxDrawCount),
 	}
 }
 
@@ -67,21 +67,22 @@ func (e *estimator) addMember(id identity.MemberID, record *memberRecord, result
 	e.joinedCount++
 	download := record.describeDownload(e.job, e.now.Unix())
 	if download.Rate > 0 {
-		e.rates = append(e.rates, download.Rate)
+		// What the origin adds to one member's rate, it cannot add to everybody's.
+		e.rates = append(e.rates, min(download.Rate, cmp.Or(float64(record.Report.UploadRate), download.Rate)))
 	}
 	member := pendingMember{id, download, time.Unix(cmp.Or(record.firstSeen, record.LastSeen)-1, 0), e.now}
 	if result.status == StatusOffline {
 		member.lastSeen = time.Unix(min(record.LastSeen, e.now.Unix()-1), 0)
 	}
 	isTrading := record.Report.State == wire.StateDownloading || record.Report.State == wire.StateStarting
-	if result.status == StatusDownloading || result.status == StatusOffline && isTrading {
+	if !record.Report.SkipsFiles && (result.status == StatusDownloading || result.status == StatusOffline && isTrading) {
 		e.pending = append(e.pending, member)
 	}
 }
 
 // drawFinishTimes returns up to drawCount Unix times for each member. Equal inputs give equal draws.
 func (e *estimator) drawFinishTimes() (finishTimes []int64) {
-	if len(e.rates) == 0 {
+	if len(e.rates) == 0 || e.job.LacksEgress {
 		return nil
 	}
 	slices.Sort(e.rates)
@@ -127,7 +128,7 @@ func (e *estimator) drawLateArrivals() (finishTimes []int64) {
 	households, elapsed := loadHouseholds(), e.now.Sub(e.job.Published)
 	arrivedCount := sort.Search(len(households), func(index int) bool { return households[index].Arrival > elapsed })
 	late := households[arrivedCount:]
-	expectedCount := min(float64(e.job.MemberCount-e.joinedCount), float64(e.joinedCount)*float64(len(late))/float64(max(arrivedCount, 1)))
+	expectedCount := min(float64(e.job.countMembers()-e.joinedCount), float64(e.joinedCount)*float64(len(late))/float64(max(arrivedCount, 1)))
 	for range int(expectedCount * float64(e.drawCount)) {
 		household := &late[e.random.IntN(len(late))]
 		download := completion.Download{Missing: float64(e.job.PackBytes), Rate: e.drawRate(), Schedule: household.BuildSchedule(e.job.Published)}

@@ -1,8 +1,11 @@
 package dashboard
 
 import (
+	"cmp"
 	"encoding/csv"
 	"io"
+	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -27,56 +30,126 @@ type memberRow struct {
 	LastSeen        string            `json:"last_seen"`
 	OnTimeChunks    uint32            `json:"on_time_chunks"`
 	MissedChunks    uint32            `json:"missed_chunks"`
+	Name            string            `json:"name"`
+	ClientVersion   string            `json:"client_version"`
+	OnlineHours     string            `json:"online_hours"`
+}
+
+// anyCause is the value of the filter "cause" that selects every member that may miss the deadline.
+const anyCause = "any"
+
+// People has what the member lists say about each member. It is not modified.
+type People map[identity.MemberID]person
+
+type person struct {
+	label, name string
+	// searchedLabel and searchedName are normalized.
+	searchedLabel, searchedName string
+}
+
+// NewPeople joins the results of operator.Directory.LoadRoster and LoadNames.
+func NewPeople(roster operator.Roster, names map[string]string) People {
+	people := make(People, len(roster))
+	for member, label := range roster {
+		normalized := operator.NormalizeLabel(label)
+		people[member] = person{label, names[normalized], normalized, operator.NormalizeLabel(names[normalized])}
+	}
+	return people
+}
+
+// matchesText reports whether text is part of the label, or each of its words part of the name.
+func (p person) matchesText(text string) bool {
+	if strings.Contains(p.searchedLabel, text) {
+		return true
+	}
+	for word := range strings.FieldsSeq(text) {
+		if !strings.Contains(p.searchedName, word) {
+			return false
+		}
+	}
+	return true
 }
 
 // memberQuery selects members. An empty field selects all.
 type memberQuery struct {
-	// text is a member number, or part of a label in any spelling.
+	// text is a member number, or part of a label or a name in any spelling.
 	text string
-	// filter is a Status or a cause.
-	filter   string
-	rowLimit int
+	// A member must have one of the values of each of filters.
+	filters          url.Values
+	offset, rowLimit int
+}
+
+func (q memberQuery) passesFilters(record *memberRecord, result assessment) bool {
+	passes := func(name string, actual ...string) bool {
+		return q.filters.Get(name) == "" || slices.ContainsFunc(q.filters[name], func(value string) bool { return slices.Contains(actual, value) })
+	}
+	var network, client string
+	if record != nil {
+		network, client = record.Reachability.String(), getClientVersion(record)
+	}
+	return passes("status", string(result.status)) && passes("filter", string(result.status), result.cause) &&
+		(passes("cause") || result.cause != "" && passes("cause", result.cause, anyCause)) && passes("network", network) && passes("client", client)
 }
 
 type memberList struct {
-	MatchCount int         `json:"match_count"`
-	Rows       []memberRow `json:"rows"`
+	MatchCount int `json:"match_count"`
+	// FilteredCount is the number of members that match the text, but not the filters.
+	FilteredCount int `json:"filtered_count"`
+	// HasLabels is false on a server without the roster.
+	HasLabels bool        `json:"has_labels"`
+	Rows      []memberRow `json:"rows"`
 }
 
 func (d *Dashboard) findMembers(query memberQuery) (memberList, error) {
-	roster, err := d.config.LoadRoster()
+	people, err := d.config.LoadPeople()
 	if err != nil {
 		return memberList{}, err
 	}
-	job, now := d.config.GetJob(), d.config.Now().Unix()
-	text := operator.NormalizeLabel(query.text)
-	number, _ := strconv.Atoi(strings.TrimPrefix(text, "#")) // 0, which is no member, unless text is a number.
-	list := memberList{Rows: []memberRow{}}
-	isMatch := map[identity.MemberID]bool{}
-	for member, label := range roster {
-		if text != "" && strings.Contains(operator.NormalizeLabel(label), text) {
-			isMatch[member] = true
-		}
-	}
+	job, now := d.getJob(), d.config.Now().Unix()
+	list := memberList{HasLabels: len(people) > 0, Rows: []memberRow{}}
+	matches := query.matchMembers(job.Catalog, people)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	issued := catalog.Catalog{MemberCount: job.MemberCount, LaterRanges: job.LaterRanges}
-	for member := range issued.Members() {
-		if text != "" && int(member) != number && !isMatch[member] {
+	for _, member := range matches {
+		record := d.members[member]
+		result := assessMember(member, record, &job, now)
+		if !query.passesFilters(record, result) {
+			list.FilteredCount++
 			continue
 		}
-		result := assessMember(d.members[member], &job, now)
-		if query.filter != "" && query.filter != string(result.status) && query.filter != result.cause {
-			continue
-		}
-		list.MatchCount++
-		if len(list.Rows) < query.rowLimit {
-			row := describeMember(d.members[member], result, now)
-			row.Member, row.Label = member, roster[member]
+		if list.MatchCount++; list.MatchCount > query.offset && len(list.Rows) < query.rowLimit {
+			row := describeMember(record, result, now)
+			row.Member, row.Label, row.Name = member, people[member].label, people[member].name
 			list.Rows = append(list.Rows, row)
 		}
 	}
 	return list, nil
+}
+
+// matchMembers applies the text. A revoked member matches only by its number, under the filter for
+// its status, or by a text if no replacement has its label.
+func (q memberQuery) matchMembers(current *catalog.Catalog, people People) (matches []identity.MemberID) {
+	text := operator.NormalizeLabel(q.text)
+	number, _ := strconv.Atoi(strings.TrimPrefix(text, "#")) // 0, which is no member, unless text is a number.
+	hasUnrevoked := map[string]bool{}
+	for member := range current.Members() {
+		if text == "" || int(member) == number || people[member].matchesText(text) {
+			matches = append(matches, member)
+			if text != "" && !current.IsRevoked(member) {
+				hasUnrevoked[people[member].searchedLabel] = true
+			}
+		}
+	}
+	if slices.Contains(slices.Concat(q.filters["status"], q.filters["filter"]), string(StatusRevoked)) {
+		return matches
+	}
+	return slices.DeleteFunc(matches, func(member identity.MemberID) bool {
+		return current.IsRevoked(member) && int(member) != number && (text == "" || hasUnrevoked[people[member].searchedLabel])
+	})
+}
+
+func getClientVersion(record *memberRecord) string {
+	return cmp.Or(record.Report.ClientVersion, "unknown")
 }
 
 func describeMember(record *memberRecord, result assessment, now int64) memberRow {
@@ -86,6 +159,7 @@ func describeMember(record *memberRecord, result assessment, now int64) memberRo
 	}
 	row.UploadRate, row.Reachability = record.Report.UploadRate, record.Reachability.String()
 	row.OnTimeChunks, row.MissedChunks = record.Report.OnTimeChunkCount, record.Report.MissedChunkCount
+	row.ClientVersion, row.OnlineHours = getClientVersion(record), record.Report.OnlineHours
 	row.LastSeen = formatTime(record.LastSeen)
 	if record.isOnline() {
 		row.LastSeen = formatTime(now)
@@ -111,13 +185,14 @@ func formatInteger[T ~int64 | ~uint32](value T) string { return strconv.FormatIn
 func writeCSV(output io.Writer, rows []memberRow) error {
 	records := [][]string{{
 		"\ufeffmember", "label", "status", "cause", "progress_percent", "upload_bytes_per_second", "reachability",
-		"reported_finish", "estimated_finish", "last_seen", "live_on_time_chunks", "live_missed_chunks",
+		"reported_finish", "estimated_finish", "last_seen", "live_on_time_chunks", "live_missed_chunks", "name", "client_version", "online_hours",
 	}}
 	for _, row := range rows {
 		records = append(records, []string{
 			formatInteger(row.Member), operator.EscapeCell(row.Label), string(row.Status), row.Cause,
 			strconv.FormatFloat(row.ProgressPercent, 'f', 1, 64), formatInteger(row.UploadRate), row.Reachability,
 			row.ReportedFinish, row.EstimatedFinish, row.LastSeen, formatInteger(row.OnTimeChunks), formatInteger(row.MissedChunks),
+			operator.EscapeCell(row.Name), operator.EscapeCell(row.ClientVersion), operator.EscapeCell(row.OnlineHours),
 		})
 	}
 	return csv.NewWriter(output).WriteAll(records)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pollen/internal/protocol/completion"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )
 
@@ -22,14 +23,21 @@ const (
 	StatusStalled          Status = "stalled"
 	StatusOffline          Status = "offline"
 	StatusNotJoined        Status = "not joined"
+	StatusRevoked          Status = "revoked"
+)
+
+// The reasons, beside those of wire.StallCause, for which a member may miss the deadline.
+const (
+	causeTooSlow       = "too slow for the deadline"
+	causeFewHours      = "too few hours online"
+	causeOldVersion    = "on an old version"
+	causeSkipsFiles    = "skips files"
+	causeBudget        = "first copy too late"
+	causeTotal         = "egress total too low"
+	causeCompletedLate = "completed late"
 )
 
 const (
-	// causeTooSlow marks a member that makes progress but would finish after the deadline.
-	causeTooSlow = "too slow for the deadline"
-	// causeOldVersion marks a member that reports on an earlier version of the pack.
-	causeOldVersion = "on an old version"
-
 	// typicalStretch converts an upload rate into a download rate until progress has been observed.
 	typicalStretch = 1.15
 	// minimumObservedProgress is the progress from which the observed rate is used instead.
@@ -40,7 +48,8 @@ const (
 
 // assessment is what the dashboard concludes about one member at one instant.
 type assessment struct {
-	status   Status
+	status Status
+	// cause is why the member may miss the deadline, or has. It is empty for any other member.
 	cause    string
 	progress uint16
 	// finishTime is in Unix seconds: reported if hasCompleted, else estimated, or 0.
@@ -53,68 +62,113 @@ func (a assessment) hasCompleted() bool {
 }
 
 // assessMember classifies record, which is nil for a member that never connected.
-func assessMember(record *memberRecord, job *Job, now int64) assessment {
+func assessMember(member identity.MemberID, record *memberRecord, job *Job, now int64) assessment {
 	switch {
+	case job.Catalog.IsRevoked(member):
+		return assessment{status: StatusRevoked, progress: cmp.Or(record, &memberRecord{}).Report.Progress}
 	case record == nil:
-		return assessment{status: StatusNotJoined}
-	case record.Report.WasComplete && record.Report.Content == job.Content:
-		return assessment{status: StatusRemoved, progress: record.Report.Progress, finishTime: record.CompletedAt}
+		return assessment{status: StatusNotJoined, cause: string(StatusNotJoined)}
 	case record.CompletedAt != 0 && record.CompletedContent == job.Content:
-		return assessment{status: StatusComplete, progress: wire.FullProgress, finishTime: record.CompletedAt}
+		return record.assessCompletion(job)
 	}
-	report, result := record.Report, assessment{status: StatusDownloading}
-	if report.Content == job.Content {
-		result.progress = report.Progress
-	}
+	report := &record.Report
+	result, isCurrent := assessment{status: StatusDownloading, cause: findReportedCause(report, job), progress: report.Progress}, report.Content == job.Content
 	switch {
-	case report.State == wire.StatePartial && report.Content == job.Content:
-		result.status = StatusPartial
-	case !record.isOnline() && result.progress == wire.FullProgress:
+	case report.State == wire.StatePartial && isCurrent:
+		result.status, result.cause = StatusPartial, causeSkipsFiles
+	case !record.isOnline() && isCurrent && result.progress == wire.FullProgress && result.cause == "":
 		result.status = StatusProbablyComplete
 	case !record.isOnline():
-		result.status = StatusOffline
-	case report.Stall != wire.StallNone || report.State == wire.StatePaused:
-		result.status, result.cause = StatusStalled, cmp.Or(report.Stall.String(), report.State.String())
-	case report.Content != job.Content && report.Content != 0:
-		result.status, result.cause = StatusStalled, causeOldVersion
+		result.status, result.cause = StatusOffline, cmp.Or(result.cause, string(StatusOffline))
+	case result.cause == causeSkipsFiles:
+	case result.cause != "":
+		result.status = StatusStalled
 	case report.State == wire.StateVerifying:
 		result.status, result.finishTime = StatusVerifying, now
 	default:
-		if download := record.describeDownload(job, now); download.Rate > 0 {
-			result.finishTime = job.estimateFinishTime(download, time.Unix(now, 0))
-		}
-		if result.finishTime > job.Deadline.Unix() {
-			result.cause = causeTooSlow
-		}
+		result.finishTime, result.cause = record.projectFinish(job, now)
 	}
 	return result
 }
 
-// describeDownload returns what has been observed of the member, in bytes. Rate is zero if unknown.
+func (r *memberRecord) assessCompletion(job *Job) assessment {
+	result := assessment{status: StatusComplete, progress: wire.FullProgress, finishTime: r.CompletedAt}
+	if r.Report.WasComplete && r.Report.Content == job.Content {
+		result.status, result.progress = StatusRemoved, r.Report.Progress
+	}
+	if r.CompletedAt > job.Deadline.Unix() && job.Published.Before(job.Deadline) {
+		result.cause = causeCompletedLate
+	}
+	return result
+}
+
+// findReportedCause returns what keeps the member from completing, whatever its rate.
+func findReportedCause(report *wire.Report, job *Job) string {
+	switch {
+	case report.Stall != wire.StallNone || report.State == wire.StatePaused:
+		return cmp.Or(report.Stall.String(), report.State.String())
+	case report.Content != job.Content && report.Content != 0:
+		return causeOldVersion
+	case report.SkipsFiles:
+		return causeSkipsFiles
+	default:
+		return ""
+	}
+}
+
+// projectFinish returns when a downloading member finishes, or 0 if that is unknown, and why that is too late.
+func (r *memberRecord) projectFinish(job *Job, now int64) (finishTime int64, cause string) {
+	download, start := r.describeDownload(job, now), time.Unix(now, 0)
+	if download.Rate > 0 {
+		finishTime = job.estimateFinishTime(download, start)
+	}
+	switch {
+	case job.LacksEgress:
+		return 0, causeTotal
+	case max(finishTime, now, job.FirstCopyEnd.Unix()) <= job.Deadline.Unix():
+		return finishTime, ""
+	case job.FirstCopyEnd.After(job.Deadline) && start.Before(job.Deadline):
+		return finishTime, causeBudget
+	case download.Missing < download.Rate*job.Deadline.Sub(start).Seconds():
+		return finishTime, causeFewHours
+	default:
+		return finishTime, causeTooSlow
+	}
+}
+
+// describeDownload returns what is known of the member, in bytes. Rate is zero if unknown.
 func (r *memberRecord) describeDownload(job *Job, now int64) completion.Download {
 	bytesPerProgress := float64(job.PackBytes) / wire.FullProgress
-	download := completion.Download{Missing: float64(job.PackBytes), Rate: float64(r.Report.UploadRate) / typicalStretch}
-	if r.Report.Content == job.Content {
-		download.Missing -= float64(r.Report.Progress) * bytesPerProgress
+	download := completion.Download{
+		Missing: float64(wire.FullProgress-r.Report.Progress) * bytesPerProgress, Rate: r.estimateRate(bytesPerProgress, now), Schedule: r.statedSchedule,
 	}
-	if !r.isOnline() {
-		now = r.LastSeen
-	}
-	if r.Report.State == wire.StateDownloading {
-		current := float64(r.Report.DownloadRate)
-		download.Rate = cmp.Or(current, download.Rate)
-		if observed := r.Report.Progress - r.baselineProgress; observed >= minimumObservedProgress && r.baselineTime != 0 && now > r.baselineTime {
-			// The mean is more exact than the current rate, until that departs from it.
-			if mean := float64(observed) * bytesPerProgress / float64(now-r.baselineTime); current == 0 || max(current/mean, mean/current) < rateChangeFactor {
-				download.Rate = mean
-			}
-		}
-	}
-	if r.absence != (absence{}) {
+	if download.Schedule == nil && r.absence != (timeRange{}) {
 		duration := time.Duration(r.absence.End-r.absence.Start) * time.Second
 		download.Schedule = completion.Schedule{{Start: time.Unix(r.absence.Start, 0), Duration: duration, Period: completion.Day}}
 	}
 	return download
+}
+
+// estimateRate prefers the rate of swaps, which neither assist nor the pieces that a correction keeps can raise.
+func (r *memberRecord) estimateRate(bytesPerProgress float64, now int64) float64 {
+	rate := float64(r.Report.UploadRate) / typicalStretch
+	switch {
+	case r.Report.State != wire.StateDownloading:
+		return rate
+	case r.Report.SwapRate > 0:
+		return float64(r.Report.SwapRate)
+	case !r.isOnline():
+		now = r.LastSeen
+	}
+	rate = cmp.Or(float64(r.Report.DownloadRate), rate)
+	if observed := r.Report.Progress - r.baselineProgress; observed >= minimumObservedProgress && r.baselineTime != 0 && now > r.baselineTime {
+		// The mean is more exact than the current rate, until that departs from it.
+		mean := float64(observed) * bytesPerProgress / float64(now-r.baselineTime)
+		if mean < rate*rateChangeFactor && (r.Report.DownloadRate == 0 || rate < mean*rateChangeFactor) {
+			return mean
+		}
+	}
+	return rate
 }
 
 // estimateFinishTime returns the Unix time at which download, continued from start, is complete.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 )
 
@@ -29,39 +28,69 @@ func (t *metricsText) addValue(name, help string, value int64) {
 func (t *metricsText) addFamily(name, help, label string, values map[string]int) {
 	t.addHeader(name, help)
 	for _, key := range slices.Sorted(maps.Keys(values)) {
-		fmt.Fprintf(t, "pollen_%s{%s=%s} %d\n", name, label, strconv.Quote(key), values[key])
+		fmt.Fprintf(t, "pollen_%s{%s=%s} %d\n", name, label, quoteLabel(key), values[key])
 	}
 }
 
+// quoteLabel uses only the three escapes that the format defines.
+func quoteLabel(value string) string {
+	return `"` + strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`).Replace(strings.ToValidUTF8(value, "?")) + `"`
+}
+
+func countIf(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
 func formatMetrics(summary *Summary) string {
-	statuses, linked, sessions, egress := map[string]int{}, map[string]int{}, map[string]int{}, map[string]int{}
+	statuses := map[string]int{}
 	for _, status := range []Status{
 		StatusComplete, StatusProbablyComplete, StatusRemoved, StatusPartial,
-		StatusVerifying, StatusDownloading, StatusStalled, StatusOffline, StatusNotJoined,
+		StatusVerifying, StatusDownloading, StatusStalled, StatusOffline, StatusNotJoined, StatusRevoked,
 	} {
 		statuses[string(status)] = summary.StatusCounts[status]
 	}
-	for _, coordinator := range summary.Coordinators {
-		address := coordinator.Address
-		linked[address], sessions[address], egress[address] = 0, coordinator.MemberCount, int(coordinator.EgressBytes)
-		if coordinator.Linked {
-			linked[address] = 1
-		}
-	}
 	var text metricsText
 	text.addFamily("members", "Members by status.", "status", statuses)
-	text.addFamily("members_at_risk", "Members that are stalled or too slow, by cause.", "cause", summary.CauseCounts)
+	text.addFamily("members_at_risk", "Members that may miss the deadline, by cause.", "cause", summary.CauseCounts)
+	text.addFamily("members_by_client", "Members that have joined, by the version of their program.", "version", summary.ClientCounts)
 	text.addValue("members_online", "Members with a coordinator session.", int64(summary.OnlineCount))
 	text.addValue("members_forecast", "Estimated completions at the deadline.", summary.ForecastCount)
+	text.addFamily("verdict", "The estimate against the target of 90%.", "verdict", map[string]int{string(summary.Verdict): 1})
 	text.addValue("pack_bytes", "Size of the current pack.", summary.PackBytes)
 	text.addValue("deadline_timestamp_seconds", "Deadline of the current pack.", summary.Deadline.Unix())
-	text.addValue("budget_bytes_per_second", "Egress budget of this server.", summary.BudgetRate)
-	text.addValue("egress_bytes_total", "Bytes on the wire from this server, across restarts.", summary.EgressBytes)
 	text.addValue("live_viewers", "Members that watch the live stream.", int64(summary.Live.ViewerCount))
 	text.addFamily("live_chunks", "Chunks that viewers reported, by outcome.", "outcome",
 		map[string]int{"on time": int(summary.Live.OnTimeChunkCount), "missed": int(summary.Live.MissedChunkCount)})
-	text.addFamily("coordinator_up", "Whether the coordinator reports to this server.", "address", linked)
-	text.addFamily("coordinator_members", "Sessions of each coordinator.", "address", sessions)
-	text.addFamily("coordinator_egress_bytes_total", "TCP payload that each coordinator has sent.", "address", egress)
+	text.addServers(summary)
 	return text.String()
+}
+
+func (t *metricsText) addServers(summary *Summary) {
+	alerts := map[string]int{}
+	for _, alert := range append([]string{summary.Alert}, summary.ServerAlerts...) {
+		alerts[alert] = 1
+	}
+	delete(alerts, "")
+	t.addValue("alerts", "Number of alerts on the dashboard.", int64(len(alerts)))
+	t.addFamily("alert", "Each alert on the dashboard.", "text", alerts)
+	t.addValue("budget_bytes_per_second", "Egress budget of all origins.", summary.BudgetRate)
+	t.addValue("egress_bytes_total", "Bytes on the wire from all servers, across restarts.", summary.EgressBytes)
+	t.addValue("egress_limit_bytes", "The signed egress total, or 0 without one.", summary.EgressLimit)
+	t.addValue("egress_leased_bytes", "What the other servers may still send of the total.", summary.LeasedBytes)
+	for _, role := range []string{"origin", "coordinator"} {
+		up, ready, sessions, egress := map[string]int{}, map[string]int{}, map[string]int{}, map[string]int{}
+		for _, server := range summary.Servers {
+			if address := server.Address; server.Role == role && server.State != ServerUnknown {
+				up[address], ready[address] = countIf(server.State != ServerDown), countIf(server.State == ServerReady)
+				sessions[address], egress[address] = server.MemberCount, int(server.EgressBytes)
+			}
+		}
+		t.addFamily(role+"_up", "Whether the "+role+" answers this server.", "address", up)
+		t.addFamily(role+"_ready", "Whether the "+role+" is ready.", "address", ready)
+		t.addFamily(role+"_members", "Sessions of each "+role+".", "address", sessions)
+		t.addFamily(role+"_egress_bytes_total", "Bytes on the wire from each "+role+"; a shared process counts as its origin.", "address", egress)
+	}
 }

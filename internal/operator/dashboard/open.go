@@ -1,87 +1,127 @@
 package dashboard
 
 import (
-	"fmt"
+	"cmp"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
 	"pollen/internal/operator"
-	"pollen/internal/operator/config"
 	"pollen/internal/operator/server"
+	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/completion"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )
 
-// totalAlertShare is the spent share of the operator's total from which the page shows an alert.
-const totalAlertShare = 0.8
+const stateFileName = "dashboard"
 
-// Open returns the Dashboard of an operator directory and the server that runs from it.
+// Open returns the Dashboard of an operator directory. process runs its first origin and its first coordinator.
 func Open(directory *operator.Directory, process *server.Process, logger *slog.Logger) *Dashboard {
 	return New(Config{
-		StatePath:       filepath.Join(process.CoordinatorStateDirectory(), "dashboard"),
-		FormerStatePath: filepath.Join(directory.StateDirectory(identity.RoleCoordinator), "dashboard"),
-		GetJob:          func() Job { return describeJob(directory, process.Status()) },
-		GetEgressBytes:  func() int64 { egress := process.Status().Egress; return egress.SentBytes + egress.OthersSentBytes },
-		LoadRoster:      (&rosterCache{directory: directory}).loadRoster,
-		Now:             time.Now,
-		Logger:          logger,
+		StatePath:        filepath.Join(process.CoordinatorStateDirectory(), stateFileName),
+		FormerStatePath:  filepath.Join(directory.StateDirectory(identity.RoleCoordinator), stateFileName),
+		GetJob:           func() Job { return describeJob(directory, process.Status()) },
+		AdoptEgressCount: process.AdoptEgressCount,
+		LoadPeople:       (&peopleCache{directory: directory}).loadPeople,
+		Now:              time.Now,
+		Logger:           logger,
 	})
 }
 
-func describeJob(directory *operator.Directory, process server.Status) Job {
-	current, status := directory.Catalog(), process.Origin
+func describeJob(directory *operator.Directory, status server.Status) Job {
+	current := directory.Catalog()
 	job := Job{
-		Name: current.Name, MemberCount: current.MemberCount, CoordinatorAddresses: current.Coordinators,
-		OriginCount: len(current.Origins), BudgetRate: status.Rate, PricePerGB: directory.Config.CostPerGB,
-		LaterRanges: current.LaterRanges,
+		Name: current.Name, Catalog: current, BudgetRate: current.Budget, EgressLimit: current.EgressLimit, LeasedBytes: status.Egress.LeasedBytes,
+		PricePerGB: directory.Config.CostPerGB, Currency: directory.Config.Currency, Problem: status.Problem,
 	}
-	for _, other := range process.Others {
-		if fault := other.DescribeFault(); fault != "" {
-			job.ServerAlerts = append(job.ServerAlerts, fault)
-		}
+	job.addServers(status)
+	share := current.Origins[0].Share
+	if status.Origin.Rate > 0 { // The command line may have replaced the budget.
+		job.BudgetRate = int64(float64(status.Origin.Rate) / share)
 	}
-	if sentBytes := process.Egress.SentBytes + process.Egress.OthersSentBytes; current.EgressLimit > 0 && float64(sentBytes) > totalAlertShare*float64(current.EgressLimit) {
-		job.ServerAlerts = append(job.ServerAlerts, fmt.Sprintf("The servers have sent %v of the total of %v", config.Size(sentBytes), config.Size(current.EgressLimit)))
+	header := current.Manifest
+	if header == nil {
+		job.Problem = cmp.Or(job.Problem, operator.ErrNoPack)
+		return job
 	}
-	if alert := status.Live.Alert; alert != "" {
-		job.ServerAlerts = append(job.ServerAlerts, alert)
-	}
-	if err := process.Problem; err != nil {
-		job.Alert, job.Problem = err.Error(), err
-	}
-	if header := current.Manifest; header != nil {
-		job.Content, job.Version = wire.ContentID(header.ContentID()), header.Version
-		job.PackBytes, job.FileCount = header.TotalSize, header.FileCount
-		job.Published, job.Deadline = header.Published, header.Deadline
-		firstCopy := completion.Download{Missing: float64(status.UnassignedCount) * float64(header.PieceSize), Rate: float64(status.Rate)}
-		job.FirstCopyEnd = firstCopy.EstimateFinish(time.Now())
-	} else {
-		job.Alert, job.Problem = operator.ErrNoPack.Error(), operator.ErrNoPack
-	}
+	job.Content, job.Version = wire.ContentID(header.ContentID()), header.Version
+	job.PackBytes, job.FileCount = header.TotalSize, header.FileCount
+	job.Published, job.Deadline = header.Published, header.Deadline
+	firstCopy := completion.Download{Missing: float64(status.Origin.UnassignedCount) * float64(header.PieceSize) / share, Rate: float64(job.BudgetRate)}
+	job.FirstCopyEnd = firstCopy.EstimateFinish(time.Now())
+	job.LacksEgress = status.Egress.StopCause != nil || min(firstCopy.Missing, float64(header.TotalSize)) > float64(status.Egress.RemainingBytes)
 	return job
 }
 
-// rosterCache reads the roster again only after the catalog has changed, which every invitation does.
-type rosterCache struct {
+// addServers sets Servers, EgressBytes and Warnings.
+func (j *Job) addServers(status server.Status) {
+	ownState := ServerReady
+	if status.Problem != nil {
+		ownState = ServerNotReady
+	}
+	j.Servers = []ServerSummary{
+		{identity.RoleOrigin.String(), j.Catalog.Origins[0].Address, ownState, status.Origin.SessionCount, status.Egress.SentBytes},
+		{Role: identity.RoleCoordinator.String(), Address: j.Catalog.Coordinators[0], State: ownState},
+	}
+	j.addWarning(status.Origin.Live.Alert)
+	var othersBytes int64
+	for _, other := range status.Others {
+		j.Servers = append(j.Servers, describeServer(other))
+		othersBytes += other.SentBytes
+		if j.addWarning(other.DescribeFault()); other.Status != nil {
+			j.addWarning(other.Status.LiveAlert)
+		}
+	}
+	// The leases also cover servers that are gone, and the answers are more recent.
+	j.EgressBytes = status.Egress.SentBytes + max(status.Egress.OthersSentBytes, othersBytes)
+}
+
+func (j *Job) addWarning(text string) {
+	if text != "" && !slices.Contains(j.Warnings, text) {
+		j.Warnings = append(j.Warnings, text)
+	}
+}
+
+func describeServer(result catalogsync.Result) ServerSummary {
+	summary := ServerSummary{Role: result.Server.Role.String(), Address: result.Server.Address, EgressBytes: result.SentBytes}
+	switch {
+	case !result.IsAsked:
+		summary.State = ServerUnknown
+	case result.Status == nil:
+		summary.State = ServerDown
+	case result.Status.Problem != "":
+		summary.State, summary.MemberCount = ServerNotReady, result.Status.SessionCount
+	default:
+		summary.State, summary.MemberCount = ServerReady, result.Status.SessionCount
+	}
+	return summary
+}
+
+// peopleCache reads the roster again only after it has changed.
+type peopleCache struct {
 	directory *operator.Directory
 
 	mutex    sync.Mutex
-	sequence uint64
-	roster   operator.Roster
+	revision string
+	people   People
 }
 
-func (c *rosterCache) loadRoster() (operator.Roster, error) {
+func (c *peopleCache) loadPeople() (People, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if sequence := c.directory.Catalog().Sequence; sequence != c.sequence {
+	if revision := c.directory.ReadRosterRevision(); revision != c.revision {
 		roster, err := c.directory.LoadRoster()
 		if err != nil {
 			return nil, err
 		}
-		c.sequence, c.roster = sequence, roster
+		names, err := c.directory.LoadNames()
+		if err != nil {
+			return nil, err
+		}
+		c.revision, c.people = revision, NewPeople(roster, names)
 	}
-	return c.roster, nil
+	return c.people, nil
 }

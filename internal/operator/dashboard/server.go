@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"pollen/internal/operator/server"
@@ -47,7 +48,8 @@ func limitConcurrency(next http.Handler) http.HandlerFunc {
 }
 
 func (d *Dashboard) serveMembers(response http.ResponseWriter, request *http.Request) {
-	query := memberQuery{text: request.FormValue("query"), filter: request.FormValue("filter"), rowLimit: lookupRowLimit}
+	query := memberQuery{text: request.FormValue("query"), filters: request.URL.Query(), rowLimit: lookupRowLimit}
+	query.offset, _ = strconv.Atoi(request.FormValue("offset")) // Anything but a number selects the first page.
 	isExport := strings.HasSuffix(request.URL.Path, ".csv")
 	if isExport {
 		query.rowLimit = math.MaxInt

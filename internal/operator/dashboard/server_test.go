@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"encoding/csv"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -70,8 +71,8 @@ func TestPrometheusParsesTheMetrics(t *testing.T) {
 		memberCount += metric.GetGauge().GetValue()
 	}
 	egress := families["pollen_egress_bytes_total"].GetMetric()[0].GetCounter().GetValue()
-	if memberCount != 100 || egress != float64(f.egressBytes) {
-		t.Errorf("members = %v and egress = %v, expected 100 and %d", memberCount, egress, f.egressBytes)
+	if memberCount != 100 || egress != float64(f.job.EgressBytes) {
+		t.Errorf("members = %v and egress = %v, expected 100 and %d", memberCount, egress, f.job.EgressBytes)
 	}
 }
 
@@ -82,14 +83,16 @@ func TestPageInChromium(t *testing.T) {
 	}
 	f := newFestivalFixture(t, memberCount)
 	const markup = "<b>Bold</b> label"
-	f.roster[1500] = markup
+	f.roster[1500], f.names = markup, map[string]string{"member77@example.org": "Ada Seven"}
 	server := httptest.NewServer(f.Handler(""))
 	defer server.Close()
 
 	browser := pagetest.Open(t, server.URL)
 	browser.WaitForText("#time-left", "22 h 0 min left")
-	browser.WaitForText("#egress-detail", "this server only, 1 of 2 origins")
-	browser.WaitForText("#coordinators", secondSource)
+	browser.WaitForText("#egress-detail", "of a total of 2.5 TB")
+	browser.WaitForText("#egress-detail", "of 200.00 EUR")
+	browser.WaitForText("#verdict", string(f.Summarize().Verdict))
+	browser.WaitForText("#servers", secondSource)
 	browser.WaitForText("#members", "member1@example.org")
 	browser.WaitUntil(`document.querySelector("#completion-chart .estimated").points.length > 100`)
 	displayed := pagetest.Evaluate[int](browser, `Number(document.querySelector("#complete-detail").textContent.split(" of ")[0].replace(/\D/g, ""))`)
@@ -98,23 +101,36 @@ func TestPageInChromium(t *testing.T) {
 	}
 	browser.CheckLayouts("dashboard")
 
+	browser.Click("#next")
+	browser.WaitForText("#members tr", "member21@example.org")
 	browser.Click(`#causes [name="disk full"]`)
 	browser.WaitForText("#members tr", "disk full")
-	browser.WaitUntil(`document.querySelector("#export").href.endsWith("filter=disk+full")`)
-	browser.Click("#clear-filter")
+	browser.WaitUntil(`document.querySelector("#export").href.endsWith("?cause=disk+full")`)
 	browser.TypeText("#search input", " BOLD")
+	browser.WaitForText("#match-count", "The filters hide 1 that the search found")
+	browser.Click("#clear-filter")
 	browser.WaitForText("#members", markup)
+	pagetest.Evaluate[string](browser, `document.querySelector("#search input").value = ""`)
+	browser.TypeText("#search input", "seven ada")
+	browser.WaitForText("#members", "Ada Sevenmember77@example.org")
+
+	const countRefreshes = `performance.getEntriesByName(location.origin + "/api/summary").length`
+	refreshCount := pagetest.Evaluate[int](browser, `getSelection().selectAllChildren(document.querySelector("#members .muted"));`+countRefreshes)
+	browser.WaitUntil(fmt.Sprint(countRefreshes, ">", refreshCount+1))
+	browser.WaitUntil(`getSelection().toString() === "member77@example.org"`)
 
 	server.Close()
-	browser.WaitForText("#alert", "out of date")
+	browser.WaitForText("#alert", "the server does not answer. These figures are out of date")
+	browser.WaitUntil(`scrollY > 500 && document.querySelector("#alert").getBoundingClientRect().top >= 0`)
 }
 
 func TestPageInChromiumBeforePublishing(t *testing.T) {
 	f := newFixture(t, 0)
-	f.job = Job{Alert: "no pack is published"}
+	f.job = Job{Problem: operator.ErrNoPack, Catalog: f.job.Catalog}
 	server := httptest.NewServer(f.Handler(""))
 	defer server.Close()
 	browser := pagetest.Open(t, server.URL)
-	browser.WaitForText("#match-count", "0 of 0")
-	browser.WaitForText("#alert", f.job.Alert)
+	browser.WaitForText("#match-count", "No member matches")
+	browser.WaitForText("#alert", operator.ErrNoPack.Error())
+	browser.WaitUntil(`document.querySelector("#no-labels").checkVisibility()`)
 }

@@ -15,27 +15,27 @@ import (
 	"pollen/internal/protocol/identity"
 )
 
-const stateFormatVersion = 1
+const stateFormatVersion = 2
 
 type savedState struct {
 	FormatVersion int                                 `cbor:"1,keyasint"`
 	Members       map[identity.MemberID]*memberRecord `cbor:"2,keyasint"`
-	EgressBytes   int64                               `cbor:"3,keyasint"`
+	EgressBytes   int64                               `cbor:"3,keyasint,omitempty"` // only in format 1
 	EgressCurve   []Point                             `cbor:"4,keyasint"`
-	Absences      map[identity.MemberID]absence       `cbor:"5,keyasint,omitempty"`
+	Absences      map[identity.MemberID]timeRange     `cbor:"5,keyasint,omitempty"`
+	Release       timeRange                           `cbor:"6,keyasint"`
 }
 
 // Save durably replaces the state file. Calls must not overlap with Run.
 func (d *Dashboard) Save() error {
-	egressBytes := d.getEgressBytes()
 	d.mutex.Lock()
-	absences := map[identity.MemberID]absence{}
+	absences := map[identity.MemberID]timeRange{}
 	for member, record := range d.members {
-		if record.absence != (absence{}) {
+		if record.absence != (timeRange{}) {
 			absences[member] = record.absence
 		}
 	}
-	data, err := cbor.Marshal(savedState{stateFormatVersion, d.members, egressBytes, d.egressCurve, absences})
+	data, err := cbor.Marshal(savedState{stateFormatVersion, d.members, 0, d.egressCurve, absences, d.release})
 	d.mutex.Unlock()
 	if err != nil {
 		return fmt.Errorf("encode the dashboard state: %w", err)
@@ -74,16 +74,19 @@ func (d *Dashboard) restoreState(data []byte) error {
 	if err := decoder.Unmarshal(data, &state); err != nil {
 		return err
 	}
-	if state.FormatVersion != stateFormatVersion {
-		return fmt.Errorf("format version is %d, expected %d", state.FormatVersion, stateFormatVersion)
+	if state.FormatVersion < 1 || state.FormatVersion > stateFormatVersion {
+		return fmt.Errorf("format version is %d, expected 1 to %d", state.FormatVersion, stateFormatVersion)
 	}
 	for member, record := range state.Members {
-		if record == nil || record.Report.Validate() != nil || !state.Absences[member].isValid() {
+		if record == nil || record.Report.Validate() != nil || !state.Absences[member].isValidAbsence() {
 			return fmt.Errorf("the record of member %d is invalid", member)
 		}
-		record.absence = state.Absences[member]
+		record.absence, record.statedSchedule = state.Absences[member], buildStatedSchedule(&record.Report, d.config.Now().Unix())
 	}
 	maps.Copy(d.members, state.Members)
-	d.egressCurve = state.EgressCurve
+	d.egressCurve, d.release = state.EgressCurve, state.Release
+	if state.EgressBytes > 0 {
+		d.config.AdoptEgressCount(state.EgressBytes)
+	}
 	return nil
 }

@@ -3,6 +3,7 @@ package dashboard
 import (
 	"cmp"
 	"math"
+	"reflect"
 	"time"
 
 	"pollen/internal/protocol/completion"
@@ -26,19 +27,22 @@ type memberRecord struct {
 	baselineProgress uint16
 	// firstSeen is the time of the first report to this process.
 	firstSeen int64
-	absence   absence
+	// absence is the latest time that the member spent offline for between minAbsence and a day.
+	absence timeRange
+	// statedSchedule is that of Report.OnlineHours.
+	statedSchedule completion.Schedule
 	// hasLeft is set if a coordinator saw the member disconnect, which an outage of the servers does not imply.
 	hasLeft bool
 }
 
-// absence is the latest time that a member spent offline for between minAbsence and a day, in Unix seconds.
-type absence struct {
+// timeRange is in Unix seconds.
+type timeRange struct {
 	_          struct{} `cbor:",toarray"`
 	Start, End int64
 }
 
-func (a absence) isValid() bool {
-	return a == absence{} || a.Start > 0 && a.End > a.Start && a.End <= math.MaxUint32 && a.End-a.Start < int64(completion.Day/time.Second)
+func (a timeRange) isValidAbsence() bool {
+	return a == timeRange{} || a.Start > 0 && a.End > a.Start && a.End <= math.MaxUint32 && a.End-a.Start < int64(completion.Day/time.Second)
 }
 
 func (r *memberRecord) isOnline() bool { return r.source != "" }
@@ -56,7 +60,7 @@ func (r *memberRecord) isNewerThan(source string, row wire.StatusRow, current wi
 	case row.Report.WasComplete && !r.Report.WasComplete:
 		return false // A removal follows the completion.
 	default:
-		return row.Report.Progress < r.Report.Progress || row.Report == r.Report || (r.CompletedAt != 0 && r.CompletedContent == row.Report.Content)
+		return row.Report.Progress < r.Report.Progress || reflect.DeepEqual(row.Report, r.Report) || (r.CompletedAt != 0 && r.CompletedContent == row.Report.Content)
 	}
 }
 
@@ -66,8 +70,11 @@ func (r *memberRecord) applyRow(source string, row wire.StatusRow, now int64) {
 	if r.Report.WasComplete && report.State != wire.StateComplete && (report.Content == 0 || report.Content == r.CompletedContent) {
 		report.Content, report.WasComplete = r.CompletedContent, true
 	}
+	if report.Content == 0 { // It is starting, and has not yet counted what it holds.
+		report.Progress = r.Report.Progress
+	}
 	if offlineTime := time.Duration(now-r.LastSeen) * time.Second; r.hasLeft && offlineTime >= minAbsence && offlineTime < completion.Day {
-		r.absence = absence{Start: r.LastSeen, End: now}
+		r.absence = timeRange{Start: r.LastSeen, End: now}
 	}
 	r.firstSeen, r.hasLeft = cmp.Or(r.firstSeen, now), !row.Online
 	if !r.isOnline() || report.Content != r.Report.Content || r.Report.State != wire.StateDownloading || report.Progress < r.Report.Progress {
@@ -82,15 +89,19 @@ func (r *memberRecord) applyRow(source string, row wire.StatusRow, now int64) {
 		r.CompletedAt, r.CompletedContent = 0, 0 // The member found a damaged file.
 	}
 	r.Report, r.Reachability, r.source, r.LastSeen = report, row.Reachability, "", now
+	r.statedSchedule = buildStatedSchedule(&report, now)
 	if row.Online {
 		r.source = source
 	}
 }
 
-// coordinatorRecord is the state of the link to one coordinator.
-type coordinatorRecord struct {
-	isLinked    bool
-	egressBytes int64
+// buildStatedSchedule returns nil unless report has valid hours.
+func buildStatedSchedule(report *wire.Report, now int64) completion.Schedule {
+	var hours completion.Hours
+	if report.OnlineHours == "" || hours.Set(report.OnlineHours) != nil {
+		return nil
+	}
+	return hours.BuildSchedule(time.Unix(now, 0).In(time.FixedZone("", 60*int(report.UTCOffsetMinutes))))
 }
 
 // ApplyPage implements coordinator.Observer.
@@ -98,7 +109,6 @@ func (d *Dashboard) ApplyPage(source string, page *wire.StatusBatch) {
 	now, current := d.config.Now().Unix(), d.config.GetJob().Content
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.coordinators[source] = coordinatorRecord{isLinked: true, egressBytes: page.EgressBytes}
 	for _, row := range page.Rows {
 		if row.Report.Validate() != nil {
 			continue
@@ -117,7 +127,6 @@ func (d *Dashboard) DropSource(source string) {
 	now := d.config.Now().Unix()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.coordinators[source] = coordinatorRecord{egressBytes: d.coordinators[source].egressBytes}
 	for _, record := range d.members {
 		if record.source == source {
 			record.source, record.LastSeen = "", now

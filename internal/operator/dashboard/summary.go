@@ -12,6 +12,8 @@ import (
 const (
 	histogramBinCount = 20
 	curvePointCount   = 120
+	// targetShare is the promised share of members that are complete by the deadline.
+	targetShare = 0.9
 )
 
 // Point is one point of a time series. Time is in Unix seconds.
@@ -21,13 +23,17 @@ type Point struct {
 	Value int64    `json:"value"`
 }
 
-// CoordinatorSummary describes one coordinator of the catalog.
-type CoordinatorSummary struct {
-	Address     string `json:"address"`
-	Linked      bool   `json:"linked"`
-	MemberCount int    `json:"member_count"`
-	EgressBytes int64  `json:"egress_bytes"`
-}
+// Verdict compares the completions at the deadline with targetShare of the members.
+type Verdict string
+
+// The verdicts. The last two follow the deadline.
+const (
+	VerdictUnknown Verdict = "too early to tell"
+	VerdictOnTrack Verdict = "on track"
+	VerdictBehind  Verdict = "behind"
+	VerdictMet     Verdict = "target met"
+	VerdictMissed  Verdict = "target missed"
+)
 
 // LiveSummary adds up the viewers' reports.
 type LiveSummary struct {
@@ -39,67 +45,105 @@ type LiveSummary struct {
 // Summary is the state of the whole swarm.
 type Summary struct {
 	Job
-	Now          int64          `json:"now"`
-	OnlineCount  int            `json:"online_count"`
-	StatusCounts map[Status]int `json:"status_counts"`
+	Now int64 `json:"now"`
+	// Alert is the text of Problem. ServerAlerts describes the faults that leave this server ready.
+	Alert        string   `json:"alert"`
+	ServerAlerts []string `json:"server_alerts,omitempty"`
+	// MemberCount leaves out revoked members. CompletedCount includes those that have removed files since.
+	MemberCount    int            `json:"member_count"`
+	CompletedCount int            `json:"completed_count"`
+	OnlineCount    int            `json:"online_count"`
+	StatusCounts   map[Status]int `json:"status_counts"`
+	// CauseCounts has every member that may miss the deadline, and ClientCounts every one that has joined.
 	CauseCounts  map[string]int `json:"cause_counts"`
+	ClientCounts map[string]int `json:"client_counts"`
+	Verdict      Verdict        `json:"verdict"`
 	// ForecastCount estimates the completions at the deadline.
 	ForecastCount int64   `json:"forecast_count"`
 	ReportedCurve []Point `json:"reported_curve"`
 	ForecastCurve []Point `json:"forecast_curve"`
 	// Histogram counts the incomplete members that have joined, by progress.
 	Histogram [histogramBinCount]int `json:"histogram"`
-	// EgressCurve is the cumulative egress of this server, across restarts.
-	EgressCurve  []Point              `json:"egress_curve"`
-	EgressBytes  int64                `json:"egress_bytes"`
-	Live         LiveSummary          `json:"live"`
-	Coordinators []CoordinatorSummary `json:"coordinators"`
+	// EgressCurve is the cumulative egress of all servers.
+	EgressCurve []Point     `json:"egress_curve"`
+	Live        LiveSummary `json:"live"`
+
+	restrictedCount int // of OnlineCount
 }
 
 // Summarize computes the current Summary.
 func (d *Dashboard) Summarize() *Summary {
-	summary := &Summary{Job: d.config.GetJob(), Now: d.config.Now().Unix(), StatusCounts: map[Status]int{}, CauseCounts: map[string]int{}}
-	summary.EgressBytes = d.getEgressBytes()
-	var reportedTimes, estimatedTimes []int64
-	memberCounts := map[string]int{}
+	summary := &Summary{Job: d.getJob(), Now: d.config.Now().Unix(), CauseCounts: map[string]int{}, ClientCounts: map[string]int{}}
+	summary.StatusCounts = map[Status]int{StatusRevoked: summary.Catalog.MemberCount - summary.countMembers()}
+	var knownTimes []int64
+	sessionCounts, future := map[string]int{}, newEstimator(&summary.Job, summary.Now)
 
 	d.mutex.Lock()
-	summary.MemberCount = max(summary.MemberCount, len(d.members))
-	summary.StatusCounts[StatusNotJoined] = summary.MemberCount - len(d.members)
 	summary.EgressCurve = append([]Point{}, d.egressCurve...)
-	future := newEstimator(&summary.Job, summary.Now)
 	for member, record := range d.members {
-		result := assessMember(record, &summary.Job, summary.Now)
+		result := assessMember(member, record, &summary.Job, summary.Now)
+		switch {
+		case result.status == StatusRevoked:
+			continue
+		case result.hasCompleted():
+			knownTimes = append(knownTimes, result.finishTime)
+		case result.status == StatusProbablyComplete || result.status == StatusVerifying:
+			knownTimes = append(knownTimes, summary.Now+1)
+		}
 		summary.addMember(record, result)
 		future.addMember(member, record, result)
-		memberCounts[record.source]++
-		switch {
-		case result.hasCompleted():
-			reportedTimes = append(reportedTimes, result.finishTime)
-		case result.status == StatusProbablyComplete || result.status == StatusVerifying:
-			estimatedTimes = append(estimatedTimes, max(result.finishTime, summary.Now+1))
-		}
-	}
-	for _, address := range summary.CoordinatorAddresses {
-		record := d.coordinators[address]
-		summary.Coordinators = append(summary.Coordinators, CoordinatorSummary{address, record.isLinked, memberCounts[address], record.egressBytes})
+		sessionCounts[record.source]++
 	}
 	d.mutex.Unlock()
 
-	summary.addCurves(slices.Concat(reportedTimes, estimatedTimes), future)
+	summary.MemberCount = max(summary.countMembers(), future.joinedCount)
+	if absentCount := summary.MemberCount - future.joinedCount; absentCount > 0 {
+		summary.StatusCounts[StatusNotJoined], summary.CauseCounts[string(StatusNotJoined)] = absentCount, absentCount
+	}
+	summary.Servers = slices.Clone(summary.Servers)
+	for index, server := range summary.Servers {
+		summary.Servers[index].MemberCount += sessionCounts[server.Address]
+	}
+	summary.addCurves(knownTimes, future)
+	summary.addAlerts()
+	summary.Verdict = summary.decideVerdict(len(future.rates) > 0)
 	return summary
 }
 
+func (s *Summary) decideVerdict(hasRates bool) Verdict {
+	reachesTarget, isOver := float64(s.ForecastCount) >= targetShare*float64(s.MemberCount), s.Now > s.Deadline.Unix()
+	switch {
+	case s.Version == 0 || s.MemberCount == 0:
+		return VerdictUnknown
+	case isOver && reachesTarget:
+		return VerdictMet
+	case isOver:
+		return VerdictMissed
+	case reachesTarget:
+		return VerdictOnTrack
+	case hasRates || s.LacksEgress || s.FirstCopyEnd.After(s.Deadline):
+		return VerdictBehind
+	default:
+		return VerdictUnknown
+	}
+}
+
 func (s *Summary) addMember(record *memberRecord, result assessment) {
+	s.ClientCounts[getClientVersion(record)]++
 	s.StatusCounts[result.status]++
 	if result.cause != "" {
 		s.CauseCounts[result.cause]++
 	}
-	if !result.hasCompleted() {
+	if result.hasCompleted() {
+		s.CompletedCount++
+	} else {
 		s.Histogram[min(int(result.progress)*histogramBinCount/wire.FullProgress, histogramBinCount-1)]++
 	}
 	if record.isOnline() {
 		s.OnlineCount++
+		if record.Reachability == wire.Restricted {
+			s.restrictedCount++
+		}
 		if record.Report.Stream != 0 {
 			s.Live.ViewerCount++
 		}
@@ -118,6 +162,9 @@ func (s *Summary) addCurves(knownTimes []int64, future *estimator) {
 		return countKnown(limit) + int64(math.Round(float64(countUpTo(drawnTimes, limit))/float64(future.drawCount)))
 	}
 	s.ForecastCount = countExpected(s.Deadline.Unix())
+	if s.Published.After(s.Deadline) { // Nobody could have had this correction in time.
+		s.ForecastCount = countKnown(s.Now)
+	}
 	s.ReportedCurve = buildCurve(countKnown, min(s.Published.Unix(), s.Now), s.Now)
 	margin := s.Deadline.Sub(s.Published) / 10
 	if end := s.Deadline.Add(max(margin, time.Second)).Unix(); end > s.Now {

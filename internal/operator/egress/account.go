@@ -93,6 +93,7 @@ type Account struct {
 	leaseDue wait.Signal
 	// loadError is why the file could not be read. It is then never replaced.
 	loadError error
+	isNew     bool
 
 	// mutex is held while the file is written. Writes to the network do not take it.
 	mutex sync.Mutex
@@ -107,7 +108,7 @@ type Account struct {
 // Open continues the account in config.StateDirectory. The caller must call Run and then Close.
 func Open(ctx context.Context, config Config) *Account {
 	a := &Account{config: config, leaseDue: wait.NewSignal()}
-	a.state, _, a.loadError = loadState(config.Host.FS(), config.StateDirectory)
+	a.state, a.isNew, a.loadError = loadState(config.Host.FS(), config.StateDirectory)
 	current := config.Catalogs.Current()
 	totalID := getTotalID(current)
 	if a.state.ID == legacyID && (totalID != legacyID || !a.isFirstOrigin()) {
@@ -164,6 +165,16 @@ func (a *Account) Status() Status {
 		status.RemainingBytes = max(status.RemainingBytes-spentBytes, 0)
 	}
 	return status
+}
+
+// AdoptCount adds what a release without accounts has sent, unless the account was stored before.
+func (a *Account) AdoptCount(byteCount int64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.isNew {
+		a.countOffset += byteCount
+		a.reserveLocked()
+	}
 }
 
 // Changed returns a channel that is closed when Status.StopCause may have changed.

@@ -62,14 +62,6 @@ type CoordinatorConfig struct {
 	// ListenAddress has the default of origin.Config. Like the origin's, it may lack the port.
 	ListenAddress string
 	Match         match.Config
-
-	// Only RunCoordinator reads these.
-	Directory      *operator.Directory
-	StateDirectory string
-	Meter          transport.Meter
-	Observer       coordinator.Observer
-	Host           host.Host
-	Logger         *slog.Logger
 }
 
 // role is the origin or the coordinator of a process.
@@ -169,6 +161,9 @@ func (p *Process) unlockDirectories() (err error) {
 
 // CoordinatorStateDirectory returns the state directory of the process's coordinator, which must exist.
 func (p *Process) CoordinatorStateDirectory() string { return p.roles[len(p.roles)-1].stateDirectory }
+
+// AdoptEgressCount is egress.Account.AdoptCount.
+func (p *Process) AdoptEgressCount(byteCount int64) { p.account.AdoptCount(byteCount) }
 
 // Run serves until ctx is done or a role fails. observer, unless it is nil, receives the
 // member reports of every coordinator.

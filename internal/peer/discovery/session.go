@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -167,7 +168,8 @@ func (s *Service) sendReports(ctx context.Context, session *session) {
 
 func isStateChange(before, after wire.Report) bool {
 	return before.Content != after.Content || before.State != after.State || before.Stall != after.Stall ||
-		before.TradesPack != after.TradesPack || before.Stream != after.Stream
+		before.TradesPack != after.TradesPack || before.Stream != after.Stream ||
+		!slices.Equal(before.OtherPacks, after.OtherPacks) || before.SkipsFiles != after.SkipsFiles || before.OnlineHours != after.OnlineHours
 }
 
 func isRateChange(before, after wire.Report) bool {

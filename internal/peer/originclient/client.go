@@ -33,8 +33,10 @@ type Config struct {
 	Endpoint *transport.Endpoint
 	Member   identity.MemberID
 	Host     host.Host
-	// Catalog names the origins and the pack. Its Manifest must not be nil.
-	Catalog  *catalog.Catalog
+	// Catalog names the origins.
+	Catalog *catalog.Catalog
+	// Header is that of the pack. It defaults to Catalog.Manifest.
+	Header   *manifest.Header
 	Consumer Consumer
 	// OnBudget, if not nil, is called with the budget of all origins in bytes per
 	// second whenever an origin states its own, which may differ from Catalog's.
@@ -80,7 +82,7 @@ type link struct {
 // origin, which is the most preferred one that is reachable and has the pack.
 func Run(ctx context.Context, config Config) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	c := &client{Config: config, header: *config.Catalog.Manifest}
+	c := &client{Config: config, header: *cmp.Or(config.Header, config.Catalog.Manifest)}
 	for _, origin := range catalog.RankOrigins(config.Member, config.Catalog.Origins) {
 		budgetRate := max(float64(config.Catalog.Budget)*origin.Share, 1)
 		c.links = append(c.links, &link{client: c, origin: origin, budgetRate: budgetRate, wake: wait.NewSignal()})

@@ -105,7 +105,7 @@ func Answer(conn *transport.Conn, catalogs *catalog.Holder, offer *wire.Document
 			messages = append(messages, NewDocument(other))
 		}
 	}
-	status := &wire.CatalogStatus{Content: wire.ContentID(held[0].ContentID())}
+	status := &wire.CatalogStatus{Content: wire.ContentID(held[0].CombinedContentID())}
 	if conn.Remote().Role != identity.RoleMember && describeServer != nil {
 		status.Server = new(describeServer())
 		status.Server.Problem, status.Server.LiveAlert = truncateText(status.Server.Problem), truncateText(status.Server.LiveAlert)

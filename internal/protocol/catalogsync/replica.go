@@ -35,18 +35,25 @@ type Replica struct {
 	Logger       *slog.Logger
 
 	mutex   sync.Mutex
-	results []Result
+	results map[Server]Result
 }
 
-// Result is the outcome of an exchange with one server. Status is nil if it did not answer.
+// Result is the outcome of an exchange with one server.
 type Result struct {
 	Server Server
+	// IsAsked is false before the first exchange, and while PollServers does not run after it.
+	IsAsked bool
+	// Status is nil unless the server has answered.
 	Status *wire.ServerStatus
+	// SentBytes is that of the last answer.
+	SentBytes int64
 }
 
 // DescribeFault returns "" for a server that is ready.
 func (r Result) DescribeFault() string {
 	switch {
+	case !r.IsAsked:
+		return ""
 	case r.Status == nil:
 		return fmt.Sprintf("%v does not answer", r.Server)
 	case r.Status.Problem != "":
@@ -76,8 +83,8 @@ func (r *Replica) CatchUp(ctx context.Context, self *identity.Identity, stateDir
 
 // PollServers asks the other servers periodically through endpoint, until ctx is done.
 func (r *Replica) PollServers(ctx context.Context, endpoint *transport.Endpoint) {
-	r.setResults(nil) // Those of CatchUp include the servers that were still starting.
-	defer r.setResults(nil)
+	r.expireResults() // Those of CatchUp include the servers that were still starting.
+	defer r.expireResults()
 	loggedFaults := map[Server]string{}
 	for {
 		serverCount := len(r.LocalIndexes) + len(r.listRemoteServers())
@@ -95,17 +102,36 @@ func (r *Replica) PollServers(ctx context.Context, endpoint *transport.Endpoint)
 	}
 }
 
-// ListResults returns the outcomes of the last round of exchanges. The caller must not modify them.
-func (r *Replica) ListResults() []Result {
+// ListResults returns the last outcome for each server in another process.
+func (r *Replica) ListResults() (results []Result) {
+	servers := r.listRemoteServers()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.results
+	for _, server := range servers {
+		results = append(results, cmp.Or(r.results[server], Result{Server: server}))
+	}
+	return results
 }
 
-func (r *Replica) setResults(results []Result) {
+func (r *Replica) recordResult(server Server, status *wire.ServerStatus) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.results = results
+	result := Result{server, true, status, r.results[server].SentBytes}
+	if status != nil {
+		result.SentBytes = status.SentBytes
+	}
+	if r.results == nil {
+		r.results = map[Server]Result{}
+	}
+	r.results[server] = result
+}
+
+func (r *Replica) expireResults() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for server, result := range r.results {
+		r.results[server] = Result{Server: server, SentBytes: result.SentBytes}
+	}
 }
 
 // EstimateRoundBytes returns about what the last round of exchanges has sent.
@@ -153,11 +179,8 @@ func (r *Replica) listRemoteServers() (servers []Server) {
 func (r *Replica) askServers(ctx context.Context, endpoint *transport.Endpoint, offer *wire.Document, timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	servers := r.listRemoteServers()
-	results := make([]Result, len(servers))
 	var exchanges sync.WaitGroup
-	for index, server := range servers {
-		results[index].Server = server
+	for _, server := range r.listRemoteServers() {
 		exchanges.Go(func() {
 			status, err := Exchange(ctx, endpoint, server, offer, func(document *wire.Document) error {
 				_, err := r.Catalogs.Accept(document.Data)
@@ -165,11 +188,11 @@ func (r *Replica) askServers(ctx context.Context, endpoint *transport.Endpoint, 
 			})
 			if err != nil {
 				r.Logger.Debug("no catalog exchange", "error", err)
+				r.recordResult(server, nil)
 				return
 			}
-			results[index].Status = cmp.Or(status.Server, &wire.ServerStatus{})
+			r.recordResult(server, cmp.Or(status.Server, &wire.ServerStatus{}))
 		})
 	}
 	exchanges.Wait()
-	r.setResults(results)
 }

@@ -8,10 +8,10 @@ const MaxProblemLength = 500
 
 func init() { register[CatalogStatus](128 + 8*MaxProblemLength) }
 
-// CatalogStatus is a server's statement of the current pack. It ends a catalog
+// CatalogStatus is a server's statement of the current packs. It ends a catalog
 // exchange, and a coordinator sends it to a member whenever Content is new to it.
 type CatalogStatus struct {
-	// Content is 0 if no pack is published.
+	// Content is the catalog's CombinedContentID, which is 0 if no pack is published.
 	Content ContentID `cbor:"1,keyasint,omitempty"`
 	// Server is nil in the answer to a member.
 	Server *ServerStatus `cbor:"3,keyasint,omitempty"`

@@ -39,7 +39,7 @@ const (
 	// MaxShardSampleSize is the most entries in one ShardUpdate.
 	MaxShardSampleSize = 512
 	// MaxStatusBatchSize is the most rows in one StatusBatch.
-	MaxStatusBatchSize = 1024
+	MaxStatusBatchSize = 128
 	// MaxDevicePageSize is the most records in one DevicePage.
 	MaxDevicePageSize = 1024
 	// ProbePaddingBytes is the largest Probe.Padding; with its framing it fits half a TLS record.
@@ -47,12 +47,12 @@ const (
 
 	maxDocumentBytes = 64 << 10
 	maxContactBytes  = 128
-	maxReportBytes   = 128
+	maxReportBytes   = 336 + 24*maxOtherPackCount
 	maxDeviceBytes   = 96
 )
 
 func init() {
-	register[Register](256)
+	register[Register](128 + maxReportBytes)
 	register[RegisterResponse](160 + maxAddressProofBytes + maxDeviceBytes + MaxFallbackCount*maxContactBytes)
 	register[Document](maxDocumentBytes)
 	register[Report](maxReportBytes)
@@ -218,8 +218,6 @@ type StatusRow struct {
 // StatusBatch carries rows that changed since the previous batch on the connection.
 type StatusBatch struct {
 	Rows []StatusRow `cbor:"1,keyasint,omitempty"`
-	// EgressBytes is what the coordinator has sent since it started.
-	EgressBytes int64 `cbor:"2,keyasint,omitempty"`
 }
 
 // Type implements Message.

@@ -1,6 +1,9 @@
 package wire
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // MemberState is the phase of a member's download.
 type MemberState uint8
@@ -51,6 +54,13 @@ func (c StallCause) String() string {
 // FullProgress is the Report.Progress of a member that holds every piece.
 const FullProgress = 1000
 
+// The limits of a Report's texts and list.
+const (
+	maxOtherPackCount     = 32
+	maxOnlineHoursBytes   = 144
+	MaxClientVersionBytes = 32
+)
+
 // Report is a member's own, unverified account of its state. Coordinators use
 // it for matching and for the operator's dashboard.
 type Report struct {
@@ -73,12 +83,36 @@ type Report struct {
 	WasComplete bool `cbor:"20,keyasint,omitempty"`
 	// DownloadRate is the recent gain of pieces in bytes per second, or 0 if unknown.
 	DownloadRate int64 `cbor:"15,keyasint,omitempty"`
+	// SwapRate is the mean gain from swaps in bytes per second, or 0 if the member has no partner or has yet to measure it.
+	SwapRate int64 `cbor:"16,keyasint,omitempty"`
+	// SkipsFiles is set if the member has chosen not to fetch some files.
+	SkipsFiles bool `cbor:"17,keyasint,omitempty"`
+	// OnlineHours is the text of the member's completion.Hours, in the time zone of UTCOffsetMinutes.
+	OnlineHours      string `cbor:"18,keyasint,omitempty"`
+	UTCOffsetMinutes int16  `cbor:"19,keyasint,omitempty"`
+	// ClientVersion is that of the member's program.
+	ClientVersion string `cbor:"21,keyasint,omitempty"`
+	// Pack is the catalog.Pack.Key of the pack that the other fields describe. OtherPacks has the member's other packs.
+	Pack       uint32       `cbor:"22,keyasint,omitempty"`
+	OtherPacks []PackReport `cbor:"23,keyasint,omitempty"`
+}
+
+// PackReport has the fields of the same names in Report, for one pack.
+type PackReport struct {
+	_                       struct{} `cbor:",toarray"`
+	Pack                    uint32
+	Content                 ContentID
+	Progress                uint16
+	State                   MemberState
+	WasComplete, SkipsFiles bool
 }
 
 // Validate returns an error that wraps ErrMalformed if a field is out of range.
 // State and Stall may have values of a later release, whose name is "unknown".
 func (r *Report) Validate() error {
-	if r.Progress > FullProgress || r.UploadRate < 0 || r.DownloadRate < 0 {
+	isOutOfRange := func(other PackReport) bool { return other.Progress > FullProgress }
+	if r.Progress > FullProgress || len(r.OtherPacks) > maxOtherPackCount || slices.ContainsFunc(r.OtherPacks, isOutOfRange) ||
+		min(r.UploadRate, r.DownloadRate, r.SwapRate) < 0 || len(r.OnlineHours) > maxOnlineHoursBytes || len(r.ClientVersion) > MaxClientVersionBytes {
 		return fmt.Errorf("%w: report %+v has a field out of range", ErrMalformed, *r)
 	}
 	return nil
