@@ -247,6 +247,27 @@ func TestEitherSideOfALeaseDetectsTheOtherSidesRollback(t *testing.T) {
 	}
 }
 
+func TestShrunkLeaseCountsUntilItsHolderConfirms(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		servers := f.startServers()
+		for range rampRequestCount {
+			f.checkError(f.exchangeLease(servers[0], servers[1]))
+		}
+		request, err := servers[1].buildRequest(0.001)
+		f.checkError(err)
+		_, err = servers[0].grantLease(request) // The response is lost.
+		f.checkError(err)
+		for range 100 {
+			f.sendDatagrams(servers[0], 30)
+			f.sendDatagrams(servers[1], 30)
+		}
+		if f.sentBytes > testLimit {
+			t.Errorf("actual %d bytes, expected at most %d", f.sentBytes, testLimit)
+		}
+	})
+}
+
 func (f *fixture) startServers() (servers []*testServer) {
 	for index := range f.catalogs.Current().Origins {
 		servers = append(servers, f.startProcess(&testServer{fileSystem: disktest.New(), directory: "/state", index: index, bootTime: time.Now().Add(-time.Hour)}))
