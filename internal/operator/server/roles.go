@@ -8,6 +8,7 @@ import (
 
 	"pollen/internal/coordinator"
 	"pollen/internal/origin"
+	"pollen/internal/origin/budget"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/transport"
@@ -35,6 +36,9 @@ func (p *Process) runRoles(ctx context.Context, observer coordinator.Observer) e
 }
 
 func (p *Process) openOrigin(served *role) (*origin.Origin, error) {
+	if err := budget.CheckCongestionControl(); err != nil && p.config.Host.Network == nil {
+		p.config.Logger.Warn("packet loss will slow this origin's transfers", "error", err)
+	}
 	running, err := origin.New(origin.Config{
 		Directory: p.config.Directory, Index: served.index, ListenAddress: served.listenAddress, StateDirectory: served.stateDirectory,
 		Budget: p.config.Origin.Budget, Limiter: p.limiter, Account: p.account, DescribeServer: p.describeServer,

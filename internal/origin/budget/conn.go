@@ -67,7 +67,7 @@ type meteredConn struct {
 func (l *Limiter) WrapTCP(tcp host.TCPSocket) net.Conn {
 	socket, ok := tcp.(MeasuredSocket)
 	if !ok {
-		socket = systemSocket{tcp.(*net.TCPConn)}
+		socket = newSystemSocket(tcp.(*net.TCPConn))
 	}
 	conn := &meteredConn{
 		Conn: socket, socket: socket, limiter: l, headerBytes: ipv6HeaderBytes,

@@ -2,12 +2,37 @@ package budget
 
 import (
 	"errors"
+	"fmt"
 	"net"
 
 	"golang.org/x/sys/unix"
 )
 
 const hasSocketCounters = true
+
+// newSystemSocket selects BBR. A loss-based congestion control sends a member 6 Mbit/s at a
+// round trip of 40 ms and 0.3% loss, whatever the budget (journal/last-member.md).
+func newSystemSocket(socket *net.TCPConn) systemSocket {
+	_ = controlSocket(socket, selectBBR) // CheckCongestionControl reports a refusal.
+	return systemSocket{socket}
+}
+
+func selectBBR(descriptor int) error {
+	return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+}
+
+// CheckCongestionControl returns an error if packet loss will slow this process's connections.
+func CheckCongestionControl() error {
+	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(descriptor)
+	if err := selectBBR(descriptor); err != nil {
+		return fmt.Errorf(`select BBR: %w; as root, run "modprobe tcp_bbr" and add bbr to the sysctl net.ipv4.tcp_allowed_congestion_control`, err)
+	}
+	return nil
+}
 
 func (s systemSocket) ReadCounters(headerBytes int) SocketCounters {
 	var info *unix.TCPInfo
