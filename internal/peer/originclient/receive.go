@@ -95,8 +95,7 @@ func (s *session) storePiece(piece *grantedPiece) error {
 	if err := s.header.VerifyPiece(pieceIndex, piece.proof, piece.data); err != nil {
 		return errors.Join(wire.ErrMalformed, err)
 	}
-	s.receiptMutex.RLock()
-	defer s.receiptMutex.RUnlock()
+	defer acquireSlots(s.receiptSlots, 1)()
 	isMissing := s.Consumer.Reserve(pieceIndex)
 	if isMissing || s.isStalled.Load() && !s.Consumer.CloneHeld().Has(pieceIndex) {
 		s.storedCount.Add(1)
@@ -108,8 +107,7 @@ func (s *session) storePiece(piece *grantedPiece) error {
 			return fmt.Errorf("store piece %d: %w", pieceIndex, err)
 		}
 	}
-	s.demandMutex.Lock()
-	defer s.demandMutex.Unlock()
+	defer acquireSlots(s.demandLock, 1)()
 	return s.conn.Send(s.buildReceipt(pieceIndex, !isMissing))
 }
 

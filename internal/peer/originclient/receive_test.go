@@ -48,7 +48,7 @@ func TestOnlyVerifiedPiecesReachTheConsumer(t *testing.T) {
 			t.Fatal(err)
 		}
 		test.change(piece)
-		s := &session{link: &link{client: &client{Config: Config{Consumer: refusingConsumer{}}, header: source.Header()}}}
+		s := (&link{client: &client{Config: Config{Consumer: refusingConsumer{}}, header: source.Header()}}).newSession(nil)
 		if err := s.storePiece(piece); !errors.Is(err, test.expected) {
 			t.Errorf("%s: actual %v, expected %v", name, err, test.expected)
 		}

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"pollen/internal/peer/demand"
 	"pollen/internal/peer/partners"
 	"pollen/internal/protocol/identity"
@@ -50,16 +52,23 @@ type session struct {
 	// piece is stored.
 	events      chan wire.Message
 	hasReceived atomic.Bool
-	// demandMutex keeps a receipt from overtaking a demand that names its piece,
+	// demandLock keeps a receipt from overtaking a demand that names its piece,
 	// which would have the piece granted twice.
-	demandMutex sync.Mutex
-	// receiptMutex is held for reading from a piece's write to its receipt. Without
+	demandLock *semaphore.Weighted
+	// One of receiptSlots is held from a piece's write to its receipt. Without
 	// that receipt, the origin would assign the piece that completed the pack again.
-	receiptMutex sync.RWMutex
+	receiptSlots *semaphore.Weighted
 
 	schedule     demand.Schedule
 	waitingSince time.Time
 	queueEnd     time.Time // until which the origin's queue explains its silence
+}
+
+func (l *link) newSession(conn *transport.Conn) *session {
+	return &session{
+		link: l, conn: conn, events: make(chan wire.Message, 2*maxVerifierCount), schedule: demand.NewSchedule(l.header.PieceSize),
+		demandLock: semaphore.NewWeighted(1), receiptSlots: semaphore.NewWeighted(maxVerifierCount),
+	}
 }
 
 // runSession returns nil when the consumer can receive nothing more.
@@ -76,14 +85,19 @@ func (l *link) runSession(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	context.AfterFunc(ctx, func() { _ = conn.Close() }) // The receiver gets any error.
-	s := &session{link: l, conn: conn, events: make(chan wire.Message, 2*maxVerifierCount), schedule: demand.NewSchedule(l.header.PieceSize)}
+	s := l.newSession(conn)
 	receiver.Go(func() { s.receiveMessages(ctx, cancel) })
 	if err := s.sendDemands(ctx); err != nil {
 		return err
 	}
-	s.receiptMutex.Lock()
-	defer s.receiptMutex.Unlock()
+	acquireSlots(s.receiptSlots, maxVerifierCount)()
 	return nil
+}
+
+// acquireSlots waits for holders that may be writing to the connection, whose close ends the wait.
+func acquireSlots(slots *semaphore.Weighted, slotCount int64) (release func()) {
+	_ = slots.Acquire(context.Background(), slotCount) // It fails only for a cancelled context.
+	return func() { slots.Release(slotCount) }
 }
 
 func (s *session) sendDemands(ctx context.Context) error {
@@ -161,8 +175,7 @@ func (s *session) updateDemand(next *wire.PackDemand, hasPartners bool) error {
 	if !s.schedule.IsDue(time.Now(), next, hasPartners) {
 		return nil
 	}
-	s.demandMutex.Lock()
-	defer s.demandMutex.Unlock()
+	defer acquireSlots(s.demandLock, 1)()
 	if next.IsStarved || next.Shortfall > 0 {
 		next.Candidates = s.chooseCandidates()
 	}
