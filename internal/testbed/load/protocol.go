@@ -8,9 +8,13 @@ import (
 
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/grants"
 	"pollen/internal/protocol/match"
 	"pollen/internal/protocol/wire"
 )
+
+// One member in assistedDivisor states a shortfall.
+const assistedDivisor = 10
 
 var errReleased = errors.New("the origin released the member")
 
@@ -30,27 +34,42 @@ func sendAndReceive[M wire.Message](m *member, messages ...wire.Message) (answer
 	return answer, err
 }
 
-// requestCandidates registers and then times one introduction every RequestInterval.
+// requestCandidates registers, reports as often as the product does, and times one introduction every RequestInterval.
 func (m *member) requestCandidates(ctx context.Context) error {
 	content := wire.ContentID(m.config.Catalog.Manifest.ContentID())
 	report := wire.Report{Content: content, State: wire.StateDownloading, UploadRate: drawUploadRate(), TradesPack: true}
-	registration, err := sendAndReceive[*wire.RegisterResponse](m, &wire.Register{Report: report})
+	registration, err := sendAndReceive[*wire.RegisterResponse](m, &wire.Register{Report: report, HasLedger: true})
 	if err != nil {
 		return err
 	}
-	var update wire.Message = &wire.RouteUpdate{Route: wire.Route{Public: registration.ObservedAddress}}
-	for ; ctx.Err() == nil; wait.Sleep(ctx, m.config.RequestInterval) {
-		start := time.Now()
-		answer, err := sendAndReceive[*wire.Candidates](m, update, &wire.CandidateRequest{Content: content, Count: match.CandidateBatchSize})
+	if err := m.sendMessages(&wire.RouteUpdate{Route: wire.Route{Public: registration.ObservedAddress}}); err != nil {
+		return err
+	}
+	position, registered := wire.LedgerPosition{Run: rand.Uint64()}, time.Now()
+	for nextRequest := registered; ctx.Err() == nil; {
+		position.Sequence++
+		report.Progress = (report.Progress + 1) % wire.FullProgress
+		updates := []wire.Message{&report, &wire.LedgerReport{Position: position, LastChange: position}}
+		if time.Now().Before(nextRequest) {
+			err = errors.Join(m.conn.SetDeadline(time.Now().Add(answerTimeout)), m.sendMessages(updates...))
+		} else {
+			err, nextRequest = m.timeIntroduction(content, updates), time.Now().Add(m.config.RequestInterval)
+		}
 		if err != nil {
 			return err
 		}
-		if len(answer.Contacts) > 0 {
-			m.recorder.addAnswer(m.id, time.Since(start))
-		}
-		report.Progress, update = (report.Progress+1)%wire.FullProgress, &report
+		wait.Sleep(ctx, min(time.Until(nextRequest), match.ComputeReportInterval(time.Since(registered))))
 	}
 	return nil
+}
+
+func (m *member) timeIntroduction(content wire.ContentID, updates []wire.Message) error {
+	start := time.Now()
+	answer, err := sendAndReceive[*wire.Candidates](m, append(updates, &wire.CandidateRequest{Content: content, Count: match.CandidateBatchSize})...)
+	if err == nil && len(answer.Contacts) > 0 {
+		m.recorder.addAnswer(m.id, time.Since(start))
+	}
+	return err
 }
 
 // receivePieces times the first piece, and then verifies and confirms the
@@ -67,6 +86,10 @@ func (m *member) receivePieces(ctx context.Context) error {
 		}
 		if demand.IsEmpty {
 			m.recorder.addAnswer(m.id, time.Since(start))
+		}
+		demand.Shortfall = max(demand.Shortfall-1, 0)
+		if demand.IsEmpty && m.id%assistedDivisor == 0 {
+			demand.Shortfall = 1 + rand.IntN(max(grants.ComputeMaxAssist(header.PieceCount(), false), 1))
 		}
 		demand.IsEmpty = false
 		err = m.sendMessages(&wire.PackReceipt{Piece: piece}, demand)
