@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"runtime/debug"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -31,7 +32,7 @@ func newSimCommand() *cobra.Command {
 				return err
 			}
 			for _, key := range plan.Scenario.ListEmulationKeys() {
-				if !plan.Scenario.HasLive() && (key == "nat.routers" || key == "nat.ipv6_share") {
+				if !plan.Scenario.HasLive() && (key == "nat.routers" || key == "nat.ipv6_share" || strings.HasSuffix(key, ".loss")) {
 					continue
 				}
 				fmt.Fprintf(command.ErrOrStderr(), "warning: the simulator does not model %s; use pollen-lab run to measure its effect\n", key)

@@ -11,6 +11,7 @@ import (
 	"pollen/internal/protocol/uneven"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
+	"pollen/internal/transport/nat/entries"
 )
 
 // recipientDelay lets a donor expect the connection before its recipient dials or punches, even if
@@ -64,12 +65,15 @@ func (s *Service) ArrangeUnevenSwaps(ctx context.Context, header *manifest.Heade
 }
 
 func (s *Service) runUnevenSwap(ctx context.Context, header *manifest.Header, trader UnevenTrader, other wire.Contact, isDonor bool) {
+	waitForTurn := func(delay time.Duration) bool {
+		return wait.Sleep(ctx, delay) && s.config.Endpoint.CountFreeEntries(entries.Dial) > uneven.ReservedEntryCount
+	}
 	var err error
 	if self := s.config.Identity.Member(); isDonor {
-		if wait.Sleep(ctx, uneven.ComputeConnectDelay(header, self, other.Member)) && trader.CanDonate(other.Member) {
+		if waitForTurn(uneven.ComputeConnectDelay(header, self, other.Member)) && trader.CanDonate(other.Member) {
 			err = s.donateTo(ctx, trader, other)
 		}
-	} else if wait.Sleep(ctx, uneven.ComputeConnectDelay(header, other.Member, self)+recipientDelay) {
+	} else if waitForTurn(uneven.ComputeConnectDelay(header, other.Member, self) + recipientDelay) {
 		err = s.answerSignal(ctx, receivedSignal{Signal: &wire.Signal{Source: other}})
 	}
 	if err != nil {

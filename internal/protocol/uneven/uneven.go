@@ -21,6 +21,8 @@ import (
 const (
 	// ExtraPieceCount is what a recipient gains from one uneven swap, and so from one donor.
 	ExtraPieceCount = 2
+	// ReservedEntryCount free router entries are left for dialing partners: below that, no uneven swap is attempted.
+	ReservedEntryCount = 32
 
 	intervalsPerJob = 1024
 	minInterval     = time.Second

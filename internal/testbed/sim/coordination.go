@@ -91,6 +91,10 @@ func (s *swarm) assignNeighbors(neighborCount int) {
 // updateRegistration keeps m registered with a reachable coordinator and charges its reports.
 func (c *coordination) updateRegistration(m *member) {
 	s, state := c.swarm, &m.discovery
+	if m.diskFullCount > 0 {
+		c.unregisterMember(m) // A paused member is not introduced.
+		return
+	}
 	if state.coordinator == nil || !m.canReach(&state.coordinator.node) {
 		c.registerMember(m)
 	}
@@ -149,7 +153,11 @@ func (c *coordination) describeContact(m *member) wire.Contact {
 // findCandidate returns the next member for m to dial, or nil.
 func (c *coordination) findCandidate(m *member) *member {
 	s, state := c.swarm, &m.discovery
-	skip := func(id identity.MemberID) bool { return s.isExcluded(m, s.getMember(id)) }
+	lacksEntries := m.route.Reachability == wire.Symmetric && s.countSearchEntries(m, m.searchedPortCount) == 0
+	skip := func(id identity.MemberID) bool {
+		other := s.getMember(id)
+		return s.isExcluded(m, other) || lacksEntries && m.route.NeedsPortSearch(other.route)
+	}
 	for len(state.candidates) > 0 && (s.now >= state.expiry || skip(state.candidates[0].Member)) {
 		state.candidates = state.candidates[1:]
 	}

@@ -13,6 +13,7 @@ import (
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/report"
 	"pollen/internal/testbed/scenario"
+	"pollen/internal/transport/nat/entries"
 )
 
 // member is one simulated device.
@@ -38,6 +39,9 @@ type member struct {
 	isComplete                                 bool
 	completion                                 time.Duration
 	wholeFileShares                            report.WholeFileShares
+	entries                                    entries.Table
+	refusedFlowCount                           int
+	searchedPortCount                          float64
 	// neighbors is the partner set under scenario.MatchingFixed.
 	neighbors []*member
 	backoffs  []backoff
@@ -81,6 +85,7 @@ func (s *swarm) newMember(plan *scenario.Member) member {
 	loss := s.plan.Scenario.Links[plan.Class].Impairment.ApplyDefaults(s.plan.Scenario.Network.Impairment).Loss
 	return member{
 		plan: plan, route: s.describeRoute(plan), behavior: describeBehavior(plan.Behavior, s.pieceSize), origins: s.rankOrigins(plan.ID()),
+		entries: entries.Table{Scale: s.plan.Scenario.NAT.EntryRateScale}, searchedPortCount: s.countSearchedPorts(plan),
 		random:   rand.New(rand.NewPCG(s.random.Uint64(), s.random.Uint64())),
 		capacity: min(plan.Upload, plan.Download) * payloadShare * (1 - loss), loss: loss, bound: s.plan.Bound(plan),
 	}

@@ -1,16 +1,11 @@
 package sim
 
 import (
-	"math/rand/v2"
 	"net/netip"
-	"time"
 
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/scenario"
 )
-
-// portSearchDuration is the mean through the kernel's NAT. The budget of router entries is not modelled.
-const portSearchDuration = 500 * time.Millisecond
 
 // describeRoute returns the parts of a member's route that decide whom it can connect to.
 func (s *swarm) describeRoute(m *scenario.Member) (route wire.Route) {
@@ -39,6 +34,5 @@ func (s *swarm) canTraverse(from, to *member) bool {
 	if dialer.NAT == scenario.NATNone || listener.NAT == scenario.NATNone || dialer.Router == listener.Router {
 		return true
 	}
-	pair := rand.NewPCG(s.plan.Scenario.Seed, uint64(min(dialer.Router, listener.Router))<<32|uint64(max(dialer.Router, listener.Router)))
-	return from.route.CanConnect(to.route) && rand.New(pair).Float64() < s.plan.Scenario.NAT.PunchSuccess
+	return from.route.CanConnect(to.route) && s.plan.CanPunch(dialer.Router, listener.Router)
 }

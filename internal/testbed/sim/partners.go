@@ -56,7 +56,7 @@ func (s *swarm) maintainPartners() {
 		}
 	}
 	for _, m := range members {
-		if m.needsMaintenance {
+		if m.needsMaintenance && m.diskFullCount == 0 {
 			s.fillFreeSlots(m)
 			s.dropPartners(m) // Those that were kept until they had a replacement.
 		}
@@ -150,17 +150,22 @@ func (s *swarm) attemptConnection(dialer, listener *member) (duration time.Durat
 	if !listener.isRunning && listener.plan.NAT == scenario.NATNone {
 		return duration / handshakeRoundTrips, false // The kernel answers with a reset.
 	}
-	if !dialer.canReach(&listener.node) || !s.canTraverse(dialer, listener) {
+	if !dialer.canReach(&listener.node) {
 		return connectTimeout, false
 	}
-	isCostly := dialer.route.NeedsPortSearch(listener.route)
-	if isCostly {
-		duration += portSearchDuration
+	needsPortSearch := dialer.route.NeedsPortSearch(listener.route)
+	if needsPortSearch {
+		searchDuration, isFound := s.searchPorts(dialer, listener)
+		if duration += searchDuration; !isFound {
+			return duration, false
+		}
+	} else if !s.admitAttempt(dialer, dialer, listener) || !s.admitAttempt(listener, dialer, listener) || !s.canTraverse(dialer, listener) {
+		return connectTimeout, false
 	}
 	isRefused := slices.ContainsFunc(listener.backoffs, func(entry backoff) bool {
 		return entry.other == dialer && entry.refuseInbound && s.now < entry.until
 	})
-	return duration, !isRefused && dialer.canTradeWith(listener) && listener.partners.HasRoomFor(isCostly)
+	return duration, !isRefused && dialer.canTradeWith(listener) && listener.partners.HasRoomFor(needsPortSearch)
 }
 
 // isExcluded reports whether m would not dial other.

@@ -15,6 +15,7 @@ const roundingTolerance = 1e-9
 // counters holds the totals that become report.Measurements.Details.
 type counters struct {
 	connections                             int
+	portSearches                            int
 	originHandshakes                        int
 	halfDoneSwaps                           int
 	lostPieces                              int
@@ -93,9 +94,10 @@ func (s *swarm) checkPieceBalance(m *member) {
 }
 
 func (s *swarm) collectMeasurements() *report.Measurements {
-	result := &s.measurements
+	result, refusedFlowCount := &s.measurements, 0
 	for index := range s.members {
 		m := &s.members[index]
+		refusedFlowCount += m.refusedFlowCount
 		if !m.isComplete {
 			s.checkPieceBalance(m)
 		}
@@ -109,6 +111,8 @@ func (s *swarm) collectMeasurements() *report.Measurements {
 	result.AddDetail("partners_per_member", 2*float64(s.counters.connections)/float64(len(s.members)))
 	result.AddDetail("mean_partners", float64(s.counters.partnerSteps)/float64(max(s.counters.memberSteps, 1)))
 	result.AddDetail("origin_handshakes_per_member", float64(s.counters.originHandshakes)/float64(len(s.members)))
+	result.AddDetail("port_searches_per_member", float64(s.counters.portSearches)/float64(len(s.members)))
+	result.AddDetail("refused_flows_per_member", float64(refusedFlowCount)/float64(len(s.members)))
 	result.AddDetail("half_done_swaps", float64(s.counters.halfDoneSwaps))
 	result.AddDetail("pieces_dealt_again", float64(s.counters.lostPieces))
 	for reason, name := range map[superseed.GrantReason]string{

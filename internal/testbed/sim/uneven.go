@@ -12,13 +12,15 @@ import (
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/report"
 	"pollen/internal/testbed/scenario"
+	"pollen/internal/transport/nat/entries"
 )
 
 // unevenSwap is one introduction of a donor to a recipient.
 type unevenSwap struct {
 	donor, recipient *member
 	time             time.Duration
-	isAgreed         bool
+	// Each side records whether it made its attempt.
+	isDonorReady, isRecipientReady, isAgreed bool
 }
 
 // unevenState is what a member's process knows of uneven swaps.
@@ -57,6 +59,7 @@ func (s *swarm) runUnevenSwaps() {
 			}
 		}
 	}
+	s.visitActive(s.attemptUnevenSwaps)
 	s.visitActive(s.agreeDonations)
 	s.visitActive(s.reserveUnevenPieces)
 }
@@ -102,18 +105,30 @@ func (s *swarm) introduceDonor(donor, recipient identity.MemberID) {
 
 func (s *swarm) isDue(swap *unevenSwap) bool { return swap.time < s.now+s.step }
 
+func (s *swarm) attemptUnevenSwaps(m *member) {
+	for _, swap := range m.uneven.swaps {
+		switch {
+		case !s.isDue(swap) || swap.time < s.now || m.entries.CountFree(s.now, entries.Dial) <= uneven.ReservedEntryCount:
+		case m == swap.donor:
+			swap.isDonorReady = s.admitAttempt(m, m, swap.recipient)
+		default:
+			swap.isRecipientReady = s.admitAttempt(m, swap.donor, m)
+		}
+	}
+}
+
 // agreeDonations decides the swaps in which m is the donor. It changes no member's pieces.
 func (s *swarm) agreeDonations(m *member) {
 	missingCount := s.pieceCount - m.heldOrReserved.Count()
 	for _, swap := range m.uneven.swaps {
 		recipient := swap.recipient
-		if swap.donor != m || !s.isDue(swap) || swap.time < s.now || missingCount == 0 || m.donatedCount+uneven.ExtraPieceCount > s.computeDonationCap() {
+		if swap.donor != m || !swap.isDonorReady || missingCount == 0 || m.donatedCount+uneven.ExtraPieceCount > s.computeDonationCap() {
 			continue
 		}
 		if m.plan.NAT != scenario.NATNone && recipient.plan.NAT != scenario.NATNone {
 			m.unevenPunchCount++
 		}
-		swap.isAgreed = m.canTradeWith(recipient) && s.canTraverse(m, recipient) && slices.Contains(recipient.uneven.swaps, swap) &&
+		swap.isAgreed = swap.isRecipientReady && m.canTradeWith(recipient) && s.canTraverse(m, recipient) &&
 			min(m.behavior.byteLimit, recipient.behavior.byteLimit) >= s.pieceSize && !m.hasPartner(recipient) &&
 			max(s.computeUnevenShare(m), s.computeUnevenShare(recipient)) < 1 &&
 			m.canTakeFrom(recipient, 1) && recipient.canTakeFrom(m, 1+uneven.ExtraPieceCount)
