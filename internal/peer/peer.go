@@ -58,6 +58,10 @@ type Config struct {
 	// OnlineHours is when the member says that its computer is on.
 	OnlineHours completion.Hours
 	PortMapping bool
+	// NoPortSearch stops the member from starting and answering port searches.
+	NoPortSearch bool
+	// EntryRateScale is transport.Config.EntryRateScale.
+	EntryRateScale float64
 	// ExitOnComplete makes Run return once the pack is complete and every agreed
 	// swap has finished.
 	ExitOnComplete bool
@@ -166,11 +170,13 @@ func (p *Peer) openResources() (err error) {
 	p.recordLocation()
 	p.endpoint, err = transport.Listen(transport.Config{
 		Identity: p.identity, Host: config.Host, Address: config.ListenAddress, PortMapping: config.PortMapping, WrapSender: config.WrapSender,
+		StateDirectory: config.StateDirectory, EntryRateScale: config.EntryRateScale,
 	})
 	if err != nil {
 		return err
 	}
 	p.closers = append(p.closers, p.endpoint)
+	p.endpoint.SetPortSearch(!config.NoPortSearch)
 	p.SetUploadLimit(config.UploadLimit)
 	if config.DownloadAgain {
 		if err := p.DownloadAgain(); err != nil {
