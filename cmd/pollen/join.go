@@ -18,6 +18,8 @@ import (
 	"pollen/internal/protocol/identity"
 )
 
+const noPortSearchUsage = "do not search for the ports of members behind a carrier's NAT, which takes many router entries"
+
 func newJoinCommand() *cobra.Command {
 	var options peer.Config
 	var uploadLimit config.Rate
@@ -52,6 +54,9 @@ corrections, unless --exit-on-complete is set.`,
 	flags.Var(&uploadLimit, "upload-limit", "limit on all traffic sent, such as 5Mbit/s")
 	flags.Var(&options.OnlineHours, "online-hours", "local times at which this computer is on, such as 07:00-23:30 (default: always)")
 	flags.BoolVar(&noPortMapping, "no-port-mapping", false, "do not ask the router to forward the port")
+	flags.BoolVar(&options.NoPortSearch, "no-port-search", false, noPortSearchUsage)
+	flags.Float64Var(&options.EntryRateScale, "entry-rate-scale", 1, "for pollen-lab: multiply the limit of new router entries")
+	cobra.CheckErr(flags.MarkHidden("entry-rate-scale"))
 	flags.BoolVar(&options.ExitOnComplete, "exit-on-complete", false, "exit once the pack is complete")
 	flags.BoolVar(&options.DownloadAgain, "download-again", false, "if the output directory is missing, start over instead of waiting for it")
 	flags.BoolVar(&options.Watch, "watch", false, "receive the live stream even while no player is open")

@@ -51,6 +51,7 @@ func newStartCommand() *cobra.Command {
 	flags.StringVar(&options.ProfileDirectory, "profile", "", "`directory` for settings and state (default: in the user's configuration directory)")
 	flags.StringVar(&options.Peer.ListenAddress, "listen", "", "`HOST:PORT` for other members (default: a free port)")
 	flags.BoolVar(&noPortMapping, "no-port-mapping", false, "do not ask the router to forward the port")
+	flags.BoolVar(&options.Peer.NoPortSearch, "no-port-search", false, noPortSearchUsage)
 	flags.BoolVar(&noBrowser, "no-browser", false, "only print the page's address")
 	return command
 }
@@ -61,6 +62,7 @@ func describeProgram(options ui.Config) (desktop.Program, error) {
 		ProfileDirectory: options.ProfileDirectory, Version: options.Peer.Version, Executable: executable, Power: power.System{},
 		LoginArguments: []string{
 			"start", "--no-browser", "--listen=" + options.Peer.ListenAddress, fmt.Sprintf("--no-port-mapping=%t", !options.Peer.PortMapping),
+			fmt.Sprintf("--no-port-search=%t", options.Peer.NoPortSearch),
 		},
 	}, err
 }

@@ -95,6 +95,9 @@ func (n *node) configureMember(member *scenario.Member) {
 	}
 	n.arguments = append(n.arguments, filepath.Join(n.recordDirectory, invitationFileName), mode, "--no-port-mapping",
 		"--output", n.getOutputDirectory(), "--state", n.getStateDirectory(), "--trace", n.recordDirectory)
+	if scale := m.Plan.Scenario.NAT.EntryRateScale; scale > 1 {
+		n.arguments = append(n.arguments, fmt.Sprint("--entry-rate-scale=", scale))
+	}
 }
 
 func (n *node) configureFeed() {
