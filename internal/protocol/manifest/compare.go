@@ -56,7 +56,7 @@ func (c *comparison) hasSameHash(piece int, extent Extent) bool {
 
 // fileDifference is what a comparison shows about one file of the previous version.
 type fileDifference struct {
-	isCertain bool  // the file is gone, has another size, or is alone in a lost piece
+	isCertain bool  // the file is gone, has another size or digest, or is alone in a lost piece
 	size      int64 // of its parts of the lost pieces that are attributed to it
 }
 
@@ -65,7 +65,7 @@ type fileDifference struct {
 func (c *comparison) attributeDifferences() []fileDifference {
 	differences := make([]fileDifference, len(c.successors))
 	for index, successor := range c.successors {
-		differences[index].isCertain = successor < 0 || c.next.table.Files[successor].Size != c.previous.table.Files[index].Size
+		differences[index].isCertain = successor < 0 || c.next.table.Files[successor].Differs(c.previous.table.Files[index])
 	}
 	var lostPieces [][]Extent
 	for piece, isLost := range c.isPieceLost {

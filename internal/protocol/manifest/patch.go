@@ -9,6 +9,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/merkle"
 )
 
@@ -124,4 +125,30 @@ func (t *Table) ApplyPatch(header Header, encoded []byte) (table []byte, content
 		table = append(append(table, edit.Literal...), t.encoded[edit.Offset:end]...)
 	}
 	return table, p.Contents, nil
+}
+
+// estimateTransfer returns the size of the patch from previous, and that of the pieces which a
+// member with all of previous must fetch besides.
+func (s *Source) estimateTransfer(previous *Source) (patchSize int, tradedSize int64) {
+	encoded, fetched := s.BuildPatch(previous.table), bitmap.New(s.header.PieceCount())
+	_, contents, err := previous.table.ApplyPatch(s.header, encoded)
+	if err != nil { // There is no patch.
+		fetched.SetRange(0, s.header.TablePieceCount())
+	}
+	isKnown := map[merkle.Hash]bool{}
+	for piece := range previous.header.PieceCount() {
+		isKnown[previous.PieceHash(piece)] = true
+	}
+	for index, oldIndex := range s.table.MatchFiles(previous.table) {
+		file := s.table.Files[index]
+		if contents[index] != nil || oldIndex >= 0 && !file.Differs(previous.table.Files[oldIndex]) {
+			continue
+		}
+		for piece, end := s.header.PieceRange(file); piece < end; piece++ {
+			if !isKnown[s.PieceHash(piece)] {
+				fetched.Set(piece)
+			}
+		}
+	}
+	return len(encoded), s.header.SumPieceLengths(fetched)
 }

@@ -13,7 +13,7 @@ const (
 	Withdrawn ChangeKind = iota
 	Changed
 	// PossiblyChanged is each file of a changed piece in which no file is known to
-	// have changed. Hashes cover pieces, not files.
+	// have changed. Only a previous table without digests leaves that open.
 	PossiblyChanged
 	Moved
 	Added
@@ -42,6 +42,10 @@ type Report struct {
 	PreviousSize, LostSize int64
 	// LostPathCount counts the files that are withdrawn, or moved to a path that they never had.
 	LostPathCount int
+	// PatchSize is that of the patch from Previous, or zero without one. TradedSize estimates
+	// what a member with all of Previous fetches besides.
+	PatchSize  int
+	TradedSize int64
 	// Incomplete lists the new or changed files that look like unfinished copies, and
 	// BlankPaths those that both start and end with zeros.
 	Incomplete []PathProblem
@@ -55,6 +59,7 @@ func reviewSource(ctx context.Context, source *Source, omissions Omissions, opti
 	switch {
 	case source.header.Root == report.Previous.Root:
 	case options.Previous == nil:
+		report.TradedSize = source.header.TotalSize
 		report.IsPreviousUnknown, newFiles = options.PreviousHeader != nil, source.table.Files
 	default:
 		c, err := compareVersions(ctx, options.Previous, source)
@@ -62,6 +67,7 @@ func reviewSource(ctx context.Context, source *Source, omissions Omissions, opti
 			return err
 		}
 		report.addChanges(c, options.Earlier)
+		report.PatchSize, report.TradedSize = source.estimateTransfer(options.Previous)
 		for _, change := range slices.Concat(report.Changes[Changed], report.Changes[Added]) {
 			newFiles = append(newFiles, change.File)
 		}
@@ -96,7 +102,7 @@ func (r *Report) addChanges(c *comparison, earlier []*Source) {
 			}
 		case difference.isCertain || file.Executable != previous.Executable:
 			addChange(Changed, FileChange{File: file})
-		case difference.size > 0:
+		case difference.size > 0 && !file.HasSameDigest(previous):
 			addChange(PossiblyChanged, FileChange{File: file})
 		}
 	}
