@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,7 +19,7 @@ import (
 )
 
 type broadcastOptions struct {
-	bitrate                   config.Rate
+	bitrates                  []string
 	budget                    config.Budget
 	segmentDuration, deadline config.Duration
 	patternDuration, preRoll  config.Duration
@@ -30,7 +31,6 @@ type broadcastOptions struct {
 
 func newBroadcastCommand() *cobra.Command {
 	options := broadcastOptions{
-		bitrate:         3e6 / 8,
 		segmentDuration: config.Duration(4 * time.Second),
 		deadline:        config.Duration(12 * time.Second),
 		preRoll:         config.Duration(4 * time.Second),
@@ -40,7 +40,8 @@ func newBroadcastCommand() *cobra.Command {
 		Short: "Stream an encoder's HLS output live to the members",
 		Long: `Broadcast signs each new segment of PLAYLIST and delivers it to the running origins.
 PLAYLIST is the .m3u8 file that ffmpeg or OBS writes, its directory, or its URL.
-Of several variants, the one nearest to --bitrate is broadcast.
+Each --bitrate selects the nearest variant of a multivariant playlist, with its audio
+and subtitles. A viewer plays the highest of them that its uplink sustains.
 
 Start it some minutes before the programme: until the first segment it sends a
 pre-roll, during which viewers connect. The encoder may be restarted at any time.
@@ -58,7 +59,7 @@ With --standby, on a second machine, it takes over if the broadcaster on air fai
 		},
 	}
 	flags := command.Flags()
-	flags.Var(&options.bitrate, "bitrate", "the encoder's bitrate, video and audio together")
+	flags.StringArrayVar(&options.bitrates, "bitrate", []string{"3Mbit/s"}, "the `RATE` of a variant, video and audio together; repeat it for each variant")
 	flags.Var(&options.segmentDuration, "segment-duration", "the encoder's segment duration")
 	flags.Var(&options.deadline, "deadline", "time after publication at which a segment counts as missed")
 	flags.Var(&options.budget, "budget", "the value of --budget that the origins were started with, if any")
@@ -81,7 +82,11 @@ func runBroadcast(command *cobra.Command, arguments []string, options broadcastO
 	if err != nil {
 		return err
 	}
-	source, err := openBroadcastSource(command, arguments, options)
+	rates, err := parseBitrates(options.bitrates)
+	if err != nil {
+		return err
+	}
+	source, err := openBroadcastSource(command, arguments, options, rates)
 	if err != nil {
 		return err
 	}
@@ -96,7 +101,7 @@ func runBroadcast(command *cobra.Command, arguments []string, options broadcastO
 		ReloadCatalog:  func() *catalog.Catalog { directory.RefreshCatalog(); return directory.Catalog() },
 		IsStandby:      options.isStandby,
 		Budget:         cmp.Or(int64(options.budget.Rate(current.PackSize())), current.Budget),
-		Rate:           int64(options.bitrate),
+		Rates:          rates,
 		ChunkDuration:  time.Duration(options.segmentDuration),
 		Deadline:       time.Duration(options.deadline),
 		Source:         source,
@@ -108,11 +113,24 @@ func runBroadcast(command *cobra.Command, arguments []string, options broadcastO
 	return errors.Join(err, recorder.Close())
 }
 
-func openBroadcastSource(command *cobra.Command, arguments []string, options broadcastOptions) (broadcast.Source, error) {
+// parseBitrates returns bytes per second, in ascending order.
+func parseBitrates(texts []string) (rates []int64, err error) {
+	for _, text := range texts {
+		var rate config.Rate
+		if err := rate.Set(text); err != nil {
+			return nil, fmt.Errorf("--bitrate: %w", err)
+		}
+		rates = append(rates, int64(rate))
+	}
+	slices.Sort(rates)
+	return rates, nil
+}
+
+func openBroadcastSource(command *cobra.Command, arguments []string, options broadcastOptions, rates []int64) (broadcast.Source, error) {
 	if options.patternDuration <= 0 {
 		return hls.OpenIngest(command.Context(), hls.IngestConfig{
 			Source:          arguments[1],
-			Rate:            int64(options.bitrate),
+			Rates:           rates,
 			SegmentDuration: time.Duration(options.segmentDuration),
 			AllowSilent:     options.allowSilent,
 			Logger:          newLogger(command),
@@ -125,7 +143,7 @@ func openBroadcastSource(command *cobra.Command, arguments []string, options bro
 		Start:           time.Now().Add(time.Duration(options.preRoll)),
 		SegmentCount:    max(1, int(options.patternDuration/max(1, options.segmentDuration))),
 		SegmentDuration: time.Duration(options.segmentDuration),
-		Rate:            float64(options.bitrate),
+		Rates:           rates,
 		SizeSpread:      options.sizeSpread,
 	}, nil
 }

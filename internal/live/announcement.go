@@ -15,6 +15,8 @@ const (
 	// AnnouncementLifetime is how long a stream counts as on air without a renewal.
 	// It allows for one that is lost.
 	AnnouncementLifetime = 10 * time.Minute
+	// FeedTimeout ends a stream without chunks, so that its viewers stop asking.
+	FeedTimeout = 2 * time.Minute
 	// MaxEpochCount bounds every list of epochs, at about 13 bytes for each.
 	MaxEpochCount = 16
 )

@@ -3,6 +3,8 @@ package live
 import (
 	"testing"
 	"time"
+
+	"pollen/internal/protocol/wire"
 )
 
 func FuzzDecodeAnnouncement(f *testing.F) {
@@ -18,4 +20,12 @@ func FuzzDecodeAnnouncement(f *testing.F) {
 			t.Errorf("round trip gave %+v and error %v, expected %+v", actual, err, expected)
 		}
 	})
+}
+
+func TestStoredAnnouncementOfVersion1IsRead(t *testing.T) {
+	expected := newTestStream(4_000)
+	data := wire.AppendUvarints(nil, 1, 100, 4_000, uint64(expected.ChunkDuration), uint64(expected.Deadline), 100, 100, 0, 1_800_000_000)
+	if actual, err := DecodeAnnouncement(data); err != nil || actual.Stream != expected || actual.IssuedAt.Unix() != 1_800_000_000 {
+		t.Errorf("decoded %+v with error %v, expected %+v", actual, err, expected)
+	}
 }

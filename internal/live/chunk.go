@@ -1,6 +1,7 @@
 package live
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"slices"
@@ -19,20 +20,31 @@ type Chunk struct {
 	tree   *merkle.Tree
 }
 
-// SignChunk codes a segment of stream and signs it as feed. It fills in the sizes
-// and the root of header. Empty media gives a padding chunk of the nominal size.
-func SignChunk(feed *identity.Identity, stream Stream, header Header, initSection, media []byte) (*Chunk, error) {
-	payloadSize := len(initSection) + len(media)
-	if len(media) == 0 {
-		payloadSize = stream.NominalChunkSize()
-	}
-	header.InitSize, header.MediaSize = len(initSection), len(media)
+// Payload is the content of a chunk. It is empty for padding.
+type Payload struct {
+	// InitSection is the fMP4 initialization section, which is empty for MPEG-TS.
+	InitSection []byte
+	Media       []byte
+	// Tracks holds the separate audio and subtitles, as package hls encodes them.
+	Tracks []byte
+}
+
+// Size returns the number of bytes.
+func (p Payload) Size() int { return len(p.InitSection) + len(p.Media) + len(p.Tracks) }
+
+// SignChunk codes content and signs it as feed. It fills in the counts, the sizes and the
+// root of header. A padding chunk gets the nominal size of its rendition.
+func SignChunk(feed *identity.Identity, stream Stream, header Header, content Payload) (*Chunk, error) {
+	header.RenditionCount = stream.RenditionCount()
+	stream = stream.SelectRendition(header.Rendition())
+	payloadSize := cmp.Or(content.Size(), stream.NominalChunkSize())
+	header.InitSize, header.MediaSize, header.TracksSize = len(content.InitSection), len(content.Media), len(content.Tracks)
 	header.PieceSize, header.DataPieceCount = stream.PieceSize(), stream.CountDataPieces(payloadSize)
 	if header.DataPieceCount > MaxDataPieceCount {
 		return nil, fmt.Errorf("segment has %d bytes, more than the limit of %d", payloadSize, MaxDataPieceCount*header.PieceSize)
 	}
 	chunk := allocateChunk(&header)
-	payload := append(append(chunk.pieces[:0], initSection...), media...)
+	payload := append(append(append(chunk.pieces[:0], content.InitSection...), content.Media...), content.Tracks...)
 	// A viewer could compute pieces of zeros instead of trading for them.
 	_, _ = rand.Read(chunk.pieces[len(payload) : len(chunk.pieces)/2]) // It never fails.
 	if err := chunk.computeParity(); err != nil {
@@ -64,11 +76,11 @@ func decodeChunk(header *Header, indexes []int, readPiece func(index int) (*wire
 	return chunk, chunk.checkRoot()
 }
 
-// InitSection returns the fMP4 initialization section, which is empty for MPEG-TS.
-func (c *Chunk) InitSection() []byte { return c.pieces[:c.InitSize] }
-
-// Media returns the media segment.
-func (c *Chunk) Media() []byte { return c.pieces[c.InitSize:][:c.MediaSize] }
+// CopyPayload returns a copy, which does not keep the pieces in memory.
+func (c *Chunk) CopyPayload() Payload {
+	data := slices.Clone(c.pieces[:c.InitSize+c.MediaSize+c.TracksSize])
+	return Payload{data[:c.InitSize], data[c.InitSize:][:c.MediaSize], data[c.InitSize+c.MediaSize:]}
+}
 
 // ReadPiece returns piece index with its proof. The data aliases the chunk.
 func (c *Chunk) ReadPiece(index int) (*wire.LivePiece, error) {

@@ -37,11 +37,11 @@ func newTestFeed(tb testing.TB, rate int64) *testFeed {
 func (f *testFeed) signChunk(sequence uint64, mediaSize int) *Chunk {
 	media := make([]byte, mediaSize)
 	_, _ = rand.Read(media)
-	chunk, err := SignChunk(f.signer, f.stream, Header{Epoch: 100, Sequence: sequence, Segment: sequence}, []byte("init"), media)
+	chunk, err := SignChunk(f.signer, f.stream, Header{Epoch: 100, Sequence: sequence, Segment: sequence}, Payload{[]byte("init"), media, nil})
 	if err != nil {
 		f.Fatal(err)
 	}
-	if string(chunk.InitSection()) != "init" || !bytes.Equal(chunk.Media(), media) {
+	if payload := chunk.CopyPayload(); string(payload.InitSection) != "init" || !bytes.Equal(payload.Media, media) {
 		f.Fatal("the chunk's payload differs from its input")
 	}
 	return chunk
@@ -129,10 +129,14 @@ func TestAssemblyServesEachPieceOnceItHasArrived(t *testing.T) {
 	}
 }
 
-func TestStoredHeaderWithoutATargetDurationIsRead(t *testing.T) {
-	expected := newTestFeed(t, 4_000).signChunk(100, 16_000).encodePayload()
-	if header, err := decodeHeader(expected[:len(expected)-1]); err != nil || !bytes.Equal(header.encodePayload(), expected) {
-		t.Errorf("decoded %+v with error %v, expected the payload %x", header, err, expected)
+func TestStoredHeadersWithFewerFieldsAreRead(t *testing.T) {
+	expected := *newTestFeed(t, 4_000).signChunk(100, 16_000).Header
+	payload := expected.encodePayload()
+	expected.RenditionCount = 0
+	for _, omittedCount := range []int{2, 3} {
+		if header, err := decodeHeader(payload[:len(payload)-omittedCount]); err != nil || !bytes.Equal(header.encodePayload(), expected.encodePayload()) || header.Rendition() != 0 {
+			t.Errorf("without %d fields: decoded %+v with error %v, expected %+v", omittedCount, header, err, expected)
+		}
 	}
 }
 

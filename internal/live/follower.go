@@ -74,7 +74,9 @@ type StatusEffect struct {
 }
 
 // Reconnect prepares for a new connection. The stream and the clock stay valid.
-func (f *Follower) Reconnect() { f.isPending, f.interval, f.replyTimeout = false, 0, 0 }
+func (f *Follower) Reconnect() {
+	f.isPending, f.interval, f.replyTimeout, f.LacksStream = false, 0, 0, false
+}
 
 // CheckConnection brings the next probe forward, to detect a dead connection.
 func (f *Follower) CheckConnection() { f.interval = min(f.interval, 2*minReplyTimeout) }
@@ -199,6 +201,7 @@ func (f *Follower) addSample(now time.Duration, epoch uint64, reply *wire.LiveSt
 // ChunkInfo is what scheduling needs of a chunk's header.
 type ChunkInfo struct {
 	Sequence       uint64
+	Rendition      int
 	DataPieceCount int
 	Published      time.Duration
 	IsPadding      bool
@@ -209,6 +212,7 @@ type ChunkInfo struct {
 func (f *Follower) DescribeChunk(header *Header) ChunkInfo {
 	return ChunkInfo{
 		Sequence:       header.Sequence,
+		Rendition:      header.Rendition(),
 		DataPieceCount: header.DataPieceCount,
 		Published:      f.Clock.ToLocalTime(header.Published),
 		IsPadding:      header.IsPadding(),

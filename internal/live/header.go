@@ -45,8 +45,9 @@ func DecodePieceID(id wire.PieceID) Piece {
 // Header is what the feed signs for one chunk.
 type Header struct {
 	// Epoch is the Stream.Epoch on whose clock Published is measured.
-	Epoch    uint64
-	Sequence uint64
+	Epoch          uint64
+	Sequence       uint64
+	RenditionCount int
 	// Segment numbers the chunks that carry media. A padding chunk states the
 	// number of the next one.
 	Segment   uint64
@@ -56,9 +57,9 @@ type Header struct {
 	// TargetDuration is the limit on Duration that playlists state, or zero if unknown.
 	TargetDuration time.Duration
 	// The data is InitSize bytes of fMP4 initialization section, MediaSize bytes
-	// of media segment, and random bytes up to the end of the last data piece.
-	InitSize  int
-	MediaSize int
+	// of media segment, TracksSize bytes of separate audio and subtitles, and random
+	// bytes up to the end of the last data piece.
+	InitSize, MediaSize, TracksSize int
 	// IsDiscontinuity reports that the media does not continue the previous segment.
 	IsDiscontinuity bool
 	// IsLast marks the padding chunk that ends the stream.
@@ -84,7 +85,7 @@ func (h *Header) encodePayload() []byte {
 	payload := append(wire.AppendUvarints(nil, h.Epoch, h.Sequence, h.Segment, uint64(h.Published), uint64(h.Duration),
 		uint64(h.InitSize), uint64(h.MediaSize), encodeFlag(h.IsDiscontinuity), encodeFlag(h.IsLast),
 		uint64(h.PieceSize), uint64(h.DataPieceCount)), h.Root[:]...)
-	return wire.AppendUvarints(payload, uint64(h.TargetDuration/time.Second))
+	return wire.AppendUvarints(payload, uint64(h.TargetDuration/time.Second), uint64(h.RenditionCount), uint64(h.TracksSize))
 }
 
 func decodeHeader(payload []byte) (*Header, error) {
@@ -103,14 +104,17 @@ func decodeHeader(payload []byte) (*Header, error) {
 		DataPieceCount:  int(cursor.ReadUvarint(MaxDataPieceCount)),
 	}
 	copy(h.Root[:], cursor.ReadBytes(merkle.HashSize))
-	if cursor.Len() > 0 { // A spool may hold headers that end with the root.
+	if cursor.Len() > 0 { // A spool may hold headers that end here, or after the next field.
 		h.TargetDuration = time.Duration(cursor.ReadUvarint(math.MaxUint16)) * time.Second
+	}
+	if cursor.Len() > 0 {
+		h.RenditionCount, h.TracksSize = int(cursor.ReadUvarint(MaxRenditionCount)), int(cursor.ReadUvarint(wire.MaxLiveChunkSize))
 	}
 	if err := cursor.Finish(); err != nil {
 		return nil, fmt.Errorf("chunk header: %w", err)
 	}
-	if capacity := h.PieceSize * h.DataPieceCount; capacity == 0 || h.InitSize+h.MediaSize > capacity {
-		return nil, fmt.Errorf("chunk header: %d bytes do not fit %d pieces of %d", h.InitSize+h.MediaSize, h.DataPieceCount, h.PieceSize)
+	if size, capacity := h.InitSize+h.MediaSize+h.TracksSize, h.PieceSize*h.DataPieceCount; capacity == 0 || size > capacity {
+		return nil, fmt.Errorf("chunk header: %d bytes do not fit %d pieces of %d", size, h.DataPieceCount, h.PieceSize)
 	}
 	return h, nil
 }

@@ -25,6 +25,8 @@ type Outcome struct {
 
 	// hasHeader reports that Deadline is the segment's own, and not only an upper bound.
 	hasHeader bool
+	// bestSequence is the chunk of the highest rendition of which a piece has arrived.
+	bestSequence uint64
 }
 
 // Playout decides, in segment order, whether each segment is played or missed.
@@ -123,14 +125,14 @@ func (p *Playout) appendPending(nextSegment uint64, deadline time.Duration) {
 func (p *Playout) AddHeader(header *Header, deadline time.Duration) {
 	p.Expect(header.NextSegment(), deadline)
 	if entry := p.findPending(header); entry != nil {
-		entry.hasHeader = true
+		entry.hasHeader, entry.bestSequence = true, max(entry.bestSequence, header.Sequence)
 	}
 }
 
 // MarkReady supplies a verified chunk. It is ignored unless its segment is pending and
-// its header was added.
+// its header was added, or if a higher rendition is ready.
 func (p *Playout) MarkReady(chunk *Chunk) {
-	if entry := p.findPending(chunk.Header); entry != nil && entry.hasHeader {
+	if entry := p.findPending(chunk.Header); entry != nil && entry.hasHeader && (entry.Chunk == nil || entry.Chunk.Sequence < chunk.Sequence) {
 		entry.Chunk = chunk
 	}
 }
@@ -145,13 +147,13 @@ func (p *Playout) findPending(header *Header) *Outcome {
 }
 
 // Advance returns the outcomes that are final at local time now. A ready chunk waits
-// while isDeadlineReliable is false for it.
+// while isDeadlineReliable is false for it, and until its fallback time for a higher rendition.
 func (p *Playout) Advance(now time.Duration, isDeadlineReliable func(*Header) bool) (outcomes []Outcome) {
 	for len(p.pending) > 0 {
 		first := p.pending[0]
 		isDue := first.Segment >= p.firstDue
 		isOvertaken := !isDue && first.Chunk == nil && len(p.pending) > 1 && p.pending[1].Chunk != nil
-		isPlayable := first.Chunk != nil && isDeadlineReliable(first.Chunk.Header)
+		isPlayable := first.Chunk != nil && now >= p.findReleaseTime(first) && isDeadlineReliable(first.Chunk.Header)
 		if now > first.Deadline {
 			first.Chunk = nil
 		} else if !isPlayable && !isOvertaken {
@@ -166,6 +168,14 @@ func (p *Playout) Advance(now time.Duration, isDeadlineReliable func(*Header) bo
 	return outcomes
 }
 
+// findReleaseTime returns the earliest time at which the ready chunk of entry is played.
+func (p *Playout) findReleaseTime(entry Outcome) time.Duration {
+	if entry.Chunk.Sequence < entry.bestSequence {
+		return entry.Deadline - p.spacing/2
+	}
+	return expiredDeadline
+}
+
 // ShortenDeadlines moves every pending deadline earlier by lostTime.
 func (p *Playout) ShortenDeadlines(lostTime time.Duration) {
 	for index := range p.pending {
@@ -173,10 +183,14 @@ func (p *Playout) ShortenDeadlines(lostTime time.Duration) {
 	}
 }
 
-// NextDeadline returns the deadline of the first pending segment, if there is one.
-func (p *Playout) NextDeadline() (time.Duration, bool) {
+// NextDeadline returns the time after now at which the first pending segment, if there is
+// one, falls back to a lower rendition or is missed.
+func (p *Playout) NextDeadline(now time.Duration) (time.Duration, bool) {
 	if p.IsIdle() {
 		return 0, false
+	}
+	if first := p.pending[0]; first.Chunk != nil && now < p.findReleaseTime(first) {
+		return p.findReleaseTime(first), true
 	}
 	return p.pending[0].Deadline, true
 }

@@ -100,3 +100,24 @@ func TestSegmentsThatAreRevealedAfterATakeoverAreMissedOnce(t *testing.T) {
 		script.checkOutcomes(1, expected)
 	}
 }
+
+func TestBaseWaitsForAHigherRenditionUntilShortlyBeforeTheDeadline(t *testing.T) {
+	const deadline = 12 * time.Second
+	base, higher := &Chunk{Header: &Header{Sequence: 100, Segment: 100, MediaSize: 1}}, &Chunk{Header: &Header{Sequence: 101, Segment: 100, MediaSize: 1}}
+	for _, expected := range []*Chunk{base, higher} {
+		script := joinPlayout(t, 100)
+		script.AddHeader(higher.Header, deadline)
+		script.MarkReady(base)
+		script.checkOutcomes(9*time.Second, "")
+		script.MarkReady(expected)
+		script.MarkReady(base)
+		releaseTime := 10 * time.Second
+		if expected == base {
+			releaseTime, _ = script.NextDeadline(releaseTime)
+		}
+		outcomes := script.Advance(releaseTime, func(*Header) bool { return true })
+		if len(outcomes) != 1 || outcomes[0].Chunk != expected || releaseTime >= deadline {
+			t.Errorf("at %v: outcomes %+v, expected chunk %d", releaseTime, outcomes, expected.Sequence)
+		}
+	}
+}

@@ -20,7 +20,7 @@ const (
 	// The limits on expired data: 17 MB of pieces and, at 3 Mbit/s, 38 MB of chunks.
 	maxOwedPieceCount = 1024
 	maxKeptChunkCount = 24
-	// maxAnswerDistance is how many chunks apart the two pieces of a swap can be, with a
+	// maxAnswerDistance is how many publications apart the two pieces of a swap can be, with a
 	// deadline of three chunk durations.
 	maxAnswerDistance = 3
 )
@@ -130,7 +130,7 @@ func (s *Spool) Prune(firstSequence uint64, owed, unanswered []wire.PieceID) (er
 	for _, sequence := range slices.Backward(slices.Sorted(maps.Keys(files))) {
 		switch file := files[sequence]; {
 		case sequence >= firstSequence:
-		case keptCount < maxKeptChunkCount && mayHoldAnswer(sequence, unanswered):
+		case keptCount < maxKeptChunkCount && mayHoldAnswer(file.header, unanswered):
 			keptCount++
 			err = errors.Join(err, file.syncPieces(), file.releaseResources())
 		case len(owedIndexes[sequence]) > 0:
@@ -145,10 +145,11 @@ func (s *Spool) Prune(firstSequence uint64, owed, unanswered []wire.PieceID) (er
 	return err
 }
 
-func mayHoldAnswer(sequence uint64, requests []wire.PieceID) bool {
+func mayHoldAnswer(header *Header, requests []wire.PieceID) bool {
+	sequence, renditionCount := header.Sequence, uint64(max(1, header.RenditionCount))
 	return slices.ContainsFunc(requests, func(id wire.PieceID) bool {
 		requested := DecodePieceID(id).Sequence
-		return max(sequence, requested)-min(sequence, requested) <= maxAnswerDistance
+		return max(sequence, requested)-min(sequence, requested) < (maxAnswerDistance+1)*renditionCount
 	})
 }
 

@@ -51,7 +51,7 @@ func TestOwedPiecesOutliveTheProcessAndTheDeadline(t *testing.T) {
 	feed, directory := newTestFeed(t, 4_000), t.TempDir()
 	decodable, partial, unowed := feed.signChunk(100, 16_000), feed.signChunk(101, 16_000), feed.signChunk(102, 16_000)
 	spool := feed.openSpool(directory)
-	if decoded := feed.writePieces(spool, decodable, decodable.DataPieceCount); !bytes.Equal(decoded.Media(), decodable.Media()) {
+	if decoded := feed.writePieces(spool, decodable, decodable.DataPieceCount); !bytes.Equal(decoded.CopyPayload().Media, decodable.CopyPayload().Media) {
 		t.Error("piece k did not decode the chunk")
 	}
 	feed.writePieces(spool, partial, 3)

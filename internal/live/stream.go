@@ -29,6 +29,7 @@ const (
 	// minNominalPieceCount is the least k at which pacing has enough steps.
 	minNominalPieceCount = 16
 
+	maxRate          = 1 << 30
 	minChunkDuration = 100 * time.Millisecond
 	maxDeadline      = 2 * time.Minute
 	// The deadline, in chunk durations. The last pieces of a chunk are swapped for
@@ -36,16 +37,20 @@ const (
 	minDeadlineChunks = 1.5
 	maxDeadlineChunks = 12
 
-	streamFormatVersion = 1
+	// streamFormatVersion 1, which a state directory may hold, has no HigherRates.
+	streamFormatVersion = 2
 )
 
-// Stream describes one run of the broadcaster.
+// Stream describes one run of the broadcaster. Its sizes and rates are those of the base
+// rendition; SelectRendition gives those of another.
 type Stream struct {
 	// Epoch identifies the run and its clock. It is the run's first chunk sequence
 	// number and first segment number, and exceeds those of every earlier run.
 	Epoch uint64
-	// Rate is the nominal media rate in bytes per second.
-	Rate          int64
+	// Rate is the nominal media rate of the base rendition, in bytes per second.
+	Rate int64
+	// HigherRates has those of the other renditions in ascending order, and then zeros.
+	HigherRates   [MaxRenditionCount - 1]int64
 	ChunkDuration time.Duration
 	// Deadline is measured from the publication of a chunk.
 	Deadline time.Duration
@@ -107,8 +112,10 @@ func (s Stream) Validate() error {
 	if s.Deadline < lowest || s.Deadline > highest {
 		return fmt.Errorf("deadline %v must be between %v and %v for chunks of %v", s.Deadline, lowest, highest, s.ChunkDuration)
 	}
-	if size := s.NominalChunkSize(); size <= 0 || size > wire.MaxLiveChunkSize {
-		return fmt.Errorf("a chunk of %v at %d bytes/s must have between 1 and %d bytes", s.ChunkDuration, s.Rate, wire.MaxLiveChunkSize)
+	for rendition, rate := range s.ListRates() {
+		if size := s.SelectRendition(rendition).NominalChunkSize(); size <= 0 || size > wire.MaxLiveChunkSize {
+			return fmt.Errorf("a chunk of %v at %d bytes/s must have between 1 and %d bytes", s.ChunkDuration, rate, wire.MaxLiveChunkSize)
+		}
 	}
 	if s.Epoch == 0 || s.NextSegment < s.Epoch || s.NextSequence < s.NextSegment {
 		return fmt.Errorf("epoch %d, segment %d and sequence %d must be positive and ascending", s.Epoch, s.NextSegment, s.NextSequence)
@@ -118,8 +125,12 @@ func (s Stream) Validate() error {
 
 // Encode returns the form that DecodeStream reads.
 func (s Stream) Encode() []byte {
-	return wire.AppendUvarints(nil, streamFormatVersion, s.Epoch, uint64(s.Rate), uint64(s.ChunkDuration),
+	data := wire.AppendUvarints(nil, streamFormatVersion, s.Epoch, uint64(s.Rate), uint64(s.ChunkDuration),
 		uint64(s.Deadline), s.NextSequence, s.NextSegment, encodeFlag(s.IsEnded))
+	for _, rate := range s.HigherRates {
+		data = wire.AppendUvarints(data, uint64(rate))
+	}
+	return data
 }
 
 // DecodeStream parses and validates an encoded Stream.
@@ -133,17 +144,21 @@ func DecodeStream(data []byte) (Stream, error) {
 }
 
 func readStream(cursor *wire.Cursor) (Stream, error) {
-	if version := cursor.ReadUvarint(MaxSequence); version != streamFormatVersion {
-		return Stream{}, fmt.Errorf("stream description has version %d, expected %d", version, streamFormatVersion)
+	version := cursor.ReadUvarint(MaxSequence)
+	if version < 1 || version > streamFormatVersion {
+		return Stream{}, fmt.Errorf("stream description has version %d, expected 1 to %d", version, streamFormatVersion)
 	}
 	stream := Stream{
 		Epoch:         cursor.ReadUvarint(MaxSequence),
-		Rate:          int64(cursor.ReadUvarint(1 << 30)),
+		Rate:          int64(cursor.ReadUvarint(maxRate)),
 		ChunkDuration: time.Duration(cursor.ReadUvarint(uint64(maxDeadline))),
 		Deadline:      time.Duration(cursor.ReadUvarint(uint64(maxDeadline))),
 		NextSequence:  cursor.ReadUvarint(MaxSequence),
 		NextSegment:   cursor.ReadUvarint(MaxSequence),
 		IsEnded:       cursor.ReadUvarint(1) == 1,
+	}
+	for index := 0; version > 1 && index < len(stream.HigherRates); index++ {
+		stream.HigherRates[index] = int64(cursor.ReadUvarint(maxRate))
 	}
 	return stream, stream.Validate()
 }

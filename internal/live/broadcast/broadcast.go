@@ -33,8 +33,9 @@ var ErrSuperseded = errors.New("another broadcaster has taken over the stream; s
 
 // Source supplies the media.
 type Source interface {
-	// ReadSegment waits for the next segment, and returns false after the last.
-	ReadSegment(ctx context.Context) (hls.Segment, bool, error)
+	// ReadSegment waits for the next segment, and returns it in each rendition, of which
+	// all but the first may be empty or absent. It returns false after the last segment.
+	ReadSegment(ctx context.Context) ([]hls.Segment, bool, error)
 }
 
 // Config describes one broadcast. Only ReloadCatalog, IsStandby, ListenAddress, Host and
@@ -46,9 +47,10 @@ type Config struct {
 	ReloadCatalog func() *catalog.Catalog
 	// IsStandby broadcasts only once another broadcaster has failed.
 	IsStandby bool
-	// Budget is that of all origins together, and Rate the nominal media rate.
+	// Budget is that of all origins together, and Rates has the nominal media rate of each rendition.
 	// Both are in bytes per second.
-	Budget, Rate            int64
+	Budget                  int64
+	Rates                   []int64
 	ChunkDuration, Deadline time.Duration
 
 	Source         Source
@@ -59,28 +61,29 @@ type Config struct {
 	Logger         *slog.Logger
 }
 
-func (c *Config) describeStream(epoch uint64) live.Stream {
-	return live.Stream{Epoch: epoch, NextSequence: epoch, NextSegment: epoch, Rate: c.Rate, ChunkDuration: c.ChunkDuration, Deadline: c.Deadline}
-}
-
 // feed is the state that outlives a run.
 type feed struct {
-	config   Config
+	config Config
+	// template is the stream of every run, apart from its numbers.
+	template live.Stream
 	endpoint *transport.Endpoint
 	history  feedHistory
 	// segments is closed after the source's last.
-	segments chan hls.Segment
+	segments chan []hls.Segment
 }
 
 // Run broadcasts until the source ends or fails or ctx is cancelled. In each case it
 // then finishes the stream, which takes up to two and a quarter chunk durations. If another
 // broadcaster takes over, it returns ErrSuperseded or, with IsStandby, stands by again.
 func Run(ctx context.Context, config Config) error {
-	stream := config.describeStream(1)
+	stream := live.Stream{Epoch: 1, NextSequence: 1, NextSegment: 1, ChunkDuration: config.ChunkDuration, Deadline: config.Deadline}
+	if err := stream.SetRates(config.Rates); err != nil {
+		return err
+	}
 	if err := stream.Validate(); err != nil {
 		return err
 	}
-	if err := checkBudget(stream, float64(config.Rate), config.Budget); err != nil {
+	if err := checkBudget(stream, stream.ListRates(), config.Budget); err != nil {
 		return err
 	}
 	lock, err := disk.LockDirectory(config.Host.FS(), config.StateDirectory)
@@ -88,7 +91,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer lock.Close()
-	f := &feed{config: config, segments: make(chan hls.Segment)}
+	f := &feed{config: config, template: stream, segments: make(chan []hls.Segment)}
 	if f.history, err = loadHistory(config.Host.FS(), config.StateDirectory); err != nil {
 		return err
 	}
@@ -174,9 +177,14 @@ func (f *feed) serveOrigins(ctx context.Context, stopFollowing <-chan struct{}, 
 }
 
 // checkBudget returns an error unless the origins can seed all data and parity
-// pieces of a stream of mediaRate. Both rates are in bytes per second.
-func checkBudget(stream live.Stream, mediaRate float64, budgetRate int64) error {
-	seedingRate := 2 * mediaRate * stream.PieceCost() / float64(stream.PieceSize())
+// pieces of renditions with mediaRates. All rates are in bytes per second.
+func checkBudget(stream live.Stream, mediaRates []int64, budgetRate int64) error {
+	var mediaRate, seedingRate float64
+	for rendition, rate := range mediaRates {
+		selected := stream.SelectRendition(rendition)
+		mediaRate += float64(rate)
+		seedingRate += 2 * float64(rate) * selected.PieceCost() / float64(selected.PieceSize())
+	}
 	requiredRate := seedingRate * seedingRate / budget.ComputeLimits(int64(seedingRate)).RefillRate
 	if float64(budgetRate) >= requiredRate {
 		return nil

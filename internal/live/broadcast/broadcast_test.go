@@ -23,7 +23,7 @@ func (s *swarm) checkRecordings(pattern *TestPattern, viewers ...*testViewer) {
 			s.Fatalf("viewer %d served %d segments, expected %d", viewerIndex, len(recording), pattern.SegmentCount)
 		}
 		for index, media := range recording {
-			if !bytes.Equal(media, pattern.BuildSegment(index).Media) {
+			if !bytes.Equal(media, pattern.BuildSegment(index)[0].Media) {
 				s.Errorf("viewer %d: segment %d differs from the source", viewerIndex, index)
 			}
 		}
@@ -72,9 +72,11 @@ func TestFeedRestartContinuesThePlaylist(t *testing.T) {
 // sourceWithTarget declares a target duration above the duration of its segments.
 type sourceWithTarget struct{ *TestPattern }
 
-func (s sourceWithTarget) ReadSegment(ctx context.Context) (hls.Segment, bool, error) {
+func (s sourceWithTarget) ReadSegment(ctx context.Context) ([]hls.Segment, bool, error) {
 	segment, ok, err := s.TestPattern.ReadSegment(ctx)
-	segment.TargetDuration = 2 * testChunkDuration
+	if ok {
+		segment[0].TargetDuration = 2 * testChunkDuration
+	}
 	return segment, ok, err
 }
 
@@ -102,10 +104,10 @@ func TestSlowViewerIsToldWhyItMissesSegments(t *testing.T) {
 
 func TestBitrateBeyondTheBudgetIsRefused(t *testing.T) {
 	s := startSwarm(t)
-	pattern := &TestPattern{SegmentCount: 9, SegmentDuration: testChunkDuration, Rate: 4 * testRate}
+	pattern := &TestPattern{SegmentCount: 9, SegmentDuration: testChunkDuration, Rates: []int64{4 * testRate}}
 	for name, rate := range map[string]int64{"stated": 4 * testRate, "measured": testRate} {
 		config := s.newFeedConfig(pattern)
-		config.Rate, config.Budget = rate, 5*testRate
+		config.Rates, config.Budget = []int64{rate}, 5*testRate
 		if err := Run(t.Context(), config); err == nil || !strings.Contains(err.Error(), "needs a budget of") {
 			t.Errorf("%s bitrate: error %v, expected one that states the required budget", name, err)
 		}

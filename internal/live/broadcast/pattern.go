@@ -32,30 +32,38 @@ type TestPattern struct {
 	Start           time.Time
 	SegmentCount    int
 	SegmentDuration time.Duration
-	// Rate is in bytes per second. SizeSpread varies each segment's size uniformly by
-	// that fraction.
-	Rate, SizeSpread float64
+	// Rates has the rate of each rendition in bytes per second, in ascending order.
+	Rates []int64
+	// SizeSpread varies each segment's size uniformly by that fraction.
+	SizeSpread float64
 
 	nextIndex int
 }
 
 // ReadSegment implements Source.
-func (t *TestPattern) ReadSegment(ctx context.Context) (hls.Segment, bool, error) {
+func (t *TestPattern) ReadSegment(ctx context.Context) ([]hls.Segment, bool, error) {
 	if t.nextIndex >= t.SegmentCount {
-		return hls.Segment{}, false, nil
+		return nil, false, nil
 	}
-	segment := t.BuildSegment(t.nextIndex)
+	renditions := t.BuildSegment(t.nextIndex)
 	if !wait.Sleep(ctx, time.Until(t.Start.Add(time.Duration(t.nextIndex)*t.SegmentDuration))) {
-		return hls.Segment{}, false, ctx.Err()
+		return nil, false, ctx.Err()
 	}
 	t.nextIndex++
-	return segment, true, nil
+	return renditions, true, nil
 }
 
-// BuildSegment returns segment index, which is the same at every call.
-func (t *TestPattern) BuildSegment(index int) hls.Segment {
+// BuildSegment returns segment index in each rendition. It is the same at every call.
+func (t *TestPattern) BuildSegment(index int) (renditions []hls.Segment) {
+	for _, rate := range t.Rates {
+		renditions = append(renditions, t.buildRendition(index, rate))
+	}
+	return renditions
+}
+
+func (t *TestPattern) buildRendition(index int, rate int64) hls.Segment {
 	generator := rand.NewChaCha8([32]byte{byte(index), byte(index >> 8), byte(index >> 16)})
-	size := int(t.Rate * t.SegmentDuration.Seconds() * (1 + t.SizeSpread*(2*rand.New(generator).Float64()-1)))
+	size := int(float64(rate) * t.SegmentDuration.Seconds() * (1 + t.SizeSpread*(2*rand.New(generator).Float64()-1)))
 	media := make([]byte, max(size-size%transportPacketSize, len(patternClip)))
 	filler := media[copy(media, patternClip):]
 	_, _ = generator.Read(filler) // It never fails.

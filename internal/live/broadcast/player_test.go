@@ -3,13 +3,16 @@ package broadcast
 import (
 	"context"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"pollen/internal/live/hls"
 	"pollen/internal/platform/page/pagetest"
+	"pollen/internal/platform/wait"
 )
 
 // encoderArguments is the command of docs/manual/live.md, with a generated input and
@@ -27,13 +30,17 @@ func (s *swarm) runFFmpeg(ctx context.Context, arguments ...string) (string, err
 	return string(output), err
 }
 
-// startIngest starts a feed and returns the path of the playlist that it waits for.
-func (s *swarm) startIngest() string {
+// startIngest starts a feed and returns the path of the playlist that it waits for. Its
+// renditions have testRate and rates.
+func (s *swarm) startIngest(rates ...int64) string {
 	if _, err := exec.LookPath("ffmpeg"); err != nil || testing.Short() {
 		s.Skip("needs ffmpeg and a run without -short")
 	}
 	directory := s.TempDir()
-	s.startFeed(requireValue(hls.OpenIngest(s.Context(), hls.IngestConfig{Source: directory, SegmentDuration: testChunkDuration, Logger: s.logger})))
+	rates = append(rates, testRate)
+	config := s.newFeedConfig(requireValue(hls.OpenIngest(s.Context(), hls.IngestConfig{Source: directory, Rates: rates, SegmentDuration: testChunkDuration, Logger: s.logger})))
+	config.Rates = rates
+	s.startTask(func(ctx context.Context) error { return Run(ctx, config) })
 	return filepath.Join(directory, "live.m3u8")
 }
 
@@ -136,4 +143,37 @@ func TestChromiumOffersSoundAndExplainsAFrozenPicture(t *testing.T) {
 	browser.WaitUntil("video.textTracks[0].cues[0].text == notice.textContent")
 	pagetest.Evaluate[any](browser, `fetch = (_, {signal}) => new Promise((_, reject) => { signal.onabort = () => reject(signal.reason); }); null`)
 	browser.WaitForText("#state", "Not responding")
+}
+
+func TestChromiumPlaysSeparateAudioAndSubtitlesThroughAChangeOfRendition(t *testing.T) {
+	runForEachContainer(t, func(s *swarm, encoderOption string) {
+		directory, v := filepath.Dir(s.startIngest(testRate/4)), s.startViewer()
+		subtitles := filepath.Join(s.TempDir(), "text.vtt")
+		text := "WEBVTT\n"
+		for second := range 59 {
+			text += fmt.Sprintf("\n00:%02d.000 --> 00:%02[1]d.900\nWelcome\n", second)
+		}
+		if err := os.WriteFile(subtitles, []byte(text), 0o600); err != nil {
+			s.Fatal(err)
+		}
+		arguments := strings.Fields("-i " + subtitles + " " + encoderArguments + " " + encoderOption +
+			" -map 1 -map 1 -map 2 -map 0 -map 0 -c:s webvtt -s:v:1 160x90 -b:v:1 100k -master_pl_name index.m3u8 -var_stream_map")
+		arguments = append(arguments, "v:0,s:0,agroup:a,sgroup:s,name:high v:1,s:1,agroup:a,sgroup:t,name:low a:0,agroup:a,default:yes,name:audio", filepath.Join(directory, "%v.m3u8"))
+		s.startTask(func(ctx context.Context) error { _, _ = s.runFFmpeg(ctx, arguments...); return nil }) // Its errors are in the log.
+
+		browser := pagetest.Open(s.T, v.Status().Live.PlayerURL)
+		browser.WaitUntil("video.currentTime > 1 && video.videoWidth == 320 && video.webkitAudioDecodedByteCount > 0")
+		browser.WaitUntil(`[...video.textTracks].some(track => track.kind == "subtitles" && (track.mode = "showing") && track.cues[0]?.text == "Welcome")`)
+		source := pagetest.Evaluate[string](browser, "video.currentSrc")
+		s.startTask(func(ctx context.Context) error { // The feed can then send only the base.
+			for wait.Sleep(ctx, time.Millisecond) {
+				_ = os.Remove(filepath.Join(directory, "high.m3u8"))
+			}
+			return nil
+		})
+		browser.WaitUntil("video.videoWidth == 160")
+		if pagetest.Evaluate[string](browser, "video.currentSrc") != source {
+			s.Error("the player was replaced at the change of rendition")
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,8 +32,8 @@ func (b *broadcaster) publishStream(ctx context.Context, pending []hls.Segment) 
 	case <-time.After(b.config.ChunkDuration / 2):
 	}
 	p := &publisher{broadcaster: b, isDiscontinuous: true}
-	for _, segment := range pending {
-		err = errors.Join(err, p.publishSegment(segment))
+	if pending != nil {
+		err = p.publishSegment(pending)
 	}
 	if err == nil {
 		err = p.publishSegments(ctx)
@@ -40,7 +41,7 @@ func (b *broadcaster) publishStream(ctx context.Context, pending []hls.Segment) 
 	if ctx.Err() != nil {
 		return err
 	}
-	return errors.Join(err, p.publishChunk(hls.Segment{}, true))
+	return errors.Join(err, p.publishChunks(nil, true))
 }
 
 func (p *publisher) publishSegments(ctx context.Context) (err error) {
@@ -53,7 +54,7 @@ func (p *publisher) publishSegments(ctx context.Context) (err error) {
 			}
 			err = p.publishSegment(segment)
 		case <-time.After(p.paddingDue - p.readStreamTime()):
-			err = p.publishChunk(hls.Segment{}, false)
+			err = p.publishChunks(nil, false)
 		}
 	}
 	return err
@@ -61,38 +62,55 @@ func (p *publisher) publishSegments(ctx context.Context) (err error) {
 
 // publishSegment refuses a first segment that cannot be seeded. Once the audience is
 // watching, it only warns.
-func (p *publisher) publishSegment(segment hls.Segment) error {
+func (p *publisher) publishSegment(renditions []hls.Segment) error {
 	stream := p.getStream()
-	size := len(segment.InitSection) + len(segment.Media)
-	err := checkBudget(stream, float64(size)/max(segment.Duration, stream.ChunkDuration).Seconds(), p.config.Budget)
-	isTooLarge := stream.CountDataPieces(size) > live.MaxDataPieceCount
-	if isTooLarge {
-		err = fmt.Errorf("it has %d bytes, but the limit at the stated bitrate is %d", size, live.MaxDataPieceCount*stream.PieceSize())
-	} else if segment.Duration > getMaxSegmentDuration(stream) {
-		err = fmt.Errorf("it lasts %v, expected %v; set the encoder's segment duration and keyframe interval", segment.Duration, stream.ChunkDuration)
-	}
+	err := checkSegment(stream, renditions, p.config.Budget)
 	if err != nil && !p.hasMedia {
 		return fmt.Errorf("the encoder's first segment: %w", err)
 	}
+	isSkipped := len(renditions[0].Media) == 0
 	if err != nil {
-		p.config.Logger.Warn("viewers may miss a segment", "segment", stream.NextSegment, "skipped", isTooLarge, "cause", err)
+		p.config.Logger.Warn("viewers may miss a segment", "segment", stream.NextSegment, "skipped", isSkipped, "cause", err)
 	}
-	segment.IsDiscontinuity = segment.IsDiscontinuity || p.isDiscontinuous
-	p.hasMedia, p.isDiscontinuous = true, isTooLarge
-	if isTooLarge {
+	renditions[0].IsDiscontinuity = renditions[0].IsDiscontinuity || p.isDiscontinuous
+	p.hasMedia, p.isDiscontinuous = true, isSkipped
+	if isSkipped {
 		return nil
 	}
-	return p.publishChunk(segment, false)
+	return p.publishChunks(renditions, false)
+}
+
+// checkSegment empties each of renditions that is too large for a chunk.
+func checkSegment(stream live.Stream, renditions []hls.Segment, budgetRate int64) error {
+	var sizeErr, durationErr error
+	duration, rates := renditions[0].Duration, make([]int64, len(renditions))
+	for rendition, segment := range renditions {
+		size, limit := encodePayload(segment).Size(), live.MaxDataPieceCount*stream.SelectRendition(rendition).PieceSize()
+		rates[rendition] = int64(float64(size) / max(duration, stream.ChunkDuration).Seconds())
+		if size > limit {
+			renditions[rendition], sizeErr = hls.Segment{}, fmt.Errorf("it has %d bytes, but the limit at the stated bitrate is %d", size, limit)
+		}
+	}
+	if duration > getMaxSegmentDuration(stream) {
+		durationErr = fmt.Errorf("it lasts %v, expected %v; set the encoder's segment duration and keyframe interval", duration, stream.ChunkDuration)
+	}
+	return cmp.Or(sizeErr, durationErr, checkBudget(stream, rates, budgetRate))
+}
+
+func encodePayload(segment hls.Segment) live.Payload {
+	return live.Payload{InitSection: segment.InitSection, Media: segment.Media, Tracks: hls.EncodeTracks(segment.Tracks)}
 }
 
 func getMaxSegmentDuration(stream live.Stream) time.Duration { return stream.ChunkDuration * 3 / 2 }
 
-// publishChunk publishes segment, or padding if it is empty.
-func (p *publisher) publishChunk(segment hls.Segment, isLast bool) error {
+// publishChunks publishes one chunk of each rendition, which is padding if it has no segment.
+func (p *publisher) publishChunks(segments []hls.Segment, isLast bool) (err error) {
 	stream := p.getStream()
+	renditions := make([]hls.Segment, stream.RenditionCount())
+	hasMedia := copy(renditions, segments) > 0
 	advanced := stream
-	advanced.NextSequence++
-	if len(segment.Media) > 0 {
+	advanced.NextSequence, advanced.IsEnded = stream.NextSequence+uint64(len(renditions)), isLast
+	if hasMedia {
 		advanced.NextSegment++
 	}
 	history := feedHistory{epochs: p.describeAnnouncement().EarlierEpochs}
@@ -100,23 +118,28 @@ func (p *publisher) publishChunk(segment hls.Segment, isLast bool) error {
 		return err
 	}
 	time.Sleep(p.earliest - p.readStreamTime())
+	base := renditions[0]
 	header := live.Header{
-		Epoch: stream.Epoch, Sequence: stream.NextSequence, Segment: stream.NextSegment, Published: p.readStreamTime(),
-		Duration: segment.Duration, IsDiscontinuity: segment.IsDiscontinuity, IsLast: isLast,
-		TargetDuration: min(max(segment.TargetDuration, stream.ChunkDuration), getMaxSegmentDuration(stream)).Round(time.Second),
+		Epoch: stream.Epoch, Segment: stream.NextSegment, Published: p.readStreamTime(),
+		Duration: base.Duration, IsDiscontinuity: base.IsDiscontinuity, IsLast: isLast,
+		TargetDuration: min(max(base.TargetDuration, stream.ChunkDuration), getMaxSegmentDuration(stream)).Round(time.Second),
 	}
 	p.planNextChunk(stream, header)
-	if len(segment.Media) > 0 {
+	if hasMedia {
 		p.config.Trace.Record(trace.Event{
 			Kind: trace.ChunkPublished, Content: uint64(wire.LiveContent), Sequence: header.Segment, Piece: header.Epoch, Length: uint32(stream.Deadline.Milliseconds()),
 		})
-		p.config.Logger.Info("published a segment", "index", header.Segment-header.Epoch, "bytes", len(segment.Media), "discontinuity", header.IsDiscontinuity)
+		p.config.Logger.Info("published a segment", "index", header.Segment-header.Epoch, "bytes", len(base.Media), "discontinuity", header.IsDiscontinuity)
 	}
-	chunk, err := live.SignChunk(p.config.Feed, stream, header, segment.InitSection, segment.Media)
-	if err == nil {
-		p.addChunk(chunk)
+	chunks := make([]*live.Chunk, len(renditions))
+	for rendition, segment := range renditions {
+		header.Sequence = stream.NextSequence + uint64(rendition)
+		if chunks[rendition], err = live.SignChunk(p.config.Feed, stream, header, encodePayload(segment)); err != nil {
+			return err
+		}
 	}
-	return err
+	p.addChunks(chunks, advanced)
+	return nil
 }
 
 // planNextChunk lets a backlog of segments drain only slightly faster than real
@@ -130,13 +153,12 @@ func (p *publisher) planNextChunk(stream live.Stream, header live.Header) {
 	p.paddingDue = header.Published + max(duration, stream.ChunkDuration) + tolerance
 }
 
-func (b *broadcaster) addChunk(chunk *live.Chunk) {
+func (b *broadcaster) addChunks(chunks []*live.Chunk, advanced live.Stream) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for len(b.recent) > 0 && chunk.Published-b.recent[0].Published > b.stream.Deadline {
+	for len(b.recent) > 0 && chunks[0].Published-b.recent[0].Published > b.stream.Deadline {
 		b.recent = b.recent[1:]
 	}
-	b.recent = append(b.recent, chunk)
-	b.stream.NextSequence, b.stream.NextSegment, b.stream.IsEnded = chunk.Sequence+1, chunk.NextSegment(), chunk.IsLast
+	b.recent, b.stream = append(b.recent, chunks...), advanced
 	b.published.Notify()
 }

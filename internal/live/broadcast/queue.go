@@ -32,8 +32,8 @@ type uploadQueue struct {
 	latency, minLatency time.Duration
 	// window limits the pieces on their way. Too many connections on a narrow link all time out.
 	window float64
-	// pieceInterval is the mean time per piece of the chunk with the latest receipt.
-	pieceInterval time.Duration
+	// pieceIntervals has the mean time per piece of each rendition's chunk with the latest receipt.
+	pieceIntervals [live.MaxRenditionCount]time.Duration
 }
 
 // upload is the progress of one chunk.
@@ -72,7 +72,7 @@ func (q *uploadQueue) skipLateChunks(now time.Duration) (skipped []*upload) {
 	for _, entry := range q.uploads {
 		age := now - entry.Published
 		if !entry.hasStarted() && entry.Published < q.uploads[len(q.uploads)-1].Published {
-			age += time.Duration(entry.DataPieceCount) * q.pieceInterval * 5 / 4
+			age += time.Duration(entry.DataPieceCount) * q.pieceIntervals[entry.Rendition()] * 5 / 4
 		}
 		if age > q.maxAge {
 			skipped = append(skipped, entry)
@@ -90,13 +90,14 @@ func (q *uploadQueue) measureLag(now time.Duration) time.Duration {
 	return now - q.uploads[0].Published
 }
 
-// startTransfer returns false if enough pieces of every chunk are on their way.
+// startTransfer prefers the lower renditions, and then the older chunks. It returns false if
+// enough pieces of every chunk are on their way.
 func (q *uploadQueue) startTransfer(now time.Duration) (transfer, bool) {
 	overdueBefore, pendingCount := now-2*q.latency, 0
 	for _, entry := range q.uploads {
 		pendingCount += entry.countPending(overdueBefore)
 	}
-	for _, entry := range q.uploads {
+	for _, entry := range slices.SortedStableFunc(slices.Values(q.uploads), func(a, b *upload) int { return a.Rendition() - b.Rendition() }) {
 		if pendingCount >= int(q.window) || len(entry.unsentIndexes) == 0 || entry.receiptCount+entry.countPending(overdueBefore) >= entry.DataPieceCount {
 			continue
 		}
@@ -121,7 +122,7 @@ func (q *uploadQueue) finishTransfer(now time.Duration, finished transfer, isRec
 	q.recordLatency(now - sentAt)
 	finished.receiptCount++
 	if finished.receiptCount <= finished.DataPieceCount {
-		q.pieceInterval = (now - finished.startedAt) / time.Duration(max(finished.receiptCount, int(q.window)))
+		q.pieceIntervals[finished.Rendition()] = (now - finished.startedAt) / time.Duration(max(finished.receiptCount, int(q.window)))
 	}
 	if finished.receiptCount == finished.DataPieceCount {
 		q.uploads = slices.DeleteFunc(q.uploads, func(entry *upload) bool { return entry == finished.upload })

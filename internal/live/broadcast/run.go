@@ -36,13 +36,15 @@ type broadcaster struct {
 
 func newBroadcaster(f *feed) *broadcaster {
 	clock := f.config.Host
-	b := &broadcaster{feed: f, startedAt: clock.LocalTime(), sampled: make(chan struct{}), stream: f.config.describeStream(f.history.chooseEpoch(clock.WallTime()))}
+	b := &broadcaster{feed: f, startedAt: clock.LocalTime(), sampled: make(chan struct{}), stream: f.template}
+	epoch := f.history.chooseEpoch(clock.WallTime())
+	b.stream.Epoch, b.stream.NextSequence, b.stream.NextSegment = epoch, epoch, epoch
 	b.markSampled = sync.OnceFunc(func() { close(b.sampled) })
 	b.pauseDetector.MeasurePause(clock) // A pause may precede the first probe.
 	return b
 }
 
-// run broadcasts pending and then the source's segments, until those end or another run
+// run broadcasts the segment pending, if any, and then the source's segments, until those end or another run
 // supersedes this one.
 func (b *broadcaster) run(ctx context.Context, pending []hls.Segment) error {
 	reserved := b.stream

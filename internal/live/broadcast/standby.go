@@ -104,7 +104,7 @@ func (f *feed) waitForTakeover(ctx context.Context) (pending []hls.Segment, isNe
 			if !ok {
 				return nil, false
 			}
-			pending = []hls.Segment{segment}
+			pending = segment
 			monitor.unpublishedCount++
 		case <-silence.C:
 			f.config.Logger.Warn("no origin answers, so this standby cannot take over")
@@ -115,7 +115,10 @@ func (f *feed) waitForTakeover(ctx context.Context) (pending []hls.Segment, isNe
 				f.config.Logger.Warn("taking over the broadcast", "cause", cause)
 				// The random part keeps two standbys from choosing one epoch.
 				f.history.nextSequence = max(f.history.nextSequence, monitor.latest.Stream.NextSequence+takeoverMargin) + f.config.Host.NewRandom().Uint64N(takeoverMargin)
-				return pending[:min(len(pending), monitor.unpublishedCount)], true
+				if monitor.unpublishedCount == 0 {
+					return nil, true
+				}
+				return pending, true
 			}
 			if monitor.hasSeenProgress && monitor.latest.Stream.IsEnded {
 				f.config.Logger.Info("the stream has ended")

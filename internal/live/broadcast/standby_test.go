@@ -19,7 +19,7 @@ type stallingSource struct {
 	isStalled atomic.Bool
 }
 
-func (s *stallingSource) ReadSegment(ctx context.Context) (segment hls.Segment, ok bool, err error) {
+func (s *stallingSource) ReadSegment(ctx context.Context) (segment []hls.Segment, ok bool, err error) {
 	segment, ok, err = s.Source.ReadSegment(ctx)
 	if s.isStalled.Load() {
 		<-ctx.Done()

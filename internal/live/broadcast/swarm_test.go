@@ -86,7 +86,7 @@ func (s *swarm) startOrigin() {
 func (s *swarm) newFeedConfig(source Source) Config {
 	return Config{
 		Feed: requireValue(s.directory.LoadIdentity(identity.RoleFeed)), Catalog: s.directory.Catalog(), Budget: s.directory.Catalog().Budget,
-		Rate: testRate, ChunkDuration: testChunkDuration, Deadline: testDeadline,
+		Rates: []int64{testRate}, ChunkDuration: testChunkDuration, Deadline: testDeadline,
 		Source: source, StateDirectory: s.directory.StateDirectory(identity.RoleFeed), ListenAddress: "127.0.0.1:0", Logger: s.logger,
 	}
 }
@@ -96,7 +96,7 @@ func (s *swarm) startFeed(source Source) (stop func()) {
 }
 
 func newTestPattern(segmentCount int) *TestPattern {
-	return &TestPattern{Start: time.Now().Add(2 * testChunkDuration), SegmentCount: segmentCount, SegmentDuration: testChunkDuration, Rate: testRate, SizeSpread: 0.5}
+	return &TestPattern{Start: time.Now().Add(2 * testChunkDuration), SegmentCount: segmentCount, SegmentDuration: testChunkDuration, Rates: []int64{testRate}, SizeSpread: 0.5}
 }
 
 func (s *swarm) waitUntil(description string, condition func() bool) {

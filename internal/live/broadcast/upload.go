@@ -46,11 +46,16 @@ func (b *broadcaster) uploadChunks(ctx context.Context, address string) {
 	defer cancel()
 	stream := b.getStream()
 	u := &uploader{broadcaster: b, address: address, idleConnections: make(chan chan<- transfer), queue: newUploadQueue(stream, b.config.Host.NewRandom())}
-	for range min(maxPieceConnections, stream.CountDataPieces(stream.NominalChunkSize())/2) {
+	pieceCount, byteCount := 0, 0
+	for rendition := range stream.RenditionCount() {
+		selected := stream.SelectRendition(rendition)
+		count := selected.CountDataPieces(selected.NominalChunkSize())
+		pieceCount, byteCount = pieceCount+count, byteCount+count*selected.PieceSize()
+	}
+	for range min(maxPieceConnections, pieceCount/2) {
 		connections.Go(func() { u.maintainPieceConnection(ctx) })
 	}
-	pacer := rate.NewLimiter(rate.Limit(uploadSpeedup*float64(stream.CountDataPieces(stream.NominalChunkSize())*stream.PieceSize())/stream.ChunkDuration.Seconds()), 2*live.MaxPieceSize)
-	u.dispatchTransfers(ctx, pacer)
+	u.dispatchTransfers(ctx, rate.NewLimiter(rate.Limit(uploadSpeedup*float64(byteCount)/stream.ChunkDuration.Seconds()), 2*live.MaxPieceSize))
 }
 
 func (u *uploader) dispatchTransfers(ctx context.Context, pacer *rate.Limiter) {
@@ -97,7 +102,7 @@ func (u *uploader) updateQueue(recent []*live.Chunk) bool {
 	}
 	u.isBehind = lag > maxLag || isBusy && u.isBehind
 	for _, entry := range skipped {
-		u.config.Logger.Warn("skipped a chunk that cannot reach an origin in time", "origin", u.address, "index", entry.Segment-entry.Epoch, "padding", entry.IsPadding())
+		u.config.Logger.Warn("skipped a chunk that cannot reach an origin in time", "origin", u.address, "index", entry.Segment-entry.Epoch, "rendition", entry.Rendition(), "padding", entry.IsPadding())
 	}
 	return isBusy
 }

@@ -182,7 +182,7 @@ func (v *venue) recordArrivals(conn *transport.Conn, _ *wire.LiveStatus) error {
 
 // newPattern returns segments that start after a pre-roll of two chunks.
 func (v *venue) newPattern(segmentCount int) *TestPattern {
-	return &TestPattern{Start: time.Now().Add(2 * venueChunkDuration), SegmentCount: segmentCount, SegmentDuration: venueChunkDuration, Rate: float64(v.rate), SizeSpread: 0.1}
+	return &TestPattern{Start: time.Now().Add(2 * venueChunkDuration), SegmentCount: segmentCount, SegmentDuration: venueChunkDuration, Rates: []int64{v.rate}, SizeSpread: 0.1}
 }
 
 func (v *venue) addMachine(link simnet.Link) *simnet.Host {
@@ -194,7 +194,7 @@ func (v *venue) startBroadcaster(machine *simnet.Host, source Source, isStandby 
 	return v.startProcess(machine, func(ctx context.Context, machine host.Host) error {
 		return Run(ctx, Config{
 			Feed: identitytest.NewServer(v, v.authority, identity.RoleFeed), Catalog: &catalog.Catalog{Origins: []catalog.Origin{{Address: venueOriginAddress}}},
-			IsStandby: isStandby, Budget: 20e6, Rate: v.rate, ChunkDuration: venueChunkDuration, Deadline: 3 * venueChunkDuration,
+			IsStandby: isStandby, Budget: 20e6, Rates: []int64{v.rate}, ChunkDuration: venueChunkDuration, Deadline: 3 * venueChunkDuration,
 			Source: source, StateDirectory: v.stateDirectory, Host: machine, Logger: slog.New(slog.NewTextHandler(v, nil)),
 		})
 	})

@@ -13,10 +13,18 @@ import (
 type format struct {
 	isFragmentedMP4    bool
 	hasVideo, hasAudio bool
+	separateTrackCount int
 }
 
-// detectFormat reads the tracks that a segment declares.
-func (s *Segment) detectFormat() (detected format) {
+// detectFormat reads the tracks that a segment declares, and adds its separate ones.
+func (s *Segment) detectFormat() format {
+	detected := s.detectContainerFormat()
+	detected.separateTrackCount = len(s.Tracks)
+	detected.hasAudio = detected.hasAudio || slices.ContainsFunc(s.Tracks, func(track Track) bool { return !track.IsSubtitles })
+	return detected
+}
+
+func (s *Segment) detectContainerFormat() (detected format) {
 	if len(s.InitSection) == 0 {
 		return detectTransportStreamFormat(s.Media)
 	}
@@ -30,9 +38,12 @@ func (s *Segment) detectFormat() (detected format) {
 	return detected
 }
 
-// isMedia reports whether the segment is recognizable as MPEG-TS or fMP4.
+// isMedia reports whether the segment is recognizable as WebVTT, MPEG-TS or fMP4.
 func (s *Segment) isMedia() bool {
-	return s.detectFormat() != format{} && (len(s.InitSection) == 0 || len(findBoxes(s.Media, "moof")) > 0)
+	if len(s.InitSection) == 0 {
+		return isWebVTT(s.Media) || s.detectContainerFormat() != format{}
+	}
+	return s.detectContainerFormat() != format{} && len(findBoxes(s.Media, "moof")) > 0
 }
 
 // findBoxes returns the contents of every MP4 box at a path of box types.

@@ -32,7 +32,7 @@ func TestVideoWithoutAudioIsRefused(t *testing.T) {
 				mapTag := map[string]string{".mp4": "#EXT-X-MAP:URI=\"clip\"\n"}[filepath.Ext(name)]
 				e.writeFile("clip", readClip(e, name))
 				e.writeFile("video.m3u8", playlistHeader+mapTag+"#EXTINF:4,\nclip\n")
-				e.writeFile("index.m3u8", "#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",URI=\"audio.m3u8\"\n#EXT-X-STREAM-INF:BANDWIDTH=1,AUDIO=\"a\"\nvideo.m3u8\n")
+				e.writeFile("index.m3u8", "#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\"\n#EXT-X-STREAM-INF:BANDWIDTH=1,AUDIO=\"a\"\nvideo.m3u8\n")
 				if _, _, err := e.readSegment(); !errors.Is(err, expected) {
 					e.Errorf("%s with AllowSilent %v: error %v, expected %v", name, allowSilent, err, expected)
 				}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"time"
 
 	"pollen/internal/platform/wait"
@@ -22,15 +23,14 @@ const (
 // ErrUnsupported reports a playlist that waiting cannot make usable.
 var ErrUnsupported = errors.New("unsupported playlist")
 
-var errNoAudio = errors.New("the video has no audio track, and a separate audio rendition is not broadcast; " +
-	"make the encoder put audio and video in the same segments, or pass --allow-silent")
+var errNoAudio = errors.New("the video has no audio track; if the audio has its own playlist, broadcast the multivariant playlist, or else pass --allow-silent")
 
 // IngestConfig describes an encoder's output.
 type IngestConfig struct {
 	// Source is a playlist file, its directory, or an HTTP URL.
 	Source string
-	// Rate, in bytes per second, selects the nearest variant of a multivariant playlist.
-	Rate            int64
+	// Rates, in bytes per second, each select the nearest variant of a multivariant playlist.
+	Rates           []int64
 	SegmentDuration time.Duration
 	// AllowSilent accepts video without audio.
 	AllowSilent bool
@@ -45,11 +45,11 @@ type Ingest struct {
 	config IngestConfig
 	finder playlistFinder
 
-	// followed is the media playlist. It is kept until followedUntil, which each segment
+	// layout is kept until followedUntil, which each segment
 	// extends, and then looked up again.
-	followed      location
+	layout        layout
 	followedUntil time.Time
-	// The latest playlist, and the index of its first entry not yet read.
+	// The latest playlist of the base rendition, and the index of its first entry not yet read.
 	playlist     *loadedPlaylist
 	nextIndex    int
 	nextReloadAt time.Time
@@ -77,6 +77,10 @@ func OpenIngest(ctx context.Context, config IngestConfig) (*Ingest, error) {
 }
 
 func openIngest(ctx context.Context, config IngestConfig, source fetcher) (*Ingest, error) {
+	if len(config.Rates) == 0 {
+		return nil, errors.New("IngestConfig.Rates is empty")
+	}
+	config.Rates = slices.Sorted(slices.Values(config.Rates))
 	i := &Ingest{config: config, finder: playlistFinder{fetcher: source}, playlist: &loadedPlaylist{}}
 	if err := i.pollPlaylist(ctx); err != nil {
 		return nil, err
@@ -91,10 +95,10 @@ func openIngest(ctx context.Context, config IngestConfig, source fetcher) (*Inge
 	return i, nil
 }
 
-// ReadSegment waits for the next segment. It returns false after EXT-X-ENDLIST. A
+// ReadSegment waits for the next segment, and returns it in each rendition. It returns false after EXT-X-ENDLIST. A
 // segment that cannot be read is logged and skipped. After the first segment, no fault of
 // the encoder is an error, because the operator can correct it while the audience waits.
-func (i *Ingest) ReadSegment(ctx context.Context) (Segment, bool, error) {
+func (i *Ingest) ReadSegment(ctx context.Context) ([]Segment, bool, error) {
 	if i.hasStarted {
 		defer time.AfterFunc(i.getStallTimeout(), func() {
 			i.config.Logger.Warn("the encoder has delivered no segment", "for", i.getStallTimeout())
@@ -103,20 +107,20 @@ func (i *Ingest) ReadSegment(ctx context.Context) (Segment, bool, error) {
 	for {
 		for i.nextIndex < len(i.playlist.entries) && ctx.Err() == nil {
 			sequence := i.playlist.firstSequence + uint64(i.nextIndex)
-			segment, err := i.takeSegment(ctx)
+			renditions, err := i.takeSegment(ctx, sequence)
 			if err == nil || i.isFatal(err) {
-				return segment, err == nil, err
+				return renditions, err == nil, err
 			}
 			i.config.Logger.Warn("skipped a segment", "media_sequence", sequence, "error", err)
 		}
 		if i.playlist.isEnded {
-			return Segment{}, false, nil
+			return nil, false, nil
 		}
 		if !wait.Sleep(ctx, time.Until(i.nextReloadAt)) {
-			return Segment{}, false, ctx.Err()
+			return nil, false, ctx.Err()
 		}
 		if err := i.pollPlaylist(ctx); err != nil {
-			return Segment{}, false, err
+			return nil, false, err
 		}
 	}
 }
@@ -143,48 +147,52 @@ func (i *Ingest) pollPlaylist(ctx context.Context) error {
 	return nil
 }
 
-func (i *Ingest) takeSegment(ctx context.Context) (Segment, error) {
+func (i *Ingest) takeSegment(ctx context.Context, sequence uint64) (renditions []Segment, err error) {
 	entry := i.playlist.entries[i.nextIndex]
-	segment, err := i.readEntryWithRetry(ctx, entry)
-	if err == nil {
-		err = i.checkTracks(segment.detectFormat())
-	}
+	segment, err := i.readEntryWithRetry(ctx, i.playlist, entry)
 	segment.IsDiscontinuity = entry.isDiscontinuity || i.isDiscontinuous
+	if err == nil {
+		renditions, err = i.readRenditions(ctx, sequence, segment)
+	}
+	if err == nil {
+		err = i.checkTracks(renditions[0].detectFormat())
+	}
 	i.nextIndex, i.isDiscontinuous = i.nextIndex+1, err != nil
 	i.recordMedia(segment.Media)
 	if err == nil {
 		i.hasStarted, i.followedUntil = true, time.Now().Add(i.getStallTimeout())
 	}
-	return segment, err
+	return renditions, err
 }
 
-// readEntryWithRetry retries for a quarter of a segment duration, which the feed absorbs
-// without padding.
-func (i *Ingest) readEntryWithRetry(ctx context.Context, entry playlistEntry) (Segment, error) {
+// getRetryTimeout returns the delay that the feed absorbs without padding.
+func (i *Ingest) getRetryTimeout() time.Duration { return i.config.SegmentDuration / 4 }
+
+func (i *Ingest) readEntryWithRetry(ctx context.Context, playlist *loadedPlaylist, entry playlistEntry) (Segment, error) {
 	switch {
 	case entry.isGap:
 		return Segment{}, errors.New("the encoder marks it as a gap")
 	case entry.duration == 0:
 		return Segment{}, errors.New("its EXTINF duration is zero or invalid")
 	}
-	for deadline := time.Now().Add(i.config.SegmentDuration / 4); ; {
-		segment, err := i.readEntry(ctx, entry)
+	for deadline := time.Now().Add(i.getRetryTimeout()); ; {
+		segment, err := i.readEntry(ctx, playlist, entry)
 		if err == nil || errors.Is(err, ErrUnsupported) || time.Now().After(deadline) || !wait.Sleep(ctx, pollInterval) {
 			return segment, err
 		}
 	}
 }
 
-func (i *Ingest) readEntry(ctx context.Context, entry playlistEntry) (segment Segment, err error) {
+func (i *Ingest) readEntry(ctx context.Context, playlist *loadedPlaylist, entry playlistEntry) (segment Segment, err error) {
 	var isMediaForeign, isInitForeign bool
-	segment.Duration, segment.TargetDuration = entry.duration, i.playlist.targetDuration
-	segment.Media, isMediaForeign, err = i.readResource(ctx, i.playlist, entry.media)
+	segment.Duration, segment.TargetDuration = entry.duration, playlist.targetDuration
+	segment.Media, isMediaForeign, err = i.readResource(ctx, playlist, entry.media)
 	if err == nil && entry.initSection.uri != "" {
-		segment.InitSection, isInitForeign, err = i.readResource(ctx, i.playlist, entry.initSection)
+		segment.InitSection, isInitForeign, err = i.readResource(ctx, playlist, entry.initSection)
 	}
 	// Otherwise a playlist could have any page that this machine can reach sent to every viewer.
 	if err == nil && (isMediaForeign || isInitForeign) && !segment.isMedia() {
-		err = errors.New("it is on another server than the playlist, and is neither MPEG-TS nor fMP4")
+		err = errors.New("it is on another server than the playlist, and is not MPEG-TS, fMP4 or WebVTT")
 	}
 	return segment, err
 }
@@ -211,7 +219,7 @@ func (i *Ingest) checkTracks(detected format) error {
 	case detected == i.lastFormat:
 	case isSilent:
 		i.config.Logger.Warn("viewers have lost the sound", "cause", errNoAudio)
-	case detected.hasAudio && !detected.hasVideo && (i.finder.expectsVideo || i.lastFormat.hasVideo):
+	case detected.hasAudio && !detected.hasVideo && (i.layout.expectsVideo || i.lastFormat.hasVideo):
 		i.config.Logger.Warn("viewers get no picture, because the segments have no video track; check the encoder and its playlist")
 	}
 	i.lastFormat = detected

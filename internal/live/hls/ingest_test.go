@@ -65,7 +65,7 @@ func (b *lockedBuffer) String() string {
 }
 
 func (e *testEncoder) newConfig(source string) IngestConfig {
-	return IngestConfig{Source: source, Rate: 3e6 / 8, SegmentDuration: 4 * time.Second, Logger: slog.New(slog.NewTextHandler(&e.log, nil))}
+	return IngestConfig{Source: source, Rates: []int64{3e6 / 8}, SegmentDuration: 4 * time.Second, Logger: slog.New(slog.NewTextHandler(&e.log, nil))}
 }
 
 func (e *testEncoder) openIngest(source string) {
@@ -95,7 +95,8 @@ func (e *testEncoder) checkWarning(expected string) {
 func (e *testEncoder) readSegment() (Segment, bool, error) {
 	ctx, cancel := context.WithTimeout(e.Context(), 20*time.Second)
 	defer cancel()
-	return e.ingest.ReadSegment(ctx)
+	renditions, ok, err := e.ingest.ReadSegment(ctx)
+	return append(renditions, Segment{})[0], ok, err
 }
 
 func (e *testEncoder) checkSegment(media string, isDiscontinuity bool) {

@@ -79,3 +79,11 @@ func (l location) resolveReference(uri string) (location, error) {
 	}
 	return location{path: filepath.Join(directory, name)}, nil
 }
+
+// getKey identifies l. It may hold a credential.
+func (l location) getKey() string {
+	if l.url != nil {
+		return l.url.String()
+	}
+	return l.path
+}

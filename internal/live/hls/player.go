@@ -68,10 +68,12 @@ func NewPlayer(window *Window, viewer Viewer) *Player {
 	routes := page.NewRoutes(assets, "player.html")
 	routes.HandleFunc("GET /"+statusName, p.serveStatus)
 	routes.HandleFunc("POST /uplink-test", p.serveUplinkTest)
-	routes.HandleFunc("GET /"+PlaylistName, p.servePlaylist)
-	routes.HandleFunc("GET /"+BufferedPlaylistName, p.servePlaylist)
-	routes.HandleFunc("GET /segments/{name}", p.serveSegment)
-	routes.HandleFunc("GET /init/{name}", p.serveInitSection)
+	for _, prefix := range []string{"GET /", "GET /tracks/{track}/"} {
+		routes.HandleFunc(prefix+PlaylistName, p.servePlaylist)
+		routes.HandleFunc(prefix+BufferedPlaylistName, p.servePlaylist)
+		routes.HandleFunc(prefix+"segments/{name}", p.serveSegment)
+		routes.HandleFunc(prefix+"init/{name}", p.serveInitSection)
+	}
 	p.handler = page.Guard{ContentSources: "media-src 'self' blob:; worker-src blob:"}.Protect(http.NewCrossOriginProtection().Handler(routes))
 	return p
 }
@@ -132,8 +134,11 @@ func (p *Player) servePlaylist(response http.ResponseWriter, request *http.Reque
 	}
 	for {
 		p.recordRequest()
-		playlist, changed := p.window.formatPlaylist(isBuffered)
+		playlist, changed := p.window.formatPlaylist(parseTrack(request), isBuffered)
 		if playlist != "" {
+			if newest := p.window.findNewest(); len(newest.Tracks) > 0 && request.PathValue("track") == "" {
+				playlist = newest.formatMultivariantPlaylist(path.Base(request.URL.Path))
+			}
 			serveBytes(response, request, "application/vnd.apple.mpegurl", []byte(playlist))
 			return
 		}
@@ -151,7 +156,8 @@ func (p *Player) serveSegment(response http.ResponseWriter, request *http.Reques
 	number, err := parseNumber(request)
 	p.recordRequest()
 	segment, isFound := p.window.takeSegment(number)
-	if err != nil || !isFound {
+	segment, hasTrack := segment.selectTrack(parseTrack(request))
+	if err != nil || !isFound || !hasTrack {
 		http.NotFound(response, request)
 		return
 	}
@@ -165,12 +171,18 @@ func (p *Player) serveSegment(response http.ResponseWriter, request *http.Reques
 
 func (p *Player) serveInitSection(response http.ResponseWriter, request *http.Request) {
 	number, err := parseNumber(request)
-	section, isFound := p.window.findInitSection(number)
+	section, isFound := p.window.findInitSection(parseTrack(request), number)
 	if err != nil || !isFound {
 		http.NotFound(response, request)
 		return
 	}
 	serveBytes(response, request, "video/mp4", section)
+}
+
+// parseTrack returns zero if the path names no valid track.
+func parseTrack(request *http.Request) int {
+	track, _ := strconv.ParseUint(request.PathValue("track"), 10, 8)
+	return int(track)
 }
 
 func parseNumber(request *http.Request) (uint64, error) {

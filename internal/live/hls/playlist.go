@@ -19,6 +19,7 @@ var (
 // playlist (RFC 8216, section 4).
 type sourcePlaylist struct {
 	variants []variant
+	tracks   []listedTrack
 
 	targetDuration time.Duration
 	firstSequence  uint64
@@ -31,7 +32,13 @@ type variant struct {
 	// rate is the mean in bytes per second or, if the playlist omits that, the peak.
 	rate int64
 	// isAudioOnly reports that the playlist lists only audio codecs and no resolution.
-	isAudioOnly bool
+	isAudioOnly               bool
+	audioGroup, subtitleGroup string
+}
+
+type listedTrack struct {
+	TrackInfo
+	uri, group string
 }
 
 type playlistEntry struct {
@@ -104,6 +111,8 @@ func (p *playlistParser) parseLine(line string) (err error) {
 		p.nextEntry.isGap = true
 	case "#EXT-X-ENDLIST":
 		p.isEnded = true
+	case "#EXT-X-MEDIA":
+		p.addTrack(parseAttributes(value))
 	case "#EXT-X-STREAM-INF":
 		p.nextVariant = parseVariant(parseAttributes(value))
 	}
@@ -126,7 +135,21 @@ func (p *playlistParser) addURI(uri string) {
 func parseVariant(attributes map[string]string) *variant {
 	// An invalid rate is taken as zero, because it only guides the choice.
 	bitsPerSecond, _ := strconv.ParseUint(cmp.Or(attributes["AVERAGE-BANDWIDTH"], attributes["BANDWIDTH"]), 10, 64)
-	return &variant{rate: int64(bitsPerSecond / 8), isAudioOnly: attributes["RESOLUTION"] == "" && audioCodecsPattern.MatchString(attributes["CODECS"])}
+	return &variant{
+		rate: int64(bitsPerSecond / 8), isAudioOnly: attributes["RESOLUTION"] == "" && audioCodecsPattern.MatchString(attributes["CODECS"]),
+		audioGroup: attributes["AUDIO"], subtitleGroup: attributes["SUBTITLES"],
+	}
+}
+
+// addTrack ignores a track without a URI, which is part of its variant's segments.
+func (p *playlistParser) addTrack(attributes map[string]string) {
+	if kind := attributes["TYPE"]; attributes["URI"] != "" && (kind == "AUDIO" || kind == "SUBTITLES") {
+		info := TrackInfo{
+			IsSubtitles: kind == "SUBTITLES", IsDefault: attributes["DEFAULT"] == "YES",
+			Name: strings.ToValidUTF8(attributes["NAME"], "?"), Language: strings.ToValidUTF8(attributes["LANGUAGE"], ""),
+		}
+		p.tracks = append(p.tracks, listedTrack{info, attributes["URI"], attributes["GROUP-ID"]})
+	}
 }
 
 func parseDuration(value string) time.Duration {

@@ -50,11 +50,15 @@ func (i *Ingest) reloadPlaylist(ctx context.Context) error {
 
 func (i *Ingest) loadFollowed(ctx context.Context) (*loadedPlaylist, error) {
 	if !time.Now().After(i.followedUntil) {
-		return i.finder.loadPlaylist(ctx, i.followed)
+		return i.finder.loadPlaylist(ctx, i.layout.renditions[0].playlist)
 	}
-	playlist, err := i.finder.findMediaPlaylist(ctx, i.config.Rate)
+	selected, playlist, err := i.finder.findLayout(ctx, i.config.Rates)
 	if err == nil {
-		i.followed, i.followedUntil = playlist.source, time.Now().Add(i.config.SegmentDuration/4)
+		if count := selected.variantCount; count != len(i.config.Rates) && count != i.layout.variantCount {
+			i.config.Logger.Warn("the number of variants differs from that of the bitrates; give --bitrate once for each variant to broadcast",
+				"variants", count, "bitrates", len(i.config.Rates))
+		}
+		i.layout, i.followedUntil = selected, time.Now().Add(i.config.SegmentDuration/4)
 	}
 	return playlist, err
 }
@@ -65,7 +69,7 @@ func (i *Ingest) computeReloadDelay(hasChanged bool) time.Duration {
 	entries := i.playlist.entries
 	targetDuration := min(cmp.Or(i.playlist.targetDuration, i.config.SegmentDuration), i.getStallTimeout())
 	switch {
-	case i.finder.source.url == nil && i.followed.url == nil:
+	case i.finder.source.url == nil && i.playlist.base.url == nil:
 		return pollInterval
 	case !hasChanged:
 		return targetDuration / 2

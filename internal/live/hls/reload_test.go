@@ -57,11 +57,12 @@ func (s *timedServer) checkSegments(t *testing.T, expected string) {
 		}
 		var contents []string
 		for ok := true; ok && err == nil; {
-			var segment Segment
-			segment, ok, err = e.ingest.ReadSegment(t.Context())
-			contents = append(contents, string(segment.Media))
+			var renditions []Segment
+			if renditions, ok, err = e.ingest.ReadSegment(t.Context()); ok {
+				contents = append(contents, string(renditions[0].Media))
+			}
 		}
-		if actual := strings.TrimSpace(strings.Join(contents, " ")); actual != expected || err != nil {
+		if actual := strings.Join(contents, " "); actual != expected || err != nil {
 			t.Errorf("read %q with error %v, expected %q", actual, err, expected)
 		}
 	})

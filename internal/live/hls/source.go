@@ -1,7 +1,6 @@
 package hls
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io/fs"
@@ -9,9 +8,16 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
+
+	"pollen/internal/platform/wait"
 )
 
-const maxPlaylistSize = 4 << 20
+const (
+	maxPlaylistSize = 4 << 20
+	// multivariantDelay allows for ffmpeg, which writes that playlist after the first media playlists.
+	multivariantDelay = 500 * time.Millisecond
+)
 
 // loadedPlaylist is a playlist with the location against which its URIs are resolved.
 type loadedPlaylist struct {
@@ -40,36 +46,23 @@ type playlistFinder struct {
 	// newest is the most recently modified playlist that a source directory has held. It is
 	// kept while a restarting encoder removes it, so that no older playlist is selected.
 	newest fs.FileInfo
-	// expectsVideo reports that the source lists a variant which is not declared as audio only.
-	expectsVideo bool
 }
 
-// findMediaPlaylist loads the media playlist. Of several variants it takes the one with
-// video that is nearest to rate, in bytes per second.
-func (f *playlistFinder) findMediaPlaylist(ctx context.Context, rate int64) (*loadedPlaylist, error) {
+// findLayout selects the variants for rates, and loads the media playlist of the first.
+func (f *playlistFinder) findLayout(ctx context.Context, rates []int64) (layout, *loadedPlaylist, error) {
 	target, err := f.findPlaylist(ctx)
 	if err != nil {
-		return nil, err
+		return layout{}, nil, err
 	}
 	playlist, err := f.loadPlaylist(ctx, target)
 	if err != nil {
-		return nil, err
+		return layout{}, nil, err
 	}
-	variants := slices.DeleteFunc(slices.Clone(playlist.variants), func(listed variant) bool { return listed.isAudioOnly })
-	f.expectsVideo = len(variants) > 0
-	if len(variants) == 0 {
-		variants = playlist.variants
+	selected, err := playlist.selectLayout(rates)
+	if err == nil && len(playlist.variants) > 0 {
+		playlist, err = f.loadPlaylist(ctx, selected.renditions[0].playlist)
 	}
-	if len(variants) == 0 {
-		return playlist, nil
-	}
-	nearest := slices.MinFunc(variants, func(a, b variant) int {
-		return cmp.Compare(max(a.rate-rate, rate-a.rate), max(b.rate-rate, rate-b.rate))
-	})
-	if target, err = playlist.base.resolveReference(nearest.uri); err != nil {
-		return nil, err
-	}
-	return f.loadPlaylist(ctx, target)
+	return selected, playlist, err
 }
 
 // findPlaylist returns the source, unless that is a directory. It then returns the playlist
@@ -84,22 +77,28 @@ func (f *playlistFinder) findPlaylist(ctx context.Context) (location, error) {
 	}
 	if f.newest == nil || files[0].ModTime().After(f.newest.ModTime()) {
 		f.newest = files[0]
+		wait.Sleep(ctx, multivariantDelay)
+		if files, err = listPlaylists(f.source.path); err != nil {
+			return location{}, err
+		}
 	}
 	newest := location{path: filepath.Join(f.source.path, f.newest.Name())}
 	for _, file := range files {
 		candidate := location{path: filepath.Join(f.source.path, file.Name())}
-		if playlist, err := f.loadPlaylist(ctx, candidate); err == nil && playlist.listsVariant(newest) {
+		if playlist, err := f.loadPlaylist(ctx, candidate); err == nil && playlist.listsPlaylist(newest) {
 			return candidate, nil
 		}
 	}
 	return newest, nil
 }
 
-func (p *loadedPlaylist) listsVariant(target location) bool {
-	return slices.ContainsFunc(p.variants, func(listed variant) bool {
-		resolved, err := p.base.resolveReference(listed.uri)
+func (p *loadedPlaylist) listsPlaylist(target location) bool {
+	isTarget := func(uri string) bool {
+		resolved, err := p.base.resolveReference(uri)
 		return err == nil && resolved == target
-	})
+	}
+	return slices.ContainsFunc(p.variants, func(listed variant) bool { return isTarget(listed.uri) }) ||
+		slices.ContainsFunc(p.tracks, func(listed listedTrack) bool { return isTarget(listed.uri) })
 }
 
 // listPlaylists returns at least one playlist, newest first. It leaves out hidden files.

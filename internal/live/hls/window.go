@@ -48,6 +48,7 @@ type Segment struct {
 	TargetDuration time.Duration
 	// IsDiscontinuity reports that the segment does not continue the previous one.
 	IsDiscontinuity bool
+	Tracks          []Track
 }
 
 // Window is a sliding media playlist and its segments.
@@ -110,8 +111,11 @@ func (w *Window) Add(number uint64, segment Segment, deadline time.Duration) boo
 		w.firstListable = number
 	}
 	w.targetDuration = max(w.targetDuration, segment.TargetDuration, segment.Duration.Round(time.Second))
+	for _, track := range segment.Tracks {
+		w.targetDuration = max(w.targetDuration, track.Duration.Round(time.Second))
+	}
 	w.last, w.isEnded = entry, false
-	w.last.Media = nil
+	w.last.Media, w.last.Tracks = nil, nil
 	w.changed.Notify()
 	return true
 }
@@ -291,24 +295,35 @@ func (w *Window) takeSegment(number uint64) (Segment, bool) {
 }
 
 // findInitSection returns the section that a discontinuity sequence uses.
-func (w *Window) findInitSection(discontinuitySequence uint64) ([]byte, bool) {
+func (w *Window) findInitSection(track int, discontinuitySequence uint64) ([]byte, bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for _, entry := range w.entries {
 		if entry.discontinuitySequence == discontinuitySequence {
-			return entry.InitSection, true
+			segment, isFound := entry.selectTrack(track)
+			return segment.InitSection, isFound
 		}
 	}
 	return nil, false
 }
 
-// formatPlaylist returns the playlist, and a channel that is closed when it next grows or
+// findNewest returns the zero value if no segment is available.
+func (w *Window) findNewest() Segment {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if len(w.entries) == 0 {
+		return Segment{}
+	}
+	return w.entries[len(w.entries)-1].Segment
+}
+
+// formatPlaylist returns the media playlist of track, and a channel that is closed when it next grows or
 // ends. The playlist is "" if it is empty, or if it is not buffered and mustBeBuffered is set.
-func (w *Window) formatPlaylist(mustBeBuffered bool) (string, <-chan struct{}) {
+func (w *Window) formatPlaylist(track int, mustBeBuffered bool) (string, <-chan struct{}) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	entries := w.selectListedLocked()
-	if len(entries) == 0 || mustBeBuffered && !w.isBufferedLocked() {
+	if len(entries) == 0 || track > len(entries[0].Tracks) || mustBeBuffered && !w.isBufferedLocked() {
 		return "", w.changed.Changed()
 	}
 	discontinuitySequence := entries[0].discontinuitySequence
@@ -323,6 +338,7 @@ func (w *Window) formatPlaylist(mustBeBuffered bool) (string, <-chan struct{}) {
 	fmt.Fprintf(&text, "#EXT-X-MEDIA-SEQUENCE:%d\n", entries[0].mediaSequence)
 	fmt.Fprintf(&text, "#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", discontinuitySequence)
 	for index, entry := range entries {
+		entry.Segment, _ = entry.selectTrack(track)
 		entry.writeTags(&text, index == 0)
 	}
 	if w.isEnded {
@@ -340,11 +356,4 @@ func (e *windowEntry) writeTags(text *strings.Builder, isFirst bool) {
 	}
 	extension, _ := e.describeContainer()
 	fmt.Fprintf(text, "#EXTINF:%.3f,\nsegments/%d%s\n", e.Duration.Seconds(), e.number, extension)
-}
-
-func (s *Segment) describeContainer() (extension, mediaType string) {
-	if len(s.InitSection) > 0 {
-		return ".m4s", "video/mp4"
-	}
-	return ".ts", "video/mp2t"
 }

@@ -74,6 +74,8 @@ const (
 	priorityAnswerSlack
 	priorityUnderQuota
 	priorityNearlyDecoded
+	// basePriorityOffset ranks a needed chunk of the base above those of other renditions.
+	basePriorityOffset = 2
 )
 
 // chooseChunk returns the best of the offered holdings and the viewer's excluded
@@ -85,6 +87,9 @@ func (p *Picker) chooseChunk(offer *Announcement, isAnswering bool) (best Holdin
 	}
 	for _, holding := range offer.Holdings {
 		priority, excluded := p.rankChunk(holding)
+		if priority >= priorityUnderQuota && p.parameters.findRendition(holding.Sequence) == 0 {
+			priority += basePriorityOffset
+		}
 		if priority > bestPriority && countEligible(holding.Pieces, excluded) > 0 {
 			best, bestExcluded, bestPriority = holding, excluded, priority
 		}
@@ -112,7 +117,7 @@ func (p *Picker) rankChunk(holding Holding) (priority chunkPriority, excluded *b
 // rankUnknownChunk allows a few requests for a chunk whose header will arrive
 // with its first piece.
 func (p *Picker) rankUnknownChunk(holding Holding) (priority chunkPriority, excluded *bitmap.Bitmap) {
-	if holding.Sequence < p.firstSequence {
+	if !p.isSubscribed(holding.Sequence) {
 		return priorityUnneeded, nil
 	}
 	excluded = bitmap.New(holding.Pieces.Len())
@@ -153,7 +158,7 @@ func (p *Picker) chooseRarePiece(offer Holding, excluded *bitmap.Bitmap) int {
 func (p *Picker) hasPieceFor(partner *Announcement) bool {
 	for _, chunk := range p.chunks {
 		pieces := partner.findPieces(chunk.Sequence)
-		if pieces == nil && chunk.answerQuota > 0 && chunk.Sequence >= partner.FirstSequence {
+		if pieces == nil && chunk.answerQuota > 0 && partner.includes(chunk.Sequence, chunk.Rendition) {
 			return true
 		}
 		if pieces != nil && pieces.Count() < chunk.answerQuota && countEligible(chunk.held, pieces) > 0 {

@@ -11,17 +11,20 @@ type Demand struct {
 	Sequence uint64
 	// Excluded lists the pieces of chunk Sequence that the viewer holds or has requested.
 	Excluded *bitmap.Bitmap
+	// Rendition is the one whose seeds the viewer takes beside those of the base.
+	Rendition int
 }
 
 // PollDemand returns the demand to send now, if it has changed or is due to be
 // repeated.
 func (p *Picker) PollDemand() (Demand, bool) {
 	demand := p.computeDemand()
+	demand.Rendition = p.choice.Rendition
 	repeatInterval := 2 * p.parameters.ChunkDuration
 	if demand.Sequence != 0 {
 		repeatInterval = p.parameters.OverdueTimeout * 3 / 4
 	}
-	isUnchanged := demand.Sequence == p.demand.Sequence && (demand.Count == 0) == (p.demand.Count == 0)
+	isUnchanged := demand.Rendition == p.demand.Rendition && demand.Sequence == p.demand.Sequence && (demand.Count == 0) == (p.demand.Count == 0)
 	if isUnchanged && (demand.Count == 0 || p.now-p.demandAt < repeatInterval) {
 		return Demand{}, false
 	}
@@ -41,16 +44,21 @@ func (p *Picker) computeDemand() Demand {
 	}
 	newest := p.chunks[0]
 	isBehind := !newest.IsLast && p.now-newest.Published > p.parameters.ChunkDuration
+	var rescue Demand
 	for _, chunk := range p.chunks {
 		// Pending requests do not count here, because they may yet be declined.
 		missingCount := chunk.proposalQuota - chunk.held.Count()
-		if missingCount > 0 && !chunk.IsPadding && p.now-chunk.Published >= p.parameters.RescueAge {
-			return Demand{Count: missingCount, Sequence: chunk.Sequence, Excluded: chunk.excluded}
+		isDue := missingCount > 0 && !chunk.IsPadding && p.now-chunk.Published >= p.parameters.RescueAge
+		if isDue && (chunk.Rendition == 0 || !chunk.isBehind()) {
+			rescue = Demand{Count: missingCount, Sequence: chunk.Sequence, Excluded: chunk.excluded}
+		}
+		if isDue && chunk.Rendition == 0 {
+			break
 		}
 		isBehind = isBehind || missingCount > 0 && !chunk.IsLast
 	}
-	if isBehind && p.now-p.lastPieceAt >= p.parameters.StarvationTimeout {
+	if rescue.Count == 0 && isBehind && p.now-p.lastPieceAt >= p.parameters.StarvationTimeout {
 		return Demand{Count: 1}
 	}
-	return Demand{}
+	return rescue
 }

@@ -34,9 +34,12 @@ type grantScheduler struct {
 }
 
 func (g *grantScheduler) addChunk(info live.ChunkInfo) {
-	g.chunkCount++
-	g.allowance = info.DataPieceCount/2 + g.chunkCount/chunksPerAllowedGrant
-	g.sharedCount = 2 * info.DataPieceCount
+	if info.Rendition == 0 {
+		g.chunkCount++
+		g.allowance, g.sharedCount = g.chunkCount/chunksPerAllowedGrant, 0
+	}
+	g.allowance += info.DataPieceCount / 2
+	g.sharedCount += 2 * info.DataPieceCount
 }
 
 func (g *grantScheduler) setDemand(viewer *seededViewer, demand Demand) {
@@ -54,7 +57,7 @@ func (g *grantScheduler) setDemand(viewer *seededViewer, demand Demand) {
 
 func (s *Seeder) assignGrant(now time.Duration) (Assignment, bool) {
 	g, share := &s.grants, grantShare
-	if s.chunks[len(s.chunks)-1].IsPadding {
+	if s.findNewestBase().IsPadding {
 		share = preRollGrantShare
 	}
 	g.bucket.addTokens(now, share*s.pieceRate, s.parameters.ChunkDuration/8)
@@ -68,7 +71,7 @@ func (s *Seeder) assignGrant(now time.Duration) (Assignment, bool) {
 			g.queue.Remove(viewer)
 			continue
 		}
-		piece, ok := s.chooseGrant(viewer.demand)
+		piece, ok := s.chooseGrant(viewer)
 		if !ok {
 			g.setDemand(viewer, Demand{})
 			continue
@@ -76,7 +79,7 @@ func (s *Seeder) assignGrant(now time.Duration) (Assignment, bool) {
 		if isBeyondAllowance {
 			g.sharedCount--
 		}
-		g.bucket.tokens--
+		g.bucket.tokens -= s.getPieceWeight(piece.Sequence)
 		viewer.grantedCount++
 		viewer.demand.Count--
 		g.setDemand(viewer, viewer.demand)
@@ -86,9 +89,10 @@ func (s *Seeder) assignGrant(now time.Duration) (Assignment, bool) {
 }
 
 // chooseGrant returns false if the demand is expired, too costly or impossible.
-func (s *Seeder) chooseGrant(demand Demand) (live.Piece, bool) {
+func (s *Seeder) chooseGrant(viewer *seededViewer) (live.Piece, bool) {
+	demand := viewer.demand
 	if demand.Sequence == 0 {
-		newest := s.chunks[len(s.chunks)-1]
+		newest := s.findNewestBase()
 		return live.Piece{Sequence: newest.Sequence, Index: newest.order[s.random.IntN(len(newest.order))]}, true
 	}
 	position, isFound := s.findChunk(demand.Sequence)
@@ -97,13 +101,24 @@ func (s *Seeder) chooseGrant(demand Demand) (live.Piece, bool) {
 	}
 	chunk := s.chunks[position]
 	// A viewer that has not traded for half of a chunk is too slow or a free rider.
-	isTooCostly := 2*demand.Count > chunk.DataPieceCount && len(s.ring) > maxSmallAudienceSize
-	if isTooCostly || countEligible(chunk.available, demand.Excluded) == 0 {
+	// Half of its allowance is kept for the base, which has no fallback.
+	isTooCostly := 2*demand.Count > chunk.DataPieceCount || chunk.Rendition > 0 && 2*viewer.countCost() > s.grants.allowance
+	isSmallAudience := len(s.rings[chunk.Rendition].viewers) <= maxSmallAudienceSize
+	if isTooCostly && !isSmallAudience || countEligible(chunk.available, demand.Excluded) == 0 {
 		return live.Piece{}, false
 	}
 	index := chooseEligible(s.random, chunk.available, demand.Excluded)
 	demand.Excluded.Set(index)
 	return live.Piece{Sequence: demand.Sequence, Index: index}, true
+}
+
+// findNewestBase returns the oldest chunk if none is of the base rendition.
+func (s *Seeder) findNewestBase() *seededChunk {
+	index := len(s.chunks) - 1
+	for index > 0 && s.chunks[index].Rendition > 0 {
+		index--
+	}
+	return s.chunks[index]
 }
 
 // countCost returns the pieces that the viewer will have been granted once its

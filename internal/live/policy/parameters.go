@@ -12,6 +12,9 @@ import (
 // journal/live-pacing.md has the measurements behind them.
 type Parameters struct {
 	ChunkDuration time.Duration
+	// Epoch and the number of Renditions give the rendition of each sequence number.
+	Epoch      uint64
+	Renditions []RenditionCost
 	// Deadline, Ramp, RescueAge and RequestCutoff are ages of a chunk.
 	Deadline time.Duration
 	// Ramp is when the quota reaches the whole chunk. A viewer that finished
@@ -53,13 +56,37 @@ type Parameters struct {
 	MaxBacklogCount int
 }
 
-// NewParameters scales the policy to stream.
-func NewParameters(stream live.Stream) Parameters {
-	return computeParameters(stream.ChunkDuration, stream.Deadline, stream.CountDataPieces(stream.NominalChunkSize()))
+// RenditionCost describes one rendition.
+type RenditionCost struct {
+	// UploadRate is the uplink, in bytes per second, that it needs together with the base.
+	UploadRate float64
+	// PieceWeight is the egress for one piece, relative to a piece of the base.
+	PieceWeight float64
 }
 
-// computeParameters scales the policy to a stream whose chunks typically have
-// dataPieceCount data pieces.
+// NewParameters scales the policy to stream. Its rounds and limits suit a viewer of the
+// highest rendition, and its timeouts one of the base alone.
+func NewParameters(stream live.Stream) Parameters {
+	baseCount := stream.CountDataPieces(stream.NominalChunkSize())
+	totalCount, costs := baseCount, []RenditionCost{{stream.RequiredUploadRate(), 1}}
+	for rendition := 1; rendition < stream.RenditionCount(); rendition++ {
+		higher := stream.SelectRendition(rendition)
+		totalCount = baseCount + higher.CountDataPieces(higher.NominalChunkSize())
+		costs = append(costs, RenditionCost{costs[0].UploadRate + higher.RequiredUploadRate(), higher.PieceCost() / stream.PieceCost()})
+	}
+	parameters, base := computeParameters(stream.ChunkDuration, stream.Deadline, totalCount), computeParameters(stream.ChunkDuration, stream.Deadline, baseCount)
+	parameters.StarvationTimeout, parameters.IdleTimeout = base.StarvationTimeout, base.IdleTimeout
+	parameters.Epoch, parameters.Renditions = stream.Epoch, costs
+	return parameters
+}
+
+// findRendition returns the rendition of a chunk of the current epoch.
+func (p *Parameters) findRendition(sequence uint64) int {
+	return int((sequence - p.Epoch) % uint64(max(1, len(p.Renditions))))
+}
+
+// computeParameters scales the policy to a viewer that typically needs dataPieceCount
+// pieces in each chunkDuration.
 func computeParameters(chunkDuration, deadline time.Duration, dataPieceCount int) Parameters {
 	// ramp exceeds chunkDuration, so pieces of chunk n+1 can be swapped for the last pieces of chunk n.
 	ramp := chunkDuration + (deadline-chunkDuration)*9/16

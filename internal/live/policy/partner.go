@@ -9,9 +9,7 @@ import (
 
 // Announcement is an immutable statement of what a viewer holds.
 type Announcement struct {
-	// FirstSequence is the lowest chunk, apart from those in Holdings, that the
-	// viewer takes.
-	FirstSequence uint64
+	Subscription
 	// Holdings is ordered newest first.
 	Holdings []Holding
 }
@@ -46,7 +44,7 @@ func (a *Announcement) countPieces(sequence uint64) int {
 type Partner struct {
 	picker         *Picker
 	received, sent *Announcement
-	newestSequence uint64 // in received
+	newestSequence uint64 // of the chunks in received that the viewer takes
 	sentAt         time.Duration
 	lastDeliveryAt time.Duration
 	overdueCount   int
@@ -101,7 +99,8 @@ func (l *Partner) Remove() {
 }
 
 // ShouldRetire reports whether to end the session. It selects one partner per
-// OverdueTimeout: an idle one if there are TargetPartnerCount, or any if there are far more.
+// OverdueTimeout: an idle one, or one without the viewer's rendition, if there are
+// TargetPartnerCount, or any if there are far more.
 // Otherwise early viewers would have no free slot, and new ones could join only each other.
 func (l *Partner) ShouldRetire() bool {
 	p, targetCount := l.picker, l.picker.parameters.TargetPartnerCount
@@ -109,7 +108,8 @@ func (l *Partner) ShouldRetire() bool {
 	if !p.IsActive() {
 		return isIdle
 	}
-	isUnneeded := isIdle && len(p.partners) >= targetCount || l.isTrusted && p.trustedCount > targetCount*5/4
+	isReplaceable := isIdle || !l.sharesRendition() && p.lacksRenditionPartners()
+	isUnneeded := isReplaceable && len(p.partners) >= targetCount || l.isTrusted && p.trustedCount > targetCount*5/4
 	if !isUnneeded || p.now-p.lastRetiredAt < p.parameters.OverdueTimeout {
 		return false
 	}
@@ -120,9 +120,16 @@ func (l *Partner) ShouldRetire() bool {
 // ApplyAnnouncement replaces what the partner is known to hold.
 func (l *Partner) ApplyAnnouncement(announcement *Announcement) {
 	l.received = announcement
-	if len(announcement.Holdings) > 0 {
-		l.newestSequence = announcement.Holdings[0].Sequence
+	for _, holding := range announcement.Holdings {
+		if l.picker.isSubscribed(holding.Sequence) {
+			l.newestSequence = holding.Sequence
+			break
+		}
 	}
+}
+
+func (p *Picker) isSubscribed(sequence uint64) bool {
+	return p.choice.includes(sequence, p.parameters.findRendition(sequence))
 }
 
 // Announce returns the announcement to send now, or nil. One accompanies each
@@ -172,7 +179,7 @@ func (p *Picker) describeHoldings() *Announcement {
 			}
 			holdings[index] = Holding{chunk.Sequence, chunk.snapshot}
 		}
-		p.announcement = &Announcement{FirstSequence: p.firstSequence, Holdings: holdings}
+		p.announcement = &Announcement{Subscription: p.choice.Subscription, Holdings: holdings}
 	}
 	return p.announcement
 }

@@ -23,18 +23,18 @@ type Picker struct {
 	random     *rand.Rand
 	now        time.Duration
 
-	chunks []*chunkState // unexpired, newest first
-	// firstSequence is the lowest chunk that may still be added.
-	firstSequence uint64
-	reservations  []pieceReservation // oldest first
-	pendingCount  int                // reservations that are not overdue
+	chunks       []*chunkState // unexpired, newest first
+	choice       renditionChoice
+	reservations []pieceReservation // oldest first
+	pendingCount int                // reservations that are not overdue
 	// latency is the smoothed time from a request to its piece.
 	latency      time.Duration
 	lastPieceAt  time.Duration
 	announcement *Announcement // nil if out of date
 
 	// backlogCount is the upload backlog plus the pieces picked since it was stated.
-	backlogCount int
+	backlogCount     int
+	lastIdleUplinkAt time.Duration
 
 	partners []*Partner
 	// trustedCount omits the inbound partners that have delivered nothing, so that
@@ -57,6 +57,8 @@ type chunkState struct {
 	pendingCount int
 
 	proposalQuota, answerQuota int
+	// isJudged is set once the chunk has counted for or against its rendition.
+	isJudged bool
 }
 
 // pieceReservation keeps a requested piece from being requested from another partner.
@@ -75,7 +77,12 @@ func NewPicker(random *rand.Rand) *Picker {
 // Join starts trading the chunks from firstSequence on. Chunks that were added
 // earlier stay until they expire.
 func (p *Picker) Join(parameters Parameters, firstSequence uint64) {
-	p.parameters, p.firstSequence, p.announcement = parameters, firstSequence, nil
+	hasSameRenditions := slices.Equal(parameters.Renditions, p.parameters.Renditions)
+	p.parameters, p.announcement = parameters, nil
+	if !hasSameRenditions {
+		p.chooseFirstRendition()
+	}
+	p.choice.FirstSequence = firstSequence
 	p.dialLimiter.SetLimitAt(p.getTime(), rate.Every(parameters.DialInterval))
 	p.dialLimiter.SetBurstAt(p.getTime(), parameters.TargetPartnerCount/2)
 	p.ForgetDemand()
@@ -83,7 +90,12 @@ func (p *Picker) Join(parameters Parameters, firstSequence uint64) {
 
 // SetBacklog states, once a round, how many partners' pieces wait for the uplink.
 // An estimated rate would not do: a viewer that kept to a low one would never correct it.
-func (p *Picker) SetBacklog(count int) { p.backlogCount = count }
+func (p *Picker) SetBacklog(count int) {
+	p.backlogCount = count
+	if count == 0 {
+		p.lastIdleUplinkAt = p.now
+	}
+}
 
 // Advance moves the time forward, which raises quotas and expires chunks.
 func (p *Picker) Advance(now time.Duration) {
@@ -92,6 +104,7 @@ func (p *Picker) Advance(now time.Duration) {
 		p.updateQuotas(chunk)
 		return p.expireChunk(chunk.ChunkInfo)
 	})
+	p.updateRendition()
 	for index := range p.reservations {
 		reservation := &p.reservations[index]
 		if now-reservation.reservedAt < max(p.parameters.OverdueTimeout, 2*p.latency) {
@@ -113,9 +126,9 @@ func (p *Picker) IsActive() bool { return len(p.chunks) > 0 }
 // OldestSequence returns the lowest chunk that is, or may still be, traded.
 func (p *Picker) OldestSequence() uint64 {
 	if len(p.chunks) == 0 {
-		return p.firstSequence
+		return p.choice.FirstSequence
 	}
-	return min(p.firstSequence, p.chunks[len(p.chunks)-1].Sequence)
+	return min(p.choice.FirstSequence, p.chunks[len(p.chunks)-1].Sequence)
 }
 
 // MarkHeld records a stored piece of the chunk that info describes, and ends its
@@ -172,9 +185,9 @@ func (p *Picker) findChunk(sequence uint64) *chunkState {
 	return nil
 }
 
-// findOrAddChunk returns nil for a chunk that is too old.
+// findOrAddChunk returns nil for a chunk that is too old or of another rendition.
 func (p *Picker) findOrAddChunk(info live.ChunkInfo) *chunkState {
-	if chunk := p.findChunk(info.Sequence); chunk != nil || info.Sequence < p.firstSequence || p.expireChunk(info) {
+	if chunk := p.findChunk(info.Sequence); chunk != nil || !p.choice.includes(info.Sequence, info.Rendition) || p.expireChunk(info) {
 		return chunk
 	}
 	pieceCount := 2 * info.DataPieceCount
@@ -196,7 +209,7 @@ func (p *Picker) expireChunk(info live.ChunkInfo) bool {
 	if p.now-info.Published <= p.parameters.Deadline {
 		return false
 	}
-	p.firstSequence, p.announcement = max(p.firstSequence, info.Sequence+1), nil
+	p.choice.FirstSequence, p.announcement = max(p.choice.FirstSequence, info.Sequence+1), nil
 	return true
 }
 

@@ -41,8 +41,7 @@ type Seeder struct {
 
 	chunks  []*seededChunk // unexpired, oldest first
 	viewers map[identity.MemberID]*seededViewer
-	ring    []*seededViewer // the connected viewers, in random order
-	cursor  int             // index in ring
+	rings   [live.MaxRenditionCount]viewerRing
 	grants  grantScheduler
 }
 
@@ -58,7 +57,7 @@ type seededChunk struct {
 // seededViewer outlives a connection, so that reconnecting resets no count.
 type seededViewer struct {
 	member              identity.MemberID
-	ringIndex           int // -1 while disconnected
+	rendition           int // beside the base
 	unacknowledgedCount int
 	lastProgressAt      time.Duration
 
@@ -76,7 +75,7 @@ func NewSeeder(parameters Parameters, random *rand.Rand) *Seeder {
 	}
 }
 
-// SetBudget states the origin's budget, and its share of the budget of all origins.
+// SetBudget states the origin's budget in pieces of the base rendition, and its share of the budget of all origins.
 func (s *Seeder) SetBudget(piecesPerSecond, share float64) {
 	s.pieceRate, s.share = piecesPerSecond, share
 }
@@ -111,16 +110,10 @@ func (s *Seeder) findChunk(sequence uint64) (position int, isFound bool) {
 func (s *Seeder) AddViewer(member identity.MemberID) {
 	viewer := s.viewers[member]
 	if viewer == nil {
-		viewer = &seededViewer{member: member, ringIndex: -1}
+		viewer = &seededViewer{member: member}
 		s.viewers[member] = viewer
 	}
-	if viewer.ringIndex < 0 {
-		viewer.ringIndex = len(s.ring)
-		s.ring = append(s.ring, viewer)
-		// Viewers that join together become partners, so the order of arrival would put
-		// all the seeds of a chunk in one part of the swarm.
-		s.swapPositions(viewer, s.ring[s.random.IntN(len(s.ring))])
-	}
+	s.rings[0].addViewer(viewer, s.random)
 }
 
 // RemoveViewer forgets member's connection and demand.
@@ -129,17 +122,23 @@ func (s *Seeder) RemoveViewer(member identity.MemberID) {
 	if viewer == nil {
 		return
 	}
-	s.grants.setDemand(viewer, Demand{})
-	s.swapPositions(viewer, s.ring[len(s.ring)-1])
-	s.ring = s.ring[:len(s.ring)-1]
-	viewer.ringIndex, viewer.unacknowledgedCount = -1, 0
+	s.SetDemand(member, Demand{})
+	s.rings[0].removeViewer(viewer)
+	viewer.unacknowledgedCount = 0
 }
 
 // SetDemand replaces member's demand and takes ownership of demand.Excluded.
 func (s *Seeder) SetDemand(member identity.MemberID, demand Demand) {
-	if viewer := s.findViewer(member); viewer != nil {
-		s.grants.setDemand(viewer, demand)
+	viewer := s.findViewer(member)
+	if viewer == nil {
+		return
 	}
+	if viewer.rendition > 0 && viewer.rendition != demand.Rendition {
+		s.rings[viewer.rendition].removeViewer(viewer)
+	}
+	viewer.rendition = demand.Rendition
+	s.rings[viewer.rendition].addViewer(viewer, s.random)
+	s.grants.setDemand(viewer, demand)
 }
 
 // Acknowledge records that member has received one piece.
@@ -170,13 +169,8 @@ func (s *Seeder) Next(now time.Duration) (Assignment, bool) {
 	return second(now)
 }
 
-func (s *Seeder) swapPositions(a, b *seededViewer) {
-	a.ringIndex, b.ringIndex = b.ringIndex, a.ringIndex
-	s.ring[a.ringIndex], s.ring[b.ringIndex] = a, b
-}
-
 func (s *Seeder) findViewer(member identity.MemberID) *seededViewer {
-	if viewer := s.viewers[member]; viewer != nil && viewer.ringIndex >= 0 {
+	if viewer := s.viewers[member]; s.rings[0].contains(viewer) {
 		return viewer
 	}
 	return nil
@@ -192,12 +186,14 @@ func (s *Seeder) isSeedingBehind(now time.Duration) bool {
 
 // chooseSeededChunk returns the chunk of which the smallest share is out, or nil. A chunk
 // that an outage has delayed comes last, because it may be too late to spread.
-func (s *Seeder) chooseSeededChunk(now time.Duration) (best *seededChunk) {
+func (s *Seeder) chooseSeededChunk(now time.Duration, isBlocked [live.MaxRenditionCount]bool) (best *seededChunk) {
 	isDelayed := func(chunk *seededChunk) bool { return now-chunk.Published > s.parameters.ChunkDuration*3/2 }
+	extraBudget := extraSeedShare * s.pieceRate * s.parameters.ChunkDuration.Seconds() / float64(max(1, len(s.parameters.Renditions)))
 	for _, chunk := range slices.Backward(s.chunks) {
-		extraCount := min(extraSeedFactor*len(s.ring)/chunk.DataPieceCount, int(extraSeedShare*s.pieceRate*s.parameters.ChunkDuration.Seconds()))
+		viewerCount := len(s.rings[chunk.Rendition].viewers)
+		extraCount := min(extraSeedFactor*viewerCount/chunk.DataPieceCount, int(extraBudget/s.getPieceWeight(chunk.Sequence)))
 		awaitsPieces := chunk.seedCount >= len(chunk.order) && len(chunk.order) < 2*chunk.DataPieceCount
-		if awaitsPieces || chunk.seedCount >= min(2*chunk.DataPieceCount+extraCount, len(s.ring)*chunk.DataPieceCount) ||
+		if awaitsPieces || isBlocked[chunk.Rendition] || chunk.seedCount >= min(2*chunk.DataPieceCount+extraCount, viewerCount*chunk.DataPieceCount) ||
 			isDelayed(chunk) && (best != nil || chunk.seedCount >= 2*chunk.DataPieceCount) {
 			continue
 		}
@@ -209,20 +205,29 @@ func (s *Seeder) chooseSeededChunk(now time.Duration) (best *seededChunk) {
 }
 
 func (s *Seeder) assignSeed(now time.Duration) (Assignment, bool) {
-	best := s.chooseSeededChunk(now)
-	if best == nil {
-		return Assignment{}, false
-	}
-	for range s.ring {
-		s.cursor = (s.cursor + 1) % len(s.ring)
-		if viewer := s.ring[s.cursor]; s.canReceive(now, viewer) && best.sentCounts[viewer.member] < best.DataPieceCount {
-			index := best.order[best.seedCount%len(best.order)]
-			best.seedCount++
-			best.sentCounts[viewer.member]++
-			return s.recordAssignment(now, viewer, Assignment{Piece: live.Piece{Sequence: best.Sequence, Index: index}}), true
+	for isBlocked := [live.MaxRenditionCount]bool{}; ; {
+		chunk := s.chooseSeededChunk(now, isBlocked)
+		if chunk == nil {
+			return Assignment{}, false
 		}
+		viewer := s.rings[chunk.Rendition].takeNext(func(viewer *seededViewer) bool {
+			return s.canReceive(now, viewer) && chunk.sentCounts[viewer.member] < chunk.DataPieceCount
+		})
+		if viewer != nil {
+			piece := live.Piece{Sequence: chunk.Sequence, Index: chunk.order[chunk.seedCount%len(chunk.order)]}
+			chunk.seedCount++
+			chunk.sentCounts[viewer.member]++
+			return s.recordAssignment(now, viewer, Assignment{Piece: piece}), true
+		}
+		isBlocked[chunk.Rendition] = true
 	}
-	return Assignment{}, false
+}
+
+func (s *Seeder) getPieceWeight(sequence uint64) float64 {
+	if rendition := s.parameters.findRendition(sequence); rendition > 0 {
+		return s.parameters.Renditions[rendition].PieceWeight
+	}
+	return 1
 }
 
 // canReceive is false for a viewer that has stopped acknowledging, because a seed
@@ -233,7 +238,7 @@ func (s *Seeder) canReceive(now time.Duration, viewer *seededViewer) bool {
 }
 
 func (s *Seeder) recordAssignment(now time.Duration, viewer *seededViewer, assignment Assignment) Assignment {
-	s.bucket.tokens--
+	s.bucket.tokens -= s.getPieceWeight(assignment.Piece.Sequence)
 	viewer.unacknowledgedCount++
 	if viewer.unacknowledgedCount == 1 {
 		viewer.lastProgressAt = now

@@ -13,7 +13,7 @@ import (
 const maxAnnouncedChunkCount = 64
 
 func encodeHoldings(announcement *policy.Announcement) []byte {
-	data := wire.AppendUvarints(nil, announcement.FirstSequence, uint64(len(announcement.Holdings)))
+	data := wire.AppendUvarints(nil, announcement.FirstSequence, uint64(announcement.Rendition), announcement.RenditionStart, uint64(len(announcement.Holdings)))
 	for _, holding := range announcement.Holdings {
 		pieces := holding.Pieces.Encode()
 		data = wire.AppendUvarints(data, holding.Sequence, uint64(holding.Pieces.Len()), uint64(len(pieces)))
@@ -25,8 +25,12 @@ func encodeHoldings(announcement *policy.Announcement) []byte {
 func decodeHoldings(data []byte) (*policy.Announcement, error) {
 	cursor := wire.NewCursor(data)
 	announcement := &policy.Announcement{
-		FirstSequence: cursor.ReadUvarint(live.MaxSequence),
-		Holdings:      make([]policy.Holding, cursor.ReadUvarint(maxAnnouncedChunkCount)),
+		Subscription: policy.Subscription{
+			FirstSequence:  cursor.ReadUvarint(live.MaxSequence),
+			Rendition:      int(cursor.ReadUvarint(live.MaxRenditionCount - 1)),
+			RenditionStart: cursor.ReadUvarint(live.MaxSequence),
+		},
+		Holdings: make([]policy.Holding, cursor.ReadUvarint(maxAnnouncedChunkCount)),
 	}
 	for index := range announcement.Holdings {
 		sequence := cursor.ReadUvarint(live.MaxSequence)

@@ -11,7 +11,7 @@ import (
 func FuzzDecodeHoldings(f *testing.F) {
 	sparse := bitmap.New(184)
 	sparse.Set(100)
-	valid := &policy.Announcement{FirstSequence: 7, Holdings: []policy.Holding{
+	valid := &policy.Announcement{Subscription: policy.Subscription{FirstSequence: 7, Rendition: 1, RenditionStart: 9}, Holdings: []policy.Holding{
 		{Sequence: 9, Pieces: sparse}, {Sequence: 8, Pieces: bitmap.NewFull(150)},
 	}}
 	checkRoundTrip(f, valid)

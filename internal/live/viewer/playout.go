@@ -2,7 +2,6 @@ package viewer
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"pollen/internal/live"
@@ -45,7 +44,7 @@ func (s *session) supplyPlayoutLocked(arrival live.Holding) {
 			s.endedEpoch = max(s.endedEpoch, header.Epoch)
 		}
 	}
-	if header.Sequence > s.newest.Sequence {
+	if header.Rendition() == 0 && header.Sequence > s.newest.Sequence {
 		s.newest, s.newestAt = *header, v.config.Host.LocalTime()
 	}
 	isNewest := s.follower.AddHeader(v.config.Host.LocalTime(), header)
@@ -68,12 +67,13 @@ func (s *session) advancePlayoutLocked() time.Duration {
 		s.follower.CheckConnection() // The origin should have reported this stream.
 	}
 	for _, outcome := range s.playout.Advance(now, s.follower.IsDeadlineReliable) {
-		s.hasOutcome, s.hasMissedLast = true, outcome.Chunk == nil || !v.playSegment(outcome)
+		s.hasOutcome, s.hasMissedLast = true, outcome.Chunk == nil || !s.playSegmentLocked(outcome)
 		if s.hasMissedLast {
 			v.counts.MissedCount++
 			v.config.Trace.Record(newSegmentEvent(trace.ChunkMissed, outcome.Segment, 0))
 		} else {
 			v.counts.OnTimeCount++
+			s.playedRendition = outcome.Chunk.Rendition()
 		}
 	}
 	v.counts.NextSegment = s.playout.NextOutcome()
@@ -83,7 +83,7 @@ func (s *session) advancePlayoutLocked() time.Duration {
 	if s.isFinishedLocked() {
 		v.window.End()
 	}
-	if deadline, ok := s.playout.NextDeadline(); ok {
+	if deadline, ok := s.playout.NextDeadline(now); ok {
 		return min(deadline-now+time.Millisecond, maxPlayoutInterval)
 	}
 	return maxPlayoutInterval
@@ -108,18 +108,27 @@ func (s *session) expectEpochsLocked(now time.Duration, epochs []wire.SegmentRan
 	s.playout.ExpectEpochs(epochs, deadline)
 }
 
-// playSegment returns false if the deadline has passed since outcome was decided.
-func (v *Viewer) playSegment(outcome live.Outcome) bool {
-	chunk := outcome.Chunk
-	// The copies let the parity pieces be freed.
+// playSegmentLocked returns false if the deadline has passed since outcome was decided.
+func (s *session) playSegmentLocked(outcome live.Outcome) bool {
+	v, chunk := s.viewer, outcome.Chunk
+	payload := chunk.CopyPayload()
+	tracks, err := hls.DecodeTracks(payload.Tracks)
+	if err != nil {
+		v.config.Logger.Warn("cannot play a segment", "segment", outcome.Segment, "error", err)
+		return false
+	}
 	segment := hls.Segment{
-		InitSection:     slices.Clone(chunk.InitSection()),
-		Media:           slices.Clone(chunk.Media()),
+		InitSection:     payload.InitSection,
+		Media:           payload.Media,
+		Tracks:          tracks,
 		Duration:        chunk.Duration,
 		TargetDuration:  chunk.TargetDuration,
 		IsDiscontinuity: chunk.IsDiscontinuity,
 	}
+	// Offset is the rendition, and Length an upper bound on the age in milliseconds.
 	event := newSegmentEvent(trace.ChunkPlayed, outcome.Segment, chunk.Epoch)
+	age := s.follower.Stream.Deadline - releaseMargin - (outcome.Deadline - v.config.Host.LocalTime())
+	event.Offset, event.Length = uint32(chunk.Rendition()), uint32(max(0, age.Milliseconds()))
 	event.Time = v.config.Trace.ReadTime() // The process may be descheduled after the release.
 	if !v.window.Add(outcome.Segment, segment, outcome.Deadline) {
 		return false

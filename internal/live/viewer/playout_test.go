@@ -33,7 +33,7 @@ func (v *testViewer) deliverPieces(chunk *live.Chunk, firstIndex, endIndex int) 
 func (v *testViewer) signSegment(segment uint64, published time.Duration) *live.Chunk {
 	v.t.Helper()
 	header := live.Header{Epoch: v.stream.Epoch, Sequence: segment, Segment: segment, Published: published, Duration: v.stream.ChunkDuration}
-	chunk, err := live.SignChunk(identitytest.NewServer(v.t, v.authority, identity.RoleFeed), v.stream, header, nil, []byte("media"))
+	chunk, err := live.SignChunk(identitytest.NewServer(v.t, v.authority, identity.RoleFeed), v.stream, header, live.Payload{Media: []byte("media")})
 	if err != nil {
 		v.t.Fatal(err)
 	}

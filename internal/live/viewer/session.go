@@ -18,7 +18,8 @@ type session struct {
 	viewer *Viewer
 
 	// Owned by the engine.
-	picker *policy.Picker
+	picker     *policy.Picker
+	parameters policy.Parameters
 	// The encoding of the last announcement, which most partners share.
 	announcement        *policy.Announcement
 	encodedAnnouncement []byte
@@ -49,6 +50,8 @@ type session struct {
 
 	hasOutcome    bool
 	hasMissedLast bool
+	// playedRendition is that of the last segment that was ready in time.
+	playedRendition int
 }
 
 // tradingSnapshot describes the picker as of the last round.
@@ -72,12 +75,12 @@ func newSession(v *Viewer) *session {
 func (s *session) hasJoinedLocked() bool { return s != nil && s.follower.Stream.Epoch != 0 }
 
 // isEndedLocked reports whether the origin or the feed has stated the end of the stream, or
-// a restarted origin has had no feed until the announcement expired.
+// a restarted origin has had no feed for live.FeedTimeout.
 func (s *session) isEndedLocked() bool {
 	if !s.hasJoinedLocked() {
 		return false
 	}
-	isAbandoned := s.follower.LacksStream && !s.trading.isActive && !s.viewer.isAnnouncedLocked()
+	isAbandoned := s.follower.LacksStream && s.viewer.config.Host.LocalTime()-s.newestAt > live.FeedTimeout
 	return s.follower.Stream.IsEnded || s.endedEpoch >= s.follower.Stream.Epoch || isAbandoned
 }
 
@@ -105,7 +108,10 @@ func (s *session) handleStatusLocked(now time.Duration, status *wire.LiveStatus)
 	}
 	s.playout.ExpectEpochs(status.Epochs, now+stream.Deadline)
 	if effect.IsNewEpoch {
-		s.submitLocked(func(picker *policy.Picker) { picker.Join(policy.NewParameters(stream), findFirstTraded(stream)) })
+		s.submitLocked(func(picker *policy.Picker) {
+			s.parameters = policy.NewParameters(stream)
+			picker.Join(s.parameters, findFirstTraded(stream))
+		})
 		s.playout.Join(stream, now)
 		s.newestAt = now
 	}
@@ -116,7 +122,9 @@ func (s *session) handleStatusLocked(now time.Duration, status *wire.LiveStatus)
 
 // findFirstTraded returns the chunk at which a viewer joins stream. Older chunks are too
 // far along for a newcomer to catch up.
-func findFirstTraded(stream live.Stream) uint64 { return max(stream.Epoch, stream.NextSequence-1) }
+func findFirstTraded(stream live.Stream) uint64 {
+	return stream.NextSequence - min(stream.NextSequence-stream.Epoch, uint64(stream.RenditionCount()))
+}
 
 // submitLocked queues event for the next round. Unlike Engine.Submit, it takes effect
 // together with the caller's changes to follower and arrivals.
@@ -125,6 +133,7 @@ func (s *session) submitLocked(event func(*policy.Picker)) {
 }
 
 func (s *session) applyPickerEventsLocked() {
+	s.picker.SetUploadRate(s.viewer.config.Endpoint.Uplink().Rate())
 	for _, event := range s.pickerEvents {
 		event(s.picker)
 	}
@@ -178,7 +187,7 @@ func (s *session) sendDemandLocked() {
 	if !isDue || demand.Sequence != 0 && s.isUplinkTooSlowLocked() {
 		return
 	}
-	message := &wire.LiveDemand{Count: demand.Count, Sequence: demand.Sequence}
+	message := &wire.LiveDemand{Count: demand.Count, Sequence: demand.Sequence, Rendition: uint8(demand.Rendition)}
 	if demand.Excluded != nil {
 		message.Excluded = demand.Excluded.Encode()
 	}

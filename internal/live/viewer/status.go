@@ -101,6 +101,8 @@ func (s *session) describeStateLocked() (State, string) {
 		return StateInterrupted, "The broadcaster is sending no picture at the moment. Playback resumes by itself."
 	case s.hasMissedLast:
 		return StateInterrupted, "A part of the stream did not arrive in time and was skipped."
+	case s.playedRendition+1 < stream.RenditionCount():
+		return StatePlaying, "The picture quality is reduced, to suit this device's connection."
 	default:
 		return StatePlaying, ""
 	}

@@ -26,7 +26,7 @@ const (
 	stableConnectionTime = 8 * time.Second
 	probeCheckInterval   = time.Second
 	outboxCapacity       = 4 * policy.MaxUnacknowledgedCount
-	// maxOriginLag is the number of chunks by which an origin may be behind the swarm.
+	// maxOriginLag is the number of publications by which an origin may be behind the swarm.
 	maxOriginLag = 2
 )
 
@@ -173,7 +173,7 @@ func (s *session) receiveStatus(status *wire.LiveStatus) error {
 func (s *session) isOriginBehindLocked(offered live.Stream) bool {
 	v := s.viewer
 	isOtherEpoch := v.announced.Stream.Epoch > offered.Epoch
-	return v.isAnnouncedLocked() && (isOtherEpoch || max(s.newest.Sequence, v.announced.Stream.NextSequence) > offered.NextSequence+maxOriginLag)
+	return v.isAnnouncedLocked() && (isOtherEpoch || max(s.newest.Sequence, v.announced.Stream.NextSequence) > offered.NextSequence+maxOriginLag*uint64(offered.RenditionCount()))
 }
 
 func (s *session) receivePiece(piece *wire.LivePiece) error {

@@ -98,7 +98,7 @@ func (v *swarm) PlanRound(time.Time) trade.RoundConfig {
 	if !s.hasJoinedLocked() || s.isFinishedLocked() && !s.picker.IsActive() && s.picker.PartnerCount() == 0 {
 		return trade.NewSettlementConfig()
 	}
-	parameters := policy.NewParameters(s.follower.Stream)
+	parameters := &s.parameters
 	return trade.RoundConfig{
 		FreeSlots:      s.picker.CountFreeSlots(),
 		RoundInterval:  parameters.RoundInterval,

@@ -130,7 +130,7 @@ func TestSegmentIsMissedIfTheViewerIsDescheduledWhileReleasingIt(t *testing.T) {
 	v := newTestViewer(t)
 	v.joinStream(t)
 	feed := identitytest.NewServer(t, v.authority, identity.RoleFeed)
-	chunk, err := live.SignChunk(feed, v.stream, live.Header{Epoch: 100, Sequence: 100, Segment: 100}, nil, []byte("media"))
+	chunk, err := live.SignChunk(feed, v.stream, live.Header{Epoch: 100, Sequence: 100, Segment: 100}, live.Payload{Media: []byte("media")})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -244,6 +244,7 @@ func TestSegmentsOfAKilledFeedAreCountedAfterTheOriginRestarts(t *testing.T) {
 			v.checkCounts(1, 0)
 			v.now += v.stream.Deadline
 			v.checkCounts(1, 2)
+			v.now += live.FeedTimeout
 			if status := v.Status(); status.IsOnAir || status.State != StateEnded {
 				t.Errorf("status %+v, expected an ended stream", status)
 			}

@@ -24,7 +24,7 @@ type feedChunk struct {
 // serveFeed serves any connection of a broadcaster: its control connection, one of those
 // that carry pieces, or one on which it only observes the stream.
 func (s *Seeder) serveFeed(feed *session, first wire.Message) error {
-	return feed.receiveMessages(first, feedTimeout, func(message wire.Message) error {
+	return feed.receiveMessages(first, live.FeedTimeout, func(message wire.Message) error {
 		switch message := message.(type) {
 		case *wire.LiveProbe:
 			feed.enqueueControl(s.describeFeed())
@@ -141,8 +141,9 @@ func (s *Seeder) handleFeedPiece(feed *session, piece *wire.LivePiece) error {
 		return nil // It has expired.
 	}
 	chunk.unofferedIndexes = append(chunk.unofferedIndexes, live.DecodePieceID(piece.Piece).Index)
-	if isCompleted {
-		chunk.isComplete, s.health.completedAt = true, s.config.Host.LocalTime()
+	chunk.isComplete = chunk.isComplete || isCompleted
+	if isCompleted && header.Rendition() == 0 {
+		s.health.completedAt = s.config.Host.LocalTime()
 		s.health.isEncoderStalled = header.IsPadding() && header.Segment > header.Epoch
 	}
 	s.offerPiecesLocked(chunk)

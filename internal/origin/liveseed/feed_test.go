@@ -101,7 +101,7 @@ func (s *testSeeder) connectFeed() *testFeed {
 // deliverChunk uploads a whole chunk, and only then lets the origin sample the clock.
 func (f *testFeed) deliverChunk(media []byte, published, sampled time.Duration) {
 	header := live.Header{Epoch: 100, Sequence: f.stream.NextSequence, Segment: f.stream.NextSegment, Published: published}
-	chunk, err := live.SignChunk(f.signer, f.stream, header, nil, media)
+	chunk, err := live.SignChunk(f.signer, f.stream, header, live.Payload{Media: media})
 	if err != nil {
 		f.Fatal(err)
 	}

@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// feedTimeout ends a stream without chunks, so that its viewers stop asking.
-	feedTimeout       = 2 * time.Minute
 	feedCheckInterval = time.Second
 	// relayRetryInterval spaces the attempts to pass on a lost feed's last announcement.
 	relayRetryInterval = 15 * time.Second
@@ -79,7 +77,7 @@ func (s *Seeder) monitorFeed(ctx context.Context) {
 func (s *Seeder) checkFeed() (alert string, isLost bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isLost = s.config.Host.LocalTime()-s.health.repliedAt > feedTimeout
+	isLost = s.config.Host.LocalTime()-s.health.repliedAt > live.FeedTimeout
 	if stream := &s.follower.Stream; isLost && stream.Epoch != 0 && !stream.IsEnded {
 		stream.IsEnded = true
 		s.notifyViewersLocked(false)

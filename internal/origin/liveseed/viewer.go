@@ -89,7 +89,10 @@ func (s *Seeder) handleDemandLocked(member identity.MemberID, message *wire.Live
 	if message.Count < 0 || message.Count > live.MaxDataPieceCount {
 		return fmt.Errorf("%w: demand for %d pieces, expected 0 to %d", wire.ErrMalformed, message.Count, live.MaxDataPieceCount)
 	}
-	var demand policy.Demand
+	if message.Rendition >= live.MaxRenditionCount {
+		return fmt.Errorf("%w: demand for rendition %d, expected one below %d", wire.ErrMalformed, message.Rendition, live.MaxRenditionCount)
+	}
+	demand := policy.Demand{Rendition: int(message.Rendition)}
 	if message.Sequence == 0 {
 		demand.Count = min(message.Count, 1)
 	} else if chunk := s.findChunkLocked(message.Sequence); chunk != nil {

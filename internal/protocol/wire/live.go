@@ -79,9 +79,10 @@ type SegmentRange struct {
 
 // LiveDemand replaces a viewer's previous demand. policy.Demand documents the fields.
 type LiveDemand struct {
-	Count    int    `cbor:"1,keyasint,omitempty"`
-	Sequence uint64 `cbor:"2,keyasint,omitempty"`
-	Excluded []byte `cbor:"3,keyasint,omitempty"`
+	Count     int    `cbor:"1,keyasint,omitempty"`
+	Sequence  uint64 `cbor:"2,keyasint,omitempty"`
+	Excluded  []byte `cbor:"3,keyasint,omitempty"`
+	Rendition uint8  `cbor:"4,keyasint,omitempty"`
 }
 
 // Type implements Message.

@@ -3,6 +3,7 @@ package audit
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"pollen/internal/platform/trace"
@@ -56,11 +57,10 @@ func (p *Player) findLastAbsence(segment uint64) (nanoseconds int64) {
 // checkRelease compares a ChunkPlayed event with what the player received, and
 // returns the later of their two release times.
 func (h *history) checkRelease(event trace.Event) (nanoseconds int64) {
-	// Piece is the number of the stream's first segment.
+	// Piece is the number of the stream's first segment, and Offset the rendition.
 	player, segment, index := &h.member.Player, event.Sequence, event.Sequence-event.Piece
 	h.playedSegments[segment] = true
-	expected := h.run.Stream.SegmentHashes
-	if actual, isFetched := player.SegmentHashes[segment]; isFetched && (index >= uint64(len(expected)) || actual != expected[index]) {
+	if actual, isFetched := player.SegmentHashes[segment]; isFetched && actual != h.run.Stream.findHash(index, int(event.Offset)) {
 		h.addViolation(Integrity, "served segment %d with bytes that differ from the broadcast", segment)
 	}
 	absence := player.findLastAbsence(segment)
@@ -68,6 +68,17 @@ func (h *history) checkRelease(event trace.Event) (nanoseconds int64) {
 		h.addViolation(LiveOrder, "counted segment %d as played, but its playlist lacked it %v later", segment, delay)
 	}
 	return max(event.Time, absence)
+}
+
+// findHash returns "" for a segment or a rendition that was not broadcast. An element of
+// SegmentHashes has one hash for each rendition, separated by spaces.
+func (s Stream) findHash(index uint64, rendition int) string {
+	if index < uint64(len(s.SegmentHashes)) {
+		if hashes := strings.Fields(s.SegmentHashes[index]); rendition < len(hashes) {
+			return hashes[rendition]
+		}
+	}
+	return ""
 }
 
 // checkFetchedSegments runs after the last event.

@@ -4,13 +4,13 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math"
 	"net/http"
 	"net/url"
 	"regexp"
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -115,10 +115,14 @@ func (p *player) fetchURL(ctx context.Context, address *url.URL) ([]byte, error)
 // describeStream generates the segments that the feed was told to broadcast.
 func (m *machine) describeStream() audit.Stream {
 	live := m.Plan.Scenario.Live
-	pattern := broadcast.TestPattern{SegmentDuration: time.Duration(live.ChunkDuration), Rate: math.RoundToEven(float64(live.Bitrate)), SizeSpread: live.SizeSpread}
+	pattern := broadcast.TestPattern{SegmentDuration: time.Duration(live.ChunkDuration), Rates: live.ListRates(), SizeSpread: live.SizeSpread}
 	stream := audit.Stream{OutcomeTimeout: time.Duration(live.ChunkDuration+live.ChunkDeadline) + connectionAllowance}
 	for index, publication := range report.ListPublications(live) {
-		stream.SegmentHashes = append(stream.SegmentHashes, audit.HashBytes(pattern.BuildSegment(index).Media))
+		var hashes []string
+		for _, segment := range pattern.BuildSegment(index) {
+			hashes = append(hashes, audit.HashBytes(segment.Media))
+		}
+		stream.SegmentHashes = append(stream.SegmentHashes, strings.Join(hashes, " "))
 		stream.LastPublication = m.Start.Add(publication)
 	}
 	return stream

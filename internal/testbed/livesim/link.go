@@ -138,11 +138,12 @@ func (l *link) receivePiece() {
 	l.receivedCount++
 	position, err := l.swaps.ExpectBlock(&wire.Block{Sequence: l.receivedCount})
 	checkProtocol(err)
-	l.swaps.MarkReceived(v.stream.PieceSize(), true)
+	pieceSize := v.selectRendition(position.DownloadPiece).PieceSize()
+	l.swaps.MarkReceived(pieceSize, true)
 	l.balance--
 	l.lastProgressAt = v.now
 	v.pieceCount++
-	v.outcome.PeerBytes += int64(v.stream.PieceSize())
+	v.outcome.PeerBytes += int64(pieceSize)
 	v.storePiece(position.DownloadPiece)
 	if v.isFreeRider() {
 		l.closeConnection()
@@ -243,14 +244,15 @@ func (l *link) announceHoldings() {
 
 func (l *link) sendPieces() {
 	for v := l.owner; !v.isFreeRider(); {
-		if _, ok := l.swaps.NextBlock(); !ok {
+		position, ok := l.swaps.NextBlock()
+		if !ok {
 			return
 		}
 		l.swaps.MarkSent(true)
 		l.lastPieceStart = v.uplinkFreeAt
 		l.balance++
 		v.measurements.MaxPairImbalance = max(v.measurements.MaxPairImbalance, l.balance)
-		l.sendMessage(message{kind: kindPiece}, v.stream.PieceCost())
+		l.sendMessage(message{kind: kindPiece}, v.selectRendition(position.UploadPiece).PieceCost())
 	}
 }
 

@@ -1,10 +1,11 @@
 // Package livesim simulates a live stream with the product's own policy and swap
-// code: policy.LivePicker, policy.LiveSeeder and swap.Session.
+// code: policy.Picker, policy.Seeder and swap.Session.
 //
 // Time advances in ticks of one trading round. Viewers know of each other only
 // through messages, which keep their order on a connection and take the sender's
 // upload queue and delay, rounded up to a tick. A crashed viewer closes nothing, so
-// its partners time out. Packet loss, download limits and NAT are not modelled.
+// its partners time out. NAT only decides which pairs can connect. Packet loss and
+// download limits are not modelled.
 //
 // Viewers are divided into a fixed number of shards that run in parallel, so the
 // result depends on the seed and not on the number of cores.
@@ -23,6 +24,7 @@ import (
 	"pollen/internal/live/policy"
 	"pollen/internal/peer/swap"
 	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/report"
 	"pollen/internal/testbed/scenario"
 )
@@ -99,9 +101,12 @@ func (r *runState) runTick() {
 func newRunState(plan *scenario.Plan) (*runState, error) {
 	settings := plan.Scenario.Live
 	r := &runState{plan: plan, stream: live.Stream{
-		Epoch: 1, NextSequence: 1, NextSegment: 1, Rate: int64(settings.Bitrate),
+		Epoch: 1, NextSequence: 1, NextSegment: 1,
 		ChunkDuration: time.Duration(settings.ChunkDuration), Deadline: time.Duration(settings.ChunkDeadline),
 	}}
+	if err := r.stream.SetRates(settings.ListRates()); err != nil {
+		return nil, err
+	}
 	if err := errors.Join(r.stream.Validate(), checkModelled(plan)); err != nil {
 		return nil, err
 	}
@@ -130,8 +135,8 @@ func newRunState(plan *scenario.Plan) (*runState, error) {
 // checkModelled refuses a scenario of which a part would be silently ignored.
 func checkModelled(plan *scenario.Plan) error {
 	s := plan.Scenario
-	if s.HasPack() || s.HasNAT() {
-		return errors.New(`the live simulation models neither a pack nor NAT; use "pollen-lab run"`)
+	if s.HasPack() {
+		return errors.New(`the live simulation does not model a pack; use "pollen-lab run"`)
 	}
 	for _, misbehavior := range s.Misbehavior {
 		if misbehavior.Kind != scenario.FreeRider {
@@ -151,18 +156,27 @@ func (r *runState) planChunks() {
 	settings, random := r.plan.Scenario.Live, rand.New(r.plan.Scenario.NewSource("live/chunks"))
 	r.publications, r.firstMeasuredIndex = report.ListPublications(settings), int(settings.PreRoll/settings.ChunkDuration)
 	for index := -r.firstMeasuredIndex; index <= len(r.publications); index++ {
-		size, isLast := float64(r.stream.NominalChunkSize()), index == len(r.publications)
+		sizeFactor, isLast := 1.0, index == len(r.publications)
 		if index >= 0 && !isLast {
-			size *= 1 + settings.SizeSpread*(2*random.Float64()-1)
+			sizeFactor += settings.SizeSpread * (2*random.Float64() - 1)
 		}
-		r.chunks = append(r.chunks, live.ChunkInfo{
-			Sequence:       uint64(len(r.chunks) + 1),
-			DataPieceCount: r.stream.CountDataPieces(int(size)),
-			Published:      r.publications[0] + time.Duration(index)*r.stream.ChunkDuration,
-			IsPadding:      index < 0 || isLast,
-			IsLast:         isLast,
-		})
+		for rendition := range r.stream.RenditionCount() {
+			selected := r.stream.SelectRendition(rendition)
+			r.chunks = append(r.chunks, live.ChunkInfo{
+				Sequence:       uint64(len(r.chunks) + 1),
+				Rendition:      rendition,
+				DataPieceCount: selected.CountDataPieces(int(sizeFactor * float64(selected.NominalChunkSize()))),
+				Published:      r.publications[0] + time.Duration(index)*r.stream.ChunkDuration,
+				IsPadding:      index < 0 || isLast,
+				IsLast:         isLast,
+			})
+		}
 	}
+}
+
+// selectRendition returns the rendition to which piece belongs.
+func (r *runState) selectRendition(piece wire.PieceID) live.Stream {
+	return r.stream.SelectRendition(r.chunks[live.DecodePieceID(piece).Sequence-1].Rendition)
 }
 
 func (r *runState) publishChunks() {
@@ -173,7 +187,7 @@ func (r *runState) publishChunks() {
 		}
 		newest := []policy.Holding{{Sequence: chunk.Sequence, Pieces: bitmap.NewFull(2 * chunk.DataPieceCount)}}
 		older := r.fullAnnouncement.Holdings
-		older = older[:min(len(older), int(r.stream.Deadline/r.stream.ChunkDuration))]
+		older = older[:min(len(older), r.stream.RenditionCount()*int(r.stream.Deadline/r.stream.ChunkDuration))]
 		r.fullAnnouncement = &policy.Announcement{Holdings: slices.Concat(newest, older)}
 	}
 }

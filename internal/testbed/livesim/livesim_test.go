@@ -85,3 +85,12 @@ func BenchmarkRun(b *testing.B) {
 		runSimulation(b, "members=1000", "live.bitrate=3Mbit/s", "network.rate_scale=1", "origin.budget=5MB/s", "live.pre_roll=8s")
 	}
 }
+
+func TestEachViewerPlaysTheBestRenditionOfItsUplink(t *testing.T) {
+	t.Parallel()
+	summary, _ := runSimulation(t, `live.lower_bitrates=["140kbit/s"]`, `links=[{upload="1Mbit/s",share=0.1},{upload="10Mbit/s",share=0.9}]`,
+		"nat.port_preserving=0.65", "nat.symmetric=0.15", "nat.punch_success=0.8")
+	if summary.OnTimeShareAll < 0.995 || summary.TopRenditionShare < 0.85 || summary.TopRenditionShare > 0.91 {
+		t.Errorf("%v on time and %v in the best rendition, expected at least 0.995 and 0.85 to 0.91", summary.OnTimeShareAll, summary.TopRenditionShare)
+	}
+}

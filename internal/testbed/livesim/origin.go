@@ -72,12 +72,13 @@ func (o *origin) assignPieces() {
 		if !ok {
 			break
 		}
-		o.spendBytes(pieceCost)
+		piece := live.EncodePieceID(assignment.Piece)
+		o.spendBytes(o.selectRendition(piece).PieceCost())
 		if assignment.IsGrant {
 			o.measurements.AddDetail("granted_pieces", 1)
 		}
 		target := o.joined[assignment.Member]
-		target.inbox = append(target.inbox, message{kind: kindPiece, arrival: o.now + o.plan.ServerDelay() + 1, piece: live.EncodePieceID(assignment.Piece)})
+		target.inbox = append(target.inbox, message{kind: kindPiece, arrival: o.now + o.plan.ServerDelay() + 1, piece: piece})
 	}
 }
 

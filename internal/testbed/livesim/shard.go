@@ -3,6 +3,7 @@ package livesim
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"pollen/internal/live/policy"
@@ -59,8 +60,8 @@ func newShard(r *runState) *shard {
 
 func (s *shard) addViewer(member *scenario.Member) *viewer {
 	v := &viewer{
-		shard: s, member: member, origin: s.origins[member.Index%len(s.origins)],
-		played: make([]time.Duration, len(s.publications)), outcome: report.Outcome{Member: member.Index},
+		shard: s, member: member, route: s.plan.DescribeRoute(member), origin: s.origins[member.Index%len(s.origins)],
+		ready: make([]report.Release, len(s.publications)), outcome: report.Outcome{Member: member.Index},
 	}
 	s.members = append(s.members, v)
 	return v
@@ -86,7 +87,14 @@ func (s *shard) runViewers() {
 
 func (s *shard) collectMeasurements() *report.Measurements {
 	for _, v := range s.members {
-		v.outcome.CountPlayback(s.plan, s.publications, v.played)
+		played := make([]time.Duration, len(v.ready))
+		for index, ready := range v.ready {
+			if ready.Delay > 0 {
+				played[index] = s.publications[index] + ready.Delay
+			}
+		}
+		v.outcome.CountPlayback(s.plan, s.publications, played)
+		v.outcome.Playback.SummarizeReleases(s.plan, slices.DeleteFunc(v.ready, func(ready report.Release) bool { return ready.Delay == 0 }))
 		s.measurements.Outcomes = append(s.measurements.Outcomes, v.outcome)
 	}
 	s.measurements.AddDetail("traded_pieces", float64(s.pieceCount))

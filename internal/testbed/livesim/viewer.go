@@ -27,6 +27,7 @@ const (
 type viewer struct {
 	*shard
 	member *scenario.Member
+	route  wire.Route
 	origin *origin
 	inbox  []message
 	// picker is nil while the member is offline.
@@ -35,7 +36,8 @@ type viewer struct {
 	uplinkFreeAt time.Duration
 	listedUntil  time.Duration
 
-	played  []time.Duration // by measured chunk
+	// ready has the highest rendition of each measured chunk that was decoded in time.
+	ready   []report.Release
 	outcome report.Outcome
 }
 
@@ -90,7 +92,7 @@ func (v *viewer) joinStream() {
 		parameters.MaxPendingCount = 2 * freeRiderLinkCount
 	}
 	v.picker = policy.NewPicker(v.random)
-	v.picker.Join(parameters, uint64(max(1, v.publishedCount)))
+	v.picker.Join(parameters, uint64(max(1, v.publishedCount+1-v.stream.RenditionCount())))
 	v.notifyOrigin(originJoin, policy.Demand{})
 }
 
@@ -111,7 +113,7 @@ func (v *viewer) handleMessage(m message) {
 	case m.kind == kindDial:
 		v.acceptLink(m.source)
 	case m.link == nil:
-		v.outcome.OriginBytes += int64(v.stream.PieceSize())
+		v.outcome.OriginBytes += int64(v.selectRendition(m.piece).PieceSize())
 		v.storePiece(m.piece)
 		v.notifyOrigin(originReceipt, policy.Demand{})
 	case !m.link.isClosed:
@@ -127,7 +129,9 @@ func (v *viewer) storePiece(id wire.PieceID) {
 	}
 	v.picker.MarkDecoded(chunk.Sequence)
 	if readyAt := v.now + decodeDuration; !chunk.IsPadding && readyAt <= chunk.Published+v.stream.Deadline {
-		v.played[int(chunk.Sequence)-1-v.firstMeasuredIndex] = readyAt
+		if ready := &v.ready[int(chunk.Sequence-1)/v.stream.RenditionCount()-v.firstMeasuredIndex]; chunk.Rendition >= ready.Rendition {
+			*ready = report.Release{Delay: readyAt - chunk.Published, Rendition: chunk.Rendition}
+		}
 	}
 }
 
@@ -142,14 +146,21 @@ func (v *viewer) fillFreeSlots() {
 		}
 	}
 	for ; dialCount > 0 && len(v.listed) > 0; dialCount-- {
-		if target := v.listed[v.random.IntN(len(v.listed))]; target != v && !v.isLinked(target) {
+		if target := v.listed[v.random.IntN(len(v.listed))]; target != v && v.canDial(target) {
 			l := v.addLink(target)
-			v.postMessage(message{kind: kindDial, target: target, source: l, arrival: v.now + handshakeRoundTrips*(v.member.Delay+target.member.Delay)})
+			if v.plan.CanTraverse(v.member, target.member) { // Otherwise the link times out.
+				v.postMessage(message{kind: kindDial, target: target, source: l, arrival: v.now + handshakeRoundTrips*(v.member.Delay+target.member.Delay)})
+			}
 			if !v.isFreeRider() {
 				v.notifyOrigin(originIntroduction, policy.Demand{})
 			}
 		}
 	}
+}
+
+// canDial is pessimistic: it allows no port search, of which a member can afford only a few.
+func (v *viewer) canDial(target *viewer) bool {
+	return !v.isLinked(target) && v.route.CanConnect(target.route) && !v.route.NeedsPortSearch(target.route)
 }
 
 func (v *viewer) acceptLink(remote *link) {

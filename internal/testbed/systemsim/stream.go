@@ -1,6 +1,7 @@
 package systemsim
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -51,29 +52,40 @@ type encoder struct {
 
 	mutex    sync.Mutex
 	random   *rand.Rand
-	segments [][]byte
+	segments [][]hls.Segment // by index and rendition
 	// lastOffset is the time after start at which the last segment was written.
 	lastOffset time.Duration
 }
 
 // ReadSegment returns a segment at each multiple of the chunk duration after the pre-roll.
-func (e *encoder) ReadSegment(ctx context.Context) (hls.Segment, bool, error) {
+func (e *encoder) ReadSegment(ctx context.Context) ([]hls.Segment, bool, error) {
 	duration := e.plan.ChunkDuration
 	offset := max(time.Since(e.start), e.plan.PreRoll).Truncate(duration) + duration
 	if !wait.Sleep(ctx, time.Until(e.start.Add(offset))) {
-		return hls.Segment{}, false, ctx.Err()
+		return nil, false, ctx.Err()
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if offset > e.lastOffset {
-		media := drawBytes(e.random, int(float64(e.plan.Rate)*duration.Seconds()*drawLogUniform(e.random, 0.7, 1.3)))
-		binary.BigEndian.PutUint32(media, uint32(len(e.segments)))
-		e.segments, e.lastOffset = append(e.segments, media), offset
+		var renditions []hls.Segment
+		for _, rate := range e.plan.Rates {
+			media := drawBytes(e.random, int(float64(rate)*duration.Seconds()*drawLogUniform(e.random, 0.7, 1.3)))
+			binary.BigEndian.PutUint32(media, uint32(len(e.segments)))
+			renditions = append(renditions, hls.Segment{Media: media, Duration: duration})
+		}
+		e.segments, e.lastOffset = append(e.segments, renditions), offset
 	}
-	return hls.Segment{Media: slices.Clone(e.segments[len(e.segments)-1]), Duration: duration}, true, nil
+	return slices.Clone(e.segments[len(e.segments)-1]), true, nil
 }
 
-func (e *encoder) listSegments() [][]byte {
+// findSegment returns the index of the segment of which media is a rendition, or -1.
+func (e *encoder) findSegment(media []byte) int {
+	return slices.IndexFunc(e.listSegments(), func(renditions []hls.Segment) bool {
+		return slices.ContainsFunc(renditions, func(segment hls.Segment) bool { return bytes.Equal(segment.Media, media) })
+	})
+}
+
+func (e *encoder) listSegments() [][]hls.Segment {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	return e.segments
@@ -117,7 +129,7 @@ func (s *swarm) runFeed(ctx context.Context, m *machine, nodeHost host.Host) err
 	stream := s.plan.Stream
 	err = broadcast.Run(ctx, broadcast.Config{
 		Feed: feed, Catalog: s.operator.Catalog(), ReloadCatalog: s.operator.Catalog, IsStandby: m != s.feed, Budget: int64(s.plan.Budget),
-		Rate: stream.Rate, ChunkDuration: stream.ChunkDuration, Deadline: stream.Deadline,
+		Rates: stream.Rates, ChunkDuration: stream.ChunkDuration, Deadline: stream.Deadline,
 		Source: s.encoder, StateDirectory: stateDirectory, Host: nodeHost, Trace: recorder, Logger: m.logger,
 	})
 	return errors.Join(err, recorder.Close())
@@ -223,9 +235,4 @@ func (s *swarm) checkPublications() map[uint64]time.Time {
 		}
 	}
 	return deadlines
-}
-
-// findSegment returns the index of the segment that equals media, or -1.
-func (e *encoder) findSegment(media []byte) int {
-	return slices.IndexFunc(e.listSegments(), func(segment []byte) bool { return slices.Equal(segment, media) })
 }

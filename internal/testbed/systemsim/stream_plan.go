@@ -3,6 +3,7 @@ package systemsim
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"pollen/internal/live"
@@ -16,8 +17,8 @@ type StreamPlan struct {
 	Standby *MachinePlan
 	// EndsWithKill replaces the orderly end by a loss of power of the feed and every origin.
 	EndsWithKill bool
-	// Rate is the nominal media rate in bytes per second.
-	Rate                             int64
+	// Rates has the nominal media rate of each rendition in bytes per second, in ascending order.
+	Rates                            []int64
 	ChunkDuration, Deadline, PreRoll time.Duration
 }
 
@@ -28,7 +29,7 @@ func DrawLivePlan(seed uint64) Plan {
 	chunkDuration := []time.Duration{2 * time.Second, 4 * time.Second}[random.IntN(2)]
 	stream := live.Stream{Rate: drawLogUniform[int64](random, 10e3, 100e3), ChunkDuration: chunkDuration}
 	plan.Stream = &StreamPlan{
-		Feed: drawServer(random), Rate: stream.Rate, ChunkDuration: chunkDuration,
+		Feed: drawServer(random), Rates: []int64{stream.Rate}, ChunkDuration: chunkDuration,
 		Deadline: time.Duration(3+random.IntN(2)) * chunkDuration, PreRoll: drawInstant(random, 2*chunkDuration),
 	}
 	plan.Budget += int(drawLogUniform(random, 4.0, 10) * stream.RequiredUploadRate() * float64(len(plan.Origins)))
@@ -49,6 +50,9 @@ func DrawLivePlan(seed uint64) Plan {
 	}
 	if random.IntN(3) == 0 {
 		plan.drawNATs(random, simnet.NoNAT, simnet.PortPreserving, simnet.PortTranslating)
+	}
+	for range random.IntN(3) { // The budget and the uplinks still cover the sum.
+		plan.Stream.Rates = slices.Replace(plan.Stream.Rates, 0, 1, plan.Stream.Rates[0]/4, plan.Stream.Rates[0]*3/4)
 	}
 	plan.Stream.EndsWithKill = random.IntN(4) == 0
 	if random.IntN(3) == 0 {

@@ -68,7 +68,7 @@ function renderStatus(status) {
     getElement("notice").textContent = status.message; // A screen reader announces every assignment.
   }
   getElement("unmute").hidden = !video.muted && (!video.paused || navigator.userActivation?.hasBeenActive !== false);
-  showFullscreenMessage(status.message);
+  showFullscreenMessage(status.state === "playing" ? "" : status.message);
   if (status.playlist) {
     getElement("counts").textContent =
       `Segments on time: ${status.on_time_count} · Missed: ${status.missed_count} · Partners: ${status.partner_count}`;

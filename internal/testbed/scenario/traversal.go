@@ -1,0 +1,38 @@
+package scenario
+
+import (
+	"math/rand/v2"
+	"net/netip"
+
+	"pollen/internal/protocol/wire"
+)
+
+// DescribeRoute returns the parts of a member's route that decide whom it can connect to.
+func (p *Plan) DescribeRoute(m *Member) (route wire.Route) {
+	switch {
+	case m.NAT == NATNone:
+		return wire.Route{Reachability: wire.Public}
+	case m.NAT == NATUDPBlocked || !p.Scenario.NAT.Punching:
+		return wire.Route{Reachability: wire.Restricted}
+	case m.NAT == NATSymmetric:
+		route.Reachability = wire.Symmetric
+	case p.Scenario.NAT.ListClasses()[m.RouterClass].Filtering == AddressAndPortDependent:
+		route.Reachability = wire.Punchable
+	default:
+		route.Reachability = wire.Permissive
+	}
+	if m.HasIPv6 {
+		route.IPv6 = netip.AddrPortFrom(netip.IPv6Loopback(), 1)
+	}
+	return route
+}
+
+// CanTraverse reports whether a connection that the routes allow succeeds. Whether a
+// hole punch works is a fixed property of the pair.
+func (p *Plan) CanTraverse(dialer, listener *Member) bool {
+	if dialer.NAT == NATNone || listener.NAT == NATNone || dialer.Router == listener.Router {
+		return true
+	}
+	pair := rand.NewPCG(p.Scenario.Seed, uint64(min(dialer.Router, listener.Router))<<32|uint64(max(dialer.Router, listener.Router)))
+	return rand.New(pair).Float64() < p.Scenario.NAT.PunchSuccess
+}
