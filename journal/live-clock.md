@@ -38,3 +38,29 @@ record counts it as missed until a playlist has listed it.
 Segments were released by the trading round, so a 5 s ledger sync stopped playout for 5 s. Playout now has its own
 goroutine. A second wait was less visible: the spool held a file's mutex during its sync, and the piece that completes a
 chunk needs that mutex.
+
+## Suspend
+
+A viewer that was stopped for 135 s served 11 of 48 segments and reported none missed. The timeout that detects a closed player
+ran on the clock that counts suspend, so it fired on waking and the counts started again. After 12 s, a segment that had been
+released on time was first fetched 9 to 13 s past its deadline.
+
+| Option | Result |
+|---|---|
+| Serve no segment for the first time after its deadline | VLC needs three segments to start, so it would never start |
+| Withdraw what a silent player has not fetched | Every member who closes the player would report 30 missed segments |
+| Detect the suspend, withdraw what has expired, and recount what was not fetched | Chosen: 12 served and 36 missed of 48; 19 and 14 of 33 |
+
+Counting the timeout in timer ticks was not enough. In the simulated histories a sleeping device keeps its timers and loses only
+its network and its player, as in some standby modes, and 3 of 50 seeds lost their counts. The timeout now also stands still while
+nothing arrives.
+
+## What only a lost machine knew
+
+A killed feed's last segments were known only to the origin's memory. Announcing every chunk to every member would cost about
+40 MB each time. The feed now signs the announcement with each chunk, and the origin stores it and passes it on only if the feed is
+lost. The first design had the origin pass on a signed *end*. An origin that is merely cut off from the feed would then have ended
+the stream for everybody.
+
+A restarted origin now vouches for no chunk from before its first clock sample, which removes one of the two cases of stopped
+clocks. The other cannot be removed: a machine can stop between any check and the release.

@@ -41,3 +41,16 @@ A target duration of 1.5 segment durations would never have to change, but makes
 
 At an fMP4 discontinuity VLC restarted its demuxer without fetching the initialization section, and exited in both runs.
 With that section in front of the segment it reached the end in every run.
+
+## Caches and reloads
+
+One old response from a cache looked like a restarted encoder and replayed 16 s. Sequence numbers cannot tell the two apart, and
+nor can the text, because ffmpeg reuses both. Content alone fails when a restart encodes the same file again. A playlist that goes
+back is therefore followed only if it is served twice and its newest segment is unknown, or if it keeps changing for four segments.
+Seven segments now take 9 playlist requests and 7 segment requests.
+
+## When the page starts to play
+
+The page waited for three segments, so it played 17 s after publication. With blocking reloads hls.js fetches each segment at its
+release, and the only margin needed is the time until the next one's deadline. The viewer states that time. The page pauses until
+its buffer covers it, plays 4% faster with a second too much, and seeks with six.
