@@ -19,12 +19,12 @@ const minOriginDelay = time.Second
 // IsConfirmed reports whether current names the newest pack that the discovery service knows,
 // and a server has confirmed that pack, or one that it corrects, since New.
 func (s *Service) IsConfirmed(current *catalog.Catalog) bool {
-	return s.isConfirmed.Load() && current.ContentID() == s.documents.Snapshot().Catalog.ContentID()
+	return s.isConfirmed.Load() && current.CombinedContentID() == s.documents.Snapshot().Catalog.CombinedContentID()
 }
 
 // applyCatalogStatus reports whether the server's pack is the member's.
 func (s *Service) applyCatalogStatus(status *wire.CatalogStatus) bool {
-	isConfirmed := uint64(status.Content) == s.documents.Snapshot().Catalog.ContentID()
+	isConfirmed := uint64(status.Content) == s.documents.Snapshot().Catalog.CombinedContentID()
 	s.isConfirmed.Store(isConfirmed)
 	if s.config.OnConfirmation != nil {
 		s.config.OnConfirmation()
