@@ -42,6 +42,7 @@ func newMisbehaveCommand() *cobra.Command {
 	flags.StringVar(&options.TraceDirectory, "trace", "", "as for pollen join")
 	flags.BoolVar(&options.ExitOnComplete, "exit-on-complete", false, "as for pollen join")
 	flags.BoolVar(&options.Watch, "watch", false, "as for pollen join")
+	flags.Float64Var(&options.EntryRateScale, "entry-rate-scale", 1, "as for pollen join")
 	flags.Bool("no-port-mapping", true, "ignored; ports are never mapped")
 	return command
 }
