@@ -51,6 +51,7 @@ func (c *Coordinator) recordGeneration(current, previous *session, firstGenerati
 }
 
 func (c *Coordinator) handleLedgerReport(session *session, report *wire.LedgerReport) {
+	report.KeepsRunning = report.KeepsRunning || session.position.KeepsRunning // Another goroutine's report may follow the last.
 	session.position = *report
 	record := c.devices.mergeRecord(session.buildDeviceRecord(nil))
 	if report.IsQuery {

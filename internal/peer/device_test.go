@@ -50,6 +50,11 @@ func TestNewDeviceCountsALossUnlessTheOldOneProvablyMadeNoSwap(t *testing.T) {
 		"running":           {func(*testing.T, simulatedDevice) {}, 0},
 		"cut off":           {func(_ *testing.T, d simulatedDevice) { d.machine.SetOffline(true) }, 1},
 		"quit after a swap": {func(t *testing.T, d simulatedDevice) { d.syncSwap(t); d.stop() }, 1},
+		"changed its address and was cut off": {func(_ *testing.T, d simulatedDevice) {
+			d.machine.ChangeAddress()
+			time.Sleep(5 * time.Minute)
+			d.machine.SetOffline(true)
+		}, 1},
 		"killed after a swap": {func(t *testing.T, d simulatedDevice) {
 			d.syncSwap(t)
 			synctest.Wait()

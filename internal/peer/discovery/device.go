@@ -76,14 +76,21 @@ func (s *Service) acceptGeneration(registration *wire.RegisterResponse) error {
 	return s.acceptDeviceRecord(&registration.Device)
 }
 
-// handleDeviceRecord asks whether a takeover still holds before it accepts one.
+// handleDeviceRecord asks whether a takeover still holds before it accepts one. A replaced
+// process keeps its session until it exits, so that its last report follows its last swap.
 func (s *Service) handleDeviceRecord(session *session, record *wire.DeviceRecord) error {
+	if s.device.isReplaced.Load() {
+		return nil
+	}
 	if record.Takeover.Replaces(s.device.getGenerations()) && !record.Takeover.IsAnswer {
 		report, _ := s.takeLedgerReport()
 		report.IsQuery = true
 		return session.conn.Send(&report)
 	}
-	return s.acceptDeviceRecord(record)
+	if err := s.acceptDeviceRecord(record); !errors.Is(err, ErrReplaced) {
+		return err
+	}
+	return nil
 }
 
 func (s *Service) acceptDeviceRecord(record *wire.DeviceRecord) error {

@@ -66,13 +66,12 @@ func (s *Service) sendPositions(session *session, interval time.Duration) {
 	}
 }
 
-// sendLastLedgerReport precedes the close of the session's connection, which a
-// coordinator would otherwise take for the exit of the process.
+// sendLastLedgerReport precedes the close of the session's connection, which a coordinator takes for the
+// exit of the process. It repeats a report that another goroutine has taken, since the close may cancel that write.
 func (s *Service) sendLastLedgerReport(ctx context.Context, session *session) {
-	report, isNew := s.takeLedgerReport()
-	report.KeepsRunning = !s.device.isReplaced.Load() && !errors.Is(context.Cause(ctx), context.Canceled)
-	if isNew || report.KeepsRunning {
-		defer time.AfterFunc(finalReportTimeout, func() { session.conn.Close() }).Stop()
-		_ = session.conn.Send(&report) // The session ends either way.
-	}
+	report, _ := s.takeLedgerReport()
+	cause := context.Cause(ctx)
+	report.KeepsRunning = !errors.Is(cause, context.Canceled) && !errors.Is(cause, ErrReplaced)
+	defer time.AfterFunc(finalReportTimeout, func() { session.conn.Close() }).Stop()
+	_ = session.conn.Send(&report) // The session ends either way.
 }

@@ -86,10 +86,10 @@ func TestRecipientThatSendsNothingGetsOneBlock(t *testing.T) {
 }
 
 func TestUnevenSwapIsWholeOrAbsentAfterALossOfPowerAtAnyTime(t *testing.T) {
-	for step := range time.Duration(60) {
+	for delay := time.Duration(0); delay < 30*testSendDelay; delay += testSendDelay / 2 {
 		runPair(t, 1, func(t *testing.T, donor, recipient *testNode) {
 			donor.donateTo(recipient, extraBytes)
-			time.Sleep(step * testSendDelay / 2)
+			time.Sleep(delay)
 			donor.restartAfter(func() { recipient.restartAfter(func() {}) })
 			recipient.connectTo(donor, packInfo.Content)
 			time.Sleep(time.Minute)
