@@ -59,7 +59,7 @@ func (d *directory) updateSession(session *session) {
 
 func (d *directory) publishSessionLocked(session *session) {
 	listing := wire.Listing{Contact: session.getContact(), Stream: session.report.Stream}
-	if session.report.TradesPack {
+	if session.report.TradesPack && session.mayTrade(session.report.Content) {
 		listing.Pack = session.report.Content
 	}
 	if session.hasRoute && session.report.IsTrading() {
@@ -110,7 +110,7 @@ func (d *directory) pickCandidates(requester *session, request *wire.CandidateRe
 	defer d.mutex.Unlock()
 	matcher := d.swarms.matchers[swarmKey{content: request.Content, isLive: request.Content == requester.report.Stream}]
 	answer := &wire.Candidates{Content: request.Content}
-	if matcher != nil {
+	if matcher != nil && requester.mayTrade(request.Content) {
 		answer.Contacts = matcher.PickCandidates(requester.getContact(), min(int(request.Count), wire.MaxCandidateCount), isExcluded)
 	}
 	return answer

@@ -18,7 +18,7 @@ import (
 func newFullOutbox() *outbox.Queue[wire.Message] { return outbox.New[wire.Message](nil, 0, nil) }
 
 func newTradingSession(member identity.MemberID) *session {
-	return &session{member: member, outbox: newFullOutbox(), hasRoute: true, report: wire.Report{Content: 1, TradesPack: true}}
+	return &session{member: member, catalogs: catalog.NewHolder(nil), outbox: newFullOutbox(), hasRoute: true, report: wire.Report{Content: 1, TradesPack: true}}
 }
 
 func TestSampleStaysBoundedAndFollowsTheShard(t *testing.T) {
@@ -54,6 +54,22 @@ func TestSampleStaysBoundedAndFollowsTheShard(t *testing.T) {
 	synchronize(3)
 }
 
+func TestOnlyTheAudienceOfAPackIsIntroduced(t *testing.T) {
+	current, d := &catalog.Catalog{Packs: []catalog.Pack{{Name: "Jury", Group: "jury"}}, Groups: map[string]catalog.MemberSet{"jury": {1, 2}}}, newDirectory(match.Config{}, host.Host{}.NewRandom())
+	content := wire.ContentID(current.Packs[0].Manifest.ContentID())
+	for member := range identity.MemberID(3) {
+		added := newTradingSession(member + 1)
+		added.catalogs.Add(current)
+		added.report.Content = content
+		d.addSession(added)
+	}
+	for member, expectedCount := range map[identity.MemberID]int{1: 1, 3: 0} {
+		if actual := d.pickCandidates(d.findSession(member), &wire.CandidateRequest{Content: content, Count: 8}).Contacts; len(actual) != expectedCount {
+			t.Errorf("member %d: actual candidates %v, expected %d", member, actual, expectedCount)
+		}
+	}
+}
+
 // Whatever frames a member sends, its departure leaves only the other member listed.
 func FuzzMemberMessages(f *testing.F) {
 	var seed []byte
@@ -69,7 +85,7 @@ func FuzzMemberMessages(f *testing.F) {
 	f.Fuzz(func(t *testing.T, frames []byte) {
 		operatorKey := make([]byte, ed25519.PublicKeySize)
 		server := New(Config{OperatorKey: operatorKey, Catalogs: catalog.NewHolder(operatorKey)})
-		sender := &session{member: 1, outbox: newFullOutbox(), probe: &probe{}}
+		sender := &session{member: 1, catalogs: server.config.Catalogs, outbox: newFullOutbox(), probe: &probe{}}
 		server.directory.addSession(sender)
 		server.directory.addSession(newTradingSession(2))
 		var decoder wire.Decoder

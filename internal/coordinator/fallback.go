@@ -10,14 +10,15 @@ import (
 )
 
 // pickFallbackContacts returns contacts that member can dial if the coordinators
-// fail before its first introduction. They are public members that trade the pack
+// fail before its first introduction. They are public members that trade its first pack
 // or, while there are too few, the latest to register that are not known to be behind
 // NAT. It adds member to recentContacts.
 func (d *directory) pickFallbackContacts(current *catalog.Catalog, member identity.MemberID, observed netip.Addr, listenPort uint16) []wire.Contact {
-	if current == nil || current.Manifest == nil {
+	packs := current.ListPacksOf(member)
+	if len(packs) == 0 {
 		return nil
 	}
-	key := swarmKey{content: wire.ContentID(current.Manifest.ContentID())}
+	key := swarmKey{content: wire.ContentID(packs[0].Manifest.ContentID())}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	var contacts []wire.Contact

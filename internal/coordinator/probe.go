@@ -22,12 +22,12 @@ const (
 )
 
 // computeProbeBytes returns the padding that one member may send, or zero.
-func computeProbeBytes(current *catalog.Catalog) int {
-	if current == nil || current.Manifest == nil {
-		return 0
+func computeProbeBytes(current *catalog.Catalog) (byteCount int) {
+	for _, pack := range current.ListPacks() {
+		header := &pack.Manifest
+		byteCount = max(byteCount, match.ComputeProbeBytes(header.TotalSize, float64(current.Budget), current.MemberCount, header.Deadline.Sub(header.Published)))
 	}
-	header := current.Manifest
-	return match.ComputeProbeBytes(header.TotalSize, float64(current.Budget), current.MemberCount, header.Deadline.Sub(header.Published))
+	return byteCount
 }
 
 // probe estimates an upload rate from the arrival times of padding.

@@ -62,6 +62,13 @@ func (s *session) getContact() wire.Contact {
 	return wire.Contact{Member: s.member, UploadRate: s.report.UploadRate, Route: s.route}
 }
 
+// mayTrade is false for a pack whose audience lacks the member.
+func (s *session) mayTrade(content wire.ContentID) bool {
+	current := s.catalogs.Current()
+	pack, isPack := current.FindContent(uint64(content))
+	return !isPack || current.IsInAudience(pack, s.member)
+}
+
 // pushDocuments queues the documents of snapshot that the member lacks, and then trailer.
 func (s *session) pushDocuments(snapshot *metadata.Snapshot, trailer ...wire.Message) {
 	s.mutex.Lock()

@@ -11,10 +11,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"pollen/internal/origin/budget"
-	"pollen/internal/origin/superseed"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
-	"pollen/internal/protocol/manifest"
 	"pollen/internal/transport"
 )
 
@@ -31,7 +29,7 @@ func (o *Origin) followCatalog(ctx context.Context) {
 		o.mutex.Unlock()
 		if err != nil {
 			errorLog.Do(func() {
-				o.config.Logger.Error("cannot serve the current version", "version", current.PackVersion(), "error", err)
+				o.config.Logger.Error("cannot serve the current version", "version", current.NewestVersion(), "error", err)
 			})
 		}
 		return err
@@ -71,45 +69,13 @@ func (o *Origin) applyFirstCatalog(current *catalog.Catalog) error {
 	return err
 }
 
-// applyCatalog is idempotent, and is not called concurrently. It stops serving a
-// replaced pack even if the current one cannot be opened.
+// applyCatalog is idempotent, and is not called concurrently.
 func (o *Origin) applyCatalog(current *catalog.Catalog) error {
 	o.limiter.SetRate(o.computeRate(current))
 	for _, held := range o.config.Directory.Catalogs.List() {
 		o.disconnectMembers(held.Revoked)
 	}
-	if current.Manifest == nil {
-		return nil
-	}
-	policy, previous := o.buildSeederConfig(current), o.distribution.Load()
-	if previous != nil && uint64(previous.content) == current.ContentID() {
-		previous.setLimits(policy)
-		return nil
-	}
-	source, err := o.config.Directory.OpenSource(current.Manifest)
-	if previous != nil {
-		o.distribution.Store(nil)
-		previous.close()
-	}
-	if err != nil {
-		return err
-	}
-	files := source.Table().Files
-	policy.PieceRanks = source.Header().RankPieces(files, manifest.RankFiles(files, current.Order))
-	o.distribution.Store(startDistribution(o, source, policy))
-	return nil
-}
-
-func (o *Origin) buildSeederConfig(current *catalog.Catalog) superseed.Config {
-	header := current.Manifest
-	start, end := o.findShare(current)
-	return superseed.Config{
-		PieceCount: header.PieceCount(), TablePieceCount: header.TablePieceCount(), PieceSize: header.PieceSize,
-		Seed: header.ContentID(), ShareStart: start, ShareEnd: end,
-		MemberCount: max(current.MemberCount-len(current.Revoked), 0), Rate: o.computeRate(current),
-		PriorityMembers: current.PriorityMembers,
-		Published:       header.Published, Deadline: header.Deadline, AssistLimit: int64(float64(current.AssistLimit) * (end - start)),
-	}
+	return o.applyPacks(current)
 }
 
 // computeRate returns this origin's budget in bytes per second. It is zero if

@@ -17,7 +17,7 @@ func TestDeliveryLogSurvivesATornTail(t *testing.T) {
 	f, directory := newFixture(t, 1<<20, "1MB/s", 1), t.TempDir()
 	for restartCount := range 3 {
 		log := newDeliveryLog(disk.OS{}, directory, slog.New(slog.DiscardHandler))
-		past := log.startVersion(f.source)
+		past, _ := log.startVersion(f.source)
 		if past.pieces.Count() != restartCount || past.sumAssistedBytes() != int64(100*restartCount) {
 			t.Errorf("after %d restarts: actual pieces %v and %d assist bytes, expected one piece and 100 bytes for each",
 				restartCount, slices.Collect(past.pieces.All()), past.sumAssistedBytes())

@@ -50,13 +50,13 @@ func newDeliveryLog(fileSystem disk.FS, directory string, logger *slog.Logger) *
 
 // startVersion converts the log to the version of source and returns a copy of its
 // content. The first call reads the file, and must precede every record.
-func (l *deliveryLog) startVersion(source *manifest.Source) deliveries {
+func (l *deliveryLog) startVersion(source *manifest.Source) (_ deliveries, isFirst bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.content = decodeDeliveries(l.readContentLocked(), source)
-	l.source = source
+	l.source, isFirst = source, l.source == nil
 	l.reportError(l.rewriteFileLocked())
-	return deliveries{pieces: l.content.pieces.Clone(), assistedBytes: maps.Clone(l.content.assistedBytes), absenceExpiries: maps.Clone(l.content.absenceExpiries)}
+	return deliveries{pieces: l.content.pieces.Clone(), assistedBytes: maps.Clone(l.content.assistedBytes), absenceExpiries: maps.Clone(l.content.absenceExpiries)}, isFirst
 }
 
 func (l *deliveryLog) readContentLocked() []byte {

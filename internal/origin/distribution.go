@@ -41,14 +41,13 @@ type distribution struct {
 
 	computeRemainingEgress func() int64
 
-	log             *deliveryLog
-	pastAssistBytes int64
-	pacer           *rate.Limiter // in pieces
-	buffers         sync.Pool     // of *[]byte, one piece each
-	errorLog        rate.Sometimes
-	wake            wait.Signal
-	cancel          context.CancelFunc
-	goroutines      sync.WaitGroup
+	log        *deliveryLog
+	pacer      *rate.Limiter // in pieces
+	buffers    sync.Pool     // of *[]byte, one piece each
+	errorLog   rate.Sometimes
+	wake       wait.Signal
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
 
 	mutex        sync.Mutex
 	superSeeder  *superseed.Seeder
@@ -60,18 +59,23 @@ type distribution struct {
 	isClosed     bool
 	readErrors   map[int]error // by piece
 	scanError    error         // of the latest scan of the source
+	isInAudience func(identity.MemberID) bool
+	assistBytes  int64 // its part of counters.assistBytes
 	sessionLimit *superseed.SessionLimit
 }
 
 // startDistribution starts goroutines that run until close.
-func startDistribution(o *Origin, source *manifest.Source, policy superseed.Config) *distribution {
-	past := o.log.startVersion(source)
+func startDistribution(o *Origin, log *deliveryLog, source *manifest.Source, policy superseed.Config) *distribution {
+	past, isFirst := log.startVersion(source)
+	if isFirst {
+		o.counters.assistBytes.Add(past.sumAssistedBytes())
+	}
 	policy.Delivered, policy.AssistedBytes, policy.StartTime = past.pieces, past.assistedBytes, time.Now()
 	ctx, cancel := context.WithCancel(context.Background())
 	d := &distribution{
 		source: source, header: source.Header(), content: wire.ContentID(source.Header().ContentID()),
 		limiter: o.limiter, computeRemainingEgress: o.computeRemainingEgress, counters: &o.counters, logger: o.config.Logger,
-		log: o.log, pastAssistBytes: past.sumAssistedBytes(), pacer: rate.NewLimiter(1, 1),
+		log: log, pacer: rate.NewLimiter(1, 1),
 		buffers:  sync.Pool{New: func() any { return new(make([]byte, policy.PieceSize)) }},
 		errorLog: rate.Sometimes{Interval: errorLogInterval}, wake: wait.NewSignal(), cancel: cancel,
 		superSeeder: superseed.NewSeeder(policy, o.config.Host.NewRandom()),
@@ -87,6 +91,7 @@ func startDistribution(o *Origin, source *manifest.Source, policy superseed.Conf
 	d.goroutines.Go(func() { d.assignPieces(ctx) })
 	d.goroutines.Go(func() { d.maintainSessions(ctx) })
 	d.goroutines.Go(func() { d.monitorSource(ctx) })
+	d.goroutines.Go(func() { d.scrubSource(ctx) })
 	d.goroutines.Go(func() {
 		for wait.Sleep(ctx, compactionInterval) {
 			d.log.compactFile()
@@ -99,12 +104,29 @@ func (d *distribution) setLimits(policy superseed.Config) {
 	piecesPerSecond := float64(max(policy.Rate, 1)) / float64(policy.PieceSize)
 	d.pacer.SetLimit(rate.Limit(piecesPerSecond))
 	d.pacer.SetBurst(1 + int(piecesPerSecond*assignmentBurst.Seconds()))
-	policy.AssistLimit -= d.pastAssistBytes
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.superSeeder.SetLimits(policy)
 	d.budgetRate = max(policy.Rate, 1)
 	d.wake.Notify()
+}
+
+// setAudience disconnects the members that isInAudience excludes. It must precede the first session.
+func (d *distribution) setAudience(isInAudience func(identity.MemberID) bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isInAudience = isInAudience
+	for member, s := range d.sessions {
+		if !isInAudience(member) {
+			d.dropSessionLocked(s)
+		}
+	}
+}
+
+func (d *distribution) admitsMember(member identity.MemberID) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.isInAudience(member)
 }
 
 // close disconnects every member and waits for the distribution's goroutines.
@@ -145,12 +167,17 @@ func (d *distribution) assignPiecesWithinBudget() (delay time.Duration, isPendin
 	now := time.Now()
 	d.superSeeder.SetRemainingEgress(d.computeRemainingEgress())
 	for d.hasBudgetForPieceLocked(now) {
+		d.superSeeder.SetOtherAssist(d.counters.assistBytes.Load() - d.assistBytes)
 		grant, ok := d.superSeeder.Next(now)
 		if !ok {
 			return demandPollInterval, d.superSeeder.HasDemand()
 		}
 		if d.pacer.TokensAt(now) > 0 { // Aborted transfers leave a deficit of at most one piece.
 			d.pacer.ReserveN(now, 1)
+		}
+		if grant.Reason == superseed.GrantAssist {
+			d.assistBytes += int64(d.header.PieceSize)
+			d.counters.assistBytes.Add(int64(d.header.PieceSize))
 		}
 		s := d.sessions[grant.Member]
 		s.sendingCount++

@@ -105,7 +105,7 @@ func (f *fixture) startMember(member identity.MemberID, held *bitmap.Bitmap, dem
 		held = bitmap.New(f.source.Header().PieceCount())
 	}
 	consumer := &memoryConsumer{demand: demand, picker: picker.New(held, 0, mathrand.New(mathrand.NewPCG(uint64(member), 0)))}
-	config := originclient.Config{Endpoint: f.openEndpoint(member), Member: member, Catalog: f.directory.Catalog(), Consumer: consumer}
+	config := originclient.Config{Endpoint: f.openEndpoint(member), Member: member, Catalog: f.directory.Catalog(), Header: new(f.source.Header()), Consumer: consumer}
 	f.startTask(func(ctx context.Context) { originclient.Run(ctx, config) })
 	return consumer
 }

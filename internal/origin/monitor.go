@@ -3,8 +3,11 @@ package origin
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
+	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/manifest"
 )
@@ -16,6 +19,9 @@ const (
 	scanPauseFactor = 4
 	// maxScanBytes limits the hashing in one scan, so that it does not delay the next.
 	maxScanBytes = 512 << 20
+	// Every piece is verified once in scrubPeriod: at 2.2 MB/s for 48 GB.
+	scrubPeriod      = 6 * time.Hour
+	maxScrubInterval = time.Second
 )
 
 // monitorSource alerts the operator to changed source files until ctx is done.
@@ -26,6 +32,53 @@ func (d *distribution) monitorSource(ctx context.Context) {
 		d.setScanError(monitor.ScanFiles(ctx, maxScanBytes))
 		pause = max(scanPauseFactor*time.Since(start), minScanInterval)
 	}
+}
+
+// scrubSource finds damage that changes no timestamp, and its repair, until ctx is done.
+func (d *distribution) scrubSource(ctx context.Context) {
+	pieceCount := d.header.PieceCount()
+	for step := 0; wait.Sleep(ctx, min(scrubPeriod/time.Duration(pieceCount), maxScrubInterval)); step++ {
+		d.scrubPiece(step % pieceCount)
+		for _, piece := range d.listDamagedPieces() {
+			if !d.scrubPiece(piece) {
+				break
+			}
+		}
+	}
+}
+
+func (d *distribution) listDamagedPieces() []int {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.Collect(maps.Keys(d.readErrors))
+}
+
+func (d *distribution) scrubPiece(piece int) (isIntact bool) {
+	buffer, _ := d.buffers.Get().(*[]byte)
+	defer d.buffers.Put(buffer)
+	_, _, err := d.readPiece(piece, *buffer)
+	return err == nil
+}
+
+// readPiece verifies piece, and records whether it is damaged.
+func (d *distribution) readPiece(piece int, buffer []byte) (proof, data []byte, err error) {
+	proof, data, err = d.source.ReadPiece(piece, buffer)
+	if disk.IsOutOfDescriptors(err) {
+		d.errorLog.Do(func() { d.logger.Error("raise the limit on open files (ulimit -n, LimitNOFILE)", "error", err) })
+		return nil, nil, err
+	}
+	if err != nil {
+		d.errorLog.Do(func() { d.logger.Error("the source is damaged; restore the file or publish again", "error", err) })
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if _, wasDamaged := d.readErrors[piece]; wasDamaged != (err != nil) {
+		d.wake.Notify()
+	}
+	if delete(d.readErrors, piece); err != nil {
+		d.readErrors[piece] = err
+	}
+	return proof, data, err
 }
 
 func (d *distribution) setScanError(err error) {

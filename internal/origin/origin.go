@@ -19,7 +19,6 @@ import (
 	"io"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -72,19 +71,19 @@ type Config struct {
 	Logger         *slog.Logger
 }
 
-// Origin serves a pack within a budget. It is safe for concurrent use.
+// Origin serves the packs within one budget. It is safe for concurrent use.
 type Origin struct {
-	config       Config
-	limiter      *budget.Limiter
-	endpoint     *transport.Endpoint
-	log          *deliveryLog
-	live         *liveseed.Seeder
-	distribution atomic.Pointer[distribution] // nil until a pack is published
-	counters     counters
+	config   Config
+	limiter  *budget.Limiter
+	endpoint *transport.Endpoint
+	logs     map[string]*deliveryLog // by pack name; only applyCatalog adds to it
+	live     *liveseed.Seeder
+	counters counters
 
-	mutex        sync.Mutex
-	connections  map[identity.MemberID][]*transport.Conn // oldest first
-	catalogError error                                   // why the current pack is not served
+	mutex         sync.Mutex
+	connections   map[identity.MemberID][]*transport.Conn // oldest first
+	distributions []*distribution
+	catalogError  error // why the current pack is not served
 }
 
 // New checks config, opens the current pack and starts listening. The caller
@@ -97,7 +96,7 @@ func New(config Config) (*Origin, error) {
 	config.ListenAddress = cmp.Or(config.ListenAddress, transport.DeriveListenAddress(current.Origins[config.Index].Address))
 	config.StateDirectory = cmp.Or(config.StateDirectory, config.Directory.IndexedStateDirectory(identity.RoleOrigin, config.Index))
 	config.MaxSessions = cmp.Or(config.MaxSessions, superseed.DefaultMaxSessions)
-	o := &Origin{config: config, connections: make(map[identity.MemberID][]*transport.Conn)}
+	o := &Origin{config: config, logs: map[string]*deliveryLog{}, connections: make(map[identity.MemberID][]*transport.Conn)}
 	rate := o.computeRate(current)
 	if rate < budget.MinRate {
 		return nil, fmt.Errorf("this origin's budget is %d bytes per second and must be at least %d; publish a pack or state the budget in bytes, such as 72GB/h", rate, budget.MinRate)
@@ -111,14 +110,13 @@ func New(config Config) (*Origin, error) {
 		OperatorKey: self.OperatorKey(), Limiter: o.limiter, Share: o.getShare, StateDirectory: config.StateDirectory,
 		Announce: o.announceDocument, Host: config.Host, Logger: config.Logger,
 	})
-	o.log = newDeliveryLog(config.Host.FS(), config.StateDirectory, config.Logger)
 	_ = disk.MakeDirectories(config.Host.FS(), config.StateDirectory, 0o700) // The writes report a failure.
 	err = o.applyFirstCatalog(current)
 	if err == nil {
 		o.endpoint, err = transport.Listen(transport.Config{Identity: self, Host: config.Host, Address: config.ListenAddress, Meter: o.limiter})
 	}
 	if err != nil {
-		o.closeState()
+		o.closePacks()
 		return nil, err
 	}
 	return o, nil
@@ -143,19 +141,12 @@ func (o *Origin) Run(ctx context.Context) error {
 	o.config.Logger.Info("origin stopped", "wire_bytes", status.WireBytes, "handshakes", status.HandshakeCount,
 		"first_piece_bytes", status.GrantedBytes[superseed.GrantBootstrap], "first_copy_bytes", status.GrantedBytes[superseed.GrantSeeding],
 		"rescue_bytes", status.GrantedBytes[superseed.GrantRescue], "assist_bytes", status.GrantedBytes[superseed.GrantAssist])
-	defer o.closeState()
+	defer o.closePacks()
 	return errors.Join(err, o.endpoint.Close())
 }
 
 func (o *Origin) announceDocument(ctx context.Context, document *wire.Document) error {
 	return metadata.Announce(ctx, o.endpoint, o.config.Directory.Catalog().Coordinators, document)
-}
-
-func (o *Origin) closeState() {
-	if current := o.distribution.Load(); current != nil {
-		current.close()
-	}
-	o.log.close()
 }
 
 func (o *Origin) acceptConnections(ctx context.Context, group *errgroup.Group) error {
@@ -195,12 +186,13 @@ func (o *Origin) serveConnection(ctx context.Context, conn *transport.Conn) erro
 		return o.config.Account.ServeLeases(conn, first)
 	}
 	demand, isPack := first.(*wire.PackDemand)
-	switch current := o.distribution.Load(); {
-	case !isPack:
+	if !isPack {
 		return o.live.Serve(conn, first)
+	}
+	switch current := o.findDistribution(demand.Content); {
 	case conn.Remote().Role != identity.RoleMember:
 		return fmt.Errorf("%w: %T from role %v opens no session", wire.ErrMalformed, first, conn.Remote().Role)
-	case current == nil || demand.Content != current.content:
+	case current == nil || !current.admitsMember(conn.Remote().Member):
 		return conn.Send(&wire.PackRelease{RetryAfter: versionRetryInterval, LacksContent: true})
 	default:
 		return current.serveMember(conn, demand)

@@ -75,7 +75,7 @@ func (d *distribution) serveMember(conn *transport.Conn, first *wire.PackDemand)
 func (d *distribution) openSession(s *session) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.isClosed {
+	if d.isClosed || !d.isInAudience(s.member) {
 		return false
 	}
 	if previous := d.sessions[s.member]; previous != nil {

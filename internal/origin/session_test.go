@@ -126,7 +126,7 @@ func FuzzMessageSequence(fuzz *testing.F) {
 	fuzz.Fuzz(func(t *testing.T, encoded []byte) {
 		f := &fixture{TB: t, directory: shared.directory, source: shared.source}
 		server, _ := f.startOrigin(Config{StateDirectory: t.TempDir()})
-		d := server.distribution.Load()
+		d := f.findDistribution(server)
 		runScript(f, d, bytes.NewReader(encoded))
 		f.waitUntil("every session and transfer has ended", func() bool {
 			d.mutex.Lock()

@@ -17,7 +17,7 @@ import (
 func (f *fixture) waitForVersion(server *Origin) (current *distribution) {
 	f.Helper()
 	f.waitUntil("the origin serves the version", func() bool {
-		current = server.distribution.Load()
+		current = f.findDistribution(server)
 		return current != nil && current.header.Version == f.source.Header().Version
 	})
 	return current
@@ -45,7 +45,7 @@ func TestRestartedOriginRemembersReleasedMembers(t *testing.T) {
 	f.waitUntil("the excess members are released", func() bool { return countAbsences(server) == memberCount-maxSessions })
 	stop()
 	for member, consumer := range members {
-		if _, isReleased := server.log.content.absenceExpiries[member]; !isReleased {
+		if _, isReleased := server.logs[""].content.absenceExpiries[member]; !isReleased {
 			f.checkError(consumer.WritePiece(int(member), nil, nil))
 		}
 	}
@@ -94,7 +94,7 @@ func TestUnwritableStateStopsNeitherServingNorCorrections(t *testing.T) {
 	}
 	f.checkError(os.Remove(obstacle))
 	f.waitUntil("the log is written", func() bool {
-		_, err := os.Stat(server.log.path)
+		_, err := os.Stat(server.logs[""].path)
 		return err == nil
 	})
 	stop()
@@ -141,7 +141,7 @@ func TestMemberThatReturnedAfterAReleaseReconnectsAfterARestart(t *testing.T) {
 }
 
 func countAbsences(server *Origin) int {
-	server.log.mutex.Lock()
-	defer server.log.mutex.Unlock()
-	return len(server.log.content.absenceExpiries)
+	server.logs[""].mutex.Lock()
+	defer server.logs[""].mutex.Unlock()
+	return len(server.logs[""].content.absenceExpiries)
 }

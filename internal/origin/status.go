@@ -5,6 +5,7 @@ import (
 
 	"pollen/internal/origin/liveseed"
 	"pollen/internal/origin/superseed"
+	"pollen/internal/protocol/wire"
 )
 
 // Status is a snapshot for the operator. Byte counts run from the start of the process.
@@ -21,6 +22,8 @@ type Status struct {
 	SessionCount int
 	// UnassignedCount is the number of pieces of the first copy still to be sent.
 	UnassignedCount int
+	// UnassignedBytes is their size in each pack.
+	UnassignedBytes map[wire.ContentID]int64
 	// SourceError names the source files that no longer match the manifest. It is
 	// empty once they have been read correctly.
 	SourceError string
@@ -30,6 +33,8 @@ type Status struct {
 
 // counters outlive the versions of a pack.
 type counters struct {
+	// assistBytes counts against the operator's limit, for all packs and earlier processes.
+	assistBytes    atomic.Int64
 	handshakeCount atomic.Int64
 	grantedBytes   [superseed.GrantReasonCount]atomic.Int64
 }
@@ -38,21 +43,28 @@ type counters struct {
 func (o *Origin) Status() Status {
 	status := Status{
 		Rate: o.computeRate(o.config.Directory.Catalog()), WireBytes: o.limiter.SpentBytes(),
-		HandshakeCount: o.counters.handshakeCount.Load(), Live: o.live.Totals(),
+		HandshakeCount: o.counters.handshakeCount.Load(), Live: o.live.Totals(), UnassignedBytes: map[wire.ContentID]int64{},
 	}
 	for reason := range status.GrantedBytes {
 		status.GrantedBytes[reason] = o.counters.grantedBytes[reason].Load()
 	}
-	if d := o.distribution.Load(); d != nil {
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		status.SessionCount, status.UnassignedCount = len(d.sessions), d.superSeeder.UnassignedCount()
-		for _, err := range d.readErrors {
-			status.SourceError = max(status.SourceError, err.Error())
-		}
-		if d.scanError != nil {
-			status.SourceError = d.scanError.Error()
-		}
+	for _, d := range o.listDistributions() {
+		d.addStatus(&status)
 	}
 	return status
+}
+
+func (d *distribution) addStatus(status *Status) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	unassignedCount := d.superSeeder.UnassignedCount()
+	status.SessionCount += len(d.sessions)
+	status.UnassignedCount += unassignedCount
+	status.UnassignedBytes[d.content] = min(int64(unassignedCount)*int64(d.header.PieceSize), d.header.TotalSize)
+	for _, err := range d.readErrors {
+		status.SourceError = max(status.SourceError, err.Error())
+	}
+	if d.scanError != nil {
+		status.SourceError = d.scanError.Error()
+	}
 }

@@ -27,33 +27,36 @@ func TestAssistStartsOnlyIfTheTotalCoversTheShortfall(t *testing.T) {
 	})
 	f.startTask(limiter.Run)
 	f.startTask(account.Run)
-	server, late := f.startLateMember(Config{Limiter: limiter, Account: account})
-	d := server.distribution.Load()
-	f.waitUntil("the origin has decided on the shortfall", func() bool {
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		return late.isComplete() || d.sessions[1] != nil && d.sessions[1].demand.Shortfall > 0 && !d.superSeeder.HasDemand() && d.sendingCount == 0
-	})
+	server, _ := f.startOrigin(Config{Limiter: limiter, Account: account})
+	f.waitForAssistDecision(server, f.startLateMember())
 	if actual := server.Status().GrantedBytes[superseed.GrantAssist]; actual != 0 {
 		t.Errorf("assist bytes: actual %d, expected 0, because one copy is kept for rescue", actual)
 	}
 }
 
+func (f *fixture) waitForAssistDecision(server *Origin, late *memoryConsumer) {
+	d := f.findDistribution(server)
+	f.waitUntil("the origin has decided on the shortfall", func() bool {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		return late.isComplete() || d.sessions[1] != nil && d.sessions[1].demand.Shortfall > 0 && !d.superSeeder.HasDemand() && d.sendingCount == 0
+	})
+}
+
 // startLateMember returns a named member that cannot swap and that arrives after the first copy.
-func (f *fixture) startLateMember(config Config) (*Origin, *memoryConsumer) {
+func (f *fixture) startLateMember() *memoryConsumer {
 	_, err := f.directory.SetPriority(operator.Reference("1"), true)
 	f.checkError(err)
-	server, _ := f.startOrigin(config)
 	f.waitUntil("the first copy is out", f.startMember(2, nil, originclient.Demand{}).isComplete)
 	held := bitmap.New(f.source.Header().PieceCount())
 	held.Set(0)
-	return server, f.startMember(1, held, originclient.Demand{PartnerCount: 8, SwapRate: demand.SwapRate{MeasuredTime: 24 * time.Hour}, HasPriority: true})
+	return f.startMember(1, held, originclient.Demand{PartnerCount: 8, SwapRate: demand.SwapRate{MeasuredTime: 24 * time.Hour}, HasPriority: true})
 }
 
 func TestAssistGivesANamedMemberItsWholeShortfall(t *testing.T) {
 	f := newFixture(t, smallPackSize, "100MB/s", 1)
-	server, late := f.startLateMember(Config{})
-	f.waitUntil("the named member is complete", late.isComplete)
+	server, _ := f.startOrigin(Config{})
+	f.waitUntil("the named member is complete", f.startLateMember().isComplete)
 	if actual := server.Status().GrantedBytes[superseed.GrantAssist]; actual != smallPackSize {
 		t.Errorf("assist bytes: actual %d, expected %d", actual, smallPackSize)
 	}
@@ -64,7 +67,7 @@ func TestAssistCapOfAMemberSurvivesARestartAndACorrection(t *testing.T) {
 	pieceCount := f.source.Header().PieceCount()
 	// claimAssist reports whether an origin without sessions assists member with a tenth of the pack.
 	claimAssist := func(server *Origin, member identity.MemberID) bool {
-		d := server.distribution.Load()
+		d := f.findDistribution(server)
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
 		defer d.superSeeder.Remove(member)
@@ -80,7 +83,7 @@ func TestAssistCapOfAMemberSurvivesARestartAndACorrection(t *testing.T) {
 		server, stop := f.startOrigin(Config{})
 		f.waitUntil("the first copy is out", f.startMember(identity.MemberID(10+step), nil, originclient.Demand{IsStarved: true}).isComplete)
 		if step == 0 {
-			server.log.recordAssist(1, f.source.Header().PieceSize)
+			server.logs[""].recordAssist(1, f.source.Header().PieceSize)
 		} else if claimAssist(server, 1) || !claimAssist(server, 2) {
 			t.Errorf("after a %s: expected a tenth of the pack only for the member that has had no assist", name)
 		}

@@ -6,7 +6,6 @@ import (
 
 	"pollen/internal/origin/budget"
 	"pollen/internal/origin/superseed"
-	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/wire"
 )
 
@@ -22,14 +21,8 @@ var grantPriorities = [superseed.GrantReasonCount]budget.Priority{
 func (d *distribution) transferPiece(s *session, grant superseed.Grant) {
 	buffer, _ := d.buffers.Get().(*[]byte)
 	defer d.buffers.Put(buffer)
-	proof, data, err := d.source.ReadPiece(grant.Piece, *buffer)
-	isDamaged := err != nil && !disk.IsOutOfDescriptors(err)
-	switch {
-	case isDamaged:
-		d.errorLog.Do(func() { d.logger.Error("the source is damaged; restore the file or publish again", "error", err) })
-	case err != nil:
-		d.errorLog.Do(func() { d.logger.Error("raise the limit on open files (ulimit -n, LimitNOFILE)", "error", err) })
-	default:
+	proof, data, err := d.readPiece(grant.Piece, *buffer)
+	if err == nil {
 		d.sendPiece(s, grant, proof, data)
 	}
 
@@ -38,10 +31,6 @@ func (d *distribution) transferPiece(s *session, grant superseed.Grant) {
 	s.sendingCount--
 	d.sendingCount--
 	s.lastProgress = time.Now()
-	delete(d.readErrors, grant.Piece)
-	if isDamaged {
-		d.readErrors[grant.Piece] = err
-	}
 	if err != nil {
 		d.superSeeder.RecordOutcome(time.Now(), s.member, grant.Piece, superseed.GrantUnreadable)
 	}

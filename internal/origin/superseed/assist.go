@@ -40,6 +40,7 @@ type assistAccount struct {
 	committedCount int
 	// remainingEgress is what the operator's total leaves this origin, in bytes on the wire.
 	remainingEgress int64
+	otherBytes      int64 // see SetOtherAssist
 }
 
 func (a *assistAccount) limitCommitment(r *recipient, pieceCount int) {
@@ -60,6 +61,9 @@ func (a *assistAccount) chargeGrant(r *recipient) {
 
 // SetRemainingEgress states how many more bytes this origin may send in total.
 func (s *Seeder) SetRemainingEgress(byteCount int64) { s.assist.remainingEgress = byteCount }
+
+// SetOtherAssist states how much of Config.AssistLimit other Seeders have spent.
+func (s *Seeder) SetOtherAssist(byteCount int64) { s.assist.otherBytes = byteCount }
 
 func (s *Seeder) hasPriority(r *recipient) bool {
 	_, isListed := slices.BinarySearch(s.config.PriorityMembers, r.member)
@@ -116,7 +120,7 @@ func (s *Seeder) planAssist(now time.Time) (affordableCount, dueCount int) {
 	config, spentCount := &s.config, s.assist.spentCount
 	remainingTime, pieceSize := config.Deadline.Sub(now), int64(config.PieceSize)
 	spareBytes := config.ComputeSpareEgress(s.assist.remainingEgress, max(config.MemberCount-len(s.recipients), 0), remainingTime)
-	unspentCount := int(min(config.AssistLimit/pieceSize-int64(spentCount), spareBytes/pieceSize))
+	unspentCount := int(min((config.AssistLimit-s.assist.otherBytes)/pieceSize-int64(spentCount), spareBytes/pieceSize))
 	budgetCount := s.countPiecesIn(remainingTime)
 	affordableCount = min(unspentCount, budgetCount)
 

@@ -158,9 +158,18 @@ func (s *Seeder) countHolders(replies []sampleReply) []uint8 {
 	return holderCounts
 }
 
-// isFullSample reports whether every active member has answered the open sample.
+// isFullSample reports whether every active member has answered the open sample with all that it holds.
+// Without the file table, a member does not know which pieces it keeps from an earlier version.
 func (s *Seeder) isFullSample(now time.Time) bool {
-	return len(s.sample.replies) >= s.countActive() && s.isReconnectPeriodOver(now)
+	lacksTable := func(reply sampleReply) bool {
+		for piece := range s.config.TablePieceCount {
+			if !reply.held.Has(piece) {
+				return true
+			}
+		}
+		return false
+	}
+	return len(s.sample.replies) >= s.countActive() && s.isReconnectPeriodOver(now) && (!s.config.IsCorrection || !slices.ContainsFunc(s.sample.replies, lacksTable))
 }
 
 // returnLostPieces evaluates a sample taken after initial seeding.

@@ -101,3 +101,18 @@ func TestStarvationDuringInitialSeedingCostsNoExtraPiece(t *testing.T) {
 	}
 	checkOneCopy(t, append(grants, f.deliverAll()...))
 }
+
+func TestMemberThatAwaitsACorrectionsTableDoesNotLookEmpty(t *testing.T) {
+	f := newSeederFixture(skipSeeding, func(config *Config) { config.IsCorrection = true })
+	f.addMembers(1, Demand{})
+	for piece, expected := range []int{0, fixturePieceCount - f.config.TablePieceCount} {
+		f.held[1].Set(piece)
+		f.now = f.now.Add(time.Minute)
+		for _, member := range f.StartSample(f.now) {
+			f.AddSampleReply(member, f.held[member].Clone())
+		}
+		if actual := f.FinishSample(f.now); actual != expected {
+			t.Errorf("with %d of 2 table pieces: actual %d lost pieces, expected %d", piece+1, actual, expected)
+		}
+	}
+}

@@ -38,6 +38,8 @@ type Config struct {
 	ShareStart, ShareEnd float64
 	// Delivered holds the pieces that the swarm already has. It may be nil.
 	Delivered *bitmap.Bitmap
+	// IsCorrection is set if members may hold an earlier version.
+	IsCorrection bool
 	// AssistedBytes has what each member has received from assist before. It may be nil.
 	AssistedBytes map[identity.MemberID]int64
 	// StartTime is when the origin started.

@@ -1,0 +1,103 @@
+package origin
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"pollen/internal/origin/superseed"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/wire"
+)
+
+// listDistributions returns one for each pack that is served. The caller must not modify the result.
+func (o *Origin) listDistributions() []*distribution {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.distributions
+}
+
+func (o *Origin) setDistributions(distributions []*distribution) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.distributions = slices.Clip(distributions)
+}
+
+// findDistribution returns nil unless content is served.
+func (o *Origin) findDistribution(content wire.ContentID) *distribution {
+	for _, d := range o.listDistributions() {
+		if d.content == content {
+			return d
+		}
+	}
+	return nil
+}
+
+// applyPacks stops serving a replaced version even if the current one cannot be opened.
+func (o *Origin) applyPacks(current *catalog.Catalog) (err error) {
+	for _, previous := range o.listDistributions() {
+		if _, isCurrent := current.FindContent(uint64(previous.content)); !isCurrent {
+			o.setDistributions(slices.DeleteFunc(slices.Clone(o.listDistributions()), func(d *distribution) bool { return d == previous }))
+			previous.close()
+		}
+	}
+	for _, pack := range current.ListPacks() {
+		err = errors.Join(err, o.applyPack(current, pack))
+	}
+	return err
+}
+
+func (o *Origin) applyPack(current *catalog.Catalog, pack catalog.Pack) error {
+	policy := o.buildSeederConfig(current, pack)
+	isInAudience := func(member identity.MemberID) bool { return current.IsInAudience(pack, member) }
+	if running := o.findDistribution(wire.ContentID(pack.Manifest.ContentID())); running != nil {
+		running.setLimits(policy)
+		running.setAudience(isInAudience)
+		return nil
+	}
+	source, err := o.config.Directory.OpenSource(&pack.Manifest)
+	if err != nil {
+		return err
+	}
+	files := source.Table().Files
+	policy.PieceRanks = source.Header().RankPieces(files, manifest.RankFiles(files, pack.Order))
+	started := startDistribution(o, o.getLog(pack), source, policy)
+	started.setAudience(isInAudience)
+	o.setDistributions(append(o.listDistributions(), started))
+	return nil
+}
+
+// getLog returns the log that all versions of pack share.
+func (o *Origin) getLog(pack catalog.Pack) *deliveryLog {
+	if o.logs[pack.Name] == nil {
+		directory := o.config.StateDirectory
+		if pack.Name != "" {
+			directory = filepath.Join(directory, "packs", fmt.Sprintf("%08x", pack.Key()))
+		}
+		o.logs[pack.Name] = newDeliveryLog(o.config.Host.FS(), directory, o.config.Logger)
+	}
+	return o.logs[pack.Name]
+}
+
+func (o *Origin) buildSeederConfig(current *catalog.Catalog, pack catalog.Pack) superseed.Config {
+	header := &pack.Manifest
+	start, end := o.findShare(current)
+	return superseed.Config{
+		PieceCount: header.PieceCount(), TablePieceCount: header.TablePieceCount(), PieceSize: header.PieceSize,
+		Seed: header.ContentID(), ShareStart: start, ShareEnd: end, IsCorrection: header.Version > 1,
+		MemberCount: current.CountAudience(pack), Rate: o.computeRate(current), PriorityMembers: current.PriorityMembers,
+		Published: header.Published, Deadline: header.Deadline, AssistLimit: int64(float64(current.AssistLimit) * (end - start)),
+	}
+}
+
+func (o *Origin) closePacks() {
+	for _, d := range o.listDistributions() {
+		d.close()
+	}
+	for _, log := range o.logs {
+		log.close()
+	}
+}
