@@ -32,7 +32,8 @@ const (
 type Config struct {
 	// StatePath is the file that keeps the reports across restarts. FormerStatePath is read if it is absent.
 	StatePath, FormerStatePath string
-	GetJob                     func() Job
+	// GetJob describes the pack called packName or, with nil, the one that is due next.
+	GetJob func(packName *string) Job
 	// AdoptEgressCount receives the count from a file of format 1, which was the only one of the first release.
 	AdoptEgressCount func(byteCount int64)
 	LoadPeople       func() (People, error)
@@ -46,14 +47,14 @@ type Dashboard struct {
 
 	mutex   sync.Mutex
 	members map[identity.MemberID]*memberRecord
-	// release lasts from the first publication to the deadline.
-	release     timeRange
+	// releases has the time from the first publication to the deadline, by pack name.
+	releases    map[string]timeRange
 	egressCurve []Point
 }
 
 // New returns a Dashboard with the state that an earlier process saved, if any.
 func New(config Config) *Dashboard {
-	d := &Dashboard{config: config, members: map[identity.MemberID]*memberRecord{}}
+	d := &Dashboard{config: config, members: map[identity.MemberID]*memberRecord{}, releases: map[string]timeRange{}}
 	if err := d.loadState(); err != nil {
 		config.Logger.Error("the dashboard starts without the earlier reports", "error", err)
 	}
@@ -79,23 +80,23 @@ func (d *Dashboard) Run(ctx context.Context) {
 }
 
 // getJob returns the job with the time of its first version as Published, since a correction starts no new release.
-func (d *Dashboard) getJob() Job {
-	job := d.config.GetJob()
+func (d *Dashboard) getJob(packName *string) Job {
+	job := d.config.GetJob(packName)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if job.Version > 0 {
-		if job.Published.Unix() > d.release.End { // It follows the previous deadline.
-			d.release.Start = job.Published.Unix()
+	if release := d.releases[job.Pack.Name]; job.Version > 0 {
+		if job.Published.Unix() > release.End { // It follows the previous deadline.
+			release.Start = job.Published.Unix()
 		}
-		d.release.End = max(job.Deadline.Unix(), job.Published.Unix())
-		job.Published = time.Unix(d.release.Start, 0)
+		release.End = max(job.Deadline.Unix(), job.Published.Unix())
+		d.releases[job.Pack.Name], job.Published = release, time.Unix(release.Start, 0)
 	}
 	return job
 }
 
 // sampleEgress extends the egress curve, keeping its points about evenly spaced.
 func (d *Dashboard) sampleEgress() (memberCount int) {
-	point := Point{Time: d.config.Now().Unix(), Value: d.getJob().EgressBytes}
+	point := Point{Time: d.config.Now().Unix(), Value: d.getJob(nil).EgressBytes}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	curve := d.egressCurve

@@ -51,12 +51,22 @@ func (f *fixture) openDashboard(t testing.TB, statePath string) {
 	t.Helper()
 	f.Dashboard = New(Config{
 		StatePath:        statePath,
-		GetJob:           func() Job { return f.job },
+		GetJob:           f.selectJob,
 		AdoptEgressCount: func(byteCount int64) { f.job.EgressBytes = byteCount },
 		LoadPeople:       func() (People, error) { return NewPeople(f.roster, f.names), nil },
 		Now:              func() time.Time { return f.now },
 		Logger:           slog.New(slog.DiscardHandler),
 	})
+}
+
+func (f *fixture) selectJob(packName *string) Job {
+	job := f.job
+	for _, pack := range job.Packs {
+		if packName != nil && pack.Name == *packName {
+			job.Pack, job.Content = pack, pack.Content
+		}
+	}
+	return job
 }
 
 func (f *fixture) applyReport(source string, member identity.MemberID, online bool, report wire.Report) {

@@ -43,9 +43,9 @@ type estimator struct {
 	// drawCount is the number of futures drawn for each member.
 	drawCount int
 
-	joinedCount int
-	rates       []float64 // bytes per second
-	pending     []pendingMember
+	memberCount, joinedCount int
+	rates                    []float64 // bytes per second
+	pending                  []pendingMember
 }
 
 // pendingMember is an incomplete member that is downloading or offline.
@@ -56,10 +56,10 @@ type pendingMember struct {
 	firstSeen, lastSeen time.Time
 }
 
-func newEstimator(job *Job, now int64) *estimator {
+func newEstimator(job *Job, memberCount int, now int64) *estimator {
 	return &estimator{
-		job: job, now: time.Unix(now, 0), random: rand.New(rand.NewPCG(uint64(job.Content), 0)),
-		drawCount: min(max(totalDrawCount/max(job.Catalog.MemberCount, 1), 1), maxDrawCount),
+		job: job, memberCount: memberCount, now: time.Unix(now, 0), random: rand.New(rand.NewPCG(uint64(job.Content), 0)),
+		drawCount: min(max(totalDrawCount/max(memberCount, 1), 1), maxDrawCount),
 	}
 }
 
@@ -128,10 +128,16 @@ func (e *estimator) drawLateArrivals() (finishTimes []int64) {
 	households, elapsed := loadHouseholds(), e.now.Sub(e.job.Published)
 	arrivedCount := sort.Search(len(households), func(index int) bool { return households[index].Arrival > elapsed })
 	late := households[arrivedCount:]
-	expectedCount := min(float64(e.job.countMembers()-e.joinedCount), float64(e.joinedCount)*float64(len(late))/float64(max(arrivedCount, 1)))
+	expectedCount := min(float64(e.memberCount-e.joinedCount), float64(e.joinedCount)*float64(len(late))/float64(max(arrivedCount, 1)))
+	missingBytes := e.job.PackBytes
+	for _, earlier := range e.job.listEarlierPacks() {
+		if earlier.Group == "" || earlier.Group == e.job.Pack.Group {
+			missingBytes += earlier.Bytes
+		}
+	}
 	for range int(expectedCount * float64(e.drawCount)) {
 		household := &late[e.random.IntN(len(late))]
-		download := completion.Download{Missing: float64(e.job.PackBytes), Rate: e.drawRate(), Schedule: household.BuildSchedule(e.job.Published)}
+		download := completion.Download{Missing: float64(missingBytes), Rate: e.drawRate(), Schedule: household.BuildSchedule(e.job.Published)}
 		finishTimes = append(finishTimes, e.job.estimateFinishTime(download, e.job.Published.Add(household.Arrival)))
 	}
 	return finishTimes

@@ -1,15 +1,20 @@
 package dashboard
 
 import (
+	"slices"
 	"time"
 
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )
 
 // Job is what the operator has published, and the state of the servers.
 type Job struct {
-	Name      string         `json:"name"`
+	Name string `json:"name"`
+	// Packs is in order of deadline. Pack is the one that the fields from Content to Deadline describe.
+	Packs     []PackSummary  `json:"packs"`
+	Pack      PackSummary    `json:"pack"`
 	Content   wire.ContentID `json:"-"`
 	Version   uint64         `json:"version"`
 	PackBytes int64          `json:"pack_bytes"`
@@ -41,6 +46,16 @@ type Job struct {
 	Warnings []string `json:"-"`
 }
 
+// PackSummary identifies the current version of a pack.
+type PackSummary struct {
+	// Name, Group and Key are those of catalog.Pack.
+	Name    string         `json:"name"`
+	Group   string         `json:"group"`
+	Key     uint32         `json:"-"`
+	Content wire.ContentID `json:"-"`
+	Bytes   int64          `json:"bytes"`
+}
+
 // ServerSummary describes one origin or coordinator of the catalog.
 type ServerSummary struct {
 	Role    string      `json:"role"`
@@ -63,13 +78,30 @@ const (
 	ServerUnknown  ServerState = "unknown"
 )
 
-// countMembers leaves out revoked members, and so the earlier invitation of a replaced one.
-func (j *Job) countMembers() int {
-	memberCount := j.Catalog.MemberCount
+func (j *Job) isInAudience(member identity.MemberID) bool {
+	return j.Pack.Group == "" || j.Catalog.Groups[j.Pack.Group].Contains(member)
+}
+
+// countAudience counts the earlier invitation of a replaced member as revoked.
+func (j *Job) countAudience() (memberCount, revokedCount int) {
+	memberCount = j.Catalog.MemberCount
+	if j.Pack.Group != "" {
+		memberCount = len(j.Catalog.Groups[j.Pack.Group])
+	}
 	for _, member := range j.Catalog.Revoked {
-		if j.Catalog.HasMember(member) {
-			memberCount--
+		if j.Catalog.HasMember(member) && j.isInAudience(member) {
+			revokedCount++
 		}
 	}
-	return memberCount
+	return memberCount - revokedCount, revokedCount
+}
+
+// listEarlierPacks returns the packs that members fetch before Pack.
+func (j *Job) listEarlierPacks() []PackSummary {
+	return j.Packs[:max(slices.Index(j.Packs, j.Pack), 0)]
+}
+
+// isCurrent reports whether content is the current version of any pack.
+func (j *Job) isCurrent(content wire.ContentID) bool {
+	return content == j.Content || slices.ContainsFunc(j.Packs, func(pack PackSummary) bool { return pack.Content == content })
 }

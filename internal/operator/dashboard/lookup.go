@@ -105,13 +105,13 @@ func (d *Dashboard) findMembers(query memberQuery) (memberList, error) {
 	if err != nil {
 		return memberList{}, err
 	}
-	job, now := d.getJob(), d.config.Now().Unix()
+	job, now := d.getJob(getPackName(query.filters)), d.config.Now().Unix()
 	list := memberList{HasLabels: len(people) > 0, Rows: []memberRow{}}
-	matches := query.matchMembers(job.Catalog, people)
+	matches := slices.DeleteFunc(query.matchMembers(job.Catalog, people), func(member identity.MemberID) bool { return !job.isInAudience(member) })
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, member := range matches {
-		record := d.members[member]
+		record := d.members[member].selectPack(&job)
 		result := assessMember(member, record, &job, now)
 		if !query.passesFilters(record, result) {
 			list.FilteredCount++

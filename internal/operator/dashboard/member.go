@@ -61,14 +61,14 @@ func (a assessment) hasCompleted() bool {
 	return a.status == StatusComplete || a.status == StatusRemoved
 }
 
-// assessMember classifies record, which is nil for a member that never connected.
+// assessMember classifies record, which is a result of selectPack and nil for a member that never connected.
 func assessMember(member identity.MemberID, record *memberRecord, job *Job, now int64) assessment {
 	switch {
 	case job.Catalog.IsRevoked(member):
 		return assessment{status: StatusRevoked, progress: cmp.Or(record, &memberRecord{}).Report.Progress}
 	case record == nil:
 		return assessment{status: StatusNotJoined, cause: string(StatusNotJoined)}
-	case record.CompletedAt != 0 && record.CompletedContent == job.Content:
+	case job.Content != 0 && record.getCompletion(job.Pack.Key).Content == job.Content:
 		return record.assessCompletion(job)
 	}
 	report := &record.Report
@@ -92,11 +92,11 @@ func assessMember(member identity.MemberID, record *memberRecord, job *Job, now 
 }
 
 func (r *memberRecord) assessCompletion(job *Job) assessment {
-	result := assessment{status: StatusComplete, progress: wire.FullProgress, finishTime: r.CompletedAt}
+	result := assessment{status: StatusComplete, progress: wire.FullProgress, finishTime: r.getCompletion(job.Pack.Key).Time}
 	if r.Report.WasComplete && r.Report.Content == job.Content {
 		result.status, result.progress = StatusRemoved, r.Report.Progress
 	}
-	if r.CompletedAt > job.Deadline.Unix() && job.Published.Before(job.Deadline) {
+	if result.finishTime > job.Deadline.Unix() && job.Published.Before(job.Deadline) {
 		result.cause = causeCompletedLate
 	}
 	return result
@@ -140,7 +140,7 @@ func (r *memberRecord) projectFinish(job *Job, now int64) (finishTime int64, cau
 func (r *memberRecord) describeDownload(job *Job, now int64) completion.Download {
 	bytesPerProgress := float64(job.PackBytes) / wire.FullProgress
 	download := completion.Download{
-		Missing: float64(wire.FullProgress-r.Report.Progress) * bytesPerProgress, Rate: r.estimateRate(bytesPerProgress, now), Schedule: r.statedSchedule,
+		Missing: r.queuedBytes + float64(wire.FullProgress-r.Report.Progress)*bytesPerProgress, Rate: r.estimateRate(bytesPerProgress, now), Schedule: r.statedSchedule,
 	}
 	if download.Schedule == nil && r.absence != (timeRange{}) {
 		duration := time.Duration(r.absence.End-r.absence.Start) * time.Second

@@ -5,11 +5,13 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
 	"pollen/internal/operator"
 	"pollen/internal/operator/server"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/completion"
 	"pollen/internal/protocol/identity"
@@ -23,7 +25,7 @@ func Open(directory *operator.Directory, process *server.Process, logger *slog.L
 	return New(Config{
 		StatePath:        filepath.Join(process.CoordinatorStateDirectory(), stateFileName),
 		FormerStatePath:  filepath.Join(directory.StateDirectory(identity.RoleCoordinator), stateFileName),
-		GetJob:           func() Job { return describeJob(directory, process.Status()) },
+		GetJob:           func(packName *string) Job { return describeJob(directory, process.Status(), packName) },
 		AdoptEgressCount: process.AdoptEgressCount,
 		LoadPeople:       (&peopleCache{directory: directory}).loadPeople,
 		Now:              time.Now,
@@ -31,7 +33,7 @@ func Open(directory *operator.Directory, process *server.Process, logger *slog.L
 	})
 }
 
-func describeJob(directory *operator.Directory, status server.Status) Job {
+func describeJob(directory *operator.Directory, status server.Status, packName *string) Job {
 	current := directory.Catalog()
 	job := Job{
 		Name: current.Name, Catalog: current, BudgetRate: current.Budget, EgressLimit: current.EgressLimit, LeasedBytes: status.Egress.LeasedBytes,
@@ -42,18 +44,32 @@ func describeJob(directory *operator.Directory, status server.Status) Job {
 	if status.Origin.Rate > 0 { // The command line may have replaced the budget.
 		job.BudgetRate = int64(float64(status.Origin.Rate) / share)
 	}
-	header := current.Manifest
-	if header == nil {
+	packs := current.ListPacks()
+	if len(packs) == 0 {
 		job.Problem = cmp.Or(job.Problem, operator.ErrNoPack)
 		return job
 	}
+	for _, pack := range packs {
+		job.Packs = append(job.Packs, PackSummary{pack.Name, pack.Group, pack.Key(), wire.ContentID(pack.Manifest.ContentID()), pack.Manifest.TotalSize})
+	}
+	index := choosePack(packs, packName)
+	header := &packs[index].Manifest
+	job.Pack = job.Packs[index]
 	job.Content, job.Version = wire.ContentID(header.ContentID()), header.Version
 	job.PackBytes, job.FileCount = header.TotalSize, header.FileCount
 	job.Published, job.Deadline = header.Published, header.Deadline
-	firstCopy := completion.Download{Missing: float64(status.Origin.UnassignedCount) * float64(header.PieceSize) / share, Rate: float64(job.BudgetRate)}
+	firstCopy := completion.Download{Missing: float64(status.Origin.UnassignedBytes[job.Content]) / share, Rate: float64(job.BudgetRate)}
 	job.FirstCopyEnd = firstCopy.EstimateFinish(time.Now())
 	job.LacksEgress = status.Egress.StopCause != nil || min(firstCopy.Missing, float64(header.TotalSize)) > float64(status.Egress.RemainingBytes)
 	return job
+}
+
+// choosePack returns the index of the pack called name, or else of the one with the next deadline, or else of the last.
+func choosePack(packs []catalog.Pack, name *string) int {
+	if index := slices.IndexFunc(packs, func(pack catalog.Pack) bool { return name != nil && pack.Name == *name }); index >= 0 {
+		return index
+	}
+	return sort.Search(len(packs)-1, func(index int) bool { return time.Now().Before(packs[index].Manifest.Deadline) })
 }
 
 // addServers sets Servers, EgressBytes and Warnings.

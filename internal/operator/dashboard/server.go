@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 
@@ -25,14 +26,24 @@ var assets embed.FS
 // /readyz. If password is empty, the caller must listen on loopback only.
 func (d *Dashboard) Handler(password string) http.Handler {
 	protected := page.NewRoutes(assets, "dashboard.html")
-	protected.HandleFunc("GET /api/summary", func(response http.ResponseWriter, _ *http.Request) { page.WriteJSON(response, d.Summarize()) })
+	protected.HandleFunc("GET /api/summary", func(response http.ResponseWriter, request *http.Request) {
+		page.WriteJSON(response, d.summarizePack(getPackName(request.URL.Query())))
+	})
 	protected.HandleFunc("GET /api/members", d.serveMembers)
 	protected.HandleFunc("GET /members.csv", d.serveMembers)
 	protected.HandleFunc("GET /metrics", d.serveMetrics)
 
-	routes := server.NewHealthRoutes(func() error { return d.config.GetJob().Problem })
+	routes := server.NewHealthRoutes(func() error { return d.config.GetJob(nil).Problem })
 	routes.Handle("/", page.Guard{Password: password}.Protect(limitConcurrency(protected)))
 	return routes
+}
+
+// getPackName returns nil without the parameter "pack". An empty one names the default pack.
+func getPackName(parameters url.Values) *string {
+	if !parameters.Has("pack") {
+		return nil
+	}
+	return new(parameters.Get("pack"))
 }
 
 func limitConcurrency(next http.Handler) http.HandlerFunc {
@@ -66,7 +77,7 @@ func (d *Dashboard) serveMembers(response http.ResponseWriter, request *http.Req
 	}
 }
 
-func (d *Dashboard) serveMetrics(response http.ResponseWriter, _ *http.Request) {
+func (d *Dashboard) serveMetrics(response http.ResponseWriter, request *http.Request) {
 	response.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
-	_, _ = io.WriteString(response, formatMetrics(d.Summarize()))
+	_, _ = io.WriteString(response, formatMetrics(d.summarizePack(getPackName(request.URL.Query()))))
 }

@@ -18,24 +18,28 @@ import (
 const stateFormatVersion = 2
 
 type savedState struct {
-	FormatVersion int                                 `cbor:"1,keyasint"`
-	Members       map[identity.MemberID]*memberRecord `cbor:"2,keyasint"`
-	EgressBytes   int64                               `cbor:"3,keyasint,omitempty"` // only in format 1
-	EgressCurve   []Point                             `cbor:"4,keyasint"`
-	Absences      map[identity.MemberID]timeRange     `cbor:"5,keyasint,omitempty"`
-	Release       timeRange                           `cbor:"6,keyasint"`
+	FormatVersion    int                                             `cbor:"1,keyasint"`
+	Members          map[identity.MemberID]*memberRecord             `cbor:"2,keyasint"`
+	EgressBytes      int64                                           `cbor:"3,keyasint,omitempty"` // only in format 1
+	EgressCurve      []Point                                         `cbor:"4,keyasint"`
+	Absences         map[identity.MemberID]timeRange                 `cbor:"5,keyasint,omitempty"`
+	Releases         map[string]timeRange                            `cbor:"6,keyasint,omitempty"`
+	NamedCompletions map[identity.MemberID]map[uint32]packCompletion `cbor:"7,keyasint,omitempty"`
 }
 
 // Save durably replaces the state file. Calls must not overlap with Run.
 func (d *Dashboard) Save() error {
 	d.mutex.Lock()
-	absences := map[identity.MemberID]timeRange{}
+	absences, completions := map[identity.MemberID]timeRange{}, map[identity.MemberID]map[uint32]packCompletion{}
 	for member, record := range d.members {
 		if record.absence != (timeRange{}) {
 			absences[member] = record.absence
 		}
+		if record.namedCompletions != nil {
+			completions[member] = record.namedCompletions
+		}
 	}
-	data, err := cbor.Marshal(savedState{stateFormatVersion, d.members, 0, d.egressCurve, absences, d.release})
+	data, err := cbor.Marshal(savedState{stateFormatVersion, d.members, 0, d.egressCurve, absences, d.releases, completions})
 	d.mutex.Unlock()
 	if err != nil {
 		return fmt.Errorf("encode the dashboard state: %w", err)
@@ -81,10 +85,12 @@ func (d *Dashboard) restoreState(data []byte) error {
 		if record == nil || record.Report.Validate() != nil || !state.Absences[member].isValidAbsence() {
 			return fmt.Errorf("the record of member %d is invalid", member)
 		}
+		record.namedCompletions = state.NamedCompletions[member]
 		record.absence, record.statedSchedule = state.Absences[member], buildStatedSchedule(&record.Report, d.config.Now().Unix())
 	}
 	maps.Copy(d.members, state.Members)
-	d.egressCurve, d.release = state.EgressCurve, state.Release
+	maps.Copy(d.releases, state.Releases)
+	d.egressCurve = state.EgressCurve
 	if state.EgressBytes > 0 {
 		d.config.AdoptEgressCount(state.EgressBytes)
 	}

@@ -16,10 +16,13 @@ type memberRecord struct {
 	Report       wire.Report
 	Reachability wire.Reachability
 	LastSeen     int64
-	// CompletedAt is when the member first reported CompletedContent complete.
+	// CompletedAt and CompletedContent are the packCompletion of the default pack.
 	CompletedAt      int64
 	CompletedContent wire.ContentID
+	namedCompletions map[uint32]packCompletion
 
+	// queuedBytes is what the member fetches before the pack of Report; selectPack sets it.
+	queuedBytes float64
 	// source is the coordinator that has the member's session, or "" if it is offline.
 	source string
 	// The baseline is the first report of the current run of downloading.
@@ -48,30 +51,35 @@ func (a timeRange) isValidAbsence() bool {
 func (r *memberRecord) isOnline() bool { return r.source != "" }
 
 // isNewerThan detects an old offline row, which a coordinator that the member
-// has left repeats on every new link. current is the published content.
-func (r *memberRecord) isNewerThan(source string, row wire.StatusRow, current wire.ContentID) bool {
+// has left repeats on every new link.
+func (r *memberRecord) isNewerThan(source string, row wire.StatusRow, job *Job) bool {
+	completion := r.getCompletion(row.Report.Pack)
 	switch {
 	case row.Online || r.LastSeen == 0:
 		return false
 	case r.isOnline():
 		return r.source != source
 	case row.Report.Content != r.Report.Content:
-		return r.Report.Content == current || (r.CompletedAt != 0 && r.CompletedContent == current)
+		return job.isCurrent(r.Report.Content) && r.Report.Pack == row.Report.Pack || completion.Time != 0 && job.isCurrent(completion.Content)
 	case row.Report.WasComplete && !r.Report.WasComplete:
 		return false // A removal follows the completion.
 	default:
-		return row.Report.Progress < r.Report.Progress || reflect.DeepEqual(row.Report, r.Report) || (r.CompletedAt != 0 && r.CompletedContent == row.Report.Content)
+		return row.Report.Progress < r.Report.Progress || reflect.DeepEqual(row.Report, r.Report) || (completion.Time != 0 && completion.Content == row.Report.Content)
 	}
 }
 
 func (r *memberRecord) applyRow(source string, row wire.StatusRow, now int64) {
 	report := row.Report
-	// A member that restarts, or fetches the removed files again, still lacks them.
-	if r.Report.WasComplete && report.State != wire.StateComplete && (report.Content == 0 || report.Content == r.CompletedContent) {
-		report.Content, report.WasComplete = r.CompletedContent, true
+	if report.Content == 0 && report.Pack == 0 && report.OtherPacks == nil { // It is starting, and has yet to read the catalog.
+		report.Pack, report.OtherPacks = r.Report.Pack, r.Report.OtherPacks
 	}
-	if report.Content == 0 { // It is starting, and has not yet counted what it holds.
-		report.Progress = r.Report.Progress
+	previous, _ := findPackReport(&r.Report, report.Pack)
+	if report.Content == 0 {
+		report.Progress = previous.Progress
+	}
+	// A member that restarts, or fetches the removed files again, still lacks them.
+	if completed := r.getCompletion(report.Pack).Content; previous.WasComplete && report.State != wire.StateComplete && cmp.Or(report.Content, completed) == completed {
+		report.Content, report.WasComplete = completed, true
 	}
 	if offlineTime := time.Duration(now-r.LastSeen) * time.Second; r.hasLeft && offlineTime >= minAbsence && offlineTime < completion.Day {
 		r.absence = timeRange{Start: r.LastSeen, End: now}
@@ -80,13 +88,9 @@ func (r *memberRecord) applyRow(source string, row wire.StatusRow, now int64) {
 	if !r.isOnline() || report.Content != r.Report.Content || r.Report.State != wire.StateDownloading || report.Progress < r.Report.Progress {
 		r.baselineTime, r.baselineProgress = now, report.Progress
 	}
-	lacksPieces := report.State == wire.StateDownloading || report.State == wire.StatePartial ||
-		report.State == wire.StatePaused && report.Progress < wire.FullProgress
-	switch {
-	case (report.State == wire.StateComplete || report.WasComplete) && r.CompletedContent != report.Content:
-		r.CompletedAt, r.CompletedContent = now, report.Content
-	case lacksPieces && !report.WasComplete && r.CompletedContent == report.Content:
-		r.CompletedAt, r.CompletedContent = 0, 0 // The member found a damaged file.
+	r.updateCompletion(describeCurrentPack(&report), now)
+	for _, other := range report.OtherPacks {
+		r.updateCompletion(other, now)
 	}
 	r.Report, r.Reachability, r.source, r.LastSeen = report, row.Reachability, "", now
 	r.statedSchedule = buildStatedSchedule(&report, now)
@@ -106,7 +110,7 @@ func buildStatedSchedule(report *wire.Report, now int64) completion.Schedule {
 
 // ApplyPage implements coordinator.Observer.
 func (d *Dashboard) ApplyPage(source string, page *wire.StatusBatch) {
-	now, current := d.config.Now().Unix(), d.config.GetJob().Content
+	now, job := d.config.Now().Unix(), d.config.GetJob(nil)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, row := range page.Rows {
@@ -116,7 +120,7 @@ func (d *Dashboard) ApplyPage(source string, page *wire.StatusBatch) {
 		if d.members[row.Member] == nil {
 			d.members[row.Member] = &memberRecord{}
 		}
-		if record := d.members[row.Member]; !record.isNewerThan(source, row, current) {
+		if record := d.members[row.Member]; !record.isNewerThan(source, row, &job) {
 			record.applyRow(source, row, now)
 		}
 	}

@@ -71,19 +71,24 @@ type Summary struct {
 	restrictedCount int // of OnlineCount
 }
 
-// Summarize computes the current Summary.
-func (d *Dashboard) Summarize() *Summary {
-	summary := &Summary{Job: d.getJob(), Now: d.config.Now().Unix(), CauseCounts: map[string]int{}, ClientCounts: map[string]int{}}
-	summary.StatusCounts = map[Status]int{StatusRevoked: summary.Catalog.MemberCount - summary.countMembers()}
+// Summarize computes the Summary of the pack that is due next.
+func (d *Dashboard) Summarize() *Summary { return d.summarizePack(nil) }
+
+func (d *Dashboard) summarizePack(packName *string) *Summary {
+	summary := &Summary{Job: d.getJob(packName), Now: d.config.Now().Unix(), CauseCounts: map[string]int{}, ClientCounts: map[string]int{}}
+	memberCount, revokedCount := summary.countAudience()
+	summary.StatusCounts = map[Status]int{StatusRevoked: revokedCount}
 	var knownTimes []int64
-	sessionCounts, future := map[string]int{}, newEstimator(&summary.Job, summary.Now)
+	sessionCounts, future := map[string]int{}, newEstimator(&summary.Job, memberCount, summary.Now)
 
 	d.mutex.Lock()
 	summary.EgressCurve = append([]Point{}, d.egressCurve...)
 	for member, record := range d.members {
+		sessionCounts[record.source]++
+		record = record.selectPack(&summary.Job)
 		result := assessMember(member, record, &summary.Job, summary.Now)
 		switch {
-		case result.status == StatusRevoked:
+		case result.status == StatusRevoked || !summary.isInAudience(member):
 			continue
 		case result.hasCompleted():
 			knownTimes = append(knownTimes, result.finishTime)
@@ -92,11 +97,10 @@ func (d *Dashboard) Summarize() *Summary {
 		}
 		summary.addMember(record, result)
 		future.addMember(member, record, result)
-		sessionCounts[record.source]++
 	}
 	d.mutex.Unlock()
 
-	summary.MemberCount = max(summary.countMembers(), future.joinedCount)
+	summary.MemberCount = max(memberCount, future.joinedCount)
 	if absentCount := summary.MemberCount - future.joinedCount; absentCount > 0 {
 		summary.StatusCounts[StatusNotJoined], summary.CauseCounts[string(StatusNotJoined)] = absentCount, absentCount
 	}

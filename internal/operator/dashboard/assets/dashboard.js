@@ -3,7 +3,7 @@
 import { drawCompletion, drawEgress, drawHistogram } from "./charts.js";
 import { createDetail, createElement, createRow, createTag, fetchJSON, getElement, setTexts, updateChildren } from "./dom.js";
 import { formatBytes, formatCount, formatDate, formatDecimal, formatDuration, formatShare } from "./format.js";
-import { listenToSearch, listMembers, refreshMembers, renderFilters, STATUS_TONES } from "./members.js";
+import { buildParameters, listenToSearch, listMembers, refreshMembers, renderFilters, STATUS_TONES } from "./members.js";
 
 const REFRESH_INTERVAL_MS = 3000;
 const ANSWER_TIMEOUT_MS = 10000;
@@ -22,9 +22,15 @@ function showFailure(error) {
   if (error.name !== "AbortError") showAlerts(`${error.message}.${age}`);
 }
 
+function createPackLink({ name, group }) {
+  const attributes = { class: "button", href: `?${new URLSearchParams({ pack: name })}`, "aria-current": name === summary.pack.name };
+  return createElement("a", attributes, (name || "Default pack") + (group && ` (only ${group})`));
+}
+
 function renderHeader() {
   const secondsLeft = Date.parse(summary.deadline) / 1000 - summary.now;
   setTexts({ name: summary.name || "Dashboard" });
+  updateChildren(getElement("packs"), summary.packs?.some((pack) => pack.name) ? summary.packs.map(createPackLink) : []);
   if (summary.version > 0) {
     setTexts({
       pack: `Version ${summary.version} · ${formatBytes(summary.pack_bytes)} · ${formatCount(summary.file_count)} files · ${formatCount(summary.online_count)} members online`,
@@ -79,7 +85,7 @@ function renderCounts() {
   renderBars("statuses", Object.entries(STATUS_TONES).map(([name, tone]) => [name, summary.status_counts[name], tone]).filter(([, count]) => count > 0));
   renderBars("causes", causes.map((entry) => [...entry, "error"]));
   setTexts({ "export-late": `Export all ${formatCount(lateCount)}` });
-  getElement("export-late").hidden = lateCount === 0;
+  Object.assign(getElement("export-late"), { hidden: lateCount === 0, href: `members.csv?${buildParameters([["cause", "any"]])}` });
 }
 
 function createServerRow({ address, role, state, member_count: memberCount, egress_bytes: egress }) {
@@ -94,7 +100,7 @@ function renderCharts() {
 
 async function refreshPage() {
   try {
-    summary = await fetchJSON("api/summary", AbortSignal.timeout(ANSWER_TIMEOUT_MS));
+    summary = await fetchJSON(`api/summary${location.search}`, AbortSignal.timeout(ANSWER_TIMEOUT_MS));
     renderHeader();
     renderFigures();
     renderEgress();

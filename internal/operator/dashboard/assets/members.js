@@ -15,6 +15,9 @@ const filters = [...form.querySelectorAll("select")];
 let offset = 0;
 let searchController = new AbortController();
 
+// buildParameters adds the pack that the page shows.
+export const buildParameters = (entries) => new URLSearchParams([...new URLSearchParams(location.search), ...entries]);
+
 // setOptions keeps the selected value, even if no member has it any more. labels has the first options' texts.
 function setOptions(select, labels, values) {
   const selected = select.value;
@@ -48,7 +51,7 @@ function describeMatches({ rows, match_count: matchCount, filtered_count: filter
 export async function refreshMembers() {
   searchController.abort();
   searchController = new AbortController();
-  const parameters = new URLSearchParams([...new FormData(form)].filter(([, value]) => value));
+  const parameters = buildParameters([...new FormData(form)].filter(([, value]) => value));
   getElement("export").href = `members.csv?${parameters}`;
   const list = await fetchJSON(`api/members?${parameters}&offset=${offset}`, searchController.signal);
   if (offset > 0 && list.rows.length === 0) {
