@@ -79,6 +79,7 @@ type Origin struct {
 	logs     map[string]*deliveryLog // by pack name; only applyCatalog adds to it
 	live     *liveseed.Seeder
 	counters counters
+	patches  patchCache
 
 	mutex         sync.Mutex
 	connections   map[identity.MemberID][]*transport.Conn // oldest first
@@ -184,6 +185,9 @@ func (o *Origin) serveConnection(ctx context.Context, conn *transport.Conn) erro
 	}
 	if _, isLease := first.(*wire.LeaseRequest); isLease && o.config.Account != nil {
 		return o.config.Account.ServeLeases(conn, first)
+	}
+	if request, isPatch := first.(*wire.PatchRequest); isPatch {
+		return o.patches.serveRequest(o.config, conn, request)
 	}
 	demand, isPack := first.(*wire.PackDemand)
 	if !isPack {
