@@ -72,6 +72,9 @@ func (d *Directory) ChangeAddress(reference Reference, newAddress string) (oldAd
 					roster[member] = newAddress + suffix
 				}
 			}
+			if err := d.moveNameLocked(oldAddress, newAddress); err != nil {
+				return err
+			}
 			return d.writeRoster(roster)
 		})
 	})

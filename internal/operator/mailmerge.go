@@ -44,6 +44,9 @@ func (d *Directory) InviteList(list *MemberList, isKeyColumnConfirmed bool, outp
 	}
 	previous := d.Catalog()
 	members, err := d.RegisterLabels(list.Labels())
+	if err == nil {
+		err = d.recordNames(list)
+	}
 	if err != nil {
 		return result, err
 	}

@@ -1,18 +1,13 @@
 package operator
 
 import (
-	"bytes"
-	"encoding/csv"
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"os"
 	"slices"
 	"strings"
 	"unicode"
 
-	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/identity"
 )
 
@@ -22,25 +17,49 @@ const (
 	namesHeader = "label_v1,name\n"
 )
 
-// LoadNames returns the name that a member list gave for each normalized label. It is empty
-// on a machine without the private subdirectory.
-func (d *Directory) LoadNames() (map[string]string, error) {
-	path, names := d.getPath(PrivateDirectoryName, namesFileName), map[string]string{}
-	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return names, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	records, err := csv.NewReader(bytes.NewReader(text)).ReadAll()
-	if err != nil || !bytes.HasPrefix(text, []byte(namesHeader)) {
-		return nil, fmt.Errorf(`%s is damaged; delete it and run "pollen invite" on the member list again`, path)
-	}
-	for _, record := range records[1:] {
+// Names maps a normalized address to the name that a member list gave for it.
+type Names map[string]string
+
+// FindName returns the name for the label of any of an address's devices.
+func (n Names) FindName(label string) string {
+	address, _ := splitLabel(label)
+	return n[NormalizeLabel(address)]
+}
+
+// LoadNames returns no names on a machine without the private subdirectory.
+func (d *Directory) LoadNames() (Names, error) {
+	records, err := d.readPrivateTable(namesFileName, namesHeader)
+	names := make(Names, len(records))
+	for _, record := range records {
 		names[record[0]] = record[1]
 	}
-	return names, nil
+	return names, err
+}
+
+// updateNamesLocked stores the names after change, without the empty ones.
+func (d *Directory) updateNamesLocked(change func(Names)) error {
+	names, err := d.LoadNames()
+	if err != nil {
+		return err
+	}
+	change(names)
+	var records [][]string
+	for _, address := range slices.Sorted(maps.Keys(names)) {
+		if address != "" && names[address] != "" {
+			records = append(records, []string{address, names[address]})
+		}
+	}
+	return d.writePrivateTable(namesFileName, namesHeader, records)
+}
+
+// moveNameLocked erases the name if newAddress is empty.
+func (d *Directory) moveNameLocked(oldAddress, newAddress string) error {
+	return d.updateNamesLocked(func(names Names) {
+		if name := names.FindName(oldAddress); name != "" {
+			delete(names, NormalizeLabel(oldAddress))
+			names[NormalizeLabel(newAddress)] = name
+		}
+	})
 }
 
 // recordNames adds the names in list to those of LoadNames.
@@ -54,11 +73,7 @@ func (d *Directory) recordNames(list *MemberList) error {
 	if len(columns) == 0 {
 		return nil
 	}
-	return d.runLocked(func(*identity.Authority) error {
-		names, err := d.LoadNames()
-		if err != nil {
-			return err
-		}
+	addNames := func(names Names) {
 		for index, label := range list.Labels() {
 			var words []string
 			for _, column := range columns {
@@ -68,16 +83,8 @@ func (d *Directory) recordNames(list *MemberList) error {
 			}
 			names[NormalizeLabel(label)] = strings.Join(words, " ")
 		}
-		var records [][]string
-		for _, label := range slices.Sorted(maps.Keys(names)) {
-			records = append(records, []string{label, names[label]})
-		}
-		text := bytes.NewBufferString(namesHeader)
-		if err := csv.NewWriter(text).WriteAll(records); err != nil {
-			return fmt.Errorf("encode names: %w", err)
-		}
-		return disk.WriteFile(d.getPath(PrivateDirectoryName, namesFileName), text.Bytes(), 0o600)
-	})
+	}
+	return d.runLocked(func(*identity.Authority) error { return d.updateNamesLocked(addNames) })
 }
 
 func isNameColumn(title string) bool {

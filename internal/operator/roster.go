@@ -1,19 +1,13 @@
 package operator
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/csv"
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
-	"os"
 	"runtime"
 	"slices"
 	"strconv"
 
-	"pollen/internal/platform/disk"
 	"pollen/internal/platform/parallel"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
@@ -40,26 +34,15 @@ func (r Roster) DescribeMember(member identity.MemberID) string {
 // LoadRoster reads the roster. It is empty on a machine without the private
 // subdirectory.
 func (d *Directory) LoadRoster() (Roster, error) {
-	path := d.getPath(PrivateDirectoryName, rosterFileName)
-	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return Roster{}, nil
-	}
+	records, err := d.readPrivateTable(rosterFileName, rosterHeader)
 	if err != nil {
 		return nil, err
 	}
-	if !bytes.HasPrefix(text, []byte(rosterHeader)) {
-		return nil, fmt.Errorf("%s does not start with %q; restore it from a backup", path, rosterHeader)
-	}
-	records, err := csv.NewReader(bytes.NewReader(text)).ReadAll()
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
 	roster := make(Roster, len(records))
-	for _, record := range records[1:] {
+	for _, record := range records {
 		member, err := strconv.ParseUint(record[0], 10, 32)
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
+			return nil, fmt.Errorf("%s: %w", d.getPath(PrivateDirectoryName, rosterFileName), err)
 		}
 		roster[identity.MemberID(member)] = record[1]
 	}
@@ -71,11 +54,7 @@ func (d *Directory) writeRoster(roster Roster) error {
 	for _, member := range slices.Sorted(maps.Keys(roster)) {
 		records = append(records, []string{strconv.Itoa(int(member)), roster[member]})
 	}
-	text := bytes.NewBufferString(rosterHeader)
-	if err := csv.NewWriter(text).WriteAll(records); err != nil {
-		return fmt.Errorf("encode roster: %w", err)
-	}
-	return disk.WriteFile(d.getPath(PrivateDirectoryName, rosterFileName), text.Bytes(), 0o600)
+	return d.writePrivateTable(rosterFileName, rosterHeader, records)
 }
 
 // updateMembers is updateCatalog with the roster loaded. The roster is written

@@ -48,11 +48,11 @@ type person struct {
 }
 
 // NewPeople joins the results of operator.Directory.LoadRoster and LoadNames.
-func NewPeople(roster operator.Roster, names map[string]string) People {
+func NewPeople(roster operator.Roster, names operator.Names) People {
 	people := make(People, len(roster))
 	for member, label := range roster {
-		normalized := operator.NormalizeLabel(label)
-		people[member] = person{label, names[normalized], normalized, operator.NormalizeLabel(names[normalized])}
+		name := names.FindName(label)
+		people[member] = person{label, name, operator.NormalizeLabel(label), operator.NormalizeLabel(name)}
 	}
 	return people
 }

@@ -15,7 +15,7 @@ func TestEachPackHasItsOwnAudienceCompletionsAndEstimate(t *testing.T) {
 	jury := PackSummary{Name: "Jury", Group: "jury", Key: 5, Content: testContent + 1, Bytes: 48e9}
 	f.job.Packs, f.job.Catalog.Groups = []PackSummary{{Content: testContent, Bytes: 48e9}, jury}, map[string]catalog.MemberSet{"jury": {1, 2}}
 	selectJury := func() { f.job.Pack, f.job.Content = jury, jury.Content }
-	queued := buildRateReport(0, 48e9/(20*3600))
+	queued := buildRateReport(0, 666_667)
 	queued.OnlineHours, queued.OtherPacks = "00:01-23:59", []wire.PackReport{{Pack: jury.Key, Content: jury.Content, State: wire.StateDownloading}}
 	f.applyReport(firstSource, 1, true, queued)
 	f.applyReport(firstSource, 3, true, buildReport(wire.FullProgress, 0))
