@@ -20,6 +20,17 @@ type Chunk struct {
 	tree   *merkle.Tree
 }
 
+// CountPieces returns the number of data and parity pieces. That is twice dataPieceCount,
+// unless a third as many parity pieces or more let the code stay in GF(2^8). The tables
+// of the larger field take about 75 MB.
+func CountPieces(dataPieceCount int) int {
+	const fieldSize = 256
+	if 4*dataPieceCount <= 3*fieldSize {
+		return min(2*dataPieceCount, fieldSize)
+	}
+	return 2 * dataPieceCount
+}
+
 // Payload is the content of a chunk. It is empty for padding.
 type Payload struct {
 	// InitSection is the fMP4 initialization section, which is empty for MPEG-TS.
@@ -43,10 +54,11 @@ func SignChunk(feed *identity.Identity, stream Stream, header Header, content Pa
 	if header.DataPieceCount > MaxDataPieceCount {
 		return nil, fmt.Errorf("segment has %d bytes, more than the limit of %d", payloadSize, MaxDataPieceCount*header.PieceSize)
 	}
+	header.PieceCount = CountPieces(header.DataPieceCount)
 	chunk := allocateChunk(&header)
 	payload := append(append(append(chunk.pieces[:0], content.InitSection...), content.Media...), content.Tracks...)
 	// A viewer could compute pieces of zeros instead of trading for them.
-	_, _ = rand.Read(chunk.pieces[len(payload) : len(chunk.pieces)/2]) // It never fails.
+	_, _ = rand.Read(chunk.pieces[len(payload) : header.DataPieceCount*header.PieceSize]) // It never fails.
 	if err := chunk.computeParity(); err != nil {
 		return nil, err
 	}
@@ -84,11 +96,11 @@ func (c *Chunk) CopyPayload() Payload {
 
 // ReadPiece returns piece index with its proof. The data aliases the chunk.
 func (c *Chunk) ReadPiece(index int) (*wire.LivePiece, error) {
-	if index >= c.PieceCount() {
+	if index >= c.PieceCount {
 		return nil, fmt.Errorf("chunk %d has no piece %d: %w", c.Sequence, index, ErrNotHeld)
 	}
 	data := c.pieces[index*c.PieceSize:][:c.PieceSize]
-	proof := make([]byte, 0, 2+len(c.signed)+merkle.ProofSize(c.PieceCount(), c.PieceSize))
+	proof := make([]byte, 0, 2+len(c.signed)+merkle.ProofSize(c.PieceCount, c.PieceSize))
 	proof = append(wire.AppendUvarints(proof, uint64(len(c.signed))), c.signed...)
 	proof, err := c.tree.AppendProof(proof, index, data)
 	id := EncodePieceID(Piece{Sequence: c.Sequence, Index: index})
@@ -96,7 +108,7 @@ func (c *Chunk) ReadPiece(index int) (*wire.LivePiece, error) {
 }
 
 func allocateChunk(header *Header) *Chunk {
-	return &Chunk{Header: header, pieces: make([]byte, header.PieceCount()*header.PieceSize)}
+	return &Chunk{Header: header, pieces: make([]byte, header.PieceCount*header.PieceSize)}
 }
 
 func (c *Chunk) splitPieces() [][]byte { return slices.Collect(slices.Chunk(c.pieces, c.PieceSize)) }
@@ -107,7 +119,7 @@ func (c *Chunk) computeParity() error {
 
 // applyCode completes the pieces with operation, then builds their tree.
 func (c *Chunk) applyCode(operation func(reedsolomon.Encoder, [][]byte) error, shards [][]byte) error {
-	encoder, err := reedsolomon.New(c.DataPieceCount, c.DataPieceCount,
+	encoder, err := reedsolomon.New(c.DataPieceCount, c.PieceCount-c.DataPieceCount,
 		reedsolomon.WithCauchyMatrix(), reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false))
 	if err == nil {
 		err = operation(encoder, shards)
@@ -115,7 +127,7 @@ func (c *Chunk) applyCode(operation func(reedsolomon.Encoder, [][]byte) error, s
 	if err != nil {
 		return fmt.Errorf("erasure code of chunk %d: %w", c.Sequence, err)
 	}
-	hashes := make([]merkle.Hash, 0, c.PieceCount())
+	hashes := make([]merkle.Hash, 0, c.PieceCount)
 	for piece := range slices.Chunk(c.pieces, c.PieceSize) {
 		hashes = append(hashes, merkle.HashPiece(piece))
 	}

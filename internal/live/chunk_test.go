@@ -57,10 +57,10 @@ func (f *testFeed) readPiece(chunk *Chunk, index int) *wire.LivePiece {
 
 func TestAnyHalfOfThePiecesRestoresAChunk(t *testing.T) {
 	feed := newTestFeed(t, 375_000)
-	// The code changes its field between 128 and 129 data pieces.
-	for _, size := range []int{1, 1_500_000, 128*MaxPieceSize - 4, 128 * MaxPieceSize} {
+	// The code changes its field between 192 and 193 data pieces, and has fewer parity pieces from 129.
+	for _, size := range []int{1, 1_500_000, 128*MaxPieceSize - 4, 128 * MaxPieceSize, 192*MaxPieceSize - 4, 192 * MaxPieceSize} {
 		chunk := feed.signChunk(100, size)
-		indexes := mathrand.New(mathrand.NewPCG(1, 2)).Perm(chunk.PieceCount())[:chunk.DataPieceCount]
+		indexes := mathrand.New(mathrand.NewPCG(1, 2)).Perm(chunk.PieceCount)[:chunk.DataPieceCount]
 		decoded, err := decodeChunk(chunk.Header, indexes, chunk.ReadPiece)
 		if err != nil || !bytes.Equal(decoded.pieces, chunk.pieces) {
 			t.Errorf("size %d: decoding did not restore every piece: %v", size, err)
@@ -133,7 +133,7 @@ func TestStoredHeadersWithFewerFieldsAreRead(t *testing.T) {
 	expected := *newTestFeed(t, 4_000).signChunk(100, 16_000).Header
 	payload := expected.encodePayload()
 	expected.RenditionCount = 0
-	for _, omittedCount := range []int{2, 3} {
+	for _, omittedCount := range []int{3, 4} {
 		if header, err := decodeHeader(payload[:len(payload)-omittedCount]); err != nil || !bytes.Equal(header.encodePayload(), expected.encodePayload()) || header.Rendition() != 0 {
 			t.Errorf("without %d fields: decoded %+v with error %v, expected %+v", omittedCount, header, err, expected)
 		}
@@ -178,7 +178,7 @@ func BenchmarkDecodeChunk(b *testing.B) {
 	for _, size := range []int{1_500_000, 3_000_000} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
 			chunk := newTestFeed(b, 375_000).signChunk(100, size)
-			indexes := mathrand.Perm(chunk.PieceCount())[:chunk.DataPieceCount]
+			indexes := mathrand.Perm(chunk.PieceCount)[:chunk.DataPieceCount]
 			b.SetBytes(int64(size))
 			for b.Loop() {
 				if _, err := decodeChunk(chunk.Header, indexes, chunk.ReadPiece); err != nil {

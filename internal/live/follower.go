@@ -203,6 +203,7 @@ type ChunkInfo struct {
 	Sequence       uint64
 	Rendition      int
 	DataPieceCount int
+	PieceCount     int
 	Published      time.Duration
 	IsPadding      bool
 	IsLast         bool
@@ -214,6 +215,7 @@ func (f *Follower) DescribeChunk(header *Header) ChunkInfo {
 		Sequence:       header.Sequence,
 		Rendition:      header.Rendition(),
 		DataPieceCount: header.DataPieceCount,
+		PieceCount:     header.PieceCount,
 		Published:      f.Clock.ToLocalTime(header.Published),
 		IsPadding:      header.IsPadding(),
 		IsLast:         header.IsLast,

@@ -65,18 +65,16 @@ type Header struct {
 	// IsLast marks the padding chunk that ends the stream.
 	IsLast bool
 
-	PieceSize      int
-	DataPieceCount int
-	Root           merkle.Hash
+	PieceSize int
+	// PieceCount includes the parity pieces.
+	DataPieceCount, PieceCount int
+	Root                       merkle.Hash
 
 	signed []byte
 }
 
 // IsPadding reports whether the chunk exists only to be traded.
 func (h *Header) IsPadding() bool { return h.MediaSize == 0 }
-
-// PieceCount returns the number of data and parity pieces.
-func (h *Header) PieceCount() int { return 2 * h.DataPieceCount }
 
 // NextSegment returns the lowest segment number that is published after h.
 func (h *Header) NextSegment() uint64 { return h.Segment + encodeFlag(!h.IsPadding()) }
@@ -85,7 +83,7 @@ func (h *Header) encodePayload() []byte {
 	payload := append(wire.AppendUvarints(nil, h.Epoch, h.Sequence, h.Segment, uint64(h.Published), uint64(h.Duration),
 		uint64(h.InitSize), uint64(h.MediaSize), encodeFlag(h.IsDiscontinuity), encodeFlag(h.IsLast),
 		uint64(h.PieceSize), uint64(h.DataPieceCount)), h.Root[:]...)
-	return wire.AppendUvarints(payload, uint64(h.TargetDuration/time.Second), uint64(h.RenditionCount), uint64(h.TracksSize))
+	return wire.AppendUvarints(payload, uint64(h.TargetDuration/time.Second), uint64(h.RenditionCount), uint64(h.TracksSize), uint64(h.PieceCount-h.DataPieceCount))
 }
 
 func decodeHeader(payload []byte) (*Header, error) {
@@ -103,12 +101,14 @@ func decodeHeader(payload []byte) (*Header, error) {
 		PieceSize:       int(cursor.ReadUvarint(MaxPieceSize)),
 		DataPieceCount:  int(cursor.ReadUvarint(MaxDataPieceCount)),
 	}
+	h.PieceCount = 2 * h.DataPieceCount
 	copy(h.Root[:], cursor.ReadBytes(merkle.HashSize))
 	if cursor.Len() > 0 { // A spool may hold headers that end here, or after the next field.
 		h.TargetDuration = time.Duration(cursor.ReadUvarint(math.MaxUint16)) * time.Second
 	}
 	if cursor.Len() > 0 {
 		h.RenditionCount, h.TracksSize = int(cursor.ReadUvarint(MaxRenditionCount)), int(cursor.ReadUvarint(wire.MaxLiveChunkSize))
+		h.PieceCount = h.DataPieceCount + int(cursor.ReadUvarint(uint64(h.DataPieceCount)))
 	}
 	if err := cursor.Finish(); err != nil {
 		return nil, fmt.Errorf("chunk header: %w", err)
@@ -144,7 +144,7 @@ func (v *Verifier) VerifyProof(id wire.PieceID, proof []byte) (*Header, merkle.P
 	if piece.Sequence != header.Sequence {
 		return nil, merkle.PieceVerifier{}, fmt.Errorf("proof is for chunk %d, expected %d: %w", header.Sequence, piece.Sequence, merkle.ErrMismatch)
 	}
-	verifier, err := merkle.VerifyProof(header.Root, header.PieceCount(), piece.Index, header.PieceSize, cursor.ReadBytes(cursor.Len()))
+	verifier, err := merkle.VerifyProof(header.Root, header.PieceCount, piece.Index, header.PieceSize, cursor.ReadBytes(cursor.Len()))
 	return header, verifier, err
 }
 

@@ -96,7 +96,7 @@ func TestSpoolKeepsOnlyTheNewestOwedPieces(t *testing.T) {
 	for sequence := uint64(100); len(owed) <= maxOwedPieceCount; sequence++ {
 		chunk := feed.signChunk(sequence, 100_000)
 		feed.writePieces(spool, chunk, chunk.DataPieceCount)
-		for index := range chunk.PieceCount() {
+		for index := range chunk.PieceCount {
 			owed = append(owed, feed.readPiece(chunk, index).Piece)
 		}
 		chunks = append(chunks, chunk)

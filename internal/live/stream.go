@@ -1,7 +1,7 @@
 // Package live defines a live stream: how a segment becomes a signed, erasure-coded
 // chunk, the clock on which its deadline runs, and the order of its release.
 //
-// A chunk has k data pieces and k parity pieces, of which any k restore it. Each
+// A chunk has k data pieces and up to k parity pieces, of which any k restore it. Each
 // piece's proof contains the signed header, so a piece is verifiable by itself,
 // however old. A Playout releases a chunk only in order and by its deadline, and
 // reports every other one as missed.

@@ -60,7 +60,7 @@ func (q *uploadQueue) addChunks(now time.Duration, recent []*live.Chunk) {
 	for _, chunk := range recent {
 		if chunk.Sequence >= q.nextSequence && now-chunk.Published < q.maxAge {
 			// The order is random, so that several origins start with different pieces.
-			q.uploads = append(q.uploads, &upload{Chunk: chunk, unsentIndexes: q.random.Perm(chunk.PieceCount()), sendTimes: map[int]time.Duration{}})
+			q.uploads = append(q.uploads, &upload{Chunk: chunk, unsentIndexes: q.random.Perm(chunk.PieceCount), sendTimes: map[int]time.Duration{}})
 		}
 		q.nextSequence = max(q.nextSequence, chunk.Sequence+1)
 	}
@@ -140,7 +140,7 @@ func (q *uploadQueue) recordLatency(latency time.Duration) {
 	}
 }
 
-func (u *upload) hasStarted() bool { return len(u.unsentIndexes) < u.PieceCount() }
+func (u *upload) hasStarted() bool { return len(u.unsentIndexes) < u.PieceCount }
 
 // countPending returns the number of pieces on their way that were sent after overdueBefore.
 func (u *upload) countPending(overdueBefore time.Duration) (count int) {

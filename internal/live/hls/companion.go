@@ -17,7 +17,7 @@ const emptySubtitles = "WEBVTT\n\n"
 type companionReader struct {
 	*Ingest
 	sequence uint64
-	// deadline ends the wait for a playlist that does not list the segment yet.
+	// deadline ends the wait for a missing segment, well before the feed would send padding.
 	deadline time.Time
 	reads    map[string]*companionRead // by location.getKey
 }
@@ -30,7 +30,7 @@ type companionRead struct {
 // readRenditions returns base with its tracks, and then the higher renditions. It leaves a
 // higher rendition empty if that cannot be read, because viewers then play the base.
 func (i *Ingest) readRenditions(ctx context.Context, sequence uint64, base Segment) ([]Segment, error) {
-	r := companionReader{i, sequence, time.Now().Add(i.getRetryTimeout()), map[string]*companionRead{}}
+	r := companionReader{i, sequence, time.Now().Add(i.getRetryTimeout() / 2), map[string]*companionRead{}}
 	r.reads[i.layout.renditions[0].playlist.getKey()] = &companionRead{Segment: base}
 	var readers sync.WaitGroup
 	for _, source := range i.layout.renditions {
@@ -95,7 +95,7 @@ func (r *companionReader) readWithRetry(ctx context.Context, source location) (S
 	for {
 		playlist, entry, err := r.findEntry(ctx, source)
 		if err == nil {
-			return r.readEntryWithRetry(ctx, playlist, entry)
+			return r.readEntryWithRetry(ctx, playlist, entry, r.deadline)
 		}
 		if time.Now().After(r.deadline) || !wait.Sleep(ctx, pollInterval) {
 			return Segment{}, err

@@ -149,7 +149,7 @@ func (i *Ingest) pollPlaylist(ctx context.Context) error {
 
 func (i *Ingest) takeSegment(ctx context.Context, sequence uint64) (renditions []Segment, err error) {
 	entry := i.playlist.entries[i.nextIndex]
-	segment, err := i.readEntryWithRetry(ctx, i.playlist, entry)
+	segment, err := i.readEntryWithRetry(ctx, i.playlist, entry, time.Now().Add(i.getRetryTimeout()))
 	segment.IsDiscontinuity = entry.isDiscontinuity || i.isDiscontinuous
 	if err == nil {
 		renditions, err = i.readRenditions(ctx, sequence, segment)
@@ -168,14 +168,14 @@ func (i *Ingest) takeSegment(ctx context.Context, sequence uint64) (renditions [
 // getRetryTimeout returns the delay that the feed absorbs without padding.
 func (i *Ingest) getRetryTimeout() time.Duration { return i.config.SegmentDuration / 4 }
 
-func (i *Ingest) readEntryWithRetry(ctx context.Context, playlist *loadedPlaylist, entry playlistEntry) (Segment, error) {
+func (i *Ingest) readEntryWithRetry(ctx context.Context, playlist *loadedPlaylist, entry playlistEntry, deadline time.Time) (Segment, error) {
 	switch {
 	case entry.isGap:
 		return Segment{}, errors.New("the encoder marks it as a gap")
 	case entry.duration == 0:
 		return Segment{}, errors.New("its EXTINF duration is zero or invalid")
 	}
-	for deadline := time.Now().Add(i.getRetryTimeout()); ; {
+	for {
 		segment, err := i.readEntry(ctx, playlist, entry)
 		if err == nil || errors.Is(err, ErrUnsupported) || time.Now().After(deadline) || !wait.Sleep(ctx, pollInterval) {
 			return segment, err

@@ -190,8 +190,7 @@ func (p *Picker) findOrAddChunk(info live.ChunkInfo) *chunkState {
 	if chunk := p.findChunk(info.Sequence); chunk != nil || !p.choice.includes(info.Sequence, info.Rendition) || p.expireChunk(info) {
 		return chunk
 	}
-	pieceCount := 2 * info.DataPieceCount
-	chunk := &chunkState{ChunkInfo: info, held: bitmap.New(pieceCount), excluded: bitmap.New(pieceCount)}
+	chunk := &chunkState{ChunkInfo: info, held: bitmap.New(info.PieceCount), excluded: bitmap.New(info.PieceCount)}
 	for _, reservation := range p.reservations {
 		if reservation.piece.Sequence == info.Sequence {
 			chunk.countReservation(&reservation, 1)

@@ -19,7 +19,7 @@ func newLiveTestParameters() Parameters {
 }
 
 func newLiveTestChunk(sequence uint64) live.ChunkInfo {
-	return live.ChunkInfo{Sequence: sequence, DataPieceCount: liveTestPieceCount, Published: time.Duration(sequence-1) * 4 * time.Second}
+	return live.ChunkInfo{Sequence: sequence, DataPieceCount: liveTestPieceCount, PieceCount: 2 * liveTestPieceCount, Published: time.Duration(sequence-1) * 4 * time.Second}
 }
 
 // newLiveTestPicker returns a picker that holds one piece of chunk 1.

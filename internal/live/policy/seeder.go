@@ -83,14 +83,14 @@ func (s *Seeder) SetBudget(piecesPerSecond, share float64) {
 // AddChunk makes every piece of a chunk available. Their order is random, so that several
 // origins start with different pieces.
 func (s *Seeder) AddChunk(info live.ChunkInfo) {
-	s.AddPieces(info, s.random.Perm(2*info.DataPieceCount))
+	s.AddPieces(info, s.random.Perm(info.PieceCount))
 }
 
 // AddPieces makes at least one piece of a chunk available.
 func (s *Seeder) AddPieces(info live.ChunkInfo, indexes []int) {
 	position, isFound := s.findChunk(info.Sequence)
 	if !isFound {
-		added := &seededChunk{ChunkInfo: info, available: bitmap.New(2 * info.DataPieceCount), sentCounts: map[identity.MemberID]int{}}
+		added := &seededChunk{ChunkInfo: info, available: bitmap.New(info.PieceCount), sentCounts: map[identity.MemberID]int{}}
 		s.chunks = slices.Insert(s.chunks, position, added)
 		s.grants.addChunk(info)
 	}
@@ -181,7 +181,7 @@ func (s *Seeder) findViewer(member identity.MemberID) *seededViewer {
 func (s *Seeder) isSeedingBehind(now time.Duration) bool {
 	newest := s.chunks[len(s.chunks)-1]
 	elapsedShare := min(1, float64(now-newest.Published)/float64(s.parameters.ChunkDuration))
-	return float64(newest.seedCount) < elapsedShare*s.share*float64(2*newest.DataPieceCount)
+	return float64(newest.seedCount) < elapsedShare*s.share*float64(newest.PieceCount)
 }
 
 // chooseSeededChunk returns the chunk of which the smallest share is out, or nil. A chunk
@@ -192,9 +192,9 @@ func (s *Seeder) chooseSeededChunk(now time.Duration, isBlocked [live.MaxRenditi
 	for _, chunk := range slices.Backward(s.chunks) {
 		viewerCount := len(s.rings[chunk.Rendition].viewers)
 		extraCount := min(extraSeedFactor*viewerCount/chunk.DataPieceCount, int(extraBudget/s.getPieceWeight(chunk.Sequence)))
-		awaitsPieces := chunk.seedCount >= len(chunk.order) && len(chunk.order) < 2*chunk.DataPieceCount
-		if awaitsPieces || isBlocked[chunk.Rendition] || chunk.seedCount >= min(2*chunk.DataPieceCount+extraCount, viewerCount*chunk.DataPieceCount) ||
-			isDelayed(chunk) && (best != nil || chunk.seedCount >= 2*chunk.DataPieceCount) {
+		awaitsPieces := chunk.seedCount >= len(chunk.order) && len(chunk.order) < chunk.PieceCount
+		if awaitsPieces || isBlocked[chunk.Rendition] || chunk.seedCount >= min(chunk.PieceCount+extraCount, viewerCount*chunk.DataPieceCount) ||
+			isDelayed(chunk) && (best != nil || chunk.seedCount >= chunk.PieceCount) {
 			continue
 		}
 		if best == nil || chunk.seedCount*best.DataPieceCount <= best.seedCount*chunk.DataPieceCount {

@@ -225,7 +225,7 @@ func (v *Viewer) tracePiece(kind trace.Kind, piece wire.PieceID) {
 func (v *Viewer) traceHolding(holding live.Holding) {
 	header := holding.Header
 	isDecodable := holding.Chunk != nil || len(holding.Indexes) >= header.DataPieceCount
-	for index := range header.PieceCount() {
+	for index := range header.PieceCount {
 		if isDecodable || slices.Contains(holding.Indexes, index) {
 			v.tracePiece(trace.PieceHeld, live.EncodePieceID(live.Piece{Sequence: header.Sequence, Index: index}))
 		}

@@ -97,7 +97,7 @@ func (s *Seeder) handleDemandLocked(member identity.MemberID, message *wire.Live
 		demand.Count = min(message.Count, 1)
 	} else if chunk := s.findChunkLocked(message.Sequence); chunk != nil {
 		demand.Count, demand.Sequence = message.Count, message.Sequence
-		demand.Excluded, err = bitmap.Decode(message.Excluded, chunk.PieceCount())
+		demand.Excluded, err = bitmap.Decode(message.Excluded, chunk.PieceCount)
 		if err != nil {
 			return err
 		}

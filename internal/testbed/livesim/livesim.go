@@ -162,10 +162,12 @@ func (r *runState) planChunks() {
 		}
 		for rendition := range r.stream.RenditionCount() {
 			selected := r.stream.SelectRendition(rendition)
+			dataPieceCount := selected.CountDataPieces(int(sizeFactor * float64(selected.NominalChunkSize())))
 			r.chunks = append(r.chunks, live.ChunkInfo{
 				Sequence:       uint64(len(r.chunks) + 1),
 				Rendition:      rendition,
-				DataPieceCount: selected.CountDataPieces(int(sizeFactor * float64(selected.NominalChunkSize()))),
+				DataPieceCount: dataPieceCount,
+				PieceCount:     live.CountPieces(dataPieceCount),
 				Published:      r.publications[0] + time.Duration(index)*r.stream.ChunkDuration,
 				IsPadding:      index < 0 || isLast,
 				IsLast:         isLast,
@@ -185,7 +187,7 @@ func (r *runState) publishChunks() {
 		for _, o := range r.origins {
 			o.seeder.AddChunk(chunk)
 		}
-		newest := []policy.Holding{{Sequence: chunk.Sequence, Pieces: bitmap.NewFull(2 * chunk.DataPieceCount)}}
+		newest := []policy.Holding{{Sequence: chunk.Sequence, Pieces: bitmap.NewFull(chunk.PieceCount)}}
 		older := r.fullAnnouncement.Holdings
 		older = older[:min(len(older), r.stream.RenditionCount()*int(r.stream.Deadline/r.stream.ChunkDuration))]
 		r.fullAnnouncement = &policy.Announcement{Holdings: slices.Concat(newest, older)}

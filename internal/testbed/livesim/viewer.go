@@ -148,7 +148,7 @@ func (v *viewer) fillFreeSlots() {
 	for ; dialCount > 0 && len(v.listed) > 0; dialCount-- {
 		if target := v.listed[v.random.IntN(len(v.listed))]; target != v && v.canDial(target) {
 			l := v.addLink(target)
-			if v.plan.CanTraverse(v.member, target.member) { // Otherwise the link times out.
+			if v.member.Router == 0 || target.member.Router == 0 || v.plan.CanPunch(v.member.Router, target.member.Router) { // Otherwise the link times out.
 				v.postMessage(message{kind: kindDial, target: target, source: l, arrival: v.now + handshakeRoundTrips*(v.member.Delay+target.member.Delay)})
 			}
 			if !v.isFreeRider() {

@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"math/rand/v2"
 	"net/netip"
 
 	"pollen/internal/protocol/wire"
@@ -25,14 +24,4 @@ func (p *Plan) DescribeRoute(m *Member) (route wire.Route) {
 		route.IPv6 = netip.AddrPortFrom(netip.IPv6Loopback(), 1)
 	}
 	return route
-}
-
-// CanTraverse reports whether a connection that the routes allow succeeds. Whether a
-// hole punch works is a fixed property of the pair.
-func (p *Plan) CanTraverse(dialer, listener *Member) bool {
-	if dialer.NAT == NATNone || listener.NAT == NATNone || dialer.Router == listener.Router {
-		return true
-	}
-	pair := rand.NewPCG(p.Scenario.Seed, uint64(min(dialer.Router, listener.Router))<<32|uint64(max(dialer.Router, listener.Router)))
-	return rand.New(pair).Float64() < p.Scenario.NAT.PunchSuccess
 }
