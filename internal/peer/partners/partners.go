@@ -155,7 +155,7 @@ func (s *Set) Observe(now time.Time, partner *Partner, tradable bool, receivedBy
 // ShouldDrop reports whether to stop agreeing swaps with partner. A slow partner
 // is kept until its replacement has connected. A lowered target drops the slowest partners beyond the limit.
 func (s *Set) ShouldDrop(now time.Time, partner *Partner) bool {
-	if now.Sub(partner.lastTradable) >= s.timers.Idle {
+	if now.Sub(partner.lastTradable) >= s.getIdleTimeout(partner) {
 		// In a small swarm there is no replacement, and it may gain a piece.
 		return len(s.partners) > s.target
 	}

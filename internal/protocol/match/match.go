@@ -47,11 +47,12 @@ type Config struct {
 // from upload rate and reachability only, which stay true for minutes, and never
 // from holdings. It is not safe for concurrent use.
 type Matcher struct {
-	config  Config
-	random  *rand.Rand
-	entries map[identity.MemberID]*matchEntry
-	pool    ratePool
-	routers routerIndex
+	config   Config
+	random   *rand.Rand
+	entries  map[identity.MemberID]*matchEntry
+	pool     ratePool
+	routers  routerIndex
+	steering steering
 	// missing sums the missing part of the pack over each class.
 	missing [wire.ReachabilityCount]int
 }
@@ -74,6 +75,7 @@ func (m *Matcher) Put(contact wire.Contact) {
 	m.entries[contact.Member] = entry
 	m.pool.addEntry(entry)
 	m.routers.addEntry(entry)
+	m.steering.countMember(contact.Route, 1)
 }
 
 // Remove stops introducing member. It does nothing for an unknown member.
@@ -86,18 +88,26 @@ func (m *Matcher) Remove(member identity.MemberID) {
 	delete(m.entries, member)
 	m.pool.removeEntry(entry)
 	m.routers.removeEntry(entry)
+	m.steering.countMember(entry.contact.Route, -1)
 }
 
 // PickCandidates returns up to count distinct results of PickCandidate.
 func (m *Matcher) PickCandidates(requester wire.Contact, count int, skip func(identity.MemberID) bool) []wire.Contact {
 	var candidates []wire.Contact
+	searchCount := 0
 	skipOrPicked := func(member identity.MemberID) bool {
+		if searchCount*searchCandidateDivisor >= count && requester.Route.NeedsPortSearch(m.entries[member].contact.Route) {
+			return true
+		}
 		return skip(member) || slices.ContainsFunc(candidates, func(c wire.Contact) bool { return c.Member == member })
 	}
 	for len(candidates) < count {
 		candidate, found := m.PickCandidate(requester, skipOrPicked)
 		if !found {
 			break
+		}
+		if requester.Route.NeedsPortSearch(candidate.Route) {
+			searchCount++
 		}
 		candidates = append(candidates, candidate)
 	}
@@ -110,7 +120,7 @@ func (m *Matcher) PickCandidate(requester wire.Contact, skip func(identity.Membe
 	isEligible := func(entry *matchEntry) bool {
 		return entry.contact.Member != requester.Member && requester.Route.CanConnect(entry.contact.Route) && !skip(entry.contact.Member)
 	}
-	entry := m.pickFromPool(&m.pool, requester.UploadRate, isEligible)
+	entry := m.pickFromPool(&m.pool, requester.UploadRate, isEligible, m.steering.choosePreference(requester.Route, m.random))
 	if entry != nil {
 		return entry.contact, true
 	}
@@ -123,8 +133,8 @@ func (m *Matcher) PickCandidate(requester wire.Contact, skip func(identity.Membe
 }
 
 // pickFromPool samples a group, and moves to the enclosing one while the group
-// has no eligible member.
-func (m *Matcher) pickFromPool(pool *ratePool, uploadRate int64, isEligible func(*matchEntry) bool) *matchEntry {
+// has no eligible member. Within the group it takes a preferred member if there is one.
+func (m *Matcher) pickFromPool(pool *ratePool, uploadRate int64, isEligible func(*matchEntry) bool, isPreferred func(wire.Route) bool) *matchEntry {
 	if pool.size() == 0 {
 		return nil
 	}
@@ -132,18 +142,23 @@ func (m *Matcher) pickFromPool(pool *ratePool, uploadRate int64, isEligible func
 	for minimumSize := m.chooseGroupSize(pool.size(), uploadRate); ; {
 		first, size := pool.findGroup(bucket, minimumSize)
 		for range drawLimit {
-			if entry := pool.getEntry(first + m.random.IntN(size)); isEligible(entry) {
+			if entry := pool.getEntry(first + m.random.IntN(size)); isPreferred(entry.contact.Route) && isEligible(entry) {
 				return entry
 			}
 		}
 		start := m.random.IntN(size)
+		var fallback *matchEntry
 		for offset := range min(size, groupScanLimit) {
-			if entry := pool.getEntry(first + (start+offset)%size); isEligible(entry) {
+			entry := pool.getEntry(first + (start+offset)%size)
+			if isPreferred(entry.contact.Route) && isEligible(entry) {
 				return entry
 			}
+			if fallback == nil && isEligible(entry) {
+				fallback = entry
+			}
 		}
-		if size == pool.size() {
-			return nil
+		if fallback != nil || size == pool.size() {
+			return fallback
 		}
 		minimumSize = size + minimumLeafSize
 	}
