@@ -52,8 +52,9 @@ func (p packProgress) rankState() int {
 // readProgress returns the catalog, which may be nil, and the member's packs in it, earliest deadline first.
 func (p *Peer) readProgress(getStatus func(*download.Download) download.Status) (current *catalog.Catalog, packs []packProgress) {
 	current, states := p.getPackStates()
-	for _, state := range states {
-		packs = append(packs, packProgress{state.published, state.readProgress(getStatus), state.isCurrent})
+	currentIndex := max(0, slices.IndexFunc(states, func(state packState) bool { return state.isCurrent }))
+	for index, state := range states {
+		packs = append(packs, packProgress{state.published, state.readProgress(getStatus), index == currentIndex})
 	}
 	return current, packs
 }

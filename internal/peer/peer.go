@@ -262,3 +262,6 @@ func (p *Peer) SetPaused(paused bool) {
 
 // SetUploadLimit caps all traffic at bytesPerSecond. Zero removes the cap.
 func (p *Peer) SetUploadLimit(bytesPerSecond float64) { p.endpoint.Uplink().SetLimit(bytesPerSecond) }
+
+// SetPortSearch replaces the negation of Config.NoPortSearch.
+func (p *Peer) SetPortSearch(isEnabled bool) { p.endpoint.SetPortSearch(isEnabled) }

@@ -3,6 +3,7 @@ package ui
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -42,11 +43,16 @@ func (a *api) getStatus(context.Context, struct{}) (any, error) {
 	return statusResponse{current, status, status.IsLate(), status.RequiredRate(), buildOutlook(status, current.preferences, failure)}, nil
 }
 
-func (a *api) setPreferences(_ context.Context, next preferences) (any, error) {
+// setPreferences changes only the fields that change has.
+func (a *api) setPreferences(_ context.Context, change json.RawMessage) (any, error) {
+	var next preferences
+	if err := json.Unmarshal(change, &next); err != nil {
+		return nil, err
+	}
 	if next.UploadLimit != 0 && next.UploadLimit < minUploadLimit {
 		return nil, fmt.Errorf("the upload limit must be at least %v", units.FormatBitRate(minUploadLimit))
 	}
-	return nil, a.member.updateSettings(nil, func(current *settings) { current.preferences = next })
+	return nil, a.member.updateSettings(nil, func(current *settings) { _ = json.Unmarshal(change, &current.preferences) }) // as above
 }
 
 // setLocation restarts the peer, which then moves its files.

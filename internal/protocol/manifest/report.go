@@ -30,7 +30,8 @@ type FileChange struct {
 // Report is what the operator should know before a version is signed.
 type Report struct {
 	Omissions
-	Header Header
+	Header      Header
+	MemberCount int // of BuildOptions
 	// Previous is the zero Header for the first version.
 	Previous Header
 	// IsPreviousUnknown is set if the pack differs from a previous version whose table is lost.
@@ -54,7 +55,7 @@ type Report struct {
 
 // reviewSource passes the report on source to options.Review.
 func reviewSource(ctx context.Context, source *Source, omissions Omissions, options BuildOptions) error {
-	report := &Report{Omissions: omissions, Header: source.header, Previous: options.getPreviousHeader()}
+	report := &Report{Omissions: omissions, Header: source.header, MemberCount: options.MemberCount, Previous: options.getPreviousHeader()}
 	var newFiles []File
 	switch {
 	case source.header.Root == report.Previous.Root:

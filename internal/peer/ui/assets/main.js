@@ -23,6 +23,7 @@ async function refreshStatus() {
   if (!isViewShown("progress")) {
     getElement("limit").value = settings.upload_limit / bytesPerMegabit || "";
     getElement("hours").value = settings.online_hours ?? "";
+    getElement("port-search").checked = !settings.no_port_search;
     getElement("directory").value = settings.output_directory;
     getElement("cancel").hidden = false;
   }
@@ -35,7 +36,7 @@ async function refreshStatus() {
 }
 
 async function changePreferences(change) {
-  await callMethod("preferences", { ...settings, ...change });
+  await callMethod("preferences", change);
   await refreshStatus();
 }
 
@@ -51,6 +52,7 @@ handleEvent("hours-form", "submit", async () => {
   await changePreferences({ online_hours: getElement("hours").value });
   setTexts({ "hours-saved": `Saved: ${settings.online_hours ?? "always"}` });
 });
+handleEvent("port-search", "change", ({ target }) => changePreferences({ no_port_search: !target.checked }));
 handleEvent("open", "click", () => callMethod("open"));
 handleEvent("change", "click", () => showView("invitation"));
 handleEvent("move", "click", showLocationView);
