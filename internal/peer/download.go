@@ -137,6 +137,7 @@ func (m *memberPack) openDownload(ctx context.Context, current *catalog.Catalog,
 // the agreed swaps finish.
 func (m *memberPack) runDownload(ctx context.Context, header *manifest.Header, active *download.Download) {
 	p := m.peer
+	p.applyPatch(ctx, header, active.Store())
 	m.setDownload(header, active)
 	p.selectCurrentPack()
 	defer wait.StartTask(context.WithoutCancel(ctx), active.Run)()
