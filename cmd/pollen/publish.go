@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -28,7 +29,7 @@ const (
 func newPublishCommand() *cobra.Command {
 	var deadline futureTime
 	var pieceSize config.Size
-	var isConfirmed bool
+	var isConfirmed, isDryRun bool
 	command := &cobra.Command{
 		Use:   "publish DIR SOURCE",
 		Short: "Check, hash and sign a directory as the pack, or as its next version",
@@ -54,12 +55,19 @@ the earlier files again.`,
 			}
 			options.SettleTime = settleTime
 			options.Review = func(report *manifest.Report) error { return reviewPublication(command, report, isConfirmed) }
-			return publishPack(command, directory, arguments[1], options)
+			if isDryRun {
+				options.Review = func(report *manifest.Report) error { return printPrice(command, report) }
+			}
+			if err := publishPack(command, directory, arguments[1], options); !errors.Is(err, errDryRun) {
+				return err
+			}
+			return nil
 		},
 	}
 	command.Flags().Var(&deadline, "deadline", `when members should have the pack: a time from now (default 36h), or a local "2030-05-01 18:00"`)
 	command.Flags().Var(&pieceSize, "piece-size", "a power of two from 1KiB to 1MiB; 0 derives it from pack size and member count")
 	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "confirm a large withdrawal or replacement, or a file that looks unfinished")
+	command.Flags().BoolVar(&isDryRun, "dry-run", false, "list the changes and what they cost, and publish nothing")
 	return command
 }
 

@@ -126,3 +126,17 @@ func printList[T any](command *cobra.Command, title string, items []T, formatIte
 		fmt.Fprintf(output, "  %s\n", formatItem(item))
 	}
 }
+
+var errDryRun = errors.New("dry run")
+
+// printPrice is the review of --dry-run. It returns errDryRun.
+func printPrice(command *cobra.Command, report *manifest.Report) error {
+	printReport(command, report)
+	printList(command, "Needs confirmation", listRisks(report), func(risk string) string { return risk })
+	// The origin sends one copy of what is traded, and each member its patch and a first piece to trade with.
+	memberSize := int64(report.PatchSize) + min(report.TradedSize, int64(report.Header.PieceSize))
+	fmt.Fprintf(command.OutOrStdout(), "A complete member gets a patch of %v from the origin, and trades %v.\n"+
+		"For %d members the origin sends at least %v.\nNothing was published.\n", config.Size(report.PatchSize), config.Size(report.TradedSize),
+		report.MemberCount, config.Size(max(int64(report.MemberCount)*memberSize, report.TradedSize)))
+	return errDryRun
+}

@@ -83,7 +83,9 @@ func TestPublishNeedsConfirmationOnlyForALargeChange(t *testing.T) {
 		expected     string
 	}{
 		{func(p *publication) { p.writeFile("Films/3.srt", 900) }, "", exitSuccess, "Changed (1):\n  \"Films/3.srt\", 900 B\nPublished"},
-		{func(p *publication) { p.writeFile("Films/3.srt", 1003) }, "", exitSuccess, "In a changed piece (3):\n  \"Films/3.mp4\""},
+		{func(p *publication) { p.writeFile("Films/3.srt", 1003) }, "", exitSuccess, "Changed (1):\n  \"Films/3.srt\", 1 kB\nPublished"},
+		{func(p *publication) { p.writeFile("Films/3.srt", 900) }, "--dry-run", exitSuccess, "and trades 0 B."},
+		{func(p *publication) { p.writeFile("Extra.mp4", 9e6) }, "--dry-run", exitSuccess, "and trades 9.0"},
 		{func(p *publication) { p.writeFile("Films/3.mp4", 600_001) }, "", exitSuccess, "Changed (1):\n  \"Films/3.mp4\", 600 kB\nPublished"},
 		{func(p *publication) { p.writeFile("Extra.mp4", 9e6) }, "", exitSuccess, "Added (1):\n  \"Extra.mp4\", 9 MB\nPublished"},
 		{func(p *publication) { p.removePaths("Films/3.mp4") }, "", exitSuccess, "Withdrawn (1):\n  \"Films/3.mp4\", 600 kB\nPublished"},
@@ -108,7 +110,7 @@ func TestPublishNeedsConfirmationOnlyForALargeChange(t *testing.T) {
 		runWithPublication(t, func(t *testing.T, p *publication) {
 			test.modify(p)
 			assertContains(t, p.publishSource(test.expectedCode, ".", strings.Fields(test.flags)...), test.expected)
-			assertContains(t, p.publishSource(exitSuccess, ".", strings.Fields(test.flags+" --yes")...), "Published version 2")
+			assertContains(t, p.publishSource(exitSuccess, ".", strings.Fields(test.flags+" --yes --dry-run=false")...), "Published version 2")
 		})
 	}
 }
