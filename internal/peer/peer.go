@@ -194,7 +194,7 @@ func (p *Peer) createServices() (err error) {
 		StateDirectory: config.StateDirectory,
 		Host:           config.Host,
 		Ledger:         p.ledger,
-		Report:         p.buildReport,
+		Report:         p.buildCoordinatorReport,
 		OnCatalog:      p.setCatalog,
 		OnConfirmation: p.statusChanged.Notify,
 		OnStream:       func(payload []byte) { p.viewer.SetAnnouncement(payload) },
