@@ -6,16 +6,23 @@ import (
 
 	"pollen/internal/operator"
 	"pollen/internal/operator/config"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
 )
 
-// printOrder shows what each pattern of the signed order selects in the published pack, if there is one.
+// printOrder shows what each pattern of the signed order selects in each published pack.
 func printOrder(output io.Writer, directory *operator.Directory) {
-	order := directory.Catalog().Order
+	for _, pack := range directory.Catalog().ListPacks() {
+		printPackOrder(output, directory, pack)
+	}
+}
+
+func printPackOrder(output io.Writer, directory *operator.Directory, pack catalog.Pack) {
+	order := pack.Order
 	if len(order) == 0 {
 		return
 	}
-	source, err := directory.OpenSource(directory.Catalog().Manifest)
+	source, err := directory.OpenSource(&pack.Manifest)
 	if err != nil {
 		return
 	}
@@ -25,7 +32,11 @@ func printOrder(output io.Writer, directory *operator.Directory) {
 		fileCounts[rank]++
 		sizes[rank] += files[index].Size
 	}
-	fmt.Fprintln(output, "Members get these first:")
+	if pack.Name == "" {
+		fmt.Fprintln(output, "Members get these first:")
+	} else {
+		fmt.Fprintf(output, "Of pack %q, members get these first:\n", pack.Name)
+	}
 	for rank, pattern := range order {
 		if fileCounts[rank] == 0 {
 			fmt.Fprintf(output, "  %d. %q selects no file; check its spelling in pollen.toml\n", rank+1, pattern)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -29,10 +30,11 @@ const (
 func newPublishCommand() *cobra.Command {
 	var deadline futureTime
 	var pieceSize config.Size
+	var target operator.PackOptions
 	var isConfirmed, isDryRun bool
 	command := &cobra.Command{
 		Use:   "publish DIR SOURCE",
-		Short: "Check, hash and sign a directory as the pack, or as its next version",
+		Short: "Check, hash and sign a directory as a pack, or as its next version",
 		Long: `Publish checks that every path in SOURCE can exist on Windows, macOS and Linux,
 hashes the files and signs the result. The origin serves the files from SOURCE,
 so leave them in place. System entries, such as trash directories, are left out,
@@ -44,26 +46,37 @@ confirmation for a large withdrawal or replacement. To undo a mistake, publish
 the earlier files again.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			for _, name := range []string{"pack", "group"} { // An unset shell variable must not publish to everybody.
+				if flag := command.Flag(name); flag.Changed && strings.TrimSpace(flag.Value.String()) == "" {
+					return fmt.Errorf("--%s is empty", name)
+				}
+			}
 			directory, err := openForSigning(command, arguments[0])
+			if err != nil {
+				return err
+			}
+			previous, err := operator.SelectPack(directory.Catalog(), target)
 			if err != nil {
 				return err
 			}
 			now := time.Now()
 			options := manifest.BuildOptions{PieceSize: int(pieceSize), Published: now, Deadline: cmp.Or(deadline.Time, now.Add(defaultDeadline))}
-			if previous := directory.Catalog().Manifest; previous != nil && deadline.IsZero() {
-				options.Deadline = previous.Deadline
+			if previous.Manifest.Version > 0 && deadline.IsZero() {
+				options.Deadline = previous.Manifest.Deadline
 			}
 			options.SettleTime = settleTime
 			options.Review = func(report *manifest.Report) error { return reviewPublication(command, report, isConfirmed) }
 			if isDryRun {
 				options.Review = func(report *manifest.Report) error { return printPrice(command, report) }
 			}
-			if err := publishPack(command, directory, arguments[1], options); !errors.Is(err, errDryRun) {
+			if err := publishPack(command, directory, target, arguments[1], options); !errors.Is(err, errDryRun) {
 				return err
 			}
 			return nil
 		},
 	}
+	command.Flags().StringVar(&target.Name, "pack", "", "`NAME` of the pack, and of its directory on members' computers (default: the unnamed pack)")
+	command.Flags().StringVar(&target.Group, "group", "", "give a named pack only to this `GROUP`, or to \"everybody\" (default: as before)")
 	command.Flags().Var(&deadline, "deadline", `when members should have the pack: a time from now (default 36h), or a local "2030-05-01 18:00"`)
 	command.Flags().Var(&pieceSize, "piece-size", "a power of two from 1KiB to 1MiB; 0 derives it from pack size and member count")
 	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "confirm a large withdrawal or replacement, or a file that looks unfinished")
@@ -71,29 +84,33 @@ the earlier files again.`,
 	return command
 }
 
-func publishPack(command *cobra.Command, directory *operator.Directory, sourceDirectory string, options manifest.BuildOptions) error {
-	previousVersion := directory.Catalog().PackVersion()
+func publishPack(command *cobra.Command, directory *operator.Directory, target operator.PackOptions, sourceDirectory string, options manifest.BuildOptions) error {
+	nextVersion := directory.Catalog().NextPackVersion()
 	bar := progress.NewBar(command.ErrOrStderr())
 	var hashedSize atomic.Int64
 	options.OnProgress = func(byteCount int, totalSize int64) {
 		hashed := hashedSize.Add(int64(byteCount))
 		bar.Update(float64(hashed)/float64(totalSize), fmt.Sprintf("hashed %v of %v", config.Size(hashed), config.Size(totalSize)))
 	}
-	_, err := directory.Publish(command.Context(), sourceDirectory, options)
+	source, err := directory.PublishPack(command.Context(), target, sourceDirectory, options)
 	bar.Close()
 	if err != nil {
 		return err
 	}
-	if directory.Catalog().PackVersion() == previousVersion {
+	pack, _ := directory.Catalog().FindContent(source.Header().ContentID())
+	if pack.Manifest.Version < nextVersion {
 		fmt.Fprintln(command.OutOrStdout(), "No file changed, so the version stays.")
 	}
-	printPublishedPack(command.OutOrStdout(), directory.Catalog())
-	printOrder(command.OutOrStdout(), directory)
+	printPublishedPack(command.OutOrStdout(), directory.Catalog(), pack)
+	printPackOrder(command.OutOrStdout(), directory, pack)
 	return nil
 }
 
-func printPublishedPack(output io.Writer, current *catalog.Catalog) {
-	header := current.Manifest
+func printPublishedPack(output io.Writer, current *catalog.Catalog, pack catalog.Pack) {
+	header := pack.Manifest
+	if pack.Name != "" {
+		fmt.Fprintf(output, "Pack %q is for %s: %d members.\n", pack.Name, cmp.Or(pack.Group, operator.Everybody), current.CountAudience(pack))
+	}
 	fmt.Fprintf(output, "Published version %d: %d files, %v, %d pieces of %d KiB.\n",
 		header.Version, header.FileCount, config.Size(header.TotalSize), header.PieceCount(), header.PieceSize>>10)
 	if remaining := time.Until(header.Deadline); remaining > 0 {

@@ -44,8 +44,14 @@ func printRecovery(output io.Writer, directory *operator.Directory) error {
 	fmt.Fprintf(output, "%s can sign again. It has %s.\nThe next member number is %d and the next pack version %d.\n",
 		directory.Path, current.Describe(), current.NextMember(), current.NextPackVersion())
 	fmt.Fprintln(output, "If a revocation is missing from that count, repeat it now.")
-	if _, err := directory.OpenSource(current.Manifest); err != nil && current.Manifest != nil {
-		fmt.Fprintf(output, "Version %d was published after this copy was made; run \"pollen publish\" with its files.\n", current.PackVersion())
+	for _, pack := range current.ListPacks() {
+		command := "pollen publish"
+		if pack.Name != "" {
+			command += " --pack " + pack.Name
+		}
+		if _, err := directory.OpenSource(&pack.Manifest); err != nil {
+			fmt.Fprintf(output, "Version %d was published after this copy was made; run %q with its files.\n", pack.Manifest.Version, command)
+		}
 	}
 	roster, err := directory.LoadRoster()
 	if unlabelledCount := current.MemberCount - len(roster); err == nil && unlabelledCount > 0 {
