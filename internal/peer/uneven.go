@@ -43,8 +43,10 @@ func (t unevenTrader) computeCapBytes() (capBytes int64) {
 
 // ComputeTerms leaves the uplink and the router's entries of a viewer to its stream.
 func (t unevenTrader) ComputeTerms() wire.UnevenTerms {
+	var report wire.Report
+	t.peer.viewer.FillReport(&report)
 	capBytes := t.computeCapBytes()
-	if capBytes == 0 || t.peer.buildReport().Stream != 0 {
+	if capBytes == 0 || report.Stream != 0 {
 		return wire.UnevenTerms{}
 	}
 	donationRoom := int(t.peer.engine.DonationRoom(capBytes) / int64(t.header.PieceSize))
