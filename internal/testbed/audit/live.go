@@ -143,16 +143,16 @@ func (h *history) applyLiveEvent(event trace.Event) {
 	}
 }
 
-// narrowGap reports whether the missed segment is the first of a gap. After a takeover, a
+// narrowGap reports whether the missed segment lies in a gap. After a takeover, a
 // viewer may learn of the previous epoch's last segments late.
 func (h *history) narrowGap(segment uint64) bool {
 	gaps := h.playback.gaps
-	index := slices.IndexFunc(gaps, func(gap outcomeGap) bool { return gap.first == segment && segment < gap.end })
+	index := slices.IndexFunc(gaps, func(gap outcomeGap) bool { return gap.first <= segment && segment < gap.end })
 	if index < 0 {
 		return false
 	}
 	delete(h.result.Live, segment)
-	if gaps[index].first++; segment+1 < gaps[index].end {
+	if gaps[index].first = segment + 1; segment+1 < gaps[index].end {
 		h.result.Live.addSegment(segment+1, SegmentEvidence{SkippedBy: h.member.ID})
 	}
 	return true
@@ -165,9 +165,11 @@ func (h *history) checkOutcomeOrder(segment uint64) {
 		return
 	}
 	// A restart of the feed also leaves a gap, but of numbers that it never published.
+	if segment > state.highestSegment+1 {
+		state.gaps = append(state.gaps, outcomeGap{state.highestSegment + 1, segment})
+	}
 	if state.highestSegment != 0 && segment > state.highestSegment+1 {
 		h.result.Live.addSegment(state.highestSegment+1, SegmentEvidence{SkippedBy: h.member.ID})
-		state.gaps = append(state.gaps, outcomeGap{state.highestSegment + 1, segment})
 	}
 	state.lastSegment, state.highestSegment, h.lastOutcome = segment, max(state.highestSegment, segment), h.now
 	state.ready = slices.DeleteFunc(state.ready, func(ready uint64) bool { return ready <= segment })
