@@ -42,6 +42,7 @@ func TestServerStopsAtTheTotalAndResumesWhenItIsRaised(t *testing.T) {
 	origins := []string{s.Operator.Catalog().Origins[0].Address}
 	assertContains(t, s.applyTotal(limit, origins, 1), "3 MB (3000000 bytes), which costs 0.30 EUR")
 	assertContains(t, runCommand(t, exitSuccess, "status", s.Operator.Path), "3 MB (3000000 bytes), which costs 0.30 EUR")
+	s.waitForDashboard("/api/summary", "does not cover the first copy")
 	s.startMembers(s.Members)
 	s.waitForLog(s.Server, spentText)
 	if sentBytes, err := s.CountOriginBytes(); err != nil || sentBytes > limit || sentBytes < 0.85*limit {
@@ -49,6 +50,10 @@ func TestServerStopsAtTheTotalAndResumesWhenItIsRaised(t *testing.T) {
 	}
 	assertContains(t, s.fetchDashboard("/readyz", ""), spentText)
 	assertContains(t, s.fetchDashboard("/api/summary", ""), spentText)
+	s.waitUntil("the metrics show the alert and no member online", func() bool {
+		metrics := s.fetchDashboard("/metrics", "")
+		return strings.Contains(metrics, spentText) && strings.Contains(metrics, "pollen_members_online 0")
+	})
 	s.waitUntil("the kernel answers no connection attempt", func() bool {
 		_, err := net.DialTimeout("tcp", origins[0], 100*time.Millisecond)
 		dialError, isDialError := errors.AsType[net.Error](err)

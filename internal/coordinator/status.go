@@ -95,6 +95,7 @@ func (c *Coordinator) streamStatuses(ctx context.Context, deliver func([]wire.St
 }
 
 func (c *Coordinator) feedObserver(ctx context.Context) {
+	defer c.config.Observer.DropSource(c.config.Address)
 	_ = c.streamStatuses(ctx, func(rows []wire.StatusRow) error { // It fails only if this function does.
 		c.config.Observer.ApplyPage(c.config.Address, &wire.StatusBatch{Rows: rows})
 		return nil

@@ -96,7 +96,7 @@ func (d *Dashboard) getJob(packName *string) Job {
 
 // sampleEgress extends the egress curve, keeping its points about evenly spaced.
 func (d *Dashboard) sampleEgress() (memberCount int) {
-	point := Point{Time: d.config.Now().Unix(), Value: d.getJob(nil).EgressBytes}
+	point := Point{Time: d.config.Now().Unix(), Value: d.getJob(nil).OwnEgressBytes}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	curve := d.egressCurve

@@ -40,7 +40,7 @@ func newFixture(t testing.TB, memberCount int) *fixture {
 	f := &fixture{now: published, roster: operator.Roster{}, job: Job{
 		Name: "Porthaven Film Week", Content: testContent, Version: 1, PackBytes: 48e9, FileCount: 6000,
 		Published: published, Deadline: published.Add(36 * time.Hour), Catalog: &catalog.Catalog{MemberCount: memberCount},
-		BudgetRate: 20e6, EgressLimit: 2.5e12, PricePerGB: 0.08, Currency: "EUR",
+		BudgetRate: 20e6, OwnBudgetRate: 20e6, EgressLimit: 2.5e12, PricePerGB: 0.08, Currency: "EUR",
 		Servers: []ServerSummary{{"origin", "one.example:7401", ServerReady, 0, 0}, {"coordinator", firstSource, ServerReady, 0, 0}, {"coordinator", secondSource, ServerReady, 0, 0}},
 	}}
 	f.openDashboard(t, filepath.Join(t.TempDir(), "dashboard"))
@@ -97,6 +97,7 @@ func newFestivalFixture(t testing.TB, memberCount int) *fixture {
 		f.now = f.job.Published.Add(elapsed)
 		f.job.EgressBytes = int64(17e6*min(elapsed.Seconds(), 2800) + 3e5*elapsed.Seconds())
 		f.job.Servers[0].MemberCount, f.job.Servers[0].EgressBytes, f.job.Servers[2].EgressBytes = min(memberCount, 4096), f.job.EgressBytes/10*9, f.job.EgressBytes/10
+		f.job.OwnEgressBytes = f.job.Servers[0].EgressBytes
 		f.sampleEgress()
 		random := rand.New(rand.NewPCG(1, 2))
 		for member := identity.MemberID(1); int(member) <= memberCount; member++ {

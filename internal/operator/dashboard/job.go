@@ -30,6 +30,9 @@ type Job struct {
 
 	// BudgetRate is that of all origins, in bytes per second.
 	BudgetRate int64 `json:"budget_rate"`
+	// OwnBudgetRate and OwnEgressBytes are those of this server, whose count has no delay.
+	OwnBudgetRate  int64 `json:"own_budget_rate"`
+	OwnEgressBytes int64 `json:"-"`
 	// EgressBytes is what all servers have sent. It counts against EgressLimit, which is zero without
 	// a total, as does LeasedBytes, which the other servers may still send.
 	EgressBytes int64 `json:"egress_bytes"`

@@ -44,6 +44,7 @@ func describeJob(directory *operator.Directory, status server.Status, packName *
 	if status.Origin.Rate > 0 { // The command line may have replaced the budget.
 		job.BudgetRate = int64(float64(status.Origin.Rate) / share)
 	}
+	job.OwnBudgetRate, job.OwnEgressBytes = int64(float64(job.BudgetRate)*share), status.Egress.SentBytes
 	packs := current.ListPacks()
 	if len(packs) == 0 {
 		job.Problem = cmp.Or(job.Problem, operator.ErrNoPack)

@@ -64,7 +64,7 @@ type Summary struct {
 	ForecastCurve []Point `json:"forecast_curve"`
 	// Histogram counts the incomplete members that have joined, by progress.
 	Histogram [histogramBinCount]int `json:"histogram"`
-	// EgressCurve is the cumulative egress of all servers.
+	// EgressCurve is the cumulative egress of this server.
 	EgressCurve []Point     `json:"egress_curve"`
 	Live        LiveSummary `json:"live"`
 

@@ -178,6 +178,7 @@ func (s *Seeder) returnLostPieces(now time.Time) (lostCount int) {
 	holderCounts := s.countHolders(replies[len(replies)/trimDivisor:])
 	median := int(slices.Sorted(slices.Values(holderCounts))[s.config.PieceCount/2])
 	isFullSample := s.isFullSample(now)
+	s.mayBeNewCohort = s.mayBeNewCohort && !isFullSample
 	for piece, holderCount := range holderCounts {
 		isUnavailable := isFullSample && !slices.ContainsFunc(replies, func(reply sampleReply) bool { return reply.held.Has(piece) })
 		if (isUnavailable || int(holderCount+1)*lostHolderRatio <= median) && s.returnLostPiece(piece, isUnavailable) {

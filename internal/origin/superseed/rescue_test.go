@@ -104,15 +104,23 @@ func TestStarvationDuringInitialSeedingCostsNoExtraPiece(t *testing.T) {
 
 func TestMemberThatAwaitsACorrectionsTableDoesNotLookEmpty(t *testing.T) {
 	f := newSeederFixture(skipSeeding, func(config *Config) { config.IsCorrection = true })
-	f.addMembers(1, Demand{})
+	f.now = f.now.Add(time.Hour)
+	f.addMembers(1, Demand{IsEmpty: true})
 	for piece, expected := range []int{0, fixturePieceCount - f.config.TablePieceCount} {
 		f.held[1].Set(piece)
 		f.now = f.now.Add(time.Minute)
 		for _, member := range f.StartSample(f.now) {
 			f.AddSampleReply(member, f.held[member].Clone())
 		}
-		if actual := f.FinishSample(f.now); actual != expected {
-			t.Errorf("with %d of 2 table pieces: actual %d lost pieces, expected %d", piece+1, actual, expected)
+		if actual := f.FinishSample(f.now); actual != expected || f.IsSeeding() {
+			t.Errorf("with %d of 2 table pieces: actual %d lost pieces, expected %d and no new first copy", piece+1, actual, expected)
 		}
 	}
+}
+
+func TestNewCohortOfACorrectedPackGetsAFirstCopy(t *testing.T) {
+	f := newSeederFixture(skipSeeding, func(config *Config) { config.IsCorrection = true })
+	f.now = f.now.Add(time.Hour)
+	f.addMembers(100, Demand{IsEmpty: true})
+	checkOneCopy(t, f.deliverAll())
 }

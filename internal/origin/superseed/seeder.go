@@ -64,10 +64,11 @@ type Seeder struct {
 	random    *rand.Rand
 	seedQueue *seedQueue
 
-	recipients  map[identity.MemberID]*recipient // kept after Remove, so reconnecting resets no count
-	present     []*recipient
-	absentCount int
-	queues      [GrantReasonCount]*indexheap.Heap[*recipient]
+	recipients     map[identity.MemberID]*recipient // kept after Remove, so reconnecting resets no count
+	present        []*recipient
+	absentCount    int
+	mayBeNewCohort bool
+	queues         [GrantReasonCount]*indexheap.Heap[*recipient]
 
 	fairQueue fairQueue
 	sample    availabilitySample
@@ -155,10 +156,7 @@ func (s *Seeder) ComputeQueueTime() time.Duration {
 func (s *Seeder) Update(now time.Time, member identity.MemberID, demand Demand) {
 	r := s.recipients[member]
 	if r == nil {
-		if demand.IsEmpty && s.isSwarmGone(now) {
-			s.seedQueue.restartSeeding()
-			s.sample = availabilitySample{}
-		}
+		s.detectNewCohort(now, demand.IsEmpty)
 		r = &recipient{member: member, arrivalOrder: len(s.recipients), presentIndex: -1}
 		r.assistedCount = int(math.Ceil(float64(s.config.AssistedBytes[member]) / float64(s.config.PieceSize)))
 		s.recipients[member] = r
@@ -179,6 +177,21 @@ func (s *Seeder) Update(now time.Time, member identity.MemberID, demand Demand) 
 	s.replaceDemand(r, demand)
 	s.assist.limitCommitment(r, demand.Shortfall)
 	s.updateQueues(r)
+}
+
+// detectNewCohort starts another first copy when empty members arrive after everybody has left.
+// After a correction that takes two, because one that returns alone is empty only until it has the
+// file table. If it is new, an availability sample finds that out.
+func (s *Seeder) detectNewCohort(now time.Time, isArrivalEmpty bool) {
+	isAlone := s.isSwarmGone(now)
+	startsCohort := isAlone && !s.config.IsCorrection || !isAlone && s.mayBeNewCohort
+	s.mayBeNewCohort = isArrivalEmpty && isAlone && s.config.IsCorrection
+	if isArrivalEmpty && startsCohort {
+		s.seedQueue.restartSeeding()
+	}
+	if isArrivalEmpty && (startsCohort || isAlone) {
+		s.sample = availabilitySample{}
+	}
 }
 
 // Remove records that member completed or disconnected. Its outstanding pieces

@@ -90,9 +90,9 @@ export function drawHistogram(svg, { histogram }) {
   [0, 25, 50, 75, 100].forEach((percent) => chart.addText(`${percent}%`, percent, 0, { dy: 18 }));
 }
 
-export function drawEgress(svg, { egress_curve: curve, budget_rate: budget, now }) {
+export function drawEgress(svg, { egress_curve: curve, own_budget_rate: budget, now }) {
   const rates = curve.slice(1).flatMap((point, index) => {
-    const rate = (point.value - curve[index].value) / (point.time - curve[index].time);
+    const rate = Math.max(point.value - curve[index].value, 0) / (point.time - curve[index].time);
     return [[curve[index].time, rate], [point.time, rate]];
   });
   const maximum = Math.max(budget, ...rates.map(([, rate]) => rate));
