@@ -167,6 +167,7 @@ func TestFirstOriginWithoutItsCountRefusesUntilANewTotal(t *testing.T) {
 	for expected, changeFile := range map[string]func(path string, backup []byte) error{
 		"no stored count": func(path string, _ []byte) error { return os.Remove(path) },
 		"damaged":         func(path string, backup []byte) error { return os.WriteFile(path, backup[1:], 0o600) },
+		"was damaged":     func(path string, _ []byte) error { return os.Rename(path+".link", path) },
 		"a copy":          func(path string, backup []byte) error { return disk.WriteFile(path, backup, 0o600) },
 		"restored backup": func(path string, backup []byte) error { return os.WriteFile(path, backup, 0o600) },
 	} {
@@ -174,7 +175,7 @@ func TestFirstOriginWithoutItsCountRefusesUntilANewTotal(t *testing.T) {
 		first := f.startFirstOrigin()
 		path := filepath.Join(first.directory, fileName)
 		backup, err := os.ReadFile(path)
-		f.checkError(err)
+		f.checkError(errors.Join(err, os.Link(path, path+".link")))
 		f.sendDatagrams(first, 10)
 		f.checkError(errors.Join(first.Close(), changeFile(path, backup)))
 		for range 2 {

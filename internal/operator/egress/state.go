@@ -19,6 +19,7 @@ import (
 
 const (
 	fileName        = "egress"
+	replacedSuffix  = ".replaced"
 	fileMagic       = "pollen egress 2\n"
 	legacyFileMagic = "pollen egress 1\n"
 	maxFileSize     = 16 << 20
@@ -33,6 +34,7 @@ const (
 var (
 	errMissing = errors.New("there was no stored count")
 	errDamaged = errors.New("the stored count was damaged")
+	errMoved   = errors.New("the stored count has moved to another state directory")
 	errCopied  = errors.New("the stored count was a copy or a restored backup")
 )
 
@@ -117,6 +119,10 @@ func storeState(fileSystem disk.FS, directory string, stored state, now time.Tim
 		if stored.FileID, err = disk.ReadFileID(path + ".tmp"); err != nil {
 			return err
 		}
+		emptyReplacedFile(path) // A crash may have left one.
+		if os.Link(path, path+replacedSuffix) == nil {
+			defer emptyReplacedFile(path)
+		}
 	}
 	payload, err := cbor.Marshal(stored)
 	if err != nil {
@@ -124,6 +130,16 @@ func storeState(fileSystem disk.FS, directory string, stored state, now time.Tim
 	}
 	encoded := append([]byte(fileMagic), payload...)
 	return disk.ReplaceFile(fileSystem, path, binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded)), 0o600)
+}
+
+// emptyReplacedFile invalidates the hard links to the file that path has replaced. A backup
+// that is made of such links would otherwise pass for the original.
+func emptyReplacedFile(path string) {
+	current, _ := os.Stat(path) // A missing file is not the same.
+	if replaced, err := os.Stat(path + replacedSuffix); err == nil && !os.SameFile(current, replaced) {
+		_ = os.Truncate(path+replacedSuffix, 0) // Like the removal, it fails only if the next write does.
+	}
+	_ = os.Remove(path + replacedSuffix)
 }
 
 // PrepareAccount returns the ID of the account in stateDirectory, and creates one if there is none.
@@ -152,5 +168,5 @@ func takeState(directory, id string) (_ state, ok bool) {
 	}
 	defer lock.Close()
 	stored, _, _ := loadState(disk.OS{}, directory) // A failure gives another ID.
-	return stored, stored.ID == id && os.Remove(filepath.Join(directory, fileName)) == nil && disk.OS{}.SyncDirectory(directory) == nil
+	return stored, stored.ID == id && storeState(disk.OS{}, directory, newState(errMoved), time.Now()) == nil
 }
