@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/bitmap"
 )
 
 const (
@@ -39,6 +40,8 @@ type changeList struct {
 	Files map[int]Change `json:"files"` // by file index
 	// Completed has the ascending indexes of the files whose contents were in a complete version.
 	Completed []int `json:"completed"`
+	// Delivered has the indexes of the files whose contents had a final path, and are still stored.
+	Delivered []int `json:"delivered"`
 }
 
 func (c changeList) wasCompleted(fileIndex int) bool {
@@ -62,18 +65,45 @@ func (m *migration) writeChanges() error {
 		if position == 0 {
 			changes.Files, changes.Correction = traced.listChanges()
 		}
+		delivered := from.findDeliveredFiles()
 		for index, oldIndex := range traced.predecessors {
+			if delivered.Has(oldIndex) && traced.isUnchanged(index) {
+				changes.Delivered = append(changes.Delivered, index)
+			}
 			if (wasComplete || earlier.wasCompleted(oldIndex)) && traced.isUnchanged(index) {
 				changes.Completed = append(changes.Completed, index)
 			}
 		}
 	}
-	changes.Completed = sortUnique(changes.Completed)
+	changes.Completed, changes.Delivered = sortUnique(changes.Completed), sortUnique(changes.Delivered)
 	data, err := json.Marshal(changes)
 	if err != nil {
 		return err
 	}
 	return disk.ReplaceFile(m, m.getStatePath(changesFileName), data, 0o600)
+}
+
+// findReturningFiles returns those of changeList.Delivered that this version has neither finished nor removed.
+func (l *layout) findReturningFiles() *bitmap.Bitmap {
+	returning, metadata := bitmap.New(len(l.table.Files)), l.readMetadata()
+	for _, index := range l.readChanges().Delivered {
+		if index >= 0 && index < returning.Len() && metadata[index] == (verifiedMetadata{}) {
+			returning.Set(index)
+		}
+	}
+	return returning
+}
+
+func (s *source) findDeliveredFiles() *bitmap.Bitmap {
+	delivered := s.findReturningFiles()
+	for index, metadata := range s.readMetadata() {
+		first, end := s.header.PieceRange(s.table.Files[index])
+		wasFinished := metadata != verifiedMetadata{} && metadata.Size != removedSize
+		if s.states[index].isFinalized() || s.states[index] == stateRetained && wasFinished && s.record.held.CountRange(first, end) >= end-first-edgePieceCount {
+			delivered.Set(index)
+		}
+	}
+	return delivered
 }
 
 func (g *lineage) listChanges() (files map[int]Change, counts Correction) {

@@ -36,7 +36,8 @@ func (p *pack) planImport(superseded []*version, contents map[int][]byte) error 
 	if p.record.held.IsFull() {
 		return nil
 	}
-	layouts, err := p.readSupplierLayouts(superseded, p.listFiles(slices.Collect(p.record.held.Missing())))
+	isSupplied := func(fileIndex int) bool { return p.files[fileIndex].isFinalized() || contents[fileIndex] != nil }
+	layouts, err := p.readSupplierLayouts(superseded, slices.DeleteFunc(p.listFiles(slices.Collect(p.record.held.Missing())), isSupplied))
 	if err != nil {
 		return err
 	}
@@ -48,7 +49,10 @@ func (p *pack) planImport(superseded []*version, contents map[int][]byte) error 
 			continue
 		}
 		missing := p.appendPiecesIf(nil, index, false)
-		if len(missing) > 0 && !file.isFinalized() && !file.isImportable() && contents[index] == nil {
+		if len(missing) > 0 && !isSupplied(index) && !file.isImportable() {
+			if len(superseded) == 0 {
+				continue
+			}
 			missing = planned.selectRetainedPieces(index, missing)
 		}
 		planned.queue = append(planned.queue, missing...)
@@ -64,7 +68,7 @@ func (p *pack) planImport(superseded []*version, contents map[int][]byte) error 
 // selectRetainedPieces returns those of a file's pieces that a superseded version may
 // supply. The first and the last one can also be composed of files that were moved.
 func (i *importer) selectRetainedPieces(fileIndex int, pieces []int) []int {
-	if len(i.matchedVersions) == 0 || len(i.listPaths(fileIndex)) == 0 {
+	if len(i.listPaths(fileIndex)) == 0 {
 		return nil
 	}
 	var retained []tableFile

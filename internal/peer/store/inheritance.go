@@ -18,7 +18,7 @@ func (l *layout) inheritRules(previous *layout, rules []rule) ([]rule, error) {
 		return nil, err
 	}
 	i := inheritance{lineage: l.traceLineage(previous), oldRules: newRuleSet(rules), delivered: stored.owned}
-	i.markDeliveredFiles()
+	i.oldRules.markDeliveredFiles(previous.table.Files, stored.owned.All())
 	i.rules = maps.Clone(i.oldRules)
 	i.followRenames()
 	withdrawn := i.exchangeWithdrawnRules(rules)
@@ -30,17 +30,6 @@ type inheritance struct {
 	lineage
 	oldRules, rules ruleSet
 	delivered       *bitmap.Bitmap // by file index in previous
-}
-
-// markDeliveredFiles gives a rule of its own to each skipped file that has its final path.
-func (i *inheritance) markDeliveredFiles() {
-	for index := range i.delivered.All() {
-		file := i.previous.table.Files[index]
-		if entry := i.oldRules.findRule(file.Path); entry.Preference == PreferSkip {
-			entry.choice = choice{PreferSkip, file.Size, file.Digest, true}
-			i.oldRules[file.Path] = entry
-		}
-	}
 }
 
 func (i *inheritance) followRenames() {

@@ -157,3 +157,22 @@ func FuzzPreferencesThroughRenamesAndCrashes(f *testing.F) {
 		}
 	})
 }
+
+func TestSkipDuringACorrectionKeepsWhatWasDeliveredAndNotRemoved(t *testing.T) {
+	original := publishDefaultPack(t)
+	renamed := renameFiles(original.files, "z.mp4", "b.mp4")
+	for _, preference := range []Preference{PreferNormal, PreferRemove} {
+		m := newCompleteMember(t, disktest.New(), original)
+		m.switchVersion(publishPack(t, changeFile(renamed, filmPath, nil), manifest.BuildOptions{Previous: original.Source}))
+		requireSuccess(t, errors.Join(m.writePiece(0), m.runStep(true)))
+		m.setPreference(preference, "b.mp4")
+		expected := original.files
+		if preference == PreferRemove {
+			requireSuccess(t, m.Flush())
+			expected = changeFile(expected, "z.mp4", nil)
+		}
+		m.setPreference(PreferSkip, ".")
+		m.followCorrection(original.files)
+		m.expectOutput(expected)
+	}
+}

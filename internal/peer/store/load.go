@@ -96,7 +96,7 @@ func (s *Store) loadStorage() (pieceStorage, *bitmap.Bitmap, error) {
 		err = layout.saveInheritedRules()
 	}
 	if err == nil {
-		err = migrateVersions(s.superseded, layout, s.config.WallTime())
+		err = migrateVersions(s.superseded, layout, s.patchContents, s.config.WallTime())
 	}
 	if err != nil {
 		return nil, nil, errors.Join(err, spool.close())

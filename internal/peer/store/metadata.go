@@ -16,7 +16,9 @@ const (
 	metadataFileName = "stamps"
 	metadataMagic    = "pollen stamps 1\n"
 	metadataSize     = 28
-	edgeBufferSize   = 32 << 10
+	// removedSize is the verifiedMetadata.Size of a file that the member has removed.
+	removedSize    = -1
+	edgeBufferSize = 32 << 10
 )
 
 var edgeBuffers = sync.Pool{New: func() any { return new([edgeBufferSize]byte) }}
@@ -102,11 +104,15 @@ func (p *pack) saveMetadata(fileIndex int) (err error) {
 	case err != nil && !disk.IsInaccessible(err): // A wrong checksum only makes piece hashes decide.
 		return err
 	}
-	file.metadata = verifiedMetadata{file.info.Size, file.info.Modified, file.info.Changed, checksum}
+	return p.writeMetadata(fileIndex, verifiedMetadata{file.info.Size, file.info.Modified, file.info.Changed, checksum})
+}
+
+func (p *pack) writeMetadata(fileIndex int, metadata verifiedMetadata) error {
+	p.files[fileIndex].metadata = metadata
 	return p.useMetadataFile(func(metadataFile disk.File) error {
 		_, err := metadataFile.WriteAt([]byte(metadataMagic), 0)
 		writer := io.NewOffsetWriter(metadataFile, getMetadataOffset(fileIndex))
-		return errors.Join(err, binary.Write(writer, binary.LittleEndian, file.metadata))
+		return errors.Join(err, binary.Write(writer, binary.LittleEndian, metadata))
 	})
 }
 

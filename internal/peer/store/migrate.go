@@ -41,7 +41,7 @@ func (s *source) getCurrentPath(fileIndex int) string {
 
 // migrateVersions completes the migration to each version that has a file table. The
 // versions in superseded precede current, oldest first.
-func migrateVersions(superseded []*version, current *layout, now time.Time) error {
+func migrateVersions(superseded []*version, current *layout, patchContents map[int][]byte, now time.Time) error {
 	firstActive := slices.IndexFunc(superseded, func(older *version) bool { return !older.isRetired() })
 	if firstActive < 0 {
 		return nil
@@ -57,7 +57,7 @@ func migrateVersions(superseded []*version, current *layout, now time.Time) erro
 		if versionIndex <= firstActive || target.isRetired() {
 			continue
 		}
-		retired, err := target.readRetiredSources(superseded[:firstActive], layouts[:layoutIndex])
+		retired, err := target.readRetiredSources(superseded[:firstActive], layouts[:layoutIndex], patchContents)
 		if err != nil {
 			return err
 		}
@@ -75,13 +75,13 @@ func migrateVersions(superseded []*version, current *layout, now time.Time) erro
 
 // readRetiredSources returns the retired versions that a migration to l needs besides active. If
 // a file has no verifiedMetadata in active, any of them may tell it from an edit.
-func (l *layout) readRetiredSources(retired []*version, active []*layout) ([]*layout, error) {
+func (l *layout) readRetiredSources(retired []*version, active []*layout, patchContents map[int][]byte) ([]*layout, error) {
 	if len(active) != 1 || l.hasMarker(recordFileName) || active[0].hasUnverifiedFile() {
 		return readLayouts(retired)
 	}
 	var changed []int
 	for index, oldIndex := range l.table.MatchFiles(active[0].table) {
-		if oldIndex < 0 || !l.table.Files[index].HasSameDigest(active[0].table.Files[oldIndex]) {
+		if patchContents[index] == nil && (oldIndex < 0 || !l.table.Files[index].HasSameDigest(active[0].table.Files[oldIndex])) {
 			changed = append(changed, index)
 		}
 	}

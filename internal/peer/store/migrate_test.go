@@ -142,3 +142,10 @@ func TestPatchedCorrectionFetchesNothingAndHashesOnlyWhatChanged(t *testing.T) {
 	m.switchVersion(m.source.publishChange(t, "a.srt", []byte("corrected again")))
 	m.completeDownload()
 }
+
+func TestRenameFetchesOnlyTheTable(t *testing.T) {
+	files := map[string][]byte{"a": generateBytes("a", 12_345), "b": generateBytes("b", 23_456)}
+	m := newCompleteMember(t, disktest.New(), publishPack(t, files, manifest.BuildOptions{PieceSize: 2 * testPieceSize}))
+	m.switchVersion(publishPack(t, renameFiles(files, "b", "0"), manifest.BuildOptions{Previous: m.source.Source}))
+	m.expectFetchedCount(1)
+}

@@ -5,6 +5,8 @@ import (
 	"path"
 	"slices"
 	"time"
+
+	"pollen/internal/platform/trace"
 )
 
 const (
@@ -33,6 +35,7 @@ func (s *Store) removeFiles() error {
 		return err
 	}
 	s.publishStatus(nil)
+	s.pack.markRemovedFiles()
 	if err := s.trimRetainedFiles(selection); err != nil {
 		return err
 	}
@@ -55,7 +58,9 @@ func (s *Store) deletePieces(pieces, files, unwritable []int) error {
 	if err := s.version.createMarker(trimmingMarkerName); err != nil {
 		return err
 	}
+	s.recordPieces(trace.PieceRemoved, pieces) // before a crash can interrupt the withdrawal
 	if err := s.withdrawPieces(pieces); err != nil {
+		s.recordPieces(trace.PieceRestored, pieces) // The next load withdraws any that are gone.
 		return err
 	}
 	isSparse := s.pack.supportsHoles()
@@ -100,6 +105,15 @@ func (p *pack) releaseRemovedFiles() (unwritable []int, err error) {
 		return unwritable, nil
 	}
 	return unwritable, p.commitRemoval(released)
+}
+
+// markRemovedFiles keeps a later PreferSkip from restoring files as delivered ones.
+func (p *pack) markRemovedFiles() {
+	for index := range p.files {
+		if file := &p.files[index]; file.preference == PreferRemove && file.isOmitted() && file.metadata.Size != removedSize {
+			_ = p.writeMetadata(index, verifiedMetadata{Size: removedSize}) // A full disk must not stop the removal.
+		}
+	}
 }
 
 // commitRemoval syncs the partial directory, the directories that files have left, and then the record.

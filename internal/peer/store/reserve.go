@@ -20,11 +20,11 @@ const (
 	baseReserveFileSize = 256 << 10
 )
 
-// createReserveFile does nothing if the file exists or space is short. The next scan
+// createReserveFile does nothing if most of the file exists or space is short. The next scan
 // repeats it after an error.
 func (v *version) createReserveFile() {
 	path, size := filepath.Join(v.stateDirectory, reserveFileName), min(v.header.TotalSize/reserveFileRatio, baseReserveFileSize+v.header.TableSize)
-	if info, _ := v.Lstat(path); info.Size >= size {
+	if info, _ := v.Lstat(path); info.Size >= size*3/4 {
 		return
 	}
 	if freeBytes, _ := v.FreeSpace(v.stateDirectory); freeBytes < minSpaceReserve+size {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"path"
 	"path/filepath"
 	"slices"
@@ -88,6 +89,18 @@ func (s ruleSet) setRule(tablePath string, entry numberedRule) {
 	}
 }
 
+// markDeliveredFiles gives a rule of its own to each skipped one of the files at indexes, and returns the new rules.
+func (s ruleSet) markDeliveredFiles(files []manifest.File, indexes iter.Seq[int]) (added []rule) {
+	for index := range indexes {
+		file := files[index]
+		if entry := s.findRule(file.Path); entry.getPreference(file) == PreferSkip {
+			entry.choice = choice{PreferSkip, file.Size, file.Digest, true}
+			s[file.Path], added = entry, append(added, entry.rule)
+		}
+	}
+	return added
+}
+
 func (s ruleSet) listPreferences(files []manifest.File) []Preference {
 	preferences := make([]Preference, len(files))
 	for index, file := range files {
@@ -157,8 +170,18 @@ func (l location) readRulesFile() (file rulesFile, err error) {
 	return file, nil
 }
 
-// readRules returns the rules for the paths of l, whichever version they were stored for.
+// readRules is readStoredRules, with an exception from PreferSkip for each file that is on its way
+// back to a final path.
 func (l *layout) readRules() ([]rule, error) {
+	rules, err := l.readStoredRules()
+	if !slices.ContainsFunc(rules, func(entry rule) bool { return entry.Preference == PreferSkip }) {
+		return rules, err
+	}
+	return append(rules, newRuleSet(rules).markDeliveredFiles(l.table.Files, l.findReturningFiles().All())...), nil
+}
+
+// readStoredRules returns the rules for the paths of l, whichever version they were stored for.
+func (l *layout) readStoredRules() ([]rule, error) {
 	stored, err := l.readRulesFile()
 	if len(stored.Rules) == 0 || stored.Generation == l.generation {
 		return stored.Rules, err
@@ -195,7 +218,7 @@ func (l *layout) addRules(added []rule) error {
 			return err
 		}
 		defer func() { err = errors.Join(err, lock.Close()) }()
-		rules, err := l.readRules()
+		rules, err := l.readStoredRules()
 		if err != nil {
 			return err
 		}
