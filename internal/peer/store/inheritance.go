@@ -2,6 +2,7 @@ package store
 
 import (
 	"maps"
+	"path"
 	"slices"
 
 	"pollen/internal/protocol/bitmap"
@@ -85,16 +86,29 @@ func (i *inheritance) exchangeWithdrawnRules(rules []rule) (withdrawn []numbered
 }
 
 // protectKeptFiles selects each file that may have the contents of a kept file which has no
-// certain successor, as when a table has no digests.
+// certain successor, as when a table has no digests or several files are identical.
 func (i *inheritance) protectKeptFiles() {
+	isCertain, hasSuccessor := make([]bool, len(i.predecessors)), bitmap.New(len(i.previous.table.Files))
+	for index, oldIndex := range i.predecessors {
+		if !i.isUnchanged(index) {
+			continue
+		}
+		current, former := i.current.table.Files[index].Path, i.previous.table.Files[oldIndex].Path
+		if path.Dir(current) == path.Dir(former) || i.directories[path.Dir(current)] == path.Dir(former) {
+			isCertain[index] = hasSuccessor.Set(oldIndex)
+		}
+	}
 	bySize := map[int64][]tableFile{}
-	for oldIndex := range i.findUnchangedFiles().Missing() {
+	for oldIndex := range hasSuccessor.Missing() {
 		if file := i.previous.getFile(oldIndex); i.delivered.Has(oldIndex) && i.oldRules.findRule(file.Path).Preference != PreferRemove {
 			bySize[file.Size] = append(bySize[file.Size], file)
 		}
 	}
 	for index, file := range i.current.table.Files {
 		entry := i.rules.findRule(file.Path)
+		if isCertain[index] && file.HasSameDigest(i.previous.table.Files[i.predecessors[index]]) {
+			continue
+		}
 		if entry.getPreference(file).IsSkipped() && slices.ContainsFunc(bySize[file.Size], i.current.getFile(index).mayEqual) {
 			entry.choice = choice{PreferSkip, file.Size, file.Digest, true}
 			i.rules.setRule(file.Path, entry)

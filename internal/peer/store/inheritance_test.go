@@ -176,3 +176,18 @@ func TestSkipDuringACorrectionKeepsWhatWasDeliveredAndNotRemoved(t *testing.T) {
 		m.expectOutput(expected)
 	}
 }
+
+func TestKeptCopyOfIdenticalFilesStays(t *testing.T) {
+	trailer := generateBytes("trailer", 5000)
+	files := map[string][]byte{"a/film": generateBytes("a", 5000), "a/trailer": trailer, "b/film": generateBytes("b", 5000), "b/trailer": trailer}
+	for _, test := range []struct{ renames, absent []string }{
+		{[]string{"a/trailer", "a/z", "b/trailer", "0"}, []string{"0", "b/film"}},
+		{[]string{"a/trailer", "d/trailer", "a/film", "d/film", "b/trailer", "c/trailer", "b/film", "c/film"}, []string{"c/film"}},
+		{[]string{"a/trailer", "z", "b/trailer", "0"}, []string{"b/film"}},
+	} {
+		m := newCompleteMember(t, disktest.New(), publishPack(t, files, manifest.BuildOptions{PieceSize: testPieceSize}))
+		m.applyPreference(PreferRemove, "b")
+		m.followCorrection(renameFiles(files, test.renames...))
+		m.expectAllFilesExcept(test.absent...)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"path"
 
 	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/manifest"
 )
 
 // lineage says which file or directory of a previous version each one of a newer version
@@ -55,12 +56,15 @@ func (g *lineage) matchPaths() {
 	}
 }
 
-// findDirectoryOrigins returns the directory that had all the matched files of each
+// findDirectoryOrigins returns the directory that had all the uniquely matched files of each
 // directory, at the same depth, or "" if there is none.
 func (g *lineage) findDirectoryOrigins() map[string]string {
-	origins := map[string]string{}
+	origins, copyCounts := map[string]string{}, map[manifest.Digest]int{}
+	for _, file := range g.previous.table.Files {
+		copyCounts[file.Digest]++
+	}
 	for index, oldIndex := range g.predecessors {
-		if oldIndex < 0 || g.current.table.Files[index].Size == 0 {
+		if file := g.current.table.Files[index]; oldIndex < 0 || file.Size == 0 || file.Digest != 0 && copyCounts[file.Digest] > 1 {
 			continue
 		}
 		directory, origin := path.Dir(g.current.table.Files[index].Path), path.Dir(g.previous.table.Files[oldIndex].Path)

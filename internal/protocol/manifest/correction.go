@@ -12,13 +12,14 @@ const minAlignedRunPieces = 8
 
 // MatchFiles returns, for each file of t, the index of the file in previous
 // that probably holds the same bytes, or -1: a file with the same digest, or else
-// the same path, or else the same size. Equal paths, and then names, are preferred.
+// the same path, or else the same size. Equal paths, names and directories are preferred.
 // No index occurs twice. A match is only a hint; piece hashes decide what is kept.
 func (t *Table) MatchFiles(previous *Table) []int {
 	matches, isMatched := slices.Repeat([]int{-1}, len(t.Files)), make([]bool, len(previous.Files))
 	for _, getKey := range []func(File) File{
 		func(file File) File { return file.getContentKey(file.Path) },
 		func(file File) File { return file.getContentKey(path.Base(file.Path)) },
+		func(file File) File { return file.getContentKey(path.Dir(file.Path)) },
 		func(file File) File { return file.getContentKey("") },
 		func(file File) File { return File{Path: file.Path} },
 		func(file File) File { return File{Path: path.Base(file.Path), Size: file.Size} },
