@@ -1,9 +1,7 @@
 package peer
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"pollen/internal/live/viewer"
@@ -207,27 +205,4 @@ func describeWait(current *catalog.Catalog, packCount int, progress download.Sta
 	default:
 		return progress.Stall.String()
 	}
-}
-
-// buildReport returns the state as the coordinators need it.
-func (p *Peer) buildReport() wire.Report {
-	_, packs := p.readProgress((*download.Download).ConfirmStatus)
-	progress := packProgress{Status: download.Status{State: wire.StateStarting}}
-	if index := slices.IndexFunc(packs, func(pack packProgress) bool { return pack.isCurrent }); index >= 0 {
-		progress = packs[index]
-	}
-	report := wire.Report{
-		State:        progress.State,
-		Stall:        progress.Stall,
-		UploadRate:   int64(cmp.Or(p.endpoint.Uplink().Rate(), progress.GuessedUploadRate)),
-		TradesPack:   progress.Trading,
-		WasComplete:  progress.WasComplete,
-		DownloadRate: int64(progress.DownloadRate),
-	}
-	if progress.State != wire.StateStarting {
-		report.Content = wire.ContentID(progress.Manifest.ContentID())
-		report.Progress = uint16(progress.HeldBytes * wire.FullProgress / progress.Manifest.TotalSize)
-	}
-	p.viewer.FillReport(&report)
-	return report
 }
