@@ -60,6 +60,8 @@ type partnerConn struct {
 	peer   *Peer
 	link   *discovery.Link
 	urgent bool
+	// hasReceived belongs to the goroutine that calls Receive.
+	hasReceived bool
 }
 
 func (c *partnerConn) Member() identity.MemberID { return c.Remote().Member }
@@ -94,7 +96,11 @@ func (c *partnerConn) Admit(messages []wire.Message) ([]wire.Message, error) {
 func (c *partnerConn) Receive() (wire.Message, error) {
 	for {
 		message, err := c.Conn.Receive()
-		if err != nil || c.link == nil || !c.link.Handle(message) {
+		isFirst := !c.hasReceived
+		c.hasReceived = true
+		if info, ok := message.(*wire.PeerInfo); ok && isFirst {
+			c.peer.discovery.RecordContact(c.Member(), info.Contact)
+		} else if err != nil || c.link == nil || !c.link.Handle(message) {
 			return message, err
 		}
 	}

@@ -56,7 +56,7 @@ func (b *addressBook) addContact(contact wire.Contact, content wire.ContentID, n
 	if entry.contact.Route != contact.Route {
 		entry.failureCount, entry.retryAt = 0, time.Time{}
 	}
-	if !entry.tradesContent(content) {
+	if content != 0 && !entry.tradesContent(content) {
 		entry.contents = [2]wire.ContentID{content, entry.contents[0]}
 	}
 	entry.contact, entry.lastSeen = contact, now

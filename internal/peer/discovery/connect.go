@@ -41,6 +41,7 @@ func (s *Service) Connect(ctx context.Context, content wire.ContentID, skip func
 		s.book.recordAttempt(candidate.Member, err == nil || isLocalFailure, time.Now())
 		s.mutex.Unlock()
 		if err == nil {
+			s.announceDependence(conn)
 			return conn, nil
 		}
 		s.config.Logger.Debug("could not connect to a candidate", "member", candidate.Member, "error", err)

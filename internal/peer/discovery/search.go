@@ -9,6 +9,7 @@ import (
 
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/transport"
 	"pollen/internal/transport/nat"
 )
 
@@ -21,9 +22,36 @@ var errSearchRefused = errors.New("the member refused")
 // IsSymmetric reports whether this member is behind a symmetric NAT.
 func (s *Service) IsSymmetric() bool { return s.config.Endpoint.Route().Reachability == wire.Symmetric }
 
-// IsCostly reports whether the connection to partner took a port search.
-func (s *Service) IsCostly(partner identity.MemberID) bool {
-	return s.config.Endpoint.HasSearchedConn(partner)
+// IsCostly is the former name of HasScarcePath.
+func (s *Service) IsCostly(partner identity.MemberID) bool { return s.HasScarcePath(partner) }
+
+// HasScarcePath is wire.Route.HasScarcePath for a connected partner. Only an open member
+// takes the partner's word for it.
+func (s *Service) HasScarcePath(partner identity.MemberID) bool {
+	if s.config.Endpoint.HasSearchedConn(partner) {
+		return true
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	entry := s.book.entries[partner]
+	return entry != nil && s.self.Route.IsOpen() && s.self.Route.HasScarcePath(entry.contact.Route)
+}
+
+// announceDependence sends a dependent member's contact before the trading handshake,
+// in which the partner decides whether it has room.
+func (s *Service) announceDependence(conn *transport.Conn) {
+	if _, self := s.describeSelf(); self.Route.IsDependent() {
+		_ = conn.Send(&wire.PeerInfo{Contact: self}) // The handshake reports a failure.
+	}
+}
+
+// RecordContact handles a PeerInfo that partner sent before it had a Link.
+func (s *Service) RecordContact(partner identity.MemberID, contact wire.Contact) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if contact.Member == partner {
+		s.book.addContact(contact, 0, time.Now())
+	}
 }
 
 func (s *Service) newSearchRequester(target identity.MemberID) nat.SearchRequester {

@@ -33,13 +33,13 @@ func TestPortSearchIsRelayedByACoordinatorOrAPartner(t *testing.T) {
 		coordinatortest.WaitUntil(t, "member 2 knows member 1", func() bool { return members[1].hasContact(members[0]) })
 		_, target := members[0].describeSelf()
 		// One search in 100 fails by chance.
-		for attempt := 1; !members[1].IsCostly(1); attempt++ {
+		for attempt := 1; !members[1].HasScarcePath(1); attempt++ {
 			_, err := members[1].connectCandidate(t.Context(), target)
 			if attempt > 3 {
 				t.Fatalf("outage %t: no searched connection: %v", isOutage, err)
 			}
 		}
-		coordinatortest.WaitUntil(t, "member 1 has the costly connection", func() bool { return members[0].IsCostly(2) })
+		coordinatortest.WaitUntil(t, "member 1 has the searched connection", func() bool { return members[0].HasScarcePath(2) })
 	}
 }
 

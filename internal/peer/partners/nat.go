@@ -2,24 +2,25 @@ package partners
 
 import "time"
 
-// A costly connection took a port search, of which a member may afford only one in
-// several minutes (journal/port-search.md).
+// A scarce path is hard to replace for one of its ends (wire.Route.HasScarcePath).
 
-// costlyIdleFactor multiplies Timers.Idle for a costly partner.
-const costlyIdleFactor = 16
+// scarceIdleFactor multiplies Timers.Idle for a partner that has delivered over a scarce path.
+const scarceIdleFactor = 16
 
 func (s *Set) getIdleTimeout(partner *Partner) time.Duration {
-	if partner.isCostly {
-		return costlyIdleFactor * s.timers.Idle
+	if partner.isCostly && partner.receivedBytes >= minMeasuredBytes {
+		return scarceIdleFactor * s.timers.Idle
 	}
 	return s.timers.Idle
 }
 
-// HasRoomFor is HasRoom with extra slots for a costly partner. Its search takes so
-// long that cheaper connections fill the others first.
-func (s *Set) HasRoomFor(isCostly bool) bool {
-	return s.HasRoom() || (isCostly && s.countRoom()+s.target/2 > 0)
+// HasRoomFor is HasRoom with extra slots for scarce paths, which other connections would crowd out.
+func (s *Set) HasRoomFor(hasScarcePath bool) bool {
+	return s.HasRoom() || (hasScarcePath && s.countRoom()+s.target/2 > 0)
 }
 
-// SetCostly records whether the connection is costly. Such a partner is not replaced for being slow.
-func (p *Partner) SetCostly(isCostly bool) { p.isCostly = isCostly }
+// SetCostly is the former name of SetScarcePath.
+func (p *Partner) SetCostly(isCostly bool) { p.SetScarcePath(isCostly) }
+
+// SetScarcePath records whether the path is scarce. Such a partner is not replaced for being slow.
+func (p *Partner) SetScarcePath(hasScarcePath bool) { p.isCostly = hasScarcePath }

@@ -5,23 +5,23 @@ import (
 	"time"
 )
 
-func TestCostlyPartnersAreAdmittedAndKept(t *testing.T) {
+func TestScarcePathsAreAdmittedAndKept(t *testing.T) {
 	now := time.Unix(0, 0)
 	set := NewSet(now, Parameters{PackSize: 1e8, PieceSize: 1 << 16, BudgetRate: 1e7})
 	for set.HasRoomFor(false) {
 		set.Observe(now, set.Add(now), true, 1e6)
 	}
-	var costlyPartners []*Partner
+	var scarcePartners []*Partner
 	for set.HasRoomFor(true) {
 		partner := set.Add(now)
-		partner.SetCostly(true)
-		costlyPartners = append(costlyPartners, partner)
+		partner.SetScarcePath(true)
+		scarcePartners = append(scarcePartners, partner)
 	}
-	if expected := set.parameters.PartnerTarget() / 2; len(costlyPartners) != expected {
-		t.Errorf("actual extra slots %d, expected %d", len(costlyPartners), expected)
+	if expected := set.parameters.PartnerTarget() / 2; len(scarcePartners) != expected {
+		t.Errorf("actual extra slots %d, expected %d", len(scarcePartners), expected)
 	}
 	set.Rotate(now.Add(time.Hour), 0.1)
-	for _, partner := range costlyPartners {
+	for _, partner := range scarcePartners {
 		if partner.retired {
 			t.Error("a costly partner was retired")
 		}

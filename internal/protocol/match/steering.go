@@ -21,22 +21,13 @@ const (
 	searchCandidateDivisor = 3
 )
 
-func isOpen(route wire.Route) bool {
-	return route.Reachability == wire.Public || route.Reachability == wire.Permissive
-}
-
-// isDependent leaves out restricted members, which ComputeQuotaShare provides for.
-func isDependent(route wire.Route) bool {
-	return route.Reachability == wire.Symmetric && !route.IPv6.IsValid()
-}
-
 // steering counts the members of a Matcher by the cost of reaching them.
 type steering struct{ openCount, dependentCount int }
 
 func (s *steering) countMember(route wire.Route, delta int) {
-	if isOpen(route) {
+	if route.IsOpen() {
 		s.openCount += delta
-	} else if isDependent(route) {
+	} else if route.IsDependent() {
 		s.dependentCount += delta
 	}
 }
@@ -48,11 +39,9 @@ func (s *steering) choosePreference(requester wire.Route, random *rand.Rand) (is
 	switch {
 	case steeredShare <= 0 || random.Float64() >= steeredShare:
 		return func(other wire.Route) bool { return !requester.NeedsPortSearch(other) }
-	case isOpen(requester):
-		return isDependent
-	case isDependent(requester):
+	case requester.IsDependent():
 		return func(wire.Route) bool { return true } // Each searched partner relieves an open one.
-	default:
-		return func(other wire.Route) bool { return !isOpen(other) && !requester.NeedsPortSearch(other) }
+	default: // Dependent members dial an open one by themselves, and its own dials bring it new pieces.
+		return func(other wire.Route) bool { return !other.IsOpen() && !requester.HasScarcePath(other) }
 	}
 }

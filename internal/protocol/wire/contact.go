@@ -117,6 +117,18 @@ func (r Route) NeedsPortSearch(other Route) bool {
 	return r.Reachability == Symmetric && other.Reachability == Punchable && !r.hasKnownPath(other)
 }
 
+// IsOpen reports whether every member with UDP reaches r without a port search.
+func (r Route) IsOpen() bool { return r.Reachability == Public || r.Reachability == Permissive }
+
+// IsDependent reports whether r needs a port search for every partner that is not open.
+func (r Route) IsDependent() bool { return r.Reachability == Symmetric && !r.IPv6.IsValid() }
+
+// HasScarcePath reports whether r should keep its connection to partner, because it took
+// a port search or because partner has few alternatives.
+func (r Route) HasScarcePath(partner Route) bool {
+	return r.NeedsPortSearch(partner) || partner.NeedsPortSearch(r) || (r.IsOpen() && partner.IsDependent())
+}
+
 func (r Route) hasKnownPath(other Route) bool {
 	return r.Reachability == Public || other.Reachability == Public || r.Reachability.CanPunch(other.Reachability) ||
 		r.SharesIPv6(other) || r.SharesRouter(other)
