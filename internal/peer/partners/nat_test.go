@@ -23,7 +23,7 @@ func TestScarcePathsAreAdmittedAndKept(t *testing.T) {
 	set.Rotate(now.Add(time.Hour), 0.1)
 	for _, partner := range scarcePartners {
 		if partner.retired {
-			t.Error("a costly partner was retired")
+			t.Error("a partner with a scarce path was retired")
 		}
 	}
 }
