@@ -37,7 +37,7 @@ type publicSwarm struct{}
 func (publicSwarm) QuotaShare(wire.ContentID) float64                { return 0 }
 func (publicSwarm) Reachability(identity.MemberID) wire.Reachability { return wire.Public }
 func (publicSwarm) IsSymmetric() bool                                { return false }
-func (publicSwarm) IsCostly(identity.MemberID) bool                  { return false }
+func (publicSwarm) HasScarcePath(identity.MemberID) bool             { return false }
 
 func buildSource(t testing.TB) *manifest.Source { return buildSourceOfSize(t, 40*wire.BlockSize) }
 

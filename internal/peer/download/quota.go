@@ -15,8 +15,8 @@ type Topology interface {
 	Reachability(partner identity.MemberID) wire.Reachability
 	// IsSymmetric reports whether this member is behind a symmetric NAT.
 	IsSymmetric() bool
-	// IsCostly reports whether the connection to partner took a port search.
-	IsCostly(partner identity.MemberID) bool
+	// HasScarcePath reports whether the connection to partner is hard to replace for one of its ends.
+	HasScarcePath(partner identity.MemberID) bool
 }
 
 func (s *swarm) updateQuota(now time.Time) {

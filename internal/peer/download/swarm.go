@@ -119,8 +119,8 @@ func (s *swarm) isLatencyBound() bool {
 
 // AddPartner implements trade.Policy.
 func (s *swarm) AddPartner(now time.Time, stats *trade.PartnerStats) trade.Partner {
-	isCostly := s.config.Topology.IsCostly(stats.Member)
-	if !s.mayTradeWith(stats.Member) || !s.partnerSet.HasRoomFor(isCostly) {
+	hasScarcePath := s.config.Topology.HasScarcePath(stats.Member)
+	if !s.mayTradeWith(stats.Member) || !s.partnerSet.HasRoomFor(hasScarcePath) {
 		return nil
 	}
 	p := &partner{
@@ -128,7 +128,7 @@ func (s *swarm) AddPartner(now time.Time, stats *trade.PartnerStats) trade.Partn
 		announcement: newSnapshot(s.picker.Held()),
 		delivery:     newDeliveryMeter(now, s.config.Header.PieceSize, stats.UploadRate),
 	}
-	p.record.SetCostly(isCostly)
+	p.record.SetScarcePath(hasScarcePath)
 	s.partners = append(s.partners, p)
 	return p
 }
