@@ -72,9 +72,11 @@ func checkClassShares(t *testing.T, insertionOrder []int) {
 	}
 	matcher := NewMatcher(Config{}, rand.New(rand.NewPCG(1, 2)))
 	for _, index := range insertionOrder {
-		matcher.Put(wire.Contact{Member: identity.MemberID(index + 1), Route: routes[index%len(routes)]})
+		if route := routes[index%len(routes)]; !route.IsDependent() { // Dependent members would start the steering.
+			matcher.Put(wire.Contact{Member: identity.MemberID(index + 1), Route: route})
+		}
 	}
-	for requester, expected := range []string{"111111", "111110", "111000", "111000", "111010", "100000"} {
+	for requester, expected := range []string{"111011", "111010", "111000", "110000", "110010", "100000"} {
 		for candidate, route := range routes {
 			actual := measureCandidateShare(matcher, wire.Contact{Route: routes[requester]}, func(c wire.Contact) bool { return c.Route == route })
 			equalShare := 1 / float64(strings.Count(expected, "1"))

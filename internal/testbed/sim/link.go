@@ -69,7 +69,7 @@ func (s *swarm) connectPair(dialer, listener *member, readyAt time.Duration) {
 		end, partner := &p.ends[side], members[1-side]
 		*end = link{pair: p, owner: owner, partner: partner, reverse: &p.ends[1-side], record: owner.partners.Add(toTime(s.now))}
 		end.record.SetReachability(partner.route.Reachability)
-		end.record.SetCostly(dialer.route.NeedsPortSearch(listener.route))
+		end.record.SetScarcePath(owner.route.HasScarcePath(partner.route))
 		end.rateOffers[allocationPassCount-1] = owner.fairShare
 		owner.links, owner.holders = append(owner.links, end), append(owner.holders, partner.announced.Words())
 		owner.edges = append(owner.edges, edge{partner, p.color})
