@@ -22,7 +22,7 @@ const (
 	// connectionBurst partners at once, and earns another with every Timers.Idle
 	// interval and every bytesPerConnection received. Without this limit an
 	// overloaded or starved swarm spends its time reconnecting.
-	connectionBurst    = 24
+	connectionBurst    = 48
 	bytesPerConnection = 1 << 20
 	// With fewPieceCount pieces a member has something to offer nearly every partner.
 	fewPieceCount = 8

@@ -18,17 +18,24 @@ const (
 	maxPartnerCount = 80
 	// minPairRate, in bytes per second, bounds the target of a slow uplink.
 	minPairRate = 2 * wire.BlockSize
+	// For startupTime, in which the upload rate settles, the target assumes pairs with 0.3% loss at 100 ms.
+	startupTime     = 3 * time.Second
+	assumedPairRate = 300e3
 	// The target grows by at most maxTargetGrowth times in each adaptationInterval.
 	adaptationInterval = 500 * time.Millisecond
 	maxTargetGrowth    = 2
 	// The utilization is averaged over 1/windowsPerAge of the time since it was first known.
 	windowsPerAge = 8
-	// The target grows below filledUtilization.
-	filledUtilization = 0.95
+	// The target grows below filledUtilization, and a large one if minMissingPartners more would
+	// fill the uplink and the last raise has helped.
+	filledUtilization  = 0.95
+	minMissingPartners = 0.75
 	// From saturatedUtilization on, the target falls by 1/targetDecayDivisor in each window.
-	saturatedUtilization = 0.98
-	targetDecayDivisor   = 6
-	maxHoldRotations     = 16
+	saturatedUtilization = 0.995
+	targetDecayDivisor   = 4
+	// A raised target is held for some rotations, and for more once lowering it has cost partners.
+	firstHoldRotations = 2
+	laterHoldRotations = 16
 	// A partner counts once it has delivered minMeasuredBytes. That takes long on a slow
 	// uplink, whose utilization is therefore known before its target can grow.
 	minMeasuredBytes = 128 << 10
@@ -40,10 +47,10 @@ type adaptation struct {
 	// busyTime is the integral of the utilization since windowStart.
 	windowStart time.Time
 	busyTime    time.Duration
-	// A target that had to be raised after it was lowered is not lowered before heldUntil.
-	wasLowered bool
-	holdTime   time.Duration
-	heldUntil  time.Time
+
+	meanAtLastRaise float64
+	heldUntil       time.Time
+	hasDropped      bool
 }
 
 // addSample returns the mean utilization at the end of each window. Windows grow with the time since
@@ -65,15 +72,16 @@ func (a *adaptation) addSample(now time.Time, utilization float64, maxWindow tim
 }
 
 // AdaptTarget raises the partner target to the count that would fill the uplink at the current rate
-// per partner, or lowers it if the uplink is saturated. Between filledUtilization and
-// saturatedUtilization it changes nothing. utilization is the share of the uplink in use, or zero if unknown.
+// per partner, or lowers it if the uplink is saturated. In between it changes nothing.
+// utilization is the share of the uplink in use, or zero if unknown.
 func (s *Set) AdaptTarget(now time.Time, utilization float64) {
 	if utilization == 0 {
 		return
 	}
 	switch mean, isWindowEnd := s.adaptation.addSample(now, utilization, s.timers.Rotation); {
 	case !isWindowEnd:
-	case mean < filledUtilization:
+	case mean < filledUtilization || mean < 1-minMissingPartners/float64(s.target) && mean > s.adaptation.meanAtLastRaise:
+		s.adaptation.meanAtLastRaise = mean
 		s.raiseTarget(now, mean)
 	case mean >= saturatedUtilization && !now.Before(s.adaptation.heldUntil):
 		s.lowerTarget(now)
@@ -89,23 +97,29 @@ func (s *Set) raiseTarget(now time.Time, utilization float64) {
 	}
 	// Partners beyond the target chose this member. Counting them would make room for ever more.
 	neededCount := float64(min(measuredCount, s.target)) * min(1/utilization, maxTargetGrowth)
-	s.setTarget(max(s.target, int(math.Ceil(neededCount))))
-	if a := &s.adaptation; a.wasLowered {
-		a.holdTime = min(max(2*a.holdTime, s.timers.Rotation), maxHoldRotations*s.timers.Rotation)
-		a.wasLowered, a.heldUntil = false, now.Add(a.holdTime)
+	if neededCount <= float64(s.target) {
+		return
 	}
+	s.setTarget(int(math.Ceil(neededCount)))
+	holdRotations := time.Duration(firstHoldRotations)
+	if s.adaptation.hasDropped {
+		holdRotations = laterHoldRotations
+	}
+	s.adaptation.heldUntil = now.Add(holdRotations * s.timers.Rotation)
 }
 
-// lowerTarget marks the slowest partners beyond the new limit as surplus.
+// lowerTarget marks the slowest partners beyond the new limit as surplus, except new ones, whose rate is still rising.
 func (s *Set) lowerTarget(now time.Time) {
 	s.setTarget(s.target - max(s.target/targetDecayDivisor, 1))
 	if s.countRoom() >= 0 {
 		return
 	}
-	droppable := slices.DeleteFunc(slices.Clone(s.partners), func(partner *Partner) bool { return partner.isCostly })
+	droppable := slices.DeleteFunc(slices.Clone(s.partners), func(partner *Partner) bool {
+		return partner.isCostly || now.Sub(partner.added) < s.timers.Starvation
+	})
 	slices.SortStableFunc(droppable, func(a, b *Partner) int { return cmp.Compare(a.computeMeanRate(now), b.computeMeanRate(now)) })
 	for _, partner := range droppable[:min(-s.countRoom(), len(droppable))] {
-		partner.isSurplus, s.adaptation.wasLowered = true, true
+		partner.isSurplus, s.adaptation.hasDropped = true, true
 	}
 }
 
@@ -118,6 +132,9 @@ func (p *Partner) computeMeanRate(now time.Time) float64 {
 }
 
 func (s *Set) setTarget(target int) {
+	if s.adaptation.lastSample.Sub(s.adaptation.started) < startupTime {
+		target = max(target, int(s.parameters.UploadRate/assumedPairRate))
+	}
 	s.target = max(min(target, int(s.parameters.UploadRate/minPairRate), maxTarget), s.parameters.PartnerTarget())
 }
 

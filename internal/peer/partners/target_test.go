@@ -18,9 +18,7 @@ func adaptToPairRate(set *Set, pairRate float64) (utilization float64) {
 		for set.CountFreeSlots() > 0 {
 			set.Add(now)
 		}
-		for set.ShouldDrop(now, set.partners[0]) {
-			set.Remove(set.partners[0])
-		}
+		dropPartners(set, now)
 		utilization = min(pairRate*float64(set.Len())/uploadRate, 1)
 		byteCount := int64(utilization * uploadRate * adaptationInterval.Seconds() / float64(set.Len()))
 		for _, partner := range set.partners {
@@ -83,11 +81,15 @@ func tradeForOneInterval(set *Set, pairRate func(*Partner) float64, noise float6
 		set.Observe(now, partner, true, partner.receivedBytes+int64(pairRate(partner)/max(utilization, 1)*adaptationInterval.Seconds()))
 	}
 	set.AdaptTarget(now, min(utilization, 1)-noise)
-	dropped = slices.DeleteFunc(slices.Clone(set.partners), func(partner *Partner) bool { return !set.ShouldDrop(now, partner) })
+	return dropPartners(set, now), min(utilization, 1)
+}
+
+func dropPartners(set *Set, now time.Time) []*Partner {
+	dropped := slices.DeleteFunc(slices.Clone(set.partners), func(partner *Partner) bool { return !set.ShouldDrop(now, partner) })
 	for _, partner := range dropped {
 		set.Remove(partner)
 	}
-	return dropped, min(utilization, 1)
+	return dropped
 }
 
 func TestSteadyPairRatesKeepThePartnerSet(t *testing.T) {

@@ -26,7 +26,7 @@ func TestUnevenSwapsCompleteSlowMembersWithinTheCap(t *testing.T) {
 	for _, test := range []struct {
 		setting                       string
 		minShare, maxShare, maxUpload float64
-	}{{"uneven_swaps_percent=0", 0.9, 0.9, 0}, {"uneven_swaps_percent=1", 0.9, 0.9, 0.01}, {"uneven_swaps_percent=10", 0.95, 1, 0.1}} {
+	}{{"uneven_swaps_percent=0", 0.9, 0.9, 0}, {"uneven_swaps_percent=1", 0.9, 0.94, 0.01}, {"uneven_swaps_percent=10", 0.95, 1, 0.1}} {
 		summary, measurements := runUnevenScenario(t, test.setting)
 		assertBetween(t, test.setting+": complete share", summary.CompleteShare, test.minShare, test.maxShare)
 		assertBetween(t, test.setting+": extra upload", report.Figure(measurements.Details["donor_extra_upload_max"]), test.maxUpload/10, test.maxUpload)
