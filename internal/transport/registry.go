@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -8,6 +9,21 @@ import (
 
 	"pollen/internal/protocol/identity"
 )
+
+// ErrRevokedKey reports a server whose key was passed to SetRevokedKeys.
+var ErrRevokedKey = errors.New("the operator has revoked the server's key")
+
+// SetRevokedKeys ends and refuses the connections of the servers that have one of keys, which must not be modified.
+func (e *Endpoint) SetRevokedKeys(keys []identity.DeviceKey) {
+	e.mutex.Lock()
+	e.revokedKeys = keys
+	e.mutex.Unlock()
+	for _, conn := range e.listConns() {
+		if slices.Contains(keys, conn.remote.DeviceKey) {
+			conn.abortWithCause(ErrRevokedKey)
+		}
+	}
+}
 
 // addConn registers conn, and aborts another connection of a member that has too
 // many. Close waits for the matching call of removeConn.
@@ -28,6 +44,9 @@ func (e *Endpoint) insertConn(conn *Conn) (displaced *Conn, err error) {
 	defer e.mutex.Unlock()
 	if e.ctx.Err() != nil {
 		return nil, net.ErrClosed
+	}
+	if slices.Contains(e.revokedKeys, conn.remote.DeviceKey) {
+		return nil, ErrRevokedKey
 	}
 	if len(e.conns) >= e.config.Limits.Connections {
 		return nil, fmt.Errorf("%w of %d", ErrConnectionLimit, e.config.Limits.Connections)
