@@ -93,6 +93,9 @@ func (e *Endpoint) setUpStream(ctx context.Context, session *quic.Conn,
 	obtain func(context.Context) (*quic.Stream, error), transfer func(*quic.Stream, []byte) (int, error),
 ) (_ *Conn, err error) {
 	stream := &quicStream{session: session}
+	if convertAddress(session.LocalAddr()).Port() == e.address.Port() { // A port search has its own socket.
+		stream.socket, _ = e.quic.Conn.(*quicSocket)
+	}
 	defer time.AfterFunc(handshakeTimeout, stream.release).Stop()
 	stream.Stream, err = obtain(ctx)
 	if err == nil {
@@ -109,6 +112,9 @@ func (e *Endpoint) setUpStream(ctx context.Context, session *quic.Conn,
 type quicStream struct {
 	*quic.Stream
 	session *quic.Conn
+	socket  *quicSocket // or nil
+	// reportedLossCount is the part of the session's lost packets that socket knows. It requires Conn.sendSlot.
+	reportedLossCount uint64
 }
 
 // The errors below mean that the connection is already closed, which is the goal.

@@ -2,9 +2,10 @@ package transport
 
 import (
 	"net"
+	"syscall"
 	"time"
 
-	"golang.org/x/net/ipv4"
+	"pollen/internal/transport/udpbatch"
 )
 
 const (
@@ -45,29 +46,36 @@ func (c *readCoalescer) waitForBurst(startTime time.Time) {
 	}
 }
 
-// quicSocket applies a readCoalescer to both methods with which quic-go reads.
-type quicSocket struct {
-	*net.UDPConn
-	batchSocket *ipv4.PacketConn // also reads IPv6
-	coalescer   readCoalescer
+// plainSocket has the methods of *net.UDPConn with which quic-go sets the buffer sizes and
+// discovers the MTU. With the others it would bypass ReadFrom and WriteTo, except on Windows.
+type plainSocket interface {
+	net.PacketConn
+	syscall.Conn
+	SetReadBuffer(byteCount int) error
+	SetWriteBuffer(byteCount int) error
 }
 
+// quicSocket makes quic-go read and write in bursts.
+type quicSocket struct {
+	plainSocket
+	coalescer readCoalescer
+	writer    *udpbatch.Writer
+}
+
+// newQUICSocket returns a simulated socket unchanged.
 func newQUICSocket(socket net.PacketConn, uplink uplinkMeter) net.PacketConn {
 	udp, ok := socket.(*net.UDPConn)
 	if !ok {
 		return socket
 	}
-	return &quicSocket{UDPConn: udp, batchSocket: ipv4.NewPacketConn(udp), coalescer: readCoalescer{uplink: uplink}}
+	return &quicSocket{plainSocket: udp, coalescer: readCoalescer{uplink: uplink}, writer: udpbatch.NewWriter(udp)}
 }
 
-// ReadFrom is used on Windows.
 func (s *quicSocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	defer s.coalescer.waitForBurst(time.Now())
-	return s.UDPConn.ReadFrom(buffer)
+	return s.plainSocket.ReadFrom(buffer)
 }
 
-// ReadBatch is used on Linux and macOS.
-func (s *quicSocket) ReadBatch(messages []ipv4.Message, flags int) (int, error) {
-	defer s.coalescer.waitForBurst(time.Now())
-	return s.batchSocket.ReadBatch(messages, flags)
+func (s *quicSocket) WriteTo(data []byte, target net.Addr) (int, error) {
+	return len(data), s.writer.WriteDatagram(data, convertAddress(target))
 }

@@ -13,9 +13,6 @@ import (
 // bindAttemptCount bounds the search for a port that is free for both TCP and UDP.
 const bindAttemptCount = 16
 
-// canSharePort says that TCP connections leave from the listening port.
-const canSharePort = true
-
 // SystemNetwork is the operating system's host.Network.
 type SystemNetwork struct{ *net.Resolver }
 

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"math/bits"
+	"sync"
 	"time"
 
 	"pollen/internal/platform/sendqueue"
@@ -61,26 +62,35 @@ func estimateFullDuration(window sendqueue.Window, byteCount int) time.Duration 
 	return time.Duration(roundCount) * min(window.RoundTrip, maxRoundTrip) * 3 / 4
 }
 
-const (
-	// minReportedWait is above the duration of a write that does not block.
-	minReportedWait = 2 * time.Millisecond
-	// quicHeadBytes exceeds the one packet that quic-go buffers, so a write of that size
-	// returns only after its first byte has been sent.
-	quicHeadBytes = 2048
-)
+// minReportedWait is above the duration of a write that does not wait.
+const minReportedWait = 2 * time.Millisecond
 
 // waitForWindow returns at once, because transmit returns only when data has been sent.
 func (s *quicStream) waitForWindow(*uplink.Pacer, <-chan struct{}) {}
 
 // transmit writes data, and reports when its first byte left.
 func (s *quicStream) transmit(data []byte, flow *uplink.Flow) error {
-	headLength, start := min(len(data), quicHeadBytes), time.Now()
-	if _, err := s.Write(data[:headLength]); err != nil {
-		return err
+	s.reportLosses()
+	start := time.Now()
+	markTransmitted := func() {
+		if flow != nil && time.Since(start) >= minReportedWait {
+			flow.MarkTransmitted(len(data))
+		}
 	}
-	if flow != nil && time.Since(start) >= minReportedWait {
-		flow.MarkTransmitted(len(data))
-	}
-	_, err := s.Write(data[headLength:])
+	handleFirstPacket := sync.OnceFunc(func() {
+		if s.socket == nil {
+			markTransmitted()
+		} else {
+			s.socket.writer.CallAtNextSend(convertAddress(s.session.RemoteAddr()), markTransmitted)
+		}
+	})
+	_, err := s.WriteWithLimit(data, func(maxBytes int) int { handleFirstPacket(); return maxBytes })
 	return err
+}
+
+func (s *quicStream) reportLosses() {
+	if count := s.session.ConnectionStats().PacketsLost; s.socket != nil && count > s.reportedLossCount {
+		s.socket.writer.RecordLosses(int(count - s.reportedLossCount))
+		s.reportedLossCount = count
+	}
 }
