@@ -22,9 +22,6 @@ var errSearchRefused = errors.New("the member refused")
 // IsSymmetric reports whether this member is behind a symmetric NAT.
 func (s *Service) IsSymmetric() bool { return s.config.Endpoint.Route().Reachability == wire.Symmetric }
 
-// IsCostly is the former name of HasScarcePath.
-func (s *Service) IsCostly(partner identity.MemberID) bool { return s.HasScarcePath(partner) }
-
 // HasScarcePath is wire.Route.HasScarcePath for a connected partner. Only an open member
 // takes the partner's word for it.
 func (s *Service) HasScarcePath(partner identity.MemberID) bool {

@@ -19,8 +19,5 @@ func (s *Set) HasRoomFor(hasScarcePath bool) bool {
 	return s.HasRoom() || (hasScarcePath && s.countRoom()+s.target/2 > 0)
 }
 
-// SetCostly is the former name of SetScarcePath.
-func (p *Partner) SetCostly(isCostly bool) { p.SetScarcePath(isCostly) }
-
 // SetScarcePath records whether the path is scarce. Such a partner is not replaced for being slow.
 func (p *Partner) SetScarcePath(hasScarcePath bool) { p.isCostly = hasScarcePath }
