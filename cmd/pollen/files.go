@@ -77,7 +77,9 @@ func printFiles(output io.Writer, files []store.FileProgress) error {
 	fmt.Fprintln(table, "PROGRESS\tPREFERENCE\tSIZE\tPATH")
 	for _, file := range files {
 		progress := "ready"
-		if !file.IsReady {
+		if file.IsTakenDown && !file.IsReady {
+			progress = "taken down"
+		} else if !file.IsReady {
 			progress = fmt.Sprintf("%d%%", 100*file.HeldBytes/max(file.Size, 1))
 		}
 		fmt.Fprintf(table, "%s\t%s\t%v\t%q\n", progress, file.Preference, config.Size(file.Size), file.Path)

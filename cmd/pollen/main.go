@@ -76,7 +76,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newDemoCommand(), newStatusCommand(),
 		newInitCommand(), newApplyCommand(), newPublishCommand(), newRecoverCommand(), newForecastCommand(),
-		newInviteCommand(), newAddDeviceCommand(), newAddressCommand(), newGroupCommand(),
+		newInviteCommand(), newAddDeviceCommand(), newAddressCommand(), newGroupCommand(), newTakedownCommand(),
 		newLookupCommand(), newReplaceCommand(), newRevokeCommand(), newAssistCommand(),
 		newServeCommand(), newOriginCommand(), newCoordinatorCommand(), newBroadcastCommand(),
 		defaultCommand, newJoinCommand(), newWatchCommand(), newVerifyCommand(), newFilesCommand(),

@@ -108,8 +108,11 @@ func describeMember(status peer.Status) string {
 		text += fmt.Sprintf(": %s of %s, %d of %d files",
 			config.Size(status.HeldBytes), config.Size(status.TotalBytes), status.FinishedFileCount, status.FileCount)
 	}
-	if status.SkippedFileCount > 0 {
-		text += fmt.Sprintf(", %d skipped or removed", status.SkippedFileCount)
+	if count := status.SkippedFileCount - status.TakenDownCount; count > 0 {
+		text += fmt.Sprintf(", %d skipped or removed", count)
+	}
+	if status.TakenDownCount > 0 {
+		text += fmt.Sprintf(", %d taken down by the organizer", status.TakenDownCount)
 	}
 	if status.WasComplete {
 		text += " after completion"
@@ -128,14 +131,24 @@ func describeMember(status peer.Status) string {
 }
 
 type operatorStatus struct {
-	Version      uint64    `json:"version"`
-	FileCount    int       `json:"files"`
-	TotalBytes   int64     `json:"total_bytes"`
-	Deadline     time.Time `json:"deadline,omitzero"`
-	MemberCount  int       `json:"members"`
-	RevokedCount int       `json:"revoked_members"`
-	BudgetRate   int64     `json:"budget_rate"`
-	EgressLimit  int64     `json:"egress_limit,omitempty"`
+	Version      uint64               `json:"version"`
+	FileCount    int                  `json:"files"`
+	TotalBytes   int64                `json:"total_bytes"`
+	Deadline     time.Time            `json:"deadline,omitzero"`
+	MemberCount  int                  `json:"members"`
+	RevokedCount int                  `json:"revoked_members"`
+	BudgetRate   int64                `json:"budget_rate"`
+	EgressLimit  int64                `json:"egress_limit,omitempty"`
+	Packs        []operatorPackStatus `json:"packs,omitempty"` // the named ones
+}
+
+type operatorPackStatus struct {
+	Name       string    `json:"name"`
+	Group      string    `json:"group,omitempty"`
+	Version    uint64    `json:"version"`
+	FileCount  int       `json:"files"`
+	TotalBytes int64     `json:"total_bytes"`
+	Deadline   time.Time `json:"deadline"`
 }
 
 func readOperatorStatus(path string) (value any, text string, err error) {
@@ -151,6 +164,15 @@ func readOperatorStatus(path string) (value any, text string, err error) {
 		status.FileCount, status.TotalBytes = header.FileCount, header.TotalSize
 		text = fmt.Sprintf("version %d: %d files, %s, budget %s/s, deadline %s", header.Version, header.FileCount,
 			config.Size(header.TotalSize), config.Size(current.Budget), header.Deadline.Local().Format(deadlineLayout))
+	}
+	if current.Manifest == nil && len(current.Packs) > 0 {
+		text = "no default pack is published"
+	}
+	for _, pack := range current.Packs {
+		header := pack.Manifest
+		status.Packs = append(status.Packs, operatorPackStatus{pack.Name, pack.Group, header.Version, header.FileCount, header.TotalSize, header.Deadline})
+		text += fmt.Sprintf("\npack %q for %s, version %d: %d files, %s, deadline %s", pack.Name, cmp.Or(pack.Group, operator.Everybody),
+			header.Version, header.FileCount, config.Size(header.TotalSize), header.Deadline.Local().Format(deadlineLayout))
 	}
 	return status, fmt.Sprintf("%s\n%d members invited, %d revoked\n%s", text, status.MemberCount, status.RevokedCount, directory.DescribeTotal()), nil
 }

@@ -81,6 +81,9 @@ func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceD
 		}
 		pack.Manifest = source.Header()
 		next.SetPack(pack)
+		if err := extendTakedowns(next, options.Previous, source, options.Published); err != nil {
+			return err
+		}
 		if err := d.checkPackDirectories(next, pack, source); err != nil {
 			return err
 		}
@@ -158,15 +161,10 @@ func (d *Directory) OpenSource(header *manifest.Header) (*manifest.Source, error
 // openEarlierVersions returns the newest versions of pack before its current one, newest first. It skips
 // damaged records, because they only save transfers.
 func (d *Directory) openEarlierVersions(pack catalog.Pack) (sources []*manifest.Source) {
-	names, _ := disk.OS{}.ListDirectory(d.getPath(packDirectoryName))
-	var versions []uint64
-	for _, name := range names {
-		if version, err := strconv.ParseUint(strings.TrimSuffix(name, packFileExtension), 10, 64); err == nil && version < pack.Manifest.Version {
-			versions = append(versions, version)
+	for _, version := range slices.Backward(d.listStoredVersions()) {
+		if version >= pack.Manifest.Version {
+			continue
 		}
-	}
-	slices.Sort(versions)
-	for _, version := range slices.Backward(versions) {
 		if len(sources) == maxEarlierVersions {
 			break
 		}
@@ -179,6 +177,19 @@ func (d *Directory) openEarlierVersions(pack catalog.Pack) (sources []*manifest.
 		}
 	}
 	return sources
+}
+
+// listStoredVersions returns the ascending versions that have a pack record.
+func (d *Directory) listStoredVersions() []uint64 {
+	names, _ := disk.OS{}.ListDirectory(d.getPath(packDirectoryName))
+	var versions []uint64
+	for _, name := range names {
+		if version, err := strconv.ParseUint(strings.TrimSuffix(name, packFileExtension), 10, 64); err == nil {
+			versions = append(versions, version)
+		}
+	}
+	slices.Sort(versions)
+	return versions
 }
 
 func (d *Directory) readPackRecord(version uint64) (packRecord, error) {

@@ -81,6 +81,7 @@ func sumProgress(packs []packProgress) download.Status {
 		sum.FinishedFileCount += pack.FinishedFileCount
 		sum.SkippedBytes += pack.SkippedBytes
 		sum.SkippedFileCount += pack.SkippedFileCount
+		sum.TakenDownCount += pack.TakenDownCount
 		sum.WasComplete = sum.WasComplete && (pack.WasComplete || pack.State == wire.StateComplete)
 		sum.LockedFiles = slices.Concat(sum.LockedFiles, pack.LockedFiles)
 	}

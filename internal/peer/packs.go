@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
@@ -111,6 +112,8 @@ func (p *Peer) followCatalog(ctx context.Context) (err error) {
 			err = errors.Join(err, stop())
 		}
 	}()
+	takedownTimer := time.NewTimer(0)
+	defer takedownTimer.Stop()
 	for applied := (*catalog.Catalog)(nil); packContext.Err() == nil; {
 		p.mutex.Lock()
 		current, packs := p.catalog, p.packs
@@ -124,6 +127,7 @@ func (p *Peer) followCatalog(ctx context.Context) (err error) {
 			}
 			removeArchives(packContext)
 			applied, removeArchives = current, p.addArchives(nil, p.markActivePacks(packs))
+			p.saveTakedowns(current, takedownTimer)
 		}
 		p.selectCurrentPack()
 		for _, pack := range packs {
@@ -134,6 +138,8 @@ func (p *Peer) followCatalog(ctx context.Context) (err error) {
 		select {
 		case <-packContext.Done():
 		case <-p.packsChanged:
+		case <-takedownTimer.C:
+			p.checkTakedowns(current, takedownTimer)
 		}
 	}
 	return nil

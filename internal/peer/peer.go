@@ -101,6 +101,7 @@ type Peer struct {
 	statusChanged    wait.Signal
 	isPausedByMember atomic.Bool
 	onlineHours      atomic.Pointer[completion.Hours]
+	savedTakedowns   atomic.Uint64           // the mask of the last saveTakedowns that succeeded
 	movedShare       atomic.Pointer[float64] // nil unless moveOutput is moving files
 
 	mutex   sync.Mutex

@@ -50,6 +50,10 @@ type Status struct {
 	// SkippedBytes and SkippedFileCount are what the member lacks because it skips or has removed it.
 	SkippedBytes     int64 `json:"skipped_bytes"`
 	SkippedFileCount int   `json:"skipped_files"`
+	// TakenDownCount counts those of the skipped files that the operator has taken down.
+	TakenDownCount int `json:"taken_down_files,omitempty"`
+	// AppliedTakedowns has a bit for each of the catalog's takedowns whose files are deleted.
+	AppliedTakedowns uint64 `json:"applied_takedowns,omitempty"`
 	// WasComplete means that this version was complete before the member removed files.
 	WasComplete bool             `json:"was_complete,omitempty"`
 	Correction  store.Correction `json:"correction,omitzero"`
@@ -144,6 +148,8 @@ func (p *Peer) buildStatus(current *catalog.Catalog, packs []packProgress) Statu
 		FinishedFileCount:     progress.FinishedFileCount,
 		SkippedBytes:          progress.SkippedBytes,
 		SkippedFileCount:      progress.SkippedFileCount,
+		TakenDownCount:        progress.TakenDownCount,
+		AppliedTakedowns:      p.findAppliedTakedowns(),
 		WasComplete:           progress.WasComplete,
 		RecentFiles:           progress.RecentFiles,
 		PartnerCount:          progress.PartnerCount,

@@ -39,6 +39,8 @@ type Status struct {
 	WasComplete      bool
 	Correction       store.Correction
 	LockedFiles      []string
+	TakenDownCount   int
+	TakedownsID      uint64
 	IsImporting      bool
 	// IsReceiving means that the next piece is not overdue.
 	IsReceiving bool
@@ -70,6 +72,8 @@ func (d *Download) Status() Status {
 		RecentFiles:       stored.RecentFiles,
 		Correction:        stored.Correction,
 		LockedFiles:       stored.LockedFiles,
+		TakenDownCount:    stored.TakenDownCount,
+		TakedownsID:       stored.TakedownsID,
 		IsImporting:       stored.IsImporting,
 		IsReceiving:       now.Sub(stored.LastReceipt) < min(max(receiptTimeoutRatio*stored.ReceiptInterval, minReceiptTimeout), maxReceiptTimeout),
 		Fingerprint:       stored.Fingerprint,

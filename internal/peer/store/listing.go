@@ -12,9 +12,10 @@ type FileProgress struct {
 	Size      int64  `json:"bytes"`
 	HeldBytes int64  `json:"held_bytes"`
 	// IsReady means that the file was verified and given its final path, and is not known to be damaged.
-	IsReady    bool       `json:"ready"`
-	Preference Preference `json:"preference"`
-	Change     Change     `json:"change,omitempty"`
+	IsReady     bool       `json:"ready"`
+	Preference  Preference `json:"preference"`
+	Change      Change     `json:"change,omitempty"`
+	IsTakenDown bool       `json:"taken_down,omitempty"`
 }
 
 // ListFiles returns the files of each pack in stateDirectory, ascending by path: those of the
@@ -48,7 +49,7 @@ func (l *layout) readFileProgress() ([]FileProgress, error) {
 	if err != nil {
 		return nil, err
 	}
-	matched, changes := newRuleSet(rules), l.readChanges()
+	matched, changes, takedowns := newRuleSet(rules), l.readChanges(), l.readTakedowns()
 	list := make([]FileProgress, len(l.table.Files))
 	for index, file := range l.table.Files {
 		heldBytes := file.Size
@@ -62,7 +63,7 @@ func (l *layout) readFileProgress() ([]FileProgress, error) {
 		if !isReady && chosen.Preference == PreferRemove {
 			heldBytes = 0 // What remains is kept for other files or for partners.
 		}
-		list[index] = FileProgress{file.Path, file.Size, heldBytes, isReady, chosen.Preference, changes.Files[index]}
+		list[index] = FileProgress{file.Path, file.Size, heldBytes, isReady, chosen.Preference, changes.Files[index], takedowns.contains(file)}
 	}
 	return list, nil
 }

@@ -26,7 +26,7 @@ const (
 // keeps only the pieces that it shares with another file or that a partner is owed.
 func (s *Store) removeFiles() error {
 	selection := s.Selection()
-	if !s.isRemovalDue || s.pack == nil || selection.skippedFileCount == 0 {
+	if !s.isRemovalDue || s.pack == nil || selection.skippedFileCount+len(selection.takedowns.Digests) == 0 {
 		return nil
 	}
 	s.isRemovalDue = false
@@ -40,22 +40,41 @@ func (s *Store) removeFiles() error {
 		return err
 	}
 	pieces, isKnown := s.listDeletablePieces(selection, unwritable)
-	if !isKnown || len(pieces)+len(unwritable) == 0 && !s.version.hasMarker(trimmingMarkerName) {
+	if !isKnown {
 		return nil
 	}
-	files := s.pack.listFiles(pieces)
+	if files := s.listUntrimmedFiles(selection, pieces, unwritable); len(files) > 0 {
+		if err := s.deletePieces(pieces, files, unwritable); err != nil {
+			return err
+		}
+		if s.shortage != nil {
+			return s.checkOutput()
+		}
+	}
+	if s.trimmedSelection == selection && !s.pack.hasPendingTakedown(selection.takedowns) {
+		s.takedownsID = selection.takedowns.ID
+	}
+	return nil
+}
+
+// listUntrimmedFiles returns unwritable, the files of pieces, and those that a crash or a new
+// takedown may have left with deleted pieces.
+func (s *Store) listUntrimmedFiles(selection *Selection, pieces, unwritable []int) []int {
 	if s.version.hasMarker(trimmingMarkerName) {
-		files = s.pack.listFiles(slices.Collect(selection.Removed.All()))
+		pieces = slices.Collect(selection.Removed.All())
 	}
-	if err := s.deletePieces(pieces, sortUnique(append(files, unwritable...)), unwritable); err != nil || s.shortage == nil {
-		return err
+	files := append(s.pack.listFiles(pieces), unwritable...)
+	for index, file := range selection.Files {
+		if s.takedownsID != selection.takedowns.ID && selection.takedowns.contains(file) {
+			files = append(files, index)
+		}
 	}
-	return s.checkOutput()
+	return sortUnique(files)
 }
 
 // deletePieces withdraws pieces and trims files. Of the finalized ones, it trims only those in unwritable.
 func (s *Store) deletePieces(pieces, files, unwritable []int) error {
-	if err := s.version.createMarker(trimmingMarkerName); err != nil {
+	if err := errors.Join(s.pack.makePartialDirectory(), s.version.createMarker(trimmingMarkerName)); err != nil {
 		return err
 	}
 	s.recordPieces(trace.PieceRemoved, pieces) // before a crash can interrupt the withdrawal
@@ -63,12 +82,12 @@ func (s *Store) deletePieces(pieces, files, unwritable []int) error {
 		s.recordPieces(trace.PieceRestored, pieces) // The next load withdraws any that are gone.
 		return err
 	}
-	isSparse := s.pack.supportsHoles()
+	isSparse := s.pack.supportsHoles() // Otherwise a copy frees no space, and only a takedown needs one.
 	for _, index := range files {
 		if s.pack.files[index].isFinalized() && !slices.Contains(unwritable, index) {
 			continue
 		}
-		if err := s.trimRemovedFile(index, isSparse); err != nil {
+		if err := s.trimRemovedFile(index, isSparse || s.Selection().takedowns.contains(s.pack.table.Files[index])); err != nil {
 			return err
 		}
 	}
@@ -160,14 +179,14 @@ func (s *Store) listDeletablePieces(selection *Selection, unwritable []int) (pie
 }
 
 // trimRemovedFile reduces a file to its accepted pieces, with piece I/O locked out. Unless
-// isSparse, that would free no space, so it deletes a partial file or leaves it.
-func (s *Store) trimRemovedFile(fileIndex int, isSparse bool) error {
+// shouldCopy, it only deletes a partial file that has none.
+func (s *Store) trimRemovedFile(fileIndex int, shouldCopy bool) error {
 	p := s.pack
 	return p.releaseFinalPath(fileIndex, eventRemoved, func(_, _ string) error {
 		s.mutex.Lock()
 		kept := s.accepted.Clone()
 		s.mutex.Unlock()
-		if !isSparse && !p.files[fileIndex].isFinalized() && kept.CountRange(p.header.PieceRange(p.table.Files[fileIndex])) > 0 {
+		if !shouldCopy && !p.files[fileIndex].isFinalized() && kept.CountRange(p.header.PieceRange(p.table.Files[fileIndex])) > 0 {
 			return nil
 		}
 		return p.trimFile(p.getCurrentPath(fileIndex), fileIndex, kept)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -78,7 +79,7 @@ func (s *Store) removeFilesWithoutPack() {
 // load finds the files missing, and the pieces that they shared are fetched again.
 func (l location) deleteRemovedFiles(recorder *trace.Recorder) {
 	stored, _ := l.readRulesFile() // Any error recurs in that load.
-	if !slices.ContainsFunc(stored.Rules, func(entry rule) bool { return entry.Preference == PreferRemove }) {
+	if len(l.readTakedowns().Digests) == 0 && !slices.ContainsFunc(stored.Rules, func(entry rule) bool { return entry.Preference == PreferRemove }) {
 		return
 	}
 	layout, err := l.readActiveLayout()
@@ -86,26 +87,35 @@ func (l location) deleteRemovedFiles(recorder *trace.Recorder) {
 		return
 	}
 	rules, _ := layout.readRules()
-	record, _, _ := layout.decodeRecordFile()
-	metadata := layout.readMetadata()
-	for index, preference := range newRuleSet(rules).listPreferences(layout.table.Files) {
-		if preference != PreferRemove {
+	preferences := newRuleSet(rules).listPreferences(layout.table.Files)
+	_ = layout.deleteFiles(func(index int) bool { return preferences[index] == PreferRemove }, recorder)
+}
+
+// deleteFiles unlinks the selected files that are not edited, and the partial ones
+// that have more than shared pieces.
+func (l *layout) deleteFiles(isSelected func(fileIndex int) bool, recorder *trace.Recorder) error {
+	record, _, err := l.decodeRecordFile()
+	err = ignoreNotExist(err)
+	detector := newEditDetector([]*layout{l}, l)
+	for index, file := range l.table.Files {
+		if !isSelected(index) {
 			continue
 		}
-		path := layout.getPartialPath(index)
-		if info, err := l.Lstat(layout.getFinalPath(index)); err == nil && record.owned.Has(index) && metadata[index].matchesInfo(info) {
-			path = layout.getFinalPath(index)
-		} else if record.held.CountRange(layout.header.PieceRange(layout.table.Files[index])) <= edgePieceCount {
+		path := l.getPartialPath(index)
+		if record.owned.Has(index) && !detector.isEdited(file.Path) {
+			path = l.getFinalPath(index)
+		} else if record.held.CountRange(l.header.PieceRange(l.table.Files[index])) <= edgePieceCount {
 			continue
 		}
 		if exists, _ := l.isRegularFile(path); !exists {
 			continue
 		}
-		for _, piece := range layout.appendPieces(nil, index) {
+		for _, piece := range l.appendPieces(nil, index) {
 			if record.held.Has(piece) {
-				recorder.Record(trace.Event{Kind: trace.PieceRemoved, Content: layout.header.ContentID(), Piece: uint64(piece), Length: 1})
+				recorder.Record(trace.Event{Kind: trace.PieceRemoved, Content: l.header.ContentID(), Piece: uint64(piece), Length: 1})
 			}
 		}
-		_ = l.Remove(path)
+		err = errors.Join(err, l.Remove(path), l.SyncDirectory(filepath.Dir(path)))
 	}
+	return err
 }

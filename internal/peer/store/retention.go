@@ -205,7 +205,7 @@ func (v *version) getSpaceReserve() int64 {
 
 // trimRetainedFiles deletes the earlier versions of the removed files, except for owed pieces.
 func (s *Store) trimRetainedFiles(selection *Selection) error {
-	if s.trimmedSelection == selection || s.pack.isImporting() || !slices.Contains(selection.preferences, PreferRemove) {
+	if s.trimmedSelection == selection || s.pack.isImporting() || len(selection.takedowns.Digests) == 0 && !slices.Contains(selection.preferences, PreferRemove) {
 		return nil
 	}
 	newer, preferences := s.pack.layout, selection.preferences
@@ -222,12 +222,15 @@ func (s *Store) trimRetainedFiles(selection *Selection) error {
 		older.copyPreferences(olderPreferences, s.pack.layout, selection.preferences)
 		owed, _ := s.config.FindOwedPieces(older.header)
 		for index, preference := range olderPreferences {
-			if preference != PreferRemove {
+			if preference != PreferRemove && !selection.takedowns.contains(older.table.Files[index]) {
 				continue
 			}
 			if err := older.trimFile(older.getPartialPath(index), index, owed); err != nil {
 				return err
 			}
+		}
+		if err := ignoreNotExist(older.SyncDirectory(older.partialDirectory)); err != nil {
+			return err
 		}
 		newer, preferences = older, olderPreferences
 	}

@@ -171,13 +171,13 @@ func (l location) readRulesFile() (file rulesFile, err error) {
 }
 
 // readRules is readStoredRules, with an exception from PreferSkip for each file that is on its way
-// back to a final path.
+// back to a final path, and with the takedowns.
 func (l *layout) readRules() ([]rule, error) {
 	rules, err := l.readStoredRules()
-	if !slices.ContainsFunc(rules, func(entry rule) bool { return entry.Preference == PreferSkip }) {
-		return rules, err
+	if slices.ContainsFunc(rules, func(entry rule) bool { return entry.Preference == PreferSkip }) {
+		rules = append(rules, newRuleSet(rules).markDeliveredFiles(l.table.Files, l.findReturningFiles().All())...)
 	}
-	return append(rules, newRuleSet(rules).markDeliveredFiles(l.table.Files, l.findReturningFiles().All())...), nil
+	return l.appendTakedownRules(rules, l.readTakedowns()), err
 }
 
 // readStoredRules returns the rules for the paths of l, whichever version they were stored for.

@@ -22,15 +22,16 @@ type Selection struct {
 	// that the store will delete, and that must no longer be offered to partners.
 	Skipped, Removed *bitmap.Bitmap
 
-	preferences      []Preference // by file index
-	skippedFileCount int
-	created          time.Time
+	preferences                      []Preference // by file index
+	skippedFileCount, takenDownCount int
+	takedowns                        Takedowns
+	created                          time.Time
 }
 
 // selectionInputs identifies what a Selection was built from.
 type selectionInputs struct {
-	rulesInfo disk.Info // zero without a file
-	order     *[]string
+	rulesInfo, takedownsInfo disk.Info // zero without a file
+	order                    *[]string
 	// reloadCount covers two changes that the file's timestamps are too coarse to tell apart.
 	reloadCount int64
 }
@@ -86,7 +87,8 @@ func (s *Store) ReloadPreferences() {
 
 func (s *Store) readSelectionInputs() selectionInputs {
 	info, _ := s.version.Lstat(s.version.getRulesPath()) // readRules reports an error
-	return selectionInputs{info, s.order.Load(), s.reloadCount.Load()}
+	takedownsInfo, _ := s.version.Lstat(s.version.getTakedownsPath())
+	return selectionInputs{info, takedownsInfo, s.order.Load(), s.reloadCount.Load()}
 }
 
 func (s *Store) isSelectionStale() bool { return s.readSelectionInputs() != s.selectionInputs }
@@ -97,12 +99,17 @@ func (s *Store) loadSelection() error {
 	if s.pack == nil {
 		return nil
 	}
+	takedowns := s.pack.readTakedowns() // first, so that the rules are at least as new
 	rules, err := s.pack.readRules()
 	if err != nil {
 		return err
 	}
 	selection := s.pack.buildSelection(*s.selectionInputs.order, rules)
+	selection.takedowns = takedowns
 	for index, preference := range selection.preferences {
+		if takedowns.contains(selection.Files[index]) {
+			selection.takenDownCount++
+		}
 		s.pack.setPreference(index, preference)
 	}
 	s.selection.Store(selection)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"pollen/internal/platform/disk"
@@ -46,6 +47,10 @@ type Status struct {
 	// RecentFiles are the paths of the last files to finish, newest first. The
 	// caller must not modify them.
 	RecentFiles []string
+	// TakenDownCount counts those of SkippedFileCount that the operator has taken down. TakedownsID is
+	// that of the last Takedowns whose files are all deleted, or has every bit set before the first file table.
+	TakenDownCount int
+	TakedownsID    uint64
 	// LastReceipt is when a piece from the network was last committed, and ReceiptInterval the time before that.
 	LastReceipt     time.Time
 	ReceiptInterval time.Duration
@@ -77,9 +82,12 @@ func (s *Store) computeStatus(cause error) Status {
 		return status
 	case s.pack == nil:
 		status.RecentFiles, status.SkippedFileCount, status.CarriedSkippedBytes = nil, s.inherited.SkippedFileCount, s.inherited.SkippedBytes
+		if len(s.superseded) == 0 {
+			status.TakedownsID = math.MaxUint64
+		}
 	default:
 		status.RecentFiles, status.CarriedSkippedBytes, status.Correction = s.pack.recentFiles, 0, s.pack.changes.Correction
-		status.LockedFiles = s.pack.listLockedFiles()
+		status.LockedFiles, status.TakenDownCount, status.TakedownsID = s.pack.listLockedFiles(), s.Selection().takenDownCount, s.takedownsID
 		if s.pack.complete {
 			status.State, status.layout, status.SkippedFileCount = Complete, s.pack.layout, 0
 			status.Fingerprint = s.pack.computeFingerprint(func(fileIndex int) disk.Info { return s.pack.files[fileIndex].info })
@@ -101,7 +109,7 @@ func (s *Store) computeStatus(cause error) Status {
 // publishStatus updates Status; a non-nil cause makes it Paused.
 func (s *Store) publishStatus(cause error) {
 	status := s.computeStatus(cause)
-	changed := status.State != s.status.State || status.IsImporting != s.status.IsImporting
+	changed := status.State != s.status.State || status.IsImporting != s.status.IsImporting || status.TakedownsID != s.status.TakedownsID
 	if status.State == Complete && s.status.State != Complete {
 		s.recordEvent(trace.Event{Kind: trace.Complete})
 	}

@@ -82,7 +82,7 @@ type Config struct {
 	OnRestored func(pieces []int)
 	// OnWithdrawn receives held or written pieces that must be fetched again.
 	OnWithdrawn func(pieces []int)
-	// OnStateChange is called when Status.State or Status.IsImporting has changed.
+	// OnStateChange is called when Status.State, IsImporting or TakedownsID has changed.
 	OnStateChange func(Status)
 	// OnSelection receives, through ApplyChange, each Selection that follows the one of Open.
 	OnSelection func(*Selection)
@@ -145,6 +145,7 @@ type Store struct {
 	selectionInputs  selectionInputs
 	inherited        Progress       // of the previous version
 	patchContents    map[int][]byte // during ApplyPatch
+	takedownsID      uint64         // see Status
 	isRemovalDue     bool           // after a scan or a change of the selection
 	superseded       []*version     // oldest first
 	lastCommit       time.Time

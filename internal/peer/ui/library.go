@@ -59,8 +59,9 @@ type libraryEntry struct {
 	Actions []action `json:"actions"`
 
 	// unreadyCounts counts the files that are not ready.
-	unreadyCounts map[store.Preference]int
-	sortKey       string
+	unreadyCounts  map[store.Preference]int
+	takenDownCount int
+	sortKey        string
 }
 
 func (a *api) listLibrary(_ context.Context, query libraryQuery) (any, error) {
@@ -204,6 +205,8 @@ func (e *libraryEntry) addFile(file store.FileProgress) {
 	}
 	if file.IsReady {
 		e.ReadyCount++
+	} else if file.IsTakenDown {
+		e.takenDownCount++
 	} else {
 		e.unreadyCounts[file.Preference]++
 	}
@@ -216,6 +219,8 @@ func (e *libraryEntry) deriveState() {
 	switch {
 	case e.ReadyCount == e.FileCount:
 		e.State = "ready"
+	case e.takenDownCount == e.FileCount:
+		e.State = "taken down"
 	case removedCount == e.FileCount:
 		e.State = "removed"
 	case skippedCount == e.FileCount:

@@ -34,6 +34,7 @@ type outlook struct {
 	Share       *float64 `json:"share"`
 	Correction  string   `json:"correction"`
 	LockedFiles string   `json:"locked_files"`
+	Takedown    string   `json:"takedown"`
 	Donations   string   `json:"donations"`
 }
 
@@ -43,6 +44,9 @@ func buildOutlook(status peer.Status, chosen preferences, failure error) outlook
 	if len(status.LockedFiles) > 0 {
 		result.LockedFiles = fmt.Sprintf("Pollen cannot use %s. Close any program that has it open, or check its permissions. The other files continue.",
 			strings.Join(status.LockedFiles, ", "))
+	}
+	if status.TakenDownCount > 0 {
+		result.Takedown = fmt.Sprintf("The organizer has taken down %s, which Pollen deletes from this computer. Files that you added or edited stay.", formatFileCount(status.TakenDownCount))
 	}
 	if status.DonorCapBytes > 0 {
 		result.Donations = fmt.Sprintf("The organizer lets fast computers help slow ones. You have given %s extra (at most %s, and only while you are on time) and received %s extra.",
@@ -84,6 +88,8 @@ func judgeStatus(status peer.Status, chosen preferences, failure error) verdict 
 		return verdict{"unconfirmed", toneActive, "All files are here and checked. Pollen has not yet reached the organizer's server to ask for a newer version."}
 	case status.State == peer.StateUnconfirmed || status.IsComplete():
 		return verdict{"complete", toneGood, "All files are here, and every one has been checked."}
+	case status.IsPartial() && status.TakenDownCount >= max(status.SkippedFileCount, 1):
+		return verdict{"partial", toneGood, "All files that are still available are here and checked."}
 	case status.IsPartial() && status.WasComplete:
 		return verdict{"partial", toneGood, fmt.Sprintf("You had all files, and have since skipped or removed %s.", formatFileCount(status.SkippedFileCount))}
 	case status.IsPartial():

@@ -67,6 +67,7 @@ func listOutlookCases() (cases []outlookCase) {
 	add("verifying", "Checking", func(in *input) { in.IsImporting = true })
 	add("partial", "100%", func(in *input) { in.State, in.SkippedBytes, in.SkippedFileCount = "partial", 36e8, 2 })
 	add("partial", "You had all files", func(in *input) { in.State, in.WasComplete = "partial", true })
+	add("partial", "has taken down 2 files", func(in *input) { in.State, in.SkippedFileCount, in.TakenDownCount = "partial", 2, 2 })
 	add("unconfirmed", "newer version", func(in *input) { in.State = peer.StateUnconfirmed })
 	add("moving", "25%", func(in *input) { in.Output = peer.OutputStatus{IsMoving: true, MovedShare: 0.25} })
 	add("unavailable", "cannot find", func(in *input) { in.Output.IsUnavailable = true })

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"time"
 
 	"pollen/internal/protocol/manifest"
@@ -18,6 +19,8 @@ type Takedown struct {
 	Digests []manifest.Digest `cbor:"1,keyasint,omitempty"`
 	// Time is in Unix seconds, or zero for a takedown that depends on no clock.
 	Time int64 `cbor:"2,keyasint,omitempty"`
+	// ID is random, and tells apart the takedowns of conflicting catalogs.
+	ID uint32 `cbor:"3,keyasint"`
 }
 
 // IsDue reports whether t applies at now.
@@ -33,4 +36,18 @@ func FindDueTakedowns(takedowns []Takedown, now time.Time) (mask uint64, digests
 		}
 	}
 	return mask, digests
+}
+
+// mergeTakedowns returns own with the takedowns and cancellations of other that it lacks, and whether there were any.
+func mergeTakedowns(own, other []Takedown) (merged []Takedown, isChanged bool) {
+	merged = slices.Clone(own)
+	for _, takedown := range other {
+		switch index := slices.IndexFunc(merged, func(known Takedown) bool { return known.ID == takedown.ID }); {
+		case index < 0:
+			merged, isChanged = append(merged, takedown), true
+		case len(takedown.Digests) == 0 && len(merged[index].Digests) > 0:
+			merged[index], isChanged = takedown, true
+		}
+	}
+	return merged, isChanged
 }

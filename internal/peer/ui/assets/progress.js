@@ -28,6 +28,7 @@ export function renderProgress(status) {
     state: moving ? "moving" : peer.state,
     amount: isAmountKnown ? `${formatSize(peer.held_bytes)} of ${formatSize(peer.total_bytes - peer.skipped_bytes)}${skipped}` : "",
     outlook: outlook.message,
+    takedown: outlook.takedown,
     locked: outlook.locked_files,
     donations: outlook.donations,
     "correction-message": outlook.correction,

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"pollen/internal/operator"
+	"pollen/internal/operator/config"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/manifest"
+)
+
+func newTakedownCommand() *cobra.Command {
+	var at futureTime
+	var cancelledNumber int
+	var isConfirmed bool
+	command := &cobra.Command{
+		Use:   "takedown DIR [PATH...]",
+		Short: "Delete files from members' computers, now or at a stated time",
+		Long: `Each PATH is a file or directory as members have it, so that of a named pack
+begins with the pack's name. Members delete every version of those files, retained
+copies included, and keep their own edits. Without a PATH, this lists the takedowns.`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			paths, isCancellation := arguments[1:], command.Flags().Changed("cancel")
+			if isCancellation && len(paths) > 0 || !at.IsZero() && len(paths) == 0 {
+				return errors.New("--cancel takes no PATH, and --at needs one")
+			}
+			directory, err := openForSigning(command, arguments[0])
+			if err == nil && isCancellation {
+				err = directory.CancelTakedown(cancelledNumber)
+			} else if err == nil && len(paths) > 0 {
+				err = addTakedown(command, directory, paths, at.Time, isConfirmed)
+			}
+			if err == nil {
+				printTakedowns(command.OutOrStdout(), directory.Catalog().Takedowns)
+			}
+			return err
+		},
+	}
+	command.Flags().Var(&at, "at", `when members delete the files: a time from now, or a local "2030-05-01 18:00" (default now)`)
+	command.Flags().IntVar(&cancelledNumber, "cancel", 0, "cancel the takedown with this `NUMBER`")
+	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "confirm the takedown")
+	return command
+}
+
+func addTakedown(command *cobra.Command, directory *operator.Directory, paths []string, at time.Time, isConfirmed bool) error {
+	plan, err := directory.PlanTakedown(paths)
+	if err != nil {
+		return err
+	}
+	printList(command, "Members delete", plan.Files, func(file manifest.File) string { return fmt.Sprintf("%q, %v", file.Path, config.Size(file.Size)) })
+	printList(command, "Members keep, because the same contents are published elsewhere", plan.SharedPaths, strconv.Quote)
+	if !isConfirmed {
+		return errors.New("nothing was taken down; check the list, and repeat the command with --yes")
+	}
+	return directory.AddTakedown(plan, at)
+}
+
+func printTakedowns(output io.Writer, takedowns []catalog.Takedown) {
+	if len(takedowns) == 0 {
+		fmt.Fprintln(output, "There is no takedown.")
+	}
+	for index, takedown := range takedowns {
+		description := fmt.Sprintf("%d files, in effect", len(takedown.Digests))
+		if len(takedown.Digests) == 0 {
+			description = "cancelled"
+		} else if !takedown.IsDue(time.Now()) {
+			description += " from " + time.Unix(takedown.Time, 0).Format(deadlineLayout)
+		}
+		fmt.Fprintf(output, "Takedown %d: %s.\n", index+1, description)
+	}
+}

@@ -1,0 +1,39 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestMembersDeleteWhatIsTakenDown(t *testing.T) {
+	t.Parallel()
+	swarm := startTestSwarm(t, 4e6, 2)
+	path := swarm.Operator.Path
+	swarm.startMembers(swarm.Members)
+	swarm.waitForVersion(1)
+	swarm.Members[0].Process.Stop()
+	assertContains(t, runCommand(t, exitFailure, "takedown", path, "Low", "--yes"), "no published version has")
+	assertContains(t, runCommand(t, exitFailure, "takedown", path, "low tide"), "repeat the command with --yes")
+	assertContains(t, runCommand(t, exitSuccess, "takedown", path, "low tide", "--yes"), "Takedown 1:")
+	runCommand(t, exitSuccess, "takedown", path, "Night Ferry/film.mp4", "--at", "3s", "--yes")
+	runCommand(t, exitSuccess, "takedown", path, "Night Ferry/en.srt", "--at", "1h", "--yes")
+	swarm.startMembers(swarm.Members[:1])
+	for _, member := range swarm.Members {
+		member.RemovesFiles = true
+		swarm.waitUntil("a member has applied two takedowns", func() bool { return member.ReadStatus().AppliedTakedowns == 0b11 })
+		for name, expected := range map[string]bool{"Low Tide/film.mp4": false, "Night Ferry/film.mp4": false, "Night Ferry/en.srt": true} {
+			if _, err := os.Stat(filepath.Join(member.OutputDirectory, name)); (err == nil) != expected {
+				t.Errorf("member %d: Stat(%s) = %v, expected it to exist: %t", member.ID, name, err, expected)
+			}
+		}
+		assertContains(t, runCommand(t, exitSuccess, "status", member.OutputDirectory), "taken down by the organizer")
+	}
+
+	requireNoError(t, os.WriteFile(filepath.Join(swarm.sourceDirectory, "Night Ferry", "en.srt"), []byte("corrected"), 0o644))
+	swarm.publishSource()
+	runCommand(t, exitSuccess, "takedown", path, "--cancel", "1")
+	assertContains(t, runCommand(t, exitSuccess, "takedown", path, "--cancel", "2"), "Takedown 3: 2 files")
+	swarm.waitForVersion(2)
+	swarm.checkPromises()
+}

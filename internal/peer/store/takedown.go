@@ -1,0 +1,108 @@
+package store
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/manifest"
+)
+
+const (
+	takedownsFileName    = "takedowns.json"
+	takedownsFormat      = 1
+	maxTakedownsFileSize = 1 << 20
+)
+
+// Takedowns lists the contents that the operator has taken down. They have PreferRemove in every
+// pack and version, whatever the member prefers.
+type Takedowns struct {
+	// ID is reported in Status.TakedownsID once the files are deleted.
+	ID      uint64            `json:"id"`
+	Digests []manifest.Digest `json:"digests"`
+}
+
+type takedownsFile struct {
+	Format int `json:"format"`
+	Takedowns
+}
+
+// contains requires ascending Digests.
+func (t Takedowns) contains(file manifest.File) bool {
+	_, isFound := slices.BinarySearch(t.Digests, file.Digest)
+	return isFound && file.Digest != 0
+}
+
+func (l location) getTakedownsPath() string {
+	return filepath.Join(l.stateDirectory, takedownsFileName)
+}
+
+// readTakedowns returns none if the file is absent or damaged. SetTakedowns then writes it again.
+func (l location) readTakedowns() Takedowns {
+	var file takedownsFile
+	data, _ := disk.ReadFile(l, l.getTakedownsPath(), maxTakedownsFileSize)
+	if json.Unmarshal(data, &file) != nil || file.Format != takedownsFormat {
+		return Takedowns{}
+	}
+	return file.Takedowns
+}
+
+// SetTakedowns durably replaces the takedowns, which an open Store applies within seconds. It
+// applies them itself to the packs that SetActivePacks has left out. recorder may be nil.
+func SetTakedowns(fileSystem disk.FS, stateDirectory string, takedowns Takedowns, recorder *trace.Recorder) error {
+	root, locationErr := readLocation(fileSystem, stateDirectory)
+	takedowns.Digests = sortUnique(slices.Clone(takedowns.Digests))
+	if stored := root.readTakedowns(); stored.ID != takedowns.ID || !slices.Equal(stored.Digests, takedowns.Digests) {
+		data, err := json.Marshal(takedownsFile{takedownsFormat, takedowns})
+		if err == nil {
+			err = WriteWithReserve(root, stateDirectory, func() error { return disk.ReplaceFile(root, root.getTakedownsPath(), data, 0o600) })
+		}
+		if err != nil {
+			return fmt.Errorf("save the takedowns: %w", err)
+		}
+	}
+	if len(takedowns.Digests) == 0 || locationErr != nil {
+		return ignoreNotExist(locationErr)
+	}
+	versions, err := root.listAllVersions()
+	for _, version := range versions {
+		if isInactive, _ := root.isRegularFile(version.getInactiveMarkerPath()); isInactive {
+			err = errors.Join(err, version.deleteTakenDownFiles(takedowns, recorder))
+		}
+	}
+	return err
+}
+
+// deleteTakenDownFiles applies takedowns to a version that no Store has open.
+func (v *version) deleteTakenDownFiles(takedowns Takedowns, recorder *trace.Recorder) error {
+	layouts, err := readLayouts([]*version{v})
+	if err := errors.Join(err, v.recognizeOutput()); err != nil || len(layouts) == 0 {
+		return err
+	}
+	return layouts[0].deleteFiles(func(index int) bool { return takedowns.contains(layouts[0].table.Files[index]) }, recorder)
+}
+
+// appendTakedownRules appends a rule for each file that is taken down.
+func (l *layout) appendTakedownRules(rules []rule, takedowns Takedowns) []rule {
+	for _, file := range l.table.Files {
+		if takedowns.contains(file) {
+			rules = append(rules, rule{Path: file.Path, choice: choice{Preference: PreferRemove}})
+		}
+	}
+	return rules
+}
+
+// hasPendingTakedown reports whether a file that is taken down still has its final path, and
+// is not known to be the member's edit.
+func (p *pack) hasPendingTakedown(takedowns Takedowns) bool {
+	for index, file := range p.table.Files {
+		if state := p.files[index].getState(); state.isFinalized() && state != stateDamaged && takedowns.contains(file) {
+			return true
+		}
+	}
+	return false
+}

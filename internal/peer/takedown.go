@@ -1,0 +1,44 @@
+package peer
+
+import (
+	"time"
+
+	"pollen/internal/peer/download"
+	"pollen/internal/peer/store"
+	"pollen/internal/protocol/catalog"
+)
+
+// takedownInterval separates the checks of the wall clock, which a suspend or the member can advance.
+const takedownInterval = 5 * time.Second
+
+// checkTakedowns calls saveTakedowns if another one has become due, or the last call failed.
+func (p *Peer) checkTakedowns(current *catalog.Catalog, timer *time.Timer) {
+	if current == nil || len(current.Takedowns) == 0 {
+		return
+	}
+	timer.Reset(takedownInterval)
+	if mask, _ := catalog.FindDueTakedowns(current.Takedowns, p.config.Host.WallTime()); mask != p.savedTakedowns.Load() {
+		p.saveTakedowns(current, timer)
+	}
+}
+
+// saveTakedowns passes the due takedowns to the stores, and sets timer for checkTakedowns.
+func (p *Peer) saveTakedowns(current *catalog.Catalog, timer *time.Timer) {
+	mask, digests := catalog.FindDueTakedowns(current.Takedowns, p.config.Host.WallTime())
+	if err := store.SetTakedowns(p.config.Host.FS(), p.config.StateDirectory, store.Takedowns{ID: mask, Digests: digests}, p.trace); err != nil {
+		p.config.Logger.Debug("could not apply the takedowns", "error", err)
+		mask = 0
+	}
+	p.savedTakedowns.Store(mask)
+	timer.Reset(takedownInterval)
+}
+
+// findAppliedTakedowns returns a bit for each of the catalog's takedowns that no pack has a file of.
+func (p *Peer) findAppliedTakedowns() uint64 {
+	mask := p.savedTakedowns.Load()
+	_, packs := p.readProgress((*download.Download).Status)
+	for _, pack := range packs {
+		mask &= pack.TakedownsID
+	}
+	return mask
+}
