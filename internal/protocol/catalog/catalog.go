@@ -68,6 +68,8 @@ type Catalog struct {
 	Packs []Pack `cbor:"23,keyasint,omitempty"`
 	// Groups are the audiences of packs that are not for everybody.
 	Groups map[string]MemberSet `cbor:"24,keyasint,omitempty"`
+	// RevokedKeys has the server keys that no node accepts any more.
+	RevokedKeys []identity.DeviceKey `cbor:"15,keyasint,omitempty"`
 
 	signed []byte
 }
@@ -138,6 +140,11 @@ func (c *Catalog) Signed() []byte { return c.signed }
 // revokes nobody.
 func (c *Catalog) IsRevoked(member identity.MemberID) bool {
 	return c != nil && c.Revoked.Contains(member)
+}
+
+// IsKeyRevoked reports whether the operator has revoked a server's key. A nil catalog revokes none.
+func (c *Catalog) IsKeyRevoked(key identity.DeviceKey) bool {
+	return c != nil && slices.Contains(c.RevokedKeys, key)
 }
 
 // HasPriority reports whether member is one of PriorityMembers.

@@ -27,7 +27,8 @@ func (c *Catalog) Supersedes(other *Catalog) bool {
 	}
 	lacksVersion := func(pack Pack) bool { return !c.hasVersion(pack) }
 	lacksRevocation := func(member identity.MemberID) bool { return !c.IsRevoked(member) }
-	return c.Sequence > other.Sequence && !slices.ContainsFunc(other.ListPacks(), lacksVersion) &&
+	lacksKey := func(key identity.DeviceKey) bool { return !c.IsKeyRevoked(key) }
+	return c.Sequence > other.Sequence && !slices.ContainsFunc(other.RevokedKeys, lacksKey) && !slices.ContainsFunc(other.ListPacks(), lacksVersion) &&
 		!slices.ContainsFunc(other.ListMemberRanges(), lacksRange) && !slices.ContainsFunc(other.Revoked, lacksRevocation)
 }
 
@@ -53,6 +54,7 @@ func Merge(catalogs []*Catalog) Catalog {
 			}
 		}
 		merged.Revoked = append(merged.Revoked, other.Revoked...)
+		merged.RevokedKeys = slices.Concat(merged.RevokedKeys, slices.DeleteFunc(slices.Clone(other.RevokedKeys), merged.IsKeyRevoked))
 		for _, numbers := range other.ListMemberRanges() {
 			index := slices.IndexFunc(ranges, func(known MemberRange) bool { return known.First == numbers.First })
 			if index >= 0 {
