@@ -43,6 +43,16 @@ func (s Stream) SelectRendition(rendition int) Stream {
 	return s
 }
 
+// ComputeSeedingRate returns the egress with which an origin sends every data and parity
+// piece of renditions with mediaRates once. All rates are in bytes per second.
+func (s Stream) ComputeSeedingRate(mediaRates []int64) (seedingRate float64) {
+	for rendition, rate := range mediaRates {
+		selected := s.SelectRendition(rendition)
+		seedingRate += 2 * float64(rate) * selected.PieceCost() / float64(selected.PieceSize())
+	}
+	return seedingRate
+}
+
 // Rendition returns the rendition to which the chunk belongs.
 func (h *Header) Rendition() int {
 	return int((h.Sequence - h.Epoch) % uint64(max(1, h.RenditionCount)))

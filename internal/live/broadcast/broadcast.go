@@ -179,12 +179,11 @@ func (f *feed) serveOrigins(ctx context.Context, stopFollowing <-chan struct{}, 
 // checkBudget returns an error unless the origins can seed all data and parity
 // pieces of renditions with mediaRates. All rates are in bytes per second.
 func checkBudget(stream live.Stream, mediaRates []int64, budgetRate int64) error {
-	var mediaRate, seedingRate float64
-	for rendition, rate := range mediaRates {
-		selected := stream.SelectRendition(rendition)
-		mediaRate += float64(rate)
-		seedingRate += 2 * float64(rate) * selected.PieceCost() / float64(selected.PieceSize())
+	var mediaRate int64
+	for _, rate := range mediaRates {
+		mediaRate += rate
 	}
+	seedingRate := stream.ComputeSeedingRate(mediaRates)
 	requiredRate := seedingRate * seedingRate / budget.ComputeLimits(int64(seedingRate)).RefillRate
 	if float64(budgetRate) >= requiredRate {
 		return nil

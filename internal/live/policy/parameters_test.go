@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -23,4 +24,14 @@ func FuzzDecodedStreamHasRoundInterval(f *testing.F) {
 		announcement, err := live.DecodeAnnouncement(data)
 		checkStream(announcement.Stream, err)
 	})
+}
+
+func TestSeedsLeaveOnlySpareBudgetToHandshakes(t *testing.T) {
+	stream := live.Stream{Rate: 375_000, ChunkDuration: 4 * time.Second}
+	seedingRate := stream.ComputeSeedingRate(stream.ListRates())
+	for budgetFactor, expected := range map[float64]float64{0.9: 0.9, 1: 1, 1.2: 1.1, 20: 19.875} {
+		if actual := ComputePieceRate(stream, budgetFactor*seedingRate, 1) * stream.PieceCost() / seedingRate; math.Abs(actual-expected) > 1e-9 {
+			t.Errorf("with %v times the seeding rate, pieces get %v, expected %v", budgetFactor, actual, expected)
+		}
+	}
 }

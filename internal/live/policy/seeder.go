@@ -75,6 +75,15 @@ func NewSeeder(parameters Parameters, random *rand.Rand) *Seeder {
 	}
 }
 
+// ComputePieceRate returns the argument of SetBudget for refillRate bytes per second. Seeds
+// precede all other egress, so they leave a part of any spare budget to handshakes and
+// introductions, which would otherwise wait until a whole chunk is out.
+func ComputePieceRate(stream live.Stream, refillRate, share float64) float64 {
+	seedingRate := share * stream.ComputeSeedingRate(stream.ListRates())
+	controlRate := min(seedingRate/8, max(0, refillRate-seedingRate)/2)
+	return (refillRate - controlRate) / stream.PieceCost()
+}
+
 // SetBudget states the origin's budget in pieces of the base rendition, and its share of the budget of all origins.
 func (s *Seeder) SetBudget(piecesPerSecond, share float64) {
 	s.pieceRate, s.share = piecesPerSecond, share

@@ -150,7 +150,7 @@ func (s *Seeder) assignPieces() bool {
 		}
 	}
 	s.chunks = slices.DeleteFunc(s.chunks, func(chunk *feedChunk) bool { return s.isExpiredLocked(now, chunk.Header) })
-	pieceRate := refillRate / stream.PieceCost()
+	pieceRate := policy.ComputePieceRate(stream, refillRate, share)
 	s.policy.SetBudget(pieceRate, share)
 	for float64(waiterCount) <= pieceRate*maxLimiterBacklog.Seconds() {
 		assignment, ok := s.policy.Next(now)

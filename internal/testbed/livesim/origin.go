@@ -54,7 +54,7 @@ func newOrigin(r *runState, random *rand.Rand) *origin {
 		joined:     map[identity.MemberID]*viewer{},
 		refillRate: budget.ComputeLimits(int64(share * r.plan.Scenario.BudgetRate())).RefillRate,
 	}
-	o.seeder.SetBudget(o.refillRate/r.stream.PieceCost(), share)
+	o.seeder.SetBudget(policy.ComputePieceRate(r.stream, o.refillRate, share), share)
 	return o
 }
 
