@@ -134,8 +134,8 @@ type primaryMonitor struct {
 	latest        live.Announcement
 	// hasSeenProgress tells a running stream from the checkpoint of one that was killed long ago.
 	hasObservation, hasSeenProgress bool
-	// observedAt is the last observation, and completedAt the last chunk at any origin.
-	observedAt, completedAt time.Duration
+	// The last observation, and the last publication and complete chunk at any origin.
+	observedAt, publishedAt, completedAt time.Duration
 	// unpublishedCount is the number of the standby's segments since the primary's last one.
 	unpublishedCount int
 }
@@ -144,7 +144,7 @@ type primaryMonitor struct {
 func (m *primaryMonitor) addObservation(now time.Duration, observed observation) (cause string) {
 	if !m.hasObservation || now-m.observedAt > m.chunkDuration {
 		// After an outage of the standby itself, another origin may have better news.
-		m.completedAt, m.unpublishedCount = now-m.chunkDuration, 0
+		m.publishedAt, m.completedAt, m.unpublishedCount = now-m.chunkDuration, now-m.chunkDuration, 0
 	}
 	if checkpoint := observed.checkpoint; checkpoint.Version() > m.latest.Version() {
 		if checkpoint.Stream.NextSegment != m.latest.Stream.NextSegment {
@@ -154,12 +154,14 @@ func (m *primaryMonitor) addObservation(now time.Duration, observed observation)
 			m.completedAt = now
 		}
 		m.hasSeenProgress = m.hasSeenProgress || m.hasObservation && !checkpoint.Stream.IsEnded && observed.idleTime < takeoverChunks*m.chunkDuration
-		m.latest = checkpoint
+		m.latest, m.publishedAt = checkpoint, now
 	}
 	m.hasObservation, m.observedAt, m.completedAt = true, now, max(m.completedAt, now-observed.idleTime)
 	switch stream := m.latest.Stream; {
 	case !m.hasSeenProgress || stream.IsEnded:
 		return ""
+	case now-m.publishedAt > getMaxSegmentDuration(stream):
+		return "the origins have lost the other broadcaster"
 	case now-m.completedAt > takeoverChunks*m.chunkDuration:
 		return "no chunk reaches the origins"
 	case stream.NextSegment > stream.Epoch && m.unpublishedCount > takeoverChunks:

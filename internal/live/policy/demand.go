@@ -48,7 +48,7 @@ func (p *Picker) computeDemand() Demand {
 	for _, chunk := range p.chunks {
 		// Pending requests do not count here, because they may yet be declined.
 		missingCount := chunk.proposalQuota - chunk.held.Count()
-		isDue := missingCount > 0 && !chunk.IsPadding && p.now-chunk.Published >= p.parameters.RescueAge
+		isDue := missingCount > 0 && chunk.proposalQuota == chunk.DataPieceCount && !chunk.IsPadding && p.now-chunk.Published >= p.parameters.RescueAge
 		if isDue && (chunk.Rendition == 0 || !chunk.isBehind()) {
 			rescue = Demand{Count: missingCount, Sequence: chunk.Sequence, Excluded: chunk.excluded}
 		}

@@ -127,6 +127,17 @@ const (
 	batchSize = 3
 )
 
+// slowAge returns the age by which to pace a chunk that has no successor. If that is overdue,
+// it stretches the rest of the ramp, because viewers that have finished cannot swap for the
+// next chunk, and would each need a first piece from an origin.
+func (p *Parameters) slowAge(age time.Duration) time.Duration {
+	start, end := min(p.ChunkDuration*5/4, p.Ramp), (p.RescueAge+p.RequestCutoff)/2
+	if age <= start {
+		return age
+	}
+	return start + time.Duration(float64(age-start)*float64(p.Ramp-start)/float64(end-start))
+}
+
 // computeQuota returns how many pieces of a chunk a viewer may hold or have requested.
 func (p *Parameters) computeQuota(dataPieceCount int, age time.Duration, isAnswering bool) int {
 	if age >= p.Ramp {

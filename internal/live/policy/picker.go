@@ -215,6 +215,9 @@ func (p *Picker) expireChunk(info live.ChunkInfo) bool {
 func (p *Picker) updateQuotas(chunk *chunkState) {
 	chunk.proposalQuota, chunk.answerQuota = 0, 0
 	if age := p.now - chunk.Published; age < p.parameters.RequestCutoff {
+		if !chunk.IsLast && (len(p.chunks) == 0 || p.chunks[0].Sequence-uint64(p.chunks[0].Rendition) <= chunk.Sequence) {
+			age = p.parameters.slowAge(age)
+		}
 		age += p.latency // The quota applies when a piece arrives.
 		chunk.proposalQuota = p.parameters.computeQuota(chunk.DataPieceCount, age, false)
 		chunk.answerQuota = p.parameters.computeQuota(chunk.DataPieceCount, age, true)

@@ -40,9 +40,26 @@ func addFullLivePartner(picker *Picker, pieceCount int, sequences ...uint64) *Pa
 }
 
 func TestLivePacingLimitsHoldingsByAge(t *testing.T) {
-	picker, heldCount := newLiveTestPicker(), 1
+	picker := newLiveTestPicker()
+	picker.chunks[0].IsLast = true // It awaits no successor.
+	checkPacing(t, picker, 15, 62, 100)
+}
+
+func TestChunkWithoutASuccessorIsFinishedLater(t *testing.T) {
+	picker := newLiveTestPicker()
+	checkPacing(t, picker, 15, 62, 94)
+	picker.Advance(11 * time.Second)
+	if demand, _ := picker.PollDemand(); demand.Sequence != 1 || demand.Count != 6 {
+		t.Errorf("demand %+v, expected the last 6 pieces of chunk 1", demand)
+	}
+}
+
+// checkPacing checks the holdings of chunk 1 at each half of the ramp.
+func checkPacing(t *testing.T, picker *Picker, expectedCounts ...int) {
+	t.Helper()
+	heldCount := 1
 	partner := addFullLivePartner(picker, 2*liveTestPieceCount, 1)
-	for step, expected := range []int{15, 62, 100} {
+	for step, expected := range expectedCounts {
 		picker.Advance(time.Duration(step) * picker.parameters.Ramp / 2)
 		if _, ok := partner.Pick(false, 0); ok {
 			t.Error("proposed to a partner that needs nothing")
