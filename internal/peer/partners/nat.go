@@ -2,13 +2,19 @@ package partners
 
 import "time"
 
-// A scarce path is hard to replace for one of its ends (wire.Route.HasScarcePath).
+// path is what a Set knows about the connection to a partner.
+type path struct {
+	// isCostly is set if one of its ends could hardly replace it (wire.Route.HasScarcePath).
+	isCostly bool
+}
+
+func (p *Partner) hasScarcePath() bool { return p.isCostly }
 
 // scarceIdleFactor multiplies Timers.Idle for a partner that has delivered over a scarce path.
 const scarceIdleFactor = 16
 
 func (s *Set) getIdleTimeout(partner *Partner) time.Duration {
-	if partner.isCostly && partner.receivedBytes >= minMeasuredBytes {
+	if partner.hasScarcePath() && partner.receivedBytes >= minMeasuredBytes {
 		return scarceIdleFactor * s.timers.Idle
 	}
 	return s.timers.Idle
