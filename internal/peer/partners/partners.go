@@ -50,11 +50,11 @@ type Set struct {
 
 // Partner is a Set's record of one partner.
 type Partner struct {
+	path
 	tradable     bool
 	lastTradable time.Time
 	retired      bool
 	isRestricted bool
-	isCostly     bool
 	isSurplus    bool
 
 	added         time.Time
@@ -201,7 +201,7 @@ func (s *Set) Rotate(now time.Time, utilization float64) {
 	}
 	for rank, partner := range measured {
 		slow := rank == 0 || rank < len(measured)/3 && partner.computeRate(now) < slowShare*meanRate
-		partner.retired = slow && !partner.isCostly && utilization < busyUtilization
+		partner.retired = slow && !partner.hasScarcePath() && utilization < busyUtilization
 		partner.windowStart, partner.windowStartBytes = now, partner.receivedBytes
 	}
 }

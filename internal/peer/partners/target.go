@@ -115,7 +115,7 @@ func (s *Set) lowerTarget(now time.Time) {
 		return
 	}
 	droppable := slices.DeleteFunc(slices.Clone(s.partners), func(partner *Partner) bool {
-		return partner.isCostly || now.Sub(partner.added) < s.timers.Starvation
+		return partner.hasScarcePath() || now.Sub(partner.added) < s.timers.Starvation
 	})
 	slices.SortStableFunc(droppable, func(a, b *Partner) int { return cmp.Compare(a.computeMeanRate(now), b.computeMeanRate(now)) })
 	for _, partner := range droppable[:min(-s.countRoom(), len(droppable))] {
