@@ -4,11 +4,11 @@ import "time"
 
 // path is what a Set knows about the connection to a partner.
 type path struct {
-	// isCostly is set if one of its ends could hardly replace it (wire.Route.HasScarcePath).
-	isCostly bool
+	// isScarce is set if one of its ends could hardly replace it (wire.Route.HasScarcePath).
+	isScarce bool
 }
 
-func (p *Partner) hasScarcePath() bool { return p.isCostly }
+func (p *Partner) hasScarcePath() bool { return p.isScarce }
 
 // scarceIdleFactor multiplies Timers.Idle for a partner that has delivered over a scarce path.
 const scarceIdleFactor = 16
@@ -26,4 +26,4 @@ func (s *Set) HasRoomFor(hasScarcePath bool) bool {
 }
 
 // SetScarcePath records whether the path is scarce. Such a partner is not replaced for being slow.
-func (p *Partner) SetScarcePath(hasScarcePath bool) { p.isCostly = hasScarcePath }
+func (p *Partner) SetScarcePath(hasScarcePath bool) { p.isScarce = hasScarcePath }
