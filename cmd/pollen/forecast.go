@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,12 +14,14 @@ import (
 	"pollen/internal/operator"
 	"pollen/internal/operator/config"
 	"pollen/internal/operator/forecast"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/testbed/scenario"
 )
 
 // forecastOptions holds the flags. A zero value means the operator directory's.
 type forecastOptions struct {
 	audiencePath string
+	packName     string
 	packSize     config.Size
 	memberCount  int
 	deadline     config.Duration
@@ -37,51 +40,100 @@ func newForecastCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			release, err := options.describeRelease(directory)
-			if err != nil {
-				return err
-			}
-			audience, assumptions, err := options.loadAudience(release.Deadline)
-			if err != nil {
-				return err
-			}
-			for _, key := range audience.ListEmulationKeys() {
-				fmt.Fprintf(command.ErrOrStderr(), "warning: the forecast does not model %s\n", key)
-			}
-			result := forecast.Compute(release, audience)
-			result.Assumptions = assumptions
-			if options.useJSON {
-				return json.NewEncoder(command.OutOrStdout()).Encode(result)
-			}
-			return result.Print(command.OutOrStdout(), release)
+			return options.printForecasts(command, directory)
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.audiencePath, "audience", "", "TOML `file` with the members' links, arrivals and offline hours")
+	flags.StringVar(&options.packName, "pack", "", "`name` of the pack to which --size, --members and --deadline apply")
 	flags.Var(&options.packSize, "size", "pack size, instead of the published pack's")
 	flags.IntVar(&options.memberCount, "members", 0, "member `count`, instead of the number invited")
 	flags.Var(&options.deadline, "deadline", "time allowed, instead of what remains of the published deadline")
 	flags.Var(&options.budget, "budget", "egress budget, instead of the one in pollen.toml")
-	flags.BoolVar(&options.useJSON, "json", false, "print the result as one JSON object")
+	flags.BoolVar(&options.useJSON, "json", false, "print one line of JSON for each pack")
 	return command
 }
 
-func (o *forecastOptions) describeRelease(directory *operator.Directory) (forecast.Release, error) {
-	current := directory.Catalog()
+// plannedPack is a pack, which need not be published, and the choices that apply to it.
+type plannedPack struct {
+	catalog.Pack
+	release forecast.Release
+}
+
+func (o *forecastOptions) printForecasts(command *cobra.Command, directory *operator.Directory) error {
+	packs, err := o.planPacks(directory)
+	if err != nil {
+		return err
+	}
+	audience, assumptions, err := o.loadAudience(packs[len(packs)-1].release.Deadline)
+	if err != nil {
+		return err
+	}
+	for _, key := range audience.ListEmulationKeys() {
+		fmt.Fprintf(command.ErrOrStderr(), "warning: the forecast does not model %s\n", key)
+	}
+	for index := range packs {
+		pack := &packs[index]
+		result := forecast.Compute(pack.release, audience)
+		result.Pack, result.Assumptions = pack.Name, assumptions
+		if o.useJSON {
+			err = json.NewEncoder(command.OutOrStdout()).Encode(result)
+		} else {
+			err = result.Print(command.OutOrStdout(), pack.release)
+		}
+		if err != nil {
+			return err
+		}
+		pack.Manifest.TotalSize = pack.release.PackSize
+		for later := index + 1; later < len(packs); later++ {
+			packs[later].release.AddEarlierPack(forecast.DescribeEarlierPack(directory.Catalog(), pack.Pack, packs[later].Pack), &result)
+		}
+	}
+	return nil
+}
+
+// planPacks returns the pack that the flags describe and every other that members are still to fetch,
+// earliest deadline first.
+func (o *forecastOptions) planPacks(directory *operator.Directory) (packs []plannedPack, _ error) {
+	selected, err := operator.SelectPack(directory.Catalog(), operator.PackOptions{Name: o.packName})
+	if err != nil {
+		return nil, err
+	}
+	for _, pack := range directory.Catalog().ListPacks() {
+		if release, err := new(forecastOptions).describeRelease(directory, pack); err == nil && pack.Name != selected.Name {
+			packs = append(packs, plannedPack{pack, release})
+		}
+	}
+	release, err := o.describeRelease(directory, selected)
+	if err == nil {
+		packs = append(packs, plannedPack{selected, release})
+	} else if len(packs) == 0 || o.packName != "" || o.packSize != 0 || o.memberCount != 0 || o.deadline != 0 {
+		return nil, err
+	}
+	totalSize := directory.Catalog().TotalPackSize() - selected.Manifest.TotalSize + release.PackSize
+	for index := range packs {
+		packs[index].release.BudgetRate = float64(cmp.Or(o.budget, directory.Config.Budget).Rate(totalSize))
+		packs[index].release.AssistLimit = int64(directory.Config.AssistLimit.Size(totalSize))
+	}
+	slices.SortFunc(packs, func(a, b plannedPack) int {
+		return cmp.Or(cmp.Compare(a.release.Deadline, b.release.Deadline), cmp.Compare(a.Name, b.Name))
+	})
+	return packs, nil
+}
+
+func (o *forecastOptions) describeRelease(directory *operator.Directory, pack catalog.Pack) (forecast.Release, error) {
 	release := forecast.Release{
 		PackSize: int64(o.packSize), Deadline: defaultDeadline, CostPerGB: directory.Config.CostPerGB,
 		UnevenSwapsPercent: directory.Config.UnevenSwapsPercent,
-		MemberCount:        cmp.Or(o.memberCount, current.MemberCount-len(current.Revoked)),
+		MemberCount:        cmp.Or(o.memberCount, directory.Catalog().CountAudience(pack)),
 	}
-	if header := current.Manifest; header != nil {
+	if header := pack.Manifest; header.Version > 0 {
 		release.Deadline = time.Until(header.Deadline).Round(time.Second)
 		if release.PackSize == 0 {
 			release.PackSize, release.PieceSize = header.TotalSize, header.PieceSize
 		}
 	}
 	release.Deadline = cmp.Or(time.Duration(o.deadline), release.Deadline)
-	release.BudgetRate = float64(cmp.Or(o.budget, directory.Config.Budget).Rate(release.PackSize))
-	release.AssistLimit = int64(directory.Config.AssistLimit.Size(release.PackSize))
 	release.EgressLimit = int64(directory.Config.ComputeEgressLimit())
 	switch {
 	case release.PackSize <= 0:

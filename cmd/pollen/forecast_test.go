@@ -23,6 +23,9 @@ func TestForecastCommand(t *testing.T) {
 	runCommand(t, exitSuccess, "invite", directory, "--count", "7")
 	assertContains(t, runCommand(t, exitSuccess, "forecast", directory), "to 7 members in 36.0 h")
 	assertContains(t, runCommand(t, exitSuccess, "forecast", directory), "Assuming a household audience")
+	assertContains(t, runCommand(t, exitFailure, "forecast", directory, "--pack", "day 2"), "--size")
+	assertContains(t, runCommand(t, exitSuccess, "forecast", directory, "--pack", "day 2", "--size", "1GB", "--deadline", "60h"),
+		"After the packs above:\nPack \"day 2\": 1 GB to 7 members")
 	audiencePath := filepath.Join(t.TempDir(), "audience.toml")
 	requireNoError(t, os.WriteFile(audiencePath, []byte("\r\n"), 0o600))
 	assertContains(t, runCommand(t, exitFailure, "forecast", directory, "--audience", audiencePath), "is empty")

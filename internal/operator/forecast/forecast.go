@@ -44,10 +44,15 @@ type Release struct {
 	// EgressLimit is zero for no limit.
 	EgressLimit int64
 	CostPerGB   float64
+
+	earlierPacks             []EarlierPack
+	spentAssist, spentEgress int64
 }
 
 // Forecast is the expected outcome of a Release.
 type Forecast struct {
+	// Pack is the name, which is empty for the default pack. The caller sets it.
+	Pack string `json:"pack,omitempty"`
 	Group
 	// Assumptions describes what the operator has not stated about the audience. The caller sets it.
 	Assumptions []string `json:"assumptions,omitempty"`
@@ -95,8 +100,9 @@ type model struct {
 // estimate is the outcome for one sampled member.
 type estimate struct {
 	*scenario.Member
-	firstPiece time.Duration
-	swapRate   float64
+	// start is when the member has arrived and finished its earlier packs.
+	start, firstPiece time.Duration
+	swapRate          float64
 	// What the member gives and takes in uneven swaps beyond one for one.
 	donatedBytes, extraBytes float64
 	// completion is scenario.Never for a member that lacks shortfall bytes at the deadline.
@@ -111,8 +117,8 @@ func evaluateRelease(release Release, audience scenario.Scenario) Forecast {
 	release.PieceSize = cmp.Or(release.PieceSize, manifest.ChooseDefaultPieceSize(release.PackSize, release.MemberCount, release.UnevenSwapsPercent > 0))
 	m := model{Release: release, plan: audience.Expand(), weight: float64(release.MemberCount) / sampleSize}
 	packSize := float64(release.PackSize)
-	m.sortByArrival()
-	m.firstCopyEnd = m.estimates[0].Arrival + m.computeEmissionTime(packSize)
+	m.sortByStart()
+	m.firstCopyEnd = m.estimates[0].start + m.computeEmissionTime(packSize)
 	seededBytes := m.assignFirstPieces()
 	m.assignSwapRates()
 	var introductionBytes float64
@@ -129,7 +135,7 @@ func evaluateRelease(release Release, audience scenario.Scenario) Forecast {
 		RequiredUpload: config.Rate(m.computeSwappedBytes() / release.Deadline.Seconds() / swapEfficiency),
 		OriginCopies:   report.Figure(originBytes / packSize), AssistCopies: report.Figure(assistBytes / originEfficiency / packSize),
 		EgressBytes: config.Size(egressBytes), Cost: report.Figure(egressBytes / 1e9 * release.CostPerGB),
-		ExceedsTotal: release.EgressLimit > 0 && egressBytes > float64(release.EgressLimit),
+		ExceedsTotal: release.EgressLimit > 0 && egressBytes > float64(release.EgressLimit-release.spentEgress),
 	}
 	for class, link := range audience.Links {
 		result.Classes = append(result.Classes, m.summarizeGroup(link.Name, func(member *scenario.Member) bool { return member.Class == class }))
@@ -148,12 +154,23 @@ func (m *model) computeSwappedBytes() float64 {
 	return float64(m.PackSize) * (1 - 1/float64(m.MemberCount))
 }
 
-// sortByArrival fills estimates with the sampled members, earliest first.
-func (m *model) sortByArrival() {
+// sortByStart fills estimates with the sampled members, earliest first.
+func (m *model) sortByStart() {
 	for index := range m.plan.Members {
-		m.estimates = append(m.estimates, estimate{Member: &m.plan.Members[index], completion: scenario.Never})
+		member := &m.plan.Members[index]
+		m.estimates = append(m.estimates, estimate{Member: member, start: m.findStart(member), completion: scenario.Never})
 	}
-	slices.SortStableFunc(m.estimates, func(a, b estimate) int { return cmp.Compare(a.Arrival, b.Arrival) })
+	slices.SortStableFunc(m.estimates, func(a, b estimate) int { return cmp.Compare(a.start, b.start) })
+}
+
+func (m *model) findStart(member *scenario.Member) time.Duration {
+	earlierSeconds := m.sumEarlierBytes(member) / (min(member.Upload, member.Download) * swapEfficiency)
+	return max(member.Arrival, m.findFirstTime(func(end time.Duration) bool { return member.OnlineTime(end).Seconds() >= earlierSeconds }))
+}
+
+// findFirstTime returns the first whole second from which condition holds, or the deadline.
+func (m *model) findFirstTime(condition func(time.Duration) bool) time.Duration {
+	return time.Duration(sort.Search(int(m.Deadline.Seconds()), func(seconds int) bool { return condition(time.Duration(seconds) * time.Second) })) * time.Second
 }
 
 // assignFirstPieces queues the members for their first piece. It returns the payload of the first copy
@@ -163,7 +180,7 @@ func (m *model) assignFirstPieces() (byteCount float64) {
 	var queueEnd time.Duration
 	for index := range m.estimates {
 		e := &m.estimates[index]
-		queueEnd = min(max(queueEnd, e.Arrival)+m.computeEmissionTime(pieceBytes), m.Deadline)
+		queueEnd = min(max(queueEnd, e.start)+m.computeEmissionTime(pieceBytes), m.Deadline)
 		e.firstPiece = queueEnd
 		if queueEnd > m.firstCopyEnd && queueEnd < m.Deadline {
 			byteCount += pieceBytes
@@ -191,8 +208,7 @@ func (m *model) estimateCompletions() {
 		}
 		e.shortfall = computeShortfall(m.Deadline)
 		if e.shortfall <= 0 && m.firstCopyEnd <= m.Deadline {
-			seconds := sort.Search(int(m.Deadline.Seconds()), func(seconds int) bool { return computeShortfall(time.Duration(seconds)*time.Second) <= 0 })
-			e.completion = max(time.Duration(seconds)*time.Second, m.firstCopyEnd)
+			e.completion = max(m.findFirstTime(func(end time.Duration) bool { return computeShortfall(end) <= 0 }), m.firstCopyEnd)
 		}
 	}
 }
@@ -202,10 +218,10 @@ func (m *model) estimateCompletions() {
 func (m *model) assistNarrowMisses() (byteCount float64) {
 	pieceCount := manifest.Header{TotalSize: m.PackSize, PieceSize: m.PieceSize}.PieceCount()
 	maxShortfall := float64(grants.ComputeMaxAssist(pieceCount, false)) * float64(m.PieceSize)
-	limit := min(float64(m.AssistLimit), m.BudgetRate*originEfficiency*(m.Deadline-m.firstCopyEnd).Seconds())
+	limit := min(float64(m.AssistLimit-m.spentAssist), m.BudgetRate*originEfficiency*(m.Deadline-m.firstCopyEnd).Seconds())
 	if m.EgressLimit > 0 {
 		origin := superseed.Config{PieceCount: pieceCount, PieceSize: m.PieceSize, MemberCount: m.MemberCount}
-		limit = min(limit, float64(origin.ComputeSpareEgress(m.EgressLimit-m.PackSize, m.MemberCount, m.Deadline)))
+		limit = min(limit, float64(origin.ComputeSpareEgress(m.EgressLimit-m.spentEgress-m.PackSize, m.MemberCount, m.Deadline)))
 	}
 	slices.SortStableFunc(m.estimates, func(a, b estimate) int { return cmp.Compare(a.shortfall, b.shortfall) })
 	for index := range m.estimates {

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/manifest"
 	"pollen/internal/testbed/report"
 	"pollen/internal/testbed/scenario"
 	"pollen/internal/testbed/sim"
@@ -159,4 +161,26 @@ func TestUnevenSwapsGainWithTheDonorsAndThePieceSize(t *testing.T) {
 	assertNear(t, "gain with 256 KiB pieces", computeGain(120_000, 256<<10), 0.035, 0.01)
 	// 1,000 members can give one recipient at most 1% of the pack.
 	assertNear(t, "gain with 1,000 members", computeGain(1000, 256<<10), 0.001, 0.001)
+}
+
+func TestEarlierPacksDelayTheirAudienceAndShareTheLimits(t *testing.T) {
+	whole := festival
+	whole.AssistLimit, whole.EgressLimit = 100e9, 2000e9
+	first := whole
+	first.PackSize /= 2
+	firstResult := evaluateRelease(first, *LoadHouseholds())
+	evaluateSecond := func(group string, egressLimit int64) Forecast {
+		current := &catalog.Catalog{MemberCount: 1000, Groups: map[string]catalog.MemberSet{"jury": {1}}}
+		second := first
+		second.EgressLimit = egressLimit
+		second.AddEarlierPack(DescribeEarlierPack(current, catalog.Pack{Group: group, Manifest: manifest.Header{TotalSize: first.PackSize}}, catalog.Pack{}), &firstResult)
+		return evaluateRelease(second, *LoadHouseholds())
+	}
+	second := evaluateSecond("", whole.EgressLimit)
+	assertNear(t, "complete share of the second half", second.CompleteShare, evaluateRelease(whole, *LoadHouseholds()).CompleteShare, 0.005)
+	assertNear(t, "its assist", second.AssistCopies, 0, 1e-6)
+	assertNear(t, "complete share after a jury's pack", evaluateSecond("jury", 0).CompleteShare, firstResult.CompleteShare, 0.005)
+	if second.ExceedsTotal || !evaluateSecond("", int64(firstResult.EgressBytes)).ExceedsTotal {
+		t.Error("expected the second pack to exceed only a total that the first has spent")
+	}
 }

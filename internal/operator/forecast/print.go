@@ -13,12 +13,18 @@ import (
 // Print writes the forecast of release for a terminal.
 func (f *Forecast) Print(output io.Writer, release Release) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	if len(release.earlierPacks) > 0 {
+		fmt.Fprint(table, "\nAfter the packs above:\n")
+	}
+	if f.Pack != "" {
+		fmt.Fprintf(table, "Pack %q: ", f.Pack)
+	}
 	fmt.Fprintf(table, "%v to %d members in %s, with a budget of %v/s.\n",
 		config.Size(release.PackSize), release.MemberCount, formatSeconds(release.Deadline.Seconds()), config.Size(release.BudgetRate))
-	for _, assumption := range f.Assumptions {
-		fmt.Fprintf(table, "Assuming %s.\n", assumption)
-	}
-	if len(f.Assumptions) > 0 {
+	if len(f.Assumptions) > 0 && len(release.earlierPacks) == 0 {
+		for _, assumption := range f.Assumptions {
+			fmt.Fprintf(table, "Assuming %s.\n", assumption)
+		}
 		fmt.Fprint(table, "Describe your own members in a file for --audience.\n\n")
 	}
 	fmt.Fprintf(table, "%.1f%% can finish. A member that is always online needs %v of upload.\n", 100*f.CompleteShare, f.RequiredUpload)
@@ -27,7 +33,7 @@ func (f *Forecast) Print(output io.Writer, release Release) error {
 		fmt.Fprintf(table, " and costs %.2f", f.Cost)
 	}
 	if f.ExceedsTotal {
-		fmt.Fprintf(table, ".\nThat is above the total of %v in pollen.toml, at which the origins stop. These figures need a higher total", config.Size(release.EgressLimit))
+		fmt.Fprintf(table, ".\nThat takes the egress above the total of %v in pollen.toml, at which the servers stop. These figures need a higher total", config.Size(release.EgressLimit))
 	}
 	fmt.Fprint(table, ".\n\nuplink\tmembers\tfinish\thalf by\t90% by\n")
 	printGroup(table, "all", f.Group)
