@@ -50,7 +50,13 @@ func (t unevenTrader) ComputeTerms() wire.UnevenTerms {
 		return wire.UnevenTerms{}
 	}
 	donationRoom := int(t.peer.engine.DonationRoom(capBytes) / int64(t.header.PieceSize))
-	return demand.BuildUnevenTerms(time.Now(), t.header, t.download.Demand(), donationRoom)
+	var laterPacks []manifest.Header
+	for _, pack := range t.peer.getCatalog().ListPacksOf(t.peer.identity.Member()) {
+		if pack.Manifest.Version != t.header.Version && !pack.Manifest.Deadline.Before(t.header.Deadline) {
+			laterPacks = append(laterPacks, pack.Manifest)
+		}
+	}
+	return demand.BuildUnevenTerms(time.Now(), t.header, t.download.Demand(), donationRoom, laterPacks...)
 }
 
 func (t unevenTrader) CanDonate(recipient identity.MemberID) bool {

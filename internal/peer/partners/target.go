@@ -101,11 +101,11 @@ func (s *Set) raiseTarget(now time.Time, utilization float64) {
 		return
 	}
 	s.setTarget(int(math.Ceil(neededCount)))
-	holdRotations := time.Duration(firstHoldRotations)
+	holdTime := firstHoldRotations * s.timers.Rotation
 	if s.adaptation.hasDropped {
-		holdRotations = laterHoldRotations
+		holdTime = laterHoldRotations * s.timers.Rotation
 	}
-	s.adaptation.heldUntil = now.Add(holdRotations * s.timers.Rotation)
+	s.adaptation.heldUntil = now.Add(holdTime)
 }
 
 // lowerTarget marks the slowest partners beyond the new limit as surplus, except new ones, whose rate is still rising.

@@ -66,7 +66,7 @@ func TestPairsAreNewReachableAndWithinTheirTerms(t *testing.T) {
 		scheduler, isMet := NewScheduler(random), map[[2]identity.MemberID]bool{}
 		var routes [memberCount]wire.Route
 		var terms [memberCount]wire.UnevenTerms
-		for round := range time.Duration(10) {
+		for round := range 10 {
 			for range memberCount / 2 {
 				member := random.IntN(memberCount)
 				routes[member] = pathClass(random.IntN(pathClassCount)).buildRoute()
@@ -74,7 +74,7 @@ func TestPairsAreNewReachableAndWithinTheirTerms(t *testing.T) {
 				scheduler.SetTerms(identity.MemberID(member), routes[member], terms[member])
 			}
 			var counts [memberCount]uint32
-			scheduler.PlanRound(published.Add(round*maxInterval), header, math.MaxInt32, func(donor, recipient identity.MemberID) {
+			scheduler.PlanRound(published.Add(time.Duration(round)*maxInterval), header, math.MaxInt32, func(donor, recipient identity.MemberID) {
 				pair, a, b := [2]identity.MemberID{donor, recipient}, routes[donor], routes[recipient]
 				if isMet[pair] || !a.CanConnect(b) || a.NeedsPortSearch(b) || terms[donor].Shortfall > 0 || terms[recipient].Shortfall == 0 {
 					t.Fatalf("pair %v, met before %t: routes %+v and %+v, terms %+v and %+v", pair, isMet[pair], a, b, terms[donor], terms[recipient])

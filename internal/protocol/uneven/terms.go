@@ -39,6 +39,8 @@ type Member struct {
 	Schedule       completion.Schedule
 	// DonationRoom is what the operator's cap still lets the member give.
 	DonationRoom int
+	// LaterPacks are those that the member fetches next, in order. A donation delays them too.
+	LaterPacks []manifest.Header
 }
 
 // ComputeTerms returns the terms without their Content. The member is a recipient if it would fall
@@ -49,17 +51,30 @@ func (m Member) ComputeTerms(now time.Time, header *manifest.Header) wire.Uneven
 	if m.MissingCount == 0 || timeLeft <= 0 || !isMeasured {
 		return wire.UnevenTerms{}
 	}
-	plannedTime, safeTime := m.planOnlineTime(now, header)
+	plannedTime, _ := m.planOnlineTime(now, header)
 	missing, hourlyRate := float64(m.MissingCount), m.SwapRate*time.Hour.Seconds()
 	if shortfall := missing - hourlyRate*plannedTime.Hours(); shortfall > 0 {
 		return wire.UnevenTerms{Shortfall: uint32(math.Ceil(shortfall)), HourlyCount: limitHourlyCount(maxRecipientUploadShare * hourlyRate)}
 	}
 	// The donation is spread over the rest of the download, since a complete member gives nothing.
-	donation := min(float64(m.DonationRoom), hourlyRate*safeTime.Hours()-missing, ExtraPieceCount*missing)
+	donation := min(float64(m.DonationRoom), m.computeSpareCount(now, header), ExtraPieceCount*missing)
 	if donation < ExtraPieceCount {
 		return wire.UnevenTerms{}
 	}
 	return wire.UnevenTerms{HourlyCount: limitHourlyCount(hourlyRate * donation / (missing + donation) / ExtraPieceCount)}
+}
+
+// computeSpareCount returns how many pieces the member can give and still meet every deadline that is ahead.
+func (m Member) computeSpareCount(now time.Time, header *manifest.Header) float64 {
+	_, safeTime := m.planOnlineTime(now, header)
+	missing := float64(m.MissingCount)
+	spareCount := m.SwapRate*safeTime.Seconds() - missing
+	for _, later := range m.LaterPacks {
+		_, safeTime = m.planOnlineTime(now, &later)
+		missing += float64(later.TotalSize) / float64(header.PieceSize)
+		spareCount = min(spareCount, m.SwapRate*safeTime.Seconds()-missing)
+	}
+	return spareCount
 }
 
 // planOnlineTime returns the online time until the deadline on which a recipient and a donor rely.
@@ -74,8 +89,8 @@ func (m Member) planOnlineTime(now time.Time, header *manifest.Header) (plannedT
 	}
 	// A release shorter than a day and a half has proportionally shorter days.
 	day := min(completion.Day, max(window/3*2, time.Second))
-	nightCount := (onlineTime + day/4) / day
-	plannedTime = min(plannedTime, onlineTime-nightCount*(day-day/onlineDayDivisor))
+	daysWithNight := (onlineTime + day/4).Truncate(day)
+	plannedTime = min(plannedTime, onlineTime-daysWithNight+daysWithNight/onlineDayDivisor)
 	return plannedTime, min(plannedTime, onlineTime/onlineDayDivisor)
 }
 

@@ -31,16 +31,17 @@ func TestTerms(t *testing.T) {
 		change     func(*Member)
 		expected   wire.UnevenTerms
 	}{
-		"fast":                   {hourlyRate: 7200, expected: wire.UnevenTerms{HourlyCount: 328}},
-		"fast, at its cap":       {hourlyRate: 7200, change: func(m *Member) { m.DonationRoom = 1 }},
-		"fast, complete":         {hourlyRate: 7200, change: func(m *Member) { m.MissingCount = 0 }},
-		"neither safe nor short": {hourlyRate: 2700},
-		"short after a night":    {hourlyRate: 1350, expected: wire.UnevenTerms{Shortfall: 9000, HourlyCount: 1013}},
-		"always on":              {hourlyRate: 1125, change: func(m *Member) { m.HasStatedHours = true }},
-		"stated night":           {hourlyRate: 1350, change: func(m *Member) { m.HasStatedHours, m.Schedule = true, night }, expected: wire.UnevenTerms{Shortfall: 4815, HourlyCount: 1013}},
-		"after the last night":   {hourlyRate: 2700, elapsed: 20 * time.Hour},
-		"not measured":           {hourlyRate: 1, change: func(m *Member) { m.MeasuredTime = time.Minute }},
-		"after the deadline":     {hourlyRate: 1, elapsed: 37 * time.Hour},
+		"fast":                      {hourlyRate: 7200, expected: wire.UnevenTerms{HourlyCount: 328}},
+		"fast, at its cap":          {hourlyRate: 7200, change: func(m *Member) { m.DonationRoom = 1 }},
+		"fast, with two more packs": {hourlyRate: 7200, change: func(m *Member) { m.LaterPacks = []manifest.Header{*header, *header} }},
+		"fast, complete":            {hourlyRate: 7200, change: func(m *Member) { m.MissingCount = 0 }},
+		"neither safe nor short":    {hourlyRate: 2700},
+		"short after a night":       {hourlyRate: 1350, expected: wire.UnevenTerms{Shortfall: 9000, HourlyCount: 1013}},
+		"always on":                 {hourlyRate: 1125, change: func(m *Member) { m.HasStatedHours = true }},
+		"stated night":              {hourlyRate: 1350, change: func(m *Member) { m.HasStatedHours, m.Schedule = true, night }, expected: wire.UnevenTerms{Shortfall: 4815, HourlyCount: 1013}},
+		"after the last night":      {hourlyRate: 2700, elapsed: 20 * time.Hour},
+		"not measured":              {hourlyRate: 1, change: func(m *Member) { m.MeasuredTime = time.Minute }},
+		"after the deadline":        {hourlyRate: 1, elapsed: 37 * time.Hour},
 	} {
 		member := newMember(test.hourlyRate)
 		if test.change != nil {
@@ -85,8 +86,8 @@ func TestDonatingNeverCostsTheDeadline(t *testing.T) {
 
 func TestDonorSurvivesAnUnstatedNight(t *testing.T) {
 	night := completion.Schedule{{Start: published.Add(12 * time.Hour), Duration: 16 * time.Hour, Period: completion.Day}}
-	for delay := range time.Duration(12) {
-		arrival := published.Add(delay * time.Hour)
+	for delay := range 12 {
+		arrival := published.Add(time.Duration(delay) * time.Hour)
 		if !finishesDownload(newMember(1.001*pieceCount/night.ComputeOnlineTime(arrival, header.Deadline).Hours()), arrival, night) {
 			t.Errorf("a member that arrives after %d hours missed the deadline", delay)
 		}
