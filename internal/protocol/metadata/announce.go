@@ -18,34 +18,45 @@ const announceTimeout = 8 * time.Second
 // Announce delivers a server's document to every coordinator in addresses. It
 // succeeds if one of them confirms it, because coordinators and members pass it on.
 func Announce(ctx context.Context, endpoint *transport.Endpoint, addresses []string, document *wire.Document) error {
+	_, err := ExchangeVersion(ctx, endpoint, addresses, document)
+	return err
+}
+
+// ExchangeVersion is Announce, and returns the highest version of the document's kind that
+// any coordinator then has.
+func ExchangeVersion(ctx context.Context, endpoint *transport.Endpoint, addresses []string, document *wire.Document) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
 	defer cancel()
-	failures := make([]error, len(addresses))
+	versions, failures := make([]uint64, len(addresses)), make([]error, len(addresses))
 	var deliveries sync.WaitGroup
 	for index, address := range addresses {
 		deliveries.Go(func() {
-			if err := deliverDocument(ctx, endpoint, address, document); err != nil {
+			var err error
+			if versions[index], err = deliverDocument(ctx, endpoint, address, document); err != nil {
 				failures[index] = fmt.Errorf("announce to coordinator %s: %w", address, err)
 			}
 		})
 	}
 	deliveries.Wait()
 	if slices.Contains(failures, nil) {
-		return nil
+		return slices.Max(versions), nil
 	}
-	return errors.Join(failures...)
+	return 0, errors.Join(failures...)
 }
 
-func deliverDocument(ctx context.Context, endpoint *transport.Endpoint, address string, document *wire.Document) error {
+func deliverDocument(ctx context.Context, endpoint *transport.Endpoint, address string, document *wire.Document) (uint64, error) {
 	conn, err := endpoint.DialServer(ctx, address, identity.RoleCoordinator)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	if err := conn.Send(document); err != nil {
-		return err
+		return 0, err
 	}
-	_, err = conn.Receive()
-	return err
+	reply, err := conn.Receive()
+	if response, ok := reply.(*wire.RegisterResponse); ok {
+		return response.Versions[document.Kind], nil
+	}
+	return 0, err
 }
