@@ -13,6 +13,7 @@ import (
 	"pollen/internal/origin/budget"
 	"pollen/internal/origin/superseed"
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
@@ -49,19 +50,21 @@ type distribution struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	mutex        sync.Mutex
-	superSeeder  *superseed.Seeder
-	sessions     map[identity.MemberID]*session
-	sendingCount int   // transfers that have not finished writing
-	isSeeding    bool  // as last announced
-	isDamaged    bool  // as last announced
-	budgetRate   int64 // bytes per second
-	isClosed     bool
-	readErrors   map[int]error // by piece
-	scanError    error         // of the latest scan of the source
-	isInAudience func(identity.MemberID) bool
-	assistBytes  int64 // its part of counters.assistBytes
-	sessionLimit *superseed.SessionLimit
+	mutex            sync.Mutex
+	superSeeder      *superseed.Seeder
+	sessions         map[identity.MemberID]*session
+	sendingCount     int   // transfers that have not finished writing
+	isSeeding        bool  // as last announced
+	isDamaged        bool  // as last announced
+	budgetRate       int64 // bytes per second
+	isClosed         bool
+	readErrors       map[int]error // by piece
+	scanError        error         // of the latest scan of the source
+	takedowns        []catalog.Takedown
+	appliedTakedowns uint64
+	isInAudience     func(identity.MemberID) bool
+	assistBytes      int64 // its part of counters.assistBytes
+	sessionLimit     *superseed.SessionLimit
 }
 
 // startDistribution starts goroutines that run until close.
@@ -111,13 +114,16 @@ func (d *distribution) setLimits(policy superseed.Config) {
 	d.wake.Notify()
 }
 
-// setAudience disconnects the members that isInAudience excludes. It must precede the first session.
-func (d *distribution) setAudience(isInAudience func(identity.MemberID) bool) {
+// restrictAccess adopts the takedowns of current, and disconnects the members outside the
+// audience of pack. It must precede the first session.
+func (d *distribution) restrictAccess(current *catalog.Catalog, pack catalog.Pack) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.isInAudience = isInAudience
+	d.isInAudience = func(member identity.MemberID) bool { return current.IsInAudience(pack, member) }
+	d.takedowns = current.Takedowns
+	d.applyTakedownsLocked(time.Now())
 	for member, s := range d.sessions {
-		if !isInAudience(member) {
+		if !d.isInAudience(member) {
 			d.dropSessionLocked(s)
 		}
 	}

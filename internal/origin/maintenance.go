@@ -31,6 +31,7 @@ func (d *distribution) maintainSessions(ctx context.Context) {
 		}
 		d.mutex.Lock()
 		now := time.Now()
+		d.applyTakedownsLocked(now)
 		d.dropStalledSessionsLocked(now)
 		d.releaseExcessSessionsLocked(now)
 		d.superSeeder.SetAbsentCount(d.sessionLimit.CountAbsent(now))

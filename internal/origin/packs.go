@@ -8,7 +8,6 @@ import (
 
 	"pollen/internal/origin/superseed"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )
@@ -52,10 +51,9 @@ func (o *Origin) applyPacks(current *catalog.Catalog) (err error) {
 
 func (o *Origin) applyPack(current *catalog.Catalog, pack catalog.Pack) error {
 	policy := o.buildSeederConfig(current, pack)
-	isInAudience := func(member identity.MemberID) bool { return current.IsInAudience(pack, member) }
 	if running := o.findDistribution(wire.ContentID(pack.Manifest.ContentID())); running != nil {
 		running.setLimits(policy)
-		running.setAudience(isInAudience)
+		running.restrictAccess(current, pack)
 		return nil
 	}
 	source, err := o.config.Directory.OpenSource(&pack.Manifest)
@@ -65,7 +63,7 @@ func (o *Origin) applyPack(current *catalog.Catalog, pack catalog.Pack) error {
 	files := source.Table().Files
 	policy.PieceRanks = source.Header().RankPieces(files, manifest.RankFiles(files, pack.Order))
 	started := startDistribution(o, o.getLog(pack), source, policy)
-	started.setAudience(isInAudience)
+	started.restrictAccess(current, pack)
 	o.setDistributions(append(o.listDistributions(), started))
 	return nil
 }

@@ -24,6 +24,7 @@ func (p *Peer) buildCoordinatorReport() wire.Report {
 		WasComplete: current.WasComplete, SkipsFiles: current.SkipsFiles, Stall: progress.Stall, TradesPack: progress.Trading,
 		UploadRate:   int64(cmp.Or(p.endpoint.Uplink().Rate(), progress.GuessedUploadRate)),
 		DownloadRate: int64(progress.DownloadRate), SwapRate: int64(progress.SwapRate),
+		Takedowns:     p.findAppliedTakedowns(),
 		OnlineHours:   p.onlineHours.Load().String(),
 		ClientVersion: string(p.config.Version[:min(len(p.config.Version), wire.MaxClientVersionBytes)]),
 	}

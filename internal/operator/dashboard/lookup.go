@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/csv"
 	"io"
+	"maps"
 	"net/url"
 	"slices"
 	"strconv"
@@ -110,6 +111,9 @@ func (d *Dashboard) findMembers(query memberQuery) (memberList, error) {
 	matches := slices.DeleteFunc(query.matchMembers(job.Catalog, people), func(member identity.MemberID) bool { return !job.isInAudience(member) })
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if number, err := strconv.Atoi(query.filters.Get("unconfirmed")); err == nil {
+		matches = slices.DeleteFunc(slices.Sorted(maps.Keys(d.members)), func(member identity.MemberID) bool { return d.members[member].hasConfirmedTakedown(number) })
+	}
 	for _, member := range matches {
 		record := d.members[member].selectPack(&job)
 		result := assessMember(member, record, &job, now)

@@ -61,7 +61,7 @@ func (r *memberRecord) isNewerThan(source string, row wire.StatusRow, job *Job) 
 		return r.source != source
 	case row.Report.Content != r.Report.Content:
 		return job.isCurrent(r.Report.Content) && r.Report.Pack == row.Report.Pack || completion.Time != 0 && job.isCurrent(completion.Content)
-	case row.Report.WasComplete && !r.Report.WasComplete:
+	case row.Report.WasComplete && !r.Report.WasComplete, row.Report.Takedowns&^r.Report.Takedowns != 0:
 		return false // A removal follows the completion.
 	default:
 		return row.Report.Progress < r.Report.Progress || reflect.DeepEqual(row.Report, r.Report) || (completion.Time != 0 && completion.Content == row.Report.Content)
@@ -75,7 +75,7 @@ func (r *memberRecord) applyRow(source string, row wire.StatusRow, now int64) {
 	}
 	previous, _ := findPackReport(&r.Report, report.Pack)
 	if report.Content == 0 {
-		report.Progress = previous.Progress
+		report.Progress, report.Takedowns = previous.Progress, r.Report.Takedowns
 	}
 	// A member that restarts, or fetches the removed files again, still lacks them.
 	if completed := r.getCompletion(report.Pack).Content; previous.WasComplete && report.State != wire.StateComplete && cmp.Or(report.Content, completed) == completed {

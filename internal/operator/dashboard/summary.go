@@ -65,8 +65,9 @@ type Summary struct {
 	// Histogram counts the incomplete members that have joined, by progress.
 	Histogram [histogramBinCount]int `json:"histogram"`
 	// EgressCurve is the cumulative egress of this server.
-	EgressCurve []Point     `json:"egress_curve"`
-	Live        LiveSummary `json:"live"`
+	EgressCurve []Point           `json:"egress_curve"`
+	Live        LiveSummary       `json:"live"`
+	Takedowns   []TakedownSummary `json:"takedowns"`
 
 	restrictedCount int // of OnlineCount
 }
@@ -83,6 +84,7 @@ func (d *Dashboard) summarizePack(packName *string) *Summary {
 
 	d.mutex.Lock()
 	summary.EgressCurve = append([]Point{}, d.egressCurve...)
+	summary.Takedowns = d.summarizeTakedownsLocked(summary.Catalog.Takedowns, time.Unix(summary.Now, 0))
 	for member, record := range d.members {
 		sessionCounts[record.source]++
 		record = record.selectPack(&summary.Job)

@@ -181,7 +181,7 @@ func (s *Seeder) returnLostPieces(now time.Time) (lostCount int) {
 	s.mayBeNewCohort = s.mayBeNewCohort && !isFullSample
 	for piece, holderCount := range holderCounts {
 		isUnavailable := isFullSample && !slices.ContainsFunc(replies, func(reply sampleReply) bool { return reply.held.Has(piece) })
-		if (isUnavailable || int(holderCount+1)*lostHolderRatio <= median) && s.returnLostPiece(piece, isUnavailable) {
+		if (isUnavailable || int(holderCount+1)*lostHolderRatio <= median) && !s.seedQueue.withdrawn.Has(piece) && s.returnLostPiece(piece, isUnavailable) {
 			lostCount++
 		}
 	}

@@ -27,6 +27,7 @@ type seedQueue struct {
 	lost       *bitmap.Bitmap // assigned, and to be assigned again
 	omitted    *bitmap.Bitmap // taken from unassigned, because every active member skips them
 	delivered  *bitmap.Bitmap
+	withdrawn  *bitmap.Bitmap // by a takedown
 	suspended  *bitmap.Bitmap // the pieces of unreadable
 
 	unreadable      []unreadablePiece // by retry time
@@ -51,7 +52,7 @@ func newSeedQueue(config Config) *seedQueue {
 	q := &seedQueue{
 		permutation: buildPermutation(config),
 		unassigned:  bitmap.New(pieceCount), omitted: bitmap.New(pieceCount), suspended: bitmap.New(pieceCount),
-		lastAssignments: make([]pieceAssignment, pieceCount),
+		withdrawn: bitmap.New(pieceCount), lastAssignments: make([]pieceAssignment, pieceCount),
 	}
 	start, end := 0, pieceCount
 	if config.ShareEnd > 0 {
@@ -75,7 +76,7 @@ func newSeedQueue(config Config) *seedQueue {
 func (q *seedQueue) restartSeeding() {
 	q.seedingIndex, q.lost, q.delivered = 0, bitmap.New(len(q.permutation)), bitmap.New(len(q.permutation))
 	for _, piece := range q.share {
-		if !q.suspended.Has(int(piece)) {
+		if q.isAssignable(int(piece)) {
 			q.unassigned.Set(int(piece))
 		}
 	}
@@ -144,16 +145,16 @@ func (q *seedQueue) selectAny() (piece int, ok bool) {
 	for range q.permutation {
 		piece = int(q.permutation[q.cycleIndex%len(q.permutation)])
 		q.cycleIndex++
-		if !q.suspended.Has(piece) {
+		if q.isAssignable(piece) {
 			return piece, true
 		}
 	}
 	return 0, false
 }
 
-// isAssignable reports whether piece, which may come from the network, exists and is readable.
+// isAssignable reports whether piece, which may come from the network, exists, is readable and is not withdrawn.
 func (q *seedQueue) isAssignable(piece int) bool {
-	return piece >= 0 && piece < len(q.permutation) && !q.suspended.Has(piece)
+	return piece >= 0 && piece < len(q.permutation) && !q.suspended.Has(piece) && !q.withdrawn.Has(piece)
 }
 
 func (q *seedQueue) markAssigned(now time.Time, piece int, member identity.MemberID) {
@@ -169,7 +170,7 @@ func (q *seedQueue) markAssigned(now time.Time, piece int, member identity.Membe
 
 // returnPiece has piece assigned again unless another member received it.
 func (q *seedQueue) returnPiece(piece int) {
-	if !q.delivered.Has(piece) && !q.suspended.Has(piece) {
+	if !q.delivered.Has(piece) && q.isAssignable(piece) {
 		q.lost.Set(piece)
 	}
 }

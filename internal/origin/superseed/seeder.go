@@ -133,6 +133,20 @@ func (s *Seeder) SetLimits(config Config) {
 	s.fairQueue.setBudget(config.Rate)
 }
 
+// SetWithdrawn replaces the set of pieces that are never granted. It keeps pieces.
+func (s *Seeder) SetWithdrawn(pieces *bitmap.Bitmap) {
+	q := s.seedQueue
+	previous := q.withdrawn
+	q.withdrawn = pieces
+	for piece := range pieces.All() {
+		q.omitPiece(piece)
+		q.omitted.Clear(piece)
+	}
+	for piece := range previous.All() {
+		q.returnPiece(piece)
+	}
+}
+
 // SetAbsentCount states how many removed members are probably still trading.
 func (s *Seeder) SetAbsentCount(memberCount int) { s.absentCount = memberCount }
 

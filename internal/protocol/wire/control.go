@@ -47,7 +47,7 @@ const (
 
 	maxDocumentBytes = 64 << 10
 	maxContactBytes  = 128
-	maxReportBytes   = 336 + 24*maxOtherPackCount
+	maxReportBytes   = 352 + 24*maxOtherPackCount
 	maxDeviceBytes   = 96
 )
 

@@ -95,6 +95,8 @@ type Report struct {
 	// Pack is the catalog.Pack.Key of the pack that the other fields describe. OtherPacks has the member's other packs.
 	Pack       uint32       `cbor:"22,keyasint,omitempty"`
 	OtherPacks []PackReport `cbor:"23,keyasint,omitempty"`
+	// Takedowns has a bit for the index of each of the catalog's takedowns that the member has carried out.
+	Takedowns uint64 `cbor:"14,keyasint,omitempty"`
 }
 
 // PackReport has the fields of the same names in Report, for one pack.

@@ -92,6 +92,11 @@ function createServerRow({ address, role, state, member_count: memberCount, egre
   return createRow([address, createDetail(`${role} `, createTag(state, TONES[state]))], formatCount(memberCount), egress > 0 ? formatBytes(egress) : "–");
 }
 
+function createTakedownLine({ number, confirmed_count: confirmedCount, member_count: memberCount }) {
+  const link = confirmedCount < memberCount ? createElement("a", { href: `members.csv?unconfirmed=${number}` }, "Export the others") : "";
+  return createElement("p", {}, `Takedown ${number}: confirmed by ${formatCount(confirmedCount)} of ${formatCount(memberCount)} members that have joined. `, link);
+}
+
 function renderCharts() {
   if (summary.version > 0) drawCompletion(getElement("completion-chart"), summary);
   drawHistogram(getElement("histogram"), summary);
@@ -106,6 +111,7 @@ async function refreshPage() {
     renderEgress();
     renderCounts();
     updateChildren(getElement("servers"), (summary.servers ?? []).map(createServerRow));
+    updateChildren(getElement("takedowns"), (summary.takedowns ?? []).map(createTakedownLine));
     renderCharts();
     renderFilters(summary);
     await refreshMembers();

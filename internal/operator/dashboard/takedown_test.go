@@ -1,0 +1,30 @@
+package dashboard
+
+import (
+	"net/http/httptest"
+	"testing"
+
+	"pollen/internal/platform/page/pagetest"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/wire"
+)
+
+func TestPageAndExportShowWhoHasNotConfirmedATakedown(t *testing.T) {
+	f, digests := newFixture(t, 4), make([]manifest.Digest, 1)
+	f.job.Catalog.Takedowns = []catalog.Takedown{{}, {Digests: digests}, {Digests: digests, Time: f.job.Deadline.Unix()}}
+	f.job.Catalog.Revoked = []identity.MemberID{3}
+	for index, mask := range []uint64{0b10, 0b01, 0} {
+		report := buildReport(wire.FullProgress, 0)
+		report.Takedowns = mask
+		f.applyReport(firstSource, identity.MemberID(index+1), false, buildReport(wire.FullProgress, 0))
+		f.applyReport(firstSource, identity.MemberID(index+1), false, report)
+	}
+	f.expectExport(t, "unconfirmed=2", "2", "3")
+	server := httptest.NewServer(f.Handler(""))
+	defer server.Close()
+	browser := pagetest.Open(t, server.URL)
+	browser.WaitForText("#takedowns", "Takedown 2: confirmed by 1 of 3")
+	browser.WaitUntil(`[...document.querySelectorAll("#takedowns a")].map((link) => link.search).join() === "?unconfirmed=2"`)
+}

@@ -1,0 +1,38 @@
+package origin
+
+import (
+	"time"
+
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/manifest"
+)
+
+// applyTakedownsLocked stops the grants of the files whose takedown has become due.
+func (d *distribution) applyTakedownsLocked(now time.Time) {
+	if dueMask, digests := catalog.FindDueTakedowns(d.takedowns, now); dueMask != d.appliedTakedowns {
+		d.appliedTakedowns = dueMask
+		d.superSeeder.SetWithdrawn(findWithdrawnPieces(d.source, digests))
+		d.wake.Notify()
+	}
+}
+
+// findWithdrawnPieces returns the pieces in which every file has one of digests.
+func findWithdrawnPieces(source *manifest.Source, digests []manifest.Digest) *bitmap.Bitmap {
+	header, isWithdrawn := source.Header(), map[manifest.Digest]bool{}
+	for _, digest := range digests {
+		isWithdrawn[digest] = true
+	}
+	withdrawn, needed := bitmap.New(header.PieceCount()), bitmap.New(header.PieceCount())
+	for _, file := range source.Table().Files {
+		for piece, end := header.PieceRange(file); piece < end; piece++ {
+			if !isWithdrawn[file.Digest] {
+				needed.Set(piece)
+				withdrawn.Clear(piece)
+			} else if !needed.Has(piece) {
+				withdrawn.Set(piece)
+			}
+		}
+	}
+	return withdrawn
+}

@@ -1,0 +1,41 @@
+package origin
+
+import (
+	"slices"
+	"testing"
+
+	"pollen/internal/peer/originclient"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/manifest"
+)
+
+func TestTakenDownFileIsNotGrantedUntilThatIsCancelled(t *testing.T) {
+	f := newFixture(t, smallPackSize+4000, "100MB/s", 1)
+	signTakedown := func(digests ...manifest.Digest) {
+		authority, err := f.directory.LoadAuthority()
+		f.checkError(err)
+		next := *f.directory.Catalog()
+		next.Sequence, next.Takedowns = next.Sequence+1, []catalog.Takedown{{Digests: digests}}
+		signed, err := catalog.Sign(authority, next)
+		f.checkError(err)
+		f.directory.Catalogs.Add(signed)
+	}
+	file := f.source.Table().Files[1]
+	signTakedown(file.Digest)
+	f.startOrigin(Config{})
+	member := f.startMember(1, nil, originclient.Demand{IsStarved: true})
+	first, end := f.source.Header().PieceRange(file)
+	hasOtherFiles := func(consumer *memoryConsumer) func() bool {
+		return func() bool {
+			missing := slices.Collect(consumer.CloneHeld().Missing())
+			return len(missing) == end-first-2 && missing[0] == first+1 && missing[len(missing)-1] == end-2
+		}
+	}
+	f.waitUntil("the member has all but the pieces that no other file shares", hasOtherFiles(member))
+	f.waitUntil("so has a rescued member", hasOtherFiles(f.startMember(2, nil, originclient.Demand{IsStarved: true})))
+	if !hasOtherFiles(member)() {
+		t.Error("the member was granted a piece of the file")
+	}
+	signTakedown()
+	f.waitUntil("the member is complete", member.isComplete)
+}
