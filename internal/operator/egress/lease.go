@@ -102,6 +102,7 @@ func (a *Account) requestLeases(ctx context.Context, timeout time.Duration, frac
 		return err
 	}
 	defer endpoint.Close()
+	endpoint.SetRevokedKeys(a.config.Catalogs.Current().RevokedKeys)
 	a.config.Limiter.ChargeBytes(dialBytes)
 	conn, err := endpoint.DialServer(ctx, a.config.Catalogs.Current().Origins[0].Address, identity.RoleOrigin)
 	if err != nil {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
@@ -10,6 +11,7 @@ import (
 	"pollen/internal/origin"
 	"pollen/internal/origin/budget"
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/transport"
 )
@@ -51,7 +53,7 @@ func (p *Process) openOrigin(served *role) (*origin.Origin, error) {
 func (p *Process) runOrigin(ctx context.Context, running *origin.Origin) error {
 	defer p.origin.Store(nil)
 	defer p.startPolling(ctx, running.Endpoint())()
-	return running.Run(ctx)
+	return p.runWithValidKeys(ctx, running.Endpoint(), running.Run)
 }
 
 func (p *Process) runCoordinator(ctx context.Context, served *role, observer coordinator.Observer) error {
@@ -65,11 +67,30 @@ func (p *Process) runCoordinator(ctx context.Context, served *role, observer coo
 		defer p.startPolling(ctx, endpoint)()
 	}
 	config.Logger.Info("coordinator listening", "address", endpoint.Address())
-	return coordinator.New(coordinator.Config{
+	return p.runWithValidKeys(ctx, endpoint, coordinator.New(coordinator.Config{
 		Endpoint: endpoint, Address: served.address, OperatorKey: served.identity.OperatorKey(), Catalogs: config.Directory.Catalogs,
 		RefreshCatalog: config.Directory.RefreshCatalog, DescribeServer: p.describeServer, StateDirectory: served.stateDirectory,
 		Match: config.Coordinator.Match, Observer: observer, Host: config.Host, Logger: config.Logger,
-	}).Run(ctx)
+	}).Run)
+}
+
+// runWithValidKeys calls run, passes the revoked keys to endpoint meanwhile, and fails once its own is among them.
+func (p *Process) runWithValidKeys(ctx context.Context, endpoint *transport.Endpoint, run func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var keyErr error
+	stop := wait.StartTask(ctx, func(ctx context.Context) {
+		p.config.Directory.Catalogs.Follow(ctx, 0, func(current *catalog.Catalog) error {
+			endpoint.SetRevokedKeys(current.RevokedKeys)
+			if keyErr = p.config.Directory.CheckKey(endpoint.Identity()); keyErr != nil {
+				cancel()
+			}
+			return nil
+		})
+	})
+	err := run(ctx)
+	stop()
+	return errors.Join(err, keyErr)
 }
 
 func (p *Process) startPolling(ctx context.Context, endpoint *transport.Endpoint) (stop func()) {

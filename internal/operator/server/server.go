@@ -136,6 +136,9 @@ func (p *Process) addRole(kind identity.Role, listenAddress string) (err error) 
 	if added.identity, err = directory.LoadIdentity(kind); err != nil {
 		return err
 	}
+	if err := directory.CheckKey(added.identity); err != nil {
+		return err
+	}
 	if added.lock, err = disk.LockDirectoryIfWritable(p.config.Host.FS(), added.stateDirectory); err != nil {
 		return fmt.Errorf("lock the %v's state directory: %w", kind, err)
 	}

@@ -40,6 +40,7 @@ type session struct {
 func (s *Service) runSession(ctx context.Context, address string, timeout time.Duration) (time.Duration, error) {
 	setupContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	s.refuseRevokedKeys() // A saved catalog may not have been delivered yet.
 	conn, err := s.config.Endpoint.DialServer(setupContext, address, identity.RoleCoordinator)
 	if err != nil {
 		return 0, err
@@ -74,6 +75,12 @@ func (s *Service) runSession(ctx context.Context, address string, timeout time.D
 	conn.Close()
 	<-session.closed
 	return time.Since(registered), session.err
+}
+
+func (s *Service) refuseRevokedKeys() {
+	if current := s.documents.Snapshot().Catalog; current != nil {
+		s.config.Endpoint.SetRevokedKeys(current.RevokedKeys)
+	}
 }
 
 // sendRegistration sends Register and accepts documents until RegisterResponse arrives.
@@ -168,7 +175,7 @@ func (s *Service) sendReports(ctx context.Context, session *session) {
 
 func isStateChange(before, after wire.Report) bool {
 	return before.Content != after.Content || before.State != after.State || before.Stall != after.Stall ||
-		before.TradesPack != after.TradesPack || before.Stream != after.Stream ||
+		before.TradesPack != after.TradesPack || before.Stream != after.Stream || before.Takedowns != after.Takedowns ||
 		!slices.Equal(before.OtherPacks, after.OtherPacks) || before.SkipsFiles != after.SkipsFiles || before.OnlineHours != after.OnlineHours
 }
 

@@ -77,6 +77,7 @@ func (r *Replica) CatchUp(ctx context.Context, self *identity.Identity, stateDir
 	if err != nil {
 		return fmt.Errorf("ask the servers for a newer catalog: %w", err)
 	}
+	endpoint.SetRevokedKeys(r.Catalogs.Current().RevokedKeys)
 	r.askServers(ctx, endpoint, &wire.Document{Kind: wire.CatalogDocument}, catchUpTimeout)
 	return errors.Join(ctx.Err(), endpoint.Close())
 }

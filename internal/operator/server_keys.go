@@ -1,0 +1,112 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"slices"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+)
+
+const (
+	serversFileName = "servers.csv"
+	// serversHeader also identifies the format version.
+	serversHeader = "server_v1\n"
+)
+
+// ErrKeyRevoked reports that a server's own key is no longer valid.
+var ErrKeyRevoked = errors.New("this server's key is revoked")
+
+var serverNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,252}$`)
+
+// IssueServerKeys writes the current keys of the server called name to outputDirectory.
+// They are derived from the operator key, so a repeated call gives the same ones.
+func (d *Directory) IssueServerKeys(name string, roles []identity.Role, outputDirectory string) error {
+	if !serverNamePattern.MatchString(name) {
+		return fmt.Errorf("server name is %.80q, expected lower-case letters, digits, periods and hyphens, such as b.example.org", name)
+	}
+	return d.runLocked(func(authority *identity.Authority) error {
+		names, err := d.loadServerNames()
+		if err == nil && !slices.Contains(names, name) {
+			err = d.writePrivateTable(serversFileName, serversHeader, slices.Collect(slices.Chunk(append(names, name), 1)))
+		}
+		if err != nil {
+			return err
+		}
+		return saveServerKeys(authority, d.Catalog(), name, roles, outputDirectory)
+	})
+}
+
+// RevokeServerKeys revokes the current keys of the server called name. The empty name
+// stands for the keys in the directory itself, which it replaces.
+func (d *Directory) RevokeServerKeys(name string) error {
+	authority, err := d.LoadAuthority()
+	if err != nil {
+		return err
+	}
+	names, err := d.loadServerNames()
+	if err != nil {
+		return err
+	}
+	if name != "" && !slices.Contains(names, name) {
+		return fmt.Errorf("no keys were issued for %.80q, only for %q; after restoring a backup, issue them again first", name, names)
+	}
+	err = d.updateCatalog(func(next *catalog.Catalog) error {
+		for _, role := range listServerRoles() {
+			key, err := deriveServerKey(authority, next, name, role)
+			if err != nil {
+				return err
+			}
+			next.RevokedKeys = append(slices.Clip(next.RevokedKeys), key.DeviceKey())
+		}
+		return nil
+	})
+	if err != nil || name != "" {
+		return err
+	}
+	return d.runLocked(func(*identity.Authority) error {
+		return saveServerKeys(authority, d.Catalog(), "", listServerRoles(), d.getPath(keyDirectoryName))
+	})
+}
+
+// CheckKey returns an error that wraps ErrKeyRevoked if the catalog revokes server.
+func (d *Directory) CheckKey(server *identity.Identity) error {
+	if d.Catalog().IsKeyRevoked(server.DeviceKey()) {
+		return fmt.Errorf(`%w; start it with a new one from "pollen key" in %s`, ErrKeyRevoked, d.getKeyPath(server.Role()))
+	}
+	return nil
+}
+
+func (d *Directory) loadServerNames() ([]string, error) {
+	records, err := d.readPrivateTable(serversFileName, serversHeader)
+	return slices.Concat(records...), err
+}
+
+// deriveServerKey returns the first generation that current does not revoke. current may be nil.
+func deriveServerKey(authority *identity.Authority, current *catalog.Catalog, name string, role identity.Role) (*identity.Identity, error) {
+	for generation := 0; ; generation++ {
+		if key, err := authority.NewNamedServer(role, name, generation); err != nil || !current.IsKeyRevoked(key.DeviceKey()) {
+			return key, err
+		}
+	}
+}
+
+func saveServerKeys(authority *identity.Authority, current *catalog.Catalog, name string, roles []identity.Role, directory string) error {
+	if err := disk.MakeDirectories(disk.OS{}, directory, 0o700); err != nil {
+		return err
+	}
+	for _, role := range roles {
+		key, err := deriveServerKey(authority, current, name, role)
+		if err != nil {
+			return err
+		}
+		if err := key.Save(disk.OS{}, filepath.Join(directory, role.String()+".key")); err != nil {
+			return err
+		}
+	}
+	return nil
+}
