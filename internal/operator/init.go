@@ -151,14 +151,8 @@ func (d *Directory) writeKeys(authority *identity.Authority) error {
 			return err
 		}
 	}
-	for _, role := range listServerRoles() {
-		server, err := authority.NewServer(role)
-		if err != nil {
-			return err
-		}
-		if err := server.Save(disk.OS{}, d.getKeyPath(role)); err != nil {
-			return err
-		}
+	if err := saveServerKeys(authority, nil, "", listServerRoles(), d.getPath(keyDirectoryName)); err != nil {
+		return err
 	}
 	encoded, err := authority.Encode()
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )
 
@@ -94,6 +95,9 @@ func (c *Cache) AddCatalog(verified *catalog.Catalog) {
 	c.replaceSnapshot(document, verified.Sequence, func(next *Snapshot) bool {
 		previous := next.Catalog
 		next.Catalog = verified
+		if stream := next.documents[wire.StreamDocument]; stream != nil && verified.IsKeyRevoked(identity.ReadSigner(stream.Data)) {
+			next.Stream, next.documents[wire.StreamDocument], next.Versions[wire.StreamDocument] = nil, nil, 0
+		}
 		return verified.Supersedes(previous)
 	})
 }
@@ -115,7 +119,7 @@ func (c *Cache) Accept(document *wire.Document) error {
 		}
 		c.replaceSnapshot(document, version, func(next *Snapshot) bool {
 			next.Stream = payload
-			return true
+			return !next.Catalog.IsKeyRevoked(identity.ReadSigner(document.Data))
 		})
 	default:
 		return fmt.Errorf("%w: unknown document kind %d", wire.ErrMalformed, document.Kind)
