@@ -78,7 +78,7 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(), newApplyCommand(), newPublishCommand(), newRecoverCommand(), newForecastCommand(),
 		newInviteCommand(), newAddDeviceCommand(), newAddressCommand(), newGroupCommand(), newTakedownCommand(),
 		newLookupCommand(), newReplaceCommand(), newRevokeCommand(), newAssistCommand(),
-		newServeCommand(), newOriginCommand(), newCoordinatorCommand(), newBroadcastCommand(),
+		newServeCommand(), newKeyCommand(), newOriginCommand(), newCoordinatorCommand(), newBroadcastCommand(),
 		defaultCommand, newJoinCommand(), newWatchCommand(), newVerifyCommand(), newFilesCommand(),
 	)
 	return root
