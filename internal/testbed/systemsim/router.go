@@ -1,13 +1,14 @@
 package systemsim
 
 import (
+	"slices"
 	"time"
 
 	"pollen/internal/testbed/audit"
 )
 
 // RouterEntries is the rule that a member creates at most maxRouterEntryCount entries in its
-// router in any routerEntryWindow, over all of its processes.
+// router in any routerEntryWindow, over all processes that use one disk.
 const RouterEntries audit.Rule = "router_entries"
 
 // These are deliberately not shared with the product's limiter.
@@ -19,17 +20,24 @@ const (
 // checkRouterEntries returns the most entries that any member created in a window. The history must have ended.
 func (s *swarm) checkRouterEntries() (maxCount int) {
 	for _, m := range s.members {
-		count, _ := findBusiestWindow(m.network.ListFlowTimes(), routerEntryWindow)
+		count, end := m.findBusiestWindow()
+		if count > maxRouterEntryCount {
+			s.evidence.addViolation(RouterEntries, "%s created %d router entries in the %v before %v, expected at most %d",
+				m.name, count, routerEntryWindow, end.Sub(s.start), maxRouterEntryCount)
+		}
 		maxCount = max(maxCount, count)
 	}
 	return maxCount
 }
 
-// findBusiestWindow returns the most of the ascending times that are less than window apart, and the last of those.
-func findBusiestWindow(times []time.Time, window time.Duration) (maxCount int, end time.Time) {
-	firstIndex := 0
+// findBusiestWindow returns the most entries of m in one window, and the time of the last of those.
+func (m *member) findBusiestWindow() (maxCount int, end time.Time) {
+	times, firstIndex := m.network.ListFlowTimes(), 0
 	for index, instant := range times {
-		for instant.Sub(times[firstIndex]) >= window {
+		isBetween := func(fault audit.DiskFault) bool {
+			return fault.Time.After(times[firstIndex]) && fault.Time.Before(instant)
+		}
+		for instant.Sub(times[firstIndex]) >= routerEntryWindow || slices.ContainsFunc(m.diskFaults, isBetween) {
 			firstIndex++
 		}
 		if count := index - firstIndex + 1; count > maxCount {
