@@ -25,7 +25,7 @@ type choice struct {
 	time       time.Time
 	preference store.Preference
 	path       string
-	// versions are those that the member's file list may have shown.
+	// versions are those of one pack that the member's file list may have shown.
 	versions []fileSet
 	// finishedFiles were in the output directory before and after the command.
 	finishedFiles fileSet
@@ -59,6 +59,7 @@ func (m *member) setPreference(random *rand.Rand) {
 	}
 	preferences := []store.Preference{store.PreferSkip, store.PreferSkip, store.PreferRemove, store.PreferRemove, store.PreferFirst, store.PreferNormal}
 	made := choice{preference: drawElement(random, preferences), path: drawElement(random, listed).Path, finishedFiles: fileSet{}}
+	packName := getPackName(made.path)
 	for random.IntN(3) == 0 {
 		made.path = path.Dir(made.path)
 	}
@@ -71,7 +72,7 @@ func (m *member) setPreference(random *rand.Rand) {
 	}
 	listedAfter, _ := store.ListFiles(m.disk, m.getStateDirectory())
 	for _, version := range m.swarm.listVersions() {
-		if version.matchesList(listed) || version.matchesList(listedAfter) {
+		if version = version.selectPacks(packName); version.matchesList(listed, packName) || version.matchesList(listedAfter, packName) {
 			made.versions = append(made.versions, version)
 		}
 	}
@@ -83,7 +84,8 @@ func (m *member) setPreference(random *rand.Rand) {
 	m.choices = append(m.choices, made)
 }
 
-func (f fileSet) matchesList(listed []store.FileProgress) bool {
+func (f fileSet) matchesList(listed []store.FileProgress, packName string) bool {
+	listed = slices.DeleteFunc(slices.Clone(listed), func(file store.FileProgress) bool { return getPackName(file.Path) != packName })
 	return slices.EqualFunc(f.listPaths(), listed, func(name string, file store.FileProgress) bool {
 		return name == file.Path && int64(len(f[name])) == file.Size
 	})
@@ -113,7 +115,7 @@ func (m *member) removesFiles() bool {
 // checkRequests reports each request for a piece that lies inside a skipped or removed file,
 // once m has had both its last choice and the file table for choiceAllowance.
 func (m *member) checkRequests() {
-	for index, source := range m.swarm.sources {
+	for index, source := range m.swarm.publications {
 		header, tablePieces, tableTime := source.Header(), map[uint64]bool{}, time.Time{}
 		m.visitEvents(func(event trace.Event) {
 			switch instant := time.Unix(0, event.Time); {
@@ -139,15 +141,16 @@ func (m *member) hadTimeToApply(start, end time.Time) bool {
 }
 
 // findSkippedFile returns the file that contains all of a piece, if m must not fetch it at instant.
-func (m *member) findSkippedFile(versionIndex, pieceIndex int, instant time.Time) (path string) {
-	choices, versions, source := m.listChoices(instant), m.swarm.listVersions(), m.swarm.sources[versionIndex]
+func (m *member) findSkippedFile(versionIndex, pieceIndex int, instant time.Time) string {
+	choices, versions, source := m.listChoices(instant), m.swarm.listVersions(), m.swarm.publications[versionIndex]
 	if len(choices) == 0 || !m.hadTimeToApply(choices[len(choices)-1].time, instant) {
 		return ""
 	}
 	start, end := source.Header().PieceOffset(pieceIndex), source.Header().PieceOffset(pieceIndex+1)
 	for _, file := range source.Table().Files {
-		if file.Offset <= start && end <= file.End() && !computeExpectation(versions, choices, file.Path, versions[versionIndex][file.Path]).mayBeFetched {
-			return file.Path
+		name := path.Join(source.packName, file.Path)
+		if file.Offset <= start && end <= file.End() && !computeExpectation(versions, choices, name, versions[versionIndex][name]).mayBeFetched {
+			return name
 		}
 	}
 	return ""
@@ -165,7 +168,7 @@ func (m *member) findRemovedData() error {
 		_ = readOutput(m.disk, "/", path.Join(directory, ".pollen"), hidden) // The directory may not exist.
 	}
 	hiddenData := slices.Concat(slices.Collect(maps.Values(hidden))...)
-	for name, data := range versions[len(versions)-1] {
+	for name, data := range versions[len(versions)-1].selectPacks(m.listPackNames()...) {
 		pieceCount, foundCount := len(data)/pieceSize, 0
 		if pieceCount < minPieceCount || computeExpectation(versions, choices, name, data) != expectRemoved {
 			continue

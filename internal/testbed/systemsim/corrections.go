@@ -10,9 +10,20 @@ import (
 	"time"
 )
 
+func (s *swarm) drawPack(random *rand.Rand) (name string, versions []fileSet) {
+	if len(s.packVersions) > 1 {
+		name = drawElement(random, slices.Sorted(maps.Keys(s.packVersions)))
+	}
+	return name, s.packVersions[name]
+}
+
+func (s *swarm) correctPack(random *rand.Rand) {
+	name, versions := s.drawPack(random)
+	s.publishVersion(name, s.drawCorrection(random, versions))
+}
+
 // drawCorrection returns an earlier version, or the newest with a few files changed.
-func (s *swarm) drawCorrection(random *rand.Rand) fileSet {
-	versions := s.listVersions()
+func (s *swarm) drawCorrection(random *rand.Rand, versions []fileSet) fileSet {
 	if len(versions) > 1 && random.IntN(4) == 0 {
 		return versions[random.IntN(len(versions)-1)]
 	}
@@ -43,7 +54,7 @@ func (s *swarm) drawCorrection(random *rand.Rand) fileSet {
 
 // reorganizePack publishes a correction that changes names and no contents, and sometimes undoes it after duration.
 func (s *swarm) reorganizePack(random *rand.Rand, duration time.Duration) {
-	versions := s.listVersions()
+	packName, versions := s.drawPack(random)
 	previous := versions[len(versions)-1]
 	files, paths := maps.Clone(previous), previous.listPaths()
 	selected := drawElement(random, paths)
@@ -73,10 +84,10 @@ func (s *swarm) reorganizePack(random *rand.Rand, duration time.Duration) {
 		}
 		files["notes"], isUndone = drawBytes(random, 100), true
 	}
-	s.publishVersion(files)
+	s.publishVersion(packName, files)
 	if isUndone {
 		time.Sleep(duration)
-		s.publishVersion(previous)
+		s.publishVersion(packName, previous)
 	}
 }
 

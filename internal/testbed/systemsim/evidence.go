@@ -79,7 +79,7 @@ func recordEgress(egress *audit.Origin, wireBytes int) {
 
 // describeRun makes the last observations of a history that has ended.
 func (s *swarm) describeRun() (run audit.Run, hiddenLossCount int) {
-	run.Deadline, run.UnevenSwapsPercent = time.Now(), s.plan.UnevenSwapsPercent
+	run.Deadline, run.UnevenSwapsPercent, run.NamedPacks = time.Now(), s.plan.UnevenSwapsPercent, s.describeNamedPacks()
 	for _, m := range s.members {
 		m.visitEvents(m.checkLossEvent)
 		if len(m.choices) > 0 {

@@ -70,7 +70,7 @@ func (c choice) matchFile(versions []fileSet, shown fileSet, path string, data [
 		return c.coversPath(path), !c.coversPath(path)
 	}
 	_, isFileChoice := shown[c.path]
-	if isFileChoice && isPathStable(versions, c.path) {
+	if isFileChoice && isPathStable(versions, c.path) || c.path != "." && getPackName(c.path) != getPackName(path) {
 		return false, true
 	}
 	formerPaths := shown.findPaths(data)

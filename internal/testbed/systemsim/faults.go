@@ -38,6 +38,8 @@ const (
 	SlowDisk       FaultKind = "slow-disk"
 	Delisting      FaultKind = "delisting"
 	TotalChange    FaultKind = "total-change"
+	NewPack        FaultKind = "new-pack"
+	GroupChange    FaultKind = "group-change"
 
 	// Only the NAT and live plans have these.
 	AddressChange FaultKind = "address-change"
@@ -66,7 +68,7 @@ func (f Fault) getResource() string {
 		return f.Machine
 	case SlowDisk:
 		return f.Machine + " disk"
-	case Reorganization:
+	case Reorganization, NewPack:
 		return string(Correction)
 	case Offline, DegradedLink, AddressChange, ClockPause:
 		return f.Machine + " link"
@@ -145,7 +147,11 @@ func (s *swarm) injectFault(fault Fault, m *machine, random *rand.Rand) {
 	case ClockPause:
 		s.pauseLocalTime(m, fault.Duration)
 	case Correction:
-		s.publishVersion(s.drawCorrection(random))
+		s.correctPack(random)
+	case NewPack:
+		s.addPack(random)
+	case GroupChange:
+		s.setJuror(s.findMember(m), !s.findMember(m).isJuror.Load())
 	case Revocation:
 		s.revokeMember(s.findMember(m))
 	case Reorganization:

@@ -31,6 +31,8 @@ type member struct {
 	hasExitedAsRevoked atomic.Bool
 	mayBeReplaced      atomic.Bool // while two of its devices run
 
+	isJuror, wasJuror atomic.Bool // of the audience of juryPack
+
 	// These belong to the goroutine that starts the processes.
 	locationIndex int // into listOutputDirectories
 	idleRuns      []idleRun
@@ -61,7 +63,7 @@ func (s *swarm) addMembers() error {
 func (m *member) runPeer(ctx context.Context, nodeHost host.Host) error {
 	m.status.Store(nil)
 	m.hasExitedAsRevoked.Store(false)
-	startVersion := m.swarm.operator.Catalog().PackVersion()
+	startVersion := m.swarm.findNewestVersion("", publicPack)
 	var hours completion.Hours
 	if m.plan.IsAlwaysOn {
 		if err := hours.Set("always"); err != nil {
@@ -116,20 +118,29 @@ func (m *member) checkStatus(node *peer.Peer, fileSystem disk.FS, startVersion u
 	status := node.Status()
 	previous := m.status.Swap(&status)
 	m.swarm.evidence.countObservation(audit.StatusReports)
-	if !status.IsComplete() || isComplete(previous, status.Version) {
+	if !status.IsComplete() || isSameCompletion(previous, &status) {
 		return
 	}
 	if status.Version < startVersion {
 		m.swarm.evidence.addViolation(audit.Completion, "%s started after version %d and reported version %d complete", m.name, startVersion, status.Version)
 	}
-	err := m.compareOutput(fileSystem, m.swarm.listVersions()[status.Version-1], nil)
-	if err != nil && !errors.Is(err, disktest.ErrCrashed) && isComplete(new(node.Status()), status.Version) {
+	err := m.compareOutput(fileSystem, m.swarm.listVersions()[status.Version-1].selectPacks(listReportedPacks(&status)...), nil)
+	if err != nil && !errors.Is(err, disktest.ErrCrashed) && isSameCompletion(new(node.Status()), &status) {
 		m.swarm.evidence.addViolation(audit.Completion, "%s reported version %d complete, but %v", m.name, status.Version, err)
 	}
 }
 
-func isComplete(status *peer.Status, version uint64) bool {
-	return status != nil && status.IsComplete() && status.Version == version
+func isSameCompletion(other, status *peer.Status) bool {
+	return other != nil && other.IsComplete() && other.Version == status.Version && len(other.Packs) == len(status.Packs)
+}
+
+// listReportedPacks returns the packs that a report of completion covers.
+func listReportedPacks(status *peer.Status) []string {
+	names := []string{"", publicPack}
+	for _, pack := range status.Packs {
+		names = append(names, pack.Name)
+	}
+	return names
 }
 
 // isFinished reports whether the member has what it chose of the newest version or, if revoked, has stopped.
@@ -137,11 +148,14 @@ func (m *member) isFinished() bool {
 	if m.isRevoked() {
 		return m.hasExitedAsRevoked.Load()
 	}
-	status, version := m.status.Load(), m.swarm.operator.Catalog().PackVersion()
-	if len(m.choices) > 0 { // The status may precede the last choice.
-		return status != nil && status.Version == version && (status.IsComplete() || status.IsPartial()) && m.compareWithChoices() == nil && m.findRemovedData() == nil
+	status, version := m.status.Load(), m.swarm.findNewestVersion(m.listPackNames()...)
+	if status == nil || status.Version != version || m.isJuror.Load() && m.swarm.findNewestVersion(juryPack) > 0 && !slices.Contains(listReportedPacks(status), juryPack) {
+		return false
 	}
-	return isComplete(status, version) && m.plan.ExitsOnComplete == m.awaitExit(time.Nanosecond)
+	if len(m.choices) > 0 { // The status may precede the last choice.
+		return (status.IsComplete() || status.IsPartial()) && m.compareWithChoices() == nil && m.findRemovedData() == nil
+	}
+	return status.IsComplete() && m.plan.ExitsOnComplete == m.awaitExit(time.Nanosecond)
 }
 
 // awaitMembers checks liveness. It starts again the members that exited with an earlier catalog.

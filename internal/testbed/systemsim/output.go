@@ -46,12 +46,15 @@ func (m *member) compareOutput(fileSystem disk.FS, version fileSet, choices []ch
 	if err := readOutput(fileSystem, m.getOutputDirectory(), "", actual); err != nil {
 		return err
 	}
-	return m.swarm.compareFiles(actual, version, choices)
+	return m.compareFiles(actual, version, choices)
 }
 
 // compareFiles returns the first difference between actual, which it consumes, and what choices leave of version.
-func (s *swarm) compareFiles(actual, version fileSet, choices []choice) error {
-	versions := s.listVersions()
+func (m *member) compareFiles(actual, version fileSet, choices []choice) error {
+	versions := m.swarm.listVersions()
+	if m.wasJuror.Load() && len(version.selectPacks(juryPack)) == 0 { // A member that leaves a group keeps its files.
+		actual = actual.selectPacks("", publicPack)
+	}
 	for _, path := range version.listPaths() {
 		expected := computeExpectation(versions, choices, path, version[path])
 		switch data, isPresent := actual[path]; {
@@ -78,7 +81,7 @@ func (m *member) compareWithChoices() error {
 		}
 	}
 	versions := m.swarm.listVersions()
-	return m.compareOutput(m.disk, versions[len(versions)-1], m.listChoices(time.Now()))
+	return m.compareOutput(m.disk, versions[len(versions)-1].selectPacks(m.listPackNames()...), m.listChoices(time.Now()))
 }
 
 func (f fileSet) hasFile(path string, data []byte) bool {
@@ -110,7 +113,7 @@ func (m *member) verifyOutput() bool {
 	versions := m.swarm.listVersions()
 	if m.isRevoked() {
 		return slices.ContainsFunc(versions, func(version fileSet) bool {
-			return m.swarm.compareFiles(m.readFinishedFiles(), version, m.listChoices(time.Now())) == nil
+			return m.compareFiles(m.readFinishedFiles().selectPacks(""), version.selectPacks(""), m.listChoices(time.Now())) == nil
 		})
 	}
 	if err := m.compareWithChoices(); err != nil {

@@ -16,6 +16,7 @@ import (
 	"testing/fstest"
 	"time"
 
+	"pollen/internal/operator"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -66,33 +67,65 @@ func drawBytes(random *rand.Rand, size int) []byte {
 	return data[:size]
 }
 
-// publishVersion does nothing if files equal the newest version.
-func (s *swarm) publishVersion(files fileSet) {
+// publication is one version of one pack.
+type publication struct {
+	*manifest.Source
+	packName string
+}
+
+// publishVersion does nothing if files equal the newest version of the pack.
+func (s *swarm) publishVersion(packName string, files fileSet) {
 	s.operatorMutex.Lock()
 	defer s.operatorMutex.Unlock()
-	if len(s.versions) > 0 && maps.EqualFunc(files, s.versions[len(s.versions)-1], bytes.Equal) {
+	if earlier := s.packVersions[packName]; len(earlier) > 0 && maps.EqualFunc(files, earlier[len(earlier)-1], bytes.Equal) {
 		return
 	}
-	sourceDirectory, source := filepath.Join(s.directory, fmt.Sprint("source", len(s.versions)+1)), fstest.MapFS{}
-	for path, data := range files {
-		source[path] = &fstest.MapFile{Data: data}
-	}
-	var published *manifest.Source
-	err := os.CopyFS(sourceDirectory, source)
-	if err == nil {
-		options := manifest.BuildOptions{PieceSize: s.plan.PieceSize, Published: time.Now(), Deadline: time.Now().Add(cmp.Or(s.plan.PackLifetime, time.Hour))}
-		published, err = s.operator.Publish(context.Background(), sourceDirectory, options)
-	}
+	source, err := s.publishFiles(packName, files)
 	if err != nil {
 		s.evidence.addViolation(Liveness, "publish version %d: %v", len(s.versions)+1, err)
 		return
 	}
-	s.logger.Info("version published", "version", len(s.versions)+1, "files", files.String())
-	s.versions, s.sources = append(s.versions, files), append(s.sources, published)
+	s.packVersions[packName] = append(s.packVersions[packName], files)
+	output := fileSet{}
+	for name, versions := range s.packVersions {
+		for filePath, data := range versions[len(versions)-1] {
+			output[path.Join(name, filePath)] = data
+		}
+	}
+	s.versions, s.publications = append(s.versions, output), append(s.publications, publication{source, packName})
+	s.logger.Info("version published", "version", len(s.versions), "files", output.String())
+}
+
+func (s *swarm) publishFiles(packName string, files fileSet) (*manifest.Source, error) {
+	sourceDirectory, source := filepath.Join(s.directory, fmt.Sprint("source", len(s.versions)+1)), fstest.MapFS{}
+	for path, data := range files {
+		source[path] = &fstest.MapFile{Data: data}
+	}
+	if err := os.CopyFS(sourceDirectory, source); err != nil {
+		return nil, err
+	}
+	target, lifetime := operator.PackOptions{Name: packName}, cmp.Or(s.plan.PackLifetime, time.Hour)
+	if packName == juryPack { // It interrupts the other packs.
+		target.Group, lifetime = juryPack, lifetime/2
+	}
+	options := manifest.BuildOptions{PieceSize: s.plan.PieceSize, Published: time.Now(), Deadline: time.Now().Add(lifetime)}
+	return s.operator.PublishPack(context.Background(), target, sourceDirectory, options)
 }
 
 func (s *swarm) listVersions() []fileSet {
 	s.operatorMutex.Lock()
 	defer s.operatorMutex.Unlock()
 	return s.versions
+}
+
+// findNewestVersion returns the highest version of the packs with names.
+func (s *swarm) findNewestVersion(names ...string) (version uint64) {
+	s.operatorMutex.Lock()
+	defer s.operatorMutex.Unlock()
+	for index, published := range s.publications {
+		if slices.Contains(names, published.packName) {
+			version = uint64(index + 1)
+		}
+	}
+	return version
 }

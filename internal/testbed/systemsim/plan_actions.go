@@ -16,7 +16,7 @@ func (p *Plan) addUserActions() {
 	for _, fault := range p.Faults {
 		period = max(period, fault.Start)
 	}
-	groups := []func(*rand.Rand, time.Duration){p.addSlowDisks, p.addMoves, p.addDeviceChanges, p.addChoices, p.addServerChanges, p.addTotal, p.addCloseDeadline}
+	groups := []func(*rand.Rand, time.Duration){p.addSlowDisks, p.addMoves, p.addDeviceChanges, p.addChoices, p.addServerChanges, p.addTotal, p.addCloseDeadline, p.addPacks}
 	for index, addGroup := range groups {
 		if random := rand.New(rand.NewPCG(p.Seed, math.MaxUint32+1+uint64(index))); random.IntN(3) == 0 {
 			addGroup(random, period)
@@ -99,6 +99,15 @@ func (p *Plan) addCloseDeadline(random *rand.Rand, _ time.Duration) {
 	seconds := float64(p.PackSize) / min(rate, float64(p.Budget)) * drawLogUniform(random, 1.0, 3)
 	p.PackLifetime = time.Duration(max(seconds, 5)) * time.Second
 	p.UnevenSwapsPercent = drawElement(random, []int{0, 2, 10, catalog.MaxDonorPercent})
+}
+
+func (p *Plan) addPacks(random *rand.Rand, period time.Duration) {
+	for range 1 + random.IntN(3) {
+		p.addAction(random, NewPack, "", drawInstant(random, period/2))
+	}
+	for range random.IntN(4) {
+		p.addAction(random, GroupChange, formatName(memberRole, 1+random.IntN(min(len(p.Members), 4))), drawInstant(random, period))
+	}
 }
 
 // addAction appends a fault. A third of those with a machine are followed at once by its crash or loss of power.

@@ -17,7 +17,6 @@ import (
 
 	"pollen/internal/operator"
 	"pollen/internal/platform/wait"
-	"pollen/internal/protocol/manifest"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/simnet"
 )
@@ -69,8 +68,9 @@ type swarm struct {
 
 	operatorMutex sync.Mutex
 	operator      *operator.Directory
-	versions      []fileSet          // the first is version 1
-	sources       []*manifest.Source // of each version
+	publications  []publication        // the first is version 1
+	versions      []fileSet            // the files of all packs after each publication, by their paths in the output
+	packVersions  map[string][]fileSet // the versions of each pack, which only corrections use
 }
 
 // Run executes plan and checks the history. It must be called in a testing/synctest bubble,
@@ -90,7 +90,7 @@ func Run(plan Plan, directory string, logger *slog.Logger) (Result, error) {
 func newSwarm(plan Plan, directory string, logger *slog.Logger) (s *swarm, err error) {
 	time.Sleep(time.Until(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC))) // A bubble begins in 2000, before any live epoch.
 	s = &swarm{plan: plan, directory: directory, start: time.Now(), logger: logger, network: simnet.New(plan.Seed)}
-	s.total.swarm = s
+	s.total.swarm, s.packVersions = s, map[string][]fileSet{}
 	s.addServers()
 	options := operator.InitOptions{Budget: fmt.Sprint(plan.Budget, "B/s"), UnevenSwapsPercent: plan.UnevenSwapsPercent}
 	options.Origins, options.Coordinators = s.listServerAddresses()
@@ -101,7 +101,7 @@ func newSwarm(plan Plan, directory string, logger *slog.Logger) (s *swarm, err e
 		s.network.Close()
 		return nil, err
 	}
-	s.publishVersion(plan.drawFiles())
+	s.publishVersion("", plan.drawFiles())
 	if plan.Stream != nil {
 		s.addFeed()
 	}

@@ -1,0 +1,91 @@
+package systemsim
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"pollen/internal/operator"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/testbed/audit"
+)
+
+// The named packs. juryPack is for the group of the same name, and publicPack for everybody.
+const publicPack, juryPack = "tuesday", "jury"
+
+// getPackName returns the pack that has a path of the output directory.
+func getPackName(path string) string {
+	if name, _, _ := strings.Cut(path, "/"); name == publicPack || name == juryPack {
+		return name
+	}
+	return ""
+}
+
+// selectPacks returns the files of the packs with names.
+func (f fileSet) selectPacks(names ...string) fileSet {
+	selected := maps.Clone(f)
+	maps.DeleteFunc(selected, func(path string, _ []byte) bool { return !slices.Contains(names, getPackName(path)) })
+	return selected
+}
+
+// addPack publishes the first version of a named pack, unless it has one.
+func (s *swarm) addPack(random *rand.Rand) {
+	name := drawElement(random, []string{publicPack, juryPack})
+	if len(s.packVersions[name]) > 0 {
+		return
+	}
+	if name == juryPack {
+		for _, index := range random.Perm(len(s.members))[:1+random.IntN(len(s.members)/2)] {
+			s.setJuror(s.members[index], true)
+		}
+	}
+	sizes := Plan{Seed: random.Uint64(), FileCount: drawLogUniform(random, 1, 10), PackSize: drawLogUniform(random, s.plan.PieceSize, s.plan.PackSize/2)}
+	s.publishVersion(name, sizes.drawFiles())
+}
+
+// setJuror adds m to the audience of juryPack, or removes it.
+func (s *swarm) setJuror(m *member, isJuror bool) {
+	s.operatorMutex.Lock()
+	defer s.operatorMutex.Unlock()
+	if m.isRevoked() {
+		return
+	}
+	m.isJuror.Store(isJuror)
+	m.wasJuror.Store(true)
+	if _, err := s.operator.SetGroup(juryPack, operator.Reference(fmt.Sprint(m.number)), isJuror); err != nil {
+		s.evidence.addViolation(Liveness, "change the group of %s: %v", m.name, err)
+	}
+}
+
+// listPackNames returns the packs that m must get, whether or not they are published.
+func (m *member) listPackNames() []string {
+	if m.isJuror.Load() {
+		return []string{"", publicPack, juryPack}
+	}
+	return []string{"", publicPack}
+}
+
+func (s *swarm) describeNamedPacks() (packs []audit.NamedPack) {
+	for _, name := range []string{publicPack, juryPack} {
+		described := audit.NamedPack{Name: name, Deadline: s.end}
+		for _, published := range s.publications {
+			if published.packName == name {
+				described.Contents = append(described.Contents, published.Header().ContentID())
+			}
+		}
+		if name == juryPack {
+			described.Audience = []identity.MemberID{}
+			for _, m := range s.members {
+				if m.wasJuror.Load() {
+					described.Audience = append(described.Audience, m.invitation.Member)
+				}
+			}
+		}
+		if len(described.Contents) > 0 {
+			packs = append(packs, described)
+		}
+	}
+	return packs
+}
