@@ -18,9 +18,10 @@ const minDistinctSize = 8
 type expectation struct{ mayBePresent, mayBeAbsent, mayBeFetched bool }
 
 var (
-	expectPresent = expectation{mayBePresent: true, mayBeFetched: true}
-	expectSkipped = expectation{mayBePresent: true, mayBeAbsent: true}
-	expectRemoved = expectation{mayBeAbsent: true}
+	expectPresent  = expectation{mayBePresent: true, mayBeFetched: true}
+	expectSkipped  = expectation{mayBePresent: true, mayBeAbsent: true}
+	expectRemoved  = expectation{mayBeAbsent: true}
+	expectAnything = expectation{mayBePresent: true, mayBeAbsent: true, mayBeFetched: true}
 )
 
 func (e expectation) addAlternative(other expectation) expectation {
@@ -36,6 +37,9 @@ func computeExpectation(versions []fileSet, choices []choice, path string, data 
 			mayCover, mayMiss := made.matchFile(versions, shown, path, data)
 			if mayCover {
 				next = next.addAlternative(made.applyPreference(current, data))
+			}
+			if len(shown.findPaths(data)) == 0 && !isPathStable(versions, path) && made.coversAnyPath(versions, data) {
+				next = expectAnything // It ends the former preference of contents that were withdrawn.
 			}
 			if mayMiss || made.hasFailed {
 				next = next.addAlternative(current)
@@ -81,13 +85,17 @@ func (c choice) matchFile(versions []fileSet, shown fileSet, path string, data [
 		return true, false
 	}
 	// An unfinished file that a correction moves into a chosen directory may take either preference.
-	entersDirectory := !isFileChoice && slices.ContainsFunc(versions, func(version fileSet) bool { return slices.ContainsFunc(version.findPaths(data), c.coversPath) })
+	entersDirectory := !isFileChoice && c.coversAnyPath(versions, data)
 	isKept := c.preference.IsSkipped() && len(c.finishedFiles.findPaths(data)) > 0
 	return entersDirectory && !isKept, true
 }
 
 func (c choice) coversPath(path string) bool {
 	return c.path == "." || strings.HasPrefix(path+"/", c.path+"/")
+}
+
+func (c choice) coversAnyPath(versions []fileSet, data []byte) bool {
+	return slices.ContainsFunc(versions, func(version fileSet) bool { return slices.ContainsFunc(version.findPaths(data), c.coversPath) })
 }
 
 // isPathStable reports whether every version has a file at path, and no correction renames one from or to it.

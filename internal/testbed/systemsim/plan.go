@@ -140,6 +140,10 @@ func (p *Plan) drawFaults(random *rand.Rand, period time.Duration) {
 			Start: drawInstant(random, period), Duration: drawFaultDuration(random),
 		})
 	}
+	p.sortFaults()
+}
+
+func (p *Plan) sortFaults() {
 	slices.SortStableFunc(p.Faults, func(a, b Fault) int { return cmp.Compare(a.Start, b.Start) })
 }
 

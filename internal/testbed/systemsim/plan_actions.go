@@ -1,7 +1,6 @@
 package systemsim
 
 import (
-	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -16,13 +15,13 @@ func (p *Plan) addUserActions() {
 	for _, fault := range p.Faults {
 		period = max(period, fault.Start)
 	}
-	groups := []func(*rand.Rand, time.Duration){p.addSlowDisks, p.addMoves, p.addDeviceChanges, p.addChoices, p.addServerChanges, p.addTotal, p.addCloseDeadline, p.addPacks}
+	groups := []func(*rand.Rand, time.Duration){p.addSlowDisks, p.addMoves, p.addDeviceChanges, p.addChoices, p.addServerChanges, p.addTotal, p.addCloseDeadline}
 	for index, addGroup := range groups {
 		if random := rand.New(rand.NewPCG(p.Seed, math.MaxUint32+1+uint64(index))); random.IntN(3) == 0 {
 			addGroup(random, period)
 		}
 	}
-	slices.SortStableFunc(p.Faults, func(left, right Fault) int { return cmp.Compare(left.Start, right.Start) })
+	p.sortFaults()
 }
 
 // addChoices makes most corrections follow the choices, and many choices follow the download.

@@ -1,10 +1,8 @@
 package systemsim
 
 import (
-	"cmp"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"pollen/internal/protocol/catalog"
@@ -50,6 +48,32 @@ func DrawUnevenPlan(seed uint64) Plan {
 	return plan
 }
 
+// DrawChoicePlan returns a plan of three fast members in which choices, corrections and crashes alternate.
+func DrawChoicePlan(seed uint64) Plan {
+	const memberCount, rate, period = 3, 1e6, 20 * time.Second
+	random := rand.New(rand.NewPCG(seed, math.MaxUint64-3))
+	plan := Plan{
+		Seed: seed, PackSize: 200_000, PieceSize: 4 << 10, FileCount: 1 + random.IntN(4), EqualSizeFileCount: 2 + random.IntN(3), Budget: rate,
+		Origins: []MachinePlan{drawServer(random)}, Coordinators: make([]MachinePlan, 1), SharesFirstServer: true,
+	}
+	for index := range memberCount {
+		member := drawMember(random, rate, time.Second)
+		member.ExitsOnComplete, member.HasSeparateState, member.HasSparseFiles = false, true, index > 0
+		plan.Members = append(plan.Members, member)
+		for range 2 + random.IntN(4) {
+			kind := drawElement(random, []FaultKind{FileChoice, FileChoice, FileChoice, FileChoice, Move, PowerLoss})
+			plan.addAction(random, kind, formatName(memberRole, index+1), drawInstant(random, period))
+		}
+	}
+	for range 2 + random.IntN(4) {
+		start := period/4 + drawInstant(random, period)
+		plan.addAction(random, drawElement(random, []FaultKind{Reorganization, Reorganization, Correction}), "", start)
+		plan.addAction(random, drawElement(random, []FaultKind{Crash, PowerLoss}), formatName(memberRole, 1+random.IntN(memberCount)), start+drawInstant(random, 2*time.Second))
+	}
+	plan.sortFaults()
+	return plan
+}
+
 // addFault adds a fault within the period of the existing ones.
 func (p *Plan) addFault(random *rand.Rand, kind FaultKind, machine string) {
 	period := 10 * time.Second
@@ -57,5 +81,5 @@ func (p *Plan) addFault(random *rand.Rand, kind FaultKind, machine string) {
 		period = max(period, p.Faults[len(p.Faults)-1].Start)
 	}
 	p.Faults = append(p.Faults, Fault{Kind: kind, Machine: machine, Seed: random.Uint64(), Start: drawInstant(random, period), Duration: drawFaultDuration(random)})
-	slices.SortStableFunc(p.Faults, func(left, right Fault) int { return cmp.Compare(left.Start, right.Start) })
+	p.sortFaults()
 }

@@ -134,6 +134,7 @@ func (s *swarm) runHistory() (recoveryTime time.Duration) {
 	s.runSchedule()
 	faultsEnded := time.Now()
 	if s.feed != nil {
+		s.total.liftLimit()
 		s.finishStream()
 	}
 	s.awaitMembers()

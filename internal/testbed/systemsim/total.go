@@ -82,6 +82,13 @@ func (t *total) drawLimit(random *rand.Rand) {
 	})
 }
 
+// liftLimit raises the total, if there is one, beyond what the history can send.
+func (t *total) liftLimit() {
+	if t.swarm.plan.EgressLimit > 0 {
+		t.changeLimit(t.swarm.operator.Apply, func(int64) int64 { return 1e12 })
+	}
+}
+
 // startNewTotal follows the manual after the first origin has lost its count.
 func (t *total) startNewTotal(account string) {
 	s := t.swarm

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-const natSeedCount, liveSeedCount, unevenSeedCount = 16, 12, 6
+const natSeedCount, liveSeedCount, unevenSeedCount, choiceSeedCount = 16, 12, 6, 32
 
 func TestNATHistories(t *testing.T) {
 	runSeeds(t, natSeedCount, func(t *testing.T, seed uint64) { checkHistory(t, DrawNATPlan(seed)) })
@@ -28,4 +28,8 @@ func TestUnevenHistories(t *testing.T) {
 	runSeeds(t, unevenSeedCount, func(t *testing.T, seed uint64) {
 		recipientCount.Add(int64(len(checkHistory(t, DrawUnevenPlan(seed)).ExtraPieceCounts)))
 	})
+}
+
+func TestChoiceHistories(t *testing.T) {
+	runSeeds(t, choiceSeedCount, func(t *testing.T, seed uint64) { checkHistory(t, DrawChoicePlan(seed)) })
 }
