@@ -56,6 +56,38 @@ The last 4 are all the false replacement below. The fixed seeds of `go test`, li
 
 The first fix of the last was to recognize the predecessor's position, which a wiped member cannot (seeds 5885, 21578, 24147).
 
+## Features that the histories did not exercise
+
+A review by models found faults in choices, the egress total, router entries, second devices and sleep. None of those was in a plan.
+Each check was therefore written from the manuals, and run before the fix where the interface allowed that.
+
+| Check | Before the fix | Otherwise shown to fail by |
+|---|---|---|
+| No kept file disappears | 31 of 210 histories, of which a third had choices | |
+| An idle second device costs no history | 27 of the same 210 | |
+| At most 256 router entries | 16 of 20 NAT histories | |
+| The total holds | | The mutation `simulated_leases_not_counted` |
+| Nothing stale plays after a sleep | | `simulated_stale_segment_after_suspend` |
+| A rollback is detected | | `simulated_stale_positions` |
+
+| Option for the oracle of choices | Verdict |
+|---|---|
+| Ask the member which preference each file has | Shares the logic that was wrong |
+| Model every rule of inheritance | A second implementation, and a member may skip any version |
+| Compare whole contents, and allow both outcomes where the guide has two readings | Chosen |
+
+The new plans found these in the fixes and features of the same day:
+
+| Found by | Defect |
+|---|---|
+| The last loss of power | A `partial` member had not synced the names of its finished files |
+| A server that started during `apply` | `disk.ReadFile` took the size before it opened the file, so a concurrent replacement was read short |
+| Choice seed 111 | A file that was skipped between a correction's table and its migration lost its final path |
+| 27 of 27 plans with a named pack | The origin client asked for the default pack |
+
+Two mutations survived the general plans. Partners prove most rollbacks, so a coordinator that stores stale positions needs a plan
+in which it is the only witness. Few of 96 plans renamed a finished, skipped file, so choices have their own, which cost 0.4 s each.
+
 ## Errors of the audit
 
 | Wrong result | Change |
@@ -85,5 +117,7 @@ Whether a policy could play steadily with so few partners is open.
 - Most findings were expected in the swap protocol and the store's commits. Those have model tests and crash tests, and held.
   The defects were between components.
 - The false edits were first blamed on stamps lost with the power. Replay showed the edit before any loss of power.
+- Files in a former output directory were blamed on a missing sync. The harness had ended the history on a status from before the move.
+- Requests for skipped pieces looked like lost preferences. They preceded the correction's table, without which a member cannot know what a piece holds.
 - Recoveries of nearly 4 minutes looked like a deadlock. They follow a coordinator's loss of power: an idle member notices
   the dead connection only with its next report, and learns of a correction that late.

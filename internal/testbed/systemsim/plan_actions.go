@@ -15,7 +15,7 @@ func (p *Plan) addUserActions() {
 	for _, fault := range p.Faults {
 		period = max(period, fault.Start)
 	}
-	groups := []func(*rand.Rand, time.Duration){p.addSlowDisks, p.addMoves, p.addDeviceChanges, p.addChoices, p.addServerChanges, p.addTotal, p.addCloseDeadline}
+	groups := []func(*rand.Rand, time.Duration){p.addSlowDisks, p.addMoves, p.addDeviceChanges, p.addChoices, p.addServerChanges, p.addTotal, p.addCloseDeadline, p.addPacks}
 	for index, addGroup := range groups {
 		if random := rand.New(rand.NewPCG(p.Seed, math.MaxUint32+1+uint64(index))); random.IntN(3) == 0 {
 			addGroup(random, period)
