@@ -57,7 +57,7 @@ func (m *member) setPreference(random *rand.Rand) {
 		made.path = path.Dir(made.path)
 	}
 	before := m.readFinishedFiles()
-	err := store.SetPreference(m.disk, m.getStateDirectory(), made.preference, made.path)
+	err := store.SetPreference(m.getFileSystem(), m.getStateDirectory(), made.preference, made.path)
 	for name, data := range m.readFinishedFiles() {
 		if before.hasFile(name, data) {
 			made.finishedFiles[name] = data

@@ -98,14 +98,23 @@ func (m *machine) resetLocalTime() {
 }
 
 func (m *machine) attachDisk(disk *disktest.FS) {
-	m.disk, disk.OnCrash, disk.BeforeSync = disk, m.isolateProcess, runtime.Gosched
+	m.disk, disk.OnCrash = disk, m.isolateProcess
+	disk.BeforeSync = func() {
+		yieldFor(host.Host{Entropy: &m.entropy}.RandomDuration(1 + m.plan.SyncLatency + time.Duration(m.extraSyncLatency.Load())))
+	}
 	m.sharedDisk.Store(disk)
+}
+
+// yieldFor lets other goroutines run. It takes duration only if isRuntimeSeeded.
+func yieldFor(duration time.Duration) {
 	if isRuntimeSeeded {
-		disk.BeforeSync = func() {
-			time.Sleep(host.Host{Entropy: &m.entropy}.RandomDuration(1 + m.plan.SyncLatency + time.Duration(m.extraSyncLatency.Load())))
-		}
+		time.Sleep(duration)
+	} else {
+		runtime.Gosched()
 	}
 }
+
+func (m *machine) getFileSystem() volumeFS { return volumeFS{m.disk, m.plan.HasSparseFiles} }
 
 // replaceDisk dates the fault after every event of the process that has just ended.
 func (m *machine) replaceDisk(disk *disktest.FS, fault audit.DiskFault) {
@@ -118,7 +127,7 @@ func (m *machine) replaceDisk(disk *disktest.FS, fault audit.DiskFault) {
 func (m *machine) startProcess() {
 	ctx, cancel := context.WithCancel(context.Background())
 	started := &process{sockets: m.network.NewProcess(), cancel: cancel, exited: make(chan struct{})}
-	nodeHost := host.Host{FileSystem: volumeFS{m.disk, m.plan.HasSparseFiles}, Network: started.sockets, Clock: &m.clock, Entropy: &m.entropy}
+	nodeHost := host.Host{FileSystem: m.getFileSystem(), Network: started.sockets, Clock: &m.clock, Entropy: &m.entropy}
 	m.process = started
 	go func() {
 		defer close(started.exited)

@@ -18,7 +18,7 @@ const (
 
 var errCrossVolume = errors.New("the paths of a rename are on different volumes")
 
-// volumeFS adds a second volume to a simulated disk, so that a move must copy, and optionally sparse files.
+// volumeFS adds a second volume to a simulated disk, so that a move must copy, locks that wait, and optionally sparse files.
 type volumeFS struct {
 	disk.FS
 	hasSparseFiles bool
@@ -37,6 +37,17 @@ func renameWithinVolume(rename func(oldPath, newPath string) error, oldPath, new
 		return errCrossVolume
 	}
 	return rename(oldPath, newPath)
+}
+
+// LockFile waits for the holder if shouldWait is set, as the operating system does.
+func (f volumeFS) LockFile(path string, shouldWait bool) (io.Closer, error) {
+	for {
+		lock, err := f.FS.LockFile(path, shouldWait)
+		if !shouldWait || !errors.Is(err, disk.ErrLocked) {
+			return lock, err
+		}
+		yieldFor(time.Millisecond)
+	}
 }
 
 // AllocatedSize takes each block of zeros for a hole.
