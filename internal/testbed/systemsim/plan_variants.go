@@ -12,7 +12,8 @@ import (
 // DrawNATPlan returns the plan of seed with members behind NAT, and with changes of address.
 func DrawNATPlan(seed uint64) Plan {
 	plan := DrawPlan(seed)
-	plan.drawNATs(rand.New(rand.NewPCG(seed, math.MaxUint64)), simnet.NoNAT, simnet.PortPreserving, simnet.PortTranslating, simnet.Symmetric)
+	plan.drawNATs(rand.New(rand.NewPCG(seed, math.MaxUint64)), simnet.NoNAT, simnet.PortPreserving, simnet.PortTranslating,
+		[]simnet.NAT{simnet.Symmetric, simnet.Symmetric, simnet.Sequential, simnet.PortBlock}[seed%4])
 	plan.addUserActions()
 	return plan
 }

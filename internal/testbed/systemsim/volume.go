@@ -3,9 +3,11 @@ package systemsim
 import (
 	"bytes"
 	"errors"
+	"io"
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"pollen/internal/platform/disk"
 )
