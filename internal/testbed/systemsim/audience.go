@@ -47,16 +47,14 @@ func (s *swarm) addPack(random *rand.Rand) {
 
 // setJuror adds m to the audience of juryPack, or removes it.
 func (s *swarm) setJuror(m *member, isJuror bool) {
-	s.operatorMutex.Lock()
-	defer s.operatorMutex.Unlock()
-	if m.isRevoked() {
-		return
-	}
-	m.isJuror.Store(isJuror)
-	m.wasJuror.Store(true)
-	if _, err := s.operator.SetGroup(juryPack, operator.Reference(fmt.Sprint(m.number)), isJuror); err != nil {
-		s.evidence.addViolation(Liveness, "change the group of %s: %v", m.name, err)
-	}
+	s.runCommand(fmt.Sprintf("set the group membership of %s to %v", m.name, isJuror), func() error {
+		if m.isRevoked() || m.isJuror.Swap(isJuror) == isJuror {
+			return nil
+		}
+		m.wasJuror.Store(true)
+		_, err := s.operator.SetGroup(juryPack, operator.Reference(fmt.Sprint(m.number)), isJuror)
+		return err
+	})
 }
 
 // listPackNames returns the packs that m must get, whether or not they are published.

@@ -102,5 +102,5 @@ func (m *member) listChoices(instant time.Time) (kept []choice) {
 }
 
 func (m *member) removesFiles() bool {
-	return slices.ContainsFunc(m.choices, func(made choice) bool { return made.preference == store.PreferRemove })
+	return len(m.swarm.listTakedowns()) > 0 || slices.ContainsFunc(m.choices, func(made choice) bool { return made.preference == store.PreferRemove })
 }

@@ -57,11 +57,15 @@ func (m *member) describeDiskFault(index int) (fault audit.DiskFault, isHidden b
 		return server.hasCoordinator && slices.ContainsFunc(server.diskFaults, losesRecord)
 	})
 	// A coordinator that fails to store a position must not excuse itself.
-	if requiresProof := restart.wasLossProvable || m.hadTimeToReport(fault); !requiresProof || isRecordLost {
+	wasReported := m.hadTimeToReport(fault)
+	if !wasReported && !restart.wasLossProvable || isRecordLost {
 		fault.Kind, fault.IsAtomic, fault.DetectionDeadline = audit.DiskRolledBack, true, time.Now()
 		return fault, true
 	}
 	if fault.DetectionDeadline.After(restart.time.Add(registrationAllowance)) {
+		if !wasReported { // The coordinator that the member reaches may have no record of it.
+			fault.Kind, fault.IsAtomic = audit.DiskRolledBack, true
+		}
 		return fault, true
 	}
 	if index+1 == len(m.diskFaults) || m.diskFaults[index+1].Time.After(fault.DetectionDeadline) {

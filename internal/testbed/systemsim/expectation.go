@@ -24,6 +24,10 @@ var (
 	expectAnything = expectation{mayBePresent: true, mayBeAbsent: true, mayBeFetched: true}
 )
 
+type expectationFunc func(path string, data []byte) expectation
+
+func expectEveryFile(string, []byte) expectation { return expectPresent }
+
 func (e expectation) addAlternative(other expectation) expectation {
 	return expectation{e.mayBePresent || other.mayBePresent, e.mayBeAbsent || other.mayBeAbsent, e.mayBeFetched || other.mayBeFetched}
 }

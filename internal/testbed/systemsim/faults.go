@@ -40,6 +40,7 @@ const (
 	TotalChange    FaultKind = "total-change"
 	NewPack        FaultKind = "new-pack"
 	GroupChange    FaultKind = "group-change"
+	Takedown       FaultKind = "takedown"
 
 	// Only the NAT and live plans have these.
 	AddressChange FaultKind = "address-change"
@@ -68,7 +69,7 @@ func (f Fault) getResource() string {
 		return f.Machine
 	case SlowDisk:
 		return f.Machine + " disk"
-	case Reorganization, NewPack:
+	case Reorganization, NewPack, Takedown:
 		return string(Correction)
 	case Offline, DegradedLink, AddressChange, ClockPause:
 		return f.Machine + " link"
@@ -148,6 +149,8 @@ func (s *swarm) injectFault(fault Fault, m *machine, random *rand.Rand) {
 		s.pauseLocalTime(m, fault.Duration)
 	case Correction:
 		s.correctPack(random)
+	case Takedown:
+		s.takeDownFile(random, fault.Duration)
 	case NewPack:
 		s.addPack(random)
 	case GroupChange:

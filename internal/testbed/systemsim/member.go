@@ -3,7 +3,6 @@ package systemsim
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -118,13 +117,16 @@ func (m *member) checkStatus(node *peer.Peer, fileSystem disk.FS, startVersion u
 	status := node.Status()
 	previous := m.status.Swap(&status)
 	m.swarm.evidence.countObservation(audit.StatusReports)
+	if previous == nil || previous.AppliedTakedowns != status.AppliedTakedowns {
+		m.checkConfirmations(status.AppliedTakedowns)
+	}
 	if !status.IsComplete() || isSameCompletion(previous, &status) {
 		return
 	}
 	if status.Version < startVersion {
 		m.swarm.evidence.addViolation(audit.Completion, "%s started after version %d and reported version %d complete", m.name, startVersion, status.Version)
 	}
-	err := m.compareOutput(fileSystem, m.swarm.listVersions()[status.Version-1].selectPacks(listReportedPacks(&status)...), nil)
+	err := m.compareOutput(fileSystem, m.swarm.listVersions()[status.Version-1].selectPacks(listReportedPacks(&status)...), expectEveryFile)
 	if err != nil && !errors.Is(err, disktest.ErrCrashed) && isSameCompletion(new(node.Status()), &status) {
 		m.swarm.evidence.addViolation(audit.Completion, "%s reported version %d complete, but %v", m.name, status.Version, err)
 	}
@@ -152,7 +154,7 @@ func (m *member) isFinished() bool {
 	if status == nil || status.Version != version || m.isJuror.Load() && m.swarm.findNewestVersion(juryPack) > 0 && !slices.Contains(listReportedPacks(status), juryPack) {
 		return false
 	}
-	if len(m.choices) > 0 { // The status may precede the last choice.
+	if len(m.choices)+len(m.swarm.listTakedowns()) > 0 { // The status may precede the last choice.
 		return (status.IsComplete() || status.IsPartial()) && m.compareWithChoices() == nil && m.findRemovedData() == nil
 	}
 	return status.IsComplete() && m.plan.ExitsOnComplete == m.awaitExit(time.Nanosecond)
@@ -175,13 +177,5 @@ func (s *swarm) awaitMembers() {
 	}
 	for _, m := range unfinished {
 		s.evidence.addViolation(Liveness, "%s (revoked: %v) has not finished %v after the last fault: %v: %+v", m.name, m.isRevoked(), recoveryTimeout, m.findRemovedData(), m.status.Load())
-	}
-}
-
-func (s *swarm) revokeMember(revoked *member) {
-	s.operatorMutex.Lock()
-	defer s.operatorMutex.Unlock()
-	if _, err := s.operator.Revoke(fmt.Sprint(revoked.invitation.Member)); err != nil {
-		s.evidence.addViolation(Liveness, "revoke %s: %v", revoked.name, err)
 	}
 }

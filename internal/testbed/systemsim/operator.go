@@ -16,14 +16,26 @@ import (
 	"pollen/internal/platform/disk"
 )
 
-// applySettings replaces keys of pollen.toml, and calls sign.
-func (s *swarm) applySettings(changed map[string]any, sign func() error) {
+// runCommand runs one command of the operator, which must succeed.
+func (s *swarm) runCommand(description string, command func() error) {
 	s.operatorMutex.Lock()
 	defer s.operatorMutex.Unlock()
-	s.logger.Info("settings changed", "settings", fmt.Sprint(changed)) // Formatting a map uses the runtime's randomness, so -logs must not decide it.
-	if err := errors.Join(s.editConfig(changed), sign()); err != nil {
-		s.evidence.addViolation(Liveness, "apply %v: %v", changed, err)
+	s.logger.Info("operator command", "command", description)
+	if err := command(); err != nil {
+		s.evidence.addViolation(Liveness, "%s: %v", description, err)
 	}
+}
+
+// applySettings replaces keys of pollen.toml, and calls sign.
+func (s *swarm) applySettings(changed map[string]any, sign func() error) {
+	s.runCommand(fmt.Sprint("apply ", changed), func() error { return errors.Join(s.editConfig(changed), sign()) })
+}
+
+func (s *swarm) revokeMember(revoked *member) {
+	s.runCommand("revoke "+revoked.name, func() error {
+		_, err := s.operator.Revoke(fmt.Sprint(revoked.invitation.Member))
+		return err
+	})
 }
 
 func (s *swarm) editConfig(changed map[string]any) error {

@@ -41,22 +41,21 @@ func (m *member) readFinishedFiles() fileSet {
 }
 
 // compareOutput is compareFiles for the output directory.
-func (m *member) compareOutput(fileSystem disk.FS, version fileSet, choices []choice) error {
+func (m *member) compareOutput(fileSystem disk.FS, version fileSet, expect expectationFunc) error {
 	actual := fileSet{}
 	if err := readOutput(fileSystem, m.getOutputDirectory(), "", actual); err != nil {
 		return err
 	}
-	return m.compareFiles(actual, version, choices)
+	return m.compareFiles(actual, version, expect)
 }
 
-// compareFiles returns the first difference between actual, which it consumes, and what choices leave of version.
-func (m *member) compareFiles(actual, version fileSet, choices []choice) error {
-	versions := m.swarm.listVersions()
+// compareFiles returns the first difference between actual, which it consumes, and what expect leaves of version.
+func (m *member) compareFiles(actual, version fileSet, expect expectationFunc) error {
 	if m.wasJuror.Load() && len(version.selectPacks(juryPack)) == 0 { // A member that leaves a group keeps its files.
 		actual = actual.selectPacks("", publicPack)
 	}
 	for _, path := range version.listPaths() {
-		expected := computeExpectation(versions, choices, path, version[path])
+		expected := expect(path, version[path])
 		switch data, isPresent := actual[path]; {
 		case !isPresent && !expected.mayBeAbsent:
 			return fmt.Errorf("the output lacks %q, of %d bytes", path, len(version[path]))
@@ -81,7 +80,7 @@ func (m *member) compareWithChoices() error {
 		}
 	}
 	versions := m.swarm.listVersions()
-	return m.compareOutput(m.disk, versions[len(versions)-1].selectPacks(m.listPackNames()...), m.listChoices(time.Now()))
+	return m.compareOutput(m.disk, versions[len(versions)-1].selectPacks(m.listPackNames()...), m.computeFinalExpectation)
 }
 
 func (f fileSet) hasFile(path string, data []byte) bool {
@@ -113,7 +112,7 @@ func (m *member) verifyOutput() bool {
 	versions := m.swarm.listVersions()
 	if m.isRevoked() {
 		return slices.ContainsFunc(versions, func(version fileSet) bool {
-			return m.compareFiles(m.readFinishedFiles().selectPacks(""), version.selectPacks(""), m.listChoices(time.Now())) == nil
+			return m.compareFiles(m.readFinishedFiles().selectPacks(""), version.selectPacks(""), m.computeFinalExpectation) == nil
 		})
 	}
 	if err := m.compareWithChoices(); err != nil {

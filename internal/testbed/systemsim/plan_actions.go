@@ -15,7 +15,7 @@ func (p *Plan) addUserActions() {
 	for _, fault := range p.Faults {
 		period = max(period, fault.Start)
 	}
-	groups := []func(*rand.Rand, time.Duration){p.addSlowDisks, p.addMoves, p.addDeviceChanges, p.addChoices, p.addServerChanges, p.addTotal, p.addCloseDeadline, p.addPacks}
+	groups := []func(*rand.Rand, time.Duration){p.addSlowDisks, p.addMoves, p.addDeviceChanges, p.addChoices, p.addServerChanges, p.addTotal, p.addCloseDeadline, p.addPacks, p.addTakedowns}
 	for index, addGroup := range groups {
 		if random := rand.New(rand.NewPCG(p.Seed, math.MaxUint32+1+uint64(index))); random.IntN(3) == 0 {
 			addGroup(random, period)
@@ -106,6 +106,15 @@ func (p *Plan) addPacks(random *rand.Rand, period time.Duration) {
 	}
 	for range random.IntN(4) {
 		p.addAction(random, GroupChange, formatName(memberRole, 1+random.IntN(min(len(p.Members), 4))), drawInstant(random, period))
+	}
+}
+
+func (p *Plan) addTakedowns(random *rand.Rand, period time.Duration) {
+	for range random.IntN(3) {
+		p.addAction(random, Takedown, "", drawInstant(random, period))
+		for index := range p.Members {
+			p.Members[index].ExitsOnComplete = false
+		}
 	}
 }
 

@@ -71,6 +71,9 @@ func DrawChoicePlan(seed uint64) Plan {
 		plan.addAction(random, drawElement(random, []FaultKind{Reorganization, Reorganization, Correction}), "", start)
 		plan.addAction(random, drawElement(random, []FaultKind{Crash, PowerLoss}), formatName(memberRole, 1+random.IntN(memberCount)), start+drawInstant(random, 2*time.Second))
 	}
+	if random.IntN(3) == 0 {
+		plan.addTakedowns(random, period)
+	}
 	plan.sortFaults()
 	return plan
 }

@@ -66,7 +66,7 @@ func (m *member) findRemovedData() error {
 	if !m.plan.HasSparseFiles { // The member guide promises no space then.
 		return nil
 	}
-	versions, choices, pieceSize := m.swarm.listVersions(), m.listChoices(time.Now()), m.swarm.plan.PieceSize
+	versions, pieceSize := m.swarm.listVersions(), m.swarm.plan.PieceSize
 	hidden := fileSet{}
 	for _, directory := range listOutputDirectories() {
 		_ = readOutput(m.disk, "/", path.Join(directory, ".pollen"), hidden) // The directory may not exist.
@@ -74,7 +74,7 @@ func (m *member) findRemovedData() error {
 	hiddenData := slices.Concat(slices.Collect(maps.Values(hidden))...)
 	for name, data := range versions[len(versions)-1].selectPacks(m.listPackNames()...) {
 		pieceCount, foundCount := len(data)/pieceSize, 0
-		if pieceCount < minPieceCount || computeExpectation(versions, choices, name, data) != expectRemoved {
+		if pieceCount < minPieceCount || m.computeFinalExpectation(name, data) != expectRemoved {
 			continue
 		}
 		for index := range pieceCount {

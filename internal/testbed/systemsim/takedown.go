@@ -1,0 +1,84 @@
+package systemsim
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// takedown is one run of "pollen takedown".
+type takedown struct {
+	contents    [][]byte
+	isCancelled bool
+}
+
+func (t takedown) covers(data []byte) bool {
+	return slices.ContainsFunc(t.contents, func(covered []byte) bool { return bytes.Equal(covered, data) })
+}
+
+// takeDownFile takes down one path, and sometimes cancels that after duration.
+func (s *swarm) takeDownFile(random *rand.Rand, duration time.Duration) {
+	versions := s.listVersions()
+	newest := versions[len(versions)-1]
+	path, added := drawElement(random, newest.listPaths()), takedown{isCancelled: random.IntN(3) == 0}
+	for _, version := range versions {
+		data, exists := version[path]
+		if exists && len(data) < minDistinctSize {
+			return
+		}
+		if exists && !slices.ContainsFunc(newest.findPaths(data), func(other string) bool { return other != path }) {
+			added.contents = append(added.contents, data)
+		}
+	}
+	s.runCommand("take down "+path, func() error {
+		plan, err := s.operator.PlanTakedown([]string{path})
+		if err != nil {
+			return err
+		}
+		s.takedowns = append(s.takedowns, added)
+		return s.operator.AddTakedown(plan, time.Time{})
+	})
+	if added.isCancelled {
+		time.Sleep(duration)
+		s.runCommand("cancel the takedown of "+path, func() error { return s.operator.CancelTakedown(len(s.takedowns)) })
+	}
+}
+
+func (s *swarm) listTakedowns() []takedown {
+	s.operatorMutex.Lock()
+	defer s.operatorMutex.Unlock()
+	return s.takedowns
+}
+
+// computeFinalExpectation is computeExpectation at the end of the history, when every takedown has arrived.
+func (m *member) computeFinalExpectation(path string, data []byte) expectation {
+	choices := m.listChoices(time.Now())
+	expected := computeExpectation(m.swarm.listVersions(), choices, path, data)
+	for _, signed := range m.swarm.listTakedowns() {
+		switch {
+		case !signed.covers(data):
+		case m.isRevoked():
+			return expectAnything
+		case !signed.isCancelled:
+			return expectRemoved
+		case slices.ContainsFunc(choices, func(made choice) bool { return made.preference.IsSkipped() }):
+			expected.mayBeAbsent = true // A skipped file is not fetched again.
+		}
+	}
+	return expected
+}
+
+// checkConfirmations requires that no file of a takedown that m reports as applied is in its output.
+func (m *member) checkConfirmations(appliedMask uint64) {
+	for index, signed := range m.swarm.listTakedowns() {
+		if signed.isCancelled || appliedMask&(1<<index) == 0 {
+			continue
+		}
+		for path, data := range m.readFinishedFiles() {
+			if signed.covers(data) {
+				m.swarm.evidence.addViolation(Choices, "%s at %v confirmed takedown %d, but has %q", m.name, time.Since(m.swarm.start), index+1, path)
+			}
+		}
+	}
+}
