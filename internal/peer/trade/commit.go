@@ -113,5 +113,8 @@ func (s *session) computeStallTimeoutLocked(ownUploadRate float64) time.Duration
 			seconds = max(seconds, min(queuedBlockCount*wire.BlockSize/uploadRate, maxFactor*minSeconds))
 		}
 	}
+	if s.isUneven {
+		seconds *= unevenStallFactor
+	}
 	return time.Duration(seconds * float64(time.Second))
 }

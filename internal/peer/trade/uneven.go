@@ -10,6 +10,10 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
+// unevenStallFactor multiplies the stall timeout of an uneven swap. Its session takes no partner
+// slot, and the pair is unlikely to meet again, so an early end wastes a part of the donor's cap.
+const unevenStallFactor = 4
+
 // UnevenPolicy is a Policy whose swarm takes part in uneven swaps.
 type UnevenPolicy interface {
 	// AddUnevenPartner is AddPartner for a session of one uneven swap. This peer is the recipient,
