@@ -175,6 +175,7 @@ func (s *Service) deliverDocuments(ctx context.Context) {
 		changed := s.documents.Changed()
 		snapshot := s.documents.Snapshot()
 		s.saveState()
+		s.refuseRevokedKeys()
 		if snapshot.Versions[wire.CatalogDocument] > delivered[wire.CatalogDocument] && s.config.OnCatalog != nil {
 			s.config.OnCatalog(snapshot.Catalog)
 		}
