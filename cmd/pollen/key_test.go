@@ -1,0 +1,96 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/wait"
+	"pollen/internal/platform/wait/waittest"
+	"pollen/internal/protocol/catalogsync"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/transport"
+)
+
+// listenWithKey opens an endpoint with the key at path.
+func (s *testSwarm) listenWithKey(path, address string) *transport.Endpoint {
+	key, err := identity.Load(disk.OS{}, path)
+	requireNoError(s.t, err)
+	endpoint, err := transport.Listen(transport.Config{Identity: key, Address: address})
+	requireNoError(s.t, err)
+	s.t.Cleanup(func() { endpoint.Close() })
+	return endpoint
+}
+
+// countAnswers returns how many of the origin and the coordinator exchange catalogs with endpoint.
+func (s *testSwarm) countAnswers(endpoint *transport.Endpoint) (answerCount int) {
+	ctx, cancel := context.WithTimeout(s.t.Context(), testTimeout)
+	defer cancel()
+	for _, role := range []identity.Role{identity.RoleOrigin, identity.RoleCoordinator} {
+		server := catalogsync.ListServers(s.Operator.Catalog(), role)[0]
+		if _, err := catalogsync.Exchange(ctx, endpoint, server, &wire.Document{}, func(*wire.Document) error { return nil }); err == nil {
+			answerCount++
+		}
+	}
+	return answerCount
+}
+
+func TestRevokingOneServersKeysLeavesTheOthers(t *testing.T) {
+	t.Parallel()
+	s := startTestSwarm(t, 1e5, 1)
+	issueKey := func(name string) *transport.Endpoint {
+		directory := t.TempDir()
+		runCommand(t, exitSuccess, "key", "issue", s.Operator.Path, name, directory, "--role", "origin")
+		if entries, err := os.ReadDir(directory); len(entries) != 1 {
+			t.Errorf("actual files %v, %v, expected only the origin's key", entries, err)
+		}
+		return s.listenWithKey(filepath.Join(directory, "origin.key"), "127.0.0.1:0")
+	}
+	revoked, other := issueKey("b.example.org"), issueKey("c.example.org")
+	s.waitUntil("the servers accept the issued key", func() bool { return s.countAnswers(revoked) == 2 })
+	assertContains(t, runCommand(t, exitFailure, "key", "revoke", s.Operator.Path, "b.example"), `only for ["b.example.org" "c.example.org"]`)
+	assertContains(t, runCommand(t, exitFailure, "key", "issue", s.Operator.Path, "", t.TempDir()), "expected lower-case letters")
+	runCommand(t, exitSuccess, "key", "revoke", s.Operator.Path, "b.example.org")
+	s.waitUntil("the servers refuse the revoked key", func() bool { return s.countAnswers(revoked) == 0 })
+	if actual := s.countAnswers(other) + s.countAnswers(issueKey("b.example.org")); actual != 4 {
+		t.Errorf("actual %d answers to the other key and the new one, expected 4", actual)
+	}
+}
+
+func TestReplacedKeysNeedNoNewInvitations(t *testing.T) {
+	t.Parallel()
+	s, oldKeys := startTestSwarm(t, 1e6, 2), t.TempDir()
+	requireNoError(t, os.CopyFS(oldKeys, os.DirFS(filepath.Join(s.Operator.Path, "keys"))))
+	runCommand(t, exitSuccess, "key", "revoke", s.Operator.Path)
+	waittest.Until(t, "the server with the old keys exits", s.Server.HasExited)
+	assertContains(t, fmt.Sprint(s.Server.Err()), "key is revoked")
+	requireNoError(t, s.StartServer(t.Context()))
+	s.completeMembers(s.Members)
+	s.Server.Stop()
+
+	stale := s.listenWithKey(filepath.Join(oldKeys, "coordinator.key"), s.Operator.Catalog().Coordinators[0])
+	s.startMembers(s.Members[:1])
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for stale.SentBytes() < 2000 && wait.Sleep(ctx, 10*time.Millisecond) { // Several handshakes.
+		}
+	}()
+	for ctx.Err() == nil {
+		if conn, err := stale.Accept(ctx); err == nil {
+			if message, err := conn.Receive(); err == nil {
+				t.Fatalf("the member sent %T to a coordinator with a revoked key", message)
+			}
+		}
+	}
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		t.Error("the member did not try the coordinator")
+	}
+}
