@@ -84,6 +84,9 @@ func (s *Service) buildSearchStep(step wire.SearchStep, ports nat.PortRange) *wi
 // because either could then direct hundreds of datagrams at a third party.
 func (s *Service) verifySearchTarget(member identity.MemberID, search *wire.PortSearch) (netip.AddrPort, error) {
 	address, err := search.Proof.VerifyAddress(s.config.Identity, member)
+	if err == nil && s.documents.Snapshot().Catalog.IsKeyRevoked(identity.ReadSigner(search.Proof)) {
+		return netip.AddrPort{}, transport.ErrRevokedKey
+	}
 	return netip.AddrPortFrom(address, search.Port), err
 }
 

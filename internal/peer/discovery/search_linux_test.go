@@ -46,7 +46,7 @@ func TestPortSearchIsRelayedByACoordinatorOrAPartner(t *testing.T) {
 func TestSearchTargetNeedsTheCoordinatorsProofForThatMember(t *testing.T) {
 	authority, address := identitytest.NewAuthority(t), netip.MustParseAddr("127.0.0.9")
 	coordinator := identitytest.NewServer(t, authority, identity.RoleCoordinator)
-	service := &Service{config: Config{Identity: identitytest.NewMember(t, authority, 1)}}
+	service := New(Config{Identity: identitytest.NewMember(t, authority, 1)})
 	for name, proof := range map[string]wire.AddressProof{
 		"valid":            wire.SignAddress(coordinator, 2, address),
 		"missing":          nil,
