@@ -10,7 +10,7 @@ A file had a stage, a preference and five booleans, and preferences followed `Ma
 
 The reachable combinations are twelve states. Two booleans were not states at all: one caches a directory sync, and one can be derived. Tests walk the table and check its invariants, such as that no skip or lost piece takes a final path.
 
-An embargo fits as a `Locked` state between Verified and Finished, with one event for the key. States are derived at each load, so it needs no record format of its own until decryption in place needs a cursor.
+An embargo fits as a `Locked` state between Verified and Finished, with one event for the key. States are derived at each load, so a locked file needs only a partial name of its own. It would be decrypted into a copy, one file at a time, and `assemblePiece` and `writePiece` would apply the keystream to unlocked files. None of this is built.
 
 ## Recognizing contents
 

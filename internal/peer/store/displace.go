@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"path"
 	"path/filepath"
 
 	"pollen/internal/protocol/manifest"
@@ -134,13 +135,16 @@ func (p *pack) prepareDisplacement(fileIndex int) (moveFunc, error) {
 }
 
 // finishDisplacement completes a displaceFile or trimFile that a crash interrupted, given an
-// owned file that has a partial file. A whole file of the right size is being imported instead.
+// owned file that has a partial file or is gone. A whole file of the right size is being imported instead.
 func (p *pack) finishDisplacement(fileIndex int) error {
 	switch exists, err := p.isFileAtFinalPath(fileIndex); {
 	case err != nil:
 		return err
 	case !exists: // The rename must be durable before record.owned is cleared.
-		return ignoreNotExist(p.syncFinalPath(fileIndex))
+		if p.checkDirectory(path.Dir(p.table.Files[fileIndex].Path)) != nil {
+			return nil
+		}
+		return p.syncFinalPath(fileIndex)
 	case p.hasMarker(trimmingMarkerName) && p.isUnmodified(fileIndex, p.files[fileIndex].metadata):
 		return errors.Join(p.Remove(p.getFinalPath(fileIndex)), p.syncFinalPath(fileIndex))
 	case p.files[fileIndex].missingCount == 0 && p.hasExpectedSize(fileIndex):
@@ -170,11 +174,11 @@ func (p *pack) findOutdatedFile(fileIndex int) (*tableFile, error) {
 		}
 		p.detector = newEditDetector(layouts, p.layout)
 	}
-	path := p.table.Files[fileIndex].Path
-	if p.detector.isEdited(path) {
+	tablePath := p.table.Files[fileIndex].Path
+	if p.detector.isEdited(tablePath) {
 		return nil, nil
 	}
-	return &p.detector.listFiles(path)[0], nil
+	return &p.detector.listFiles(tablePath)[0], nil
 }
 
 // vacateFinalPath retains the file as outdated or, if that is nil, keeps it as an edit.

@@ -216,3 +216,12 @@ func TestRepeatedEditIsKeptOnce(t *testing.T) {
 		m.expectOutput(expected)
 	}
 }
+
+func TestIntactNeighbourOfAnEditIsToldByItsDigest(t *testing.T) {
+	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
+	requireSuccess(t, m.version.Remove(m.version.getStatePath(metadataFileName)))
+	m.saveFile("films/extras/b", []byte("edit"))
+	m.followCorrection(changeFile(m.source.files, "films/extras/c", nil))
+	m.completeDownload()
+	m.expectOutput(changeFile(m.source.files, "films/extras/b (edited)", []byte("edit")))
+}

@@ -21,7 +21,7 @@ func (s *Store) loadInitialState() (err error) {
 	if err := location.reclaimSpace(minSpaceReserve); err != nil {
 		return err
 	}
-	location.cache = s.config.HashedFiles
+	location.cache = s.config.Cache
 	if s.version, err = location.selectPack(s.config.PackName).addVersion(s.config.Header); err != nil {
 		return err
 	}

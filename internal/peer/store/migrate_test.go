@@ -123,7 +123,7 @@ func TestPatchedCorrectionFetchesNothingAndHashesOnlyWhatChanged(t *testing.T) {
 	const filmSize = 4 << 20
 	fileSystem, files := disktest.New(), map[string][]byte{"a.srt": []byte("first"), "film": generateBytes("film", filmSize)}
 	m := newMember(t, fileSystem, publishPack(t, files, manifest.BuildOptions{PieceSize: 16 << 10}))
-	m.settings.HashedFiles = new(Cache)
+	m.settings.Cache = new(Cache)
 	m.reopenStore()
 	m.completeDownload()
 	before := fileSystem.Counters().ReadByteCount

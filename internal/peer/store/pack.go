@@ -101,10 +101,10 @@ func (p *pack) locateFiles() error {
 func (p *pack) locateFile(fileIndex int, isPartial bool) (err error) {
 	file, isFinalized := &p.files[fileIndex], false
 	file.missingCount = int32(len(p.appendPiecesIf(nil, fileIndex, false)))
-	switch {
-	case !isPartial:
+	if !isPartial {
 		isFinalized, err = p.findFinalizedFile(fileIndex)
-	case p.record.owned.Has(fileIndex):
+	}
+	if !isFinalized && err == nil && p.record.owned.Has(fileIndex) {
 		err = p.finishDisplacement(fileIndex)
 	}
 	if !isFinalized {

@@ -25,6 +25,7 @@ type Selection struct {
 	preferences                      []Preference // by file index
 	skippedFileCount, takenDownCount int
 	takedowns                        Takedowns
+	overlapsRemoved                  *bitmap.Bitmap // Removed, and the pieces that those files share
 	created                          time.Time
 }
 
@@ -45,7 +46,11 @@ func (l *layout) buildSelection(order []string, rules []rule) *Selection {
 		Skipped: l.findExclusivePieces(func(index int) bool { return preferences[index].IsSkipped() }),
 		Removed: l.findExclusivePieces(func(index int) bool { return preferences[index] == PreferRemove }),
 	}
+	selection.overlapsRemoved = bitmap.New(l.header.PieceCount())
 	for index, preference := range preferences {
+		if preference == PreferRemove {
+			selection.overlapsRemoved.SetRange(l.header.PieceRange(files[index]))
+		}
 		if preference == PreferFirst { // The operator's order still applies within one rule.
 			selection.Ranks[index] -= matched.findRule(files[index].Path).number * (len(order) + 1)
 		} else if preference.IsSkipped() {

@@ -183,7 +183,7 @@ func (s *Store) recordLosses(pieces []int) {
 	selection := s.Selection()
 	for _, piece := range pieces {
 		kind := trace.PieceWithdrawn
-		if selection != nil && selection.Removed.Has(piece) {
+		if selection != nil && selection.overlapsRemoved.Has(piece) {
 			kind = trace.PieceRemoved
 		}
 		s.recordPieces(kind, []int{piece})

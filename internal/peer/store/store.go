@@ -64,7 +64,8 @@ type Config struct {
 	// Order is the operator's order of the files, for manifest.RankFiles.
 	Order          []string
 	FindOwedPieces OwedPieceFinder
-	HashedFiles    *Cache
+	Cache          *Cache
+	HashedFiles    *Cache // replaced by Cache
 
 	// CommitInterval is the least time between two commits, except for the
 	// first and the last pieces of the pack.
@@ -175,11 +176,9 @@ func newStore(config Config) *Store {
 	if config.OnRestored == nil {
 		config.OnRestored = config.OnHeld
 	}
-	if config.HashedFiles == nil {
-		config.HashedFiles = new(Cache)
-	}
-	if config.HashedFiles.hashedFiles == nil {
-		config.HashedFiles.hashedFiles = map[string]hashedFile{}
+	config.Cache = cmp.Or(config.Cache, config.HashedFiles, new(Cache))
+	if config.Cache.hashedFiles == nil {
+		config.Cache.hashedFiles = map[string]hashedFile{}
 	}
 	config.CommitInterval = cmp.Or(config.CommitInterval, defaultCommitInterval)
 	config.WorkerCount = cmp.Or(config.WorkerCount, defaultWorkerCount)

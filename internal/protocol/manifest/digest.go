@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -60,10 +61,29 @@ func (t *Table) computeDigests(ctx context.Context, directory string, onProgress
 		return fmt.Errorf("read source file: %w", err)
 	}
 	for index := range t.Files {
-		hash := sha256.Sum256(hashes[index])
-		t.Files[index].Digest = Digest(binary.LittleEndian.Uint64(hash[:]) | 1)
+		t.Files[index].Digest = combineChunkHashes(hashes[index])
 	}
 	return nil
+}
+
+func combineChunkHashes(hashes []byte) Digest {
+	hash := sha256.Sum256(hashes)
+	return Digest(binary.LittleEndian.Uint64(hash[:]) | 1)
+}
+
+// ComputeDigest returns the digest of the first size bytes of file.
+func ComputeDigest(file io.ReaderAt, size int64) (Digest, error) {
+	var hashes []byte
+	buffer := make([]byte, min(size, digestChunkSize))
+	for offset := int64(0); offset < size; offset += digestChunkSize {
+		chunk := buffer[:min(size-offset, digestChunkSize)]
+		if _, err := file.ReadAt(chunk, offset); err != nil {
+			return 0, err
+		}
+		hash := sha256.Sum256(chunk)
+		hashes = append(hashes, hash[:]...)
+	}
+	return combineChunkHashes(hashes), nil
 }
 
 // RemoveDigests returns the same pack with a table of format 1, which has no digests.

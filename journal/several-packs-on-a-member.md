@@ -1,0 +1,8 @@
+# Several packs on a member
+
+| Option | Verdict |
+|---|---|
+| An independent store with `OUTPUT/NAME` as its output directory | Deleting a watched day would look like an unplugged drive, a new pack could be created on an empty mount point, and a move would have one state for each pack |
+| **One location, with the pack's name prefixed to each path when its table is decoded** | Chosen. The marker, moves, rules and `verify` needed only a loop over the packs |
+
+All packs are open and the later ones are paused, because a paused download already settles its swaps and maintains its files. A pack that cannot progress for lack of partners therefore delays the later ones until the member skips it.
