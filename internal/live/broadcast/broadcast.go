@@ -112,9 +112,9 @@ func (f *feed) runEpochs(ctx context.Context) error {
 		return newBroadcaster(f).run(ctx, nil)
 	}
 	for {
-		pending, isNeeded := f.waitForTakeover(ctx)
+		pending, isNeeded, err := f.waitForTakeover(ctx)
 		if !isNeeded {
-			return nil
+			return err
 		}
 		if err := newBroadcaster(f).run(ctx, pending); !errors.Is(err, ErrSuperseded) {
 			return err

@@ -129,7 +129,10 @@ func TestWallClockStepNeverReusesASequenceNumber(t *testing.T) {
 
 func TestUplinkTestNeedsNoStream(t *testing.T) {
 	v := startSwarm(t).startViewer()
-	response := requireValue(http.Post(v.Status().Live.PlayerURL+"uplink-test", "", nil))
+	response, err := http.Post(v.Status().Live.PlayerURL+"uplink-test", "", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer response.Body.Close()
 	if result := string(requireValue(io.ReadAll(response.Body))); !strings.Contains(result, "is enough for a stream of") {
 		t.Errorf("result %q, expected a rate", result)

@@ -31,7 +31,7 @@ func (b *broadcaster) publishStream(ctx context.Context, pending []hls.Segment) 
 		time.Sleep(b.readStreamTime() / 2) // for the other origins
 	case <-time.After(b.config.ChunkDuration / 2):
 	}
-	p := &publisher{broadcaster: b, isDiscontinuous: true}
+	p := &publisher{broadcaster: b, hasMedia: b.config.IsStandby, isDiscontinuous: true}
 	if pending != nil {
 		err = p.publishSegment(pending)
 	}

@@ -2,6 +2,8 @@ package broadcast
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -91,8 +93,9 @@ func (f *feed) surveyOrigins(ctx context.Context) {
 
 // waitForTakeover discards the source's segments until the broadcaster on air fails. It
 // then returns the newest, if that one did not broadcast it. isNeeded is false once the
-// source or the observed stream has ended.
-func (f *feed) waitForTakeover(ctx context.Context) (pending []hls.Segment, isNeeded bool) {
+// source or the observed stream has ended. An unusable first segment is an error at once, and
+// not at the takeover.
+func (f *feed) waitForTakeover(ctx context.Context) (pending []hls.Segment, isNeeded bool, err error) {
 	f.config.Logger.Info("standing by; this broadcaster takes over if the one on air fails")
 	observations, stop := f.observeOrigins(ctx)
 	defer stop()
@@ -102,7 +105,10 @@ func (f *feed) waitForTakeover(ctx context.Context) (pending []hls.Segment, isNe
 		select {
 		case segment, ok := <-f.segments:
 			if !ok {
-				return nil, false
+				return nil, false, nil
+			}
+			if err := checkSegment(f.template, slices.Clone(segment), f.config.Budget); err != nil && pending == nil {
+				return nil, false, fmt.Errorf("the encoder's first segment: %w", err)
 			}
 			pending = segment
 			monitor.unpublishedCount++
@@ -116,13 +122,13 @@ func (f *feed) waitForTakeover(ctx context.Context) (pending []hls.Segment, isNe
 				// The random part keeps two standbys from choosing one epoch.
 				f.history.nextSequence = max(f.history.nextSequence, monitor.latest.Stream.NextSequence+takeoverMargin) + f.config.Host.NewRandom().Uint64N(takeoverMargin)
 				if monitor.unpublishedCount == 0 {
-					return nil, true
+					return nil, true, nil
 				}
-				return pending, true
+				return pending, true, nil
 			}
 			if monitor.hasSeenProgress && monitor.latest.Stream.IsEnded {
 				f.config.Logger.Info("the stream has ended")
-				return nil, false
+				return nil, false, nil
 			}
 		}
 	}

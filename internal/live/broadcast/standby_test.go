@@ -88,3 +88,13 @@ func TestStandbyIgnoresAStreamThatWasKilledEarlier(t *testing.T) {
 		}
 	})
 }
+
+func TestStandbyRefusesAnUnusableEncoderBeforeItIsNeeded(t *testing.T) {
+	runVenue(t, ceremonyRate/10, func(v *venue) {
+		pattern := v.newPattern(3)
+		pattern.SegmentDuration *= 2
+		if err := <-v.startBroadcaster(v.addMachine(simnet.Link{}), pattern, true).result; err == nil || !strings.Contains(err.Error(), "keyframe interval") {
+			v.Errorf("error %v, expected one about the segment duration", err)
+		}
+	})
+}

@@ -57,7 +57,7 @@ func TestFeedOnASlowLinkSkipsChunksAndSaysSo(t *testing.T) {
 		if log, _ := v.getResults(); !strings.Contains(log, "falling behind") || v.seeder.Totals().Alert == "" {
 			v.Errorf("after two chunks the alert is %q, and the log:\n%s", v.seeder.Totals().Alert, log)
 		}
-		<-feed.result
+		v.waitForExit(feed)
 		log, arrivals := v.getResults()
 		arrivals = slices.DeleteFunc(slices.Clone(arrivals), func(arrived arrival) bool { return arrived.age > 10*time.Second })
 		if len(arrivals) < segmentCount/3 || !strings.Contains(log, "skipped a chunk") {
@@ -73,7 +73,7 @@ func TestRestartedOriginStatesTheSegmentsOfAKilledFeed(t *testing.T) {
 		time.Sleep((1+publishedCount)*venueChunkDuration + time.Second/2)
 		feed.kill()
 		v.origin.kill()
-		<-v.origin.result
+		v.waitForExit(v.origin)
 		v.originDisk.LosePower(nil)
 		v.startOrigin()
 		checkEpochs := func(epochs []wire.SegmentRange) {
@@ -81,9 +81,7 @@ func TestRestartedOriginStatesTheSegmentsOfAKilledFeed(t *testing.T) {
 				v.Errorf("actual epochs %v, expected one of %d segments", epochs, publishedCount)
 			}
 		}
-		if err := <-v.connectViewer(func(_ *transport.Conn, reply *wire.LiveStatus) error { checkEpochs(reply.Epochs); return nil }).result; err != nil {
-			v.Fatal(err)
-		}
+		v.waitForExit(v.connectViewer(func(_ *transport.Conn, reply *wire.LiveStatus) error { checkEpochs(reply.Epochs); return nil }))
 
 		time.Sleep(10 * time.Minute)
 		v.mutex.Lock()
@@ -101,11 +99,11 @@ func TestRestartedOriginVouchesForNoEarlierChunk(t *testing.T) {
 		v.startBroadcaster(v.addMachine(simnet.Link{}), v.newPattern(20), false)
 		time.Sleep(restartTime)
 		v.origin.kill()
-		<-v.origin.result
+		v.waitForExit(v.origin)
 		v.startOrigin()
 		time.Sleep(2 * venueChunkDuration)
 		var lastJumpTime time.Duration
-		<-v.connectViewer(func(_ *transport.Conn, reply *wire.LiveStatus) error { lastJumpTime = reply.LastJumpTime; return nil }).result
+		v.waitForExit(v.connectViewer(func(_ *transport.Conn, reply *wire.LiveStatus) error { lastJumpTime = reply.LastJumpTime; return nil }))
 		if lastJumpTime < restartTime-time.Second {
 			v.Errorf("LastJumpTime is %v, expected the origin's first sample after %v", lastJumpTime, restartTime)
 		}

@@ -111,6 +111,12 @@ func (v *venue) startProcess(machine *simnet.Host, run func(context.Context, hos
 	return process
 }
 
+func (v *venue) waitForExit(process *venueProcess) {
+	if err := <-process.result; err != nil {
+		v.Fatal(err)
+	}
+}
+
 func (v *venue) startOrigin() {
 	v.origin = v.startProcess(v.originHost, func(ctx context.Context, machine host.Host) error {
 		machine.FileSystem = v.originDisk

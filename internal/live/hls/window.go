@@ -34,6 +34,8 @@ const (
 	// minFragmentedCount replaces it for fMP4, which VLC reads further ahead
 	// (journal/live-playlist.md).
 	minFragmentedCount = 6
+	// maxReloadDelay is below the second of media that VLC has decoded in advance.
+	maxReloadDelay = 700 * time.Millisecond
 	// loadMargin is the time that the page's player may take to fetch and append a segment.
 	loadMargin = 500 * time.Millisecond
 )
@@ -213,14 +215,14 @@ func (w *Window) getMinLengthLocked() int {
 	return minSegmentCount
 }
 
-// waitForImminentSegment waits for the next segment if that is due within half a segment
-// duration. VLC reloads only once per target duration, and stalls if it just misses one.
+// waitForImminentSegment waits for the next segment if that is just due. VLC reloads only once
+// per target duration, and stalls if it misses one. It also stalls if a reload takes a second.
 func (w *Window) waitForImminentSegment(ctx context.Context) {
 	w.mutex.Lock()
 	age, duration, changed, isEnded := w.now()-w.last.addedAt, w.last.Duration, w.changed.Changed(), w.isEnded
 	w.mutex.Unlock()
-	if !isEnded && age >= duration/2 {
-		waitForChange(ctx, changed, duration*3/2-age)
+	if !isEnded && age >= max(duration/2, duration-maxReloadDelay) {
+		waitForChange(ctx, changed, min(maxReloadDelay, duration*3/2-age))
 	}
 }
 

@@ -70,7 +70,7 @@ func TestChangeOfFormatStartsANewPlaylist(t *testing.T) {
 func TestReloadWaitsOnlyForAnImminentSegment(t *testing.T) {
 	const second = time.Second
 	for _, test := range []struct{ reloadAt, nextAt, expected time.Duration }{
-		{second, 4 * second, second}, {3 * second, 5 * second, 5 * second}, {3 * second, 9 * second, 6 * second},
+		{second, 4 * second, second}, {3 * second, 4 * second, 3 * second}, {7 * second / 2, 4 * second, 4 * second}, {4 * second, 9 * second, 4*second + maxReloadDelay},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			start := time.Now()
