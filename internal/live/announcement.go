@@ -55,6 +55,9 @@ func (a Announcement) Version() uint64 {
 	return 2*(a.Stream.Epoch+a.Stream.NextSequence) + encodeFlag(a.Stream.IsEnded)
 }
 
+// EstimateSequence returns the middle of the sequence numbers in an Announcement of version.
+func EstimateSequence(version uint64) uint64 { return version / 4 }
+
 // Encode returns the form that DecodeAnnouncement reads.
 func (a Announcement) Encode() []byte {
 	data := wire.AppendUvarints(a.Stream.Encode(), uint64(max(0, a.IssuedAt.Unix())), encodeFlag(a.IsCheckpoint), uint64(len(a.EarlierEpochs)))

@@ -68,6 +68,8 @@ type feed struct {
 	template live.Stream
 	endpoint *transport.Endpoint
 	history  feedHistory
+	// hasRenumbered keeps two broadcasters that reach different origins from outbidding each other.
+	hasRenumbered bool
 	// segments is closed after the source's last.
 	segments chan []hls.Segment
 }
@@ -109,18 +111,28 @@ func Run(ctx context.Context, config Config) error {
 func (f *feed) runEpochs(ctx context.Context) error {
 	if !f.config.IsStandby {
 		f.surveyOrigins(ctx)
-		return newBroadcaster(f).run(ctx, nil)
+		return f.broadcastStream(ctx, nil)
 	}
 	for {
 		pending, isNeeded, err := f.waitForTakeover(ctx)
 		if !isNeeded {
 			return err
 		}
-		if err := newBroadcaster(f).run(ctx, pending); !errors.Is(err, ErrSuperseded) {
+		if err := f.broadcastStream(ctx, pending); !errors.Is(err, ErrSuperseded) {
 			return err
 		}
 		f.config.Logger.Warn("another broadcaster has taken over the stream")
 	}
+}
+
+func (f *feed) broadcastStream(ctx context.Context, pending []hls.Segment) error {
+	err := newBroadcaster(f).run(ctx, pending)
+	if !errors.Is(err, errOutdated) {
+		return err
+	}
+	f.config.Logger.Warn("restarting the stream", "cause", err)
+	f.hasRenumbered = true
+	return newBroadcaster(f).run(ctx, nil)
 }
 
 func (f *feed) readSegments(ctx context.Context) error {

@@ -125,7 +125,7 @@ func (b *broadcaster) answerProbe(conn *transport.Conn) (live.Stream, error) {
 		return live.Stream{}, err
 	}
 	b.config.Trace.Record(trace.Event{Kind: trace.ChunkReady, Content: uint64(wire.LiveContent), Sequence: stream.NextSegment - 1, Piece: stream.Epoch})
-	b.markSampled()
+	b.recordSample()
 	return stream, nil
 }
 

@@ -10,10 +10,12 @@ import (
 
 	"pollen/internal/coordinator/coordinatortest"
 	"pollen/internal/live"
+	"pollen/internal/live/viewer"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/host/hosttest"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/metadata"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
 )
@@ -80,4 +82,19 @@ func TestFeedStatesWhenItsClockLastPaused(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 	})
+}
+
+func TestFeedRestartsAboveAnEpochThatOnlyTheMembersKnow(t *testing.T) {
+	s := startSwarm(t)
+	signer, epoch := requireValue(s.directory.LoadIdentity(identity.RoleFeed)), feedHistory{}.chooseEpoch(time.Now())+takeoverMargin
+	earlier := live.Announcement{Stream: live.Stream{
+		Epoch: epoch, NextSequence: epoch + 9, NextSegment: epoch, Rate: testRate, ChunkDuration: testChunkDuration, Deadline: testDeadline, IsEnded: true,
+	}}
+	document := metadata.SignStream(signer, earlier.Version(), earlier.Encode())
+	if err := metadata.Announce(t.Context(), coordinatortest.Listen(t, signer, "127.0.0.1:0"), s.directory.Catalog().Coordinators, document); err != nil {
+		t.Fatal(err)
+	}
+	v := s.startViewer()
+	s.startFeed(newTestPattern(120))
+	s.waitUntil("the viewer plays", func() bool { return v.Status().Live.State == viewer.StatePlaying })
 }

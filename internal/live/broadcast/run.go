@@ -15,6 +15,10 @@ import (
 
 const announceInterval = 30 * time.Second
 
+// errOutdated ends a run that an origin follows although the members know a higher epoch.
+// That origin has lost its checkpoint.
+var errOutdated = errors.New("the members know a broadcast with higher numbers")
+
 // broadcaster is the state of one run, which is one epoch.
 type broadcaster struct {
 	*feed
@@ -32,6 +36,10 @@ type broadcaster struct {
 	published     wait.Broadcast // notified when recent grows
 	pauseDetector live.PauseDetector
 	lastJumpTime  time.Duration
+	// higherVersion, unless zero, is that of another run's announcement, first seen at
+	// stream time outdatedAt.
+	higherVersion uint64
+	outdatedAt    time.Duration
 }
 
 func newBroadcaster(f *feed) *broadcaster {
@@ -67,8 +75,11 @@ func (b *broadcaster) run(ctx context.Context, pending []hls.Segment) error {
 	defer time.AfterFunc(b.getStream().MaxUploadTime(), func() { b.abort(nil) }).Stop()
 	deliveries.Wait()
 	b.history = feedHistory{b.stream.NextSequence, b.describeAnnouncement().ListEpochs()}
-	if errors.Is(context.Cause(ctx), ErrSuperseded) {
-		return ErrSuperseded
+	if errors.Is(context.Cause(ctx), errOutdated) {
+		b.history.nextSequence = max(b.history.nextSequence, live.EstimateSequence(b.higherVersion)) + takeoverMargin
+	}
+	if cause := context.Cause(ctx); cause != nil && !errors.Is(cause, context.Canceled) {
+		return cause
 	}
 	return err
 }
@@ -76,6 +87,10 @@ func (b *broadcaster) run(ctx context.Context, pending []hls.Segment) error {
 // announceStream tells every member that the stream is on air, and finally that it
 // has ended. Between renewals it repeats the announcement for restarted coordinators.
 func (b *broadcaster) announceStream(ctx context.Context, ended <-chan struct{}) {
+	select {
+	case <-b.sampled: // Members would abandon the run on air for one that reaches no origin.
+	case <-ctx.Done():
+	}
 	var document *wire.Document
 	var renewedAt time.Time
 	for isEnded := false; ctx.Err() == nil; {
@@ -84,10 +99,11 @@ func (b *broadcaster) announceStream(ctx context.Context, ended <-chan struct{})
 			announcement.Stream.IsEnded = isEnded
 			document, renewedAt = b.signAnnouncement(announcement), time.Now()
 		}
-		err := metadata.Announce(ctx, b.endpoint, b.getCatalog().Coordinators, document)
+		version, err := metadata.ExchangeVersion(ctx, b.endpoint, b.getCatalog().Coordinators, document)
 		if err != nil && !errors.Is(context.Cause(ctx), ErrSuperseded) {
 			b.config.Logger.Warn("no coordinator received the stream announcement", "error", err)
 		}
+		b.recordAnnouncedVersion(version)
 		if isEnded {
 			return
 		}
@@ -96,6 +112,25 @@ func (b *broadcaster) announceStream(ctx context.Context, ended <-chan struct{})
 			isEnded = true
 		case <-time.After(announceInterval):
 		}
+	}
+}
+
+func (b *broadcaster) recordAnnouncedVersion(version uint64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.higherVersion == 0 && version > (live.Announcement{Stream: b.stream}).Version()+1 {
+		b.higherVersion, b.outdatedAt = version, b.readStreamTime()
+	}
+}
+
+// recordSample notes that an origin follows this run.
+func (b *broadcaster) recordSample() {
+	b.markSampled()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	// A run that is really on air has reached every origin within the deadline.
+	if b.higherVersion != 0 && !b.hasRenumbered && b.readStreamTime()-b.outdatedAt > b.stream.Deadline {
+		b.abort(errOutdated)
 	}
 }
 

@@ -99,7 +99,7 @@ func (f *feed) waitForTakeover(ctx context.Context) (pending []hls.Segment, isNe
 	f.config.Logger.Info("standing by; this broadcaster takes over if the one on air fails")
 	observations, stop := f.observeOrigins(ctx)
 	defer stop()
-	monitor, silence := primaryMonitor{chunkDuration: f.config.ChunkDuration}, time.NewTimer(f.config.Deadline)
+	monitor, silence := primaryMonitor{chunkDuration: f.config.ChunkDuration, ownSequence: f.history.nextSequence}, time.NewTimer(f.config.Deadline)
 	defer silence.Stop()
 	for {
 		select {
@@ -137,7 +137,9 @@ func (f *feed) waitForTakeover(ctx context.Context) (pending []hls.Segment, isNe
 // primaryMonitor decides when the broadcaster on air has failed. It performs no I/O.
 type primaryMonitor struct {
 	chunkDuration time.Duration
-	latest        live.Announcement
+	// ownSequence exceeds every number that this standby has used.
+	ownSequence uint64
+	latest      live.Announcement
 	// hasSeenProgress tells a running stream from the checkpoint of one that was killed long ago.
 	hasObservation, hasSeenProgress bool
 	// The last observation, and the last publication and complete chunk at any origin.
@@ -166,6 +168,8 @@ func (m *primaryMonitor) addObservation(now time.Duration, observed observation)
 	switch stream := m.latest.Stream; {
 	case !m.hasSeenProgress || stream.IsEnded:
 		return ""
+	case stream.Epoch < m.ownSequence: // The origins have lost this standby's checkpoint.
+		return "viewers may refuse the other broadcaster's lower numbers"
 	case now-m.publishedAt > getMaxSegmentDuration(stream):
 		return "the origins have lost the other broadcaster"
 	case now-m.completedAt > takeoverChunks*m.chunkDuration:

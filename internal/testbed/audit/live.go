@@ -117,7 +117,7 @@ type playback struct {
 	gaps                        []outcomeGap
 }
 
-// outcomeGap is the numbers from first to below end, which have no outcome.
+// outcomeGap is the numbers from first to below end, which have no outcome in this process.
 type outcomeGap struct{ first, end uint64 }
 
 // applyLiveEvent checks the order of one member's outcomes, and collects the rest of
@@ -126,7 +126,7 @@ func (h *history) applyLiveEvent(event trace.Event) {
 	state, segment := &h.playback, event.Sequence
 	switch event.Kind {
 	case trace.ProcessStarted:
-		state.lastSegment, state.ready = 0, nil
+		state.lastSegment, state.ready, state.gaps = 0, nil, nil
 	case trace.ChunkReady:
 		state.ready = append(state.ready, segment)
 	case trace.ChunkPlayed:
@@ -151,9 +151,13 @@ func (h *history) narrowGap(segment uint64) bool {
 	if index < 0 {
 		return false
 	}
-	delete(h.result.Live, segment)
-	if gaps[index].first = segment + 1; segment+1 < gaps[index].end {
-		h.result.Live.addSegment(segment+1, SegmentEvidence{SkippedBy: h.member.ID})
+	gaps[index].first = segment + 1
+	if evidence := h.result.Live[segment]; evidence.SkippedBy != 0 {
+		evidence.SkippedBy = 0
+		h.result.Live[segment] = evidence
+		if segment+1 < gaps[index].end {
+			h.result.Live.addSegment(segment+1, SegmentEvidence{SkippedBy: h.member.ID})
+		}
 	}
 	return true
 }
@@ -165,8 +169,8 @@ func (h *history) checkOutcomeOrder(segment uint64) {
 		return
 	}
 	// A restart of the feed also leaves a gap, but of numbers that it never published.
-	if segment > state.highestSegment+1 {
-		state.gaps = append(state.gaps, outcomeGap{state.highestSegment + 1, segment})
+	if segment > state.lastSegment+1 {
+		state.gaps = append(state.gaps, outcomeGap{state.lastSegment + 1, segment})
 	}
 	if state.highestSegment != 0 && segment > state.highestSegment+1 {
 		h.result.Live.addSegment(state.highestSegment+1, SegmentEvidence{SkippedBy: h.member.ID})
