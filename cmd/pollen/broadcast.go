@@ -79,6 +79,9 @@ func runBroadcast(command *cobra.Command, arguments []string, options broadcastO
 		return err
 	}
 	feed, err := directory.LoadIdentity(identity.RoleFeed)
+	if err == nil {
+		err = directory.CheckKey(feed)
+	}
 	if err != nil {
 		return err
 	}

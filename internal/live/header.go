@@ -76,6 +76,9 @@ type Header struct {
 // IsPadding reports whether the chunk exists only to be traded.
 func (h *Header) IsPadding() bool { return h.MediaSize == 0 }
 
+// Signer returns the key of the feed that signed the header.
+func (h *Header) Signer() identity.DeviceKey { return identity.ReadSigner(h.signed) }
+
 // NextSegment returns the lowest segment number that is published after h.
 func (h *Header) NextSegment() uint64 { return h.Segment + encodeFlag(!h.IsPadding()) }
 

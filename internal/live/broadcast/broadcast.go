@@ -166,7 +166,9 @@ func (f *feed) serveOrigins(ctx context.Context, stopFollowing <-chan struct{}, 
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	for cancels := make(map[string]context.CancelFunc); ; {
-		origins := f.getCatalog().Origins
+		current := f.getCatalog()
+		f.endpoint.SetRevokedKeys(current.RevokedKeys)
+		origins := current.Origins
 		for address, cancel := range cancels {
 			if !slices.ContainsFunc(origins, func(origin catalog.Origin) bool { return origin.Address == address }) {
 				cancel()

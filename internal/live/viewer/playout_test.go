@@ -11,6 +11,7 @@ import (
 	"pollen/internal/live"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/host/hosttest"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/wire"
@@ -218,4 +219,12 @@ func TestViewerThatJoinsAfterAPauseUpstreamPlaysNoEarlierChunk(t *testing.T) {
 		v.now = 11 * time.Second
 		v.checkCounts(expectedCount, 0)
 	}
+}
+
+func TestChunkOfARevokedFeedKeyIsNotPlayed(t *testing.T) {
+	v := playFirstSegment(t)
+	chunk := v.signSegment(101, 0)
+	v.config.Catalog = func() *catalog.Catalog { return &catalog.Catalog{RevokedKeys: []identity.DeviceKey{chunk.Signer()}} }
+	v.deliverPieces(chunk, 0, chunk.DataPieceCount)
+	v.checkCounts(1, 0)
 }

@@ -51,12 +51,14 @@ func (v *swarm) WritePiece(id wire.PieceID, proof, data []byte) error {
 }
 
 // storePiece spools a verified piece, unless its chunk has expired, and passes it to
-// the playout and the next round.
+// the playout and the next round. A piece signed with a revoked key is discarded too, but is
+// no error, because an honest partner may still owe it.
 func (v *Viewer) storePiece(header *live.Header, piece *wire.LivePiece) error {
 	position := live.DecodePieceID(piece.Piece)
+	isRevoked := v.config.Catalog().IsKeyRevoked(header.Signer())
 	v.mutex.Lock()
 	current := v.session
-	isNeeded := current.hasJoinedLocked() && header.Sequence >= current.trading.oldestSequence
+	isNeeded := !isRevoked && current.hasJoinedLocked() && header.Sequence >= current.trading.oldestSequence
 	if !isNeeded && current != nil {
 		current.submitLocked(func(picker *policy.Picker) { picker.Release(position) })
 	}

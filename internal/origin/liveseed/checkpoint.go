@@ -11,6 +11,7 @@ import (
 	"pollen/internal/live"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/metadata"
 	"pollen/internal/protocol/wire"
 )
@@ -37,6 +38,9 @@ func openCheckpointStore(config Config) *checkpointStore {
 	data, err := disk.ReadFile(config.Host.FS(), c.getPath(), maxCheckpointSize)
 	if err == nil {
 		err = c.documents.Accept(&wire.Document{Kind: wire.StreamDocument, Data: data})
+	}
+	if err == nil && config.Catalog.IsKeyRevoked(identity.ReadSigner(data)) {
+		c.documents = metadata.NewCache(config.OperatorKey)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		config.Logger.Warn("ignored the record of the last live stream", "path", c.getPath(), "error", err)

@@ -22,6 +22,7 @@ import (
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/outbox"
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
@@ -42,6 +43,8 @@ type Config struct {
 	Share func() float64
 	// StateDirectory holds the feed's last announcement. If it is empty, nothing is stored.
 	StateDirectory string
+	// Catalog, unless nil, is the one at the start. A stored announcement whose key it revokes is ignored.
+	Catalog *catalog.Catalog
 	// Announce, unless nil, delivers a document to the coordinators.
 	Announce func(context.Context, *wire.Document) error
 	Host     host.Host
