@@ -53,12 +53,15 @@ const (
 	minDrainInterval   = 4 * time.Second
 	drainBlockCount    = 100
 	drainIntervalRatio = 200
+	// After a drain each flow leaves the queue empty once more, so drains are at least
+	// drainIntervalPerFlow apart for each flow.
+	drainIntervalPerFlow = 250 * time.Millisecond
 	// The send rate is averaged over minAveragingTime or averagingBlockCount
 	// blocks, whichever takes longer.
 	minAveragingTime    = time.Second
 	averagingBlockCount = 8
 	// An estimate grows by estimateGrowth when estimateReachedShare of it is in use.
-	estimateReachedShare = 0.9
+	estimateReachedShare = 0.7
 	estimateGrowth       = 1.5
 	// maxDoubtfulUtilization is reported for a capacity that is reached without a queue.
 	maxDoubtfulUtilization = 0.75
@@ -69,17 +72,18 @@ type Pacer struct {
 	epoch         time.Time
 	receivedBytes atomic.Int64 // whose acknowledgements are not yet charged to the limit
 
-	mutex        sync.Mutex
-	model        queueModel
-	estimate     float64 // bytes per second, like limit and sendRate
-	limit        float64
-	limitPaidAt  time.Duration // when the limit has covered all writes so far
-	sendRate     float64
-	sendRateTime time.Duration
-	drainEnd     time.Duration
-	drainCount   int
-	waiters      []*Flow // by descending priority, then by arrival
-	timer        *time.Timer
+	mutex            sync.Mutex
+	model            queueModel
+	estimate         float64 // bytes per second, like limit and sendRate
+	limit            float64
+	limitPaidAt      time.Duration // when the limit has covered all writes so far
+	sendRate         float64
+	sendRateTime     time.Duration
+	drainEnd         time.Duration
+	drainCount       int
+	drainedFlowCount int     // flows that have waited for an empty queue since the last drain
+	waiters          []*Flow // by descending priority, then by arrival
+	timer            *time.Timer
 }
 
 // NewPacer returns a pacer with no limit and an unknown capacity.
@@ -194,9 +198,10 @@ func (p *Pacer) computeAdmissionTimeLocked(flow *Flow) time.Duration {
 // queue would grow each time that partners are replaced.
 func (p *Pacer) scheduleDrainLocked(now time.Duration) {
 	interval := min(max(computeDuration(drainBlockCount*blockBytes, p.model.capacity), minDrainInterval), baseDelayWindow)
-	if now-p.drainEnd >= interval && p.model.emptyAt-now > p.model.computeTarget() {
+	flowInterval := min(time.Duration(p.drainedFlowCount)*drainIntervalPerFlow, baseDelayWindow/2)
+	if now-p.drainEnd >= max(interval, flowInterval) && p.model.emptyAt-now > p.model.computeTarget() {
 		p.drainEnd = p.model.emptyAt + interval/drainIntervalRatio - timerSlack
-		p.drainCount++
+		p.drainCount, p.drainedFlowCount = p.drainCount+1, 0
 	}
 }
 
@@ -223,8 +228,9 @@ func (p *Pacer) admitWaitersLocked(now time.Duration) {
 			p.setTimerLocked(wait + timerSlack)
 			return
 		}
-		if p.model.emptyAt-now <= timerSlack {
+		if p.model.emptyAt-now <= timerSlack && flow.drainCount != p.drainCount {
 			flow.drainCount = p.drainCount
+			p.drainedFlowCount++
 		}
 		p.waiters = slices.Delete(p.waiters, 0, 1)
 		flow.admitted <- p.chargeWriteLocked(now, flow.pendingBytes)
