@@ -134,6 +134,9 @@ func (c *Conn) waitForUplink(messages []wire.Message) (uplink.SendRecord, bool) 
 			return *record, true
 		}
 		priority = uplink.Priority(c.priority.Load())
+		if c.flow.IsPartnerFaster() {
+			priority = max(priority, uplink.Expedited)
+		}
 	} else if byteCount <= smallWriteBytes {
 		return c.flow.Charge(byteCount), true
 	}

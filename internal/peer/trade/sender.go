@@ -19,11 +19,6 @@ const (
 	// pairBatchDuration at the pair's own rate, or to minPairBatchBlocks.
 	pairBatchDuration  = 250 * time.Millisecond
 	minPairBatchBlocks = 4
-
-	// A partner whose uplink is faster by expediteRatio is served first. Every
-	// block is reciprocated whoever gets it, so this costs the sender nothing,
-	// and the faster member needs the throughput to fill its own link.
-	expediteRatio = 1.5
 )
 
 // sender is the goroutine that writes to a session's connection.
@@ -45,10 +40,9 @@ type PacedConn interface {
 
 func (s *sender) run() error {
 	defer s.releasePiece()
+	s.conn.SetExpedited(s.isUneven && s.stats.IsInbound)
 	for {
-		uploadRate := s.engine.config.Network.UploadRate()
-		s.conn.SetExpedited(s.isUneven && s.stats.IsInbound || s.stats.UploadRate > expediteRatio*uploadRate)
-		blockLimit := s.computeBlockLimit(uploadRate)
+		blockLimit := s.computeBlockLimit(s.engine.config.Network.UploadRate())
 		if err := s.updateState(func() error { s.fillBatchLocked(blockLimit); return nil }); err != nil {
 			return err
 		}

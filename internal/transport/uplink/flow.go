@@ -1,15 +1,23 @@
 package uplink
 
 import (
+	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 )
 
 const (
 	// FeedbackBytes is the size of the delay feedback: the number of writes received (16 bits)
-	// and the arrival time of the last one in microseconds (32 bits). Both wrap.
-	FeedbackBytes = 6
+	// and the arrival time of the last one in microseconds (32 bits), which both wrap, and
+	// the sender's capacity in units of capacityUnit bytes per second (16 bits).
+	FeedbackBytes = 8
+	capacityUnit  = 4000
+	// A partner whose capacity is higher by expediteRatio is served first. Every block is
+	// reciprocated whoever gets it, so this costs the sender nothing, and the faster member
+	// needs the throughput to fill its own link.
+	expediteRatio = 1.5
 	// historyLength is the number of recent writes whose feedback is used.
 	historyLength = 32
 
@@ -36,8 +44,9 @@ type Flow struct {
 	reportedCount uint16
 	base          baseDelay
 
-	receivedCount uint16
-	lastArrival   time.Duration
+	receivedCount   uint16
+	lastArrival     time.Duration
+	partnerCapacity uint16 // unverified
 }
 
 // NewFlow charges the handshake of a new connection. If hasFeedback, both ends
@@ -65,6 +74,13 @@ func (f *Flow) IsBacklogged() bool {
 	defer f.pacer.mutex.Unlock()
 	now := f.pacer.readClock()
 	return len(f.pacer.waiters) > 0 || f.pacer.computeAdmissionTimeLocked(f) > now
+}
+
+// IsPartnerFaster reports whether the partner's capacity is higher by expediteRatio.
+func (f *Flow) IsPartnerFaster() bool {
+	f.pacer.mutex.Lock()
+	defer f.pacer.mutex.Unlock()
+	return float64(f.partnerCapacity) > expediteRatio*float64(f.pacer.encodeCapacityLocked())
 }
 
 // Wait blocks until byteCount bytes may be written. It returns false if cancel
@@ -101,6 +117,13 @@ func (f *Flow) WriteFeedback(feedback *[FeedbackBytes]byte, record SendRecord) {
 	f.history[f.sentCount%historyLength] = sample{SendRecord: record, sent: f.pacer.readClock()}
 	binary.BigEndian.PutUint16(feedback[:], f.receivedCount)
 	binary.BigEndian.PutUint32(feedback[2:], uint32(f.lastArrival.Microseconds()))
+	binary.BigEndian.PutUint16(feedback[6:], f.pacer.encodeCapacityLocked())
+}
+
+// encodeCapacityLocked returns the highest value for an uplink that has never been full and has
+// no limit. An estimate would not do: a probe on a lossy path finds a tenth of a fast link.
+func (p *Pacer) encodeCapacityLocked() uint16 {
+	return uint16(min(cmp.Or(p.model.confirmedRate, math.Inf(1)), cmp.Or(p.limit, math.Inf(1)), math.MaxUint16*capacityUnit) / capacityUnit)
 }
 
 // MarkTransmitted reports that the latest write, of byteCount bytes, which had to wait in its socket, has
@@ -126,7 +149,7 @@ func (f *Flow) ReadFeedback(feedback *[FeedbackBytes]byte) {
 	defer f.pacer.mutex.Unlock()
 	now := f.pacer.readClock()
 	f.receivedCount++
-	f.lastArrival = now
+	f.lastArrival, f.partnerCapacity = now, binary.BigEndian.Uint16(feedback[6:])
 
 	count, arrival := binary.BigEndian.Uint16(feedback[:]), binary.BigEndian.Uint32(feedback[2:])
 	age := f.sentCount - count

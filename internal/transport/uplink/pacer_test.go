@@ -97,3 +97,22 @@ func TestBaseDelayWrapsAndExpires(t *testing.T) {
 		t.Errorf("delay after a lasting change of path = %v, expected 0", actual)
 	}
 }
+
+func TestPartnerIsFasterByItsCurrentCapacity(t *testing.T) {
+	pacer := NewPacer()
+	pacer.model.confirmedRate = 10 * megabit
+	flow, partner := pacer.NewFlow(true), NewPacer().NewFlow(true)
+	partner.pacer.SetEstimate(megabit)
+	for _, test := range []struct {
+		capacity, limit float64
+		expected        bool
+	}{{0, 0, true}, {14 * megabit, 0, false}, {16 * megabit, 0, true}, {0, megabit, false}, {1e12, 0, true}} {
+		partner.pacer.model.confirmedRate, partner.pacer.limit = test.capacity, test.limit
+		var feedback [FeedbackBytes]byte
+		partner.WriteFeedback(&feedback, SendRecord{})
+		flow.ReadFeedback(&feedback)
+		if actual := flow.IsPartnerFaster(); actual != test.expected {
+			t.Errorf("%+v: actual %t", test, actual)
+		}
+	}
+}
