@@ -109,7 +109,7 @@ func New(config Config) (*Origin, error) {
 	}
 	o.live = liveseed.New(liveseed.Config{
 		OperatorKey: self.OperatorKey(), Limiter: o.limiter, Share: o.getShare, StateDirectory: config.StateDirectory,
-		Announce: o.announceDocument, Host: config.Host, Logger: config.Logger,
+		Catalog: config.Directory.Catalog(), Announce: o.announceDocument, Host: config.Host, Logger: config.Logger,
 	})
 	_ = disk.MakeDirectories(config.Host.FS(), config.StateDirectory, 0o700) // The writes report a failure.
 	err = o.applyFirstCatalog(current)
