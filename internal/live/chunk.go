@@ -44,11 +44,12 @@ type Payload struct {
 func (p Payload) Size() int { return len(p.InitSection) + len(p.Media) + len(p.Tracks) }
 
 // SignChunk codes content and signs it as feed. It fills in the counts, the sizes and the
-// root of header. A padding chunk gets the nominal size of its rendition.
+// root of header. A padding chunk gets the nominal size of header.Duration, if that is set, or
+// else of a whole chunk.
 func SignChunk(feed *identity.Identity, stream Stream, header Header, content Payload) (*Chunk, error) {
 	header.RenditionCount = stream.RenditionCount()
 	stream = stream.SelectRendition(header.Rendition())
-	payloadSize := cmp.Or(content.Size(), stream.NominalChunkSize())
+	payloadSize := cmp.Or(content.Size(), int(float64(stream.Rate)*min(header.Duration, stream.ChunkDuration).Seconds()), stream.NominalChunkSize())
 	header.InitSize, header.MediaSize, header.TracksSize = len(content.InitSection), len(content.Media), len(content.Tracks)
 	header.PieceSize, header.DataPieceCount = stream.PieceSize(), stream.CountDataPieces(payloadSize)
 	if header.DataPieceCount > MaxDataPieceCount {

@@ -13,14 +13,20 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
+// maxShortPaddingCount short chunks bridge the wait for a late segment. After a whole chunk
+// of padding it would have to wait so long that the players stall.
+const maxShortPaddingCount = 3
+
 // publisher is the goroutine that decides what the next chunk holds, and when.
 type publisher struct {
 	*broadcaster
 	// earliest is the stream time before which nothing more is published, and
 	// paddingDue the time at which padding replaces a segment that has not come.
 	earliest, paddingDue time.Duration
-	hasMedia             bool
-	isDiscontinuous      bool
+	// shortPaddingCount is the number of short padding chunks that may still follow.
+	shortPaddingCount int
+	hasMedia          bool
+	isDiscontinuous   bool
 }
 
 // publishStream ends the stream after the last segment. If ctx is cancelled, it only stops.
@@ -119,12 +125,18 @@ func (p *publisher) publishChunks(segments []hls.Segment, isLast bool) (err erro
 	}
 	time.Sleep(p.earliest - p.readStreamTime())
 	base := renditions[0]
+	if hasMedia {
+		p.shortPaddingCount = maxShortPaddingCount
+	} else if p.shortPaddingCount > 0 && !isLast {
+		p.shortPaddingCount--
+		base.Duration = stream.MinChunkSpacing()
+	}
 	header := live.Header{
 		Epoch: stream.Epoch, Segment: stream.NextSegment, Published: p.readStreamTime(),
 		Duration: base.Duration, IsDiscontinuity: base.IsDiscontinuity, IsLast: isLast,
 		TargetDuration: min(max(base.TargetDuration, stream.ChunkDuration), getMaxSegmentDuration(stream)).Round(time.Second),
 	}
-	p.planNextChunk(stream, header)
+	p.planNextChunk(stream, header, hasMedia)
 	if hasMedia {
 		p.config.Trace.Record(trace.Event{
 			Kind: trace.ChunkPublished, Content: uint64(wire.LiveContent), Sequence: header.Segment, Piece: header.Epoch, Length: uint32(stream.Deadline.Milliseconds()),
@@ -144,13 +156,13 @@ func (p *publisher) publishChunks(segments []hls.Segment, isLast bool) (err erro
 
 // planNextChunk lets a backlog of segments drain only slightly faster than real
 // time, because neither the budget nor the uplinks can carry a burst.
-func (p *publisher) planNextChunk(stream live.Stream, header live.Header) {
-	duration, tolerance := min(header.Duration, 2*stream.ChunkDuration), stream.ChunkDuration/4
-	if duration == 0 {
-		duration, tolerance = stream.ChunkDuration, 0
-	}
+func (p *publisher) planNextChunk(stream live.Stream, header live.Header, hasMedia bool) {
+	duration := min(cmp.Or(header.Duration, stream.ChunkDuration), 2*stream.ChunkDuration)
 	p.earliest = header.Published + max(duration*19/20, stream.MinChunkSpacing())
-	p.paddingDue = header.Published + max(duration, stream.ChunkDuration) + tolerance
+	p.paddingDue = header.Published + duration
+	if hasMedia {
+		p.paddingDue = header.Published + max(duration, stream.ChunkDuration) + stream.ChunkDuration/4
+	}
 }
 
 func (b *broadcaster) addChunks(chunks []*live.Chunk, advanced live.Stream) {

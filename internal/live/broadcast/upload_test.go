@@ -2,11 +2,13 @@ package broadcast
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"pollen/internal/live/hls"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/wire"
@@ -64,6 +66,32 @@ func TestFeedOnASlowLinkSkipsChunksAndSaysSo(t *testing.T) {
 			v.Errorf("%d of %d segments arrived within 10s, expected a third or more and the rest skipped; log:\n%s", len(arrivals), segmentCount, log)
 		}
 	})
+}
+
+// delayedSource delivers its third segment late.
+type delayedSource struct {
+	*TestPattern
+	delay time.Duration
+}
+
+func (s delayedSource) ReadSegment(ctx context.Context) ([]hls.Segment, bool, error) {
+	if s.nextIndex == 2 {
+		defer time.Sleep(s.delay)
+	}
+	return s.TestPattern.ReadSegment(ctx)
+}
+
+func TestPaddingDelaysALateSegmentByAtMostAQuarterOfAChunk(t *testing.T) {
+	for delay := 2 * time.Second; delay <= venueChunkDuration; delay += 700 * time.Millisecond {
+		runVenue(t, ceremonyRate/10, func(v *venue) {
+			v.connectViewer(v.recordArrivals)
+			v.waitForExit(v.startBroadcaster(v.addMachine(simnet.Link{}), delayedSource{v.newPattern(4), delay}, false))
+			_, arrivals := v.getResults()
+			if actual, expected := arrivals[2].Published-arrivals[1].Published, delay+venueChunkDuration*5/4; actual > expected {
+				v.Errorf("a segment that was %v late followed after %v, expected at most %v", delay, actual, expected)
+			}
+		})
+	}
 }
 
 func TestRestartedOriginStatesTheSegmentsOfAKilledFeed(t *testing.T) {

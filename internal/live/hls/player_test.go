@@ -79,7 +79,7 @@ func TestSequenceNumbersAreStableAsTheWindowSlides(t *testing.T) {
 
 		text, _ := v.formatPlaylist(0, false)
 		var parsed playlist.Media
-		if err := parsed.Unmarshal([]byte(text)); err != nil || len(parsed.Segments) > listedDurations+1 {
+		if err := parsed.Unmarshal([]byte(text)); err != nil || len(parsed.Segments) > minSegmentCount {
 			t.Fatalf("invalid or overlong playlist: %v\n%s", err, text)
 		}
 		for index, segment := range parsed.Segments {

@@ -28,12 +28,10 @@ const (
 )
 
 const (
-	// minSegmentCount is the length of a playlist at which a player can start, and below which
-	// it must not shrink (RFC 8216, 6.3.3 and 6.2.2).
-	minSegmentCount = 3
-	// minFragmentedCount replaces it for fMP4, which VLC reads further ahead
+	// minSegmentCount is the length of a playlist at which any player can start, and below which
+	// it does not shrink. RFC 8216 requires three, but VLC skips two and needs four
 	// (journal/live-playlist.md).
-	minFragmentedCount = 6
+	minSegmentCount = 6
 	// maxReloadDelay is below the second of media that VLC has decoded in advance.
 	maxReloadDelay = 700 * time.Millisecond
 	// loadMargin is the time that the page's player may take to fetch and append a segment.
@@ -204,15 +202,7 @@ func (w *Window) DescribePlaylist() PlaylistState {
 
 func (w *Window) isBufferedLocked() bool {
 	count := len(w.selectListedLocked())
-	return count >= w.getMinLengthLocked() || count > 0 && w.isEnded
-}
-
-// getMinLengthLocked returns the number of segments that any player needs.
-func (w *Window) getMinLengthLocked() int {
-	if w.last.format.isFragmentedMP4 {
-		return minFragmentedCount
-	}
-	return minSegmentCount
+	return count >= minSegmentCount || count > 0 && w.isEnded
 }
 
 // waitForImminentSegment waits for the next segment if that is just due. VLC reloads only once
@@ -252,7 +242,7 @@ func (w *Window) selectListedLocked() []windowEntry {
 	if len(recent) == 0 {
 		return nil
 	}
-	entries, minDuration := w.entries, time.Duration(w.getMinLengthLocked())*w.targetDuration
+	entries, minDuration := w.entries, minSegmentCount*w.targetDuration
 	for entries[0].number < w.firstListable || len(entries) > len(recent) && sumDurations(entries[1:]) >= minDuration {
 		entries = entries[1:]
 	}

@@ -14,9 +14,9 @@ func (v *testViewer) checkListedCount(t *testing.T, mustBeBuffered bool, expecte
 	}
 }
 
-func TestBufferedPlaylistWaitsForThreeSegmentsOrTheEnd(t *testing.T) {
+func TestBufferedPlaylistWaitsForSixSegmentsOrTheEnd(t *testing.T) {
 	v := newTestViewer()
-	for index, expected := range []int{0, 0, 3} {
+	for index, expected := range []int{0, 0, 0, 0, 0, 6} {
 		v.releaseSegment(100+uint64(index), Segment{})
 		v.checkListedCount(t, true, expected)
 		v.checkListedCount(t, false, index+1)
@@ -27,23 +27,15 @@ func TestBufferedPlaylistWaitsForThreeSegmentsOrTheEnd(t *testing.T) {
 	v.checkListedCount(t, true, 1)
 }
 
-func TestBufferedPlaylistOfFragmentedMP4HasSixSegments(t *testing.T) {
+func TestPlaylistNeverShrinksBelowSixTargetDurations(t *testing.T) {
 	v := newTestViewer()
-	for index, expected := range []int{0, 0, 0, 0, 0, 6, 6} {
-		v.releaseSegment(100+uint64(index), Segment{InitSection: []byte(readClip(t, "sound.mp4"))})
-		v.checkListedCount(t, true, expected)
-	}
-}
-
-func TestPlaylistNeverShrinksBelowThreeTargetDurations(t *testing.T) {
-	v := newTestViewer()
-	for _, number := range []uint64{100, 101, 102, 103, 107} {
+	for _, number := range []uint64{97, 98, 99, 100, 101, 102, 103, 107} {
 		v.releaseSegment(number, Segment{})
 	}
 	for range listedDurations + 1 {
-		v.checkListedCount(t, false, 3)
-		if _, isFound := v.takeSegment(102); !isFound {
-			t.Error("segment 102 is listed but not available")
+		v.checkListedCount(t, false, 6)
+		if _, isFound := v.takeSegment(99); !isFound {
+			t.Error("segment 99 is listed but not available")
 		}
 		v.now.Add(int64(4 * time.Second))
 	}

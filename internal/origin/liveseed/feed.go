@@ -144,7 +144,7 @@ func (s *Seeder) handleFeedPiece(feed *session, piece *wire.LivePiece) error {
 	chunk.isComplete = chunk.isComplete || isCompleted
 	if isCompleted && header.Rendition() == 0 {
 		s.health.completedAt = s.config.Host.LocalTime()
-		s.health.isEncoderStalled = header.IsPadding() && header.Segment > header.Epoch
+		s.health.isEncoderStalled = header.IsPadding() && header.Duration == 0 && header.Segment > header.Epoch
 	}
 	s.offerPiecesLocked(chunk)
 	return nil

@@ -23,7 +23,7 @@ type feedHealth struct {
 	repliedAt, completedAt time.Duration
 	// lateUntil ends the alert about a chunk that was late or incomplete.
 	lateUntil time.Duration
-	// isEncoderStalled reports that padding has followed a segment.
+	// isEncoderStalled reports that a whole chunk of padding has followed a segment.
 	isEncoderStalled bool
 }
 
