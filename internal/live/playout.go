@@ -2,18 +2,13 @@ package live
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"pollen/internal/protocol/wire"
 )
 
-const (
-	// maxReportedGap bounds the missed segments that one outage reports.
-	maxReportedGap = 1 << 16
-	// expiredDeadline precedes every local time, and can be shortened without overflow.
-	expiredDeadline time.Duration = math.MinInt64 / 2
-)
+// maxReportedGap bounds the missed segments that one outage reports.
+const maxReportedGap = 1 << 16
 
 // Outcome is the final result for one segment.
 type Outcome struct {
@@ -38,12 +33,7 @@ type Playout struct {
 	// Segments below firstDue were published before the viewer joined. They are
 	// played if they arrive, and otherwise not reported.
 	firstDue uint64
-	gaps     []epochGap // oldest first
 }
-
-// epochGap is the numbers from first to below end, which lie between two epochs and are
-// not known to have been published.
-type epochGap struct{ first, end uint64 }
 
 // ResumePlayout returns a Playout that continues one of an earlier process, whose
 // NextOutcome was nextSegment.
@@ -63,7 +53,7 @@ func (p *Playout) Join(stream Stream, now time.Duration) {
 			entry.Deadline = min(entry.Deadline, now)
 		}
 	}
-	p.skipToEpoch(stream.Epoch)
+	p.nextSegment = max(p.nextSegment, stream.Epoch)
 	p.appendPending(stream.NextSegment-1, now)
 }
 
@@ -74,30 +64,9 @@ func (p *Playout) ExpectEpochs(epochs []wire.SegmentRange, deadline time.Duratio
 		return
 	}
 	for _, segments := range epochs {
-		p.narrowGaps(segments)
-		p.skipToEpoch(segments.Epoch)
+		p.nextSegment = max(p.nextSegment, segments.Epoch)
 		p.appendPending(segments.NextSegment, deadline)
 	}
-}
-
-func (p *Playout) skipToEpoch(epoch uint64) {
-	if epoch > p.nextSegment {
-		p.gaps = append(p.gaps[max(0, len(p.gaps)+1-MaxEpochCount):], epochGap{p.nextSegment, epoch})
-		p.nextSegment = epoch
-	}
-}
-
-// narrowGaps makes the next Advance report as missed those of segments that the viewer has
-// passed unknowingly. A feed that takes over may learn of its predecessor's last ones late.
-func (p *Playout) narrowGaps(segments wire.SegmentRange) {
-	var revealed []Outcome
-	for index := range p.gaps {
-		gap := &p.gaps[index]
-		for segment := max(gap.first, segments.Epoch); segment < min(gap.end, segments.NextSegment) && len(revealed) < maxReportedGap; segment++ {
-			revealed, gap.first = append(revealed, Outcome{Segment: segment, Deadline: expiredDeadline}), segment+1
-		}
-	}
-	p.pending = slices.Insert(p.pending, 0, revealed...)
 }
 
 // Expect records that segment nextSegment-1 is due by deadline at the latest. That
@@ -173,7 +142,7 @@ func (p *Playout) findReleaseTime(entry Outcome) time.Duration {
 	if entry.Chunk.Sequence < entry.bestSequence {
 		return entry.Deadline - p.spacing/2
 	}
-	return expiredDeadline
+	return math.MinInt64
 }
 
 // ShortenDeadlines moves every pending deadline earlier by lostTime.

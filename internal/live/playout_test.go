@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"pollen/internal/protocol/wire"
 )
 
 type playoutScript struct {
@@ -89,16 +87,6 @@ func TestNewEpochReportsNoGap(t *testing.T) {
 	script.deliverSegment(501, 24*time.Second)
 	script.checkOutcomes(9*time.Second, "played 100")
 	script.checkOutcomes(23*time.Second+1, "missed 500, played 501")
-}
-
-func TestSegmentsThatAreRevealedAfterATakeoverAreMissedOnce(t *testing.T) {
-	script := joinPlayout(t, 100)
-	script.ExpectEpochs([]wire.SegmentRange{{Epoch: 100, NextSegment: 101}, {Epoch: 500, NextSegment: 501}}, 0)
-	script.checkOutcomes(1, "missed 100, missed 500")
-	for _, expected := range []string{"missed 101, missed 102", ""} {
-		script.ExpectEpochs([]wire.SegmentRange{{Epoch: 100, NextSegment: 103}, {Epoch: 500, NextSegment: 501}}, time.Hour)
-		script.checkOutcomes(1, expected)
-	}
 }
 
 func TestBaseWaitsForAHigherRenditionUntilShortlyBeforeTheDeadline(t *testing.T) {

@@ -9,32 +9,50 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"pollen/internal/live"
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/wire"
 )
 
 const (
 	countsFileName = "playback"
-	countsVersion  = 1
+	countsVersion  = 2
 	// maxDowntime separates a restart from a later visit, which counts from zero.
 	maxDowntime = time.Hour
 )
 
-// playbackCounts accounts for every segment from the viewer's joining up to NextSegment.
+// playbackCounts accounts for every segment from FirstSegment up to NextSegment.
 type playbackCounts struct {
 	// NextSegment is the lowest segment without an outcome. It is zero while none is owed:
 	// before the viewer joins a stream, and after its player has gone.
 	NextSegment              uint64
 	OnTimeCount, MissedCount int
+	// FirstSegment is zero if unknown.
+	FirstSegment uint64
 }
 
 // recountAsMissed returns the counts after lostCount released segments have become
 // unavailable to the player.
 func (c playbackCounts) recountAsMissed(lostCount int) playbackCounts {
 	lostCount = min(lostCount, c.OnTimeCount)
-	return playbackCounts{c.NextSegment, c.OnTimeCount - lostCount, c.MissedCount + lostCount}
+	c.OnTimeCount, c.MissedCount = c.OnTimeCount-lostCount, c.MissedCount+lostCount
+	return c
+}
+
+// addUnknownAsMissed returns counts that cover every segment of epochs. After a takeover,
+// the replaced feed's last segments may become known only once later ones have played.
+func (c playbackCounts) addUnknownAsMissed(epochs []wire.SegmentRange) playbackCounts {
+	publishedCount := 0
+	for _, segments := range epochs {
+		if first, end := max(segments.Epoch, c.FirstSegment), min(segments.NextSegment, c.NextSegment); c.FirstSegment != 0 && first < end {
+			publishedCount += int(end - first)
+		}
+	}
+	c.MissedCount = max(c.MissedCount, publishedCount-c.OnTimeCount)
+	return c
 }
 
 // countsRecord is the whole file, in little-endian byte order. It lies within one sector
@@ -45,10 +63,14 @@ type countsRecord struct {
 	OnTimeCount, MissedCount uint32
 	SavedAt                  int64  // Unix time in seconds
 	Checksum                 uint32 // CRC-32 of the record with this field zero
+	FirstSegment             uint64 // absent in version 1
 }
 
 func (r countsRecord) encodeFields() []byte {
 	data, _ := binary.Append(nil, binary.LittleEndian, r) // It accepts every fixed-size value.
+	if r.Version == 1 {
+		return data[:len(data)-binary.Size(r.FirstSegment)]
+	}
 	return data
 }
 
@@ -58,7 +80,7 @@ func (r countsRecord) computeChecksum() uint32 {
 }
 
 func encodeCounts(counts playbackCounts, now time.Time) []byte {
-	record := countsRecord{countsVersion, counts.NextSegment, uint32(counts.OnTimeCount), uint32(counts.MissedCount), now.Unix(), 0}
+	record := countsRecord{countsVersion, counts.NextSegment, uint32(counts.OnTimeCount), uint32(counts.MissedCount), now.Unix(), 0, counts.FirstSegment}
 	record.Checksum = record.computeChecksum()
 	return record.encodeFields()
 }
@@ -66,14 +88,14 @@ func encodeCounts(counts playbackCounts, now time.Time) []byte {
 // decodeCounts also reports whether the record is older than maxDowntime by the wall clock.
 func decodeCounts(data []byte, now time.Time) (counts playbackCounts, isExpired bool, err error) {
 	var record countsRecord
-	_, err = binary.Decode(data, binary.LittleEndian, &record)
+	_, err = binary.Decode(slices.Concat(data, make([]byte, binary.Size(record.FirstSegment))), binary.LittleEndian, &record)
 	switch {
-	case err != nil || record.Checksum != record.computeChecksum() || record.NextSegment > live.MaxSequence:
+	case err != nil || len(data) != len(record.encodeFields()) || record.Checksum != record.computeChecksum() || record.NextSegment > live.MaxSequence:
 		return counts, false, errors.New("the record is damaged")
-	case record.Version != countsVersion:
-		return counts, false, fmt.Errorf("the record has version %d, expected %d", record.Version, countsVersion)
+	case record.Version > countsVersion:
+		return counts, false, fmt.Errorf("the record has version %d, expected at most %d", record.Version, countsVersion)
 	}
-	return playbackCounts{record.NextSegment, int(record.OnTimeCount), int(record.MissedCount)}, now.Sub(time.Unix(record.SavedAt, 0)) > maxDowntime, nil
+	return playbackCounts{record.NextSegment, int(record.OnTimeCount), int(record.MissedCount), record.FirstSegment}, now.Sub(time.Unix(record.SavedAt, 0)) > maxDowntime, nil
 }
 
 // loadCounts returns the counts of the previous process, if any, as recent or as expired.

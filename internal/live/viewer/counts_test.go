@@ -2,6 +2,7 @@ package viewer
 
 import (
 	"context"
+	"encoding/hex"
 	"net/http"
 	"path/filepath"
 	"testing"
@@ -130,5 +131,28 @@ func TestDamagedOrOldCountsAreNotResumed(t *testing.T) {
 			}
 		}
 		data[offset] ^= 1
+	}
+}
+
+func TestSegmentsThatAreRevealedAfterATakeoverAreMissedOnce(t *testing.T) {
+	v := playFirstSegment(t)
+	v.stream.Epoch, v.stream.NextSequence, v.stream.NextSegment = 200, 200, 200
+	v.joinStream(t)
+	v.deliverSegment(200, 0)
+	v.checkCounts(2, 0)
+	v.stream.NextSequence, v.stream.NextSegment = 201, 201
+	for range 2 {
+		v.losePower()
+		earlier := []wire.SegmentRange{{Epoch: 50, NextSegment: 60}, {Epoch: 100, NextSegment: 103}, {Epoch: 150, NextSegment: 151}}
+		v.SetAnnouncement(live.Announcement{Stream: v.stream, EarlierEpochs: earlier}.Encode())
+		v.checkCounts(2, 3)
+	}
+}
+
+func TestCountsOfVersion1AreRead(t *testing.T) {
+	data, _ := hex.DecodeString("010000006b00000000000000050000000200000000d2496b000000003dcce1fb")
+	expected := playbackCounts{NextSegment: 107, OnTimeCount: 5, MissedCount: 2}
+	if actual, isExpired, err := decodeCounts(data, time.Unix(1_800_000_000, 0)); actual != expected || isExpired {
+		t.Errorf("actual %+v with error %v, expected %+v", actual, err, expected)
 	}
 }

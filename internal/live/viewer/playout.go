@@ -66,7 +66,11 @@ func (s *session) advancePlayoutLocked() time.Duration {
 	if v.announced.Stream.Epoch > s.follower.Stream.Epoch && v.isOnAirLocked() {
 		s.follower.CheckConnection() // The origin should have reported this stream.
 	}
+	if v.counts.NextSegment == 0 {
+		v.counts.FirstSegment = s.playout.NextOutcome()
+	}
 	for _, outcome := range s.playout.Advance(now, s.follower.IsDeadlineReliable) {
+		v.counts.FirstSegment = min(v.counts.FirstSegment, outcome.Segment)
 		s.hasOutcome, s.hasMissedLast = true, outcome.Chunk == nil || !s.playSegmentLocked(outcome)
 		if s.hasMissedLast {
 			v.counts.MissedCount++
@@ -77,6 +81,7 @@ func (s *session) advancePlayoutLocked() time.Duration {
 		}
 	}
 	v.counts.NextSegment = s.playout.NextOutcome()
+	v.counts = v.counts.addUnknownAsMissed(s.epochs)
 	if v.counts != previousCounts {
 		v.countsChanged.Notify()
 	}
@@ -105,6 +110,7 @@ func (s *session) expectEpochsLocked(now time.Duration, epochs []wire.SegmentRan
 	if announced := s.viewer.announced.Stream; !announced.IsEnded {
 		deadline = max(deadline, now+announced.Deadline)
 	}
+	s.epochs = live.MergeEpochs(s.epochs, epochs...)
 	s.playout.ExpectEpochs(epochs, deadline)
 }
 

@@ -37,6 +37,8 @@ type session struct {
 	idleTime time.Duration
 	// arrivals are stored pieces that the next round will count as held.
 	arrivals []live.Holding
+	// epochs has the segments that are known to have been published.
+	epochs []wire.SegmentRange
 	// endedEpoch is the last epoch whose end the feed has signed.
 	endedEpoch uint64
 	// newest is the highest chunk of which a piece has arrived, at local time newestAt.
@@ -106,7 +108,7 @@ func (s *session) handleStatusLocked(now time.Duration, status *wire.LiveStatus)
 	if effect.IsNewEpoch {
 		s.restoreExpiredCountsLocked(stream)
 	}
-	s.playout.ExpectEpochs(status.Epochs, now+stream.Deadline)
+	s.expectEpochsLocked(now, status.Epochs)
 	if effect.IsNewEpoch {
 		s.submitLocked(func(picker *policy.Picker) {
 			s.parameters = policy.NewParameters(stream)

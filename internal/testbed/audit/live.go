@@ -24,13 +24,16 @@ type SegmentEvidence struct {
 	Deadline int64 `json:"deadline,omitempty"`
 	// IsUnconfirmed reports that no origin acknowledged the segment's number to the feed.
 	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
-	// MayBeReplaced reports that, in addition, the run had a standby, which cannot know of it.
-	MayBeReplaced bool `json:"may_be_replaced,omitempty"`
+	// EpochEnd, if the run had a standby, exceeds the segments of this one's epoch. A viewer
+	// may then pass from the epoch to the next before it can know of its last segments.
+	EpochEnd uint64 `json:"epoch_end,omitempty"`
 	// LastPlayed is the latest release to a player, by LastViewer.
 	LastPlayed int64             `json:"last_played,omitempty"`
 	LastViewer identity.MemberID `json:"last_viewer,omitempty"`
 	// SkippedBy is a viewer that went past the segment without an outcome.
 	SkippedBy identity.MemberID `json:"skipped_by,omitempty"`
+	// ResumedAt is the segment of that viewer's next outcome.
+	ResumedAt uint64 `json:"resumed_at,omitempty"`
 }
 
 // FeedDirectory returns the --trace directory for the broadcaster of the run whose
@@ -46,7 +49,7 @@ func ReadPublications(directory string) (LiveEvidence, error) { return readPubli
 func readPublications(directory string) (LiveEvidence, error) {
 	evidence, confirmedBelow, epochs := LiveEvidence{}, map[uint64]uint64{}, map[uint64]uint64{}
 	var failures []error
-	hasStandby := false
+	epochEnds, hasStandby := map[uint64]uint64{}, false
 	for index, traceDirectory := range []string{FeedDirectory(directory), StandbyDirectory(directory)} {
 		err := trace.ReadDirectory(traceDirectory, func(event trace.Event) {
 			// Piece is the epoch. A feed traces ChunkReady at each receipt of an origin.
@@ -56,6 +59,7 @@ func readPublications(directory string) (LiveEvidence, error) {
 			if event.Kind != trace.ChunkPublished {
 				return
 			}
+			epochEnds[event.Piece] = event.Sequence + 1
 			if _, isRepeated := evidence[event.Sequence]; isRepeated {
 				failures = append(failures, fmt.Errorf("the feed published segment %d twice", event.Sequence))
 			}
@@ -67,7 +71,9 @@ func readPublications(directory string) (LiveEvidence, error) {
 	}
 	for segment, published := range evidence {
 		published.IsUnconfirmed = segment >= confirmedBelow[epochs[segment]]
-		published.MayBeReplaced = published.IsUnconfirmed && hasStandby
+		if hasStandby {
+			published.EpochEnd = epochEnds[epochs[segment]]
+		}
 		evidence[segment] = published
 	}
 	return evidence, errors.Join(failures...)
@@ -84,8 +90,11 @@ func (e *LiveEvidence) addSegment(segment uint64, added SegmentEvidence) {
 		*e = LiveEvidence{}
 	}
 	total := (*e)[segment]
-	total.Deadline, total.SkippedBy = max(total.Deadline, added.Deadline), max(total.SkippedBy, added.SkippedBy)
-	total.IsUnconfirmed, total.MayBeReplaced = total.IsUnconfirmed || added.IsUnconfirmed, total.MayBeReplaced || added.MayBeReplaced
+	total.Deadline, total.EpochEnd = max(total.Deadline, added.Deadline), max(total.EpochEnd, added.EpochEnd)
+	total.IsUnconfirmed = total.IsUnconfirmed || added.IsUnconfirmed
+	if added.SkippedBy != 0 && (total.SkippedBy == 0 || added.ResumedAt < total.ResumedAt) {
+		total.SkippedBy, total.ResumedAt = added.SkippedBy, added.ResumedAt
+	}
 	if added.LastPlayed > total.LastPlayed {
 		total.LastPlayed, total.LastViewer = added.LastPlayed, added.LastViewer
 	}
@@ -102,7 +111,7 @@ func (e LiveEvidence) checkSegments(result *Result) {
 		case evidence.LastPlayed > evidence.Deadline:
 			result.AddViolation(LiveOrder, "member %d played segment %d %v after its deadline",
 				evidence.LastViewer, segment, time.Duration(evidence.LastPlayed-evidence.Deadline))
-		case evidence.Deadline != 0 && evidence.SkippedBy != 0 && !evidence.MayBeReplaced:
+		case evidence.Deadline != 0 && evidence.SkippedBy != 0 && (evidence.EpochEnd == 0 || evidence.ResumedAt < evidence.EpochEnd):
 			result.AddViolation(LiveOrder, "member %d neither played segment %d nor reported it missed", evidence.SkippedBy, segment)
 		}
 	}
@@ -114,11 +123,7 @@ type playback struct {
 	// any process since the last wipe or rollback.
 	lastSegment, highestSegment uint64
 	ready                       []uint64
-	gaps                        []outcomeGap
 }
-
-// outcomeGap is the numbers from first to below end, which have no outcome in this process.
-type outcomeGap struct{ first, end uint64 }
 
 // applyLiveEvent checks the order of one member's outcomes, and collects the rest of
 // the evidence in h.result.Live.
@@ -126,7 +131,7 @@ func (h *history) applyLiveEvent(event trace.Event) {
 	state, segment := &h.playback, event.Sequence
 	switch event.Kind {
 	case trace.ProcessStarted:
-		state.lastSegment, state.ready, state.gaps = 0, nil, nil
+		state.lastSegment, state.ready = 0, nil
 	case trace.ChunkReady:
 		state.ready = append(state.ready, segment)
 	case trace.ChunkPlayed:
@@ -136,30 +141,9 @@ func (h *history) applyLiveEvent(event trace.Event) {
 		h.result.Live.addSegment(segment, SegmentEvidence{LastPlayed: h.checkRelease(event), LastViewer: h.member.ID})
 		h.checkOutcomeOrder(segment)
 	case trace.ChunkMissed:
-		if !h.narrowGap(segment) {
-			h.checkOutcomeOrder(segment)
-		}
+		h.checkOutcomeOrder(segment)
 	default:
 	}
-}
-
-// narrowGap reports whether the missed segment lies in a gap. After a takeover, a
-// viewer may learn of the previous epoch's last segments late.
-func (h *history) narrowGap(segment uint64) bool {
-	gaps := h.playback.gaps
-	index := slices.IndexFunc(gaps, func(gap outcomeGap) bool { return gap.first <= segment && segment < gap.end })
-	if index < 0 {
-		return false
-	}
-	gaps[index].first = segment + 1
-	if evidence := h.result.Live[segment]; evidence.SkippedBy != 0 {
-		evidence.SkippedBy = 0
-		h.result.Live[segment] = evidence
-		if segment+1 < gaps[index].end {
-			h.result.Live.addSegment(segment+1, SegmentEvidence{SkippedBy: h.member.ID})
-		}
-	}
-	return true
 }
 
 func (h *history) checkOutcomeOrder(segment uint64) {
@@ -169,11 +153,8 @@ func (h *history) checkOutcomeOrder(segment uint64) {
 		return
 	}
 	// A restart of the feed also leaves a gap, but of numbers that it never published.
-	if segment > state.lastSegment+1 {
-		state.gaps = append(state.gaps, outcomeGap{state.lastSegment + 1, segment})
-	}
 	if state.highestSegment != 0 && segment > state.highestSegment+1 {
-		h.result.Live.addSegment(state.highestSegment+1, SegmentEvidence{SkippedBy: h.member.ID})
+		h.result.Live.addSegment(state.highestSegment+1, SegmentEvidence{SkippedBy: h.member.ID, ResumedAt: segment})
 	}
 	state.lastSegment, state.highestSegment, h.lastOutcome = segment, max(state.highestSegment, segment), h.now
 	state.ready = slices.DeleteFunc(state.ready, func(ready uint64) bool { return ready <= segment })

@@ -220,7 +220,7 @@ func (s *swarm) checkPublications() map[uint64]time.Time {
 		isListed := func(m *member) bool {
 			return slices.ContainsFunc(m.player.listings, func(listed listing) bool { return listed.number == segment })
 		}
-		if (published.MayBeReplaced || published.IsUnconfirmed && s.plan.Stream.EndsWithKill && segment > lastConfirmed) && !slices.ContainsFunc(s.members, isListed) {
+		if published.IsUnconfirmed && (published.EpochEnd != 0 || s.plan.Stream.EndsWithKill && segment > lastConfirmed) && !slices.ContainsFunc(s.members, isListed) {
 			continue
 		}
 		deadlines[segment] = time.Unix(0, published.Deadline)
