@@ -42,6 +42,3 @@ func (c *Cache) addLayout(added *layout) {
 		c.layouts = [2]*layout{added, c.layouts[0]}
 	}
 }
-
-// HashedFiles is the former name of *Cache.
-type HashedFiles = *Cache

@@ -65,7 +65,6 @@ type Config struct {
 	Order          []string
 	FindOwedPieces OwedPieceFinder
 	Cache          *Cache
-	HashedFiles    *Cache // replaced by Cache
 
 	// CommitInterval is the least time between two commits, except for the
 	// first and the last pieces of the pack.
@@ -176,7 +175,7 @@ func newStore(config Config) *Store {
 	if config.OnRestored == nil {
 		config.OnRestored = config.OnHeld
 	}
-	config.Cache = cmp.Or(config.Cache, config.HashedFiles, new(Cache))
+	config.Cache = cmp.Or(config.Cache, new(Cache))
 	if config.Cache.hashedFiles == nil {
 		config.Cache.hashedFiles = map[string]hashedFile{}
 	}

@@ -116,4 +116,9 @@ func TestPageShowsEachCondition(t *testing.T) {
 		}
 		browser.CheckLayouts("member-" + test.condition)
 	}
+	withPacks := cases[0].response
+	withPacks.Peer.Packs = []peer.PackStatus{{State: "complete"}, {Name: "<b>Day 2", State: peer.StateQueued, Deadline: time.Now()}}
+	current.Store(&withPacks)
+	browser.WaitForText("#packs li:last-child", "<b>Day 2")
+	browser.CheckLayouts("member-packs")
 }
