@@ -2,6 +2,8 @@
 
 A member behind a symmetric NAT could trade only with public ones, and each of those uploads one pack. `cgnat-200` has 50 such members and 20 public ones, so 76% completed. No quota can change that sum. The symmetric members have to reach the punchable majority.
 
+The budget below filled routers' tables, and was replaced: see [router-entries.md](router-entries.md).
+
 ## The search
 
 With S sockets on the symmetric side and P random probes from the other, a datagram passes with probability 1 − exp(−S × P ÷ 64,512). These figures are computed.

@@ -1,0 +1,43 @@
+# Router entries
+
+Behind a carrier's NAT with 1,024 flows and a timeout of 120 s, one member's port searches blocked every other program's new UDP flows for 119 s. The budget was 2,048 entries at once and 32 a second. It had been raised to make `cgnat-200` fast, on lab routers that forget an unanswered flow after 30 s. Its test for a full table came after the harm, and took any brief outage for one.
+
+## The limiter
+
+| Choice | Alternative | Why |
+|---|---|---|
+| An exact window of 256 slots | A token bucket | A bucket that guarantees 256 in any 120 s must split that into burst and rate. A search's chance grows with the square of its burst |
+| A repeated flow is free | Charge every dial | The router reuses the entry. Redials during a server outage would otherwise take most of the limit |
+| One ceiling for each purpose | One pool; a pool for each | One pool lets partners' requests lock a member out of the origin. Separate pools waste what searches need |
+| Admit where flows start | Wrap the UDP socket | The wrapper costs CPU for every packet. QUIC only uses flows that a punch has opened |
+| Write each record, sync every 32nd | Assume a full window after a crash; sync each | The first is two silent minutes for a viewer. The second puts the disk's queue into every dial |
+| Time since boot | Wall time | It cannot be set, and a reboot only makes it too cautious |
+
+## The search within the limit
+
+With 170 sockets and 170 probes, a search of all ports succeeds 36% of the time (computed), once in 120 s. Two ways to do better were computed and not built:
+
+- Keeping the first window's sockets open while adding more gives 85% in two windows, which is 42% for each. It doubles the table's use for almost nothing.
+- Staggering the two sides by 60 s doubles the chance, but only on routers that really keep an unanswered flow for 120 s.
+
+The first plan for port blocks widened the sampled range, to cover the whole block. That is needless: with random allocation any ports inside the block are equally good. So the prober takes consecutive ports from the lowest sample, which is also what a sequential NAT needs, and the two searches became one. In `simnet` a search takes 5 entries on each side behind a sequential NAT and about 30 in a block of 1,024. One test drew eight samples within 195 ports, sized the search for that and succeeded only 30 times in 40. Searches are now sized for at least 1,024 ports.
+
+## Living without searches
+
+`homes-100` has 15 dependent members and 20 open ones. Simulated, seeds 1-7 (1-5 in rows marked *): median stretch p90 / origin copies. Rows after the second add to the second.
+
+| Change | `homes-100` | With cheaters, p90 | At 70% punch success | `nat-200` |
+|---|---|---|---|---|
+| The limit, cheap candidates first * | 1.19 / 2.74 | 1.30, 97% complete | 1.22 / 4.02 | 2.00 / 4.58 |
+| Steering: others avoid open members, which dial dependent ones | 1.117 / 1.39 | 1.18 | 1.138 / 1.40 | 1.57 / 1.77 |
+| The upload quota of restricted members, for dependent ones too * | 1.124 / 1.19 | 1.22 | 1.138 / 1.24 | 1.97 / 1.18 |
+| A partner target of 2.5 times for symmetric members, not 1.5 * | 1.132 / 1.40 | 1.18 | 1.140 / 1.44 | 1.62 / 1.55 |
+| Searching whenever entries are free * | 1.119 / 1.25 | 1.17 | 1.137 / 1.33 | 1.55 / 1.78 |
+| Extra slots for dependent members * | 1.122 / 1.21 | 1.19 | 1.139 / 1.40 | 1.53 / 1.31 |
+| Extra slots, and never replaced | 1.138 / 1.11 | 1.18 | 1.140 / 1.29 | 1.47 / 1.17 |
+| **The same, and open members dial neither open nor dependent ones** | 1.115 / 1.19 | 1.18 | 1.130 / 1.32 | 1.46 / 1.21 |
+| That, searching whenever entries are free | 1.114 / 1.21 | 1.18 | 1.133 / 1.25 | 1.47 / 1.17 |
+
+The last rows trade stretch against copies. When open members serve dependent ones only, too few new pieces enter that group, and the open members set p90. Stretch is the measure to optimize, so the bold row won. Searching without need gained nothing on top, and costs other households' entries. Keeping an idle searched partner for longer changed no figure here; it is for jobs of hours.
+
+Of the remaining copies, 0.05 are first pieces. About 0.1 go to the last few members, which cannot reach each other in time. About 0.05 are pieces that the origin takes for lost while they are still spreading. Letting it wait 1.5 times as long as the median piece took saved 0.08 copies, but raised p90 with cheaters from 1.18 to 1.32, so it stays.
