@@ -10,7 +10,6 @@
 package download
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync/atomic"
@@ -44,14 +43,14 @@ type Engine interface {
 
 // Config holds a Download's dependencies. Trace may be nil.
 type Config struct {
-	Header             manifest.Header
-	PackName           string // see store.Config
-	Host               host.Host
-	StateDirectory     string
-	OutputDirectory    string
-	Order              []string // see store.Config
-	FindOwedPieces     store.OwedPieceFinder
-	Cache, HashedFiles *store.Cache
+	Header          manifest.Header
+	PackName        string // see store.Config
+	Host            host.Host
+	StateDirectory  string
+	OutputDirectory string
+	Order           []string // see store.Config
+	FindOwedPieces  store.OwedPieceFinder
+	Cache           *store.Cache
 	// IsInAudience, unless nil, reports whether a member may have the pack. It must not block.
 	IsInAudience func(identity.MemberID) bool
 	// BudgetRate is the origins' total budget in bytes per second.
@@ -92,7 +91,7 @@ func Open(config Config) (*Download, error) {
 		ApplyChange:     d.applyEvent,
 		Order:           config.Order,
 		FindOwedPieces:  config.FindOwedPieces,
-		Cache:           cmp.Or(config.Cache, config.HashedFiles),
+		Cache:           config.Cache,
 		OnSelection:     s.applySelection,
 		OnHeld:          s.markHeld,
 		OnRestored:      s.markRestored,
