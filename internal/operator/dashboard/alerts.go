@@ -30,8 +30,16 @@ func (s *Summary) addAlerts() {
 	case s.EgressLimit > 0 && float64(s.EgressBytes+s.LeasedBytes) > totalAlertShare*float64(s.EgressLimit):
 		addAlert("the servers have sent %v of the egress total of %v, and stop when that is spent", config.Size(s.EgressBytes), config.Size(s.EgressLimit))
 	}
-	if s.restrictedCount >= minRestrictedCount && 2*s.restrictedCount > s.OnlineCount {
-		addAlert("%d of %d online members are restricted, so they find few partners; check that every server's port is open for UDP, in both directions",
-			s.restrictedCount, s.OnlineCount)
+	if text := s.describeRestriction(); text != "" {
+		addAlert("%s", text)
 	}
+}
+
+// describeRestriction returns "" unless most online members are restricted.
+func (s *Summary) describeRestriction() string {
+	if s.restrictedCount < minRestrictedCount || 2*s.restrictedCount <= s.OnlineCount {
+		return ""
+	}
+	return fmt.Sprintf("%d of %d online members are restricted, so they find few partners; open every server's port for UDP, "+
+		"and use --listen if its replies leave from another address", s.restrictedCount, s.OnlineCount)
 }

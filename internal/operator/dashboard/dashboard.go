@@ -65,8 +65,14 @@ func New(config Config) *Dashboard {
 // save is logged and retried, because it must not stop the origin.
 func (d *Dashboard) Run(ctx context.Context) {
 	errorLog := rate.Sometimes{Interval: time.Minute}
+	restrictionLog := rate.Sometimes{Interval: time.Minute}
 	for lastSave := time.Now(); ; {
 		memberCount := d.sampleEgress()
+		restrictionLog.Do(func() {
+			if text := d.Summarize().describeRestriction(); text != "" {
+				d.config.Logger.Warn(text)
+			}
+		})
 		if time.Since(lastSave) > time.Duration(memberCount)*saveIntervalPerMember {
 			if err := d.Save(); err != nil {
 				errorLog.Do(func() { d.config.Logger.Error("could not save the dashboard", "error", err) })

@@ -37,7 +37,7 @@ func describeJob(directory *operator.Directory, status server.Status, packName *
 	current := directory.Catalog()
 	job := Job{
 		Name: current.Name, Catalog: current, BudgetRate: current.Budget, EgressLimit: current.EgressLimit, LeasedBytes: status.Egress.LeasedBytes,
-		PricePerGB: directory.Config.CostPerGB, Currency: directory.Config.Currency, Problem: status.Problem,
+		PricePerGB: directory.Config.CostPerGB, Currency: directory.Config.Currency, Problem: status.Problem, HasUnevenSwaps: current.DonorPercent > 0,
 	}
 	job.addServers(status)
 	share := current.Origins[0].Share

@@ -14,6 +14,7 @@ func TestEachPackHasItsOwnAudienceCompletionsAndEstimate(t *testing.T) {
 	f := newFixture(t, 3)
 	jury := PackSummary{Name: "Jury", Group: "jury", Key: 5, Content: testContent + 1, Bytes: 48e9}
 	f.job.Packs, f.job.Catalog.Groups = []PackSummary{{Content: testContent, Bytes: 48e9}, jury}, map[string]catalog.MemberSet{"jury": {1, 2}}
+	f.job.EgressBytes = 120e9
 	selectJury := func() { f.job.Pack, f.job.Content = jury, jury.Content }
 	queued := buildRateReport(0, 666_667)
 	queued.OnlineHours, queued.OtherPacks = "00:01-23:59", []wire.PackReport{{Pack: jury.Key, Content: jury.Content, State: wire.StateDownloading}}
@@ -36,6 +37,7 @@ func TestEachPackHasItsOwnAudienceCompletionsAndEstimate(t *testing.T) {
 		browser.WaitForText("#complete-detail", "2 of 3 members")
 		browser.Click(`#packs [href$="Jury"]`)
 		browser.WaitForText("#complete-detail", "1 of 2 members")
+		browser.WaitForText("#egress-detail", "1.25 copies of all packs")
 		browser.WaitForText("#members", causeTooSlow)
 		browser.WaitUntil(`["#export", "#export-late"].every((id) => document.querySelector(id).href.includes("pack=Jury"))`)
 	})

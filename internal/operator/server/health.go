@@ -26,7 +26,7 @@ func writeHealth(response http.ResponseWriter, problem error) {
 	text := "not ready"
 	for _, kind := range []error{operator.ErrOutdated, operator.ErrNoPack, egress.ErrSpent, egress.ErrUnknownCount, egress.ErrNoLease} {
 		if errors.Is(problem, kind) {
-			text += ": " + kind.Error()
+			text = "not ready: " + kind.Error()
 		}
 	}
 	http.Error(response, text+"; the log and the dashboard have the details", http.StatusServiceUnavailable)

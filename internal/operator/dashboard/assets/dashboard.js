@@ -49,7 +49,7 @@ function renderFigures() {
     "complete-detail": `${formatCount(completedCount)} of ${formatCount(memberCount)} members`,
     verdict: createTag(verdict, TONES[verdict]),
     forecast: hasForecast ? formatShare(forecastCount, memberCount) : "–",
-    "forecast-detail": `${hasForecast ? `About ${formatCount(forecastCount)} members` : "No member has a rate yet"}\nTarget: 90%`,
+    "forecast-detail": `${hasForecast ? `About ${formatCount(forecastCount)} members` : "No member has a rate yet"}${summary.has_uneven_swaps ? ", without future uneven swaps" : ""}\nTarget: 90%`,
     live: chunkCount > 0 ? formatShare(live.on_time_chunk_count, chunkCount, 2) : "–",
     "live-detail": `${formatCount(live.viewer_count)} viewers · ${formatCount(live.missed_chunk_count)} missed`,
   });
@@ -58,7 +58,8 @@ function renderFigures() {
 function renderEgress() {
   const { egress_bytes: egress, egress_limit: limit, leased_bytes: leased, price_per_gb: price, currency } = summary;
   const formatCost = (bytes) => formatDecimal((price * bytes) / 1e9);
-  const copies = summary.pack_bytes > 0 ? ` · ${formatDecimal(egress / summary.pack_bytes)} copies` : "";
+  const copyBytes = summary.packs?.reduce((sum, pack) => sum + pack.bytes, 0) ?? summary.pack_bytes;
+  const copies = copyBytes > 0 ? ` · ${formatDecimal(egress / copyBytes)} copies${summary.packs?.length > 1 ? " of all packs" : ""}` : "";
   Object.assign(getElement("egress-bar"), { hidden: limit === 0, max: Math.max(limit, 1), value: egress });
   setTexts({
     egress: formatBytes(egress),
