@@ -136,6 +136,8 @@ func (o *forecastOptions) describeRelease(directory *operator.Directory, pack ca
 	release.Deadline = cmp.Or(time.Duration(o.deadline), release.Deadline)
 	release.EgressLimit = int64(directory.Config.ComputeEgressLimit())
 	switch {
+	case release.PackSize <= 0 && directory.Catalog().TotalPackSize() > 0:
+		return release, fmt.Errorf("no published pack has the name %q; give another with --pack, or give --size", pack.Name)
 	case release.PackSize <= 0:
 		return release, fmt.Errorf("%w, or give --size", operator.ErrNoPack)
 	case release.MemberCount <= 0 || release.MemberCount > operator.MaxMemberCount:
