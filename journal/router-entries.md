@@ -20,7 +20,7 @@ With 170 sockets and 170 probes, a search of all ports succeeds 36% of the time 
 - Keeping the first window's sockets open while adding more gives 85% in two windows, which is 42% for each. It doubles the table's use for almost nothing.
 - Staggering the two sides by 60 s doubles the chance, but only on routers that really keep an unanswered flow for 120 s.
 
-The first plan for port blocks widened the sampled range, to cover the whole block. That is needless: with random allocation any ports inside the block are equally good. So the prober takes consecutive ports from the lowest sample, which is also what a sequential NAT needs, and the two searches became one. In `simnet` a search takes 5 entries on each side behind a sequential NAT and about 30 in a block of 1,024. One test drew eight samples within 195 ports, sized the search for that and succeeded only 30 times in 40. Searches are now sized for at least 1,024 ports.
+The first plan for port blocks widened the sampled range, to cover the whole block. That is needless: with random allocation any ports inside the block are equally good. So the prober takes consecutive ports from the lowest sample, which is also what a sequential NAT needs, and the two searches became one. In `simnet` a search takes 6 entries on each side behind a sequential NAT and 26 in a block of 1,024. One test drew eight samples within 195 ports, sized the search for that and succeeded only 30 times in 40. Searches are now sized for at least 1,024 ports.
 
 ## Living without searches
 

@@ -13,6 +13,7 @@ import (
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/simnet"
+	"pollen/internal/transport"
 	"pollen/internal/transport/nat"
 	"pollen/internal/transport/nat/entries"
 )
@@ -39,6 +40,28 @@ func TestSearchOfAKnownRangeTakesFewRouterEntries(t *testing.T) {
 			expectBetween(t, "mean entries of one side", float64(entryCount)/searchCount/2, 1, maxMeanEntries)
 		})
 	}
+}
+
+// The member registers while a search of its previous process still holds the entries.
+func TestSequentialPortsArePredictedWithoutSamplesOrACoordinator(t *testing.T) {
+	runInNetwork(t, func(t *testing.T, network *simnet.Network) {
+		authority := identitytest.NewAuthority(t)
+		coordinator, hosts := startServers(t, network, authority)
+		var members []*transport.Endpoint
+		for index, kind := range []simnet.NAT{simnet.Sequential, simnet.PortPreserving} {
+			member := startEndpoint(t, network.AddHost(simnet.HostConfig{Link: homeLink, NAT: kind}), identitytest.NewMember(t, authority, identity.MemberID(index+1)))
+			_ = member.AnswerSearch(t.Context(), 9, netip.MustParseAddr("192.0.2.200"), nat.PortRange{First: 2000, Count: 1000}, func(bool) {})
+			registerMember(t, member, coordinator, func() {})
+			members = append(members, member)
+		}
+		hosts[identity.RoleCoordinator].SetOffline(true)
+		for range 40 {
+			time.Sleep(entries.Lifetime)
+			dialed, accepted, err := connectMembers(t, members)
+			expectError(t, "Connect", err, nil)
+			expectError(t, "Close", errors.Join(dialed.Close(), accepted.Close()), nil)
+		}
+	})
 }
 
 // No other member ever answers, so every attempt runs to its end.

@@ -52,18 +52,27 @@ func (a portAllocation) countSearchEntries() int {
 // predictPorts returns the ports to probe. With random allocation, consecutive ports
 // of the NAT's range are as likely to be hit as any others.
 func (t *Traversal) predictPorts(ctx context.Context, current *location) PortRange {
-	// Without samples, the port of the listening socket still shows where the range is.
-	ports := PortRange{cmp.Or(current.allocation.firstPort, current.route.UDP.Port()), uint16(current.allocation.countSearchEntries())}
-	if current.allocation.isSequential {
-		if samples := t.samplePorts(ctx, current.coordinator, 1); len(samples) > 0 {
-			ports.First = samples[0] + 1
+	allocation := current.allocation
+	if allocation.portCount == 0 { // The discovery had no free entries for samples.
+		allocation = estimateAllocation(t.samplePorts(ctx, current.observers, portSampleCount))
+	} else if allocation.isSequential {
+		for _, port := range t.samplePorts(ctx, current.observers, 1) {
+			allocation.firstPort = port + 1
 		}
+	}
+	// Without samples, the port of the listening socket still shows where the range is.
+	return PortRange{cmp.Or(allocation.firstPort, current.route.UDP.Port()), uint16(allocation.countSearchEntries())}
+}
+
+// samplePorts returns the external ports of up to socketCount new sockets, from the first of observers that answers.
+func (t *Traversal) samplePorts(ctx context.Context, observers []netip.AddrPort, socketCount int) (ports []uint16) {
+	for index := 0; index < len(observers) && len(ports) == 0; index++ {
+		ports = t.observeNewSockets(ctx, observers[index], socketCount)
 	}
 	return ports
 }
 
-// samplePorts returns the external ports of up to socketCount new sockets, as observer sees them.
-func (t *Traversal) samplePorts(ctx context.Context, observer netip.AddrPort, socketCount int) (ports []uint16) {
+func (t *Traversal) observeNewSockets(ctx context.Context, observer netip.AddrPort, socketCount int) (ports []uint16) {
 	ctx, cancel := context.WithTimeout(ctx, unlikelyAnswerTimeout)
 	defer cancel()
 	key := rand.Uint64()

@@ -60,6 +60,8 @@ type classification struct {
 	// testedPort is the external port of the last dial-back, or 0 if the NAT forwarded none.
 	testedPort uint16
 	allocation portAllocation // of a symmetric NAT
+	// observers are the servers that were asked for the UDP address.
+	observers []netip.AddrPort
 }
 
 // Route returns the result of the last DiscoverRoute or SetRoute.
@@ -114,12 +116,13 @@ func (t *Traversal) classifyRoute(ctx context.Context, registration Registration
 	if next.ipv6Source.IsValid() {
 		route.IPv6 = netip.AddrPortFrom(next.ipv6Source, t.config.Address.Port())
 	}
-	isConclusive := classifyMapping(t.collectObservedAddresses(ctx, t.resolveObservers(ctx, next.coordinator, registration.OtherServers)), route)
+	next.observers = t.resolveObservers(ctx, next.coordinator, registration.OtherServers)
+	isConclusive := classifyMapping(t.collectObservedAddresses(ctx, next.observers), route)
 	switch {
 	case route.Reachability == wire.Punchable && isPermissive():
 		route.Reachability = wire.Permissive
 	case route.Reachability == wire.Symmetric:
-		next.allocation = estimateAllocation(t.samplePorts(ctx, next.coordinator, portSampleCount))
+		next.allocation = estimateAllocation(t.samplePorts(ctx, next.observers, portSampleCount))
 	}
 	if registration.Observed.Port() != registration.LocalPort {
 		// The NAT changes TCP ports. This tells partners not to spend an entry on a TCP punch.
