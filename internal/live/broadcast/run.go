@@ -52,8 +52,8 @@ func newBroadcaster(f *feed) *broadcaster {
 	return b
 }
 
-// run broadcasts the segment pending, if any, and then the source's segments, until those end or another run
-// supersedes this one.
+// run broadcasts the segment pending, if any, and then the source's segments, until those
+// end or another run supersedes this one.
 func (b *broadcaster) run(ctx context.Context, pending []hls.Segment) error {
 	reserved := b.stream
 	reserved.NextSequence++ // No later run may have this epoch, even if no chunk follows.

@@ -9,10 +9,7 @@ package hls
 
 import (
 	"bytes"
-	"context"
-	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -32,8 +29,6 @@ const (
 	// it does not shrink. RFC 8216 requires three, but VLC skips two and needs four
 	// (journal/live-playlist.md).
 	minSegmentCount = 6
-	// maxReloadDelay is below the second of media that VLC has decoded in advance.
-	maxReloadDelay = 700 * time.Millisecond
 	// loadMargin is the time that the page's player may take to fetch and append a segment.
 	loadMargin = 500 * time.Millisecond
 )
@@ -205,36 +200,6 @@ func (w *Window) isBufferedLocked() bool {
 	return count >= minSegmentCount || count > 0 && w.isEnded
 }
 
-// waitForImminentSegment waits for the next segment if that is just due. VLC reloads only once
-// per target duration, and stalls if it misses one. It also stalls if a reload takes a second.
-func (w *Window) waitForImminentSegment(ctx context.Context) {
-	w.mutex.Lock()
-	age, duration, changed, isEnded := w.now()-w.last.addedAt, w.last.Duration, w.changed.Changed(), w.isEnded
-	w.mutex.Unlock()
-	if !isEnded && age >= max(duration/2, duration-maxReloadDelay) {
-		waitForChange(ctx, changed, min(maxReloadDelay, duration*3/2-age))
-	}
-}
-
-// waitForSequence is a blocking reload: it waits up to three target durations for the
-// segment with mediaSequence.
-func (w *Window) waitForSequence(ctx context.Context, mediaSequence uint64) {
-	w.mutex.Lock()
-	mustWait, changed, timeout := !w.isEnded && w.last.mediaSequence < mediaSequence, w.changed.Changed(), 3*w.targetDuration
-	w.mutex.Unlock()
-	if mustWait {
-		waitForChange(ctx, changed, timeout)
-	}
-}
-
-func waitForChange(ctx context.Context, changed <-chan struct{}, timeout time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-changed:
-	case <-time.After(timeout):
-	}
-}
-
 // selectListedLocked returns the entries of the playlist. Those that make up its minimum
 // length expire together with its newest entry.
 func (w *Window) selectListedLocked() []windowEntry {
@@ -307,45 +272,4 @@ func (w *Window) findNewest() Segment {
 		return Segment{}
 	}
 	return w.entries[len(w.entries)-1].Segment
-}
-
-// formatPlaylist returns the media playlist of track, and a channel that is closed when it next grows or
-// ends. The playlist is "" if it is empty, or if it is not buffered and mustBeBuffered is set.
-func (w *Window) formatPlaylist(track int, mustBeBuffered bool) (string, <-chan struct{}) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	entries := w.selectListedLocked()
-	if len(entries) == 0 || track > len(entries[0].Tracks) || mustBeBuffered && !w.isBufferedLocked() {
-		return "", w.changed.Changed()
-	}
-	discontinuitySequence := entries[0].discontinuitySequence
-	if entries[0].IsDiscontinuity {
-		discontinuitySequence-- // Its tag is still listed, and the player counts that.
-	}
-	var text strings.Builder
-	fmt.Fprintf(&text, "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:%d\n", w.targetDuration/time.Second)
-	if !mustBeBuffered {
-		text.WriteString("#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n")
-	}
-	fmt.Fprintf(&text, "#EXT-X-MEDIA-SEQUENCE:%d\n", entries[0].mediaSequence)
-	fmt.Fprintf(&text, "#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", discontinuitySequence)
-	for index, entry := range entries {
-		entry.Segment, _ = entry.selectTrack(track)
-		entry.writeTags(&text, index == 0)
-	}
-	if w.isEnded {
-		text.WriteString("#EXT-X-ENDLIST\n")
-	}
-	return text.String(), w.changed.Changed()
-}
-
-func (e *windowEntry) writeTags(text *strings.Builder, isFirst bool) {
-	if e.IsDiscontinuity {
-		text.WriteString("#EXT-X-DISCONTINUITY\n")
-	}
-	if len(e.InitSection) > 0 && (isFirst || e.IsDiscontinuity) {
-		fmt.Fprintf(text, "#EXT-X-MAP:URI=\"init/%d.mp4\"\n", e.discontinuitySequence)
-	}
-	extension, _ := e.describeContainer()
-	fmt.Fprintf(text, "#EXTINF:%.3f,\nsegments/%d%s\n", e.Duration.Seconds(), e.number, extension)
 }

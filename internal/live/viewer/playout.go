@@ -14,8 +14,9 @@ const (
 	// releaseMargin exceeds the resolution of the local clock on every platform, plus
 	// what NTP can slew a clock between two samples.
 	releaseMargin = 100 * time.Millisecond
-	// maxPlayoutInterval bounds the wait after a suspend, during which timers stop.
-	maxPlayoutInterval = time.Second
+	// maxPlayoutInterval bounds the wait after a suspend, during which timers stop. It is
+	// far below minSuspendDuration, so that a busy machine is not taken for a suspended one.
+	maxPlayoutInterval = 250 * time.Millisecond
 )
 
 // runPlayout decides each segment's outcome as soon as it is final, until ctx is cancelled.

@@ -2,8 +2,7 @@ package viewer
 
 import "time"
 
-// minSuspendDuration separates a suspend from a delay in scheduling. It exceeds
-// maxPlayoutInterval.
+// minSuspendDuration separates a suspend from a delay in scheduling.
 const minSuspendDuration = 1500 * time.Millisecond
 
 // detectSuspendLocked must precede each release and each answer to a player. A suspend
