@@ -32,7 +32,7 @@ func newSimCommand() *cobra.Command {
 				return err
 			}
 			for _, key := range plan.Scenario.ListEmulationKeys() {
-				if !plan.Scenario.HasLive() && (key == "nat.routers" || key == "nat.ipv6_share" || strings.HasSuffix(key, ".loss")) {
+				if key == "nat.routers" || key == "nat.ipv6_share" || !plan.Scenario.HasLive() && strings.HasSuffix(key, ".loss") {
 					continue
 				}
 				fmt.Fprintf(command.ErrOrStderr(), "warning: the simulator does not model %s; use pollen-lab run to measure its effect\n", key)

@@ -20,10 +20,6 @@ const (
 	maxUnevenRoundCount = 20_160
 )
 
-var reachabilities = map[scenario.NATType]wire.Reachability{
-	scenario.NATPortPreserving: wire.Punchable, scenario.NATSymmetric: wire.Symmetric, scenario.NATUDPBlocked: wire.Restricted,
-}
-
 // runUnevenSwaps applies the product's policy to the sample and sets each estimate's extra bytes. It returns
 // the coordinators' egress. A sampled piece is m.weight real ones, so that the donors together have as much to give.
 func (m *model) runUnevenSwaps() (egressBytes float64) {
@@ -31,14 +27,16 @@ func (m *model) runUnevenSwaps() (egressBytes float64) {
 	header := &manifest.Header{TotalSize: m.PackSize, PieceSize: int(math.Ceil(m.weight * float64(m.PieceSize))), Published: start, Deadline: start.Add(m.Deadline)}
 	random, content := rand.New(m.plan.Scenario.NewSource("uneven swaps")), wire.ContentID(header.ContentID())
 	scheduler, byIndex := uneven.NewScheduler(random), make([]*estimate, len(m.estimates))
+	routes := make([]wire.Route, len(m.estimates))
 	for index := range m.estimates {
+		routes[index] = m.plan.DescribeRoute(&m.plan.Members[index])
 		byIndex[m.estimates[index].Index] = &m.estimates[index]
 	}
 	swapBytes, capBytes := float64(uneven.ExtraPieceCount*header.PieceSize), float64(uneven.ComputeDonationCap(header, m.UnevenSwapsPercent))
 	runSwap := func(donorID, recipientID identity.MemberID) {
 		donor, recipient := byIndex[donorID-1], byIndex[recipientID-1]
 		egressBytes += m.weight * m.weight * uneven.PairBytes
-		isConnected := donor.NAT == scenario.NATNone || recipient.NAT == scenario.NATNone || nat.Punching && random.Float64() < nat.PunchSuccess
+		isConnected := donor.NAT == scenario.NATNone || recipient.NAT == scenario.NATNone || random.Float64() < nat.PunchSuccess
 		if isConnected && donor.donatedBytes+swapBytes <= capBytes {
 			donor.donatedBytes += swapBytes
 			recipient.extraBytes += swapBytes
@@ -51,7 +49,7 @@ func (m *model) runUnevenSwaps() (egressBytes float64) {
 			for _, e := range byIndex {
 				terms := e.computeTerms(now, header, capBytes)
 				terms.Content, terms.HourlyCount = content, min(terms.HourlyCount, uint32(uneven.MaxHourlyCount/m.weight))
-				scheduler.SetTerms(e.ID(), wire.Route{Reachability: reachabilities[e.NAT]}, terms)
+				scheduler.SetTerms(e.ID(), routes[e.Index], terms)
 			}
 		}
 		scheduler.PlanRound(start.Add(now), header, pairLimit, runSwap)

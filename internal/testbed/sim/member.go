@@ -84,7 +84,7 @@ type process struct {
 func (s *swarm) newMember(plan *scenario.Member) member {
 	loss := s.plan.Scenario.Links[plan.Class].Impairment.ApplyDefaults(s.plan.Scenario.Network.Impairment).Loss
 	return member{
-		plan: plan, route: s.describeRoute(plan), behavior: describeBehavior(plan.Behavior, s.pieceSize), origins: s.rankOrigins(plan.ID()),
+		plan: plan, route: s.plan.DescribeRoute(plan), behavior: describeBehavior(plan.Behavior, s.pieceSize), origins: s.rankOrigins(plan.ID()),
 		entries: entries.Table{Scale: s.plan.Scenario.NAT.EntryRateScale}, searchedPortCount: s.countSearchedPorts(plan),
 		random:   rand.New(rand.NewPCG(s.random.Uint64(), s.random.Uint64())),
 		capacity: min(plan.Upload, plan.Download) * payloadShare * (1 - loss), loss: loss, bound: s.plan.Bound(plan),
