@@ -45,10 +45,13 @@ type modelPair struct {
 func newModelPair(t *testing.T, seed uint64) *modelPair {
 	pair := &modelPair{peers: [2]*modelPeer{{}, {}}, random: rand.New(rand.NewPCG(seed, 0))}
 	pair.requestDepth = 1 + pair.random.IntN(4)
+	pair.peers[0].Session, pair.peers[1].Session = openTrustedPair(t)
 	if seed >= uint64(*modelSeedCount) {
 		pair.unevenSessionCount = 1 + pair.random.IntN(10)
+		if areStrangers := seed%4 < 2; areStrangers {
+			pair.peers[0].Session, pair.peers[1].Session = openPair(t, nil, nil)
+		}
 	}
-	pair.peers[0].Session, pair.peers[1].Session = openTrustedPair(t)
 	for side, peer := range pair.peers {
 		peer.partner, peer.ledger = pair.peers[1-side], &modelLedger{}
 		peer.syncRecord(peer.Encode())

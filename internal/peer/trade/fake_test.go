@@ -330,10 +330,14 @@ func (n *testNode) crash() {
 
 // acceptConn starts serving a new connection from member and returns member's end.
 func (n *testNode) acceptConn(member identity.MemberID) *memoryConn {
+	return n.runConn(member, func(conn Conn) { n.Serve(n.ctx, conn) })
+}
+
+func (n *testNode) runConn(member identity.MemberID, run func(Conn)) *memoryConn {
 	forward, backward := make(chan []byte, connBufferLength), make(chan []byte, connBufferLength)
 	closed, closeConn := context.WithCancel(context.Background())
 	served := &memoryConn{member: member, inbound: forward, outbound: backward, closed: closed, close: closeConn, intercept: n.intercept}
-	n.goroutines.Go(func() { n.Serve(n.ctx, served) })
+	n.goroutines.Go(func() { run(served) })
 	return &memoryConn{member: n.member, inbound: backward, outbound: forward, closed: closed, close: closeConn}
 }
 

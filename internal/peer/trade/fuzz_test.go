@@ -27,6 +27,8 @@ const (
 	completeSwaps
 	advanceClock
 	restartEngine
+	acceptDonation
+	offerDonation
 
 	operationCount
 
@@ -104,6 +106,16 @@ func (p *scriptedPartner) runStep(operation, first, second byte, fuzzedAccount [
 		p.node.crash()
 		p.node.start()
 		p.node.AddSwarm(p.swarm)
+	case acceptDonation:
+		p.closeSession()
+		p.conn = p.node.runConn(2, func(conn Conn) { _ = p.node.Donate(p.node.ctx, conn, fuzzInfo.Content, math.MaxInt64) })
+		p.sendMessage(&wire.Handshake{Content: fuzzInfo.Content, Account: p.mirrorAccount(uint64(first), uint64(first))})
+	case offerDonation:
+		p.closeSession()
+		p.conn, p.requested[wire.PieceID(second)] = p.node.acceptConn(2), true
+		p.sendMessage(&wire.Handshake{Content: fuzzInfo.Content, IsUneven: true})
+		p.runStep(sendHoldings, firstPartnerPiece, 100, nil)
+		p.sendMessage(&wire.Request{Sequence: uint64(first), Piece: wire.PieceID(second), IsUneven: true})
 	}
 }
 
@@ -116,11 +128,15 @@ func (p *scriptedPartner) mirrorAccount(agreed, settled uint64) []byte {
 	return record
 }
 
-func (p *scriptedPartner) openSession(account []byte, history wire.LedgerHistory) {
+func (p *scriptedPartner) closeSession() {
 	if p.conn != nil {
 		p.conn.close()
 		p.receiveFor(testSendDelay)
 	}
+}
+
+func (p *scriptedPartner) openSession(account []byte, history wire.LedgerHistory) {
+	p.closeSession()
 	if stated, err := swap.DecodeAccount(account); err == nil {
 		for _, entry := range stated.Outstanding() {
 			p.requested[entry.DownloadPiece] = true
@@ -216,10 +232,24 @@ func TestFuzzScriptReachesThePairBound(t *testing.T) {
 	})
 }
 
+// donationScript takes part in an uneven swap, and then asks for another as a new peer.
+var donationScript = []byte{
+	acceptDonation, 0, 0, sendHoldings, 100, 100, sendRequest, 1, 1, sendRequest, 2, 2, sendRequest, 3, 3, sendPiece, 1, 0,
+	acceptDonation, 0, 0, sendHoldings, 100, 100, sendRequest, 4, 4, sendRequest, 5, 5, sendRequest, 6, 6,
+}
+
+func TestRecipientThatDeniesADonationGetsNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		expectEqual(t, "obtained pieces", len(runScript(t, donationScript, nil).obtained), 3)
+	})
+}
+
 func FuzzEngineMessages(f *testing.F) {
 	for _, script := range [][]byte{
 		{sendRequest, 1, 5, sendBlock, 1, 0, restartEngine, 0, 0, connectWithMirroredAccount, 1, 0, sendPiece, 1, 0, sendClose, 1, 0},
 		{sendReject, 1, 0, advanceClock, 200, 4, sendRequest, 1, 200, sendRequest, 1, 5, sendCorruptBlock, 1, 255},
+		donationScript,
+		{offerDonation, 1, 5, sendPiece, 1, 0, sendPiece, 2, 0, restartEngine, 0, 0, offerDonation, 4, 6},
 		slices.Concat(defectionScript, []byte{connectWithMirroredAccount, 23, 20, sendPiece, 21, 0}),
 		slices.Concat(defectionScript, []byte{restartEngine, 0, 0, connectWithFuzzedAccount, 0, 0, sendHoldings, 150, 50, sendRequest, 25, 60}),
 	} {

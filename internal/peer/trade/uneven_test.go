@@ -99,3 +99,20 @@ func TestUnevenSwapIsWholeOrAbsentAfterALossOfPowerAtAnyTime(t *testing.T) {
 		})
 	}
 }
+
+func TestDonorSendsALivePieceOnlyAfterItHasReceivedOne(t *testing.T) {
+	for isHonest, expected := range map[bool]int{true: 40, false: 20} {
+		runPair(t, 1, func(t *testing.T, donor, recipient *testNode) {
+			donor.donateTo(recipient, extraBytes)
+			time.Sleep(time.Minute)
+			stream := newMemorySwarm(liveInfo, 20, 20)
+			donor.AddSwarm(newMemorySwarm(liveInfo, 0, 20))
+			recipient.AddSwarm(stream)
+			recipient.intercept = func(*wire.Block) bool { return isHonest }
+			donor.connectTo(recipient, liveInfo.Content)
+			time.Sleep(time.Minute)
+			expectEqual(t, "live pieces of the recipient", len(stream.listHeld()), expected)
+			expectEqual(t, "bytes sent beyond those received", donor.Totals().SentBytes-donor.Totals().ReceivedBytes, extraBytes)
+		})
+	}
+}
