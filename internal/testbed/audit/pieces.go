@@ -45,6 +45,7 @@ func (h *history) applyPieceEvent(event trace.Event) {
 		h.pieces[key] |= pieceHeld | pieceEverHeld
 		h.recordHeldTime(key)
 	case trace.PieceWithdrawn, trace.PieceRemoved:
+		wasRemoved := h.pieces[key]&(pieceRemoved|pieceHeld|pieceExpected) == pieceRemoved // A full disk makes the store report it twice.
 		h.pieces[key] &^= pieceHeld | pieceExpected
 		if isPack {
 			h.getPackState(event.Content).lastComplete = time.Time{}
@@ -53,7 +54,7 @@ func (h *history) applyPieceEvent(event trace.Event) {
 		if isRequested {
 			h.pieces[key] |= pieceRemoved
 		}
-		if isPack && !h.corrupted && !isRequested {
+		if isPack && !h.corrupted && !isRequested && !wasRemoved {
 			h.addViolation(Integrity, "lost piece %d from an undamaged disk", event.Piece)
 		}
 	case trace.Complete:
