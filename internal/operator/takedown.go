@@ -41,7 +41,7 @@ func (d *Directory) PlanTakedown(paths []string) (plan TakedownPlan, err error) 
 	for _, file := range slices.SortedFunc(maps.Keys(selected), func(a, b manifest.File) int { return strings.Compare(a.Path, b.Path) }) {
 		switch {
 		case file.Digest == 0 && selected[file]:
-			err = fmt.Errorf("%q was published by an earlier release of Pollen; publish any correction of its pack first", file.Path)
+			err = fmt.Errorf("%q was published by an earlier release of Pollen; first publish any correction of its pack that still has this file", file.Path)
 		case file.Digest == 0: // Members delete it as an earlier version of the current file.
 		case isNeeded[file.Digest]:
 			plan.SharedPaths = append(plan.SharedPaths, file.Path)
