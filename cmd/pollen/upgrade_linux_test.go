@@ -32,10 +32,10 @@ const (
 
 // extractStoredRelease makes the archive's contents the working directory, and
 // returns them as a swarm in which nothing runs.
-func extractStoredRelease(t *testing.T) *testSwarm {
+func extractStoredRelease(t *testing.T, release string) *testSwarm {
 	t.Helper()
 	directory := t.TempDir()
-	if output, err := exec.Command("tar", "-xzf", "testdata/b943de2/release.tar.gz", "-C", directory).CombinedOutput(); err != nil {
+	if output, err := exec.Command("tar", "-xzf", filepath.Join("testdata", release, "release.tar.gz"), "-C", directory).CombinedOutput(); err != nil {
 		t.Fatalf("extract the archive: %v: %s", err, output)
 	}
 	executable, err := os.Executable()
@@ -69,14 +69,42 @@ func requestJSON(t *testing.T, method, url, token string, result any) bool {
 	return json.NewDecoder(response.Body).Decode(result) == nil
 }
 
-func TestUpgradeContinuesAReleaseOfB943de2(t *testing.T) {
-	// The stored addresses have fixed ports. The process in the namespace runs this test, not main.
-	t.Setenv(runMainVariable, "")
-	if !namespacetest.Enter(t) {
+// enterNamespace is needed because the stored addresses have fixed ports.
+func enterNamespace(t *testing.T) bool {
+	t.Setenv(runMainVariable, "") // The process in the namespace runs this test, not main.
+	defer t.Setenv(runMainVariable, "1")
+	return namespacetest.Enter(t)
+}
+
+func TestUpgradeKeepsTheTotalOfAReleaseOfE5322c3(t *testing.T) {
+	const spentBytes, maxPackEgressBytes = 873298, 1_300_000 // The pack has 1 MB.
+	if !enterNamespace(t) {
 		return
 	}
-	t.Setenv(runMainVariable, "1")
-	swarm := extractStoredRelease(t)
+	swarm := extractStoredRelease(t, "e5322c3")
+	requireNoError(t, swarm.StartServer(t.Context(), "--dashboard", defaultDashboardAddress))
+	var summary dashboard.Summary
+	readSummary := func() bool {
+		return requestJSON(t, http.MethodGet, "http://"+defaultDashboardAddress+"/api/summary", "", &summary)
+	}
+	swarm.waitUntil("the dashboard answers", readSummary)
+	if summary.EgressBytes < spentBytes || summary.EgressLimit != 3e6 || summary.StatusCounts[dashboard.StatusRevoked] != 1 {
+		t.Errorf("actual %+v, expected at least %d of 3,000,000 bytes spent and one revoked member", summary, spentBytes)
+	}
+	swarm.Members = swarm.Members[:1]
+	swarm.startMembers(swarm.Members)
+	swarm.waitForVersion(1)
+	swarm.waitUntil("the dashboard has counted the pack", func() bool { return readSummary() && summary.CompletedCount == 1 && summary.EgressBytes > 1e6 })
+	if summary.EgressBytes > maxPackEgressBytes {
+		t.Errorf("egress is %d bytes, expected at most %d because member 1 kept its pieces", summary.EgressBytes, maxPackEgressBytes)
+	}
+}
+
+func TestUpgradeContinuesAReleaseOfB943de2(t *testing.T) {
+	if !enterNamespace(t) {
+		return
+	}
+	swarm := extractStoredRelease(t, "b943de2")
 	halfway, pageMember, outdated, revoked, unused := swarm.Members[0], swarm.Members[1], swarm.Members[2], swarm.Members[3], swarm.Members[4]
 
 	t.Log("with no server up, the members have their pieces and the page has its settings")
