@@ -68,7 +68,7 @@ func (m *machine) newNode(id scenario.Node) *node {
 		settings := m.Plan.Scenario.Network
 		restrictions := host.Restrictions{IsPortable: settings.Portable, ForcesQUIC: settings.ForceQUIC}
 		// In a deployment, members do not share cores with the servers or the network.
-		n.arguments = slices.Concat([]string{"nice", "-n", "10", "env"}, restrictions.FormatEnvironment(), n.arguments)
+		n.arguments = slices.Concat([]string{"env"}, restrictions.FormatEnvironment(), []string{"nice", "-n", "10"}, n.arguments)
 	}
 	return n
 }
