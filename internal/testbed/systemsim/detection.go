@@ -109,7 +109,8 @@ func (m *member) checkDetection(fault audit.DiskFault) {
 	m.visitEvents(func(event trace.Event) {
 		isDetected = isDetected || event.Kind == trace.HistoryLost && event.Time >= fault.Time.UnixNano()
 	})
-	if !isDetected && !swapTime.IsZero() && swapTime.Add(reportAllowance).Before(fault.Time) && fault.DetectionDeadline.Before(m.swarm.end) && !m.isRevoked() {
+	hasLostSwap := !swapTime.IsZero() && swapTime.Add(reportAllowance).Before(fault.Time)
+	if hasLostSwap && !isDetected && fault.DetectionDeadline.Before(m.swarm.end) && !m.isRevoked() {
 		m.swarm.evidence.addViolation(Protocol, "%s never detected that it lost swaps at %v", m.name, fault.Time.Sub(m.swarm.start))
 	}
 }

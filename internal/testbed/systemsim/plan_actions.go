@@ -15,7 +15,10 @@ func (p *Plan) addUserActions() {
 	for _, fault := range p.Faults {
 		period = max(period, fault.Start)
 	}
-	groups := []func(*rand.Rand, time.Duration){p.addSlowDisks, p.addMoves, p.addDeviceChanges, p.addChoices, p.addServerChanges, p.addTotal, p.addCloseDeadline, p.addPacks, p.addTakedowns}
+	groups := []func(*rand.Rand, time.Duration){
+		p.addSlowDisks, p.addMoves, p.addDeviceChanges, p.addChoices,
+		p.addServerChanges, p.addTotal, p.addCloseDeadline, p.addPacks, p.addTakedowns,
+	}
 	for index, addGroup := range groups {
 		if random := rand.New(rand.NewPCG(p.Seed, math.MaxUint32+1+uint64(index))); random.IntN(3) == 0 {
 			addGroup(random, period)
@@ -50,7 +53,8 @@ func (p *Plan) addMoves(random *rand.Rand, period time.Duration) {
 
 func (p *Plan) addDeviceChanges(random *rand.Rand, period time.Duration) {
 	for range drawLogUniform(random, 1, 8) {
-		p.addAction(random, drawElement(random, []FaultKind{Sleep, SecondDevice}), formatName(memberRole, 1+random.IntN(len(p.Members))), drawInstant(random, period))
+		kind := drawElement(random, []FaultKind{Sleep, SecondDevice})
+		p.addAction(random, kind, formatName(memberRole, 1+random.IntN(len(p.Members))), drawInstant(random, period))
 	}
 }
 

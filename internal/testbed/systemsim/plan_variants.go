@@ -54,8 +54,8 @@ func DrawChoicePlan(seed uint64) Plan {
 	const memberCount, rate, period = 3, 1e6, 20 * time.Second
 	random := rand.New(rand.NewPCG(seed, math.MaxUint64-3))
 	plan := Plan{
-		Seed: seed, PackSize: 200_000, PieceSize: 4 << 10, FileCount: 1 + random.IntN(4), EqualSizeFileCount: 2 + random.IntN(3), Budget: rate,
-		Origins: []MachinePlan{drawServer(random)}, Coordinators: make([]MachinePlan, 1), SharesFirstServer: true,
+		Seed: seed, PackSize: 200_000, PieceSize: 4 << 10, FileCount: 1 + random.IntN(4), EqualSizeFileCount: 2 + random.IntN(3),
+		Budget: rate, Origins: []MachinePlan{drawServer(random)}, Coordinators: make([]MachinePlan, 1), SharesFirstServer: true,
 	}
 	for index := range memberCount {
 		member := drawMember(random, rate, time.Second)
@@ -69,7 +69,8 @@ func DrawChoicePlan(seed uint64) Plan {
 	for range 2 + random.IntN(4) {
 		start := period/4 + drawInstant(random, period)
 		plan.addAction(random, drawElement(random, []FaultKind{Reorganization, Reorganization, Correction}), "", start)
-		plan.addAction(random, drawElement(random, []FaultKind{Crash, PowerLoss}), formatName(memberRole, 1+random.IntN(memberCount)), start+drawInstant(random, 2*time.Second))
+		kind := drawElement(random, []FaultKind{Crash, PowerLoss})
+		plan.addAction(random, kind, formatName(memberRole, 1+random.IntN(memberCount)), start+drawInstant(random, 2*time.Second))
 	}
 	if random.IntN(3) == 0 {
 		plan.addTakedowns(random, period)

@@ -172,7 +172,8 @@ func (p *player) checkListings(deadlines map[uint64]time.Time, status viewer.Sta
 			continue
 		}
 		if deadline := deadlines[listed.number]; listed.resumeTime.After(deadline) {
-			p.addViolation(audit.LiveOrder, "served segment %d after a suspend that ended %v past its deadline", listed.number, listed.resumeTime.Sub(deadline))
+			p.addViolation(audit.LiveOrder, "served segment %d after a suspend that ended %v past its deadline",
+				listed.number, listed.resumeTime.Sub(deadline))
 		}
 		if (listed.number > previous.number) != (listed.index > previous.index) {
 			p.addViolation(audit.LiveOrder, "served the encoder's segments %d and %d as %d and %d", previous.index, listed.index, previous.number, listed.number)
@@ -199,6 +200,7 @@ func (p *player) checkCounts(deadlines map[uint64]time.Time, status viewer.Statu
 		}
 	}
 	if status.OnTimeCount+status.MissedCount < minCount {
-		p.addViolation(audit.LiveOrder, "counts %d segments on time and %d missed, expected a sum of at least %d", status.OnTimeCount, status.MissedCount, minCount)
+		p.addViolation(audit.LiveOrder, "counts %d segments on time and %d missed, expected a sum of at least %d",
+			status.OnTimeCount, status.MissedCount, minCount)
 	}
 }
