@@ -111,8 +111,9 @@ func (m *member) verifyOutput() bool {
 	m.swarm.checkFinishedFiles(m.machine)
 	versions := m.swarm.listVersions()
 	if m.isRevoked() {
-		return slices.ContainsFunc(versions, func(version fileSet) bool {
-			return m.compareFiles(m.readFinishedFiles().selectPacks(""), version.selectPacks(""), m.computeFinalExpectation) == nil
+		// It may have stopped before or during a removal.
+		return m.removesFiles() || slices.ContainsFunc(versions, func(version fileSet) bool {
+			return m.compareFiles(m.readFinishedFiles().selectPacks(""), version.selectPacks(""), expectEveryFile) == nil
 		})
 	}
 	if err := m.compareWithChoices(); err != nil {

@@ -58,8 +58,6 @@ func (m *member) computeFinalExpectation(path string, data []byte) expectation {
 	for _, signed := range m.swarm.listTakedowns() {
 		switch {
 		case !signed.covers(data):
-		case m.isRevoked():
-			return expectAnything
 		case !signed.isCancelled:
 			return expectRemoved
 		case slices.ContainsFunc(choices, func(made choice) bool { return made.preference.IsSkipped() }):
