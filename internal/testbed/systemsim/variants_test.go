@@ -19,13 +19,17 @@ func TestLiveHistories(t *testing.T) {
 }
 
 func TestUnevenHistories(t *testing.T) {
+	seedCount := uint64(unevenSeedCount)
+	if testing.Short() {
+		seedCount = 2
+	}
 	var recipientCount atomic.Int64
 	t.Cleanup(func() {
-		if recipientCount.Load() == 0 && *selectedSeed == 0 {
+		if recipientCount.Load() == 0 && *selectedSeed == 0 && !testing.Short() {
 			t.Error("no history had an uneven swap, expected some")
 		}
 	})
-	runSeeds(t, unevenSeedCount, func(t *testing.T, seed uint64) {
+	runSeeds(t, seedCount, func(t *testing.T, seed uint64) {
 		recipientCount.Add(int64(len(checkHistory(t, DrawUnevenPlan(seed)).ExtraPieceCounts)))
 	})
 }
