@@ -20,12 +20,13 @@ type unevenTrader struct {
 	header   *manifest.Header
 	content  wire.ContentID
 	download plannedDownload
+	planner  *demand.UnevenPlanner
 }
 
 // startUnevenSwaps has active take part in uneven swaps whenever the catalog enables them. Only stop
 // interrupts the swaps that are open.
 func (p *Peer) startUnevenSwaps(ctx context.Context, header *manifest.Header, active *download.Download) (stop func()) {
-	trader := unevenTrader{p, header, wire.ContentID(header.ContentID()), plannedDownload{active, p}}
+	trader := unevenTrader{p, header, wire.ContentID(header.ContentID()), plannedDownload{active, p}, new(demand.UnevenPlanner)}
 	return wait.StartTask(context.WithoutCancel(ctx), func(ctx context.Context) { p.discovery.ArrangeUnevenSwaps(ctx, header, trader) })
 }
 
@@ -49,14 +50,13 @@ func (t unevenTrader) ComputeTerms() wire.UnevenTerms {
 	if capBytes == 0 || report.Stream != 0 {
 		return wire.UnevenTerms{}
 	}
-	donationRoom := int(t.peer.engine.DonationRoom(capBytes) / int64(t.header.PieceSize))
-	var laterPacks []manifest.Header
+	donor := demand.Donor{DonatedBytes: t.peer.engine.Totals().DonatedBytes, RoomBytes: t.peer.engine.DonationRoom(capBytes)}
 	for _, pack := range t.peer.getCatalog().ListPacksOf(t.peer.identity.Member()) {
 		if pack.Manifest.Version != t.header.Version && !pack.Manifest.Deadline.Before(t.header.Deadline) {
-			laterPacks = append(laterPacks, pack.Manifest)
+			donor.LaterPacks = append(donor.LaterPacks, pack.Manifest)
 		}
 	}
-	return demand.BuildUnevenTerms(time.Now(), t.header, t.download.Demand(), donationRoom, laterPacks...)
+	return t.planner.BuildTerms(time.Now(), t.header, t.download.Demand(), donor)
 }
 
 func (t unevenTrader) CanDonate(recipient identity.MemberID) bool {

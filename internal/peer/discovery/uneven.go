@@ -18,9 +18,9 @@ import (
 // the donor's introduction arrived later.
 const recipientDelay = time.Second
 
-// UnevenTrader is a member's side of the uneven swaps of one pack. It must be safe for concurrent use.
+// UnevenTrader is a member's side of the uneven swaps of one pack.
 type UnevenTrader interface {
-	// ComputeTerms need not set their Content.
+	// ComputeTerms need not set their Content. Unlike the other methods, it has one caller at a time.
 	ComputeTerms() wire.UnevenTerms
 	CanDonate(recipient identity.MemberID) bool
 	// Donate runs one uneven swap on conn, and closes it.

@@ -18,7 +18,7 @@ const (
 	// memberBytes is the egress for introductions, per member. It is half of all control traffic's allowance.
 	memberBytes = 100_000
 	// A ticket covers the shortfall in 1/ticketLead of the time left, because donors become scarce.
-	ticketLead = 4
+	ticketLead = 8
 	// maxGainShare of the pack bounds a member's extra pieces. One that needs more gets no ticket.
 	maxGainShare = 2.0 / 3
 	// receivedWeight is how much of what a member has received counts as shortfall in the order.

@@ -24,6 +24,7 @@ const (
 	donorMarginDivisor     = 5
 	// Without stated hours, a member may be online for only 1/onlineDayDivisor of each day.
 	onlineDayDivisor = 3
+	maxAssumedShare  = 0.5
 	// Terms are sent again once a number has changed by updateFactor.
 	updateFactor = 1.125
 )
@@ -54,6 +55,9 @@ func (m Member) ComputeTerms(now time.Time, header *manifest.Header) wire.Uneven
 	plannedTime, _ := m.planOnlineTime(now, header)
 	missing, hourlyRate := float64(m.MissingCount), m.SwapRate*time.Hour.Seconds()
 	if shortfall := missing - hourlyRate*plannedTime.Hours(); shortfall > 0 {
+		// An assumed night must not make the claim too large for a ticket.
+		certainShortfall := missing - hourlyRate*m.Schedule.ComputeOnlineTime(now, header.Deadline).Hours()
+		shortfall = min(shortfall, max(certainShortfall, maxAssumedShare*float64(header.PieceCount())))
 		return wire.UnevenTerms{Shortfall: uint32(math.Ceil(shortfall)), HourlyCount: limitHourlyCount(maxRecipientUploadShare * hourlyRate)}
 	}
 	// The donation is spread over the rest of the download, since a complete member gives nothing.

@@ -25,6 +25,7 @@ type unevenSwap struct {
 
 // unevenState is what a member's process knows of uneven swaps.
 type unevenState struct {
+	planner          demand.UnevenPlanner
 	terms, sentTerms wire.UnevenTerms
 	swaps            []*unevenSwap
 	// lastMessage is the time of the last round that sent the member introductions.
@@ -65,7 +66,9 @@ func (s *swarm) runUnevenSwaps() {
 }
 
 func (s *swarm) computeUnevenTerms(m *member) {
-	terms := demand.BuildUnevenTerms(toTime(s.now+m.clockOffset), &s.header, m.client.progress, s.computeDonationCap()-m.donatedCount)
+	pieceSize := int64(s.header.PieceSize)
+	donor := demand.Donor{DonatedBytes: int64(m.donatedCount) * pieceSize, RoomBytes: int64(s.computeDonationCap()-m.donatedCount) * pieceSize}
+	terms := m.uneven.planner.BuildTerms(toTime(s.now+m.clockOffset), &s.header, m.client.progress, donor)
 	if m.behavior.claimsNeed {
 		terms = wire.UnevenTerms{Shortfall: uint32(1 + s.pieceCount/falseUnevenDivisor), HourlyCount: uneven.MaxHourlyCount}
 	}
