@@ -106,7 +106,10 @@ func (h *history) applyDiskFaults() {
 			h.corrupted, h.detectionDeadline = false, time.Time{}
 			h.replaceDisk(fault)
 		case DiskRolledBack: // a copy of a running peer's disk need not be consistent
-			h.corrupted, h.detectionDeadline = h.corrupted || !fault.IsAtomic, fault.DetectionDeadline
+			h.corrupted = h.corrupted || !fault.IsAtomic
+			if fault.DetectionDeadline.After(h.detectionDeadline) { // An earlier rollback may still be undetected.
+				h.detectionDeadline = fault.DetectionDeadline
+			}
 			h.replaceDisk(fault)
 		case DiskCorrupted:
 			h.corrupted = true
