@@ -11,6 +11,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -115,4 +116,20 @@ func TestCorrectionOfAFilmKeepsThePiecesOfBothVersionsWithACrashAtEveryWrite(t *
 			}
 		}
 	}
+}
+
+func TestRemovalLeavesOnlyOwedPiecesInASupersededSpool(t *testing.T) {
+	original := publishDefaultPack(t)
+	m := newMember(t, sparseFS{disktest.New()}, original)
+	m.settings.FindOwedPieces = func(header manifest.Header) (*bitmap.Bitmap, bool) {
+		owed := bitmap.New(header.PieceCount())
+		owed.Set(7)
+		return owed, false
+	}
+	m.reopenStore()
+	requireSuccess(t, m.deliverPieces(5, 6, 7, 8))
+	m.followCorrection(changeFile(original.files, "notes", []byte("notes")))
+	m.applyPreference(PreferRemove, filmPath)
+	requireSuccess(t, m.checkSupersededPieces(original, []int{7}))
+	expectError(t, m.checkSupersededPieces(original, []int{8}), ErrNotHeld)
 }

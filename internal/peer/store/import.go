@@ -132,6 +132,7 @@ func (p *pack) takeImported(pieces []int) (imported, received []int) {
 	if p == nil || len(p.imported) == 0 {
 		return nil, pieces
 	}
+	slices.Sort(p.imported)
 	for _, piece := range pieces {
 		if _, isImported := slices.BinarySearch(p.imported, piece); isImported {
 			imported = append(imported, piece)

@@ -86,16 +86,11 @@ func (l location) hasPackIn(directories []location) bool {
 		return errors.Is(err, errNoTable)
 	}
 	stored, _, err := layout.decodeRecordFile()
-	absent := layout.listFiles(slices.Collect(stored.held.All()))
-	for _, directory := range directories {
-		moved := directory.selectPack(l.packName).newVersion(versionPrefix, layout.generation)
-		absent = slices.DeleteFunc(absent, func(index int) bool {
-			isPartial, _ := l.isRegularFile(moved.getPartialPath(index)) // false after an error
-			isFinalized, _ := l.isRegularFile(moved.getOutputPath(layout.table.Files[index].Path))
-			return isPartial || isFinalized
-		})
-	}
-	return err == nil && len(absent) == 0
+	present := layout.listFilesIn(directories)
+	return err == nil && !slices.ContainsFunc(layout.listFiles(slices.Collect(stored.held.All())), func(index int) bool {
+		_, isPresent := slices.BinarySearch(present, index)
+		return !isPresent
+	})
 }
 
 func (l location) findPreviousOutput() ([]location, error) {
@@ -153,17 +148,18 @@ func (l location) moveFrom(ctx context.Context, involved []location, onProgress 
 	return nil
 }
 
-// listFilesIn returns the files that are at their final path in one of directories.
+// listFilesIn returns the files that are at their final or partial path in one of directories.
 func (l *layout) listFilesIn(directories []location) (files []int) {
-	for index, file := range l.table.Files {
-		if slices.ContainsFunc(directories, func(directory location) bool {
-			exists, _ := l.isRegularFile(directory.getOutputPath(file.Path)) // false after an error
-			return exists
-		}) {
-			files = append(files, index)
+	for _, directory := range directories {
+		moved := directory.selectPack(l.packName).newVersion(versionPrefix, l.generation)
+		for index, file := range l.table.Files {
+			isPartial, _ := l.isRegularFile(moved.getPartialPath(index)) // false after an error
+			if isFinalized, _ := l.isRegularFile(moved.getOutputPath(file.Path)); isPartial || isFinalized {
+				files = append(files, index)
+			}
 		}
 	}
-	return files
+	return sortUnique(files)
 }
 
 // excludeAliases returns those of candidates that are not l's output directory under

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"slices"
 	"strconv"
@@ -31,7 +32,7 @@ type pack struct {
 	changes        changeList
 	unhashed       []int         // the remaining pieces of the files in hashing
 	importer       *importer     // nil without work
-	imported       []int         // ascending pieces that await their commit
+	imported       []int         // pieces that await their commit
 	detector       *editDetector // loaded on demand
 	hashBuffers    [][]byte
 	recentFiles    []string // shared with Status, so replaced and never modified
@@ -108,7 +109,10 @@ func (p *pack) locateFile(fileIndex int, isPartial bool) (err error) {
 		err = p.finishDisplacement(fileIndex)
 	}
 	if !isFinalized {
-		p.record.owned.Clear(fileIndex)
+		// A whole file stays owned while its final path is free: a power loss may have undone its rename.
+		if file.missingCount > 0 || !isPartial && p.table.Files[fileIndex].Size > 0 || !p.isFinalPathFree(fileIndex) {
+			p.record.owned.Clear(fileIndex)
+		}
 		if file.missingCount == 0 {
 			p.applyEvent(fileIndex, eventPiecesHeld)
 		}
@@ -139,6 +143,11 @@ func (p *pack) findFinalizedFile(fileIndex int) (bool, error) {
 		return false, nil
 	}
 	return p.isFileAtFinalPath(fileIndex)
+}
+
+func (p *pack) isFinalPathFree(fileIndex int) bool {
+	_, err := p.Lstat(p.getFinalPath(fileIndex))
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 func (p *pack) hasExpectedSize(fileIndex int) bool {

@@ -74,6 +74,9 @@ func (p *pack) indexFile(fileIndex int, state fileState) {
 		p.complete = false
 		p.recentFiles = slices.DeleteFunc(slices.Clone(p.recentFiles), func(recent string) bool { return recent == path })
 	}
+	if state == statePartial || state == stateOmitted {
+		p.record.owned.Clear(fileIndex)
+	}
 	delete(p.blocked, fileIndex)
 	assign(p.queued, state.awaitsHashing())
 	assign(p.hashing, false)

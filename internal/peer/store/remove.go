@@ -47,7 +47,7 @@ func (s *Store) removeFiles() error {
 		if err := s.deletePieces(pieces, files, unwritable); err != nil {
 			return err
 		}
-		if s.shortage != nil {
+		if s.removedSelection = selection; s.shortage != nil {
 			return s.checkOutput()
 		}
 	}
@@ -57,15 +57,12 @@ func (s *Store) removeFiles() error {
 	return nil
 }
 
-// listUntrimmedFiles returns unwritable, the files of pieces, and those that a crash or a new
-// takedown may have left with deleted pieces.
+// listUntrimmedFiles returns unwritable, the files of pieces and, once for each selection, every
+// removed file, since a crash or a correction can leave it with bytes of no held piece.
 func (s *Store) listUntrimmedFiles(selection *Selection, pieces, unwritable []int) []int {
-	if s.version.hasMarker(trimmingMarkerName) {
-		pieces = slices.Collect(selection.Removed.All())
-	}
 	files := append(s.pack.listFiles(pieces), unwritable...)
-	for index, file := range selection.Files {
-		if s.takedownsID != selection.takedowns.ID && selection.takedowns.contains(file) {
+	for index, preference := range selection.preferences {
+		if preference == PreferRemove && s.removedSelection != selection {
 			files = append(files, index)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/bitmap"
 )
 
 const (
@@ -210,6 +211,10 @@ func (s *Store) trimRetainedFiles(selection *Selection) error {
 	}
 	newer, preferences := s.pack.layout, selection.preferences
 	for _, version := range slices.Backward(s.superseded) {
+		owed, _ := s.config.FindOwedPieces(version.header)
+		if err := s.trimSpool(version, owed); err != nil {
+			return err
+		}
 		older, err := version.readLayout()
 		if errors.Is(err, errNoTable) {
 			continue
@@ -220,7 +225,6 @@ func (s *Store) trimRetainedFiles(selection *Selection) error {
 		olderPreferences := make([]Preference, len(older.table.Files))
 		older.copyPreferences(olderPreferences, newer, preferences)
 		older.copyPreferences(olderPreferences, s.pack.layout, selection.preferences)
-		owed, _ := s.config.FindOwedPieces(older.header)
 		for index, preference := range olderPreferences {
 			if preference != PreferRemove && !selection.takedowns.contains(older.table.Files[index]) {
 				continue
@@ -236,6 +240,21 @@ func (s *Store) trimRetainedFiles(selection *Selection) error {
 	}
 	s.trimmedSelection = selection
 	return nil
+}
+
+// trimSpool reduces the spool of a superseded version to the owed pieces, since any other may
+// belong to a removed file.
+func (s *Store) trimSpool(older *version, owed *bitmap.Bitmap) error {
+	if info, _ := older.Lstat(older.getStatePath(spoolFileName)); info.Size == 0 {
+		return nil
+	}
+	s.ioMutex.Lock() // keeps the archive from opening the spool again
+	defer s.ioMutex.Unlock()
+	spool, err := openSpool(older)
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.archive.unload(), spool.keepPieces(owed), spool.close())
 }
 
 // copyPreferences gives each file of l the preference of its successor in newer, if it has one.

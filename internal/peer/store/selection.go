@@ -133,7 +133,7 @@ func (s *Store) reloadSelection() error {
 
 func (p *pack) setPreference(fileIndex int, preference Preference) {
 	p.files[fileIndex].preference = preference
-	if preference.IsSkipped() {
+	if preference == PreferRemove || preference == PreferSkip && !p.record.owned.Has(fileIndex) {
 		p.applyEvent(fileIndex, eventSkipped)
 	} else {
 		p.applyEvent(fileIndex, eventSelected)

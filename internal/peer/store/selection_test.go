@@ -335,3 +335,30 @@ func (m *member) takeRandomStep(random *rand.Rand, fileSystem *disktest.FS) {
 		m.applyPreference([]Preference{PreferNormal, PreferFirst, PreferSkip, PreferRemove}[random.IntN(4)], files[random.IntN(len(files))].Path)
 	}
 }
+
+func TestSkippedFileReturnsAfterAPowerLossUndoesItsRename(t *testing.T) {
+	fileSystem := disktest.New()
+	m, _ := newUnfinishedMember(t, fileSystem, publishDefaultPack(t))
+	expected := m.listOutput(".")
+	m.setPreference(PreferSkip, ".")
+	for range 2 {
+		fileSystem.LosePower(nil)
+		m.reopenStore()
+	}
+	if requireSuccess(t, m.Flush()); !slices.Equal(m.listOutput("."), expected) {
+		t.Errorf("output has %q, expected %q", m.listOutput("."), expected)
+	}
+}
+
+func TestRemovalThatACorrectionInterruptsIsCompleted(t *testing.T) {
+	m := newMember(t, sparseFS{disktest.New()}, publishDefaultPack(t))
+	m.settings.FindOwedPieces = func(header manifest.Header) (*bitmap.Bitmap, bool) {
+		return bitmap.New(header.PieceCount()), header.Version == 1
+	}
+	m.reopenStore()
+	m.completeDownload()
+	m.applyPreference(PreferRemove, filmPath)
+	requireSuccess(t, m.withdrawPieces([]int{5}))
+	m.followCorrection(changeFile(m.source.files, "notes", []byte("notes")))
+	m.expectStoredFilmPieces(m.getFilmPieces())
+}

@@ -167,3 +167,19 @@ func (s *spool) copySlots(start, end int, pack *pack) error {
 	}
 	return pack.commitPieces(sortUnique(pieces))
 }
+
+// keepPieces moves the slots of kept to the front, and truncates the others.
+func (s *spool) keepPieces(kept *bitmap.Bitmap) error {
+	buffer, slotCount := make([]byte, s.header.PieceSize), s.slotCount
+	s.slotCount = 0
+	for slot := range slotCount {
+		piece, proof, err := s.readSlot(slot, buffer)
+		if err == nil && kept.Has(piece) {
+			err = errors.Join(s.writePiece(piece, proof, buffer[:s.header.PieceLength(piece)]), s.file.Sync())
+		}
+		if err != nil && !errors.Is(err, merkle.ErrMismatch) {
+			return err
+		}
+	}
+	return errors.Join(s.file.Truncate(s.getSlotOffset(s.slotCount)), s.file.Sync())
+}

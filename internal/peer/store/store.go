@@ -151,6 +151,7 @@ type Store struct {
 	lastCommit       time.Time
 	requiredSpace    int64      // bytes, as of the last checkRequiredSpace
 	shortage         error      // set while requiredSpace is not available
+	removedSelection *Selection // the last one whose removed files were all trimmed
 	trimmedSelection *Selection // the last one that was applied to retained files
 	scrubIndex       int        // of the next piece
 }
