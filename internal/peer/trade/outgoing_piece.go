@@ -15,6 +15,9 @@ type RangeStorage interface {
 	ReadRange(piece wire.PieceID, offset int, data []byte) error
 }
 
+// maxRetainedBytes is the piece length up to which the memory is not worth the additional reads.
+const maxRetainedBytes = 64 << 10
+
 var (
 	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 	// unloadedData gives a block its length until loadBlocks. Nothing writes to it.
@@ -57,7 +60,7 @@ func (p *outgoingPiece) describeBlock(position swap.Position) wire.Block {
 
 // evictData replaces data with the checksums of its blocks, if the swarm can read them again.
 func (p *outgoingPiece) evictData() {
-	if _, ok := p.swarm.Swarm.(RangeStorage); !ok || p.checksums != nil {
+	if _, ok := p.swarm.Swarm.(RangeStorage); !ok || p.checksums != nil || p.length <= maxRetainedBytes {
 		return
 	}
 	for block := range slices.Chunk(p.data, wire.BlockSize) {

@@ -9,7 +9,7 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
-const storedPieceLength = 3*wire.BlockSize + 100
+const storedPieceLength = 7*wire.BlockSize + 100
 
 // storedPiece is a swarm of one piece, of which only ReadPiece notices damage.
 type storedPiece struct {
@@ -46,7 +46,7 @@ func TestEvictedBlocksAreSentOnlyIfUnchanged(t *testing.T) {
 		"damaged before": {func(s *storedPiece) { s.data[0]++ }, 1, nil},
 	} {
 		stored := &storedPiece{data: generateBytes(storedPieceLength)}
-		piece := outgoingPiece{swarm: &swarmState{Swarm: stored, info: SwarmInfo{PieceSize: 4 * wire.BlockSize}}}
+		piece := outgoingPiece{swarm: &swarmState{Swarm: stored, info: SwarmInfo{PieceSize: 8 * wire.BlockSize}}}
 		if err := piece.readWhole(); err != nil {
 			t.Fatal(err)
 		}
@@ -56,13 +56,13 @@ func TestEvictedBlocksAreSentOnlyIfUnchanged(t *testing.T) {
 		}
 		test.change(stored)
 		blocks := []wire.Block{
-			piece.describeBlock(swap.Position{Offset: 2 * wire.BlockSize}), piece.describeBlock(swap.Position{Offset: 3 * wire.BlockSize}),
+			piece.describeBlock(swap.Position{Offset: 6 * wire.BlockSize}), piece.describeBlock(swap.Position{Offset: 7 * wire.BlockSize}),
 		}
 		err := piece.loadBlocks(blocks)
 		if !errors.Is(err, test.expectedErr) || stored.wholeReadCount != test.expectedWholeReadCount {
 			t.Errorf("%s: actual %v after %d whole reads, expected %v after %d", name, err, stored.wholeReadCount, test.expectedErr, test.expectedWholeReadCount)
 		}
-		expected := generateBytes(storedPieceLength)[2*wire.BlockSize:]
+		expected := generateBytes(storedPieceLength)[6*wire.BlockSize:]
 		if err == nil && !bytes.Equal(append(bytes.Clone(blocks[0].Data), blocks[1].Data...), expected) {
 			t.Errorf("%s: the blocks differ from the verified piece", name)
 		}
