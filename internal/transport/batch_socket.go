@@ -38,7 +38,7 @@ func newBatchSocket(socket net.Conn) net.Conn {
 		return socket
 	}
 	raw, _ := tcp.SyscallConn() // It fails only for a nil socket.
-	return &batchSocket{Conn: socket, raw: raw, lowWaterMark: 1}
+	return &batchSocket{Conn: bypassScheduler(socket, raw), raw: raw, lowWaterMark: 1}
 }
 
 // expectBytes enables batching, and announces that at least byteCount bytes follow those

@@ -55,8 +55,8 @@ func TestWaitForWindowEndsSoonAfterItOpensAndPollsRarely(t *testing.T) {
 func TestEstimateOfAFullWindowIsBelowSlowStart(t *testing.T) {
 	window := sendqueue.Window{Size: 15_000, FreeBytes: 15_000, RoundTrip: 100 * time.Millisecond}
 	// Slow start has sent 15, 45, 105 and 225 kB after zero to three round trips.
-	for byteCount, expected := range map[int]time.Duration{100: 0, 15_000: 0, 40_000: 75, 70_000: 150, 110_000: 225} {
-		if actual := estimateFullDuration(window, byteCount); actual != expected*time.Millisecond {
+	for byteCount, expected := range map[int]int64{100: 0, 15_000: 0, 40_000: 75, 70_000: 150, 110_000: 225} {
+		if actual := estimateFullDuration(window, byteCount); actual.Milliseconds() != expected {
 			t.Errorf("%d bytes: actual %v, expected %d ms", byteCount, actual, expected)
 		}
 	}

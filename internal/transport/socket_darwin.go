@@ -1,0 +1,8 @@
+package transport
+
+import "golang.org/x/sys/unix"
+
+// setLowWaterMark fails only once the connection has ended, when no read waits any more.
+func setLowWaterMark(descriptor uintptr, byteCount int) {
+	_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVLOWAT, byteCount)
+}
