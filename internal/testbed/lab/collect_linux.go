@@ -156,7 +156,7 @@ func (r *outcomeReader) addEvent(event trace.Event) {
 func (m *machine) describeRun() audit.Run {
 	s := m.Plan.Scenario
 	run := audit.Run{Deadline: m.Start.Add(m.Plan.Deadline()), RequireCompletion: report.IsCompletionPromised(m.Plan), Files: m.sourceFiles}
-	run.UnevenSwapsPercent = int(s.UnevenSwapsPercent)
+	run.UnevenSwapsPercent = s.UnevenSwapsPercent
 	run.Observed.Merge(m.checkpoint.state.Audit)
 	if s.HasLive() {
 		run.Stream = m.describeStream()
