@@ -107,6 +107,22 @@ func TestControlMessagesOvertakeAPacedBlock(t *testing.T) {
 	}
 }
 
+func TestAdmittedBlocksDoNotWaitAgain(t *testing.T) {
+	members := startMembers(t, wire.Public, wire.Public)
+	initiated, accepted := connectMembers(t, members[0], members[1])
+	members[0].Uplink().SetLimit(1) // The admission uses it up for hours.
+	unsent, err := initiated.Admit([]wire.Message{newBlock(0)})
+	requireNoError(t, err)
+	if !initiated.flow.IsBacklogged() {
+		t.Error("Admit did not charge the block")
+	}
+	defer time.AfterFunc(time.Minute, initiated.shutDown).Stop()
+	requireNoError(t, initiated.Send(unsent...))
+	if message, err := accepted.Receive(); err != nil || !isBlock(message) {
+		t.Errorf("Receive() = %T, %v; expected the block", message, err)
+	}
+}
+
 // countingMeter wraps a single connection.
 type countingMeter struct {
 	net.Conn
