@@ -38,7 +38,11 @@ Bursts follow the Gilbert model for each direction of each pair. Counted only in
 | b638abb | 80 members; half the rates and pack, twice the round trip | 1.21 / 2.33 / 4.86 | < 16 ms |
 | b638abb | 40 members, 400 MB, with the first forwarder | 1.19 / 2.45 / 4.48 | < 262 ms |
 
-The lab shows the same failure, that fast members stay far below their uplink, but it is more severe: by 21-61% for the middle class with independent losses. The cause is not known. The builds do not differ clearly. The candidates are CPU peaks of 86-96%, the reduced swarm, and losses on the real network that are not independent. One flow's rate on that network would test the last.
+The lab shows the same failure, that fast members stay far below their uplink, but it is more severe: by 21-61% for the middle class with independent losses. The guesses were CPU peaks of 86-96%, the reduced swarm, losses that are not independent, and GSO batches.
+
+**The cause was TCP Small Queues.** On one machine the upload queues were on the loopback device, where a queued packet is still charged to its socket. Linux allows a connection about two such packets, so a queue of 35 ms capped each pair at about 2 Mbit/s, whatever its window. QUIC, members behind a router and runs on several machines were not affected, because a redirect or forwarding detaches the packet. A profile showed it: `tcp_tsq_handler` had a tenth of the members' time. One machine now uses the redirect too.
+
+With e5322c3 and 32 members of `long-80`, the 100 Mbit/s links were 73% and 81% used before (two runs) and 97% after. The queues' p95 rose from 40-44 ms to 84 ms, so the old lab had also hidden some of the delay that BBR adds. Reordering events fell from 23 to 1 in 1,000 segments, in runs of two different builds.
 
 ## Cost
 

@@ -165,7 +165,9 @@ The guess was that burst reads would halve the cost. They cut `recvmmsg` calls f
 switches only from 5,400 to 5,100: Go's poller wakes for each datagram even when no goroutine waits for it, and quic-go's
 pacing interval cannot be configured.
 
-## What remains
+## What remained
+
+[portable-transport.md](portable-transport.md) continues from here.
 
 The aim was half of libtorrent's CPU time and memory. With 20 members Pollen needs 1.1 to 1.2 times its CPU time and 0.6 to 0.65
 of its memory. It encrypts, hashes three times and syncs, which libtorrent does not, but wake-ups are the larger part. A TCP
