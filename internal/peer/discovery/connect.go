@@ -26,7 +26,8 @@ const (
 var errNoSignalPath = errors.New("no coordinator or common partner can signal the member")
 
 // Connect blocks until it has connected to one member that trades content and
-// for which skip returns false. It fails only when ctx is cancelled. skip is
+// for which skip returns false. It fails only when ctx is cancelled, and finishes
+// a port search even then. skip is
 // called on the caller's goroutine, with no lock held.
 func (s *Service) Connect(ctx context.Context, content wire.ContentID, skip func(identity.MemberID) bool) (*transport.Conn, error) {
 	for {
@@ -59,12 +60,15 @@ func (s *Service) waitForFreeEntries(ctx context.Context) {
 }
 
 func (s *Service) connectCandidate(ctx context.Context, candidate wire.Contact) (*transport.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
 	endpoint := s.config.Endpoint
 	if endpoint.Route().NeedsPortSearch(candidate.Route) {
+		// The search has spent its router entries even if another partner fills the slot meanwhile.
+		ctx, cancel := context.WithTimeout(s.lifetime, connectTimeout)
+		defer cancel()
 		return endpoint.SearchAndDial(ctx, candidate.Member, s.newSearchRequester(candidate.Member))
 	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
 	return endpoint.Connect(ctx, candidate.Member, candidate.Route, s.newSignaller(&wire.Signal{Target: candidate.Member}))
 }
 

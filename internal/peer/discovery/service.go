@@ -64,6 +64,9 @@ type Service struct {
 	documents *metadata.Cache
 	started   time.Time
 	device    *deviceState
+	// lifetime ends with the context of Run.
+	lifetime context.Context
+	stop     context.CancelFunc
 	// reportChanged wakes the goroutine that reports to the coordinator.
 	reportChanged wait.Signal
 	// signals holds the members to dial or punch towards; overflow is dropped.
@@ -105,6 +108,7 @@ func New(config Config) *Service {
 		book:          newAddressBook(config.Host.NewRandom()),
 		queues:        map[wire.ContentID]*candidateQueue{},
 	}
+	s.lifetime, s.stop = context.WithCancel(context.Background())
 	if err := s.loadState(); err != nil {
 		config.Logger.Warn("continuing without the saved addresses and catalog", "error", err)
 	}
@@ -119,6 +123,7 @@ func New(config Config) *Service {
 // belonging to another operator gives identity.ErrWrongOperator.
 func (s *Service) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
+	context.AfterFunc(ctx, s.stop)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancel()
