@@ -44,7 +44,7 @@ func newAddressCommand() *cobra.Command {
 			switch {
 			case err != nil:
 			case isErasure:
-				fmt.Fprintf(command.OutOrStdout(), "Erased %q. Also delete it from your lists and backups; \"pollen invite\" no longer knows it.\n", oldAddress)
+				fmt.Fprintf(command.OutOrStdout(), "Erased %q. Also delete it from your lists and backups.\n", oldAddress)
 			default:
 				fmt.Fprintf(command.OutOrStdout(), "Changed %q to %q. Also change it in your member list.\n", oldAddress, newAddress)
 			}

@@ -2,8 +2,12 @@ package main
 
 import (
 	"fmt"
+	"io"
+	"time"
 
 	"github.com/spf13/cobra"
+
+	"pollen/internal/protocol/catalog"
 )
 
 func newApplyCommand() *cobra.Command {
@@ -34,10 +38,23 @@ func newApplyCommand() *cobra.Command {
 				fmt.Fprintf(command.OutOrStdout(), "  origin %s, %.4g%% of the budget\n", origin.Address, 100*origin.Share)
 			}
 			fmt.Fprintln(command.OutOrStdout(), directory.DescribeTotal())
+			printNotice(command.OutOrStdout(), current.Notice)
 			printOrder(command.OutOrStdout(), directory)
 			return nil
 		},
 	}
 	command.Flags().StringVar(&accountID, "new-total", "", "count the egress total anew, in the `ACCOUNT` that a first origin without its count shows")
 	return command
+}
+
+func printNotice(output io.Writer, notice catalog.Notice) {
+	if notice.Message != "" || notice.Support != "" {
+		fmt.Fprintf(output, "Members see the message %q and the support address %q.\n", notice.Message, notice.Support)
+	}
+	if notice.MinVersion != "" {
+		fmt.Fprintf(output, "Builds below %s pause, and link to %s\n", notice.MinVersion, notice.DownloadURL)
+	}
+	if notice.End != 0 {
+		fmt.Fprintf(output, "The release ends at %s.\n", time.Unix(notice.End, 0).Format(deadlineLayout))
+	}
 }

@@ -12,7 +12,7 @@ import (
 
 func newInviteCommand() *cobra.Command {
 	var count int
-	var isKeyColumnConfirmed bool
+	var areNewRowsConfirmed bool
 	var options listOptions
 	command := &cobra.Command{
 		Use:   "invite DIR (--count N | MEMBERS.csv)",
@@ -39,12 +39,12 @@ was invited before gets the same invitation again.`,
 			}
 			options.path = arguments[1]
 			return options.processList(func(list *operator.MemberList) error {
-				return inviteList(command, directory, list, isKeyColumnConfirmed)
+				return inviteList(command, directory, list, areNewRowsConfirmed)
 			})
 		},
 	}
 	command.Flags().IntVar(&count, "count", 0, "invite `N` members without names")
-	command.Flags().BoolVar(&isKeyColumnConfirmed, "new-people", false, "confirm that the new rows are not members who were invited by another key column")
+	command.Flags().BoolVar(&areNewRowsConfirmed, "new-people", false, "confirm that the new rows are not members who were invited by another key column or address")
 	options.addFlags(command)
 	command.MarkFlagsMutuallyExclusive("count", "bad-rows")
 	command.MarkFlagsMutuallyExclusive("count", "key-column")
@@ -64,8 +64,8 @@ func inviteCount(command *cobra.Command, directory *operator.Directory, count in
 	return err
 }
 
-func inviteList(command *cobra.Command, directory *operator.Directory, list *operator.MemberList, isKeyColumnConfirmed bool) error {
-	result, err := directory.InviteList(list, isKeyColumnConfirmed, command.OutOrStdout())
+func inviteList(command *cobra.Command, directory *operator.Directory, list *operator.MemberList, areNewRowsConfirmed bool) error {
+	result, err := directory.InviteList(list, areNewRowsConfirmed, command.OutOrStdout())
 	if errors.Is(err, operator.ErrOtherKeyColumn) {
 		return fmt.Errorf("%w\nUse the earlier --key-column, or add --new-people if nobody in the new rows was invited before", err)
 	}

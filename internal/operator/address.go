@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 
@@ -72,7 +73,7 @@ func (d *Directory) ChangeAddress(reference Reference, newAddress string) (oldAd
 					roster[member] = newAddress + suffix
 				}
 			}
-			if err := d.moveNameLocked(oldAddress, newAddress); err != nil {
+			if err := errors.Join(d.recordFormerAddressLocked(oldAddress), d.moveNameLocked(oldAddress, newAddress)); err != nil {
 				return err
 			}
 			return d.writeRoster(roster)

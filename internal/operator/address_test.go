@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"io"
 	"os"
 	"strings"
 	"testing"
@@ -50,4 +51,10 @@ func TestChangeAndEraseAnAddress(t *testing.T) {
 		t.Errorf("actual roster %q, %v, expected %q", actual, err, expected)
 	}
 	expectMembers(t, 4)(directory.FindMembers(Reference("#4")))
+	for _, address := range []string{"A@example.org", "new@example.org"} {
+		list, err := loadList(t, address, "")
+		requireNoError(t, err)
+		_, err = directory.InviteList(list, false, io.Discard)
+		assertErrorContains(t, err, "was changed or erased")
+	}
 }

@@ -31,13 +31,18 @@ type InviteResult struct {
 
 // InviteList registers the members of list and writes it to output as a CSV for
 // mail merge, with the columns pollen_member and pollen_invitation appended.
-// isKeyColumnConfirmed overrides ErrOtherKeyColumn.
-func (d *Directory) InviteList(list *MemberList, isKeyColumnConfirmed bool, output io.Writer) (InviteResult, error) {
+// areNewRowsConfirmed skips the checks that a new row is no existing member.
+func (d *Directory) InviteList(list *MemberList, areNewRowsConfirmed bool, output io.Writer) (InviteResult, error) {
 	var result InviteResult
+	if !areNewRowsConfirmed {
+		if err := d.checkFormerAddresses(list); err != nil {
+			return result, err
+		}
+	}
 	if err := d.restoreLabels(list); err != nil {
 		return result, err
 	}
-	if !isKeyColumnConfirmed {
+	if !areNewRowsConfirmed {
 		if err := d.checkKeyColumn(list); err != nil {
 			return result, err
 		}
