@@ -129,6 +129,9 @@ func (s *session) restoreExpiredCountsLocked(stream live.Stream) {
 // saveCounts saves the counts whenever they change, and finally when ctx is cancelled. An
 // outdated record is safe: the next process reports the later segments as missed.
 func (v *Viewer) saveCounts(ctx context.Context, saved playbackCounts) {
+	if _, err := v.config.Host.FS().Lstat(filepath.Join(v.config.StateDirectory, countsFileName)); errors.Is(err, fs.ErrNotExist) {
+		_ = v.writeCounts(saved, true) // This only reserves the space, in case the disk fills up.
+	}
 	for isRunning := true; isRunning; {
 		select {
 		case <-ctx.Done():

@@ -85,6 +85,8 @@ func (s *session) describeStateLocked() (State, string) {
 		return StateWaiting, "Connecting to the operator's server."
 	case s.isFinishedLocked():
 		return StateEnded, "The stream has ended."
+	case s.viewer.hasSpoolFailed.Load():
+		return StateInterrupted, "The stream cannot be written to this device's disk. Free some space on it."
 	case !s.hasOutcome && s.playout.IsIdle() || hasNothingToPlay && s.newest.Segment == s.newest.Epoch:
 		return StateWaiting, "The stream has not started. It will play as soon as it does."
 	case !s.hasOutcome:

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"pollen/internal/live"
+	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/wire"
 )
 
@@ -22,6 +23,13 @@ func TestStatusNamesWhyThePictureIsFrozen(t *testing.T) {
 		"server cannot be reached": func(v *testViewer) {
 			v.deliverPieces(v.signSegment(101, 0), 0, 1)
 			v.now += v.stream.Deadline
+		},
+		"Free some space": func(v *testViewer) {
+			v.config.Host.FS().(*disktest.FS).SetFull(true)
+			chunk := v.signSegment(101, 0)
+			if piece, _ := chunk.ReadPiece(0); v.storePiece(chunk.Header, piece) == nil {
+				t.Error("stored a piece on a full disk")
+			}
 		},
 		"Nothing is arriving": func(v *testViewer) {
 			v.session.outbox = make(chan wire.Message)

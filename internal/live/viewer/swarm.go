@@ -67,6 +67,7 @@ func (v *Viewer) storePiece(header *live.Header, piece *wire.LivePiece) error {
 		return nil
 	}
 	chunk, err := v.spool.WritePiece(header, piece)
+	v.hasSpoolFailed.Store(err != nil)
 	if err != nil {
 		return err
 	}

@@ -83,6 +83,8 @@ type Viewer struct {
 	playerOpened chan struct{}
 	// playoutChanged wakes runPlayout, and countsChanged wakes saveCounts.
 	playoutChanged, countsChanged wait.Signal
+	// hasSpoolFailed reports that the last piece could not be written.
+	hasSpoolFailed atomic.Bool
 	// uplinkTest makes concurrent requests share one test.
 	uplinkTest      singleflight.Group
 	isTestingUplink atomic.Bool

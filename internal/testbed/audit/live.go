@@ -11,6 +11,7 @@ import (
 
 	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 )
 
 // LiveEvidence is what the traces say about each segment, by segment number. Only
@@ -123,6 +124,7 @@ type playback struct {
 	// any process since the last wipe or rollback.
 	lastSegment, highestSegment uint64
 	ready                       []uint64
+	hasStoredPiece              bool
 }
 
 // applyLiveEvent checks the order of one member's outcomes, and collects the rest of
@@ -132,8 +134,13 @@ func (h *history) applyLiveEvent(event trace.Event) {
 	switch event.Kind {
 	case trace.ProcessStarted:
 		state.lastSegment, state.ready = 0, nil
+		if !state.hasStoredPiece {
+			state.highestSegment = 0 // A disk that was always full holds no counts to continue.
+		}
+	case trace.PieceHeld:
+		state.hasStoredPiece = state.hasStoredPiece || event.Content == uint64(wire.LiveContent)
 	case trace.ChunkReady:
-		state.ready = append(state.ready, segment)
+		state.ready, state.hasStoredPiece = append(state.ready, segment), true
 	case trace.ChunkPlayed:
 		if !slices.Contains(state.ready, segment) {
 			h.addViolation(Integrity, "played segment %d, which was never verified", segment)
