@@ -3,12 +3,14 @@ package peer
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"time"
 
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/originclient"
 	"pollen/internal/peer/store"
+	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
@@ -104,7 +106,7 @@ func (p *Peer) notifyProgress() {
 	p.packsChanged.Notify()
 }
 
-// openDownload first completes any move of the output directory, whose errors are transient.
+// openDownload first completes any move of the output directory, whose errors are transient like that of a locked file.
 func (m *memberPack) openDownload(ctx context.Context, current *catalog.Catalog, published catalog.Pack) (active *download.Download, isTransient bool, err error) {
 	p := m.peer
 	p.openPermit <- struct{}{}
@@ -130,7 +132,7 @@ func (m *memberPack) openDownload(ctx context.Context, current *catalog.Catalog,
 		Random:          p.random,
 		OnStatusChange:  p.notifyProgress,
 	})
-	return active, false, err
+	return active, disk.IsInaccessible(err) && errors.As(err, new(*os.LinkError)), err
 }
 
 // runDownload trades until the version is replaced or ctx is done, and then lets

@@ -37,7 +37,13 @@ func (p *pack) blockFilesOfPiece(piece, lockedIndex int) {
 	}
 }
 
-func (p *pack) retryBlockedFiles() {
+func (p *pack) retryBlockedFiles() error {
+	for index := range p.occupied.Clone().All() {
+		if err := p.finishDisplacement(index); err != nil {
+			return err
+		}
+		p.disownFinalPath(index)
+	}
 	for index := range p.blocked {
 		switch state := p.files[index].getState(); {
 		case state.awaitsCommit():
@@ -48,6 +54,7 @@ func (p *pack) retryBlockedFiles() {
 			p.queued.Set(index)
 		}
 	}
+	return nil
 }
 
 // listLockedFiles returns Status.LockedFiles.

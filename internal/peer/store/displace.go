@@ -7,6 +7,7 @@ import (
 	"path"
 	"path/filepath"
 
+	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -135,19 +136,20 @@ func (p *pack) prepareDisplacement(fileIndex int) (moveFunc, error) {
 }
 
 // finishDisplacement completes a displaceFile or trimFile that a crash interrupted, given an
-// owned file that has a partial file or is gone. A whole file of the right size is being imported instead.
+// owned file that has a partial file or is gone. A whole, identical file is being imported instead.
 func (p *pack) finishDisplacement(fileIndex int) error {
 	switch exists, err := p.isFileAtFinalPath(fileIndex); {
 	case err != nil:
 		return err
 	case !exists: // The rename must be durable before record.owned is cleared.
+		p.occupied.Clear(fileIndex)
 		if p.checkDirectory(path.Dir(p.table.Files[fileIndex].Path)) != nil {
 			return nil
 		}
 		return p.syncFinalPath(fileIndex)
 	case p.hasMarker(trimmingMarkerName) && p.isUnmodified(fileIndex, p.files[fileIndex].metadata):
 		return errors.Join(p.Remove(p.getFinalPath(fileIndex)), p.syncFinalPath(fileIndex))
-	case p.files[fileIndex].missingCount == 0 && p.hasExpectedSize(fileIndex):
+	case !p.occupied.Has(fileIndex) && p.files[fileIndex].missingCount == 0 && p.isDurableCopy(p.getFinalPath(fileIndex), p.getPartialPath(fileIndex)):
 		return nil
 	}
 	outdated, err := p.findOutdatedFile(fileIndex)
@@ -181,12 +183,19 @@ func (p *pack) findOutdatedFile(fileIndex int) (*tableFile, error) {
 	return &p.detector.listFiles(tablePath)[0], nil
 }
 
-// vacateFinalPath retains the file as outdated or, if that is nil, keeps it as an edit.
-func (p *pack) vacateFinalPath(fileIndex int, outdated *tableFile) error {
+// vacateFinalPath retains the file as outdated or, if that is nil, keeps it as an edit. If the
+// file is locked, it adds it to occupied instead.
+func (p *pack) vacateFinalPath(fileIndex int, outdated *tableFile) (err error) {
 	if outdated == nil {
-		return p.keepEdit(p.table.Files[fileIndex].Path)
+		err = p.keepEdit(p.table.Files[fileIndex].Path)
+	} else {
+		err = errors.Join(outdated.layout.retainFiles([]int{outdated.index}), p.syncFinalPath(fileIndex))
 	}
-	return errors.Join(outdated.layout.retainFiles([]int{outdated.index}), p.syncFinalPath(fileIndex))
+	if p.occupied.Clear(fileIndex); disk.IsInaccessible(err) {
+		p.occupied.Set(fileIndex)
+		return nil
+	}
+	return err
 }
 
 func (l *layout) syncFinalPath(fileIndex int) error {

@@ -16,7 +16,7 @@ func (p *pack) inspectOutput() error {
 		return err
 	}
 	for index := range p.files {
-		if p.files[index].isFinalized() || p.files[index].isOmitted() {
+		if p.files[index].isFinalized() || p.files[index].isOmitted() || p.occupied.Has(index) {
 			continue
 		}
 		if _, err := p.inspectFinalPath(index); ignoreNotExist(err) != nil {
@@ -46,6 +46,10 @@ func (p *pack) acquireFinalPaths(files []int) error {
 		return err
 	}
 	for _, index := range files {
+		if p.occupied.Has(index) {
+			p.blockFile(index)
+			continue
+		}
 		info, err := p.inspectFinalPath(index)
 		if err == nil {
 			p.applyEvent(index, eventDuplicateFound)
@@ -119,7 +123,7 @@ func (p *pack) releaseFinalPath(fileIndex int, event fileEvent, move moveFunc) e
 	if err := p.moveFile(fileIndex, event, move); err != nil {
 		return err
 	}
-	p.record.owned.Clear(fileIndex)
+	p.disownFinalPath(fileIndex)
 	return nil
 }
 

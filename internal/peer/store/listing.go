@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"slices"
+	"strconv"
 
 	"pollen/internal/platform/disk"
 )
@@ -50,6 +52,7 @@ func (l *layout) readFileProgress() ([]FileProgress, error) {
 		return nil, err
 	}
 	matched, changes, takedowns := newRuleSet(rules), l.readChanges(), l.readTakedowns()
+	partialNames, _ := l.ListDirectory(l.partialDirectory) // absent for a complete pack
 	list := make([]FileProgress, len(l.table.Files))
 	for index, file := range l.table.Files {
 		heldBytes := file.Size
@@ -57,6 +60,9 @@ func (l *layout) readFileProgress() ([]FileProgress, error) {
 			heldBytes = int64(float64(file.Size) * (float64(stored.held.CountRange(first, end)) / float64(end-first)))
 		}
 		isReady, chosen := stored.owned.Has(index) && heldBytes == file.Size, matched.findRule(file.Path)
+		if _, isPartial := slices.BinarySearch(partialNames, strconv.Itoa(index)); isPartial {
+			isReady = false
+		}
 		if !isReady {
 			chosen.Preference = chosen.getPreference(file)
 		}

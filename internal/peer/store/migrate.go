@@ -2,12 +2,15 @@ package store
 
 import (
 	"errors"
+	"io/fs"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 
+	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -104,7 +107,9 @@ func migrateFiles(older []*layout, target *layout) error {
 		if err != nil {
 			return err
 		}
-		m.sources = append(m.sources, source)
+		if m.sources = append(m.sources, source); !isPlanned {
+			m.adoptLockedFiles(source)
+		}
 	}
 	if err := m.keepEdits(newEditDetector(older, target)); err != nil {
 		return err
@@ -133,6 +138,9 @@ func recoverPacks(layouts []*layout) error {
 		pack, err := openPack(layout, spool, new(sync.Mutex), 1)
 		if err == nil {
 			err = pack.close()
+			for index := range pack.occupied.All() { // The next version could not tell it from the member's own.
+				err = errors.Join(err, &os.LinkError{Op: "rename", Old: pack.getFinalPath(index), Err: fs.ErrPermission})
+			}
 		}
 		if err := errors.Join(err, spool.close()); err != nil {
 			return err
@@ -168,10 +176,21 @@ func openSource(older matchedVersion) (*source, error) {
 	return s, nil
 }
 
-// isStaying reports whether from has a file at its new final path, possibly unchanged.
+// isStaying reports whether from has a file at its new final path, possibly unchanged or else adopted.
 func (m *migration) isStaying(fileIndex int, from *source) bool {
 	oldIndex := from.matches[fileIndex]
-	return oldIndex >= 0 && from.getCurrentPath(oldIndex) == m.getFinalPath(fileIndex) && m.getFile(fileIndex).mayEqual(from.getFile(oldIndex))
+	return oldIndex >= 0 && from.getCurrentPath(oldIndex) == m.getFinalPath(fileIndex) &&
+		(m.record.owned.Has(fileIndex) || m.getFile(fileIndex).mayEqual(from.getFile(oldIndex)))
+}
+
+// adoptLockedFiles leaves each changed file that cannot be renamed at its path, to be displaced later.
+func (m *migration) adoptLockedFiles(from *source) {
+	for index, oldIndex := range from.matches {
+		path := m.getFinalPath(index)
+		if oldIndex >= 0 && from.getCurrentPath(oldIndex) == path && !m.isStaying(index, from) && disk.IsInaccessible(m.Rename(path, path)) {
+			m.record.owned.Set(index)
+		}
+	}
 }
 
 // keepEdits renames the edited files among those that lose their final paths.

@@ -111,7 +111,7 @@ func (p *pack) locateFile(fileIndex int, isPartial bool) (err error) {
 	if !isFinalized {
 		// A whole file stays owned while its final path is free: a power loss may have undone its rename.
 		if file.missingCount > 0 || !isPartial && p.table.Files[fileIndex].Size > 0 || !p.isFinalPathFree(fileIndex) {
-			p.record.owned.Clear(fileIndex)
+			p.disownFinalPath(fileIndex)
 		}
 		if file.missingCount == 0 {
 			p.applyEvent(fileIndex, eventPiecesHeld)

@@ -37,12 +37,13 @@ type fileSets struct {
 	verified        *bitmap.Bitmap // await a commit
 	intact          *bitmap.Bitmap
 	finished        *bitmap.Bitmap
+	occupied        *bitmap.Bitmap // partial files whose final path still has the locked, displaced file
 	blocked         map[int]string // the path of the locked file, which may be a neighbour
 }
 
 func newFileSets(fileCount int) fileSets {
 	newSet := func() *bitmap.Bitmap { return bitmap.New(fileCount) }
-	return fileSets{newSet(), newSet(), newSet(), newSet(), newSet(), map[int]string{}}
+	return fileSets{newSet(), newSet(), newSet(), newSet(), newSet(), newSet(), map[int]string{}}
 }
 
 // applyEvent makes a transition, and then those that the file's preference and pieces imply.
@@ -75,7 +76,7 @@ func (p *pack) indexFile(fileIndex int, state fileState) {
 		p.recentFiles = slices.DeleteFunc(slices.Clone(p.recentFiles), func(recent string) bool { return recent == path })
 	}
 	if state == statePartial || state == stateOmitted {
-		p.record.owned.Clear(fileIndex)
+		p.disownFinalPath(fileIndex)
 	}
 	delete(p.blocked, fileIndex)
 	assign(p.queued, state.awaitsHashing())
@@ -83,4 +84,11 @@ func (p *pack) indexFile(fileIndex int, state fileState) {
 	assign(p.verified, state.awaitsCommit())
 	assign(p.intact, state.isIntact())
 	assign(p.finished, state == stateFinished)
+}
+
+// disownFinalPath clears record.owned, unless the file at that path has yet to be displaced.
+func (p *pack) disownFinalPath(fileIndex int) {
+	if !p.occupied.Has(fileIndex) {
+		p.record.owned.Clear(fileIndex)
+	}
 }

@@ -92,7 +92,9 @@ func (s *Store) scanOutput() error {
 		}
 	}
 	s.pack.scanIntactFiles()
-	s.pack.retryBlockedFiles()
+	if err := s.pack.retryBlockedFiles(); err != nil {
+		return err
+	}
 	s.isRemovalDue = true
 	if !s.pack.isImporting() && s.pack.findImportableFiles() {
 		if err := s.pack.planImport(nil, nil); err != nil {

@@ -104,3 +104,51 @@ func TestPartialIsReportedOnlyWhenTheNamesAreDurable(t *testing.T) {
 	fileSystem.LosePower(nil)
 	m.expectOutput(changeFile(m.source.files, "z.mp4", nil))
 }
+
+// playerDisk refuses to rename the file at path, as Windows does while a player has it open.
+type playerDisk struct{ pinnedDisk }
+
+func (d *playerDisk) Rename(oldPath, newPath string) error {
+	return d.markLocked(oldPath, d.pinnedDisk.Rename(oldPath, newPath))
+}
+
+func (d *playerDisk) RenameExclusive(oldPath, newPath string) error {
+	return d.markLocked(oldPath, d.pinnedDisk.RenameExclusive(oldPath, newPath))
+}
+
+func (d *playerDisk) markLocked(path string, err error) error {
+	if path == d.path {
+		return errors.Join(err, fs.ErrPermission)
+	}
+	return err
+}
+
+func TestOpenFileDelaysOnlyItsOwnReplacement(t *testing.T) {
+	original := publishDefaultPack(t)
+	for _, size := range []int{0, 12_345, 9000} { // 0 is a repair
+		fileSystem := &playerDisk{pinnedDisk{FS: disktest.New()}}
+		m := newCompleteMember(t, fileSystem, original)
+		files, visible := changeFile(original.files, "notes", []byte("notes")), original.files[filmPath]
+		expected := changeFile(files, filmPath, generateBytes("corrected", size))
+		if size == 0 {
+			visible = generateBytes("edit", len(visible))
+			m.saveFile(filmPath, visible)
+			expected = changeFile(files, getEditedPath(filmPath, 1), visible)
+		} else {
+			files = expected
+		}
+		fileSystem.path = m.getPath(filmPath)
+		m.followCorrection(files)
+		for range 2 {
+			m.fetchSelection()
+			m.expectOutput(changeFile(files, filmPath, visible))
+			if status := m.Status(); status.State != Verifying || !slices.Equal(status.LockedFiles, []string{filmPath}) {
+				t.Errorf("size %d: status = %+v, expected every piece and one locked file", size, status)
+			}
+			m.reopenStore()
+		}
+		fileSystem.path = ""
+		m.expectFetchedCount(0)
+		m.expectOutput(expected)
+	}
+}

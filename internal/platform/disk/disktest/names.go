@@ -107,6 +107,8 @@ func (f *FS) moveFile(oldPath, newPath string, replace bool) error {
 			return fs.ErrNotExist
 		case f.isDirectory(oldPath):
 			return fs.ErrInvalid
+		case oldPath == newPath && replace:
+			return nil
 		case f.isDirectory(newPath) || f.names[newPath] != nil && !replace:
 			return fs.ErrExist
 		}
