@@ -119,20 +119,26 @@ func sortRules(numbered []numberedRule) (rules []rule) {
 }
 
 // appendRules omits each rule that a later one in added replaces. Moving a directory to the
-// front does not bring back what the member has skipped or removed in it.
-func appendRules(rules, added []rule) (result []rule) {
-	addedSet := newRuleSet(added)
+// front changes nothing about which files in it are skipped or removed.
+func appendRules(rules, added []rule) []rule {
+	var kept []numberedRule
+	oldSet, addedSet := newRuleSet(rules), newRuleSet(added)
 	for index, old := range slices.Concat(rules, added) {
-		isReplaced := slices.ContainsFunc(append(addAncestors([]string{old.Path}), "."), func(name string) bool {
-			next, exists := addedSet[name]
-			isLater := exists && len(rules)+next.number > index+1
-			return isLater && (name == old.Path || next.Preference != PreferFirst || !old.Preference.IsSkipped())
-		})
-		if !isReplaced {
-			result = append(result, old)
+		var next numberedRule
+		for _, name := range append(addAncestors([]string{old.Path}), ".") {
+			if entry := addedSet[name]; len(rules)+entry.number > index+1 && entry.number > 0 && next.Path != old.Path {
+				next = entry
+			}
+		}
+		isReordered := next.Preference == PreferFirst && next.Path != old.Path
+		switch {
+		case next.number == 0 || isReordered && (old.Preference.IsSkipped() || old.IsWithdrawn):
+			kept = append(kept, numberedRule{old, index + 1})
+		case isReordered && oldSet.findRule(path.Dir(old.Path)).Preference.IsSkipped():
+			kept = append(kept, numberedRule{rule{Path: old.Path, choice: next.choice}, len(rules) + next.number})
 		}
 	}
-	return result
+	return sortRules(kept)
 }
 
 type rulesFile struct {

@@ -362,3 +362,11 @@ func TestRemovalThatACorrectionInterruptsIsCompleted(t *testing.T) {
 	m.followCorrection(changeFile(m.source.files, "notes", []byte("notes")))
 	m.expectStoredFilmPieces(m.getFilmPieces())
 }
+
+func TestGetFirstKeepsAFileThatWasExceptedFromARemoval(t *testing.T) {
+	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
+	m.setPreference(PreferRemove, "films")
+	m.setPreference(PreferNormal, filmPath)
+	m.applyPreference(PreferFirst, ".")
+	m.expectAllFilesExcept("films/extras/b", "films/extras/c")
+}
