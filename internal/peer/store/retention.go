@@ -206,9 +206,13 @@ func (v *version) getSpaceReserve() int64 {
 
 // trimRetainedFiles deletes the earlier versions of the removed files, except for owed pieces.
 func (s *Store) trimRetainedFiles(selection *Selection) error {
-	if s.trimmedSelection == selection || s.pack.isImporting() || len(selection.takedowns.Digests) == 0 && !slices.Contains(selection.preferences, PreferRemove) {
+	if s.pack.isImporting() || len(selection.takedowns.Digests) == 0 && !slices.Contains(selection.preferences, PreferRemove) {
 		return nil
 	}
+	if s.trimmedSelection == selection && (s.trimmedOwedCount == 0 || s.trimmedOwedCount == s.countRetainedOwedPieces()) {
+		return nil
+	}
+	s.trimmedOwedCount = s.countRetainedOwedPieces()
 	newer, preferences := s.pack.layout, selection.preferences
 	for _, version := range slices.Backward(s.superseded) {
 		owed, _ := s.config.FindOwedPieces(version.header)
@@ -240,6 +244,14 @@ func (s *Store) trimRetainedFiles(selection *Selection) error {
 	}
 	s.trimmedSelection = selection
 	return nil
+}
+
+func (s *Store) countRetainedOwedPieces() (count int) {
+	for _, version := range s.superseded {
+		owed, _ := s.config.FindOwedPieces(version.header)
+		count += owed.Count()
+	}
+	return count
 }
 
 // trimSpool reduces the spool of a superseded version to the owed pieces, since any other may

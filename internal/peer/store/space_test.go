@@ -102,12 +102,12 @@ func TestRemovalOfAHardLinkedFileCopiesOnlySharedPieces(t *testing.T) {
 }
 
 func TestRemovalDeletesEarlierVersionsExceptOwedPieces(t *testing.T) {
-	const owedPiece = 5
+	owedPiece, isSettled := 5, false
 	original := publishDefaultPack(t)
 	m := newCompleteMember(t, sparseFS{disktest.New()}, original)
 	m.settings.FindOwedPieces = func(header manifest.Header) (*bitmap.Bitmap, bool) {
 		owed := bitmap.New(header.PieceCount())
-		if header.Version == 1 {
+		if header.Version == 1 && !isSettled {
 			owed.Set(owedPiece)
 		}
 		return owed, false
@@ -118,6 +118,9 @@ func TestRemovalDeletesEarlierVersionsExceptOwedPieces(t *testing.T) {
 	m.applyPreference(PreferRemove, "films/B.mp4")
 	requireSuccess(t, m.checkSupersededPieces(original, []int{owedPiece}))
 	expectError(t, m.checkSupersededPieces(original, []int{owedPiece - 1}), ErrNotHeld)
+	isSettled = true
+	requireSuccess(t, m.Flush())
+	expectError(t, m.checkSupersededPieces(original, []int{owedPiece}), ErrNotHeld)
 	if size := m.superseded[1].measureRetainedSpace(); size >= 13_000 {
 		t.Errorf("version 2 retains %d bytes, expected no film", size)
 	}

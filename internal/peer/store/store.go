@@ -152,6 +152,7 @@ type Store struct {
 	requiredSpace    int64      // bytes, as of the last checkRequiredSpace
 	shortage         error      // set while requiredSpace is not available
 	removedSelection *Selection // the last one whose removed files were all trimmed
+	trimmedOwedCount int        // pieces of retained files that were owed at trimmedSelection
 	trimmedSelection *Selection // the last one that was applied to retained files
 	scrubIndex       int        // of the next piece
 }
