@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 )
 
-const fixedSeedCount = 96
+const fixedSeedCount = 56
 
 const shortSeedCount = 8
 

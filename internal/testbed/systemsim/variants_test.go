@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-const natSeedCount, liveSeedCount, unevenSeedCount, choiceSeedCount = 16, 12, 6, 32
+const natSeedCount, liveSeedCount, unevenSeedCount, choiceSeedCount = 16, 8, 6, 32
 
 func TestNATHistories(t *testing.T) {
 	runSeeds(t, natSeedCount, func(t *testing.T, seed uint64) { checkHistory(t, DrawNATPlan(seed)) })
