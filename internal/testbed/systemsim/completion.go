@@ -69,10 +69,11 @@ func (m *member) isFinished() bool {
 // awaitMembers checks liveness. It starts again the members that exited with an earlier catalog.
 func (s *swarm) awaitMembers() {
 	time.Sleep(time.Nanosecond) // A process that the last fault has started first discards the status of the previous one.
-	var unfinished []*member
+	unfinished := s.members
 	for deadline := time.Now().Add(recoveryTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		wereFinished := len(unfinished) == 0 // A status can be older than the output that it was compared with.
 		unfinished = slices.DeleteFunc(slices.Clone(s.members), (*member).isFinished)
-		if len(unfinished) == 0 {
+		if wereFinished && len(unfinished) == 0 {
 			return
 		}
 		for _, m := range unfinished {
