@@ -1,13 +1,17 @@
 package origin
 
 import (
+	"context"
+	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"pollen/internal/peer/originclient"
-	"pollen/internal/protocol/identity"
-
 	"pollen/internal/origin/superseed"
+	"pollen/internal/peer/originclient"
+	"pollen/internal/platform/host"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/transport"
 )
 
 func (f *fixture) startOrigins(originCount, maxSessions int) (servers []*Origin) {
@@ -39,16 +43,27 @@ func sumStatuses(servers []*Origin) (total Status) {
 	return total
 }
 
+type dialCounter struct {
+	transport.SystemNetwork
+	dialCount atomic.Int64
+}
+
+func (c *dialCounter) DialTCP(ctx context.Context, source, target netip.AddrPort) (host.TCPSocket, error) {
+	c.dialCount.Add(1)
+	return c.SystemNetwork.DialTCP(ctx, source, target)
+}
+
 func TestMemberOfALargeSwarmConnectsToOneOrigin(t *testing.T) {
 	const originCount, earlyCount, lateCount = 2, 400, 20
 	f := newFixture(t, smallPackSize, "100MB/s", originCount)
-	servers := f.startOrigins(originCount, 0)
+	f.startOrigins(originCount, 0)
 	f.waitForFirstPieces(0, earlyCount)
-	before := sumStatuses(servers).HandshakeCount
+	late := &dialCounter{} // The early members may still be connecting to their second origin.
+	f.memberHost.Network = late
 	for index := range lateCount {
 		f.waitForFirstPieces(earlyCount+index, 1)
 	}
-	if actual := sumStatuses(servers).HandshakeCount - before; actual > lateCount*3/2 {
+	if actual := late.dialCount.Load(); actual < lateCount || actual > lateCount*3/2 {
 		t.Errorf("%d members made %d handshakes, expected one each", lateCount, actual)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"pollen/internal/operator"
 	"pollen/internal/peer/originclient"
 	"pollen/internal/peer/picker"
+	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
@@ -31,6 +32,7 @@ type fixture struct {
 	directory  *operator.Directory
 	sourcePath string
 	source     *manifest.Source
+	memberHost host.Host
 }
 
 func newFixture(tb testing.TB, packSize int, budget string, originCount int) *fixture {
@@ -92,7 +94,7 @@ func (f *fixture) startOrigin(config Config) (server *Origin, stop func()) {
 func (f *fixture) openEndpoint(member identity.MemberID) *transport.Endpoint {
 	authority, err := f.directory.LoadAuthority()
 	f.checkError(err)
-	endpoint, err := transport.Listen(transport.Config{Identity: identitytest.NewMember(f, authority, member), Address: "127.0.0.1:0"})
+	endpoint, err := transport.Listen(transport.Config{Identity: identitytest.NewMember(f, authority, member), Host: f.memberHost, Address: "127.0.0.1:0"})
 	f.checkError(err)
 	f.Cleanup(func() { _ = endpoint.Close() })
 	return endpoint
