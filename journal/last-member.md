@@ -26,9 +26,10 @@ The rescue figures leave out the first 10 s, in which a member that returns alon
 
 | Option | Result |
 |---|---|
-| BBR for every connection of a server | Chosen: one socket option, since a server's streams go one way |
+| BBR for every connection of a server | `lab-200`, which has no delay, on one saturated eight-core machine: stretch p90 3.40 and 3.73 for two seeds, against 2.91 and 2.79 with Cubic |
+| BBR from a round trip of 2 ms | Chosen. Whether BBR also costs something on longer paths without loss was not measured |
 | Several connections for each member | It would take 25 at 0.3% loss, each a router entry and a handshake |
-| Switching after losses, as members do | Not needed: a server has no swaps to slow down |
+| Switching after losses, as members do | Not tried |
 | Renewing a rescue demand in the middle of its batch | Written, never measured, and removed: on quiet machines rescue already runs within 2% of the limit |
 
 The wrong guess was that the dips of rescue in the lab came from the round trip between two batches. They did not appear on

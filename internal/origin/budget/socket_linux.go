@@ -4,17 +4,31 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 const hasSocketCounters = true
 
-// newSystemSocket selects BBR. A loss-based congestion control sends a member 6 Mbit/s at a
-// round trip of 40 ms and 0.3% loss, whatever the budget (journal/last-member.md).
+// minBBRRoundTrip is where a loss-based congestion control begins to limit a transfer: at 0.3% loss
+// it sends 128 Mbit/s there, and 6 at 40 ms. On shorter paths BBR was slower (journal/last-member.md).
+const minBBRRoundTrip = 2 * time.Millisecond
+
 func newSystemSocket(socket *net.TCPConn) systemSocket {
-	_ = controlSocket(socket, selectBBR) // CheckCongestionControl reports a refusal.
+	_ = selectCongestionControl(socket, minBBRRoundTrip) // CheckCongestionControl reports a refusal.
 	return systemSocket{socket}
+}
+
+// selectCongestionControl selects BBR unless the handshake took less than minRoundTrip.
+func selectCongestionControl(socket *net.TCPConn, minRoundTrip time.Duration) error {
+	return controlSocket(socket, func(descriptor int) error {
+		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err != nil || time.Duration(info.Min_rtt)*time.Microsecond < minRoundTrip { // Without a sample, Min_rtt has its highest value.
+			return err
+		}
+		return selectBBR(descriptor)
+	})
 }
 
 func selectBBR(descriptor int) error {

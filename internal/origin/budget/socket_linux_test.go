@@ -1,14 +1,16 @@
 package budget
 
 import (
+	"errors"
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-func TestMeteredConnectionUsesBBR(t *testing.T) {
+func TestOnlyADistantConnectionUsesBBR(t *testing.T) {
 	if err := CheckCongestionControl(); err != nil {
 		t.Skip(err)
 	}
@@ -26,13 +28,18 @@ func TestMeteredConnectionUsesBBR(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer NewLimiter(1e6, nil).WrapTCP(socket).Close()
-	var actual string
-	err = controlSocket(socket, func(descriptor int) (err error) {
-		actual, err = unix.GetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
-		return err
-	})
-	if !strings.HasPrefix(actual, "bbr") {
-		t.Errorf("congestion control: actual %q, %v, expected bbr", actual, err)
+	defer socket.Close()
+	for _, test := range []struct {
+		minRoundTrip time.Duration
+		expected     string
+	}{{time.Minute, "reno"}, {0, "bbr"}} {
+		var actual string
+		err := errors.Join(selectCongestionControl(socket, test.minRoundTrip), controlSocket(socket, func(descriptor int) (err error) {
+			actual, err = unix.GetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+			return err
+		}))
+		if !strings.HasPrefix(actual, test.expected) {
+			t.Errorf("minRoundTrip %v: actual %q, %v, expected %s", test.minRoundTrip, actual, err, test.expected)
+		}
 	}
 }
