@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"pollen/internal/platform/disk"
 	"pollen/internal/platform/trace"
 )
 
@@ -186,6 +187,10 @@ func (s *Store) trimRemovedFile(fileIndex int, shouldCopy bool) error {
 		if !shouldCopy && !p.files[fileIndex].isFinalized() && kept.CountRange(p.header.PieceRange(p.table.Files[fileIndex])) > 0 {
 			return nil
 		}
-		return p.trimFile(p.getCurrentPath(fileIndex), fileIndex, kept)
+		err := p.trimFile(p.getCurrentPath(fileIndex), fileIndex, kept)
+		if exists, _ := p.isRegularFile(p.getCurrentPath(fileIndex)); disk.IsFull(err) && !exists {
+			p.traceDeletion(s.config.Trace, fileIndex, p.record.held)
+		}
+		return err
 	})
 }

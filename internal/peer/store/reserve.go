@@ -10,6 +10,7 @@ import (
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/bitmap"
 )
 
 // The reserve file occupies space in the state directory, so that the remedies for a full disk
@@ -110,12 +111,17 @@ func (l *layout) deleteFiles(isSelected func(fileIndex int) bool, recorder *trac
 		if exists, _ := l.isRegularFile(path); !exists {
 			continue
 		}
-		for _, piece := range l.appendPieces(nil, index) {
-			if record.held.Has(piece) {
-				recorder.Record(trace.Event{Kind: trace.PieceRemoved, Content: l.header.ContentID(), Piece: uint64(piece), Length: 1})
-			}
-		}
+		l.traceDeletion(recorder, index, record.held)
 		err = errors.Join(err, l.Remove(path), l.SyncDirectory(filepath.Dir(path)))
 	}
 	return err
+}
+
+// traceDeletion records the loss of all of a file's pieces in held.
+func (l *layout) traceDeletion(recorder *trace.Recorder, fileIndex int, held *bitmap.Bitmap) {
+	for _, piece := range l.appendPieces(nil, fileIndex) {
+		if held.Has(piece) {
+			recorder.Record(trace.Event{Kind: trace.PieceRemoved, Content: l.header.ContentID(), Piece: uint64(piece), Length: 1})
+		}
+	}
 }
