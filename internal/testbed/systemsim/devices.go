@@ -69,6 +69,15 @@ func (m *member) sleepDevice(random *rand.Rand, duration time.Duration) {
 	m.suspendDuring(random, func() { m.swarm.sleepThroughOutage(m.machine, duration) })
 }
 
+// pauseDownload does nothing if the peer has yet to start.
+func (m *member) pauseDownload(duration time.Duration) {
+	if node := m.node.Load(); node != nil {
+		node.SetPaused(true)
+		time.Sleep(duration)
+		node.SetPaused(false)
+	}
+}
+
 // useSecondDevice uses the invitation of m on an empty disk for duration, while the first
 // device is asleep, running or stopped. The member then returns to the first.
 func (m *member) useSecondDevice(random *rand.Rand, duration time.Duration) {
@@ -98,6 +107,11 @@ type idleRun struct {
 	start        time.Time
 	duration     time.Duration
 	isConcurrent bool // with the first device
+}
+
+// canProveNoLoss reports whether m must learn that its other devices made no swap. A device record covers only one of them.
+func (m *member) canProveNoLoss() bool {
+	return len(m.idleRuns) <= 1 && !slices.ContainsFunc(m.idleRuns, m.swarm.mayLackExitReport)
 }
 
 // mayLackExitReport reports whether the first device may find no proof that run made no swap.

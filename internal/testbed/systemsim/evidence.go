@@ -3,7 +3,6 @@ package systemsim
 import (
 	"crypto/sha256"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -111,7 +110,7 @@ func (m *member) visitEvents(visit func(trace.Event)) {
 }
 
 func (m *member) checkLossEvent(event trace.Event) {
-	if event.Kind == trace.HistoryLost && len(m.diskFaults) == 0 && !slices.ContainsFunc(m.idleRuns, m.swarm.mayLackExitReport) {
+	if event.Kind == trace.HistoryLost && len(m.diskFaults) == 0 && m.canProveNoLoss() {
 		m.swarm.evidence.addViolation(Protocol, "%s recorded a loss of history without a wipe or a rollback", m.name)
 	}
 }

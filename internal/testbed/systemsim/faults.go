@@ -41,6 +41,8 @@ const (
 	NewPack        FaultKind = "new-pack"
 	GroupChange    FaultKind = "group-change"
 	Takedown       FaultKind = "takedown"
+	KeyRevocation  FaultKind = "key-revocation"
+	Pause          FaultKind = "pause"
 
 	// Only the NAT and live plans have these.
 	AddressChange FaultKind = "address-change"
@@ -149,6 +151,10 @@ func (s *swarm) injectFault(fault Fault, m *machine, random *rand.Rand) {
 		s.pauseLocalTime(m, fault.Duration)
 	case Correction:
 		s.correctPack(random)
+	case KeyRevocation:
+		s.revokeServerKeys()
+	case Pause:
+		s.findMember(m).pauseDownload(fault.Duration)
 	case Takedown:
 		s.takeDownFile(random, fault.Duration)
 	case NewPack:

@@ -59,7 +59,7 @@ func (p *Plan) isForbidden(err error) bool {
 	case errors.Is(err, swap.ErrHistoryLost):
 		return !p.hasFault(Wipe, Rollback, SecondDevice)
 	case errors.Is(err, swap.ErrExhausted): // A full disk deletes retained versions and removed files, and live pieces are not synced.
-		return !p.hasFault(Wipe, Rollback, SecondDevice, DiskFull, FileChoice) && p.Stream == nil
+		return !p.hasFault(Wipe, Rollback, SecondDevice, DiskFull, FileChoice, Takedown) && p.Stream == nil
 	}
 	return errors.Is(err, swap.ErrProtocol) || errors.Is(err, wire.ErrMalformed)
 }

@@ -156,6 +156,9 @@ func (m *machine) awaitExit(timeout time.Duration) bool {
 // stopProcess is SIGTERM.
 func (m *machine) stopProcess() {
 	m.process.cancel()
+	for hasExited := false; !hasExited && m.extraSyncLatency.Load() > 0; { // exitTimeout assumes an ordinary disk.
+		hasExited = m.awaitExit(pollInterval)
+	}
 	if !m.awaitExit(exitTimeout) {
 		m.swarm.evidence.addViolation(Liveness, "%s was still running %v after its cancellation", m.name, exitTimeout)
 		<-m.process.exited

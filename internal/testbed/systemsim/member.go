@@ -22,7 +22,8 @@ const pollInterval = 250 * time.Millisecond
 type member struct {
 	*machine
 	invitation *identity.Invitation
-	player     *player // nil without a stream
+	player     *player                   // nil without a stream
+	node       atomic.Pointer[peer.Peer] // nil unless it runs
 	// status is the last one of the current process, or nil.
 	status             atomic.Pointer[peer.Status]
 	hasExitedAsRevoked atomic.Bool
@@ -86,7 +87,9 @@ func (m *member) runPeer(ctx context.Context, nodeHost host.Host) error {
 	if m.player != nil {
 		defer wait.StartTask(context.WithoutCancel(ctx), func(ctx context.Context) { m.player.playStream(ctx, node.Player()) })()
 	}
+	m.node.Store(node)
 	err = node.Run(ctx)
+	m.node.Store(nil)
 	stopPolling()
 	poller.Wait()
 	m.checkStatus(node, nodeHost.FS(), startVersion)

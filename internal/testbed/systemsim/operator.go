@@ -69,3 +69,8 @@ func (s *swarm) changeOrder(random *rand.Rand) {
 	}
 	s.applySettings(map[string]any{"order": patterns}, s.operator.Apply)
 }
+
+func (s *swarm) revokeServerKeys() {
+	s.runCommand("revoke the servers' keys", func() error { return s.operator.RevokeServerKeys("") })
+	s.sleepThroughOutage(nil, catalogAllowance)
+}

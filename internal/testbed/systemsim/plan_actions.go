@@ -17,7 +17,7 @@ func (p *Plan) addUserActions() {
 	}
 	groups := []func(*rand.Rand, time.Duration){
 		p.addSlowDisks, p.addMoves, p.addDeviceChanges, p.addChoices,
-		p.addServerChanges, p.addTotal, p.addCloseDeadline, p.addPacks, p.addTakedowns,
+		p.addServerChanges, p.addTotal, p.addCloseDeadline, p.addPacks, p.addTakedowns, p.addInterruptions,
 	}
 	for index, addGroup := range groups {
 		if random := rand.New(rand.NewPCG(p.Seed, math.MaxUint32+1+uint64(index))); random.IntN(3) == 0 {
@@ -119,6 +119,15 @@ func (p *Plan) addTakedowns(random *rand.Rand, period time.Duration) {
 		for index := range p.Members {
 			p.Members[index].ExitsOnComplete = false
 		}
+	}
+}
+
+func (p *Plan) addInterruptions(random *rand.Rand, period time.Duration) {
+	for range drawLogUniform(random, 1, 6) {
+		p.addAction(random, Pause, formatName(memberRole, 1+random.IntN(len(p.Members))), drawInstant(random, period))
+	}
+	if p.Stream == nil && random.IntN(2) == 0 { // The operator would have to restart the broadcaster.
+		p.addAction(random, KeyRevocation, "", drawInstant(random, period))
 	}
 }
 

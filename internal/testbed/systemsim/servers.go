@@ -2,9 +2,11 @@ package systemsim
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"pollen/internal/coordinator"
 	"pollen/internal/operator"
@@ -46,8 +48,22 @@ func (s *swarm) addServers() {
 
 func (s *swarm) addServer(m *machine) {
 	added := &serverMachine{machine: m}
-	m.runNode, m.hasCoordinator = added.runServer, m.role == coordinatorRole
+	m.runNode, m.hasCoordinator = added.superviseServer, m.role == coordinatorRole
 	s.servers = append(s.servers, added)
+}
+
+// superviseServer restarts a server whose key was revoked, as the packaged service does.
+func (m *serverMachine) superviseServer(ctx context.Context, nodeHost host.Host) error {
+	const restartDelay = 2 * time.Second
+	for {
+		if err := m.runServer(ctx, nodeHost); !errors.Is(err, operator.ErrKeyRevoked) {
+			return err
+		}
+		m.swarm.evidence.addOutage(m.machine, restartDelay)
+		if !wait.Sleep(ctx, restartDelay) {
+			return nil
+		}
+	}
 }
 
 func (m *serverMachine) runServer(ctx context.Context, nodeHost host.Host) error {
