@@ -76,7 +76,8 @@ func (c *partnerConn) SetExpedited(expedited bool) {
 	switch {
 	case c.urgent:
 		c.SetPriority(uplink.Live)
-	case expedited:
+	// A symmetric member can afford only a few searched partners, so each must carry a large share.
+	case expedited || c.peer.endpoint.HasSearchedConn(c.Member()):
 		c.SetPriority(uplink.Expedited)
 	default:
 		c.SetPriority(uplink.Pack)

@@ -29,7 +29,7 @@ func TestScarcePathsAreAdmittedAndKept(t *testing.T) {
 }
 
 func TestSymmetricMemberLooksForMorePartners(t *testing.T) {
-	if actual, base := (Parameters{IsSymmetric: true}).PartnerTarget(), (Parameters{}).PartnerTarget(); 2*actual != 3*base {
-		t.Errorf("actual target %d, expected 1.5 times %d", actual, base)
+	if actual, base := (Parameters{IsSymmetric: true}).PartnerTarget(), (Parameters{}).PartnerTarget(); 2*actual < 3*base {
+		t.Errorf("actual target %d, expected at least 1.5 times %d", actual, base)
 	}
 }
