@@ -40,6 +40,9 @@ func (s *swarm) addPack(random *rand.Rand) {
 		for _, index := range random.Perm(len(s.members))[:1+random.IntN(len(s.members)/2)] {
 			s.setJuror(s.members[index], true)
 		}
+		if !slices.ContainsFunc(s.members, func(m *member) bool { return m.wasJuror.Load() }) {
+			return // All of those were revoked.
+		}
 	}
 	sizes := Plan{Seed: random.Uint64(), FileCount: drawLogUniform(random, 1, 10), PackSize: drawLogUniform(random, s.plan.PieceSize, s.plan.PackSize/2)}
 	s.publishVersion(name, sizes.drawFiles())

@@ -10,9 +10,7 @@ import (
 	"testing/synctest"
 )
 
-const fixedSeedCount = 56
-
-const shortSeedCount = 8
+const packSeedCount, shortSeedCount = 56, 8
 
 var (
 	selectedSeed     = flag.Uint64("seed", 0, "run only the history of this seed")
@@ -21,18 +19,18 @@ var (
 )
 
 func TestPackHistories(t *testing.T) {
-	runSeeds(t, fixedSeedCount, func(t *testing.T, seed uint64) { checkHistory(t, DrawPackPlan(seed)) })
+	runSeeds(t, packSeedCount, shortSeedCount, func(t *testing.T, seed uint64) { checkHistory(t, DrawPackPlan(seed)) })
 }
 
-// runSeeds calls check in a subtest for each seed from 1 to seedCount, or for -seed alone.
-func runSeeds(t *testing.T, seedCount uint64, check func(*testing.T, uint64)) {
+// runSeeds calls check in a subtest for each seed from 1 to seedCount, to shortCount with -short, or for -seed alone.
+func runSeeds(t *testing.T, seedCount, shortCount uint64, check func(*testing.T, uint64)) {
 	if *selectedSeed != 0 {
 		cryptotest.SetGlobalRandom(t, *selectedSeed)
 		check(t, *selectedSeed)
 		return
 	}
 	if testing.Short() {
-		seedCount = min(seedCount, shortSeedCount)
+		seedCount = shortCount
 	}
 	for seed := uint64(1); seed <= seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
