@@ -7,4 +7,6 @@
 
 All packs are open and the later ones are paused, because a paused download already settles its swaps and maintains its files. A pack that cannot progress for lack of partners therefore delays the later ones until the member skips it.
 
-16 real members at 1 MB/s fetched 240 MB on loopback and tmpfs, with all six runs at once on an overloaded machine. Stretch p90 was 1.05, 1.05 and 1.08 as one pack, and 1.10, 1.11 and 1.15 as three. That is about 7 s for each change of pack, in a job of 4 minutes. A long job has not been measured.
+16 real members at 1 MB/s fetched 240 MB on loopback and tmpfs, with all six runs at once on an overloaded machine. Stretch p90 was 1.05, 1.05 and 1.08 as one pack, and 1.10, 1.11 and 1.15 as three.
+
+**A wrong guess:** that this is a fixed cost for each change of pack. With 960 MB (one run each) p90 was 1.04 against 1.11, and the origin sent 1.0 against 1.5 copies. Probably the last members of each pack lose their partners to the next one and wait for the origin; that has not been confirmed.
