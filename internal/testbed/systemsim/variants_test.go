@@ -15,7 +15,7 @@ func TestNATHistories(t *testing.T) {
 }
 
 func TestLiveHistories(t *testing.T) {
-	runSeeds(t, liveSeedCount, slowShortSeedCount, func(t *testing.T, seed uint64) {
+	runSeeds(t, liveSeedCount, shortSeedCount, func(t *testing.T, seed uint64) {
 		playback := checkHistory(t, DrawLivePlan(seed)).Playback
 		t.Logf("on_time=%d missed=%d resume_seconds=%.0f", playback.OnTimeCount, playback.MissedCount, playback.ResumeTime.Seconds())
 	})
