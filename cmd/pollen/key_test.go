@@ -94,3 +94,14 @@ func TestReplacedKeysNeedNoNewInvitations(t *testing.T) {
 		t.Error("the member did not try the coordinator")
 	}
 }
+
+func TestServerThatWaitsAtTheTotalExitsWhenItsKeyIsRevoked(t *testing.T) {
+	t.Parallel()
+	s := startTestSwarm(t, 2e6, 1)
+	s.applyTotal(1e6, []string{s.Operator.Catalog().Origins[0].Address}, 1)
+	s.startMembers(s.Members)
+	s.waitForLog(s.Server, spentText)
+	runCommand(t, exitSuccess, "key", "revoke", s.Operator.Path)
+	waittest.Until(t, "the server exits", s.Server.HasExited)
+	assertContains(t, fmt.Sprint(s.Server.Err()), "key is revoked")
+}

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
@@ -53,7 +52,8 @@ func (p *Process) openOrigin(served *role) (*origin.Origin, error) {
 func (p *Process) runOrigin(ctx context.Context, running *origin.Origin) error {
 	defer p.origin.Store(nil)
 	defer p.startPolling(ctx, running.Endpoint())()
-	return p.runWithValidKeys(ctx, running.Endpoint(), running.Run)
+	defer p.startRefusingKeys(ctx, running.Endpoint())()
+	return running.Run(ctx)
 }
 
 func (p *Process) runCoordinator(ctx context.Context, served *role, observer coordinator.Observer) error {
@@ -63,34 +63,27 @@ func (p *Process) runCoordinator(ctx context.Context, served *role, observer coo
 		return fmt.Errorf("start the coordinator: %w", err)
 	}
 	defer endpoint.Close()
+	defer p.startRefusingKeys(ctx, endpoint)()
 	if config.Origin == nil {
 		defer p.startPolling(ctx, endpoint)()
 	}
 	config.Logger.Info("coordinator listening", "address", endpoint.Address())
-	return p.runWithValidKeys(ctx, endpoint, coordinator.New(coordinator.Config{
+	return coordinator.New(coordinator.Config{
 		Endpoint: endpoint, Address: served.address, OperatorKey: served.identity.OperatorKey(), Catalogs: config.Directory.Catalogs,
 		RefreshCatalog: config.Directory.RefreshCatalog, DescribeServer: p.describeServer, StateDirectory: served.stateDirectory,
 		Match: config.Coordinator.Match, Observer: observer, Host: config.Host, Logger: config.Logger,
-	}).Run)
+	}).Run(ctx)
 }
 
-// runWithValidKeys calls run, passes the revoked keys to endpoint meanwhile, and fails once its own is among them.
-func (p *Process) runWithValidKeys(ctx context.Context, endpoint *transport.Endpoint, run func(context.Context) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var keyErr error
-	stop := wait.StartTask(ctx, func(ctx context.Context) {
-		p.config.Directory.Catalogs.Follow(ctx, 0, func(current *catalog.Catalog) error {
-			endpoint.SetRevokedKeys(current.RevokedKeys)
-			if keyErr = p.config.Directory.CheckKey(endpoint.Identity()); keyErr != nil {
-				cancel()
-			}
-			return nil
-		})
+func (p *Process) startRefusingKeys(ctx context.Context, endpoint *transport.Endpoint) (stop func()) {
+	return p.startFollowing(ctx, func(current *catalog.Catalog) { endpoint.SetRevokedKeys(current.RevokedKeys) })
+}
+
+// startFollowing passes each current catalog to apply.
+func (p *Process) startFollowing(ctx context.Context, apply func(*catalog.Catalog)) (stop func()) {
+	return wait.StartTask(ctx, func(ctx context.Context) {
+		p.config.Directory.Catalogs.Follow(ctx, 0, func(current *catalog.Catalog) error { apply(current); return nil })
 	})
-	err := run(ctx)
-	stop()
-	return errors.Join(err, keyErr)
 }
 
 func (p *Process) startPolling(ctx context.Context, endpoint *transport.Endpoint) (stop func()) {

@@ -25,6 +25,7 @@ import (
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/match"
@@ -168,7 +169,7 @@ func (p *Process) CoordinatorStateDirectory() string { return p.roles[len(p.role
 // AdoptEgressCount is egress.Account.AdoptCount.
 func (p *Process) AdoptEgressCount(byteCount int64) { p.account.AdoptCount(byteCount) }
 
-// Run serves until ctx is done or a role fails. observer, unless it is nil, receives the
+// Run serves until ctx is done, a role fails or its key is revoked. observer, unless it is nil, receives the
 // member reports of every coordinator.
 func (p *Process) Run(ctx context.Context, observer coordinator.Observer) (err error) {
 	// The limiter and the account outlive the roles, whose last packets they count.
@@ -176,8 +177,20 @@ func (p *Process) Run(ctx context.Context, observer coordinator.Observer) (err e
 	stopAccount := wait.StartTask(context.WithoutCancel(ctx), p.account.Run)
 	defer wait.StartTask(ctx, func(ctx context.Context) { p.config.Directory.WatchCatalog(ctx, p.config.Logger) })()
 	defer wait.StartTask(ctx, func(ctx context.Context) { p.replica.SaveCatalogs(ctx, p.roles[0].stateDirectory) })()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer p.startFollowing(ctx, func(*catalog.Catalog) {
+		for _, served := range p.roles {
+			if err := p.config.Directory.CheckKey(served.identity); err != nil {
+				cancel(err)
+			}
+		}
+	})()
 	for err == nil && p.waitUntilAllowed(ctx) {
 		err = p.runRoles(ctx, observer)
+	}
+	if cause := context.Cause(ctx); errors.Is(cause, operator.ErrKeyRevoked) {
+		err = errors.Join(err, cause)
 	}
 	stopAccount()
 	stopLimiter()
