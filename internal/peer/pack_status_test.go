@@ -12,8 +12,8 @@ import (
 
 func TestStatusOfSeveralPacksHasTheTightestDeadline(t *testing.T) {
 	now := time.Now()
-	newPack := func(name string, state wire.MemberState, heldBytes, size int64, seconds time.Duration) packProgress {
-		header := manifest.Header{TotalSize: size, Deadline: now.Add(seconds * time.Second)}
+	newPack := func(name string, state wire.MemberState, heldBytes, size, seconds int64) packProgress {
+		header := manifest.Header{TotalSize: size, Deadline: now.Add(time.Duration(seconds) * time.Second)}
 		return packProgress{Pack: catalog.Pack{Name: name, Manifest: header}, Status: download.Status{State: state, HeldBytes: heldBytes}}
 	}
 	packs := []packProgress{
