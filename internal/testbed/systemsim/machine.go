@@ -89,13 +89,8 @@ func (s *swarm) addMachine(role string, number int, plan MachinePlan, onSend fun
 	return m
 }
 
-func (m *machine) resetLocalTime() {
-	uptime := time.Minute
-	if m.swarm.plan.EgressLimit > 0 { // A server then relies on the time at which it booted.
-		uptime = time.Millisecond
-	}
-	m.clock.StepLocalTime(uptime - m.clock.LocalTime())
-}
+// resetLocalTime is a boot that takes no time. Nodes compare their uptime with what they stored before it.
+func (m *machine) resetLocalTime() { m.clock.StepLocalTime(time.Millisecond - m.clock.LocalTime()) }
 
 func (m *machine) attachDisk(disk *disktest.FS) {
 	m.disk, disk.OnCrash = disk, m.isolateProcess
