@@ -175,7 +175,9 @@ func (p *player) checkListings(deadlines map[uint64]time.Time, status viewer.Sta
 			p.addViolation(audit.LiveOrder, "served segment %d after a suspend that ended %v past its deadline",
 				listed.number, listed.resumeTime.Sub(deadline))
 		}
-		if (listed.number > previous.number) != (listed.index > previous.index) {
+		// The first segment of another broadcaster may repeat the last one.
+		isRepeated := p.member.swarm.plan.Stream.Standby != nil && listed.index == previous.index && deadlines[listed.number-1].IsZero()
+		if (listed.number > previous.number) != (listed.index > previous.index) && !isRepeated {
 			p.addViolation(audit.LiveOrder, "served the encoder's segments %d and %d as %d and %d", previous.index, listed.index, previous.number, listed.number)
 		}
 		previous = listed
