@@ -65,7 +65,7 @@ func (p Parameters) PartnerTarget() int {
 	target := min(minimum+int(p.UploadRate/ratePerExtraPartner), maximum)
 	if p.IsSymmetric {
 		// Others exceed their target through inbound connections, and divide their upload among them all.
-		return target * 3 / 2
+		return target * 5 / 2
 	}
 	return target
 }
