@@ -31,11 +31,15 @@ const (
 	filledUtilization  = 0.95
 	minMissingPartners = 0.75
 	// From saturatedUtilization on, the target falls by 1/targetDecayDivisor in each window.
-	saturatedUtilization = 0.995
+	saturatedUtilization = 0.98
 	targetDecayDivisor   = 4
-	// A raised target is held for some rotations, and for more once lowering it has cost partners.
-	firstHoldRotations = 2
-	laterHoldRotations = 16
+	// A large target takes long to regain. It falls only from largeSaturatedUtilization on, and is held
+	// for some rotations after a raise, or more once lowering it has cost partners. A small one that was
+	// held would only ever grow, by one with each dip of the utilization.
+	largeTarget               = 24
+	largeSaturatedUtilization = 0.995
+	firstHoldRotations        = 2
+	laterHoldRotations        = 16
 	// A partner counts once it has delivered minMeasuredBytes. That takes long on a slow
 	// uplink, whose utilization is therefore known before its target can grow.
 	minMeasuredBytes = 128 << 10
@@ -83,7 +87,8 @@ func (s *Set) AdaptTarget(now time.Time, utilization float64) {
 	case mean < filledUtilization || mean < 1-minMissingPartners/float64(s.target) && mean > s.adaptation.meanAtLastRaise:
 		s.adaptation.meanAtLastRaise = mean
 		s.raiseTarget(now, mean)
-	case mean >= saturatedUtilization && !now.Before(s.adaptation.heldUntil):
+	case s.target < largeTarget && mean >= saturatedUtilization,
+		mean >= largeSaturatedUtilization && !now.Before(s.adaptation.heldUntil):
 		s.lowerTarget(now)
 	}
 }
