@@ -33,3 +33,21 @@ func TestRevokedMemberGetsNoAnswerToItsHandshake(t *testing.T) {
 		}
 	}
 }
+
+func TestOpenMemberKnowsADependentPartnerBeforeItsHandshake(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	device := startDevice(t, cluster, t.TempDir())
+	for member, class := range map[identity.MemberID]wire.Reachability{2: wire.Symmetric, 3: wire.Punchable} {
+		endpoint := coordinatortest.Listen(t, identitytest.NewMember(t, cluster.Authority, member), "127.0.0.1:0")
+		conn, err := endpoint.Dial(t.Context(), device.endpoint.Address().String())
+		if err == nil {
+			err = conn.Send(&wire.PeerInfo{Contact: wire.Contact{Member: member, Route: wire.Route{Reachability: class}}}, &wire.Handshake{})
+		}
+		if err == nil {
+			_, err = conn.Receive()
+		}
+		if actual := device.discovery.HasScarcePath(member); err != nil || actual != (class == wire.Symmetric) {
+			t.Errorf("%s partner: HasScarcePath() = %t, error %v", class, actual, err)
+		}
+	}
+}

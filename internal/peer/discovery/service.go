@@ -65,8 +65,8 @@ type Service struct {
 	started   time.Time
 	device    *deviceState
 	// lifetime ends with the context of Run.
-	lifetime context.Context
-	stop     context.CancelFunc
+	lifetime    context.Context
+	endLifetime context.CancelFunc
 	// reportChanged wakes the goroutine that reports to the coordinator.
 	reportChanged wait.Signal
 	// signals holds the members to dial or punch towards; overflow is dropped.
@@ -108,7 +108,7 @@ func New(config Config) *Service {
 		book:          newAddressBook(config.Host.NewRandom()),
 		queues:        map[wire.ContentID]*candidateQueue{},
 	}
-	s.lifetime, s.stop = context.WithCancel(context.Background())
+	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	if err := s.loadState(); err != nil {
 		config.Logger.Warn("continuing without the saved addresses and catalog", "error", err)
 	}
@@ -123,7 +123,7 @@ func New(config Config) *Service {
 // belonging to another operator gives identity.ErrWrongOperator.
 func (s *Service) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
-	context.AfterFunc(ctx, s.stop)
+	context.AfterFunc(ctx, s.endLifetime)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancel()

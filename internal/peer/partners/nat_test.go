@@ -33,3 +33,19 @@ func TestSymmetricMemberLooksForMorePartners(t *testing.T) {
 		t.Errorf("actual target %d, expected at least 1.5 times %d", actual, base)
 	}
 }
+
+func TestIdleScarcePathIsKeptOnlyIfItHasDelivered(t *testing.T) {
+	now := time.Unix(0, 0)
+	set := NewSet(now, Parameters{PackSize: 1e8, PieceSize: 1 << 16, BudgetRate: 1e7})
+	for set.HasRoom() {
+		set.Add(now)
+	}
+	for receivedBytes, expected := range map[int64]bool{0: true, minMeasuredBytes: false} {
+		partner := set.Add(now)
+		partner.SetScarcePath(true)
+		set.Observe(now, partner, false, receivedBytes)
+		if actual := set.ShouldDrop(now.Add(2*set.Timers().Idle), partner); actual != expected {
+			t.Errorf("after %d bytes: ShouldDrop() = %t, expected %t", receivedBytes, actual, expected)
+		}
+	}
+}
