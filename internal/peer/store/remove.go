@@ -77,7 +77,7 @@ func (s *Store) deletePieces(pieces, files, unwritable []int) error {
 	}
 	s.recordPieces(trace.PieceRemoved, pieces) // before a crash can interrupt the withdrawal
 	if err := s.withdrawPieces(pieces); err != nil {
-		s.recordPieces(trace.PieceRestored, pieces) // The next load withdraws any that are gone.
+		s.announceWithdrawn(pieces) // The record may have changed. The next load restores any that it still has.
 		return err
 	}
 	isSparse := s.pack.supportsHoles() // Otherwise a copy frees no space, and only a takedown needs one.
