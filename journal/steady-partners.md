@@ -51,6 +51,24 @@ shared cores that were 83% busy.
 | And a least target of 6 | 1.23 / 1.81 | 32.4 | 15.8 | 1.16 |
 | **Of 4** | 1.20 / 1.51 | 31.9 | 15.9 | 1.10 |
 
+## Fast links under loss
+
+On 40 machines a pair carried about 2.5 Mbit/s, so members at 100 Mbit/s needed 42 partners. They reached those only after 9 s, and then
+rested at 95.9% of their link, inside the dead band. Now the first target assumes 300 kB/s for a pair, 48 connections may open at once, and a new
+partner is not dropped. Simulated stretch p90, seeds 1 to 4 and, for `households` at 1/64, seed 1:
+
+| | `long-80` | `wan-80` | `households` |
+|---|---|---|---|
+| Before | 1.136 | 1.258 | 1.155 |
+| The faster start | 1.132 | 1.243 | 1.155 |
+| And a dead band of 0.985 to 0.997 for every target | 1.118 | 1.237 | 1.180 |
+| Instead: a target rises while 0.75 more partners would fill the link, falls from 0.995, and is held after a raise | 1.117 | 1.210 | 1.178 |
+
+**A mistake that only the full job showed.** The last row looked harmless at 1/16 and 1/32 scale. With uneven swaps among 120,000 members, each dip
+of the utilization raised a target and renewed its hold, and after nine hours the mean was 27 partners and rising. So only targets
+of 24 or more are held, and smaller ones fall from 0.98 again. Refusing every raise above 0.85 unless the last had helped cost
+`long-80` 0.03, and was not kept.
+
 ## Large changes of holdings
 
 Removing 150,000 of 183,106 pieces with 80 partners held the engine for 247 ms and queued 35 MB. It now takes 11 ms and one

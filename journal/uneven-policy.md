@@ -27,7 +27,7 @@ eight hours can meet donors worth about a third of the pack, at two pieces each,
 
 | | 256 KiB | 1 MiB |
 |---|---|---|
-| Chosen policy | 90.6 | 93.0 |
+| With a lead of 4 | 90.6 | 93.0 |
 | Everybody states true hours (an earlier form, with a lead of 4) | 91.1 | 93.3 |
 | Egress for introductions, each member, at 25 B a pair | 83 kB | 26 kB |
 | Origin copies for first pieces | 0.66 | 2.62 |
@@ -58,11 +58,11 @@ precautionary ones changed nothing. The 16 hours are those of the audience that 
 | Ticket | 256 KiB | 1 MiB |
 |---|---|---|
 | Covers the claim in half of the time left | 89.9 | 92.4 |
-| **In a quarter** | 90.6 | 93.0 |
-| In an eighth | 90.9 | 93.1 |
+| In a quarter | 90.6 | 93.0 |
+| **In an eighth** | 90.9 | 93.1 |
 | A quarter, for up to 80% of the pack instead of two thirds | 90.6 | 93.0 |
 
-An eighth raised a liar's mean gain from 18% to 26% of the pack, so the lead is 4.
+An eighth raised a liar's mean gain from 18% to 26% of the pack, so the lead was 4 at first. The simulator then showed a larger gain from 8.
 
 ## What the fluid model hid
 
@@ -72,3 +72,32 @@ The first run in the full simulator, at 1/32 scale, completed 86.6% against 86.0
 |---|---|
 | A mistake of the model: one scaled swap of 96 MiB took the whole link for several steps, and idled the member's partners | 89.2% |
 | Recipients aimed at the deadline itself, with a margin that shrank to zero and without their reserved pieces. They now count those, and aim at 1/40 of the release earlier | 91.6% |
+
+Three more changes, each by itself at 1/16 scale, from 91.88% and 91.43% for seeds 1 and 2. All were kept.
+
+| Change | Points |
+|---|---|
+| A lead of 8 | +0.31, +0.37 |
+| A donor counts its donations in its rate. It had taken their effect for a shortfall | +0.19, +0.17 |
+| An assumed night raises a claim to at most half of the pack | +0.08, +0.08 |
+
+## Result
+
+`households-uneven` with `--scale 16`, and seed 11, which was not used for tuning. One run each.
+
+| | Honest members complete | Stretch p50 / p90 | Coordinator kB a member |
+|---|---|---|---|
+| Neither setting | 86.37% | 1.094 / 1.107 | 90 |
+| Assist alone | 87.12% | 1.093 / 1.107 | 90 |
+| Assist alone, a tenth lying | 86.40% | 1.094 / 1.108 | 91 |
+| Uneven swaps alone | 91.91% | 1.168 / 1.236 | 136 |
+| **Both** | 92.11% | 1.167 / 1.234 | 135 |
+| With 256 KiB pieces | 90.79% | 1.139 / 1.185 | 185 |
+| With stated hours | 92.72% | 1.134 / 1.217 | 116 |
+| With 70% punch success | 91.80% | 1.166 / 1.232 | 138 |
+| With two coordinators | 91.48% | 1.163 / 1.230 | 133 |
+| With a tenth lying | 91.53% | 1.206 / 1.249 | 151 |
+
+Beside uneven swaps, 39 copies of assist add only 0.2 points. A liar gets 0.4% of the pack from assist, and a tenth of the members lying
+take nearly all of it. From uneven swaps the median liar gets 20% of the pack and the luckiest 45%, for a stretch of 0.90: lying pays, as
+much as a true need of that size. A ticket that checked claims against measured progress would need evidence that partners sign, and was not built.
