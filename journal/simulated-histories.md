@@ -84,6 +84,15 @@ The new plans found these in the fixes and features of the same day:
 | A server that started during `apply` | `disk.ReadFile` took the size before it opened the file, so a concurrent replacement was read short |
 | Choice seed 111 | A file that was skipped between a correction's table and its migration lost its final path |
 | 27 of 27 plans with a named pack | The origin client asked for the default pack |
+| Choice seed 21120 | A file that was skipped before its rename was durable stayed hidden after a loss of power |
+| Choice seed 31182 | "Get first" on a directory dropped the exception from a removal inside it, which deleted a kept film |
+| Choice seeds 527, 20371 | A removed file returned with a loss of power. The bytes of another stayed in `.pollen` after a correction |
+| NAT seed 10005 | Unedited files that shared a piece with a removed one were kept as edits |
+| Live seed 20035 | A viewer played a segment after it had reported the next one missed |
+| Seed 41524 | A server that was stopped by the total never noticed that its key was revoked |
+
+Seeds name the plans of that day. Runs with real processes found two more: a backup made of hard links passed for the original count of
+the total, and of two identical files that were both renamed, the removed one was kept.
 
 Two mutations survived the general plans. Partners prove most rollbacks, so a coordinator that stores stale positions needs a plan
 in which it is the only witness. Few of 96 plans renamed a finished, skipped file, so choices have their own, which cost 0.4 s each.
@@ -119,5 +128,6 @@ Whether a policy could play steadily with so few partners is open.
 - The false edits were first blamed on stamps lost with the power. Replay showed the edit before any loss of power.
 - Files in a former output directory were blamed on a missing sync. The harness had ended the history on a status from before the move.
 - Requests for skipped pieces looked like lost preferences. They preceded the correction's table, without which a member cannot know what a piece holds.
+- Router entries above the limit after a loss of power were the harness's: its machines booted with an uptime of a minute.
 - Recoveries of nearly 4 minutes looked like a deadlock. They follow a coordinator's loss of power: an idle member notices
   the dead connection only with its next report, and learns of a correction that late.
