@@ -17,7 +17,8 @@ func (p *Peer) checkTakedowns(current *catalog.Catalog, timer *time.Timer) {
 		return
 	}
 	timer.Reset(takedownInterval)
-	if mask, _ := catalog.FindDueTakedowns(current.Takedowns, p.config.Host.WallTime()); mask != p.savedTakedowns.Load() {
+	// A failed call also leaves zero, so that value does not show that a cancellation was saved.
+	if mask, _ := catalog.FindDueTakedowns(current.Takedowns, p.config.Host.WallTime()); mask == 0 || mask != p.savedTakedowns.Load() {
 		p.saveTakedowns(current, timer)
 	}
 }
