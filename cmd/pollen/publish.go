@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -102,6 +103,7 @@ func publishPack(command *cobra.Command, directory *operator.Directory, target o
 		fmt.Fprintln(command.OutOrStdout(), "No file changed, so the version stays.")
 	}
 	printPublishedPack(command.OutOrStdout(), directory.Catalog(), pack)
+	printList(command, "Warning: members do not get these, because their contents are taken down", directory.ListTakenDownPaths(source, time.Now()), strconv.Quote)
 	printPackOrder(command.OutOrStdout(), directory, pack)
 	return nil
 }

@@ -81,13 +81,14 @@ func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceD
 		}
 		pack.Manifest = source.Header()
 		next.SetPack(pack)
-		if err := extendTakedowns(next, options.Previous, source, options.Published); err != nil {
+		record := packRecord{packFormatVersion, source.Header(), []byte(source.Directory()), source.Table().Encode(), pack.Name}
+		if err := d.replanTakedowns(next, options.Published, record); err != nil {
 			return err
 		}
 		if err := d.checkPackDirectories(next, pack, source); err != nil {
 			return err
 		}
-		return d.writePackRecord(pack.Name, source)
+		return d.writePackRecord(record)
 	})
 	return source, err
 }
@@ -208,12 +209,12 @@ func (d *Directory) readPackRecord(version uint64) (packRecord, error) {
 	return record, nil
 }
 
-func (d *Directory) writePackRecord(packName string, source *manifest.Source) error {
-	encoded, err := cbor.Marshal(packRecord{packFormatVersion, source.Header(), []byte(source.Directory()), source.Table().Encode(), packName})
+func (d *Directory) writePackRecord(record packRecord) error {
+	encoded, err := cbor.Marshal(record)
 	if err != nil {
 		return fmt.Errorf("encode pack record: %w", err)
 	}
-	return disk.WriteFile(d.getPackPath(source.Header().Version), encoded, 0o644)
+	return disk.WriteFile(d.getPackPath(record.Header.Version), encoded, 0o644)
 }
 
 func (d *Directory) getPackPath(version uint64) string {

@@ -3,101 +3,82 @@ package operator
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
-	"path"
 	"slices"
-	"strings"
+	"strconv"
 	"time"
 
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
 )
 
-// TakedownPlan lists what a takedown would delete. Paths are those in a member's output directory.
-type TakedownPlan struct {
-	// Files has each distinct path and contents, in any stored version.
-	Files []manifest.File
-	// SharedPaths stay, because a file that is not taken down has the same contents.
-	SharedPaths []string
+// The catalog has only digests, because every member reads it. This private table has the paths.
+const (
+	takedownsFileName = "takedowns.csv"
+	takedownsHeader   = "takedown_v1,version,path\n"
+)
+
+// takedownTargets is indexed by catalog.Takedown.ID. A restored backup may lack some.
+type takedownTargets map[uint32]takedownTarget
+
+func (d *Directory) loadTakedownTargets() (takedownTargets, error) {
+	records, err := d.readPrivateTable(takedownsFileName, takedownsHeader)
+	targets := takedownTargets{}
+	for _, record := range records {
+		id, idErr := strconv.ParseUint(record[0], 10, 32)
+		version, versionErr := strconv.ParseUint(record[1], 10, 64)
+		if err := errors.Join(idErr, versionErr); err != nil {
+			return nil, fmt.Errorf("%s: %w", takedownsFileName, err)
+		}
+		targets[uint32(id)] = takedownTarget{append(targets[uint32(id)].paths, record[2]), version}
+	}
+	return targets, err
 }
 
-// PlanTakedown finds the files at or below paths. The name of a pack precedes its paths.
-func (d *Directory) PlanTakedown(paths []string) (plan TakedownPlan, err error) {
-	selected, isNeeded, isFound := map[manifest.File]bool{}, map[manifest.Digest]bool{}, make([]bool, len(paths))
-	err = d.visitPublishedFiles(func(file manifest.File, isCurrent bool) {
-		for index, ancestor := range paths {
-			if isAtOrBelow(file.Path, ancestor) {
-				selected[file], isFound[index] = selected[file] || isCurrent, true
-			}
-		}
-		if _, isSelected := selected[file]; isCurrent && !isSelected {
-			isNeeded[file.Digest] = true
-		}
-	})
-	if index := slices.Index(isFound, false); index >= 0 && err == nil {
-		err = fmt.Errorf("no published version has a file at or below %q; the path of a named pack begins with its name", paths[index])
-	}
-	for _, file := range slices.SortedFunc(maps.Keys(selected), func(a, b manifest.File) int { return strings.Compare(a.Path, b.Path) }) {
-		switch {
-		case file.Digest == 0 && selected[file]:
-			err = fmt.Errorf("%q was published by an earlier release of Pollen; first publish any correction of its pack that still has this file", file.Path)
-		case file.Digest == 0: // Members delete it as an earlier version of the current file.
-		case isNeeded[file.Digest]:
-			plan.SharedPaths = append(plan.SharedPaths, file.Path)
-		default:
-			plan.Files = append(plan.Files, file)
+// listDue returns the targets of the takedowns that apply at instant.
+func (t takedownTargets) listDue(takedowns []catalog.Takedown, instant time.Time) (due []takedownTarget) {
+	for _, takedown := range takedowns {
+		if takedown.IsDue(instant) {
+			due = append(due, t[takedown.ID])
 		}
 	}
-	if len(plan.Files) == 0 && err == nil {
+	return due
+}
+
+// PlanTakedown finds the files at or below paths, as of now. The name of a pack precedes its paths.
+func (d *Directory) PlanTakedown(paths []string) (TakedownPlan, error) {
+	current := d.Catalog()
+	targets, targetsErr := d.loadTakedownTargets()
+	histories, err := d.loadFileHistories(current)
+	if err := errors.Join(targetsErr, err, checkTakedownPaths(histories, paths)); err != nil {
+		return TakedownPlan{}, err
+	}
+	plan, _ := planTakedown(histories, takedownTarget{paths, current.NewestVersion()}, targets.listDue(current.Takedowns, time.Now()))
+	if len(plan.Files) == 0 {
 		err = errors.New("each of those files is also published under another path, or only by an earlier release of Pollen; name every copy")
 	}
 	return plan, err
 }
 
-func isAtOrBelow(filePath, ancestor string) bool {
-	if ancestor == "" {
-		return false
-	}
-	ancestor = path.Clean(strings.ReplaceAll(ancestor, `\`, "/"))
-	for filePath != "." && !manifest.IsSameName(filePath, ancestor) {
-		filePath = path.Dir(filePath)
-	}
-	return manifest.IsSameName(filePath, ancestor)
-}
-
-// visitPublishedFiles visits the path, size and digest of each file in each stored version.
-func (d *Directory) visitPublishedFiles(visit func(file manifest.File, isCurrent bool)) error {
-	for _, version := range d.listStoredVersions() {
-		record, err := d.readPackRecord(version)
-		if err != nil {
-			return err
-		}
-		table, err := manifest.DecodeTable(record.Header, record.Table)
-		if err != nil {
-			return fmt.Errorf("%s: %w", d.getPackPath(version), err)
-		}
-		_, isCurrent := d.Catalog().FindContent(record.Header.ContentID())
-		for _, file := range table.Files {
-			visit(manifest.File{Path: path.Join(record.PackName, file.Path), Size: file.Size, Digest: file.Digest}, isCurrent)
-		}
-	}
-	return nil
-}
-
 // AddTakedown signs plan for the time at, or for now if that is zero.
 func (d *Directory) AddTakedown(plan TakedownPlan, at time.Time) error {
-	takedown := catalog.Takedown{ID: rand.Uint32()}
+	takedown := catalog.Takedown{ID: rand.Uint32(), Digests: plan.appendDigests(nil)}
 	if !at.IsZero() {
 		takedown.Time = at.Unix()
 	}
-	for _, file := range plan.Files {
-		takedown.Digests = append(takedown.Digests, file.Digest)
-	}
-	takedown.Digests = slices.Compact(slices.Sorted(slices.Values(takedown.Digests)))
 	return d.updateCatalog(func(next *catalog.Catalog) error {
+		records, err := d.readPrivateTable(takedownsFileName, takedownsHeader)
+		if err != nil {
+			return err
+		}
+		for _, path := range plan.target.paths {
+			records = append(records, []string{fmt.Sprint(takedown.ID), fmt.Sprint(plan.target.version), path})
+		}
+		if err := d.writePrivateTable(takedownsFileName, takedownsHeader, records); err != nil {
+			return err
+		}
 		next.Takedowns = append(slices.Clone(next.Takedowns), takedown)
-		return checkTakedownLimits(next.Takedowns)
+		return d.replanTakedowns(next, time.Now())
 	})
 }
 
@@ -109,31 +90,45 @@ func (d *Directory) CancelTakedown(number int) error {
 		}
 		next.Takedowns = slices.Clone(next.Takedowns)
 		next.Takedowns[number-1] = catalog.Takedown{ID: next.Takedowns[number-1].ID}
-		return nil
+		return d.replanTakedowns(next, time.Now())
 	})
 }
 
-// extendTakedowns adds, to each takedown that is not yet due, the replacements of its files in source.
-func extendTakedowns(next *catalog.Catalog, previous, source *manifest.Source, now time.Time) error {
-	if previous == nil {
-		return nil
+// replanTakedowns makes each scheduled takedown cover what is now at its paths, and nothing that
+// is now published elsewhere. unstored has the version that is being published.
+func (d *Directory) replanTakedowns(next *catalog.Catalog, now time.Time, unstored ...packRecord) error {
+	isScheduled := func(takedown catalog.Takedown) bool { return len(takedown.Digests) > 0 && !takedown.IsDue(now) }
+	if !slices.ContainsFunc(next.Takedowns, isScheduled) {
+		return checkTakedownLimits(next.Takedowns)
 	}
+	targets, err := d.loadTakedownTargets()
+	if err != nil {
+		return err
+	}
+	histories, _ := d.loadFileHistories(next, unstored...) // The digests of a damaged version stay in the takedown.
 	next.Takedowns = slices.Clone(next.Takedowns)
-	for index, oldIndex := range source.Table().MatchFiles(previous.Table()) {
-		if oldIndex < 0 {
-			continue
-		}
-		file, oldFile := source.Table().Files[index], previous.Table().Files[oldIndex]
-		if path.Base(file.Path) != path.Base(oldFile.Path) || !file.Differs(oldFile) {
-			continue
-		}
-		for position, takedown := range next.Takedowns {
-			if !takedown.IsDue(now) && slices.Contains(takedown.Digests, oldFile.Digest) {
-				next.Takedowns[position].Digests = append(slices.Clone(takedown.Digests), file.Digest)
+	for index, takedown := range next.Takedowns {
+		if target, isKnown := targets[takedown.ID]; isKnown && isScheduled(takedown) {
+			plan, isNeeded := planTakedown(histories, target, targets.listDue(next.Takedowns, time.Unix(takedown.Time, 0)))
+			digests := slices.DeleteFunc(plan.appendDigests(takedown.Digests), func(digest manifest.Digest) bool { return digest == 0 || isNeeded[digest] })
+			if len(digests) == 0 {
+				digests = []manifest.Digest{0} // It matches no file, and does not cancel the takedown.
 			}
+			next.Takedowns[index].Digests = digests
 		}
 	}
 	return checkTakedownLimits(next.Takedowns)
+}
+
+// ListTakenDownPaths returns the files of source that members do not get at now.
+func (d *Directory) ListTakenDownPaths(source *manifest.Source, now time.Time) (paths []string) {
+	_, digests := catalog.FindDueTakedowns(d.Catalog().Takedowns, now)
+	for _, file := range source.Table().Files {
+		if file.Digest != 0 && slices.Contains(digests, file.Digest) {
+			paths = append(paths, file.Path)
+		}
+	}
+	return paths
 }
 
 func checkTakedownLimits(takedowns []catalog.Takedown) error {

@@ -83,7 +83,30 @@ func (v *version) deleteTakenDownFiles(takedowns Takedowns, recorder *trace.Reco
 	if err := errors.Join(err, v.recognizeOutput()); err != nil || len(layouts) == 0 {
 		return err
 	}
-	return layouts[0].deleteFiles(func(index int) bool { return takedowns.contains(layouts[0].table.Files[index]) }, recorder)
+	isTakenDown := func(index int) bool { return takedowns.contains(layouts[0].table.Files[index]) }
+	return errors.Join(layouts[0].deleteFiles(isTakenDown, recorder), layouts[0].disownDeletedFiles(isTakenDown))
+}
+
+// disownDeletedFiles makes a later file at the final path of a selected one the member's own. It
+// replaces the record, so no Store may have the version open.
+func (l *layout) disownDeletedFiles(isSelected func(fileIndex int) bool) error {
+	stored, isFound, err := l.readRecord()
+	if !isFound {
+		return err
+	}
+	isChanged := false
+	for index := range l.table.Files {
+		if !isSelected(index) {
+			continue
+		}
+		if exists, err := l.isRegularFile(l.getFinalPath(index)); err == nil && !exists {
+			isChanged = stored.owned.Clear(index) || isChanged
+		}
+	}
+	if !isChanged {
+		return nil
+	}
+	return l.createRecord(stored)
 }
 
 // appendTakedownRules appends a rule for each file that is taken down.

@@ -69,6 +69,8 @@ func TestTakedownKeepsEditsAndReachesAnInactivePack(t *testing.T) {
 		m.reopenStore()
 		m.fetchSelection()
 		m.overwriteFile(m.getPath("jury/z.mp4"), 5000, []byte("edit"))
+		ownCopy, err := m.readOutput("jury/" + filmPath)
+		requireSuccess(t, err)
 		edit, err := m.readOutput("jury/z.mp4")
 		takedowns := Takedowns{ID: 1}
 		for _, file := range m.source.Table().Files {
@@ -83,5 +85,10 @@ func TestTakedownKeepsEditsAndReachesAnInactivePack(t *testing.T) {
 			requireSuccess(t, m.Flush())
 		}
 		m.expectOutput(map[string][]byte{"jury/z.mp4": edit})
+		if !isActive {
+			requireSuccess(t, disk.ReplaceFile(m.settings.FS(), m.getPath("jury/"+filmPath), ownCopy, 0o644))
+			requireSuccess(t, SetTakedowns(m.settings.FS(), m.settings.StateDirectory, takedowns, nil))
+			m.expectOutput(map[string][]byte{"jury/z.mp4": edit, "jury/" + filmPath: ownCopy})
+		}
 	}
 }
