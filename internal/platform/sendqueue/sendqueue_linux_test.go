@@ -53,6 +53,14 @@ func TestWaitEndsOnceTheBytesAreSent(t *testing.T) {
 
 func TestWindowIsFullOnlyWhileALiveConnectionCannotSend(t *testing.T) {
 	sender, receiver := connectWithUnsentBytes(t)
+	raw, _ := sender.(*net.TCPConn).SyscallConn()
+	var info *unix.TCPInfo
+	_ = raw.Control(func(descriptor uintptr) {
+		info, _ = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	})
+	if info.Snd_mss == 0 {
+		t.Skip("qemu-user truncates TCP_INFO")
+	}
 	if window := ReadWindow(sender); !window.IsFull() || window.RoundTrip <= 0 {
 		t.Errorf("with unsent bytes: actual %+v, expected a full window and a round trip", window)
 	}
