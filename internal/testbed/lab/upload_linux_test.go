@@ -31,7 +31,7 @@ func TestSlowUploadLowersAndRestoresTheRateLimit(t *testing.T) {
 		if err := steps[index].action(); err != nil {
 			t.Fatal(err)
 		}
-		actual, err := exec.Command("tc", "class", "show", "dev", "pollen-up", "classid", fmt.Sprintf("1:%x", m.topology.Address(n.id).Port())).Output()
+		actual, err := exec.Command("tc", "class", "show", "dev", "lo", "classid", fmt.Sprintf("1:%x", m.topology.Address(n.id).Port())).Output()
 		if err != nil || !strings.Contains(string(actual), expected) {
 			t.Errorf("at %v: actual %q, %v, expected %q", steps[index].time, actual, err, expected)
 		}

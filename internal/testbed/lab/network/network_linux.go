@@ -26,7 +26,11 @@ const (
 	downloadDevice = "pollen-down"
 )
 
-const ethernetMTU = 1500
+const (
+	ethernetMTU = 1500
+	// detachingQueueCount spreads the packets over the cores: one core at a time serves a queue of an ifb device.
+	detachingQueueCount = 256
+)
 
 // Network is the shaped network of one machine.
 type Network struct {
@@ -94,21 +98,18 @@ func (n *Network) configureNamespace() error {
 	if !settings.Shaped {
 		return nil
 	}
-	return n.addUploadDevice((*batch).addFullRedirect)
+	return addDetachingDevice()
 }
 
-// addUploadDevice moves the upload queues to a device of their own. The redirect detaches
-// each packet from its socket, as the cable to a router does. Linux would otherwise keep only
+// addDetachingDevice sends every packet through an ifb device before its upload queue. That
+// detaches it from its socket, as the cable to a router does. Linux would otherwise keep only
 // about two of a TCP connection's packets in the queue (journal/network-emulation.md).
-func (n *Network) addUploadDevice(addRedirect func(commands *batch, device, direction, target string)) error {
-	n.queueDevice = uploadDevice
-	if err := addQueueDevice(uploadDevice); err != nil {
+func addDetachingDevice() error {
+	if err := addQueueDevice(uploadDevice, detachingQueueCount); err != nil {
 		return err
 	}
 	var commands batch
-	for _, device := range n.devices {
-		addRedirect(&commands, device, "egress", uploadDevice)
-	}
+	commands.addFullRedirect(loopbackDevice, "egress", uploadDevice)
 	return commands.runProgram("tc")
 }
 
@@ -123,12 +124,19 @@ func (n *Network) configureHost() error {
 		return fmt.Errorf("loss applies to packets of %d bytes, but %s has an MTU of %d; lower it, or set network.loss, links.loss and broadcaster.loss to 0",
 			ethernetMTU, attributes.Name, attributes.MTU)
 	}
-	n.devices = slices.Compact([]string{loopbackDevice, link.Attrs().Name})
+	n.devices, n.queueDevice = slices.Compact([]string{loopbackDevice, link.Attrs().Name}), uploadDevice
 	n.maxPacketSize = max(link.Attrs().MTU, int(n.plan.Scenario.Network.GSOSize))
 	if err := n.removeDevices(); err != nil {
 		return err
 	}
-	return n.addUploadDevice((*batch).addRedirect)
+	if err := addQueueDevice(uploadDevice, 1); err != nil {
+		return err
+	}
+	var commands batch
+	for _, device := range n.devices {
+		commands.addRedirect(device, "egress", uploadDevice)
+	}
+	return commands.runProgram("tc")
 }
 
 // configureIngress chains the delay line and the download queues.
@@ -208,9 +216,10 @@ func findLink(host net.IP) (netlink.Link, error) {
 	return nil, fmt.Errorf("this machine does not have the address %v; check its index in the host list", host)
 }
 
-func addQueueDevice(name string) error {
+func addQueueDevice(name string, queueCount int) error {
 	attributes := netlink.NewLinkAttrs()
 	attributes.Name, attributes.Flags, attributes.TxQLen = name, net.FlagUp, 1000
+	attributes.NumTxQueues = queueCount
 	if err := netlink.LinkAdd(&netlink.Ifb{LinkAttrs: attributes}); err != nil {
 		return fmt.Errorf("add ifb device %s: %w", name, err)
 	}

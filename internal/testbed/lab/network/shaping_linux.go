@@ -64,7 +64,7 @@ func (n *Network) addUploadQueues() error {
 }
 
 func (n *Network) addDownloadQueues() error {
-	if err := addQueueDevice(downloadDevice); err != nil {
+	if err := addQueueDevice(downloadDevice, 1); err != nil {
 		return err
 	}
 	return n.addQueues(downloadDevice, destinationEnd, func(member *scenario.Member) float64 { return member.Download })
