@@ -1,6 +1,8 @@
 package main
 
 import (
+	"path/filepath"
+
 	"github.com/spf13/cobra"
 
 	"pollen/internal/operator/config"
@@ -8,7 +10,7 @@ import (
 )
 
 type libtorrentOptions struct {
-	runOptions
+	scenarioOptions
 	lab.LibtorrentOptions
 }
 
@@ -19,13 +21,12 @@ func newLibtorrentCommand() *cobra.Command {
 		Short: `Run a scenario with libtorrent on the test bed of "run", for comparison`,
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return runIsolated(command, lab.Isolation{Network: len(options.hostNames) == 0}, func(scratchDirectory string) error {
+			return runIsolated(command, lab.Isolation{Network: true}, func(scratchDirectory string) error {
 				return options.runScenario(command, arguments[0], scratchDirectory)
 			})
 		},
 	}
 	options.addFlags(command)
-	options.addMachineFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&options.Python, "python", "python3", "`interpreter` that can import libtorrent")
 	flags.Var((*config.Size)(&options.PieceSize), "piece-size", "piece size of the torrent, a power of two from 16KiB")
@@ -36,13 +37,17 @@ func newLibtorrentCommand() *cobra.Command {
 }
 
 func (o *libtorrentOptions) runScenario(command *cobra.Command, path, scratchDirectory string) error {
-	if err := o.completeConfig(command, path, scratchDirectory); err != nil {
-		return err
-	}
-	result, err := lab.RunLibtorrent(command.Context(), o.Config, o.LibtorrentOptions)
+	plan, err := o.loadPlan(path)
 	if err != nil {
 		return err
 	}
-	o.Plan.Scenario.Name += " with libtorrent"
-	return o.printResult(command, result)
+	measurements, err := lab.RunLibtorrent(command.Context(), lab.Config{
+		Plan: plan, Progress: command.ErrOrStderr(),
+		RecordDirectory: filepath.Join(scratchDirectory, "records"), DataDirectory: filepath.Join(scratchDirectory, "data"),
+	}, o.LibtorrentOptions)
+	if err != nil {
+		return err
+	}
+	plan.Scenario.Name += " with libtorrent"
+	return o.printSummary(command, plan, measurements)
 }

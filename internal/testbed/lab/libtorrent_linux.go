@@ -57,8 +57,8 @@ func (s libtorrentSettings) buildArguments() []string {
 }
 
 // RunLibtorrent distributes the scenario's pack with libtorrent instead of Pollen, on the same links,
-// disks and cores as Run, and measures it in the same way.
-func RunLibtorrent(ctx context.Context, config Config, options LibtorrentOptions) (_ *Result, err error) {
+// disks and cores as Run, and measures it in the same way. It needs a network namespace of its own.
+func RunLibtorrent(ctx context.Context, config Config, options LibtorrentOptions) (_ *report.Measurements, err error) {
 	if s := config.Plan.Scenario; s.HasLive() || s.HasNAT() || len(config.Plan.Faults)+len(s.Misbehavior) > 0 || s.Origin.Count > 1 {
 		return nil, errors.New("a libtorrent run supports a pack from one origin, without live, NAT, crashes, faults or misbehavior")
 	}
@@ -76,17 +76,15 @@ func RunLibtorrent(ctx context.Context, config Config, options LibtorrentOptions
 	if err := m.runSwarm(ctx); err != nil {
 		return nil, err
 	}
-	return m.collectLibtorrentResult()
+	return m.collectLibtorrentMeasurements()
 }
 
 // substituteLibtorrent creates the torrent and replaces the command of every node. The kernel
 // enforces the budget of this origin.
 func (m *machine) substituteLibtorrent(ctx context.Context, options LibtorrentOptions) error {
 	origin := scenario.Node{Role: scenario.RoleOrigin}
-	if slices.Contains(m.topology.ListNodes(m.Machine), origin) {
-		if err := m.network.LimitUpload(origin, m.Plan.Scenario.BudgetRate()); err != nil {
-			return err
-		}
+	if err := m.network.LimitUpload(origin, m.Plan.Scenario.BudgetRate()); err != nil {
+		return err
 	}
 	settings := libtorrentSettings{
 		LibtorrentOptions: options, Role: "publisher", PackDirectory: m.getSourceDirectory(),
@@ -107,26 +105,13 @@ func (m *machine) substituteLibtorrent(ctx context.Context, options LibtorrentOp
 		}
 		n.arguments = own.buildArguments()
 	}
-	if len(m.Hosts) == 0 {
-		m.Start = time.Now().Add(serverLeadTime)
-	}
-	return m.createTracker(settings.TrackerDirectory)
+	m.Start = time.Now().Add(serverLeadTime)
+	return os.Mkdir(settings.TrackerDirectory, 0o755)
 }
 
-// createTracker lists the members of other machines for the whole run. Local ones add and remove themselves.
-func (m *machine) createTracker(directory string) error {
-	err, localNodes := os.Mkdir(directory, 0o755), m.topology.ListNodes(m.Machine)
-	for index := range m.Plan.Members {
-		if id := m.Plan.Members[index].Node(); err == nil && !slices.Contains(localNodes, id) {
-			err = os.WriteFile(filepath.Join(directory, m.topology.Address(id).String()), nil, 0o644)
-		}
-	}
-	return err
-}
-
-// collectLibtorrentResult counts a member as complete only if its output is identical to the
+// collectLibtorrentMeasurements counts a member as complete only if its output is identical to the
 // source. libtorrent has no trace, so all of a member's bytes count as received from peers.
-func (m *machine) collectLibtorrentResult() (*Result, error) {
+func (m *machine) collectLibtorrentMeasurements() (*report.Measurements, error) {
 	state := &m.checkpoint.state
 	measurements := &state.Measurements
 	measurements.Mode, measurements.Machines = report.ModeReal, []report.MachineLoad{state.Load}
@@ -149,5 +134,5 @@ func (m *machine) collectLibtorrentResult() (*Result, error) {
 		}
 		measurements.Outcomes = append(measurements.Outcomes, outcome)
 	}
-	return &Result{RunIdentity: m.getIdentity(), Machine: m.Machine, IsUnaudited: true, Measurements: *measurements}, nil
+	return measurements, nil
 }
