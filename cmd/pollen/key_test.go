@@ -12,6 +12,7 @@ import (
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
 	"pollen/internal/platform/wait/waittest"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
@@ -58,6 +59,19 @@ func TestRevokingOneServersKeysLeavesTheOthers(t *testing.T) {
 	assertContains(t, runCommand(t, exitFailure, "key", "issue", s.Operator.Path, "", t.TempDir()), "expected lower-case letters")
 	runCommand(t, exitSuccess, "key", "revoke", s.Operator.Path, "b.example.org")
 	s.waitUntil("the servers refuse the revoked key", func() bool { return s.countAnswers(revoked) == 0 })
+	authority, err := s.Operator.LoadAuthority()
+	requireNoError(t, err)
+	known := catalog.NewHolder(authority.PublicKey())
+	s.waitUntil("the revoked server is told so", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+		defer cancel()
+		server := catalogsync.ListServers(s.Operator.Catalog(), identity.RoleCoordinator)[0]
+		_, _ = catalogsync.Exchange(ctx, revoked, server, &wire.Document{}, func(document *wire.Document) error {
+			_, err := known.Accept(document.Data)
+			return err
+		})
+		return known.Current() != nil && len(known.Current().RevokedKeys) > 0
+	})
 	if actual := s.countAnswers(other) + s.countAnswers(issueKey("b.example.org")); actual != 4 {
 		t.Errorf("actual %d answers to the other key and the new one, expected 4", actual)
 	}

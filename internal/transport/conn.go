@@ -92,6 +92,9 @@ func (e *Endpoint) newConn(stream stream, state tls.ConnectionState, address net
 		stream.release()
 		return nil, err
 	}
+	if err := e.refuseRevokedKey(conn); err != nil {
+		return nil, err
+	}
 	return conn, nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 )
 
 // ErrRevokedKey reports a server whose key was passed to SetRevokedKeys.
@@ -23,6 +24,29 @@ func (e *Endpoint) SetRevokedKeys(keys []identity.DeviceKey) {
 			conn.abortWithCause(ErrRevokedKey)
 		}
 	}
+}
+
+// SetRevocationNotice sets the one message that a server with a revoked key gets. Without it, an
+// honest one would never learn of the revocation, and would keep its members on an old catalog.
+func (e *Endpoint) SetRevocationNotice(notice wire.Message) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.revocationNotice = notice
+}
+
+// refuseRevokedKey closes a registered conn and returns ErrRevokedKey if its key is revoked.
+func (e *Endpoint) refuseRevokedKey(conn *Conn) error {
+	e.mutex.Lock()
+	isRevoked, notice := slices.Contains(e.revokedKeys, conn.remote.DeviceKey), e.revocationNotice
+	e.mutex.Unlock()
+	if !isRevoked {
+		return nil
+	}
+	if notice != nil {
+		_ = conn.Send(notice) // The next exchange between the servers repeats it.
+	}
+	conn.shutDown()
+	return ErrRevokedKey
 }
 
 // addConn registers conn, and aborts another connection of a member that has too
@@ -44,9 +68,6 @@ func (e *Endpoint) insertConn(conn *Conn) (displaced *Conn, err error) {
 	defer e.mutex.Unlock()
 	if e.ctx.Err() != nil {
 		return nil, net.ErrClosed
-	}
-	if slices.Contains(e.revokedKeys, conn.remote.DeviceKey) {
-		return nil, ErrRevokedKey
 	}
 	if len(e.conns) >= e.config.Limits.Connections {
 		return nil, fmt.Errorf("%w of %d", ErrConnectionLimit, e.config.Limits.Connections)

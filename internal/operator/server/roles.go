@@ -11,6 +11,7 @@ import (
 	"pollen/internal/origin/budget"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/transport"
 )
@@ -76,7 +77,10 @@ func (p *Process) runCoordinator(ctx context.Context, served *role, observer coo
 }
 
 func (p *Process) startRefusingKeys(ctx context.Context, endpoint *transport.Endpoint) (stop func()) {
-	return p.startFollowing(ctx, func(current *catalog.Catalog) { endpoint.SetRevokedKeys(current.RevokedKeys) })
+	return p.startFollowing(ctx, func(current *catalog.Catalog) {
+		endpoint.SetRevocationNotice(catalogsync.NewDocument(current))
+		endpoint.SetRevokedKeys(current.RevokedKeys)
+	})
 }
 
 // startFollowing passes each current catalog to apply.
