@@ -24,7 +24,7 @@ whom its coordinator names, and nothing is verified on the wire. The recipient a
 ## 1,000 real processes
 
 `households-uneven-1000`, seed 1, one run each, on two virtual machines of eight cores. A tenth of the members never donate and
-always claim to lack a fifth of the pack. The policy was that of commit 3a36806, and the limit on router entries the default.
+always claim to lack a fifth of the pack. The build was commit 23f0a9e with the longer stall timeout below, and the limit on router entries the default.
 
 | | Off | On, 10% |
 |---|---|---|
