@@ -49,45 +49,31 @@ whose processes were killed.`,
 	flags := command.Flags()
 	flags.StringVar(&options.PollenPath, "pollen", "", "`path` of the pollen binary (default: beside pollen-lab, or in PATH)")
 	flags.StringVar(&options.RecordDirectory, "records", "", "keep logs and traces in this new `directory`")
+	flags.StringVar(&options.DataDirectory, "data", "", "put the nodes' disks in this `directory` (default: in memory)")
 	flags.BoolVarP(&options.Verbose, "verbose", "v", false, "make the nodes log debug messages")
 	flags.DurationVar(&options.timerSlack, "timer-slack", 0, "save CPU on a crowded machine by letting timers fire this much late, such as 5ms")
-	options.addMachineFlags(command)
+	flags.StringSliceVar(&options.hostNames, "hosts", nil, "comma-separated `names` or IPv4 addresses of all machines")
+	flags.IntVar(&options.Machine, "index", 0, "this machine's position in --hosts, from 0")
+	flags.TimeVar(&options.Start, "start", time.Time{}, []string{time.RFC3339}, "time zero on all machines, such as 2030-05-01T18:00:00Z")
+	command.MarkFlagsRequiredTogether("hosts", "index", "start")
 	return command
 }
 
-func (o *runOptions) addMachineFlags(command *cobra.Command) {
-	flags := command.Flags()
-	flags.StringVar(&o.DataDirectory, "data", "", "put the nodes' disks in this `directory` (default: in memory)")
-	flags.StringSliceVar(&o.hostNames, "hosts", nil, "comma-separated `names` or IPv4 addresses of all machines")
-	flags.IntVar(&o.Machine, "index", 0, "this machine's position in --hosts, from 0")
-	flags.TimeVar(&o.Start, "start", time.Time{}, []string{time.RFC3339}, "time zero on all machines, such as 2030-05-01T18:00:00Z")
-	command.MarkFlagsRequiredTogether("hosts", "index", "start")
-}
-
-func (o *runOptions) runScenario(command *cobra.Command, path, scratchDirectory string) error {
-	if err := o.completeConfig(command, path, scratchDirectory); err != nil {
-		return err
-	}
-	result, err := lab.Run(command.Context(), o.Config)
-	if err != nil {
-		return err
-	}
-	return o.printResult(command, result)
-}
-
-func (o *runOptions) completeConfig(command *cobra.Command, path, scratchDirectory string) (err error) {
+func (o *runOptions) runScenario(command *cobra.Command, path, scratchDirectory string) (err error) {
 	if o.Plan, err = o.loadPlan(path); err != nil {
 		return err
 	}
 	if o.Hosts, err = resolveHosts(command.Context(), o.hostNames); err != nil {
 		return err
 	}
+	if err := o.resolvePaths(scratchDirectory); err != nil {
+		return err
+	}
 	o.Progress = command.ErrOrStderr()
-	return o.resolvePaths(scratchDirectory)
-}
-
-// printResult prints the summary, unless other machines have the rest of the run.
-func (o *runOptions) printResult(command *cobra.Command, result *lab.Result) error {
+	result, err := lab.Run(command.Context(), o.Config)
+	if err != nil {
+		return err
+	}
 	if len(o.Hosts) > 0 {
 		return json.NewEncoder(command.OutOrStdout()).Encode(result)
 	}

@@ -37,8 +37,6 @@ type Result struct {
 	Machine      int                 `json:"machine"`
 	Measurements report.Measurements `json:"measurements"`
 	Audit        audit.Result        `json:"audit"`
-	// IsUnaudited marks a run of another program than Pollen, which has no traces.
-	IsUnaudited bool `json:"unaudited,omitempty"`
 	// MaxClockOffset is the largest measured difference from the clock of the feed's machine,
 	// and MaxClockError the most by which a measurement can be wrong.
 	MaxClockOffset time.Duration `json:"max_clock_offset,omitempty"`
@@ -61,9 +59,6 @@ func Merge(plan *scenario.Plan, results []*Result, lossTimes map[int]time.Durati
 	addMachineDetails(measurements, plan, results)
 	measurements.Outcomes = measurements.IndexOutcomes(len(plan.Members))
 	applyMachineLosses(measurements.Outcomes, results[0].MachineCount, lossTimes)
-	if results[0].IsUnaudited {
-		return measurements, nil
-	}
 	// The machines' audits know neither the loss times nor the members without a result.
 	honestCount, completeCount := report.CountCompletions(plan, measurements.Outcomes)
 	verdict.MemberCount, verdict.CompleteCount = honestCount, min(verdict.CompleteCount, completeCount)
