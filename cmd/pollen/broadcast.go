@@ -103,7 +103,7 @@ func runBroadcast(command *cobra.Command, arguments []string, options broadcastO
 		Catalog:        current,
 		ReloadCatalog:  func() *catalog.Catalog { directory.RefreshCatalog(); return directory.Catalog() },
 		IsStandby:      options.isStandby,
-		Budget:         cmp.Or(int64(options.budget.Rate(current.PackSize())), current.Budget),
+		Budget:         cmp.Or(int64(options.budget.Rate(current.TotalPackSize())), current.Budget),
 		Rates:          rates,
 		ChunkDuration:  time.Duration(options.segmentDuration),
 		Deadline:       time.Duration(options.deadline),

@@ -53,7 +53,7 @@ func (o *serverOptions) runServer(command *cobra.Command, path string, run func(
 		return err
 	}
 	if o.budget != (config.Budget{}) {
-		settings.Origin.Budget = max(int64(o.budget.Rate(settings.Directory.Catalog().PackSize())), 1)
+		settings.Origin.Budget = max(int64(o.budget.Rate(settings.Directory.Catalog().TotalPackSize())), 1)
 	}
 	if settings.Trace, err = trace.Open(o.traceDirectory); err != nil {
 		return err

@@ -160,14 +160,6 @@ func (c *Catalog) PackVersion() uint64 {
 	return c.Manifest.Version
 }
 
-// PackSize returns the manifest's TotalSize, or 0 if there is none.
-func (c *Catalog) PackSize() int64 {
-	if c == nil || c.Manifest == nil {
-		return 0
-	}
-	return c.Manifest.TotalSize
-}
-
 // NextPackVersion returns the version of the next correction.
 func (c *Catalog) NextPackVersion() uint64 { return max(c.NewestVersion()+1, c.MinPackVersion) }
 
