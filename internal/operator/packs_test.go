@@ -34,6 +34,7 @@ func TestPacksKeepTheirAudienceAndComeInDeadlineOrder(t *testing.T) {
 	requireNoError(t, publishFile(t, directory, PackOptions{Name: "Day 3"}, "a.mkv", 3))
 	requireNoError(t, publishFile(t, directory, PackOptions{"Screeners", "jury"}, "a.mkv", 1))
 	requireNoError(t, publishFile(t, directory, PackOptions{Name: " SCREENERS"}, "b.mkv", 1))
+	assertErrorContains(t, publishFile(t, directory, PackOptions{Name: "Screners"}, "b.mkv", 1), `only for group "jury"`)
 	expectMembers(t, 3)(directory.ReplaceMembers(Reference("#1"), false))
 	expectMembers(t, 4)(directory.AddDevices(Reference("#3")))
 	checkPacks(t, directory, 2, "", "Day 3")

@@ -12,7 +12,6 @@ import (
 	"strings"
 
 	"github.com/fxamacker/cbor/v2"
-	"golang.org/x/text/unicode/norm"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/catalog"
@@ -37,16 +36,6 @@ type packRecord struct {
 	SourceDirectory []byte          `cbor:"3,keyasint"` // not necessarily UTF-8
 	Table           []byte          `cbor:"4,keyasint"`
 	PackName        string          `cbor:"5,keyasint,omitempty"`
-}
-
-// Everybody is the PackOptions.Group of a pack that is for all members.
-const Everybody = "everybody"
-
-// PackOptions selects the pack to publish. The zero value is the default pack.
-type PackOptions struct {
-	Name string
-	// Group is the audience of a named pack. Empty keeps it, or means Everybody for a new pack.
-	Group string
 }
 
 // Publish is PublishPack for the default pack.
@@ -79,6 +68,11 @@ func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceD
 		if source, err = manifest.Build(ctx, sourceDirectory, options); err != nil {
 			return err
 		}
+		if pack.Manifest.Version == 0 && target.Group == "" {
+			if err := d.checkAudienceImplied(source); err != nil {
+				return err
+			}
+		}
 		pack.Manifest = source.Header()
 		next.SetPack(pack)
 		record := packRecord{packFormatVersion, source.Header(), []byte(source.Directory()), source.Table().Encode(), pack.Name}
@@ -91,51 +85,6 @@ func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceD
 		return d.writePackRecord(record)
 	})
 	return source, err
-}
-
-// SelectPack returns the pack that target names in any letter case, with target's audience.
-// The version of a pack that is not yet published is zero.
-func SelectPack(current *catalog.Catalog, target PackOptions) (catalog.Pack, error) {
-	pack := catalog.Pack{Name: norm.NFC.String(strings.TrimSpace(target.Name))}
-	for _, existing := range current.ListPacks() {
-		if manifest.IsSameName(existing.Name, pack.Name) {
-			pack = existing
-		}
-	}
-	group := NormalizeLabel(target.Group)
-	switch {
-	case group == Everybody:
-		pack.Group = ""
-	case group != "" && target.Name == "":
-		return pack, errors.New("the default pack is for everybody; name the group's pack with --pack")
-	case group != "":
-		if err := checkGroupExists(current, group); err != nil {
-			return pack, err
-		}
-		pack.Group = group
-	}
-	if target.Name == "" {
-		return pack, nil
-	}
-	return pack, manifest.CheckPackName(pack.Name)
-}
-
-// checkPackDirectories refuses a default pack with a path inside the directory of a named one.
-func (d *Directory) checkPackDirectories(next *catalog.Catalog, published catalog.Pack, source *manifest.Source) (err error) {
-	if next.Manifest == nil {
-		return nil
-	}
-	if published.Name != "" {
-		if source, err = d.OpenSource(next.Manifest); err != nil {
-			return err
-		}
-	}
-	for _, pack := range next.Packs {
-		if source.Table().HasRootEntry(pack.Name) {
-			return fmt.Errorf("%q is both a pack and an entry of the default pack, so members would have them at one path; rename one", pack.Name)
-		}
-	}
-	return nil
 }
 
 // OpenSource returns the verified reader for a catalog's manifest, or ErrNoPack

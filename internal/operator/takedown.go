@@ -48,6 +48,11 @@ func (t takedownTargets) listDue(takedowns []catalog.Takedown, instant time.Time
 // PlanTakedown finds the files at or below paths, as of now. The name of a pack precedes its paths.
 func (d *Directory) PlanTakedown(paths []string) (TakedownPlan, error) {
 	current := d.Catalog()
+	for _, pack := range current.ListPacks() {
+		if _, err := d.OpenSource(&pack.Manifest); err != nil {
+			return TakedownPlan{}, fmt.Errorf("first publish the files of version %d again, because this directory does not know them: %w", pack.Manifest.Version, err)
+		}
+	}
 	targets, targetsErr := d.loadTakedownTargets()
 	histories, err := d.loadFileHistories(current)
 	if err := errors.Join(targetsErr, err, checkTakedownPaths(histories, paths)); err != nil {

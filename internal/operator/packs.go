@@ -1,0 +1,91 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"golang.org/x/text/unicode/norm"
+
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/manifest"
+)
+
+// Everybody is the PackOptions.Group of a pack that is for all members.
+const Everybody = "everybody"
+
+// PackOptions selects the pack to publish. The zero value is the default pack.
+type PackOptions struct {
+	Name string
+	// Group is the audience of a named pack. Empty keeps it, or means Everybody for a new pack.
+	Group string
+}
+
+// SelectPack returns the pack that target names in any letter case, with target's audience.
+// The version of a pack that is not yet published is zero.
+func SelectPack(current *catalog.Catalog, target PackOptions) (catalog.Pack, error) {
+	pack := catalog.Pack{Name: norm.NFC.String(strings.TrimSpace(target.Name))}
+	for _, existing := range current.ListPacks() {
+		if manifest.IsSameName(existing.Name, pack.Name) {
+			pack = existing
+		}
+	}
+	group := NormalizeLabel(target.Group)
+	switch {
+	case group == Everybody:
+		pack.Group = ""
+	case group != "" && target.Name == "":
+		return pack, errors.New("the default pack is for everybody; name the group's pack with --pack")
+	case group != "":
+		if err := checkGroupExists(current, group); err != nil {
+			return pack, err
+		}
+		pack.Group = group
+	}
+	if target.Name == "" {
+		return pack, nil
+	}
+	return pack, manifest.CheckPackName(pack.Name)
+}
+
+// checkPackDirectories refuses a default pack with a path inside the directory of a named one.
+func (d *Directory) checkPackDirectories(next *catalog.Catalog, published catalog.Pack, source *manifest.Source) (err error) {
+	if next.Manifest == nil {
+		return nil
+	}
+	if published.Name != "" {
+		if source, err = d.OpenSource(next.Manifest); err != nil {
+			return err
+		}
+	}
+	for _, pack := range next.Packs {
+		if source.Table().HasRootEntry(pack.Name) {
+			return fmt.Errorf("%q is both a pack and an entry of the default pack, so members would have them at one path; rename one", pack.Name)
+		}
+	}
+	return nil
+}
+
+// checkAudienceImplied refuses a source that mostly repeats a group's pack, as it does after a mistyped pack name.
+func (d *Directory) checkAudienceImplied(source *manifest.Source) error {
+	for _, pack := range d.Catalog().Packs {
+		if pack.Group == "" {
+			continue
+		}
+		restricted, err := d.OpenSource(&pack.Manifest)
+		if err != nil { // A lost record must not block another pack.
+			continue
+		}
+		var sharedSize, totalSize int64
+		for index, oldIndex := range source.Table().MatchFiles(restricted.Table()) {
+			file := source.Table().Files[index]
+			if totalSize += file.Size; oldIndex >= 0 && file.HasSameDigest(restricted.Table().Files[oldIndex]) {
+				sharedSize += file.Size
+			}
+		}
+		if 2*sharedSize > totalSize {
+			return fmt.Errorf("most of these files are in pack %q, which is only for group %q; correct --pack, or add --group %s", pack.Name, pack.Group, Everybody)
+		}
+	}
+	return nil
+}
