@@ -54,3 +54,12 @@ Seven segments now take 9 playlist requests and 7 segment requests.
 The page waited for three segments, so it played 17 s after publication. With blocking reloads hls.js fetches each segment at its
 release, and the only margin needed is the time until the next one's deadline. The viewer states that time. The page pauses until
 its buffer covers it, plays 4% faster with a second too much, and seeks with six.
+
+Over eleven minutes on a loaded machine, Chromium stalled for 0.2 s in one of four runs and never in the others. From capture to
+screen took 16.8 s, or 12.5 s with a deadline of 8 s.
+
+## VLC with separate audio
+
+Holding a reload for up to half a segment blocked VLC's demuxer: three stalls in nine minutes in one of two runs. A limit of 0.7 s
+alone was worse, with up to ten in four minutes. VLC's source shows that it skips two listed segments and reloads only when it has
+none left. With six segments for every container and that limit, ten runs of ten minutes had no stall.
