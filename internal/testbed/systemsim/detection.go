@@ -103,14 +103,18 @@ func (m *member) findFirstSwap(start time.Time) (first time.Time) {
 	return first
 }
 
-// checkDetection requires that m records a loss of swaps, if the history lasts until the deadline of fault.
+// checkDetection requires that m records a loss of swaps, if it could trade before the deadline
+// of fault and the history lasts that long.
 func (m *member) checkDetection(fault audit.DiskFault) {
-	swapTime, isDetected := m.findFirstSwap(fault.SnapshotTime), false
+	swapTime, isDetected, hasOpenedPack := m.findFirstSwap(fault.SnapshotTime), false, false
 	m.visitEvents(func(event trace.Event) {
-		isDetected = isDetected || event.Kind == trace.HistoryLost && event.Time >= fault.Time.UnixNano()
+		if event.Time >= fault.Time.UnixNano() {
+			isDetected = isDetected || event.Kind == trace.HistoryLost
+			hasOpenedPack = hasOpenedPack || event.Kind == trace.StoreOpened && event.Time < fault.DetectionDeadline.UnixNano()
+		}
 	})
 	hasLostSwap := !swapTime.IsZero() && swapTime.Add(reportAllowance).Before(fault.Time)
-	if hasLostSwap && !isDetected && fault.DetectionDeadline.Before(m.swarm.end) && !m.isRevoked() {
+	if hasLostSwap && hasOpenedPack && !isDetected && fault.DetectionDeadline.Before(m.swarm.end) && !m.isRevoked() {
 		m.swarm.evidence.addViolation(Protocol, "%s never detected that it lost swaps at %v", m.name, fault.Time.Sub(m.swarm.start))
 	}
 }

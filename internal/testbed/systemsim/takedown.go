@@ -9,12 +9,15 @@ import (
 
 // takedown is one run of "pollen takedown".
 type takedown struct {
-	contents    [][]byte
-	isCancelled bool
+	// contents are those of the file. possibleContents were no longer published, and may be earlier versions of it.
+	contents, possibleContents contentList
+	isCancelled                bool
 }
 
-func (t takedown) covers(data []byte) bool {
-	return slices.ContainsFunc(t.contents, func(covered []byte) bool { return bytes.Equal(covered, data) })
+type contentList [][]byte
+
+func (l contentList) contains(data []byte) bool {
+	return slices.ContainsFunc(l, func(listed []byte) bool { return bytes.Equal(listed, data) })
 }
 
 // takeDownFile takes down one path, and sometimes cancels that after duration.
@@ -22,13 +25,16 @@ func (s *swarm) takeDownFile(random *rand.Rand, duration time.Duration) {
 	versions := s.listVersions()
 	newest := versions[len(versions)-1]
 	path, added := drawElement(random, newest.listPaths()), takedown{isCancelled: random.IntN(3) == 0}
+	if len(newest.findPaths(newest[path])) != 1 {
+		return
+	}
 	for _, version := range versions {
-		data, exists := version[path]
-		if exists && len(data) < minDistinctSize {
-			return
-		}
-		if exists && !slices.ContainsFunc(newest.findPaths(data), func(other string) bool { return other != path }) {
-			added.contents = append(added.contents, data)
+		for name, data := range version.selectPacks(getPackName(path)) {
+			if newest.hasFile(path, data) || name == path && isPathStable(versions, path) {
+				added.contents = append(added.contents, data)
+			} else if !newest.hasFile(name, data) && len(newest.findPaths(data)) == 0 {
+				added.possibleContents = append(added.possibleContents, data)
+			}
 		}
 	}
 	s.runCommand("take down "+path, func() error {
@@ -57,9 +63,11 @@ func (m *member) computeFinalExpectation(path string, data []byte) expectation {
 	expected := computeExpectation(m.swarm.listVersions(), choices, path, data)
 	for _, signed := range m.swarm.listTakedowns() {
 		switch {
-		case !signed.covers(data):
-		case !signed.isCancelled:
+		case !signed.contents.contains(data) && !signed.possibleContents.contains(data):
+		case !signed.isCancelled && signed.contents.contains(data):
 			return expectRemoved
+		case !signed.isCancelled:
+			expected.mayBeAbsent = true
 		case slices.ContainsFunc(choices, func(made choice) bool { return made.preference.IsSkipped() }):
 			expected.mayBeAbsent = true // A skipped file is not fetched again.
 		}
@@ -74,7 +82,7 @@ func (m *member) checkConfirmations(appliedMask uint64) {
 			continue
 		}
 		for path, data := range m.readFinishedFiles() {
-			if signed.covers(data) {
+			if signed.contents.contains(data) {
 				m.swarm.evidence.addViolation(Choices, "%s at %v confirmed takedown %d, but has %q", m.name, time.Since(m.swarm.start), index+1, path)
 			}
 		}
