@@ -52,8 +52,11 @@ type Follower struct {
 	resolvedDoubtCount int
 	// firstSampleTime is the lowest stream time sampled in this epoch.
 	firstSampleTime time.Duration
-	// firstReliableTime is LastJumpTime as of the first sample. Earlier chunks have an unknown age.
+	// firstReliableTime is LastJumpTime as of the first sample or the last local pause. Earlier
+	// chunks have an unknown age: no sample is free of both a local and an upstream pause.
 	firstReliableTime time.Duration
+	// mayHavePaused reports that the current doubt includes the local clock.
+	mayHavePaused bool
 }
 
 // clockEvidence is what a Follower has learnt about its clock other than from samples.
@@ -84,8 +87,13 @@ func (f *Follower) CheckConnection() { f.interval = min(f.interval, 2*minReplyTi
 // RequestSample makes the next probe due at once.
 func (f *Follower) RequestSample() { f.interval = 0 }
 
-// DoubtClock records a sign that Clock is behind, and asks for a sample at once.
+// DoubtClock records a sign that the local clock has paused, and asks for a sample at once.
 func (f *Follower) DoubtClock() {
+	f.mayHavePaused = true
+	f.addDoubt()
+}
+
+func (f *Follower) addDoubt() {
 	f.evidence.doubtCount++
 	f.RequestSample()
 }
@@ -140,7 +148,7 @@ func (f *Follower) HandleStatus(now time.Duration, status *wire.LiveStatus) (eff
 		f.isPending, f.interval, f.LacksStream = false, MaxProbeInterval, len(status.Stream) == 0
 		f.replyTimeout = min(max(replyTimeoutFactor*(now-f.sentAt), minReplyTimeout), maxReplyTimeout)
 	case status.HasClockJumped:
-		f.DoubtClock()
+		f.addDoubt()
 	case f.LacksStream:
 		f.RequestSample() // An origin admits a viewer only at a probe that it can answer.
 	}
@@ -195,6 +203,9 @@ func (f *Follower) addSample(now time.Duration, epoch uint64, reply *wire.LiveSt
 		f.Clock.AddSample(streamTime, f.sentAt, now)
 	}
 	f.firstSampleTime, effect.LostTime = min(f.firstSampleTime, streamTime), max(0, f.Clock.ToStreamTime(now)-previousTime)
+	if f.mayHavePaused {
+		f.firstReliableTime, f.mayHavePaused = max(f.firstReliableTime, reply.LastJumpTime), f.isInDoubt()
+	}
 	return effect
 }
 

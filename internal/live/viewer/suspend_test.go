@@ -6,6 +6,8 @@ import (
 	"net/http/httptest"
 	"testing"
 	"time"
+
+	"pollen/internal/protocol/wire"
 )
 
 func (v *testViewer) checkSegmentRequest(segment uint64, expectedStatus int) {
@@ -85,5 +87,27 @@ func TestSessionOutlastsAStandbyWithoutNetwork(t *testing.T) {
 	}
 	if v.now < maxDowntime || v.now >= 2*maxDowntime {
 		t.Errorf("the session ended at %v, expected soon after %v", v.now, maxDowntime)
+	}
+}
+
+func TestChunkIsNotPlayedIfBothClocksPausedAfterItsPublication(t *testing.T) {
+	for _, isFeedPauseKnown := range []bool{false, true} {
+		v := newTestViewer(t)
+		v.joinStream(t)
+		sampleClock := func(streamTime time.Duration) {
+			v.session.setOutbox(nil)
+			if err := v.session.receiveStatus(&wire.LiveStatus{Stream: v.stream.Encode(), IsReply: true, Time: streamTime, LastJumpTime: 2 * time.Second}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		v.now, v.wallTime = 11*time.Second, v.wallTime.Add(11*time.Second) // The feed has paused for 5 s.
+		if isFeedPauseKnown {
+			sampleClock(6 * time.Second)
+		}
+		v.wallTime = v.wallTime.Add(3 * time.Second)
+		v.session.detectSuspendLocked()
+		sampleClock(9 * time.Second)
+		v.deliverSegment(100, time.Second) // Its age is 13 s.
+		v.checkCounts(0, 0)
 	}
 }
