@@ -69,6 +69,11 @@ of the utilization raised a target and renewed its hold, and after nine hours th
 of 24 or more are held, and smaller ones fall from 0.98 again. Refusing every raise above 0.85 unless the last had helped cost
 `long-80` 0.03, and was not kept.
 
+## Symmetric members
+
+A slow symmetric member needs 10 partners to stay off the origin in `homes-100`. On `households` at 1/16 scale, seed 11, stretch p90 was 1.110
+with 1.5 times the usual target, 1.125 with 2.5 times, which slowed the reachable members, and 1.116 with **1.5 times but at least 10**.
+
 ## Large changes of holdings
 
 Removing 150,000 of 183,106 pieces with 80 partners held the engine for 247 ms and queued 35 MB. It now takes 11 ms and one

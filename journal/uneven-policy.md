@@ -98,6 +98,9 @@ Three more changes, each by itself at 1/16 scale, from 91.88% and 91.43% for see
 | With two coordinators | 91.48% | 1.163 / 1.230 | 133 |
 | With a tenth lying | 91.53% | 1.206 / 1.249 | 151 |
 
+All of this is simulated. One pair of runs with 1,000 real processes, partly on saturated cores, gained 1 point where the simulator
+gains 3.7 ([uneven-swaps.md](uneven-swaps.md)), so it does not confirm the gain. A run of 80 real processes completed 71, as did its simulation.
+
 Beside uneven swaps, 39 copies of assist add only 0.2 points. A liar gets 0.4% of the pack from assist, and a tenth of the members lying
 take nearly all of it. From uneven swaps the median liar gets 20% of the pack and the luckiest 45%, for a stretch of 0.90: lying pays, as
 much as a true need of that size. A ticket that checked claims against measured progress would need evidence that partners sign, and was not built.
