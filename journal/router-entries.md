@@ -41,3 +41,21 @@ The first plan for port blocks widened the sampled range, to cover the whole blo
 The last rows trade stretch against copies. When open members serve dependent ones only, too few new pieces enter that group, and the open members set p90. Stretch is the measure to optimize, so the bold row won. Searching without need gained nothing on top, and costs other households' entries. Keeping an idle searched partner for longer changed no figure here; it is for jobs of hours.
 
 Of the remaining copies, 0.05 are first pieces. About 0.1 go to the last few members, which cannot reach each other in time. About 0.05 are pieces that the origin takes for lost while they are still spreading. Letting it wait 1.5 times as long as the median piece took saved 0.08 copies, but raised p90 with cheaters from 1.18 to 1.32, so it stays.
+
+## Real processes
+
+The simulator had the wrong members at the back. In real runs the dependent ones were slowest, and they were rarely refused: they had stopped dialling at their target, while each open member divided its upload among twice as many. One search in eight was also cancelled after it had spent its entries, because a cheap partner had filled the slot.
+
+`homes-100` with a pack of 160 MB, seed 1, one run each, on four cores that were 85-98% busy until the fast members finished. The builds are cumulative and include unrelated changes.
+
+| Change | Stretch p50 / p90 | Symmetric members' p50 / p90 | Origin copies |
+|---|---|---|---|
+| The bold row above | 1.104 / 1.140 | 1.137 / 1.208 | 1.39 |
+| A target of 10 for symmetric members, not 6; searches finish | 1.113 / 1.146 | 1.117 / 1.263 | 1.15 |
+| **Searched partners are served first** | 1.110 / 1.151 | 1.110 / 1.154 | 1.15 |
+
+## What stays unsolved
+
+`cgnat-200` has 50 dependent members and 20 open ones, and lasts 259 s. With real processes 77% completed, from 5.4 copies, and serving searched partners first changed nothing. The dependent members took 21 packs from peers, which is about all that the open ones upload. Each could afford one or two searches before the others had left. The origin's budget idles meanwhile, but a free rider makes the same claim as they do, so its rescue stays at 1/32.
+
+In simulation the same mix still completed only 77% as a job of 30 minutes, and 100% as one of 8 hours, with p90 1.8 to 2.0 and 2.4 to 2.8 copies (two seeds).
