@@ -10,6 +10,7 @@ import (
 	"pollen/internal/live"
 	"pollen/internal/live/hls"
 	"pollen/internal/platform/trace"
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/wire"
 )
 
@@ -39,7 +40,7 @@ func (b *broadcaster) publishStream(ctx context.Context, pending []hls.Segment) 
 	}
 	p := &publisher{broadcaster: b, hasMedia: b.config.IsStandby, isDiscontinuous: true}
 	if pending != nil {
-		err = p.publishSegment(pending)
+		err = p.publishSegment(ctx, pending)
 	}
 	if err == nil {
 		err = p.publishSegments(ctx)
@@ -47,7 +48,7 @@ func (b *broadcaster) publishStream(ctx context.Context, pending []hls.Segment) 
 	if ctx.Err() != nil {
 		return err
 	}
-	return errors.Join(err, p.publishChunks(nil, true))
+	return errors.Join(err, p.publishChunks(ctx, nil, true))
 }
 
 func (p *publisher) publishSegments(ctx context.Context) (err error) {
@@ -58,9 +59,9 @@ func (p *publisher) publishSegments(ctx context.Context) (err error) {
 			if !ok {
 				return nil
 			}
-			err = p.publishSegment(segment)
+			err = p.publishSegment(ctx, segment)
 		case <-time.After(p.paddingDue - p.readStreamTime()):
-			err = p.publishChunks(nil, false)
+			err = p.publishChunks(ctx, nil, false)
 		}
 	}
 	return err
@@ -68,7 +69,7 @@ func (p *publisher) publishSegments(ctx context.Context) (err error) {
 
 // publishSegment refuses a first segment that cannot be seeded. Once the audience is
 // watching, it only warns.
-func (p *publisher) publishSegment(renditions []hls.Segment) error {
+func (p *publisher) publishSegment(ctx context.Context, renditions []hls.Segment) error {
 	stream := p.getStream()
 	err := checkSegment(stream, renditions, p.config.Budget)
 	if err != nil && !p.hasMedia {
@@ -83,7 +84,7 @@ func (p *publisher) publishSegment(renditions []hls.Segment) error {
 	if isSkipped {
 		return nil
 	}
-	return p.publishChunks(renditions, false)
+	return p.publishChunks(ctx, renditions, false)
 }
 
 // checkSegment empties each of renditions that is too large for a chunk.
@@ -110,7 +111,7 @@ func encodePayload(segment hls.Segment) live.Payload {
 func getMaxSegmentDuration(stream live.Stream) time.Duration { return stream.ChunkDuration * 3 / 2 }
 
 // publishChunks publishes one chunk of each rendition, which is padding if it has no segment.
-func (p *publisher) publishChunks(segments []hls.Segment, isLast bool) (err error) {
+func (p *publisher) publishChunks(ctx context.Context, segments []hls.Segment, isLast bool) (err error) {
 	stream := p.getStream()
 	renditions := make([]hls.Segment, stream.RenditionCount())
 	hasMedia := copy(renditions, segments) > 0
@@ -123,7 +124,9 @@ func (p *publisher) publishChunks(segments []hls.Segment, isLast bool) (err erro
 	if err := history.saveWithStream(p.config.Host.FS(), p.config.StateDirectory, advanced); err != nil {
 		return err
 	}
-	time.Sleep(p.earliest - p.readStreamTime())
+	if !wait.Sleep(ctx, p.earliest-p.readStreamTime()) { // No origin would take the chunks.
+		return history.saveWithStream(p.config.Host.FS(), p.config.StateDirectory, stream)
+	}
 	base := renditions[0]
 	if hasMedia {
 		p.shortPaddingCount = maxShortPaddingCount

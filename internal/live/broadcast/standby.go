@@ -111,7 +111,7 @@ func (f *feed) waitForTakeover(ctx context.Context) (pending []hls.Segment, isNe
 				return nil, false, fmt.Errorf("the encoder's first segment: %w", err)
 			}
 			pending = segment
-			monitor.unpublishedCount++
+			monitor.addSegment(f.config.Host.LocalTime())
 		case <-silence.C:
 			f.config.Logger.Warn("no origin answers, so this standby cannot take over")
 		case observed := <-observations:
@@ -145,7 +145,22 @@ type primaryMonitor struct {
 	// The last observation, and the last publication and complete chunk at any origin.
 	observedAt, publishedAt, completedAt time.Duration
 	// unpublishedCount is the number of the standby's segments since the primary's last one.
+	// The first of them arrived at unpublishedAt.
 	unpublishedCount int
+	unpublishedAt    time.Duration
+}
+
+func (m *primaryMonitor) addSegment(now time.Duration) {
+	if m.unpublishedCount == 0 {
+		m.unpublishedAt = now
+	}
+	m.unpublishedCount++
+}
+
+// lacksSegments also requires time to have passed, because the standby's own segments
+// arrive in a burst after it or its encoder was paused.
+func (m *primaryMonitor) lacksSegments(now time.Duration) bool {
+	return m.unpublishedCount > takeoverChunks && now-m.unpublishedAt > getMaxSegmentDuration(m.latest.Stream)
 }
 
 // addObservation returns the reason to take over, if there is one.
@@ -174,7 +189,7 @@ func (m *primaryMonitor) addObservation(now time.Duration, observed observation)
 		return "the origins have lost the other broadcaster"
 	case now-m.completedAt > takeoverChunks*m.chunkDuration:
 		return "no chunk reaches the origins"
-	case stream.NextSegment > stream.Epoch && m.unpublishedCount > takeoverChunks:
+	case stream.NextSegment > stream.Epoch && m.lacksSegments(now):
 		return "the other broadcaster has no segments"
 	default:
 		return ""

@@ -98,3 +98,13 @@ func TestStandbyRefusesAnUnusableEncoderBeforeItIsNeeded(t *testing.T) {
 		}
 	})
 }
+
+func TestBurstOfTheStandbysSegmentsCausesNoTakeover(t *testing.T) {
+	runVenue(t, ceremonyRate/10, func(v *venue) {
+		v.startBroadcaster(v.addMachine(simnet.Link{}), v.newPattern(12), false)
+		v.waitForExit(v.startBroadcaster(v.addMachine(simnet.Link{}), delayedSource{v.newPattern(12), 21 * time.Second}, true))
+		if log, _ := v.getResults(); strings.Contains(log, "taking over") {
+			v.Errorf("the standby replaced a healthy broadcaster:\n%s", log)
+		}
+	})
+}
