@@ -6,13 +6,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
+	"pollen/internal/operator"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
 	"pollen/internal/platform/wait/waittest"
-	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
@@ -59,19 +61,6 @@ func TestRevokingOneServersKeysLeavesTheOthers(t *testing.T) {
 	assertContains(t, runCommand(t, exitFailure, "key", "issue", s.Operator.Path, "", t.TempDir()), "expected lower-case letters")
 	runCommand(t, exitSuccess, "key", "revoke", s.Operator.Path, "b.example.org")
 	s.waitUntil("the servers refuse the revoked key", func() bool { return s.countAnswers(revoked) == 0 })
-	authority, err := s.Operator.LoadAuthority()
-	requireNoError(t, err)
-	known := catalog.NewHolder(authority.PublicKey())
-	s.waitUntil("the revoked server is told so", func() bool {
-		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-		defer cancel()
-		server := catalogsync.ListServers(s.Operator.Catalog(), identity.RoleCoordinator)[0]
-		_, _ = catalogsync.Exchange(ctx, revoked, server, &wire.Document{}, func(document *wire.Document) error {
-			_, err := known.Accept(document.Data)
-			return err
-		})
-		return known.Current() != nil && len(known.Current().RevokedKeys) > 0
-	})
 	if actual := s.countAnswers(other) + s.countAnswers(issueKey("b.example.org")); actual != 4 {
 		t.Errorf("actual %d answers to the other key and the new one, expected 4", actual)
 	}
@@ -118,4 +107,26 @@ func TestServerThatWaitsAtTheTotalExitsWhenItsKeyIsRevoked(t *testing.T) {
 	runCommand(t, exitSuccess, "key", "revoke", s.Operator.Path)
 	waittest.Until(t, "the server exits", s.Server.HasExited)
 	assertContains(t, fmt.Sprint(s.Server.Err()), "key is revoked")
+}
+
+func TestRunningServerLearnsThatItsKeyIsRevoked(t *testing.T) {
+	t.Parallel()
+	s, second := startTestSwarm(t, 1e5, 1), t.TempDir()
+	configPath := filepath.Join(s.Operator.Path, operator.ConfigFileName)
+	text, err := os.ReadFile(configPath)
+	requireNoError(t, err)
+	first := strconv.Quote(s.Operator.Catalog().Coordinators[0])
+	text = []byte(strings.Replace(string(text), first, first+", "+strconv.Quote(findServerAddresses(t)[0]), 1))
+	requireNoError(t, os.WriteFile(configPath, text, 0o644))
+	runCommand(t, exitSuccess, "apply", s.Operator.Path)
+	s.Operator.RefreshCatalog()
+	requireNoError(t, os.WriteFile(filepath.Join(second, operator.ConfigFileName), text, 0o644))
+	requireNoError(t, os.WriteFile(filepath.Join(second, "catalog"), s.Operator.Catalog().Signed(), 0o644))
+	runCommand(t, exitSuccess, "key", "issue", s.Operator.Path, "b.example.org", filepath.Join(second, "keys"))
+	server, err := s.Start("second", "coordinator", second, "--index", "1")
+	requireNoError(t, err)
+	s.waitForLog(server, "coordinator listening")
+	runCommand(t, exitSuccess, "key", "revoke", s.Operator.Path, "b.example.org")
+	waittest.Until(t, "the second server exits", server.HasExited)
+	assertContains(t, fmt.Sprint(server.Err()), "key is revoked")
 }

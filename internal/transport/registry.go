@@ -26,7 +26,7 @@ func (e *Endpoint) SetRevokedKeys(keys []identity.DeviceKey) {
 	}
 }
 
-// SetRevocationNotice sets the one message that a server with a revoked key gets. Without it, an
+// SetRevocationNotice sets the one message that a server with a revoked key gets when it is dialed. Without it, an
 // honest one would never learn of the revocation, and would keep its members on an old catalog.
 func (e *Endpoint) SetRevocationNotice(notice wire.Message) {
 	e.mutex.Lock()
@@ -42,7 +42,7 @@ func (e *Endpoint) refuseRevokedKey(conn *Conn) error {
 	if !isRevoked {
 		return nil
 	}
-	if notice != nil {
+	if stream, isTCP := conn.stream.(*tcpStream); isTCP && stream.isDialed && notice != nil {
 		_ = conn.Send(notice) // The next exchange between the servers repeats it.
 	}
 	conn.shutDown()

@@ -14,6 +14,7 @@ import (
 // tcpStream is TLS over TCP.
 type tcpStream struct {
 	*tls.Conn
+	isDialed          bool // by this endpoint, without a punch
 	socket            host.TCPSocket
 	batcher           recordBatcher
 	handshakeDuration time.Duration
