@@ -30,16 +30,18 @@ func (d *Directory) loadTakedownTargets() (takedownTargets, error) {
 		if err := errors.Join(idErr, versionErr); err != nil {
 			return nil, fmt.Errorf("%s: %w", takedownsFileName, err)
 		}
-		targets[uint32(id)] = takedownTarget{append(targets[uint32(id)].paths, record[2]), version}
+		targets[uint32(id)] = takedownTarget{paths: append(targets[uint32(id)].paths, record[2]), version: version}
 	}
 	return targets, err
 }
 
 // listDue returns the targets of the takedowns that apply at instant.
-func (t takedownTargets) listDue(takedowns []catalog.Takedown, instant time.Time) (due []takedownTarget) {
+func (t takedownTargets) listDue(takedowns []catalog.Takedown, now, instant time.Time) (due []takedownTarget) {
 	for _, takedown := range takedowns {
 		if takedown.IsDue(instant) {
-			due = append(due, t[takedown.ID])
+			target := t[takedown.ID]
+			target.isApplied = takedown.IsDue(now)
+			due = append(due, target)
 		}
 	}
 	return due
@@ -47,7 +49,7 @@ func (t takedownTargets) listDue(takedowns []catalog.Takedown, instant time.Time
 
 // PlanTakedown finds the files at or below paths, as of now. The name of a pack precedes its paths.
 func (d *Directory) PlanTakedown(paths []string) (TakedownPlan, error) {
-	current := d.Catalog()
+	current, now := d.Catalog(), time.Now()
 	for _, pack := range current.ListPacks() {
 		if _, err := d.OpenSource(&pack.Manifest); err != nil {
 			return TakedownPlan{}, fmt.Errorf("first publish the files of version %d again, because this directory does not know them: %w", pack.Manifest.Version, err)
@@ -58,7 +60,7 @@ func (d *Directory) PlanTakedown(paths []string) (TakedownPlan, error) {
 	if err := errors.Join(targetsErr, err, checkTakedownPaths(histories, paths)); err != nil {
 		return TakedownPlan{}, err
 	}
-	plan, _ := planTakedown(histories, takedownTarget{paths, current.NewestVersion()}, targets.listDue(current.Takedowns, time.Now()))
+	plan, _ := planTakedown(histories, takedownTarget{paths: paths, version: current.NewestVersion()}, targets.listDue(current.Takedowns, now, now))
 	if len(plan.Files) == 0 {
 		err = errors.New("each of those files is also published under another path, or only by an earlier release of Pollen; name every copy")
 	}
@@ -114,7 +116,7 @@ func (d *Directory) replanTakedowns(next *catalog.Catalog, now time.Time, unstor
 	next.Takedowns = slices.Clone(next.Takedowns)
 	for index, takedown := range next.Takedowns {
 		if target, isKnown := targets[takedown.ID]; isKnown && isScheduled(takedown) {
-			plan, isNeeded := planTakedown(histories, target, targets.listDue(next.Takedowns, time.Unix(takedown.Time, 0)))
+			plan, isNeeded := planTakedown(histories, target, targets.listDue(next.Takedowns, now, time.Unix(takedown.Time, 0)))
 			digests := slices.DeleteFunc(plan.appendDigests(takedown.Digests), func(digest manifest.Digest) bool { return digest == 0 || isNeeded[digest] })
 			if len(digests) == 0 {
 				digests = []manifest.Digest{0} // It matches no file, and does not cancel the takedown.

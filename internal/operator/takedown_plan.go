@@ -24,8 +24,9 @@ type TakedownPlan struct {
 
 // takedownTarget is what the operator named, and the newest version at that time.
 type takedownTarget struct {
-	paths   []string
-	version uint64
+	paths     []string
+	version   uint64
+	isApplied bool // so it covers no file that came to one of paths later
 }
 
 func (t takedownTarget) hasPath(filePath string) bool {
@@ -35,6 +36,9 @@ func (t takedownTarget) hasPath(filePath string) bool {
 // selects ignores a path that the file had already given up when the operator named it.
 func (t takedownTarget) selects(history *fileHistory) bool {
 	for index, revision := range history.revisions {
+		if t.isApplied && revision.version > t.version {
+			break
+		}
 		isLast := index == len(history.revisions)-1
 		if (isLast || history.revisions[index+1].version > t.version) && t.hasPath(revision.Path) {
 			return true

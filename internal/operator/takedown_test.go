@@ -37,6 +37,7 @@ func TestTakedownCoversExactlyTheNamedFiles(t *testing.T) {
 		"publish one film=A trailer=B; later one; publish two trailer=B":                       "A",
 		"publish one trailer=B; later one; publish two trailer=B; publish two film=C":          "B",
 		"publish one film=A x=B; later one/film; publish one x=B; publish one film=C x=B":      "AC",
+		"publish one film=A x=B; now one/film; publish one film=B x=C; now one/x":              "AC",
 		"publish one film=A; later one; publish one cut=B":                                     "AB",
 		"publish one film=A x=B; later one/film; publish one cut=A x=B; publish one cut=C x=B": "AC",
 		"publish one film=A x=B; publish one film=C x=B; publish one cut=C x=B; now one/cut":   "AC",
