@@ -26,6 +26,8 @@ func (p *Peer) DownloadAgain() error {
 
 // moveOutput brings the files from the previous output directory, if there is one.
 func (p *Peer) moveOutput(ctx context.Context) error {
+	p.moveMutex.Lock()
+	defer p.moveMutex.Unlock()
 	defer p.movedShare.Store(nil)
 	return store.MoveOutput(ctx, p.config.Host.FS(), p.config.StateDirectory, p.config.OutputDirectory, func(share float64) {
 		p.movedShare.Store(&share)

@@ -103,6 +103,7 @@ type Peer struct {
 	onlineHours      atomic.Pointer[completion.Hours]
 	savedTakedowns   atomic.Uint64           // the mask of the last saveTakedowns that succeeded
 	movedShare       atomic.Pointer[float64] // nil unless moveOutput is moving files
+	moveMutex        sync.Mutex              // keeps takedowns from running during a move
 
 	mutex   sync.Mutex
 	catalog *catalog.Catalog

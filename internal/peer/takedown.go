@@ -25,13 +25,18 @@ func (p *Peer) checkTakedowns(current *catalog.Catalog, timer *time.Timer) {
 
 // saveTakedowns passes the due takedowns to the stores, and sets timer for checkTakedowns.
 func (p *Peer) saveTakedowns(current *catalog.Catalog, timer *time.Timer) {
+	defer timer.Reset(takedownInterval)
+	if !p.moveMutex.TryLock() {
+		p.savedTakedowns.Store(0)
+		return
+	}
+	defer p.moveMutex.Unlock()
 	mask, digests := catalog.FindDueTakedowns(current.Takedowns, p.config.Host.WallTime())
 	if err := store.SetTakedowns(p.config.Host.FS(), p.config.StateDirectory, store.Takedowns{ID: mask, Digests: digests}, p.trace); err != nil {
 		p.config.Logger.Debug("could not apply the takedowns", "error", err)
 		mask = 0
 	}
 	p.savedTakedowns.Store(mask)
-	timer.Reset(takedownInterval)
 }
 
 // findAppliedTakedowns returns a bit for each of the catalog's takedowns that no pack has a file of.

@@ -126,11 +126,15 @@ func (l location) moveFrom(ctx context.Context, involved []location, onProgress 
 	if err := l.restrictOwnership(func(stored *layout) []int { return stored.listFilesIn(involved) }); err != nil {
 		return err
 	}
-	if err := l.writeMoveFile(append(sources, l)); err != nil {
-		return err
-	}
 	transfer, err := planTransfer(sources, l, onProgress)
 	if err != nil {
+		return err
+	}
+	// Once l is in the move file, its files at the pack's paths count as Pollen's.
+	if err := transfer.checkConflicts(ctx); err != nil {
+		return err
+	}
+	if err := l.writeMoveFile(append(sources, l)); err != nil {
 		return err
 	}
 	if err := transfer.moveFiles(ctx); err != nil {

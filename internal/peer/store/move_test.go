@@ -229,3 +229,25 @@ func TestFailedMoveCanBeUndoneWithoutItsTarget(t *testing.T) {
 	requireSuccess(t, errors.Join(os.RemoveAll(original+otherVolumeSuffix), m.moveOutput(original)))
 	m.expectProgress(expected)
 }
+
+func TestMoveWithAConflictCanBeUndone(t *testing.T) {
+	m, expected := newUnfinishedMember(t, disk.OS{}, publishDefaultPack(t))
+	original, foreignPath := m.settings.OutputDirectory, filepath.Join(t.TempDir(), "a.srt")
+	m.overwriteFile(foreignPath, 0, []byte("foreign"))
+	expectConflict(t, m.moveOutput(filepath.Dir(foreignPath)), foreignPath)
+	requireSuccess(t, m.moveOutput(original))
+	m.expectProgress(expected)
+	if actual, err := os.ReadFile(foreignPath); string(actual) != "foreign" {
+		t.Errorf("actual foreign file %q, %v, expected it unchanged", actual, err)
+	}
+}
+
+func TestTakedownIsNotConfirmedDuringAMove(t *testing.T) {
+	m, _ := newUnfinishedMember(t, disk.OS{}, publishDefaultPack(t))
+	m.interruptMove(t.TempDir())
+	takedowns := Takedowns{ID: 1}
+	takedowns.Digests = append(takedowns.Digests, m.source.Table().Files[0].Digest)
+	if SetTakedowns(disk.OS{}, m.settings.StateDirectory, takedowns, nil) == nil {
+		t.Error("SetTakedowns succeeded while files are in two directories")
+	}
+}

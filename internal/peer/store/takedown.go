@@ -52,7 +52,7 @@ func (l location) readTakedowns() Takedowns {
 }
 
 // SetTakedowns durably replaces the takedowns, which an open Store applies within seconds. It
-// applies them itself to the packs that SetActivePacks has left out. recorder may be nil.
+// applies them itself to the packs that SetActivePacks has left out, so it must not run during MoveOutput. recorder may be nil.
 func SetTakedowns(fileSystem disk.FS, stateDirectory string, takedowns Takedowns, recorder *trace.Recorder) error {
 	root, locationErr := readLocation(fileSystem, stateDirectory)
 	takedowns.Digests = sortUnique(slices.Clone(takedowns.Digests))
@@ -67,6 +67,9 @@ func SetTakedowns(fileSystem disk.FS, stateDirectory string, takedowns Takedowns
 	}
 	if len(takedowns.Digests) == 0 || locationErr != nil {
 		return ignoreNotExist(locationErr)
+	}
+	if isMoving, err := root.isRegularFile(root.getMoveFilePath()); isMoving || err != nil {
+		return errors.Join(err, errors.New("the files are spread over several output directories"))
 	}
 	versions, err := root.listAllVersions()
 	for _, version := range versions {

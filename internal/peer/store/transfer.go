@@ -138,7 +138,10 @@ func (t *transfer) moveFile(ctx context.Context, file transferFile) error {
 	rename := t.Rename
 	if file.state.isFinalized() {
 		if info, err := t.Lstat(file.targetPath); err == nil {
-			return t.removeDuplicate(ctx, file, info)
+			if err := t.syncDuplicate(ctx, file, info); err != nil {
+				return err
+			}
+			return t.Remove(file.sourcePath)
 		}
 		rename = t.RenameExclusive
 	}
@@ -172,14 +175,22 @@ func (t *transfer) copyToVolume(ctx context.Context, file transferFile, copyPath
 	})
 }
 
-// removeDuplicate removes the source if the target, described by info, has the same bytes.
-func (t *transfer) removeDuplicate(ctx context.Context, file transferFile, info disk.Info) error {
+// checkConflicts returns a *ConflictError if the target has a different file at a final path.
+func (t *transfer) checkConflicts(ctx context.Context) error {
+	for _, file := range t.files {
+		if info, err := t.Lstat(file.targetPath); err == nil && file.state.isFinalized() {
+			if err := t.syncDuplicate(ctx, file, info); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// syncDuplicate requires that the target, described by info, has the bytes of the source.
+func (t *transfer) syncDuplicate(ctx context.Context, file transferFile, info disk.Info) error {
 	if !info.Type.IsRegular() || info.Size != file.size {
 		return &ConflictError{file.targetPath, info}
 	}
-	onProgress := func(offset int64) error { return t.reportProgress(ctx, offset) }
-	if err := t.syncIdenticalFile(file.targetPath, info, file.sourcePath, onProgress); err != nil {
-		return err
-	}
-	return t.Remove(file.sourcePath)
+	return t.syncIdenticalFile(file.targetPath, info, file.sourcePath, func(int64) error { return ctx.Err() })
 }
