@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,7 +22,24 @@ func openForSigning(command *cobra.Command, path string) (*operator.Directory, e
 	replica := &catalogsync.Replica{Catalogs: directory.Catalogs, Logger: newLogger(command)}
 	err = replica.CatchUp(command.Context(), directory.ServerKey(), directory.ListStateDirectories())
 	directory.FirstOriginAccount = replica.FindFirstOriginAccount()
+	previousLimit := directory.Catalog().EgressLimit
+	command.PostRunE = func(*cobra.Command, []string) error { // Every command that signs applies pollen.toml.
+		if limit := directory.Catalog().EgressLimit; limit == 0 || previousLimit != 0 && limit >= previousLimit {
+			return nil
+		}
+		return deliverLowerTotal(command, directory, replica)
+	}
 	return directory, err
+}
+
+// deliverLowerTotal sends the catalog to every server. The first origin cannot, if the total stops it.
+func deliverLowerTotal(command *cobra.Command, directory *operator.Directory, replica *catalogsync.Replica) error {
+	err := replica.AskServersOnce(command.Context(), directory.ServerKey(), catalogsync.NewDocument(directory.Catalog()))
+	const rolesOfServe = 2
+	if results := replica.ListResults(); len(results) > rolesOfServe && slices.ContainsFunc(results, func(result catalogsync.Result) bool { return result.Status == nil }) {
+		fmt.Fprintln(command.ErrOrStderr(), "Not every server has confirmed the lower total; copy the directory to the others now.")
+	}
+	return err
 }
 
 // openForServing opens the operator directory at path, whose settings must be signed.

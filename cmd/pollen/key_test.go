@@ -18,6 +18,8 @@ import (
 	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/testbed/freeport"
+	"pollen/internal/testbed/localswarm"
 	"pollen/internal/transport"
 )
 
@@ -109,14 +111,17 @@ func TestServerThatWaitsAtTheTotalExitsWhenItsKeyIsRevoked(t *testing.T) {
 	assertContains(t, fmt.Sprint(s.Server.Err()), "key is revoked")
 }
 
-func TestRunningServerLearnsThatItsKeyIsRevoked(t *testing.T) {
-	t.Parallel()
-	s, second := startTestSwarm(t, 1e5, 1), t.TempDir()
+// startSecondCoordinator runs one as b.example.org, from a directory of its own.
+func (s *testSwarm) startSecondCoordinator() *localswarm.Process {
+	t, second := s.t, s.t.TempDir()
+	t.Cleanup(s.Close) // before second is removed
 	configPath := filepath.Join(s.Operator.Path, operator.ConfigFileName)
 	text, err := os.ReadFile(configPath)
 	requireNoError(t, err)
+	addresses, err := freeport.FindLoopbackAddresses(1)
+	requireNoError(t, err)
 	first := strconv.Quote(s.Operator.Catalog().Coordinators[0])
-	text = []byte(strings.Replace(string(text), first, first+", "+strconv.Quote(findServerAddresses(t)[0]), 1))
+	text = []byte(strings.Replace(string(text), first, first+", "+strconv.Quote(addresses[0]), 1))
 	requireNoError(t, os.WriteFile(configPath, text, 0o644))
 	runCommand(t, exitSuccess, "apply", s.Operator.Path)
 	s.Operator.RefreshCatalog()
@@ -125,8 +130,30 @@ func TestRunningServerLearnsThatItsKeyIsRevoked(t *testing.T) {
 	runCommand(t, exitSuccess, "key", "issue", s.Operator.Path, "b.example.org", filepath.Join(second, "keys"))
 	server, err := s.Start("second", "coordinator", second, "--index", "1")
 	requireNoError(t, err)
-	s.waitForLog(server, "coordinator listening")
+	s.waitUntil("the second server listens", func() bool {
+		requireNoError(t, server.Err())
+		return strings.Contains(server.ReadLog(), "coordinator listening")
+	})
+	return server
+}
+
+func TestRunningServerLearnsThatItsKeyIsRevoked(t *testing.T) {
+	t.Parallel()
+	s := startTestSwarm(t, 1e5, 1)
+	server := s.startSecondCoordinator()
 	runCommand(t, exitSuccess, "key", "revoke", s.Operator.Path, "b.example.org")
 	waittest.Until(t, "the second server exits", server.HasExited)
 	assertContains(t, fmt.Sprint(server.Err()), "key is revoked")
+}
+
+func TestLowerTotalReachesAServerWithoutTheFirstOrigin(t *testing.T) {
+	t.Parallel()
+	s := startTestSwarm(t, 1e5, 1)
+	server := s.startSecondCoordinator()
+	s.Server.Stop()
+	configPath := filepath.Join(s.Operator.Path, operator.ConfigFileName)
+	text, err := os.ReadFile(configPath)
+	requireNoError(t, errors.Join(err, os.WriteFile(configPath, append([]byte("egress_limit = '1MB'\n"), text...), 0o644)))
+	assertContains(t, runCommand(t, exitSuccess, "apply", s.Operator.Path), "Not every server has confirmed")
+	s.waitForLog(server, "has stopped sending")
 }

@@ -73,12 +73,17 @@ func (r *Replica) CatchUp(ctx context.Context, self *identity.Identity, stateDir
 			r.Logger.Warn("continuing without a server's saved catalog", "error", err)
 		}
 	}
+	return r.AskServersOnce(ctx, self, &wire.Document{Kind: wire.CatalogDocument})
+}
+
+// AskServersOnce runs one exchange with every server, from an endpoint of its own.
+func (r *Replica) AskServersOnce(ctx context.Context, self *identity.Identity, offer *wire.Document) error {
 	endpoint, err := transport.Listen(transport.Config{Identity: self, Host: r.Host})
 	if err != nil {
-		return fmt.Errorf("ask the servers for a newer catalog: %w", err)
+		return fmt.Errorf("exchange catalogs with the servers: %w", err)
 	}
 	endpoint.SetRevokedKeys(r.Catalogs.Current().RevokedKeys)
-	r.askServers(ctx, endpoint, &wire.Document{Kind: wire.CatalogDocument}, catchUpTimeout)
+	r.askServers(ctx, endpoint, offer, catchUpTimeout)
 	return errors.Join(ctx.Err(), endpoint.Close())
 }
 
