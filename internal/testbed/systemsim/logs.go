@@ -58,8 +58,9 @@ func (p *Plan) isForbidden(err error) bool {
 	switch {
 	case errors.Is(err, swap.ErrHistoryLost):
 		return !p.hasFault(Wipe, Rollback, SecondDevice)
-	case errors.Is(err, swap.ErrExhausted): // A full disk deletes retained versions and removed files, and live pieces are not synced.
-		return !p.hasFault(Wipe, Rollback, SecondDevice, DiskFull, FileChoice, Takedown) && p.Stream == nil
+	case errors.Is(err, swap.ErrExhausted):
+		// A full disk deletes retained versions and removed files, a former member of a group gets nothing, and live pieces are not synced.
+		return !p.hasFault(Wipe, Rollback, SecondDevice, DiskFull, FileChoice, Takedown, GroupChange) && p.Stream == nil
 	}
 	return errors.Is(err, swap.ErrProtocol) || errors.Is(err, wire.ErrMalformed)
 }
