@@ -54,6 +54,23 @@ The simulator had the wrong members at the back. In real runs the dependent ones
 | A target of 10 for symmetric members, not 6; searches finish | 1.113 / 1.146 | 1.117 / 1.263 | 1.15 |
 | **Searched partners are served first** | 1.110 / 1.151 | 1.110 / 1.154 | 1.15 |
 
+## The whole job
+
+Real processes, each run alone on an eight-core machine that was at most 83% busy, with the disks in memory and swap. Routers keep a UDP flow for 120 s. Median of seeds 101-103, with the worst in brackets. The build is 782713e with the target of 10 and searched partners served first.
+
+| Scenario | Complete | Stretch p50 | p90 | Origin copies | Fullest router |
+|---|---|---|---|---|---|
+| `homes-100` | 100% (100%) | 1.089 (1.092) | 1.155 (1.170) | 1.15 (1.17) | 226 (228) |
+| At 70% punch success, seed 101 only | 100% | 1.098 | 1.133 | 1.15 | 223 |
+| `homes-100-misbehaving` | 100% (98.7%) | 1.103 (1.106) | 1.201 (1.204) | 5.07 (5.28) | 229 (231) |
+
+| p90 by NAT kind | Port-preserving | Symmetric | Public | Address-filtering |
+|---|---|---|---|---|
+| `homes-100` | 1.115 (1.119) | 1.105 (1.114) | 1.18 (1.23) | 1.25 (1.30) |
+| `homes-100-misbehaving` | 1.125 (1.131) | 1.114 (1.132) | 1.24 (1.34) | 1.36 (one incomplete) |
+
+The short runs hid that the rules overshoot: over half an hour, the open members set p90. The likely cause, as in the simulator, is that dependent members hold most of their slots, so too few new pieces reach them. A lower target for symmetric members, or letting an open member with an idle uplink replace a dependent one, has been tried only in simulation.
+
 ## What stays unsolved
 
 `cgnat-200` has 50 dependent members and 20 open ones, and lasts 259 s. With real processes 77% completed, from 5.4 copies, and serving searched partners first changed nothing. The dependent members took 21 packs from peers, which is about all that the open ones upload. Each could afford one or two searches before the others had left. The origin's budget idles meanwhile, but a free rider makes the same claim as they do, so its rescue stays at 1/32.
