@@ -69,3 +69,7 @@ Only members behind routers get IPv6. A reachable member gains no partner from i
 ## Slow flushes
 
 The test kernels have no device mapper, and FUSE would also slow every read and write. A seccomp filter suspends only the flush calls, and the lab resumes each after the delay. It needs no root and works with any build. It models latency, not a disk's queue. With 20 ms, the median stretch of six members with a 2 MB pack of 30 files rose from 0.99 to 1.66.
+
+## A fix that capped the lab
+
+The first fix for TCP Small Queues moved the upload queues to one ifb device. One core at a time serves such a queue, and it then also ran every receiver's TCP: `lab-200` moved 215 MB/s, and its stretch p90 was 3.4 or more. It had been checked only with 32 to 50 members. The queues are back on the loopback device, after an ifb device of 256 queues that only detaches the packets. That moved 560 MB/s on the same busy machine, against 520 to 680 without any detaching, and the 100 Mbit/s links above stay 98% used.

@@ -93,3 +93,39 @@ would also leave the household to the delay measurement alone. The experiment wa
 Some Windows drivers accept an offloaded send and discard it (ClassicOldSong/Apollo, pull request 1557), so offload pauses while its
 datagrams are lost. Receive offload is not used: it has open driver faults on Windows (quinn-rs/quinn, issue 2041), and a home
 link delivers datagrams too far apart to merge.
+
+## Result
+
+`long-80` on 40 two-core machines with ext4. Their network supplied the 40 ms and the loss, so a machine's two members had neither.
+No seed was used for tuning. Every member completed, from 1.05 origin copies, without a violation.
+
+| Transport | Seed | Stretch p50 / p90 / p99 | CPU s/GB | Anonymous MB p50 / p99 |
+|---|---|---|---|---|
+| Portable | 101 | 1.081 / 1.107 / 1.160 | 30.6 | 17.9 / 36.0 |
+| | 102 | 1.079 / 1.109 / 1.166 | 30.8 | 17.5 / 34.8 |
+| | 103 | 1.078 / 1.112 / 1.432 | 29.2 | 18.2 / 35.6 |
+| Portable, QUIC only | 101 | 1.075 / 1.107 / 1.174 | 52.2 | 28.6 / 64.2 |
+
+Seed 103's slowest member was not examined. libtorrent cannot be shaped on several machines, so it ran alternately with the portable
+transport on eight cores: 32 members, 400 MB in memory, no crashes, the same three seeds.
+
+| | CPU s/GB | Anonymous MB p50 | Origin copies |
+|---|---|---|---|
+| Pollen | 25.7, 27.7, 25.7 | 14.4, 14.7, 14.6 | 1.06 to 1.07 |
+| libtorrent, with Python | 17.5, 20.3, 20.8 | 21.3, 20.5, 20.0 | 4.7 to 5.2 |
+
+The aims for stretch and memory are met. **Both for CPU time are missed:** Pollen needs 1.3 times libtorrent's, and QUIC 52 s/GB.
+
+**The large first partner target hurt short jobs.** In `lab-200` on a quiet 32-core machine, p90 was 1.35 against e5322c3's 1.19, at
+28.6 s/GB against 24.7; two more pairs were spoiled by the host. With 100 members, the fastest exited after 12 s or more with that target, and after
+7 to 11 s without it. It now applies only to a job of at least 30 s.
+
+**A quarter of the members cut off silently**, with one of two origins and one of two coordinators, on one machine:
+
+| Swarm | The others' stretch p99; the aim is 1.3 |
+|---|---|
+| 32 members at 20 and 50 Mbit/s, 400 MB | 1.14 |
+| 80 members, rates and budget at 35%, 110 ms, 280 MB, cores up to 93% busy, three seeds | 2.27, 2.86, 2.06, all in the fastest class |
+
+The second has no run without the fault beside it, and `long-80` itself was not run with it. A dead origin's budget is not taken over, so the
+first copy then leaves more slowly than the fastest class could download it.
