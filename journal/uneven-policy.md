@@ -98,6 +98,9 @@ Three more changes, each by itself at 1/16 scale, from 91.88% and 91.43% for see
 | With two coordinators | 91.48% | 1.163 / 1.230 | 133 |
 | With a tenth lying | 91.53% | 1.206 / 1.249 | 151 |
 
+With all 120,000 members and that seed, 92.79% complete with both settings and 86.43% with neither, at a stretch p90 of 1.230 and 1.108.
+For each member there are 1,285 introductions, 821 hole punches, 1,061 uneven swaps and 140 kB of coordinator egress, 45 kB of it for these.
+
 All of this is simulated. One pair of runs with 1,000 real processes, partly on saturated cores, gained 1 point where the simulator
 gains 3.7 ([uneven-swaps.md](uneven-swaps.md)), so it does not confirm the gain. A run of 80 real processes completed 71, as did its simulation.
 
