@@ -118,7 +118,8 @@ The aims for stretch and memory are met. **Both for CPU time are missed:** Polle
 
 **The large first partner target hurt short jobs.** In `lab-200` on a quiet 32-core machine, p90 was 1.35 against e5322c3's 1.19, at
 28.6 s/GB against 24.7; two more pairs were spoiled by the host. With 100 members, the fastest exited after 12 s or more with that target, and after
-7 to 11 s without it. It now applies only to a job of at least 30 s.
+7 to 11 s without it. It now applies only to a job of at least 30 s. The same seed then gave 1.110 / 1.179 / 2.13 and 30.2 s/GB on
+another, shared machine, where e5322c3 had 1.100 / 1.185 / 1.66 on the quiet one. The 5 and 200 Mbit/s classes remain slower.
 
 **A quarter of the members cut off silently**, with one of two origins and one of two coordinators, on one machine:
 
