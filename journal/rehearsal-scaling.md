@@ -65,3 +65,18 @@ Of the 792 incomplete members, 733 were on the machine that lost power. It was t
 Live, 60,000 viewers on the same 100 machines had 99.87% on time. The ten worst machines had three quarters of the misses. The audit reported one segment of 2.7 million as 13 ms late ([live-chunks.md](live-chunks.md#one-segment-13-ms-late)).
 
 [simulator-comparison.md](simulator-comparison.md) compares all of these with the simulator.
+
+## Small trials at an MTU of 1,500
+
+One-core machines with 120 members or 60 viewers each, two origins and two coordinators, one run each. The two builds ran at the same time, on six machines each.
+
+| | e5322c3 | 4693778 |
+|---|---|---|
+| Pack: complete; stretch p50 / p90 | 100%; 1.26 / 2.09 | 100%; 1.27 / 2.19 |
+| Pack: CPU s/GB; the machines' mean CPU | 223; 44% | 227; 43% |
+| Live: on time; the machines' mean CPU | 86.9%; 72% | 82.8%; 70% |
+
+- With one-block pieces the cost for each byte has not fallen, so the pack cannot grow.
+- At this MTU the live run saturates the machines with either build. Twelve machines gave 56.5%. The rehearsal needs a larger MTU, as it had before.
+- A swarm of 720 is probably too small to judge p90: a member of the fastest class is present for seconds, and rarely meets another.
+- The twelve machines' clocks were up to 37 ms from the feed's, measured within 20 ms under saturation. So offsets can explain a segment that seems 13 ms late.
