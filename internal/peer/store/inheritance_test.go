@@ -191,3 +191,15 @@ func TestKeptCopyOfIdenticalFilesStays(t *testing.T) {
 		m.expectAllFilesExcept(test.absent...)
 	}
 }
+
+func TestSkipDuringAMigrationKeepsADeliveredFile(t *testing.T) {
+	film, notes := generateBytes("film", 3000), generateBytes("notes", 300)
+	m := newCompleteMember(t, disktest.New(), publishPack(t, map[string][]byte{"film": film}, manifest.BuildOptions{PieceSize: testPieceSize}))
+	listed := m.pack.layout
+	m.followCorrection(map[string][]byte{"feature": film})
+	requireSuccess(t, listed.addRules([]rule{{Path: "film", choice: choice{Preference: PreferSkip}}}))
+	m.followCorrection(map[string][]byte{"notes": notes})
+	expected := map[string][]byte{"notes": notes, "premiere": film}
+	m.followCorrection(expected)
+	m.expectOutput(expected)
+}

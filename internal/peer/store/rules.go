@@ -196,7 +196,7 @@ func (l *layout) readStoredRules() ([]rule, error) {
 	if err != nil {
 		return nil, err
 	}
-	layouts, err := readLayouts(slices.DeleteFunc(others, func(other *version) bool {
+	layouts, err := readLayouts(slices.DeleteFunc(slices.Clone(others), func(other *version) bool {
 		if stored.Generation == 0 {
 			return other.generation > l.generation || other.isRetired()
 		}
@@ -205,7 +205,22 @@ func (l *layout) readStoredRules() ([]rule, error) {
 	if len(layouts) == 0 {
 		return stored.Rules, err
 	}
-	return l.inheritRules(layouts[len(layouts)-1], stored.Rules)
+	source, rules := layouts[len(layouts)-1], stored.Rules
+	if source.isRetired() { // The member chose during a migration. Only the successor knows what was delivered.
+		successors, err := readLayouts(slices.DeleteFunc(others, func(other *version) bool {
+			return other.isRetired() || other.generation < source.generation || other.generation > l.generation
+		}))
+		for _, successor := range successors {
+			if err == nil {
+				rules, err = successor.inheritRules(source, rules)
+			}
+			source = successor
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return l.inheritRules(source, rules)
 }
 
 // saveInheritedRules stores the rules for l. It must precede the retirement of the previous version.
