@@ -109,7 +109,7 @@ These are open:
 
 | Seed | Failure |
 |---|---|
-| Choice 302256 | A finished, skipped file is withdrawn, returns under another name between two losses of power, and gets no final path. Since fixed: a choice made during a migration was stored for the retired version, which no longer knows what was delivered. The losses of power were irrelevant |
+| Choice 302256 | A finished, skipped file is withdrawn, returns under another name between two losses of power, and gets no final path. Since fixed: a choice made during a migration was stored for the retired version, which no longer knows what was delivered. A retained copy normally hides that |
 | Pack 302965 | A member never records a rollback, while the total stops its coordinators. No balance exceeds 2 |
 | Pack 303235 | Write-offs end a pair in a plan without a lost or full disk. Nine replays passed |
 | Pack 201628 | The exposure limit is exceeded by 1 KiB, counting a repeat of a paid swap after a rollback. The audit is the suspect |

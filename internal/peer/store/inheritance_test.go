@@ -199,6 +199,10 @@ func TestSkipDuringAMigrationKeepsADeliveredFile(t *testing.T) {
 	m.followCorrection(map[string][]byte{"feature": film})
 	requireSuccess(t, listed.addRules([]rule{{Path: "film", choice: choice{Preference: PreferSkip}}}))
 	m.followCorrection(map[string][]byte{"notes": notes})
+	stored, err := m.pack.readRulesFile()
+	if !slices.ContainsFunc(stored.Rules, func(entry rule) bool { return entry.IsWithdrawn && entry.IsDelivered }) {
+		t.Errorf("actual rules %+v, %v, expected one that records the delivery of the withdrawn film", stored.Rules, err)
+	}
 	expected := map[string][]byte{"notes": notes, "premiere": film}
 	m.followCorrection(expected)
 	m.expectOutput(expected)
