@@ -20,12 +20,14 @@ func TestRecordStaysStaleUntilASwapIsAgreed(t *testing.T) {
 		}
 		session.RequestPiece(Swap{PieceSize: wire.BlockSize, DownloadPiece: 1})
 		checkpoint, _ := session.TakeCheckpoint()
-		stored, err := DecodeAccount(checkpoint.Record)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if _, err := Open(Statement{Account: stored, History: afterLoss}, Statement{History: afterLoss}); !errors.Is(err, expected) {
-			t.Errorf("isAnswered %t: actual error %v, expected %v", isAnswered, err, expected)
+		for name, record := range map[string][]byte{"checkpoint": checkpoint.Record, "final record": session.Encode()} {
+			stored, err := DecodeAccount(record)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if _, err := Open(Statement{Account: stored, History: afterLoss}, Statement{History: afterLoss}); !errors.Is(err, expected) {
+				t.Errorf("%s, isAnswered %t: actual error %v, expected %v", name, isAnswered, err, expected)
+			}
 		}
 	}
 }

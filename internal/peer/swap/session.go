@@ -173,6 +173,19 @@ func (s *Session) handleAcknowledgement(sequence uint64) error {
 // BanPartner records that the partner sent invalid data.
 func (s *Session) BanPartner() { s.banned = true }
 
+// Encode returns the record to store when the session ends.
+func (s *Session) Encode() []byte { return s.getStoredAccount().Encode() }
+
+// getStoredAccount returns a copy of the account for the ledger. A stale record stays so
+// until a swap is agreed, because the partner may yet learn of a loss.
+func (s *Session) getStoredAccount() *Account {
+	account := s.Account
+	if s.agreed == s.resumed {
+		account.lossCount = s.statedLossCount
+	}
+	return &account
+}
+
 // Checkpoint is a session's output that waits for a ledger sync.
 type Checkpoint struct {
 	// Record must be durable before CommitCheckpoint. It is nil if the ledger already has
@@ -191,11 +204,8 @@ func (s *Session) TakeCheckpoint() (Checkpoint, bool) {
 	checkpoint := Checkpoint{messages: s.uncommitted, agreed: s.agreed}
 	if s.dirty {
 		// Any agreed transfer may start before the next record is written.
-		worstCase := s.Account
+		worstCase := s.getStoredAccount()
 		worstCase.started = s.agreed
-		if s.agreed == s.resumed { // A stale record stays so, because the partner may yet learn of a loss.
-			worstCase.lossCount = s.statedLossCount
-		}
 		checkpoint.Record = worstCase.Encode()
 	}
 	s.uncommitted, s.dirty = nil, false
