@@ -105,3 +105,18 @@ anonymous memory differed by at most 0.3 MB.
 The missed deadlines among misbehaving members in [ablation.md](ablation.md#the-removals-together) did not recur. This
 scenario leaves the slowest members about 80 s to spare, and that one often under 5 s, so a delay of a few seconds would
 miss no deadline here. Completion p99 shows none either.
+
+## After the smaller partner target
+
+`lab-200` with real processes, seeds 301 to 303. The builds started alternately, 60 s apart, so they shared 32 cores with each other
+and with some light work. Each ran in its own lab, and the older lab throttles TCP. Every member completed, with no violation.
+
+| Figure | e5322c3 | 21cb8be |
+|---|---|---|
+| Stretch p50 | 1.097, 1.107, 1.101 | **1.112, 1.110, 1.112** |
+| Stretch p90 | 1.240, 1.247, 1.249 | 1.344, 1.177, 1.181 |
+| Stretch p99 | 1.90, 1.86, 2.35 | 3.06, 1.68, 2.05 |
+| Origin copies | 1.14, 1.14, 1.17 | **1.27, 1.16, 1.20** |
+| Peer CPU s/GB | 33.1, 32.3, 32.3 | 30.6, 30.8, 29.9 |
+
+Bold figures are worse in all three pairs. The tail of seed 301 was not traced.

@@ -97,22 +97,29 @@ the total, and of two identical files that were both renamed, the removed one wa
 Two mutations survived the general plans. Partners prove most rollbacks, so a coordinator that stores stale positions needs a plan
 in which it is the only witness. Few of 96 plans renamed a finished, skipped file, so choices have their own, which cost 0.4 s each.
 
-Three runs of 10,000 new seeds followed, each of 6,000 pack, 2,500 choice, 700 NAT, 600 live and 200 uneven plans.
+Four runs of 10,000 new seeds followed, each of 6,000 pack, 2,500 choice, 700 NAT, 600 live and 200 uneven plans.
 
 | Build, first seed | Failures | Causes |
 |---|---|---|
 | c052d4e, 100001 | 6 | A full disk lost the cancellation of a takedown (4). A segment played late after both clocks had paused. One error of the checker |
 | 1004036, 200001 | 7 | A takedown covered a file that had moved to a taken-down path (3). A notice of a revoked key was logged as malformed (2). One error of the checker. Pack seed 201628 |
-| ff4424c, 300001 | 4 | See below |
+| ff4424c, 300001 | 4 | A choice made during a migration was stored for the retired version, which no longer knows what was delivered. Three are open |
+| b326cef, 400001 | 4 | A pair balance of 3, in pack seed 402078. Three are open |
+
+In seed 402078 both members were wiped. The first guess was that the audit had missed the documented exception, but the trace showed
+that both knew of their loss before they traded. A checkpoint kept a stale record stale, and the record written at the end of a
+session did not. Six of 13 replays failed before the fix, and none of 12 after it.
 
 These are open:
 
 | Seed | Failure |
 |---|---|
-| Choice 302256 | A finished, skipped file is withdrawn, returns under another name between two losses of power, and gets no final path. Since fixed: a choice made during a migration was stored for the retired version, which no longer knows what was delivered. A retained copy normally hides that |
 | Pack 302965 | A member never records a rollback, while the total stops its coordinators. No balance exceeds 2 |
 | Pack 303235 | Write-offs end a pair in a plan without a lost or full disk. Nine replays passed |
+| Pack 403084 | Write-offs end a pair |
 | Pack 201628 | The exposure limit is exceeded by 1 KiB, counting a repeat of a paid swap after a rollback. The audit is the suspect |
+| Choice 400856 | A removed file stays in the output, after a choice on a full disk, a loss of power and a reorganization |
+| Choice 400960 | The state directory keeps 15 of the 24 pieces of a removed file that was withdrawn and has returned |
 | Live 300072 | Every member loses its ledger, and a viewer with two usable pairs never plays steadily |
 
 ## Errors of the audit
