@@ -108,7 +108,8 @@ Four runs of 10,000 new seeds followed, each of 6,000 pack, 2,500 choice, 700 NA
 
 In seed 402078 both members were wiped. The first guess was that the audit had missed the documented exception, but the trace showed
 that both knew of their loss before they traded. A checkpoint kept a stale record stale, and the record written at the end of a
-session did not. Six of 13 replays failed before the fix, and none of 12 after it.
+session did not. Six of 13 replays failed before the fix, and none of 12 after it. With the fix, 2,800 new pack plans and 200 live
+plans all passed.
 
 These are open:
 
