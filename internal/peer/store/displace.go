@@ -176,11 +176,7 @@ func (p *pack) findOutdatedFile(fileIndex int) (*tableFile, error) {
 		}
 		p.detector = newEditDetector(layouts, p.layout)
 	}
-	tablePath := p.table.Files[fileIndex].Path
-	if p.detector.isEdited(tablePath) {
-		return nil, nil
-	}
-	return &p.detector.listFiles(tablePath)[0], nil
+	return p.detector.findDeliveredFile(p.table.Files[fileIndex].Path), nil
 }
 
 // vacateFinalPath retains the file as outdated or, if that is nil, keeps it as an edit. If the

@@ -32,17 +32,24 @@ func newEditDetector(superseded []*layout, current *layout) *editDetector {
 	return d
 }
 
-// isEdited reports whether the file at tablePath cannot be shown to be as a superseded
-// version delivered it. It reads the file only if it matches no verifiedMetadata.
-func (d *editDetector) isEdited(tablePath string) bool {
+// findDeliveredFile returns the newest file of a superseded version that is at tablePath, or
+// nil if the file there may be an edit. It reads that file only if it matches no verifiedMetadata.
+func (d *editDetector) findDeliveredFile(tablePath string) *tableFile {
 	info, err := d.current.Lstat(d.current.getOutputPath(tablePath))
 	if err != nil {
-		return true
+		return nil
 	}
 	candidates := slices.DeleteFunc(d.listFiles(tablePath), func(file tableFile) bool { return file.Size != info.Size })
 	hasMetadata := func(file tableFile) bool { return d.metadata[file.layout][file.index].matchesInfo(info) }
-	return !slices.ContainsFunc(candidates, hasMetadata) && !slices.ContainsFunc(candidates, d.hasContents)
+	for _, isMatch := range []func(tableFile) bool{hasMetadata, d.hasContents} {
+		if index := slices.IndexFunc(candidates, isMatch); index >= 0 {
+			return &candidates[index]
+		}
+	}
+	return nil
 }
+
+func (d *editDetector) isEdited(tablePath string) bool { return d.findDeliveredFile(tablePath) == nil }
 
 // listFiles returns the files of the superseded versions at tablePath, newest first.
 func (d *editDetector) listFiles(tablePath string) (files []tableFile) {

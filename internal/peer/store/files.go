@@ -26,6 +26,10 @@ func (l location) useFileAt(path string, flag int, permissions fs.FileMode, use 
 	return errors.Join(use(file), file.Close())
 }
 
+func (l location) checkReadable(path string) error {
+	return l.useFileAt(path, os.O_RDONLY, 0, func(disk.File) error { return nil })
+}
+
 // readChunks passes the first size bytes of the file at path to consume, in order. A
 // chunk is short if readErr is not nil.
 func (l location) readChunks(path string, size int64, consume func(chunk []byte, offset int64, readErr error) error) error {

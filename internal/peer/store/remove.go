@@ -8,12 +8,17 @@ import (
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/manifest"
 )
 
 const (
 	// answerTimeout is how long a removal waits for the answers to earlier requests, which
 	// may name any piece that was offered then.
 	answerTimeout = time.Minute
+	// settlementTimeout is how long a removal keeps the pieces that open swaps owe. A partner
+	// may never return, and one that returns later writes off at most two pieces.
+	settlementTimeout = 5 * time.Minute
 	// edgePieceCount is the most pieces that a file shares with others.
 	edgePieceCount = 2
 
@@ -145,13 +150,21 @@ func (p *pack) commitRemoval(files []int) error {
 	return p.saveRecord()
 }
 
-// isAsDelivered reports whether a finalized file is known to have no edit. One that a correction
-// left in place has no verifiedMetadata, and gets none while it lacks a skipped piece.
+// isAsDelivered reports whether a finalized file is known to have no edit. One that lacks a skipped
+// piece is never hashed, so it is judged by its digest once its metadata has changed, as in a move.
 func (p *pack) isAsDelivered(fileIndex int) bool {
 	file := &p.files[fileIndex]
 	info, err := p.Lstat(p.getFinalPath(fileIndex))
-	if err != nil || file.metadata != (verifiedMetadata{}) || !file.getState().isIdle() || info == file.editInfo {
-		return err == nil && file.metadata.matchesInfo(info)
+	switch {
+	case err == nil && file.metadata.matchesInfo(info):
+		return true
+	case err != nil || !file.getState().isIdle() || info == file.editInfo:
+		return false
+	case disk.IsInaccessible(p.checkReadable(p.getFinalPath(fileIndex))):
+		p.blockFile(fileIndex)
+		return false
+	case !newEditDetector([]*layout{p.layout}, p.layout).isEdited(p.table.Files[fileIndex].Path):
+		return true
 	}
 	outdated, err := p.findOutdatedFile(fileIndex)
 	if outdated == nil && err == nil {
@@ -172,8 +185,18 @@ func (s *Store) listDeletablePieces(selection *Selection, unwritable []int) (pie
 	if len(pieces) == 0 {
 		return nil, true
 	}
-	owed, awaitsAnswer := s.config.FindOwedPieces(s.config.Header)
-	return slices.DeleteFunc(pieces, owed.Has), !awaitsAnswer || time.Since(selection.created) >= answerTimeout
+	owed, awaitsAnswer := s.findOwedPieces(s.config.Header)
+	return slices.DeleteFunc(pieces, owed.Has), !awaitsAnswer
+}
+
+// findOwedPieces is Config.FindOwedPieces, limited by answerTimeout and settlementTimeout.
+func (s *Store) findOwedPieces(header manifest.Header) (owed *bitmap.Bitmap, awaitsAnswer bool) {
+	age := time.Since(s.Selection().created)
+	if age >= settlementTimeout {
+		return bitmap.New(header.PieceCount()), false
+	}
+	owed, awaitsAnswer = s.config.FindOwedPieces(header)
+	return owed, awaitsAnswer && age < answerTimeout
 }
 
 // trimRemovedFile reduces a file to its accepted pieces, with piece I/O locked out. Unless

@@ -215,7 +215,7 @@ func (s *Store) trimRetainedFiles(selection *Selection) error {
 	s.trimmedOwedCount = s.countRetainedOwedPieces()
 	newer, preferences := s.pack.layout, selection.preferences
 	for _, version := range slices.Backward(s.superseded) {
-		owed, _ := s.config.FindOwedPieces(version.header)
+		owed, _ := s.findOwedPieces(version.header)
 		if err := s.trimSpool(version, owed); err != nil {
 			return err
 		}
@@ -248,7 +248,7 @@ func (s *Store) trimRetainedFiles(selection *Selection) error {
 
 func (s *Store) countRetainedOwedPieces() (count int) {
 	for _, version := range s.superseded {
-		owed, _ := s.config.FindOwedPieces(version.header)
+		owed, _ := s.findOwedPieces(version.header)
 		count += owed.Count()
 	}
 	return count

@@ -187,6 +187,42 @@ func TestRemovalKeepsPiecesWhilePartnersMayAskForThem(t *testing.T) {
 	})
 }
 
+func TestRemovalDoesNotAwaitAnAbsentPartnerForever(t *testing.T) {
+	original := publishDefaultPack(t)
+	for _, version := range []*testPack{original, original.publishChange(t, filmPath, []byte("corrected"))} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newMember(t, sparseFS{disktest.New()}, original)
+			m.settings.FindOwedPieces = func(header manifest.Header) (*bitmap.Bitmap, bool) {
+				return bitmap.NewFull(header.PieceCount()), false
+			}
+			for _, source := range []*testPack{original, version} {
+				m.switchVersion(source)
+				m.completeDownload()
+			}
+			partialDirectory := DefaultStateName + "/" + partialPrefix + "1"
+			if m.applyPreference(PreferRemove, "."); len(m.listOutput(partialDirectory)) == 0 {
+				t.Errorf("version %d: owed pieces were deleted before settlementTimeout", version.header.Version)
+			}
+			time.Sleep(settlementTimeout)
+			requireSuccess(t, m.Flush())
+			if actual := m.listOutput(partialDirectory); len(actual) > 0 {
+				t.Errorf("version %d: %q exist after settlementTimeout, expected no file", version.header.Version, actual)
+			}
+		})
+	}
+}
+
+func TestMovedFileIsRemovedAfterItsNeighbourIsGone(t *testing.T) {
+	m := newCompleteMember(t, twoVolumeDisk{disktest.New()}, publishDefaultPack(t))
+	m.setPreference(PreferRemove, ".")
+	m.closeStore()
+	requireSuccess(t, m.moveOutput(m.settings.OutputDirectory+otherVolumeSuffix))
+	requireSuccess(t, m.settings.FS().Remove(m.getPath("a.srt")))
+	m.reopenStore()
+	requireSuccess(t, errors.Join(m.Flush(), m.Flush())) // A file is removed by the scan after its hashing.
+	m.expectOutput(nil)
+}
+
 func TestCrashAtEveryWriteOfARemoval(t *testing.T) {
 	skipIfShort(t)
 	source := publishDefaultPack(t)

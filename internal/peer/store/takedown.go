@@ -126,7 +126,7 @@ func (l *layout) appendTakedownRules(rules []rule, takedowns Takedowns) []rule {
 // is not known to be the member's edit.
 func (p *pack) hasPendingTakedown(takedowns Takedowns) bool {
 	for index, file := range p.table.Files {
-		if state := p.files[index].getState(); state.isFinalized() && state != stateDamaged && takedowns.contains(file) {
+		if p.files[index].isFinalized() && p.files[index].editInfo == (disk.Info{}) && takedowns.contains(file) {
 			return true
 		}
 	}

@@ -6,8 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-
-	"pollen/internal/platform/disk"
 )
 
 // copyFileName is the temporary name of a copy in the partial directory.
@@ -31,7 +29,7 @@ func (l *layout) moveToPartial(path string, fileIndex int) error {
 func (l *layout) isWritableInPlace(path string) (bool, error) {
 	file, err := l.OpenFile(path, os.O_RDWR, 0)
 	if errors.Is(err, fs.ErrPermission) {
-		return false, l.useFileAt(path, os.O_RDONLY, 0, func(disk.File) error { return nil })
+		return false, l.checkReadable(path)
 	} else if err != nil {
 		return false, err
 	}
