@@ -194,10 +194,10 @@ func (d *distribution) assignPiecesWithinBudget() (delay time.Duration, isPendin
 	return max(d.computePieceTime()/4, time.Millisecond), true
 }
 
-// hasBudgetForPieceLocked reports whether a transfer may start. The pacer only keeps transfers from
-// overlapping, so after one that was cut short the next need not wait for it.
+// hasBudgetForPieceLocked reports whether a transfer may start. The pacer and the backlog only keep
+// transfers from overlapping: one may always run, so that no pack waits for another's first copy.
 func (d *distribution) hasBudgetForPieceLocked(now time.Time) bool {
-	return (d.sendingCount == 0 || d.pacer.TokensAt(now) >= 1) && d.limiter.CountWaiters(budget.Assist) < maxLimiterBacklog
+	return d.sendingCount == 0 || d.pacer.TokensAt(now) >= 1 && d.limiter.CountWaiters(budget.Pack) < maxLimiterBacklog
 }
 
 // computePieceTime returns how long the budget takes to emit one piece.

@@ -10,6 +10,8 @@ import (
 	"pollen/internal/operator/config"
 	"pollen/internal/origin/superseed"
 	"pollen/internal/peer/originclient"
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )
@@ -66,6 +68,27 @@ func TestPacksShareTheAssistLimit(t *testing.T) {
 	other.waitForAssistDecision(server, other.startLateMember())
 	if actual := server.Status().GrantedBytes[superseed.GrantAssist]; actual != smallPackSize {
 		t.Errorf("assist bytes: actual %d, expected only the first pack's %d", actual, smallPackSize)
+	}
+}
+
+func TestRescueDoesNotWaitForTheFirstCopyOfAnotherPack(t *testing.T) {
+	f := newFixture(t, smallPackSize, "100MB/s", 1)
+	_, stop := f.startOrigin(Config{})
+	f.waitUntil("the first copy is out", f.startMember(1, nil, originclient.Demand{}).isComplete)
+	stop()
+
+	later := f.addPack(operator.PackOptions{Name: "Day 2"})
+	server, _ := f.startOrigin(Config{Budget: smallPackSize / 10})
+	for member := range identity.MemberID(4) {
+		later.startMember(2+member, nil, originclient.Demand{})
+	}
+	f.waitUntil("the later pack is being seeded", func() bool { return server.Status().GrantedBytes[superseed.GrantSeeding] > smallPackSize/20 })
+	held := bitmap.NewFull(f.source.Header().PieceCount())
+	held.Clear(1)
+	held.Clear(2)
+	f.waitUntil("the starved member is complete", f.startMember(6, held, originclient.Demand{IsStarved: true}).isComplete)
+	if status := server.Status(); status.UnassignedCount == 0 || status.GrantedBytes[superseed.GrantRescue] == 0 {
+		t.Errorf("actual %+v, expected a rescue before the end of the later pack's first copy", status)
 	}
 }
 

@@ -32,7 +32,7 @@ func (c *patchCache) serveRequest(config Config, conn *transport.Conn, request *
 		answer.Data = c.findBuilder(config, pack, remote.Member, request)()
 	}
 	if len(answer.Data) > 0 {
-		budget.SetPriority(conn.NetConn(), budget.FirstCopy)
+		budget.SetPriority(conn.NetConn(), budget.Pack)
 	}
 	return conn.Send(answer)
 }

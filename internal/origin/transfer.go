@@ -9,13 +9,6 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
-var grantPriorities = [superseed.GrantReasonCount]budget.Priority{
-	superseed.GrantBootstrap: budget.FirstCopy,
-	superseed.GrantSeeding:   budget.FirstCopy,
-	superseed.GrantRescue:    budget.Rescue,
-	superseed.GrantAssist:    budget.Assist,
-}
-
 // transferPiece reads, verifies and sends one granted piece. Transfers to the
 // same member verify in parallel and send in turn.
 func (d *distribution) transferPiece(s *session, grant superseed.Grant) {
@@ -53,6 +46,6 @@ func (d *distribution) sendPiece(s *session, grant superseed.Grant, proof, data 
 		d.mutex.Lock()
 		s.unacknowledged = append(s.unacknowledged, grant.Piece)
 		d.mutex.Unlock()
-		s.sendMessages(grantPriorities[grant.Reason], messages...)
+		s.sendMessages(budget.Pack, messages...)
 	})
 }

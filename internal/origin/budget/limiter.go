@@ -19,9 +19,7 @@ const (
 	LiveSeeding Priority = iota
 	Control              // handshakes and coordinator messages; the default
 	LiveGrant
-	FirstCopy // the first copy of a pack, and first pieces
-	Rescue
-	Assist
+	Pack // pieces and patches of all packs; each pack's superseed.Seeder orders its own grants
 
 	priorityCount
 )

@@ -49,7 +49,7 @@ func TestLimiterAdmitsInPriorityOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter := startLimiter(t, 1e6)
 		admitted := make(chan Priority)
-		for _, priority := range []Priority{Rescue, Control, Assist, LiveSeeding, FirstCopy, LiveGrant} {
+		for _, priority := range []Priority{Pack, Control, LiveSeeding, LiveGrant} {
 			conn := &meteredConn{account: socketAccount{isClosed: true}}
 			pending := limiter.requestTokens(conn, priority, 10_000)
 			go func() { <-pending.admitted; admitted <- priority }()
@@ -114,7 +114,7 @@ func TestWaitingWriteEndsAtDeadlineAndOnClose(t *testing.T) {
 			t.Errorf("Write: actual (%d, %v), expected (0, %v)", written, err, expected)
 		}
 	}
-	if count := limiter.CountWaiters(Assist); count != 0 {
+	if count := limiter.CountWaiters(Pack); count != 0 {
 		t.Errorf("%d cancelled writes are still queued", count)
 	}
 }
