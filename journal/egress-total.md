@@ -28,9 +28,13 @@ and not a few seconds of budget: with two origins and 2.5 TB left it is 625 GB, 
 | Deleted or damaged | The new account has another ID |
 | A copy, also over the same inode | Every write makes a new file that contains its own inode number and birth time |
 | A disk image | The machine has restarted, and the time since the last write counts at the budget |
+| A file system snapshot, without a reboot | An empty file in `/dev/shm` is renamed after every write, and the snapshot does not restore it |
+| A virtual machine with its memory | The wall clock steps forward against the monotonic clock, and the step counts at the budget |
 | Any, with several servers | Each side of a lease remembers the other's sequence number |
 
 Charging the downtime of every restart of the process would need no file IDs, but a server stopped overnight would lose 860 GB.
+That is now only the fallback for a missing marker, as in a new container. The kernel keyring would serve as well as `/dev/shm`,
+but container runtimes usually block it, and a systemd unit gets a new session keyring at every start.
 
 ## Wrong guesses
 

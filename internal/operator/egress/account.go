@@ -44,8 +44,6 @@ const (
 	minHeadroomBytes = 256 << 10
 	// storeInterval is the longest time between two writes of the file.
 	storeInterval = 10 * time.Second
-	// An account is replaced if over 1/maxUnknownDivisor of the total may have been sent since its last write.
-	maxUnknownDivisor = 10
 )
 
 // The causes for which a server sends nothing.
@@ -103,46 +101,29 @@ type Account struct {
 	// leaseError and unleasedBytes are the outcome of the last request for a lease.
 	leaseError    error
 	unleasedBytes int64
+	// lastWallTime and lastMonotonicTime are the two clocks at the last reservation.
+	lastWallTime, lastMonotonicTime time.Time
 }
 
 // Open continues the account in config.StateDirectory. The caller must call Run and then Close.
 func Open(ctx context.Context, config Config) *Account {
 	a := &Account{config: config, leaseDue: wait.NewSignal()}
-	a.state, a.isNew, a.loadError = loadState(config.Host.FS(), config.StateDirectory)
+	a.state, a.isNew, a.loadError = loadState(config.Host, config.StateDirectory)
 	current := config.Catalogs.Current()
 	totalID := getTotalID(current)
 	if a.state.ID == legacyID && (totalID != legacyID || !a.isFirstOrigin()) {
 		a.state.ID = drawID()
 	}
-	if totalID != "" && a.loadError == nil {
-		a.chargeDowntime(current)
-		if a.isFirstOrigin() && a.state.ID != totalID {
-			if prepared, ok := takeState(config.PreparedDirectory, totalID); ok {
-				a.state = prepared
-			}
+	if totalID != "" && a.loadError == nil && a.isFirstOrigin() && a.state.ID != totalID {
+		if prepared, ok := takeState(config.PreparedDirectory, totalID); ok {
+			a.state = prepared
 		}
 	}
 	a.countOffset = a.state.Count
+	a.chargeDowntime()
 	config.Limiter.SetAllowance(0, 0)
 	_ = a.renewLease(ctx, firstLeaseTimeout) // Status reports a failure that matters.
 	return a
-}
-
-// chargeDowntime assumes that the whole budget was spent between the last write and the
-// machine's start, because a restored disk image cannot be told from a machine that was off.
-func (a *Account) chargeDowntime(current *catalog.Catalog) {
-	bootTime := a.config.Host.WallTime().Add(-a.config.Host.LocalTime())
-	downtime := bootTime.Sub(time.Unix(a.state.StoredAt, 0))
-	if a.state.StoredAt == 0 || downtime <= 0 {
-		return
-	}
-	unknownBytes := float64(current.Budget) * downtime.Seconds()
-	if unknownBytes <= float64(current.EgressLimit/maxUnknownDivisor) {
-		a.state.Count += int64(unknownBytes)
-		return
-	}
-	a.state = newState(fmt.Errorf("the stored count of %d bytes was %v older than this machine's start, as in a restored disk image",
-		a.state.Count, downtime.Round(time.Second)))
 }
 
 // getTotalID returns the ID of the account that may spend the total, or "" without a total.
@@ -238,6 +219,7 @@ func (a *Account) followCatalogLocked() *catalog.Catalog {
 
 // reserveLocked stores a count above the bytes sent, and lets the Limiter reach it.
 func (a *Account) reserveLocked() {
+	a.chargeClockStepLocked()
 	current, limiter := a.followCatalogLocked(), a.config.Limiter
 	sentBytes := a.countSentLocked()
 	status, ceiling := a.assessLocked(current, sentBytes)
@@ -306,7 +288,7 @@ func (a *Account) storeLocked() error {
 	if a.loadError != nil {
 		return a.loadError
 	}
-	if err := storeState(a.config.Host.FS(), a.config.StateDirectory, a.state, a.config.Host.WallTime()); err != nil {
+	if err := storeState(a.config.Host, a.config.StateDirectory, &a.state); err != nil {
 		return fmt.Errorf("store the egress count: %w", err)
 	}
 	return nil

@@ -41,13 +41,19 @@ type fixture struct {
 // testServer is a machine that runs the origin at index.
 type testServer struct {
 	*Account
-	fileSystem disk.FS
-	directory  string
-	index      int
-	bootTime   time.Time
+	fileSystem         disk.FS
+	directory          string
+	index              int
+	bootTime           time.Time
+	volatileFileSystem disk.FS // nil for the operating system's
+	clockStep          time.Duration
 }
 
-func (s *testServer) WallTime() time.Time      { return time.Now() }
+func newSimulatedServer(index int) *testServer {
+	return &testServer{fileSystem: disktest.New(), volatileFileSystem: disktest.New(), directory: "/state", index: index, bootTime: time.Now().Add(-time.Hour)}
+}
+
+func (s *testServer) WallTime() time.Time      { return time.Now().Add(s.clockStep) }
 func (s *testServer) LocalTime() time.Duration { return time.Since(s.bootTime) }
 
 func newFixture(t *testing.T) *fixture {
@@ -92,7 +98,7 @@ func (f *fixture) startProcess(s *testServer) *testServer {
 	cancel()
 	s.Account = Open(ctx, Config{
 		Catalogs: f.catalogs, Limiter: budget.NewLimiter(1e9, nil), Identity: self, Index: s.index, StateDirectory: s.directory,
-		Host: host.Host{FileSystem: s.fileSystem, Clock: s, Network: offlineNetwork{}},
+		Host: host.Host{FileSystem: s.fileSystem, VolatileFileSystem: s.volatileFileSystem, Clock: s, Network: offlineNetwork{}},
 	})
 	return s
 }
@@ -143,7 +149,7 @@ func TestTotalHoldsAcrossCrashesAndRestarts(t *testing.T) {
 	}{"crash within a reservation": {18, false, 0.65}, "crash at its end": {100, false, 0.95}, "restart": {18, true, 0.95}} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFixture(t)
-			first := f.startProcess(&testServer{fileSystem: disktest.New(), directory: "/state", bootTime: time.Now()})
+			first := f.startProcess(newSimulatedServer(0))
 			f.signTotal(testLimit, first.Status().Account)
 			for first.Status().StopCause == nil && f.sentBytes <= testLimit {
 				f.sendDatagrams(first, test.datagramCount)
@@ -219,6 +225,40 @@ func TestTimeBeforeTheMachineStartedCountsAtTheBudget(t *testing.T) {
 	})
 }
 
+func TestRollbackWithoutARebootIsRefused(t *testing.T) {
+	for expected, keepsMarker := range map[string]bool{"rolled back to a snapshot": true, "may lack 1h0m0s": false} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			first := f.startServers()[0]
+			image := readImage(f, first)
+			f.sendDatagrams(first, 10)
+			f.checkError(first.Close())
+			time.Sleep(time.Hour)
+			if actual := f.startProcess(first).Status(); actual.SentBytes != f.sentBytes || actual.StopCause != nil {
+				t.Errorf("after a stop of an hour: actual %+v, expected to continue from %d bytes", actual, f.sentBytes)
+			}
+			if !keepsMarker {
+				first.volatileFileSystem = disktest.New()
+			}
+			f.checkError(disk.ReplaceFile(first.fileSystem, "/state/egress", image, 0o600))
+			f.checkRefusal(f.startProcess(first), expected)
+		})
+	}
+}
+
+func TestForwardClockStepCountsAtTheBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		first := f.startServers()[0]
+		first.clockStep = time.Minute
+		if f.sendDatagrams(first, 0); first.Status().SentBytes != 60*testBudget {
+			t.Errorf("after a step of a minute: actual %+v, expected %d bytes", first.Status(), 60*testBudget)
+		}
+		first.clockStep += time.Hour
+		f.checkRefusal(first, "virtual machine")
+	})
+}
+
 func TestCountOfFormat1IsContinued(t *testing.T) {
 	f, directory := newFixture(t), t.TempDir()
 	f.signTotal(testLimit, "")
@@ -241,6 +281,7 @@ func TestEitherSideOfALeaseDetectsTheOtherSidesRollback(t *testing.T) {
 		f.checkError(f.exchangeLease(servers[0], servers[1]))
 		f.sendDatagrams(servers[1], 10)
 		f.checkError(disk.ReplaceFile(servers[rolledBack].fileSystem, "/state/egress", image, 0o600))
+		servers[rolledBack].volatileFileSystem = disktest.New() // The marker would reveal the rollback first.
 		previousID := f.startProcess(servers[rolledBack]).state.ID
 		if err := f.exchangeLease(servers[0], servers[1]); err == nil || servers[rolledBack].state.ID == previousID {
 			t.Errorf("server %d: actual error %v, expected a refusal and a new account", rolledBack, err)
@@ -271,7 +312,7 @@ func TestShrunkLeaseCountsUntilItsHolderConfirms(t *testing.T) {
 
 func (f *fixture) startServers() (servers []*testServer) {
 	for index := range f.catalogs.Current().Origins {
-		servers = append(servers, f.startProcess(&testServer{fileSystem: disktest.New(), directory: "/state", index: index, bootTime: time.Now().Add(-time.Hour)}))
+		servers = append(servers, f.startProcess(newSimulatedServer(index)))
 	}
 	f.signTotal(testLimit, servers[0].Status().Account)
 	return servers
@@ -316,8 +357,10 @@ func TestTotalHoldsInRandomHistories(t *testing.T) {
 					images[s] = readImage(f, s)
 				case event == 5 && images[s] != nil && (s.index > 0 || seed%4 == 0):
 					f.checkError(disk.ReplaceFile(s.fileSystem, "/state/egress", images[s], 0o600))
-					time.Sleep(testLimit / testBudget * time.Second) // The limiters here ignore the budget.
-					s.bootTime = time.Now()
+					if step%2 == 0 {
+						time.Sleep(testLimit / testBudget * time.Second) // The limiters here ignore the budget.
+						s.bootTime, s.volatileFileSystem = time.Now(), disktest.New()
+					}
 					f.startProcess(s)
 				case event == 6:
 					servers[1], servers[2] = servers[2], servers[1]

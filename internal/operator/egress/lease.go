@@ -57,11 +57,23 @@ func (a *Account) maintainLease(ctx context.Context) {
 func (a *Account) renewLease(ctx context.Context, timeout time.Duration) (err error) {
 	if current := a.config.Catalogs.Current(); current.EgressLimit > 0 && !a.isFirstOrigin() {
 		fraction := a.computeFraction(current)
+		// A server that has used its lease must close its ports instead of holding connections that it cannot answer.
+		stopTimer := wait.StartTask(ctx, func(ctx context.Context) {
+			if wait.Sleep(ctx, firstLeaseTimeout) {
+				a.recordLeaseOutcome(fmt.Errorf("no answer within %v", firstLeaseTimeout))
+			}
+		})
 		// The second request confirms a lease that has shrunk, which frees the difference.
 		err = a.requestLeases(ctx, timeout, fraction, fraction)
-		if err != nil && !errors.Is(err, ErrSpent) {
-			err = fmt.Errorf("%w, which the first origin %s keeps: %w", ErrNoLease, current.Origins[0].Address, err)
-		}
+		stopTimer()
+	}
+	a.recordLeaseOutcome(err)
+	return err
+}
+
+func (a *Account) recordLeaseOutcome(err error) {
+	if err != nil && !errors.Is(err, ErrSpent) {
+		err = fmt.Errorf("%w, which the first origin %s keeps: %w", ErrNoLease, a.config.Catalogs.Current().Origins[0].Address, err)
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -71,7 +83,6 @@ func (a *Account) renewLease(ctx context.Context, timeout time.Duration) (err er
 	}
 	a.leaseError = err
 	a.reserveLocked()
-	return err
 }
 
 // returnLease gives the unused lease back. If the first origin does not answer, the next process uses it.

@@ -10,11 +10,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/host"
 )
 
 const (
@@ -32,10 +32,11 @@ const (
 
 // The reasons for which a stored count is not used.
 var (
-	errMissing = errors.New("there was no stored count")
-	errDamaged = errors.New("the stored count was damaged")
-	errMoved   = errors.New("the stored count has moved to another state directory")
-	errCopied  = errors.New("the stored count was a copy or a restored backup")
+	errMissing    = errors.New("there was no stored count")
+	errDamaged    = errors.New("the stored count was damaged")
+	errMoved      = errors.New("the stored count has moved to another state directory")
+	errCopied     = errors.New("the stored count was a copy or a restored backup")
+	errRolledBack = errors.New("the stored count was rolled back to a snapshot")
 )
 
 // state is the content of an account's file.
@@ -55,6 +56,8 @@ type state struct {
 	// StoredAt, in Unix seconds, and FileID, from disk.ReadFileID, describe the last write.
 	StoredAt int64  `cbor:"8,keyasint,omitempty"`
 	FileID   string `cbor:"9,keyasint,omitempty"`
+	// Marker is that of the last write. loadState clears it if the machine no longer has it.
+	Marker marker `cbor:"10,keyasint"`
 }
 
 // lease lets a server send until its count reaches Ceiling.
@@ -71,10 +74,10 @@ func drawID() string { return rand.Text()[:IDLength] }
 
 func newState(cause error) state { return state{ID: drawID(), ResetCause: cause.Error()} }
 
-// loadState returns the state in directory, or a new one if that is missing, damaged or a copy.
-func loadState(fileSystem disk.FS, directory string) (_ state, isNew bool, err error) {
+// loadState returns the state in directory, or a new one if that is missing, damaged, a copy or rolled back.
+func loadState(machine host.Host, directory string) (_ state, isNew bool, err error) {
 	path := filepath.Join(directory, fileName)
-	encoded, err := disk.ReadFile(fileSystem, path, maxFileSize)
+	encoded, err := disk.ReadFile(machine.FS(), path, maxFileSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		return newState(errMissing), true, nil
 	}
@@ -89,6 +92,14 @@ func loadState(fileSystem disk.FS, directory string) (_ state, isNew bool, err e
 		if isOriginal, err := disk.HasFileID(path, stored.FileID); !isOriginal {
 			return newState(fmt.Errorf("%w, made at %d bytes", errCopied, stored.Count)), true, err
 		}
+	}
+	switch found := findMarker(machine, stored.Marker.Key); {
+	case found.Sequence > stored.Marker.Sequence:
+		return newState(fmt.Errorf("%w, made at %d bytes", errRolledBack, stored.Count)), true, nil
+	case found == marker{}:
+		stored.Marker = found
+	case found != stored.Marker: // The process ended between the write and the rename.
+		replaceMarker(machine, found, stored.Marker)
 	}
 	return stored, false, nil
 }
@@ -108,10 +119,10 @@ func decodeState(encoded []byte) (decoded state, err error) {
 }
 
 // storeState durably replaces the file in directory. The file contains its own ID, which
-// is that of the temporary file that disk.ReplaceFile renames.
-func storeState(fileSystem disk.FS, directory string, stored state, now time.Time) (err error) {
-	path := filepath.Join(directory, fileName)
-	stored.StoredAt, stored.FileID = now.Unix(), ""
+// is that of the temporary file that disk.ReplaceFile renames. It advances current.Marker.
+func storeState(machine host.Host, directory string, current *state) (err error) {
+	fileSystem, path, stored := machine.FS(), filepath.Join(directory, fileName), *current
+	stored.StoredAt, stored.FileID, stored.Marker = machine.WallTime().Unix(), "", current.Marker.getSuccessor()
 	if _, hasFileIDs := fileSystem.(disk.OS); hasFileIDs {
 		if err = os.WriteFile(path+".tmp", nil, 0o600); err != nil {
 			return err
@@ -129,7 +140,12 @@ func storeState(fileSystem disk.FS, directory string, stored state, now time.Tim
 		return err
 	}
 	encoded := append([]byte(fileMagic), payload...)
-	return disk.ReplaceFile(fileSystem, path, binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded)), 0o600)
+	if err := disk.ReplaceFile(fileSystem, path, binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded)), 0o600); err != nil {
+		return err
+	}
+	replaceMarker(machine, current.Marker, stored.Marker)
+	current.Marker = stored.Marker
+	return nil
 }
 
 // emptyReplacedFile invalidates the hard links to the file that path has replaced. A backup
@@ -144,7 +160,7 @@ func emptyReplacedFile(path string) {
 
 // PrepareAccount returns the ID of the account in stateDirectory, and creates one if there is none.
 func PrepareAccount(stateDirectory string) (id string, err error) {
-	stored, isNew, err := loadState(disk.OS{}, stateDirectory)
+	stored, isNew, err := loadState(host.Host{}, stateDirectory)
 	if err != nil || !isNew && stored.ID != legacyID {
 		return stored.ID, err
 	}
@@ -153,13 +169,13 @@ func PrepareAccount(stateDirectory string) (id string, err error) {
 		return "", err
 	}
 	stored.ID = drawID()
-	return stored.ID, errors.Join(storeState(disk.OS{}, stateDirectory, stored, time.Now()), lock.Close())
+	return stored.ID, errors.Join(storeState(host.Host{}, stateDirectory, &stored), lock.Close())
 }
 
 // takeState removes the account with id from directory, and returns it. It fails if
 // a server uses that directory.
 func takeState(directory, id string) (_ state, ok bool) {
-	if stored, _, _ := loadState(disk.OS{}, directory); stored.ID != id {
+	if stored, _, _ := loadState(host.Host{}, directory); stored.ID != id {
 		return state{}, false
 	}
 	lock, err := disk.LockDirectory(disk.OS{}, directory)
@@ -167,6 +183,6 @@ func takeState(directory, id string) (_ state, ok bool) {
 		return state{}, false
 	}
 	defer lock.Close()
-	stored, _, _ := loadState(disk.OS{}, directory) // A failure gives another ID.
-	return stored, stored.ID == id && storeState(disk.OS{}, directory, newState(errMoved), time.Now()) == nil
+	stored, _, _ := loadState(host.Host{}, directory) // A failure gives another ID.
+	return stored, stored.ID == id && storeState(host.Host{}, directory, new(newState(errMoved))) == nil
 }

@@ -8,6 +8,8 @@ package host
 import (
 	"cmp"
 	"math/rand/v2"
+	"os"
+	"runtime"
 	"time"
 
 	"pollen/internal/platform/disk"
@@ -17,8 +19,10 @@ import (
 // the real machine. A Host and its fields are safe for concurrent use.
 type Host struct {
 	FileSystem disk.FS
-	Network    Network
-	Clock      Clock
+	// VolatileFileSystem is emptied when the machine restarts.
+	VolatileFileSystem disk.FS
+	Network            Network
+	Clock              Clock
 	// Entropy is for scheduling decisions. Keys and tokens use crypto/rand.
 	Entropy rand.Source
 }
@@ -31,6 +35,19 @@ type Clock interface {
 
 // FS returns the file system.
 func (h Host) FS() disk.FS { return cmp.Or[disk.FS](h.FileSystem, disk.OS{}) }
+
+// VolatileDirectory returns a directory whose files outlive a process, and which cannot be rolled
+// back while the machine runs. Outside Linux it is on the system volume. Other users may write to it.
+func (h Host) VolatileDirectory() (fileSystem disk.FS, path string) {
+	switch {
+	case h.VolatileFileSystem != nil:
+		return h.VolatileFileSystem, "/"
+	case runtime.GOOS == "linux":
+		return disk.OS{}, "/dev/shm"
+	default:
+		return disk.OS{}, os.TempDir()
+	}
+}
 
 // WallTime returns the calendar time, which may be wrong and may step either way.
 func (h Host) WallTime() time.Time {

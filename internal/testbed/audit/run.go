@@ -74,6 +74,12 @@ type Member struct {
 	Player Player `json:"player,omitzero"`
 }
 
+// Period includes both of its ends.
+type Period struct {
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
+}
+
 // findDevice numbers the device whose disk the member had at instant, from 0. A
 // wipe, or a rollback to an empty disk, begins a new device. Any other rollback returns
 // to the device of its snapshot.

@@ -120,9 +120,7 @@ func (s *swarm) injectFault(fault Fault, m *machine, random *rand.Rand) {
 	case Restart, Crash, PowerLoss, Wipe, Rollback:
 		s.replaceProcess(fault, m, random)
 	case DiskFull:
-		m.disk.SetFull(true)
-		s.sleepThroughOutage(m, fault.Duration)
-		m.disk.SetFull(false)
+		m.fillDisk(fault.Duration, func() {})
 	case Offline:
 		m.network.SetOffline(true)
 		s.sleepThroughOutage(m, fault.Duration)
@@ -186,6 +184,16 @@ func (s *swarm) injectFault(fault Fault, m *machine, random *rand.Rand) {
 	}
 }
 
+// fillDisk makes every write of data fail during action, and for duration after it.
+func (m *machine) fillDisk(duration time.Duration, action func()) {
+	start := time.Now()
+	m.disk.SetFull(true)
+	action()
+	m.swarm.sleepThroughOutage(m, duration)
+	m.disk.SetFull(false)
+	m.fullDiskPeriods = append(m.fullDiskPeriods, audit.Period{Start: start, End: time.Now()})
+}
+
 // pauseLocalTime approximates a paused virtual machine whose wall clock is corrected: m is
 // offline and its local time stands still, although its timers run.
 func (s *swarm) pauseLocalTime(m *machine, duration time.Duration) {
@@ -211,7 +219,7 @@ func (s *swarm) replaceProcess(fault Fault, m *machine, random *rand.Rand) {
 	case PowerLoss:
 		m.killProcess(random, (*simnet.Process).LosePower)
 		m.disk.LosePower([]*rand.Rand{nil, random}[random.IntN(2)])
-		m.resetLocalTime()
+		m.bootSystem()
 	case Wipe:
 		m.killProcess(random, (*simnet.Process).Crash)
 		m.replaceDisk(disktest.New(), audit.DiskFault{Kind: audit.DiskWiped})
@@ -220,8 +228,8 @@ func (s *swarm) replaceProcess(fault Fault, m *machine, random *rand.Rand) {
 		time.Sleep(drawLogUniform(random, 100*time.Millisecond, 10*time.Second))
 		m.killProcess(random, []func(*simnet.Process){(*simnet.Process).Crash, (*simnet.Process).LosePower}[random.IntN(2)])
 		m.replaceDisk(snapshot, audit.DiskFault{Kind: audit.DiskRolledBack, SnapshotTime: snapshotTime, IsAtomic: true})
-		if s.plan.EgressLimit > 0 && m == s.servers[0].machine { // A disk image. The total does not cover a rollback without a reboot.
-			m.resetLocalTime()
+		if m.role != memberRole && random.IntN(2) == 0 { // a disk image, instead of a file system snapshot
+			m.bootSystem()
 		}
 	}
 	s.checkFinishedFiles(m)

@@ -53,6 +53,8 @@ type machine struct {
 
 	disk             *disktest.FS
 	sharedDisk       atomic.Pointer[disktest.FS] // disk, for other goroutines
+	volatileFiles    *disktest.FS
+	fullDiskPeriods  []audit.Period
 	diskFaults       []audit.DiskFault
 	extraSyncLatency atomic.Int64 // a time.Duration that is added to plan.SyncLatency
 	process          *process
@@ -84,13 +86,16 @@ func (s *swarm) addMachine(role string, number int, plan MachinePlan, onSend fun
 	m.network = s.network.AddHost(simnet.HostConfig{Name: name + domain, Link: plan.Link, NAT: plan.NAT, OnSend: onSend})
 	s.machines = append(s.machines, m)
 	m.entropy.source.Seed(s.plan.Seed, uint64(len(s.machines)))
-	m.resetLocalTime()
+	m.bootSystem()
 	m.attachDisk(disktest.New())
 	return m
 }
 
-// resetLocalTime is a boot that takes no time. Nodes compare their uptime with what they stored before it.
-func (m *machine) resetLocalTime() { m.clock.StepLocalTime(time.Millisecond - m.clock.LocalTime()) }
+// bootSystem takes no time. It resets the uptime and the volatile files.
+func (m *machine) bootSystem() {
+	m.clock.StepLocalTime(time.Millisecond - m.clock.LocalTime())
+	m.volatileFiles = disktest.New()
+}
 
 func (m *machine) attachDisk(disk *disktest.FS) {
 	m.disk, disk.OnCrash = disk, m.isolateProcess
@@ -122,7 +127,7 @@ func (m *machine) replaceDisk(disk *disktest.FS, fault audit.DiskFault) {
 func (m *machine) startProcess() {
 	ctx, cancel := context.WithCancel(context.Background())
 	started := &process{sockets: m.network.NewProcess(), cancel: cancel, exited: make(chan struct{})}
-	nodeHost := host.Host{FileSystem: m.getFileSystem(), Network: started.sockets, Clock: &m.clock, Entropy: &m.entropy}
+	nodeHost := host.Host{FileSystem: m.getFileSystem(), VolatileFileSystem: m.volatileFiles, Network: started.sockets, Clock: &m.clock, Entropy: &m.entropy}
 	m.process = started
 	go func() {
 		defer close(started.exited)
