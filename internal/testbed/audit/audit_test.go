@@ -160,6 +160,13 @@ func TestCorrectRunsHaveNoViolation(t *testing.T) {
 			e.appendEvents(e.events[0][e.findEvent(trace.PieceReceived, 3)])
 			e.appendEvents(trace.Event{Kind: trace.BlockSent, Partner: 2, Sequence: 3, Piece: 2, Length: 1 << 15})
 		},
+		"paid swap repeated after two rollbacks": func(e *evidence) {
+			end := time.Unix(int64(len(e.events[0])), 0)
+			e.run.Members[0].DiskFaults = []DiskFault{
+				{Time: end.Add(2), Kind: DiskRolledBack, SnapshotTime: end.Add(1)}, {Time: end.Add(4), Kind: DiskRolledBack, SnapshotTime: end.Add(3)},
+			}
+			e.appendEvents(trace.Event{Kind: trace.BlockSent, Partner: 2, Sequence: 3, Piece: 2, Length: 1 << 15})
+		},
 		"watched stream": func(e *evidence) { e.watchStream() },
 		"true report":    func(e *evidence) { e.run.Observed.ReportedCompletions = CompletionTimes{1: 25_000} },
 		"restart and resend": func(e *evidence) {

@@ -75,17 +75,17 @@ func (h *history) getExposure(event trace.Event) *exposure {
 }
 
 // resetExposures runs at a wipe or rollback: unlike the pair bound, the limit holds for one ledger.
-// A pair in which both sides lost records reuses the swap numbers after snapshotTime.
-func (h *history) resetExposures(snapshotTime time.Time) {
+// A pair in which both sides lost records reuses the swap numbers after the snapshot.
+func (h *history) resetExposures(fault DiskFault) {
 	for _, account := range h.exposures {
 		clear(account.unpaid)
 		account.lastPaid = 0
 		for _, paid := range account.payments {
-			if !paid.time.After(snapshotTime) {
+			if !paid.time.After(fault.SnapshotTime) {
 				account.lastPaid = paid.sequence
 			}
 		}
-		account.payments = append(account.payments, payment{h.now, account.lastPaid})
+		account.payments = append(account.payments, payment{fault.Time, account.lastPaid})
 	}
 }
 

@@ -126,7 +126,7 @@ func (h *history) replaceDisk(fault DiskFault) {
 	}
 	h.discardPieces(fault)
 	h.playback, h.device = playback{}, h.member.findDevice(h.now)
-	h.resetExposures(fault.SnapshotTime)
+	h.resetExposures(fault)
 }
 
 func (h *history) addViolation(rule Rule, format string, arguments ...any) {
