@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +21,14 @@ type deviceTable struct {
 	mutex   sync.Mutex
 	records map[identity.MemberID]wire.DeviceRecord
 	readers map[*deviceReader]struct{}
+	// displaced holds possible evidence of a loss, until the member next registers here.
+	displaced map[identity.MemberID]displacedRecord
+}
+
+// displacedRecord has a position that a merge has replaced with one of the process of generation.
+type displacedRecord struct {
+	wire.DeviceRecord
+	generation uint64
 }
 
 // deviceReader lists the records that changed since a shard link or the state
@@ -27,10 +36,14 @@ type deviceTable struct {
 type deviceReader struct {
 	// restarted has the records of a process that began or ended, advanced those with only a new position.
 	restarted, advanced map[identity.MemberID]struct{}
+	// displaced has, for each member, the first position that a later process replaced before it was taken.
+	displaced map[identity.MemberID]wire.DeviceRecord
 }
 
 func newDeviceTable() *deviceTable {
-	return &deviceTable{records: map[identity.MemberID]wire.DeviceRecord{}, readers: map[*deviceReader]struct{}{}}
+	return &deviceTable{
+		records: map[identity.MemberID]wire.DeviceRecord{}, readers: map[*deviceReader]struct{}{}, displaced: map[identity.MemberID]displacedRecord{},
+	}
 }
 
 func (t *deviceTable) getRecord(member identity.MemberID) wire.DeviceRecord {
@@ -77,6 +90,9 @@ func (t *deviceTable) mergeRecord(record wire.DeviceRecord) wire.DeviceRecord {
 	}
 	t.records[record.Member] = record
 	for reader := range t.readers {
+		if record.Position.Run != known.Position.Run && known.PositionGeneration != 0 {
+			reader.keepIfUntaken(known)
+		}
 		if record.Generation == known.Generation && record.PositionGeneration == known.PositionGeneration &&
 			record.IsFinal == known.IsFinal && record.HasExited == known.HasExited {
 			reader.advanced[record.Member] = struct{}{}
@@ -85,6 +101,39 @@ func (t *deviceTable) mergeRecord(record wire.DeviceRecord) wire.DeviceRecord {
 		}
 	}
 	return record
+}
+
+func (r *deviceReader) keepIfUntaken(record wire.DeviceRecord) {
+	_, isRestarted := r.restarted[record.Member]
+	_, isAdvanced := r.advanced[record.Member]
+	if _, isKept := r.displaced[record.Member]; !isKept && (isRestarted || isAdvanced) {
+		record.Takeover = wire.Takeover{}
+		r.displaced[record.Member] = record
+	}
+}
+
+// keepDisplacedRecord must precede mergeRecord for a record from another coordinator. The later of
+// two processes may have registered where the earlier one's position was unknown.
+func (t *deviceTable) keepDisplacedRecord(remote wire.DeviceRecord) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	earlier, later := t.records[remote.Member], remote
+	if earlier.PositionGeneration > later.PositionGeneration {
+		earlier, later = later, earlier
+	}
+	if earlier.PositionGeneration != 0 && earlier.Position.Run != later.Position.Run {
+		earlier.Takeover = wire.Takeover{}
+		t.displaced[remote.Member] = displacedRecord{earlier, later.PositionGeneration}
+	}
+}
+
+// takeDisplacedRecord returns the record that a position of the process of generation has displaced, once.
+func (t *deviceTable) takeDisplacedRecord(member identity.MemberID, generation uint64) (_ wire.DeviceRecord, ok bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	record, ok := t.displaced[member]
+	delete(t.displaced, member)
+	return record.DeviceRecord, ok && record.generation == generation
 }
 
 func (t *deviceTable) expireTakeover(member identity.MemberID, generation uint64) {
@@ -100,7 +149,9 @@ func (t *deviceTable) expireTakeover(member identity.MemberID, generation uint64
 func (t *deviceTable) addReader() *deviceReader {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	reader := &deviceReader{restarted: map[identity.MemberID]struct{}{}, advanced: map[identity.MemberID]struct{}{}}
+	reader := &deviceReader{
+		restarted: map[identity.MemberID]struct{}{}, advanced: map[identity.MemberID]struct{}{}, displaced: map[identity.MemberID]wire.DeviceRecord{},
+	}
 	for member := range t.records {
 		reader.restarted[member] = struct{}{}
 	}
@@ -126,6 +177,8 @@ func (t *deviceTable) takeRecords(reader *deviceReader, includeAdvanced bool) (r
 	for member := range reader.restarted {
 		records = append(records, t.records[member])
 	}
+	records = slices.AppendSeq(records, maps.Values(reader.displaced)) // last, so that a merge keeps the Takeover
 	reader.restarted = map[identity.MemberID]struct{}{}
+	clear(reader.displaced)
 	return records
 }

@@ -78,7 +78,8 @@ func (f *deviceFile) saveRecords(reader *deviceReader) error {
 		return err
 	}
 	for _, record := range f.table.takeRecords(reader, true) {
-		record.Takeover = wire.Takeover{} // It would outlast takeoverLifetime.
+		record = f.table.getRecord(record.Member) // not a displaced one
+		record.Takeover = wire.Takeover{}         // It would outlast takeoverLifetime.
 		encoded, err := cbor.Marshal(record)
 		if err != nil {
 			return err

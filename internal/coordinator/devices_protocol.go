@@ -45,6 +45,9 @@ func (c *Coordinator) recordGeneration(current, previous *session, firstGenerati
 	}
 	record = c.devices.mergeRecord(record)
 	c.forwardDeviceRecord(record)
+	if displaced, ok := c.devices.takeDisplacedRecord(current.member, current.generation); ok {
+		current.pushDeviceRecord(displaced)
+	}
 	if previous != nil {
 		previous.pushDeviceRecord(record)
 	}
@@ -112,6 +115,7 @@ func (c *Coordinator) sendDeviceRecords(ctx context.Context, conn *transport.Con
 // here before they arrived still learns what they say of its other processes.
 func (c *Coordinator) applyDevicePage(page *wire.DevicePage) {
 	for _, record := range page.Records {
+		c.devices.keepDisplacedRecord(record)
 		c.devices.mergeRecord(record)
 		c.forwardDeviceRecord(record)
 	}

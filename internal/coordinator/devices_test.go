@@ -150,6 +150,26 @@ func TestPositionFromAReturningCoordinatorReachesTheMember(t *testing.T) {
 	expectPosition(t, "pushed", *receiveNext[*wire.DeviceRecord](second), reportedPosition)
 }
 
+func TestPositionThatWasMergedAwayReachesTheMemberAtItsNextRegistration(t *testing.T) {
+	cluster := coordinatortest.NewCluster(t, 2)
+	cluster.Start(1, nil)
+	cluster.Stop(1)
+	cluster.Start(0, nil)
+	first, _ := registerProcess(t, cluster, 0, 0)
+	first.reportPosition(reportedPosition)
+	cluster.Stop(0)
+	cluster.Start(1, nil)
+	second, registration := registerProcess(t, cluster, 1, 0)
+	second.reportPosition(wire.LedgerPosition{Run: 8, Sequence: 1})
+	cluster.Stop(1)
+	cluster.Start(0, nil)
+	cluster.Start(1, nil)
+	cluster.WaitForDevice(0, 1, func(record wire.DeviceRecord) bool { return record.Position.Run == 8 })
+	returning := dialCoordinator(t, cluster, 0, 1)
+	returning.sendMessages(&wire.Register{HasLedger: true, FirstGeneration: registration.Generation, Generation: registration.Generation}, &wire.Report{})
+	expectPosition(t, "pushed", *receiveNext[*wire.DeviceRecord](returning), reportedPosition)
+}
+
 func TestDamagedDeviceFileIsRebuilt(t *testing.T) {
 	cluster := coordinatortest.NewCluster(t, 1)
 	if err := os.WriteFile(filepath.Join(cluster.StateDirectories[0], "devices"), []byte("damaged"), 0o600); err != nil {
