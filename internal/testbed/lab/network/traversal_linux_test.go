@@ -139,7 +139,8 @@ func (p *routerPair) runTrial(trial int) (record string, connectErr error) {
 	return fmt.Sprintf("%t,%d,%d,%d\n", connectErr == nil, duration.Milliseconds(), after[1]-before[1], after[2]-before[2]), connectErr
 }
 
-func checkTraversal(t *testing.T, kinds [2]routerKind, overrides ...string) {
+// checkTraversal requires a connection within maxTrialCount trials.
+func checkTraversal(t *testing.T, kinds [2]routerKind, maxTrialCount int, overrides ...string) {
 	t.Helper()
 	name := strings.Join(append([]string{kinds[0].name, kinds[1].name}, overrides...), ",")
 	t.Run(name, func(t *testing.T) {
@@ -147,8 +148,7 @@ func checkTraversal(t *testing.T, kinds [2]routerKind, overrides ...string) {
 		if !enterWithNAT(t) {
 			return
 		}
-		// A whole search of all ports takes 545 entries.
-		pair, directory := startRouterPair(t, kinds, append(overrides, "nat.entry_rate_scale=3")...), os.Getenv(trialDirectoryVariable)
+		pair, directory := startRouterPair(t, kinds, overrides...), os.Getenv(trialDirectoryVariable)
 		var records []byte
 		for trial, failureCount := 0, 0; trial < measuredTrialCount; trial++ {
 			record, err := pair.runTrial(trial)
@@ -157,7 +157,7 @@ func checkTraversal(t *testing.T, kinds [2]routerKind, overrides ...string) {
 			} else if directory == "" {
 				return
 			}
-			if failureCount == 3 { // One port search in 100 fails by chance.
+			if failureCount == maxTrialCount {
 				t.Fatal(err)
 			}
 			records = append(records, record...)
@@ -167,6 +167,7 @@ func checkTraversal(t *testing.T, kinds [2]routerKind, overrides ...string) {
 }
 
 func TestMembersConnectThroughKernelNAT(t *testing.T) {
+	const wholeSearchTrialCount = 3 // One such search in 100 fails by chance.
 	cones := []routerKind{
 		{"preserving", `port_allocation="preserving"`, wire.Punchable},
 		{"translating", `port_allocation="random", mapping="endpoint-independent"`, wire.Punchable},
@@ -180,11 +181,20 @@ func TestMembersConnectThroughKernelNAT(t *testing.T) {
 	}
 	for index, target := range cones {
 		for _, source := range slices.Concat(cones[:index+1], symmetric) {
-			checkTraversal(t, [2]routerKind{source, target})
+			switch kinds, filtersPorts := [2]routerKind{source, target}, target.expected == wire.Punchable; {
+			case filtersPorts && source.name == "random":
+				// The default limit allows a search that succeeds 44% of the time. A whole one takes 545 entries.
+				checkTraversal(t, kinds, measuredTrialCount)
+				checkTraversal(t, kinds, wholeSearchTrialCount, "nat.entry_rate_scale=3")
+			case filtersPorts && source.name == "port-block":
+				checkTraversal(t, kinds, wholeSearchTrialCount)
+			default:
+				checkTraversal(t, kinds, 1)
+			}
 		}
 	}
-	checkTraversal(t, [2]routerKind{cones[2], symmetric[0]})
-	checkTraversal(t, [2]routerKind{symmetric[0], symmetric[0]}, "nat.ipv6_share=1")
+	checkTraversal(t, [2]routerKind{cones[2], symmetric[0]}, 1)
+	checkTraversal(t, [2]routerKind{symmetric[0], symmetric[0]}, 1, "nat.ipv6_share=1")
 }
 
 func TestPortSearchesLeaveRoomInTheRouterTable(t *testing.T) {
