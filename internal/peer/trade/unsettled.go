@@ -25,11 +25,7 @@ func (e *Engine) FindOpenSwaps(content wire.ContentID) (open OpenSwaps) {
 	selectContent := func(swaps []swap.Swap) []swap.Swap {
 		return slices.DeleteFunc(slices.Clone(swaps), func(entry swap.Swap) bool { return entry.Content != content })
 	}
-	for _, record := range e.listRecords() {
-		account, err := swap.DecodeAccount(record)
-		if err != nil {
-			continue // No session can open on this record, so none of its swaps can resume.
-		}
+	addAccount := func(account *swap.Account) {
 		open.Count += len(selectContent(account.Unsettled()))
 		for _, unacknowledged := range selectContent(account.Unacknowledged()) {
 			open.Unacknowledged = append(open.Unacknowledged, unacknowledged.UploadPiece)
@@ -38,20 +34,18 @@ func (e *Engine) FindOpenSwaps(content wire.ContentID) (open OpenSwaps) {
 			open.Unanswered = append(open.Unanswered, request.DownloadPiece)
 		}
 	}
-	return open
-}
-
-// listRecords includes the sessions' accounts, which are ahead of the ledger during a slow sync.
-func (e *Engine) listRecords() (records [][]byte) {
 	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	for _, s := range e.listOpenSessionsLocked() {
-		records = append(records, s.swaps.Encode())
+	for _, s := range e.listOpenSessionsLocked() { // They are ahead of the ledger during a slow sync.
+		addAccount(&s.swaps.Account)
 	}
-	for _, member := range slices.Sorted(maps.Keys(e.unsettledMembers)) {
-		records = append(records, e.config.Ledger.Get(member))
+	members := slices.Sorted(maps.Keys(e.unsettledMembers))
+	e.mutex.Unlock()
+	for _, member := range members {
+		if account, err := swap.DecodeAccount(e.config.Ledger.Get(member)); err == nil { // No swap of a damaged record can resume.
+			addAccount(&account)
+		}
 	}
-	return records
+	return open
 }
 
 // loadAccounts derives the engine's summaries of its ledger.
