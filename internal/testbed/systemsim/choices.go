@@ -30,10 +30,7 @@ type choice struct {
 func (m *member) makeChoice(random *rand.Rand, duration time.Duration) {
 	switch random.IntN(8) {
 	case 0:
-		m.disk.SetFull(true)
-		m.setPreference(random)
-		m.swarm.sleepThroughOutage(m.machine, duration)
-		m.disk.SetFull(false)
+		m.fillDisk(duration, func() { m.setPreference(random) })
 	case 1, 2:
 		m.stopProcess()
 		m.setPreference(random)
