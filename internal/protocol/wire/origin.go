@@ -33,6 +33,8 @@ type PackDemand struct {
 	IsStarved    bool      `cbor:"5,keyasint,omitempty"`
 	Shortfall    int       `cbor:"6,keyasint,omitempty"`
 	Candidates   []int     `cbor:"7,keyasint,omitempty"`
+	// Ticket accompanies a Shortfall.
+	Ticket ShortfallTicket `cbor:"8,keyasint,omitzero"`
 }
 
 // Type implements Message.

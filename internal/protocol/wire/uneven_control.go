@@ -8,10 +8,12 @@ import (
 	"pollen/internal/protocol/identity"
 )
 
-// The messages with which a coordinator arranges uneven swaps.
+// The messages with which a coordinator arranges uneven swaps and checks claims of need.
 const (
 	typeUnevenTerms = firstOriginType - 8 + iota
 	typeUnevenIntroductions
+	typeDeliveryReport
+	typeShortfallTicket
 )
 
 // MaxUnevenIntroductionCount is the most contacts in one UnevenIntroductions message.
