@@ -1,7 +1,10 @@
 // Package units formats quantities for messages, to three significant digits.
 package units
 
-import "strconv"
+import (
+	"math"
+	"strconv"
+)
 
 // FormatSize returns a text like "96.1 MB".
 func FormatSize[T ~int64 | ~float64](byteCount T) string {
@@ -12,6 +15,7 @@ func FormatSize[T ~int64 | ~float64](byteCount T) string {
 func FormatBitRate(bytesPerSecond float64) string { return formatDecimal(8*bytesPerSecond, "bit/s") }
 
 func formatDecimal(value float64, unit string) string {
+	value = math.Round(value) // A decayed average would otherwise have an exponent.
 	prefixes := []string{"", "k", "M", "G", "T", "P", "E"}
 	for value >= 999.5 && len(prefixes) > 1 {
 		value, prefixes = value/1000, prefixes[1:]
