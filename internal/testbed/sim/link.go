@@ -48,6 +48,8 @@ type link struct {
 	queue []int32
 	// receivedBytes includes partialBytes, the received part of the oldest queued piece.
 	receivedBytes, partialBytes float64
+	// recordedBytes is the part of receivedBytes that recordDelivery has seen.
+	recordedBytes float64
 }
 
 // edge repeats two fields of a link, so that a serial phase can search them without cache misses.
