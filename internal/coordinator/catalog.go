@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/catalogsync"
+	"pollen/internal/protocol/metadata"
 	"pollen/internal/protocol/wire"
 )
 
@@ -12,17 +14,17 @@ import (
 func (c *Coordinator) followCatalog(ctx context.Context) {
 	c.config.Catalogs.Follow(ctx, 0, func(current *catalog.Catalog) error {
 		c.documents.AddCatalog(current)
+		c.documents.AddReleasedKeys(c.config.Catalogs.ReleasedKeys())
 		return nil
 	})
 }
 
-// acceptDocument passes a catalog to Config.Catalogs, which also keeps one that conflicts.
+// acceptDocument passes a catalog or released keys to Config.Catalogs, which also keeps a catalog that conflicts.
 func (c *Coordinator) acceptDocument(document *wire.Document) error {
-	if document.Kind != wire.CatalogDocument {
+	if document.Kind == wire.StreamDocument {
 		return c.documents.Accept(document)
 	}
-	_, err := c.config.Catalogs.Accept(document.Data)
-	return err
+	return catalogsync.AcceptDocument(c.config.Catalogs, document)
 }
 
 // refreshCatalog makes a catalog that is already on disk apply to a new connection.
@@ -47,4 +49,9 @@ func (s *session) takeCatalogStatusLocked() []wire.Message {
 	}
 	s.stated = current
 	return []wire.Message{&wire.CatalogStatus{Content: current.content}}
+}
+
+// answerKeyRequest queues any document that the member lacks, and then an empty set of keys.
+func (s *session) answerKeyRequest(snapshot *metadata.Snapshot) {
+	s.pushDocuments(snapshot, &wire.Document{Kind: wire.KeysDocument})
 }

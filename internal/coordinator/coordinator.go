@@ -143,7 +143,7 @@ func (c *Coordinator) serveInbound(ctx context.Context, conn *transport.Conn) er
 
 // answerDocument accepts one document from a server and confirms it.
 func (c *Coordinator) answerDocument(conn *transport.Conn, document *wire.Document) error {
-	if document.Kind == wire.CatalogDocument {
+	if document.Kind != wire.StreamDocument {
 		return catalogsync.Answer(conn, c.config.Catalogs, document, c.config.DescribeServer)
 	}
 	if err := c.documents.Accept(document); err != nil {

@@ -80,18 +80,19 @@ func Open(path string) (*Directory, error) {
 	if err := directory.loadCatalog(); err != nil {
 		return nil, err
 	}
+	_ = directory.loadReleasedKeys() // WatchCatalog logs a failure, and ReleaseEmbargo replaces the file.
 	return directory, nil
 }
 
 // Catalog returns the current catalog.
 func (d *Directory) Catalog() *catalog.Catalog { return d.Catalogs.Current() }
 
-// WatchCatalog reads the catalog file every watchInterval until ctx is cancelled,
+// WatchCatalog reads the catalog and the released keys every watchInterval until ctx is cancelled,
 // and logs when it becomes unreadable or outdated. Catalogs stays in force.
 func (d *Directory) WatchCatalog(ctx context.Context, logger *slog.Logger) {
 	var previousErr error
 	for wait.Sleep(ctx, watchInterval) {
-		err := errors.Join(d.loadCatalog(), d.checkCovered(d.stored.Load()))
+		err := errors.Join(d.loadCatalog(), d.loadReleasedKeys(), d.checkCovered(d.stored.Load()))
 		if err != nil && previousErr == nil {
 			logger.Error("keeping the newest known catalog", "error", err)
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -19,6 +20,11 @@ type PackOptions struct {
 	Name string
 	// Group is the audience of a named pack. Empty keeps it, or means Everybody for a new pack.
 	Group string
+	// Embargoes has one pattern of files for each embargo to add. A file belongs to the last that
+	// selects it. The pack's earlier embargoes stay in force.
+	Embargoes []string
+	// ReleaseTime, unless it is zero, is when the servers end Embargoes.
+	ReleaseTime time.Time
 }
 
 // SelectPack returns the pack that target names in any letter case, with target's audience.

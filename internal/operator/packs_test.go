@@ -32,7 +32,7 @@ func TestPacksKeepTheirAudienceAndComeInDeadlineOrder(t *testing.T) {
 	expectMembers(t, 1)(directory.SetGroup("Jury", Reference("a@example.org"), true))
 	requireNoError(t, publishFile(t, directory, PackOptions{}, "a.mkv", 2))
 	requireNoError(t, publishFile(t, directory, PackOptions{Name: "Day 3"}, "a.mkv", 3))
-	requireNoError(t, publishFile(t, directory, PackOptions{"Screeners", "jury"}, "a.mkv", 1))
+	requireNoError(t, publishFile(t, directory, PackOptions{Name: "Screeners", Group: "jury"}, "a.mkv", 1))
 	requireNoError(t, publishFile(t, directory, PackOptions{Name: " SCREENERS"}, "b.mkv", 1))
 	assertErrorContains(t, publishFile(t, directory, PackOptions{Name: "Screners"}, "b.mkv", 1), `only for group "jury"`)
 	expectMembers(t, 3)(directory.ReplaceMembers(Reference("#1"), false))
@@ -53,11 +53,11 @@ func TestPublishRefusesAnUnusablePack(t *testing.T) {
 	requireNoError(t, publishFile(t, directory, PackOptions{}, "Shorts", 1))
 	requireNoError(t, publishFile(t, directory, PackOptions{Name: "Day 1"}, "a.mkv", 1))
 	expected := directory.Catalog()
-	for target, expected := range map[PackOptions]string{
-		{}: "both a pack and an entry", {Name: "shorts"}: "both a pack and an entry", {"Day 2", "jurry"}: `no group "jurry"`,
+	for target, expected := range map[*PackOptions]string{
+		{}: "both a pack and an entry", {Name: "shorts"}: "both a pack and an entry", {Name: "Day 2", Group: "jurry"}: `no group "jurry"`,
 		{Group: "jury"}: "--pack", {Name: "../up"}: "pack name", {Name: ".pollen"}: "pack name", {Name: "Why?"}: "pack name", {Name: " "}: "pack name",
 	} {
-		assertErrorContains(t, publishFile(t, directory, target, "day 1", 1), expected)
+		assertErrorContains(t, publishFile(t, directory, *target, "day 1", 1), expected)
 	}
 	if !directory.Catalog().IsSame(expected) {
 		t.Error("a refused publication changed the catalog")
@@ -68,7 +68,7 @@ func TestRecoveryKeepsEveryPackAndGroup(t *testing.T) {
 	original := initWithTwoMembers(t)
 	backup := copyDirectory(t, original)
 	expectMembers(t, 1)(original.SetGroup("jury", Reference("#1"), true))
-	requireNoError(t, publishFile(t, original, PackOptions{"Screeners", "jury"}, "a.mkv", 1))
+	requireNoError(t, publishFile(t, original, PackOptions{Name: "Screeners", Group: "jury"}, "a.mkv", 1))
 	backup.Catalogs.Add(original.Catalog())
 	requireNoError(t, backup.Recover(time.Now()))
 	checkPacks(t, backup, 1, "Screeners")

@@ -16,7 +16,7 @@ func (d *Directory) BuildPatch(pack catalog.Pack, baseVersion uint64) ([]byte, e
 	if record.PackName != pack.Name {
 		return nil, fmt.Errorf("version %d belongs to another pack than %q", baseVersion, pack.Name)
 	}
-	base, err := manifest.DecodeTable(record.Header, record.Table)
+	base, err := manifest.DecodeTable(record.Header, record.Table, d.loadEmbargoKeys().Keys()...)
 	if err != nil {
 		return nil, err
 	}

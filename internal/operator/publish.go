@@ -53,8 +53,12 @@ func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceD
 			return nil, err
 		}
 	}
+	authority, err := d.LoadAuthority()
+	if err != nil {
+		return nil, err
+	}
 	var source *manifest.Source
-	err := d.updateCatalog(func(next *catalog.Catalog) error {
+	err = d.updateCatalog(func(next *catalog.Catalog) error {
 		pack, err := SelectPack(next, target)
 		if err != nil {
 			return err
@@ -65,7 +69,15 @@ func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceD
 			options.PreviousHeader, options.Earlier = &previous, d.openEarlierVersions(pack)
 			options.Previous, _ = d.OpenSource(&previous) // A lost record must not block a correction.
 		}
-		if source, err = manifest.Build(ctx, sourceDirectory, options); err != nil {
+		target.Name = pack.Name
+		embargoes, err := d.planEmbargoes(authority, next, target, options)
+		if err != nil {
+			return err
+		}
+		if source, err = manifest.Build(ctx, sourceDirectory, embargoes.applyTo(options)); err != nil {
+			return err
+		}
+		if err := d.saveEmbargoKeys(authority, next); err != nil {
 			return err
 		}
 		if pack.Manifest.Version == 0 && target.Group == "" {
@@ -101,9 +113,12 @@ func (d *Directory) OpenSource(header *manifest.Header) (*manifest.Source, error
 	if !filepath.IsAbs(directory) {
 		directory = d.getPath(directory)
 	}
-	source, err := manifest.OpenSource(directory, *header, record.Table)
+	source, err := manifest.OpenSource(directory, *header, record.Table, d.loadEmbargoKeys().Keys()...)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", d.getPackPath(header.Version), err)
+	}
+	if slices.ContainsFunc(source.Table().Files, manifest.File.IsLocked) {
+		return nil, d.newMissingKeyError()
 	}
 	return source, nil
 }
@@ -122,7 +137,7 @@ func (d *Directory) openEarlierVersions(pack catalog.Pack) (sources []*manifest.
 		if err != nil || record.PackName != pack.Name {
 			continue
 		}
-		if source, err := manifest.OpenSource("", record.Header, record.Table); err == nil {
+		if source, err := manifest.OpenSource("", record.Header, record.Table, d.loadEmbargoKeys().Keys()...); err == nil {
 			sources = append(sources, source)
 		}
 	}

@@ -76,8 +76,9 @@ func (h *fileHistory) getLastFile() manifest.File { return h.revisions[len(h.rev
 // damaged, and returns their errors with the rest.
 func (d *Directory) loadFileHistories(current *catalog.Catalog, unstored ...packRecord) (all []*fileHistory, err error) {
 	tables, byIndex := map[string]*manifest.Table{}, map[string][]*fileHistory{} // of each pack's last version
+	keys := d.loadEmbargoKeys().Keys()
 	addVersion := func(record packRecord) error {
-		table, err := manifest.DecodeTable(record.Header, record.Table)
+		table, err := manifest.DecodeTable(record.Header, record.Table, keys...)
 		if err != nil {
 			return fmt.Errorf("%s: %w", d.getPackPath(record.Header.Version), err)
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"reflect"
+	"time"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/catalog"
@@ -70,6 +71,9 @@ func (d *Directory) updateCatalog(change func(next *catalog.Catalog) error) erro
 			return err
 		}
 		next := *d.Catalog()
+		if err := d.saveEmbargoKeys(authority, &next); err != nil { // A restored backup may lack some.
+			return err
+		}
 		if err := change(&next); err != nil {
 			return err
 		}
@@ -86,6 +90,9 @@ func (d *Directory) writeCatalog(authority *identity.Authority, next catalog.Cat
 	}
 	if reflect.DeepEqual(&next, d.Catalog()) {
 		return d.storeCatalog(&next) // An interrupted command may have written only the checkpoint.
+	}
+	if err := d.checkOrderHidesNames(&next, time.Now()); err != nil {
+		return err
 	}
 	next.Sequence = max(next.Sequence+1, d.MinSequence)
 	signed, err := catalog.Sign(authority, next)

@@ -177,6 +177,7 @@ func (p *Process) Run(ctx context.Context, observer coordinator.Observer) (err e
 	stopAccount := wait.StartTask(context.WithoutCancel(ctx), p.account.Run)
 	defer wait.StartTask(ctx, func(ctx context.Context) { p.config.Directory.WatchCatalog(ctx, p.config.Logger) })()
 	defer wait.StartTask(ctx, func(ctx context.Context) { p.replica.SaveCatalogs(ctx, p.roles[0].stateDirectory) })()
+	defer wait.StartTask(ctx, p.releaseKeys)()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer p.startFollowing(ctx, func(*catalog.Catalog) {

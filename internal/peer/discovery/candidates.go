@@ -168,7 +168,7 @@ func (s *Service) requestIntroductions(queue *candidateQueue, selection selectio
 	}
 	s.mutex.Unlock()
 	if isDue {
-		session.requestCandidates(&selection.report, &wire.CandidateRequest{
+		session.sendRequest(&selection.report, &wire.CandidateRequest{
 			Content:  selection.content,
 			Count:    match.CandidateBatchSize,
 			Excluded: slices.DeleteFunc(slices.Collect(maps.Keys(selection.excluded)), selection.isEligible),

@@ -24,6 +24,7 @@ import (
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/metadata"
 	"pollen/internal/protocol/wire"
@@ -49,6 +50,8 @@ type Config struct {
 	// OnStream does the same for the verified payload of the stream announcement.
 	// One goroutine calls both, OnCatalog first.
 	OnStream func(payload []byte)
+	// OnReleasedKeys does the same for the embargo keys, before OnCatalog.
+	OnReleasedKeys func(embargo.KeySet)
 	// OnConfirmation is called when IsConfirmed may have changed. It must not block.
 	OnConfirmation func()
 	// OnUnreachable is called each time that every coordinator has been tried without success.
@@ -130,6 +133,7 @@ func (s *Service) Run(ctx context.Context) error {
 	tasks.Go(func() { s.deliverDocuments(ctx) })
 	tasks.Go(func() { s.answerSignals(ctx) })
 	tasks.Go(func() { s.pollOrigins(ctx) })
+	tasks.Go(func() { s.requestKeys(ctx) })
 	for ctx.Err() == nil {
 		if err := s.registerUntilNetworkChanges(ctx); err != nil {
 			return err
@@ -181,6 +185,9 @@ func (s *Service) deliverDocuments(ctx context.Context) {
 		snapshot := s.documents.Snapshot()
 		s.saveState()
 		s.refuseRevokedKeys()
+		if snapshot.Versions[wire.KeysDocument] > delivered[wire.KeysDocument] && s.config.OnReleasedKeys != nil {
+			s.config.OnReleasedKeys(snapshot.ReleasedKeys)
+		}
 		if snapshot.Versions[wire.CatalogDocument] > delivered[wire.CatalogDocument] && s.config.OnCatalog != nil {
 			s.config.OnCatalog(snapshot.Catalog)
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pollen/internal/platform/wait"
@@ -33,6 +34,7 @@ type session struct {
 	unevenIntroductions chan *wire.UnevenIntroductions
 	closed              chan struct{}
 	err                 error
+	ticket              atomic.Pointer[wire.ShortfallTicket]
 }
 
 // runSession registers at address within timeout and reports until the session
@@ -175,7 +177,7 @@ func (s *Service) sendReports(ctx context.Context, session *session) {
 
 func isStateChange(before, after wire.Report) bool {
 	return before.Content != after.Content || before.State != after.State || before.Stall != after.Stall ||
-		before.TradesPack != after.TradesPack || before.Stream != after.Stream || before.Takedowns != after.Takedowns ||
+		before.TradesPack != after.TradesPack || before.Stream != after.Stream || before.Takedowns != after.Takedowns || before.Keys != after.Keys ||
 		!slices.Equal(before.OtherPacks, after.OtherPacks) || before.SkipsFiles != after.SkipsFiles || before.OnlineHours != after.OnlineHours
 }
 
@@ -190,6 +192,9 @@ func (s *Service) receiveFromCoordinator(session *session) error {
 		switch message := message.(type) {
 		case *wire.Document, *wire.CatalogStatus:
 			err = s.reconcileDocuments(session.conn, message)
+			if document, ok := message.(*wire.Document); ok && document.Kind == wire.KeysDocument && err == nil {
+				err = session.conn.SetReadDeadline(time.Time{})
+			}
 		case *wire.DeviceRecord:
 			err = s.handleDeviceRecord(session, message)
 		case *wire.Signal:
@@ -201,6 +206,8 @@ func (s *Service) receiveFromCoordinator(session *session) error {
 			s.setQuota(*message)
 		case *wire.UnevenIntroductions:
 			trySend(session.unevenIntroductions, message)
+		case *wire.ShortfallTicket:
+			session.ticket.Store(message)
 		case *wire.RateEstimate:
 			trySend(session.estimates, message.BytesPerSecond)
 		}
@@ -222,9 +229,9 @@ func (s *session) sendSignal(signal wire.Message) {
 	_ = s.conn.Send(signal) // A failure ends the session.
 }
 
-// requestCandidates sends request, and ends the session unless it is answered within answerTimeout.
-func (s *session) requestCandidates(report *wire.Report, request *wire.CandidateRequest) {
-	if s.conn.SetReadDeadline(time.Now().Add(answerTimeout)) != nil || s.conn.Send(report, request) != nil {
+// sendRequest sends messages, and ends the session unless they are answered within answerTimeout.
+func (s *session) sendRequest(messages ...wire.Message) {
+	if s.conn.SetReadDeadline(time.Now().Add(answerTimeout)) != nil || s.conn.Send(messages...) != nil {
 		s.conn.Close()
 	}
 }

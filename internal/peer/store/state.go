@@ -11,6 +11,7 @@ const (
 	stateAssembled                  // It is whole, and awaits hashing.
 	stateVerified                   // It awaits the commit that sets record.owned.
 	stateDuplicate                  // As stateVerified, with an identical file at the final path.
+	stateEmbargoed                  // It is whole and hashed, and awaits its key.
 
 	// In these it is at its final path, where it is only read.
 	stateUnconfirmed // It lacks pieces, but is not known to be wrong.
@@ -32,6 +33,7 @@ const (
 	// The download.
 	eventPiecesHeld fileEvent = iota
 	eventHashed
+	eventKeyMissing
 	eventDuplicateFound
 	eventFinalized
 
@@ -61,19 +63,20 @@ const (
 var transitions = [fileEventCount]map[fileState]fileState{
 	eventPiecesHeld:     {statePartial: stateAssembled, stateUnconfirmed: stateUnchecked, stateDamaged: stateModified},
 	eventHashed:         {stateAssembled: stateVerified, stateUnchecked: stateFinished, stateModified: stateFinished},
+	eventKeyMissing:     {stateVerified: stateEmbargoed},
 	eventDuplicateFound: {stateVerified: stateDuplicate},
 	eventFinalized:      {stateVerified: stateFinished, stateDuplicate: stateFinished},
 
 	eventModified: {
-		stateVerified: stateAssembled, stateDuplicate: stateAssembled,
+		stateVerified: stateAssembled, stateDuplicate: stateAssembled, stateEmbargoed: stateAssembled,
 		stateUnconfirmed: stateDamaged, stateUnchecked: stateModified, stateFinished: stateModified,
 	},
 	eventSharedPieceLost: {
-		stateAssembled: statePartial, stateVerified: statePartial, stateDuplicate: statePartial,
+		stateAssembled: statePartial, stateVerified: statePartial, stateDuplicate: statePartial, stateEmbargoed: statePartial,
 		stateUnchecked: stateUnconfirmed, stateFinished: stateUnconfirmed, stateModified: stateDamaged,
 	},
 	eventOwnPieceLost: {
-		stateAssembled: statePartial, stateVerified: statePartial, stateDuplicate: statePartial,
+		stateAssembled: statePartial, stateVerified: statePartial, stateDuplicate: statePartial, stateEmbargoed: statePartial,
 		stateUnconfirmed: stateDamaged, stateUnchecked: stateDamaged, stateFinished: stateDamaged, stateModified: stateDamaged,
 	},
 	eventVacated: {
@@ -81,7 +84,7 @@ var transitions = [fileEventCount]map[fileState]fileState{
 		stateUnchecked: stateAssembled, stateModified: stateAssembled, stateFinished: stateAssembled,
 	},
 
-	eventSkipped:  {statePartial: stateOmitted, stateAssembled: stateOmitted, stateVerified: stateOmitted},
+	eventSkipped:  {statePartial: stateOmitted, stateAssembled: stateOmitted, stateVerified: stateOmitted, stateEmbargoed: stateOmitted},
 	eventSelected: {stateOmitted: statePartial},
 	eventRemoved: {
 		stateUnconfirmed: stateOmitted, stateUnchecked: stateOmitted, stateFinished: stateOmitted,
@@ -118,7 +121,7 @@ func (s fileState) awaitsCommit() bool { return s == stateVerified || s == state
 
 // isIdle reports whether only a piece or another preference can finish the file.
 func (s fileState) isIdle() bool {
-	return s != stateFinished && !s.awaitsHashing() && !s.awaitsCommit()
+	return s != stateFinished && s != stateEmbargoed && !s.awaitsHashing() && !s.awaitsCommit()
 }
 
 // getPath returns where a file in state is, or "" for stateReleased.

@@ -33,6 +33,9 @@ func TestTransitionsKeepTheInvariants(t *testing.T) {
 func TestEveryActiveStateCanFinish(t *testing.T) {
 	for start := range stateRetained {
 		state := start
+		if state == stateEmbargoed {
+			state = statePartial // Its key causes a load, which starts there.
+		}
 		for _, event := range []fileEvent{eventSelected, eventPiecesHeld, eventHashed, eventFinalized} {
 			state = state.getNextState(event)
 		}

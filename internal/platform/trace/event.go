@@ -65,6 +65,8 @@ const (
 	HistoryLost
 	// PieceRemoved is PieceWithdrawn for a piece whose files the member has asked to remove.
 	PieceRemoved
+	// KeyReceived reports that this process has the key of the embargo whose ID is Content.
+	KeyReceived
 
 	kindLimit
 )

@@ -64,6 +64,8 @@ type Catalog struct {
 	Notice       Notice `cbor:"22,keyasint,omitzero"`
 	// Takedowns only grows, so that an index identifies one.
 	Takedowns []Takedown `cbor:"30,keyasint,omitempty"`
+	// Embargoes only grows, so that an index identifies one.
+	Embargoes []Embargo `cbor:"31,keyasint,omitempty"`
 	// Packs are the named packs, by name. Manifest and Order describe the default pack.
 	Packs []Pack `cbor:"23,keyasint,omitempty"`
 	// Groups are the audiences of packs that are not for everybody.

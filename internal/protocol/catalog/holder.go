@@ -9,17 +9,19 @@ import (
 	"time"
 
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/identity"
 )
 
 // Holder keeps, in memory, each catalog that a node has seen and that no other
-// supersedes. That is one catalog unless there is a conflict.
+// supersedes. That is one catalog unless there is a conflict. It also keeps the released embargo keys.
 type Holder struct {
 	operatorKey ed25519.PublicKey
 
-	mutex    sync.Mutex
-	catalogs []*Catalog // descending by compareCatalogs; replaced, never modified
-	changed  wait.Broadcast
+	mutex        sync.Mutex
+	catalogs     []*Catalog // descending by compareCatalogs; replaced, never modified
+	releasedKeys embargo.KeySet
+	changed      wait.Broadcast
 }
 
 // NewHolder returns an empty holder that trusts operatorKey.
@@ -35,10 +37,10 @@ func (h *Holder) Current() *Catalog {
 	return nil
 }
 
-// Changed returns a channel that is closed when List changes.
+// Changed returns a channel that is closed when List or ReleasedKeys changes.
 func (h *Holder) Changed() <-chan struct{} { return h.changed.Changed() }
 
-// Follow passes Current to apply now, whenever List changes, and retryInterval after
+// Follow passes Current to apply now, at each Changed, and retryInterval after
 // apply has failed, until ctx is done.
 func (h *Holder) Follow(ctx context.Context, retryInterval time.Duration, apply func(*Catalog) error) {
 	for ctx.Err() == nil {

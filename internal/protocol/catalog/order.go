@@ -12,14 +12,14 @@ import (
 func (c *Catalog) IsSame(other *Catalog) bool { return bytes.Equal(c.signed, other.signed) }
 
 // Supersedes reports whether c replaces other, which may be nil: it has a higher
-// sequence number, no lower version of any pack, and all of other's members, takedowns and
+// sequence number, no lower version of any pack, and all of other's members, takedowns, embargoes and
 // revocations. Two catalogs of which neither supersedes the other conflict, which
 // means that a stale copy of the operator directory signed one of them.
 func (c *Catalog) Supersedes(other *Catalog) bool {
 	if other == nil {
 		return true
 	}
-	if _, lacksTakedown := mergeTakedowns(c.Takedowns, other.Takedowns); lacksTakedown {
+	if _, lacksTakedown := mergeTakedowns(c.Takedowns, other.Takedowns); lacksTakedown || len(c.listMissingEmbargoes(other)) > 0 {
 		return false
 	}
 	lacksRange := func(numbers MemberRange) bool {
@@ -46,6 +46,7 @@ func Merge(catalogs []*Catalog) Catalog {
 	ranges := []MemberRange{{First: 1}}
 	for _, other := range catalogs {
 		merged.Takedowns, _ = mergeTakedowns(merged.Takedowns, other.Takedowns)
+		merged.Embargoes = slices.Concat(merged.Embargoes, merged.listMissingEmbargoes(other))
 		merged.Sequence = max(merged.Sequence, other.Sequence)
 		merged.MinPackVersion = max(merged.MinPackVersion, other.MinPackVersion)
 		for _, pack := range other.ListPacks() {

@@ -21,11 +21,12 @@ const (
 type record struct {
 	FormatVersion int      `cbor:"1,keyasint"`
 	Catalogs      [][]byte `cbor:"2,keyasint"`
+	ReleasedKeys  []byte   `cbor:"3,keyasint,omitempty"`
 }
 
-// SaveRecord durably writes the held catalogs to stateDirectory.
+// SaveRecord durably writes the held catalogs and released keys to stateDirectory.
 func (h *Holder) SaveRecord(fileSystem disk.FS, stateDirectory string) error {
-	saved := record{FormatVersion: recordFormatVersion}
+	saved := record{FormatVersion: recordFormatVersion, ReleasedKeys: h.ReleasedKeys().Signed()}
 	for _, held := range h.List() {
 		saved.Catalogs = append(saved.Catalogs, held.signed)
 	}
@@ -62,5 +63,5 @@ func (h *Holder) acceptRecord(encoded []byte) error {
 			return err
 		}
 	}
-	return nil
+	return h.AcceptReleasedKeys(saved.ReleasedKeys)
 }

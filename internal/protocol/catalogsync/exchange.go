@@ -1,7 +1,7 @@
 // Package catalogsync brings a node's catalog up to date with the servers'.
 //
 // In an exchange, the client offers its catalog; the server accepts it, and answers
-// with every other catalog that it holds and a wire.CatalogStatus. Servers do this
+// with every other catalog that it holds, the released keys and a wire.CatalogStatus. Servers do this
 // with each other, operator commands before they sign, and members with an origin
 // while no coordinator answers. Catalogs are signed, so neither side trusts the other.
 package catalogsync
@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
@@ -57,7 +58,7 @@ func ComputeInterval(current *catalog.Catalog, exchangeCount int) time.Duration 
 	if current.Budget == 0 {
 		return minInterval
 	}
-	seconds := float64(exchangeCount) * exchangeBytes / (budgetShare * float64(current.Budget))
+	seconds := float64(exchangeCount) * float64(exchangeBytes+len(current.Embargoes)*embargo.SignedKeySize) / (budgetShare * float64(current.Budget))
 	return max(minInterval, time.Duration(min(seconds, maxInterval.Seconds())*float64(time.Second)))
 }
 
@@ -66,7 +67,21 @@ func NewDocument(signed *catalog.Catalog) *wire.Document {
 	return &wire.Document{Kind: wire.CatalogDocument, Data: signed.Signed()}
 }
 
-// Exchange sends offer to server, passes each catalog of the answer to accept, and
+// NewKeysDocument returns the message that carries the released keys of catalogs.
+func NewKeysDocument(catalogs *catalog.Holder) *wire.Document {
+	return &wire.Document{Kind: wire.KeysDocument, Data: catalogs.ReleasedKeys().Signed()}
+}
+
+// AcceptDocument passes a catalog or released keys to catalogs.
+func AcceptDocument(catalogs *catalog.Holder, document *wire.Document) error {
+	if document.Kind == wire.KeysDocument {
+		return catalogs.AcceptReleasedKeys(document.Data)
+	}
+	_, err := catalogs.Accept(document.Data)
+	return err
+}
+
+// Exchange sends offer to server, passes each document of the answer to accept, and
 // returns the server's status. An empty offer only asks. ctx must have a deadline.
 func Exchange(
 	ctx context.Context, endpoint *transport.Endpoint, server Server, offer *wire.Document, accept func(*wire.Document) error,
@@ -94,7 +109,7 @@ func Exchange(
 // nil. Its result may name paths, so members do not get it.
 func Answer(conn *transport.Conn, catalogs *catalog.Holder, offer *wire.Document, describeServer func() wire.ServerStatus) error {
 	if len(offer.Data) > 0 {
-		if _, err := catalogs.Accept(offer.Data); err != nil {
+		if err := AcceptDocument(catalogs, offer); err != nil {
 			return err
 		}
 	}
@@ -104,6 +119,9 @@ func Answer(conn *transport.Conn, catalogs *catalog.Holder, offer *wire.Document
 		if !bytes.Equal(other.Signed(), offer.Data) {
 			messages = append(messages, NewDocument(other))
 		}
+	}
+	if keys := NewKeysDocument(catalogs); len(keys.Data) > 0 && !bytes.Equal(keys.Data, offer.Data) {
+		messages = append(messages, keys)
 	}
 	status := &wire.CatalogStatus{Content: wire.ContentID(held[0].CombinedContentID())}
 	if conn.Remote().Role != identity.RoleMember && describeServer != nil {

@@ -91,6 +91,7 @@ func (r *Replica) AskServersOnce(ctx context.Context, self *identity.Identity, o
 func (r *Replica) PollServers(ctx context.Context, endpoint *transport.Endpoint) {
 	r.expireResults() // Those of CatchUp include the servers that were still starting.
 	defer r.expireResults()
+	defer wait.StartTask(ctx, func(ctx context.Context) { r.forwardReleasedKeys(ctx, endpoint) })()
 	loggedFaults := map[Server]string{}
 	for {
 		serverCount := len(r.LocalIndexes) + len(r.listRemoteServers())
@@ -106,6 +107,18 @@ func (r *Replica) PollServers(ctx context.Context, endpoint *transport.Endpoint)
 			loggedFaults[result.Server] = fault
 		}
 	}
+}
+
+// forwardReleasedKeys offers each new key to the other servers, which would otherwise get it with their next poll.
+func (r *Replica) forwardReleasedKeys(ctx context.Context, endpoint *transport.Endpoint) {
+	forwardedCount := 0
+	r.Catalogs.Follow(ctx, 0, func(*catalog.Catalog) error {
+		if count := r.Catalogs.ReleasedKeys().Len(); count > forwardedCount {
+			forwardedCount = count
+			r.askServers(ctx, endpoint, NewKeysDocument(r.Catalogs), pollTimeout)
+		}
+		return nil
+	})
 }
 
 // ListResults returns the last outcome for each server in another process.
@@ -189,8 +202,7 @@ func (r *Replica) askServers(ctx context.Context, endpoint *transport.Endpoint, 
 	for _, server := range r.listRemoteServers() {
 		exchanges.Go(func() {
 			status, err := Exchange(ctx, endpoint, server, offer, func(document *wire.Document) error {
-				_, err := r.Catalogs.Accept(document.Data)
-				return err
+				return AcceptDocument(r.Catalogs, document)
 			})
 			if err != nil {
 				r.Logger.Debug("no catalog exchange", "error", err)

@@ -33,6 +33,8 @@ type BuildOptions struct {
 	Deadline       time.Time
 	// Exclude lists patterns of the entries to leave out. It must pass CheckExclusions.
 	Exclude []string
+	// SelectEmbargo is nil for a pack without encrypted files.
+	SelectEmbargo EmbargoSelector
 	// SettleTime is how long every file must have been unmodified. Build waits for the rest of it.
 	SettleTime time.Duration
 	// OnProgress, if not nil, is called concurrently with the bytes just hashed and
@@ -95,7 +97,11 @@ func hashFiles(ctx context.Context, directory string, table *Table, options Buil
 		return nil, err
 	}
 	reportProgress := options.newProgressReporter(table.sumSizes())
-	if err := table.computeDigests(ctx, directory, reportProgress); err != nil {
+	contentHashes, err := table.computeDigests(ctx, directory, reportProgress)
+	if err != nil {
+		return nil, err
+	}
+	if err := table.encryptFiles(directory, contentHashes, options.SelectEmbargo); err != nil {
 		return nil, err
 	}
 	// The stream of data holds only the files.
@@ -108,7 +114,7 @@ func hashFiles(ctx context.Context, directory string, table *Table, options Buil
 		Deadline:  options.Deadline.Truncate(time.Second),
 	}}
 	hashes := make([]merkle.Hash, data.header.PieceCount())
-	err := data.visitPieces(ctx, func(index int, buffer []byte) error {
+	err = data.visitPieces(ctx, func(index int, buffer []byte) error {
 		piece, err := data.readData(index, buffer)
 		if err != nil {
 			return err
@@ -145,7 +151,7 @@ func (s *Source) prependTable(dataHashes []merkle.Hash) (*Source, error) {
 	encoded := encodeTable(s.table.Files, s.table.Directories, dataHashes)
 	header.TableSize = int64(len(encoded))
 	header.TotalSize += header.DataOffset()
-	table, err := DecodeTable(header, encoded)
+	table, err := DecodeTable(header, encoded, s.table.listKeys()...)
 	if err != nil {
 		return nil, err
 	}

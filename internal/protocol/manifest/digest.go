@@ -16,10 +16,7 @@ import (
 	"pollen/internal/protocol/merkle"
 )
 
-const (
-	digestSize      = 8
-	digestChunkSize = 1 << 20
-)
+const digestChunkSize = 1 << 20
 
 // Digest identifies a file's contents across versions, which piece hashes cannot, since they
 // depend on its offset and its neighbours. It is the start of the SHA-256 of the SHA-256 of
@@ -36,8 +33,9 @@ func (f File) Differs(other File) bool {
 	return f.Size != other.Size || f.Digest != 0 && other.Digest != 0 && f.Digest != other.Digest
 }
 
-// computeDigests reads the files in directory on all cores. It calls onProgress concurrently.
-func (t *Table) computeDigests(ctx context.Context, directory string, onProgress func(byteCount int)) error {
+// computeDigests reads the files in directory on all cores, and returns the hash from which each
+// digest is taken. It calls onProgress concurrently.
+func (t *Table) computeDigests(ctx context.Context, directory string, onProgress func(byteCount int)) ([][sha256.Size]byte, error) {
 	var chunks []Extent
 	hashes := make([][]byte, len(t.Files))
 	for index, file := range t.Files {
@@ -58,18 +56,17 @@ func (t *Table) computeDigests(ctx context.Context, directory string, onProgress
 		return cmp.Or(ctx.Err(), err)
 	})
 	if err != nil {
-		return fmt.Errorf("read source file: %w", err)
+		return nil, fmt.Errorf("read source file: %w", err)
 	}
+	contentHashes := make([][sha256.Size]byte, len(t.Files))
 	for index := range t.Files {
-		t.Files[index].Digest = combineChunkHashes(hashes[index])
+		contentHashes[index] = sha256.Sum256(hashes[index])
+		t.Files[index].Digest = newDigest(contentHashes[index][:])
 	}
-	return nil
+	return contentHashes, nil
 }
 
-func combineChunkHashes(hashes []byte) Digest {
-	hash := sha256.Sum256(hashes)
-	return Digest(binary.LittleEndian.Uint64(hash[:]) | 1)
-}
+func newDigest(hash []byte) Digest { return Digest(binary.LittleEndian.Uint64(hash) | 1) }
 
 // ComputeDigest returns the digest of the first size bytes of file.
 func ComputeDigest(file io.ReaderAt, size int64) (Digest, error) {
@@ -83,15 +80,16 @@ func ComputeDigest(file io.ReaderAt, size int64) (Digest, error) {
 		hash := sha256.Sum256(chunk)
 		hashes = append(hashes, hash[:]...)
 	}
-	return combineChunkHashes(hashes), nil
+	hash := sha256.Sum256(hashes)
+	return newDigest(hash[:]), nil
 }
 
-// RemoveDigests returns the same pack with a table of format 1, which has no digests.
+// RemoveDigests returns the same pack with a table of format 1, which has no digests or encryption.
 func (s *Source) RemoveDigests() (*Source, error) {
 	data := &Source{directory: s.directory, header: s.header, table: &Table{Files: slices.Clone(s.table.Files), Directories: s.table.Directories}}
 	data.header.TotalSize -= s.header.DataOffset()
 	for index := range data.table.Files {
-		data.table.Files[index].Digest = 0
+		data.table.Files[index].Digest, data.table.Files[index].Encryption = 0, nil
 		data.table.Files[index].Offset -= s.header.DataOffset()
 	}
 	var hashes []merkle.Hash

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/merkle"
 )
 
@@ -12,6 +13,8 @@ const (
 	tableFormatVersion = 2
 	// tableFormatWithoutDigests is also read.
 	tableFormatWithoutDigests = 1
+	// tableFormatWithEncryption is written only for a table that has an encrypted file.
+	tableFormatWithEncryption = 3
 	// maxTotalPathSize bounds the memory that prefix compression can expand to.
 	maxTotalPathSize = 128 << 20
 )
@@ -25,8 +28,14 @@ func encodeTable(files []File, directories []string, dataHashes []merkle.Hash) [
 		encoded[0] = tableFormatWithoutDigests
 	}
 	var previous File
+	previousPath := "" // of the last file that is not encrypted
 	for _, file := range files {
-		encoded = appendPath(encoded, previous.Path, file.Path)
+		if file.Encryption != nil {
+			encoded = file.Encryption.appendEntry(encoded)
+			encoded[0] = tableFormatWithEncryption
+		} else {
+			encoded, previousPath = appendPath(encoded, previousPath, file.Path), file.Path
+		}
 		encoded = binary.AppendUvarint(encoded, uint64(file.Size))
 		attributes := uint64(file.Offset-previous.End()) << 1
 		if file.Executable {
@@ -39,7 +48,7 @@ func encodeTable(files []File, directories []string, dataHashes []merkle.Hash) [
 		previous = file
 	}
 	encoded = binary.AppendUvarint(encoded, uint64(len(directories)))
-	previousPath := ""
+	previousPath = ""
 	for _, path := range directories {
 		encoded = appendPath(encoded, previousPath, path)
 		previousPath = path
@@ -64,20 +73,24 @@ func appendPath(encoded []byte, previous, path string) []byte {
 
 // DecodeTable parses the start of a pack's stream, which must hold at least
 // header.TableSize bytes, and keeps a reference to it. It rejects every unsafe
-// path and inconsistent offset, even if the operator signed it.
-func DecodeTable(header Header, stream []byte) (*Table, error) {
+// path and inconsistent offset, even if the operator signed it. An encrypted file
+// is locked unless keys has its key.
+func DecodeTable(header Header, stream []byte, keys ...embargo.Key) (*Table, error) {
 	if err := header.Validate(); err != nil {
 		return nil, err
 	}
 	if int64(len(stream)) < header.TableSize {
 		return nil, fmt.Errorf("file table has %d bytes, expected %d", len(stream), header.TableSize)
 	}
-	if stream[0] != tableFormatVersion && stream[0] != tableFormatWithoutDigests {
-		return nil, fmt.Errorf("file table has format version %d, expected %d; update Pollen", stream[0], tableFormatVersion)
+	if stream[0] < tableFormatWithoutDigests || stream[0] > tableFormatWithEncryption {
+		return nil, fmt.Errorf("file table has format version %d, expected at most %d; update Pollen", stream[0], tableFormatWithEncryption)
 	}
 	table := &Table{encoded: stream[:header.TableSize]}
-	decoder := tableDecoder{remaining: table.encoded[1:]}
-	table.Files = decoder.readFiles(header, stream[0] == tableFormatVersion)
+	decoder := tableDecoder{format: stream[0], remaining: table.encoded[1:], keys: map[embargo.ID]*embargo.Key{}}
+	for _, key := range keys {
+		decoder.keys[key.ID()] = &key
+	}
+	table.Files = decoder.readFiles(header)
 	table.Directories = decoder.readDirectories(MaxFileCount - header.FileCount)
 	table.dataHashes = decoder.readHashes(header)
 	if decoder.err == nil {
@@ -86,12 +99,15 @@ func DecodeTable(header Header, stream []byte) (*Table, error) {
 	if decoder.err != nil {
 		return nil, fmt.Errorf("decode file table: %w", decoder.err)
 	}
+	table.indexPaths()
 	return table, nil
 }
 
 // tableDecoder consumes an encoded table. After its first error it returns
 // zero values.
 type tableDecoder struct {
+	format        byte
+	keys          map[embargo.ID]*embargo.Key
 	remaining     []byte
 	totalPathSize int
 	err           error
@@ -103,16 +119,21 @@ func (d *tableDecoder) setError(format string, arguments ...any) {
 	}
 }
 
-func (d *tableDecoder) readFiles(header Header, hasDigests bool) []File {
+func (d *tableDecoder) readFiles(header Header) []File {
 	const minEntrySize = 5
 	files := make([]File, 0, min(header.FileCount, len(d.remaining)/minEntrySize))
-	previous := File{Offset: header.DataOffset()}
+	previous, previousPath := File{Offset: header.DataOffset()}, ""
 	for len(files) < header.FileCount && d.err == nil {
-		file := File{Path: d.readPath(previous.Path), Size: d.readInteger("file size", header.TotalSize)}
+		var file File
+		if file.Path, file.Encryption = d.readEncryptedEntry(); file.Encryption == nil {
+			file.Path = d.readPath(previousPath)
+			previousPath = file.Path
+		}
+		file.Size = d.readInteger("file size", header.TotalSize)
 		attributes := d.readInteger("file attributes", 2*int64(header.PieceSize)-1)
 		file.Offset, file.Executable = previous.End()+attributes>>1, attributes&1 == 1
-		if hasDigests {
-			file.Digest = d.readDigest()
+		if d.format != tableFormatWithoutDigests {
+			file.Digest = Digest(d.readUint64("file digest"))
 		}
 		files, previous = append(files, file), file
 	}
@@ -122,14 +143,18 @@ func (d *tableDecoder) readFiles(header Header, hasDigests bool) []File {
 	return files
 }
 
-func (d *tableDecoder) readDigest() Digest {
-	if len(d.remaining) < digestSize {
-		d.setError("file digest has %d bytes, expected %d", len(d.remaining), digestSize)
-		return 0
+func (d *tableDecoder) readUint64(name string) uint64 {
+	return binary.LittleEndian.Uint64(d.readBytes(name, 8))
+}
+
+func (d *tableDecoder) readBytes(name string, length int) []byte {
+	if len(d.remaining) < length {
+		d.setError("%s has %d bytes, expected %d", name, len(d.remaining), length)
+		return make([]byte, length)
 	}
-	digest := binary.LittleEndian.Uint64(d.remaining)
-	d.remaining = d.remaining[digestSize:]
-	return Digest(digest)
+	data := d.remaining[:length]
+	d.remaining = d.remaining[length:]
+	return data
 }
 
 func (d *tableDecoder) readDirectories(limit int) []string {

@@ -1,8 +1,12 @@
 package manifest
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
+
+	"pollen/internal/protocol/embargo"
 )
 
 // ChangeKind says what a new version does to a file.
@@ -51,6 +55,9 @@ type Report struct {
 	// BlankPaths those that both start and end with zeros.
 	Incomplete []PathProblem
 	BlankPaths []string
+	// LeftEmbargoes has the path of a file that an embargo has lost, if the version has a new
+	// file outside that embargo, which may be the same film under another name.
+	LeftEmbargoes map[embargo.ID]string
 }
 
 // reviewSource passes the report on source to options.Review.
@@ -68,6 +75,7 @@ func reviewSource(ctx context.Context, source *Source, omissions Omissions, opti
 			return err
 		}
 		report.addChanges(c, options.Earlier)
+		report.findLeftEmbargoes(options.Previous.table)
 		report.PatchSize, report.TradedSize = source.estimateTransfer(options.Previous)
 		for _, change := range slices.Concat(report.Changes[Changed], report.Changes[Added]) {
 			newFiles = append(newFiles, change.File)
@@ -112,4 +120,19 @@ func (r *Report) addChanges(c *comparison, earlier []*Source) {
 			addChange(Added, FileChange{File: file})
 		}
 	}
+}
+
+func (r *Report) findLeftEmbargoes(previous *Table) {
+	r.LeftEmbargoes = map[embargo.ID]string{}
+	isOutside := func(id embargo.ID) func(FileChange) bool {
+		return func(change FileChange) bool { return change.Encryption == nil || change.Encryption.Embargo != id }
+	}
+	for _, change := range slices.Concat(r.Changes[Withdrawn], r.Changes[Moved]) {
+		index, _ := previous.FindPath(cmp.Or(change.PreviousPath, change.Path))
+		if former := previous.Files[index]; former.Encryption != nil && (change.PreviousPath == "" || isOutside(former.Encryption.Embargo)(change)) {
+			r.LeftEmbargoes[former.Encryption.Embargo] = former.Path
+		}
+	}
+	newFiles := slices.Concat(r.Changes[Added], r.Changes[Moved])
+	maps.DeleteFunc(r.LeftEmbargoes, func(id embargo.ID, _ string) bool { return !slices.ContainsFunc(newFiles, isOutside(id)) })
 }

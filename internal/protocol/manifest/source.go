@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/merkle"
 )
 
@@ -23,9 +24,9 @@ type Source struct {
 }
 
 // OpenSource returns the Source for the files in directory. encodedTable is
-// verified against header; no file is read.
-func OpenSource(directory string, header Header, encodedTable []byte) (*Source, error) {
-	table, err := DecodeTable(header, encodedTable)
+// verified against header; no file is read. Reading an encrypted file needs its key in keys.
+func OpenSource(directory string, header Header, encodedTable []byte, keys ...embargo.Key) (*Source, error) {
+	table, err := DecodeTable(header, encodedTable, keys...)
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +76,12 @@ func (s *Source) readData(pieceIndex int, buffer []byte) ([]byte, error) {
 	length := s.header.PieceLength(pieceIndex)
 	data := slices.Grow(buffer[:0], length)[:length]
 	err := s.table.AssemblePiece(s.header, pieceIndex, data, func(extent Extent, part []byte) error {
-		return readFileRange(filepath.Join(s.directory, s.table.Files[extent.FileIndex].Path), extent.FileOffset, part)
+		file := s.table.Files[extent.FileIndex]
+		err := readFileRange(filepath.Join(s.directory, file.Path), extent.FileOffset, part)
+		if file.IsUnlocked() {
+			file.XORKeyStream(part, part, extent.FileOffset)
+		}
+		return err
 	})
 	if err != nil {
 		return nil, fmt.Errorf("read source file: %w", err)

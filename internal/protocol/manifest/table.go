@@ -17,6 +17,7 @@ type File struct {
 	Offset     int64 // of its first byte in the stream
 	Executable bool
 	Digest     Digest
+	Encryption *Encryption // nil unless it was published under an embargo
 }
 
 // End returns the stream offset after the file's last byte.
@@ -25,13 +26,15 @@ func (f File) End() int64 { return f.Offset + f.Size }
 // Table lists the contents of a pack. Stream bytes that belong to neither the
 // table nor a file are zero.
 type Table struct {
-	Files       []File   // ascending by Path and by Offset
+	Files       []File   // ascending by Offset and, unless some are locked, by Path
 	Directories []string // empty directories, ascending
 
 	encoded []byte
 	// dataHashes is the suffix of encoded that holds the hash of every
 	// piece after the table.
 	dataHashes []byte
+	// pathOrder has the indexes of Files, ascending by path. It is nil if Files has that order.
+	pathOrder []int
 }
 
 // Encode returns the bytes that DecodeTable reads. The caller must not modify them.
@@ -44,9 +47,21 @@ func (t *Table) sumSizes() (size int64) {
 	return size
 }
 
+// FindPath returns the index of the file that has path.
+func (t *Table) FindPath(path string) (fileIndex int, exists bool) {
+	if t.pathOrder == nil {
+		return slices.BinarySearchFunc(t.Files, File{Path: path}, comparePaths)
+	}
+	position, exists := slices.BinarySearchFunc(t.pathOrder, path, func(index int, path string) int { return cmp.Compare(t.Files[index].Path, path) })
+	if !exists {
+		return 0, false
+	}
+	return t.pathOrder[position], true
+}
+
 // findFile returns the index of the file that has the path and the size of file, or -1.
 func (t *Table) findFile(file File) int {
-	index, isFound := slices.BinarySearchFunc(t.Files, file, comparePaths)
+	index, isFound := t.FindPath(file.Path)
 	if !isFound || t.Files[index].Size != file.Size {
 		return -1
 	}

@@ -1,5 +1,5 @@
 // Package metadata keeps the newest version of the signed documents that every
-// node passes on: the catalog and the announcement of the live stream.
+// node passes on: the catalog, the announcement of the live stream and the released embargo keys.
 //
 // A document is accepted only with a valid signature and a version above the
 // current one, so it does not matter who delivers it. A Cache is safe for
@@ -14,6 +14,7 @@ import (
 
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )
@@ -24,7 +25,8 @@ type Snapshot struct {
 	// Catalog is nil until the first one arrives.
 	Catalog *catalog.Catalog
 	// Stream is the verified payload of the stream announcement, or nil.
-	Stream []byte
+	Stream       []byte
+	ReleasedKeys embargo.KeySet
 
 	documents [wire.DocumentKindCount]*wire.Document
 }
@@ -102,6 +104,16 @@ func (c *Cache) AddCatalog(verified *catalog.Catalog) {
 	})
 }
 
+// AddReleasedKeys adds verified to the released keys, which only grow.
+func (c *Cache) AddReleasedKeys(verified embargo.KeySet) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	next := *c.current
+	if next.ReleasedKeys = next.ReleasedKeys.Union(verified); next.ReleasedKeys.Len() > c.current.ReleasedKeys.Len() {
+		c.publishLocked(next, &wire.Document{Kind: wire.KeysDocument, Data: next.ReleasedKeys.Signed()}, next.ReleasedKeys.Version())
+	}
+}
+
 // Accept verifies document and keeps it if it is newer than the current one of
 // its kind. An older document is ignored without an error.
 func (c *Cache) Accept(document *wire.Document) error {
@@ -121,6 +133,12 @@ func (c *Cache) Accept(document *wire.Document) error {
 			next.Stream = payload
 			return !next.Catalog.IsKeyRevoked(identity.ReadSigner(document.Data))
 		})
+	case wire.KeysDocument:
+		verified, err := c.Snapshot().ReleasedKeys.Merge(c.operatorKey, document.Data)
+		if err != nil {
+			return fmt.Errorf("accept released keys: %w", err)
+		}
+		c.AddReleasedKeys(verified)
 	default:
 		return fmt.Errorf("%w: unknown document kind %d", wire.ErrMalformed, document.Kind)
 	}
@@ -135,6 +153,10 @@ func (c *Cache) replaceSnapshot(document *wire.Document, version uint64, setCont
 	if version <= next.Versions[document.Kind] || !setContent(&next) {
 		return
 	}
+	c.publishLocked(next, document, version)
+}
+
+func (c *Cache) publishLocked(next Snapshot, document *wire.Document, version uint64) {
 	next.Versions[document.Kind] = version
 	next.documents[document.Kind] = document
 	c.current = &next

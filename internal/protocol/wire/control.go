@@ -47,7 +47,7 @@ const (
 
 	maxDocumentBytes = 64 << 10
 	maxContactBytes  = 128
-	maxReportBytes   = 352 + 24*maxOtherPackCount
+	maxReportBytes   = 368 + 24*maxOtherPackCount
 	maxDeviceBytes   = 96
 )
 
@@ -80,9 +80,11 @@ const (
 	CatalogDocument DocumentKind = iota
 	// StreamDocument is the signed announcement of a live stream.
 	StreamDocument
+	// KeysDocument is the embargo.KeySet of the embargoes that have ended.
+	KeysDocument
 
 	// DocumentKindCount is the number of valid DocumentKind values.
-	DocumentKindCount = 2
+	DocumentKindCount = 3
 )
 
 // Versions holds the version of each kind of document that a node has, or 0.

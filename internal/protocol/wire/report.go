@@ -21,11 +21,13 @@ const (
 	StatePaused
 	// StatePartial means that the member has every file except some that it skips or has removed.
 	StatePartial
+	// StatePreloaded is StateComplete, except that some whole files await the key of their embargo.
+	StatePreloaded
 )
 
 // String returns the lower-case name of the state.
 func (s MemberState) String() string {
-	return lookUpName(s, "starting", "downloading", "verifying", "complete", "paused", "partial")
+	return lookUpName(s, "starting", "downloading", "verifying", "complete", "paused", "partial", "preloaded")
 }
 
 // StallCause is the reason why a member makes no progress.
@@ -97,6 +99,8 @@ type Report struct {
 	OtherPacks []PackReport `cbor:"23,keyasint,omitempty"`
 	// Takedowns has a bit for the index of each of the catalog's takedowns that the member has carried out.
 	Takedowns uint64 `cbor:"14,keyasint,omitempty"`
+	// Keys has a bit for the index of each of the catalog's embargoes whose key the member has.
+	Keys uint64 `cbor:"13,keyasint,omitempty"`
 }
 
 // PackReport has the fields of the same names in Report, for one pack.

@@ -1,0 +1,179 @@
+package operator
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"time"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/embargo"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/manifest"
+)
+
+const (
+	// embargoKeysFileName, in packDirectoryName, has the key of every embargo. Origins encrypt with
+	// them, and a server releases one at its time.
+	embargoKeysFileName = "embargo.keys"
+	// releasedKeysFileName has those that a command has released.
+	releasedKeysFileName = "released.keys"
+)
+
+// HasEmbargoEnded reports whether the key is known to be released, or was due by now.
+func (d *Directory) HasEmbargoEnded(entry catalog.Embargo, now time.Time) bool {
+	return entry.IsDue(now) || d.Catalogs.ReleasedKeys().Contains(entry.ID)
+}
+
+// ReleaseEmbargo takes a number from 1. It durably adds the key to Catalogs.ReleasedKeys, and signs nothing.
+func (d *Directory) ReleaseEmbargo(number int) error {
+	entry, err := FindEmbargo(d.Catalog(), number)
+	if err == nil {
+		err = d.releaseKey(entry)
+	}
+	if err != nil {
+		return err
+	}
+	return disk.WriteFile(d.getPath(releasedKeysFileName), d.Catalogs.ReleasedKeys().Signed(), 0o644)
+}
+
+// ReleaseDueKeys adds the keys that are due at now to Catalogs.ReleasedKeys.
+func (d *Directory) ReleaseDueKeys(now time.Time) (err error) {
+	for _, entry := range d.Catalog().Embargoes {
+		if entry.IsDue(now) {
+			err = errors.Join(err, d.releaseKey(entry))
+		}
+	}
+	return err
+}
+
+func (d *Directory) releaseKey(entry catalog.Embargo) error {
+	if d.Catalogs.ReleasedKeys().Contains(entry.ID) {
+		return nil
+	}
+	keys := d.loadEmbargoKeys().Select(entry.ID)
+	if keys.Len() == 0 {
+		return d.newMissingKeyError()
+	}
+	return d.Catalogs.AcceptReleasedKeys(keys.Signed())
+}
+
+// ScheduleRelease signs the time at which the servers end an embargo. With the zero time, only ReleaseEmbargo does.
+func (d *Directory) ScheduleRelease(number int, at time.Time) error {
+	return d.updateCatalog(func(next *catalog.Catalog) error {
+		entry, err := FindEmbargo(next, number)
+		if err != nil {
+			return err
+		}
+		if d.HasEmbargoEnded(entry, time.Now()) {
+			return fmt.Errorf("embargo %d has ended, and a key cannot be recalled; \"pollen takedown\" deletes the files", number)
+		}
+		setReleaseTime(next, number-1, at)
+		return nil
+	})
+}
+
+func setReleaseTime(next *catalog.Catalog, index int, at time.Time) {
+	next.Embargoes = slices.Clone(next.Embargoes)
+	next.Embargoes[index].Time = max(at.Unix(), 0)
+}
+
+// FindEmbargo takes a number from 1.
+func FindEmbargo(current *catalog.Catalog, number int) (catalog.Embargo, error) {
+	if number < 1 || number > len(current.Embargoes) {
+		return catalog.Embargo{}, fmt.Errorf("there is no embargo %d; there are %d", number, len(current.Embargoes))
+	}
+	return current.Embargoes[number-1], nil
+}
+
+// ListEncryptedFiles returns the current files of each embargo, with the paths of a member's output directory.
+func (d *Directory) ListEncryptedFiles() (files map[embargo.ID][]manifest.File, err error) {
+	files = map[embargo.ID][]manifest.File{}
+	for _, pack := range d.Catalog().ListPacks() {
+		source, openErr := d.OpenSource(&pack.Manifest)
+		if err = errors.Join(err, openErr); openErr != nil {
+			continue
+		}
+		for _, file := range source.Table().Files {
+			if file.Encryption != nil {
+				file.Path = path.Join(pack.Name, file.Path)
+				files[file.Encryption.Embargo] = append(files[file.Encryption.Embargo], file)
+			}
+		}
+	}
+	return files, err
+}
+
+// loadEmbargoKeys returns no keys if the file is absent or damaged. A caller that needs one returns newMissingKeyError.
+func (d *Directory) loadEmbargoKeys() embargo.KeySet {
+	signed, _ := disk.ReadFile(disk.OS{}, d.getPath(packDirectoryName, embargoKeysFileName), embargo.MaxKeySetSize)
+	keys, _ := embargo.KeySet{}.Merge(d.serverKey.OperatorKey(), signed)
+	return keys
+}
+
+func (d *Directory) newMissingKeyError() error {
+	return fmt.Errorf("%s lacks the key of an embargo; run \"pollen apply\" on the machine that has the operator key, and copy the file to the servers",
+		d.getPath(packDirectoryName, embargoKeysFileName))
+}
+
+// saveEmbargoKeys derives the keys of next, and writes them unless the file has them all.
+func (d *Directory) saveEmbargoKeys(authority *identity.Authority, next *catalog.Catalog) error {
+	var keys embargo.KeySet
+	for _, entry := range next.Embargoes {
+		keys = keys.Union(embargo.SignKey(authority, authority.DeriveEmbargoKey(entry.Salt)))
+	}
+	if keys.Len() == 0 || bytes.Equal(keys.Signed(), d.loadEmbargoKeys().Signed()) {
+		return nil
+	}
+	return disk.WriteFile(d.getPath(packDirectoryName, embargoKeysFileName), keys.Signed(), 0o600)
+}
+
+func (d *Directory) loadReleasedKeys() error {
+	if len(d.Catalog().Embargoes) == 0 {
+		return nil
+	}
+	path := d.getPath(releasedKeysFileName)
+	signed, err := disk.ReadFile(disk.OS{}, path, embargo.MaxKeySetSize)
+	if err == nil {
+		err = d.Catalogs.AcceptReleasedKeys(signed)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("load %s: %w; repeat \"pollen release\" for each embargo that it had ended", path, err)
+	}
+	return nil
+}
+
+// checkOrderHidesNames refuses an order pattern, which every member can read, that selects only files under embargo.
+func (d *Directory) checkOrderHidesNames(next *catalog.Catalog, now time.Time) error {
+	isPending := map[embargo.ID]bool{}
+	for _, entry := range next.Embargoes {
+		isPending[entry.ID] = !d.HasEmbargoEnded(entry, now)
+	}
+	for _, pack := range next.ListPacks() {
+		if len(isPending) == 0 || len(pack.Order) == 0 {
+			continue
+		}
+		source, err := d.OpenSource(&pack.Manifest)
+		if err != nil { // A lost record must not block other commands.
+			continue
+		}
+		files, isVisible, hiddenPaths := source.Table().Files, map[int]bool{}, map[int]string{}
+		for index, rank := range manifest.RankFiles(files, pack.Order) {
+			if encryption := files[index].Encryption; encryption != nil && isPending[encryption.Embargo] {
+				hiddenPaths[rank] = files[index].Path
+			} else {
+				isVisible[rank] = true
+			}
+		}
+		for rank, pattern := range pack.Order {
+			if hiddenPaths[rank] != "" && !isVisible[rank] {
+				return fmt.Errorf("members can read the order pattern %q, which names only files under embargo such as %q; remove it from %s", pattern, hiddenPaths[rank], ConfigFileName)
+			}
+		}
+	}
+	return nil
+}

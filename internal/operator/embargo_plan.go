@@ -1,0 +1,173 @@
+package operator
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/embargo"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/manifest"
+)
+
+// embargoPlan decides under which key each file of a pack's new version is published.
+type embargoPlan struct {
+	embargoes []*plannedEmbargo // newest first
+	previous  *manifest.Table   // empty for a new pack
+	// isPublished has the digests in the pack's stored versions, and isInOtherPack those in the other packs.
+	isPublished, isInOtherPack map[manifest.Digest]bool
+	takenDown                  []manifest.Digest
+}
+
+type plannedEmbargo struct {
+	catalog.Embargo
+	key             embargo.Key
+	pattern         string // empty for an embargo of another pack
+	hasEnded, isNew bool
+	isUsed          bool
+}
+
+// planEmbargoes adds the embargoes of target to next, except those that are already in force. options has the pack's stored versions.
+func (d *Directory) planEmbargoes(authority *identity.Authority, next *catalog.Catalog, target PackOptions, options manifest.BuildOptions) (*embargoPlan, error) {
+	plan, now := &embargoPlan{previous: new(manifest.Table), isPublished: map[manifest.Digest]bool{}, isInOtherPack: map[manifest.Digest]bool{}}, time.Now()
+	for _, entry := range slices.Backward(next.Embargoes) {
+		planned := &plannedEmbargo{Embargo: entry, key: authority.DeriveEmbargoKey(entry.Salt), hasEnded: d.HasEmbargoEnded(entry, now)}
+		if entry.Pack == target.Name {
+			padded, err := planned.key.Open(entry.SealedPattern)
+			if err != nil {
+				return nil, fmt.Errorf("decrypt the pattern of an embargo: %w", err)
+			}
+			planned.pattern = embargo.UnpadText(padded)
+		}
+		plan.embargoes = append(plan.embargoes, planned)
+	}
+	for _, pattern := range target.Embargoes {
+		if err := plan.addEmbargo(authority, next, target, strings.TrimSpace(pattern)); err != nil {
+			return nil, err
+		}
+	}
+	if len(plan.embargoes) == 0 {
+		return plan, nil
+	}
+	_, plan.takenDown = catalog.FindDueTakedowns(next.Takedowns, now)
+	addDigests(plan.isPublished, options.Earlier...)
+	if options.Previous != nil {
+		plan.previous = options.Previous.Table()
+		addDigests(plan.isPublished, options.Previous)
+	}
+	for _, pack := range next.ListPacks() {
+		if source, err := d.OpenSource(&pack.Manifest); err == nil && pack.Name != target.Name { // A lost record must not block another pack.
+			addDigests(plan.isInOtherPack, source)
+		}
+	}
+	return plan, nil
+}
+
+func addDigests(set map[manifest.Digest]bool, sources ...*manifest.Source) {
+	for _, source := range sources {
+		for _, file := range source.Table().Files {
+			set[file.Digest] = file.Size > 0
+		}
+	}
+}
+
+func (p *embargoPlan) addEmbargo(authority *identity.Authority, next *catalog.Catalog, target PackOptions, pattern string) error {
+	if err := manifest.CheckExclusions([]string{pattern}); err != nil {
+		return fmt.Errorf("embargo: %w", err)
+	}
+	isInForce := func(planned *plannedEmbargo) bool {
+		return !planned.hasEnded && manifest.IsSameName(planned.pattern, pattern)
+	}
+	if !slices.ContainsFunc(p.embargoes, isInForce) {
+		if len(next.Embargoes) >= embargo.MaxCount {
+			return fmt.Errorf("there are already %d embargoes, which is the limit", embargo.MaxCount)
+		}
+		salt := rand.Uint64()
+		key := embargo.Key(authority.DeriveEmbargoKey(salt))
+		entry := catalog.Embargo{ID: key.ID(), Salt: salt, Pack: target.Name, SealedPattern: key.Seal(embargo.PadText(pattern))}
+		next.Embargoes = append(slices.Clone(next.Embargoes), entry)
+		p.embargoes = slices.Insert(p.embargoes, 0, &plannedEmbargo{Embargo: entry, key: key, pattern: pattern, isNew: true})
+	}
+	if !target.ReleaseTime.IsZero() {
+		setReleaseTime(next, len(p.embargoes)-1-slices.IndexFunc(p.embargoes, isInForce), target.ReleaseTime)
+	}
+	return nil
+}
+
+// applyTo returns options for a build that follows the plan.
+func (p *embargoPlan) applyTo(options manifest.BuildOptions) manifest.BuildOptions {
+	review := options.Review
+	if len(p.embargoes) == 0 {
+		return options
+	}
+	options.SelectEmbargo = p.selectKey
+	options.Review = func(report *manifest.Report) error {
+		for _, planned := range p.embargoes {
+			if planned.isNew && !planned.isUsed {
+				return fmt.Errorf("the embargo pattern %q selects no file; check its spelling, and list a broader pattern before a narrower one", planned.pattern)
+			}
+			if planned.hasEnded {
+				delete(report.LeftEmbargoes, planned.ID)
+			}
+		}
+		if review == nil {
+			return nil
+		}
+		return review(report)
+	}
+	return options
+}
+
+// selectKey is a manifest.EmbargoSelector.
+func (p *embargoPlan) selectKey(file manifest.File) (*embargo.Key, error) {
+	var former manifest.File
+	if index, exists := p.previous.FindPath(file.Path); exists {
+		former = p.previous.Files[index]
+	}
+	hadPath := func(e *plannedEmbargo) bool { return former.Encryption != nil && former.Encryption.Embargo == e.ID }
+	matched := p.findEmbargo(func(e *plannedEmbargo) bool {
+		return !e.hasEnded && e.pattern != "" && manifest.RankFiles([]manifest.File{file}, []string{e.pattern})[0] == 0
+	})
+	selected := p.findEmbargo(hadPath)
+	if isUnchanged := file.Digest != 0 && former.HasPlaintextDigest(file.Digest); !isUnchanged {
+		// A file that is replaced or renamed stays under its embargo. After the release, unchanged contents keep their pieces.
+		selected = cmp.Or(matched,
+			p.findEmbargo(func(e *plannedEmbargo) bool { return !e.hasEnded && hadPath(e) }),
+			p.findEmbargo(func(e *plannedEmbargo) bool { return p.isPublished[file.Digest.Conceal(e.key)] }),
+			p.findEmbargo(func(e *plannedEmbargo) bool { return !e.hasEnded && p.isInOtherPack[file.Digest.Conceal(e.key)] }))
+	} else if matched != nil && matched.isNew {
+		return nil, fmt.Errorf("%q is already published without the embargo %q, so members have it; narrow the pattern", file.Path, matched.pattern)
+	}
+	if p.evadesTakedown(file.Digest, selected) {
+		return nil, fmt.Errorf("the contents of %q are taken down; remove the file, or cancel the takedown", file.Path)
+	}
+	if selected == nil {
+		return nil, nil
+	}
+	selected.isUsed = true
+	return &selected.key, nil
+}
+
+// evadesTakedown reports whether the contents with digest are taken down, but not under the digest
+// that selected, which may be nil, would give them.
+func (p *embargoPlan) evadesTakedown(digest manifest.Digest, selected *plannedEmbargo) bool {
+	isTakenDown := func(e *plannedEmbargo) bool {
+		if e == nil {
+			return slices.Contains(p.takenDown, digest)
+		}
+		return slices.Contains(p.takenDown, digest.Conceal(e.key))
+	}
+	return digest != 0 && !isTakenDown(selected) && (isTakenDown(nil) || slices.ContainsFunc(p.embargoes, isTakenDown))
+}
+
+// findEmbargo returns the newest embargo that satisfies predicate, or nil.
+func (p *embargoPlan) findEmbargo(predicate func(*plannedEmbargo) bool) *plannedEmbargo {
+	if index := slices.IndexFunc(p.embargoes, predicate); index >= 0 {
+		return p.embargoes[index]
+	}
+	return nil
+}

@@ -1,0 +1,79 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"pollen/internal/protocol/embargo"
+	"pollen/internal/protocol/identity"
+)
+
+// Embargo is a key under which files of one pack are encrypted. Its release does not change the catalog.
+type Embargo struct {
+	ID embargo.ID `cbor:"1,keyasint"`
+	// Salt derives the key from the operator's.
+	Salt uint64 `cbor:"2,keyasint"`
+	Pack string `cbor:"3,keyasint,omitempty"`
+	// SealedPattern names the files, encrypted with the key. It is here so that an operator
+	// directory that was restored from a backup cannot publish them in the clear.
+	SealedPattern []byte `cbor:"4,keyasint"`
+	// Time is when the servers release the key, in Unix seconds, or zero if only a command does.
+	Time int64 `cbor:"5,keyasint,omitempty"`
+}
+
+// ReleaseTime returns Time, or the zero value if there is none.
+func (e Embargo) ReleaseTime() time.Time {
+	if e.Time == 0 {
+		return time.Time{}
+	}
+	return time.Unix(e.Time, 0)
+}
+
+// IsDue reports whether the release is scheduled for now or earlier.
+func (e Embargo) IsDue(now time.Time) bool { return e.Time != 0 && now.Unix() >= e.Time }
+
+// FindNextRelease reports whether released lacks a key for the packs of member, and the earliest
+// scheduled release of one, if there is any. c may be nil.
+func (c *Catalog) FindNextRelease(member identity.MemberID, released embargo.KeySet) (next time.Time, isPending bool) {
+	if c == nil {
+		return next, false
+	}
+	for _, entry := range c.Embargoes {
+		if released.Contains(entry.ID) {
+			continue
+		}
+		if pack, _ := c.FindPack(entry.Pack); !c.IsInAudience(pack, member) {
+			continue
+		}
+		if isPending = true; entry.Time != 0 && (next.IsZero() || entry.Time < next.Unix()) {
+			next = entry.ReleaseTime()
+		}
+	}
+	return next, isPending
+}
+
+// listMissingEmbargoes returns the embargoes of other that c lacks.
+func (c *Catalog) listMissingEmbargoes(other *Catalog) []Embargo {
+	return slices.DeleteFunc(slices.Clone(other.Embargoes), func(listed Embargo) bool {
+		return slices.ContainsFunc(c.Embargoes, func(own Embargo) bool { return own.ID == listed.ID })
+	})
+}
+
+// ReleasedKeys returns the keys of the embargoes that are known to have ended.
+func (h *Holder) ReleasedKeys() embargo.KeySet {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.releasedKeys
+}
+
+// AcceptReleasedKeys verifies an embargo.KeySet and adds it to ReleasedKeys.
+func (h *Holder) AcceptReleasedKeys(signed []byte) error {
+	verified, err := h.ReleasedKeys().Merge(h.operatorKey, signed)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if merged := h.releasedKeys.Union(verified); merged.Len() > h.releasedKeys.Len() {
+		h.releasedKeys = merged
+		h.changed.Notify()
+	}
+	return err
+}
