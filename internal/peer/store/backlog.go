@@ -11,13 +11,13 @@ const (
 	maxBacklogLimit      = 64 << 20
 )
 
-// IsBacklogFull reports whether pieces arrive faster than the disk commits them. The
-// caller should then request no more until the next OnHeld or OnWithdrawn. WritePiece
-// still accepts those under way.
+// IsBacklogFull reports whether pieces arrive faster than the disk commits them or drains
+// the spool. The caller should then request no more. WritePiece still accepts those under way.
 func (s *Store) IsBacklogFull() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.isBacklogFullLocked()
+	header := s.config.Header
+	return s.isBacklogFullLocked() || header.PieceOffset(s.drainableCount) >= max(maxBacklogLimit, header.TotalSize/drainBatchRatio)
 }
 
 func (s *Store) isBacklogFullLocked() bool {

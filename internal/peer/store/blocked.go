@@ -37,28 +37,29 @@ func (p *pack) blockFilesOfPiece(piece, lockedIndex int) {
 	}
 }
 
-func (p *pack) retryBlockedFiles() error {
-	for index := range p.occupied.Clone().All() {
-		if err := p.finishDisplacement(index); err != nil {
-			return err
-		}
-		p.disownFinalPath(index)
-	}
+func (p *pack) retryBlockedFiles() {
 	for index := range p.blocked {
 		switch state := p.files[index].getState(); {
 		case state.awaitsCommit():
-			p.verified.Set(index)
+			if !p.isOccupied(index) {
+				p.verified.Set(index)
+			}
 		case !state.awaitsHashing():
-			delete(p.blocked, index) // The next removal blocks it again.
+			delete(p.blocked, index) // The next removal or drain blocks it again.
 		case !p.hashing.Has(index):
 			p.queued.Set(index)
 		}
 	}
-	return nil
 }
 
-// listLockedFiles returns Status.LockedFiles.
-func (p *pack) listLockedFiles() []string {
-	paths := slices.Compact(slices.Sorted(maps.Values(p.blocked)))
-	return paths[:min(len(paths), maxRecentFiles)]
+// listBlockingFiles returns Status.LockedFiles and Status.EditedFiles.
+func (p *pack) listBlockingFiles() (locked, edited []string) {
+	for _, path := range sortUnique(slices.AppendSeq(p.occupants.listLockedPaths(), maps.Values(p.blocked))) {
+		if p.occupants.isEdit(path) {
+			edited = append(edited, path)
+		} else {
+			locked = append(locked, path)
+		}
+	}
+	return locked[:min(len(locked), maxRecentFiles)], edited[:min(len(edited), maxRecentFiles)]
 }

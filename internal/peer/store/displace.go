@@ -7,7 +7,6 @@ import (
 	"path"
 	"path/filepath"
 
-	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -22,7 +21,12 @@ func (e *mismatchError) Error() string {
 	return fmt.Sprintf("file %d differs from a verified piece", e.fileIndex)
 }
 
-// deferredPiece is a piece whose write failed with a mismatchError or errNeedsExtension.
+func isMismatch(err error) bool {
+	_, isFound := errors.AsType[*mismatchError](err)
+	return isFound
+}
+
+// deferredPiece is a piece whose write failed with a mismatchError.
 type deferredPiece struct {
 	index int
 	data  []byte // nil beyond maxDeferredSize
@@ -32,7 +36,7 @@ type deferredPiece struct {
 // tell which of its files is wrong, but the right bytes can.
 func (p *pack) compareExtent(extent manifest.Extent, expected []byte) error {
 	actual := make([]byte, len(expected))
-	err := p.readExtent(extent, actual)
+	err := p.useFile(extent.FileIndex, 0, readInto(actual, extent.FileOffset))
 	if isDamage(err) || err == nil && !bytes.Equal(actual, expected) {
 		return &mismatchError{extent.FileIndex}
 	}
@@ -74,11 +78,6 @@ func (s *Store) writeDeferred() error {
 
 // displaceAndWrite writes a piece, after displacing each file that differs from it.
 func (p *pack) displaceAndWrite(pieceIndex int, data []byte) error {
-	if p.needsExtension {
-		if err := p.extendFiles(pieceIndex); err != nil {
-			return err
-		}
-	}
 	for {
 		err := p.writePiece(pieceIndex, nil, data)
 		mismatch, isMismatch := errors.AsType[*mismatchError](err)
@@ -142,14 +141,13 @@ func (p *pack) finishDisplacement(fileIndex int) error {
 	case err != nil:
 		return err
 	case !exists: // The rename must be durable before record.owned is cleared.
-		p.occupied.Clear(fileIndex)
 		if p.checkDirectory(path.Dir(p.table.Files[fileIndex].Path)) != nil {
 			return nil
 		}
 		return p.syncFinalPath(fileIndex)
 	case p.hasMarker(trimmingMarkerName) && p.isUnmodified(fileIndex, p.files[fileIndex].metadata):
-		return errors.Join(p.Remove(p.getFinalPath(fileIndex)), p.syncFinalPath(fileIndex))
-	case !p.occupied.Has(fileIndex) && p.files[fileIndex].missingCount == 0 && p.isDurableCopy(p.getFinalPath(fileIndex), p.getPartialPath(fileIndex)):
+		return p.finishVacating(fileIndex, p.Remove(p.getFinalPath(fileIndex)))
+	case !p.isOccupied(fileIndex) && p.files[fileIndex].missingCount == 0 && p.isDurableCopy(p.getFinalPath(fileIndex), p.getPartialPath(fileIndex)):
 		return nil
 	}
 	outdated, err := p.findOutdatedFile(fileIndex)
@@ -165,6 +163,10 @@ func (p *pack) findOutdatedFile(fileIndex int) (*tableFile, error) {
 	if p.files[fileIndex].metadata != (verifiedMetadata{}) {
 		return nil, nil // It has been right in this version.
 	}
+	return p.findSupersededFile(p.table.Files[fileIndex].Path)
+}
+
+func (p *pack) findSupersededFile(tablePath string) (*tableFile, error) {
 	if p.detector == nil {
 		superseded, err := p.listSuperseded()
 		if err != nil {
@@ -176,22 +178,39 @@ func (p *pack) findOutdatedFile(fileIndex int) (*tableFile, error) {
 		}
 		p.detector = newEditDetector(layouts, p.layout)
 	}
-	return p.detector.findDeliveredFile(p.table.Files[fileIndex].Path), nil
+	return p.detector.findDeliveredFile(tablePath), nil
 }
 
-// vacateFinalPath retains the file as outdated or, if that is nil, keeps it as an edit. If the
-// file is locked, it adds it to occupied instead.
-func (p *pack) vacateFinalPath(fileIndex int, outdated *tableFile) (err error) {
-	if outdated == nil {
-		err = p.keepEdit(p.table.Files[fileIndex].Path)
-	} else {
-		err = errors.Join(outdated.layout.retainFiles([]int{outdated.index}), p.syncFinalPath(fileIndex))
+func (p *pack) hasCurrentContents(tablePath string) bool {
+	return !newEditDetector([]*layout{p.layout}, p.layout).isEdited(tablePath)
+}
+
+func (p *pack) vacateFinalPath(fileIndex int, outdated *tableFile) error {
+	return p.finishVacating(fileIndex, p.moveDisplacedFile(p.table.Files[fileIndex].Path, outdated))
+}
+
+// moveDisplacedFile retains the file at tablePath as outdated or, if that is nil, keeps it as an edit.
+func (p *pack) moveDisplacedFile(tablePath string, outdated *tableFile) error {
+	if outdated != nil {
+		return errors.Join(outdated.layout.preparePartialDirectory(), outdated.layout.retainFile(outdated.index))
 	}
-	if p.occupied.Clear(fileIndex); disk.IsInaccessible(err) {
-		p.occupied.Set(fileIndex)
-		return nil
+	info, err := p.Lstat(p.getOutputPath(tablePath))
+	if err != nil {
+		return err
 	}
-	return err
+	return p.keepEdit(tablePath, computeEditLimit(info.Size))
+}
+
+// finishVacating takes the result of moving a file from its final path. It makes that move
+// durable, or else the file an occupant.
+func (p *pack) finishVacating(fileIndex int, moveErr error) error {
+	if moveErr == nil {
+		return p.syncFinalPath(fileIndex)
+	}
+	if err := p.addOccupantAfter(moveErr, p.table.Files[fileIndex].Path, p.occupants); err != nil {
+		return err
+	}
+	return p.setOccupants(p.occupants)
 }
 
 func (l *layout) syncFinalPath(fileIndex int) error {

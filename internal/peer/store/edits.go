@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"os"
 	"path"
 	"slices"
@@ -15,6 +16,16 @@ import (
 
 // maxExtensionSize is the longest suffix, in bytes, that counts as a file name extension.
 const maxExtensionSize = 16
+
+// A program that tags a film after each repair would otherwise fill the disk with edited copies.
+// Those of one file may take editedCopiesSize bytes, within these bounds on their number.
+const (
+	editedCopiesSize = 4 << 20
+	minEditLimit     = 2
+	maxEditLimit     = 10
+)
+
+var errNoEditedName = errors.New("the file has reached its limit of edited copies")
 
 // editDetector tells a file that a superseded version delivered from a member's edit of it.
 type editDetector struct {
@@ -87,16 +98,41 @@ func (d *editDetector) hasContents(file tableFile) bool {
 	})
 }
 
-// keepEdit durably renames the file at tablePath to the first free edited name, or
-// deletes it if an earlier one has the same bytes.
-func (l *layout) keepEdit(tablePath string) error {
-	for number := 1; ; number++ {
-		editedPath := getEditedPath(tablePath, number)
-		if _, isReserved := l.findFile(editedPath); isReserved {
-			continue
+// computeEditLimit returns the number of edited copies that repairs may make of a file with size bytes.
+func computeEditLimit(size int64) int {
+	return int(min(max(editedCopiesSize/max(size, 1), minEditLimit), maxEditLimit))
+}
+
+// listEditedPaths yields the first count edited paths that no file of the table has.
+func (l *layout) listEditedPaths(tablePath string, count int) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for number, yieldCount := 1, 0; yieldCount < count; number++ {
+			editedPath := getEditedPath(tablePath, number)
+			if _, isReserved := l.findFile(editedPath); isReserved {
+				continue
+			}
+			if yieldCount++; !yield(l.getOutputPath(editedPath)) {
+				return
+			}
 		}
-		err := l.RenameExclusive(l.getOutputPath(tablePath), l.getOutputPath(editedPath))
-		if errors.Is(err, fs.ErrExist) && l.isDurableCopy(l.getOutputPath(editedPath), l.getOutputPath(tablePath)) {
+	}
+}
+
+func (l *layout) hasFreeEditedName(tablePath string, size int64) bool {
+	for editedPath := range l.listEditedPaths(tablePath, computeEditLimit(size)) {
+		if _, err := l.Lstat(editedPath); err != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// keepEdit durably renames the file at tablePath to the first free one of limit edited names, or
+// deletes it if an earlier one has the same bytes.
+func (l *layout) keepEdit(tablePath string, limit int) error {
+	for editedPath := range l.listEditedPaths(tablePath, limit) {
+		err := l.RenameExclusive(l.getOutputPath(tablePath), editedPath)
+		if errors.Is(err, fs.ErrExist) && l.isDurableCopy(editedPath, l.getOutputPath(tablePath)) {
 			err = l.Remove(l.getOutputPath(tablePath))
 		}
 		if err == nil {
@@ -106,6 +142,7 @@ func (l *layout) keepEdit(tablePath string) error {
 			return err
 		}
 	}
+	return errNoEditedName
 }
 
 // getEditedPath turns "a/b.srt" into "a/b (edited).srt", or "a/b (edited 2).srt" for

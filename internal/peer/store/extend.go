@@ -9,15 +9,29 @@ import (
 	"pollen/internal/protocol/manifest"
 )
 
-// maxExtension is the most by which one call extends a partial file on a volume without sparse
-// files, which writes that many zeros.
-const maxExtension = 8 << 20
+// A volume without sparse files writes zeros from the end of a file to the offset of a write.
+const (
+	// maxGapPieceCount bounds those zeros for a piece. One that is further away is spooled.
+	maxGapPieceCount = 8
+	// extensionSize is the bytes of zeros that one step of Run writes and syncs.
+	extensionSize = 4 << 20
+)
 
-// errNeedsExtension defers a piece to Run, so that the partner's connection does not wait for the zeros.
-var errNeedsExtension = errors.New("the piece is far beyond the end of its partial file")
+var errNeedsExtension = errors.New("the extent is far beyond the end of its partial file")
+
+func (l *layout) getMaxGap() int64 { return maxGapPieceCount * int64(l.header.PieceSize) }
 
 func (l *layout) needsGradualExtension() bool {
-	return slices.ContainsFunc(l.table.Files, func(file manifest.File) bool { return file.Size > maxExtension }) && !l.supportsHoles()
+	return slices.ContainsFunc(l.table.Files, func(file manifest.File) bool { return file.Size > l.getMaxGap() }) && !l.supportsHoles()
+}
+
+// supportsHoles reports whether the volume of the partial files is known to allocate no unwritten bytes.
+func (l *layout) supportsHoles() bool {
+	const probeSize = 1 << 20
+	probePath := l.getCopyPath()
+	err := l.useFileAt(probePath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600, func(file disk.File) error { return file.Truncate(probeSize) })
+	allocatedSize, sizeErr := l.AllocatedSize(probePath)
+	return errors.Join(err, sizeErr, l.Remove(probePath)) == nil && allocatedSize < probeSize
 }
 
 func (p *pack) getPartialSize(fileIndex int) int64 {
@@ -25,31 +39,29 @@ func (p *pack) getPartialSize(fileIndex int) int64 {
 	return info.Size
 }
 
-// extendFiles extends the partial files of a piece in steps, until the piece can be written.
-func (p *pack) extendFiles(pieceIndex int) error {
-	for extent := range p.table.Extents(p.header, pieceIndex) {
-		if p.files[extent.FileIndex].isFinalized() {
-			continue
-		}
-		for size := p.getPartialSize(extent.FileIndex) + maxExtension; size < extent.FileOffset; size += maxExtension {
-			if err := p.extendFile(extent.FileIndex, size); err != nil {
-				return err
-			}
-		}
+// measureGap returns the bytes of zeros that the volume would write before extent.
+func (p *pack) measureGap(extent manifest.Extent) int64 {
+	if !p.needsExtension || p.files[extent.FileIndex].isFinalized() {
+		return 0
 	}
-	return nil
+	return max(0, extent.FileOffset-p.getPartialSize(extent.FileIndex))
 }
 
-// extendFile locks out piece I/O, which could otherwise write the last byte meanwhile.
-func (p *pack) extendFile(fileIndex int, size int64) error {
-	p.renameLock.Lock()
-	defer p.renameLock.Unlock()
-	return p.useFile(fileIndex, os.O_CREATE, func(file disk.File) error {
-		info, err := p.Lstat(p.getPartialPath(fileIndex))
-		if err != nil || info.Size >= size {
-			return err
+// extendFile writes and syncs up to extensionSize of the zeros before extent. Without the sync,
+// they would accumulate in the page cache, and delay a sync that a partner awaits.
+func (p *pack) extendFile(extent manifest.Extent) error {
+	err := p.useFile(extent.FileIndex, os.O_CREATE, func(file disk.File) error {
+		p.extensionMutex.Lock()
+		defer p.extensionMutex.Unlock()
+		info, err := p.Lstat(p.getPartialPath(extent.FileIndex))
+		if err == nil && info.Size < extent.FileOffset {
+			// Truncate can postpone the zeros until the next write.
+			_, err = file.WriteAt([]byte{0}, min(info.Size+extensionSize, extent.FileOffset)-1)
 		}
-		_, err = file.WriteAt([]byte{0}, size-1) // Truncate can postpone the zeros until the next write.
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	return p.syncFiles([]int{extent.FileIndex})
 }

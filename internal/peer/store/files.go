@@ -30,6 +30,11 @@ func (l location) checkReadable(path string) error {
 	return l.useFileAt(path, os.O_RDONLY, 0, func(disk.File) error { return nil })
 }
 
+// checkUnlocked fails if another program keeps the file at path from being read or renamed.
+func (l location) checkUnlocked(path string) error {
+	return errors.Join(l.checkReadable(path), l.Rename(path, path))
+}
+
 // readChunks passes the first size bytes of the file at path to consume, in order. A
 // chunk is short if readErr is not nil.
 func (l location) readChunks(path string, size int64, consume func(chunk []byte, offset int64, readErr error) error) error {

@@ -43,34 +43,40 @@ func readLayouts(versions []*version) ([]*layout, error) {
 // readSupplierLayouts is readLayouts for those versions that retain a file which may have bytes of
 // one of files: any that is not known to differ, and the newest other one. It loads one table at a time.
 func (l *layout) readSupplierLayouts(versions []*version, files []int) (suppliers []*layout, err error) {
-	hasSupplier := map[int]bool{}
+	hasSupplier, occupants := map[int]bool{}, l.readOccupants()
 	for position, version := range slices.Backward(versions) {
-		if len(files) == 0 || len(version.listRetainedFiles()) == 0 {
+		if len(files) == 0 || len(version.listRetainedFiles())+len(occupants) == 0 {
 			continue
 		}
 		layouts, err := readLayouts(versions[position : position+1])
 		if err != nil {
 			return nil, err
 		}
-		if len(layouts) > 0 && l.markSuppliedFiles(layouts[0], files, hasSupplier) {
+		if len(layouts) > 0 && l.markSuppliedFiles(layouts[0], files, hasSupplier, occupants) {
 			suppliers = append(layouts, suppliers...)
 		}
 	}
 	return suppliers, nil
 }
 
-func (l *layout) markSuppliedFiles(older *layout, files []int, hasSupplier map[int]bool) (isSupplier bool) {
+func (l *layout) markSuppliedFiles(older *layout, files []int, hasSupplier map[int]bool, occupants occupantList) (isSupplier bool) {
 	matches := l.table.MatchFiles(older.table)
 	for _, index := range files {
 		oldIndex := matches[index]
 		if oldIndex < 0 || hasSupplier[index] && l.table.Files[index].Differs(older.table.Files[oldIndex]) {
 			continue
 		}
-		if isRetained, _ := older.isRegularFile(older.getPartialPath(oldIndex)); isRetained { // false after an error
+		if older.getFile(oldIndex).isRetained(occupants) {
 			hasSupplier[index], isSupplier = true, true
 		}
 	}
 	return isSupplier
+}
+
+// isRetained reports whether a file of a superseded version is at its partial path, or may be one of occupants.
+func (f tableFile) isRetained(occupants occupantList) bool {
+	exists, _ := f.layout.isRegularFile(f.layout.getPartialPath(f.index)) // false after an error
+	return exists || occupants.isLocked(f.Path)
 }
 
 // newFinder takes layouts oldest first. They may include l.

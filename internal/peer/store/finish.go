@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"path"
 	"path/filepath"
+	"slices"
 
 	"pollen/internal/platform/disk"
 )
@@ -12,11 +13,11 @@ import (
 // inspectOutput creates the pack's directories. It reports a final path that is
 // unusable, or taken by something that cannot be the pack's file.
 func (p *pack) inspectOutput() error {
-	if err := p.makeDirectories(p.listDirectories()); err != nil {
+	if err := p.makeFreeDirectories(p.listDirectories()); err != nil {
 		return err
 	}
 	for index := range p.files {
-		if p.files[index].isFinalized() || p.files[index].isOmitted() || p.occupied.Has(index) {
+		if p.files[index].isFinalized() || p.files[index].isOmitted() || p.isOccupied(index) {
 			continue
 		}
 		if _, err := p.inspectFinalPath(index); ignoreNotExist(err) != nil {
@@ -24,6 +25,11 @@ func (p *pack) inspectOutput() error {
 		}
 	}
 	return nil
+}
+
+// makeFreeDirectories is makeDirectories without the occupied ones.
+func (p *pack) makeFreeDirectories(directories []string) error {
+	return p.makeDirectories(slices.DeleteFunc(directories, p.isDirectoryOccupied))
 }
 
 // inspectFinalPath fails unless a file of the right size is at the final path.
@@ -42,23 +48,26 @@ func (p *pack) acquireFinalPaths(files []int) error {
 	for position, index := range files {
 		directories[position] = path.Dir(p.table.Files[index].Path)
 	}
-	if err := p.makeDirectories(addAncestors(directories)); err != nil {
+	if err := p.makeFreeDirectories(addAncestors(directories)); err != nil {
 		return err
 	}
 	for _, index := range files {
-		if p.occupied.Has(index) {
+		if p.isOccupied(index) {
 			p.blockFile(index)
 			continue
 		}
 		info, err := p.inspectFinalPath(index)
 		if err == nil {
-			p.applyEvent(index, eventDuplicateFound)
 			err = p.syncIdenticalFile(p.getFinalPath(index), info, p.getPartialPath(index), func(int64) error { return nil })
 		}
-		if ignoreNotExist(err) != nil {
+		if err == nil {
+			p.applyEvent(index, eventDuplicateFound)
+		}
+		if ignoreNotExist(err) == nil {
+			p.record.owned.Set(index)
+		} else if err := p.blockIfInaccessible(index, err); err != nil {
 			return err
 		}
-		p.record.owned.Set(index)
 	}
 	return nil
 }
@@ -99,7 +108,7 @@ func (p *pack) finalizeFile(fileIndex int) error {
 	if err != nil {
 		return err
 	}
-	if file.info, err = p.Lstat(p.getFinalPath(fileIndex)); err != nil { // a rename sets the change time
+	if err := p.readFileInfo(fileIndex); err != nil { // a rename sets the change time
 		return err
 	}
 	return p.recordFinishedFile(fileIndex)
@@ -123,7 +132,7 @@ func (p *pack) releaseFinalPath(fileIndex int, event fileEvent, move moveFunc) e
 	if err := p.moveFile(fileIndex, event, move); err != nil {
 		return err
 	}
-	p.disownFinalPath(fileIndex)
+	p.record.owned.Clear(fileIndex)
 	return nil
 }
 
@@ -149,7 +158,7 @@ func (p *pack) syncFinishedFiles() error {
 	for index := range p.finished.All() {
 		directories = append(directories, path.Dir(p.table.Files[index].Path))
 	}
-	err := errors.Join(p.saveRecord(), p.syncMetadata(), p.syncDirectories(append(addAncestors(directories), "."), p.workerCount))
+	err := errors.Join(p.compactSpool(), p.saveRecord(), p.syncMetadata(), p.syncDirectories(append(addAncestors(directories), "."), p.workerCount))
 	p.isSynced = err == nil
 	return err
 }
@@ -160,15 +169,14 @@ func (p *pack) checkComplete() error {
 	if p.complete || p.finished.Count() < len(p.files) || !p.record.held.IsFull() {
 		return nil
 	}
-	if err := p.makeDirectories(p.listDirectories()); err != nil {
+	if err := p.makeFreeDirectories(p.listDirectories()); err != nil {
 		return err
 	}
 	if err := p.syncFinishedFiles(); err != nil {
 		return err
 	}
-	p.scanIntactFiles()
-	if p.finished.Count() < len(p.files) {
-		return nil
+	if err := p.scanIntactFiles(); err != nil || p.finished.Count() < len(p.files) {
+		return err
 	}
 	if err := p.createMarker(completedMarkerName); err != nil {
 		return err

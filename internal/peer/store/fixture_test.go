@@ -319,7 +319,7 @@ func (s *Store) Flush() error {
 	for hasWork := true; hasWork && err == nil; {
 		err = s.runStep(true)
 		_, hasWork = s.getCommitDelay()
-		hasWork = hasWork || s.pack.needsHashing()
+		hasWork = hasWork || s.hasBackgroundWork()
 	}
 	return err
 }

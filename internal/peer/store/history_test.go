@@ -13,10 +13,11 @@ import (
 	"pollen/internal/protocol/manifest"
 )
 
-// historyTest takes a member through random corrections, edits and crashes.
+// historyTest takes a member through random corrections, edits, locks and crashes.
 type historyTest struct {
 	*member
 	fileSystem *disktest.FS
+	locks      *playerDisk
 	random     *rand.Rand
 	published  []*testPack
 	edits      [][]byte
@@ -66,7 +67,7 @@ func (h *historyTest) publishVersion() {
 // editFile edits a delivered file, unless it is absent or already edited.
 func (h *historyTest) editFile(path string) {
 	contents, err := h.readOutput(path)
-	if err == nil && !h.isEdit(contents) {
+	if err == nil && !h.isEdit(contents) && h.getPath(path) != h.locks.path {
 		h.edits = append(h.edits, h.changeContents(contents))
 		h.saveFile(path, h.edits[len(h.edits)-1])
 	}
@@ -117,31 +118,43 @@ func (h *historyTest) checkOutput() {
 
 func FuzzHistoryOfCorrectionsEditsAndCrashes(f *testing.F) {
 	addSeeds(f, 120)
-	f.Fuzz(func(t *testing.T, seed uint64) {
-		t.Parallel()
-		h := &historyTest{fileSystem: disktest.New(), random: rand.New(rand.NewPCG(seed, 0))}
-		files := map[string][]byte{"fixed": h.generateContents()}
-		for range 6 {
-			files[h.choosePath()] = h.generateContents()
+	f.Fuzz(func(t *testing.T, seed uint64) { runHistory(t, seed, false) })
+}
+
+func FuzzHistoryWithLockedFiles(f *testing.F) {
+	addSeeds(f, 60)
+	f.Fuzz(func(t *testing.T, seed uint64) { runHistory(t, seed, true) })
+}
+
+func runHistory(t *testing.T, seed uint64, hasLocks bool) {
+	t.Parallel()
+	h := &historyTest{fileSystem: disktest.New(), random: rand.New(rand.NewPCG(seed, 0))}
+	files := map[string][]byte{"fixed": h.generateContents()}
+	for range 6 {
+		files[h.choosePath()] = h.generateContents()
+	}
+	h.published = []*testPack{publishPack(t, files, manifest.BuildOptions{PieceSize: testPieceSize})}
+	h.locks = &playerDisk{FS: h.fileSystem}
+	h.member = newMember(t, h.locks, h.published[0])
+	for range 8 {
+		if hasLocks && h.random.IntN(2) == 0 {
+			h.locks.path, h.locks.isExclusive = h.getPath(h.choosePath()), h.random.IntN(2) == 0
 		}
-		h.published = []*testPack{publishPack(t, files, manifest.BuildOptions{PieceSize: testPieceSize})}
-		h.member = newMember(t, h.fileSystem, h.published[0])
-		for range 8 {
-			h.downloadUntilCrash()
-			if h.random.IntN(3) == 0 {
-				h.editFile(h.choosePath())
-			}
-			if h.random.IntN(4) > 0 {
-				h.publishVersion()
-			}
+		h.downloadUntilCrash()
+		if h.random.IntN(3) == 0 {
+			h.editFile(h.choosePath())
 		}
-		h.reopenStore()
-		if len(h.edits) == 0 {
-			requireSuccess(t, h.checkHeldPieces())
+		if h.random.IntN(4) > 0 {
+			h.publishVersion()
 		}
-		h.completeDownload()
-		h.checkOutput()
-	})
+	}
+	h.locks.path = ""
+	h.reopenStore()
+	if len(h.edits) == 0 {
+		requireSuccess(t, h.checkHeldPieces())
+	}
+	h.completeDownload()
+	h.checkOutput()
 }
 
 // addSeeds adds a tenth of count with -short.

@@ -53,7 +53,7 @@ func (p *pack) planImport(superseded []*version, contents map[int][]byte) error 
 			if len(superseded) == 0 {
 				continue
 			}
-			missing = planned.selectRetainedPieces(index, missing)
+			missing = planned.selectRetainedPieces(index, missing, p.occupants)
 		}
 		planned.queue = append(planned.queue, missing...)
 		planned.copiesUnownedFiles = planned.copiesUnownedFiles || file.isImportable()
@@ -67,13 +67,13 @@ func (p *pack) planImport(superseded []*version, contents map[int][]byte) error 
 
 // selectRetainedPieces returns those of a file's pieces that a superseded version may
 // supply. The first and the last one can also be composed of files that were moved.
-func (i *importer) selectRetainedPieces(fileIndex int, pieces []int) []int {
+func (i *importer) selectRetainedPieces(fileIndex int, pieces []int, occupants occupantList) []int {
 	if len(i.listPaths(fileIndex)) == 0 {
 		return nil
 	}
 	var retained []tableFile
 	for _, other := range i.matchedVersions {
-		if index := other.matches[fileIndex]; index >= 0 && slices.Contains(i.listPaths(fileIndex), other.getPartialPath(index)) {
+		if index := other.matches[fileIndex]; index >= 0 && other.getFile(index).isRetained(occupants) {
 			retained = append(retained, other.getFile(index))
 		}
 	}

@@ -55,6 +55,17 @@ func (l *layout) appendPieces(pieces []int, fileIndex int) []int {
 	return pieces
 }
 
+func (l *layout) listExtents(pieces ...int) (extents []manifest.Extent) {
+	for _, piece := range pieces {
+		extents = slices.AppendSeq(extents, l.table.Extents(l.header, piece))
+	}
+	return extents
+}
+
+func (l *layout) findPiece(extent manifest.Extent) int {
+	return int((l.table.Files[extent.FileIndex].Offset + extent.FileOffset) / int64(l.header.PieceSize))
+}
+
 // listFiles returns the ascending indexes of the files that pieces cover.
 func (l *layout) listFiles(pieces []int) []int {
 	var files []int
@@ -112,15 +123,18 @@ func (l *layout) checkDirectory(directory string) error {
 	return err
 }
 
-// isFileAtFinalPath reports whether a final path is a regular file that is
-// reached through no symbolic link.
 func (l *layout) isFileAtFinalPath(fileIndex int) (bool, error) {
-	for _, directory := range addAncestors([]string{path.Dir(l.table.Files[fileIndex].Path)}) {
+	return l.isFileAt(l.table.Files[fileIndex].Path)
+}
+
+// isFileAt reports whether tablePath is a regular file that is reached through no symbolic link.
+func (l *layout) isFileAt(tablePath string) (bool, error) {
+	for _, directory := range addAncestors([]string{path.Dir(tablePath)}) {
 		if info, err := l.Lstat(l.getOutputPath(directory)); err != nil || !info.Type.IsDir() {
 			return false, ignoreNotExist(err)
 		}
 	}
-	return l.isRegularFile(l.getFinalPath(fileIndex))
+	return l.isRegularFile(l.getOutputPath(tablePath))
 }
 
 func (l *layout) syncDirectories(directories []string, workerCount int) error {

@@ -81,16 +81,16 @@ func (s *Store) loadSuperseded() (err error) {
 
 // loadStorage reads the durable state and returns it with its held pieces.
 func (s *Store) loadStorage() (pieceStorage, *bitmap.Bitmap, error) {
-	spool, err := openSpool(s.version)
-	if err != nil {
-		return nil, nil, err
-	}
 	layout, err := s.version.readLayout()
 	if errors.Is(err, errNoTable) {
-		layout, err = s.createLayout(spool)
-	}
-	if errors.Is(err, errNoTable) {
-		return spool, spool.held, nil
+		var spool *spool
+		if spool, err = openSpool(s.version); err != nil {
+			return nil, nil, err
+		}
+		if layout, err = s.createLayout(spool); errors.Is(err, errNoTable) {
+			return spool, spool.held, nil
+		}
+		err = errors.Join(err, spool.close())
 	}
 	if err == nil {
 		err = layout.saveInheritedRules()
@@ -99,14 +99,11 @@ func (s *Store) loadStorage() (pieceStorage, *bitmap.Bitmap, error) {
 		err = migrateVersions(s.superseded, layout, s.patchContents, s.config.WallTime())
 	}
 	if err != nil {
-		return nil, nil, errors.Join(err, spool.close())
+		return nil, nil, err
 	}
-	pack, err := openPack(layout, spool, &s.ioMutex, s.config.WorkerCount)
+	pack, err := openPack(layout, &s.ioMutex, s.config.WorkerCount)
 	if err != nil {
-		return nil, nil, errors.Join(err, spool.close())
-	}
-	if err := spool.close(); err != nil {
-		return nil, nil, errors.Join(err, pack.close())
+		return nil, nil, err
 	}
 	pack.changes = layout.readChanges()
 	if s.version.cache.findLayout(s.version) == nil {
@@ -147,7 +144,8 @@ func (s *Store) reloadStorage() error {
 	}
 	s.announceWithdrawn(lost)
 	s.announceHeld(trace.PieceRestored, gained)
-	if err := s.reloadSelection(); err != nil {
+	_, err = s.releaseOccupants()
+	if err := errors.Join(err, s.reloadSelection()); err != nil {
 		return err
 	}
 	return s.checkOutput()
@@ -185,7 +183,7 @@ func (s *Store) closeStorage() error {
 	}
 	s.setStorage(nil)
 	s.mutex.Lock()
-	s.pending, s.deferred, s.failedReadPieces, s.failure = nil, nil, nil, nil
+	s.pending, s.deferred, s.failedReadPieces, s.failure, s.drainableCount = nil, nil, nil, nil, 0
 	s.mutex.Unlock()
 	return errors.Join(storage.close(), s.archive.unload())
 }

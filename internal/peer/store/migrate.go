@@ -2,8 +2,7 @@ package store
 
 import (
 	"errors"
-	"io/fs"
-	"os"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,6 +11,7 @@ import (
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/merkle"
 )
 
 // migration hands the files of the older versions to a new one. A file that may be
@@ -23,6 +23,7 @@ import (
 type migration struct {
 	*layout
 	record         record
+	occupants      occupantList
 	sources        []*source // newest first
 	sourceVersions []*source // by file index; nil for a file that starts empty
 }
@@ -101,15 +102,13 @@ func migrateFiles(older []*layout, target *layout) error {
 			return err
 		}
 	}
-	m := migration{layout: target, record: record, sourceVersions: make([]*source, len(target.table.Files))}
+	m := migration{layout: target, record: record, occupants: target.readOccupants(), sourceVersions: make([]*source, len(target.table.Files))}
 	for _, matched := range target.newFinder(older).matchedVersions {
 		source, err := openSource(matched)
 		if err != nil {
 			return err
 		}
-		if m.sources = append(m.sources, source); !isPlanned {
-			m.adoptLockedFiles(source)
-		}
+		m.sources = append(m.sources, source)
 	}
 	if err := m.keepEdits(newEditDetector(older, target)); err != nil {
 		return err
@@ -131,18 +130,11 @@ func recoverPacks(layouts []*layout) error {
 		if layout.isRetired() {
 			continue
 		}
-		spool, err := openSpool(layout.version)
-		if err != nil {
-			return err
-		}
-		pack, err := openPack(layout, spool, new(sync.Mutex), 1)
+		pack, err := openPack(layout, new(sync.Mutex), 1)
 		if err == nil {
 			err = pack.close()
-			for index := range pack.occupied.All() { // The next version could not tell it from the member's own.
-				err = errors.Join(err, &os.LinkError{Op: "rename", Old: pack.getFinalPath(index), Err: fs.ErrPermission})
-			}
 		}
-		if err := errors.Join(err, spool.close()); err != nil {
+		if err != nil {
 			return err
 		}
 	}
@@ -176,21 +168,10 @@ func openSource(older matchedVersion) (*source, error) {
 	return s, nil
 }
 
-// isStaying reports whether from has a file at its new final path, possibly unchanged or else adopted.
+// isStaying reports whether from has a file at its new final path, possibly unchanged.
 func (m *migration) isStaying(fileIndex int, from *source) bool {
 	oldIndex := from.matches[fileIndex]
-	return oldIndex >= 0 && from.getCurrentPath(oldIndex) == m.getFinalPath(fileIndex) &&
-		(m.record.owned.Has(fileIndex) || m.getFile(fileIndex).mayEqual(from.getFile(oldIndex)))
-}
-
-// adoptLockedFiles leaves each changed file that cannot be renamed at its path, to be displaced later.
-func (m *migration) adoptLockedFiles(from *source) {
-	for index, oldIndex := range from.matches {
-		path := m.getFinalPath(index)
-		if oldIndex >= 0 && from.getCurrentPath(oldIndex) == path && !m.isStaying(index, from) && disk.IsInaccessible(m.Rename(path, path)) {
-			m.record.owned.Set(index)
-		}
-	}
+	return oldIndex >= 0 && from.getCurrentPath(oldIndex) == m.getFinalPath(fileIndex) && m.getFile(fileIndex).mayEqual(from.getFile(oldIndex))
 }
 
 // keepEdits renames the edited files among those that lose their final paths.
@@ -208,7 +189,8 @@ func (m *migration) keepEdits(detector *editDetector) error {
 			}
 		}
 		for _, index := range edited {
-			if err := m.keepEdit(from.table.Files[index].Path); err != nil {
+			tablePath := from.table.Files[index].Path
+			if err := m.occupants.addIfLocked(tablePath, m.keepEdit(tablePath, math.MaxInt)); err != nil {
 				return err
 			}
 			from.applyEvent(index, eventKeptAsEdit)
@@ -254,7 +236,7 @@ func (m *migration) findSourceVersions(fileIndex int) (unchanged, changed *sourc
 		}
 		oldIndex := from.matches[fileIndex]
 		// The source version of a file that was moved before a crash no longer has it.
-		if oldIndex < 0 || m.record.owned.Has(fileIndex) || (from.states[oldIndex] == stateReleased) != isMoved {
+		if oldIndex < 0 || (from.states[oldIndex] == stateReleased) != isMoved {
 			continue
 		}
 		switch file, oldFile := m.getFile(fileIndex), from.getFile(oldIndex); {
@@ -283,7 +265,7 @@ func (m *migration) writePlan() error {
 				exposed = append(exposed, changed...)
 			}
 		}
-		if err := from.spoolPieces(sortUnique(exposed)); err != nil {
+		if err := errors.Join(from.useSpool(m.inheritSpool(from)), from.spoolPieces(sortUnique(exposed))); err != nil {
 			return err
 		}
 	}
@@ -322,6 +304,31 @@ func (m *migration) hasSameExtents(piece int, from *source, oldPiece int) bool {
 		extents = append(extents, extent)
 	}
 	return slices.Equal(extents, slices.Collect(from.table.Extents(from.header, oldPiece)))
+}
+
+// inheritSpool returns a function that copies the pieces with an equal hash from the spool of
+// from, since its files may lack them.
+func (m *migration) inheritSpool(from *source) func(*spool) error {
+	return func(older *spool) error {
+		oldPieces := map[merkle.Hash]int{}
+		for piece := range older.held.All() {
+			oldPieces[from.tree.PieceHash(piece)] = piece
+		}
+		newer, err := openSpool(m.version)
+		if err != nil {
+			return err
+		}
+		buffer := make([]byte, from.header.PieceSize)
+		for piece := m.header.TablePieceCount(); piece < m.header.PieceCount() && err == nil; piece++ {
+			if oldPiece, exists := oldPieces[m.tree.PieceHash(piece)]; exists {
+				data := buffer[:from.header.PieceLength(oldPiece)]
+				if _, err = older.readPiece(oldPiece, data); err == nil {
+					err = newer.addPiece(m.layout, piece, data)
+				}
+			}
+		}
+		return errors.Join(err, newer.file.Sync(), newer.close())
+	}
 }
 
 // spoolPieces copies pieces that the new version may overwrite into the spool, because
@@ -365,7 +372,7 @@ func (m *migration) moveFiles() error {
 			return err
 		}
 	}
-	return m.SyncDirectory(m.partialDirectory)
+	return errors.Join(m.SyncDirectory(m.partialDirectory), m.writeOccupants(m.occupants))
 }
 
 func (m *migration) handOverFile(fileIndex int, from *source) error {
@@ -374,14 +381,18 @@ func (m *migration) handOverFile(fileIndex int, from *source) error {
 	if path == "" {
 		return nil
 	}
-	from.applyEvent(oldIndex, eventHandedOver)
 	if executable := m.table.Files[fileIndex].Executable; executable != from.table.Files[oldIndex].Executable {
 		_ = m.SetExecutable(path, executable) // FAT volumes have no such permission
 	}
-	if isStaying {
-		return nil
+	if !isStaying {
+		if err := m.moveToPartial(path, fileIndex); disk.IsInaccessible(err) {
+			return nil // The load finds its pieces missing, and imports them.
+		} else if err != nil {
+			return err
+		}
 	}
-	return m.moveToPartial(path, fileIndex)
+	from.applyEvent(oldIndex, eventHandedOver)
+	return nil
 }
 
 // releaseFinalPaths durably retains the files that from still has at final paths, and
@@ -390,41 +401,44 @@ func (m *migration) releaseFinalPaths(from *source) error {
 	if from.isRetired() {
 		return nil
 	}
-	var finalized []int
-	for index, state := range from.states {
-		if state.isFinalized() {
-			finalized = append(finalized, index)
-		}
-		from.applyEvent(index, eventSuperseded)
-	}
-	if err := from.retainFiles(finalized); err != nil {
+	if err := from.preparePartialDirectory(); err != nil {
 		return err
+	}
+	for index, state := range from.states {
+		if from.applyEvent(index, eventSuperseded); !state.isFinalized() {
+			continue
+		}
+		if err := m.occupants.addIfLocked(from.table.Files[index].Path, from.retainFile(index)); err != nil {
+			return err
+		}
 	}
 	required := m.listDirectories()
 	for _, directory := range slices.Backward(from.listDirectories()) {
-		if m.checkDirectory(directory) != nil {
-			continue
-		}
-		// Otherwise the removal of the directory could be durable without the renames.
-		if err := m.SyncDirectory(m.getOutputPath(directory)); err != nil {
-			return err
-		}
-		if _, isRequired := slices.BinarySearch(required, directory); isRequired {
-			continue
-		}
-		if err := m.releaseDirectory(directory); err != nil {
+		if err := m.occupants.addIfLocked(directory, m.releaseDirectory(directory, required, m.occupants)); err != nil {
 			return err
 		}
 	}
 	return m.SyncDirectory(m.outputDirectory)
 }
 
-// releaseDirectory removes a directory that the new version lacks. One with the member's own
-// files stays, under an edited name if a file of the new version has its path.
-func (m *migration) releaseDirectory(directory string) error {
-	hasPath := func(file manifest.File) bool { return strings.EqualFold(file.Path, directory) }
-	if m.removeUnusedDirectory(directory) || !slices.ContainsFunc(m.table.Files, hasPath) {
+// releaseDirectory syncs a directory that files have left, and removes it unless it is in the sorted
+// required. One with the member's own files stays, under an edited name if a file of l has its path.
+func (l *layout) releaseDirectory(directory string, required []string, occupants occupantList) error {
+	if l.checkDirectory(directory) != nil {
 		return nil
 	}
-	return m.keepEdit(directory)
+	// Otherwise the removal of the directory could be durable without the renames.
+	if err := l.SyncDirectory(l.getOutputPath(directory)); err != nil {
+		return err
+	}
+	hasPath := func(file manifest.File) bool { return strings.EqualFold(file.Path, directory) }
+	if _, isRequired := slices.BinarySearch(required, directory); isRequired || l.removeUnusedDirectory(directory) || !slices.ContainsFunc(l.table.Files, hasPath) {
+		return nil
+	}
+	for tablePath := range occupants {
+		if exists, _ := l.isFileAt(tablePath); exists && strings.HasPrefix(tablePath, directory+"/") {
+			return nil // Its release repeats this call.
+		}
+	}
+	return l.keepEdit(directory, math.MaxInt)
 }

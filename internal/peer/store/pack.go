@@ -21,6 +21,10 @@ type pack struct {
 	renameLock  sync.Locker
 	workerCount int
 	handles     handleCache
+	spool       *spool
+	spooled     extentSet
+	// extensionMutex is held shared to write a partial file, and exclusively to extend one.
+	extensionMutex sync.RWMutex
 
 	record        record
 	recordFile    disk.File
@@ -30,19 +34,21 @@ type pack struct {
 	fileSets
 	syncedNames    *bitmap.Bitmap // the files whose partial path is known to be durable
 	changes        changeList
-	unhashed       []int         // the remaining pieces of the files in hashing
-	importer       *importer     // nil without work
-	imported       []int         // pieces that await their commit
-	detector       *editDetector // loaded on demand
+	unhashed       []int     // the remaining pieces of the files in hashing
+	importer       *importer // nil without work
+	imported       []int     // pieces that await their commit
+	occupants      occupantList
+	occupiedPaths  map[string]bool // by foldPath: true for an occupant, false for its ancestors
+	detector       *editDetector   // loaded on demand
 	hashBuffers    [][]byte
 	recentFiles    []string // shared with Status, so replaced and never modified
-	needsExtension bool     // see maxExtension
+	needsExtension bool     // see maxGapPieceCount
 	isSynced       bool     // covers the names of the finished files
 	complete       bool
 }
 
-// openPack locates the files and moves the pieces of spool into them.
-func openPack(layout *layout, spool *spool, renameLock sync.Locker, workerCount int) (*pack, error) {
+// openPack locates the files and moves the pieces of the spool into them.
+func openPack(layout *layout, renameLock sync.Locker, workerCount int) (*pack, error) {
 	record, err := layout.loadRecord()
 	if err != nil {
 		return nil, err
@@ -51,6 +57,7 @@ func openPack(layout *layout, spool *spool, renameLock sync.Locker, workerCount 
 		layout:      layout,
 		renameLock:  new(sync.Mutex), // no piece I/O can reach the pack yet
 		workerCount: workerCount,
+		spooled:     extentSet{byFile: map[int][]manifest.Extent{}},
 		record:      record,
 		files:       make([]packFile, len(layout.table.Files)),
 		fileSets:    newFileSets(len(layout.table.Files)),
@@ -60,13 +67,17 @@ func openPack(layout *layout, spool *spool, renameLock sync.Locker, workerCount 
 	if p.recordFile, err = p.OpenFile(p.getStatePath(recordFileName), os.O_WRONLY, 0); err != nil {
 		return nil, err
 	}
-	if err := p.locateFiles(); err != nil {
+	if p.spool, err = openSpool(layout.version); err != nil {
+		return nil, errors.Join(err, p.recordFile.Close())
+	}
+	if err := errors.Join(p.setOccupants(p.readOccupants()), p.locateFiles()); err != nil {
 		return nil, errors.Join(err, p.close())
 	}
-	if err := spool.drainInto(p); err != nil {
+	p.needsExtension = p.needsGradualExtension()
+	if err := p.loadSpool(); err != nil {
 		return nil, errors.Join(err, p.close())
 	}
-	p.renameLock, p.needsExtension = renameLock, p.needsGradualExtension()
+	p.renameLock = renameLock
 	return p, nil
 }
 
@@ -95,7 +106,7 @@ func (p *pack) locateFiles() error {
 			lost = p.appendPiecesIf(lost, index, true)
 		}
 	}
-	_, err = p.withdrawPieces(lost)
+	_, err = p.withdrawPieces(slices.DeleteFunc(lost, p.spool.held.Has))
 	return err
 }
 
@@ -111,11 +122,9 @@ func (p *pack) locateFile(fileIndex int, isPartial bool) (err error) {
 	if !isFinalized {
 		// A whole file stays owned while its final path is free: a power loss may have undone its rename.
 		if file.missingCount > 0 || !isPartial && p.table.Files[fileIndex].Size > 0 || !p.isFinalPathFree(fileIndex) {
-			p.disownFinalPath(fileIndex)
+			p.record.owned.Clear(fileIndex)
 		}
-		if file.missingCount == 0 {
-			p.applyEvent(fileIndex, eventPiecesHeld)
-		}
+		p.checkWhole(fileIndex)
 		return err
 	}
 	p.applyEvent(fileIndex, eventFound)
@@ -139,7 +148,7 @@ func (p *pack) appendPiecesIf(pieces []int, fileIndex int, held bool) []int {
 // findFinalizedFile also accepts an unowned final path if all of the file's pieces are held and
 // its size is right. record.owned is set for it after every piece verifies.
 func (p *pack) findFinalizedFile(fileIndex int) (bool, error) {
-	if !p.record.owned.Has(fileIndex) && (p.files[fileIndex].missingCount > 0 || !p.hasExpectedSize(fileIndex)) {
+	if !p.record.owned.Has(fileIndex) && (p.files[fileIndex].missingCount > 0 || !p.hasExpectedSize(fileIndex) || p.isOccupied(fileIndex)) {
 		return false, nil
 	}
 	return p.isFileAtFinalPath(fileIndex)
@@ -177,7 +186,11 @@ func (p *pack) useFile(fileIndex, createFlag int, use func(disk.File) error) err
 // writePiece stores no proof, because readPiece derives it from the table's piece hashes.
 func (p *pack) writePiece(pieceIndex int, _, data []byte) error {
 	for extent := range p.table.Extents(p.header, pieceIndex) {
-		if err := p.writeExtent(extent, data[extent.PieceOffset:][:extent.Length]); err != nil {
+		err := p.writeExtent(extent, data[extent.PieceOffset:][:extent.Length])
+		if p.needsSpooling(extent, err) {
+			err = p.spoolExtent(extent, data)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -188,9 +201,11 @@ func (p *pack) writeExtent(extent manifest.Extent, data []byte) error {
 	if p.files[extent.FileIndex].isFinalized() {
 		return p.compareExtent(extent, data)
 	}
-	if p.needsExtension && extent.FileOffset > p.getPartialSize(extent.FileIndex)+maxExtension {
+	if p.measureGap(extent) > p.getMaxGap() {
 		return errNeedsExtension
 	}
+	p.extensionMutex.RLock()
+	defer p.extensionMutex.RUnlock()
 	return p.useFile(extent.FileIndex, os.O_CREATE, func(file disk.File) error {
 		_, err := file.WriteAt(data, extent.FileOffset)
 		return err
@@ -202,6 +217,9 @@ func (p *pack) readPiece(pieceIndex int, data []byte) ([]byte, error) {
 }
 
 func (p *pack) readExtent(extent manifest.Extent, data []byte) error {
+	if p.spooled.contains(extent) {
+		return p.spool.readExtent(p.findPiece(extent), extent, data)
+	}
 	return p.useFile(extent.FileIndex, 0, readInto(data, extent.FileOffset))
 }
 
@@ -211,7 +229,7 @@ func (p *pack) commitPieces(pieces []int) error {
 	if len(pieces)+p.verified.Count() == 0 {
 		return nil
 	}
-	if err := p.syncFiles(p.listFiles(pieces)); err != nil {
+	if err := p.syncPieces(pieces); err != nil {
 		return err
 	}
 	if err := p.acquireFinalPaths(slices.Collect(p.verified.All())); err != nil {
@@ -221,9 +239,7 @@ func (p *pack) commitPieces(pieces []int) error {
 		p.record.held.Set(piece)
 		for extent := range p.table.Extents(p.header, piece) {
 			p.files[extent.FileIndex].missingCount--
-			if p.files[extent.FileIndex].missingCount == 0 {
-				p.applyEvent(extent.FileIndex, eventPiecesHeld)
-			}
+			p.checkWhole(extent.FileIndex)
 		}
 	}
 	return p.saveRecord()
@@ -275,5 +291,5 @@ func (p *pack) saveRecord() error {
 }
 
 func (p *pack) close() error {
-	return errors.Join(p.handles.closeAll(), p.recordFile.Close())
+	return errors.Join(p.handles.closeAll(), p.recordFile.Close(), p.spool.close())
 }

@@ -17,9 +17,10 @@ type packFile struct {
 	missingCount int32 // pieces
 	preference   Preference
 	metadata     verifiedMetadata
-	info         disk.Info // from before it was hashed
-	importInfo   disk.Info // of the final path, when an import from it was last planned
-	editInfo     disk.Info // of the final path, when a removal last found it edited
+	info         disk.Info        // from before it was hashed
+	dataVersion  disk.DataVersion // as of info
+	importInfo   disk.Info        // of the final path, when an import from it was last planned
+	editInfo     disk.Info        // of the final path, when a removal last found it edited
 }
 
 func (f *packFile) getState() fileState { return fileState(f.state.Load()) }
@@ -37,13 +38,12 @@ type fileSets struct {
 	verified        *bitmap.Bitmap // await a commit
 	intact          *bitmap.Bitmap
 	finished        *bitmap.Bitmap
-	occupied        *bitmap.Bitmap // partial files whose final path still has the locked, displaced file
 	blocked         map[int]string // the path of the locked file, which may be a neighbour
 }
 
 func newFileSets(fileCount int) fileSets {
 	newSet := func() *bitmap.Bitmap { return bitmap.New(fileCount) }
-	return fileSets{newSet(), newSet(), newSet(), newSet(), newSet(), newSet(), map[int]string{}}
+	return fileSets{newSet(), newSet(), newSet(), newSet(), newSet(), map[int]string{}}
 }
 
 // applyEvent makes a transition, and then those that the file's preference and pieces imply.
@@ -53,11 +53,21 @@ func (p *pack) applyEvent(fileIndex int, event fileEvent) {
 	if state == statePartial && file.preference.IsSkipped() {
 		state = state.getNextState(eventSkipped)
 	}
-	if file.missingCount == 0 {
+	if p.isWhole(fileIndex) {
 		state = state.getNextState(eventPiecesHeld)
 	}
 	if file.state.Swap(uint32(state)) != uint32(state) {
 		p.indexFile(fileIndex, state)
+	}
+}
+
+func (p *pack) isWhole(fileIndex int) bool {
+	return p.files[fileIndex].missingCount == 0 && !p.spooled.hasFile(fileIndex)
+}
+
+func (p *pack) checkWhole(fileIndex int) {
+	if p.isWhole(fileIndex) {
+		p.applyEvent(fileIndex, eventPiecesHeld)
 	}
 }
 
@@ -76,7 +86,7 @@ func (p *pack) indexFile(fileIndex int, state fileState) {
 		p.recentFiles = slices.DeleteFunc(slices.Clone(p.recentFiles), func(recent string) bool { return recent == path })
 	}
 	if state == statePartial || state == stateOmitted {
-		p.disownFinalPath(fileIndex)
+		p.record.owned.Clear(fileIndex)
 	}
 	delete(p.blocked, fileIndex)
 	assign(p.queued, state.awaitsHashing())
@@ -84,11 +94,4 @@ func (p *pack) indexFile(fileIndex int, state fileState) {
 	assign(p.verified, state.awaitsCommit())
 	assign(p.intact, state.isIntact())
 	assign(p.finished, state == stateFinished)
-}
-
-// disownFinalPath clears record.owned, unless the file at that path has yet to be displaced.
-func (p *pack) disownFinalPath(fileIndex int) {
-	if !p.occupied.Has(fileIndex) {
-		p.record.owned.Clear(fileIndex)
-	}
 }

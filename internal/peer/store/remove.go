@@ -85,16 +85,15 @@ func (s *Store) deletePieces(pieces, files, unwritable []int) error {
 		s.announceWithdrawn(pieces) // The record may have changed. The next load restores any that it still has.
 		return err
 	}
-	isSparse := s.pack.supportsHoles() // Otherwise a copy frees no space, and only a takedown needs one.
 	for _, index := range files {
 		if s.pack.files[index].isFinalized() && !slices.Contains(unwritable, index) {
 			continue
 		}
-		if err := s.trimRemovedFile(index, isSparse || s.Selection().takedowns.contains(s.pack.table.Files[index])); err != nil {
+		if err := s.trimRemovedFile(index); err != nil {
 			return err
 		}
 	}
-	if err := s.pack.commitRemoval(unwritable); err != nil {
+	if err := errors.Join(s.pack.commitRemoval(unwritable), s.pack.compactSpool()); err != nil {
 		return err
 	}
 	return s.version.Remove(s.version.getStatePath(trimmingMarkerName))
@@ -114,7 +113,9 @@ func (p *pack) releaseRemovedFiles() (unwritable []int, err error) {
 		}
 		isWritable, err := p.isWritableInPlace(p.getFinalPath(index))
 		if err == nil && !isWritable {
-			unwritable = append(unwritable, index)
+			if err = p.checkUnlocked(p.getFinalPath(index)); err == nil {
+				unwritable = append(unwritable, index)
+			}
 		} else if err == nil {
 			released = append(released, index)
 			err = p.releaseFinalPath(index, eventRemoved, func(partialPath, finalPath string) error { return p.Rename(finalPath, partialPath) })
@@ -163,7 +164,7 @@ func (p *pack) isAsDelivered(fileIndex int) bool {
 	case disk.IsInaccessible(p.checkReadable(p.getFinalPath(fileIndex))):
 		p.blockFile(fileIndex)
 		return false
-	case !newEditDetector([]*layout{p.layout}, p.layout).isEdited(p.table.Files[fileIndex].Path):
+	case p.hasCurrentContents(p.table.Files[fileIndex].Path):
 		return true
 	}
 	outdated, err := p.findOutdatedFile(fileIndex)
@@ -199,21 +200,58 @@ func (s *Store) findOwedPieces(header manifest.Header) (owed *bitmap.Bitmap, awa
 	return owed, awaitsAnswer && age < answerTimeout
 }
 
-// trimRemovedFile reduces a file to its accepted pieces, with piece I/O locked out. Unless
-// shouldCopy, it only deletes a partial file that has none.
-func (s *Store) trimRemovedFile(fileIndex int, shouldCopy bool) error {
-	p := s.pack
+// trimRemovedFile reduces a file to its accepted pieces, with piece I/O locked out.
+func (s *Store) trimRemovedFile(fileIndex int) error {
+	p, distant := s.pack, s.pack.readDistantPieces(fileIndex)
+	spoolDistantPieces := func() (err error) {
+		for _, piece := range distant {
+			err = errors.Join(err, p.spoolExtent(piece.extent, piece.data), p.spool.file.Sync())
+		}
+		return err
+	}
 	return p.releaseFinalPath(fileIndex, eventRemoved, func(_, _ string) error {
 		s.mutex.Lock()
 		kept := s.accepted.Clone()
 		s.mutex.Unlock()
-		if !shouldCopy && !p.files[fileIndex].isFinalized() && kept.CountRange(p.header.PieceRange(p.table.Files[fileIndex])) > 0 {
-			return nil
+		for _, extent := range p.spooled.listExtents() {
+			if extent.FileIndex == fileIndex {
+				kept.Clear(p.findPiece(extent))
+			}
+		}
+		for _, piece := range distant {
+			kept.Clear(p.findPiece(piece.extent))
+		}
+		spoolErr := spoolDistantPieces()
+		if spoolErr != nil && !disk.IsFull(spoolErr) {
+			return spoolErr
 		}
 		err := p.trimFile(p.getCurrentPath(fileIndex), fileIndex, kept)
+		if err == nil && spoolErr != nil {
+			err = spoolDistantPieces()
+		}
 		if exists, _ := p.isRegularFile(p.getCurrentPath(fileIndex)); disk.IsFull(err) && !exists {
 			p.traceDeletion(s.config.Trace, fileIndex, p.record.held)
 		}
 		return err
 	})
+}
+
+// distantPiece is a piece whose extent would keep most of its file allocated.
+type distantPiece struct {
+	extent manifest.Extent
+	data   []byte
+}
+
+// readDistantPieces returns those of a file's held pieces that are readable and not yet spooled.
+func (p *pack) readDistantPieces(fileIndex int) (distant []distantPiece) {
+	for _, extent := range p.listExtents(p.appendPiecesIf(nil, fileIndex, true)...) {
+		if !p.needsExtension || extent.FileIndex != fileIndex || extent.FileOffset <= p.getMaxGap() || p.spooled.contains(extent) {
+			continue
+		}
+		data := make([]byte, p.header.PieceLength(p.findPiece(extent)))
+		if _, err := p.readPiece(p.findPiece(extent), data); err == nil {
+			distant = append(distant, distantPiece{extent, data})
+		}
+	}
+	return distant
 }

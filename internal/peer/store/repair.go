@@ -18,6 +18,8 @@ const (
 	hashBatchSize = 4 << 20
 	// minWorkerShare is the least data that is worth waking another thread.
 	minWorkerShare = 1 << 20
+	// minVersionedSize is the size in bytes below which hashing a file again costs less than tracking its writes.
+	minVersionedSize = 16 << 20
 )
 
 // needsHashing reports whether verifyBatch or importBatch has work. A nil pack has none.
@@ -69,6 +71,8 @@ func (p *pack) startHashing() (lost []int, err error) {
 			p.unhashed = p.appendPieces(p.unhashed, index)
 		case errors.Is(err, fs.ErrNotExist) && p.table.Files[index].Size > 0:
 			lost = p.appendPieces(lost, index)
+		case disk.IsInaccessible(err):
+			p.blockFile(index)
 		default:
 			return nil, err
 		}
@@ -91,7 +95,7 @@ func (p *pack) prepareFile(fileIndex int) (err error) {
 		return err
 	}
 	file, size := &p.files[fileIndex], p.table.Files[fileIndex].Size
-	file.info, err = p.Lstat(p.getCurrentPath(fileIndex))
+	err = p.readFileInfo(fileIndex)
 	if err == nil && file.info.Type.IsRegular() && file.info.Size == size || err != nil && size > 0 {
 		return err
 	}
@@ -140,7 +144,7 @@ func (p *pack) findDamage(pieces []int) ([]int, error) {
 		if !disk.IsInaccessible(err) {
 			return err
 		}
-		lockedFiles.Store(int((p.table.Files[extent.FileIndex].Offset+extent.FileOffset)/int64(p.header.PieceSize)), extent.FileIndex)
+		lockedFiles.Store(p.findPiece(extent), extent.FileIndex)
 		return io.EOF // It makes hashPieces continue and return the piece.
 	})
 	return slices.DeleteFunc(damaged, func(piece int) bool {
@@ -153,12 +157,41 @@ func (p *pack) findDamage(pieces []int) ([]int, error) {
 }
 
 // scanIntactFiles finds the files that were edited, replaced or deleted.
-func (p *pack) scanIntactFiles() {
+func (p *pack) scanIntactFiles() (err error) {
 	for index := range p.intact.Clone().All() {
-		if !p.isUnchanged(index) {
+		switch {
+		case p.isUnchanged(index):
+		case p.finished.Has(index) && p.acceptAttributeChange(index):
+			err = errors.Join(err, p.recordFinishedFile(index))
+		default:
 			p.applyEvent(index, eventModified)
 		}
 	}
+	return err
+}
+
+// readFileInfo sets a file's info and dataVersion.
+func (p *pack) readFileInfo(fileIndex int) (err error) {
+	file, path := &p.files[fileIndex], p.getCurrentPath(fileIndex)
+	if file.isFinalized() && p.table.Files[fileIndex].Size >= minVersionedSize {
+		file.dataVersion = p.ReadDataVersion(path)
+	}
+	file.info, err = p.Lstat(path)
+	return err
+}
+
+// acceptAttributeChange updates info if the file has a new change time but the same data, as
+// after a player has set an extended attribute. It reports whether it did.
+func (p *pack) acceptAttributeChange(fileIndex int) bool {
+	file, path := &p.files[fileIndex], p.getFinalPath(fileIndex)
+	info, err := p.Lstat(path)
+	expected := file.info
+	expected.Changed = info.Changed
+	if err != nil || info != expected || file.dataVersion == (disk.DataVersion{}) || p.ReadDataVersion(path) != file.dataVersion {
+		return false
+	}
+	file.info = info
+	return true
 }
 
 // isUnchanged compares a file's metadata with that from before it was hashed.

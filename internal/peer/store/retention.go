@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -74,17 +75,9 @@ func (v *version) checkExpiry(now time.Time) (isExpired bool, err error) {
 	return age >= RetentionPeriod, nil
 }
 
-// retainFiles moves files of a superseded version from their final to their partial paths.
-func (l *layout) retainFiles(files []int) error {
-	if err := l.preparePartialDirectory(); err != nil {
-		return err
-	}
-	for _, index := range files {
-		if err := l.Rename(l.getFinalPath(index), l.getPartialPath(index)); err != nil {
-			return err
-		}
-	}
-	return nil
+// retainFile moves a file of a superseded version from its final to its partial path.
+func (l *layout) retainFile(fileIndex int) error {
+	return l.Rename(l.getFinalPath(fileIndex), l.getPartialPath(fileIndex))
 }
 
 // maintainSuperseded frees the memory and the disk space that superseded versions no
@@ -96,9 +89,9 @@ func (s *Store) maintainSuperseded() error {
 }
 
 // expireVersions deletes the superseded versions that are too old or too many. It waits
-// while a file has no verifiedMetadata of the current version, because only theirs tell it from an edit.
+// while a file is locked or has no verifiedMetadata of the current version, because only theirs tell it from an edit.
 func (s *Store) expireVersions() error {
-	if len(s.superseded) == 0 || s.mayUseRetainedFiles() || s.version.hasUnverifiedFile() {
+	if len(s.superseded) == 0 || s.mayUseRetainedFiles() || s.version.hasUnverifiedFile() || len(s.pack.occupants.listLockedPaths()) > 0 {
 		return nil
 	}
 	for _, version := range slices.Clone(s.superseded) {
@@ -172,7 +165,7 @@ func (l location) reclaimSpace(requiredBytes int64) error {
 	versions, err := l.listAllVersions()
 	for _, version := range versions {
 		for _, path := range version.listRetainedFiles() {
-			if err := l.Remove(path); ignoreNotExist(err) != nil {
+			if err := l.Remove(path); ignoreNotExist(err) != nil && !disk.IsInaccessible(err) {
 				return err
 			}
 			if err := l.checkFreeSpace(requiredBytes); !errors.Is(err, ErrNoSpace) {
@@ -233,6 +226,9 @@ func (s *Store) trimRetainedFiles(selection *Selection) error {
 			if preference != PreferRemove && !selection.takedowns.contains(older.table.Files[index]) {
 				continue
 			}
+			if err := older.clearHeldPieces(older.appendPieces(nil, index)); err != nil {
+				return err
+			}
 			if err := older.trimFile(older.getPartialPath(index), index, owed); err != nil {
 				return err
 			}
@@ -257,16 +253,33 @@ func (s *Store) countRetainedOwedPieces() (count int) {
 // trimSpool reduces the spool of a superseded version to the owed pieces, since any other may
 // belong to a removed file.
 func (s *Store) trimSpool(older *version, owed *bitmap.Bitmap) error {
-	if info, _ := older.Lstat(older.getStatePath(spoolFileName)); info.Size == 0 {
-		return nil
-	}
-	s.ioMutex.Lock() // keeps the archive from opening the spool again
-	defer s.ioMutex.Unlock()
-	spool, err := openSpool(older)
-	if err != nil {
+	return older.useSpool(func(spool *spool) error {
+		deleted := subtractPieces(spool.held, owed)
+		if err := older.clearHeldPieces(deleted); err != nil {
+			return err
+		}
+		for _, piece := range deleted {
+			spool.releaseSlot(piece)
+		}
+		s.ioMutex.Lock() // keeps the archive from opening the spool again
+		defer s.ioMutex.Unlock()
+		return errors.Join(s.archive.unload(), spool.compactSlots())
+	})
+}
+
+// clearHeldPieces durably removes pieces from the record of a superseded version, so that no
+// migration inherits them. It writes in place, which needs no free space.
+func (v *version) clearHeldPieces(pieces []int) error {
+	stored, isFound, err := v.readRecord()
+	if !isFound || !slices.ContainsFunc(pieces, stored.held.Has) {
 		return err
 	}
-	return errors.Join(s.archive.unload(), spool.keepPieces(owed), spool.close())
+	for _, piece := range pieces {
+		stored.held.Clear(piece)
+	}
+	return v.useFileAt(v.getStatePath(recordFileName), os.O_WRONLY, 0, func(file disk.File) error {
+		return disk.WriteAndSync(file, stored.appendEncoding(nil), 0)
+	})
 }
 
 // copyPreferences gives each file of l the preference of its successor in newer, if it has one.

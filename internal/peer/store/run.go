@@ -65,11 +65,13 @@ func (s *Store) Run(ctx context.Context) {
 		if delay, hasWork := s.getCommitDelay(); hasWork {
 			timer.Reset(delay)
 		}
-		if s.pack.needsHashing() {
+		if s.hasBackgroundWork() {
 			s.wakeup.Notify()
 		}
 	}
 }
+
+func (s *Store) hasBackgroundWork() bool { return s.drainableCount > 0 || s.pack.needsHashing() }
 
 func (s *Store) computeScanInterval(scanDuration time.Duration) time.Duration {
 	interval := max(minScanInterval, scanIdleRatio*scanDuration)
@@ -83,18 +85,17 @@ func (s *Store) scanOutput() error {
 	if err := s.version.checkPresent(); err != nil || s.pack == nil {
 		return err
 	}
-	if s.isSelectionStale() {
-		if err := s.reloadSelection(); err != nil {
-			return err
-		}
-		if err := s.checkOutput(); err != nil {
-			return err
-		}
+	isChanged, err := s.releaseOccupants()
+	if err == nil && s.isSelectionStale() {
+		isChanged, err = true, s.reloadSelection()
 	}
-	s.pack.scanIntactFiles()
-	if err := s.pack.retryBlockedFiles(); err != nil {
+	if err == nil && isChanged {
+		err = s.checkOutput()
+	}
+	if err := errors.Join(err, s.pack.scanIntactFiles()); err != nil {
 		return err
 	}
+	s.pack.retryBlockedFiles()
 	s.isRemovalDue = true
 	if !s.pack.isImporting() && s.pack.findImportableFiles() {
 		if err := s.pack.planImport(nil, nil); err != nil {
@@ -103,7 +104,7 @@ func (s *Store) scanOutput() error {
 	}
 	s.publishStatus(nil)
 	s.version.createReserveFile()
-	return s.maintainSuperseded()
+	return errors.Join(s.pack.compactSpool(), s.maintainSuperseded())
 }
 
 // runStep does a bounded amount of work, so that hashing a large file does not
@@ -135,6 +136,9 @@ func (s *Store) runStep(commit bool) error {
 		}
 	}
 	if s.pack != nil {
+		if err := s.drainSpool(); err != nil {
+			return err
+		}
 		if err := s.verifyFiles(); err != nil {
 			return err
 		}
@@ -188,6 +192,7 @@ func (s *Store) withdrawPieces(pieces []int) (err error) {
 	if pieces, err = s.pack.withdrawPieces(pieces); err != nil {
 		return err
 	}
+	s.pack.releaseExtents(s.pack.listExtents(pieces...))
 	s.publishStatus(nil)
 	s.announceWithdrawn(pieces)
 	return nil

@@ -310,15 +310,44 @@ func TestInvalidPreferencesAreRefusedAndChangeNothing(t *testing.T) {
 	}
 }
 
-func TestRemovalCopiesNothingOnAVolumeWithoutSparseFiles(t *testing.T) {
-	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
-	m.applyPreference(PreferRemove, filmPath)
-	m.expectAllFilesExcept(filmPath)
-	if first, last := m.getFilmPieces(); len(m.listStoredFilmPieces()) != last+1-first {
-		t.Errorf("the partial file has pieces %v, expected the unchanged film", m.listStoredFilmPieces())
+func TestOmittedFileTakesNoSpaceWithoutSparseFiles(t *testing.T) {
+	for _, preference := range []Preference{PreferSkip, PreferRemove} {
+		m, _ := openWithTable(t, disktest.New(), publishDefaultPack(t))
+		if preference == PreferRemove {
+			m.completeDownload()
+		}
+		m.applyPreference(preference, filmPath)
+		m.fetchSelection()
+		for _, version := range []*testPack{m.source, m.source.republish(2)} {
+			m.switchVersion(version)
+			if count := m.fetchSelection(); count > 0 {
+				t.Errorf("%s, version %d: fetched %d pieces, expected none", preference, version.header.Version, count)
+			}
+			m.expectAllFilesExcept(filmPath)
+			if index, _ := m.pack.findFile(filmPath); m.pack.getPartialSize(index) > testPieceSize {
+				t.Errorf("%s: the partial file has %d bytes, expected at most one piece", preference, m.pack.getPartialSize(index))
+			}
+		}
+		m.applyPreference(PreferNormal, ".")
+		m.completeDownload()
 	}
-	m.applyPreference(PreferRemove, ".")
-	m.expectStoredFilmPieces()
+}
+
+func TestTrimmedRetainedFileSuppliesOnlyItsRemainingPieces(t *testing.T) {
+	original := publishDefaultPack(t)
+	m := newMember(t, sparseFS{disktest.New()}, original)
+	m.settings.FindOwedPieces = func(header manifest.Header) (*bitmap.Bitmap, bool) {
+		owed := bitmap.New(header.PieceCount())
+		owed.Set(5)
+		return owed, false
+	}
+	m.reopenStore()
+	m.completeDownload()
+	m.followCorrection(changeFile(original.files, filmPath, []byte("corrected")))
+	m.applyPreference(PreferRemove, filmPath)
+	m.applyPreference(PreferNormal, filmPath)
+	m.switchVersion(original.republish(3))
+	requireSuccess(t, m.checkHeldPieces())
 }
 
 func TestRandomPreferencesDeliveriesRestartsAndCorrections(t *testing.T) {

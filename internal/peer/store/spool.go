@@ -4,24 +4,22 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"maps"
 	"os"
+	"slices"
 	"sync"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/merkle"
 )
 
-const (
-	slotIndexSize = 4
-	// drainBatchRatio bounds the data stored twice during a drain to this
-	// fraction of the pack.
-	drainBatchRatio = 100
-)
+const slotIndexSize = 4
 
-// spool stores the pieces that arrive before the file table is whole. Each slot
-// of its file is a piece index, a proof and the data. A slot verifies itself
-// against the root, so the spool needs no record.
+// spool stores the pieces that arrive before the file table is whole, or that a file cannot take
+// yet (drain.go). Each slot of its file is a piece index, a proof and the data. A slot
+// verifies itself against the root, so the spool needs no record.
 type spool struct {
 	*version
 	file disk.File
@@ -32,13 +30,17 @@ type spool struct {
 	slotCount int
 }
 
+func newSpool(version *version, file disk.File) *spool {
+	return &spool{version: version, file: file, held: bitmap.New(version.header.PieceCount()), slots: map[int]int{}}
+}
+
 // openSpool verifies every slot and makes the valid ones durable.
 func openSpool(version *version) (*spool, error) {
 	file, err := version.OpenFile(version.getStatePath(spoolFileName), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	s := &spool{version: version, file: file, held: bitmap.New(version.header.PieceCount()), slots: map[int]int{}}
+	s := newSpool(version, file)
 	if err := errors.Join(s.scanSlots(), file.Sync(), s.SyncDirectory(s.directory)); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -83,11 +85,7 @@ func (s *spool) readSlot(slot int, buffer []byte) (pieceIndex int, proof []byte,
 }
 
 func (s *spool) writePiece(pieceIndex int, proof, data []byte) error {
-	s.mutex.Lock()
-	offset := s.getSlotOffset(s.slotCount)
-	s.slots[pieceIndex] = s.slotCount
-	s.slotCount++
-	s.mutex.Unlock()
+	offset := s.getSlotOffset(s.allocateSlot(pieceIndex))
 	prefix := append(binary.LittleEndian.AppendUint32(nil, uint32(pieceIndex)), proof...)
 	if _, err := s.file.WriteAt(prefix, offset); err != nil {
 		return err
@@ -97,9 +95,7 @@ func (s *spool) writePiece(pieceIndex int, proof, data []byte) error {
 }
 
 func (s *spool) readPiece(pieceIndex int, data []byte) ([]byte, error) {
-	s.mutex.Lock()
-	slot := s.slots[pieceIndex]
-	s.mutex.Unlock()
+	slot, _ := s.findSlot(pieceIndex)
 	storedIndex, proof, err := s.readSlot(slot, data)
 	if err == nil && storedIndex != pieceIndex {
 		err = merkle.ErrMismatch
@@ -136,50 +132,106 @@ func (s *spool) extractLayout() (*layout, error) {
 	return s.writeLayout(stream)
 }
 
-// drainInto moves the pieces into their files, last slot first, and truncates
-// the spool after each batch is durable.
-func (s *spool) drainInto(pack *pack) error {
-	batchSize := 1 + s.header.PieceCount()/drainBatchRatio
-	for end := s.slotCount; end > 0; end -= batchSize {
-		start := max(0, end-batchSize)
-		if err := s.copySlots(start, end, pack); err != nil {
-			return err
-		}
-		if err := errors.Join(s.file.Truncate(s.getSlotOffset(start)), s.file.Sync()); err != nil {
-			return err
-		}
+// addPiece writes a piece of layout, unless it has a slot.
+func (s *spool) addPiece(layout *layout, pieceIndex int, data []byte) error {
+	if _, exists := s.findSlot(pieceIndex); exists {
+		return nil
 	}
-	return nil
+	proof, err := layout.tree.AppendProof(nil, pieceIndex, data)
+	if err == nil {
+		err = s.writePiece(pieceIndex, proof, data)
+	}
+	if err != nil {
+		s.releaseSlot(pieceIndex)
+	}
+	return err
 }
 
-func (s *spool) copySlots(start, end int, pack *pack) error {
-	buffer := make([]byte, s.header.PieceSize)
-	var pieces []int
-	for slot := start; slot < end; slot++ {
-		piece, _, err := s.readSlot(slot, buffer)
-		if err == nil && !pack.record.held.Has(piece) {
-			pieces = append(pieces, piece)
-			err = pack.displaceAndWrite(piece, buffer[:s.header.PieceLength(piece)])
-		}
-		if err != nil && !errors.Is(err, merkle.ErrMismatch) {
-			return err
-		}
-	}
-	return pack.commitPieces(sortUnique(pieces))
+// readExtent fills data from the start of an extent of a piece, and verifies nothing.
+func (s *spool) readExtent(pieceIndex int, extent manifest.Extent, data []byte) error {
+	slot, _ := s.findSlot(pieceIndex)
+	return readInto(data, s.getSlotOffset(slot)+int64(slotIndexSize+s.header.MaxProofSize()+extent.PieceOffset))(s.file)
 }
 
-// keepPieces moves the slots of kept to the front, and truncates the others.
-func (s *spool) keepPieces(kept *bitmap.Bitmap) error {
-	buffer, slotCount := make([]byte, s.header.PieceSize), s.slotCount
+func (s *spool) findSlot(pieceIndex int) (slot int, exists bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	slot, exists = s.slots[pieceIndex]
+	return slot, exists
+}
+
+// allocateSlot assigns the first free slot to a piece.
+func (s *spool) allocateSlot(pieceIndex int) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	slot := s.slotCount
+	if len(s.slots) < s.slotCount {
+		isUsed := make([]bool, s.slotCount)
+		for _, used := range s.slots {
+			isUsed[used] = true
+		}
+		slot = slices.Index(isUsed, false)
+	}
+	s.slots[pieceIndex], s.slotCount = slot, max(s.slotCount, slot+1)
+	return slot
+}
+
+// releaseSlot must not overlap a read of the piece.
+func (s *spool) releaseSlot(pieceIndex int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.slots, pieceIndex)
+}
+
+func (s *spool) hasFreeSlot() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.slots) < s.slotCount
+}
+
+// listPieces returns the pieces by descending slot. Like the methods below, it must not overlap any other call.
+func (s *spool) listPieces() []int {
+	return slices.SortedFunc(maps.Keys(s.slots), func(a, b int) int { return s.slots[b] - s.slots[a] })
+}
+
+// truncateFile durably deletes the free slots at the end.
+func (s *spool) truncateFile() error {
 	s.slotCount = 0
-	for slot := range slotCount {
-		piece, proof, err := s.readSlot(slot, buffer)
-		if err == nil && kept.Has(piece) {
-			err = errors.Join(s.writePiece(piece, proof, buffer[:s.header.PieceLength(piece)]), s.file.Sync())
-		}
-		if err != nil && !errors.Is(err, merkle.ErrMismatch) {
-			return err
-		}
+	for _, slot := range s.slots {
+		s.slotCount = max(s.slotCount, slot+1)
 	}
 	return errors.Join(s.file.Truncate(s.getSlotOffset(s.slotCount)), s.file.Sync())
+}
+
+// compactSlots moves the last pieces to the free slots, and truncates the file.
+func (s *spool) compactSlots() error {
+	buffer := make([]byte, s.getSlotOffset(1))
+	for _, piece := range s.listPieces() {
+		if s.slots[piece] < len(s.slots) {
+			break
+		}
+		length, err := s.file.ReadAt(buffer, s.getSlotOffset(s.slots[piece]))
+		if err == nil || isDamage(err) { // The next read of a damaged piece withdraws it.
+			_, err = s.file.WriteAt(buffer[:length], s.getSlotOffset(s.allocateSlot(piece)))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := s.file.Sync(); err != nil {
+		return err
+	}
+	return s.truncateFile()
+}
+
+// useSpool calls use with the version's spool, unless its file is empty.
+func (v *version) useSpool(use func(*spool) error) error {
+	if info, _ := v.Lstat(v.getStatePath(spoolFileName)); info.Size == 0 {
+		return nil
+	}
+	opened, err := openSpool(v)
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(opened), opened.close())
 }

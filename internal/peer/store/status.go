@@ -55,8 +55,10 @@ type Status struct {
 	LastReceipt     time.Time
 	ReceiptInterval time.Duration
 	// LockedFiles are the first paths that another program or their permissions keep from
-	// being hashed, finalized or removed.
+	// being hashed, finalized, replaced or removed.
 	LockedFiles []string
+	// EditedFiles are the first paths that keep an edit, because they have reached their limit of edited copies.
+	EditedFiles []string
 	// Fingerprint is that of the files as they were hashed, for State Complete.
 	Fingerprint Fingerprint
 
@@ -87,7 +89,8 @@ func (s *Store) computeStatus(cause error) Status {
 		}
 	default:
 		status.RecentFiles, status.CarriedSkippedBytes, status.Correction = s.pack.recentFiles, 0, s.pack.changes.Correction
-		status.LockedFiles, status.TakenDownCount, status.TakedownsID = s.pack.listLockedFiles(), s.Selection().takenDownCount, s.takedownsID
+		status.LockedFiles, status.EditedFiles = s.pack.listBlockingFiles()
+		status.TakenDownCount, status.TakedownsID = s.Selection().takenDownCount, s.takedownsID
 		if s.pack.complete {
 			status.State, status.layout, status.SkippedFileCount = Complete, s.pack.layout, 0
 			status.Fingerprint = s.pack.computeFingerprint(func(fileIndex int) disk.Info { return s.pack.files[fileIndex].info })

@@ -2,7 +2,7 @@
 // the pack's files.
 //
 // A piece is written straight into the partial files that it covers, or into a
-// spool until the file table is whole. These invariants hold across any crash:
+// spool until they can take it. These invariants hold across any crash:
 //
 //   - A piece is reported held only when it is durable.
 //   - A file gets its final path only when it is whole and has been read back.
@@ -136,6 +136,7 @@ type Store struct {
 	pending          []int          // written and not yet committed
 	commitRate       float64        // of the last commit, in bytes per second
 	deferred         []deferredPiece
+	drainableCount   int   // of spooled extents, before the last drainSpool
 	failedReadPieces []int // failed a read
 	failure          error // of a write
 	status           Status
@@ -232,7 +233,7 @@ func (s *Store) WritePiece(pieceIndex int, proof, data []byte) error {
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if _, isMismatch := errors.AsType[*mismatchError](err); isMismatch || errors.Is(err, errNeedsExtension) {
+	if isMismatch(err) {
 		s.deferPieceLocked(pieceIndex, data)
 		return nil
 	}

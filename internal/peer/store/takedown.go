@@ -122,7 +122,7 @@ func (l *layout) appendTakedownRules(rules []rule, takedowns Takedowns) []rule {
 	return rules
 }
 
-// hasPendingTakedown reports whether a file that is taken down still has its final path, and
+// hasPendingTakedown reports whether a file that is taken down may still have its final path, and
 // is not known to be the member's edit.
 func (p *pack) hasPendingTakedown(takedowns Takedowns) bool {
 	for index, file := range p.table.Files {
@@ -130,5 +130,5 @@ func (p *pack) hasPendingTakedown(takedowns Takedowns) bool {
 			return true
 		}
 	}
-	return false
+	return len(p.occupants.listLockedPaths()) > 0
 }

@@ -71,14 +71,3 @@ func (l *layout) replacePartialFile(fileIndex int, ranges []fileRange) error {
 	}
 	return l.Rename(l.getCopyPath(), l.getPartialPath(fileIndex))
 }
-
-// supportsHoles reports whether the volume of the partial files is not known to allocate unwritten bytes.
-func (l *layout) supportsHoles() bool {
-	const probeSize = 1 << 20
-	probePath := l.getCopyPath()
-	// An error recurs in the copy that follows.
-	_ = l.useFileAt(probePath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600, func(file disk.File) error { return file.Truncate(probeSize) })
-	allocatedSize, _ := l.AllocatedSize(probePath)
-	_ = l.Remove(probePath)
-	return allocatedSize < probeSize
-}

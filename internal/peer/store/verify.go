@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/manifest"
 )
 
 // ErrNoPack reports a directory that is not the state directory of a store.
@@ -108,8 +110,9 @@ func (l *layout) findProblems(ctx context.Context) ([]string, error) {
 			pieces = l.appendPieces(pieces, index)
 		}
 	}
+	isSkipped := func(fileIndex int) bool { return reasons[fileIndex] == reasonSkipped }
 	damaged, err := l.hashStoredPieces(ctx, sortUnique(pieces), func(fileIndex int) (disk.File, error) {
-		if reasons[fileIndex] == reasonSkipped { // It keeps its part of the pieces that it shares.
+		if isSkipped(fileIndex) { // It keeps its part of the pieces that it shares.
 			return l.OpenFile(l.getPartialPath(fileIndex), os.O_RDONLY, 0)
 		}
 		if reasons[fileIndex] != "" {
@@ -117,7 +120,7 @@ func (l *layout) findProblems(ctx context.Context) ([]string, error) {
 		}
 		return l.OpenFile(l.getFinalPath(fileIndex), os.O_RDONLY, 0)
 	})
-	for _, piece := range damaged {
+	for _, piece := range l.excludeSpooledPieces(damaged, isSkipped) {
 		files := l.listFiles([]int{piece})
 		for _, index := range files {
 			if len(files) == 1 {
@@ -128,4 +131,26 @@ func (l *layout) findProblems(ctx context.Context) ([]string, error) {
 		}
 	}
 	return reasons, err
+}
+
+// excludeSpooledPieces returns those of damaged that do not verify with the skipped files' bytes from the spool.
+func (l *layout) excludeSpooledPieces(damaged []int, isSkipped func(fileIndex int) bool) []int {
+	_ = l.useFileAt(l.getStatePath(spoolFileName), os.O_RDONLY, 0, func(file disk.File) error { // An error excludes none.
+		stored, buffer := newSpool(l.version, file), make([]byte, l.header.PieceSize)
+		err := stored.scanSlots()
+		damaged = slices.DeleteFunc(damaged, func(piece int) bool {
+			if !stored.held.Has(piece) {
+				return false
+			}
+			_, err := l.assemblePiece(piece, buffer[:l.header.PieceLength(piece)], func(extent manifest.Extent, data []byte) error {
+				if isSkipped(extent.FileIndex) {
+					return stored.readExtent(piece, extent, data)
+				}
+				return l.useFileAt(l.getFinalPath(extent.FileIndex), os.O_RDONLY, 0, readInto(data, extent.FileOffset))
+			})
+			return err == nil
+		})
+		return err
+	})
+	return damaged
 }

@@ -85,14 +85,29 @@ func TestOutputIsCheckedBeforeAMove(t *testing.T) {
 	}
 }
 
-func TestWritePieceDoesNotWaitForZerosWithoutSparseFiles(t *testing.T) {
-	source := publishPack(t, map[string][]byte{"film": generateBytes("film", 5*maxExtension/2)}, manifest.BuildOptions{PieceSize: manifest.MaxPieceSize})
-	m, pieces := openWithTable(t, disktest.New(), source)
-	requireSuccess(t, m.writePiece(pieces[len(pieces)-1]))
-	if size := m.pack.getPartialSize(0); size > 0 {
-		t.Errorf("WritePiece extended the file to %d bytes, expected it to leave that to Run", size)
+func TestZerosAreWrittenInBoundedStepsWhileTheirPiecesAreHeld(t *testing.T) {
+	const pieceSize = 64 << 10
+	source := publishPack(t, map[string][]byte{"film": generateBytes("film", 3*extensionSize)}, manifest.BuildOptions{PieceSize: pieceSize})
+	fileSystem, last := disktest.New(), len(source.pieces)-1
+	m := newMember(t, fileSystem, source)
+	m.reopenStore()
+	for _, piece := range []int{last, 0, last - 1} { // before and after the file table
+		requireSuccess(t, errors.Join(m.writePiece(piece), m.commitPending()))
+		m.reopenStore()
 	}
-	m.expectFetchedCount(len(pieces) - 1)
+	for step := range int64(3) {
+		fileSystem.LosePower(nil)
+		m.reopenStore()
+		if size, heldCount := m.pack.getPartialSize(0), m.Held().Count(); size != step*extensionSize || heldCount != 3 {
+			t.Fatalf("after %d steps: %d durable bytes and %d held pieces, expected %d and 3", step, size, heldCount, step*extensionSize)
+		}
+		requireSuccess(t, errors.Join(m.checkHeldPieces(), m.runStep(true)))
+	}
+	requireSuccess(t, m.deliverPieces(slices.Collect(m.Held().Missing())...))
+	m.expectFetchedCount(0)
+	if info, err := m.version.Lstat(m.version.getStatePath(spoolFileName)); info.Size > 0 || err != nil {
+		t.Errorf("the spool of a complete pack has %d bytes (error: %v), expected none", info.Size, err)
+	}
 }
 
 func TestPartialIsReportedOnlyWhenTheNamesAreDurable(t *testing.T) {
@@ -103,52 +118,4 @@ func TestPartialIsReportedOnlyWhenTheNamesAreDurable(t *testing.T) {
 	m.expectState(Partial)
 	fileSystem.LosePower(nil)
 	m.expectOutput(changeFile(m.source.files, "z.mp4", nil))
-}
-
-// playerDisk refuses to rename the file at path, as Windows does while a player has it open.
-type playerDisk struct{ pinnedDisk }
-
-func (d *playerDisk) Rename(oldPath, newPath string) error {
-	return d.markLocked(oldPath, d.pinnedDisk.Rename(oldPath, newPath))
-}
-
-func (d *playerDisk) RenameExclusive(oldPath, newPath string) error {
-	return d.markLocked(oldPath, d.pinnedDisk.RenameExclusive(oldPath, newPath))
-}
-
-func (d *playerDisk) markLocked(path string, err error) error {
-	if path == d.path {
-		return errors.Join(err, fs.ErrPermission)
-	}
-	return err
-}
-
-func TestOpenFileDelaysOnlyItsOwnReplacement(t *testing.T) {
-	original := publishDefaultPack(t)
-	for _, size := range []int{0, 12_345, 9000} { // 0 is a repair
-		fileSystem := &playerDisk{pinnedDisk{FS: disktest.New()}}
-		m := newCompleteMember(t, fileSystem, original)
-		files, visible := changeFile(original.files, "notes", []byte("notes")), original.files[filmPath]
-		expected := changeFile(files, filmPath, generateBytes("corrected", size))
-		if size == 0 {
-			visible = generateBytes("edit", len(visible))
-			m.saveFile(filmPath, visible)
-			expected = changeFile(files, getEditedPath(filmPath, 1), visible)
-		} else {
-			files = expected
-		}
-		fileSystem.path = m.getPath(filmPath)
-		m.followCorrection(files)
-		for range 2 {
-			m.fetchSelection()
-			m.expectOutput(changeFile(files, filmPath, visible))
-			if status := m.Status(); status.State != Verifying || !slices.Equal(status.LockedFiles, []string{filmPath}) {
-				t.Errorf("size %d: status = %+v, expected every piece and one locked file", size, status)
-			}
-			m.reopenStore()
-		}
-		fileSystem.path = ""
-		m.expectFetchedCount(0)
-		m.expectOutput(expected)
-	}
 }

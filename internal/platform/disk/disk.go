@@ -22,6 +22,8 @@ type FS interface {
 	OpenFile(path string, flag int, permissions fs.FileMode) (File, error)
 	// Lstat describes path without following a final symbolic link.
 	Lstat(path string) (Info, error)
+	// ReadDataVersion returns the zero value if the volume has none or a call fails.
+	ReadDataVersion(path string) DataVersion
 	// ListDirectory returns the sorted names in a directory.
 	ListDirectory(path string) ([]string, error)
 	// MakeDirectory creates one directory.
@@ -74,3 +76,7 @@ type Info struct {
 	// it is the creation time.
 	Changed int64
 }
+
+// DataVersion identifies the contents of a file within one process. Two equal values other than
+// zero mean that it was not written or replaced in between, even if its attributes have changed.
+type DataVersion struct{ FileID, Counter uint64 }

@@ -65,6 +65,12 @@ func (f *FS) Lstat(path string) (info disk.Info, err error) {
 	return info, err
 }
 
+// ReadDataVersion implements disk.FS. No call restores a modification time.
+func (f *FS) ReadDataVersion(path string) disk.DataVersion {
+	info, _ := f.Lstat(path) // zero after an error
+	return disk.DataVersion{Counter: uint64(info.Modified)}
+}
+
 // ListDirectory implements disk.FS.
 func (f *FS) ListDirectory(path string) (names []string, err error) {
 	err = f.runOperation("readdir", path, false, func(path string) error {

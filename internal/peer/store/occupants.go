@@ -1,0 +1,160 @@
+package store
+
+import (
+	"encoding/json"
+	"errors"
+	"maps"
+	"path"
+	"path/filepath"
+	"slices"
+
+	"pollen/internal/platform/disk"
+)
+
+// An occupant is a file or directory that must leave its path, but is locked or has no free edited
+// name. No version owns it, so corrections go on without it. Only a file that needs its path waits.
+
+const (
+	occupantsFileName    = "occupants.json"
+	occupantsFormat      = 1
+	maxOccupantsFileSize = 64 << 20
+)
+
+// occupantList maps the table path of each occupant to the zero value if it is locked, and
+// otherwise to the metadata with which it was found to be an edit.
+type occupantList map[string]disk.Info
+
+type occupantsFile struct {
+	Format    int          `json:"format"`
+	Occupants occupantList `json:"occupants"`
+}
+
+func (l location) getOccupantsPath() string {
+	return filepath.Join(l.getPackDirectory(), occupantsFileName)
+}
+
+// readOccupants returns an empty list if the file is absent or damaged. Any occupants are then the member's own files.
+func (l location) readOccupants() occupantList {
+	var file occupantsFile
+	data, _ := disk.ReadFile(l, l.getOccupantsPath(), maxOccupantsFileSize)
+	if json.Unmarshal(data, &file) != nil || file.Format != occupantsFormat || file.Occupants == nil {
+		return occupantList{}
+	}
+	return file.Occupants
+}
+
+func (l location) writeOccupants(occupants occupantList) error {
+	if maps.Equal(occupants, l.readOccupants()) {
+		return nil
+	}
+	data, err := json.Marshal(occupantsFile{occupantsFormat, occupants})
+	if err != nil {
+		return err
+	}
+	return WriteWithReserve(l, l.stateDirectory, func() error { return disk.ReplaceFile(l, l.getOccupantsPath(), data, 0o600) })
+}
+
+// addIfLocked returns nil if err makes tablePath an occupant, and otherwise err.
+func (o occupantList) addIfLocked(tablePath string, err error) error {
+	if !disk.IsInaccessible(err) {
+		return err
+	}
+	o[tablePath] = disk.Info{}
+	return nil
+}
+
+func (o occupantList) isEdit(tablePath string) bool { return o[tablePath] != disk.Info{} }
+
+func (o occupantList) isLocked(tablePath string) bool {
+	_, exists := o[tablePath]
+	return exists && !o.isEdit(tablePath)
+}
+
+func (o occupantList) listLockedPaths() []string {
+	return slices.DeleteFunc(slices.Collect(maps.Keys(o)), o.isEdit)
+}
+
+// setOccupants durably replaces occupants.
+func (p *pack) setOccupants(occupants occupantList) error {
+	p.occupants, p.occupiedPaths = occupants, map[string]bool{}
+	for _, ancestor := range addAncestors(slices.Collect(maps.Keys(occupants))) {
+		p.occupiedPaths[foldPath(ancestor)] = false
+	}
+	for tablePath := range occupants {
+		p.occupiedPaths[foldPath(tablePath)] = true
+	}
+	return p.writeOccupants(occupants)
+}
+
+// isDirectoryOccupied reports whether an occupant has the path of directory or of an ancestor.
+func (p *pack) isDirectoryOccupied(directory string) bool {
+	return len(p.occupants) > 0 && slices.ContainsFunc(addAncestors([]string{foldPath(directory)}), func(name string) bool { return p.occupiedPaths[name] })
+}
+
+// isOccupied reports whether an occupant is at, above or below a final path.
+func (p *pack) isOccupied(fileIndex int) bool {
+	if len(p.occupants) == 0 {
+		return false
+	}
+	tablePath := p.table.Files[fileIndex].Path
+	_, isOccupied := p.occupiedPaths[foldPath(tablePath)]
+	return isOccupied || p.isDirectoryOccupied(path.Dir(tablePath))
+}
+
+// releaseOccupants vacates the paths of those occupants that can now leave them.
+func (s *Store) releaseOccupants() (isChanged bool, err error) {
+	p, remaining := s.pack, occupantList{}
+	for _, tablePath := range slices.Backward(slices.Sorted(maps.Keys(p.occupants))) { // children first
+		if err := p.addOccupantAfter(p.vacateOccupiedPath(tablePath), tablePath, remaining); err != nil {
+			return false, err
+		}
+	}
+	if maps.Equal(remaining, p.occupants) {
+		return false, nil
+	}
+	s.trimmedSelection = nil // A removed file may now be retained.
+	return true, p.setOccupants(remaining)
+}
+
+// addOccupantAfter adds tablePath to occupants if err, from vacating it, makes it one. Otherwise it returns err.
+func (p *pack) addOccupantAfter(err error, tablePath string, occupants occupantList) error {
+	if errors.Is(err, errNoEditedName) {
+		occupants[tablePath], err = p.Lstat(p.getOutputPath(tablePath))
+	}
+	return occupants.addIfLocked(tablePath, err)
+}
+
+func (p *pack) vacateOccupiedPath(tablePath string) error {
+	isFile, err := p.isFileAt(tablePath)
+	if isFile {
+		err = p.moveOccupant(tablePath)
+	}
+	if err != nil {
+		return err
+	}
+	for _, directory := range slices.Backward(addAncestors([]string{tablePath})) {
+		if err := p.releaseDirectory(directory, p.listDirectories(), p.occupants); err != nil {
+			return err
+		}
+	}
+	return p.SyncDirectory(p.outputDirectory)
+}
+
+// moveOccupant retains a file, or keeps it as an edit. It reads the file only if that can succeed.
+func (p *pack) moveOccupant(tablePath string) error {
+	outputPath := p.getOutputPath(tablePath)
+	if info, _ := p.Lstat(outputPath); info == p.occupants[tablePath] && !p.hasFreeEditedName(tablePath, info.Size) {
+		return errNoEditedName
+	}
+	if err := p.checkUnlocked(outputPath); err != nil {
+		return err
+	}
+	outdated, err := p.findSupersededFile(tablePath)
+	switch {
+	case err != nil:
+		return err
+	case outdated == nil && p.hasCurrentContents(tablePath):
+		return p.Remove(outputPath) // The member has undone the edit, and the partial file replaces it.
+	}
+	return p.moveDisplacedFile(tablePath, outdated)
+}
