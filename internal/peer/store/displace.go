@@ -36,7 +36,7 @@ type deferredPiece struct {
 // tell which of its files is wrong, but the right bytes can.
 func (p *pack) compareExtent(extent manifest.Extent, expected []byte) error {
 	actual := make([]byte, len(expected))
-	err := p.useFile(extent.FileIndex, 0, readInto(actual, extent.FileOffset))
+	err := p.readFileExtent(extent, actual)
 	if isDamage(err) || err == nil && !bytes.Equal(actual, expected) {
 		return &mismatchError{extent.FileIndex}
 	}

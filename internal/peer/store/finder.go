@@ -129,7 +129,9 @@ func (f *finder) readPiece(pieceIndex int, data []byte) (proof []byte, err error
 				return err
 			}
 			paths := f.listPaths(extent.FileIndex)
-			return f.useFileAt(paths[min(attempt, len(paths)-1)], os.O_RDONLY, 0, readInto(data, extent.FileOffset))
+			err := f.useFileAt(paths[min(attempt, len(paths)-1)], os.O_RDONLY, 0, readInto(data, extent.FileOffset))
+			f.restoreCiphertext(extent, data, false)
+			return err
 		})
 		if err == nil {
 			break

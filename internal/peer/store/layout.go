@@ -11,7 +11,6 @@ import (
 	"path"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 
 	"pollen/internal/platform/disk"
@@ -35,9 +34,7 @@ func (l *layout) getFinalPath(fileIndex int) string {
 }
 
 func (l *layout) findFile(tablePath string) (fileIndex int, exists bool) {
-	return slices.BinarySearchFunc(l.table.Files, tablePath, func(file manifest.File, path string) int {
-		return strings.Compare(file.Path, path)
-	})
+	return l.table.FindPath(tablePath)
 }
 
 func (l *layout) getPermissions(fileIndex int) fs.FileMode {
@@ -172,12 +169,15 @@ func (l *layout) hashPieces(pieces []int, buffers [][]byte, readExtent extentRea
 	return damaged, err
 }
 
-// hashStoredPieces is hashPieces on all cores, for the files that open returns.
-func (l *layout) hashStoredPieces(ctx context.Context, pieces []int, open func(fileIndex int) (disk.File, error)) ([]int, error) {
+// hashStoredPieces is hashPieces on all cores, for the files that open returns. isDecrypted
+// reports whether one must have no ciphertext.
+func (l *layout) hashStoredPieces(ctx context.Context, pieces []int, isDecrypted func(fileIndex int) bool, open func(fileIndex int) (disk.File, error)) ([]int, error) {
 	var handles handleCache
 	damaged, err := l.hashPieces(pieces, make([][]byte, runtime.GOMAXPROCS(0)), func(extent manifest.Extent, data []byte) error {
 		openFile := func() (disk.File, error) { return open(extent.FileIndex) }
-		return cmp.Or(ctx.Err(), handles.useFile(extent.FileIndex, openFile, readInto(data, extent.FileOffset)))
+		err := handles.useFile(extent.FileIndex, openFile, readInto(data, extent.FileOffset))
+		l.restoreCiphertext(extent, data, isDecrypted(extent.FileIndex))
+		return cmp.Or(ctx.Err(), err)
 	})
 	return damaged, errors.Join(err, handles.closeAll())
 }

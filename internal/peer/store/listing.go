@@ -18,6 +18,8 @@ type FileProgress struct {
 	Preference  Preference `json:"preference"`
 	Change      Change     `json:"change,omitempty"`
 	IsTakenDown bool       `json:"taken_down,omitempty"`
+	// IsEmbargoed means that Path is a placeholder until the key arrives.
+	IsEmbargoed bool `json:"embargoed,omitempty"`
 }
 
 // ListFiles returns the files of each pack in stateDirectory, ascending by path: those of the
@@ -69,7 +71,7 @@ func (l *layout) readFileProgress() ([]FileProgress, error) {
 		if !isReady && chosen.Preference == PreferRemove {
 			heldBytes = 0 // What remains is kept for other files or for partners.
 		}
-		list[index] = FileProgress{file.Path, file.Size, heldBytes, isReady, chosen.Preference, changes.Files[index], takedowns.contains(file)}
+		list[index] = FileProgress{file.Path, file.Size, heldBytes, isReady, chosen.Preference, changes.Files[index], takedowns.contains(file), file.IsLocked()}
 	}
 	return list, nil
 }

@@ -81,6 +81,10 @@ func (s *Store) loadSuperseded() (err error) {
 
 // loadStorage reads the durable state and returns it with its held pieces.
 func (s *Store) loadStorage() (pieceStorage, *bitmap.Bitmap, error) {
+	s.appliedKeys = s.embargoKeys.Load()
+	if err := s.version.addEmbargoKeys(*s.appliedKeys); err != nil {
+		return nil, nil, err
+	}
 	layout, err := s.version.readLayout()
 	if errors.Is(err, errNoTable) {
 		var spool *spool

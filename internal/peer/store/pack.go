@@ -34,6 +34,7 @@ type pack struct {
 	fileSets
 	syncedNames    *bitmap.Bitmap // the files whose partial path is known to be durable
 	changes        changeList
+	encryptedFiles []int
 	unhashed       []int     // the remaining pieces of the files in hashing
 	importer       *importer // nil without work
 	imported       []int     // pieces that await their commit
@@ -54,15 +55,16 @@ func openPack(layout *layout, renameLock sync.Locker, workerCount int) (*pack, e
 		return nil, err
 	}
 	p := &pack{
-		layout:      layout,
-		renameLock:  new(sync.Mutex), // no piece I/O can reach the pack yet
-		workerCount: workerCount,
-		spooled:     extentSet{byFile: map[int][]manifest.Extent{}},
-		record:      record,
-		files:       make([]packFile, len(layout.table.Files)),
-		fileSets:    newFileSets(len(layout.table.Files)),
-		syncedNames: bitmap.New(len(layout.table.Files)),
-		hashBuffers: make([][]byte, workerCount),
+		layout:         layout,
+		renameLock:     new(sync.Mutex), // no piece I/O can reach the pack yet
+		workerCount:    workerCount,
+		spooled:        extentSet{byFile: map[int][]manifest.Extent{}},
+		record:         record,
+		files:          make([]packFile, len(layout.table.Files)),
+		fileSets:       newFileSets(len(layout.table.Files)),
+		syncedNames:    bitmap.New(len(layout.table.Files)),
+		encryptedFiles: layout.listEncryptedFiles(),
+		hashBuffers:    make([][]byte, workerCount),
 	}
 	if p.recordFile, err = p.OpenFile(p.getStatePath(recordFileName), os.O_WRONLY, 0); err != nil {
 		return nil, err
@@ -71,6 +73,9 @@ func openPack(layout *layout, renameLock sync.Locker, workerCount int) (*pack, e
 		return nil, errors.Join(err, p.recordFile.Close())
 	}
 	if err := errors.Join(p.setOccupants(p.readOccupants()), p.locateFiles()); err != nil {
+		return nil, errors.Join(err, p.close())
+	}
+	if err := p.recoverDecryption(); err != nil {
 		return nil, errors.Join(err, p.close())
 	}
 	p.needsExtension = p.needsGradualExtension()
@@ -207,7 +212,7 @@ func (p *pack) writeExtent(extent manifest.Extent, data []byte) error {
 	p.extensionMutex.RLock()
 	defer p.extensionMutex.RUnlock()
 	return p.useFile(extent.FileIndex, os.O_CREATE, func(file disk.File) error {
-		_, err := file.WriteAt(data, extent.FileOffset)
+		_, err := file.WriteAt(p.decryptExtent(extent, data), extent.FileOffset)
 		return err
 	})
 }
@@ -220,7 +225,13 @@ func (p *pack) readExtent(extent manifest.Extent, data []byte) error {
 	if p.spooled.contains(extent) {
 		return p.spool.readExtent(p.findPiece(extent), extent, data)
 	}
-	return p.useFile(extent.FileIndex, 0, readInto(data, extent.FileOffset))
+	return p.readFileExtent(extent, data)
+}
+
+func (p *pack) readFileExtent(extent manifest.Extent, data []byte) error {
+	err := p.useFile(extent.FileIndex, 0, readInto(data, extent.FileOffset))
+	p.restoreCiphertext(extent, data, !p.mayHaveCiphertext(extent.FileIndex))
+	return err
 }
 
 // commitPieces syncs the pieces' files and then the record. The same record

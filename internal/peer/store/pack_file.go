@@ -13,14 +13,15 @@ const maxRecentFiles = 10
 // packFile is one file of the current version.
 type packFile struct {
 	// state is a fileState. Piece I/O reads it, so a change of isFinalized requires renameLock.
-	state        atomic.Uint32
-	missingCount int32 // pieces
-	preference   Preference
-	metadata     verifiedMetadata
-	info         disk.Info        // from before it was hashed
-	dataVersion  disk.DataVersion // as of info
-	importInfo   disk.Info        // of the final path, when an import from it was last planned
-	editInfo     disk.Info        // of the final path, when a removal last found it edited
+	state         atomic.Uint32
+	decryptedSize atomic.Int64 // the length of the prefix that has no ciphertext
+	missingCount  int32        // pieces
+	preference    Preference
+	metadata      verifiedMetadata
+	info          disk.Info        // from before it was hashed
+	dataVersion   disk.DataVersion // as of info
+	importInfo    disk.Info        // of the final path, when an import from it was last planned
+	editInfo      disk.Info        // of the final path, when a removal last found it edited
 }
 
 func (f *packFile) getState() fileState { return fileState(f.state.Load()) }
@@ -36,6 +37,7 @@ func (f *packFile) isImportable() bool { return f.importInfo != disk.Info{} && !
 type fileSets struct {
 	queued, hashing *bitmap.Bitmap // together, those that await hashing
 	verified        *bitmap.Bitmap // await a commit
+	embargoed       *bitmap.Bitmap
 	intact          *bitmap.Bitmap
 	finished        *bitmap.Bitmap
 	blocked         map[int]string // the path of the locked file, which may be a neighbour
@@ -43,7 +45,7 @@ type fileSets struct {
 
 func newFileSets(fileCount int) fileSets {
 	newSet := func() *bitmap.Bitmap { return bitmap.New(fileCount) }
-	return fileSets{newSet(), newSet(), newSet(), newSet(), newSet(), map[int]string{}}
+	return fileSets{newSet(), newSet(), newSet(), newSet(), newSet(), newSet(), map[int]string{}}
 }
 
 // applyEvent makes a transition, and then those that the file's preference and pieces imply.
@@ -55,6 +57,9 @@ func (p *pack) applyEvent(fileIndex int, event fileEvent) {
 	}
 	if p.isWhole(fileIndex) {
 		state = state.getNextState(eventPiecesHeld)
+	}
+	if p.table.Files[fileIndex].IsLocked() {
+		state = state.getNextState(eventKeyMissing)
 	}
 	if file.state.Swap(uint32(state)) != uint32(state) {
 		p.indexFile(fileIndex, state)
@@ -92,6 +97,7 @@ func (p *pack) indexFile(fileIndex int, state fileState) {
 	assign(p.queued, state.awaitsHashing())
 	assign(p.hashing, false)
 	assign(p.verified, state.awaitsCommit())
+	assign(p.embargoed, state == stateEmbargoed)
 	assign(p.intact, state.isIntact())
 	assign(p.finished, state == stateFinished)
 }

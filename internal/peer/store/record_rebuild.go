@@ -42,7 +42,7 @@ func (v *version) rebuildRecord(stored record, uncertainPieces *bitmap.Bitmap) e
 	} else if err != nil {
 		return err
 	}
-	absent, err := layout.hashStoredPieces(context.Background(), pieces, layout.openStoredFile)
+	absent, err := layout.hashStoredPieces(context.Background(), pieces, func(int) bool { return false }, layout.openStoredFile)
 	if err != nil {
 		return err
 	}

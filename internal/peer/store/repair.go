@@ -62,6 +62,9 @@ func (p *pack) startHashing() (lost []int, err error) {
 		if len(p.unhashed) >= p.countBatchPieces() {
 			break
 		}
+		if p.mayHaveCiphertext(index) {
+			continue
+		}
 		err := p.prepareFile(index)
 		p.queued.Clear(index)
 		p.hashing.Set(index)
@@ -158,7 +161,7 @@ func (p *pack) findDamage(pieces []int) ([]int, error) {
 
 // scanIntactFiles finds the files that were edited, replaced or deleted.
 func (p *pack) scanIntactFiles() (err error) {
-	for index := range p.intact.Clone().All() {
+	for index := range p.intact.Union(p.embargoed).All() {
 		switch {
 		case p.isUnchanged(index):
 		case p.finished.Has(index) && p.acceptAttributeChange(index):

@@ -113,6 +113,9 @@ func (s *Store) runStep(commit bool) error {
 	if err := s.handleFaults(); err != nil {
 		return err
 	}
+	if err := s.unlockFiles(); err != nil {
+		return err
+	}
 	if err := s.removeFiles(); err != nil {
 		return err
 	}
@@ -148,6 +151,9 @@ func (s *Store) runStep(commit bool) error {
 }
 
 func (s *Store) verifyFiles() error {
+	if err := s.pack.decryptBatch(s.Selection().Ranks); err != nil {
+		return err
+	}
 	damaged, err := s.pack.verifyBatch()
 	if err != nil {
 		return err
@@ -155,7 +161,7 @@ func (s *Store) verifyFiles() error {
 	if err := s.withdrawPieces(damaged); err != nil {
 		return err
 	}
-	if state, _ := s.pack.classifyProgress(s.Selection()); state == Partial && !s.pack.isSynced {
+	if state, _ := s.pack.classifyProgress(s.Selection()); state.isQuiescent() && !s.pack.isSynced {
 		return s.pack.syncFinishedFiles()
 	}
 	return s.pack.checkComplete()

@@ -14,7 +14,7 @@ const (
 // scrubBatch hashes the next pieces of a finished download, to find the damage that
 // changes no timestamp: a write through a memory mapping, or decay of the medium.
 func (s *Store) scrubBatch() error {
-	if s.pack == nil || !s.pack.complete && s.status.State != Partial {
+	if s.pack == nil || !s.pack.complete && !s.status.State.isQuiescent() {
 		return nil
 	}
 	header := s.config.Header

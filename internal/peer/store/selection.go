@@ -156,6 +156,8 @@ func (p *pack) classifyProgress(selection *Selection) (state State, skippedCount
 	switch {
 	case !p.record.held.Union(selection.Skipped).IsFull():
 		return Downloading, skippedCount
+	case p.embargoed.Count() > 0 && p.finished.Count()+p.embargoed.Count()+skippedCount == len(p.files):
+		return Preloaded, skippedCount
 	case skippedCount > 0 && p.finished.Count()+skippedCount == len(p.files):
 		return Partial, skippedCount
 	}

@@ -20,9 +20,14 @@ const (
 	Complete  State = "complete"
 	// Partial means that every file is finished except some that the member skips.
 	Partial State = "partial"
+	// Preloaded is Complete or Partial, except that some whole files await the key of their embargo.
+	Preloaded State = "preloaded"
 	// Paused means that the disk is unusable. The store resumes by itself.
 	Paused State = "paused"
 )
+
+// isQuiescent reports whether a store that is not Complete has nothing to fetch or finish.
+func (s State) isQuiescent() bool { return s == Partial || s == Preloaded }
 
 // Status is a store's progress.
 type Status struct {
@@ -41,6 +46,9 @@ type Status struct {
 	FinishedFileCount int
 	// SkippedFileCount counts the files that the member lacks because it skips or has removed them.
 	SkippedFileCount int
+	// EmbargoedFileCount counts the selected files whose key has not arrived, and UnlockingFileCount the
+	// whole ones that are yet to be decrypted and finished.
+	EmbargoedFileCount, UnlockingFileCount int
 	// WasComplete means that SkippedFileCount is not zero, and that each such file
 	// was part of a version that has been Complete.
 	WasComplete bool
@@ -91,6 +99,7 @@ func (s *Store) computeStatus(cause error) Status {
 		status.RecentFiles, status.CarriedSkippedBytes, status.Correction = s.pack.recentFiles, 0, s.pack.changes.Correction
 		status.LockedFiles, status.EditedFiles = s.pack.listBlockingFiles()
 		status.TakenDownCount, status.TakedownsID = s.Selection().takenDownCount, s.takedownsID
+		status.EmbargoedFileCount, status.UnlockingFileCount = s.pack.countEncryptedFiles()
 		if s.pack.complete {
 			status.State, status.layout, status.SkippedFileCount = Complete, s.pack.layout, 0
 			status.Fingerprint = s.pack.computeFingerprint(func(fileIndex int) disk.Info { return s.pack.files[fileIndex].info })
@@ -98,7 +107,7 @@ func (s *Store) computeStatus(cause error) Status {
 			status.State, status.SkippedFileCount = s.pack.classifyProgress(s.Selection())
 		}
 	}
-	if status.State == Partial && !s.pack.isSynced {
+	if status.State.isQuiescent() && !s.pack.isSynced {
 		status.State = Verifying
 	}
 	status.WasComplete = status.SkippedFileCount > 0 && (s.version.hasMarker(completedMarkerName) || status.State == Partial && s.pack.hadLackedFiles())

@@ -35,6 +35,7 @@ import (
 	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -62,7 +63,9 @@ type Config struct {
 	PackName string
 	Header   manifest.Header
 	// Order is the operator's order of the files, for manifest.RankFiles.
-	Order          []string
+	Order []string
+	// EmbargoKeys are the keys that the operator has released.
+	EmbargoKeys    []embargo.Key
 	FindOwedPieces OwedPieceFinder
 	Cache          *Cache
 
@@ -116,6 +119,7 @@ type Store struct {
 	archive archive
 
 	order        atomic.Pointer[[]string]
+	embargoKeys  atomic.Pointer[[]embargo.Key]
 	reloadCount  atomic.Int64 // calls of ReloadPreferences
 	selection    atomic.Pointer[Selection]
 	listedLayout atomic.Pointer[layout] // the previous one until the file table is whole
@@ -144,6 +148,7 @@ type Store struct {
 	// Owned by Run.
 	removalInputs    selectionInputs // of the last removeFilesWithoutPack
 	selectionInputs  selectionInputs
+	appliedKeys      *[]embargo.Key
 	inherited        Progress       // of the previous version
 	patchContents    map[int][]byte // during ApplyPatch
 	takedownsID      uint64         // see Status
@@ -186,6 +191,7 @@ func newStore(config Config) *Store {
 	config.WorkerCount = cmp.Or(config.WorkerCount, defaultWorkerCount)
 	store := &Store{config: config, wakeup: wait.NewSignal(), scanRequest: wait.NewSignal()}
 	store.order.Store(&config.Order)
+	store.embargoKeys.Store(&config.EmbargoKeys)
 	return store
 }
 

@@ -27,6 +27,8 @@ type Report struct {
 	Problems []Problem `json:"problems"`
 	// SkippedCount counts the Problems that are files which the member skips or has removed.
 	SkippedCount int `json:"skipped_files"`
+	// EmbargoedCount counts those whose ciphertext is right, and whose key has not arrived.
+	EmbargoedCount int `json:"embargoed_files,omitempty"`
 }
 
 // Problem says why one file failed verification.
@@ -40,6 +42,7 @@ const (
 	reasonNoTable      = "the download of this pack has not begun"
 	reasonMissing      = "missing"
 	reasonSkipped      = "skipped or removed"
+	reasonEmbargoed    = "under embargo"
 	reasonWrongSize    = "wrong size or type"
 	reasonWrongContent = "wrong content"
 	reasonUnconfirmed  = "shares an invalid piece with another file"
@@ -80,6 +83,9 @@ func (r *Report) addPack(ctx context.Context, version *version) error {
 		if reasons[index] == reasonSkipped {
 			r.SkippedCount++
 		}
+		if reasons[index] == reasonEmbargoed {
+			r.EmbargoedCount++
+		}
 		if reasons[index] != "" {
 			r.Problems = append(r.Problems, Problem{file.Path, reasons[index]})
 		}
@@ -100,6 +106,8 @@ func (l *layout) findProblems(ctx context.Context) ([]string, error) {
 		switch info, err := l.Lstat(l.getFinalPath(index)); {
 		case errors.Is(err, fs.ErrNotExist) && preferences[index].IsSkipped():
 			reasons[index] = reasonSkipped
+		case file.IsLocked():
+			reasons[index], pieces = reasonEmbargoed, l.appendPieces(pieces, index)
 		case errors.Is(err, fs.ErrNotExist):
 			reasons[index] = reasonMissing
 		case err != nil:
@@ -110,9 +118,11 @@ func (l *layout) findProblems(ctx context.Context) ([]string, error) {
 			pieces = l.appendPieces(pieces, index)
 		}
 	}
-	isSkipped := func(fileIndex int) bool { return reasons[fileIndex] == reasonSkipped }
-	damaged, err := l.hashStoredPieces(ctx, sortUnique(pieces), func(fileIndex int) (disk.File, error) {
-		if isSkipped(fileIndex) { // It keeps its part of the pieces that it shares.
+	isFinal := func(fileIndex int) bool {
+		return reasons[fileIndex] != reasonSkipped && reasons[fileIndex] != reasonEmbargoed
+	}
+	damaged, err := l.hashStoredPieces(ctx, sortUnique(pieces), isFinal, func(fileIndex int) (disk.File, error) {
+		if !isFinal(fileIndex) { // A skipped file keeps its part of the pieces that it shares.
 			return l.OpenFile(l.getPartialPath(fileIndex), os.O_RDONLY, 0)
 		}
 		if reasons[fileIndex] != "" {
@@ -120,12 +130,12 @@ func (l *layout) findProblems(ctx context.Context) ([]string, error) {
 		}
 		return l.OpenFile(l.getFinalPath(fileIndex), os.O_RDONLY, 0)
 	})
-	for _, piece := range l.excludeSpooledPieces(damaged, isSkipped) {
+	for _, piece := range l.excludeSpooledPieces(damaged, isFinal) {
 		files := l.listFiles([]int{piece})
 		for _, index := range files {
 			if len(files) == 1 {
 				reasons[index] = reasonWrongContent
-			} else if reasons[index] == "" {
+			} else if reasons[index] == "" || reasons[index] == reasonEmbargoed {
 				reasons[index] = reasonUnconfirmed
 			}
 		}
@@ -133,8 +143,8 @@ func (l *layout) findProblems(ctx context.Context) ([]string, error) {
 	return reasons, err
 }
 
-// excludeSpooledPieces returns those of damaged that do not verify with the skipped files' bytes from the spool.
-func (l *layout) excludeSpooledPieces(damaged []int, isSkipped func(fileIndex int) bool) []int {
+// excludeSpooledPieces returns those of damaged that do not verify with the partial files' bytes from the spool.
+func (l *layout) excludeSpooledPieces(damaged []int, isFinal func(fileIndex int) bool) []int {
 	_ = l.useFileAt(l.getStatePath(spoolFileName), os.O_RDONLY, 0, func(file disk.File) error { // An error excludes none.
 		stored, buffer := newSpool(l.version, file), make([]byte, l.header.PieceSize)
 		err := stored.scanSlots()
@@ -143,10 +153,12 @@ func (l *layout) excludeSpooledPieces(damaged []int, isSkipped func(fileIndex in
 				return false
 			}
 			_, err := l.assemblePiece(piece, buffer[:l.header.PieceLength(piece)], func(extent manifest.Extent, data []byte) error {
-				if isSkipped(extent.FileIndex) {
+				if !isFinal(extent.FileIndex) {
 					return stored.readExtent(piece, extent, data)
 				}
-				return l.useFileAt(l.getFinalPath(extent.FileIndex), os.O_RDONLY, 0, readInto(data, extent.FileOffset))
+				err := l.useFileAt(l.getFinalPath(extent.FileIndex), os.O_RDONLY, 0, readInto(data, extent.FileOffset))
+				l.restoreCiphertext(extent, data, true)
+				return err
 			})
 			return err == nil
 		})

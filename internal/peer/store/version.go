@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -144,15 +145,19 @@ func (v *version) readLayout() (*layout, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	layout, err := v.decodeLayout(encoded)
+	keys, err := v.readEmbargoKeys()
+	if err != nil {
+		return nil, err
+	}
+	layout, err := v.decodeLayout(encoded, keys)
 	if err != nil {
 		return nil, fmt.Errorf("%w intact: %w", errNoTable, err)
 	}
 	return layout, nil
 }
 
-func (v *version) decodeLayout(encoded []byte) (*layout, error) {
-	table, err := manifest.DecodeTable(v.header, encoded)
+func (v *version) decodeLayout(encoded []byte, keys []embargo.Key) (*layout, error) {
+	table, err := manifest.DecodeTable(v.header, encoded, keys...)
 	if err != nil {
 		return nil, err
 	}
@@ -166,7 +171,11 @@ func (v *version) decodeLayout(encoded []byte) (*layout, error) {
 
 // writeLayout verifies the start of the stream and stores it as the table file.
 func (v *version) writeLayout(stream []byte) (*layout, error) {
-	layout, err := v.decodeLayout(stream)
+	keys, err := v.readEmbargoKeys()
+	if err != nil {
+		return nil, err
+	}
+	layout, err := v.decodeLayout(stream, keys)
 	if err != nil {
 		return nil, err
 	}
