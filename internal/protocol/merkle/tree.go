@@ -89,10 +89,16 @@ func (t *Tree) PieceHash(pieceIndex int) Hash {
 // AppendProof appends the proof of piece pieceIndex to destination. It returns
 // ErrMismatch unless data is that piece.
 func (t *Tree) AppendProof(destination []byte, pieceIndex int, data []byte) ([]byte, error) {
-	proof := appendBlockHashes(slices.Grow(destination, ProofSize(t.PieceCount(), len(data))), data)
-	if pieceIndex < 0 || pieceIndex >= t.PieceCount() || sha256.Sum256(proof[len(destination):]) != t.PieceHash(pieceIndex) {
+	var blockHashes [64 * HashSize]byte
+	return t.AppendProofOfHashes(destination, pieceIndex, appendBlockHashes(blockHashes[:0], data))
+}
+
+// AppendProofOfHashes is AppendProof for the concatenated hashes of the piece's blocks.
+func (t *Tree) AppendProofOfHashes(destination []byte, pieceIndex int, blockHashes []byte) ([]byte, error) {
+	if pieceIndex < 0 || pieceIndex >= t.PieceCount() || sha256.Sum256(blockHashes) != t.PieceHash(pieceIndex) {
 		return nil, fmt.Errorf("piece %d: %w", pieceIndex, ErrMismatch)
 	}
+	proof := append(slices.Grow(destination, len(blockHashes)+ProofSize(t.PieceCount(), 0)), blockHashes...)
 	for height := range len(t.levels) - 1 {
 		sibling := t.getNode(height, (pieceIndex>>height)^1)
 		proof = append(proof, sibling[:]...)
