@@ -178,11 +178,17 @@ func (c *Coordinator) handleMemberMessage(session *session, message wire.Message
 		session.outbox.Enqueue(c.directory.pickCandidates(session, message))
 	case *wire.UnevenTerms:
 		c.unevenSwaps.setTerms(session, *message)
+	case *wire.DeliveryReport:
+		c.handleDeliveryReport(session, message)
 	case *wire.Signal:
 		if target := c.directory.findOutbox(message.Target, true); target != nil {
 			target.Enqueue(&wire.Signal{Target: message.Target, Source: session.getContact(), Search: message.Search})
 		}
 	case *wire.Document:
+		if message.Kind == wire.KeysDocument && len(message.Data) == 0 {
+			session.answerKeyRequest(c.documents.Snapshot())
+			return nil
+		}
 		return c.acceptDocument(message)
 	case *wire.Probe:
 		return session.handleProbe(len(message.Padding))

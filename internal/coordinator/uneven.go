@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"pollen/internal/coordinator/evidence"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/metadata"
@@ -15,6 +16,8 @@ import (
 
 // unevenSwaps introduces the donors among this coordinator's members to the recipients among them.
 type unevenSwaps struct {
+	claims claimChecker
+
 	mutex        sync.Mutex
 	scheduler    *uneven.Scheduler
 	participants map[identity.MemberID]*participant
@@ -24,22 +27,25 @@ type unevenSwaps struct {
 type participant struct {
 	session *session
 	contact wire.Contact
-	content wire.ContentID
+	terms   wire.UnevenTerms
 }
 
 func newUnevenSwaps(random *rand.Rand) *unevenSwaps {
-	return &unevenSwaps{scheduler: uneven.NewScheduler(random), participants: map[identity.MemberID]*participant{}}
+	return &unevenSwaps{
+		claims:    claimChecker{packs: map[wire.ContentID]*packEvidence{}},
+		scheduler: uneven.NewScheduler(random), participants: map[identity.MemberID]*participant{},
+	}
 }
 
 // setTerms must be called by the goroutine that receives for session.
 func (u *unevenSwaps) setTerms(session *session, terms wire.UnevenTerms) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if current := u.participants[session.member]; current != nil && current.content != terms.Content && terms.HourlyCount == 0 {
+	if current := u.participants[session.member]; current != nil && current.terms.Content != terms.Content && terms.HourlyCount == 0 {
 		return // The member has already moved on to another pack.
 	}
 	if session.hasRoute {
-		u.participants[session.member] = &participant{session, session.getContact(), terms.Content}
+		u.participants[session.member] = &participant{session, session.getContact(), terms}
 		u.scheduler.SetTerms(session.member, session.route, terms)
 	}
 }
@@ -66,6 +72,13 @@ func (u *unevenSwaps) planRound(current *catalog.Catalog, pack catalog.Pack) map
 	pairLimit := int(share * float64(uneven.ComputePairLimit(current.MemberCount)))
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
+	u.claims.useTable(current, content, func(table *evidence.Table) {
+		for member, p := range u.participants {
+			if p.terms.Content == content && p.terms.Shortfall > 0 {
+				u.scheduler.SetTerms(member, p.contact.Route, table.LimitTerms(time.Now(), member, p.terms))
+			}
+		}
+	})
 	u.scheduler.PlanRound(time.Now(), &pack.Manifest, pairLimit, func(donorID, recipientID identity.MemberID) {
 		if !current.IsInAudience(pack, donorID) || !current.IsInAudience(pack, recipientID) {
 			return

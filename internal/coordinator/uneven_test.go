@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/coordinator/evidence"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
@@ -14,18 +15,25 @@ import (
 )
 
 func TestUnevenRoundInformsBothSidesWithinTheAudience(t *testing.T) {
-	const donor, public, punchable, departed, outsider = 1, 2, 3, 4, 5
+	const donor, public, punchable, departed, liar, outsider = 1, 2, 3, 4, 5, 6
 	pack := catalog.Pack{Name: "jury", Group: "jury", Manifest: manifest.Header{
 		TotalSize: 48e9, PieceSize: 1 << 20, Published: time.Now(), Deadline: time.Now().Add(36 * time.Hour),
 	}}
-	current := &catalog.Catalog{MemberCount: 100, Packs: []catalog.Pack{pack}, Groups: map[string]catalog.MemberSet{"jury": {donor, public, punchable, departed}}}
-	swaps := newUnevenSwaps(rand.New(rand.NewPCG(1, 2)))
+	current := &catalog.Catalog{MemberCount: 100, Packs: []catalog.Pack{pack}, Groups: map[string]catalog.MemberSet{"jury": {donor, public, punchable, departed, liar}}}
+	swaps, content := newUnevenSwaps(rand.New(rand.NewPCG(1, 2))), wire.ContentID(pack.Manifest.ContentID())
 	for member := identity.MemberID(donor); member <= outsider; member++ {
 		registered := &session{member: member, hasRoute: true}
 		if member == punchable {
 			registered.route.Reachability = wire.Punchable
 		}
-		swaps.setTerms(registered, wire.UnevenTerms{Content: wire.ContentID(pack.Manifest.ContentID()), Shortfall: 1000 * uint32(member-donor), HourlyCount: 600})
+		swaps.setTerms(registered, wire.UnevenTerms{Content: content, Shortfall: 1000 * uint32(member-donor), HourlyCount: 600})
+		if member != liar {
+			swaps.claims.useTable(current, content, func(table *evidence.Table) {
+				for _, age := range []time.Duration{10 * time.Minute, 0} {
+					table.AddDelivery(time.Now().Add(-age), wire.Delivery{Partner: member, ByteCount: 200 << 20})
+				}
+			})
+		}
 		// Neither another pack's withdrawal nor the end of a replaced session withdraws the terms.
 		swaps.setTerms(registered, wire.UnevenTerms{Content: 7})
 		swaps.removeSession(&session{member: member})

@@ -70,7 +70,7 @@ func (d *distribution) releaseExcessSessionsLocked(now time.Time) {
 	states := make([]superseed.SessionState, 0, len(d.sessions))
 	for _, s := range d.sessions {
 		states = append(states, superseed.SessionState{
-			Member: s.member, UploadRate: s.demand.UploadRate, MissingCount: s.demand.MissingCount, Shortfall: s.demand.Shortfall,
+			Member: s.member, UploadRate: s.demand.UploadRate, MissingCount: s.demand.MissingCount, ClaimRank: d.superSeeder.RankClaim(s.member),
 			HasNeed: s.hasNeed, IsReceiving: s.sendingCount+len(s.unacknowledged) > 0,
 		})
 	}

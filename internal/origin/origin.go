@@ -123,9 +123,6 @@ func New(config Config) (*Origin, error) {
 	return o, nil
 }
 
-// Limiter returns the budget that everything else in the process must share.
-func (o *Origin) Limiter() *budget.Limiter { return o.limiter }
-
 // Endpoint returns the endpoint on which the origin listens.
 func (o *Origin) Endpoint() *transport.Endpoint { return o.endpoint }
 
@@ -199,7 +196,7 @@ func (o *Origin) serveConnection(ctx context.Context, conn *transport.Conn) erro
 	case current == nil || !current.admitsMember(conn.Remote().Member):
 		return conn.Send(&wire.PackRelease{RetryAfter: versionRetryInterval, LacksContent: true})
 	default:
-		return current.serveMember(conn, demand)
+		return current.serveMember(conn, demand, o.endpoint.Identity())
 	}
 }
 

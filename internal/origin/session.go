@@ -49,7 +49,7 @@ type session struct {
 }
 
 // serveMember handles one member's messages until the connection ends.
-func (d *distribution) serveMember(conn *transport.Conn, first *wire.PackDemand) error {
+func (d *distribution) serveMember(conn *transport.Conn, first *wire.PackDemand, self *identity.Identity) error {
 	s := &session{member: conn.Remote().Member, conn: conn, demandLimit: rate.NewLimiter(demandRate, demandBurst)}
 	s.writes = outbox.New(conn, maxQueuedWriteCount, runWrites)
 	if !d.openSession(s) {
@@ -59,6 +59,10 @@ func (d *distribution) serveMember(conn *transport.Conn, first *wire.PackDemand)
 	defer s.writes.Close()
 	d.log.recordConnection(s.member)
 	for message := wire.Message(first); ; {
+		// A member that has just changed packs may send the ticket of another, so that is no error.
+		if demand, ok := message.(*wire.PackDemand); ok && demand.Ticket.PieceCount != 0 && demand.Ticket.Verify(self, s.member, d.content) != nil {
+			demand.Ticket = wire.ShortfallTicket{}
+		}
 		err := d.handleMessage(s, message)
 		if receipt, ok := message.(*wire.PackReceipt); ok && err == nil {
 			d.log.recordPiece(d.source, receipt.Piece)
@@ -126,7 +130,7 @@ func (d *distribution) applyDemandLocked(s *session, demand *wire.PackDemand) er
 	s.demand, s.hasNeed = *demand, demand.HasNeed()
 	d.superSeeder.Update(time.Now(), s.member, superseed.Demand{
 		UploadRate: demand.UploadRate, MissingCount: demand.MissingCount, IsEmpty: demand.IsEmpty,
-		IsStarved: demand.IsStarved, Shortfall: demand.Shortfall, Candidates: demand.Candidates,
+		IsStarved: demand.IsStarved, Shortfall: demand.Shortfall, ConfirmedShortfall: demand.Ticket.PieceCount, Candidates: demand.Candidates,
 	})
 	return nil
 }

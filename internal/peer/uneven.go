@@ -23,11 +23,14 @@ type unevenTrader struct {
 	planner  *demand.UnevenPlanner
 }
 
-// startUnevenSwaps has active take part in uneven swaps whenever the catalog enables them. Only stop
-// interrupts the swaps that are open.
+// startUnevenSwaps has active take part in uneven swaps whenever the catalog enables them, and report
+// its partners' deliveries. Only stop interrupts the swaps that are open.
 func (p *Peer) startUnevenSwaps(ctx context.Context, header *manifest.Header, active *download.Download) (stop func()) {
 	trader := unevenTrader{p, header, wire.ContentID(header.ContentID()), plannedDownload{active, p}, new(demand.UnevenPlanner)}
-	return wait.StartTask(context.WithoutCancel(ctx), func(ctx context.Context) { p.discovery.ArrangeUnevenSwaps(ctx, header, trader) })
+	return wait.StartTask(context.WithoutCancel(ctx), func(ctx context.Context) {
+		defer wait.StartTask(ctx, func(ctx context.Context) { p.discovery.ReportDeliveries(ctx, header, p.engine.TakeDeliveries) })()
+		p.discovery.ArrangeUnevenSwaps(ctx, header, trader)
+	})
 }
 
 // computeCapBytes includes the caps of the member's earlier packs, because the ledger has one sum for all.

@@ -5,12 +5,16 @@ import (
 	"time"
 
 	"pollen/internal/protocol/grants"
+	"pollen/internal/protocol/identity"
 )
 
 const (
 	// receivedAssistWeight is how much of the assist that a member has received counts as shortfall
 	// in the order. It is below 1, so that a member whose estimate was too low is still completed.
 	receivedAssistWeight = 0.25
+	// Claims without a ticket get at most 1/unconfirmedDivisor of assist. They are false, or rest on
+	// stated hours, or come from a member that has no coordinator.
+	unconfirmedDivisor = 8
 	// assistPayloadShare is the part of an amount of egress that assist plans to use for payload.
 	assistPayloadShare = 0.9
 
@@ -38,6 +42,8 @@ func (c *Config) ComputeSpareEgress(egressBytes int64, unseenCount int, remainin
 type assistAccount struct {
 	spentCount     int
 	committedCount int
+	// unconfirmedCount is the part of both that is for claims without a ticket.
+	unconfirmedCount int
 	// remainingEgress is what the operator's total leaves this origin, in bytes on the wire.
 	remainingEgress int64
 	otherBytes      int64 // see SetOtherAssist
@@ -49,11 +55,15 @@ func (a *assistAccount) limitCommitment(r *recipient, pieceCount int) {
 
 func (a *assistAccount) setCommitment(r *recipient, pieceCount int) {
 	a.committedCount += pieceCount - r.assistCommitment
+	if r.isCommitmentUnconfirmed {
+		a.unconfirmedCount += pieceCount - r.assistCommitment
+	}
 	r.assistCommitment = pieceCount
 }
 
 func (a *assistAccount) chargeGrant(r *recipient) {
-	a.setCommitment(r, r.assistCommitment-1)
+	a.committedCount--
+	r.assistCommitment--
 	a.spentCount++
 	r.assistedCount++
 	r.demand.Shortfall--
@@ -70,15 +80,20 @@ func (s *Seeder) hasPriority(r *recipient) bool {
 	return isListed
 }
 
+// isConfirmed reports whether the operator or an unused ticket supports the claim of r.
+func (s *Seeder) isConfirmed(r *recipient) bool {
+	return r.demand.ConfirmedShortfall > r.assistedCount || s.hasPriority(r)
+}
+
 func (s *Seeder) isWithinAssistLimit(r *recipient) bool {
 	shortfall := r.demand.Shortfall
 	return shortfall > 0 && shortfall <= grants.ComputeMaxAssist(s.config.PieceCount, s.hasPriority(r))-r.assistedCount
 }
 
 // computeAssistOrder puts members with priority first. Within either class those with a commitment
-// come first, and then the smallest shortfall. Repeated small claims move a member back.
+// come first, and then the order of rankClaim.
 func (s *Seeder) computeAssistOrder(r *recipient) float64 {
-	order := float64(r.demand.Shortfall) + receivedAssistWeight*float64(r.assistedCount)
+	order := s.rankClaim(r)
 	if r.assistCommitment > 0 {
 		order = -1 / float64(r.assistCommitment)
 	}
@@ -86,6 +101,24 @@ func (s *Seeder) computeAssistOrder(r *recipient) float64 {
 		return -1 - 1/(order+2) // The same order, below every other member's.
 	}
 	return order
+}
+
+// RankClaim returns the position of the member's Shortfall in the order of assist: the least is served first.
+func (s *Seeder) RankClaim(member identity.MemberID) float64 {
+	if r := s.recipients[member]; r != nil && r.demand.Shortfall > 0 {
+		return max(s.computeAssistOrder(r), 0)
+	}
+	return 0
+}
+
+// rankClaim puts the smallest shortfall first, and unconfirmed claims last. Repeated small
+// claims move a member back. So does a ticket for much more than the claim, beyond what lost reports explain.
+func (s *Seeder) rankClaim(r *recipient) float64 {
+	rank := float64(r.demand.Shortfall) + receivedAssistWeight*float64(r.assistedCount)
+	if !s.isConfirmed(r) {
+		return rank + float64(s.config.PieceCount)
+	}
+	return max(rank, float64(r.demand.ConfirmedShortfall-grants.ComputeMaxAssist(s.config.PieceCount, false)))
 }
 
 // commitAssist reports whether r has a commitment, and makes one if the plan covers its shortfall.
@@ -98,7 +131,10 @@ func (s *Seeder) commitAssist(now time.Time, r *recipient) bool {
 		dueCount = affordableCount
 	}
 	if r.assistCommitment == 0 && s.assist.committedCount+r.demand.Shortfall <= dueCount {
-		s.assist.setCommitment(r, r.demand.Shortfall)
+		r.isCommitmentUnconfirmed = !s.isConfirmed(r)
+		if s.isConfirmed(r) || s.assist.unconfirmedCount+r.demand.Shortfall <= (s.assist.spentCount+affordableCount)/unconfirmedDivisor {
+			s.assist.setCommitment(r, r.demand.Shortfall)
+		}
 	}
 	return r.assistCommitment > 0 && affordableCount > 0
 }

@@ -26,7 +26,7 @@ func TestAssistCoversWholeShortfallsCheapestFirst(t *testing.T) {
 		})
 		f.addMembers(len(shortfalls), Demand{})
 		for index, shortfall := range shortfalls {
-			f.requestMissing(identity.MemberID(index+1), Demand{Shortfall: shortfall})
+			f.requestMissing(identity.MemberID(index+1), Demand{Shortfall: shortfall, ConfirmedShortfall: shortfall})
 		}
 		actual := make([]int, len(shortfalls))
 		for _, grant := range f.deliverAll() {
@@ -53,7 +53,7 @@ func (f *seederFixture) expectAssist(t *testing.T, shortfalls, expected [3]int) 
 	t.Helper()
 	for index, shortfall := range shortfalls {
 		if shortfall > 0 {
-			f.requestMissing(identity.MemberID(index+1), Demand{Shortfall: shortfall})
+			f.requestMissing(identity.MemberID(index+1), Demand{Shortfall: shortfall, ConfirmedShortfall: shortfall})
 		}
 	}
 	var actual [3]int
@@ -104,4 +104,33 @@ func TestAssistLeavesPartOfTheTotalForRescue(t *testing.T) {
 	f := newAssistFixture(10*time.Hour-time.Minute, 1000)
 	f.SetRemainingEgress(int64(float64((fixturePieceCount+50)*f.config.PieceSize) / assistPayloadShare))
 	f.expectAssist(t, [3]int{20, 60, 0}, [3]int{20, 0, 0})
+}
+
+func TestAssistServesConfirmedClaimsFirst(t *testing.T) {
+	f := newAssistFixture(10*time.Hour-time.Minute, 1000)
+	f.requestMissing(1, Demand{Shortfall: 1})
+	f.requestMissing(2, Demand{Shortfall: 1, ConfirmedShortfall: fixturePieceCount / 4})
+	f.requestMissing(3, Demand{Shortfall: 2, ConfirmedShortfall: 2})
+	expectOrder := func(expected ...identity.MemberID) {
+		t.Helper()
+		if actual := f.deliverAll(); !slices.EqualFunc(actual, expected, func(grant Grant, member identity.MemberID) bool { return grant.Member == member }) {
+			t.Errorf("actual grants %v, expected them for members %v", actual, expected)
+		}
+	}
+	expectOrder(3, 3, 2, 1)
+	// Member 3 has used up its ticket.
+	f.requestMissing(3, Demand{Shortfall: 1, ConfirmedShortfall: 2})
+	f.requestMissing(2, Demand{Shortfall: 2, ConfirmedShortfall: fixturePieceCount / 4})
+	expectOrder(2, 2, 3)
+}
+
+func TestUnconfirmedClaimsGetAnEighthOfAssist(t *testing.T) {
+	f := newAssistFixture(10*time.Hour-time.Minute, 80)
+	for range 10 {
+		f.requestMissing(1, Demand{Shortfall: 2})
+		f.requestMissing(2, Demand{Shortfall: 2})
+		f.deliverAll()
+	}
+	f.expectAssist(t, [3]int{0, 0, 71}, [3]int{})
+	f.expectAssist(t, [3]int{0, 0, 70}, [3]int{0, 0, 70})
 }

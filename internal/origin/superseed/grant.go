@@ -34,7 +34,7 @@ type Grant struct {
 	EndsDemand bool
 }
 
-// Demand is a member's request to the origin. Nothing in it can be verified.
+// Demand is a member's request to the origin. Only ConfirmedShortfall is verified.
 // A Demand replaces the member's previous one and is used up by its grants; the
 // zero value only offers to receive pieces of the initial seeding.
 type Demand struct {
@@ -48,6 +48,8 @@ type Demand struct {
 	IsStarved bool
 	// Shortfall is the number of pieces of deadline assist that it asks for.
 	Shortfall int
+	// ConfirmedShortfall is that of the member's wire.ShortfallTicket, which does not allow for assist so far.
+	ConfirmedShortfall int
 	// Candidates are the member's rarest missing pieces, as many as
 	// grants.ChooseCandidateCount says. Rescue and assist choose among them. The
 	// Seeder takes ownership.

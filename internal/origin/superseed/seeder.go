@@ -100,7 +100,8 @@ type recipient struct {
 	rescuedCount      int
 	assistedCount     int
 	// assistCommitment is the number of pieces that assist has reserved for it.
-	assistCommitment int
+	assistCommitment        int
+	isCommitmentUnconfirmed bool
 }
 
 // queueEntry is a recipient's state in the queue of one GrantReason.

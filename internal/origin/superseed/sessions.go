@@ -28,10 +28,11 @@ const (
 // SessionState describes one member's connection to an origin.
 type SessionState struct {
 	Member identity.MemberID
-	// UploadRate, MissingCount and Shortfall are those of the member's latest Demand.
+	// UploadRate and MissingCount are those of the member's latest Demand.
 	UploadRate   int64
 	MissingCount int
-	Shortfall    int
+	// ClaimRank is the result of Seeder.RankClaim.
+	ClaimRank float64
 	// HasNeed is set until that Demand is used up, and IsReceiving while a grant is outstanding.
 	HasNeed, IsReceiving bool
 }
@@ -103,8 +104,7 @@ func (l *SessionLimit) chooseExcess(sessions []SessionState) []SessionState {
 			idle = append(idle, session)
 		}
 	}
-	// Assist serves the largest shortfalls last.
-	slices.SortStableFunc(waiting, func(left, right SessionState) int { return cmp.Compare(right.Shortfall, left.Shortfall) })
+	slices.SortStableFunc(waiting, func(left, right SessionState) int { return cmp.Compare(right.ClaimRank, left.ClaimRank) })
 	candidates := slices.Concat(idle[:max(len(idle)-l.maxSessions/2, 0)], waiting)
 	return candidates[:min(len(candidates), max(len(sessions)-l.maxSessions, 0))]
 }

@@ -38,6 +38,8 @@ type Progress struct {
 	HasStatedHours bool
 	// HasPriority reports that the catalog names the member for assist.
 	HasPriority bool
+	// Ticket is the coordinator's latest confirmation of a shortfall.
+	Ticket wire.ShortfallTicket
 	// IsPaused reports that the member cannot store pieces at present.
 	IsPaused bool
 }
@@ -56,8 +58,8 @@ func Build(now time.Time, header *manifest.Header, progress Progress, isStalled,
 	demand.IsEmpty = progress.MissingCount == pieceCount
 	demand.IsStarved = progress.IsStarved && !demand.IsEmpty
 	shortfall := EstimateShortfall(now, header, progress)
-	if shortfall <= grants.ComputeMaxAssist(pieceCount, progress.HasPriority) {
-		demand.Shortfall = shortfall
+	if shortfall > 0 && shortfall <= grants.ComputeMaxAssist(pieceCount, progress.HasPriority) {
+		demand.Shortfall, demand.Ticket = shortfall, progress.Ticket
 	}
 	return demand
 }

@@ -54,7 +54,7 @@ func (s *Service) ArrangeUnevenSwaps(ctx context.Context, header *manifest.Heade
 			}
 		case introductions := <-answers:
 			// Earlier terms may still have been in force at the coordinator.
-			if introductions.Content != content || introductions.IsDonor != (sent.Shortfall == 0) {
+			if introductions.Content != content || introductions.IsDonor && sent.Shortfall > 0 {
 				continue
 			}
 			for _, contact := range introductions.Contacts {

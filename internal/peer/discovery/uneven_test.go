@@ -35,10 +35,16 @@ func TestDonorConnectsOnlyToTheRecipientWithATicket(t *testing.T) {
 	cluster := coordinatortest.StartCluster(t, 1)
 	cluster.PublishCatalog(0, catalog.Catalog{Sequence: 2, Manifest: &header, MemberCount: 3, DonorPercent: 10})
 	traders := make([]recordingTrader, 3)
-	// The third member claims more than any ticket covers.
+	// Both recipients make the same claim, but the third member delivers enough to finish.
+	deliveries := []wire.Delivery{{Partner: 2, ByteCount: header.TotalSize / 60}, {Partner: 3, ByteCount: header.TotalSize / 8}}
 	for index, member := range startMembers(t, cluster, len(traders)) {
-		traders[index].terms = wire.UnevenTerms{Shortfall: []uint32{0, 500, 1400}[index], HourlyCount: 3600}
+		traders[index].terms = wire.UnevenTerms{Shortfall: []uint32{0, 500, 500}[index], HourlyCount: 3600}
 		t.Cleanup(wait.StartTask(t.Context(), func(ctx context.Context) { member.ArrangeUnevenSwaps(ctx, &header, &traders[index]) }))
+		if index == 0 {
+			t.Cleanup(wait.StartTask(t.Context(), func(ctx context.Context) {
+				member.ReportDeliveries(ctx, &header, func(wire.ContentID) []wire.Delivery { return deliveries })
+			}))
+		}
 	}
 	coordinatortest.WaitUntil(t, "member 1 has donated to member 2", func() bool {
 		_, found := traders[0].recipients.LoadAndDelete(identity.MemberID(2))

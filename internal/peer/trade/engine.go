@@ -125,6 +125,7 @@ type swarmState struct {
 	lastFreeSlot time.Time
 	dialContext  context.Context
 	cancelDials  context.CancelFunc
+	deliveries   []wire.Delivery // since the last TakeDeliveries
 }
 
 func (s *swarmState) getBuffer() *[]byte {

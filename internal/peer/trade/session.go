@@ -49,6 +49,7 @@ type session struct {
 	lossCount         uint32         // the ledger's losses that the handshake allowed for
 	reserved          []wire.PieceID // reservations in swarm that this session owns
 	countedDonations  Donations      // the pair's part of Engine.totals
+	recordedBytes     int64          // the part of stats.ReceivedBytes that swarm.deliveries has had
 	outbox            []wire.Message
 	closeSent         bool
 	mayHaveLostPieces bool // a resumed transfer is of a volatile swarm or of another content
@@ -137,6 +138,7 @@ func (s *session) stopLocked(cause error) {
 	}
 	s.startDrainLocked()
 	s.countDonationsLocked()
+	s.recordDeliveryLocked()
 	for _, piece := range s.reserved {
 		s.swarm.Release(piece)
 	}

@@ -1,6 +1,7 @@
 package trade
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -115,4 +116,23 @@ func TestDonorSendsALivePieceOnlyAfterItHasReceivedOne(t *testing.T) {
 			expectEqual(t, "bytes sent beyond those received", donor.Totals().SentBytes-donor.Totals().ReceivedBytes, extraBytes)
 		})
 	}
+}
+
+func TestDeliveriesAreTakenOnceAndOmitExtraPieces(t *testing.T) {
+	runPair(t, 30, func(t *testing.T, donor, recipient *testNode) {
+		expectDeliveries := func(node *testNode, expected ...wire.Delivery) {
+			t.Helper()
+			if actual := node.TakeDeliveries(packInfo.Content); !slices.Equal(actual, expected) {
+				t.Errorf("deliveries to member %d: actual %+v, expected %+v", node.member, actual, expected)
+			}
+		}
+		donor.donateTo(recipient, extraBytes)
+		time.Sleep(time.Minute)
+		expectDeliveries(donor, wire.Delivery{Partner: recipient.member, ByteCount: testPieceSize, IsUneven: true})
+		expectDeliveries(recipient)
+		donor.connectTo(recipient, packInfo.Content)
+		time.Sleep(time.Minute)
+		expectDeliveries(recipient, wire.Delivery{Partner: donor.member, ByteCount: 29 * testPieceSize})
+		expectDeliveries(recipient)
+	})
 }

@@ -25,6 +25,8 @@ const (
 	// Without stated hours, a member may be online for only 1/onlineDayDivisor of each day.
 	onlineDayDivisor = 3
 	maxAssumedShare  = 0.5
+	// recipientPieceTime is about the longest that a recipient with many open swaps takes for one piece.
+	recipientPieceTime = 30 * time.Second
 	// Terms are sent again once a number has changed by updateFactor.
 	updateFactor = 1.125
 )
@@ -60,7 +62,9 @@ func (m Member) ComputeTerms(now time.Time, header *manifest.Header) wire.Uneven
 		shortfall = min(shortfall, max(certainShortfall, maxAssumedShare*float64(header.PieceCount())))
 		return wire.UnevenTerms{Shortfall: uint32(math.Ceil(shortfall)), HourlyCount: limitHourlyCount(maxRecipientUploadShare * hourlyRate)}
 	}
-	// The donation is spread over the rest of the download, since a complete member gives nothing.
+	// The donation is spread over the rest of the download, since a complete member gives nothing. It ends
+	// before the last pieces, or the donor would wait for them in its recipients' slow uplinks.
+	missing -= m.SwapRate * min(recipientPieceTime, header.Deadline.Sub(header.Published)/recipientMarginDivisor).Seconds()
 	donation := min(float64(m.DonationRoom), m.computeSpareCount(now, header), ExtraPieceCount*missing)
 	if donation < ExtraPieceCount {
 		return wire.UnevenTerms{}

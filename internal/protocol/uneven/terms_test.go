@@ -35,6 +35,7 @@ func TestTerms(t *testing.T) {
 		"fast, at its cap":          {hourlyRate: 7200, change: func(m *Member) { m.DonationRoom = 1 }},
 		"fast, with two more packs": {hourlyRate: 7200, change: func(m *Member) { m.LaterPacks = []manifest.Header{*header, *header} }},
 		"fast, complete":            {hourlyRate: 7200, change: func(m *Member) { m.MissingCount = 0 }},
+		"fast, nearly complete":     {hourlyRate: 7200, change: func(m *Member) { m.MissingCount = 60 }},
 		"neither safe nor short":    {hourlyRate: 2700},
 		"short after a night":       {hourlyRate: 1350, expected: wire.UnevenTerms{Shortfall: 9000, HourlyCount: 1013}},
 		"always on":                 {hourlyRate: 1125, change: func(m *Member) { m.HasStatedHours = true }},

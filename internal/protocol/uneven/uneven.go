@@ -24,9 +24,10 @@ const (
 	// ReservedEntryCount free router entries are left for dialing partners: below that, no uneven swap is attempted.
 	ReservedEntryCount = 32
 
-	intervalsPerJob = 1024
-	minInterval     = time.Second
-	maxInterval     = 2 * time.Minute
+	intervalsPerJob    = 1024
+	intervalsPerReport = 4
+	minInterval        = time.Second
+	maxInterval        = 2 * time.Minute
 )
 
 // ComputeDonationCap returns the most bytes that one member gives under the operator's donorPercent.
@@ -40,6 +41,11 @@ func NeedsDonorContact(route wire.Route) bool { return route.Reachability != wir
 // ComputeInterval returns the time between two rounds of introductions.
 func ComputeInterval(header *manifest.Header) time.Duration {
 	return min(max(header.Deadline.Sub(header.Published)/intervalsPerJob, minInterval), maxInterval)
+}
+
+// ComputeDeliveryInterval returns the time between two wire.DeliveryReport messages of a member.
+func ComputeDeliveryInterval(header *manifest.Header) time.Duration {
+	return intervalsPerReport * ComputeInterval(header)
 }
 
 // ComputeConnectDelay returns how long after its introduction a pair connects.

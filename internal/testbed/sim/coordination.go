@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"pollen/internal/coordinator/evidence"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/match"
 	"pollen/internal/protocol/uneven"
@@ -35,10 +36,11 @@ type coordination struct {
 type coordinator struct {
 	node
 	scheduler *uneven.Scheduler
+	evidence  *evidence.Table
 }
 
 func (s *swarm) startCoordinator(c *coordinator) {
-	c.isRunning, c.scheduler = true, uneven.NewScheduler(s.random)
+	c.isRunning, c.scheduler, c.evidence = true, uneven.NewScheduler(s.random), evidence.NewTable(&s.header)
 }
 
 // discovery is a member's state for finding partners.

@@ -34,6 +34,8 @@ type member struct {
 
 	// The pieces received from partners and from origins.
 	swappedCount, grantedCount int
+	// assistedCount is the part of grantedCount that is deadline assist.
+	assistedCount int
 	// The extra pieces of uneven swaps that it has given and taken, and its hole punches as a donor.
 	donatedCount, extraCount, unevenPunchCount int
 	isComplete                                 bool
@@ -79,6 +81,7 @@ type process struct {
 	discovery      discovery
 	client         originClient
 	uneven         unevenState
+	deliveries     deliveryState
 }
 
 func (s *swarm) newMember(plan *scenario.Member) member {

@@ -29,6 +29,9 @@ const (
 	// a three-byte member number, an IPv4 address and two ports.
 	messageBytes        = 104
 	compactContactBytes = 13
+	ticketBytes         = 190
+	// forwardedDeliveryBytes includes a share of the packet's headers.
+	forwardedDeliveryBytes = 25
 
 	// handshakeBytes is what each side of a new session sends, apart from its bitmap.
 	handshakeBytes = 5000

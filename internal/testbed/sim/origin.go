@@ -204,6 +204,9 @@ func (m *member) storeGrant(grant superseed.Grant) superseed.GrantOutcome {
 		return superseed.GrantDuplicate
 	}
 	m.grantedCount++
+	if grant.Reason == superseed.GrantAssist {
+		m.assistedCount++
+	}
 	m.needsMaintenance = true
 	m.held.Set(grant.Piece)
 	if !m.behavior.withholdsGrants {

@@ -32,6 +32,7 @@ func (s *swarm) observeProgress(m *member, now time.Duration) {
 		HeldCount: m.held.Count(), MissingCount: s.pieceCount - m.heldOrReserved.Count(), UploadRate: m.getReportedRate(),
 		IsStarved: allowsRescue && (m.behavior.claimsStarvation || m.partners.IsStarved(toTime(now), m.held.Count())),
 		SwapRate:  client.swapMeter.ReadRate(toTime(now), &s.header), Schedule: m.statedSchedule, HasStatedHours: s.statesHours,
+		Ticket: m.deliveries.ticket,
 	}
 	client.isStalled = allowsRescue && !m.held.IsFull() && (client.stallDetector.DetectStall(toTime(now), partners.TradeState{
 		PieceCount: s.pieceCount, HeldCount: m.held.Count(), PartnerCount: len(m.links),
@@ -54,7 +55,7 @@ func (o *origin) prepareDemand(m *member, now time.Duration) {
 	if !s.plan.Scenario.Origin.Assist {
 		next.Shortfall = 0
 	} else if m.behavior.claimsNeed {
-		next.Shortfall = min(1+s.pieceCount/falseAssistDivisor, next.MissingCount)
+		next.Shortfall, next.Ticket = min(1+s.pieceCount/falseAssistDivisor, next.MissingCount), m.deliveries.ticket
 	}
 	if session.serial == 0 {
 		shouldOffer := !session.isReleased && (o == m.origins[0] || client.isSwarmSmall)

@@ -125,5 +125,6 @@ func (s *swarm) collectMeasurements() *report.Measurements {
 	if s.plan.Scenario.UnevenSwapsPercent > 0 {
 		s.addUnevenDetails(result)
 	}
+	s.addLiarDetails(result)
 	return result
 }

@@ -75,7 +75,7 @@ func (o *origin) updateSession(m *member) {
 	o.controlBytes += acknowledgementBytes
 	o.superSeeder.Update(toTime(o.now), m.plan.ID(), superseed.Demand{
 		UploadRate: next.UploadRate, MissingCount: next.MissingCount, IsEmpty: next.IsEmpty,
-		IsStarved: next.IsStarved, Shortfall: next.Shortfall, Candidates: next.Candidates,
+		IsStarved: next.IsStarved, Shortfall: next.Shortfall, ConfirmedShortfall: next.Ticket.PieceCount, Candidates: next.Candidates,
 	})
 	if isNew {
 		o.sendStatus(m)
@@ -152,7 +152,7 @@ func (o *origin) describeSessions() []superseed.SessionState {
 		session := &m.client.sessions[o.index]
 		states[index] = superseed.SessionState{
 			Member: m.plan.ID(), UploadRate: session.demand.UploadRate, MissingCount: session.demand.MissingCount,
-			Shortfall: session.demand.Shortfall, HasNeed: session.schedule.IsOpen(), IsReceiving: m.client.receivingUntil > o.now,
+			ClaimRank: o.superSeeder.RankClaim(m.plan.ID()), HasNeed: session.schedule.IsOpen(), IsReceiving: m.client.receivingUntil > o.now,
 		}
 	}
 	return states

@@ -142,6 +142,7 @@ func newSwarm(plan *scenario.Plan, step time.Duration, maxSessions int) *swarm {
 func (s *swarm) runStep() {
 	s.applyEvents()
 	s.maintainPartners()
+	s.reportDeliveries()
 	s.runUnevenSwaps()
 	s.agreeSwaps()
 	s.transferPieces()

@@ -78,10 +78,17 @@ func (s *swarm) computeUnevenTerms(m *member) {
 }
 
 func (s *swarm) sendUnevenTerms(m *member) {
-	if c := m.discovery.coordinator; c != nil && uneven.IsUpdateDue(m.uneven.sentTerms, m.uneven.terms) {
-		m.uneven.sentTerms = m.uneven.terms
-		c.scheduler.SetTerms(m.plan.ID(), m.route, m.uneven.terms)
+	c, state := m.discovery.coordinator, &m.uneven
+	if c == nil {
+		return
+	}
+	isDue := uneven.IsUpdateDue(state.sentTerms, state.terms)
+	if isDue {
+		state.sentTerms = state.terms
 		s.chargeUnevenControl(acknowledgementBytes)
+	}
+	if isDue || state.sentTerms.Shortfall > 0 {
+		c.scheduler.SetTerms(m.plan.ID(), m.route, c.evidence.LimitTerms(toTime(s.now), m.plan.ID(), state.sentTerms))
 	}
 }
 
@@ -174,6 +181,8 @@ func (s *swarm) reserveUnevenPieces(m *member) {
 		if m == swap.recipient {
 			other, takenCount, upload, download = swap.donor, 1+uneven.ExtraPieceCount, recipientBytes, donorBytes
 			m.extraCount += uneven.ExtraPieceCount
+		} else {
+			m.deliveries.pending = append(m.deliveries.pending, wire.Delivery{Partner: other.plan.ID(), ByteCount: int64(s.pieceSize), IsUneven: true})
 		}
 		state.linkTime += toDuration(max(upload/m.plan.Upload, download/m.plan.Download) / payloadShare)
 		state.received.owner, state.received.partner = m, other
@@ -202,7 +211,7 @@ func (s *swarm) finishUnevenSwaps(m *member) {
 
 // addUnevenDetails states counts per member of the full job, and bytes as shares of the pack.
 func (s *swarm) addUnevenDetails(result *report.Measurements) {
-	var donatedShares, liarShares []float64
+	var donatedShares []float64
 	var swapCount, punchCount, recipientCount int
 	for index := range s.members {
 		m := &s.members[index]
@@ -212,9 +221,6 @@ func (s *swarm) addUnevenDetails(result *report.Measurements) {
 		if m.donatedCount > 0 {
 			donatedShares = append(donatedShares, float64(m.donatedCount)/float64(s.pieceCount))
 		}
-		if m.behavior.claimsNeed {
-			liarShares = append(liarShares, float64(m.extraCount)/float64(s.pieceCount))
-		}
 	}
 	for name, total := range map[string]int{
 		"uneven_introductions_per_member": s.scale * s.counters.unevenIntroductions, "uneven_punches_per_member": s.scale * punchCount,
@@ -223,10 +229,36 @@ func (s *swarm) addUnevenDetails(result *report.Measurements) {
 	} {
 		result.AddDetail(name, float64(total)/float64(len(s.members)))
 	}
-	for name, shares := range map[string][]float64{"donor_extra_upload": donatedShares, "liar_extra_download": liarShares} {
-		if len(shares) > 0 {
-			result.AddDetail(name+"_p50", float64(report.Percentile(shares, 50)))
-			result.AddDetail(name+"_max", slices.Max(shares))
+	addDistribution(result, "donor_extra_upload", donatedShares)
+}
+
+// addLiarDetails compares, as shares of the pack, what need liars and other members get without uploading.
+func (s *swarm) addLiarDetails(result *report.Measurements) {
+	shares, liarAssistCount := map[bool][]float64{}, 0
+	for index := range s.members {
+		m := &s.members[index]
+		isLiar := m.behavior.claimsNeed
+		shares[isLiar] = append(shares[isLiar], float64(m.extraCount+m.assistedCount)/float64(s.pieceCount))
+		if isLiar {
+			liarAssistCount += m.assistedCount
 		}
 	}
+	if len(shares[true]) > 0 {
+		addDistribution(result, "liar_extra_download", shares[true])
+		addDistribution(result, "honest_extra_download", shares[false])
+		result.AddDetail("liar_assist_copies", float64(liarAssistCount)/float64(s.pieceCount))
+	}
+}
+
+func addDistribution(result *report.Measurements, name string, values []float64) {
+	if len(values) == 0 {
+		return
+	}
+	var sum float64
+	for _, value := range values {
+		sum += value
+	}
+	result.AddDetail(name+"_mean", sum/float64(len(values)))
+	result.AddDetail(name+"_p50", float64(report.Percentile(values, 50)))
+	result.AddDetail(name+"_max", slices.Max(values))
 }

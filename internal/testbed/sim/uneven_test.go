@@ -23,6 +23,7 @@ func runUnevenScenario(t *testing.T, overrides ...string) (*report.Summary, *rep
 
 func TestUnevenSwapsCompleteSlowMembersWithinTheCap(t *testing.T) {
 	skipInShortMode(t)
+	// A cap of 1% allows each of 180 donors 2 extra pieces, and each of 20 slow members lacks about 37, so at most 9 of those complete.
 	for _, test := range []struct {
 		setting                       string
 		minShare, maxShare, maxUpload float64

@@ -138,19 +138,19 @@ func (d *lateDefector) intercept(conn *transport.Conn, message wire.Message) wir
 	return message
 }
 
-// needLiar never donates. However much it has received, it claims a shortfall that is small
-// enough to be served early, and asks for the most introductions.
+// needLiar never donates and reports no deliveries. However much it has received, it claims a
+// shortfall that is small enough to be served early, and asks for the most introductions.
 type needLiar struct{ packObserver }
 
 func (l *needLiar) intercept(_ *transport.Conn, message wire.Message) wire.Message {
 	pieceCount := l.observePieceCount(message)
-	terms, ok := message.(*wire.UnevenTerms)
-	if !ok {
-		return message
+	switch message := message.(type) {
+	case *wire.UnevenTerms:
+		return &wire.UnevenTerms{Content: message.Content, Shortfall: uint32(1 + pieceCount/falseShortfallDivisor), HourlyCount: uneven.MaxHourlyCount}
+	case *wire.DeliveryReport:
+		return &wire.DeliveryReport{Content: message.Content}
 	}
-	return editCopy(terms, func(claimed *wire.UnevenTerms) {
-		claimed.Shortfall, claimed.HourlyCount = uint32(1+pieceCount/falseShortfallDivisor), uneven.MaxHourlyCount
-	})
+	return message
 }
 
 // packObserver learns the size of the pack from the peer's demands to the origin.

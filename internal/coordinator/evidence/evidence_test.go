@@ -1,0 +1,119 @@
+package evidence
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/uneven"
+	"pollen/internal/protocol/wire"
+)
+
+const pieceCount, pieceSize, claimant = 36_000, 1 << 20, 1
+
+var (
+	published = time.Unix(1e9, 0)
+	// header needs 1,000 pieces an hour, or 1,800 with the assumed night.
+	header   = &manifest.Header{PieceSize: pieceSize, TotalSize: pieceCount * pieceSize, Published: published, Deadline: published.Add(36 * time.Hour)}
+	interval = uneven.ComputeDeliveryInterval(header)
+	maxClaim = wire.UnevenTerms{Shortfall: math.MaxUint32, HourlyCount: math.MaxUint32}
+)
+
+func TestClaimsAreLimitedToWhatTheRateImplies(t *testing.T) {
+	for _, test := range []struct{ hourlyRate, shortfall, hourlyCount, ticket float64 }{
+		{0, 0, 0, 0},
+		{600, 18_000, 450, 0},
+		{950, 17_000, 713, 2160},
+		{1500, 6000, 1125, 0},
+		{1810, 0, 0, 0},
+		{10_000, 0, 0, 0},
+	} {
+		table, now := NewTable(header), published
+		for now.Sub(published) < 4*time.Hour && test.hourlyRate > 0 {
+			now = now.Add(interval)
+			table.AddDelivery(now, wire.Delivery{Partner: claimant, ByteCount: int64(test.hourlyRate * interval.Hours() * pieceSize)})
+		}
+		terms, ticket := table.LimitTerms(now, claimant, maxClaim), table.ComputeTicket(now, claimant)
+		for _, pair := range [][2]float64{{float64(terms.Shortfall), test.shortfall}, {float64(terms.HourlyCount), test.hourlyCount}, {float64(ticket), test.ticket}} {
+			if math.Abs(pair[0]-pair[1]) > pair[1]/50 {
+				t.Errorf("actual %+v and a ticket for %d, expected %+v", terms, ticket, test)
+			}
+		}
+	}
+}
+
+func TestSmallerClaimsAndOffersAreUnchanged(t *testing.T) {
+	table := NewTable(header)
+	for index := range 3 {
+		table.AddDelivery(published.Add(time.Duration(index)*interval), wire.Delivery{Partner: claimant, ByteCount: 100 * pieceSize})
+	}
+	for _, expected := range []wire.UnevenTerms{{Content: 7, HourlyCount: 5000}, {Content: 7, Shortfall: 5, HourlyCount: 9}} {
+		if actual := table.LimitTerms(published.Add(2*interval), claimant, expected); actual != expected {
+			t.Errorf("actual %+v, expected %+v", actual, expected)
+		}
+	}
+}
+
+// runLiar returns the result of a member that uploads getHourlyRate pieces an hour and gets every introduction
+// that its limited terms allow. Its deliveries are reported half an interval late.
+func runLiar(getHourlyRate func(elapsed time.Duration) float64) (elapsed time.Duration, extraCount int) {
+	table, round := NewTable(header), interval/2
+	var unreported []wire.Delivery
+	for heldCount := 0.0; heldCount < pieceCount; elapsed += round {
+		now, uploadCount := published.Add(elapsed), getHourlyRate(elapsed)*round.Hours()
+		swapCount := int(min(float64(table.LimitTerms(now, claimant, maxClaim).HourlyCount)*round.Hours(), uploadCount))
+		for _, delivery := range unreported {
+			table.AddDelivery(now, delivery)
+		}
+		unreported = []wire.Delivery{{Partner: claimant, ByteCount: int64((uploadCount - float64(swapCount)) * pieceSize)}}
+		for range swapCount {
+			unreported = append(unreported, wire.Delivery{Partner: claimant, ByteCount: pieceSize, IsUneven: true})
+		}
+		if uploadCount == 0 {
+			unreported = nil
+		}
+		heldCount, extraCount = heldCount+uploadCount+float64(uneven.ExtraPieceCount*swapCount), extraCount+uneven.ExtraPieceCount*swapCount
+	}
+	return elapsed, extraCount
+}
+
+func TestNoThrottlingLetsAFastLiarFinishSooner(t *testing.T) {
+	if _, extraCount := runLiar(func(time.Duration) float64 { return 1200 }); extraCount < pieceCount/4 {
+		t.Fatalf("a slow member got %d extra pieces, expected at least %d", extraCount, pieceCount/4)
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		linkRate := rapid.Float64Range(4000, 20_000).Draw(t, "linkRate")
+		if _, extraCount := runLiar(func(time.Duration) float64 { return linkRate }); extraCount > 0 {
+			t.Fatalf("%d extra pieces at the full rate, expected none", extraCount)
+		}
+		phase := time.Duration(rapid.IntRange(4, 120).Draw(t, "phaseMinutes")) * time.Minute
+		shares := rapid.SliceOfN(rapid.SampledFrom([]float64{0, 0.05, 0.1, 0.2, 0.4, 1}), 0, 12).Draw(t, "shares")
+		shares = append(shares, 1)
+		elapsed, _ := runLiar(func(elapsed time.Duration) float64 { return linkRate * shares[int(elapsed/phase)%len(shares)] })
+		if honestHours := pieceCount / linkRate; elapsed.Hours() < 0.99*honestHours {
+			t.Fatalf("the liar took %v, expected at least 99%% of %.2f hours", elapsed, honestHours)
+		}
+	})
+}
+
+func TestReporterIsBelievedForOnePackAndADonation(t *testing.T) {
+	const reporter = 2
+	table, total := NewTable(header), int64(0)
+	for range 100 {
+		report := []wire.Delivery{
+			{Partner: reporter, ByteCount: 1},
+			{Partner: claimant, ByteCount: -1},
+			{Partner: claimant, ByteCount: math.MaxInt64, IsUneven: true},
+			{Partner: claimant, ByteCount: header.TotalSize / 10},
+		}
+		for _, delivery := range table.FilterReport(reporter, report) {
+			total += delivery.ByteCount
+		}
+	}
+	if expected := header.TotalSize * 3 / 2; total != expected {
+		t.Errorf("actual %d bytes, expected %d", total, expected)
+	}
+}
