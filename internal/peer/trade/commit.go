@@ -108,9 +108,11 @@ func (s *session) computeStallTimeoutLocked(ownUploadRate float64) time.Duration
 	const queuedBlockCount, maxFactor = 16, 3
 	minSeconds := s.swarm.config.StallTimeout.Seconds()
 	seconds := minSeconds
-	for _, uploadRate := range [...]float64{ownUploadRate, s.stats.UploadRate} {
-		if uploadRate > 0 && !s.swarm.info.IsUrgent {
-			seconds = max(seconds, min(queuedBlockCount*wire.BlockSize/uploadRate, maxFactor*minSeconds))
+	if !s.swarm.info.IsUrgent {
+		for _, uploadRate := range [...]float64{ownUploadRate, s.stats.UploadRate} {
+			if uploadRate > 0 {
+				seconds = max(seconds, min(queuedBlockCount*wire.BlockSize/uploadRate, maxFactor*minSeconds))
+			}
 		}
 	}
 	if s.isUneven {

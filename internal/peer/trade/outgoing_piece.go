@@ -1,49 +1,55 @@
 package trade
 
 import (
-	"hash/crc32"
 	"slices"
 
 	"pollen/internal/peer/swap"
+	"pollen/internal/platform/bufferpool"
 	"pollen/internal/protocol/wire"
 )
 
 // RangeStorage is a Storage that can read part of a piece. A session then keeps no piece in
 // memory between two writes, which would take one piece for each partner.
 type RangeStorage interface {
-	// ReadRange fills data from offset in a piece that ReadPiece has returned. It need not verify it.
-	ReadRange(piece wire.PieceID, offset int, data []byte) error
+	// ReadProof is ReadPiece for a caller that needs only the length of the data.
+	ReadProof(piece wire.PieceID, buffer []byte) (proof []byte, length int, err error)
+	// ReadBlocks fills data with the blocks from blockIndex on, and reports whether it could verify them.
+	ReadBlocks(piece wire.PieceID, blockIndex int, data []byte) bool
 }
 
-// maxRetainedBytes is the piece length up to which the memory is not worth the additional reads.
-const maxRetainedBytes = 64 << 10
-
-var (
-	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
-	// unloadedData gives a block its length until loadBlocks. Nothing writes to it.
-	unloadedData [wire.BlockSize]byte
-)
+// unloadedData gives a block its length until loadBlocks. Nothing writes to it.
+var unloadedData [wire.BlockSize]byte
 
 // outgoingPiece is the piece being sent. It has a swarm from the moment it is
 // due, and a length once it has been read.
 type outgoingPiece struct {
-	swarm       *swarmState
-	id          wire.PieceID
-	length      int
-	buffer      *[]byte
-	proof, data []byte
-	checksums   []uint32 // of the verified blocks, once data has been evicted
-	batched     bool     // its last block is in the batch
+	swarm   *swarmState
+	id      wire.PieceID
+	length  int
+	proof   []byte
+	data    []byte  // the whole piece, or nil while it is read for each write
+	buffer  *[]byte // holds data, or the blocks of one write
+	batched bool    // its last block is in the batch
 }
 
 func (p *outgoingPiece) isRead() bool { return p.length > 0 }
 
 func (p *outgoingPiece) needsRead() bool { return p.swarm != nil && !p.isRead() }
 
+// readProof sets proof and length, and data unless the piece can be read in parts.
+func (p *outgoingPiece) readProof() (err error) {
+	storage, ok := p.swarm.Swarm.(RangeStorage)
+	if !ok || p.swarm.info.PieceSize <= wire.BlockSize {
+		return p.readWhole()
+	}
+	defer p.releaseBuffer()
+	p.proof, p.length, err = storage.ReadProof(p.id, p.replaceBuffer(p.swarm.info.PieceSize))
+	p.proof = slices.Clone(p.proof)
+	return err
+}
+
 func (p *outgoingPiece) readWhole() (err error) {
-	p.releaseBuffer()
-	p.buffer = p.swarm.getBuffer()
-	proof, data, err := p.swarm.ReadPiece(p.id, *p.buffer)
+	proof, data, err := p.swarm.ReadPiece(p.id, p.replaceBuffer(p.swarm.info.PieceSize))
 	p.proof, p.data, p.length = slices.Clone(proof), data, len(data)
 	return err
 }
@@ -58,59 +64,50 @@ func (p *outgoingPiece) describeBlock(position swap.Position) wire.Block {
 	return block
 }
 
-// evictData replaces data with the checksums of its blocks, if the swarm can read them again.
-func (p *outgoingPiece) evictData() {
-	if _, ok := p.swarm.Swarm.(RangeStorage); !ok || p.checksums != nil || p.length <= maxRetainedBytes {
-		return
-	}
-	for block := range slices.Chunk(p.data, wire.BlockSize) {
-		p.checksums = append(p.checksums, crc32.Checksum(block, castagnoliTable))
-	}
-	p.releaseBuffer()
-}
-
-// loadBlocks sets the Data of consecutive blocks, which is valid until unloadBlocks. If evicted
-// bytes have changed or cannot be read, ReadPiece decides whether the piece is damaged.
+// loadBlocks sets the Data of consecutive blocks, which is valid until unloadBlocks. If
+// ReadBlocks cannot verify them, ReadPiece decides whether the piece is damaged.
 func (p *outgoingPiece) loadBlocks(blocks []wire.Block) error {
-	if len(blocks) > 0 && p.data == nil && !p.readUnchanged(blocks) {
-		if err := p.readWhole(); err != nil {
-			return err
-		}
+	if len(blocks) == 0 {
+		return nil
+	}
+	data, err := p.readBlocks(blocks[0].Index, len(blocks))
+	if err != nil {
+		return err
 	}
 	for index := range blocks {
-		blocks[index].Data = p.getData(blocks[index])
+		blocks[index].Data = data[index*wire.BlockSize:][:len(blocks[index].Data)]
 	}
 	return nil
 }
 
-// readUnchanged reads the part of data that blocks cover, and reports whether it has its checksums.
-func (p *outgoingPiece) readUnchanged(blocks []wire.Block) bool {
-	p.buffer = p.swarm.getBuffer()
-	p.data = (*p.buffer)[:p.length]
-	start := blocks[0].Index * wire.BlockSize
-	storage, _ := p.swarm.Swarm.(RangeStorage)
-	if storage.ReadRange(p.id, start, p.data[start:min(start+len(blocks)*wire.BlockSize, p.length)]) != nil {
-		return false
+func (p *outgoingPiece) readBlocks(blockIndex, blockCount int) ([]byte, error) {
+	offset := blockIndex * wire.BlockSize
+	if storage, ok := p.swarm.Swarm.(RangeStorage); ok && p.data == nil {
+		data := p.replaceBuffer(min(blockCount*wire.BlockSize, p.length-offset))
+		if storage.ReadBlocks(p.id, blockIndex, data) {
+			return data, nil
+		}
+		if err := p.readWhole(); err != nil {
+			return nil, err
+		}
 	}
-	return !slices.ContainsFunc(blocks, func(block wire.Block) bool {
-		return crc32.Checksum(p.getData(block), castagnoliTable) != p.checksums[block.Index]
-	})
-}
-
-func (p *outgoingPiece) getData(block wire.Block) []byte {
-	return p.data[block.Index*wire.BlockSize:][:len(block.Data)]
+	return p.data[offset:], nil
 }
 
 func (p *outgoingPiece) unloadBlocks(blocks []wire.Block) {
 	clear(blocks)
-	if p.checksums != nil {
+	if p.data == nil {
 		p.releaseBuffer()
 	}
 }
 
+func (p *outgoingPiece) replaceBuffer(length int) []byte {
+	p.releaseBuffer()
+	p.buffer = bufferpool.Get(length)
+	return (*p.buffer)[:length]
+}
+
 func (p *outgoingPiece) releaseBuffer() {
-	if p.buffer != nil {
-		p.swarm.buffers.Put(p.buffer)
-	}
+	bufferpool.Put(p.buffer)
 	p.buffer, p.data = nil, nil
 }

@@ -3,6 +3,7 @@ package trade
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"testing"
 
 	"pollen/internal/peer/swap"
@@ -11,11 +12,17 @@ import (
 
 const storedPieceLength = 7*wire.BlockSize + 100
 
-// storedPiece is a swarm of one piece, of which only ReadPiece notices damage.
+func generateBytes(length int) []byte {
+	data := make([]byte, length)
+	_, _ = rand.NewChaCha8([32]byte{byte(length)}).Read(data)
+	return data
+}
+
+// storedPiece is a swarm of one piece.
 type storedPiece struct {
 	Swarm
 	data           []byte
-	rangeErr       error
+	hasLostTags    bool
 	wholeReadCount int
 }
 
@@ -27,32 +34,33 @@ func (s *storedPiece) ReadPiece(_ wire.PieceID, buffer []byte) (proof, data []by
 	return nil, append(buffer[:0], s.data...), nil
 }
 
-func (s *storedPiece) ReadRange(_ wire.PieceID, offset int, data []byte) error {
-	if s.rangeErr == nil {
-		copy(data, s.data[offset:])
-	}
-	return s.rangeErr
+func (s *storedPiece) ReadProof(wire.PieceID, []byte) (proof []byte, length int, err error) {
+	return nil, len(s.data), nil
 }
 
-func TestEvictedBlocksAreSentOnlyIfUnchanged(t *testing.T) {
+func (s *storedPiece) ReadBlocks(_ wire.PieceID, blockIndex int, data []byte) bool {
+	offset := blockIndex * wire.BlockSize
+	return !s.hasLostTags && bytes.HasPrefix(generateBytes(storedPieceLength)[offset:], data[:copy(data, s.data[offset:])])
+}
+
+func TestBlocksAreSentOnlyIfVerified(t *testing.T) {
 	for name, test := range map[string]struct {
 		change                 func(*storedPiece)
 		expectedWholeReadCount int
 		expectedErr            error
 	}{
-		"unchanged":      {func(*storedPiece) {}, 1, nil},
-		"unreadable":     {func(s *storedPiece) { s.rangeErr = errors.ErrUnsupported }, 2, nil},
-		"damaged":        {func(s *storedPiece) { s.data[storedPieceLength-1]++ }, 2, ErrPieceLost},
-		"damaged before": {func(s *storedPiece) { s.data[0]++ }, 1, nil},
+		"unchanged":      {func(*storedPiece) {}, 0, nil},
+		"without tags":   {func(s *storedPiece) { s.hasLostTags = true }, 1, nil},
+		"damaged":        {func(s *storedPiece) { s.data[storedPieceLength-1]++ }, 1, ErrPieceLost},
+		"damaged before": {func(s *storedPiece) { s.data[0]++ }, 0, nil},
 	} {
 		stored := &storedPiece{data: generateBytes(storedPieceLength)}
 		piece := outgoingPiece{swarm: &swarmState{Swarm: stored, info: SwarmInfo{PieceSize: 8 * wire.BlockSize}}}
-		if err := piece.readWhole(); err != nil {
+		if err := piece.readProof(); err != nil {
 			t.Fatal(err)
 		}
-		piece.evictData()
 		if piece.buffer != nil {
-			t.Fatalf("%s: evictData kept the buffer", name)
+			t.Fatalf("%s: readProof kept the buffer", name)
 		}
 		test.change(stored)
 		blocks := []wire.Block{
@@ -66,7 +74,7 @@ func TestEvictedBlocksAreSentOnlyIfUnchanged(t *testing.T) {
 		if err == nil && !bytes.Equal(append(bytes.Clone(blocks[0].Data), blocks[1].Data...), expected) {
 			t.Errorf("%s: the blocks differ from the verified piece", name)
 		}
-		if piece.unloadBlocks(blocks); piece.buffer != nil {
+		if piece.unloadBlocks(blocks); piece.buffer != nil && stored.wholeReadCount == 0 {
 			t.Errorf("%s: unloadBlocks kept the buffer", name)
 		}
 	}

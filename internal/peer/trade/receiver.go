@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"time"
 
+	"pollen/internal/peer/blocklist"
 	"pollen/internal/peer/swap"
+	"pollen/internal/platform/bufferpool"
 	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/wire"
 )
@@ -19,13 +21,13 @@ type receiver struct {
 
 	// The piece being received.
 	source   *swarmState
-	blocks   blockList
+	blocks   blocklist.List
 	proof    []byte
 	verifier BlockVerifier
 }
 
 func (r *receiver) run() error {
-	defer r.blocks.releaseAll()
+	defer r.blocks.ReleaseAll()
 	for {
 		message, err := r.conn.Receive()
 		if err != nil {
@@ -109,7 +111,7 @@ func (r *receiver) handleBlock(block *wire.Block) error {
 	if err := r.verifyBlock(position.DownloadPiece, block); err != nil {
 		return fmt.Errorf("%w: block %d of piece %d: %w", errInvalidData, block.Index, position.DownloadPiece, err)
 	}
-	r.blocks.appendCopy(block.Data)
+	r.blocks.AppendCopy(block.Data)
 	whole := position.Offset+len(block.Data) == r.verifier.Length()
 
 	var reserved bool
@@ -153,9 +155,12 @@ func (r *receiver) creditBlockLocked(position swap.Position, length int, whole b
 // storePiece hands a whole piece to its swarm. The received counter has advanced even
 // if WritePiece fails, so this side still uploads its piece of the swap.
 func (r *receiver) storePiece(piece wire.PieceID, reserved bool) {
-	buffer := r.source.getBuffer()
-	defer r.source.buffers.Put(buffer)
-	err := r.source.WritePiece(piece, r.proof, r.blocks.moveTo(*buffer))
+	buffer := bufferpool.Get(r.verifier.Length())
+	defer bufferpool.Put(buffer)
+	data, err := r.blocks.MoveTo(*buffer)
+	if err == nil {
+		err = r.source.WritePiece(piece, r.proof, data)
+	}
 	if err == nil {
 		return
 	}

@@ -118,7 +118,7 @@ func (s *sender) takeBlocksLocked(blockLimit int) {
 }
 
 func (s *sender) readPiece() error {
-	err := s.piece.readWhole()
+	err := s.piece.readProof()
 	if errors.Is(err, ErrPieceLost) {
 		s.releasePiece()
 		return s.updateState(func() error {
@@ -138,7 +138,7 @@ func (s *sender) sendBatch() error {
 	if err := s.writeBatch(); err != nil {
 		return err
 	}
-	hasBlock := slices.ContainsFunc(s.batch, hasType[*wire.Block])
+	hasBlock := s.blockCount > 0
 	hasClose := slices.ContainsFunc(s.batch, hasType[*wire.Close])
 	clear(s.batch)
 	s.batch, s.blockCount = s.batch[:0], 0
@@ -155,19 +155,16 @@ func (s *sender) sendBatch() error {
 	})
 }
 
-// writeBatch holds no piece in memory while it waits, unless the batch has all of it.
+// writeBatch reads the blocks only after its wait for the uplink.
 func (s *sender) writeBatch() (err error) {
 	unsent, blocks := s.batch, s.blocks[:s.blockCount]
-	if len(blocks) > 0 && !s.piece.batched {
-		s.piece.evictData()
-	}
 	if conn, ok := s.conn.(PacedConn); ok {
 		if unsent, err = conn.Admit(unsent); err != nil {
 			return err
 		}
 	}
 	if err := s.piece.loadBlocks(blocks); err != nil {
-		return fmt.Errorf("read piece %d again: %w", s.piece.id, err)
+		return fmt.Errorf("read blocks of piece %d: %w", s.piece.id, err)
 	}
 	defer s.piece.unloadBlocks(blocks)
 	return s.conn.Send(unsent...)
