@@ -182,6 +182,7 @@ func (p *pack) checkComplete() error {
 		return err
 	}
 	p.complete = true
+	p.tags.RemoveFile()
 	// A directory that is not empty stays; the parent usually holds the state.
 	for _, directory := range []string{p.partialDirectory, filepath.Dir(p.partialDirectory)} {
 		if err := p.Remove(directory); ignoreNotExist(err) != nil && !errors.Is(err, fs.ErrExist) {

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 
+	"pollen/internal/peer/blocktag"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/parallel"
 	"pollen/internal/protocol/manifest"
@@ -148,16 +149,16 @@ func (l *layout) assemblePiece(pieceIndex int, data []byte, readExtent extentRea
 	return l.tree.AppendProof(nil, pieceIndex, data)
 }
 
-// hashPieces returns those of pieces that are damaged. Each worker uses one of
-// buffers, which it allocates if it is nil.
-func (l *layout) hashPieces(pieces []int, buffers [][]byte, readExtent extentReader) ([]int, error) {
+// hashPieces returns those of pieces that are damaged. Each worker uses one of buffers,
+// which it allocates if it is nil. A piece that matches tags, which may be nil, needs no hash.
+func (l *layout) hashPieces(pieces []int, buffers [][]byte, tags *blocktag.Cache, readExtent extentReader) ([]int, error) {
 	var mutex sync.Mutex
 	var damaged []int
 	err := parallel.Run(disk.LimitOpenFiles(len(buffers)), len(pieces), func(worker, index int) error {
 		if buffers[worker] == nil {
 			buffers[worker] = make([]byte, l.header.PieceSize)
 		}
-		_, err := l.assemblePiece(pieces[index], buffers[worker][:l.header.PieceLength(pieces[index])], readExtent)
+		err := l.checkPiece(pieces[index], buffers[worker][:l.header.PieceLength(pieces[index])], tags, readExtent)
 		if !isDamage(err) {
 			return err
 		}
@@ -173,7 +174,7 @@ func (l *layout) hashPieces(pieces []int, buffers [][]byte, readExtent extentRea
 // reports whether one must have no ciphertext.
 func (l *layout) hashStoredPieces(ctx context.Context, pieces []int, isDecrypted func(fileIndex int) bool, open func(fileIndex int) (disk.File, error)) ([]int, error) {
 	var handles handleCache
-	damaged, err := l.hashPieces(pieces, make([][]byte, runtime.GOMAXPROCS(0)), func(extent manifest.Extent, data []byte) error {
+	damaged, err := l.hashPieces(pieces, make([][]byte, runtime.GOMAXPROCS(0)), nil, func(extent manifest.Extent, data []byte) error {
 		openFile := func() (disk.File, error) { return open(extent.FileIndex) }
 		err := handles.useFile(extent.FileIndex, openFile, readInto(data, extent.FileOffset))
 		l.restoreCiphertext(extent, data, isDecrypted(extent.FileIndex))

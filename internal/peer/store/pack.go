@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"sync"
 
+	"pollen/internal/peer/blocktag"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/parallel"
 	"pollen/internal/protocol/bitmap"
@@ -21,6 +22,7 @@ type pack struct {
 	renameLock  sync.Locker
 	workerCount int
 	handles     handleCache
+	tags        *blocktag.Cache
 	spool       *spool
 	spooled     extentSet
 	// extensionMutex is held shared to write a partial file, and exclusively to extend one.
@@ -59,6 +61,7 @@ func openPack(layout *layout, renameLock sync.Locker, workerCount int) (*pack, e
 		renameLock:     new(sync.Mutex), // no piece I/O can reach the pack yet
 		workerCount:    workerCount,
 		spooled:        extentSet{byFile: map[int][]manifest.Extent{}},
+		tags:           blocktag.NewCache(layout.FS, layout.getStatePath(tagsFileName), layout.header.PieceSize),
 		record:         record,
 		files:          make([]packFile, len(layout.table.Files)),
 		fileSets:       newFileSets(len(layout.table.Files)),
@@ -302,5 +305,6 @@ func (p *pack) saveRecord() error {
 }
 
 func (p *pack) close() error {
+	p.tags.RemoveFile()
 	return errors.Join(p.handles.closeAll(), p.recordFile.Close(), p.spool.close())
 }

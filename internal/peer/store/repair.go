@@ -142,7 +142,7 @@ func (p *pack) countBatchPieces() int {
 func (p *pack) findDamage(pieces []int) ([]int, error) {
 	workerCount := min(p.countHashWorkers(), 1+len(pieces)*p.header.PieceSize/minWorkerShare)
 	var lockedFiles sync.Map // file index by piece
-	damaged, err := p.hashPieces(pieces, p.hashBuffers[:workerCount], func(extent manifest.Extent, data []byte) error {
+	damaged, err := p.hashPieces(pieces, p.hashBuffers[:workerCount], p.tags, func(extent manifest.Extent, data []byte) error {
 		err := p.readExtent(extent, data)
 		if !disk.IsInaccessible(err) {
 			return err
