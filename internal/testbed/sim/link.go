@@ -100,6 +100,7 @@ func (s *swarm) findFreeColor(members [2]*member) int {
 func (s *swarm) disconnectPair(p *pair) {
 	for side := range p.ends {
 		end, owner := &p.ends[side], p.ends[side].owner
+		s.recordDelivery(end)
 		for _, piece := range end.queue {
 			owner.heldOrReserved.Clear(int(piece))
 		}
