@@ -2,8 +2,8 @@ package operator
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -14,13 +14,18 @@ import (
 	"pollen/internal/protocol/manifest"
 )
 
+// ErrTakenDown reports a file that members would get in spite of a takedown.
+var ErrTakenDown = errors.New("has contents that were taken down under an embargo")
+
 // embargoPlan decides under which key each file of a pack's new version is published.
 type embargoPlan struct {
 	embargoes []*plannedEmbargo // newest first
 	previous  *manifest.Table   // empty for a new pack
 	// isPublished has the digests in the pack's stored versions, and isInOtherPack those in the other packs.
 	isPublished, isInOtherPack map[manifest.Digest]bool
-	takenDown                  []manifest.Digest
+	// firstSalt is the time of the publication, so that a restored backup repeats no key.
+	firstSalt uint64
+	takenDown []manifest.Digest
 }
 
 type plannedEmbargo struct {
@@ -34,6 +39,7 @@ type plannedEmbargo struct {
 // planEmbargoes adds the embargoes of target to next, except those that are already in force. options has the pack's stored versions.
 func (d *Directory) planEmbargoes(authority *identity.Authority, next *catalog.Catalog, target PackOptions, options manifest.BuildOptions) (*embargoPlan, error) {
 	plan, now := &embargoPlan{previous: new(manifest.Table), isPublished: map[manifest.Digest]bool{}, isInOtherPack: map[manifest.Digest]bool{}}, time.Now()
+	plan.firstSalt = uint64(options.Published.UnixNano())
 	for _, entry := range slices.Backward(next.Embargoes) {
 		planned := &plannedEmbargo{Embargo: entry, key: authority.DeriveEmbargoKey(entry.Salt), hasEnded: d.HasEmbargoEnded(entry, now)}
 		if entry.Pack == target.Name {
@@ -70,7 +76,7 @@ func (d *Directory) planEmbargoes(authority *identity.Authority, next *catalog.C
 func addDigests(set map[manifest.Digest]bool, sources ...*manifest.Source) {
 	for _, source := range sources {
 		for _, file := range source.Table().Files {
-			set[file.Digest] = file.Size > 0
+			set[file.PublicDigest()] = file.Size > 0
 		}
 	}
 }
@@ -86,7 +92,7 @@ func (p *embargoPlan) addEmbargo(authority *identity.Authority, next *catalog.Ca
 		if len(next.Embargoes) >= embargo.MaxCount {
 			return fmt.Errorf("there are already %d embargoes, which is the limit", embargo.MaxCount)
 		}
-		salt := rand.Uint64()
+		salt := p.firstSalt + uint64(len(next.Embargoes))
 		key := embargo.Key(authority.DeriveEmbargoKey(salt))
 		entry := catalog.Embargo{ID: key.ID(), Salt: salt, Pack: target.Name, SealedPattern: key.Seal(embargo.PadText(pattern))}
 		next.Embargoes = append(slices.Clone(next.Embargoes), entry)
@@ -133,7 +139,7 @@ func (p *embargoPlan) selectKey(file manifest.File) (*embargo.Key, error) {
 		return !e.hasEnded && e.pattern != "" && manifest.RankFiles([]manifest.File{file}, []string{e.pattern})[0] == 0
 	})
 	selected := p.findEmbargo(hadPath)
-	if isUnchanged := file.Digest != 0 && former.HasPlaintextDigest(file.Digest); !isUnchanged {
+	if !file.HasSameDigest(former) {
 		// A file that is replaced or renamed stays under its embargo. After the release, unchanged contents keep their pieces.
 		selected = cmp.Or(matched,
 			p.findEmbargo(func(e *plannedEmbargo) bool { return !e.hasEnded && hadPath(e) }),
@@ -143,7 +149,7 @@ func (p *embargoPlan) selectKey(file manifest.File) (*embargo.Key, error) {
 		return nil, fmt.Errorf("%q is already published without the embargo %q, so members have it; narrow the pattern", file.Path, matched.pattern)
 	}
 	if p.evadesTakedown(file.Digest, selected) {
-		return nil, fmt.Errorf("the contents of %q are taken down; remove the file, or cancel the takedown", file.Path)
+		return nil, fmt.Errorf("%q %w; remove the file, or cancel the takedown", file.Path, ErrTakenDown)
 	}
 	if selected == nil {
 		return nil, nil
@@ -152,8 +158,8 @@ func (p *embargoPlan) selectKey(file manifest.File) (*embargo.Key, error) {
 	return &selected.key, nil
 }
 
-// evadesTakedown reports whether the contents with digest are taken down, but not under the digest
-// that selected, which may be nil, would give them.
+// evadesTakedown reports whether the contents with digest are taken down only under the key of
+// another embargo than selected, which may be nil.
 func (p *embargoPlan) evadesTakedown(digest manifest.Digest, selected *plannedEmbargo) bool {
 	isTakenDown := func(e *plannedEmbargo) bool {
 		if e == nil {
@@ -161,7 +167,7 @@ func (p *embargoPlan) evadesTakedown(digest manifest.Digest, selected *plannedEm
 		}
 		return slices.Contains(p.takenDown, digest.Conceal(e.key))
 	}
-	return digest != 0 && !isTakenDown(selected) && (isTakenDown(nil) || slices.ContainsFunc(p.embargoes, isTakenDown))
+	return digest != 0 && !isTakenDown(selected) && !isTakenDown(nil) && slices.ContainsFunc(p.embargoes, isTakenDown)
 }
 
 // findEmbargo returns the newest embargo that satisfies predicate, or nil.

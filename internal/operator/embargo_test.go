@@ -87,7 +87,7 @@ func TestRestoredDirectoryKeepsAnEmbargoAndCanReleaseIt(t *testing.T) {
 
 func TestPublishRefusesAnEmbargoThatWouldNotHold(t *testing.T) {
 	directory := initWithTwoMembers(t)
-	expectEmbargoes(t, directory, PackOptions{}, sourceFiles{"public": "1", "banned": "2"})
+	expectEmbargoes(t, directory, PackOptions{Embargoes: []string{"banned"}}, sourceFiles{"public": "1", "banned": "2"}, "banned")
 	plan, err := directory.PlanTakedown([]string{"banned"})
 	requireNoError(t, errors.Join(err, directory.AddTakedown(plan, time.Time{})))
 	unchanged := directory.Catalog()

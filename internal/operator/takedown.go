@@ -131,7 +131,7 @@ func (d *Directory) replanTakedowns(next *catalog.Catalog, now time.Time, unstor
 func (d *Directory) ListTakenDownPaths(source *manifest.Source, now time.Time) (paths []string) {
 	_, digests := catalog.FindDueTakedowns(d.Catalog().Takedowns, now)
 	for _, file := range source.Table().Files {
-		if file.Digest != 0 && slices.Contains(digests, file.Digest) {
+		if file.IsListedIn(digests) {
 			paths = append(paths, file.Path)
 		}
 	}

@@ -19,7 +19,8 @@ type TakedownPlan struct {
 	// SharedPaths stay, because a file that is not taken down has the same contents.
 	SharedPaths []string
 
-	target takedownTarget
+	target  takedownTarget
+	digests []manifest.Digest // of Files, as their tables have them
 }
 
 // takedownTarget is what the operator named, and the newest version at that time.
@@ -67,7 +68,8 @@ type fileHistory struct {
 // fileRevision has the path, size and digest that a file had from version on.
 type fileRevision struct {
 	manifest.File
-	version uint64
+	publicDigest manifest.Digest
+	version      uint64
 }
 
 func (h *fileHistory) getLastFile() manifest.File { return h.revisions[len(h.revisions)-1].File }
@@ -86,11 +88,12 @@ func (d *Directory) loadFileHistories(current *catalog.Catalog, unstored ...pack
 		_, isCurrent := current.FindContent(record.Header.ContentID())
 		for index, history := range histories {
 			file := manifest.File{Path: path.Join(record.PackName, table.Files[index].Path), Size: table.Files[index].Size, Digest: table.Files[index].Digest}
+			publicDigest := table.Files[index].PublicDigest()
 			if history.revisions == nil {
 				all = append(all, history)
 			}
-			if history.isCurrent = isCurrent; history.revisions == nil || history.getLastFile() != file {
-				history.revisions = append(history.revisions, fileRevision{file, record.Header.Version})
+			if history.isCurrent = isCurrent; history.revisions == nil || history.getLastFile() != file || history.revisions[len(history.revisions)-1].publicDigest != publicDigest {
+				history.revisions = append(history.revisions, fileRevision{file, publicDigest, record.Header.Version})
 			}
 		}
 		tables[record.PackName], byIndex[record.PackName] = table, histories
@@ -132,13 +135,13 @@ func continueHistories(table, previous *manifest.Table, previousHistories []*fil
 
 // planTakedown finds the files of target. Those that one of earlier selects protect no contents.
 func planTakedown(histories []*fileHistory, target takedownTarget, earlier []takedownTarget) (plan TakedownPlan, isNeeded map[manifest.Digest]bool) {
-	selected, isNeeded := map[manifest.File]bool{}, map[manifest.Digest]bool{}
+	selected, isNeeded := map[manifest.File][]manifest.Digest{}, map[manifest.Digest]bool{}
 	for _, history := range histories {
 		isSelected := target.selects(history)
 		for _, revision := range history.revisions {
 			// Members delete a file without a digest as an earlier version of the current one.
 			if revision.Digest != 0 && (isSelected || target.hasPath(revision.Path)) {
-				selected[revision.File] = true
+				selected[revision.File] = append(selected[revision.File], revision.publicDigest)
 			}
 		}
 		if history.isCurrent && !isSelected && !slices.ContainsFunc(earlier, func(other takedownTarget) bool { return other.selects(history) }) {
@@ -150,7 +153,7 @@ func planTakedown(histories []*fileHistory, target takedownTarget, earlier []tak
 		if isNeeded[file.Digest] {
 			plan.SharedPaths = append(plan.SharedPaths, file.Path)
 		} else {
-			plan.Files = append(plan.Files, file)
+			plan.Files, plan.digests = append(plan.Files, file), append(plan.digests, selected[file]...)
 		}
 	}
 	return plan, isNeeded
@@ -174,10 +177,7 @@ func checkTakedownPaths(histories []*fileHistory, paths []string) error {
 
 // appendDigests returns the distinct digests of others and of the plan's files, in ascending order.
 func (p TakedownPlan) appendDigests(others []manifest.Digest) []manifest.Digest {
-	digests := slices.Clone(others)
-	for _, file := range p.Files {
-		digests = append(digests, file.Digest)
-	}
+	digests := slices.Concat(others, p.digests)
 	slices.Sort(digests)
 	return slices.Compact(digests)
 }

@@ -17,16 +17,13 @@ func (d *distribution) applyTakedownsLocked(now time.Time) {
 	}
 }
 
-// findWithdrawnPieces returns the pieces in which every file has one of digests.
+// findWithdrawnPieces returns the pieces in which every file has one of digests, which are ascending.
 func findWithdrawnPieces(source *manifest.Source, digests []manifest.Digest) *bitmap.Bitmap {
-	header, isWithdrawn := source.Header(), map[manifest.Digest]bool{}
-	for _, digest := range digests {
-		isWithdrawn[digest] = true
-	}
+	header := source.Header()
 	withdrawn, needed := bitmap.New(header.PieceCount()), bitmap.New(header.PieceCount())
 	for _, file := range source.Table().Files {
 		for piece, end := header.PieceRange(file); piece < end; piece++ {
-			if !isWithdrawn[file.Digest] {
+			if !file.IsListedIn(digests) {
 				needed.Set(piece)
 				withdrawn.Clear(piece)
 			} else if !needed.Has(piece) {

@@ -28,13 +28,14 @@ func (t Takedown) IsDue(now time.Time) bool {
 	return len(t.Digests) > 0 && (t.Time == 0 || now.Unix() >= t.Time)
 }
 
-// FindDueTakedowns returns a bit for the index of each takedown that is due, and their digests.
+// FindDueTakedowns returns a bit for the index of each takedown that is due, and their ascending digests.
 func FindDueTakedowns(takedowns []Takedown, now time.Time) (mask uint64, digests []manifest.Digest) {
 	for index, takedown := range takedowns {
 		if takedown.IsDue(now) {
 			mask, digests = mask|1<<index, append(digests, takedown.Digests...)
 		}
 	}
+	slices.Sort(digests)
 	return mask, digests
 }
 

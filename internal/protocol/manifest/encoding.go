@@ -43,7 +43,7 @@ func encodeTable(files []File, directories []string, dataHashes []merkle.Hash) [
 		}
 		encoded = binary.AppendUvarint(encoded, attributes)
 		if hasDigests {
-			encoded = binary.LittleEndian.AppendUint64(encoded, uint64(file.Digest))
+			encoded = binary.LittleEndian.AppendUint64(encoded, uint64(file.PublicDigest()))
 		}
 		previous = file
 	}
@@ -134,6 +134,9 @@ func (d *tableDecoder) readFiles(header Header) []File {
 		file.Offset, file.Executable = previous.End()+attributes>>1, attributes&1 == 1
 		if d.format != tableFormatWithoutDigests {
 			file.Digest = Digest(d.readUint64("file digest"))
+		}
+		if file.IsUnlocked() {
+			file.Encryption.publicDigest, file.Digest = file.Digest, file.Encryption.secrets.Digest
 		}
 		files, previous = append(files, file), file
 	}

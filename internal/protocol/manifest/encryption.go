@@ -26,23 +26,24 @@ const (
 type Encryption struct {
 	Embargo embargo.ID
 
-	sealedEntry []byte       // the secrets and the path
-	key         *embargo.Key // nil while the file is locked
-	secrets     fileSecrets
+	sealedEntry  []byte       // the secrets and the path
+	key          *embargo.Key // nil while the file is locked
+	secrets      fileSecrets
+	publicDigest Digest
 }
 
 type fileSecrets struct {
 	ContentKey embargo.ContentKey
+	Digest     Digest
 	// Head starts and Tail ends with the file's first and last bytes of plaintext.
 	Head, Tail [SampleSize]byte
 }
 
-// EmbargoSelector returns the key under which a file is to be published, or nil for none. The
-// file has the digest of its plaintext.
+// EmbargoSelector returns the key under which a file is to be published, or nil for none.
 type EmbargoSelector func(File) (*embargo.Key, error)
 
 // IsLocked reports whether the file is encrypted and its table was decoded without the key. Its
-// Path is then a placeholder.
+// Path is then a placeholder, and its Digest is concealed.
 func (f File) IsLocked() bool { return f.Encryption != nil && f.Encryption.key == nil }
 
 // IsUnlocked reports whether the file is encrypted and its table was decoded with the key.
@@ -62,12 +63,22 @@ func (f File) IsPlaintextEdge(data []byte, fileOffset int64) bool {
 	return bytes.HasSuffix(data, f.Encryption.secrets.Tail[SampleSize-length:])
 }
 
-// HasPlaintextDigest reports whether digest is that of the file's plaintext. It is false for a locked file.
-func (f File) HasPlaintextDigest(digest Digest) bool {
+// HasPlaintextDigest reports whether digest is that of the file's plaintext.
+func (f File) HasPlaintextDigest(digest Digest) bool { return digest == f.Digest }
+
+// PublicDigest returns the digest in the encoded table, which is Digest unless the file is unlocked.
+func (f File) PublicDigest() Digest {
 	if f.IsUnlocked() {
-		digest = digest.Conceal(*f.Encryption.key)
+		return f.Encryption.publicDigest
 	}
-	return digest == f.Digest
+	return f.Digest
+}
+
+// IsListedIn reports whether digests, which must be ascending, has either digest of the file.
+func (f File) IsListedIn(digests []Digest) bool {
+	_, hasDigest := slices.BinarySearch(digests, f.Digest)
+	_, hasPublicDigest := slices.BinarySearch(digests, f.PublicDigest())
+	return f.Digest != 0 && (hasDigest || hasPublicDigest)
 }
 
 // Conceal returns the digest that the table has for these contents under key. With d itself, a
@@ -99,14 +110,13 @@ func (t *Table) encryptFiles(directory string, contentHashes [][sha256.Size]byte
 }
 
 func (f File) encrypt(directory string, key *embargo.Key, contentHash [sha256.Size]byte) (File, error) {
-	secrets := fileSecrets{ContentKey: key.DeriveContentKey(contentHash)}
+	secrets := fileSecrets{ContentKey: key.DeriveContentKey(contentHash), Digest: f.Digest}
 	path, length := filepath.Join(directory, f.Path), min(f.Size, SampleSize)
 	if err := cmp.Or(readFileRange(path, 0, secrets.Head[:length]), readFileRange(path, f.Size-length, secrets.Tail[SampleSize-length:])); err != nil {
 		return f, fmt.Errorf("read source file: %w", err)
 	}
 	entry, _ := binary.Append(nil, binary.BigEndian, secrets) // The type has a fixed size.
-	f.Encryption = &Encryption{key.ID(), key.Seal(append(entry, embargo.PadText(f.Path)...)), key, secrets}
-	f.Digest = f.Digest.Conceal(*key)
+	f.Encryption = &Encryption{key.ID(), key.Seal(append(entry, embargo.PadText(f.Path)...)), key, secrets, f.Digest.Conceal(*key)}
 	return f, nil
 }
 

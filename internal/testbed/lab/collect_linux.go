@@ -63,7 +63,9 @@ func (m *machine) collectOutcomes() ([]report.Outcome, error) {
 			return err
 		})
 	}
-	return outcomes, group.Wait()
+	err = group.Wait()
+	m.collectKeyTimes(directory.Catalog(), outcomes)
+	return outcomes, err
 }
 
 // collectOutcome takes the time of completion from the member's trace, and

@@ -81,7 +81,7 @@ func Run(ctx context.Context, config Config) (_ *Result, err error) {
 			err = errors.Join(err, m.removeDisks())
 		}
 	}()
-	if err := m.runSwarm(ctx, m.observeMembers, m.observeDashboard, m.observePlayers, m.compareClocks); err != nil {
+	if err := m.runSwarm(ctx, m.observeMembers, m.observeDashboard, m.observePlayers, m.observeSecrecy, m.compareClocks); err != nil {
 		return nil, err
 	}
 	return m.collectResult()

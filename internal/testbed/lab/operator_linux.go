@@ -41,7 +41,7 @@ func (m *machine) createOperatorDirectory(ctx context.Context) error {
 	if _, err := directory.AddMembers(s.Members); err != nil || !s.HasPack() {
 		return err
 	}
-	_, err = directory.Publish(ctx, m.getSourceDirectory(), manifest.BuildOptions{
+	_, err = directory.PublishPack(ctx, m.buildPackOptions(), m.getSourceDirectory(), manifest.BuildOptions{
 		PieceSize: int(s.Pack.PieceSize), Published: m.Start, Deadline: m.Start.Add(m.Plan.Deadline()),
 	})
 	return err

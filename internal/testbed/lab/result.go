@@ -69,6 +69,7 @@ func Merge(plan *scenario.Plan, results []*Result, lossTimes map[int]time.Durati
 	countLateChunks(measurements.Outcomes, verdict.Live)
 	verdict.CheckWholeRun()
 	checkShares(plan, report.Summarize(plan, measurements), &verdict)
+	addReleaseDetails(measurements, plan, &verdict)
 	addVerdict(measurements, &verdict)
 	addUnevenDetails(measurements, plan, &verdict)
 	return measurements, nil

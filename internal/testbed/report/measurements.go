@@ -37,6 +37,8 @@ type Outcome struct {
 	// which is measured from the start of the run.
 	Complete   bool          `json:"complete,omitzero"`
 	Completion time.Duration `json:"completion,omitzero"`
+	// KeyTime is when the member first had the key of the embargo, or zero.
+	KeyTime time.Duration `json:"key_time,omitempty"`
 	// Progress is the share of the pack that an incomplete member holds.
 	Progress        float64         `json:"progress,omitzero"`
 	WholeFileShares WholeFileShares `json:"whole_file_shares,omitempty"`

@@ -61,6 +61,8 @@ type Pack struct {
 	OrderedFiles int `toml:"ordered_files"`
 	// PieceSize is zero to use the size that publishing would choose.
 	PieceSize config.Size `toml:"piece_size"`
+	// Release, unless it is zero, puts the pack under an embargo until that time. The simulator ignores it.
+	Release config.Duration `toml:"release"`
 }
 
 // Live describes a generated stream. It starts at Start with PreRoll of chunks

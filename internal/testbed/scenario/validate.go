@@ -64,6 +64,7 @@ func (s *Scenario) validateKeys(v validator) error {
 	requireChoice(v, "policy.piece_choice", s.Policy.PieceChoice, PieceChoiceFiles, PieceChoiceRarest, PieceChoiceRandom)
 	requireRange(v, "policy.partners", s.Policy.Partners, 0, 64)
 	requireRange(v, "disk.flush_delay", s.Disk.FlushDelay, 0, maxDelay)
+	requireRange(v, "pack.release", s.Pack.Release, 0, s.Deadline)
 	s.validateContent(v)
 	s.validateNetwork(v)
 	s.validateBroadcaster(v)

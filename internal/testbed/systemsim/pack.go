@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"maps"
@@ -80,8 +81,12 @@ func (s *swarm) publishVersion(packName string, files fileSet) {
 	if earlier := s.packVersions[packName]; len(earlier) > 0 && maps.EqualFunc(files, earlier[len(earlier)-1], bytes.Equal) {
 		return
 	}
-	source, err := s.publishFiles(packName, files)
-	if err != nil {
+	target := operator.PackOptions{Name: packName}
+	files, release := s.planEmbargo(&target, files)
+	source, err := s.publishFiles(target, files)
+	if errors.Is(err, operator.ErrTakenDown) {
+		return
+	} else if err != nil {
 		s.evidence.addViolation(Liveness, "publish version %d: %v", len(s.versions)+1, err)
 		return
 	}
@@ -93,19 +98,22 @@ func (s *swarm) publishVersion(packName string, files fileSet) {
 		}
 	}
 	s.versions, s.publications = append(s.versions, output), append(s.publications, publication{source, packName})
+	if !release.IsZero() {
+		s.startEmbargo(release)
+	}
 	s.logger.Info("version published", "version", len(s.versions), "files", output.String())
 }
 
-func (s *swarm) publishFiles(packName string, files fileSet) (*manifest.Source, error) {
+func (s *swarm) publishFiles(target operator.PackOptions, files fileSet) (*manifest.Source, error) {
 	sourceDirectory, source := filepath.Join(s.directory, fmt.Sprint("source", len(s.versions)+1)), fstest.MapFS{}
 	for path, data := range files {
 		source[path] = &fstest.MapFile{Data: data}
 	}
-	if err := os.CopyFS(sourceDirectory, source); err != nil {
+	if err := errors.Join(os.RemoveAll(sourceDirectory), os.CopyFS(sourceDirectory, source)); err != nil { // A refused version leaves its files.
 		return nil, err
 	}
-	target, lifetime := operator.PackOptions{Name: packName}, cmp.Or(s.plan.PackLifetime, time.Hour)
-	if packName == juryPack { // It interrupts the other packs.
+	lifetime := cmp.Or(s.plan.PackLifetime, time.Hour)
+	if target.Name == juryPack { // It interrupts the other packs.
 		target.Group, lifetime = juryPack, lifetime/2
 	}
 	options := manifest.BuildOptions{PieceSize: s.plan.PieceSize, Published: time.Now(), Deadline: time.Now().Add(lifetime)}

@@ -27,6 +27,8 @@ type Plan struct {
 	// PackLifetime is the time from each publication to its deadline. The default is an hour.
 	PackLifetime       time.Duration
 	UnevenSwapsPercent int
+	// Releases are the ascending times at which embargoes end. Each publication starts the next one.
+	Releases []time.Duration
 	// Stream is nil in a history without a live stream.
 	Stream *StreamPlan
 	// SharesFirstServer runs the first origin and the first coordinator as "pollen serve" does.
@@ -184,7 +186,7 @@ func (p *Plan) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d bytes in %d files, pieces of %d, budget %d B/s, %d origins, %d coordinators, first server shared: %v",
 		p.PackSize, p.FileCount+p.EqualSizeFileCount, p.PieceSize, p.Budget, len(p.Origins), len(p.Coordinators), p.SharesFirstServer)
-	fmt.Fprintf(&text, "\ntotal %d bytes, pack lifetime %v, uneven swaps %d%%", p.EgressLimit, p.PackLifetime, p.UnevenSwapsPercent)
+	fmt.Fprintf(&text, "\ntotal %d bytes, pack lifetime %v, uneven swaps %d%%, releases %v", p.EgressLimit, p.PackLifetime, p.UnevenSwapsPercent, p.Releases)
 	if p.Stream != nil {
 		fmt.Fprintf(&text, "\nstream %+v", *p.Stream)
 	}

@@ -72,6 +72,7 @@ type swarm struct {
 	versions      []fileSet            // the files of all packs after each publication, by their paths in the output
 	packVersions  map[string][]fileSet // the versions of each pack, which only corrections use
 	takedowns     []takedown
+	embargoes     embargoState
 }
 
 // Run executes plan and checks the history. It must be called in a testing/synctest bubble,
@@ -83,6 +84,7 @@ func Run(plan Plan, directory string, logger *slog.Logger) (Result, error) {
 	}
 	recoveryTime := s.runHistory()
 	playback, routerEntryCount, totalShare := s.checkPlayers(), s.checkRouterEntries(), s.total.checkAtEnd()
+	s.checkKeyTimes()
 	result, err := s.auditHistory()
 	result.Playback, result.RecoveryTime, result.MaxRouterEntryCount, result.MaxTotalShare = playback, recoveryTime, routerEntryCount, totalShare
 	return result, err
@@ -92,6 +94,7 @@ func newSwarm(plan Plan, directory string, logger *slog.Logger) (s *swarm, err e
 	time.Sleep(time.Until(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC))) // A bubble begins in 2000, before any live epoch.
 	s = &swarm{plan: plan, directory: directory, start: time.Now(), logger: logger, network: simnet.New(plan.Seed)}
 	s.total.swarm, s.packVersions = s, map[string][]fileSet{}
+	s.embargoes.releaseTimes = map[uint64]time.Time{}
 	s.addServers()
 	options := operator.InitOptions{Budget: fmt.Sprint(plan.Budget, "B/s"), UnevenSwapsPercent: plan.UnevenSwapsPercent}
 	options.Origins, options.Coordinators = s.listServerAddresses()
@@ -133,6 +136,7 @@ func (s *swarm) runHistory() (recoveryTime time.Duration) {
 		stopOperator = wait.StartTask(context.Background(), s.total.respondToStops)
 	}
 	s.runSchedule()
+	s.embargoes.tasks.Wait()
 	faultsEnded := time.Now()
 	if s.feed != nil {
 		s.total.liftLimit()
