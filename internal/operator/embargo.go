@@ -111,7 +111,7 @@ func (d *Directory) ListEncryptedFiles() (files map[embargo.ID][]manifest.File, 
 // loadEmbargoKeys returns no keys if the file is absent or damaged. A caller that needs one returns newMissingKeyError.
 func (d *Directory) loadEmbargoKeys() embargo.KeySet {
 	signed, _ := disk.ReadFile(disk.OS{}, d.getPath(packDirectoryName, embargoKeysFileName), embargo.MaxKeySetSize)
-	keys, _ := embargo.KeySet{}.Merge(d.serverKey.OperatorKey(), signed)
+	keys, _ := embargo.KeySet{}.Merge(d.Catalogs.OperatorKey(), signed)
 	return keys
 }
 

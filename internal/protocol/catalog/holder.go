@@ -29,6 +29,9 @@ func NewHolder(operatorKey ed25519.PublicKey) *Holder {
 	return &Holder{operatorKey: operatorKey}
 }
 
+// OperatorKey returns the key that the holder trusts.
+func (h *Holder) OperatorKey() ed25519.PublicKey { return h.operatorKey }
+
 // Current returns the catalog with the newest pack, or nil if there is none yet.
 func (h *Holder) Current() *Catalog {
 	if held := h.List(); len(held) > 0 {
