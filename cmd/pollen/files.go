@@ -43,7 +43,7 @@ func newListFilesCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if useJSON {
+			if files = store.OmitEmbargoed(files); useJSON {
 				return json.NewEncoder(command.OutOrStdout()).Encode(files)
 			}
 			return printFiles(command.OutOrStdout(), files)

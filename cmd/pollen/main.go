@@ -76,7 +76,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newDemoCommand(), newStatusCommand(),
 		newInitCommand(), newApplyCommand(), newPublishCommand(), newRecoverCommand(), newForecastCommand(),
-		newInviteCommand(), newAddDeviceCommand(), newAddressCommand(), newGroupCommand(), newTakedownCommand(),
+		newInviteCommand(), newAddDeviceCommand(), newAddressCommand(), newGroupCommand(), newReleaseCommand(), newTakedownCommand(),
 		newLookupCommand(), newReplaceCommand(), newRevokeCommand(), newAssistCommand(),
 		newServeCommand(), newKeyCommand(), newOriginCommand(), newCoordinatorCommand(), newBroadcastCommand(),
 		defaultCommand, newJoinCommand(), newWatchCommand(), newVerifyCommand(), newFilesCommand(),

@@ -29,7 +29,7 @@ const (
 )
 
 func newPublishCommand() *cobra.Command {
-	var deadline futureTime
+	var deadline, releaseTime futureTime
 	var pieceSize config.Size
 	var target operator.PackOptions
 	var isConfirmed, isDryRun bool
@@ -44,13 +44,19 @@ and so is whatever matches the list "exclude" in pollen.toml.
 Publish again after changing SOURCE. Members keep what is unchanged, and the
 deadline stays unless --deadline is given. Publish lists the changes, and needs
 confirmation for a large withdrawal or replacement. To undo a mistake, publish
-the earlier files again.`,
+the earlier files again.
+
+With --embargo, members receive the selected files encrypted, and learn their names
+and contents only at "pollen release" or at --release-at. Corrections keep an embargo.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			for _, name := range []string{"pack", "group"} { // An unset shell variable must not publish to everybody.
 				if flag := command.Flag(name); flag.Changed && strings.TrimSpace(flag.Value.String()) == "" {
 					return fmt.Errorf("--%s is empty", name)
 				}
+			}
+			if target.ReleaseTime = releaseTime.Time; !releaseTime.IsZero() && len(target.Embargoes) == 0 {
+				return errors.New(`--release-at needs --embargo; "pollen release --at" changes the time of an existing embargo`)
 			}
 			directory, err := openForSigning(command, arguments[0])
 			if err != nil {
@@ -61,7 +67,7 @@ the earlier files again.`,
 				return err
 			}
 			now := time.Now()
-			options := manifest.BuildOptions{PieceSize: int(pieceSize), Published: now, Deadline: cmp.Or(deadline.Time, now.Add(defaultDeadline))}
+			options := manifest.BuildOptions{PieceSize: int(pieceSize), Published: now, Deadline: cmp.Or(deadline.Time, releaseTime.Time, now.Add(defaultDeadline))}
 			if previous.Manifest.Version > 0 && deadline.IsZero() {
 				options.Deadline = previous.Manifest.Deadline
 			}
@@ -78,7 +84,9 @@ the earlier files again.`,
 	}
 	command.Flags().StringVar(&target.Name, "pack", "", "`NAME` of the pack, and of its directory on members' computers (default: the unnamed pack)")
 	command.Flags().StringVar(&target.Group, "group", "", "give a named pack only to this `GROUP`, or to \"everybody\" (default: as before)")
-	command.Flags().Var(&deadline, "deadline", `when members should have the pack: a time from now (default 36h), or a local "2030-05-01 18:00"`)
+	command.Flags().Var(&deadline, "deadline", `when members should have the pack: a time from now (default --release-at, or 36h), or a local "2030-05-01 18:00"`)
+	command.Flags().StringArrayVar(&target.Embargoes, "embargo", nil, "encrypt the files that `PATTERN` selects until their release; \"*\" is the whole pack; repeat it for separate releases")
+	command.Flags().Var(&releaseTime, "release-at", `when the servers end each --embargo (default: at "pollen release")`)
 	command.Flags().Var(&pieceSize, "piece-size", "a power of two from 1KiB to 1MiB; 0 derives it from pack size and member count")
 	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "confirm a large withdrawal or replacement, or a file that looks unfinished")
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "list the changes and what they cost, and publish nothing")
@@ -105,6 +113,11 @@ func publishPack(command *cobra.Command, directory *operator.Directory, target o
 	printPublishedPack(command.OutOrStdout(), directory.Catalog(), pack)
 	printList(command, "Warning: members do not get these, because their contents are taken down", directory.ListTakenDownPaths(source, time.Now()), strconv.Quote)
 	printPackOrder(command.OutOrStdout(), directory, pack)
+	if len(directory.Catalog().Embargoes) == 0 {
+		return nil
+	}
+	// The version is published even if the record of another pack is lost.
+	_ = printEmbargoes(command, directory, func(entry catalog.Embargo) bool { return !directory.HasEmbargoEnded(entry, time.Now()) })
 	return nil
 }
 

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -93,6 +95,9 @@ func listRisks(report *manifest.Report) (risks []string) {
 	for _, problem := range report.Incomplete {
 		addRisk("%q %s", problem.Path, problem.Reason)
 	}
+	for _, path := range slices.Sorted(maps.Values(report.LeftEmbargoes)) {
+		addRisk("%q leaves its embargo, and a file is added or moved outside that embargo; it may be the same film", path)
+	}
 	return risks
 }
 
@@ -106,7 +111,7 @@ func printReport(command *cobra.Command, report *manifest.Report) {
 			if change.PreviousPath != "" {
 				return fmt.Sprintf("%q to %q", change.PreviousPath, change.Path)
 			}
-			return fmt.Sprintf("%q, %v", change.Path, config.Size(change.Size))
+			return formatFile(change.File)
 		})
 	}
 }

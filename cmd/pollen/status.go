@@ -117,6 +117,7 @@ func describeMember(status peer.Status) string {
 	if status.WasComplete {
 		text += " after completion"
 	}
+	text += describeEmbargo(status.Embargo)
 	if remaining := status.RemainingTime(); remaining > 0 {
 		text += fmt.Sprintf(", %s, %s left", config.Rate(status.DownloadRate), remaining.Round(time.Second))
 	}
@@ -130,6 +131,19 @@ func describeMember(status peer.Status) string {
 	return strings.TrimSpace(text)
 }
 
+func describeEmbargo(status peer.EmbargoStatus) (text string) {
+	if status.UnlockingCount > 0 {
+		text += fmt.Sprintf(", %d being unlocked", status.UnlockingCount)
+	}
+	if status.FileCount > 0 {
+		text += fmt.Sprintf(", %d under embargo", status.FileCount)
+		if !status.NextRelease.IsZero() {
+			text += fmt.Sprintf(" (next release %s)", status.NextRelease.Local().Format(deadlineLayout))
+		}
+	}
+	return text
+}
+
 type operatorStatus struct {
 	Version      uint64               `json:"version"`
 	FileCount    int                  `json:"files"`
@@ -139,7 +153,8 @@ type operatorStatus struct {
 	RevokedCount int                  `json:"revoked_members"`
 	BudgetRate   int64                `json:"budget_rate"`
 	EgressLimit  int64                `json:"egress_limit,omitempty"`
-	Packs        []operatorPackStatus `json:"packs,omitempty"` // the named ones
+	EmbargoCount int                  `json:"embargoes,omitempty"` // released ones included
+	Packs        []operatorPackStatus `json:"packs,omitempty"`     // the named ones
 }
 
 type operatorPackStatus struct {
@@ -173,6 +188,9 @@ func readOperatorStatus(path string) (value any, text string, err error) {
 		status.Packs = append(status.Packs, operatorPackStatus{pack.Name, pack.Group, header.Version, header.FileCount, header.TotalSize, header.Deadline})
 		text += fmt.Sprintf("\npack %q for %s, version %d: %d files, %s, deadline %s", pack.Name, cmp.Or(pack.Group, operator.Everybody),
 			header.Version, header.FileCount, config.Size(header.TotalSize), header.Deadline.Local().Format(deadlineLayout))
+	}
+	if status.EmbargoCount = len(current.Embargoes); status.EmbargoCount > 0 {
+		text += fmt.Sprintf("\n%d embargoes, which \"pollen release\" lists", status.EmbargoCount)
 	}
 	return status, fmt.Sprintf("%s\n%d members invited, %d revoked\n%s", text, status.MemberCount, status.RevokedCount, directory.DescribeTotal()), nil
 }

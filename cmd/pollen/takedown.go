@@ -10,9 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pollen/internal/operator"
-	"pollen/internal/operator/config"
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/manifest"
 )
 
 func newTakedownCommand() *cobra.Command {
@@ -54,7 +52,7 @@ func addTakedown(command *cobra.Command, directory *operator.Directory, paths []
 	if err != nil {
 		return err
 	}
-	printList(command, "Members delete", plan.Files, func(file manifest.File) string { return fmt.Sprintf("%q, %v", file.Path, config.Size(file.Size)) })
+	printList(command, "Members delete", plan.Files, formatFile)
 	printList(command, "Members keep, because the same contents are published elsewhere", plan.SharedPaths, strconv.Quote)
 	if !isConfirmed {
 		return errors.New("nothing was taken down; check the list, and repeat the command with --yes")

@@ -45,8 +45,8 @@ func (p packProgress) isQueued() bool { return !p.isCurrent && p.Stall == wire.S
 
 // rankState is lowest for the pack whose state is the member's.
 func (p packProgress) rankState() int {
-	isFinished := p.State == wire.StateComplete || p.State == wire.StatePartial
-	return slices.Index([]bool{p.StorageError != nil, p.isCurrent && !isFinished, !isFinished, p.State == wire.StatePartial, true}, true)
+	isFinished := p.State == wire.StateComplete || p.State == wire.StatePartial || p.State == wire.StatePreloaded
+	return slices.Index([]bool{p.StorageError != nil, p.isCurrent && !isFinished, !isFinished, p.State == wire.StatePreloaded, p.State == wire.StatePartial, true}, true)
 }
 
 // readProgress returns the catalog, which may be nil, and the member's packs in it, earliest deadline first.
@@ -82,6 +82,8 @@ func sumProgress(packs []packProgress) download.Status {
 		sum.SkippedBytes += pack.SkippedBytes
 		sum.SkippedFileCount += pack.SkippedFileCount
 		sum.TakenDownCount += pack.TakenDownCount
+		sum.EmbargoedFileCount += pack.EmbargoedFileCount
+		sum.UnlockingFileCount += pack.UnlockingFileCount
 		sum.WasComplete = sum.WasComplete && (pack.WasComplete || pack.State == wire.StateComplete)
 		sum.LockedFiles = slices.Concat(sum.LockedFiles, pack.LockedFiles)
 	}

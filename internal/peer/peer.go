@@ -32,6 +32,7 @@ import (
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/completion"
+	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
@@ -105,9 +106,10 @@ type Peer struct {
 	movedShare       atomic.Pointer[float64] // nil unless moveOutput is moving files
 	moveMutex        sync.Mutex              // keeps takedowns from running during a move
 
-	mutex   sync.Mutex
-	catalog *catalog.Catalog
-	packs   []*memberPack // the member's packs in catalog, earliest deadline first
+	mutex        sync.Mutex
+	catalog      *catalog.Catalog
+	releasedKeys embargo.KeySet
+	packs        []*memberPack // the member's packs in catalog, earliest deadline first
 }
 
 // New opens the state directory and the listening port. The caller must call
@@ -198,6 +200,7 @@ func (p *Peer) createServices() (err error) {
 		Ledger:         p.ledger,
 		Report:         p.buildCoordinatorReport,
 		OnCatalog:      p.setCatalog,
+		OnReleasedKeys: p.setReleasedKeys,
 		OnConfirmation: p.statusChanged.Notify,
 		OnStream:       func(payload []byte) { p.viewer.SetAnnouncement(payload) },
 		OnRateEstimate: func(bytesPerSecond int64) { p.endpoint.Uplink().SetEstimate(float64(bytesPerSecond)) },

@@ -20,11 +20,12 @@ func (p *Peer) buildCoordinatorReport() wire.Report {
 	}
 	current := progress.buildReport()
 	report := wire.Report{
-		Pack: current.Pack, Content: current.Content, Progress: current.Progress, State: progress.State,
+		Pack: current.Pack, Content: current.Content, Progress: current.Progress, State: progress.getReportedState(),
 		WasComplete: current.WasComplete, SkipsFiles: current.SkipsFiles, Stall: progress.Stall, TradesPack: progress.Trading,
 		UploadRate:   int64(cmp.Or(p.endpoint.Uplink().Rate(), progress.GuessedUploadRate)),
 		DownloadRate: int64(progress.DownloadRate), SwapRate: int64(progress.SwapRate),
 		Takedowns:     p.findAppliedTakedowns(),
+		Keys:          p.findReceivedKeys(),
 		OnlineHours:   p.onlineHours.Load().String(),
 		ClientVersion: string(p.config.Version[:min(len(p.config.Version), wire.MaxClientVersionBytes)]),
 	}
@@ -38,8 +39,16 @@ func (p *Peer) buildCoordinatorReport() wire.Report {
 	return report
 }
 
+// getReportedState returns StatePreloaded only for a pack that lacks nothing but keys.
+func (p packProgress) getReportedState() wire.MemberState {
+	if p.State == wire.StatePreloaded && p.SkippedFileCount > 0 {
+		return wire.StatePartial
+	}
+	return p.State
+}
+
 func (p packProgress) buildReport() wire.PackReport {
-	report := wire.PackReport{Pack: p.Key(), State: p.State, WasComplete: p.WasComplete, SkipsFiles: p.SkippedFileCount > 0}
+	report := wire.PackReport{Pack: p.Key(), State: p.getReportedState(), WasComplete: p.WasComplete, SkipsFiles: p.SkippedFileCount > 0}
 	if p.isQueued() {
 		report.State = wire.StateDownloading
 	}

@@ -83,9 +83,10 @@ type Status struct {
 	DonationReceivedBytes int64 `json:"donation_received_bytes,omitempty"`
 	DonorCapBytes         int64 `json:"donor_cap_bytes,omitempty"`
 
-	Notice Notice        `json:"notice,omitzero"`
-	Output OutputStatus  `json:"output"`
-	Live   viewer.Status `json:"live"`
+	Embargo EmbargoStatus `json:"embargo,omitzero"`
+	Notice  Notice        `json:"notice,omitzero"`
+	Output  OutputStatus  `json:"output"`
+	Live    viewer.Status `json:"live"`
 
 	// StorageError is the error that Cause states, if there is one.
 	StorageError error `json:"-"`
@@ -101,6 +102,9 @@ func (s Status) IsComplete() bool { return s.State == wire.StateComplete.String(
 
 // IsPartial reports whether every file is finished except some that the member skips or has removed.
 func (s Status) IsPartial() bool { return s.State == wire.StatePartial.String() }
+
+// IsPreloaded reports whether the member lacks nothing that it has selected, except the keys of some files.
+func (s Status) IsPreloaded() bool { return s.State == wire.StatePreloaded.String() }
 
 // RemainingTime returns the estimated time to completion, or zero.
 func (s Status) RemainingTime() time.Duration {
@@ -189,9 +193,13 @@ func (p *Peer) buildStatus(current *catalog.Catalog, packs []packProgress) Statu
 		return status
 	}
 	status.Name = current.Name
+	nextRelease, _ := current.FindNextRelease(status.Member, p.getReleasedKeys())
+	status.Embargo = EmbargoStatus{progress.EmbargoedFileCount, progress.UnlockingFileCount, nextRelease}
 	status.addPacks(packs, p.discovery.IsConfirmed(current))
 	status.OfflineSeconds = p.computeOfflineTime(status.Time, status.Deadline).Seconds()
-	status.RemainingSeconds = p.estimateDuration(status.countDueBytes(), status.DownloadRate).Seconds()
+	if remaining := p.estimateDuration(status.countDueBytes(), status.DownloadRate); remaining < download.MaxEstimate {
+		status.RemainingSeconds = remaining.Seconds()
+	}
 	status.DonorCapBytes = status.TotalBytes * int64(current.DonorPercent) / 100
 	return status
 }

@@ -16,6 +16,7 @@ type Status string
 const (
 	StatusComplete         Status = "complete"
 	StatusProbablyComplete Status = "probably complete"
+	StatusPreloaded        Status = "preloaded"
 	StatusRemoved          Status = "removed files"
 	StatusPartial          Status = "skipped files"
 	StatusVerifying        Status = "verifying"
@@ -56,9 +57,9 @@ type assessment struct {
 	finishTime int64
 }
 
-// hasCompleted reports whether the member has reported the pack complete, whatever it removed since.
+// hasCompleted reports whether the member has reported the pack complete or preloaded, whatever it removed since.
 func (a assessment) hasCompleted() bool {
-	return a.status == StatusComplete || a.status == StatusRemoved
+	return a.status == StatusComplete || a.status == StatusRemoved || a.status == StatusPreloaded
 }
 
 // assessMember classifies record, which is a result of selectPack and nil for a member that never connected.
@@ -93,6 +94,9 @@ func assessMember(member identity.MemberID, record *memberRecord, job *Job, now 
 
 func (r *memberRecord) assessCompletion(job *Job) assessment {
 	result := assessment{status: StatusComplete, progress: wire.FullProgress, finishTime: r.getCompletion(job.Pack.Key).Time}
+	if r.Report.State == wire.StatePreloaded {
+		result.status = StatusPreloaded
+	}
 	if r.Report.WasComplete && r.Report.Content == job.Content {
 		result.status, result.progress = StatusRemoved, r.Report.Progress
 	}

@@ -42,7 +42,7 @@ func (r *memberRecord) updateCompletion(pack wire.PackReport, now int64) {
 	completion := r.getCompletion(pack.Pack)
 	lacksPieces := pack.State == wire.StateDownloading || pack.State == wire.StatePartial || pack.State == wire.StatePaused && pack.Progress < wire.FullProgress
 	switch {
-	case (pack.State == wire.StateComplete || pack.WasComplete) && completion.Content != pack.Content:
+	case (pack.State == wire.StateComplete || pack.State == wire.StatePreloaded && pack.Content != 0 || pack.WasComplete) && completion.Content != pack.Content:
 		completion = packCompletion{Time: now, Content: pack.Content}
 	case lacksPieces && !pack.WasComplete && completion.Content == pack.Content:
 		completion = packCompletion{} // The member found a damaged file.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"reflect"
+	"slices"
 	"time"
 
 	"pollen/internal/protocol/completion"
@@ -61,8 +62,8 @@ func (r *memberRecord) isNewerThan(source string, row wire.StatusRow, job *Job) 
 		return r.source != source
 	case row.Report.Content != r.Report.Content:
 		return job.isCurrent(r.Report.Content) && r.Report.Pack == row.Report.Pack || completion.Time != 0 && job.isCurrent(completion.Content)
-	case row.Report.WasComplete && !r.Report.WasComplete, row.Report.Takedowns&^r.Report.Takedowns != 0:
-		return false // A removal follows the completion.
+	case row.Report.WasComplete && !r.Report.WasComplete, row.Report.Takedowns&^r.Report.Takedowns != 0, row.Report.Keys&^r.Report.Keys != 0:
+		return false // A removal or a key follows the completion.
 	default:
 		return row.Report.Progress < r.Report.Progress || reflect.DeepEqual(row.Report, r.Report) || (completion.Time != 0 && completion.Content == row.Report.Content)
 	}
@@ -75,8 +76,13 @@ func (r *memberRecord) applyRow(source string, row wire.StatusRow, now int64) {
 	}
 	previous, _ := findPackReport(&r.Report, report.Pack)
 	if report.Content == 0 {
-		report.Progress, report.Takedowns = previous.Progress, r.Report.Takedowns
+		report.Progress, report.Takedowns, report.Keys = previous.Progress, r.Report.Takedowns, r.Report.Keys
 	}
+	report.OtherPacks = slices.Clone(report.OtherPacks)
+	for index, other := range report.OtherPacks {
+		report.OtherPacks[index].State = r.keepPreloaded(other)
+	}
+	report.State = r.keepPreloaded(describeCurrentPack(&report))
 	// A member that restarts, or fetches the removed files again, still lacks them.
 	if completed := r.getCompletion(report.Pack).Content; previous.WasComplete && report.State != wire.StateComplete && cmp.Or(report.Content, completed) == completed {
 		report.Content, report.WasComplete = completed, true

@@ -49,7 +49,7 @@ type Summary struct {
 	// Alert is the text of Problem. ServerAlerts describes the faults that leave this server ready.
 	Alert        string   `json:"alert"`
 	ServerAlerts []string `json:"server_alerts,omitempty"`
-	// MemberCount leaves out revoked members. CompletedCount includes those that have removed files since.
+	// MemberCount leaves out revoked members. CompletedCount includes those that are preloaded or have removed files since.
 	MemberCount    int            `json:"member_count"`
 	CompletedCount int            `json:"completed_count"`
 	OnlineCount    int            `json:"online_count"`
@@ -68,6 +68,7 @@ type Summary struct {
 	EgressCurve []Point           `json:"egress_curve"`
 	Live        LiveSummary       `json:"live"`
 	Takedowns   []TakedownSummary `json:"takedowns"`
+	Embargoes   []EmbargoSummary  `json:"embargoes"`
 
 	restrictedCount int // of OnlineCount
 }
@@ -84,6 +85,7 @@ func (d *Dashboard) summarizePack(packName *string) *Summary {
 
 	d.mutex.Lock()
 	summary.EgressCurve = append([]Point{}, d.egressCurve...)
+	summary.Embargoes = d.summarizeEmbargoesLocked(summary.Catalog.Embargoes)
 	summary.Takedowns = d.summarizeTakedownsLocked(summary.Catalog.Takedowns, time.Unix(summary.Now, 0))
 	for member, record := range d.members {
 		sessionCounts[record.source]++

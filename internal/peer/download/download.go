@@ -22,6 +22,7 @@ import (
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 )
@@ -49,6 +50,7 @@ type Config struct {
 	StateDirectory  string
 	OutputDirectory string
 	Order           []string // see store.Config
+	EmbargoKeys     []embargo.Key
 	FindOwedPieces  store.OwedPieceFinder
 	Cache           *store.Cache
 	// IsInAudience, unless nil, reports whether a member may have the pack. It must not block.
@@ -90,6 +92,7 @@ func Open(config Config) (*Download, error) {
 		Trace:           config.Trace,
 		ApplyChange:     d.applyEvent,
 		Order:           config.Order,
+		EmbargoKeys:     config.EmbargoKeys,
 		FindOwedPieces:  config.FindOwedPieces,
 		Cache:           config.Cache,
 		OnSelection:     s.applySelection,

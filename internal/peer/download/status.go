@@ -9,8 +9,8 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
-// maxEstimate is the longest remaining time that is reported as an estimate.
-const maxEstimate = 365 * 24 * time.Hour
+// MaxEstimate is the longest remaining time that is reported as an estimate.
+const MaxEstimate = 365 * 24 * time.Hour
 
 // A piece is overdue after receiptTimeoutRatio times the interval between the last two, within these bounds.
 const (
@@ -42,6 +42,8 @@ type Status struct {
 	TakenDownCount   int
 	TakedownsID      uint64
 	IsImporting      bool
+	// See store.Status.
+	EmbargoedFileCount, UnlockingFileCount int
 	// IsReceiving means that the next piece is not overdue.
 	IsReceiving bool
 	// Rates are in bytes per second. GuessedUploadRate is meaningful only while
@@ -83,6 +85,7 @@ func (d *Download) Status() Status {
 		SwapRate:          snapshot.swapRate,
 		RemainingTime:     snapshot.estimateRemainingTime(now),
 	}
+	status.EmbargoedFileCount, status.UnlockingFileCount = stored.EmbargoedFileCount, stored.UnlockingFileCount
 	status.State, status.Stall = d.classifyState(stored, snapshot)
 	return status
 }
@@ -102,6 +105,8 @@ func (d *Download) classifyState(stored store.Status, snapshot *progress) (wire.
 		return wire.StateComplete, wire.StallNone
 	case stored.State == store.Partial:
 		return wire.StatePartial, wire.StallNone
+	case stored.State == store.Preloaded:
+		return wire.StatePreloaded, wire.StallNone
 	case stored.State == store.Verifying:
 		return wire.StateVerifying, wire.StallNone
 	case errors.Is(stored.Cause, store.ErrNoSpace):
@@ -158,7 +163,7 @@ func (p *progress) readDownloadRate(now time.Time) float64 {
 
 func (p *progress) estimateRemainingTime(now time.Time) time.Duration {
 	missingBytes, rate := float64(p.missingBytes), p.readDownloadRate(now)
-	if missingBytes >= rate*maxEstimate.Seconds() {
+	if missingBytes >= rate*MaxEstimate.Seconds() {
 		return 0
 	}
 	return time.Duration(missingBytes / rate * float64(time.Second))

@@ -104,7 +104,7 @@ func (a *api) setFilePreference(_ context.Context, request preferenceRequest) (a
 }
 
 func buildLibraryPage(files []store.FileProgress, query libraryQuery) libraryPage {
-	entries := collectEntries(files, query.newFilter())
+	entries := collectEntries(store.OmitEmbargoed(files), query.newFilter())
 	if query.IsChangesOnly {
 		entries = slices.DeleteFunc(entries, func(entry *libraryEntry) bool { return entry.IsDirectory || entry.Change == "" })
 	}

@@ -35,6 +35,7 @@ type outlook struct {
 	Correction  string   `json:"correction"`
 	LockedFiles string   `json:"locked_files"`
 	Takedown    string   `json:"takedown"`
+	Embargo     string   `json:"embargo"`
 	Donations   string   `json:"donations"`
 }
 
@@ -48,6 +49,7 @@ func buildOutlook(status peer.Status, chosen preferences, failure error) outlook
 	if status.TakenDownCount > 0 {
 		result.Takedown = fmt.Sprintf("The organizer has taken down %s, which Pollen deletes from this computer. Files that you added or edited stay.", formatFileCount(status.TakenDownCount))
 	}
+	result.Embargo = describeEmbargo(status)
 	if status.DonorCapBytes > 0 {
 		result.Donations = fmt.Sprintf("The organizer lets fast computers help slow ones. You have given %s extra (at most %s, and only while you are on time) and received %s extra.",
 			units.FormatSize(status.DonatedBytes), units.FormatSize(status.DonorCapBytes), units.FormatSize(status.DonationReceivedBytes))
@@ -61,7 +63,7 @@ func computeShare(status peer.Status) *float64 {
 		return &status.Output.MovedShare
 	case status.TotalBytes == 0 || status.Output.IsUnavailable:
 		return nil
-	case status.IsPartial():
+	case status.IsPartial() || status.IsPreloaded():
 		return new(1.0)
 	}
 	return new(min(float64(status.HeldBytes)/float64(max(status.TotalBytes-status.SkippedBytes, 1)), 1))
@@ -88,6 +90,10 @@ func judgeStatus(status peer.Status, chosen preferences, failure error) verdict 
 		return verdict{"unconfirmed", toneActive, "All files are here and checked. Pollen has not yet reached the organizer's server to ask for a newer version."}
 	case status.State == peer.StateUnconfirmed || status.IsComplete():
 		return verdict{"complete", toneGood, "All files are here, and every one has been checked."}
+	case status.IsPreloaded() && !status.IsRegistered:
+		return verdict{"preloaded", toneActive, "Everything is downloaded and checked. The release needs a connection to the organizer's server, and Pollen keeps trying."}
+	case status.IsPreloaded():
+		return verdict{"preloaded", toneGood, "Everything is downloaded and checked. Keep Pollen running and connected for the release."}
 	case status.IsPartial() && status.TakenDownCount >= max(status.SkippedFileCount, 1):
 		return verdict{"partial", toneGood, "All files that are still available are here and checked."}
 	case status.IsPartial() && status.WasComplete:
@@ -142,6 +148,20 @@ func judgeDeadline(status peer.Status, uploadLimit float64) verdict {
 		return verdict{"late-without-partners", toneActive, "Too slow at the moment, because only the organizer's server is sending. Pollen is looking for members to trade with."}
 	}
 	return verdict{"too-slow", toneError, "Too slow at the moment. " + requirement + " Stop other uploads, use a network cable, or move to a faster connection."}
+}
+
+func describeEmbargo(status peer.Status) string {
+	var sentences []string
+	if count := status.Embargo.UnlockingCount; count > 0 {
+		sentences = append(sentences, fmt.Sprintf("Pollen is unlocking %s. Each can be opened as soon as it is ready.", formatFileCount(count)))
+	}
+	if count, release := status.Embargo.FileCount, status.Embargo.NextRelease; count > 0 {
+		sentences = append(sentences, fmt.Sprintf("The organizer has %s under embargo. Names and contents stay encrypted until the release.", formatFileCount(count)))
+		if !release.IsZero() {
+			sentences = append(sentences, fmt.Sprintf("The next release is planned for %s.", release.Local().Format(deadlineLayout)))
+		}
+	}
+	return strings.Join(sentences, " ")
 }
 
 func describeCorrection(correction store.Correction) string {

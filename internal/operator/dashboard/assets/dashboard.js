@@ -43,10 +43,11 @@ function renderHeader() {
 function renderFigures() {
   const { member_count: memberCount, completed_count: completedCount, forecast_count: forecastCount, live, verdict } = summary;
   const chunkCount = live.on_time_chunk_count + live.missed_chunk_count;
+  const preloadedCount = summary.status_counts.preloaded;
   const hasForecast = verdict in TONES;
   setTexts({
     complete: formatShare(completedCount, memberCount),
-    "complete-detail": `${formatCount(completedCount)} of ${formatCount(memberCount)} members`,
+    "complete-detail": `${formatCount(completedCount)} of ${formatCount(memberCount)} members${preloadedCount > 0 ? `\n${formatCount(preloadedCount)} of them await a key` : ""}`,
     verdict: createTag(verdict, TONES[verdict]),
     forecast: hasForecast ? formatShare(forecastCount, memberCount) : "–",
     "forecast-detail": `${hasForecast ? `About ${formatCount(forecastCount)} members` : "No member has a rate yet"}${summary.has_uneven_swaps ? ", without future uneven swaps" : ""}\nTarget: 90%`,
@@ -98,6 +99,13 @@ function createTakedownLine({ number, confirmed_count: confirmedCount, member_co
   return createElement("p", {}, `Takedown ${number}: confirmed by ${formatCount(confirmedCount)} of ${formatCount(memberCount)} members that have joined. `, link);
 }
 
+function createEmbargoLine({ number, pack, release_time: releaseTime, key_count: keyCount, waiting_count: waitingCount }) {
+  let state = "no member has the key";
+  if (keyCount > 0) state = `released. Members that have the key: ${formatCount(keyCount)}. Online without it: ${formatCount(waitingCount)}`;
+  else if (releaseTime > 0) state += `. Its release ${releaseTime > summary.now ? "is" : "was"} scheduled for ${formatDate(releaseTime * 1000)}`;
+  return createElement("p", {}, `Embargo ${number}${pack && ` in ${pack}`}: ${state}.`);
+}
+
 function renderCharts() {
   if (summary.version > 0) drawCompletion(getElement("completion-chart"), summary);
   drawHistogram(getElement("histogram"), summary);
@@ -112,6 +120,7 @@ async function refreshPage() {
     renderEgress();
     renderCounts();
     updateChildren(getElement("servers"), (summary.servers ?? []).map(createServerRow));
+    updateChildren(getElement("embargoes"), (summary.embargoes ?? []).map(createEmbargoLine));
     updateChildren(getElement("takedowns"), (summary.takedowns ?? []).map(createTakedownLine));
     renderCharts();
     renderFilters(summary);

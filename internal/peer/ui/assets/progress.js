@@ -3,8 +3,10 @@
 import { formatCount, formatDuration, formatRate, formatSize, formatTime } from "./format.js";
 import { createElement, getElement, setTexts } from "./page.js";
 
+const FINISHED_STATES = ["complete", "partial", "preloaded"];
+
 function createPackRow({ name, state, deadline, held_bytes, total_bytes, skipped_bytes }) {
-  const isFinished = state === "complete" || state === "partial";
+  const isFinished = FINISHED_STATES.includes(state);
   const amount = `${formatSize(held_bytes)} of ${formatSize(total_bytes - skipped_bytes)}`;
   const row = createElement("li", { className: "row" });
   row.append(
@@ -17,7 +19,7 @@ function createPackRow({ name, state, deadline, held_bytes, total_bytes, skipped
 
 export function renderProgress(status) {
   const { peer, settings, outlook } = status;
-  const isFinished = peer.state === "complete" || peer.state === "partial";
+  const isFinished = FINISHED_STATES.includes(peer.state);
   const { moving, unavailable } = peer.output;
   const isAmountKnown = peer.total_bytes > 0 && !moving && !unavailable;
   const { share, tone } = outlook;
@@ -28,6 +30,7 @@ export function renderProgress(status) {
     state: moving ? "moving" : peer.state,
     amount: isAmountKnown ? `${formatSize(peer.held_bytes)} of ${formatSize(peer.total_bytes - peer.skipped_bytes)}${skipped}` : "",
     outlook: outlook.message,
+    embargo: outlook.embargo,
     takedown: outlook.takedown,
     locked: outlook.locked_files,
     donations: outlook.donations,

@@ -1,0 +1,133 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"pollen/internal/operator"
+	"pollen/internal/operator/config"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/catalogsync"
+	"pollen/internal/protocol/embargo"
+	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/wire"
+)
+
+func newReleaseCommand() *cobra.Command {
+	var at futureTime
+	var isHeld, isConfirmed bool
+	command := &cobra.Command{
+		Use:   "release DIR [NUMBER]",
+		Short: "End an embargo, now or at a stated time",
+		Long: `Release sends members the key of files that were published with --embargo. They
+then have ordinary files, and a key cannot be recalled. Without a NUMBER, this lists
+the embargoes.`,
+		Args: cobra.RangeArgs(1, 2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			isScheduling := isHeld || !at.IsZero()
+			if len(arguments) == 1 && (isScheduling || isConfirmed) {
+				return errors.New(`--at, --hold and --yes need the NUMBER of an embargo, which "pollen release DIR" lists`)
+			}
+			directory, err := openForSigning(command, arguments[0])
+			if err != nil {
+				return err
+			}
+			if len(arguments) == 1 {
+				return printEmbargoes(command, directory, func(catalog.Embargo) bool { return true })
+			}
+			number, err := strconv.Atoi(strings.TrimSpace(arguments[1]))
+			if err != nil {
+				return fmt.Errorf(`NUMBER is %q, expected one that "pollen release DIR" lists`, arguments[1])
+			}
+			if isScheduling {
+				return scheduleRelease(command, directory, number, at.Time)
+			}
+			return releaseEmbargo(command, directory, number, isConfirmed)
+		},
+	}
+	command.Flags().Var(&at, "at", `when the servers release the key: a time from now, or a local "2030-05-01 18:00"`)
+	command.Flags().BoolVar(&isHeld, "hold", false, "cancel the scheduled release")
+	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "confirm a release now")
+	command.MarkFlagsMutuallyExclusive("at", "hold")
+	return command
+}
+
+func releaseEmbargo(command *cobra.Command, directory *operator.Directory, number int, isConfirmed bool) error {
+	entry, err := operator.FindEmbargo(directory.Catalog(), number)
+	if err == nil && isConfirmed {
+		err = directory.ReleaseEmbargo(number)
+	}
+	if err != nil {
+		return err
+	}
+	printEmbargo(command, directory, entry.ID)
+	if !isConfirmed {
+		return errors.New("nothing was released; check the list, and repeat the command with --yes")
+	}
+	silent, serverCount, err := deliverToServers(command, directory, catalogsync.NewKeysDocument(directory.Catalogs))
+	if err == nil && len(silent) == serverCount {
+		return errors.New("no server answers; one that runs from this directory sends the key when it starts, and for any other repeat the command")
+	}
+	printList(command, "Servers that do not answer, and get the key from the others", silent, catalogsync.Server.String)
+	return err
+}
+
+func scheduleRelease(command *cobra.Command, directory *operator.Directory, number int, at time.Time) error {
+	if err := directory.ScheduleRelease(number, at); err != nil {
+		return err
+	}
+	printEmbargo(command, directory, directory.Catalog().Embargoes[number-1].ID)
+	silent, _, err := deliverToServers(command, directory, catalogsync.NewDocument(directory.Catalog()))
+	printList(command, "Warning: servers that do not answer, and keep any former time until they get this catalog", silent, catalogsync.Server.String)
+	return err
+}
+
+// deliverToServers offers document to every server, and returns those that have not confirmed it.
+func deliverToServers(command *cobra.Command, directory *operator.Directory, document *wire.Document) (silent []catalogsync.Server, serverCount int, err error) {
+	replica := &catalogsync.Replica{Catalogs: directory.Catalogs, Logger: newLogger(command)}
+	err = replica.AskServersOnce(command.Context(), directory.ServerKey(), document)
+	results := replica.ListResults()
+	for _, result := range results {
+		if result.Status == nil {
+			silent = append(silent, result.Server)
+		}
+	}
+	return silent, len(results), err
+}
+
+func printEmbargo(command *cobra.Command, directory *operator.Directory, id embargo.ID) {
+	// A lost pack record must not block a release.
+	_ = printEmbargoes(command, directory, func(entry catalog.Embargo) bool { return entry.ID == id })
+}
+
+func printEmbargoes(command *cobra.Command, directory *operator.Directory, isListed func(catalog.Embargo) bool) error {
+	embargoes := directory.Catalog().Embargoes
+	if len(embargoes) == 0 {
+		fmt.Fprintln(command.OutOrStdout(), "There is no embargo.")
+		return nil
+	}
+	files, err := directory.ListEncryptedFiles()
+	for index, entry := range embargoes {
+		if !isListed(entry) {
+			continue
+		}
+		state := `held until "pollen release"`
+		if directory.Catalogs.ReleasedKeys().Contains(entry.ID) {
+			state = "released"
+		} else if entry.Time != 0 {
+			state = "to be released at " + entry.ReleaseTime().Format(deadlineLayout)
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Embargo %d: %s.\n", index+1, state)
+		printList(command, "Its files", files[entry.ID], formatFile)
+	}
+	return err
+}
+
+func formatFile(file manifest.File) string {
+	return fmt.Sprintf("%q, %v", file.Path, config.Size(file.Size))
+}

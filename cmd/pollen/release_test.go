@@ -1,0 +1,60 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"pollen/internal/testbed/audit"
+	"pollen/internal/testbed/demo"
+	"pollen/internal/testbed/localswarm"
+)
+
+func TestMembersReadFilmsOnlyAfterTheirRelease(t *testing.T) {
+	t.Parallel()
+	swarm, source := startTestSwarm(t, 1e5, 3), t.TempDir()
+	path, online, offline := swarm.Operator.Path, swarm.Members[:2], swarm.Members[2:]
+	requireNoError(t, demo.WriteSample(source, 4e6))
+	publish := func(expectedCode int, flags ...string) string {
+		return runCommand(t, expectedCode, append([]string{"publish", path, source, "--pack", "Day 3"}, flags...)...)
+	}
+	waitForFilms := func(members []*localswarm.Member, expected map[string]bool) {
+		for _, member := range members {
+			for name, isReleased := range expected {
+				swarm.waitUntil("a member is preloaded, and has only the released films", func() bool {
+					_, err := os.Stat(filepath.Join(member.OutputDirectory, "Day 3", name))
+					return member.ReadStatus().IsPreloaded() && (err == nil) == isReleased
+				})
+			}
+		}
+	}
+	assertContains(t, publish(exitFailure, "--release-at", "1h"), "needs --embargo")
+	assertContains(t, publish(exitFailure, "--embargo", ""), "not a pattern")
+	assertContains(t, publish(exitSuccess, "--embargo", "low tide", "--embargo", "Night Ferry", "--release-at", "1h"), "Embargo 2: to be released at")
+	swarm.startMembers(swarm.Members)
+	waitForFilms(swarm.Members, map[string]bool{"La Dernière Traversée/film.mp4": true, "Low Tide": false, "Night Ferry": false})
+	assertContains(t, runCommand(t, exitSuccess, "status", online[0].OutputDirectory), "under embargo (next release")
+	assertContains(t, runCommand(t, exitFailure, "verify", online[0].OutputDirectory), "everything stored is right")
+	offline[0].Process.Stop()
+
+	assertContains(t, runCommand(t, exitFailure, "release", path, "3", "--yes"), "there is no embargo 3")
+	assertContains(t, runCommand(t, exitFailure, "release", path, "1"), "repeat the command with --yes")
+	assertContains(t, runCommand(t, exitSuccess, "release", path, "2", "--hold"), "Embargo 2: held")
+	assertContains(t, runCommand(t, exitSuccess, "release", path, "1", "--yes"), "Embargo 1: released")
+	assertContains(t, runCommand(t, exitFailure, "release", path, "1", "--hold"), "cannot be recalled")
+	waitForFilms(online, map[string]bool{"Low Tide/film.mp4": true, "Night Ferry": false})
+
+	requireNoError(t, os.WriteFile(filepath.Join(source, "Night Ferry", "en.srt"), []byte("corrected"), 0o644))
+	assertContains(t, publish(exitSuccess), `"Day 3/Night Ferry/en.srt"`)
+	runCommand(t, exitSuccess, "release", path, "2", "--at", "3s")
+	for _, member := range swarm.Members {
+		if member == offline[0] {
+			swarm.startMembers(offline)
+		}
+		swarm.waitUntil("a member is complete", func() bool { return member.ReadStatus().IsComplete() })
+		expected, err := audit.HashDirectory(source)
+		requireNoError(t, errors.Join(err, audit.CompareOutput(filepath.Join(member.OutputDirectory, "Day 3"), expected)))
+		runCommand(t, exitSuccess, "verify", member.OutputDirectory)
+	}
+}

@@ -1,0 +1,55 @@
+package peer
+
+import (
+	"time"
+
+	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/embargo"
+)
+
+// EmbargoStatus is the part of a Status that concerns encrypted files.
+type EmbargoStatus struct {
+	// FileCount counts the selected files whose key has not arrived.
+	FileCount int `json:"files,omitempty"`
+	// UnlockingCount counts the whole files that have their key, and are not yet finished.
+	UnlockingCount int `json:"unlocking_files,omitempty"`
+	// NextRelease is the earliest time for which the operator has scheduled a key that the member lacks.
+	NextRelease time.Time `json:"next_release,omitzero"`
+}
+
+func (p *Peer) setReleasedKeys(released embargo.KeySet) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, key := range released.Keys() {
+		if !p.releasedKeys.Contains(key.ID()) {
+			p.trace.Record(trace.Event{Kind: trace.KeyReceived, Content: uint64(key.ID())})
+		}
+	}
+	p.releasedKeys = released
+	for _, pack := range p.packs {
+		if pack.download != nil {
+			pack.download.Store().SetEmbargoKeys(released.Keys())
+		}
+	}
+	p.statusChanged.Notify()
+}
+
+func (p *Peer) getReleasedKeys() embargo.KeySet {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.releasedKeys
+}
+
+// findReceivedKeys returns a bit for each of the catalog's embargoes whose key the member has.
+func (p *Peer) findReceivedKeys() (mask uint64) {
+	current, released := p.getCatalog(), p.getReleasedKeys()
+	if current == nil {
+		return 0
+	}
+	for index, entry := range current.Embargoes {
+		if released.Contains(entry.ID) {
+			mask |= 1 << index
+		}
+	}
+	return mask
+}
