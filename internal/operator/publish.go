@@ -117,7 +117,7 @@ func (d *Directory) OpenSource(header *manifest.Header) (*manifest.Source, error
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", d.getPackPath(header.Version), err)
 	}
-	if slices.ContainsFunc(source.Table().Files, manifest.File.IsLocked) {
+	if slices.ContainsFunc(source.Table().Files, manifest.File.IsEmbargoed) {
 		return nil, d.newMissingKeyError()
 	}
 	return source, nil

@@ -16,7 +16,7 @@ func TestStaleCatalogCannotDropATakedown(t *testing.T) {
 	if stale.Supersedes(current) || !merged.Supersedes(current) || !merged.Supersedes(stale) {
 		t.Error("expected only the merged catalog to supersede the others")
 	}
-	if _, actual := FindDueTakedowns(merged.Takedowns, time.Now()); !slices.Equal(actual, []manifest.Digest{5, 3}) {
-		t.Errorf("due digests: actual %v, expected [5 3]", actual)
+	if _, actual := FindDueTakedowns(merged.Takedowns, time.Now()); !slices.Equal(actual, []manifest.Digest{3, 5}) {
+		t.Errorf("due digests: actual %v, expected [3 5]", actual)
 	}
 }

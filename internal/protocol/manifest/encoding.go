@@ -74,7 +74,7 @@ func appendPath(encoded []byte, previous, path string) []byte {
 // DecodeTable parses the start of a pack's stream, which must hold at least
 // header.TableSize bytes, and keeps a reference to it. It rejects every unsafe
 // path and inconsistent offset, even if the operator signed it. An encrypted file
-// is locked unless keys has its key.
+// is embargoed unless keys has its key.
 func DecodeTable(header Header, stream []byte, keys ...embargo.Key) (*Table, error) {
 	if err := header.Validate(); err != nil {
 		return nil, err

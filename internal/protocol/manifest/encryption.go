@@ -15,8 +15,8 @@ import (
 const (
 	// SampleSize is the number of bytes that tells ciphertext from plaintext.
 	SampleSize = 8
-	// lockedPathPrefix starts the path that stands in for that of a locked file.
-	lockedPathPrefix = ".embargo-"
+	// placeholderPrefix starts the path that stands in for that of an embargoed file.
+	placeholderPrefix = ".embargo-"
 	// maxSealedEntrySize allows for a path, the secrets, the nonce and the tag.
 	maxSealedEntrySize = MaxPathSize + 128
 )
@@ -27,7 +27,7 @@ type Encryption struct {
 	Embargo embargo.ID
 
 	sealedEntry  []byte       // the secrets and the path
-	key          *embargo.Key // nil while the file is locked
+	key          *embargo.Key // nil while the file is embargoed
 	secrets      fileSecrets
 	publicDigest Digest
 }
@@ -42,9 +42,9 @@ type fileSecrets struct {
 // EmbargoSelector returns the key under which a file is to be published, or nil for none.
 type EmbargoSelector func(File) (*embargo.Key, error)
 
-// IsLocked reports whether the file is encrypted and its table was decoded without the key. Its
+// IsEmbargoed reports whether the file is encrypted and its table was decoded without the key. Its
 // Path is then a placeholder, and its Digest is concealed.
-func (f File) IsLocked() bool { return f.Encryption != nil && f.Encryption.key == nil }
+func (f File) IsEmbargoed() bool { return f.Encryption != nil && f.Encryption.key == nil }
 
 // IsUnlocked reports whether the file is encrypted and its table was decoded with the key.
 func (f File) IsUnlocked() bool { return f.Encryption != nil && f.Encryption.key != nil }
@@ -138,7 +138,7 @@ func (d *tableDecoder) readEncryptedEntry() (path string, encryption *Encryption
 	encryption.sealedEntry, encryption.key = d.readBytes("encrypted entry", int(length)), d.keys[encryption.Embargo]
 	if encryption.key == nil {
 		hash := sha256.Sum256(encryption.sealedEntry)
-		return fmt.Sprintf("%s%x", lockedPathPrefix, hash[:12]), encryption
+		return fmt.Sprintf("%s%x", placeholderPrefix, hash[:12]), encryption
 	}
 	entry, openErr := encryption.key.Open(encryption.sealedEntry)
 	secretsSize, err := binary.Decode(entry, binary.BigEndian, &encryption.secrets)
@@ -168,3 +168,6 @@ func (t *Table) listKeys() (keys []embargo.Key) {
 	}
 	return keys
 }
+
+// IsLocked is IsEmbargoed.
+func (f File) IsLocked() bool { return f.IsEmbargoed() }

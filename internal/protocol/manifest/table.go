@@ -26,7 +26,7 @@ func (f File) End() int64 { return f.Offset + f.Size }
 // Table lists the contents of a pack. Stream bytes that belong to neither the
 // table nor a file are zero.
 type Table struct {
-	Files       []File   // ascending by Offset and, unless some are locked, by Path
+	Files       []File   // ascending by Offset and, unless some are embargoed, by Path
 	Directories []string // empty directories, ascending
 
 	encoded []byte

@@ -142,7 +142,7 @@ func (s *swarm) checkKeyTimes() {
 	}
 }
 
-// listFiles is store.ListFiles with the true path of each locked file.
+// listFiles is store.ListFiles with the true path of each embargoed file.
 func (m *member) listFiles() []store.FileProgress {
 	listed, _ := store.ListFiles(m.disk, m.getStateDirectory())
 	m.swarm.operatorMutex.Lock()
@@ -150,7 +150,7 @@ func (m *member) listFiles() []store.FileProgress {
 	for _, published := range m.swarm.publications {
 		locked, _ := manifest.DecodeTable(published.Header(), published.Table().Encode()) // It was decoded with its keys.
 		for position, file := range listed {
-			if index, exists := locked.FindPath(path.Base(file.Path)); exists && file.IsEmbargoed && locked.Files[index].IsLocked() {
+			if index, exists := locked.FindPath(path.Base(file.Path)); exists && file.IsEmbargoed && locked.Files[index].IsEmbargoed() {
 				listed[position].Path = path.Join(path.Dir(file.Path), published.Table().Files[index].Path)
 			}
 		}
@@ -158,7 +158,7 @@ func (m *member) listFiles() []store.FileProgress {
 	return listed
 }
 
-// needsHiddenName reports whether c would cover a locked file by a part of its path that the member does not know.
+// needsHiddenName reports whether c would cover an embargoed file by a part of its path that the member does not know.
 func (c choice) needsHiddenName(listed []store.FileProgress) bool {
 	isCovered := func(file store.FileProgress) bool { return file.IsEmbargoed && c.coversPath(file.Path) }
 	return c.path != "." && c.path != getPackName(c.path) && slices.ContainsFunc(listed, isCovered)
