@@ -23,8 +23,10 @@ import (
 )
 
 const (
-	// A ticket allows for an error of 1/toleranceDivisor of the pack in the member's own estimate.
-	toleranceDivisor = 100
+	// A ticket allows for an error of this share of the pack in the member's own estimate.
+	tolerance = 0.01
+	// minCoverage is the least share of all swaps that a ticket assumes to be reported.
+	minCoverage = 0.75
 	// A shortfall above maxTicketFactor times the most assist is not worth a ticket.
 	maxTicketFactor = 3
 )
@@ -33,12 +35,16 @@ const (
 type Table struct {
 	header  *manifest.Header
 	records map[identity.MemberID]*record
+	// sentBytes is the sum over the records, and matchedBytes the part for which the sender has reported as much.
+	sentBytes, matchedBytes int64
 }
 
 type record struct {
 	meter demand.SwapMeter
 	// gainedBytes is what others' reports show the member to have gained, and reportedBytes what its own show of others.
 	gainedBytes, reportedBytes int64
+	// sentBytes and receivedBytes are their parts from one-for-one swaps, and equal if no report is missing.
+	sentBytes, receivedBytes int64
 }
 
 // NewTable returns a Table without reports. It keeps header, whose deadline the caller may change between calls.
@@ -71,6 +77,7 @@ func (t *Table) FilterReport(reporter identity.MemberID, deliveries []wire.Deliv
 			return true
 		}
 		r.reportedBytes += t.computeGain(delivery)
+		t.addSwappedBytes(r, &r.receivedBytes, delivery)
 		return false
 	})
 }
@@ -80,13 +87,25 @@ func (t *Table) AddDelivery(now time.Time, delivery wire.Delivery) {
 	r := t.getRecord(delivery.Partner)
 	r.meter.AddBytes(now, t.header, delivery.ByteCount)
 	r.gainedBytes += t.computeGain(delivery)
+	t.addSwappedBytes(r, &r.sentBytes, delivery)
 }
 
-// estimateProgress leaves ignoredCount of the member's pieces out.
-func (t *Table) estimateProgress(now time.Time, member identity.MemberID, ignoredCount int) demand.Progress {
+// addSwappedBytes adds a one-for-one delivery to counter, which is a field of r.
+func (t *Table) addSwappedBytes(r *record, counter *int64, delivery wire.Delivery) {
+	if !delivery.IsUneven {
+		t.sentBytes, t.matchedBytes = t.sentBytes-r.sentBytes, t.matchedBytes-min(r.sentBytes, r.receivedBytes)
+		*counter += delivery.ByteCount
+		t.sentBytes, t.matchedBytes = t.sentBytes+r.sentBytes, t.matchedBytes+min(r.sentBytes, r.receivedBytes)
+	}
+}
+
+// estimateProgress multiplies the reported progress and rate by factor.
+func (t *Table) estimateProgress(now time.Time, member identity.MemberID, factor float64) demand.Progress {
 	r, pieceCount := t.getRecord(member), t.header.PieceCount()
-	heldCount := min(int(r.gainedBytes/int64(t.header.PieceSize))-ignoredCount, pieceCount)
-	return demand.Progress{HeldCount: heldCount, MissingCount: pieceCount - heldCount, SwapRate: r.meter.ReadRate(now, t.header)}
+	heldCount := min(int(factor*float64(r.gainedBytes))/t.header.PieceSize, pieceCount)
+	rate := r.meter.ReadRate(now, t.header)
+	rate.BytesPerSecond *= factor
+	return demand.Progress{HeldCount: heldCount, MissingCount: pieceCount - heldCount, SwapRate: rate}
 }
 
 // LimitTerms lowers a recipient's terms to those that the evidence supports, or withdraws them.
@@ -94,15 +113,16 @@ func (t *Table) LimitTerms(now time.Time, member identity.MemberID, terms wire.U
 	if terms.Shortfall == 0 {
 		return terms
 	}
-	supported := new(demand.UnevenPlanner).BuildTerms(now, t.header, t.estimateProgress(now, member, 0), demand.Donor{})
+	supported := new(demand.UnevenPlanner).BuildTerms(now, t.header, t.estimateProgress(now, member, 1), demand.Donor{})
 	terms.Shortfall, terms.HourlyCount = min(terms.Shortfall, supported.Shortfall), min(terms.HourlyCount, supported.HourlyCount)
 	return terms
 }
 
 // ComputeTicket returns the PieceCount of the member's wire.ShortfallTicket, or zero if it gets none.
+// The shortfalls that assist covers are smaller than the unreported share of swaps, so it allows for that.
 func (t *Table) ComputeTicket(now time.Time, member identity.MemberID) int {
-	pieceCount := t.header.PieceCount()
-	shortfall := demand.EstimateShortfall(now, t.header, t.estimateProgress(now, member, pieceCount/toleranceDivisor))
+	pieceCount, coverage := t.header.PieceCount(), max(float64(t.matchedBytes)/float64(max(t.sentBytes, 1)), minCoverage)
+	shortfall := demand.EstimateShortfall(now, t.header, t.estimateProgress(now, member, 1/coverage-tolerance))
 	if shortfall > maxTicketFactor*grants.ComputeMaxAssist(pieceCount, false) {
 		return 0
 	}

@@ -15,6 +15,8 @@ const (
 	// Claims without a ticket get at most 1/unconfirmedDivisor of assist. They are false, or rest on
 	// stated hours, or come from a member that has no coordinator.
 	unconfirmedDivisor = 8
+	// A ticket usually exceeds a true claim by less than 1/ticketErrorDivisor of the pack.
+	ticketErrorDivisor = 50
 	// assistPayloadShare is the part of an amount of egress that assist plans to use for payload.
 	assistPayloadShare = 0.9
 
@@ -112,13 +114,13 @@ func (s *Seeder) RankClaim(member identity.MemberID) float64 {
 }
 
 // rankClaim puts the smallest shortfall first, and unconfirmed claims last. Repeated small
-// claims move a member back. So does a ticket for much more than the claim, beyond what lost reports explain.
+// claims move a member back. So does a ticket for more than the claim.
 func (s *Seeder) rankClaim(r *recipient) float64 {
 	rank := float64(r.demand.Shortfall) + receivedAssistWeight*float64(r.assistedCount)
 	if !s.isConfirmed(r) {
 		return rank + float64(s.config.PieceCount)
 	}
-	return max(rank, float64(r.demand.ConfirmedShortfall-grants.ComputeMaxAssist(s.config.PieceCount, false)))
+	return max(rank, float64(r.demand.ConfirmedShortfall-s.config.PieceCount/ticketErrorDivisor))
 }
 
 // commitAssist reports whether r has a commitment, and makes one if the plan covers its shortfall.
