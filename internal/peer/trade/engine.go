@@ -25,6 +25,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pollen/internal/peer/blocklist"
 	"pollen/internal/platform/trace"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
@@ -72,11 +73,12 @@ type Conn interface {
 	Close() error
 }
 
-// Config holds an Engine's dependencies. Only IsLedgerVerified and Trace may be nil.
+// Config holds an Engine's dependencies. Only BlockPool, IsLedgerVerified and Trace may be nil.
 type Config struct {
-	Self    identity.MemberID
-	Ledger  Ledger
-	Network Network
+	Self      identity.MemberID
+	Ledger    Ledger
+	Network   Network
+	BlockPool *blocklist.Pool
 	// IsLedgerVerified reports whether a coordinator has excluded an unknown loss. It must not block.
 	IsLedgerVerified func() bool
 	// Random is part of the trading state, so the swarms' policies may share it.
@@ -116,7 +118,6 @@ type swarmState struct {
 	Swarm
 	info     SwarmInfo
 	volatile VolatileStorage // nil unless the swarm implements it
-	buffers  sync.Pool       // of *[]byte, each one piece long
 
 	// Guarded by Engine.mutex.
 	config       RoundConfig
@@ -126,14 +127,6 @@ type swarmState struct {
 	dialContext  context.Context
 	cancelDials  context.CancelFunc
 	deliveries   []wire.Delivery // since the last TakeDeliveries
-}
-
-func (s *swarmState) getBuffer() *[]byte {
-	buffer, ok := s.buffers.Get().(*[]byte)
-	if ok {
-		return buffer
-	}
-	return new(make([]byte, s.info.PieceSize))
 }
 
 // Totals counts an engine's payload since it was created, and the donations in its ledger.
