@@ -7,12 +7,13 @@ import (
 
 	"pgregory.net/rapid"
 
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/uneven"
 	"pollen/internal/protocol/wire"
 )
 
-const pieceCount, pieceSize, claimant = 36_000, 1 << 20, 1
+const pieceCount, pieceSize, claimant, partner = 36_000, 1 << 20, 1, 2
 
 var (
 	published = time.Unix(1e9, 0)
@@ -21,6 +22,14 @@ var (
 	interval = uneven.ComputeDeliveryInterval(header)
 	maxClaim = wire.UnevenTerms{Shortfall: math.MaxUint32, HourlyCount: math.MaxUint32}
 )
+
+// reportDelivery reports one interval at hourlyRate pieces an hour.
+func reportDelivery(table *Table, now time.Time, sender, reporter identity.MemberID, hourlyRate float64) {
+	report := []wire.Delivery{{Partner: sender, ByteCount: int64(hourlyRate * interval.Hours() * pieceSize)}}
+	for _, delivery := range table.FilterReport(reporter, report) {
+		table.AddDelivery(now, delivery)
+	}
+}
 
 func TestClaimsAreLimitedToWhatTheRateImplies(t *testing.T) {
 	for _, test := range []struct{ hourlyRate, shortfall, hourlyCount, ticket float64 }{
@@ -34,7 +43,8 @@ func TestClaimsAreLimitedToWhatTheRateImplies(t *testing.T) {
 		table, now := NewTable(header), published
 		for now.Sub(published) < 4*time.Hour && test.hourlyRate > 0 {
 			now = now.Add(interval)
-			table.AddDelivery(now, wire.Delivery{Partner: claimant, ByteCount: int64(test.hourlyRate * interval.Hours() * pieceSize)})
+			reportDelivery(table, now, claimant, partner, test.hourlyRate)
+			reportDelivery(table, now, partner, claimant, test.hourlyRate)
 		}
 		terms, ticket := table.LimitTerms(now, claimant, maxClaim), table.ComputeTicket(now, claimant)
 		for _, pair := range [][2]float64{{float64(terms.Shortfall), test.shortfall}, {float64(terms.HourlyCount), test.hourlyCount}, {float64(ticket), test.ticket}} {
@@ -42,6 +52,21 @@ func TestClaimsAreLimitedToWhatTheRateImplies(t *testing.T) {
 				t.Errorf("actual %+v and a ticket for %d, expected %+v", terms, ticket, test)
 			}
 		}
+	}
+}
+
+func TestTicketAllowsForSilentPartners(t *testing.T) {
+	const silent, expected = 3, 2160
+	table, now := NewTable(header), published
+	for now.Sub(published) < 4*time.Hour {
+		now = now.Add(interval)
+		for member, other := range map[identity.MemberID]identity.MemberID{claimant: partner, partner: claimant} {
+			reportDelivery(table, now, other, member, 0.9*950)
+			reportDelivery(table, now, silent, member, 0.1*950)
+		}
+	}
+	if actual := table.ComputeTicket(now, claimant); math.Abs(float64(actual-expected)) > expected/20 {
+		t.Errorf("actual ticket for %d pieces, expected about %d as without a silent partner", actual, expected)
 	}
 }
 

@@ -2,7 +2,7 @@
 //
 // Each member derives its wire.UnevenTerms from its own progress. A coordinator's Scheduler pairs
 // them once in each interval, and both sides of a pair compute the same time to connect. A donor gives
-// only to the members that its coordinator names, so those introductions bound what a false need earns.
+// only to the members that its coordinator names, which limits every claim by package evidence first.
 //
 // The package performs no I/O and reads no clock, so the product, the simulator and the forecast run
 // the same code. No type is safe for concurrent use. A lost Scheduler costs repeated introductions,

@@ -68,3 +68,10 @@ func TestScaleOverrides(t *testing.T) {
 		}
 	}
 }
+
+func TestFastNeedLiarsGainNothing(t *testing.T) {
+	skipInShortMode(t)
+	summary, measurements := runUnevenScenario(t, "uneven_swaps_percent=10", `misbehavior=[{kind="need-liar", share=0.1}]`)
+	assertBetween(t, "complete share", summary.CompleteShare, 0.95, 1)
+	assertBetween(t, "the median liar's gain", report.Figure(measurements.Details["liar_extra_download_p50"]), 0, 0.01)
+}
