@@ -34,7 +34,12 @@ type Cache struct {
 	path       string
 	slotSize   int64
 	gcm        cipher.AEAD
-	file       chan disk.File // has one element except during a change; that is nil until the first save
+
+	lock chan struct{} // has an element while the fields below are in use
+	file disk.File     // nil until the first save
+	// slotNumbers counts from 1 in the order of the saves, because exFAT would fill a gap with zeros.
+	slotNumbers []int32 // by piece; 0 without a slot
+	slotCount   int32
 }
 
 // NewCache returns an empty Cache, which replaces the file at path when it first needs it.
@@ -43,9 +48,8 @@ func NewCache(fileSystem disk.FS, path string, pieceSize int) *Cache {
 	_, _ = rand.Read(key) // None of these calls can fail.
 	block, _ := aes.NewCipher(key)
 	gcm, _ := cipher.NewGCM(block)
-	file := make(chan disk.File, 1)
-	file <- nil
-	return &Cache{fileSystem, path, int64(merkle.CountBlocks(pieceSize)) * slotBytesPerBlock, gcm, file}
+	slotSize := int64(merkle.CountBlocks(pieceSize)) * slotBytesPerBlock
+	return &Cache{fileSystem: fileSystem, path: path, slotSize: slotSize, gcm: gcm, lock: make(chan struct{}, 1)}
 }
 
 // Entry holds the block hashes and tags of one piece.
@@ -64,8 +68,8 @@ func (c *Cache) newEntry(pieceIndex, pieceLength int, proof []byte) Entry {
 // LoadEntry returns what the file holds for a piece, which is zeros if it holds nothing.
 func (c *Cache) LoadEntry(pieceIndex, pieceLength int) Entry {
 	entry := c.newEntry(pieceIndex, pieceLength, nil)
-	if file := c.getFile(false); file != nil {
-		_, _ = file.ReadAt(entry.slot, int64(pieceIndex)*c.slotSize)
+	if file, offset := c.findSlot(pieceIndex, false); file != nil {
+		_, _ = file.ReadAt(entry.slot, offset)
 	}
 	return entry
 }
@@ -78,30 +82,44 @@ func (c *Cache) AddPiece(pieceIndex int, proof, data []byte) {
 }
 
 func (c *Cache) saveEntry(entry Entry) {
-	if file := c.getFile(true); file != nil {
-		_, _ = file.WriteAt(entry.slot, int64(entry.pieceIndex)*c.slotSize)
+	if file, offset := c.findSlot(entry.pieceIndex, true); file != nil {
+		_, _ = file.WriteAt(entry.slot, offset)
 	}
 }
 
-// getFile returns nil unless the file is open or, with shouldCreate, can be created.
-func (c *Cache) getFile(shouldCreate bool) disk.File {
-	file := <-c.file
-	if file == nil && shouldCreate {
-		if created, err := c.fileSystem.OpenFile(c.path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600); err == nil {
-			file = created
+// findSlot returns a nil file unless the piece has a slot or, with shouldAdd, can get one.
+func (c *Cache) findSlot(pieceIndex int, shouldAdd bool) (_ disk.File, offset int64) {
+	c.lock <- struct{}{}
+	defer func() { <-c.lock }()
+	c.slotNumbers = append(c.slotNumbers, make([]int32, max(0, pieceIndex+1-len(c.slotNumbers)))...)
+	if c.slotNumbers[pieceIndex] == 0 {
+		if !shouldAdd || !c.openFileLocked() {
+			return nil, 0
+		}
+		c.slotCount++
+		c.slotNumbers[pieceIndex] = c.slotCount
+	}
+	return c.file, int64(c.slotNumbers[pieceIndex]-1) * c.slotSize
+}
+
+func (c *Cache) openFileLocked() (isOpen bool) {
+	if c.file == nil {
+		if file, err := c.fileSystem.OpenFile(c.path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600); err == nil {
+			c.file = file
 		}
 	}
-	c.file <- file
-	return file
+	return c.file != nil
 }
 
 // RemoveFile forgets every entry. The Cache remains usable.
 func (c *Cache) RemoveFile() {
-	if file := <-c.file; file != nil {
-		_ = file.Close()
+	c.lock <- struct{}{}
+	defer func() { <-c.lock }()
+	if c.file != nil {
+		_ = c.file.Close()
 	}
 	_ = c.fileSystem.Remove(c.path)
-	c.file <- nil
+	c.file, c.slotNumbers, c.slotCount = nil, nil, 0
 }
 
 // BlockHashes returns the concatenated hashes. The caller must verify those of LoadEntry.

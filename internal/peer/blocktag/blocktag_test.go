@@ -98,6 +98,16 @@ func TestTagsOfAnotherCacheDoNotMatch(t *testing.T) {
 	}
 }
 
+func TestTheFileHasNoGaps(t *testing.T) {
+	f := newFixture(t)
+	for _, pieceIndex := range []int{180_000, 3, 180_000} {
+		f.AddPiece(pieceIndex, f.proof, f.data)
+	}
+	if info, err := os.Stat(f.path); err != nil || info.Size() != 2*f.slotSize || !f.LoadEntry(3, pieceLength).MatchesBlocks(0, f.data) {
+		t.Errorf("Stat = %v, %v; expected two slots of %d bytes and a match", info, err, f.slotSize)
+	}
+}
+
 func TestVerificationNeedsNoFile(t *testing.T) {
 	f := newFixture(t)
 	if err := os.Mkdir(f.path, 0o700); err != nil {
