@@ -80,7 +80,7 @@ func (d *editDetector) hasContents(file tableFile) bool {
 			actual, err = manifest.ComputeDigest(opened, file.Size)
 			return err
 		})
-		return err == nil && file.HasPlaintextDigest(actual)
+		return err == nil && actual == file.Digest
 	}
 	if d.finders[file.layout] == nil {
 		d.finders[file.layout] = file.layout.newFinder(append(slices.Clone(d.superseded), d.current))

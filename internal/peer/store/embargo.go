@@ -11,7 +11,7 @@ import (
 	"pollen/internal/protocol/merkle"
 )
 
-// An encrypted file is locked until the store has its key: it is stored as ciphertext, and gets
+// An encrypted file is embargoed until the store has its key: it is stored as ciphertext, and gets
 // no final path. Once it is unlocked, new pieces are written as plaintext, and the others are
 // decrypted in place when the file is whole. No record says which form an extent has, since its bytes show it.
 
@@ -26,7 +26,7 @@ func (s *Store) SetEmbargoKeys(keys []embargo.Key) {
 	s.wakeup.Notify()
 }
 
-// unlockFiles loads the storage again if the key of a locked file has arrived.
+// unlockFiles loads the storage again if the key of an embargoed file has arrived.
 func (s *Store) unlockFiles() error {
 	keys := s.embargoKeys.Load()
 	if s.pack == nil || keys == s.appliedKeys {
@@ -43,7 +43,7 @@ func (s *Store) unlockFiles() error {
 
 func (l *layout) needsKey(key embargo.Key) bool {
 	id := key.ID()
-	return slices.ContainsFunc(l.table.Files, func(file manifest.File) bool { return file.IsLocked() && file.Encryption.Embargo == id })
+	return slices.ContainsFunc(l.table.Files, func(file manifest.File) bool { return file.IsEmbargoed() && file.Encryption.Embargo == id })
 }
 
 func (l location) getKeysPath() string { return filepath.Join(l.getPackDirectory(), keysFileName) }
@@ -114,7 +114,7 @@ func (p *pack) countEncryptedFiles() (embargoedCount, unlockingCount int) {
 	for _, index := range p.encryptedFiles {
 		switch file := &p.files[index]; {
 		case file.isOmitted():
-		case p.table.Files[index].IsLocked():
+		case p.table.Files[index].IsEmbargoed():
 			embargoedCount++
 		case file.missingCount == 0 && !file.isFinalized():
 			unlockingCount++

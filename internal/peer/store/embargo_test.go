@@ -131,10 +131,10 @@ func TestCrashAtEveryWriteOfADecryptionLosesNoPiece(t *testing.T) {
 	}
 }
 
-func TestRemovalAndTakedownApplyToLockedFiles(t *testing.T) {
+func TestRemovalAndTakedownApplyToEmbargoedFiles(t *testing.T) {
 	m := newPreloadedMember(t, disktest.New(), publishEncrypted(t, generateFiles(), nil))
 	index, _ := m.source.Table().FindPath(premierePath)
-	takedowns := Takedowns{ID: 1, Digests: []manifest.Digest{m.source.Table().Files[index].Digest}}
+	takedowns := Takedowns{ID: 1, Digests: []manifest.Digest{m.source.Table().Files[index].PublicDigest()}}
 	requireSuccess(t, errors.Join(SetTakedowns(m.settings.FS(), m.settings.StateDirectory, takedowns, nil), m.Flush()))
 	if status := m.Status(); status.State != Preloaded || status.TakedownsID != 1 || status.HeldCount > len(m.source.pieces)-8 {
 		t.Fatalf("status %+v, expected a preloaded store that has deleted the pieces of %s", status, premierePath)

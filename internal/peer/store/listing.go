@@ -71,7 +71,7 @@ func (l *layout) readFileProgress() ([]FileProgress, error) {
 		if !isReady && chosen.Preference == PreferRemove {
 			heldBytes = 0 // What remains is kept for other files or for partners.
 		}
-		list[index] = FileProgress{file.Path, file.Size, heldBytes, isReady, chosen.Preference, changes.Files[index], takedowns.contains(file), file.IsLocked()}
+		list[index] = FileProgress{file.Path, file.Size, heldBytes, isReady, chosen.Preference, changes.Files[index], takedowns.contains(file), file.IsEmbargoed()}
 	}
 	return list, nil
 }

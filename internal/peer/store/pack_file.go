@@ -58,7 +58,7 @@ func (p *pack) applyEvent(fileIndex int, event fileEvent) {
 	if p.isWhole(fileIndex) {
 		state = state.getNextState(eventPiecesHeld)
 	}
-	if p.table.Files[fileIndex].IsLocked() {
+	if p.table.Files[fileIndex].IsEmbargoed() {
 		state = state.getNextState(eventKeyMissing)
 	}
 	if file.state.Swap(uint32(state)) != uint32(state) {

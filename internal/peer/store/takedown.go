@@ -33,8 +33,7 @@ type takedownsFile struct {
 
 // contains requires ascending Digests.
 func (t Takedowns) contains(file manifest.File) bool {
-	_, isFound := slices.BinarySearch(t.Digests, file.Digest)
-	return isFound && file.Digest != 0
+	return file.IsListedIn(t.Digests)
 }
 
 func (l location) getTakedownsPath() string {

@@ -106,7 +106,7 @@ func (l *layout) findProblems(ctx context.Context) ([]string, error) {
 		switch info, err := l.Lstat(l.getFinalPath(index)); {
 		case errors.Is(err, fs.ErrNotExist) && preferences[index].IsSkipped():
 			reasons[index] = reasonSkipped
-		case file.IsLocked():
+		case file.IsEmbargoed():
 			reasons[index], pieces = reasonEmbargoed, l.appendPieces(pieces, index)
 		case errors.Is(err, fs.ErrNotExist):
 			reasons[index] = reasonMissing

@@ -43,7 +43,7 @@ func (m *member) makeChoice(random *rand.Rand, duration time.Duration) {
 
 // setPreference does nothing if the member has no file list yet.
 func (m *member) setPreference(random *rand.Rand) {
-	listed, _ := store.ListFiles(m.disk, m.getStateDirectory())
+	listed := m.listFiles()
 	if len(listed) == 0 {
 		return
 	}
@@ -53,6 +53,9 @@ func (m *member) setPreference(random *rand.Rand) {
 	for random.IntN(3) == 0 {
 		made.path = path.Dir(made.path)
 	}
+	if made.needsHiddenName(listed) {
+		return
+	}
 	before := m.readFinishedFiles()
 	err := store.SetPreference(m.getFileSystem(), m.getStateDirectory(), made.preference, made.path)
 	for name, data := range m.readFinishedFiles() {
@@ -60,7 +63,7 @@ func (m *member) setPreference(random *rand.Rand) {
 			made.finishedFiles[name] = data
 		}
 	}
-	listedAfter, _ := store.ListFiles(m.disk, m.getStateDirectory())
+	listedAfter := m.listFiles()
 	for _, version := range m.swarm.listVersions() {
 		if version = version.selectPacks(packName); version.matchesList(listed, packName) || version.matchesList(listedAfter, packName) {
 			made.versions = append(made.versions, version)
