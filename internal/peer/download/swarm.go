@@ -58,7 +58,7 @@ func (s *swarm) ReadPiece(piece wire.PieceID, buffer []byte) (proof, data []byte
 
 // VerifyProof implements trade.Storage.
 func (s *swarm) VerifyProof(piece wire.PieceID, proof []byte) (trade.BlockVerifier, error) {
-	return s.config.Header.VerifyProof(piece.PackIndex(), proof)
+	return s.store.VerifyProof(piece.PackIndex(), proof)
 }
 
 // WritePiece implements trade.Storage.
