@@ -59,11 +59,13 @@ func TestKeyReachesMembersWithACoordinatorDown(t *testing.T) {
 func checkKeyDelivery(t *testing.T, closeSockets func(*simnet.Process), leadTime time.Duration) {
 	const arrivalPeriod, releaseOffset, targetSeconds = 2 * time.Minute, 5 * time.Minute, 60
 	s, err := newSwarm(Plan{
-		Seed: 1, PackSize: 1 << 16, FileCount: 1, Budget: 20e6, Origins: make([]MachinePlan, 1), Coordinators: make([]MachinePlan, 2), SharesFirstServer: true,
+		Seed: 1, PackSize: 1 << 16, FileCount: 1, Budget: 20e6, SharesFirstServer: true,
+		Origins: make([]MachinePlan, 1), Coordinators: make([]MachinePlan, 2), Members: make([]MachinePlan, 1),
 	}, t.TempDir(), slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
+	s.members = nil // A plan needs one, but it never runs.
 	release := s.start.Add(releaseOffset)
 	numbers, inviteErr := s.operator.AddMembers(*keyMemberCount)
 	authority, authorityErr := s.operator.LoadAuthority()
