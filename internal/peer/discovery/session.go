@@ -28,6 +28,9 @@ const (
 // session is a registration with one coordinator.
 type session struct {
 	conn *transport.Conn
+	// answerMutex guards awaitsAnswer, which is set while conn has a read deadline.
+	answerMutex  sync.Mutex
+	awaitsAnswer bool
 	// The receiving goroutine sends on estimates and unevenIntroductions without
 	// blocking, and closes closed after setting err.
 	estimates           chan int64
@@ -193,14 +196,14 @@ func (s *Service) receiveFromCoordinator(session *session) error {
 		case *wire.Document, *wire.CatalogStatus:
 			err = s.reconcileDocuments(session.conn, message)
 			if document, ok := message.(*wire.Document); ok && document.Kind == wire.KeysDocument && err == nil {
-				err = session.conn.SetReadDeadline(time.Time{})
+				err = session.recordAnswer()
 			}
 		case *wire.DeviceRecord:
 			err = s.handleDeviceRecord(session, message)
 		case *wire.Signal:
 			s.acceptSignal(receivedSignal{message, session.sendSignal})
 		case *wire.Candidates:
-			err = session.conn.SetReadDeadline(time.Time{})
+			err = session.recordAnswer()
 			s.acceptIntroductions(message)
 		case *wire.UploadQuota:
 			s.setQuota(*message)
@@ -231,9 +234,27 @@ func (s *session) sendSignal(signal wire.Message) {
 
 // sendRequest sends messages, and ends the session unless they are answered within answerTimeout.
 func (s *session) sendRequest(messages ...wire.Message) {
-	if s.conn.SetReadDeadline(time.Now().Add(answerTimeout)) != nil || s.conn.Send(messages...) != nil {
+	if s.expectAnswer() != nil || s.conn.Send(messages...) != nil {
 		s.conn.Close()
 	}
+}
+
+// expectAnswer keeps the deadline of an earlier request, which repeated requests would otherwise postpone.
+func (s *session) expectAnswer() error {
+	s.answerMutex.Lock()
+	defer s.answerMutex.Unlock()
+	if s.awaitsAnswer {
+		return nil
+	}
+	s.awaitsAnswer = true
+	return s.conn.SetReadDeadline(time.Now().Add(answerTimeout))
+}
+
+func (s *session) recordAnswer() error {
+	s.answerMutex.Lock()
+	defer s.answerMutex.Unlock()
+	s.awaitsAnswer = false
+	return s.conn.SetReadDeadline(time.Time{})
 }
 
 // setSession replaces the session, with nil when it has ended.
