@@ -68,6 +68,11 @@ func (m *member) runPeer(ctx context.Context, nodeHost host.Host) error {
 			return err
 		}
 	}
+	if later := time.Now().Add(completion.Day / 2); m.plan.StatesFalseHours {
+		if err := hours.Set(later.Format("15:00-15:") + "30"); err != nil {
+			return err
+		}
+	}
 	node, err := peer.NewWithRetry(ctx, peer.Config{
 		Invitation: m.invitation, OutputDirectory: m.getOutputDirectory(), StateDirectory: m.getStateDirectory(),
 		OnlineHours: hours, ExitOnComplete: m.plan.ExitsOnComplete, TraceDirectory: m.traceDirectory, Host: nodeHost, Logger: m.logger,

@@ -48,6 +48,8 @@ type MachinePlan struct {
 	// These apply to members. HasSeparateState puts the state directory outside the output, and
 	// IsAlwaysOn states the online hours.
 	ExitsOnComplete, HasSeparateState, IsAlwaysOn bool
+	// StatesFalseHours makes a member state that it will be offline until after the deadline.
+	StatesFalseHours bool
 }
 
 // DrawPlan returns the plan of seed. Most plans take about a second of CPU time.
