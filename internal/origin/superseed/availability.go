@@ -29,6 +29,8 @@ const (
 	// A piece that some member may hold gets spreadIntervalCount intervals to spread. Each
 	// hop waits behind the swaps that its pair has already agreed.
 	spreadIntervalCount = 5
+	// A respondent that holds more than finishingShare of the pack is about to need every piece.
+	finishingShare = 0.75
 )
 
 // availabilitySample finds pieces that were delivered and that the swarm cannot get,
@@ -179,9 +181,15 @@ func (s *Seeder) returnLostPieces(now time.Time) (lostCount int) {
 	median := int(slices.Sorted(slices.Values(holderCounts))[s.config.PieceCount/2])
 	isFullSample := s.isFullSample(now)
 	s.mayBeNewCohort = s.mayBeNewCohort && !isFullSample
-	for piece, holderCount := range holderCounts {
+	isRare := func(piece int) bool { return int(holderCounts[piece]+1)*lostHolderRatio <= median }
+	isSpreading := s.findSpreadingRecipients(isRare)
+	for piece := range holderCounts {
 		isUnavailable := isFullSample && !slices.ContainsFunc(replies, func(reply sampleReply) bool { return reply.held.Has(piece) })
-		if (isUnavailable || int(holderCount+1)*lostHolderRatio <= median) && !s.seedQueue.withdrawn.Has(piece) && s.returnLostPiece(piece, isUnavailable) {
+		switch {
+		case !isUnavailable && !isRare(piece) || s.seedQueue.withdrawn.Has(piece):
+		case !isUnavailable && isSpreading[s.seedQueue.lastAssignments[piece].member]:
+			sample.isCurrent = false
+		case s.returnLostPiece(piece, isUnavailable):
 			lostCount++
 		}
 	}
@@ -193,6 +201,27 @@ func (s *Seeder) returnLostPieces(now time.Time) (lostCount int) {
 		sample.lastTime = now.Add(s.computeExcessDelay(lostCount))
 	}
 	return lostCount
+}
+
+// findSpreadingRecipients returns the connected members that have passed on most of their pieces. Members
+// fetch file by file, so nobody may have requested the others yet. It returns none once a respondent
+// is about to need every piece. The replies must be sorted, fullest first.
+func (s *Seeder) findSpreadingRecipients(isRare func(piece int) bool) map[identity.MemberID]bool {
+	if replies := s.sample.replies; len(replies) == 0 || float64(replies[0].held.Count()) > finishingShare*float64(s.config.PieceCount) {
+		return nil
+	}
+	margins, isSpreading := map[identity.MemberID]int{}, map[identity.MemberID]bool{}
+	for piece, assignment := range s.seedQueue.lastAssignments {
+		if isRare(piece) {
+			margins[assignment.member]--
+		} else {
+			margins[assignment.member]++
+		}
+	}
+	for _, r := range s.present {
+		isSpreading[r.member] = margins[r.member] > 0
+	}
+	return isSpreading
 }
 
 // returnLostPiece has a rare piece assigned again, unless it has had no time to spread.

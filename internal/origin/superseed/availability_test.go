@@ -1,0 +1,50 @@
+package superseed
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestRarePieceWaitsOnlyWhileItsRecipientPassesOnOthers(t *testing.T) {
+	const recipient = 2
+	tests := []struct {
+		name                    string
+		rareShare, density      float64
+		hasLeft, isLossExpected bool
+	}{
+		{name: "not requested yet", rareShare: 0.25, density: 0.5},
+		{name: "withheld", rareShare: 1, density: 0.5, isLossExpected: true},
+		{name: "recipient has left", rareShare: 0.25, density: 0.5, hasLeft: true, isLossExpected: true},
+		{name: "members are finishing", rareShare: 0.25, density: 0.8, isLossExpected: true},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			f := newSeederFixture()
+			f.addMembers(sampleSize, Demand{})
+			f.deliverAll()
+			assigned := slices.Collect(f.held[recipient].All())
+			rarePieces := assigned[:int(test.rareShare*float64(len(assigned)))]
+			if test.hasLeft {
+				f.Remove(recipient)
+			}
+			f.now = f.now.Add(time.Minute)
+			for _, member := range f.StartSample(f.now) {
+				held := f.held[member].Clone()
+				for piece := range fixturePieceCount {
+					if !slices.Contains(rarePieces, piece) && f.random.Float64() < test.density {
+						held.Set(piece)
+					}
+				}
+				f.AddSampleReply(member, held)
+			}
+			expected := 0
+			if test.isLossExpected {
+				expected = len(rarePieces)
+			}
+			if actual := f.FinishSample(f.now); actual != expected || f.sample.isCurrent {
+				t.Errorf("actual %d lost pieces with isCurrent %t, expected %d and a further sample", actual, f.sample.isCurrent, expected)
+			}
+		})
+	}
+}
