@@ -76,8 +76,8 @@ func (c *partnerConn) SetExpedited(expedited bool) {
 	switch {
 	case c.urgent:
 		c.SetPriority(uplink.Live)
-	// A symmetric member can afford only a few searched partners, so each must carry a large share.
-	case expedited || c.peer.endpoint.HasSearchedConn(c.Member()):
+	// A symmetric member has few possible partners, so each must carry a large share.
+	case expedited || c.peer.discovery.HasScarcePath(c.Member()):
 		c.SetPriority(uplink.Expedited)
 	default:
 		c.SetPriority(uplink.Pack)

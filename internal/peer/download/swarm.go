@@ -120,7 +120,7 @@ func (s *swarm) isLatencyBound() bool {
 // AddPartner implements trade.Policy.
 func (s *swarm) AddPartner(now time.Time, stats *trade.PartnerStats) trade.Partner {
 	hasScarcePath := s.config.Topology.HasScarcePath(stats.Member)
-	if !s.mayTradeWith(stats.Member) || !s.partnerSet.HasRoomFor(hasScarcePath) {
+	if !s.mayTradeWith(stats.Member) || !s.partnerSet.HasRoomFor(hasScarcePath, stats.UploadRate) {
 		return nil
 	}
 	p := &partner{

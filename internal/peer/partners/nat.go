@@ -20,9 +20,22 @@ func (s *Set) getIdleTimeout(partner *Partner) time.Duration {
 	return s.timers.Idle
 }
 
-// HasRoomFor is HasRoom with extra slots for scarce paths, which other connections would crowd out.
-func (s *Set) HasRoomFor(hasScarcePath bool) bool {
-	return s.HasRoom() || (hasScarcePath && s.countRoom()+s.target/2 > 0)
+func (s *Set) countScarcePaths() (partnerCount int) {
+	for _, partner := range s.partners {
+		if partner.hasScarcePath() {
+			partnerCount++
+		}
+	}
+	return partnerCount
+}
+
+// extendTarget returns the target plus the partners that depend on this member. Those get
+// their pieces from few members, so it needs its usual partners for new ones.
+func (s *Set) extendTarget() int {
+	if s.parameters.IsSymmetric {
+		return s.target
+	}
+	return s.target + min(s.countScarcePaths(), s.parameters.PartnerTarget())
 }
 
 // SetScarcePath records whether the path is scarce. Such a partner is not replaced for being slow.

@@ -13,6 +13,8 @@ const (
 	// slowShare marks a partner as slow if its rate is below this share of the
 	// mean rate of the partners.
 	slowShare = 0.5
+	// A partner is faster if its upload rate is above fasterRatio times this member's.
+	fasterRatio = 1.5
 	// maxFirstSwapDelay bounds how long a member that has just started, or just got
 	// its first piece, tries to trade before it may count as starved. Until its first
 	// swap is agreed it looks starved, and the origin would pay for that in every member.
@@ -87,14 +89,23 @@ func (s *Set) Len() int { return len(s.partners) }
 // Parameters.PartnerTarget, so a member that is looking for partners finds some that accept it.
 func (s *Set) HasRoom() bool { return s.countRoom() > 0 }
 
+// HasRoomFor is HasRoom with Parameters.PartnerTarget extra slots for each of two kinds of
+// partner: one with a scarce path, and one whose uploadRate takes many slower partners to fill.
+func (s *Set) HasRoomFor(hasScarcePath bool, uploadRate float64) bool {
+	slotCount := s.parameters.PartnerTarget()
+	isFaster := uploadRate > fasterRatio*s.parameters.UploadRate && s.isLongJob(uploadRate)
+	hasExtraSlot := hasScarcePath && s.countScarcePaths() < slotCount || isFaster && s.countRoom()+slotCount > 0
+	return s.HasRoom() || hasExtraSlot && len(s.partners) < maxPartnerCount
+}
+
 func (s *Set) countRoom() int {
-	return min(s.target+s.parameters.PartnerTarget(), maxPartnerCount) - len(s.partners)
+	return min(s.extendTarget()+s.parameters.PartnerTarget(), maxPartnerCount) - len(s.partners)
 }
 
 // CountFreeSlots returns the number of partners to look for. An idle
 // partner leaves a free slot at once, though it stays in case it gains a piece.
 func (s *Set) CountFreeSlots() int {
-	return max(0, min(s.target-s.countProductive(), s.countRoom()))
+	return max(0, min(s.extendTarget()-s.countProductive(), s.countRoom()))
 }
 
 func (s *Set) countProductive() (partnerCount int) {

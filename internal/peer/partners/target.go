@@ -21,9 +21,9 @@ const (
 	// For startupTime, in which the upload rate settles, the target assumes pairs with 0.3% loss at 100 ms.
 	startupTime     = 3 * time.Second
 	assumedPairRate = 300e3
-	// A job shorter than minStartupJobSeconds would end before a surplus of partners is dropped,
+	// A job shorter than minLongJobSeconds would end before a surplus of partners is dropped,
 	// and wait for the slowest of them.
-	minStartupJobSeconds = 30
+	minLongJobSeconds = 30
 	// The target grows by at most maxTargetGrowth times in each adaptationInterval.
 	adaptationInterval = 500 * time.Millisecond
 	maxTargetGrowth    = 2
@@ -139,9 +139,12 @@ func (p *Partner) computeMeanRate(now time.Time) float64 {
 	return float64(p.receivedBytes) / max(now.Sub(p.added), 1).Seconds()
 }
 
+func (s *Set) isLongJob(uploadRate float64) bool {
+	return float64(s.parameters.PackSize) >= minLongJobSeconds*uploadRate
+}
+
 func (s *Set) setTarget(target int) {
-	isLongJob := float64(s.parameters.PackSize) >= minStartupJobSeconds*s.parameters.UploadRate
-	if isLongJob && s.adaptation.lastSample.Sub(s.adaptation.started) < startupTime {
+	if s.isLongJob(s.parameters.UploadRate) && s.adaptation.lastSample.Sub(s.adaptation.started) < startupTime {
 		target = max(target, int(s.parameters.UploadRate/assumedPairRate))
 	}
 	s.target = max(min(target, int(s.parameters.UploadRate/minPairRate), maxTarget), s.parameters.PartnerTarget())

@@ -142,7 +142,7 @@ func TestLoweredTargetDropsTheSlowestPartners(t *testing.T) {
 func TestPickerCountsEveryPartner(t *testing.T) {
 	set := newSetWithRate(100e6)
 	set.setTarget(maxTarget)
-	for set.HasRoomFor(true) {
+	for set.HasRoomFor(true, 0) {
 		set.Add(time.Time{})
 	}
 	if set.Len() > picker.MaxHolderCount {

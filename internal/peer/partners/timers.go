@@ -61,11 +61,11 @@ func (p Parameters) Timers() Timers {
 // PartnerTarget returns the least number of productive partners to keep. A pair has
 // at most two pieces in flight, so a faster link needs more pairs.
 func (p Parameters) PartnerTarget() int {
-	const minimum, symmetricMinimum, maximum, ratePerExtraPartner = 4, 10, 20, 1e6
+	const minimum, maximum, ratePerExtraPartner = 4, 20, 1e6
 	target := min(minimum+int(p.UploadRate/ratePerExtraPartner), maximum)
 	if p.IsSymmetric {
 		// Others exceed their target through inbound connections, and divide their upload among them all.
-		return max(target*3/2, symmetricMinimum)
+		return target * 3 / 2
 	}
 	return target
 }

@@ -44,7 +44,7 @@ func (s *swarm) refillQueues(p *pair, buffers *choiceBuffers) {
 		p.isDrained = true
 		return
 	}
-	swapRate := min(l.owner.fairShare, l.partner.fairShare, l.computeWindowLimit(s.step, s.pieceSize)/s.step.Seconds()) / s.pieceSize
+	swapRate := min(l.computeRateLimit(), l.reverse.computeRateLimit(), l.computeWindowLimit(s.step, s.pieceSize)/s.step.Seconds()) / s.pieceSize
 	setupDelay := l.roundTrip + l.owner.setupDelay + l.partner.setupDelay
 	// The product keeps depth swaps open at all times, so those that end in this step come on top.
 	round := max(l.owner.partners.Timers().Round, l.partner.partners.Timers().Round)

@@ -41,6 +41,8 @@ type link struct {
 
 	// rateOffers is the owner's fair share in bytes per second, by allocation pass.
 	rateOffers [allocationPassCount]float64
+	// weight multiplies the owner's fair share.
+	weight float64
 	// demand is the rate that the pair could use in this step, and grant is the owner's allocation.
 	demand, grant float64
 
@@ -69,9 +71,12 @@ func (s *swarm) connectPair(dialer, listener *member, readyAt time.Duration) {
 	p.color = s.findFreeColor(members)
 	for side, owner := range members {
 		end, partner := &p.ends[side], members[1-side]
-		*end = link{pair: p, owner: owner, partner: partner, reverse: &p.ends[1-side], record: owner.partners.Add(toTime(s.now))}
+		*end = link{pair: p, owner: owner, partner: partner, reverse: &p.ends[1-side], record: owner.partners.Add(toTime(s.now)), weight: 1}
 		end.record.SetReachability(partner.route.Reachability)
 		end.record.SetScarcePath(owner.route.HasScarcePath(partner.route))
+		if owner.route.HasScarcePath(partner.route) || partner.capacity > expediteRatio*owner.capacity {
+			end.weight = expeditedWeight
+		}
 		end.rateOffers[allocationPassCount-1] = owner.fairShare
 		owner.links, owner.holders = append(owner.links, end), append(owner.holders, partner.announced.Words())
 		owner.edges = append(owner.edges, edge{partner, p.color})
@@ -128,6 +133,9 @@ func (m *member) supersedeSwap(piece int) bool {
 	}
 	return false
 }
+
+// computeRateLimit returns the most bytes per second that the owner would send to the partner.
+func (l *link) computeRateLimit() float64 { return min(l.weight*l.owner.fairShare, l.owner.capacity) }
 
 // isBlocked reports whether a fault or a defection keeps bytes from flowing.
 func (l *link) isBlocked() bool {

@@ -165,7 +165,7 @@ func (s *swarm) attemptConnection(dialer, listener *member) (duration time.Durat
 	isRefused := slices.ContainsFunc(listener.backoffs, func(entry backoff) bool {
 		return entry.other == dialer && entry.refuseInbound && s.now < entry.until
 	})
-	return duration, !isRefused && dialer.canTradeWith(listener) && listener.partners.HasRoomFor(listener.route.HasScarcePath(dialer.route))
+	return duration, !isRefused && dialer.canTradeWith(listener) && listener.partners.HasRoomFor(listener.route.HasScarcePath(dialer.route), float64(dialer.getReportedRate()))
 }
 
 // isExcluded reports whether m would not dial other.

@@ -261,11 +261,14 @@ func TestComputeFairShare(t *testing.T) {
 	for expected, grants := range map[float64][]float64{12: nil, 4: {9, 9, 9}, 6: {1, 5, 50}, 11: {1, 2}} {
 		var links []*link
 		for _, grant := range grants {
-			links = append(links, &link{grant: grant})
+			links = append(links, &link{grant: grant, weight: 1})
 		}
 		if actual := computeFairShare(links, 12); actual != expected {
 			t.Errorf("computeFairShare(%v, 12) = %v, expected %v", grants, actual, expected)
 		}
+	}
+	if actual := computeFairShare([]*link{{grant: 50, weight: 4}, {grant: 50, weight: 1}, {grant: 2, weight: 4}}, 12); actual != 2 {
+		t.Errorf("with weights of 4, 1 and 4: actual share %v, expected 2", actual)
 	}
 }
 

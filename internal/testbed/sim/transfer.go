@@ -6,6 +6,13 @@ import "slices"
 // of the previous step.
 const allocationPassCount = 2
 
+// The pacer expedites scarce paths, and partners that are faster by expediteRatio. expeditedWeight is
+// their share of a full uplink, relative to another partner's.
+const (
+	expediteRatio   = 1.5
+	expeditedWeight = 6
+)
+
 // transferPieces divides every uplink among its pairs and delivers what they exchange in this step.
 func (s *swarm) transferPieces() {
 	for pass := range allocationPassCount {
@@ -36,30 +43,33 @@ func (s *swarm) allocateUplink(m *member, pass int) {
 	}
 	m.fairShare = computeFairShare(m.links, m.capacity*(1-s.computeUnevenShare(m)))
 	for _, l := range m.links {
-		l.grant, l.rateOffers[pass] = min(l.grant, m.fairShare), m.fairShare
+		l.grant, l.rateOffers[pass] = min(l.grant, l.weight*m.fairShare), l.weight*m.fairShare
 	}
 }
 
-// computeFairShare returns the cap on each link's grant at which the grants add up to capacity. If
-// they add up to less, it returns the largest grant plus the spare capacity.
+// computeFairShare returns the cap on each link's grant, for a weight of 1, at which the grants add up
+// to capacity. If they add up to less, it returns the largest grant plus the spare capacity.
 func computeFairShare(links []*link, capacity float64) float64 {
-	share := capacity / float64(max(len(links), 1))
-	for previousCount := len(links); ; {
-		spare, largest, cappedCount := capacity, 0.0, 0
+	var previousWeight float64
+	for _, l := range links {
+		previousWeight += l.weight
+	}
+	for share := capacity / max(previousWeight, 1); ; {
+		spare, largest, cappedWeight := capacity, 0.0, 0.0
 		for _, l := range links {
-			if l.grant > share {
-				cappedCount++
+			if l.grant > share*l.weight {
+				cappedWeight += l.weight
 			} else {
-				spare, largest = spare-l.grant, max(largest, l.grant)
+				spare, largest = spare-l.grant, max(largest, l.grant/l.weight)
 			}
 		}
-		if cappedCount == 0 {
+		if cappedWeight == 0 {
 			return largest + spare
 		}
-		if cappedCount >= previousCount {
+		if cappedWeight >= previousWeight {
 			return share
 		}
-		share, previousCount = spare/float64(cappedCount), cappedCount
+		share, previousWeight = spare/cappedWeight, cappedWeight
 	}
 }
 
