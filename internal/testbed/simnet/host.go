@@ -53,12 +53,13 @@ type Host struct {
 
 	isOffline, isPoweredOff, isSuspended, isPartitioned bool
 
-	queueEmptyTime   time.Duration
-	lastExitTime     time.Duration // when the latest packet leaves the link
-	packetsUntilLoss int
-	sentBytes        int64
-	refusalBytes     int64
-	flows            flowTracker
+	queueEmptyTime    time.Duration
+	lastExitTime      time.Duration // when the latest packet leaves the link
+	packetsUntilLoss  int
+	sentBytes         int64
+	sentBytesByTarget map[netip.Addr]int64
+	refusalBytes      int64
+	flows             flowTracker
 
 	listeners  map[uint16]*listener
 	udpSockets map[uint16]*udpSocket
@@ -82,13 +83,14 @@ func (n *Network) AddHost(config HostConfig) *Host {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	h := &Host{
-		network:    n,
-		config:     config,
-		random:     rand.New(rand.NewPCG(n.seed, uint64(len(n.hosts)))),
-		flows:      flowTracker{lastUseTimes: make(map[flow]time.Time)},
-		listeners:  make(map[uint16]*listener),
-		udpSockets: make(map[uint16]*udpSocket),
-		tcpSockets: make(map[addressPair]*tcpSocket),
+		network:           n,
+		config:            config,
+		random:            rand.New(rand.NewPCG(n.seed, uint64(len(n.hosts)))),
+		flows:             flowTracker{lastUseTimes: make(map[flow]time.Time)},
+		sentBytesByTarget: make(map[netip.Addr]int64),
+		listeners:         make(map[uint16]*listener),
+		udpSockets:        make(map[uint16]*udpSocket),
+		tcpSockets:        make(map[addressPair]*tcpSocket),
 	}
 	n.hosts = append(n.hosts, h)
 	h.assignAddress()
@@ -106,6 +108,12 @@ func (h *Host) Address() (address netip.Addr) {
 // headers, acknowledgements, retransmissions and the packets that were then dropped.
 func (h *Host) SentBytes() (byteCount int64) {
 	h.network.runWithMutex(func() { byteCount = h.sentBytes })
+	return byteCount
+}
+
+// SentBytesTo returns the part of SentBytes that was addressed to target.
+func (h *Host) SentBytesTo(target netip.Addr) (byteCount int64) {
+	h.network.runWithMutex(func() { byteCount = h.sentBytesByTarget[target] })
 	return byteCount
 }
 
@@ -176,6 +184,7 @@ func (h *Host) sendPacket(sent *packet) {
 		wireBytes = len(sent.payload) + sent.packetCount*tcpHeaderBytes
 	}
 	h.sentBytes += int64(wireBytes)
+	h.sentBytesByTarget[sent.target.Addr()] += int64(wireBytes)
 	if h.config.OnSend != nil {
 		h.config.OnSend(wireBytes)
 	}
