@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 
 	"pollen/internal/live/viewer"
+	"pollen/internal/peer/blocklist"
 	"pollen/internal/peer/discovery"
 	"pollen/internal/peer/store"
 	"pollen/internal/peer/trade"
@@ -208,7 +209,8 @@ func (p *Peer) createServices() (err error) {
 	})
 	p.engine = trade.NewEngine(trade.Config{
 		Self: p.identity.Member(), Ledger: p.ledger, IsLedgerVerified: p.discovery.IsLedgerVerified, Network: network{p},
-		Random: p.random, Trace: p.trace, Logger: config.Logger,
+		BlockPool: blocklist.NewPool(config.Host.FS(), filepath.Join(config.StateDirectory, "blocks")),
+		Random:    p.random, Trace: p.trace, Logger: config.Logger,
 	})
 	p.viewer, err = viewer.Open(viewer.Config{
 		OperatorKey: p.identity.OperatorKey(), Member: p.identity.Member(), StateDirectory: config.StateDirectory, AlwaysWatch: config.Watch,
