@@ -104,6 +104,9 @@ func (p *pack) isOccupied(fileIndex int) bool {
 // releaseOccupants vacates the paths of those occupants that can now leave them.
 func (s *Store) releaseOccupants() (isChanged bool, err error) {
 	p, remaining := s.pack, occupantList{}
+	if p == nil {
+		return false, nil
+	}
 	for _, tablePath := range slices.Backward(slices.Sorted(maps.Keys(p.occupants))) { // children first
 		if err := p.addOccupantAfter(p.vacateOccupiedPath(tablePath), tablePath, remaining); err != nil {
 			return false, err

@@ -174,3 +174,10 @@ func TestEditBeyondTheLimitOfCopiesKeepsItsPath(t *testing.T) {
 	m.expectFetchedCount(0)
 	m.expectOutput(map[string][]byte{"film (edited)": addTag(5), "film (edited 2)": addTag(1), "film": film})
 }
+
+func TestStorageReloadsBeforeTheFileTable(t *testing.T) {
+	m := newMember(t, disktest.New(), publishDefaultPack(t))
+	m.reopenStore()
+	requireSuccess(t, m.reloadStorage())
+	m.completeDownload()
+}
