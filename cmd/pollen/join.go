@@ -113,13 +113,8 @@ func joinSwarm(ctx context.Context, options peer.Config, output io.Writer) error
 func showProgress(ctx context.Context, member *peer.Peer, output io.Writer) {
 	bar := progress.NewBar(output)
 	defer bar.Close()
-	for ticks := time.Tick(time.Second); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-			status := member.CachedStatus()
-			bar.Update(status.Progress(), describeMember(status))
-		}
+	for wait.Sleep(ctx, wait.UntilTick(time.Second)) {
+		status := member.CachedStatus()
+		bar.Update(status.Progress(), describeMember(status))
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"pollen/internal/live/viewer"
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/wire"
 )
 
@@ -44,8 +45,8 @@ type statusFile struct {
 // ctx is done. It calls stop when the peer should exit because it is complete.
 func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) {
 	defer p.lockStatusFile().Close()
-	ticker := time.NewTicker(statusInterval)
-	defer ticker.Stop()
+	timer := time.NewTimer(wait.UntilTick(statusInterval))
+	defer timer.Stop()
 	for writtenState, isRefreshDue := "", false; ; {
 		status := p.CachedStatus()
 		if p.config.ExitOnComplete && (status.IsPartial() && p.discovery.IsConfirmed(p.getCatalog()) || status.IsComplete() && p.Status().IsComplete()) {
@@ -60,7 +61,8 @@ func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) 
 		select {
 		case <-p.statusChanged:
 			p.discovery.NotifyChange()
-		case <-ticker.C:
+		case <-timer.C:
+			timer.Reset(wait.UntilTick(statusInterval))
 			isRefreshDue = true
 		case <-ctx.Done():
 			p.writeStatusFile(markStopped(p.CachedStatus()), replaceStatusFile)

@@ -7,6 +7,7 @@ import (
 	"pollen/internal/live"
 	"pollen/internal/live/hls"
 	"pollen/internal/platform/trace"
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/wire"
 )
 
@@ -16,7 +17,7 @@ const (
 	releaseMargin = 100 * time.Millisecond
 	// maxPlayoutInterval bounds the wait after a suspend, during which timers stop. It is
 	// far below minSuspendDuration, so that a busy machine is not taken for a suspended one.
-	maxPlayoutInterval = 250 * time.Millisecond
+	maxPlayoutInterval = 500 * time.Millisecond
 )
 
 // runPlayout decides each segment's outcome as soon as it is final, until ctx is cancelled.
@@ -89,10 +90,11 @@ func (s *session) advancePlayoutLocked() time.Duration {
 	if s.isFinishedLocked() {
 		v.window.End()
 	}
+	delay := wait.UntilTick(maxPlayoutInterval)
 	if deadline, ok := s.playout.NextDeadline(now); ok {
-		return min(deadline-now+time.Millisecond, maxPlayoutInterval)
+		return min(deadline-now+time.Millisecond, delay)
 	}
-	return maxPlayoutInterval
+	return delay
 }
 
 // applyAnnouncementLocked needs no origin, so it also serves a viewer that restarts after

@@ -104,13 +104,14 @@ func (s *session) postProbeIfDueLocked() error {
 }
 
 func (s *session) sendMessages(ctx context.Context, conn *transport.Conn, outbox <-chan wire.Message) (err error) {
-	for ticks := time.Tick(probeCheckInterval); err == nil; {
+	for timer := time.NewTimer(wait.UntilTick(probeCheckInterval)); err == nil; {
 		select {
 		case <-ctx.Done():
 			err = ctx.Err()
 		case message := <-outbox:
 			err = conn.Send(message)
-		case <-ticks:
+		case <-timer.C:
+			timer.Reset(wait.UntilTick(probeCheckInterval))
 			s.viewer.mutex.Lock()
 			err = s.postProbeIfDueLocked()
 			s.viewer.mutex.Unlock()

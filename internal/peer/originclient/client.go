@@ -132,7 +132,7 @@ func (l *link) runSessions(ctx context.Context) wait.Outcome {
 			select {
 			case <-ctx.Done():
 			case <-l.wake:
-			case <-time.After(idlePollInterval):
+			case <-time.After(wait.UntilTick(idlePollInterval)):
 			}
 			continue
 		}

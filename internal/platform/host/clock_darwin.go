@@ -1,6 +1,16 @@
 package host
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // On macOS, CLOCK_MONOTONIC continues while the system sleeps.
-const suspendAwareClock = unix.CLOCK_MONOTONIC
+func readTimeSinceBoot() time.Duration {
+	var reading unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &reading); err != nil {
+		panic("host: clock_gettime: " + err.Error()) // Every kernel that Go supports has this clock.
+	}
+	return time.Duration(reading.Nano())
+}

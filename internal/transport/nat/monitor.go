@@ -43,7 +43,7 @@ func (t *Traversal) monitorNetwork(ctx context.Context) {
 	var detector changeDetector
 	var resetTime time.Time
 	retestOnce := sync.OnceFunc(t.networkChanged.Notify)
-	for recheckDelay := firstRecheckDelay; wait.Sleep(ctx, monitorInterval); {
+	for recheckDelay := firstRecheckDelay; wait.Sleep(ctx, wait.UntilTick(monitorInterval)); {
 		current := t.location.Load()
 		traffic := detector.classifyActivity(t.config.Host.WallTime(), t.config.Endpoint.CountPartnerWrites())
 		switch {
