@@ -137,6 +137,7 @@ func TestDamagedOrOldCountsAreNotResumed(t *testing.T) {
 func TestSegmentsThatAreRevealedAfterATakeoverAreMissedOnce(t *testing.T) {
 	v := playFirstSegment(t)
 	v.stream.Epoch, v.stream.NextSequence, v.stream.NextSegment = 200, 200, 200
+	v.now += v.stream.ChunkDuration
 	v.joinStream(t)
 	v.deliverSegment(200, 0)
 	v.checkCounts(2, 0)

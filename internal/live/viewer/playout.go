@@ -73,13 +73,13 @@ func (s *session) advancePlayoutLocked() time.Duration {
 	}
 	for _, outcome := range s.playout.Advance(now, s.follower.IsDeadlineReliable) {
 		v.counts.FirstSegment = min(v.counts.FirstSegment, outcome.Segment)
-		s.hasOutcome, s.hasMissedLast = true, outcome.Chunk == nil || !s.playSegmentLocked(outcome)
+		s.hasOutcome, s.hasMissedLast = true, outcome.Chunk == nil || s.isRepetitionLocked(outcome) || !s.playSegmentLocked(outcome)
 		if s.hasMissedLast {
 			v.counts.MissedCount++
 			v.config.Trace.Record(newSegmentEvent(trace.ChunkMissed, outcome.Segment, 0))
 		} else {
 			v.counts.OnTimeCount++
-			s.playedRendition = outcome.Chunk.Rendition()
+			s.playedRendition, s.playedEpoch, s.playedDeadline = outcome.Chunk.Rendition(), outcome.Chunk.Epoch, outcome.Deadline
 		}
 	}
 	v.counts.NextSegment = s.playout.NextOutcome()
@@ -115,6 +115,12 @@ func (s *session) expectEpochsLocked(now time.Duration, epochs []wire.SegmentRan
 	}
 	s.epochs = live.MergeEpochs(s.epochs, epochs...)
 	s.playout.ExpectEpochs(epochs, deadline)
+}
+
+// isRepetitionLocked reports whether the previous broadcaster has already supplied the time of outcome. Two
+// are on air at once while each reaches only origins that the other does not.
+func (s *session) isRepetitionLocked(outcome live.Outcome) bool {
+	return s.playedEpoch != 0 && outcome.Chunk.Epoch != s.playedEpoch && outcome.Deadline < s.playedDeadline+outcome.Chunk.Duration/2
 }
 
 // playSegmentLocked returns false if the deadline has passed since outcome was decided.

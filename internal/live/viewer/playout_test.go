@@ -228,3 +228,17 @@ func TestChunkOfARevokedFeedKeyIsNotPlayed(t *testing.T) {
 	v.deliverPieces(chunk, 0, chunk.DataPieceCount)
 	v.checkCounts(1, 0)
 }
+
+func TestOnlyAnotherBroadcastersSegmentOfAPlayedTimeIsARepetition(t *testing.T) {
+	s := &session{playedEpoch: 1, playedDeadline: 20 * time.Second}
+	for _, test := range []struct {
+		epoch    uint64
+		deadline time.Duration
+		expected bool
+	}{{2, 16 * time.Second, true}, {2, 21 * time.Second, true}, {2, 23 * time.Second, false}, {1, 21 * time.Second, false}} {
+		chunk := &live.Chunk{Header: &live.Header{Epoch: test.epoch, Duration: 4 * time.Second}}
+		if actual := s.isRepetitionLocked(live.Outcome{Chunk: chunk, Deadline: test.deadline}); actual != test.expected {
+			t.Errorf("%+v: actual %t", test, actual)
+		}
+	}
+}

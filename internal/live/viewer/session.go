@@ -54,6 +54,9 @@ type session struct {
 	hasMissedLast bool
 	// playedRendition is that of the last segment that was ready in time.
 	playedRendition int
+	// playedEpoch and playedDeadline are those of the last segment that was played.
+	playedEpoch    uint64
+	playedDeadline time.Duration
 }
 
 // tradingSnapshot describes the picker as of the last round.
