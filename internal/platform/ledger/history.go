@@ -89,6 +89,13 @@ func (l *Ledger) History() wire.LedgerHistory {
 	return history
 }
 
+// LossCount returns that field of History, without the cost of its tag.
+func (l *Ledger) LossCount() uint32 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.header.history.LossCount
+}
+
 // Report returns the state to report to a coordinator. The report replaces the
 // coordinator's evidence of a loss, so the second result is false until every
 // recorded loss is durable.
