@@ -145,7 +145,8 @@ func planTakedown(histories []*fileHistory, target takedownTarget, earlier []tak
 			}
 		}
 		if history.isCurrent && !isSelected && !slices.ContainsFunc(earlier, func(other takedownTarget) bool { return other.selects(history) }) {
-			isNeeded[history.getLastFile().Digest] = true
+			last := history.revisions[len(history.revisions)-1]
+			isNeeded[last.Digest], isNeeded[last.publicDigest] = true, true
 		}
 	}
 	plan.target = target

@@ -68,6 +68,11 @@ func listOutlookCases() (cases []outlookCase) {
 	add("partial", "100%", func(in *input) { in.State, in.SkippedBytes, in.SkippedFileCount = "partial", 36e8, 2 })
 	add("partial", "You had all files", func(in *input) { in.State, in.WasComplete = "partial", true })
 	add("partial", "has taken down 2 files", func(in *input) { in.State, in.SkippedFileCount, in.TakenDownCount = "partial", 2, 2 })
+	add("preloaded", "next release is planned for", func(in *input) {
+		in.State, in.Embargo = "preloaded", peer.EmbargoStatus{FileCount: 2, NextRelease: in.Deadline}
+	})
+	add("preloaded", "needs a connection", func(in *input) { in.State, in.IsRegistered = "preloaded", false })
+	add("verifying", "unlocking 3 files", func(in *input) { in.State, in.Embargo.UnlockingCount = "verifying", 3 })
 	add("unconfirmed", "newer version", func(in *input) { in.State = peer.StateUnconfirmed })
 	add("moving", "25%", func(in *input) { in.Output = peer.OutputStatus{IsMoving: true, MovedShare: 0.25} })
 	add("unavailable", "cannot find", func(in *input) { in.Output.IsUnavailable = true })
