@@ -63,9 +63,6 @@ func (f File) IsPlaintextEdge(data []byte, fileOffset int64) bool {
 	return bytes.HasSuffix(data, f.Encryption.secrets.Tail[SampleSize-length:])
 }
 
-// HasPlaintextDigest reports whether digest is that of the file's plaintext.
-func (f File) HasPlaintextDigest(digest Digest) bool { return digest == f.Digest }
-
 // PublicDigest returns the digest in the encoded table, which is Digest unless the file is unlocked.
 func (f File) PublicDigest() Digest {
 	if f.IsUnlocked() {
@@ -168,6 +165,3 @@ func (t *Table) listKeys() (keys []embargo.Key) {
 	}
 	return keys
 }
-
-// IsLocked is IsEmbargoed.
-func (f File) IsLocked() bool { return f.IsEmbargoed() }
