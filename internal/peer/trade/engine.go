@@ -44,6 +44,7 @@ type Ledger interface {
 	VerifyTag(position wire.LedgerPosition, tag uint64) bool
 	// CheckPosition counts a loss if History lacks position.
 	CheckPosition(position wire.LedgerPosition)
+	LossCount() uint32
 }
 
 // Network finds partners.

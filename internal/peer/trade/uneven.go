@@ -58,7 +58,7 @@ func (e *Engine) DonationRoom(capBytes int64) int64 {
 }
 
 func (e *Engine) computeDonationRoomLocked(capBytes int64) int64 {
-	if e.isLedgerUnverifiedLocked(time.Now()) || e.config.Ledger.History().LossCount > 0 {
+	if e.isLedgerUnverifiedLocked(time.Now()) || e.config.Ledger.LossCount() > 0 {
 		return 0
 	}
 	return max(0, capBytes-e.totals.DonatedBytes)
