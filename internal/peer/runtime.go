@@ -53,7 +53,7 @@ func (p *Peer) TuneRuntime(ctx context.Context) {
 	original := current.applyToProcess()
 	defer original.applyToProcess()
 	for interval := minTuningInterval; ; interval = min(2*interval, maxTuningInterval) {
-		if !wait.Sleep(ctx, interval) {
+		if !wait.Sleep(ctx, wait.UntilTick(interval)) {
 			return
 		}
 		status := p.CachedStatus()
