@@ -10,8 +10,6 @@ import (
 const (
 	// firstByte as a byte limit lets swaps be agreed, which reserves pieces, and then stops them.
 	firstByte = 1
-	// trustPieceCount is how many pieces a late defector or a wiper swaps before it defects.
-	trustPieceCount = 8
 	// falseRateFactor multiplies the upload rate that a rate liar states.
 	falseRateFactor = 100
 	// A need liar claims to fall short by these parts of the pack, which earn it the most.
@@ -30,22 +28,27 @@ type behaviorModel struct {
 	claimsStarvation bool
 	claimsNeed       bool
 	withholdsGrants  bool
+	defectsAtHalf    bool
+	// restartsOften keeps every process too young to count as starved.
+	restartsOften bool
 }
 
 func describeBehavior(behavior scenario.Behavior, pieceSize float64) behaviorModel {
 	model := behaviorModel{byteLimit: math.Inf(1), rateFactor: 1}
 	switch behavior {
-	case scenario.Honest:
-	case scenario.FreeRider, scenario.CounterLiar: // A false counter never authorizes a partner to send.
+	case scenario.Honest, scenario.CounterLiar: // Partners go by their own records.
+	case scenario.FreeRider:
 		model.byteLimit = firstByte
 	case scenario.Staller:
-		model.byteLimit = pieceSize / 2
+		model.byteLimit = pieceSize + firstByte
 	case scenario.Corrupter:
-		model.byteLimit, model.isDetected = firstByte, true
+		model.byteLimit, model.isDetected = pieceSize+firstByte, true
 	case scenario.HoldingsLiar:
 		model.byteLimit, model.claimsAllPieces = firstByte, true
-	case scenario.Wiper, scenario.LateDefector:
-		model.byteLimit = trustPieceCount * pieceSize
+	case scenario.Wiper:
+		model.byteLimit, model.restartsOften = firstByte, true
+	case scenario.LateDefector:
+		model.defectsAtHalf = true
 	case scenario.RateLiar:
 		model.rateFactor = falseRateFactor
 	case scenario.StarvationLiar:
@@ -56,6 +59,14 @@ func describeBehavior(behavior scenario.Behavior, pieceSize float64) behaviorMod
 		model.withholdsGrants = true
 	}
 	return model
+}
+
+// applyDefection turns a late defector that has swapped half of the pack into a free rider.
+func (s *swarm) applyDefection(m *member) {
+	if m.behavior.defectsAtHalf && m.swappedCount > s.pieceCount/2 {
+		m.behavior = describeBehavior(scenario.FreeRider, s.pieceSize)
+		s.dropAllPartners(m)
+	}
 }
 
 // chooseAnnounced returns the bitmap that the partners of a starting member see.

@@ -27,7 +27,7 @@ type originClient struct {
 
 // observeProgress updates the snapshot from which the demands of m are built.
 func (s *swarm) observeProgress(m *member, now time.Duration) {
-	client, allowsRescue := &m.client, s.plan.Scenario.Policy.Rescue
+	client, allowsRescue := &m.client, s.plan.Scenario.Policy.Rescue && !m.behavior.restartsOften
 	client.progress = demand.Progress{
 		HeldCount: m.held.Count(), MissingCount: s.pieceCount - m.heldOrReserved.Count(), UploadRate: m.getReportedRate(),
 		IsStarved: allowsRescue && (m.behavior.claimsStarvation || m.partners.IsStarved(toTime(now), m.held.Count())),

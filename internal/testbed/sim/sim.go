@@ -81,7 +81,7 @@ type swarm struct {
 	measurements report.Measurements
 }
 
-// Run simulates the pack of plan until its deadline or until every member is complete.
+// Run simulates the pack of plan until its deadline or until, as in the lab, every honest member is complete.
 func Run(ctx context.Context, plan *scenario.Plan, options Options) (*report.Measurements, error) {
 	step := cmp.Or(options.Step, chooseStep(plan.Deadline()))
 	if step <= 0 || step > plan.Deadline() || plan.Deadline()/step > maxStepCount {
@@ -99,7 +99,7 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*report.Mea
 		}
 	}
 	stepsPerReport := max(1, int(plan.Deadline()/step)/report.ThroughputIntervalCount)
-	for s.now+step <= plan.Deadline() && len(s.active)+len(s.events) > 0 {
+	for s.now+step <= plan.Deadline() && len(s.active)+len(s.events) > 0 && s.hasIncompleteHonestMember() {
 		if err := ctx.Err(); err != nil {
 			return nil, fmt.Errorf("simulation stopped at %v: %w", s.now, err)
 		}
@@ -109,6 +109,15 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*report.Mea
 		}
 	}
 	return s.collectMeasurements(), nil
+}
+
+func (s *swarm) hasIncompleteHonestMember() bool {
+	for index := range s.members {
+		if m := &s.members[index]; !m.isComplete && m.plan.Behavior == scenario.Honest {
+			return true
+		}
+	}
+	return false
 }
 
 func chooseStep(deadline time.Duration) time.Duration {
@@ -152,6 +161,9 @@ func (s *swarm) runStep() {
 	s.recordUploads()
 	s.now += s.step
 	s.stepIndex++
+	for _, m := range s.active {
+		s.applyDefection(m)
+	}
 	s.active = slices.DeleteFunc(s.active, s.finishIfComplete)
 }
 
