@@ -59,6 +59,8 @@ type Status struct {
 	Correction  store.Correction `json:"correction,omitzero"`
 	// LockedFiles are some of the files that another program or their permissions keep from being used.
 	LockedFiles []string `json:"locked_files,omitempty"`
+	// EditedFiles are some of the files that are not restored, because they have too many edited copies.
+	EditedFiles []string `json:"edited_files,omitempty"`
 	// RecentFiles are the last files to finish, newest first.
 	RecentFiles []string `json:"recent_files"`
 	// RemainingSeconds covers what is due by Deadline. It is zero if there is no estimate.
@@ -165,6 +167,7 @@ func (p *Peer) buildStatus(current *catalog.Catalog, packs []packProgress) Statu
 		Output:                p.describeOutput(progress.StorageError),
 		Correction:            progress.Correction,
 		LockedFiles:           progress.LockedFiles,
+		EditedFiles:           progress.EditedFiles,
 		IsImporting:           progress.IsImporting,
 		IsReceiving:           progress.IsReceiving,
 		IsRegistered:          p.discovery.IsRegistered(),
@@ -214,6 +217,8 @@ func describeWait(current *catalog.Catalog, packCount int, progress download.Sta
 		return progress.StorageError.Error()
 	case len(progress.LockedFiles) > 0:
 		return fmt.Sprintf("%q is locked or unreadable", progress.LockedFiles[0])
+	case len(progress.EditedFiles) > 0:
+		return fmt.Sprintf("%q keeps being edited; delete it or an edited copy to restore it", progress.EditedFiles[0])
 	case progress.State == wire.StateDownloading && progress.IsReceiving:
 		return ""
 	default:

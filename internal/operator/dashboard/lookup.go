@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"pollen/internal/operator"
+	"pollen/internal/platform/page"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
@@ -53,22 +54,14 @@ func NewPeople(roster operator.Roster, names operator.Names) People {
 	people := make(People, len(roster))
 	for member, label := range roster {
 		name := names.FindName(label)
-		people[member] = person{label, name, operator.NormalizeLabel(label), operator.NormalizeLabel(name)}
+		people[member] = person{label, name, operator.NormalizeLabel(label), page.FoldText(operator.NormalizeLabel(name))}
 	}
 	return people
 }
 
-// matchesText reports whether text is part of the label, or each of its words part of the name.
-func (p person) matchesText(text string) bool {
-	if strings.Contains(p.searchedLabel, text) {
-		return true
-	}
-	for word := range strings.FieldsSeq(text) {
-		if !strings.Contains(p.searchedName, word) {
-			return false
-		}
-	}
-	return true
+// matchesText reports whether text is part of the label, or each of its foldedWords part of the name.
+func (p person) matchesText(text string, foldedWords []string) bool {
+	return strings.Contains(p.searchedLabel, text) || !slices.ContainsFunc(foldedWords, func(word string) bool { return !strings.Contains(p.searchedName, word) })
 }
 
 // memberQuery selects members. An empty field selects all.
@@ -135,9 +128,9 @@ func (d *Dashboard) findMembers(query memberQuery) (memberList, error) {
 func (q memberQuery) matchMembers(current *catalog.Catalog, people People) (matches []identity.MemberID) {
 	text := operator.NormalizeLabel(q.text)
 	number, _ := strconv.Atoi(strings.TrimPrefix(text, "#")) // 0, which is no member, unless text is a number.
-	hasUnrevoked := map[string]bool{}
+	hasUnrevoked, foldedWords := map[string]bool{}, strings.Fields(page.FoldText(text))
 	for member := range current.Members() {
-		if text == "" || int(member) == number || people[member].matchesText(text) {
+		if text == "" || int(member) == number || people[member].matchesText(text, foldedWords) {
 			matches = append(matches, member)
 			if text != "" && !current.IsRevoked(member) {
 				hasUnrevoked[people[member].searchedLabel] = true

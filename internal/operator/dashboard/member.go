@@ -82,7 +82,7 @@ func assessMember(member identity.MemberID, record *memberRecord, job *Job, now 
 	case !record.isOnline():
 		result.status, result.cause = StatusOffline, cmp.Or(result.cause, string(StatusOffline))
 	case result.cause == causeSkipsFiles:
-	case result.cause != "":
+	case result.cause != "" && !record.isSuppliedByOrigin(job, now):
 		result.status = StatusStalled
 	case report.State == wire.StateVerifying:
 		result.status, result.finishTime = StatusVerifying, now
@@ -118,6 +118,17 @@ func findReportedCause(report *wire.Report, job *Job) string {
 	default:
 		return ""
 	}
+}
+
+// isSuppliedByOrigin reports whether the member cannot swap, but receives enough to finish on time.
+func (r *memberRecord) isSuppliedByOrigin(job *Job, now int64) bool {
+	report := r.Report
+	cannotSwap := report.Stall == wire.StallNoPartners || report.Stall == wire.StallStarved
+	if report.Stall = wire.StallNone; !cannotSwap || report.DownloadRate == 0 || findReportedCause(&report, job) != "" {
+		return false
+	}
+	_, cause := r.projectFinish(job, now)
+	return cause == ""
 }
 
 // projectFinish returns when a downloading member finishes, or 0 if that is unknown, and why that is too late.

@@ -54,6 +54,25 @@ func TestExportListsEverybodyWhoMayMissTheDeadlineWithTheCause(t *testing.T) {
 	f.expectExport(t, "filter=stalled", "6 disk full")
 }
 
+func TestMemberThatTheOriginSuppliesInTimeIsNotStalled(t *testing.T) {
+	f := newFixture(t, 3)
+	for index, rate := range []int64{20e6, 1e3, 0} {
+		report := buildRateReport(0, rate)
+		report.Stall = wire.StallNoPartners
+		f.applyReport(firstSource, identity.MemberID(index+1), true, report)
+	}
+	f.expectExport(t, "status=downloading", "1")
+	f.expectExport(t, "status=stalled", "2 no partners", "3 no partners")
+}
+
+func TestSearchIgnoresTheAccentsOfANameInEitherText(t *testing.T) {
+	f := newFixture(t, 2)
+	f.roster = operator.Roster{1: "one@example.org", 2: "two@example.org"}
+	f.names = operator.Names{"one@example.org": "Łódź Office", "two@example.org": "Cafe Screen"}
+	f.expectExport(t, "query=lodz", "1 not joined")
+	f.expectExport(t, "query=caf%C3%A9", "2 not joined")
+}
+
 func TestEstimateLeavesOutWhoCannotFinish(t *testing.T) {
 	for situation, change := range map[string]func(*Job, *wire.Report){
 		"under a total below one copy":                       func(job *Job, _ *wire.Report) { job.LacksEgress = true },

@@ -39,6 +39,7 @@ type Status struct {
 	WasComplete      bool
 	Correction       store.Correction
 	LockedFiles      []string
+	EditedFiles      []string
 	TakenDownCount   int
 	TakedownsID      uint64
 	IsImporting      bool
@@ -74,6 +75,7 @@ func (d *Download) Status() Status {
 		RecentFiles:       stored.RecentFiles,
 		Correction:        stored.Correction,
 		LockedFiles:       stored.LockedFiles,
+		EditedFiles:       stored.EditedFiles,
 		TakenDownCount:    stored.TakenDownCount,
 		TakedownsID:       stored.TakedownsID,
 		IsImporting:       stored.IsImporting,
@@ -107,6 +109,8 @@ func (d *Download) classifyState(stored store.Status, snapshot *progress) (wire.
 		return wire.StatePartial, wire.StallNone
 	case stored.State == store.Preloaded:
 		return wire.StatePreloaded, wire.StallNone
+	case stored.State == store.Verifying && len(stored.LockedFiles)+len(stored.EditedFiles) > 0:
+		return wire.StateVerifying, wire.StallStorageUnavailable
 	case stored.State == store.Verifying:
 		return wire.StateVerifying, wire.StallNone
 	case errors.Is(stored.Cause, store.ErrNoSpace):

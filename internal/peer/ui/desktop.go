@@ -46,7 +46,7 @@ func (s *supervisor) getActivity() desktop.Activity {
 	}
 	status := member.CachedStatus()
 	return desktop.Activity{
-		IsDownloading:   status.State == wire.StateDownloading.String() || status.State == wire.StateVerifying.String() || status.Output.IsMoving,
+		IsDownloading:   status.State == wire.StateDownloading.String() || status.State == wire.StateVerifying.String() && !isBlockedByFiles(status) || status.Output.IsMoving,
 		IsWatching:      status.Live.IsOnAir && status.Live.State != viewer.StateIdle,
 		HasReleaseEnded: member.Notice().HasEnded,
 	}

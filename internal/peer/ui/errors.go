@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"net"
 	"os"
+	"syscall"
 
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk"
@@ -54,6 +55,8 @@ func describeStorageFault(err error) string {
 	switch {
 	case errors.Is(store.ExplainNoSpace(err), store.ErrNoSpace):
 		return "there is not enough disk space"
+	case errors.Is(err, syscall.ENOTDIR) && !errors.Is(err, fs.ErrNotExist): // On Windows the two are one error.
+		return "a file has the name of a directory"
 	case disk.IsReadOnly(err):
 		return "the drive is read-only"
 	case disk.IsInaccessible(err):

@@ -7,12 +7,10 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
-
-	"golang.org/x/text/unicode/norm"
 
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/page"
 )
 
 // libraryPageSize is the most entries in one response.
@@ -119,29 +117,14 @@ func buildLibraryPage(files []store.FileProgress, query libraryQuery) libraryPag
 }
 
 func (q libraryQuery) newFilter() (isListed func(path string) bool) {
-	words := strings.Fields(foldText(q.Search))
+	words := strings.Fields(page.FoldText(q.Search))
 	if len(words) == 0 && !q.IsChangesOnly {
 		return func(path string) bool { return path[:max(strings.LastIndex(path, "/"), 0)] == q.Directory }
 	}
 	return func(path string) bool {
-		folded := foldText(path)
+		folded := page.FoldText(path)
 		return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(folded, word) })
 	}
-}
-
-// letterReplacer covers the characters that have no Unicode decomposition.
-var letterReplacer = strings.NewReplacer(
-	"ł", "l", "ø", "o", "đ", "d", "ð", "d", "ħ", "h", "ı", "i", "ß", "ss", "æ", "ae", "œ", "oe", "þ", "th", "ς", "σ",
-	"‘", "'", "’", "'", "ʼ", "'", "“", `"`, "”", `"`, "„", `"`, "‐", "-", "–", "-", "—", "-")
-
-// foldText removes the differences of letter case, accents and typographic punctuation.
-func foldText(text string) string {
-	return letterReplacer.Replace(strings.Map(func(r rune) rune {
-		if unicode.Is(unicode.Mn, r) {
-			return -1
-		}
-		return unicode.ToLower(r)
-	}, norm.NFKD.String(text)))
 }
 
 var numberPattern = regexp.MustCompile(`\d+`)
@@ -149,7 +132,7 @@ var numberPattern = regexp.MustCompile(`\d+`)
 // sortEntries puts directories first, and sorts numbers in paths by their value.
 func sortEntries(entries []*libraryEntry) {
 	for _, entry := range entries {
-		padded := numberPattern.ReplaceAllStringFunc(foldText(entry.Path), func(number string) string { return fmt.Sprintf("%020s", number) })
+		padded := numberPattern.ReplaceAllStringFunc(page.FoldText(entry.Path), func(number string) string { return fmt.Sprintf("%020s", number) })
 		entry.sortKey = "1" + padded
 		if entry.IsDirectory {
 			entry.sortKey = "0" + padded

@@ -34,6 +34,7 @@ type outlook struct {
 	Share       *float64 `json:"share"`
 	Correction  string   `json:"correction"`
 	LockedFiles string   `json:"locked_files"`
+	EditedFiles string   `json:"edited_files"`
 	Takedown    string   `json:"takedown"`
 	Embargo     string   `json:"embargo"`
 	Donations   string   `json:"donations"`
@@ -45,6 +46,10 @@ func buildOutlook(status peer.Status, chosen preferences, failure error) outlook
 	if len(status.LockedFiles) > 0 {
 		result.LockedFiles = fmt.Sprintf("Pollen cannot use %s. Close any program that has it open, or check its permissions. The other files continue.",
 			strings.Join(status.LockedFiles, ", "))
+	}
+	if len(status.EditedFiles) > 0 {
+		result.EditedFiles = fmt.Sprintf("Something keeps changing %s, so Pollen leaves it as it is. To get the original back, delete it or one of its edited copies.",
+			strings.Join(status.EditedFiles, ", "))
 	}
 	if status.TakenDownCount > 0 {
 		result.Takedown = fmt.Sprintf("The organizer has taken down %s, which Pollen deletes from this computer. Files that you added or edited stay.", formatFileCount(status.TakenDownCount))
@@ -100,6 +105,8 @@ func judgeStatus(status peer.Status, chosen preferences, failure error) verdict 
 		return verdict{"partial", toneGood, fmt.Sprintf("You had all files, and have since skipped or removed %s.", formatFileCount(status.SkippedFileCount))}
 	case status.IsPartial():
 		return verdict{"partial", toneGood, fmt.Sprintf("The files that you chose are here and checked. You have skipped or removed %s.", formatFileCount(status.SkippedFileCount))}
+	case isBlockedByFiles(status):
+		return verdict{"blocked", toneActive, "Everything is downloaded, but not every file is in place."}
 	case status.State == wire.StateVerifying.String() || status.IsImporting:
 		return verdict{"verifying", toneActive, "Checking your files."}
 	case status.Notice.IsOutdated:
@@ -110,6 +117,11 @@ func judgeStatus(status peer.Status, chosen preferences, failure error) verdict 
 		return judgeWait(status)
 	}
 	return judgeDeadline(status, chosen.UploadLimit)
+}
+
+// isBlockedByFiles reports whether completion waits for the member, which may take indefinitely.
+func isBlockedByFiles(status peer.Status) bool {
+	return status.State == wire.StateVerifying.String() && len(status.LockedFiles)+len(status.EditedFiles) > 0
 }
 
 func judgeWait(status peer.Status) verdict {

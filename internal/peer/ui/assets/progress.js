@@ -33,6 +33,7 @@ export function renderProgress(status) {
     embargo: outlook.embargo,
     takedown: outlook.takedown,
     locked: outlook.locked_files,
+    edited: outlook.edited_files,
     donations: outlook.donations,
     "correction-message": outlook.correction,
     pause: settings.paused ? "Resume" : "Pause",
