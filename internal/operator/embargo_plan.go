@@ -17,12 +17,19 @@ import (
 // ErrTakenDown reports a file that members would get in spite of a takedown.
 var ErrTakenDown = errors.New("has contents that were taken down under an embargo")
 
+// ErrAlreadyPublic reports a file that an embargo cannot hide.
+var ErrAlreadyPublic = errors.New("was already published without this embargo, so members have it")
+
 // embargoPlan decides under which key each file of a pack's new version is published.
 type embargoPlan struct {
 	embargoes []*plannedEmbargo // newest first
 	previous  *manifest.Table   // empty for a new pack
 	// isPublished has the digests in the pack's stored versions, and isInOtherPack those in the other packs.
 	isPublished, isInOtherPack map[manifest.Digest]bool
+	// isReadable has the digests that the new version has outside the embargoes in force, and
+	// hiddenFiles the readable contents of stored versions that it adds to one.
+	isReadable  map[manifest.Digest]bool
+	hiddenFiles []manifest.File
 	// firstSalt is the time of the publication, so that a restored backup repeats no key.
 	firstSalt uint64
 	takenDown []manifest.Digest
@@ -39,7 +46,7 @@ type plannedEmbargo struct {
 // planEmbargoes adds the embargoes of target to next, except those that are already in force. options has the pack's stored versions.
 func (d *Directory) planEmbargoes(authority *identity.Authority, next *catalog.Catalog, target PackOptions, options manifest.BuildOptions) (*embargoPlan, error) {
 	plan, now := &embargoPlan{previous: new(manifest.Table), isPublished: map[manifest.Digest]bool{}, isInOtherPack: map[manifest.Digest]bool{}}, time.Now()
-	plan.firstSalt = uint64(options.Published.UnixNano())
+	plan.isReadable, plan.firstSalt = map[manifest.Digest]bool{}, uint64(options.Published.UnixNano())
 	for _, entry := range slices.Backward(next.Embargoes) {
 		planned := &plannedEmbargo{Embargo: entry, key: authority.DeriveEmbargoKey(entry.Salt), hasEnded: d.HasEmbargoEnded(entry, now)}
 		if entry.Pack == target.Name {
@@ -120,6 +127,11 @@ func (p *embargoPlan) applyTo(options manifest.BuildOptions) manifest.BuildOptio
 				delete(report.LeftEmbargoes, planned.ID)
 			}
 		}
+		for _, file := range p.hiddenFiles {
+			if !p.isReadable[file.Digest] { // Otherwise it is a copy, such as a licence beside each film.
+				return fmt.Errorf("%q %w under another name", file.Path, ErrAlreadyPublic)
+			}
+		}
 		if review == nil {
 			return nil
 		}
@@ -146,16 +158,26 @@ func (p *embargoPlan) selectKey(file manifest.File) (*embargo.Key, error) {
 			p.findEmbargo(func(e *plannedEmbargo) bool { return p.isPublished[file.Digest.Conceal(e.key)] }),
 			p.findEmbargo(func(e *plannedEmbargo) bool { return !e.hasEnded && p.isInOtherPack[file.Digest.Conceal(e.key)] }))
 	} else if matched != nil && matched.isNew {
-		return nil, fmt.Errorf("%q is already published without the embargo %q, so members have it; narrow the pattern", file.Path, matched.pattern)
+		return nil, fmt.Errorf("%q %w; narrow the pattern", file.Path, ErrAlreadyPublic)
 	}
 	if p.evadesTakedown(file.Digest, selected) {
 		return nil, fmt.Errorf("%q %w; remove the file, or cancel the takedown", file.Path, ErrTakenDown)
+	}
+	if selected == nil || selected.hasEnded {
+		p.isReadable[file.Digest] = true
+	} else if !file.HasSameDigest(former) && p.wasReadable(file.Digest) {
+		p.hiddenFiles = append(p.hiddenFiles, file)
 	}
 	if selected == nil {
 		return nil, nil
 	}
 	selected.isUsed = true
 	return &selected.key, nil
+}
+
+// wasReadable reports whether a stored version has the contents with digest outside the embargoes in force.
+func (p *embargoPlan) wasReadable(digest manifest.Digest) bool {
+	return p.isPublished[digest] || p.findEmbargo(func(e *plannedEmbargo) bool { return e.hasEnded && p.isPublished[digest.Conceal(e.key)] }) != nil
 }
 
 // evadesTakedown reports whether the contents with digest are taken down only under the key of

@@ -99,6 +99,8 @@ func TestPublishRefusesAnEmbargoThatWouldNotHold(t *testing.T) {
 		_, err := publishEmbargoed(t, directory, PackOptions{Embargoes: strings.Fields(patterns)}, sourceFiles{"public": "1", "renamed": "2", "Moth.mkv": "3", "empty/": ""})
 		assertErrorContains(t, err, expected)
 	}
+	_, err = publishEmbargoed(t, directory, PackOptions{Embargoes: []string{"moved"}}, sourceFiles{"moved": "1"})
+	assertErrorContains(t, err, "under another name")
 	if !directory.Catalog().IsSame(unchanged) {
 		t.Error("a refused publication changed the catalog")
 	}

@@ -84,7 +84,7 @@ func (s *swarm) publishVersion(packName string, files fileSet) {
 	target := operator.PackOptions{Name: packName}
 	files, release := s.planEmbargo(&target, files)
 	source, err := s.publishFiles(target, files)
-	if errors.Is(err, operator.ErrTakenDown) {
+	if errors.Is(err, operator.ErrTakenDown) || errors.Is(err, operator.ErrAlreadyPublic) {
 		return
 	} else if err != nil {
 		s.evidence.addViolation(Liveness, "publish version %d: %v", len(s.versions)+1, err)
