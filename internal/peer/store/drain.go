@@ -160,9 +160,11 @@ func (p *pack) releaseExtents(extents []manifest.Extent) {
 	p.renameLock.Lock()
 	defer p.renameLock.Unlock()
 	for _, extent := range extents {
-		p.spooled.setMembership(extent, false)
-		p.releaseSlots([]int{p.findPiece(extent)})
-		p.checkWhole(extent.FileIndex)
+		if p.spooled.contains(extent) {
+			p.spooled.setMembership(extent, false)
+			p.releaseSlots([]int{p.findPiece(extent)})
+			p.checkWhole(extent.FileIndex)
+		}
 	}
 }
 

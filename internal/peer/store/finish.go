@@ -166,7 +166,7 @@ func (p *pack) syncFinishedFiles() error {
 // checkComplete sets complete once every file is finished, durably named and
 // unchanged since it was hashed.
 func (p *pack) checkComplete() error {
-	if p.complete || p.finished.Count() < len(p.files) || !p.record.held.IsFull() {
+	if p.complete || p.finished.Count() < len(p.files) || !p.record.held.IsFull() || p.hasLockedOccupant() {
 		return nil
 	}
 	if err := p.makeFreeDirectories(p.listDirectories()); err != nil {

@@ -17,7 +17,7 @@ import (
 type historyTest struct {
 	*member
 	fileSystem *disktest.FS
-	locks      *playerDisk
+	lockedPath string
 	random     *rand.Rand
 	published  []*testPack
 	edits      [][]byte
@@ -67,7 +67,7 @@ func (h *historyTest) publishVersion() {
 // editFile edits a delivered file, unless it is absent or already edited.
 func (h *historyTest) editFile(path string) {
 	contents, err := h.readOutput(path)
-	if err == nil && !h.isEdit(contents) && h.getPath(path) != h.locks.path {
+	if err == nil && !h.isEdit(contents) && h.getPath(path) != h.lockedPath {
 		h.edits = append(h.edits, h.changeContents(contents))
 		h.saveFile(path, h.edits[len(h.edits)-1])
 	}
@@ -134,11 +134,11 @@ func runHistory(t *testing.T, seed uint64, hasLocks bool) {
 		files[h.choosePath()] = h.generateContents()
 	}
 	h.published = []*testPack{publishPack(t, files, manifest.BuildOptions{PieceSize: testPieceSize})}
-	h.locks = &playerDisk{FS: h.fileSystem}
-	h.member = newMember(t, h.locks, h.published[0])
+	h.member = newMember(t, h.fileSystem, h.published[0])
 	for range 8 {
 		if hasLocks && h.random.IntN(2) == 0 {
-			h.locks.path, h.locks.isExclusive = h.getPath(h.choosePath()), h.random.IntN(2) == 0
+			h.lockedPath = h.getPath(h.choosePath())
+			h.fileSystem.OpenElsewhere(h.lockedPath, h.random.IntN(2) == 0)
 		}
 		h.downloadUntilCrash()
 		if h.random.IntN(3) == 0 {
@@ -148,7 +148,7 @@ func runHistory(t *testing.T, seed uint64, hasLocks bool) {
 			h.publishVersion()
 		}
 	}
-	h.locks.path = ""
+	h.fileSystem.OpenElsewhere("", false)
 	h.reopenStore()
 	if len(h.edits) == 0 {
 		requireSuccess(t, h.checkHeldPieces())

@@ -74,6 +74,8 @@ func (o occupantList) listLockedPaths() []string {
 	return slices.DeleteFunc(slices.Collect(maps.Keys(o)), o.isEdit)
 }
 
+func (p *pack) hasLockedOccupant() bool { return len(p.occupants.listLockedPaths()) > 0 }
+
 // setOccupants durably replaces occupants.
 func (p *pack) setOccupants(occupants occupantList) error {
 	p.occupants, p.occupiedPaths = occupants, map[string]bool{}

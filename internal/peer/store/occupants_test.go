@@ -2,67 +2,26 @@ package store
 
 import (
 	"fmt"
-	"io/fs"
-	"os"
 	"slices"
 	"strings"
 	"testing"
 
-	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
 )
 
-// playerDisk refuses to write, rename or remove the file at path, as Windows does while a player
-// has it open. If isExclusive, it also refuses to read it, as during a virus scan.
-type playerDisk struct {
-	disk.FS
-	path        string
-	isExclusive bool
-}
-
-func (d *playerDisk) runUnlessLocked(operation func() error, paths ...string) error {
-	if info, err := d.Lstat(d.path); err == nil && info.Type.IsRegular() && slices.Contains(paths, d.path) {
-		return &fs.PathError{Op: "access", Path: d.path, Err: fs.ErrPermission}
-	}
-	return operation()
-}
-
-func (d *playerDisk) OpenFile(path string, flag int, permissions fs.FileMode) (file disk.File, err error) {
-	if flag == os.O_RDONLY && !d.isExclusive {
-		return d.FS.OpenFile(path, flag, permissions)
-	}
-	err = d.runUnlessLocked(func() error {
-		file, err = d.FS.OpenFile(path, flag, permissions)
-		return err
-	}, path)
-	return file, err
-}
-
-func (d *playerDisk) Rename(oldPath, newPath string) error {
-	return d.runUnlessLocked(func() error { return d.FS.Rename(oldPath, newPath) }, oldPath, newPath)
-}
-
-func (d *playerDisk) RenameExclusive(oldPath, newPath string) error {
-	return d.runUnlessLocked(func() error { return d.FS.RenameExclusive(oldPath, newPath) }, oldPath)
-}
-
-func (d *playerDisk) Remove(path string) error {
-	return d.runUnlessLocked(func() error { return d.FS.Remove(path) }, path)
-}
-
-// expectOutput is m.expectOutput, which also reads the locked file.
-func (d *playerDisk) expectOutput(m *member, expected map[string][]byte) {
+// expectLockedOutput is expectOutput, which also reads a locked file.
+func (m *member) expectLockedOutput(fileSystem *disktest.FS, expected map[string][]byte) {
 	m.t.Helper()
 	unlocked := *m
-	unlocked.settings.FileSystem = d.FS
+	unlocked.settings.FileSystem = fileSystem.Clone()
 	unlocked.expectOutput(expected)
 }
 
 func TestOpenFileDelaysOnlyItsOwnReplacement(t *testing.T) {
 	original := publishDefaultPack(t)
 	for _, size := range []int{0, 12_345, 9000} { // 0 is a repair
-		fileSystem := &playerDisk{FS: disktest.New()}
+		fileSystem := disktest.New()
 		m := newCompleteMember(t, fileSystem, original)
 		files, visible := changeFile(original.files, "notes", []byte("notes")), original.files[filmPath]
 		expected := changeFile(files, filmPath, generateBytes("corrected", size))
@@ -73,7 +32,7 @@ func TestOpenFileDelaysOnlyItsOwnReplacement(t *testing.T) {
 		} else {
 			files = expected
 		}
-		fileSystem.path = m.getPath(filmPath)
+		fileSystem.OpenElsewhere(m.getPath(filmPath), false)
 		m.followCorrection(files)
 		for range 2 {
 			m.fetchSelection()
@@ -83,7 +42,7 @@ func TestOpenFileDelaysOnlyItsOwnReplacement(t *testing.T) {
 			}
 			m.reopenStore()
 		}
-		fileSystem.path = ""
+		fileSystem.OpenElsewhere("", false)
 		m.expectFetchedCount(0)
 		m.expectOutput(expected)
 	}
@@ -106,20 +65,20 @@ func TestLockedFileDelaysOnlyTheFilesThatNeedItsPath(t *testing.T) {
 	} {
 		for _, isExclusive := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, exclusive %v", name, isExclusive), func(t *testing.T) {
-				fileSystem := &playerDisk{FS: disktest.New(), isExclusive: isExclusive}
+				fileSystem := disktest.New()
 				m := newCompleteMember(t, fileSystem, original)
-				fileSystem.path = m.getPath(filmPath)
+				fileSystem.OpenElsewhere(m.getPath(filmPath), isExclusive)
 				for _, files := range []map[string][]byte{test.files, changeFile(test.files, "notes", []byte("notes"))} {
 					m.switchVersion(publishPack(t, files, manifest.BuildOptions{Previous: m.source.Source}))
 					if count := m.fetchSelection(); count > 2 && !isExclusive {
 						t.Errorf("fetched %d pieces, expected the film's to be imported", count)
 					}
-					fileSystem.expectOutput(m, changeFile(changeFile(files, test.delayedPath, nil), filmPath, film))
-					if status := m.Status(); !slices.Contains(status.LockedFiles, filmPath) || (status.State == Complete) != (test.delayedPath == "") {
-						t.Errorf("status = %+v, expected %s to be locked and to delay only %q", status, filmPath, test.delayedPath)
+					m.expectLockedOutput(fileSystem, changeFile(changeFile(files, test.delayedPath, nil), filmPath, film))
+					if status := m.Status(); !slices.Contains(status.LockedFiles, filmPath) || status.State != Verifying {
+						t.Errorf("status = %+v, expected Verifying with %s locked", status, filmPath)
 					}
 				}
-				fileSystem.path = ""
+				fileSystem.OpenElsewhere("", false)
 				m.expectFetchedCount(0)
 				m.expectOutput(m.source.files)
 			})
@@ -128,27 +87,27 @@ func TestLockedFileDelaysOnlyTheFilesThatNeedItsPath(t *testing.T) {
 }
 
 func TestUnreadableFileDoesNotDelayTheCorrectionOfItsNeighbour(t *testing.T) {
-	fileSystem := &playerDisk{FS: disktest.New(), isExclusive: true}
+	fileSystem := disktest.New()
 	m := newCompleteMember(t, fileSystem, publishDefaultPack(t))
-	fileSystem.path = m.getPath(filmPath)
+	fileSystem.OpenElsewhere(m.getPath(filmPath), true)
 	m.followCorrection(changeFile(m.source.files, "a.srt", generateBytes("corrected", 700)))
-	fileSystem.expectOutput(m, m.source.files)
+	m.expectLockedOutput(fileSystem, m.source.files)
 	m.expectState(Verifying)
-	fileSystem.path = ""
+	fileSystem.OpenElsewhere("", false)
 	m.expectFetchedCount(0)
 }
 
 func TestTakedownOfALockedWithdrawnFileIsConfirmedOnlyAfterItsDeletion(t *testing.T) {
-	fileSystem := &playerDisk{FS: disktest.New()}
+	fileSystem := disktest.New()
 	m := newCompleteMember(t, fileSystem, publishDefaultPack(t))
 	index, _ := m.pack.findFile(filmPath)
 	takedowns, retainedPath := Takedowns{1, []manifest.Digest{m.pack.table.Files[index].Digest}}, m.pack.getPartialPath(index)
-	fileSystem.path = m.getPath(filmPath)
+	fileSystem.OpenElsewhere(m.getPath(filmPath), false)
 	requireSuccess(t, SetTakedowns(fileSystem, m.settings.StateDirectory, takedowns, nil))
 	if m.followCorrection(changeFile(m.source.files, filmPath, nil)); m.Status().TakedownsID != 0 {
 		t.Error("the takedown was confirmed while its file was locked")
 	}
-	fileSystem.path = ""
+	fileSystem.OpenElsewhere("", false)
 	requireSuccess(t, m.Flush())
 	m.expectOutput(m.source.files)
 	if _, err := fileSystem.Lstat(retainedPath); err == nil || m.Status().TakedownsID != 1 {

@@ -97,13 +97,13 @@ func (l location) deleteRemovedFiles(recorder *trace.Recorder) {
 func (l *layout) deleteFiles(isSelected func(fileIndex int) bool, recorder *trace.Recorder) error {
 	record, _, err := l.decodeRecordFile()
 	err = ignoreNotExist(err)
-	detector := newEditDetector([]*layout{l}, l)
+	detector, occupants := newEditDetector([]*layout{l}, l), l.readOccupants()
 	for index, file := range l.table.Files {
 		if !isSelected(index) {
 			continue
 		}
 		path := l.getPartialPath(index)
-		if record.owned.Has(index) && !detector.isEdited(file.Path) {
+		if (record.owned.Has(index) || occupants.isLocked(file.Path)) && !detector.isEdited(file.Path) {
 			path = l.getFinalPath(index)
 		} else if record.held.CountRange(l.header.PieceRange(l.table.Files[index])) <= edgePieceCount {
 			continue

@@ -91,7 +91,7 @@ func (s *Store) maintainSuperseded() error {
 // expireVersions deletes the superseded versions that are too old or too many. It waits
 // while a file is locked or has no verifiedMetadata of the current version, because only theirs tell it from an edit.
 func (s *Store) expireVersions() error {
-	if len(s.superseded) == 0 || s.mayUseRetainedFiles() || s.version.hasUnverifiedFile() || len(s.pack.occupants.listLockedPaths()) > 0 {
+	if len(s.superseded) == 0 || s.mayUseRetainedFiles() || s.version.hasUnverifiedFile() || s.pack.hasLockedOccupant() {
 		return nil
 	}
 	for _, version := range slices.Clone(s.superseded) {

@@ -31,8 +31,8 @@ func (s *Store) Run(ctx context.Context) {
 	defer scanTimer.Stop()
 	scrubTicker := time.NewTicker(scrubInterval)
 	defer scrubTicker.Stop()
-	rulesTicker := time.NewTicker(rulesPollInterval)
-	defer rulesTicker.Stop()
+	rulesTimer := time.NewTimer(wait.UntilTick(rulesPollInterval))
+	defer rulesTimer.Stop()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for ctx.Err() == nil {
@@ -45,8 +45,13 @@ func (s *Store) Run(ctx context.Context) {
 		case <-scanTimer.C:
 			start := time.Now()
 			err = s.scanOutput()
-			scanTimer.Reset(s.computeScanInterval(time.Since(start)))
-		case <-rulesTicker.C:
+			interval := s.computeScanInterval(time.Since(start))
+			if interval == minScanInterval {
+				interval = wait.UntilTick(interval)
+			}
+			scanTimer.Reset(interval)
+		case <-rulesTimer.C:
+			rulesTimer.Reset(wait.UntilTick(rulesPollInterval))
 			if s.isSelectionStale() {
 				scanTimer.Reset(0)
 			}

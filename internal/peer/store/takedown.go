@@ -129,5 +129,5 @@ func (p *pack) hasPendingTakedown(takedowns Takedowns) bool {
 			return true
 		}
 	}
-	return len(p.occupants.listLockedPaths()) > 0
+	return p.hasLockedOccupant()
 }

@@ -26,7 +26,7 @@ type choice struct {
 	hasFailed bool
 }
 
-// makeChoice runs "pollen files" beside the peer, on a full disk, or while the peer is stopped.
+// makeChoice runs "pollen files" beside the peer, on a full disk, while the peer is stopped, or beside a player.
 func (m *member) makeChoice(random *rand.Rand, duration time.Duration) {
 	switch random.IntN(8) {
 	case 0:
@@ -36,8 +36,20 @@ func (m *member) makeChoice(random *rand.Rand, duration time.Duration) {
 		m.setPreference(random)
 		m.swarm.sleepThroughOutage(m.machine, duration)
 		m.startProcess()
+	case 3, 4:
+		m.setPreference(random)
+		m.playFile(random)
 	default:
 		m.setPreference(random)
+	}
+}
+
+// playFile keeps a finished file open in another program during the next faults.
+func (m *member) playFile(random *rand.Rand) {
+	const maxDuration = 20 * time.Second
+	if paths, fileSystem := m.readFinishedFiles().listPaths(), m.disk; len(paths) > 0 {
+		fileSystem.OpenElsewhere(path.Join(m.getOutputDirectory(), drawElement(random, paths)), false)
+		time.AfterFunc(time.Duration(random.Int64N(int64(maxDuration))), func() { fileSystem.OpenElsewhere("", false) })
 	}
 }
 

@@ -41,11 +41,13 @@ type FS struct {
 	clock        int64
 	bootCount    int
 
-	writesUntilCrash int // zero if no crash is planned
-	crashed          bool
-	full             bool
-	unplugged        bool
-	counters         Counters
+	writesUntilCrash   int // zero if no crash is planned
+	crashed            bool
+	full               bool
+	unplugged          bool
+	sharedPath         string // see OpenElsewhere
+	isSharingExclusive bool
+	counters           Counters
 }
 
 // Counters measures the use of an FS.

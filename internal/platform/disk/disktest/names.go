@@ -33,6 +33,8 @@ func (f *FS) OpenFile(path string, flag int, _ fs.FileMode) (opened disk.File, e
 			return fs.ErrInvalid
 		case f.names[path] != nil && flag&os.O_EXCL != 0:
 			return fs.ErrExist
+		case f.isOpenElsewhere(path) && (flag != os.O_RDONLY || f.isSharingExclusive):
+			return fs.ErrPermission
 		case f.names[path] != nil:
 		case flag&os.O_CREATE != 0 && f.isDirectory(filepath.Dir(path)):
 			f.changeName("", path, &inode{})
@@ -113,6 +115,8 @@ func (f *FS) moveFile(oldPath, newPath string, replace bool) error {
 			return fs.ErrNotExist
 		case f.isDirectory(oldPath):
 			return fs.ErrInvalid
+		case f.isOpenElsewhere(oldPath) || replace && f.isOpenElsewhere(newPath):
+			return fs.ErrPermission
 		case oldPath == newPath && replace:
 			return nil
 		case f.isDirectory(newPath) || f.names[newPath] != nil && !replace:
@@ -143,6 +147,9 @@ func (f *FS) Remove(path string) error {
 		}
 		if len(f.listNames(path)) > 0 {
 			return fs.ErrExist
+		}
+		if f.isOpenElsewhere(path) {
+			return fs.ErrPermission
 		}
 		f.changeName(path, "", f.names[path])
 		return nil
