@@ -41,6 +41,31 @@ func (s *Store) ReadSupersededPiece(header manifest.Header, pieceIndex int, buff
 	return proof, data, nil
 }
 
+// spoolOwedPieces copies the owed pieces of superseded versions into their spools, because a
+// removal may trim the newer file that has taken over their bytes.
+func (s *Store) spoolOwedPieces() {
+	for _, older := range s.superseded {
+		owed, _ := s.findOwedPieces(older.header)
+		for piece := range owed.All() {
+			data := make([]byte, older.header.PieceLength(piece))
+			if proof, err := s.archive.readPiece(s.version, older.header, piece, data); err == nil {
+				s.archive.spoolPiece(older, piece, proof, data)
+			}
+		}
+	}
+}
+
+// spoolPiece must follow readPiece. It ignores errors, so that a removal works on a full disk.
+func (a *archive) spoolPiece(older *version, pieceIndex int, proof, data []byte) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, spool := range a.spools {
+		if spool.directory == older.directory && !spool.held.Has(pieceIndex) && spool.writePiece(pieceIndex, proof, data) == nil {
+			_ = spool.commitPieces([]int{pieceIndex})
+		}
+	}
+}
+
 func (a *archive) readPiece(current *version, header manifest.Header, pieceIndex int, data []byte) ([]byte, error) {
 	if len(data) == 0 {
 		return nil, ErrNotHeld

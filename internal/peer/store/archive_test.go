@@ -133,3 +133,21 @@ func TestRemovalLeavesOnlyOwedPiecesInASupersededSpool(t *testing.T) {
 	requireSuccess(t, m.checkSupersededPieces(original, []int{7}))
 	expectError(t, m.checkSupersededPieces(original, []int{8}), ErrNotHeld)
 }
+
+func TestRemovalKeepsAnOwedPieceThatANewerVersionHasTakenOver(t *testing.T) {
+	original := publishDefaultPack(t)
+	m := newMember(t, sparseFS{disktest.New()}, original)
+	m.settings.FindOwedPieces = func(header manifest.Header) (*bitmap.Bitmap, bool) {
+		owed := bitmap.New(header.PieceCount())
+		if header.Version == original.header.Version {
+			owed.Set(7)
+		}
+		return owed, false
+	}
+	m.reopenStore()
+	m.completeDownload()
+	m.followCorrection(changeFile(original.files, "notes", []byte("notes")))
+	m.applyPreference(PreferRemove, filmPath)
+	requireSuccess(t, m.checkSupersededPieces(original, []int{7}))
+	expectError(t, m.checkSupersededPieces(original, []int{8}), ErrNotHeld)
+}

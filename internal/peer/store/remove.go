@@ -42,6 +42,7 @@ func (s *Store) removeFiles() error {
 	}
 	s.publishStatus(nil)
 	s.pack.markRemovedFiles()
+	s.spoolOwedPieces()
 	if err := s.trimRetainedFiles(selection); err != nil {
 		return err
 	}
