@@ -109,14 +109,19 @@ func (l *layout) isCiphertext(extent manifest.Extent, data []byte) bool {
 	return len(data) == l.header.PieceSize && merkle.HashPiece(data) == l.tree.PieceHash(int((file.Offset+extent.FileOffset)/int64(len(data))))
 }
 
+// isUnlocking reports whether a whole file has its key, but not yet its final path.
+func (p *pack) isUnlocking(fileIndex int) bool {
+	return p.table.Files[fileIndex].IsUnlocked() && p.files[fileIndex].missingCount == 0 && !p.files[fileIndex].isFinalized()
+}
+
 // countEncryptedFiles returns Status.EmbargoedFileCount and Status.UnlockingFileCount.
 func (p *pack) countEncryptedFiles() (embargoedCount, unlockingCount int) {
 	for _, index := range p.encryptedFiles {
-		switch file := &p.files[index]; {
-		case file.isOmitted():
+		switch {
+		case p.files[index].isOmitted():
 		case p.table.Files[index].IsEmbargoed():
 			embargoedCount++
-		case file.missingCount == 0 && !file.isFinalized():
+		case p.isUnlocking(index):
 			unlockingCount++
 		}
 	}

@@ -157,6 +157,27 @@ func TestCiphertextAtAFinalPathIsDamage(t *testing.T) {
 	m.completeDownload()
 }
 
+func TestCorrectionAndReleaseDoNotReadTheFilesOfAnotherEmbargo(t *testing.T) {
+	const filmSize = 1 << 20
+	publish := func(files map[string][]byte, previous *manifest.Source) *testPack {
+		return publishPack(t, files, manifest.BuildOptions{Previous: previous, SelectEmbargo: selectTestEmbargo})
+	}
+	fileSystem := disktest.New()
+	m := newPreloadedMember(t, fileSystem, publish(changeFile(generateFiles(), filmPath, generateBytes("film", filmSize)), nil))
+	m.settings.Cache = m.config.Cache
+	before := fileSystem.Counters().ReadByteCount
+	m.switchVersion(publish(changeFile(m.source.files, "a.srt", []byte("corrected")), m.source.Source))
+	requireSuccess(t, errors.Join(m.deliverPieces(0), m.deliverPieces(m.source.shufflePieces(0)...), m.receiveKeys(premiereKey)))
+	m.expectState(Preloaded)
+	if actual := fileSystem.Counters().ReadByteCount - before; actual > filmSize/2 {
+		t.Errorf("read %d bytes, expected at most %d", actual, filmSize/2)
+	}
+	index, _ := m.source.Table().FindPath(filmPath)
+	m.overwriteFile(m.pack.getPartialPath(index), filmSize/2, []byte("damage"))
+	requireSuccess(t, m.Flush())
+	m.expectState(Downloading)
+}
+
 // BenchmarkUnlockFilm measures the time from a key to a finished film on the real disk.
 func BenchmarkUnlockFilm(b *testing.B) {
 	const filmSize = 1 << 30

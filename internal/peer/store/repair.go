@@ -44,7 +44,10 @@ func (p *pack) verifyBatch() (damaged []int, err error) {
 		return damaged, err
 	}
 	for index := range p.hashing.Clone().All() {
-		if p.applyEvent(index, eventHashed); !p.finished.Has(index) {
+		if p.applyEvent(index, eventHashed); p.embargoed.Has(index) {
+			p.cache.hashedFiles[p.table.Files[index].Path] = hashedFile{}
+		}
+		if !p.finished.Has(index) {
 			continue
 		}
 		if err := p.recordFinishedFile(index); err != nil {
@@ -58,11 +61,12 @@ func (p *pack) verifyBatch() (damaged []int, err error) {
 // they share is hashed once. It returns the pieces of files that are gone.
 func (p *pack) startHashing() (lost []int, err error) {
 	p.unhashed = nil
+	hasUnlockingFile := slices.ContainsFunc(p.encryptedFiles, func(index int) bool { return p.queued.Has(index) && p.isUnlocking(index) })
 	for index := range p.queued.Clone().All() {
 		if len(p.unhashed) >= p.countBatchPieces() {
 			break
 		}
-		if p.mayHaveCiphertext(index) {
+		if p.mayHaveCiphertext(index) || hasUnlockingFile && !p.isUnlocking(index) { // A released film comes first.
 			continue
 		}
 		err := p.prepareFile(index)
@@ -88,6 +92,9 @@ func (p *pack) startHashing() (lost []int, err error) {
 // version. Each of its pieces then has the hash of a verified one, or was compared with it.
 func (p *pack) isAlreadyHashed(fileIndex int) bool {
 	hashed, exists := p.cache.hashedFiles[p.table.Files[fileIndex].Path]
+	if p.table.Files[fileIndex].IsEmbargoed() {
+		return exists // A correction changes its metadata. It is hashed again after its decryption.
+	}
 	return exists && p.files[fileIndex].getState() == stateUnchecked && hashed.matchesInfo(p.files[fileIndex].info)
 }
 
@@ -167,6 +174,9 @@ func (p *pack) scanIntactFiles() (err error) {
 		case p.finished.Has(index) && p.acceptAttributeChange(index):
 			err = errors.Join(err, p.recordFinishedFile(index))
 		default:
+			if p.embargoed.Has(index) {
+				delete(p.cache.hashedFiles, p.table.Files[index].Path)
+			}
 			p.applyEvent(index, eventModified)
 		}
 	}
