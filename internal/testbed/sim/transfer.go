@@ -3,8 +3,8 @@ package sim
 import "slices"
 
 // allocationPassCount passes of max-min fair allocation run in each step, starting from the result
-// of the previous step.
-const allocationPassCount = 2
+// of the previous step. With fewer, uplinks appear idle and members raise their partner targets.
+const allocationPassCount = 8
 
 // The pacer expedites scarce paths, and partners that are faster by expediteRatio. expeditedWeight is
 // their share of a full uplink, relative to another partner's.
