@@ -24,8 +24,9 @@ func (i Instant) String() string { return time.Unix(int64(i), 0).UTC().Format(ti
 // ParseTime parses RFC 3339, in which the seconds are optional and a space may replace the "T".
 // Text without a UTC offset is in location, or an error if location is nil.
 func ParseTime(text string, location *time.Location) (time.Time, error) {
-	compact := strings.NewReplacer(" ", "", "UTC", "Z", "T", "").Replace(strings.ToUpper(text))
-	for _, layout := range []string{"2006-01-0215:04", "2006-01-0215:04:05"} {
+	date, clock, _ := strings.Cut(strings.NewReplacer("UTC", "Z", "T", " ").Replace(strings.ToUpper(strings.TrimSpace(text))), " ")
+	compact := date + " " + strings.ReplaceAll(clock, " ", "")
+	for _, layout := range []string{"2006-1-2 15:04", "2006-1-2 15:04:05"} {
 		if parsed, err := time.Parse(layout+"Z07:00", compact); err == nil {
 			return parsed, nil
 		}
