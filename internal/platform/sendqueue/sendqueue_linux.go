@@ -13,20 +13,21 @@ func waitForSystemSocket(socket syscall.Conn, byteCount int) error {
 		return err
 	}
 	var optionErr error
-	isWaiting := false
+	isWaiting, previousMark := false, 0
 	err = raw.Write(func(descriptor uintptr) (isDone bool) {
 		if !isWaiting {
 			unsentBytes, _ := unix.IoctlGetUint32(int(descriptor), unix.SIOCOUTQNSD) // The next write reports a failure.
 			if int(unsentBytes) < byteCount {
 				return true
 			}
+			previousMark, _ = unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT) // Setting it then fails too.
 			// A poll reports the socket as writable below half of the mark.
 			isWaiting, optionErr = true, setLowWaterMark(descriptor, 2*byteCount)
 		}
 		return optionErr != nil || isWritable(descriptor)
 	})
 	if isWaiting && optionErr == nil {
-		_ = raw.Control(func(descriptor uintptr) { optionErr = setLowWaterMark(descriptor, 0) }) // It fails only on a closed socket.
+		_ = raw.Control(func(descriptor uintptr) { optionErr = setLowWaterMark(descriptor, previousMark) }) // It fails only on a closed socket.
 	}
 	return errors.Join(err, optionErr)
 }

@@ -51,6 +51,20 @@ func TestWaitEndsOnceTheBytesAreSent(t *testing.T) {
 	}
 }
 
+func TestWaitRestoresTheLowWaterMark(t *testing.T) {
+	const expected = 50_000
+	sender, _ := connectWithUnsentBytes(t)
+	raw, _ := sender.(*net.TCPConn).SyscallConn()
+	_ = raw.Control(func(descriptor uintptr) { _ = setLowWaterMark(descriptor, expected) })
+	_ = sender.SetWriteDeadline(time.Now().Add(50 * time.Millisecond))
+	waitErr := WaitUntilBelow(sender, 1)
+	_ = raw.Control(func(descriptor uintptr) {
+		if actual, err := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT); actual != expected {
+			t.Errorf("TCP_NOTSENT_LOWAT: actual %d, expected %d; errors: %v", actual, expected, errors.Join(waitErr, err))
+		}
+	})
+}
+
 func TestWindowIsFullOnlyWhileALiveConnectionCannotSend(t *testing.T) {
 	sender, receiver := connectWithUnsentBytes(t)
 	raw, _ := sender.(*net.TCPConn).SyscallConn()
