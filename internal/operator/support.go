@@ -77,7 +77,7 @@ func (d *Directory) ReplaceMembers(selection Selection, mayReadmit bool) ([]iden
 			case known.findUnrevoked(matches) != 0, successor == 0 && mayReadmit:
 				replaced = append(append(replaced, matches...), labelled...)
 				successor = known.addMember(label)
-				predecessors[successor] = matches
+				predecessors[successor] = slices.DeleteFunc(slices.Clone(matches), next.IsRevoked)
 			case successor == 0:
 				return newRevokedError(roster, matches[0])
 			}
