@@ -54,8 +54,12 @@ func findKeyColumn(row []string, keyColumn string) int {
 }
 
 func isEmailColumn(name string) bool {
-	words := strings.FieldsFunc(strings.ToLower(name), func(r rune) bool { return !unicode.IsLetter(r) })
-	return slices.Contains([]string{"email", "emailaddress", "mail"}, strings.Join(words, ""))
+	return slices.Contains([]string{"email", "emailaddress", "mail"}, normalizeColumnName(name))
+}
+
+// normalizeColumnName keeps only the letters of name, in lower case.
+func normalizeColumnName(name string) string {
+	return strings.Join(strings.FieldsFunc(strings.ToLower(name), func(r rune) bool { return !unicode.IsLetter(r) }), "")
 }
 
 // skipHeader reads rowCount rows, of which the last is the header. It returns those above

@@ -6,7 +6,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"unicode"
 
 	"pollen/internal/protocol/identity"
 )
@@ -88,8 +87,7 @@ func (d *Directory) recordNames(list *MemberList) error {
 }
 
 func isNameColumn(title string) bool {
-	words := strings.FieldsFunc(strings.ToLower(title), func(r rune) bool { return !unicode.IsLetter(r) })
-	kind, isName := strings.CutSuffix(strings.Join(words, ""), "name")
+	kind, isName := strings.CutSuffix(normalizeColumnName(title), "name")
 	return isName && slices.Contains([]string{"", "full", "member", "first", "given", "fore", "last", "family", "sur"}, kind)
 }
 
