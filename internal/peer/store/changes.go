@@ -65,7 +65,7 @@ func (m *migration) writeChanges() error {
 		if position == 0 {
 			changes.Files, changes.Correction = traced.listChanges()
 		}
-		delivered := from.findDeliveredFiles()
+		delivered := from.findDeliveredFiles(m.occupants)
 		for index, oldIndex := range traced.predecessors {
 			if delivered.Has(oldIndex) && traced.isUnchanged(index) {
 				changes.Delivered = append(changes.Delivered, index)
@@ -94,12 +94,13 @@ func (l *layout) findReturningFiles() *bitmap.Bitmap {
 	return returning
 }
 
-func (s *source) findDeliveredFiles() *bitmap.Bitmap {
+func (s *source) findDeliveredFiles(occupants occupantList) *bitmap.Bitmap {
 	delivered := s.findReturningFiles()
 	for index, metadata := range s.readMetadata() {
 		first, end := s.header.PieceRange(s.table.Files[index])
 		wasFinished := metadata != verifiedMetadata{} && metadata.Size != removedSize
-		if s.states[index].isFinalized() || s.states[index] == stateRetained && wasFinished && s.record.held.CountRange(first, end) >= end-first-edgePieceCount {
+		isStored := s.states[index] == stateRetained || occupants.isLocked(s.table.Files[index].Path)
+		if s.states[index].isFinalized() || isStored && wasFinished && s.record.held.CountRange(first, end) >= end-first-edgePieceCount {
 			delivered.Set(index)
 		}
 	}

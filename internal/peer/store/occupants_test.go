@@ -140,3 +140,15 @@ func TestStorageReloadsBeforeTheFileTable(t *testing.T) {
 	requireSuccess(t, m.reloadStorage())
 	m.completeDownload()
 }
+
+func TestSkippedFileReturnsAfterItWasWithdrawnWhileLocked(t *testing.T) {
+	fileSystem, original := disktest.New(), publishDefaultPack(t)
+	m, withdrawn := newCompleteMember(t, fileSystem, original), changeFile(original.files, filmPath, nil)
+	fileSystem.OpenElsewhere(m.getPath(filmPath), false)
+	m.followCorrection(withdrawn)
+	m.applyPreference(PreferSkip, ".")
+	m.followCorrection(changeFile(withdrawn, "renamed", original.files[filmPath]))
+	fileSystem.OpenElsewhere("", false)
+	m.fetchSelection()
+	m.expectAllFilesExcept()
+}

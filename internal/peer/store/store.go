@@ -6,8 +6,8 @@
 //
 //   - A piece is reported held only when it is durable.
 //   - A file gets its final path only when it is whole and has been read back.
-//   - The store renames to or from a final path only while record.owned is durably set.
-//     It sets that when the path is free or already has the right bytes.
+//   - The store renames to or from a final path only while record.owned is durably set, or
+//     for an occupant. It sets that bit when the path is free or already has the right bytes.
 //   - A file at its final path is never written or deleted. It leaves that path only
 //     when it is withdrawn or its own bytes are known to be wrong. It is then
 //     retained for RetentionPeriod or, if the member changed it, kept permanently.
