@@ -197,16 +197,16 @@ func (s *Service) acceptIntroductions(answer *wire.Candidates) {
 	})
 }
 
-// addFallbackContacts adds contacts as old entries, which are used only without a coordinator.
+// addFallbackContacts adds contacts for the member's first pack as old entries, which are used only without a coordinator.
 func (s *Service) addFallbackContacts(contacts []wire.Contact) {
-	current := s.documents.Snapshot().Catalog
-	if current == nil || current.Manifest == nil {
+	packs := s.documents.Snapshot().Catalog.ListPacksOf(s.config.Identity.Member())
+	if len(packs) == 0 {
 		return
 	}
 	s.updateSources(func() {
 		for _, contact := range contacts {
 			if s.book.entries[contact.Member] == nil {
-				s.book.addContact(contact, wire.ContentID(current.Manifest.ContentID()), time.Now().Add(-match.MaximumControlInterval))
+				s.book.addContact(contact, wire.ContentID(packs[0].Manifest.ContentID()), time.Now().Add(-match.MaximumControlInterval))
 			}
 		}
 	})

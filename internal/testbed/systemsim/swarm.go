@@ -135,6 +135,7 @@ func (s *swarm) runHistory() (recoveryTime time.Duration) {
 		s.total.changeLimit(s.operator.Apply, func(int64) int64 { return s.plan.EgressLimit })
 		stopOperator = wait.StartTask(context.Background(), s.total.respondToStops)
 	}
+	stopOutsider := wait.StartTask(context.Background(), s.runOutsider)
 	s.runSchedule()
 	s.embargoes.tasks.Wait()
 	faultsEnded := time.Now()
@@ -145,6 +146,7 @@ func (s *swarm) runHistory() (recoveryTime time.Duration) {
 	s.awaitMembers()
 	s.end = time.Now()
 	stopOperator()
+	stopOutsider()
 	for _, m := range slices.Backward(s.machines) {
 		m.stopProcess()
 	}
