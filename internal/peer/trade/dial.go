@@ -19,11 +19,17 @@ const (
 	// dialGracePeriod lets an attempt finish after its free slot has been filled:
 	// cancelling a handshake wastes it on both sides.
 	dialGracePeriod = time.Second
+	// maxAbortCount consecutive sessions that end with requested pieces and no block count as a
+	// stall. Each one reserves those pieces, and keeps this peer from noticing that it is starved.
+	maxAbortCount = 3
 )
 
 // backoff keeps the engine from reconnecting to a member too soon.
 type backoff struct {
 	until time.Time
+	// abortCount counts towards maxAbortCount, and is kept until expiry.
+	abortCount int
+	expiry     time.Time
 	// isUrgent is that of the session's swarm. A pair that is exhausted for a pack may still trade a stream's smaller pieces.
 	isUrgent bool
 	// refuseInbound is set for a member that stalled without delivering a piece.
@@ -86,14 +92,20 @@ func (e *Engine) shouldSkip(member identity.MemberID, swarm *swarmState) bool {
 // recordBackoffLocked delays the next session with s.member, unless cause is a change of
 // this peer's own address or requires this peer to dial.
 func (e *Engine) recordBackoffLocked(now time.Time, s *session, cause error) {
-	maps.DeleteFunc(e.backoffs, func(_ identity.MemberID, entry backoff) bool { return now.After(entry.until) })
-	if e.backoffs[s.member].refuseInbound || errors.Is(cause, transport.ErrNetworkChanged) || errors.Is(cause, swap.ErrInitiatorExhausted) {
+	maps.DeleteFunc(e.backoffs, func(_ identity.MemberID, entry backoff) bool { return now.After(entry.expiry) })
+	previous, config := e.backoffs[s.member], &s.swarm.config
+	if previous.refuseInbound || errors.Is(cause, transport.ErrNetworkChanged) || errors.Is(cause, swap.ErrInitiatorExhausted) {
 		return
 	}
-	deliveredNothing := errors.Is(cause, errStalled) && s.stats.ReceivedBytes < int64(s.swarm.info.PieceSize)
-	isUnproductive := deliveredNothing || errors.Is(cause, errInvalidData) || isPairUnusable(cause)
-	interval := partners.ComputeRedialDelay(s.swarm.config.RedialInterval, s.swarm.config.StallTimeout, isUnproductive)
-	e.backoffs[s.member] = backoff{until: now.Add(interval), isUrgent: s.swarm.info.IsUrgent, refuseInbound: deliveredNothing}
+	next := backoff{isUrgent: s.swarm.info.IsUrgent}
+	if len(s.reserved) > 0 && s.stats.ReceivedBytes == 0 && !next.isUrgent {
+		next.abortCount = previous.abortCount + 1
+	}
+	next.refuseInbound = next.abortCount >= maxAbortCount || errors.Is(cause, errStalled) && s.stats.ReceivedBytes < int64(s.swarm.info.PieceSize)
+	isUnproductive := next.refuseInbound || errors.Is(cause, errInvalidData) || isPairUnusable(cause)
+	next.until = now.Add(partners.ComputeRedialDelay(config.RedialInterval, config.StallTimeout, isUnproductive))
+	next.expiry = now.Add(partners.ComputeRedialDelay(config.RedialInterval, config.StallTimeout, isUnproductive || next.abortCount > 0))
+	e.backoffs[s.member] = next
 }
 
 func (s *swarmState) stopDialingLocked() {
