@@ -32,6 +32,9 @@ const (
 	// failoverTimeout is how long a dial may take before needs go to the next origin.
 	// It covers two lost SYN segments.
 	failoverTimeout = 4 * time.Second
+	// A member of a small swarm is connected to every origin, so its needs also go to the
+	// next one after only 1/earlyFailoverDivisor of the reply timeout.
+	earlyFailoverDivisor = 8
 )
 
 var errReplyTimeout = errors.New("the origin did not answer a demand")
@@ -168,6 +171,7 @@ func (s *session) applyGrant(grant *wire.PackGrant) {
 	}
 	s.schedule.RecordGrant(time.Now(), grant.EndsDemand, s.stallDetector.LastProgress())
 	s.timeoutCount = 0
+	s.setFailing(s.schedule.Status().IsDamaged)
 }
 
 // updateDemand sends next if the origin's view of the member is out of date.
@@ -188,7 +192,11 @@ func (s *session) checkReplyTimeout() error {
 	if s.hasReceived.Swap(false) || !s.schedule.IsOpen() || time.Now().Before(s.queueEnd) {
 		s.waitingSince = time.Now()
 	}
-	if time.Since(s.waitingSince) < s.computeReplyTimeout()<<min(s.timeoutCount, maxTimeoutDoublings) {
+	silence, timeout := time.Since(s.waitingSince), s.computeReplyTimeout()<<min(s.timeoutCount, maxTimeoutDoublings)
+	if s.isSwarmSmall.Load() && silence >= timeout/earlyFailoverDivisor {
+		s.setFailing(true)
+	}
+	if silence < timeout {
 		return nil
 	}
 	s.timeoutCount++

@@ -2,6 +2,7 @@ package originclient
 
 import (
 	"testing"
+	"time"
 
 	"pollen/internal/protocol/wire"
 )
@@ -14,6 +15,23 @@ func TestNeedsGoToTheNextOriginWhileTheFirstIsDamaged(t *testing.T) {
 		first.applyStatus(&wire.PackStatus{IsDamaged: isDamaged})
 		if actual := c.links[1].isPrimary(); actual != isDamaged {
 			t.Errorf("IsDamaged = %t: the second origin is primary = %t", isDamaged, actual)
+		}
+	}
+}
+
+func TestSmallSwarmAsksTheNextOriginWhileTheFirstIsSilent(t *testing.T) {
+	for _, isSwarmSmall := range []bool{false, true} {
+		c := &client{}
+		c.links = []*link{{client: c}, {client: c}}
+		first := &session{link: c.links[0], waitingSince: time.Now().Add(-minReplyTimeout / 4)}
+		first.applyStatus(&wire.PackStatus{IsSwarmLarge: !isSwarmSmall})
+		first.schedule.RecordDemand(first.waitingSince, &wire.PackDemand{MissingCount: 1, IsStarved: true})
+		if err := first.checkReplyTimeout(); err != nil || c.links[1].isPrimary() != isSwarmSmall {
+			t.Errorf("isSwarmSmall = %t: error %v, and the second origin is primary = %t", isSwarmSmall, err, c.links[1].isPrimary())
+		}
+		first.applyGrant(&wire.PackGrant{})
+		if c.links[1].isPrimary() {
+			t.Errorf("isSwarmSmall = %t: the second origin is primary after a grant from the first", isSwarmSmall)
 		}
 	}
 }
