@@ -21,6 +21,8 @@ const (
 	// The 1/trimDivisor of the respondents that report the most pieces are not counted as
 	// holders: they are about to leave, or they lie.
 	trimDivisor = 8
+	// Another origin has failed if its pieces are absent from a sample unsentRatio times as often as this one's.
+	unsentRatio = 4
 	// A loss is large above 1/largeLossDivisor of the pack.
 	largeLossDivisor = 4
 	// The sample interval is 1/samplesPerCopy of the time that the budget takes for one copy.
@@ -127,7 +129,7 @@ func (s *Seeder) isSampleDue(now time.Time) bool {
 		return s.sample.suspectsLostState
 	}
 	canConclude := len(s.present) > conclusiveHolderCount || s.absentCount == 0 && s.isReconnectPeriodOver(now)
-	needsSpreadTime := s.countActive() > smallSwarmSize && now.Sub(s.seedQueue.lastSeedingTime) < interval
+	needsSpreadTime := !s.canCompareShares() && s.countActive() > smallSwarmSize && now.Sub(s.seedQueue.lastSeedingTime) < interval
 	return !s.sample.isCurrent && canConclude && !s.seedQueue.hasPending() && !needsSpreadTime
 }
 
@@ -177,14 +179,15 @@ func (s *Seeder) isFullSample(now time.Time) bool {
 // returnLostPieces evaluates a sample taken after initial seeding.
 func (s *Seeder) returnLostPieces(now time.Time) (lostCount int) {
 	sample, replies := &s.sample, s.sample.replies
-	holderCounts := s.countHolders(replies[len(replies)/trimDivisor:])
+	countedReplies := replies[len(replies)/trimDivisor:]
+	holderCounts, outageLosses := s.countHolders(countedReplies), s.findOutageLosses(countedReplies)
 	median := int(slices.Sorted(slices.Values(holderCounts))[s.config.PieceCount/2])
 	isFullSample := s.isFullSample(now)
 	s.mayBeNewCohort = s.mayBeNewCohort && !isFullSample
 	isRare := func(piece int) bool { return int(holderCounts[piece]+1)*lostHolderRatio <= median }
 	isSpreading := s.findSpreadingRecipients(isRare)
 	for piece := range holderCounts {
-		isUnavailable := isFullSample && !slices.ContainsFunc(replies, func(reply sampleReply) bool { return reply.held.Has(piece) })
+		isUnavailable := outageLosses != nil && outageLosses.Has(piece) || isFullSample && !slices.ContainsFunc(replies, func(reply sampleReply) bool { return reply.held.Has(piece) })
 		switch {
 		case !isUnavailable && !isRare(piece) || s.seedQueue.withdrawn.Has(piece):
 		case !isUnavailable && isSpreading[s.seedQueue.lastAssignments[piece].member]:
@@ -201,6 +204,42 @@ func (s *Seeder) returnLostPieces(now time.Time) (lostCount int) {
 		sample.lastTime = now.Add(s.computeExcessDelay(lostCount))
 	}
 	return lostCount
+}
+
+// canCompareShares reports whether there are other origins, and they serve the same members.
+func (s *Seeder) canCompareShares() bool {
+	return len(s.seedQueue.share) < s.config.PieceCount && !s.IsSwarmLarge()
+}
+
+// findOutageLosses detects that another origin has failed, long before a sample is conclusive. Shares are
+// random and take equally long, so this origin's share shows how many sent pieces are absent from replies.
+// It returns the absent pieces whose recipients are not connected, or nil without a failure.
+func (s *Seeder) findOutageLosses(replies []sampleReply) *bitmap.Bitmap {
+	if !s.canCompareShares() {
+		return nil
+	}
+	absent := bitmap.NewFull(s.config.PieceCount)
+	for _, reply := range replies {
+		for piece := range reply.held.All() {
+			absent.Clear(piece)
+		}
+	}
+	ownCount, absentCount, absentOwnCount := len(s.seedQueue.share), absent.Count(), 0
+	for _, piece := range s.seedQueue.share {
+		if absent.Has(int(piece)) {
+			absentOwnCount++
+		}
+	}
+	expectedCount := float64(s.config.PieceCount-ownCount) * float64(absentOwnCount+1) / float64(ownCount+1)
+	if float64(absentCount-absentOwnCount) <= unsentRatio*expectedCount {
+		return nil
+	}
+	for piece, assignment := range s.seedQueue.lastAssignments {
+		if r := s.recipients[assignment.member]; r != nil && r.presentIndex >= 0 {
+			absent.Clear(piece)
+		}
+	}
+	return absent
 }
 
 // findSpreadingRecipients returns the connected members that have passed on most of their pieces. Members
@@ -225,7 +264,7 @@ func (s *Seeder) findSpreadingRecipients(isRare func(piece int) bool) map[identi
 }
 
 // returnLostPiece has a rare piece assigned again, unless it has had no time to spread.
-// isUnavailable is true if no active member holds it.
+// isUnavailable is true if no active member is likely to hold it.
 func (s *Seeder) returnLostPiece(piece int, isUnavailable bool) bool {
 	s.sample.isCurrent = false
 	assignment, spreadTime := s.seedQueue.lastAssignments[piece], s.computeSampleInterval()

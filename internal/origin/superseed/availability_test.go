@@ -48,3 +48,26 @@ func TestRarePieceWaitsOnlyWhileItsRecipientPassesOnOthers(t *testing.T) {
 		})
 	}
 }
+
+func TestFirstSampleFindsThePiecesThatAnotherOriginHasNotSent(t *testing.T) {
+	for _, test := range []struct {
+		density                    float64
+		unsentCount, expectedCount int
+	}{{0.2, 100, 100}, {0.2, 0, 0}, {0.02, 0, 0}} {
+		f := newSeederFixture(func(config *Config) { config.ShareEnd = 0.5 })
+		f.addMembers(2*sampleSize, Demand{})
+		f.deliverAll()
+		for _, member := range f.StartSample(f.now) {
+			held := f.held[member].Clone()
+			for _, piece := range f.seedQueue.permutation[:fixturePieceCount-test.unsentCount] {
+				if f.random.Float64() < test.density {
+					held.Set(int(piece))
+				}
+			}
+			f.AddSampleReply(member, held)
+		}
+		if actual := f.FinishSample(f.now); actual != test.expectedCount {
+			t.Errorf("%+v: actual %d lost pieces", test, actual)
+		}
+	}
+}
