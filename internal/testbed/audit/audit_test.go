@@ -28,6 +28,12 @@ type evidence struct {
 
 const testContent = 7
 
+// The events of a further swap, in which member 1 gives piece 0.
+var (
+	fourthRequest   = trace.Event{Kind: trace.SwapRequested, Partner: 2, Sequence: 4, Piece: 9}
+	fourthAgreement = trace.Event{Kind: trace.SwapAgreed, Partner: 2, Sequence: 4, OtherPiece: 9}
+)
+
 func newEvidence() *evidence {
 	e := &evidence{output: "film", liveDeadlineMilliseconds: 100_000, run: Run{
 		Deadline: time.Unix(1000, 0), RequireCompletion: true, Members: []Member{{ID: 1}, {ID: 2}},
@@ -87,6 +93,13 @@ func (e *evidence) playSegments(segments ...uint64) {
 	for _, segment := range segments {
 		e.appendEvents(trace.Event{Kind: trace.ChunkReady, Sequence: segment}, trace.Event{Kind: trace.ChunkPlayed, Sequence: segment, Piece: 1})
 	}
+}
+
+// skipSegmentInRestart leaves segment 2 without an outcome, on a disk that has stored no live piece.
+func (e *evidence) skipSegmentInRestart() {
+	e.appendEvents(trace.Event{Kind: trace.ChunkMissed, Sequence: 1})
+	e.appendEvents(listStartEvents(6)...)
+	e.playSegments(3)
 }
 
 // planStream makes member 1 a viewer of three segments, of which the last is
@@ -180,6 +193,14 @@ func TestCorrectRunsHaveNoViolation(t *testing.T) {
 			e.appendEvents(trace.Event{Kind: trace.ChunkMissed, Sequence: 2})
 			e.playSegments(3)
 		},
+		"answer that crosses a removal": func(e *evidence) {
+			e.run.Members[0].RemovesFiles = true
+			e.appendEvents(fourthRequest, trace.Event{Kind: trace.PieceRemoved}, fourthAgreement)
+		},
+		"counts lost on a disk that was always full": func(e *evidence) {
+			e.run.Members[0].FullDiskPeriods = []Period{{End: e.run.Deadline}}
+			e.skipSegmentInRestart()
+		},
 		"wiped disk": func(e *evidence) {
 			e.run.Members[0].DiskFaults = []DiskFault{{Time: time.Unix(int64(len(e.events[0])), 1), Kind: DiskWiped}}
 			e.appendEvents(listStartEvents(0)...)
@@ -227,6 +248,10 @@ func TestEachCheckFindsItsPlantedViolation(t *testing.T) {
 		{PairBound, "partner never sent", func(e *evidence) { e.removeEvent(trace.BlockSent, 0) }},
 		{TradeRule, "requested while held", func(e *evidence) { e.appendEvents(trace.Event{Kind: trace.SwapRequested, Sequence: 4}) }},
 		{TradeRule, "agreed to give while not held", func(e *evidence) { e.insertAfter(trace.SwapAgreed, 0, e.removeEvent(trace.PieceHeld, 0)) }},
+		{TradeRule, "agreed to give while not held", func(e *evidence) {
+			e.run.Members[0].RemovesFiles = true
+			e.appendEvents(trace.Event{Kind: trace.PieceRemoved}, fourthRequest, fourthAgreement)
+		}},
 		{TradeRule, "without a request", func(e *evidence) { e.removeEvent(trace.SwapRequested, 3) }},
 		{TradeRule, "partner never requested", func(e *evidence) { e.removeEvent(trace.SwapRequested, 3) }},
 		{TradeRule, "without an agreement", func(e *evidence) { e.removeEvent(trace.SwapAgreed, 0) }},
@@ -234,6 +259,7 @@ func TestEachCheckFindsItsPlantedViolation(t *testing.T) {
 		{LiveOrder, "outcome after segment 2", func(e *evidence) { e.playSegments(2, 1) }},
 		{LiveOrder, "neither played segment 2", func(e *evidence) { e.playSegments(1, 3) }},
 		{LiveOrder, "neither played segment 2", func(e *evidence) { e.playSegments(1); e.appendEvents(listStartEvents(6)...); e.playSegments(3) }},
+		{LiveOrder, "neither played segment 2", (*evidence).skipSegmentInRestart},
 		{LiveOrder, "did not publish", func(e *evidence) { e.playSegments(4) }},
 		{Integrity, "was never verified", func(e *evidence) { e.playSegments(1); e.removeEvent(trace.ChunkReady, 0) }},
 		{LiveOrder, "any segment in the last", func(e *evidence) { e.planStream() }},
@@ -381,9 +407,10 @@ func TestOlderVersionMayBeCompleteOnlyOnADiskThatNeverHadTheNewer(t *testing.T) 
 
 func TestPieceThatARollbackDiscardedMayBeAgreedButNotSent(t *testing.T) {
 	e := newEvidence()
-	rollbackTime := time.Unix(int64(e.findEvent(trace.SwapRequested, 3)+1), 1)
-	e.run.Members[0].DiskFaults = []DiskFault{{Time: rollbackTime, Kind: DiskRolledBack, SnapshotTime: rollbackTime.Add(-2 * time.Second), IsAtomic: true}}
-	e.insertAfter(trace.SwapRequested, 3, listStartEvents(2)...)
+	rollbackTime := time.Unix(int64(e.findEvent(trace.SwapRequested, 5)+1), 1)
+	snapshotTime := time.Unix(int64(e.findEvent(trace.PieceHeld, 2)), 1)
+	e.run.Members[0].DiskFaults = []DiskFault{{Time: rollbackTime, Kind: DiskRolledBack, SnapshotTime: snapshotTime, IsAtomic: true}}
+	e.insertAfter(trace.SwapRequested, 5, listStartEvents(2)...)
 	e.removeEvent(trace.Complete, 0)
 	e.run.RequireCompletion = false
 	if actual := e.runAudit(t); actual.ViolationCount() != 1 || actual.Violations[Integrity].Count != 1 {

@@ -27,15 +27,17 @@ type history struct {
 	undetectedAgreements map[identity.MemberID][]time.Time // made during such a rollback
 	swapTimes            map[identity.MemberID][]time.Time // of the events with each partner, before the last disk fault
 
-	pieces     map[pieceKey]pieceFlags
-	heldSince  map[pieceKey]time.Time // kept until the last disk fault
-	packs      map[uint64]int         // piece count by content
-	packStates map[string]*packState  // by name
-	transfers  map[transferKey]transferState
-	balances   map[identity.MemberID]int // pieces given minus pieces received, across all disk faults
-	excesses   []excess
-	exposures  map[identity.MemberID]*exposure
-	donor      donorState
+	pieces       map[pieceKey]pieceFlags
+	heldSince    map[pieceKey]time.Time    // kept until the last disk fault
+	lossTimes    map[pieceKey]time.Time    // of the last removal, wipe or rollback that took each piece
+	requestTimes map[transferKey]time.Time // of the requests without an agreement
+	packs        map[uint64]int            // piece count by content
+	packStates   map[string]*packState     // by name
+	transfers    map[transferKey]transferState
+	balances     map[identity.MemberID]int // pieces given minus pieces received, across all disk faults
+	excesses     []excess
+	exposures    map[identity.MemberID]*exposure
+	donor        donorState
 
 	playback       playback
 	playedSegments map[uint64]bool
@@ -51,6 +53,8 @@ func newHistory(run *Run, member Member) *history {
 		result:               Result{MemberCount: 1, TracedCompletions: CompletionTimes{member.ID: math.MaxInt64}},
 		pieces:               map[pieceKey]pieceFlags{},
 		heldSince:            map[pieceKey]time.Time{},
+		lossTimes:            map[pieceKey]time.Time{},
+		requestTimes:         map[transferKey]time.Time{},
 		packs:                map[uint64]int{},
 		packStates:           map[string]*packState{},
 		transfers:            map[transferKey]transferState{},

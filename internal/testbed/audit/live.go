@@ -124,7 +124,8 @@ type playback struct {
 	// any process since the last wipe or rollback.
 	lastSegment, highestSegment uint64
 	ready                       []uint64
-	hasStoredPiece              bool
+	// couldStoreCounts is false while the disk has been full at every outcome, and has taken no live piece.
+	couldStoreCounts bool
 }
 
 // applyLiveEvent checks the order of one member's outcomes, and collects the rest of
@@ -134,13 +135,13 @@ func (h *history) applyLiveEvent(event trace.Event) {
 	switch event.Kind {
 	case trace.ProcessStarted:
 		state.lastSegment, state.ready = 0, nil
-		if !state.hasStoredPiece {
-			state.highestSegment = 0 // A disk that was always full holds no counts to continue.
+		if !state.couldStoreCounts {
+			state.highestSegment = 0
 		}
 	case trace.PieceHeld:
-		state.hasStoredPiece = state.hasStoredPiece || event.Content == uint64(wire.LiveContent)
+		state.couldStoreCounts = state.couldStoreCounts || event.Content == uint64(wire.LiveContent)
 	case trace.ChunkReady:
-		state.ready, state.hasStoredPiece = append(state.ready, segment), true
+		state.ready, state.couldStoreCounts = append(state.ready, segment), true
 	case trace.ChunkPlayed:
 		if !slices.Contains(state.ready, segment) {
 			h.addViolation(Integrity, "played segment %d, which was never verified", segment)
@@ -155,6 +156,7 @@ func (h *history) applyLiveEvent(event trace.Event) {
 
 func (h *history) checkOutcomeOrder(segment uint64) {
 	state := &h.playback
+	state.couldStoreCounts = state.couldStoreCounts || !h.member.isDiskFull(h.now)
 	if segment <= state.lastSegment {
 		h.addViolation(LiveOrder, "segment %d had its outcome after segment %d", segment, state.lastSegment)
 		return

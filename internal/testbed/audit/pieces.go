@@ -19,9 +19,8 @@ const (
 	// pieceKept marks a piece taken from an earlier version. Nothing had reserved
 	// it, so a request for it may already have been under way.
 	pieceKept
-	pieceDiscarded  // held, and then lost in a wipe or a rollback, until its store opens
-	pieceRolledBack // discarded by a rollback at some time
-	pieceRemoved    // deleted at the member's request at some time
+	pieceDiscarded // held, and then lost in a wipe or a rollback, until its store opens
+	pieceRemoved   // deleted at the member's request, and not held since
 )
 
 // applyPieceEvent checks the integrity promise and the reports of completion.
@@ -42,10 +41,10 @@ func (h *history) applyPieceEvent(event trace.Event) {
 		if isPack && h.pieces[key]&pieceVerified == 0 {
 			h.addViolation(Integrity, "holds piece %d, which never arrived verified", event.Piece)
 		}
-		h.pieces[key] |= pieceHeld | pieceEverHeld
+		h.pieces[key] = h.pieces[key]&^pieceRemoved | pieceHeld | pieceEverHeld
 		h.recordHeldTime(key)
 	case trace.PieceWithdrawn, trace.PieceRemoved:
-		wasRemoved := h.pieces[key]&(pieceRemoved|pieceHeld|pieceExpected) == pieceRemoved // A full disk makes the store report it twice.
+		wasRemoved := h.pieces[key]&pieceRemoved != 0 // A full disk makes the store report it twice.
 		h.pieces[key] &^= pieceHeld | pieceExpected
 		if isPack {
 			h.getPackState(event.Content).lastComplete = time.Time{}
@@ -53,6 +52,7 @@ func (h *history) applyPieceEvent(event trace.Event) {
 		isRequested := event.Kind == trace.PieceRemoved && h.member.RemovesFiles
 		if isRequested {
 			h.pieces[key] |= pieceRemoved
+			h.lossTimes[key] = h.now
 		}
 		if isPack && !h.corrupted && !isRequested && !wasRemoved {
 			h.addViolation(Integrity, "lost piece %d from an undamaged disk", event.Piece)
@@ -71,13 +71,10 @@ func (h *history) recordHeldTime(key pieceKey) {
 
 // discardPieces excuses the loss of the pieces that the disk after fault did not hold.
 func (h *history) discardPieces(fault DiskFault) {
-	flags := pieceDiscarded
-	if fault.Kind == DiskRolledBack {
-		flags |= pieceRolledBack
-	}
 	for key, since := range h.heldSince {
 		if !since.Before(fault.SnapshotTime) && h.pieces[key]&(pieceHeld|pieceExpected) != 0 {
-			h.pieces[key] |= flags
+			h.pieces[key] |= pieceDiscarded
+			h.lossTimes[key] = fault.Time
 		}
 	}
 }

@@ -63,6 +63,8 @@ type Member struct {
 	// identical to the source, so it may have been deleted since.
 	OutputVerified bool        `json:"output_verified"`
 	DiskFaults     []DiskFault `json:"disk_faults,omitempty"`
+	// FullDiskPeriods are those in which the test bed made every write of data fail.
+	FullDiskPeriods []Period `json:"full_disk_periods,omitempty"`
 	// RemovesFiles says that the test bed told the member to remove files.
 	RemovesFiles bool `json:"removes_files,omitempty"`
 	// HasRun says that the member was seen running, so it must have a trace.
@@ -78,6 +80,10 @@ type Member struct {
 type Period struct {
 	Start time.Time `json:"start"`
 	End   time.Time `json:"end"`
+}
+
+func (m *Member) isDiskFull(instant time.Time) bool {
+	return slices.ContainsFunc(m.FullDiskPeriods, func(p Period) bool { return !instant.Before(p.Start) && !instant.After(p.End) })
 }
 
 // findDevice numbers the device whose disk the member had at instant, from 0. A

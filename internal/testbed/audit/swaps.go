@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"time"
+
 	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/identity"
 )
@@ -33,6 +35,7 @@ func (h *history) applySwapEvent(event trace.Event) {
 	key := transferKey{pieceKey{event.Content, event.Piece}, event.Sequence, event.Partner}
 	switch event.Kind {
 	case trace.SwapRequested:
+		h.requestTimes[key] = h.now
 		if h.markTransfer(key, transferRequested) && h.pieces[key.pieceKey]&pieceHeld != 0 {
 			h.addSwapViolation(TradeRule, key, "requested while held")
 		}
@@ -68,10 +71,12 @@ func (h *history) countTransfer(key transferKey, flag transferFlags) bool {
 func (h *history) agreeSwap(given transferKey, takenPiece uint64) {
 	taken := given
 	taken.piece = takenPiece
+	requestTime := h.requestTimes[taken]
+	delete(h.requestTimes, taken)
 	if !h.markTransfer(given, transferAgreed) {
 		return
 	}
-	if given.piece != noPiece && !h.canGive(given.pieceKey) && !h.wasHeldWhenAnswered(given.pieceKey) {
+	if given.piece != noPiece && !h.canGive(given.pieceKey) && !h.wasHeldWhenRequested(given.pieceKey, requestTime) {
 		h.addSwapViolation(TradeRule, given, "agreed to give while not held")
 	}
 	if taken.piece != noPiece && h.transfers[taken].flags&transferRequested == 0 {
@@ -88,11 +93,13 @@ func (h *history) canGive(key pieceKey) bool {
 	return h.pieces[key]&pieceEverHeld != 0
 }
 
-// wasHeldWhenAnswered allows for an agreement that a handshake reveals after a rollback,
-// or after a correction and a restart, before the piece is restored for sending. A partner's
-// answer may also cross a removal.
-func (h *history) wasHeldWhenAnswered(key pieceKey) bool {
-	return h.pieces[key]&(pieceRolledBack|pieceRemoved) != 0 || key.content != h.getPackState(key.content).newestContent && h.pieces[key]&pieceEverHeld != 0
+// wasHeldWhenRequested allows for a partner's answer that crosses a removal, or that a handshake reveals
+// after a rollback, or after a correction and a restart, before the piece is restored for sending.
+func (h *history) wasHeldWhenRequested(key pieceKey, requestTime time.Time) bool {
+	if lossTime, isLost := h.lossTimes[key]; isLost && !requestTime.After(lossTime) {
+		return true
+	}
+	return key.content != h.getPackState(key.content).newestContent && h.pieces[key]&pieceExpected != 0
 }
 
 func (h *history) givePiece(key transferKey) {

@@ -122,7 +122,7 @@ func (m *member) checkDetection(fault audit.DiskFault) {
 // canProveLoss reports whether a coordinator has stored a position that the ledger of m lacks.
 // The last positions before a crash or during an outage reach none.
 func (s *swarm) canProveLoss(m *member) bool {
-	own, err := ledger.Open(m.disk.Clone(), path.Join(m.getStateDirectory(), "ledger"))
+	own, err := m.openLedgerCopy()
 	var history wire.LedgerHistory // A wiped disk has no state directory.
 	if err == nil {
 		history = own.History()

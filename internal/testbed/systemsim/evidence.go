@@ -16,9 +16,10 @@ import (
 type evidence struct {
 	refusedPairs sync.Map // The keys are the pairs that were refused permanently.
 
-	mutex    sync.Mutex
-	observed audit.Result
-	outages  []outage // in order of start
+	mutex      sync.Mutex
+	observed   audit.Result
+	outages    []outage // in order of start
+	pairErrors []pairError
 }
 
 type pair struct {
@@ -82,12 +83,17 @@ func (s *swarm) describeRun() (run audit.Run, hiddenLossCount int) {
 	for path, data := range s.versions[len(s.versions)-1].selectPacks("") {
 		run.Files = append(run.Files, audit.File{Path: path, SHA256: fmt.Sprintf("%x", sha256.Sum256(data))})
 	}
+	s.checkWriteOffs()
 	for _, m := range s.members {
 		m.visitEvents(m.checkLossEvent)
+		if m.removesFiles() {
+			m.checkRemovals()
+		}
 		if len(m.choices) > 0 {
 			m.checkRequests()
 		}
 		described := audit.Member{ID: m.invitation.Member, HasRun: true, OutputVerified: m.verifyOutput(), RemovesFiles: m.removesFiles()}
+		described.FullDiskPeriods = m.fullDiskPeriods
 		for index := range m.diskFaults {
 			fault, isHidden := m.describeDiskFault(index)
 			described.DiskFaults = append(described.DiskFaults, fault)

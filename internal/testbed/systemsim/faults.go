@@ -133,7 +133,7 @@ func (s *swarm) injectFault(fault Fault, m *machine, random *rand.Rand) {
 		s.sleepThroughOutage(m, fault.Duration)
 		m.network.SetLink(m.plan.Link)
 	case ClockStep:
-		m.clock.StepWallTime(time.Duration(1-2*random.IntN(2)) * drawLogUniform(random, 100*time.Millisecond, 400*24*time.Hour))
+		m.stepWallTime(time.Duration(1-2*random.IntN(2)) * drawLogUniform(random, 100*time.Millisecond, 400*24*time.Hour))
 	case Partition:
 		var side []*simnet.Host
 		for _, index := range random.Perm(len(s.machines))[:1+random.IntN(len(s.machines)/2)] {
@@ -158,6 +158,7 @@ func (s *swarm) injectFault(fault Fault, m *machine, random *rand.Rand) {
 	case NewPack:
 		s.addPack(random)
 	case GroupChange:
+		m.allowPieceLoss() // A former member of a group sends none of its pack.
 		s.setJuror(s.findMember(m), !s.findMember(m).isJuror.Load())
 	case Revocation:
 		s.revokeMember(s.findMember(m))
@@ -187,6 +188,7 @@ func (s *swarm) injectFault(fault Fault, m *machine, random *rand.Rand) {
 // fillDisk makes every write of data fail during action, and for duration after it.
 func (m *machine) fillDisk(duration time.Duration, action func()) {
 	start := time.Now()
+	m.allowPieceLoss() // Retained versions and removed files are deleted.
 	m.disk.SetFull(true)
 	action()
 	m.swarm.sleepThroughOutage(m, duration)
@@ -220,6 +222,9 @@ func (s *swarm) replaceProcess(fault Fault, m *machine, random *rand.Rand) {
 		m.killProcess(random, (*simnet.Process).LosePower)
 		m.disk.LosePower([]*rand.Rand{nil, random}[random.IntN(2)])
 		m.bootSystem()
+		if s.plan.Stream != nil {
+			m.allowPieceLoss() // Live pieces are not synced.
+		}
 	case Wipe:
 		m.killProcess(random, (*simnet.Process).Crash)
 		m.replaceDisk(disktest.New(), audit.DiskFault{Kind: audit.DiskWiped})

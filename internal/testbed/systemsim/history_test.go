@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 )
 
-const packSeedCount, shortSeedCount = 56, 8
+const packSeedCount, shortSeedCount = 96, 8
 
 var (
 	selectedSeed     = flag.Uint64("seed", 0, "run only the history of this seed")

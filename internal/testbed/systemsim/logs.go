@@ -40,8 +40,11 @@ func (c logChecker) Handle(ctx context.Context, record slog.Record) error {
 		case identity.MemberID:
 			partner = value
 		case error:
-			if c.swarm.plan.isForbidden(value) {
+			if errors.Is(value, swap.ErrProtocol) || errors.Is(value, wire.ErrMalformed) {
 				c.swarm.evidence.addViolation(Protocol, "%s at %v: %s: %v", c.name, record.Time.Sub(c.swarm.start), record.Message, value)
+			}
+			if isPairError(value) {
+				c.swarm.evidence.addPairError(pairError{pair{c.name, partner}, record.Time, value})
 			}
 			if errors.Is(value, swap.ErrExhausted) || errors.Is(value, swap.ErrHistoryLost) {
 				c.swarm.evidence.refusedPairs.Store(pair{c.name, partner}, true)
@@ -52,17 +55,6 @@ func (c logChecker) Handle(ctx context.Context, record slog.Record) error {
 		return nil
 	}
 	return c.Handler.Handle(ctx, record)
-}
-
-func (p *Plan) isForbidden(err error) bool {
-	switch {
-	case errors.Is(err, swap.ErrHistoryLost):
-		return !p.hasFault(Wipe, Rollback, SecondDevice)
-	case errors.Is(err, swap.ErrExhausted):
-		// A full disk deletes retained versions and removed files, a former member of a group gets nothing, and live pieces are not synced.
-		return !p.hasFault(Wipe, Rollback, SecondDevice, DiskFull, FileChoice, Takedown, GroupChange) && p.Stream == nil
-	}
-	return errors.Is(err, swap.ErrProtocol) || errors.Is(err, wire.ErrMalformed)
 }
 
 func (p *Plan) hasFault(kinds ...FaultKind) bool {

@@ -58,6 +58,9 @@ type machine struct {
 	diskFaults       []audit.DiskFault
 	extraSyncLatency atomic.Int64 // a time.Duration that is added to plan.SyncLatency
 	process          *process
+
+	forwardStepSum time.Duration             // of the wall clock
+	pieceLossTime  atomic.Pointer[time.Time] // see allowPieceLoss
 }
 
 type process struct {

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-const natSeedCount, liveSeedCount, unevenSeedCount, choiceSeedCount = 16, 8, 6, 32
+const natSeedCount, liveSeedCount, unevenSeedCount, choiceSeedCount = 16, 12, 6, 32
 
 // slowShortSeedCount is for the plans that take about a minute each under the race detector.
 const slowShortSeedCount = 2

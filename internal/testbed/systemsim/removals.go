@@ -1,0 +1,50 @@
+package systemsim
+
+import (
+	"path"
+	"slices"
+	"time"
+
+	"pollen/internal/peer/store"
+	"pollen/internal/platform/trace"
+)
+
+// checkRemovals requires that each piece which m reports as removed overlaps a file that it
+// had chosen to remove, or that the operator takes down. The audit excuses every such report.
+func (m *member) checkRemovals() {
+	for index, source := range m.swarm.publications {
+		m.visitEvents(func(event trace.Event) {
+			if event.Kind != trace.PieceRemoved || event.Content != source.Header().ContentID() {
+				return
+			}
+			instant := time.Unix(0, event.Time)
+			for extent := range source.Table().Extents(source.Header(), int(event.Piece)) {
+				name := path.Join(source.packName, source.Table().Files[extent.FileIndex].Path)
+				if m.mayRemoveFile(name, m.swarm.versions[index][name], instant) {
+					return
+				}
+			}
+			m.swarm.evidence.addViolation(Choices, "%s at %v removed piece %d of version %d, which is in no removed file",
+				m.name, instant.Sub(m.swarm.start), event.Piece, index+1)
+		})
+	}
+}
+
+func (m *member) mayRemoveFile(name string, data []byte, instant time.Time) bool {
+	removesFile := func(made choice) bool {
+		return made.preference == store.PreferRemove && computeExpectation(m.swarm.versions, []choice{made}, name, data).mayBeAbsent
+	}
+	takesDownFile := func(signed takedown) bool {
+		return signed.contents.contains(data) || signed.possibleContents.contains(data)
+	}
+	return slices.ContainsFunc(m.swarm.takedowns, takesDownFile) || slices.ContainsFunc(m.listStartedChoices(instant), removesFile)
+}
+
+// listStartedChoices adds to listChoices the command that may have been running at instant.
+func (m *member) listStartedChoices(instant time.Time) []choice {
+	choices := m.listChoices(instant)
+	if index := slices.IndexFunc(m.choices, func(made choice) bool { return made.time.After(instant) }); index >= 0 {
+		return append(choices, m.choices[index])
+	}
+	return choices
+}

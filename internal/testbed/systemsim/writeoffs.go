@@ -1,0 +1,104 @@
+package systemsim
+
+import (
+	"errors"
+	"path"
+	"slices"
+	"time"
+
+	"pollen/internal/peer/store"
+	"pollen/internal/peer/swap"
+	"pollen/internal/peer/trade"
+	"pollen/internal/platform/ledger"
+	"pollen/internal/protocol/identity"
+)
+
+// This file checks that a pair writes off swaps only after a fault of one of its own members that forces it to.
+
+// pairError is a logged error that only lost records or lost pieces explain.
+type pairError struct {
+	pair
+	time time.Time
+	err  error
+}
+
+func isPairError(err error) bool {
+	return errors.Is(err, swap.ErrExhausted) || errors.Is(err, swap.ErrHistoryLost) || errors.Is(err, trade.ErrPieceLost)
+}
+
+func (e *evidence) addPairError(logged pairError) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.pairErrors = append(e.pairErrors, logged)
+}
+
+// allowPieceLoss records that, from now on, m may lack a piece that it owes.
+func (m *machine) allowPieceLoss() { m.pieceLossTime.CompareAndSwap(nil, new(time.Now())) }
+
+// stepWallTime can end the retention of a superseded version.
+func (m *machine) stepWallTime(step time.Duration) {
+	if m.forwardStepSum += max(step, 0); m.forwardStepSum+time.Since(m.swarm.start)+recoveryTimeout >= store.RetentionPeriod {
+		m.allowPieceLoss()
+	}
+	m.clock.StepWallTime(step)
+}
+
+// checkWriteOffs checks the logged errors, and the write-offs in the final ledgers.
+func (s *swarm) checkWriteOffs() {
+	for _, logged := range s.evidence.pairErrors {
+		if !s.isForced(logged) {
+			s.evidence.addViolation(Protocol, "%s at %v: no fault explains the end of a session with member %d: %v",
+				logged.memberName, logged.time.Sub(s.start), logged.partner, logged.err)
+		}
+	}
+	for _, m := range s.members {
+		records, err := m.openLedgerCopy()
+		if err != nil {
+			continue // A member that was revoked early has none.
+		}
+		for _, partner := range records.Members() {
+			account, err := swap.DecodeAccount(records.Get(partner))
+			isUneven := account.DonatedBytes()+account.ReceivedDonationBytes() > 0 || slices.ContainsFunc(account.Unsettled(), isExtraPiece)
+			if err != nil || account.HasWriteOff() && !isUneven && !m.mayWriteOff(s.getMember(partner), time.Now()) {
+				s.evidence.addViolation(Protocol, "%s: no fault explains the write-off with member %d in %+v (error %v)", m.name, partner, account, err)
+			}
+		}
+	}
+}
+
+func isExtraPiece(entry swap.Swap) bool { return entry.UploadPiece == swap.NoPiece }
+
+func (s *swarm) getMember(id identity.MemberID) *member { return s.members[id-1] }
+
+func (m *member) openLedgerCopy() (*ledger.Ledger, error) {
+	return ledger.Open(m.disk.Clone(), path.Join(m.getStateDirectory(), "ledger"))
+}
+
+func (s *swarm) isForced(logged pairError) bool {
+	source := s.findMachine(logged.memberName)
+	if source == nil {
+		return true // A second device has an empty ledger.
+	}
+	switch m, partner := s.findMember(source), s.getMember(logged.partner); {
+	case errors.Is(logged.err, swap.ErrHistoryLost):
+		return m.mayLackRecords(logged.time) && partner.mayLackRecords(logged.time)
+	case errors.Is(logged.err, trade.ErrPieceLost):
+		start := m.pieceLossTime.Load()
+		return start != nil && !start.After(logged.time) || m.mayLackRecords(logged.time)
+	default:
+		return m.mayWriteOff(partner, logged.time)
+	}
+}
+
+// mayLackRecords reports whether a process of m has had an empty or restored disk by instant.
+func (m *member) mayLackRecords(instant time.Time) bool {
+	return len(m.diskFaults) > 0 && !m.diskFaults[0].Time.After(instant) || len(m.idleRuns) > 0 && !m.idleRuns[0].start.After(instant)
+}
+
+func (m *member) mayWriteOff(partner *member, instant time.Time) bool {
+	isPieceLoss := func(logged pairError) bool {
+		isOfPair := logged.pair == pair{m.name, partner.invitation.Member} || logged.pair == pair{partner.name, m.invitation.Member}
+		return isOfPair && errors.Is(logged.err, trade.ErrPieceLost)
+	}
+	return m.mayLackRecords(instant) || partner.mayLackRecords(instant) || slices.ContainsFunc(m.swarm.evidence.pairErrors, isPieceLoss)
+}
