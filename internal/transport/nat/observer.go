@@ -5,11 +5,11 @@ import (
 	"net"
 	"net/netip"
 
-	"golang.org/x/net/ipv4"
-	"golang.org/x/net/ipv6"
-
 	"pollen/internal/platform/host"
 )
+
+// maxControlSize has room for the destination of a datagram in both address families.
+const maxControlSize = 128
 
 // ServeObservations tells members the source address of their requests, until a server's
 // socket is closed. It answers a request only if admit returns true.
@@ -22,7 +22,7 @@ func ServeObservations(network host.Network, socket net.PacketConn, admit func(s
 	}
 	buffer, readRequest := make([]byte, DatagramBytes+1), newRequestReader(socket)
 	for {
-		length, source, destination, err := readRequest(buffer)
+		length, source, replyControl, err := readRequest(buffer)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -31,54 +31,37 @@ func ServeObservations(network host.Network, socket net.PacketConn, admit func(s
 		}
 		request, _ := decodeDatagram(buffer[:length])
 		if sender := senders[request.kind]; sender != nil && admit(source.Addr()) {
-			writeFrom(sender, datagram{datagramID{kindObserved, request.key}, source}.encode(), destination, source)
+			writeReply(sender, datagram{datagramID{kindObserved, request.key}, source}.encode(), replyControl, source)
 		}
 	}
 }
 
-// requestReader reads one datagram. destination is the local address that it was sent to, or nil if unknown.
-type requestReader func(buffer []byte) (length int, source netip.AddrPort, destination net.IP, err error)
+// requestReader reads one datagram. replyControl, unless it is empty, makes the reply leave from the local address
+// that the datagram was sent to. A server with a secondary or floating address would otherwise answer
+// from its primary one, and the member's router would drop the answer (RFC 1122, section 4.1.3.5).
+type requestReader func(buffer []byte) (length int, source netip.AddrPort, replyControl []byte, err error)
 
 func newRequestReader(socket net.PacketConn) requestReader {
 	udp, isSystemSocket := socket.(*net.UDPConn)
 	if !isSystemSocket {
-		return func(buffer []byte) (int, netip.AddrPort, net.IP, error) {
+		return func(buffer []byte) (int, netip.AddrPort, []byte, error) {
 			length, source, err := socket.ReadFrom(buffer)
 			return length, host.ConvertAddress(source), nil, err
 		}
 	}
-	// A socket of one family refuses the other's option, and Windows refuses both.
-	_ = ipv4.NewPacketConn(udp).SetControlMessage(ipv4.FlagDst, true)
-	_ = ipv6.NewPacketConn(udp).SetControlMessage(ipv6.FlagDst, true)
-	control := append(ipv4.NewControlMessage(ipv4.FlagDst), ipv6.NewControlMessage(ipv6.FlagDst)...)
-	return func(buffer []byte) (int, netip.AddrPort, net.IP, error) {
+	requestDestinations(udp)
+	control := make([]byte, maxControlSize)
+	return func(buffer []byte) (int, netip.AddrPort, []byte, error) {
 		length, controlLength, _, source, err := udp.ReadMsgUDP(buffer, control)
 		if err != nil {
 			return 0, netip.AddrPort{}, nil, err
 		}
-		return length, host.ConvertAddress(source), parseDestination(control[:controlLength]), nil
+		return length, host.ConvertAddress(source), buildReplyControl(control[:controlLength]), nil
 	}
 }
 
-func parseDestination(control []byte) net.IP {
-	if message := new(ipv4.ControlMessage); message.Parse(control) == nil && message.Dst != nil {
-		return message.Dst
-	}
-	if message := new(ipv6.ControlMessage); message.Parse(control) == nil {
-		return message.Dst
-	}
-	return nil
-}
-
-// writeFrom sends data from the local address source, if that is known and the system allows
-// it. A server with a secondary or floating address would otherwise answer from its primary
-// one, and the member's router would drop the answer (RFC 1122, section 4.1.3.5).
-func writeFrom(socket net.PacketConn, data []byte, source net.IP, target netip.AddrPort) {
-	if udp, isSystemSocket := socket.(*net.UDPConn); isSystemSocket && source != nil {
-		control := (&ipv6.ControlMessage{Src: source}).Marshal()
-		if source.To4() != nil {
-			control = (&ipv4.ControlMessage{Src: source}).Marshal()
-		}
+func writeReply(socket net.PacketConn, data, control []byte, target netip.AddrPort) {
+	if udp, isSystemSocket := socket.(*net.UDPConn); isSystemSocket && len(control) > 0 {
 		if _, _, err := udp.WriteMsgUDP(data, control, net.UDPAddrFromAddrPort(target)); err == nil {
 			return
 		}
