@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"time"
 
 	"pollen/internal/peer/swap"
 	"pollen/internal/protocol/identity"
@@ -34,22 +35,27 @@ func (c logChecker) WithAttrs(attributes []slog.Attr) slog.Handler {
 }
 
 func (c logChecker) Handle(ctx context.Context, record slog.Record) error {
-	var partner identity.MemberID
+	logged := pairError{pair: pair{memberName: c.name}, time: record.Time}
 	for attribute := range record.Attrs {
 		switch value := attribute.Value.Any().(type) {
 		case identity.MemberID:
-			partner = value
+			logged.partner = value
+		case time.Duration:
+			logged.sessionStart = record.Time.Add(-value)
 		case error:
 			if errors.Is(value, swap.ErrProtocol) || errors.Is(value, wire.ErrMalformed) {
 				c.swarm.evidence.addViolation(Protocol, "%s at %v: %s: %v", c.name, record.Time.Sub(c.swarm.start), record.Message, value)
 			}
 			if isPairError(value) {
-				c.swarm.evidence.addPairError(pairError{pair{c.name, partner}, record.Time, value})
+				logged.err = value
 			}
 			if errors.Is(value, swap.ErrExhausted) || errors.Is(value, swap.ErrHistoryLost) {
-				c.swarm.evidence.refusedPairs.Store(pair{c.name, partner}, true)
+				c.swarm.evidence.refusedPairs.Store(logged.pair, true)
 			}
 		}
+	}
+	if logged.err != nil {
+		c.swarm.evidence.addPairError(logged)
 	}
 	if !c.Handler.Enabled(ctx, record.Level) {
 		return nil

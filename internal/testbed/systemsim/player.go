@@ -175,8 +175,8 @@ func (p *player) checkListings(deadlines map[uint64]time.Time, status viewer.Sta
 			p.addViolation(audit.LiveOrder, "served segment %d after a suspend that ended %v past its deadline",
 				listed.number, listed.resumeTime.Sub(deadline))
 		}
-		// The first segment of another broadcaster may repeat the last one.
-		isRepeated := p.member.swarm.plan.Stream.Standby != nil && listed.index == previous.index && deadlines[listed.number-1].IsZero()
+		// The first listed segment of another broadcaster may repeat the last one.
+		isRepeated := p.member.swarm.plan.Stream.Standby != nil && listed.index == previous.index && hasUnpublishedNumber(deadlines, previous.number, listed.number)
 		if (listed.number > previous.number) != (listed.index > previous.index) && !isRepeated {
 			p.addViolation(audit.LiveOrder, "served the encoder's segments %d and %d as %d and %d", previous.index, listed.index, previous.number, listed.number)
 		}
@@ -185,6 +185,16 @@ func (p *player) checkListings(deadlines map[uint64]time.Time, status viewer.Sta
 	if status.OnTimeCount > len(p.listings) && !p.member.isRevoked() {
 		p.addViolation(audit.LiveOrder, "reports %d segments on time, but listed only %d", status.OnTimeCount, len(p.listings))
 	}
+}
+
+// hasUnpublishedNumber reports whether the gap between two broadcasters' numbers lies between start and end.
+func hasUnpublishedNumber(deadlines map[uint64]time.Time, start, end uint64) bool {
+	for number := start + 1; number < end; number++ {
+		if deadlines[number].IsZero() {
+			return true
+		}
+	}
+	return false
 }
 
 // checkCounts requires that the viewer has counted every published segment from the first that it

@@ -10,6 +10,7 @@ import (
 	"pollen/internal/peer/swap"
 	"pollen/internal/peer/trade"
 	"pollen/internal/platform/ledger"
+	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/identity"
 )
 
@@ -18,8 +19,8 @@ import (
 // pairError is a logged error that only lost records or lost pieces explain.
 type pairError struct {
 	pair
-	time time.Time
-	err  error
+	sessionStart, time time.Time
+	err                error
 }
 
 func isPairError(err error) bool {
@@ -84,10 +85,32 @@ func (s *swarm) isForced(logged pairError) bool {
 		return m.mayLackRecords(logged.time) && partner.mayLackRecords(logged.time)
 	case errors.Is(logged.err, trade.ErrPieceLost):
 		start := m.pieceLossTime.Load()
-		return start != nil && !start.After(logged.time) || m.mayLackRecords(logged.time)
+		return start != nil && !start.After(logged.time) || m.mayLackRecords(logged.time) ||
+			m.removesFiles() && m.hadUnansweredRequest(logged.partner, logged.sessionStart)
 	default:
 		return m.mayWriteOff(partner, logged.time)
 	}
+}
+
+// hadUnansweredRequest reports whether the ledger of m may have lacked the answer to its last request to partner
+// at instant. The answer can name any piece, and a removal does not wait for an absent partner.
+func (m *member) hadUnansweredRequest(partner identity.MemberID, instant time.Time) bool {
+	var requested, agreed, durable uint64
+	m.visitEvents(func(event trace.Event) {
+		switch {
+		case event.Time >= instant.UnixNano():
+		case event.Kind == trace.ProcessStarted:
+			agreed = durable
+		case event.Partner != partner:
+		case event.Kind == trace.SwapRequested:
+			requested = event.Sequence
+		case event.Kind == trace.SwapAgreed:
+			agreed = event.Sequence
+		case event.Kind == trace.BlockSent:
+			durable = max(durable, event.Sequence)
+		}
+	})
+	return requested > agreed
 }
 
 // mayLackRecords reports whether a process of m has had an empty or restored disk by instant.
