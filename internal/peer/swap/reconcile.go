@@ -29,7 +29,8 @@ func Open(ownStatement, partnerStatement Statement) (*Session, error) {
 	if (own.stale || ownStatement.IsUnverified) && (partner.stale || partnerStatement.IsUnverified) {
 		return nil, ErrUnverified
 	}
-	if own.canResume(&partner) && partner.canResume(&own) {
+	isResumed := own.canResume(&partner) && partner.canResume(&own)
+	if isResumed {
 		own.adoptWriteOffs(&partner)
 		partner.adoptWriteOffs(&own)
 		own.resumeSwaps(&partner)
@@ -42,9 +43,22 @@ func Open(ownStatement, partnerStatement Statement) (*Session, error) {
 		sent: own.acknowledged, resumed: own.agreed, dirty: !own.Settled(),
 		partnerDueBytes: partner.sumDueDonationBytes(),
 	}
+	discardsSwaps := func(stated *Account) bool { return !isResumed || stated.lastRequested() > own.agreed }
+	session.hasDiscardedSwaps = discardsSwaps(&ownStatement.Account)
+	if discardsSwaps(&partnerStatement.Account) {
+		session.uncommitted = []wire.Message{&wire.Confirm{}} // for the partner's AwaitConfirmation
+	}
 	session.skipEmptyTransfers()
 	return session, nil
 }
+
+// AwaitConfirmation makes the session provisional until the partner's first Confirm, if Open has written
+// off a swap or withdrawn a request. The responder calls it, because a kernel can deliver
+// the Handshake of an abandoned connection after the pair has traded on another.
+func (s *Session) AwaitConfirmation() { s.isProvisional = s.hasDiscardedSwaps }
+
+// IsProvisional reports whether the ledger must keep its record from before the session.
+func (s *Session) IsProvisional() bool { return s.isProvisional }
 
 // CheckLimits returns ErrExhausted unless the write-offs leave one side enough of
 // its limits to begin a swap of pieces of pieceSize bytes. It returns ErrInitiatorExhausted

@@ -36,7 +36,8 @@ type Session struct {
 	partnerDueBytes int64  // the partner's sumDueDonationBytes at that time
 	statedLossCount uint32 // the lossCount of the record before this session
 
-	closeQueued, closeReceived bool
+	hasDiscardedSwaps, isProvisional bool // see AwaitConfirmation
+	closeQueued, closeReceived       bool
 }
 
 // Agreement is a swap at the moment that it became agreed.
@@ -139,7 +140,7 @@ func (s *Session) HandleConfirm(confirm *wire.Confirm) error {
 	if confirm.Sequence > s.agreed {
 		return fmt.Errorf("%w: swap %d is confirmed but only %d are agreed", ErrProtocol, confirm.Sequence, s.agreed)
 	}
-	s.partnerConfirmed = max(s.partnerConfirmed, confirm.Sequence)
+	s.partnerConfirmed, s.isProvisional = max(s.partnerConfirmed, confirm.Sequence), false
 	return nil
 }
 
@@ -171,7 +172,7 @@ func (s *Session) handleAcknowledgement(sequence uint64) error {
 }
 
 // BanPartner records that the partner sent invalid data.
-func (s *Session) BanPartner() { s.banned = true }
+func (s *Session) BanPartner() { s.banned, s.isProvisional = true, false }
 
 // Encode returns the record to store when the session ends.
 func (s *Session) Encode() []byte { return s.getStoredAccount().Encode() }
@@ -198,7 +199,7 @@ type Checkpoint struct {
 // TakeCheckpoint takes the pending output. It returns false if there is none.
 // Checkpoints must be committed in order.
 func (s *Session) TakeCheckpoint() (Checkpoint, bool) {
-	if !s.dirty && len(s.uncommitted) == 0 {
+	if s.isProvisional || !s.dirty && len(s.uncommitted) == 0 {
 		return Checkpoint{}, false
 	}
 	checkpoint := Checkpoint{messages: s.uncommitted, agreed: s.agreed}

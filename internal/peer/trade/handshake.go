@@ -234,6 +234,7 @@ func (s *session) reconcileAccountsLocked(local, remote *wire.Handshake) (*swap.
 	}
 	if s.stats.IsInbound {
 		swaps.YieldFirstBlock()
+		swaps.AwaitConfirmation()
 	}
 	return swaps, swaps.CheckLimits(s.swarm.info.PieceSize)
 }

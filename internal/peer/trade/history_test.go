@@ -124,3 +124,19 @@ func TestForgedPositionRecordsNoLoss(t *testing.T) {
 		expectEqual(t, "losses", honest.ledger.History().LossCount, 0)
 	})
 }
+
+func TestHandshakeOfAnAbandonedConnectionChangesNoRecord(t *testing.T) {
+	runPair(t, 100, func(t *testing.T, initiator, responder *testNode) {
+		delayed := &wire.Handshake{Content: packInfo.Content, History: initiator.ledger.History()}
+		initiator.connectTo(responder, packInfo.Content)
+		time.Sleep(20 * testSendDelay)
+		initiator.crash()
+		time.Sleep(time.Minute)
+		expected := responder.ledger.Get(initiator.member)
+		expectEqual(t, "error", responder.acceptConn(initiator.member).Send(delayed), nil)
+		time.Sleep(10 * testStallTimeout)
+		responder.restartAfter(func() {})
+		expectEqual(t, "the pair has open swaps", responder.FindOpenSwaps(packInfo.Content).Count > 0, true)
+		expectEqual(t, "record", string(responder.ledger.Get(initiator.member)), string(expected))
+	})
+}

@@ -59,6 +59,9 @@ func (e *Engine) loadAccounts() {
 
 // putRecordLocked stores record, which encodes the session's account.
 func (s *session) putRecordLocked(record []byte) {
+	if s.swaps.IsProvisional() {
+		return
+	}
 	s.engine.config.Ledger.Put(s.member, record)
 	s.engine.markUnsettledLocked(s.member, &s.swaps.Account)
 }

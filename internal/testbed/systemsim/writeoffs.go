@@ -81,12 +81,14 @@ func (s *swarm) isForced(logged pairError) bool {
 		return true // A second device has an empty ledger.
 	}
 	switch m, partner := s.findMember(source), s.getMember(logged.partner); {
-	case errors.Is(logged.err, swap.ErrHistoryLost):
-		return m.mayLackRecords(logged.time) && partner.mayLackRecords(logged.time)
 	case errors.Is(logged.err, trade.ErrPieceLost):
 		start := m.pieceLossTime.Load()
 		return start != nil && !start.After(logged.time) || m.mayLackRecords(logged.time) ||
 			m.removesFiles() && m.hadUnansweredRequest(logged.partner, logged.sessionStart)
+	case !slices.ContainsFunc(s.evidence.pairErrors, func(other pairError) bool { return other.pair == pair{partner.name, m.invitation.Member} }):
+		return true // Both sides derive a refusal, unless the Handshake came from an abandoned connection.
+	case errors.Is(logged.err, swap.ErrHistoryLost):
+		return m.mayLackRecords(logged.time) && partner.mayLackRecords(logged.time)
 	default:
 		return m.mayWriteOff(partner, logged.time)
 	}
