@@ -1,6 +1,7 @@
 package trade
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -127,16 +128,16 @@ func TestForgedPositionRecordsNoLoss(t *testing.T) {
 
 func TestHandshakeOfAnAbandonedConnectionChangesNoRecord(t *testing.T) {
 	runPair(t, 100, func(t *testing.T, initiator, responder *testNode) {
-		delayed := &wire.Handshake{Content: packInfo.Content, History: initiator.ledger.History()}
 		initiator.connectTo(responder, packInfo.Content)
 		time.Sleep(20 * testSendDelay)
-		initiator.crash()
+		delayed := &wire.Handshake{Content: packInfo.Content, Account: initiator.ledger.Get(responder.member), History: initiator.ledger.History()}
+		time.Sleep(200 * testSendDelay)
+		initiator.RemoveSwarm(t.Context(), packInfo.Content)
 		time.Sleep(time.Minute)
 		expected := responder.ledger.Get(initiator.member)
-		expectEqual(t, "error", responder.acceptConn(initiator.member).Send(delayed), nil)
-		time.Sleep(10 * testStallTimeout)
-		responder.restartAfter(func() {})
-		expectEqual(t, "the pair has open swaps", responder.FindOpenSwaps(packInfo.Content).Count > 0, true)
+		conn := responder.acceptConn(initiator.member)
+		expectEqual(t, "error", errors.Join(conn.Send(delayed), conn.Close()), nil)
+		time.Sleep(time.Minute)
 		expectEqual(t, "record", string(responder.ledger.Get(initiator.member)), string(expected))
 	})
 }
