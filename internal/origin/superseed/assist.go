@@ -29,11 +29,7 @@ const (
 // ComputeSpareEgress returns the payload that assist may take from egressBytes. It leaves one copy
 // for rescue, the first pieces of unseenCount members, and everybody's control traffic for remainingTime.
 func (c *Config) ComputeSpareEgress(egressBytes int64, unseenCount int, remainingTime time.Duration) int64 {
-	share := c.ShareEnd - c.ShareStart
-	if share == 0 {
-		share = 1
-	}
-	pieceBytes := share * float64(c.PieceCount+unseenCount) * float64(c.PieceSize)
+	pieceBytes := c.computeShare() * float64(c.PieceCount+unseenCount) * float64(c.PieceSize)
 	controlBytes := float64(unseenCount)*JoinBytes + float64(c.MemberCount)*ControlRate*remainingTime.Seconds()
 	return int64(max((float64(egressBytes)-controlBytes)*assistPayloadShare-pieceBytes, 0))
 }

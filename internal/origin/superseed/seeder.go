@@ -56,6 +56,9 @@ type Config struct {
 	PriorityMembers []identity.MemberID
 }
 
+// computeShare returns this origin's part of the first copy and of the budget.
+func (c *Config) computeShare() float64 { return cmp.Or(c.ShareEnd-c.ShareStart, 1) }
+
 // Seeder decides which member gets which piece from one origin. The caller
 // reports demand with Update, calls Next whenever the budget has room for a
 // piece, and reports the result with RecordOutcome. Each takes O(log members).
@@ -131,7 +134,7 @@ func NewSeeder(config Config, random *rand.Rand) *Seeder {
 func (s *Seeder) SetLimits(config Config) {
 	s.config.Rate, s.config.MemberCount = config.Rate, config.MemberCount
 	s.config.Deadline, s.config.AssistLimit, s.config.PriorityMembers = config.Deadline, config.AssistLimit, config.PriorityMembers
-	s.fairQueue.setBudget(config.Rate)
+	s.fairQueue.setBudget(int64(float64(config.Rate) / s.config.computeShare())) // Members pass on the pieces of all origins.
 }
 
 // SetWithdrawn replaces the set of pieces that are never granted. It keeps pieces.
