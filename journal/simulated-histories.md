@@ -111,17 +111,30 @@ that both knew of their loss before they traded. A checkpoint kept a stale recor
 session did not. Six of 13 replays failed before the fix, and none of 12 after it. With the fix, 2,800 new pack plans and 200 live
 plans all passed.
 
-These are open:
+The other failures of those runs:
 
-| Seed | Failure |
+| Seed | Cause | Fix |
+|---|---|---|
+| Pack 302965, a rollback never recorded | A coordinator had used its lease and stayed mute for 20 s. It still received, so a newer position replaced the proof before it was passed on | A server closes its ports 2 s into an unanswered request. A replaced position is still replicated, and offered at the next registration |
+| Pack 403084, write-offs end a pair | A clock step ended the retention of an owed piece, as seven days would | The check knows that cause |
+| Pack 303235, write-offs end a pair | It never replayed, in 12 runs of its build and 190 with other schedules. Seed 503216 had the same symptom: see below | |
+| Pack 201628, exposure exceeded by 1 KiB | The audit dated a restored payment by the member's next event, which came after a second snapshot | It uses the time of the rollback |
+| Live 300103, repeated segments | A partition left two broadcasters on air, and a viewer played the unexpired segments of the second. Plans with only partitions showed it in 3 of 24 runs | A viewer counts the overlap as missed |
+
+## Causes for each pair
+
+The first check of write-offs excused all pairs if the plan had any wipe, full disk, choice, takedown or stream, and noticed only
+those that exhausted a pair. The check now reads the ledgers too, and needs an earlier cause at a member of that pair. Its
+first 2,000 histories found:
+
+| Finding | Outcome |
 |---|---|
-| Pack 302965 | A member never records a rollback, while the total stops its coordinators. No balance exceeds 2 |
-| Pack 303235 | Write-offs end a pair in a plan without a lost or full disk. Nine replays passed |
-| Pack 403084 | Write-offs end a pair |
-| Pack 201628 | The exposure limit is exceeded by 1 KiB, counting a repeat of a paid swap after a rollback. The audit is the suspect |
-| Choice 400856 | A removed file stays in the output, after a choice on a full disk, a loss of power and a reorganization |
-| Choice 400960 | The state directory keeps 15 of the 24 pieces of a removed file that was withdrawn and has returned |
-| Live 300072 | Every member loses its ledger, and a viewer with two usable pairs never plays steadily |
+| A removal trimmed a file whose bytes were owed under a superseded version (seed 502553) | The store spools those pieces first |
+| A removal or takedown preceded the answer to a request, which named a deleted piece | Allowed. The alternative keeps a whole film for a partner that may never return |
+| The kernel delivered the handshake of a closed connection after a partition, 19 s late. The pair had traded since, so it looked like a wipe (seed 503216) | The responder stores nothing until the initiator confirms |
+
+Comparing the ledger positions of two handshakes would have needed no message. It fails when the initiator has not synced between
+them, or has restarted.
 
 ## Errors of the audit
 
