@@ -27,7 +27,7 @@ func Check(directory string) (Result, error) {
 		return Result{}, err
 	}
 	result := Result{RequireCompletion: run.RequireCompletion}
-	if result.Live, err = readPublications(directory); err != nil {
+	if result.Live, err = ReadPublications(directory); err != nil {
 		return Result{}, err
 	}
 	if len(result.Live)+len(run.Stream.SegmentHashes) > 0 {

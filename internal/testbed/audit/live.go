@@ -45,9 +45,7 @@ func FeedDirectory(directory string) string { return filepath.Join(directory, "f
 func StandbyDirectory(directory string) string { return filepath.Join(directory, "standby") }
 
 // ReadPublications returns the evidence of the broadcasters that ran on this machine.
-func ReadPublications(directory string) (LiveEvidence, error) { return readPublications(directory) }
-
-func readPublications(directory string) (LiveEvidence, error) {
+func ReadPublications(directory string) (LiveEvidence, error) {
 	evidence, confirmedBelow, epochs := LiveEvidence{}, map[uint64]uint64{}, map[uint64]uint64{}
 	var failures []error
 	epochEnds, hasStandby := map[uint64]uint64{}, false

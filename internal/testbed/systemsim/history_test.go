@@ -32,9 +32,14 @@ func runSeeds(t *testing.T, seedCount, shortCount uint64, check func(*testing.T,
 	if testing.Short() {
 		seedCount = shortCount
 	}
+	// The testing package applies -failfast only before t.Parallel.
+	shouldFailFast, hasFailed := flag.Lookup("test.failfast").Value.String() == "true", t.Failed
 	for seed := uint64(1); seed <= seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
+			if shouldFailFast && hasFailed() {
+				t.Skip("another seed has failed")
+			}
 			check(t, seed)
 		})
 	}
