@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -25,7 +26,7 @@ func newUnfinishedMember(t *testing.T, fileSystem disk.FS, source *testPack) (m 
 			requireSuccess(t, m.writePiece(piece))
 		}
 	}
-	requireSuccess(t, m.Flush())
+	requireSuccess(t, errors.Join(m.Flush(), m.pack.compactSpool()))
 	m.closeStore()
 	return m, m.Held()
 }

@@ -78,7 +78,7 @@ func (m *member) expectAllFilesExcept(paths ...string) {
 	}
 }
 
-// listStoredFilmPieces returns the pieces that have a nonzero byte in the partial file of filmPath.
+// listStoredFilmPieces returns the pieces that have a nonzero byte in the partial file of filmPath, or its bytes in the spool.
 func (m *member) listStoredFilmPieces() (pieces []int) {
 	index, _ := m.pack.findFile(filmPath)
 	data, _ := m.readOutput(fmt.Sprintf("%s/%s%d/%d", DefaultStateName, partialPrefix, m.version.generation, index))
@@ -87,7 +87,11 @@ func (m *member) listStoredFilmPieces() (pieces []int) {
 			pieces = append(pieces, (int(m.pack.table.Files[index].Offset)+offset)/testPieceSize)
 		}
 	}
-	return slices.Compact(pieces)
+	requireSuccess(m.t, m.version.useSpool(func(stored *spool) error {
+		pieces = append(pieces, slices.DeleteFunc(m.pack.appendPieces(nil, index), func(piece int) bool { return !stored.held.Has(piece) })...)
+		return nil
+	}))
+	return sortUnique(pieces)
 }
 
 func (m *member) getFilmPieces() (first, last int) {
@@ -133,7 +137,6 @@ func TestHoldingEveryPieceIsNotCompleteWithoutEveryFile(t *testing.T) {
 
 func TestRemovalLastsAcrossRestartsAndCorrections(t *testing.T) {
 	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
-	m.skipWithoutSparseFiles()
 	m.applyPreference(PreferRemove, filmPath, "z.mp4")
 	m.expectStoredFilmPieces(m.getFilmPieces())
 	m.reopenStore()
