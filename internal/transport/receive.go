@@ -51,7 +51,11 @@ func (c *Conn) readFrameLocked() (wire.Message, error) {
 	if err := c.reader.consumeFeedback(); err != nil {
 		return nil, err
 	}
-	return c.decoder.Decode(&c.reader)
+	message, err := c.decoder.Decode(&c.reader)
+	if c.flow != nil && isBlock(message) {
+		c.endpoint.pacer.EndDueWaits()
+	}
+	return message, err
 }
 
 func (c *Conn) reserveFrameMemory(byteCount int) (release func()) {

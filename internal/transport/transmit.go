@@ -27,9 +27,7 @@ func (s *tcpStream) waitForWindow(pacer *uplink.Pacer, cancel <-chan struct{}) {
 		} else if window := sendqueue.ReadWindow(s.socket); !window.IsFull() || window.RoundTrip < uplink.TickInterval {
 			return
 		}
-		select {
-		case <-time.After(pacer.AlignWait(pause)):
-		case <-cancel:
+		if !pacer.Sleep(pause, cancel) {
 			return
 		}
 	}

@@ -148,6 +148,7 @@ func (f *Flow) ReadFeedback(feedback *[FeedbackBytes]byte) {
 	f.pacer.mutex.Lock()
 	defer f.pacer.mutex.Unlock()
 	now := f.pacer.readClock()
+	defer f.pacer.endDueWaitsLocked(now)
 	f.receivedCount++
 	f.lastArrival, f.partnerCapacity = now, binary.BigEndian.Uint16(feedback[6:])
 

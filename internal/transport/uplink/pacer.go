@@ -44,8 +44,6 @@ const (
 )
 
 const (
-	// TickInterval is the grid of AlignWait.
-	TickInterval = 20 * time.Millisecond
 	// timerSlack postpones the timer so that it admits several writes at once.
 	timerSlack = 5 * time.Millisecond
 	// The queue is drained every minDrainInterval or drainBlockCount blocks,
@@ -83,11 +81,14 @@ type Pacer struct {
 	drainCount       int
 	drainedFlowCount int     // flows that have waited for an empty queue since the last drain
 	waiters          []*Flow // by descending priority, then by arrival
+	ticks            []tick  // by deadline
+	lastTickDeadline time.Duration
 	timer            *time.Timer
+	timerDeadline    time.Duration
 }
 
 // NewPacer returns a pacer with no limit and an unknown capacity.
-func NewPacer() *Pacer { return &Pacer{epoch: time.Now()} }
+func NewPacer() *Pacer { return &Pacer{epoch: time.Now(), timerDeadline: noDeadline} }
 
 // SetLimit caps the upload at bytesPerSecond, including headers, handshakes and
 // acknowledgements. Zero removes the cap.
@@ -96,7 +97,7 @@ func (p *Pacer) SetLimit(bytesPerSecond float64) {
 	defer p.mutex.Unlock()
 	now := p.readClock()
 	p.limit, p.limitPaidAt = max(bytesPerSecond, 0), now
-	p.admitWaitersLocked(now)
+	p.endDueWaitsLocked(now)
 }
 
 // SetEstimate supplies a capacity that was measured elsewhere. Rate reports it
@@ -113,7 +114,7 @@ func (p *Pacer) Reset() {
 	defer p.mutex.Unlock()
 	p.estimate = cmp.Or(p.model.confirmedRate, p.estimate)
 	p.model = queueModel{period: p.model.period, offset: p.model.offset}
-	p.admitWaitersLocked(p.readClock())
+	p.endDueWaitsLocked(p.readClock())
 }
 
 // Rate returns the usable capacity in payload bytes per second. It is 0 if
@@ -155,12 +156,6 @@ func (p *Pacer) CountWaiters(priority Priority) (count int) {
 }
 
 func (p *Pacer) readClock() time.Duration { return time.Since(p.epoch) }
-
-func (p *Pacer) handleTimer() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.admitWaitersLocked(p.readClock())
-}
 
 func (p *Pacer) computeRateLocked() float64 {
 	capacity, limit := cmp.Or(p.model.confirmedRate, p.estimate), p.limit/(1+headerShare+acknowledgementShare)
@@ -217,16 +212,15 @@ func (p *Pacer) addWaiterLocked(flow *Flow) {
 	}
 	flow.overtakenCount = 0
 	p.waiters = slices.Insert(p.waiters, index, flow)
-	p.admitWaitersLocked(p.readClock())
+	p.endDueWaitsLocked(p.readClock())
 }
 
-// admitWaitersLocked admits the writes that are due and sets the timer for the next one.
-func (p *Pacer) admitWaitersLocked(now time.Duration) {
+// admitWaitersLocked admits the writes that are due, and returns the latest time for the next one.
+func (p *Pacer) admitWaitersLocked(now time.Duration) (nextDeadline time.Duration) {
 	for len(p.waiters) > 0 {
 		flow := p.waiters[0]
-		if wait := p.computeAdmissionTimeLocked(flow) - now; wait > 0 {
-			p.setTimerLocked(wait + timerSlack)
-			return
+		if earliest := p.computeAdmissionTimeLocked(flow); earliest > now {
+			return max(earliest+timerSlack, p.model.emptyAt-p.model.computeTarget()+admissionSlack)
 		}
 		if p.model.emptyAt-now <= timerSlack && flow.drainCount != p.drainCount {
 			flow.drainCount = p.drainCount
@@ -236,19 +230,7 @@ func (p *Pacer) admitWaitersLocked(now time.Duration) {
 		flow.admitted <- p.chargeWriteLocked(now, flow.pendingBytes)
 		p.scheduleDrainLocked(now)
 	}
-}
-
-// AlignWait extends wait to the next tick, so that all timers of a tick share one wake-up.
-func (p *Pacer) AlignWait(wait time.Duration) time.Duration {
-	return wait + TickInterval - (p.readClock()+wait)%TickInterval
-}
-
-func (p *Pacer) setTimerLocked(wait time.Duration) {
-	if p.timer == nil {
-		p.timer = time.AfterFunc(wait, p.handleTimer)
-	} else {
-		p.timer.Reset(wait)
-	}
+	return noDeadline
 }
 
 func (p *Pacer) addSampleLocked(now time.Duration, measured sample) {
@@ -261,5 +243,4 @@ func (p *Pacer) addSampleLocked(now time.Duration, measured sample) {
 	if confirmedRate := p.model.confirmedRate; confirmedRate > 0 && p.sendRate > confirmedRate {
 		p.model.confirmedRate += (p.sendRate - confirmedRate) / smoothingPeriodCount // The capacity is at least sendRate.
 	}
-	p.admitWaitersLocked(now)
 }
