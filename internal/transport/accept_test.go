@@ -146,7 +146,7 @@ func TestQUICConnectionsWithoutAStreamAreEvicted(t *testing.T) {
 	closed := make(chan struct{}, maxPendingStreams+1)
 	for range maxPendingStreams + 1 {
 		members[1].quicPermits.permitTargets([]netip.AddrPort{members[0].Address()})
-		session, err := members[0].quic.Dial(newTestContext(t), members[1].udp.LocalAddr(), members[0].tlsConfig, newQUICConfig())
+		session, err := members[0].quic.Dial(newTestContext(t), members[1].udp.LocalAddr(), members[0].tlsConfig, members[0].newQUICConfig())
 		requireNoError(t, err)
 		context.AfterFunc(session.Context(), func() { closed <- struct{}{} })
 	}

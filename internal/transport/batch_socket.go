@@ -3,8 +3,9 @@ package transport
 import (
 	"cmp"
 	"net"
-	"sync"
 	"syscall"
+
+	"pollen/internal/platform/bufferpool"
 )
 
 const (
@@ -14,8 +15,6 @@ const (
 	idleBufferBytes = smallWriteBytes + 32
 )
 
-var batchPool = sync.Pool{New: func() any { return new([batchBytes]byte) }}
-
 // batchSocket is a socket that receives the rest of a partner's write with one wake-up,
 // however many packets that has (journal/peer-cost.md). It borrows a buffer only for that
 // time. Only one goroutine at a time may read.
@@ -23,8 +22,8 @@ type batchSocket struct {
 	net.Conn
 	raw syscall.RawConn
 
-	isEnabled     bool              // false during the handshake, when a socket must not hold a buffer
-	buffer        *[batchBytes]byte // nil unless borrowed
+	isEnabled     bool    // false during the handshake, when a socket must not hold a buffer
+	buffer        *[]byte // nil unless borrowed
 	unread        []byte
 	records       recordScanner // of the bytes that Read has returned
 	expectedCount int           // at least this many bytes are still to come from the socket
@@ -74,21 +73,26 @@ func (s *batchSocket) fillBuffer() error {
 		s.lowWaterMark = mark
 		_ = s.raw.Control(func(descriptor uintptr) { setLowWaterMark(descriptor, mark) }) // The read reports a closed socket.
 	}
-	buffer := s.idleBuffer[:]
-	if mark > len(buffer) {
-		s.buffer, _ = batchPool.Get().(*[batchBytes]byte)
-		buffer = s.buffer[:]
-	}
-	count, err := s.Conn.Read(buffer)
-	s.setUnread(buffer[:count])
-	s.expectedCount = max(0, s.expectedCount-count)
+	err := s.readSocket()
+	s.expectedCount = max(0, s.expectedCount-len(s.unread))
 	return err
+}
+
+// borrowBuffer returns room for lowWaterMark bytes, until setUnread.
+func (s *batchSocket) borrowBuffer() []byte {
+	if s.lowWaterMark <= len(s.idleBuffer) {
+		return s.idleBuffer[:]
+	}
+	if s.buffer == nil {
+		s.buffer = bufferpool.Get(s.lowWaterMark)
+	}
+	return (*s.buffer)[:cap(*s.buffer)]
 }
 
 func (s *batchSocket) setUnread(unread []byte) {
 	s.unread = unread
-	if len(unread) == 0 && s.buffer != nil {
-		batchPool.Put(s.buffer)
+	if len(unread) == 0 {
+		bufferpool.Put(s.buffer)
 		s.buffer, s.unread = nil, nil
 	}
 }

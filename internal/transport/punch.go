@@ -102,7 +102,7 @@ func (e *Endpoint) SearchAndDial(ctx context.Context, member identity.MemberID, 
 		}
 		tlsConfig := e.tlsConfig.Clone()
 		tlsConfig.ServerName = searchDialName
-		session, err := quic.Dial(ctx, socket, net.UDPAddrFromAddrPort(address), tlsConfig, newQUICConfig())
+		session, err := quic.Dial(ctx, socket, net.UDPAddrFromAddrPort(address), tlsConfig, e.newQUICConfig())
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("QUIC handshake with %s: %w", address, err), socket.Close())
 		}

@@ -16,13 +16,11 @@ import (
 const (
 	// quicIdleTimeout matches the time in which TCP keepalives detect a dead partner.
 	quicIdleTimeout = 25 * time.Second
-	// maxQUICWindowBytes bounds a connection's unread input. It fits the two largest pieces.
-	maxQUICWindowBytes = 5 << 19
 	// maxPendingStreams bounds the accepted connections whose stream has not started.
 	maxPendingStreams = 32
 )
 
-func newQUICConfig() *quic.Config {
+func (e *Endpoint) newQUICConfig() *quic.Config {
 	return &quic.Config{
 		Versions:              []quic.Version{quic.Version1},
 		MaxIdleTimeout:        quicIdleTimeout,
@@ -30,8 +28,10 @@ func newQUICConfig() *quic.Config {
 		MaxIncomingStreams:    1,
 		MaxIncomingUniStreams: -1,
 
-		MaxStreamReceiveWindow:     maxQUICWindowBytes,
-		MaxConnectionReceiveWindow: maxQUICWindowBytes,
+		InitialConnectionReceiveWindow: initialQUICWindowBytes,
+		AllowConnectionWindowIncrease:  e.quicWindows.admitIncrease,
+		MaxStreamReceiveWindow:         maxQUICWindowBytes,
+		MaxConnectionReceiveWindow:     maxQUICWindowBytes,
 	}
 }
 
@@ -47,7 +47,7 @@ func (e *Endpoint) listenQUIC() error {
 	// The reset key survives a restart, so partners learn of one from their next packet.
 	resetKey := quic.StatelessResetKey(sha256.Sum256(e.config.Identity.Sign("quic stateless reset", nil)))
 	e.quic = &quic.Transport{Conn: newQUICSocket(e.udp, e.pacer), StatelessResetKey: &resetKey, ConnContext: e.quicPermits.admitHandshake}
-	listener, err := e.quic.Listen(e.tlsConfig, newQUICConfig())
+	listener, err := e.quic.Listen(e.tlsConfig, e.newQUICConfig())
 	if err != nil {
 		return fmt.Errorf("start QUIC: %w", err)
 	}
@@ -80,7 +80,7 @@ func (e *Endpoint) acceptQUIC(listener *quic.Listener) {
 }
 
 func (e *Endpoint) dialQUIC(ctx context.Context, address netip.AddrPort) (*Conn, error) {
-	session, err := e.quic.Dial(ctx, net.UDPAddrFromAddrPort(address), e.tlsConfig, newQUICConfig())
+	session, err := e.quic.Dial(ctx, net.UDPAddrFromAddrPort(address), e.tlsConfig, e.newQUICConfig())
 	if err != nil {
 		return nil, fmt.Errorf("QUIC handshake with %s: %w", address, err)
 	}
@@ -93,6 +93,7 @@ func (e *Endpoint) setUpStream(ctx context.Context, session *quic.Conn,
 	obtain func(context.Context) (*quic.Stream, error), transfer func(*quic.Stream, []byte) (int, error),
 ) (_ *Conn, err error) {
 	stream := &quicStream{session: session}
+	e.quicWindows.addSession(session.Context(), session)
 	if convertAddress(session.LocalAddr()).Port() == e.address.Port() { // A port search has its own socket.
 		stream.socket, _ = e.quic.Conn.(*quicSocket)
 	}

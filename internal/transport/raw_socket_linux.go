@@ -2,9 +2,9 @@ package transport
 
 import (
 	"cmp"
-	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 	"unsafe"
 
@@ -16,38 +16,29 @@ import (
 // rawSocket makes its system calls without the Go scheduler. The socket is non-blocking, so the
 // scheduler has nothing to do, but every announced system call of an idle process wakes its
 // monitor thread (journal/peer-cost.md). Only Linux has a stable system call interface.
-// Only one goroutine at a time may read.
 type rawSocket struct {
 	net.Conn
 	raw syscall.RawConn
-
-	// The current Read is kept here to avoid allocations.
-	readAttempt func(descriptor uintptr) (isDone bool)
-	readBuffer  []byte
-	readCount   int
-	readErrno   unix.Errno
 }
+
+var readRestrictions = sync.OnceValue(host.ReadRestrictions)
 
 func bypassScheduler(socket net.Conn, raw syscall.RawConn) net.Conn {
-	if host.ReadRestrictions().IsPortable {
+	if readRestrictions().IsPortable {
 		return socket
 	}
-	s := &rawSocket{Conn: socket, raw: raw}
-	s.readAttempt = func(descriptor uintptr) bool {
-		s.readCount, s.readErrno = transferBytes(unix.SYS_READ, descriptor, s.readBuffer)
-		return s.readErrno != unix.EAGAIN
-	}
-	return s
+	return &rawSocket{Conn: socket, raw: raw}
 }
 
-func (s *rawSocket) Read(buffer []byte) (int, error) {
-	s.readBuffer = buffer
-	pollErr := s.raw.Read(s.readAttempt)
-	s.readBuffer = nil
-	if pollErr == nil && s.readCount > 0 {
-		return s.readCount, nil
+func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
+	if readRestrictions().IsPortable {
+		return unix.Read(int(descriptor), buffer)
 	}
-	return 0, cmp.Or(pollErr, convertErrno("read", s.readErrno), io.EOF)
+	count, errno := transferBytes(unix.SYS_READ, descriptor, buffer)
+	if errno != 0 {
+		return 0, errno
+	}
+	return count, nil
 }
 
 func (s *rawSocket) Write(data []byte) (total int, _ error) {

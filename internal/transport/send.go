@@ -3,8 +3,8 @@ package transport
 import (
 	"encoding/binary"
 	"slices"
-	"sync"
 
+	"pollen/internal/platform/bufferpool"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport/uplink"
 )
@@ -19,15 +19,6 @@ const (
 	// unless it has a block, does not wait for the pacer.
 	smallWriteBytes = 1200
 )
-
-// bufferPool holds the buffers that a connection borrows for one write.
-var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
-
-func getBuffer() *[]byte {
-	buffer, _ := bufferPool.Get().(*[]byte)
-	*buffer = (*buffer)[:0]
-	return buffer
-}
 
 // Sender is the sending side of a connection.
 type Sender interface {
@@ -73,7 +64,7 @@ func (c *Conn) Admit(messages []wire.Message) (unsent []wire.Message, err error)
 		return nil, err
 	}
 	c.admission.Store(nil) // A wrapping Sender may have dropped the last blocks.
-	record, ok := c.waitForUplink(messages)
+	record, ok := c.waitForUplink(messages, measureFrames(messages))
 	if !ok {
 		return nil, c.closeCause
 	}
@@ -90,12 +81,13 @@ func (c *Conn) sendBatch(messages []wire.Message) (err error) {
 	if len(messages) == 0 {
 		return nil
 	}
-	record, ok := c.waitForUplink(messages)
+	byteCount := measureFrames(messages)
+	record, ok := c.waitForUplink(messages, byteCount)
 	if !ok {
 		return c.closeCause
 	}
-	buffer := getBuffer() // Only now, so that all waiting connections share one.
-	defer bufferPool.Put(buffer)
+	buffer := bufferpool.Get(byteCount) // Only now, so that all waiting connections share one.
+	defer bufferpool.Put(buffer)
 	if c.isBetweenMembers() {
 		feedbackFrame := [feedbackFrameBytes]byte{feedbackMarker}
 		*buffer = append(*buffer, feedbackFrame[:]...)
@@ -124,11 +116,11 @@ func (c *Conn) fillFeedbackFrame(write []byte, record uplink.SendRecord) {
 	}
 }
 
-func (c *Conn) waitForUplink(messages []wire.Message) (uplink.SendRecord, bool) {
+func (c *Conn) waitForUplink(messages []wire.Message, byteCount int) (uplink.SendRecord, bool) {
 	if c.flow == nil {
 		return uplink.SendRecord{}, true
 	}
-	byteCount, priority := measureFrames(messages), uplink.Control
+	priority := uplink.Control
 	if slices.ContainsFunc(messages, isBlock) {
 		if record := c.admission.Swap(nil); record != nil {
 			return *record, true
@@ -146,8 +138,8 @@ func (c *Conn) waitForUplink(messages []wire.Message) (uplink.SendRecord, bool) 
 
 // measureFrames returns the size of a write and its feedback without copying any block's data.
 func measureFrames(messages []wire.Message) int {
-	scratch := getBuffer()
-	defer bufferPool.Put(scratch)
+	scratch := bufferpool.Get(0)
+	defer bufferpool.Put(scratch)
 	byteCount := feedbackFrameBytes
 	for _, message := range messages {
 		if block, ok := message.(*wire.Block); ok {

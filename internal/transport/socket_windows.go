@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os"
 	"syscall"
 
 	"golang.org/x/sys/windows"
@@ -18,6 +19,14 @@ func configureSocket(_, _ string, socket syscall.RawConn) error {
 	return errors.Join(err, optionErr)
 }
 
+// readSocket waits for input and sets unread. A pending receive needs its buffer during the wait.
+func (s *batchSocket) readSocket() error {
+	buffer := s.borrowBuffer()
+	count, err := s.Conn.Read(buffer)
+	s.setUnread(buffer[:count])
+	return err
+}
+
 // checkPortIsFree binds address without SO_REUSEADDR, with which Windows would let the
 // listener take the port from another program.
 func checkPortIsFree(address string) error {
@@ -28,9 +37,12 @@ func checkPortIsFree(address string) error {
 	return listener.Close()
 }
 
-// isSharingRefused reports whether a dial may have failed because the system does not let it
-// bind the listening port, as Wine 8 does not.
-func isSharingRefused(err error) bool { return errors.Is(err, windows.WSAEACCES) }
+// isSharingRefused reports whether a dial failed because the system does not let it bind the
+// listening port. That holds for Wine 8, and for an excluded port range on some versions of Windows.
+func isSharingRefused(err error) bool {
+	call, ok := errors.AsType[*os.SyscallError](err)
+	return ok && call.Syscall == "bind" && errors.Is(call, windows.WSAEACCES)
+}
 
 // isPortConflict reports whether a dial failed because another connection, which may be in
 // TIME_WAIT, has the same source and destination. A simulated network returns EADDRNOTAVAIL.

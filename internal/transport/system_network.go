@@ -65,8 +65,8 @@ func (SystemNetwork) ListenUDP(address netip.Addr) (net.PacketConn, error) {
 	return new(net.ListenConfig).ListenPacket(context.Background(), "udp", netip.AddrPortFrom(address, 0).String())
 }
 
-// DialTCP implements host.Network. It uses a free port where a listener's cannot be shared.
-func (n SystemNetwork) DialTCP(ctx context.Context, source, target netip.AddrPort) (host.TCPSocket, error) {
+// DialTCP implements host.Network.
+func (SystemNetwork) DialTCP(ctx context.Context, source, target netip.AddrPort) (host.TCPSocket, error) {
 	local := &net.TCPAddr{Port: int(source.Port())}
 	if !source.Addr().IsUnspecified() {
 		local.IP = source.Addr().AsSlice()
@@ -76,9 +76,6 @@ func (n SystemNetwork) DialTCP(ctx context.Context, source, target netip.AddrPor
 		dialer.Control = configureSocket
 	}
 	conn, err := dialer.DialContext(ctx, "tcp", target.String())
-	if local.Port != 0 && isSharingRefused(err) {
-		return n.DialTCP(ctx, netip.AddrPortFrom(source.Addr(), 0), target)
-	}
 	socket, _ := conn.(host.TCPSocket)
 	return socket, err
 }

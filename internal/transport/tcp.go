@@ -98,18 +98,23 @@ func (e *Endpoint) openServerSocket(ctx context.Context, address netip.AddrPort)
 	return socket, err
 }
 
-// openSocket starts every outbound TCP connection.
+// openSocket starts every outbound TCP connection. It uses a free port where the listener's cannot be shared.
 func (e *Endpoint) openSocket(ctx context.Context, purpose entries.Purpose, address netip.AddrPort, fromListeningPort bool) (host.TCPSocket, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	source := e.address
-	if !fromListeningPort {
+	if !fromListeningPort || e.isPortExclusive.Load() {
 		source = netip.AddrPortFrom(source.Addr(), 0)
 	}
 	if err := e.entries.AdmitFlow(purpose, entries.IdentifyFlow("tcp", source.Port(), address)); err != nil {
 		return nil, err
 	}
-	return e.config.Host.Network.DialTCP(ctx, source, address)
+	socket, err := e.config.Host.Network.DialTCP(ctx, source, address)
+	if source.Port() != 0 && isSharingRefused(err) {
+		e.isPortExclusive.Store(true)
+		return e.openSocket(ctx, purpose, address, false)
+	}
+	return socket, err
 }
 
 // newTCPStream takes ownership of socket. The caller adds the TLS layer.

@@ -8,8 +8,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pollen/internal/platform/bufferpool"
 	"pollen/internal/platform/host"
 )
+
+// recordOverheadDivisor bounds what TLS adds to a large write: 22 bytes for each packet at most.
+const recordOverheadDivisor = 32
 
 // tcpStream is TLS over TCP.
 type tcpStream struct {
@@ -26,8 +30,8 @@ type tcpStream struct {
 
 // Write encrypts data and passes all of its records to the socket at once.
 func (s *tcpStream) Write(data []byte) (int, error) {
-	records := getBuffer()
-	defer bufferPool.Put(records)
+	records := bufferpool.Get(len(data) + len(data)/recordOverheadDivisor)
+	defer bufferpool.Put(records)
 	s.batcher.setBatch(records)
 	err := s.encryptRecords(data)
 	s.batcher.setBatch(nil)

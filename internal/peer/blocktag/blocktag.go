@@ -1,5 +1,5 @@
 // Package blocktag recognizes blocks that have already matched the manifest, so that a
-// member computes the SHA-256 of each byte once (journal/hash-once.md).
+// member computes the SHA-256 of each byte once (journal/cpu-floor.md).
 //
 // A block's tag is its GMAC (NIST SP 800-38D) under a random key that never leaves the process.
 // Other bytes have that tag with a probability below 2^-117. The tags are kept in a file that

@@ -64,8 +64,8 @@ func (p *outgoingPiece) describeBlock(position swap.Position) wire.Block {
 	return block
 }
 
-// loadBlocks sets the Data of consecutive blocks, which is valid until unloadBlocks. If
-// ReadBlocks cannot verify them, ReadPiece decides whether the piece is damaged.
+// loadBlocks sets the Data of consecutive blocks, which is valid until they have been encoded.
+// If ReadBlocks cannot verify them, ReadPiece decides whether the piece is damaged.
 func (p *outgoingPiece) loadBlocks(blocks []wire.Block) error {
 	if len(blocks) == 0 {
 		return nil
@@ -77,6 +77,7 @@ func (p *outgoingPiece) loadBlocks(blocks []wire.Block) error {
 	for index := range blocks {
 		blocks[index].Data = data[index*wire.BlockSize:][:len(blocks[index].Data)]
 	}
+	blocks[len(blocks)-1].OnCopied = p.releaseBlocks
 	return nil
 }
 
@@ -96,6 +97,10 @@ func (p *outgoingPiece) readBlocks(blockIndex, blockCount int) ([]byte, error) {
 
 func (p *outgoingPiece) unloadBlocks(blocks []wire.Block) {
 	clear(blocks)
+	p.releaseBlocks()
+}
+
+func (p *outgoingPiece) releaseBlocks() {
 	if p.data == nil {
 		p.releaseBuffer()
 	}

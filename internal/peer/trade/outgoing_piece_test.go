@@ -74,8 +74,11 @@ func TestBlocksAreSentOnlyIfVerified(t *testing.T) {
 		if err == nil && !bytes.Equal(append(bytes.Clone(blocks[0].Data), blocks[1].Data...), expected) {
 			t.Errorf("%s: the blocks differ from the verified piece", name)
 		}
-		if piece.unloadBlocks(blocks); piece.buffer != nil && stored.wholeReadCount == 0 {
-			t.Errorf("%s: unloadBlocks kept the buffer", name)
+		for index := range blocks {
+			_, _ = wire.Append(nil, &blocks[index])
+		}
+		if piece.buffer != nil && stored.wholeReadCount == 0 {
+			t.Errorf("%s: the buffer is still held after the blocks were encoded", name)
 		}
 	}
 }

@@ -132,6 +132,9 @@ type Block struct {
 	Index    int
 	Proof    []byte
 	Data     []byte
+	// OnCopied is not sent. Unless it is nil, Append calls it after copying Data, so that the
+	// sender need not hold Data during a slow write.
+	OnCopied func()
 }
 
 // Type implements Message.
@@ -148,6 +151,9 @@ func (m *Block) appendFields(buffer []byte) []byte {
 }
 
 func (m *Block) appendPayload(buffer []byte) []byte {
+	if m.OnCopied != nil {
+		defer m.OnCopied()
+	}
 	return append(append(m.appendFields(buffer), m.Proof...), m.Data...)
 }
 
