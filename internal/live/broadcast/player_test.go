@@ -123,7 +123,9 @@ func TestChromiumFollowsAChangeOfFormat(t *testing.T) {
 // Chromium allows autoplay in tests, so this replaces play with what other profiles do.
 const refuseAutoplayScript = `{
 	const play = video.play.bind(video);
-	video.play = () => video.muted ? play() : Promise.reject(new DOMException("", "NotAllowedError"));
+	let wasClicked = false;
+	document.addEventListener("click", () => { wasClicked = true; });
+	video.play = () => video.muted || wasClicked ? play() : Promise.reject(new DOMException("", "NotAllowedError"));
 }; null`
 
 func TestChromiumOffersSoundAndExplainsAFrozenPicture(t *testing.T) {

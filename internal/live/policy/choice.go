@@ -74,19 +74,22 @@ const (
 	priorityAnswerSlack
 	priorityUnderQuota
 	priorityNearlyDecoded
+	// priorityPayment is that of a young chunk of which the viewer has too few pieces. Partners
+	// that have decoded the older chunks accept nothing else in return for those.
+	priorityPayment
 	// basePriorityOffset ranks a needed chunk of the base above those of other renditions.
-	basePriorityOffset = 2
+	basePriorityOffset = priorityPayment - priorityAnswerSlack
 )
 
 // chooseChunk returns the best of the offered holdings and the viewer's excluded
 // pieces of that chunk, which are nil if no holding is useful.
 func (p *Picker) chooseChunk(offer *Announcement, isAnswering bool) (best Holding, bestExcluded *bitmap.Bitmap) {
-	bestPriority := priorityAnswerSlack
+	bestPriority, lagCount := priorityAnswerSlack, 0
 	if isAnswering {
-		bestPriority = priorityUnneeded
+		bestPriority, lagCount = priorityUnneeded, p.countLag(offer)
 	}
 	for _, holding := range offer.Holdings {
-		priority, excluded := p.rankChunk(holding)
+		priority, excluded := p.rankChunk(holding, lagCount)
 		if priority >= priorityUnderQuota && p.parameters.findRendition(holding.Sequence) == 0 {
 			priority += basePriorityOffset
 		}
@@ -97,16 +100,37 @@ func (p *Picker) chooseChunk(offer *Announcement, isAnswering bool) (best Holdin
 	return best, bestExcluded
 }
 
-func (p *Picker) rankChunk(holding Holding) (priority chunkPriority, excluded *bitmap.Bitmap) {
+// countLag returns the number of pieces by which a viewer is below the quotas.
+func (p *Picker) countLag(viewer *Announcement) (count int) {
+	for _, chunk := range p.chunks {
+		if viewer.includes(chunk.Sequence, chunk.Rendition) {
+			count += max(0, chunk.proposalQuota-viewer.countPieces(chunk.Sequence))
+		}
+	}
+	return count
+}
+
+// computeAnswerLimit returns the holdings up to which a viewer answers a partner that lags by lagCount. A
+// viewer can make only k swaps for each chunk, and this gives them to the partners without alternatives.
+func (c *chunkState) computeAnswerLimit(lagCount int) int {
+	if c.answerQuota == 0 {
+		return 0
+	}
+	return min(c.answerQuota+min(lagCount, int(maxLagSlackShare*float64(c.DataPieceCount))), c.DataPieceCount)
+}
+
+func (p *Picker) rankChunk(holding Holding, lagCount int) (priority chunkPriority, excluded *bitmap.Bitmap) {
 	chunk := p.findChunk(holding.Sequence)
 	if chunk == nil {
 		return p.rankUnknownChunk(holding)
 	}
 	switch expectedCount := chunk.countExpected(); {
-	case expectedCount >= chunk.answerQuota:
+	case expectedCount >= chunk.computeAnswerLimit(lagCount):
 		return priorityUnneeded, nil
 	case expectedCount >= chunk.proposalQuota:
 		return priorityAnswerSlack, chunk.excluded
+	case chunk.proposalQuota < chunk.DataPieceCount && 2*expectedCount < chunk.proposalQuota:
+		return priorityPayment, chunk.excluded
 	case chunk.proposalQuota == chunk.DataPieceCount && 4*expectedCount >= 3*chunk.DataPieceCount && !chunk.IsPadding:
 		return priorityNearlyDecoded, chunk.excluded
 	default:
@@ -133,6 +157,9 @@ func (p *Picker) rankUnknownChunk(holding Holding) (priority chunkPriority, excl
 	if pendingCount >= 2*minQuota {
 		return priorityUnneeded, nil
 	}
+	if !p.IsActive() || holding.Sequence > p.chunks[0].Sequence {
+		return priorityPayment, excluded
+	}
 	return priorityUnderQuota, excluded
 }
 
@@ -156,12 +183,13 @@ func (p *Picker) chooseRarePiece(offer Holding, excluded *bitmap.Bitmap) int {
 
 // hasPieceFor reports whether the viewer holds a piece that the partner would accept.
 func (p *Picker) hasPieceFor(partner *Announcement) bool {
+	lagCount := p.countLag(p.describeHoldings())
 	for _, chunk := range p.chunks {
 		pieces := partner.findPieces(chunk.Sequence)
 		if pieces == nil && chunk.answerQuota > 0 && partner.includes(chunk.Sequence, chunk.Rendition) {
 			return true
 		}
-		if pieces != nil && pieces.Count() < chunk.answerQuota && countEligible(chunk.held, pieces) > 0 {
+		if pieces != nil && pieces.Count() < chunk.computeAnswerLimit(lagCount) && countEligible(chunk.held, pieces) > 0 {
 			return true
 		}
 	}

@@ -27,7 +27,7 @@ type Parameters struct {
 	RequestCutoff time.Duration
 
 	// OverdueTimeout is how long a requested piece counts against the quota, at
-	// least. Afterwards another piece is requested instead.
+	// least, during the ramp. Afterwards another piece is requested instead.
 	OverdueTimeout time.Duration
 	// StarvationTimeout is how long a viewer under quota goes without a piece before
 	// it asks the origin for one.
@@ -103,7 +103,7 @@ func computeParameters(chunkDuration, deadline time.Duration, dataPieceCount int
 		OverdueTimeout:     margin * 2 / 7,
 		StarvationTimeout:  margin*3/7 + batchSize*pieceInterval,
 		StallTimeout:       deadline / 3,
-		IdleTimeout:        max(deadline/2, 8*pieceInterval*time.Duration(partnerCount)),
+		IdleTimeout:        max(deadline/2, 16*pieceInterval*time.Duration(partnerCount)),
 		RoundInterval:      roundInterval,
 		RetryInterval:      5 * roundInterval,
 		DialInterval:       8 * pieceInterval,
@@ -120,6 +120,8 @@ const (
 	initialQuotaShare = 0.05
 	// answerSlackShare is how far beyond its quota a viewer answers proposals.
 	answerSlackShare = 0.1
+	// maxLagSlackShare is how much further it answers a partner that lags (journal/live-churn.md).
+	maxLagSlackShare = 0.15
 	// minQuota keeps the initial share useful for a chunk of few pieces.
 	minQuota = 2
 	// batchSize is the number of swaps that a viewer proposes to one partner at a

@@ -107,15 +107,21 @@ func (p *Picker) Advance(now time.Duration) {
 	p.updateRendition()
 	for index := range p.reservations {
 		reservation := &p.reservations[index]
-		if now-reservation.reservedAt < max(p.parameters.OverdueTimeout, 2*p.latency) {
-			break
-		}
-		if !reservation.isOverdue {
+		if !reservation.isOverdue && now-reservation.reservedAt >= p.computeOverdueTimeout(reservation.piece) {
 			p.countReservation(reservation, -1)
 			reservation.isOverdue = true
 			p.countReservation(reservation, 1)
 		}
 	}
+}
+
+// computeOverdueTimeout is shorter after the ramp, so that several failed partners in a row still leave time for another.
+func (p *Picker) computeOverdueTimeout(piece live.Piece) time.Duration {
+	timeout := p.parameters.OverdueTimeout
+	if chunk := p.findChunk(piece.Sequence); chunk != nil && p.now-chunk.Published > p.parameters.Ramp {
+		timeout /= 2
+	}
+	return max(timeout, 2*p.latency)
 }
 
 func (p *Picker) getTime() time.Time { return time.Unix(0, int64(p.now)) }

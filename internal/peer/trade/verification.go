@@ -42,7 +42,7 @@ func (e *Engine) updateVerificationLocked(now time.Time, openErr error) {
 // stopStaleSessionsLocked ends the sessions that opened before a loss was recorded. Only
 // a new handshake can tell whether either side still has a complete record of the pair.
 func (e *Engine) stopStaleSessionsLocked() {
-	lossCount := e.config.Ledger.History().LossCount
+	lossCount := e.config.Ledger.LossCount()
 	for _, s := range e.sessions {
 		if s.swaps != nil && s.lossCount != lossCount {
 			s.stopLocked(errLossRecorded)
