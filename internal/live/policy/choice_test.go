@@ -61,3 +61,14 @@ func TestLastPieceIsRequestedFromAFourthPartnerBeforeTheRescue(t *testing.T) {
 		t.Errorf("%d requests to partners that never deliver, expected 4", requestCount)
 	}
 }
+
+func TestViewerThatGetsOnlyOldPiecesAsksTheOriginForARecentOne(t *testing.T) {
+	picker := newLiveTestPicker()
+	for second, expectedCount := range []int{0, 0, 0, 0, 0, 0, 1} {
+		picker.Advance(time.Duration(second) * time.Second)
+		holdPieces(picker, 1, 2+second)
+		if actual, _ := picker.PollDemand(); actual != (Demand{Count: expectedCount}) {
+			t.Errorf("after %d s: demand %+v, expected %d pieces", second, actual, expectedCount)
+		}
+	}
+}

@@ -57,7 +57,7 @@ func (p *Picker) computeDemand() Demand {
 		}
 		isBehind = isBehind || missingCount > 0 && !chunk.IsLast
 	}
-	if rescue.Count == 0 && isBehind && p.now-p.lastPieceAt >= p.parameters.StarvationTimeout {
+	if rescue.Count == 0 && isBehind && p.now-p.lastRecentPieceAt >= p.parameters.StarvationTimeout {
 		return Demand{Count: 1}
 	}
 	return rescue

@@ -29,8 +29,8 @@ type Parameters struct {
 	// OverdueTimeout is how long a requested piece counts against the quota, at
 	// least, during the ramp. Afterwards another piece is requested instead.
 	OverdueTimeout time.Duration
-	// StarvationTimeout is how long a viewer under quota goes without a piece before
-	// it asks the origin for one.
+	// StarvationTimeout is how long a viewer under quota goes without a piece of a recent
+	// chunk before it asks the origin for one.
 	StarvationTimeout time.Duration
 	// StallTimeout is how long a partner may owe a piece or an answer, at least.
 	StallTimeout time.Duration
@@ -129,11 +129,14 @@ const (
 	batchSize = 3
 )
 
+// getSuccessorAge returns the age of a chunk at which a viewer should have a piece of the next.
+func (p *Parameters) getSuccessorAge() time.Duration { return p.ChunkDuration * 5 / 4 }
+
 // slowAge returns the age by which to pace a chunk that has no successor. If that is overdue,
 // it stretches the rest of the ramp, because viewers that have finished cannot swap for the
 // next chunk, and would each need a first piece from an origin.
 func (p *Parameters) slowAge(age time.Duration) time.Duration {
-	start, end := min(p.ChunkDuration*5/4, p.Ramp), (p.RescueAge+p.RequestCutoff)/2
+	start, end := min(p.getSuccessorAge(), p.Ramp), (p.RescueAge+p.RequestCutoff)/2
 	if age <= start {
 		return age
 	}

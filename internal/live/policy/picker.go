@@ -28,9 +28,10 @@ type Picker struct {
 	reservations []pieceReservation // oldest first
 	pendingCount int                // reservations that are not overdue
 	// latency is the smoothed time from a request to its piece.
-	latency      time.Duration
-	lastPieceAt  time.Duration
-	announcement *Announcement // nil if out of date
+	latency time.Duration
+	// lastRecentPieceAt omits the pieces of older chunks, which few partners accept as payment.
+	lastRecentPieceAt time.Duration
+	announcement      *Announcement // nil if out of date
 
 	// backlogCount is the upload backlog plus the pieces picked since it was stated.
 	backlogCount     int
@@ -150,7 +151,10 @@ func (p *Picker) MarkHeld(info live.ChunkInfo, index int) bool {
 	}
 	chunk.excluded.Set(index)
 	chunk.Published = min(chunk.Published, info.Published) // The viewer's clock may have been corrected.
-	chunk.snapshot, p.announcement, p.lastPieceAt = nil, nil, p.now
+	chunk.snapshot, p.announcement = nil, nil
+	if p.now-chunk.Published < p.parameters.getSuccessorAge() {
+		p.lastRecentPieceAt = p.now
+	}
 	return chunk.held.Count() == chunk.DataPieceCount
 }
 
