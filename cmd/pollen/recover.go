@@ -46,12 +46,12 @@ func printRecovery(output io.Writer, directory *operator.Directory) error {
 	fmt.Fprintln(output, "If a revocation is missing from that count, repeat it now.")
 	fmt.Fprintln(output, directory.DescribeTotal())
 	for _, pack := range current.ListPacks() {
-		command := "pollen publish"
+		arguments := "its files"
 		if pack.Name != "" {
-			command += " --pack " + pack.Name
+			arguments += fmt.Sprintf(" and --pack %q", pack.Name)
 		}
 		if _, err := directory.OpenSource(&pack.Manifest); err != nil {
-			fmt.Fprintf(output, "Version %d was published after this copy was made; run %q with its files.\n", pack.Manifest.Version, command)
+			fmt.Fprintf(output, "Version %d was published after this copy was made; run \"pollen publish\" with %s.\n", pack.Manifest.Version, arguments)
 		}
 	}
 	roster, err := directory.LoadRoster()
