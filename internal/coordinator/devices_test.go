@@ -135,23 +135,9 @@ func TestDelayedRegistrationOfADeadProcessReplacesNobody(t *testing.T) {
 	}
 }
 
-func TestPositionFromAReturningCoordinatorReachesTheMember(t *testing.T) {
-	cluster := coordinatortest.NewCluster(t, 2)
-	cluster.Start(1, nil)
-	cluster.Stop(1)
-	cluster.Start(0, nil)
-	first, _ := registerProcess(t, cluster, 0, 0)
-	first.reportPosition(reportedPosition)
-	cluster.Stop(0)
-	cluster.Start(1, nil)
-	second, _ := registerProcess(t, cluster, 1, 0)
-	second.reportPosition(wire.LedgerPosition{Run: 8, Sequence: 1})
-	cluster.Start(0, nil)
-	expectPosition(t, "pushed", *receiveNext[*wire.DeviceRecord](second), reportedPosition)
-}
-
-func TestPositionThatWasMergedAwayReachesTheMemberAtItsNextRegistration(t *testing.T) {
-	cluster := coordinatortest.NewCluster(t, 2)
+// reportToSeparateCoordinators leaves reportedPosition at the stopped coordinator 0, and returns a later process at coordinator 1.
+func reportToSeparateCoordinators(t *testing.T, cluster *coordinatortest.Cluster) (client, wire.RegisterResponse) {
+	t.Helper()
 	cluster.Start(1, nil)
 	cluster.Stop(1)
 	cluster.Start(0, nil)
@@ -161,6 +147,19 @@ func TestPositionThatWasMergedAwayReachesTheMemberAtItsNextRegistration(t *testi
 	cluster.Start(1, nil)
 	second, registration := registerProcess(t, cluster, 1, 0)
 	second.reportPosition(wire.LedgerPosition{Run: 8, Sequence: 1})
+	return second, registration
+}
+
+func TestPositionFromAReturningCoordinatorReachesTheMember(t *testing.T) {
+	cluster := coordinatortest.NewCluster(t, 2)
+	second, _ := reportToSeparateCoordinators(t, cluster)
+	cluster.Start(0, nil)
+	expectPosition(t, "pushed", *receiveNext[*wire.DeviceRecord](second), reportedPosition)
+}
+
+func TestDisplacedPositionReachesTheMemberAtItsNextRegistration(t *testing.T) {
+	cluster := coordinatortest.NewCluster(t, 2)
+	_, registration := reportToSeparateCoordinators(t, cluster)
 	cluster.Stop(1)
 	cluster.Start(0, nil)
 	cluster.Start(1, nil)
