@@ -145,6 +145,9 @@ func (o *forecastOptions) describeRelease(directory *operator.Directory, pack ca
 			release.MemberCount, operator.MaxMemberCount)
 	case release.Deadline <= 0:
 		return release, errors.New("the published deadline has passed; give --deadline")
+	case release.Deadline > time.Duration(scenario.MaxDuration):
+		return release, fmt.Errorf("the deadline is %.0f hours away, and a forecast covers at most %.0f; give a shorter --deadline",
+			release.Deadline.Hours(), time.Duration(scenario.MaxDuration).Hours())
 	}
 	return release, nil
 }

@@ -32,4 +32,5 @@ func TestForecastCommand(t *testing.T) {
 	requireNoError(t, os.WriteFile(audiencePath, []byte("# links = []"), 0o600))
 	assertContains(t, runCommand(t, exitSuccess, "forecast", directory, "--audience", audiencePath), "Assuming uplinks of 5 to 200 Mbit/s")
 	assertContains(t, runCommand(t, exitSuccess, "forecast", directory, "--deadline", "1m", "--json"), `"completion_seconds_p50":null`)
+	assertContains(t, runCommand(t, exitFailure, "forecast", directory, "--deadline", "1001h"), "at most 1000")
 }
