@@ -1,27 +1,32 @@
 package trade
 
 import (
+	"io"
 	"testing"
 	"time"
 
 	"pollen/internal/protocol/wire"
 )
 
+// abortingSwarm agrees swaps, and ends the session instead of sending a block.
+type abortingSwarm struct{ *memorySwarm }
+
+func (abortingSwarm) ReadPiece(wire.PieceID, []byte) (proof, data []byte, err error) {
+	return nil, nil, io.ErrUnexpectedEOF
+}
+
 func TestPartnerThatKeepsLeavingWithoutABlockIsRefusedForAWhile(t *testing.T) {
-	runPair(t, 0, func(t *testing.T, node, newPeer *testNode) {
-		const offeredPiece = 201
+	runPair(t, 30, func(t *testing.T, node, partner *testNode) {
+		partner.AddSwarm(abortingSwarm{partner.pack})
 		for range maxAbortCount {
-			conn, _ := openScriptedSession(t, node, newPeer)
-			sendMessages(t, conn, &wire.Holdings{Data: []byte{offeredPiece}})
-			receiveAnswer[*wire.Request](t, conn)
-			_ = conn.Close()
+			expectEqual(t, "skipped before the last abort", node.shouldSkip(partner.member, &swarmState{}), false)
+			partner.connectTo(node, packInfo.Content)
 			time.Sleep(2 * time.Second)
 		}
-		conn := node.acceptConn(newPeer.member)
+		conn := node.acceptConn(partner.member)
 		sendMessages(t, conn, &wire.Handshake{Content: packInfo.Content})
-		time.Sleep(100 * time.Millisecond)
-		expectEqual(t, "closed at once", conn.closed.Err() != nil, true)
+		receiveAnswer[*wire.Close](t, conn)
 		time.Sleep(10 * time.Minute)
-		openScriptedSession(t, node, newPeer)
+		openScriptedSession(t, node, partner)
 	})
 }
