@@ -93,7 +93,7 @@ func (s *Set) HasRoom() bool { return s.countRoom() > 0 }
 // partner: one with a scarce path, and one whose uploadRate takes many slower partners to fill.
 func (s *Set) HasRoomFor(hasScarcePath bool, uploadRate float64) bool {
 	slotCount := s.parameters.PartnerTarget()
-	isFaster := uploadRate > fasterRatio*s.parameters.UploadRate && s.isLongJob(uploadRate)
+	isFaster := uploadRate > fasterRatio*s.parameters.UploadRate && s.computeJobSeconds(uploadRate) >= minSurplusJobSeconds
 	hasExtraSlot := hasScarcePath && s.countScarcePaths() < slotCount || isFaster && s.countRoom()+slotCount > 0
 	return s.HasRoom() || hasExtraSlot && len(s.partners) < maxPartnerCount
 }

@@ -21,9 +21,12 @@ const (
 	// For startupTime, in which the upload rate settles, the target assumes pairs with 0.3% loss at 100 ms.
 	startupTime     = 3 * time.Second
 	assumedPairRate = 300e3
-	// A job shorter than minLongJobSeconds would end before a surplus of partners is dropped,
+	// A job shorter than minSurplusJobSeconds would end before a surplus of partners is dropped,
 	// and wait for the slowest of them.
-	minLongJobSeconds = 30
+	minSurplusJobSeconds = 30
+	// Finding a replacement takes a noticeable part of a job under maxShortJobSeconds, which therefore has spare partners.
+	maxShortJobSeconds    = 180
+	spareShortJobPartners = 4
 	// The target grows by at most maxTargetGrowth times in each adaptationInterval.
 	adaptationInterval = 500 * time.Millisecond
 	maxTargetGrowth    = 2
@@ -139,13 +142,18 @@ func (p *Partner) computeMeanRate(now time.Time) float64 {
 	return float64(p.receivedBytes) / max(now.Sub(p.added), 1).Seconds()
 }
 
-func (s *Set) isLongJob(uploadRate float64) bool {
-	return float64(s.parameters.PackSize) >= minLongJobSeconds*uploadRate
+// computeJobSeconds is infinite for an unknown uploadRate.
+func (s *Set) computeJobSeconds(uploadRate float64) float64 {
+	return float64(s.parameters.PackSize) / uploadRate
 }
 
 func (s *Set) setTarget(target int) {
-	if s.isLongJob(s.parameters.UploadRate) && s.adaptation.lastSample.Sub(s.adaptation.started) < startupTime {
+	jobSeconds := s.computeJobSeconds(s.parameters.UploadRate)
+	if jobSeconds >= minSurplusJobSeconds && s.adaptation.lastSample.Sub(s.adaptation.started) < startupTime {
 		target = max(target, int(s.parameters.UploadRate/assumedPairRate))
+	}
+	if jobSeconds < maxShortJobSeconds {
+		target = max(target, s.parameters.PartnerTarget()+spareShortJobPartners)
 	}
 	s.target = max(min(target, int(s.parameters.UploadRate/minPairRate), maxTarget), s.parameters.PartnerTarget())
 }

@@ -149,3 +149,12 @@ func TestPickerCountsEveryPartner(t *testing.T) {
 		t.Errorf("actual %d partners, expected at most %d", set.Len(), picker.MaxHolderCount)
 	}
 }
+
+func TestOnlyAShortJobKeepsSparePartners(t *testing.T) {
+	for packSize, expected := range map[int64]int{1e8: 9, 1e9: 5} {
+		set := NewSet(time.Time{}, Parameters{PackSize: packSize, PieceSize: 1 << 16, UploadRate: 1e6, BudgetRate: 1e7})
+		if set.lowerTarget(time.Time{}); set.target != expected {
+			t.Errorf("PackSize %d: actual target %d, expected %d", packSize, set.target, expected)
+		}
+	}
+}
