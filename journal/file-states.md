@@ -10,8 +10,6 @@ A file had a stage, a preference and five booleans, and preferences followed `Ma
 
 The reachable combinations are twelve states. Two booleans were not states at all: one caches a directory sync, and one can be derived. Tests walk the table and check its invariants, such as that no skip or lost piece takes a final path.
 
-An embargo fits as a `Locked` state between Verified and Finished, with one event for the key. States are derived at each load, so a locked file needs only a partial name of its own. It would be decrypted into a copy, one file at a time, and `assemblePiece` and `writePiece` would apply the keystream to unlocked files. None of this is built.
-
 ## Recognizing contents
 
 | Option | Verdict |
@@ -29,6 +27,22 @@ A finished, skipped film could simply become `normal`. Then its replacement woul
 ## Migration and import stay two mechanisms
 
 Import alone would save about 200 lines, and would copy every renamed file: renaming the top directory of a 48 GB pack would write 48 GB and need that much free space. Handing over by rename is also what lets a correction keep pieces without reading them.
+
+The state machine does not change that. Migration moves whole files between versions under the exclusive lock, and trusts records; import writes single pieces of one version in the background, and trusts only hashes. They already share `finder` and `MatchFiles`. Import is the fallback for whatever a migration does not hand over, which is how a [locked file](real-disks.md) is renamed without code of its own.
+
+## Two removals that never finished
+
+Choice history 400856: a move changed a file's timestamps, and the removal of its neighbour took their shared piece. A file that lacks a skipped piece is never hashed, so it counted as an edit for good. Its digest now decides. **A wrong guess:** that the reorganizations in the plan mattered. They had published nothing.
+
+Choice history 400960: the 15 pieces were owed in open swaps with a partner that never traded again. **A wrong guess:** that the withdrawal and return had lost track of the file.
+
+| Option | Verdict |
+|---|---|
+| Excuse owed pieces in the check | A pair can owe 64, so a short film or a taken-down still could stay for good |
+| Delete them at once | Every removal during a download would cost write-offs |
+| **Delete them after 5 minutes** | Chosen. A partner that returns later writes off at most two pieces |
+
+The same code left a trimmed, retained file's pieces in its record, so an undone correction announced pieces that were gone. They now leave the record first.
 
 ## A full disk
 

@@ -93,6 +93,7 @@ func TestZerosAreWrittenInBoundedStepsWhileTheirPiecesAreHeld(t *testing.T) {
 	m.reopenStore()
 	for _, piece := range []int{last, 0, last - 1} { // before and after the file table
 		requireSuccess(t, errors.Join(m.writePiece(piece), m.commitPending()))
+		fileSystem.LosePower(nil)
 		m.reopenStore()
 	}
 	for step := range int64(3) {
