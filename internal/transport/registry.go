@@ -44,6 +44,9 @@ func (e *Endpoint) refuseRevokedKey(conn *Conn) error {
 	}
 	if stream, isTCP := conn.stream.(*tcpStream); isTCP && stream.isDialed && notice != nil {
 		_ = conn.Send(notice) // The next exchange between the servers repeats it.
+	} else if conn.remote.Role == identity.RoleFeed {
+		// A feed is never dialed, and could spend the budget on copies of a large notice.
+		_ = conn.Send(&wire.LiveStatus{IsKeyRevoked: true}) // Its next connection repeats it.
 	}
 	conn.shutDown()
 	return ErrRevokedKey

@@ -72,9 +72,13 @@ type feed struct {
 	hasRenumbered bool
 	// segments is closed after the source's last.
 	segments chan []hls.Segment
+	// stop ends the source, and so the stream.
+	stop context.CancelCauseFunc
+	// refusingOrigins has the addresses of those that have answered ErrKeyRevoked.
+	refusingOrigins sync.Map
 }
 
-// Run broadcasts until the source ends or fails or ctx is cancelled. In each case it
+// Run broadcasts until the source ends or fails, the key is revoked or ctx is cancelled. In each case it
 // then finishes the stream, which takes up to two and a quarter chunk durations. If another
 // broadcaster takes over, it returns ErrSuperseded or, with IsStandby, stands by again.
 func Run(ctx context.Context, config Config) error {
@@ -100,11 +104,14 @@ func Run(ctx context.Context, config Config) error {
 	if f.endpoint, err = transport.Listen(transport.Config{Identity: config.Feed, Host: config.Host, Address: config.ListenAddress}); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, f.stop = context.WithCancelCause(ctx)
 	sourceResult := make(chan error, 1)
 	go func() { sourceResult <- f.readSegments(ctx) }()
 	err = f.runEpochs(ctx)
-	cancel()
+	f.stop(nil)
+	if errors.Is(context.Cause(ctx), ErrKeyRevoked) {
+		err = ErrKeyRevoked
+	}
 	return errors.Join(<-sourceResult, err, f.endpoint.Close())
 }
 
@@ -168,6 +175,9 @@ func (f *feed) serveOrigins(ctx context.Context, stopFollowing <-chan struct{}, 
 	for cancels := make(map[string]context.CancelFunc); ; {
 		current := f.getCatalog()
 		f.endpoint.SetRevokedKeys(current.RevokedKeys)
+		if f.isKeyRevoked(current) {
+			f.stop(ErrKeyRevoked)
+		}
 		origins := current.Origins
 		for address, cancel := range cancels {
 			if !slices.ContainsFunc(origins, func(origin catalog.Origin) bool { return origin.Address == address }) {

@@ -2,6 +2,7 @@ package broadcast
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -21,16 +22,20 @@ const (
 )
 
 // connectToOrigin passes serve a new connection, which it closes when ctx is cancelled.
-func connectToOrigin(ctx context.Context, endpoint *transport.Endpoint, address string, serve func(*transport.Conn) error) error {
+func (f *feed) connectToOrigin(ctx context.Context, address string, serve func(*transport.Conn) error) error {
 	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	conn, err := endpoint.DialServer(dialContext, address, identity.RoleOrigin)
+	conn, err := f.endpoint.DialServer(dialContext, address, identity.RoleOrigin)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	return serve(conn)
+	err = serve(conn)
+	if errors.Is(err, ErrKeyRevoked) {
+		f.refusingOrigins.Store(address, true)
+	}
+	return err
 }
 
 // exchangeMessages sends request and returns the reply. After timeout it closes conn.
@@ -40,6 +45,9 @@ func exchangeMessages[Reply wire.Message](conn *transport.Conn, request wire.Mes
 		return reply, err
 	}
 	message, err := conn.Receive()
+	if status, isStatus := message.(*wire.LiveStatus); isStatus && status.IsKeyRevoked {
+		return reply, ErrKeyRevoked
+	}
 	reply, isExpected := message.(Reply)
 	if err == nil && !isExpected {
 		err = fmt.Errorf("%w: the origin answered %T with %T", wire.ErrMalformed, request, message)
@@ -52,7 +60,7 @@ func exchangeMessages[Reply wire.Message](conn *transport.Conn, request wire.Mes
 func (b *broadcaster) deliverToOrigin(ctx context.Context, address string) {
 	lastFailure := ""
 	wait.Retry(ctx, wait.Backoff{Initial: redialDelay, Maximum: redialDelay}.DrawDelay, func(int) wait.Outcome {
-		err := connectToOrigin(ctx, b.endpoint, address, func(conn *transport.Conn) error { return b.deliverStream(ctx, conn, address) })
+		err := b.connectToOrigin(ctx, address, func(conn *transport.Conn) error { return b.deliverStream(ctx, conn, address) })
 		if err == nil || ctx.Err() != nil {
 			return wait.Done
 		}

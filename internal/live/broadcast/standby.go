@@ -52,7 +52,7 @@ func (f *feed) observeOrigins(ctx context.Context) (observations <-chan observat
 	observers.Go(func() {
 		f.serveOrigins(ctx, ctx.Done(), func(ctx context.Context, address string) {
 			wait.Retry(ctx, wait.Backoff{Initial: redialDelay, Maximum: redialDelay}.DrawDelay, func(int) wait.Outcome {
-				err := connectToOrigin(ctx, f.endpoint, address, func(conn *transport.Conn) error { return f.probeOrigin(ctx, conn, results) })
+				err := f.connectToOrigin(ctx, address, func(conn *transport.Conn) error { return f.probeOrigin(ctx, conn, results) })
 				f.config.Logger.Debug("cannot observe an origin", "origin", address, "cause", err)
 				return wait.Failed
 			})

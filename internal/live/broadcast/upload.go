@@ -122,7 +122,7 @@ func (u *uploader) finishTransfer(finished transfer, isReceived bool) {
 func (u *uploader) maintainPieceConnection(ctx context.Context) {
 	backoff := wait.Backoff{Initial: redialDelay, Maximum: 4 * redialDelay, Jitter: 0.5, Entropy: u.config.Host}
 	wait.Retry(ctx, backoff.DrawDelay, func(int) wait.Outcome {
-		err := connectToOrigin(ctx, u.endpoint, u.address, func(conn *transport.Conn) error { return u.sendPieces(ctx, conn) })
+		err := u.connectToOrigin(ctx, u.address, func(conn *transport.Conn) error { return u.sendPieces(ctx, conn) })
 		u.config.Logger.Debug("a connection for pieces ended", "origin", u.address, "cause", err)
 		return wait.Failed
 	})

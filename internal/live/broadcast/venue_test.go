@@ -153,7 +153,7 @@ func (v *venue) connectViewer(serve func(*transport.Conn, *wire.LiveStatus) erro
 	return v.startProcess(v.network.AddHost(simnet.HostConfig{}), func(ctx context.Context, machine host.Host) error {
 		endpoint := requireValue(transport.Listen(transport.Config{Identity: identitytest.NewMember(v, v.authority, 1), Host: machine}))
 		defer endpoint.Close()
-		return connectToOrigin(ctx, endpoint, venueOriginAddress, func(conn *transport.Conn) error {
+		return (&feed{endpoint: endpoint}).connectToOrigin(ctx, venueOriginAddress, func(conn *transport.Conn) error {
 			return serve(conn, requireValue(exchangeMessages[*wire.LiveStatus](conn, &wire.LiveProbe{}, time.Minute)))
 		})
 	})

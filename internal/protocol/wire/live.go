@@ -66,6 +66,8 @@ type LiveStatus struct {
 	// HasClockJumped is an origin's notice that its clock or the feed's has paused or
 	// stepped, so that the Time of its earlier replies may be wrong.
 	HasClockJumped bool `cbor:"6,keyasint,omitempty"`
+	// IsKeyRevoked is set in a server's only message to a broadcaster whose key is revoked.
+	IsKeyRevoked bool `cbor:"11,keyasint,omitempty"`
 }
 
 // Type implements Message.
