@@ -63,3 +63,16 @@ screen took 16.8 s, or 12.5 s with a deadline of 8 s.
 Holding a reload for up to half a segment blocked VLC's demuxer: three stalls in nine minutes in one of two runs. A limit of 0.7 s
 alone was worse, with up to ten in four minutes. VLC's source shows that it skips two listed segments and reloads only when it has
 none left. With six segments for every container and that limit, ten runs of ten minutes had no stall.
+
+## VLC at a change of fMP4 rendition
+
+VLC 3 reads only the first `EXT-X-MAP`. Three ways to serve two switches in 38 s, from a test server:
+
+| At the switch | VLC |
+|---|---|
+| A discontinuity, and the initialization section in front of the segment | Restarts its decoder and its clock. 12 s of media took 11.3 s |
+| That section in front, without a discontinuity | Ignores it, and decodes garbage |
+| Parameter sets in the first sample, without a discontinuity (kept) | Changes size on time |
+
+The last is not valid for an `avc1` track. Converting the stream to `avc3` at the broadcaster would be, but would change what untested
+players get, so only VLC is served that way. Every segment gets the parameter sets, because VLC may skip the one with the switch when it starts.

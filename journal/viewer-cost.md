@@ -90,7 +90,30 @@ The misses in `live-faults` are probably a small regression, and their cause is 
 free riders and crashed members use up the limit. But without the limit below half of the partners, four of eight runs
 still missed one to three chunks, so that variant was not kept.
 
+## Wake-ups
+
+A later profile had Go's monitor thread at 15% and its scheduler at 17%. A viewer woke for about 17 timers a second, of which seven were rounds. The others were
+polls, each with its own phase. Reading the boot clock woke the monitor thread too, and each round computed an HMAC that it did not use.
+
+Real, 120 viewers on each core, side by side, one run each. Figures are for one viewer and second of the steady state, and repeat within about 3%.
+
+| Change | CPU ms | Context switches | TCP segments | Kept |
+|---|---|---|---|---|
+| Before | 3.02, 3.01 | 60 | 22.4 | |
+| Polls on a common tick, and the clock read without the scheduler | 2.69 | 46 | 22.4 | yes |
+| And no HMAC. The rows below add to this one | 2.67, 2.71 | 46 | 22.4 | yes |
+| Idle partners replaced after twice the time | 2.69 | 47 | 22.3 | yes: they were idle by chance |
+| No round until a batch is due | 2.61, 2.71 | 43 | 22.3 | no |
+| The same, and a round at each message | 2.86 | 45 | 22.4 | no: 56% on time on a saturated core, against 81% |
+| The same with batches of 5 and 8 partners | 2.44 | 39 | 18.8 | no: see below |
+| A timer slack of 20 ms | 2.67 | 45 | 22.6 | no |
+| `GOGC=100` | 2.60 | 47 | 22.5 | an option, for 1.3 MB |
+
+Announcements without a request are a third of the messages, and looked like the largest saving. They are how a new chunk spreads. With 3,000 simulated viewers
+at a round trip of 100 ms, a limit of one for three pieces lowered the share on time from 99.99% to 99.51%, and to 98.0% with larger batches and
+fewer partners. What helped a slow viewer more was [recovering from a lag](live-churn.md).
+
 ## What remains
 
-A viewer is only 10-13% cheaper. A swap still takes three messages and three syncs per batch, because both sides record the
+A swap still takes three messages and three syncs per batch, because both sides record the
 agreement before they send. One durable reservation per connection would remove the syncs, at most 10%. It was not tried.

@@ -46,19 +46,20 @@ func (s *Segment) isMedia() bool {
 	return s.detectContainerFormat() != format{} && len(findBoxes(s.Media, "moof")) > 0
 }
 
+const boxHeaderSize = 8
+
 // findBoxes returns the contents of every MP4 box at a path of box types.
 func findBoxes(data []byte, path ...string) (found [][]byte) {
-	const headerSize = 8
 	if len(path) == 0 {
 		return [][]byte{data}
 	}
-	for len(data) >= headerSize {
+	for len(data) >= boxHeaderSize {
 		size := int(binary.BigEndian.Uint32(data))
-		if size < headerSize || size > len(data) {
+		if size < boxHeaderSize || size > len(data) {
 			break
 		}
-		if string(data[4:headerSize]) == path[0] {
-			found = append(found, findBoxes(data[headerSize:size], path[1:]...)...)
+		if string(data[4:boxHeaderSize]) == path[0] {
+			found = append(found, findBoxes(data[boxHeaderSize:size], path[1:]...)...)
 		}
 		data = data[size:]
 	}

@@ -134,7 +134,7 @@ func (p *Player) servePlaylist(response http.ResponseWriter, request *http.Reque
 	}
 	for {
 		p.recordRequest()
-		playlist, changed := p.window.formatPlaylist(parseTrack(request), isBuffered)
+		playlist, changed := p.window.formatPlaylist(parseTrack(request), isBuffered, isVLC(request))
 		if playlist != "" {
 			if newest := p.window.findNewest(); len(newest.Tracks) > 0 && request.PathValue("track") == "" {
 				playlist = newest.formatMultivariantPlaylist(path.Base(request.URL.Path))
@@ -160,6 +160,11 @@ func (p *Player) serveSegment(response http.ResponseWriter, request *http.Reques
 	if err != nil || !isFound || !hasTrack {
 		http.NotFound(response, request)
 		return
+	}
+	if isVLC(request) {
+		if media := segment.insertParameterSets(); media != nil {
+			segment.Media = media
+		}
 	}
 	if segment.IsDiscontinuity && len(segment.InitSection) > 0 {
 		// VLC restarts its demuxer here, does not fetch EXT-X-MAP again, and would exit.

@@ -77,7 +77,7 @@ func TestSequenceNumbersAreStableAsTheWindowSlides(t *testing.T) {
 		expected[fmt.Sprintf("segments/%d.ts", number)] = [2]int{mediaSequence, discontinuitySequence}
 		mediaSequence++
 
-		text, _ := v.formatPlaylist(0, false)
+		text, _ := v.formatPlaylist(0, false, false)
 		var parsed playlist.Media
 		if err := parsed.Unmarshal([]byte(text)); err != nil || len(parsed.Segments) > minSegmentCount {
 			t.Fatalf("invalid or overlong playlist: %v\n%s", err, text)
@@ -104,7 +104,7 @@ func TestServerChecksTheClockAtEachRequest(t *testing.T) {
 
 	v.now.Add(int64(10 * time.Minute)) // suspend
 	checkResponse(t, url+"segments/101.m4s", "", http.StatusNotFound, "")
-	if text, _ := v.formatPlaylist(0, false); text != "" {
+	if text, _ := v.formatPlaylist(0, false, false); text != "" {
 		t.Errorf("stale segments are listed:\n%s", text)
 	}
 }

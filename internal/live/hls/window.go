@@ -78,6 +78,10 @@ type windowEntry struct {
 	// The two sequence numbers have no gaps. Each counts this entry.
 	mediaSequence         uint64
 	discontinuitySequence uint64
+	// isSwitch marks a discontinuity that in-band parameter sets make needless. switchCount counts this entry.
+	isSwitch    bool
+	switchCount uint64
+	demuxing    []byte
 }
 
 // NewWindow returns an empty Window whose deadlines are on the clock now. It calls
@@ -91,7 +95,7 @@ func NewWindow(now func() time.Duration, onServed func()) *Window {
 // nothing, after the deadline. That check and the addition are atomic for every
 // request, however long the process is descheduled.
 func (w *Window) Add(number uint64, segment Segment, deadline time.Duration) bool {
-	entry := windowEntry{Segment: segment, number: number, deadline: deadline, format: segment.detectFormat(), formatID: number}
+	entry := windowEntry{Segment: segment, number: number, deadline: deadline, format: segment.detectFormat(), formatID: number, demuxing: segment.describeDemuxing()}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	entry.addedAt = w.now()
@@ -122,13 +126,19 @@ func (e *windowEntry) linkTo(previous *windowEntry) {
 		e.mediaSequence, e.IsDiscontinuity = e.number, false
 		return
 	}
-	e.mediaSequence, e.discontinuitySequence = previous.mediaSequence+1, previous.discontinuitySequence
+	e.mediaSequence, e.discontinuitySequence, e.switchCount = previous.mediaSequence+1, previous.discontinuitySequence, previous.switchCount
 	if e.format == previous.format {
 		e.formatID = previous.formatID
 	}
-	if e.IsDiscontinuity || e.number != previous.number+1 || e.format != previous.format || !bytes.Equal(e.InitSection, previous.InitSection) {
-		e.IsDiscontinuity = true
-		e.discontinuitySequence++
+	isContinuous := !e.IsDiscontinuity && e.number == previous.number+1 && e.format == previous.format
+	if isContinuous && bytes.Equal(e.InitSection, previous.InitSection) {
+		return
+	}
+	e.IsDiscontinuity = true
+	e.discontinuitySequence++
+	if isContinuous && bytes.Equal(e.demuxing, previous.demuxing) && e.insertParameterSets() != nil {
+		e.isSwitch = true
+		e.switchCount++
 	}
 }
 

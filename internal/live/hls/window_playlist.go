@@ -42,7 +42,7 @@ func waitForChange(ctx context.Context, changed <-chan struct{}, timeout time.Du
 
 // formatPlaylist returns the media playlist of track, and a channel that is closed when it next grows or
 // ends. The playlist is "" if it is empty, or if it is not buffered and mustBeBuffered is set.
-func (w *Window) formatPlaylist(track int, mustBeBuffered bool) (string, <-chan struct{}) {
+func (w *Window) formatPlaylist(track int, mustBeBuffered, hidesSwitches bool) (string, <-chan struct{}) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	entries := w.selectListedLocked()
@@ -50,7 +50,10 @@ func (w *Window) formatPlaylist(track int, mustBeBuffered bool) (string, <-chan 
 		return "", w.changed.Changed()
 	}
 	discontinuitySequence := entries[0].discontinuitySequence
-	if entries[0].IsDiscontinuity {
+	if hidesSwitches {
+		discontinuitySequence -= entries[0].switchCount
+	}
+	if entries[0].hasDiscontinuityTag(hidesSwitches) {
 		discontinuitySequence-- // Its tag is still listed, and the player counts that.
 	}
 	var text strings.Builder
@@ -62,7 +65,7 @@ func (w *Window) formatPlaylist(track int, mustBeBuffered bool) (string, <-chan 
 	fmt.Fprintf(&text, "#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", discontinuitySequence)
 	for index, entry := range entries {
 		entry.Segment, _ = entry.selectTrack(track)
-		entry.writeTags(&text, index == 0)
+		entry.writeTags(&text, index == 0, hidesSwitches)
 	}
 	if w.isEnded {
 		text.WriteString("#EXT-X-ENDLIST\n")
@@ -70,8 +73,12 @@ func (w *Window) formatPlaylist(track int, mustBeBuffered bool) (string, <-chan 
 	return text.String(), w.changed.Changed()
 }
 
-func (e *windowEntry) writeTags(text *strings.Builder, isFirst bool) {
-	if e.IsDiscontinuity {
+func (e *windowEntry) hasDiscontinuityTag(hidesSwitches bool) bool {
+	return e.IsDiscontinuity && (!e.isSwitch || !hidesSwitches)
+}
+
+func (e *windowEntry) writeTags(text *strings.Builder, isFirst, hidesSwitches bool) {
+	if e.hasDiscontinuityTag(hidesSwitches) {
 		text.WriteString("#EXT-X-DISCONTINUITY\n")
 	}
 	if len(e.InitSection) > 0 && (isFirst || e.IsDiscontinuity) {

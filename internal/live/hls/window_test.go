@@ -9,7 +9,7 @@ import (
 
 func (v *testViewer) checkListedCount(t *testing.T, mustBeBuffered bool, expected int) {
 	t.Helper()
-	if text, _ := v.formatPlaylist(0, mustBeBuffered); strings.Count(text, "#EXTINF") != expected {
+	if text, _ := v.formatPlaylist(0, mustBeBuffered, false); strings.Count(text, "#EXTINF") != expected {
 		t.Errorf("expected %d segments in:\n%s", expected, text)
 	}
 }

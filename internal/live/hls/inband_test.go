@@ -1,0 +1,114 @@
+package hls
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+const vlcUserAgent = "VLC/3.0.21 LibVLC/3.0.21"
+
+func runFFmpeg(tb testing.TB, input []byte, arguments ...string) []byte {
+	tb.Helper()
+	if _, err := exec.LookPath("ffmpeg"); err != nil {
+		tb.Skip("needs ffmpeg")
+	}
+	command := exec.CommandContext(tb.Context(), "ffmpeg", append([]string{"-v", "error"}, arguments...)...)
+	command.Stdin, command.Stderr = bytes.NewReader(input), tb.Output()
+	output, err := command.Output()
+	if err != nil {
+		tb.Fatal(err)
+	}
+	return output
+}
+
+// encodeRendition returns three fMP4 segments of one second.
+func encodeRendition(tb testing.TB, options string) (segments []Segment) {
+	tb.Helper()
+	directory := tb.TempDir()
+	runFFmpeg(tb, nil, append(strings.Fields("-f lavfi -i testsrc2=rate=10 -f lavfi -i sine -t 3 -c:v libx264 -pix_fmt yuv420p -g 10 -sc_threshold 0 -c:a aac "+
+		options+" -f hls -hls_time 1 -hls_segment_type fmp4"), filepath.Join(directory, "s.m3u8"))...)
+	readFile := func(name string) []byte {
+		data, err := os.ReadFile(filepath.Join(directory, name))
+		if err != nil {
+			tb.Fatal(err)
+		}
+		return data
+	}
+	for index := range 3 {
+		segments = append(segments, Segment{InitSection: readFile("init.mp4"), Media: readFile(fmt.Sprintf("s%d.m4s", index)), Duration: time.Second})
+	}
+	return segments
+}
+
+func hashFrames(t *testing.T, stream string, file []byte) []string {
+	t.Helper()
+	output := runFFmpeg(t, file, strings.Fields("-i - -map 0:"+stream+" -autoscale 0 -f framemd5 -")...)
+	return regexp.MustCompile(`(?m)[0-9a-f]{32}$`).FindAllString(string(output[bytes.Index(output, []byte("#stream#")):]), -1)
+}
+
+func fetchAs(v *testViewer, userAgent, name string) []byte {
+	request, response := httptest.NewRequest(http.MethodGet, "http://127.0.0.1/"+name, nil), httptest.NewRecorder()
+	request.Header.Set("User-Agent", userAgent)
+	NewPlayer(v.Window, v).ServeHTTP(response, request)
+	return response.Body.Bytes()
+}
+
+func TestSegmentsForVLCDecodeWithTheInitSectionOfAnotherRendition(t *testing.T) {
+	high, low := encodeRendition(t, "-s 128x72"), encodeRendition(t, "-s 64x36")
+	v, file := newTestViewer(), high[0].InitSection
+	var expected []string
+	for index, segment := range []Segment{high[0], low[1], high[2]} {
+		v.Add(uint64(index+1), segment, 0)
+		file = slices.Concat(file, bytes.TrimPrefix(fetchAs(v, vlcUserAgent, fmt.Sprintf("segments/%d.m4s", index+1)), segment.InitSection))
+		expected = append(expected, hashFrames(t, "v", slices.Concat(segment.InitSection, segment.Media))...)
+	}
+	if actual := hashFrames(t, "v", file); len(actual) != 30 || !slices.Equal(actual, expected) {
+		t.Errorf("video frames %v, expected these 30: %v", actual, expected)
+	}
+	expected = hashFrames(t, "a", slices.Concat(high[0].InitSection, high[0].Media, high[1].Media, high[2].Media))
+	if actual := hashFrames(t, "a", file); len(actual) == 0 || !slices.Equal(actual, expected) {
+		t.Errorf("audio frames %v, expected %v", actual, expected)
+	}
+}
+
+func TestOnlyVLCChangesRenditionWithoutADiscontinuity(t *testing.T) {
+	high, low, stereo := encodeRendition(t, "-s 128x72")[1], encodeRendition(t, "-s 64x36 -b:a 32k")[1], encodeRendition(t, "-s 64x36 -ac 2")[1]
+	for _, test := range []struct {
+		userAgent string
+		other     Segment
+		step      uint64
+		expected  string
+	}{{vlcUserAgent, low, 1, "0 0"}, {"Lavf/59", low, 1, "3 6"}, {vlcUserAgent, stereo, 1, "3 6"}, {vlcUserAgent, low, 2, "3 6"}} {
+		v := newTestViewer()
+		for index := range uint64(10) {
+			v.Add(1+index*test.step, []Segment{high, test.other}[index%2], time.Duration(v.now.Add(int64(time.Second))))
+		}
+		text := fetchAs(v, test.userAgent, PlaylistName)
+		sequence := regexp.MustCompile(`DISCONTINUITY-SEQUENCE:(\d+)`).FindSubmatch(text)[1]
+		if actual := fmt.Sprintf("%s %d", sequence, bytes.Count(text, []byte("DISCONTINUITY\n"))); actual != test.expected {
+			t.Errorf("%s, step %d: discontinuity sequence and tag count %s, expected %s", test.userAgent, test.step, actual, test.expected)
+		}
+	}
+}
+
+func FuzzParameterSetsNeverModifyTheSegment(f *testing.F) {
+	seed := encodeRendition(f, "-s 16x16 -b:a 8k")[0]
+	f.Add(seed.InitSection, seed.Media)
+	f.Fuzz(func(t *testing.T, initSection, media []byte) {
+		segment := Segment{InitSection: initSection, Media: slices.Clone(media)}
+		segment.describeDemuxing()
+		if result := segment.insertParameterSets(); result != nil && len(result) <= len(media) || !bytes.Equal(segment.Media, media) {
+			t.Errorf("%d bytes became %d, or the original changed", len(media), len(result))
+		}
+	})
+}
