@@ -104,6 +104,8 @@ func checkKeyDelivery(t *testing.T, closeSockets func(*simnet.Process), leadTime
 	failing.stopProcess()
 	s.network.Close()
 
+	// With two samples for each packet, the record of a large run exceeds what the audit reads.
+	s.egress[0].Samples = slices.CompactFunc(s.egress[0].Samples, func(a, b audit.CounterSample) bool { return a.After.UnixMilli() == b.After.UnixMilli() })
 	result, err := s.auditHistory()
 	t.Logf("members=%d p50=%.1f p99=%.1f max=%.1f egress_bytes=%d budget_share=%.3f",
 		len(delays), report.Percentile(delays, 50), report.Percentile(delays, 99), slices.Max(delays), sentBytes, result.MaxBudgetShare)
