@@ -119,6 +119,8 @@ The other failures of those runs:
 | Pack 403084, write-offs end a pair | A clock step ended the retention of an owed piece, as seven days would | The check knows that cause |
 | Pack 303235, write-offs end a pair | It never replayed, in 12 runs of its build and 190 with other schedules. Seed 503216 had the same symptom: see below | |
 | Pack 201628, exposure exceeded by 1 KiB | The audit dated a restored payment by the member's next event, which came after a second snapshot | It uses the time of the rollback |
+| Choice 400856 and 400960 | See [file-states.md](file-states.md) | |
+| Live 300072, no steady playback | After lost ledgers, six viewers had the same two usable partners. Those can swap for two streams in all, whatever the policy | The check counted each viewer's partners alone. It now also counts who else depends on them |
 | Live 300103, repeated segments | A partition left two broadcasters on air, and a viewer played the unexpired segments of the second. Plans with only partitions showed it in 3 of 24 runs | A viewer counts the overlap as missed |
 
 ## Causes for each pair
@@ -158,7 +160,6 @@ refusal of all pairs but one. Requiring all failed on live seed 307: with one pa
 The narrower check failed on live seed 70033, where 11 of 14 members are wiped. Two viewers with two and three partners played 14% and 34%
 of the segments. They also failed 215 times to connect to each other: only the responder could send first, and each refusal renewed
 its backoff. That refusal now leaves it free to dial, and the seed passed in one run, with 2 such refusals.
-Whether a policy could play steadily with so few partners is open.
 
 ## Wrong guesses
 

@@ -177,19 +177,30 @@ func (s *swarm) awaitSteadyPlayback() time.Duration {
 	start, firstIndex := time.Now(), len(s.encoder.listSegments())
 	s.awaitPlayers("steady playback", resumeTimeout, func(p *player) bool {
 		// The pair bound can leave a viewer of a small swarm too few partners (docs/design/protocol.md).
-		isIsolated := len(p.member.diskFaults) > 0 && s.countUsablePairs(p.member) < minUsablePairCount && time.Since(start) > resumeTimeout/2
+		isIsolated := len(p.member.diskFaults) > 0 && time.Since(start) > resumeTimeout/2 && s.lacksPartners(p.member)
 		return p.isSteady(firstIndex) || isIsolated
 	})
 	return time.Since(start)
 }
 
-func (s *swarm) countUsablePairs(m *member) (count int) {
+// lacksPartners also holds if more viewers depend on the partners of m alone than there are such
+// partners. A viewer swaps only for pieces that it lacks, so it supplies one stream in all.
+func (s *swarm) lacksPartners(m *member) bool {
+	partners, dependentCount := s.listUsablePartners(m), 0
+	isOutside := func(other *member) bool { return !slices.Contains(partners, other) }
 	for _, other := range s.members {
-		if _, isRefused := s.evidence.refusedPairs.Load(pair{m.name, other.invitation.Member}); other != m && !isRefused && !other.isRevoked() {
-			count++
+		if usable := s.listUsablePartners(other); len(usable) > 0 && !other.isRevoked() && !slices.ContainsFunc(usable, isOutside) {
+			dependentCount++
 		}
 	}
-	return count
+	return len(partners) < max(minUsablePairCount, dependentCount)
+}
+
+func (s *swarm) listUsablePartners(m *member) []*member {
+	return slices.DeleteFunc(slices.Clone(s.members), func(other *member) bool {
+		_, isRefused := s.evidence.refusedPairs.Load(pair{m.name, other.invitation.Member})
+		return other == m || isRefused || other.isRevoked()
+	})
 }
 
 func (s *swarm) awaitPlayers(description string, timeout time.Duration, condition func(*player) bool) {
@@ -199,7 +210,7 @@ func (s *swarm) awaitPlayers(description string, timeout time.Duration, conditio
 	}
 	for _, m := range waiting {
 		s.evidence.addViolation(Liveness, "%s did not reach %s in the %v before %v, with %d usable pairs: %+v",
-			m.name, description, timeout, time.Since(s.start), s.countUsablePairs(m), m.player.readStatus())
+			m.name, description, timeout, time.Since(s.start), len(s.listUsablePartners(m)), m.player.readStatus())
 	}
 }
 
