@@ -78,9 +78,10 @@ func migrateVersions(superseded []*version, current *layout, patchContents map[i
 }
 
 // readRetiredSources returns the retired versions that a migration to l needs besides active. If
-// a file has no verifiedMetadata in active, any of them may tell it from an edit.
+// a file has no verifiedMetadata in active, any of them may tell it from an edit. Any of them may
+// also have delivered a locked occupant.
 func (l *layout) readRetiredSources(retired []*version, active []*layout, patchContents map[int][]byte) ([]*layout, error) {
-	if len(active) != 1 || l.hasMarker(recordFileName) || active[0].hasUnverifiedFile() {
+	if len(active) != 1 || l.hasMarker(recordFileName) || active[0].hasUnverifiedFile() || len(l.readOccupants().listLockedPaths()) > 0 {
 		return readLayouts(retired)
 	}
 	var changed []int

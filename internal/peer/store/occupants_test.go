@@ -142,13 +142,20 @@ func TestStorageReloadsBeforeTheFileTable(t *testing.T) {
 }
 
 func TestSkippedFileReturnsAfterItWasWithdrawnWhileLocked(t *testing.T) {
-	fileSystem, original := disktest.New(), publishDefaultPack(t)
-	m, withdrawn := newCompleteMember(t, fileSystem, original), changeFile(original.files, filmPath, nil)
-	fileSystem.OpenElsewhere(m.getPath(filmPath), false)
-	m.followCorrection(withdrawn)
-	m.applyPreference(PreferSkip, ".")
-	m.followCorrection(changeFile(withdrawn, "renamed", original.files[filmPath]))
-	fileSystem.OpenElsewhere("", false)
-	m.fetchSelection()
-	m.expectAllFilesExcept()
+	original := publishDefaultPack(t)
+	for _, hasPatch := range []bool{false, true} {
+		fileSystem := disktest.New()
+		m := newCompleteMember(t, fileSystem, original)
+		fileSystem.OpenElsewhere(m.getPath(filmPath), false)
+		m.followCorrection(changeFile(original.files, filmPath, nil))
+		m.applyPreference(PreferSkip, ".")
+		base := m.source.Table()
+		if m.switchVersion(m.source.publishChange(t, "renamed", original.files[filmPath])); hasPatch {
+			requireSuccess(t, m.ApplyPatch(m.source.BuildPatch(base)))
+		}
+		m.fetchSelection()
+		fileSystem.OpenElsewhere("", false)
+		m.fetchSelection()
+		m.expectAllFilesExcept()
+	}
 }
