@@ -126,7 +126,7 @@ func (p *Plan) addInterruptions(random *rand.Rand, period time.Duration) {
 	for range drawLogUniform(random, 1, 6) {
 		p.addAction(random, Pause, formatName(memberRole, 1+random.IntN(len(p.Members))), drawInstant(random, period))
 	}
-	if p.Stream == nil && random.IntN(2) == 0 { // The operator would have to restart the broadcaster.
+	if random.IntN(2) == 0 {
 		p.addAction(random, KeyRevocation, "", drawInstant(random, period))
 	}
 }
