@@ -27,9 +27,10 @@ type outgoingPiece struct {
 	id      wire.PieceID
 	length  int
 	proof   []byte
-	data    []byte  // the whole piece, or nil while it is read for each write
-	buffer  *[]byte // holds data, or the blocks of one write
-	batched bool    // its last block is in the batch
+	data    []byte       // the whole piece, or nil
+	ranges  RangeStorage // nil if data stays in memory between writes
+	buffer  *[]byte      // holds data, or the blocks of one write
+	batched bool         // its last block is in the batch
 }
 
 func (p *outgoingPiece) isRead() bool { return p.length > 0 }
@@ -42,6 +43,7 @@ func (p *outgoingPiece) readProof() (err error) {
 	if !ok || p.swarm.info.PieceSize <= wire.BlockSize {
 		return p.readWhole()
 	}
+	p.ranges = storage
 	defer p.releaseBuffer()
 	p.proof, p.length, err = storage.ReadProof(p.id, p.replaceBuffer(p.swarm.info.PieceSize))
 	p.proof = slices.Clone(p.proof)
@@ -72,6 +74,7 @@ func (p *outgoingPiece) loadBlocks(blocks []wire.Block) error {
 	}
 	data, err := p.readBlocks(blocks[0].Index, len(blocks))
 	if err != nil {
+		p.releaseBlocks()
 		return err
 	}
 	for index := range blocks {
@@ -83,9 +86,9 @@ func (p *outgoingPiece) loadBlocks(blocks []wire.Block) error {
 
 func (p *outgoingPiece) readBlocks(blockIndex, blockCount int) ([]byte, error) {
 	offset := blockIndex * wire.BlockSize
-	if storage, ok := p.swarm.Swarm.(RangeStorage); ok && p.data == nil {
+	if p.ranges != nil {
 		data := p.replaceBuffer(min(blockCount*wire.BlockSize, p.length-offset))
-		if storage.ReadBlocks(p.id, blockIndex, data) {
+		if p.ranges.ReadBlocks(p.id, blockIndex, data) {
 			return data, nil
 		}
 		if err := p.readWhole(); err != nil {
@@ -101,7 +104,7 @@ func (p *outgoingPiece) unloadBlocks(blocks []wire.Block) {
 }
 
 func (p *outgoingPiece) releaseBlocks() {
-	if p.data == nil {
+	if p.ranges != nil {
 		p.releaseBuffer()
 	}
 }

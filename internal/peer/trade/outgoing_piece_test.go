@@ -77,7 +77,7 @@ func TestBlocksAreSentOnlyIfVerified(t *testing.T) {
 		for index := range blocks {
 			_, _ = wire.Append(nil, &blocks[index])
 		}
-		if piece.buffer != nil && stored.wholeReadCount == 0 {
+		if piece.buffer != nil {
 			t.Errorf("%s: the buffer is still held after the blocks were encoded", name)
 		}
 	}
