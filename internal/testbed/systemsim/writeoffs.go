@@ -12,6 +12,7 @@ import (
 	"pollen/internal/platform/ledger"
 	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 )
 
 // This file checks that a pair writes off swaps only after a fault of one of its own members that forces it to.
@@ -84,7 +85,8 @@ func (s *swarm) isForced(logged pairError) bool {
 	case errors.Is(logged.err, trade.ErrPieceLost):
 		start := m.pieceLossTime.Load()
 		return start != nil && !start.After(logged.time) || m.mayLackRecords(logged.time) ||
-			m.removesFiles() && m.hadUnansweredRequest(logged.partner, logged.sessionStart)
+			m.removesFiles() && m.hadUnansweredRequest(logged.partner, logged.sessionStart) ||
+			s.plan.Stream != nil && m.hasAgreedDelayedRequest(partner, logged.sessionStart)
 	case !slices.ContainsFunc(s.evidence.pairErrors, func(other pairError) bool { return other.pair == pair{partner.name, m.invitation.Member} }):
 		return true // Both sides derive a refusal, unless the Handshake came from an abandoned connection.
 	case errors.Is(logged.err, swap.ErrHistoryLost):
@@ -113,6 +115,25 @@ func (m *member) hadUnansweredRequest(partner identity.MemberID, instant time.Ti
 		}
 	})
 	return requested > agreed
+}
+
+// hasAgreedDelayedRequest reports whether, before instant, a request of m crossed one that partner had
+// made over a chunk earlier. That agrees a swap even if the live piece has expired since.
+func (m *member) hasAgreedDelayedRequest(partner *member, instant time.Time) (isFound bool) {
+	requestTimes := map[[2]uint64]int64{}
+	partner.visitEvents(func(event trace.Event) {
+		if event.Kind == trace.SwapRequested && event.Partner == m.invitation.Member && event.Content == uint64(wire.LiveContent) {
+			requestTimes[[2]uint64{event.Sequence, event.Piece}] = event.Time
+		}
+	})
+	m.visitEvents(func(event trace.Event) {
+		key := [2]uint64{event.Sequence, event.Piece}
+		if requestTime, ok := requestTimes[key]; ok && event.Kind == trace.SwapAgreed && event.Partner == partner.invitation.Member {
+			isFound = isFound || event.Time < instant.UnixNano() && time.Duration(event.Time-requestTime) > m.swarm.plan.Stream.ChunkDuration
+			delete(requestTimes, key)
+		}
+	})
+	return isFound
 }
 
 // mayLackRecords reports whether a process of m has had an empty or restored disk by instant.
