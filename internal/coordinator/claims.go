@@ -46,14 +46,15 @@ func (c *claimChecker) useTable(current *catalog.Catalog, content wire.ContentID
 	use(known.table)
 }
 
-// handleDeliveryReport counts or forwards each entry, and answers with the reporter's own ticket if it has one.
+// handleDeliveryReport counts or forwards each entry, and answers with the reporter's own ticket if that has changed.
 func (c *Coordinator) handleDeliveryReport(reporter *session, report *wire.DeliveryReport) {
 	current, ticketCount := c.config.Catalogs.Current(), 0
 	var deliveries []wire.Delivery
 	c.unevenSwaps.claims.useTable(current, report.Content, func(table *evidence.Table) {
 		deliveries, ticketCount = table.FilterReport(reporter.member, report.Deliveries), table.ComputeTicket(time.Now(), reporter.member)
 	})
-	if ticketCount > 0 && current.AssistLimit > 0 {
+	if ticketCount > 0 && current.AssistLimit > 0 && (ticketCount != reporter.ticketCount || report.Content != reporter.ticketContent) {
+		reporter.ticketContent, reporter.ticketCount = report.Content, ticketCount
 		reporter.outbox.Enqueue(wire.SignShortfall(c.config.Endpoint.Identity(), reporter.member, report.Content, ticketCount))
 	}
 	for address, part := range c.groupByCoordinator(current, deliveries) {

@@ -52,6 +52,9 @@ type session struct {
 	takeOver func()
 	// quota is the last one sent.
 	quota wire.UploadQuota
+	// ticketContent and ticketCount are those of the last wire.ShortfallTicket.
+	ticketContent wire.ContentID
+	ticketCount   int
 
 	mutex    sync.Mutex
 	versions wire.Versions

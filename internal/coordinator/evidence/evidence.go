@@ -3,7 +3,7 @@
 // A member gets a piece only by delivering one, so the reported deliveries are a lower bound on
 // its progress and its rate that it cannot reduce without trading less. A claim counts only as far
 // as package demand would make it for an honest member with that progress and rate. Lost reports
-// make a member look slower. False ones can add at most about one pack for each reporter.
+// make a member look slower. False ones can add at most one and a half packs for each reporter.
 //
 // The package performs no I/O and reads no clock, so the product and the simulator run the same
 // code. No type is safe for concurrent use. journal/false-need.md has the measurements.
@@ -27,8 +27,8 @@ const (
 	tolerance = 0.01
 	// minCoverage is the least share of all swaps that a ticket assumes to be reported.
 	minCoverage = 0.75
-	// A shortfall above maxTicketFactor times the most assist is not worth a ticket.
-	maxTicketFactor = 3
+	// An origin ranks all tickets alike from maxTicketFactor times the most assist on, so those need no update.
+	maxTicketFactor = 2
 )
 
 // Table is the evidence about one version of a pack.
@@ -102,7 +102,7 @@ func (t *Table) addSwappedBytes(r *record, counter *int64, delivery wire.Deliver
 // estimateProgress multiplies the reported progress and rate by factor.
 func (t *Table) estimateProgress(now time.Time, member identity.MemberID, factor float64) demand.Progress {
 	r, pieceCount := t.getRecord(member), t.header.PieceCount()
-	heldCount := min(int(factor*float64(r.gainedBytes))/t.header.PieceSize, pieceCount)
+	heldCount := min(int(factor*float64(r.gainedBytes)/float64(t.header.PieceSize)), pieceCount)
 	rate := r.meter.ReadRate(now, t.header)
 	rate.BytesPerSecond *= factor
 	return demand.Progress{HeldCount: heldCount, MissingCount: pieceCount - heldCount, SwapRate: rate}
@@ -123,8 +123,5 @@ func (t *Table) LimitTerms(now time.Time, member identity.MemberID, terms wire.U
 func (t *Table) ComputeTicket(now time.Time, member identity.MemberID) int {
 	pieceCount, coverage := t.header.PieceCount(), max(float64(t.matchedBytes)/float64(max(t.sentBytes, 1)), minCoverage)
 	shortfall := demand.EstimateShortfall(now, t.header, t.estimateProgress(now, member, 1/coverage-tolerance))
-	if shortfall > maxTicketFactor*grants.ComputeMaxAssist(pieceCount, false) {
-		return 0
-	}
-	return shortfall
+	return min(shortfall, maxTicketFactor*grants.ComputeMaxAssist(pieceCount, false))
 }

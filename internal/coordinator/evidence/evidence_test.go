@@ -34,7 +34,7 @@ func reportDelivery(table *Table, now time.Time, sender, reporter identity.Membe
 func TestClaimsAreLimitedToWhatTheRateImplies(t *testing.T) {
 	for _, test := range []struct{ hourlyRate, shortfall, hourlyCount, ticket float64 }{
 		{0, 0, 0, 0},
-		{600, 18_000, 450, 0},
+		{600, 18_000, 450, 7200},
 		{950, 17_000, 713, 2160},
 		{1500, 6000, 1125, 0},
 		{1810, 0, 0, 0},

@@ -110,13 +110,15 @@ func (s *Seeder) RankClaim(member identity.MemberID) float64 {
 }
 
 // rankClaim puts the smallest shortfall first, and unconfirmed claims last. Repeated small
-// claims move a member back. So does a ticket for more than the claim.
+// claims move a member back. So does a ticket for more than the claim, but by a bounded amount,
+// because every ticket is too high after a correction or a coordinator's restart.
 func (s *Seeder) rankClaim(r *recipient) float64 {
 	rank := float64(r.demand.Shortfall) + receivedAssistWeight*float64(r.assistedCount)
 	if !s.isConfirmed(r) {
 		return rank + float64(s.config.PieceCount)
 	}
-	return max(rank, float64(r.demand.ConfirmedShortfall-s.config.PieceCount/ticketErrorDivisor))
+	ticketRank := float64(r.demand.ConfirmedShortfall - s.config.PieceCount/ticketErrorDivisor)
+	return min(max(rank, ticketRank), rank+float64(grants.ComputeMaxAssist(s.config.PieceCount, false)))
 }
 
 // commitAssist reports whether r has a commitment, and makes one if the plan covers its shortfall.

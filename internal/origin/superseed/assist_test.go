@@ -122,6 +122,10 @@ func TestAssistServesConfirmedClaimsFirst(t *testing.T) {
 	f.requestMissing(3, Demand{Shortfall: 1, ConfirmedShortfall: 2})
 	f.requestMissing(2, Demand{Shortfall: 2, ConfirmedShortfall: fixturePieceCount / 4})
 	expectOrder(2, 2, 3)
+	// A restarted coordinator knows nothing of the members' earlier progress.
+	f.requestMissing(2, Demand{Shortfall: 2, ConfirmedShortfall: fixturePieceCount / 4})
+	f.requestMissing(3, Demand{Shortfall: 1, ConfirmedShortfall: fixturePieceCount / 2})
+	expectOrder(3, 2, 2)
 }
 
 func TestUnconfirmedClaimsGetAnEighthOfAssist(t *testing.T) {

@@ -56,3 +56,31 @@ func TestDonorConnectsOnlyToTheRecipientWithATicket(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowMembersGetTicketsAtEveryCoordinator(t *testing.T) {
+	const memberCount = 8
+	header := *testHeader
+	header.Published = time.Now().Truncate(time.Second)
+	header.Deadline = header.Published.Add(time.Minute)
+	cluster := coordinatortest.StartCluster(t, 2)
+	for index := range cluster.Addresses {
+		cluster.PublishCatalog(index, catalog.Catalog{Sequence: 2, Manifest: &header, MemberCount: memberCount, AssistLimit: 1})
+	}
+	members := startMembers(t, cluster, memberCount)
+	// Member 1 is the only partner of the others.
+	deliveries := make([][]wire.Delivery, memberCount)
+	for index := identity.MemberID(1); index < memberCount; index++ {
+		deliveries[0], deliveries[index] = append(deliveries[0], wire.Delivery{Partner: index + 1, ByteCount: 1}), []wire.Delivery{{Partner: 1, ByteCount: 1}}
+	}
+	for index, member := range members {
+		t.Cleanup(wait.StartTask(t.Context(), func(ctx context.Context) {
+			member.ReportDeliveries(ctx, &header, func(wire.ContentID) []wire.Delivery { return deliveries[index] })
+		}))
+	}
+	for _, member := range members {
+		coordinatortest.WaitUntil(t, "the member has a valid ticket", func() bool {
+			ticket, self := member.ShortfallTicket(), member.config.Identity
+			return ticket.Verify(self, self.Member(), wire.ContentID(header.ContentID())) == nil
+		})
+	}
+}

@@ -45,7 +45,7 @@ func (s *swarm) reportDeliveries() {
 				s.addDeliveries(c, c.evidence.FilterReport(m.plan.ID(), state.pending))
 			}
 			s.measurements.CoordinatorBytes += acknowledgementBytes
-			if pieceCount := c.evidence.ComputeTicket(now, m.plan.ID()); pieceCount > 0 && s.plan.Scenario.Origin.Assist {
+			if pieceCount := c.evidence.ComputeTicket(now, m.plan.ID()); pieceCount > 0 && pieceCount != state.ticket.PieceCount && s.plan.Scenario.Origin.Assist {
 				state.ticket.PieceCount = pieceCount
 				s.measurements.CoordinatorBytes += messageBytes + ticketBytes
 			}
