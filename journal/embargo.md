@@ -34,7 +34,7 @@ Real, one core, ext4 on a shared virtual disk, file in the page cache: 212, 225 
 the form and once to read the result back; system calls are 19% and AES 16%. So a film of up to about 6 GB opens within 30 s there, and a slow disk takes longer. Serving the film from the
 ciphertext would remove that limit, but the page opens files in the member's own player; it was not built.
 
-From `pollen release` to a 4 GB film at its final path took 20.9 s with real processes. The output directory grew from 4,770 to at most 4,775 MiB.
+From `pollen release` to a 4 GB film at its final path took 20.9 and 21.0 s with real processes. The output directory grew from 4,770 to at most 4,775 MiB.
 
 The first version hashed every embargoed file again at each correction and each release, ahead of the film that had just been released. Such a file is now hashed once in a process, and a released one comes first.
 
@@ -45,3 +45,13 @@ document is a set that nodes merge. A bit for each embargo would need a new comp
 
 "Partners pass it on" helps little, because a preloaded member has none. It depends on its coordinator, and sends it a report only every 4 minutes, so it would not notice a machine that has lost power. While it lacks a key it now
 asks, more often as the scheduled time nears. The first version of that took 41.8 s at p99 for only 2,000 members, because each request postponed the read deadline of the one before. With the first deadline kept, 8,000 took 20.4 s.
+
+| One of two coordinators, at a scheduled release | Members | Seconds to the key, p50 / p99 / max |
+|---|---|---|
+| Crashes 1 s before | 1,000 real | 0.6 / 1.0 / 1.9 |
+| Loses power 2 minutes before | 120,000 simulated | 2.7 / 8.2 / 20.4 |
+| Crashes 1 s before | 120,000 simulated | 5.1 / 38.4 / 40.0 |
+| Loses power 1 s before | 120,000 simulated | 12.2 / 54.5 / 59.7 |
+
+The simulation runs the product's discovery service and servers, but CPU takes no time in it. Forty seconds of the last two rows are the spread of 60,000 reconnections at one core of handshakes.
+A release by command gives members no time to ask around, so a silent failure just before it is noticed only by the request every 4 minutes. Asking every 6 s for a week would cost about 2 MB/s.
