@@ -71,7 +71,7 @@ func (s *swarm) limitUploads(ctx context.Context) {
 // TestControlTraffic counts every byte on the wire from the coordinator to each member.
 func TestControlTraffic(t *testing.T) {
 	if *jobDuration == 0 {
-		t.Skip("set -job to run this measurement; see docs/design/coordinator.md")
+		t.Skip("set -job to run this measurement; see docs/testing/simulated-network.md")
 	}
 	directory := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
