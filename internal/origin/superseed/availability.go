@@ -149,10 +149,13 @@ func (s *Seeder) skipWidespreadPieces() {
 }
 
 // countHolders counts, for each piece, the replies that hold it. The piece's
-// recipient is left out, because it may be withholding it.
+// recipient is left out, because it may be withholding it, and so are members that do not trade.
 func (s *Seeder) countHolders(replies []sampleReply) []uint8 {
 	holderCounts := make([]uint8, s.config.PieceCount)
 	for _, reply := range replies {
+		if reply.respondent.dependsOnRescue() {
+			continue
+		}
 		for piece := range reply.held.All() {
 			if s.seedQueue.lastAssignments[piece].member != reply.respondent.member {
 				holderCounts[piece]++
@@ -161,6 +164,10 @@ func (s *Seeder) countHolders(replies []sampleReply) []uint8 {
 	}
 	return holderCounts
 }
+
+// dependsOnRescue reports whether r cannot or does not trade. Rescue gives such members the
+// rarest pieces, which then have several holders and still reach nobody else.
+func (r *recipient) dependsOnRescue() bool { return r.rescuedCount > rescueAllowance }
 
 // isFullSample reports whether every active member has answered the open sample with all that it holds.
 // Without the file table, a member does not know which pieces it keeps from an earlier version.
@@ -258,7 +265,7 @@ func (s *Seeder) findSpreadingRecipients(isRare func(piece int) bool) map[identi
 		}
 	}
 	for _, r := range s.present {
-		isSpreading[r.member] = margins[r.member] > 0
+		isSpreading[r.member] = margins[r.member] > 0 && !r.dependsOnRescue()
 	}
 	return isSpreading
 }

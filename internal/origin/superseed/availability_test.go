@@ -71,3 +71,18 @@ func TestFirstSampleFindsThePiecesThatAnotherOriginHasNotSent(t *testing.T) {
 		}
 	}
 }
+
+func TestPieceThatOnlyRescuedMembersHoldIsLost(t *testing.T) {
+	for rescuedCount, expected := range map[int]int{rescueAllowance: 0, rescueAllowance + 1: 1} {
+		f := newSeederFixture()
+		f.addMembers(sampleSize, Demand{})
+		f.deliverAll()
+		for _, r := range f.present[:sampleSize/4] {
+			r.rescuedCount = rescuedCount
+			f.held[r.member].Set(0)
+		}
+		if _, actual := f.sendHoldings(1, 0.6); actual != expected {
+			t.Errorf("rescuedCount %d: actual %d lost pieces, expected %d", rescuedCount, actual, expected)
+		}
+	}
+}
