@@ -152,7 +152,7 @@ func (s *Set) setTarget(target int) {
 	if jobSeconds >= minSurplusJobSeconds && s.adaptation.lastSample.Sub(s.adaptation.started) < startupTime {
 		target = max(target, int(s.parameters.UploadRate/assumedPairRate))
 	}
-	if jobSeconds < maxShortJobSeconds {
+	if jobSeconds < maxShortJobSeconds && s.countScarcePaths() == 0 { // Spare partners would take upload from those paths.
 		target = max(target, s.parameters.PartnerTarget()+spareShortJobPartners)
 	}
 	s.target = max(min(target, int(s.parameters.UploadRate/minPairRate), maxTarget), s.parameters.PartnerTarget())

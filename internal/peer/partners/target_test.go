@@ -156,5 +156,9 @@ func TestOnlyAShortJobKeepsSparePartners(t *testing.T) {
 		if set.lowerTarget(time.Time{}); set.target != expected {
 			t.Errorf("PackSize %d: actual target %d, expected %d", packSize, set.target, expected)
 		}
+		set.Add(time.Time{}).SetScarcePath(true)
+		if set.lowerTarget(time.Time{}); set.target >= 9 {
+			t.Errorf("PackSize %d: actual target %d with a scarce path, expected under 9", packSize, set.target)
+		}
 	}
 }
