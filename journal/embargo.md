@@ -55,3 +55,8 @@ asks, more often as the scheduled time nears. The first version of that took 41.
 
 The simulation runs the product's discovery service and servers, but CPU takes no time in it. Forty seconds of the last two rows are the spread of 60,000 reconnections at one core of handshakes.
 A release by command gives members no time to ask around, so a silent failure just before it is noticed only by the request every 4 minutes. Asking every 6 s for a week would cost about 2 MB/s.
+
+## Found by an independent review (a model)
+
+A film that was withdrawn from one pack and published in another went out in the clear, since only current versions were searched. A copy that another embargo's pattern selected opened with that key, without a question.
+A returning member passed a key to its store before the catalog that withdrew the film. All three are fixed.

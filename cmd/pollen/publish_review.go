@@ -98,6 +98,9 @@ func listRisks(report *manifest.Report) (risks []string) {
 	for _, path := range slices.Sorted(maps.Values(report.LeftEmbargoes)) {
 		addRisk("%q leaves its embargo, and a file is added or moved outside that embargo; it may be the same film", path)
 	}
+	for _, path := range report.ExposedPaths {
+		addRisk("%q has the contents of a file under an embargo that does not cover it, so members may read them early", path)
+	}
 	return risks
 }
 
@@ -110,6 +113,9 @@ func printReport(command *cobra.Command, report *manifest.Report) {
 		printList(command, changeTitles[kind], changes, func(change manifest.FileChange) string {
 			if change.PreviousPath != "" {
 				return fmt.Sprintf("%q to %q", change.PreviousPath, change.Path)
+			}
+			if change.Encryption != nil {
+				return formatFile(change.File) + ", encrypted"
 			}
 			return formatFile(change.File)
 		})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -24,12 +25,14 @@ var ErrAlreadyPublic = errors.New("was already published without this embargo, s
 type embargoPlan struct {
 	embargoes []*plannedEmbargo // newest first
 	previous  *manifest.Table   // empty for a new pack
-	// isPublished has the digests in the pack's stored versions, and isInOtherPack those in the other packs.
-	isPublished, isInOtherPack map[manifest.Digest]bool
+	// isPublished has the digests in the pack's stored versions, and isInAnyPack those in any pack's.
+	isPublished, isInAnyPack map[manifest.Digest]bool
 	// isReadable has the digests that the new version has outside the embargoes in force, and
 	// hiddenFiles the readable contents of stored versions that it adds to one.
 	isReadable  map[manifest.Digest]bool
 	hiddenFiles []manifest.File
+	// newFiles has the embargo, or nil, of each file that is added or changed.
+	newFiles map[manifest.File]*plannedEmbargo
 	// firstSalt is the time of the publication, so that a restored backup repeats no key.
 	firstSalt uint64
 	takenDown []manifest.Digest
@@ -45,8 +48,9 @@ type plannedEmbargo struct {
 
 // planEmbargoes adds the embargoes of target to next, except those that are already in force. options has the pack's stored versions.
 func (d *Directory) planEmbargoes(authority *identity.Authority, next *catalog.Catalog, target PackOptions, options manifest.BuildOptions) (*embargoPlan, error) {
-	plan, now := &embargoPlan{previous: new(manifest.Table), isPublished: map[manifest.Digest]bool{}, isInOtherPack: map[manifest.Digest]bool{}}, time.Now()
+	plan, now := &embargoPlan{previous: new(manifest.Table), isPublished: map[manifest.Digest]bool{}, isInAnyPack: map[manifest.Digest]bool{}}, time.Now()
 	plan.isReadable, plan.firstSalt = map[manifest.Digest]bool{}, uint64(options.Published.UnixNano())
+	plan.newFiles = map[manifest.File]*plannedEmbargo{}
 	for _, entry := range slices.Backward(next.Embargoes) {
 		planned := &plannedEmbargo{Embargo: entry, key: authority.DeriveEmbargoKey(entry.Salt), hasEnded: d.HasEmbargoEnded(entry, now)}
 		if entry.Pack == target.Name {
@@ -72,9 +76,10 @@ func (d *Directory) planEmbargoes(authority *identity.Authority, next *catalog.C
 		plan.previous = options.Previous.Table()
 		addDigests(plan.isPublished, options.Previous)
 	}
-	for _, pack := range next.ListPacks() {
-		if source, err := d.OpenSource(&pack.Manifest); err == nil && pack.Name != target.Name { // A lost record must not block another pack.
-			addDigests(plan.isInOtherPack, source)
+	for _, version := range d.listStoredVersions() {
+		record, _ := d.readPackRecord(version) // A damaged record must not block another pack.
+		if source, err := manifest.OpenSource("", record.Header, record.Table); err == nil && version <= next.NewestVersion() {
+			addDigests(plan.isInAnyPack, source)
 		}
 	}
 	return plan, nil
@@ -96,6 +101,9 @@ func (p *embargoPlan) addEmbargo(authority *identity.Authority, next *catalog.Ca
 		return !planned.hasEnded && manifest.IsSameName(planned.pattern, pattern)
 	}
 	if !slices.ContainsFunc(p.embargoes, isInForce) {
+		if target.ReleaseTime.IsZero() && p.findEmbargo(func(e *plannedEmbargo) bool { return manifest.IsSameName(e.pattern, pattern) }) != nil {
+			return fmt.Errorf("the embargo %q has ended; omit --embargo for a correction, or add --release-at to start another", pattern)
+		}
 		if len(next.Embargoes) >= embargo.MaxCount {
 			return fmt.Errorf("there are already %d embargoes, which is the limit", embargo.MaxCount)
 		}
@@ -132,6 +140,7 @@ func (p *embargoPlan) applyTo(options manifest.BuildOptions) manifest.BuildOptio
 				return fmt.Errorf("%q %w under another name", file.Path, ErrAlreadyPublic)
 			}
 		}
+		report.ExposedPaths = p.listExposedPaths()
 		if review == nil {
 			return nil
 		}
@@ -156,8 +165,12 @@ func (p *embargoPlan) selectKey(file manifest.File) (*embargo.Key, error) {
 		selected = cmp.Or(matched,
 			p.findEmbargo(func(e *plannedEmbargo) bool { return !e.hasEnded && hadPath(e) }),
 			p.findEmbargo(func(e *plannedEmbargo) bool { return p.isPublished[file.Digest.Conceal(e.key)] }),
-			p.findEmbargo(func(e *plannedEmbargo) bool { return !e.hasEnded && p.isInOtherPack[file.Digest.Conceal(e.key)] }))
+			p.findEmbargo(func(e *plannedEmbargo) bool { return !e.hasEnded && p.isInAnyPack[file.Digest.Conceal(e.key)] }))
+		p.newFiles[file] = selected
 	} else if matched != nil && matched.isNew {
+		if selected != nil && !selected.hasEnded {
+			return nil, fmt.Errorf("members have %q under another embargo, whose key opens it; postpone that release, or narrow the pattern", file.Path)
+		}
 		return nil, fmt.Errorf("%q %w; narrow the pattern", file.Path, ErrAlreadyPublic)
 	}
 	if p.evadesTakedown(file.Digest, selected) {
@@ -173,6 +186,23 @@ func (p *embargoPlan) selectKey(file manifest.File) (*embargo.Key, error) {
 	}
 	selected.isUsed = true
 	return &selected.key, nil
+}
+
+// listExposedPaths returns the new files whose contents are also under an embargo in force that is not theirs.
+func (p *embargoPlan) listExposedPaths() (paths []string) {
+	isStored := maps.Clone(p.isInAnyPack)
+	for file, own := range p.newFiles {
+		if own != nil {
+			isStored[file.Digest.Conceal(own.key)] = file.Size > 0
+		}
+	}
+	for file, own := range p.newFiles {
+		if p.findEmbargo(func(e *plannedEmbargo) bool { return e != own && !e.hasEnded && isStored[file.Digest.Conceal(e.key)] }) != nil {
+			paths = append(paths, file.Path)
+		}
+	}
+	slices.Sort(paths)
+	return paths
 }
 
 // wasReadable reports whether a stored version has the contents with digest outside the embargoes in force.

@@ -64,10 +64,24 @@ func TestCorrectionsKeepFilesUnderTheirEmbargo(t *testing.T) {
 		t.Errorf("LeftEmbargoes = %v, expected M.mkv", report.LeftEmbargoes)
 	}
 	expectEmbargoes(t, directory, PackOptions{Name: "Mistyped"}, sourceFiles{"b": "added"}, "Moth.srt Mistyped/b")
+	expectEmbargoes(t, directory, PackOptions{Name: "Mistyped"}, sourceFiles{"b": "film"}, "Moth.srt Mistyped/b") // withdrawn contents
 
 	requireNoError(t, directory.ReleaseEmbargo(1))
 	expectEmbargoes(t, directory, PackOptions{}, sourceFiles{"Moth.mkv": "fourth cut", "renamed.srt": "added"}, "renamed.srt Mistyped/b")
+	_, err := publishEmbargoed(t, directory, moth, sourceFiles{"Moth.mkv": "fifth cut"})
+	assertErrorContains(t, err, "has ended")
+	moth.ReleaseTime = time.Now().Add(time.Hour)
 	expectEmbargoes(t, directory, moth, sourceFiles{"Moth 2.mkv": "sequel"}, "Mistyped/b", "Moth 2.mkv")
+}
+
+func TestCopyOutsideAnEmbargoIsReported(t *testing.T) {
+	directory, files := initWithTwoMembers(t), sourceFiles{"Moth": "film", "a": "short", "clear copy": "film"}
+	first := expectEmbargoes(t, directory, PackOptions{Embargoes: []string{"a*", "Moth"}}, files, "a", "Moth")
+	files["a copy"] = "film"
+	second := expectEmbargoes(t, directory, PackOptions{}, files, "a a copy", "Moth")
+	if actual, expected := slices.Concat(first.ExposedPaths, second.ExposedPaths), []string{"clear copy", "a copy"}; !slices.Equal(actual, expected) {
+		t.Errorf("ExposedPaths = %q, expected %q", actual, expected)
+	}
 }
 
 func TestRestoredDirectoryKeepsAnEmbargoAndCanReleaseIt(t *testing.T) {

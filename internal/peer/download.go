@@ -121,7 +121,7 @@ func (m *memberPack) openDownload(ctx context.Context, current *catalog.Catalog,
 		StateDirectory:  p.config.StateDirectory,
 		OutputDirectory: p.config.OutputDirectory,
 		Order:           published.Order,
-		EmbargoKeys:     p.getReleasedKeys().Keys(),
+		EmbargoKeys:     m.getKeysFor(&published.Manifest),
 		FindOwedPieces:  p.findOwedPieces,
 		Cache:           &m.cache,
 		IsInAudience:    func(member identity.MemberID) bool { return (*m.audience.Load())(member) },
@@ -185,7 +185,7 @@ func (m *memberPack) setDownload(header *manifest.Header, active *download.Downl
 	if m.hasVersion(header) {
 		m.download = active
 		active.Store().SetOrder(m.published.Order)
-		active.Store().SetEmbargoKeys(m.peer.releasedKeys.Keys())
+		active.Store().SetEmbargoKeys(m.peer.storeKeys)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/embargo"
+	"pollen/internal/protocol/manifest"
 )
 
 // EmbargoStatus is the part of a Status that concerns encrypted files.
@@ -26,12 +27,22 @@ func (p *Peer) setReleasedKeys(released embargo.KeySet) {
 		}
 	}
 	p.releasedKeys = released
+	p.notifyProgress()
+}
+
+// passKeysToStores must follow the takedowns of any catalog that came before released, so that their files are not decrypted.
+func (p *Peer) passKeysToStores(released embargo.KeySet) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if released.Len() == len(p.storeKeys) {
+		return
+	}
+	p.storeKeys = released.Keys()
 	for _, pack := range p.packs {
 		if pack.download != nil {
-			pack.download.Store().SetEmbargoKeys(released.Keys())
+			pack.download.Store().SetEmbargoKeys(p.storeKeys)
 		}
 	}
-	p.statusChanged.Notify()
 }
 
 func (p *Peer) getReleasedKeys() embargo.KeySet {
@@ -52,4 +63,14 @@ func (p *Peer) findReceivedKeys() (mask uint64) {
 		}
 	}
 	return mask
+}
+
+// getKeysFor returns no keys for a replaced version, which may have a film that was withdrawn before its release.
+func (m *memberPack) getKeysFor(header *manifest.Header) []embargo.Key {
+	m.peer.mutex.Lock()
+	defer m.peer.mutex.Unlock()
+	if !m.hasVersion(header) {
+		return nil
+	}
+	return m.peer.storeKeys
 }

@@ -116,7 +116,7 @@ func (p *Peer) followCatalog(ctx context.Context) (err error) {
 	defer takedownTimer.Stop()
 	for applied := (*catalog.Catalog)(nil); packContext.Err() == nil; {
 		p.mutex.Lock()
-		current, packs := p.catalog, p.packs
+		current, packs, released := p.catalog, p.packs, p.releasedKeys
 		p.mutex.Unlock()
 		if current.IsRevoked(p.identity.Member()) {
 			return ErrRevoked
@@ -129,6 +129,7 @@ func (p *Peer) followCatalog(ctx context.Context) (err error) {
 			applied, removeArchives = current, p.addArchives(nil, p.markActivePacks(packs))
 			p.saveTakedowns(current, takedownTimer)
 		}
+		p.passKeysToStores(released)
 		p.selectCurrentPack()
 		for _, pack := range packs {
 			if running[pack] == nil {

@@ -110,6 +110,7 @@ type Peer struct {
 	mutex        sync.Mutex
 	catalog      *catalog.Catalog
 	releasedKeys embargo.KeySet
+	storeKeys    []embargo.Key // see passKeysToStores
 	packs        []*memberPack // the member's packs in catalog, earliest deadline first
 }
 

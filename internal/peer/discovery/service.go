@@ -50,7 +50,7 @@ type Config struct {
 	// OnStream does the same for the verified payload of the stream announcement.
 	// One goroutine calls both, OnCatalog first.
 	OnStream func(payload []byte)
-	// OnReleasedKeys does the same for the embargo keys, before OnCatalog.
+	// OnReleasedKeys does the same for the embargo keys, after OnCatalog.
 	OnReleasedKeys func(embargo.KeySet)
 	// OnConfirmation is called when IsConfirmed may have changed. It must not block.
 	OnConfirmation func()
@@ -185,11 +185,11 @@ func (s *Service) deliverDocuments(ctx context.Context) {
 		snapshot := s.documents.Snapshot()
 		s.saveState()
 		s.refuseRevokedKeys()
-		if snapshot.Versions[wire.KeysDocument] > delivered[wire.KeysDocument] && s.config.OnReleasedKeys != nil {
-			s.config.OnReleasedKeys(snapshot.ReleasedKeys)
-		}
 		if snapshot.Versions[wire.CatalogDocument] > delivered[wire.CatalogDocument] && s.config.OnCatalog != nil {
 			s.config.OnCatalog(snapshot.Catalog)
+		}
+		if snapshot.Versions[wire.KeysDocument] > delivered[wire.KeysDocument] && s.config.OnReleasedKeys != nil {
+			s.config.OnReleasedKeys(snapshot.ReleasedKeys)
 		}
 		if snapshot.Versions[wire.StreamDocument] > delivered[wire.StreamDocument] && s.config.OnStream != nil {
 			s.config.OnStream(snapshot.Stream)

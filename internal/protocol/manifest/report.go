@@ -55,6 +55,8 @@ type Report struct {
 	// BlankPaths those that both start and end with zeros.
 	Incomplete []PathProblem
 	BlankPaths []string
+	// ExposedPaths lists the new files that repeat contents under another embargo. The caller sets it.
+	ExposedPaths []string
 	// LeftEmbargoes has the path of a file that an embargo has lost, if the version has a new
 	// file outside that embargo, which may be the same film under another name.
 	LeftEmbargoes map[embargo.ID]string
