@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"slices"
 
 	"pollen/internal/protocol/identity"
 )
@@ -132,7 +133,10 @@ func (r *Result) addViolations(rule Rule, added Violations) {
 	}
 	total := r.Violations[rule]
 	total.Count += added.Count
-	total.Examples = append(total.Examples, added.Examples...)
-	total.Examples = total.Examples[:min(len(total.Examples), maxExamplesPerRule)]
+	for _, example := range added.Examples {
+		if len(total.Examples) < maxExamplesPerRule && !slices.Contains(total.Examples, example) {
+			total.Examples = append(total.Examples, example)
+		}
+	}
 	r.Violations[rule] = total
 }
