@@ -59,4 +59,4 @@ A release by command gives members no time to ask around, so a silent failure ju
 ## Found by an independent review (a model)
 
 A film that was withdrawn from one pack and published in another went out in the clear, since only current versions were searched. A copy that another embargo's pattern selected opened with that key, without a question.
-A returning member passed a key to its store before the catalog that withdrew the film. All three are fixed.
+A returning member passed a key to its store before the catalog that withdrew the film. With no server answering, a repeated pattern silently reused a key that another machine had released. The second and the last now need confirmation, and the others are fixed.

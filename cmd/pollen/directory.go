@@ -22,6 +22,7 @@ func openForSigning(command *cobra.Command, path string) (*operator.Directory, e
 	replica := &catalogsync.Replica{Catalogs: directory.Catalogs, Logger: newLogger(command)}
 	err = replica.CatchUp(command.Context(), directory.ServerKey(), directory.ListStateDirectories())
 	directory.FirstOriginAccount = replica.FindFirstOriginAccount()
+	directory.AreServersSilent = !slices.ContainsFunc(replica.ListResults(), func(result catalogsync.Result) bool { return result.Status != nil })
 	previousLimit := directory.Catalog().EgressLimit
 	command.PostRunE = func(*cobra.Command, []string) error { // Every command that signs applies pollen.toml.
 		if limit := directory.Catalog().EgressLimit; limit == 0 || previousLimit != 0 && limit >= previousLimit {

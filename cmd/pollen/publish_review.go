@@ -101,6 +101,9 @@ func listRisks(report *manifest.Report) (risks []string) {
 	for _, path := range report.ExposedPaths {
 		addRisk("%q has the contents of a file under an embargo that does not cover it, so members may read them early", path)
 	}
+	if report.MayUseReleasedKey {
+		addRisk("it adds files to an existing embargo, and no server answers; if that was released from another machine, members can read them at once")
+	}
 	return risks
 }
 

@@ -57,6 +57,8 @@ type Directory struct {
 	// FirstOriginAccount is the ID of the egress account with which the first origin is
 	// running, if it has answered the command.
 	FirstOriginAccount string
+	// AreServersSilent means that no server has answered the command, so Catalogs may lack released keys.
+	AreServersSilent bool
 
 	serverKey *identity.Identity
 	stored    atomic.Pointer[catalog.Catalog] // the catalog file as last read or written

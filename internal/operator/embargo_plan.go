@@ -44,6 +44,8 @@ type plannedEmbargo struct {
 	pattern         string // empty for an embargo of another pack
 	hasEnded, isNew bool
 	isUsed          bool
+	// isUnconfirmed means that the command repeats the pattern, and no server has said whether the key is released.
+	isUnconfirmed bool
 }
 
 // planEmbargoes adds the embargoes of target to next, except those that are already in force. options has the pack's stored versions.
@@ -59,6 +61,8 @@ func (d *Directory) planEmbargoes(authority *identity.Authority, next *catalog.C
 				return nil, fmt.Errorf("decrypt the pattern of an embargo: %w", err)
 			}
 			planned.pattern = embargo.UnpadText(padded)
+			isRepeated := func(pattern string) bool { return manifest.IsSameName(planned.pattern, strings.TrimSpace(pattern)) }
+			planned.isUnconfirmed = d.AreServersSilent && !planned.hasEnded && slices.ContainsFunc(target.Embargoes, isRepeated)
 		}
 		plan.embargoes = append(plan.embargoes, planned)
 	}
@@ -141,6 +145,9 @@ func (p *embargoPlan) applyTo(options manifest.BuildOptions) manifest.BuildOptio
 			}
 		}
 		report.ExposedPaths = p.listExposedPaths()
+		for _, planned := range p.newFiles {
+			report.MayUseReleasedKey = report.MayUseReleasedKey || planned != nil && planned.isUnconfirmed
+		}
 		if review == nil {
 			return nil
 		}

@@ -78,7 +78,11 @@ func TestCopyOutsideAnEmbargoIsReported(t *testing.T) {
 	directory, files := initWithTwoMembers(t), sourceFiles{"Moth": "film", "a": "short", "clear copy": "film"}
 	first := expectEmbargoes(t, directory, PackOptions{Embargoes: []string{"a*", "Moth"}}, files, "a", "Moth")
 	files["a copy"] = "film"
-	second := expectEmbargoes(t, directory, PackOptions{}, files, "a a copy", "Moth")
+	directory.AreServersSilent = true
+	second := expectEmbargoes(t, directory, PackOptions{Embargoes: []string{"a*"}}, files, "a a copy", "Moth")
+	if first.MayUseReleasedKey || !second.MayUseReleasedKey {
+		t.Errorf("MayUseReleasedKey = %t and %t, expected it only without an answer of a server", first.MayUseReleasedKey, second.MayUseReleasedKey)
+	}
 	if actual, expected := slices.Concat(first.ExposedPaths, second.ExposedPaths), []string{"clear copy", "a copy"}; !slices.Equal(actual, expected) {
 		t.Errorf("ExposedPaths = %q, expected %q", actual, expected)
 	}

@@ -57,6 +57,8 @@ type Report struct {
 	BlankPaths []string
 	// ExposedPaths lists the new files that repeat contents under another embargo. The caller sets it.
 	ExposedPaths []string
+	// MayUseReleasedKey, which the caller also sets, means that a new file joins an embargo that may have ended.
+	MayUseReleasedKey bool
 	// LeftEmbargoes has the path of a file that an embargo has lost, if the version has a new
 	// file outside that embargo, which may be the same film under another name.
 	LeftEmbargoes map[embargo.ID]string
