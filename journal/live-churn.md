@@ -35,6 +35,12 @@ No change helps alone, and single seeds are noisy. The mean of all twelve rose f
 With as many symmetric viewers as reachable ones, the old policy had 93-98% and the second and third rows no more. Only port searches or a larger budget add capacity. Three copies
 leave the origin about half a chunk for all rescues together.
 
+## Real runs
+
+On eight cores of a busy machine, seeds 7, 8 and 1 had 99.98%, 99.98% and 100%, and at least 99.8% behind symmetric NAT. That was the second run of seed 1. The first had
+98.5%: the cores were 98% busy at their peak, every viewer's swap latency doubled for six seconds, and viewers of all kinds missed two chunks. `live-200` with an 8 s
+deadline and 0.5% loss likewise had 98.7%, all in one chunk, and then 100%.
+
 ## A grant for a viewer without payment
 
 The second cause also explained the misses of `rehearsal-live`, where k is 17. Simulated, 2,000 viewers at a round trip of 250 ms, two seeds:
