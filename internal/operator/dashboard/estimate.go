@@ -82,7 +82,7 @@ func (e *estimator) addMember(id identity.MemberID, record *memberRecord, result
 
 // drawFinishTimes returns up to drawCount Unix times for each member. Equal inputs give equal draws.
 func (e *estimator) drawFinishTimes() (finishTimes []int64) {
-	if len(e.rates) == 0 || e.job.LacksEgress {
+	if len(e.rates) == 0 || e.job.LacksEgress || e.job.Published.IsZero() {
 		return nil
 	}
 	slices.Sort(e.rates)

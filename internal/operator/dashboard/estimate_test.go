@@ -111,3 +111,10 @@ func TestEstimateExcludesMembersThatStayAway(t *testing.T) {
 	f.now = f.now.Add(17 * time.Hour)
 	f.expectForecastCount(t, "after 17 hours without either", 0)
 }
+
+func TestNoFinishIsForecastBeforeTheFirstPublication(t *testing.T) {
+	f := newFixture(t, 3)
+	f.job = Job{Catalog: f.job.Catalog, Servers: f.job.Servers}
+	f.applyReport(firstSource, 1, true, wire.Report{State: wire.StateStarting, UploadRate: 1e6})
+	f.expectForecastCount(t, "a viewer without a pack", 0)
+}

@@ -31,8 +31,8 @@ func (a Absence) findNext(instant time.Time) (start, end time.Time) {
 		return a.findNextByClock(instant)
 	}
 	start = a.Start
-	if elapsed := instant.Sub(start.Add(a.Duration)); elapsed >= 0 {
-		start = start.Add(elapsed.Truncate(a.Period) + a.Period)
+	for !start.Add(a.Duration).After(instant) { // It repeats only if Sub saturates, at 292 years.
+		start = start.Add(instant.Sub(start.Add(a.Duration)).Truncate(a.Period)).Add(a.Period)
 	}
 	return start, start.Add(a.Duration)
 }

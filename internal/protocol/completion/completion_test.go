@@ -65,3 +65,10 @@ func TestScheduleCoversExactlyTheOtherMinutes(t *testing.T) {
 		}
 	})
 }
+
+func TestAbsenceRecursBeyondTheRangeOfADuration(t *testing.T) {
+	schedule, from := Schedule{{Duration: 8 * time.Hour, Period: Day}}, time.Date(2027, 5, 6, 9, 0, 0, 0, time.UTC)
+	if actual := schedule.ComputeOnlineTime(from, from.Add(Day)); actual != 16*time.Hour {
+		t.Errorf("online for %v, expected 16h", actual)
+	}
+}
