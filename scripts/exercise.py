@@ -275,11 +275,12 @@ class Swarm:
     def check_traces(self) -> None:
         deadlines, hashes = observe.read_deadlines(Path("traces/feed")), dict[int, bytes]()
         traces = {number: read_trace(number) for number in MEMBERS}
+        unsent = observe.find_unsent_segments(Path("traces/feed"))
         for number, member in self.members.items():
             member.number = number
             member.check_partners(traces[number], {giver: traces[giver] for giver in MEMBERS if giver not in STATE_LOSERS})
             member.check_trade_rule(traces)
-            member.check_playback(traces[number], deadlines, hashes)
+            member.check_playback([event for event in traces[number] if event.kind != observe.MISSED or event.sequence not in unsent], deadlines, hashes)
             if number not in STATE_LOSERS:
                 member.check_restarts(traces[number])
         played = [hashes[segment] for segment in sorted(hashes)]
@@ -308,7 +309,7 @@ def run_swarm(binary: str, seed: int, first_binary: str) -> int:
             process.kill()
             process.wait()
     swarm.check_traces()
-    return swarm.result.print_summary(observe.PACK_CHECKS + observe.LIVE_CHECKS)
+    return swarm.result.print_summary(["budget", *observe.PACK_CHECKS, *observe.LIVE_CHECKS])
 
 
 if __name__ == "__main__":

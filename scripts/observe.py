@@ -17,9 +17,9 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 STARTED, RESTORED, OPENED, HELD, WITHDRAWN, COMPLETE, REQUESTED, AGREED, BLOCK_SENT, BLOCK_RECEIVED, RECEIVED, GRANTED = range(1, 13)
-PUBLISHED, PLAYED, MISSED = 15, 17, 18
+BANNED, PUBLISHED, READY, PLAYED, MISSED, REMOVED = 13, 15, 16, 17, 18, 20
 # Polls ignore errors, so a run fails unless it has evaluated these checks.
-COMMON_CHECKS = ["budget", "pair bound", "sent half is agreed and requested"]
+COMMON_CHECKS = ["pair bound", "sent half is agreed and requested"]
 PACK_CHECKS = ["named file is whole", "complete is true", "restart keeps pieces"]
 LIVE_CHECKS = ["segment is listed by its deadline", "outcome is of the next segment"]
 PAIR_BOUND = 2
@@ -48,6 +48,13 @@ def read_events(directory: Path) -> Iterator[Event]:
 
 def read_deadlines(feed_directory: Path) -> dict[int, float]:
     return {event.sequence: event.nanoseconds / 1e9 + event.length / 1e3 for event in read_events(feed_directory) if event.kind == PUBLISHED}
+
+
+def find_unsent_segments(feed_directory: Path) -> set[int]:
+    """Returns the number that each killed feed may have given a segment that it had not yet published."""
+    events = sorted(read_events(feed_directory), key=lambda event: event.sequence)
+    next_numbers = {event.piece: event.sequence + 1 for event in events if event.kind in (PUBLISHED, READY)}  # by epoch
+    return set(sorted(next_numbers.values())[:-1])
 
 
 def fetch_url(url: str, timeout: float = 2) -> bytes:
@@ -142,6 +149,9 @@ class Member:
             elif event.kind in (RESTORED, HELD):
                 for pieces in (held, earlier):
                     pieces[event.content].update(range(event.piece, event.piece + event.length))
+            elif event.kind == REMOVED:
+                for pieces in (held, earlier):
+                    pieces[event.content].discard(event.piece)
             elif event.kind in (OPENED, WITHDRAWN):
                 is_kept = event.kind == OPENED and held[event.content] == earlier[event.content]
                 self.result.record_check("restart keeps pieces", is_kept, f"member {self.number}")
@@ -172,8 +182,8 @@ class Member:
             half = (event.partner, event.sequence, event.piece)
             if event.kind == STARTED:
                 held.clear()
-            elif event.kind in (RESTORED, HELD, WITHDRAWN):
-                update = held.difference_update if event.kind == WITHDRAWN else held.update
+            elif event.kind in (RESTORED, HELD, WITHDRAWN, REMOVED):
+                update = held.difference_update if event.kind in (WITHDRAWN, REMOVED) else held.update
                 update((event.content, event.piece + index) for index in range(max(event.length, 1)))
             elif event.kind == REQUESTED:
                 self.result.record_check("requested piece is missing", (event.content, event.piece) not in held, f"member {self.number}: {half}")
