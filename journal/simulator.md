@@ -83,3 +83,16 @@ members at 10 Mbit/s: 81.0 s simulated, 82.7 s real) gave no reason to change th
   its first swap. It matters: in the festival, one more piece per member is 0.69 copies.
 
 [simulator-comparison.md](simulator-comparison.md) compares the runs on 100 and 1,000 machines.
+
+## Origin copies among cheaters
+
+`homes-100-misbehaving` once gave 18.8 simulated copies for a real 5.6; that figure did not reproduce. Stranded cheaters are rescued at a thirty-second of the
+budget for as long as a run lasts. The lab ends with the last honest member, and the simulator ran on to the deadline. It now ends as the lab does, and five kinds of
+cheater follow the lab's definitions. With `pack.size=160MB` and `deadline=800s`, seeds 101 to 103:
+
+| | Origin copies | Mean |
+|---|---|---|
+| Real | 4.87, 4.79, 4.81 | 4.82 |
+| Simulated | 5.42, 4.38, 5.57 | 5.13 |
+
+The rest follows the last honest member: it finished at 682 to 712 s in the real runs, and at 650 s, at 791 s and not at all in the simulated ones.

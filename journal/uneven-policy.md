@@ -101,9 +101,9 @@ Three more changes, each by itself at 1/16 scale, from 91.88% and 91.43% for see
 With all 120,000 members and that seed, 92.79% complete with both settings and 86.43% with neither, at a stretch p90 of 1.230 and 1.108.
 For each member there are 1,285 introductions, 821 hole punches, 1,061 uneven swaps and 140 kB of coordinator egress, 45 kB of it for these.
 
-All of this is simulated. One pair of runs with 1,000 real processes, partly on saturated cores, gained 1 point where the simulator
-gains 3.7 ([uneven-swaps.md](uneven-swaps.md)), so it does not confirm the gain. A run of 80 real processes completed 71, as did its simulation.
+All of this is simulated. One pair of runs with 1,000 real processes gained 5.1 points where the simulator
+gains 4.8 ([uneven-swaps.md](uneven-swaps.md)). A run of 80 real processes completed 71, as did its simulation.
 
 Beside uneven swaps, 39 copies of assist add only 0.2 points. A liar gets 0.4% of the pack from assist, and a tenth of the members lying
 take nearly all of it. From uneven swaps the median liar gets 20% of the pack and the luckiest 45%, for a stretch of 0.90: lying pays, as
-much as a true need of that size. A ticket that checked claims against measured progress would need evidence that partners sign, and was not built.
+much as a true need of that size. That led to the [check of claims](false-need.md), which these runs lack.

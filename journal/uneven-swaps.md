@@ -23,7 +23,37 @@ whom its coordinator names, and nothing is verified on the wire. The recipient a
 
 ## 1,000 real processes
 
-`households-uneven-1000`, seed 1, one run each, on two virtual machines of eight cores. A tenth of the members never donate and
+`households-uneven-1000`, seed 1, one run each with `--timer-slack 5ms` on ten cores, at the default limit of router entries. The build was 337f059 with the
+[check of claims](false-need.md). The simulator's figures for that build are in parentheses.
+
+| | Off | On, 10% |
+|---|---|---|
+| Honest members complete | 84.8% (84.4%) | 89.9% (89.2%) |
+| Of the feasible ones | 99.9% | 100% |
+| Stretch p50 | 1.18 (1.16) | 1.23 (1.31) |
+| Stretch p90 | 1.68 (1.40) | 1.36 (1.50) |
+| Extra pieces; the most from one donor, of the pack | | 54,460; 9.95% |
+| Sessions, counted at both ends | 68,000 | 78,000 + 54,000 uneven |
+| Failed dials | 26,000 | 29,000 + 7,000 uneven |
+| Most entries in a router | 253 | 256 |
+| Coordinator egress for each member | 49 kB | 65 kB |
+| Origin copies | 3.9 (2.2) | 4.1 (2.2) |
+| Highest pair balance; violations | 2; 0 | 2; 0 |
+
+Other runs shared the cores, most during the first minutes of the run without the setting, so the two p90 figures are not comparable. The fastest
+class's early members had a median stretch of 3.1 in it, and 1.9 with the setting. In a repetition of its first two minutes, with a later build and idle cores, the three
+quarters of them that had finished had 1.5. With shared cores, `nat.entry_rate_scale = 48` left it at 2.5, so the limit on router entries is not the cause.
+
+A donor's last pieces waited for up to 37 s in its recipients' uplinks, so it now stops 30 s before its end. The median stretch of the second fastest class behind
+NAT was 1.41 before and 1.26 after, under different background loads.
+
+### A scale that hid the gain
+
+The scenario first had a quarter of these sizes and rates: 16 KiB pieces, and 16 kB/s for a typical recipient. Blocks, handshakes and stall timeouts
+do not shrink with the links. Only 47% of a recipient's uplink became pieces that it received, against 77% now, and the slowest class swapped nothing. **Wrong guess:**
+that a saturated CPU was the cause. Those 47% were measured with two thirds of the cores idle.
+
+That scale gave the following, with seed 1, one run each, on two virtual machines of eight cores. A tenth of the members never donate and
 always claim to lack a fifth of the pack. The build was commit 23f0a9e with the longer stall timeout below, and the limit on router entries the default.
 
 | | Off | On, 10% |
