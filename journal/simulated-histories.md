@@ -126,13 +126,14 @@ The other failures of those runs:
 ## Causes for each pair
 
 The first check of write-offs excused all pairs if the plan had any wipe, full disk, choice, takedown or stream, and noticed only
-those that exhausted a pair. The check now reads the ledgers too, and needs an earlier cause at a member of that pair. Its
-first 2,000 histories found:
+those that exhausted a pair. The check now reads the ledgers too, and needs an earlier cause at a member of that pair. About
+5,000 histories with it found:
 
 | Finding | Outcome |
 |---|---|
 | A removal trimmed a file whose bytes were owed under a superseded version (seed 502553) | The store spools those pieces first |
 | A removal or takedown preceded the answer to a request, which named a deleted piece | Allowed. The alternative keeps a whole film for a partner that may never return |
+| A request for an expired live piece crossed the partner's own, which agrees a swap (live seed 506998) | Allowed. It costs that pair a write-off, and no promise |
 | The kernel delivered the handshake of a closed connection after a partition, 19 s late. The pair had traded since, so it looked like a wipe (seed 503216) | The responder stores nothing until the initiator confirms |
 
 Comparing the ledger positions of two handshakes would have needed no message. It fails when the initiator has not synced between

@@ -86,7 +86,7 @@ func (s *swarm) isForced(logged pairError) bool {
 		start := m.pieceLossTime.Load()
 		return start != nil && !start.After(logged.time) || m.mayLackRecords(logged.time) ||
 			m.removesFiles() && m.hadUnansweredRequest(logged.partner, logged.sessionStart) ||
-			s.plan.Stream != nil && m.hasAgreedDelayedRequest(partner, logged.sessionStart)
+			s.plan.Stream != nil && m.hasCrossedExpiredRequest(logged.partner, logged.time)
 	case !slices.ContainsFunc(s.evidence.pairErrors, func(other pairError) bool { return other.pair == pair{partner.name, m.invitation.Member} }):
 		return true // Both sides derive a refusal, unless the Handshake came from an abandoned connection.
 	case errors.Is(logged.err, swap.ErrHistoryLost):
@@ -117,20 +117,23 @@ func (m *member) hadUnansweredRequest(partner identity.MemberID, instant time.Ti
 	return requested > agreed
 }
 
-// hasAgreedDelayedRequest reports whether, before instant, a request of m crossed one that partner had
-// made over a chunk earlier. That agrees a swap even if the live piece has expired since.
-func (m *member) hasAgreedDelayedRequest(partner *member, instant time.Time) (isFound bool) {
-	requestTimes := map[[2]uint64]int64{}
-	partner.visitEvents(func(event trace.Event) {
-		if event.Kind == trace.SwapRequested && event.Partner == m.invitation.Member && event.Content == uint64(wire.LiveContent) {
-			requestTimes[[2]uint64{event.Sequence, event.Piece}] = event.Time
-		}
-	})
+// hasCrossedExpiredRequest reports whether, by instant, a request of m crossed one of partner for a
+// live piece that had expired. Requests that cross agree a swap, which m cannot reject.
+func (m *member) hasCrossedExpiredRequest(partner identity.MemberID, instant time.Time) (isFound bool) {
+	heldTimes, requestTimes := map[uint64]int64{}, map[uint64]int64{} // by piece, and by swap number
 	m.visitEvents(func(event trace.Event) {
-		key := [2]uint64{event.Sequence, event.Piece}
-		if requestTime, ok := requestTimes[key]; ok && event.Kind == trace.SwapAgreed && event.Partner == partner.invitation.Member {
-			isFound = isFound || event.Time < instant.UnixNano() && time.Duration(event.Time-requestTime) > m.swarm.plan.Stream.ChunkDuration
-			delete(requestTimes, key)
+		switch {
+		case event.Content != uint64(wire.LiveContent) || event.Time > instant.UnixNano():
+		case event.Kind == trace.PieceHeld:
+			heldTimes[event.Piece] = event.Time
+		case event.Partner != partner:
+		case event.Kind == trace.SwapRequested:
+			requestTimes[event.Sequence] = event.Time
+		case event.Kind == trace.SwapAgreed:
+			requestTime, isFirst := requestTimes[event.Sequence]
+			isExpired := time.Duration(event.Time-heldTimes[event.Piece]) >= m.swarm.plan.Stream.Deadline
+			isFound = isFound || isFirst && requestTime < event.Time && isExpired
+			delete(requestTimes, event.Sequence)
 		}
 	})
 	return isFound
