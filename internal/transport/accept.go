@@ -85,7 +85,7 @@ func (e *Endpoint) acceptSocket() bool {
 	ctx, cancel := context.WithTimeout(e.ctx, handshakeTimeout)
 	handshake := &inboundHandshake{
 		limits: e.inbound, stream: stream, cancel: cancel,
-		source: getSource(convertAddress(socket.RemoteAddr()).Addr()),
+		source: getSource(host.ConvertAddress(socket.RemoteAddr()).Addr()),
 		reader: &handshakeReader{Conn: &stream.batcher, remainingBytes: maxHandshakeBytes},
 	}
 	handshake.leavePool = e.inbound.awaitingHello.acquire(handshake.source, 1, handshake.closeSocket)

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"pollen/internal/platform/host"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport/uplink"
@@ -71,7 +72,7 @@ func (e *Endpoint) newConn(stream stream, state tls.ConnectionState, address net
 	if state.NegotiatedProtocol != wire.Protocol {
 		return nil, exchangeVersions(stream, state)
 	}
-	conn = &Conn{endpoint: e, stream: stream, remoteAddress: convertAddress(address), established: time.Now(), done: make(chan struct{})}
+	conn = &Conn{endpoint: e, stream: stream, remoteAddress: host.ConvertAddress(address), established: time.Now(), done: make(chan struct{})}
 	conn.sendSlot = make(semaphore, 1)
 	conn.reader.conn, conn.serverName = conn, state.ServerName
 	conn.remote, err = identity.ParseRemote(state)

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/platform/host"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/wire"
@@ -123,7 +124,7 @@ func TestAnswerToAPreviousAddressDoesNotBlockTheCurrentOne(t *testing.T) {
 	previous, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	requireNoError(t, err)
 	defer previous.Close()
-	previousRoute := wire.Route{Reachability: wire.Punchable, UDP: convertAddress(previous.LocalAddr())}
+	previousRoute := wire.Route{Reachability: wire.Punchable, UDP: host.ConvertAddress(previous.LocalAddr())}
 	go func() { _ = members[1].Answer(t.Context(), 1, previousRoute) }()
 	_, err = previous.Read(make([]byte, nat.DatagramBytes))
 	requireNoError(t, err)

@@ -54,7 +54,7 @@ func startMembersBehindNATs(t *testing.T, network host.Network) (members [2]*End
 		router, err := net.Listen("tcp", fmt.Sprintf("127.0.0.%d:%d", index+2, member.Address().Port()))
 		requireNoError(t, err)
 		t.Cleanup(func() { _ = router.Close() })
-		member.SetRoute(wire.Route{Reachability: wire.Punchable, Public: convertAddress(router.Addr()), UDP: member.Address(), Local: member.Address()})
+		member.SetRoute(wire.Route{Reachability: wire.Punchable, Public: host.ConvertAddress(router.Addr()), UDP: member.Address(), Local: member.Address()})
 		members[index], routers[index] = member, router
 	}
 	forwarders.Go(func() {
@@ -71,7 +71,7 @@ func startMembersBehindNATs(t *testing.T, network host.Network) (members [2]*End
 // acceptFromPort ignores connections from other ports. It returns nil once listener is closed.
 func acceptFromPort(listener net.Listener, sourcePort uint16) net.Conn {
 	conn, err := listener.Accept()
-	if err != nil || convertAddress(conn.RemoteAddr()).Port() == sourcePort {
+	if err != nil || host.ConvertAddress(conn.RemoteAddr()).Port() == sourcePort {
 		return conn
 	}
 	defer conn.Close()
@@ -121,7 +121,7 @@ func TestSilentTCPPunchFallsBackToQUIC(t *testing.T) {
 	requireNoError(t, err)
 	defer silent.Close()
 	sourceRoute, targetRoute := members[0].Route(), members[1].Route()
-	sourceRoute.Public, sourceRoute.Local = convertAddress(silent.Addr()), sourceRoute.UDP
+	sourceRoute.Public, sourceRoute.Local = host.ConvertAddress(silent.Addr()), sourceRoute.UDP
 	targetRoute.Local = targetRoute.UDP
 	members[1].SetRoute(targetRoute)
 	if !canPunchTCP(targetRoute, sourceRoute) {

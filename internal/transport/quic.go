@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/quic-go/quic-go"
+
+	"pollen/internal/platform/host"
 )
 
 const (
@@ -68,7 +70,7 @@ func (e *Endpoint) acceptQUIC(listener *quic.Listener) {
 		if err != nil {
 			return
 		}
-		leavePool := awaitingStream.acquire(getSource(convertAddress(session.RemoteAddr()).Addr()), 1, (&quicStream{session: session}).release)
+		leavePool := awaitingStream.acquire(getSource(host.ConvertAddress(session.RemoteAddr()).Addr()), 1, (&quicStream{session: session}).release)
 		e.tasks.Go(func() {
 			conn, err := e.setUpStream(e.ctx, session, session.AcceptStream, (*quic.Stream).Read)
 			leavePool()
@@ -94,7 +96,7 @@ func (e *Endpoint) setUpStream(ctx context.Context, session *quic.Conn,
 ) (_ *Conn, err error) {
 	stream := &quicStream{session: session}
 	e.quicWindows.addSession(session.Context(), session)
-	if convertAddress(session.LocalAddr()).Port() == e.address.Port() { // A port search has its own socket.
+	if host.ConvertAddress(session.LocalAddr()).Port() == e.address.Port() { // A port search has its own socket.
 		stream.socket, _ = e.quic.Conn.(*quicSocket)
 	}
 	defer time.AfterFunc(handshakeTimeout, stream.release).Stop()

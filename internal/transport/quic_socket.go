@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"time"
 
+	"pollen/internal/platform/host"
 	"pollen/internal/transport/udpbatch"
 )
 
@@ -77,5 +78,5 @@ func (s *quicSocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
 }
 
 func (s *quicSocket) WriteTo(data []byte, target net.Addr) (int, error) {
-	return len(data), s.writer.WriteDatagram(data, convertAddress(target))
+	return len(data), s.writer.WriteDatagram(data, host.ConvertAddress(target))
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"pollen/internal/platform/host"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )
@@ -17,7 +18,7 @@ func openSimultaneously(t *testing.T, lower, higher *Endpoint, dialledMember ide
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	requireNoError(t, err)
 	defer listener.Close()
-	lowerSocket, err := net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(convertAddress(listener.Addr())))
+	lowerSocket, err := net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(host.ConvertAddress(listener.Addr())))
 	requireNoError(t, err)
 	higherSocket, err := listener.AcceptTCP()
 	requireNoError(t, err)

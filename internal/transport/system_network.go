@@ -87,7 +87,7 @@ func (SystemNetwork) FindSourceAddress(target netip.AddrPort) netip.Addr {
 		return netip.Addr{}
 	}
 	defer socket.Close()
-	return convertAddress(socket.LocalAddr()).Addr()
+	return host.ConvertAddress(socket.LocalAddr()).Addr()
 }
 
 // DeriveListenAddress returns where a server listens whose address in the

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"pollen/internal/platform/host"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport/nat"
 	"pollen/internal/transport/nat/entries"
@@ -48,7 +49,7 @@ func (e *Endpoint) CountFreeEntries(purpose entries.Purpose) int { return e.entr
 func (e *Endpoint) DiscoverRoute(ctx context.Context, coordinator *Conn, observed netip.AddrPort, otherServers ...string) wire.Route {
 	route, hasMoved := e.traversal.DiscoverRoute(ctx, nat.Registration{
 		Coordinator:     coordinator.remoteAddress,
-		LocalPort:       convertAddress(coordinator.NetConn().LocalAddr()).Port(),
+		LocalPort:       host.ConvertAddress(coordinator.NetConn().LocalAddr()).Port(),
 		Observed:        observed,
 		OtherServers:    otherServers,
 		RequestDialBack: func(ctx context.Context, port uint16) bool { return e.requestDialBack(ctx, coordinator, port) },
@@ -107,7 +108,7 @@ func (e *Endpoint) dispatchDatagrams() {
 		if err != nil {
 			return
 		}
-		e.traversal.HandleDatagram(buffer[:length], convertAddress(source))
+		e.traversal.HandleDatagram(buffer[:length], host.ConvertAddress(source))
 	}
 }
 
