@@ -27,9 +27,23 @@ The simulator is therefore close, and omits about one signal for each partner. F
 members it gives 96 kB and 71 partners, so **about 110 kB** with signals. A complete member that stays online adds 1 kB an hour,
 by calculation. Nothing was changed.
 
+## The real code in virtual time
+
+`TestControlTraffic` runs 20 members with 120,000 invitations. Their links have 2.6 to 5.1 Mbit/s, so that handshakes and punches take their usual
+time, and each limits its upload to a twentieth of that, so that the pack fits in memory. Members stay online for a quarter longer than the job.
+
+| Job of the slowest uplink | Mean for each member | Highest |
+|---|---|---|
+| 1 hour, seed 1 | 40 kB | 55 kB |
+| 3 hours, seeds 1-3 | 70, 51 and 65 kB | 112 kB |
+| 6 hours, seed 2 | 79 kB | 171 kB |
+
+Seed 2 grew by 9 kB for each further hour. In mid-job most messages are reports, which cost an acknowledgement. By extrapolation a member that trades
+for more than about 19 hours exceeds 200 kB, so the allowance holds for the mean of an audience, and not for its slowest members.
+
 ## What failed
 
-A job of hours in `systemsim` needs links of 2 to 14 kB/s to fit in memory. At those rates connections kept failing, and a member
+The first attempt in `systemsim` slowed the links themselves, to between 2 and 14 kB/s. At those rates connections kept failing, and a member
 sent 40 signals a minute, or 230 bytes a second of the coordinator's egress. That measures no real home, but it shows that only
 the limit of 16 messages a second bounds what a member whose punches all fail can cost. A lower limit on relayed signals was
 not tried.

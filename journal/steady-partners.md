@@ -74,6 +74,23 @@ of 24 or more are held, and smaller ones fall from 0.98 again. Refusing every ra
 A slow symmetric member needs 10 partners to stay off the origin in `homes-100`. On `households` at 1/16 scale, seed 11, stretch p90 was 1.110
 with 1.5 times the usual target, 1.125 with 2.5 times, which slowed the reachable members, and 1.116 with **1.5 times but at least 10**.
 
+The minimum of 10 was removed once open members served dependent ones first ([router-entries.md](router-entries.md)).
+
+## Short jobs
+
+The least target of 4 made `lab-200` worse than at e5322c3, which the simulator had not shown. Real processes: 60 members, a third of the
+rates, the pack and the budget, on four cores that were up to 89% busy at the start. Seeds 1 and 2.
+
+| | Stretch p50 | p90 | Origin copies |
+|---|---|---|---|
+| e5322c3 | 1.123, 1.122 | 1.51, 1.41 | 1.25, 1.22 |
+| A least target of 4 | 1.138, 1.149 | 1.48, 1.52 | 1.59, 1.36 |
+| In a short job, 4 more in the least target, and so 8 more in the limit | 1.128, 1.137 | 1.37, 1.31 | 1.22, 1.20 |
+| **4 more in the target only** | 1.132, 1.132 | 1.31, 1.40 | 1.23, 1.20 |
+
+The median remains 0.01 higher, also in the slowest class and with e5322c3's partner count, so the count is not its cause.
+A member with a scarce path keeps no spare partners: they raised p90 of simulated `nat-200` from 1.42 to 1.56, and without them it is 1.38.
+
 ## Large changes of holdings
 
 Removing 150,000 of 183,106 pieces with 80 partners held the engine for 247 ms and queued 35 MB. It now takes 11 ms and one
