@@ -38,8 +38,8 @@ time, and each limits its upload to a twentieth of that, so that the pack fits i
 | 3 hours, seeds 1-3 | 70, 51 and 65 kB | 112 kB |
 | 6 hours, seed 2 | 79 kB | 171 kB |
 
-Seed 2 grew by 9 kB for each further hour. In mid-job most messages are reports, which cost an acknowledgement. By extrapolation a member that trades
-for more than about 19 hours exceeds 200 kB, so the allowance holds for the mean of an audience, and not for its slowest members.
+Seed 2 grew by 9 kB for each further hour. In mid-job most messages are reports, which cost an acknowledgement. By extrapolation the mean
+exceeds 200 kB in a job of about 19 hours, and single members do so much sooner. No job of 36 hours was run this way.
 
 ## What failed
 
