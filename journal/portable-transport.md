@@ -115,6 +115,7 @@ transport on eight cores: 32 members, 400 MB in memory, no crashes, the same thr
 | libtorrent, with Python | 17.5, 20.3, 20.8 | 21.3, 20.5, 20.0 | 4.7 to 5.2 |
 
 The aims for stretch and memory are met. **Both for CPU time are missed:** Pollen needs 1.3 times libtorrent's, and QUIC 52 s/GB.
+[cpu-floor.md](cpu-floor.md) continues from here.
 
 **The large first partner target hurt short jobs.** In `lab-200` on a quiet 32-core machine, p90 was 1.35 against e5322c3's 1.19, at
 28.6 s/GB against 24.7; two more pairs were spoiled by the host. With 100 members, the fastest exited after 12 s or more with that target, and after
