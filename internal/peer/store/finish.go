@@ -32,6 +32,14 @@ func (p *pack) makeFreeDirectories(directories []string) error {
 	return p.makeDirectories(slices.DeleteFunc(directories, p.isDirectoryOccupied))
 }
 
+func (p *pack) makeParents(files ...int) error {
+	directories := make([]string, len(files))
+	for position, index := range files {
+		directories[position] = path.Dir(p.table.Files[index].Path)
+	}
+	return p.makeFreeDirectories(addAncestors(directories))
+}
+
 // inspectFinalPath fails unless a file of the right size is at the final path.
 func (p *pack) inspectFinalPath(fileIndex int) (disk.Info, error) {
 	info, err := p.Lstat(p.getFinalPath(fileIndex))
@@ -44,15 +52,12 @@ func (p *pack) inspectFinalPath(fileIndex int) (disk.Info, error) {
 // acquireFinalPaths sets record.owned for each file whose final path is free or, as after
 // a loss of the state directory, already has the right bytes.
 func (p *pack) acquireFinalPaths(files []int) error {
-	directories := make([]string, len(files))
-	for position, index := range files {
-		directories[position] = path.Dir(p.table.Files[index].Path)
-	}
-	if err := p.makeFreeDirectories(addAncestors(directories)); err != nil {
+	directoryErr := p.makeParents(files...)
+	if err := p.deferConflict(directoryErr); err != nil {
 		return err
 	}
 	for _, index := range files {
-		if p.isOccupied(index) {
+		if p.isOccupied(index) || directoryErr != nil && p.makeParents(index) != nil {
 			p.blockFile(index)
 			continue
 		}
@@ -65,7 +70,7 @@ func (p *pack) acquireFinalPaths(files []int) error {
 		}
 		if ignoreNotExist(err) == nil {
 			p.record.owned.Set(index)
-		} else if err := p.blockIfInaccessible(index, err); err != nil {
+		} else if err := p.blockIfInaccessible(index, p.deferConflict(err, index)); err != nil {
 			return err
 		}
 	}

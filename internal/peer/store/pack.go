@@ -48,6 +48,8 @@ type pack struct {
 	needsExtension bool     // see maxGapPieceCount
 	isSynced       bool     // covers the names of the finished files
 	complete       bool
+
+	deferredConflict error
 }
 
 // openPack locates the files and moves the pieces of the spool into them.

@@ -166,6 +166,10 @@ func (s *Store) verifyFiles() error {
 	if err := s.withdrawPieces(damaged); err != nil {
 		return err
 	}
+	if err := s.pack.getDueConflict(); err != nil {
+		s.publishStatus(nil) // A paused store keeps its last counts.
+		return err
+	}
 	if state, _ := s.pack.classifyProgress(s.Selection()); state.isQuiescent() && !s.pack.isSynced {
 		return s.pack.syncFinishedFiles()
 	}
@@ -274,7 +278,7 @@ func (s *Store) tryResume(cause error) error {
 	if s.isSelectionStale() { // The member may have skipped what did not fit.
 		return s.reloadStorage()
 	}
-	if conflict, ok := errors.AsType[*ConflictError](cause); ok {
+	if conflict, ok := errors.AsType[*ConflictError](cause); ok && s.embargoKeys.Load() == s.appliedKeys {
 		if info, err := s.version.Lstat(conflict.Path); err == nil && info == conflict.info {
 			return cause
 		}

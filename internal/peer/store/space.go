@@ -27,7 +27,7 @@ func ExplainNoSpace(err error) error {
 // checkOutput finds in advance what would keep the download from finishing.
 func (s *Store) checkOutput() error {
 	if s.pack != nil {
-		if err := s.pack.inspectOutput(); err != nil {
+		if err := s.pack.deferConflict(s.pack.inspectOutput()); err != nil {
 			return err
 		}
 		s.pack.findImportableFiles()
