@@ -80,3 +80,39 @@ One-core machines with 120 members or 60 viewers each, two origins and two coord
 - At this MTU the live run saturates the machines with either build. Twelve machines gave 56.5%. The rehearsal needs a larger MTU, as it had before.
 - A swarm of 720 is probably too small to judge p90: a member of the fastest class is present for seconds, and rarely meets another.
 - The twelve machines' clocks were up to 37 ms from the feed's, measured within 20 ms under saturation. So offsets can explain a segment that seems 13 ms late.
+
+## 500 machines
+
+A cluster of 1,000 machines could not be had, so the same members ran on 500 with two cores each. Each row is one run at an MTU of 6,000,
+and none had a violation.
+
+| Machines | Build | Pack: complete; stretch p50 / p90 | Mean CPU | Live: on time | Mean CPU |
+|---|---|---|---|---|---|
+| 20 of one core | 307f965 | 100% of 2,400; 1.20 / 1.65 | 27% | | |
+| 100 of one core | e1b2030 | 100% of 12,000; 1.19 / 1.55 | 28% | 99.961% of 6,000 | 39% |
+| 500 of two cores | cce3163 | 100% of 120,000; 1.19 / 1.53 | 32% | 99.991% of 60,000 | 40% |
+
+**Why p90 stays above 1.35.** The traces of the first row show where the median member of each class falls behind its link, in seconds:
+
+| Bound | By 10% of the pieces | From 10% to 90% | In the last 10% |
+|---|---|---|---|
+| 137 s | 6.3 | 10.9 | 4.3 |
+| 34 s | 2.5 | 2.7 | 1.9 |
+| 14 s | 1.9 | 1.8 | 1.9 |
+| 3.4 s | 2.0 | 5.3 | 2.7 |
+
+The fastest class is 8% of the members and takes four fifths of its pieces from slower partners, so p90 is the 88th percentile of the 14 s class.
+Two thirds of that class's loss is in its first and last pieces. Only a longer job removes it: 12 MB gave 1.39 on three times the cores.
+
+**Why the pack did not grow.** The mean CPU suggests room for twice the bytes. But the same work took from 56 to 223 CPU seconds on different
+machines, and one machine went from 28% to 100% under a constant load. Four of the 100 reached 100% in the live run, and had most of the misses.
+Two cores and `GOGC=100` did not end that: one machine of the 500 had two thirds of them.
+
+**Arrivals.** 6,000 viewers in 70 s filled 13.5% of the budget, so 60,000 would have exceeded it. The arrivals were spread over 110 s
+before the large run, whose fullest window was 86%.
+
+**A wrong guess.** To load the servers fully at little cost, 120,000 members with a 100 kB pack ran on 94 cores, at an assumed 0.12 CPU seconds
+each. The machines saturated within seconds and the run was abandoned. A join costs over 0.2 s there, whatever the pack's size.
+
+**Traffic between servers.** With ten coordinators and four origins, the coordinators sent 142 MB in a four-minute run of 600 members. Two sent 116 MB
+for 12,000 members. So much of it follows the number of pairs of servers. It was not broken down.
