@@ -105,7 +105,7 @@ The fastest class is 8% of the members and takes four fifths of its pieces from 
 Two thirds of that class's loss is in its first and last pieces. Only a longer job removes it: 12 MB gave 1.39 on three times the cores.
 
 **Why the pack did not grow.** The mean CPU suggests room for twice the bytes. But the same work took from 56 to 223 CPU seconds on different
-machines, and one machine went from 28% to 100% under a constant load. Four of the 100 reached 100% in the live run, and had most of the misses.
+machines, and one machine went from 28% to 100% under a constant load. Four saturated machines of the 100 had most of the live misses.
 Two cores and `GOGC=100` did not end that: one machine of the 500 had two thirds of them.
 
 **Arrivals.** 6,000 viewers in 70 s filled 13.5% of the budget, so 60,000 would have exceeded it. The arrivals were spread over 110 s
