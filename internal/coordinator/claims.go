@@ -13,9 +13,6 @@ import (
 
 // claimChecker holds the evidence about each current pack.
 type claimChecker struct {
-	// links has the *shardLink of each other coordinator, by address.
-	links sync.Map
-
 	mutex sync.Mutex
 	packs map[wire.ContentID]*packEvidence
 }
@@ -59,7 +56,7 @@ func (c *Coordinator) handleDeliveryReport(reporter *session, report *wire.Deliv
 	}
 	for address, part := range c.groupByCoordinator(current, deliveries) {
 		partReport := &wire.DeliveryReport{Content: report.Content, Deliveries: part}
-		if link, isRemote := c.unevenSwaps.claims.links.Load(address); isRemote {
+		if link, isRemote := c.shardLinks.Load(address); isRemote {
 			link.(*shardLink).outbox.Enqueue(partReport)
 		} else {
 			c.addDeliveries(partReport)

@@ -71,6 +71,8 @@ type Coordinator struct {
 	unevenSwaps *unevenSwaps
 	devices     *deviceTable
 	tasks       sync.WaitGroup
+	// shardLinks has the *shardLink of each other coordinator, by address.
+	shardLinks sync.Map
 }
 
 // New returns a Coordinator that serves once Run is called.

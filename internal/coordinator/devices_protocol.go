@@ -56,7 +56,7 @@ func (c *Coordinator) recordGeneration(current, previous *session, firstGenerati
 func (c *Coordinator) handleLedgerReport(session *session, report *wire.LedgerReport) {
 	report.KeepsRunning = report.KeepsRunning || session.position.KeepsRunning // Another goroutine's report may follow the last.
 	session.position = *report
-	record := c.devices.mergeRecord(session.buildDeviceRecord(nil))
+	record := c.devices.mergeRecord(c.buildDeviceRecord(session, nil))
 	if report.IsQuery {
 		record.Takeover.IsAnswer = true
 		session.outbox.Enqueue(&record)
@@ -66,30 +66,25 @@ func (c *Coordinator) handleLedgerReport(session *session, report *wire.LedgerRe
 // recordSessionEnd also tells the member's next process, which may be waiting for the last report of this one.
 func (c *Coordinator) recordSessionEnd(session *session, cause error) {
 	c.devices.expireTakeover(session.member, session.generation)
-	c.forwardDeviceRecord(c.devices.mergeRecord(session.buildDeviceRecord(cause)))
+	c.forwardDeviceRecord(c.devices.mergeRecord(c.buildDeviceRecord(session, cause)))
 }
 
 // buildDeviceRecord returns what the session has reported. endCause is nil while it runs.
-func (s *session) buildDeviceRecord(endCause error) wire.DeviceRecord {
+func (c *Coordinator) buildDeviceRecord(s *session, endCause error) wire.DeviceRecord {
 	report := s.position
 	if report.Position.Sequence == 0 {
 		return wire.DeviceRecord{Member: s.member}
 	}
 	return wire.DeviceRecord{
 		Member: s.member, Position: report.Position, LastChange: report.LastChange, PositionGeneration: s.generation,
-		IsFinal: endCause != nil && !report.KeepsRunning && s.isPositionFinal(endCause),
+		IsFinal: endCause != nil && !report.KeepsRunning && isClosedByMember(endCause) && c.hasVerifiedLedger(s),
 		// Unlike a reset, the end of the stream follows all that the process has written.
 		HasExited: errors.Is(endCause, io.EOF) && !report.KeepsRunning,
 	}
 }
 
-// isPositionFinal reports whether a session that ended with cause was closed by the
-// member, with a verified ledger. A restart must not shorten the member's verification.
-func (s *session) isPositionFinal(cause error) bool {
-	previous := s.initialDevice
-	wasVerified := previous.IsFinal || previous.PositionGeneration == 0 || previous.PositionGeneration == s.generation ||
-		time.Since(s.started) >= wire.VerificationTimeout
-	return wasVerified && !os.IsTimeout(cause) && !errors.Is(cause, net.ErrClosed) && !errors.Is(cause, context.Canceled)
+func isClosedByMember(cause error) bool {
+	return !os.IsTimeout(cause) && !errors.Is(cause, net.ErrClosed) && !errors.Is(cause, context.Canceled)
 }
 
 // sendDeviceRecords sends records to another coordinator, and then the changes that reader lists.
@@ -133,6 +128,9 @@ func (c *Coordinator) forwardDeviceRecord(record wire.DeviceRecord) {
 func (s *session) pushDeviceRecord(record wire.DeviceRecord) {
 	hasOtherPosition := record.PositionGeneration != s.generation &&
 		(record.Position != s.initialDevice.Position || record.HasExited && !s.initialDevice.HasExited)
+	if hasOtherPosition {
+		s.recordPushedPosition(record.Position)
+	}
 	if s.generation != 0 && (record.Generation > s.generation || hasOtherPosition) {
 		s.outbox.Enqueue(&record)
 	}

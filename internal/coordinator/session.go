@@ -41,6 +41,7 @@ type session struct {
 	// generation is zero for a process without a ledger.
 	generation    uint64
 	initialDevice wire.DeviceRecord
+	ledgerCheck   ledgerCheck
 
 	// These fields belong to the goroutine that receives.
 	report   wire.Report
@@ -139,6 +140,7 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 	registration.AddressProof = wire.SignAddress(c.config.Endpoint.Identity(), session.member, conn.RemoteAddress().Addr())
 	registration.Fallback = c.directory.pickFallbackContacts(snapshot.Catalog, session.member, conn.RemoteAddress().Addr(), register.ListenPort)
 	session.pushDocuments(snapshot, registration)
+	c.queryDeviceRecords(session)
 	err = c.receiveMemberMessages(ctx, session)
 	c.recordSessionEnd(session, err)
 	return err

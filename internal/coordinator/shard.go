@@ -74,8 +74,8 @@ func (c *Coordinator) serveShardLink(ctx context.Context, conn *transport.Conn, 
 	link := &shardLink{address: subscription.Address, outbox: outbox.New(conn, shardOutboxCapacity, conn.Send)}
 	defer link.outbox.Close()
 	defer c.directory.removeShardLink(link)
-	c.unevenSwaps.claims.links.Store(link.address, link)
-	defer c.unevenSwaps.claims.links.CompareAndDelete(link.address, link)
+	c.shardLinks.Store(link.address, link)
+	defer c.shardLinks.CompareAndDelete(link.address, link)
 	if c.config.Observer != nil {
 		defer c.config.Observer.DropSource(link.address)
 	}
@@ -138,6 +138,9 @@ func (c *Coordinator) handleShardMessage(link *shardLink, message wire.Message) 
 		c.directory.applyShardUpdate(link, message)
 	case *wire.DevicePage:
 		c.applyDevicePage(message)
+		if message.Query != nil {
+			c.handleDeviceQuery(link, *message.Query)
+		}
 	case *wire.DeliveryReport:
 		c.addDeliveries(message)
 	case *wire.Signal:

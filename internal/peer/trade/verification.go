@@ -8,9 +8,6 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
-// isolationTimeout replaces wire.VerificationTimeout while the peer finds nobody else to trade with.
-const isolationTimeout = 5 * time.Second
-
 // verification times the wait of a peer whose ledger is unverified.
 type verification struct {
 	deadline      time.Time // zero until the first session
@@ -34,7 +31,7 @@ func (e *Engine) updateVerificationLocked(now time.Time, openErr error) {
 	case !errors.Is(openErr, swap.ErrUnverified) || len(e.listOpenSessionsLocked()) > 0:
 	case v.isolatedSince.IsZero():
 		v.isolatedSince = now
-	case now.Sub(v.isolatedSince) >= isolationTimeout:
+	case now.Sub(v.isolatedSince) >= wire.ShortVerificationTimeout:
 		v.deadline = now
 	}
 }

@@ -12,6 +12,10 @@ import (
 // a rollback, before it relies on a ledger that no coordinator could verify.
 const VerificationTimeout = time.Minute
 
+// ShortVerificationTimeout replaces it for a member that finds nobody else to trade with, or that
+// restarts after every coordinator has stated its record.
+const ShortVerificationTimeout = 5 * time.Second
+
 // LedgerPosition identifies one durable state of a member's ledger.
 type LedgerPosition struct {
 	_ struct{} `cbor:",toarray"`
@@ -116,6 +120,15 @@ func (t Takeover) Replaces(firstGeneration, generation uint64) bool {
 // DevicePage carries changed records from one coordinator to another.
 type DevicePage struct {
 	Records []DeviceRecord `cbor:"1,keyasint"`
+	Query   *DeviceQuery   `cbor:"2,keyasint,omitempty"`
+}
+
+// DeviceQuery asks for the record of Member, on behalf of its process of Generation. The answer repeats it.
+type DeviceQuery struct {
+	_          struct{} `cbor:",toarray"`
+	Member     identity.MemberID
+	Generation uint64
+	IsAnswer   bool
 }
 
 // Type implements Message.
