@@ -165,14 +165,6 @@ func (c *Catalog) PackVersion() uint64 {
 // NextPackVersion returns the version of the next correction.
 func (c *Catalog) NextPackVersion() uint64 { return max(c.NewestVersion()+1, c.MinPackVersion) }
 
-// ContentID identifies the pack by its root and version. It is 0 if there is none.
-func (c *Catalog) ContentID() uint64 {
-	if c == nil || c.Manifest == nil {
-		return 0
-	}
-	return c.Manifest.ContentID()
-}
-
 // Describe returns a phrase by which the operator can tell two catalogs apart.
 func (c *Catalog) Describe() string {
 	pack := "no pack"
