@@ -4,6 +4,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"pollen/internal/testbed/localswarm"
 )
 
 func TestMembersDeleteWhatIsTakenDown(t *testing.T) {
@@ -36,4 +38,31 @@ func TestMembersDeleteWhatIsTakenDown(t *testing.T) {
 	assertContains(t, runCommand(t, exitSuccess, "takedown", path, "--cancel", "2"), "Takedown 3: 2 files")
 	swarm.waitForVersion(2)
 	swarm.checkPromises()
+}
+
+func TestExitOnCompleteWaitsForDueTakedowns(t *testing.T) {
+	t.Parallel()
+	const film = "Low Tide/film.mp4"
+	swarm := startTestSwarm(t, 4e6, 2)
+	swarm.startMembers(swarm.Members)
+	swarm.waitForVersion(1)
+	for _, member := range swarm.Members {
+		member.Process.Stop()
+	}
+	expectDeletion := func(member *localswarm.Member) {
+		t.Helper()
+		requireNoError(t, swarm.Join(member, "--exit-on-complete"))
+		swarm.waitUntil("the member exits", member.Process.HasExited)
+		if err, isDeleted := member.Process.Err(), isAbsent(member.OutputDirectory, film); err == nil || !isDeleted {
+			t.Fatalf("member %d: actual exit error %v and isDeleted %t, expected a failure and true\n%s", member.ID, err, isDeleted, member.Process.ReadLogTail())
+		}
+		assertContains(t, member.Process.ReadLog(), "the pack is not complete")
+	}
+	runCommand(t, exitSuccess, "takedown", swarm.Operator.Path, film, "--yes")
+	expectDeletion(swarm.Members[0])
+
+	// After a correction, the film is deleted only once it has been hashed again.
+	requireNoError(t, os.WriteFile(filepath.Join(swarm.sourceDirectory, "Night Ferry", "en.srt"), []byte("corrected"), 0o644))
+	swarm.publishSource()
+	expectDeletion(swarm.Members[1])
 }

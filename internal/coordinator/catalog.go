@@ -32,6 +32,9 @@ func (c *Coordinator) refreshCatalog() {
 	if c.config.RefreshCatalog != nil {
 		c.config.RefreshCatalog()
 	}
+	if current := c.config.Catalogs.Current(); current != c.documents.Snapshot().Catalog {
+		c.documents.AddCatalog(current) // followCatalog may run only after the CatalogStatus is sent.
+	}
 }
 
 // statedCatalog is what a member had been sent as of its last CatalogStatus.

@@ -49,7 +49,7 @@ func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) 
 	defer timer.Stop()
 	for writtenState, isRefreshDue := "", false; ; {
 		status := p.CachedStatus()
-		if p.config.ExitOnComplete && (status.IsPartial() && p.discovery.IsConfirmed(p.getCatalog()) || status.IsComplete() && p.Status().IsComplete()) {
+		if p.config.ExitOnComplete && p.isReadyToExit(status) {
 			stop(errComplete)
 		}
 		if status.State != writtenState {
@@ -69,6 +69,13 @@ func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) 
 			return
 		}
 	}
+}
+
+// isReadyToExit is the condition of Config.ExitOnComplete. It checks the takedowns last,
+// because a server sends its catalog before its confirmation.
+func (p *Peer) isReadyToExit(cached Status) bool {
+	isFinished := cached.IsPartial() && p.discovery.IsConfirmed(p.getCatalog()) || cached.IsComplete() && p.Status().IsComplete()
+	return isFinished && p.hasAppliedDueTakedowns(p.discovery.Catalog())
 }
 
 // lockStatusFile replaces the status of the previous process, and only then marks the

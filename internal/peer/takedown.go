@@ -48,3 +48,8 @@ func (p *Peer) findAppliedTakedowns() uint64 {
 	}
 	return mask
 }
+
+func (p *Peer) hasAppliedDueTakedowns(current *catalog.Catalog) bool {
+	dueMask, _ := catalog.FindDueTakedowns(current.Takedowns, p.config.Host.WallTime())
+	return dueMask&^p.findAppliedTakedowns() == 0
+}

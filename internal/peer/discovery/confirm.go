@@ -16,15 +16,18 @@ import (
 // minOriginDelay gives a coordinator time to answer before an origin is asked.
 const minOriginDelay = time.Second
 
+// Catalog returns the newest catalog, which Config.OnCatalog may not have received yet, or nil.
+func (s *Service) Catalog() *catalog.Catalog { return s.documents.Snapshot().Catalog }
+
 // IsConfirmed reports whether current names the newest pack that the discovery service knows,
 // and a server has confirmed that pack, or one that it corrects, since New.
 func (s *Service) IsConfirmed(current *catalog.Catalog) bool {
-	return s.isConfirmed.Load() && current.CombinedContentID() == s.documents.Snapshot().Catalog.CombinedContentID()
+	return s.isConfirmed.Load() && current.CombinedContentID() == s.Catalog().CombinedContentID()
 }
 
 // applyCatalogStatus reports whether the server's pack is the member's.
 func (s *Service) applyCatalogStatus(status *wire.CatalogStatus) bool {
-	isConfirmed := uint64(status.Content) == s.documents.Snapshot().Catalog.CombinedContentID()
+	isConfirmed := uint64(status.Content) == s.Catalog().CombinedContentID()
 	s.isConfirmed.Store(isConfirmed)
 	if s.config.OnConfirmation != nil {
 		s.config.OnConfirmation()
@@ -42,11 +45,11 @@ func (s *Service) reconcileDocuments(conn *transport.Conn, message wire.Message)
 		if err := s.documents.Accept(message); err != nil {
 			return err
 		}
-		isAgreed = message.Kind != wire.CatalogDocument || bytes.Equal(message.Data, s.documents.Snapshot().Catalog.Signed())
+		isAgreed = message.Kind != wire.CatalogDocument || bytes.Equal(message.Data, s.Catalog().Signed())
 	case *wire.CatalogStatus:
 		isAgreed = s.applyCatalogStatus(message)
 	}
-	if own := s.documents.Snapshot().Catalog; !isAgreed && own != nil {
+	if own := s.Catalog(); !isAgreed && own != nil {
 		return conn.Send(catalogsync.NewDocument(own))
 	}
 	return nil
@@ -58,7 +61,7 @@ func (s *Service) pollOrigins(ctx context.Context) {
 	hasAnswer := false
 	for roundCount := 0; ; roundCount++ {
 		delay, wasConfirmed := minOriginDelay, s.isConfirmed.Load()
-		switch current := s.documents.Snapshot().Catalog; {
+		switch current := s.Catalog(); {
 		case current == nil:
 		case hasAnswer || wasConfirmed:
 			interval := catalogsync.ComputeInterval(current, current.MemberCount)
@@ -69,7 +72,7 @@ func (s *Service) pollOrigins(ctx context.Context) {
 		if !wait.Sleep(ctx, delay) {
 			return
 		}
-		current := s.documents.Snapshot().Catalog
+		current := s.Catalog()
 		if current != nil && !s.IsRegistered() && s.isConfirmed.Load() == wasConfirmed {
 			hasAnswer = s.askOrigins(ctx, current)
 		}
