@@ -74,3 +74,17 @@ func TestRecoveryKeepsEveryPackAndGroup(t *testing.T) {
 	checkPacks(t, backup, 1, "Screeners")
 	checkPacks(t, backup, 2)
 }
+
+func TestSecondRecoveryKeepsAGroupThatTheFirstMissed(t *testing.T) {
+	original := initWithTwoMembers(t)
+	backup := copyDirectory(t, original)
+	expectMembers(t, 1)(original.SetGroup("jury", Reference("#1"), true))
+	requireNoError(t, publishFile(t, original, PackOptions{Name: "Screeners", Group: "jury"}, "a.mkv", 1))
+	for backup.Catalog().Sequence <= original.Catalog().Sequence {
+		requireNoError(t, backup.Recover(time.Now()))
+	}
+	backup.Catalogs.Add(original.Catalog())
+	requireNoError(t, backup.Recover(time.Now()))
+	checkPacks(t, backup, 1, "Screeners")
+	checkPacks(t, backup, 2)
+}

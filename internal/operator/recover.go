@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -83,12 +84,12 @@ func (d *Directory) Recover(now time.Time) error {
 			d.Catalogs.Add(lastSigned)
 		}
 		known := d.Catalogs.List()
-		newest := slices.MaxFunc(known, func(left, right *catalog.Catalog) int { return cmp.Compare(left.Sequence, right.Sequence) })
+		newest := slices.MaxFunc(known, compareSequences)
 		if !newest.IsSame(d.stored.Load()) && !d.matchesConfig(newest) {
 			return fmt.Errorf("signing would undo newer settings; first put them in %s:\n%s", d.getPath(ConfigFileName), formatSettings(newest))
 		}
 		merged := catalog.Merge(known)
-		merged.EgressAccount, merged.Groups, merged.PriorityMembers = newest.EgressAccount, newest.Groups, newest.PriorityMembers
+		merged.EgressAccount, merged.Groups, merged.PriorityMembers = newest.EgressAccount, mergeGroups(known), newest.PriorityMembers
 		first, err := drawRangeStart(merged.ListMemberRanges())
 		if err != nil {
 			return err
@@ -97,6 +98,20 @@ func (d *Directory) Recover(now time.Time) error {
 		merged.MinPackVersion = max(merged.MinPackVersion, uint64(now.UnixMilli()))
 		return d.writeCatalog(authority, merged)
 	})
+}
+
+func compareSequences(left, right *catalog.Catalog) int {
+	return cmp.Compare(left.Sequence, right.Sequence)
+}
+
+// mergeGroups takes each group from the newest of catalogs that has it. No command deletes a
+// group, so a catalog that lacks one was signed without knowledge of it.
+func mergeGroups(catalogs []*catalog.Catalog) map[string]catalog.MemberSet {
+	groups := map[string]catalog.MemberSet{}
+	for _, known := range slices.SortedFunc(slices.Values(catalogs), compareSequences) {
+		maps.Copy(groups, known.Groups)
+	}
+	return groups
 }
 
 // drawRangeStart returns a number from which MaxMemberCount members overlap
