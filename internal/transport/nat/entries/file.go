@@ -54,7 +54,8 @@ func openSlotFile(machine host.Host, directory string) (*slotFile, []slot) {
 	for _, slot := range slots {
 		data = appendRecord(data, uint64(slot.flow), int64(slot.expiryTime))
 	}
-	f.path, f.initialData = path, data
+	// Expired slots reserve the space, so that a disk that fills up still takes the records.
+	f.path, f.initialData = path, append(data, make([]byte, max(Limit-len(slots), 0)*recordBytes)...)
 	return f, slots
 }
 
@@ -93,12 +94,13 @@ func decodeSlots(data []byte, bootTime time.Time, uptime time.Duration) (slots [
 	return slices.DeleteFunc(slots, func(slot slot) bool { return slot.expiryTime < uptime || slot.expiryTime > uptime+Lifetime })
 }
 
-func (f *slotFile) recordFlow(slotIndex int, flow FlowID) {
+func (f *slotFile) recordFlow(slotIndex int, flow FlowID) (isRecorded bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.path != "" {
 		f.hasFailed.Store(f.writeSlotLocked(slotIndex, flow) != nil)
 	}
+	return !f.hasFailed.Load()
 }
 
 func (f *slotFile) writeSlotLocked(slotIndex int, flow FlowID) error {

@@ -54,7 +54,9 @@ func (l *Limiter) AdmitFlow(purpose Purpose, flow FlowID) error {
 	if !isAdmitted {
 		return ErrLimit
 	}
-	l.file.recordFlow(slotIndex, flow)
+	if isRecorded := l.file.recordFlow(slotIndex, flow); !isRecorded && purpose == Search {
+		return ErrLimit // The next process would not count the rest of this search.
+	}
 	return nil
 }
 

@@ -87,3 +87,25 @@ func TestFullDiskStopsOnlySearches(t *testing.T) {
 		}
 	}
 }
+
+func TestSearchIsCountedAfterAFullDiskAndARestart(t *testing.T) {
+	for _, isFullFromStart := range []bool{true, false} {
+		fileSystem := disktest.New()
+		machine, admittedCount := host.Host{FileSystem: fileSystem}, 0
+		fileSystem.SetFull(isFullFromStart)
+		for _, fillsUp := range []bool{true, false} {
+			limiter := OpenLimiter(machine, "/", 1)
+			for range Limit {
+				if limiter.AdmitFlow(Search, UniqueFlow) == nil {
+					admittedCount++
+				}
+				fileSystem.SetFull(fillsUp)
+			}
+			limiter.Close()
+			fileSystem.SetFull(false)
+		}
+		if admittedCount != int(Search) {
+			t.Errorf("full from the start %t: actual flows %d, expected %d", isFullFromStart, admittedCount, Search)
+		}
+	}
+}
