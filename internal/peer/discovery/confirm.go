@@ -86,11 +86,15 @@ func (s *Service) askOrigins(ctx context.Context, current *catalog.Catalog) (has
 		exchangeContext, cancel := context.WithTimeout(ctx, answerTimeout)
 		status, err := catalogsync.Exchange(exchangeContext, s.config.Endpoint, server, catalogsync.NewDocument(current), s.documents.Accept)
 		cancel()
-		if err == nil {
-			s.applyCatalogStatus(status)
-			return true
+		if err != nil {
+			s.config.Logger.Debug("no catalog from an origin", "error", err)
+			continue
 		}
-		s.config.Logger.Debug("no catalog from an origin", "error", err)
+		if newest := s.Catalog(); newest != current && uint64(status.Content) != newest.CombinedContentID() {
+			return s.askOrigins(ctx, newest) // status may be older than a coordinator's confirmation of newest.
+		}
+		s.applyCatalogStatus(status)
+		return true
 	}
 	return false
 }
