@@ -275,7 +275,7 @@ class Swarm:
     def check_traces(self) -> None:
         deadlines, hashes = observe.read_deadlines(Path("traces/feed")), dict[int, bytes]()
         traces = {number: read_trace(number) for number in MEMBERS}
-        unsent = observe.find_unsent_segments(Path("traces/feed"))
+        unsent = observe.find_unsent_segments(Path("feed.log").read_text(), deadlines)
         for number, member in self.members.items():
             member.number = number
             member.check_partners(traces[number], {giver: traces[giver] for giver in MEMBERS if giver not in STATE_LOSERS})

@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 STARTED, RESTORED, OPENED, HELD, WITHDRAWN, COMPLETE, REQUESTED, AGREED, BLOCK_SENT, BLOCK_RECEIVED, RECEIVED, GRANTED = range(1, 13)
-BANNED, PUBLISHED, READY, PLAYED, MISSED, REMOVED = 13, 15, 16, 17, 18, 20
+BANNED, PUBLISHED, PLAYED, MISSED, REMOVED = 13, 15, 17, 18, 20
 # Polls ignore errors, so a run fails unless it has evaluated these checks.
 COMMON_CHECKS = ["pair bound", "sent half is agreed and requested"]
 PACK_CHECKS = ["named file is whole", "complete is true", "restart keeps pieces"]
@@ -50,11 +50,10 @@ def read_deadlines(feed_directory: Path) -> dict[int, float]:
     return {event.sequence: event.nanoseconds / 1e9 + event.length / 1e3 for event in read_events(feed_directory) if event.kind == PUBLISHED}
 
 
-def find_unsent_segments(feed_directory: Path) -> set[int]:
+def find_unsent_segments(feed_log: str, deadlines: dict[int, float]) -> set[int]:
     """Returns the number that each killed feed may have given a segment that it had not yet published."""
-    events = sorted(read_events(feed_directory), key=lambda event: event.sequence)
-    next_numbers = {event.piece: event.sequence + 1 for event in events if event.kind in (PUBLISHED, READY)}  # by epoch
-    return set(sorted(next_numbers.values())[:-1])
+    epochs = [int(text) for text in re.findall(r"broadcasting.* epoch=(\d+)", feed_log)]
+    return {start + sum(start <= number < end for number in deadlines) for start, end in pairwise(epochs)} - deadlines.keys()
 
 
 def fetch_url(url: str, timeout: float = 2) -> bytes:
