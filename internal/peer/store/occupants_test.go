@@ -2,10 +2,14 @@ package store
 
 import (
 	"fmt"
+	"io/fs"
+	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
+	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/manifest"
 )
@@ -113,6 +117,35 @@ func TestTakedownOfALockedWithdrawnFileIsConfirmedOnlyAfterItsDeletion(t *testin
 	if _, err := fileSystem.Lstat(retainedPath); err == nil || m.Status().TakedownsID != 1 {
 		t.Errorf("Lstat(%s) = %v with status %+v, expected a confirmed deletion", retainedPath, err, m.Status())
 	}
+}
+
+// immutableDisk treats its file as Linux does after "chattr +i".
+type immutableDisk struct{ pinnedDisk }
+
+func (d *immutableDisk) OpenFile(path string, flag int, permissions fs.FileMode) (disk.File, error) {
+	if path == d.path && flag != os.O_RDONLY {
+		return nil, syscall.EPERM
+	}
+	return d.FS.OpenFile(path, flag, permissions)
+}
+
+func (d *immutableDisk) Rename(oldPath, newPath string) error {
+	if oldPath == newPath {
+		return nil
+	}
+	return d.pinnedDisk.Rename(oldPath, newPath)
+}
+
+func TestRemovalOfAnImmutableFileDoesNotPauseThePack(t *testing.T) {
+	fileSystem := &immutableDisk{pinnedDisk{FS: disktest.New()}}
+	m := newCompleteMember(t, fileSystem, publishDefaultPack(t))
+	fileSystem.path = m.getPath(filmPath)
+	if m.applyPreference(PreferRemove, filmPath); !slices.Equal(m.Status().LockedFiles, []string{filmPath}) {
+		t.Errorf("status = %+v, expected %s locked", m.Status(), filmPath)
+	}
+	fileSystem.path = ""
+	requireSuccess(t, m.Flush())
+	m.expectAllFilesExcept(filmPath)
 }
 
 func TestEditBeyondTheLimitOfCopiesKeepsItsPath(t *testing.T) {

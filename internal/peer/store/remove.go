@@ -2,8 +2,10 @@ package store
 
 import (
 	"errors"
+	"os"
 	"path"
 	"slices"
+	"syscall"
 	"time"
 
 	"pollen/internal/platform/disk"
@@ -114,7 +116,7 @@ func (p *pack) releaseRemovedFiles() (unwritable []int, err error) {
 		}
 		isWritable, err := p.isWritableInPlace(p.getFinalPath(index))
 		if err == nil && !isWritable {
-			if err = p.checkUnlocked(p.getFinalPath(index)); err == nil {
+			if err = p.checkRemovable(p.getFinalPath(index)); err == nil {
 				unwritable = append(unwritable, index)
 			}
 		} else if err == nil {
@@ -129,6 +131,15 @@ func (p *pack) releaseRemovedFiles() (unwritable []int, err error) {
 		return unwritable, nil
 	}
 	return unwritable, p.commitRemoval(released)
+}
+
+// checkRemovable also detects an immutable file, which POSIX lets checkUnlocked rename to
+// itself. Opening one for writing fails with EPERM, and a read-only one with EACCES.
+func (l location) checkRemovable(path string) error {
+	if err := l.useFileAt(path, os.O_RDWR, 0, func(disk.File) error { return nil }); errors.Is(err, syscall.EPERM) {
+		return err
+	}
+	return l.checkUnlocked(path)
 }
 
 // markRemovedFiles keeps a later PreferSkip from restoring files as delivered ones.
