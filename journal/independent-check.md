@@ -10,11 +10,12 @@ recorded what real processes sent and received under faults. The second read eve
 and live packages since commit 3e64928. It ran on 10 cores of an AMD EPYC machine, up to five swarms at once.
 
 ```sh
-scripts/observe.py bin /tmp/check scenarios/check-crashes.toml --seed 9301   # or any other scenario
+bin/pollen-lab run scenarios/check-crashes.toml --seed 9301   # or any other scenario
 scripts/exercise.py bin/pollen /tmp/exercise 9301 [OLDER_POLLEN]
+scripts/exercise_embargo.py bin/pollen /tmp/embargo 9301
 ```
 
-Neither script shares code with the product or the audit. During a lab run, `observe.py` compares every visible output
+No script shares code with the product or the audit. In a lab mode that has since been removed, `observe.py` compares every visible output
 file with the source, polls each status file and HLS endpoint, and reads the kernel's counters. Afterwards it computes
 each pair's balance from what the two sides *received*, by their traces. It takes the fault times and the budget's window
 from the lab.
@@ -198,6 +199,58 @@ numbers. It accepts three things that it did not:
 - An agreement to give a piece that a rollback discarded, since a handshake can reveal one. Sending it is still a violation.
 - "Complete" for an older version on a restored disk that never had the newer one. That does not count towards the 90%.
 - Since dc44b80, the loss of a piece that the trace calls removed on request. The audit takes the peer's word for the request.
+
+## Check of the embargo, block tags and locked files
+
+Another model instance checked 2c365d0, and repeated the check on f28e933. It also wrote the three fixes marked \*, which no
+other reviewer has read. The fix for an immutable file came after the repeat. Runs used real processes unless called histories.
+
+`exercise_embargo.py` follows the runbook's week, without the stream, with two servers and 12 members. It failed for a build in
+which every tag matches and keys are released a minute early. Rows without a script or scenario come from throwaway scripts.
+
+| Promise | Result on f28e933, seed 9831 |
+|---|---|
+| Nothing is readable before its release, or outside its group | 1,515 searches of members' disks and logs found no name or contents |
+| Corrupt data is never served or delivered | After 49 overwrites of partial files and tags, 171 pieces were withdrawn, nobody was banned, and all 1,062 readings of named files were right |
+| Decryption loses no piece | None in 37 kills. With 11 emulated losses of power on ext4, the origin sent 3 kB |
+| Pair bound, budget, live order, true "complete" | `exercise.py` passed, and with seed 9832 so did an upgrade from e5322c3: balance at most 2, fullest window 98.8%, none of 313 releases late |
+| 90% complete | The six `check-*` scenarios completed 154 of 154 honest members and `every-fault` 58 of 60, with no violation. Only the audit judged these |
+| The total is never exceeded | At most 99.1%, after five kinds of restored block-level snapshot, a restored backup, an empty state directory, and an added or removed origin |
+| A false claim of need earns little | On 2c365d0, one run of 60 members: the 48 fast ones, ten of them liars, got 32 extra pieces, and the 12 slow ones 392. Liars had a median stretch of 1.15 against 1.30 |
+
+| Finding | Outcome |
+|---|---|
+| **A film withdrawn from one pack and published in another went out in the clear** | Fixed, like the next three ([embargo.md](embargo.md)), and the reproductions repeated |
+| A copy that an earlier embargo's pattern selected opened with that key | Needs confirmation |
+| With no server answering, `publish` reused a key that another machine had released | Needs confirmation |
+| Two of four returning members decrypted a withdrawn film | Keys follow the catalog |
+| A member's own file at a released path kept every file locked | Fixed\*: `TestOwnFileAtAReleasedPathKeepsNoOtherFileLocked` |
+| The takedown of an immutable file during a correction paused the pack, in 6 of 6 runs | Fixed\*: `TestRemovalOfAnImmutableFileDoesNotPauseThePack`. Without a correction the member stays `complete`, names the file and confirms nothing |
+| **`check-crashes` completed 15 of 30**, and 13 on e5322c3, against 30 on 183e014 | Fixed\*: `TestRestartEndsVerificationEarlyOnlyIfNoCoordinatorHasEvidence` |
+
+Each restart began an [unverified](../docs/design/protocol.md#lost-ledgers) member's minute again. After one outage of the coordinators,
+members that crashed every few seconds refused each other until the deadline. The first guess was a lack of CPU time, because on overloaded
+cores three other scenarios failed too, and so did 183e014.
+
+| Variant, seed 9811 | Complete, of 30 | Verdict |
+|---|---|---|
+| No wait at all | 30 | Confirms the cause, and widens the exception to the pair bound |
+| The wait ends after 5 s without a piece, instead of without a session | 17, on busy cores | Too little |
+| Every exit that a coordinator sees ends the wait | 30 | An unreachable coordinator may hold the proof of a rollback |
+| **Only after 5 s in which every coordinator answered, with no further position** | 30, also with three other seeds | Chosen. The median member took 70 s, against 63 s without a wait |
+
+The scripts for earlier faults of networks, answers and members' files passed. Those of the egress total first passed without testing
+anything, because they expected the server to exit; the result above is from a version that stops it.
+
+The allowances added to the audit and the histories since 307f965 leave the five promises as strictly checked, and are stricter overall. In 110
+histories, 77% of the ledger records had no excuse for a write-off. Three things are looser or broad:
+
+- A refusal that only one side logs needs no cause. It occurred once, in a pair that had one.
+- A pair with an uneven swap may have any write-off in its ledgers, and a cause lasts for the rest of the run.
+- More viewers with a lost ledger are exempt from resuming playback, but not from order and deadlines.
+
+`exercise.py` itself accepts one more thing. A killed broadcaster may have numbered a segment that it never sent, and viewers rightly count
+that as missed. The script failed on that with 307f965 too. The upgrade was run again after that allowance learned to read e5322c3's epochs.
 
 ## Findings of the first check
 
