@@ -42,3 +42,12 @@ func (c *Cache) addLayout(added *layout) {
 		c.layouts = [2]*layout{added, c.layouts[0]}
 	}
 }
+
+// clearLayouts evicts both entries. c may be nil.
+func (c *Cache) clearLayouts() {
+	if c != nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		clear(c.layouts[:])
+	}
+}

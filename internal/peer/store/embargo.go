@@ -75,8 +75,7 @@ func (l location) addEmbargoKeys(keys []embargo.Key) error {
 	for _, key := range append(stored, added...) {
 		data = append(data, key[:]...)
 	}
-	l.cache.addLayout(nil)
-	l.cache.addLayout(nil)
+	l.cache.clearLayouts()
 	return WriteWithReserve(l, l.stateDirectory, func() error { return disk.ReplaceFile(l, l.getKeysPath(), data, 0o600) })
 }
 
@@ -106,7 +105,7 @@ func (l *layout) isCiphertext(extent manifest.Extent, data []byte) bool {
 	if extent.FileOffset == 0 || extent.FileOffset+int64(len(data)) == file.Size {
 		return !file.IsPlaintextEdge(data, extent.FileOffset)
 	}
-	return len(data) == l.header.PieceSize && merkle.HashPiece(data) == l.tree.PieceHash(int((file.Offset+extent.FileOffset)/int64(len(data))))
+	return len(data) == l.header.PieceSize && merkle.HashPiece(data) == l.tree.PieceHash(l.findPiece(extent))
 }
 
 // isUnlocking reports whether a whole file has its key, but not yet its final path.
