@@ -68,3 +68,9 @@ looks like that. Such a ticket now moves a claim back by a tenth of the pack at 
 | 3.5 to 7 | 133, 17 | 19%, 16% | 0.96, 0.96 |
 
 The median liar got no extra piece. Its stretch was 1.15, and 1.16 with the setting off.
+
+## Rates after a restart
+
+In 13 of 500 histories a liar got one or two uneven swaps. Its rate had been measured over too few reports after a coordinator's restart, or over
+its own downtime. Requiring two report intervals fixed 7 of those seeds, and a new measurement at each registration the other 6.
+The wait costs about 0.1 point: 92.21% against 92.31% with `--scale 16`, and 91.31% against 91.52% with `--scale 32`. The runs at full scale precede it.

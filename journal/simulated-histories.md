@@ -139,6 +139,16 @@ those that exhausted a pair. The check now reads the ledgers too, and needs an e
 Comparing the ledger positions of two handshakes would have needed no message. It fails when the initiator has not synced between
 them, or has restarted.
 
+## 10,000 histories of all seven kinds
+
+Seeds 700000 to 709999 on f9c0a93 had 16 failures. All 16 seeds pass with these fixes.
+
+| Seeds | Defect | Fix |
+|---|---|---|
+| NAT 701269, 707109 | A search went on unrecorded on a full disk, and the next process searched again: up to 372 router entries | The record reserves its space, and a search stops if a write fails |
+| Pack 709456 | An origin's delayed status of the previous version undid a coordinator's confirmation, for good | The member asks again if its catalog has changed meanwhile |
+| 13 of FalseNeed | [A liar looked slow after a restart](false-need.md#rates-after-a-restart) | |
+
 ## Errors of the audit
 
 | Wrong result | Change |

@@ -7,6 +7,7 @@ import (
 
 	"pollen/internal/coordinator/evidence"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )
@@ -41,6 +42,15 @@ func (c *claimChecker) useTable(current *catalog.Catalog, content wire.ContentID
 	}
 	known.header = pack.Manifest
 	use(known.table)
+}
+
+// resetRates keeps the downtime of a member that registers from counting as a low rate.
+func (c *claimChecker) resetRates(member identity.MemberID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, known := range c.packs {
+		known.table.ResetRate(member)
+	}
 }
 
 // handleDeliveryReport counts or forwards each entry, and answers with the reporter's own ticket if that has changed.

@@ -141,6 +141,7 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 	registration.Fallback = c.directory.pickFallbackContacts(snapshot.Catalog, session.member, conn.RemoteAddress().Addr(), register.ListenPort)
 	session.pushDocuments(snapshot, registration)
 	c.queryDeviceRecords(session)
+	c.unevenSwaps.claims.resetRates(session.member)
 	err = c.receiveMemberMessages(ctx, session)
 	c.recordSessionEnd(session, err)
 	return err

@@ -29,7 +29,7 @@ func TestUnevenRoundInformsBothSidesWithinTheAudience(t *testing.T) {
 		swaps.setTerms(registered, wire.UnevenTerms{Content: content, Shortfall: 1000 * uint32(member-donor), HourlyCount: 600})
 		if member != liar {
 			swaps.claims.useTable(current, content, func(table *evidence.Table) {
-				for _, age := range []time.Duration{10 * time.Minute, 0} {
+				for _, age := range []time.Duration{20 * time.Minute, 10 * time.Minute, 0} {
 					table.AddDelivery(time.Now().Add(-age), wire.Delivery{Partner: member, ByteCount: 200 << 20})
 				}
 			})

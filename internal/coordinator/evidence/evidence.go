@@ -29,6 +29,8 @@ const (
 	minCoverage = 0.75
 	// An origin ranks all tickets alike from maxTicketFactor times the most assist on, so those need no update.
 	maxTicketFactor = 2
+	// A rate over fewer than minIntervalCount delivery intervals may lack most partners' reports.
+	minIntervalCount = 2
 )
 
 // Table is the evidence about one version of a pack.
@@ -90,6 +92,13 @@ func (t *Table) AddDelivery(now time.Time, delivery wire.Delivery) {
 	t.addSwappedBytes(r, &r.sentBytes, delivery)
 }
 
+// ResetRate starts a new measurement of member's rate, as its own process does at a start.
+func (t *Table) ResetRate(member identity.MemberID) {
+	if r := t.records[member]; r != nil {
+		r.meter = demand.SwapMeter{}
+	}
+}
+
 // addSwappedBytes adds a one-for-one delivery to counter, which is a field of r.
 func (t *Table) addSwappedBytes(r *record, counter *int64, delivery wire.Delivery) {
 	if !delivery.IsUneven {
@@ -113,7 +122,10 @@ func (t *Table) LimitTerms(now time.Time, member identity.MemberID, terms wire.U
 	if terms.Shortfall == 0 {
 		return terms
 	}
-	supported := new(demand.UnevenPlanner).BuildTerms(now, t.header, t.estimateProgress(now, member, 1), demand.Donor{})
+	var supported wire.UnevenTerms
+	if progress := t.estimateProgress(now, member, 1); progress.SwapRate.MeasuredTime >= minIntervalCount*uneven.ComputeDeliveryInterval(t.header) {
+		supported = new(demand.UnevenPlanner).BuildTerms(now, t.header, progress, demand.Donor{})
+	}
 	terms.Shortfall, terms.HourlyCount = min(terms.Shortfall, supported.Shortfall), min(terms.HourlyCount, supported.HourlyCount)
 	return terms
 }

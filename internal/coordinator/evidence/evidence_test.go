@@ -55,6 +55,20 @@ func TestClaimsAreLimitedToWhatTheRateImplies(t *testing.T) {
 	}
 }
 
+func TestClaimAwaitsTwoIntervalsOfEachMeasurement(t *testing.T) {
+	table, now := NewTable(header), published
+	for range 2 {
+		for index, expected := range []bool{false, false, true} {
+			now = now.Add(interval)
+			reportDelivery(table, now, claimant, partner, 600)
+			if actual := table.LimitTerms(now, claimant, maxClaim); (actual.Shortfall > 0) != expected {
+				t.Errorf("report %d: actual terms %+v, expected a shortfall: %t", index, actual, expected)
+			}
+		}
+		table.ResetRate(claimant)
+	}
+}
+
 func TestTicketAllowsForSilentPartners(t *testing.T) {
 	const silent, expected = 3, 2160
 	table, now := NewTable(header), published
