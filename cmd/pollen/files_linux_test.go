@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,11 +15,6 @@ import (
 	"pollen/internal/platform/page/pagetest"
 	"pollen/internal/testbed/localswarm"
 )
-
-func isAbsent(path ...string) bool {
-	_, err := os.Lstat(filepath.Join(path...))
-	return errors.Is(err, fs.ErrNotExist)
-}
 
 func expectCommandOutput(t *testing.T, exitCode int, expected string, arguments ...string) {
 	t.Helper()

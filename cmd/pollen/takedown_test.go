@@ -1,12 +1,19 @@
 package main
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"pollen/internal/testbed/localswarm"
 )
+
+func isAbsent(path ...string) bool {
+	_, err := os.Lstat(filepath.Join(path...))
+	return errors.Is(err, fs.ErrNotExist)
+}
 
 func TestMembersDeleteWhatIsTakenDown(t *testing.T) {
 	t.Parallel()
