@@ -149,6 +149,14 @@ Seeds 700000 to 709999 on f9c0a93 had 16 failures. All 16 seeds pass with these 
 | Pack 709456 | An origin's delayed status of the previous version undid a coordinator's confirmation, for good | The member asks again if its catalog has changed meanwhile |
 | 13 of FalseNeed | [A liar looked slow after a restart](false-need.md#rates-after-a-restart) | |
 
+Seeds 800000 to 809999 then had 5 failures, which are not diagnosed:
+
+| Seeds | Symptom |
+|---|---|
+| Choice 800401, 805627 | Files stay in the output at paths that the version no longer has. The first replays, also on f9c0a93: three crashes interrupt a migration, the last while it retires the older version |
+| Live 807505 | A viewer neither played a segment nor reported it missed |
+| FalseNeed 801739, 804599 | A liar got one uneven swap |
+
 ## Errors of the audit
 
 | Wrong result | Change |
