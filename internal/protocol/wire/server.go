@@ -25,6 +25,8 @@ type ServerStatus struct {
 	SentBytes int64  `cbor:"4,keyasint,omitempty"`
 	// SessionCount is the number of members that are connected to the process's origin.
 	SessionCount int `cbor:"5,keyasint,omitempty"`
+	// IsCatalogUnsaved means that the process would forget its newest catalog in a restart.
+	IsCatalogUnsaved bool `cbor:"9,keyasint,omitempty"`
 }
 
 // LeaseRequest replaces the sender's lease with Fraction of what is left of the total.
