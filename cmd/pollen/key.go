@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -9,7 +10,12 @@ import (
 )
 
 func newKeyCommand() *cobra.Command {
-	command := &cobra.Command{Use: "key", Short: "Give a server its own keys, or revoke leaked ones"}
+	command := &cobra.Command{
+		Use:   "key",
+		Short: "Give a server its own keys, or revoke leaked ones",
+		Args:  cobra.NoArgs, // Cobra checks them only for a command that can run.
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
 	command.AddCommand(newKeyIssueCommand(), newKeyRevokeCommand())
 	return command
 }
@@ -56,7 +62,12 @@ func newKeyRevokeCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "revoke DIR [SERVER]",
 		Short: "Revoke the keys of SERVER, or replace those in DIR itself; invitations stay valid",
-		Args:  cobra.RangeArgs(1, 2),
+		Args: cobra.MatchAll(cobra.RangeArgs(1, 2), func(_ *cobra.Command, arguments []string) error {
+			if len(arguments) > 1 && arguments[1] == "" {
+				return errors.New("SERVER is empty; omit it to replace the keys in DIR itself")
+			}
+			return nil
+		}),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			directory, err := openForSigning(command, arguments[0])
 			if err != nil {

@@ -90,8 +90,10 @@ func TestReplacedKeysNeedNoNewInvitations(t *testing.T) {
 	}()
 	for ctx.Err() == nil {
 		if conn, err := stale.Accept(ctx); err == nil {
-			if message, err := conn.Receive(); err == nil {
-				t.Fatalf("the member sent %T to a coordinator with a revoked key", message)
+			for message, err := conn.Receive(); err == nil; message, err = conn.Receive() {
+				if document, isDocument := message.(*wire.Document); !isDocument || document.Kind != wire.CatalogDocument {
+					t.Fatalf("the member sent %T to a coordinator with a revoked key, expected only its catalog", message)
+				}
 			}
 		}
 	}

@@ -8,6 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"pollen/internal/operator"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/catalogsync"
+	"pollen/internal/protocol/wire"
 )
 
 func newRecoverCommand() *cobra.Command {
@@ -27,7 +30,7 @@ Start the servers first, so that members can tell them what the backup lacks.`,
 			if isMoved {
 				err = directory.ConfirmMove()
 			} else {
-				err = directory.Recover(time.Now())
+				err = recoverDirectory(command, directory)
 			}
 			if err != nil {
 				return err
@@ -37,6 +40,39 @@ Start the servers first, so that members can tell them what the backup lacks.`,
 	}
 	command.Flags().BoolVar(&isMoved, "moved", false, "skip no numbers, because no other copy has signed since this one was made")
 	return command
+}
+
+func recoverDirectory(command *cobra.Command, directory *operator.Directory) error {
+	silent, err := askEveryServer(command, directory)
+	if err != nil {
+		return err
+	}
+	known := directory.Catalogs.List()
+	if err := directory.Recover(time.Now(), silent...); err != nil {
+		return err
+	}
+	printList(command, `Servers that do not answer; run "pollen recover" again if one returns and is outdated`, silent, catalogsync.Server.String)
+	for _, change := range directory.ListRecoveryChanges(known) {
+		fmt.Fprintf(command.OutOrStdout(), "Changed: %s.\n", change)
+	}
+	return nil
+}
+
+// askEveryServer repeats the exchange while an answer adds a catalog, which may list other servers or
+// revoke the directory's keys. It returns the servers that did not answer the last one.
+func askEveryServer(command *cobra.Command, directory *operator.Directory) (silent []catalogsync.Server, err error) {
+	for asked := (*catalog.Catalog)(nil); asked != directory.Catalog(); {
+		asked = directory.Catalog()
+		if isReplaced, err := directory.ReplaceRevokedKeys(); err != nil {
+			return nil, err
+		} else if isReplaced {
+			fmt.Fprintf(command.OutOrStdout(), "Replaced the keys in %s, which were revoked after this copy was made. Restart its servers.\n", directory.Path)
+		}
+		if silent, _, err = deliverToServers(command, directory, &wire.Document{Kind: wire.CatalogDocument}); err != nil {
+			return nil, err
+		}
+	}
+	return silent, nil
 }
 
 func printRecovery(output io.Writer, directory *operator.Directory) error {

@@ -9,11 +9,11 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
-// followCatalog offers each current catalog to c.documents, which applies the members'
+// followCatalog offers each last signed catalog to c.documents, which applies the members'
 // rule: it keeps only a catalog that supersedes the previous one.
 func (c *Coordinator) followCatalog(ctx context.Context) {
-	c.config.Catalogs.Follow(ctx, 0, func(current *catalog.Catalog) error {
-		c.documents.AddCatalog(current)
+	c.config.Catalogs.Follow(ctx, 0, func(*catalog.Catalog) error {
+		c.offerCatalog()
 		c.documents.AddReleasedKeys(c.config.Catalogs.ReleasedKeys())
 		return nil
 	})
@@ -32,8 +32,13 @@ func (c *Coordinator) refreshCatalog() {
 	if c.config.RefreshCatalog != nil {
 		c.config.RefreshCatalog()
 	}
-	if current := c.config.Catalogs.Current(); current != c.documents.Snapshot().Catalog {
-		c.documents.AddCatalog(current) // followCatalog may run only after the CatalogStatus is sent.
+	c.offerCatalog() // followCatalog may run only after the CatalogStatus is sent.
+}
+
+// offerCatalog does not use Holder.Current, which in a conflict is not what its signature covers.
+func (c *Coordinator) offerCatalog() {
+	if held := c.config.Catalogs.List(); len(held) > 0 && held[0] != c.documents.Snapshot().Catalog {
+		c.documents.AddCatalog(held[0])
 	}
 }
 

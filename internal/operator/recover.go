@@ -1,16 +1,15 @@
 package operator
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 )
 
@@ -75,21 +74,26 @@ func (d *Directory) ConfirmMove() error {
 	})
 }
 
-// Recover lets a directory that is or may be outdated sign again. It signs the
-// union of everything in Catalogs, and skips the member and version numbers that
-// an unknown catalog may have used.
-func (d *Directory) Recover(now time.Time) error {
+// Recover lets a directory that is or may be outdated sign again. It signs the catalog.Merge of
+// Catalogs, and skips the member and version numbers that an unknown catalog may have used.
+//
+// An unknown catalog may also have held a release. So Recover holds each one that is overdue, and
+// every scheduled one if there are silentServers, which may have that catalog.
+func (d *Directory) Recover(now time.Time, silentServers ...catalogsync.Server) error {
 	return d.runLocked(func(authority *identity.Authority) error {
 		if lastSigned, _, err := d.readCheckpoint(); err == nil {
 			d.Catalogs.Add(lastSigned)
 		}
 		known := d.Catalogs.List()
-		newest := slices.MaxFunc(known, compareSequences)
-		if !newest.IsSame(d.stored.Load()) && !d.matchesConfig(newest) {
-			return fmt.Errorf("signing would undo newer settings; first put them in %s:\n%s", d.getPath(ConfigFileName), formatSettings(newest))
-		}
 		merged := catalog.Merge(known)
-		merged.EgressAccount, merged.Groups, merged.PriorityMembers = newest.EgressAccount, mergeGroups(known), newest.PriorityMembers
+		if err := d.checkSettingsKept(known, merged); err != nil {
+			return err
+		}
+		for index, entry := range merged.Embargoes {
+			if (entry.IsDue(now) || len(silentServers) > 0) && !d.Catalogs.ReleasedKeys().Contains(entry.ID) {
+				merged.Embargoes[index].Time = 0
+			}
+		}
 		first, err := drawRangeStart(merged.ListMemberRanges())
 		if err != nil {
 			return err
@@ -100,18 +104,19 @@ func (d *Directory) Recover(now time.Time) error {
 	})
 }
 
-func compareSequences(left, right *catalog.Catalog) int {
-	return cmp.Compare(left.Sequence, right.Sequence)
-}
-
-// mergeGroups takes each group from the newest of catalogs that has it. No command deletes a
-// group, so a catalog that lacks one was signed without knowledge of it.
-func mergeGroups(catalogs []*catalog.Catalog) map[string]catalog.MemberSet {
-	groups := map[string]catalog.MemberSet{}
-	for _, known := range slices.SortedFunc(slices.Values(catalogs), compareSequences) {
-		maps.Copy(groups, known.Groups)
+// checkSettingsKept returns an error unless pollen.toml has each setting whose last change is in another of
+// known than the directory's own catalog. known has the last signed catalog first.
+func (d *Directory) checkSettingsKept(known []*catalog.Catalog, merged catalog.Catalog) error {
+	isKept := true
+	for _, setting := range catalog.ListSettings() {
+		source := setting.FindLastChange(known)
+		setting.Copy(&merged, source)
+		isKept = isKept && (source.IsSame(d.stored.Load()) || setting.IsEqual(source, new(d.applyConfig(*source))))
 	}
-	return groups
+	if isKept {
+		return nil
+	}
+	return fmt.Errorf("signing would undo newer settings; first put them in %s:\n%s", d.getPath(ConfigFileName), formatSettings(&merged))
 }
 
 // drawRangeStart returns a number from which MaxMemberCount members overlap

@@ -68,9 +68,27 @@ func (d *Directory) RevokeServerKeys(name string) error {
 	if err != nil || name != "" {
 		return err
 	}
-	return d.runLocked(func(*identity.Authority) error {
-		return saveServerKeys(authority, d.Catalog(), "", listServerRoles(), d.getPath(keyDirectoryName))
-	})
+	return d.runLocked(d.replaceOwnKeysLocked)
+}
+
+// ReplaceRevokedKeys replaces the keys in the directory, and reports true, if the catalog revokes any of them.
+// A restored backup has such keys, and no server would answer it.
+func (d *Directory) ReplaceRevokedKeys() (bool, error) {
+	isRevoked := func(role identity.Role) bool {
+		key, err := d.LoadIdentity(role)
+		return err == nil && d.CheckKey(key) != nil
+	}
+	if !slices.ContainsFunc(listServerRoles(), isRevoked) {
+		return false, nil
+	}
+	return true, d.runLocked(d.replaceOwnKeysLocked)
+}
+
+func (d *Directory) replaceOwnKeysLocked(authority *identity.Authority) (err error) {
+	if err = saveServerKeys(authority, d.Catalog(), "", listServerRoles(), d.getPath(keyDirectoryName)); err == nil {
+		d.serverKey, err = d.findServerKey()
+	}
+	return err
 }
 
 // CheckKey returns an error that wraps ErrKeyRevoked if the catalog revokes server.

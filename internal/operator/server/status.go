@@ -38,6 +38,10 @@ func (p *Process) describeServer() wire.ServerStatus {
 	described := wire.ServerStatus{
 		Account: status.Egress.Account, SentBytes: status.Egress.SentBytes, SessionCount: status.Origin.SessionCount, LiveAlert: status.Origin.Live.Alert,
 	}
+	// The caller takes the answer as confirmation that a restart keeps the catalog that it has offered.
+	if p.config.Directory.CheckCurrent() != nil {
+		described.IsCatalogUnsaved = p.replica.SaveNewCatalogs(p.roles[0].stateDirectory) != nil // SaveCatalogs logs the error.
+	}
 	if status.Problem != nil {
 		described.Problem = status.Problem.Error()
 	}

@@ -72,6 +72,9 @@ type Catalog struct {
 	Groups map[string]MemberSet `cbor:"24,keyasint,omitempty"`
 	// RevokedKeys has the server keys that no node accepts any more.
 	RevokedKeys []identity.DeviceKey `cbor:"15,keyasint,omitempty"`
+	// ShareChanges is ascending by FormerSequence.
+	ShareChanges []ShareChange `cbor:"16,keyasint,omitempty"`
+	History      History       `cbor:"32,keyasint,omitzero"`
 
 	signed []byte
 }
@@ -117,8 +120,8 @@ func (c *Catalog) validate() error {
 	if c.Budget < 0 || c.AssistLimit < 0 || c.EgressLimit < 0 || slices.ContainsFunc(c.ListMemberRanges(), isNegative) {
 		return errors.New("budget, assist limit, egress limit or member count is negative")
 	}
-	if !slices.IsSorted(c.Revoked) || !slices.IsSorted(c.PriorityMembers) {
-		return errors.New("revoked or priority members are not in ascending order")
+	if !slices.IsSorted(c.Revoked) || !slices.IsSorted(c.PriorityMembers) || !slices.IsSorted(c.History.Restrictions) {
+		return errors.New("revoked members, priority members or restrictions are not in ascending order")
 	}
 	if c.DonorPercent > MaxDonorPercent {
 		return fmt.Errorf("donor percent is %d, more than the limit of %d", c.DonorPercent, MaxDonorPercent)

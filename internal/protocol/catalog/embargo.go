@@ -19,6 +19,10 @@ type Embargo struct {
 	SealedPattern []byte `cbor:"4,keyasint"`
 	// Time is when the servers release the key, in Unix seconds, or zero if only a command does.
 	Time int64 `cbor:"5,keyasint,omitempty"`
+	// IsRetired marks an index that conflicting catalogs gave to different embargoes. No other field is set.
+	IsRetired bool `cbor:"6,keyasint,omitempty"`
+	// Precedes, unless it is zero, is an older embargo whose pattern the operator listed after this one.
+	Precedes embargo.ID `cbor:"7,keyasint,omitempty"`
 }
 
 // ReleaseTime returns Time, or the zero value if there is none.
@@ -39,7 +43,7 @@ func (c *Catalog) FindNextRelease(member identity.MemberID, released embargo.Key
 		return next, false
 	}
 	for _, entry := range c.Embargoes {
-		if released.Contains(entry.ID) {
+		if entry.IsRetired || released.Contains(entry.ID) {
 			continue
 		}
 		if pack, _ := c.FindPack(entry.Pack); !c.IsInAudience(pack, member) {
@@ -55,8 +59,16 @@ func (c *Catalog) FindNextRelease(member identity.MemberID, released embargo.Key
 // listMissingEmbargoes returns the embargoes of other that c lacks.
 func (c *Catalog) listMissingEmbargoes(other *Catalog) []Embargo {
 	return slices.DeleteFunc(slices.Clone(other.Embargoes), func(listed Embargo) bool {
-		return slices.ContainsFunc(c.Embargoes, func(own Embargo) bool { return own.ID == listed.ID })
+		_, exists := c.findEmbargo(listed.ID)
+		return exists || listed.IsRetired
 	})
+}
+
+func (c *Catalog) findEmbargo(id embargo.ID) (Embargo, bool) {
+	if index := slices.IndexFunc(c.Embargoes, func(own Embargo) bool { return own.ID == id && !own.IsRetired }); index >= 0 {
+		return c.Embargoes[index], true
+	}
+	return Embargo{}, false
 }
 
 // ReleasedKeys returns the keys of the embargoes that are known to have ended.

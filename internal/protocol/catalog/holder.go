@@ -19,7 +19,8 @@ type Holder struct {
 	operatorKey ed25519.PublicKey
 
 	mutex        sync.Mutex
-	catalogs     []*Catalog // descending by compareCatalogs; replaced, never modified
+	catalogs     []*Catalog // the last signed first; replaced, never modified
+	current      *Catalog
 	releasedKeys embargo.KeySet
 	changed      wait.Broadcast
 }
@@ -32,12 +33,11 @@ func NewHolder(operatorKey ed25519.PublicKey) *Holder {
 // OperatorKey returns the key that the holder trusts.
 func (h *Holder) OperatorKey() ed25519.PublicKey { return h.operatorKey }
 
-// Current returns the catalog with the newest pack, or nil if there is none yet.
+// Current returns the catalog to follow, or nil if there is none yet. In a conflict, that is the Merge of List.
 func (h *Holder) Current() *Catalog {
-	if held := h.List(); len(held) > 0 {
-		return held[0]
-	}
-	return nil
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.current
 }
 
 // Changed returns a channel that is closed when List or ReleasedKeys changes.
@@ -60,7 +60,7 @@ func (h *Holder) Follow(ctx context.Context, retryInterval time.Duration, apply 
 	}
 }
 
-// List returns Current, followed by the catalogs that conflict with it. The
+// List returns the last signed catalog, followed by the catalogs that conflict with it. The
 // caller must not modify the result.
 func (h *Holder) List() []*Catalog {
 	h.mutex.Lock()
@@ -93,7 +93,10 @@ func (h *Holder) Add(candidate *Catalog) bool {
 		return false
 	}
 	h.catalogs = append(slices.DeleteFunc(slices.Clone(h.catalogs), candidate.Supersedes), candidate)
-	slices.SortFunc(h.catalogs, func(left, right *Catalog) int { return compareCatalogs(right, left) })
+	slices.SortFunc(h.catalogs, compareLastSignedFirst)
+	if h.current = candidate; len(h.catalogs) > 1 {
+		h.current = new(Merge(h.catalogs))
+	}
 	h.changed.Notify()
 	return true
 }

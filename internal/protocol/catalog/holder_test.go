@@ -44,8 +44,8 @@ func TestHolderKeepsOnlyNewerAndConflictingCatalogs(t *testing.T) {
 		isKept                bool
 		expectedSequences     []uint64
 	}{
-		{5, 2, true, []uint64{5}}, {5, 2, false, []uint64{5}}, {4, 2, false, []uint64{5}}, {6, 1, true, []uint64{5, 6}},
-		{6, 1, false, []uint64{5, 6}}, {7, 2, true, []uint64{7}}, {7, 3, true, []uint64{7, 7}}, {9, 3, true, []uint64{9}},
+		{5, 2, true, []uint64{5}}, {5, 2, false, []uint64{5}}, {4, 2, false, []uint64{5}}, {6, 1, true, []uint64{6, 5}},
+		{6, 1, false, []uint64{6, 5}}, {7, 2, true, []uint64{7}}, {7, 3, true, []uint64{7, 7}}, {9, 3, true, []uint64{9}},
 	} {
 		changed := holder.Changed()
 		isKept, err := holder.Accept(signCatalog(t, authority, newCatalog(step.sequence, step.packVersion)))

@@ -21,6 +21,8 @@ type Takedown struct {
 	Time int64 `cbor:"2,keyasint,omitempty"`
 	// ID is random, and tells apart the takedowns of conflicting catalogs.
 	ID uint32 `cbor:"3,keyasint"`
+	// IsRetired marks an index that conflicting catalogs gave to different takedowns. No other field is set.
+	IsRetired bool `cbor:"4,keyasint,omitempty"`
 }
 
 // IsDue reports whether t applies at now.
@@ -39,16 +41,20 @@ func FindDueTakedowns(takedowns []Takedown, now time.Time) (mask uint64, digests
 	return mask, digests
 }
 
-// mergeTakedowns returns own with the takedowns and cancellations of other that it lacks, and whether there were any.
-func mergeTakedowns(own, other []Takedown) (merged []Takedown, isChanged bool) {
-	merged = slices.Clone(own)
-	for _, takedown := range other {
-		switch index := slices.IndexFunc(merged, func(known Takedown) bool { return known.ID == takedown.ID }); {
-		case index < 0:
-			merged, isChanged = append(merged, takedown), true
-		case len(takedown.Digests) == 0 && len(merged[index].Digests) > 0:
-			merged[index], isChanged = takedown, true
-		}
+func (c *Catalog) findTakedown(id uint32) (Takedown, bool) {
+	if index := slices.IndexFunc(c.Takedowns, func(own Takedown) bool { return own.ID == id && !own.IsRetired }); index >= 0 {
+		return c.Takedowns[index], true
 	}
-	return merged, isChanged
+	return Takedown{}, false
+}
+
+// lacksTakedown reports whether c lacks other or its cancellation.
+func (c *Catalog) lacksTakedown(other Takedown) bool {
+	own, exists := c.findTakedown(other.ID)
+	return !other.IsRetired && (!exists || len(other.Digests) == 0 && len(own.Digests) > 0)
+}
+
+// uniteDigests returns the ascending union.
+func uniteDigests(left, right []manifest.Digest) []manifest.Digest {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(left, right))))
 }

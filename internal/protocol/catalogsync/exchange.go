@@ -67,6 +67,21 @@ func NewDocument(signed *catalog.Catalog) *wire.Document {
 	return &wire.Document{Kind: wire.CatalogDocument, Data: signed.Signed()}
 }
 
+// RefuseRevokedKeys makes endpoint refuse the servers whose keys any of catalogs revokes, and send them those catalogs.
+func RefuseRevokedKeys(endpoint *transport.Endpoint, catalogs ...*catalog.Catalog) {
+	var keys []identity.DeviceKey
+	var notice []*wire.Document
+	for _, held := range catalogs {
+		if len(held.RevokedKeys) > 0 {
+			keys, notice = append(keys, held.RevokedKeys...), append(notice, NewDocument(held))
+		}
+	}
+	if len(notice) > 0 {
+		endpoint.SetRevocationNotice(notice[0])
+	}
+	endpoint.SetRevokedKeys(keys)
+}
+
 // NewKeysDocument returns the message that carries the released keys of catalogs.
 func NewKeysDocument(catalogs *catalog.Holder) *wire.Document {
 	return &wire.Document{Kind: wire.KeysDocument, Data: catalogs.ReleasedKeys().Signed()}
@@ -113,9 +128,9 @@ func Answer(conn *transport.Conn, catalogs *catalog.Holder, offer *wire.Document
 			return err
 		}
 	}
-	held := catalogs.List()
+	current := catalogs.Current()
 	var messages []wire.Message
-	for _, other := range held {
+	for _, other := range catalogs.List() {
 		if !bytes.Equal(other.Signed(), offer.Data) {
 			messages = append(messages, NewDocument(other))
 		}
@@ -123,7 +138,7 @@ func Answer(conn *transport.Conn, catalogs *catalog.Holder, offer *wire.Document
 	if keys := NewKeysDocument(catalogs); len(keys.Data) > 0 && !bytes.Equal(keys.Data, offer.Data) {
 		messages = append(messages, keys)
 	}
-	status := &wire.CatalogStatus{Content: wire.ContentID(held[0].CombinedContentID())}
+	status := &wire.CatalogStatus{Content: wire.ContentID(current.CombinedContentID())}
 	if conn.Remote().Role != identity.RoleMember && describeServer != nil {
 		status.Server = new(describeServer())
 		status.Server.Problem, status.Server.LiveAlert = truncateText(status.Server.Problem), truncateText(status.Server.LiveAlert)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,11 +32,16 @@ type Replica struct {
 	// LocalIndexes has the index of each server that runs in this process. Those
 	// share Catalogs, so they are not asked.
 	LocalIndexes map[identity.Role]int
+	// LocalServers has those servers by address.
+	LocalServers []Server
 	Host         host.Host
 	Logger       *slog.Logger
 
 	mutex   sync.Mutex
 	results map[Server]Result
+
+	saveMutex sync.Mutex
+	saved     savedState
 }
 
 // Result is the outcome of an exchange with one server.
@@ -76,14 +82,21 @@ func (r *Replica) CatchUp(ctx context.Context, self *identity.Identity, stateDir
 	return r.AskServersOnce(ctx, self, &wire.Document{Kind: wire.CatalogDocument})
 }
 
-// AskServersOnce runs one exchange with every server, from an endpoint of its own.
+// AskServersOnce runs one exchange with every server, from an endpoint of its own. A server that
+// cannot save an offered catalog counts as not answering.
 func (r *Replica) AskServersOnce(ctx context.Context, self *identity.Identity, offer *wire.Document) error {
 	endpoint, err := transport.Listen(transport.Config{Identity: self, Host: r.Host})
 	if err != nil {
 		return fmt.Errorf("exchange catalogs with the servers: %w", err)
 	}
-	endpoint.SetRevokedKeys(r.Catalogs.Current().RevokedKeys)
+	RefuseRevokedKeys(endpoint, r.Catalogs.List()...)
 	r.askServers(ctx, endpoint, offer, catchUpTimeout)
+	for _, result := range r.ListResults() {
+		if offer.Kind == wire.CatalogDocument && len(offer.Data) > 0 && result.Status != nil && result.Status.IsCatalogUnsaved {
+			r.Logger.Warn("a server cannot save the catalog, and forgets it if it restarts", "server", result.Server.String())
+			r.recordResult(result.Server, nil)
+		}
+	}
 	return errors.Join(ctx.Err(), endpoint.Close())
 }
 
@@ -94,7 +107,7 @@ func (r *Replica) PollServers(ctx context.Context, endpoint *transport.Endpoint)
 	defer wait.StartTask(ctx, func(ctx context.Context) { r.forwardReleasedKeys(ctx, endpoint) })()
 	loggedFaults := map[Server]string{}
 	for {
-		serverCount := len(r.LocalIndexes) + len(r.listRemoteServers())
+		serverCount := len(r.LocalIndexes) + len(r.LocalServers) + len(r.listRemoteServers())
 		if !wait.Sleep(ctx, ComputeInterval(r.Catalogs.Current(), serverCount*(serverCount-1))) {
 			return
 		}
@@ -173,21 +186,10 @@ func (r *Replica) FindFirstOriginAccount() string {
 	return ""
 }
 
-// SaveCatalogs saves each new catalog in stateDirectory until ctx is done.
-func (r *Replica) SaveCatalogs(ctx context.Context, stateDirectory string) {
-	r.Catalogs.Follow(ctx, time.Minute, func(*catalog.Catalog) error {
-		err := r.Catalogs.SaveRecord(r.Host.FS(), stateDirectory)
-		if err != nil {
-			r.Logger.Error("cannot save the catalog", "error", err)
-		}
-		return err
-	})
-}
-
 func (r *Replica) listRemoteServers() (servers []Server) {
 	for _, role := range []identity.Role{identity.RoleCoordinator, identity.RoleOrigin} {
 		for index, server := range ListServers(r.Catalogs.Current(), role) {
-			if localIndex, hasRole := r.LocalIndexes[role]; !hasRole || index != localIndex {
+			if localIndex, hasRole := r.LocalIndexes[role]; (!hasRole || index != localIndex) && !slices.Contains(r.LocalServers, server) {
 				servers = append(servers, server)
 			}
 		}

@@ -1,0 +1,74 @@
+package operator
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"pollen/internal/operator/config"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+)
+
+// ListRecoveryChanges returns a sentence for each number, release time, audience and group in
+// which the catalog that Recover has signed differs from one of known.
+func (d *Directory) ListRecoveryChanges(known []*catalog.Catalog) (changes []string) {
+	current := d.Catalog()
+	for _, former := range known {
+		changes = slices.Concat(changes, d.listEmbargoChanges(former), listTakedownChanges(current, former), listAudienceChanges(current, former))
+	}
+	return slices.Compact(slices.Sorted(slices.Values(changes)))
+}
+
+func (d *Directory) listEmbargoChanges(former *catalog.Catalog) (changes []string) {
+	for index, entry := range d.Catalog().Embargoes {
+		formerIndex := slices.IndexFunc(former.Embargoes, func(other catalog.Embargo) bool { return other.ID == entry.ID })
+		if entry.IsRetired || formerIndex < 0 {
+			continue
+		}
+		if formerIndex != index {
+			changes = append(changes, fmt.Sprintf("embargo %d had the number %d, which also named another embargo", index+1, formerIndex+1))
+		}
+		if formerTime := former.Embargoes[formerIndex].Time; formerTime != entry.Time && !d.Catalogs.ReleasedKeys().Contains(entry.ID) {
+			changes = append(changes, fmt.Sprintf(`embargo %d is %s, and was %s; "pollen release" changes that`, index+1, describeReleaseTime(entry.Time), describeReleaseTime(formerTime)))
+		}
+	}
+	return changes
+}
+
+func describeReleaseTime(unixTime int64) string {
+	if unixTime == 0 {
+		return "held"
+	}
+	return fmt.Sprintf("scheduled for %v", config.Instant(unixTime))
+}
+
+func listTakedownChanges(current, former *catalog.Catalog) (changes []string) {
+	for index, takedown := range current.Takedowns {
+		formerIndex := slices.IndexFunc(former.Takedowns, func(other catalog.Takedown) bool { return other.ID == takedown.ID })
+		if !takedown.IsRetired && formerIndex >= 0 && formerIndex != index {
+			changes = append(changes, fmt.Sprintf("takedown %d, of %d files, had the number %d in catalog %d, and that number also named another takedown",
+				index+1, len(takedown.Digests), formerIndex+1, former.Sequence))
+		}
+	}
+	return changes
+}
+
+func listAudienceChanges(current, former *catalog.Catalog) (changes []string) {
+	for _, formerPack := range former.Packs {
+		if pack, _ := current.FindPack(formerPack.Name); pack.Group != formerPack.Group {
+			changes = append(changes, fmt.Sprintf(`pack %q is for %q, and was for %q; "pollen publish --group" changes that`,
+				pack.Name, cmp.Or(pack.Group, Everybody), cmp.Or(formerPack.Group, Everybody)))
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(former.Groups)) {
+		isKept := func(member identity.MemberID) bool {
+			return current.Groups[name].Contains(member) || current.IsRevoked(member)
+		}
+		if lost := slices.DeleteFunc(slices.Clone(former.Groups[name]), isKept); len(lost) > 0 {
+			changes = append(changes, fmt.Sprintf(`group %q lacks %d members that one catalog listed, such as #%d; "pollen group" adds them`, name, len(lost), lost[0]))
+		}
+	}
+	return changes
+}

@@ -1,0 +1,57 @@
+package operator
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"pollen/internal/protocol/embargo"
+)
+
+// ReleaseDelay is how long a server that may have missed a hold listens before it releases a key, so
+// that a member or another server can bring the catalog with the hold.
+const ReleaseDelay = time.Minute
+
+// ReleaseSchedule ends embargoes at their times, for one uninterrupted period in which a server listens.
+// It is not safe for concurrent use.
+type ReleaseSchedule struct {
+	directory *Directory
+	start     time.Time
+	// startWallTime is the wallTime of the first call of ReleaseDueKeys.
+	startWallTime time.Time
+	// awaitedTimes has each release time that was seen before it was due.
+	awaitedTimes map[embargo.ID]int64
+}
+
+// NewReleaseSchedule starts the period.
+func (d *Directory) NewReleaseSchedule() *ReleaseSchedule {
+	return &ReleaseSchedule{directory: d, start: time.Now(), awaitedTimes: map[embargo.ID]int64{}}
+}
+
+// ReleaseDueKeys adds the keys that are due at wallTime to Catalogs.ReleasedKeys. Its error names each that it withholds.
+//
+// A key that was due at the start of the period waits for ReleaseDelay. In a restored backup every key does, and one
+// that was overdue when it was first seen needs a command.
+func (s *ReleaseSchedule) ReleaseDueKeys(wallTime time.Time) (err error) {
+	s.startWallTime = cmp.Or(s.startWallTime, wallTime)
+	for index, entry := range s.directory.Catalog().Embargoes {
+		if !entry.IsDue(wallTime) {
+			s.awaitedTimes[entry.ID] = entry.Time
+			continue
+		}
+		if s.directory.Catalogs.ReleasedKeys().Contains(entry.ID) {
+			continue
+		}
+		_, isCopy, _ := s.directory.readCheckpoint() // A server without the operator key has no checkpoint.
+		switch {
+		case isCopy && s.awaitedTimes[entry.ID] != entry.Time:
+			err = errors.Join(err, fmt.Errorf(`embargo %d is overdue, but %w, which may lack a hold; "pollen release" ends it`, index+1, ErrCopied))
+		case (isCopy || entry.IsDue(s.startWallTime)) && time.Since(s.start) < ReleaseDelay:
+			err = errors.Join(err, fmt.Errorf("embargo %d waits until this server has listened for %v, because it may have missed a hold", index+1, ReleaseDelay))
+		default:
+			err = errors.Join(err, s.directory.releaseKey(entry))
+		}
+	}
+	return err
+}

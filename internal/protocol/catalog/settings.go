@@ -1,0 +1,58 @@
+package catalog
+
+import (
+	"reflect"
+	"slices"
+)
+
+// Setting is a part of a catalog that comes from pollen.toml.
+type Setting struct {
+	// Name is its key in History.Revisions.
+	Name string
+	// Copy sets it in target, which must be a shallow copy that has yet to be signed, to its value in source.
+	Copy func(target, source *Catalog)
+	// getScaledValue is nil unless the operator can state the setting in copies of the packs.
+	getScaledValue func(*Catalog) int64
+}
+
+const (
+	budgetKey      = "budget"
+	assistLimitKey = "assist_limit"
+	egressLimitKey = "egress_limit"
+)
+
+// ListSettings returns every Setting.
+func ListSettings() []Setting {
+	return []Setting{
+		{budgetKey, func(target, source *Catalog) { target.Budget = source.Budget }, func(c *Catalog) int64 { return c.Budget }},
+		{assistLimitKey, func(target, source *Catalog) { target.AssistLimit = source.AssistLimit }, func(c *Catalog) int64 { return c.AssistLimit }},
+		{egressLimitKey, func(target, source *Catalog) { target.EgressLimit = source.EgressLimit }, nil},
+		{"name", func(target, source *Catalog) { target.Name = source.Name }, nil},
+		{"origins", func(target, source *Catalog) { target.Origins = source.Origins }, nil},
+		{"coordinators", func(target, source *Catalog) { target.Coordinators = source.Coordinators }, nil},
+		{"uneven_swaps_percent", func(target, source *Catalog) { target.DonorPercent = source.DonorPercent }, nil},
+		{"notice", func(target, source *Catalog) { target.Notice = source.Notice }, nil},
+		{"order", copyOrders, nil},
+	}
+}
+
+func copyOrders(target, source *Catalog) {
+	target.Order, target.Packs = source.Order, slices.Clone(target.Packs)
+	for index, pack := range target.Packs {
+		if other, exists := source.FindPack(pack.Name); exists {
+			target.Packs[index].Order = other.Order
+		}
+	}
+}
+
+// IsEqual reports whether left and right have the same value of s.
+func (s Setting) IsEqual(left, right *Catalog) bool {
+	changed := *left
+	s.Copy(&changed, right)
+	return reflect.DeepEqual(&changed, left)
+}
+
+// FindLastChange returns the first of catalogs that has the latest change of s.
+func (s Setting) FindLastChange(catalogs []*Catalog) *Catalog {
+	return findLastChange(catalogs, s.Name)
+}
