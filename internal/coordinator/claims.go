@@ -67,7 +67,7 @@ func (c *Coordinator) handleDeliveryReport(reporter *session, report *wire.Deliv
 	for address, part := range c.groupByCoordinator(current, deliveries) {
 		partReport := &wire.DeliveryReport{Content: report.Content, Deliveries: part}
 		if link, isRemote := c.shardLinks.Load(address); isRemote {
-			link.(*shardLink).outbox.Enqueue(partReport)
+			link.(*shardLink).outbox.EnqueueRelayed(partReport)
 		} else {
 			c.addDeliveries(partReport)
 		}

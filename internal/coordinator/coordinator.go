@@ -23,6 +23,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"pollen/internal/platform/host"
+	"pollen/internal/platform/keyedlimit"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
@@ -70,7 +71,9 @@ type Coordinator struct {
 	directory   *directory
 	unevenSwaps *unevenSwaps
 	devices     *deviceTable
-	tasks       sync.WaitGroup
+	// memberMessages outlives the sessions, so that registering again gains a member nothing.
+	memberMessages *keyedlimit.Limiter[identity.MemberID]
+	tasks          sync.WaitGroup
 	// shardLinks has the *shardLink of each other coordinator, by address.
 	shardLinks sync.Map
 }
@@ -80,6 +83,7 @@ func New(config Config) *Coordinator {
 	return &Coordinator{
 		config: config, documents: metadata.NewCache(config.OperatorKey), directory: newDirectory(config.Match, config.Host.NewRandom()),
 		devices: newDeviceTable(), unevenSwaps: newUnevenSwaps(config.Host.NewRandom()),
+		memberMessages: keyedlimit.New[identity.MemberID](memberMessagesPerSecond, memberMessageBurst),
 	}
 }
 

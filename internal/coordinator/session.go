@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"pollen/internal/platform/outbox"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
@@ -20,7 +18,7 @@ import (
 )
 
 const (
-	memberOutboxCapacity = 32
+	memberOutboxCapacity = 64
 	// Messages beyond this rate are read later, which bounds the egress and CPU
 	// time that one member can cause.
 	memberMessagesPerSecond = 16
@@ -99,6 +97,9 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 	if err := register.Report.Validate(); err != nil {
 		return err
 	}
+	if err := c.waitForRegistration(ctx, conn); err != nil {
+		return err
+	}
 	var generation uint64
 	var device wire.DeviceRecord
 	if register.HasLedger {
@@ -147,8 +148,15 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 	return err
 }
 
+// waitForRegistration counts Register as one of the member's messages. The wait ends with
+// conn, which a further connection of the member displaces, so that few can wait at once.
+func (c *Coordinator) waitForRegistration(ctx context.Context, conn *transport.Conn) error {
+	ctx, cancel := conn.BindContext(ctx)
+	defer cancel()
+	return c.memberMessages.WaitForTokens(ctx, conn.Remote().Member, 1)
+}
+
 func (c *Coordinator) receiveMemberMessages(ctx context.Context, session *session) error {
-	limiter := rate.NewLimiter(memberMessagesPerSecond, memberMessageBurst)
 	for {
 		message, err := receiveWithin(session.conn, session.computeSilenceTimeout())
 		if err != nil {
@@ -156,7 +164,7 @@ func (c *Coordinator) receiveMemberMessages(ctx context.Context, session *sessio
 		}
 		session.takeOver()
 		if _, isProbe := message.(*wire.Probe); !isProbe {
-			if err := limiter.Wait(ctx); err != nil {
+			if err := c.memberMessages.WaitForTokens(ctx, session.member, 1); err != nil {
 				return err
 			}
 		}
@@ -188,7 +196,7 @@ func (c *Coordinator) handleMemberMessage(session *session, message wire.Message
 		c.handleDeliveryReport(session, message)
 	case *wire.Signal:
 		if target := c.directory.findOutbox(message.Target, true); target != nil {
-			target.Enqueue(&wire.Signal{Target: message.Target, Source: session.getContact(), Search: message.Search})
+			target.EnqueueRelayed(&wire.Signal{Target: message.Target, Source: session.getContact(), Search: message.Search})
 		}
 	case *wire.Document:
 		if message.Kind == wire.KeysDocument && len(message.Data) == 0 {

@@ -21,7 +21,7 @@ const (
 	shardHeartbeatInterval = 5 * time.Second
 	shardSilenceTimeout    = 3 * shardHeartbeatInterval
 	shardRedialInterval    = time.Second
-	shardOutboxCapacity    = 4096
+	shardOutboxCapacity    = 8192
 )
 
 // shardLink is the connection between two coordinators. Both sides send a
@@ -145,7 +145,7 @@ func (c *Coordinator) handleShardMessage(link *shardLink, message wire.Message) 
 		c.addDeliveries(message)
 	case *wire.Signal:
 		if target := c.directory.findOutbox(message.Target, false); target != nil {
-			target.Enqueue(message)
+			target.EnqueueRelayed(message)
 		}
 	case *wire.StatusBatch:
 		if c.config.Observer != nil {

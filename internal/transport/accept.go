@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"pollen/internal/platform/host"
+	"pollen/internal/platform/keyedlimit"
 	"pollen/internal/platform/wait"
 )
 
@@ -33,7 +34,7 @@ const (
 // does it hold a slot, and only those delay the next accept.
 type inboundLimits struct {
 	awaitingHello    *fairPool[netip.Prefix]
-	sourceRates      *keyedLimiter[netip.Prefix]
+	sourceRates      *keyedlimit.Limiter[netip.Prefix]
 	replySlots       semaphore
 	replyRate        *rate.Limiter
 	awaitingFinished *fairPool[netip.Prefix]
@@ -45,7 +46,7 @@ type inboundLimits struct {
 func newInboundLimits(limits Limits, descriptorLimit int) *inboundLimits {
 	return &inboundLimits{
 		awaitingHello:           newFairPool[netip.Prefix](limits.PendingSockets),
-		sourceRates:             newKeyedLimiter[netip.Prefix](limits.SourceHandshakesPerSecond, limits.PendingSockets),
+		sourceRates:             keyedlimit.New[netip.Prefix](limits.SourceHandshakesPerSecond, limits.PendingSockets),
 		replySlots:              make(semaphore, limits.Handshakes),
 		replyRate:               rate.NewLimiter(rate.Limit(float64(limits.PendingSockets)/minPoolTurnover.Seconds()), limits.Handshakes),
 		awaitingFinished:        newFairPool[netip.Prefix](limits.PendingSockets),
@@ -122,7 +123,7 @@ func (h *inboundHandshake) run(ctx context.Context, config *tls.Config) error {
 	if err := h.reader.loadRecord(); err != nil {
 		return err
 	}
-	if err := h.limits.sourceRates.waitForToken(ctx, h.source); err != nil {
+	if err := h.limits.sourceRates.WaitForTokens(ctx, h.source, 1); err != nil {
 		return err
 	}
 	h.leavePool()

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"crypto/tls"
 	"io"
 	"net"
@@ -127,6 +128,19 @@ func (c *Conn) SetPriority(priority uplink.Priority) { c.priority.Store(uint32(p
 
 // Done returns a channel that Close closes.
 func (c *Conn) Done() <-chan struct{} { return c.done }
+
+// BindContext returns a context that also ends with the connection. The caller must cancel it.
+func (c *Conn) BindContext(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(parent)
+	go func() {
+		select {
+		case <-c.done:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	return ctx, cancel
+}
 
 // SetReadDeadline makes Receive fail with os.ErrDeadlineExceeded after deadline.
 // The zero time removes the deadline.

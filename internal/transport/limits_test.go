@@ -1,11 +1,9 @@
 package transport
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"pollen/internal/protocol/identity"
@@ -29,33 +27,6 @@ func TestFairPoolEvictsTheOldestLeaseOfTheLargestOwner(t *testing.T) {
 	if pool.usedSize != 0 || len(pool.owners)+pool.ranking.Len() != 0 {
 		t.Errorf("the released pool has size %d and owners %v, expected none", pool.usedSize, pool.owners)
 	}
-}
-
-func TestKeyedLimiterSeparatesKeysAndForgetsIdleOnes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		limiter := newKeyedLimiter[int](1, 1)
-		if !limiter.allowEvent(0) || limiter.allowEvent(0) || !limiter.allowEvent(1) {
-			t.Error("expected exactly one event for each key")
-		}
-		ctx, cancel := context.WithCancel(t.Context())
-		for range 100 {
-			go func() { _ = limiter.waitForToken(ctx, 0) }()
-		}
-		synctest.Wait()
-		time.AfterFunc(time.Millisecond, cancel)
-		start := time.Now()
-		requireNoError(t, limiter.waitForToken(t.Context(), 0))
-		if actual := time.Since(start).Round(time.Millisecond); actual != time.Second {
-			t.Errorf("waited %s behind cancelled calls, expected 1s", actual)
-		}
-		for key := range 10_000 {
-			limiter.allowEvent(key)
-			time.Sleep(time.Second)
-		}
-		if actual := len(limiter.buckets); actual > minSweepSize {
-			t.Errorf("kept %d buckets, expected at most %d", actual, minSweepSize)
-		}
-	})
 }
 
 func TestNewConnectionOfAMemberDisplacesItsOldest(t *testing.T) {

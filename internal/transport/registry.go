@@ -56,7 +56,7 @@ func (e *Endpoint) refuseRevokedKey(conn *Conn) error {
 // many. Close waits for the matching call of removeConn.
 func (e *Endpoint) addConn(conn *Conn) error {
 	member := conn.remote.Member
-	if conn.remote.Role == identity.RoleMember && !e.memberConnections.allowEvent(member) {
+	if conn.remote.Role == identity.RoleMember && !e.memberConnections.AllowEvent(member) {
 		return fmt.Errorf("%w of %d a second for member %d", ErrConnectionLimit, memberConnectionsPerSecond, member)
 	}
 	displaced, err := e.insertConn(conn)

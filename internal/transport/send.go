@@ -81,6 +81,9 @@ func (c *Conn) sendBatch(messages []wire.Message) (err error) {
 	if len(messages) == 0 {
 		return nil
 	}
+	if !c.waitForDocumentCopies(messages) {
+		return c.closeCause
+	}
 	byteCount := measureFrames(messages)
 	record, ok := c.waitForUplink(messages, byteCount)
 	if !ok {

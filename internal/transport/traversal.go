@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"pollen/internal/platform/host"
+	"pollen/internal/platform/keyedlimit"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport/nat"
 	"pollen/internal/transport/nat/entries"
@@ -115,9 +116,9 @@ func (e *Endpoint) dispatchDatagrams() {
 // answerObservations runs on a server until the endpoint closes.
 func (e *Endpoint) answerObservations() {
 	total := rate.NewLimiter(observationsPerSecond, observationsPerSecond)
-	sources := newKeyedLimiter[netip.Prefix](sourceObservationsPerSecond, sourceObservationsPerSecond)
+	sources := keyedlimit.New[netip.Prefix](sourceObservationsPerSecond, sourceObservationsPerSecond)
 	nat.ServeObservations(e.config.Host.Network, e.udp, func(source netip.Addr) bool {
-		return sources.allowEvent(getSource(source)) && total.Allow() && e.chargeDatagram(nat.DatagramBytes)
+		return sources.AllowEvent(getSource(source)) && total.Allow() && e.chargeDatagram(nat.DatagramBytes)
 	})
 }
 

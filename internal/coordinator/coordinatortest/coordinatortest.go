@@ -21,6 +21,7 @@ import (
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/testbed/simnet"
 	"pollen/internal/transport"
 )
 
@@ -32,6 +33,8 @@ type Cluster struct {
 	Authority        *identity.Authority
 	Addresses        []string
 	StateDirectories []string
+	// Machines is empty unless the cluster is simulated.
+	Machines []*simnet.Host
 
 	t         testing.TB
 	endpoints []*transport.Endpoint

@@ -22,6 +22,7 @@ func StartSimulatedCluster(t testing.TB, count int) (*Cluster, *simnet.Network) 
 	c.catalogs, c.stops = make([]*catalog.Holder, count), make([]func(), count)
 	for range count {
 		machine := network.AddHost(simnet.HostConfig{})
+		c.Machines = append(c.Machines, machine)
 		endpoint, err := transport.Listen(transport.Config{
 			Identity: identitytest.NewServer(t, c.Authority, identity.RoleCoordinator), Host: host.Host{Network: machine.NewProcess()}, Address: ":7400",
 		})

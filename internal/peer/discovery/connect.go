@@ -105,6 +105,7 @@ func (s *Service) listSignalPathsLocked(target identity.MemberID) (paths []func(
 // receivedSignal is a signal for this member, and the path that it came by.
 type receivedSignal struct {
 	*wire.Signal
+	sender      signalSender
 	sendToRelay func(wire.Message)
 }
 
@@ -113,9 +114,15 @@ func (s *Service) acceptSignal(signal receivedSignal) {
 	case s.documents.Snapshot().Catalog.IsRevoked(signal.Source.Member):
 	case signal.Search != nil && signal.Search.Step != wire.SearchRequested:
 		s.deliverSearchResponse(signal.Signal)
-	default:
+	case s.admitSignal(signal):
 		trySend(s.signals, signal)
 	}
+}
+
+func (s *Service) admitSignal(signal receivedSignal) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.answerQuota.admitRoute(time.Now(), signal.sender, signal.Source)
 }
 
 func (s *Service) answerSignals(ctx context.Context) {

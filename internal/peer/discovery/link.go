@@ -127,7 +127,7 @@ func (l *Link) handleSignal(signal *wire.Signal) {
 	if signal.Target == l.discovery.config.Identity.Member() {
 		// A partner can replay a member's request for probes, so it relays one only during an outage.
 		if signal.Search == nil || !l.discovery.IsRegistered() {
-			l.discovery.acceptSignal(receivedSignal{signal, l.send})
+			l.discovery.acceptSignal(receivedSignal{signal, signalSender{l.partner, true}, l.send})
 		}
 		return
 	}

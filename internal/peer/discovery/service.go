@@ -81,12 +81,13 @@ type Service struct {
 	// isConfirmed is set while the last server to state its pack stated the member's.
 	isConfirmed atomic.Bool
 
-	mutex   sync.Mutex
-	self    wire.Contact
-	session *session // nil unless registered with a coordinator
-	links   map[identity.MemberID]*Link
-	book    *addressBook
-	queues  map[wire.ContentID]*candidateQueue
+	mutex       sync.Mutex
+	self        wire.Contact
+	session     *session // nil unless registered with a coordinator
+	links       map[identity.MemberID]*Link
+	book        *addressBook
+	answerQuota answerQuota
+	queues      map[wire.ContentID]*candidateQueue
 	// addressProof is from the last registration.
 	addressProof wire.AddressProof
 	// quota is the last one received. It stays in force without a coordinator.
@@ -109,6 +110,7 @@ func New(config Config) *Service {
 		self:          wire.Contact{Member: config.Identity.Member()},
 		links:         map[identity.MemberID]*Link{},
 		book:          newAddressBook(config.Host.NewRandom()),
+		answerQuota:   answerQuota{},
 		queues:        map[wire.ContentID]*candidateQueue{},
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())

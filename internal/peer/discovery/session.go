@@ -201,7 +201,7 @@ func (s *Service) receiveFromCoordinator(session *session) error {
 		case *wire.DeviceRecord:
 			err = s.handleDeviceRecord(session, message)
 		case *wire.Signal:
-			s.acceptSignal(receivedSignal{message, session.sendSignal})
+			s.acceptSignal(receivedSignal{message, signalSender{member: message.Source.Member}, session.sendSignal})
 		case *wire.Candidates:
 			err = session.recordAnswer()
 			s.acceptIntroductions(message)

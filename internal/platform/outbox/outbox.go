@@ -30,10 +30,16 @@ func New[T any](conn io.Closer, capacity int, send func(items ...T) error) *Queu
 
 // Enqueue queues items for one call of send. It drops them and reports false if
 // capacity items are already waiting, or the Queue is closing.
-func (q *Queue[T]) Enqueue(items ...T) bool {
+func (q *Queue[T]) Enqueue(items ...T) bool { return q.enqueueBelow(q.capacity, items...) }
+
+// EnqueueRelayed is Enqueue for an item that a third party has caused. Such items
+// fill at most half of the Queue, so they never displace the owner's.
+func (q *Queue[T]) EnqueueRelayed(item T) bool { return q.enqueueBelow(q.capacity/2, item) }
+
+func (q *Queue[T]) enqueueBelow(limit int, items ...T) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.isClosing || len(q.items) >= q.capacity {
+	if q.isClosing || len(q.items) >= limit {
 		return false
 	}
 	q.items = append(q.items, items...)

@@ -64,3 +64,16 @@ func TestFailedSendClosesTheConnection(t *testing.T) {
 		}
 	})
 }
+
+func TestRelayedItemsLeaveRoomForTheOwners(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue, _ := newPipeQueue(4)
+		defer queue.Close()
+		for queue.EnqueueRelayed('r') {
+			synctest.Wait()
+		}
+		if !queue.Enqueue('o') {
+			t.Error("relayed items have filled the queue, expected room for the owner's")
+		}
+	})
+}

@@ -36,6 +36,13 @@ type Delivery struct {
 // Type implements Message.
 func (*DeliveryReport) Type() Type { return typeDeliveryReport }
 
+func (m *DeliveryReport) checkFieldSizes() error {
+	if len(m.Deliveries) > MaxDeliveryCount {
+		return fmt.Errorf("%d deliveries, limit %d", len(m.Deliveries), MaxDeliveryCount)
+	}
+	return nil
+}
+
 // ShortfallTicket is a coordinator's statement to the origins that a member's swaps will leave
 // PieceCount pieces missing at the deadline. The zero value is no ticket.
 type ShortfallTicket struct {

@@ -154,7 +154,11 @@ func (d *Decoder) readPayload(reader io.Reader, length int) ([]byte, error) {
 func (d *Decoder) parsePayload(message Message, payload []byte) error {
 	parser, ok := message.(binaryMessage)
 	if !ok {
-		return cborDecoder.Unmarshal(payload, message)
+		err := cborDecoder.Unmarshal(payload, message)
+		if relayed, ok := message.(relayedMessage); ok && err == nil {
+			return relayed.checkFieldSizes()
+		}
+		return err
 	}
 	d.cursor = Cursor{data: payload}
 	parser.parsePayload(&d.cursor)

@@ -28,6 +28,13 @@ type PortSearch struct {
 	Proof AddressProof `cbor:"3,keyasint,omitempty"`
 }
 
+func (m *Signal) checkFieldSizes() error {
+	if m.Search != nil && len(m.Search.Proof) > maxAddressProofBytes {
+		return fmt.Errorf("the address proof has %d bytes, limit %d", len(m.Search.Proof), maxAddressProofBytes)
+	}
+	return nil
+}
+
 const (
 	addressProofDomain   = "address/1"
 	maxAddressProofBytes = 192

@@ -58,6 +58,14 @@ type binaryMessage interface {
 	parsePayload(payload *Cursor)
 }
 
+// relayedMessage is a Message whose fields the receiver passes on to a third node. The decoder allows
+// more than a message's limit and a relay adds fields, so without limits on the fields themselves the
+// relay's encoder could fail, which ends the connection to the third node instead of the sender's.
+type relayedMessage interface {
+	Message
+	checkFieldSizes() error
+}
+
 // registration tells the decoder how to handle one Type.
 type registration struct {
 	newMessage      func() Message

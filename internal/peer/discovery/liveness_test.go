@@ -1,0 +1,84 @@
+package discovery
+
+import (
+	"log/slog"
+	"net/netip"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pollen/internal/coordinator/coordinatortest"
+	"pollen/internal/platform/host"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/wire"
+	"pollen/internal/testbed/simnet"
+	"pollen/internal/transport"
+)
+
+// startIdleMember runs a complete member on machine, and returns once it is registered.
+func startIdleMember(t *testing.T, cluster *coordinatortest.Cluster, machine *simnet.Host) *Service {
+	t.Helper()
+	device, system := identitytest.NewMember(t, cluster.Authority, 1, cluster.Addresses...), host.Host{Network: machine.NewProcess()}
+	endpoint, err := transport.Listen(transport.Config{Identity: device, Host: system, Address: ":7410"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	member := New(Config{
+		Endpoint: endpoint, Identity: device, Host: system, Logger: slog.New(slog.DiscardHandler),
+		Report: func() wire.Report { return wire.Report{Content: packContent, State: wire.StateComplete} },
+	})
+	coordinatortest.RunService(t, endpoint, member.Run)
+	coordinatortest.WaitUntil(t, "the member is registered", member.IsRegistered)
+	return member
+}
+
+func TestIdleMemberLeavesASilentCoordinator(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, network := coordinatortest.StartSimulatedCluster(t, 2)
+		for index := range cluster.Addresses {
+			cluster.PublishCatalog(index, catalog.Catalog{Sequence: 2, MemberCount: 100, Budget: 1e6})
+		}
+		member := startIdleMember(t, cluster, network.AddHost(simnet.HostConfig{}))
+		first := member.getSession()
+		if time.Sleep(10 * time.Minute); member.getSession() != first {
+			t.Fatal("the member has left a coordinator that answers")
+		}
+		index := slices.Index(cluster.Addresses, first.conn.RemoteAddress().String())
+		cluster.Machines[index].SetSuspended(true)
+		defer cluster.Machines[index].SetSuspended(false)
+		cluster.PublishCatalog(1-index, catalog.Catalog{Sequence: 3, MemberCount: 100, Budget: 1e6})
+		if time.Sleep(time.Minute + 15*time.Second); member.Catalog().Sequence != 3 {
+			t.Errorf("the member has catalog %d, expected the other coordinator's 3", member.Catalog().Sequence)
+		}
+	})
+}
+
+func TestOneSenderCannotSpendTheEntriesForAnswers(t *testing.T) {
+	member := newMember(t, identitytest.NewMember(t, identitytest.NewAuthority(t), 1), "")
+	countQueued := func(sender signalSender, sourceCount, portCount int) (queuedCount int) {
+		for index := range sourceCount * portCount {
+			route := wire.Route{Public: netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(1+index%portCount))}
+			source := wire.Contact{Member: sender.member + identity.MemberID(index/portCount), Route: route}
+			member.acceptSignal(receivedSignal{Signal: &wire.Signal{Target: 1, Source: source}, sender: sender})
+			if len(member.signals) > 0 {
+				<-member.signals
+				queuedCount++
+			}
+		}
+		return queuedCount
+	}
+	if actual := countQueued(signalSender{member: 2}, 1, 240); actual != maxSourceRouteCount {
+		t.Errorf("answered %d routes of one member, expected %d", actual, maxSourceRouteCount)
+	}
+	if actual := countQueued(signalSender{3, true}, 240, 1); actual != maxRelayedRouteCount {
+		t.Errorf("answered %d sources of one partner, expected %d", actual, maxRelayedRouteCount)
+	}
+	for range 20 {
+		if countQueued(signalSender{member: 2}, 1, 1)+countQueued(signalSender{member: 4}, 1, 1) != 2 {
+			t.Fatal("a repeated route or another member's signal was dropped")
+		}
+	}
+}
