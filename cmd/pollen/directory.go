@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -11,19 +12,50 @@ import (
 	"pollen/internal/protocol/catalogsync"
 )
 
-// openForSigning opens the operator directory at path with everything that the
-// servers know, so that it refuses to sign if it is outdated.
-func openForSigning(command *cobra.Command, path string) (*operator.Directory, error) {
+// lockedDirectoryKey indexes the directory of openForSigning in its command's context.
+type lockedDirectoryKey struct{}
+
+// closeLockedDirectory releases the lock of openForSigning, if command has taken it.
+func closeLockedDirectory(command *cobra.Command) error {
+	if ctx := command.Context(); ctx != nil {
+		if directory, isLocked := ctx.Value(lockedDirectoryKey{}).(*operator.Directory); isLocked {
+			return directory.Close()
+		}
+	}
+	return nil
+}
+
+// openWithoutLock is openForSigning for a command that signs nothing, and so may run beside one that does.
+func openWithoutLock(command *cobra.Command, path string) (*operator.Directory, error) {
 	directory, err := operator.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	directory.MinSequence = uint64(time.Now().UnixMilli())
+	_, err = catchUp(command, directory)
+	return directory, err
+}
+
+// catchUp adds to directory what the servers know.
+func catchUp(command *cobra.Command, directory *operator.Directory) (*catalogsync.Replica, error) {
 	replica := &catalogsync.Replica{Catalogs: directory.Catalogs, Logger: newLogger(command)}
-	err = replica.CatchUp(command.Context(), directory.ServerKey(), directory.ListStateDirectories())
+	err := replica.CatchUp(command.Context(), directory.ServerKey(), directory.ListStateDirectories())
 	directory.FirstOriginAccount = replica.FindFirstOriginAccount()
 	directory.AreServersSilent = !slices.ContainsFunc(replica.ListResults(), func(result catalogsync.Result) bool { return result.Status != nil })
+	return replica, err
+}
+
+// openForSigning locks the operator directory at path until command ends, and opens it with
+// everything that the servers know, so that it refuses to sign if it is outdated.
+func openForSigning(command *cobra.Command, path string) (*operator.Directory, error) {
+	directory, err := operator.OpenLocked(command.Context(), path)
+	if err != nil {
+		return nil, err
+	}
+	command.SetContext(context.WithValue(command.Context(), lockedDirectoryKey{}, directory))
+	directory.MinSequence = uint64(time.Now().UnixMilli())
+	replica, err := catchUp(command, directory)
 	previousLimit := directory.Catalog().EgressLimit
+	directory.AdoptCheckpoint()
 	command.PostRunE = func(*cobra.Command, []string) error { // Every command that signs applies pollen.toml.
 		if limit := directory.Catalog().EgressLimit; limit == 0 || previousLimit != 0 && limit >= previousLimit {
 			return nil

@@ -30,16 +30,12 @@ was invited before gets the same invitation again.`,
 			return errors.New("expected DIR and either --count or a CSV file")
 		},
 		RunE: func(command *cobra.Command, arguments []string) error {
-			directory, err := openForSigning(command, arguments[0])
-			if err != nil {
-				return err
-			}
 			if len(arguments) == 1 {
-				return inviteCount(command, directory, count)
+				return inviteCount(command, arguments[0], count)
 			}
 			options.path = arguments[1]
 			return options.processList(func(list *operator.MemberList) error {
-				return inviteList(command, directory, list, areNewRowsConfirmed)
+				return inviteList(command, arguments[0], list, areNewRowsConfirmed)
 			})
 		},
 	}
@@ -51,7 +47,11 @@ was invited before gets the same invitation again.`,
 	return command
 }
 
-func inviteCount(command *cobra.Command, directory *operator.Directory, count int) error {
+func inviteCount(command *cobra.Command, path string, count int) error {
+	directory, err := openForSigning(command, path)
+	if err != nil {
+		return err
+	}
 	members, err := directory.AddMembers(count)
 	if err != nil {
 		return err
@@ -64,7 +64,11 @@ func inviteCount(command *cobra.Command, directory *operator.Directory, count in
 	return err
 }
 
-func inviteList(command *cobra.Command, directory *operator.Directory, list *operator.MemberList, areNewRowsConfirmed bool) error {
+func inviteList(command *cobra.Command, path string, list *operator.MemberList, areNewRowsConfirmed bool) error {
+	directory, err := openForSigning(command, path)
+	if err != nil {
+		return err
+	}
 	result, err := directory.InviteList(list, areNewRowsConfirmed, command.OutOrStdout())
 	if errors.Is(err, operator.ErrOtherKeyColumn) {
 		return fmt.Errorf("%w\nUse the earlier --key-column, or add --new-people if nobody in the new rows was invited before", err)

@@ -7,11 +7,11 @@ import (
 )
 
 func newLookupCommand() *cobra.Command {
-	return addSelection(&cobra.Command{
+	return addSelectionWithOpener(&cobra.Command{
 		Use:     "lookup",
 		Short:   "Print lost invitations again, by email address or member number",
 		Example: "  pollen lookup festival one@example.org",
-	}, func(command *cobra.Command, directory *operator.Directory, selection operator.Selection) error {
+	}, openWithoutLock, func(command *cobra.Command, directory *operator.Directory, selection operator.Selection) error {
 		members, err := directory.FindMembers(selection)
 		if err != nil {
 			return err

@@ -33,7 +33,11 @@ the embargoes.`,
 			if len(arguments) == 1 && (isScheduling || isConfirmed) {
 				return errors.New(`--at, --hold and --yes need the NUMBER of an embargo, which "pollen release DIR" lists`)
 			}
-			directory, err := openForSigning(command, arguments[0])
+			openDirectory := openWithoutLock
+			if isScheduling {
+				openDirectory = openForSigning
+			}
+			directory, err := openDirectory(command, arguments[0])
 			if err != nil {
 				return err
 			}

@@ -51,8 +51,15 @@ func (o *listOptions) processList(action func(*operator.MemberList) error) error
 	return fmt.Errorf("%w\nwrote every bad row to %s", err, o.badRowsPath)
 }
 
+type selectionAction func(*cobra.Command, *operator.Directory, operator.Selection) error
+
 // addSelection makes command call action with DIR and either MEMBER or the list in --file.
-func addSelection(command *cobra.Command, action func(*cobra.Command, *operator.Directory, operator.Selection) error) *cobra.Command {
+func addSelection(command *cobra.Command, action selectionAction) *cobra.Command {
+	return addSelectionWithOpener(command, openForSigning, action)
+}
+
+// addSelectionWithOpener reads the list before it calls openDirectory, so that a slow pipe holds no lock.
+func addSelectionWithOpener(command *cobra.Command, openDirectory func(*cobra.Command, string) (*operator.Directory, error), action selectionAction) *cobra.Command {
 	var options listOptions
 	options.addFlags(command)
 	command.Flags().StringVar(&options.path, "file", "", "read the members from `FILE`: a member list, or one address per line")
@@ -64,14 +71,17 @@ func addSelection(command *cobra.Command, action func(*cobra.Command, *operator.
 		return errors.New("expected DIR and either one email address or quoted \"#NUMBER\", or --file with its options")
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		directory, err := openForSigning(command, arguments[0])
-		if err != nil {
-			return err
+		runAction := func(selection operator.Selection) error {
+			directory, err := openDirectory(command, arguments[0])
+			if err != nil {
+				return err
+			}
+			return action(command, directory, selection)
 		}
 		if len(arguments) == 2 {
-			return action(command, directory, operator.Reference(arguments[1]))
+			return runAction(operator.Reference(arguments[1]))
 		}
-		return options.processList(func(list *operator.MemberList) error { return action(command, directory, list) })
+		return options.processList(func(list *operator.MemberList) error { return runAction(list) })
 	}
 	return command
 }

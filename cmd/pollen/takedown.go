@@ -29,7 +29,11 @@ copies included, and keep their own edits. Without a PATH, this lists the takedo
 			if isCancellation && len(paths) > 0 || !at.IsZero() && len(paths) == 0 {
 				return errors.New("--cancel takes no PATH, and --at needs one")
 			}
-			directory, err := openForSigning(command, arguments[0])
+			openDirectory := openWithoutLock
+			if isCancellation || len(paths) > 0 {
+				openDirectory = openForSigning
+			}
+			directory, err := openDirectory(command, arguments[0])
 			if err == nil && isCancellation {
 				err = directory.CancelTakedown(cancelledNumber)
 			} else if err == nil && len(paths) > 0 {

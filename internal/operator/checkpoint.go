@@ -42,6 +42,14 @@ func (d *Directory) writeCheckpoint(signed *catalog.Catalog) error {
 	return errors.Join(disk.WriteAndSync(file, []byte(fileID), int64(len(encoded))), file.Close())
 }
 
+// AdoptCheckpoint adds to Catalogs the change of a command that was interrupted after it had signed.
+// The next signature includes that change, so a command must plan with it.
+func (d *Directory) AdoptCheckpoint() {
+	if lastSigned, _, err := d.readCheckpoint(); err == nil { // checkNewestLocked reports a failure.
+		d.Catalogs.Add(lastSigned)
+	}
+}
+
 // readCheckpoint gives fs.ErrNotExist for a directory from a release without
 // checkpoints. A file without an ID is from an interrupted command, not a copy.
 func (d *Directory) readCheckpoint() (signed *catalog.Catalog, isCopy bool, err error) {

@@ -2,7 +2,7 @@
 // published packs and the signed catalog.
 //
 // Only the subdirectory "private" holds the operator's key and the members'
-// names; servers run from a copy without it. Every change takes a lock, writes
+// names; servers run from a copy without it. A command holds a lock from its first read, writes
 // each file atomically and replaces the catalog last, so an interrupted command
 // can simply be repeated. A directory that is outdated, or that is a copy and so
 // may be, signs nothing until Recover has run.
@@ -13,6 +13,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -62,6 +63,7 @@ type Directory struct {
 
 	serverKey *identity.Identity
 	stored    atomic.Pointer[catalog.Catalog] // the catalog file as last read or written
+	lock      io.Closer                       // nil unless it is from OpenLocked
 }
 
 // Open reads the configuration and the catalog. It does not need the

@@ -2,9 +2,12 @@ package operator
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"os"
 	"path"
 	"slices"
 	"time"
@@ -38,7 +41,25 @@ func (d *Directory) ReleaseEmbargo(number int) error {
 	if err != nil {
 		return err
 	}
-	return disk.WriteFile(d.getPath(releasedKeysFileName), d.Catalogs.ReleasedKeys().Signed(), 0o644)
+	lock, err := waitForLock(context.Background(), d.lockReleasedKeys)
+	if err != nil {
+		return err
+	}
+	_ = d.loadReleasedKeys() // Another command may have added a key. A damaged file is replaced.
+	return errors.Join(disk.WriteFile(d.getPath(releasedKeysFileName), d.Catalogs.ReleasedKeys().Signed(), 0o644), lock.Close())
+}
+
+// lockReleasedKeys has a lock of its own, because a release needs no private subdirectory and must not wait for a publication.
+func (d *Directory) lockReleasedKeys() (io.Closer, error) {
+	path := d.getPath(releasedKeysFileName + ".lock")
+	file, err := os.OpenFile(path, os.O_RDONLY|os.O_CREATE, 0o644) // Unlike with LockFile's mode, every user can then lock it.
+	if err == nil {
+		err = file.Close()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return disk.OS{}.LockFile(path, false)
 }
 
 // ReleaseDueKeys adds the keys that are due at now to Catalogs.ReleasedKeys.
@@ -116,16 +137,23 @@ func (d *Directory) loadEmbargoKeys() embargo.KeySet {
 }
 
 func (d *Directory) newMissingKeyError() error {
-	return fmt.Errorf("%s lacks the key of an embargo; run \"pollen apply\" on the machine that has the operator key, and copy the file to the servers",
-		d.getPath(packDirectoryName, embargoKeysFileName))
+	path := d.getPath(packDirectoryName, embargoKeysFileName)
+	if _, err := disk.ReadFile(disk.OS{}, path, embargo.MaxKeySetSize); errors.Is(err, fs.ErrPermission) {
+		return fmt.Errorf("read the keys of the embargoes: %w", err)
+	}
+	return fmt.Errorf("%s lacks the key of an embargo; run \"pollen apply\" on the machine that has the operator key, and copy the file to the servers", path)
 }
 
-// saveEmbargoKeys derives the keys of next, and writes them unless the file has them all.
-func (d *Directory) saveEmbargoKeys(authority *identity.Authority, next *catalog.Catalog) error {
-	var keys embargo.KeySet
-	for _, entry := range next.Embargoes {
+func deriveEmbargoKeys(authority *identity.Authority, current *catalog.Catalog) (keys embargo.KeySet) {
+	for _, entry := range current.Embargoes {
 		keys = keys.Union(embargo.SignKey(authority, authority.DeriveEmbargoKey(entry.Salt)))
 	}
+	return keys
+}
+
+// saveEmbargoKeys writes the keys of next unless the file has them all.
+func (d *Directory) saveEmbargoKeys(authority *identity.Authority, next *catalog.Catalog) error {
+	keys := deriveEmbargoKeys(authority, next)
 	if keys.Len() == 0 || bytes.Equal(keys.Signed(), d.loadEmbargoKeys().Signed()) {
 		return nil
 	}
@@ -147,31 +175,38 @@ func (d *Directory) loadReleasedKeys() error {
 	return nil
 }
 
-// checkOrderHidesNames refuses an order pattern, which every member can read, that selects only files under embargo.
-func (d *Directory) checkOrderHidesNames(next *catalog.Catalog, now time.Time) error {
+// checkOrderHidesNames refuses an order pattern, which every member can read, that selects only files under
+// embargo. It leaves out a pack whose files and order are already signed. unstored is as in signCatalog.
+func (d *Directory) checkOrderHidesNames(next *catalog.Catalog, unstored *manifest.Source) error {
 	isPending := map[embargo.ID]bool{}
 	for _, entry := range next.Embargoes {
-		isPending[entry.ID] = !d.HasEmbargoEnded(entry, now)
+		isPending[entry.ID] = !d.HasEmbargoEnded(entry, time.Now())
 	}
 	for _, pack := range next.ListPacks() {
 		if len(isPending) == 0 || len(pack.Order) == 0 {
 			continue
 		}
-		source, err := d.OpenSource(&pack.Manifest)
-		if err != nil { // A lost record must not block other commands.
+		if signed, isSigned := d.Catalog().FindContent(pack.Manifest.ContentID()); isSigned && slices.Equal(signed.Order, pack.Order) {
 			continue
 		}
-		files, isVisible, hiddenPaths := source.Table().Files, map[int]bool{}, map[int]string{}
-		for index, rank := range manifest.RankFiles(files, pack.Order) {
-			if encryption := files[index].Encryption; encryption != nil && isPending[encryption.Embargo] {
-				hiddenPaths[rank] = files[index].Path
-			} else {
-				isVisible[rank] = true
+		source := unstored
+		if source == nil || source.Header().Version != pack.Manifest.Version {
+			if source, _ = d.OpenSource(&pack.Manifest); source == nil { // A lost record must not block other commands.
+				continue
 			}
 		}
-		for rank, pattern := range pack.Order {
-			if hiddenPaths[rank] != "" && !isVisible[rank] {
-				return fmt.Errorf("members can read the order pattern %q, which names only files under embargo such as %q; remove it from %s", pattern, hiddenPaths[rank], ConfigFileName)
+		var hidden, visible []manifest.File
+		for _, file := range source.Table().Files {
+			if file.Encryption != nil && isPending[file.Encryption.Embargo] {
+				hidden = append(hidden, file)
+			} else {
+				visible = append(visible, file)
+			}
+		}
+		for _, pattern := range pack.Order {
+			findSelected := func(files []manifest.File) int { return slices.Index(manifest.RankFiles(files, []string{pattern}), 0) }
+			if index := findSelected(hidden); index >= 0 && findSelected(visible) < 0 {
+				return fmt.Errorf("members can read the order pattern %q, which names only files under embargo such as %q; remove it from %s", pattern, hidden[index].Path, ConfigFileName)
 			}
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"net"
 	"os"
+	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -23,6 +25,9 @@ const (
 	DefaultAddress = "127.0.0.1:7400"
 	DefaultBudget  = "1.5copies/h"
 )
+
+// incompleteFileName exists while Init writes. Nothing has been signed with the keys beside it.
+const incompleteFileName = "init.incomplete"
 
 const configTemplate = `# After changing this file, run "pollen apply DIR" to sign the new settings.
 
@@ -85,8 +90,8 @@ type InitOptions struct {
 	Random io.Reader
 }
 
-// Init creates an operator directory at path, which must be absent or empty.
-func Init(path string, options InitOptions) (*Directory, error) {
+// Init creates an operator directory at path, which must be absent, empty or left by an interrupted Init.
+func Init(path string, options InitOptions) (_ *Directory, err error) {
 	text, err := options.formatConfig()
 	if err != nil {
 		return nil, err
@@ -95,11 +100,11 @@ func Init(path string, options InitOptions) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	if entries, err := os.ReadDir(path); len(entries) > 0 {
-		return nil, fmt.Errorf("%s is not empty; choose a new directory, so that no key is overwritten", path)
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	lock, err := claimDirectory(path)
+	if err != nil {
 		return nil, err
 	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
 	authority, err := identity.NewAuthority(cmp.Or(options.Random, rand.Reader))
 	if err != nil {
 		return nil, err
@@ -111,7 +116,42 @@ func Init(path string, options InitOptions) (*Directory, error) {
 	if err := directory.writeCatalog(authority, catalog.Catalog{}); err != nil {
 		return nil, err
 	}
-	return directory, disk.WriteFile(directory.getPath(ConfigFileName), text, 0o644)
+	if err := disk.WriteFile(directory.getPath(ConfigFileName), text, 0o644); err != nil {
+		return nil, err
+	}
+	return directory, os.Remove(directory.getPath(incompleteFileName))
+}
+
+// claimDirectory marks path as incomplete and locks it, unless it has files that Init must not overwrite.
+func claimDirectory(path string) (io.Closer, error) {
+	if err := checkUnused(path); err != nil {
+		return nil, err
+	}
+	if err := disk.MakeDirectories(disk.OS{}, path, 0o700); err != nil {
+		return nil, err
+	}
+	if err := os.WriteFile(filepath.Join(path, incompleteFileName), nil, 0o644); err != nil {
+		return nil, err
+	}
+	lock, err := disk.LockDirectory(disk.OS{}, filepath.Join(path, PrivateDirectoryName)) // It also syncs path.
+	if err != nil {
+		return nil, err
+	}
+	if err := checkUnused(path); err != nil { // Another Init may have finished since.
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
+}
+
+func checkUnused(path string) error {
+	names, err := disk.OS{}.ListDirectory(path)
+	if len(names) > 0 && (!slices.Contains(names, incompleteFileName) || slices.Contains(names, ConfigFileName)) {
+		return fmt.Errorf("%s is not empty; choose a new directory, so that no key is overwritten", path)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 func (o InitOptions) formatConfig() ([]byte, error) {

@@ -13,10 +13,10 @@ var ErrOtherKeyColumn = errors.New("nobody was invited, because earlier lists se
 // a known person, even a revoked one, a second invitation.
 func (d *Directory) checkKeyColumn(list *MemberList) error {
 	roster, err := d.LoadRoster()
-	if err != nil || len(roster) == 0 {
+	known := newMemberIndex(d.Catalog(), roster)
+	if err != nil || len(known.byLabel) == 0 { // The roster of an interrupted command has members that were never issued.
 		return err
 	}
-	known := newMemberIndex(d.Catalog(), roster)
 	isAddress := func(label string) bool { return strings.Contains(label, "@") }
 	hasKind := make(map[bool]bool)
 	for label := range known.byLabel {

@@ -13,8 +13,10 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"pollen/internal/operator/config"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -53,12 +55,8 @@ func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceD
 			return nil, err
 		}
 	}
-	authority, err := d.LoadAuthority()
-	if err != nil {
-		return nil, err
-	}
 	var source *manifest.Source
-	err = d.updateCatalog(func(next *catalog.Catalog) error {
+	err := d.runWithNextCatalog(func(authority *identity.Authority, next *catalog.Catalog) error {
 		pack, err := SelectPack(next, target)
 		if err != nil {
 			return err
@@ -77,9 +75,6 @@ func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceD
 		if source, err = manifest.Build(ctx, sourceDirectory, embargoes.applyTo(options)); err != nil {
 			return err
 		}
-		if err := d.saveEmbargoKeys(authority, next); err != nil {
-			return err
-		}
 		if pack.Manifest.Version == 0 && target.Group == "" {
 			if err := d.checkAudienceImplied(source); err != nil {
 				return err
@@ -88,13 +83,23 @@ func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceD
 		pack.Manifest = source.Header()
 		next.SetPack(pack)
 		record := packRecord{packFormatVersion, source.Header(), []byte(source.Directory()), source.Table().Encode(), pack.Name}
-		if err := d.replanTakedowns(next, options.Published, record); err != nil {
+		if err := d.replanTakedowns(authority, next, options.Published, record); err != nil {
 			return err
 		}
 		if err := d.checkPackDirectories(next, pack, source); err != nil {
 			return err
 		}
-		return d.writePackRecord(record)
+		signed, err := d.signCatalog(authority, *next, source)
+		if err != nil {
+			return err
+		}
+		if err := d.saveEmbargoKeys(authority, signed); err != nil {
+			return err
+		}
+		if err := d.writePackRecord(record); err != nil {
+			return err
+		}
+		return d.storeCatalog(signed)
 	})
 	return source, err
 }
@@ -109,7 +114,11 @@ func (d *Directory) OpenSource(header *manifest.Header) (*manifest.Source, error
 	if err != nil {
 		return nil, err
 	}
-	directory := cmp.Or(d.Config.FindPack(record.PackName).SourceDirectory, string(record.SourceDirectory))
+	configuration, err := config.Load(d.getPath(ConfigFileName)) // A running origin follows a changed source_directory.
+	if err != nil {
+		configuration = d.Config
+	}
+	directory := cmp.Or(configuration.FindPack(record.PackName).SourceDirectory, string(record.SourceDirectory))
 	if !filepath.IsAbs(directory) {
 		directory = d.getPath(directory)
 	}

@@ -65,11 +65,26 @@ func (d *Directory) updateMembers(change func(next *catalog.Catalog, roster Rost
 		if err != nil {
 			return err
 		}
-		for roster[next.NextMember()] != "" {
-			next.AddMember()
-		}
+		adoptMembers(next, roster)
 		return change(next, roster)
 	})
+}
+
+// adoptMembers adds to next the members that an interrupted command wrote only to roster. A
+// replacement or an added device gets the memberships that the command would have given it.
+func adoptMembers(next *catalog.Catalog, roster Roster) {
+	if roster[next.NextMember()] == "" {
+		return
+	}
+	known, predecessors := newMemberIndex(next, roster), make(map[identity.MemberID][]identity.MemberID)
+	for label := roster[next.NextMember()]; label != ""; label = roster[next.NextMember()] {
+		members := known.findByLabel(label)
+		if address, suffix := splitLabel(label); members == nil && suffix != "" {
+			members = known.findByLabel(known.listUnrevokedDevices(address)[0])
+		}
+		predecessors[next.AddMember()] = slices.DeleteFunc(slices.Clone(members), next.IsRevoked)
+	}
+	inheritMemberships(next, predecessors)
 }
 
 // AddMembers registers count members without labels and returns their numbers.

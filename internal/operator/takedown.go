@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -55,8 +57,12 @@ func (d *Directory) PlanTakedown(paths []string) (TakedownPlan, error) {
 			return TakedownPlan{}, fmt.Errorf("first publish the files of version %d again, because this directory does not know them: %w", pack.Manifest.Version, err)
 		}
 	}
+	authority, err := d.LoadAuthority()
+	if err != nil {
+		return TakedownPlan{}, err
+	}
 	targets, targetsErr := d.loadTakedownTargets()
-	histories, err := d.loadFileHistories(current)
+	histories, err := d.loadFileHistories(authority, current)
 	if err := errors.Join(targetsErr, err, checkTakedownPaths(histories, paths)); err != nil {
 		return TakedownPlan{}, err
 	}
@@ -73,37 +79,61 @@ func (d *Directory) AddTakedown(plan TakedownPlan, at time.Time) error {
 	if !at.IsZero() {
 		takedown.Time = at.Unix()
 	}
-	return d.updateCatalog(func(next *catalog.Catalog) error {
+	return d.updateTakedowns(func(next *catalog.Catalog) error {
+		targets, targetsErr := d.loadTakedownTargets()
 		records, err := d.readPrivateTable(takedownsFileName, takedownsHeader)
-		if err != nil {
+		if err := cmp.Or(targetsErr, err); err != nil {
 			return err
+		}
+		for index, other := range next.Takedowns {
+			if slices.Equal(targets[other.ID].paths, plan.target.paths) && d.isRepetition(takedown, other) {
+				next.Takedowns[index].Time = takedown.Time
+				return nil
+			}
 		}
 		for _, path := range plan.target.paths {
 			records = append(records, []string{fmt.Sprint(takedown.ID), fmt.Sprint(plan.target.version), path})
 		}
-		if err := d.writePrivateTable(takedownsFileName, takedownsHeader, records); err != nil {
+		next.Takedowns = append(next.Takedowns, takedown)
+		return d.writePrivateTable(takedownsFileName, takedownsHeader, records)
+	})
+}
+
+// isRepetition reports whether takedown adds nothing to other, which has the same paths. A time
+// from now differs when the operator repeats an interrupted command, whose takedown no server has.
+func (d *Directory) isRepetition(takedown, other catalog.Takedown) bool {
+	isStored := slices.ContainsFunc(d.stored.Load().Takedowns, func(stored catalog.Takedown) bool { return stored.ID == other.ID })
+	return slices.Equal(takedown.Digests, other.Digests) && (takedown.Time == other.Time || !isStored)
+}
+
+// updateTakedowns is updateCatalog for a change of next.Takedowns, which is a copy.
+func (d *Directory) updateTakedowns(change func(next *catalog.Catalog) error) error {
+	return d.runWithNextCatalog(func(authority *identity.Authority, next *catalog.Catalog) error {
+		next.Takedowns = slices.Clone(next.Takedowns)
+		if err := change(next); err != nil {
 			return err
 		}
-		next.Takedowns = append(slices.Clone(next.Takedowns), takedown)
-		return d.replanTakedowns(next, time.Now())
+		if err := d.replanTakedowns(authority, next, time.Now()); err != nil {
+			return err
+		}
+		return d.writeCatalog(authority, *next)
 	})
 }
 
 // CancelTakedown takes a number from 1. It lets members keep the files, or fetch them again.
 func (d *Directory) CancelTakedown(number int) error {
-	return d.updateCatalog(func(next *catalog.Catalog) error {
+	return d.updateTakedowns(func(next *catalog.Catalog) error {
 		if number < 1 || number > len(next.Takedowns) {
 			return fmt.Errorf("there is no takedown %d; there are %d", number, len(next.Takedowns))
 		}
-		next.Takedowns = slices.Clone(next.Takedowns)
 		next.Takedowns[number-1] = catalog.Takedown{ID: next.Takedowns[number-1].ID}
-		return d.replanTakedowns(next, time.Now())
+		return nil
 	})
 }
 
 // replanTakedowns makes each scheduled takedown cover what is now at its paths, and nothing that
 // is now published elsewhere. unstored has the version that is being published.
-func (d *Directory) replanTakedowns(next *catalog.Catalog, now time.Time, unstored ...packRecord) error {
+func (d *Directory) replanTakedowns(authority *identity.Authority, next *catalog.Catalog, now time.Time, unstored ...packRecord) error {
 	isScheduled := func(takedown catalog.Takedown) bool { return len(takedown.Digests) > 0 && !takedown.IsDue(now) }
 	if !slices.ContainsFunc(next.Takedowns, isScheduled) {
 		return checkTakedownLimits(next.Takedowns)
@@ -112,7 +142,7 @@ func (d *Directory) replanTakedowns(next *catalog.Catalog, now time.Time, unstor
 	if err != nil {
 		return err
 	}
-	histories, _ := d.loadFileHistories(next, unstored...) // The digests of a damaged version stay in the takedown.
+	histories, _ := d.loadFileHistories(authority, next, unstored...) // The digests of a damaged version stay in the takedown.
 	next.Takedowns = slices.Clone(next.Takedowns)
 	for index, takedown := range next.Takedowns {
 		if target, isKnown := targets[takedown.ID]; isKnown && isScheduled(takedown) {

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -76,9 +77,9 @@ func (h *fileHistory) getLastFile() manifest.File { return h.revisions[len(h.rev
 
 // loadFileHistories reads every stored version, and then unstored. It leaves out those that are
 // damaged, and returns their errors with the rest.
-func (d *Directory) loadFileHistories(current *catalog.Catalog, unstored ...packRecord) (all []*fileHistory, err error) {
+func (d *Directory) loadFileHistories(authority *identity.Authority, current *catalog.Catalog, unstored ...packRecord) (all []*fileHistory, err error) {
 	tables, byIndex := map[string]*manifest.Table{}, map[string][]*fileHistory{} // of each pack's last version
-	keys := d.loadEmbargoKeys().Keys()
+	keys := deriveEmbargoKeys(authority, current).Keys()
 	addVersion := func(record packRecord) error {
 		table, err := manifest.DecodeTable(record.Header, record.Table, keys...)
 		if err != nil {

@@ -1,15 +1,14 @@
 package operator
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"reflect"
-	"time"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/manifest"
 )
 
 // Apply signs the settings in pollen.toml into a new catalog. Every other
@@ -39,33 +38,26 @@ func (d *Directory) LoadAuthority() (*identity.Authority, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if _, err := catalog.Decode(authority.PublicKey(), d.Catalog().Signed()); err != nil {
+	if _, err := catalog.Decode(authority.PublicKey(), d.Catalogs.List()[0].Signed()); err != nil {
 		return nil, fmt.Errorf("%s is the key of another operator directory: %w", path, err)
 	}
 	return authority, nil
-}
-
-// runLocked calls action with the directory's lock held and its catalog reloaded.
-func (d *Directory) runLocked(action func(*identity.Authority) error) (err error) {
-	authority, err := d.LoadAuthority()
-	if err != nil {
-		return err
-	}
-	lock, err := disk.LockDirectory(disk.OS{}, d.getPath(PrivateDirectoryName))
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, lock.Close()) }()
-	if err := d.loadCatalog(); err != nil {
-		return err
-	}
-	return action(authority)
 }
 
 // updateCatalog calls change under the lock with a shallow copy of the newest
 // catalog, then signs and stores the result. It returns ErrOutdated or ErrCopied
 // without calling change.
 func (d *Directory) updateCatalog(change func(next *catalog.Catalog) error) error {
+	return d.runWithNextCatalog(func(authority *identity.Authority, next *catalog.Catalog) error {
+		if err := change(next); err != nil {
+			return err
+		}
+		return d.writeCatalog(authority, *next)
+	})
+}
+
+// runWithNextCatalog is updateCatalog for an action that signs and stores next itself.
+func (d *Directory) runWithNextCatalog(action func(authority *identity.Authority, next *catalog.Catalog) error) error {
 	return d.runLocked(func(authority *identity.Authority) error {
 		if err := d.checkNewestLocked(); err != nil {
 			return err
@@ -74,32 +66,37 @@ func (d *Directory) updateCatalog(change func(next *catalog.Catalog) error) erro
 		if err := d.saveEmbargoKeys(authority, &next); err != nil { // A restored backup may lack some.
 			return err
 		}
-		if err := change(&next); err != nil {
-			return err
-		}
-		return d.writeCatalog(authority, next)
+		return action(authority, &next)
 	})
 }
 
-// writeCatalog stores next under a new sequence number, unless nothing changed:
-// each new catalog is sent to every member.
+// writeCatalog signs and stores next.
 func (d *Directory) writeCatalog(authority *identity.Authority, next catalog.Catalog) error {
-	next = d.applyConfig(next)
-	if err := d.assignEgressAccount(&next); err != nil {
-		return err
+	signed, err := d.signCatalog(authority, next, nil)
+	if err == nil {
+		err = d.saveEmbargoKeys(authority, signed)
 	}
-	if reflect.DeepEqual(&next, d.Catalog()) {
-		return d.storeCatalog(&next) // An interrupted command may have written only the checkpoint.
-	}
-	if err := d.checkOrderHidesNames(&next, time.Now()); err != nil {
-		return err
-	}
-	next.Sequence = max(next.Sequence+1, d.MinSequence)
-	signed, err := catalog.Sign(authority, next)
 	if err != nil {
 		return err
 	}
-	return d.storeCatalog(signed)
+	return d.storeCatalog(signed) // Also if nothing changed: an interrupted command may have written only the checkpoint.
+}
+
+// signCatalog makes every check that can refuse next, and signs it under a new sequence number, unless
+// nothing changed: each new catalog is sent to every member. unstored is nil, or the version that next adds.
+func (d *Directory) signCatalog(authority *identity.Authority, next catalog.Catalog, unstored *manifest.Source) (*catalog.Catalog, error) {
+	next = d.applyConfig(next)
+	if err := d.assignEgressAccount(&next); err != nil {
+		return nil, err
+	}
+	if reflect.DeepEqual(&next, d.Catalog()) {
+		return &next, nil
+	}
+	if err := d.checkOrderHidesNames(&next, unstored); err != nil {
+		return nil, err
+	}
+	next.Sequence = max(next.Sequence+1, d.MinSequence)
+	return catalog.Sign(authority, next)
 }
 
 func (d *Directory) storeCatalog(signed *catalog.Catalog) error {
@@ -107,7 +104,7 @@ func (d *Directory) storeCatalog(signed *catalog.Catalog) error {
 		return err
 	}
 	if err := disk.WriteFile(d.getPath(catalogFileName), signed.Signed(), 0o644); err != nil {
-		return err
+		return fmt.Errorf("the change is signed but not yet in force; the next command that signs, such as \"pollen apply\", completes it: %w", err)
 	}
 	return d.loadCatalog()
 }

@@ -20,6 +20,9 @@ func CheckPackName(name string) error {
 	return nil
 }
 
+// FoldPath maps paths that some file system would treat as one to the same string.
+func FoldPath(path string) string { return foldName(path) }
+
 // IsSameName reports whether some file system would treat two names as one.
 func IsSameName(left, right string) bool { return foldName(left) == foldName(right) }
 

@@ -1,0 +1,24 @@
+//go:build unix
+
+package operator
+
+import (
+	"os"
+	"testing"
+)
+
+func TestOnlyTheOwnerOpensForSigning(t *testing.T) {
+	directory := initDirectory(t)
+	opened, err := OpenLocked(t.Context(), directory.Path)
+	requireNoError(t, err)
+	requireNoError(t, opened.Close())
+	// Only root can give a directory away. For any other user, the root directory is that of another.
+	if os.Chown(directory.getPath(PrivateDirectoryName), os.Geteuid()+1, -1) == nil {
+		_, err = OpenLocked(t.Context(), directory.Path)
+	} else if os.Geteuid() != 0 {
+		err = checkOwner("/")
+	} else {
+		t.Skip("this user namespace has only one user")
+	}
+	assertErrorContains(t, err, "belongs to user")
+}
