@@ -54,10 +54,12 @@ func openForSigning(command *cobra.Command, path string) (*operator.Directory, e
 	command.SetContext(context.WithValue(command.Context(), lockedDirectoryKey{}, directory))
 	directory.MinSequence = uint64(time.Now().UnixMilli())
 	replica, err := catchUp(command, directory)
-	previousLimit := directory.Catalog().EgressLimit
+	previous := directory.Catalog()
 	directory.AdoptCheckpoint()
 	command.PostRunE = func(*cobra.Command, []string) error { // Every command that signs applies pollen.toml.
-		if limit := directory.Catalog().EgressLimit; limit == 0 || previousLimit != 0 && limit >= previousLimit {
+		current := directory.Catalog()
+		isTotalLower := current.EgressLimit != 0 && (previous.EgressLimit == 0 || current.EgressLimit < previous.EgressLimit)
+		if !isTotalLower && current.Budget >= previous.Budget && slices.Equal(current.Origins, previous.Origins) {
 			return nil
 		}
 		return deliverLowerTotal(command, directory, replica)
@@ -70,7 +72,7 @@ func deliverLowerTotal(command *cobra.Command, directory *operator.Directory, re
 	err := replica.AskServersOnce(command.Context(), directory.ServerKey(), catalogsync.NewDocument(directory.Catalog()))
 	const rolesOfServe = 2
 	if results := replica.ListResults(); len(results) > rolesOfServe && slices.ContainsFunc(results, func(result catalogsync.Result) bool { return result.Status == nil }) {
-		fmt.Fprintln(command.ErrOrStderr(), "Not every server has confirmed the lower total; copy the directory to the others now.")
+		fmt.Fprintln(command.ErrOrStderr(), "Not every server has confirmed the lower total, budget or shares; copy the directory to the others now.")
 	}
 	return err
 }

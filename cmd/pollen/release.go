@@ -87,7 +87,7 @@ func scheduleRelease(command *cobra.Command, directory *operator.Directory, numb
 	}
 	printEmbargo(command, directory, directory.Catalog().Embargoes[number-1].ID)
 	silent, _, err := deliverToServers(command, directory, catalogsync.NewDocument(directory.Catalog()))
-	printList(command, "Warning: servers that do not answer, and keep any former time until they get this catalog", silent, catalogsync.Server.String)
+	printList(command, "Warning: servers that have not confirmed it, and keep any former time until they get this catalog", silent, catalogsync.Server.String)
 	return err
 }
 
@@ -117,7 +117,7 @@ func printEmbargoes(command *cobra.Command, directory *operator.Directory, isLis
 	}
 	files, err := directory.ListEncryptedFiles()
 	for index, entry := range embargoes {
-		if !isListed(entry) {
+		if entry.IsRetired || !isListed(entry) {
 			continue
 		}
 		state := `held until "pollen release"`

@@ -3,14 +3,12 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io"
 	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"pollen/internal/operator"
-	"pollen/internal/protocol/catalog"
 )
 
 func newTakedownCommand() *cobra.Command {
@@ -40,7 +38,7 @@ copies included, and keep their own edits. Without a PATH, this lists the takedo
 				err = addTakedown(command, directory, paths, at.Time, isConfirmed)
 			}
 			if err == nil {
-				printTakedowns(command.OutOrStdout(), directory.Catalog().Takedowns)
+				printTakedowns(command, directory)
 			}
 			return err
 		},
@@ -64,11 +62,16 @@ func addTakedown(command *cobra.Command, directory *operator.Directory, paths []
 	return directory.AddTakedown(plan, at)
 }
 
-func printTakedowns(output io.Writer, takedowns []catalog.Takedown) {
+func printTakedowns(command *cobra.Command, directory *operator.Directory) {
+	output, takedowns := command.OutOrStdout(), directory.Catalog().Takedowns
+	paths, _ := directory.LoadTakedownPaths() // The list is true without them.
 	if len(takedowns) == 0 {
 		fmt.Fprintln(output, "There is no takedown.")
 	}
 	for index, takedown := range takedowns {
+		if takedown.IsRetired {
+			continue
+		}
 		description := fmt.Sprintf("%d files, in effect", len(takedown.Digests))
 		if len(takedown.Digests) == 0 {
 			description = "cancelled"
@@ -76,5 +79,6 @@ func printTakedowns(output io.Writer, takedowns []catalog.Takedown) {
 			description += " from " + time.Unix(takedown.Time, 0).Format(deadlineLayout)
 		}
 		fmt.Fprintf(output, "Takedown %d: %s.\n", index+1, description)
+		printList(command, "Its paths", paths[takedown.ID], strconv.Quote)
 	}
 }

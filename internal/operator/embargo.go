@@ -27,9 +27,10 @@ const (
 	releasedKeysFileName = "released.keys"
 )
 
-// HasEmbargoEnded reports whether the key is known to be released, or was due by now.
+// HasEmbargoEnded reports whether the key is known to be released, or was due by now and no server says
+// otherwise. This machine's clock may be wrong, and a server may withhold an overdue key.
 func (d *Directory) HasEmbargoEnded(entry catalog.Embargo, now time.Time) bool {
-	return entry.IsDue(now) || d.Catalogs.ReleasedKeys().Contains(entry.ID)
+	return d.AreServersSilent && entry.IsDue(now) || d.Catalogs.ReleasedKeys().Contains(entry.ID)
 }
 
 // ReleaseEmbargo takes a number from 1. It durably adds the key to Catalogs.ReleasedKeys, and signs nothing.
@@ -62,16 +63,6 @@ func (d *Directory) lockReleasedKeys() (io.Closer, error) {
 	return disk.OS{}.LockFile(path, false)
 }
 
-// ReleaseDueKeys adds the keys that are due at now to Catalogs.ReleasedKeys.
-func (d *Directory) ReleaseDueKeys(now time.Time) (err error) {
-	for _, entry := range d.Catalog().Embargoes {
-		if entry.IsDue(now) {
-			err = errors.Join(err, d.releaseKey(entry))
-		}
-	}
-	return err
-}
-
 func (d *Directory) releaseKey(entry catalog.Embargo) error {
 	if d.Catalogs.ReleasedKeys().Contains(entry.ID) {
 		return nil
@@ -90,8 +81,11 @@ func (d *Directory) ScheduleRelease(number int, at time.Time) error {
 		if err != nil {
 			return err
 		}
-		if d.HasEmbargoEnded(entry, time.Now()) {
+		if d.Catalogs.ReleasedKeys().Contains(entry.ID) {
 			return fmt.Errorf("embargo %d has ended, and a key cannot be recalled; \"pollen takedown\" deletes the files", number)
+		}
+		if d.HasEmbargoEnded(entry, time.Now()) {
+			return fmt.Errorf("embargo %d is overdue, and a key cannot be recalled; start a server, which says whether it is released, and repeat the command at once", number)
 		}
 		setReleaseTime(next, number-1, at)
 		return nil
@@ -107,6 +101,9 @@ func setReleaseTime(next *catalog.Catalog, index int, at time.Time) {
 func FindEmbargo(current *catalog.Catalog, number int) (catalog.Embargo, error) {
 	if number < 1 || number > len(current.Embargoes) {
 		return catalog.Embargo{}, fmt.Errorf("there is no embargo %d; there are %d", number, len(current.Embargoes))
+	}
+	if current.Embargoes[number-1].IsRetired {
+		return catalog.Embargo{}, fmt.Errorf(`two catalogs gave the number %d to different embargoes; "pollen release" lists their new numbers`, number)
 	}
 	return current.Embargoes[number-1], nil
 }
@@ -146,7 +143,9 @@ func (d *Directory) newMissingKeyError() error {
 
 func deriveEmbargoKeys(authority *identity.Authority, current *catalog.Catalog) (keys embargo.KeySet) {
 	for _, entry := range current.Embargoes {
-		keys = keys.Union(embargo.SignKey(authority, authority.DeriveEmbargoKey(entry.Salt)))
+		if !entry.IsRetired {
+			keys = keys.Union(embargo.SignKey(authority, authority.DeriveEmbargoKey(entry.Salt)))
+		}
 	}
 	return keys
 }

@@ -54,8 +54,8 @@ func (d *Directory) planEmbargoes(authority *identity.Authority, next *catalog.C
 	plan.isReadable, plan.firstSalt = map[manifest.Digest]bool{}, uint64(options.Published.UnixNano())
 	plan.newFiles = map[manifest.File]*plannedEmbargo{}
 	for _, entry := range slices.Backward(next.Embargoes) {
-		planned := &plannedEmbargo{Embargo: entry, key: authority.DeriveEmbargoKey(entry.Salt), hasEnded: d.HasEmbargoEnded(entry, now)}
-		if entry.Pack == target.Name {
+		planned := &plannedEmbargo{Embargo: entry, key: authority.DeriveEmbargoKey(entry.Salt), hasEnded: entry.IsRetired || d.HasEmbargoEnded(entry, now)}
+		if entry.Pack == target.Name && !entry.IsRetired {
 			padded, err := planned.key.Open(entry.SealedPattern)
 			if err != nil {
 				return nil, fmt.Errorf("decrypt the pattern of an embargo: %w", err)

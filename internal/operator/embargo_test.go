@@ -96,8 +96,9 @@ func TestRestoredDirectoryKeepsAnEmbargoAndCanReleaseIt(t *testing.T) {
 	requireNoError(t, backup.Recover(time.Now()))
 	expectEmbargoes(t, backup, PackOptions{}, sourceFiles{"a/c": "3", "b": "2"}, "a/c", "b")
 	requireNoError(t, backup.ScheduleRelease(2, time.Time{}))
+	schedule := backup.NewReleaseSchedule()
 	for expected, now := range []time.Time{releaseTime.Add(-time.Second), releaseTime} {
-		if requireNoError(t, backup.ReleaseDueKeys(now)); backup.Catalogs.ReleasedKeys().Len() != expected {
+		if requireNoError(t, schedule.ReleaseDueKeys(now)); backup.Catalogs.ReleasedKeys().Len() != expected {
 			t.Errorf("%d keys are released at %v, expected %d", backup.Catalogs.ReleasedKeys().Len(), now, expected)
 		}
 	}

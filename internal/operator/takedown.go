@@ -126,6 +126,9 @@ func (d *Directory) CancelTakedown(number int) error {
 		if number < 1 || number > len(next.Takedowns) {
 			return fmt.Errorf("there is no takedown %d; there are %d", number, len(next.Takedowns))
 		}
+		if next.Takedowns[number-1].IsRetired {
+			return fmt.Errorf(`two catalogs gave the number %d to different takedowns; "pollen takedown" lists their new numbers`, number)
+		}
 		next.Takedowns[number-1] = catalog.Takedown{ID: next.Takedowns[number-1].ID}
 		return nil
 	})
@@ -155,6 +158,16 @@ func (d *Directory) replanTakedowns(authority *identity.Authority, next *catalog
 		}
 	}
 	return checkTakedownLimits(next.Takedowns)
+}
+
+// LoadTakedownPaths returns the paths that the operator named, by catalog.Takedown.ID. A restored backup may lack some.
+func (d *Directory) LoadTakedownPaths() (map[uint32][]string, error) {
+	targets, err := d.loadTakedownTargets()
+	paths := map[uint32][]string{}
+	for id, target := range targets {
+		paths[id] = target.paths
+	}
+	return paths, err
 }
 
 // ListTakenDownPaths returns the files of source that members do not get at now.
