@@ -1,22 +1,54 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/metadata"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/transport"
 )
 
-// followCatalog offers each last signed catalog to c.documents, which applies the members'
-// rule: it keeps only a catalog that supersedes the previous one.
+// followCatalog passes each last signed catalog to c.documents. A catalog that conflicts with that one can
+// change the current packs and revoke members without changing c.documents.
 func (c *Coordinator) followCatalog(ctx context.Context) {
 	c.config.Catalogs.Follow(ctx, 0, func(*catalog.Catalog) error {
 		c.offerCatalog()
 		c.documents.AddReleasedKeys(c.config.Catalogs.ReleasedKeys())
+		if len(c.config.Catalogs.List()) > 1 {
+			for _, session := range c.directory.listSessions() {
+				session.pushDocuments(&metadata.Snapshot{}) // Only the status: broadcastDocuments paces the documents.
+				c.removeIfRevoked(session)
+			}
+		}
 		return nil
 	})
+}
+
+func (c *Coordinator) removeIfRevoked(session *session) {
+	if c.config.Catalogs.IsRevoked(session.member) {
+		session.pushDocuments(c.documents.Snapshot())
+		c.directory.removeSession(session)
+		session.outbox.CloseWhenSent()
+	}
+}
+
+// receiveRegistration returns a member's first message. A member that knows this server's key
+// to be revoked sends its catalog instead, and the result is transport.ErrRevokedKey.
+func (c *Coordinator) receiveRegistration(conn *transport.Conn) (*wire.Register, error) {
+	first, err := receiveWithin(conn, firstMessageTimeout)
+	switch first := first.(type) {
+	case *wire.Register:
+		return first, err
+	case *wire.Document:
+		if first.Kind == wire.CatalogDocument {
+			return nil, cmp.Or(c.acceptDocument(first), transport.ErrRevokedKey)
+		}
+	}
+	return nil, cmp.Or(err, fmt.Errorf("%w: the first message is %T, expected a registration", wire.ErrMalformed, first))
 }
 
 // acceptDocument passes a catalog or released keys to Config.Catalogs, which also keeps a catalog that conflicts.
@@ -38,7 +70,7 @@ func (c *Coordinator) refreshCatalog() {
 // offerCatalog does not use Holder.Current, which in a conflict is not what its signature covers.
 func (c *Coordinator) offerCatalog() {
 	if held := c.config.Catalogs.List(); len(held) > 0 && held[0] != c.documents.Snapshot().Catalog {
-		c.documents.AddCatalog(held[0])
+		c.documents.ReplaceCatalog(held[0])
 	}
 }
 

@@ -90,7 +90,7 @@ func (s *session) computeSilenceTimeout() time.Duration {
 }
 
 func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) error {
-	register, err := receiveFirst[*wire.Register](conn)
+	register, err := c.receiveRegistration(conn)
 	if err != nil {
 		return err
 	}

@@ -1,14 +1,22 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"net"
 	"slices"
+	"time"
 
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
+)
+
+// The holder of a revoked key must not spend the budget on copies of a large notice.
+const (
+	noticeBytesPerSecond = 1 << 10
+	maxNoticeDelay       = time.Second
 )
 
 // ErrRevokedKey reports a server whose key was passed to SetRevokedKeys.
@@ -26,30 +34,48 @@ func (e *Endpoint) SetRevokedKeys(keys []identity.DeviceKey) {
 	}
 }
 
-// SetRevocationNotice sets the one message that a server with a revoked key gets when it is dialed. Without it, an
-// honest one would never learn of the revocation, and would keep its members on an old catalog.
-func (e *Endpoint) SetRevocationNotice(notice wire.Message) {
+// SetRevocationNotice sets the documents that a server with a revoked key gets before it is refused. Without
+// them, an honest one would never learn of the revocation, and would keep its members on an old catalog.
+func (e *Endpoint) SetRevocationNotice(documents ...*wire.Document) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.revocationNotice = notice
+	e.revocationNotice = documents
 }
 
 // refuseRevokedKey closes a registered conn and returns ErrRevokedKey if its key is revoked.
 func (e *Endpoint) refuseRevokedKey(conn *Conn) error {
 	e.mutex.Lock()
-	isRevoked, notice := slices.Contains(e.revokedKeys, conn.remote.DeviceKey), e.revocationNotice
+	isRevoked := slices.Contains(e.revokedKeys, conn.remote.DeviceKey)
 	e.mutex.Unlock()
 	if !isRevoked {
 		return nil
 	}
-	if stream, isTCP := conn.stream.(*tcpStream); isTCP && stream.isDialed && notice != nil {
-		_ = conn.Send(notice) // The next exchange between the servers repeats it.
-	} else if conn.remote.Role == identity.RoleFeed {
-		// A feed is never dialed, and could spend the budget on copies of a large notice.
-		_ = conn.Send(&wire.LiveStatus{IsKeyRevoked: true}) // Its next connection repeats it.
+	notice := []wire.Message{&wire.LiveStatus{IsKeyRevoked: true}}
+	if conn.remote.Role != identity.RoleFeed {
+		notice = e.takeNotice(conn.remote.DeviceKey)
+	}
+	if len(notice) > 0 {
+		timer := time.AfterFunc(handshakeTimeout, conn.shutDown) // The remote node may never read.
+		_ = conn.Send(notice...)                                 // The next connection repeats it.
+		timer.Stop()
 	}
 	conn.shutDown()
 	return ErrRevokedKey
+}
+
+// takeNotice returns as much of the revocation notice as the rate limit of key allows.
+func (e *Endpoint) takeNotice(key identity.DeviceKey) (notice []wire.Message) {
+	e.mutex.Lock()
+	documents := e.revocationNotice
+	e.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(e.ctx, maxNoticeDelay)
+	defer cancel()
+	for _, document := range documents {
+		if e.noticeBytes.WaitForTokens(ctx, key, len(document.Data)) == nil {
+			notice = append(notice, document)
+		}
+	}
+	return notice
 }
 
 // addConn registers conn, and aborts another connection of a member that has too

@@ -63,7 +63,6 @@ func (e *Endpoint) dialHost(ctx context.Context, address string, ipv6Delay time.
 		}
 		stream := e.newTCPStream(socket)
 		stream.Conn = tls.Client(&stream.batcher, e.tlsConfig)
-		stream.isDialed = true
 		conn, err = e.authenticateTCP(ctx, stream, stream.HandshakeContext)
 		return err
 	})

@@ -18,7 +18,6 @@ const recordOverheadDivisor = 32
 // tcpStream is TLS over TCP.
 type tcpStream struct {
 	*tls.Conn
-	isDialed          bool // by this endpoint, without a punch
 	socket            host.TCPSocket
 	batcher           recordBatcher
 	handshakeDuration time.Duration

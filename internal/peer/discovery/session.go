@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/match"
 	"pollen/internal/protocol/wire"
@@ -84,7 +85,7 @@ func (s *Service) runSession(ctx context.Context, address string, timeout time.D
 
 func (s *Service) refuseRevokedKeys() {
 	if current := s.documents.Snapshot().Catalog; current != nil {
-		s.config.Endpoint.SetRevokedKeys(current.RevokedKeys)
+		catalogsync.RefuseRevokedKeys(s.config.Endpoint, current)
 	}
 }
 

@@ -76,9 +76,7 @@ func RefuseRevokedKeys(endpoint *transport.Endpoint, catalogs ...*catalog.Catalo
 			keys, notice = append(keys, held.RevokedKeys...), append(notice, NewDocument(held))
 		}
 	}
-	if len(notice) > 0 {
-		endpoint.SetRevocationNotice(notice[0])
-	}
+	endpoint.SetRevocationNotice(notice...)
 	endpoint.SetRevokedKeys(keys)
 }
 

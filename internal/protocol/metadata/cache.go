@@ -92,7 +92,14 @@ func (c *Cache) Follow(ctx context.Context, apply func(*Snapshot)) {
 }
 
 // AddCatalog keeps verified if it supersedes the current catalog.
-func (c *Cache) AddCatalog(verified *catalog.Catalog) {
+func (c *Cache) AddCatalog(verified *catalog.Catalog) { c.keepCatalog(verified, verified.Supersedes) }
+
+// ReplaceCatalog keeps verified if its sequence is higher, even if it conflicts with the current catalog.
+func (c *Cache) ReplaceCatalog(verified *catalog.Catalog) {
+	c.keepCatalog(verified, func(*catalog.Catalog) bool { return true })
+}
+
+func (c *Cache) keepCatalog(verified *catalog.Catalog, mayReplace func(previous *catalog.Catalog) bool) {
 	document := &wire.Document{Kind: wire.CatalogDocument, Data: verified.Signed()}
 	c.replaceSnapshot(document, verified.Sequence, func(next *Snapshot) bool {
 		previous := next.Catalog
@@ -100,7 +107,7 @@ func (c *Cache) AddCatalog(verified *catalog.Catalog) {
 		if stream := next.documents[wire.StreamDocument]; stream != nil && verified.IsKeyRevoked(identity.ReadSigner(stream.Data)) {
 			next.Stream, next.documents[wire.StreamDocument], next.Versions[wire.StreamDocument] = nil, nil, 0
 		}
-		return verified.Supersedes(previous)
+		return mayReplace(previous)
 	})
 }
 
