@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -103,7 +104,7 @@ func runBroadcast(command *cobra.Command, arguments []string, options broadcastO
 		Catalog:        current,
 		ReloadCatalog:  func() *catalog.Catalog { directory.RefreshCatalog(); return directory.Catalog() },
 		IsStandby:      options.isStandby,
-		Budget:         cmp.Or(int64(options.budget.Rate(current.TotalPackSize())), current.Budget),
+		Budget:         computeOriginBudget(current, cmp.Or(int64(options.budget.Rate(current.TotalPackSize())), current.Budget)),
 		Rates:          rates,
 		ChunkDuration:  time.Duration(options.segmentDuration),
 		Deadline:       time.Duration(options.deadline),
@@ -114,6 +115,15 @@ func runBroadcast(command *cobra.Command, arguments []string, options broadcastO
 		Logger:         newLogger(command),
 	})
 	return errors.Join(err, recorder.Close())
+}
+
+// computeOriginBudget returns the part of budget that the origins' shares add up to.
+func computeOriginBudget(current *catalog.Catalog, budget int64) int64 {
+	totalShare := 0.0
+	for _, origin := range current.Origins {
+		totalShare += origin.Share
+	}
+	return int64(math.Round(totalShare * float64(budget)))
 }
 
 // parseBitrates returns bytes per second, in ascending order.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -86,4 +87,19 @@ func TestBroadcasterAndStandbyOnAnotherMachineLearnThatTheirKeyIsRevoked(t *test
 		s.waitUntil("the broadcaster exits", broadcaster.HasExited)
 		assertContains(t, fmt.Sprint(broadcaster.Err()), "key is revoked")
 	}
+}
+
+func TestBudgetOfAStreamIsTheOriginsShares(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	_, err := operator.Init(directory, operator.InitOptions{Budget: "1200kbit/s", Coordinators: []string{"127.0.0.1:1"}, Origins: []string{"127.0.0.1:2"}})
+	requireNoError(t, err)
+	path := filepath.Join(directory, operator.ConfigFileName)
+	text, err := os.ReadFile(path)
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(path, regexp.MustCompile(`(?m)^share = .*$`).ReplaceAll(text, []byte("share = 0.3")), 0o644))
+	opened, err := operator.Open(directory)
+	requireNoError(t, err)
+	requireNoError(t, opened.Apply())
+	assertContains(t, runCommand(t, exitFailure, "broadcast", directory, "--bitrate", "400kbit/s", "--test-pattern", "4s", "--listen", "127.0.0.1:0"), "needs a budget of")
 }

@@ -2,6 +2,7 @@ package live
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -28,10 +29,13 @@ type Announcement struct {
 	// IssuedAt is the feed's wall clock, in whole seconds. No deadline depends on it.
 	IssuedAt time.Time
 	// IsCheckpoint marks one that the feed signs for the origins with each chunk. An origin
-	// passes it on once the feed is lost, so it does not show that the stream is on air.
+	// passes it on FeedTimeout after it has lost the feed, so its arrival renews nothing.
 	IsCheckpoint bool
 	// EarlierEpochs has the segments of the feed's earlier runs, in ascending order.
 	EarlierEpochs []wire.SegmentRange
+	// StreamTime is the stream clock at the signing. Only a checkpoint has it and Position.
+	StreamTime time.Duration
+	Position   SourcePosition
 }
 
 // ListEpochs returns the segments of the earlier runs and of this one.
@@ -55,6 +59,9 @@ func (a Announcement) Version() uint64 {
 	return 2*(a.Stream.Epoch+a.Stream.NextSequence) + encodeFlag(a.Stream.IsEnded)
 }
 
+// IsEndVersion reports whether an Announcement of version states the end of its stream.
+func IsEndVersion(version uint64) bool { return version%2 == 1 }
+
 // EstimateSequence returns the middle of the sequence numbers in an Announcement of version.
 func EstimateSequence(version uint64) uint64 { return version / 4 }
 
@@ -64,11 +71,14 @@ func (a Announcement) Encode() []byte {
 	for _, segments := range a.EarlierEpochs {
 		data = wire.AppendUvarints(data, segments.Epoch, segments.NextSegment)
 	}
+	if a.IsCheckpoint {
+		data = append(wire.AppendUvarints(data, uint64(max(0, a.StreamTime))), a.Position.Encode()...)
+	}
 	return data
 }
 
 // DecodeAnnouncement parses and validates an encoded Announcement. A state
-// directory may hold one that ends before IssuedAt or before IsCheckpoint.
+// directory may hold one that ends before IssuedAt, IsCheckpoint or StreamTime.
 func DecodeAnnouncement(data []byte) (Announcement, error) {
 	cursor := wire.NewCursor(data)
 	stream, err := readStream(cursor)
@@ -86,5 +96,9 @@ func DecodeAnnouncement(data []byte) (Announcement, error) {
 			announcement.EarlierEpochs = append(announcement.EarlierEpochs, segments)
 		}
 	}
-	return announcement, cursor.Finish()
+	if cursor.Len() > 0 {
+		announcement.StreamTime = time.Duration(cursor.ReadUvarint(math.MaxInt64 / 2))
+		announcement.Position, err = DecodeSourcePosition(cursor.ReadBytes(cursor.Len()))
+	}
+	return announcement, errors.Join(err, cursor.Finish())
 }

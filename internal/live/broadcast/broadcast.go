@@ -5,9 +5,14 @@
 // fills the pre-roll and every pause of the encoder, and ends the stream. A chunk's
 // sequence number is durably used up before the chunk is signed, so no number is
 // ever signed twice. Each run is a new epoch with a clock of its own.
+//
+// Every segment of the encoder gets one segment number. One that is lost or stale uses up its
+// number without a chunk, so viewers count it as missed. A run continues after the position
+// at which the previous one stopped.
 package broadcast
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,9 +38,8 @@ var ErrSuperseded = errors.New("another broadcaster has taken over the stream; s
 
 // Source supplies the media.
 type Source interface {
-	// ReadSegment waits for the next segment, and returns it in each rendition, of which
-	// all but the first may be empty or absent. It returns false after the last segment.
-	ReadSegment(ctx context.Context) ([]hls.Segment, bool, error)
+	// ReadSegment waits for the next segment. It returns false after the last one.
+	ReadSegment(ctx context.Context) (hls.SourceSegment, bool, error)
 }
 
 // Config describes one broadcast. Only ReloadCatalog, IsStandby, ListenAddress, Host and
@@ -70,17 +74,18 @@ type feed struct {
 	history  feedHistory
 	// hasRenumbered keeps two broadcasters that reach different origins from outbidding each other.
 	hasRenumbered bool
-	// segments is closed after the source's last.
-	segments chan []hls.Segment
-	// stop ends the source, and so the stream.
+	// successor is the checkpoint that stopped the last run.
+	successor live.Announcement
+	backlog   backlog
+	// stop makes the feed exit because of an error, without ending the stream.
 	stop context.CancelCauseFunc
 	// refusingOrigins has the addresses of those that have answered ErrKeyRevoked.
 	refusingOrigins sync.Map
 }
 
-// Run broadcasts until the source ends or fails, the key is revoked or ctx is cancelled. In each case it
-// then finishes the stream, which takes up to two and a quarter chunk durations. If another
-// broadcaster takes over, it returns ErrSuperseded or, with IsStandby, stands by again.
+// Run broadcasts until the source ends or ctx is cancelled, and then ends the stream. An error,
+// such as a revoked key, leaves the stream to a standby or a restart. If another broadcaster
+// takes over, Run returns ErrSuperseded or, with IsStandby, stands by again.
 func Run(ctx context.Context, config Config) error {
 	stream := live.Stream{Epoch: 1, NextSequence: 1, NextSegment: 1, ChunkDuration: config.ChunkDuration, Deadline: config.Deadline}
 	if err := stream.SetRates(config.Rates); err != nil {
@@ -97,67 +102,83 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer lock.Close()
-	f := &feed{config: config, template: stream, segments: make(chan []hls.Segment)}
-	if f.history, err = loadHistory(config.Host.FS(), config.StateDirectory); err != nil {
+	f := &feed{config: config, template: stream, backlog: backlog{maxAge: getMaxSegmentAge(stream)}}
+	if f.history, err = loadHistory(config.Host, config.StateDirectory); err != nil {
 		return err
 	}
 	if f.endpoint, err = transport.Listen(transport.Config{Identity: config.Feed, Host: config.Host, Address: config.ListenAddress}); err != nil {
 		return err
 	}
-	ctx, f.stop = context.WithCancelCause(ctx)
-	sourceResult := make(chan error, 1)
-	go func() { sourceResult <- f.readSegments(ctx) }()
-	err = f.runEpochs(ctx)
-	f.stop(nil)
-	if errors.Is(context.Cause(ctx), ErrKeyRevoked) {
-		err = ErrKeyRevoked
+	// Cancellation of ctx ends only the source. The feed then has the end to deliver.
+	feedContext, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer stop(nil)
+	f.stop = stop
+	sourceContext, stopSource := context.WithCancel(ctx)
+	var reader sync.WaitGroup
+	reader.Go(func() { f.readSegments(sourceContext) })
+	if config.IsStandby {
+		err = f.runStandby(feedContext, ctx.Done())
+	} else {
+		f.surveyOrigins(feedContext)
+		err = f.broadcastStream(feedContext)
 	}
-	return errors.Join(<-sourceResult, err, f.endpoint.Close())
+	stopSource()
+	reader.Wait()
+	return errors.Join(cmp.Or(context.Cause(feedContext), err), f.endpoint.Close())
 }
 
-func (f *feed) runEpochs(ctx context.Context) error {
-	if !f.config.IsStandby {
-		f.surveyOrigins(ctx)
-		return f.broadcastStream(ctx, nil)
-	}
+// broadcastStream starts one run, and another if that one's numbers prove too low.
+func (f *feed) broadcastStream(ctx context.Context) error {
+	mayReplaceEarlierRun := !f.config.IsStandby
 	for {
-		pending, isNeeded, err := f.waitForTakeover(ctx)
-		if !isNeeded {
+		err := newBroadcaster(f).run(ctx, mayReplaceEarlierRun)
+		switch {
+		case errors.Is(err, errOutdated):
+			f.hasRenumbered = true
+		case errors.Is(err, errEarlierRun):
+			mayReplaceEarlierRun = false
+		default:
 			return err
 		}
-		if err := f.broadcastStream(ctx, pending); !errors.Is(err, ErrSuperseded) {
-			return err
-		}
-		f.config.Logger.Warn("another broadcaster has taken over the stream")
+		f.config.Logger.Warn("restarting the stream", "cause", err)
 	}
 }
 
-func (f *feed) broadcastStream(ctx context.Context, pending []hls.Segment) error {
-	err := newBroadcaster(f).run(ctx, pending)
-	if !errors.Is(err, errOutdated) {
-		return err
-	}
-	f.config.Logger.Warn("restarting the stream", "cause", err)
-	f.hasRenumbered = true
-	return newBroadcaster(f).run(ctx, nil)
-}
-
-func (f *feed) readSegments(ctx context.Context) error {
-	defer close(f.segments)
-	for {
+// readSegments fills the backlog until the source ends. It stops the feed if the source fails, or if
+// its first segment cannot be seeded.
+func (f *feed) readSegments(ctx context.Context) {
+	for hasMedia := false; ; {
 		segment, ok, err := f.config.Source.ReadSegment(ctx)
-		if !ok && ctx.Err() == nil {
-			return err
+		if ok && len(segment.Renditions) > 0 {
+			err, hasMedia = f.admitSegment(&segment, !hasMedia), true
 		}
-		if !ok {
-			return nil // Cancellation is an ordinary end of the stream.
+		switch {
+		case ctx.Err() != nil || !ok && err == nil:
+			f.backlog.close()
+			return
+		case err != nil:
+			f.stop(err)
+			return
 		}
-		select {
-		case f.segments <- segment:
-		case <-ctx.Done():
-			return nil
-		}
+		f.backlog.addSegment(f.config.Host.LocalTime(), segment)
 	}
+}
+
+// admitSegment refuses a first segment that cannot be seeded. Once the audience is watching, it
+// only warns, and removes the renditions that fit no chunk.
+func (f *feed) admitSegment(segment *hls.SourceSegment, isFirst bool) error {
+	err := checkSegment(f.template, segment.Renditions, f.config.Budget)
+	if err != nil && isFirst {
+		return fmt.Errorf("the encoder's first segment: %w", err)
+	}
+	isSkipped := len(segment.Renditions[0].Media) == 0
+	if err != nil {
+		f.config.Logger.Warn("viewers may miss a segment", "media_sequence", segment.Sequence, "skipped", isSkipped, "cause", err)
+	}
+	if isSkipped {
+		segment.Renditions = nil
+	}
+	return nil
 }
 
 func (f *feed) getCatalog() *catalog.Catalog {

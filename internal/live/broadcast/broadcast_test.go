@@ -13,7 +13,7 @@ import (
 	"pollen/internal/live"
 	"pollen/internal/live/hls"
 	"pollen/internal/live/viewer"
-	"pollen/internal/platform/disk"
+	"pollen/internal/platform/host"
 )
 
 func (s *swarm) checkRecordings(pattern *TestPattern, viewers ...*testViewer) {
@@ -72,10 +72,10 @@ func TestFeedRestartContinuesThePlaylist(t *testing.T) {
 // sourceWithTarget declares a target duration above the duration of its segments.
 type sourceWithTarget struct{ *TestPattern }
 
-func (s sourceWithTarget) ReadSegment(ctx context.Context) ([]hls.Segment, bool, error) {
+func (s sourceWithTarget) ReadSegment(ctx context.Context) (hls.SourceSegment, bool, error) {
 	segment, ok, err := s.TestPattern.ReadSegment(ctx)
 	if ok {
-		segment[0].TargetDuration = 2 * testChunkDuration
+		segment.Renditions[0].TargetDuration = 2 * testChunkDuration
 	}
 	return segment, ok, err
 }
@@ -116,12 +116,12 @@ func TestBitrateBeyondTheBudgetIsRefused(t *testing.T) {
 
 func TestWallClockStepNeverReusesASequenceNumber(t *testing.T) {
 	directory, now := t.TempDir(), time.Date(2027, 1, 1, 20, 0, 0, 0, time.UTC)
-	nextSequence := requireValue(loadHistory(disk.OS{}, directory)).chooseEpoch(now) + 10
-	if err := (feedHistory{}).saveWithStream(disk.OS{}, directory, live.Stream{NextSequence: nextSequence}); err != nil {
+	nextSequence := requireValue(loadHistory(host.Host{}, directory)).chooseEpoch(now) + 10
+	if err := (feedHistory{}).saveWithStream(host.Host{}, directory, live.Stream{NextSequence: nextSequence}); err != nil {
 		t.Fatal(err)
 	}
 	for _, step := range []time.Duration{-time.Hour, time.Hour} {
-		if epoch := requireValue(loadHistory(disk.OS{}, directory)).chooseEpoch(now.Add(step)); epoch < nextSequence {
+		if epoch := requireValue(loadHistory(host.Host{}, directory)).chooseEpoch(now.Add(step)); epoch < nextSequence {
 			t.Errorf("after a step of %v the epoch is %d, expected at least %d", step, epoch, nextSequence)
 		}
 	}

@@ -77,7 +77,7 @@ func (b *broadcaster) deliverStream(ctx context.Context, conn *transport.Conn, a
 	offer, _ := b.describeStatus(false)
 	greeting, err := exchangeMessages[*wire.LiveStatus](conn, offer, b.config.Deadline)
 	if err == nil {
-		err = b.mergeCheckpoint(greeting.Announcement)
+		err = b.mergeCheckpoint(greeting)
 	}
 	if err != nil {
 		return err
@@ -134,6 +134,9 @@ func (b *broadcaster) answerProbe(conn *transport.Conn) (live.Stream, error) {
 	}
 	b.config.Trace.Record(trace.Event{Kind: trace.ChunkReady, Content: uint64(wire.LiveContent), Sequence: stream.NextSegment - 1, Piece: stream.Epoch})
 	b.recordSample()
+	if stream.IsEnded {
+		b.markEndDelivered()
+	}
 	return stream, nil
 }
 
@@ -152,18 +155,24 @@ func (b *broadcaster) describeStatus(isReply bool) (*wire.LiveStatus, live.Strea
 }
 
 // mergeCheckpoint takes over what an origin knows of other runs. It stops this run if
-// another has superseded it.
-func (b *broadcaster) mergeCheckpoint(document *wire.Document) error {
-	checkpoint, err := verifyCheckpoint(b.config.Feed, document)
+// another has higher numbers.
+func (b *broadcaster) mergeCheckpoint(greeting *wire.LiveStatus) error {
+	observed, err := b.verifyObservation(greeting)
 	if err != nil {
 		return err
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if checkpoint.Stream.Supersedes(b.stream) {
-		b.abort(ErrSuperseded)
-		return ErrSuperseded
+	b.history = b.history.mergeObservation(observed)
+	if !observed.checkpoint.Stream.Supersedes(b.stream) {
+		return nil
 	}
-	b.history = b.history.mergeAnnouncement(checkpoint)
-	return nil
+	// A run that has never been on air does not yield on the word of another machine's wall clock.
+	isEarlier := observed.signedAt-observed.checkpoint.StreamTime < b.startedAt || !observed.isMeasured && !isClosed(b.sampled)
+	if err = ErrSuperseded; isEarlier && b.mayReplaceEarlierRun {
+		err = errEarlierRun
+	}
+	b.successor = observed.checkpoint
+	b.abort(err)
+	return err
 }

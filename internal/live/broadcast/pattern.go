@@ -2,6 +2,7 @@ package broadcast
 
 import (
 	"context"
+	"crypto/sha256"
 	_ "embed"
 	"math/rand/v2"
 	"time"
@@ -41,16 +42,19 @@ type TestPattern struct {
 }
 
 // ReadSegment implements Source.
-func (t *TestPattern) ReadSegment(ctx context.Context) ([]hls.Segment, bool, error) {
+func (t *TestPattern) ReadSegment(ctx context.Context) (hls.SourceSegment, bool, error) {
 	if t.nextIndex >= t.SegmentCount {
-		return nil, false, nil
+		return hls.SourceSegment{}, false, nil
 	}
-	renditions := t.BuildSegment(t.nextIndex)
-	if !wait.Sleep(ctx, time.Until(t.Start.Add(time.Duration(t.nextIndex)*t.SegmentDuration))) {
-		return nil, false, ctx.Err()
+	segment := hls.SourceSegment{Renditions: t.BuildSegment(t.nextIndex), Duration: t.SegmentDuration, Sequence: uint64(t.nextIndex)}
+	readyAt := t.Start.Add(time.Duration(t.nextIndex) * t.SegmentDuration)
+	segment.Fingerprint = hls.ComputeFingerprint(segment.Sequence, readyAt, sha256.Sum256(segment.Renditions[0].Media))
+	if !wait.Sleep(ctx, time.Until(readyAt)) {
+		return hls.SourceSegment{}, false, ctx.Err()
 	}
 	t.nextIndex++
-	return renditions, true, nil
+	segment.Age = time.Since(readyAt)
+	return segment, true, nil
 }
 
 // BuildSegment returns segment index in each rendition. It is the same at every call.

@@ -3,7 +3,6 @@ package broadcast
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -26,65 +25,69 @@ type publisher struct {
 	earliest, paddingDue time.Duration
 	// shortPaddingCount is the number of short padding chunks that may still follow.
 	shortPaddingCount int
-	hasMedia          bool
 	isDiscontinuous   bool
+
+	// hasResumed is false until a segment has continued the position of the previous run.
+	hasResumed bool
+	// Once hasResumed is set, position is that of the last segment taken, and encoderRun its Run.
+	position   position
+	encoderRun int
+	// missedCount is the number of segments taken since the last chunk that will get none.
+	missedCount int
 }
 
-// publishStream ends the stream after the last segment. If ctx is cancelled, it only stops.
-func (b *broadcaster) publishStream(ctx context.Context, pending []hls.Segment) (err error) {
+// publishStream ends the stream after the last segment. If ctx is cancelled or it fails, it only stops.
+func (b *broadcaster) publishStream(ctx context.Context) (err error) {
 	// A viewer plays no chunk from before its origin's first clock sample.
 	select {
 	case <-b.sampled:
 		time.Sleep(b.readStreamTime() / 2) // for the other origins
 	case <-time.After(b.config.ChunkDuration / 2):
 	}
-	p := &publisher{broadcaster: b, hasMedia: b.config.IsStandby, isDiscontinuous: true}
-	if pending != nil {
-		err = p.publishSegment(ctx, pending)
-	}
-	if err == nil {
-		err = p.publishSegments(ctx)
-	}
-	if ctx.Err() != nil {
-		return err
-	}
-	return errors.Join(err, p.publishChunks(ctx, nil, true))
-}
-
-func (p *publisher) publishSegments(ctx context.Context) (err error) {
-	for err == nil && ctx.Err() == nil {
+	p := &publisher{broadcaster: b, isDiscontinuous: true}
+	for err == nil && ctx.Err() == nil && !p.getStream().IsEnded {
+		changed, isSourceEnded := p.backlog.changed.Changed(), p.backlog.isSourceEnded()
+		if segment := p.takeSegment(); len(segment.Renditions) > 0 || isSourceEnded || p.readStreamTime() >= p.paddingDue {
+			err = p.publishChunks(ctx, segment, isSourceEnded && len(segment.Renditions) == 0)
+			continue
+		}
 		select {
 		case <-ctx.Done():
-		case segment, ok := <-p.segments:
-			if !ok {
-				return nil
-			}
-			err = p.publishSegment(ctx, segment)
+		case <-changed:
 		case <-time.After(p.paddingDue - p.readStreamTime()):
-			err = p.publishChunks(ctx, nil, false)
 		}
+	}
+	if err != nil {
+		wait.Sleep(ctx, p.earliest-p.readStreamTime()) // The previous chunk may be on its way.
 	}
 	return err
 }
 
-// publishSegment refuses a first segment that cannot be seeded. Once the audience is
-// watching, it only warns.
-func (p *publisher) publishSegment(ctx context.Context, renditions []hls.Segment) error {
-	stream := p.getStream()
-	err := checkSegment(stream, renditions, p.config.Budget)
-	if err != nil && !p.hasMedia {
-		return fmt.Errorf("the encoder's first segment: %w", err)
+// takeSegment returns the next segment to publish, or else one without renditions. It counts
+// those before it as missed, except for what an earlier run has accounted for.
+func (p *publisher) takeSegment() queuedSegment {
+	for {
+		now := p.config.Host.LocalTime()
+		segment, isFound := p.backlog.takeSegment(max(now, p.startedAt+p.earliest))
+		if !isFound {
+			return queuedSegment{}
+		}
+		gap, isSameRun := segment.SkippedCount, segment.Run == p.encoderRun
+		if !p.hasResumed {
+			seen := p.backlog.listSegments(now)
+			p.position = p.getHistory().position
+			if gap, p.hasResumed = p.position.findGap(segment, seen); !p.hasResumed {
+				continue
+			}
+			isSameRun = p.position.isFromEncoderRun(segment.Run, seen)
+		}
+		p.missedCount, p.encoderRun = p.missedCount+gap, segment.Run
+		p.position = p.position.advance(segment, p.getStream().NextSegment+uint64(p.missedCount)+1, isSameRun)
+		if len(segment.Renditions) > 0 {
+			return segment
+		}
+		p.missedCount++
 	}
-	isSkipped := len(renditions[0].Media) == 0
-	if err != nil {
-		p.config.Logger.Warn("viewers may miss a segment", "segment", stream.NextSegment, "skipped", isSkipped, "cause", err)
-	}
-	renditions[0].IsDiscontinuity = renditions[0].IsDiscontinuity || p.isDiscontinuous
-	p.hasMedia, p.isDiscontinuous = true, isSkipped
-	if isSkipped {
-		return nil
-	}
-	return p.publishChunks(ctx, renditions, false)
 }
 
 // checkSegment empties each of renditions that is too large for a chunk.
@@ -93,7 +96,7 @@ func checkSegment(stream live.Stream, renditions []hls.Segment, budgetRate int64
 	duration, rates := renditions[0].Duration, make([]int64, len(renditions))
 	for rendition, segment := range renditions {
 		size, limit := encodePayload(segment).Size(), live.MaxDataPieceCount*stream.SelectRendition(rendition).PieceSize()
-		rates[rendition] = int64(float64(size) / max(duration, stream.ChunkDuration).Seconds())
+		rates[rendition] = int64(float64(size) / max(duration, stream.MinChunkSpacing()).Seconds())
 		if size > limit {
 			renditions[rendition], sizeErr = hls.Segment{}, fmt.Errorf("it has %d bytes, but the limit at the stated bitrate is %d", size, limit)
 		}
@@ -110,23 +113,38 @@ func encodePayload(segment hls.Segment) live.Payload {
 
 func getMaxSegmentDuration(stream live.Stream) time.Duration { return stream.ChunkDuration * 3 / 2 }
 
-// publishChunks publishes one chunk of each rendition, which is padding if it has no segment.
-func (p *publisher) publishChunks(ctx context.Context, segments []hls.Segment, isLast bool) (err error) {
-	stream := p.getStream()
-	renditions := make([]hls.Segment, stream.RenditionCount())
-	hasMedia := copy(renditions, segments) > 0
-	advanced := stream
-	advanced.NextSequence, advanced.IsEnded = stream.NextSequence+uint64(len(renditions)), isLast
-	if hasMedia {
-		advanced.NextSegment++
+// reserveNumbers returns stream after one publication, and after segmentCount segments, played or missed.
+func reserveNumbers(stream live.Stream, segmentCount int) live.Stream {
+	step := uint64(stream.RenditionCount())
+	stream.NextSegment += uint64(segmentCount)
+	stream.NextSequence += step
+	if stream.NextSequence < stream.NextSegment { // The next epoch must exceed every segment number.
+		stream.NextSequence += (stream.NextSegment - stream.NextSequence + step - 1) / step * step
 	}
-	history := feedHistory{epochs: p.describeAnnouncement().EarlierEpochs}
-	if err := history.saveWithStream(p.config.Host.FS(), p.config.StateDirectory, advanced); err != nil {
+	return stream
+}
+
+// publishChunks publishes one chunk of each rendition, which is padding if segment has none.
+func (p *publisher) publishChunks(ctx context.Context, segment queuedSegment, isLast bool) (err error) {
+	stream, previous := p.getStream(), p.getHistory()
+	advanced, history := reserveNumbers(stream, p.missedCount+min(1, len(segment.Renditions))), previous
+	if p.hasResumed {
+		history.position = p.position
+	}
+	advanced.IsEnded, history.position.IsEnded = isLast, history.position.IsEnded || isLast
+	if err := history.saveWithStream(p.config.Host, p.config.StateDirectory, advanced); err != nil {
 		return err
 	}
 	if !wait.Sleep(ctx, p.earliest-p.readStreamTime()) { // No origin would take the chunks.
-		return history.saveWithStream(p.config.Host.FS(), p.config.StateDirectory, stream)
+		return previous.saveWithStream(p.config.Host, p.config.StateDirectory, stream)
 	}
+	published := p.readStreamTime()
+	if len(segment.Renditions) > 0 && p.backlog.isStale(p.startedAt+published, segment) { // The process or its disk has paused.
+		segment.Renditions = nil
+		p.missedCount++
+	}
+	renditions := make([]hls.Segment, stream.RenditionCount())
+	hasMedia := copy(renditions, segment.Renditions) > 0
 	base := renditions[0]
 	if hasMedia {
 		p.shortPaddingCount = maxShortPaddingCount
@@ -135,25 +153,31 @@ func (p *publisher) publishChunks(ctx context.Context, segments []hls.Segment, i
 		base.Duration = stream.MinChunkSpacing()
 	}
 	header := live.Header{
-		Epoch: stream.Epoch, Segment: stream.NextSegment, Published: p.readStreamTime(),
-		Duration: base.Duration, IsDiscontinuity: base.IsDiscontinuity, IsLast: isLast,
+		Epoch: stream.Epoch, Segment: stream.NextSegment + uint64(p.missedCount), Published: published,
+		Duration: base.Duration, IsDiscontinuity: hasMedia && (base.IsDiscontinuity || p.isDiscontinuous || p.missedCount > 0), IsLast: isLast,
 		TargetDuration: min(max(base.TargetDuration, stream.ChunkDuration), getMaxSegmentDuration(stream)).Round(time.Second),
 	}
 	p.planNextChunk(stream, header, hasMedia)
-	if hasMedia {
+	for number := stream.NextSegment; number < advanced.NextSegment; number++ {
 		p.config.Trace.Record(trace.Event{
-			Kind: trace.ChunkPublished, Content: uint64(wire.LiveContent), Sequence: header.Segment, Piece: header.Epoch, Length: uint32(stream.Deadline.Milliseconds()),
+			Kind: trace.ChunkPublished, Content: uint64(wire.LiveContent), Sequence: number, Piece: header.Epoch, Length: uint32(stream.Deadline.Milliseconds()),
 		})
+	}
+	if p.missedCount > 0 {
+		p.config.Logger.Warn("segments of the encoder were lost or are too old; viewers count them as missed", "index", stream.NextSegment-stream.Epoch, "count", p.missedCount)
+	}
+	if hasMedia {
 		p.config.Logger.Info("published a segment", "index", header.Segment-header.Epoch, "bytes", len(base.Media), "discontinuity", header.IsDiscontinuity)
 	}
+	p.missedCount, p.isDiscontinuous = 0, !hasMedia && (p.isDiscontinuous || p.missedCount > 0)
 	chunks := make([]*live.Chunk, len(renditions))
 	for rendition, segment := range renditions {
-		header.Sequence = stream.NextSequence + uint64(rendition)
+		header.Sequence = advanced.NextSequence - uint64(len(renditions)-rendition)
 		if chunks[rendition], err = live.SignChunk(p.config.Feed, stream, header, encodePayload(segment)); err != nil {
 			return err
 		}
 	}
-	p.addChunks(chunks, advanced)
+	p.addChunks(chunks, advanced, history.position)
 	return nil
 }
 
@@ -168,12 +192,12 @@ func (p *publisher) planNextChunk(stream live.Stream, header live.Header, hasMed
 	}
 }
 
-func (b *broadcaster) addChunks(chunks []*live.Chunk, advanced live.Stream) {
+func (b *broadcaster) addChunks(chunks []*live.Chunk, advanced live.Stream, reached position) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for len(b.recent) > 0 && chunks[0].Published-b.recent[0].Published > b.stream.Deadline {
 		b.recent = b.recent[1:]
 	}
-	b.recent, b.stream = append(b.recent, chunks...), advanced
+	b.recent, b.stream, b.history.position = append(b.recent, chunks...), advanced, b.history.position.merge(reached)
 	b.published.Notify()
 }

@@ -7,13 +7,19 @@ import (
 	"time"
 
 	"pollen/internal/live"
-	"pollen/internal/live/hls"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/metadata"
 	"pollen/internal/protocol/wire"
 )
 
-const announceInterval = 30 * time.Second
+const (
+	announceInterval = 30 * time.Second
+	// endTimeout is how long a run tries to tell any server of the end of the stream.
+	endTimeout = 30 * time.Second
+)
+
+// errEarlierRun ends a run that started after another one, but could not learn of its higher numbers.
+var errEarlierRun = errors.New("an origin knows an earlier broadcast with higher numbers")
 
 // errOutdated ends a run that an origin follows although the members know a higher epoch.
 // That origin has lost its checkpoint.
@@ -29,8 +35,13 @@ type broadcaster struct {
 	// markSampled closes sampled, once an origin has sampled the clock.
 	sampled     chan struct{}
 	markSampled func()
+	// markEndDelivered closes endDelivered, once an origin or a coordinator has confirmed the end.
+	endDelivered     chan struct{}
+	markEndDelivered func()
+	// mayReplaceEarlierRun allows errEarlierRun.
+	mayReplaceEarlierRun bool
 
-	mutex         sync.Mutex // also guards feed.history
+	mutex         sync.Mutex // also guards feed.history and feed.successor
 	stream        live.Stream
 	recent        []*live.Chunk  // oldest first
 	published     wait.Broadcast // notified when recent grows
@@ -44,44 +55,85 @@ type broadcaster struct {
 
 func newBroadcaster(f *feed) *broadcaster {
 	clock := f.config.Host
-	b := &broadcaster{feed: f, startedAt: clock.LocalTime(), sampled: make(chan struct{}), stream: f.template}
+	b := &broadcaster{feed: f, startedAt: clock.LocalTime(), sampled: make(chan struct{}), endDelivered: make(chan struct{}), stream: f.template}
 	epoch := f.history.chooseEpoch(clock.WallTime())
 	b.stream.Epoch, b.stream.NextSequence, b.stream.NextSegment = epoch, epoch, epoch
 	b.markSampled = sync.OnceFunc(func() { close(b.sampled) })
+	b.markEndDelivered = sync.OnceFunc(func() { close(b.endDelivered) })
+	f.history.ownEpoch, f.history.position = epoch, f.history.position.expire(b.startedAt)
 	b.pauseDetector.MeasurePause(clock) // A pause may precede the first probe.
 	return b
 }
 
-// run broadcasts the segment pending, if any, and then the source's segments, until those
-// end or another run supersedes this one.
-func (b *broadcaster) run(ctx context.Context, pending []hls.Segment) error {
+// run broadcasts the source's segments, until those end, another run supersedes this one or ctx is cancelled.
+func (b *broadcaster) run(ctx context.Context, mayReplaceEarlierRun bool) error {
+	b.mayReplaceEarlierRun = mayReplaceEarlierRun
 	reserved := b.stream
 	reserved.NextSequence++ // No later run may have this epoch, even if no chunk follows.
-	if err := b.history.saveWithStream(b.config.Host.FS(), b.config.StateDirectory, reserved); err != nil {
+	if err := b.history.saveWithStream(b.config.Host, b.config.StateDirectory, reserved); err != nil {
 		return err
 	}
 	b.config.Logger.Info("broadcasting; the pre-roll lasts until the first segment", "epoch", b.stream.Epoch,
 		"pre_roll_for_all_members", estimatePreRoll(b.stream, b.getCatalog().MemberCount, b.config.Budget))
-	// The deliveries outlive ctx, because they carry the last chunk.
-	ctx, b.abort = context.WithCancelCause(context.WithoutCancel(ctx))
+	ctx, b.abort = context.WithCancelCause(ctx)
 	defer b.abort(nil)
 	var deliveries sync.WaitGroup
 	ended := make(chan struct{})
 	deliveries.Go(func() { b.serveOrigins(ctx, ended, b.deliverToOrigin) })
 	deliveries.Go(func() { b.announceStream(ctx, ended) })
 
-	err := b.publishStream(ctx, pending)
-	close(ended)
-	defer time.AfterFunc(b.getStream().MaxUploadTime(), func() { b.abort(nil) }).Stop()
-	deliveries.Wait()
-	b.history = feedHistory{b.stream.NextSequence, b.describeAnnouncement().ListEpochs()}
-	if errors.Is(context.Cause(ctx), errOutdated) {
-		b.history.nextSequence = max(b.history.nextSequence, live.EstimateSequence(b.higherVersion)) + takeoverMargin
+	err := b.publishStream(ctx)
+	if !b.getStream().IsEnded {
+		b.abort(err)
 	}
-	if cause := context.Cause(ctx); cause != nil && !errors.Is(cause, context.Canceled) {
+	close(ended)
+	delivered := make(chan struct{})
+	go func() { deliveries.Wait(); close(delivered) }()
+	b.waitForEndDelivery(ctx, delivered)
+	b.abort(nil)
+	<-delivered
+	switch cause := context.Cause(ctx); {
+	case errors.Is(cause, errOutdated):
+		b.history.nextSequence = max(b.stream.NextSequence, live.EstimateSequence(b.higherVersion)) + takeoverMargin
+	case !errors.Is(cause, errEarlierRun):
+		b.history.nextSequence = b.stream.NextSequence
+	}
+	b.history.epochs = b.describeAnnouncement().ListEpochs()
+	if cause := context.Cause(ctx); !errors.Is(cause, context.Canceled) {
 		return cause
 	}
 	return err
+}
+
+// waitForEndDelivery gives every server the upload time of the last chunk. It waits longer only
+// while none knows of the end, because a standby would then take the stream for interrupted.
+func (b *broadcaster) waitForEndDelivery(ctx context.Context, delivered <-chan struct{}) {
+	select {
+	case <-delivered:
+		return
+	case <-ctx.Done():
+		return
+	case <-time.After(b.getStream().MaxUploadTime()):
+	}
+	if isClosed(b.endDelivered) || !isClosed(b.sampled) {
+		return
+	}
+	b.config.Logger.Warn("no server has confirmed the end of the stream; retrying", "timeout", endTimeout)
+	select {
+	case <-b.endDelivered:
+	case <-ctx.Done():
+	case <-time.After(endTimeout):
+		b.config.Logger.Warn("no server knows that the stream has ended; stop any standby, or it will continue the stream")
+	}
+}
+
+func isClosed(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
 }
 
 // announceStream tells every member that the stream is on air, and finally that it
@@ -93,21 +145,26 @@ func (b *broadcaster) announceStream(ctx context.Context, ended <-chan struct{})
 	}
 	var document *wire.Document
 	var renewedAt time.Time
-	for isEnded := false; ctx.Err() == nil; {
+	for isEnded, retryCount := false, 0; ctx.Err() == nil; {
 		if isEnded || time.Since(renewedAt) >= live.AnnouncementRenewalInterval {
 			announcement := b.describeAnnouncement()
 			announcement.Stream.IsEnded = isEnded
 			document, renewedAt = b.signAnnouncement(announcement), time.Now()
 		}
 		version, err := metadata.ExchangeVersion(ctx, b.endpoint, b.getCatalog().Coordinators, document)
-		if err != nil && !errors.Is(context.Cause(ctx), ErrSuperseded) {
+		if err != nil && ctx.Err() == nil && (!isEnded || retryCount == 0) {
 			b.config.Logger.Warn("no coordinator received the stream announcement", "error", err)
 		}
 		b.recordAnnouncedVersion(version)
-		if isEnded {
+		if isEnded && (err == nil || isClosed(b.endDelivered)) {
+			b.markEndDelivered()
 			return
+		} else if isEnded {
+			retryCount++
+			wait.Sleep(ctx, redialDelay)
 		}
 		select {
+		case <-ctx.Done():
 		case <-ended:
 			isEnded = true
 		case <-time.After(announceInterval):
@@ -137,7 +194,16 @@ func (b *broadcaster) recordSample() {
 func (b *broadcaster) describeAnnouncement() live.Announcement {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return live.Announcement{Stream: b.stream, IssuedAt: b.config.Host.WallTime(), EarlierEpochs: b.history.epochs}
+	return live.Announcement{
+		Stream: b.stream, IssuedAt: b.config.Host.WallTime(), EarlierEpochs: b.history.epochs,
+		StreamTime: b.readStreamTime(), Position: b.history.position.describe(b.config.Host.LocalTime()),
+	}
+}
+
+func (b *broadcaster) getHistory() feedHistory {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.history
 }
 
 func (b *broadcaster) signAnnouncement(announcement live.Announcement) *wire.Document {

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"pollen/internal/live"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/host"
 	"pollen/internal/protocol/wire"
 )
 
@@ -17,8 +19,9 @@ const (
 	sequenceFileName     = "sequence"
 	sequenceFileFormat   = "pollen feed %d\nnext %d\n"
 	epochLineFormat      = "segments %d %d\n"
-	sequenceFileVersion  = 2
-	maxSequenceFileBytes = 1 << 10
+	runLineFormat        = "epoch %d saved %d position %x\n"
+	sequenceFileVersion  = 3
+	maxSequenceFileBytes = 2 << 10
 	// takeoverMargin sequence numbers are left to a run on another machine, which keeps
 	// signing for as long as it reaches no origin that knows of its successor.
 	takeoverMargin = 1 << 16
@@ -31,12 +34,16 @@ const (
 type feedHistory struct {
 	nextSequence uint64
 	epochs       []wire.SegmentRange // those with a segment, oldest first
+	// ownEpoch is that of the last run with this state directory.
+	ownEpoch uint64
+	position position
 }
 
-// loadHistory returns the zero value if there is no file. Version 1 lists no epochs.
-func loadHistory(fileSystem disk.FS, stateDirectory string) (history feedHistory, err error) {
+// loadHistory returns the zero value if there is no file. Version 1 lists no epochs, and
+// version 2 has neither ownEpoch nor position.
+func loadHistory(machine host.Host, stateDirectory string) (history feedHistory, err error) {
 	path := filepath.Join(stateDirectory, sequenceFileName)
-	text, err := disk.ReadFile(fileSystem, path, maxSequenceFileBytes)
+	text, err := disk.ReadFile(machine.FS(), path, maxSequenceFileBytes)
 	if errors.Is(err, fs.ErrNotExist) {
 		return history, nil
 	} else if err != nil {
@@ -44,6 +51,14 @@ func loadHistory(fileSystem disk.FS, stateDirectory string) (history feedHistory
 	}
 	reader, version := bytes.NewReader(text), 0
 	_, err = fmt.Fscanf(reader, sequenceFileFormat, &version, &history.nextSequence)
+	if history.ownEpoch = history.nextSequence; err == nil && version >= 3 {
+		var savedAt int64
+		var encoded []byte
+		if _, err = fmt.Fscanf(reader, runLineFormat, &history.ownEpoch, &savedAt, &encoded); err == nil {
+			history.position.SourcePosition, err = live.DecodeSourcePosition(encoded)
+		}
+		history.position.writtenAt = machine.LocalTime() - measureWallAge(machine, time.UnixMilli(savedAt)) - history.position.Age
+	}
 	for err == nil && reader.Len() > 0 {
 		var segments wire.SegmentRange
 		_, err = fmt.Fscanf(reader, epochLineFormat, &segments.Epoch, &segments.NextSegment)
@@ -58,6 +73,12 @@ func loadHistory(fileSystem disk.FS, stateDirectory string) (history feedHistory
 	return history, nil
 }
 
+// measureWallAge returns the time since past, limited to what a wrong wall clock cannot overflow.
+func measureWallAge(clock host.Clock, past time.Time) time.Duration {
+	const maxAge = 365 * 24 * time.Hour
+	return min(max(0, clock.WallTime().Sub(past)), maxAge)
+}
+
 // chooseEpoch returns a number above every sequence number used before. nextSequence
 // guarantees that whatever the wall clock says; the wall clock does so for a
 // feed that has moved to another machine and reaches no origin.
@@ -65,20 +86,28 @@ func (h feedHistory) chooseEpoch(now time.Time) uint64 {
 	return max(h.nextSequence, uint64(max(1, now.Unix()-epochOrigin)))
 }
 
-// mergeAnnouncement returns h with the numbers that announcement shows to be used.
-func (h feedHistory) mergeAnnouncement(announcement live.Announcement) feedHistory {
-	if stream := announcement.Stream; stream.NextSequence > h.nextSequence {
-		h.nextSequence = stream.NextSequence + takeoverMargin
+// mergeObservation returns h with the numbers and the segments that observed shows to be used.
+func (h feedHistory) mergeObservation(observed observation) feedHistory {
+	checkpoint := observed.checkpoint
+	if checkpoint.Stream.NextSequence > h.nextSequence {
+		h.nextSequence = checkpoint.Stream.NextSequence + takeoverMargin
 	}
-	h.epochs = live.MergeEpochs(h.epochs, announcement.ListEpochs()...)
+	// A successor has continued from the last segment that it lists, so later numbers would count segments twice.
+	isOwn := func(segments wire.SegmentRange) bool { return segments.Epoch == h.ownEpoch }
+	if slices.ContainsFunc(checkpoint.EarlierEpochs, isOwn) && checkpoint.Stream.Epoch > h.ownEpoch {
+		h.epochs = slices.DeleteFunc(slices.Clone(h.epochs), isOwn)
+	}
+	h.epochs = live.MergeEpochs(h.epochs, checkpoint.ListEpochs()...)
+	h.position = h.position.merge(position{checkpoint.Position, observed.signedAt - checkpoint.Position.Age, observed.isMeasured})
 	return h
 }
 
 // saveWithStream durably saves h together with the numbers that the current run has used.
-func (h feedHistory) saveWithStream(fileSystem disk.FS, stateDirectory string, current live.Stream) error {
+func (h feedHistory) saveWithStream(machine host.Host, stateDirectory string, current live.Stream) error {
 	text := fmt.Appendf(nil, sequenceFileFormat, sequenceFileVersion, current.NextSequence)
+	text = fmt.Appendf(text, runLineFormat, current.Epoch, machine.WallTime().UnixMilli(), h.position.describe(machine.LocalTime()).Encode())
 	for _, segments := range (live.Announcement{Stream: current, EarlierEpochs: h.epochs}).ListEpochs() {
 		text = fmt.Appendf(text, epochLineFormat, segments.Epoch, segments.NextSegment)
 	}
-	return disk.ReplaceFile(fileSystem, filepath.Join(stateDirectory, sequenceFileName), text, 0o600)
+	return disk.ReplaceFile(machine.FS(), filepath.Join(stateDirectory, sequenceFileName), text, 0o600)
 }

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"pollen/internal/live"
-	"pollen/internal/platform/disk"
+	"pollen/internal/platform/host"
 	"pollen/internal/protocol/wire"
 )
 
@@ -17,7 +17,7 @@ func TestHistoryKeepsTheLatestEpochsThatHaveSegments(t *testing.T) {
 	var expected []wire.SegmentRange
 	for index := range uint64(2 * live.MaxEpochCount) {
 		stream := live.Stream{Epoch: 100 * index, NextSegment: 100*index + index%3, NextSequence: 100*index + 5}
-		if err := requireValue(loadHistory(disk.OS{}, directory)).saveWithStream(disk.OS{}, directory, stream); err != nil {
+		if err := requireValue(loadHistory(host.Host{}, directory)).saveWithStream(host.Host{}, directory, stream); err != nil {
 			t.Fatal(err)
 		}
 		if index%3 > 0 {
@@ -25,7 +25,7 @@ func TestHistoryKeepsTheLatestEpochsThatHaveSegments(t *testing.T) {
 		}
 	}
 	expected = expected[len(expected)-live.MaxEpochCount:]
-	if actual := requireValue(loadHistory(disk.OS{}, directory)).epochs; !slices.Equal(actual, expected) {
+	if actual := requireValue(loadHistory(host.Host{}, directory)).epochs; !slices.Equal(actual, expected) {
 		t.Errorf("actual epochs %v, expected %v", actual, expected)
 	}
 }
@@ -35,14 +35,14 @@ func TestSequenceFileVersions(t *testing.T) {
 		"pollen feed 1\nnext 70\n":                 "",
 		"pollen feed 2\nnext 70\nsegments 60 65\n": "",
 		"pollen feed 2\nnext 70\nsegments 60\n":    "damaged",
-		"pollen feed 3\nnext 70\n":                 "has version 3",
+		"pollen feed 4\nnext 70\n":                 "has version 4",
 		"":                                         "damaged",
 	} {
 		directory := t.TempDir()
 		if err := os.WriteFile(filepath.Join(directory, sequenceFileName), []byte(text), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		history, err := loadHistory(disk.OS{}, directory)
+		history, err := loadHistory(host.Host{}, directory)
 		if expectedError == "" && (err != nil || history.nextSequence != 70) {
 			t.Errorf("%q: actual %+v with error %v, expected next sequence 70", text, history, err)
 		}

@@ -2,13 +2,12 @@ package broadcast
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"pollen/internal/live"
-	"pollen/internal/live/hls"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/metadata"
@@ -21,8 +20,7 @@ const (
 	surveyTimeout = 2 * time.Second
 	// observationsPerChunk is the rate at which a standby probes each origin.
 	observationsPerChunk = 16
-	// takeoverChunks chunk durations without a complete chunk at any origin, or with only
-	// padding in place of segments, make a standby take over.
+	// takeoverChunks segments of its own may pass before a standby replaces a broadcaster that sends only padding.
 	takeoverChunks = 2
 )
 
@@ -30,6 +28,18 @@ const (
 type observation struct {
 	checkpoint live.Announcement
 	idleTime   time.Duration
+	// signedAt is the local time of the checkpoint. It depends on wall clocks unless isMeasured is set.
+	signedAt   time.Duration
+	isMeasured bool
+}
+
+func (f *feed) verifyObservation(status *wire.LiveStatus) (observation, error) {
+	checkpoint, err := verifyCheckpoint(f.config.Feed, status.Announcement)
+	age := status.AnnouncementAge
+	if age <= 0 {
+		age = measureWallAge(f.config.Host, checkpoint.IssuedAt.Add(time.Second/2)) // IssuedAt is rounded down.
+	}
+	return observation{checkpoint, status.FeedIdleTime, f.config.Host.LocalTime() - age, status.AnnouncementAge > 0}, err
 }
 
 // verifyCheckpoint returns the zero value if document is nil.
@@ -67,12 +77,12 @@ func (f *feed) probeOrigin(ctx context.Context, conn *transport.Conn, results ch
 		if err != nil {
 			return err
 		}
-		checkpoint, err := verifyCheckpoint(f.config.Feed, status.Announcement)
+		observed, err := f.verifyObservation(status)
 		if err != nil {
 			return err
 		}
 		select {
-		case results <- observation{checkpoint, status.FeedIdleTime}:
+		case results <- observed:
 		case <-ctx.Done():
 		}
 	}
@@ -85,111 +95,146 @@ func (f *feed) surveyOrigins(ctx context.Context) {
 	defer stop()
 	select {
 	case observed := <-observations:
-		f.history = f.history.mergeAnnouncement(observed.checkpoint)
+		f.history = f.history.mergeObservation(observed)
 	case <-time.After(surveyTimeout):
 	case <-ctx.Done():
 	}
 }
 
-// waitForTakeover discards the source's segments until the broadcaster on air fails. It
-// then returns the newest, if that one did not broadcast it. isNeeded is false once the
-// source or the observed stream has ended. An unusable first segment is an error at once, and
-// not at the takeover.
-func (f *feed) waitForTakeover(ctx context.Context) (pending []hls.Segment, isNeeded bool, err error) {
+// runStandby broadcasts whenever the broadcaster on air has failed, until the stream ends or cancelled is closed.
+func (f *feed) runStandby(ctx context.Context, cancelled <-chan struct{}) error {
+	for f.waitForTakeover(ctx, cancelled) {
+		if err := f.broadcastStream(ctx); !errors.Is(err, ErrSuperseded) {
+			return err
+		}
+		f.config.Logger.Warn("another broadcaster has taken over the stream")
+	}
+	return nil
+}
+
+// waitForTakeover returns true once the broadcaster on air has failed and the source has a segment
+// that continues the stream. It returns false once the source or the observed stream has ended.
+func (f *feed) waitForTakeover(ctx context.Context, cancelled <-chan struct{}) bool {
 	f.config.Logger.Info("standing by; this broadcaster takes over if the one on air fails")
 	observations, stop := f.observeOrigins(ctx)
 	defer stop()
-	monitor, silence := primaryMonitor{chunkDuration: f.config.ChunkDuration, ownSequence: f.history.nextSequence}, time.NewTimer(f.config.Deadline)
+	monitor := primaryMonitor{chunkDuration: f.config.ChunkDuration, ownEpoch: f.history.ownEpoch}
+	if f.successor.Stream.Epoch != 0 {
+		monitor.follow(f.config.Host.LocalTime(), f.successor)
+	}
+	silence, lastCause := time.NewTimer(f.config.Deadline), ""
 	defer silence.Stop()
 	for {
+		changed, isSourceEnded := f.backlog.changed.Changed(), f.backlog.isSourceEnded()
+		if isSourceEnded && !f.history.position.hasSegmentToPublish(f.backlog.listSegments(f.config.Host.LocalTime())) && !isClosed(cancelled) {
+			f.config.Logger.Warn("the encoder's playlist has ended, so this standby exits")
+			return false
+		}
 		select {
-		case segment, ok := <-f.segments:
-			if !ok {
-				return nil, false, nil
-			}
-			if err := checkSegment(f.template, slices.Clone(segment), f.config.Budget); err != nil && pending == nil {
-				return nil, false, fmt.Errorf("the encoder's first segment: %w", err)
-			}
-			pending = segment
-			monitor.addSegment(f.config.Host.LocalTime())
+		case <-ctx.Done():
+			return false
+		case <-cancelled:
+			return false
+		case <-changed:
 		case <-silence.C:
 			f.config.Logger.Warn("no origin answers, so this standby cannot take over")
 		case observed := <-observations:
 			silence.Reset(f.config.Deadline)
-			f.history = f.history.mergeAnnouncement(observed.checkpoint)
-			if cause := monitor.addObservation(f.config.Host.LocalTime(), observed); cause != "" {
+			f.history = f.history.mergeObservation(observed)
+			now := f.config.Host.LocalTime()
+			segments := f.backlog.listSegments(now)
+			cause := monitor.addObservation(now, observed, segments)
+			canTakeOver := cause != "" && f.history.position.hasSegmentToPublish(segments)
+			if monitor.hasSeenProgress && monitor.latest.Stream.IsEnded || canTakeOver && f.isEndAnnounced(ctx, monitor.latest) {
+				f.config.Logger.Info("the stream has ended")
+				return false
+			}
+			if canTakeOver {
 				f.config.Logger.Warn("taking over the broadcast", "cause", cause)
 				// The random part keeps two standbys from choosing one epoch.
 				f.history.nextSequence = max(f.history.nextSequence, monitor.latest.Stream.NextSequence+takeoverMargin) + f.config.Host.NewRandom().Uint64N(takeoverMargin)
-				if monitor.unpublishedCount == 0 {
-					return nil, true, nil
-				}
-				return pending, true, nil
+				return true
 			}
-			if monitor.hasSeenProgress && monitor.latest.Stream.IsEnded {
-				f.config.Logger.Info("the stream has ended")
-				return nil, false, nil
+			if cause != "" && lastCause == "" {
+				f.config.Logger.Warn("this standby will take over when its encoder delivers a new segment", "cause", cause)
 			}
+			lastCause = cause
 		}
 	}
+}
+
+// isEndAnnounced asks the coordinators whether the run of checkpoint has ended while no origin could hear of it.
+func (f *feed) isEndAnnounced(ctx context.Context, checkpoint live.Announcement) bool {
+	ctx, cancel := context.WithTimeout(ctx, f.config.ChunkDuration/4)
+	defer cancel()
+	// A document of version zero replaces none. Without an answer the version is zero.
+	version, _ := metadata.ExchangeVersion(ctx, f.endpoint, f.getCatalog().Coordinators, metadata.SignStream(f.config.Feed, 0, nil))
+	return live.IsEndVersion(version) && version > checkpoint.Version() && version < checkpoint.Version()+takeoverMargin
 }
 
 // primaryMonitor decides when the broadcaster on air has failed. It performs no I/O.
 type primaryMonitor struct {
 	chunkDuration time.Duration
-	// ownSequence exceeds every number that this standby has used.
-	ownSequence uint64
-	latest      live.Announcement
+	// ownEpoch is the last that this standby has used.
+	ownEpoch uint64
+	latest   live.Announcement
 	// hasSeenProgress tells a running stream from the checkpoint of one that was killed long ago.
 	hasObservation, hasSeenProgress bool
+	// hasExcusedOutage reports that a short outage has already extended the wait for the next publication.
+	hasExcusedOutage bool
 	// The last observation, and the last publication and complete chunk at any origin.
 	observedAt, publishedAt, completedAt time.Duration
-	// unpublishedCount is the number of the standby's segments since the primary's last one.
-	// The first of them arrived at unpublishedAt.
-	unpublishedCount int
-	unpublishedAt    time.Duration
+	// segmentAt is when the other broadcaster last published a segment or started.
+	segmentAt time.Duration
 }
 
-func (m *primaryMonitor) addSegment(now time.Duration) {
-	if m.unpublishedCount == 0 {
-		m.unpublishedAt = now
-	}
-	m.unpublishedCount++
+// follow starts with the broadcaster of checkpoint, which has just replaced this standby.
+func (m *primaryMonitor) follow(now time.Duration, checkpoint live.Announcement) {
+	m.latest, m.hasObservation, m.hasSeenProgress = checkpoint, true, true
+	m.observedAt, m.publishedAt, m.completedAt, m.segmentAt = now, now, now, now
 }
 
-// lacksSegments also requires time to have passed, because the standby's own segments
-// arrive in a burst after it or its encoder was paused.
-func (m *primaryMonitor) lacksSegments(now time.Duration) bool {
-	return m.unpublishedCount > takeoverChunks && now-m.unpublishedAt > getMaxSegmentDuration(m.latest.Stream)
+// getSilenceTimeout exceeds the time after which the other broadcaster sends padding.
+func (m *primaryMonitor) getSilenceTimeout() time.Duration {
+	chunkDuration := m.latest.Stream.ChunkDuration
+	return min(max(m.latest.Position.Duration, chunkDuration), 2*chunkDuration) + chunkDuration/2
 }
 
-// addObservation returns the reason to take over, if there is one.
-func (m *primaryMonitor) addObservation(now time.Duration, observed observation) (cause string) {
-	if !m.hasObservation || now-m.observedAt > m.chunkDuration {
-		// After an outage of the standby itself, another origin may have better news.
-		m.publishedAt, m.completedAt, m.unpublishedCount = now-m.chunkDuration, now-m.chunkDuration, 0
+// lacksSegments reports whether the standby has had three segments since the other broadcaster's last.
+func (m *primaryMonitor) lacksSegments(now time.Duration, segments []queuedSegment) bool {
+	first := slices.IndexFunc(segments, func(segment queuedSegment) bool { return segment.writtenAt > m.segmentAt })
+	return first >= 0 && len(segments)-first > takeoverChunks && now-segments[first].writtenAt > m.getSilenceTimeout()
+}
+
+// addObservation returns the reason to take over, if there is one. segments are the standby's own.
+func (m *primaryMonitor) addObservation(now time.Duration, observed observation, segments []queuedSegment) (cause string) {
+	// After an outage of the standby or of the origin, the other broadcaster needs time to reconnect.
+	if outage := now - m.observedAt; !m.hasObservation || outage > m.chunkDuration {
+		m.publishedAt, m.completedAt, m.segmentAt = now-m.chunkDuration, now-m.chunkDuration, now
+	} else if outage > m.chunkDuration/4 && !m.hasExcusedOutage {
+		m.publishedAt, m.completedAt, m.hasExcusedOutage = max(m.publishedAt, now-m.chunkDuration), max(m.completedAt, now-m.chunkDuration), true
 	}
 	if checkpoint := observed.checkpoint; checkpoint.Version() > m.latest.Version() {
-		if checkpoint.Stream.NextSegment != m.latest.Stream.NextSegment {
-			m.unpublishedCount = 0
+		if fingerprints := checkpoint.Position.Fingerprints; len(fingerprints) > 0 && !slices.Equal(fingerprints, m.latest.Position.Fingerprints) {
+			m.segmentAt = now
 		}
 		if checkpoint.Stream.Epoch != m.latest.Stream.Epoch {
-			m.completedAt = now
+			m.completedAt, m.segmentAt = now, now
 		}
 		m.hasSeenProgress = m.hasSeenProgress || m.hasObservation && !checkpoint.Stream.IsEnded && observed.idleTime < takeoverChunks*m.chunkDuration
-		m.latest, m.publishedAt = checkpoint, now
+		m.latest, m.publishedAt, m.hasExcusedOutage = checkpoint, now, false
 	}
 	m.hasObservation, m.observedAt, m.completedAt = true, now, max(m.completedAt, now-observed.idleTime)
 	switch stream := m.latest.Stream; {
 	case !m.hasSeenProgress || stream.IsEnded:
 		return ""
-	case stream.Epoch < m.ownSequence: // The origins have lost this standby's checkpoint.
+	case stream.Epoch < m.ownEpoch: // The origins have lost this standby's checkpoint.
 		return "viewers may refuse the other broadcaster's lower numbers"
-	case now-m.publishedAt > getMaxSegmentDuration(stream):
+	case now-m.publishedAt > m.getSilenceTimeout():
 		return "the origins have lost the other broadcaster"
-	case now-m.completedAt > takeoverChunks*m.chunkDuration:
+	case now-m.completedAt > m.getSilenceTimeout()+m.chunkDuration/2:
 		return "no chunk reaches the origins"
-	case stream.NextSegment > stream.Epoch && m.lacksSegments(now):
+	case position{SourcePosition: m.latest.Position}.isRunning() && m.lacksSegments(now, segments):
 		return "the other broadcaster has no segments"
 	default:
 		return ""

@@ -19,7 +19,7 @@ type stallingSource struct {
 	isStalled atomic.Bool
 }
 
-func (s *stallingSource) ReadSegment(ctx context.Context) (segment []hls.Segment, ok bool, err error) {
+func (s *stallingSource) ReadSegment(ctx context.Context) (segment hls.SourceSegment, ok bool, err error) {
 	segment, ok, err = s.Source.ReadSegment(ctx)
 	if s.isStalled.Load() {
 		<-ctx.Done()
@@ -46,8 +46,8 @@ func TestStandbyTakesOverWithinThreeSegments(t *testing.T) {
 					err := <-standby.result
 					time.Sleep(2 * venueChunkDuration)
 					log, arrivals := v.getResults()
-					v.Logf("%d segments were lost", segmentCount-len(arrivals))
-					if err != nil || len(arrivals) < segmentCount-3 || len(arrivals) > segmentCount || strings.Contains(log, "taking over") == (fault == "none") {
+					v.checkEachSegmentHasItsNumber(v.newPattern(segmentCount))
+					if err != nil || len(arrivals) < segmentCount-2 || strings.Contains(log, "taking over") == (fault == "none") {
 						v.Errorf("%d of %d segments arrived, with error %v and log:\n%s", len(arrivals), segmentCount, err, log)
 					}
 				})

@@ -74,7 +74,7 @@ type delayedSource struct {
 	delay time.Duration
 }
 
-func (s delayedSource) ReadSegment(ctx context.Context) ([]hls.Segment, bool, error) {
+func (s delayedSource) ReadSegment(ctx context.Context) (hls.SourceSegment, bool, error) {
 	if s.nextIndex == 2 {
 		defer time.Sleep(s.delay)
 	}

@@ -196,12 +196,16 @@ func (v *venue) addMachine(link simnet.Link) *simnet.Host {
 	return v.network.AddHost(simnet.HostConfig{Link: link})
 }
 
-func (v *venue) startBroadcaster(machine *simnet.Host, source Source, isStandby bool) *venueProcess {
+func (v *venue) startBroadcaster(machine *simnet.Host, source Source, isStandby bool, changes ...func(*Config)) *venueProcess {
 	return v.startProcess(machine, func(ctx context.Context, machine host.Host) error {
-		return Run(ctx, Config{
+		config := Config{
 			Feed: identitytest.NewServer(v, v.authority, identity.RoleFeed), Catalog: &catalog.Catalog{Origins: []catalog.Origin{{Address: venueOriginAddress}}},
 			IsStandby: isStandby, Budget: 20e6, Rates: []int64{v.rate}, ChunkDuration: venueChunkDuration, Deadline: 3 * venueChunkDuration,
 			Source: source, StateDirectory: v.stateDirectory, Host: machine, Logger: slog.New(slog.NewTextHandler(v, nil)),
-		})
+		}
+		for _, change := range changes {
+			change(&config)
+		}
+		return Run(ctx, config)
 	})
 }

@@ -17,8 +17,7 @@ const emptySubtitles = "WEBVTT\n\n"
 type companionReader struct {
 	*Ingest
 	sequence uint64
-	// deadline ends the wait for a missing segment, well before the feed would send padding.
-	deadline time.Time
+	base     segmentFile
 	reads    map[string]*companionRead // by location.getKey
 }
 
@@ -28,15 +27,26 @@ type companionRead struct {
 }
 
 // readRenditions returns base with its tracks, and then the higher renditions. It leaves a
-// higher rendition empty if that cannot be read, because viewers then play the base.
-func (i *Ingest) readRenditions(ctx context.Context, sequence uint64, base Segment) ([]Segment, error) {
-	r := companionReader{i, sequence, time.Now().Add(i.getRetryTimeout() / 2), map[string]*companionRead{}}
-	r.reads[i.layout.renditions[0].playlist.getKey()] = &companionRead{Segment: base}
+// higher rendition empty if that cannot be read in time, because viewers then play the base.
+// The read of base began at startedAt.
+func (i *Ingest) readRenditions(ctx context.Context, base segmentFile, startedAt time.Time) ([]Segment, error) {
+	sequence, lowest := i.playlist.firstSequence+uint64(i.nextIndex), i.layout.renditions[0]
+	r := companionReader{i, sequence, base, map[string]*companionRead{lowest.playlist.getKey(): {Segment: base.Segment}}}
+	// The segment is lost without its audio, so that may take as long as the ingest can keep up.
+	duration := min(base.Duration, i.config.SegmentDuration)
 	var readers sync.WaitGroup
+	for _, track := range lowest.tracks {
+		if !track.IsSubtitles {
+			r.startRead(ctx, &readers, track.playlist, time.Now().Add(max(duration*3/4, i.getRetryTimeout())))
+		}
+	}
+	retryDeadline := time.Now().Add(i.getRetryTimeout())
+	optionalContext, cancel := context.WithTimeout(ctx, max(duration*3/4-time.Since(startedAt), i.getRetryTimeout()+2*pollInterval))
+	defer cancel()
 	for _, source := range i.layout.renditions {
-		r.startRead(ctx, &readers, source.playlist)
+		r.startRead(optionalContext, &readers, source.playlist, retryDeadline)
 		for _, track := range source.tracks {
-			r.startRead(ctx, &readers, track.playlist)
+			r.startRead(optionalContext, &readers, track.playlist, retryDeadline)
 		}
 	}
 	readers.Wait()
@@ -58,12 +68,12 @@ func (i *Ingest) readRenditions(ctx context.Context, sequence uint64, base Segme
 	return renditions, nil
 }
 
-// startRead reads a playlist only once, however many variants share it.
-func (r *companionReader) startRead(ctx context.Context, readers *sync.WaitGroup, playlist location) {
+// startRead reads a playlist only once, however many variants share it. It retries until deadline.
+func (r *companionReader) startRead(ctx context.Context, readers *sync.WaitGroup, playlist location, deadline time.Time) {
 	if r.reads[playlist.getKey()] == nil {
 		read := &companionRead{}
 		r.reads[playlist.getKey()] = read
-		readers.Go(func() { read.Segment, read.err = r.readWithRetry(ctx, playlist) })
+		readers.Go(func() { read.Segment, read.err = r.readWithRetry(ctx, playlist, deadline) })
 	}
 }
 
@@ -91,16 +101,27 @@ func (r *companionReader) assembleSegment(source renditionSource) (Segment, erro
 	return segment, nil
 }
 
-func (r *companionReader) readWithRetry(ctx context.Context, source location) (Segment, error) {
+func (r *companionReader) readWithRetry(ctx context.Context, source location, deadline time.Time) (Segment, error) {
 	for {
 		playlist, entry, err := r.findEntry(ctx, source)
 		if err == nil {
-			return r.readEntryWithRetry(ctx, playlist, entry, r.deadline)
+			var file segmentFile
+			if file, err = r.readEntryWithRetry(ctx, playlist, entry, deadline); err != nil || !r.isLeftOver(playlist, file) {
+				return file.Segment, err
+			}
+			err = fmt.Errorf("%v is left over from an earlier run of the encoder", source)
 		}
-		if time.Now().After(r.deadline) || !wait.Sleep(ctx, pollInterval) {
+		if time.Now().After(deadline) || !wait.Sleep(ctx, pollInterval) {
 			return Segment{}, err
 		}
 	}
+}
+
+// isLeftOver reports whether file was written before the encoder of the base can have started,
+// or far earlier than the base.
+func (r *companionReader) isLeftOver(playlist *loadedPlaylist, file segmentFile) bool {
+	maxLead := time.Duration(min(r.sequence, 2*maxBacklog))*r.base.Duration + r.base.Duration*3/4
+	return playlist.base.isSameServer(r.playlist.base) && isOlderBy(file.modifiedAt, r.base.modifiedAt, max(maxLead, time.Second))
 }
 
 // findEntry refuses a playlist that is far ahead of the base's, because that is left over

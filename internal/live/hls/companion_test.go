@@ -40,9 +40,9 @@ func TestRenditionsCarryTheirAudioAndSubtitles(t *testing.T) {
 					e.writeFile(name+"0", name+"0")
 				}
 			}
-			renditions, _, err := e.ingest.ReadSegment(e.Context())
+			source, _, err := e.readMedia(e.Context())
 			var contents []string
-			for _, segment := range renditions {
+			for _, segment := range source.Renditions {
 				parts := []string{string(segment.Media)}
 				for _, track := range segment.Tracks {
 					parts = append(parts, string(track.Media))

@@ -49,22 +49,31 @@ func (f fetcher) RoundTrip(request *http.Request) (*http.Response, error) {
 	return f.transport.RoundTrip(request)
 }
 
-// readContents returns a part of target, and the location of target after any redirects.
-func (f fetcher) readContents(ctx context.Context, target location, part byteRange, sizeLimit int64) ([]byte, location, error) {
+// contents is a file or an HTTP resource, or a part of one.
+type contents struct {
+	data []byte
+	// location differs from the requested one after a redirect.
+	location location
+	// modifiedAt is zero if unknown, and for a part.
+	modifiedAt time.Time
+}
+
+// readContents returns a part of target.
+func (f fetcher) readContents(ctx context.Context, target location, part byteRange, sizeLimit int64) (_ contents, err error) {
 	var reader io.ReadCloser
-	var err error
+	var modifiedAt time.Time
 	if target.url == nil {
-		reader, err = openFile(target.path, part)
+		reader, modifiedAt, err = openFile(target.path, part)
 	} else {
-		reader, target, err = f.openURL(ctx, target, part)
+		reader, target, modifiedAt, err = f.openURL(ctx, target, part)
 	}
 	if err != nil {
-		return nil, target, err
+		return contents{}, err
 	}
 	defer reader.Close()
 	readLimit := sizeLimit + 1
 	if part.length > 0 {
-		readLimit = min(readLimit, part.length)
+		readLimit, modifiedAt = min(readLimit, part.length), time.Time{}
 	}
 	data, err := io.ReadAll(io.LimitReader(reader, readLimit))
 	switch size, minSize := int64(len(data)), max(1, part.length); {
@@ -75,29 +84,36 @@ func (f fetcher) readContents(ctx context.Context, target location, part byteRan
 	case err == nil && size < minSize:
 		err = fmt.Errorf("%v gave %d bytes, expected at least %d", target, size, minSize)
 	}
-	return data, target, err
+	if err != nil {
+		return contents{}, err
+	}
+	return contents{data, target, modifiedAt}, nil
 }
 
-// openFile returns a reader at the start of part, like openURL.
-func openFile(path string, part byteRange) (io.ReadCloser, error) {
+// openFile returns a reader at the start of part and the modification time, like openURL.
+func openFile(path string, part byteRange) (io.ReadCloser, time.Time, error) {
 	file, err := os.Open(path)
-	if err != nil || part.length == 0 {
-		return file, err
+	if err != nil {
+		return nil, time.Time{}, err
 	}
-	if _, err := file.Seek(part.offset, io.SeekStart); err != nil {
-		return nil, errors.Join(err, file.Close())
+	info, err := file.Stat()
+	if err == nil && part.length > 0 {
+		_, err = file.Seek(part.offset, io.SeekStart)
 	}
-	return file, nil
+	if err != nil {
+		return nil, time.Time{}, errors.Join(err, file.Close())
+	}
+	return file, info.ModTime(), nil
 }
 
-func (f fetcher) openURL(ctx context.Context, target location, part byteRange) (io.ReadCloser, location, error) {
+func (f fetcher) openURL(ctx context.Context, target location, part byteRange) (io.ReadCloser, location, time.Time, error) {
 	request := &http.Request{Method: http.MethodGet, URL: target.url, Header: http.Header{}}
 	if part.length > 0 {
 		request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", part.offset, part.offset+part.length-1))
 	}
 	response, err := f.client.Do(request.WithContext(ctx))
 	if err != nil {
-		return nil, target, redactError(target, err)
+		return nil, target, time.Time{}, redactError(target, err)
 	}
 	target = location{url: response.Request.URL}
 	switch status := response.StatusCode; {
@@ -111,9 +127,10 @@ func (f fetcher) openURL(ctx context.Context, target location, part byteRange) (
 		}
 	}
 	if err != nil {
-		return nil, target, errors.Join(err, response.Body.Close())
+		return nil, target, time.Time{}, errors.Join(err, response.Body.Close())
 	}
-	return response.Body, target, nil
+	modifiedAt, _ := http.ParseTime(response.Header.Get("Last-Modified")) // It is zero without the header.
+	return response.Body, target, modifiedAt, nil
 }
 
 // redactError keeps only the causes that are known to hold no credential. Errors of

@@ -16,6 +16,8 @@ type format struct {
 	separateTrackCount int
 }
 
+func (f format) isAudioOnly() bool { return f.hasAudio && !f.hasVideo }
+
 // detectFormat reads the tracks that a segment declares, and adds its separate ones.
 func (s *Segment) detectFormat() format {
 	detected := s.detectContainerFormat()

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +11,6 @@ import (
 	"time"
 
 	"pollen/internal/platform/wait"
-	"pollen/internal/protocol/wire"
 )
 
 const (
@@ -24,6 +24,8 @@ const (
 var ErrUnsupported = errors.New("unsupported playlist")
 
 var errNoAudio = errors.New("the video has no audio track; if the audio has its own playlist, broadcast the multivariant playlist, or else pass --allow-silent")
+
+var errOnlySubtitles = errors.New("it has only subtitles; broadcast the playlist of the video, or the multivariant playlist")
 
 // IngestConfig describes an encoder's output.
 type IngestConfig struct {
@@ -55,19 +57,40 @@ type Ingest struct {
 	nextReloadAt time.Time
 	divergence   *divergence // nil unless the last reload was ignored as stale
 
-	// lastHash is that of the segment before nextIndex, or zero if unknown.
-	lastHash        mediaHash
-	lastReadAt      time.Time
-	knownHashes     []mediaHash // oldest first
-	isDiscontinuous bool
-	hasStarted      bool // a segment has been returned
-	lastFormat      format
-	lastFailure     string
+	openedAt time.Time
+	// wasAbsent reports that the playlist was missing or empty at the last load without entries.
+	wasAbsent bool
+	// preexisting has the segments that were listed at the start and are yet to be returned.
+	preexisting []SourceSegment
+
+	// last is the segment before nextIndex. beforeOutage is the last of the previous
+	// playlist, if the stall timeout passed before the current one was loaded.
+	last, beforeOutage lastSegment
+	// lastModifiedAt is that of the last segment that could be read.
+	lastModifiedAt time.Time
+	knownVersions  []segmentVersion // oldest first
+	// run and skippedCount are those of the next SourceSegment.
+	run, skippedCount int
+	isDiscontinuous   bool
+	hasStarted        bool // a segment has been returned with its media
+	lastFormat        format
+	lastFailure       string
+}
+
+type lastSegment struct {
+	segmentVersion
+	// writtenAt is an upper bound on this machine's clock.
+	writtenAt time.Time
+	playlist  location
+}
+
+func (s lastSegment) isFrom(playlist *loadedPlaylist) bool {
+	return s.playlist.getKey() == playlist.source.getKey()
 }
 
 // OpenIngest follows config.Source, whose playlist need not exist yet. Segments that it
-// lists already are skipped, because they are either left over or have been broadcast
-// before a restart.
+// lists already are returned without their media, because they are either left over or
+// may have been broadcast before a restart.
 func OpenIngest(ctx context.Context, config IngestConfig) (*Ingest, error) {
 	source, err := parseLocation(config.Source)
 	if err != nil {
@@ -81,46 +104,45 @@ func openIngest(ctx context.Context, config IngestConfig, source fetcher) (*Inge
 		return nil, errors.New("IngestConfig.Rates is empty")
 	}
 	config.Rates = slices.Sorted(slices.Values(config.Rates))
-	i := &Ingest{config: config, finder: playlistFinder{fetcher: source}, playlist: &loadedPlaylist{}}
+	i := &Ingest{config: config, playlist: &loadedPlaylist{}, openedAt: time.Now()}
+	i.finder, i.last.writtenAt = playlistFinder{fetcher: source, stallTimeout: i.getStallTimeout()}, i.openedAt
 	if err := i.pollPlaylist(ctx); err != nil {
 		return nil, err
-	}
-	if count := len(i.playlist.entries); count > 0 {
-		i.nextIndex, i.playlist.isEnded = count, false
-		for _, entry := range i.playlist.entries[max(0, count-maxBacklog):] {
-			media, _, _ := i.readResource(ctx, i.playlist, entry.media) // It stays unknown on failure.
-			i.recordMedia(media)
-		}
 	}
 	return i, nil
 }
 
-// ReadSegment waits for the next segment, and returns it in each rendition. It returns false after EXT-X-ENDLIST. A
-// segment that cannot be read is logged and skipped. After the first segment, no fault of
+// ReadSegment waits for the next segment. It returns false after EXT-X-ENDLIST. A segment
+// that cannot be read is logged, and has no renditions. After the first segment, no fault of
 // the encoder is an error, because the operator can correct it while the audience waits.
-func (i *Ingest) ReadSegment(ctx context.Context) ([]Segment, bool, error) {
+func (i *Ingest) ReadSegment(ctx context.Context) (SourceSegment, bool, error) {
 	if i.hasStarted {
 		defer time.AfterFunc(i.getStallTimeout(), func() {
 			i.config.Logger.Warn("the encoder has delivered no segment", "for", i.getStallTimeout())
 		}).Stop()
 	}
 	for {
-		for i.nextIndex < len(i.playlist.entries) && ctx.Err() == nil {
-			sequence := i.playlist.firstSequence + uint64(i.nextIndex)
-			renditions, err := i.takeSegment(ctx, sequence)
-			if err == nil || i.isFatal(err) {
-				return renditions, err == nil, err
+		switch {
+		case ctx.Err() != nil:
+			return SourceSegment{}, false, ctx.Err()
+		case len(i.preexisting) > 0:
+			segment := i.preexisting[0]
+			i.preexisting = i.preexisting[1:]
+			return segment, true, nil
+		case i.nextIndex < len(i.playlist.entries):
+			segment, err := i.takeSegment(ctx)
+			if err != nil && (i.isFatal(err) || ctx.Err() != nil) {
+				return SourceSegment{}, false, cmp.Or(ctx.Err(), err)
+			} else if err != nil {
+				i.config.Logger.Warn("skipped a segment", "media_sequence", segment.Sequence, "error", err)
 			}
-			i.config.Logger.Warn("skipped a segment", "media_sequence", sequence, "error", err)
-		}
-		if i.playlist.isEnded {
-			return nil, false, nil
-		}
-		if !wait.Sleep(ctx, time.Until(i.nextReloadAt)) {
-			return nil, false, ctx.Err()
-		}
-		if err := i.pollPlaylist(ctx); err != nil {
-			return nil, false, err
+			return segment, true, nil
+		case i.playlist.isEnded:
+			return SourceSegment{}, false, nil
+		case wait.Sleep(ctx, time.Until(i.nextReloadAt)):
+			if err := i.pollPlaylist(ctx); err != nil {
+				return SourceSegment{}, false, err
+			}
 		}
 	}
 }
@@ -147,79 +169,93 @@ func (i *Ingest) pollPlaylist(ctx context.Context) error {
 	return nil
 }
 
-func (i *Ingest) takeSegment(ctx context.Context, sequence uint64) (renditions []Segment, err error) {
-	entry := i.playlist.entries[i.nextIndex]
-	segment, err := i.readEntryWithRetry(ctx, i.playlist, entry, time.Now().Add(i.getRetryTimeout()))
-	segment.IsDiscontinuity = entry.isDiscontinuity || i.isDiscontinuous
+// takeSegment also returns the segment, without renditions, if it fails.
+func (i *Ingest) takeSegment(ctx context.Context) (SourceSegment, error) {
+	entry, startedAt := i.playlist.entries[i.nextIndex], time.Now()
+	base, err := i.readEntryWithRetry(ctx, i.playlist, entry, startedAt.Add(i.getRetryTimeout()))
+	base.IsDiscontinuity = entry.isDiscontinuity || i.isDiscontinuous
+	var renditions []Segment
 	if err == nil {
-		renditions, err = i.readRenditions(ctx, sequence, segment)
+		renditions, err = i.readRenditions(ctx, base, startedAt)
 	}
 	if err == nil {
-		err = i.checkTracks(renditions[0].detectFormat())
+		err = i.checkTracks(renditions)
 	}
-	i.nextIndex, i.isDiscontinuous = i.nextIndex+1, err != nil
-	i.recordMedia(segment.Media)
-	if err == nil {
-		i.hasStarted, i.followedUntil = true, time.Now().Add(i.getStallTimeout())
+	segment := i.consumeEntry(computeVersion(base.Media, base.modifiedAt))
+	if i.isDiscontinuous = err != nil; err != nil {
+		return segment, err
 	}
-	return renditions, err
+	if i.layout.stoppedCount == 0 { // Otherwise the next lookup may find them written again.
+		i.followedUntil = time.Now().Add(i.getStallTimeout())
+	}
+	segment.Renditions, i.hasStarted = renditions, true
+	return segment, nil
+}
+
+// consumeEntry passes the entry at nextIndex, whose content is version, and describes it.
+func (i *Ingest) consumeEntry(version segmentVersion) SourceSegment {
+	writtenAt := i.playlist.loadedAt
+	for _, later := range i.playlist.entries[i.nextIndex+1:] {
+		writtenAt = writtenAt.Add(-later.duration)
+	}
+	segment := SourceSegment{
+		Duration: i.playlist.entries[i.nextIndex].duration, Run: i.run, Sequence: i.playlist.firstSequence + uint64(i.nextIndex),
+		Age: time.Since(writtenAt), SkippedCount: i.skippedCount,
+	}
+	if before := i.beforeOutage; isOlderBy(before.modifiedAt, version.modifiedAt, 0) {
+		// The encoder may have stopped during the outage. Last-Modified has whole seconds.
+		segment.Age = max(segment.Age, measureElapsed(before.writtenAt)-version.modifiedAt.Sub(before.modifiedAt)-time.Second)
+	}
+	if version.isKnown() {
+		segment.Fingerprint, i.lastModifiedAt = ComputeFingerprint(segment.Sequence, version.modifiedAt, version.hash), version.modifiedAt
+		i.knownVersions = append(i.knownVersions[max(0, len(i.knownVersions)+1-maxKnownCount):], version)
+	}
+	i.nextIndex, i.skippedCount, i.last = i.nextIndex+1, 0, lastSegment{version, writtenAt, i.playlist.source}
+	return segment
 }
 
 // getRetryTimeout returns the delay that the feed absorbs without padding.
 func (i *Ingest) getRetryTimeout() time.Duration { return i.config.SegmentDuration / 4 }
 
-func (i *Ingest) readEntryWithRetry(ctx context.Context, playlist *loadedPlaylist, entry playlistEntry, deadline time.Time) (Segment, error) {
+func (i *Ingest) readEntryWithRetry(ctx context.Context, playlist *loadedPlaylist, entry playlistEntry, deadline time.Time) (segmentFile, error) {
 	switch {
 	case entry.isGap:
-		return Segment{}, errors.New("the encoder marks it as a gap")
+		return segmentFile{}, errors.New("the encoder marks it as a gap")
 	case entry.duration == 0:
-		return Segment{}, errors.New("its EXTINF duration is zero or invalid")
+		return segmentFile{}, errors.New("its EXTINF duration is zero or invalid")
 	}
 	for {
-		segment, err := i.readEntry(ctx, playlist, entry)
+		segment, err := i.finder.readEntry(ctx, playlist, entry)
 		if err == nil || errors.Is(err, ErrUnsupported) || time.Now().After(deadline) || !wait.Sleep(ctx, pollInterval) {
 			return segment, err
 		}
 	}
 }
 
-func (i *Ingest) readEntry(ctx context.Context, playlist *loadedPlaylist, entry playlistEntry) (segment Segment, err error) {
-	var isMediaForeign, isInitForeign bool
-	segment.Duration, segment.TargetDuration = entry.duration, playlist.targetDuration
-	segment.Media, isMediaForeign, err = i.readResource(ctx, playlist, entry.media)
-	if err == nil && entry.initSection.uri != "" {
-		segment.InitSection, isInitForeign, err = i.readResource(ctx, playlist, entry.initSection)
+// checkTracks refuses a first segment without audio. Once the audience is watching, a silent
+// picture is better than none, so it only warns, and empties a silent higher rendition.
+func (i *Ingest) checkTracks(renditions []Segment) error {
+	isSilent := func(detected format) bool { return detected.hasVideo && !detected.hasAudio && !i.config.AllowSilent }
+	detected := renditions[0].detectFormat()
+	for rendition := 1; rendition < len(renditions) && !isSilent(detected); rendition++ {
+		if !isSilent(renditions[rendition].detectFormat()) {
+			continue
+		}
+		if !i.hasStarted {
+			return fmt.Errorf("%w: in a higher variant, %w", ErrUnsupported, errNoAudio)
+		}
+		i.config.Logger.Warn("viewers get a segment in the lowest quality only", "rendition", rendition, "error", errNoAudio)
+		renditions[rendition] = Segment{}
 	}
-	// Otherwise a playlist could have any page that this machine can reach sent to every viewer.
-	if err == nil && (isMediaForeign || isInitForeign) && !segment.isMedia() {
-		err = errors.New("it is on another server than the playlist, and is not MPEG-TS, fMP4 or WebVTT")
-	}
-	return segment, err
-}
-
-// readResource also reports whether the data came from another server than the playlist.
-func (i *Ingest) readResource(ctx context.Context, playlist *loadedPlaylist, resource reference) (data []byte, isForeign bool, err error) {
-	target, err := playlist.base.resolveReference(resource.uri)
-	if err == nil {
-		data, target, err = i.finder.readContents(ctx, target, resource.byteRange, wire.MaxLiveChunkSize)
-	}
-	if err != nil {
-		return nil, false, err
-	}
-	return data, !target.isSameServer(playlist.base), nil
-}
-
-// checkTracks refuses a first segment without audio. Once the audience is watching, a
-// silent picture is better than none, so it only warns.
-func (i *Ingest) checkTracks(detected format) error {
-	isSilent := detected.hasVideo && !detected.hasAudio && !i.config.AllowSilent
 	switch {
-	case isSilent && !i.hasStarted:
+	case isWebVTT(renditions[0].Media):
+		return fmt.Errorf("%w: %w", ErrUnsupported, errOnlySubtitles)
+	case isSilent(detected) && !i.hasStarted:
 		return fmt.Errorf("%w: %w", ErrUnsupported, errNoAudio)
 	case detected == i.lastFormat:
-	case isSilent:
+	case isSilent(detected):
 		i.config.Logger.Warn("viewers have lost the sound", "cause", errNoAudio)
-	case detected.hasAudio && !detected.hasVideo && (i.layout.expectsVideo || i.lastFormat.hasVideo):
+	case detected.isAudioOnly() && (i.layout.expectsVideo || i.lastFormat.hasVideo):
 		i.config.Logger.Warn("viewers get no picture, because the segments have no video track; check the encoder and its playlist")
 	}
 	i.lastFormat = detected

@@ -95,8 +95,19 @@ func (e *testEncoder) checkWarning(expected string) {
 func (e *testEncoder) readSegment() (Segment, bool, error) {
 	ctx, cancel := context.WithTimeout(e.Context(), 20*time.Second)
 	defer cancel()
-	renditions, ok, err := e.ingest.ReadSegment(ctx)
-	return append(renditions, Segment{})[0], ok, err
+	segment, ok, err := e.readMedia(ctx)
+	return append(segment.Renditions, Segment{})[0], ok, err
+}
+
+// readMedia returns the next segment that has renditions. Its SkippedCount includes those without.
+func (e *testEncoder) readMedia(ctx context.Context) (SourceSegment, bool, error) {
+	for skippedCount := 0; ; skippedCount++ {
+		segment, ok, err := e.ingest.ReadSegment(ctx)
+		if skippedCount += segment.SkippedCount; !ok || len(segment.Renditions) > 0 {
+			segment.SkippedCount = skippedCount
+			return segment, ok, err
+		}
+	}
 }
 
 func (e *testEncoder) checkSegment(media string, isDiscontinuity bool) {

@@ -14,6 +14,8 @@ type layout struct {
 	variantCount int
 	// expectsVideo reports that the variants are not declared as audio only.
 	expectsVideo bool
+	// stoppedCount is the number of listed playlists that were left out because nothing writes them.
+	stoppedCount int
 }
 
 type renditionSource struct {
@@ -38,7 +40,7 @@ func (p *loadedPlaylist) selectLayout(rates []int64) (layout, error) {
 		variants = slices.Clone(p.variants)
 	}
 	slices.SortStableFunc(variants, func(a, b variant) int { return cmp.Compare(a.rate, b.rate) })
-	selected := layout{make([]renditionSource, min(len(rates), len(variants))), len(variants), expectsVideo}
+	selected := layout{renditions: make([]renditionSource, min(len(rates), len(variants))), variantCount: len(variants), expectsVideo: expectsVideo}
 	for rendition, rate := range slices.Backward(rates[:len(selected.renditions)]) {
 		nearest := slices.MinFunc(variants[rendition:], func(a, b variant) int {
 			return cmp.Compare(max(a.rate-rate, rate-a.rate), max(b.rate-rate, rate-b.rate))

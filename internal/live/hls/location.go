@@ -74,10 +74,21 @@ func (l location) resolveReference(uri string) (location, error) {
 	if relative, err := filepath.Rel(directory, name); err == nil {
 		name = relative
 	}
-	if !filepath.IsLocal(name) { // The file would be sent to every viewer.
+	if !filepath.IsLocal(name) || isLinkedOutside(directory, name) { // The file would be sent to every viewer.
 		return location{}, fmt.Errorf("%w: it lists a file outside the playlist's directory", ErrUnsupported)
 	}
 	return location{path: filepath.Join(directory, name)}, nil
+}
+
+// isLinkedOutside reports whether symbolic links lead from name to a file outside directory.
+func isLinkedOutside(directory, name string) bool {
+	root, rootErr := filepath.EvalSymlinks(directory)
+	target, targetErr := filepath.EvalSymlinks(filepath.Join(directory, name))
+	if rootErr != nil || targetErr != nil {
+		return false // Opening the file reports the cause.
+	}
+	relative, err := filepath.Rel(root, target)
+	return err != nil || !filepath.IsLocal(relative)
 }
 
 // getKey identifies l. It may hold a credential.

@@ -4,24 +4,26 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
+	"errors"
+	"io/fs"
 	"slices"
 	"time"
 )
 
 const (
-	// maxBacklog is the number of segments taken from a playlist that does not
-	// continue the previous one. More would add their duration to the latency.
+	// maxBacklog is the number of segments taken from a playlist that has many new ones.
+	// More would add their duration to the latency.
 	maxBacklog = 3
 	// maxKnownCount is the number of segments by which a stale playlist is recognized.
 	maxKnownCount = 1024
+	// maxCacheLag is the number of segments by which a media sequence may advance faster than
+	// time without being taken for a restart of the encoder.
+	maxCacheLag = 64
 )
-
-type mediaHash = [sha256.Size]byte
 
 // divergence is a series of reloads whose playlists do not continue the current one.
 type divergence struct {
-	firstText []byte
+	first     *loadedPlaylist
 	startedAt time.Time
 }
 
@@ -31,21 +33,100 @@ func (i *Ingest) reloadPlaylist(ctx context.Context) error {
 	defer func() { i.nextReloadAt = startedAt.Add(i.computeReloadDelay(i.playlist != previous)) }()
 	playlist, err := i.loadFollowed(ctx)
 	if err != nil || len(playlist.entries) == 0 {
+		i.wasAbsent = err == nil || errors.Is(err, fs.ErrNotExist)
 		return err
 	}
 	// A sequence that went back or skipped ahead gives an index beyond the entries.
-	nextIndex := previous.firstSequence + uint64(i.nextIndex) - playlist.firstSequence
-	switch isFirst := len(previous.entries) == 0; {
-	case bytes.Equal(playlist.text, previous.text):
-	case !isFirst && i.isContinuation(ctx, playlist, nextIndex):
-		i.playlist, i.nextIndex = playlist, int(nextIndex)
-	case !isFirst && i.mayBeStale(ctx, playlist):
+	nextSequence := previous.firstSequence + uint64(i.nextIndex)
+	nextIndex, gap := nextSequence-playlist.firstSequence, playlist.firstSequence-nextSequence
+	isAhead := gap > 0 && gap <= uint64(i.countDueSegments(playlist)+maxCacheLag) && !playlist.mayBeNewRun(previous)
+	switch {
+	case len(previous.entries) == 0:
+		i.adoptFirstPlaylist(ctx, playlist)
+	case bytes.Equal(playlist.text, previous.text) && playlist.source.getKey() == previous.source.getKey():
+	case i.isContinuation(ctx, playlist, nextIndex):
+		i.adoptPlaylist(playlist, int(nextIndex), 0)
+	case i.mayBeStale(ctx, playlist, isAhead):
 		return nil
+	case isAhead:
+		i.adoptPlaylist(playlist, 0, int(gap))
 	default:
-		i.playlist, i.nextIndex, i.lastHash, i.isDiscontinuous = playlist, max(0, len(playlist.entries)-maxBacklog), mediaHash{}, !isFirst
+		i.adoptNewRun(ctx, playlist)
 	}
 	i.divergence = nil
 	return nil
+}
+
+// mayBeNewRun reports whether p is as short as after a restart of the encoder of previous.
+func (p *loadedPlaylist) mayBeNewRun(previous *loadedPlaylist) bool {
+	return len(p.entries) < min(maxBacklog, len(previous.entries))
+}
+
+// countDueSegments returns the number of segments of playlist that fit into the time since the last one.
+func (i *Ingest) countDueSegments(playlist *loadedPlaylist) int {
+	duration := max(cmp.Or(playlist.entries[0].duration, i.config.SegmentDuration), time.Millisecond)
+	return int((measureElapsed(i.last.writtenAt) + duration/2) / duration)
+}
+
+// measureElapsed includes a suspend, which Go's monotonic clock may omit.
+func measureElapsed(start time.Time) time.Duration {
+	return max(time.Since(start), time.Since(start.Round(0)))
+}
+
+// adoptFirstPlaylist takes no segment that may have existed before the source was opened,
+// because that is left over or was broadcast before a restart.
+func (i *Ingest) adoptFirstPlaylist(ctx context.Context, playlist *loadedPlaylist) {
+	count := len(playlist.entries)
+	isNew := i.wasAbsent || count == 1 && playlist.firstSequence == 0 && !playlist.isEnded && time.Since(i.openedAt) > playlist.entries[0].duration
+	if isNew && count > 1 {
+		version, _ := i.readVersion(ctx, playlist, count-1) // An unreadable segment is not old.
+		isNew = !isOlderBy(version.modifiedAt, i.openedAt, i.getStallTimeout())
+	}
+	i.playlist, i.nextIndex = playlist, max(0, count-maxBacklog)
+	for !isNew && i.nextIndex < count {
+		version, _ := i.readVersion(ctx, playlist, i.nextIndex) // It stays unknown on failure.
+		i.preexisting, playlist.isEnded = append(i.preexisting, i.consumeEntry(version)), false
+	}
+}
+
+// adoptPlaylist continues at nextIndex, which follows skippedCount segments that are no longer listed.
+func (i *Ingest) adoptPlaylist(playlist *loadedPlaylist, nextIndex, skippedCount int) {
+	i.playlist, i.nextIndex, i.beforeOutage = playlist, nextIndex, lastSegment{}
+	if measureElapsed(i.last.writtenAt) > i.getStallTimeout() {
+		i.beforeOutage = i.last
+	}
+	for index, age := len(playlist.entries)-1, time.Duration(0); index >= nextIndex; index-- {
+		if len(playlist.entries)-index > maxBacklog && age > i.getStallTimeout() {
+			i.nextIndex = index + 1
+			break
+		}
+		age += playlist.entries[index].duration
+	}
+	if skippedCount += i.nextIndex - nextIndex; skippedCount > 0 {
+		i.config.Logger.Warn("skipped segments that could not be read in time; viewers count them as missed",
+			"count", skippedCount, "next_media_sequence", playlist.firstSequence+uint64(i.nextIndex))
+		i.skippedCount, i.isDiscontinuous = i.skippedCount+skippedCount, true
+	}
+}
+
+// adoptNewRun follows a restarted encoder. Of its segments that are not taken, it counts
+// those that can have been written since the last one.
+func (i *Ingest) adoptNewRun(ctx context.Context, playlist *loadedPlaylist) {
+	nextIndex := max(0, len(playlist.entries)-maxBacklog)
+	skippedCount := uint64(max(0, i.countDueSegments(playlist)-maxBacklog))
+	if len(playlist.entries) < maxBacklog {
+		skippedCount = 0
+	}
+	// A renumbered playlist lists segments that have been read, and another one may cover their time.
+	for index := nextIndex; index < len(playlist.entries)-1; index++ {
+		version, _ := i.readVersion(ctx, playlist, index) // An unreadable segment is not known.
+		isCovered := !i.last.isFrom(playlist) && isOlderBy(version.modifiedAt, i.lastModifiedAt, -i.config.SegmentDuration/2)
+		if known, isRead := i.findKnownVersion(version); isCovered || isRead && known.modifiedAt.Equal(version.modifiedAt) {
+			nextIndex, skippedCount = index+1, 0
+		}
+	}
+	i.run, i.isDiscontinuous = i.run+1, true
+	i.adoptPlaylist(playlist, nextIndex, int(min(skippedCount, playlist.firstSequence+uint64(nextIndex))))
 }
 
 func (i *Ingest) loadFollowed(ctx context.Context) (*loadedPlaylist, error) {
@@ -53,14 +134,18 @@ func (i *Ingest) loadFollowed(ctx context.Context) (*loadedPlaylist, error) {
 		return i.finder.loadPlaylist(ctx, i.layout.renditions[0].playlist)
 	}
 	selected, playlist, err := i.finder.findLayout(ctx, i.config.Rates)
-	if err == nil {
-		if count := selected.variantCount; count != len(i.config.Rates) && count != i.layout.variantCount {
-			i.config.Logger.Warn("the number of variants differs from that of the bitrates; give --bitrate once for each variant to broadcast",
-				"variants", count, "bitrates", len(i.config.Rates))
-		}
-		i.layout, i.followedUntil = selected, time.Now().Add(i.config.SegmentDuration/4)
+	if err != nil {
+		return nil, err
 	}
-	return playlist, err
+	if selected.stoppedCount > i.layout.stoppedCount {
+		i.config.Logger.Warn("ignoring playlists that the multivariant playlist lists but the encoder does not write", "count", selected.stoppedCount)
+	}
+	if count := selected.variantCount; count != len(i.config.Rates) && count != i.layout.variantCount {
+		i.config.Logger.Warn("the number of variants differs from that of the bitrates; give --bitrate once for each variant to broadcast",
+			"variants", count, "bitrates", len(i.config.Rates))
+	}
+	i.layout, i.followedUntil = selected, time.Now().Add(i.config.SegmentDuration/4)
+	return playlist, nil
 }
 
 // computeReloadDelay follows RFC 8216, 6.3.4, for a URL. After a change it waits only for
@@ -80,48 +165,78 @@ func (i *Ingest) computeReloadDelay(hasChanged bool) time.Duration {
 	}
 }
 
-// isContinuation reports whether the entry of playlist before nextIndex is the last one
-// read. It downloads that again only if a restart of the encoder could have gone unseen.
+// isContinuation reports whether the entry of playlist before nextIndex is the last one read, or
+// its counterpart in another variant. It downloads that again only if a restart of the encoder
+// could have gone unseen.
 func (i *Ingest) isContinuation(ctx context.Context, playlist *loadedPlaylist, nextIndex uint64) bool {
-	entryCount := uint64(len(playlist.entries))
-	if nextIndex > entryCount {
-		return false
-	}
-	isOnSchedule := nextIndex+1 == entryCount && time.Since(i.lastReadAt) < i.getStallTimeout()
-	if nextIndex == 0 || i.lastHash == (mediaHash{}) || playlist.base.url != nil && isOnSchedule {
-		return true
-	}
-	hash, err := i.hashEntry(ctx, playlist, int(nextIndex-1))
-	return err != nil || hash == i.lastHash
-}
-
-// mayBeStale reports whether playlist, which does not continue the current one, may be an
-// old copy from an HTTP cache. A restarted encoder's playlist is served again at the next
-// reload, and it has new content or keeps changing.
-func (i *Ingest) mayBeStale(ctx context.Context, playlist *loadedPlaylist) bool {
+	entryCount, isSameSource := uint64(len(playlist.entries)), i.last.isFrom(playlist)
+	isOnSchedule := nextIndex+1 == entryCount && measureElapsed(i.last.writtenAt) < i.getStallTimeout()
 	switch {
-	case playlist.base.url == nil:
+	case nextIndex > entryCount:
 		return false
-	case i.divergence == nil:
-		i.divergence = &divergence{playlist.text, time.Now()}
+	case isSameSource && playlist.base.url != nil && isOnSchedule:
 		return true
-	case time.Since(i.divergence.startedAt) > 2*i.getStallTimeout() && !bytes.Equal(playlist.text, i.divergence.firstText):
-		return false
+	case nextIndex == 0 || !i.last.isKnown():
+		version, err := i.readVersion(ctx, playlist, len(playlist.entries)-1)
+		return err != nil || !i.isOldVersion(version, isSameSource)
 	}
-	hash, err := i.hashEntry(ctx, playlist, len(playlist.entries)-1)
-	return err != nil || slices.Contains(i.knownHashes, hash)
+	version, err := i.readVersion(ctx, playlist, int(nextIndex-1))
+	if !isSameSource && err == nil && !version.modifiedAt.IsZero() {
+		return version.modifiedAt.Sub(i.last.modifiedAt).Abs() < i.config.SegmentDuration
+	}
+	return err != nil || version.hash == i.last.hash
 }
 
-func (i *Ingest) hashEntry(ctx context.Context, playlist *loadedPlaylist, index int) (mediaHash, error) {
-	media, _, err := i.readResource(ctx, playlist, playlist.entries[index].media)
-	return sha256.Sum256(media), err
+// isOldVersion reports whether a segment has been read before, or was written before the last one.
+func (i *Ingest) isOldVersion(version segmentVersion, isSameSource bool) bool {
+	margin := i.getStallTimeout() // The playlists of one encoder are not written at one instant.
+	if isSameSource {
+		margin = 0
+	}
+	_, isRead := i.findKnownVersion(version)
+	return isRead || isOlderBy(version.modifiedAt, i.lastModifiedAt, margin)
 }
 
-// recordMedia records the content of the segment before nextIndex, which is empty if unknown.
-func (i *Ingest) recordMedia(media []byte) {
-	i.lastHash, i.lastReadAt = mediaHash{}, time.Now()
-	if len(media) > 0 {
-		i.lastHash = sha256.Sum256(media)
-		i.knownHashes = append(i.knownHashes[max(0, len(i.knownHashes)+1-maxKnownCount):], i.lastHash)
+// findKnownVersion returns the latest segment that was read with the content of version.
+func (i *Ingest) findKnownVersion(version segmentVersion) (segmentVersion, bool) {
+	for _, known := range slices.Backward(i.knownVersions) {
+		if known.hash == version.hash {
+			return known, true
+		}
 	}
+	return segmentVersion{}, false
+}
+
+// mayBeStale reports whether playlist, which does not continue the current one, may be an old
+// copy from a cache, a late file transfer or an earlier run. A restarted encoder's playlist is
+// served again at the next reload, and it has new content. Content that was read before is
+// taken only if the encoder has evidently written it again.
+func (i *Ingest) mayBeStale(ctx context.Context, playlist *loadedPlaylist, isAhead bool) bool {
+	isFile := playlist.base.url == nil
+	if i.divergence == nil {
+		i.divergence = &divergence{playlist, time.Now()}
+		if !isFile && !isAhead {
+			return true
+		}
+	}
+	version, err := i.readVersion(ctx, playlist, len(playlist.entries)-1)
+	if err != nil || !i.isOldVersion(version, i.last.isFrom(playlist)) {
+		return err != nil
+	}
+	keepsChanging := time.Since(i.divergence.startedAt) > 2*i.getStallTimeout() && !bytes.Equal(playlist.text, i.divergence.first.text)
+	switch known, isRead := i.findKnownVersion(version); {
+	case !isRead: // The clock of the source may have been set back.
+		return !keepsChanging
+	case version.modifiedAt.IsZero():
+		return !keepsChanging || !i.divergence.first.mayBeNewRun(i.playlist)
+	case version.modifiedAt.Equal(known.modifiedAt):
+		return true
+	default:
+		return !keepsChanging && (!isFile || len(playlist.entries) > 1)
+	}
+}
+
+func (i *Ingest) readVersion(ctx context.Context, playlist *loadedPlaylist, index int) (segmentVersion, error) {
+	media, err := i.finder.readResource(ctx, playlist, playlist.entries[index].media)
+	return computeVersion(media.data, media.modifiedAt), err
 }

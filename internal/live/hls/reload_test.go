@@ -46,6 +46,7 @@ func (s *timedServer) RoundTrip(request *http.Request) (*http.Response, error) {
 	return response, nil
 }
 
+// checkSegments expects a dash for each segment that is reported as lost.
 func (s *timedServer) checkSegments(t *testing.T, expected string) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
@@ -57,9 +58,9 @@ func (s *timedServer) checkSegments(t *testing.T, expected string) {
 		}
 		var contents []string
 		for ok := true; ok && err == nil; {
-			var renditions []Segment
-			if renditions, ok, err = e.ingest.ReadSegment(t.Context()); ok {
-				contents = append(contents, string(renditions[0].Media))
+			var segment SourceSegment
+			if segment, ok, err = e.readMedia(t.Context()); ok {
+				contents = append(contents, strings.Repeat("- ", segment.SkippedCount)+string(segment.Renditions[0].Media))
 			}
 		}
 		if actual := strings.Join(contents, " "); actual != expected || err != nil {
@@ -80,7 +81,11 @@ func TestStalePlaylistRepeatsNoSegment(t *testing.T) {
 				listedCount, listedCounts = listedCounts[0], listedCounts[1:]
 				return "", listedCount
 			}}
-			server.checkSegments(t, "0 1 2 3 4 5 6 7 8 9 10 11")
+			expected := "0 1 2 3 4 5 6 7 8 9 10 11"
+			if name == "frozen" {
+				expected = "0 1 2 3 4 - - - 8 9 10 11"
+			}
+			server.checkSegments(t, expected)
 		})
 	}
 }

@@ -24,25 +24,28 @@ type loadedPlaylist struct {
 	sourcePlaylist
 	base location
 	// source is the location that was requested. It differs from base after a redirect.
-	source location
-	text   []byte
+	source   location
+	text     []byte
+	loadedAt time.Time
 }
 
 func (f fetcher) loadPlaylist(ctx context.Context, target location) (*loadedPlaylist, error) {
-	text, base, err := f.readContents(ctx, target, byteRange{}, maxPlaylistSize)
+	loaded, err := f.readContents(ctx, target, byteRange{}, maxPlaylistSize)
 	if err != nil {
 		return nil, err
 	}
-	parsed, err := parsePlaylist(text)
+	parsed, err := parsePlaylist(loaded.data)
 	if err != nil {
-		return nil, fmt.Errorf("read %v: %w", base, err)
+		return nil, fmt.Errorf("read %v: %w", loaded.location, err)
 	}
-	return &loadedPlaylist{*parsed, base, target, text}, nil
+	return &loadedPlaylist{*parsed, loaded.location, target, loaded.data, time.Now()}, nil
 }
 
 // playlistFinder finds the media playlist that a source stands for.
 type playlistFinder struct {
 	fetcher
+	// stallTimeout is the time by which a playlist that is still written may be older than another.
+	stallTimeout time.Duration
 	// newest is the most recently modified playlist that a source directory has held. It is
 	// kept while a restarting encoder removes it, so that no older playlist is selected.
 	newest fs.FileInfo
@@ -58,15 +61,51 @@ func (f *playlistFinder) findLayout(ctx context.Context, rates []int64) (layout,
 	if err != nil {
 		return layout{}, nil, err
 	}
+	stoppedCount := playlist.removeStoppedPlaylists(f.stallTimeout)
 	selected, err := playlist.selectLayout(rates)
+	selected.stoppedCount = stoppedCount
 	if err == nil && len(playlist.variants) > 0 {
 		playlist, err = f.loadPlaylist(ctx, selected.renditions[0].playlist)
 	}
 	return selected, playlist, err
 }
 
+// removeStoppedPlaylists removes the variants and the audio whose files are older than the newest
+// variant's by more than stallTimeout, or are missing for that long, and returns their number.
+// A multivariant playlist outlives an encoder that is restarted with fewer outputs.
+func (p *loadedPlaylist) removeStoppedPlaylists(stallTimeout time.Duration) int {
+	if p.base.url != nil || len(p.variants) == 0 {
+		return 0
+	}
+	readModificationTime := func(uri string) time.Time {
+		target, err := p.base.resolveReference(uri)
+		if err != nil || target.url != nil {
+			return time.Time{}
+		}
+		info, err := os.Stat(target.path)
+		if err != nil {
+			info, err = os.Stat(p.base.path)
+		}
+		if err != nil {
+			return time.Time{}
+		}
+		return info.ModTime()
+	}
+	var newest time.Time
+	for _, listed := range p.variants {
+		if modifiedAt := readModificationTime(listed.uri); !listed.isAudioOnly && modifiedAt.After(newest) {
+			newest = modifiedAt
+		}
+	}
+	isStopped := func(uri string) bool { return isOlderBy(readModificationTime(uri), newest, stallTimeout) }
+	listedCount := len(p.variants) + len(p.tracks)
+	p.variants = slices.DeleteFunc(p.variants, func(listed variant) bool { return isStopped(listed.uri) })
+	p.tracks = slices.DeleteFunc(p.tracks, func(listed listedTrack) bool { return !listed.IsSubtitles && isStopped(listed.uri) })
+	return listedCount - len(p.variants) - len(p.tracks)
+}
+
 // findPlaylist returns the source, unless that is a directory. It then returns the playlist
-// that was modified last, or a multivariant playlist that lists that one.
+// that was modified last, a multivariant playlist that lists that one, or the video that it accompanies.
 func (f *playlistFinder) findPlaylist(ctx context.Context) (location, error) {
 	if info, err := os.Stat(f.source.path); err != nil || !info.IsDir() {
 		return f.source, nil
@@ -89,7 +128,35 @@ func (f *playlistFinder) findPlaylist(ctx context.Context) (location, error) {
 			return candidate, nil
 		}
 	}
-	return newest, nil
+	return f.findVideoPlaylist(ctx, newest, files), nil
+}
+
+// findVideoPlaylist returns newest, unless that has only subtitles or audio and another of files
+// that is still written has video.
+func (f *playlistFinder) findVideoPlaylist(ctx context.Context, newest location, files []fs.FileInfo) location {
+	if len(files) == 1 {
+		return newest
+	}
+	if segment := f.readLastSegment(ctx, newest); !isWebVTT(segment.Media) && !segment.detectFormat().isAudioOnly() {
+		return newest
+	}
+	for _, file := range files {
+		candidate := location{path: filepath.Join(f.source.path, file.Name())}
+		if !isOlderBy(file.ModTime(), f.newest.ModTime(), f.stallTimeout) && f.readLastSegment(ctx, candidate).detectFormat().hasVideo {
+			return candidate
+		}
+	}
+	return newest
+}
+
+// readLastSegment returns an empty segment on failure.
+func (f fetcher) readLastSegment(ctx context.Context, source location) *Segment {
+	playlist, err := f.loadPlaylist(ctx, source)
+	if err != nil || len(playlist.entries) == 0 {
+		return &Segment{}
+	}
+	file, _ := f.readEntry(ctx, playlist, playlist.entries[len(playlist.entries)-1])
+	return &file.Segment
 }
 
 func (p *loadedPlaylist) listsPlaylist(target location) bool {

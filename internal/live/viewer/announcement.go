@@ -16,7 +16,8 @@ func (v *Viewer) SetAnnouncement(payload []byte) {
 	switch now := v.config.Host.LocalTime(); {
 	case announcement.IsCheckpoint && v.announced.Stream.Epoch == announcement.Stream.Epoch:
 	case announcement.IsCheckpoint:
-		v.announcedAt = now - live.AnnouncementLifetime
+		// One origin has lost the feed, which may still reach the others.
+		v.announcedAt = now - min(max(live.FeedTimeout, v.config.Host.WallTime().Sub(announcement.IssuedAt)), live.AnnouncementLifetime)
 	case v.announced.Stream.Epoch == 0:
 		// The first one may have any age. Later ones are timed from their arrival, so a
 		// wrong wall clock has no lasting effect.

@@ -37,13 +37,13 @@ var errOriginBehind = errors.New("the origin does not receive the stream")
 // one attempt at a time and gives each the transport's whole timeout.
 func (s *session) maintainSubscription(ctx context.Context) {
 	backoff := wait.Backoff{Initial: minRedialDelay, Maximum: maxRedialDelay, Jitter: 2.0 / 3, Entropy: s.viewer.config.Host}
-	attemptCount := 0
+	attemptCount, search := 0, &originSearch{}
 	wait.Retry(ctx, backoff.DrawDelay, func(int) wait.Outcome {
 		conn, err := s.viewer.dialOrigin(ctx, attemptCount)
 		attemptCount++
 		connectedAt := time.Now()
 		if err == nil {
-			err = s.runSubscription(ctx, conn)
+			err = s.runSubscription(ctx, conn, search)
 		}
 		s.viewer.config.Logger.Debug("no live connection to an origin", "cause", err)
 		if time.Since(connectedAt) > stableConnectionTime {
@@ -74,13 +74,13 @@ func (v *Viewer) waitForOrigins(ctx context.Context) []catalog.Origin {
 	}
 }
 
-func (s *session) runSubscription(ctx context.Context, conn *transport.Conn) error {
+func (s *session) runSubscription(ctx context.Context, conn *transport.Conn, search *originSearch) error {
 	outbox := make(chan wire.Message, outboxCapacity)
 	s.setOutbox(outbox)
 	defer s.setOutbox(nil)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.sendMessages(ctx, conn, outbox) })
-	group.Go(func() error { return s.receiveMessages(conn) })
+	group.Go(func() error { return s.receiveMessages(conn, search) })
 	<-ctx.Done()
 	_ = conn.Close() // The group has the cause.
 	return group.Wait()
@@ -120,7 +120,7 @@ func (s *session) sendMessages(ctx context.Context, conn *transport.Conn, outbox
 	return err
 }
 
-func (s *session) receiveMessages(conn *transport.Conn) error {
+func (s *session) receiveMessages(conn *transport.Conn, search *originSearch) error {
 	for {
 		message, err := conn.Receive()
 		if err != nil {
@@ -128,7 +128,9 @@ func (s *session) receiveMessages(conn *transport.Conn) error {
 		}
 		switch message := message.(type) {
 		case *wire.LiveStatus:
-			err = s.receiveStatus(message)
+			if err = s.checkOriginFeed(search, message); err == nil {
+				err = s.receiveStatus(message)
+			}
 		case *wire.LivePiece:
 			err = s.receivePiece(message)
 		default:

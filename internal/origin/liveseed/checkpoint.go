@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +32,11 @@ type checkpointStore struct {
 	documents    *metadata.Cache
 	savedVersion atomic.Uint64
 	saved        wait.Broadcast
+
+	mutex sync.Mutex
+	// receivedAt is the local time of the newest announcement, unless that was read from the disk.
+	receivedAt time.Duration
+	isReceived bool
 }
 
 func openCheckpointStore(config Config) *checkpointStore {
@@ -65,6 +71,28 @@ func (c *checkpointStore) getLatest() (live.Announcement, *wire.Document) {
 		return live.Announcement{}, nil
 	}
 	return announcement, &snapshot.Documents()[0]
+}
+
+// accept keeps the signed announcement data if it is the newest.
+func (c *checkpointStore) accept(data []byte, receivedAt time.Duration) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	previousVersion := c.getVersion()
+	err := c.documents.Accept(&wire.Document{Kind: wire.StreamDocument, Data: data})
+	if c.getVersion() > previousVersion {
+		c.receivedAt, c.isReceived = receivedAt, true
+	}
+	return err
+}
+
+// describeLatest returns the fields Announcement and AnnouncementAge of wire.LiveStatus.
+func (c *checkpointStore) describeLatest() (document *wire.Document, age time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if _, document = c.getLatest(); c.isReceived {
+		age = max(1, c.config.Host.LocalTime()-c.receivedAt)
+	}
+	return document, age
 }
 
 // saveChanges saves each new announcement until ctx is cancelled.

@@ -45,8 +45,8 @@ func (s *Seeder) serveFeed(feed *session, first wire.Message) error {
 func (s *Seeder) describeFeed() *wire.LiveStatus {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	_, document := s.checkpoint.getLatest()
-	return &wire.LiveStatus{Announcement: document, FeedIdleTime: s.config.Host.LocalTime() - s.health.completedAt}
+	document, age := s.checkpoint.describeLatest()
+	return &wire.LiveStatus{Announcement: document, AnnouncementAge: age, FeedIdleTime: s.config.Host.LocalTime() - s.health.completedAt}
 }
 
 // admitFeed makes feed the control connection, unless another run supersedes its offer.
@@ -71,7 +71,7 @@ func (s *Seeder) admitFeed(feed *session, offer *wire.LiveStatus) bool {
 func (s *Seeder) handleFeedStatus(feed *session, status *wire.LiveStatus) error {
 	receivedAt := s.config.Host.LocalTime()
 	if status.Announcement != nil {
-		if err := s.checkpoint.documents.Accept(&wire.Document{Kind: wire.StreamDocument, Data: slices.Clone(status.Announcement.Data)}); err != nil {
+		if err := s.checkpoint.accept(slices.Clone(status.Announcement.Data), receivedAt); err != nil {
 			return err
 		}
 	}
@@ -194,7 +194,11 @@ func (s *Seeder) notifyViewersLocked(hasClockJumped bool) {
 	stream := s.follower.Stream
 	s.config.Logger.Info("live stream changed", "epoch", stream.Epoch, "ended", stream.IsEnded, "viewers", len(s.viewers),
 		"seeded_pieces", s.totals.SeededCount, "granted_pieces", s.totals.GrantedCount)
-	status := &wire.LiveStatus{Stream: stream.Encode(), HasClockJumped: hasClockJumped}
+	latest, _ := s.checkpoint.getLatest()
+	status := &wire.LiveStatus{HasClockJumped: hasClockJumped, FeedIdleTime: s.describeIdleTimeLocked(latest.Stream)}
+	if stream.Epoch != 0 {
+		status.Stream = stream.Encode()
+	}
 	for _, viewer := range s.viewers {
 		viewer.enqueueControl(status)
 	}

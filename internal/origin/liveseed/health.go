@@ -25,10 +25,22 @@ type feedHealth struct {
 	lateUntil time.Duration
 	// isEncoderStalled reports that a whole chunk of padding has followed a segment.
 	isEncoderStalled bool
+	// isIdleReported reports that the viewers have been told that no chunk arrives.
+	isIdleReported bool
 }
 
 func (s *Seeder) getAgeLocked(now time.Duration, header *live.Header) time.Duration {
 	return now - s.follower.Clock.ToLocalTime(header.Published)
+}
+
+// describeIdleTimeLocked returns the FeedIdleTime of a wire.LiveStatus for a viewer. It stays zero for
+// as long as a takeover lasts, because all viewers would otherwise change their origin.
+func (s *Seeder) describeIdleTimeLocked(latest live.Stream) time.Duration {
+	idleTime := s.config.Host.LocalTime() - s.health.completedAt
+	if latest.Epoch == 0 || latest.IsEnded || idleTime <= latest.ChunkDuration*5/2 {
+		return 0
+	}
+	return idleTime
 }
 
 // describeAlertLocked returns Totals.Alert.
@@ -73,14 +85,19 @@ func (s *Seeder) monitorFeed(ctx context.Context) {
 	}
 }
 
-// checkFeed ends the stream of a feed that is lost.
+// checkFeed tells the viewers when no chunk arrives, and ends the stream of a feed that is lost.
 func (s *Seeder) checkFeed() (alert string, isLost bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	isLost = s.config.Host.LocalTime()-s.health.repliedAt > live.FeedTimeout
+	latest, _ := s.checkpoint.getLatest()
+	isIdle := s.describeIdleTimeLocked(latest.Stream) > 0
 	if stream := &s.follower.Stream; isLost && stream.Epoch != 0 && !stream.IsEnded {
 		stream.IsEnded = true
 		s.notifyViewersLocked(false)
+	} else if isIdle && !s.health.isIdleReported {
+		s.notifyViewersLocked(false)
 	}
+	s.health.isIdleReported = isIdle
 	return s.describeAlertLocked(), isLost
 }

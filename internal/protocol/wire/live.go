@@ -59,7 +59,11 @@ type LiveStatus struct {
 	Epochs []SegmentRange `cbor:"7,keyasint,omitempty"`
 	// Announcement, between a broadcaster and an origin, is the newest that the sender has.
 	Announcement *Document `cbor:"9,keyasint,omitempty"`
-	// FeedIdleTime, from an origin to a broadcaster, is the time since it completed a chunk.
+	// AnnouncementAge, from an origin, is the time since it received Announcement, or zero if
+	// that was before its start.
+	AnnouncementAge time.Duration `cbor:"12,keyasint,omitempty"`
+	// FeedIdleTime, from an origin, is the time since it completed a chunk. A viewer gets it only
+	// while the origin lacks the chunks of a stream whose end the feed has not signed.
 	FeedIdleTime time.Duration `cbor:"10,keyasint,omitempty"`
 	// LastJumpTime, in a reply, is the stream time of the last sign that a clock upstream paused.
 	LastJumpTime time.Duration `cbor:"8,keyasint,omitempty"`

@@ -175,9 +175,7 @@ func (p *player) checkListings(deadlines map[uint64]time.Time, status viewer.Sta
 			p.addViolation(audit.LiveOrder, "served segment %d after a suspend that ended %v past its deadline",
 				listed.number, listed.resumeTime.Sub(deadline))
 		}
-		// The first listed segment of another broadcaster may repeat the last one.
-		isRepeated := p.member.swarm.plan.Stream.Standby != nil && listed.index == previous.index && hasUnpublishedNumber(deadlines, previous.number, listed.number)
-		if (listed.number > previous.number) != (listed.index > previous.index) && !isRepeated {
+		if (listed.number > previous.number) != (listed.index > previous.index) {
 			p.addViolation(audit.LiveOrder, "served the encoder's segments %d and %d as %d and %d", previous.index, listed.index, previous.number, listed.number)
 		}
 		previous = listed
@@ -187,17 +185,23 @@ func (p *player) checkListings(deadlines map[uint64]time.Time, status viewer.Sta
 	}
 }
 
-// hasUnpublishedNumber reports whether the gap between two broadcasters' numbers lies between start and end.
-func hasUnpublishedNumber(deadlines map[uint64]time.Time, start, end uint64) bool {
-	for number := start + 1; number < end; number++ {
-		if deadlines[number].IsZero() {
-			return true
+// countEncodedSegments returns the number of segments that the encoder wrote from the first that the
+// player got to the last, except for those between the end of a stream and the next start.
+func (p *player) countEncodedSegments() (count int) {
+	previousIndex := -1
+	for _, listed := range p.listings {
+		if listed.index <= previousIndex {
+			continue
 		}
+		if count++; previousIndex >= 0 && !p.member.swarm.encoder.hasEndBetween(previousIndex, listed.index) {
+			count += listed.index - previousIndex - 1
+		}
+		previousIndex = listed.index
 	}
-	return false
+	return count
 }
 
-// checkCounts requires that the viewer has counted every published segment from the first that it
+// checkCounts requires that the viewer has counted every published or encoded segment from the first that it
 // listed, as on time or as missed. The counts are not synced, so they need a disk that lost nothing.
 func (p *player) checkCounts(deadlines map[uint64]time.Time, status viewer.Status) {
 	m := p.member
@@ -211,8 +215,12 @@ func (p *player) checkCounts(deadlines map[uint64]time.Time, status viewer.Statu
 			minCount++
 		}
 	}
-	if status.OnTimeCount+status.MissedCount < minCount {
+	if minCount = max(minCount, p.countEncodedSegments()); status.OnTimeCount+status.MissedCount < minCount {
 		p.addViolation(audit.LiveOrder, "counts %d segments on time and %d missed, expected a sum of at least %d",
 			status.OnTimeCount, status.MissedCount, minCount)
+	}
+	// Two broadcasters that are on air at once both give a segment a number.
+	if maxCount := len(m.swarm.encoder.listSegments()); m.swarm.plan.Stream.Standby == nil && status.OnTimeCount+status.MissedCount > maxCount {
+		p.addViolation(audit.LiveOrder, "counts %d segments on time and %d missed, but the encoder wrote only %d", status.OnTimeCount, status.MissedCount, maxCount)
 	}
 }

@@ -3,6 +3,7 @@ package systemsim
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
@@ -53,29 +54,32 @@ type encoder struct {
 	mutex    sync.Mutex
 	random   *rand.Rand
 	segments [][]hls.Segment // by index and rendition
-	// lastOffset is the time after start at which the last segment was written.
-	lastOffset time.Duration
+	// endIndexes has the last segment written whenever the operator ended the stream.
+	endIndexes []int
 }
 
 // ReadSegment returns a segment at each multiple of the chunk duration after the pre-roll.
-func (e *encoder) ReadSegment(ctx context.Context) ([]hls.Segment, bool, error) {
+func (e *encoder) ReadSegment(ctx context.Context) (hls.SourceSegment, bool, error) {
 	duration := e.plan.ChunkDuration
 	offset := max(time.Since(e.start), e.plan.PreRoll).Truncate(duration) + duration
 	if !wait.Sleep(ctx, time.Until(e.start.Add(offset))) {
-		return nil, false, ctx.Err()
+		return hls.SourceSegment{}, false, ctx.Err()
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if offset > e.lastOffset {
+	// It also writes segments while no feed reads them.
+	for len(e.segments) < int((offset-e.plan.PreRoll.Truncate(duration))/duration) {
 		var renditions []hls.Segment
 		for _, rate := range e.plan.Rates {
 			media := drawBytes(e.random, int(float64(rate)*duration.Seconds()*drawLogUniform(e.random, 0.7, 1.3)))
 			binary.BigEndian.PutUint32(media, uint32(len(e.segments)))
 			renditions = append(renditions, hls.Segment{Media: media, Duration: duration})
 		}
-		e.segments, e.lastOffset = append(e.segments, renditions), offset
+		e.segments = append(e.segments, renditions)
 	}
-	return slices.Clone(e.segments[len(e.segments)-1]), true, nil
+	sequence := uint64(len(e.segments) - 1)
+	fingerprint := hls.ComputeFingerprint(sequence, time.Time{}, sha256.Sum256(e.segments[sequence][0].Media))
+	return hls.SourceSegment{Renditions: slices.Clone(e.segments[sequence]), Duration: duration, Sequence: sequence, Fingerprint: fingerprint}, true, nil
 }
 
 // findSegment returns the index of the segment of which media is a rendition, or -1.
@@ -83,6 +87,19 @@ func (e *encoder) findSegment(media []byte) int {
 	return slices.IndexFunc(e.listSegments(), func(renditions []hls.Segment) bool {
 		return slices.ContainsFunc(renditions, func(segment hls.Segment) bool { return bytes.Equal(segment.Media, media) })
 	})
+}
+
+func (e *encoder) recordEnd() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.endIndexes = append(e.endIndexes, len(e.segments)-1)
+}
+
+// hasEndBetween reports whether two segments belong to different streams, between which nothing is owed.
+func (e *encoder) hasEndBetween(first, last int) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return slices.ContainsFunc(e.endIndexes, func(index int) bool { return index >= first && index < last })
 }
 
 func (e *encoder) listSegments() [][]hls.Segment {
@@ -126,7 +143,12 @@ func (s *swarm) runFeed(ctx context.Context, m *machine, nodeHost host.Host) err
 	if err != nil {
 		return err
 	}
-	stream := s.plan.Stream
+	stream, process := s.plan.Stream, m.process
+	defer context.AfterFunc(ctx, func() {
+		if !process.isKilled.Load() {
+			s.encoder.recordEnd()
+		}
+	})()
 	err = broadcast.Run(ctx, broadcast.Config{
 		Feed: feed, Catalog: s.operator.Catalog(), ReloadCatalog: s.operator.Catalog, IsStandby: m != s.feed, Budget: int64(s.plan.Budget),
 		Rates: stream.Rates, ChunkDuration: stream.ChunkDuration, Deadline: stream.Deadline,

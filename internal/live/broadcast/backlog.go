@@ -1,0 +1,109 @@
+package broadcast
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"pollen/internal/live"
+	"pollen/internal/live/hls"
+	"pollen/internal/platform/wait"
+)
+
+// maxBacklogLength bounds the segments that a backlog remembers. Only the fresh ones keep their media.
+const maxBacklogLength = 2 * live.MaxFingerprintCount
+
+// queuedSegment is a segment of the source that no chunk accounts for yet.
+type queuedSegment struct {
+	hls.SourceSegment
+	// writtenAt is the latest local time at which the encoder can have written it.
+	writtenAt time.Duration
+}
+
+// backlog holds the source's segments from when they are read until they are published or
+// counted as missed. It is safe for concurrent use.
+type backlog struct {
+	// maxAge is the age beyond which a segment is no longer live.
+	maxAge  time.Duration
+	changed wait.Broadcast
+
+	mutex sync.Mutex
+	// segments is oldest first. The first takenCount have been taken, and still identify the encoder.
+	segments   []queuedSegment
+	takenCount int
+	isClosed   bool
+}
+
+// getMaxSegmentAge allows for a segment that waits behind a whole chunk of padding, or for a takeover.
+func getMaxSegmentAge(stream live.Stream) time.Duration {
+	return max(stream.Deadline/2, getMaxSegmentDuration(stream))
+}
+
+// addSegment never blocks. An encoder cannot be ahead of real time, so a segment that arrives
+// in a burst shows that the earlier ones are older than they seemed.
+func (b *backlog) addSegment(now time.Duration, segment hls.SourceSegment) {
+	defer b.changed.Notify()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.segments = append(b.segments, queuedSegment{segment, now - segment.Age})
+	for index := len(b.segments) - 2; index >= b.takenCount; index-- {
+		earlier, later := &b.segments[index], b.segments[index+1]
+		earlier.writtenAt = min(earlier.writtenAt, later.writtenAt-time.Duration(1+later.SkippedCount)*later.Duration)
+		if b.isStale(now, *earlier) {
+			earlier.Renditions = nil
+		}
+	}
+	if len(b.segments) > maxBacklogLength {
+		if b.takenCount == 0 {
+			b.segments[1].SkippedCount += 1 + b.segments[0].SkippedCount
+		}
+		b.segments, b.takenCount = slices.Delete(b.segments, 0, 1), max(0, b.takenCount-1)
+	}
+}
+
+func (b *backlog) isStale(now time.Duration, segment queuedSegment) bool {
+	return now-segment.writtenAt > b.maxAge
+}
+
+// close records that the source has ended.
+func (b *backlog) close() {
+	defer b.changed.Notify()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.isClosed = true
+}
+
+// isSourceEnded reports whether no segment will be added.
+func (b *backlog) isSourceEnded() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.isClosed
+}
+
+// takeSegment removes the oldest segment. It has no renditions if it is stale at publishAt.
+func (b *backlog) takeSegment(publishAt time.Duration) (segment queuedSegment, isFound bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.takenCount == len(b.segments) {
+		return segment, false
+	}
+	segment, b.segments[b.takenCount].Renditions = b.segments[b.takenCount], nil
+	b.takenCount++
+	if b.isStale(publishAt, segment) {
+		segment.Renditions = nil
+	}
+	return segment, true
+}
+
+// listSegments returns every segment that is remembered. Only those that can be published at now have renditions.
+func (b *backlog) listSegments(now time.Duration) []queuedSegment {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	segments := slices.Clone(b.segments)
+	for index, segment := range segments {
+		if b.isStale(now, segment) {
+			segments[index].Renditions = nil
+		}
+	}
+	return segments
+}

@@ -1,0 +1,113 @@
+package broadcast
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"pollen/internal/live"
+)
+
+const (
+	// alignmentTolerance is the overlap or gap between two encoders, in segments, that is taken for jitter.
+	alignmentTolerance = 0.25
+	// maxEncoderOffset is the delay in segments up to which two encoders may number the same segments alike.
+	maxEncoderOffset = 3
+)
+
+// position is a live.SourcePosition on the local clock, which replaces its Age.
+type position struct {
+	live.SourcePosition
+	writtenAt time.Duration
+	// isMeasured is false if writtenAt depends on a wall clock.
+	isMeasured bool
+}
+
+// describe returns the position with its age at now.
+func (p position) describe(now time.Duration) live.SourcePosition {
+	if p.NextSegment != 0 {
+		p.Age = now - p.writtenAt
+	}
+	return p.SourcePosition
+}
+
+// merge returns the later of two positions.
+func (p position) merge(other position) position {
+	if other.NextSegment == p.NextSegment {
+		p.IsEnded = p.IsEnded || other.IsEnded
+		other.IsEnded = p.IsEnded
+	}
+	if other.NextSegment > p.NextSegment || other.NextSegment == p.NextSegment && other.isMeasured && !p.isMeasured {
+		return other
+	}
+	return p
+}
+
+// expire ends the position of a feed that was lost so long ago that no member shows it as on air.
+func (p position) expire(now time.Duration) position {
+	p.IsEnded = p.IsEnded || now-p.writtenAt > live.AnnouncementLifetime
+	return p
+}
+
+// isRunning reports whether the stream has had a segment, and owes the viewers those that follow.
+func (p position) isRunning() bool { return p.NextSegment != 0 && !p.IsEnded }
+
+func (p position) hasPublished(segment queuedSegment) bool {
+	return slices.Contains(p.Fingerprints, segment.Fingerprint)
+}
+
+// isFromEncoderRun reports whether seen shows that p belongs to the given run of this feed's encoder.
+func (p position) isFromEncoderRun(run int, seen []queuedSegment) bool {
+	return slices.ContainsFunc(seen, func(segment queuedSegment) bool { return segment.Run == run && p.hasPublished(segment) })
+}
+
+// findGap reports whether the stream can continue from p with segment, and how many segments
+// between the two are then missed. seen has the segments that this feed has read.
+//
+// With the same encoder that is exact. Another encoder may be delayed or may cut elsewhere, so a
+// segment follows p only if neither its time nor its number shows a repetition, and the larger
+// of the two gaps counts.
+func (p position) findGap(segment queuedSegment, seen []queuedSegment) (missedCount int, canContinue bool) {
+	isPlayable, sequenceGap := len(segment.Renditions) > 0, int64(segment.Sequence-p.Sequence-1)
+	switch {
+	case p.NextSegment == 0:
+		return 0, isPlayable
+	case p.isFromEncoderRun(segment.Run, seen):
+		missedCount, canContinue = int(sequenceGap), sequenceGap >= 0 && (isPlayable || p.isRunning())
+	case isPlayable:
+		timeGap := float64(segment.writtenAt-segment.Duration-p.writtenAt) / float64(cmp.Or(max(segment.Duration, p.Duration), time.Second))
+		// An encoder that has just started has no earlier segments, and repeats none by number.
+		missedCount, canContinue = int(min(math.Ceil(timeGap-alignmentTolerance), float64(segment.Sequence))), timeGap >= -alignmentTolerance
+		if segment.Sequence > 0 && math.Abs(float64(sequenceGap)-timeGap) <= maxEncoderOffset {
+			missedCount, canContinue = max(missedCount, int(sequenceGap)), canContinue && sequenceGap >= 0
+		}
+	}
+	if !canContinue || !p.isRunning() {
+		return 0, canContinue
+	}
+	return missedCount, true
+}
+
+// hasSegmentToPublish reports whether one of seen is playable and can continue p.
+func (p position) hasSegmentToPublish(seen []queuedSegment) bool {
+	return slices.ContainsFunc(seen, func(segment queuedSegment) bool {
+		if len(segment.Renditions) == 0 {
+			return false
+		}
+		_, canContinue := p.findGap(segment, seen)
+		return canContinue
+	})
+}
+
+// advance returns the position after segment, which got the number before nextSegment.
+func (p position) advance(segment queuedSegment, nextSegment uint64, isSameRun bool) position {
+	var fingerprints []uint32
+	if isSameRun {
+		fingerprints = slices.Clone(p.Fingerprints)
+	}
+	if len(segment.Renditions) > 0 && segment.Fingerprint != 0 {
+		fingerprints = append(fingerprints[max(0, len(fingerprints)+1-live.MaxFingerprintCount):], segment.Fingerprint)
+	}
+	return position{live.SourcePosition{NextSegment: nextSegment, Sequence: segment.Sequence, Duration: segment.Duration, Fingerprints: fingerprints}, segment.writtenAt, true}
+}

@@ -1,0 +1,86 @@
+package hls
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"pollen/internal/protocol/wire"
+)
+
+// SourceSegment is one segment of an encoder, with what distinguishes it from a repeated,
+// a skipped or a stale one.
+type SourceSegment struct {
+	// Renditions is in ascending order of rate. All but the first may be empty or absent. There
+	// is none if the segment is unreadable, or was listed before the source was opened.
+	Renditions []Segment
+	Duration   time.Duration
+	// Sequence is the media sequence number. It is comparable only within one Run, which
+	// grows with each restart of the encoder.
+	Run      int
+	Sequence uint64
+	// Fingerprint is equal for all readers of one segment. It is zero if unknown.
+	Fingerprint uint32
+	// Age is a lower bound on the time since the encoder wrote the segment.
+	Age time.Duration
+	// SkippedCount segments that were never read lie between the previous one and this one.
+	SkippedCount int
+}
+
+// ComputeFingerprint returns SourceSegment.Fingerprint. modifiedAt, which may be zero,
+// distinguishes two runs of an encoder that have the same output.
+func ComputeFingerprint(sequence uint64, modifiedAt time.Time, hash [sha256.Size]byte) uint32 {
+	sum := sha256.Sum256(binary.AppendVarint(binary.AppendUvarint(hash[:], sequence), modifiedAt.Unix()))
+	return max(1, binary.BigEndian.Uint32(sum[:]))
+}
+
+// segmentFile is a segment of one media playlist.
+type segmentFile struct {
+	Segment
+	// modifiedAt is on the clock of the source. It is zero if unknown.
+	modifiedAt time.Time
+}
+
+func (f fetcher) readEntry(ctx context.Context, playlist *loadedPlaylist, entry playlistEntry) (segmentFile, error) {
+	media, err := f.readResource(ctx, playlist, entry.media)
+	initSection := contents{location: playlist.base}
+	if err == nil && entry.initSection.uri != "" {
+		initSection, err = f.readResource(ctx, playlist, entry.initSection)
+	}
+	file := segmentFile{Segment{InitSection: initSection.data, Media: media.data, Duration: entry.duration, TargetDuration: playlist.targetDuration}, media.modifiedAt}
+	// Otherwise a playlist could have any page that this machine can reach sent to every viewer.
+	if err == nil && (!media.location.isSameServer(playlist.base) || !initSection.location.isSameServer(playlist.base)) && !file.isMedia() {
+		err = errors.New("it is on another server than the playlist, and is not MPEG-TS, fMP4 or WebVTT")
+	}
+	return file, err
+}
+
+func (f fetcher) readResource(ctx context.Context, playlist *loadedPlaylist, resource reference) (contents, error) {
+	target, err := playlist.base.resolveReference(resource.uri)
+	if err != nil {
+		return contents{}, err
+	}
+	return f.readContents(ctx, target, resource.byteRange, wire.MaxLiveChunkSize)
+}
+
+// segmentVersion identifies the content of a segment. The zero value is unknown content.
+type segmentVersion struct {
+	hash       [sha256.Size]byte
+	modifiedAt time.Time
+}
+
+func computeVersion(media []byte, modifiedAt time.Time) segmentVersion {
+	if len(media) == 0 {
+		return segmentVersion{}
+	}
+	return segmentVersion{sha256.Sum256(media), modifiedAt}
+}
+
+func (v segmentVersion) isKnown() bool { return v.hash != [sha256.Size]byte{} }
+
+// isOlderBy reports whether modifiedAt precedes reference by more than margin, and both are known.
+func isOlderBy(modifiedAt, reference time.Time, margin time.Duration) bool {
+	return !modifiedAt.IsZero() && !reference.IsZero() && reference.Sub(modifiedAt) > margin
+}
