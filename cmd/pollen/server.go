@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -16,7 +18,6 @@ import (
 // serverOptions are the flags of a process that runs an origin, a coordinator or both.
 type serverOptions struct {
 	config         server.Config
-	budget         config.Budget
 	traceDirectory string
 	matching       string
 }
@@ -27,7 +28,7 @@ func (o *serverOptions) addStateFlag(command *cobra.Command) {
 
 func (o *serverOptions) addOrigin(command *cobra.Command) *server.OriginConfig {
 	o.config.Origin = &server.OriginConfig{}
-	command.Flags().Var(&o.budget, "budget", "egress `RATE` of all origins together, such as 72GB/h or 1.5copies/h (default: pollen.toml)")
+	command.Flags().Var(&o.config.Origin.Budget, "budget", "egress `RATE` of all origins together, such as 72GB/h or 1.5copies/h (default: pollen.toml)")
 	command.Flags().StringVar(&o.traceDirectory, "trace", "", "record events for pollen-lab audit in `DIRECTORY`")
 	return o.config.Origin
 }
@@ -37,6 +38,9 @@ func (o *serverOptions) addCoordinator(command *cobra.Command) *server.Coordinat
 	command.Flags().StringVar(&o.matching, "matching", "grouped", "match pack members by `POLICY`: grouped (by upload rate) or random")
 	return o.config.Coordinator
 }
+
+// surviveClosedOutput turns the signal that ends a process whose log has no reader into an error of the write.
+func surviveClosedOutput() { signal.Ignore(syscall.SIGPIPE) }
 
 // runServer opens the process of the operator directory at path, and passes it to run.
 func (o *serverOptions) runServer(command *cobra.Command, path string, run func(context.Context, *server.Process) error) (err error) {
@@ -49,11 +53,12 @@ func (o *serverOptions) runServer(command *cobra.Command, path string, run func(
 		}
 		settings.Coordinator.Match.Policy = policy
 	}
+	if command.Flags().Changed("budget") && settings.Origin.Budget == (config.Budget{}) {
+		return errors.New("--budget is 0, expected a rate above 0; stop the server to send nothing")
+	}
+	surviveClosedOutput()
 	if settings.Directory, err = openForServing(path); err != nil {
 		return err
-	}
-	if o.budget != (config.Budget{}) {
-		settings.Origin.Budget = max(int64(o.budget.Rate(settings.Directory.Catalog().TotalPackSize())), 1)
 	}
 	if settings.Trace, err = trace.Open(o.traceDirectory); err != nil {
 		return err

@@ -31,10 +31,13 @@ func (d *Directory) StartNewTotal(accountID string) error {
 }
 
 // assignEgressAccount names the first origin's account in next, if next introduces a total.
+// It refuses to move the origin that counts a total from the first position, which would stop every server.
 func (d *Directory) assignEgressAccount(next *catalog.Catalog) (err error) {
-	switch {
+	switch current := d.Catalog(); {
 	case next.EgressLimit == 0:
 		next.EgressAccount = ""
+	case current != nil && current.EgressLimit > 0 && next.EgressAccount == current.EgressAccount && catalog.FindShare(next.Origins[1:], current.Origins[0].Address) > 0:
+		return fmt.Errorf("origin %s counts the egress total, so it must stay the first [[origins]] section in %s; list the others below it", current.Origins[0].Address, ConfigFileName)
 	case next.EgressAccount != "" || d.Catalog().EgressLimit > 0:
 	case d.FirstOriginAccount != "":
 		next.EgressAccount = d.FirstOriginAccount

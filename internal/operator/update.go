@@ -96,6 +96,7 @@ func (d *Directory) signCatalog(authority *identity.Authority, next catalog.Cata
 		return nil, err
 	}
 	next.Sequence = max(next.Sequence+1, d.MinSequence)
+	next.RecordShareChange(d.Catalog())
 	next.RecordChanges(d.Catalog())
 	return catalog.Sign(authority, next)
 }

@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"pollen/internal/operator/config"
 	"pollen/internal/origin/budget"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
@@ -19,10 +19,26 @@ import (
 // catalogRetryInterval is the wait after a catalog arrived before its pack's index.
 const catalogRetryInterval = 2 * time.Second
 
-// followCatalog applies each new catalog until ctx is done.
+// followCatalog applies each new catalog until ctx is done. While a pack cannot be opened or its source
+// is damaged, it repeats that, because the operator's remedy need not change the catalog.
 func (o *Origin) followCatalog(ctx context.Context) {
 	errorLog := rate.Sometimes{Interval: errorLogInterval}
-	o.config.Directory.Catalogs.Follow(ctx, catalogRetryInterval, func(current *catalog.Catalog) error {
+	ticker := time.NewTicker(catalogRetryInterval)
+	defer ticker.Stop()
+	var changed <-chan struct{}
+	for o.ReapplyCatalog(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		case <-o.reapply:
+		case <-ticker.C:
+			if o.CheckReady() == nil {
+				continue
+			}
+		}
+		changed = o.config.Directory.Catalogs.Changed()
+		current := o.config.Directory.Catalog()
 		err := o.applyCatalog(current)
 		o.mutex.Lock()
 		o.catalogError = err
@@ -32,9 +48,11 @@ func (o *Origin) followCatalog(ctx context.Context) {
 				o.config.Logger.Error("cannot serve the current version", "version", current.NewestVersion(), "error", err)
 			})
 		}
-		return err
-	})
+	}
 }
+
+// ReapplyCatalog has the current catalog applied again. It does not block.
+func (o *Origin) ReapplyCatalog() { o.reapply.Notify() }
 
 // CheckReady returns why the origin cannot serve all of the current pack from a
 // current operator directory, or nil.
@@ -59,32 +77,48 @@ func (o *Origin) CheckCatalog() error {
 	return o.catalogError
 }
 
-// applyFirstCatalog lets an outdated origin start without the pack, so that it
-// can report that and serve the live stream.
-func (o *Origin) applyFirstCatalog(current *catalog.Catalog) error {
-	err := o.applyCatalog(current)
-	if o.config.Directory.CheckCurrent() != nil {
-		return nil
-	}
-	return err
-}
-
 // applyCatalog is idempotent, and is not called concurrently.
 func (o *Origin) applyCatalog(current *catalog.Catalog) error {
-	o.limiter.SetRate(o.computeRate(current))
+	o.applyRate()
 	for _, held := range o.config.Directory.Catalogs.List() {
 		o.disconnectMembers(held.Revoked)
 	}
-	return o.applyPacks(current)
+	return errors.Join(o.config.checkRate(current), o.applyPacks(current))
+}
+
+// applyRate reads the catalog under the mutex, so that an earlier rate never replaces a later one.
+func (o *Origin) applyRate() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.limiter.SetRate(o.computeRate(o.config.Directory.Catalog()))
 }
 
 // computeRate returns this origin's budget in bytes per second. It is zero if
 // the catalog no longer lists this origin.
 func (o *Origin) computeRate(current *catalog.Catalog) int64 {
-	if o.config.Index >= len(current.Origins) {
-		return 0
+	if o.config.FindUsableShare != nil {
+		return int64(o.config.computeBudget(current) * o.config.FindUsableShare(current))
 	}
-	return int64(float64(cmp.Or(o.config.Budget, current.Budget)) * current.Origins[o.config.Index].Share)
+	return o.config.computeListedRate(current)
+}
+
+// computeBudget returns the budget of all origins in bytes per second.
+func (c *Config) computeBudget(current *catalog.Catalog) float64 {
+	if c.Budget == (config.Budget{}) {
+		return float64(current.Budget)
+	}
+	return float64(c.Budget.Rate(current.TotalPackSize()))
+}
+
+func (c *Config) computeListedRate(current *catalog.Catalog) int64 {
+	return int64(c.computeBudget(current) * catalog.FindShare(current.Origins, c.Address))
+}
+
+func (c *Config) checkRate(current *catalog.Catalog) error {
+	if listedRate := c.computeListedRate(current); listedRate < budget.MinRate {
+		return fmt.Errorf("this origin's budget is %d bytes per second and must be at least %d; publish a pack or state the budget in bytes, such as 72GB/h", listedRate, budget.MinRate)
+	}
+	return nil
 }
 
 // computeRemainingEgress returns this origin's share of what is left of the operator's total, in bytes.
@@ -106,8 +140,8 @@ func (o *Origin) getShare() float64 {
 // findShare returns this origin's interval of [0, 1], in proportion to its budget.
 func (o *Origin) findShare(current *catalog.Catalog) (start, end float64) {
 	var total float64
-	for index, listed := range current.Origins {
-		if index == o.config.Index {
+	for _, listed := range current.Origins {
+		if listed.Address == o.config.Address {
 			start, end = total, total+listed.Share
 		}
 		total += listed.Share

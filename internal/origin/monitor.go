@@ -81,6 +81,12 @@ func (d *distribution) readPiece(piece int, buffer []byte) (proof, data []byte, 
 	return proof, data, err
 }
 
+func (d *distribution) hasSourceError() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.scanError != nil || len(d.readErrors) > 0
+}
+
 func (d *distribution) setScanError(err error) {
 	d.mutex.Lock()
 	previous := d.scanError

@@ -24,12 +24,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/config"
 	"pollen/internal/operator/egress"
 	"pollen/internal/origin/budget"
 	"pollen/internal/origin/liveseed"
 	"pollen/internal/origin/superseed"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/host"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/metadata"
@@ -48,16 +51,21 @@ const (
 type Config struct {
 	// Directory is the operator directory. The caller runs its WatchCatalog.
 	Directory *operator.Directory
-	// Index is this origin's position in the catalog's list of origins.
-	Index int
+	// Address is this origin's entry in every catalog. It defaults to that of the origin at Index in the current one.
+	Address string
+	Index   int
 	// ListenAddress defaults to the catalog's port on every interface, or to the
 	// catalog's address if that is a loopback address.
 	ListenAddress string
 	// StateDirectory defaults to a subdirectory of Directory. The caller locks it.
 	StateDirectory string
-	// Budget, in bytes per second for all origins together, replaces the
-	// catalog's unless it is zero.
-	Budget int64
+	// Budget, for all origins together, replaces the catalog's unless it is zero.
+	Budget config.Budget
+	// FindUsableShare, if not nil, returns how much of this origin's share in a catalog no other origin
+	// may still be using. The caller calls ReapplyCatalog when that has risen.
+	FindUsableShare func(*catalog.Catalog) float64
+	// IsResumed means that the process has been running. New then leaves it to CheckReady to report a budget that is too low.
+	IsResumed bool
 	// MaxSessions bounds the open pack sessions; zero means superseed.DefaultMaxSessions.
 	MaxSessions int
 	// Limiter is that of the whole process, and the caller runs it. The origin sets its
@@ -80,6 +88,7 @@ type Origin struct {
 	live     *liveseed.Seeder
 	counters counters
 	patches  patchCache
+	reapply  wait.Signal
 
 	mutex         sync.Mutex
 	connections   map[identity.MemberID][]*transport.Conn // oldest first
@@ -91,18 +100,20 @@ type Origin struct {
 // must call Run, which releases everything when it returns.
 func New(config Config) (*Origin, error) {
 	current := config.Directory.Catalog()
-	if config.Index < 0 || config.Index >= len(current.Origins) {
-		return nil, fmt.Errorf("origin index %d is not one of the %d origins in %s", config.Index, len(current.Origins), operator.ConfigFileName)
+	if config.Address == "" {
+		if config.Index < 0 || config.Index >= len(current.Origins) {
+			return nil, fmt.Errorf("origin index %d is not one of the %d origins in %s", config.Index, len(current.Origins), operator.ConfigFileName)
+		}
+		config.Address = current.Origins[config.Index].Address
 	}
-	config.ListenAddress = cmp.Or(config.ListenAddress, transport.DeriveListenAddress(current.Origins[config.Index].Address))
+	config.ListenAddress = cmp.Or(config.ListenAddress, transport.DeriveListenAddress(config.Address))
 	config.StateDirectory = cmp.Or(config.StateDirectory, config.Directory.IndexedStateDirectory(identity.RoleOrigin, config.Index))
 	config.MaxSessions = cmp.Or(config.MaxSessions, superseed.DefaultMaxSessions)
-	o := &Origin{config: config, logs: map[string]*deliveryLog{}, connections: make(map[identity.MemberID][]*transport.Conn)}
-	rate := o.computeRate(current)
-	if rate < budget.MinRate {
-		return nil, fmt.Errorf("this origin's budget is %d bytes per second and must be at least %d; publish a pack or state the budget in bytes, such as 72GB/h", rate, budget.MinRate)
+	o := &Origin{config: config, logs: map[string]*deliveryLog{}, connections: make(map[identity.MemberID][]*transport.Conn), reapply: wait.NewSignal()}
+	if err := config.checkRate(current); err != nil && !config.IsResumed {
+		return nil, err
 	}
-	o.limiter = cmp.Or(config.Limiter, budget.NewLimiter(rate, nil))
+	o.limiter = cmp.Or(config.Limiter, budget.NewLimiter(0, nil))
 	self, err := config.Directory.LoadIdentity(identity.RoleOrigin)
 	if err != nil {
 		return nil, err
@@ -112,10 +123,8 @@ func New(config Config) (*Origin, error) {
 		Catalog: config.Directory.Catalog(), Announce: o.announceDocument, Host: config.Host, Logger: config.Logger,
 	})
 	_ = disk.MakeDirectories(config.Host.FS(), config.StateDirectory, 0o700) // The writes report a failure.
-	err = o.applyFirstCatalog(current)
-	if err == nil {
-		o.endpoint, err = transport.Listen(transport.Config{Identity: self, Host: config.Host, Address: config.ListenAddress, Meter: o.limiter})
-	}
+	o.catalogError = o.applyCatalog(current)                                 // The other packs and the live stream are served without a pack that fails.
+	o.endpoint, err = transport.Listen(transport.Config{Identity: self, Host: config.Host, Address: config.ListenAddress, Meter: o.limiter})
 	if err != nil {
 		o.closePacks()
 		return nil, err
@@ -178,7 +187,7 @@ func (o *Origin) serveConnection(ctx context.Context, conn *transport.Conn) erro
 		return err
 	}
 	if offer, isExchange := first.(*wire.Document); isExchange {
-		return catalogsync.Answer(conn, o.config.Directory.Catalogs, offer, o.config.DescribeServer)
+		return catalogsync.Answer(conn, o.config.Directory.Catalogs, offer, o.describeServer)
 	}
 	if _, isLease := first.(*wire.LeaseRequest); isLease && o.config.Account != nil {
 		return o.config.Account.ServeLeases(conn, first)
@@ -198,6 +207,15 @@ func (o *Origin) serveConnection(ctx context.Context, conn *transport.Conn) erro
 	default:
 		return current.serveMember(conn, demand, o.endpoint.Identity())
 	}
+}
+
+// describeServer first applies the rate, because another origin takes the answer as the confirmation of a lowered share.
+func (o *Origin) describeServer() wire.ServerStatus {
+	o.applyRate()
+	if o.config.DescribeServer == nil {
+		return wire.ServerStatus{}
+	}
+	return o.config.DescribeServer()
 }
 
 func receiveFirstMessage(conn *transport.Conn) (wire.Message, error) {

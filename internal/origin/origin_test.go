@@ -9,6 +9,7 @@ import (
 
 	"go.uber.org/goleak"
 
+	"pollen/internal/operator/config"
 	"pollen/internal/origin/superseed"
 	"pollen/internal/peer/demand"
 	"pollen/internal/peer/originclient"
@@ -203,7 +204,7 @@ func TestNewRefusesInvalidConfigurations(t *testing.T) {
 	f.startOrigin(Config{})
 	for expected, config := range map[string]Config{
 		"origin index 1":   {Index: 1},
-		"must be at least": {Budget: 1},
+		"must be at least": {Budget: config.Budget{BytesPerSecond: 1}},
 	} {
 		config.Directory = f.directory
 		if _, err := New(config); err == nil || !strings.Contains(err.Error(), expected) {

@@ -39,9 +39,11 @@ func (o *Origin) findDistribution(content wire.ContentID) *distribution {
 func (o *Origin) applyPacks(current *catalog.Catalog) (err error) {
 	for _, previous := range o.listDistributions() {
 		if _, isCurrent := current.FindContent(uint64(previous.content)); !isCurrent {
-			o.setDistributions(slices.DeleteFunc(slices.Clone(o.listDistributions()), func(d *distribution) bool { return d == previous }))
-			previous.close()
+			o.stopDistribution(previous)
 		}
+	}
+	if catalog.FindShare(current.Origins, o.config.Address) == 0 {
+		return nil // The caller's checkRate reports it.
 	}
 	for _, pack := range current.ListPacks() {
 		err = errors.Join(err, o.applyPack(current, pack))
@@ -49,14 +51,29 @@ func (o *Origin) applyPacks(current *catalog.Catalog) (err error) {
 	return err
 }
 
+func (o *Origin) stopDistribution(running *distribution) {
+	o.setDistributions(slices.DeleteFunc(slices.Clone(o.listDistributions()), func(d *distribution) bool { return d == running }))
+	running.close()
+}
+
+// applyPack starts serving pack, or moves a running one whose source is damaged to the directory that is now configured.
 func (o *Origin) applyPack(current *catalog.Catalog, pack catalog.Pack) error {
 	policy := o.buildSeederConfig(current, pack)
-	if running := o.findDistribution(wire.ContentID(pack.Manifest.ContentID())); running != nil {
+	running := o.findDistribution(wire.ContentID(pack.Manifest.ContentID()))
+	if running != nil {
 		running.setLimits(policy)
 		running.restrictAccess(current, pack)
-		return nil
+		if !running.hasSourceError() {
+			return nil
+		}
 	}
 	source, err := o.config.Directory.OpenSource(&pack.Manifest)
+	if running != nil {
+		if err != nil || source.Directory() == running.source.Directory() {
+			return nil // Status reports the source's error.
+		}
+		o.stopDistribution(running)
+	}
 	if err != nil {
 		return err
 	}

@@ -78,7 +78,7 @@ func TestRescueDoesNotWaitForTheFirstCopyOfAnotherPack(t *testing.T) {
 	stop()
 
 	later := f.addPack(operator.PackOptions{Name: "Day 2"})
-	server, _ := f.startOrigin(Config{Budget: smallPackSize / 10})
+	server, _ := f.startOrigin(Config{Budget: config.Budget{BytesPerSecond: smallPackSize / 10}})
 	for member := range identity.MemberID(4) {
 		later.startMember(2+member, nil, originclient.Demand{})
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/operator/config"
 	"pollen/internal/origin/superseed"
 	"pollen/internal/peer/originclient"
 	"pollen/internal/protocol/bitmap"
@@ -130,7 +131,7 @@ func TestMemberThatReturnedAfterAReleaseReconnectsAfterARestart(t *testing.T) {
 	fast.setDemand(originclient.Demand{IsPaused: true})
 	stop()
 
-	server, stop = f.startOrigin(Config{Budget: 100_000})
+	server, stop = f.startOrigin(Config{Budget: config.Budget{BytesPerSecond: 100_000}})
 	slow.setDemand(originclient.Demand{UploadRate: 1, IsStarved: true})
 	f.waitUntil("it is rescued", func() bool { return slow.Demand().HeldCount > 1 })
 	slow.setDemand(originclient.Demand{UploadRate: 1})

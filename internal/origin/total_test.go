@@ -23,7 +23,8 @@ func TestAssistStartsOnlyIfTheTotalCoversTheShortfall(t *testing.T) {
 	f.checkError(err)
 	limiter := budget.NewLimiter(0, nil)
 	account := egress.Open(t.Context(), egress.Config{
-		Catalogs: f.directory.Catalogs, Limiter: limiter, Identity: self, StateDirectory: f.directory.IndexedStateDirectory(identity.RoleOrigin, 0),
+		Catalogs: f.directory.Catalogs, Limiter: limiter, Identity: self, Address: f.directory.Catalog().Origins[0].Address,
+		StateDirectory: f.directory.IndexedStateDirectory(identity.RoleOrigin, 0),
 	})
 	f.startTask(limiter.Run)
 	f.startTask(account.Run)

@@ -21,6 +21,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"pollen/internal/operator/config"
 	"pollen/internal/origin/budget"
 	"pollen/internal/platform/host"
@@ -39,7 +41,7 @@ const (
 	// minUsableBytes is the remainder at which a server stops.
 	minUsableBytes = 16 << 10
 	// The last 1/headroomDivisor of the total, and at least minHeadroomBytes, is left for the
-	// packets that the kernel sends without a write, up to the close of every connection.
+	// packets that the kernel sends without a write. Limiter.ClosingBytes is left in addition.
 	headroomDivisor  = 100
 	minHeadroomBytes = 256 << 10
 	// storeInterval is the longest time between two writes of the file.
@@ -58,9 +60,11 @@ type Config struct {
 	Catalogs *catalog.Holder
 	// Limiter admits every write of the process. It must not have admitted any yet.
 	Limiter *budget.Limiter
-	// Identity and Index are those of the process's origin, or else of its coordinator.
+	// Identity and Address, the entry in the catalog, are those of the process's origin, or else of its coordinator.
 	Identity *identity.Identity
-	Index    int
+	Address  string
+	// Budget replaces the catalog's unless it is zero.
+	Budget config.Budget
 	// StateDirectory is locked by the caller.
 	StateDirectory string
 	// PreparedDirectory is where PrepareAccount may have created the first origin's account.
@@ -103,19 +107,22 @@ type Account struct {
 	unleasedBytes int64
 	// lastWallTime and lastMonotonicTime are the two clocks at the last reservation.
 	lastWallTime, lastMonotonicTime time.Time
+	// releaseCredit limits the datagrams of sendReleases.
+	releaseCredit *rate.Limiter
 }
 
 // Open continues the account in config.StateDirectory. The caller must call Run and then Close.
 func Open(ctx context.Context, config Config) *Account {
-	a := &Account{config: config, leaseDue: wait.NewSignal()}
+	a := &Account{config: config, leaseDue: wait.NewSignal(), releaseCredit: newReleaseCredit()}
 	a.state, a.isNew, a.loadError = loadState(config.Host, config.StateDirectory)
 	current := config.Catalogs.Current()
 	totalID := getTotalID(current)
-	if a.state.ID == legacyID && (totalID != legacyID || !a.isFirstOrigin()) {
-		a.state.ID = drawID()
+	if a.state.ID == legacyID {
+		a.convertState(current)
 	}
 	if totalID != "" && a.loadError == nil && a.isFirstOrigin() && a.state.ID != totalID {
 		if prepared, ok := takeState(config.PreparedDirectory, totalID); ok {
+			prepared.Count += a.state.Count
 			a.state = prepared
 		}
 	}
@@ -135,7 +142,7 @@ func getTotalID(current *catalog.Catalog) string {
 }
 
 func (a *Account) isFirstOrigin() bool {
-	return a.config.Identity.Role() == identity.RoleOrigin && a.config.Index == 0
+	return a.config.Identity.Role() == identity.RoleOrigin && a.config.Address == a.config.Catalogs.Current().Origins[0].Address
 }
 
 // Status returns a snapshot. It does not wait for the disk.
@@ -234,7 +241,7 @@ func (a *Account) reserveLocked() {
 	} else { // The stored count may fall, but never below what the Limiter admits.
 		limiter.SetAllowance(min(allowance, a.state.Count-a.countOffset), budget.Unlimited)
 	}
-	a.state.Count = max(allowance+a.countOffset, a.countSentLocked())
+	a.state.Count, a.state.Budget = max(allowance+a.countOffset, a.countSentLocked()), a.computeBudget(current)
 	switch err := a.storeLocked(); {
 	case current.EgressLimit == 0:
 	case err != nil:
@@ -250,16 +257,17 @@ func (a *Account) reserveLocked() {
 // assessLocked returns the count up to which this server may send, and the Status for a Limiter at zero.
 func (a *Account) assessLocked(current *catalog.Catalog, sentBytes int64) (status Status, ceiling int64) {
 	status = Status{Account: a.state.ID, SentBytes: a.countOffset}
+	closingBytes := a.config.Limiter.ClosingBytes()
 	switch held := a.state.Held; {
 	case current.EgressLimit == 0:
 		status.RemainingBytes, ceiling = budget.Unlimited, budget.Unlimited
 	case !a.isFirstOrigin():
-		ceiling = held.Ceiling
+		ceiling = held.Ceiling - closingBytes
 		status.RemainingBytes = a.unleasedBytes + ceiling - a.countOffset
 		if ceiling-sentBytes < minUsableBytes {
 			status.StopCause = a.leaseError
 		}
-		if ceiling-sentBytes < max((ceiling-held.SentBytes)/2, minUsableBytes) {
+		if ceiling-sentBytes < max((held.Ceiling-held.SentBytes)/2, minUsableBytes) {
 			a.leaseDue.Notify()
 		}
 	case a.state.ID != getTotalID(current):
@@ -267,10 +275,13 @@ func (a *Account) assessLocked(current *catalog.Catalog, sentBytes int64) (statu
 			ErrUnknownCount, cmp.Or(a.state.ResetCause, "the catalog names another account"), a.state.ID)
 	default:
 		status.OthersSentBytes, status.LeasedBytes = a.sumGrantedLocked()
-		ceiling = computeUsableBytes(current.EgressLimit) - status.OthersSentBytes - status.LeasedBytes
+		ceiling = computeUsableBytes(current.EgressLimit) - status.OthersSentBytes - status.LeasedBytes - closingBytes
 		status.RemainingBytes = ceiling - a.countOffset
 		if ceiling-sentBytes < minUsableBytes {
 			status.StopCause = newSpentError(current.EgressLimit)
+			if status.LeasedBytes >= minLeaseBytes {
+				status.StopCause = fmt.Errorf("%w; the count includes %v that other servers have leased and not returned", status.StopCause, config.Size(status.LeasedBytes))
+			}
 		}
 	}
 	return status, ceiling

@@ -4,9 +4,11 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"pollen/internal/operator/config"
 	"pollen/internal/origin/budget"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
@@ -47,6 +50,12 @@ type testServer struct {
 	bootTime           time.Time
 	volatileFileSystem disk.FS // nil for the operating system's
 	clockStep          time.Duration
+	budget             config.Budget
+	preparedDirectory  string
+}
+
+func newOrigin(index int, share float64) catalog.Origin {
+	return catalog.Origin{Address: fmt.Sprintf("192.0.2.%d:1", index+1), Share: share}
 }
 
 func newSimulatedServer(index int) *testServer {
@@ -61,7 +70,7 @@ func newFixture(t *testing.T) *fixture {
 	f.catalogs = catalog.NewHolder(f.authority.PublicKey())
 	f.signCatalog(func(next *catalog.Catalog) {
 		next.Budget = testBudget
-		next.Origins = []catalog.Origin{{Address: "192.0.2.1:1", Share: 0.4}, {Share: 0.3}, {Share: 0.3}}
+		next.Origins = []catalog.Origin{newOrigin(0, 0.4), newOrigin(1, 0.3), newOrigin(2, 0.3)}
 	})
 	return f
 }
@@ -97,7 +106,8 @@ func (f *fixture) startProcess(s *testServer) *testServer {
 	ctx, cancel := context.WithCancel(f.Context())
 	cancel()
 	s.Account = Open(ctx, Config{
-		Catalogs: f.catalogs, Limiter: budget.NewLimiter(1e9, nil), Identity: self, Index: s.index, StateDirectory: s.directory,
+		Catalogs: f.catalogs, Limiter: budget.NewLimiter(1e9, nil), Identity: self, Address: newOrigin(s.index, 0).Address, StateDirectory: s.directory,
+		Budget: s.budget, PreparedDirectory: s.preparedDirectory,
 		Host: host.Host{FileSystem: s.fileSystem, VolatileFileSystem: s.volatileFileSystem, Clock: s, Network: offlineNetwork{}},
 	})
 	return s
@@ -370,7 +380,7 @@ func TestTotalHoldsInRandomHistories(t *testing.T) {
 					share := random.Float64()
 					f.signCatalog(func(next *catalog.Catalog) {
 						next.EgressLimit = testLimit/2 + random.Int64N(testLimit/2)
-						next.Origins = []catalog.Origin{next.Origins[0], {Share: share}, {Share: 1 - share}}[:2+random.IntN(2)]
+						next.Origins = []catalog.Origin{next.Origins[0], newOrigin(1, share), newOrigin(2, 1-share)}[:2+random.IntN(2)]
 					})
 				case event < 20:
 					request, err := other.buildRequest(random.Float64())
@@ -394,6 +404,10 @@ func TestTotalHoldsInRandomHistories(t *testing.T) {
 
 // offlineNetwork fails the request for a lease at a start.
 type offlineNetwork struct{ host.Network }
+
+func (offlineNetwork) LookupNetIP(context.Context, string, string) ([]netip.Addr, error) {
+	return nil, net.ErrClosed
+}
 
 func (offlineNetwork) Listen(string) (net.Listener, net.PacketConn, error) {
 	return nil, nil, net.ErrClosed

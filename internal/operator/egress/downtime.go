@@ -3,6 +3,8 @@ package egress
 import (
 	"fmt"
 	"time"
+
+	"pollen/internal/protocol/catalog"
 )
 
 const (
@@ -37,10 +39,15 @@ func (a *Account) chargeClockStepLocked() {
 	a.lastMonotonicTime, a.lastWallTime = time.Now(), a.config.Host.WallTime().Round(0)
 }
 
+// computeBudget returns the higher of the signed budget and the one that replaces it, in bytes per second.
+func (a *Account) computeBudget(current *catalog.Catalog) int64 {
+	return max(current.Budget, int64(a.config.Budget.Rate(current.TotalPackSize())))
+}
+
 // chargePeriodLocked assumes that the whole budget was spent for period. example is for the operator.
 func (a *Account) chargePeriodLocked(period time.Duration, example string) {
 	current := a.config.Catalogs.Current()
-	switch unknownBytes := float64(current.Budget) * period.Seconds(); {
+	switch unknownBytes := float64(max(a.state.Budget, a.computeBudget(current))) * period.Seconds(); {
 	case current.EgressLimit == 0 || period <= 0:
 	case unknownBytes <= float64(current.EgressLimit/maxUnknownDivisor):
 		a.countOffset += int64(unknownBytes)

@@ -54,24 +54,30 @@ func (a *Account) grantLease(request *wire.LeaseRequest) (*wire.LeaseResponse, e
 	case request.Sequence <= previous.Sequence:
 		return &wire.LeaseResponse{IsRepeated: true}, nil
 	}
+	delete(a.state.Granted, request.ConvertedAddress)
 	limit := min(current.EgressLimit, request.Limit)
 	sentBytes, leasedBytes := a.sumGrantedLocked()
-	availableBytes := max(computeUsableBytes(limit)-max(a.state.Count, a.countSentLocked())-sentBytes-leasedBytes+previous.Ceiling-request.SentBytes, 0)
+	ownBytes := max(a.state.Count, a.countSentLocked()) + a.config.Limiter.ClosingBytes()
+	availableBytes := max(computeUsableBytes(limit)-ownBytes-sentBytes-leasedBytes+previous.Ceiling-request.SentBytes, 0)
 	var size int64
 	if request.Fraction > 0 {
 		fraction := request.Fraction * min(float64(request.Sequence)/rampRequestCount, 1)
 		size = min(max(int64(fraction*float64(availableBytes)), minLeaseBytes), availableBytes)
 	}
-	if a.state.Granted == nil {
-		a.state.Granted = map[string]lease{}
-	}
 	// The server may reach request.Ceiling before the response arrives.
 	ceiling := request.SentBytes + size
-	a.state.Granted[request.Account] = lease{Sequence: request.Sequence, Ceiling: max(ceiling, request.Ceiling), SentBytes: request.SentBytes}
+	a.setGrantedLocked(request.Account, lease{Sequence: request.Sequence, Ceiling: max(ceiling, request.Ceiling), SentBytes: request.SentBytes})
 	if err := a.storeLocked(); err != nil {
 		return nil, err
 	}
 	return &wire.LeaseResponse{Ceiling: ceiling, Limit: limit, UnleasedBytes: availableBytes - size}, nil
+}
+
+func (a *Account) setGrantedLocked(key string, granted lease) {
+	if a.state.Granted == nil {
+		a.state.Granted = map[string]lease{}
+	}
+	a.state.Granted[key] = granted
 }
 
 // sumGrantedLocked returns what the other servers have reported as sent, and how much more they may send.

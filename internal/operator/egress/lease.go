@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"pollen/internal/platform/wait"
@@ -63,8 +64,10 @@ func (a *Account) renewLease(ctx context.Context, timeout time.Duration) (err er
 				a.recordLeaseOutcome(fmt.Errorf("no answer within %v", firstLeaseTimeout))
 			}
 		})
+		stopReleases := a.startReleases(ctx)
 		// The second request confirms a lease that has shrunk, which frees the difference.
 		err = a.requestLeases(ctx, timeout, fraction, fraction)
+		stopReleases()
 		stopTimer()
 	}
 	a.recordLeaseOutcome(err)
@@ -85,19 +88,23 @@ func (a *Account) recordLeaseOutcome(err error) {
 	a.reserveLocked()
 }
 
-// returnLease gives the unused lease back. If the first origin does not answer, the next process uses it.
+// returnLease gives the unused lease back. If the first origin does not answer, the next process does.
 func (a *Account) returnLease() {
 	if a.config.Catalogs.Current().EgressLimit > 0 && !a.isFirstOrigin() {
+		a.mutex.Lock()
+		a.state.Held.Ceiling = 0
+		a.mutex.Unlock()
+		defer a.startReleases(context.Background())()
 		_ = a.requestLeases(context.Background(), firstLeaseTimeout, 0)
 	}
 }
 
 // computeFraction is zero for a server that the catalog no longer lists.
 func (a *Account) computeFraction(current *catalog.Catalog) float64 {
-	switch role, index := a.config.Identity.Role(), a.config.Index; {
-	case role == identity.RoleOrigin && index < len(current.Origins):
-		return originFraction * current.Origins[index].Share
-	case role == identity.RoleCoordinator && index < len(current.Coordinators):
+	switch {
+	case a.config.Identity.Role() == identity.RoleOrigin:
+		return originFraction * catalog.FindShare(current.Origins, a.config.Address)
+	case slices.Contains(current.Coordinators, a.config.Address):
 		return coordinatorFraction
 	default:
 		return 0
@@ -161,11 +168,16 @@ func (a *Account) buildRequest(fraction float64) (*wire.LeaseRequest, error) {
 		a.reserveLocked()
 	}
 	a.state.RequestSequence++
+	return a.describeLeaseLocked(current, fraction), a.storeLocked()
+}
+
+func (a *Account) describeLeaseLocked(current *catalog.Catalog, fraction float64) *wire.LeaseRequest {
+	held := a.state.Held
 	return &wire.LeaseRequest{
-		Total: getTotalID(current), Limit: current.EgressLimit, Account: a.state.ID,
+		Total: getTotalID(current), Limit: current.EgressLimit, Account: a.state.ID, ConvertedAddress: a.state.ConvertedAddress,
 		Sequence: a.state.RequestSequence, GrantedSequence: held.Sequence,
-		SentBytes: a.countSentLocked(), Ceiling: held.Ceiling, Fraction: fraction,
-	}, a.storeLocked()
+		SentBytes: a.countSentLocked() + a.config.Limiter.ClosingBytes(), Ceiling: held.Ceiling, Fraction: fraction,
+	}
 }
 
 func (a *Account) applyResponse(request *wire.LeaseRequest, response *wire.LeaseResponse) error {
@@ -180,7 +192,7 @@ func (a *Account) applyResponse(request *wire.LeaseRequest, response *wire.Lease
 		return err
 	}
 	a.state.Held = lease{Sequence: request.Sequence, Ceiling: response.Ceiling, SentBytes: request.SentBytes, Limit: response.Limit}
-	a.unleasedBytes = response.UnleasedBytes
+	a.unleasedBytes, a.releaseCredit = response.UnleasedBytes, newReleaseCredit()
 	switch {
 	case request.Fraction == 0:
 		return errors.New("the catalog no longer lists this server")

@@ -46,7 +46,7 @@ type state struct {
 	TotalID string `cbor:"2,keyasint,omitempty"`
 	// Count is never less than the bytes sent.
 	Count int64 `cbor:"3,keyasint,omitempty"`
-	// Held is this server's lease, and Granted has those that it gave, by account ID.
+	// Held is this server's lease, and Granted has those that it gave, by account ID or as convertState describes.
 	Held    lease            `cbor:"4,keyasint"`
 	Granted map[string]lease `cbor:"5,keyasint,omitempty"`
 	// RequestSequence is that of the last wire.LeaseRequest that may have been sent.
@@ -58,6 +58,10 @@ type state struct {
 	FileID   string `cbor:"9,keyasint,omitempty"`
 	// Marker is that of the last write. loadState clears it if the machine no longer has it.
 	Marker marker `cbor:"10,keyasint"`
+	// Budget is that of the process that made the last write, in bytes per second.
+	Budget int64 `cbor:"11,keyasint,omitempty"`
+	// ConvertedAddress is that of an origin other than the first whose Count continues a file of format 1.
+	ConvertedAddress string `cbor:"12,keyasint,omitempty"`
 }
 
 // lease lets a server send until its count reaches Ceiling.

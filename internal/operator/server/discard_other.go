@@ -4,11 +4,8 @@ package server
 
 import (
 	"errors"
-
-	"pollen/internal/platform/host"
+	"net"
 )
 
 // discardPackets needs the socket filters of Linux.
-func discardPackets(host.Host, string) (release func(), err error) {
-	return func() {}, errors.ErrUnsupported
-}
+func discardPackets(net.Listener) error { return errors.ErrUnsupported }

@@ -17,6 +17,16 @@ func NewHealthRoutes(checkReady func() error) *http.ServeMux {
 	return routes
 }
 
+// findProblemKind returns the known error that problem wraps, or nil.
+func findProblemKind(problem error) (found error) {
+	for _, kind := range []error{operator.ErrOutdated, operator.ErrNoPack, errNoShare, egress.ErrSpent, egress.ErrUnknownCount, egress.ErrNoLease} {
+		if errors.Is(problem, kind) {
+			found = kind
+		}
+	}
+	return found
+}
+
 // writeHealth names only the kind of problem, because the client is not authenticated.
 func writeHealth(response http.ResponseWriter, problem error) {
 	if problem == nil {
@@ -24,10 +34,8 @@ func writeHealth(response http.ResponseWriter, problem error) {
 		return
 	}
 	text := "not ready"
-	for _, kind := range []error{operator.ErrOutdated, operator.ErrNoPack, egress.ErrSpent, egress.ErrUnknownCount, egress.ErrNoLease} {
-		if errors.Is(problem, kind) {
-			text = "not ready: " + kind.Error()
-		}
+	if kind := findProblemKind(problem); kind != nil {
+		text += ": " + kind.Error()
 	}
 	http.Error(response, text+"; the log and the dashboard have the details", http.StatusServiceUnavailable)
 }

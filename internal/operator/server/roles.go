@@ -16,7 +16,7 @@ import (
 	"pollen/internal/transport"
 )
 
-// runRoles serves until ctx is done, the account stops the process or a role fails.
+// runRoles serves until ctx is done, the process has a cause to stop or a role fails.
 func (p *Process) runRoles(ctx context.Context, observer coordinator.Observer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -32,7 +32,7 @@ func (p *Process) runRoles(ctx context.Context, observer coordinator.Observer) e
 			group.Go(func() error { return p.runCoordinator(ctx, served, observer) })
 		}
 	}
-	p.waitForAccount(ctx, true)
+	_ = p.waitForStopCause(ctx, nil) // Run logs it.
 	cancel()
 	return group.Wait()
 }
@@ -42,10 +42,14 @@ func (p *Process) openOrigin(served *role) (*origin.Origin, error) {
 		p.config.Logger.Warn("packet loss will slow this origin's transfers", "error", err)
 	}
 	running, err := origin.New(origin.Config{
-		Directory: p.config.Directory, Index: served.index, ListenAddress: served.listenAddress, StateDirectory: served.stateDirectory,
+		Directory: p.config.Directory, Address: served.address, ListenAddress: served.listenAddress, StateDirectory: served.stateDirectory,
 		Budget: p.config.Origin.Budget, Limiter: p.limiter, Account: p.account, DescribeServer: p.describeServer,
-		Host: p.config.Host, Logger: p.config.Logger,
+		FindUsableShare: func(current *catalog.Catalog) float64 { share, _ := p.findUsableShare(current); return share },
+		IsResumed:       p.isResumed, Host: p.config.Host, Logger: p.config.Logger,
 	})
+	if err == nil {
+		p.storeAddress(served)
+	}
 	p.origin.Store(running)
 	return running, err
 }
@@ -64,6 +68,7 @@ func (p *Process) runCoordinator(ctx context.Context, served *role, observer coo
 		return fmt.Errorf("start the coordinator: %w", err)
 	}
 	defer endpoint.Close()
+	p.storeAddress(served)
 	defer p.startRefusingKeys(ctx, endpoint)()
 	if config.Origin == nil {
 		defer p.startPolling(ctx, endpoint)()
@@ -77,9 +82,8 @@ func (p *Process) runCoordinator(ctx context.Context, served *role, observer coo
 }
 
 func (p *Process) startRefusingKeys(ctx context.Context, endpoint *transport.Endpoint) (stop func()) {
-	return p.startFollowing(ctx, func(current *catalog.Catalog) {
-		endpoint.SetRevocationNotice(catalogsync.NewDocument(current))
-		endpoint.SetRevokedKeys(current.RevokedKeys)
+	return p.startFollowing(ctx, func(*catalog.Catalog) {
+		catalogsync.RefuseRevokedKeys(endpoint, p.config.Directory.Catalogs.List()...)
 	})
 }
 

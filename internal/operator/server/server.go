@@ -1,7 +1,7 @@
 // Package server assembles the process of an origin, a coordinator or both from an
 // operator directory. A process learns the newest catalog from its own record and from
 // the other servers before it listens, and follows both while it runs. While the
-// operator's egress total allows it nothing, it keeps running with its ports closed.
+// operator's egress total or its share of the budget allows it nothing, it keeps running with its ports closed.
 package server
 
 import (
@@ -18,6 +18,7 @@ import (
 
 	"pollen/internal/coordinator"
 	"pollen/internal/operator"
+	"pollen/internal/operator/config"
 	"pollen/internal/operator/egress"
 	"pollen/internal/origin"
 	"pollen/internal/origin/budget"
@@ -53,7 +54,7 @@ type Config struct {
 type OriginConfig struct {
 	Index         int
 	ListenAddress string
-	Budget        int64
+	Budget        config.Budget
 }
 
 // CoordinatorConfig configures a process's coordinator.
@@ -68,8 +69,7 @@ type CoordinatorConfig struct {
 // role is the origin or the coordinator of a process.
 type role struct {
 	identity *identity.Identity
-	index    int
-	// address is the entry in the catalog.
+	// address is the entry in the catalog, by which the role finds itself in every later one.
 	address, listenAddress string
 	stateDirectory         string
 	lock                   io.Closer
@@ -77,12 +77,15 @@ type role struct {
 
 // Process is one server. Its methods are safe for concurrent use.
 type Process struct {
-	config  Config
-	roles   []*role // the origin first
-	limiter *budget.Limiter
-	account *egress.Account
-	replica *catalogsync.Replica
-	origin  atomic.Pointer[origin.Origin] // nil unless it listens
+	config        Config
+	roles         []*role // the origin first
+	limiter       *budget.Limiter
+	account       *egress.Account
+	replica       *catalogsync.Replica
+	origin        atomic.Pointer[origin.Origin] // nil unless it listens
+	confirmations confirmations
+	// isResumed is set once the process has been stopped. Only Run uses it.
+	isResumed bool
 }
 
 // Open locks the state directories and brings the catalog up to date. The caller must
@@ -90,50 +93,52 @@ type Process struct {
 func Open(ctx context.Context, config Config) (*Process, error) {
 	directory := config.Directory
 	p := &Process{config: config, limiter: budget.NewLimiter(coordinatorRate, config.Trace)}
-	p.replica = &catalogsync.Replica{Catalogs: directory.Catalogs, LocalIndexes: map[identity.Role]int{}, Host: config.Host, Logger: config.Logger}
-	if config.Origin != nil {
-		p.replica.LocalIndexes[identity.RoleOrigin] = config.Origin.Index
-		p.limiter = budget.NewLimiter(0, config.Trace) // The origin sets the rate.
-	}
-	if config.Coordinator != nil {
-		p.replica.LocalIndexes[identity.RoleCoordinator] = config.Coordinator.Index
-	}
+	p.replica = &catalogsync.Replica{Catalogs: directory.Catalogs, Host: config.Host, Logger: config.Logger}
+	configured := directory.Catalog()
 	recordDirectories := directory.ListStateDirectories()
 	if config.StateDirectory != "" {
 		recordDirectories = append(recordDirectories, config.StateDirectory)
 	}
 	err := p.replica.CatchUp(ctx, directory.ServerKey(), recordDirectories)
 	if err == nil && config.Origin != nil {
-		err = p.addRole(identity.RoleOrigin, config.Origin.ListenAddress)
+		p.limiter = budget.NewLimiter(0, config.Trace) // The origin sets the rate.
+		err = p.addRole(configured, identity.RoleOrigin, config.Origin.Index, config.Origin.ListenAddress)
 	}
 	if err == nil && config.Coordinator != nil {
-		err = p.addRole(identity.RoleCoordinator, config.Coordinator.ListenAddress)
+		err = p.addRole(configured, identity.RoleCoordinator, config.Coordinator.Index, config.Coordinator.ListenAddress)
 	}
 	if err != nil {
 		return nil, errors.Join(err, p.unlockDirectories())
 	}
 	first := p.roles[0]
 	p.limiter.ChargeBytes(p.replica.EstimateRoundBytes())
-	p.account = egress.Open(ctx, egress.Config{
-		Catalogs: directory.Catalogs, Limiter: p.limiter, Identity: first.identity, Index: first.index,
+	accountConfig := egress.Config{
+		Catalogs: directory.Catalogs, Limiter: p.limiter, Identity: first.identity, Address: first.address,
 		StateDirectory: first.stateDirectory, PreparedDirectory: directory.IndexedStateDirectory(identity.RoleOrigin, 0), Host: config.Host,
-	})
+	}
+	if config.Origin != nil {
+		accountConfig.Budget = config.Origin.Budget
+	}
+	p.account = egress.Open(ctx, accountConfig)
+	if config.Origin != nil {
+		p.confirmations.sequences = loadRecord[map[string]uint64](config.Host.FS(), p.getConfirmationsPath())
+		p.requestConfirmations(ctx, shortConfirmationTimeout)
+	}
 	return p, nil
 }
 
-func (p *Process) addRole(kind identity.Role, listenAddress string) (err error) {
-	directory, index := p.config.Directory, p.replica.LocalIndexes[kind]
-	listed := catalogsync.ListServers(directory.Catalog(), kind)
-	if index < 0 || index >= len(listed) {
-		return fmt.Errorf("--index is %d, but the %vs in %s are numbered 0 to %d", index, kind, operator.ConfigFileName, len(listed)-1)
-	}
-	added := &role{index: index, address: listed[index].Address, stateDirectory: p.config.StateDirectory}
-	added.listenAddress = completeListenAddress(listenAddress, added.address)
+func (p *Process) addRole(configured *catalog.Catalog, kind identity.Role, index int, listenAddress string) (err error) {
+	directory := p.config.Directory
+	added := &role{stateDirectory: p.config.StateDirectory}
 	if added.stateDirectory == "" {
-		added.stateDirectory = directory.IndexedStateDirectory(kind, index)
+		added.stateDirectory = p.findStateDirectory(kind, index, findListedAddress(configured, kind, index))
 	} else if len(p.roles) > 0 {
 		added.stateDirectory = filepath.Join(added.stateDirectory, kind.String())
 	}
+	if added.address, err = p.selectAddress(configured, kind, index, added.stateDirectory); err != nil {
+		return err
+	}
+	added.listenAddress = completeListenAddress(listenAddress, added.address)
 	if added.identity, err = directory.LoadIdentity(kind); err != nil {
 		return err
 	}
@@ -144,6 +149,7 @@ func (p *Process) addRole(kind identity.Role, listenAddress string) (err error) 
 		return fmt.Errorf("lock the %v's state directory: %w", kind, err)
 	}
 	p.roles = append(p.roles, added)
+	p.replica.LocalServers = append(p.replica.LocalServers, catalogsync.Server{Role: kind, Address: added.address})
 	return nil
 }
 
@@ -187,9 +193,14 @@ func (p *Process) Run(ctx context.Context, observer coordinator.Observer) (err e
 			}
 		}
 	})()
-	for err == nil && p.waitUntilAllowed(ctx) {
+	stopShare := func() {}
+	if p.config.Origin != nil {
+		stopShare = wait.StartTask(ctx, p.maintainShare)
+	}
+	for ; err == nil && p.waitUntilAllowed(ctx); p.isResumed = true {
 		err = p.runRoles(ctx, observer)
 	}
+	stopShare()
 	if cause := context.Cause(ctx); errors.Is(cause, operator.ErrKeyRevoked) {
 		err = errors.Join(err, cause)
 	}
@@ -199,36 +210,4 @@ func (p *Process) Run(ctx context.Context, observer coordinator.Observer) (err e
 		p.config.Logger.Warn("the stored egress count is not exact", "error", err)
 	}
 	return errors.Join(err, p.unlockDirectories())
-}
-
-// waitUntilAllowed returns true once the process may send, and false when ctx is done.
-func (p *Process) waitUntilAllowed(ctx context.Context) bool {
-	cause := p.account.Status().StopCause
-	if cause == nil || ctx.Err() != nil {
-		return ctx.Err() == nil
-	}
-	p.config.Logger.Error("this server has stopped sending", "cause", cause)
-	for _, stopped := range p.roles {
-		release, err := discardPackets(p.config.Host, stopped.listenAddress)
-		if err != nil {
-			p.config.Logger.Warn("the operating system still answers connection attempts", "address", stopped.listenAddress, "error", err)
-		}
-		defer release()
-	}
-	return p.waitForAccount(ctx, false)
-}
-
-// waitForAccount returns true once the account's state equals isStopped, and false when ctx is done.
-func (p *Process) waitForAccount(ctx context.Context, isStopped bool) bool {
-	for ctx.Err() == nil {
-		changed := p.account.Changed()
-		if hasCause := p.account.Status().StopCause != nil; hasCause == isStopped {
-			return true
-		}
-		select {
-		case <-ctx.Done():
-		case <-changed:
-		}
-	}
-	return false
 }

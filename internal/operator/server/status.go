@@ -23,7 +23,7 @@ type Status struct {
 // Status returns a snapshot.
 func (p *Process) Status() Status {
 	status := Status{Egress: p.account.Status(), Others: p.replica.ListResults()}
-	status.Problem = cmp.Or(status.Egress.StopCause, p.config.Directory.CheckCurrent())
+	status.Problem = cmp.Or(status.Egress.StopCause, p.checkShare(), p.config.Directory.CheckCurrent())
 	if running := p.origin.Load(); running != nil {
 		status.Origin, status.Problem = running.Status(), cmp.Or(status.Problem, running.CheckReady())
 	}

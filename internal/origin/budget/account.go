@@ -76,9 +76,19 @@ func (l *Limiter) chargeSegments(conn *meteredConn, segmentCount int) {
 	l.ChargeBytes(segmentCount * conn.headerBytes)
 }
 
+func (l *Limiter) openAccount(conn *meteredConn) {
+	l.chargeSegments(conn, openSegmentCount)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.closingBytes += int64(closeSegmentCount * conn.headerBytes)
+}
+
 func (l *Limiter) closeAccount(conn *meteredConn) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if !conn.account.isClosed {
+		l.closingBytes -= int64(closeSegmentCount * conn.headerBytes)
+	}
 	conn.account.isClosed = true
 	l.updateQueuedLocked(time.Now(), conn)
 	delete(l.active, conn)

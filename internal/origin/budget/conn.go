@@ -82,7 +82,7 @@ func (l *Limiter) WrapTCP(tcp host.TCPSocket) net.Conn {
 	_ = socket.SetKeepAliveConfig(keepAlive)
 	_ = socket.SetLinger(0) // After SIGKILL, queued bytes would be sent outside the restarted process's budget.
 	_ = socket.LimitUnsentBytes(computeWriteSize(l.Limits()))
-	l.chargeSegments(conn, openSegmentCount)
+	l.openAccount(conn)
 	return conn
 }
 

@@ -43,6 +43,8 @@ type Limiter struct {
 	waiters    [priorityCount][]*waiter // at most one for each connection
 	active     map[*meteredConn]struct{}
 	spentBytes int64
+	// closingBytes is what the close of every open connection will be charged.
+	closingBytes int64
 	// allowance is the value of spentBytes up to which writes are admitted.
 	allowance, renewalThreshold int64
 	isStopped                   bool // Run has ended
@@ -110,6 +112,13 @@ func (l *Limiter) SpentBytes() int64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.spentBytes
+}
+
+// ClosingBytes returns the wire bytes that closing every open connection takes.
+func (l *Limiter) ClosingBytes() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.closingBytes
 }
 
 // SetAllowance admits writes until SpentBytes reaches allowance, and has RenewalDue

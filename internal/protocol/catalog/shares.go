@@ -17,3 +17,70 @@ func FindShare(origins []Origin, address string) float64 {
 	}
 	return 0
 }
+
+// RecordShareChange updates ShareChanges for the difference from the origins of former.
+func (c *Catalog) RecordShareChange(former *Catalog) {
+	if former == nil || slices.Equal(c.Origins, former.Origins) {
+		return
+	}
+	// An origin is awaited only while it has been listed without a break, so that two never wait for each other without a share.
+	isAddedOrRemoved := func(address string) bool {
+		return (FindShare(c.Origins, address) == 0) != (FindShare(former.Origins, address) == 0)
+	}
+	var changes []ShareChange
+	for _, change := range c.ShareChanges {
+		if change.Lowered = slices.DeleteFunc(slices.Clone(change.Lowered), isAddedOrRemoved); len(change.Lowered) == 0 {
+			continue
+		}
+		if last := len(changes) - 1; last >= 0 && hasSameAddresses(changes[last].FormerOrigins, change.FormerOrigins) {
+			changes, change = changes[:last], mergeShareChanges(changes[last], change)
+		}
+		changes = append(changes, change)
+	}
+	added := ShareChange{FormerSequence: former.Sequence, FormerOrigins: former.Origins}
+	for _, listed := range former.Origins {
+		if FindShare(c.Origins, listed.Address) < listed.Share {
+			added.Lowered = append(added.Lowered, listed.Address)
+		}
+	}
+	if c.ShareChanges = changes; len(added.Lowered) > 0 {
+		c.ShareChanges = append(changes, added)
+	}
+}
+
+func hasSameAddresses(left, right []Origin) bool {
+	return len(left) == len(right) && !slices.ContainsFunc(left, func(listed Origin) bool { return FindShare(right, listed.Address) == 0 })
+}
+
+// mergeShareChanges returns one change that is as strict as both, so that repeated changes do not fill the catalog.
+func mergeShareChanges(earlier, later ShareChange) ShareChange {
+	later.FormerOrigins = slices.Clone(later.FormerOrigins)
+	for index, listed := range later.FormerOrigins {
+		later.FormerOrigins[index].Share = min(listed.Share, FindShare(earlier.FormerOrigins, listed.Address))
+	}
+	later.Lowered = slices.Compact(slices.Sorted(slices.Values(slices.Concat(earlier.Lowered, later.Lowered))))
+	return later
+}
+
+// FindUsableShare returns the share that the origin at address may use, and the origins whose confirmation would raise it.
+// confirmed has the highest Sequence that each origin is known to follow.
+func (c *Catalog) FindUsableShare(address string, confirmed map[string]uint64) (share float64, awaited []string) {
+	listedShare := FindShare(c.Origins, address)
+	share = listedShare
+	for _, change := range c.ShareChanges {
+		formerShare := FindShare(change.FormerOrigins, address)
+		for _, lowered := range change.Lowered {
+			if formerShare < listedShare && lowered != address && confirmed[lowered] <= change.FormerSequence {
+				share, awaited = min(share, formerShare), append(awaited, lowered)
+			}
+		}
+	}
+	slices.Sort(awaited)
+	return share, slices.Compact(awaited)
+}
+
+// HasListedTogether reports whether the two addresses are known to be those of different origins.
+func (c *Catalog) HasListedTogether(address, other string) bool {
+	hasBoth := func(origins []Origin) bool { return FindShare(origins, address) > 0 && FindShare(origins, other) > 0 }
+	return hasBoth(c.Origins) || slices.ContainsFunc(c.ShareChanges, func(change ShareChange) bool { return hasBoth(change.FormerOrigins) })
+}

@@ -29,10 +29,8 @@ const (
 // Its methods are safe for concurrent use.
 type Replica struct {
 	Catalogs *catalog.Holder
-	// LocalIndexes has the index of each server that runs in this process. Those
-	// share Catalogs, so they are not asked.
-	LocalIndexes map[identity.Role]int
-	// LocalServers has those servers by address.
+	// LocalServers run in this process. They share Catalogs, so they are not asked. It must
+	// not change during a call.
 	LocalServers []Server
 	Host         host.Host
 	Logger       *slog.Logger
@@ -107,7 +105,7 @@ func (r *Replica) PollServers(ctx context.Context, endpoint *transport.Endpoint)
 	defer wait.StartTask(ctx, func(ctx context.Context) { r.forwardReleasedKeys(ctx, endpoint) })()
 	loggedFaults := map[Server]string{}
 	for {
-		serverCount := len(r.LocalIndexes) + len(r.LocalServers) + len(r.listRemoteServers())
+		serverCount := len(r.LocalServers) + len(r.listRemoteServers())
 		if !wait.Sleep(ctx, ComputeInterval(r.Catalogs.Current(), serverCount*(serverCount-1))) {
 			return
 		}
@@ -188,8 +186,8 @@ func (r *Replica) FindFirstOriginAccount() string {
 
 func (r *Replica) listRemoteServers() (servers []Server) {
 	for _, role := range []identity.Role{identity.RoleCoordinator, identity.RoleOrigin} {
-		for index, server := range ListServers(r.Catalogs.Current(), role) {
-			if localIndex, hasRole := r.LocalIndexes[role]; (!hasRole || index != localIndex) && !slices.Contains(r.LocalServers, server) {
+		for _, server := range ListServers(r.Catalogs.Current(), role) {
+			if !slices.Contains(r.LocalServers, server) {
 				servers = append(servers, server)
 			}
 		}

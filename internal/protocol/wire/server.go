@@ -10,7 +10,7 @@ const (
 )
 
 func init() {
-	register[LeaseRequest](128)
+	register[LeaseRequest](512)
 	register[LeaseResponse](64)
 }
 
@@ -43,6 +43,8 @@ type LeaseRequest struct {
 	SentBytes int64   `cbor:"6,keyasint,omitempty"`
 	Ceiling   int64   `cbor:"7,keyasint,omitempty"`
 	Fraction  float64 `cbor:"8,keyasint,omitempty"`
+	// ConvertedAddress is the address under which the sender counted its share of a total that names no account.
+	ConvertedAddress string `cbor:"9,keyasint,omitempty"`
 }
 
 // Type implements Message.

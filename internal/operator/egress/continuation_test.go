@@ -1,0 +1,87 @@
+package egress
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pollen/internal/operator/config"
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/disk/disktest"
+)
+
+func TestPreparedAccountKeepsTheStoredCount(t *testing.T) {
+	f := newFixture(t)
+	first := f.startProcess(&testServer{fileSystem: disk.OS{}, directory: t.TempDir(), preparedDirectory: t.TempDir(), bootTime: time.Now().Add(-time.Hour)})
+	f.sendDatagrams(first, 10)
+	f.checkError(first.Close())
+	id, err := PrepareAccount(first.preparedDirectory)
+	f.checkError(err)
+	f.signTotal(testLimit, id)
+	if actual := f.startProcess(first).Status(); actual.SentBytes < f.sentBytes || actual.StopCause != nil {
+		t.Errorf("actual %+v, expected to continue from %d bytes", actual, f.sentBytes)
+	}
+}
+
+func TestDowntimeCountsAtTheBudgetOfThePreviousProcess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		first := f.startServers()[0]
+		first.budget = config.Budget{BytesPerSecond: 3 * testBudget}
+		f.checkError(f.startProcess(first).Close())
+		time.Sleep(time.Minute)
+		first.budget, first.volatileFileSystem = config.Budget{}, disktest.New()
+		if actual := f.startProcess(first).Status().SentBytes; actual < 180*testBudget {
+			t.Errorf("actual %d bytes, expected at least %d", actual, 180*testBudget)
+		}
+	})
+}
+
+// startFromFormat1 starts s on a file of format 1 with count.
+func (f *fixture) startFromFormat1(s *testServer, count uint64) *testServer {
+	encoded := binary.BigEndian.AppendUint64([]byte(legacyFileMagic), count)
+	f.checkError(disk.MakeDirectories(s.fileSystem, s.directory, 0o700))
+	f.checkError(disk.ReplaceFile(s.fileSystem, "/state/egress", binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded)), 0o600))
+	return f.startProcess(s)
+}
+
+func TestSharesOfFormat1CountUntilTheirOriginsReport(t *testing.T) {
+	f := newFixture(t)
+	f.signTotal(testLimit, "")
+	first := f.startFromFormat1(newSimulatedServer(0), 0.4*testLimit)
+	f.checkRefusal(first, ErrSpent.Error())
+	second := f.startFromFormat1(newSimulatedServer(1), 1000)
+	release, _ := second.buildRelease()
+	first.applyRelease(first.verifyRelease(release))
+	f.checkError(f.exchangeLease(first, f.startFromFormat1(newSimulatedServer(2), 2000)))
+	if actual := first.Status(); actual.StopCause != nil || actual.OthersSentBytes != 3000 || actual.LeasedBytes > testLimit/10 {
+		t.Errorf("actual %+v, expected 3000 bytes of the others and one small lease", actual)
+	}
+}
+
+func TestRestoredFileOfFormat1IsRefused(t *testing.T) {
+	f := newFixture(t)
+	f.signTotal(testLimit, "")
+	first := f.startFromFormat1(newSimulatedServer(0), 0)
+	f.sendDatagrams(first, 10)
+	f.checkError(first.Close())
+	f.checkRefusal(f.startFromFormat1(first, 0), "restored backup")
+}
+
+func TestOutdatedOrForgedReleaseFreesNothing(t *testing.T) {
+	f := newFixture(t)
+	servers := f.startServers()
+	f.checkError(f.exchangeLease(servers[0], servers[1]))
+	f.signTotal(testLimit/2, servers[0].Status().Account)
+	release, _ := servers[1].buildRelease()
+	f.checkError(f.exchangeLease(servers[0], servers[1]))
+	expected := servers[0].Status().LeasedBytes
+	if servers[0].applyRelease(servers[0].verifyRelease(release)); servers[0].Status().LeasedBytes != expected || expected == 0 {
+		t.Errorf("actual %+v, expected the lease of %d bytes", servers[0].Status(), expected)
+	}
+	if release[len(release)-1]++; servers[0].verifyRelease(release) != nil {
+		t.Error("a modified release is accepted")
+	}
+}

@@ -1,0 +1,95 @@
+package server
+
+import (
+	"cmp"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"pollen/internal/operator"
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/catalogsync"
+	"pollen/internal/protocol/identity"
+)
+
+const addressFileName = "address"
+
+// addressRecord says which server has used a state directory. An index changes its meaning when the list is edited.
+type addressRecord struct {
+	Address string `cbor:"1,keyasint"`
+	// DirectoryID, from disk.ReadFileID, tells the directory from a copy on another machine.
+	DirectoryID string `cbor:"2,keyasint,omitempty"`
+}
+
+// loadAddress returns "" unless a server has run from stateDirectory itself.
+func (p *Process) loadAddress(stateDirectory string) string {
+	record := loadRecord[addressRecord](p.config.Host.FS(), filepath.Join(stateDirectory, addressFileName))
+	if record.DirectoryID != "" {
+		if isOriginal, _ := disk.HasFileID(stateDirectory, record.DirectoryID); !isOriginal { // An error leaves the choice to the index.
+			return ""
+		}
+	}
+	return record.Address
+}
+
+// storeAddress is called once served listens, so that a start with a wrong index that fails leaves no record.
+func (p *Process) storeAddress(served *role) {
+	if p.loadAddress(served.stateDirectory) == served.address {
+		return
+	}
+	var err error
+	record := addressRecord{Address: served.address}
+	if _, hasFileIDs := p.config.Host.FS().(disk.OS); hasFileIDs {
+		record.DirectoryID, err = disk.ReadFileID(served.stateDirectory)
+	}
+	if err == nil {
+		err = storeRecord(p.config.Host.FS(), filepath.Join(served.stateDirectory, addressFileName), record)
+	}
+	if err != nil {
+		p.config.Logger.Warn("after a restart only the index identifies this server", "error", err)
+	}
+}
+
+// findListedAddress returns "" if index is out of range.
+func findListedAddress(signed *catalog.Catalog, kind identity.Role, index int) string {
+	if listed := catalogsync.ListServers(signed, kind); index >= 0 && index < len(listed) {
+		return listed[index].Address
+	}
+	return ""
+}
+
+// findStateDirectory returns the default state directory that address has used under any index, or else that of index.
+func (p *Process) findStateDirectory(kind identity.Role, index int, address string) string {
+	directory := p.config.Directory
+	for _, path := range append([]string{directory.IndexedStateDirectory(kind, index)}, directory.ListStateDirectories()...) {
+		if address != "" && filepath.Dir(path) == directory.StateDirectory(kind) && p.loadAddress(path) == address {
+			return path
+		}
+	}
+	return directory.IndexedStateDirectory(kind, index)
+}
+
+// selectAddress returns the address under which the state directory was last used, or else the one at index in
+// configured, the catalog of pollen.toml. If that is no longer listed, the entry at index is taken as its new
+// address, unless it is that of another origin.
+func (p *Process) selectAddress(configured *catalog.Catalog, kind identity.Role, index int, stateDirectory string) (string, error) {
+	current := p.config.Directory.Catalog()
+	listed := catalogsync.ListServers(current, kind)
+	former, indexed := cmp.Or(p.loadAddress(stateDirectory), findListedAddress(configured, kind, index)), findListedAddress(current, kind, index)
+	switch {
+	case slices.Contains(listed, catalogsync.Server{Role: kind, Address: former}):
+		if former != indexed {
+			p.config.Logger.Warn("this server keeps its address, although its index now names another", "role", kind, "address", former, "index", index,
+				"record", filepath.Join(stateDirectory, addressFileName))
+		}
+		return former, nil
+	case indexed == "":
+		return "", fmt.Errorf("--index is %d, but the %vs in %s are numbered 0 to %d", index, kind, operator.ConfigFileName, len(listed)-1)
+	case kind == identity.RoleOrigin && current.HasListedTogether(former, indexed):
+		return "", fmt.Errorf("origin %s is no longer listed, and index %d is now another origin, %s; if this machine replaces that one, copy the newest operator directory and delete %s",
+			former, index, indexed, filepath.Join(stateDirectory, addressFileName))
+	default:
+		return indexed, nil
+	}
+}

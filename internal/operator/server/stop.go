@@ -1,0 +1,68 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"pollen/internal/platform/host"
+	"pollen/internal/platform/wait"
+	"pollen/internal/transport"
+)
+
+// findStopCause returns why the process must keep its ports closed, or nil.
+func (p *Process) findStopCause() error { return cmp.Or(p.account.Status().StopCause, p.checkShare()) }
+
+// waitUntilAllowed returns true once the process may send, and false when ctx is done.
+func (p *Process) waitUntilAllowed(ctx context.Context) bool {
+	cause := p.findStopCause()
+	if cause == nil || ctx.Err() != nil {
+		return ctx.Err() == nil
+	}
+	p.isResumed = true
+	for _, stopped := range p.roles {
+		defer p.holdPorts(ctx, stopped.listenAddress)()
+	}
+	for cause != nil {
+		p.config.Logger.Error("this server has stopped sending", "cause", cause)
+		cause = p.waitForStopCause(ctx, cause)
+	}
+	return ctx.Err() == nil
+}
+
+// holdPorts keeps the TCP and UDP port of address, and answers nothing there, until release is called.
+// At a closed port the kernel would answer every attempt of every member.
+func (p *Process) holdPorts(ctx context.Context, address string) (release func()) {
+	listener, udp, err := cmp.Or[host.Network](p.config.Host.Network, transport.SystemNetwork{}).Listen(address)
+	if err != nil {
+		p.config.Logger.Warn("the operating system still answers connection attempts", "address", address, "error", err)
+		return func() {}
+	}
+	if p.config.Host.Network != nil { // A simulated network has no filters.
+		_ = listener.Close()
+	} else if err := discardPackets(listener); err != nil {
+		p.config.Logger.Warn("the operating system still answers connection attempts", "address", address, "error", errors.Join(err, listener.Close()))
+	}
+	stopReceiving := wait.StartTask(ctx, func(context.Context) { p.account.ReceiveReleases(udp) })
+	return func() {
+		_, _ = listener.Close(), udp.Close() // Nothing was written.
+		stopReceiving()
+	}
+}
+
+// waitForStopCause returns findStopCause once that is of another kind than previous, or nil when ctx is done.
+func (p *Process) waitForStopCause(ctx context.Context, previous error) error {
+	for ctx.Err() == nil {
+		accountChanged, catalogChanged, shareChanged := p.account.Changed(), p.config.Directory.Catalogs.Changed(), p.confirmations.changed.Changed()
+		if cause := p.findStopCause(); (cause == nil) != (previous == nil) || !errors.Is(findProblemKind(cause), findProblemKind(previous)) {
+			return cause
+		}
+		select {
+		case <-ctx.Done():
+		case <-accountChanged:
+		case <-catalogChanged:
+		case <-shareChanged:
+		}
+	}
+	return nil
+}
