@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"pollen/internal/platform/outbox"
 	"pollen/internal/protocol/identity"
@@ -44,7 +45,7 @@ func (d *directory) addSession(added *session) *session {
 	previous := d.sessions[added.member]
 	d.sessions[added.member] = added
 	delete(d.foreign, added.member)
-	d.publishSessionLocked(added)
+	d.publishSessionLocked(added, true)
 	return previous
 }
 
@@ -53,11 +54,11 @@ func (d *directory) updateSession(session *session) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.sessions[session.member] == session {
-		d.publishSessionLocked(session)
+		d.publishSessionLocked(session, false)
 	}
 }
 
-func (d *directory) publishSessionLocked(session *session) {
+func (d *directory) publishSessionLocked(session *session, isNew bool) {
 	listing := wire.Listing{Contact: session.getContact(), Stream: session.report.Stream}
 	if session.report.TradesPack && session.mayTrade(session.report.Content) {
 		listing.Pack = session.report.Content
@@ -72,7 +73,9 @@ func (d *directory) publishSessionLocked(session *session) {
 		d.swarms.removeListing(session.member)
 		delete(d.listedLocally, session.member)
 	}
-	d.statusTable.putRow(wire.StatusRow{Member: session.member, Online: true, Reachability: session.route.Reachability, Report: session.report})
+	row := wire.StatusRow{Member: session.member, Online: true, Reachability: session.route.Reachability, Report: session.report}
+	row.Report.Generation = session.generation
+	d.statusTable.putRow(row, time.Now(), isNew)
 }
 
 func (d *directory) removeSession(session *session) {

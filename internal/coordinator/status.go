@@ -29,6 +29,7 @@ type Observer interface {
 
 type statusEntry struct {
 	row      wire.StatusRow
+	received time.Time
 	revision uint64
 }
 
@@ -39,15 +40,21 @@ type statusTable struct {
 	revision uint64
 }
 
-func (c *statusTable) putRow(row wire.StatusRow) {
-	if previous, exists := c.rows[row.Member]; !exists || !reflect.DeepEqual(coarsenRow(previous.row), coarsenRow(row)) {
+// putRow sends the row again if it has changed much. isNewSession forces that, because
+// the member may have reported to another coordinator since the previous row.
+func (c *statusTable) putRow(row wire.StatusRow, received time.Time, isNewSession bool) {
+	previous := c.rows[row.Member]
+	revision := previous.revision
+	if isNewSession || !reflect.DeepEqual(coarsenRow(previous.row), coarsenRow(row)) {
 		c.revision++
-		c.rows[row.Member] = statusEntry{row, c.revision}
+		revision = c.revision
 	}
+	c.rows[row.Member] = statusEntry{row, received, revision}
 }
 
 // coarsenRow removes the detail that changes with every report.
 func coarsenRow(row wire.StatusRow) wire.StatusRow {
+	row.Report.Sequence, row.Report.Time = 0, 0
 	row.Report.Progress /= statusProgressStep
 	row.Report.UploadRate = min(row.Report.UploadRate, 1)
 	row.Report.DownloadRate, row.Report.SwapRate = int64(bits.Len64(uint64(cmp.Or(row.Report.SwapRate, row.Report.DownloadRate)))), 0
@@ -55,9 +62,9 @@ func coarsenRow(row wire.StatusRow) wire.StatusRow {
 }
 
 func (c *statusTable) markOffline(member identity.MemberID) {
-	row := c.rows[member].row
-	row.Online = false
-	c.putRow(row)
+	entry := c.rows[member]
+	entry.row.Online = false
+	c.putRow(entry.row, entry.received, false)
 }
 
 // takeStatusRows returns the rows that changed after revision, and advances it.
@@ -67,6 +74,7 @@ func (d *directory) takeStatusRows(revision *uint64) []wire.StatusRow {
 	var rows []wire.StatusRow
 	for _, entry := range d.statusTable.rows {
 		if entry.revision > *revision {
+			entry.row.Report.Age = time.Since(entry.received)
 			rows = append(rows, entry.row)
 		}
 	}
@@ -94,9 +102,16 @@ func (c *Coordinator) streamStatuses(ctx context.Context, deliver func([]wire.St
 	}
 }
 
+// feedObserver also names the members that have only a device record. Those are kept on disk and shared between
+// the coordinators, so they cover a member whose reports a coordinator lost in a restart before it could pass them on.
 func (c *Coordinator) feedObserver(ctx context.Context) {
 	defer c.config.Observer.DropSource(c.config.Address)
+	reader := c.devices.addReader()
+	defer c.devices.removeReader(reader)
 	_ = c.streamStatuses(ctx, func(rows []wire.StatusRow) error { // It fails only if this function does.
+		for _, record := range c.devices.takeRecords(reader, false) {
+			rows = append(rows, wire.StatusRow{Member: record.Member, Report: wire.Report{Age: wire.UnknownAge}})
+		}
 		c.config.Observer.ApplyPage(c.config.Address, &wire.StatusBatch{Rows: rows})
 		return nil
 	})

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/manifest"
 )
@@ -52,8 +53,8 @@ func (p *Peer) getReleasedKeys() embargo.KeySet {
 }
 
 // findReceivedKeys returns a bit for each of the catalog's embargoes whose key the member has.
-func (p *Peer) findReceivedKeys() (mask uint64) {
-	current, released := p.getCatalog(), p.getReleasedKeys()
+func (p *Peer) findReceivedKeys(current *catalog.Catalog) (mask uint64) {
+	released := p.getReleasedKeys()
 	if current == nil {
 		return 0
 	}

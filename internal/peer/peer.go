@@ -86,18 +86,19 @@ func (c *Config) applyDefaults() {
 
 // Peer is one member's device.
 type Peer struct {
-	config     Config
-	identity   *identity.Identity
-	trace      *trace.Recorder
-	ledger     *ledger.Ledger
-	endpoint   *transport.Endpoint
-	discovery  *discovery.Service
-	engine     *trade.Engine
-	random     *rand.Rand // owned by engine
-	viewer     *viewer.Viewer
-	closers    []io.Closer
-	shutdown   <-chan struct{} // of the context of Run
-	openPermit chan struct{}   // full while a pack moves or opens its store
+	config      Config
+	identity    *identity.Identity
+	trace       *trace.Recorder
+	ledger      *ledger.Ledger
+	endpoint    *transport.Endpoint
+	discovery   *discovery.Service
+	engine      *trade.Engine
+	random      *rand.Rand // owned by engine
+	viewer      *viewer.Viewer
+	completions *completionLog
+	closers     []io.Closer
+	shutdown    <-chan struct{} // of the context of Run
+	openPermit  chan struct{}   // full while a pack moves or opens its store
 
 	packsChanged     wait.Signal
 	statusChanged    wait.Signal
@@ -194,6 +195,7 @@ func (p *Peer) openResources() (err error) {
 
 func (p *Peer) createServices() (err error) {
 	config := p.config
+	p.completions = openCompletionLog(config.Host.FS(), config.StateDirectory, config.Logger)
 	p.discovery = discovery.New(discovery.Config{
 		Endpoint:       p.endpoint,
 		Identity:       p.identity,

@@ -2,17 +2,20 @@ package peer
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
 	"pollen/internal/peer/download"
+	"pollen/internal/peer/store"
 	"pollen/internal/protocol/wire"
 )
 
 // buildCoordinatorReport returns the state as the coordinators and the operator's dashboard need it.
 func (p *Peer) buildCoordinatorReport() wire.Report {
-	_, packs := p.readProgress((*download.Download).ConfirmStatus)
+	signed, packs := p.readProgress((*download.Download).ConfirmStatus)
 	progress := packProgress{Status: download.Status{State: wire.StateStarting}}
+	details := p.listDetails(packs)
 	if len(packs) > 0 {
 		index := max(slices.IndexFunc(packs, func(pack packProgress) bool { return pack.isCurrent }), 0)
 		progress = packs[index]
@@ -21,13 +24,19 @@ func (p *Peer) buildCoordinatorReport() wire.Report {
 	current := progress.buildReport()
 	report := wire.Report{
 		Pack: current.Pack, Content: current.Content, Progress: current.Progress, State: progress.getReportedState(),
-		WasComplete: current.WasComplete, SkipsFiles: current.SkipsFiles, Stall: progress.Stall, TradesPack: progress.Trading,
+		WasComplete: current.WasComplete, SkipsFiles: current.SkipsFiles, Stall: progress.getReportedStall(), TradesPack: progress.Trading, Details: details,
 		UploadRate:   int64(cmp.Or(p.endpoint.Uplink().Rate(), progress.GuessedUploadRate)),
 		DownloadRate: int64(progress.DownloadRate), SwapRate: int64(progress.SwapRate),
 		Takedowns:     p.findAppliedTakedowns(),
-		Keys:          p.findReceivedKeys(),
+		Keys:          p.findReceivedKeys(signed),
 		OnlineHours:   p.onlineHours.Load().String(),
 		ClientVersion: string(p.config.Version[:min(len(p.config.Version), wire.MaxClientVersionBytes)]),
+	}
+	if signed != nil {
+		report.TakedownList, report.EmbargoList = signed.ComputeTakedownChecksum(report.Takedowns), signed.ComputeEmbargoChecksum(report.Keys)
+	}
+	if slices.ContainsFunc(details, func(detail wire.PackDetail) bool { return detail.CompletionTime != 0 }) {
+		report.Time = p.config.Host.WallTime().Unix()
 	}
 	if _, offsetSeconds := time.Now().Zone(); report.OnlineHours != "" {
 		report.UTCOffsetMinutes = int16(offsetSeconds / 60)
@@ -39,16 +48,46 @@ func (p *Peer) buildCoordinatorReport() wire.Report {
 	return report
 }
 
-// getReportedState returns StatePreloaded only for a pack that lacks nothing but keys.
+func (p *Peer) listDetails(packs []packProgress) (details []wire.PackDetail) {
+	for _, pack := range packs {
+		detail := wire.PackDetail{CompletionTime: p.completions.findTime(pack.Manifest.ContentID()), HasTakedown: pack.TakenDownCount > 0}
+		if stall := pack.getReportedStall(); !pack.isCurrent && stall.IsStorageFault() {
+			detail.Stall = stall
+		}
+		if detail != (wire.PackDetail{}) {
+			detail.Pack = pack.Key()
+			details = append(details, detail)
+		}
+	}
+	return details
+}
+
+// skipsFiles is false if the member lacks only files that the operator has taken down.
+func (p packProgress) skipsFiles() bool { return p.SkippedFileCount > p.TakenDownCount }
+
+// isFinished reports whether the member lacks nothing but keys and files that are taken down.
+func (p packProgress) isFinished() bool {
+	return p.State == wire.StateComplete || (p.State == wire.StatePreloaded || p.State == wire.StatePartial) && !p.skipsFiles()
+}
+
+func (p packProgress) getReportedStall() wire.StallCause {
+	if _, isConflict := errors.AsType[*store.ConflictError](p.StorageError); isConflict {
+		return wire.StallNameConflict
+	}
+	return p.Stall
+}
+
+// getReportedState returns StatePreloaded only for a pack that the member has not chosen to lack a part of.
 func (p packProgress) getReportedState() wire.MemberState {
-	if p.State == wire.StatePreloaded && p.SkippedFileCount > 0 {
+	if p.State == wire.StatePreloaded && p.skipsFiles() {
 		return wire.StatePartial
 	}
 	return p.State
 }
 
 func (p packProgress) buildReport() wire.PackReport {
-	report := wire.PackReport{Pack: p.Key(), State: p.getReportedState(), WasComplete: p.WasComplete, SkipsFiles: p.SkippedFileCount > 0}
+	report := wire.PackReport{Pack: p.Key(), State: p.getReportedState(), SkipsFiles: p.skipsFiles()}
+	report.WasComplete = p.WasComplete && (p.State != wire.StatePreloaded || p.skipsFiles()) || p.State == wire.StatePartial && !p.skipsFiles()
 	if p.isQueued() {
 		report.State = wire.StateDownloading
 	}

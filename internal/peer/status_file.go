@@ -14,6 +14,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"pollen/internal/live/viewer"
+	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/wait"
@@ -48,7 +49,8 @@ func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) 
 	timer := time.NewTimer(wait.UntilTick(statusInterval))
 	defer timer.Stop()
 	for writtenState, isRefreshDue := "", false; ; {
-		status := p.CachedStatus()
+		current, packs := p.readProgress((*download.Download).Status)
+		status := p.buildStatus(current, packs)
 		if p.config.ExitOnComplete && p.isReadyToExit(status) {
 			stop(errComplete)
 		}
@@ -58,6 +60,7 @@ func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) 
 			p.writeStatusFile(status, overwriteStatusFile)
 		}
 		writtenState, isRefreshDue = status.State, false
+		p.completions.recordPacks(status.Time, packs)
 		select {
 		case <-p.statusChanged:
 			p.discovery.NotifyChange()

@@ -37,9 +37,9 @@ func (s *Summary) addAlerts() {
 
 // describeRestriction returns "" unless most online members are restricted.
 func (s *Summary) describeRestriction() string {
-	if s.restrictedCount < minRestrictedCount || 2*s.restrictedCount <= s.OnlineCount {
+	if s.restrictedCount < minRestrictedCount || 2*s.restrictedCount <= s.sessionCount {
 		return ""
 	}
 	return fmt.Sprintf("%d of %d online members are restricted, so they find few partners; open every server's port for UDP, "+
-		"and use --listen if its replies leave from another address", s.restrictedCount, s.OnlineCount)
+		"and use --listen if its replies leave from another address", s.restrictedCount, s.sessionCount)
 }

@@ -50,12 +50,15 @@ type Dashboard struct {
 	// releases has the time from the first publication to the deadline, by pack name.
 	releases    map[string]timeRange
 	egressCurve []Point
+	// hasLostReports is set for good once the state file could not be read.
+	hasLostReports bool
 }
 
 // New returns a Dashboard with the state that an earlier process saved, if any.
 func New(config Config) *Dashboard {
 	d := &Dashboard{config: config, members: map[identity.MemberID]*memberRecord{}, releases: map[string]timeRange{}}
 	if err := d.loadState(); err != nil {
+		d.hasLostReports = true
 		config.Logger.Error("the dashboard starts without the earlier reports", "error", err)
 	}
 	return d

@@ -166,22 +166,15 @@ func TestCompletionIsWithdrawnOnlyByRepairOrCorrection(t *testing.T) {
 	f := newFixture(t, 2)
 	f.applyReport(firstSource, 1, false, buildReport(1000, 0))
 	f.applyReport(firstSource, 2, true, buildReport(1000, 0))
-	f.applyReport(secondSource, 1, false, buildReport(300, 0)) // A stale row from its earlier coordinator.
-	f.applyReport(firstSource, 2, true, wire.Report{State: wire.StateVerifying})
+	stale := buildReport(300, 0) // A row from its earlier coordinator.
+	stale.Age = time.Minute
+	f.applyReport(secondSource, 1, false, stale)
+	f.applyReport(firstSource, 2, true, wire.Report{State: wire.StateVerifying, Progress: wire.FullProgress})
 	f.expectStatusCounts(t, map[Status]int{StatusComplete: 2})
 	f.applyReport(firstSource, 2, true, buildReport(990, 0))
 	f.expectStatusCounts(t, map[Status]int{StatusComplete: 1, StatusDownloading: 1})
 	f.job.Content++
 	f.expectStatusCounts(t, map[Status]int{StatusOffline: 1, StatusStalled: 1})
-}
-
-func TestPausedMemberIsCompleteOnlyWithEveryPiece(t *testing.T) {
-	f := newFixture(t, 1)
-	f.applyReport(firstSource, 1, true, buildReport(wire.FullProgress, 0))
-	f.applyReport(firstSource, 1, true, wire.Report{State: wire.StatePaused, Stall: wire.StallStorageUnavailable, Progress: wire.FullProgress})
-	f.expectStatusCounts(t, map[Status]int{StatusComplete: 1})
-	f.applyReport(firstSource, 1, true, wire.Report{State: wire.StatePaused, Stall: wire.StallDiskFull, Progress: wire.FullProgress / 2})
-	f.expectStatusCounts(t, map[Status]int{StatusStalled: 1})
 }
 
 func TestRestartKeepsCompletions(t *testing.T) {

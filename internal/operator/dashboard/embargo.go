@@ -1,9 +1,6 @@
 package dashboard
 
-import (
-	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/wire"
-)
+import "pollen/internal/protocol/catalog"
 
 // EmbargoSummary counts the members that have the key of an embargo.
 type EmbargoSummary struct {
@@ -17,26 +14,27 @@ type EmbargoSummary struct {
 	WaitingCount int `json:"waiting_count"`
 }
 
-func (d *Dashboard) summarizeEmbargoesLocked(embargoes []catalog.Embargo) (summaries []EmbargoSummary) {
-	for index, entry := range embargoes {
-		summary := EmbargoSummary{Number: index + 1, Pack: entry.Pack, ReleaseTime: entry.Time}
-		for _, record := range d.members {
-			hasKey := record.Report.Keys>>index&1 == 1
-			summary.KeyCount += countIf(hasKey)
-			summary.WaitingCount += countIf(!hasKey && record.isOnline())
+// summarizeEmbargoesLocked counts only the unrevoked members of each embargo's audience.
+func (d *Dashboard) summarizeEmbargoesLocked(current *catalog.Catalog) (summaries []EmbargoSummary) {
+	var packs []catalog.Pack
+	for index, entry := range current.Embargoes {
+		pack, _ := current.FindPack(entry.Pack)
+		summaries, packs = append(summaries, EmbargoSummary{Number: index + 1, Pack: entry.Pack, ReleaseTime: entry.Time}), append(packs, pack)
+	}
+	for member, record := range d.members {
+		if len(packs) == 0 || current.IsRevoked(member) {
+			continue
 		}
-		summaries = append(summaries, summary)
+		keys := record.Report.Keys
+		if record.Report.EmbargoList != current.ComputeEmbargoChecksum(keys) {
+			keys = 0
+		}
+		for index, pack := range packs {
+			if hasKey := keys>>index&1 == 1; current.IsInAudience(pack, member) {
+				summaries[index].KeyCount += countIf(hasKey)
+				summaries[index].WaitingCount += countIf(!hasKey && record.isOnline())
+			}
+		}
 	}
 	return summaries
-}
-
-// keepPreloaded returns the state to record for next. A preloaded member that restarts, pauses or
-// decrypts its files is not yet complete.
-func (r *memberRecord) keepPreloaded(next wire.PackReport) wire.MemberState {
-	previous, _ := findPackReport(&r.Report, next.Pack)
-	isUnchanged := next.State == wire.StateStarting || next.Content == r.getCompletion(next.Pack).Content && next.Progress == wire.FullProgress
-	if previous.State == wire.StatePreloaded && isUnchanged && next.State != wire.StateComplete && next.State != wire.StatePartial {
-		return wire.StatePreloaded
-	}
-	return next.State
 }

@@ -105,8 +105,3 @@ func (j *Job) countAudience() (memberCount, revokedCount int) {
 func (j *Job) listEarlierPacks() []PackSummary {
 	return j.Packs[:max(slices.Index(j.Packs, j.Pack), 0)]
 }
-
-// isCurrent reports whether content is the current version of any pack.
-func (j *Job) isCurrent(content wire.ContentID) bool {
-	return content == j.Content || slices.ContainsFunc(j.Packs, func(pack PackSummary) bool { return pack.Content == content })
-}

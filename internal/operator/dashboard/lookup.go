@@ -1,11 +1,10 @@
 package dashboard
 
 import (
-	"cmp"
 	"encoding/csv"
 	"io"
-	"maps"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,6 +13,7 @@ import (
 	"pollen/internal/operator"
 	"pollen/internal/platform/page"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/completion"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )
@@ -105,7 +105,7 @@ func (d *Dashboard) findMembers(query memberQuery) (memberList, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if number, err := strconv.Atoi(query.filters.Get("unconfirmed")); err == nil {
-		matches = slices.DeleteFunc(slices.Sorted(maps.Keys(d.members)), func(member identity.MemberID) bool { return d.members[member].hasConfirmedTakedown(number) })
+		matches = d.listUnconfirmedLocked(job.Catalog, number)
 	}
 	for _, member := range matches {
 		record := d.members[member].selectPack(&job)
@@ -145,8 +145,14 @@ func (q memberQuery) matchMembers(current *catalog.Catalog, people People) (matc
 	})
 }
 
+// clientVersionPattern leaves out any text of a modified member that a spreadsheet could split into a formula.
+var clientVersionPattern = regexp.MustCompile(`^\w[\w.+-]*$`)
+
 func getClientVersion(record *memberRecord) string {
-	return cmp.Or(record.Report.ClientVersion, "unknown")
+	if !clientVersionPattern.MatchString(record.Report.ClientVersion) {
+		return "unknown"
+	}
+	return record.Report.ClientVersion
 }
 
 func describeMember(record *memberRecord, result assessment, now int64) memberRow {
@@ -156,7 +162,10 @@ func describeMember(record *memberRecord, result assessment, now int64) memberRo
 	}
 	row.UploadRate, row.Reachability = record.Report.UploadRate, record.Reachability.String()
 	row.OnTimeChunks, row.MissedChunks = record.Report.OnTimeChunkCount, record.Report.MissedChunkCount
-	row.ClientVersion, row.OnlineHours = getClientVersion(record), record.Report.OnlineHours
+	row.ClientVersion = getClientVersion(record)
+	if hours := new(completion.Hours); hours.Set(record.Report.OnlineHours) == nil {
+		row.OnlineHours = hours.String()
+	}
 	row.LastSeen = formatTime(record.LastSeen)
 	if record.isOnline() {
 		row.LastSeen = formatTime(now)

@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"pollen/internal/protocol/completion"
@@ -18,6 +19,7 @@ const (
 	StatusProbablyComplete Status = "probably complete"
 	StatusPreloaded        Status = "preloaded"
 	StatusRemoved          Status = "removed files"
+	StatusTakenDown        Status = "files taken down"
 	StatusPartial          Status = "skipped files"
 	StatusVerifying        Status = "verifying"
 	StatusDownloading      Status = "downloading"
@@ -59,7 +61,7 @@ type assessment struct {
 
 // hasCompleted reports whether the member has reported the pack complete or preloaded, whatever it removed since.
 func (a assessment) hasCompleted() bool {
-	return a.status == StatusComplete || a.status == StatusRemoved || a.status == StatusPreloaded
+	return a.status == StatusComplete || a.status == StatusRemoved || a.status == StatusTakenDown || a.status == StatusPreloaded
 }
 
 // assessMember classifies record, which is a result of selectPack and nil for a member that never connected.
@@ -69,7 +71,7 @@ func assessMember(member identity.MemberID, record *memberRecord, job *Job, now 
 		return assessment{status: StatusRevoked, progress: cmp.Or(record, &memberRecord{}).Report.Progress}
 	case record == nil:
 		return assessment{status: StatusNotJoined, cause: string(StatusNotJoined)}
-	case job.Content != 0 && record.getCompletion(job.Pack.Key).Content == job.Content:
+	case record.hasPack(job):
 		return record.assessCompletion(job)
 	}
 	report := &record.Report
@@ -89,6 +91,10 @@ func assessMember(member identity.MemberID, record *memberRecord, job *Job, now 
 	default:
 		result.finishTime, result.cause = record.projectFinish(job, now)
 	}
+	// Servers that have stopped at the total look to a member like a lack of partners, and it looks offline.
+	if job.LacksEgress && slices.Contains([]string{string(StatusOffline), wire.StallNoPartners.String(), wire.StallStarved.String()}, result.cause) {
+		result.cause = causeTotal
+	}
 	return result
 }
 
@@ -97,8 +103,11 @@ func (r *memberRecord) assessCompletion(job *Job) assessment {
 	if r.Report.State == wire.StatePreloaded {
 		result.status = StatusPreloaded
 	}
-	if r.Report.WasComplete && r.Report.Content == job.Content {
+	if r.Report.WasComplete {
 		result.status, result.progress = StatusRemoved, r.Report.Progress
+		if r.Report.FindDetail(job.Pack.Key).HasTakedown && !r.Report.SkipsFiles {
+			result.status = StatusTakenDown
+		}
 	}
 	if result.finishTime > job.Deadline.Unix() && job.Published.Before(job.Deadline) {
 		result.cause = causeCompletedLate

@@ -47,7 +47,7 @@ func countIf(condition bool) int {
 func formatMetrics(summary *Summary) string {
 	statuses := map[string]int{}
 	for _, status := range []Status{
-		StatusComplete, StatusProbablyComplete, StatusPreloaded, StatusRemoved, StatusPartial,
+		StatusComplete, StatusProbablyComplete, StatusPreloaded, StatusRemoved, StatusTakenDown, StatusPartial,
 		StatusVerifying, StatusDownloading, StatusStalled, StatusOffline, StatusNotJoined, StatusRevoked,
 	} {
 		statuses[string(status)] = summary.StatusCounts[status]

@@ -1,12 +1,14 @@
 package dashboard
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"pollen/internal/protocol/wire"
 )
 
-// packCompletion is when a member first reported Content complete, in Unix seconds.
+// packCompletion is when a member first had all of Content, in Unix seconds. It says nothing about what the member has now.
 type packCompletion struct {
 	_       struct{} `cbor:",toarray"`
 	Time    int64
@@ -38,25 +40,108 @@ func (r *memberRecord) getCompletion(key uint32) packCompletion {
 	return r.namedCompletions[key]
 }
 
-func (r *memberRecord) updateCompletion(pack wire.PackReport, now int64) {
-	completion := r.getCompletion(pack.Pack)
-	lacksPieces := pack.State == wire.StateDownloading || pack.State == wire.StatePartial || pack.State == wire.StatePaused && pack.Progress < wire.FullProgress
+func (r *memberRecord) setCompletion(key uint32, completion packCompletion) {
 	switch {
-	case (pack.State == wire.StateComplete || pack.State == wire.StatePreloaded && pack.Content != 0 || pack.WasComplete) && completion.Content != pack.Content:
-		completion = packCompletion{Time: now, Content: pack.Content}
-	case lacksPieces && !pack.WasComplete && completion.Content == pack.Content:
-		completion = packCompletion{} // The member found a damaged file.
-	default:
-		return
-	}
-	switch {
-	case pack.Pack == 0:
+	case key == 0:
 		r.CompletedAt, r.CompletedContent = completion.Time, completion.Content
 	case r.namedCompletions == nil:
-		r.namedCompletions = map[uint32]packCompletion{pack.Pack: completion}
+		r.namedCompletions = map[uint32]packCompletion{key: completion}
 	default:
-		r.namedCompletions[pack.Pack] = completion
+		r.namedCompletions[key] = completion
 	}
+}
+
+// isFinished reports whether the member has every file of pack, or lacks only keys, or what was removed since.
+func isFinished(pack wire.PackReport) bool {
+	return pack.State == wire.StateComplete || pack.State == wire.StatePreloaded || pack.WasComplete
+}
+
+// mergePacks completes next with what the earlier report says of its packs, and records their completions and losses.
+func (r *memberRecord) mergePacks(next *wire.Report, isOnline bool, reportTime int64) {
+	if next.Content == 0 && next.Pack == 0 && next.OtherPacks == nil { // It has yet to read the catalog.
+		next.Pack, next.OtherPacks, next.Details = r.Report.Pack, r.Report.OtherPacks, r.Report.Details
+	}
+	merge := func(pack wire.PackReport) wire.PackReport {
+		stall := next.FindDetail(pack.Pack).Stall
+		if pack.Pack == next.Pack {
+			stall = next.Stall
+		}
+		pack = r.mergePack(pack, stall, isOnline)
+		r.updateCompletion(next, pack, stall, reportTime)
+		return pack
+	}
+	next.OtherPacks = slices.Clone(next.OtherPacks)
+	for index, other := range next.OtherPacks {
+		next.OtherPacks[index] = merge(other)
+	}
+	current := merge(describeCurrentPack(next))
+	next.Progress, next.State, next.WasComplete = current.Progress, current.State, current.WasComplete
+	isUnlisted := func(key uint32) bool { _, isListed := findPackReport(next, key); return !isListed }
+	maps.DeleteFunc(r.namedCompletions, func(key uint32, _ packCompletion) bool { return isUnlisted(key) })
+	maps.DeleteFunc(r.lossTimes, func(key uint32, _ int64) bool { return isUnlisted(key) })
+}
+
+// mergePack returns what to record for next. A finished pack stays so only while the member
+// starts, or checks or decrypts files that it still has.
+func (r *memberRecord) mergePack(next wire.PackReport, stall wire.StallCause, isOnline bool) wire.PackReport {
+	previous, _ := findPackReport(&r.Report, next.Pack)
+	if next.Content == 0 {
+		next.Progress = previous.Progress
+	}
+	switch {
+	case stall.IsStorageFault():
+		next.WasComplete = false
+	case next.State == wire.StateComplete || !isFinished(previous):
+	case next.Content == 0 || next.State == wire.StateStarting:
+		next.State, next.WasComplete = previous.State, previous.WasComplete
+	case next.Content != r.getCompletion(next.Pack).Content:
+	case previous.WasComplete: // A member that fetches the removed files again still lacks them.
+		next.WasComplete = true
+	case next.State == wire.StateVerifying && next.Progress >= previous.Progress && !next.WasComplete:
+		// One that disconnects meanwhile may have found a damaged file.
+		if isOnline || previous.State == wire.StatePreloaded {
+			next.State = previous.State
+		}
+	}
+	return next
+}
+
+// updateCompletion must precede the replacement of r.Report with report, which has pack.
+func (r *memberRecord) updateCompletion(report *wire.Report, pack wire.PackReport, stall wire.StallCause, reportTime int64) {
+	if pack.Content == 0 {
+		return
+	}
+	statedTime := report.FindDetail(pack.Pack).CompletionTime
+	if r.getCompletion(pack.Pack).Content != pack.Content && (isFinished(pack) || statedTime != 0) {
+		completionTime := reportTime
+		if statedTime != 0 { // Only the difference counts, since the member's clock may be wrong.
+			completionTime = min(max(reportTime-(report.Time-statedTime), r.reportedMilli/1000, 1), reportTime)
+		}
+		r.setCompletion(pack.Pack, packCompletion{Time: completionTime, Content: pack.Content})
+		delete(r.lossTimes, pack.Pack)
+	}
+	switch {
+	case isFinished(pack) || r.getCompletion(pack.Pack).Content != pack.Content:
+		delete(r.lossTimes, pack.Pack)
+	case pack.State == wire.StateVerifying && stall == wire.StallNone:
+	case r.lossTimes == nil:
+		r.lossTimes = map[uint32]int64{pack.Pack: reportTime}
+	default:
+		r.lossTimes[pack.Pack] = cmp.Or(r.lossTimes[pack.Pack], reportTime)
+	}
+}
+
+// hasPack reports whether the latest report, which is a result of selectPack, has the version of job finished.
+func (r *memberRecord) hasPack(job *Job) bool {
+	return job.Content != 0 && r.getCompletion(job.Pack.Key).Content == job.Content &&
+		cmp.Or(r.Report.Content, job.Content) == job.Content && isFinished(describeCurrentPack(&r.Report))
+}
+
+// hadPackAtDeadline reports whether the member finished in time, whatever it has lost after the deadline.
+func (r *memberRecord) hadPackAtDeadline(job *Job, now int64) bool {
+	completion, deadline := r.getCompletion(job.Pack.Key), job.Deadline.Unix()
+	return now > deadline && job.Content != 0 && completion.Content == job.Content && completion.Time <= deadline &&
+		cmp.Or(r.lossTimes[job.Pack.Key], now) > deadline
 }
 
 // selectPack returns the record as if the member had reported on the pack of job. r may be nil.
@@ -69,6 +154,7 @@ func (r *memberRecord) selectPack(job *Job) *memberRecord {
 	pack, _ := findPackReport(report, job.Pack.Key)
 	report.Pack, report.Content, report.Progress, report.State = pack.Pack, pack.Content, pack.Progress, pack.State
 	report.WasComplete, report.SkipsFiles, selected.baselineTime = pack.WasComplete, pack.SkipsFiles, 0
+	report.Stall = cmp.Or(report.FindDetail(pack.Pack).Stall, report.Stall)
 	for _, earlier := range job.listEarlierPacks() {
 		if other, isListed := findPackReport(&r.Report, earlier.Key); isListed && other.State != wire.StatePartial {
 			selected.queuedBytes += float64(earlier.Bytes) * float64(wire.FullProgress-other.Progress) / wire.FullProgress

@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"embed"
+	"fmt"
 	"io"
 	"math"
 	"net/http"
@@ -34,7 +35,7 @@ func (d *Dashboard) Handler(password string) http.Handler {
 	protected.HandleFunc("GET /metrics", d.serveMetrics)
 
 	routes := server.NewHealthRoutes(func() error { return d.config.GetJob(nil).Problem })
-	routes.Handle("/", page.Guard{Password: password}.Protect(limitConcurrency(protected)))
+	routes.Handle("/", page.Guard{Password: password}.Protect(limitConcurrency(d.refuseUnknownPack(protected))))
 	return routes
 }
 
@@ -44,6 +45,23 @@ func getPackName(parameters url.Values) *string {
 		return nil
 	}
 	return new(parameters.Get("pack"))
+}
+
+// refuseUnknownPack keeps a misspelt name from getting the figures of another pack.
+func (d *Dashboard) refuseUnknownPack(next http.Handler) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		if name := getPackName(request.URL.Query()); name != nil {
+			if job := d.config.GetJob(name); job.Pack.Name != *name {
+				var names []string
+				for _, pack := range job.Packs {
+					names = append(names, pack.Name)
+				}
+				http.Error(response, fmt.Sprintf("there is no pack %q; the packs are %q", *name, names), http.StatusNotFound)
+				return
+			}
+		}
+		next.ServeHTTP(response, request)
+	}
 }
 
 func limitConcurrency(next http.Handler) http.HandlerFunc {

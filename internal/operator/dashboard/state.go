@@ -12,7 +12,9 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 )
 
 const stateFormatVersion = 2
@@ -25,21 +27,33 @@ type savedState struct {
 	Absences         map[identity.MemberID]timeRange                 `cbor:"5,keyasint,omitempty"`
 	Releases         map[string]timeRange                            `cbor:"6,keyasint,omitempty"`
 	NamedCompletions map[identity.MemberID]map[uint32]packCompletion `cbor:"7,keyasint,omitempty"`
+	// ReportTimes has the reportedMilli of each member. A file without it is of an earlier release.
+	ReportTimes    map[identity.MemberID]int64            `cbor:"8,keyasint"`
+	LossTimes      map[identity.MemberID]map[uint32]int64 `cbor:"9,keyasint,omitempty"`
+	HasLostReports bool                                   `cbor:"10,keyasint,omitempty"`
 }
 
 // Save durably replaces the state file. Calls must not overlap with Run.
 func (d *Dashboard) Save() error {
 	d.mutex.Lock()
-	absences, completions := map[identity.MemberID]timeRange{}, map[identity.MemberID]map[uint32]packCompletion{}
+	state := savedState{
+		FormatVersion: stateFormatVersion, Members: d.members, EgressCurve: d.egressCurve, Releases: d.releases, HasLostReports: d.hasLostReports,
+		Absences: map[identity.MemberID]timeRange{}, NamedCompletions: map[identity.MemberID]map[uint32]packCompletion{},
+		ReportTimes: map[identity.MemberID]int64{}, LossTimes: map[identity.MemberID]map[uint32]int64{},
+	}
 	for member, record := range d.members {
+		state.ReportTimes[member] = record.reportedMilli
 		if record.absence != (timeRange{}) {
-			absences[member] = record.absence
+			state.Absences[member] = record.absence
 		}
-		if record.namedCompletions != nil {
-			completions[member] = record.namedCompletions
+		if len(record.namedCompletions) > 0 {
+			state.NamedCompletions[member] = record.namedCompletions
+		}
+		if len(record.lossTimes) > 0 {
+			state.LossTimes[member] = record.lossTimes
 		}
 	}
-	data, err := cbor.Marshal(savedState{stateFormatVersion, d.members, 0, d.egressCurve, absences, d.releases, completions})
+	data, err := cbor.Marshal(state)
 	d.mutex.Unlock()
 	if err != nil {
 		return fmt.Errorf("encode the dashboard state: %w", err)
@@ -81,18 +95,38 @@ func (d *Dashboard) restoreState(data []byte) error {
 	if state.FormatVersion < 1 || state.FormatVersion > stateFormatVersion {
 		return fmt.Errorf("format version is %d, expected 1 to %d", state.FormatVersion, stateFormatVersion)
 	}
+	current := d.config.GetJob(nil).Catalog
 	for member, record := range state.Members {
 		if record == nil || record.Report.Validate() != nil || !state.Absences[member].isValidAbsence() {
 			return fmt.Errorf("the record of member %d is invalid", member)
 		}
-		record.namedCompletions = state.NamedCompletions[member]
+		record.namedCompletions, record.lossTimes, record.reportedMilli = state.NamedCompletions[member], state.LossTimes[member], state.ReportTimes[member]
+		if state.ReportTimes == nil {
+			record.migrateReport(current)
+		}
 		record.absence, record.statedSchedule = state.Absences[member], buildStatedSchedule(&record.Report, d.config.Now().Unix())
 	}
 	maps.Copy(d.members, state.Members)
 	maps.Copy(d.releases, state.Releases)
-	d.egressCurve = state.EgressCurve
+	d.egressCurve, d.hasLostReports = state.EgressCurve, state.HasLostReports
 	if state.EgressBytes > 0 {
 		d.config.AdoptEgressCount(state.EgressBytes)
 	}
 	return nil
+}
+
+// migrateReport converts the record of an earlier release, in which a member that was starting kept
+// its completion but not its state.
+func (r *memberRecord) migrateReport(current *catalog.Catalog) {
+	convertState := func(pack wire.PackReport) wire.MemberState {
+		if pack.Content == 0 && !isFinished(pack) && r.getCompletion(pack.Pack).Content != 0 {
+			return wire.StateComplete
+		}
+		return pack.State
+	}
+	for index, other := range r.Report.OtherPacks {
+		r.Report.OtherPacks[index].State = convertState(other)
+	}
+	r.Report.State, r.reportedMilli = convertState(describeCurrentPack(&r.Report)), r.LastSeen*1000
+	fillListChecksums(&r.Report, current)
 }

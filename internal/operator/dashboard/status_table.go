@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"math"
 	"reflect"
-	"slices"
 	"time"
 
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/completion"
 	"pollen/internal/protocol/wire"
 )
@@ -16,11 +16,16 @@ type memberRecord struct {
 	_            struct{} `cbor:",toarray"`
 	Report       wire.Report
 	Reachability wire.Reachability
-	LastSeen     int64
+	// LastSeen is zero for a member that has joined, but whose reports are lost.
+	LastSeen int64
 	// CompletedAt and CompletedContent are the packCompletion of the default pack.
 	CompletedAt      int64
 	CompletedContent wire.ContentID
 	namedCompletions map[uint32]packCompletion
+	// lossTimes has, for each pack that the member has completed and now lacks, since when it does.
+	lossTimes map[uint32]int64
+	// reportedMilli is when a coordinator received Report, in Unix milliseconds.
+	reportedMilli int64
 
 	// queuedBytes is what the member fetches before the pack of Report; selectPack sets it.
 	queuedBytes float64
@@ -51,54 +56,46 @@ func (a timeRange) isValidAbsence() bool {
 
 func (r *memberRecord) isOnline() bool { return r.source != "" }
 
-// isNewerThan detects an old offline row, which a coordinator that the member
-// has left repeats on every new link.
-func (r *memberRecord) isNewerThan(source string, row wire.StatusRow, job *Job) bool {
-	completion := r.getCompletion(row.Report.Pack)
+// isNewerThan detects an old row, which a coordinator that the member has left repeats on every
+// new link. That row is even online until the coordinator notices that the session has ended.
+func (r *memberRecord) isNewerThan(source string, row wire.StatusRow, reportedMilli int64) bool {
+	known, other := &r.Report, &row.Report
+	hasGenerations := known.Generation != 0 && other.Generation != 0
+	isRepeatedEnd := !row.Online && r.source != source && r.LastSeen != 0
 	switch {
-	case row.Online || r.LastSeen == 0:
+	case hasGenerations && other.Generation > known.Generation:
 		return false
-	case r.isOnline():
-		return r.source != source
-	case row.Report.Content != r.Report.Content:
-		return job.isCurrent(r.Report.Content) && r.Report.Pack == row.Report.Pack || completion.Time != 0 && job.isCurrent(completion.Content)
-	case row.Report.WasComplete && !r.Report.WasComplete, row.Report.Takedowns&^r.Report.Takedowns != 0, row.Report.Keys&^r.Report.Keys != 0:
-		return false // A removal or a key follows the completion.
+	case hasGenerations && other.Generation < known.Generation:
+		// A coordinator whose clock was ahead has given a generation that later processes may not reach.
+		return !row.Online || reportedMilli <= r.reportedMilli
+	case hasGenerations && other.Sequence != 0:
+		return other.Sequence < known.Sequence || other.Sequence == known.Sequence && isRepeatedEnd
 	default:
-		return row.Report.Progress < r.Report.Progress || reflect.DeepEqual(row.Report, r.Report) || (completion.Time != 0 && completion.Content == row.Report.Content)
+		return reportedMilli < r.reportedMilli || isRepeatedEnd && (r.isOnline() || reflect.DeepEqual(known, other))
 	}
 }
 
-func (r *memberRecord) applyRow(source string, row wire.StatusRow, now int64) {
-	report := row.Report
-	if report.Content == 0 && report.Pack == 0 && report.OtherPacks == nil { // It is starting, and has yet to read the catalog.
-		report.Pack, report.OtherPacks = r.Report.Pack, r.Report.OtherPacks
+func (r *memberRecord) applyRow(source string, row wire.StatusRow, now, reportedMilli int64) {
+	report, seenTime := row.Report, reportedMilli/1000
+	if row.Online {
+		seenTime = now
 	}
-	previous, _ := findPackReport(&r.Report, report.Pack)
-	if report.Content == 0 {
-		report.Progress, report.Takedowns, report.Keys = previous.Progress, r.Report.Takedowns, r.Report.Keys
+	if report.Content == 0 && report.Takedowns == 0 { // It is starting, and has yet to check its files.
+		report.Takedowns, report.TakedownList = r.Report.Takedowns, r.Report.TakedownList
 	}
-	report.OtherPacks = slices.Clone(report.OtherPacks)
-	for index, other := range report.OtherPacks {
-		report.OtherPacks[index].State = r.keepPreloaded(other)
+	if report.Content == 0 && report.Keys == 0 {
+		report.Keys, report.EmbargoList = r.Report.Keys, r.Report.EmbargoList
 	}
-	report.State = r.keepPreloaded(describeCurrentPack(&report))
-	// A member that restarts, or fetches the removed files again, still lacks them.
-	if completed := r.getCompletion(report.Pack).Content; previous.WasComplete && report.State != wire.StateComplete && cmp.Or(report.Content, completed) == completed {
-		report.Content, report.WasComplete = completed, true
+	r.mergePacks(&report, row.Online, reportedMilli/1000)
+	if offlineTime := time.Duration(seenTime-r.LastSeen) * time.Second; r.hasLeft && offlineTime >= minAbsence && offlineTime < completion.Day {
+		r.absence = timeRange{Start: r.LastSeen, End: seenTime}
 	}
-	if offlineTime := time.Duration(now-r.LastSeen) * time.Second; r.hasLeft && offlineTime >= minAbsence && offlineTime < completion.Day {
-		r.absence = timeRange{Start: r.LastSeen, End: now}
-	}
-	r.firstSeen, r.hasLeft = cmp.Or(r.firstSeen, now), !row.Online
+	r.firstSeen, r.hasLeft = cmp.Or(r.firstSeen, seenTime), !row.Online
 	if !r.isOnline() || report.Content != r.Report.Content || r.Report.State != wire.StateDownloading || report.Progress < r.Report.Progress {
 		r.baselineTime, r.baselineProgress = now, report.Progress
 	}
-	r.updateCompletion(describeCurrentPack(&report), now)
-	for _, other := range report.OtherPacks {
-		r.updateCompletion(other, now)
-	}
-	r.Report, r.Reachability, r.source, r.LastSeen = report, row.Reachability, "", now
+	report.Age = 0
+	r.Report, r.Reachability, r.source, r.LastSeen, r.reportedMilli = report, row.Reachability, "", seenTime, reportedMilli
 	r.statedSchedule = buildStatedSchedule(&report, now)
 	if row.Online {
 		r.source = source
@@ -114,9 +111,15 @@ func buildStatedSchedule(report *wire.Report, now int64) completion.Schedule {
 	return hours.BuildSchedule(time.Unix(now, 0).In(time.FixedZone("", 60*int(report.UTCOffsetMinutes))))
 }
 
+// fillListChecksums takes the bits of a report of an earlier release to refer to the lists of current.
+func fillListChecksums(report *wire.Report, current *catalog.Catalog) {
+	report.TakedownList = cmp.Or(report.TakedownList, current.ComputeTakedownChecksum(report.Takedowns))
+	report.EmbargoList = cmp.Or(report.EmbargoList, current.ComputeEmbargoChecksum(report.Keys))
+}
+
 // ApplyPage implements coordinator.Observer.
 func (d *Dashboard) ApplyPage(source string, page *wire.StatusBatch) {
-	now, job := d.config.Now().Unix(), d.config.GetJob(nil)
+	now, job := d.config.Now(), d.config.GetJob(nil)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, row := range page.Rows {
@@ -126,8 +129,11 @@ func (d *Dashboard) ApplyPage(source string, page *wire.StatusBatch) {
 		if d.members[row.Member] == nil {
 			d.members[row.Member] = &memberRecord{}
 		}
-		if record := d.members[row.Member]; !record.isNewerThan(source, row, &job) {
-			record.applyRow(source, row, now)
+		record, reportedMilli := d.members[row.Member], now.Add(-row.Report.Age).UnixMilli()
+		record.reportedMilli = min(record.reportedMilli, now.UnixMilli()) // The clock may have been set back.
+		if row.Report.Age != wire.UnknownAge && !record.isNewerThan(source, row, reportedMilli) {
+			fillListChecksums(&row.Report, job.Catalog)
+			record.applyRow(source, row, now.Unix(), reportedMilli)
 		}
 	}
 }

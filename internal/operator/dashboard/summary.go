@@ -70,7 +70,8 @@ type Summary struct {
 	Takedowns   []TakedownSummary `json:"takedowns"`
 	Embargoes   []EmbargoSummary  `json:"embargoes"`
 
-	restrictedCount int // of OnlineCount
+	// Unlike OnlineCount, these cover the members outside the pack's audience too.
+	sessionCount, restrictedCount int
 }
 
 // Summarize computes the Summary of the pack that is due next.
@@ -85,17 +86,20 @@ func (d *Dashboard) summarizePack(packName *string) *Summary {
 
 	d.mutex.Lock()
 	summary.EgressCurve = append([]Point{}, d.egressCurve...)
-	summary.Embargoes = d.summarizeEmbargoesLocked(summary.Catalog.Embargoes)
-	summary.Takedowns = d.summarizeTakedownsLocked(summary.Catalog.Takedowns, time.Unix(summary.Now, 0))
+	summary.Embargoes = d.summarizeEmbargoesLocked(summary.Catalog)
+	summary.Takedowns = d.summarizeTakedownsLocked(summary.Catalog, time.Unix(summary.Now, 0))
 	for member, record := range d.members {
 		sessionCounts[record.source]++
 		record = record.selectPack(&summary.Job)
 		result := assessMember(member, record, &summary.Job, summary.Now)
+		if result.status != StatusRevoked {
+			summary.addDevice(record)
+		}
 		switch {
 		case result.status == StatusRevoked || !summary.isInAudience(member):
 			continue
-		case result.hasCompleted():
-			knownTimes = append(knownTimes, result.finishTime)
+		case result.hasCompleted() || record.hadPackAtDeadline(&summary.Job, summary.Now):
+			knownTimes = append(knownTimes, record.getCompletion(summary.Pack.Key).Time)
 		case result.status == StatusProbablyComplete || result.status == StatusVerifying:
 			knownTimes = append(knownTimes, summary.Now+1)
 		}
@@ -147,8 +151,13 @@ func (s *Summary) addMember(record *memberRecord, result assessment) {
 	} else {
 		s.Histogram[min(int(result.progress)*histogramBinCount/wire.FullProgress, histogramBinCount-1)]++
 	}
+	s.OnlineCount += countIf(record.isOnline())
+}
+
+// addDevice counts what depends on no pack.
+func (s *Summary) addDevice(record *memberRecord) {
 	if record.isOnline() {
-		s.OnlineCount++
+		s.sessionCount++
 		if record.Reachability == wire.Restricted {
 			s.restrictedCount++
 		}

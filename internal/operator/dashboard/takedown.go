@@ -1,34 +1,69 @@
 package dashboard
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
 )
 
 // TakedownSummary counts the confirmations of a takedown that is due.
 type TakedownSummary struct {
 	// Number is the takedown's position in the catalog, from 1.
 	Number int `json:"number"`
-	// MemberCount has every member that has ever reported, revoked ones too, since they may hold the files.
+	// MemberCount has every member that may hold the files, revoked ones too.
 	ConfirmedCount int `json:"confirmed_count"`
 	MemberCount    int `json:"member_count"`
+	// HasUnseenMembers reports that reports were lost, so that MemberCount includes members of which there is none.
+	HasUnseenMembers bool `json:"has_unseen_members"`
 }
 
-func (r *memberRecord) hasConfirmedTakedown(number int) bool {
-	return number > 0 && r.Report.Takedowns>>(number-1)&1 == 1
+// findConfirmedTakedowns returns a bit for each takedown of current. After a recovery, the bits
+// of an earlier report may refer to other takedowns. r may be nil.
+func (r *memberRecord) findConfirmedTakedowns(current *catalog.Catalog) uint64 {
+	if r == nil || r.Report.TakedownList != current.ComputeTakedownChecksum(r.Report.Takedowns) {
+		return 0
+	}
+	return r.Report.Takedowns
 }
 
-func (d *Dashboard) summarizeTakedownsLocked(takedowns []catalog.Takedown, now time.Time) (summaries []TakedownSummary) {
-	for index, takedown := range takedowns {
-		if !takedown.IsDue(now) {
-			continue
+// listPossibleHoldersLocked returns the members that have joined, in ascending order. If the record of
+// who has is damaged or from a backup, those are all that were ever invited.
+func (d *Dashboard) listPossibleHoldersLocked(current *catalog.Catalog) []identity.MemberID {
+	members := slices.Collect(maps.Keys(d.members))
+	if d.hasLostReports || len(current.LaterRanges) > 0 {
+		members = slices.AppendSeq(members, current.Members())
+	}
+	slices.Sort(members)
+	return slices.Compact(members)
+}
+
+func (d *Dashboard) listUnconfirmedLocked(current *catalog.Catalog, number int) []identity.MemberID {
+	return slices.DeleteFunc(d.listPossibleHoldersLocked(current), func(member identity.MemberID) bool {
+		return number > 0 && d.members[member].findConfirmedTakedowns(current)>>(number-1)&1 == 1
+	})
+}
+
+func (d *Dashboard) summarizeTakedownsLocked(current *catalog.Catalog, now time.Time) (summaries []TakedownSummary) {
+	for index, takedown := range current.Takedowns {
+		if takedown.IsDue(now) {
+			summaries = append(summaries, TakedownSummary{Number: index + 1})
 		}
-		summary := TakedownSummary{Number: index + 1, MemberCount: len(d.members)}
-		for _, record := range d.members {
-			summary.ConfirmedCount += countIf(record.hasConfirmedTakedown(summary.Number))
+	}
+	if len(summaries) == 0 {
+		return nil
+	}
+	for _, member := range d.listPossibleHoldersLocked(current) {
+		record := d.members[member]
+		confirmed := record.findConfirmedTakedowns(current)
+		for index := range summaries {
+			summary := &summaries[index]
+			summary.MemberCount++
+			summary.ConfirmedCount += int(confirmed >> (summary.Number - 1) & 1)
+			summary.HasUnseenMembers = summary.HasUnseenMembers || record == nil
 		}
-		summaries = append(summaries, summary)
 	}
 	return summaries
 }

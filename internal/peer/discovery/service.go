@@ -88,6 +88,8 @@ type Service struct {
 	book        *addressBook
 	answerQuota answerQuota
 	queues      map[wire.ContentID]*candidateQueue
+	// reportCount numbers the reports.
+	reportCount uint64
 	// addressProof is from the last registration.
 	addressProof wire.AddressProof
 	// quota is the last one received. It stays in force without a coordinator.
@@ -174,6 +176,8 @@ func (s *Service) describeSelf() (wire.Report, wire.Contact) {
 	defer s.mutex.Unlock()
 	report.UploadRate = cmp.Or(report.UploadRate, s.self.UploadRate)
 	s.self.UploadRate = report.UploadRate
+	s.reportCount++
+	report.Sequence = s.reportCount
 	return report, s.self
 }
 

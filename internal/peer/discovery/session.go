@@ -182,7 +182,9 @@ func (s *Service) sendReports(ctx context.Context, session *session) {
 func isStateChange(before, after wire.Report) bool {
 	return before.Content != after.Content || before.State != after.State || before.Stall != after.Stall ||
 		before.TradesPack != after.TradesPack || before.Stream != after.Stream || before.Takedowns != after.Takedowns || before.Keys != after.Keys ||
-		!slices.Equal(before.OtherPacks, after.OtherPacks) || before.SkipsFiles != after.SkipsFiles || before.OnlineHours != after.OnlineHours
+		!slices.Equal(before.OtherPacks, after.OtherPacks) || before.SkipsFiles != after.SkipsFiles || before.OnlineHours != after.OnlineHours ||
+		before.WasComplete != after.WasComplete || before.TakedownList != after.TakedownList || before.EmbargoList != after.EmbargoList ||
+		!slices.Equal(before.Details, after.Details)
 }
 
 func isRateChange(before, after wire.Report) bool {

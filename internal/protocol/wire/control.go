@@ -47,7 +47,7 @@ const (
 
 	maxDocumentBytes = 64 << 10
 	maxContactBytes  = 128
-	maxReportBytes   = 368 + 24*maxOtherPackCount
+	maxReportBytes   = 400 + (24+22)*maxOtherPackCount
 	maxDeviceBytes   = 96
 )
 

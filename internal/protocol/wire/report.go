@@ -2,7 +2,9 @@ package wire
 
 import (
 	"fmt"
+	"math"
 	"slices"
+	"time"
 )
 
 // MemberState is the phase of a member's download.
@@ -46,11 +48,18 @@ const (
 	StallDiskFull
 	// StallStorageUnavailable means that the output directory cannot be read or written.
 	StallStorageUnavailable
+	// StallNameConflict means that a file of the member has a path of the pack.
+	StallNameConflict
 )
 
 // String returns the cause as a short lower-case phrase, empty for StallNone.
 func (c StallCause) String() string {
-	return lookUpName(c, "", "no partners", "waiting for origin", "paused by user", "disk full", "storage unavailable")
+	return lookUpName(c, "", "no partners", "waiting for origin", "paused by user", "disk full", "storage unavailable", "own file in the way")
+}
+
+// IsStorageFault reports whether the cause lies in the member's disk or files.
+func (c StallCause) IsStorageFault() bool {
+	return c == StallDiskFull || c == StallStorageUnavailable || c == StallNameConflict
 }
 
 // FullProgress is the Report.Progress of a member that holds every piece.
@@ -101,6 +110,40 @@ type Report struct {
 	Takedowns uint64 `cbor:"14,keyasint,omitempty"`
 	// Keys has a bit for the index of each of the catalog's embargoes whose key the member has.
 	Keys uint64 `cbor:"13,keyasint,omitempty"`
+	// TakedownList and EmbargoList are the checksums of the catalog's entries to which those bits refer.
+	TakedownList uint32 `cbor:"24,keyasint,omitempty"`
+	EmbargoList  uint32 `cbor:"25,keyasint,omitempty"`
+	// Details has at most one entry for each pack.
+	Details []PackDetail `cbor:"26,keyasint,omitempty"`
+	// Time is the member's clock in Unix seconds. It is omitted unless a PackDetail has a CompletionTime.
+	Time int64 `cbor:"27,keyasint,omitempty"`
+	// Sequence increases with each report of one process.
+	Sequence uint64 `cbor:"28,keyasint,omitempty"`
+	// A coordinator sets these in a StatusRow: the generation of the member's process, and the time since the report arrived.
+	Generation uint64        `cbor:"29,keyasint,omitempty"`
+	Age        time.Duration `cbor:"30,keyasint,omitempty"`
+}
+
+// UnknownAge marks the empty report of a member of which a coordinator knows only that it has joined.
+const UnknownAge = time.Duration(math.MaxInt64)
+
+// PackDetail adds to what a Report says about one pack.
+type PackDetail struct {
+	Pack uint32 `cbor:"1,keyasint,omitempty"`
+	// Stall is a fault of the storage, for an entry of Report.OtherPacks.
+	Stall StallCause `cbor:"2,keyasint,omitempty"`
+	// CompletionTime is when the member first had all of this version, by the clock of Report.Time.
+	CompletionTime int64 `cbor:"3,keyasint,omitempty"`
+	// HasTakedown is set if the member lacks files because the operator has taken them down.
+	HasTakedown bool `cbor:"4,keyasint,omitempty"`
+}
+
+// FindDetail returns the zero value if the pack with key has none.
+func (r *Report) FindDetail(key uint32) PackDetail {
+	if index := slices.IndexFunc(r.Details, func(detail PackDetail) bool { return detail.Pack == key }); index >= 0 {
+		return r.Details[index]
+	}
+	return PackDetail{}
 }
 
 // PackReport has the fields of the same names in Report, for one pack.
@@ -117,8 +160,8 @@ type PackReport struct {
 // State and Stall may have values of a later release, whose name is "unknown".
 func (r *Report) Validate() error {
 	isOutOfRange := func(other PackReport) bool { return other.Progress > FullProgress }
-	if r.Progress > FullProgress || len(r.OtherPacks) > maxOtherPackCount || slices.ContainsFunc(r.OtherPacks, isOutOfRange) ||
-		min(r.UploadRate, r.DownloadRate, r.SwapRate) < 0 || len(r.OnlineHours) > maxOnlineHoursBytes || len(r.ClientVersion) > MaxClientVersionBytes {
+	if r.Progress > FullProgress || len(r.OtherPacks) > maxOtherPackCount || len(r.Details) > 1+maxOtherPackCount || slices.ContainsFunc(r.OtherPacks, isOutOfRange) ||
+		min(r.UploadRate, r.DownloadRate, r.SwapRate, int64(r.Age)) < 0 || len(r.OnlineHours) > maxOnlineHoursBytes || len(r.ClientVersion) > MaxClientVersionBytes {
 		return fmt.Errorf("%w: report %+v has a field out of range", ErrMalformed, *r)
 	}
 	return nil

@@ -6,7 +6,6 @@ import { formatBytes, formatCount, formatDate, formatDecimal, formatDuration, fo
 import { buildParameters, listenToSearch, listMembers, refreshMembers, renderFilters, STATUS_TONES } from "./members.js";
 
 const REFRESH_INTERVAL_MS = 3000;
-const ANSWER_TIMEOUT_MS = 10000;
 const TONES = { "on track": "good", "target met": "good", behind: "error", "target missed": "error", ready: "good", "not ready": "error", down: "error" };
 
 let summary = null;
@@ -94,9 +93,9 @@ function createServerRow({ address, role, state, member_count: memberCount, egre
   return createRow([address, createDetail(`${role} `, createTag(state, TONES[state]))], formatCount(memberCount), egress > 0 ? formatBytes(egress) : "–");
 }
 
-function createTakedownLine({ number, confirmed_count: confirmedCount, member_count: memberCount }) {
+function createTakedownLine({ number, confirmed_count: confirmedCount, member_count: memberCount, has_unseen_members: hasUnseen }) {
   const link = confirmedCount < memberCount ? createElement("a", { href: `members.csv?unconfirmed=${number}` }, "Export the others") : "";
-  return createElement("p", {}, `Takedown ${number}: confirmed by ${formatCount(confirmedCount)} of ${formatCount(memberCount)} members that have joined. `, link);
+  return createElement("p", {}, `Takedown ${number}: confirmed by ${formatCount(confirmedCount)} of ${formatCount(memberCount)} members that ${hasUnseen ? "may have joined; reports were lost" : "have joined"}. `, link);
 }
 
 function createEmbargoLine({ number, pack, release_time: releaseTime, key_count: keyCount, waiting_count: waitingCount }) {
@@ -114,7 +113,7 @@ function renderCharts() {
 
 async function refreshPage() {
   try {
-    summary = await fetchJSON(`api/summary${location.search}`, AbortSignal.timeout(ANSWER_TIMEOUT_MS));
+    summary = await fetchJSON(`api/summary${location.search}`);
     renderHeader();
     renderFigures();
     renderEgress();

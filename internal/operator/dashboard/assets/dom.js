@@ -29,8 +29,11 @@ export const createRow = (...cells) => createElement("tr", {}, ...cells.map((cel
 export const createTag = (text, tone = "") => createElement("span", { class: `tag ${tone}` }, text);
 export const createDetail = (...children) => createElement("div", { class: "muted" }, ...children);
 
-export async function fetchJSON(path, signal) {
-  const response = await fetch(path, { signal }).catch((error) => {
+const ANSWER_TIMEOUT_MS = 10000;
+
+// fetchJSON fails without an answer in time, so that no request can stop the page's refreshes.
+export async function fetchJSON(path, ...abortSignals) {
+  const response = await fetch(path, { signal: AbortSignal.any([AbortSignal.timeout(ANSWER_TIMEOUT_MS), ...abortSignals]) }).catch((error) => {
     throw error.name === "AbortError" ? error : new Error("the server does not answer");
   });
   if (!response.ok) throw new Error((await response.text()).trim());

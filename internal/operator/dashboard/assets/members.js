@@ -4,8 +4,8 @@ import { createDetail, createElement, createRow, createTag, fetchJSON, getElemen
 import { formatBitRate, formatCount, formatDate } from "./format.js";
 
 export const STATUS_TONES = {
-  complete: "good", preloaded: "good", "removed files": "good", "probably complete": "", verifying: "active", downloading: "active", stalled: "error",
-  "skipped files": "", offline: "", "not joined": "", revoked: "",
+  complete: "good", preloaded: "good", "removed files": "good", "files taken down": "good",
+  "probably complete": "", verifying: "active", downloading: "active", stalled: "error", "skipped files": "", offline: "", "not joined": "", revoked: "",
 };
 const NETWORKS = ["public", "permissive", "punchable", "symmetric", "restricted"];
 const PAGE_SIZE = 20;
