@@ -37,7 +37,7 @@ func newStartCommand() *cobra.Command {
 			if options.Desktop, err = describeProgram(options); err != nil {
 				return err
 			}
-			options.OpenDirectory = func(path string) error { return launchViewer(browser.OpenFile, path) }
+			options.OpenDirectory = openPath
 			options.OnReady = func(url string) {
 				fmt.Fprintf(command.OutOrStdout(), "Pollen is running. Its page is %s\n", url)
 				if !noBrowser && launchViewer(browser.OpenURL, url) != nil {
@@ -66,6 +66,10 @@ func describeProgram(options ui.Config) (desktop.Program, error) {
 		},
 	}, err
 }
+
+// openPath passes an absolute path as it is, which every system's opener takes. browser.OpenFile
+// would make a URL of it without escaping "#" and "%".
+func openPath(path string) error { return launchViewer(browser.OpenURL, path) }
 
 // launchViewer calls open without waiting for it to end: xdg-open can run for
 // as long as the program that it starts.

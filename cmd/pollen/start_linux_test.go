@@ -6,9 +6,11 @@ import (
 	"path/filepath"
 	"regexp"
 	"testing"
+	"time"
 
 	"pollen/internal/peer/autostart"
 	"pollen/internal/platform/page/pagetest"
+	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/localswarm"
 )
@@ -177,6 +179,11 @@ func TestPageKeepsPartialFilesForAReplacementInvitation(t *testing.T) {
 	browser.WaitUntil(hasProgress)
 	runCommand(t, exitSuccess, "revoke", swarm.Operator.Path, "1")
 	browser.WaitForText("#outlook", "revoked")
+	browser.Click("#move")
+	setInputValue(browser, "#directory", "~/Moved")
+	browser.Click("#start")
+	browser.WaitForText("#error", "changes no file")
+	browser.Click("#back")
 
 	browser.Click("#change")
 	previewInvitation(swarm.Members[1])
@@ -184,4 +191,16 @@ func TestPageKeepsPartialFilesForAReplacementInvitation(t *testing.T) {
 	browser.Click("#start")
 	browser.WaitUntil(hasProgress)
 	browser.WaitForText("#state", "downloading")
+}
+
+func TestOpenPassesAPathWithURLCharactersUnchanged(t *testing.T) {
+	directory := t.TempDir()
+	requireNoError(t, os.WriteFile(filepath.Join(directory, "xdg-open"), []byte("#!/bin/sh\nprintf %s \"$1\" >\"$0.argument\"\n"), 0o700))
+	t.Setenv("PATH", directory)
+	path := filepath.Join(directory, "Shorts #2", "100% Wolf.mp4")
+	requireNoError(t, openPath(path))
+	waittest.Within(t, time.Minute, "xdg-open has got the path", func() bool {
+		actual, _ := os.ReadFile(filepath.Join(directory, "xdg-open.argument"))
+		return string(actual) == path
+	})
 }

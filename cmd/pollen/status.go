@@ -121,7 +121,9 @@ func describeMember(status peer.Status) string {
 	if remaining := status.RemainingTime(); remaining > 0 {
 		text += fmt.Sprintf(", %s, %s left", config.Rate(status.DownloadRate), remaining.Round(time.Second))
 	}
-	if required := status.RequiredRate(); status.IsLate() && required > 0 {
+	if required := status.RequiredRate(); required > 0 && status.IsOfflineUntilDeadline() {
+		text += "; none of the online hours is before the deadline"
+	} else if status.IsLate() && required > 0 {
 		text += fmt.Sprintf("; the deadline needs %s of upload", config.Rate(required))
 	}
 	if live := status.Live; live.IsOnAir {

@@ -22,8 +22,8 @@ func (p *Peer) estimateDuration(byteCount int64, rate float64) time.Duration {
 }
 
 // computeOfflineTime returns how much of the time from now to deadline is outside the online hours.
-func (p *Peer) computeOfflineTime(now, deadline time.Time) time.Duration {
-	return max(deadline.Sub(now), 0) - p.onlineHours.Load().BuildSchedule(now).ComputeOnlineTime(now, deadline)
+func computeOfflineTime(hours completion.Hours, now, deadline time.Time) time.Duration {
+	return max(deadline.Sub(now), 0) - hours.BuildSchedule(now).ComputeOnlineTime(now, deadline)
 }
 
 // plannedDownload adds the member's online hours and priority to the demand of a Download.

@@ -1,12 +1,14 @@
 package peer
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/completion"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )
@@ -93,15 +95,21 @@ func sumProgress(packs []packProgress) download.Status {
 	return sum
 }
 
-// addPacks sets the sizes of s, and the deadline that needs the highest rate.
-func (s *Status) addPacks(packs []packProgress, isConfirmed bool) {
+// addPacks sets the sizes of s, and the deadline by which a member that is on time is so for every pack: the
+// first that it has missed, or else the one that needs the highest rate within hours.
+func (s *Status) addPacks(packs []packProgress, isConfirmed bool, hours completion.Hours) {
 	dueBytes, highestRate := int64(0), 0.0
 	for _, pack := range packs {
 		header := pack.Manifest
 		s.Version, s.TotalBytes, s.FileCount = max(s.Version, header.Version), s.TotalBytes+header.TotalSize, s.FileCount+header.FileCount
 		dueBytes, s.LaterBytes = dueBytes+pack.countMissingBytes(), s.LaterBytes+pack.countMissingBytes()
-		if rate := (Status{Time: s.Time, Deadline: header.Deadline, TotalBytes: dueBytes}).RequiredRate(); rate >= highestRate {
-			highestRate, s.Deadline, s.LaterBytes = rate, header.Deadline, 0
+		due := Status{Time: s.Time, Deadline: header.Deadline, TotalBytes: dueBytes, OfflineSeconds: computeOfflineTime(hours, s.Time, header.Deadline).Seconds()}
+		rate := due.RequiredRate()
+		if pack.countMissingBytes() > 0 && !header.Deadline.After(s.Time) {
+			rate = math.Inf(1)
+		}
+		if rate >= highestRate && !math.IsInf(highestRate, 1) {
+			highestRate, s.Deadline, s.OfflineSeconds, s.LaterBytes = rate, header.Deadline, due.OfflineSeconds, 0
 		}
 		state := pack.State.String()
 		if pack.isQueued() {
@@ -125,6 +133,6 @@ func PreviewStatus(current *catalog.Catalog, member identity.MemberID, now time.
 		packs = append(packs, packProgress{Pack: pack})
 	}
 	status := Status{Time: now, Name: current.Name}
-	status.addPacks(packs, false)
+	status.addPacks(packs, false, completion.Hours{})
 	return status
 }

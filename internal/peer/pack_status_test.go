@@ -6,6 +6,7 @@ import (
 
 	"pollen/internal/peer/download"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/completion"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )
@@ -26,7 +27,28 @@ func TestStatusOfSeveralPacksHasTheTightestDeadline(t *testing.T) {
 		}
 	}
 	status := Status{Time: now, HeldBytes: sumProgress(packs).HeldBytes}
-	if status.addPacks(packs, true); !status.Deadline.Equal(packs[2].Manifest.Deadline) || status.RequiredRate() != 50 {
+	if status.addPacks(packs, true, completion.Hours{}); !status.Deadline.Equal(packs[2].Manifest.Deadline) || status.RequiredRate() != 50 {
 		t.Errorf("actual rate %v and status %+v, expected 50 until the third deadline", status.RequiredRate(), status)
+	}
+}
+
+func TestStatusHasTheDeadlineOfAPackThatIsLate(t *testing.T) {
+	now := time.Date(2027, 5, 6, 22, 43, 0, 0, time.Local)
+	for name, test := range map[string]struct {
+		hours         string
+		firstDeadline time.Duration
+	}{"missed deadline": {"0-24", -time.Second}, "stated hours": {"6pm-11pm", 13 * time.Hour}} {
+		var hours completion.Hours
+		if err := hours.Set(test.hours); err != nil {
+			t.Fatal(err)
+		}
+		packs := []packProgress{
+			{Pack: catalog.Pack{Name: "1", Manifest: manifest.Header{TotalSize: 150e6, Deadline: now.Add(test.firstDeadline)}}},
+			{Pack: catalog.Pack{Name: "2", Manifest: manifest.Header{TotalSize: 800e6, Deadline: now.Add(72 * time.Hour)}}},
+		}
+		status := Status{Time: now}
+		if status.addPacks(packs, true, hours); !status.Deadline.Equal(packs[0].Manifest.Deadline) || status.countDueBytes() != 150e6 {
+			t.Errorf("%s: actual deadline %s for %d bytes, expected that of the first pack", name, status.Deadline, status.countDueBytes())
+		}
 	}
 }

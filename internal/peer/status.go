@@ -34,7 +34,7 @@ type Status struct {
 
 	Name string `json:"name,omitempty"`
 	// Packs is empty if the member has only the default pack. The other fields cover all packs: Version
-	// is the highest, and Deadline the one that needs the highest rate.
+	// is the highest, and Deadline the first that the member has missed, or else the one that needs the highest rate.
 	Packs    []PackStatus `json:"packs,omitempty"`
 	Version  uint64       `json:"version"`
 	Deadline time.Time    `json:"deadline,omitzero"`
@@ -128,6 +128,11 @@ func (s Status) RequiredRate() float64 {
 	return float64(s.countDueBytes()) / max(seconds-s.OfflineSeconds, min(seconds, 1))
 }
 
+// IsOfflineUntilDeadline reports whether no online hour precedes the deadline, so that no rate suffices.
+func (s Status) IsOfflineUntilDeadline() bool {
+	return s.OfflineSeconds > 0 && s.Deadline.Sub(s.Time).Seconds()-s.OfflineSeconds < 1
+}
+
 func (s Status) countDueBytes() int64 {
 	return max(s.TotalBytes-s.SkippedBytes-s.HeldBytes-s.LaterBytes, 0)
 }
@@ -198,8 +203,7 @@ func (p *Peer) buildStatus(current *catalog.Catalog, packs []packProgress) Statu
 	status.Name = current.Name
 	nextRelease, _ := current.FindNextRelease(status.Member, p.getReleasedKeys())
 	status.Embargo = EmbargoStatus{progress.EmbargoedFileCount, progress.UnlockingFileCount, nextRelease}
-	status.addPacks(packs, p.discovery.IsConfirmed(current))
-	status.OfflineSeconds = p.computeOfflineTime(status.Time, status.Deadline).Seconds()
+	status.addPacks(packs, p.discovery.IsConfirmed(current), *p.onlineHours.Load())
 	if remaining := p.estimateDuration(status.countDueBytes(), status.DownloadRate); remaining < download.MaxEstimate {
 		status.RemainingSeconds = remaining.Seconds()
 	}

@@ -1,6 +1,10 @@
 package dashboard
 
-import "pollen/internal/protocol/catalog"
+import (
+	"slices"
+
+	"pollen/internal/protocol/catalog"
+)
 
 // EmbargoSummary counts the members that have the key of an embargo.
 type EmbargoSummary struct {
@@ -36,5 +40,5 @@ func (d *Dashboard) summarizeEmbargoesLocked(current *catalog.Catalog) (summarie
 			}
 		}
 	}
-	return summaries
+	return slices.DeleteFunc(summaries, func(summary EmbargoSummary) bool { return current.Embargoes[summary.Number-1].IsRetired })
 }

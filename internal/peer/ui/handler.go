@@ -21,11 +21,11 @@ func newHandler(a *api, token string) http.Handler {
 	methods.Handle("/api/preview", adaptMethod(a.previewInvitation))
 	methods.Handle("/api/directory", adaptMethod(a.describeDirectory))
 	methods.Handle("/api/join", adaptMethod(a.joinSwarm))
-	methods.Handle("/api/location", adaptMethod(a.setLocation))
+	methods.Handle("/api/location", a.requireMembership(adaptMethod(a.setLocation)))
 	methods.Handle("/api/download-again", adaptMethod(a.downloadAgain))
 	methods.Handle("/api/preferences", adaptMethod(a.setPreferences))
 	methods.Handle("/api/library", adaptMethod(a.listLibrary))
-	methods.Handle("/api/file-preference", adaptMethod(a.setFilePreference))
+	methods.Handle("/api/file-preference", a.requireMembership(adaptMethod(a.setFilePreference)))
 	a.addDesktopMethods(methods)
 	methods.Handle("/api/open", adaptMethod(a.openOutput))
 	methods.Handle("/api/quit", adaptMethod(a.quitProgram))
@@ -40,6 +40,17 @@ func requireToken(token string, next http.Handler) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
 		if !page.MatchesSecret(request.Header.Get("Authorization"), "Bearer "+token) {
 			http.Error(response, "this address has no valid token; start Pollen again to open its page", http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(response, request)
+	}
+}
+
+// requireMembership refuses a change to the files while no peer will start that could carry it out.
+func (a *api) requireMembership(next http.Handler) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		if _, _, failure := a.member.getState(); isFinalFailure(failure) {
+			http.Error(response, describeError(failure)+". Until then Pollen changes no file; you can move or delete them in your file manager", http.StatusConflict)
 			return
 		}
 		next.ServeHTTP(response, request)

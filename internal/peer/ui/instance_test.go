@@ -43,11 +43,20 @@ func checkRunningVersion(t *testing.T, profile string, expected buildversion.Ver
 func TestOnlyANewerBuildTakesOver(t *testing.T) {
 	profile := t.TempDir()
 	expectedURL, firstExited := startBuild(t, profile, "1.1")
-	for _, test := range []struct{ started, expected buildversion.Version }{{"1.0", "1.1"}, {"1.1", "1.1"}, {"development", "1.1"}, {"1.2", "1.2"}} {
-		if actual, _ := startBuild(t, profile, test.started); actual != expectedURL {
-			t.Errorf("build %s: actual URL %s, expected that of the open page, %s", test.started, actual, expectedURL)
+	for _, version := range []buildversion.Version{"1.0", "1.1", "development"} {
+		if actual, _ := startBuild(t, profile, version); actual != expectedURL {
+			t.Errorf("build %s: actual URL %s, expected that of the open page, %s", version, actual, expectedURL)
 		}
-		checkRunningVersion(t, profile, test.expected)
+		checkRunningVersion(t, profile, "1.1")
+	}
+	former := readPageURL(profile)
+	actual, _ := startBuild(t, profile, "1.2")
+	if current := readPageURL(profile); actual != current.String() || current.Host != former.Host {
+		t.Errorf("build 1.2: actual URL %s, expected the stored one, %s, on the port of %s", actual, current, former)
+	}
+	checkRunningVersion(t, profile, "1.2")
+	if code := callRunningProcess(t.Context(), former, "desktop", new(any)); code != http.StatusForbidden {
+		t.Errorf("actual status %d for the token of the earlier start, expected %d", code, http.StatusForbidden)
 	}
 	<-firstExited
 }

@@ -176,7 +176,7 @@ func collectEntries(files []store.FileProgress, isListed func(path string) bool)
 }
 
 func newLibraryEntry(path string, isDirectory bool) *libraryEntry {
-	return &libraryEntry{Path: path, IsDirectory: isDirectory, unreadyCounts: map[store.Preference]int{}}
+	return &libraryEntry{Path: path, IsDirectory: isDirectory, Actions: []action{}, unreadyCounts: map[store.Preference]int{}}
 }
 
 func (e *libraryEntry) addFile(file store.FileProgress) {

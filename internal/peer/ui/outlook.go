@@ -102,9 +102,9 @@ func judgeStatus(status peer.Status, chosen preferences, failure error) verdict 
 	case status.IsPartial() && status.TakenDownCount >= max(status.SkippedFileCount, 1):
 		return verdict{"partial", toneGood, "All files that are still available are here and checked."}
 	case status.IsPartial() && status.WasComplete:
-		return verdict{"partial", toneGood, fmt.Sprintf("You had all files, and have since skipped or removed %s.", formatFileCount(status.SkippedFileCount))}
+		return verdict{"partial", toneGood, fmt.Sprintf("You had all files, and have since skipped or removed %s.", formatFileCount(status.SkippedFileCount-status.TakenDownCount))}
 	case status.IsPartial():
-		return verdict{"partial", toneGood, fmt.Sprintf("The files that you chose are here and checked. You have skipped or removed %s.", formatFileCount(status.SkippedFileCount))}
+		return verdict{"partial", toneGood, fmt.Sprintf("The files that you chose are here and checked. You have skipped or removed %s.", formatFileCount(status.SkippedFileCount-status.TakenDownCount))}
 	case isBlockedByFiles(status):
 		return verdict{"blocked", toneActive, "Everything is downloaded, but not every file is in place."}
 	case status.State == wire.StateVerifying.String() || status.IsImporting:
@@ -137,7 +137,11 @@ func judgeWait(status peer.Status) verdict {
 	case status.PartnerCount == 0:
 		return verdict{"no-partners", toneActive, "Looking for members to trade with. Pollen keeps trying by itself."}
 	}
-	return verdict{"starved", toneActive, "Waiting until the other members have something to trade. Pollen keeps trying by itself."}
+	message := "Waiting until the other members have something to trade. Pollen keeps trying by itself."
+	if !status.IsRegistered {
+		message = "The organizer's server does not answer. " + message
+	}
+	return verdict{"starved", toneActive, message}
 }
 
 func judgeDeadline(status peer.Status, uploadLimit float64) verdict {
@@ -148,6 +152,8 @@ func judgeDeadline(status peer.Status, uploadLimit float64) verdict {
 	switch {
 	case !status.Deadline.After(status.Time):
 		return verdict{"overdue", toneActive, "The deadline has passed. The download continues."}
+	case status.IsOfflineUntilDeadline():
+		return verdict{"too-few-hours", toneError, fmt.Sprintf("None of your hours is before %s. Leave this computer on, and enter more hours below.", status.Deadline.Local().Format(deadlineLayout))}
 	case uploadLimit > 0 && uploadLimit < requiredRate:
 		return verdict{"limit-too-low", toneError, requirement + " Raise or remove your upload limit below."}
 	case status.RemainingSeconds == 0:

@@ -52,7 +52,7 @@ func (s *supervisor) supervisePeer(ctx context.Context) {
 		if current.StateName != "" {
 			err := s.runPeer(peerContext, current, invitation)
 			s.setPeer(nil, err)
-			if !errors.Is(err, peer.ErrRevoked) && !errors.Is(err, peer.ErrReplaced) {
+			if !isFinalFailure(err) {
 				retry = time.After(restartInterval)
 			}
 		}
@@ -62,6 +62,11 @@ func (s *supervisor) supervisePeer(ctx context.Context) {
 		}
 		restart()
 	}
+}
+
+// isFinalFailure reports whether the peer stays stopped after err until the user starts it or enters an invitation.
+func isFinalFailure(err error) bool {
+	return errors.Is(err, peer.ErrRevoked) || errors.Is(err, peer.ErrReplaced)
 }
 
 func (s *supervisor) runPeer(ctx context.Context, current settings, invitation *identity.Invitation) error {

@@ -85,12 +85,12 @@ func servePage(a *api) (stop func(), err error) {
 	return stop, nil
 }
 
-// listenForPage prefers the port and the token of the last start, so that an open page continues.
-// If another program has that port, the page may have sent it the token, which is then replaced.
+// listenForPage prefers the port of the last start, which is also the player's. The token is always
+// new: a page that was left open sends the old one to any program that takes the port meanwhile.
 func listenForPage(profileDirectory, stateName string) (listener net.Listener, token string, err error) {
 	if previous := readPageURL(profileDirectory); previous != nil {
 		if listener, err := net.Listen("tcp", previous.Host); err == nil {
-			return listener, previous.Fragment, nil
+			return listener, rand.Text(), nil
 		}
 	}
 	listener, err = listenOnLoopback(filepath.Join(profileDirectory, stateName))

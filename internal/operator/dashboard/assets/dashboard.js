@@ -19,6 +19,7 @@ function showAlerts(...texts) {
 function showFailure(error) {
   const age = summary ? ` These figures are out of date, from ${formatDate(summary.now * 1000)}.` : "";
   if (error.name !== "AbortError") showAlerts(`${error.message}.${age}`);
+  if (error instanceof TypeError || error instanceof ReferenceError) reportError(error);
 }
 
 function createPackLink({ name, group }) {

@@ -31,11 +31,13 @@ export const createDetail = (...children) => createElement("div", { class: "mute
 
 const ANSWER_TIMEOUT_MS = 10000;
 
+function explainFailure(error) {
+  throw error.name === "AbortError" ? error : new Error("the server does not answer");
+}
+
 // fetchJSON fails without an answer in time, so that no request can stop the page's refreshes.
 export async function fetchJSON(path, ...abortSignals) {
-  const response = await fetch(path, { signal: AbortSignal.any([AbortSignal.timeout(ANSWER_TIMEOUT_MS), ...abortSignals]) }).catch((error) => {
-    throw error.name === "AbortError" ? error : new Error("the server does not answer");
-  });
-  if (!response.ok) throw new Error((await response.text()).trim());
-  return response.json();
+  const response = await fetch(path, { signal: AbortSignal.any([AbortSignal.timeout(ANSWER_TIMEOUT_MS), ...abortSignals]) }).catch(explainFailure);
+  if (!response.ok) throw new Error((await response.text().catch(explainFailure)).trim());
+  return response.json().catch(explainFailure);
 }

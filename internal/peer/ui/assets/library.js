@@ -43,9 +43,14 @@ function createRow() {
   return row;
 }
 
+function describeEmptyList() {
+  if (query.search.trim() !== "") return "No file or directory has that name.";
+  if (query.changes) return "The last correction changed none of the files that remain.";
+  return query.directory ? "The organizer has renamed or withdrawn this directory." : "No files are listed here yet.";
+}
+
 function renderLibrary({ entries, page, pages }) {
   const list = getElement("library");
-  const isSearch = query.search.trim() !== "";
   rowsByPath = new Map(entries.map((entry) => [entry.path, updateRow(rowsByPath.get(entry.path) ?? createRow(), entry)]));
   const rows = [...rowsByPath.values()];
   if (rows.length !== list.children.length || rows.some((row, index) => row !== list.children[index])) list.replaceChildren(...rows);
@@ -53,7 +58,7 @@ function renderLibrary({ entries, page, pages }) {
   setTexts({
     "library-path": query.directory,
     "library-page": `Page ${page + 1} of ${pages}`,
-    "library-empty": isSearch ? "No file or directory has that name." : "No files are listed here yet.",
+    "library-empty": describeEmptyList(),
   });
   getElement("library-location").hidden = isFiltered() || !query.directory;
   getElement("first-hint").hidden = !entries.some((entry) => entry.state === "first");

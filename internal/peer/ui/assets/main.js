@@ -1,7 +1,7 @@
 import "./desktop.js";
 import { parseDecimal } from "./format.js";
 import { refreshLibrary } from "./library.js";
-import { callMethod, getElement, handleEvent, isViewShown, setTexts, showView } from "./page.js";
+import { callMethod, getElement, handleEvent, ignoreRequestError, isViewShown, RequestError, setTexts, showView } from "./page.js";
 import { renderProgress } from "./progress.js";
 import { showLocationView } from "./setup.js";
 
@@ -9,30 +9,36 @@ const refreshMilliseconds = 1000;
 // A report of "complete" costs the program one stat call for each file.
 const completeRefreshMilliseconds = 5000;
 const bytesPerMegabit = 125_000;
+const forbiddenStatus = 403;
 
 let settings;
 let nextRefreshTime = 0;
 let listedProgress;
 
 async function refreshStatus() {
-  const status = await callMethod("status").catch(() => null);
-  if (!status) return showView("stopped");
+  const status = await callMethod("status").catch((error) => error);
+  if (status instanceof RequestError) {
+    setTexts({ "stopped-title": status.status === forbiddenStatus ? "This page is from an earlier start of Pollen" : "Pollen is not running" });
+    return showView("stopped");
+  }
   if (isViewShown("invitation") || isViewShown("setup")) return;
+  const previous = isViewShown("progress") ? settings : undefined;
   settings = status.settings;
   if (!settings.state_name) return showView("invitation");
-  if (!isViewShown("progress")) {
-    getElement("limit").value = settings.upload_limit / bytesPerMegabit || "";
-    getElement("hours").value = settings.online_hours ?? "";
-    getElement("port-search").checked = !settings.no_port_search;
-    getElement("directory").value = settings.output_directory;
-    getElement("cancel").hidden = false;
-  }
+  // Another tab may have changed a setting. A field whose setting is unchanged keeps what is being typed.
+  const isChanged = (name) => !previous || previous[name] !== settings[name];
+  if (isChanged("upload_limit")) getElement("limit").value = settings.upload_limit / bytesPerMegabit || "";
+  if (isChanged("online_hours")) getElement("hours").value = settings.online_hours ?? "";
+  if (isChanged("no_port_search")) getElement("port-search").checked = !settings.no_port_search;
+  if (isChanged("output_directory")) getElement("directory").value = settings.output_directory;
+  getElement("cancel").hidden = false;
   renderProgress(status);
   showView("progress");
-  const { state, version, held_bytes, finished_files, skipped_files } = status.peer;
-  const progress = [state, version, held_bytes, finished_files, skipped_files].join();
+  const { state, version, held_bytes, finished_files, skipped_files, taken_down_files, embargo, packs } = status.peer;
+  const progress = JSON.stringify([state, version, held_bytes, finished_files, skipped_files, taken_down_files, embargo, packs]);
   nextRefreshTime = state === "complete" ? performance.now() + completeRefreshMilliseconds : 0;
-  if (progress !== listedProgress) listedProgress = await refreshLibrary().then(() => progress, () => null); // The status names the cause.
+  // The status names the cause of a failed request.
+  if (progress !== listedProgress) listedProgress = await refreshLibrary().then(() => progress, ignoreRequestError);
 }
 
 async function changePreferences(change) {

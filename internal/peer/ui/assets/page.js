@@ -19,14 +19,35 @@ export function showView(name) {
   getElement("quit").hidden = name === "stopped";
 }
 
+// RequestError is a refusal by the program, or its silence if status is undefined. Any other error is a fault of the page.
+export class RequestError extends Error {
+  constructor(message, status) {
+    super(message);
+    this.status = status;
+  }
+}
+
+// ignoreRequestError is a handler of a rejection that lets every other error through.
+export function ignoreRequestError(error) {
+  if (!(error instanceof RequestError)) throw error;
+}
+
+function showScriptError(error) {
+  setTexts({ error: `This page has an error and may be out of date (${error?.message}). Reload it. The download is not affected.` });
+}
+addEventListener("error", ({ error }) => showScriptError(error));
+addEventListener("unhandledrejection", ({ reason }) => showScriptError(reason));
+
+const rejectAsSilence = () => Promise.reject(new RequestError("Pollen does not answer"));
+
 export async function callMethod(name, input = {}) {
   const response = await fetch(`/api/${name}`, {
     method: "POST",
     headers: { Authorization: `Bearer ${location.hash.slice(1)}` },
     body: JSON.stringify(input),
-  });
-  if (!response.ok) throw new Error(await response.text());
-  return response.json();
+  }).catch(rejectAsSilence);
+  if (!response.ok) throw new RequestError(await response.text().catch(rejectAsSilence), response.status);
+  return response.json().catch(rejectAsSilence);
 }
 
 // handleEvent runs action for an event and shows its error. A form takes no
@@ -42,6 +63,7 @@ export function handleEvent(id, type, action) {
     } catch (error) {
       setTexts({ error: error.message });
       getElement("error").scrollIntoView({ block: "nearest" });
+      if (error instanceof TypeError || error instanceof ReferenceError) reportError(error);
     }
     element.inert = false;
   });

@@ -43,7 +43,7 @@ export function renderProgress(status) {
     partners: `trading with ${formatCount(peer.partners, "member")}`,
     sent: formatSize(peer.sent_bytes),
     finished: isAmountKnown ? `${peer.finished_files.toLocaleString()} of ${formatCount(peer.files, "file")} finished` : "Files",
-    output: moving || outlook.condition === "move-failed" ? "" : `Saved in ${settings.output_directory}`,
+    output: moving || unavailable || outlook.condition === "move-failed" ? "" : `Saved in ${settings.output_directory}`,
     "live-message": peer.live.on_air ? peer.live.message || "A live broadcast has started." : "The player starts by itself when a live broadcast does, and can test your upload speed.",
     watch: peer.live.on_air ? "Watch live" : "Open the live player",
   });
