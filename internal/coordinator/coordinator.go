@@ -93,7 +93,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer c.tasks.Wait()
 	defer cancel()
-	c.documents.AddCatalog(c.config.Catalogs.Current())
+	c.offerCatalog()
 	if c.config.StateDirectory != "" {
 		c.persistDevices(ctx)
 	}
@@ -167,10 +167,7 @@ func (c *Coordinator) broadcastDocuments(ctx context.Context) {
 				return
 			}
 			session.pushDocuments(snapshot)
-			if snapshot.Catalog.IsRevoked(session.member) {
-				c.directory.removeSession(session)
-				session.outbox.CloseWhenSent()
-			}
+			c.removeIfRevoked(session)
 		}
 	})
 }
