@@ -2,6 +2,7 @@ package systemsim
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -37,18 +38,41 @@ func (s *swarm) takeDownFile(random *rand.Rand, duration time.Duration) {
 			}
 		}
 	}
+	var number int
 	s.runCommand("take down "+path, func() error {
 		plan, err := s.operator.PlanTakedown([]string{path})
 		if err != nil {
 			return err
 		}
-		s.takedowns = append(s.takedowns, added)
-		return s.operator.AddTakedown(plan, time.Time{})
+		if err := s.operator.AddTakedown(plan, time.Time{}); err != nil {
+			return err
+		}
+		number, err = s.recordTakedownLocked(path, added)
+		return err
 	})
 	if added.isCancelled {
 		time.Sleep(duration)
-		s.runCommand("cancel the takedown of "+path, func() error { return s.operator.CancelTakedown(len(s.takedowns)) })
+		s.runCommand("cancel the takedown of "+path, func() error { return s.operator.CancelTakedown(number) })
 	}
+}
+
+// recordTakedownLocked returns the number of the takedown of path, which is an earlier one if the command has repeated that.
+func (s *swarm) recordTakedownLocked(path string, added takedown) (number int, err error) {
+	paths, err := s.operator.LoadTakedownPaths()
+	for index, signed := range slices.Backward(s.operator.Catalog().Takedowns) {
+		if len(signed.Digests) == 0 || !slices.Equal(paths[signed.ID], []string{path}) {
+			continue
+		}
+		if index == len(s.takedowns) {
+			s.takedowns = append(s.takedowns, added)
+			return index + 1, nil
+		}
+		s.takedowns = slices.Clone(s.takedowns) // Callers of listTakedowns read it without the lock.
+		repeated := &s.takedowns[index]
+		repeated.contents, repeated.isCancelled = slices.Concat(repeated.contents, added.contents), repeated.isCancelled || added.isCancelled
+		return index + 1, nil
+	}
+	return 0, errors.Join(errors.New("the catalog has no takedown of that path"), err)
 }
 
 func (s *swarm) listTakedowns() []takedown {
