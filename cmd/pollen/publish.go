@@ -33,6 +33,7 @@ func newPublishCommand() *cobra.Command {
 	var pieceSize config.Size
 	var target operator.PackOptions
 	var isConfirmed, isDryRun bool
+	var outsidePaths []string
 	command := &cobra.Command{
 		Use:   "publish DIR SOURCE",
 		Short: "Check, hash and sign a directory as a pack, or as its next version",
@@ -72,7 +73,9 @@ and contents only at "pollen release" or at --release-at. Corrections keep an em
 				options.Deadline = previous.Manifest.Deadline
 			}
 			options.SettleTime = settleTime
-			options.Review = func(report *manifest.Report) error { return reviewPublication(command, report, isConfirmed) }
+			options.Review = func(report *manifest.Report) error {
+				return reviewPublication(command, report, isConfirmed, outsidePaths)
+			}
 			if isDryRun {
 				options.Review = func(report *manifest.Report) error { return printPrice(command, report) }
 			}
@@ -86,7 +89,8 @@ and contents only at "pollen release" or at --release-at. Corrections keep an em
 	command.Flags().StringVar(&target.Group, "group", "", "give a named pack only to this `GROUP`, or to \"everybody\" (default: as before)")
 	command.Flags().Var(&deadline, "deadline", `when members should have the pack: a time from now (default --release-at, or 36h), or a local "2030-05-01 18:00"`)
 	command.Flags().StringArrayVar(&target.Embargoes, "embargo", nil, "encrypt the files that `PATTERN` selects until their release; \"*\" is the whole pack; repeat it for separate releases")
-	command.Flags().Var(&releaseTime, "release-at", `when the servers end each --embargo (default: at "pollen release")`)
+	command.Flags().Var(&releaseTime, "release-at", `when the servers end each new --embargo (default: at "pollen release")`)
+	command.Flags().StringArrayVar(&outsidePaths, "outside-embargo", nil, "confirm that the file or directory at `PATH` in SOURCE is not part of the embargo that publish suspects")
 	command.Flags().Var(&pieceSize, "piece-size", "a power of two from 1KiB to 1MiB; 0 derives it from pack size and member count")
 	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "confirm a large withdrawal or replacement, or a file that looks unfinished")
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "list the changes and what they cost, and publish nothing")
@@ -98,7 +102,7 @@ func publishPack(command *cobra.Command, directory *operator.Directory, target o
 	bar := progress.NewBar(command.ErrOrStderr())
 	var hashedSize atomic.Int64
 	options.OnProgress = func(byteCount int, totalSize int64) {
-		hashed := hashedSize.Add(int64(byteCount))
+		hashed := (hashedSize.Add(int64(byteCount))-1)%max(totalSize, 1) + 1 // A lost record can need a second pass.
 		bar.Update(float64(hashed)/float64(totalSize), fmt.Sprintf("hashed %v of %v", config.Size(hashed), config.Size(totalSize)))
 	}
 	source, err := directory.PublishPack(command.Context(), target, sourceDirectory, options)

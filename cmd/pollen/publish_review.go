@@ -5,15 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"pollen/internal/operator"
 	"pollen/internal/operator/config"
 	"pollen/internal/protocol/manifest"
 )
@@ -30,6 +29,8 @@ const (
 // maxListedPaths limits each list unless --verbose is set.
 const maxListedPaths = 20
 
+const escapesTitle = "Possible escapes from an embargo"
+
 var changeTitles = [manifest.ChangeKindCount]string{
 	manifest.Withdrawn:       "Withdrawn",
 	manifest.Changed:         "Changed",
@@ -39,10 +40,18 @@ var changeTitles = [manifest.ChangeKindCount]string{
 }
 
 // reviewPublication prints report, and returns an error if it needs a confirmation that is not given.
-func reviewPublication(command *cobra.Command, report *manifest.Report, isConfirmed bool) error {
+// Only outsidePaths confirm an escape from an embargo: it cannot be undone, and scripts pass --yes for other reasons.
+func reviewPublication(command *cobra.Command, report *manifest.Report, isConfirmed bool, outsidePaths []string) error {
 	printReport(command, report)
+	if unnamed := operator.ListUnnamedEscapes(report.Escapes, outsidePaths); len(unnamed) > 0 {
+		printList(command, escapesTitle, unnamed, formatProblem)
+		return fmt.Errorf("nothing was published; %s, but is outside it, so members could read it early.\n"+
+			"Put each listed file under its embargo or, if it is no secret, name it or its directory with --outside-embargo", formatProblem(unnamed[0]))
+	}
+	printList(command, "Confirmed by --outside-embargo", report.Escapes, formatProblem)
 	risks := listRisks(report)
 	if len(risks) == 0 || isConfirmed {
+		printList(command, "Confirmed by --yes", risks, func(risk string) string { return risk })
 		return nil
 	}
 	description := "this version needs confirmation:\n  " + strings.Join(risks, "\n  ")
@@ -93,18 +102,16 @@ func listRisks(report *manifest.Report) (risks []string) {
 		addRisk("the exclude pattern %q matches nothing, because its brackets stand for themselves; write alternatives as {a,b} or [a-c]", pattern)
 	}
 	for _, problem := range report.Incomplete {
-		addRisk("%q %s", problem.Path, problem.Reason)
-	}
-	for _, path := range slices.Sorted(maps.Values(report.LeftEmbargoes)) {
-		addRisk("%q leaves its embargo, and a file is added or moved outside that embargo; it may be the same film", path)
-	}
-	for _, path := range report.ExposedPaths {
-		addRisk("%q has the contents of a file under an embargo that does not cover it, so members may read them early", path)
+		addRisk("%s", formatProblem(problem))
 	}
 	if report.MayUseReleasedKey {
 		addRisk("it adds files to an existing embargo, and no server answers; if that was released from another machine, members can read them at once")
 	}
 	return risks
+}
+
+func formatProblem(problem manifest.PathProblem) string {
+	return fmt.Sprintf("%q %s", problem.Path, problem.Reason)
 }
 
 func printReport(command *cobra.Command, report *manifest.Report) {
@@ -146,6 +153,7 @@ var errDryRun = errors.New("dry run")
 // printPrice is the review of --dry-run. It returns errDryRun.
 func printPrice(command *cobra.Command, report *manifest.Report) error {
 	printReport(command, report)
+	printList(command, escapesTitle, report.Escapes, formatProblem)
 	printList(command, "Needs confirmation", listRisks(report), func(risk string) string { return risk })
 	// The origin sends one copy of what is traded, and each member its patch and a first piece to trade with.
 	memberSize := int64(report.PatchSize) + min(report.TradedSize, int64(report.Header.PieceSize))

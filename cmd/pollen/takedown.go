@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/config"
 )
 
 func newTakedownCommand() *cobra.Command {
@@ -50,12 +51,13 @@ copies included, and keep their own edits. Without a PATH, this lists the takedo
 }
 
 func addTakedown(command *cobra.Command, directory *operator.Directory, paths []string, at time.Time, isConfirmed bool) error {
-	plan, err := directory.PlanTakedown(paths)
+	plan, err := directory.PlanTakedownAt(paths, at)
 	if err != nil {
 		return err
 	}
 	printList(command, "Members delete", plan.Files, formatFile)
 	printList(command, "Members keep, because the same contents are published elsewhere", plan.SharedPaths, strconv.Quote)
+	fmt.Fprintf(command.OutOrStdout(), "Of each deleted file, up to %v stay in the pieces that it shares with other files.\n", config.Size(plan.MaxKeptSize))
 	if !isConfirmed {
 		return errors.New("nothing was taken down; check the list, and repeat the command with --yes")
 	}

@@ -2,91 +2,91 @@ package operator
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
-	"maps"
+	"path"
 	"slices"
-	"strings"
 	"time"
 
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/embargo"
-	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 )
 
 // ErrTakenDown reports a file that members would get in spite of a takedown.
-var ErrTakenDown = errors.New("has contents that were taken down under an embargo")
+var ErrTakenDown = errors.New("has contents that were taken down with another embargo, or without one")
 
 // ErrAlreadyPublic reports a file that an embargo cannot hide.
 var ErrAlreadyPublic = errors.New("was already published without this embargo, so members have it")
 
 // embargoPlan decides under which key each file of a pack's new version is published.
 type embargoPlan struct {
-	embargoes []*plannedEmbargo // newest first
-	previous  *manifest.Table   // empty for a new pack
+	embargoes embargoList
+	previous  *manifest.Table // empty for a new pack
+	earlier   []*manifest.Source
 	// isPublished has the digests in the pack's stored versions, and isInAnyPack those in any pack's.
 	isPublished, isInAnyPack map[manifest.Digest]bool
 	// isReadable has the digests that the new version has outside the embargoes in force, and
 	// hiddenFiles the readable contents of stored versions that it adds to one.
 	isReadable  map[manifest.Digest]bool
 	hiddenFiles []manifest.File
+	// isDirectoryHidden says of each directory of previous whether unreleased embargoes have all of its files.
+	isDirectoryHidden map[string]bool
+	files             []manifest.File // of the new version
 	// newFiles has the embargo, or nil, of each file that is added or changed.
-	newFiles map[manifest.File]*plannedEmbargo
-	// firstSalt is the time of the publication, so that a restored backup repeats no key.
-	firstSalt uint64
+	newFiles  map[manifest.File]*plannedEmbargo
 	takenDown []manifest.Digest
 }
 
-type plannedEmbargo struct {
-	catalog.Embargo
-	key             embargo.Key
-	pattern         string // empty for an embargo of another pack
-	hasEnded, isNew bool
-	isUsed          bool
-	// isUnconfirmed means that the command repeats the pattern, and no server has said whether the key is released.
-	isUnconfirmed bool
+// buildVersion is manifest.Build with each file under its embargo. options has the pack's stored versions.
+func (d *Directory) buildVersion(ctx context.Context, embargoes embargoList, sourceDirectory string, options manifest.BuildOptions) (*manifest.Source, error) {
+	if len(embargoes) == 0 {
+		return manifest.Build(ctx, sourceDirectory, options)
+	}
+	plan := d.planEmbargoes(embargoes, options)
+	if options.Previous == nil && options.PreviousHeader != nil {
+		options.Previous = plan.rebuildPrevious(ctx, sourceDirectory, options)
+		plan = d.planEmbargoes(embargoes, options)
+	}
+	return manifest.Build(ctx, sourceDirectory, plan.applyTo(options))
 }
 
-// planEmbargoes adds the embargoes of target to next, except those that are already in force. options has the pack's stored versions.
-func (d *Directory) planEmbargoes(authority *identity.Authority, next *catalog.Catalog, target PackOptions, options manifest.BuildOptions) (*embargoPlan, error) {
-	plan, now := &embargoPlan{previous: new(manifest.Table), isPublished: map[manifest.Digest]bool{}, isInAnyPack: map[manifest.Digest]bool{}}, time.Now()
-	plan.isReadable, plan.firstSalt = map[manifest.Digest]bool{}, uint64(options.Published.UnixNano())
-	plan.newFiles = map[manifest.File]*plannedEmbargo{}
-	for _, entry := range slices.Backward(next.Embargoes) {
-		planned := &plannedEmbargo{Embargo: entry, key: authority.DeriveEmbargoKey(entry.Salt), hasEnded: entry.IsRetired || d.HasEmbargoEnded(entry, now)}
-		if entry.Pack == target.Name && !entry.IsRetired {
-			padded, err := planned.key.Open(entry.SealedPattern)
-			if err != nil {
-				return nil, fmt.Errorf("decrypt the pattern of an embargo: %w", err)
+func (d *Directory) planEmbargoes(embargoes embargoList, options manifest.BuildOptions) *embargoPlan {
+	plan := &embargoPlan{
+		embargoes: embargoes, previous: new(manifest.Table), earlier: options.Earlier,
+		isPublished: map[manifest.Digest]bool{}, isInAnyPack: map[manifest.Digest]bool{}, isReadable: map[manifest.Digest]bool{},
+		isDirectoryHidden: map[string]bool{}, newFiles: map[manifest.File]*plannedEmbargo{},
+	}
+	_, plan.takenDown = catalog.FindDueTakedowns(d.Catalog().Takedowns, time.Now())
+	isKnownContent, hasKnownFile := map[uint64]bool{}, map[embargo.ID]bool{}
+	addVersion := func(source *manifest.Source) {
+		addDigests(plan.isInAnyPack, source)
+		isKnownContent[source.Header().ContentID()] = true
+		for _, file := range source.Table().Files {
+			if file.Encryption != nil {
+				hasKnownFile[file.Encryption.Embargo] = true
 			}
-			planned.pattern = embargo.UnpadText(padded)
-			isRepeated := func(pattern string) bool { return manifest.IsSameName(planned.pattern, strings.TrimSpace(pattern)) }
-			planned.isUnconfirmed = d.AreServersSilent && !planned.hasEnded && slices.ContainsFunc(target.Embargoes, isRepeated)
-		}
-		plan.embargoes = append(plan.embargoes, planned)
-	}
-	for _, pattern := range target.Embargoes {
-		if err := plan.addEmbargo(authority, next, target, strings.TrimSpace(pattern)); err != nil {
-			return nil, err
 		}
 	}
-	if len(plan.embargoes) == 0 {
-		return plan, nil
+	for _, version := range d.listStoredVersions() {
+		record, _ := d.readPackRecord(version) // A damaged record must not block another pack.
+		if source, err := manifest.OpenSource("", record.Header, record.Table); err == nil && version <= d.Catalog().NewestVersion() {
+			addVersion(source)
+		}
 	}
-	_, plan.takenDown = catalog.FindDueTakedowns(next.Takedowns, now)
 	addDigests(plan.isPublished, options.Earlier...)
 	if options.Previous != nil {
 		plan.previous = options.Previous.Table()
 		addDigests(plan.isPublished, options.Previous)
+		addVersion(options.Previous)
 	}
-	for _, version := range d.listStoredVersions() {
-		record, _ := d.readPackRecord(version) // A damaged record must not block another pack.
-		if source, err := manifest.OpenSource("", record.Header, record.Table); err == nil && version <= next.NewestVersion() {
-			addDigests(plan.isInAnyPack, source)
-		}
+	for _, planned := range embargoes {
+		pack, _ := d.Catalog().FindPack(planned.Pack)
+		planned.hasUnknownFiles = !planned.isNew && (!hasKnownFile[planned.ID] || !isKnownContent[pack.Manifest.ContentID()])
 	}
-	return plan, nil
+	plan.findHiddenDirectories()
+	return plan
 }
 
 func addDigests(set map[manifest.Digest]bool, sources ...*manifest.Source) {
@@ -97,56 +97,66 @@ func addDigests(set map[manifest.Digest]bool, sources ...*manifest.Source) {
 	}
 }
 
-func (p *embargoPlan) addEmbargo(authority *identity.Authority, next *catalog.Catalog, target PackOptions, pattern string) error {
-	if err := manifest.CheckExclusions([]string{pattern}); err != nil {
-		return fmt.Errorf("embargo: %w", err)
-	}
-	isInForce := func(planned *plannedEmbargo) bool {
-		return !planned.hasEnded && manifest.IsSameName(planned.pattern, pattern)
-	}
-	if !slices.ContainsFunc(p.embargoes, isInForce) {
-		if target.ReleaseTime.IsZero() && p.findEmbargo(func(e *plannedEmbargo) bool { return manifest.IsSameName(e.pattern, pattern) }) != nil {
-			return fmt.Errorf("the embargo %q has ended; omit --embargo for a correction, or add --release-at to start another", pattern)
+func (p *embargoPlan) findHiddenDirectories() {
+	for _, file := range p.previous.Files {
+		isHidden := p.embargoes.findEmbargo(func(e *plannedEmbargo) bool { return !e.isReleased && e.encrypts(file) }) != nil
+		for directory := path.Dir(file.Path); directory != "."; directory = path.Dir(directory) {
+			wasHidden, isKnown := p.isDirectoryHidden[directory]
+			p.isDirectoryHidden[directory] = isHidden && (wasHidden || !isKnown)
 		}
-		if len(next.Embargoes) >= embargo.MaxCount {
-			return fmt.Errorf("there are already %d embargoes, which is the limit", embargo.MaxCount)
+	}
+	for _, directory := range p.previous.Directories {
+		for ; directory != "."; directory = path.Dir(directory) {
+			delete(p.isDirectoryHidden, directory)
 		}
-		salt := p.firstSalt + uint64(len(next.Embargoes))
-		key := embargo.Key(authority.DeriveEmbargoKey(salt))
-		entry := catalog.Embargo{ID: key.ID(), Salt: salt, Pack: target.Name, SealedPattern: key.Seal(embargo.PadText(pattern))}
-		next.Embargoes = append(slices.Clone(next.Embargoes), entry)
-		p.embargoes = slices.Insert(p.embargoes, 0, &plannedEmbargo{Embargo: entry, key: key, pattern: pattern, isNew: true})
 	}
-	if !target.ReleaseTime.IsZero() {
-		setReleaseTime(next, len(p.embargoes)-1-slices.IndexFunc(p.embargoes, isInForce), target.ReleaseTime)
+}
+
+// rebuildPrevious returns the version whose record is lost if sourceDirectory still has its files, or nil. It is
+// needed only if the embargoes in force are no longer those of that version, since Build would otherwise give its root.
+func (p *embargoPlan) rebuildPrevious(ctx context.Context, sourceDirectory string, options manifest.BuildOptions) *manifest.Source {
+	if p.embargoes.findEmbargo(func(e *plannedEmbargo) bool { return e.isNew || e.hasEnded && e.pattern != "" }) == nil {
+		return nil
 	}
-	return nil
+	options.Review = nil
+	options.SelectEmbargo = func(file manifest.File) (*embargo.Key, error) {
+		selected := p.embargoes.findEmbargo(func(e *plannedEmbargo) bool { return p.isPublished[file.Digest.Conceal(e.key)] })
+		if selected == nil && !p.isPublished[file.Digest] {
+			selected = p.embargoes.findEmbargo(func(e *plannedEmbargo) bool { return !e.isNew && e.matches(file) })
+		}
+		if selected == nil {
+			return nil, nil
+		}
+		return &selected.key, nil
+	}
+	source, err := manifest.Build(ctx, sourceDirectory, options)
+	if err != nil || source.Header().Root != options.PreviousHeader.Root { // The next build reports a lasting error.
+		return nil
+	}
+	return source
 }
 
 // applyTo returns options for a build that follows the plan.
 func (p *embargoPlan) applyTo(options manifest.BuildOptions) manifest.BuildOptions {
 	review := options.Review
-	if len(p.embargoes) == 0 {
-		return options
-	}
 	options.SelectEmbargo = p.selectKey
 	options.Review = func(report *manifest.Report) error {
-		for _, planned := range p.embargoes {
-			if planned.isNew && !planned.isUsed {
-				return fmt.Errorf("the embargo pattern %q selects no file; check its spelling, and list a broader pattern before a narrower one", planned.pattern)
-			}
-			if planned.hasEnded {
-				delete(report.LeftEmbargoes, planned.ID)
-			}
+		if unused := p.embargoes.findEmbargo(func(e *plannedEmbargo) bool { return e.isNew && !e.isUsed }); unused != nil {
+			return fmt.Errorf("the embargo pattern %q selects no file; check its spelling, and list a broader pattern before a narrower one", unused.pattern)
 		}
 		for _, file := range p.hiddenFiles {
 			if !p.isReadable[file.Digest] { // Otherwise it is a copy, such as a licence beside each film.
 				return fmt.Errorf("%q %w under another name", file.Path, ErrAlreadyPublic)
 			}
 		}
-		report.ExposedPaths = p.listExposedPaths()
-		for _, planned := range p.newFiles {
-			report.MayUseReleasedKey = report.MayUseReleasedKey || planned != nil && planned.isUnconfirmed
+		if err := p.checkFilesWithoutDigests(report); err != nil {
+			return err
+		}
+		if report.Header.Root != report.Previous.Root {
+			report.Escapes = p.listEscapes()
+			for _, planned := range p.newFiles {
+				report.MayUseReleasedKey = report.MayUseReleasedKey || planned != nil && planned.isUnconfirmed
+			}
 		}
 		if review == nil {
 			return nil
@@ -156,23 +166,51 @@ func (p *embargoPlan) applyTo(options manifest.BuildOptions) manifest.BuildOptio
 	return options
 }
 
+// checkFilesWithoutDigests refuses to put under embargo what a table of format 1 had. report has compared the
+// pieces of the previous version; in an earlier one, only the path and the size identify a file.
+func (p *embargoPlan) checkFilesWithoutDigests(report *manifest.Report) error {
+	isNew, lacksDigests := map[string]bool{}, len(p.previous.Files) > 0 && p.previous.Files[0].Digest == 0
+	for _, change := range slices.Concat(report.Changes[manifest.Changed], report.Changes[manifest.Added]) {
+		isNew[change.Path] = true
+	}
+	for _, file := range p.files {
+		wasWithdrawn := func(version *manifest.Source) bool {
+			former := findFileAt(version.Table(), file.Path)
+			return former.Digest == 0 && former.Size == file.Size && p.findFormer(file).Path == ""
+		}
+		own := p.newFiles[file]
+		if own != nil && !own.hasEnded && file.Size > 0 && (lacksDigests && !isNew[file.Path] || slices.ContainsFunc(p.earlier, wasWithdrawn)) {
+			return fmt.Errorf("%q %w; narrow the pattern", file.Path, ErrAlreadyPublic)
+		}
+	}
+	return nil
+}
+
+// findFileAt returns the zero File if table has none at filePath.
+func findFileAt(table *manifest.Table, filePath string) manifest.File {
+	if index, exists := table.FindPath(filePath); exists {
+		return table.Files[index]
+	}
+	return manifest.File{}
+}
+
+func (p *embargoPlan) findFormer(file manifest.File) manifest.File {
+	return findFileAt(p.previous, file.Path)
+}
+
 // selectKey is a manifest.EmbargoSelector.
 func (p *embargoPlan) selectKey(file manifest.File) (*embargo.Key, error) {
-	var former manifest.File
-	if index, exists := p.previous.FindPath(file.Path); exists {
-		former = p.previous.Files[index]
+	matched := p.embargoes.findEmbargo(func(e *plannedEmbargo) bool { return !e.hasEnded && e.matches(file) })
+	if file.Digest == 0 {
+		return p.selectDirectoryKey(file.Path, matched)
 	}
-	hadPath := func(e *plannedEmbargo) bool { return former.Encryption != nil && former.Encryption.Embargo == e.ID }
-	matched := p.findEmbargo(func(e *plannedEmbargo) bool {
-		return !e.hasEnded && e.pattern != "" && manifest.RankFiles([]manifest.File{file}, []string{e.pattern})[0] == 0
-	})
-	selected := p.findEmbargo(hadPath)
+	former := p.findFormer(file)
+	selected := p.embargoes.findEmbargo(func(e *plannedEmbargo) bool { return e.encrypts(former) })
 	if !file.HasSameDigest(former) {
-		// A file that is replaced or renamed stays under its embargo. After the release, unchanged contents keep their pieces.
-		selected = cmp.Or(matched,
-			p.findEmbargo(func(e *plannedEmbargo) bool { return !e.hasEnded && hadPath(e) }),
-			p.findEmbargo(func(e *plannedEmbargo) bool { return p.isPublished[file.Digest.Conceal(e.key)] }),
-			p.findEmbargo(func(e *plannedEmbargo) bool { return !e.hasEnded && p.isInAnyPack[file.Digest.Conceal(e.key)] }))
+		var err error
+		if selected, err = p.selectForNewFile(file, matched); err != nil {
+			return nil, err
+		}
 		p.newFiles[file] = selected
 	} else if matched != nil && matched.isNew {
 		if selected != nil && !selected.hasEnded {
@@ -180,10 +218,7 @@ func (p *embargoPlan) selectKey(file manifest.File) (*embargo.Key, error) {
 		}
 		return nil, fmt.Errorf("%q %w; narrow the pattern", file.Path, ErrAlreadyPublic)
 	}
-	if p.evadesTakedown(file.Digest, selected) {
-		return nil, fmt.Errorf("%q %w; remove the file, or cancel the takedown", file.Path, ErrTakenDown)
-	}
-	if selected == nil || selected.hasEnded {
+	if p.files = append(p.files, file); selected == nil || selected.hasEnded {
 		p.isReadable[file.Digest] = true
 	} else if !file.HasSameDigest(former) && p.wasReadable(file.Digest) {
 		p.hiddenFiles = append(p.hiddenFiles, file)
@@ -195,30 +230,50 @@ func (p *embargoPlan) selectKey(file manifest.File) (*embargo.Key, error) {
 	return &selected.key, nil
 }
 
-// listExposedPaths returns the new files whose contents are also under an embargo in force that is not theirs.
-func (p *embargoPlan) listExposedPaths() (paths []string) {
-	isStored := maps.Clone(p.isInAnyPack)
-	for file, own := range p.newFiles {
-		if own != nil {
-			isStored[file.Digest.Conceal(own.key)] = file.Size > 0
+// selectDirectoryKey is selectKey for an empty directory, which the build refuses under any key.
+func (p *embargoPlan) selectDirectoryKey(directory string, matched *plannedEmbargo) (*embargo.Key, error) {
+	if matched != nil {
+		return &matched.key, nil
+	}
+	for ancestor := directory; ancestor != "."; ancestor = path.Dir(ancestor) {
+		if p.isDirectoryHidden[ancestor] {
+			return nil, fmt.Errorf("%q is an empty directory, and would reveal the name %q, which is under embargo; remove it", directory, ancestor)
 		}
 	}
-	for file, own := range p.newFiles {
-		if p.findEmbargo(func(e *plannedEmbargo) bool { return e != own && !e.hasEnded && isStored[file.Digest.Conceal(e.key)] }) != nil {
-			paths = append(paths, file.Path)
-		}
-	}
-	slices.Sort(paths)
-	return paths
+	return nil, nil
 }
 
-// wasReadable reports whether a stored version has the contents with digest outside the embargoes in force.
+// selectForNewFile returns the embargo, or nil, of a file that is added or changed. matched is the first in force that selects it.
+func (p *embargoPlan) selectForNewFile(file manifest.File, matched *plannedEmbargo) (*plannedEmbargo, error) {
+	if matched != nil && matched.argumentNumber > 0 {
+		if later := p.embargoes.findEmbargo(func(e *plannedEmbargo) bool { return e.argumentNumber > matched.argumentNumber && e.matches(file) }); later != nil {
+			return nil, fmt.Errorf("the patterns %q and %q both select %q, and were first given in the other order; repeat that order, or add a narrower pattern", matched.pattern, later.pattern, file.Path)
+		}
+	}
+	former := p.findFormer(file)
+	hadContents := func(e *plannedEmbargo) bool { return p.isInAnyPack[file.Digest.Conceal(e.key)] }
+	// A file that is replaced or renamed stays under its embargo. After the release, unchanged contents keep their pieces.
+	selected := cmp.Or(
+		p.embargoes.findEmbargo(func(e *plannedEmbargo) bool { return e == matched || !e.hasEnded && e.encrypts(former) }),
+		p.embargoes.findEmbargo(func(e *plannedEmbargo) bool { return p.isPublished[file.Digest.Conceal(e.key)] }),
+		p.embargoes.findEmbargo(func(e *plannedEmbargo) bool { return !e.hasEnded && hadContents(e) }),
+		// If an overdue key is out, encrypting with it does no harm. If this machine's clock is wrong, it keeps the film closed.
+		p.embargoes.findEmbargo(func(e *plannedEmbargo) bool {
+			return e.hasEnded && !e.isReleased && (e.matches(file) || e.encrypts(former) || hadContents(e))
+		}))
+	if p.evadesTakedown(file.Digest, selected) {
+		return nil, fmt.Errorf("%q %w; remove the file, or cancel the takedown", file.Path, ErrTakenDown)
+	}
+	return selected, nil
+}
+
+// wasReadable reports whether a stored version has the contents with digest in the clear, or under a released key.
 func (p *embargoPlan) wasReadable(digest manifest.Digest) bool {
-	return p.isPublished[digest] || p.findEmbargo(func(e *plannedEmbargo) bool { return e.hasEnded && p.isPublished[digest.Conceal(e.key)] }) != nil
+	return p.isPublished[digest] || p.embargoes.findEmbargo(func(e *plannedEmbargo) bool { return e.isReleased && p.isPublished[digest.Conceal(e.key)] }) != nil
 }
 
-// evadesTakedown reports whether the contents with digest are taken down only under the key of
-// another embargo than selected, which may be nil.
+// evadesTakedown reports whether the contents with digest are taken down, but not by the digest that
+// they have under selected, which may be nil. A member without the key knows only that one.
 func (p *embargoPlan) evadesTakedown(digest manifest.Digest, selected *plannedEmbargo) bool {
 	isTakenDown := func(e *plannedEmbargo) bool {
 		if e == nil {
@@ -226,13 +281,5 @@ func (p *embargoPlan) evadesTakedown(digest manifest.Digest, selected *plannedEm
 		}
 		return slices.Contains(p.takenDown, digest.Conceal(e.key))
 	}
-	return digest != 0 && !isTakenDown(selected) && !isTakenDown(nil) && slices.ContainsFunc(p.embargoes, isTakenDown)
-}
-
-// findEmbargo returns the newest embargo that satisfies predicate, or nil.
-func (p *embargoPlan) findEmbargo(predicate func(*plannedEmbargo) bool) *plannedEmbargo {
-	if index := slices.IndexFunc(p.embargoes, predicate); index >= 0 {
-		return p.embargoes[index]
-	}
-	return nil
+	return !isTakenDown(selected) && (isTakenDown(nil) || slices.ContainsFunc(p.embargoes, isTakenDown))
 }

@@ -51,6 +51,13 @@ func expectEmbargoes(t *testing.T, directory *Directory, target PackOptions, fil
 	return report
 }
 
+func listEscapePaths(report *manifest.Report) (paths []string) {
+	for _, escape := range report.Escapes {
+		paths = append(paths, escape.Path)
+	}
+	return paths
+}
+
 func TestCorrectionsKeepFilesUnderTheirEmbargo(t *testing.T) {
 	directory, moth := initWithTwoMembers(t), PackOptions{Embargoes: []string{"Moth*"}}
 	expectEmbargoes(t, directory, moth, sourceFiles{"a": "clear", "Moth.mkv": "film"}, "Moth.mkv")
@@ -60,8 +67,8 @@ func TestCorrectionsKeepFilesUnderTheirEmbargo(t *testing.T) {
 	}
 	expectEmbargoes(t, directory, PackOptions{}, sourceFiles{"a": "clear", "M.mkv": "film", "Moth.srt": "added"}, "M.mkv Moth.srt")
 	expectEmbargoes(t, directory, PackOptions{}, sourceFiles{"a": "clear", "M.mkv": "new cut", "Moth.srt": "added"}, "M.mkv Moth.srt")
-	if report := expectEmbargoes(t, directory, PackOptions{}, sourceFiles{"a": "clear", "N.mkv": "third cut", "Moth.srt": "added"}, "Moth.srt"); len(report.LeftEmbargoes) != 1 {
-		t.Errorf("LeftEmbargoes = %v, expected M.mkv", report.LeftEmbargoes)
+	if report := expectEmbargoes(t, directory, PackOptions{}, sourceFiles{"a": "clear", "N.mkv": "third cut", "Moth.srt": "added"}, "Moth.srt"); !slices.Equal(listEscapePaths(report), []string{"N.mkv"}) {
+		t.Errorf("Escapes = %v, expected N.mkv", report.Escapes)
 	}
 	expectEmbargoes(t, directory, PackOptions{Name: "Mistyped"}, sourceFiles{"b": "added"}, "Moth.srt Mistyped/b")
 	expectEmbargoes(t, directory, PackOptions{Name: "Mistyped"}, sourceFiles{"b": "film"}, "Moth.srt Mistyped/b") // withdrawn contents
@@ -75,16 +82,16 @@ func TestCorrectionsKeepFilesUnderTheirEmbargo(t *testing.T) {
 }
 
 func TestCopyOutsideAnEmbargoIsReported(t *testing.T) {
-	directory, files := initWithTwoMembers(t), sourceFiles{"Moth": "film", "a": "short", "clear copy": "film"}
-	first := expectEmbargoes(t, directory, PackOptions{Embargoes: []string{"a*", "Moth"}}, files, "a", "Moth")
-	files["a copy"] = "film"
+	directory, files := initWithTwoMembers(t), sourceFiles{"Moth": "film", "Moth.srt": "text", "a": "short", "clear copy": "film"}
+	first := expectEmbargoes(t, directory, PackOptions{Embargoes: []string{"a*", "Moth*"}}, files, "a", "Moth Moth.srt")
+	files["a copy"], files["public copy"] = "text", "film"
 	directory.AreServersSilent = true
-	second := expectEmbargoes(t, directory, PackOptions{Embargoes: []string{"a*"}}, files, "a a copy", "Moth")
+	second := expectEmbargoes(t, directory, PackOptions{Embargoes: []string{"a*"}}, files, "a a copy", "Moth Moth.srt public copy")
 	if first.MayUseReleasedKey || !second.MayUseReleasedKey {
 		t.Errorf("MayUseReleasedKey = %t and %t, expected it only without an answer of a server", first.MayUseReleasedKey, second.MayUseReleasedKey)
 	}
-	if actual, expected := slices.Concat(first.ExposedPaths, second.ExposedPaths), []string{"clear copy", "a copy"}; !slices.Equal(actual, expected) {
-		t.Errorf("ExposedPaths = %q, expected %q", actual, expected)
+	if actual, expected := slices.Concat(listEscapePaths(first), listEscapePaths(second)), []string{"clear copy", "a copy"}; !slices.Equal(actual, expected) {
+		t.Errorf("Escapes = %q, expected %q", actual, expected)
 	}
 }
 

@@ -23,7 +23,7 @@ type PackOptions struct {
 	// Embargoes has one pattern of files for each embargo to add. A file belongs to the last that
 	// selects it. The pack's earlier embargoes stay in force.
 	Embargoes []string
-	// ReleaseTime, unless it is zero, is when the servers end Embargoes.
+	// ReleaseTime, unless it is zero, is when the servers end Embargoes. One that is in force must already have that time.
 	ReleaseTime time.Time
 }
 
@@ -56,12 +56,12 @@ func SelectPack(current *catalog.Catalog, target PackOptions) (catalog.Pack, err
 
 // checkPackDirectories refuses a default pack with a path inside the directory of a named one.
 func (d *Directory) checkPackDirectories(next *catalog.Catalog, published catalog.Pack, source *manifest.Source) (err error) {
-	if next.Manifest == nil {
+	if _, wasChecked := d.Catalog().FindPack(published.Name); next.Manifest == nil || published.Name != "" && wasChecked {
 		return nil
 	}
 	if published.Name != "" {
 		if source, err = d.OpenSource(next.Manifest); err != nil {
-			return err
+			return fmt.Errorf("first publish the default pack again, because a new pack must not have the name of one of its entries: %w", err)
 		}
 	}
 	for _, pack := range next.Packs {
@@ -79,8 +79,8 @@ func (d *Directory) checkAudienceImplied(source *manifest.Source) error {
 			continue
 		}
 		restricted, err := d.OpenSource(&pack.Manifest)
-		if err != nil { // A lost record must not block another pack.
-			continue
+		if err != nil {
+			return fmt.Errorf("this directory does not know the files of pack %q, which is only for group %q, and these may be them; correct --pack, or state the audience with --group", pack.Name, pack.Group)
 		}
 		var sharedSize, totalSize int64
 		for index, oldIndex := range source.Table().MatchFiles(restricted.Table()) {

@@ -38,6 +38,8 @@ type packRecord struct {
 	SourceDirectory []byte          `cbor:"3,keyasint"` // not necessarily UTF-8
 	Table           []byte          `cbor:"4,keyasint"`
 	PackName        string          `cbor:"5,keyasint,omitempty"`
+	// PreviousVersion is the pack's version before this one, 0 if there was none, or nil if that is unknown.
+	PreviousVersion *uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // Publish is PublishPack for the default pack.
@@ -68,11 +70,11 @@ func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceD
 			options.Previous, _ = d.OpenSource(&previous) // A lost record must not block a correction.
 		}
 		target.Name = pack.Name
-		embargoes, err := d.planEmbargoes(authority, next, target, options)
+		embargoes, err := d.addEmbargoes(authority, next, target, options.Published)
 		if err != nil {
 			return err
 		}
-		if source, err = manifest.Build(ctx, sourceDirectory, embargoes.applyTo(options)); err != nil {
+		if source, err = d.buildVersion(ctx, embargoes, sourceDirectory, options); err != nil {
 			return err
 		}
 		if pack.Manifest.Version == 0 && target.Group == "" {
@@ -80,9 +82,13 @@ func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceD
 				return err
 			}
 		}
+		record := packRecord{packFormatVersion, source.Header(), []byte(source.Directory()), source.Table().Encode(), pack.Name, new(pack.Manifest.Version)}
+		if record.Header.Version == pack.Manifest.Version {
+			stored, _ := d.readPackRecord(record.Header.Version) // It may be lost.
+			record.PreviousVersion = stored.PreviousVersion
+		}
 		pack.Manifest = source.Header()
 		next.SetPack(pack)
-		record := packRecord{packFormatVersion, source.Header(), []byte(source.Directory()), source.Table().Encode(), pack.Name}
 		if err := d.replanTakedowns(authority, next, options.Published, record); err != nil {
 			return err
 		}

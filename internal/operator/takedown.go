@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"pollen/internal/operator/config"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
@@ -37,40 +38,52 @@ func (d *Directory) loadTakedownTargets() (takedownTargets, error) {
 	return targets, err
 }
 
-// listDue returns the targets of the takedowns that apply at instant.
+// find returns the target of takedown as of now. Its paths are nil if they are lost.
+func (t takedownTargets) find(takedown catalog.Takedown, now time.Time) takedownTarget {
+	target := t[takedown.ID]
+	target.signed, target.isApplied = takedown, takedown.IsDue(now)
+	return target
+}
+
+// listDue returns the known targets of the takedowns that apply at instant.
 func (t takedownTargets) listDue(takedowns []catalog.Takedown, now, instant time.Time) (due []takedownTarget) {
 	for _, takedown := range takedowns {
-		if takedown.IsDue(instant) {
-			target := t[takedown.ID]
-			target.isApplied = takedown.IsDue(now)
+		if target := t.find(takedown, now); takedown.IsDue(instant) && target.paths != nil {
 			due = append(due, target)
 		}
 	}
 	return due
 }
 
-// PlanTakedown finds the files at or below paths, as of now. The name of a pack precedes its paths.
+// PlanTakedown is PlanTakedownAt for now.
 func (d *Directory) PlanTakedown(paths []string) (TakedownPlan, error) {
+	return d.PlanTakedownAt(paths, time.Time{})
+}
+
+// PlanTakedownAt finds the files at or below paths, for the time at, or for now if that is zero. The name of a pack precedes its paths.
+func (d *Directory) PlanTakedownAt(paths []string, at time.Time) (TakedownPlan, error) {
 	current, now := d.Catalog(), time.Now()
-	for _, pack := range current.ListPacks() {
-		if _, err := d.OpenSource(&pack.Manifest); err != nil {
-			return TakedownPlan{}, fmt.Errorf("first publish the files of version %d again, because this directory does not know them: %w", pack.Manifest.Version, err)
-		}
-	}
 	authority, err := d.LoadAuthority()
 	if err != nil {
 		return TakedownPlan{}, err
 	}
 	targets, targetsErr := d.loadTakedownTargets()
-	histories, err := d.loadFileHistories(authority, current)
+	histories, lostVersions, err := d.loadFileHistories(authority, current)
+	if len(lostVersions) > 0 {
+		return TakedownPlan{}, errors.Join(newLostVersionError(lostVersions[0]), err)
+	}
 	if err := errors.Join(targetsErr, err, checkTakedownPaths(histories, paths)); err != nil {
 		return TakedownPlan{}, err
 	}
-	plan, _ := planTakedown(histories, takedownTarget{paths: paths, version: current.NewestVersion()}, targets.listDue(current.Takedowns, now, now))
+	plan, _ := planTakedown(histories, takedownTarget{paths: paths, version: current.NewestVersion()}, targets.listDue(current.Takedowns, now, cmp.Or(at, now)))
 	if len(plan.Files) == 0 {
 		err = errors.New("each of those files is also published under another path, or only by an earlier release of Pollen; name every copy")
 	}
 	return plan, err
+}
+
+func newLostVersionError(version uint64) error {
+	return fmt.Errorf("first publish the files of version %d again, because this directory does not know them", version)
 }
 
 // AddTakedown signs plan for the time at, or for now if that is zero.
@@ -129,13 +142,49 @@ func (d *Directory) CancelTakedown(number int) error {
 		if next.Takedowns[number-1].IsRetired {
 			return fmt.Errorf(`two catalogs gave the number %d to different takedowns; "pollen takedown" lists their new numbers`, number)
 		}
-		next.Takedowns[number-1] = catalog.Takedown{ID: next.Takedowns[number-1].ID}
-		return nil
+		cancelled := next.Takedowns[number-1]
+		next.Takedowns[number-1] = catalog.Takedown{ID: cancelled.ID}
+		return d.restoreSharedContents(next, cancelled)
 	})
 }
 
-// replanTakedowns makes each scheduled takedown cover what is now at its paths, and nothing that
-// is now published elsewhere. unstored has the version that is being published.
+// restoreSharedContents takes the files of cancelled out of the due takedowns of next, which
+// have them only because cancelled had already taken down the last other copy.
+func (d *Directory) restoreSharedContents(next *catalog.Catalog, cancelled catalog.Takedown) error {
+	now := time.Now()
+	if !cancelled.IsDue(now) {
+		return nil
+	}
+	authority, keyErr := d.LoadAuthority()
+	targets, err := d.loadTakedownTargets()
+	if err := cmp.Or(keyErr, err); err != nil {
+		return err
+	}
+	histories, _, _ := d.loadFileHistories(authority, next) // The digests of a damaged version stay.
+	due := targets.listDue(next.Takedowns, now, now)
+	restored, _ := planTakedown(histories, targets.find(cancelled, now), due)
+	for index, takedown := range next.Takedowns {
+		if target := targets.find(takedown, now); target.isApplied && target.paths != nil {
+			_, isNeeded := planTakedown(histories, target, due)
+			setDigests(next, index, takedown.Digests, func(digest manifest.Digest) bool {
+				return isNeeded[digest] && slices.Contains(restored.digests, digest)
+			})
+		}
+	}
+	return nil
+}
+
+// setDigests gives a takedown the digests that are not excluded, and never cancels it.
+func setDigests(next *catalog.Catalog, index int, digests []manifest.Digest, isExcluded func(manifest.Digest) bool) {
+	digests = slices.DeleteFunc(slices.Clone(digests), func(digest manifest.Digest) bool { return digest == 0 || isExcluded(digest) })
+	if len(digests) == 0 {
+		digests = []manifest.Digest{0} // It matches no file.
+	}
+	next.Takedowns[index].Digests = digests
+}
+
+// replanTakedowns makes each scheduled takedown cover what is now at its paths, and nothing that is now
+// published elsewhere. unstored has the version that is being published, which it refuses if it cannot tell.
 func (d *Directory) replanTakedowns(authority *identity.Authority, next *catalog.Catalog, now time.Time, unstored ...packRecord) error {
 	isScheduled := func(takedown catalog.Takedown) bool { return len(takedown.Digests) > 0 && !takedown.IsDue(now) }
 	if !slices.ContainsFunc(next.Takedowns, isScheduled) {
@@ -145,17 +194,27 @@ func (d *Directory) replanTakedowns(authority *identity.Authority, next *catalog
 	if err != nil {
 		return err
 	}
-	histories, _ := d.loadFileHistories(authority, next, unstored...) // The digests of a damaged version stay in the takedown.
+	histories, lostVersions, _ := d.loadFileHistories(authority, next, unstored...) // The digests of a damaged version stay in the takedown.
+	addsVersion := next.NewestVersion() > d.Catalog().NewestVersion()
 	next.Takedowns = slices.Clone(next.Takedowns)
 	for index, takedown := range next.Takedowns {
-		if target, isKnown := targets[takedown.ID]; isKnown && isScheduled(takedown) {
-			plan, isNeeded := planTakedown(histories, target, targets.listDue(next.Takedowns, now, time.Unix(takedown.Time, 0)))
-			digests := slices.DeleteFunc(plan.appendDigests(takedown.Digests), func(digest manifest.Digest) bool { return digest == 0 || isNeeded[digest] })
-			if len(digests) == 0 {
-				digests = []manifest.Digest{0} // It matches no file, and does not cancel the takedown.
-			}
-			next.Takedowns[index].Digests = digests
+		target := targets.find(takedown, now)
+		if !isScheduled(takedown) || target.paths == nil && !addsVersion {
+			continue
 		}
+		if target.paths == nil {
+			return fmt.Errorf(`this directory has lost the paths of the scheduled takedown %d, which therefore would not cover this version; `+
+				`repeat "pollen takedown" with those paths and --at "%v", and use --cancel %[1]d`, index+1, config.Instant(takedown.Time))
+		}
+		plan, isNeeded := planTakedown(histories, target, targets.listDue(next.Takedowns, now, time.Unix(takedown.Time, 0)))
+		digests := plan.appendDigests(takedown.Digests)
+		if len(lostVersions) > 0 && len(digests) > len(takedown.Digests) { // A lost version may need the added contents.
+			if addsVersion {
+				return fmt.Errorf("this version has files of the scheduled takedown %d; %w", index+1, newLostVersionError(lostVersions[0]))
+			}
+			digests = takedown.Digests
+		}
+		setDigests(next, index, digests, func(digest manifest.Digest) bool { return isNeeded[digest] })
 	}
 	return checkTakedownLimits(next.Takedowns)
 }

@@ -1,15 +1,12 @@
 package operator
 
 import (
-	"errors"
 	"fmt"
 	"maps"
-	"path"
 	"slices"
 	"strings"
 
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -19,159 +16,130 @@ type TakedownPlan struct {
 	Files []manifest.File
 	// SharedPaths stay, because a file that is not taken down has the same contents.
 	SharedPaths []string
+	// MaxKeptSize is the most that the first and the last piece of a file have of it, in bytes.
+	MaxKeptSize int64
 
 	target  takedownTarget
-	digests []manifest.Digest // of Files, as their tables have them
+	digests []manifest.Digest // every public digest that a stored version has for the contents of Files
 }
 
 // takedownTarget is what the operator named, and the newest version at that time.
 type takedownTarget struct {
-	paths     []string
-	version   uint64
-	isApplied bool // so it covers no file that came to one of paths later
+	paths   []string
+	version uint64
+	signed  catalog.Takedown // zero until it is added
+	// isApplied means that it covers no file that came to one of paths later.
+	isApplied bool
 }
 
-func (t takedownTarget) hasPath(filePath string) bool {
-	return slices.ContainsFunc(t.paths, func(ancestor string) bool { return isAtOrBelow(filePath, ancestor) })
+// precedes reports whether t was applied before revision was published.
+func (t takedownTarget) precedes(revision fileRevision) bool {
+	return t.isApplied && revision.version > t.version && (t.signed.Time == 0 || revision.published.Unix() >= t.signed.Time)
+}
+
+// fileSelector finds the files of one target.
+type fileSelector struct {
+	takedownTarget
+	pathSet
+	hasAllDuplicates map[*duplicateSet]bool
+}
+
+func newFileSelector(target takedownTarget) fileSelector {
+	return fileSelector{target, newPathSet(target.paths), map[*duplicateSet]bool{}}
 }
 
 // selects ignores a path that the file had already given up when the operator named it.
-func (t takedownTarget) selects(history *fileHistory) bool {
+func (s fileSelector) selects(history *fileHistory) (isSelected bool) {
 	for index, revision := range history.revisions {
-		if t.isApplied && revision.version > t.version {
+		if s.precedes(revision) {
 			break
+		}
+		if revision.version > s.version {
+			if revision.duplicates != nil {
+				isSelected = s.selectsAll(revision.duplicates)
+			}
+			// The directory that published the lost version knew the file, and kept its digest.
+			isSelected = isSelected || revision.followsLostVersion && slices.Contains(s.signed.Digests, revision.publicDigest)
 		}
 		isLast := index == len(history.revisions)-1
-		if (isLast || history.revisions[index+1].version > t.version) && t.hasPath(revision.Path) {
-			return true
-		}
+		isSelected = isSelected || (isLast || history.revisions[index+1].version > s.version) && s.covers(revision.Path)
 	}
-	return false
+	return isSelected
 }
 
-func isAtOrBelow(filePath, ancestor string) bool {
-	if ancestor == "" {
-		return false
+// selectsAll keeps a moved file if it may be a copy that was always outside the paths.
+func (s fileSelector) selectsAll(duplicates *duplicateSet) bool {
+	hasAll, isKnown := s.hasAllDuplicates[duplicates]
+	if !isKnown {
+		hasAll = !slices.ContainsFunc(duplicates.histories, func(history fileHistory) bool { return !s.selects(&history) })
+		s.hasAllDuplicates[duplicates] = hasAll
 	}
-	ancestor = path.Clean(strings.ReplaceAll(ancestor, `\`, "/"))
-	for filePath != "." && !manifest.IsSameName(filePath, ancestor) {
-		filePath = path.Dir(filePath)
-	}
-	return manifest.IsSameName(filePath, ancestor)
+	return hasAll
 }
 
-// fileHistory is one file of a pack, through its renames and corrections.
-type fileHistory struct {
-	revisions []fileRevision // oldest first
-	isCurrent bool           // the last revision is published
+// selectsLastContents is false for a file that was replaced after the takedown, which members therefore have.
+func (s fileSelector) selectsLastContents(history *fileHistory) bool {
+	return s.selects(history) && slices.ContainsFunc(history.revisions, func(revision fileRevision) bool {
+		return !s.precedes(revision) && revision.Digest == history.getLastFile().Digest
+	})
 }
 
-// fileRevision has the path, size and digest that a file had from version on.
-type fileRevision struct {
-	manifest.File
-	publicDigest manifest.Digest
-	version      uint64
-}
-
-func (h *fileHistory) getLastFile() manifest.File { return h.revisions[len(h.revisions)-1].File }
-
-// loadFileHistories reads every stored version, and then unstored. It leaves out those that are
-// damaged, and returns their errors with the rest.
-func (d *Directory) loadFileHistories(authority *identity.Authority, current *catalog.Catalog, unstored ...packRecord) (all []*fileHistory, err error) {
-	tables, byIndex := map[string]*manifest.Table{}, map[string][]*fileHistory{} // of each pack's last version
-	keys := deriveEmbargoKeys(authority, current).Keys()
-	addVersion := func(record packRecord) error {
-		table, err := manifest.DecodeTable(record.Header, record.Table, keys...)
-		if err != nil {
-			return fmt.Errorf("%s: %w", d.getPackPath(record.Header.Version), err)
-		}
-		histories := continueHistories(table, tables[record.PackName], byIndex[record.PackName])
-		_, isCurrent := current.FindContent(record.Header.ContentID())
-		for index, history := range histories {
-			file := manifest.File{Path: path.Join(record.PackName, table.Files[index].Path), Size: table.Files[index].Size, Digest: table.Files[index].Digest}
-			publicDigest := table.Files[index].PublicDigest()
-			if history.revisions == nil {
-				all = append(all, history)
-			}
-			if history.isCurrent = isCurrent; history.revisions == nil || history.getLastFile() != file || history.revisions[len(history.revisions)-1].publicDigest != publicDigest {
-				history.revisions = append(history.revisions, fileRevision{file, publicDigest, record.Header.Version})
-			}
-		}
-		tables[record.PackName], byIndex[record.PackName] = table, histories
-		return nil
-	}
-	for _, version := range d.listStoredVersions() {
-		if version > d.Catalog().NewestVersion() { // An interrupted command never signed it.
-			break
-		}
-		record, versionErr := d.readPackRecord(version)
-		if versionErr == nil {
-			versionErr = addVersion(record)
-		}
-		err = errors.Join(err, versionErr)
-	}
-	for _, record := range unstored {
-		err = errors.Join(err, addVersion(record))
-	}
-	return all, err
-}
-
-// continueHistories returns, for each file of table, the history of the file in previous with the same
-// contents or path, or else an empty one. previous may be nil.
-func continueHistories(table, previous *manifest.Table, previousHistories []*fileHistory) []*fileHistory {
-	if previous == nil {
-		previous = new(manifest.Table)
-	}
-	histories := make([]*fileHistory, len(table.Files))
-	for index, oldIndex := range table.MatchFiles(previous) {
-		file := table.Files[index]
-		if oldIndex >= 0 && (file.Path == previous.Files[oldIndex].Path || file.HasSameDigest(previous.Files[oldIndex])) {
-			histories[index] = previousHistories[oldIndex]
-		} else {
-			histories[index] = new(fileHistory)
-		}
-	}
-	return histories
-}
-
-// planTakedown finds the files of target. Those that one of earlier selects protect no contents.
+// planTakedown finds the files of target. Those that one of earlier selects protect no contents. It decides on the
+// digests of the plaintext, because each embargo gives contents another public one. isNeeded has public digests.
 func planTakedown(histories []*fileHistory, target takedownTarget, earlier []takedownTarget) (plan TakedownPlan, isNeeded map[manifest.Digest]bool) {
-	selected, isNeeded := map[manifest.File][]manifest.Digest{}, map[manifest.Digest]bool{}
+	own, others := newFileSelector(target), []fileSelector{}
+	for _, other := range earlier {
+		others = append(others, newFileSelector(other))
+	}
+	selected, isShared, isDeleted := map[manifest.File]bool{}, map[manifest.Digest]bool{}, map[manifest.Digest]bool{}
 	for _, history := range histories {
-		isSelected := target.selects(history)
+		isSelected := own.selects(history)
 		for _, revision := range history.revisions {
-			// Members delete a file without a digest as an earlier version of the current one.
-			if revision.Digest != 0 && (isSelected || target.hasPath(revision.Path)) {
-				selected[revision.File] = append(selected[revision.File], revision.publicDigest)
+			// Members delete a file without a digest as a retained file of an earlier version.
+			if revision.Digest != 0 && (isSelected || own.covers(revision.Path)) {
+				selected[revision.File] = true
+				plan.MaxKeptSize = max(plan.MaxKeptSize, min(revision.Size, 2*int64(revision.pieceSize)))
 			}
 		}
-		if history.isCurrent && !isSelected && !slices.ContainsFunc(earlier, func(other takedownTarget) bool { return other.selects(history) }) {
-			last := history.revisions[len(history.revisions)-1]
-			isNeeded[last.Digest], isNeeded[last.publicDigest] = true, true
+		if history.isCurrent && !isSelected && !slices.ContainsFunc(others, func(other fileSelector) bool { return other.selectsLastContents(history) }) {
+			isShared[history.getLastFile().Digest] = true
 		}
 	}
-	plan.target = target
+	plan.target, isNeeded = target, map[manifest.Digest]bool{}
 	for _, file := range slices.SortedFunc(maps.Keys(selected), func(a, b manifest.File) int { return strings.Compare(a.Path, b.Path) }) {
-		if isNeeded[file.Digest] {
+		if isShared[file.Digest] {
 			plan.SharedPaths = append(plan.SharedPaths, file.Path)
 		} else {
-			plan.Files, plan.digests = append(plan.Files, file), append(plan.digests, selected[file]...)
+			plan.Files, isDeleted[file.Digest] = append(plan.Files, file), true
+		}
+	}
+	for _, history := range histories {
+		for _, revision := range history.revisions {
+			if isDeleted[revision.Digest] {
+				plan.digests = append(plan.digests, revision.publicDigest)
+			} else if isShared[revision.Digest] {
+				isNeeded[revision.publicDigest] = true
+			}
 		}
 	}
 	return plan, isNeeded
 }
 
 func checkTakedownPaths(histories []*fileHistory, paths []string) error {
-	for _, ancestor := range paths {
-		isFound := false
-		for _, history := range histories {
-			if file := history.getLastFile(); history.isCurrent && file.Digest == 0 && isAtOrBelow(file.Path, ancestor) {
-				return fmt.Errorf("%q was published by an earlier release of Pollen; first publish any correction of its pack that still has this file", file.Path)
-			}
-			isFound = isFound || slices.ContainsFunc(history.revisions, func(revision fileRevision) bool { return isAtOrBelow(revision.Path, ancestor) })
+	named, isFound := newPathSet(paths), map[string]bool{}
+	for _, history := range histories {
+		if file := history.getLastFile(); history.isCurrent && file.Digest == 0 && named.covers(file.Path) {
+			return fmt.Errorf("%q was published by an earlier release of Pollen; first publish any correction of its pack that still has this file", file.Path)
 		}
-		if !isFound {
-			return fmt.Errorf("no published version has a file at or below %q; the path of a named pack begins with its name", ancestor)
+		for _, revision := range history.revisions {
+			for ancestor := range listAncestors(revision.Path) {
+				isFound[ancestor] = true
+			}
+		}
+	}
+	for _, typed := range paths {
+		if !isFound[normalizePath(typed)] {
+			return fmt.Errorf("no published version has a file at or below %q; the path of a named pack begins with its name", typed)
 		}
 	}
 	return nil

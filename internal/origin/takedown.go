@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"slices"
 	"time"
 
 	"pollen/internal/protocol/bitmap"
@@ -17,13 +18,15 @@ func (d *distribution) applyTakedownsLocked(now time.Time) {
 	}
 }
 
-// findWithdrawnPieces returns the pieces in which every file has one of digests, which are ascending.
+// findWithdrawnPieces returns the pieces in which every file has one of digests, which are ascending. Only the
+// public digest counts: a member without the key knows no other, and would wait for the pieces forever.
 func findWithdrawnPieces(source *manifest.Source, digests []manifest.Digest) *bitmap.Bitmap {
 	header := source.Header()
 	withdrawn, needed := bitmap.New(header.PieceCount()), bitmap.New(header.PieceCount())
 	for _, file := range source.Table().Files {
+		_, isListed := slices.BinarySearch(digests, file.PublicDigest())
 		for piece, end := header.PieceRange(file); piece < end; piece++ {
-			if !file.IsListedIn(digests) {
+			if !isListed || file.Digest == 0 {
 				needed.Set(piece)
 				withdrawn.Clear(piece)
 			} else if !needed.Has(piece) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"pollen/internal/operator"
 	"pollen/internal/peer/originclient"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
@@ -38,4 +39,17 @@ func TestTakenDownFileIsNotGrantedUntilThatIsCancelled(t *testing.T) {
 	}
 	signTakedown()
 	f.waitUntil("the member is complete", member.isComplete)
+}
+
+func TestOnlyThePublicDigestWithdrawsAnEncryptedFile(t *testing.T) {
+	f := newFixture(t, smallPackSize, "100MB/s", 1)
+	f.writeFile("premiere", smallPackSize)
+	source, err := f.directory.PublishPack(t.Context(), operator.PackOptions{Embargoes: []string{"premiere"}}, f.sourcePath, manifest.BuildOptions{})
+	f.checkError(err)
+	file := source.Table().Files[4]
+	for digest, expected := range map[manifest.Digest]bool{file.Digest: false, file.PublicDigest(): true} {
+		if actual := findWithdrawnPieces(source, []manifest.Digest{digest}).Count() > 0; actual != expected {
+			t.Errorf("digest %x of %+v: actual withdrawal %t, expected %t", digest, file, actual, expected)
+		}
+	}
 }

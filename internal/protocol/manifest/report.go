@@ -1,12 +1,8 @@
 package manifest
 
 import (
-	"cmp"
 	"context"
-	"maps"
 	"slices"
-
-	"pollen/internal/protocol/embargo"
 )
 
 // ChangeKind says what a new version does to a file.
@@ -55,13 +51,10 @@ type Report struct {
 	// BlankPaths those that both start and end with zeros.
 	Incomplete []PathProblem
 	BlankPaths []string
-	// ExposedPaths lists the new files that repeat contents under another embargo. The caller sets it.
-	ExposedPaths []string
+	// Escapes lists the new files that may belong to an embargo which does not cover them. The caller sets it.
+	Escapes []PathProblem
 	// MayUseReleasedKey, which the caller also sets, means that a new file joins an embargo that may have ended.
 	MayUseReleasedKey bool
-	// LeftEmbargoes has the path of a file that an embargo has lost, if the version has a new
-	// file outside that embargo, which may be the same film under another name.
-	LeftEmbargoes map[embargo.ID]string
 }
 
 // reviewSource passes the report on source to options.Review.
@@ -79,7 +72,6 @@ func reviewSource(ctx context.Context, source *Source, omissions Omissions, opti
 			return err
 		}
 		report.addChanges(c, options.Earlier)
-		report.findLeftEmbargoes(options.Previous.table)
 		report.PatchSize, report.TradedSize = source.estimateTransfer(options.Previous)
 		for _, change := range slices.Concat(report.Changes[Changed], report.Changes[Added]) {
 			newFiles = append(newFiles, change.File)
@@ -106,8 +98,12 @@ func (r *Report) addChanges(c *comparison, earlier []*Source) {
 			continue
 		}
 		hasPredecessor[successor] = true
+		file := c.next.table.Files[successor]
+		if (previous.Encryption != nil || file.Encryption != nil) && previous.PublicDigest() != file.PublicDigest() {
+			difference.size = previous.Size // Other contents or another key change all of the ciphertext.
+		}
 		r.LostSize += difference.size
-		switch file := c.next.table.Files[successor]; {
+		switch {
 		case file.Path != previous.Path:
 			addChange(Moved, FileChange{file, previous.Path})
 			if !slices.ContainsFunc(earlier, func(version *Source) bool { return version.table.findFile(file) >= 0 }) {
@@ -124,19 +120,4 @@ func (r *Report) addChanges(c *comparison, earlier []*Source) {
 			addChange(Added, FileChange{File: file})
 		}
 	}
-}
-
-func (r *Report) findLeftEmbargoes(previous *Table) {
-	r.LeftEmbargoes = map[embargo.ID]string{}
-	isOutside := func(id embargo.ID) func(FileChange) bool {
-		return func(change FileChange) bool { return change.Encryption == nil || change.Encryption.Embargo != id }
-	}
-	for _, change := range slices.Concat(r.Changes[Withdrawn], r.Changes[Moved]) {
-		index, _ := previous.FindPath(cmp.Or(change.PreviousPath, change.Path))
-		if former := previous.Files[index]; former.Encryption != nil && (change.PreviousPath == "" || isOutside(former.Encryption.Embargo)(change)) {
-			r.LeftEmbargoes[former.Encryption.Embargo] = former.Path
-		}
-	}
-	newFiles := slices.Concat(r.Changes[Added], r.Changes[Moved])
-	maps.DeleteFunc(r.LeftEmbargoes, func(id embargo.ID, _ string) bool { return !slices.ContainsFunc(newFiles, isOutside(id)) })
 }

@@ -1,0 +1,136 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"time"
+
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/manifest"
+)
+
+// fileHistory is one file of a pack, through its renames and corrections.
+type fileHistory struct {
+	revisions []fileRevision // oldest first
+	isCurrent bool           // the last revision is published
+}
+
+// fileRevision has the path, size and digest that a file had from version on.
+type fileRevision struct {
+	manifest.File
+	publicDigest manifest.Digest
+	version      uint64
+	published    time.Time
+	pieceSize    int
+	// followsLostVersion means that the file may have had any path and contents just before version.
+	followsLostVersion bool
+	// duplicates is nil unless the file was moved, and may have been any of them.
+	duplicates *duplicateSet
+}
+
+// duplicateSet has the histories until then of files with equal contents that all left their paths in one version.
+type duplicateSet struct{ histories []fileHistory }
+
+func (h *fileHistory) getLastFile() manifest.File { return h.revisions[len(h.revisions)-1].File }
+
+// packHistory is the last version of a pack that has been read.
+type packHistory struct {
+	header    manifest.Header
+	table     *manifest.Table
+	histories []*fileHistory // by index in table.Files
+}
+
+// loadFileHistories reads every stored version, and then unstored. It leaves out those that are damaged, and
+// returns their errors with the rest. lostVersions are the versions of current that it has not read.
+func (d *Directory) loadFileHistories(authority *identity.Authority, current *catalog.Catalog, unstored ...packRecord) (all []*fileHistory, lostVersions []uint64, err error) {
+	packs, keys := map[string]packHistory{}, deriveEmbargoKeys(authority, current).Keys()
+	var lastVersion, lastMissingVersion uint64
+	addVersion := func(record packRecord) error {
+		header, previous := record.Header, packs[record.PackName]
+		table, err := manifest.DecodeTable(header, record.Table, keys...)
+		if err != nil {
+			return fmt.Errorf("%s: %w", d.getPackPath(header.Version), err)
+		}
+		if header.Version > lastVersion+1 {
+			lastMissingVersion = header.Version - 1
+		}
+		followsLostVersion := lastMissingVersion > previous.header.Version
+		if record.PreviousVersion != nil {
+			followsLostVersion = *record.PreviousVersion != previous.header.Version
+		}
+		histories, duplicates := previous.continueHistories(table)
+		_, isCurrent := current.FindContent(header.ContentID())
+		for index, history := range histories {
+			file := manifest.File{Path: path.Join(record.PackName, table.Files[index].Path), Size: table.Files[index].Size, Digest: table.Files[index].Digest}
+			publicDigest := table.Files[index].PublicDigest()
+			if history.revisions == nil {
+				all = append(all, history)
+			}
+			if history.isCurrent = isCurrent; history.revisions == nil || history.getLastFile() != file || history.revisions[len(history.revisions)-1].publicDigest != publicDigest {
+				history.revisions = append(history.revisions, fileRevision{file, publicDigest, header.Version, header.Published, header.PieceSize, followsLostVersion, duplicates[index]})
+			}
+		}
+		packs[record.PackName], lastVersion = packHistory{header, table, histories}, header.Version
+		return nil
+	}
+	versions := d.listStoredVersions()
+	for _, record := range unstored {
+		versions = append(versions, record.Header.Version)
+	}
+	slices.Sort(versions)
+	for _, version := range slices.Compact(versions) {
+		var record packRecord
+		var versionErr error
+		if index := slices.IndexFunc(unstored, func(record packRecord) bool { return record.Header.Version == version }); index >= 0 {
+			record = unstored[index]
+		} else if version > d.Catalog().NewestVersion() { // An interrupted command never signed it.
+			continue
+		} else {
+			record, versionErr = d.readPackRecord(version)
+		}
+		if versionErr == nil {
+			versionErr = addVersion(record)
+		}
+		err = errors.Join(err, versionErr)
+	}
+	for _, pack := range current.ListPacks() {
+		if packs[pack.Name].header.ContentID() != pack.Manifest.ContentID() {
+			lostVersions = append(lostVersions, pack.Manifest.Version)
+		}
+	}
+	return all, lostVersions, err
+}
+
+// continueHistories returns, for each file of table, the history of the file in p with the same contents
+// or path, or else an empty one, and the value of fileRevision.duplicates. p may be zero.
+func (p packHistory) continueHistories(table *manifest.Table) (histories []*fileHistory, duplicates []*duplicateSet) {
+	previous := p.table
+	if previous == nil {
+		previous = new(manifest.Table)
+	}
+	departed := map[manifest.Digest]*duplicateSet{}
+	for index, former := range previous.Files {
+		if former.Digest != 0 && !former.HasSameDigest(findFileAt(table, former.Path)) {
+			if departed[former.Digest] == nil {
+				departed[former.Digest] = new(duplicateSet)
+			}
+			departed[former.Digest].histories = append(departed[former.Digest].histories, *p.histories[index])
+		}
+	}
+	histories, duplicates = make([]*fileHistory, len(table.Files)), make([]*duplicateSet, len(table.Files))
+	for index, oldIndex := range table.MatchFiles(previous) {
+		file := table.Files[index]
+		if oldIndex < 0 || file.Path != previous.Files[oldIndex].Path && !file.HasSameDigest(previous.Files[oldIndex]) {
+			histories[index] = new(fileHistory)
+			continue
+		}
+		histories[index] = p.histories[oldIndex]
+		if set := departed[file.Digest]; file.Path != previous.Files[oldIndex].Path && len(set.histories) > 1 {
+			duplicates[index] = set
+		}
+	}
+	return histories, duplicates
+}
