@@ -39,7 +39,7 @@ func (i *inheritance) followRenames() {
 		if former == "" {
 			return
 		}
-		if paths[foldPath(former)] != former {
+		if paths[manifest.FoldPath(former)] != former {
 			delete(i.rules, former)
 		}
 		i.rules.setRule(current, i.oldRules.findRule(former))

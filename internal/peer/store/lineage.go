@@ -37,11 +37,11 @@ func (g *lineage) matchPaths() {
 		if parent := g.directories[path.Dir(name)]; parent != "" {
 			name = path.Join(parent, path.Base(name))
 		}
-		return oldPaths[foldPath(name)]
+		return oldPaths[manifest.FoldPath(name)]
 	}
 	for _, directory := range g.current.listDirectories() {
 		former := findByName(directory)
-		if origin := origins[directory]; former == "" && paths[foldPath(origin)] == "" {
+		if origin := origins[directory]; former == "" && paths[manifest.FoldPath(origin)] == "" {
 			former = origin
 		}
 		g.directories[directory] = former

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/manifest"
 )
 
 // An occupant is a file or directory that must leave its path, but is locked or has no free edited
@@ -80,17 +81,17 @@ func (p *pack) hasLockedOccupant() bool { return len(p.occupants.listLockedPaths
 func (p *pack) setOccupants(occupants occupantList) error {
 	p.occupants, p.occupiedPaths = occupants, map[string]bool{}
 	for _, ancestor := range addAncestors(slices.Collect(maps.Keys(occupants))) {
-		p.occupiedPaths[foldPath(ancestor)] = false
+		p.occupiedPaths[manifest.FoldPath(ancestor)] = false
 	}
 	for tablePath := range occupants {
-		p.occupiedPaths[foldPath(tablePath)] = true
+		p.occupiedPaths[manifest.FoldPath(tablePath)] = true
 	}
 	return p.writeOccupants(occupants)
 }
 
 // isDirectoryOccupied reports whether an occupant has the path of directory or of an ancestor.
 func (p *pack) isDirectoryOccupied(directory string) bool {
-	return len(p.occupants) > 0 && slices.ContainsFunc(addAncestors([]string{foldPath(directory)}), func(name string) bool { return p.occupiedPaths[name] })
+	return len(p.occupants) > 0 && slices.ContainsFunc(addAncestors([]string{directory}), func(name string) bool { return p.occupiedPaths[manifest.FoldPath(name)] })
 }
 
 // isOccupied reports whether an occupant is at, above or below a final path.
@@ -99,7 +100,7 @@ func (p *pack) isOccupied(fileIndex int) bool {
 		return false
 	}
 	tablePath := p.table.Files[fileIndex].Path
-	_, isOccupied := p.occupiedPaths[foldPath(tablePath)]
+	_, isOccupied := p.occupiedPaths[manifest.FoldPath(tablePath)]
 	return isOccupied || p.isDirectoryOccupied(path.Dir(tablePath))
 }
 

@@ -8,9 +8,8 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/text/unicode/norm"
-
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/manifest"
 )
 
 // Preference is what a member has asked for a file, or for all files of a directory.
@@ -61,7 +60,7 @@ func SetPreference(fileSystem disk.FS, stateDirectory string, preference Prefere
 			if relative, err := filepath.Rel(layout.outputDirectory, text); err == nil && filepath.IsAbs(text) {
 				text = relative
 			}
-			if tablePath, exists := tablePaths[path.Clean(foldPath(strings.ReplaceAll(text, `\`, "/")))]; exists && text != "" {
+			if tablePath, exists := tablePaths[manifest.FoldPath(path.Clean(strings.ReplaceAll(text, `\`, "/")))]; exists && text != "" {
 				added[layoutIndex], isKnown[index] = append(added[layoutIndex], rule{Path: tablePath, choice: choice{Preference: preference}}), true
 			}
 		}
@@ -77,18 +76,15 @@ func SetPreference(fileSystem disk.FS, stateDirectory string, preference Prefere
 	return ExplainNoSpace(err)
 }
 
-// foldPath removes the differences of letter case and Unicode normalization. No two paths of
-// a table differ only in those.
-func foldPath(text string) string { return norm.NFC.String(strings.ToLower(text)) }
-
-// indexFoldedPaths returns the paths of the root and of all files and directories, by their foldPath.
+// indexFoldedPaths returns the paths of the root and of all files and directories, by their
+// manifest.FoldPath, which is unique within a table.
 func (l *layout) indexFoldedPaths() map[string]string {
 	paths := map[string]string{".": "."}
 	for _, directory := range l.listDirectories() {
-		paths[foldPath(directory)] = directory
+		paths[manifest.FoldPath(directory)] = directory
 	}
 	for _, file := range l.table.Files {
-		paths[foldPath(file.Path)] = file.Path
+		paths[manifest.FoldPath(file.Path)] = file.Path
 	}
 	return paths
 }
