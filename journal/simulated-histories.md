@@ -153,7 +153,7 @@ Seeds 800000 to 809999 then had 5 failures, which are not diagnosed:
 
 | Seeds | Symptom |
 |---|---|
-| Choice 800401, 805627 | Files stay in the output at paths that the version no longer has. The first replays, also on f9c0a93: three crashes interrupt a migration, the last while it retires the older version |
+| Choice 800401, 805627 | Files stay in the output at paths that the version no longer has. The first replays, also on f9c0a93: three crashes interrupt a migration, the last while it retires the older version. [Since fixed](bug-copied-directory-then-correction.md) |
 | Live 807505 | A viewer neither played a segment nor reported it missed |
 | FalseNeed 801739, 804599 | A liar got one uneven swap |
 

@@ -49,7 +49,10 @@ func verifyDirectory(ctx context.Context, directory, stateDirectory string) (sto
 		return store.Verify(ctx, disk.OS{}, stateDirectory, directory)
 	}
 	report, err := readMemberState(directory, func(stateDirectory string) (store.Report, error) {
-		return store.Verify(ctx, disk.OS{}, stateDirectory, "")
+		if stateDirectory == directory {
+			return store.Verify(ctx, disk.OS{}, stateDirectory, "")
+		}
+		return store.Verify(ctx, disk.OS{}, stateDirectory, directory)
 	})
 	if errors.Is(err, store.ErrNoPack) {
 		err = fmt.Errorf("%w; if join was given --state, give it to verify too", err)

@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"os"
 	"slices"
 	"time"
@@ -133,7 +134,18 @@ func (m *memberPack) openDownload(ctx context.Context, current *catalog.Catalog,
 		Random:          p.random,
 		OnStatusChange:  p.notifyProgress,
 	})
-	return active, disk.IsInaccessible(err) && errors.As(err, new(*os.LinkError)), err
+	return active, err != nil && m.isStorageFaultTransient(err), err
+}
+
+// isStorageFaultTransient reports whether a store that failed to open is to pause. At a first start,
+// most faults instead mean that the output directory was badly chosen.
+func (m *memberPack) isStorageFaultTransient(err error) bool {
+	config := m.peer.config
+	isRenameError := errors.As(err, new(*os.LinkError))
+	if _, state := m.getState(); store.EstimateProgress(config.Host.FS(), config.StateDirectory, m.name, state.published.Manifest).HeldBytes == 0 {
+		return isRenameError && disk.IsInaccessible(err)
+	}
+	return isRenameError || errors.As(err, new(*fs.PathError)) || errors.As(err, new(*store.OutputInUseError))
 }
 
 // runDownload trades until the version is replaced or ctx is done, and then lets

@@ -21,6 +21,8 @@ type OutputStatus struct {
 // DownloadAgain gives up the files in an unavailable output directory. It changes
 // nothing if the directory is present.
 func (p *Peer) DownloadAgain() error {
+	p.moveMutex.Lock()
+	defer p.moveMutex.Unlock()
 	return store.ResetOutput(p.config.Host.FS(), p.config.StateDirectory, p.config.OutputDirectory)
 }
 

@@ -53,8 +53,8 @@ func (p *pack) retryBlockedFiles() {
 }
 
 // listBlockingFiles returns Status.LockedFiles and Status.EditedFiles.
-func (p *pack) listBlockingFiles() (locked, edited []string) {
-	for _, path := range sortUnique(slices.AppendSeq(p.occupants.listLockedPaths(), maps.Values(p.blocked))) {
+func (p *pack) listBlockingFiles(leftoverPaths []string) (locked, edited []string) {
+	for _, path := range sortUnique(slices.AppendSeq(append(p.occupants.listLockedPaths(), leftoverPaths...), maps.Values(p.blocked))) {
 		if p.occupants.isEdit(path) {
 			edited = append(edited, path)
 		} else {

@@ -98,9 +98,8 @@ func (s *source) findDeliveredFiles(occupants occupantList) *bitmap.Bitmap {
 	delivered := s.findReturningFiles()
 	for index, metadata := range s.readMetadata() {
 		first, end := s.header.PieceRange(s.table.Files[index])
-		wasFinished := metadata != verifiedMetadata{} && metadata.Size != removedSize
 		isStored := s.states[index] == stateRetained || occupants.isLocked(s.table.Files[index].Path)
-		if s.states[index].isFinalized() || isStored && wasFinished && s.record.held.CountRange(first, end) >= end-first-edgePieceCount {
+		if s.states[index].isFinalized() || isStored && metadata.wasFinished() && s.record.held.CountRange(first, end) >= end-first-edgePieceCount {
 			delivered.Set(index)
 		}
 	}

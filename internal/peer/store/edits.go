@@ -130,6 +130,11 @@ func (l *layout) hasFreeEditedName(tablePath string, size int64) bool {
 // keepEdit durably renames the file at tablePath to the first free one of limit edited names, or
 // deletes it if an earlier one has the same bytes.
 func (l *layout) keepEdit(tablePath string, limit int) error {
+	if isFile, _ := l.isRegularFile(l.getOutputPath(tablePath)); isFile {
+		if err := l.checkReadable(l.getOutputPath(tablePath)); err != nil {
+			return err // Only its contents can show that it is an edit.
+		}
+	}
 	for editedPath := range l.listEditedPaths(tablePath, limit) {
 		err := l.RenameExclusive(l.getOutputPath(tablePath), editedPath)
 		if errors.Is(err, fs.ErrExist) && l.isDurableCopy(editedPath, l.getOutputPath(tablePath)) {

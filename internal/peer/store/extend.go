@@ -26,9 +26,11 @@ func (l *layout) needsGradualExtension() bool {
 }
 
 // supportsHoles reports whether the volume of the partial files is known to allocate no unwritten bytes.
-func (l *layout) supportsHoles() bool {
+func (l *layout) supportsHoles() bool { return l.supportsHolesAt(l.getCopyPath()) }
+
+// supportsHolesAt overwrites and removes the file at probePath.
+func (l location) supportsHolesAt(probePath string) bool {
 	const probeSize = 1 << 20
-	probePath := l.getCopyPath()
 	err := l.useFileAt(probePath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600, func(file disk.File) error { return file.Truncate(probeSize) })
 	allocatedSize, sizeErr := l.AllocatedSize(probePath)
 	return errors.Join(err, sizeErr, l.Remove(probePath)) == nil && allocatedSize < probeSize

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"runtime"
 
 	"pollen/internal/platform/disk"
@@ -124,4 +125,13 @@ func readInto(data []byte, offset int64) func(disk.File) error {
 		_, err := file.ReadAt(data, offset)
 		return err
 	}
+}
+
+// listEntryPaths returns the paths of the entries of directory, or none if it is unreadable.
+func (l location) listEntryPaths(directory string) []string {
+	paths, _ := l.ListDirectory(directory)
+	for index, name := range paths {
+		paths[index] = filepath.Join(directory, name)
+	}
+	return paths
 }

@@ -41,10 +41,10 @@ func (p *pack) makeParents(files ...int) error {
 }
 
 // inspectFinalPath fails unless a file of the right size is at the final path.
-func (p *pack) inspectFinalPath(fileIndex int) (disk.Info, error) {
-	info, err := p.Lstat(p.getFinalPath(fileIndex))
-	if err == nil && (!info.Type.IsRegular() || info.Size != p.table.Files[fileIndex].Size) {
-		err = &ConflictError{p.getFinalPath(fileIndex), info}
+func (l *layout) inspectFinalPath(fileIndex int) (disk.Info, error) {
+	info, err := l.Lstat(l.getFinalPath(fileIndex))
+	if err == nil && (!info.Type.IsRegular() || info.Size != l.table.Files[fileIndex].Size) {
+		err = &ConflictError{l.getFinalPath(fileIndex), info}
 	}
 	return info, err
 }

@@ -32,6 +32,10 @@ func (s *Store) loadInitialState() (err error) {
 	if packDirectory := s.version.getPackDirectory(); s.config.PackName != "" {
 		directories = append(directories, packDirectory, filepath.Dir(packDirectory))
 	}
+	// A migration trusts the records and the retirements that a killed process may not have synced.
+	for _, stored := range append(slices.Clone(s.superseded), s.version) {
+		directories = append(directories, stored.getStatePath(recordFileName))
+	}
 	if err := location.syncParents(directories...); err != nil {
 		return err
 	}

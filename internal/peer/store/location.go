@@ -48,25 +48,37 @@ func prepareLocation(fileSystem disk.FS, stateDirectory, outputDirectory string)
 	if err := requested.checkStatePresent(); err != nil {
 		return location{}, err
 	}
-	if err := requested.prepareOutput(); err != nil {
+	if err := cmp.Or(requested.checkOutputUsable(), requested.checkOutputIsFree()); err != nil {
 		return location{}, err
 	}
 	bound, err := readLocation(fileSystem, requested.stateDirectory)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && bound.outputDirectory != requested.outputDirectory {
 		err = requested.bindDirectories()
 	}
-	return requested, err
+	if err != nil {
+		return location{}, err
+	}
+	return requested, requested.writeMarker()
 }
 
-func (l location) prepareOutput() error {
-	presenceErr := l.checkOutputPresent()
+func (l location) checkOutputUsable() error {
+	presenceErr := l.findOutput()
 	if !errors.Is(presenceErr, ErrOutputUnavailable) {
 		return presenceErr
 	}
 	if layouts, err := l.listLayouts(); len(layouts) > 0 || err != nil {
 		return cmp.Or(err, presenceErr)
 	}
-	return l.writeMarker()
+	return nil
+}
+
+// ReadOutputDirectory returns the directory that stateDirectory was last used with, or "" if that is unknown.
+func ReadOutputDirectory(fileSystem disk.FS, stateDirectory string) string {
+	bound, err := readLocation(fileSystem, stateDirectory)
+	if err != nil {
+		return ""
+	}
+	return bound.outputDirectory
 }
 
 func readLocation(fileSystem disk.FS, stateDirectory string) (location, error) {
@@ -78,8 +90,12 @@ func readLocation(fileSystem disk.FS, stateDirectory string) (location, error) {
 	return location{FS: fileSystem, stateDirectory: stateDirectory, outputDirectory: outputDirectory}, err
 }
 
+// bindDirectories adopts a directory that the member has moved or copied. A copy may be older than the record.
 func (l location) bindDirectories() error {
 	if err := l.restrictOwnership((*layout).listUnmodifiedFiles); err != nil {
+		return err
+	}
+	if err := errors.Join(l.adoptLeftovers(), l.reconcilePartialFiles(nil)); err != nil {
 		return err
 	}
 	return l.writeOutputFile()
@@ -97,7 +113,7 @@ func (l location) isStateInOutput() bool { return filepath.Dir(l.stateDirectory)
 
 // restrictOwnership durably clears record.owned for all but the files of listOwnFiles. The held
 // pieces remain, so any other file with the right bytes is hashed and owned again.
-func (l location) restrictOwnership(listOwnFiles func(*layout) []int) error {
+func (l location) restrictOwnership(listOwnFiles func(*layout) ([]int, error)) error {
 	versions, err := l.listAllVersions()
 	if err != nil {
 		return err
@@ -105,8 +121,9 @@ func (l location) restrictOwnership(listOwnFiles func(*layout) []int) error {
 	for _, version := range versions {
 		stored, found, err := version.readRecord()
 		if found {
-			stored.owned = version.filterOwned(stored.owned, listOwnFiles)
-			err = version.createRecord(stored)
+			if stored.owned, err = version.filterOwned(stored.owned, listOwnFiles); err == nil {
+				err = version.createRecord(stored)
+			}
 		}
 		if err != nil {
 			return err
@@ -115,28 +132,30 @@ func (l location) restrictOwnership(listOwnFiles func(*layout) []int) error {
 	return nil
 }
 
-func (v *version) filterOwned(owned *bitmap.Bitmap, listOwnFiles func(*layout) []int) *bitmap.Bitmap {
+func (v *version) filterOwned(owned *bitmap.Bitmap, listOwnFiles func(*layout) ([]int, error)) (*bitmap.Bitmap, error) {
 	kept := bitmap.New(owned.Len())
 	layout, err := v.readLayout()
 	if err != nil {
-		return kept // Clearing record.owned is always safe.
+		return kept, nil // hasDeliveredFile then decides by the contents.
 	}
-	for _, index := range listOwnFiles(layout) {
+	files, err := listOwnFiles(layout)
+	for _, index := range files {
 		if owned.Has(index) {
 			kept.Set(index)
 		}
 	}
-	return kept
+	return kept, err
 }
 
-// listUnmodifiedFiles recognizes the files after the member has moved the directory.
-func (l *layout) listUnmodifiedFiles() (files []int) {
+// listUnmodifiedFiles recognizes the files after the member has moved the directory, by their
+// timestamps or, since a copy may have new ones, by their first and last bytes.
+func (l *layout) listUnmodifiedFiles() (files []int, err error) {
 	for index, metadata := range l.readMetadata() {
-		if l.isUnmodified(index, metadata) {
+		if l.isUnmodified(index, metadata) || l.hasVerifiedEdges(index, metadata) {
 			files = append(files, index)
 		}
 	}
-	return files
+	return files, l.findOutput()
 }
 
 // syncParents makes the names of directories durable: a killed process may have

@@ -37,11 +37,23 @@ func (s verifiedMetadata) matchesInfo(info disk.Info) bool {
 	return disk.Info{Size: s.Size, Modified: s.Modified, Changed: s.Changed} == info
 }
 
+// wasFinished reports whether the file was given its final path, and has not been removed since.
+func (s verifiedMetadata) wasFinished() bool { return s != verifiedMetadata{} && s.Size != removedSize }
+
 // isUnmodified reports whether the file at a final path has the size and the modification time
 // of metadata. Unlike the change time, these outlast a rename or an unlink of another name.
 func (l *layout) isUnmodified(fileIndex int, metadata verifiedMetadata) bool {
 	info, err := l.Lstat(l.getFinalPath(fileIndex))
 	return err == nil && info.Size == metadata.Size && info.Modified == metadata.Modified
+}
+
+// hasVerifiedEdges reports whether the file at a final path has the size and the EdgeChecksum of metadata.
+func (l *layout) hasVerifiedEdges(fileIndex int, metadata verifiedMetadata) bool {
+	if !metadata.wasFinished() || !l.hasExpectedSize(fileIndex) {
+		return false
+	}
+	checksum, err := l.getFile(fileIndex).computeEdgeChecksum()
+	return err == nil && checksum == metadata.EdgeChecksum
 }
 
 // findEdges returns the offsets in f at which its first piece ends and its last one starts.

@@ -151,15 +151,15 @@ func openSource(older matchedVersion) (*source, error) {
 	if ignoreNotExist(err) != nil {
 		return nil, err
 	}
-	s, isRetired := &source{older, record, make([]fileState, len(older.table.Files))}, older.isRetired()
+	s, owner := &source{older, record, make([]fileState, len(older.table.Files))}, older.newOwnership(record)
 	for index := range s.states {
 		_, exists := slices.BinarySearch(partialNames, strconv.Itoa(index))
-		if !exists && record.owned.Has(index) {
-			if exists, err = s.isFileAtFinalPath(index); err != nil {
+		if !exists {
+			if exists, err = owner.hasDeliveredFile(index); err != nil {
 				return nil, err
 			}
 			s.applyEvent(index, eventFound)
-		} else if isRetired {
+		} else if owner.isRetired {
 			s.applyEvent(index, eventSuperseded)
 		}
 		if !exists {
@@ -332,19 +332,19 @@ func (m *migration) inheritSpool(from *source) func(*spool) error {
 	}
 }
 
-// spoolPieces copies pieces that the new version may overwrite into the spool, because
-// they may be owed. It omits those that are unreadable.
-func (s *source) spoolPieces(pieces []int) error {
+// spoolPieces durably copies pieces into the spool, before their files are overwritten or
+// deleted. It omits those that are unreadable.
+func (l *layout) spoolPieces(pieces []int) error {
 	if len(pieces) == 0 {
 		return nil
 	}
-	spool, err := openSpool(s.version)
+	spool, err := openSpool(l.version)
 	if err != nil {
 		return err
 	}
-	reader, buffer := s.newFinder(nil), make([]byte, s.header.PieceSize)
+	reader, buffer := l.newFinder(nil), make([]byte, l.header.PieceSize)
 	for _, piece := range slices.DeleteFunc(pieces, spool.held.Has) {
-		data := buffer[:s.header.PieceLength(piece)]
+		data := buffer[:l.header.PieceLength(piece)]
 		proof, err := reader.readPiece(piece, data)
 		if err != nil {
 			continue

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -31,8 +32,16 @@ func MoveOutput(ctx context.Context, fileSystem disk.FS, stateDirectory, outputD
 		return err
 	}
 	sources, err := target.findMoveSources()
-	if len(sources) == 0 || err != nil {
+	if err != nil {
 		return err
+	}
+	if len(sources) == 0 {
+		return target.removeTargetFile()
+	}
+	if target.isMoveTarget() {
+		if err := target.findOutput(); err != nil {
+			return err
+		}
 	}
 	move := func() error { return target.moveFrom(ctx, sources, onProgress) }
 	if err := WriteWithReserve(fileSystem, stateDirectory, move); err != nil {
@@ -63,7 +72,7 @@ func (l location) findMoveSources() ([]location, error) {
 		return nil, err
 	}
 	sources = slices.DeleteFunc(sources, func(source location) bool {
-		presenceErr := source.checkOutputPresent()
+		presenceErr := source.checkSourcePresent()
 		err = errors.Join(err, presenceErr)
 		return presenceErr != nil
 	})
@@ -73,8 +82,31 @@ func (l location) findMoveSources() ([]location, error) {
 	return sources, nil
 }
 
+// checkSourcePresent is checkOutputPresent, except that finished files can also leave a directory
+// that another state directory has claimed.
+func (l location) checkSourcePresent() error {
+	if err := l.checkOutputPresent(); !errors.As(err, new(*OutputInUseError)) {
+		return err
+	}
+	return nil
+}
+
+// isMovedFrom reports whether the member has moved or copied the directory of previous to l. A
+// marker that was written in l, as by a move that has not begun, does not show that.
+func (l location) isMovedFrom(previous location) bool {
+	if l.findOutput() != nil {
+		return false
+	}
+	writtenIn := l.readMarker().outputDirectory
+	if writtenIn == previous.outputDirectory || l.hasAllFilesIn([]location{l}) {
+		return true
+	}
+	layouts, _ := l.listLayouts() // none after an error
+	return writtenIn == "" && l.hasOutputMarker() && slices.ContainsFunc(layouts, (*layout).hasStoredFile)
+}
+
 // hasAllFilesIn reports whether directories have every file with a held piece, so that a move
-// needs no other directory. Retained files do not count.
+// needs no other directory. Retained and removed files do not count.
 func (l location) hasAllFilesIn(directories []location) bool {
 	packs, err := l.listPacks()
 	return err == nil && !slices.ContainsFunc(packs, func(pack location) bool { return !pack.hasPackIn(directories) })
@@ -86,10 +118,11 @@ func (l location) hasPackIn(directories []location) bool {
 		return errors.Is(err, errNoTable)
 	}
 	stored, _, err := layout.decodeRecordFile()
-	present := layout.listFilesIn(directories)
+	present, preferences := layout.listFilesIn(directories), layout.readPreferences()
 	return err == nil && !slices.ContainsFunc(layout.listFiles(slices.Collect(stored.held.All())), func(index int) bool {
 		_, isPresent := slices.BinarySearch(present, index)
-		return !isPresent
+		isRemoved := preferences[index] == PreferRemove && stored.held.CountRange(layout.header.PieceRange(layout.table.Files[index])) <= edgePieceCount
+		return !isPresent && !isRemoved
 	})
 }
 
@@ -98,52 +131,70 @@ func (l location) findPreviousOutput() ([]location, error) {
 	if err != nil {
 		return nil, ignoreNotExist(err)
 	}
-	presenceErr := previous.checkOutputPresent()
+	presenceErr := previous.checkSourcePresent()
 	if presenceErr == nil && previous.outputDirectory == l.outputDirectory {
 		return nil, nil
 	}
 	if layouts, err := l.listLayouts(); len(layouts) == 0 {
 		return nil, err
 	}
-	if errors.Is(presenceErr, ErrOutputUnavailable) && l.checkOutputPresent() == nil {
-		return nil, nil // The member has moved the directory.
+	if errors.Is(presenceErr, ErrOutputUnavailable) && l.isMovedFrom(previous) {
+		return nil, nil
 	}
 	return []location{previous}, presenceErr
 }
 
 func (l location) moveFrom(ctx context.Context, involved []location, onProgress func(share float64)) error {
-	if err := l.writeMarker(); err != nil {
-		return err
-	}
-	if err := l.syncMarker(); err != nil { // A killed process may have written it.
+	if err := l.prepareTarget(); err != nil {
 		return err
 	}
 	sources, err := l.excludeAliases(involved)
 	if err != nil {
 		return err
 	}
+	isNew := len(sources) == len(involved)
+	if isNew {
+		if err := l.checkDisjoint(sources); err != nil {
+			return err
+		}
+	}
 	// The name of a file that no longer exists may be the member's own in the target.
-	if err := l.restrictOwnership(func(stored *layout) []int { return stored.listFilesIn(involved) }); err != nil {
+	err = involved[0].restrictOwnership(func(stored *layout) ([]int, error) {
+		return stored.listFilesIn(involved), checkAllPresent(involved)
+	})
+	if err != nil {
 		return err
 	}
-	transfer, err := planTransfer(sources, l, onProgress)
-	if err != nil {
+	if isNew {
+		if err := l.prepareNewTarget(sources); err != nil {
+			return err
+		}
+	}
+	transfer, err := planTransfer(sources, l, l.getReservedPath(incomingFileName))
+	// The files of a drive that was unplugged meanwhile are missing from the plan.
+	if err := cmp.Or(checkAllPresent(append(sources, l)), err); err != nil {
 		return err
 	}
 	// Once l is in the move file, its files at the pack's paths count as Pollen's.
 	if err := transfer.checkConflicts(ctx); err != nil {
 		return err
 	}
+	if err := transfer.makeDirectories(); err != nil {
+		return err
+	}
+	if err := l.adoptLeftovers(); err != nil {
+		return err
+	}
 	if err := l.writeMoveFile(append(sources, l)); err != nil {
 		return err
 	}
-	if err := transfer.moveFiles(ctx); err != nil {
+	if err := transfer.moveFiles(ctx, onProgress); err != nil {
 		return err
 	}
 	if err := l.writeOutputFile(); err != nil {
 		return err
 	}
-	if err := errors.Join(l.Remove(l.getMoveFilePath()), l.SyncDirectory(l.stateDirectory)); err != nil {
+	if err := errors.Join(l.Remove(l.getMoveFilePath()), l.removeTargetFile(), l.SyncDirectory(l.stateDirectory)); err != nil {
 		return err
 	}
 	for _, source := range sources {
@@ -152,10 +203,17 @@ func (l location) moveFrom(ctx context.Context, involved []location, onProgress 
 	return nil
 }
 
+func checkAllPresent(directories []location) (err error) {
+	for _, directory := range directories {
+		err = errors.Join(err, directory.findOutput())
+	}
+	return err
+}
+
 // listFilesIn returns the files that are at their final or partial path in one of directories.
 func (l *layout) listFilesIn(directories []location) (files []int) {
 	for _, directory := range directories {
-		moved := directory.selectPack(l.packName).newVersion(versionPrefix, l.generation)
+		moved := l.relocate(directory)
 		for index, file := range l.table.Files {
 			isPartial, _ := l.isRegularFile(moved.getPartialPath(index)) // false after an error
 			if isFinalized, _ := l.isRegularFile(moved.getOutputPath(file.Path)); isPartial || isFinalized {
@@ -186,6 +244,9 @@ func (l location) excludeAliases(candidates []location) (others []location, err 
 // removeEmptyDirectories cleans up a former output directory. It ignores errors,
 // because a directory with the member's own files must stay.
 func (l location) removeEmptyDirectories() {
+	if l.findOtherState() != "" {
+		return
+	}
 	layouts, _ := l.listLayouts()
 	for _, layout := range layouts {
 		for _, directory := range slices.Backward(layout.listDirectories()) {

@@ -41,7 +41,7 @@ type pack struct {
 	importer       *importer // nil without work
 	imported       []int     // pieces that await their commit
 	occupants      occupantList
-	occupiedPaths  map[string]bool // by foldPath: true for an occupant, false for its ancestors
+	occupiedPaths  map[string]bool // by manifest.FoldPath: true for an occupant, false for its ancestors
 	detector       *editDetector   // loaded on demand
 	hashBuffers    [][]byte
 	recentFiles    []string // shared with Status, so replaced and never modified
@@ -169,8 +169,8 @@ func (p *pack) isFinalPathFree(fileIndex int) bool {
 	return errors.Is(err, fs.ErrNotExist)
 }
 
-func (p *pack) hasExpectedSize(fileIndex int) bool {
-	_, err := p.inspectFinalPath(fileIndex)
+func (l *layout) hasExpectedSize(fileIndex int) bool {
+	_, err := l.inspectFinalPath(fileIndex)
 	return err == nil
 }
 

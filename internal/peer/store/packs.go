@@ -58,6 +58,11 @@ func (l location) getInactiveMarkerPath() string {
 	return filepath.Join(l.getPackDirectory(), inactiveMarkerName)
 }
 
+func (l location) isInactive() bool {
+	isInactive, _ := l.isRegularFile(l.getInactiveMarkerPath()) // false after an error
+	return isInactive
+}
+
 // listNewestVersions returns the newest version of each pack that the member still gets, by name.
 func listNewestVersions(fileSystem disk.FS, stateDirectory, outputDirectory string) (newest []*version, err error) {
 	location, err := readLocation(fileSystem, stateDirectory)
@@ -69,8 +74,7 @@ func listNewestVersions(fileSystem disk.FS, stateDirectory, outputDirectory stri
 		versions, err = location.listAllVersions()
 	}
 	for index, version := range versions {
-		isInactive, _ := version.isRegularFile(version.getInactiveMarkerPath()) // false after an error
-		if !isInactive && (index == len(versions)-1 || versions[index+1].packName != version.packName) {
+		if !version.isInactive() && (index == len(versions)-1 || versions[index+1].packName != version.packName) {
 			newest = append(newest, version)
 		}
 	}

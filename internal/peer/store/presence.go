@@ -11,10 +11,6 @@ import (
 	"pollen/internal/platform/disk"
 )
 
-// markerFileName is an empty file that tells the output directory from an empty mount
-// point, or from a new directory of the same name.
-const markerFileName = "marker"
-
 // ErrOutputUnavailable reports that the directory with the downloaded data was moved,
 // deleted or unplugged. The store keeps its state until the directory is back, or
 // until ResetOutput.
@@ -39,12 +35,15 @@ func ResetOutput(fileSystem disk.FS, stateDirectory, outputDirectory string) err
 	if err := requested.writeMarker(); err != nil {
 		return err
 	}
+	isUnavailable := func(l location) bool { return errors.Is(l.findOutput(), ErrOutputUnavailable) }
 	involved, err := requested.readMoveFile()
-	if err != nil {
-		return ignoreNotExist(err)
+	if err == nil {
+		return requested.writeMoveFile(append(slices.DeleteFunc(involved, isUnavailable), requested))
 	}
-	involved = slices.DeleteFunc(involved, func(l location) bool { return errors.Is(l.checkOutputPresent(), ErrOutputUnavailable) })
-	return requested.writeMoveFile(append(involved, requested))
+	if previous, readErr := readLocation(fileSystem, requested.stateDirectory); readErr == nil && errors.Is(err, fs.ErrNotExist) && isUnavailable(previous) {
+		return requested.bindDirectories()
+	}
+	return ignoreNotExist(err)
 }
 
 // IsOutputDirectory reports whether directory is the output directory of some store,
@@ -58,24 +57,6 @@ func (l location) getReservedPath(name string) string {
 	return filepath.Join(l.outputDirectory, DefaultStateName, name)
 }
 
-// writeMarker durably creates the output directory and its marker, unless they exist.
-func (l location) writeMarker() error {
-	if hasMarker, err := l.isRegularFile(l.getReservedPath(markerFileName)); hasMarker || err != nil {
-		return err
-	}
-	if err := disk.MakeDirectories(l, l.getReservedPath("."), 0o777); err != nil {
-		return err
-	}
-	if err := l.createEmptyFile(l.getReservedPath(markerFileName)); err != nil {
-		return err
-	}
-	return l.syncMarker()
-}
-
-func (l location) syncMarker() error {
-	return l.syncParents(l.getReservedPath(markerFileName), l.getReservedPath("."), l.outputDirectory)
-}
-
 func (l location) createEmptyFile(path string) error {
 	return l.useFileAt(path, os.O_WRONLY|os.O_CREATE, 0o666, func(disk.File) error { return nil })
 }
@@ -83,7 +64,7 @@ func (l location) createEmptyFile(path string) error {
 // recognizeOutput fails unless the output directory has its marker or, since format 1 has
 // none and a member may delete it, any stored file. It writes nothing.
 func (l location) recognizeOutput() error {
-	if hasMarker, _ := l.isRegularFile(l.getReservedPath(markerFileName)); hasMarker {
+	if l.hasOutputMarker() {
 		return nil
 	}
 	if names, err := l.ListDirectory(l.outputDirectory); len(names) == 0 {
@@ -115,14 +96,20 @@ func (l location) listLayouts() ([]*layout, error) {
 	return readLayouts(versions)
 }
 
-// checkOutputPresent fails with ErrOutputUnavailable, or else restores the marker.
+// checkOutputPresent is findOutput, and then writeMarker.
 func (l location) checkOutputPresent() error {
-	if _, err := l.Lstat(l.stateDirectory); err != nil || !l.isStateInOutput() {
-		if err := l.recognizeOutput(); err != nil {
-			return err
-		}
+	if err := l.findOutput(); err != nil {
+		return err
 	}
 	return l.writeMarker()
+}
+
+// findOutput fails with ErrOutputUnavailable unless the output directory is recognized, or has the state directory.
+func (l location) findOutput() error {
+	if _, err := l.Lstat(l.stateDirectory); err == nil && l.isStateInOutput() {
+		return nil
+	}
+	return l.recognizeOutput()
 }
 
 // checkStatePresent fails with ErrOutputUnavailable if the state directory is absent. The

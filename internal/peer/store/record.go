@@ -57,6 +57,7 @@ func (v *version) readRecord() (stored record, found bool, err error) {
 }
 
 // decodeRecordFile writes nothing. uncertainPieces is nil unless the file must be rebuilt.
+// A retired version owns no file.
 func (v *version) decodeRecordFile() (stored record, uncertainPieces *bitmap.Bitmap, err error) {
 	stored = v.newRecord()
 	var encoded []byte
@@ -65,9 +66,14 @@ func (v *version) decodeRecordFile() (stored record, uncertainPieces *bitmap.Bit
 		return err
 	})
 	if len(encoded) == wordSize*(len(stored.held.Words())+len(stored.owned.Words())) {
-		return stored, stored.decodeFormat1(encoded), err
+		uncertainPieces = stored.decodeFormat1(encoded)
+	} else {
+		uncertainPieces = stored.decodeBlocks(encoded)
 	}
-	return stored, stored.decodeBlocks(encoded), err
+	if v.isRetired() {
+		stored.owned = bitmap.New(stored.owned.Len())
+	}
+	return stored, uncertainPieces, err
 }
 
 func (v *version) createRecord(initial record) error {

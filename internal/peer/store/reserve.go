@@ -87,8 +87,7 @@ func (l location) deleteRemovedFiles(recorder *trace.Recorder) {
 	if err != nil {
 		return
 	}
-	rules, _ := layout.readRules()
-	preferences := newRuleSet(rules).listPreferences(layout.table.Files)
+	preferences := layout.readPreferences()
 	_ = layout.deleteFiles(func(index int) bool { return preferences[index] == PreferRemove }, recorder)
 }
 

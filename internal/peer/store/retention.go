@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -37,20 +36,20 @@ func (v *version) listSuperseded() ([]*version, error) {
 	return slices.DeleteFunc(versions, func(other *version) bool { return other.directory == v.directory }), err
 }
 
-// retire durably clears the version's record.owned and starts its retention period.
+// retire durably starts the version's retention period, and then clears its record.owned. In the
+// other order, a migration that is repeated after a crash would not find the files that stay.
 func (v *version) retire(now time.Time) error {
 	if v.isRetired() {
 		return nil
 	}
-	stored, found, err := v.readRecord()
-	if found {
-		stored.owned = v.newRecord().owned
-		err = v.createRecord(stored)
-	}
-	if err != nil {
+	if err := v.writeRetirementTime(now); err != nil {
 		return err
 	}
-	return v.writeRetirementTime(now)
+	stored, found, err := v.readRecord()
+	if !found {
+		return err
+	}
+	return v.createRecord(stored)
 }
 
 func (v *version) writeRetirementTime(now time.Time) error {
@@ -140,11 +139,7 @@ func (v *version) listRetainedFiles() []string {
 	if !v.isRetired() {
 		return nil
 	}
-	paths, _ := v.ListDirectory(v.partialDirectory) // an unreadable directory frees nothing
-	for index, name := range paths {
-		paths[index] = filepath.Join(v.partialDirectory, name)
-	}
-	return paths
+	return v.listEntryPaths(v.partialDirectory)
 }
 
 // measureRetainedSpace returns an upper bound, so that retained files never cause a pause.
@@ -267,8 +262,8 @@ func (s *Store) trimSpool(older *version, owed *bitmap.Bitmap) error {
 	})
 }
 
-// clearHeldPieces durably removes pieces from the record of a superseded version, so that no
-// migration inherits them. It writes in place, which needs no free space.
+// clearHeldPieces durably removes pieces from the record of a version that is not loaded, so that no
+// load or migration inherits them. It writes in place, which needs no free space.
 func (v *version) clearHeldPieces(pieces []int) error {
 	stored, isFound, err := v.readRecord()
 	if !isFound || !slices.ContainsFunc(pieces, stored.held.Has) {

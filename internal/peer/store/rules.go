@@ -186,6 +186,12 @@ func (l *layout) readRules() ([]rule, error) {
 	return l.appendTakedownRules(rules, l.readTakedowns()), err
 }
 
+// readPreferences returns the preference of each file. It ignores unreadable rules, which a load reports.
+func (l *layout) readPreferences() []Preference {
+	rules, _ := l.readRules()
+	return newRuleSet(rules).listPreferences(l.table.Files)
+}
+
 // readStoredRules returns the rules for the paths of l, whichever version they were stored for.
 func (l *layout) readStoredRules() ([]rule, error) {
 	stored, err := l.readRulesFile()

@@ -90,6 +90,7 @@ func (s *Store) scanOutput() error {
 	if err := s.version.checkPresent(); err != nil || s.pack == nil {
 		return err
 	}
+	s.leftoverPaths = s.version.removeLeftovers()
 	isChanged, err := s.releaseOccupants()
 	if err == nil && s.isSelectionStale() {
 		isChanged, err = true, s.reloadSelection()
@@ -100,6 +101,7 @@ func (s *Store) scanOutput() error {
 	if err := errors.Join(err, s.pack.scanIntactFiles()); err != nil {
 		return err
 	}
+	_ = s.pack.makeFreeDirectories(addAncestors(s.pack.table.Directories)) // A failure must delay no file.
 	s.pack.retryBlockedFiles()
 	s.isRemovalDue = true
 	if !s.pack.isImporting() && s.pack.findImportableFiles() {

@@ -97,7 +97,7 @@ func (s *Store) computeStatus(cause error) Status {
 		}
 	default:
 		status.RecentFiles, status.CarriedSkippedBytes, status.Correction = s.pack.recentFiles, 0, s.pack.changes.Correction
-		status.LockedFiles, status.EditedFiles = s.pack.listBlockingFiles()
+		status.LockedFiles, status.EditedFiles = s.pack.listBlockingFiles(s.leftoverPaths)
 		status.TakenDownCount, status.TakedownsID = s.Selection().takenDownCount, s.takedownsID
 		status.EmbargoedFileCount, status.UnlockingFileCount = s.pack.countEncryptedFiles()
 		if s.pack.complete {

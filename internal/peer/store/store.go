@@ -160,6 +160,7 @@ type Store struct {
 	removedSelection *Selection // the last one whose removed files were all trimmed
 	trimmedOwedCount int        // pieces of retained files that were owed at trimmedSelection
 	trimmedSelection *Selection // the last one that was applied to retained files
+	leftoverPaths    []string   // of the last removeLeftovers
 	scrubIndex       int        // of the next piece
 }
 

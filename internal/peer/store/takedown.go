@@ -71,8 +71,11 @@ func SetTakedowns(fileSystem disk.FS, stateDirectory string, takedowns Takedowns
 		return errors.Join(err, errors.New("the files are spread over several output directories"))
 	}
 	versions, err := root.listAllVersions()
+	if locked := root.removeLeftovers(); len(locked) > 0 {
+		err = errors.Join(err, fmt.Errorf("%q cannot be deleted", locked[0]))
+	}
 	for _, version := range versions {
-		if isInactive, _ := root.isRegularFile(version.getInactiveMarkerPath()); isInactive {
+		if version.isInactive() {
 			err = errors.Join(err, version.deleteTakenDownFiles(takedowns, recorder))
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path"
 	"path/filepath"
+	"slices"
 
 	"pollen/internal/platform/disk"
 )
@@ -18,80 +19,99 @@ const incomingFileName = "incoming"
 type transfer struct {
 	location    // the target
 	files       []transferFile
-	sourcePaths map[string]bool // of files, since versions share final paths
-	directories []string        // whose names it may change
+	sourcePaths map[string]bool      // of files, since versions share final paths
+	parents     map[*layout][]string // of the final paths in each version of the target
+	layouts     []*layout            // the keys of parents, in a fixed order
+	directories []string             // whose names it may change
+	leftovers   []leftover
+	hasHoles    bool // whether the target is known to support sparse files
 	onProgress  func(share float64)
 
 	totalBytes, movedBytes int64
-	remainingSpace         int64 // bytes that the files not yet moved occupy, except retained ones
+	remainingSpace         int64 // bytes that the files not yet moved need, except retained ones
 }
 
 type transferFile struct {
+	sourceDirectory        string
 	sourcePath, targetPath string
 	size, allocatedSize    int64
 	permissions            fs.FileMode
-	state                  fileState // statePartial, stateRetained, or stateUnchecked for a final path
+	state                  fileState // statePartial, stateOmitted, stateRetained, or stateUnchecked for a final path
 }
 
-// planTransfer lists the files of every stored version, and creates their directories in target.
-func planTransfer(sources []location, target location, onProgress func(share float64)) (*transfer, error) {
-	t := &transfer{location: target, sourcePaths: map[string]bool{}, onProgress: onProgress}
-	targetLayouts, err := target.listLayouts()
-	if err != nil {
+// planTransfer lists the files of every stored version. It writes only a probe at probePath, in the target.
+func planTransfer(sources []location, target location, probePath string) (*transfer, error) {
+	t := &transfer{location: target, sourcePaths: map[string]bool{}, parents: map[*layout][]string{}, hasHoles: target.supportsHolesAt(probePath)}
+	var err error
+	if t.layouts, err = target.listLayouts(); err != nil {
 		return nil, err
 	}
 	for _, source := range sources {
-		sourceLayouts, err := source.listLayouts()
-		for index, from := range sourceLayouts {
-			err = errors.Join(err, t.addVersion(from, targetLayouts[index]))
-		}
-		if err != nil {
-			return nil, err
+		hasOwnPartialFiles := source.findOtherState() == ""
+		for _, to := range t.layouts {
+			if err := t.addVersion(to.relocate(source), to, hasOwnPartialFiles); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return t, nil
 }
 
-func (t *transfer) addVersion(from, to *layout) error {
-	var parents []string
-	partialState := statePartial
-	if from.isRetired() {
-		partialState = stateRetained
+func (t *transfer) addVersion(from, to *layout, hasOwnPartialFiles bool) error {
+	stored, _, err := from.decodeRecordFile()
+	if ignoreNotExist(err) != nil {
+		return err
 	}
+	owner, occupants, removedFiles := from.newOwnership(stored), from.readOccupants(), from.listSparseRemovedFiles(stored)
 	for index, file := range from.table.Files {
-		exists, err := from.isFileAtFinalPath(index)
-		if exists {
-			parents = append(parents, path.Dir(file.Path))
-			err = t.addFile(transferFile{sourcePath: from.getFinalPath(index), targetPath: to.getFinalPath(index), permissions: to.getPermissions(index), state: stateUnchecked})
+		exists, err := owner.hasDeliveredFile(index)
+		if occupants.isLocked(file.Path) {
+			exists, err = from.isFileAtFinalPath(index)
 		}
-		partial := transferFile{sourcePath: from.getPartialPath(index), targetPath: to.getPartialPath(index), permissions: to.getPermissions(index), state: partialState}
-		if err := errors.Join(err, ignoreNotExist(t.addFile(partial))); err != nil {
+		if exists {
+			t.parents[to] = append(t.parents[to], path.Dir(file.Path))
+			err = t.addFile(from, transferFile{sourcePath: from.getFinalPath(index), targetPath: to.getFinalPath(index), permissions: to.getPermissions(index), state: stateUnchecked})
+		}
+		partial := transferFile{sourcePath: from.getPartialPath(index), targetPath: to.getPartialPath(index), permissions: to.getPermissions(index), state: statePartial}
+		if _, isRemoved := slices.BinarySearch(removedFiles, index); owner.isRetired {
+			partial.state = stateRetained
+		} else if isRemoved {
+			partial.state = stateOmitted
+		}
+		if hasOwnPartialFiles {
+			err = errors.Join(err, ignoreNotExist(t.addFile(from, partial)))
+		}
+		if err != nil {
 			return err
 		}
 	}
-	if err := errors.Join(to.makePartialDirectory(), to.makeDirectories(addAncestors(parents))); err != nil {
-		return err
-	}
-	for _, side := range []*layout{from, to} {
-		t.directories = append(t.directories, side.outputDirectory, side.getReservedPath("."), side.partialDirectory)
-		for _, directory := range side.listDirectories() {
-			if side.checkDirectory(directory) == nil {
-				t.directories = append(t.directories, side.getOutputPath(directory))
-			}
-		}
-	}
+	t.addDirectories(from)
 	return nil
 }
 
-func (t *transfer) addFile(file transferFile) error {
+func (t *transfer) addDirectories(side *layout) {
+	t.directories = append(t.directories, side.outputDirectory, side.getReservedPath("."), side.partialDirectory)
+	for _, directory := range side.listDirectories() {
+		if side.checkDirectory(directory) == nil {
+			t.directories = append(t.directories, side.getOutputPath(directory))
+		}
+	}
+}
+
+func (t *transfer) addFile(from *layout, file transferFile) error {
 	info, err := t.Lstat(file.sourcePath)
 	if err != nil || t.sourcePaths[file.sourcePath] {
 		return err
 	}
 	t.sourcePaths[file.sourcePath] = true
-	file.size = info.Size
-	if file.state != stateRetained {
+	file.sourceDirectory, file.size = from.outputDirectory, info.Size
+	switch existing, statErr := t.Lstat(file.targetPath); {
+	case file.state == stateRetained || file.state == stateOmitted:
+	case file.state.isFinalized() && statErr == nil && existing.Size == file.size: // a duplicate or a conflict
+	case t.hasHoles:
 		file.allocatedSize, err = t.AllocatedSize(file.sourcePath)
+	default:
+		file.allocatedSize = file.size
 	}
 	t.files = append(t.files, file)
 	t.totalBytes += file.size
@@ -99,22 +119,43 @@ func (t *transfer) addFile(file transferFile) error {
 	return err
 }
 
-func (t *transfer) moveFiles(ctx context.Context) error {
+// makeDirectories creates the directories of the files in the target.
+func (t *transfer) makeDirectories() error {
+	for _, to := range t.layouts {
+		if err := t.findOutput(); err != nil {
+			return err
+		}
+		if err := errors.Join(to.makePartialDirectory(), to.makeDirectories(addAncestors(t.parents[to]))); err != nil {
+			return err
+		}
+		t.addDirectories(to)
+	}
+	return nil
+}
+
+// moveFiles continues after a file that is unreadable, and then returns its error.
+func (t *transfer) moveFiles(ctx context.Context, onProgress func(share float64)) (lockErr error) {
+	t.onProgress, t.leftovers = onProgress, t.readLeftovers()
 	// A killed process may have created directories and copies without syncing them.
 	if err := t.syncDirectories(); err != nil {
 		return err
 	}
 	for _, file := range t.files {
-		if err := t.reportProgress(ctx, 0); err != nil {
+		if err := cmp.Or(t.reportProgress(ctx, 0), t.findOutput()); err != nil {
 			return err
 		}
-		if err := t.moveFile(ctx, file); err != nil {
+		if err := t.moveFile(ctx, file); disk.IsInaccessible(err) {
+			lockErr = cmp.Or(lockErr, err)
+		} else if err != nil {
 			return err
 		}
 		t.movedBytes += file.size
 		t.remainingSpace -= file.allocatedSize
 	}
-	return t.syncDirectories()
+	if err := cmp.Or(t.syncDirectories(), lockErr); err != nil {
+		return err
+	}
+	return t.writeLeftovers(t.leftovers)
 }
 
 func (t *transfer) syncDirectories() error {
@@ -141,19 +182,22 @@ func (t *transfer) moveFile(ctx context.Context, file transferFile) error {
 			if err := t.syncDuplicate(ctx, file, info); err != nil {
 				return err
 			}
-			return t.Remove(file.sourcePath)
+			return t.removeSource(file)
 		}
 		rename = t.RenameExclusive
 	}
-	if rename(file.sourcePath, file.targetPath) == nil {
+	// After a failure the volumes differ or the file is locked, or else the copy fails with the cause.
+	requiredBytes := t.remainingSpace
+	if err := rename(file.sourcePath, file.targetPath); err == nil {
 		return nil
+	} else if disk.IsInaccessible(err) {
+		requiredBytes = file.allocatedSize // The other files may need no copy.
 	}
-	// The volumes differ, or else the copy fails with the cause.
-	if file.state == stateRetained && errors.Is(t.checkFreeSpace(t.remainingSpace+file.size), ErrNoSpace) {
-		return t.Remove(file.sourcePath)
+	if file.state == stateRetained && errors.Is(t.checkFreeSpace(requiredBytes+file.size), ErrNoSpace) {
+		return t.removeSource(file)
 	}
 	incomingPath := t.getReservedPath(incomingFileName)
-	if err := t.copyToVolume(ctx, file, incomingPath); err != nil {
+	if err := t.copyToVolume(ctx, file, incomingPath, requiredBytes); err != nil {
 		return err
 	}
 	if err := rename(incomingPath, file.targetPath); err != nil {
@@ -162,12 +206,23 @@ func (t *transfer) moveFile(ctx context.Context, file transferFile) error {
 	if err := t.SyncDirectory(filepath.Dir(file.targetPath)); err != nil {
 		return err
 	}
-	return t.Remove(file.sourcePath)
+	return t.removeSource(file)
 }
 
-// copyToVolume writes and syncs a sparse copy, if all remaining files fit.
-func (t *transfer) copyToVolume(ctx context.Context, file transferFile, copyPath string) error {
-	if err := errors.Join(ignoreNotExist(t.Remove(copyPath)), t.checkFreeSpace(t.remainingSpace)); err != nil {
+// removeSource makes a file that cannot be deleted a leftover.
+func (t *transfer) removeSource(file transferFile) error {
+	err := t.Remove(file.sourcePath)
+	if !disk.IsInaccessible(err) && !disk.IsReadOnly(err) {
+		return err
+	}
+	info, err := t.Lstat(file.sourcePath)
+	t.leftovers = append(t.leftovers, leftover{file.sourceDirectory, file.sourcePath, info.Size, info.Modified})
+	return err
+}
+
+// copyToVolume writes and syncs a sparse copy, if requiredBytes are free.
+func (t *transfer) copyToVolume(ctx context.Context, file transferFile, copyPath string, requiredBytes int64) error {
+	if err := errors.Join(ignoreNotExist(t.Remove(copyPath)), t.checkFreeSpace(requiredBytes)); err != nil {
 		return err
 	}
 	return t.copyFile(file.sourcePath, copyPath, file.size, file.permissions, func(offset int64, readErr error) error {

@@ -40,6 +40,7 @@ type Problem struct {
 // The values of Problem.Reason.
 const (
 	reasonNoTable      = "the download of this pack has not begun"
+	reasonNoHeader     = "the stored manifest of this pack is damaged"
 	reasonMissing      = "missing"
 	reasonSkipped      = "skipped or removed"
 	reasonEmbargoed    = "under embargo"
@@ -65,8 +66,23 @@ func Verify(ctx context.Context, fileSystem disk.FS, stateDirectory, outputDirec
 			return Report{}, err
 		}
 	}
+	if err := report.addDamagedPacks(versions[0].location); err != nil {
+		return Report{}, err
+	}
 	report.Verified = len(report.Problems) == 0
 	return report, nil
+}
+
+// addDamagedPacks adds a problem for each pack whose newest version is unknown.
+func (r *Report) addDamagedPacks(root location) error {
+	packs, err := root.listPacks()
+	for _, pack := range packs {
+		_, isDamaged, readErr := pack.readVersions()
+		if err = errors.Join(err, readErr); isDamaged && !pack.isInactive() {
+			r.Problems = append(r.Problems, Problem{cmp.Or(pack.packName, "."), reasonNoHeader})
+		}
+	}
+	return err
 }
 
 func (r *Report) addPack(ctx context.Context, version *version) error {
@@ -88,6 +104,11 @@ func (r *Report) addPack(ctx context.Context, version *version) error {
 		}
 		if reasons[index] != "" {
 			r.Problems = append(r.Problems, Problem{file.Path, reasons[index]})
+		}
+	}
+	for _, directory := range layout.table.Directories {
+		if layout.checkDirectory(directory) != nil {
+			r.Problems = append(r.Problems, Problem{directory, reasonMissing})
 		}
 	}
 	return nil

@@ -59,11 +59,17 @@ func (l location) newVersion(prefix string, generation uint64) *version {
 
 // listVersions returns the pack's versions, oldest first. The last is the current one.
 func (l location) listVersions() ([]*version, error) {
+	versions, _, err := l.readVersions()
+	return versions, err
+}
+
+// readVersions is listVersions, and also reports whether a later version has no intact header.
+func (l location) readVersions() (versions []*version, isNewestDamaged bool, err error) {
 	names, err := l.ListDirectory(l.getPackDirectory())
 	if err != nil {
-		return nil, ignoreNotExist(err)
+		return nil, false, ignoreNotExist(err)
 	}
-	var versions []*version
+	var newestGeneration uint64
 	for _, name := range names {
 		prefix := strings.TrimRight(name, "0123456789")
 		generation, err := strconv.ParseUint(name[len(prefix):], 10, 64)
@@ -71,15 +77,16 @@ func (l location) listVersions() ([]*version, error) {
 			continue
 		}
 		stored := l.newVersion(prefix, generation)
+		newestGeneration = max(newestGeneration, generation)
 		stored.header, err = readHeader(l, stored.directory)
 		if err == nil {
 			versions = append(versions, stored)
 		} else if !errors.Is(err, errNoHeader) {
-			return nil, err
+			return nil, false, err
 		}
 	}
 	slices.SortStableFunc(versions, func(a, b *version) int { return cmp.Compare(a.generation, b.generation) })
-	return versions, nil
+	return versions, newestGeneration > 0 && (len(versions) == 0 || versions[len(versions)-1].generation < newestGeneration), nil
 }
 
 // readActiveLayout returns the newest version that has a record, and so describes the files.

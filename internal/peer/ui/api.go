@@ -57,7 +57,7 @@ func (a *api) setPreferences(_ context.Context, change json.RawMessage) (any, er
 
 // setLocation restarts the peer, which then moves its files.
 func (a *api) setLocation(_ context.Context, text string) (any, error) {
-	outputDirectory, err := a.createOutputDirectory(text)
+	outputDirectory, err := a.createOutputDirectory(text, a.getStateDirectory())
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package ui
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -35,6 +36,21 @@ const outputDirectoryName = "Pollen files"
 func suggestOutputDirectory() string {
 	home, _ := os.UserHomeDir() // without one the result is relative, and the page asks for another
 	return filepath.Join(home, "Downloads", outputDirectoryName)
+}
+
+// suggestOutputFor returns the location of the download in stateDirectory, or else the current or
+// the default one. It appends a number if another download is using that.
+func (a *api) suggestOutputFor(stateDirectory string) string {
+	current, _, _ := a.member.getState()
+	if stateDirectory == a.getStateDirectory() {
+		return current.OutputDirectory
+	}
+	preferred := cmp.Or(store.ReadOutputDirectory(disk.OS{}, stateDirectory), current.OutputDirectory, suggestOutputDirectory())
+	path := preferred
+	for number := 2; store.CheckOutputIsFree(disk.OS{}, stateDirectory, path) != nil; number++ {
+		path = fmt.Sprintf("%s %d", preferred, number)
+	}
+	return path
 }
 
 func (a *api) describeDirectory(_ context.Context, text string) (any, error) {
@@ -88,10 +104,10 @@ func listLinks(path string) []directoryLink {
 
 // createOutputDirectory refuses a location that cannot take the downloaded files. It does not
 // create the current one, which may be on an unplugged drive.
-func (a *api) createOutputDirectory(text string) (string, error) {
+func (a *api) createOutputDirectory(text, stateDirectory string) (string, error) {
 	current, _, _ := a.member.getState()
 	path, err := parseDirectoryPath(text)
-	if err != nil || path == current.OutputDirectory {
+	if err != nil || path == current.OutputDirectory && stateDirectory == a.getStateDirectory() {
 		return path, err
 	}
 	if parent := filepath.Dir(path); !isDirectory(parent) && path != suggestOutputDirectory() {
@@ -99,7 +115,10 @@ func (a *api) createOutputDirectory(text string) (string, error) {
 	}
 	isNew := !isDirectory(path)
 	if err = os.MkdirAll(path, 0o777); err == nil {
-		err = store.CheckOutput(disk.OS{}, a.getStateDirectory(), path)
+		err = store.CheckOutput(disk.OS{}, stateDirectory, path)
+	}
+	if err == nil {
+		err = store.PrepareMove(disk.OS{}, stateDirectory, path)
 	}
 	if err == nil {
 		return path, nil

@@ -52,7 +52,12 @@ func describeStorageFault(err error) string {
 	if excess, ok := errors.AsType[*store.FileSizeError](err); ok {
 		return fmt.Sprintf("%s has %s, and the drive allows only %s in one file", excess.Path, units.FormatSize(excess.Size), units.FormatSize(excess.Limit))
 	}
+	if nested, ok := errors.AsType[*store.NestedOutputError](err); ok {
+		return nested.Directory + " has the name of a directory of the pack"
+	}
 	switch {
+	case errors.As(err, new(*store.OutputInUseError)):
+		return "the download of another invitation is using that location"
 	case errors.Is(store.ExplainNoSpace(err), store.ErrNoSpace):
 		return "there is not enough disk space"
 	case errors.Is(err, syscall.ENOTDIR) && !errors.Is(err, fs.ErrNotExist): // On Windows the two are one error.

@@ -45,7 +45,7 @@ func (a *api) previewInvitation(ctx context.Context, text string) (any, error) {
 		return nil, peer.ErrRevoked
 	}
 	pack := peer.PreviewStatus(current, invitation.Member, time.Now())
-	return previewResponse{pack, pack.RequiredRate(), suggestOutputDirectory()}, nil
+	return previewResponse{pack, pack.RequiredRate(), a.suggestOutputFor(a.findStateDirectoryFor(invitation))}, nil
 }
 
 // fetchCatalog asks a coordinator for the catalog with a temporary device key,
@@ -90,7 +90,7 @@ func (a *api) joinSwarm(_ context.Context, request joinRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	outputDirectory, err := a.createOutputDirectory(request.OutputDirectory)
+	outputDirectory, err := a.createOutputDirectory(request.OutputDirectory, a.findStateDirectoryFor(invitation))
 	if err != nil {
 		return nil, err
 	}
@@ -98,6 +98,11 @@ func (a *api) joinSwarm(_ context.Context, request joinRequest) (any, error) {
 		current.StateName = a.chooseStateName(current.StateName, invitation)
 		current.OutputDirectory, current.IsPaused = outputDirectory, false
 	})
+}
+
+func (a *api) findStateDirectoryFor(invitation *identity.Invitation) string {
+	current, _, _ := a.member.getState()
+	return filepath.Join(a.config.ProfileDirectory, a.chooseStateName(current.StateName, invitation))
 }
 
 // chooseStateName keeps currentName for a replacement invitation from the same operator,

@@ -22,6 +22,8 @@ type FS interface {
 	OpenFile(path string, flag int, permissions fs.FileMode) (File, error)
 	// Lstat describes path without following a final symbolic link.
 	Lstat(path string) (Info, error)
+	// IsSameFile reports whether two paths lead to one existing file or directory. It follows symbolic links.
+	IsSameFile(path, otherPath string) bool
 	// ReadDataVersion returns the zero value if the volume has none or a call fails.
 	ReadDataVersion(path string) DataVersion
 	// ListDirectory returns the sorted names in a directory.

@@ -37,6 +37,13 @@ func (OS) Lstat(path string) (Info, error) {
 	}, nil
 }
 
+// IsSameFile implements FS.
+func (OS) IsSameFile(path, otherPath string) bool {
+	info, _ := os.Stat(path) // SameFile is false after any error.
+	otherInfo, _ := os.Stat(otherPath)
+	return os.SameFile(info, otherInfo)
+}
+
 // ListDirectory implements FS.
 func (OS) ListDirectory(path string) ([]string, error) {
 	entries, err := os.ReadDir(path)

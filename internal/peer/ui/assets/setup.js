@@ -41,7 +41,7 @@ handleEvent("invitation-view", "submit", async () => {
   packSize = pack.total_bytes;
   getElement("costs").hidden = packSize === 0;
   getElement("unpublished").hidden = packSize > 0;
-  getElement("directory").value ||= output_directory;
+  getElement("directory").value = output_directory;
   setTexts({
     title: pack.name ?? "Your download",
     "cost-disk": formatSize(packSize),

@@ -67,6 +67,12 @@ func (f *FS) Lstat(path string) (info disk.Info, err error) {
 	return info, err
 }
 
+// IsSameFile implements disk.FS. Links are not modelled.
+func (f *FS) IsSameFile(path, otherPath string) bool {
+	_, err := f.Lstat(path)
+	return err == nil && filepath.Clean(path) == filepath.Clean(otherPath)
+}
+
 // ReadDataVersion implements disk.FS. No call restores a modification time.
 func (f *FS) ReadDataVersion(path string) disk.DataVersion {
 	info, _ := f.Lstat(path) // zero after an error

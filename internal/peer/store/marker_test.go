@@ -1,0 +1,71 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/manifest"
+)
+
+// newOtherMember returns a member of another operator with the output directory of m.
+func (m *member) newOtherMember() *member {
+	source := publishPack(m.t, map[string][]byte{"1": nil, "2": nil, "concert": generateBytes("concert", 9000)}, manifest.BuildOptions{PieceSize: testPieceSize})
+	other := newMember(m.t, disk.OS{}, source)
+	other.settings.OutputDirectory = m.settings.OutputDirectory
+	return other
+}
+
+func expectErrorType[T error](t testing.TB, actual error) {
+	t.Helper()
+	if _, ok := errors.AsType[T](actual); !ok {
+		t.Fatalf("error: actual %v, expected a %T", actual, *new(T))
+	}
+}
+
+func TestOutputWithThePartialFilesOfAnotherStateIsRefused(t *testing.T) {
+	for _, isStateInOutput := range []bool{false, true} {
+		m := newMember(t, disk.OS{}, publishDefaultPack(t))
+		if isStateInOutput {
+			m.settings.StateDirectory = m.getPath(DefaultStateName)
+		}
+		m.reopenStore()
+		requireSuccess(t, m.deliverPieces(0, 1, 2, 3, 6, 7))
+		m.closeStore()
+		expected, other, output := m.Held(), m.newOtherMember(), m.settings.OutputDirectory
+		expectErrorType[*OutputInUseError](t, other.openStore())
+		expectErrorType[*OutputInUseError](t, CheckOutput(disk.OS{}, other.settings.StateDirectory, output))
+		expectErrorType[*OutputInUseError](t, ResetOutput(disk.OS{}, other.settings.StateDirectory, output))
+
+		other.settings.OutputDirectory = t.TempDir()
+		other.reopenStore()
+		requireSuccess(t, errors.Join(other.deliverPieces(0, 1, 2), other.Close()))
+		expectErrorType[*OutputInUseError](t, other.moveOutput(output))
+		m.expectProgress(expected)
+	}
+}
+
+func TestOutputOfAFinishedDownloadIsRefusedOnlyWhileItsPeerRuns(t *testing.T) {
+	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
+	lock, err := disk.LockDirectory(disk.OS{}, m.settings.StateDirectory)
+	requireSuccess(t, err)
+	other := m.newOtherMember()
+	expectErrorType[*OutputInUseError](t, other.openStore())
+	requireSuccess(t, errors.Join(m.Close(), lock.Close(), other.openStore(), other.deliverPieces(0, 1, 2), other.Close()))
+
+	expectErrorType[*OutputInUseError](t, m.openStore())
+	requireSuccess(t, m.moveOutput(t.TempDir()))
+	m.reopenStore()
+	m.expectFetchedCount(0)
+	other.expectProgress(other.Held())
+}
+
+func TestRenamedStateDirectoryKeepsItsOutput(t *testing.T) {
+	m, expected := newUnfinishedMember(t, disk.OS{}, publishDefaultPack(t))
+	renamed := filepath.Join(t.TempDir(), "renamed")
+	requireSuccess(t, os.Rename(m.settings.StateDirectory, renamed))
+	m.settings.StateDirectory = renamed
+	m.expectProgress(expected)
+}
