@@ -77,6 +77,7 @@ type Catalog struct {
 	History      History       `cbor:"32,keyasint,omitzero"`
 
 	signed []byte
+	parts  []*Catalog // the arguments of Merge, last signed first; nil once it is signed
 }
 
 // Origin is one origin server and its fixed fraction of the budget.

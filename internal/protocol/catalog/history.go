@@ -78,7 +78,11 @@ func (c *Catalog) RecordChanges(previous *Catalog) {
 		}
 	}
 	for _, setting := range ListSettings() {
-		if !setting.IsEqual(c, previous) && !setting.followsPackSize(c, previous) {
+		source := previous
+		if previous.parts != nil { // A new revision for a missed value would hide a later change that is still missing.
+			source = setting.FindLastChange(previous.parts)
+		}
+		if !setting.IsEqual(c, source) && !setting.followsPackSize(c, source) {
 			revisions[setting.Name] = c.Sequence
 		}
 	}

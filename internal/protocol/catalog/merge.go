@@ -20,7 +20,7 @@ import (
 func Merge(catalogs []*Catalog) Catalog {
 	catalogs = slices.SortedFunc(slices.Values(catalogs), compareLastSignedFirst)
 	merged := *catalogs[0]
-	merged.History = mergeHistories(catalogs)
+	merged.parts, merged.History = catalogs, mergeHistories(catalogs)
 	merged.mergeMembers(catalogs)
 	merged.mergeLimits(catalogs)
 	merged.mergeGroups(catalogs)
