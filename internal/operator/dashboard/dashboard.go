@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 )
 
@@ -50,13 +51,17 @@ type Dashboard struct {
 	// releases has the time from the first publication to the deadline, by pack name.
 	releases    map[string]timeRange
 	egressCurve []Point
+	// outcomes is by pack name, as of outcomeCatalog.
+	outcomes       map[string]deadlineOutcome
+	outcomeCatalog *catalog.Catalog
+	egress         otherEgress
 	// hasLostReports is set for good once the state file could not be read.
 	hasLostReports bool
 }
 
 // New returns a Dashboard with the state that an earlier process saved, if any.
 func New(config Config) *Dashboard {
-	d := &Dashboard{config: config, members: map[identity.MemberID]*memberRecord{}, releases: map[string]timeRange{}}
+	d := &Dashboard{config: config, members: map[identity.MemberID]*memberRecord{}, releases: map[string]timeRange{}, outcomes: map[string]deadlineOutcome{}}
 	if err := d.loadState(); err != nil {
 		d.hasLostReports = true
 		config.Logger.Error("the dashboard starts without the earlier reports", "error", err)
@@ -93,6 +98,8 @@ func (d *Dashboard) getJob(packName *string) Job {
 	job := d.config.GetJob(packName)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.egress.completeJob(&job)
+	d.recordOutcomesLocked(&job, d.config.Now().Unix())
 	if release := d.releases[job.Pack.Name]; job.Version > 0 {
 		if job.Published.Unix() > release.End { // It follows the previous deadline.
 			release.Start = job.Published.Unix()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/config"
 	"pollen/internal/operator/server"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/catalogsync"
@@ -22,10 +23,11 @@ const stateFileName = "dashboard"
 
 // Open returns the Dashboard of an operator directory. process runs its first origin and its first coordinator.
 func Open(directory *operator.Directory, process *server.Process, logger *slog.Logger) *Dashboard {
+	prices := &priceCache{directory: directory, config: directory.Config}
 	return New(Config{
 		StatePath:        filepath.Join(process.CoordinatorStateDirectory(), stateFileName),
 		FormerStatePath:  filepath.Join(directory.StateDirectory(identity.RoleCoordinator), stateFileName),
-		GetJob:           func(packName *string) Job { return describeJob(directory, process.Status(), packName) },
+		GetJob:           func(packName *string) Job { return describeJob(directory, prices, process.Status(), packName) },
 		AdoptEgressCount: process.AdoptEgressCount,
 		LoadPeople:       (&peopleCache{directory: directory}).loadPeople,
 		Now:              time.Now,
@@ -33,12 +35,13 @@ func Open(directory *operator.Directory, process *server.Process, logger *slog.L
 	})
 }
 
-func describeJob(directory *operator.Directory, status server.Status, packName *string) Job {
+func describeJob(directory *operator.Directory, prices *priceCache, status server.Status, packName *string) Job {
 	current := directory.Catalog()
 	job := Job{
 		Name: current.Name, Catalog: current, BudgetRate: current.Budget, EgressLimit: current.EgressLimit, LeasedBytes: status.Egress.LeasedBytes,
-		PricePerGB: directory.Config.CostPerGB, Currency: directory.Config.Currency, Problem: status.Problem, HasUnevenSwaps: current.DonorPercent > 0,
+		Problem: status.Problem, HasUnevenSwaps: current.DonorPercent > 0,
 	}
+	job.PricePerGB, job.Currency = prices.loadPrice(current)
 	job.addServers(status)
 	share := current.Origins[0].Share
 	if status.Origin.Rate > 0 { // The command line may have replaced the budget.
@@ -59,10 +62,29 @@ func describeJob(directory *operator.Directory, status server.Status, packName *
 	job.Content, job.Version = wire.ContentID(header.ContentID()), header.Version
 	job.PackBytes, job.FileCount = header.TotalSize, header.FileCount
 	job.Published, job.Deadline = header.Published, header.Deadline
-	firstCopy := completion.Download{Missing: float64(status.Origin.UnassignedBytes[job.Content]) / share, Rate: float64(job.BudgetRate)}
-	job.FirstCopyEnd = firstCopy.EstimateFinish(time.Now())
-	job.LacksEgress = status.Egress.StopCause != nil || min(firstCopy.Missing, float64(header.TotalSize)) > float64(status.Egress.RemainingBytes)
+	job.addFirstCopies(packs, index, status, time.Now())
 	return job
+}
+
+// addFirstCopies sets FirstCopyEnd and LacksEgress for packs[index], which shares the budget
+// and the total with the packs that are due before it.
+func (j *Job) addFirstCopies(packs []catalog.Pack, index int, status server.Status, now time.Time) {
+	firstCopy, neededBytes := completion.Download{Rate: float64(j.BudgetRate)}, 0.0
+	for position, pack := range packs {
+		if position < index && pack.Manifest.Deadline.Before(now) {
+			continue
+		}
+		missing := float64(status.Origin.UnassignedBytes[wire.ContentID(pack.Manifest.ContentID())]) / j.Catalog.Origins[0].Share
+		firstCopy.Missing += missing
+		neededBytes += min(missing, float64(pack.Manifest.TotalSize))
+		if position == index {
+			j.FirstCopyEnd = firstCopy.EstimateFinish(now)
+			j.LacksEgress = status.Egress.StopCause != nil || neededBytes > float64(status.Egress.RemainingBytes)
+		}
+	}
+	if !j.LacksEgress && neededBytes > float64(status.Egress.RemainingBytes) {
+		j.addWarning(`the egress total does not cover the first copy of the later packs; raise it and run "pollen apply DIR"`)
+	}
 }
 
 // choosePack returns the index of the pack called name, or else of the one with the next deadline, or else of the last.
@@ -115,6 +137,26 @@ func describeServer(result catalogsync.Result) ServerSummary {
 		summary.State, summary.MemberCount = ServerReady, result.Status.SessionCount
 	}
 	return summary
+}
+
+// priceCache reads the configuration again for each new catalog, whose total may follow from a new price.
+type priceCache struct {
+	directory *operator.Directory
+
+	mutex    sync.Mutex
+	sequence uint64
+	config   config.Config
+}
+
+func (c *priceCache) loadPrice(current *catalog.Catalog) (pricePerGB float64, currency string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if current.Sequence != c.sequence {
+		if loaded, err := config.Load(filepath.Join(c.directory.Path, operator.ConfigFileName)); err == nil { // It may be being edited.
+			c.sequence, c.config = current.Sequence, loaded
+		}
+	}
+	return c.config.CostPerGB, c.config.Currency
 }
 
 // peopleCache reads the roster again only after it has changed.

@@ -8,6 +8,9 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
+// maxClockDifference is the number of seconds within which two clocks agree.
+const maxClockDifference = 60
+
 // packCompletion is when a member first had all of Content, in Unix seconds. It says nothing about what the member has now.
 type packCompletion struct {
 	_       struct{} `cbor:",toarray"`
@@ -119,6 +122,11 @@ func (r *memberRecord) updateCompletion(report *wire.Report, pack wire.PackRepor
 		}
 		r.setCompletion(pack.Pack, packCompletion{Time: completionTime, Content: pack.Content})
 		delete(r.lossTimes, pack.Pack)
+	}
+	// A time in the future is from a clock that was ahead. The member's can replace it if the two agree now.
+	if known := r.getCompletion(pack.Pack); known.Content == pack.Content && known.Time > reportTime+maxClockDifference &&
+		statedTime != 0 && max(report.Time-reportTime, reportTime-report.Time) <= maxClockDifference {
+		r.setCompletion(pack.Pack, packCompletion{Time: min(statedTime, reportTime), Content: pack.Content})
 	}
 	switch {
 	case isFinished(pack) || r.getCompletion(pack.Pack).Content != pack.Content:

@@ -1,9 +1,12 @@
 package dashboard
 
 import (
+	"bytes"
+	"crypto/rand"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -11,6 +14,10 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"pollen/internal/operator"
+	"pollen/internal/operator/egress"
+	"pollen/internal/operator/server"
+	"pollen/internal/origin"
 	"pollen/internal/platform/page/pagetest"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
@@ -273,4 +280,86 @@ func TestPageRecoversFromAnUnansweredRequest(t *testing.T) {
 	defer server.Close()
 	defer server.CloseClientConnections()
 	pagetest.Open(t, server.URL).WaitForText("#members", "not joined")
+}
+
+func TestEgressOfASilentServerOutlastsARestart(t *testing.T) {
+	f := newFixture(t, 1)
+	f.job.EgressBytes, f.job.OwnEgressBytes, f.job.Servers[2].EgressBytes = 30, 10, 20
+	f.Summarize()
+	f.restartDashboard(t)
+	f.job.EgressBytes, f.job.OwnEgressBytes, f.job.Servers[2].EgressBytes, f.job.Servers[2].State = 15, 15, 0, ServerDown
+	if summary := f.Summarize(); summary.EgressBytes != 35 || summary.Servers[2].EgressBytes != 20 {
+		t.Errorf("actual %d bytes and servers %+v, expected 35, of which 20 from the silent server", summary.EgressBytes, summary.Servers)
+	}
+	if f.job.Servers = f.job.Servers[:2]; f.Summarize().EgressBytes != 35 {
+		t.Errorf("actual %d bytes after that server's removal, expected 35", f.Summarize().EgressBytes)
+	}
+}
+
+func TestCorrectionAfterTheDeadlineKeepsTheVerdict(t *testing.T) {
+	for expected, first := range map[Verdict]wire.Report{VerdictMet: completeReport, VerdictMissed: buildReport(10, 0)} {
+		f := newFixture(t, 1)
+		f.applyReport(firstSource, 1, true, first)
+		f.now = f.job.Deadline.Add(time.Hour)
+		f.restartDashboard(t)
+		f.job.Content, f.job.Published, f.job.Catalog = testContent+1, f.now, &catalog.Catalog{MemberCount: 1}
+		f.expectVerdict(t, expected)
+		corrected := completeReport
+		corrected.Content = f.job.Content
+		f.ApplyPage(firstSource, &wire.StatusBatch{Rows: []wire.StatusRow{{Member: 1, Online: true, Report: corrected}}})
+		f.restartDashboard(t)
+		f.expectVerdict(t, expected)
+	}
+}
+
+func TestServersClockThatWasAheadMakesNobodyLate(t *testing.T) {
+	f := newFixture(t, 1)
+	actualTime, report := f.now, completeReport
+	report.Time, report.Details = actualTime.Unix(), []wire.PackDetail{{CompletionTime: actualTime.Unix()}}
+	f.now = f.job.Deadline.Add(time.Hour)
+	f.applyReport(firstSource, 1, true, stampReport(report, 10, 1, 0))
+	f.now = actualTime.Add(time.Minute)
+	report.Time = f.now.Unix()
+	f.applyReport(firstSource, 1, true, stampReport(report, 10, 2, 0))
+	f.now = f.job.Deadline.Add(time.Hour)
+	f.expectVerdict(t, VerdictMet)
+}
+
+func TestPacksShareTheEgressTotal(t *testing.T) {
+	now := time.Now()
+	status := server.Status{Egress: egress.Status{RemainingBytes: 150}, Origin: origin.Status{UnassignedBytes: map[wire.ContentID]int64{}}}
+	var packs []catalog.Pack
+	for index := range 2 {
+		header := manifest.Header{TotalSize: 100, FileCount: 1 + index, Deadline: now.Add(time.Hour)}
+		header.Root[0] = byte(index)
+		packs = append(packs, catalog.Pack{Manifest: header})
+		status.Origin.UnassignedBytes[wire.ContentID(header.ContentID())] = 100
+	}
+	for index, expected := range []bool{false, true} {
+		job := Job{BudgetRate: 10, Catalog: &catalog.Catalog{Origins: []catalog.Origin{{Share: 1}}}}
+		job.addFirstCopies(packs, index, status, now)
+		if job.LacksEgress != expected || (len(job.Warnings) == 1) == expected || job.FirstCopyEnd.Sub(now).Round(time.Second) != time.Duration(index+1)*10*time.Second {
+			t.Errorf("pack %d: actual LacksEgress %t, warnings %q and first copy after %s", index, job.LacksEgress, job.Warnings, job.FirstCopyEnd.Sub(now))
+		}
+	}
+}
+
+func TestPriceFollowsANewCatalog(t *testing.T) {
+	directory, err := operator.Init(filepath.Join(t.TempDir(), "operator"), operator.InitOptions{Name: "Festival", Random: rand.Reader})
+	if err != nil {
+		t.Fatal(err)
+	}
+	prices := &priceCache{directory: directory, config: directory.Config}
+	prices.loadPrice(directory.Catalog())
+	path := filepath.Join(directory.Path, operator.ConfigFileName)
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = os.WriteFile(path, bytes.Replace(text, []byte("cost_per_gb = 0.0"), []byte("cost_per_gb = 0.18"), 1), 0o600)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if actual, _ := prices.loadPrice(&catalog.Catalog{Sequence: directory.Catalog().Sequence + 1}); actual != 0.18 {
+		t.Errorf("actual price %v, expected 0.18", actual)
+	}
 }

@@ -31,6 +31,8 @@ type savedState struct {
 	ReportTimes    map[identity.MemberID]int64            `cbor:"8,keyasint"`
 	LossTimes      map[identity.MemberID]map[uint32]int64 `cbor:"9,keyasint,omitempty"`
 	HasLostReports bool                                   `cbor:"10,keyasint,omitempty"`
+	OtherEgress    otherEgress                            `cbor:"11,keyasint,omitempty"`
+	Outcomes       map[string]deadlineOutcome             `cbor:"12,keyasint,omitempty"`
 }
 
 // Save durably replaces the state file. Calls must not overlap with Run.
@@ -38,6 +40,7 @@ func (d *Dashboard) Save() error {
 	d.mutex.Lock()
 	state := savedState{
 		FormatVersion: stateFormatVersion, Members: d.members, EgressCurve: d.egressCurve, Releases: d.releases, HasLostReports: d.hasLostReports,
+		OtherEgress: d.egress, Outcomes: d.outcomes,
 		Absences: map[identity.MemberID]timeRange{}, NamedCompletions: map[identity.MemberID]map[uint32]packCompletion{},
 		ReportTimes: map[identity.MemberID]int64{}, LossTimes: map[identity.MemberID]map[uint32]int64{},
 	}
@@ -108,7 +111,8 @@ func (d *Dashboard) restoreState(data []byte) error {
 	}
 	maps.Copy(d.members, state.Members)
 	maps.Copy(d.releases, state.Releases)
-	d.egressCurve, d.hasLostReports = state.EgressCurve, state.HasLostReports
+	maps.Copy(d.outcomes, state.Outcomes)
+	d.egressCurve, d.hasLostReports, d.egress = state.EgressCurve, state.HasLostReports, state.OtherEgress
 	if state.EgressBytes > 0 {
 		d.config.AdoptEgressCount(state.EgressBytes)
 	}

@@ -122,6 +122,7 @@ func (d *Dashboard) ApplyPage(source string, page *wire.StatusBatch) {
 	now, job := d.config.Now(), d.config.GetJob(nil)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.recordOutcomesLocked(&job, now.Unix())
 	for _, row := range page.Rows {
 		if row.Report.Validate() != nil {
 			continue
