@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/time/rate"
+
 	"pollen/internal/peer/picker"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/wire"
@@ -26,6 +28,9 @@ const (
 	// From minSnapshotChangeCount changes on, a bitmap is sent if it is smaller than their list.
 	minSnapshotChangeCount = 256
 	bytesPerChange         = 3
+	// A bitmap of a few bytes can cost a pass over all pieces. An unmodified member sends at most 24
+	// while it gains or loses the whole pack.
+	maxSnapshotsPerSecond, maxSnapshotBurst = 10, 200
 )
 
 // announcement holds the changes that one partner has not been told. In a packet
@@ -109,6 +114,9 @@ func (p *partner) ApplyAnnouncement(data []byte) error {
 	hasSnapshot := true
 	if p.holdings != nil {
 		data, hasSnapshot = bytes.CutPrefix(data, encodeSnapshotMarker(pieceCount))
+		if hasSnapshot && !p.allowSnapshot() {
+			return fmt.Errorf("the partner replaces its bitmap more than %d times a second", maxSnapshotsPerSecond)
+		}
 	}
 	cursor := wire.NewCursor(data)
 	if hasSnapshot {
@@ -133,4 +141,11 @@ func (p *partner) ApplyAnnouncement(data []byte) error {
 		}
 	}
 	return cursor.Finish()
+}
+
+func (p *partner) allowSnapshot() bool {
+	if p.snapshotRate == nil {
+		p.snapshotRate = rate.NewLimiter(maxSnapshotsPerSecond, maxSnapshotBurst)
+	}
+	return p.snapshotRate.Allow()
 }

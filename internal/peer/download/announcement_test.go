@@ -3,6 +3,7 @@ package download
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"pollen/internal/peer/picker"
 	"pollen/internal/protocol/bitmap"
@@ -49,6 +50,20 @@ func TestRemovingMostPiecesAnnouncesOneBitmap(t *testing.T) {
 			t.Errorf("session %d: actual %d pickable pieces, expected %d with piece 7", index, actual, expected)
 		}
 	}
+}
+
+func TestFloodOfBitmapsEndsTheSession(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sender, receiver := newAnnouncingSwarm(bitmap.NewFull(festivalPieceCount), 1), newAnnouncingSwarm(bitmap.New(festivalPieceCount), 1)
+		acceptedCount := 0
+		for acceptedCount < 10_000 && receiver.partners[0].ApplyAnnouncement(sender.partners[0].Announce()) == nil {
+			acceptedCount++
+			sender.announceSnapshot()
+		}
+		if expected := 1 + maxSnapshotBurst; acceptedCount != expected {
+			t.Errorf("actual %d bitmaps at one instant, expected %d", acceptedCount, expected)
+		}
+	})
 }
 
 func BenchmarkRemovingMostPieces(b *testing.B) {

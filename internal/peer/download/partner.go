@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"pollen/internal/peer/partners"
 	"pollen/internal/peer/picker"
 	"pollen/internal/peer/trade"
@@ -19,6 +21,7 @@ type partner struct {
 	record       *partners.Partner
 	holdings     *picker.Holdings // nil until the first announcement
 	announcement announcement
+	snapshotRate *rate.Limiter // nil until the partner replaces its bitmap
 	receiveRate  completion.RateMeter
 	meteredBytes int64 // the part of stats.ReceivedBytes that receiveRate has counted
 	delivery     deliveryMeter
