@@ -78,17 +78,18 @@ func (c *Coordinator) offerCatalog() {
 type statedCatalog struct {
 	sequence uint64
 	content  wire.ContentID
+	isCutOff bool
 }
 
 // takeCatalogStatusLocked returns the status if it or the member's catalog has
 // changed. Coordinator.documents follows s.catalogs, so a status can precede its catalog.
 func (s *session) takeCatalogStatusLocked() []wire.Message {
-	current := statedCatalog{s.versions[wire.CatalogDocument], wire.ContentID(s.catalogs.Current().CombinedContentID())}
+	current := statedCatalog{s.versions[wire.CatalogDocument], wire.ContentID(s.catalogs.Current().CombinedContentID()), s.isCutOff != nil && s.isCutOff()}
 	if s.stated == current {
 		return nil
 	}
 	s.stated = current
-	return []wire.Message{&wire.CatalogStatus{Content: current.content}}
+	return []wire.Message{&wire.CatalogStatus{Content: current.content, IsCutOff: current.isCutOff}}
 }
 
 // answerKeyRequest queues any document that the member lacks, and then an empty set of keys.

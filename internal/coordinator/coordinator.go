@@ -54,6 +54,8 @@ type Config struct {
 	RefreshCatalog func()
 	// DescribeServer, if not nil, returns what other servers are told about the process.
 	DescribeServer func() wire.ServerStatus
+	// IsCutOff, if not nil, gives wire.CatalogStatus.IsCutOff.
+	IsCutOff func() bool
 	// StateDirectory exists and belongs to this coordinator alone; "" keeps nothing.
 	StateDirectory string
 	// Match is the matching policy for packs.

@@ -36,6 +36,7 @@ type session struct {
 	outbox   *outbox.Queue[wire.Message]
 	started  time.Time
 	catalogs *catalog.Holder
+	isCutOff func() bool // may be nil
 	// generation is zero for a process without a ledger.
 	generation    uint64
 	initialDevice wire.DeviceRecord
@@ -118,6 +119,7 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 		report:        register.Report,
 		versions:      register.Versions,
 		catalogs:      c.config.Catalogs,
+		isCutOff:      c.config.IsCutOff,
 	}
 	defer session.outbox.Close()
 	previous := c.directory.addSession(session)

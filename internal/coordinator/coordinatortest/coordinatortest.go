@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,6 +36,8 @@ type Cluster struct {
 	StateDirectories []string
 	// Machines is empty unless the cluster is simulated.
 	Machines []*simnet.Host
+	// IsCutOff is what every coordinator tells its members.
+	IsCutOff atomic.Bool
 
 	t         testing.TB
 	endpoints []*transport.Endpoint
@@ -75,7 +78,7 @@ func (c *Cluster) Start(index int, observer coordinator.Observer) {
 	c.PublishCatalog(index, catalog.Catalog{Sequence: 1})
 	server := coordinator.New(coordinator.Config{
 		Endpoint: endpoint, Address: c.Addresses[index], OperatorKey: c.Authority.PublicKey(), Catalogs: c.catalogs[index],
-		StateDirectory: c.StateDirectories[index], Observer: observer, Logger: slog.New(slog.DiscardHandler),
+		StateDirectory: c.StateDirectories[index], Observer: observer, IsCutOff: c.IsCutOff.Load, Logger: slog.New(slog.DiscardHandler),
 	})
 	c.stops[index] = RunService(c.t, endpoint, server.Run)
 }

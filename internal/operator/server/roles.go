@@ -77,7 +77,7 @@ func (p *Process) runCoordinator(ctx context.Context, served *role, observer coo
 	return coordinator.New(coordinator.Config{
 		Endpoint: endpoint, Address: served.address, OperatorKey: served.identity.OperatorKey(), Catalogs: config.Directory.Catalogs,
 		RefreshCatalog: config.Directory.RefreshCatalog, DescribeServer: p.describeServer, StateDirectory: served.stateDirectory,
-		Match: config.Coordinator.Match, Observer: observer, Host: config.Host, Logger: config.Logger,
+		IsCutOff: p.replica.IsCutOff, Match: config.Coordinator.Match, Observer: observer, Host: config.Host, Logger: config.Logger,
 	}).Run(ctx)
 }
 

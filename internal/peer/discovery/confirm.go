@@ -47,7 +47,13 @@ func (s *Service) reconcileDocuments(conn *transport.Conn, message wire.Message)
 		}
 		isAgreed = message.Kind != wire.CatalogDocument || bytes.Equal(message.Data, s.Catalog().Signed())
 	case *wire.CatalogStatus:
-		isAgreed = s.applyCatalogStatus(message)
+		if message.IsCutOff && uint64(message.Content) == s.Catalog().CombinedContentID() {
+			s.cutOffStatus.Store(message)
+			s.cutOffChanged.Notify()
+		} else {
+			s.cutOffStatus.Store(nil)
+			isAgreed = s.applyCatalogStatus(message)
+		}
 	}
 	if own := s.Catalog(); !isAgreed && own != nil {
 		return conn.Send(catalogsync.NewDocument(own))
@@ -64,8 +70,7 @@ func (s *Service) pollOrigins(ctx context.Context) {
 		switch current := s.Catalog(); {
 		case current == nil:
 		case hasAnswer || wasConfirmed:
-			interval := catalogsync.ComputeInterval(current, current.MemberCount)
-			delay = interval/2 + s.config.Host.RandomDuration(interval)
+			delay = s.drawPollDelay(current)
 		default:
 			delay += DrawReconnectDelay(s.config.Host, current.MemberCount, roundCount)
 		}
@@ -74,14 +79,42 @@ func (s *Service) pollOrigins(ctx context.Context) {
 		}
 		current := s.Catalog()
 		if current != nil && !s.IsRegistered() && s.isConfirmed.Load() == wasConfirmed {
-			hasAnswer = s.askOrigins(ctx, current)
+			hasAnswer = s.askOrigins(ctx, current, catalog.RankOrigins(s.config.Identity.Member(), current.Origins))
 		}
 	}
 }
 
-// askOrigins exchanges catalogs with the first origin that answers, if one does.
-func (s *Service) askOrigins(ctx context.Context, current *catalog.Catalog) (hasAnswer bool) {
-	for _, origin := range catalog.RankOrigins(s.config.Identity.Member(), current.Origins) {
+func (s *Service) drawPollDelay(current *catalog.Catalog) time.Duration {
+	interval := catalogsync.ComputeInterval(current, current.MemberCount)
+	return interval/2 + s.config.Host.RandomDuration(interval)
+}
+
+// pollFirstOrigin asks the first origin for as long as the coordinator is cut off from it. That
+// coordinator's status confirms the pack only if the origin does not answer the member either.
+func (s *Service) pollFirstOrigin(ctx context.Context) {
+	var handled *wire.CatalogStatus
+	for {
+		var nextPoll <-chan time.Time
+		if status, current := s.cutOffStatus.Load(), s.Catalog(); status != nil && current != nil {
+			isAskable := status != handled || s.IsRegistered()
+			hasAnswer := isAskable && s.askOrigins(ctx, current, current.Origins[:min(1, len(current.Origins))])
+			if !hasAnswer && status != handled && status == s.cutOffStatus.Load() && ctx.Err() == nil {
+				s.applyCatalogStatus(status)
+			}
+			handled, nextPoll = status, time.After(s.drawPollDelay(current))
+		}
+		select {
+		case <-s.cutOffChanged:
+		case <-nextPoll:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// askOrigins exchanges catalogs with the first of origins that answers, if one does.
+func (s *Service) askOrigins(ctx context.Context, current *catalog.Catalog, origins []catalog.Origin) (hasAnswer bool) {
+	for _, origin := range origins {
 		server := catalogsync.Server{Role: identity.RoleOrigin, Address: origin.Address}
 		exchangeContext, cancel := context.WithTimeout(ctx, answerTimeout)
 		status, err := catalogsync.Exchange(exchangeContext, s.config.Endpoint, server, catalogsync.NewDocument(current), s.documents.Accept)
@@ -91,7 +124,7 @@ func (s *Service) askOrigins(ctx context.Context, current *catalog.Catalog) (has
 			continue
 		}
 		if newest := s.Catalog(); newest != current && uint64(status.Content) != newest.CombinedContentID() {
-			return s.askOrigins(ctx, newest) // status may be older than a coordinator's confirmation of newest.
+			return s.askOrigins(ctx, newest, origins) // status may be older than a coordinator's confirmation of newest.
 		}
 		s.applyCatalogStatus(status)
 		return true

@@ -1,6 +1,7 @@
 package discovery
 
 import (
+	"context"
 	"log/slog"
 	"net/netip"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"pollen/internal/coordinator/coordinatortest"
 	"pollen/internal/platform/host"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/wire"
@@ -52,6 +54,54 @@ func TestIdleMemberLeavesASilentCoordinator(t *testing.T) {
 		cluster.PublishCatalog(1-index, catalog.Catalog{Sequence: 3, MemberCount: 100, Budget: 1e6})
 		if time.Sleep(time.Minute + 15*time.Second); member.Catalog().Sequence != 3 {
 			t.Errorf("the member has catalog %d, expected the other coordinator's 3", member.Catalog().Sequence)
+		}
+	})
+}
+
+func TestCoordinatorThatIsCutOffConfirmsOnlyIfTheFirstOriginIsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, network := coordinatortest.StartSimulatedCluster(t, 1)
+		machine := network.AddHost(simnet.HostConfig{})
+		origin, err := transport.Listen(transport.Config{
+			Identity: identitytest.NewServer(t, cluster.Authority, identity.RoleOrigin), Host: host.Host{Network: machine.NewProcess()}, Address: ":7401",
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		content := catalog.Catalog{
+			Sequence: 2, MemberCount: 100, Budget: 1e6, Coordinators: cluster.Addresses,
+			Origins: []catalog.Origin{{Address: netip.AddrPortFrom(machine.Address(), 7401).String(), Share: 1}},
+		}
+		cluster.PublishCatalog(0, content)
+		cluster.IsCutOff.Store(true)
+		machine.SetSuspended(true)
+		member := startIdleMember(t, cluster, network.AddHost(simnet.HostConfig{}))
+		if time.Sleep(answerTimeout / 4); member.IsConfirmed(member.Catalog()) {
+			t.Error("the pack is confirmed before the first origin could answer")
+		}
+		if time.Sleep(answerTimeout); !member.IsConfirmed(member.Catalog()) {
+			t.Error("the pack is unconfirmed, although only the coordinator answers")
+		}
+
+		content.Sequence = 3
+		held := catalog.NewHolder(cluster.Authority.PublicKey())
+		signed, err := catalog.Sign(cluster.Authority, content)
+		if err == nil {
+			_, err = held.Accept(signed.Signed())
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		machine.SetSuspended(false)
+		coordinatortest.RunService(t, origin, func(ctx context.Context) error {
+			for conn, err := origin.Accept(ctx); err == nil; conn, err = origin.Accept(ctx) {
+				_ = catalogsync.Answer(conn, held, &wire.Document{}, nil) // The member repeats a failed exchange.
+				context.AfterFunc(ctx, func() { conn.Close() })
+			}
+			return nil
+		})
+		if time.Sleep(2 * time.Minute); member.Catalog().Sequence != 3 {
+			t.Errorf("the member has catalog %d, expected the first origin's 3", member.Catalog().Sequence)
 		}
 	})
 }

@@ -80,6 +80,9 @@ type Service struct {
 	searchResponses sync.Map
 	// isConfirmed is set while the last server to state its pack stated the member's.
 	isConfirmed atomic.Bool
+	// cutOffStatus is the coordinator's last status if that has IsCutOff, else nil.
+	cutOffStatus  atomic.Pointer[wire.CatalogStatus]
+	cutOffChanged wait.Signal
 
 	mutex       sync.Mutex
 	self        wire.Contact
@@ -106,6 +109,7 @@ func New(config Config) *Service {
 		started:       time.Now(),
 		device:        newDeviceState(),
 		reportChanged: wait.NewSignal(),
+		cutOffChanged: wait.NewSignal(),
 		signals:       make(chan receivedSignal, signalQueueCapacity),
 		gossipLimiter: rate.NewLimiter(gossipRequestsPerSecond, gossipRequestsPerSecond),
 		lowEntryDials: rate.NewLimiter(rate.Every(entries.Lifetime/lowEntryCount), lowEntryCount/4),
@@ -137,6 +141,7 @@ func (s *Service) Run(ctx context.Context) error {
 	tasks.Go(func() { s.deliverDocuments(ctx) })
 	tasks.Go(func() { s.answerSignals(ctx) })
 	tasks.Go(func() { s.pollOrigins(ctx) })
+	tasks.Go(func() { s.pollFirstOrigin(ctx) })
 	tasks.Go(func() { s.requestKeys(ctx) })
 	for ctx.Err() == nil {
 		if err := s.registerUntilNetworkChanges(ctx); err != nil {

@@ -184,6 +184,14 @@ func (r *Replica) FindFirstOriginAccount() string {
 	return ""
 }
 
+// IsCutOff reports whether the first origin is in another process and has not answered the last exchange.
+func (r *Replica) IsCutOff() bool {
+	origins := ListServers(r.Catalogs.Current(), identity.RoleOrigin)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(origins) > 0 && !slices.Contains(r.LocalServers, origins[0]) && r.results[origins[0]].Status == nil
+}
+
 func (r *Replica) listRemoteServers() (servers []Server) {
 	for _, role := range []identity.Role{identity.RoleCoordinator, identity.RoleOrigin} {
 		for _, server := range ListServers(r.Catalogs.Current(), role) {

@@ -15,6 +15,8 @@ type CatalogStatus struct {
 	Content ContentID `cbor:"1,keyasint,omitempty"`
 	// Server is nil in the answer to a member.
 	Server *ServerStatus `cbor:"3,keyasint,omitempty"`
+	// IsCutOff means that the coordinator has no answer from the first origin, which may have newer packs.
+	IsCutOff bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Type implements Message.
