@@ -3,7 +3,9 @@ package main
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
+	"unicode"
 
 	"pollen/internal/operator/config"
 )
@@ -16,6 +18,9 @@ func (f *futureTime) Set(text string) error {
 	now := time.Now()
 	parsed, timeErr := config.ParseTime(text, time.Local)
 	if timeErr != nil {
+		if number, isAmbiguous := strings.CutSuffix(strings.TrimSpace(text), "M"); isAmbiguous && !strings.ContainsFunc(number, unicode.IsLetter) {
+			return fmt.Errorf(`%q may mean minutes or months; write "min", "d" or a date`, text)
+		}
 		if err := duration.Set(text); err != nil {
 			return errors.Join(err, timeErr)
 		}

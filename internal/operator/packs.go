@@ -51,6 +51,9 @@ func SelectPack(current *catalog.Catalog, target PackOptions) (catalog.Pack, err
 	if target.Name == "" {
 		return pack, nil
 	}
+	if pack.Manifest.Version == 0 && strings.HasPrefix(manifest.FoldPath(pack.Name), "pollen~") {
+		return pack, fmt.Errorf("pack name %q may be the short name of a member's state directory on Windows", pack.Name)
+	}
 	return pack, manifest.CheckPackName(pack.Name)
 }
 

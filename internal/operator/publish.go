@@ -63,7 +63,7 @@ func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceD
 		if err != nil {
 			return err
 		}
-		options.Version, options.Exclude = next.NextPackVersion(), d.Config.Exclude
+		options.Version, options.Exclude, options.PackName = next.NextPackVersion(), d.Config.Exclude, pack.Name
 		options.MemberCount, options.HasUnevenSwaps = cmp.Or(options.MemberCount, next.CountAudience(pack)), d.Config.UnevenSwapsPercent > 0
 		if previous := pack.Manifest; previous.Version > 0 {
 			options.PreviousHeader, options.Earlier = &previous, d.openEarlierVersions(pack)

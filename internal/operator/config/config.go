@@ -6,9 +6,11 @@ package config
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"net"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -147,7 +149,7 @@ func (c Config) validateSettings(document *Document) {
 		"uneven_swaps_percent is %d; set it to a whole number from 0 to %d", c.UnevenSwapsPercent, catalog.MaxDonorPercent)
 	noticeKey, noticeErr := c.BuildNotice().Validate()
 	document.Require(noticeKey, noticeErr == nil, "%v", noticeErr)
-	orderErr := manifest.CheckOrder(c.Order)
+	orderErr := cmp.Or(manifest.CheckOrder(c.Order), manifest.CheckAlternatives(c.Order))
 	document.Require("order", orderErr == nil, "%v", orderErr)
 	document.Require("egress_limit", c.EgressLimit == nil || *c.EgressLimit >= minEgressLimit,
 		`egress_limit is below %v; write a size such as "2TB", or remove the key for no limit`, minEgressLimit)
@@ -156,12 +158,14 @@ func (c Config) validateSettings(document *Document) {
 		document.Require("cost_limit", c.CostPerGB <= 0 || c.convertCostLimit() >= float64(minEgressLimit),
 			"cost_limit is %v, which pays for less than %v; raise it, or remove the key for no limit", *c.CostLimit, minEgressLimit)
 	}
-	for name, pack := range c.Packs {
-		err := cmp.Or(manifest.CheckPackName(name), manifest.CheckOrder(pack.Order))
+	laterNames := make(map[string]string)
+	for _, name := range slices.Backward(slices.Sorted(maps.Keys(c.Packs))) {
+		order := c.Packs[name].Order
+		err := cmp.Or(manifest.CheckPackName(name), manifest.CheckOrder(order), manifest.CheckAlternatives(order))
 		document.Require("packs."+name, err == nil, "%v", err)
-		for other := range c.Packs {
-			document.Require("packs."+name, other <= name || !manifest.IsSameName(name, other), "%q and %q name one pack; merge their sections", name, other)
-		}
+		other, isRepeated := laterNames[manifest.FoldPath(name)]
+		document.Require("packs."+name, !isRepeated, "%q and %q name one pack; merge their sections", name, other)
+		laterNames[manifest.FoldPath(name)] = name
 	}
 	excludeErr := manifest.CheckExclusions(c.Exclude)
 	document.Require("exclude", excludeErr == nil, "%v", excludeErr)

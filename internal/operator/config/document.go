@@ -111,7 +111,7 @@ func (l *keyLocator) locateChildren(key string, value *unstable.Node) {
 	for index, children := 0, value.Children(); children.Next(); index++ {
 		if value.Kind == unstable.InlineTable {
 			l.locateKeyValue(key, children.Node())
-		} else {
+		} else if children.Node().Child() != nil {
 			l.locateChildren(fmt.Sprintf("%s[%d]", key, index), children.Node())
 		}
 	}

@@ -22,7 +22,7 @@ func (i *Instant) UnmarshalTOML(raw []byte) error {
 func (i Instant) String() string { return time.Unix(int64(i), 0).UTC().Format(time.RFC3339) }
 
 // ParseTime parses RFC 3339, in which the seconds are optional and a space may replace the "T".
-// Text without a UTC offset is in location, or an error if location is nil.
+// Text without a UTC offset is in location, or an error if location is nil or does not have that time exactly once.
 func ParseTime(text string, location *time.Location) (time.Time, error) {
 	date, clock, _ := strings.Cut(strings.NewReplacer("UTC", "Z", "T", " ").Replace(strings.ToUpper(strings.TrimSpace(text))), " ")
 	compact := date + " " + strings.ReplaceAll(clock, " ", "")
@@ -34,8 +34,30 @@ func ParseTime(text string, location *time.Location) (time.Time, error) {
 			continue
 		}
 		if parsed, err := time.ParseInLocation(layout, compact, location); err == nil {
-			return parsed, nil
+			wallTime, _ := time.Parse(layout, compact)
+			return parsed, checkOccursOnce(text, wallTime, parsed)
 		}
 	}
 	return time.Time{}, fmt.Errorf(`%q is not a date and time; write it like "2030-05-01 18:00+02:00"`, text)
+}
+
+// checkOccursOnce refuses a local time that a change of the UTC offset repeats or skips. wallTime
+// is text read as UTC, and parsed is text read in its location.
+func checkOccursOnce(text string, wallTime, parsed time.Time) error {
+	occurrences := map[int64]bool{}
+	for _, shift := range []time.Duration{-24 * time.Hour, 0, 24 * time.Hour} {
+		_, offset := parsed.Add(shift).Zone()
+		candidate := wallTime.Add(-time.Duration(offset) * time.Second).In(parsed.Location())
+		if _, actualOffset := candidate.Zone(); actualOffset == offset {
+			occurrences[candidate.Unix()] = true
+		}
+	}
+	if len(occurrences) == 1 {
+		return nil
+	}
+	problem := "occurs twice"
+	if len(occurrences) == 0 {
+		problem = "does not exist"
+	}
+	return fmt.Errorf("%q %s in this time zone, because the clocks change that day; add the UTC offset, like %q", text, problem, parsed.Format("2006-01-02 15:04-07:00"))
 }

@@ -14,9 +14,37 @@ import (
 // MaxTOMLSize limits a configuration or scenario file, in bytes.
 const MaxTOMLSize = 1 << 20
 
+// maxTOMLKeyCount limits the keys of a file, since the decoder's time is quadratic in it.
+const maxTOMLKeyCount = 2000
+
+// checkKeyCount counts each part of a dotted key. It leaves a syntax error to the decoder.
+func checkKeyCount(name string, text []byte) error {
+	var parser unstable.Parser
+	keyCount := 0
+	for parser.Reset(text); parser.NextExpression(); {
+		if keyCount += countKeys(parser.Expression()); keyCount > maxTOMLKeyCount {
+			return fmt.Errorf("%s exceeds the limit of %d keys", name, maxTOMLKeyCount)
+		}
+	}
+	return nil
+}
+
+func countKeys(node *unstable.Node) (keyCount int) {
+	if node.Kind == unstable.Key {
+		return 1
+	}
+	for children := node.Children(); children.Next(); {
+		keyCount += countKeys(children.Node())
+	}
+	return keyCount
+}
+
 // decodeTOML decodes text over the defaults in target. An unknown key is an
 // error, and every error starts with "name:line:".
 func decodeTOML(name string, text []byte, target any) error {
+	if err := checkKeyCount(name, text); err != nil {
+		return err
+	}
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().EnableUnmarshalerInterface().Decode(target)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		var problems []error

@@ -22,6 +22,8 @@ type BuildOptions struct {
 	Earlier  []*Source
 	// PreviousHeader stands for a previous version whose table is lost.
 	PreviousHeader *Header
+	// PackName counts towards MaxNewPathSize. It is empty for the default pack.
+	PackName string
 	// Version defaults to one more than the previous.
 	Version uint64
 	// PieceSize defaults to that of the version that this one corrects or
@@ -70,7 +72,7 @@ func Build(ctx context.Context, directory string, options BuildOptions) (*Source
 	if err != nil {
 		return nil, fmt.Errorf("resolve source directory: %w", err)
 	}
-	scanned, err := scanDirectory(directory, options.Exclude)
+	scanned, err := scanDirectory(directory, options.Exclude, func(table *Table) []PathProblem { return table.findLongPaths(options) })
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -44,5 +45,5 @@ func CheckExclusions(patterns []string) error {
 	if len(patterns) > MaxExclusionCount {
 		return fmt.Errorf("there are %d exclude patterns, more than the limit of %d; name directories or use wildcards", len(patterns), MaxExclusionCount)
 	}
-	return checkPatterns(patterns)
+	return cmp.Or(checkPatterns(patterns), CheckAlternatives(patterns))
 }

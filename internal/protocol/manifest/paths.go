@@ -13,8 +13,11 @@ import (
 )
 
 const (
-	// MaxPathSize limits a relative path in bytes. It is PATH_MAX on macOS.
+	// MaxPathSize limits a relative path in bytes, in any table.
 	MaxPathSize = 1024
+	// MaxNewPathSize limits the path of a newly published entry, with its pack's name. The PATH_MAX
+	// of macOS, 1,024, includes the member's output directory, for which this leaves 126 bytes.
+	MaxNewPathSize = 896
 	// MaxNameSize limits one path component in bytes.
 	MaxNameSize = 255
 	// StateDirectoryName is the top-level name reserved for a member's state.
@@ -50,6 +53,36 @@ func newPathError(problems []PathProblem) error {
 	}
 	slices.SortStableFunc(problems, func(a, b PathProblem) int { return cmp.Compare(a.Path, b.Path) })
 	return &PathError{Problems: slices.Compact(problems)}
+}
+
+// findLongPaths returns the entries above MaxNewPathSize that no stored version in options has. findPathProblems has those above MaxPathSize.
+func (t *Table) findLongPaths(options BuildOptions) (problems []PathProblem) {
+	if options.Previous == nil && options.PreviousHeader != nil { // The lost version may have any.
+		return nil
+	}
+	limit := MaxNewPathSize
+	if options.PackName != "" {
+		limit -= len(options.PackName + "/")
+	}
+	checkPath := func(path string) {
+		hasPath := func(version *Source) bool {
+			if version == nil {
+				return false
+			}
+			_, isFile := version.table.FindPath(path)
+			return isFile || slices.Contains(version.table.Directories, path)
+		}
+		if len(path) > limit && len(path) <= MaxPathSize && !hasPath(options.Previous) && !slices.ContainsFunc(options.Earlier, hasPath) {
+			problems = append(problems, PathProblem{path, fmt.Sprintf("is %d bytes long, which with a member's directory is too long for macOS; shorten it to %d", len(path), limit)})
+		}
+	}
+	for _, file := range t.Files {
+		checkPath(file.Path)
+	}
+	for _, path := range t.Directories {
+		checkPath(path)
+	}
+	return problems
 }
 
 func (t *Table) findPathProblems() []PathProblem {
@@ -91,7 +124,7 @@ func (c *pathChecker) addPath(path string, isDirectory bool) {
 		return
 	}
 	if len(path) > MaxPathSize {
-		c.addProblem(path, fmt.Sprintf("is %d bytes long; shorten it to %d", len(path), MaxPathSize))
+		c.addProblem(path, fmt.Sprintf("is %d bytes long; shorten it to %d, less the name of its pack", len(path), MaxNewPathSize))
 		return
 	}
 	parentID, end := 0, -1

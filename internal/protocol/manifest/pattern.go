@@ -11,8 +11,11 @@ import (
 	"golang.org/x/text/unicode/norm"
 )
 
-// maxPatternBranches bounds the backtracking of one match.
-const maxPatternBranches = 4
+// maxPatternBranches and maxPatternAlternatives bound the backtracking of one match.
+const (
+	maxPatternBranches     = 4
+	maxPatternAlternatives = 1024
+)
 
 // File names carry tags such as "[draft]" and "{imdb-tt0133093}". So brackets are a
 // character class only around ranges, and braces an alternation only around a comma.
@@ -85,6 +88,35 @@ func checkPatterns(texts []string) error {
 		}
 	}
 	return nil
+}
+
+// CheckAlternatives refuses a pattern whose braces combine to too many alternatives. CheckOrder
+// does not include it, so that a catalog from before this limit still opens.
+func CheckAlternatives(texts []string) error {
+	for _, text := range texts {
+		if countAlternatives(text) > maxPatternAlternatives {
+			return fmt.Errorf("the braces of pattern %.40q combine to over %d alternatives; use wildcards", text, maxPatternAlternatives)
+		}
+	}
+	return nil
+}
+
+// countAlternatives returns the number of patterns without braces that text stands for.
+func countAlternatives(text string) float64 {
+	type braceGroup struct{ earlierCount, branchCount float64 } // of the branches before the current one, and of that
+	groups := []braceGroup{{0, 1}}
+	for _, character := range text {
+		switch innermost := &groups[len(groups)-1]; {
+		case character == '{':
+			groups = append(groups, braceGroup{0, 1})
+		case character == ',' && len(groups) > 1:
+			*innermost = braceGroup{innermost.earlierCount + innermost.branchCount, 1}
+		case character == '}' && len(groups) > 1:
+			groups = groups[:len(groups)-1]
+			groups[len(groups)-1].branchCount *= innermost.earlierCount + innermost.branchCount
+		}
+	}
+	return groups[0].branchCount
 }
 
 // normalizeName returns the form in which patterns and paths are compared.

@@ -29,8 +29,8 @@ type Omissions struct {
 	AmbiguousPatterns []string
 }
 
-// scanDirectory reports all unacceptable paths in one *PathError.
-func scanDirectory(directory string, excludePatterns []string) (*listing, error) {
+// scanDirectory reports all unacceptable paths in one *PathError, with those of extraChecks.
+func scanDirectory(directory string, excludePatterns []string, extraChecks ...func(*Table) []PathProblem) (*listing, error) {
 	s := scanner{root: directory, excludePatterns: compilePatterns(excludePatterns)}
 	s.infos, s.unusedPatterns = make(map[string]disk.Info), slices.Clone(s.excludePatterns)
 	if err := s.addDirectory(""); err != nil {
@@ -41,6 +41,9 @@ func scanDirectory(directory string, excludePatterns []string) (*listing, error)
 	}
 	slices.SortFunc(s.table.Files, comparePaths)
 	slices.Sort(s.table.Directories)
+	for _, findProblems := range extraChecks {
+		s.problems = append(s.problems, findProblems(&s.table)...)
+	}
 	if err := newPathError(append(s.problems, s.table.findPathProblems()...)); err != nil {
 		return nil, err
 	}
