@@ -22,6 +22,14 @@ func splitLabel(label string) (address, suffix string) {
 	return label[:len(label)-len(suffix)], suffix
 }
 
+// formatDeviceLabel takes a number from 1.
+func formatDeviceLabel(address string, number int) string {
+	if number == 1 {
+		return address
+	}
+	return fmt.Sprintf("%s (device %d)", address, number)
+}
+
 // AddDevices returns one more member for the address of each entry of selection.
 func (d *Directory) AddDevices(selection Selection) (members []identity.MemberID, err error) {
 	err = d.updateMembers(func(next *catalog.Catalog, roster Roster) error {
@@ -31,11 +39,14 @@ func (d *Directory) AddDevices(selection Selection) (members []identity.MemberID
 			if address == "" {
 				return fmt.Errorf(`member %d has no address; use "pollen invite --count 1"`, matches[0])
 			}
+			if known.findUnrevoked(matches) == 0 { // Another device of the address may be valid.
+				matches = known.findByLabel(known.listUnrevokedDevices(address)[0])
+			}
 			if known.findUnrevoked(matches) == 0 {
-				return newRevokedError(roster, matches[0])
+				return fmt.Errorf(`%q is revoked; "pollen replace --readmit" issues a new invitation`, address)
 			}
 			for number := 2; number <= maxDeviceCount; number++ {
-				if label := fmt.Sprintf("%s (device %d)", address, number); known.findByLabel(label) == nil {
+				if label := formatDeviceLabel(address, number); known.findByLabel(label) == nil {
 					added := known.addMember(label)
 					members, predecessors[added] = append(members, added), matches
 					return nil

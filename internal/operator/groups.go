@@ -15,6 +15,13 @@ const (
 	maxGroupNameSize = 64
 )
 
+// The catalog has room to revoke any subset of maxRevocableCount members. A random half,
+// which compresses worst, takes about 1.25 bits for each member that there is.
+const (
+	maxRevocableCount        = 250_000
+	revocationBytesPerMember = 1.4 / 8
+)
+
 // SetPriority adds the members that match selection to those that assist serves first, or removes
 // them, and returns the new list. If it fails, nothing changes.
 func (d *Directory) SetPriority(selection Selection, hasPriority bool) (members []identity.MemberID, err error) {
@@ -38,9 +45,30 @@ func (d *Directory) SetGroup(name string, selection Selection, isIncluded bool) 
 		if err := checkGroupExists(next, name); err != nil && !isIncluded {
 			return err
 		}
-		setGroup(next, name, changeMembership(next, next.Groups[name], selected, isIncluded))
-		return nil
+		formerCount := len(next.Groups[name])
+		if setGroup(next, name, changeMembership(next, next.Groups[name], selected, isIncluded)); len(next.Groups[name]) <= formerCount {
+			return nil
+		}
+		return d.checkRevocationRoom(*next)
 	})
+}
+
+// checkRevocationRoom refuses a catalog in which some subset of the members could no longer be revoked.
+func (d *Directory) checkRevocationRoom(next catalog.Catalog) error {
+	authority, err := d.LoadAuthority()
+	if err != nil {
+		return err
+	}
+	next.Revoked = nil
+	reservedSize := int(float64(min(next.MemberCount, maxRevocableCount)) * revocationBytesPerMember)
+	signed, err := catalog.Sign(authority, d.applyConfig(next))
+	if err == nil && len(signed.Signed())+reservedSize > catalog.MaxSize {
+		err = fmt.Errorf("the catalog would have %d of %d bytes, and %d are reserved for revocations", len(signed.Signed()), catalog.MaxSize, reservedSize)
+	}
+	if err != nil {
+		return fmt.Errorf("nothing was changed; use fewer or smaller groups: %w", err)
+	}
+	return nil
 }
 
 func checkGroupExists(current *catalog.Catalog, name string) error {

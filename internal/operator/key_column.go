@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	"pollen/internal/protocol/catalog"
 )
 
 // ErrOtherKeyColumn reports a list whose new rows may be members that were invited by another column.
@@ -11,11 +13,10 @@ var ErrOtherKeyColumn = errors.New("nobody was invited, because earlier lists se
 
 // checkKeyColumn returns an error that wraps ErrOtherKeyColumn if inviting list could give
 // a known person, even a revoked one, a second invitation.
-func (d *Directory) checkKeyColumn(list *MemberList) error {
-	roster, err := d.LoadRoster()
-	known := newMemberIndex(d.Catalog(), roster)
-	if err != nil || len(known.byLabel) == 0 { // The roster of an interrupted command has members that were never issued.
-		return err
+func checkKeyColumn(current *catalog.Catalog, roster Roster, list *MemberList) error {
+	known := newMemberIndex(current, roster)
+	if len(known.byLabel) == 0 { // The roster of an interrupted command has members that were never issued.
+		return nil
 	}
 	isAddress := func(label string) bool { return strings.Contains(label, "@") }
 	hasKind := make(map[bool]bool)

@@ -1,14 +1,14 @@
 package operator
 
 import (
+	"cmp"
 	"encoding/csv"
 	"io"
-	"runtime"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
-	"pollen/internal/platform/parallel"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 )
@@ -34,21 +34,24 @@ type InviteResult struct {
 // areNewRowsConfirmed skips the checks that a new row is no existing member.
 func (d *Directory) InviteList(list *MemberList, areNewRowsConfirmed bool, output io.Writer) (InviteResult, error) {
 	var result InviteResult
-	if !areNewRowsConfirmed {
-		if err := d.checkFormerAddresses(list); err != nil {
-			return result, err
-		}
-	}
-	if err := d.restoreLabels(list); err != nil {
-		return result, err
-	}
-	if !areNewRowsConfirmed {
-		if err := d.checkKeyColumn(list); err != nil {
-			return result, err
-		}
-	}
+	var members []identity.MemberID
 	previous := d.Catalog()
-	members, err := d.RegisterLabels(list.Labels())
+	err := d.updateMembers(func(next *catalog.Catalog, roster Roster) (err error) {
+		if !areNewRowsConfirmed {
+			err = d.checkFormerAddresses(list)
+		}
+		if err == nil {
+			err = d.restoreLabels(next, roster, list, areNewRowsConfirmed)
+		}
+		if err == nil && !areNewRowsConfirmed {
+			err = checkKeyColumn(d.Catalog(), roster, list)
+		}
+		if err != nil {
+			return err
+		}
+		members = newMemberIndex(next, roster).registerLabels(list.Labels())
+		return d.commitRoster(next, roster)
+	})
 	if err == nil {
 		err = d.recordNames(list)
 	}
@@ -75,24 +78,19 @@ func (d *Directory) WriteMailMerge(list *MemberList, members []identity.MemberID
 	if err != nil {
 		return err
 	}
-	records := [][]string{list.formatRecord(list.header, memberColumn, invitationColumn)}
-	for start := 0; start < len(members); start += invitationBatchSize {
+	err = writer.Write(list.formatRecord(list.header, memberColumn, invitationColumn))
+	for start := 0; err == nil && start < len(members); start += invitationBatchSize {
 		batch := members[start:min(start+invitationBatchSize, len(members))]
-		invitations, err := d.IssueInvitations(batch)
-		if err != nil {
-			return err
-		}
+		var invitations []string
+		invitations, err = d.IssueInvitations(batch)
 		for index, member := range batch {
-			if !d.Catalog().IsRevoked(member) {
-				records = append(records, list.formatRecord(list.rows[start+index], strconv.Itoa(int(member)), invitations[index]))
+			if err == nil && !d.Catalog().IsRevoked(member) {
+				err = writer.Write(list.formatRecord(list.rows[start+index], strconv.Itoa(int(member)), invitations[index]))
 			}
 		}
-		if err := writer.WriteAll(records); err != nil {
-			return err
-		}
-		records = records[:0]
 	}
-	return nil
+	writer.Flush()
+	return cmp.Or(err, writer.Error())
 }
 
 // startCSV returns a writer with the list's separator.
@@ -102,41 +100,6 @@ func (l *MemberList) startCSV(output io.Writer) (*csv.Writer, error) {
 	writer := csv.NewWriter(output)
 	writer.Comma = l.separator
 	return writer, err
-}
-
-// restoreLabels gives a recovered directory the labels that its backup lacked,
-// from the invitations in list.
-func (d *Directory) restoreLabels(list *MemberList) error {
-	if list.invitations == nil {
-		return nil
-	}
-	authority, err := d.LoadAuthority()
-	if err != nil {
-		return err
-	}
-	return d.updateMembers(func(next *catalog.Catalog, roster Roster) error {
-		known, labels := newMemberIndex(next, roster), list.Labels()
-		members := make([]identity.MemberID, len(labels))
-		err := parallel.Run(runtime.GOMAXPROCS(0), len(labels), func(_, index int) error {
-			// After a recovery, a known label may have a replacement that the backup lacked.
-			if len(next.LaterRanges) == 0 && len(known.findByLabel(labels[index])) > 0 {
-				return nil
-			}
-			if invitation, err := identity.ParseInvitation(list.invitations[index]); err == nil && invitation.OperatorKey.Equal(authority.PublicKey()) {
-				members[index] = invitation.Member
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-		for index, member := range members {
-			if mayBeIssued(next, member) && roster[member] == "" {
-				roster[member] = labels[index]
-			}
-		}
-		return d.writeRoster(roster)
-	})
 }
 
 func (l *MemberList) formatRecord(row []string, appended ...string) []string {
@@ -160,28 +123,42 @@ func (l *MemberList) removeGeneratedColumns() {
 			l.invitations[index] = row[invitationIndex]
 		}
 	}
-	for column, name := range slices.Backward(slices.Clone(l.header)) {
-		if column != l.keyColumn && (name == memberColumn || name == invitationColumn) {
-			l.removeColumn(column)
-		}
+	isGenerated, keyName := make([]bool, len(l.header)), l.header[l.keyColumn]
+	for column, name := range l.header {
+		isGenerated[column] = column != l.keyColumn && (name == memberColumn || name == invitationColumn)
 	}
-}
-
-func (l *MemberList) removeColumn(column int) {
-	l.header = slices.Delete(l.header, column, column+1)
+	removeCells := func(row []string) []string {
+		kept := row[:0]
+		for column, cell := range row {
+			if !isGenerated[column] {
+				kept = append(kept, cell)
+			}
+		}
+		return kept
+	}
 	for index, row := range l.rows {
-		if column < len(row) {
-			l.rows[index] = slices.Delete(row, column, column+1)
-		}
+		l.rows[index] = removeCells(row)
 	}
-	if column < l.keyColumn {
-		l.keyColumn--
-	}
+	l.header = removeCells(l.header)
+	l.keyColumn = slices.Index(l.header, keyName)
 }
 
-// EscapeCell keeps a spreadsheet from evaluating a CSV cell as a formula.
+// formulaCharacters make a spreadsheet evaluate a cell that starts with one.
+const formulaCharacters = "=+@-"
+
+// A spreadsheet that expects another separator than the file's ignores the quotation
+// marks round a cell, and starts another at each separator or line break inside it.
+var (
+	innerFormula        = regexp.MustCompile(`([` + listSeparators + `\r\n])([" ]*[` + formulaCharacters + `])`)
+	escapedInnerFormula = regexp.MustCompile(`([` + listSeparators + `\r\n])'([" ]*[` + formulaCharacters + `])`)
+)
+
+// EscapeCell keeps a spreadsheet from evaluating a CSV cell, or a part of it, as a formula.
 func EscapeCell(cell string) string {
-	if cell != "" && strings.IndexByte("=+-@\t\r", cell[0]) >= 0 {
+	if strings.ContainsAny(cell, listSeparators+"\r\n") {
+		cell = innerFormula.ReplaceAllString(cell, "$1'$2")
+	}
+	if cell != "" && strings.IndexByte(formulaCharacters+"\t\r", cell[0]) >= 0 {
 		return "'" + cell
 	}
 	return cell
@@ -189,8 +166,14 @@ func EscapeCell(cell string) string {
 
 // unescapeCell reverses EscapeCell.
 func unescapeCell(cell string) string {
-	if original := strings.TrimPrefix(cell, "'"); EscapeCell(original) == cell {
-		return original
+	if !strings.Contains(cell, "'") {
+		return cell
+	}
+	unescaped := escapedInnerFormula.ReplaceAllString(cell, "$1$2")
+	for _, original := range []string{strings.TrimPrefix(unescaped, "'"), unescaped} {
+		if EscapeCell(original) == cell {
+			return original
+		}
 	}
 	return cell
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -12,6 +13,8 @@ const (
 	maxLabelSize    = 320
 	maxReportedRows = 100
 )
+
+var errDuplicateRow = errors.New("duplicates")
 
 // MemberList is a validated spreadsheet export with one member in each row.
 type MemberList struct {
@@ -23,6 +26,8 @@ type MemberList struct {
 	separator rune
 	// invitations has each row's pollen_invitation, if InviteList wrote the list.
 	invitations []string
+	// deviceInvitations has, by row, those of the further rows that a mail merge has for the other devices of an address.
+	deviceInvitations map[int][]string
 }
 
 // LoadMemberList reads a CSV file separated by commas, semicolons, tabs or
@@ -56,6 +61,9 @@ func LoadMemberList(path, keyColumn string) (*MemberList, error) {
 	if len(list.rows) == 0 {
 		return nil, fmt.Errorf("%s has no rows below its header", path)
 	}
+	if len(list.rows)*(len(list.header)-1) > maxSeparatorCount { // A mail merge fills every row up.
+		return nil, newCellLimitError(path)
+	}
 	list.removeGeneratedColumns()
 	return list, nil
 }
@@ -86,7 +94,7 @@ func readTrimmedRow(reader *csv.Reader) ([]string, error) {
 func (l *MemberList) readRows(reader *csv.Reader, headerRowCount int) error {
 	badRows := l.skipHeader(reader, headerRowCount)
 	lineByLabel := make(map[string]int)
-	hasAddresses := isEmailColumn(l.header[l.keyColumn])
+	hasAddresses, invitationIndex := isEmailColumn(l.header[l.keyColumn]), slices.Index(l.header, invitationColumn)
 	for {
 		row, err := readTrimmedRow(reader)
 		if syntaxError, ok := errors.AsType[*csv.ParseError](err); ok {
@@ -102,6 +110,9 @@ func (l *MemberList) readRows(reader *csv.Reader, headerRowCount int) error {
 		}
 		line, _ := reader.FieldPos(0)
 		if err := l.validateRow(row, line, lineByLabel); err != nil {
+			if errors.Is(err, errDuplicateRow) && l.addDeviceRow(row, lineByLabel[NormalizeLabel(row[l.keyColumn])], invitationIndex) {
+				continue
+			}
 			badRows = append(badRows, badRow{line, row, err})
 			continue
 		}
@@ -128,10 +139,27 @@ func (l *MemberList) validateRow(row []string, line int, lineByLabel map[string]
 	case isEmailColumn(column) && !isEmailAddress(label):
 		return fmt.Errorf("%q is not an email address; correct it or delete the row", label)
 	case lineByLabel[key] != 0:
-		return fmt.Errorf("%q duplicates line %d; delete one of the rows", label, lineByLabel[key])
+		return fmt.Errorf("%q %w line %d; delete one of the rows", label, errDuplicateRow, lineByLabel[key])
 	}
 	lineByLabel[key] = line
 	return nil
+}
+
+// addDeviceRow reports whether row has another invitation than those for the row at firstLine, and adds it to them if so.
+func (l *MemberList) addDeviceRow(row []string, firstLine, invitationIndex int) bool {
+	index, _ := slices.BinarySearch(l.lines, firstLine)
+	if invitationIndex < 0 || invitationIndex >= min(len(row), len(l.rows[index])) {
+		return false
+	}
+	invitations := append([]string{l.rows[index][invitationIndex]}, l.deviceInvitations[index]...)
+	if added := row[invitationIndex]; added == "" || invitations[0] == "" || slices.Contains(invitations, added) || len(invitations) == maxDeviceCount {
+		return false
+	}
+	if l.deviceInvitations == nil {
+		l.deviceInvitations = make(map[int][]string)
+	}
+	l.deviceInvitations[index] = append(l.deviceInvitations[index], row[invitationIndex])
+	return true
 }
 
 // Labels returns the key column's value in each row.

@@ -62,8 +62,12 @@ func validateText(path string, text []byte) error {
 	}
 	for _, separator := range []byte(listSeparators) {
 		if bytes.Count(text, []byte{separator}) > maxSeparatorCount {
-			return fmt.Errorf("%s exceeds the limit of %d cells; delete the columns that the mail does not need", path, maxSeparatorCount)
+			return newCellLimitError(path)
 		}
 	}
 	return nil
+}
+
+func newCellLimitError(path string) error {
+	return fmt.Errorf("%s exceeds the limit of %d cells; delete the columns that the mail does not need", path, maxSeparatorCount)
 }

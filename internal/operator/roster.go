@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"runtime"
@@ -106,16 +105,9 @@ func (d *Directory) AddMembers(count int) ([]identity.MemberID, error) {
 // new. Inviting from a longer list therefore changes no existing invitation,
 // and does not readmit a revoked member.
 func (d *Directory) RegisterLabels(labels []string) ([]identity.MemberID, error) {
-	members := make([]identity.MemberID, len(labels))
+	var members []identity.MemberID
 	err := d.updateMembers(func(next *catalog.Catalog, roster Roster) error {
-		known := newMemberIndex(next, roster)
-		for index, label := range labels {
-			if matches := known.findByLabel(label); len(matches) > 0 {
-				members[index] = cmp.Or(known.findUnrevoked(matches), matches[0])
-			} else {
-				members[index] = known.addMember(label)
-			}
-		}
+		members = newMemberIndex(next, roster).registerLabels(labels)
 		return d.commitRoster(next, roster)
 	})
 	return members, err
@@ -139,7 +131,7 @@ func (d *Directory) checkLimits(next *catalog.Catalog) error {
 		return err
 	}
 	if _, err := catalog.Sign(authority, d.applyConfig(*next)); err != nil {
-		return fmt.Errorf("cannot sign a catalog with %d revocations, so nothing was changed: %w", len(next.Revoked), err)
+		return fmt.Errorf("cannot sign a catalog with %d revocations, so nothing was changed; removing members from groups and cancelling takedowns makes room: %w", len(next.Revoked), err)
 	}
 	return nil
 }

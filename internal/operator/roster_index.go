@@ -57,10 +57,28 @@ func (m *memberIndex) listUnrevokedDevices(address string) []string {
 // addMember adds a member to the catalog and, unless label is empty, to the roster.
 func (m *memberIndex) addMember(label string) identity.MemberID {
 	member := m.catalog.AddMember()
+	m.setLabel(member, label)
+	return member
+}
+
+// setLabel takes a member that has no label.
+func (m *memberIndex) setLabel(member identity.MemberID, label string) {
 	if key := NormalizeLabel(label); key != "" {
 		m.roster[member], m.byLabel[key] = label, append(m.byLabel[key], member)
 	}
-	return member
+}
+
+// registerLabels returns the member of each label, and adds those that are new.
+func (m *memberIndex) registerLabels(labels []string) []identity.MemberID {
+	members := make([]identity.MemberID, len(labels))
+	for index, label := range labels {
+		if matches := m.findByLabel(label); len(matches) > 0 {
+			members[index] = cmp.Or(m.findUnrevoked(matches), matches[0])
+		} else {
+			members[index] = m.addMember(label)
+		}
+	}
+	return members
 }
 
 func (m *memberIndex) findByLabel(label string) []identity.MemberID {

@@ -1,6 +1,8 @@
 package operator
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,8 +15,9 @@ func (d *Directory) FindMembers(selection Selection) ([]identity.MemberID, error
 	if _, err := d.LoadAuthority(); err != nil { // A machine without the key has no roster either.
 		return nil, err
 	}
-	roster, err := d.LoadRoster()
-	if err != nil {
+	roster, rosterErr := d.LoadRoster()
+	successors, err := d.loadSuccessors()
+	if err := errors.Join(rosterErr, err); err != nil {
 		return nil, err
 	}
 	var members []identity.MemberID
@@ -24,10 +27,7 @@ func (d *Directory) FindMembers(selection Selection) ([]identity.MemberID, error
 			members = append(members, member)
 			return nil
 		}
-		if successor := known.findUnrevoked(known.findByLabel(roster[matches[0]])); successor != 0 {
-			return fmt.Errorf("%s was replaced by member %d", roster.DescribeMember(matches[0]), successor)
-		}
-		return newRevokedError(roster, matches[0])
+		return cmp.Or(successors.checkNotReplaced(known, matches), newRevokedError(roster, matches[0]))
 	})
 	return members, err
 }
@@ -49,9 +49,14 @@ func (d *Directory) RevokeMembers(selection Selection) ([]identity.MemberID, err
 // updateSelected is updateCatalog with every member that matches selection, which it returns.
 func (d *Directory) updateSelected(selection Selection, change func(*catalog.Catalog, []identity.MemberID) error) (members []identity.MemberID, err error) {
 	err = d.updateMembers(func(next *catalog.Catalog, roster Roster) error {
-		err := selection.visitDevices(newMemberIndex(next, roster), func(matches []identity.MemberID) error {
+		successors, err := d.loadSuccessors()
+		if err != nil {
+			return err
+		}
+		known := newMemberIndex(next, roster)
+		err = selection.visitDevices(known, func(matches []identity.MemberID) error {
 			members = append(members, matches...)
-			return nil
+			return successors.checkNotReplaced(known, matches)
 		})
 		if err != nil {
 			return err
@@ -67,17 +72,24 @@ func (d *Directory) updateSelected(selection Selection, change func(*catalog.Cat
 // replaced gives its successor. Any other revoked member is an error unless mayReadmit.
 func (d *Directory) ReplaceMembers(selection Selection, mayReadmit bool) ([]identity.MemberID, error) {
 	var successors, replaced []identity.MemberID
-	err := d.updateMembers(func(next *catalog.Catalog, roster Roster) error {
+	var recorded successorMap
+	err := d.updateMembers(func(next *catalog.Catalog, roster Roster) (err error) {
+		if recorded, err = d.loadSuccessors(); err != nil {
+			return err
+		}
 		known, predecessors := newMemberIndex(next, roster), make(map[identity.MemberID][]identity.MemberID)
-		err := selection.visitDevices(known, func(matches []identity.MemberID) error {
+		err = selection.visitDevices(known, func(matches []identity.MemberID) error {
 			label := roster[matches[0]]
 			labelled := known.findByLabel(label)
-			successor := known.findUnrevoked(labelled)
+			successor := recorded.findReplacement(known, matches[0])
 			switch {
 			case known.findUnrevoked(matches) != 0, successor == 0 && mayReadmit:
 				replaced = append(append(replaced, matches...), labelled...)
 				successor = known.addMember(label)
 				predecessors[successor] = slices.DeleteFunc(slices.Clone(matches), next.IsRevoked)
+				for _, member := range matches {
+					recorded[member] = successor
+				}
 			case successor == 0:
 				return newRevokedError(roster, matches[0])
 			}
@@ -91,6 +103,9 @@ func (d *Directory) ReplaceMembers(selection Selection, mayReadmit bool) ([]iden
 		inheritMemberships(next, predecessors)
 		return d.commitRoster(next, roster)
 	})
+	if err == nil { // Before the catalog, it could name a number that somebody else then gets.
+		err = d.runLocked(func(*identity.Authority) error { return d.writeSuccessors(recorded) })
+	}
 	return successors, err
 }
 

@@ -1,0 +1,78 @@
+package operator
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"runtime"
+	"slices"
+
+	"pollen/internal/platform/parallel"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+)
+
+// findMailedMembers returns, for each row of list, the members of its invitations.
+func findMailedMembers(list *MemberList, known *memberIndex, operatorKey ed25519.PublicKey) ([][]identity.MemberID, error) {
+	members := make([][]identity.MemberID, len(list.invitations))
+	return members, parallel.Run(runtime.GOMAXPROCS(0), len(members), func(_, index int) error {
+		// After a recovery, a known label may have a replacement that the backup lacked.
+		if len(known.catalog.LaterRanges) == 0 && len(known.findByLabel(list.rows[index][list.keyColumn])) > 0 {
+			return nil
+		}
+		for _, text := range slices.Concat(list.invitations[index:index+1], list.deviceInvitations[index]) {
+			if invitation, err := identity.ParseInvitation(text); err == nil && invitation.OperatorKey.Equal(operatorKey) && mayBeIssued(known.catalog, invitation.Member) {
+				members[index] = append(members[index], invitation.Member)
+			}
+		}
+		return nil
+	})
+}
+
+// restoreLabels adds to roster the labels that its backup lacked, from the invitations in list. Unless
+// areNewRowsConfirmed, it refuses a row with the invitation of another address, which a revocation would miss.
+func (d *Directory) restoreLabels(next *catalog.Catalog, roster Roster, list *MemberList, areNewRowsConfirmed bool) error {
+	authority, err := d.LoadAuthority()
+	if err != nil || list.invitations == nil {
+		return err
+	}
+	known := newMemberIndex(next, roster)
+	mailedMembers, err := findMailedMembers(list, known, authority.PublicKey())
+	if err != nil {
+		return err
+	}
+	var badRows []badRow
+	isListed := make(map[string]bool, len(list.rows))
+	for _, label := range list.Labels() {
+		isListed[NormalizeLabel(label)] = true
+	}
+	for index, members := range mailedMembers {
+		address := list.rows[index][list.keyColumn]
+		for position, member := range members {
+			owner, _ := splitLabel(roster[member])
+			isCopiedRow := len(next.LaterRanges) == 0 && isListed[NormalizeLabel(owner)]
+			if owner == "" {
+				known.setLabel(member, known.chooseDeviceLabel(address, member, position))
+			} else if NormalizeLabel(owner) != NormalizeLabel(address) && !isCopiedRow && !areNewRowsConfirmed {
+				err := fmt.Errorf(`%q has the invitation of %s; if that is the same person, run "pollen address" or correct the row, and otherwise empty its %s`,
+					address, roster.DescribeMember(member), invitationColumn)
+				badRows = append(badRows, badRow{list.lines[index], list.rows[index], err})
+				break
+			}
+		}
+	}
+	return list.joinBadRows(badRows)
+}
+
+// chooseDeviceLabel returns the label for member, which has none, and which a list gives to address after
+// position other members. If the catalog has its replacement of a device, that device has no valid member left.
+func (m *memberIndex) chooseDeviceLabel(address string, member identity.MemberID, position int) string {
+	if !m.catalog.HasMember(member) || m.catalog.IsRevoked(member) {
+		return formatDeviceLabel(address, position+1)
+	}
+	for number := 1; number <= maxDeviceCount; number++ {
+		if label := formatDeviceLabel(address, number); m.findUnrevoked(m.findByLabel(label)) == 0 {
+			return label
+		}
+	}
+	return address
+}
