@@ -36,6 +36,9 @@ import (
 // ErrSuperseded reports that the origins follow another broadcaster.
 var ErrSuperseded = errors.New("another broadcaster has taken over the stream; start this one again to take it back, or with --standby to replace that one if it fails")
 
+// ErrEndUnconfirmed reports that no origin or coordinator could be told of the end of the stream.
+var ErrEndUnconfirmed = errors.New("no server has confirmed the end of the stream; stop any standby, or it will continue the stream")
+
 // Source supplies the media.
 type Source interface {
 	// ReadSegment waits for the next segment. It returns false after the last one.

@@ -114,6 +114,19 @@ func TestStreamThatEndsDuringAnOutageStaysEnded(t *testing.T) {
 	}
 }
 
+func TestEndThatReachesNoServerIsAnError(t *testing.T) {
+	runVenue(t, ceremonyRate/10, func(v *venue) {
+		_, useCoordinator := v.startCoordinator()
+		machine := v.addMachine(simnet.Link{})
+		primary := v.startBroadcaster(machine, v.newPattern(5), false, useCoordinator)
+		time.Sleep(4 * venueChunkDuration)
+		machine.SetOffline(true)
+		if err := <-primary.result; !errors.Is(err, ErrEndUnconfirmed) {
+			v.Errorf("error %v, expected %v", err, ErrEndUnconfirmed)
+		}
+	})
+}
+
 func TestStandbyTakesOverAgainFromAPrimaryThatFailsAtOnce(t *testing.T) {
 	runVenue(t, ceremonyRate/10, func(v *venue) {
 		pattern := *v.newPattern(14)
@@ -158,28 +171,33 @@ func TestStandbyWithoutSegmentsLeavesThePrimaryOnAir(t *testing.T) {
 
 func TestStandbyAllowsForLongSegments(t *testing.T) {
 	runVenue(t, ceremonyRate/10, func(v *venue) {
-		newSource := func() Source {
+		newSource := func(delay time.Duration) Source {
 			pattern := v.newPattern(30)
 			pattern.SegmentDuration = venueChunkDuration * 3 / 2
-			return delaySegments(pattern, func(sequence uint64) time.Duration { return map[uint64]time.Duration{25: time.Second}[sequence] })
+			return delaySegments(pattern, func(sequence uint64) time.Duration { return map[uint64]time.Duration{25: delay}[sequence] })
 		}
-		primary, _ := v.startPair(newSource(), newSource())
+		primary, _ := v.startPair(newSource(time.Second), newSource(0))
 		v.waitForExit(primary)
 		v.checkTakeoverCount(0)
 	})
 }
 
 func TestShortOutageOfTheOriginCausesNoTakeover(t *testing.T) {
-	runVenue(t, ceremonyRate/10, func(v *venue) {
-		primary, _ := v.startPair(v.newPattern(12), v.newPattern(12))
-		time.Sleep(1500 * time.Millisecond)
-		v.origin.kill()
-		v.waitForExit(v.origin)
-		time.Sleep(2600 * time.Millisecond)
-		v.startOrigin()
-		v.waitForExit(primary)
-		v.checkTakeoverCount(0)
-	})
+	for outage := 2600 * time.Millisecond; outage < venueChunkDuration; outage += 150 * time.Millisecond {
+		runVenue(t, ceremonyRate/10, func(v *venue) {
+			distant := v.network.AddHost(simnet.HostConfig{Link: simnet.Link{Delay: 100 * time.Millisecond}}) // It reconnects after the standby.
+			primary := v.startBroadcaster(distant, v.newPattern(8), false)
+			v.startBroadcaster(v.addMachine(simnet.Link{}), v.newPattern(8), true)
+			time.Sleep(4*venueChunkDuration + 3500*time.Millisecond)
+			v.origin.Crash()
+			v.origin.cancel()
+			v.waitForExit(v.origin)
+			time.Sleep(outage)
+			v.startOrigin()
+			v.waitForExit(primary)
+			v.checkTakeoverCount(0)
+		})
+	}
 }
 
 func TestStandbyWithACopyOfThePrimarysStateStandsBy(t *testing.T) {

@@ -211,6 +211,19 @@ func TestStaleAndLostSegmentsAreCountedAndNotPublished(t *testing.T) {
 	})
 }
 
+func TestJitterCutsNoGapIntoABacklogThatDrains(t *testing.T) {
+	runVenue(t, ceremonyRate/10, func(v *venue) {
+		pattern := v.newPattern(8)
+		pattern.Start = pattern.Start.Add(-2200 * time.Millisecond) // The first segment then waits behind padding.
+		delays := map[uint64]time.Duration{0: 4600 * time.Millisecond, 1: 600 * time.Millisecond, 2: 600 * time.Millisecond}
+		v.connectViewer(v.recordArrivals)
+		v.waitForExit(v.startBroadcaster(v.addMachine(simnet.Link{}), delaySegments(pattern, func(sequence uint64) time.Duration { return delays[sequence] }), false))
+		if indexes := v.listPlayedIndexes(pattern); len(indexes) != pattern.SegmentCount {
+			v.Errorf("segments %v arrived, expected all %d", indexes, pattern.SegmentCount)
+		}
+	})
+}
+
 func TestBurstShowsThatItsFirstSegmentsAreStale(t *testing.T) {
 	const burstLength = 2 * maxBacklogLength
 	queue, lostCount, freshCount := backlog{maxAge: 6 * time.Second}, 0, 0

@@ -26,6 +26,8 @@ type publisher struct {
 	// shortPaddingCount is the number of short padding chunks that may still follow.
 	shortPaddingCount int
 	isDiscontinuous   bool
+	// ageTolerance extends the backlog's maxAge after a segment, so that jitter cuts no gap into a backlog that drains.
+	ageTolerance time.Duration
 
 	// hasResumed is false until a segment has continued the position of the previous run.
 	hasResumed bool
@@ -68,7 +70,7 @@ func (b *broadcaster) publishStream(ctx context.Context) (err error) {
 func (p *publisher) takeSegment() queuedSegment {
 	for {
 		now := p.config.Host.LocalTime()
-		segment, isFound := p.backlog.takeSegment(max(now, p.startedAt+p.earliest))
+		segment, isFound := p.backlog.takeSegment(max(now, p.startedAt+p.earliest) - p.ageTolerance)
 		if !isFound {
 			return queuedSegment{}
 		}
@@ -139,7 +141,7 @@ func (p *publisher) publishChunks(ctx context.Context, segment queuedSegment, is
 		return previous.saveWithStream(p.config.Host, p.config.StateDirectory, stream)
 	}
 	published := p.readStreamTime()
-	if len(segment.Renditions) > 0 && p.backlog.isStale(p.startedAt+published, segment) { // The process or its disk has paused.
+	if len(segment.Renditions) > 0 && p.backlog.isStale(p.startedAt+published-p.ageTolerance, segment) { // The process or its disk has paused.
 		segment.Renditions = nil
 		p.missedCount++
 	}
@@ -186,8 +188,9 @@ func (p *publisher) publishChunks(ctx context.Context, segment queuedSegment, is
 func (p *publisher) planNextChunk(stream live.Stream, header live.Header, hasMedia bool) {
 	duration := min(cmp.Or(header.Duration, stream.ChunkDuration), 2*stream.ChunkDuration)
 	p.earliest = header.Published + max(duration*19/20, stream.MinChunkSpacing())
-	p.paddingDue = header.Published + duration
+	p.paddingDue, p.ageTolerance = header.Published+duration, 0
 	if hasMedia {
+		p.ageTolerance = stream.ChunkDuration / 4
 		p.paddingDue = header.Published + max(duration, stream.ChunkDuration) + stream.ChunkDuration/4
 	}
 }

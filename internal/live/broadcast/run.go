@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -15,7 +16,7 @@ import (
 const (
 	announceInterval = 30 * time.Second
 	// endTimeout is how long a run tries to tell any server of the end of the stream.
-	endTimeout = 30 * time.Second
+	endTimeout = 20 * time.Second
 )
 
 // errEarlierRun ends a run that started after another one, but could not learn of its higher numbers.
@@ -89,7 +90,7 @@ func (b *broadcaster) run(ctx context.Context, mayReplaceEarlierRun bool) error 
 	close(ended)
 	delivered := make(chan struct{})
 	go func() { deliveries.Wait(); close(delivered) }()
-	b.waitForEndDelivery(ctx, delivered)
+	err = cmp.Or(err, b.waitForEndDelivery(ctx, delivered))
 	b.abort(nil)
 	<-delivered
 	switch cause := context.Cause(ctx); {
@@ -107,24 +108,24 @@ func (b *broadcaster) run(ctx context.Context, mayReplaceEarlierRun bool) error 
 
 // waitForEndDelivery gives every server the upload time of the last chunk. It waits longer only
 // while none knows of the end, because a standby would then take the stream for interrupted.
-func (b *broadcaster) waitForEndDelivery(ctx context.Context, delivered <-chan struct{}) {
+func (b *broadcaster) waitForEndDelivery(ctx context.Context, delivered <-chan struct{}) error {
+	timeout := time.After(endTimeout)
 	select {
 	case <-delivered:
-		return
 	case <-ctx.Done():
-		return
 	case <-time.After(b.getStream().MaxUploadTime()):
 	}
-	if isClosed(b.endDelivered) || !isClosed(b.sampled) {
-		return
+	if isClosed(b.endDelivered) || !isClosed(b.sampled) || ctx.Err() != nil {
+		return nil
 	}
-	b.config.Logger.Warn("no server has confirmed the end of the stream; retrying", "timeout", endTimeout)
+	b.config.Logger.Warn("no server has confirmed the end of the stream; retrying")
 	select {
 	case <-b.endDelivered:
 	case <-ctx.Done():
-	case <-time.After(endTimeout):
-		b.config.Logger.Warn("no server knows that the stream has ended; stop any standby, or it will continue the stream")
+	case <-timeout:
+		return ErrEndUnconfirmed
 	}
+	return nil
 }
 
 func isClosed(signal <-chan struct{}) bool {

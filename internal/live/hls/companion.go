@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -117,11 +118,13 @@ func (r *companionReader) readWithRetry(ctx context.Context, source location, de
 	}
 }
 
-// isLeftOver reports whether file was written before the encoder of the base can have started,
-// or far earlier than the base.
+// isLeftOver reports whether playlist has not kept up with that of the base, and file was written
+// before the encoder of the base can have started, or far earlier than the base.
 func (r *companionReader) isLeftOver(playlist *loadedPlaylist, file segmentFile) bool {
-	maxLead := time.Duration(min(r.sequence, 2*maxBacklog))*r.base.Duration + r.base.Duration*3/4
-	return playlist.base.isSameServer(r.playlist.base) && isOlderBy(file.modifiedAt, r.base.modifiedAt, max(maxLead, time.Second))
+	minLead := max(r.base.Duration*3/4, time.Second) // Last-Modified has whole seconds.
+	maxLead := minLead + time.Duration(min(r.sequence, 2*maxBacklog))*r.base.Duration
+	return playlist.base.isSameServer(r.playlist.base) && isOlderBy(playlist.modifiedAt, r.playlist.modifiedAt, minLead) &&
+		isOlderBy(cmp.Or(file.modifiedAt, playlist.modifiedAt), cmp.Or(r.base.modifiedAt, r.playlist.modifiedAt), maxLead)
 }
 
 // findEntry refuses a playlist that is far ahead of the base's, because that is left over

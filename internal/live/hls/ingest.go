@@ -69,6 +69,9 @@ type Ingest struct {
 	// lastModifiedAt is that of the last segment that could be read.
 	lastModifiedAt time.Time
 	knownVersions  []segmentVersion // oldest first
+	// isSlow reports that reading the last segment took over half of its duration. Only the newest
+	// is then read, and only once, because all would be stale after a wait for another download.
+	isSlow bool
 	// run and skippedCount are those of the next SourceSegment.
 	run, skippedCount int
 	isDiscontinuous   bool
@@ -105,7 +108,7 @@ func openIngest(ctx context.Context, config IngestConfig, source fetcher) (*Inge
 	}
 	config.Rates = slices.Sorted(slices.Values(config.Rates))
 	i := &Ingest{config: config, playlist: &loadedPlaylist{}, openedAt: time.Now()}
-	i.finder, i.last.writtenAt = playlistFinder{fetcher: source, stallTimeout: i.getStallTimeout()}, i.openedAt
+	i.finder, i.last.writtenAt = playlistFinder{fetcher: source, segmentDuration: config.SegmentDuration}, i.openedAt
 	if err := i.pollPlaylist(ctx); err != nil {
 		return nil, err
 	}
@@ -173,6 +176,7 @@ func (i *Ingest) pollPlaylist(ctx context.Context) error {
 func (i *Ingest) takeSegment(ctx context.Context) (SourceSegment, error) {
 	entry, startedAt := i.playlist.entries[i.nextIndex], time.Now()
 	base, err := i.readEntryWithRetry(ctx, i.playlist, entry, startedAt.Add(i.getRetryTimeout()))
+	i.isSlow = time.Since(startedAt) > max(entry.duration, i.config.SegmentDuration)/2
 	base.IsDiscontinuity = entry.isDiscontinuity || i.isDiscontinuous
 	var renditions []Segment
 	if err == nil {

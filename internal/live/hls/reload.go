@@ -96,7 +96,7 @@ func (i *Ingest) adoptPlaylist(playlist *loadedPlaylist, nextIndex, skippedCount
 		i.beforeOutage = i.last
 	}
 	for index, age := len(playlist.entries)-1, time.Duration(0); index >= nextIndex; index-- {
-		if len(playlist.entries)-index > maxBacklog && age > i.getStallTimeout() {
+		if len(playlist.entries)-index > maxBacklog && age > i.getStallTimeout() || i.isSlow && age > 0 {
 			i.nextIndex = index + 1
 			break
 		}
@@ -174,7 +174,7 @@ func (i *Ingest) isContinuation(ctx context.Context, playlist *loadedPlaylist, n
 	switch {
 	case nextIndex > entryCount:
 		return false
-	case isSameSource && playlist.base.url != nil && isOnSchedule:
+	case isSameSource && playlist.base.url != nil && (isOnSchedule || i.isSlow):
 		return true
 	case nextIndex == 0 || !i.last.isKnown():
 		version, err := i.readVersion(ctx, playlist, len(playlist.entries)-1)

@@ -24,9 +24,10 @@ type loadedPlaylist struct {
 	sourcePlaylist
 	base location
 	// source is the location that was requested. It differs from base after a redirect.
-	source   location
-	text     []byte
-	loadedAt time.Time
+	source location
+	text   []byte
+	// modifiedAt is zero if unknown.
+	loadedAt, modifiedAt time.Time
 }
 
 func (f fetcher) loadPlaylist(ctx context.Context, target location) (*loadedPlaylist, error) {
@@ -38,14 +39,13 @@ func (f fetcher) loadPlaylist(ctx context.Context, target location) (*loadedPlay
 	if err != nil {
 		return nil, fmt.Errorf("read %v: %w", loaded.location, err)
 	}
-	return &loadedPlaylist{*parsed, loaded.location, target, loaded.data, time.Now()}, nil
+	return &loadedPlaylist{*parsed, loaded.location, target, loaded.data, time.Now(), loaded.modifiedAt}, nil
 }
 
 // playlistFinder finds the media playlist that a source stands for.
 type playlistFinder struct {
 	fetcher
-	// stallTimeout is the time by which a playlist that is still written may be older than another.
-	stallTimeout time.Duration
+	segmentDuration time.Duration
 	// newest is the most recently modified playlist that a source directory has held. It is
 	// kept while a restarting encoder removes it, so that no older playlist is selected.
 	newest fs.FileInfo
@@ -61,7 +61,7 @@ func (f *playlistFinder) findLayout(ctx context.Context, rates []int64) (layout,
 	if err != nil {
 		return layout{}, nil, err
 	}
-	stoppedCount := playlist.removeStoppedPlaylists(f.stallTimeout)
+	stoppedCount := f.removeStoppedPlaylists(ctx, playlist)
 	selected, err := playlist.selectLayout(rates)
 	selected.stoppedCount = stoppedCount
 	if err == nil && len(playlist.variants) > 0 {
@@ -70,38 +70,52 @@ func (f *playlistFinder) findLayout(ctx context.Context, rates []int64) (layout,
 	return selected, playlist, err
 }
 
-// removeStoppedPlaylists removes the variants and the audio whose files are older than the newest
-// variant's by more than stallTimeout, or are missing for that long, and returns their number.
-// A multivariant playlist outlives an encoder that is restarted with fewer outputs.
-func (p *loadedPlaylist) removeStoppedPlaylists(stallTimeout time.Duration) int {
-	if p.base.url != nil || len(p.variants) == 0 {
+// removeStoppedPlaylists removes the variants and the audio of listing whose files have not been
+// written while another variant got two segments, and returns their number. A multivariant
+// playlist outlives an encoder that is restarted with fewer outputs.
+func (f *playlistFinder) removeStoppedPlaylists(ctx context.Context, listing *loadedPlaylist) int {
+	if listing.base.url != nil {
 		return 0
 	}
-	readModificationTime := func(uri string) time.Time {
-		target, err := p.base.resolveReference(uri)
-		if err != nil || target.url != nil {
-			return time.Time{}
+	var writtenAt time.Time
+	for _, listed := range listing.variants {
+		if previous := f.findPreviousWrite(ctx, listing, listed.uri); !listed.isAudioOnly && previous.After(writtenAt) {
+			writtenAt = previous
 		}
-		info, err := os.Stat(target.path)
-		if err != nil {
-			info, err = os.Stat(p.base.path)
-		}
-		if err != nil {
-			return time.Time{}
-		}
+	}
+	isStopped := func(uri string) bool {
+		return isOlderBy(listing.readModificationTime(uri), writtenAt, f.segmentDuration)
+	}
+	listedCount := len(listing.variants) + len(listing.tracks)
+	listing.variants = slices.DeleteFunc(listing.variants, func(listed variant) bool { return isStopped(listed.uri) })
+	listing.tracks = slices.DeleteFunc(listing.tracks, func(listed listedTrack) bool { return !listed.IsSubtitles && isStopped(listed.uri) })
+	return listedCount - len(listing.variants) - len(listing.tracks)
+}
+
+// findPreviousWrite returns when the playlist file at uri got its last segment but one, or zero.
+func (f fetcher) findPreviousWrite(ctx context.Context, listing *loadedPlaylist, uri string) time.Time {
+	target, err := listing.base.resolveReference(uri)
+	if err != nil || target.url != nil {
+		return time.Time{}
+	}
+	playlist, err := f.loadPlaylist(ctx, target)
+	if err != nil || len(playlist.entries) < 2 {
+		return time.Time{}
+	}
+	last := playlist.entries[len(playlist.entries)-2:]
+	return slices.MinFunc([]time.Time{playlist.readModificationTime(last[0].media.uri), playlist.modifiedAt.Add(-last[1].duration)}, time.Time.Compare)
+}
+
+// readModificationTime returns that of the file at uri, that of p if the file is missing, or zero for a URL.
+func (p *loadedPlaylist) readModificationTime(uri string) time.Time {
+	target, err := p.base.resolveReference(uri)
+	if err != nil || target.url != nil {
+		return time.Time{}
+	}
+	if info, err := os.Stat(target.path); err == nil {
 		return info.ModTime()
 	}
-	var newest time.Time
-	for _, listed := range p.variants {
-		if modifiedAt := readModificationTime(listed.uri); !listed.isAudioOnly && modifiedAt.After(newest) {
-			newest = modifiedAt
-		}
-	}
-	isStopped := func(uri string) bool { return isOlderBy(readModificationTime(uri), newest, stallTimeout) }
-	listedCount := len(p.variants) + len(p.tracks)
-	p.variants = slices.DeleteFunc(p.variants, func(listed variant) bool { return isStopped(listed.uri) })
-	p.tracks = slices.DeleteFunc(p.tracks, func(listed listedTrack) bool { return !listed.IsSubtitles && isStopped(listed.uri) })
-	return listedCount - len(p.variants) - len(p.tracks)
+	return p.modifiedAt
 }
 
 // findPlaylist returns the source, unless that is a directory. It then returns the playlist
@@ -142,7 +156,7 @@ func (f *playlistFinder) findVideoPlaylist(ctx context.Context, newest location,
 	}
 	for _, file := range files {
 		candidate := location{path: filepath.Join(f.source.path, file.Name())}
-		if !isOlderBy(file.ModTime(), f.newest.ModTime(), f.stallTimeout) && f.readLastSegment(ctx, candidate).detectFormat().hasVideo {
+		if !isOlderBy(file.ModTime(), f.newest.ModTime(), stallDurations*f.segmentDuration) && f.readLastSegment(ctx, candidate).detectFormat().hasVideo {
 			return candidate
 		}
 	}

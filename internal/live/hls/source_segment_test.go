@@ -7,8 +7,10 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -232,6 +234,7 @@ func TestLateAudioPlaylistIsAwaited(t *testing.T) {
 	runTimedSource(t, func(s *timedSource) {
 		s.writeTimedFile("index.m3u8", "#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",URI=\"audio.m3u8\"\n#EXT-X-STREAM-INF:BANDWIDTH=1,AUDIO=\"a\"\nvideo.m3u8\n")
 		s.openIngest(filepath.Join(s.directory, "index.m3u8"))
+		time.Sleep(time.Minute)
 		s.checkReads("video0+audio0 video1+audio1", func() {
 			go s.writeSegments(0, 1, "video")
 			time.Sleep(1500 * time.Millisecond)
@@ -253,6 +256,33 @@ func TestStalledHigherVariantDoesNotDelayTheLowest(t *testing.T) {
 		s.useTwoRates()
 		s.checkReads("low0 low1 low2 low3 low4 low5", func() { s.writeSegments(0, 5, "high", "low") })
 	})
+}
+
+func TestSlowSourceGivesItsNewestSegment(t *testing.T) {
+	const maxAge = 6 * time.Second // The feed skips an older segment.
+	for _, readDuration := range []time.Duration{2500 * time.Millisecond, 3500 * time.Millisecond, 5 * time.Second} {
+		runTimedSource(t, func(s *timedSource) {
+			s.intercept = func(_ http.ResponseWriter, request *http.Request) bool {
+				if path.Ext(request.URL.Path) == "" {
+					time.Sleep(readDuration)
+				}
+				return false
+			}
+			s.openURL("a.m3u8")
+			var writer sync.WaitGroup
+			defer writer.Wait()
+			writer.Go(func() { s.writeSegments(0, 20, "a") })
+			time.Sleep(30 * time.Millisecond) // No reload then coincides with a write.
+			for index := range 8 {
+				if index == 3 { // A pause may make one segment stale, but not the later ones.
+					time.Sleep(6 * time.Second)
+				}
+				if segment, _, err := s.readMedia(s.Context()); err != nil || segment.Age > maxAge && index != 3 {
+					s.Errorf("segment %d has age %v with error %v, expected at most %v", segment.Sequence, segment.Age, err, maxAge)
+				}
+			}
+		})
+	}
 }
 
 func TestSubtitlesAreNotTakenForTheVideo(t *testing.T) {

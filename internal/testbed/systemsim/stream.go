@@ -125,7 +125,8 @@ func (s *swarm) addBroadcaster(number int, plan MachinePlan, traceDirectory stri
 	m.traceDirectory = traceDirectory
 	m.runNode = func(ctx context.Context, nodeHost host.Host) error {
 		for ; ctx.Err() == nil; wait.Sleep(ctx, feedRestartDelay) {
-			if err := s.runFeed(ctx, m, nodeHost); err != nil && !errors.Is(err, broadcast.ErrSuperseded) && !errors.Is(err, broadcast.ErrKeyRevoked) {
+			err := s.runFeed(ctx, m, nodeHost)
+			if err != nil && !errors.Is(err, broadcast.ErrSuperseded) && !errors.Is(err, broadcast.ErrKeyRevoked) && !errors.Is(err, broadcast.ErrEndUnconfirmed) {
 				return err
 			}
 		}
