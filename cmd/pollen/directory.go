@@ -59,7 +59,9 @@ func openForSigning(command *cobra.Command, path string) (*operator.Directory, e
 	command.PostRunE = func(*cobra.Command, []string) error { // Every command that signs applies pollen.toml.
 		current := directory.Catalog()
 		isTotalLower := current.EgressLimit != 0 && (previous.EgressLimit == 0 || current.EgressLimit < previous.EgressLimit)
-		if !isTotalLower && current.Budget >= previous.Budget && slices.Equal(current.Origins, previous.Origins) {
+		isRateLower := current.Budget < previous.Budget || !slices.Equal(current.Origins, previous.Origins)
+		// A server that learns of a version before it has the files stops serving the former one.
+		if !isTotalLower && (!isRateLower || current.NewestVersion() != previous.NewestVersion()) {
 			return nil
 		}
 		return deliverLowerTotal(command, directory, replica)

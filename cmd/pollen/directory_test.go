@@ -2,15 +2,23 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"pollen/internal/operator"
+	"pollen/internal/operator/server"
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/wait"
+	"pollen/internal/platform/wait/waittest"
+	"pollen/internal/protocol/manifest"
+	"pollen/internal/testbed/freeport"
 )
 
 // initWithSilentServer returns an operator directory whose only server is listener.
@@ -80,4 +88,65 @@ func TestTakedownCoversAnInterruptedCorrection(t *testing.T) {
 			t.Errorf("actual output %q, expected one takedown", output)
 		}
 	}
+}
+
+func TestHoldFailsIfTheKeyIsReleasedMeanwhile(t *testing.T) {
+	t.Parallel()
+	listener, listenErr := net.Listen("tcp", "127.0.0.1:0")
+	addresses, err := freeport.FindLoopbackAddresses(1)
+	requireNoError(t, errors.Join(listenErr, err))
+	defer listener.Close()
+	path, source := filepath.Join(t.TempDir(), "festival"), t.TempDir()
+	requireNoError(t, os.WriteFile(filepath.Join(source, "film"), []byte("contents"), 0o644))
+	directory, err := operator.Init(path, operator.InitOptions{Budget: "20MB/s", Coordinators: []string{listener.Addr().String()}, Origins: addresses})
+	requireNoError(t, err)
+	_, err = directory.PublishPack(t.Context(), operator.PackOptions{Embargoes: []string{"film"}, ReleaseTime: time.Now().Add(time.Hour)}, source, manifest.BuildOptions{})
+	requireNoError(t, err)
+	origin := startOriginInCopy(t, path)
+	go func() { // The command dials once to catch up, and once to deliver the hold.
+		if connection, err := listener.Accept(); err == nil {
+			time.Sleep(200 * time.Millisecond) // If the origin has not answered by then, the command fails earlier.
+			if err := origin.ReleaseEmbargo(1); err != nil {
+				t.Error(err)
+			}
+			listener.Close()
+			connection.Close()
+		}
+	}()
+	assertContains(t, runCommand(t, exitFailure, "release", path, "1", "--hold"), "cannot be recalled")
+}
+
+func TestSmallerCorrectionIsNotDeliveredBeforeItsFiles(t *testing.T) {
+	t.Parallel()
+	path, source := filepath.Join(t.TempDir(), "festival"), t.TempDir()
+	addresses, err := freeport.FindLoopbackAddresses(2)
+	requireNoError(t, err)
+	_, err = operator.Init(path, operator.InitOptions{Budget: "1copy/1s", Coordinators: addresses[:1], Origins: addresses[1:2]})
+	requireNoError(t, err)
+	publish := func(size int) {
+		requireNoError(t, os.WriteFile(filepath.Join(source, "film"), make([]byte, size), 0o644))
+		runCommand(t, exitSuccess, "publish", path, source, "--yes")
+	}
+	publish(1_000_000)
+	origin := startOriginInCopy(t, path)
+	if publish(999_000); origin.Catalog().PackVersion() != 1 {
+		t.Errorf("the origin has %s, expected version 1", origin.Catalog().Describe())
+	}
+}
+
+// startOriginInCopy runs the first origin from a copy of the operator directory at path, which it returns once the origin listens.
+func startOriginInCopy(t *testing.T, path string) *operator.Directory {
+	copyPath := t.TempDir()
+	requireNoError(t, os.CopyFS(copyPath, os.DirFS(path)))
+	directory, err := operator.Open(copyPath)
+	requireNoError(t, err)
+	process, err := server.Open(t.Context(), server.Config{Directory: directory, Origin: &server.OriginConfig{}, Logger: slog.New(slog.DiscardHandler)})
+	requireNoError(t, err)
+	t.Cleanup(wait.StartTask(t.Context(), func(ctx context.Context) {
+		if err := process.Run(ctx, nil); err != nil {
+			t.Error(err)
+		}
+	}))
+	waittest.Until(t, "the origin listens", func() bool { return process.Status().Origin.Rate > 0 })
+	return directory
 }

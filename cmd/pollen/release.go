@@ -85,8 +85,12 @@ func scheduleRelease(command *cobra.Command, directory *operator.Directory, numb
 	if err := directory.ScheduleRelease(number, at); err != nil {
 		return err
 	}
-	printEmbargo(command, directory, directory.Catalog().Embargoes[number-1].ID)
+	id := directory.Catalog().Embargoes[number-1].ID
 	silent, _, err := deliverToServers(command, directory, catalogsync.NewDocument(directory.Catalog()))
+	if directory.Catalogs.ReleasedKeys().Contains(id) {
+		return fmt.Errorf(`embargo %d ended while this command ran, and a key cannot be recalled; "pollen takedown" deletes the files`, number)
+	}
+	printEmbargo(command, directory, id)
 	printList(command, "Warning: servers that have not confirmed it, and keep any former time until they get this catalog", silent, catalogsync.Server.String)
 	return err
 }

@@ -37,7 +37,7 @@ func (d *Directory) HasEmbargoEnded(entry catalog.Embargo, now time.Time) bool {
 func (d *Directory) ReleaseEmbargo(number int) error {
 	entry, err := FindEmbargo(d.Catalog(), number)
 	if err == nil {
-		err = d.releaseKey(entry)
+		err = d.releaseKey(entry, nil)
 	}
 	if err != nil {
 		return err
@@ -63,7 +63,8 @@ func (d *Directory) lockReleasedKeys() (io.Closer, error) {
 	return disk.OS{}.LockFile(path, false)
 }
 
-func (d *Directory) releaseKey(entry catalog.Embargo) error {
+// releaseKey takes the schedule of catalog.Holder.ReleaseKeys.
+func (d *Directory) releaseKey(entry catalog.Embargo, schedule *catalog.Catalog) error {
 	if d.Catalogs.ReleasedKeys().Contains(entry.ID) {
 		return nil
 	}
@@ -71,7 +72,8 @@ func (d *Directory) releaseKey(entry catalog.Embargo) error {
 	if keys.Len() == 0 {
 		return d.newMissingKeyError()
 	}
-	return d.Catalogs.AcceptReleasedKeys(keys.Signed())
+	d.Catalogs.ReleaseKeys(keys, schedule)
+	return nil
 }
 
 // ScheduleRelease signs the time at which the servers end an embargo. With the zero time, only ReleaseEmbargo does.

@@ -11,7 +11,7 @@ import (
 	"pollen/internal/protocol/identity"
 )
 
-// ListRecoveryChanges returns a sentence for each number, release time, audience and group in
+// ListRecoveryChanges returns a sentence for each number, release time, cancellation, audience and group in
 // which the catalog that Recover has signed differs from one of known.
 func (d *Directory) ListRecoveryChanges(known []*catalog.Catalog) (changes []string) {
 	current := d.Catalog()
@@ -47,7 +47,13 @@ func describeReleaseTime(unixTime int64) string {
 func listTakedownChanges(current, former *catalog.Catalog) (changes []string) {
 	for index, takedown := range current.Takedowns {
 		formerIndex := slices.IndexFunc(former.Takedowns, func(other catalog.Takedown) bool { return other.ID == takedown.ID })
-		if !takedown.IsRetired && formerIndex >= 0 && formerIndex != index {
+		if takedown.IsRetired || formerIndex < 0 {
+			continue
+		}
+		if len(takedown.Digests) == 0 && len(former.Takedowns[formerIndex].Digests) > 0 {
+			changes = append(changes, fmt.Sprintf(`takedown %d is cancelled, so members get its files; "pollen takedown" deletes them again`, index+1))
+		}
+		if formerIndex != index {
 			changes = append(changes, fmt.Sprintf("takedown %d, of %d files, had the number %d in catalog %d, and that number also named another takedown",
 				index+1, len(takedown.Digests), formerIndex+1, former.Sequence))
 		}

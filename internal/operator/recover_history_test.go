@@ -48,7 +48,8 @@ type operatorHistory struct {
 	delivered directiveSet
 	backups   []string
 	stored    []*catalog.Catalog
-	// hasRolledBack is set once a copy has signed without skipping numbers, as a disk image does.
+	// hasRolledBack is set once a copy has signed without skipping numbers, as a disk image does. No node can then tell
+	// which of two catalogs is the later one, so the stricter value holds.
 	hasRolledBack bool
 	restoreCount  int
 
@@ -230,7 +231,7 @@ func (h *operatorHistory) checkServers() {
 		if !known.isKept(current) {
 			h.t.Fatalf("the servers have loosened directive %d on %s", index, subject)
 		}
-		if known.isExact != nil && !known.isUnsigned && known.restoreCount == h.restoreCount && !known.isExact(current) {
+		if known.isExact != nil && !known.isUnsigned && known.restoreCount == h.restoreCount && !h.hasRolledBack && !known.isExact(current) {
 			h.t.Fatalf("the servers have undone directive %d on %s, which followed the last restore", index, subject)
 		}
 	}
@@ -411,7 +412,8 @@ func (h *operatorHistory) drawTakedown() historyCommand {
 	packName := drawElement(h, "Day 1", "Day 2")
 	return func(directory *Directory) ([]directive, error) {
 		h.t.Log("take down", packName)
-		number := len(directory.Catalog().Takedowns) + 1
+		before := directory.Catalog().Takedowns
+		number := len(before) + 1
 		plan, err := directory.PlanTakedown([]string{packName})
 		if err == nil {
 			err = directory.AddTakedown(plan, time.Time{})
@@ -420,7 +422,7 @@ func (h *operatorHistory) drawTakedown() historyCommand {
 			return nil, err
 		}
 		added := directory.Catalog().Takedowns[number-1]
-		return []directive{{
+		directives := []directive{{
 			subject: fmt.Sprintf("takedown %x", added.ID),
 			isKept: func(c *catalog.Catalog) bool {
 				return slices.ContainsFunc(c.Takedowns, func(other catalog.Takedown) bool {
@@ -432,7 +434,13 @@ func (h *operatorHistory) drawTakedown() historyCommand {
 			isKept: func(c *catalog.Catalog) bool {
 				return c.Takedowns[number-1].ID == added.ID || c.Takedowns[number-1].ID == 0
 			},
-		}}, nil
+		}}
+		for index, former := range before {
+			if slices.Equal(former.Digests, added.Digests) && len(directory.Catalog().Takedowns[index].Digests) == 0 { // added repeats it.
+				directives = append(directives, newCancellationDirective(former.ID))
+			}
+		}
+		return directives, nil
 	}
 }
 
@@ -444,9 +452,12 @@ func (h *operatorHistory) drawCancellation() historyCommand {
 		if err := directory.CancelTakedown(number); err != nil {
 			return nil, err
 		}
-		id := directory.Catalog().Takedowns[number-1].ID
-		return []directive{{subject: fmt.Sprintf("takedown %x", id), isKept: func(*catalog.Catalog) bool { return true }}}, nil
+		return []directive{newCancellationDirective(directory.Catalog().Takedowns[number-1].ID)}, nil
 	}
+}
+
+func newCancellationDirective(id uint32) directive {
+	return directive{subject: fmt.Sprintf("takedown %x", id), isKept: func(*catalog.Catalog) bool { return true }}
 }
 
 func (h *operatorHistory) drawInvitation() historyCommand {

@@ -35,7 +35,8 @@ func (d *Directory) NewReleaseSchedule() *ReleaseSchedule {
 // that was overdue when it was first seen needs a command.
 func (s *ReleaseSchedule) ReleaseDueKeys(wallTime time.Time) (err error) {
 	s.startWallTime = cmp.Or(s.startWallTime, wallTime)
-	for index, entry := range s.directory.Catalog().Embargoes {
+	current := s.directory.Catalog()
+	for index, entry := range current.Embargoes {
 		if !entry.IsDue(wallTime) {
 			s.awaitedTimes[entry.ID] = entry.Time
 			continue
@@ -50,7 +51,7 @@ func (s *ReleaseSchedule) ReleaseDueKeys(wallTime time.Time) (err error) {
 		case (isCopy || entry.IsDue(s.startWallTime)) && time.Since(s.start) < ReleaseDelay:
 			err = errors.Join(err, fmt.Errorf("embargo %d waits until this server has listened for %v, because it may have missed a hold", index+1, ReleaseDelay))
 		default:
-			err = errors.Join(err, s.directory.releaseKey(entry))
+			err = errors.Join(err, s.directory.releaseKey(entry, current))
 		}
 	}
 	return err

@@ -62,6 +62,10 @@ func (d *Directory) RevokeServerKeys(name string) error {
 				return err
 			}
 			next.RevokedKeys = append(slices.Clip(next.RevokedKeys), key.DeviceKey())
+			// A directory that has moved to another server has the keys that were issued for that server's name.
+			if own, err := d.LoadIdentity(role); err == nil && name == "" && !next.IsKeyRevoked(own.DeviceKey()) {
+				next.RevokedKeys = append(next.RevokedKeys, own.DeviceKey())
+			}
 		}
 		return nil
 	})

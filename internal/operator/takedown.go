@@ -100,8 +100,12 @@ func (d *Directory) AddTakedown(plan TakedownPlan, at time.Time) error {
 		}
 		for index, other := range next.Takedowns {
 			if slices.Equal(targets[other.ID].paths, plan.target.paths) && d.isRepetition(takedown, other) {
-				next.Takedowns[index].Time = takedown.Time
-				return nil
+				if len(next.LaterRanges) == 0 || !d.isTakedownStored(other) {
+					next.Takedowns[index].Time = takedown.Time
+					return nil
+				}
+				// A catalog that a recovery has missed may cancel other, but not a takedown with a new ID.
+				next.Takedowns[index] = catalog.Takedown{ID: other.ID}
 			}
 		}
 		for _, path := range plan.target.paths {
@@ -115,8 +119,11 @@ func (d *Directory) AddTakedown(plan TakedownPlan, at time.Time) error {
 // isRepetition reports whether takedown adds nothing to other, which has the same paths. A time
 // from now differs when the operator repeats an interrupted command, whose takedown no server has.
 func (d *Directory) isRepetition(takedown, other catalog.Takedown) bool {
-	isStored := slices.ContainsFunc(d.stored.Load().Takedowns, func(stored catalog.Takedown) bool { return stored.ID == other.ID })
-	return slices.Equal(takedown.Digests, other.Digests) && (takedown.Time == other.Time || !isStored)
+	return slices.Equal(takedown.Digests, other.Digests) && (takedown.Time == other.Time || !d.isTakedownStored(other))
+}
+
+func (d *Directory) isTakedownStored(takedown catalog.Takedown) bool {
+	return slices.ContainsFunc(d.stored.Load().Takedowns, func(stored catalog.Takedown) bool { return stored.ID == takedown.ID })
 }
 
 // updateTakedowns is updateCatalog for a change of next.Takedowns, which is a copy.

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -11,6 +12,10 @@ import (
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 )
+
+// unconfirmedAccount is the ID of no account. It is that of a total which is introduced after a recovery, because
+// the first origin's count may have been lost, together with a catalog that had a total.
+const unconfirmedAccount = "unconfirmed"
 
 // StartNewTotal is Apply, and makes the first origin's account with accountID count the total.
 // The operator thereby accepts that earlier accounts' bytes no longer count.
@@ -39,6 +44,8 @@ func (d *Directory) assignEgressAccount(next *catalog.Catalog) (err error) {
 	case current != nil && current.EgressLimit > 0 && next.EgressAccount == current.EgressAccount && catalog.FindShare(next.Origins[1:], current.Origins[0].Address) > 0:
 		return fmt.Errorf("origin %s counts the egress total, so it must stay the first [[origins]] section in %s; list the others below it", current.Origins[0].Address, ConfigFileName)
 	case next.EgressAccount != "" || d.Catalog().EgressLimit > 0:
+	case len(next.LaterRanges) > 0:
+		next.EgressAccount = unconfirmedAccount
 	case d.FirstOriginAccount != "":
 		next.EgressAccount = d.FirstOriginAccount
 	default:
@@ -57,7 +64,13 @@ func (d *Directory) DescribeTotal() string {
 	}
 	text := fmt.Sprintf("The signed egress total of all servers is %v (%d bytes)", config.Size(limit), limit)
 	if d.Config.CostPerGB == 0 {
-		return text + "; set cost_per_gb to see its cost."
+		text += "; set cost_per_gb to see its cost."
+	} else {
+		text += fmt.Sprintf(", which costs %s at %g per GB.", d.Config.FormatCost(limit), d.Config.CostPerGB)
 	}
-	return fmt.Sprintf("%s, which costs %s at %g per GB.", text, d.Config.FormatCost(limit), d.Config.CostPerGB)
+	if d.Catalog().EgressAccount == unconfirmedAccount {
+		text += fmt.Sprintf("\nThe count may have been lost before the recovery, so the servers send nothing until you set the limit to what may still be sent, "+
+			`and run "pollen apply DIR --new-total %s".`, cmp.Or(d.FirstOriginAccount, "ACCOUNT"))
+	}
+	return text
 }

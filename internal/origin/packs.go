@@ -104,8 +104,18 @@ func (o *Origin) buildSeederConfig(current *catalog.Catalog, pack catalog.Pack) 
 		PieceCount: header.PieceCount(), TablePieceCount: header.TablePieceCount(), PieceSize: header.PieceSize,
 		Seed: header.ContentID(), ShareStart: start, ShareEnd: end, IsCorrection: header.Version > 1,
 		MemberCount: current.CountAudience(pack), Rate: o.computeRate(current), PriorityMembers: current.PriorityMembers,
-		Published: header.Published, Deadline: header.Deadline, AssistLimit: int64(float64(current.AssistLimit) * (end - start)),
+		Published: header.Published, Deadline: header.Deadline, AssistLimit: o.computeAssistLimit(current),
 	}
+}
+
+// computeAssistLimit returns this origin's share of the assist limit, less what others have spent beyond theirs.
+func (o *Origin) computeAssistLimit(current *catalog.Catalog) int64 {
+	start, end := o.findShare(current)
+	limit := int64(float64(current.AssistLimit) * (end - start))
+	if o.config.ComputeAssistExcess != nil {
+		limit -= o.config.ComputeAssistExcess(current)
+	}
+	return max(limit, 0)
 }
 
 func (o *Origin) closePacks() {

@@ -16,6 +16,8 @@ type Status struct {
 	WireBytes int64
 	// GrantedBytes is the pack's payload by the reason for which it was sent.
 	GrantedBytes [superseed.GrantReasonCount]int64
+	// AssistBytes is the payload of deadline assist, also that of earlier processes, and AssistLimit this origin's limit of it.
+	AssistBytes, AssistLimit int64
 	// HandshakeCount is the number of connections accepted.
 	HandshakeCount int64
 	// SessionCount is the number of members connected for the pack.
@@ -42,9 +44,10 @@ type counters struct {
 // Status returns a snapshot.
 func (o *Origin) Status() Status {
 	status := Status{
-		Rate: o.computeRate(o.config.Directory.Catalog()), WireBytes: o.limiter.SpentBytes(),
+		Rate: o.computeRate(o.config.Directory.Catalog()), WireBytes: o.limiter.SpentBytes(), AssistBytes: o.counters.assistBytes.Load(),
 		HandshakeCount: o.counters.handshakeCount.Load(), Live: o.live.Totals(), UnassignedBytes: map[wire.ContentID]int64{},
 	}
+	status.AssistLimit = o.computeAssistLimit(o.config.Directory.Catalog())
 	for reason := range status.GrantedBytes {
 		status.GrantedBytes[reason] = o.counters.grantedBytes[reason].Load()
 	}

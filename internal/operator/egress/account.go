@@ -115,6 +115,7 @@ type Account struct {
 func Open(ctx context.Context, config Config) *Account {
 	a := &Account{config: config, leaseDue: wait.NewSignal(), releaseCredit: newReleaseCredit()}
 	a.state, a.isNew, a.loadError = loadState(config.Host, config.StateDirectory)
+	a.isNew = a.isNew || a.state.IsUnused
 	current := config.Catalogs.Current()
 	totalID := getTotalID(current)
 	if a.state.ID == legacyID {
@@ -122,11 +123,15 @@ func Open(ctx context.Context, config Config) *Account {
 	}
 	if totalID != "" && a.loadError == nil && a.isFirstOrigin() && a.state.ID != totalID {
 		if prepared, ok := takeState(config.PreparedDirectory, totalID); ok {
-			prepared.Count += a.state.Count
+			former := a.state
 			a.state = prepared
+			a.state.Count += former.Count
+			for id, granted := range former.Granted {
+				a.raiseOtherCountLocked(id, granted.SentBytes)
+			}
 		}
 	}
-	a.countOffset = a.state.Count
+	a.countOffset, a.state.IsUnused = a.state.Count, false
 	a.chargeDowntime()
 	config.Limiter.SetAllowance(0, 0)
 	_ = a.renewLease(ctx, firstLeaseTimeout) // Status reports a failure that matters.
@@ -155,7 +160,7 @@ func (a *Account) Status() Status {
 	return status
 }
 
-// AdoptCount adds what a release without accounts has sent, unless the account was stored before.
+// AdoptCount adds what a release without accounts has sent, unless a server has used the account before.
 func (a *Account) AdoptCount(byteCount int64) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

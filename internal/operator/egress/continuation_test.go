@@ -85,3 +85,15 @@ func TestOutdatedOrForgedReleaseFreesNothing(t *testing.T) {
 		t.Error("a modified release is accepted")
 	}
 }
+
+func TestPreparedAccountAdoptsTheCountOfTheFirstReleaseOnce(t *testing.T) {
+	f := newFixture(t)
+	first := f.startFirstOrigin()
+	for range 2 {
+		if first.AdoptCount(5e6); first.Status().SentBytes/5e6 != 1 {
+			t.Errorf("actual %+v, expected about 5e6 bytes", first.Status())
+		}
+		f.checkError(first.Close())
+		f.startProcess(first)
+	}
+}

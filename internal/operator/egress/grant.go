@@ -73,6 +73,22 @@ func (a *Account) grantLease(request *wire.LeaseRequest) (*wire.LeaseResponse, e
 	return &wire.LeaseResponse{Ceiling: ceiling, Limit: limit, UnleasedBytes: availableBytes - size}, nil
 }
 
+// RecordOtherCount takes the count that the server with the account id has reported. While no total is signed,
+// the first origin keeps it, so that a first total includes a server that is off by then.
+func (a *Account) RecordOtherCount(id string, sentBytes int64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.config.Catalogs.Current().EgressLimit == 0 && a.isFirstOrigin() && id != "" && id != a.state.ID {
+		a.raiseOtherCountLocked(id, sentBytes)
+	}
+}
+
+func (a *Account) raiseOtherCountLocked(id string, sentBytes int64) {
+	granted := a.state.Granted[id]
+	granted.SentBytes, granted.Ceiling = max(granted.SentBytes, sentBytes), max(granted.Ceiling, sentBytes)
+	a.setGrantedLocked(id, granted)
+}
+
 func (a *Account) setGrantedLocked(key string, granted lease) {
 	if a.state.Granted == nil {
 		a.state.Granted = map[string]lease{}

@@ -88,12 +88,14 @@ func (a *Account) recordLeaseOutcome(err error) {
 	a.reserveLocked()
 }
 
-// returnLease gives the unused lease back. If the first origin does not answer, the next process does.
+// returnLease gives the unused lease back. If the first origin does not answer, a listed server keeps it for its next process.
 func (a *Account) returnLease() {
-	if a.config.Catalogs.Current().EgressLimit > 0 && !a.isFirstOrigin() {
-		a.mutex.Lock()
-		a.state.Held.Ceiling = 0
-		a.mutex.Unlock()
+	if current := a.config.Catalogs.Current(); current.EgressLimit > 0 && !a.isFirstOrigin() {
+		if a.computeFraction(current) == 0 {
+			a.mutex.Lock()
+			a.state.Held.Ceiling = 0
+			a.mutex.Unlock()
+		}
 		defer a.startReleases(context.Background())()
 		_ = a.requestLeases(context.Background(), firstLeaseTimeout, 0)
 	}

@@ -47,6 +47,7 @@ type state struct {
 	// Count is never less than the bytes sent.
 	Count int64 `cbor:"3,keyasint,omitempty"`
 	// Held is this server's lease, and Granted has those that it gave, by account ID or as convertState describes.
+	// It also has the counts from RecordOtherCount.
 	Held    lease            `cbor:"4,keyasint"`
 	Granted map[string]lease `cbor:"5,keyasint,omitempty"`
 	// RequestSequence is that of the last wire.LeaseRequest that may have been sent.
@@ -62,6 +63,8 @@ type state struct {
 	Budget int64 `cbor:"11,keyasint,omitempty"`
 	// ConvertedAddress is that of an origin other than the first whose Count continues a file of format 1.
 	ConvertedAddress string `cbor:"12,keyasint,omitempty"`
+	// IsUnused means that PrepareAccount has created the account, and no server has opened it.
+	IsUnused bool `cbor:"13,keyasint,omitempty"`
 }
 
 // lease lets a server send until its count reaches Ceiling.
@@ -172,7 +175,7 @@ func PrepareAccount(stateDirectory string) (id string, err error) {
 	if err != nil {
 		return "", err
 	}
-	stored.ID = drawID()
+	stored.ID, stored.IsUnused = drawID(), isNew
 	return stored.ID, errors.Join(storeState(host.Host{}, stateDirectory, &stored), lock.Close())
 }
 

@@ -20,26 +20,28 @@ type addressRecord struct {
 	Address string `cbor:"1,keyasint"`
 	// DirectoryID, from disk.ReadFileID, tells the directory from a copy on another machine.
 	DirectoryID string `cbor:"2,keyasint,omitempty"`
+	// Index is the one with which the server was started.
+	Index int `cbor:"3,keyasint,omitempty"`
 }
 
-// loadAddress returns "" unless a server has run from stateDirectory itself.
-func (p *Process) loadAddress(stateDirectory string) string {
+// loadAddress returns the zero value unless a server has run from stateDirectory itself.
+func (p *Process) loadAddress(stateDirectory string) addressRecord {
 	record := loadRecord[addressRecord](p.config.Host.FS(), filepath.Join(stateDirectory, addressFileName))
 	if record.DirectoryID != "" {
 		if isOriginal, _ := disk.HasFileID(stateDirectory, record.DirectoryID); !isOriginal { // An error leaves the choice to the index.
-			return ""
+			return addressRecord{}
 		}
 	}
-	return record.Address
+	return record
 }
 
 // storeAddress is called once served listens, so that a start with a wrong index that fails leaves no record.
 func (p *Process) storeAddress(served *role) {
-	if p.loadAddress(served.stateDirectory) == served.address {
+	if stored := p.loadAddress(served.stateDirectory); stored.Address == served.address && stored.Index == served.index {
 		return
 	}
 	var err error
-	record := addressRecord{Address: served.address}
+	record := addressRecord{Address: served.address, Index: served.index}
 	if _, hasFileIDs := p.config.Host.FS().(disk.OS); hasFileIDs {
 		record.DirectoryID, err = disk.ReadFileID(served.stateDirectory)
 	}
@@ -63,20 +65,23 @@ func findListedAddress(signed *catalog.Catalog, kind identity.Role, index int) s
 func (p *Process) findStateDirectory(kind identity.Role, index int, address string) string {
 	directory := p.config.Directory
 	for _, path := range append([]string{directory.IndexedStateDirectory(kind, index)}, directory.ListStateDirectories()...) {
-		if address != "" && filepath.Dir(path) == directory.StateDirectory(kind) && p.loadAddress(path) == address {
+		if address != "" && filepath.Dir(path) == directory.StateDirectory(kind) && p.loadAddress(path).Address == address {
 			return path
 		}
 	}
 	return directory.IndexedStateDirectory(kind, index)
 }
 
-// selectAddress returns the address under which the state directory was last used, or else the one at index in
+// selectAddress returns the address under which the state directory was last used with index, or else the one at index in
 // configured, the catalog of pollen.toml. If that is no longer listed, the entry at index is taken as its new
 // address, unless it is that of another origin.
 func (p *Process) selectAddress(configured *catalog.Catalog, kind identity.Role, index int, stateDirectory string) (string, error) {
 	current := p.config.Directory.Catalog()
 	listed := catalogsync.ListServers(current, kind)
-	former, indexed := cmp.Or(p.loadAddress(stateDirectory), findListedAddress(configured, kind, index)), findListedAddress(current, kind, index)
+	former, indexed := findListedAddress(configured, kind, index), findListedAddress(current, kind, index)
+	if stored := p.loadAddress(stateDirectory); stored.Index == index || stored.Address == indexed { // Otherwise the operator has corrected the index.
+		former = cmp.Or(stored.Address, former)
+	}
 	switch {
 	case slices.Contains(listed, catalogsync.Server{Role: kind, Address: former}):
 		if former != indexed {

@@ -18,7 +18,7 @@ const (
 func (p *Process) releaseKeys(ctx context.Context) {
 	schedule, lastCheck, loggedError := p.config.Directory.NewReleaseSchedule(), time.Now(), ""
 	for isActive := true; isActive; isActive = wait.Sleep(ctx, releaseCheckInterval) {
-		if p.account.Status().StopCause != nil { // Its ports are closed.
+		if p.findStopCause() != nil { // Its ports are closed.
 			schedule = p.config.Directory.NewReleaseSchedule()
 			continue
 		}

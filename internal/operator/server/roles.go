@@ -44,8 +44,8 @@ func (p *Process) openOrigin(served *role) (*origin.Origin, error) {
 	running, err := origin.New(origin.Config{
 		Directory: p.config.Directory, Address: served.address, ListenAddress: served.listenAddress, StateDirectory: served.stateDirectory,
 		Budget: p.config.Origin.Budget, Limiter: p.limiter, Account: p.account, DescribeServer: p.describeServer,
-		FindUsableShare: func(current *catalog.Catalog) float64 { share, _ := p.findUsableShare(current); return share },
-		IsResumed:       p.isResumed, Host: p.config.Host, Logger: p.config.Logger,
+		FindUsableShare:     func(current *catalog.Catalog) float64 { share, _ := p.findUsableShare(current); return share },
+		ComputeAssistExcess: p.computeAssistExcess, IsResumed: p.isResumed, Host: p.config.Host, Logger: p.config.Logger,
 	})
 	if err == nil {
 		p.storeAddress(served)

@@ -71,6 +71,7 @@ type role struct {
 	identity *identity.Identity
 	// address is the entry in the catalog, by which the role finds itself in every later one.
 	address, listenAddress string
+	index                  int
 	stateDirectory         string
 	lock                   io.Closer
 }
@@ -84,6 +85,7 @@ type Process struct {
 	replica       *catalogsync.Replica
 	origin        atomic.Pointer[origin.Origin] // nil unless it listens
 	confirmations confirmations
+	assistCounts  assistCounts
 	// isResumed is set once the process has been stopped. Only Run uses it.
 	isResumed bool
 }
@@ -122,6 +124,8 @@ func Open(ctx context.Context, config Config) (*Process, error) {
 	p.account = egress.Open(ctx, accountConfig)
 	if config.Origin != nil {
 		p.confirmations.sequences = loadRecord[map[string]uint64](config.Host.FS(), p.getConfirmationsPath())
+		p.assistCounts.byteCounts = loadRecord[map[string]int64](config.Host.FS(), p.getAssistCountsPath())
+		p.recordPolledCounts()
 		p.requestConfirmations(ctx, shortConfirmationTimeout)
 	}
 	return p, nil
@@ -129,7 +133,7 @@ func Open(ctx context.Context, config Config) (*Process, error) {
 
 func (p *Process) addRole(configured *catalog.Catalog, kind identity.Role, index int, listenAddress string) (err error) {
 	directory := p.config.Directory
-	added := &role{stateDirectory: p.config.StateDirectory}
+	added := &role{index: index, stateDirectory: p.config.StateDirectory}
 	if added.stateDirectory == "" {
 		added.stateDirectory = p.findStateDirectory(kind, index, findListedAddress(configured, kind, index))
 	} else if len(p.roles) > 0 {
@@ -193,14 +197,15 @@ func (p *Process) Run(ctx context.Context, observer coordinator.Observer) (err e
 			}
 		}
 	})()
-	stopShare := func() {}
+	stopShare, stopCounts := func() {}, func() {}
 	if p.config.Origin != nil {
-		stopShare = wait.StartTask(ctx, p.maintainShare)
+		stopShare, stopCounts = wait.StartTask(ctx, p.maintainShare), wait.StartTask(ctx, p.followCounts)
 	}
 	for ; err == nil && p.waitUntilAllowed(ctx); p.isResumed = true {
 		err = p.runRoles(ctx, observer)
 	}
 	stopShare()
+	stopCounts()
 	if cause := context.Cause(ctx); errors.Is(cause, operator.ErrKeyRevoked) {
 		err = errors.Join(err, cause)
 	}

@@ -132,7 +132,8 @@ func (p *Process) offerCatalog(ctx context.Context, timeout time.Duration, addre
 	defer endpoint.Close()
 	endpoint.SetRevokedKeys(p.config.Directory.Catalog().RevokedKeys)
 	p.limiter.ChargeBytes(dialBytes)
-	status, err := catalogsync.Exchange(ctx, endpoint, catalogsync.Server{Role: identity.RoleOrigin, Address: address}, catalogsync.NewDocument(offered),
+	server := catalogsync.Server{Role: identity.RoleOrigin, Address: address}
+	status, err := catalogsync.Exchange(ctx, endpoint, server, catalogsync.NewDocument(offered),
 		func(document *wire.Document) error {
 			return catalogsync.AcceptDocument(p.config.Directory.Catalogs, document)
 		})
@@ -140,6 +141,7 @@ func (p *Process) offerCatalog(ctx context.Context, timeout time.Duration, addre
 		return err
 	}
 	p.limiter.ChargeBytes(exchangeBytes + len(offered.Signed()))
+	p.recordCounts(server, status.Server)
 	if status.Server != nil && status.Server.IsCatalogUnsaved {
 		return fmt.Errorf("origin %s cannot save the catalog", address)
 	}

@@ -2,9 +2,11 @@ package server
 
 import (
 	"errors"
+	"log/slog"
 	"strings"
 	"testing"
 
+	"pollen/internal/operator"
 	"pollen/internal/operator/config"
 	"pollen/internal/platform/wait/waittest"
 )
@@ -70,4 +72,20 @@ func TestBudgetFlagInCopiesFollowsThePack(t *testing.T) {
 	f.waitForRate(first, f.directory.Catalog().TotalPackSize())
 	f.publishPack(30_000)
 	f.waitForRate(first, f.directory.Catalog().TotalPackSize())
+}
+
+func TestCorrectedIndexReplacesTheRecordedAddress(t *testing.T) {
+	f := newFixture(t, 0.75, 0.25)
+	stateDirectory := t.TempDir()
+	directory, err := operator.Open(f.directory.Path)
+	f.checkError(err)
+	for index, expected := range []string{f.first, f.second} {
+		process, err := Open(t.Context(), Config{Directory: directory, StateDirectory: stateDirectory, Origin: &OriginConfig{Index: index}, Logger: slog.New(slog.DiscardHandler)})
+		f.checkError(err)
+		process.storeAddress(process.roles[0])
+		f.checkError(process.unlockDirectories())
+		if actual := process.roles[0].address; actual != expected {
+			t.Errorf("index %d: actual address %s, expected %s", index, actual, expected)
+		}
+	}
 }

@@ -81,11 +81,17 @@ func (h *Holder) ReleasedKeys() embargo.KeySet {
 // AcceptReleasedKeys verifies an embargo.KeySet and adds it to ReleasedKeys.
 func (h *Holder) AcceptReleasedKeys(signed []byte) error {
 	verified, err := h.ReleasedKeys().Merge(h.operatorKey, signed)
+	h.ReleaseKeys(verified, nil)
+	return err
+}
+
+// ReleaseKeys adds verified to ReleasedKeys. schedule is nil, or the catalog by which they are due. If that is
+// no longer Current, nothing is added, because the server may already have confirmed a hold.
+func (h *Holder) ReleaseKeys(verified embargo.KeySet, schedule *Catalog) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if merged := h.releasedKeys.Union(verified); merged.Len() > h.releasedKeys.Len() {
+	if merged := h.releasedKeys.Union(verified); merged.Len() > h.releasedKeys.Len() && (schedule == nil || schedule == h.current) {
 		h.releasedKeys = merged
 		h.changed.Notify()
 	}
-	return err
 }

@@ -31,9 +31,18 @@ func Merge(catalogs []*Catalog) Catalog {
 	return merged
 }
 
-// listCandidates returns the first of catalogs, and each with a later change of the value with key.
+// listCandidates returns the first of catalogs, and each that may have a later change of the value with key.
 func listCandidates(catalogs []*Catalog, key string) []*Catalog {
-	return slices.DeleteFunc(slices.Clone(catalogs), func(other *Catalog) bool { return other != catalogs[0] && !catalogs[0].lacksRevision(other, key) })
+	first := catalogs[0]
+	return slices.DeleteFunc(slices.Clone(catalogs), func(other *Catalog) bool {
+		return other != first && !first.lacksRevision(other, key) && !other.hasLaterRecovery(first)
+	})
+}
+
+// hasLaterRecovery reports whether c has every recovery of other, and one more. It was then probably signed
+// later even if its Sequence is lower, because that comes from the clock of a machine that has been replaced.
+func (c *Catalog) hasLaterRecovery(other *Catalog) bool {
+	return len(c.LaterRanges) > len(other.LaterRanges) && !slices.ContainsFunc(other.LaterRanges, func(numbers MemberRange) bool { return !c.hasRange(numbers) })
 }
 
 func (c *Catalog) mergeMembers(catalogs []*Catalog) {

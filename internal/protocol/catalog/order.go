@@ -24,7 +24,7 @@ func (c *Catalog) Supersedes(other *Catalog) bool {
 	}
 	lacksRange := func(numbers MemberRange) bool {
 		if numbers.Count == 0 { // Releases without a History dropped empty ranges.
-			return other.History.Start > 0 && !slices.ContainsFunc(c.ListMemberRanges(), func(own MemberRange) bool { return own.First == numbers.First })
+			return other.History.Start > 0 && !c.hasRange(numbers)
 		}
 		return !c.HasMember(numbers.First + identity.MemberID(numbers.Count-1))
 	}
@@ -33,6 +33,11 @@ func (c *Catalog) Supersedes(other *Catalog) bool {
 	lacksKey := func(key identity.DeviceKey) bool { return !c.IsKeyRevoked(key) }
 	return c.Sequence > other.Sequence && !slices.ContainsFunc(other.RevokedKeys, lacksKey) && !slices.ContainsFunc(other.ListPacks(), lacksVersion) &&
 		!slices.ContainsFunc(other.ListMemberRanges(), lacksRange) && !slices.ContainsFunc(other.Revoked, lacksRevocation)
+}
+
+// hasRange reports whether one of the ranges of c starts where numbers does.
+func (c *Catalog) hasRange(numbers MemberRange) bool {
+	return slices.ContainsFunc(c.ListMemberRanges(), func(own MemberRange) bool { return own.First == numbers.First })
 }
 
 // compareLastSignedFirst is a total order, so that nodes that know the same conflicting catalogs merge them alike.

@@ -2,6 +2,9 @@ package catalog
 
 import "slices"
 
+// maxShareEntryCount limits the addresses in Catalog.ShareChanges, which every member downloads. Older changes count as confirmed.
+const maxShareEntryCount = 256
+
 // ShareChange records a change of Origins that lowered a share or removed an origin. Until each of
 // Lowered has a later catalog than FormerSequence, no origin may exceed its share in FormerOrigins.
 type ShareChange struct {
@@ -46,6 +49,16 @@ func (c *Catalog) RecordShareChange(former *Catalog) {
 	if c.ShareChanges = changes; len(added.Lowered) > 0 {
 		c.ShareChanges = append(changes, added)
 	}
+	for len(c.ShareChanges) > 1 && countShareEntries(c.ShareChanges) > maxShareEntryCount {
+		c.ShareChanges = c.ShareChanges[1:]
+	}
+}
+
+func countShareEntries(changes []ShareChange) (entryCount int) {
+	for _, change := range changes {
+		entryCount += len(change.FormerOrigins) + len(change.Lowered)
+	}
+	return entryCount
 }
 
 func hasSameAddresses(left, right []Origin) bool {

@@ -1,8 +1,11 @@
 package catalog
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
+
+	"pollen/internal/protocol/identity/identitytest"
 )
 
 func drawOrigins(random *rand.Rand, addresses []string) (origins []Origin) {
@@ -68,5 +71,23 @@ func TestRepeatedReweightingKeepsTwoShareChanges(t *testing.T) {
 	}
 	if actual := current.ShareChanges; len(actual) != 2 {
 		t.Errorf("actual %+v, expected 2 changes", actual)
+	}
+}
+
+func TestShareChangesLeaveRoomInTheCatalog(t *testing.T) {
+	current := Catalog{Origins: []Origin{{"origin-0.example.org:7401", 1}}}
+	for count := 2; count <= 64; count++ {
+		former := current
+		current.Sequence, current.Origins = former.Sequence+1, nil
+		for index := range count {
+			current.Origins = append(current.Origins, Origin{fmt.Sprintf("origin-%d.example.org:7401", index), 1 / float64(count)})
+		}
+		current.RecordShareChange(&former)
+	}
+	if size := len(signCatalog(t, identitytest.NewAuthority(t), current)); size > MaxSize/4 {
+		t.Errorf("actual %d bytes, expected at most %d", size, MaxSize/4)
+	}
+	if share, _ := current.FindUsableShare(current.Origins[63].Address, nil); share != 0 {
+		t.Errorf("the added origin has the share %v without a confirmation, expected 0", share)
 	}
 }

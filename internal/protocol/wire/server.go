@@ -27,6 +27,8 @@ type ServerStatus struct {
 	SessionCount int `cbor:"5,keyasint,omitempty"`
 	// IsCatalogUnsaved means that the process would forget its newest catalog in a restart.
 	IsCatalogUnsaved bool `cbor:"9,keyasint,omitempty"`
+	// AssistBytes is what the process's origin has spent of the assist limit, across restarts.
+	AssistBytes int64 `cbor:"11,keyasint,omitempty"`
 }
 
 // LeaseRequest replaces the sender's lease with Fraction of what is left of the total.

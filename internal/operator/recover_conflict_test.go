@@ -1,0 +1,206 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/catalogsync"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/manifest"
+)
+
+// distantTime is a release time that no test reaches.
+var distantTime = time.Unix(4_000_000_000, 0)
+
+// conflict is a directory that has signed more since a backup, and that backup after a recovery that missed it.
+type conflict struct {
+	*testing.T
+	original, recovered *Directory
+}
+
+// newConflict starts from two members in the group "jury", and the pack "day" with a film under a scheduled embargo.
+// changeOriginal is followed by a correction, so the missed catalog has the higher version of that pack.
+func newConflict(t *testing.T, clockOffset time.Duration, changeOriginal func(*Directory)) *conflict {
+	original := initDirectory(t)
+	_, err := original.AddMembers(2)
+	requireNoError(t, err)
+	for _, member := range []string{"#1", "#2"} {
+		_, err := original.SetGroup("jury", Reference(member), true)
+		requireNoError(t, err)
+	}
+	publishFiles(t, original, PackOptions{Name: "day", Embargoes: []string{"film"}, ReleaseTime: distantTime}, sourceFiles{"film": "A", "notes": "B", "poster": "C"})
+	recovered := copyDirectory(t, original)
+	original.MinSequence = uint64(time.Now().UnixMilli())
+	changeOriginal(original)
+	publishFiles(t, original, PackOptions{Name: "day"}, sourceFiles{"film": "A", "notes": "B", "poster": "C", "extra": "D"})
+	recovered.MinSequence = uint64(time.Now().Add(clockOffset).UnixMilli())
+	requireNoError(t, recovered.Recover(time.Now().Add(clockOffset)))
+	return &conflict{t, original, recovered}
+}
+
+// checkBothMerges lets a member bring the missed catalog. It passes to check what a server then follows, and what a second recovery signs.
+func (c *conflict) checkBothMerges(check func(current *catalog.Catalog) error) {
+	c.Helper()
+	c.recovered.Catalogs.Add(c.original.Catalog())
+	if err := check(c.recovered.Catalog()); err != nil {
+		c.Errorf("before the second recovery: %v", err)
+	}
+	requireNoError(c, c.recovered.Recover(time.Now()))
+	if err := errors.Join(check(c.recovered.Catalog()), c.recovered.CheckCurrent()); err != nil {
+		c.Errorf("after the second recovery: %v", err)
+	}
+}
+
+func checkHeld(current *catalog.Catalog) error {
+	if actual := current.Embargoes[0].Time; actual != 0 {
+		return fmt.Errorf("actual release time %d, expected a hold", actual)
+	}
+	return nil
+}
+
+func TestMissedCatalogKeepsALaterHoldWhateverTheClock(t *testing.T) {
+	for _, clockOffset := range []time.Duration{time.Hour, -time.Hour} {
+		c := newConflict(t, clockOffset, func(original *Directory) { requireNoError(t, original.ScheduleRelease(1, distantTime.Add(time.Hour))) })
+		requireNoError(t, c.recovered.ScheduleRelease(1, time.Time{}))
+		c.checkBothMerges(checkHeld)
+	}
+}
+
+func TestMissedCatalogKeepsLaterLimitsAndKeyRevocations(t *testing.T) {
+	c := newConflict(t, time.Hour, func(*Directory) {})
+	leakedKey := c.recovered.ServerKey()
+	c.recovered = editConfig(t, editConfig(t, c.recovered, DefaultBudget, "1kB/s"), "\nbudget", "\negress_limit = '1GB'\nbudget")
+	requireNoError(t, c.recovered.RevokeServerKeys(""))
+	c.checkBothMerges(func(current *catalog.Catalog) error {
+		if current.Budget != 1e3 || current.EgressLimit != 1e9 || !current.IsKeyRevoked(leakedKey.DeviceKey()) {
+			return fmt.Errorf("actual budget %d, total %d and %d revoked keys, expected 1e3, 1e9 and 3", current.Budget, current.EgressLimit, len(current.RevokedKeys))
+		}
+		return nil
+	})
+}
+
+func TestMissedCatalogKeepsALaterAudience(t *testing.T) {
+	c := newConflict(t, time.Hour, func(*Directory) {})
+	publishFiles(t, c.recovered, PackOptions{Name: "day", Group: "jury"}, sourceFiles{"film": "A", "notes": "B", "poster": "C"})
+	_, err := c.recovered.SetGroup("jury", Reference("#2"), false)
+	requireNoError(t, err)
+	c.checkBothMerges(func(current *catalog.Catalog) error {
+		if pack, _ := current.FindPack("day"); !current.IsInAudience(pack, 1) || current.IsInAudience(pack, 2) {
+			return fmt.Errorf("actual group %q of %v, expected only member 1", pack.Group, current.Groups)
+		}
+		return nil
+	})
+}
+
+func TestNumberOfTwoEmbargoesOrTakedownsIsRetired(t *testing.T) {
+	addEmbargo := func(directory *Directory, name string, published time.Time) {
+		source := filepath.Dir(writeTemporaryFile(t, name, name))
+		_, err := directory.PublishPack(t.Context(), PackOptions{Name: name, Embargoes: []string{"*"}}, source, manifest.BuildOptions{Published: published})
+		requireNoError(t, err)
+	}
+	c := newConflict(t, time.Hour, func(original *Directory) {
+		addEmbargo(original, "early", time.Now())
+		takeDown(t, original, "day/notes", time.Time{})
+	})
+	addEmbargo(c.recovered, "late", time.Now().Add(time.Hour))
+	takeDown(t, c.recovered, "day/poster", time.Time{})
+	c.checkBothMerges(func(*catalog.Catalog) error { return nil })
+	assertErrorContains(t, c.recovered.ReleaseEmbargo(2), "different embargoes")
+	assertErrorContains(t, c.recovered.CancelTakedown(1), "different takedowns")
+}
+
+func TestMissedCancellationKeepsARepeatedTakedown(t *testing.T) {
+	original := initDirectory(t)
+	publishFiles(t, original, PackOptions{}, sourceFiles{"film": "A", "notes": "B"})
+	takeDown(t, original, "film", time.Time{})
+	c := &conflict{t, original, copyDirectory(t, original)}
+	requireNoError(t, errors.Join(original.CancelTakedown(1), c.recovered.Recover(time.Now())))
+	takeDown(t, c.recovered, "film", time.Time{})
+	c.checkBothMerges(func(current *catalog.Catalog) error {
+		if _, digests := catalog.FindDueTakedowns(current.Takedowns, time.Now()); len(digests) != 1 {
+			return fmt.Errorf("actual due digests %v, expected one", digests)
+		}
+		return nil
+	})
+}
+
+func TestSecondRecoveryKeepsAnEmptyMemberRange(t *testing.T) {
+	directory := initDirectory(t)
+	requireNoError(t, directory.Recover(time.Now()))
+	backup := copyDirectory(t, directory)
+	members, err := directory.AddMembers(1)
+	requireNoError(t, errors.Join(err, backup.Recover(time.Now())))
+	if _, err := backup.Revoke(fmt.Sprint("#", members[0])); err != nil || !backup.Catalog().IsRevoked(members[0]) {
+		t.Errorf("actual error %v, expected member %d to be revoked", err, members[0])
+	}
+}
+
+func TestRecoveryHoldsReleasesThatASilentServerMayHaveHeld(t *testing.T) {
+	c := newConflict(t, time.Hour, func(original *Directory) {
+		_, err := original.SetGroup("jury", Reference("#2"), false)
+		requireNoError(t, err)
+	})
+	requireNoError(t, c.recovered.Recover(time.Now(), catalogsync.Server{Role: identity.RoleOrigin, Address: "b.example.org:7401"}))
+	requireNoError(t, checkHeld(c.recovered.Catalog()))
+	c.checkBothMerges(func(current *catalog.Catalog) error {
+		if current.Groups["jury"].Contains(2) {
+			return errors.New("member 2 is in the jury, expected the missed removal")
+		}
+		return checkHeld(current)
+	})
+}
+
+func TestRestoredDirectoryReplacesKeysThatWereRevokedSince(t *testing.T) {
+	original := initDirectory(t)
+	backup := copyDirectory(t, original)
+	requireNoError(t, original.RevokeServerKeys(""))
+	backup.Catalogs.Add(original.Catalog())
+	if isReplaced, err := backup.ReplaceRevokedKeys(); !isReplaced || err != nil || backup.CheckKey(backup.ServerKey()) != nil {
+		t.Errorf("actual %t, %v, expected valid new keys", isReplaced, err)
+	}
+}
+
+func TestRevokingOwnKeysCoversThoseOfANamedServer(t *testing.T) {
+	directory := initDirectory(t)
+	requireNoError(t, directory.IssueServerKeys("b.example.org", listServerRoles(), directory.getPath(keyDirectoryName)))
+	leakedKey, err := directory.LoadIdentity(identity.RoleCoordinator)
+	requireNoError(t, errors.Join(err, directory.RevokeServerKeys("")))
+	assertErrorContains(t, directory.CheckKey(leakedKey), ErrKeyRevoked.Error())
+	requireNoError(t, directory.CheckKey(directory.ServerKey()))
+}
+
+func TestFirstTotalAfterARecoveryNeedsAConfirmedAccount(t *testing.T) {
+	const account = "AAAAAAAAAA"
+	directory := initDirectory(t)
+	requireNoError(t, directory.Recover(time.Now()))
+	directory = editConfig(t, directory, "\nbudget", "\negress_limit = '1GB'\nbudget")
+	directory.FirstOriginAccount = account
+	requireNoError(t, directory.Apply())
+	if directory.Catalog().EgressAccount == account {
+		t.Error("the total counts in an account that the operator has not confirmed")
+	}
+	assertErrorContains(t, errors.New(directory.DescribeTotal()), "--new-total "+account)
+	if requireNoError(t, directory.StartNewTotal(account)); directory.Catalog().EgressAccount != account {
+		t.Errorf("actual account %q, expected %q", directory.Catalog().EgressAccount, account)
+	}
+}
+
+func TestMissedEmbargoOfTheSameFilmIsHeld(t *testing.T) {
+	original := initDirectory(t)
+	c, source := &conflict{t, original, copyDirectory(t, original)}, filepath.Dir(writeTemporaryFile(t, "film", "A"))
+	_, err := original.PublishPack(t.Context(), PackOptions{Embargoes: []string{"film"}, ReleaseTime: distantTime}, source, manifest.BuildOptions{Published: time.Now()})
+	requireNoError(t, errors.Join(err, c.recovered.Recover(time.Now())))
+	_, err = c.recovered.PublishPack(t.Context(), PackOptions{Embargoes: []string{"film"}}, source, manifest.BuildOptions{Published: time.Now().Add(time.Hour)})
+	requireNoError(t, err)
+	c.checkBothMerges(func(current *catalog.Catalog) error {
+		if slices.ContainsFunc(current.Embargoes, func(entry catalog.Embargo) bool { return entry.Time != 0 }) {
+			return fmt.Errorf("actual embargoes %+v, expected no release time", current.Embargoes)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,82 @@
+package server
+
+import (
+	"context"
+	"maps"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/catalogsync"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+)
+
+const (
+	assistCountsFileName = "assist"
+	// countInterval is shorter than the time between two polls.
+	countInterval = time.Second
+)
+
+// assistCounts has the highest wire.ServerStatus.AssistBytes of each other origin, by address.
+type assistCounts struct {
+	mutex      sync.Mutex
+	byteCounts map[string]int64
+}
+
+func (p *Process) getAssistCountsPath() string {
+	return filepath.Join(p.roles[0].stateDirectory, assistCountsFileName)
+}
+
+// followCounts records what the other servers report, until ctx is done.
+func (p *Process) followCounts(ctx context.Context) {
+	for wait.Sleep(ctx, countInterval) {
+		p.recordPolledCounts()
+	}
+}
+
+func (p *Process) recordPolledCounts() {
+	for _, result := range p.replica.ListResults() {
+		p.recordCounts(result.Server, result.Status)
+	}
+}
+
+// recordCounts keeps what another server has spent of the total and of the assist limit. status may be nil.
+func (p *Process) recordCounts(server catalogsync.Server, status *wire.ServerStatus) {
+	if status == nil {
+		return
+	}
+	p.account.RecordOtherCount(status.Account, status.SentBytes)
+	counts := &p.assistCounts
+	counts.mutex.Lock()
+	defer counts.mutex.Unlock()
+	if server.Role != identity.RoleOrigin || status.AssistBytes <= counts.byteCounts[server.Address] {
+		return
+	}
+	counts.byteCounts = maps.Collect(maps.All(counts.byteCounts)) // It may be nil.
+	counts.byteCounts[server.Address] = status.AssistBytes
+	if err := storeRecord(p.config.Host.FS(), p.getAssistCountsPath(), counts.byteCounts); err != nil {
+		p.config.Logger.Warn("after a restart this origin must learn the others' assist again", "error", err)
+	}
+	if running := p.origin.Load(); running != nil {
+		running.ReapplyCatalog()
+	}
+}
+
+// computeAssistExcess returns what the other origins have spent on assist beyond their shares in current.
+func (p *Process) computeAssistExcess(current *catalog.Catalog) (excessBytes int64) {
+	var shareSum float64
+	for _, listed := range current.Origins {
+		shareSum += listed.Share
+	}
+	p.assistCounts.mutex.Lock()
+	defer p.assistCounts.mutex.Unlock()
+	for address, byteCount := range p.assistCounts.byteCounts {
+		if address != p.roles[0].address {
+			excessBytes += max(byteCount-int64(float64(current.AssistLimit)*catalog.FindShare(current.Origins, address)/shareSum), 0)
+		}
+	}
+	return excessBytes
+}

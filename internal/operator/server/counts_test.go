@@ -1,0 +1,53 @@
+package server
+
+import (
+	"testing"
+
+	"pollen/internal/operator/config"
+	"pollen/internal/platform/wait/waittest"
+	"pollen/internal/protocol/catalogsync"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
+)
+
+func TestFirstTotalIncludesAServerThatIsOff(t *testing.T) {
+	f := newFixture(t, 0.5, 0.5)
+	second, stopSecond := f.startOrigin(f.copyDirectory(), OriginConfig{Index: 1})
+	second.AdoptEgressCount(2e7)
+	f.waitForRate(second, testBudget/2)
+	first, stopFirst := f.startOrigin(f.directory.Path, OriginConfig{})
+	waittest.Until(t, "the first origin has the other's count", func() bool { return first.Status().Others[1].SentBytes >= 2e7 })
+	first.recordPolledCounts()
+	stopSecond()
+	stopFirst()
+	f.applyTotal(3e7)
+	first, _ = f.startOrigin(f.directory.Path, OriginConfig{})
+	if actual := first.Status().Egress; actual.RemainingBytes > 1e7 || actual.StopCause != nil {
+		t.Errorf("actual %+v, expected at most 1e7 remaining bytes", actual)
+	}
+}
+
+func TestLeaseSurvivesARestartWhileTheFirstOriginIsOff(t *testing.T) {
+	f := newFixture(t, 0.5, 0.5)
+	f.applyTotal(1e9)
+	path := f.copyDirectory()
+	first, stopFirst := f.startOrigin(f.directory.Path, OriginConfig{})
+	f.waitForRate(first, testBudget/2)
+	second, stopSecond := f.startOrigin(path, OriginConfig{Index: 1})
+	f.waitForRate(second, testBudget/2)
+	stopFirst()
+	stopSecond()
+	second, _ = f.startOrigin(path, OriginConfig{Index: 1})
+	f.checkError(second.Status().Egress.StopCause)
+}
+
+func TestAssistOfOtherOriginsBeyondTheirSharesIsKept(t *testing.T) {
+	f := newFixture(t, 0.25, 0.75)
+	f.directory.Config.AssistLimit = config.Volume{Bytes: 8000}
+	f.checkError(f.directory.Apply())
+	second, stop := f.startOrigin(f.directory.Path, OriginConfig{Index: 1})
+	second.recordCounts(catalogsync.Server{Role: identity.RoleOrigin, Address: f.first}, &wire.ServerStatus{AssistBytes: 7000})
+	stop()
+	second, _ = f.startOrigin(f.directory.Path, OriginConfig{Index: 1})
+	waittest.Until(t, "the origin has the rest of the limit", func() bool { return second.Status().Origin.AssistLimit == 1000 })
+}
