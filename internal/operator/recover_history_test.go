@@ -122,19 +122,19 @@ func (h *operatorHistory) runStep() {
 		path := filepath.Join(h.path, catalogFileName)
 		former, err := os.ReadFile(path)
 		requireNoError(h.t, err)
-		h.runCommand(h.drawCommand())
+		_ = h.runCommand(h.drawCommand())
 		requireNoError(h.t, os.WriteFile(path, former, 0o644))
 	case draw < 48:
 		h.t.Log("run two commands at once")
 		var commands sync.WaitGroup
 		for _, command := range []historyCommand{h.drawCommand(), h.drawCommand()} {
-			commands.Go(func() { h.runCommand(command) })
+			commands.Go(func() { _ = h.runCommand(command) })
 		}
 		commands.Wait()
 	case draw < 54:
 		h.applyLimits()
 	default:
-		h.runCommand(h.drawCommand())
+		_ = h.runCommand(h.drawCommand())
 	}
 	h.deliverCatalogFile()
 }

@@ -24,7 +24,7 @@ func TestRemovedOriginReleasesNoKey(t *testing.T) {
 	f.checkError(err)
 	second, err := f.openProcess(f.directory.Path, OriginConfig{Index: 1})
 	f.checkError(err)
-	defer second.unlockDirectories()
+	defer func() { f.checkError(second.unlockDirectories()) }()
 	f.applyOrigins(newOrigin(f.first, 1))
 	second.config.Directory.RefreshCatalog()
 	synctest.Test(t, func(t *testing.T) {
