@@ -63,6 +63,7 @@ type Directory struct {
 
 	serverKey *identity.Identity
 	stored    atomic.Pointer[catalog.Catalog] // the catalog file as last read or written
+	staged    atomic.Pointer[[]stagedFile]    // nil outside runWithNextCatalog
 	lock      io.Closer                       // nil unless it is from OpenLocked
 }
 

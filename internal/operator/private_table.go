@@ -7,15 +7,46 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 
 	"pollen/internal/platform/disk"
 )
+
+// stagedFile is a write of runWithNextCatalog's action. It waits for storeCatalog, so that a refused signature changes nothing.
+type stagedFile struct {
+	path string
+	text []byte
+}
+
+// readStagedFile is os.ReadFile that sees the staged writes.
+func (d *Directory) readStagedFile(path string) ([]byte, error) {
+	if staged := d.staged.Load(); staged != nil {
+		for _, file := range slices.Backward(*staged) {
+			if file.path == path {
+				return file.text, nil
+			}
+		}
+	}
+	return os.ReadFile(path)
+}
+
+// writeStagedFiles makes the staged writes in their order, and ends the staging.
+func (d *Directory) writeStagedFiles() error {
+	if staged := d.staged.Swap(nil); staged != nil {
+		for _, file := range *staged {
+			if err := disk.WriteFile(file.path, file.text, 0o600); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
 
 // readPrivateTable returns the records below header in a CSV file of the private subdirectory,
 // or none if the file is absent.
 func (d *Directory) readPrivateTable(fileName, header string) ([][]string, error) {
 	path := d.getPath(PrivateDirectoryName, fileName)
-	text, err := os.ReadFile(path)
+	text, err := d.readStagedFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -37,5 +68,10 @@ func (d *Directory) writePrivateTable(fileName, header string, records [][]strin
 	if err := csv.NewWriter(text).WriteAll(records); err != nil {
 		return fmt.Errorf("encode %s: %w", fileName, err)
 	}
-	return disk.WriteFile(d.getPath(PrivateDirectoryName, fileName), text.Bytes(), 0o600)
+	file := stagedFile{d.getPath(PrivateDirectoryName, fileName), text.Bytes()}
+	if staged := d.staged.Load(); staged != nil {
+		d.staged.Store(new(append(slices.Clip(*staged), file)))
+		return nil
+	}
+	return disk.WriteFile(file.path, file.text, 0o600)
 }

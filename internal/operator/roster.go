@@ -113,8 +113,7 @@ func (d *Directory) RegisterLabels(labels []string) ([]identity.MemberID, error)
 	return members, err
 }
 
-// commitRoster writes roster unless next is over a limit. The next command would
-// otherwise count the members of a catalog that was never signed.
+// commitRoster writes roster unless next is over a limit.
 func (d *Directory) commitRoster(next *catalog.Catalog, roster Roster) error {
 	if err := d.checkLimits(next); err != nil {
 		return err

@@ -66,6 +66,8 @@ func (d *Directory) runWithNextCatalog(action func(authority *identity.Authority
 		if err := d.saveEmbargoKeys(authority, &next); err != nil { // A restored backup may lack some.
 			return err
 		}
+		d.staged.Store(new([]stagedFile))
+		defer d.staged.Store(nil)
 		return action(authority, &next)
 	})
 }
@@ -102,6 +104,9 @@ func (d *Directory) signCatalog(authority *identity.Authority, next catalog.Cata
 }
 
 func (d *Directory) storeCatalog(signed *catalog.Catalog) error {
+	if err := d.writeStagedFiles(); err != nil {
+		return err
+	}
 	if err := d.writeCheckpoint(signed); err != nil {
 		return err
 	}
