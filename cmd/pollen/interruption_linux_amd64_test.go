@@ -26,7 +26,7 @@ func runUntilWrite(t *testing.T, writeCount int, arguments ...string) (isKilled 
 	command.Env = append(os.Environ(), "GOMAXPROCS=1") // Each call of an idle thread would stop too.
 	requireNoError(t, command.Start())
 	processID := command.Process.Pid
-	defer command.Process.Release()
+	defer func() { requireNoError(t, command.Process.Release()) }()
 	writes := []uint64{unix.SYS_PWRITE64, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_MKDIRAT, unix.SYS_UNLINKAT}
 	for isFirstStop := true; ; isFirstStop = false {
 		var status unix.WaitStatus
