@@ -18,6 +18,8 @@ type queuedSegment struct {
 	hls.SourceSegment
 	// writtenAt is the latest local time at which the encoder can have written it.
 	writtenAt time.Duration
+	// burstDelay is the part of its age that is due to the source's burst, and does not make it stale.
+	burstDelay time.Duration
 }
 
 // backlog holds the source's segments from when they are read until they are published or
@@ -32,6 +34,8 @@ type backlog struct {
 	segments   []queuedSegment
 	takenCount int
 	isClosed   bool
+	// addedAt is the local time at which the last segment was added.
+	addedAt time.Duration
 }
 
 // getMaxSegmentAge allows for a segment that waits behind a whole chunk of padding, or for a takeover.
@@ -45,7 +49,8 @@ func (b *backlog) addSegment(now time.Duration, segment hls.SourceSegment) {
 	defer b.changed.Notify()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.segments = append(b.segments, queuedSegment{segment, now - segment.Age})
+	b.segments = append(b.segments, queuedSegment{segment, now - segment.Age, b.measureBurstDelay(now, segment.Duration)})
+	b.addedAt = now
 	for index := len(b.segments) - 2; index >= b.takenCount; index-- {
 		earlier, later := &b.segments[index], b.segments[index+1]
 		earlier.writtenAt = min(earlier.writtenAt, later.writtenAt-time.Duration(1+later.SkippedCount)*later.Duration)
@@ -61,8 +66,21 @@ func (b *backlog) addSegment(now time.Duration, segment hls.SourceSegment) {
 	}
 }
 
+// measureBurstDelay returns the burstDelay of a segment that arrives at now. A source that relays longer
+// segments delivers several at a time. After a longer pause there is none, so the stream returns to live.
+func (b *backlog) measureBurstDelay(now, duration time.Duration) time.Duration {
+	switch interval := now - b.addedAt; {
+	case len(b.segments) == 0 || interval > 2*b.maxAge+duration/4:
+		return 0
+	case interval < duration*3/4:
+		return b.segments[len(b.segments)-1].burstDelay
+	default:
+		return min(max(0, interval-duration), b.maxAge)
+	}
+}
+
 func (b *backlog) isStale(now time.Duration, segment queuedSegment) bool {
-	return now-segment.writtenAt > b.maxAge
+	return now-segment.writtenAt > b.maxAge+segment.burstDelay
 }
 
 // close records that the source has ended.

@@ -163,7 +163,7 @@ func (b *broadcaster) mergeCheckpoint(greeting *wire.LiveStatus) error {
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.history = b.history.mergeObservation(observed)
+	b.history = b.history.mergeObservation(observed).expirePosition(b.stream.Epoch, b.startedAt)
 	if !observed.checkpoint.Stream.Supersedes(b.stream) {
 		return nil
 	}

@@ -13,7 +13,8 @@ const (
 	// alignmentTolerance is the overlap or gap between two encoders, in segments, that is taken for jitter.
 	alignmentTolerance = 0.25
 	// maxEncoderOffset is the delay in segments up to which two encoders may number the same segments alike.
-	maxEncoderOffset = 3
+	// An encoder that was started that much later looks the same, so it is also what a takeover can lose.
+	maxEncoderOffset = 2 + alignmentTolerance
 )
 
 // position is a live.SourcePosition on the local clock, which replaces its Age.
@@ -44,12 +45,6 @@ func (p position) merge(other position) position {
 	return p
 }
 
-// expire ends the position of a feed that was lost so long ago that no member shows it as on air.
-func (p position) expire(now time.Duration) position {
-	p.IsEnded = p.IsEnded || now-p.writtenAt > live.AnnouncementLifetime
-	return p
-}
-
 // isRunning reports whether the stream has had a segment, and owes the viewers those that follow.
 func (p position) isRunning() bool { return p.NextSegment != 0 && !p.IsEnded }
 
@@ -76,7 +71,7 @@ func (p position) findGap(segment queuedSegment, seen []queuedSegment) (missedCo
 	case p.isFromEncoderRun(segment.Run, seen):
 		missedCount, canContinue = int(sequenceGap), sequenceGap >= 0 && (isPlayable || p.isRunning())
 	case isPlayable:
-		timeGap := float64(segment.writtenAt-segment.Duration-p.writtenAt) / float64(cmp.Or(max(segment.Duration, p.Duration), time.Second))
+		timeGap := p.measureTimeGap(segment)
 		// An encoder that has just started has no earlier segments, and repeats none by number.
 		missedCount, canContinue = int(min(math.Ceil(timeGap-alignmentTolerance), float64(segment.Sequence))), timeGap >= -alignmentTolerance
 		if segment.Sequence > 0 && math.Abs(float64(sequenceGap)-timeGap) <= maxEncoderOffset {
@@ -87,6 +82,19 @@ func (p position) findGap(segment queuedSegment, seen []queuedSegment) (missedCo
 		return 0, canContinue
 	}
 	return missedCount, true
+}
+
+// measureTimeGap returns the time from the end of p to the start of segment, in segment durations.
+func (p position) measureTimeGap(segment queuedSegment) float64 {
+	return float64(segment.writtenAt-segment.Duration-p.writtenAt) / float64(cmp.Or(max(segment.Duration, p.Duration), time.Second))
+}
+
+// hasWorkingEncoder reports whether seen has a segment to publish, or shows another encoder that has
+// run since p. The wait for that one's next number needs padding, or the viewers run out of pieces to swap.
+func (p position) hasWorkingEncoder(seen []queuedSegment) bool {
+	return p.hasSegmentToPublish(seen) || slices.ContainsFunc(seen, func(segment queuedSegment) bool {
+		return len(segment.Renditions) > 0 && !p.isFromEncoderRun(segment.Run, seen) && p.measureTimeGap(segment) >= -alignmentTolerance
+	})
 }
 
 // hasSegmentToPublish reports whether one of seen is playable and can continue p.

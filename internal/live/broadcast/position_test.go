@@ -14,6 +14,7 @@ import (
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/platform/host"
+	"pollen/internal/platform/host/hosttest"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/metadata"
@@ -186,6 +187,42 @@ func TestNewStreamOwesNothingForTheTimeSinceTheEnd(t *testing.T) {
 	})
 }
 
+func TestNewStreamOwesNothingOnceTheOriginHasEndedALostOne(t *testing.T) {
+	for _, startsBeforeOrigin := range []bool{false, true} {
+		runVenue(t, ceremonyRate/10, func(v *venue) {
+			pattern, clock := v.newPattern(40), &hosttest.SteppedClock{}
+			clock.StepWallTime(time.Until(time.Unix(epochOrigin, 0))) // The epochs then differ without a survey.
+			useClock := func(config *Config) { config.Host.Clock = clock }
+			first := v.startBroadcaster(v.addMachine(simnet.Link{}), openLate(*pattern, 0), false, useClock)
+			time.Sleep(3*venueChunkDuration + 2*time.Second)
+			first.kill()
+			time.Sleep(time.Until(pattern.Start.Add(35*venueChunkDuration + time.Second/2)))
+			machine := v.addMachine(simnet.Link{})
+			machine.SetOffline(startsBeforeOrigin)
+			time.AfterFunc(surveyTimeout+time.Second/4, func() { machine.SetOffline(false) })
+			v.waitForExit(v.startBroadcaster(machine, openLate(*pattern, 37), false, useClock))
+			if actual, expected := v.countSegmentsBelow(live.MaxSequence), 2+3; actual != expected {
+				v.Errorf("the two streams have %d segments, expected %d", actual, expected)
+			}
+		})
+	}
+}
+
+func TestSourceThatWritesInBurstsLosesNothing(t *testing.T) {
+	for _, interval := range []time.Duration{10 * time.Second, 12 * time.Second} {
+		runVenue(t, ceremonyRate/10, func(v *venue) {
+			pattern := v.newPattern(20)
+			v.connectViewer(v.recordArrivals)
+			v.waitForExit(v.startBroadcaster(v.addMachine(simnet.Link{}), delaySegments(pattern, func(sequence uint64) time.Duration {
+				return time.Until(pattern.Start.Add((time.Duration(sequence)*venueChunkDuration + interval - 1).Truncate(interval)))
+			}), false))
+			if indexes := v.listPlayedIndexes(pattern); len(indexes) != pattern.SegmentCount {
+				v.Errorf("with a burst every %v, segments %v arrived, expected all %d", interval, indexes, pattern.SegmentCount)
+			}
+		})
+	}
+}
+
 func TestStaleAndLostSegmentsAreCountedAndNotPublished(t *testing.T) {
 	runVenue(t, ceremonyRate/10, func(v *venue) {
 		const pause = 21 * time.Second
@@ -274,6 +311,27 @@ func TestTakeoverByAnotherEncoderRepeatsNothingAndHidesNoLoss(t *testing.T) {
 					v.Errorf("segments %v of %d arrived, and viewers count %d", indexes, segmentCount, count)
 				}
 			})
+		})
+	}
+}
+
+func TestStandbyWithALaterEncoderKeepsChunksFlowing(t *testing.T) {
+	for _, offset := range []time.Duration{8 * time.Second, 12 * time.Second} {
+		runVenue(t, ceremonyRate/10, func(v *venue) {
+			pattern := v.newPattern(12)
+			other := *pattern
+			other.Start = other.Start.Add(offset)
+			v.connectViewer(v.recordArrivals)
+			primary := v.startBroadcaster(v.addMachine(simnet.Link{}), pattern, false)
+			standby := v.startBroadcaster(v.addMachine(simnet.Link{}), &other, true)
+			time.Sleep(8*venueChunkDuration + 2*time.Second)
+			primary.kill()
+			time.Sleep(5 * time.Second)
+			v.checkTakeoverCount(1)
+			v.waitForExit(standby)
+			if _, arrivals := v.getResults(); v.countSegmentsBelow(live.MaxSequence) > len(arrivals)+2 {
+				v.Errorf("with offset %v, %d of %d segments arrived, expected all but two", offset, len(arrivals), v.countSegmentsBelow(live.MaxSequence))
+			}
 		})
 	}
 }

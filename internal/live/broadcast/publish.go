@@ -202,5 +202,6 @@ func (b *broadcaster) addChunks(chunks []*live.Chunk, advanced live.Stream, reac
 		b.recent = b.recent[1:]
 	}
 	b.recent, b.stream, b.history.position = append(b.recent, chunks...), advanced, b.history.position.merge(reached)
+	b.history.activeAt = b.config.Host.LocalTime()
 	b.published.Notify()
 }

@@ -61,7 +61,8 @@ func newBroadcaster(f *feed) *broadcaster {
 	b.stream.Epoch, b.stream.NextSequence, b.stream.NextSegment = epoch, epoch, epoch
 	b.markSampled = sync.OnceFunc(func() { close(b.sampled) })
 	b.markEndDelivered = sync.OnceFunc(func() { close(b.endDelivered) })
-	f.history.ownEpoch, f.history.position = epoch, f.history.position.expire(b.startedAt)
+	f.history = f.history.expirePosition(epoch, b.startedAt)
+	f.history.ownEpoch = epoch
 	b.pauseDetector.MeasurePause(clock) // A pause may precede the first probe.
 	return b
 }

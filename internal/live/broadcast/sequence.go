@@ -37,6 +37,8 @@ type feedHistory struct {
 	// ownEpoch is that of the last run with this state directory.
 	ownEpoch uint64
 	position position
+	// activeAt is the local time at which any feed is last known to have run.
+	activeAt time.Duration
 }
 
 // loadHistory returns the zero value if there is no file. Version 1 lists no epochs, and
@@ -57,7 +59,8 @@ func loadHistory(machine host.Host, stateDirectory string) (history feedHistory,
 		if _, err = fmt.Fscanf(reader, runLineFormat, &history.ownEpoch, &savedAt, &encoded); err == nil {
 			history.position.SourcePosition, err = live.DecodeSourcePosition(encoded)
 		}
-		history.position.writtenAt = machine.LocalTime() - measureWallAge(machine, time.UnixMilli(savedAt)) - history.position.Age
+		history.activeAt = machine.LocalTime() - measureWallAge(machine, time.UnixMilli(savedAt))
+		history.position.writtenAt = history.activeAt - history.position.Age
 	}
 	for err == nil && reader.Len() > 0 {
 		var segments wire.SegmentRange
@@ -98,7 +101,17 @@ func (h feedHistory) mergeObservation(observed observation) feedHistory {
 		h.epochs = slices.DeleteFunc(slices.Clone(h.epochs), isOwn)
 	}
 	h.epochs = live.MergeEpochs(h.epochs, checkpoint.ListEpochs()...)
+	if checkpoint.Position.NextSegment > h.position.NextSegment || checkpoint.Position.NextSegment == h.position.NextSegment && observed.signedAt > h.activeAt {
+		h.activeAt = observed.signedAt
+	}
 	h.position = h.position.merge(position{checkpoint.Position, observed.signedAt - checkpoint.Position.Age, observed.isMeasured})
+	return h
+}
+
+// expirePosition ends the position of an earlier run if the origins had ended that run's stream
+// by startedAt, when the run of epoch started.
+func (h feedHistory) expirePosition(epoch uint64, startedAt time.Duration) feedHistory {
+	h.position.IsEnded = h.position.IsEnded || h.position.NextSegment <= epoch && startedAt-h.activeAt > live.FeedTimeout
 	return h
 }
 

@@ -112,8 +112,8 @@ func (f *feed) runStandby(ctx context.Context, cancelled <-chan struct{}) error 
 	return nil
 }
 
-// waitForTakeover returns true once the broadcaster on air has failed and the source has a segment
-// that continues the stream. It returns false once the source or the observed stream has ended.
+// waitForTakeover returns true once the broadcaster on air has failed and the standby's encoder
+// works. It returns false once the source or the observed stream has ended.
 func (f *feed) waitForTakeover(ctx context.Context, cancelled <-chan struct{}) bool {
 	f.config.Logger.Info("standing by; this broadcaster takes over if the one on air fails")
 	observations, stop := f.observeOrigins(ctx)
@@ -144,7 +144,7 @@ func (f *feed) waitForTakeover(ctx context.Context, cancelled <-chan struct{}) b
 			now := f.config.Host.LocalTime()
 			segments := f.backlog.listSegments(now)
 			cause := monitor.addObservation(now, observed, segments)
-			canTakeOver := cause != "" && f.history.position.hasSegmentToPublish(segments)
+			canTakeOver := cause != "" && f.history.position.hasWorkingEncoder(segments)
 			if monitor.hasSeenProgress && monitor.latest.Stream.IsEnded || canTakeOver && f.isEndAnnounced(ctx, monitor.latest) {
 				f.config.Logger.Info("the stream has ended")
 				return false

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"os"
 	"slices"
 	"time"
 )
@@ -39,7 +40,11 @@ func (i *Ingest) reloadPlaylist(ctx context.Context) error {
 	// A sequence that went back or skipped ahead gives an index beyond the entries.
 	nextSequence := previous.firstSequence + uint64(i.nextIndex)
 	nextIndex, gap := nextSequence-playlist.firstSequence, playlist.firstSequence-nextSequence
-	isAhead := gap > 0 && gap <= uint64(i.countDueSegments(playlist)+maxCacheLag) && !playlist.mayBeNewRun(previous)
+	maxLag := maxCacheLag
+	if len(playlist.entries) == 1 { // Its length cannot show a restart.
+		maxLag = maxBacklog
+	}
+	isAhead := gap > 0 && gap <= uint64(i.countDueSegments(playlist)+maxLag) && !playlist.mayBeNewRun(previous)
 	switch {
 	case len(previous.entries) == 0:
 		i.adoptFirstPlaylist(ctx, playlist)
@@ -118,10 +123,13 @@ func (i *Ingest) adoptNewRun(ctx context.Context, playlist *loadedPlaylist) {
 		skippedCount = 0
 	}
 	// A renumbered playlist lists segments that have been read, and another one may cover their time.
+	// If the newest has been read too, the encoder is writing the same output again.
+	newest, _ := i.readVersion(ctx, playlist, len(playlist.entries)-1) // An unreadable segment is not known.
+	_, isRepeating := i.findKnownVersion(newest)
 	for index := nextIndex; index < len(playlist.entries)-1; index++ {
-		version, _ := i.readVersion(ctx, playlist, index) // An unreadable segment is not known.
+		version, _ := i.readVersion(ctx, playlist, index)
 		isCovered := !i.last.isFrom(playlist) && isOlderBy(version.modifiedAt, i.lastModifiedAt, -i.config.SegmentDuration/2)
-		if known, isRead := i.findKnownVersion(version); isCovered || isRead && known.modifiedAt.Equal(version.modifiedAt) {
+		if known, isRead := i.findKnownVersion(version); isCovered || isRead && !isRepeating && known.modifiedAt.Equal(version.modifiedAt) {
 			nextIndex, skippedCount = index+1, 0
 		}
 	}
@@ -228,12 +236,23 @@ func (i *Ingest) mayBeStale(ctx context.Context, playlist *loadedPlaylist, isAhe
 	case !isRead: // The clock of the source may have been set back.
 		return !keepsChanging
 	case version.modifiedAt.IsZero():
-		return !keepsChanging || !i.divergence.first.mayBeNewRun(i.playlist)
+		return (!keepsChanging || !i.divergence.first.mayBeNewRun(i.playlist)) && !i.isMediaTruncated()
 	case version.modifiedAt.Equal(known.modifiedAt):
 		return true
 	default:
 		return !keepsChanging && (!isFile || len(playlist.entries) > 1)
 	}
+}
+
+// isMediaTruncated reports whether the file with the byte range of the last entry now ends before that range does.
+func (i *Ingest) isMediaTruncated() bool {
+	media := i.playlist.entries[len(i.playlist.entries)-1].media
+	target, err := i.playlist.base.resolveReference(media.uri)
+	if err != nil || target.url != nil || !i.last.isKnown() {
+		return false
+	}
+	info, err := os.Stat(target.path)
+	return err == nil && info.Size() < media.offset+media.length
 }
 
 func (i *Ingest) readVersion(ctx context.Context, playlist *loadedPlaylist, index int) (segmentVersion, error) {

@@ -152,6 +152,58 @@ func TestEncoderRestartWithTheSameOutputIsFollowed(t *testing.T) {
 	})
 }
 
+// writeByteRanges writes count segments of two bytes to one file, in real time.
+func (s *timedSource) writeByteRanges(count int) {
+	media, text := "", playlistHeader
+	for index := range count {
+		time.Sleep(4 * time.Second)
+		media, text = fmt.Sprintf("%sa%d", media, index), fmt.Sprintf("%s#EXTINF:4,\n#EXT-X-BYTERANGE:2@%d\nmedia\n", text, 2*index)
+		s.writeTimedFile("media", media)
+		s.writeTimedFile("a.m3u8", text)
+	}
+}
+
+func TestEncoderRestartWithTheSameByteRangesHidesNoLoss(t *testing.T) {
+	for isURL, expected := range map[bool]string{false: "a0 a1 a2 a3 a4 a5 a6", true: "- - - a3 a4 a5 a6"} {
+		runTimedSource(t, func(s *timedSource) {
+			if s.openIngest(s.directory); isURL {
+				s.openURL("a.m3u8")
+			}
+			s.checkReads("a0 a1 a2 a3 a4 a5 a6 a7 "+expected, func() { s.writeByteRanges(8); s.writeByteRanges(7) })
+		})
+	}
+}
+
+func TestRestartWithHigherNumbersAndOneEntryCountsNoLoss(t *testing.T) {
+	runTimedSource(t, func(s *timedSource) {
+		s.openIngest(s.directory)
+		s.checkReads("100 101 126 127", func() {
+			for _, name := range []string{"100", "101", "126", "127"} {
+				time.Sleep(4 * time.Second)
+				s.writeTimedFile(name, name)
+				s.writeTimedFile("a.m3u8", playlistHeader+"#EXT-X-MEDIA-SEQUENCE:"+name+"\n#EXTINF:4,\n"+name+"\n")
+			}
+		})
+	})
+}
+
+func TestLeftoverAudioPlaylistIsAwaited(t *testing.T) {
+	for phase := range 12 { // In one of them, the lookup of the layout is the first to see the video.
+		runTimedSource(t, func(s *timedSource) {
+			s.writeTimedFile("index.m3u8", separateAudio)
+			s.writeSegments(0, 1, "video", "audio")
+			time.Sleep(time.Minute)
+			s.openIngest(filepath.Join(s.directory, "index.m3u8"))
+			s.checkReads("- - video0+audio0 video1+audio1", func() {
+				time.Sleep(time.Duration(phase) * pollInterval)
+				go s.writeSegments(0, 1, "video")
+				time.Sleep(1500 * time.Millisecond)
+				s.writeSegments(0, 1, "audio")
+			})
+		})
+	}
+}
+
 func TestSegmentsLostInAnOutageOfTheSourceAreCounted(t *testing.T) {
 	runTimedSource(t, func(s *timedSource) {
 		var isDown atomic.Bool
@@ -230,9 +282,11 @@ func TestStoppedLowestVariantDoesNotHideTheEncoder(t *testing.T) {
 	})
 }
 
+const separateAudio = "#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",URI=\"audio.m3u8\"\n#EXT-X-STREAM-INF:BANDWIDTH=1,AUDIO=\"a\"\nvideo.m3u8\n"
+
 func TestLateAudioPlaylistIsAwaited(t *testing.T) {
 	runTimedSource(t, func(s *timedSource) {
-		s.writeTimedFile("index.m3u8", "#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",URI=\"audio.m3u8\"\n#EXT-X-STREAM-INF:BANDWIDTH=1,AUDIO=\"a\"\nvideo.m3u8\n")
+		s.writeTimedFile("index.m3u8", separateAudio)
 		s.openIngest(filepath.Join(s.directory, "index.m3u8"))
 		time.Sleep(time.Minute)
 		s.checkReads("video0+audio0 video1+audio1", func() {
