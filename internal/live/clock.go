@@ -13,6 +13,8 @@ const (
 	// clockTolerance is the disagreement between two clocks that is not yet taken for a
 	// pause or a step. It exceeds their resolution on every platform.
 	clockTolerance = 50 * time.Millisecond
+	// slewDivisor allows a time service to speed up the wall clock by one part in this many.
+	slewDivisor = 1000
 )
 
 // Clock relates the stream clock of one epoch to local time, which is a reading
@@ -95,17 +97,25 @@ func (e clockEstimate) toLocalTime(streamTime time.Duration) time.Duration {
 type PauseDetector struct {
 	// bootedBy is an upper bound on the wall time at which local time was zero.
 	bootedBy time.Time
+	// measuredAt is the local time of the previous call.
+	measuredAt time.Duration
 }
 
-// MeasurePause returns the gain since the previous call, or zero if it is within
-// clockTolerance. It reads the wall clock between two local times, so that being
+// MeasurePause returns the gain that it has not yet reported, once that exceeds
+// clockTolerance, so that many short pauses add up. It reads the wall clock between two local times, so that being
 // descheduled is not taken for a pause.
 func (d *PauseDetector) MeasurePause(clock host.Clock) time.Duration {
 	before, wallTime, after := clock.LocalTime(), clock.WallTime().Round(0), clock.LocalTime()
-	previous := d.bootedBy
-	d.bootedBy = wallTime.Add(-before)
-	if gain := wallTime.Add(-after).Sub(previous); !previous.IsZero() && gain > clockTolerance {
+	previous, slew := d.bootedBy, max(0, before-d.measuredAt)/slewDivisor
+	d.bootedBy, d.measuredAt = wallTime.Add(-before), before
+	if previous.IsZero() {
+		return 0
+	}
+	if gain := wallTime.Add(-after).Sub(previous); gain > clockTolerance {
 		return gain
+	}
+	if limit := previous.Add(slew); limit.Before(d.bootedBy) {
+		d.bootedBy = limit
 	}
 	return 0
 }

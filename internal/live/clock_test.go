@@ -87,6 +87,26 @@ func TestPauseDetectorComparesLocalTimeWithTheWallClock(t *testing.T) {
 	})
 }
 
+func TestShortPausesAddUpButSlewDoesNot(t *testing.T) {
+	const stepCount, runTime = 10_000, 30 * time.Millisecond
+	for _, test := range []struct{ gain, minTotal, maxTotal time.Duration }{
+		{10 * time.Millisecond, 99 * time.Second, 100 * time.Second}, {runTime / 2000, 0, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var detector PauseDetector
+			var localTime, total time.Duration
+			for range stepCount + 1 {
+				total += detector.MeasurePause(hosttest.LocalClock(func() time.Duration { return localTime }))
+				time.Sleep(runTime + test.gain)
+				localTime += runTime
+			}
+			if total < test.minTotal || total > test.maxTotal {
+				t.Errorf("%+v: reported %v in all", test, total)
+			}
+		})
+	}
+}
+
 func TestSampleDuringAPauseOfTheFeedAgesNoLaterChunk(t *testing.T) {
 	const second = time.Second
 	var clock Clock

@@ -30,6 +30,10 @@ type Playout struct {
 	pending     []Outcome // ascending
 	nextSegment uint64
 	spacing     time.Duration
+	// rendition is the highest that the viewer trades. A lower one waits for the first piece of it
+	// until firstPieceMargin before the deadline.
+	rendition        int
+	firstPieceMargin time.Duration
 	// Segments below firstDue were published before the viewer joined. They are
 	// played if they arrive, and otherwise not reported.
 	firstDue uint64
@@ -44,7 +48,7 @@ func ResumePlayout(nextSegment uint64) Playout {
 // Join starts a new epoch at local time now. It must precede Expect for the segments of
 // that epoch. Of the segments published so far, only the last can still arrive.
 func (p *Playout) Join(stream Stream, now time.Duration) {
-	p.spacing = stream.MinChunkSpacing()
+	p.spacing, p.firstPieceMargin = stream.MinChunkSpacing(), stream.Deadline/2
 	if p.firstDue == 0 {
 		p.firstDue, p.nextSegment = stream.NextSegment, stream.NextSegment-1
 	}
@@ -56,6 +60,9 @@ func (p *Playout) Join(stream Stream, now time.Duration) {
 	p.nextSegment = max(p.nextSegment, stream.Epoch)
 	p.appendPending(stream.NextSegment-1, now)
 }
+
+// SetRendition states the highest rendition that the viewer trades.
+func (p *Playout) SetRendition(rendition int) { p.rendition = rendition }
 
 // ExpectEpochs records that the segments of epochs, which is ascending, were published.
 // Those not yet known are due by deadline. It does nothing before the viewer's first Join.
@@ -141,6 +148,9 @@ func (p *Playout) Advance(now time.Duration, isDeadlineReliable func(*Header) bo
 func (p *Playout) findReleaseTime(entry Outcome) time.Duration {
 	if entry.Chunk.Sequence < entry.bestSequence {
 		return entry.Deadline - p.spacing/2
+	}
+	if entry.Chunk.Rendition() < p.rendition {
+		return entry.Deadline - p.firstPieceMargin
 	}
 	return math.MinInt64
 }

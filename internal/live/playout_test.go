@@ -109,3 +109,18 @@ func TestBaseWaitsForAHigherRenditionUntilShortlyBeforeTheDeadline(t *testing.T)
 		}
 	}
 }
+
+func TestBaseWaitsForTheFirstPieceOfTheTradedRendition(t *testing.T) {
+	const deadline = 12 * time.Second
+	base := &Chunk{Header: &Header{Sequence: 100, Segment: 100, RenditionCount: 2, MediaSize: 1}}
+	for rendition, releaseTime := range []time.Duration{time.Second, deadline / 2} {
+		script := joinPlayout(t, 100)
+		script.SetRendition(rendition)
+		script.AddHeader(base.Header, deadline)
+		script.MarkReady(base)
+		if rendition > 0 {
+			script.checkOutcomes(releaseTime-1, "")
+		}
+		script.checkOutcomes(releaseTime, "played 100")
+	}
+}

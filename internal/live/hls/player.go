@@ -67,6 +67,7 @@ func NewPlayer(window *Window, viewer Viewer) *Player {
 	p.closed, p.markClosed = context.WithCancelCause(context.Background())
 	routes := page.NewRoutes(assets, "player.html")
 	routes.HandleFunc("GET /"+statusName, p.serveStatus)
+	routes.HandleFunc("POST /skipped", p.serveSkipReport)
 	routes.HandleFunc("POST /uplink-test", p.serveUplinkTest)
 	for _, prefix := range []string{"GET /", "GET /tracks/{track}/"} {
 		routes.HandleFunc(prefix+PlaylistName, p.servePlaylist)
@@ -119,6 +120,19 @@ func (p *Player) serveStatus(response http.ResponseWriter, _ *http.Request) {
 	page.WriteJSON(response, p.viewer.DescribeStatus())
 }
 
+// serveSkipReport accepts the page's statement that it did not show a range of segments.
+func (p *Player) serveSkipReport(response http.ResponseWriter, request *http.Request) {
+	first, firstErr := strconv.ParseUint(request.FormValue("first"), 10, 64)
+	last, lastErr := strconv.ParseUint(request.FormValue("last"), 10, 64)
+	if firstErr != nil || lastErr != nil {
+		http.Error(response, "first and last must be segment numbers", http.StatusBadRequest)
+		return
+	}
+	p.window.recordSkip(first, last, request.FormValue("paused") == "true")
+	p.recordRequest()
+	response.WriteHeader(http.StatusNoContent)
+}
+
 func (p *Player) serveUplinkTest(response http.ResponseWriter, request *http.Request) {
 	serveBytes(response, request, "text/plain; charset=utf-8", []byte(p.viewer.TestUplink(request.Context())))
 }
@@ -126,7 +140,16 @@ func (p *Player) serveUplinkTest(response http.ResponseWriter, request *http.Req
 func (p *Player) servePlaylist(response http.ResponseWriter, request *http.Request) {
 	ctx, cancel := context.WithTimeout(request.Context(), playlistTimeout)
 	defer cancel()
-	isBuffered := path.Base(request.URL.Path) == BufferedPlaylistName
+	p.recordRequest()
+	p.window.addWaitingRequests(1)
+	defer p.window.addWaitingRequests(-1)
+	name := path.Base(request.URL.Path)
+	isBuffered := name == BufferedPlaylistName
+	// The page names its first segment, so that it loads none whose playing time has ended.
+	firstNumber, _ := strconv.ParseUint(request.FormValue("from"), 10, 64)
+	if firstNumber != 0 {
+		name += "?from=" + strconv.FormatUint(firstNumber, 10)
+	}
 	if sequence, err := strconv.ParseUint(request.FormValue("_HLS_msn"), 10, 64); err == nil {
 		p.window.waitForSequence(ctx, sequence)
 	} else if isBuffered {
@@ -134,10 +157,14 @@ func (p *Player) servePlaylist(response http.ResponseWriter, request *http.Reque
 	}
 	for {
 		p.recordRequest()
-		playlist, changed := p.window.formatPlaylist(parseTrack(request), isBuffered, isVLC(request))
+		playlist, changed := p.window.formatPlaylist(parseTrack(request), firstNumber, isBuffered, isVLC(request))
+		if firstNumber != 0 && p.window.hasFormatChangedAfter(firstNumber) {
+			http.Error(response, "the playlist has started again", http.StatusGone)
+			return
+		}
 		if playlist != "" {
 			if newest := p.window.findNewest(); len(newest.Tracks) > 0 && request.PathValue("track") == "" {
-				playlist = newest.formatMultivariantPlaylist(path.Base(request.URL.Path))
+				playlist = newest.formatMultivariantPlaylist(name)
 			}
 			serveBytes(response, request, "application/vnd.apple.mpegurl", []byte(playlist))
 			return
@@ -147,6 +174,7 @@ func (p *Player) servePlaylist(response http.ResponseWriter, request *http.Reque
 			continue
 		case <-ctx.Done():
 		}
+		p.window.recordRequest()
 		http.Error(response, "no live segment is available yet", http.StatusServiceUnavailable)
 		return
 	}

@@ -77,7 +77,7 @@ func TestSequenceNumbersAreStableAsTheWindowSlides(t *testing.T) {
 		expected[fmt.Sprintf("segments/%d.ts", number)] = [2]int{mediaSequence, discontinuitySequence}
 		mediaSequence++
 
-		text, _ := v.formatPlaylist(0, false, false)
+		text, _ := v.formatPlaylist(0, 0, false, false)
 		var parsed playlist.Media
 		if err := parsed.Unmarshal([]byte(text)); err != nil || len(parsed.Segments) > minSegmentCount {
 			t.Fatalf("invalid or overlong playlist: %v\n%s", err, text)
@@ -104,9 +104,20 @@ func TestServerChecksTheClockAtEachRequest(t *testing.T) {
 
 	v.now.Add(int64(10 * time.Minute)) // suspend
 	checkResponse(t, url+"segments/101.m4s", "", http.StatusNotFound, "")
-	if text, _ := v.formatPlaylist(0, false, false); text != "" {
+	if text, _ := v.formatPlaylist(0, 0, false, false); text != "" {
 		t.Errorf("stale segments are listed:\n%s", text)
 	}
+}
+
+func TestPlaylistOfThePageStartsAtItsSegmentAndEndsWithTheFormat(t *testing.T) {
+	v := newTestViewer()
+	url := startPlayer(t, NewPlayer(v.Window, v)) + PlaylistName + "?from=101"
+	checkResponse(t, url, "", http.StatusGone, "")
+	v.releaseSegment(100, Segment{})
+	v.releaseSegment(101, Segment{})
+	checkResponse(t, url, "", http.StatusOK, "#EXT-X-MEDIA-SEQUENCE:101\n")
+	v.releaseSegment(102, Segment{InitSection: []byte(readClip(t, "sound.mp4"))})
+	checkResponse(t, url, "", http.StatusGone, "")
 }
 
 func TestOtherPagesCannotStartTheStream(t *testing.T) {

@@ -60,11 +60,15 @@ type Window struct {
 	targetDuration time.Duration
 	isEnded        bool
 	changed        wait.Broadcast // notified by Add and End
-	// lastServed is the highest number that a player has fetched.
-	lastServed uint64
-	// requestedAt is the time of a player's last request, if hasPlayer is set.
-	requestedAt time.Duration
-	hasPlayer   bool
+	// hasPendingGap makes the next entry a discontinuity.
+	hasPendingGap bool
+	// earlierSegmentCount is the argument of SetEarlierSegmentCount.
+	earlierSegmentCount uint64
+
+	player   playerActivity
+	releases []release // ascending
+	// lostCount is the number of lost releases that TakeLostCount has not returned.
+	lostCount int
 }
 
 type windowEntry struct {
@@ -85,9 +89,18 @@ type windowEntry struct {
 }
 
 // NewWindow returns an empty Window whose deadlines are on the clock now. It calls
-// onServed, which must not block, when a player fetches a segment for the first time.
+// onServed, which must not block, when a player fetches a segment.
 func NewWindow(now func() time.Duration, onServed func()) *Window {
 	return &Window{now: now, onServed: onServed, targetDuration: time.Second}
+}
+
+// SetEarlierSegmentCount states how many segments were played or missed before the next one.
+// Only the first Add uses it: an earlier process may have served those to a player that is still
+// open, with discontinuity sequence numbers below count.
+func (w *Window) SetEarlierSegmentCount(count int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.earlierSegmentCount = uint64(count)
 }
 
 // Add appends a segment, whose number must exceed all earlier ones, and keeps its
@@ -102,7 +115,14 @@ func (w *Window) Add(number uint64, segment Segment, deadline time.Duration) boo
 	if entry.addedAt > deadline {
 		return false
 	}
-	entry.linkTo(&w.last)
+	if w.last.number == 0 {
+		// Both sequence numbers ascend across a restart.
+		entry.mediaSequence, entry.discontinuitySequence, entry.IsDiscontinuity = number, w.earlierSegmentCount, w.earlierSegmentCount > 0
+	} else {
+		entry.IsDiscontinuity = entry.IsDiscontinuity || w.hasPendingGap
+		entry.linkTo(&w.last)
+	}
+	w.releases = append(w.releases[max(0, len(w.releases)+1-maxReleaseCount):], release{number: number, deadline: deadline, duration: segment.Duration})
 	// No tag cancels EXT-X-MAP, and a player cannot start with a playlist of two formats.
 	isNewPlaylist := entry.formatID == number || len(w.selectListedLocked()) == 0
 	w.entries = append(slices.Clone(w.selectAvailableLocked()), entry)
@@ -113,19 +133,14 @@ func (w *Window) Add(number uint64, segment Segment, deadline time.Duration) boo
 	for _, track := range segment.Tracks {
 		w.targetDuration = max(w.targetDuration, track.Duration.Round(time.Second))
 	}
-	w.last, w.isEnded = entry, false
+	w.last, w.isEnded, w.hasPendingGap = entry, false, false
 	w.last.Media, w.last.Tracks = nil, nil
 	w.changed.Notify()
 	return true
 }
 
-// linkTo sets the fields that depend on the previous entry, which is zero for the first.
+// linkTo sets the fields that depend on the previous entry.
 func (e *windowEntry) linkTo(previous *windowEntry) {
-	if previous.number == 0 {
-		// Starting at number keeps the sequence ascending across a restart.
-		e.mediaSequence, e.IsDiscontinuity = e.number, false
-		return
-	}
 	e.mediaSequence, e.discontinuitySequence, e.switchCount = previous.mediaSequence+1, previous.discontinuitySequence, previous.switchCount
 	if e.format == previous.format {
 		e.formatID = previous.formatID
@@ -142,6 +157,25 @@ func (e *windowEntry) linkTo(previous *windowEntry) {
 	}
 }
 
+// markGapLocked makes a discontinuity of the oldest entry or, without one, of the next.
+func (w *Window) markGapLocked() {
+	if len(w.entries) == 0 {
+		w.hasPendingGap = true
+		return
+	}
+	oldest := w.entries[0]
+	for index := range w.entries {
+		if !oldest.IsDiscontinuity {
+			w.entries[index].discontinuitySequence++
+		} else if oldest.isSwitch {
+			w.entries[index].switchCount--
+		}
+	}
+	w.entries[0].IsDiscontinuity, w.entries[0].isSwitch = true, false
+	newest := w.entries[len(w.entries)-1]
+	w.last.discontinuitySequence, w.last.switchCount = newest.discontinuitySequence, newest.switchCount
+}
+
 // End marks the playlist as complete, until the next Add.
 func (w *Window) End() {
 	w.mutex.Lock()
@@ -150,59 +184,12 @@ func (w *Window) End() {
 	w.changed.Notify()
 }
 
-// CountUnserved returns the number of segments that an open player has yet to fetch.
-func (w *Window) CountUnserved() int {
+// Clear forgets every segment, for a period of watching that counts from zero.
+func (w *Window) Clear() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.countUnservedLocked(w.now())
-}
-
-func (w *Window) countUnservedLocked(now time.Duration) (count int) {
-	if !w.hasPlayer || now-w.requestedAt > listedDurations*w.targetDuration {
-		return 0
-	}
-	for _, entry := range w.entries {
-		if entry.number > w.lastServed {
-			count++
-		}
-	}
-	return count
-}
-
-// WithdrawExpired removes the segments whose deadline precedes resumedAt, the end of a
-// suspend. It returns the number of those that a player open at suspendedAt had yet to fetch.
-func (w *Window) WithdrawExpired(suspendedAt, resumedAt time.Duration) (unservedCount int) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	unservedCount = w.countUnservedLocked(suspendedAt)
-	for len(w.entries) > 0 && w.entries[0].deadline < resumedAt {
-		w.entries = w.entries[1:]
-	}
-	return unservedCount - w.countUnservedLocked(suspendedAt)
-}
-
-func (w *Window) recordRequest() {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.requestedAt, w.hasPlayer = w.now(), true
-}
-
-// PlaylistState is what the player page needs to start its player at the right time.
-type PlaylistState struct {
-	HasSegments bool `json:"has_segments"`
-	IsEnded     bool `json:"ended"`
-	// RequiredBufferSeconds is the playing time that lasts until the next segment's deadline.
-	RequiredBufferSeconds float64 `json:"required_buffer_seconds"`
-	// FormatID changes with the container or the tracks, which requires a new player.
-	FormatID uint64 `json:"format_id"`
-}
-
-// DescribePlaylist returns the current state of the playlist.
-func (w *Window) DescribePlaylist() PlaylistState {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	requiredBuffer := max(0, w.last.deadline+w.last.Duration+loadMargin-w.now())
-	return PlaylistState{len(w.selectListedLocked()) > 0, w.isEnded, requiredBuffer.Seconds(), w.last.formatID}
+	w.entries, w.last, w.isEnded, w.hasPendingGap = nil, windowEntry{}, false, false
+	w.releases, w.lostCount = nil, 0
 }
 
 func (w *Window) isBufferedLocked() bool {
@@ -218,7 +205,7 @@ func (w *Window) selectListedLocked() []windowEntry {
 		return nil
 	}
 	entries, minDuration := w.entries, minSegmentCount*w.targetDuration
-	for entries[0].number < w.firstListable || len(entries) > len(recent) && sumDurations(entries[1:]) >= minDuration {
+	for entries[0].number < w.firstListable || len(entries) > max(len(recent), minSegmentCount) && sumDurations(entries[1:]) >= minDuration {
 		entries = entries[1:]
 	}
 	return entries
@@ -251,10 +238,7 @@ func (w *Window) takeSegment(number uint64) (Segment, bool) {
 	defer w.mutex.Unlock()
 	for _, entry := range w.selectAvailableLocked() {
 		if entry.number == number {
-			if number > w.lastServed {
-				w.lastServed = number
-				w.onServed()
-			}
+			w.recordFetchLocked(number)
 			return entry.Segment, true
 		}
 	}
@@ -272,6 +256,14 @@ func (w *Window) findInitSection(track int, discontinuitySequence uint64) ([]byt
 		}
 	}
 	return nil, false
+}
+
+// hasFormatChangedAfter reports whether a player that started at segment number cannot continue,
+// because the format has changed or this process released no such segment.
+func (w *Window) hasFormatChangedAfter(number uint64) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.last.number == 0 || w.last.formatID > number
 }
 
 // findNewest returns the zero value if no segment is available.

@@ -42,10 +42,14 @@ func waitForChange(ctx context.Context, changed <-chan struct{}, timeout time.Du
 
 // formatPlaylist returns the media playlist of track, and a channel that is closed when it next grows or
 // ends. The playlist is "" if it is empty, or if it is not buffered and mustBeBuffered is set.
-func (w *Window) formatPlaylist(track int, mustBeBuffered, hidesSwitches bool) (string, <-chan struct{}) {
+// It omits the segments below firstNumber.
+func (w *Window) formatPlaylist(track int, firstNumber uint64, mustBeBuffered, hidesSwitches bool) (string, <-chan struct{}) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	entries := w.selectListedLocked()
+	for len(entries) > 0 && entries[0].number < firstNumber {
+		entries = entries[1:]
+	}
 	if len(entries) == 0 || track > len(entries[0].Tracks) || mustBeBuffered && !w.isBufferedLocked() {
 		return "", w.changed.Changed()
 	}

@@ -9,7 +9,7 @@ import (
 
 func (v *testViewer) checkListedCount(t *testing.T, mustBeBuffered bool, expected int) {
 	t.Helper()
-	if text, _ := v.formatPlaylist(0, mustBeBuffered, false); strings.Count(text, "#EXTINF") != expected {
+	if text, _ := v.formatPlaylist(0, 0, mustBeBuffered, false); strings.Count(text, "#EXTINF") != expected {
 		t.Errorf("expected %d segments in:\n%s", expected, text)
 	}
 }
@@ -44,6 +44,16 @@ func TestPlaylistNeverShrinksBelowSixTargetDurations(t *testing.T) {
 	v.checkListedCount(t, false, 1)
 }
 
+func TestBufferedPlaylistAnswersForSegmentsAboveTheTargetDuration(t *testing.T) {
+	const duration = 2400 * time.Millisecond
+	v := newTestViewer()
+	for number := range uint64(20) {
+		v.now.Add(int64(duration))
+		v.Add(100+number, Segment{Duration: duration}, time.Duration(v.now.Load()))
+	}
+	v.checkListedCount(t, true, minSegmentCount)
+}
+
 func TestChangeOfFormatStartsANewPlaylist(t *testing.T) {
 	v := newTestViewer()
 	for index, segment := range []Segment{
@@ -53,7 +63,7 @@ func TestChangeOfFormatStartsANewPlaylist(t *testing.T) {
 		v.Add(first, segment, 0)
 		v.Add(first+1, segment, 0)
 		v.checkListedCount(t, false, 2)
-		if actual := v.DescribePlaylist().FormatID; actual != first {
+		if actual := v.last.formatID; actual != first {
 			t.Errorf("format ID %d, expected %d", actual, first)
 		}
 	}

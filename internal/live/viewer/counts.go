@@ -22,6 +22,8 @@ const (
 	countsVersion  = 2
 	// maxDowntime separates a restart from a later visit, which counts from zero.
 	maxDowntime = time.Hour
+	// saveRetryInterval is the time after which a failed write of the counts is repeated.
+	saveRetryInterval = 250 * time.Millisecond
 )
 
 // playbackCounts accounts for every segment from FirstSegment up to NextSegment.
@@ -30,8 +32,28 @@ type playbackCounts struct {
 	// before the viewer joins a stream, and after its player has gone.
 	NextSegment              uint64
 	OnTimeCount, MissedCount int
-	// FirstSegment is zero if unknown.
+	// FirstSegment is zero if unknown. Before the viewer joins, it is waitingPeriod.firstUnknown.
 	FirstSegment uint64
+}
+
+// isWaiting reports whether an open player waits for a stream to start.
+func (c playbackCounts) isWaiting() bool {
+	return c.FirstSegment != 0 && c == playbackCounts{FirstSegment: c.FirstSegment}
+}
+
+// closeCountsLocked records that the player has gone, so that the next one counts from zero.
+func (v *Viewer) closeCountsLocked() {
+	v.counts.NextSegment, v.counts.FirstSegment, v.expiredCounts = 0, 0, playbackCounts{}
+	v.countsChanged.Notify()
+}
+
+// closeRestoredCounts closes the counts of the previous process, unless a player has continued them.
+func (v *Viewer) closeRestoredCounts() {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.session == nil {
+		v.closeCountsLocked()
+	}
 }
 
 // recountAsMissed returns the counts after lostCount released segments have become
@@ -85,35 +107,35 @@ func encodeCounts(counts playbackCounts, now time.Time) []byte {
 	return record.encodeFields()
 }
 
-// decodeCounts also reports whether the record is older than maxDowntime by the wall clock.
-func decodeCounts(data []byte, now time.Time) (counts playbackCounts, isExpired bool, err error) {
+// decodeCounts also returns the age of the record by the wall clock.
+func decodeCounts(data []byte, now time.Time) (counts playbackCounts, age time.Duration, err error) {
 	var record countsRecord
 	_, err = binary.Decode(slices.Concat(data, make([]byte, binary.Size(record.FirstSegment))), binary.LittleEndian, &record)
 	switch {
 	case err != nil || len(data) != len(record.encodeFields()) || record.Checksum != record.computeChecksum() || record.NextSegment > live.MaxSequence:
-		return counts, false, errors.New("the record is damaged")
+		return counts, 0, errors.New("the record is damaged")
 	case record.Version > countsVersion:
-		return counts, false, fmt.Errorf("the record has version %d, expected at most %d", record.Version, countsVersion)
+		return counts, 0, fmt.Errorf("the record has version %d, expected at most %d", record.Version, countsVersion)
 	}
-	return playbackCounts{record.NextSegment, int(record.OnTimeCount), int(record.MissedCount), record.FirstSegment}, now.Sub(time.Unix(record.SavedAt, 0)) > maxDowntime, nil
+	return playbackCounts{record.NextSegment, int(record.OnTimeCount), int(record.MissedCount), record.FirstSegment}, now.Sub(time.Unix(record.SavedAt, 0)), nil
 }
 
-// loadCounts returns the counts of the previous process, if any, as recent or as expired.
-func (v *Viewer) loadCounts() (recent, expired playbackCounts) {
+// loadCounts restores the counts of the previous process, if any, as recent or as expired.
+func (v *Viewer) loadCounts() {
 	const sizeLimit = 512
 	path := filepath.Join(v.config.StateDirectory, countsFileName)
 	data, err := disk.ReadFile(v.config.Host.FS(), path, sizeLimit)
 	if err == nil {
-		var isExpired bool
-		recent, isExpired, err = decodeCounts(data, v.config.Host.WallTime())
-		if isExpired {
-			return playbackCounts{}, recent
+		var age time.Duration
+		v.counts, age, err = decodeCounts(data, v.config.Host.WallTime())
+		v.countsSavedAt = v.config.Host.LocalTime() - max(0, age)
+		if age > maxDowntime {
+			v.counts, v.expiredCounts = playbackCounts{}, v.counts
 		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		v.config.Logger.Warn("live segments are counted from zero", "path", path, "cause", err)
 	}
-	return recent, playbackCounts{}
 }
 
 // restoreExpiredCountsLocked must precede each join. It continues from expiredCounts if
@@ -129,24 +151,31 @@ func (s *session) restoreExpiredCountsLocked(stream live.Stream) {
 // saveCounts saves the counts whenever they change, and finally when ctx is cancelled. An
 // outdated record is safe: the next process reports the later segments as missed.
 func (v *Viewer) saveCounts(ctx context.Context, saved playbackCounts) {
-	if _, err := v.config.Host.FS().Lstat(filepath.Join(v.config.StateDirectory, countsFileName)); errors.Is(err, fs.ErrNotExist) {
-		_ = v.writeCounts(saved, true) // This only reserves the space, in case the disk fills up.
+	// A missing or empty file is written at once. That reserves the space, in case the disk fills up.
+	info, err := v.config.Host.FS().Lstat(filepath.Join(v.config.StateDirectory, countsFileName))
+	hasRecord := err == nil && info.Size > 0
+	var retryTimer <-chan time.Time
+	if !hasRecord {
+		retryTimer = time.After(0)
 	}
 	for isRunning := true; isRunning; {
 		select {
 		case <-ctx.Done():
 			isRunning = false
 		case <-v.countsChanged:
+		case <-retryTimer:
 		}
+		retryTimer = nil
 		counts := v.computeFinalCounts()
-		if counts == saved {
+		if hasRecord && counts == saved && (!counts.isWaiting() || !isRunning) { // The record's time dates a waiting period.
 			continue
 		}
-		if err := v.writeCounts(counts, saved.NextSegment == 0); err != nil {
+		if err := v.writeCounts(counts, !hasRecord || saved.NextSegment == 0); err != nil {
 			v.config.Logger.Debug("could not save the counts of live segments", "error", err)
+			retryTimer = time.After(saveRetryInterval)
 			continue
 		}
-		saved = counts
+		saved, hasRecord = counts, true
 	}
 }
 

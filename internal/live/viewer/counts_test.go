@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pollen/internal/live"
@@ -14,11 +15,15 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
-// losePower restarts the viewer once its counts are saved.
-func (v *testViewer) losePower() {
+func (v *testViewer) saveFinalCounts() {
 	ctx, cancel := context.WithCancel(v.t.Context())
 	cancel()
 	v.saveCounts(ctx, playbackCounts{})
+}
+
+// losePower restarts the viewer once its counts are saved.
+func (v *testViewer) losePower() {
+	v.saveFinalCounts()
 	v.config.Host.FS().(*disktest.FS).LosePower(nil)
 	v.openViewer(v.config)
 	v.KeepWatching()
@@ -117,11 +122,11 @@ func TestStreamDecidesWhetherCountsWithAnOldTimestampAreResumed(t *testing.T) {
 func TestDamagedOrOldCountsAreNotResumed(t *testing.T) {
 	now, expected := time.Now(), playbackCounts{NextSegment: 107, OnTimeCount: 5, MissedCount: 2}
 	data := encodeCounts(expected, now)
-	if actual, isExpired, err := decodeCounts(data, now); actual != expected || isExpired {
+	if actual, age, err := decodeCounts(data, now); actual != expected || age > time.Second {
 		t.Errorf("actual %+v with error %v, expected %+v", actual, err, expected)
 	}
-	if _, isExpired, err := decodeCounts(data, now.Add(2*maxDowntime)); !isExpired || err != nil {
-		t.Errorf("an old record gave isExpired %v and error %v, expected true and nil", isExpired, err)
+	if _, age, err := decodeCounts(data, now.Add(2*maxDowntime)); age < 2*maxDowntime || err != nil {
+		t.Errorf("an old record gave age %v and error %v, expected %v and nil", age, err, 2*maxDowntime)
 	}
 	for offset := range data {
 		data[offset] ^= 1
@@ -150,10 +155,48 @@ func TestSegmentsThatAreRevealedAfterATakeoverAreMissedOnce(t *testing.T) {
 	}
 }
 
+func TestRestartWithoutAPlayerClosesTheCounts(t *testing.T) {
+	for runTime, missedCount := range map[time.Duration]int{playerTimeout / 2: 4, playerTimeout + time.Second: 0} {
+		v := playFirstSegment(t)
+		v.saveFinalCounts()
+		synctest.Test(t, func(t *testing.T) {
+			v.openViewer(v.config)
+			ctx, cancel := context.WithTimeout(t.Context(), runTime)
+			defer cancel()
+			if err := v.Run(ctx); err != nil {
+				t.Error(err)
+			}
+		})
+		v.openViewer(v.config)
+		v.KeepWatching()
+		v.stream.NextSequence, v.stream.NextSegment = 106, 106
+		v.sampleClock(20 * time.Second)
+		v.checkCounts(min(1, missedCount), missedCount)
+	}
+}
+
+func TestCountsAreSavedOnceAFullDiskHasSpace(t *testing.T) {
+	v := playFirstSegment(t)
+	config, counts, fileSystem := v.config, v.counts, v.config.Host.FS().(*disktest.FS)
+	synctest.Test(t, func(t *testing.T) {
+		v.openViewer(config)
+		v.counts = counts
+		fileSystem.SetFull(true)
+		go v.saveCounts(t.Context(), playbackCounts{})
+		v.countsChanged.Notify()
+		synctest.Wait()
+		fileSystem.SetFull(false)
+		time.Sleep(time.Second)
+		if restarted, err := Open(config); err != nil || restarted.counts != counts {
+			t.Errorf("restored %+v with error %v, expected %+v", restarted.counts, err, counts)
+		}
+	})
+}
+
 func TestCountsOfVersion1AreRead(t *testing.T) {
 	data, _ := hex.DecodeString("010000006b00000000000000050000000200000000d2496b000000003dcce1fb")
 	expected := playbackCounts{NextSegment: 107, OnTimeCount: 5, MissedCount: 2}
-	if actual, isExpired, err := decodeCounts(data, time.Unix(1_800_000_000, 0)); actual != expected || isExpired {
+	if actual, age, err := decodeCounts(data, time.Unix(1_800_000_000, 0)); actual != expected || age != 0 {
 		t.Errorf("actual %+v with error %v, expected %+v", actual, err, expected)
 	}
 }

@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -69,8 +70,9 @@ func (s *session) advancePlayoutLocked() time.Duration {
 		s.follower.CheckConnection() // The origin should have reported this stream.
 	}
 	if v.counts.NextSegment == 0 {
-		v.counts.FirstSegment = s.playout.NextOutcome()
+		v.counts.FirstSegment = cmp.Or(s.playout.NextOutcome(), s.waiting.firstUnknown)
 	}
+	s.playout.SetRendition(s.trading.rendition)
 	for _, outcome := range s.playout.Advance(now, s.follower.IsDeadlineReliable) {
 		v.counts.FirstSegment = min(v.counts.FirstSegment, outcome.Segment)
 		s.hasOutcome, s.hasMissedLast = true, outcome.Chunk == nil || s.isRepetitionLocked(outcome) || !s.playSegmentLocked(outcome)
@@ -144,6 +146,7 @@ func (s *session) playSegmentLocked(outcome live.Outcome) bool {
 	event := newSegmentEvent(trace.ChunkPlayed, outcome.Segment, chunk.Epoch)
 	age := s.follower.Stream.Deadline - releaseMargin - (outcome.Deadline - v.config.Host.LocalTime())
 	event.Offset, event.Length = uint32(chunk.Rendition()), uint32(max(0, age.Milliseconds()))
+	v.window.SetEarlierSegmentCount(v.counts.OnTimeCount + v.counts.MissedCount)
 	event.Time = v.config.Trace.ReadTime() // The process may be descheduled after the release.
 	if !v.window.Add(outcome.Segment, segment, outcome.Deadline) {
 		return false

@@ -30,6 +30,7 @@ type session struct {
 	follower      live.Follower
 	playout       live.Playout
 	pauseDetector live.PauseDetector
+	waiting       waitingPeriod
 	// lastRunningAt is the local time of the last check for a suspend.
 	lastRunningAt time.Duration
 	// idleTime is the time since the player's last request. It omits any suspend, during
@@ -64,12 +65,14 @@ type tradingSnapshot struct {
 	isActive       bool
 	partnerCount   int
 	oldestSequence uint64
+	rendition      int
 }
 
 func newSession(v *Viewer) *session {
 	return &session{
 		viewer:        v,
 		lastRunningAt: v.config.Host.LocalTime(),
+		waiting:       newWaitingPeriod(v),
 		playout:       live.ResumePlayout(v.counts.NextSegment),
 		picker:        policy.NewPicker(v.config.Random),
 		packLimiter:   rate.NewLimiter(rate.Inf, packBurst),
@@ -103,16 +106,23 @@ func (s *session) handleStatusLocked(now time.Duration, status *wire.LiveStatus)
 	effect, err := s.follower.HandleStatus(now, status)
 	if !effect.IsUpdated {
 		s.expectEpochsLocked(now, status.Epochs)
+		if err == nil && status.IsReply && !s.hasJoinedLocked() {
+			s.confirmWaitingLocked(now)
+		}
 		return false, err
 	}
 	stream := s.follower.Stream
 	s.playout.ShortenDeadlines(effect.LostTime)
 	s.withdrawStaleLocked(now, effect.LostTime)
+	s.viewer.window.ShortenDeadlines(effect.LostTime)
 	if effect.IsNewEpoch {
 		s.restoreExpiredCountsLocked(stream)
 	}
 	s.expectEpochsLocked(now, status.Epochs)
 	if effect.IsNewEpoch {
+		if s.playout.NextOutcome() == 0 {
+			s.resumeFromWaitingLocked(now, stream)
+		}
 		s.submitLocked(func(picker *policy.Picker) {
 			s.parameters = policy.NewParameters(stream)
 			picker.Join(s.parameters, findFirstTraded(stream))
@@ -157,7 +167,7 @@ func (s *session) runRoundLocked(now time.Duration) {
 	s.packLimiter.SetLimit(rate.Limit(s.packThrottle.UpdateLimit(s.picker)))
 	s.sendDemandLocked()
 	wasActive := s.trading.isActive
-	s.trading = tradingSnapshot{s.picker.IsActive(), s.picker.PartnerCount(), s.picker.OldestSequence()}
+	s.trading = tradingSnapshot{s.picker.IsActive(), s.picker.PartnerCount(), s.picker.OldestSequence(), s.picker.Rendition()}
 	if s.trading.isActive != wasActive {
 		config.OnTradingChange()
 	}

@@ -80,16 +80,20 @@ func (v *Viewer) FillReport(report *wire.Report) {
 func (s *session) describeStateLocked() (State, string) {
 	stream, isStarved := s.follower.Stream, s.isStarvedLocked()
 	hasNothingToPlay := s.playout.IsIdle() && s.newest.IsPadding() && !isStarved
+	hasCounted := s.viewer.counts.OnTimeCount+s.viewer.counts.MissedCount > 0
 	switch {
 	case !s.hasJoinedLocked() && s.outbox == nil:
 		return StateWaiting, "Connecting to the operator's server."
+	case s.isEndedLocked() && !hasCounted && s.playout.NextOutcome() >= stream.NextSegment:
+		// The ended stream may be a rehearsal or the event itself.
+		return StateWaiting, "No stream is on air. The next one will play as soon as it starts."
 	case s.isFinishedLocked():
 		return StateEnded, "The stream has ended."
 	case s.viewer.hasSpoolFailed.Load():
 		return StateInterrupted, "The stream cannot be written to this device's disk. Free some space on it."
-	case !s.hasOutcome && s.playout.IsIdle() || hasNothingToPlay && s.newest.Segment == s.newest.Epoch:
+	case !hasCounted && s.playout.IsIdle():
 		return StateWaiting, "The stream has not started. It will play as soon as it does."
-	case !s.hasOutcome:
+	case !s.hasOutcome && !s.playout.IsIdle():
 		return StateBuffering, "Receiving the first seconds of the stream."
 	case s.isUplinkTooSlowLocked():
 		return StateTooSlow, fmt.Sprintf("This stream needs %.1f Mbit/s of upload and this device has %.1f. "+

@@ -9,13 +9,22 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
+func TestPreRollHasNotStarted(t *testing.T) {
+	v := newTestViewer(t)
+	v.joinStream(t)
+	v.session.queueArrival(live.Holding{Header: &live.Header{Epoch: 100, Sequence: 100, Segment: 100, DataPieceCount: 16}, Indexes: []int{0}})
+	if status := v.Status(); status.State != StateWaiting || !strings.Contains(status.Message, "has not started") {
+		t.Errorf("status %+v, expected a stream that has not started", status)
+	}
+}
+
 func TestStatusNamesWhyThePictureIsFrozen(t *testing.T) {
 	deliverPadding := func(v *testViewer, epoch, segment uint64) {
 		v.session.queueArrival(live.Holding{Header: &live.Header{Epoch: epoch, Sequence: segment, Segment: segment, DataPieceCount: 16}, Indexes: []int{0}})
 	}
 	for expected, freezePicture := range map[string]func(*testViewer){
 		"sending no picture": func(v *testViewer) { deliverPadding(v, 100, 101) },
-		"has not started": func(v *testViewer) {
+		"no picture at the moment": func(v *testViewer) {
 			v.stream.Epoch, v.stream.NextSequence, v.stream.NextSegment = 200, 200, 200
 			v.joinStream(t)
 			deliverPadding(v, 200, 200)

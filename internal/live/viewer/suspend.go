@@ -12,16 +12,20 @@ func (s *session) detectSuspendLocked() {
 	wallClockGain := s.pauseDetector.MeasurePause(clock)
 	if wallClockGain > 0 {
 		s.follower.DoubtClock()
+		s.waiting.addLostTime(wallClockGain)
 	}
 	s.withdrawStaleLocked(clock.LocalTime(), wallClockGain)
 }
 
 // withdrawStaleLocked keeps the player from fetching segments that expired during a
-// suspend, of which local time omits lostTime.
+// suspend, of which local time omits lostTime. It recounts those that the player has lost.
 func (s *session) withdrawStaleLocked(now, lostTime time.Duration) {
 	v := s.viewer
 	if now-s.lastRunningAt+lostTime >= minSuspendDuration {
-		v.counts = v.counts.recountAsMissed(v.window.WithdrawExpired(s.lastRunningAt, now+lostTime))
+		v.window.WithdrawExpired(s.lastRunningAt, now+lostTime)
+	}
+	if lostCount := v.window.TakeLostCount(); lostCount > 0 {
+		v.counts = v.counts.recountAsMissed(lostCount)
 		v.countsChanged.Notify()
 	}
 	s.lastRunningAt = now

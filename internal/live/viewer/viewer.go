@@ -97,6 +97,8 @@ type Viewer struct {
 	announcedAt   time.Duration
 	counts        playbackCounts
 	expiredCounts playbackCounts
+	// countsSavedAt is the local time at which the previous process last saved its counts.
+	countsSavedAt time.Duration
 	playerURL     string
 }
 
@@ -112,7 +114,7 @@ func Open(config Config) (*Viewer, error) {
 		testLimiter:    rate.NewLimiter(policy.MinPackRate, packBurst),
 	}
 	v.window = hls.NewWindow(config.Host.LocalTime, v.countsChanged.Notify)
-	v.counts, v.expiredCounts = v.loadCounts()
+	v.loadCounts()
 	var err error
 	if v.spool, err = live.OpenSpool(config.Host.FS(), filepath.Join(config.StateDirectory, spoolDirectoryName), v.verifier); err != nil {
 		return nil, err
@@ -137,11 +139,14 @@ func (v *Viewer) Run(ctx context.Context) error {
 	saver.Go(func() { v.saveCounts(saveContext, loadedCounts) })
 	defer saver.Wait()
 	defer stopSaving()
+	idleTimer := time.After(playerTimeout)
 	for pruneTimer := time.After(maintenanceInterval); ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
 		case <-pruneTimer:
 			v.pruneSpool(live.MaxSequence)
+		case <-idleTimer:
+			v.closeRestoredCounts()
 		case <-v.playerOpened:
 			v.runSession(ctx)
 			pruneTimer = time.After(maintenanceInterval)
@@ -156,8 +161,9 @@ func (v *Viewer) KeepWatching() {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if v.session == nil {
-		if v.counts.NextSegment == 0 {
+		if v.counts.NextSegment == 0 && !v.counts.isWaiting() {
 			v.counts = playbackCounts{}
+			v.window.Clear()
 		}
 		v.session = newSession(v)
 		v.playerOpened <- struct{}{} // Only runSession, after receiving, clears v.session.
@@ -202,8 +208,8 @@ func (v *Viewer) checkSession() (oldestSequence uint64, isWatching bool) {
 		v.session.idleTime += maintenanceInterval
 	}
 	if !v.config.AlwaysWatch && v.session.idleTime > playerTimeout {
-		v.session, v.counts.NextSegment = nil, 0
-		v.countsChanged.Notify()
+		v.session = nil
+		v.closeCountsLocked()
 	}
 	return oldestSequence, v.session != nil
 }

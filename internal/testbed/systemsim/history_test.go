@@ -23,18 +23,23 @@ func TestPackHistories(t *testing.T) {
 }
 
 // runSeeds calls check in a subtest for each seed from 1 to seedCount, to shortCount with -short, or for -seed alone.
-func runSeeds(t *testing.T, seedCount, shortCount uint64, check func(*testing.T, uint64)) {
+// Without -short it adds fixedSeeds, each of which has shown a bug.
+func runSeeds(t *testing.T, seedCount, shortCount uint64, check func(*testing.T, uint64), fixedSeeds ...uint64) {
 	if *selectedSeed != 0 {
 		cryptotest.SetGlobalRandom(t, *selectedSeed)
 		check(t, *selectedSeed)
 		return
 	}
 	if testing.Short() {
-		seedCount = shortCount
+		seedCount, fixedSeeds = shortCount, nil
+	}
+	var seeds []uint64
+	for seed := range seedCount {
+		seeds = append(seeds, seed+1)
 	}
 	// The testing package applies -failfast only before t.Parallel.
 	shouldFailFast, hasFailed := flag.Lookup("test.failfast").Value.String() == "true", t.Failed
-	for seed := uint64(1); seed <= seedCount; seed++ {
+	for _, seed := range append(seeds, fixedSeeds...) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if shouldFailFast && hasFailed() {

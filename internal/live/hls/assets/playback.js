@@ -1,60 +1,74 @@
-// Plays the viewer's playlist just far enough behind its end not to run out of segments.
+// Shows each segment at the time that the schedule states. Times are in seconds.
 
-// A buffer that exceeds the required one by this many seconds is shortened by playing faster, or by seeking.
-const CATCH_UP_SECONDS = 1;
-const SEEK_SECONDS = 6;
+// Playback that is late by more than the first value runs faster, and by more than the second it seeks.
+const CATCH_UP_LATENESS = 1;
+const MAX_LATENESS = 3;
 const CATCH_UP_RATE = 1.04;
+// After a gap, a segment that is earlier than this waits for its time.
+const MAX_EARLINESS = 1;
+// The bounds of a segment are known only to within a few frames.
+const BOUNDARY_TOLERANCE = 0.1;
+const STALL_BUFFER_LENGTH = 0.5;
+const TICK_INTERVAL_MS = 100;
+const ATTACH_INTERVAL_MS = 1000;
 // A reload waits for the next segment, for as long as the playlist is empty.
 const PLAYLIST_POLICY = { default: { maxTimeToFirstByteMs: 110_000, maxLoadTimeMs: 110_000, timeoutRetry: null, errorRetry: null } };
+// liveSyncDurationCount exceeds the length of every playlist, so that hls.js passes over no segment.
+const PLAYER_CONFIG = { backBufferLength: 30, liveSyncDurationCount: 1000, manifestLoadPolicy: PLAYLIST_POLICY, playlistLoadPolicy: PLAYLIST_POLICY };
+
+const parseNumber = (fragment) => Number(/segments\/(\d+)/.exec(fragment.relurl)?.[1]);
 
 export class Playback {
   #video;
+  #schedule;
   #player = null;
-  #formatId = null; // of the playlist that was attached last
-  #isAttached = false;
-  #isFilling = false; // paused until the buffer is long enough
+  #attachTime = -Infinity;
+  #lastLoadable = 0; // the highest segment that the player can still load
+  #buffered = []; // the number, start and end of each segment, ascending
+  #isWaiting = true; // paused until a segment is buffered and due
+  #isReachable = false; // Pollen answered the last poll
 
-  constructor(video) {
-    this.#video = video;
-    video.addEventListener("error", () => { this.#isAttached = false; });
+  constructor(video, schedule) {
+    [this.#video, this.#schedule] = [video, schedule];
+    video.addEventListener("error", () => this.#discardBuffer());
     video.addEventListener("waiting", () => {
-      if (this.#player && !video.seeking && this.#measureBuffer() < 0.5) {
-        this.#isFilling = true;
-        video.pause();
+      if (!video.seeking && this.#measureBuffer() < STALL_BUFFER_LENGTH) {
+        this.#startWaiting();
       }
     });
+    // A background tab delays timers, but not these events.
+    for (const name of ["play", "timeupdate"]) {
+      video.addEventListener(name, () => this.#followSchedule());
+    }
+    setInterval(() => this.#followSchedule(), TICK_INTERVAL_MS);
   }
 
   // playlist is the state of the playlist, or undefined if Pollen does not answer.
   update(playlist) {
-    if (playlist?.has_segments && (playlist.format_id !== this.#formatId || !this.#isAttached && !playlist.ended)) {
-      this.#attachPlayer(playlist.format_id);
+    this.#isReachable = Boolean(playlist);
+    if (playlist && !this.#schedule.update(playlist.segments)) {
+      this.#discardBuffer();
     }
-    if (playlist) {
-      this.#followDeadlines(playlist);
-    }
-    this.#isAttached &&= playlist?.ended === false; // What is buffered plays on; a later stream needs a new player.
+    this.#followSchedule();
   }
 
   get isPausedByUser() {
-    return this.#video.paused && this.#isAttached && !this.#isFilling;
+    return this.#video.paused && !this.#video.ended && !this.#isWaiting;
   }
 
-  #attachPlayer(formatId) {
-    const url = new URL("live.m3u8", location.href).href;
-    [this.#formatId, this.#isAttached, this.#isFilling] = [formatId, true, true];
-    this.#player?.destroy();
-    if (!Hls.isSupported()) {
-      this.#video.src = url;
-      this.#startVideo();
-      return;
-    }
-    this.#player = new Hls({ backBufferLength: 30, liveSyncDurationCount: 2, manifestLoadPolicy: PLAYLIST_POLICY, playlistLoadPolicy: PLAYLIST_POLICY });
-    this.#player.on(Hls.Events.ERROR, (_, error) => {
-      this.#isAttached &&= !error.fatal && error.details !== Hls.ErrorDetails.PLAYLIST_UNCHANGED_ERROR;
+  get hasSegmentsLeft() {
+    return !this.#isWaiting && !this.#video.paused || this.#findNext() !== undefined;
+  }
+
+  #findBuffered(number) {
+    return this.#buffered.find((segment) => segment.number === number);
+  }
+
+  #findNext() {
+    return this.#schedule.findNext((number) => {
+      const segment = this.#findBuffered(number);
+      return segment && segment.end - segment.start;
     });
-    this.#player.loadSource(url);
-    this.#player.attachMedia(this.#video);
   }
 
   #measureBuffer() {
@@ -62,28 +76,119 @@ export class Playback {
     return buffered.length > 0 ? buffered.end(buffered.length - 1) - Math.max(currentTime, buffered.start(0)) : 0;
   }
 
-  #followDeadlines({ ended, required_buffer_seconds: required }) {
-    const buffer = this.#measureBuffer();
-    const excess = ended || required === 0 ? 0 : buffer - required;
-    if (this.#isFilling && buffer > 0.5 && excess >= 0) {
+  #followSchedule() {
+    this.#recordProgress();
+    if (!this.#isWaiting && !this.isPausedByUser && this.#adjustRate()) {
+      return;
+    }
+    const next = this.#findNext();
+    this.#schedule.skipBefore(next?.number ?? Infinity, this.isPausedByUser);
+    if (this.isPausedByUser) {
+      return;
+    }
+    this.#startWaiting();
+    const segment = next && this.#findBuffered(next.number);
+    if (next && !segment) {
+      this.#loadSegment(next.number);
+    } else if (next?.isDue) {
+      this.#video.currentTime = segment.start + next.offset;
       this.#startVideo();
     }
-    if (excess > SEEK_SECONDS && !this.#video.paused) {
-      this.#video.currentTime += excess;
-    } else if (excess > CATCH_UP_SECONDS || excess <= 0) {
-      this.#video.playbackRate = excess > 0 ? CATCH_UP_RATE : 1;
+  }
+
+  #recordProgress() {
+    const { played } = this.#video;
+    for (const { number, start, end } of this.#buffered) {
+      for (let index = 0; index < played.length; index++) {
+        const playedEnd = Math.min(end, played.end(index));
+        if (playedEnd - Math.max(start, played.start(index)) > Math.min(BOUNDARY_TOLERANCE, (end - start) / 4)) {
+          this.#schedule.markShown(number, playedEnd - start);
+        }
+      }
     }
+  }
+
+  // Returns false if the position is too far from the schedule to play on.
+  #adjustRate() {
+    const { currentTime, ended } = this.#video;
+    const segment = this.#buffered.findLast(({ start }) => start < currentTime + BOUNDARY_TOLERANCE);
+    if (!segment || ended) {
+      return false;
+    }
+    const lateness = this.#schedule.measureLateness(segment.number, currentTime - segment.start);
+    if (lateness > CATCH_UP_LATENESS || lateness <= 0) {
+      this.#video.playbackRate = lateness > 0 ? CATCH_UP_RATE : 1;
+    }
+    return lateness <= MAX_LATENESS && (lateness >= -MAX_EARLINESS || this.#findBuffered(segment.number - 1) !== undefined);
+  }
+
+  #loadSegment(number) {
+    if (number > this.#lastLoadable) {
+      if (this.#isReachable && Hls.isSupported() && performance.now() - this.#attachTime > ATTACH_INTERVAL_MS) {
+        this.#attachPlayer(number);
+      }
+      return;
+    }
+    // hls.js loads from the current position on.
+    const fragment = this.#player.latestLevelDetails?.fragments.find((listed) => parseNumber(listed) === number);
+    if (fragment && this.#video.currentTime < fragment.start - STALL_BUFFER_LENGTH) {
+      this.#video.currentTime = fragment.start + BOUNDARY_TOLERANCE;
+    }
+  }
+
+  #attachPlayer(firstNumber) {
+    this.#player?.destroy();
+    [this.#player, this.#attachTime, this.#lastLoadable, this.#buffered] = [new Hls(PLAYER_CONFIG), performance.now(), Infinity, []];
+    this.#player.on(Hls.Events.ERROR, (_, { fatal, details, error }) => {
+      if (fatal || [Hls.ErrorDetails.PLAYLIST_UNCHANGED_ERROR, Hls.ErrorDetails.LEVEL_PARSING_ERROR].includes(details)) {
+        this.#lastLoadable = 0; // What is buffered plays on.
+      }
+      if (details === Hls.ErrorDetails.INTERNAL_EXCEPTION) {
+        reportError(error); // hls.js catches what its listeners throw.
+      }
+    });
+    this.#player.on(Hls.Events.LEVEL_UPDATED, (_, { details }) => {
+      if (!details.live) {
+        this.#lastLoadable = Math.min(this.#lastLoadable, parseNumber(details.fragments.at(-1)));
+      }
+    });
+    this.#player.on(Hls.Events.FRAG_BUFFERED, (_, { frag }) => this.#addBuffered(frag));
+    this.#player.loadSource(new URL(`live.m3u8?from=${firstNumber}`, location.href).href);
+    this.#player.attachMedia(this.#video);
+  }
+
+  #addBuffered(fragment) {
+    const number = parseNumber(fragment);
+    if (fragment.type !== "main" || Number.isNaN(number)) {
+      return;
+    }
+    const added = { number, start: fragment.maxStartPTS ?? fragment.start, end: fragment.minEndPTS ?? fragment.end };
+    const oldestEnd = this.#video.currentTime - PLAYER_CONFIG.backBufferLength;
+    this.#buffered = [...this.#buffered.filter((segment) => segment.number !== number && segment.end > oldestEnd), added].sort((a, b) => a.number - b.number);
+    this.#followSchedule();
+  }
+
+  #discardBuffer() {
+    [this.#lastLoadable, this.#buffered] = [0, []];
+    this.#startWaiting();
+  }
+
+  #startWaiting() {
+    this.#isWaiting = true;
+    this.#video.pause();
   }
 
   // Browsers refuse to start with sound before the first click on a page.
   async #startVideo() {
-    this.#isFilling = false;
+    this.#isWaiting = false;
     try {
       await this.#video.play();
     } catch (error) {
       if (error.name === "NotAllowedError" && !this.#video.muted) {
         this.#video.muted = true;
         await this.#startVideo();
+      } else if (!(error instanceof DOMException)) {
+        throw error; // A DOMException means that a pause, a new player or a media error came first.
       }
     }
   }

@@ -1,6 +1,7 @@
 // Shows the viewer's status, and connects the page's controls.
 
 import { Playback } from "./playback.js";
+import { Schedule } from "./schedule.js";
 
 const POLL_INTERVAL_MS = 500;
 const STATUS_TIMEOUT_MS = 3000;
@@ -19,7 +20,8 @@ const STATES = {
 
 const getElement = (id) => document.getElementById(id);
 const video = getElement("video");
-const playback = new Playback(video);
+const schedule = new Schedule();
+const playback = new Playback(video, schedule);
 // A video in fullscreen hides the page, but shows its own text tracks.
 const messageTrack = video.addTextTrack("captions", "Pollen messages");
 let stopCause = "";
@@ -41,10 +43,16 @@ async function fetchStatus() {
   return { state: "stopped", message: stopCause ? `Pollen has stopped: ${stopCause}.` : "Pollen is not running on this device. Start it again to continue." };
 }
 
-// The stream counts as live only while the picture moves.
+// The stream counts as live only while the picture moves, and as ended only after its last segment.
 function applyVideoState(status) {
+  if (!Hls.isSupported()) {
+    return { ...status, state: "interrupted", message: "This browser cannot play the stream. Open the address below in another player." };
+  }
   if (video.currentTime !== lastProgress.position && !video.paused) {
     lastProgress = { position: video.currentTime, time: performance.now() };
+  }
+  if (status.state === "ended" && playback.hasSegmentsLeft) {
+    status = { ...status, state: "playing", message: "" };
   }
   if (status.state !== "playing" || performance.now() - lastProgress.time < FREEZE_TIMEOUT_MS) {
     return status;
@@ -75,12 +83,21 @@ function renderStatus(status) {
   }
 }
 
-async function pollStatus() {
-  const status = await fetchStatus();
-  setTimeout(pollStatus, POLL_INTERVAL_MS);
-  if (status.state !== "unresponsive") {
-    playback.update(status.playlist);
+// A report that fails stays queued for the next poll.
+async function reportSkips() {
+  while (schedule.skips.length > 0) {
+    const request = { method: "POST", body: new URLSearchParams(schedule.skips[0]), signal: AbortSignal.timeout(STATUS_TIMEOUT_MS) };
+    if (!await fetch("skipped", request).then((response) => response.ok, () => false)) {
+      return;
+    }
+    schedule.skips.shift();
   }
+}
+
+async function pollStatus() {
+  const [status] = await Promise.all([fetchStatus(), reportSkips()]);
+  setTimeout(pollStatus, POLL_INTERVAL_MS);
+  playback.update(status.playlist);
   renderStatus(applyVideoState(status));
 }
 

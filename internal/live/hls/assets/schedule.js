@@ -1,0 +1,95 @@
+// Knows when each released segment is due on the screen, and which ones were shown. Times are in seconds.
+
+// After an interruption, playback continues where it stopped only if that is at most this late.
+const MAX_RESUME_LATENESS = 1;
+// Playback does not resume for a shorter remainder of a segment.
+const MIN_REMAINDER = 0.5;
+// A larger gain of the wall clock on performance.now() is a suspend.
+const MIN_CLOCK_GAIN = 1;
+const MAX_SEGMENT_COUNT = 64;
+
+export class Schedule {
+  // The ranges of segments that were not shown and that Pollen has yet to be told of.
+  skips = [];
+  #segments = []; // ascending
+  #firstOwed = null; // earlier segments were due before the page opened; null before the first update
+  #lastSettled = 0; // the highest number that was shown or skipped
+  #progress = { number: 0, offset: 0 }; // the end of what was shown
+  #clockOffset = Date.now() - performance.now();
+  #suspendedTime = 0;
+
+  // performance.now() stops during a suspend on some systems.
+  #readClock() {
+    const clockOffset = Date.now() - performance.now();
+    const gain = (clockOffset - this.#clockOffset) / 1000;
+    this.#clockOffset = clockOffset;
+    this.#suspendedTime += gain > MIN_CLOCK_GAIN ? gain : 0;
+    return performance.now() / 1000 + this.#suspendedTime;
+  }
+
+  // Returns false if released belongs to an unrelated stream, whose numbers are lower.
+  update(released) {
+    const isRelated = !(released.at(-1)?.number < this.#segments.at(-1)?.number);
+    if (!isRelated) {
+      [this.#segments, this.#firstOwed, this.#lastSettled, this.#progress] = [[], null, 0, { number: 0, offset: 0 }];
+    }
+    const now = this.#readClock();
+    // Segments of an earlier process may still be buffered.
+    const earlier = this.#segments.filter(({ number }) => !(number >= released[0]?.number)).map((segment) => ({ ...segment, isListed: false }));
+    const current = released.map(({ number, start_delay_seconds: delay, duration_seconds: duration, listed: isListed }) => (
+      // A slow response overstates the delay, so the earliest time holds.
+      { number, startTime: Math.min(now + delay, this.#findSegment(number)?.startTime ?? Infinity), duration, isListed }
+    ));
+    this.#segments = [...earlier, ...current].slice(-MAX_SEGMENT_COUNT);
+    this.#firstOwed ??= 1 + (current.findLast(({ startTime }) => startTime < now)?.number ?? 0);
+    return isRelated;
+  }
+
+  #findSegment(number) {
+    return this.#segments.find((segment) => segment.number === number);
+  }
+
+  // Returns how long ago offset in the segment was due, or 0 for a segment that is newer than the last update.
+  measureLateness(number, offset) {
+    const segment = this.#findSegment(number);
+    if (!segment) {
+      return number < this.#segments[0]?.number ? Infinity : 0;
+    }
+    return this.#readClock() - segment.startTime - offset;
+  }
+
+  // Returns the number and offset at which playback continues, if any segment is left.
+  // measureBuffered(number) is the buffered length of a segment, or undefined.
+  findNext(measureBuffered) {
+    for (const { number, duration, isListed } of this.#segments) {
+      const isStarted = number === this.#progress.number;
+      const shownLength = isStarted ? this.#progress.offset : 0;
+      const lateness = this.measureLateness(number, shownLength);
+      const offset = shownLength + (lateness > MAX_RESUME_LATENESS ? lateness : 0);
+      const length = measureBuffered(number) ?? (isListed ? duration : 0);
+      if ((number > this.#lastSettled || isStarted) && length - offset > Math.min(MIN_REMAINDER, duration / 2)) {
+        return { number, offset, isDue: lateness >= 0 };
+      }
+    }
+    return undefined;
+  }
+
+  markShown(number, offset) {
+    if (number > this.#progress.number || number === this.#progress.number && offset > this.#progress.offset) {
+      this.skipBefore(number, false);
+      [this.#progress, this.#lastSettled] = [{ number, offset }, Math.max(number, this.#lastSettled)];
+    }
+  }
+
+  // Gives up every segment below number that was not shown. With isPaused they do not count as missed.
+  skipBefore(number, isPaused) {
+    const last = Number.isFinite(number) ? number - 1 : this.#segments.at(-1)?.number;
+    if (last > this.#lastSettled) {
+      const first = Math.max(this.#lastSettled + 1, this.#firstOwed);
+      this.#lastSettled = last;
+      if (first <= last) {
+        this.skips.push({ first, last, paused: isPaused });
+      }
+    }
+  }
+}

@@ -1,0 +1,266 @@
+package viewer
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"pollen/internal/live"
+	"pollen/internal/platform/host/hosttest"
+	"pollen/internal/platform/page/pagetest"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/wire"
+)
+
+const (
+	filmSegmentDuration = 2 * time.Second
+	// filmArguments encode a picture of eight stripes, which are the bits of the time in quarters of a segment.
+	filmArguments = "-v error -nostdin -f lavfi -i color=size=64x32:rate=25,geq=lum='16+219*mod(floor(2*T/pow(2,floor(X/8))),2)':cb=128:cr=128" +
+		" -f lavfi -i sine -t 60 -c:v libx264 -preset veryfast -tune zerolatency -pix_fmt yuv420p -g 50 -sc_threshold 0 -c:a aac -b:a 32k -f hls -hls_time 2"
+	// recorderScript lists the index of each segment that the moving picture shows, again if it goes back
+	// within one, and each label shown over it.
+	recorderScript = `{
+		globalThis.shownIndexes = [];
+		globalThis.shownLabels = new Set();
+		const context = new OffscreenCanvas(8, 1).getContext("2d");
+		context.imageSmoothingEnabled = false;
+		let lastQuarter = 0;
+		const recordFrame = () => {
+			if (video.paused || video.seeking || video.readyState < video.HAVE_FUTURE_DATA) return;
+			context.drawImage(video, 0, 0, 8, 1);
+			const quarter = context.getImageData(0, 0, 8, 1).data.filter((_, offset) => offset % 4 == 0).reduce((sum, red, bit) => sum + (red > 128) * 2 ** bit, 0);
+			if (quarter >> 2 != shownIndexes.at(-1) || quarter < lastQuarter) shownIndexes.push(quarter >> 2);
+			lastQuarter = quarter;
+			shownLabels.add(state.textContent);
+		};
+		const recordFrames = () => { recordFrame(); video.requestVideoFrameCallback(recordFrames); };
+		video.requestVideoFrameCallback(recordFrames);
+	}; null`
+)
+
+// pageTest is a running viewer with its page in Chromium. The test acts as the feed and the origin.
+type pageTest struct {
+	*testViewer
+	browser       *pagetest.Browser
+	filmDirectory string
+	// requestGate delays every request of the page while it is locked.
+	requestGate sync.RWMutex
+	epochStart  time.Duration
+	// publishedCount is the number of segments in all epochs, and nextPublication the local time of the next.
+	publishedCount  int
+	nextPublication time.Duration
+}
+
+func startPageTest(t *testing.T) *pageTest {
+	t.Helper()
+	if _, err := exec.LookPath("ffmpeg"); err != nil || testing.Short() {
+		t.Skip("needs ffmpeg and a run without -short")
+	}
+	t.Parallel()
+	p := &pageTest{testViewer: newTestViewer(t), filmDirectory: t.TempDir()}
+	encoder := exec.CommandContext(t.Context(), "ffmpeg", append(strings.Fields(filmArguments), filepath.Join(p.filmDirectory, "film.m3u8"))...)
+	if output, err := encoder.CombinedOutput(); err != nil {
+		t.Fatalf("ffmpeg: %v\n%s", err, output)
+	}
+	config, start := p.config, time.Now().Round(0)
+	config.Host.Clock = hosttest.LocalClock(func() time.Duration { return time.Since(start) })
+	p.stream.ChunkDuration, p.stream.Deadline = filmSegmentDuration, 3*filmSegmentDuration
+	p.openViewer(config)
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		p.requestGate.RLock()
+		handler := p.player
+		p.requestGate.RUnlock()
+		handler.ServeHTTP(response, request)
+	}))
+	t.Cleanup(server.Close)
+	var tasks sync.WaitGroup
+	t.Cleanup(tasks.Wait)
+	tasks.Go(func() { _ = p.Run(t.Context()) })
+	p.browser = pagetest.Open(t, server.URL)
+	p.startRecording()
+	p.startEpoch(100)
+	return p
+}
+
+func (p *pageTest) startRecording() {
+	p.browser.WaitForText("#counts", "Missed")
+	pagetest.Evaluate[any](p.browser, recorderScript)
+}
+
+func (p *pageTest) reloadPage() {
+	pagetest.Run(p.browser, chromedp.Reload())
+	p.startRecording()
+}
+
+func (p *pageTest) startEpoch(epoch uint64) {
+	p.stream.Epoch, p.stream.NextSequence, p.stream.NextSegment, p.stream.IsEnded = epoch, epoch, epoch, false
+	p.epochStart = p.config.Host.LocalTime()
+	p.session.setOutbox(nil)
+	if err := p.session.receiveStatus(&wire.LiveStatus{Stream: p.stream.Encode(), IsReply: true, Time: p.config.Host.LocalTime() - p.epochStart}); err != nil {
+		p.t.Fatal(err)
+	}
+	p.nextPublication = p.config.Host.LocalTime()
+}
+
+// publishSegment waits for the time of the next segment, and signs it.
+func (p *pageTest) publishSegment() *live.Chunk {
+	p.t.Helper()
+	time.Sleep(p.nextPublication - p.config.Host.LocalTime())
+	media, err := os.ReadFile(filepath.Join(p.filmDirectory, fmt.Sprintf("film%d.ts", p.publishedCount)))
+	if err != nil {
+		p.t.Fatal(err)
+	}
+	header := live.Header{
+		Epoch: p.stream.Epoch, Sequence: p.stream.NextSequence, Segment: p.stream.NextSegment,
+		Published: p.nextPublication - p.epochStart, Duration: filmSegmentDuration,
+	}
+	chunk, err := live.SignChunk(identitytest.NewServer(p.t, p.authority, identity.RoleFeed), p.stream, header, live.Payload{Media: media})
+	if err != nil {
+		p.t.Fatal(err)
+	}
+	p.stream.NextSequence, p.stream.NextSegment = header.Sequence+1, header.Segment+1
+	p.publishedCount, p.nextPublication = p.publishedCount+1, p.nextPublication+filmSegmentDuration
+	return chunk
+}
+
+func (p *pageTest) deliverSegments(count int) {
+	for range count {
+		chunk := p.publishSegment()
+		p.deliverPieces(chunk, 0, chunk.DataPieceCount)
+	}
+}
+
+// deliverUntilShown returns once the picture has shown a segment that was published after the call.
+func (p *pageTest) deliverUntilShown() {
+	for condition := fmt.Sprint("shownIndexes.at(-1) >= ", p.publishedCount); !pagetest.Evaluate[bool](p.browser, condition); {
+		p.deliverSegments(1)
+	}
+}
+
+func (p *pageTest) endStream() {
+	p.stream.IsEnded = true
+	p.SetAnnouncement(live.Announcement{Stream: p.stream}.Encode())
+}
+
+// waitForLastSegment returns once the playing time of every published segment is over.
+func (p *pageTest) waitForLastSegment() {
+	time.Sleep(p.nextPublication + p.stream.Deadline + filmSegmentDuration/2 - p.config.Host.LocalTime())
+	p.browser.WaitUntil("video.paused")
+}
+
+// checkRecording ends the stream, and returns the indexes that the page showed. They must ascend.
+func (p *pageTest) checkRecording() []int {
+	p.t.Helper()
+	p.endStream()
+	p.waitForLastSegment()
+	p.browser.WaitForText("#state", "Ended")
+	shown := pagetest.Evaluate[[]int](p.browser, "shownIndexes")
+	if !slices.IsSorted(shown) || len(slices.Compact(slices.Clone(shown))) < len(shown) {
+		p.t.Errorf("the page showed the segments %v, expected each at most once and in order", shown)
+	}
+	p.t.Logf("the page showed %v of %d segments", shown, p.publishedCount)
+	return shown
+}
+
+func (p *pageTest) checkUnshownSegmentsAreMissed() []int {
+	p.t.Helper()
+	shown := p.checkRecording()
+	p.browser.WaitForText("#counts", fmt.Sprintf("on time: %d · Missed: %d ·", len(shown), p.publishedCount-len(shown)))
+	return shown
+}
+
+func TestPageReplaysNothingAfterARestartOfTheBroadcaster(t *testing.T) {
+	p := startPageTest(t)
+	p.deliverUntilShown()
+	p.endStream()
+	p.waitForLastSegment()
+	p.startEpoch(200)
+	p.deliverUntilShown()
+	p.checkUnshownSegmentsAreMissed()
+}
+
+func TestPageShowsOrCountsSegmentsThatAreReleasedAtOnce(t *testing.T) {
+	p := startPageTest(t)
+	p.deliverUntilShown()
+	var chunks []*live.Chunk
+	p.mutex.Lock() // The viewer is suspended.
+	for range 9 {
+		chunks = append(chunks, p.publishSegment())
+	}
+	p.mutex.Unlock()
+	for _, chunk := range slices.Backward(chunks) {
+		p.deliverPieces(chunk, 0, chunk.DataPieceCount)
+	}
+	p.deliverUntilShown()
+	p.checkUnshownSegmentsAreMissed()
+}
+
+func TestPageSkipsAndCountsSegmentsThatItLoadsTooLate(t *testing.T) {
+	p := startPageTest(t)
+	p.deliverUntilShown()
+	p.requestGate.Lock()
+	lateIndex := p.publishedCount + 1
+	p.deliverSegments(9)
+	p.requestGate.Unlock()
+	p.deliverUntilShown()
+	if shown := p.checkUnshownSegmentsAreMissed(); slices.Contains(shown, lateIndex) {
+		t.Errorf("the page showed %v, of which %d was over 8 s late", shown, lateIndex)
+	}
+}
+
+func TestReloadedPageShowsNoSegmentWhoseTimeIsOver(t *testing.T) {
+	for name, isEnded := range map[string]bool{"stalled stream": false, "ended stream": true} {
+		t.Run(name, func(t *testing.T) {
+			p := startPageTest(t)
+			p.deliverUntilShown()
+			if isEnded {
+				p.endStream()
+			}
+			p.waitForLastSegment()
+			staleCount := p.publishedCount
+			p.reloadPage()
+			p.startEpoch(200)
+			p.deliverUntilShown()
+			if shown := p.checkRecording(); shown[0] < staleCount {
+				t.Errorf("the page showed %v, expected no segment below %d", shown, staleCount)
+			}
+		})
+	}
+}
+
+func TestPausedPageMissesNothingAndResumesLive(t *testing.T) {
+	const pausedCount = 8
+	p := startPageTest(t)
+	p.deliverUntilShown()
+	p.browser.WaitUntil("!video.paused && !video.pause()")
+	firstPaused := p.publishedCount
+	p.deliverSegments(pausedCount)
+	p.browser.WaitForText("#state", "Paused")
+	pagetest.Evaluate[any](p.browser, "video.play().catch(() => {}); null")
+	p.deliverUntilShown()
+	shown := p.checkRecording()
+	const minSkippedCount = pausedCount - 5
+	if missedCount := p.Status().MissedCount; slices.Contains(shown, firstPaused) || missedCount > p.publishedCount-len(shown)-minSkippedCount {
+		t.Errorf("showed %v of %d segments with %d missed, expected %d or more from %d on to be neither", shown, p.publishedCount, missedCount, minSkippedCount, firstPaused)
+	}
+}
+
+func TestPageStatesTheEndOnlyAfterTheLastPicture(t *testing.T) {
+	p := startPageTest(t)
+	p.deliverUntilShown()
+	p.checkRecording()
+	if pagetest.Evaluate[bool](p.browser, `shownLabels.has("Ended")`) {
+		t.Error("the page said Ended while the picture moved")
+	}
+}
