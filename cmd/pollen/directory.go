@@ -41,6 +41,11 @@ func catchUp(command *cobra.Command, directory *operator.Directory) (*catalogsyn
 	err := replica.CatchUp(command.Context(), directory.ServerKey(), directory.ListStateDirectories())
 	directory.FirstOriginAccount = replica.FindFirstOriginAccount()
 	directory.AreServersSilent = !slices.ContainsFunc(replica.ListResults(), func(result catalogsync.Result) bool { return result.Status != nil })
+	for _, result := range replica.ListResults() {
+		if result.Status != nil && result.Status.Time != 0 {
+			directory.ClockOffsets = append(directory.ClockOffsets, time.Until(time.Unix(result.Status.Time, 0)))
+		}
+	}
 	return replica, err
 }
 

@@ -11,7 +11,10 @@ import (
 )
 
 // futureTime is a flag that takes a duration from now, or a date and time. Zero is unset.
-type futureTime struct{ time.Time }
+type futureTime struct {
+	time.Time
+	isRelative bool
+}
 
 func (f *futureTime) Set(text string) error {
 	var duration config.Duration
@@ -29,7 +32,7 @@ func (f *futureTime) Set(text string) error {
 	if !parsed.After(now) {
 		return fmt.Errorf("%s has passed; expected a later time, or a positive duration such as 36h", parsed.Format(deadlineLayout))
 	}
-	f.Time = parsed
+	f.Time, f.isRelative = parsed, timeErr != nil
 	return nil
 }
 

@@ -64,10 +64,14 @@ and contents only at "pollen release" or at --release-at. Corrections keep an em
 				return err
 			}
 			previous, err := operator.SelectPack(directory.Catalog(), target)
-			if err != nil {
+			if err := cmp.Or(err, directory.ClockOffsets.CheckTime(releaseTime.Time, releaseTime.isRelative), directory.CheckTakedownClock()); err != nil {
 				return err
 			}
-			now := time.Now()
+			clockOffset := directory.ClockOffsets.EstimateOffset() // Servers and members pace the job between Published and Deadline.
+			if deadline.isRelative {
+				deadline.Time = deadline.Add(clockOffset)
+			}
+			now := time.Now().Add(clockOffset)
 			options := manifest.BuildOptions{PieceSize: int(pieceSize), Published: now, Deadline: cmp.Or(deadline.Time, releaseTime.Time, now.Add(defaultDeadline))}
 			if previous.Manifest.Version > 0 && deadline.IsZero() {
 				options.Deadline = previous.Manifest.Deadline
@@ -114,7 +118,7 @@ func publishPack(command *cobra.Command, directory *operator.Directory, target o
 	if pack.Manifest.Version < nextVersion {
 		fmt.Fprintln(command.OutOrStdout(), "No file changed, so the version stays.")
 	}
-	printPublishedPack(command.OutOrStdout(), directory.Catalog(), pack)
+	printPublishedPack(command.OutOrStdout(), directory.Catalog(), pack, time.Now().Add(directory.ClockOffsets.EstimateOffset()))
 	printList(command, "Warning: members do not get these, because their contents are taken down", directory.ListTakenDownPaths(source, time.Now()), strconv.Quote)
 	printPackOrder(command.OutOrStdout(), directory, pack)
 	if len(directory.Catalog().Embargoes) == 0 {
@@ -125,14 +129,14 @@ func publishPack(command *cobra.Command, directory *operator.Directory, target o
 	return nil
 }
 
-func printPublishedPack(output io.Writer, current *catalog.Catalog, pack catalog.Pack) {
+func printPublishedPack(output io.Writer, current *catalog.Catalog, pack catalog.Pack, now time.Time) {
 	header := pack.Manifest
 	if pack.Name != "" {
 		fmt.Fprintf(output, "Pack %q is for %s: %d members.\n", pack.Name, cmp.Or(pack.Group, operator.Everybody), current.CountAudience(pack))
 	}
 	fmt.Fprintf(output, "Published version %d: %d files, %v, %d pieces of %d KiB.\n",
 		header.Version, header.FileCount, config.Size(header.TotalSize), header.PieceCount(), header.PieceSize>>10)
-	if remaining := time.Until(header.Deadline); remaining > 0 {
+	if remaining := header.Deadline.Sub(now); remaining > 0 {
 		fmt.Fprintf(output, "Deadline: %s. A member needs %v of upload to meet it.\n",
 			header.Deadline.Local().Format(deadlineLayout), config.Rate(float64(header.TotalSize)/remaining.Seconds()))
 	} else {

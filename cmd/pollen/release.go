@@ -48,6 +48,9 @@ the embargoes.`,
 			if err != nil {
 				return fmt.Errorf(`NUMBER is %q, expected one that "pollen release DIR" lists`, arguments[1])
 			}
+			if err := directory.ClockOffsets.CheckTime(at.Time, at.isRelative); err != nil {
+				return err
+			}
 			if isScheduling {
 				return scheduleRelease(command, directory, number, at.Time)
 			}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
@@ -33,6 +34,9 @@ copies included, and keep their own edits. Without a PATH, this lists the takedo
 				openDirectory = openForSigning
 			}
 			directory, err := openDirectory(command, arguments[0])
+			if err == nil && (isCancellation || len(paths) > 0) {
+				err = cmp.Or(directory.ClockOffsets.CheckTime(at.Time, at.isRelative), directory.CheckTakedownClock())
+			}
 			if err == nil && isCancellation {
 				err = directory.CancelTakedown(cancelledNumber)
 			} else if err == nil && len(paths) > 0 {

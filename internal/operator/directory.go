@@ -60,6 +60,7 @@ type Directory struct {
 	FirstOriginAccount string
 	// AreServersSilent means that no server has answered the command, so Catalogs may lack released keys.
 	AreServersSilent bool
+	ClockOffsets     ClockOffsets
 
 	serverKey *identity.Identity
 	stored    atomic.Pointer[catalog.Catalog] // the catalog file as last read or written

@@ -1,0 +1,81 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"pollen/internal/operator"
+	"pollen/internal/operator/server"
+	"pollen/internal/platform/host"
+	"pollen/internal/protocol/catalogsync"
+	"pollen/internal/testbed/freeport"
+	"pollen/internal/testbed/localswarm"
+)
+
+// offsetClock is ahead of this machine's by offset.
+type offsetClock struct {
+	host.Host
+	offset atomic.Int64
+}
+
+func (c *offsetClock) WallTime() time.Time { return time.Now().Add(time.Duration(c.offset.Load())) }
+
+// startServerWithClock returns an operator directory whose server answers, and runs on clock.
+func startServerWithClock(t *testing.T, clock host.Clock) (path string) {
+	addresses, err := freeport.FindLoopbackAddresses(2)
+	requireNoError(t, err)
+	directory, err := operator.Init(filepath.Join(t.TempDir(), "festival"), operator.InitOptions{Budget: "20MB/s", Coordinators: addresses[:1], Origins: addresses[1:]})
+	requireNoError(t, err)
+	directory, err = operator.Open(directory.Path)
+	requireNoError(t, err)
+	logger := slog.New(slog.DiscardHandler)
+	process, err := server.Open(t.Context(), server.Config{Directory: directory, Logger: logger, Host: host.Host{Clock: clock}, Coordinator: &server.CoordinatorConfig{}})
+	requireNoError(t, err)
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := process.Run(t.Context(), nil); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Cleanup(running.Wait)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	requireNoError(t, localswarm.WaitUntil(ctx, func() (bool, error) {
+		replica := &catalogsync.Replica{Catalogs: directory.Catalogs, Logger: logger}
+		err := replica.CatchUp(ctx, directory.ServerKey(), nil)
+		return replica.ListResults()[0].Status != nil, err
+	}))
+	return directory.Path
+}
+
+func TestCommandsSignNoTimeThatTheServersReadDifferently(t *testing.T) {
+	t.Parallel()
+	clock := new(offsetClock)
+	path, source := startServerWithClock(t, clock), writeSource(t, map[string]string{"Moth": "film", "trailer": "trailer"})
+	formatTime := func(delay time.Duration) string { return time.Now().Add(delay).Format(time.RFC3339) }
+
+	clock.offset.Store(int64(48 * time.Hour)) // This machine's clock is two days behind.
+	for _, at := range []string{"2h", "3d", formatTime(time.Hour)} {
+		assertContains(t, runCommand(t, exitFailure, "publish", path, source, "--embargo", "Moth", "--release-at", at), "clock")
+	}
+	runCommand(t, exitSuccess, "publish", path, source, "--embargo", "Moth")
+	directory, err := operator.Open(path)
+	requireNoError(t, err)
+	if header := directory.Catalog().Manifest; time.Until(header.Published) < 47*time.Hour || header.Deadline.Sub(header.Published) != defaultDeadline {
+		t.Errorf("actual times %v and %v, expected them to follow the server's clock", header.Published, header.Deadline)
+	}
+	for _, at := range []string{"2h", formatTime(time.Hour)} {
+		assertContains(t, runCommand(t, exitFailure, "release", path, "1", "--at", at), "clock")
+		assertContains(t, runCommand(t, exitFailure, "takedown", path, "trailer", "--at", at, "--yes"), "clock")
+	}
+	runCommand(t, exitSuccess, "release", path, "1", "--hold")
+	runCommand(t, exitSuccess, "takedown", path, "trailer", "--at", formatTime(49*time.Hour), "--yes")
+
+	clock.offset.Store(int64(50 * time.Hour)) // The takedown applies, so it must not take in a new trailer.
+	assertContains(t, runCommand(t, exitFailure, "publish", path, writeSource(t, map[string]string{"Moth": "film", "trailer": "new"})), "takedown 1")
+}
