@@ -42,7 +42,7 @@ func (i *Ingest) readRenditions(ctx context.Context, base segmentFile, startedAt
 		}
 	}
 	retryDeadline := time.Now().Add(i.getRetryTimeout())
-	optionalContext, cancel := context.WithTimeout(ctx, max(duration*3/4-time.Since(startedAt), i.getRetryTimeout()+2*pollInterval))
+	optionalContext, cancel := context.WithTimeout(ctx, max(duration*7/8-time.Since(startedAt), i.getRetryTimeout()+2*pollInterval))
 	defer cancel()
 	for _, source := range i.layout.renditions {
 		r.startRead(optionalContext, &readers, source.playlist, retryDeadline)

@@ -189,7 +189,7 @@ func (i *Ingest) isContinuation(ctx context.Context, playlist *loadedPlaylist, n
 		return err != nil || !i.isOldVersion(version, isSameSource)
 	}
 	version, err := i.readVersion(ctx, playlist, int(nextIndex-1))
-	if !isSameSource && err == nil && !version.modifiedAt.IsZero() {
+	if !isSameSource && err == nil && version.hash != i.last.hash && !version.modifiedAt.IsZero() {
 		return version.modifiedAt.Sub(i.last.modifiedAt).Abs() < i.config.SegmentDuration
 	}
 	return err != nil || version.hash == i.last.hash

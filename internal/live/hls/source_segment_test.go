@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -309,6 +310,38 @@ func TestStalledHigherVariantDoesNotDelayTheLowest(t *testing.T) {
 		s.openURL("index.m3u8")
 		s.useTwoRates()
 		s.checkReads("low0 low1 low2 low3 low4 low5", func() { s.writeSegments(0, 5, "high", "low") })
+	})
+}
+
+func TestSlowHigherVariantThatKeepsUpIsBroadcast(t *testing.T) {
+	runTimedSource(t, func(s *timedSource) {
+		s.writeTimedFile("index.m3u8", twoVariants)
+		s.intercept = func(_ http.ResponseWriter, request *http.Request) bool {
+			if strings.HasPrefix(request.URL.Path, "/high") && path.Ext(request.URL.Path) == "" {
+				time.Sleep(3200 * time.Millisecond)
+			}
+			return false
+		}
+		s.openURL("index.m3u8")
+		s.useTwoRates()
+		s.checkReads("low0+high0 low1+high1 low2+high2", func() { s.writeSegments(0, 2, "high", "low") })
+	})
+}
+
+func TestNewSessionAddressRepeatsNoSegment(t *testing.T) {
+	runTimedSource(t, func(s *timedSource) {
+		s.intercept = func(response http.ResponseWriter, request *http.Request) bool {
+			content, err := os.ReadFile(filepath.Join(s.directory, request.URL.Path))
+			if request.URL.Path == "/index.m3u8" {
+				content, err = fmt.Appendf(nil, "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\na.m3u8?session=%d\n", time.Now().UnixNano()), nil
+			}
+			if err == nil { // Last-Modified is the time of the response.
+				http.ServeContent(response, request, "", time.Now(), bytes.NewReader(content))
+			}
+			return err == nil
+		}
+		s.openURL("index.m3u8")
+		s.checkReads("a0 a1 a2 a3 a4 a5 a6 a7", func() { s.writeSegments(0, 5, "a"); time.Sleep(9500 * time.Millisecond); s.writeSegments(6, 7, "a") })
 	})
 }
 
