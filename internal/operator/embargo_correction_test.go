@@ -2,6 +2,7 @@ package operator
 
 import (
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -112,4 +113,21 @@ func TestLostGroupPackNeedsTheAudienceOfANewPack(t *testing.T) {
 	assertErrorContains(t, publishFile(t, backup, PackOptions{Name: "Screners"}, "a.mkv", 1), `only for group "jury"`)
 	requireNoError(t, publishFile(t, backup, PackOptions{Name: "Day 1", Group: Everybody}, "b.mkv", 1))
 	checkPacks(t, backup, 2, "Day 1")
+}
+
+func TestNewCutUnderAMistypedPackNameIsAnEscape(t *testing.T) {
+	directory := initWithTwoMembers(t)
+	publishFiles(t, directory, PackOptions{Name: "Day 3", Embargoes: []string{"*"}}, sourceFiles{"Moth": "film", "Dune": "other film"})
+	for name, test := range map[string]struct {
+		files    sourceFiles
+		expected []string
+	}{
+		"Day3":  {sourceFiles{"Moth": "new cut", "Dune": "other film", "notes": "1"}, []string{"Moth"}},
+		"Day 4": {sourceFiles{"Moth": "unrelated"}, nil},
+	} {
+		report, err := publishEmbargoed(t, directory, PackOptions{Name: name}, test.files)
+		if requireNoError(t, err); !slices.Equal(listEscapePaths(report), test.expected) {
+			t.Errorf("pack %q: actual escapes %v, expected %q", name, report.Escapes, test.expected)
+		}
+	}
 }

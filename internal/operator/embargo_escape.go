@@ -45,6 +45,8 @@ func (p *embargoPlan) listEscapes() (escapes []manifest.PathProblem) {
 			case other.hasEnded && !isBelowOwn && other.matches(file):
 				reason = "may be unreleased, as no server answers, and has the pattern of"
 			case isIdentified:
+			case own == nil && other.isUsed && other.otherPackPaths[manifest.FoldPath(file.Path)]: // The pack's name may be mistyped.
+				reason = fmt.Sprintf("has the path of a file in pack %q, whose other files this pack repeats, and which is under", other.Pack)
 			case leftPaths[other] != "":
 				reason = fmt.Sprintf("may be %q, which leaves", leftPaths[other])
 			case other.hasUnknownFiles && !isBelowOwn:

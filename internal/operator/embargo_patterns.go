@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"pollen/internal/protocol/catalog"
@@ -19,6 +20,8 @@ type plannedEmbargo struct {
 	number  int
 	key     embargo.Key
 	pattern string // empty for an embargo of another pack
+	// otherPackPaths has the files of an embargo of another pack, relative to that pack and from manifest.FoldPath.
+	otherPackPaths map[string]bool
 	// hasEnded without isReleased means that it is overdue, and no server has said whether the key is out.
 	hasEnded, isReleased bool
 	isNew, isUsed        bool
@@ -64,6 +67,7 @@ func (l embargoList) insertEmbargo(added *plannedEmbargo) embargoList {
 // listEmbargoes takes their age from the salt, because a recovery can append an older one to the catalog.
 func (d *Directory) listEmbargoes(authority *identity.Authority, current *catalog.Catalog, packName string) (list embargoList, err error) {
 	var unordered []*plannedEmbargo
+	listFiles := sync.OnceValues(d.ListEncryptedFiles)
 	for index, entry := range current.Embargoes {
 		if entry.IsRetired {
 			continue
@@ -76,6 +80,12 @@ func (d *Directory) listEmbargoes(authority *identity.Authority, current *catalo
 				return nil, fmt.Errorf("decrypt the pattern of an embargo: %w", err)
 			}
 			planned.pattern = embargo.UnpadText(padded)
+		} else if !planned.isReleased {
+			files, _ := listFiles() // hasUnknownFiles stands for those of a lost record.
+			planned.otherPackPaths = map[string]bool{}
+			for _, file := range files[entry.ID] {
+				planned.otherPackPaths[manifest.FoldPath(strings.TrimPrefix(file.Path, entry.Pack+"/"))] = true
+			}
 		}
 		unordered = append(unordered, planned)
 	}

@@ -131,6 +131,9 @@ func (l *MemberList) validateRow(row []string, line int, lineByLabel map[string]
 	if len(row) <= l.keyColumn || extractAddress(row[l.keyColumn]) == "" {
 		return fmt.Errorf("column %q is empty; fill it in or delete the row", column)
 	}
+	if l.hasMergedRows(row) {
+		return errors.New("a quoted cell contains other rows; fix the quotation marks")
+	}
 	label := row[l.keyColumn]
 	key := NormalizeLabel(label)
 	switch {
@@ -143,6 +146,21 @@ func (l *MemberList) validateRow(row []string, line int, lineByLabel map[string]
 	}
 	lineByLabel[key] = line
 	return nil
+}
+
+// hasMergedRows reports whether a cell has an address and the separators of whole rows, as the text between two stray quotation marks does.
+func (l *MemberList) hasMergedRows(row []string) bool {
+	return slices.ContainsFunc(row, func(cell string) bool {
+		breakCount := strings.Count(cell, "\n")
+		if breakCount == 0 || strings.Count(cell, string(l.separator)) != breakCount*(len(l.header)-1) {
+			return false
+		}
+		lines := strings.Split(strings.Repeat(string(l.separator), slices.Index(row, cell))+cell, "\n")
+		return slices.ContainsFunc(lines, func(line string) bool {
+			cells := strings.Split(line, string(l.separator))
+			return len(cells) > max(l.keyColumn, 1) && isEmailAddress(strings.TrimSpace(cells[l.keyColumn]))
+		})
+	})
 }
 
 // addDeviceRow reports whether row has another invitation than those for the row at firstLine, and adds it to them if so.

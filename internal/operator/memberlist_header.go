@@ -17,11 +17,15 @@ const maxTitleRowCount = 20
 // header is the one with the most column names; a title has only one.
 func findHeader(text []byte, keyColumn string) (best *MemberList, bestRowCount int) {
 	bestNameCount := 0
+	isBetter := func(row []string, rowCount int) bool { // Another separator may take an unnamed column for a part of a name.
+		nameCount := countFilledCells(row)
+		return nameCount > bestNameCount || nameCount == bestNameCount && rowCount == bestRowCount && len(row) > len(best.header)
+	}
 	for _, separator := range listSeparators {
 		reader := newListReader(text, separator)
 		for rowCount := 1; rowCount <= maxTitleRowCount+1; rowCount++ {
 			row, _ := readTrimmedRow(reader) // a malformed title row is skipped
-			if column := findKeyColumn(row, keyColumn); column >= 0 && countFilledCells(row) > bestNameCount {
+			if column := findKeyColumn(row, keyColumn); column >= 0 && isBetter(row, rowCount) {
 				best = &MemberList{header: row, keyColumn: column, separator: separator}
 				bestNameCount, bestRowCount = countFilledCells(row), rowCount
 			}

@@ -192,3 +192,24 @@ func TestInviteListAcceptsAReferenceToAnotherRow(t *testing.T) {
 	const text = "Email,Referred by\na@example.org\nb@example.org\nc@example.org,a@example.org\n"
 	inviteText(t, initWithTwoMembers(t), text, InviteResult{NewCount: 1, ExistingCount: 2})
 }
+
+func TestStrayQuotationMarksHideNoRow(t *testing.T) {
+	for _, text := range []string{
+		"name,email\n\"Al,a@example.org\nBo,b@example.org\nCy\",c@example.org\n",
+		"email,name\na@example.org,\"Al\nb@example.org,Bo\"\n",
+	} {
+		_, err := loadList(t, text, "")
+		assertErrorContains(t, err, "members.csv:2: a quoted cell contains other rows")
+	}
+	_, err := loadList(t, "email,note\na@example.org,\"Call first, or write to\nb@example.org\"\n", "")
+	requireNoError(t, err)
+}
+
+func TestUnnamedFirstColumnIsNoPartOfTheAddress(t *testing.T) {
+	for _, separator := range listSeparators {
+		list, err := loadList(t, strings.ReplaceAll(",Email\n0,a@example.org\n", ",", string(separator)), "")
+		if err != nil || !slices.Equal(list.Labels(), []string{"a@example.org"}) {
+			t.Errorf("separator %q: actual %+v, %v, expected the address alone", separator, list, err)
+		}
+	}
+}
