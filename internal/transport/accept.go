@@ -63,21 +63,24 @@ func (l *inboundLimits) freeDescriptor() bool {
 // overloaded, new connections wait in the listener's backlog.
 func (e *Endpoint) acceptTCP() {
 	accepts := rate.NewLimiter(acceptsPerSecond, e.config.Limits.PendingSockets)
-	for accepts.Wait(e.ctx) == nil && e.inbound.replySlots.acquire(e.ctx) == nil {
+	waiting := newBacklog(e.listener, e.config.Meter)
+	defer waiting.dropAll()
+	for accepts.Wait(e.ctx) == nil && waiting.acquireSlot(e.ctx, e.inbound.replySlots) == nil {
 		e.inbound.replySlots.release()
 		runtime.Gosched() // Established sessions run before the next handshake starts.
-		if !e.acceptSocket() && !e.inbound.freeDescriptor() {
+		if !e.acceptSocket(waiting) && !e.inbound.freeDescriptor() {
 			wait.Sleep(e.ctx, acceptRetryInterval)
 		}
 	}
 }
 
 // acceptSocket starts the handshake of the next socket, and reports whether it could.
-func (e *Endpoint) acceptSocket() bool {
+func (e *Endpoint) acceptSocket(waiting *backlog) bool {
 	socket, err := e.listener.Accept()
 	if err != nil {
 		return false
 	}
+	waiting.recordAccept()
 	stream := e.newTCPStream(socket.(host.TCPSocket))
 	if countLowerDescriptors(socket) >= e.inbound.firstReservedDescriptor {
 		stream.release()

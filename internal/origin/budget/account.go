@@ -77,10 +77,35 @@ func (l *Limiter) chargeSegments(conn *meteredConn, segmentCount int) {
 }
 
 func (l *Limiter) openAccount(conn *meteredConn) {
-	l.chargeSegments(conn, openSegmentCount)
+	if l.takeBacklog(1) == 0 {
+		l.chargeSegments(conn, openSegmentCount)
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.closingBytes += int64(closeSegmentCount * conn.headerBytes)
+}
+
+// AddBacklog implements transport.BacklogMeter.
+func (l *Limiter) AddBacklog(count int) {
+	l.mutex.Lock()
+	l.backlogCount += count
+	l.mutex.Unlock()
+	l.ChargeBytes(count * openSegmentCount * ipv6HeaderBytes)
+}
+
+// DropBacklog implements transport.BacklogMeter.
+func (l *Limiter) DropBacklog(count int) {
+	l.takeBacklog(count)
+	l.ChargeBytes(count * ipv6HeaderBytes)
+}
+
+// takeBacklog uses up to count advance payments, and returns how many.
+func (l *Limiter) takeBacklog(count int) int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	count = min(count, l.backlogCount)
+	l.backlogCount -= count
+	return count
 }
 
 func (l *Limiter) closeAccount(conn *meteredConn) {

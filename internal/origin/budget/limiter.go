@@ -45,6 +45,8 @@ type Limiter struct {
 	spentBytes int64
 	// closingBytes is what the close of every open connection will be charged.
 	closingBytes int64
+	// backlogCount is the number of connections that AddBacklog has charged and WrapTCP has not seen.
+	backlogCount int
 	// allowance is the value of spentBytes up to which writes are admitted.
 	allowance, renewalThreshold int64
 	isStopped                   bool // Run has ended
@@ -118,7 +120,7 @@ func (l *Limiter) SpentBytes() int64 {
 func (l *Limiter) ClosingBytes() int64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.closingBytes
+	return l.closingBytes + int64(l.backlogCount*closeSegmentCount*ipv6HeaderBytes)
 }
 
 // SetAllowance admits writes until SpentBytes reaches allowance, and has RenewalDue
