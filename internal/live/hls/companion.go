@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -24,7 +25,14 @@ type companionReader struct {
 
 type companionRead struct {
 	Segment
-	err error
+	err     error
+	version *playlistVersion
+}
+
+// playlistVersion is the text of a playlist, and when that was first loaded.
+type playlistVersion struct {
+	text     []byte
+	loadedAt time.Time
 }
 
 // readRenditions returns base with its tracks, and then the higher renditions. It leaves a
@@ -51,6 +59,10 @@ func (i *Ingest) readRenditions(ctx context.Context, base segmentFile, startedAt
 		}
 	}
 	readers.Wait()
+	clear(i.companionVersions)
+	for key, read := range r.reads {
+		i.companionVersions[key] = read.version
+	}
 	renditions := make([]Segment, len(i.layout.renditions))
 	for rendition, source := range i.layout.renditions {
 		segment, err := r.assembleSegment(source)
@@ -72,9 +84,9 @@ func (i *Ingest) readRenditions(ctx context.Context, base segmentFile, startedAt
 // startRead reads a playlist only once, however many variants share it. It retries until deadline.
 func (r *companionReader) startRead(ctx context.Context, readers *sync.WaitGroup, playlist location, deadline time.Time) {
 	if r.reads[playlist.getKey()] == nil {
-		read := &companionRead{}
+		read := &companionRead{version: cmp.Or(r.companionVersions[playlist.getKey()], &playlistVersion{})}
 		r.reads[playlist.getKey()] = read
-		readers.Go(func() { read.Segment, read.err = r.readWithRetry(ctx, playlist, deadline) })
+		readers.Go(func() { read.Segment, read.err = r.readWithRetry(ctx, playlist, read.version, deadline) })
 	}
 }
 
@@ -102,12 +114,12 @@ func (r *companionReader) assembleSegment(source renditionSource) (Segment, erro
 	return segment, nil
 }
 
-func (r *companionReader) readWithRetry(ctx context.Context, source location, deadline time.Time) (Segment, error) {
+func (r *companionReader) readWithRetry(ctx context.Context, source location, version *playlistVersion, deadline time.Time) (Segment, error) {
 	for {
-		playlist, entry, err := r.findEntry(ctx, source)
+		playlist, entry, err := r.findEntry(ctx, source, version)
 		if err == nil {
 			var file segmentFile
-			if file, err = r.readEntryWithRetry(ctx, playlist, entry, deadline); err != nil || !r.isLeftOver(playlist, file) {
+			if file, err = r.readEntryWithRetry(ctx, playlist, entry, deadline); err != nil || !r.isLeftOver(playlist, version, file) {
 				return file.Segment, err
 			}
 			err = fmt.Errorf("%v is left over from an earlier run of the encoder", source)
@@ -119,20 +131,27 @@ func (r *companionReader) readWithRetry(ctx context.Context, source location, de
 }
 
 // isLeftOver reports whether playlist has not kept up with that of the base, and file was written
-// before the encoder of the base can have started, or far earlier than the base.
-func (r *companionReader) isLeftOver(playlist *loadedPlaylist, file segmentFile) bool {
+// before the encoder of the base can have started, or far earlier than the base. Without
+// modification times, it reports whether playlist has not changed since an earlier segment.
+func (r *companionReader) isLeftOver(playlist *loadedPlaylist, version *playlistVersion, file segmentFile) bool {
 	minLead := max(r.base.Duration*3/4, time.Second) // Last-Modified has whole seconds.
+	if playlist.modifiedAt.IsZero() {
+		return isOlderBy(version.loadedAt, r.playlist.loadedAt, minLead)
+	}
 	maxLead := minLead + time.Duration(min(r.sequence, 2*maxBacklog))*r.base.Duration
 	return playlist.base.isSameServer(r.playlist.base) && isOlderBy(playlist.modifiedAt, r.playlist.modifiedAt, minLead) &&
 		isOlderBy(cmp.Or(file.modifiedAt, playlist.modifiedAt), cmp.Or(r.base.modifiedAt, r.playlist.modifiedAt), maxLead)
 }
 
 // findEntry refuses a playlist that is far ahead of the base's, because that is left over
-// from before a restart of the encoder.
-func (r *companionReader) findEntry(ctx context.Context, source location) (*loadedPlaylist, playlistEntry, error) {
+// from before a restart of the encoder. It updates version.
+func (r *companionReader) findEntry(ctx context.Context, source location, version *playlistVersion) (*loadedPlaylist, playlistEntry, error) {
 	playlist, err := r.finder.loadPlaylist(ctx, source)
 	if err != nil {
 		return nil, playlistEntry{}, err
+	}
+	if !bytes.Equal(playlist.text, version.text) {
+		*version = playlistVersion{playlist.text, playlist.loadedAt}
 	}
 	index, entryCount := r.sequence-playlist.firstSequence, uint64(len(playlist.entries))
 	if baseBacklog := uint64(len(r.playlist.entries) - r.nextIndex); index >= entryCount || entryCount-index > baseBacklog+2*maxBacklog {

@@ -56,6 +56,8 @@ type Ingest struct {
 	nextIndex    int
 	nextReloadAt time.Time
 	divergence   *divergence // nil unless the last reload was ignored as stale
+	// companionVersions has the other playlists of the last segment, by location.getKey.
+	companionVersions map[string]*playlistVersion
 
 	openedAt time.Time
 	// wasAbsent reports that the playlist was missing or empty at the last load without entries.
@@ -107,7 +109,7 @@ func openIngest(ctx context.Context, config IngestConfig, source fetcher) (*Inge
 		return nil, errors.New("IngestConfig.Rates is empty")
 	}
 	config.Rates = slices.Sorted(slices.Values(config.Rates))
-	i := &Ingest{config: config, playlist: &loadedPlaylist{}, openedAt: time.Now()}
+	i := &Ingest{config: config, playlist: &loadedPlaylist{}, companionVersions: map[string]*playlistVersion{}, openedAt: time.Now()}
 	i.finder, i.last.writtenAt = playlistFinder{fetcher: source, segmentDuration: config.SegmentDuration}, i.openedAt
 	if err := i.pollPlaylist(ctx); err != nil {
 		return nil, err

@@ -23,7 +23,8 @@ import (
 type timedSource struct {
 	*testEncoder
 	// intercept, unless nil, may answer a request in place of the directory.
-	intercept func(http.ResponseWriter, *http.Request) bool
+	intercept         func(http.ResponseWriter, *http.Request) bool
+	omitsLastModified bool
 }
 
 func runTimedSource(t *testing.T, test func(*timedSource)) {
@@ -41,6 +42,9 @@ func (s *timedSource) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	response := recorder.Result()
 	response.Request = request
+	if s.omitsLastModified {
+		response.Header.Del("Last-Modified")
+	}
 	return response, nil
 }
 
@@ -248,10 +252,11 @@ const twoVariants = "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=3000000\nhigh.m3u8\n#E
 func (s *timedSource) useTwoRates() { s.ingest.config.Rates = []int64{400e3 / 8, 3e6 / 8} }
 
 func TestLeftoverVariantIsNotBroadcast(t *testing.T) {
-	for _, isURL := range []bool{false, true} {
+	for _, source := range []string{"directory", "URL", "URL without Last-Modified"} {
 		runTimedSource(t, func(s *timedSource) {
 			s.writeTimedFile("index.m3u8", twoVariants)
-			if s.openIngest(s.directory); isURL {
+			s.omitsLastModified = source == "URL without Last-Modified"
+			if s.openIngest(s.directory); source != "directory" {
 				s.openURL("index.m3u8")
 			}
 			s.useTwoRates()
