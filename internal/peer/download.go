@@ -51,6 +51,7 @@ func (m *memberPack) followVersions(ctx context.Context) error {
 		case errors.Is(err, context.Canceled):
 		case isTransient || errors.Is(err, store.ErrNoSpace) || errors.Is(err, store.ErrOutputUnavailable):
 			m.setOpenError(err, state.published.Manifest)
+			m.purgeClosedPack()
 			m.peer.reclaimSpaceAfter(err)
 			wait.Sleep(ctx, openRetryInterval)
 		case err != nil:

@@ -24,6 +24,10 @@ type memberPack struct {
 	changed wait.Signal
 	cache   store.Cache // owned by the open download
 
+	// Owned by followVersions.
+	purgedState *takedownState // of the last purgeClosedPack that succeeded
+	lastPurge   time.Time
+
 	audience atomic.Pointer[func(identity.MemberID) bool]
 
 	packState // guarded by peer.mutex

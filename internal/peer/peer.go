@@ -104,9 +104,10 @@ type Peer struct {
 	statusChanged    wait.Signal
 	isPausedByMember atomic.Bool
 	onlineHours      atomic.Pointer[completion.Hours]
-	savedTakedowns   atomic.Uint64           // the mask of the last saveTakedowns that succeeded
-	movedShare       atomic.Pointer[float64] // nil unless moveOutput is moving files
-	moveMutex        sync.Mutex              // keeps takedowns from running during a move
+	takedowns        atomic.Pointer[takedownState] // nil before the first catalog
+	inactiveCopies   store.CopyFinder              // guarded by moveMutex
+	movedShare       atomic.Pointer[float64]       // nil unless moveOutput is moving files
+	moveMutex        sync.Mutex                    // keeps takedowns from running during a move
 
 	mutex        sync.Mutex
 	catalog      *catalog.Catalog

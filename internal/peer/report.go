@@ -27,7 +27,7 @@ func (p *Peer) buildCoordinatorReport() wire.Report {
 		WasComplete: current.WasComplete, SkipsFiles: current.SkipsFiles, Stall: progress.getReportedStall(), TradesPack: progress.Trading, Details: details,
 		UploadRate:   int64(cmp.Or(p.endpoint.Uplink().Rate(), progress.GuessedUploadRate)),
 		DownloadRate: int64(progress.DownloadRate), SwapRate: int64(progress.SwapRate),
-		Takedowns:     p.findAppliedTakedowns(),
+		Takedowns:     p.findAppliedTakedowns(signed),
 		Keys:          p.findReceivedKeys(signed),
 		OnlineHours:   p.onlineHours.Load().String(),
 		ClientVersion: string(p.config.Version[:min(len(p.config.Version), wire.MaxClientVersionBytes)]),

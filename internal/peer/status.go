@@ -54,6 +54,8 @@ type Status struct {
 	TakenDownCount int `json:"taken_down_files,omitempty"`
 	// AppliedTakedowns has a bit for each of the catalog's takedowns whose files are deleted.
 	AppliedTakedowns uint64 `json:"applied_takedowns,omitempty"`
+	// TakenDownCopies are some of the files that keep the takedowns from being confirmed, as the member's own copies do.
+	TakenDownCopies []string `json:"taken_down_copies,omitempty"`
 	// WasComplete means that this version was complete before the member removed files.
 	WasComplete bool             `json:"was_complete,omitempty"`
 	Correction  store.Correction `json:"correction,omitzero"`
@@ -160,7 +162,8 @@ func (p *Peer) buildStatus(current *catalog.Catalog, packs []packProgress) Statu
 		SkippedBytes:          progress.SkippedBytes,
 		SkippedFileCount:      progress.SkippedFileCount,
 		TakenDownCount:        progress.TakenDownCount,
-		AppliedTakedowns:      p.findAppliedTakedowns(),
+		AppliedTakedowns:      p.findAppliedTakedowns(current),
+		TakenDownCopies:       p.listTakenDownCopies(packs),
 		WasComplete:           progress.WasComplete,
 		RecentFiles:           progress.RecentFiles,
 		PartnerCount:          progress.PartnerCount,
@@ -187,6 +190,9 @@ func (p *Peer) buildStatus(current *catalog.Catalog, packs []packProgress) Statu
 	}
 	if progress.Stall == wire.StallNoPartners && !status.IsReceiving && !status.IsRegistered {
 		status.Cause = "no partners, and no server answers"
+	}
+	if status.Cause == "" && len(status.TakenDownCopies) > 0 {
+		status.Cause = fmt.Sprintf("the organizer has taken down the contents of %q; delete it or move it away", status.TakenDownCopies[0])
 	}
 	if status.IsComplete() && !p.discovery.IsConfirmed(current) {
 		status.State, status.Cause = StateUnconfirmed, "no server has confirmed that this is the newest version"

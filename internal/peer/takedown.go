@@ -1,24 +1,39 @@
 package peer
 
 import (
+	"errors"
+	"slices"
 	"time"
 
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/manifest"
 )
 
 // takedownInterval separates the checks of the wall clock, which a suspend or the member can advance.
 const takedownInterval = 5 * time.Second
 
-// checkTakedowns calls saveTakedowns if another one has become due, or the last call failed.
+// takedownState is the result of saveTakedowns. It is immutable.
+type takedownState struct {
+	// saved has each value that this process has passed to the stores, oldest first, without the
+	// digests that have since been cancelled.
+	saved []store.Takedowns
+	// isApplied means that the last of saved is stored, and that only the packs in packNames may have its files.
+	isApplied bool
+	packNames []string
+	copyPaths []string // of the member's own copies in the other packs
+}
+
+// checkTakedowns calls saveTakedowns if another one has become due, or the last call was incomplete.
 func (p *Peer) checkTakedowns(current *catalog.Catalog, timer *time.Timer) {
-	if current == nil || len(current.Takedowns) == 0 {
+	state := p.takedowns.Load()
+	if state == nil || state.isApplied && len(current.Takedowns) == 0 {
 		return
 	}
 	timer.Reset(takedownInterval)
-	// A failed call also leaves zero, so that value does not show that a cancellation was saved.
-	if mask, _ := catalog.FindDueTakedowns(current.Takedowns, p.config.Host.WallTime()); mask == 0 || mask != p.savedTakedowns.Load() {
+	_, digests := catalog.FindDueTakedowns(current.Takedowns, p.config.Host.WallTime())
+	if !state.isApplied || !slices.Equal(slices.Compact(digests), state.saved[len(state.saved)-1].Digests) {
 		p.saveTakedowns(current, timer)
 	}
 }
@@ -26,30 +41,114 @@ func (p *Peer) checkTakedowns(current *catalog.Catalog, timer *time.Timer) {
 // saveTakedowns passes the due takedowns to the stores, and sets timer for checkTakedowns.
 func (p *Peer) saveTakedowns(current *catalog.Catalog, timer *time.Timer) {
 	defer timer.Reset(takedownInterval)
-	if !p.moveMutex.TryLock() {
-		p.savedTakedowns.Store(0)
-		return
+	var next takedownState
+	if previous := p.takedowns.Load(); previous != nil {
+		next.saved = previous.saved
 	}
-	defer p.moveMutex.Unlock()
-	mask, digests := catalog.FindDueTakedowns(current.Takedowns, p.config.Host.WallTime())
-	if err := store.SetTakedowns(p.config.Host.FS(), p.config.StateDirectory, store.Takedowns{ID: mask, Digests: digests}, p.trace); err != nil {
+	for _, pack := range current.ListPacksOf(p.identity.Member()) {
+		next.packNames = append(next.packNames, pack.Name)
+	}
+	err := p.storeTakedowns(current, &next)
+	if err != nil {
 		p.config.Logger.Debug("could not apply the takedowns", "error", err)
-		mask = 0
 	}
-	p.savedTakedowns.Store(mask)
+	next.isApplied = err == nil && len(next.copyPaths) == 0
+	p.takedowns.Store(&next)
+	p.statusChanged.Notify()
 }
 
-// findAppliedTakedowns returns a bit for each of the catalog's takedowns that no pack has a file of.
-func (p *Peer) findAppliedTakedowns() uint64 {
-	mask := p.savedTakedowns.Load()
+func (p *Peer) storeTakedowns(current *catalog.Catalog, state *takedownState) error {
+	if !p.moveMutex.TryLock() {
+		return errors.New("the files are being moved")
+	}
+	defer p.moveMutex.Unlock()
+	fileSystem, versions := p.config.Host.FS(), map[string]uint64{}
+	for _, pack := range current.ListPacks() {
+		versions[pack.Name] = pack.Manifest.Version
+	}
+	_, digests := catalog.FindDueTakedowns(current.Takedowns, p.config.Host.WallTime())
+	takedowns, err := store.PrepareTakedowns(fileSystem, p.config.StateDirectory, digests, versions)
+	if err != nil {
+		return err
+	}
+	state.saved = appendTakedowns(state.saved, takedowns)
+	if err := store.SetTakedowns(fileSystem, p.config.StateDirectory, takedowns, p.trace); err != nil {
+		return err
+	}
+	state.copyPaths, err = p.inactiveCopies.FindInactiveCopies(fileSystem, p.config.StateDirectory)
+	return err
+}
+
+// appendTakedowns returns takedownState.saved after added.
+func appendTakedowns(saved []store.Takedowns, added store.Takedowns) (next []store.Takedowns) {
+	isCancelled := func(digest manifest.Digest) bool { return !added.Covers([]manifest.Digest{digest}) }
+	for _, earlier := range saved {
+		if earlier.ID != added.ID {
+			next = append(next, store.Takedowns{ID: earlier.ID, Digests: slices.DeleteFunc(slices.Clone(earlier.Digests), isCancelled)})
+		}
+	}
+	return append(next, added)
+}
+
+// findAppliedTakedowns returns a bit for each due takedown of current, which may be nil, that no pack has a file of.
+func (p *Peer) findAppliedTakedowns(current *catalog.Catalog) uint64 {
+	state := p.takedowns.Load()
+	if current == nil || state == nil || len(current.Takedowns) == 0 {
+		return 0
+	}
 	_, packs := p.readProgress((*download.Download).Status)
+	return state.findApplied(current.Takedowns, packs, p.config.Host.WallTime())
+}
+
+func (s *takedownState) findApplied(takedowns []catalog.Takedown, packs []packProgress, now time.Time) (mask uint64) {
+	hasLeft := func(name string) bool {
+		return !slices.ContainsFunc(packs, func(pack packProgress) bool { return pack.Name == name })
+	}
+	if !s.isApplied || slices.ContainsFunc(s.packNames, hasLeft) {
+		return 0
+	}
+	applied := []store.Takedowns{s.saved[len(s.saved)-1]}
 	for _, pack := range packs {
-		mask &= pack.TakedownsID
+		index := slices.IndexFunc(s.saved, func(saved store.Takedowns) bool { return saved.ID == pack.TakedownsID })
+		if index < 0 {
+			return 0
+		}
+		applied = append(applied, s.saved[index])
+	}
+	for index, takedown := range takedowns {
+		if takedown.IsDue(now) && !slices.ContainsFunc(applied, func(deleted store.Takedowns) bool { return !deleted.Covers(takedown.Digests) }) {
+			mask |= 1 << index
+		}
 	}
 	return mask
 }
 
 func (p *Peer) hasAppliedDueTakedowns(current *catalog.Catalog) bool {
 	dueMask, _ := catalog.FindDueTakedowns(current.Takedowns, p.config.Host.WallTime())
-	return dueMask&^p.findAppliedTakedowns() == 0
+	return dueMask&^p.findAppliedTakedowns(current) == 0
+}
+
+// listTakenDownCopies returns Status.TakenDownCopies.
+func (p *Peer) listTakenDownCopies(packs []packProgress) (paths []string) {
+	if state := p.takedowns.Load(); state != nil {
+		paths = slices.Clone(state.copyPaths)
+	}
+	for _, pack := range packs {
+		paths = append(paths, pack.TakenDownCopies...)
+	}
+	const maxPathCount = 5
+	return paths[:min(len(paths), maxPathCount)]
+}
+
+// purgeClosedPack applies the takedowns while the store cannot be opened. That confirms none of them.
+func (m *memberPack) purgeClosedPack() {
+	p, state := m.peer, m.peer.takedowns.Load()
+	if state == nil || state == m.purgedState || time.Since(m.lastPurge) < takedownInterval {
+		return
+	}
+	p.moveMutex.Lock()
+	defer p.moveMutex.Unlock()
+	if m.lastPurge = time.Now(); store.PurgePack(p.config.Host.FS(), p.config.StateDirectory, m.name, p.findOwedPieces, p.trace) == nil {
+		m.purgedState = state
+	}
 }

@@ -83,6 +83,7 @@ type Service struct {
 	// cutOffStatus is the coordinator's last status if that has IsCutOff, else nil.
 	cutOffStatus  atomic.Pointer[wire.CatalogStatus]
 	cutOffChanged wait.Signal
+	savedVersions wire.Versions // of the state file; owned by deliverDocuments
 
 	mutex       sync.Mutex
 	self        wire.Contact
@@ -123,6 +124,7 @@ func New(config Config) *Service {
 	if err := s.loadState(); err != nil {
 		config.Logger.Warn("continuing without the saved addresses and catalog", "error", err)
 	}
+	s.savedVersions = s.documents.Snapshot().Versions
 	if s.self.Route.Public.IsValid() {
 		config.Endpoint.SetRoute(s.self.Route)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/wire"
 )
@@ -38,7 +39,8 @@ type savedContact struct {
 
 // saveState logs a failure and continues: all of the state can be fetched again.
 func (s *Service) saveState() {
-	state := savedState{FormatVersion: stateFormatVersion, Documents: s.documents.Snapshot().Documents()}
+	snapshot := s.documents.Snapshot()
+	state := savedState{FormatVersion: stateFormatVersion, Documents: snapshot.Documents()}
 	if s.config.StateDirectory == "" || len(state.Documents) == 0 {
 		return
 	}
@@ -50,11 +52,26 @@ func (s *Service) saveState() {
 	s.mutex.Unlock()
 	data, err := cbor.Marshal(state)
 	if err == nil {
-		err = disk.ReplaceFile(s.config.Host.FS(), filepath.Join(s.config.StateDirectory, stateFileName), data, 0o600)
+		err = s.writeState(data, snapshot.Versions)
 	}
 	if err != nil {
 		s.config.Logger.Warn("could not save the addresses and catalog", "error", err)
 	}
+}
+
+// writeState uses the reserved space only for a new catalog, whose scheduled takedowns must apply offline.
+func (s *Service) writeState(data []byte, versions wire.Versions) (err error) {
+	fileSystem, directory := s.config.Host.FS(), s.config.StateDirectory
+	write := func() error {
+		return disk.ReplaceFile(fileSystem, filepath.Join(directory, stateFileName), data, 0o600)
+	}
+	if versions[wire.CatalogDocument] == s.savedVersions[wire.CatalogDocument] {
+		return write()
+	}
+	if err = store.WriteWithReserve(fileSystem, directory, write); err == nil {
+		s.savedVersions = versions
+	}
+	return err
 }
 
 func (s *Service) loadState() error {

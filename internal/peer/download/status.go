@@ -42,6 +42,7 @@ type Status struct {
 	EditedFiles      []string
 	TakenDownCount   int
 	TakedownsID      uint64
+	TakenDownCopies  []string
 	IsImporting      bool
 	// See store.Status.
 	EmbargoedFileCount, UnlockingFileCount int
@@ -78,6 +79,7 @@ func (d *Download) Status() Status {
 		EditedFiles:       stored.EditedFiles,
 		TakenDownCount:    stored.TakenDownCount,
 		TakedownsID:       stored.TakedownsID,
+		TakenDownCopies:   stored.TakenDownCopies,
 		IsImporting:       stored.IsImporting,
 		IsReceiving:       now.Sub(stored.LastReceipt) < min(max(receiptTimeoutRatio*stored.ReceiptInterval, minReceiptTimeout), maxReceiptTimeout),
 		Fingerprint:       stored.Fingerprint,

@@ -5,12 +5,10 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
-	"os"
 	"path"
 	"slices"
 	"strings"
 
-	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -75,11 +73,7 @@ func (d *editDetector) listFiles(tablePath string) (files []tableFile) {
 // hasContents reports whether the bytes at the final path of file are right for it.
 func (d *editDetector) hasContents(file tableFile) bool {
 	if file.Digest != 0 {
-		var actual manifest.Digest
-		err := file.layout.useFileAt(file.layout.getFinalPath(file.index), os.O_RDONLY, 0, func(opened disk.File) (err error) {
-			actual, err = manifest.ComputeDigest(opened, file.Size)
-			return err
-		})
+		actual, err := file.layout.computeDigest(file.layout.getFinalPath(file.index), file.Size)
 		return err == nil && actual == file.Digest
 	}
 	if d.finders[file.layout] == nil {

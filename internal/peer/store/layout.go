@@ -126,7 +126,7 @@ func (l *layout) isFileAtFinalPath(fileIndex int) (bool, error) {
 }
 
 // isFileAt reports whether tablePath is a regular file that is reached through no symbolic link.
-func (l *layout) isFileAt(tablePath string) (bool, error) {
+func (l location) isFileAt(tablePath string) (bool, error) {
 	for _, directory := range addAncestors([]string{path.Dir(tablePath)}) {
 		if info, err := l.Lstat(l.getOutputPath(directory)); err != nil || !info.Type.IsDir() {
 			return false, ignoreNotExist(err)

@@ -54,13 +54,16 @@ func (l location) writeLeftovers(leftovers []leftover) error {
 	return disk.ReplaceFile(l, l.getLeftoversPath(), data, 0o600)
 }
 
-// adoptLeftovers forgets the leftovers in the output directory. It must precede the use of another
-// directory, in which a leftover may become the only copy of its file.
-func (l location) adoptLeftovers() error {
+// adoptLeftovers forgets the selected leftovers in the output directory. It must precede a return
+// to that directory, where they may become the only copies of their files.
+func (l location) adoptLeftovers(isSelected func(path string) bool) error {
 	return l.writeLeftovers(slices.DeleteFunc(l.readLeftovers(), func(file leftover) bool {
-		return l.IsSameFile(file.Directory, l.outputDirectory)
+		relativePath, _ := filepath.Rel(file.Directory, file.Path) // Both are absolute.
+		return l.IsSameFile(file.Directory, l.outputDirectory) && isSelected(filepath.Join(l.outputDirectory, relativePath))
 	}))
 }
+
+func selectAnyPath(string) bool { return true }
 
 // removeLeftovers returns the paths of those that still cannot be deleted. Several stores may call it at once.
 func (l location) removeLeftovers() (locked []string) {

@@ -121,7 +121,11 @@ func (p *pack) saveMetadata(fileIndex int) (err error) {
 
 func (p *pack) writeMetadata(fileIndex int, metadata verifiedMetadata) error {
 	p.files[fileIndex].metadata = metadata
-	return p.useMetadataFile(func(metadataFile disk.File) error {
+	return p.storeMetadata(fileIndex, metadata)
+}
+
+func (v *version) storeMetadata(fileIndex int, metadata verifiedMetadata) error {
+	return v.useMetadataFile(func(metadataFile disk.File) error {
 		_, err := metadataFile.WriteAt([]byte(metadataMagic), 0)
 		writer := io.NewOffsetWriter(metadataFile, getMetadataOffset(fileIndex))
 		return errors.Join(err, binary.Write(writer, binary.LittleEndian, metadata))

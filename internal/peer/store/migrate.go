@@ -333,8 +333,8 @@ func (m *migration) inheritSpool(from *source) func(*spool) error {
 }
 
 // spoolPieces durably copies pieces into the spool, before their files are overwritten or
-// deleted. It omits those that are unreadable.
-func (l *layout) spoolPieces(pieces []int) error {
+// deleted. It also looks in the files of others, and omits the pieces that are unreadable.
+func (l *layout) spoolPieces(pieces []int, others ...*layout) error {
 	if len(pieces) == 0 {
 		return nil
 	}
@@ -342,7 +342,7 @@ func (l *layout) spoolPieces(pieces []int) error {
 	if err != nil {
 		return err
 	}
-	reader, buffer := l.newFinder(nil), make([]byte, l.header.PieceSize)
+	reader, buffer := l.newFinder(others), make([]byte, l.header.PieceSize)
 	for _, piece := range slices.DeleteFunc(pieces, spool.held.Has) {
 		data := buffer[:l.header.PieceLength(piece)]
 		proof, err := reader.readPiece(piece, data)

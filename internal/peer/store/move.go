@@ -182,7 +182,11 @@ func (l location) moveFrom(ctx context.Context, involved []location, onProgress 
 	if err := transfer.makeDirectories(); err != nil {
 		return err
 	}
-	if err := l.adoptLeftovers(); err != nil {
+	targetPaths := map[string]bool{}
+	for _, file := range transfer.files {
+		targetPaths[file.targetPath] = true
+	}
+	if err := l.adoptLeftovers(func(path string) bool { return targetPaths[path] }); err != nil {
 		return err
 	}
 	if err := l.writeMoveFile(append(sources, l)); err != nil {

@@ -193,6 +193,26 @@ func TestLockedFileIsCopiedByAMoveAndDeletedLater(t *testing.T) {
 	}
 }
 
+func TestOutdatedLeftoverIsDeletedAfterAMoveBack(t *testing.T) {
+	for _, isLockedOnReturn := range []bool{false, true} {
+		fileSystem := disktest.New()
+		m := newCompleteMember(t, fileSystem, publishDefaultPack(t))
+		m.closeStore()
+		original := m.settings.OutputDirectory
+		fileSystem.OpenElsewhere(m.getPath("z.mp4"), false)
+		requireSuccess(t, m.moveOutput(original+"-new"))
+		m.switchVersion(m.source.publishChange(t, "z.mp4", map[bool][]byte{false: []byte("replaced")}[isLockedOnReturn]))
+		m.completeDownload()
+		if m.closeStore(); !isLockedOnReturn {
+			fileSystem.OpenElsewhere("", false)
+		}
+		requireSuccess(t, m.moveOutput(original))
+		fileSystem.OpenElsewhere("", false)
+		m.expectProgress(m.Held())
+		m.expectOutput(m.source.files)
+	}
+}
+
 // limitTargetVolume creates a directory on a second volume of capacity bytes.
 func (m *member) limitTargetVolume(capacity int64) (target string) {
 	target = m.settings.OutputDirectory + otherVolumeSuffix

@@ -43,7 +43,10 @@ func (s *Store) removeFiles() error {
 		return err
 	}
 	s.publishStatus(nil)
-	s.pack.markRemovedFiles()
+	if err := s.deleteUnownedCopies(selection); err != nil {
+		return err
+	}
+	s.pack.markRemovedFiles(selection.takedowns)
 	s.spoolOwedPieces()
 	if err := s.trimRetainedFiles(selection); err != nil {
 		return err
@@ -60,10 +63,7 @@ func (s *Store) removeFiles() error {
 			return s.checkOutput()
 		}
 	}
-	if s.trimmedSelection == selection && !s.pack.hasPendingTakedown(selection.takedowns) {
-		s.takedownsID = selection.takedowns.ID
-	}
-	return nil
+	return s.confirmTakedowns(selection)
 }
 
 // listUntrimmedFiles returns unwritable, the files of pieces and, once for each selection, every
@@ -92,7 +92,7 @@ func (s *Store) deletePieces(pieces, files, unwritable []int) error {
 		if s.pack.files[index].isFinalized() && !slices.Contains(unwritable, index) {
 			continue
 		}
-		if err := s.trimRemovedFile(index); err != nil {
+		if err := s.pack.blockIfInaccessible(index, s.trimRemovedFile(index)); err != nil {
 			return err
 		}
 	}
@@ -142,10 +142,15 @@ func (l location) checkRemovable(path string) error {
 	return l.checkUnlocked(path)
 }
 
-// markRemovedFiles keeps a later PreferSkip from restoring files as delivered ones.
-func (p *pack) markRemovedFiles() {
+// markRemovedFiles keeps a later PreferSkip from restoring files as delivered ones. It omits a
+// file with a copy that deleteUnownedCopies may yet delete.
+func (p *pack) markRemovedFiles(takedowns Takedowns) {
 	for index := range p.files {
-		if file := &p.files[index]; file.preference == PreferRemove && file.isOmitted() && file.metadata.Size != removedSize {
+		file := &p.files[index]
+		if file.preference != PreferRemove || !file.isOmitted() || file.metadata.Size == removedSize {
+			continue
+		}
+		if !takedowns.contains(p.table.Files[index]) || !p.hasExpectedSize(index) {
 			_ = p.writeMetadata(index, verifiedMetadata{Size: removedSize}) // A full disk must not stop the removal.
 		}
 	}

@@ -120,7 +120,11 @@ func (l *layout) deleteFiles(isSelected func(fileIndex int) bool, recorder *trac
 func (l *layout) traceDeletion(recorder *trace.Recorder, fileIndex int, held *bitmap.Bitmap) {
 	for _, piece := range l.appendPieces(nil, fileIndex) {
 		if held.Has(piece) {
-			recorder.Record(trace.Event{Kind: trace.PieceRemoved, Content: l.header.ContentID(), Piece: uint64(piece), Length: 1})
+			l.traceRemoval(recorder, piece)
 		}
 	}
+}
+
+func (v *version) traceRemoval(recorder *trace.Recorder, piece int) {
+	recorder.Record(trace.Event{Kind: trace.PieceRemoved, Content: v.header.ContentID(), Piece: uint64(piece), Length: 1})
 }

@@ -142,46 +142,7 @@ func (v *version) listRetainedFiles() []string {
 	return v.listEntryPaths(v.partialDirectory)
 }
 
-// measureRetainedSpace returns an upper bound, so that retained files never cause a pause.
-func (v *version) measureRetainedSpace() (total int64) {
-	for _, path := range v.listRetainedFiles() {
-		info, _ := v.Lstat(path) // zero on error
-		total += info.Size
-	}
-	return total
-}
-
-// reclaimSpace deletes retained files, from the oldest version on, until requiredBytes
-// are free or none is left.
-func (l location) reclaimSpace(requiredBytes int64) error {
-	if err := l.checkFreeSpace(requiredBytes); !errors.Is(err, ErrNoSpace) {
-		return err
-	}
-	versions, err := l.listAllVersions()
-	for _, version := range versions {
-		for _, path := range version.listRetainedFiles() {
-			if err := l.Remove(path); ignoreNotExist(err) != nil && !disk.IsInaccessible(err) {
-				return err
-			}
-			if err := l.checkFreeSpace(requiredBytes); !errors.Is(err, ErrNoSpace) {
-				return err
-			}
-		}
-	}
-	return err
-}
-
-// keepSpaceReserve reclaims space as the disk fills, and not for the whole pack at once,
-// so that a large version that is soon undone costs little retained data.
-func (s *Store) keepSpaceReserve() error {
-	switch {
-	case len(s.superseded) == 0:
-		return nil
-	case s.mayUseRetainedFiles():
-		return s.version.reclaimSpace(minSpaceReserve)
-	}
-	return s.version.reclaimSpace(s.version.getSpaceReserve())
-}
+func (v *version) measureRetainedSpace() int64 { return v.measureFiles(v.listRetainedFiles()) }
 
 // mayUseRetainedFiles reports whether the current version has yet to import pieces from retained files.
 func (s *Store) mayUseRetainedFiles() bool {
@@ -204,7 +165,7 @@ func (s *Store) trimRetainedFiles(selection *Selection) error {
 	newer, preferences := s.pack.layout, selection.preferences
 	for _, version := range slices.Backward(s.superseded) {
 		owed, _ := s.findOwedPieces(version.header)
-		if err := s.trimSpool(version, owed); err != nil {
+		if err := s.trimSupersededSpool(version, owed); err != nil {
 			return err
 		}
 		older, err := version.readLayout()
@@ -217,8 +178,9 @@ func (s *Store) trimRetainedFiles(selection *Selection) error {
 		olderPreferences := make([]Preference, len(older.table.Files))
 		older.copyPreferences(olderPreferences, newer, preferences)
 		older.copyPreferences(olderPreferences, s.pack.layout, selection.preferences)
+		takenDown := older.selectTakenDownFiles(selection.takedowns, s.pack.layout)
 		for index, preference := range olderPreferences {
-			if preference != PreferRemove && !selection.takedowns.contains(older.table.Files[index]) {
+			if _, isTakenDown := slices.BinarySearch(takenDown, index); preference != PreferRemove && !isTakenDown {
 				continue
 			}
 			if err := older.clearHeldPieces(older.appendPieces(nil, index)); err != nil {
@@ -245,20 +207,24 @@ func (s *Store) countRetainedOwedPieces() (count int) {
 	return count
 }
 
-// trimSpool reduces the spool of a superseded version to the owed pieces, since any other may
-// belong to a removed file.
-func (s *Store) trimSpool(older *version, owed *bitmap.Bitmap) error {
-	return older.useSpool(func(spool *spool) error {
-		deleted := subtractPieces(spool.held, owed)
-		if err := older.clearHeldPieces(deleted); err != nil {
+// trimSupersededSpool reduces the spool of older to the owed pieces, since any other may belong to a removed file.
+func (s *Store) trimSupersededSpool(older *version, owed *bitmap.Bitmap) error {
+	s.ioMutex.Lock() // keeps the archive from opening the spool again
+	defer s.ioMutex.Unlock()
+	return errors.Join(s.archive.unload(), older.trimSpool(owed))
+}
+
+// trimSpool durably reduces a spool that is not open to the pieces in kept.
+func (v *version) trimSpool(kept *bitmap.Bitmap) error {
+	return v.useSpool(func(spool *spool) error {
+		deleted := subtractPieces(spool.held, kept)
+		if err := v.clearHeldPieces(deleted); err != nil {
 			return err
 		}
 		for _, piece := range deleted {
 			spool.releaseSlot(piece)
 		}
-		s.ioMutex.Lock() // keeps the archive from opening the spool again
-		defer s.ioMutex.Unlock()
-		return errors.Join(s.archive.unload(), spool.compactSlots())
+		return spool.compactSlots()
 	})
 }
 

@@ -87,8 +87,12 @@ func (s *Store) computeScanInterval(scanDuration time.Duration) time.Duration {
 }
 
 func (s *Store) scanOutput() error {
-	if err := s.version.checkPresent(); err != nil || s.pack == nil {
+	if err := s.version.checkPresent(); err != nil {
 		return err
+	}
+	if s.pack == nil {
+		s.purgeWithoutPack()
+		return nil
 	}
 	s.leftoverPaths = s.version.removeLeftovers()
 	isChanged, err := s.releaseOccupants()
@@ -263,7 +267,7 @@ func (s *Store) pauseUntilReloaded(ctx context.Context, cause error) {
 		}
 		s.publishStatus(ExplainNoSpace(errors.Join(cause, s.unloadStorage())))
 		s.announceWithdrawn(subtractPieces(s.accepted, s.held))
-		if errors.Is(s.status.Cause, ErrNoSpace) {
+		if s.purgeWithoutPack(); errors.Is(s.status.Cause, ErrNoSpace) {
 			s.removeFilesWithoutPack()
 		}
 		if !wait.Sleep(ctx, resumeInterval) {

@@ -118,7 +118,7 @@ func (s *Store) loadSelection() error {
 		s.pack.setPreference(index, preference)
 	}
 	s.selection.Store(selection)
-	s.isRemovalDue = true
+	s.isRemovalDue, s.copyPaths = true, nil
 	return nil
 }
 

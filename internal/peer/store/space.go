@@ -95,7 +95,7 @@ func (s *Store) measureOccupiedSpace() (total int64, err error) {
 	return total, nil
 }
 
-// recoverSpace frees the space whose lack was cause, if retained files have enough.
+// recoverSpace frees the space whose lack was cause, if reclaimable files have enough.
 func (s *Store) recoverSpace(cause error) error {
 	requiredBytes := s.requiredSpace
 	if shortage, ok := errors.AsType[*SpaceError](cause); ok {
@@ -107,16 +107,14 @@ func (s *Store) recoverSpace(cause error) error {
 	return s.version.reclaimSpace(max(requiredBytes, minSpaceReserve))
 }
 
-// checkSpace counts the space of retained files as free.
+// checkSpace counts the space of reclaimable files as free.
 func (s *Store) checkSpace(requiredBytes int64) error {
 	err := s.version.checkFreeSpace(requiredBytes)
 	shortage, ok := errors.AsType[*SpaceError](err)
 	if !ok {
 		return err
 	}
-	for _, version := range s.superseded {
-		shortage.AvailableBytes += version.measureRetainedSpace()
-	}
+	shortage.AvailableBytes += s.version.measureFiles(s.version.listReclaimableFiles())
 	if shortage.AvailableBytes >= requiredBytes {
 		return nil
 	}

@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"math"
 	"time"
 
 	"pollen/internal/platform/disk"
@@ -56,9 +55,11 @@ type Status struct {
 	// caller must not modify them.
 	RecentFiles []string
 	// TakenDownCount counts those of SkippedFileCount that the operator has taken down. TakedownsID is
-	// that of the last Takedowns whose files are all deleted, or has every bit set before the first file table.
+	// that of the last Takedowns whose files are all deleted, or zero.
 	TakenDownCount int
 	TakedownsID    uint64
+	// TakenDownCopies are the first paths that have taken-down contents which the store may not or cannot delete.
+	TakenDownCopies []string
 	// LastReceipt is when a piece from the network was last committed, and ReceiptInterval the time before that.
 	LastReceipt     time.Time
 	ReceiptInterval time.Duration
@@ -86,21 +87,19 @@ func (s *Store) computeStatus(cause error) Status {
 	status := s.Status()
 	status.State, status.Cause = Downloading, cause
 	status.Fingerprint, status.layout = "", nil
+	status.TakedownsID, status.TakenDownCopies = s.takedownsID, s.copyPaths[:min(len(s.copyPaths), maxRecentFiles)]
 	switch {
 	case cause != nil:
 		status.State = Paused
 		return status
 	case s.pack == nil:
 		status.RecentFiles, status.SkippedFileCount, status.CarriedSkippedBytes = nil, s.inherited.SkippedFileCount, s.inherited.SkippedBytes
-		if len(s.superseded) == 0 {
-			status.TakedownsID = math.MaxUint64
-		}
 	default:
 		status.RecentFiles, status.CarriedSkippedBytes, status.Correction = s.pack.recentFiles, 0, s.pack.changes.Correction
 		status.LockedFiles, status.EditedFiles = s.pack.listBlockingFiles(s.leftoverPaths)
-		status.TakenDownCount, status.TakedownsID = s.Selection().takenDownCount, s.takedownsID
+		status.TakenDownCount = s.Selection().takenDownCount
 		status.EmbargoedFileCount, status.UnlockingFileCount = s.pack.countEncryptedFiles()
-		if s.pack.complete {
+		if s.pack.complete && status.TakenDownCount == 0 {
 			status.State, status.layout, status.SkippedFileCount = Complete, s.pack.layout, 0
 			status.Fingerprint = s.pack.computeFingerprint(func(fileIndex int) disk.Info { return s.pack.files[fileIndex].info })
 		} else {

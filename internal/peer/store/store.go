@@ -146,22 +146,27 @@ type Store struct {
 	status           Status
 
 	// Owned by Run.
-	removalInputs    selectionInputs // of the last removeFilesWithoutPack
-	selectionInputs  selectionInputs
-	appliedKeys      *[]embargo.Key
-	inherited        Progress       // of the previous version
-	patchContents    map[int][]byte // during ApplyPatch
-	takedownsID      uint64         // see Status
-	isRemovalDue     bool           // after a scan or a change of the selection
-	superseded       []*version     // oldest first
-	lastCommit       time.Time
-	requiredSpace    int64      // bytes, as of the last checkRequiredSpace
-	shortage         error      // set while requiredSpace is not available
-	removedSelection *Selection // the last one whose removed files were all trimmed
-	trimmedOwedCount int        // pieces of retained files that were owed at trimmedSelection
-	trimmedSelection *Selection // the last one that was applied to retained files
-	leftoverPaths    []string   // of the last removeLeftovers
-	scrubIndex       int        // of the next piece
+	removalInputs     selectionInputs // of the last removeFilesWithoutPack
+	selectionInputs   selectionInputs
+	appliedKeys       *[]embargo.Key
+	inherited         Progress       // of the previous version
+	patchContents     map[int][]byte // during ApplyPatch
+	takedownsID       uint64         // see Status
+	copies            CopyFinder
+	copyPaths         []string    // see Status.TakenDownCopies
+	searchedSelection *Selection  // the one whose takedowns copies has
+	purgedInputs      purgeInputs // of the last runPurge that succeeded
+	lastFailedPurge   time.Time
+	isRemovalDue      bool       // after a scan or a change of the selection
+	superseded        []*version // oldest first
+	lastCommit        time.Time
+	requiredSpace     int64      // bytes, as of the last checkRequiredSpace
+	shortage          error      // set while requiredSpace is not available
+	removedSelection  *Selection // the last one whose removed files were all trimmed
+	trimmedOwedCount  int        // pieces of retained files that were owed at trimmedSelection
+	trimmedSelection  *Selection // the last one that was applied to retained files
+	leftoverPaths     []string   // of the last removeLeftovers
+	scrubIndex        int        // of the next piece
 }
 
 // Open loads the store, reading no piece that was committed to a pack file.
@@ -179,7 +184,7 @@ func newStore(config Config) *Store {
 		config.ApplyChange = func(change func()) { change() }
 	}
 	if config.FindOwedPieces == nil {
-		config.FindOwedPieces = func(header manifest.Header) (*bitmap.Bitmap, bool) { return bitmap.New(header.PieceCount()), false }
+		config.FindOwedPieces = findNoOwedPieces
 	}
 	if config.OnRestored == nil {
 		config.OnRestored = config.OnHeld

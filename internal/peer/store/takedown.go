@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -13,9 +12,10 @@ import (
 )
 
 const (
-	takedownsFileName    = "takedowns.json"
-	takedownsFormat      = 1
-	maxTakedownsFileSize = 1 << 20
+	takedownsFileName        = "takedowns.json"
+	takedownVersionsFileName = "takedown-versions.json"
+	takedownsFormat          = 1
+	maxTakedownsFileSize     = 1 << 20
 )
 
 // Takedowns lists the contents that the operator has taken down. They have PreferRemove in every
@@ -29,6 +29,19 @@ type Takedowns struct {
 type takedownsFile struct {
 	Format int `json:"format"`
 	Takedowns
+}
+
+type takedownVersionsFile struct {
+	Format   int               `json:"format"`
+	Versions map[string]uint64 `json:"versions"` // by pack name
+}
+
+// Covers reports whether Digests, which must be ascending, has all of digests.
+func (t Takedowns) Covers(digests []manifest.Digest) bool {
+	return !slices.ContainsFunc(digests, func(digest manifest.Digest) bool {
+		_, isListed := slices.BinarySearch(t.Digests, digest)
+		return !isListed
+	})
 }
 
 // contains requires ascending Digests.
@@ -50,68 +63,70 @@ func (l location) readTakedowns() Takedowns {
 	return file.Takedowns
 }
 
+// PrepareTakedowns returns the argument of SetTakedowns for digests. Its ID is new unless those are
+// the stored ones. If any of them is new, it first stores packVersions, the published version of
+// each pack by name, so that selectTakenDownFiles applies to the earlier ones.
+func PrepareTakedowns(fileSystem disk.FS, stateDirectory string, digests []manifest.Digest, packVersions map[string]uint64) (Takedowns, error) {
+	root := location{FS: fileSystem, stateDirectory: stateDirectory}
+	stored := root.readTakedowns()
+	next := Takedowns{stored.ID + 1, sortUnique(slices.Clone(digests))}
+	if len(digests) > 0 && (!stored.Covers(digests) || root.readTakedownVersions() == nil) {
+		return next, root.writeStateJSON(takedownVersionsFileName, takedownVersionsFile{takedownsFormat, packVersions})
+	}
+	if slices.Equal(stored.Digests, next.Digests) {
+		return stored, nil
+	}
+	return next, nil
+}
+
+// readTakedownVersions returns nil if the file is absent or damaged. PrepareTakedowns then writes it again.
+func (l location) readTakedownVersions() map[string]uint64 {
+	var file takedownVersionsFile
+	data, _ := disk.ReadFile(l, filepath.Join(l.stateDirectory, takedownVersionsFileName), maxTakedownsFileSize)
+	if json.Unmarshal(data, &file) != nil || file.Format != takedownsFormat {
+		return nil
+	}
+	return file.Versions
+}
+
+func (l location) writeStateJSON(name string, value any) error {
+	data, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return WriteWithReserve(l, l.stateDirectory, func() error { return disk.ReplaceFile(l, filepath.Join(l.stateDirectory, name), data, 0o600) })
+}
+
 // SetTakedowns durably replaces the takedowns, which an open Store applies within seconds. It
 // applies them itself to the packs that SetActivePacks has left out, so it must not run during MoveOutput. recorder may be nil.
 func SetTakedowns(fileSystem disk.FS, stateDirectory string, takedowns Takedowns, recorder *trace.Recorder) error {
-	root, locationErr := readLocation(fileSystem, stateDirectory)
+	root := location{FS: fileSystem, stateDirectory: stateDirectory}
 	takedowns.Digests = sortUnique(slices.Clone(takedowns.Digests))
 	if stored := root.readTakedowns(); stored.ID != takedowns.ID || !slices.Equal(stored.Digests, takedowns.Digests) {
-		data, err := json.Marshal(takedownsFile{takedownsFormat, takedowns})
-		if err == nil {
-			err = WriteWithReserve(root, stateDirectory, func() error { return disk.ReplaceFile(root, root.getTakedownsPath(), data, 0o600) })
-		}
-		if err != nil {
+		if err := root.writeStateJSON(takedownsFileName, takedownsFile{takedownsFormat, takedowns}); err != nil {
 			return fmt.Errorf("save the takedowns: %w", err)
 		}
 	}
-	if len(takedowns.Digests) == 0 || locationErr != nil {
-		return ignoreNotExist(locationErr)
-	}
-	if isMoving, err := root.isRegularFile(root.getMoveFilePath()); isMoving || err != nil {
-		return errors.Join(err, errors.New("the files are spread over several output directories"))
-	}
-	versions, err := root.listAllVersions()
-	if locked := root.removeLeftovers(); len(locked) > 0 {
-		err = errors.Join(err, fmt.Errorf("%q cannot be deleted", locked[0]))
-	}
-	for _, version := range versions {
-		if version.isInactive() {
-			err = errors.Join(err, version.deleteTakenDownFiles(takedowns, recorder))
-		}
-	}
-	return err
+	return purgeClosedPacks(fileSystem, stateDirectory, location.isInactive, findNoOwedPieces, recorder)
 }
 
-// deleteTakenDownFiles applies takedowns to a version that no Store has open.
-func (v *version) deleteTakenDownFiles(takedowns Takedowns, recorder *trace.Recorder) error {
-	layouts, err := readLayouts([]*version{v})
-	if err := errors.Join(err, v.recognizeOutput()); err != nil || len(layouts) == 0 {
-		return err
+// selectTakenDownFiles returns the indexes of the files of l that takedowns delete. newest is the
+// pack's newest version with a file table.
+//
+// The operator cannot name the contents of a table without digests, or of a version that it has
+// lost. A version that was already replaced when a takedown arrived therefore retains only what newest has.
+func (l *layout) selectTakenDownFiles(takedowns Takedowns, newest *layout) (files []int) {
+	isOutdated := len(takedowns.Digests) > 0 && l.isRetired() && l.header.Version < l.readTakedownVersions()[l.packName]
+	isPublished := map[manifest.Digest]bool{}
+	for _, file := range newest.table.Files {
+		isPublished[file.Digest] = isOutdated && file.Digest != 0
 	}
-	isTakenDown := func(index int) bool { return takedowns.contains(layouts[0].table.Files[index]) }
-	return errors.Join(layouts[0].deleteFiles(isTakenDown, recorder), layouts[0].disownDeletedFiles(isTakenDown))
-}
-
-// disownDeletedFiles makes a later file at the final path of a selected one the member's own. It
-// replaces the record, so no Store may have the version open.
-func (l *layout) disownDeletedFiles(isSelected func(fileIndex int) bool) error {
-	stored, isFound, err := l.readRecord()
-	if !isFound {
-		return err
-	}
-	isChanged := false
-	for index := range l.table.Files {
-		if !isSelected(index) {
-			continue
-		}
-		if exists, err := l.isRegularFile(l.getFinalPath(index)); err == nil && !exists {
-			isChanged = stored.owned.Clear(index) || isChanged
+	for index, file := range l.table.Files {
+		if takedowns.contains(file) || isOutdated && !isPublished[file.Digest] {
+			files = append(files, index)
 		}
 	}
-	if !isChanged {
-		return nil
-	}
-	return l.createRecord(stored)
+	return files
 }
 
 // appendTakedownRules appends a rule for each file that is taken down.
@@ -133,4 +148,55 @@ func (p *pack) hasPendingTakedown(takedowns Takedowns) bool {
 		}
 	}
 	return p.hasLockedOccupant()
+}
+
+// confirmTakedowns sets takedownsID once no file of selection's takedowns is left. It must follow their removal.
+func (s *Store) confirmTakedowns(selection *Selection) error {
+	if len(selection.takedowns.Digests) == 0 || s.trimmedSelection != selection || s.pack.hasPendingTakedown(selection.takedowns) {
+		return nil
+	}
+	copyPaths := s.copies.listCopies(s.pack.isAccountedFor)
+	if s.version.removeOrphanedFiles() != nil {
+		return nil // The next scan repeats it.
+	}
+	if err := s.version.checkPresent(); err != nil { // The files of an unplugged drive are missing, but not deleted.
+		return err
+	}
+	s.purgedInputs = purgeInputs{selection.takedowns.ID, true}
+	if s.takedownsID, s.copyPaths = selection.takedowns.ID, copyPaths; len(copyPaths) > 0 {
+		s.takedownsID = 0
+	}
+	return nil
+}
+
+// deleteUnownedCopies deletes the files that would have been imported, had they not been taken down.
+func (s *Store) deleteUnownedCopies(selection *Selection) error {
+	if len(selection.takedowns.Digests) == 0 {
+		return nil
+	}
+	if s.searchedSelection != selection {
+		layouts, err := readLayouts(s.superseded)
+		if err != nil {
+			return err
+		}
+		s.copies.setCandidates(append(layouts, s.pack.layout), selection.takedowns)
+		s.searchedSelection = selection
+	}
+	_ = s.copies.deleteCopies(s.pack.isFinalizedAt) // confirmTakedowns names a copy that remains.
+	return nil
+}
+
+func (p *pack) isFinalizedAt(tablePath string) bool {
+	index, exists := p.findFile(tablePath)
+	return exists && p.files[index].isFinalized()
+}
+
+// isAccountedFor reports whether the file at tablePath is known to be the pack's current one, or an edit.
+func (p *pack) isAccountedFor(tablePath string) bool {
+	index, exists := p.findFile(tablePath)
+	if !exists || !p.files[index].isFinalized() {
+		return false
+	}
+	info, _ := p.Lstat(p.getFinalPath(index)) // zero after an error
+	return p.files[index].getState() == stateFinished || info == p.files[index].editInfo
 }

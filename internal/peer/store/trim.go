@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"os"
 
 	"pollen/internal/platform/disk"
@@ -34,7 +35,10 @@ func (l *layout) trimFile(path string, fileIndex int, kept *bitmap.Bitmap) error
 	if err := l.SyncDirectory(l.partialDirectory); err != nil {
 		return err
 	}
-	return l.Remove(path)
+	if err = l.Remove(path); disk.IsInaccessible(err) { // The file stays, so it must not seem to be displaced.
+		return cmp.Or(l.removeFiles(l.partialDirectory, []string{l.getPartialPath(fileIndex)}), err)
+	}
+	return err
 }
 
 func (l *layout) readRanges(path string, fileIndex int, pieces *bitmap.Bitmap) (ranges []fileRange, err error) {

@@ -1,0 +1,251 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/manifest"
+)
+
+// A purge applies the takedowns to a pack that is not loaded: it is paused or inactive, or lacks its
+// file table. It recognizes finished files by their contents, and keeps only shared and owed pieces.
+
+// purgeRetryInterval separates the attempts of a Store to delete a file that is locked.
+const purgeRetryInterval = 10 * time.Second
+
+// purgeInputs identifies a purge that need not be repeated.
+type purgeInputs struct {
+	takedownsID uint64
+	hasTable    bool
+}
+
+// purge is one run for one pack.
+type purge struct {
+	takedowns Takedowns
+	versions  []*version // oldest first
+	owed      map[*version]*bitmap.Bitmap
+	copies    *CopyFinder
+	recorder  *trace.Recorder
+}
+
+func findNoOwedPieces(header manifest.Header) (*bitmap.Bitmap, bool) {
+	return bitmap.New(header.PieceCount()), false
+}
+
+// PurgePack applies the stored takedowns to a pack whose Store cannot be opened. It must not run
+// during MoveOutput. recorder may be nil.
+func PurgePack(fileSystem disk.FS, stateDirectory, packName string, findOwed OwedPieceFinder, recorder *trace.Recorder) error {
+	return purgeClosedPacks(fileSystem, stateDirectory, func(pack location) bool { return pack.packName == packName }, findOwed, recorder)
+}
+
+func purgeClosedPacks(fileSystem disk.FS, stateDirectory string, isSelected func(pack location) bool, findOwed OwedPieceFinder, recorder *trace.Recorder) error {
+	root, err := readLocation(fileSystem, stateDirectory)
+	takedowns := root.readTakedowns()
+	if err != nil || len(takedowns.Digests) == 0 {
+		return ignoreNotExist(err)
+	}
+	if isMoving, err := root.isRegularFile(root.getMoveFilePath()); isMoving || err != nil {
+		return errors.Join(err, errors.New("the files are spread over several output directories"))
+	}
+	packs, err := root.listPacks()
+	if locked := root.removeLeftovers(); len(locked) > 0 {
+		err = errors.Join(err, errors.New(locked[0]+" cannot be deleted"))
+	}
+	for _, pack := range slices.DeleteFunc(packs, func(pack location) bool { return !isSelected(pack) }) {
+		versions, listErr := pack.listVersions()
+		if err = errors.Join(err, listErr); len(versions) > 0 {
+			err = errors.Join(err, newPurge(takedowns, versions, findOwed, new(CopyFinder), recorder).deleteFiles())
+		}
+	}
+	return err
+}
+
+func newPurge(takedowns Takedowns, versions []*version, findOwed OwedPieceFinder, copies *CopyFinder, recorder *trace.Recorder) purge {
+	p := purge{takedowns, versions, map[*version]*bitmap.Bitmap{}, copies, recorder}
+	for _, stored := range versions {
+		p.owed[stored], _ = findOwed(stored.header)
+	}
+	return p
+}
+
+// deleteFiles requires at least one version.
+func (p purge) deleteFiles() error {
+	pack := p.versions[0].location
+	layouts, err := readLayouts(p.versions)
+	if err := errors.Join(err, pack.recognizeOutput()); err != nil {
+		return err
+	}
+	selected := map[*layout][]int{}
+	for _, stored := range layouts { // First, because an owed piece may be in the files of another version.
+		if spoolErr := stored.spoolPieces(slices.Collect(p.owed[stored.version].All()), layouts...); !disk.IsFull(spoolErr) {
+			err = errors.Join(err, spoolErr)
+		}
+	}
+	for _, stored := range layouts {
+		selected[stored] = stored.selectTakenDownFiles(p.takedowns, layouts[len(layouts)-1])
+		err = errors.Join(err, p.releasePieces(stored, selected[stored]))
+	}
+	if err != nil {
+		return err
+	}
+	p.copies.setCandidates(layouts, p.takedowns)
+	err = errors.Join(p.copies.deleteCopies(excludeNoPath), pack.removeOrphanedFiles())
+	for _, stored := range layouts {
+		err = errors.Join(err, p.trimPartialFiles(stored, selected[stored]), stored.disownDeletedFiles(selected[stored]))
+	}
+	for _, stored := range p.versions { // Without a table, any piece may be taken down.
+		if !slices.ContainsFunc(layouts, func(other *layout) bool { return other.version == stored }) {
+			err = errors.Join(err, stored.trimSpool(p.owed[stored]), stored.removeFiles(stored.partialDirectory, stored.listEntryPaths(stored.partialDirectory)))
+		}
+	}
+	return errors.Join(err, pack.recognizeOutput())
+}
+
+// releasePieces durably withdraws the pieces of files, except the shared and owed ones. It spools
+// those of the files at final paths, or withdraws them too on a full disk.
+func (p purge) releasePieces(l *layout, files []int) error {
+	stored, _, err := l.decodeRecordFile()
+	if ignoreNotExist(err) != nil {
+		return err
+	}
+	isRetired, kept := l.isRetired(), p.owed[l.version]
+	if !isRetired {
+		exclusive := l.findExclusivePieces(func(index int) bool {
+			_, isSelected := slices.BinarySearch(files, index)
+			return isSelected
+		})
+		kept = bitmap.NewFull(kept.Len()).Difference(exclusive).Union(kept)
+	}
+	var released, spooled []int
+	for _, index := range files {
+		isPartial, _ := l.isRegularFile(l.getPartialPath(index)) // An error recurs in trimPartialFiles.
+		for _, piece := range l.appendPieces(nil, index) {
+			if stored.held.Has(piece) && !kept.Has(piece) {
+				released = append(released, piece)
+			} else if stored.held.Has(piece) && !isPartial {
+				spooled = append(spooled, piece)
+			}
+		}
+	}
+	if err := l.spoolPieces(sortUnique(slices.Clone(spooled))); err != nil && !disk.IsFull(err) {
+		return err
+	}
+	err = l.useSpool(func(opened *spool) error {
+		spooled = slices.DeleteFunc(spooled, opened.held.Has)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	released = sortUnique(append(released, spooled...))
+	for _, piece := range released {
+		if !isRetired {
+			l.traceRemoval(p.recorder, piece)
+		}
+	}
+	return errors.Join(l.clearHeldPieces(released), l.trimSpool(kept))
+}
+
+// trimPartialFiles durably reduces the partial files of files to their held pieces.
+func (p purge) trimPartialFiles(l *layout, files []int) error {
+	stored, _, err := l.decodeRecordFile()
+	if err = ignoreNotExist(err); err != nil || len(files) == 0 {
+		return err
+	}
+	for _, index := range files {
+		trimErr := l.trimFile(l.getPartialPath(index), index, stored.held)
+		if exists, _ := l.isRegularFile(l.getPartialPath(index)); disk.IsFull(trimErr) && !exists && !l.isRetired() {
+			l.traceDeletion(p.recorder, index, stored.held)
+		}
+		err = errors.Join(err, trimErr)
+	}
+	return errors.Join(err, l.removeFiles(l.partialDirectory, []string{l.getCopyPath()}))
+}
+
+// disownDeletedFiles makes a later file at the final path of one of files the member's own. It
+// replaces the record, so the version must not be loaded.
+func (l *layout) disownDeletedFiles(files []int) error {
+	stored, isFound, err := l.readRecord()
+	if !isFound || l.isRetired() {
+		return err
+	}
+	isChanged, metadata := false, l.readMetadata()
+	for _, index := range files {
+		if exists, err := l.isRegularFile(l.getFinalPath(index)); err != nil || exists {
+			continue
+		}
+		if isChanged = stored.owned.Clear(index) || isChanged; metadata[index].Size != removedSize {
+			_ = l.storeMetadata(index, verifiedMetadata{Size: removedSize}) // A full disk must not stop the purge.
+		}
+	}
+	if !isChanged {
+		return nil
+	}
+	return WriteWithReserve(l, l.stateDirectory, func() error { return l.createRecord(stored) })
+}
+
+// purgeWithoutPack applies the takedowns while the store is paused or lacks the file table, and
+// sets takedownsID if that shows that no file is left.
+func (s *Store) purgeWithoutPack() {
+	takedowns := s.version.readTakedowns()
+	if len(takedowns.Digests) == 0 {
+		s.copyPaths = nil
+		return
+	}
+	_, err := s.version.readLayout()
+	inputs := purgeInputs{takedowns.ID, err == nil}
+	if inputs != s.purgedInputs && !s.runPurge(takedowns, inputs) {
+		return
+	}
+	copyPaths := s.copies.listCopies(excludeNoPath)
+	isMigrating := slices.ContainsFunc(s.superseded, func(older *version) bool { return !older.isRetired() })
+	isUnknown := isMigrating || !inputs.hasTable && s.mayHaveUnlistedFiles()
+	if s.version.findOutput() != nil {
+		return
+	}
+	if s.takedownsID, s.copyPaths = takedowns.ID, copyPaths; isUnknown || len(copyPaths) > 0 {
+		s.takedownsID = 0
+	}
+}
+
+func (s *Store) runPurge(takedowns Takedowns, inputs purgeInputs) (isFinished bool) {
+	if time.Since(s.lastFailedPurge) < purgeRetryInterval || s.version.checkPresent() != nil {
+		return false
+	}
+	versions := slices.Clone(s.superseded)
+	if inputs.hasTable {
+		versions = append(versions, s.version)
+	}
+	s.copies.candidates, s.searchedSelection = nil, nil
+	err := s.version.removeOrphanedFiles()
+	if len(versions) > 0 {
+		planned := newPurge(takedowns, versions, s.config.FindOwedPieces, &s.copies, s.config.Trace)
+		s.ioMutex.Lock() // keeps the archive from opening a spool
+		err = errors.Join(s.archive.unload(), planned.deleteFiles())
+		s.ioMutex.Unlock()
+	}
+	if err != nil {
+		s.lastFailedPurge = time.Now()
+		return false
+	}
+	s.purgedInputs = inputs
+	return true
+}
+
+// mayHaveUnlistedFiles reports whether a store without a file table may have contents of the pack.
+func (s *Store) mayHaveUnlistedFiles() bool {
+	v := s.version
+	names, err := v.ListDirectory(v.getOutputPath(v.packName))
+	if packs, _ := v.listPacks(); v.packName == "" {
+		names = slices.DeleteFunc(names, func(name string) bool {
+			return name == DefaultStateName || slices.ContainsFunc(packs, func(pack location) bool { return pack.packName == name })
+		})
+	}
+	held := s.Held()
+	return len(s.superseded)+len(names)+len(v.listEntryPaths(v.partialDirectory)) > 0 || ignoreNotExist(err) != nil ||
+		held.Count() > held.CountRange(0, v.header.TablePieceCount())
+}

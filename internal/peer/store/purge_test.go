@@ -1,0 +1,237 @@
+package store
+
+import (
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/manifest"
+)
+
+func (p *testPack) getDigest(tablePath string) manifest.Digest {
+	index, _ := p.Table().FindPath(tablePath)
+	return p.Table().Files[index].Digest
+}
+
+// takeDown stores a takedown of digest as a peer does when m.source is published.
+func (m *member) takeDown(digest manifest.Digest) {
+	m.t.Helper()
+	versions := map[string]uint64{m.settings.PackName: m.source.header.Version}
+	takedowns, err := PrepareTakedowns(m.settings.FS(), m.settings.StateDirectory, []manifest.Digest{digest}, versions)
+	requireSuccess(m.t, errors.Join(err, SetTakedowns(m.settings.FS(), m.settings.StateDirectory, takedowns, nil)))
+}
+
+// findFilm returns a file of m with the middle of the film of generateFiles, or "".
+func (m *member) findFilm() string {
+	return findBytes(m.settings.FS(), filepath.Dir(m.settings.OutputDirectory), generateFiles()[filmPath][5000:5100])
+}
+
+func (m *member) expectTakedown(isDeleted, isConfirmed bool) {
+	m.t.Helper()
+	if found, status := m.findFilm(), m.Status(); (found == "") != isDeleted || (status.TakedownsID != 0) != isConfirmed {
+		m.t.Fatalf("the film is in %q with status %+v, expected deleted: %v, confirmed: %v", found, status, isDeleted, isConfirmed)
+	}
+}
+
+func TestTakedownDeletesAFileThatWasNeverImported(t *testing.T) {
+	m := newMember(t, disktest.New(), publishDefaultPack(t))
+	m.reopenStore()
+	m.loseState()
+	m.reopenStore()
+	m.takeDown(m.source.getDigest(filmPath))
+	requireSuccess(t, m.Flush())
+	m.expectTakedown(false, false)
+	m.fetchSelection()
+	m.expectTakedown(true, true)
+	m.expectAllFilesExcept(filmPath)
+}
+
+func TestOwnCopyAtAPathOfThePackStaysAndWithholdsTheConfirmation(t *testing.T) {
+	original := publishDefaultPack(t)
+	for _, next := range []*testPack{original, original.publishChange(t, "added", []byte("added")), original.publishChange(t, filmPath, nil)} {
+		m := newCompleteMember(t, disktest.New(), original)
+		m.takeDown(original.getDigest(filmPath))
+		requireSuccess(t, m.Flush())
+		m.expectTakedown(true, true)
+		m.saveFile(filmPath, original.files[filmPath])
+		m.switchVersion(next)
+		m.fetchSelection()
+		m.expectTakedown(false, false)
+		if actual := m.Status().TakenDownCopies; !slices.Equal(actual, []string{filmPath}) {
+			t.Errorf("copies: actual %q, expected %q", actual, filmPath)
+		}
+		requireSuccess(t, errors.Join(m.version.Remove(m.getPath(filmPath)), m.Flush()))
+		m.expectTakedown(true, true)
+	}
+}
+
+func TestTakedownFindsTheFileOfAnInactivePackAfterACopyByHand(t *testing.T) {
+	m := newMember(t, disk.OS{}, publishDefaultPack(t))
+	m.settings.PackName = "jury"
+	m.reopenStore()
+	m.fetchSelection()
+	requireSuccess(t, os.Remove(m.version.getStatePath(metadataFileName)))
+	m.moveByCopying()
+	_, prepareErr := prepareLocation(disk.OS{}, m.settings.StateDirectory, m.settings.OutputDirectory)
+	_, err := SetActivePacks(disk.OS{}, m.settings.StateDirectory, nil)
+	requireSuccess(t, errors.Join(prepareErr, err))
+	m.takeDown(m.source.getDigest(filmPath))
+	if found := m.findFilm(); found != "" {
+		t.Fatalf("the film is in %q, expected it nowhere", found)
+	}
+	ownPath := path.Join("jury", filmPath)
+	m.saveFile(ownPath, m.source.files[filmPath])
+	m.takeDown(m.source.getDigest(filmPath))
+	if actual, err := new(CopyFinder).FindInactiveCopies(disk.OS{}, m.settings.StateDirectory); err != nil || !slices.Equal(actual, []string{ownPath}) {
+		t.Errorf("copies: actual %q, %v, expected %q", actual, err, ownPath)
+	}
+}
+
+func TestUnreadableFileDoesNotEscapeATakedownAsAnEdit(t *testing.T) {
+	original, fileSystem := publishDefaultPack(t), disktest.New()
+	m := newCompleteMember(t, fileSystem, original)
+	m.overwriteFile(m.getPath(filmPath), 0, original.files[filmPath]) // only new timestamps
+	m.settings.FileSystem = unreadableFileDisk{fileSystem, m.getPath(filmPath)}
+	m.switchVersion(original.publishChange(t, filmPath, nil))
+	m.takeDown(original.getDigest(filmPath))
+	m.fetchSelection()
+	m.settings.FileSystem = fileSystem
+	m.expectTakedown(false, false)
+	m.reopenStore()
+	requireSuccess(t, m.Flush())
+	m.expectTakedown(true, true)
+}
+
+// unreadableFileDisk refuses to open the file at path, but can rename it.
+type unreadableFileDisk struct {
+	disk.FS
+	path string
+}
+
+func (d unreadableFileDisk) OpenFile(path string, flag int, permissions os.FileMode) (disk.File, error) {
+	if _, err := d.Lstat(path); err == nil && path == d.path {
+		return nil, os.ErrPermission
+	}
+	return d.FS.OpenFile(path, flag, permissions)
+}
+
+func TestPausedStoreAppliesATakedown(t *testing.T) {
+	original := publishDefaultPack(t)
+	correction := original.publishChange(t, "notes", []byte("notes"))
+	synctest.Test(t, func(t *testing.T) {
+		m := newCompleteMember(t, disktest.New(), original)
+		m.saveFile("notes", []byte("the member's own notes"))
+		m.switchVersion(correction)
+		defer m.startRun()()
+		for piece := range correction.header.TablePieceCount() {
+			requireSuccess(t, m.writePiece(piece))
+		}
+		time.Sleep(time.Minute)
+		m.expectState(Paused)
+		m.takeDown(original.getDigest(filmPath))
+		time.Sleep(time.Minute)
+		m.expectState(Paused)
+		m.expectTakedown(true, true)
+	})
+}
+
+func TestTakedownNeedsNoFileTableOfACorrectionAndKeepsSharedAndOwedPieces(t *testing.T) {
+	original := publishDefaultPack(t)
+	correction, prepared := original.publishChange(t, "zz", []byte("added")), disktest.New()
+	first, last := newCompleteMember(t, prepared, original).getFilmPieces()
+	for writeNumber, hasCrashed := 1, true; hasCrashed; writeNumber++ {
+		fileSystem := prepared.Clone()
+		m := newMember(t, fileSystem, correction)
+		m.settings.FindOwedPieces = func(header manifest.Header) (*bitmap.Bitmap, bool) {
+			owed := bitmap.New(header.PieceCount())
+			if header.Root == original.header.Root {
+				owed.Set(first + 1)
+			}
+			return owed, false
+		}
+		m.reopenStore()
+		m.takeDown(original.getDigest(filmPath))
+		fileSystem.CrashAt(writeNumber)
+		_ = m.Flush() // A purge reports no error, and is repeated.
+		_, err := fileSystem.Lstat(m.settings.StateDirectory)
+		hasCrashed = errors.Is(err, disktest.ErrCrashed)
+		fileSystem.LosePower(rand.New(rand.NewPCG(uint64(writeNumber), 0)))
+		m.reopenStore()
+		requireSuccess(t, m.Flush())
+		m.expectTakedown(true, false)
+		requireSuccess(t, m.checkSupersededPieces(original, []int{first, first + 1, last}))
+		m.fetchSelection()
+		m.expectTakedown(true, true)
+		m.expectAllFilesExcept(filmPath)
+	}
+}
+
+func TestPackThatCannotBeOpenedIsPurged(t *testing.T) {
+	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
+	m.closeStore()
+	m.takeDown(m.source.getDigest(filmPath))
+	requireSuccess(t, PurgePack(m.settings.FS(), m.settings.StateDirectory, "", findNoOwedPieces, nil))
+	m.expectTakedown(true, false)
+	m.reopenStore()
+	if count := m.fetchSelection(); count != 0 {
+		t.Errorf("fetched %d pieces, expected none", count)
+	}
+	m.expectAllFilesExcept(filmPath)
+}
+
+func TestLockedTakenDownFileKeepsThePackFromBeingComplete(t *testing.T) {
+	fileSystem := disktest.New()
+	m := newCompleteMember(t, fileSystem, publishDefaultPack(t))
+	fileSystem.OpenElsewhere(m.getPath(filmPath), false)
+	m.takeDown(m.source.getDigest(filmPath))
+	requireSuccess(t, m.Flush())
+	m.expectState(Verifying)
+	m.expectTakedown(false, false)
+}
+
+func TestTakedownDeletesRetainedFilesThatItCannotName(t *testing.T) {
+	original := publishDefaultPack(t)
+	withdrawal := original.publishChange(t, filmPath, nil)
+	for _, first := range []*testPack{original, original.removeDigests(t)} {
+		m := newCompleteMember(t, disktest.New(), first)
+		m.source = withdrawal
+		m.takeDown(withdrawal.getDigest("a.srt"))
+		m.reopenStore()
+		m.fetchSelection()
+		m.expectTakedown(true, true)
+
+		t.Log("a file that is withdrawn after the takedown is retained")
+		m.switchVersion(withdrawal.publishChange(t, "z.mp4", nil))
+		m.takeDown(withdrawal.getDigest("a.srt"))
+		m.fetchSelection()
+		if findBytes(m.settings.FS(), m.settings.OutputDirectory, original.files["z.mp4"]) == "" {
+			t.Error("the withdrawn file is deleted, expected it to be retained")
+		}
+	}
+}
+
+func TestTakedownDeletesThePartialFilesOfALostState(t *testing.T) {
+	original := publishDefaultPack(t)
+	m := newMember(t, disktest.New(), original)
+	m.reopenStore()
+	requireSuccess(t, m.deliverPieces(0, 1, 2, 3, 4, 5, 6, 7, 8))
+	m.expectTakedown(false, false)
+	m.closeStore()
+	requireSuccess(t, m.version.Remove(filepath.Join(m.settings.StateDirectory, outputFileName)))
+	m.settings.StateDirectory += "-new"
+	m.switchVersion(original.publishChange(t, filmPath, nil))
+	m.takeDown(original.getDigest(filmPath))
+	m.fetchSelection()
+	if found := findBytes(m.settings.FS(), m.settings.OutputDirectory, original.files[filmPath][5000:5100]); found != "" || m.Status().TakedownsID == 0 {
+		t.Errorf("the film is in %q with status %+v, expected a true confirmation", found, m.Status())
+	}
+}

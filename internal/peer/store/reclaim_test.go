@@ -1,0 +1,86 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"testing"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/protocol/manifest"
+)
+
+func TestHiddenFilesOfAnyPackYieldTheirSpace(t *testing.T) {
+	const filmSize = 2 * minSpaceReserve
+	options := manifest.BuildOptions{PieceSize: manifest.MaxPieceSize}
+	hidden := publishPack(t, map[string][]byte{"a": generateBytes("a", 10), "old": generateBytes("old", filmSize)}, options)
+	withdrawal := hidden.publishChange(t, "old", nil)
+	added := publishPack(t, map[string][]byte{"new": generateBytes("new", filmSize-1)}, options)
+	for name, hideFiles := range map[string]func(*member){
+		"retained": func(m *member) {
+			m.switchVersion(withdrawal)
+			m.fetchSelection()
+		},
+		"inactive": func(m *member) {
+			_, err := SetActivePacks(m.settings.FS(), m.settings.StateDirectory, nil)
+			requireSuccess(t, err)
+		},
+		"lost state": func(m *member) {
+			requireSuccess(t, m.version.Remove(filepath.Join(m.settings.StateDirectory, outputFileName)))
+			m.settings.StateDirectory += "-new"
+			m.switchVersion(withdrawal)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMember(t, disktest.New(), hidden)
+			m.settings.PackName = "jury"
+			m.reopenStore()
+			for piece := range len(hidden.pieces) - 1 {
+				requireSuccess(t, m.deliverPieces(piece))
+			}
+			m.closeStore()
+			hideFiles(m)
+			m.limitFreeSpace(0)
+			m.settings.PackName = ""
+			m.switchVersion(added)
+			m.deliverTable()
+			m.expectState(Downloading)
+			m.completeDownload()
+			if freeBytes, _ := m.version.FreeSpace(m.settings.OutputDirectory); freeBytes < 0 {
+				t.Errorf("%d bytes are free, expected at least 0", freeBytes)
+			}
+		})
+	}
+}
+
+// protectedDirectoryDisk has read-only files in a read-only directory.
+type protectedDirectoryDisk struct {
+	disk.FS
+	directory string
+}
+
+func (d protectedDirectoryDisk) CountLinks(string) (int, error) { return 2, nil }
+
+func (d protectedDirectoryDisk) Remove(path string) error {
+	if filepath.Dir(path) == d.directory {
+		return fs.ErrPermission
+	}
+	return d.FS.Remove(path)
+}
+
+func TestFileThatCannotBeDeletedDelaysOnlyItself(t *testing.T) {
+	fileSystem := disktest.New()
+	m := newCompleteMember(t, fileSystem, publishDefaultPack(t))
+	m.settings.FileSystem = protectedDirectoryDisk{fileSystem, m.getPath("films")}
+	m.reopenStore()
+	m.applyPreference(PreferRemove, filmPath, "z.mp4")
+	m.expectOutput(changeFile(m.source.files, "z.mp4", nil))
+	if actual := m.Status().LockedFiles; len(actual) != 1 || actual[0] != filmPath {
+		t.Errorf("locked files: actual %q, expected %q", actual, filmPath)
+	}
+	m.settings.FileSystem = fileSystem
+	m.reopenStore()
+	requireSuccess(t, errors.Join(m.Flush(), m.Flush()))
+	m.expectAllFilesExcept(filmPath, "z.mp4")
+}
