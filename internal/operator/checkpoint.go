@@ -28,6 +28,7 @@ func (d *Directory) writeCheckpoint(signed *catalog.Catalog) error {
 	if err != nil {
 		return fmt.Errorf("encode checkpoint: %w", err)
 	}
+	defer disk.EmptyOnceReplaced(path)()
 	if err := disk.WriteFile(path, encoded, 0o600); err != nil {
 		return err
 	}

@@ -154,7 +154,11 @@ func (p *embargoPlan) applyTo(options manifest.BuildOptions) manifest.BuildOptio
 		}
 		if report.Header.Root != report.Previous.Root {
 			report.Escapes = p.listEscapes()
-			for _, planned := range p.newFiles {
+			for file, planned := range p.newFiles {
+				if planned != nil && planned.MayBeReleased && !planned.isReleased && !p.isInAnyPack[file.Digest.Conceal(planned.key)] {
+					return fmt.Errorf(`%q would join embargo %d, which was overdue at a recovery, so members may have its key; `+
+						`give the file an --embargo pattern of its own, or first end that embargo with "pollen release"`, file.Path, planned.number)
+				}
 				report.MayUseReleasedKey = report.MayUseReleasedKey || planned != nil && planned.isUnconfirmed
 			}
 		}

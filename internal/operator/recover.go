@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -49,8 +50,8 @@ func (d *Directory) checkCovered(own *catalog.Catalog) error {
 // checkpoint current, so a command that was interrupted after writing it is not lost.
 func (d *Directory) checkNewestLocked() error {
 	lastSigned, isCopy, err := d.readCheckpoint()
-	if errors.Is(err, fs.ErrNotExist) {
-		lastSigned, err = d.stored.Load(), nil
+	if errors.Is(err, fs.ErrNotExist) { // Every release that signs a History also writes a checkpoint.
+		lastSigned, isCopy, err = d.stored.Load(), d.stored.Load().History.Start > 0, nil
 	}
 	if err != nil {
 		return err
@@ -91,7 +92,7 @@ func (d *Directory) Recover(now time.Time, silentServers ...catalogsync.Server) 
 		}
 		for index, entry := range merged.Embargoes {
 			if (entry.IsDue(now) || len(silentServers) > 0) && !d.Catalogs.ReleasedKeys().Contains(entry.ID) {
-				merged.Embargoes[index].Time = 0
+				merged.Embargoes[index].Time, merged.Embargoes[index].MayBeReleased = 0, entry.MayBeReleased || entry.IsDue(now)
 			}
 		}
 		first, err := drawRangeStart(merged.ListMemberRanges())
@@ -100,8 +101,45 @@ func (d *Directory) Recover(now time.Time, silentServers ...catalogsync.Server) 
 		}
 		merged.LaterRanges = append(merged.LaterRanges, catalog.MemberRange{First: first})
 		merged.MinPackVersion = max(merged.MinPackVersion, uint64(now.UnixMilli()))
-		return d.writeCatalog(authority, merged)
+		_ = d.replanTakedowns(authority, &merged, now) // A damaged table or a limit must not block a recovery; the next change reports it.
+		for {
+			err := d.writeCatalog(authority, merged)
+			if !errors.Is(err, catalog.ErrTooLarge) || !cancelRepeatedTakedowns(merged.Takedowns, known[0]) && !emptyLargestGroup(merged.Groups) {
+				return err
+			}
+		}
 	})
+}
+
+// cancelRepeatedTakedowns cancels each of takedowns that lastSigned lacks, and has repeated with the same files
+// and time. It reports whether there was any.
+func cancelRepeatedTakedowns(takedowns []catalog.Takedown, lastSigned *catalog.Catalog) (isChanged bool) {
+	isKnown := func(takedown catalog.Takedown) bool {
+		return slices.ContainsFunc(lastSigned.Takedowns, func(other catalog.Takedown) bool { return other.ID == takedown.ID })
+	}
+	for index, missed := range takedowns {
+		isRepetition := func(other catalog.Takedown) bool {
+			return isKnown(other) && other.Time == missed.Time && slices.Equal(other.Digests, missed.Digests)
+		}
+		if len(missed.Digests) > 0 && !isKnown(missed) && slices.ContainsFunc(takedowns, isRepetition) {
+			takedowns[index], isChanged = catalog.Takedown{ID: missed.ID}, true
+		}
+	}
+	return isChanged
+}
+
+// emptyLargestGroup makes room in a merged catalog without giving anybody more. It reports false if no group has a member.
+func emptyLargestGroup(groups map[string]catalog.MemberSet) bool {
+	largest := ""
+	for _, name := range slices.Sorted(maps.Keys(groups)) {
+		if len(groups[name]) > len(groups[largest]) {
+			largest = name
+		}
+	}
+	if largest != "" {
+		groups[largest] = nil
+	}
+	return largest != ""
 }
 
 // checkSettingsKept returns an error unless pollen.toml has each setting whose last change is in another of

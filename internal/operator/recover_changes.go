@@ -12,11 +12,18 @@ import (
 )
 
 // ListRecoveryChanges returns a sentence for each number, release time, cancellation, audience and group in
-// which the catalog that Recover has signed differs from one of known.
+// which the catalog that Recover has signed differs from one of known, and for each scheduled takedown whose paths are lost.
 func (d *Directory) ListRecoveryChanges(known []*catalog.Catalog) (changes []string) {
 	current := d.Catalog()
 	for _, former := range known {
 		changes = slices.Concat(changes, d.listEmbargoChanges(former), listTakedownChanges(current, former), listAudienceChanges(current, former))
+	}
+	paths, _ := d.LoadTakedownPaths() // Those of a damaged table count as lost.
+	for index, takedown := range current.Takedowns {
+		if len(takedown.Digests) > 0 && takedown.Time != 0 && paths[takedown.ID] == nil {
+			changes = append(changes, fmt.Sprintf(`takedown %d, for %v, has lost its paths, so it covers no file that was published since the backup was restored; repeat "pollen takedown" with those paths`,
+				index+1, config.Instant(takedown.Time)))
+		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(changes)))
 }
@@ -51,7 +58,7 @@ func listTakedownChanges(current, former *catalog.Catalog) (changes []string) {
 			continue
 		}
 		if len(takedown.Digests) == 0 && len(former.Takedowns[formerIndex].Digests) > 0 {
-			changes = append(changes, fmt.Sprintf(`takedown %d is cancelled, so members get its files; "pollen takedown" deletes them again`, index+1))
+			changes = append(changes, fmt.Sprintf(`takedown %d is cancelled; members get its files unless "pollen takedown" lists another for them`, index+1))
 		}
 		if formerIndex != index {
 			changes = append(changes, fmt.Sprintf("takedown %d, of %d files, had the number %d in catalog %d, and that number also named another takedown",

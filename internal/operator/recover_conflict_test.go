@@ -3,8 +3,10 @@ package operator
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -203,4 +205,101 @@ func TestMissedEmbargoOfTheSameFilmIsHeld(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestMissedRestrictionDoesNotRestoreTheDigestsOfATakedown(t *testing.T) {
+	original := initDirectory(t)
+	_, err := original.AddMembers(1)
+	requireNoError(t, err)
+	_, err = original.SetGroup("jury", Reference("#1"), true)
+	requireNoError(t, err)
+	publishFiles(t, original, PackOptions{Name: "day"}, sourceFiles{"film": "A", "notes": "B"})
+	takeDown(t, original, "day", distantTime)
+	c := &conflict{t, original, copyDirectory(t, original)}
+	_, err = original.SetGroup("jury", Reference("#1"), false)
+	c.recovered.MinSequence = uint64(time.Now().UnixMilli())
+	requireNoError(t, errors.Join(err, c.recovered.Recover(time.Now())))
+	publishFiles(t, c.recovered, PackOptions{Name: "winners"}, sourceFiles{"film": "A"})
+	c.checkBothMerges(func(current *catalog.Catalog) error {
+		if actual := current.Takedowns[0].Digests; len(actual) != 1 {
+			return fmt.Errorf("actual digests %v, expected only that of the notes", actual)
+		}
+		return nil
+	})
+}
+
+func TestMissedAdditionToAGroupDoesNotUndoARemoval(t *testing.T) {
+	c := newConflict(t, time.Hour, func(original *Directory) {
+		_, err := original.AddMembers(1)
+		requireNoError(t, err)
+		_, err = original.SetGroup("jury", Reference("#3"), true)
+		requireNoError(t, err)
+	})
+	_, err := c.recovered.SetGroup("jury", Reference("#3"), false)
+	requireNoError(t, err)
+	c.checkBothMerges(func(current *catalog.Catalog) error {
+		if current.Groups["jury"].Contains(3) {
+			return errors.New("member 3 is in the jury, expected its removal")
+		}
+		return nil
+	})
+}
+
+func TestEmbargoThatWasOverdueAtARecoveryTakesNoNewFile(t *testing.T) {
+	directory := initDirectory(t)
+	publishFiles(t, directory, PackOptions{Embargoes: []string{"film*"}, ReleaseTime: distantTime}, sourceFiles{"film": "A"})
+	requireNoError(t, errors.Join(directory.Recover(distantTime), checkHeld(directory.Catalog())))
+	publishFiles(t, directory, PackOptions{}, sourceFiles{"film": "A", "notes": "B"})
+	files := sourceFiles{"film": "A", "notes": "B", "film 2": "C"}
+	_, err := publishEmbargoed(t, directory, PackOptions{}, files)
+	assertErrorContains(t, err, "members may have its key")
+	expectEmbargoes(t, directory, PackOptions{Embargoes: []string{"film 2"}}, files, "film", "film 2")
+}
+
+func TestRecoveryNamesAScheduledTakedownWithoutPaths(t *testing.T) {
+	c := newConflict(t, time.Hour, func(original *Directory) { takeDown(t, original, "day/notes", distantTime) })
+	c.checkBothMerges(func(*catalog.Catalog) error { return nil })
+	if actual := strings.Join(c.recovered.ListRecoveryChanges(nil), "\n"); !strings.Contains(actual, "takedown 1, for") {
+		t.Errorf("actual changes %q, expected takedown 1", actual)
+	}
+}
+
+func TestRecoveryOfCatalogsThatExceedTheSizeTogether(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	original := initDirectory(t)
+	_, err := original.AddMembers(240_000)
+	requireNoError(t, err)
+	var digests []manifest.Digest
+	for index := range catalog.MaxTakedownDigestCount {
+		digests = append(digests, manifest.Digest(1<<63+uint64(index)))
+	}
+	fillCatalog := func(directory *Directory, group string) {
+		requireNoError(t, directory.updateCatalog(func(next *catalog.Catalog) error {
+			next.Groups = map[string]catalog.MemberSet{group: slices.DeleteFunc(slices.Collect(next.Members()), func(identity.MemberID) bool { return random.IntN(2) == 0 })}
+			next.Takedowns = []catalog.Takedown{{ID: random.Uint32(), Digests: digests}}
+			return nil
+		}))
+	}
+	c := &conflict{t, original, copyDirectory(t, original)}
+	requireNoError(t, c.recovered.Recover(time.Now()))
+	fillCatalog(original, "north")
+	fillCatalog(c.recovered, "south")
+	c.checkBothMerges(func(*catalog.Catalog) error { return nil })
+	groups := c.recovered.Catalog().Groups
+	if _, actual := catalog.FindDueTakedowns(c.recovered.Catalog().Takedowns, time.Now()); !slices.Equal(actual, digests) || len(groups["north"])+len(groups["south"]) == 0 {
+		t.Errorf("actual %d digests and groups of %d and %d, expected each digest once and one group", len(actual), len(groups["north"]), len(groups["south"]))
+	}
+}
+
+func TestMailedInvitationsRestoreTheMemberCount(t *testing.T) {
+	original := initDirectory(t)
+	backup := copyDirectory(t, original)
+	var mailed strings.Builder
+	list, err := loadList(t, "email\na@example.org\nb@example.org\n", "")
+	requireNoError(t, err)
+	_, err = original.InviteList(list, false, &mailed)
+	requireNoError(t, errors.Join(err, backup.Recover(time.Now()), tryInvite(t, backup, mailed.String())))
+	if actual := backup.Catalog(); actual.MemberCount != 2 || !actual.HasMember(2) || actual.NextMember() < MaxMemberCount {
+		t.Errorf("actual %s with ranges %v, expected the members 1 and 2", actual.Describe(), actual.ListMemberRanges())
+	}
 }

@@ -28,8 +28,8 @@ func findMailedMembers(list *MemberList, known *memberIndex, operatorKey ed25519
 	})
 }
 
-// restoreLabels adds to roster the labels that its backup lacked, from the invitations in list. Unless
-// areNewRowsConfirmed, it refuses a row with the invitation of another address, which a revocation would miss.
+// restoreLabels adds to roster the labels, and to next the members, that a backup lacked, from the invitations
+// in list. Unless areNewRowsConfirmed, it refuses a row with the invitation of another address, which a revocation would miss.
 func (d *Directory) restoreLabels(next *catalog.Catalog, roster Roster, list *MemberList, areNewRowsConfirmed bool) error {
 	authority, err := d.LoadAuthority()
 	if err != nil || list.invitations == nil {
@@ -59,6 +59,9 @@ func (d *Directory) restoreLabels(next *catalog.Catalog, roster Roster, list *Me
 				break
 			}
 		}
+	}
+	for _, member := range slices.Concat(mailedMembers...) { // It follows the loop, in which chooseDeviceLabel needs the former ranges.
+		next.IncludeMember(member)
 	}
 	return list.joinBadRows(badRows)
 }

@@ -107,7 +107,7 @@ type Account struct {
 	unleasedBytes int64
 	// lastWallTime and lastMonotonicTime are the two clocks at the last reservation.
 	lastWallTime, lastMonotonicTime time.Time
-	// releaseCredit limits the datagrams of sendReleases.
+	// releaseCredit limits the releases, or at the first origin the recalls.
 	releaseCredit *rate.Limiter
 }
 

@@ -1,8 +1,12 @@
 package egress
 
 import (
+	"context"
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
+	"net"
+	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +14,7 @@ import (
 	"pollen/internal/operator/config"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/platform/wait/waittest"
 )
 
 func TestPreparedAccountKeepsTheStoredCount(t *testing.T) {
@@ -53,7 +58,7 @@ func TestSharesOfFormat1CountUntilTheirOriginsReport(t *testing.T) {
 	first := f.startFromFormat1(newSimulatedServer(0), 0.4*testLimit)
 	f.checkRefusal(first, ErrSpent.Error())
 	second := f.startFromFormat1(newSimulatedServer(1), 1000)
-	release, _ := second.buildRelease()
+	release := second.buildRelease(second.state)
 	first.applyRelease(first.verifyRelease(release))
 	f.checkError(f.exchangeLease(first, f.startFromFormat1(newSimulatedServer(2), 2000)))
 	if actual := first.Status(); actual.StopCause != nil || actual.OthersSentBytes != 3000 || actual.LeasedBytes > testLimit/10 {
@@ -75,7 +80,7 @@ func TestOutdatedOrForgedReleaseFreesNothing(t *testing.T) {
 	servers := f.startServers()
 	f.checkError(f.exchangeLease(servers[0], servers[1]))
 	f.signTotal(testLimit/2, servers[0].Status().Account)
-	release, _ := servers[1].buildRelease()
+	release := servers[1].buildRelease(servers[1].state)
 	f.checkError(f.exchangeLease(servers[0], servers[1]))
 	expected := servers[0].Status().LeasedBytes
 	if servers[0].applyRelease(servers[0].verifyRelease(release)); servers[0].Status().LeasedBytes != expected || expected == 0 {
@@ -95,5 +100,53 @@ func TestPreparedAccountAdoptsTheCountOfTheFirstReleaseOnce(t *testing.T) {
 		}
 		f.checkError(first.Close())
 		f.startProcess(first)
+	}
+}
+
+// loopbackNetwork sends every datagram to target.
+type loopbackNetwork struct {
+	offlineNetwork
+	target net.Addr
+}
+
+type redirectedSocket struct {
+	net.PacketConn
+	target net.Addr
+}
+
+func (s redirectedSocket) WriteTo(data []byte, _ net.Addr) (int, error) {
+	return s.PacketConn.WriteTo(data, s.target)
+}
+
+func (loopbackNetwork) LookupNetIP(context.Context, string, string) ([]netip.Addr, error) {
+	return []netip.Addr{netip.AddrFrom4([4]byte{127, 0, 0, 1})}, nil
+}
+
+func (n loopbackNetwork) ListenUDP(netip.Addr) (net.PacketConn, error) {
+	socket, err := net.ListenPacket("udp4", "127.0.0.1:0")
+	return redirectedSocket{socket, n.target}, err
+}
+
+func TestStoppedFirstOriginRecallsAnUnusedLease(t *testing.T) {
+	f := newFixture(t)
+	servers := f.startServers()
+	first, second := servers[0], servers[1]
+	for range rampRequestCount {
+		f.checkError(f.exchangeLease(first, second))
+	}
+	for first.Status().StopCause == nil {
+		f.sendDatagrams(first, 100)
+	}
+	socket, err := net.ListenPacket("udp4", "127.0.0.1:0")
+	f.checkError(err)
+	defer socket.Close()
+	go first.ReceiveReleases(socket, func(string, uint64) {})
+	second.config.Host.Network = loopbackNetwork{target: socket.LocalAddr()}
+	second.recordLeaseOutcome(errors.New("no answer"))
+	stop := second.startReleases(t.Context())
+	waittest.Until(t, "the first origin resumes", func() bool { return first.Status().StopCause == nil })
+	stop()
+	if actual, expected := first.Status(), second.state.Held.Ceiling; actual.OthersSentBytes+actual.LeasedBytes < expected || second.Status().StopCause != nil {
+		t.Errorf("actual %+v and %+v, expected a remaining lease up to %d", actual, second.Status(), expected)
 	}
 }

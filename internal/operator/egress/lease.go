@@ -44,6 +44,9 @@ func (a *Account) maintainLease(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-catalogChanged:
+			a.mutex.Lock()
+			a.releaseCredit = newReleaseCredit()
+			a.mutex.Unlock()
 		case <-leaseDue:
 		case <-time.After(delay):
 		}

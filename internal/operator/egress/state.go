@@ -19,7 +19,6 @@ import (
 
 const (
 	fileName        = "egress"
-	replacedSuffix  = ".replaced"
 	fileMagic       = "pollen egress 2\n"
 	legacyFileMagic = "pollen egress 1\n"
 	maxFileSize     = 16 << 20
@@ -137,10 +136,7 @@ func storeState(machine host.Host, directory string, current *state) (err error)
 		if stored.FileID, err = disk.ReadFileID(path + ".tmp"); err != nil {
 			return err
 		}
-		emptyReplacedFile(path) // A crash may have left one.
-		if os.Link(path, path+replacedSuffix) == nil {
-			defer emptyReplacedFile(path)
-		}
+		defer disk.EmptyOnceReplaced(path)()
 	}
 	payload, err := cbor.Marshal(stored)
 	if err != nil {
@@ -153,16 +149,6 @@ func storeState(machine host.Host, directory string, current *state) (err error)
 	replaceMarker(machine, current.Marker, stored.Marker)
 	current.Marker = stored.Marker
 	return nil
-}
-
-// emptyReplacedFile invalidates the hard links to the file that path has replaced. A backup
-// that is made of such links would otherwise pass for the original.
-func emptyReplacedFile(path string) {
-	current, _ := os.Stat(path) // A missing file is not the same.
-	if replaced, err := os.Stat(path + replacedSuffix); err == nil && !os.SameFile(current, replaced) {
-		_ = os.Truncate(path+replacedSuffix, 0) // Like the removal, it fails only if the next write does.
-	}
-	_ = os.Remove(path + replacedSuffix)
 }
 
 // PrepareAccount returns the ID of the account in stateDirectory, and creates one if there is none.

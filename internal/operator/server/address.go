@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,8 @@ import (
 )
 
 const addressFileName = "address"
+
+var errWrongEntry = errors.New("this origin was started with the entry and the share of another")
 
 // addressRecord says which server has used a state directory. An index changes its meaning when the list is edited.
 type addressRecord struct {
@@ -82,6 +85,13 @@ func (p *Process) selectAddress(configured *catalog.Catalog, kind identity.Role,
 	if stored := p.loadAddress(stateDirectory); stored.Index == index || stored.Address == indexed { // Otherwise the operator has corrected the index.
 		former = cmp.Or(stored.Address, former)
 	}
+	if silent := p.listSilentAddresses(kind); p.loadAddress(stateDirectory).Address == "" && former == indexed && indexed != "" && len(silent) > 0 && !slices.Contains(silent, indexed) {
+		if len(silent) > 1 {
+			return "", fmt.Errorf("another %v is running at %s, which has the index %d in %s; correct --index, or first start the other servers", kind, indexed, index, operator.ConfigFileName)
+		}
+		p.config.Logger.Warn("another server is running at this one's index, so it takes the only other entry", "role", kind, "address", silent[0], "index", index)
+		return silent[0], nil
+	}
 	switch {
 	case slices.Contains(listed, catalogsync.Server{Role: kind, Address: former}):
 		if former != indexed {
@@ -97,4 +107,27 @@ func (p *Process) selectAddress(configured *catalog.Catalog, kind identity.Role,
 	default:
 		return indexed, nil
 	}
+}
+
+// listSilentAddresses returns the servers of kind that have not answered. Before this process listens, they include it.
+func (p *Process) listSilentAddresses(kind identity.Role) (addresses []string) {
+	for _, result := range p.replica.ListResults() {
+		if result.Server.Role == kind && result.Status == nil {
+			addresses = append(addresses, result.Server.Address)
+		}
+	}
+	return addresses
+}
+
+// checkOwnEntry returns errWrongEntry if this process has answered its own poll of another origin. It records that address for the next start.
+func (p *Process) checkOwnEntry() error {
+	for _, result := range p.replica.ListResults() {
+		if result.Server.Role == identity.RoleOrigin && result.Status != nil && result.Status.ProcessID == p.id {
+			corrected := *p.roles[0]
+			corrected.address = result.Server.Address
+			p.storeAddress(&corrected)
+			return fmt.Errorf("%w, %s, but answers at %s; start it again, and it takes that entry", errWrongEntry, p.roles[0].address, corrected.address)
+		}
+	}
+	return nil
 }

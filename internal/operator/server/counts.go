@@ -30,11 +30,14 @@ func (p *Process) getAssistCountsPath() string {
 	return filepath.Join(p.roles[0].stateDirectory, assistCountsFileName)
 }
 
-// followCounts records what the other servers report, until ctx is done.
-func (p *Process) followCounts(ctx context.Context) {
-	for wait.Sleep(ctx, countInterval) {
-		p.recordPolledCounts()
+// followOtherServers records what the other servers report, until ctx is done or checkOwnEntry fails.
+func (p *Process) followOtherServers(ctx context.Context) (err error) {
+	for err == nil && wait.Sleep(ctx, countInterval) {
+		if err = p.checkOwnEntry(); err == nil {
+			p.recordPolledCounts()
+		}
 	}
+	return err
 }
 
 func (p *Process) recordPolledCounts() {

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"strings"
@@ -79,6 +80,7 @@ type role struct {
 // Process is one server. Its methods are safe for concurrent use.
 type Process struct {
 	config        Config
+	id            uint64
 	roles         []*role // the origin first
 	limiter       *budget.Limiter
 	account       *egress.Account
@@ -94,7 +96,7 @@ type Process struct {
 // call Run, which releases everything when it returns.
 func Open(ctx context.Context, config Config) (*Process, error) {
 	directory := config.Directory
-	p := &Process{config: config, limiter: budget.NewLimiter(coordinatorRate, config.Trace)}
+	p := &Process{config: config, id: rand.Uint64(), limiter: budget.NewLimiter(coordinatorRate, config.Trace)}
 	p.replica = &catalogsync.Replica{Catalogs: directory.Catalogs, Host: config.Host, Logger: config.Logger}
 	configured := directory.Catalog()
 	recordDirectories := directory.ListStateDirectories()
@@ -199,14 +201,15 @@ func (p *Process) Run(ctx context.Context, observer coordinator.Observer) (err e
 	})()
 	stopShare, stopCounts := func() {}, func() {}
 	if p.config.Origin != nil {
-		stopShare, stopCounts = wait.StartTask(ctx, p.maintainShare), wait.StartTask(ctx, p.followCounts)
+		stopShare = wait.StartTask(ctx, p.maintainShare)
+		stopCounts = wait.StartTask(ctx, func(ctx context.Context) { cancel(p.followOtherServers(ctx)) })
 	}
 	for ; err == nil && p.waitUntilAllowed(ctx); p.isResumed = true {
 		err = p.runRoles(ctx, observer)
 	}
 	stopShare()
 	stopCounts()
-	if cause := context.Cause(ctx); errors.Is(cause, operator.ErrKeyRevoked) {
+	if cause := context.Cause(ctx); errors.Is(cause, operator.ErrKeyRevoked) || errors.Is(cause, errWrongEntry) {
 		err = errors.Join(err, cause)
 	}
 	stopAccount()

@@ -152,9 +152,12 @@ func (p *Process) recordConfirmation(address string, sequence uint64) {
 	c := &p.confirmations
 	c.storeMutex.Lock()
 	defer c.storeMutex.Unlock()
+	if sequence <= c.sequences[address] {
+		return
+	}
 	sequences := map[string]uint64{}
 	maps.Copy(sequences, c.sequences) // Only the holder of storeMutex replaces the map.
-	sequences[address] = max(sequences[address], sequence)
+	sequences[address] = sequence
 	if err := storeRecord(p.config.Host.FS(), p.getConfirmationsPath(), sequences); err != nil {
 		p.config.Logger.Warn("after a restart this origin must ask for its share again", "error", err)
 	}

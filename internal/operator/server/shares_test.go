@@ -1,10 +1,12 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"strings"
 	"testing"
+	"time"
 
 	"pollen/internal/operator"
 	"pollen/internal/operator/config"
@@ -88,4 +90,27 @@ func TestCorrectedIndexReplacesTheRecordedAddress(t *testing.T) {
 			t.Errorf("index %d: actual address %s, expected %s", index, actual, expected)
 		}
 	}
+}
+
+func TestOriginWithoutItsRecordDoesNotTakeTheEntryOfARunningOne(t *testing.T) {
+	f := newFixture(t, 0.25, 0.75)
+	restored := f.copyDirectory()
+	first, _ := f.startOrigin(f.directory.Path, OriginConfig{})
+	f.waitForRate(first, testBudget/4)
+	second, _ := f.startOrigin(restored, OriginConfig{})
+	f.waitForRate(second, 3*testBudget/4)
+}
+
+func TestOriginThatAnswersForAnotherEntryTakesItAtItsNextStart(t *testing.T) {
+	f := newFixture(t, 0.75, 0.25)
+	config := OriginConfig{ListenAddress: f.second}
+	process, err := f.openProcess(f.directory.Path, config)
+	f.checkError(err)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := process.Run(ctx, nil); !errors.Is(err, errWrongEntry) {
+		t.Fatalf("actual %v, expected %v", err, errWrongEntry)
+	}
+	process, _ = f.startOrigin(f.directory.Path, config)
+	f.waitForRate(process, testBudget/4)
 }

@@ -43,7 +43,7 @@ func (p *Process) holdPorts(ctx context.Context, address string) (release func()
 	} else if err := discardPackets(listener); err != nil {
 		p.config.Logger.Warn("the operating system still answers connection attempts", "address", address, "error", errors.Join(err, listener.Close()))
 	}
-	stopReceiving := wait.StartTask(ctx, func(context.Context) { p.account.ReceiveReleases(udp) })
+	stopReceiving := wait.StartTask(ctx, func(context.Context) { p.account.ReceiveReleases(udp, p.recordConfirmation) })
 	return func() {
 		_, _ = listener.Close(), udp.Close() // Nothing was written.
 		stopReceiving()

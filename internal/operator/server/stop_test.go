@@ -11,6 +11,7 @@ import (
 	"pollen/internal/operator/config"
 	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/testbed/freeport"
 )
 
 func TestServersResumeUnderATotalBelowTheirLeases(t *testing.T) {
@@ -63,4 +64,19 @@ func TestOriginFollowsAMovedSourceDirectory(t *testing.T) {
 		status := first.Status()
 		return status.Problem == nil && status.Origin.UnassignedCount > 0
 	})
+}
+
+func TestReplacedFirstOriginResumesWithAnOriginThatHasNoLease(t *testing.T) {
+	f := newFixture(t, 0.25, 0.75)
+	f.applyTotal(1e9)
+	addresses, err := freeport.FindLoopbackAddresses(1)
+	f.checkError(err)
+	f.applyOrigins(newOrigin(addresses[0], 0.5), newOrigin(f.second, 0.5))
+	path := f.copyDirectory()
+	second, _ := f.startOrigin(f.directory.Path, OriginConfig{Index: 1})
+	first, _ := f.startOrigin(path, OriginConfig{})
+	f.checkError(f.directory.StartNewTotal(first.Status().Egress.Account))
+	first.config.Directory.Catalogs.Add(f.directory.Catalog())
+	f.waitForRate(first, testBudget/2)
+	f.waitForRate(second, testBudget/2)
 }

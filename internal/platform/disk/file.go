@@ -89,3 +89,19 @@ func MakeDirectories(fileSystem FS, path string, permissions fs.FileMode) error 
 	}
 	return fileSystem.SyncDirectory(parent)
 }
+
+// EmptyOnceReplaced returns a function that empties the file now at path, if another has replaced it by then. That
+// invalidates its hard links, so that a backup which is made of such links does not pass for the original.
+func EmptyOnceReplaced(path string) (empty func()) {
+	linkPath := path + ".replaced"
+	empty = func() {
+		current, _ := os.Stat(path) // A missing file is not the same.
+		if replaced, err := os.Stat(linkPath); err == nil && !os.SameFile(current, replaced) {
+			_ = os.Truncate(linkPath, 0) // Like the removal, it fails only if the next write does.
+		}
+		_ = os.Remove(linkPath)
+	}
+	empty()                     // A crash may have left a link.
+	_ = os.Link(path, linkPath) // It fails without a file, or without hard links.
+	return empty
+}

@@ -23,6 +23,9 @@ import (
 // subset of 250,000 members.
 const MaxSize = 60 << 10
 
+// ErrTooLarge reports a catalog above MaxSize.
+var ErrTooLarge = fmt.Errorf("more than the limit of %d", MaxSize)
+
 // MaxDonorPercent limits Catalog.DonorPercent.
 const MaxDonorPercent = 50
 
@@ -99,7 +102,7 @@ func Sign(authority *identity.Authority, catalog Catalog) (*Catalog, error) {
 // Decode verifies and parses a signed catalog. It does not keep signed.
 func Decode(operatorKey ed25519.PublicKey, signed []byte) (*Catalog, error) {
 	if len(signed) > MaxSize {
-		return nil, fmt.Errorf("catalog has %d bytes, more than the limit of %d", len(signed), MaxSize)
+		return nil, fmt.Errorf("catalog has %d bytes, %w", len(signed), ErrTooLarge)
 	}
 	payload, err := identity.Verify(operatorKey, signatureDomain, signed)
 	if err != nil {

@@ -23,6 +23,8 @@ type Embargo struct {
 	IsRetired bool `cbor:"6,keyasint,omitempty"`
 	// Precedes, unless it is zero, is an older embargo whose pattern the operator listed after this one.
 	Precedes embargo.ID `cbor:"7,keyasint,omitempty"`
+	// MayBeReleased means that it was overdue at a recovery, so that a member may have a key that no server knows of.
+	MayBeReleased bool `cbor:"8,keyasint,omitempty"`
 }
 
 // ReleaseTime returns Time, or the zero value if there is none.

@@ -31,10 +31,11 @@ const (
 	priorityKey = "priority"
 )
 
-func formatReleaseKey(entry Embargo) string { return fmt.Sprintf("release/%x", uint64(entry.ID)) }
-func formatAudienceKey(pack Pack) string    { return "audience/" + pack.Name }
-func formatDeadlineKey(pack Pack) string    { return "deadline/" + pack.Name }
-func formatGroupKey(name string) string     { return "group/" + name }
+func formatReleaseKey(entry Embargo) string   { return fmt.Sprintf("release/%x", uint64(entry.ID)) }
+func formatAudienceKey(pack Pack) string      { return "audience/" + pack.Name }
+func formatDeadlineKey(pack Pack) string      { return "deadline/" + pack.Name }
+func formatTakedownKey(entry Takedown) string { return fmt.Sprintf("takedown/%x", entry.ID) }
+func formatGroupKey(name string) string       { return "group/" + name }
 
 // listValues returns a comparable form of each value that has a revision, except the Settings. It omits zero values.
 func (c *Catalog) listValues() map[string]string {
@@ -46,6 +47,11 @@ func (c *Catalog) listValues() map[string]string {
 	}
 	for _, pack := range c.ListPacks() {
 		values[formatAudienceKey(pack)], values[formatDeadlineKey(pack)] = pack.Group, fmt.Sprint(pack.Manifest.Deadline.Unix())
+	}
+	for _, entry := range c.Takedowns {
+		if len(entry.Digests) > 0 {
+			values[formatTakedownKey(entry)] = fmt.Sprint(entry.Digests)
+		}
 	}
 	for name, members := range c.Groups {
 		values[formatGroupKey(name)] = "members " + c.formatUnrevoked(members)
@@ -132,8 +138,8 @@ func (c *Catalog) lacksRevision(other *Catalog, key string) bool {
 	return c.getRevision(key) < other.getRevision(key)
 }
 
-// lacksRestriction reports whether other has, or may have, one of History.Restrictions that c was signed without.
-func (c *Catalog) lacksRestriction(other *Catalog) bool {
+// lacksRestriction reports whether other has, or may have, one of History.Restrictions up to maxSequence that c was signed without.
+func (c *Catalog) lacksRestriction(other *Catalog, maxSequence uint64) bool {
 	own, others := c.getHistory(), other.getHistory()
 	knownLimit := own.Start
 	if len(own.Restrictions) >= maxRestrictionCount {
@@ -141,7 +147,7 @@ func (c *Catalog) lacksRestriction(other *Catalog) bool {
 	}
 	return others.Start > own.Start || slices.ContainsFunc(others.Restrictions, func(sequence uint64) bool {
 		_, isListed := slices.BinarySearch(own.Restrictions, sequence)
-		return sequence > knownLimit && !isListed
+		return sequence > knownLimit && sequence <= maxSequence && !isListed
 	})
 }
 
@@ -152,7 +158,7 @@ func (c *Catalog) lacksChange(other *Catalog) bool {
 			return true
 		}
 	}
-	return c.lacksRestriction(other)
+	return c.lacksRestriction(other, other.Sequence)
 }
 
 func (h *History) addRestrictions(sequences ...uint64) {

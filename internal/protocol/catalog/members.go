@@ -59,3 +59,18 @@ func (c *Catalog) AddMember() identity.MemberID {
 	}
 	return member
 }
+
+// IncludeMember extends the closest range that starts at or below member up to it, because a lost catalog
+// has issued that number. c must be a shallow copy that has yet to be signed.
+func (c *Catalog) IncludeMember(member identity.MemberID) {
+	ranges, closest := c.ListMemberRanges(), 0
+	for index, numbers := range ranges {
+		if numbers.First <= member && numbers.First > ranges[closest].First {
+			closest = index
+		}
+	}
+	if addedCount := int(member-ranges[closest].First) + 1 - ranges[closest].Count; addedCount > 0 {
+		ranges[closest].Count += addedCount
+		c.MemberCount, c.LaterRanges = c.MemberCount+addedCount, ranges[1:]
+	}
+}

@@ -99,10 +99,10 @@ func (c *Catalog) mergeGroups(catalogs []*Catalog) {
 			kept := slices.Clone(members)
 			for index, other := range catalogs {
 				otherMembers, hasGroup := other.Groups[name]
-				hasUnknownRemoval := listing.lacksRestriction(other)
+				hasUnknownRemoval := listing.lacksRestriction(other, other.Sequence)
 				kept = slices.DeleteFunc(kept, func(member identity.MemberID) bool {
 					// Removing a member that the group lacks changes nothing, so the last signed catalog may hide such a command.
-					mayBeRemoved := hasUnknownRemoval || index == 0 && other.HasMember(member)
+					mayBeRemoved := hasUnknownRemoval || index == 0 || other.hasLaterRecovery(catalogs[0])
 					return hasGroup && mayBeRemoved && !otherMembers.Contains(member)
 				})
 			}
@@ -162,6 +162,10 @@ func (c *Catalog) mergeEmbargoes(catalogs []*Catalog) {
 	for index, entry := range c.Embargoes {
 		if !entry.IsRetired {
 			c.Embargoes[index].Time = mergeReleaseTime(catalogs, entry)
+			c.Embargoes[index].MayBeReleased = slices.ContainsFunc(catalogs, func(other *Catalog) bool {
+				own, _ := other.findEmbargo(entry.ID)
+				return own.MayBeReleased
+			})
 		}
 	}
 }
@@ -201,7 +205,7 @@ func (c *Catalog) mergeTakedowns(catalogs []*Catalog) {
 			}
 			if first = cmp.Or(first, other); len(own.Digests) == 0 {
 				takedown = own // It is cancelled.
-			} else if first.lacksRestriction(other) {
+			} else if first.lacksRestriction(other, other.getRevision(formatTakedownKey(own))) {
 				takedown.Digests = uniteDigests(takedown.Digests, own.Digests)
 			}
 		}

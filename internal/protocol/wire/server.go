@@ -29,6 +29,8 @@ type ServerStatus struct {
 	IsCatalogUnsaved bool `cbor:"9,keyasint,omitempty"`
 	// AssistBytes is what the process's origin has spent of the assist limit, across restarts.
 	AssistBytes int64 `cbor:"11,keyasint,omitempty"`
+	// ProcessID is random. By it a server recognizes its own answer.
+	ProcessID uint64 `cbor:"12,keyasint,omitempty"`
 	// Time is the process's clock, in Unix seconds. It is zero from an earlier release.
 	Time int64 `cbor:"16,keyasint,omitempty"`
 }
