@@ -5,15 +5,29 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+
+	"pollen/internal/platform/disk"
 )
 
-const maxConnectionCount = 128
+const (
+	// minConnectionCount covers the six connections that a browser opens to one server.
+	minConnectionCount = 8
+	maxConnectionCount = 128
+	// serverCount is the number of HTTP servers of a member, which share one part of the descriptor limit.
+	serverCount = 2
+)
 
 // connectionLimit closes an HTTP server's least recently used connection beyond
-// maxConnectionCount. Refusing new ones would let silent sockets block the page.
+// maxCount. Refusing new ones would let silent sockets block the page.
 type connectionLimit struct {
+	maxCount int
+
 	mutex sync.Mutex
 	conns []net.Conn // in the order of their last change of state
+}
+
+func newConnectionLimit() *connectionLimit {
+	return &connectionLimit{maxCount: max(disk.LimitOpenFiles(serverCount*maxConnectionCount)/serverCount, minConnectionCount)}
 }
 
 // recordState is the server's ConnState hook.
@@ -31,7 +45,7 @@ func (l *connectionLimit) updateOrder(conn net.Conn, state http.ConnState) (evic
 	if state != http.StateClosed && state != http.StateHijacked {
 		l.conns = append(l.conns, conn)
 	}
-	if len(l.conns) > maxConnectionCount {
+	if len(l.conns) > l.maxCount {
 		evicted, l.conns = l.conns[0], l.conns[1:]
 	}
 	return evicted

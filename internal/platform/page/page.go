@@ -49,7 +49,7 @@ func WriteJSON(response http.ResponseWriter, value any) {
 // the listener and every connection.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	server := &http.Server{Handler: handler, ReadTimeout: readTimeout, WriteTimeout: writeTimeout, MaxHeaderBytes: maxHeaderBytes}
-	server.ConnState = new(connectionLimit).recordState
+	server.ConnState = newConnectionLimit().recordState
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
