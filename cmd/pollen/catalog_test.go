@@ -62,9 +62,11 @@ func (s *testSwarm) restoreDirectory(path string) {
 	requireNoError(s.t, s.StartServer(s.t.Context()))
 }
 
-// removeCheckpoint makes a backup unaware that it is one, like a disk image.
-func removeCheckpoint(t *testing.T, path string) {
-	requireNoError(t, os.Remove(filepath.Join(path, operator.PrivateDirectoryName, "checkpoint")))
+// emulateDiskImage makes a backup unaware that it is one, like a disk image.
+func emulateDiskImage(t *testing.T, path string) {
+	directory, err := operator.Open(path)
+	requireNoError(t, err)
+	requireNoError(t, directory.ConfirmMove())
 }
 
 func (s *testSwarm) publishProgramme(text string) (version uint64) {
@@ -132,7 +134,7 @@ func TestRolledBackOperatorMachineAsksTheServers(t *testing.T) {
 	t.Parallel()
 	s := startTestSwarm(t, 1e5, 1)
 	image := s.backUpDirectory()
-	removeCheckpoint(t, image)
+	emulateDiskImage(t, image)
 	s.publishProgramme("second")
 	s.waitForDashboard("/api/summary", `"version":2`)
 	assertContains(t, runCommand(t, exitFailure, "invite", image, "--count", "1"), "outdated")
@@ -142,7 +144,7 @@ func TestMemberReportsARevocationThatTheServerLost(t *testing.T) {
 	t.Parallel()
 	s := startTestSwarm(t, 1e5, 2)
 	image := s.backUpDirectory()
-	removeCheckpoint(t, image)
+	emulateDiskImage(t, image)
 	s.Members = s.Members[:1:1]
 	runCommand(t, exitSuccess, "revoke", s.Operator.Path, "2")
 	s.startMembers(s.Members)
@@ -228,7 +230,7 @@ func TestMemberFollowsAnotherRootUnderTheSameVersion(t *testing.T) {
 	t.Parallel()
 	s := startTestSwarm(t, 1e6, 1)
 	image := s.backUpDirectory()
-	removeCheckpoint(t, image)
+	emulateDiskImage(t, image)
 	s.startMembers(s.Members)
 	s.waitForVersion(s.publishProgramme("second"))
 	requireNoError(t, os.WriteFile(filepath.Join(s.sourceDirectory, "Notes.txt"), []byte("another second"), 0o644))
