@@ -33,8 +33,8 @@ var ErrNotHeld = fmt.Errorf("live piece is not held: %w", fs.ErrNotExist)
 // both its deadline and the process.
 //
 // A written piece survives SIGKILL. It survives a power loss only after Sync, or once
-// Prune has kept it beyond its deadline. Reading and writing the pieces of an unexpired
-// chunk never waits for a sync.
+// Prune has kept it beyond its deadline, and must not count as held before. Reading and writing
+// the pieces of an unexpired chunk never waits for a sync.
 type Spool struct {
 	fileSystem disk.FS
 	directory  string

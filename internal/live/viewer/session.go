@@ -9,6 +9,7 @@ import (
 	"pollen/internal/live"
 	"pollen/internal/live/policy"
 	"pollen/internal/platform/trace"
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport/uplink"
 )
@@ -16,6 +17,8 @@ import (
 // session is the state of one period of watching.
 type session struct {
 	viewer *Viewer
+	// pieceStored wakes runSyncer.
+	pieceStored wait.Signal
 
 	// Owned by the engine.
 	picker     *policy.Picker
@@ -36,8 +39,8 @@ type session struct {
 	// idleTime is the time since the player's last request. It omits any suspend, during
 	// which an open player makes no request either.
 	idleTime time.Duration
-	// arrivals are stored pieces that the next round will count as held.
-	arrivals []live.Holding
+	// unsyncedArrivals are stored pieces. Once synced they are arrivals, which the next round counts as held.
+	unsyncedArrivals, arrivals []live.Holding
 	// epochs has the segments that are known to have been published.
 	epochs []wire.SegmentRange
 	// endedEpoch is the last epoch whose end the feed has signed.
@@ -71,6 +74,7 @@ type tradingSnapshot struct {
 func newSession(v *Viewer) *session {
 	return &session{
 		viewer:        v,
+		pieceStored:   wait.NewSignal(),
 		lastRunningAt: v.config.Host.LocalTime(),
 		waiting:       newWaitingPeriod(v),
 		playout:       live.ResumePlayout(v.counts.NextSegment),

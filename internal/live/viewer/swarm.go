@@ -18,8 +18,6 @@ type swarm struct {
 	current *session
 }
 
-var _ trade.VolatileStorage = (*swarm)(nil)
-
 func (*swarm) Info() trade.SwarmInfo {
 	return trade.SwarmInfo{Content: wire.LiveContent, PieceSize: live.MaxPieceSize, IsUrgent: true}
 }
@@ -35,8 +33,6 @@ func (v *swarm) ReadPiece(id wire.PieceID, _ []byte) (proof, data []byte, err er
 	return piece.Proof, piece.Data, nil
 }
 
-func (v *swarm) SyncPieces() error { return v.spool.Sync() }
-
 func (v *swarm) VerifyProof(id wire.PieceID, proof []byte) (trade.BlockVerifier, error) {
 	_, verifier, err := v.verifier.VerifyProof(id, proof)
 	return verifier, err
@@ -51,7 +47,7 @@ func (v *swarm) WritePiece(id wire.PieceID, proof, data []byte) error {
 }
 
 // storePiece spools a verified piece, unless its chunk has expired, and passes it to
-// the playout and the next round. A piece signed with a revoked key is discarded too, but is
+// the playout and the syncer. A piece signed with a revoked key is discarded too, but is
 // no error, because an honest partner may still owe it.
 func (v *Viewer) storePiece(header *live.Header, piece *wire.LivePiece) error {
 	position := live.DecodePieceID(piece.Piece)
@@ -83,8 +79,8 @@ func (s *session) queueArrival(arrival live.Holding) {
 
 func (s *session) queueArrivalLocked(arrival live.Holding) {
 	s.supplyPlayoutLocked(arrival)
-	s.arrivals = append(s.arrivals, arrival)
-	s.viewer.config.Engine.Wake()
+	s.unsyncedArrivals = append(s.unsyncedArrivals, arrival)
+	s.pieceStored.Notify()
 }
 
 func (v *swarm) PlanRound(time.Time) trade.RoundConfig {

@@ -183,6 +183,7 @@ func (v *Viewer) runSession(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	tasks.Go(func() { current.runPlayout(ctx) })
+	tasks.Go(func() { current.runSyncer(ctx) })
 	tasks.Go(func() { current.maintainSubscription(ctx) })
 
 	// Pruning lags by one interval, so that the ledger lists every swap that was

@@ -3,7 +3,6 @@ package trade
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"pollen/internal/peer/swap"
@@ -15,10 +14,9 @@ const maxLocalDelayCount = 8
 
 // commit is the output of all rounds since the previous commit. It waits for one ledger sync.
 type commit struct {
-	sessions       []*session
-	checkpoints    []swap.Checkpoint // checkpoints[i] is that of sessions[i]
-	needsSync      bool
-	volatileSwarms []*swarmState // synced before the ledger
+	sessions    []*session
+	checkpoints []swap.Checkpoint // checkpoints[i] is that of sessions[i]
+	needsSync   bool
 }
 
 // runCommitter makes the output of the rounds durable and then releases it, until ctx is done.
@@ -46,9 +44,6 @@ func (e *Engine) prepareCommit() (pending commit) {
 			s.stopLocked(errStalled)
 			continue
 		}
-		if s.swarm.volatile != nil && s.swaps.HasWriteOff() && !slices.Contains(pending.volatileSwarms, s.swarm) {
-			pending.volatileSwarms = append(pending.volatileSwarms, s.swarm)
-		}
 		checkpoint, ok := s.swaps.TakeCheckpoint()
 		if ok {
 			pending.sessions, pending.checkpoints = append(pending.sessions, s), append(pending.checkpoints, checkpoint)
@@ -62,11 +57,6 @@ func (e *Engine) prepareCommit() (pending commit) {
 }
 
 func (e *Engine) syncCommit(pending commit) error {
-	for _, swarm := range pending.volatileSwarms {
-		if err := swarm.volatile.SyncPieces(); err != nil { // The pair bound does not depend on it.
-			e.config.Logger.Debug("could not sync the pieces", "content", swarm.info.Content, "error", err)
-		}
-	}
 	if !pending.needsSync {
 		return nil
 	}

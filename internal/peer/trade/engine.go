@@ -117,8 +117,7 @@ type Engine struct {
 // swarmState is the engine's state for one Swarm.
 type swarmState struct {
 	Swarm
-	info     SwarmInfo
-	volatile VolatileStorage // nil unless the swarm implements it
+	info SwarmInfo
 
 	// Guarded by Engine.mutex.
 	config       RoundConfig
@@ -159,7 +158,6 @@ func NewEngine(config Config) *Engine {
 // AddSwarm starts trading swarm's content.
 func (e *Engine) AddSwarm(swarm Swarm) {
 	state := &swarmState{Swarm: swarm, info: swarm.Info()}
-	state.volatile, _ = swarm.(VolatileStorage)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	state.config = swarm.PlanRound(time.Now())

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -152,31 +151,6 @@ func (m *memorySwarm) countReserved() int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return len(m.reserved)
-}
-
-// volatileSwarm loses its unsynced pieces, the initial ones included, in losePower.
-type volatileSwarm struct {
-	*memorySwarm
-	synced map[wire.PieceID]bool
-}
-
-func (m *volatileSwarm) ReadPiece(piece wire.PieceID, buffer []byte) (proof, data []byte, err error) {
-	if !m.Holds(piece) {
-		return nil, nil, ErrPieceLost
-	}
-	return m.memorySwarm.ReadPiece(piece, buffer)
-}
-
-func (m *volatileSwarm) SyncPieces() error {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.synced = maps.Clone(m.held)
-	return nil
-}
-
-func (m *volatileSwarm) losePower() {
-	clear(m.held)
-	maps.Copy(m.held, m.synced)
 }
 
 type fillVerifier byte

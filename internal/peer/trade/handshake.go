@@ -197,7 +197,7 @@ func (s *session) resumeOpenSwapsLocked() {
 		}
 	}
 	s.mayHaveLostPieces = slices.ContainsFunc(s.swaps.Unacknowledged(), func(unacknowledged swap.Swap) bool {
-		return s.swarm.volatile != nil || unacknowledged.Content != s.swarm.info.Content
+		return s.swarm.info.IsUrgent || unacknowledged.Content != s.swarm.info.Content
 	})
 }
 

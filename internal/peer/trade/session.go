@@ -52,7 +52,7 @@ type session struct {
 	recordedBytes     int64          // the part of stats.ReceivedBytes that swarm.deliveries has had
 	outbox            []wire.Message
 	closeSent         bool
-	mayHaveLostPieces bool // a resumed transfer is of a volatile swarm or of another content
+	mayHaveLostPieces bool // a resumed transfer is of a stream, whose pieces expire, or of another content
 	lastProgress      time.Time
 	proposedAt        time.Time     // of the oldest request that is being timed
 	writingLastBlock  bool          // a piece counts as sent but still waits for the uplink

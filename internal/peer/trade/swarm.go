@@ -49,14 +49,6 @@ type Storage interface {
 	WritePiece(piece wire.PieceID, proof, data []byte) error
 }
 
-// VolatileStorage is a Storage that offers pieces before they are durable, so a
-// loss of power can cause a write-off. A second one could exhaust a pair, so the
-// engine syncs the pieces in each commit while a pair with a write-off trades them.
-type VolatileStorage interface {
-	// SyncPieces makes every written piece durable.
-	SyncPieces() error
-}
-
 // BlockVerifier checks the blocks of one piece.
 type BlockVerifier interface {
 	// Length returns the size of the piece in bytes.

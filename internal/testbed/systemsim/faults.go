@@ -222,9 +222,6 @@ func (s *swarm) replaceProcess(fault Fault, m *machine, random *rand.Rand) {
 		m.killProcess(random, (*simnet.Process).LosePower)
 		m.disk.LosePower([]*rand.Rand{nil, random}[random.IntN(2)])
 		m.bootSystem()
-		if s.plan.Stream != nil {
-			m.allowPieceLoss() // Live pieces are not synced.
-		}
 	case Wipe:
 		m.killProcess(random, (*simnet.Process).Crash)
 		m.replaceDisk(disktest.New(), audit.DiskFault{Kind: audit.DiskWiped})
