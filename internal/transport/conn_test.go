@@ -158,6 +158,25 @@ func TestMeterSeesEveryByteAndOneWritePerSend(t *testing.T) {
 	}
 }
 
+func TestUploadLimitCoversTheAcknowledgementsOfAnOrigin(t *testing.T) {
+	t.Parallel()
+	const limit, blockCount, acknowledgementBytesPerBlock = 25_000, 64, 6 * 66
+	authority := identitytest.NewAuthority(t)
+	origin := startEndpoint(t, Config{Identity: identitytest.NewServer(t, authority, identity.RoleOrigin)})
+	member := startEndpoint(t, Config{Identity: identitytest.NewMember(t, authority, 1)})
+	initiated, accepted := dialEndpoint(t, member, origin)
+	member.Uplink().SetLimit(limit)
+	start := time.Now()
+	for index := range blockCount {
+		requireNoError(t, accepted.Send(newBlock(index)))
+		_, err := initiated.Receive()
+		requireNoError(t, err)
+	}
+	if actual := blockCount * acknowledgementBytesPerBlock / time.Since(start).Seconds(); actual > limit {
+		t.Errorf("actual %.0f B/s of acknowledgements, expected at most %d", actual, limit)
+	}
+}
+
 // recordedStream replays bytes from a partner.
 type recordedStream struct {
 	stream

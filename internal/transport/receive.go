@@ -127,6 +127,20 @@ func (r *frameReader) Read(buffer []byte) (int, error) {
 	count, err := r.conn.stream.Read(buffer)
 	if r.conn.flow != nil {
 		r.conn.flow.ChargeReceived(count)
+		r.waitForUploadLimit(count)
 	}
 	return count, err
+}
+
+// waitForUploadLimit slows an origin through the receive window. A partner sends no faster than it is sent to.
+func (r *frameReader) waitForUploadLimit(receivedBytes int) {
+	if r.conn.remote.Role != identity.RoleOrigin {
+		return
+	}
+	if delay := r.conn.flow.ReserveAcknowledgements(receivedBytes); delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-r.conn.done:
+		}
+	}
 }

@@ -68,6 +68,17 @@ func (f *Flow) Charge(byteCount int) SendRecord {
 // ChargeReceived accounts for the acknowledgements of byteCount received bytes.
 func (f *Flow) ChargeReceived(byteCount int) { f.pacer.receivedBytes.Add(int64(byteCount)) }
 
+// ReserveAcknowledgements returns how long to wait before reading more, so that the acknowledgements
+// of a download that needs no upload in return stay within the user's limit.
+func (f *Flow) ReserveAcknowledgements(receivedBytes int) time.Duration {
+	p := f.pacer
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := p.readClock()
+	p.readsPaidAt = max(p.readsPaidAt, now) + computeDuration(float64(receivedBytes)*acknowledgementShare, p.limit*maxAcknowledgementLoad)
+	return max(p.readsPaidAt-now-limitBurst, 0)
+}
+
 // IsBacklogged reports whether Wait is likely to block.
 func (f *Flow) IsBacklogged() bool {
 	f.pacer.mutex.Lock()

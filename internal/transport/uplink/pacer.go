@@ -39,6 +39,8 @@ const (
 	acknowledgementShare = 0.03  // of the bytes received
 	writeOverheadBytes   = 100
 	handshakeBytes       = 2000
+	// maxAcknowledgementLoad is the share of the limit that a download from an origin may take.
+	maxAcknowledgementLoad = 0.9
 	// limitBurst is how far the writes may run ahead of the limit.
 	limitBurst = 20 * time.Millisecond
 )
@@ -75,6 +77,7 @@ type Pacer struct {
 	estimate         float64 // bytes per second, like limit and sendRate
 	limit            float64
 	limitPaidAt      time.Duration // when the limit has covered all writes so far
+	readsPaidAt      time.Duration // the same for Flow.ReserveAcknowledgements
 	sendRate         float64
 	sendRateTime     time.Duration
 	drainEnd         time.Duration
@@ -96,7 +99,7 @@ func (p *Pacer) SetLimit(bytesPerSecond float64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := p.readClock()
-	p.limit, p.limitPaidAt = max(bytesPerSecond, 0), now
+	p.limit, p.limitPaidAt, p.readsPaidAt = max(bytesPerSecond, 0), now, now
 	p.endDueWaitsLocked(now)
 }
 
