@@ -336,6 +336,28 @@ func TestStandbyWithALaterEncoderKeepsChunksFlowing(t *testing.T) {
 	}
 }
 
+// This is an expected failure: it passes only while the takeover has the fault that
+// journal/bug-takeover-with-unrelated-numbers-skips-uncounted.md describes.
+func TestKnownIssueTakeoverByAnUnrelatedEncoderIsOffByItsDelay(t *testing.T) {
+	for delay, knownExcess := range map[time.Duration]int{-3500 * time.Millisecond: -1, 0: 0, 3500 * time.Millisecond: 1} {
+		runVenue(t, ceremonyRate/10, func(v *venue) {
+			pattern := v.newPattern(10)
+			other := *pattern
+			other.Start = other.Start.Add(delay)
+			primary, standby := v.startPair(pattern, filteredSource{&other, func(segment *hls.SourceSegment) error {
+				segment.Sequence += 10
+				segment.Fingerprint++
+				return nil
+			}})
+			primary.kill()
+			v.waitForExit(standby)
+			if excess := v.countSegmentsBelow(live.MaxSequence) - pattern.SegmentCount; excess != knownExcess {
+				v.Errorf("with delay %v the segment count is off by %d, expected the known %d; if it is 0, remove the known issue", delay, excess, knownExcess)
+			}
+		})
+	}
+}
+
 func TestLargestCheckpointFitsItsMessage(t *testing.T) {
 	runVenue(t, ceremonyRate/10, func(v *venue) {
 		const number = 1 << 35
