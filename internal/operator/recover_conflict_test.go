@@ -80,7 +80,7 @@ func TestMissedCatalogKeepsLaterLimitsAndKeyRevocations(t *testing.T) {
 	requireNoError(t, c.recovered.RevokeServerKeys(""))
 	c.checkBothMerges(func(current *catalog.Catalog) error {
 		if current.Budget != 1e3 || current.EgressLimit != 1e9 || !current.IsKeyRevoked(leakedKey.DeviceKey()) {
-			return fmt.Errorf("actual budget %d, total %d and %d revoked keys, expected 1e3, 1e9 and 3", current.Budget, current.EgressLimit, len(current.RevokedKeys))
+			return fmt.Errorf("actual budget %d, total %d and %d revoked keys, expected 1e3, 1e9 and the leaked key", current.Budget, current.EgressLimit, len(current.RevokedKeys))
 		}
 		return nil
 	})
@@ -302,4 +302,11 @@ func TestMailedInvitationsRestoreTheMemberCount(t *testing.T) {
 	if actual := backup.Catalog(); actual.MemberCount != 2 || !actual.HasMember(2) || actual.NextMember() < MaxMemberCount {
 		t.Errorf("actual %s with ranges %v, expected the members 1 and 2", actual.Describe(), actual.ListMemberRanges())
 	}
+}
+
+func TestKeyRevocationAfterARecoveryCoversTheKeysOfAMissedOne(t *testing.T) {
+	original := initDirectory(t)
+	backup := copyDirectory(t, original)
+	requireNoError(t, errors.Join(original.RevokeServerKeys(""), backup.Recover(time.Now()), backup.RevokeServerKeys("")))
+	assertErrorContains(t, backup.CheckKey(original.ServerKey()), ErrKeyRevoked.Error())
 }

@@ -16,6 +16,8 @@ const (
 	serversFileName = "servers.csv"
 	// serversHeader also identifies the format version.
 	serversHeader = "server_v1\n"
+	// lostGenerationCount is how many later keys a recovered directory revokes too, since a lost catalog may have led to them.
+	lostGenerationCount = 3
 )
 
 // ErrKeyRevoked reports that a server's own key is no longer valid.
@@ -57,11 +59,13 @@ func (d *Directory) RevokeServerKeys(name string) error {
 	}
 	err = d.updateCatalog(func(next *catalog.Catalog) error {
 		for _, role := range listServerRoles() {
-			key, err := deriveServerKey(authority, next, name, role)
-			if err != nil {
-				return err
+			for range 1 + min(len(next.LaterRanges), 1)*lostGenerationCount {
+				key, err := deriveServerKey(authority, next, name, role)
+				if err != nil {
+					return err
+				}
+				next.RevokedKeys = append(slices.Clip(next.RevokedKeys), key.DeviceKey())
 			}
-			next.RevokedKeys = append(slices.Clip(next.RevokedKeys), key.DeviceKey())
 			// A directory that has moved to another server has the keys that were issued for that server's name.
 			if own, err := d.LoadIdentity(role); err == nil && name == "" && !next.IsKeyRevoked(own.DeviceKey()) {
 				next.RevokedKeys = append(next.RevokedKeys, own.DeviceKey())
