@@ -32,6 +32,8 @@ const (
 	routerTable               = 100
 	// vethOptions avoids ARP, whose table all namespaces share and would overflow.
 	vethOptions = "address 02:00:00:00:00:01 arp off"
+	// operationalTimeout bounds waitUntilOperational.
+	operationalTimeout = time.Minute
 )
 
 // Namespace is a network namespace that exists until it is closed and its last
@@ -126,12 +128,16 @@ func (r *Routers) AddNetworkArguments(node scenario.Node, arguments []string) []
 // addHairpin accepts any destination MAC address. A packet that returns from a
 // download queue would skip that rule, so download limits need the delay line.
 func addHairpin() error {
-	return runScript(nil, `
+	err := runScript(nil, `
 		ip link add %[1]s up type veth peer name %[2]s
 		ip link set %[2]s up
 		nft 'table netdev hairpin { chain deliver { type filter hook ingress device "%[2]s" priority 0; meta pkttype set host; }; }'
 		echo 1 >/proc/sys/net/ipv4/conf/%[2]s/accept_local
 		echo 0 >/proc/sys/net/ipv4/conf/%[2]s/rp_filter`, hairpinEntry, hairpinExit)
+	if err != nil {
+		return err
+	}
+	return waitUntilOperational(hairpinEntry, hairpinExit)
 }
 
 // addRouters creates the routers of the plan, if it has any.
@@ -228,10 +234,38 @@ func (r *Routers) configureRouter(router *Router, blockedAddresses []netip.Addr)
 			ip route add default via 192.168.1.1
 			echo '%s' >/proc/sys/net/ipv4/tcp_congestion_control`,
 			r.network.maxPacketSize, strings.ReplaceAll(r.network.plan.Scenario.Network.CongestionControl, "'", "")))
+	if err != nil {
+		return err
+	}
+	err = errors.Join(
+		waitUntilOperational(router.Device),
+		router.Gateway.runInside(func() error { return waitUntilOperational("wan", "lan") }),
+		router.Home.runInside(func() error { return waitUntilOperational("eth0") }))
 	if err != nil || !router.IPv6Address.IsValid() {
 		return err
 	}
 	return router.configureIPv6()
+}
+
+// waitUntilOperational waits for veth devices of the calling thread's namespace. The end that was
+// set up first drops every packet until a kernel worker has processed its peer's carrier, which
+// takes seconds while other programs configure networks.
+func waitUntilOperational(devices ...string) error {
+	deadline := time.Now().Add(operationalTimeout)
+	for len(devices) > 0 {
+		link, err := netlink.LinkByName(devices[0])
+		switch {
+		case err != nil:
+			return fmt.Errorf("find device %s: %w", devices[0], err)
+		case link.Attrs().OperState == netlink.OperUp:
+			devices = devices[1:]
+		case time.Now().After(deadline):
+			return fmt.Errorf("device %s is %v after %v, expected up", devices[0], link.Attrs().OperState, operationalTimeout)
+		default:
+			time.Sleep(time.Millisecond)
+		}
+	}
+	return nil
 }
 
 // CountEntries returns the size of each router's connection tracking table, by router number.
