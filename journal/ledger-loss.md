@@ -153,3 +153,8 @@ receives what its partner owes. Forty simulated histories with one wipe or rollb
 The counts are small and the histories are not exactly repeatable. They show that the receive-only session would save about one pair in a
 hundred, so it was not built. In seed 70033, where most members lose their ledgers, most refusals are of pairs in which both did.
 That history also showed pairs that were exhausted only for the pack's larger pieces, and whose backoff kept the stream from dialling.
+
+## Local evidence after all
+
+File IDs and a marker outside the disk now detect most losses without another node:
+[bug-both-ledgers-rolled-back.md](bug-both-ledgers-rolled-back.md).

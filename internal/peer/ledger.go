@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"fmt"
 	"path/filepath"
 
 	"pollen/internal/peer/discovery"
@@ -17,7 +18,12 @@ var ErrReplaced = discovery.ErrReplaced
 // creates the ledger before the identity, so an identity alone proves a lost ledger.
 func (p *Peer) openMembership() (err error) {
 	config, hadIdentity := p.config, p.hasIdentity()
-	if p.ledger, err = ledger.Open(config.Host.FS(), filepath.Join(config.StateDirectory, ledgerFileName)); err != nil {
+	owner, err := p.describeLedgerOwner()
+	if err != nil {
+		return err
+	}
+	var foundLoss bool
+	if p.ledger, foundLoss, err = ledger.OpenMember(config.Host, filepath.Join(config.StateDirectory, ledgerFileName), owner, hadIdentity); err != nil {
 		return err
 	}
 	p.closers = append(p.closers, p.ledger)
@@ -32,10 +38,24 @@ func (p *Peer) openMembership() (err error) {
 
 	p.ledger.OnLoss = func() {
 		p.trace.Record(trace.Event{Kind: trace.HistoryLost})
-		config.Logger.Warn("the ledger lacks earlier swaps of this invitation; trading continues, except with members that have also lost theirs")
+		config.Logger.Warn("the ledger lacks earlier swaps of this invitation, or is a copy that may lack some; " +
+			"trading continues, except with members that have also lost theirs")
 	}
-	if hadIdentity {
-		p.ledger.CheckExistence()
+	if foundLoss {
+		p.ledger.OnLoss()
 	}
 	return nil
+}
+
+// describeLedgerOwner returns the same text for every device of one member of one operator.
+func (p *Peer) describeLedgerOwner() (string, error) {
+	const format = "%x/%d"
+	if invitation := p.config.Invitation; invitation != nil {
+		return fmt.Sprintf(format, invitation.OperatorKey, invitation.Member), nil
+	}
+	device, err := loadIdentity(p.config.Host.FS(), p.config.StateDirectory, nil)
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprintf(format, device.OperatorKey(), device.Member()), nil
 }

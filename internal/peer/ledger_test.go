@@ -141,6 +141,19 @@ func TestDeletedLedgerIsDetectedWithoutACoordinator(t *testing.T) {
 	}
 }
 
+func TestRestoredLedgerIsDetectedWithoutACoordinator(t *testing.T) {
+	cluster, stateDirectory := coordinatortest.StartCluster(t, 1), t.TempDir()
+	cluster.Stop(0)
+	startDevice(t, cluster, stateDirectory).stop()
+	backup := copyStateDirectory(t, stateDirectory)
+	device := startDevice(t, cluster, stateDirectory)
+	device.syncSwap(t)
+	device.stop()
+	if actual := startDevice(t, cluster, backup).ledger.History().LossCount; actual != 1 {
+		t.Errorf("actual LossCount %d, expected 1", actual)
+	}
+}
+
 func TestLaterDeviceStopsTheEarlierOne(t *testing.T) {
 	cluster, firstDirectory := coordinatortest.StartCluster(t, 1), t.TempDir()
 	startRegisteredDevice(t, cluster, firstDirectory).stop()

@@ -2,8 +2,6 @@ package egress
 
 import (
 	"crypto/rand"
-	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -20,8 +18,8 @@ type marker struct {
 	Sequence uint64 `cbor:"2,keyasint,omitempty"`
 }
 
-func (m marker) getPath(directory string) string {
-	return filepath.Join(directory, markerPrefix+m.Key+"-"+strconv.FormatUint(m.Sequence, 10))
+func (m marker) getName() string {
+	return markerPrefix + m.Key + "-" + strconv.FormatUint(m.Sequence, 10)
 }
 
 // getSuccessor returns the marker of the next write.
@@ -34,25 +32,16 @@ func (m marker) getSuccessor() marker {
 
 // findMarker returns the newest marker with key on machine, or the zero value.
 func findMarker(machine host.Host, key string) (found marker) {
-	fileSystem, directory := machine.VolatileDirectory()
-	names, _ := fileSystem.ListDirectory(directory) // An unreadable directory has no marker.
-	for _, name := range names {
-		suffix, hasKey := strings.CutPrefix(name, markerPrefix+key+"-")
-		if sequence, err := strconv.ParseUint(suffix, 10, 64); hasKey && err == nil && sequence > found.Sequence {
+	prefix := markerPrefix + key + "-"
+	for _, name := range machine.ListMarkers(prefix) {
+		if sequence, err := strconv.ParseUint(strings.TrimPrefix(name, prefix), 10, 64); err == nil && sequence > found.Sequence {
 			found = marker{key, sequence}
 		}
 	}
 	return found
 }
 
-// replaceMarker ignores errors, because a missing marker only raises the next process's count.
+// replaceMarker can fail unnoticed, because a missing marker only raises the next process's count.
 func replaceMarker(machine host.Host, previous, next marker) {
-	fileSystem, directory := machine.VolatileDirectory()
-	if fileSystem.Rename(previous.getPath(directory), next.getPath(directory)) == nil {
-		return
-	}
-	_ = fileSystem.Remove(previous.getPath(directory))
-	if file, err := fileSystem.OpenFile(next.getPath(directory), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
-		_ = file.Close()
-	}
+	machine.ReplaceMarker(previous.getName(), next.getName())
 }

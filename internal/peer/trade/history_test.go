@@ -50,8 +50,8 @@ func TestOpenSessionEndsWhenBothMembersLearnOfALoss(t *testing.T) {
 	runPair(t, 100, func(t *testing.T, first, second *testNode) {
 		first.connectTo(second, packInfo.Content)
 		time.Sleep(20 * testSendDelay)
-		first.ledger.CheckExistence()
-		second.ledger.CheckExistence()
+		first.ledger.recordLoss()
+		second.ledger.recordLoss()
 		time.Sleep(20 * testSendDelay)
 		sentBytes := first.Totals().SentBytes
 		time.Sleep(time.Minute)
@@ -62,8 +62,8 @@ func TestOpenSessionEndsWhenBothMembersLearnOfALoss(t *testing.T) {
 
 func TestInitiatorBacksOffFromAPairWithoutHistory(t *testing.T) {
 	runPair(t, 100, func(t *testing.T, first, second *testNode) {
-		first.ledger.CheckExistence()
-		second.ledger.CheckExistence()
+		first.ledger.recordLoss()
+		second.ledger.recordLoss()
 		first.connectTo(second, packInfo.Content)
 		time.Sleep(10 * testStallTimeout)
 		expectEqual(t, "sessions", first.countSessions(), 0)
@@ -85,7 +85,7 @@ func TestBackoffOfAPackSessionDoesNotDelayAStream(t *testing.T) {
 
 func TestSessionAfterALossKeepsThePairThroughThePartnersLoss(t *testing.T) {
 	runPair(t, 100, func(t *testing.T, first, second *testNode) {
-		first.ledger.CheckExistence()
+		first.ledger.recordLoss()
 		restoreSecond := second.ledger.saveBackup()
 		tradeBriefly(first, second)
 		tradeBriefly(first, second) // Its Handshake states a position that the backup lacks.
@@ -141,3 +141,6 @@ func TestHandshakeOfAnAbandonedConnectionChangesNoRecord(t *testing.T) {
 		expectEqual(t, "record", string(responder.ledger.Get(initiator.member)), string(expected))
 	})
 }
+
+// recordLoss gives the ledger the evidence of a process that it lacks.
+func (l *testLedger) recordLoss() { l.CheckPosition(wire.LedgerPosition{Run: 1, Sequence: 1}) }

@@ -62,7 +62,7 @@ func TestCapHoldsAcrossConcurrentSessionsAndRestarts(t *testing.T) {
 func TestDonorThatMayHaveLostRecordsHasNoRoom(t *testing.T) {
 	runPair(t, 1, func(t *testing.T, unverified, wiped *testNode) {
 		unverified.isUnverified = true
-		wiped.ledger.CheckExistence()
+		wiped.ledger.recordLoss()
 		expectEqual(t, "room", unverified.DonationRoom(extraBytes)+wiped.DonationRoom(extraBytes), 0)
 	})
 }

@@ -20,7 +20,7 @@ func TestUnverifiedMemberTradesWithOthersForAMinuteFirst(t *testing.T) {
 		runPair(t, 50, func(t *testing.T, unverified, partner *testNode) {
 			unverified.isUnverified, partner.isUnverified = true, !hasPartnerLostHistory
 			if hasPartnerLostHistory {
-				partner.ledger.CheckExistence()
+				partner.ledger.recordLoss()
 			}
 			intact := startNode(t, 3, newMemorySwarm(packInfo, 0, 0))
 			unverified.connectTo(intact, packInfo.Content)

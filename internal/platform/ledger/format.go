@@ -15,7 +15,7 @@ import (
 // A batch is: CRC-32 of the rest (4 bytes), length of the entries (4), entries.
 // An entry is: member (4), length of the record (2), record.
 const (
-	fileMagic = "pollen ledger 4\n"
+	fileMagic = "pollen ledger 5\n"
 	copyCount = 2
 	// minLogSize is the least space for batches after a snapshot.
 	minLogSize      = 64 << 10
@@ -23,8 +23,8 @@ const (
 	entryHeaderSize = 6
 )
 
-// readableMagics start the files of this layout. Version 2 has no header entry, and version 3 a shorter one.
-var readableMagics = []string{fileMagic, "pollen ledger 3\n", "pollen ledger 2\n"}
+// readableMagics start the files of this layout. Version 2 has no header entry, and versions 3 and 4 shorter ones.
+var readableMagics = []string{fileMagic, "pollen ledger 4\n", "pollen ledger 3\n", "pollen ledger 2\n"}
 
 // headerMember is the key of the header's entry. No member has that number.
 const headerMember identity.MemberID = 0

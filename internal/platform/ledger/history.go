@@ -22,6 +22,7 @@ type header struct {
 	// lostRuns are the runs whose loss history.LossCount already counts.
 	lostRuns   []uint64
 	lastChange wire.LedgerPosition // see wire.LedgerReport
+	fileID     string              // from disk.ReadReplacementID; empty if unknown
 }
 
 func newHeader() (h header) {
@@ -54,7 +55,7 @@ func encodeHeader(h header) []byte {
 		record = wire.AppendUvarints(record, last.Run, last.Sequence)
 	}
 	record = wire.AppendUvarints(wire.AppendUvarints(record, uint64(len(h.lostRuns))), h.lostRuns...)
-	return wire.AppendUvarints(record, h.lastChange.Run, h.lastChange.Sequence)
+	return append(wire.AppendUvarints(record, h.lastChange.Run, h.lastChange.Sequence), h.fileID...)
 }
 
 // decodeHeader takes the last sync of a version 3 header for a change, unless the ledger is unused.
@@ -71,6 +72,7 @@ func decodeHeader(record []byte, hasRecords bool) (h header, err error) {
 	}
 	if cursor.Len() > 0 {
 		h.lastChange = cursor.ReadLedgerPosition()
+		h.fileID = string(cursor.ReadBytes(cursor.Len()))
 	} else if hasRecords || h.history.LossCount > 0 {
 		h.lastChange = h.history.LastPosition()
 	}
@@ -127,17 +129,6 @@ func (l *Ledger) CheckPosition(position wire.LedgerPosition) {
 	}
 	l.mutex.Unlock()
 	if isNewLoss {
-		l.OnLoss()
-	}
-}
-
-// CheckExistence records a loss if Open had to create the file. The caller knows
-// from other state that the member has had a ledger.
-func (l *Ledger) CheckExistence() {
-	if l.isNew {
-		l.mutex.Lock()
-		l.countLossLocked(l.header.history.LastPosition())
-		l.mutex.Unlock()
 		l.OnLoss()
 	}
 }

@@ -55,9 +55,7 @@ func TestPowerLossesAndMovesAreNoLoss(t *testing.T) {
 	}
 	fileSystem.SetFull(true)
 	positions = append(positions, openLedger(t, fileSystem, "/ledger").History().LastPosition())
-	moved := openCopy(t, ledger)
-	moved.CheckExistence()
-	expectLossCount(t, "moved", moved, 0, positions...)
+	expectLossCount(t, "moved", openCopy(t, ledger), 0, positions...)
 }
 
 func TestRollbackIsCountedOnceEvenIfTheSequenceHasCaughtUp(t *testing.T) {

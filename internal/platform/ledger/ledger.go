@@ -10,7 +10,8 @@
 // system metadata. When the zeros run out, the file is replaced by a new snapshot.
 //
 // Each sync has a position. Other nodes remember positions and state them back, from
-// which the ledger learns that it has been wiped or rolled back.
+// which the ledger learns that it has been wiped or rolled back. OpenMember also uses what
+// the machine itself shows.
 package ledger
 
 import (
@@ -39,14 +40,14 @@ const (
 
 // Ledger is an open ledger file.
 type Ledger struct {
-	// OnLoss is called after each recorded loss and must not block. It may be
+	// OnLoss is called after each loss that CheckPosition records and must not block. It may be
 	// replaced before the ledger is shared.
 	OnLoss func()
 
 	fileSystem disk.FS
 	path       string
 	run        uint64
-	isNew      bool // Open created the file
+	witness    *witness // nil unless the ledger is a member's
 	synced     wait.Signal
 
 	mutex           sync.Mutex
@@ -68,8 +69,11 @@ type Ledger struct {
 // Open loads the ledger at path, or creates an empty one. It discards a torn
 // last batch. What it loads is durable when it returns. An existing ledger opens
 // on a full disk, and Sync fails until there is space.
-func Open(fileSystem disk.FS, path string) (*Ledger, error) {
+func Open(fileSystem disk.FS, path string) (*Ledger, error) { return openFile(fileSystem, path, nil) }
+
+func openFile(fileSystem disk.FS, path string, witness *witness) (*Ledger, error) {
 	ledger := &Ledger{
+		witness:    witness,
 		OnLoss:     func() {},
 		fileSystem: fileSystem,
 		path:       path,
@@ -88,7 +92,7 @@ func Open(fileSystem disk.FS, path string) (*Ledger, error) {
 func (l *Ledger) loadFile() error {
 	contents, err := disk.ReadFile(l.fileSystem, l.path, maxFileSize)
 	if errors.Is(err, fs.ErrNotExist) {
-		l.isNew = true
+		l.checkLocalEvidence(true)
 		return l.writeSnapshot()
 	} else if err != nil {
 		return err
@@ -102,6 +106,7 @@ func (l *Ledger) loadFile() error {
 		}
 		l.syncedLossCount = l.header.history.LossCount
 	}
+	l.checkLocalEvidence(false)
 	if l.writeSnapshot() == nil {
 		return nil
 	}
@@ -214,6 +219,9 @@ func (l *Ledger) stageHeaderLocked() header {
 
 // commitHeader publishes the position of staged, which is durable.
 func (l *Ledger) commitHeader(staged header) {
+	if l.witness != nil {
+		l.witness.recordChange(staged.lastChange)
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.header.history.Runs, l.header.history.PrunedSequence = staged.history.Runs, staged.history.PrunedSequence
@@ -225,7 +233,14 @@ func (l *Ledger) commitHeader(staged header) {
 }
 
 func (l *Ledger) writeSnapshot() (err error) {
+	var fileID string
+	if l.witness != nil {
+		if fileID, err = disk.ReadReplacementID(l.fileSystem, l.path, 0o600); err != nil {
+			return err
+		}
+	}
 	l.mutex.Lock()
+	l.header.fileID = fileID
 	staged := l.stageHeaderLocked()
 	snapshot := encodeSnapshot(l.records)
 	changeCount := l.changeCount

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"pollen/internal/platform/host"
 	"pollen/internal/platform/ledger"
 	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/identity"
@@ -25,10 +26,16 @@ const (
 type lossRestart struct {
 	time            time.Time
 	wasLossProvable bool // by what the coordinators had stored
+	hasMarker       bool // the machine has kept the evidence of ledger.OpenMember
 }
 
+// restartAfterLoss reboots the machine every other time, as after the restore of a disk image.
 func (m *member) restartAfterLoss() {
-	m.restarts = append(m.restarts, lossRestart{time.Now(), m.swarm.canProveLoss(m)})
+	if (m.swarm.plan.Seed+uint64(m.number+len(m.restarts)))%2 == 0 {
+		m.bootSystem()
+	}
+	hasMarker := len(host.Host{VolatileFileSystem: m.volatileFiles}.ListMarkers("")) > 0
+	m.restarts = append(m.restarts, lossRestart{time.Now(), m.swarm.canProveLoss(m), hasMarker})
 	m.startProcess()
 }
 
@@ -49,6 +56,13 @@ func (e *evidence) findQuietPeriodEnd(m *machine, start time.Time, duration time
 // hidden, by that or by an outage, must be detected before the first swap.
 func (m *member) describeDiskFault(index int) (fault audit.DiskFault, isHidden bool) {
 	fault, restart := m.diskFaults[index], m.restarts[index]
+	interruptsStart := func(o outage) bool {
+		return o.machine == m.machine && o.start.After(restart.time) && o.start.Before(restart.time.Add(registrationAllowance))
+	}
+	if restart.hasMarker && !slices.ContainsFunc(m.swarm.evidence.outages, interruptsStart) {
+		fault.DetectionDeadline = fault.Time // No other node is needed.
+		return fault, false
+	}
 	fault.DetectionDeadline = m.swarm.evidence.findQuietPeriodEnd(m.machine, fault.Time, registrationAllowance)
 	losesRecord := func(other audit.DiskFault) bool {
 		return other.Time.After(fault.SnapshotTime) && other.SnapshotTime.Before(fault.Time) && other.Time.Before(fault.DetectionDeadline)

@@ -129,7 +129,7 @@ func (m *member) runIdleDevice(duration time.Duration) {
 	defer sockets.Crash()
 	node, err := peer.New(peer.Config{
 		Invitation: m.invitation, OutputDirectory: m.getOutputDirectory(), Logger: m.swarm.newLogger(m.name + "-second"),
-		Host: host.Host{FileSystem: disktest.New(), Network: sockets, Clock: &hosttest.SteppedClock{}, Entropy: &m.entropy},
+		Host: host.Host{FileSystem: disktest.New(), VolatileFileSystem: disktest.New(), Network: sockets, Clock: &hosttest.SteppedClock{}, Entropy: &m.entropy},
 	})
 	if err == nil {
 		node.SetPaused(true)

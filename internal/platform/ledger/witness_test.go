@@ -1,0 +1,129 @@
+package ledger
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/platform/host"
+	"pollen/internal/protocol/identity"
+)
+
+// memberDisk is a member's ledger on a real disk, which has file IDs.
+type memberDisk struct {
+	t       *testing.T
+	machine host.Host
+	path    string
+}
+
+func (d *memberDisk) rebootMachine() { d.machine.VolatileFileSystem = disktest.New() }
+
+// runProcess returns the count of losses. It records a swap if hasSwap is set.
+func (d *memberDisk) runProcess(hasSwap bool) uint32 {
+	d.t.Helper()
+	ledger, _, err := OpenMember(d.machine, d.path, "member 1", false)
+	if err != nil {
+		d.t.Fatal(err)
+	}
+	if hasSwap {
+		syncRecord(d.t, ledger)
+	}
+	d.requireSuccess(ledger.Close())
+	return ledger.LossCount()
+}
+
+func (d *memberDisk) requireSuccess(err error) {
+	d.t.Helper()
+	if err != nil {
+		d.t.Fatal(err)
+	}
+}
+
+func (d *memberDisk) copyFile(source, destination string) string {
+	d.t.Helper()
+	contents, err := os.ReadFile(source)
+	d.requireSuccess(errors.Join(err, os.WriteFile(destination, contents, 0o600)))
+	return destination
+}
+
+func TestMachineShowsALossWithoutAnotherNode(t *testing.T) {
+	restore := func(d *memberDisk, backupPath string) { d.copyFile(backupPath, d.path) }
+	restoreElsewhere := func(d *memberDisk, backupPath string) { d.path = backupPath }
+	move := func(d *memberDisk, _ string) { d.path = d.copyFile(d.path, d.path+".moved") }
+	rename := func(d *memberDisk, _ string) {
+		d.requireSuccess(os.Rename(d.path, d.path+".renamed"))
+		d.path += ".renamed"
+	}
+	for name, test := range map[string]struct {
+		changeDisk func(d *memberDisk, backupPath string)
+		isRebooted bool
+		expected   uint32
+	}{
+		"restart":                        {func(*memberDisk, string) {}, false, 0},
+		"reboot":                         {func(*memberDisk, string) {}, true, 0},
+		"rename and reboot":              {rename, true, 0},
+		"move to another drive":          {move, false, 0},
+		"move to another machine":        {move, true, 1},
+		"restore":                        {restore, false, 1},
+		"restore and reboot":             {restore, true, 1},
+		"restore elsewhere":              {restoreElsewhere, false, 1},
+		"restore elsewhere and reboot":   {restoreElsewhere, true, 1},
+		"wipe that includes an identity": {func(d *memberDisk, _ string) { d.requireSuccess(os.Remove(d.path)) }, false, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := &memberDisk{t: t, path: filepath.Join(t.TempDir(), "ledger")}
+			d.rebootMachine()
+			d.runProcess(true)
+			backupPath := d.copyFile(d.path, d.path+".backup")
+			d.runProcess(true)
+			test.changeDisk(d, backupPath)
+			if test.isRebooted {
+				d.rebootMachine()
+			}
+			for _, ordinal := range []string{"first", "second"} {
+				if actual := d.runProcess(false); actual != test.expected {
+					t.Errorf("%s start: actual LossCount %d, expected %d", ordinal, actual, test.expected)
+				}
+			}
+		})
+	}
+}
+
+func TestMarkerShowsASnapshotThatKeepsTheFileID(t *testing.T) {
+	fileSystem := disktest.New()
+	d := &memberDisk{t: t, machine: host.Host{FileSystem: fileSystem, VolatileFileSystem: disktest.New()}, path: "/ledger"}
+	d.runProcess(true)
+	snapshot := fileSystem.Clone()
+	for restoreIndex := range 2 {
+		d.runProcess(true)
+		d.machine.FileSystem = snapshot.Clone()
+		if actual := d.runProcess(false); actual != 1 {
+			t.Errorf("restore %d: actual LossCount %d, expected 1", restoreIndex, actual)
+		}
+	}
+}
+
+func TestLossOfTheFileSurvivesACrashAtTheStart(t *testing.T) {
+	fileSystem := disktest.New()
+	if _, foundLoss, err := OpenMember(host.Host{FileSystem: fileSystem, VolatileFileSystem: disktest.New()}, "/ledger", "member 1", true); err != nil || !foundLoss {
+		t.Fatalf("OpenMember = %t, %v, expected a loss", foundLoss, err)
+	}
+	fileSystem.LosePower(nil)
+	expectLossCount(t, "restarted", openLedger(t, fileSystem, "/ledger"), 1)
+}
+
+func TestVersion4FileOpensWithoutALoss(t *testing.T) {
+	d := &memberDisk{t: t, path: filepath.Join(t.TempDir(), "ledger")}
+	d.rebootMachine()
+	records := map[identity.MemberID][]byte{headerMember: append(make([]byte, 16), 0, 0, 1, 7, 9, 0, 7, 9), 1: []byte("record")}
+	d.requireSuccess(os.WriteFile(d.path, encodeFile(appendBatch([]byte("pollen ledger 4\n"), []identity.MemberID{headerMember, 1}, records)), 0o600))
+	if actual := d.runProcess(false); actual != 0 {
+		t.Errorf("actual LossCount %d, expected 0", actual)
+	}
+	if actual := openLedger(t, disk.OS{}, d.path).Get(1); string(actual) != "record" {
+		t.Errorf("actual record %q, expected %q", actual, "record")
+	}
+}

@@ -1,0 +1,29 @@
+# Two restored ledgers exceed the pair bound
+
+- **Found by** a model that tested the servers and wrote none of the code. The documents admitted it as an exception.
+- **Symptom.** Two members got their ledgers back from backups while the servers were down. They waited 5 s and traded, and the balance
+  reached 4, and 6 after a second restore.
+- **Cause.** Only another node could prove a loss. [ledger-loss.md](ledger-loss.md) had dismissed local evidence, because it misses disk images
+  and takes a move for a loss. But it covers every restore of files, which is the usual kind.
+- **Fix.** The ledger contains its own file ID, and the machine keeps a marker of its last change outside the disk. A marker that is ahead
+  proves a rollback or a wipe. A copy without a marker counts as a loss. A loss that is found at the start is in the first write of the
+  file: before, a crash between the creation of a missing ledger and its next sync removed the evidence.
+- **Cost.** One rename in the volatile directory for each sync that changes the ledger. A member that moves its state to another computer
+  no longer trades with others that have recorded a loss. The file has version 5.
+- **Tests.** `TestMachineShowsALossWithoutAnotherNode`, `TestMarkerShowsASnapshotThatKeepsTheFileID`,
+  `TestLossOfTheFileSurvivesACrashAtTheStart`, `TestRestoredLedgerIsDetectedWithoutACoordinator`. The histories no longer excuse a
+  loss without a reboot.
+
+## What remains
+
+Both members restore a disk image and restart their machines, and no coordinator or partner has seen the lost swaps.
+
+| Way to close it | Why not |
+|---|---|
+| More local evidence | The disk is bit for bit that of a machine that lost power when the image was taken, and the memory is new. Only the clock differs, as it does for a machine that was off |
+| Two restarted members never trade until a coordinator answers | Households switch off at night, so a coordinator's outage of one night would stop the swarm. The brief forbids that |
+| The same, but with an answer | An answer shows only what was reported. It excludes a loss only if no block is sent before a coordinator has stored its swap, and then a coordinator's crash stops all trading |
+| Partners as witnesses | They already are. The pair's only witness is the partner, which has lost the swap too |
+
+So a protocol that trades while no coordinator runs, also after a restart, acts alike in two histories of which only one allows it to send.
+A partner that lies about its record can play the second loss, but not the first.
