@@ -65,7 +65,11 @@ func (o *forecastOptions) printForecasts(command *cobra.Command, directory *oper
 	if err != nil {
 		return err
 	}
-	audience, assumptions, err := o.loadAudience(packs[len(packs)-1].release.Deadline)
+	audience, _, err := o.loadAudience(packs[len(packs)-1].release.Deadline)
+	if err != nil {
+		return err
+	}
+	sentBytes, err := countSentEgress(command, directory)
 	if err != nil {
 		return err
 	}
@@ -74,6 +78,11 @@ func (o *forecastOptions) printForecasts(command *cobra.Command, directory *oper
 	}
 	for index := range packs {
 		pack := &packs[index]
+		audience, assumptions, err := o.loadAudience(pack.release.Deadline)
+		if err != nil {
+			return err
+		}
+		pack.release.SpentEgress += sentBytes
 		result := forecast.Compute(pack.release, audience)
 		result.Pack, result.Assumptions = pack.Name, assumptions
 		if o.useJSON {
@@ -90,6 +99,20 @@ func (o *forecastOptions) printForecasts(command *cobra.Command, directory *oper
 		}
 	}
 	return nil
+}
+
+// countSentEgress returns what the servers have sent of a signed total, and warns of each that does not answer.
+func countSentEgress(command *cobra.Command, directory *operator.Directory) (byteCount int64, _ error) {
+	if directory.Catalog().EgressLimit == 0 {
+		return 0, nil
+	}
+	replica, err := catchUp(command, directory)
+	for _, result := range replica.ListResults() {
+		if byteCount += result.SentBytes; result.Status == nil {
+			fmt.Fprintf(command.ErrOrStderr(), "warning: %v does not answer, so the forecast leaves out what it has sent of the total\n", result.Server)
+		}
+	}
+	return byteCount, err
 }
 
 // planPacks returns the pack that the flags describe and every other that members are still to fetch,
@@ -112,8 +135,10 @@ func (o *forecastOptions) planPacks(directory *operator.Directory) (packs []plan
 	}
 	totalSize := directory.Catalog().TotalPackSize() - selected.Manifest.TotalSize + release.PackSize
 	for index := range packs {
-		packs[index].release.BudgetRate = float64(cmp.Or(o.budget, directory.Config.Budget).Rate(totalSize))
-		packs[index].release.AssistLimit = int64(directory.Config.AssistLimit.Size(totalSize))
+		release, budget, assist := &packs[index].release, cmp.Or(o.budget, directory.Config.Budget), directory.Config.AssistLimit
+		release.BudgetRate, release.AssistLimit = float64(budget.Rate(totalSize)), int64(assist.Size(totalSize))
+		release.BudgetPerPackByte = float64(budget.Rate(totalSize)-budget.Rate(0)) / float64(totalSize)
+		release.AssistPerPackByte = float64(assist.Size(totalSize)-assist.Size(0)) / float64(totalSize)
 	}
 	slices.SortFunc(packs, func(a, b plannedPack) int {
 		return cmp.Or(cmp.Compare(a.release.Deadline, b.release.Deadline), cmp.Compare(a.Name, b.Name))

@@ -34,3 +34,12 @@ func TestForecastCommand(t *testing.T) {
 	assertContains(t, runCommand(t, exitSuccess, "forecast", directory, "--deadline", "1m", "--json"), `"completion_seconds_p50":null`)
 	assertContains(t, runCommand(t, exitFailure, "forecast", directory, "--deadline", "1001h"), "at most 1000")
 }
+
+func TestForecastDeductsWhatTheServersHaveSent(t *testing.T) {
+	t.Parallel()
+	s := startTestSwarm(t, 4<<20, 1)
+	s.applyTotal(8<<20, []string{s.Operator.Catalog().Origins[0].Address}, 1)
+	assertContains(t, runCommand(t, exitSuccess, "forecast", s.Operator.Path, "--json"), `"exceeds_total":false`)
+	s.completeMembers(s.Members)
+	assertContains(t, runCommand(t, exitSuccess, "forecast", s.Operator.Path, "--json"), `"exceeds_total":true`)
+}

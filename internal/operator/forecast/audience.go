@@ -15,6 +15,9 @@ var householdsText []byte
 // householdsDeadline is the time to which the crash count in householdsText refers.
 const householdsDeadline = 36 * time.Hour
 
+// maxFaultsPerMember bounds the time and memory of a forecast. Households have 46 in 1,000 hours.
+const maxFaultsPerMember = 100
+
 // HouseholdsAssumption describes the audience that LoadHouseholds returns.
 const HouseholdsAssumption = "a household audience: uplinks of 1 to 200 Mbit/s, half of the members start 1 to 16 hours late, " +
 	"and half switch off for 9 or 16 hours a day"
@@ -33,8 +36,19 @@ func mustParseAudience(text []byte) *scenario.Scenario {
 // ParseAudience reads the links, arrivals, offline hours, crashes and NAT types of the members from
 // the text of a scenario file. ListAssumptions describes what replaces the parts that it omits.
 func ParseAudience(path string, text []byte, deadline time.Duration) (*scenario.Scenario, error) {
-	return scenario.Parse(path, text, fmt.Sprint("members=", sampleSize), fmt.Sprintf("deadline=%q", deadline),
-		`pack.size="1TB"`) // Any valid size: a Release supplies the real one.
+	overrides := []string{fmt.Sprint("members=", sampleSize), `pack.size="1TB"`} // Any valid size: a Release supplies the real one.
+	audience, err := scenario.Parse(path, text, append(overrides, fmt.Sprintf("deadline=%q", deadline))...)
+	if err != nil {
+		return nil, err
+	}
+	if stated, err := scenario.Parse(path, text, overrides...); err == nil { // The file has the deadline to which its crash count refers.
+		audience.Crashes.PerMember *= float64(deadline) / float64(stated.Deadline)
+	}
+	if count := audience.EstimateFaultCount() / sampleSize; count > maxFaultsPerMember {
+		return nil, fmt.Errorf("%s has %.0f crashes, faults and offline periods for each member before the deadline, and a forecast takes at most %d; merge the short ones",
+			path, count, maxFaultsPerMember)
+	}
+	return audience, nil
 }
 
 // ListAssumptions describes the parts of audience that have their optimistic defaults.

@@ -22,6 +22,8 @@ import (
 
 const (
 	sampleSize = 5000
+	// firstCopyResolution bounds the iterations of findFirstCopyEnd.
+	firstCopyResolution = 1000
 	// swapEfficiency is the median share of a nominal uplink that becomes received payload, and
 	// originEfficiency the payload share of the origin's egress. See docs/manual/forecast.md.
 	swapEfficiency   = 0.92
@@ -39,14 +41,18 @@ type Release struct {
 	Deadline    time.Duration
 	BudgetRate  float64
 	AssistLimit int64
+	// BudgetPerPackByte and AssistPerPackByte are zero unless those limits are stated in copies.
+	BudgetPerPackByte, AssistPerPackByte float64
 	// UnevenSwapsPercent is zero without uneven swaps.
 	UnevenSwapsPercent int
 	// EgressLimit is zero for no limit.
 	EgressLimit int64
+	// SpentEgress is what the servers have sent, or will for earlier packs.
+	SpentEgress int64
 	CostPerGB   float64
 
-	earlierPacks             []EarlierPack
-	spentAssist, spentEgress int64
+	earlierPacks []EarlierPack
+	spentAssist  int64
 }
 
 // Forecast is the expected outcome of a Release.
@@ -67,6 +73,8 @@ type Forecast struct {
 	ExceedsTotal bool     `json:"exceeds_total"`
 	Classes      []Group  `json:"classes"`
 	Remedies     []Remedy `json:"remedies"`
+
+	firstCopyEnd time.Duration
 }
 
 // Group is the outcome for a set of members. A time is infinite if it is after the deadline.
@@ -118,7 +126,7 @@ func evaluateRelease(release Release, audience scenario.Scenario) Forecast {
 	m := model{Release: release, plan: audience.Expand(), weight: float64(release.MemberCount) / sampleSize}
 	packSize := float64(release.PackSize)
 	m.sortByStart()
-	m.firstCopyEnd = m.estimates[0].start + m.computeEmissionTime(packSize)
+	m.firstCopyEnd = m.findFirstCopyEnd()
 	seededBytes := m.assignFirstPieces()
 	m.assignSwapRates()
 	var introductionBytes float64
@@ -129,13 +137,14 @@ func evaluateRelease(release Release, audience scenario.Scenario) Forecast {
 	assistBytes := m.assistNarrowMisses()
 
 	originBytes := (seededBytes + assistBytes) / originEfficiency
-	egressBytes := originBytes + m.computeControlBytes() + introductionBytes
+	egressBytes := originBytes + m.computeControlBytes(release.Deadline) + introductionBytes
 	result := Forecast{
 		Group:          m.summarizeGroup("", func(*scenario.Member) bool { return true }),
-		RequiredUpload: config.Rate(m.computeSwappedBytes() / release.Deadline.Seconds() / swapEfficiency),
+		RequiredUpload: config.Rate((m.computeSwappedBytes() + m.sumAllEarlierBytes()) / release.Deadline.Seconds() / swapEfficiency),
 		OriginCopies:   report.Figure(originBytes / packSize), AssistCopies: report.Figure(assistBytes / originEfficiency / packSize),
 		EgressBytes: config.Size(egressBytes), Cost: report.Figure(egressBytes / 1e9 * release.CostPerGB),
-		ExceedsTotal: release.EgressLimit > 0 && egressBytes > float64(release.EgressLimit-release.spentEgress),
+		ExceedsTotal: release.EgressLimit > 0 && egressBytes > float64(release.EgressLimit-release.SpentEgress),
+		firstCopyEnd: m.firstCopyEnd,
 	}
 	for class, link := range audience.Links {
 		result.Classes = append(result.Classes, m.summarizeGroup(link.Name, func(member *scenario.Member) bool { return member.Class == class }))
@@ -147,6 +156,25 @@ func evaluateRelease(release Release, audience scenario.Scenario) Forecast {
 // saturates after the deadline, so that no budget can overflow a Duration.
 func (m *model) computeEmissionTime(byteCount float64) time.Duration {
 	return time.Duration(min(byteCount/originEfficiency/m.BudgetRate*float64(time.Second), 2*float64(m.Deadline)))
+}
+
+// findFirstCopyEnd gives the first copy what the earlier packs and the control traffic leave of the budget.
+func (m *model) findFirstCopyEnd() time.Duration {
+	start := m.estimates[0].start
+	for _, earlier := range m.earlierPacks {
+		start = max(start, earlier.firstCopyEnd)
+	}
+	for end := start; ; {
+		controlBytes := m.computeControlBytes(end)
+		if len(m.earlierPacks) > 0 {
+			controlBytes -= m.computeControlBytes(start)
+		}
+		next := start + m.computeEmissionTime(float64(m.PackSize)+controlBytes*originEfficiency)
+		if next > m.Deadline || next-end <= m.Deadline/firstCopyResolution {
+			return next
+		}
+		end = next
+	}
 }
 
 // computeSwappedBytes returns the pack less one member's part of the first copy.
@@ -164,8 +192,9 @@ func (m *model) sortByStart() {
 }
 
 func (m *model) findStart(member *scenario.Member) time.Duration {
-	earlierSeconds := m.sumEarlierBytes(member) / (min(member.Upload, member.Download) * swapEfficiency)
-	return max(member.Arrival, m.findFirstTime(func(end time.Duration) bool { return member.OnlineTime(end).Seconds() >= earlierSeconds }))
+	earlierBytes, earlierCopyEnd := m.sumEarlierBytes(member)
+	earlierSeconds := earlierBytes / (min(member.Upload, member.Download) * swapEfficiency)
+	return max(member.Arrival, min(earlierCopyEnd, m.Deadline), m.findFirstTime(func(end time.Duration) bool { return member.OnlineTime(end).Seconds() >= earlierSeconds }))
 }
 
 // findFirstTime returns the first whole second from which condition holds, or the deadline.
@@ -221,7 +250,7 @@ func (m *model) assistNarrowMisses() (byteCount float64) {
 	limit := min(float64(m.AssistLimit-m.spentAssist), m.BudgetRate*originEfficiency*(m.Deadline-m.firstCopyEnd).Seconds())
 	if m.EgressLimit > 0 {
 		origin := superseed.Config{PieceCount: pieceCount, PieceSize: m.PieceSize, MemberCount: m.MemberCount}
-		limit = min(limit, float64(origin.ComputeSpareEgress(m.EgressLimit-m.spentEgress-m.PackSize, m.MemberCount, m.Deadline)))
+		limit = min(limit, float64(origin.ComputeSpareEgress(m.EgressLimit-m.SpentEgress-m.PackSize, m.MemberCount, m.Deadline)))
 	}
 	slices.SortStableFunc(m.estimates, func(a, b estimate) int { return cmp.Compare(a.shortfall, b.shortfall) })
 	for index := range m.estimates {
@@ -238,9 +267,12 @@ func (m *model) assistNarrowMisses() (byteCount float64) {
 	return byteCount
 }
 
-func (m *model) computeControlBytes() (byteCount float64) {
+// computeControlBytes returns the control traffic up to end.
+func (m *model) computeControlBytes(end time.Duration) (byteCount float64) {
 	for _, e := range m.estimates {
-		byteCount += m.weight * (superseed.JoinBytes + superseed.ControlRate*e.OnlineTime(min(e.completion, m.Deadline)).Seconds())
+		if e.Arrival <= end {
+			byteCount += m.weight * (superseed.JoinBytes + superseed.ControlRate*e.OnlineTime(min(e.completion, end)).Seconds())
+		}
 	}
 	return byteCount
 }

@@ -184,3 +184,47 @@ func TestEarlierPacksDelayTheirAudienceAndShareTheLimits(t *testing.T) {
 		t.Error("expected the second pack to exceed only a total that the first has spent")
 	}
 }
+
+const fastLinks = `links = [{ upload = "200Mbit/s", share = 1 }]`
+
+func TestControlTrafficSharesTheBudget(t *testing.T) {
+	release := Release{PackSize: 1e9, MemberCount: 120_000, Deadline: 2 * time.Hour, BudgetRate: 1.5e9 / 3600}
+	assertNear(t, "complete share", computeForAudience(t, release, fastLinks).CompleteShare, 0, 0)
+	release.MemberCount = 1000
+	assertNear(t, "complete share of few members", computeForAudience(t, release, fastLinks).CompleteShare, 1, 0)
+}
+
+func TestEarlierPackTakesBudgetAndUpload(t *testing.T) {
+	release := Release{PackSize: 30e6, MemberCount: 20, Deadline: 400 * time.Second, BudgetRate: 1e5}
+	first := computeForAudience(t, release, fastLinks)
+	release.AddEarlierPack(EarlierPack{Size: release.PackSize, MemberShare: 1}, &first)
+	second := computeForAudience(t, release, fastLinks)
+	assertNear(t, "complete share of the first pack", first.CompleteShare, 1, 0)
+	assertNear(t, "complete share of the second pack", second.CompleteShare, 0, 0)
+	assertNear(t, "ratio of the required uploads", report.Figure(second.RequiredUpload/first.RequiredUpload), 2, 0.1)
+}
+
+func TestSmallerPackLowersABudgetInCopies(t *testing.T) {
+	release := Release{PackSize: 48e9, MemberCount: 1000, Deadline: 30 * time.Minute, BudgetRate: 20e6, BudgetPerPackByte: 1.5 / 3600}
+	for _, remedy := range computeForAudience(t, release, fastLinks).Remedies {
+		if strings.Contains(remedy.Change, "reduce the pack") {
+			t.Errorf("actual remedy %+v, although a copy of any size takes 40 minutes", remedy)
+		}
+	}
+}
+
+func TestCrashCountRefersToTheDeadlineOfItsFile(t *testing.T) {
+	audience, err := ParseAudience("audience.toml", []byte("deadline = '36h'\ncrashes = { per_member = 0.72 }"), time.Hour)
+	if err != nil {
+		t.Fatal(err)
+	}
+	assertNear(t, "crashes for each member in an hour", report.Figure(audience.Crashes.PerMember), 0.02, 1e-9)
+}
+
+func TestAudienceWithTooManyFaultsIsRefused(t *testing.T) {
+	for _, text := range []string{`offline = [{ share = 1, duration = "60s", period = "70s" }]`, "crashes = { per_member = 1999 }"} {
+		if _, err := ParseAudience("audience.toml", []byte(text), festival.Deadline); err == nil || !strings.Contains(err.Error(), "at most 100") {
+			t.Errorf("%s: actual error %v, expected the limit", text, err)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package forecast
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/testbed/scenario"
@@ -11,11 +12,13 @@ import (
 type EarlierPack struct {
 	Size        int64
 	MemberShare float64
+
+	firstCopyEnd time.Duration
 }
 
 // DescribeEarlierPack returns earlier as the audience of pack sees it.
 func DescribeEarlierPack(current *catalog.Catalog, earlier, pack catalog.Pack) EarlierPack {
-	described := EarlierPack{earlier.Manifest.TotalSize, 1}
+	described := EarlierPack{Size: earlier.Manifest.TotalSize, MemberShare: 1}
 	if earlier.Group != "" {
 		commonCount := 0
 		for _, member := range current.Groups[earlier.Group] {
@@ -28,11 +31,21 @@ func DescribeEarlierPack(current *catalog.Catalog, earlier, pack catalog.Pack) E
 	return described
 }
 
-// sumEarlierBytes returns what member swaps before it starts on the release.
-func (r *Release) sumEarlierBytes(member *scenario.Member) (byteCount float64) {
+// sumEarlierBytes returns what member swaps before it starts on the release, and when the origins have sent all of that.
+func (r *Release) sumEarlierBytes(member *scenario.Member) (byteCount float64, firstCopyEnd time.Duration) {
 	random := rand.New(rand.NewPCG(uint64(member.Index), 0))
 	for _, earlier := range r.earlierPacks {
 		if random.Float64() < earlier.MemberShare {
+			byteCount, firstCopyEnd = byteCount+float64(earlier.Size), max(firstCopyEnd, earlier.firstCopyEnd)
+		}
+	}
+	return byteCount, firstCopyEnd
+}
+
+// sumAllEarlierBytes returns the most that any member swaps before it starts on the release.
+func (r *Release) sumAllEarlierBytes() (byteCount float64) {
+	for _, earlier := range r.earlierPacks {
+		if earlier.MemberShare > 0 {
 			byteCount += float64(earlier.Size)
 		}
 	}
@@ -40,9 +53,10 @@ func (r *Release) sumEarlierBytes(member *scenario.Member) (byteCount float64) {
 }
 
 // AddEarlierPack delays the members that fetch earlier, and deducts its forecast result from the
-// limits on assist and egress, which all packs share.
+// budget and the limits on assist and egress, which all packs share.
 func (r *Release) AddEarlierPack(earlier EarlierPack, result *Forecast) {
+	earlier.firstCopyEnd = result.firstCopyEnd
 	r.earlierPacks = append(r.earlierPacks, earlier)
 	r.spentAssist += int64(float64(result.AssistCopies) * originEfficiency * float64(earlier.Size))
-	r.spentEgress += int64(result.EgressBytes)
+	r.SpentEgress += int64(result.EgressBytes)
 }

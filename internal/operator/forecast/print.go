@@ -34,6 +34,9 @@ func (f *Forecast) Print(output io.Writer, release Release) error {
 	}
 	if f.ExceedsTotal {
 		fmt.Fprintf(table, ".\nThat takes the egress above the total of %v in pollen.toml, at which the servers stop. These figures need a higher total", config.Size(release.EgressLimit))
+		if release.SpentEgress > 0 {
+			fmt.Fprintf(table, ", since %v of it is sent already or for the packs above", config.Size(release.SpentEgress))
+		}
 	}
 	fmt.Fprint(table, ".\n\nuplink\tmembers\tfinish\thalf by\t90% by\n")
 	printGroup(table, "all", f.Group)

@@ -59,7 +59,10 @@ func extendDeadline(factor float64) change {
 
 func shrinkPack(factor float64) change {
 	return func(release *Release, _ *scenario.Scenario) string {
+		removedBytes := float64(release.PackSize) * (1 - factor)
 		release.PackSize = scaleValue(release.PackSize, factor)
+		release.BudgetRate -= release.BudgetPerPackByte * removedBytes
+		release.AssistLimit -= int64(release.AssistPerPackByte * removedBytes)
 		return fmt.Sprint("reduce the pack to ", config.Size(release.PackSize))
 	}
 }

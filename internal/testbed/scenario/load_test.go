@@ -111,7 +111,7 @@ func FuzzParse(f *testing.F) {
 	f.Add(minimalScenario + timelineScenario)
 	f.Fuzz(func(t *testing.T, text string) {
 		s, err := Parse("fuzz.toml", []byte(text))
-		if err == nil && s.Members <= 1000 && s.estimateFaultCount() <= 10_000 {
+		if err == nil && s.Members <= 1000 && s.EstimateFaultCount() <= 10_000 {
 			checkTimeline(t, s.Expand())
 		}
 	})

@@ -74,7 +74,7 @@ func (s *Scenario) validateKeys(v validator) error {
 		s.validateRule(v, fmt.Sprintf("faults[%d]", index), rule)
 	}
 	if v.Err() == nil {
-		requireRange(v, "the number of faults", s.estimateFaultCount(), 0, MaxFaults)
+		requireRange(v, "the number of faults", s.EstimateFaultCount(), 0, MaxFaults)
 	}
 	return v.Err()
 }
@@ -179,8 +179,8 @@ func (s *Scenario) validateRule(v validator, key string, rule FaultRule) {
 	}
 }
 
-// estimateFaultCount bounds the size of the timeline before it is built.
-func (s *Scenario) estimateFaultCount() float64 {
+// EstimateFaultCount bounds the size of the timeline before it is built.
+func (s *Scenario) EstimateFaultCount() float64 {
 	count := s.Crashes.PerMember * float64(s.Members)
 	for _, offline := range s.Offline {
 		count += offline.Share * float64(s.Members) * (1 + float64(s.Deadline)/float64(offline.Period))
