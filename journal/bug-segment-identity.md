@@ -21,13 +21,14 @@ allow no repetition, and compare the counts with what the encoder wrote.
 |---|---|
 | A source that needed 2.5 s or more for a download gave mostly stale segments. After falling behind it downloaded the last one again, to detect a restart, and so stayed behind | A slow source gives only its newest segment, once (`TestSlowSourceGivesItsNewestSegment`) |
 | A backlog just under the age limit lost its fourth segment to half a second of jitter | The limit is a quarter of a segment higher after a segment (`TestJitterCutsNoGapIntoABacklogThatDrains`) |
+| A first segment that took 4.5 s to download became stale behind the pre-roll | That wait is allowed, and the backlog drains without a gap (`TestSlowFirstSegmentIsNotLostBehindThePreRoll`) |
 | [A source that writes in bursts](bug-relayed-stream-loses-every-fifth-segment.md) lost a fifth | A burst's delay is allowed |
 | [A standby's later encoder](bug-standby-encoder-started-later-loses-segments.md) lost three segments | Less trust in numbers, and padding |
 | [A killed rehearsal](bug-killed-rehearsal-adds-misses-to-next-broadcast.md) added misses | A position expires with the stream |
 
 ## Cost
 
-A segment that is more than 6 s old at the defaults is skipped, where it used to be played late. The sequence file has version 3, which
+A segment that is more than 6 s old at the defaults, or 11 s in a backlog that drains, is skipped, where it used to be played late. The sequence file has version 3, which
 earlier programs refuse. A checkpoint grows by about 160 bytes, and earlier programs cannot decode it.
 
 ## What remains

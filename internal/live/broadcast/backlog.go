@@ -54,7 +54,7 @@ func (b *backlog) addSegment(now time.Duration, segment hls.SourceSegment) {
 	for index := len(b.segments) - 2; index >= b.takenCount; index-- {
 		earlier, later := &b.segments[index], b.segments[index+1]
 		earlier.writtenAt = min(earlier.writtenAt, later.writtenAt-time.Duration(1+later.SkippedCount)*later.Duration)
-		if b.isStale(now, *earlier) {
+		if b.isStale(now-b.maxAge, *earlier) { // No publisher tolerates that age.
 			earlier.Renditions = nil
 		}
 	}

@@ -261,6 +261,25 @@ func TestJitterCutsNoGapIntoABacklogThatDrains(t *testing.T) {
 	})
 }
 
+func TestSlowFirstSegmentIsNotLostBehindThePreRoll(t *testing.T) {
+	const readDuration = 4500 * time.Millisecond
+	runVenue(t, ceremonyRate/10, func(v *venue) {
+		pattern := v.newPattern(8)
+		pattern.Start = pattern.Start.Add(time.Second)
+		v.connectViewer(v.recordArrivals)
+		v.waitForExit(v.startBroadcaster(v.addMachine(simnet.Link{}), filteredSource{pattern, func(segment *hls.SourceSegment) error {
+			if segment.Sequence == 0 {
+				time.Sleep(readDuration)
+				segment.Age = readDuration
+			}
+			return nil
+		}}, false))
+		if indexes := v.listPlayedIndexes(pattern); len(indexes) != pattern.SegmentCount {
+			v.Errorf("segments %v arrived, expected all %d", indexes, pattern.SegmentCount)
+		}
+	})
+}
+
 func TestBurstShowsThatItsFirstSegmentsAreStale(t *testing.T) {
 	const burstLength = 2 * maxBacklogLength
 	queue, lostCount, freshCount := backlog{maxAge: 6 * time.Second}, 0, 0

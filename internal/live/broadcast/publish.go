@@ -26,7 +26,7 @@ type publisher struct {
 	// shortPaddingCount is the number of short padding chunks that may still follow.
 	shortPaddingCount int
 	isDiscontinuous   bool
-	// ageTolerance extends the backlog's maxAge after a segment, so that jitter cuts no gap into a backlog that drains.
+	// ageTolerance extends the backlog's maxAge for the next segment.
 	ageTolerance time.Duration
 
 	// hasResumed is false until a segment has continued the position of the previous run.
@@ -160,6 +160,7 @@ func (p *publisher) publishChunks(ctx context.Context, segment queuedSegment, is
 		TargetDuration: min(max(base.TargetDuration, stream.ChunkDuration), getMaxSegmentDuration(stream)).Round(time.Second),
 	}
 	p.planNextChunk(stream, header, hasMedia)
+	p.ageTolerance = p.computeAgeTolerance(segment, published, history.position)
 	for number := stream.NextSegment; number < advanced.NextSegment; number++ {
 		p.config.Trace.Record(trace.Event{
 			Kind: trace.ChunkPublished, Content: uint64(wire.LiveContent), Sequence: number, Piece: header.Epoch, Length: uint32(stream.Deadline.Milliseconds()),
@@ -188,10 +189,23 @@ func (p *publisher) publishChunks(ctx context.Context, segment queuedSegment, is
 func (p *publisher) planNextChunk(stream live.Stream, header live.Header, hasMedia bool) {
 	duration := min(cmp.Or(header.Duration, stream.ChunkDuration), 2*stream.ChunkDuration)
 	p.earliest = header.Published + max(duration*19/20, stream.MinChunkSpacing())
-	p.paddingDue, p.ageTolerance = header.Published+duration, 0
+	p.paddingDue = header.Published + duration
 	if hasMedia {
-		p.ageTolerance = stream.ChunkDuration / 4
 		p.paddingDue = header.Published + max(duration, stream.ChunkDuration) + stream.ChunkDuration/4
+	}
+}
+
+// computeAgeTolerance returns the ageTolerance after segment, or padding, was published. The first
+// segment may wait behind the pre-roll, and a backlog that drains gets no gap, even from jitter.
+func (p *publisher) computeAgeTolerance(segment queuedSegment, published time.Duration, reached position) time.Duration {
+	switch chunkDuration := p.config.ChunkDuration; {
+	case len(segment.Renditions) > 0:
+		excessAge := p.startedAt + published - segment.writtenAt - p.backlog.maxAge - segment.burstDelay
+		return min(max(0, excessAge), chunkDuration) + chunkDuration/4
+	case reached.NextSegment == 0:
+		return chunkDuration
+	default:
+		return 0
 	}
 }
 
