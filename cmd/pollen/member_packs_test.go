@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -31,4 +33,21 @@ func TestMembersGetThePacksOfTheirGroups(t *testing.T) {
 	assertContains(t, runCommand(t, exitSuccess, "status", swarm.Members[0].OutputDirectory), "Day 1: complete")
 	runCommand(t, exitSuccess, "group", swarm.Operator.Path, "#1", "--name", "jury", "--remove")
 	waitForPacks(2, 2, 2)
+}
+
+func TestPackWithADamagedSourceBlocksNoOther(t *testing.T) {
+	t.Parallel()
+	swarm := startTestSwarm(t, 2e6, 1)
+	path := filepath.Join(t.TempDir(), "film")
+	requireNoError(t, os.WriteFile(path, bytes.Repeat([]byte("film"), 1e5), 0o600))
+	runCommand(t, exitSuccess, "publish", swarm.Operator.Path, filepath.Dir(path), "--pack", "Day 1", "--deadline", "1h")
+	requireNoError(t, os.Rename(path, path+".lost"))
+	member := swarm.Members[0]
+	swarm.startMembers(swarm.Members)
+	swarm.waitUntil("the member has the later pack", func() bool {
+		packs := member.ReadStatus().Packs
+		return len(packs) == 2 && packs[1].State == "complete"
+	})
+	requireNoError(t, os.Rename(path+".lost", path))
+	swarm.waitUntil("the member has both packs", func() bool { return member.ReadStatus().IsComplete() })
 }

@@ -16,6 +16,9 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
+// deferralTime is how long a pack that nobody can supply leaves its turn to the later ones.
+const deferralTime = 2 * time.Minute
+
 // memberPack is one pack that the member gets. All are open at once, but only the current one
 // agrees swaps and asks the origins. The others maintain their files and settle open swaps.
 type memberPack struct {
@@ -38,6 +41,8 @@ type packState struct {
 	download   *download.Download // of published, or nil
 	openStatus download.Status    // reported while download is nil
 	isCurrent  bool
+	// deferredUntil is set by deferTurn.
+	deferredUntil time.Time
 }
 
 func (s packState) hasVersion(header *manifest.Header) bool {
@@ -75,6 +80,7 @@ func (m *memberPack) setPublishedLocked(next catalog.Pack) {
 		// The old version must not be reported complete again. Its progress stands
 		// in until the store has counted what the correction keeps.
 		progress := m.readProgress((*download.Download).Status)
+		m.deferredUntil = time.Time{}
 		m.download, m.openStatus = nil, download.Status{
 			State:             wire.StateStarting,
 			NeedsPieces:       true,
@@ -188,12 +194,25 @@ func (p *Peer) markActivePacks(packs []*memberPack) []manifest.Header {
 	return inactive
 }
 
-// selectCurrentPack chooses the earliest pack that needs pieces, if there is one, and pauses the others.
+// deferTurn lets the later packs go first for deferralTime.
+func (m *memberPack) deferTurn() {
+	m.peer.mutex.Lock()
+	defer m.peer.mutex.Unlock()
+	m.deferredUntil = time.Now().Add(deferralTime)
+	m.peer.packsChanged.Notify()
+	time.AfterFunc(deferralTime, m.peer.packsChanged.Notify)
+}
+
+// selectCurrentPack chooses the earliest pack that needs pieces, preferably one that is not deferred, and pauses the others.
 func (p *Peer) selectCurrentPack() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	isPaused := p.isPausedByMember.Load() || p.getNoticeLocked().IsOutdated
-	currentIndex := slices.IndexFunc(p.packs, func(pack *memberPack) bool { return pack.readProgress((*download.Download).Status).NeedsPieces })
+	needsPieces := func(pack *memberPack) bool { return pack.readProgress((*download.Download).Status).NeedsPieces }
+	currentIndex := slices.IndexFunc(p.packs, func(pack *memberPack) bool { return !time.Now().Before(pack.deferredUntil) && needsPieces(pack) })
+	if currentIndex < 0 {
+		currentIndex = slices.IndexFunc(p.packs, needsPieces)
+	}
 	if currentIndex < 0 {
 		currentIndex = max(0, slices.IndexFunc(p.packs, func(pack *memberPack) bool { return pack.isCurrent }))
 	}

@@ -41,6 +41,8 @@ type Config struct {
 	// OnBudget, if not nil, is called with the budget of all origins in bytes per
 	// second whenever an origin states its own, which may differ from Catalog's.
 	OnBudget func(bytesPerSecond float64)
+	// OnUnserved, if not nil, is called periodically while the origins cannot read what the member lacks, and nothing arrives.
+	OnUnserved func()
 	// Trace and Logger may be nil.
 	Trace  *trace.Recorder
 	Logger *slog.Logger
@@ -55,6 +57,7 @@ type client struct {
 	storedCount atomic.Int64
 	// isSwarmSmall is the latest statement of the primary origin, and false before it.
 	isSwarmSmall atomic.Bool
+	faultChanged wait.Signal
 }
 
 // link is the relation to one origin, across connections.
@@ -63,7 +66,8 @@ type link struct {
 	origin    catalog.Origin
 	wake      wait.Signal
 	isFailing atomic.Bool
-	isStalled atomic.Bool // see observeProgress
+	fault     atomic.Int32 // a sourceFault
+	isStalled atomic.Bool  // see observeProgress
 
 	// Only the goroutine of maintainConnection uses the rest.
 	isReleased    bool
@@ -82,7 +86,7 @@ type link struct {
 // origin, which is the most preferred one that is reachable and has the pack.
 func Run(ctx context.Context, config Config) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	c := &client{Config: config, header: *cmp.Or(config.Header, config.Catalog.Manifest)}
+	c := &client{Config: config, header: *cmp.Or(config.Header, config.Catalog.Manifest), faultChanged: wait.NewSignal()}
 	for _, origin := range catalog.RankOrigins(config.Member, config.Catalog.Origins) {
 		budgetRate := max(float64(config.Catalog.Budget)*origin.Share, 1)
 		c.links = append(c.links, &link{client: c, origin: origin, budgetRate: budgetRate, wake: wait.NewSignal()})
@@ -91,6 +95,9 @@ func Run(ctx context.Context, config Config) {
 	defer goroutines.Wait()
 	for _, l := range c.links {
 		goroutines.Go(func() { l.maintainConnection(ctx) })
+	}
+	if config.OnUnserved != nil {
+		goroutines.Go(func() { c.watchSupply(ctx) })
 	}
 	for {
 		select {
@@ -140,6 +147,7 @@ func (l *link) runSessions(ctx context.Context) wait.Outcome {
 		var release *releaseError
 		switch err := l.runSession(ctx); {
 		case errors.As(err, &release) && release.LacksContent:
+			l.setSourceFault(sourceAbsent)
 			l.setFailing(true)
 			wait.Sleep(ctx, max(release.RetryAfter, minRedialDelay)<<min(l.refusalCount, maxTimeoutDoublings))
 			l.refusalCount++

@@ -152,6 +152,11 @@ func (s *session) applyEvent(event wire.Message) error {
 
 func (s *session) applyStatus(status *wire.PackStatus) {
 	s.setFailing(status.IsDamaged)
+	if status.IsDamaged {
+		s.setSourceFault(sourceDamaged)
+	} else {
+		s.setSourceFault(sourceIntact)
+	}
 	s.refusalCount = 0
 	if s.isPrimary() {
 		s.isSwarmSmall.Store(!status.IsSwarmLarge)
