@@ -94,9 +94,9 @@ func (s *Segment) describeDemuxing() []byte {
 // parameter sets of s.InitSection. It returns nil for any other codec or layout.
 func (s *Segment) insertParameterSets() []byte {
 	for _, track := range findBoxes(s.InitSection, "moov", "trak") {
-		header := findBox(track, 0, "tkhd")
-		if units := readParameterSets(track); units != nil && len(header) >= 24 {
-			return prependToFirstSample(slices.Clone(s.Media), header[12+8*min(header[0], 1):][:4], units)
+		trackID := readFieldAfterTimes(findBox(track, 0, "tkhd"))
+		if units := readParameterSets(track); units != nil && trackID != nil {
+			return prependToFirstSample(slices.Clone(s.Media), trackID, units)
 		}
 	}
 	return nil
@@ -134,10 +134,15 @@ func prependToFirstSample(media, trackID, prefix []byte) []byte {
 	for _, field := range append(laterOffsets, sampleSize, media[getOffset(samples)-boxHeaderSize:]) {
 		binary.BigEndian.PutUint32(field, binary.BigEndian.Uint32(field)+uint32(len(prefix)))
 	}
-	for _, index := range findBoxes(media, "sidx") {
-		copy(media[getOffset(index)-len("free"):], "free") // Its sizes are now wrong, and HLS does not use it.
-	}
+	removeSegmentIndexes(media)
 	return slices.Insert(media, position, prefix...)
+}
+
+// removeSegmentIndexes turns each sidx box of modified media into free space. HLS does not use it.
+func removeSegmentIndexes(media []byte) {
+	for _, index := range findBoxes(media, "sidx") {
+		copy(media[cap(media)-cap(index)-len("free"):], "free")
+	}
 }
 
 // findRunFields returns two fields of a trun box, each of which is nil if absent.

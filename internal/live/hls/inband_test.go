@@ -101,12 +101,26 @@ func TestOnlyVLCChangesRenditionWithoutADiscontinuity(t *testing.T) {
 	}
 }
 
+func TestFFmpegDecodesEveryFrameAfterTheDecodeTimeGoesBack(t *testing.T) {
+	segments, v := encodeRendition(t, "-s 64x36"), newTestViewer()
+	for index, segment := range slices.Concat(segments, segments[:2], segments[1:]) {
+		segment.IsDiscontinuity = index == 3 || index == 5
+		v.Add(uint64(index+1), segment, 0)
+	}
+	v.End()
+	output := runFFmpeg(t, nil, strings.Fields("-i "+startPlayer(t, NewPlayer(v.Window, v))+PlaylistName+" -map 0:v -fps_mode passthrough -f framecrc -")...)
+	if count := bytes.Count(output, []byte("\n0,")); count != 70 {
+		t.Errorf("decoded %d frames, expected 70", count)
+	}
+}
+
 func FuzzParameterSetsNeverModifyTheSegment(f *testing.F) {
 	seed := encodeRendition(f, "-s 16x16 -b:a 8k")[0]
 	f.Add(seed.InitSection, seed.Media)
 	f.Fuzz(func(t *testing.T, initSection, media []byte) {
 		segment := Segment{InitSection: initSection, Media: slices.Clone(media)}
 		segment.describeDemuxing()
+		segment.shiftDecodeTimes(1 + segment.readDecodeTime())
 		if result := segment.insertParameterSets(); result != nil && len(result) <= len(media) || !bytes.Equal(segment.Media, media) {
 			t.Errorf("%d bytes became %d, or the original changed", len(media), len(result))
 		}

@@ -183,11 +183,14 @@ func (p *Player) servePlaylist(response http.ResponseWriter, request *http.Reque
 func (p *Player) serveSegment(response http.ResponseWriter, request *http.Request) {
 	number, err := parseNumber(request)
 	p.recordRequest()
-	segment, isFound := p.window.takeSegment(number)
-	segment, hasTrack := segment.selectTrack(parseTrack(request))
+	entry, isFound := p.window.takeSegment(number)
+	segment, hasTrack := entry.selectTrack(parseTrack(request))
 	if err != nil || !isFound || !hasTrack {
 		http.NotFound(response, request)
 		return
+	}
+	if isFFmpeg(request) {
+		segment.Media = segment.shiftDecodeTimes(entry.timeOffsetSeconds)
 	}
 	if isVLC(request) {
 		if media := segment.insertParameterSets(); media != nil {

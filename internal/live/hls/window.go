@@ -86,6 +86,8 @@ type windowEntry struct {
 	isSwitch    bool
 	switchCount uint64
 	demuxing    []byte
+	// decodeTimeSeconds is that of the first fMP4 sample. With timeOffsetSeconds added it never goes back.
+	decodeTimeSeconds, timeOffsetSeconds float64
 }
 
 // NewWindow returns an empty Window whose deadlines are on the clock now. It calls
@@ -109,6 +111,7 @@ func (w *Window) SetEarlierSegmentCount(count int) {
 // request, however long the process is descheduled.
 func (w *Window) Add(number uint64, segment Segment, deadline time.Duration) bool {
 	entry := windowEntry{Segment: segment, number: number, deadline: deadline, format: segment.detectFormat(), formatID: number, demuxing: segment.describeDemuxing()}
+	entry.decodeTimeSeconds = segment.readDecodeTime()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	entry.addedAt = w.now()
@@ -143,9 +146,12 @@ func (w *Window) Add(number uint64, segment Segment, deadline time.Duration) boo
 func (e *windowEntry) linkTo(previous *windowEntry) {
 	e.mediaSequence, e.discontinuitySequence, e.switchCount = previous.mediaSequence+1, previous.discontinuitySequence, previous.switchCount
 	if e.format == previous.format {
-		e.formatID = previous.formatID
+		e.formatID, e.timeOffsetSeconds = previous.formatID, previous.timeOffsetSeconds
 	}
 	isContinuous := !e.IsDiscontinuity && e.number == previous.number+1 && e.format == previous.format
+	if !isContinuous && e.format == previous.format {
+		e.timeOffsetSeconds = e.computeTimeOffset(previous)
+	}
 	if isContinuous && bytes.Equal(e.InitSection, previous.InitSection) {
 		return
 	}
@@ -233,16 +239,16 @@ func (w *Window) selectRecentLocked(durationCount int) []windowEntry {
 }
 
 // takeSegment returns a segment for a player, and records it as served.
-func (w *Window) takeSegment(number uint64) (Segment, bool) {
+func (w *Window) takeSegment(number uint64) (windowEntry, bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for _, entry := range w.selectAvailableLocked() {
 		if entry.number == number {
 			w.recordFetchLocked(number)
-			return entry.Segment, true
+			return entry, true
 		}
 	}
-	return Segment{}, false
+	return windowEntry{}, false
 }
 
 // findInitSection returns the section that a discontinuity sequence uses.
