@@ -8,6 +8,8 @@ const CATCH_UP_RATE = 1.04;
 const MAX_EARLINESS = 1;
 // The bounds of a segment are known only to within a few frames.
 const BOUNDARY_TOLERANCE = 0.1;
+// A seek to the exact start of a segment can show the last frame of the previous one.
+const SEEK_MARGIN = 0.02;
 const STALL_BUFFER_LENGTH = 0.5;
 const TICK_INTERVAL_MS = 100;
 const ATTACH_INTERVAL_MS = 1000;
@@ -91,7 +93,7 @@ export class Playback {
     if (next && !segment) {
       this.#loadSegment(next.number);
     } else if (next?.isDue) {
-      this.#video.currentTime = segment.start + next.offset;
+      this.#video.currentTime = segment.start + Math.max(next.offset, SEEK_MARGIN);
       this.#startVideo();
     }
   }
