@@ -134,6 +134,8 @@ func (c *Conn) waitForUplink(messages []wire.Message, byteCount int) (uplink.Sen
 		}
 	} else if byteCount <= smallWriteBytes {
 		return c.flow.Charge(byteCount), true
+	} else if _, isFiller := messages[0].(*wire.LiveUplinkTest); isFiller {
+		priority = uplink.Pack // A test must not starve the stream.
 	}
 	c.stream.waitForWindow(c.endpoint.pacer, c.done)
 	return c.flow.Wait(byteCount, priority, c.done)

@@ -50,6 +50,7 @@ func (s *session) supplyPlayoutLocked(arrival live.Holding) {
 	if header.Rendition() == 0 && header.Sequence > s.newest.Sequence {
 		s.newest, s.newestAt = *header, v.config.Host.LocalTime()
 	}
+	s.arrivalPeriod.addPieces(v.config.Host.LocalTime(), stream.ChunkDuration, len(arrival.Indexes)*header.PieceSize)
 	isNewest := s.follower.AddHeader(v.config.Host.LocalTime(), header)
 	isReady := arrival.Chunk != nil && !header.IsPadding()
 	if isReady {
@@ -81,6 +82,7 @@ func (s *session) advancePlayoutLocked() time.Duration {
 			v.config.Trace.Record(newSegmentEvent(trace.ChunkMissed, outcome.Segment, 0))
 		} else {
 			v.counts.OnTimeCount++
+			s.arrivalPeriod = arrivalPeriod{}
 			s.playedRendition, s.playedEpoch, s.playedDeadline = outcome.Chunk.Rendition(), outcome.Chunk.Epoch, outcome.Deadline
 		}
 	}

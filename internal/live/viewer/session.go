@@ -54,6 +54,7 @@ type session struct {
 	packThrottle policy.PackThrottle
 	packLimiter  *rate.Limiter // in blocks; safe for concurrent use
 
+	arrivalPeriod arrivalPeriod
 	hasOutcome    bool
 	hasMissedLast bool
 	// playedRendition is that of the last segment that was ready in time.

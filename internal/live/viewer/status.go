@@ -81,6 +81,7 @@ func (s *session) describeStateLocked() (State, string) {
 	stream, isStarved := s.follower.Stream, s.isStarvedLocked()
 	hasNothingToPlay := s.playout.IsIdle() && s.newest.IsPadding() && !isStarved
 	hasCounted := s.viewer.counts.OnTimeCount+s.viewer.counts.MissedCount > 0
+	downloadRate, isDownloadTooSlow := s.measureSlowDownloadLocked()
 	switch {
 	case !s.hasJoinedLocked() && s.outbox == nil:
 		return StateWaiting, "Connecting to the operator's server."
@@ -105,6 +106,10 @@ func (s *session) describeStateLocked() (State, string) {
 		return StateInterrupted, "Nothing is arriving. Playback resumes when the stream or the network returns."
 	case hasNothingToPlay:
 		return StateInterrupted, "The broadcaster is sending no picture at the moment. Playback resumes by itself."
+	case isDownloadTooSlow:
+		return StateInterrupted, fmt.Sprintf("This stream needs %.1f Mbit/s of download and only %.1f is arriving. "+
+			"Unless this device has too few partners, its download is too slow: stop other downloads or use a faster connection.",
+			stream.RequiredUploadRate()*megabitsPerByte, downloadRate*megabitsPerByte)
 	case s.hasMissedLast:
 		return StateInterrupted, "A part of the stream did not arrive in time and was skipped."
 	case s.playedRendition+1 < stream.RenditionCount():

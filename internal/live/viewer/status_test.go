@@ -56,3 +56,20 @@ func TestStatusNamesWhyThePictureIsFrozen(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowDownloadIsNamedButNotAnOutage(t *testing.T) {
+	for pausedSegment, isExpected := range map[uint64]bool{0: true, 104: false} {
+		v := newTestViewer(t)
+		v.joinStream(t)
+		for segment := uint64(100); segment < 107; segment++ {
+			if segment != pausedSegment {
+				v.deliverPieces(v.signSegment(segment, v.now), 0, 2)
+			}
+			v.runFor(v.stream.ChunkDuration)
+			v.session.advancePlayoutLocked()
+		}
+		if status := v.Status(); status.State != StateInterrupted || strings.Contains(status.Message, "download is too slow") != isExpected {
+			t.Errorf("pause at segment %d: status %+v, expected a slow download: %t", pausedSegment, status, isExpected)
+		}
+	}
+}

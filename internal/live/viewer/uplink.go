@@ -3,6 +3,7 @@ package viewer
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"pollen/internal/protocol/wire"
@@ -26,11 +27,12 @@ func (v *Viewer) TestUplink(ctx context.Context) string {
 		v.config.Logger.Info("the uplink test failed", "error", err)
 		return "The test failed, because the operator's server did not answer. Try again later."
 	}
-	return fmt.Sprintf("This device uploads %.1f Mbit/s, which is enough for a stream of %.1f Mbit/s.",
-		bytesPerSecond*megabitsPerByte, bytesPerSecond*megabitsPerByte/uplinkMargin)
+	return fmt.Sprintf("This device uploads %.1f Mbit/s, which is enough for a stream of %.1f Mbit/s if it downloads as fast. "+
+		"The download was not tested.", bytesPerSecond*megabitsPerByte, math.Floor(10*bytesPerSecond*megabitsPerByte/uplinkMargin)/10)
 }
 
-// measureUplink returns the rate, in bytes per second, of an upload to an origin.
+// measureUplink returns the rate, in bytes per second, of an upload to an origin and of all that
+// shares the uplink with it.
 func (v *Viewer) measureUplink(ctx context.Context) (float64, error) {
 	ctx, cancel := context.WithTimeout(ctx, uplinkTestTimeout)
 	defer cancel()
@@ -45,13 +47,19 @@ func (v *Viewer) measureUplink(ctx context.Context) (float64, error) {
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	v.isTestingUplink.Store(true)
 	defer v.isTestingUplink.Store(false)
+	pacer := v.config.Endpoint.Uplink()
 	roundTrip, err := timeUpload(conn, 0)
 	for blockCount := firstRoundBlockCount; err == nil; blockCount *= 2 {
 		var duration time.Duration
+		fillerSize, earlierBytes := float64(blockCount*wire.BlockSize), pacer.CountSentBytes()
 		duration, err = timeUpload(conn, blockCount)
 		if isLast := 4*blockCount*wire.BlockSize > wire.MaxUplinkTestSize; err == nil && (isLast || duration >= minRoundDuration) {
-			return float64(blockCount*wire.BlockSize) / max(duration-roundTrip, duration/2).Seconds(), nil
+			otherBytes := max(0, float64(pacer.CountSentBytes()-earlierBytes)-fillerSize)
+			return fillerSize/max(duration-roundTrip, duration/2).Seconds() + otherBytes/duration.Seconds(), nil
 		}
+	}
+	if capacity := pacer.Rate(); capacity > 0 && ctx.Err() != nil {
+		return capacity, nil // The stream has left the test no room within a known capacity or limit.
 	}
 	return 0, err
 }

@@ -80,6 +80,7 @@ type Pacer struct {
 	readsPaidAt      time.Duration // the same for Flow.ReserveAcknowledgements
 	sendRate         float64
 	sendRateTime     time.Duration
+	sentBytes        int64
 	drainEnd         time.Duration
 	drainCount       int
 	drainedFlowCount int     // flows that have waited for an empty queue since the last drain
@@ -147,6 +148,13 @@ func (p *Pacer) Utilization() float64 {
 	}
 }
 
+// CountSentBytes returns the payload that all connections, over TCP and QUIC, have been allowed to write.
+func (p *Pacer) CountSentBytes() int64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.sentBytes
+}
+
 // CountWaiters returns the number of connections whose next write waits for the
 // uplink at priority or above.
 func (p *Pacer) CountWaiters(priority Priority) (count int) {
@@ -174,6 +182,7 @@ func (p *Pacer) updateSendRateLocked(now time.Duration, byteCount int) {
 func (p *Pacer) chargeWriteLocked(now time.Duration, byteCount int) SendRecord {
 	p.chargeLimitLocked(now, float64(byteCount)*(1+headerShare)+writeOverheadBytes+float64(p.receivedBytes.Swap(0))*acknowledgementShare)
 	p.updateSendRateLocked(now, byteCount)
+	p.sentBytes += int64(byteCount)
 	return p.model.enqueueWrite(now, byteCount)
 }
 
