@@ -3,6 +3,7 @@ package disk
 import (
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 
 	"golang.org/x/sys/windows"
@@ -20,5 +21,14 @@ func ReadFileID(path string) (string, error) {
 	if err := windows.GetFileInformationByHandle(windows.Handle(file.Fd()), &info); err != nil {
 		return "", &fs.PathError{Op: "read file index", Path: path, Err: err}
 	}
-	return fmt.Sprintf("%d/%d/%d", info.VolumeSerialNumber, info.FileIndexHigh, info.FileIndexLow), nil
+	return formatFileID(info), nil
+}
+
+// formatFileID adds the creation time for a file system without file indexes, which reports zero or all ones.
+func formatFileID(info windows.ByHandleFileInformation) string {
+	id := fmt.Sprintf("%d/%d/%d", info.VolumeSerialNumber, info.FileIndexHigh, info.FileIndexLow)
+	if index := uint64(info.FileIndexHigh)<<32 | uint64(info.FileIndexLow); index == 0 || index == math.MaxUint64 {
+		return fmt.Sprintf("%s/%d", id, info.CreationTime.Nanoseconds())
+	}
+	return id
 }

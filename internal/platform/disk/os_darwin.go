@@ -22,6 +22,9 @@ func getChangeTime(info fs.FileInfo) int64 {
 	return info.Sys().(*syscall.Stat_t).Ctimespec.Nano()
 }
 
+// getBlockUnit returns the bytes in each of volume's counted blocks.
+func getBlockUnit(volume *unix.Statfs_t) int64 { return int64(volume.Bsize) }
+
 func isFAT(directory string) bool {
 	var volume unix.Statfs_t
 	return unix.Statfs(directory, &volume) == nil && unix.ByteSliceToString(volume.Fstypename[:]) == "msdos"

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"syscall"
@@ -29,6 +30,11 @@ func renameExclusive(oldPath, newPath string) error {
 
 func getChangeTime(info fs.FileInfo) int64 {
 	return info.Sys().(*syscall.Stat_t).Ctim.Nano()
+}
+
+// getBlockUnit returns the bytes in each of volume's counted blocks. Bsize is only the preferred size of a transfer.
+func getBlockUnit(volume *unix.Statfs_t) int64 {
+	return int64(cmp.Or(volume.Frsize, volume.Bsize)) //nolint:unconvert // The fields have 32 bits on some architectures.
 }
 
 func isFAT(directory string) bool {

@@ -53,7 +53,7 @@ func countLinks(file *os.File) (int, error) {
 func getFreeSpace(path string) (int64, error) {
 	var volume unix.Statfs_t
 	err := unix.Statfs(path, &volume)
-	return int64(volume.Bavail * uint64(volume.Bsize)), err
+	return int64(volume.Bavail) * getBlockUnit(&volume), err
 }
 
 // ErrFull is the error of a write to a full volume.
