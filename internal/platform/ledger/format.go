@@ -15,8 +15,9 @@ import (
 // A batch is: CRC-32 of the rest (4 bytes), length of the entries (4), entries.
 // An entry is: member (4), length of the record (2), record.
 const (
-	fileMagic = "pollen ledger 5\n"
-	copyCount = 2
+	fileMagic   = "pollen ledger 5\n"
+	fileVersion = 5
+	copyCount   = 2
 	// minLogSize is the least space for batches after a snapshot.
 	minLogSize      = 64 << 10
 	batchHeaderSize = 8
@@ -101,6 +102,10 @@ func splitCopies(contents []byte) ([][]byte, error) {
 			return nil, fmt.Errorf("size is %d bytes, expected at least %d: %w", len(contents), copySize, ErrCorrupt)
 		}
 		return [][]byte{contents[:copySize], contents[copySize:]}, nil
+	}
+	var version int
+	if _, err := fmt.Sscanf(string(contents[:min(len(contents), 2*len(fileMagic))]), "pollen ledger %d\n", &version); err == nil && version > fileVersion {
+		return nil, fmt.Errorf("format is %d, expected at most %d; use the release of Pollen that wrote it", version, fileVersion)
 	}
 	return nil, fmt.Errorf("no valid snapshot in format %q: %w", fileMagic, ErrCorrupt)
 }
