@@ -22,6 +22,8 @@ type copyCandidate struct {
 	manifest.File
 	index   int
 	version *version
+	// hasEditedPath means that Path is where a correction may have kept the file for the member.
+	hasEditedPath bool
 }
 
 type fileDigest struct {
@@ -53,7 +55,9 @@ func (f *CopyFinder) setCandidates(layouts []*layout, takedowns Takedowns) {
 	for _, stored := range layouts {
 		for index, file := range stored.table.Files {
 			if takedowns.contains(file) {
-				f.candidates = append(f.candidates, copyCandidate{file, index, stored.version})
+				edited := file
+				edited.Path = getEditedPath(file.Path, 1)
+				f.candidates = append(f.candidates, copyCandidate{file, index, stored.version, false}, copyCandidate{edited, index, stored.version, true})
 			}
 		}
 	}
@@ -89,6 +93,9 @@ func (f *CopyFinder) deleteCopies(isExcluded func(tablePath string) bool) (err e
 
 // isMembersOwn reports whether a file at the path of candidate came there after the pack's had left.
 func (f *CopyFinder) isMembersOwn(candidate copyCandidate) bool {
+	if candidate.hasEditedPath {
+		return true
+	}
 	stored, _, _ := candidate.version.decodeRecordFile() // owns nothing after an error
 	if stored.owned.Has(candidate.index) || candidate.version.readOccupants().isLocked(candidate.Path) {
 		return false

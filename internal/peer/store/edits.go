@@ -42,14 +42,16 @@ func newEditDetector(superseded []*layout, current *layout) *editDetector {
 }
 
 // findDeliveredFile returns the newest file of a superseded version that is at tablePath, or
-// nil if the file there may be an edit. It reads that file only if it matches no verifiedMetadata.
+// nil if the file there may be an edit. It reads that file unless verifiedMetadata proves it unchanged.
 func (d *editDetector) findDeliveredFile(tablePath string) *tableFile {
 	info, err := d.current.Lstat(d.current.getOutputPath(tablePath))
 	if err != nil {
 		return nil
 	}
 	candidates := slices.DeleteFunc(d.listFiles(tablePath), func(file tableFile) bool { return file.Size != info.Size })
-	hasMetadata := func(file tableFile) bool { return d.metadata[file.layout][file.index].matchesInfo(info) }
+	hasMetadata := func(file tableFile) bool {
+		return info.HasChangeTime() && d.metadata[file.layout][file.index].matchesInfo(info)
+	}
 	for _, isMatch := range []func(tableFile) bool{hasMetadata, d.hasContents} {
 		if index := slices.IndexFunc(candidates, isMatch); index >= 0 {
 			return &candidates[index]

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 
@@ -18,6 +20,7 @@ import (
 const (
 	keysFileName = "embargo-keys"
 	keysMagic    = "pollen keys 1\n"
+	keysFormat   = 1
 )
 
 // SetEmbargoKeys replaces Config.EmbargoKeys.
@@ -52,6 +55,10 @@ func (l location) getKeysPath() string { return filepath.Join(l.getPackDirectory
 // belongs to no file, and addEmbargoKeys then stores the right one again.
 func (l location) readEmbargoKeys() (keys []embargo.Key, err error) {
 	data, err := disk.ReadFile(l, l.getKeysPath(), embargo.MaxKeySetSize)
+	var format int
+	if _, scanErr := fmt.Sscanf(string(data), "pollen keys %d\n", &format); scanErr == nil && format > keysFormat {
+		return nil, fmt.Errorf("%s has format %d, expected %d; use the release of Pollen that wrote it", l.getKeysPath(), format, keysFormat)
+	}
 	for data = data[min(len(data), len(keysMagic)):]; len(data) >= embargo.KeySize; data = data[embargo.KeySize:] {
 		keys = append(keys, embargo.Key(data))
 	}
@@ -71,12 +78,48 @@ func (l location) addEmbargoKeys(keys []embargo.Key) error {
 	if len(added) == 0 || err != nil {
 		return err
 	}
+	if err := l.keepPreloadedFiles(slices.Concat(stored, added)); err != nil {
+		return err
+	}
 	data := []byte(keysMagic)
 	for _, key := range append(stored, added...) {
 		data = append(data, key[:]...)
 	}
 	l.cache.clearLayouts()
 	return WriteWithReserve(l, l.stateDirectory, func() error { return disk.ReplaceFile(l, l.getKeysPath(), data, 0o600) })
+}
+
+// keepPreloadedFiles gives a rule of its own to each file with a held piece that keys would put in
+// a removed directory. The member could not see the file there when it chose the removal.
+func (l location) keepPreloadedFiles(keys []embargo.Key) error {
+	locked, err := l.readActiveLayout()
+	if errors.Is(err, errNoTable) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	rules, err := locked.readStoredRules()
+	if !slices.ContainsFunc(rules, func(entry rule) bool { return entry.Preference == PreferRemove }) {
+		return err
+	}
+	encoded, readErr := disk.ReadFile(l, locked.getStatePath(tableFileName), locked.header.TableSize)
+	unlocked, decodeErr := locked.decodeLayout(encoded, keys)
+	stored, _, recordErr := locked.decodeRecordFile()
+	if err := cmp.Or(readErr, decodeErr, recordErr); err != nil {
+		return err
+	}
+	var added []rule
+	matched := newRuleSet(rules)
+	for index, file := range locked.table.Files {
+		former, next := matched.findRule(file.Path), matched.findRule(unlocked.table.Files[index].Path)
+		if !former.Preference.IsSkipped() && next.Preference == PreferRemove && stored.held.CountRange(locked.header.PieceRange(file)) > 0 {
+			added = append(added, rule{Path: next.Path, choice: former.choice})
+		}
+	}
+	if len(added) == 0 {
+		return nil
+	}
+	return unlocked.addRules(added)
 }
 
 // decryptExtent returns what the file stores for data, which is an extent of a piece.

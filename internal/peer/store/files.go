@@ -3,11 +3,11 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 
 	"pollen/internal/platform/disk"
 )
@@ -91,10 +91,7 @@ func writeSparse(target disk.File, data []byte, offset int64) error {
 // syncIdenticalFile syncs the file at path, which info describes, if it has the bytes of
 // the file at referencePath. Otherwise it returns a ConflictError.
 func (l location) syncIdenticalFile(path string, info disk.Info, referencePath string, onProgress func(offset int64) error) error {
-	file, err := l.OpenFile(path, os.O_RDWR, 0) // Windows syncs only writable files
-	if errors.Is(err, fs.ErrPermission) && runtime.GOOS != "windows" {
-		file, err = l.OpenFile(path, os.O_RDONLY, 0)
-	}
+	file, err := disk.OpenForSync(l, path)
 	if err != nil {
 		return err
 	}
@@ -134,4 +131,19 @@ func (l location) listEntryPaths(directory string) []string {
 		paths[index] = filepath.Join(directory, name)
 	}
 	return paths
+}
+
+// readJSON decodes the file at path into value, and reports whether it is present and intact.
+func (l location) readJSON(path string, maxSize int64, value any) bool {
+	data, _ := disk.ReadFile(l, path, maxSize) // none after an error
+	return json.Unmarshal(data, value) == nil
+}
+
+// writeJSON durably replaces the file at path, also on a full disk.
+func (l location) writeJSON(path string, value any) error {
+	data, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return WriteWithReserve(l, l.stateDirectory, func() error { return disk.ReplaceFile(l, path, data, 0o600) })
 }

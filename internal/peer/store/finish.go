@@ -56,6 +56,7 @@ func (p *pack) acquireFinalPaths(files []int) error {
 	if err := p.deferConflict(directoryErr); err != nil {
 		return err
 	}
+	var duplicates []int
 	for _, index := range files {
 		if p.isOccupied(index) || directoryErr != nil && p.makeParents(index) != nil {
 			p.blockFile(index)
@@ -67,6 +68,7 @@ func (p *pack) acquireFinalPaths(files []int) error {
 		}
 		if err == nil {
 			p.applyEvent(index, eventDuplicateFound)
+			duplicates = append(duplicates, index)
 		}
 		if ignoreNotExist(err) == nil {
 			p.record.owned.Set(index)
@@ -74,7 +76,7 @@ func (p *pack) acquireFinalPaths(files []int) error {
 			return err
 		}
 	}
-	return nil
+	return p.recordImports(duplicates)
 }
 
 // finalizeVerifiedFiles renames the files that the last commit marked as owned to their final paths.

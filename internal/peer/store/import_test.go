@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"testing"
 
@@ -113,9 +112,6 @@ func (d readOnlyDisk) OpenFile(path string, flag int, permissions fs.FileMode) (
 }
 
 func TestReadOnlyFileIsImportedAndCorrected(t *testing.T) {
-	if runtime.GOOS == "windows" {
-		t.Skip("Windows cannot sync a read-only file")
-	}
 	m := newMember(t, disk.OS{}, publishDefaultPack(t))
 	m.settings.FileSystem = readOnlyDisk{}
 	m.reopenStore()

@@ -1,12 +1,9 @@
 package store
 
 import (
-	"encoding/json"
 	"errors"
 	"path/filepath"
 	"slices"
-
-	"pollen/internal/platform/disk"
 )
 
 const (
@@ -36,8 +33,7 @@ func (l location) getLeftoversPath() string {
 // readLeftovers returns none if the file is absent or damaged. Any leftovers are then the member's own files.
 func (l location) readLeftovers() []leftover {
 	var file leftoversFile
-	data, _ := disk.ReadFile(l, l.getLeftoversPath(), maxLeftoversFileSize)
-	if json.Unmarshal(data, &file) != nil || file.Format != leftoversFormat {
+	if !l.readJSON(l.getLeftoversPath(), maxLeftoversFileSize, &file) || file.Format != leftoversFormat {
 		return nil
 	}
 	return file.Leftovers
@@ -47,11 +43,7 @@ func (l location) writeLeftovers(leftovers []leftover) error {
 	if slices.Equal(leftovers, l.readLeftovers()) {
 		return nil
 	}
-	data, err := json.Marshal(leftoversFile{leftoversFormat, leftovers})
-	if err != nil {
-		return err
-	}
-	return disk.ReplaceFile(l, l.getLeftoversPath(), data, 0o600)
+	return l.writeJSON(l.getLeftoversPath(), leftoversFile{leftoversFormat, leftovers})
 }
 
 // adoptLeftovers forgets the selected leftovers in the output directory. It must precede a return
@@ -65,20 +57,33 @@ func (l location) adoptLeftovers(isSelected func(path string) bool) error {
 
 func selectAnyPath(string) bool { return true }
 
-// removeLeftovers returns the paths of those that still cannot be deleted. Several stores may call it at once.
+// removeLeftovers returns the paths of those that still cannot be deleted. It keeps waiting for
+// those in an absent directory, but does not return them. Several stores may call it at once.
 func (l location) removeLeftovers() (locked []string) {
-	leftovers := l.readLeftovers()
+	leftovers, hasAbsentDirectory := l.readLeftovers(), false
 	for _, file := range leftovers {
+		former := location{FS: l.FS, outputDirectory: file.Directory}
+		if writtenIn := former.readMarker().outputDirectory; writtenIn != "" && writtenIn != file.Directory {
+			continue // The member has put a copy of another output directory there.
+		}
 		info, err := l.Lstat(file.Path)
 		if err == nil && info.Size == file.Size && info.Modified == file.Modified {
 			err = errors.Join(l.Remove(file.Path), l.SyncDirectory(filepath.Dir(file.Path)))
 		}
-		if ignoreNotExist(err) != nil {
+		if _, directoryErr := l.Lstat(file.Directory); directoryErr != nil {
+			hasAbsentDirectory = true
+		} else if ignoreNotExist(err) != nil {
 			locked = append(locked, file.Path)
 		}
 	}
-	if len(leftovers) > 0 && len(locked) == 0 {
+	if len(leftovers) > 0 && len(locked) == 0 && !hasAbsentDirectory {
 		_ = l.Remove(l.getLeftoversPath()) // The next call repeats it.
 	}
 	return locked
+}
+
+// isInOutput reports whether path is below the output directory, as a leftover is after a move back.
+func (l location) isInOutput(path string) bool {
+	relativePath, err := filepath.Rel(l.outputDirectory, path)
+	return err == nil && filepath.IsLocal(relativePath)
 }

@@ -58,7 +58,7 @@ func prepareLocation(fileSystem disk.FS, stateDirectory, outputDirectory string)
 	if err != nil {
 		return location{}, err
 	}
-	return requested, requested.writeMarker()
+	return requested, requested.writeMarkerIf(requested.checkOutputUsable)
 }
 
 func (l location) checkOutputUsable() error {
@@ -148,10 +148,16 @@ func (v *version) filterOwned(owned *bitmap.Bitmap, listOwnFiles func(*layout) (
 }
 
 // listUnmodifiedFiles recognizes the files after the member has moved the directory, by their
-// timestamps or, since a copy may have new ones, by their first and last bytes.
+// timestamps or, since a copy may have new ones, by their first and last bytes. It hashes a file that
+// a correction has left in place, if this version has yet to verify it.
 func (l *layout) listUnmodifiedFiles() (files []int, err error) {
+	if l.isRetired() {
+		return nil, nil
+	}
+	detector := newEditDetector([]*layout{l}, l)
 	for index, metadata := range l.readMetadata() {
-		if l.isUnmodified(index, metadata) || l.hasVerifiedEdges(index, metadata) {
+		isUnverified := !metadata.wasFinished() && l.hasExpectedSize(index)
+		if l.isUnmodified(index, metadata) || l.hasVerifiedEdges(index, metadata) || isUnverified && detector.hasContents(l.getFile(index)) {
 			files = append(files, index)
 		}
 	}

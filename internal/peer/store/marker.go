@@ -111,7 +111,11 @@ func (l location) readMarker() marker {
 
 // writeMarker durably creates the output directory and claims it for the state directory, unless
 // checkOutputIsFree fails. The stores of several packs may call it at once.
-func (l location) writeMarker() error {
+func (l location) writeMarker() error { return l.writeMarkerIf(func() error { return nil }) }
+
+// writeMarkerIf is writeMarker, but fails with the error of check. It calls that only if the marker
+// must be written, and last, so that a drive that is unplugged meanwhile is not created again.
+func (l location) writeMarkerIf(check func() error) error {
 	expected := marker{l.stateDirectory, l.outputDirectory}
 	if l.isStateInOutput() {
 		expected.stateDirectory = filepath.Base(l.stateDirectory)
@@ -119,7 +123,7 @@ func (l location) writeMarker() error {
 	if l.readMarker() == expected {
 		return nil
 	}
-	if err := l.checkOutputIsFree(); err != nil {
+	if err := cmp.Or(l.checkOutputIsFree(), check()); err != nil {
 		return err
 	}
 	if err := l.createMarkerFile(); err != nil {

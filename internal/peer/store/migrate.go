@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -114,7 +115,10 @@ func migrateFiles(older []*layout, target *layout) error {
 	if err := m.keepEdits(newEditDetector(older, target)); err != nil {
 		return err
 	}
-	if err := m.chooseSourceVersions(); err != nil {
+	if err := m.keepImportedFiles(); err != nil {
+		return err
+	}
+	if err := cmp.Or(m.chooseSourceVersions(), m.findOutput()); err != nil { // No plan must omit the files of an unplugged drive.
 		return err
 	}
 	if !isPlanned {

@@ -38,10 +38,8 @@ func MoveOutput(ctx context.Context, fileSystem disk.FS, stateDirectory, outputD
 	if len(sources) == 0 {
 		return target.removeTargetFile()
 	}
-	if target.isMoveTarget() {
-		if err := target.findOutput(); err != nil {
-			return err
-		}
+	if err := target.checkTargetPresent(); err != nil {
+		return err
 	}
 	move := func() error { return target.moveFrom(ctx, sources, onProgress) }
 	if err := WriteWithReserve(fileSystem, stateDirectory, move); err != nil {
@@ -105,7 +103,7 @@ func (l location) isMovedFrom(previous location) bool {
 	return writtenIn == "" && l.hasOutputMarker() && slices.ContainsFunc(layouts, (*layout).hasStoredFile)
 }
 
-// hasAllFilesIn reports whether directories have every file with a held piece, so that a move
+// hasAllFilesIn reports whether directories have every file that is owned or has a held piece, so that a move
 // needs no other directory. Retained and removed files do not count.
 func (l location) hasAllFilesIn(directories []location) bool {
 	packs, err := l.listPacks()
@@ -119,7 +117,8 @@ func (l location) hasPackIn(directories []location) bool {
 	}
 	stored, _, err := layout.decodeRecordFile()
 	present, preferences := layout.listFilesIn(directories), layout.readPreferences()
-	return err == nil && !slices.ContainsFunc(layout.listFiles(slices.Collect(stored.held.All())), func(index int) bool {
+	files := slices.AppendSeq(layout.listFiles(slices.Collect(stored.held.All())), stored.owned.All())
+	return err == nil && !slices.ContainsFunc(files, func(index int) bool {
 		_, isPresent := slices.BinarySearch(present, index)
 		isRemoved := preferences[index] == PreferRemove && stored.held.CountRange(layout.header.PieceRange(layout.table.Files[index])) <= edgePieceCount
 		return !isPresent && !isRemoved
@@ -145,7 +144,7 @@ func (l location) findPreviousOutput() ([]location, error) {
 }
 
 func (l location) moveFrom(ctx context.Context, involved []location, onProgress func(share float64)) error {
-	if err := l.prepareTarget(); err != nil {
+	if err := l.prepareTarget(l.checkTargetPresent); err != nil {
 		return err
 	}
 	sources, err := l.excludeAliases(involved)

@@ -24,7 +24,7 @@ func PrepareMove(fileSystem disk.FS, stateDirectory, outputDirectory string) err
 		return ignoreNotExist(err)
 	}
 	target := location{FS: fileSystem, stateDirectory: stateDirectory, outputDirectory: outputDirectory}
-	return WriteWithReserve(fileSystem, stateDirectory, target.prepareTarget)
+	return WriteWithReserve(fileSystem, stateDirectory, func() error { return target.prepareTarget(func() error { return nil }) })
 }
 
 func (l location) getTargetFilePath() string { return filepath.Join(l.stateDirectory, targetFileName) }
@@ -34,15 +34,18 @@ func (l location) isInTargetFile() bool {
 	return string(contents) == targetMagic+l.outputDirectory
 }
 
-// isMoveTarget reports whether an unfinished move has already used the output directory.
-func (l location) isMoveTarget() bool {
+// checkTargetPresent is findOutput if an unfinished move has already used the output directory.
+func (l location) checkTargetPresent() error {
 	involved, _ := l.readMoveFile() // none after an error
-	return l.isInTargetFile() || slices.ContainsFunc(involved, func(other location) bool { return other.outputDirectory == l.outputDirectory })
+	if l.isInTargetFile() || slices.ContainsFunc(involved, func(other location) bool { return other.outputDirectory == l.outputDirectory }) {
+		return l.findOutput()
+	}
+	return nil
 }
 
-// prepareTarget durably claims the output directory, and then records it in the target file.
-func (l location) prepareTarget() error {
-	if err := l.writeMarker(); err != nil {
+// prepareTarget durably claims the output directory, and then records it in the target file. check is that of writeMarkerIf.
+func (l location) prepareTarget(check func() error) error {
+	if err := l.writeMarkerIf(check); err != nil {
 		return err
 	}
 	if err := l.syncMarker(); err != nil || l.isInTargetFile() { // A killed process may have written it.

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/json"
 	"errors"
 	"maps"
 	"path"
@@ -37,8 +36,7 @@ func (l location) getOccupantsPath() string {
 // readOccupants returns an empty list if the file is absent or damaged. Any occupants are then the member's own files.
 func (l location) readOccupants() occupantList {
 	var file occupantsFile
-	data, _ := disk.ReadFile(l, l.getOccupantsPath(), maxOccupantsFileSize)
-	if json.Unmarshal(data, &file) != nil || file.Format != occupantsFormat || file.Occupants == nil {
+	if !l.readJSON(l.getOccupantsPath(), maxOccupantsFileSize, &file) || file.Format != occupantsFormat || file.Occupants == nil {
 		return occupantList{}
 	}
 	return file.Occupants
@@ -48,11 +46,7 @@ func (l location) writeOccupants(occupants occupantList) error {
 	if maps.Equal(occupants, l.readOccupants()) {
 		return nil
 	}
-	data, err := json.Marshal(occupantsFile{occupantsFormat, occupants})
-	if err != nil {
-		return err
-	}
-	return WriteWithReserve(l, l.stateDirectory, func() error { return disk.ReplaceFile(l, l.getOccupantsPath(), data, 0o600) })
+	return l.writeJSON(l.getOccupantsPath(), occupantsFile{occupantsFormat, occupants})
 }
 
 // addIfLocked returns nil if err makes tablePath an occupant, and otherwise err.

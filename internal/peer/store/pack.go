@@ -116,6 +116,9 @@ func (p *pack) locateFiles() error {
 			lost = p.appendPiecesIf(lost, index, true)
 		}
 	}
+	if err := p.findOutput(); err != nil { // The files of an unplugged drive are missing, but not lost.
+		return err
+	}
 	_, err = p.withdrawPieces(slices.DeleteFunc(lost, p.spool.held.Has))
 	return err
 }

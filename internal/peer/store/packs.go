@@ -87,8 +87,8 @@ func listNewestVersions(fileSystem disk.FS, stateDirectory, outputDirectory stri
 	return newest, nil
 }
 
-// readActiveLayouts returns location.readActiveLayout for each pack that the member still gets. A
-// named pack that has no file table yet has an empty one.
+// readActiveLayouts returns location.readActiveLayout for each pack that the member still gets. A pack that
+// has no file table yet has an empty one, unless it is the default pack and the only one.
 func readActiveLayouts(fileSystem disk.FS, stateDirectory string) (layouts []*layout, err error) {
 	versions, err := listNewestVersions(fileSystem, stateDirectory, "")
 	for _, version := range versions {
@@ -99,6 +99,8 @@ func readActiveLayouts(fileSystem disk.FS, stateDirectory string) (layouts []*la
 			return nil, err
 		case version.packName != "":
 			layouts = append(layouts, &layout{version: version, table: &manifest.Table{Directories: []string{version.packName}}})
+		case len(versions) > 1:
+			layouts = append(layouts, &layout{version: version, table: new(manifest.Table)})
 		}
 	}
 	if err == nil && len(layouts) == 0 {

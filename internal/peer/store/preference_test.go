@@ -1,6 +1,7 @@
 package store
 
 import (
+	"strings"
 	"testing"
 
 	"pollen/internal/platform/disk/disktest"
@@ -17,5 +18,52 @@ func TestRemovalDeletesOnlyTheNamedOneOfSimilarPaths(t *testing.T) {
 		m := newCompleteMember(t, disktest.New(), source)
 		m.applyPreference(PreferRemove, typed)
 		m.expectAllFilesExcept(removed)
+	}
+}
+
+func TestSkipOfEverythingCoversADefaultPackWithoutItsTable(t *testing.T) {
+	named := newMember(t, disktest.New(), publishDefaultPack(t))
+	m := *named
+	named.settings.PackName = "Day 1"
+	named.reopenStore()
+	named.deliverTable()
+	m.reopenStore()
+	m.applyPreference(PreferSkip, ".")
+	if count := m.fetchSelection(); count != 0 {
+		t.Errorf("fetched %d pieces, expected none", count)
+	}
+}
+
+func TestGetFirstOnASkippedDirectoryMovesOnlyItsSelectedFiles(t *testing.T) {
+	for _, directory := range []string{"films", "films/extras"} {
+		m := newMember(t, disktest.New(), publishDefaultPack(t))
+		m.reopenStore()
+		m.deliverTable()
+		m.setPreference(PreferSkip, "films")
+		m.setPreference(PreferNormal, "films/extras/c")
+		m.applyPreference(PreferFirst, directory)
+		m.fetchSelection()
+		m.expectAllFilesExcept(filmPath, "films/extras/b")
+		if index, _ := m.pack.findFile("films/extras/c"); m.Selection().preferences[index] != PreferFirst {
+			t.Errorf("%s: actual preference %s, expected %s", directory, m.Selection().preferences[index], PreferFirst)
+		}
+	}
+}
+
+func TestRemovalOfADirectorySparesAPreloadedFileThatWasHiddenInIt(t *testing.T) {
+	m := newPreloadedMember(t, disktest.New(), publishEncrypted(t, generateFiles(), nil))
+	requireSuccess(t, m.receiveKeys(filmsKey))
+	m.applyPreference(PreferRemove, "films")
+	requireSuccess(t, m.receiveKeys(premiereKey))
+	m.expectDelivered("a.srt", "empty", "films/extras/b", "stills/d", premierePath)
+}
+
+func TestKeysOfALaterFormatAreRefused(t *testing.T) {
+	m := newPreloadedMember(t, disktest.New(), publishEncrypted(t, generateFiles(), nil))
+	requireSuccess(t, m.receiveKeys(filmsKey))
+	m.closeStore()
+	m.overwriteFile(m.version.getKeysPath(), 0, []byte("pollen keys 2\n"))
+	if err := m.openStore(); err == nil || !strings.Contains(err.Error(), "format 2") {
+		t.Errorf("actual error %v, expected one that names format 2", err)
 	}
 }

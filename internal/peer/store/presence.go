@@ -100,12 +100,7 @@ func (l location) listLayouts() ([]*layout, error) {
 }
 
 // checkOutputPresent is findOutput, and then writeMarker.
-func (l location) checkOutputPresent() error {
-	if err := l.findOutput(); err != nil {
-		return err
-	}
-	return l.writeMarker()
-}
+func (l location) checkOutputPresent() error { return l.writeMarkerIf(l.findOutput) }
 
 // findOutput fails with ErrOutputUnavailable unless the output directory is recognized, or has the state directory.
 func (l location) findOutput() error {

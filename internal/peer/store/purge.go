@@ -57,6 +57,9 @@ func purgeClosedPacks(fileSystem disk.FS, stateDirectory string, isSelected func
 	}
 	for _, pack := range slices.DeleteFunc(packs, func(pack location) bool { return !isSelected(pack) }) {
 		versions, listErr := pack.listVersions()
+		if count := len(versions); count > 0 && !pack.isInactive() && !versions[count-1].hasMarker(tableFileName) {
+			versions = versions[:count-1] // Its Store sorts out its pieces once the table is whole.
+		}
 		if err = errors.Join(err, listErr); len(versions) > 0 {
 			err = errors.Join(err, newPurge(takedowns, versions, findOwed, new(CopyFinder), recorder).deleteFiles())
 		}
@@ -203,7 +206,7 @@ func (s *Store) purgeWithoutPack() {
 	}
 	copyPaths := s.copies.listCopies(excludeNoPath)
 	isMigrating := slices.ContainsFunc(s.superseded, func(older *version) bool { return !older.isRetired() })
-	isUnknown := isMigrating || !inputs.hasTable && s.mayHaveUnlistedFiles()
+	isUnknown := isMigrating || len(s.version.removeLeftovers()) > 0 || !inputs.hasTable && s.mayHaveUnlistedFiles()
 	if s.version.findOutput() != nil {
 		return
 	}

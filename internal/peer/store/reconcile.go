@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -65,7 +66,7 @@ func (l *layout) reconcileVersion(sources []location) error {
 		}
 		return file, err
 	})
-	if err != nil {
+	if err := cmp.Or(err, checkAllPresent(append(slices.Clone(sources), l.location))); err != nil {
 		return err
 	}
 	return l.clearHeldPieces(absent)

@@ -43,7 +43,7 @@ func (v *version) rebuildRecord(stored record, uncertainPieces *bitmap.Bitmap) e
 		return err
 	}
 	absent, err := layout.hashStoredPieces(context.Background(), pieces, func(int) bool { return false }, layout.openStoredFile)
-	if err != nil {
+	if err := cmp.Or(err, v.findOutput()); err != nil {
 		return err
 	}
 	for _, piece := range pieces {

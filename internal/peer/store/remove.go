@@ -174,9 +174,11 @@ func (p *pack) isAsDelivered(fileIndex int) bool {
 	file := &p.files[fileIndex]
 	info, err := p.Lstat(p.getFinalPath(fileIndex))
 	switch {
-	case err == nil && file.metadata.matchesInfo(info):
-		return true
-	case err != nil || !file.getState().isIdle() || info == file.editInfo:
+	case err != nil || info == file.editInfo:
+		return false
+	case file.metadata.matchesInfo(info):
+		return info.HasChangeTime() || p.confirmContents(fileIndex, info)
+	case !file.getState().isIdle():
 		return false
 	case disk.IsInaccessible(p.checkReadable(p.getFinalPath(fileIndex))):
 		p.blockFile(fileIndex)
@@ -189,6 +191,20 @@ func (p *pack) isAsDelivered(fileIndex int) bool {
 		file.editInfo = info
 	}
 	return outdated != nil
+}
+
+// confirmContents is isAsDelivered by reading a file whose metadata, info, could hide an edit.
+func (p *pack) confirmContents(fileIndex int, info disk.Info) bool {
+	if disk.IsInaccessible(p.checkUnlocked(p.getFinalPath(fileIndex))) {
+		p.blockFile(fileIndex)
+		return false
+	}
+	if p.hasCurrentContents(p.table.Files[fileIndex].Path) {
+		return true
+	}
+	p.files[fileIndex].editInfo = info
+	p.applyEvent(fileIndex, eventModified)
+	return false
 }
 
 // listDeletablePieces returns the held pieces of selection.Removed that no partner may ask

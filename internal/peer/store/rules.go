@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
+	"maps"
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/manifest"
@@ -122,7 +124,9 @@ func sortRules(numbered []numberedRule) (rules []rule) {
 // front changes nothing about which files in it are skipped or removed.
 func appendRules(rules, added []rule) []rule {
 	var kept []numberedRule
-	oldSet, addedSet := newRuleSet(rules), newRuleSet(added)
+	oldSet := newRuleSet(rules)
+	added = oldSet.narrowFirstRules(added)
+	addedSet := newRuleSet(added)
 	for index, old := range slices.Concat(rules, added) {
 		var next numberedRule
 		for _, name := range append(addAncestors([]string{old.Path}), ".") {
@@ -139,6 +143,26 @@ func appendRules(rules, added []rule) []rule {
 		}
 	}
 	return sortRules(kept)
+}
+
+// narrowFirstRules replaces each PreferFirst for a skipped directory by one for each selected
+// entry below it. Without such an entry it selects the whole directory.
+func (s ruleSet) narrowFirstRules(added []rule) (narrowed []rule) {
+	for _, entry := range added {
+		count := len(narrowed)
+		if entry.Preference == PreferFirst && s.findRule(entry.Path).Preference.IsSkipped() {
+			for _, name := range slices.Backward(slices.Sorted(maps.Keys(s))) { // The newest rule comes first in the order.
+				isBelow := entry.Path == "." || strings.HasPrefix(name, entry.Path+"/")
+				if isBelow && !s[name].Preference.IsSkipped() {
+					narrowed = append(narrowed, rule{Path: name, choice: entry.choice})
+				}
+			}
+		}
+		if len(narrowed) == count {
+			narrowed = append(narrowed, entry)
+		}
+	}
+	return narrowed
 }
 
 type rulesFile struct {

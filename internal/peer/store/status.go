@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"pollen/internal/platform/disk"
@@ -99,7 +100,7 @@ func (s *Store) computeStatus(cause error) Status {
 		status.LockedFiles, status.EditedFiles = s.pack.listBlockingFiles(s.leftoverPaths)
 		status.TakenDownCount = s.Selection().takenDownCount
 		status.EmbargoedFileCount, status.UnlockingFileCount = s.pack.countEncryptedFiles()
-		if s.pack.complete && status.TakenDownCount == 0 {
+		if s.pack.complete && status.TakenDownCount == 0 && !slices.ContainsFunc(s.leftoverPaths, s.version.isInOutput) {
 			status.State, status.layout, status.SkippedFileCount = Complete, s.pack.layout, 0
 			status.Fingerprint = s.pack.computeFingerprint(func(fileIndex int) disk.Info { return s.pack.files[fileIndex].info })
 		} else {

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/json"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -56,8 +55,7 @@ func (l location) getTakedownsPath() string {
 // readTakedowns returns none if the file is absent or damaged. SetTakedowns then writes it again.
 func (l location) readTakedowns() Takedowns {
 	var file takedownsFile
-	data, _ := disk.ReadFile(l, l.getTakedownsPath(), maxTakedownsFileSize)
-	if json.Unmarshal(data, &file) != nil || file.Format != takedownsFormat {
+	if !l.readJSON(l.getTakedownsPath(), maxTakedownsFileSize, &file) || file.Format != takedownsFormat {
 		return Takedowns{}
 	}
 	return file.Takedowns
@@ -71,7 +69,7 @@ func PrepareTakedowns(fileSystem disk.FS, stateDirectory string, digests []manif
 	stored := root.readTakedowns()
 	next := Takedowns{stored.ID + 1, sortUnique(slices.Clone(digests))}
 	if len(digests) > 0 && (!stored.Covers(digests) || root.readTakedownVersions() == nil) {
-		return next, root.writeStateJSON(takedownVersionsFileName, takedownVersionsFile{takedownsFormat, packVersions})
+		return next, root.writeJSON(filepath.Join(stateDirectory, takedownVersionsFileName), takedownVersionsFile{takedownsFormat, packVersions})
 	}
 	if slices.Equal(stored.Digests, next.Digests) {
 		return stored, nil
@@ -82,19 +80,10 @@ func PrepareTakedowns(fileSystem disk.FS, stateDirectory string, digests []manif
 // readTakedownVersions returns nil if the file is absent or damaged. PrepareTakedowns then writes it again.
 func (l location) readTakedownVersions() map[string]uint64 {
 	var file takedownVersionsFile
-	data, _ := disk.ReadFile(l, filepath.Join(l.stateDirectory, takedownVersionsFileName), maxTakedownsFileSize)
-	if json.Unmarshal(data, &file) != nil || file.Format != takedownsFormat {
+	if !l.readJSON(filepath.Join(l.stateDirectory, takedownVersionsFileName), maxTakedownsFileSize, &file) || file.Format != takedownsFormat {
 		return nil
 	}
 	return file.Versions
-}
-
-func (l location) writeStateJSON(name string, value any) error {
-	data, err := json.Marshal(value)
-	if err != nil {
-		return err
-	}
-	return WriteWithReserve(l, l.stateDirectory, func() error { return disk.ReplaceFile(l, filepath.Join(l.stateDirectory, name), data, 0o600) })
 }
 
 // SetTakedowns durably replaces the takedowns, which an open Store applies within seconds. It
@@ -103,7 +92,7 @@ func SetTakedowns(fileSystem disk.FS, stateDirectory string, takedowns Takedowns
 	root := location{FS: fileSystem, stateDirectory: stateDirectory}
 	takedowns.Digests = sortUnique(slices.Clone(takedowns.Digests))
 	if stored := root.readTakedowns(); stored.ID != takedowns.ID || !slices.Equal(stored.Digests, takedowns.Digests) {
-		if err := root.writeStateJSON(takedownsFileName, takedownsFile{takedownsFormat, takedowns}); err != nil {
+		if err := root.writeJSON(root.getTakedownsPath(), takedownsFile{takedownsFormat, takedowns}); err != nil {
 			return fmt.Errorf("save the takedowns: %w", err)
 		}
 	}
@@ -156,7 +145,7 @@ func (s *Store) confirmTakedowns(selection *Selection) error {
 		return nil
 	}
 	copyPaths := s.copies.listCopies(s.pack.isAccountedFor)
-	if s.version.removeOrphanedFiles() != nil {
+	if s.version.removeOrphanedFiles() != nil || len(s.version.removeLeftovers()) > 0 {
 		return nil // The next scan repeats it.
 	}
 	if err := s.version.checkPresent(); err != nil { // The files of an unplugged drive are missing, but not deleted.

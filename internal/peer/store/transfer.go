@@ -35,6 +35,7 @@ type transferFile struct {
 	sourceDirectory        string
 	sourcePath, targetPath string
 	size, allocatedSize    int64
+	modified               int64
 	permissions            fs.FileMode
 	state                  fileState // statePartial, stateOmitted, stateRetained, or stateUnchecked for a final path
 }
@@ -104,7 +105,7 @@ func (t *transfer) addFile(from *layout, file transferFile) error {
 		return err
 	}
 	t.sourcePaths[file.sourcePath] = true
-	file.sourceDirectory, file.size = from.outputDirectory, info.Size
+	file.sourceDirectory, file.size, file.modified = from.outputDirectory, info.Size, info.Modified
 	switch existing, statErr := t.Lstat(file.targetPath); {
 	case file.state == stateRetained || file.state == stateOmitted:
 	case file.state.isFinalized() && statErr == nil && existing.Size == file.size: // a duplicate or a conflict
@@ -134,8 +135,10 @@ func (t *transfer) makeDirectories() error {
 }
 
 // moveFiles continues after a file that is unreadable, and then returns its error.
-func (t *transfer) moveFiles(ctx context.Context, onProgress func(share float64)) (lockErr error) {
+func (t *transfer) moveFiles(ctx context.Context, onProgress func(share float64)) (err error) {
 	t.onProgress, t.leftovers = onProgress, t.readLeftovers()
+	defer func() { err = cmp.Or(err, t.writeLeftovers(t.leftovers)) }()
+	var lockErr error
 	// A killed process may have created directories and copies without syncing them.
 	if err := t.syncDirectories(); err != nil {
 		return err
@@ -152,10 +155,7 @@ func (t *transfer) moveFiles(ctx context.Context, onProgress func(share float64)
 		t.movedBytes += file.size
 		t.remainingSpace -= file.allocatedSize
 	}
-	if err := cmp.Or(t.syncDirectories(), lockErr); err != nil {
-		return err
-	}
-	return t.writeLeftovers(t.leftovers)
+	return cmp.Or(t.syncDirectories(), t.findOutput(), lockErr)
 }
 
 func (t *transfer) syncDirectories() error {
@@ -209,15 +209,19 @@ func (t *transfer) moveFile(ctx context.Context, file transferFile) error {
 	return t.removeSource(file)
 }
 
-// removeSource makes a file that cannot be deleted a leftover.
+// removeSource makes a file a leftover if it is locked, or its drive is unplugged before its deletion is durable.
 func (t *transfer) removeSource(file transferFile) error {
 	err := t.Remove(file.sourcePath)
-	if !disk.IsInaccessible(err) && !disk.IsReadOnly(err) {
+	if err == nil {
+		err = t.SyncDirectory(filepath.Dir(file.sourcePath))
+	}
+	if !disk.IsInaccessible(err) && !disk.IsReadOnly(err) && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	info, err := t.Lstat(file.sourcePath)
-	t.leftovers = append(t.leftovers, leftover{file.sourceDirectory, file.sourcePath, info.Size, info.Modified})
-	return err
+	if added := (leftover{file.sourceDirectory, file.sourcePath, file.size, file.modified}); !slices.Contains(t.leftovers, added) {
+		t.leftovers = append(t.leftovers, added)
+	}
+	return nil
 }
 
 // copyToVolume writes and syncs a sparse copy, if requiredBytes are free.

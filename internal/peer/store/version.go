@@ -193,8 +193,18 @@ func (v *version) writeLayout(stream []byte) (*layout, error) {
 	return layout, nil
 }
 
+// makePartialDirectory creates no parent, which may be on a drive that has just been unplugged.
 func (v *version) makePartialDirectory() error {
-	return disk.MakeDirectories(v, v.partialDirectory, 0o777)
+	if _, err := v.Lstat(filepath.Dir(v.partialDirectory)); err != nil {
+		return cmp.Or(v.findOutput(), err)
+	}
+	if err := v.MakeDirectory(v.partialDirectory, 0o777); err != nil {
+		if info, _ := v.Lstat(v.partialDirectory); info.Type.IsDir() {
+			return nil
+		}
+		return err
+	}
+	return v.SyncDirectory(filepath.Dir(v.partialDirectory))
 }
 
 // preparePartialDirectory is makePartialDirectory for a directory that a killed process

@@ -13,6 +13,7 @@ package disk
 import (
 	"io"
 	"io/fs"
+	"runtime"
 )
 
 // FS is a file system. Its methods are safe for concurrent use, and their
@@ -78,6 +79,10 @@ type Info struct {
 	// it is the creation time.
 	Changed int64
 }
+
+// HasChangeTime reports whether Changed shows a write after which Modified was restored. Windows
+// has no such time, and FAT and exFAT repeat Modified.
+func (i Info) HasChangeTime() bool { return runtime.GOOS != "windows" && i.Changed != i.Modified }
 
 // DataVersion identifies the contents of a file within one process. Two equal values other than
 // zero mean that it was not written or replaced in between, even if its attributes have changed.
