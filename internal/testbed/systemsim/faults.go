@@ -44,6 +44,11 @@ const (
 	KeyRevocation  FaultKind = "key-revocation"
 	Pause          FaultKind = "pause"
 
+	// Only the storage plans have these.
+	Unplug         FaultKind = "unplug"
+	ManualCopy     FaultKind = "manual-copy"
+	SharedContents FaultKind = "shared-contents"
+
 	// Only the NAT and live plans have these.
 	AddressChange FaultKind = "address-change"
 	ClockPause    FaultKind = "clock-pause"
@@ -67,11 +72,11 @@ type Fault struct {
 // getResource names what the fault needs exclusively.
 func (f Fault) getResource() string {
 	switch f.Kind {
-	case Restart, Crash, PowerLoss, Wipe, Rollback, DiskFull, FileChoice, Move, Sleep, SecondDevice, Delisting:
+	case Restart, Crash, PowerLoss, Wipe, Rollback, DiskFull, FileChoice, Move, Sleep, SecondDevice, Delisting, Unplug, ManualCopy:
 		return f.Machine
 	case SlowDisk:
 		return f.Machine + " disk"
-	case Reorganization, NewPack, Takedown:
+	case Reorganization, NewPack, Takedown, SharedContents:
 		return string(Correction)
 	case Offline, DegradedLink, AddressChange, ClockPause:
 		return f.Machine + " link"
@@ -174,6 +179,12 @@ func (s *swarm) injectFault(fault Fault, m *machine, random *rand.Rand) {
 		s.findMember(m).makeChoice(random, fault.Duration)
 	case Move:
 		s.findMember(m).changeLocation(random, fault.Duration)
+	case Unplug:
+		s.findMember(m).unplugDrive(random, fault.Duration)
+	case ManualCopy:
+		s.findMember(m).copyOutput(random, fault.Duration)
+	case SharedContents:
+		s.shareContents(random, fault.Duration)
 	case Sleep:
 		s.findMember(m).sleepDevice(random, fault.Duration)
 	case SecondDevice:

@@ -57,6 +57,7 @@ type machine struct {
 	fullDiskPeriods  []audit.Period
 	diskFaults       []audit.DiskFault
 	extraSyncLatency atomic.Int64 // a time.Duration that is added to plan.SyncLatency
+	isUnplugged      atomic.Bool  // of externalVolume
 	process          *process
 
 	forwardStepSum time.Duration             // of the wall clock
@@ -117,7 +118,9 @@ func yieldFor(duration time.Duration) {
 	}
 }
 
-func (m *machine) getFileSystem() volumeFS { return volumeFS{m.disk, m.plan.HasSparseFiles} }
+func (m *machine) getFileSystem() volumeFS {
+	return volumeFS{mountFS{m.disk, &m.isUnplugged}, m.plan.HasSparseFiles}
+}
 
 // replaceDisk dates the fault after every event of the process that has just ended.
 func (m *machine) replaceDisk(disk *disktest.FS, fault audit.DiskFault) {

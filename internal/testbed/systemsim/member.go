@@ -32,10 +32,11 @@ type member struct {
 	isJuror, wasJuror atomic.Bool // of the audience of juryPack
 
 	// These belong to the goroutine that starts the processes.
-	locationIndex int // into listOutputDirectories
-	idleRuns      []idleRun
-	choices       []choice
-	restarts      []lossRestart // for each of diskFaults
+	locationIndex   int  // into listOutputDirectories
+	hasCopiedOutput bool // since the last stopForRelocation
+	idleRuns        []idleRun
+	choices         []choice
+	restarts        []lossRestart // for each of diskFaults
 }
 
 func (s *swarm) addMembers() error {

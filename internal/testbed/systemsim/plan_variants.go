@@ -80,6 +80,25 @@ func DrawChoicePlan(seed uint64) Plan {
 	return plan
 }
 
+// DrawStoragePlan returns the choice plan of seed with unplugged drives, directories that are
+// copied by hand, and packs that share contents.
+func DrawStoragePlan(seed uint64) Plan {
+	const period = 20 * time.Second
+	plan, random := DrawChoicePlan(seed), rand.New(rand.NewPCG(seed, math.MaxUint64-5))
+	for range 2 + random.IntN(5) {
+		start, machine := drawInstant(random, period), formatName(memberRole, 1+random.IntN(len(plan.Members)))
+		plan.addAction(random, drawElement(random, []FaultKind{Unplug, ManualCopy}), machine, start)
+		if random.IntN(2) == 0 {
+			plan.addAction(random, Correction, "", start)
+		}
+	}
+	if random.IntN(2) == 0 {
+		plan.addAction(random, SharedContents, "", drawInstant(random, period))
+	}
+	plan.sortFaults()
+	return plan
+}
+
 // addFault adds a fault within the period of the existing ones.
 func (p *Plan) addFault(random *rand.Rand, kind FaultKind, machine string) {
 	period := 10 * time.Second

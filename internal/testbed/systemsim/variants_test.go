@@ -33,6 +33,10 @@ func TestUnevenHistories(t *testing.T) {
 	})
 }
 
+func TestStorageHistories(t *testing.T) {
+	runSeeds(t, choiceSeedCount, shortSeedCount, func(t *testing.T, seed uint64) { checkHistory(t, DrawStoragePlan(seed)) })
+}
+
 func TestChoiceHistories(t *testing.T) {
 	runSeeds(t, choiceSeedCount, shortSeedCount, func(t *testing.T, seed uint64) { checkHistory(t, DrawChoicePlan(seed)) })
 }
