@@ -55,6 +55,9 @@ func (c *claimChecker) resetRates(member identity.MemberID) {
 
 // handleDeliveryReport counts or forwards each entry, and answers with the reporter's own ticket if that has changed.
 func (c *Coordinator) handleDeliveryReport(reporter *session, report *wire.DeliveryReport) {
+	if len(report.Deliveries) == 0 {
+		c.sendContributionTicket(reporter)
+	}
 	current, ticketCount := c.config.Catalogs.Current(), 0
 	var deliveries []wire.Delivery
 	c.unevenSwaps.claims.useTable(current, report.Content, func(table *evidence.Table) {
@@ -64,35 +67,49 @@ func (c *Coordinator) handleDeliveryReport(reporter *session, report *wire.Deliv
 		reporter.ticketContent, reporter.ticketCount = report.Content, ticketCount
 		reporter.outbox.Enqueue(wire.SignShortfall(c.config.Endpoint.Identity(), reporter.member, report.Content, ticketCount))
 	}
-	for address, part := range c.groupByCoordinator(current, deliveries) {
-		partReport := &wire.DeliveryReport{Content: report.Content, Deliveries: part}
-		if link, isRemote := c.shardLinks.Load(address); isRemote {
-			link.(*shardLink).outbox.EnqueueRelayed(partReport)
-		} else {
-			c.addDeliveries(partReport)
-		}
-	}
+	c.routeDeliveries(report.Content, deliveries, false)
 }
 
-// groupByCoordinator assumes that a partner without a session here has one at its first choice.
-func (c *Coordinator) groupByCoordinator(current *catalog.Catalog, deliveries []wire.Delivery) map[string][]wire.Delivery {
-	groups := map[string][]wire.Delivery{}
+// routeDeliveries passes each delivery down its partner's ranking of the coordinators, as the partner itself
+// fails over, until it reaches the one with the partner's session. Each coordinator on the way counts it.
+func (c *Coordinator) routeDeliveries(content wire.ContentID, deliveries []wire.Delivery, isForwarded bool) {
+	current := c.config.Catalogs.Current()
+	var counted []wire.Delivery
+	forwarded := map[*shardLink][]wire.Delivery{}
 	for _, delivery := range deliveries {
-		address := c.config.Address
-		if len(current.Coordinators) > 1 && c.directory.findOutbox(delivery.Partner, false) == nil {
-			address = catalog.RankCoordinators(delivery.Partner, current.Coordinators)[0]
+		if !current.HasMember(delivery.Partner) {
+			continue
 		}
-		if current.HasMember(delivery.Partner) {
-			groups[address] = append(groups[address], delivery)
+		isCounted, next := true, (*shardLink)(nil)
+		if c.directory.findOutbox(delivery.Partner, false) == nil {
+			isCounted, next = c.findNextHop(catalog.RankCoordinators(delivery.Partner, current.Coordinators), isForwarded)
+		}
+		if isCounted {
+			counted = append(counted, delivery)
+		}
+		if next != nil {
+			forwarded[next] = append(forwarded[next], delivery)
 		}
 	}
-	return groups
-}
-
-func (c *Coordinator) addDeliveries(report *wire.DeliveryReport) {
-	c.unevenSwaps.claims.useTable(c.config.Catalogs.Current(), report.Content, func(table *evidence.Table) {
-		for _, delivery := range report.Deliveries {
+	for link, part := range forwarded {
+		link.outbox.EnqueueRelayed(&wire.DeliveryReport{Content: content, Deliveries: part})
+	}
+	c.unevenSwaps.claims.useTable(current, content, func(table *evidence.Table) {
+		for _, delivery := range counted {
 			table.AddDelivery(time.Now(), delivery)
+			c.contributions.addBytes(delivery.Partner, delivery.ByteCount)
 		}
 	})
+}
+
+// findNextHop returns the first linked coordinator of ranking, and whether this one precedes it. A forwarded
+// delivery only moves down the ranking, so it reaches no coordinator twice.
+func (c *Coordinator) findNextHop(ranking []string, isForwarded bool) (isOwnTurn bool, next *shardLink) {
+	for _, address := range ranking {
+		isOwnTurn = isOwnTurn || address == c.config.Address
+		if link, isLinked := c.shardLinks.Load(address); isLinked && (isOwnTurn || !isForwarded) {
+			return isOwnTurn, link.(*shardLink)
+		}
+	}
+	return true, nil
 }

@@ -142,7 +142,7 @@ func (c *Coordinator) handleShardMessage(link *shardLink, message wire.Message) 
 			c.handleDeviceQuery(link, *message.Query)
 		}
 	case *wire.DeliveryReport:
-		c.addDeliveries(message)
+		c.routeDeliveries(message.Content, message.Deliveries, true)
 	case *wire.Signal:
 		if target := c.directory.findOutbox(message.Target, false); target != nil {
 			target.EnqueueRelayed(message)

@@ -14,6 +14,7 @@ const (
 	typeUnevenIntroductions
 	typeDeliveryReport
 	typeShortfallTicket
+	typeContributionTicket
 )
 
 // MaxUnevenIntroductionCount is the most contacts in one UnevenIntroductions message.

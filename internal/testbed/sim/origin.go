@@ -66,7 +66,7 @@ func (o *origin) start() {
 		PieceCount: s.pieceCount, PieceSize: s.parameters.PieceSize, MemberCount: len(s.members), Rate: o.rate,
 		ShareStart: float64(o.index) / float64(settings.Count), ShareEnd: float64(o.index+1) / float64(settings.Count),
 		PieceRanks: s.rankPieces(),
-		Seed:       s.plan.Scenario.Seed, Delivered: o.held, StartTime: toTime(s.now), Deadline: toTime(s.plan.Deadline()),
+		Seed:       s.plan.Scenario.Seed, Delivered: o.held, StartTime: toTime(s.now), Published: s.header.Published, Deadline: s.header.Deadline,
 	}
 	if settings.Assist {
 		config.AssistLimit = cmp.Or(int64(settings.AssistLimit), math.MaxInt64) / int64(settings.Count)
@@ -163,7 +163,7 @@ func (o *origin) startTransfer(grant superseed.Grant) {
 	}
 	wireBytes := s.pieceSize / originPayloadShare
 	o.chargeBytes(int(wireBytes))
-	if grant.Reason == superseed.GrantAssist {
+	if grant.Reason == superseed.GrantAssist || grant.Reason == superseed.GrantEarnedRescue {
 		o.bucket.Charge(toTime(o.now), (s.scale-1)*int(wireBytes))
 	}
 	s.counters.grants[grant.Reason]++
