@@ -22,6 +22,7 @@ allow no repetition, and compare the counts with what the encoder wrote.
 | A source that needed 2.5 s or more for a download gave mostly stale segments. After falling behind it downloaded the last one again, to detect a restart, and so stayed behind | A slow source gives only its newest segment, once (`TestSlowSourceGivesItsNewestSegment`) |
 | A backlog just under the age limit lost its fourth segment to half a second of jitter | The limit is a quarter of a segment higher after a segment (`TestJitterCutsNoGapIntoABacklogThatDrains`) |
 | A first segment that took 4.5 s to download became stale behind the pre-roll | That wait is allowed, and the backlog drains without a gap (`TestSlowFirstSegmentIsNotLostBehindThePreRoll`) |
+| In a simulated history, a step of the wall clock by 2 s during a restart added a miss | Numbers that nearly agree with a wall clock decide alone (`TestSmallWallClockStepDuringARestartCountsNoMiss`) |
 | [A source that writes in bursts](bug-relayed-stream-loses-every-fifth-segment.md) lost a fifth | A burst's delay is allowed |
 | [A standby's later encoder](bug-standby-encoder-started-later-loses-segments.md) lost three segments | Less trust in numbers, and padding |
 | [A killed rehearsal](bug-killed-rehearsal-adds-misses-to-next-broadcast.md) added misses | A position expires with the stream |
@@ -36,3 +37,6 @@ earlier programs refuse. A checkpoint grows by about 160 bytes, and earlier prog
 Two independent encoders share no clock and no content. One that is 8 s behind with equal numbers gives the same observations as one that
 is level but was started 8 s later, so no rule is right for both. Up to 2.25 segments the rule assumes a delay, which can lose or count two
 segments needlessly. Beyond that it assumes a later start, which repeats content if the encoder really is that far behind.
+
+If the playlist no longer lists a known segment and no running origin has the position, only the wall clock measures a restart's downtime.
+A step of over 9 s in that time makes the count of misses wrong. That is read from the code.

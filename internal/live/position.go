@@ -27,6 +27,8 @@ type SourcePosition struct {
 	// Age is the time from when the encoder wrote the segment until the position was encoded.
 	Age      time.Duration
 	Duration time.Duration
+	// IsAgeEstimated reports that Age depends on a wall clock.
+	IsAgeEstimated bool
 	// IsEnded reports that the stream has ended since, so that no later segment is owed.
 	IsEnded bool
 	// Fingerprints are those of the latest segments published from one run of the encoder, oldest first.
@@ -35,7 +37,8 @@ type SourcePosition struct {
 
 // Encode returns the form that DecodeSourcePosition reads.
 func (p SourcePosition) Encode() []byte {
-	data := wire.AppendUvarints(nil, positionFormatVersion, p.NextSegment, p.Sequence, uint64(max(0, p.Age)), uint64(p.Duration), encodeFlag(p.IsEnded), uint64(len(p.Fingerprints)))
+	data := wire.AppendUvarints(nil, positionFormatVersion, p.NextSegment, p.Sequence, uint64(max(0, p.Age)), uint64(p.Duration),
+		encodeFlag(p.IsAgeEstimated), encodeFlag(p.IsEnded), uint64(len(p.Fingerprints)))
 	for _, fingerprint := range p.Fingerprints {
 		data = binary.BigEndian.AppendUint32(data, fingerprint)
 	}
@@ -49,11 +52,12 @@ func DecodeSourcePosition(data []byte) (SourcePosition, error) {
 		return SourcePosition{}, fmt.Errorf("source position has version %d, expected %d", version, positionFormatVersion)
 	}
 	position := SourcePosition{
-		NextSegment: cursor.ReadUvarint(MaxSequence),
-		Sequence:    cursor.ReadUvarint(math.MaxUint64),
-		Age:         time.Duration(cursor.ReadUvarint(math.MaxInt64 / 2)),
-		Duration:    time.Duration(cursor.ReadUvarint(uint64(time.Hour))),
-		IsEnded:     cursor.ReadUvarint(1) == 1,
+		NextSegment:    cursor.ReadUvarint(MaxSequence),
+		Sequence:       cursor.ReadUvarint(math.MaxUint64),
+		Age:            time.Duration(cursor.ReadUvarint(math.MaxInt64 / 2)),
+		Duration:       time.Duration(cursor.ReadUvarint(uint64(time.Hour))),
+		IsAgeEstimated: cursor.ReadUvarint(1) == 1,
+		IsEnded:        cursor.ReadUvarint(1) == 1,
 	}
 	for range cursor.ReadUvarint(MaxFingerprintCount) {
 		if fingerprint := cursor.ReadBytes(fingerprintSize); len(fingerprint) == fingerprintSize {

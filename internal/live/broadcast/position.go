@@ -17,7 +17,7 @@ const (
 	maxEncoderOffset = 2 + alignmentTolerance
 )
 
-// position is a live.SourcePosition on the local clock, which replaces its Age.
+// position is a live.SourcePosition on the local clock, which replaces its Age and IsAgeEstimated.
 type position struct {
 	live.SourcePosition
 	writtenAt time.Duration
@@ -28,7 +28,7 @@ type position struct {
 // describe returns the position with its age at now.
 func (p position) describe(now time.Duration) live.SourcePosition {
 	if p.NextSegment != 0 {
-		p.Age = now - p.writtenAt
+		p.Age, p.IsAgeEstimated = now-p.writtenAt, !p.isMeasured
 	}
 	return p.SourcePosition
 }
@@ -76,6 +76,9 @@ func (p position) findGap(segment queuedSegment, seen []queuedSegment) (missedCo
 		missedCount, canContinue = int(min(math.Ceil(timeGap-alignmentTolerance), float64(segment.Sequence))), timeGap >= -alignmentTolerance
 		if segment.Sequence > 0 && math.Abs(float64(sequenceGap)-timeGap) <= maxEncoderOffset {
 			missedCount, canContinue = max(missedCount, int(sequenceGap)), canContinue && sequenceGap >= 0
+			if !p.isMeasured { // The difference may be a step of the wall clock.
+				missedCount = int(sequenceGap)
+			}
 		}
 	}
 	if !canContinue || !p.isRunning() {

@@ -146,6 +146,27 @@ func TestRestartedFeedCountsTheSegmentsOfItsDowntime(t *testing.T) {
 	}
 }
 
+func TestSmallWallClockStepDuringARestartCountsNoMiss(t *testing.T) {
+	runVenue(t, ceremonyRate/10, func(v *venue) {
+		pattern, clock := v.newPattern(12), &hosttest.SteppedClock{}
+		fileSystem, useDisk := v.newDisk()
+		first := v.startBroadcaster(v.addMachine(simnet.Link{}), openLate(*pattern, 0), false, useDisk)
+		time.Sleep(5*venueChunkDuration + 2*time.Second)
+		useDisk = v.copyState(fileSystem)
+		first.kill()
+		v.replaceOrigin()
+		v.connectViewer(v.recordArrivals)
+		time.Sleep(4 * venueChunkDuration)
+		clock.StepWallTime(3 * time.Second)
+		// This run only passes its estimate on to the origin.
+		second := v.startBroadcaster(v.addMachine(simnet.Link{}), openLate(*pattern, 8), false, useDisk, func(config *Config) { config.Host.Clock = clock })
+		time.Sleep(time.Second)
+		second.kill()
+		v.waitForExit(v.startBroadcaster(v.addMachine(simnet.Link{}), openLate(*pattern, 8), false))
+		v.checkEachSegmentHasItsNumber(pattern)
+	})
+}
+
 // replaceOrigin starts another with an empty disk.
 func (v *venue) replaceOrigin() {
 	v.origin.kill()

@@ -104,7 +104,7 @@ func (h feedHistory) mergeObservation(observed observation) feedHistory {
 	if checkpoint.Position.NextSegment > h.position.NextSegment || checkpoint.Position.NextSegment == h.position.NextSegment && observed.signedAt > h.activeAt {
 		h.activeAt = observed.signedAt
 	}
-	h.position = h.position.merge(position{checkpoint.Position, observed.signedAt - checkpoint.Position.Age, observed.isMeasured})
+	h.position = h.position.merge(position{checkpoint.Position, observed.signedAt - checkpoint.Position.Age, observed.isMeasured && !checkpoint.Position.IsAgeEstimated})
 	return h
 }
 
