@@ -38,5 +38,4 @@ Two independent encoders share no clock and no content. One that is 8 s behind w
 is level but was started 8 s later, so no rule is right for both. Up to 2.25 segments the rule assumes a delay, which can lose or count two
 segments needlessly. Beyond that it assumes a later start, which repeats content if the encoder really is that far behind.
 
-If the playlist no longer lists a known segment and no running origin has the position, only the wall clock measures a restart's downtime.
-A step of over 9 s in that time makes the count of misses wrong. That is read from the code.
+[A large step of the wall clock](bug-clock-step-during-restart-hides-misses.md) can still make the count for a restart wrong.

@@ -146,24 +146,40 @@ func TestRestartedFeedCountsTheSegmentsOfItsDowntime(t *testing.T) {
 	}
 }
 
+// restartWithClockStep broadcasts a pattern of 12 segments. For four of them the feed is down, the
+// origin loses its state, and the feed's wall clock is stepped.
+func (v *venue) restartWithClockStep(step time.Duration) *TestPattern {
+	pattern, clock := v.newPattern(12), &hosttest.SteppedClock{}
+	fileSystem, useDisk := v.newDisk()
+	first := v.startBroadcaster(v.addMachine(simnet.Link{}), openLate(*pattern, 0), false, useDisk)
+	time.Sleep(5*venueChunkDuration + 2*time.Second)
+	useDisk = v.copyState(fileSystem)
+	first.kill()
+	v.replaceOrigin()
+	v.connectViewer(v.recordArrivals)
+	time.Sleep(4 * venueChunkDuration)
+	clock.StepWallTime(step)
+	// This run only passes its estimate on to the origin.
+	second := v.startBroadcaster(v.addMachine(simnet.Link{}), openLate(*pattern, 8), false, useDisk, func(config *Config) { config.Host.Clock = clock })
+	time.Sleep(time.Second)
+	second.kill()
+	v.waitForExit(v.startBroadcaster(v.addMachine(simnet.Link{}), openLate(*pattern, 8), false))
+	return pattern
+}
+
 func TestSmallWallClockStepDuringARestartCountsNoMiss(t *testing.T) {
+	runVenue(t, ceremonyRate/10, func(v *venue) { v.checkEachSegmentHasItsNumber(v.restartWithClockStep(3 * time.Second)) })
+}
+
+// This is an expected failure: it passes only while the feed has the fault that
+// journal/bug-clock-step-during-restart-hides-misses.md describes.
+func TestKnownIssueLargeWallClockStepDuringARestartHidesMisses(t *testing.T) {
 	runVenue(t, ceremonyRate/10, func(v *venue) {
-		pattern, clock := v.newPattern(12), &hosttest.SteppedClock{}
-		fileSystem, useDisk := v.newDisk()
-		first := v.startBroadcaster(v.addMachine(simnet.Link{}), openLate(*pattern, 0), false, useDisk)
-		time.Sleep(5*venueChunkDuration + 2*time.Second)
-		useDisk = v.copyState(fileSystem)
-		first.kill()
-		v.replaceOrigin()
-		v.connectViewer(v.recordArrivals)
-		time.Sleep(4 * venueChunkDuration)
-		clock.StepWallTime(3 * time.Second)
-		// This run only passes its estimate on to the origin.
-		second := v.startBroadcaster(v.addMachine(simnet.Link{}), openLate(*pattern, 8), false, useDisk, func(config *Config) { config.Host.Clock = clock })
-		time.Sleep(time.Second)
-		second.kill()
-		v.waitForExit(v.startBroadcaster(v.addMachine(simnet.Link{}), openLate(*pattern, 8), false))
-		v.checkEachSegmentHasItsNumber(pattern)
+		const knownCount = 4
+		pattern := v.restartWithClockStep(time.Hour)
+		if uncounted := pattern.SegmentCount - v.countSegmentsBelow(live.MaxSequence); uncounted != knownCount {
+			v.Errorf("%d segments have no number, expected the known %d; if it is 0, remove the known issue", uncounted, knownCount)
+		}
 	})
 }
 
