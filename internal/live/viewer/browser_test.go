@@ -27,25 +27,40 @@ const (
 	filmSegmentDuration = 2 * time.Second
 	// filmArguments encode a picture of eight stripes, which are the bits of the time in quarters of a segment.
 	filmArguments = "-v error -nostdin -f lavfi -i color=size=64x32:rate=25,geq=lum='16+219*mod(floor(2*T/pow(2,floor(X/8))),2)':cb=128:cr=128" +
-		" -f lavfi -i sine -t 60 -c:v libx264 -preset veryfast -tune zerolatency -pix_fmt yuv420p -g 50 -sc_threshold 0 -c:a aac -b:a 32k -f hls -hls_time 2"
+		" -f lavfi -i sine -t 120 -c:v libx264 -preset veryfast -tune zerolatency -pix_fmt yuv420p -g 50 -sc_threshold 0 -c:a aac -b:a 32k -f hls -hls_time 2"
 	// recorderScript lists the index of each segment that the moving picture shows, again if it goes back
-	// within one, and each label shown over it.
+	// within one, and each label shown over it. A busy browser reports only some frames, so it also
+	// bounds the played segments: certainIndexes moved on the screen, and possibleIndexes may have.
 	recorderScript = `{
-		globalThis.shownIndexes = [];
-		globalThis.shownLabels = new Set();
+		Object.assign(globalThis, { shownIndexes: [], shownLabels: new Set(), certainIndexes: new Set(), possibleIndexes: new Set() });
 		const context = new OffscreenCanvas(8, 1).getContext("2d");
 		context.imageSmoothingEnabled = false;
-		let lastQuarter = 0;
-		const recordFrame = () => {
-			if (video.paused || video.seeking || video.readyState < video.HAVE_FUTURE_DATA) return;
+		let lastQuarter = -1, runStart = null;
+		const readQuarter = () => {
 			context.drawImage(video, 0, 0, 8, 1);
 			const quarter = context.getImageData(0, 0, 8, 1).data.filter((_, offset) => offset % 4 == 0).reduce((sum, red, bit) => sum + (red > 128) * 2 ** bit, 0);
+			const isContinuous = runStart && Math.abs(video.currentTime - runStart.time - (quarter - runStart.quarter) / 2) < 1.5;
+			for (let passed = isContinuous ? runStart.quarter : quarter; passed <= quarter; passed++) possibleIndexes.add(passed >> 2);
+			runStart = { quarter, time: video.currentTime };
+			return quarter;
+		};
+		const recordFrame = () => {
+			video.requestVideoFrameCallback(recordFrame);
+			if (video.paused || video.seeking || video.readyState < video.HAVE_CURRENT_DATA) return;
+			const quarter = readQuarter();
 			if (quarter >> 2 != shownIndexes.at(-1) || quarter < lastQuarter) shownIndexes.push(quarter >> 2);
+			else if (quarter > lastQuarter) certainIndexes.add(quarter >> 2);
 			lastQuarter = quarter;
 			shownLabels.add(state.textContent);
 		};
-		const recordFrames = () => { recordFrame(); video.requestVideoFrameCallback(recordFrames); };
-		video.requestVideoFrameCallback(recordFrames);
+		video.requestVideoFrameCallback(recordFrame);
+		const recordStill = () => video.readyState >= video.HAVE_CURRENT_DATA && readQuarter();
+		video.addEventListener("seeking", () => { runStart = null; });
+		video.addEventListener("seeked", recordStill);
+		video.pause = () => {
+			if (!video.paused || video.ended) recordStill();
+			HTMLMediaElement.prototype.pause.call(video);
+		};
 	}; null`
 )
 
@@ -176,7 +191,9 @@ func (p *pageTest) checkRecording() []int {
 func (p *pageTest) checkUnshownSegmentsAreMissed() []int {
 	p.t.Helper()
 	shown := p.checkRecording()
-	p.browser.WaitForText("#counts", fmt.Sprintf("on time: %d · Missed: %d ·", len(shown), p.publishedCount-len(shown)))
+	minCount, maxCount := pagetest.Evaluate[int](p.browser, "certainIndexes.size"), pagetest.Evaluate[int](p.browser, "possibleIndexes.size")
+	p.browser.WaitUntil(fmt.Sprintf(`(([onTime, missed]) => onTime >= %d && onTime <= %d && onTime + missed == %d)(counts.textContent.match(/\d+/g).map(Number))`,
+		minCount, maxCount, p.publishedCount))
 	return shown
 }
 
@@ -251,7 +268,7 @@ func TestPausedPageMissesNothingAndResumesLive(t *testing.T) {
 	p.deliverUntilShown()
 	shown := p.checkRecording()
 	const minSkippedCount = pausedCount - 5
-	if missedCount := p.Status().MissedCount; slices.Contains(shown, firstPaused) || missedCount > p.publishedCount-len(shown)-minSkippedCount {
+	if missedCount := p.Status().MissedCount; slices.Contains(shown, firstPaused) || missedCount > p.publishedCount-pagetest.Evaluate[int](p.browser, "certainIndexes.size")-minSkippedCount {
 		t.Errorf("showed %v of %d segments with %d missed, expected %d or more from %d on to be neither", shown, p.publishedCount, missedCount, minSkippedCount, firstPaused)
 	}
 }
