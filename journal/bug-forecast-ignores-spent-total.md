@@ -4,5 +4,5 @@
 - **Symptom.** With 21 MB of 30 MB spent, a pack of 20 MB did not exceed the total.
 - **Cause.** It read no count.
 - **Fix.** It asks the servers.
-- **Cost.** Up to 2 s for a silent server. During a release it counts the delivered part twice, since it starts with members that have nothing.
+- **Cost.** Up to 2 s for a silent server.
 - **Test.** `TestForecastDeductsWhatTheServersHaveSent`

@@ -15,6 +15,8 @@ import (
 	"pollen/internal/operator/config"
 	"pollen/internal/operator/forecast"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/scenario"
 )
 
@@ -69,7 +71,7 @@ func (o *forecastOptions) printForecasts(command *cobra.Command, directory *oper
 	if err != nil {
 		return err
 	}
-	sentBytes, err := countSentEgress(command, directory)
+	sentBytes, err := countSentEgress(command, directory, packs)
 	if err != nil {
 		return err
 	}
@@ -101,18 +103,30 @@ func (o *forecastOptions) printForecasts(command *cobra.Command, directory *oper
 	return nil
 }
 
-// countSentEgress returns what the servers have sent of a signed total, and warns of each that does not answer.
-func countSentEgress(command *cobra.Command, directory *operator.Directory) (byteCount int64, _ error) {
+// countSentEgress returns what the servers have sent of a signed total, less what they have sent of the
+// first copies of packs, which their forecasts include. It warns of each server that does not answer.
+func countSentEgress(command *cobra.Command, directory *operator.Directory, packs []plannedPack) (byteCount int64, _ error) {
 	if directory.Catalog().EgressLimit == 0 {
 		return 0, nil
 	}
 	replica, err := catchUp(command, directory)
+	isCounted := map[string]bool{} // The origin and the coordinator of a process have one account.
 	for _, result := range replica.ListResults() {
-		if byteCount += result.SentBytes; result.Status == nil {
+		if result.Status == nil {
 			fmt.Fprintf(command.ErrOrStderr(), "warning: %v does not answer, so the forecast leaves out what it has sent of the total\n", result.Server)
+			continue
+		}
+		if !isCounted[result.Status.Account] {
+			isCounted[result.Status.Account], byteCount = true, byteCount+result.SentBytes
+		}
+		for _, pack := range packs { // With --size, one has no piece size and stands for other contents.
+			unassigned, isServed := result.Status.UnassignedBytes[wire.ContentID(pack.Manifest.ContentID())]
+			if isServed && pack.release.PieceSize != 0 && result.Server.Role == identity.RoleOrigin {
+				byteCount -= max(int64(float64(pack.Manifest.TotalSize)*catalog.FindShare(directory.Catalog().Origins, result.Server.Address))-unassigned, 0)
+			}
 		}
 	}
-	return byteCount, err
+	return max(byteCount, 0), err
 }
 
 // planPacks returns the pack that the flags describe and every other that members are still to fetch,

@@ -39,7 +39,9 @@ func TestForecastDeductsWhatTheServersHaveSent(t *testing.T) {
 	t.Parallel()
 	s := startTestSwarm(t, 4<<20, 1)
 	s.applyTotal(8<<20, []string{s.Operator.Catalog().Origins[0].Address}, 1)
-	assertContains(t, runCommand(t, exitSuccess, "forecast", s.Operator.Path, "--json"), `"exceeds_total":false`)
+	newPack := []string{"forecast", s.Operator.Path, "--json", "--size", "4MiB"}
+	assertContains(t, runCommand(t, exitSuccess, newPack...), `"exceeds_total":false`)
 	s.completeMembers(s.Members)
-	assertContains(t, runCommand(t, exitSuccess, "forecast", s.Operator.Path, "--json"), `"exceeds_total":true`)
+	assertContains(t, runCommand(t, exitSuccess, "forecast", s.Operator.Path, "--json"), `"exceeds_total":false`)
+	assertContains(t, runCommand(t, exitSuccess, newPack...), `"exceeds_total":true`)
 }

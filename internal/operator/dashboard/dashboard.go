@@ -51,8 +51,8 @@ type Dashboard struct {
 	// releases has the time from the first publication to the deadline, by pack name.
 	releases    map[string]timeRange
 	egressCurve []Point
-	// outcomes is by pack name, as of outcomeCatalog.
-	outcomes       map[string]deadlineOutcome
+	// outcomes is as of outcomeCatalog.
+	outcomes       deadlineOutcomes
 	outcomeCatalog *catalog.Catalog
 	egress         otherEgress
 	// hasLostReports is set for good once the state file could not be read.
@@ -61,7 +61,7 @@ type Dashboard struct {
 
 // New returns a Dashboard with the state that an earlier process saved, if any.
 func New(config Config) *Dashboard {
-	d := &Dashboard{config: config, members: map[identity.MemberID]*memberRecord{}, releases: map[string]timeRange{}, outcomes: map[string]deadlineOutcome{}}
+	d := &Dashboard{config: config, members: map[identity.MemberID]*memberRecord{}, releases: map[string]timeRange{}, outcomes: deadlineOutcomes{}}
 	if err := d.loadState(); err != nil {
 		d.hasLostReports = true
 		config.Logger.Error("the dashboard starts without the earlier reports", "error", err)
@@ -99,7 +99,7 @@ func (d *Dashboard) getJob(packName *string) Job {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.egress.completeJob(&job)
-	d.recordOutcomesLocked(&job, d.config.Now().Unix())
+	d.followCatalogLocked(&job, d.config.Now().Unix())
 	if release := d.releases[job.Pack.Name]; job.Version > 0 {
 		if job.Published.Unix() > release.End { // It follows the previous deadline.
 			release.Start = job.Published.Unix()

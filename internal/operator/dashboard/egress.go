@@ -8,8 +8,8 @@ type otherEgress struct {
 	Account string `cbor:"1,keyasint,omitempty"`
 	// ServerBytes has the last count of each listed server, by role and address.
 	ServerBytes map[string]int64 `cbor:"2,keyasint,omitempty"`
-	// TotalBytes is the highest sum so far, which includes the servers that are no longer listed.
-	TotalBytes int64 `cbor:"3,keyasint,omitempty"`
+	// AccountBytes has the highest count of each account. A server that loses its count takes a new account.
+	AccountBytes map[string]int64 `cbor:"3,keyasint,omitempty"`
 }
 
 // completeJob records the counts in job, and fills in those of the servers that do not answer.
@@ -17,7 +17,7 @@ func (e *otherEgress) completeJob(job *Job) {
 	if e.Account != job.Catalog.EgressAccount {
 		*e = otherEgress{Account: job.Catalog.EgressAccount}
 	}
-	counts, sum := map[string]int64{}, int64(0)
+	counts := map[string]int64{}
 	job.Servers = slices.Clone(job.Servers)
 	for index := 1; index < len(job.Servers); index++ { // The first is this process.
 		server := &job.Servers[index]
@@ -26,11 +26,20 @@ func (e *otherEgress) completeJob(job *Job) {
 			server.EgressBytes = e.ServerBytes[key]
 		}
 		counts[key] = server.EgressBytes
-		sum += server.EgressBytes
 	}
 	e.ServerBytes = counts
-	if job.Catalog.EgressAccount == "" { // An account has the counts in its leases.
-		e.TotalBytes = max(e.TotalBytes, sum)
-		job.EgressBytes = max(job.EgressBytes, job.OwnEgressBytes+e.TotalBytes)
+	if job.Catalog.EgressAccount != "" { // The leases have the counts.
+		return
 	}
+	if e.AccountBytes == nil {
+		e.AccountBytes = map[string]int64{}
+	}
+	for account, byteCount := range job.OtherAccountBytes {
+		e.AccountBytes[account] = max(e.AccountBytes[account], byteCount)
+	}
+	sum := job.OwnEgressBytes
+	for _, byteCount := range e.AccountBytes {
+		sum += byteCount
+	}
+	job.EgressBytes = max(job.EgressBytes, sum)
 }

@@ -107,13 +107,16 @@ func (j *Job) addServers(status server.Status) {
 	}
 	j.addWarning(status.Origin.Live.Alert)
 	var othersBytes int64
+	j.OtherAccountBytes = map[string]int64{}
 	for _, other := range status.Others {
 		j.Servers = append(j.Servers, describeServer(other))
 		othersBytes += other.SentBytes
 		if j.addWarning(other.DescribeFault()); other.Status != nil {
 			j.addWarning(other.Status.LiveAlert)
+			j.OtherAccountBytes[other.Status.Account] = other.SentBytes
 		}
 	}
+	delete(j.OtherAccountBytes, status.Egress.Account) // Another server's name may lead to this one.
 	// The leases also cover servers that are gone, and the answers are more recent.
 	j.EgressBytes = status.Egress.SentBytes + max(status.Egress.OthersSentBytes, othersBytes)
 }

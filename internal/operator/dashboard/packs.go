@@ -59,8 +59,13 @@ func isFinished(pack wire.PackReport) bool {
 	return pack.State == wire.StateComplete || pack.State == wire.StatePreloaded || pack.WasComplete
 }
 
+// lacksOnlyTakedowns reports whether pack, which is of r.Report, is finished because the rest is taken down.
+func (r *memberRecord) lacksOnlyTakedowns(pack wire.PackReport) bool {
+	return pack.State == wire.StatePartial && !pack.SkipsFiles && r.Report.FindDetail(pack.Pack).HasTakedown
+}
+
 // mergePacks completes next with what the earlier report says of its packs, and records their completions and losses.
-func (r *memberRecord) mergePacks(next *wire.Report, isOnline bool, reportTime int64) {
+func (r *memberRecord) mergePacks(next *wire.Report, isOnline bool, reportTime int64, outcomes deadlineOutcomes) {
 	if next.Content == 0 && next.Pack == 0 && next.OtherPacks == nil { // It has yet to read the catalog.
 		next.Pack, next.OtherPacks, next.Details = r.Report.Pack, r.Report.OtherPacks, r.Report.Details
 	}
@@ -70,7 +75,7 @@ func (r *memberRecord) mergePacks(next *wire.Report, isOnline bool, reportTime i
 			stall = next.Stall
 		}
 		pack = r.mergePack(pack, stall, isOnline)
-		r.updateCompletion(next, pack, stall, reportTime)
+		r.updateCompletion(next, pack, stall, reportTime, outcomes[pack.Pack].Deadline)
 		return pack
 	}
 	next.OtherPacks = slices.Clone(next.OtherPacks)
@@ -98,19 +103,19 @@ func (r *memberRecord) mergePack(next wire.PackReport, stall wire.StallCause, is
 	case next.Content == 0 || next.State == wire.StateStarting:
 		next.State, next.WasComplete = previous.State, previous.WasComplete
 	case next.Content != r.getCompletion(next.Pack).Content:
-	case previous.WasComplete: // A member that fetches the removed files again still lacks them.
+	case previous.WasComplete && !r.lacksOnlyTakedowns(previous): // A member that fetches the removed files again still lacks them.
 		next.WasComplete = true
 	case next.State == wire.StateVerifying && next.Progress >= previous.Progress && !next.WasComplete:
 		// One that disconnects meanwhile may have found a damaged file.
 		if isOnline || previous.State == wire.StatePreloaded {
-			next.State = previous.State
+			next.State, next.WasComplete = previous.State, previous.WasComplete
 		}
 	}
 	return next
 }
 
 // updateCompletion must precede the replacement of r.Report with report, which has pack.
-func (r *memberRecord) updateCompletion(report *wire.Report, pack wire.PackReport, stall wire.StallCause, reportTime int64) {
+func (r *memberRecord) updateCompletion(report *wire.Report, pack wire.PackReport, stall wire.StallCause, reportTime, deadline int64) {
 	if pack.Content == 0 {
 		return
 	}
@@ -118,7 +123,10 @@ func (r *memberRecord) updateCompletion(report *wire.Report, pack wire.PackRepor
 	if r.getCompletion(pack.Pack).Content != pack.Content && (isFinished(pack) || statedTime != 0) {
 		completionTime := reportTime
 		if statedTime != 0 { // Only the difference counts, since the member's clock may be wrong.
-			completionTime = min(max(reportTime-(report.Time-statedTime), r.reportedMilli/1000, 1), reportTime)
+			completionTime = min(max(reportTime-(report.Time-statedTime), 1), reportTime)
+			if previous, _ := findPackReport(&r.Report, pack.Pack); previous.Content != 0 && previous.State != wire.StateVerifying {
+				completionTime = min(max(completionTime, r.reportedMilli/1000), reportTime)
+			}
 		}
 		r.setCompletion(pack.Pack, packCompletion{Time: completionTime, Content: pack.Content})
 		delete(r.lossTimes, pack.Pack)
@@ -128,15 +136,24 @@ func (r *memberRecord) updateCompletion(report *wire.Report, pack wire.PackRepor
 		statedTime != 0 && max(report.Time-reportTime, reportTime-report.Time) <= maxClockDifference {
 		r.setCompletion(pack.Pack, packCompletion{Time: min(statedTime, reportTime), Content: pack.Content})
 	}
-	switch {
-	case isFinished(pack) || r.getCompletion(pack.Pack).Content != pack.Content:
+	switch lossTime, isLost := r.lossTimes[pack.Pack]; {
+	case r.getCompletion(pack.Pack).Content != pack.Content:
 		delete(r.lossTimes, pack.Pack)
-	case pack.State == wire.StateVerifying && stall == wire.StallNone:
-	case r.lossTimes == nil:
-		r.lossTimes = map[uint32]int64{pack.Pack: reportTime}
-	default:
-		r.lossTimes[pack.Pack] = cmp.Or(r.lossTimes[pack.Pack], reportTime)
+	case isFinished(pack):
+		if isLost && lossTime <= deadline && deadline < reportTime {
+			r.setCompletion(pack.Pack, packCompletion{Time: reportTime, Content: pack.Content})
+		}
+		delete(r.lossTimes, pack.Pack)
+	case pack.State != wire.StateVerifying || stall != wire.StallNone:
+		r.recordLoss(pack.Pack, reportTime)
 	}
+}
+
+func (r *memberRecord) recordLoss(key uint32, lossTime int64) {
+	if r.lossTimes == nil {
+		r.lossTimes = map[uint32]int64{}
+	}
+	r.lossTimes[key] = cmp.Or(r.lossTimes[key], lossTime)
 }
 
 // hasPack reports whether the latest report, which is a result of selectPack, has the version of job finished.
@@ -147,9 +164,12 @@ func (r *memberRecord) hasPack(job *Job) bool {
 
 // hadPackAtDeadline reports whether the member finished in time, whatever it has lost after the deadline.
 func (r *memberRecord) hadPackAtDeadline(job *Job, now int64) bool {
-	completion, deadline := r.getCompletion(job.Pack.Key), job.Deadline.Unix()
-	return now > deadline && job.Content != 0 && completion.Content == job.Content && completion.Time <= deadline &&
-		cmp.Or(r.lossTimes[job.Pack.Key], now) > deadline
+	return now > job.Deadline.Unix() && r.hadContentAt(job.Pack.Key, job.Content, job.Deadline.Unix())
+}
+
+func (r *memberRecord) hadContentAt(key uint32, content wire.ContentID, deadline int64) bool {
+	completion, lossTime := r.getCompletion(key), r.lossTimes[key]
+	return content != 0 && completion.Content == content && completion.Time <= deadline && (lossTime == 0 || lossTime > deadline)
 }
 
 // selectPack returns the record as if the member had reported on the pack of job. r may be nil.

@@ -285,7 +285,9 @@ func TestPageRecoversFromAnUnansweredRequest(t *testing.T) {
 func TestEgressOfASilentServerOutlastsARestart(t *testing.T) {
 	f := newFixture(t, 1)
 	f.job.EgressBytes, f.job.OwnEgressBytes, f.job.Servers[2].EgressBytes = 30, 10, 20
+	f.job.OtherAccountBytes = map[string]int64{"A": 20}
 	f.Summarize()
+	f.job.OtherAccountBytes = nil
 	f.restartDashboard(t)
 	f.job.EgressBytes, f.job.OwnEgressBytes, f.job.Servers[2].EgressBytes, f.job.Servers[2].State = 15, 15, 0, ServerDown
 	if summary := f.Summarize(); summary.EgressBytes != 35 || summary.Servers[2].EgressBytes != 20 {
@@ -293,6 +295,9 @@ func TestEgressOfASilentServerOutlastsARestart(t *testing.T) {
 	}
 	if f.job.Servers = f.job.Servers[:2]; f.Summarize().EgressBytes != 35 {
 		t.Errorf("actual %d bytes after that server's removal, expected 35", f.Summarize().EgressBytes)
+	}
+	if f.job.OtherAccountBytes = map[string]int64{"B": 5}; f.Summarize().EgressBytes != 40 {
+		t.Errorf("actual %d bytes with its replacement, expected 40", f.Summarize().EgressBytes)
 	}
 }
 

@@ -32,7 +32,7 @@ type savedState struct {
 	LossTimes      map[identity.MemberID]map[uint32]int64 `cbor:"9,keyasint,omitempty"`
 	HasLostReports bool                                   `cbor:"10,keyasint,omitempty"`
 	OtherEgress    otherEgress                            `cbor:"11,keyasint,omitempty"`
-	Outcomes       map[string]deadlineOutcome             `cbor:"12,keyasint,omitempty"`
+	Outcomes       deadlineOutcomes                       `cbor:"12,keyasint,omitempty"`
 }
 
 // Save durably replaces the state file. Calls must not overlap with Run.

@@ -70,12 +70,18 @@ func (r *memberRecord) isNewerThan(source string, row wire.StatusRow, reportedMi
 		return !row.Online || reportedMilli <= r.reportedMilli
 	case hasGenerations && other.Sequence != 0:
 		return other.Sequence < known.Sequence || other.Sequence == known.Sequence && isRepeatedEnd
+	case isRepeatedEnd && other.Generation == 0 && other.Age == 0: // A coordinator of an earlier release states neither.
+		if other.Pack != known.Pack || other.Content != known.Content {
+			return r.isOnline() || isFinished(describeCurrentPack(known))
+		}
+		hasNews := other.WasComplete && !known.WasComplete || other.Takedowns&^known.Takedowns != 0 || other.Keys&^known.Keys != 0
+		return r.isOnline() || !hasNews && (other.Progress < known.Progress || isFinished(describeCurrentPack(known)) || reflect.DeepEqual(known, other))
 	default:
 		return reportedMilli < r.reportedMilli || isRepeatedEnd && (r.isOnline() || reflect.DeepEqual(known, other))
 	}
 }
 
-func (r *memberRecord) applyRow(source string, row wire.StatusRow, now, reportedMilli int64) {
+func (r *memberRecord) applyRow(source string, row wire.StatusRow, now, reportedMilli int64, outcomes deadlineOutcomes) {
 	report, seenTime := row.Report, reportedMilli/1000
 	if row.Online {
 		seenTime = now
@@ -86,7 +92,7 @@ func (r *memberRecord) applyRow(source string, row wire.StatusRow, now, reported
 	if report.Content == 0 && report.Keys == 0 {
 		report.Keys, report.EmbargoList = r.Report.Keys, r.Report.EmbargoList
 	}
-	r.mergePacks(&report, row.Online, reportedMilli/1000)
+	r.mergePacks(&report, row.Online, reportedMilli/1000, outcomes)
 	if offlineTime := time.Duration(seenTime-r.LastSeen) * time.Second; r.hasLeft && offlineTime >= minAbsence && offlineTime < completion.Day {
 		r.absence = timeRange{Start: r.LastSeen, End: seenTime}
 	}
@@ -122,7 +128,7 @@ func (d *Dashboard) ApplyPage(source string, page *wire.StatusBatch) {
 	now, job := d.config.Now(), d.config.GetJob(nil)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.recordOutcomesLocked(&job, now.Unix())
+	d.followCatalogLocked(&job, now.Unix())
 	for _, row := range page.Rows {
 		if row.Report.Validate() != nil {
 			continue
@@ -134,7 +140,8 @@ func (d *Dashboard) ApplyPage(source string, page *wire.StatusBatch) {
 		record.reportedMilli = min(record.reportedMilli, now.UnixMilli()) // The clock may have been set back.
 		if row.Report.Age != wire.UnknownAge && !record.isNewerThan(source, row, reportedMilli) {
 			fillListChecksums(&row.Report, job.Catalog)
-			record.applyRow(source, row, now.Unix(), reportedMilli)
+			record.applyRow(source, row, now.Unix(), reportedMilli, d.outcomes)
+			d.outcomes.recordMember(row.Member, record)
 		}
 	}
 }

@@ -85,7 +85,7 @@ func (d *Dashboard) summarizePack(packName *string) *Summary {
 	sessionCounts, future := map[string]int{}, newEstimator(&summary.Job, memberCount, summary.Now)
 
 	d.mutex.Lock()
-	outcome := d.outcomes[summary.Pack.Name]
+	onTimeCount, isCorrected := d.outcomes.countOnTime(&summary.Job)
 	summary.EgressCurve = append([]Point{}, d.egressCurve...)
 	summary.Embargoes = d.summarizeEmbargoesLocked(summary.Catalog)
 	summary.Takedowns = d.summarizeTakedownsLocked(summary.Catalog, time.Unix(summary.Now, 0))
@@ -118,8 +118,8 @@ func (d *Dashboard) summarizePack(packName *string) *Summary {
 		summary.Servers[index].MemberCount += sessionCounts[server.Address]
 	}
 	summary.addCurves(knownTimes, future)
-	if outcome.IsFinal && outcome.Deadline == summary.Deadline.Unix() {
-		summary.ForecastCount = outcome.OnTimeCount
+	if isCorrected {
+		summary.ForecastCount = onTimeCount
 	}
 	summary.addAlerts()
 	summary.Verdict = summary.decideVerdict(len(future.rates) > 0)

@@ -1,7 +1,8 @@
 package discovery
 
 import (
-	"maps"
+	"slices"
+	"sync"
 	"time"
 
 	"pollen/internal/protocol/identity"
@@ -16,6 +17,10 @@ const (
 	maxSourceRouteCount = 8
 	// maxRelayedRouteCount is for a partner, which can name any member as the source.
 	maxRelayedRouteCount = 32
+	// A repeated route costs an entry too if the answer needs another local port.
+	maxSourceAnswerCount, maxRelayedAnswerCount = 32, 64
+	// maxSenderSlotCount is how many answers to one sender may be in progress.
+	maxSenderSlotCount = signalQueueCapacity / 4
 )
 
 // signalSender is the last authenticated member on a signal's path.
@@ -30,24 +35,55 @@ type signalledRoute struct {
 	route  wire.Route
 }
 
-// answerQuota has the time at which each route was last signalled. It is not safe for concurrent use.
-type answerQuota map[signalledRoute]time.Time
+// answerQuota has the times at which each route was signalled. It is not safe for concurrent use.
+type answerQuota map[signalledRoute][]time.Time
 
 // admitRoute reports whether a signal of sender that names source may be answered.
 func (q answerQuota) admitRoute(now time.Time, sender signalSender, source wire.Contact) bool {
 	key := signalledRoute{sender, source.Member, source.Route}
-	maps.DeleteFunc(q, func(_ signalledRoute, signalled time.Time) bool { return now.Sub(signalled) > entries.Lifetime })
-	freeCount := maxSourceRouteCount
+	freeRouteCount, freeAnswerCount := maxSourceRouteCount, maxSourceAnswerCount
 	if sender.isPartner {
-		freeCount = maxRelayedRouteCount
+		freeRouteCount, freeAnswerCount = maxRelayedRouteCount, maxRelayedAnswerCount
 	}
-	for other := range q {
-		if other.sender == sender && other != key {
-			freeCount--
+	for other, times := range q {
+		times = slices.DeleteFunc(times, func(signalled time.Time) bool { return now.Sub(signalled) > entries.Lifetime })
+		if q[other] = times; len(times) == 0 {
+			delete(q, other)
+		} else if other.sender == sender {
+			if freeAnswerCount -= len(times); other != key {
+				freeRouteCount--
+			}
 		}
 	}
-	if freeCount > 0 {
-		q[key] = now
+	isAdmitted := min(freeRouteCount, freeAnswerCount) > 0
+	if isAdmitted {
+		q[key] = append(q[key], now)
 	}
-	return freeCount > 0
+	return isAdmitted
+}
+
+// answerSlots counts the answers in progress for each sender. It is safe for concurrent use.
+type answerSlots struct {
+	mutex      sync.Mutex
+	counts     map[signalSender]int
+	totalCount int
+}
+
+// acquireSlot returns nil if all slots, or the sender's part of them, are in use.
+func (s *answerSlots) acquireSlot(sender signalSender) (release func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.totalCount == signalQueueCapacity || s.counts[sender] == maxSenderSlotCount {
+		return nil
+	}
+	s.totalCount++
+	s.counts[sender]++
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.totalCount--
+		if s.counts[sender]--; s.counts[sender] == 0 {
+			delete(s.counts, sender)
+		}
+	}
 }

@@ -4,9 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
@@ -126,20 +125,22 @@ func (s *Service) admitSignal(signal receivedSignal) bool {
 }
 
 func (s *Service) answerSignals(ctx context.Context) {
-	var answers errgroup.Group
-	answers.SetLimit(signalQueueCapacity)
+	var answers sync.WaitGroup
+	defer answers.Wait()
+	slots := &answerSlots{counts: map[signalSender]int{}}
 	for {
 		select {
 		case <-ctx.Done():
-			_ = answers.Wait() // No answer returns an error.
 			return
 		case signal := <-s.signals:
-			answers.TryGo(func() error {
-				if err := s.answerSignal(ctx, signal); err != nil {
-					s.config.Logger.Debug("could not answer a signal", "member", signal.Source.Member, "error", err)
-				}
-				return nil
-			})
+			if release := slots.acquireSlot(signal.sender); release != nil {
+				answers.Go(func() {
+					defer release()
+					if err := s.answerSignal(ctx, signal); err != nil {
+						s.config.Logger.Debug("could not answer a signal", "member", signal.Source.Member, "error", err)
+					}
+				})
+			}
 		}
 	}
 }

@@ -131,4 +131,25 @@ func TestOneSenderCannotSpendTheEntriesForAnswers(t *testing.T) {
 			t.Fatal("a repeated route or another member's signal was dropped")
 		}
 	}
+	answerCount := 0
+	for range 240 {
+		answerCount += countQueued(signalSender{member: 5}, 1, 1)
+	}
+	if answerCount != maxSourceAnswerCount {
+		t.Errorf("answered one route %d times, expected %d", answerCount, maxSourceAnswerCount)
+	}
+}
+
+func TestOneSenderCannotOccupyEveryAnswerSlot(t *testing.T) {
+	slots := &answerSlots{counts: map[signalSender]int{}}
+	release := slots.acquireSlot(signalSender{2, true})
+	for range signalQueueCapacity {
+		slots.acquireSlot(signalSender{2, true})
+	}
+	if slots.acquireSlot(signalSender{member: 3}) == nil {
+		t.Error("another sender gets no slot")
+	}
+	if release(); slots.acquireSlot(signalSender{2, true}) == nil {
+		t.Error("a released slot stays in use")
+	}
 }

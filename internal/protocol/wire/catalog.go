@@ -6,7 +6,7 @@ const typeCatalogStatus = firstOriginType - 1
 // MaxProblemLength limits each text of a ServerStatus, in Unicode code points.
 const MaxProblemLength = 500
 
-func init() { register[CatalogStatus](128 + 8*MaxProblemLength) }
+func init() { register[CatalogStatus](1024 + 8*MaxProblemLength) }
 
 // CatalogStatus is a server's statement of the current packs. It ends a catalog
 // exchange, and a coordinator sends it to a member whenever Content is new to it.

@@ -31,6 +31,8 @@ type ServerStatus struct {
 	AssistBytes int64 `cbor:"11,keyasint,omitempty"`
 	// ProcessID is random. By it a server recognizes its own answer.
 	ProcessID uint64 `cbor:"12,keyasint,omitempty"`
+	// UnassignedBytes is the part of each pack's first copy that the process's origin has yet to send.
+	UnassignedBytes map[ContentID]int64 `cbor:"17,keyasint,omitempty"`
 	// Time is the process's clock, in Unix seconds. It is zero from an earlier release.
 	Time int64 `cbor:"16,keyasint,omitempty"`
 }

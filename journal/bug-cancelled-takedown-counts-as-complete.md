@@ -1,0 +1,8 @@
+# After a cancelled takedown, a member without the film had completed
+
+- **Found by** a model that tested the dashboard's fixes and wrote none of the code.
+- **Symptom.** With 14% at the deadline, the target was met.
+- **Cause.** See [the account](bug-loss-after-takedown-stays-completed.md).
+- **Fix.** A cancellation also ends such completions of offline members.
+- **Cost.** An offline member loses them in every pack, because a report does not say which takedown concerns which.
+- **Test.** `TestCancelledTakedownWithdrawsAnOfflineMembersCompletion`

@@ -1,0 +1,6 @@
+# A correction during an outage fixed the verdict at missed
+
+- **Found by** a model that tested the dashboard's fixes and wrote none of the code.
+- **Cause.** The [count at the deadline](bug-late-correction-changes-verdict.md) was taken before the other coordinator's rows arrived.
+- **Fix.** The dashboard stores the set of punctual members, to which later rows add.
+- **Test.** `TestVerdictAfterACorrectionFollowsLateRowsAndRevocations`
