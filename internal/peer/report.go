@@ -87,7 +87,7 @@ func (p packProgress) getReportedState() wire.MemberState {
 
 func (p packProgress) buildReport() wire.PackReport {
 	report := wire.PackReport{Pack: p.Key(), State: p.getReportedState(), SkipsFiles: p.skipsFiles()}
-	report.WasComplete = p.WasComplete && (p.State != wire.StatePreloaded || p.skipsFiles()) || p.State == wire.StatePartial && !p.skipsFiles()
+	report.WasComplete = p.WasComplete && p.skipsFiles() || p.State == wire.StatePartial && !p.skipsFiles()
 	if p.isQueued() {
 		report.State = wire.StateDownloading
 	}

@@ -53,3 +53,10 @@ func TestFirstCompletionTimeOutlastsARepairAndARestart(t *testing.T) {
 		}
 	}
 }
+
+func TestMemberThatLacksMoreThanATakedownIsNotReportedAsFinished(t *testing.T) {
+	pack := newPackProgress(1, download.Status{State: wire.StateDownloading, WasComplete: true, SkippedFileCount: 1, TakenDownCount: 1})
+	if actual := pack.buildReport(); actual.WasComplete {
+		t.Errorf("actual %+v, expected no completion", actual)
+	}
+}

@@ -25,6 +25,7 @@ func TestRepairAfterTheDeadlineOfAnEarlierLossIsLate(t *testing.T) {
 func TestLossAfterATakedownWithdrawsTheCompletion(t *testing.T) {
 	f := newFixture(t, 1)
 	f.applyReport(firstSource, 1, true, takenDownReport)
+	f.ApplyPage(firstSource, &wire.StatusBatch{Rows: []wire.StatusRow{{Member: 1, Online: true, Report: wire.Report{Details: []wire.PackDetail{{CompletionTime: 1}}, OtherPacks: []wire.PackReport{}}}}})
 	f.applyReport(firstSource, 1, true, wire.Report{State: wire.StateVerifying, Progress: 900, Details: takenDownReport.Details})
 	f.expectStatusCounts(t, map[Status]int{StatusTakenDown: 1})
 	f.applyReport(firstSource, 1, false, wire.Report{State: wire.StateDownloading, Progress: 250, Details: takenDownReport.Details})
@@ -71,4 +72,14 @@ func TestStartingReportDoesNotPostponeAStatedCompletion(t *testing.T) {
 	report.Time, report.Details = f.now.Unix(), []wire.PackDetail{{CompletionTime: f.job.Deadline.Unix() - 39}}
 	f.applyReport(firstSource, 1, true, report)
 	f.expectVerdict(t, VerdictMet)
+}
+
+func TestServersClockThatWasBehindMakesNobodyPunctual(t *testing.T) {
+	f := newFixture(t, 1)
+	actualTime, report := f.job.Deadline.Add(time.Hour), completeReport
+	report.Time, report.Details = actualTime.Unix(), []wire.PackDetail{{CompletionTime: actualTime.Unix()}}
+	f.applyReport(firstSource, 1, true, stampReport(report, 10, 1, 0))
+	f.now = actualTime
+	f.applyReport(firstSource, 1, true, stampReport(report, 10, 2, 0))
+	f.expectVerdict(t, VerdictMissed)
 }

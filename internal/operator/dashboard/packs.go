@@ -68,11 +68,18 @@ func (r *memberRecord) lacksOnlyTakedowns(pack wire.PackReport) bool {
 func (r *memberRecord) mergePacks(next *wire.Report, isOnline bool, reportTime int64, outcomes deadlineOutcomes) {
 	if next.Content == 0 && next.Pack == 0 && next.OtherPacks == nil { // It has yet to read the catalog.
 		next.Pack, next.OtherPacks, next.Details = r.Report.Pack, r.Report.OtherPacks, r.Report.Details
+		next.Time = r.Report.Time + reportTime - r.reportedMilli/1000
 	}
+	next.Details = slices.Clone(next.Details)
 	merge := func(pack wire.PackReport) wire.PackReport {
 		stall := next.FindDetail(pack.Pack).Stall
 		if pack.Pack == next.Pack {
 			stall = next.Stall
+		}
+		if pack.Content == 0 && r.Report.FindDetail(pack.Pack).HasTakedown { // The member has yet to count its files.
+			detail := next.FindDetail(pack.Pack)
+			detail.Pack, detail.HasTakedown = pack.Pack, true
+			next.Details = append(slices.DeleteFunc(next.Details, func(other wire.PackDetail) bool { return other.Pack == pack.Pack }), detail)
 		}
 		pack = r.mergePack(pack, stall, isOnline)
 		r.updateCompletion(next, pack, stall, reportTime, outcomes[pack.Pack].Deadline)
@@ -83,7 +90,7 @@ func (r *memberRecord) mergePacks(next *wire.Report, isOnline bool, reportTime i
 		next.OtherPacks[index] = merge(other)
 	}
 	current := merge(describeCurrentPack(next))
-	next.Progress, next.State, next.WasComplete = current.Progress, current.State, current.WasComplete
+	next.Progress, next.State, next.WasComplete, next.SkipsFiles = current.Progress, current.State, current.WasComplete, current.SkipsFiles
 	isUnlisted := func(key uint32) bool { _, isListed := findPackReport(next, key); return !isListed }
 	maps.DeleteFunc(r.namedCompletions, func(key uint32, _ packCompletion) bool { return isUnlisted(key) })
 	maps.DeleteFunc(r.lossTimes, func(key uint32, _ int64) bool { return isUnlisted(key) })
@@ -101,7 +108,7 @@ func (r *memberRecord) mergePack(next wire.PackReport, stall wire.StallCause, is
 		next.WasComplete = false
 	case next.State == wire.StateComplete || !isFinished(previous):
 	case next.Content == 0 || next.State == wire.StateStarting:
-		next.State, next.WasComplete = previous.State, previous.WasComplete
+		next.State, next.WasComplete, next.SkipsFiles = previous.State, previous.WasComplete, previous.SkipsFiles
 	case next.Content != r.getCompletion(next.Pack).Content:
 	case previous.WasComplete && !r.lacksOnlyTakedowns(previous): // A member that fetches the removed files again still lacks them.
 		next.WasComplete = true
@@ -116,10 +123,13 @@ func (r *memberRecord) mergePack(next wire.PackReport, stall wire.StallCause, is
 
 // updateCompletion must precede the replacement of r.Report with report, which has pack.
 func (r *memberRecord) updateCompletion(report *wire.Report, pack wire.PackReport, stall wire.StallCause, reportTime, deadline int64) {
+	statedTime := report.FindDetail(pack.Pack).CompletionTime
+	if r.shouldAdoptStatedTime(report, pack, reportTime) {
+		r.setCompletion(pack.Pack, packCompletion{Time: statedTime, Content: r.getCompletion(pack.Pack).Content})
+	}
 	if pack.Content == 0 {
 		return
 	}
-	statedTime := report.FindDetail(pack.Pack).CompletionTime
 	if r.getCompletion(pack.Pack).Content != pack.Content && (isFinished(pack) || statedTime != 0) {
 		completionTime := reportTime
 		if statedTime != 0 { // Only the difference counts, since the member's clock may be wrong.
@@ -130,11 +140,6 @@ func (r *memberRecord) updateCompletion(report *wire.Report, pack wire.PackRepor
 		}
 		r.setCompletion(pack.Pack, packCompletion{Time: completionTime, Content: pack.Content})
 		delete(r.lossTimes, pack.Pack)
-	}
-	// A time in the future is from a clock that was ahead. The member's can replace it if the two agree now.
-	if known := r.getCompletion(pack.Pack); known.Content == pack.Content && known.Time > reportTime+maxClockDifference &&
-		statedTime != 0 && max(report.Time-reportTime, reportTime-report.Time) <= maxClockDifference {
-		r.setCompletion(pack.Pack, packCompletion{Time: min(statedTime, reportTime), Content: pack.Content})
 	}
 	switch lossTime, isLost := r.lossTimes[pack.Pack]; {
 	case r.getCompletion(pack.Pack).Content != pack.Content:
@@ -147,6 +152,18 @@ func (r *memberRecord) updateCompletion(report *wire.Report, pack wire.PackRepor
 	case pack.State != wire.StateVerifying || stall != wire.StallNone:
 		r.recordLoss(pack.Pack, reportTime)
 	}
+}
+
+// shouldAdoptStatedTime detects a finish time from a server's clock that was wrong, once it agrees with the member's.
+// If it is unknown which of the two was wrong, the later time counts.
+func (r *memberRecord) shouldAdoptStatedTime(report *wire.Report, pack wire.PackReport, reportTime int64) bool {
+	isClose := func(left, right int64) bool { return max(left-right, right-left) <= maxClockDifference }
+	known, statedTime := r.getCompletion(pack.Pack), report.FindDetail(pack.Pack).CompletionTime
+	if statedTime <= 0 || statedTime > report.Time || known.Content == 0 || cmp.Or(pack.Content, known.Content) != known.Content || !isClose(report.Time, reportTime) {
+		return false
+	}
+	didDisagree := r.Report.FindDetail(pack.Pack).CompletionTime == statedTime && !isClose(r.Report.Time, r.reportedMilli/1000)
+	return known.Time > reportTime+maxClockDifference || didDisagree && statedTime > known.Time
 }
 
 func (r *memberRecord) recordLoss(key uint32, lossTime int64) {
