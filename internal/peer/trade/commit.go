@@ -12,6 +12,10 @@ import (
 // maxLocalDelayCount local delays of any length add up to at most RoundConfig.StallTimeout.
 const maxLocalDelayCount = 8
 
+// A member tells its partners of a sync that takes slowSyncDuration. A swap can wait for
+// three in a row, which then approach the shortest stall timeout.
+const slowSyncDuration = 750 * time.Millisecond
+
 // commit is the output of all rounds since the previous commit. It waits for one ledger sync.
 type commit struct {
 	sessions    []*session
@@ -21,13 +25,31 @@ type commit struct {
 
 // runCommitter makes the output of the rounds durable and then releases it, until ctx is done.
 func (e *Engine) runCommitter(ctx context.Context) {
+	slowSyncTimer := time.AfterFunc(slowSyncDuration, e.announceSlowSync)
+	slowSyncTimer.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-e.roundEnded:
 			pending, startTime := e.prepareCommit(), time.Now()
-			e.finishCommit(pending, startTime, e.syncCommit(pending))
+			slowSyncTimer.Reset(slowSyncDuration)
+			syncErr := e.syncCommit(pending)
+			slowSyncTimer.Stop()
+			e.finishCommit(pending, startTime, syncErr)
+		}
+	}
+}
+
+// announceSlowSync sends each session at most one wire.SlowSync.
+func (e *Engine) announceSlowSync() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, s := range e.listOpenSessionsLocked() {
+		if !s.hasSentSlowSync && !s.closeSent {
+			s.hasSentSlowSync = true
+			s.enqueueMessagesLocked(&wire.SlowSync{})
+			s.sendable.Notify()
 		}
 	}
 }
@@ -93,9 +115,9 @@ func (s *session) discountLocalDelayLocked(now, startTime time.Time) {
 }
 
 // computeStallTimeoutLocked allows the slower side the time to send queuedBlockCount blocks to its other partners
-// first, since the faster one waits for it. The partner's rate is unverified, so maxFactor bounds the allowance.
+// first, since the faster one waits for it. Its rate and its slow syncs are unverified, so maxFactor bounds the allowance.
 func (s *session) computeStallTimeoutLocked(ownUploadRate float64) time.Duration {
-	const queuedBlockCount, maxFactor = 16, 3
+	const queuedBlockCount, maxFactor, slowSyncFactor = 16, 3, 2
 	minSeconds := s.swarm.config.StallTimeout.Seconds()
 	seconds := minSeconds
 	if !s.swarm.info.IsUrgent {
@@ -104,6 +126,9 @@ func (s *session) computeStallTimeoutLocked(ownUploadRate float64) time.Duration
 				seconds = max(seconds, min(queuedBlockCount*wire.BlockSize/uploadRate, maxFactor*minSeconds))
 			}
 		}
+	}
+	if s.hasSlowPartner && !s.swarm.info.IsUrgent {
+		seconds = max(seconds, slowSyncFactor*minSeconds)
 	}
 	if s.isUneven {
 		seconds *= unevenStallFactor

@@ -22,14 +22,16 @@ const (
 	// maxAbortCount consecutive sessions that end with requested pieces and no block count as a
 	// stall. Each one reserves those pieces, and keeps this peer from noticing that it is starved.
 	maxAbortCount = 3
+	// After promptRedialCount refusals in a row the delay doubles with each, up to maxRefusalDoublings times.
+	promptRedialCount, maxRefusalDoublings = 8, 4
 )
 
 // backoff keeps the engine from reconnecting to a member too soon.
 type backoff struct {
 	until time.Time
-	// abortCount counts towards maxAbortCount, and is kept until expiry.
-	abortCount int
-	expiry     time.Time
+	// abortCount counts towards maxAbortCount and refusalCount towards promptRedialCount. Both are kept until expiry.
+	abortCount, refusalCount int
+	expiry                   time.Time
 	// isUrgent is that of the session's swarm. A pair that is exhausted for a pack may still trade a stream's smaller pieces.
 	isUrgent bool
 	// refuseInbound is set for a member that stalled without delivering a piece.
@@ -101,10 +103,18 @@ func (e *Engine) recordBackoffLocked(now time.Time, s *session, cause error) {
 	if len(s.reserved) > 0 && s.stats.ReceivedBytes == 0 && !next.isUrgent {
 		next.abortCount = previous.abortCount + 1
 	}
-	next.refuseInbound = next.abortCount >= maxAbortCount || errors.Is(cause, errStalled) && s.stats.ReceivedBytes < int64(s.swarm.info.PieceSize)
+	next.refuseInbound = next.abortCount >= maxAbortCount || errors.Is(cause, errStalled) && !s.hasSlowPartner && s.stats.ReceivedBytes < int64(s.swarm.info.PieceSize)
 	isUnproductive := next.refuseInbound || errors.Is(cause, errInvalidData) || isPairUnusable(cause)
-	next.until = now.Add(partners.ComputeRedialDelay(config.RedialInterval, config.StallTimeout, isUnproductive))
-	next.expiry = now.Add(partners.ComputeRedialDelay(config.RedialInterval, config.StallTimeout, isUnproductive || next.abortCount > 0))
+	redialInterval := config.RedialInterval
+	if s.swaps == nil && !s.stats.IsInbound && (errors.Is(cause, errRefused) || errors.Is(cause, swap.ErrUnverified)) {
+		next.refusalCount = previous.refusalCount + 1
+		doublingCount := min(max(next.refusalCount-promptRedialCount, 0), maxRefusalDoublings)
+		redialInterval = max(min(redialInterval<<doublingCount, 2*config.StallTimeout), redialInterval)
+	} else if s.swaps == nil {
+		next.refusalCount = previous.refusalCount
+	}
+	next.until = now.Add(partners.ComputeRedialDelay(redialInterval, config.StallTimeout, isUnproductive))
+	next.expiry = now.Add(partners.ComputeRedialDelay(config.RedialInterval, config.StallTimeout, isUnproductive || next.abortCount+next.refusalCount > 0))
 	e.backoffs[s.member] = next
 }
 

@@ -30,3 +30,20 @@ func TestPartnerThatKeepsLeavingWithoutABlockIsRefusedForAWhile(t *testing.T) {
 		openScriptedSession(t, node, partner)
 	})
 }
+
+func TestRepeatedRefusalsSlowTheRedials(t *testing.T) {
+	runPair(t, 30, func(t *testing.T, node, partner *testNode) {
+		const period = 10 * time.Minute
+		swarm, dialCount := node.swarms[packInfo.Content], 0
+		partner.RemoveSwarm(t.Context(), packInfo.Content)
+		for start := time.Now(); time.Since(start) < period; time.Sleep(100 * time.Millisecond) {
+			if !node.shouldSkip(partner.member, swarm) {
+				node.connectTo(partner, packInfo.Content)
+				dialCount++
+			}
+		}
+		if limit := 2*promptRedialCount + int(period/(2*testStallTimeout)); dialCount > limit || dialCount < promptRedialCount {
+			t.Errorf("actual %d dials in %v, expected %d to %d", dialCount, period, promptRedialCount, limit)
+		}
+	})
+}

@@ -75,6 +75,9 @@ func (r *receiver) handleControlLocked(now time.Time, message wire.Message) erro
 		r.retryInterval = max(r.swarm.config.RetryInterval, min(2*r.retryInterval, r.swarm.config.MaxRetryInterval))
 		r.retryAt = now.Add(r.retryInterval)
 		return err
+	case *wire.SlowSync:
+		r.hasSlowPartner = true
+		return nil
 	case *wire.Close:
 		if err := r.swaps.HandleClose(message); err != nil {
 			return err

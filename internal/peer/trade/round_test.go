@@ -81,6 +81,26 @@ func TestFreeRiderIsDroppedWhileEverySyncIsSlow(t *testing.T) {
 	})
 }
 
+func TestPartnerWithSlowSyncsIsNotRefused(t *testing.T) {
+	for _, syncDelay := range []time.Duration{testStallTimeout * 3 / 4, 2 * testStallTimeout} {
+		runPair(t, 20, func(t *testing.T, fast, slow *testNode) {
+			slow.ledger.syncDelay.Store(int64(syncDelay))
+			for start := time.Now(); len(slow.pack.listHeld()) < 40 && time.Since(start) < time.Hour; time.Sleep(time.Second) {
+				if !slow.shouldSkip(fast.member, slow.swarms[packInfo.Content]) {
+					slow.connectTo(fast, packInfo.Content)
+				}
+				fast.mutex.Lock()
+				isRefused := fast.backoffs[slow.member].refuseInbound
+				fast.mutex.Unlock()
+				if isRefused {
+					t.Fatalf("a partner with syncs of %v was refused after %v", syncDelay, time.Since(start))
+				}
+			}
+			expectEqual(t, "pieces", len(slow.pack.listHeld()), 40)
+		})
+	}
+}
+
 func TestQueueOnASlowUplinkIsNoStallOfThePartner(t *testing.T) {
 	runPair(t, 1, func(t *testing.T, fast, slow *testNode) {
 		const queueDelay = 2 * testStallTimeout

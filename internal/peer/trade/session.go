@@ -52,6 +52,8 @@ type session struct {
 	recordedBytes     int64          // the part of stats.ReceivedBytes that swarm.deliveries has had
 	outbox            []wire.Message
 	closeSent         bool
+	hasSentSlowSync   bool
+	hasSlowPartner    bool // it has sent wire.SlowSync
 	mayHaveLostPieces bool // a resumed transfer is of a stream, whose pieces expire, or of another content
 	lastProgress      time.Time
 	proposedAt        time.Time     // of the oldest request that is being timed

@@ -16,6 +16,7 @@ const (
 	typeBlock
 	typeClose
 	typeConfirm
+	typeSlowSync
 )
 
 const (
@@ -35,6 +36,7 @@ func init() {
 	register[Block](3*binary.MaxVarintLen64 + maxProofBytes + BlockSize)
 	register[Confirm](binary.MaxVarintLen64)
 	register[Close](64)
+	register[SlowSync](64)
 }
 
 // Handshake opens a trading session. The initiator sends it first; the responder
@@ -173,3 +175,9 @@ type Close struct {
 
 // Type implements Message.
 func (*Close) Type() Type { return typeClose }
+
+// SlowSync states that the sender's answers and blocks are waiting for its disk.
+type SlowSync struct{}
+
+// Type implements Message.
+func (*SlowSync) Type() Type { return typeSlowSync }
