@@ -84,6 +84,7 @@ class Swarm:
         self.processes: dict[int | str, subprocess.Popen[bytes]] = {}
         self.versions: list[dict[Path, bytes]] = []
         self.segment_hashes: list[bytes] = []
+        self.wipe_times: dict[int, list[int]] = {}
         self.samples: list[observe.CounterSample] = []
         self.own_files = {get_output(number) / OWN_NAME: b"own" for number in MEMBERS}
         self.own_files[get_output(CONFLICTING) / CONFLICT_NAME] = self.create_source()
@@ -175,6 +176,7 @@ class Swarm:
         state = get_state(number)
         if kind == "state loss":
             shutil.rmtree(state)
+            self.wipe_times.setdefault(number, []).append(time.time_ns())
         elif kind == "spool loss" and (state / "live").exists():
             shutil.rmtree(state / "live")
         elif kind == "ledger damage" and (state / "ledger").exists():
@@ -278,7 +280,7 @@ class Swarm:
         unsent = observe.find_unsent_segments(Path("feed.log").read_text(), deadlines)
         for number, member in self.members.items():
             member.number = number
-            member.check_partners(traces[number], {giver: traces[giver] for giver in MEMBERS if giver not in STATE_LOSERS})
+            member.check_partners(traces[number], traces, self.wipe_times)
             member.check_trade_rule(traces)
             member.check_playback([event for event in traces[number] if event.kind != observe.MISSED or event.sequence not in unsent], deadlines, hashes)
             if number not in STATE_LOSERS:

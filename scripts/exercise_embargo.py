@@ -204,7 +204,7 @@ class Festival:
         for number, events in traces.items():
             member = observe.Member(Path(f"member{number}"), self.result)
             member.number = number
-            member.check_partners(events, traces)
+            member.check_partners(events, traces, {})
             member.check_trade_rule(traces)
             banned = {event.partner for event in events if event.kind == observe.BANNED}
             self.result.record_check("no partner sends invalid data", not banned, f"member {number} banned {banned}")

@@ -8,6 +8,7 @@ import subprocess
 import threading
 import time
 import urllib.request
+from bisect import bisect
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import suppress
@@ -155,15 +156,25 @@ class Member:
                 is_kept = event.kind == OPENED and held[event.content] == earlier[event.content]
                 self.result.record_check("restart keeps pieces", is_kept, f"member {self.number}")
 
-    def check_partners(self, events: list[Event], giver_traces: dict[int, list[Event]]) -> None:
-        """Checks each giver's balance from what the two sides received; the Go audit uses the giver's trace alone."""
-        for giver in {event.partner for event in events if event.kind == BLOCK_RECEIVED} & set(giver_traces):
-            gifts = [event for event in events if event.kind == BLOCK_RECEIVED and event.offset == 0 and event.partner == giver]
-            repayments = [event for event in giver_traces[giver] if event.kind == RECEIVED and event.partner == self.number]
-            transfers: dict[int, set[tuple[int, int, int]]] = defaultdict(set)
-            for event in sorted(gifts + repayments):
-                transfers[event.kind].add((event.content, event.sequence, event.piece))
-                balance = len(transfers[BLOCK_RECEIVED]) - len(transfers[RECEIVED])
+    def check_partners(self, events: list[Event], giver_traces: dict[int, list[Event]], wipe_times: dict[int, list[int]]) -> None:
+        """Checks each giver's balance. A transfer counts from the first block that either side records.
+
+        wipe_times has the nanoseconds at which each giver lost its state. It then numbers its swaps anew, so an equal number is no resent transfer.
+        """
+        for giver, giver_events in giver_traces.items():
+            arrivals = [event for event in events if event.kind == BLOCK_RECEIVED and event.partner == giver]
+            own_events = [event for event in giver_events if event.kind in (BLOCK_SENT, RECEIVED) and event.partner == self.number]
+            gifts: dict[tuple[int, int, int], set[int]] = defaultdict(set)  # the wipe counts at which each was sent
+            repayments: set[tuple[int, ...]] = set()
+            gift_count = 0
+            for event in sorted(event for event in arrivals + own_events if event.offset == 0):
+                key, wipe_count = (event.content, event.sequence, event.piece), bisect(wipe_times.get(giver, []), event.nanoseconds)
+                if event.kind == RECEIVED:
+                    repayments.add((*key, wipe_count))
+                elif not gifts[key] or event.kind == BLOCK_SENT and wipe_count not in gifts[key]:
+                    gifts[key].add(wipe_count)
+                    gift_count += 1
+                balance = gift_count - len(repayments)
                 self.result.record_maximum("pair balance", balance)
                 self.result.record_check("pair bound", balance <= PAIR_BOUND, f"{giver} gave {self.number} {balance} pieces")
 

@@ -23,6 +23,13 @@ func (a *Account) DonatedBytes() int64 { return a.donatedBytes }
 // ReceivedDonationBytes returns the size of the extra pieces that the partner has delivered.
 func (a *Account) ReceivedDonationBytes() int64 { return a.receivedDonationBytes }
 
+// HasWriteOffBesidesDonation is HasWriteOff without the extra pieces of the pair's uneven swap.
+func (a *Account) HasWriteOffBesidesDonation() bool {
+	isDonor := a.donatedBytes > 0
+	isRecipient := a.receivedDonationBytes > 0 || a.sumDueDonationBytes() > 0
+	return a.lostPieces > 0 && (!isDonor || a.lostBytes > 0) || a.partnerLostPieces > 0 && !isRecipient
+}
+
 // CanDonate reports whether the pair is settled at a balance of zero.
 func (a *Account) CanDonate() bool {
 	return len(a.log) == 0 && !a.HasWriteOff() && !a.banned && a.donatedBytes == 0

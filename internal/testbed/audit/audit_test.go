@@ -333,10 +333,10 @@ func TestExcessIsAViolationUnlessBothLostHistoryAndARollbackWasUndetected(t *tes
 }
 
 func TestExcessIsAViolationUnlessBothLostASwapOfThePair(t *testing.T) {
-	// Each member's first request is its event at 10 s.
-	lossy := DiskFault{Time: time.Unix(10, 1), Kind: DiskRolledBack, SnapshotTime: time.Unix(9, 1), DetectionDeadline: time.Unix(100, 0)}
+	// Each member's first request is its event at 10 s, and it starts that swap's transfer at 12 s.
+	lossy := DiskFault{Time: time.Unix(12, 1), Kind: DiskRolledBack, SnapshotTime: time.Unix(9, 1), DetectionDeadline: time.Unix(100, 0)}
 	lossless := lossy
-	lossless.Time, lossless.SnapshotTime = time.Unix(10, 2), time.Unix(10, 1)
+	lossless.Time, lossless.SnapshotTime = time.Unix(12, 2), time.Unix(12, 1)
 	earlyWipe := DiskFault{Time: time.Unix(0, 1), Kind: DiskWiped}
 	for faults, expected := range map[[2]DiskFault]int{{lossy, lossy}: 0, {lossy, lossless}: 1, {lossless, lossy}: 1, {lossy, earlyWipe}: 1} {
 		e := newEvidence()

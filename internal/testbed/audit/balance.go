@@ -14,8 +14,9 @@ const promisedPairBound = 2
 // excess is a transfer that raised a pair balance above promisedPairBound.
 type excess struct {
 	transferKey
-	time    time.Time
-	balance int
+	time        time.Time
+	balance     int
+	lostBalance int // the pair's entry in history.lostBalances at that time
 }
 
 func (h *history) raiseBalance(key transferKey) {
@@ -23,7 +24,7 @@ func (h *history) raiseBalance(key transferKey) {
 	balance := h.balances[key.partner]
 	h.result.MaxPairImbalance = max(h.result.MaxPairImbalance, balance)
 	if balance > promisedPairBound {
-		h.excesses = append(h.excesses, excess{key, h.now, balance})
+		h.excesses = append(h.excesses, excess{key, h.now, balance, h.lostBalances[key.partner]})
 	}
 }
 
@@ -54,13 +55,14 @@ func (h *history) checkExcesses(histories historyMap) {
 
 // isResidualExcess recognizes the one case that the promise excludes: both members lost
 // swaps of this pair, and then agreed another while a rollback of either was undetected.
-// Each such loss of the giver's can add at most promisedPairBound to the balance.
+// Each such loss of the giver's can add at most promisedPairBound to the balance, and only as much as it was ahead then.
 func (h *history) isResidualExcess(e excess, partner *history) bool {
 	followsBothLosses := func(agreed time.Time) bool {
 		return !agreed.After(e.time) && h.countHistoryLosses(e.partner, agreed) > 0 && partner.countHistoryLosses(h.member.ID, agreed) > 0
 	}
 	agreements := slices.Concat(h.undetectedAgreements[e.partner], partner.undetectedAgreements[h.member.ID])
-	return e.balance <= promisedPairBound*(1+h.countHistoryLosses(e.partner, e.time)) && slices.ContainsFunc(agreements, followsBothLosses)
+	limit := promisedPairBound + min(e.lostBalance, promisedPairBound*h.countHistoryLosses(e.partner, e.time))
+	return e.balance <= limit && slices.ContainsFunc(agreements, followsBothLosses)
 }
 
 func (h *history) recordSwapTime(event trace.Event) {

@@ -58,9 +58,22 @@ func TestRollbackDoesNotExcuseATransferSentWithoutAnAgreement(t *testing.T) {
 func TestRollbackOfTheTakerExcusesNoEarlierExcess(t *testing.T) {
 	e := newEvidence()
 	rollbackTime := e.startUnpaidSwaps(3)
-	e.run.Members[0].DiskFaults = []DiskFault{{Time: time.Unix(int64(e.findEvent(trace.BlockSent, 0)+1), 1), Kind: DiskWiped}}
+	e.run.Members[0].DiskFaults = []DiskFault{{Time: time.Unix(int64(e.findEvent(trace.BlockSent, 0)+4), 1), Kind: DiskWiped}} // at a balance of 2
 	e.run.Members[1].DiskFaults = []DiskFault{{Time: rollbackTime, Kind: DiskRolledBack, DetectionDeadline: time.Unix(100, 0)}}
 	if actual := e.runAudit(t); actual.ViolationCount() != 1 {
 		t.Errorf("result = %+v, expected one violation", actual)
+	}
+}
+
+func TestResidualExcessIsAtMostTheBalanceThatWasLost(t *testing.T) {
+	for lostCount, expectedViolations := range map[int]int{1: 3, 2: 0} {
+		e := newEvidence()
+		e.startUnpaidSwaps(3)
+		faultTime := time.Unix(int64(e.findEvent(trace.BlockSent, 0)+3*(lostCount-1)+1), 1)
+		e.run.Members[0].DiskFaults = []DiskFault{{Time: faultTime, Kind: DiskRolledBack, DetectionDeadline: time.Unix(100, 0)}}
+		e.run.Members[1].DiskFaults = []DiskFault{{Time: faultTime, Kind: DiskWiped}}
+		if actual := e.runAudit(t); actual.ViolationCount() != expectedViolations {
+			t.Errorf("a lost balance of %d and a later one of 4: result = %+v, expected %d violations", lostCount, actual, expectedViolations)
+		}
 	}
 }

@@ -25,6 +25,7 @@ type history struct {
 
 	detectionDeadline    time.Time                         // zero unless a rollback is undetected
 	undetectedAgreements map[identity.MemberID][]time.Time // made during such a rollback
+	lostBalances         map[identity.MemberID]int         // the highest at any wipe or rollback
 	swapTimes            map[identity.MemberID][]time.Time // of the events with each partner, before the last disk fault
 
 	pieces       map[pieceKey]pieceFlags
@@ -60,10 +61,10 @@ func newHistory(run *Run, member Member) *history {
 		transfers:            map[transferKey]transferState{},
 		balances:             map[identity.MemberID]int{},
 		exposures:            map[identity.MemberID]*exposure{},
-		undetectedAgreements: map[identity.MemberID][]time.Time{},
-		swapTimes:            map[identity.MemberID][]time.Time{},
-		donor:                newDonorState(),
-		playedSegments:       map[uint64]bool{},
+		undetectedAgreements: map[identity.MemberID][]time.Time{}, lostBalances: map[identity.MemberID]int{},
+		swapTimes:      map[identity.MemberID][]time.Time{},
+		donor:          newDonorState(),
+		playedSegments: map[uint64]bool{},
 	}
 }
 
@@ -131,6 +132,9 @@ func (h *history) replaceDisk(fault DiskFault) {
 	h.discardPieces(fault)
 	h.playback, h.device = playback{}, h.member.findDevice(h.now)
 	h.resetExposures(fault)
+	for partner, balance := range h.balances {
+		h.lostBalances[partner] = max(h.lostBalances[partner], balance)
+	}
 }
 
 func (h *history) addViolation(rule Rule, format string, arguments ...any) {

@@ -199,7 +199,6 @@ func (s *swarm) injectFault(fault Fault, m *machine, random *rand.Rand) {
 // fillDisk makes every write of data fail during action, and for duration after it.
 func (m *machine) fillDisk(duration time.Duration, action func()) {
 	start := time.Now()
-	m.allowPieceLoss() // Retained versions and removed files are deleted.
 	m.disk.SetFull(true)
 	action()
 	m.swarm.sleepThroughOutage(m, duration)

@@ -13,6 +13,7 @@ import (
 	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
+	"pollen/internal/testbed/audit"
 )
 
 // This file checks that a pair writes off swaps only after a fault of one of its own members that forces it to.
@@ -60,15 +61,12 @@ func (s *swarm) checkWriteOffs() {
 		}
 		for _, partner := range records.Members() {
 			account, err := swap.DecodeAccount(records.Get(partner))
-			isUneven := account.DonatedBytes()+account.ReceivedDonationBytes() > 0 || slices.ContainsFunc(account.Unsettled(), isExtraPiece)
-			if err != nil || account.HasWriteOff() && !isUneven && !m.mayWriteOff(s.getMember(partner), time.Now()) {
+			if err != nil || account.HasWriteOffBesidesDonation() && !m.mayWriteOff(s.getMember(partner), time.Now()) {
 				s.evidence.addViolation(Protocol, "%s: no fault explains the write-off with member %d in %+v (error %v)", m.name, partner, account, err)
 			}
 		}
 	}
 }
-
-func isExtraPiece(entry swap.Swap) bool { return entry.UploadPiece == swap.NoPiece }
 
 func (s *swarm) getMember(id identity.MemberID) *member { return s.members[id-1] }
 
@@ -84,16 +82,40 @@ func (s *swarm) isForced(logged pairError) bool {
 	switch m, partner := s.findMember(source), s.getMember(logged.partner); {
 	case errors.Is(logged.err, trade.ErrPieceLost):
 		start := m.pieceLossTime.Load()
-		return start != nil && !start.After(logged.time) || m.mayLackRecords(logged.time) ||
+		deletesOwedPiece := func(full audit.Period) bool { // Retained versions and removed files are deleted.
+			return !full.Start.After(logged.time) && m.hasRequestedBefore(partner, full.End)
+		}
+		return start != nil && !start.After(logged.time) || m.mayLackRecordOf(partner, logged.time) ||
+			slices.ContainsFunc(m.fullDiskPeriods, deletesOwedPiece) ||
 			m.removesFiles() && m.hadUnansweredRequest(logged.partner, logged.sessionStart) ||
 			s.plan.Stream != nil && m.hasCrossedExpiredRequest(logged.partner, logged.time)
-	case !slices.ContainsFunc(s.evidence.pairErrors, func(other pairError) bool { return other.pair == pair{partner.name, m.invitation.Member} }):
-		return true // Both sides derive a refusal, unless the Handshake came from an abandoned connection.
 	case errors.Is(logged.err, swap.ErrHistoryLost):
-		return m.mayLackRecords(logged.time) && partner.mayLackRecords(logged.time)
+		return m.mayLackRecords(logged.time) && (partner.mayLackRecords(logged.time) || s.mayBeAbandonedHandshake(m, partner, logged))
 	default:
-		return m.mayWriteOff(partner, logged.time)
+		return m.mayWriteOff(partner, logged.time) || s.mayBeAbandonedHandshake(m, partner, logged)
 	}
+}
+
+// mayBeAbandonedHandshake reports whether m may have refused an outdated Handshake, which looks like a
+// rollback of partner. Only m then logs the refusal, and the pair has traded on another connection.
+func (s *swarm) mayBeAbandonedHandshake(m, partner *member, logged pairError) bool {
+	return m.hasRequestedBefore(partner, logged.time) &&
+		!slices.ContainsFunc(s.evidence.pairErrors, func(other pairError) bool { return other.pair == pair{partner.name, m.invitation.Member} })
+}
+
+// hasRequestedBefore reports whether m requested a swap with partner before instant. Only then can the pair have one open.
+func (m *member) hasRequestedBefore(partner *member, instant time.Time) (isFound bool) {
+	m.visitEvents(func(event trace.Event) {
+		isFound = isFound || event.Kind == trace.SwapRequested && event.Partner == partner.invitation.Member && event.Time <= instant.UnixNano()
+	})
+	return isFound
+}
+
+// mayLackRecordOf reports whether, by instant, m has lost a disk after a request to partner.
+func (m *member) mayLackRecordOf(partner *member, instant time.Time) bool {
+	return slices.ContainsFunc(m.diskFaults, func(fault audit.DiskFault) bool {
+		return !fault.Time.After(instant) && m.hasRequestedBefore(partner, fault.Time)
+	})
 }
 
 // hadUnansweredRequest reports whether the ledger of m may have lacked the answer to its last request to partner
@@ -149,5 +171,5 @@ func (m *member) mayWriteOff(partner *member, instant time.Time) bool {
 		isOfPair := logged.pair == pair{m.name, partner.invitation.Member} || logged.pair == pair{partner.name, m.invitation.Member}
 		return isOfPair && errors.Is(logged.err, trade.ErrPieceLost)
 	}
-	return m.mayLackRecords(instant) || partner.mayLackRecords(instant) || slices.ContainsFunc(m.swarm.evidence.pairErrors, isPieceLoss)
+	return m.mayLackRecordOf(partner, instant) || partner.mayLackRecordOf(m, instant) || slices.ContainsFunc(m.swarm.evidence.pairErrors, isPieceLoss)
 }
