@@ -106,3 +106,23 @@ func TestStorageFaultAtAStartPausesAMemberThatHasPieces(t *testing.T) {
 	requireNoError(t, os.Remove(obstacle))
 	swarm.waitForStatus(stateDirectory, peer.Status.IsComplete)
 }
+
+func TestMoveContinuesWhenItsDeletedTargetIsChosenAgain(t *testing.T) {
+	swarm := startTestSwarm(t, 1e6, 1)
+	browser := swarm.openMemberPage()
+	startInLocation(browser, enterInvitation(t, browser, swarm))
+	browser.WaitForText("#state", "complete")
+	target := t.TempDir()
+	requireNoError(t, os.MkdirAll(filepath.Join(target, "Low Tide", "en.srt"), 0o700))
+	chooseTarget := func() {
+		browser.Click("#move")
+		setInputValue(browser, "#directory", target)
+		browser.Click("#start")
+	}
+	chooseTarget()
+	browser.WaitForText("#outlook", "cannot be moved")
+	requireNoError(t, os.Rename(target, filepath.Join(t.TempDir(), "deleted")))
+	requireNoError(t, os.Mkdir(target, 0o700))
+	chooseTarget()
+	browser.WaitForText("#state", "complete")
+}

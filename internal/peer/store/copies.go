@@ -32,7 +32,7 @@ type fileDigest struct {
 }
 
 // FindInactiveCopies returns the paths of the taken-down files that SetTakedowns has left in the
-// directories of inactive packs, because they are the member's own.
+// directories of inactive packs, because they are the member's own or leftovers.
 func (f *CopyFinder) FindInactiveCopies(fileSystem disk.FS, stateDirectory string) ([]string, error) {
 	root, err := readLocation(fileSystem, stateDirectory)
 	takedowns := root.readTakedowns()
@@ -45,7 +45,7 @@ func (f *CopyFinder) FindInactiveCopies(fileSystem disk.FS, stateDirectory strin
 		return nil, err
 	}
 	f.setCandidates(layouts, takedowns)
-	return f.listCopies(excludeNoPath), root.findOutput()
+	return append(f.listCopies(excludeNoPath), root.listTakenDownLeftovers(takedowns)...), root.findOutput()
 }
 
 func excludeNoPath(string) bool { return false }

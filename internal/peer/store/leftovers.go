@@ -2,8 +2,12 @@ package store
 
 import (
 	"errors"
+	"io/fs"
 	"path/filepath"
 	"slices"
+	"time"
+
+	"pollen/internal/protocol/manifest"
 )
 
 const (
@@ -19,6 +23,10 @@ type leftover struct {
 	Path      string `json:"path"`      // absolute
 	Size      int64  `json:"bytes"`
 	Modified  int64  `json:"modified"`
+	// Digests are manifest.File.Digest and PublicDigest, or zero for a retained file.
+	Digests [2]manifest.Digest `json:"digests"`
+	// Time is that of the move, in Unix seconds. After RetentionPeriod an absent directory counts as deleted.
+	Time int64 `json:"time"`
 }
 
 type leftoversFile struct {
@@ -50,36 +58,58 @@ func (l location) writeLeftovers(leftovers []leftover) error {
 // to that directory, where they may become the only copies of their files.
 func (l location) adoptLeftovers(isSelected func(path string) bool) error {
 	return l.writeLeftovers(slices.DeleteFunc(l.readLeftovers(), func(file leftover) bool {
-		relativePath, _ := filepath.Rel(file.Directory, file.Path) // Both are absolute.
-		return l.IsSameFile(file.Directory, l.outputDirectory) && isSelected(filepath.Join(l.outputDirectory, relativePath))
+		return l.IsSameFile(file.Directory, l.outputDirectory) && isSelected(l.relocateLeftover(file))
 	}))
 }
 
 func selectAnyPath(string) bool { return true }
 
-// removeLeftovers returns the paths of those that still cannot be deleted. It keeps waiting for
-// those in an absent directory, but does not return them. Several stores may call it at once.
+// removeLeftovers returns the paths of those that still cannot be deleted. Several stores may call it at once.
 func (l location) removeLeftovers() (locked []string) {
-	leftovers, hasAbsentDirectory := l.readLeftovers(), false
-	for _, file := range leftovers {
-		former := location{FS: l.FS, outputDirectory: file.Directory}
-		if writtenIn := former.readMarker().outputDirectory; writtenIn != "" && writtenIn != file.Directory {
-			continue // The member has put a copy of another output directory there.
-		}
-		info, err := l.Lstat(file.Path)
-		if err == nil && info.Size == file.Size && info.Modified == file.Modified {
-			err = errors.Join(l.Remove(file.Path), l.SyncDirectory(filepath.Dir(file.Path)))
-		}
-		if _, directoryErr := l.Lstat(file.Directory); directoryErr != nil {
-			hasAbsentDirectory = true
-		} else if ignoreNotExist(err) != nil {
+	remaining := slices.DeleteFunc(l.readLeftovers(), func(file leftover) bool {
+		isAbsent, err := l.removeLeftover(file)
+		if err != nil {
 			locked = append(locked, file.Path)
 		}
-	}
-	if len(leftovers) > 0 && len(locked) == 0 && !hasAbsentDirectory {
-		_ = l.Remove(l.getLeftoversPath()) // The next call repeats it.
-	}
+		return err == nil && (!isAbsent || time.Since(time.Unix(file.Time, 0)) > RetentionPeriod)
+	})
+	_ = l.writeLeftovers(remaining) // The next call repeats it.
 	return locked
+}
+
+// removeLeftover spares a file that has changed or is another one. isAbsent means that its
+// directory is unplugged or deleted, since a move keeps the marker of one with leftovers.
+func (l location) removeLeftover(file leftover) (isAbsent bool, err error) {
+	former := location{FS: l.FS, outputDirectory: file.Directory}
+	writtenIn := former.readMarker().outputDirectory
+	isCopy := writtenIn != "" && writtenIn != file.Directory
+	isAlias := file.Directory != l.outputDirectory && l.IsSameFile(file.Path, l.relocateLeftover(file))
+	info, err := l.Lstat(file.Path)
+	if err == nil && !isCopy && !isAlias && info.Size == file.Size && info.Modified == file.Modified {
+		err = errors.Join(l.Remove(file.Path), l.SyncDirectory(filepath.Dir(file.Path)))
+	}
+	return errors.Is(err, fs.ErrNotExist) && !former.hasOutputMarker(), ignoreNotExist(err)
+}
+
+// relocateLeftover returns the path of file in the output directory.
+func (l location) relocateLeftover(file leftover) string {
+	relativePath, _ := filepath.Rel(file.Directory, file.Path) // Both are absolute.
+	return filepath.Join(l.outputDirectory, relativePath)
+}
+
+// listTakenDownLeftovers calls removeLeftovers, and returns the paths of the remaining ones that takedowns may cover.
+func (l location) listTakenDownLeftovers(takedowns Takedowns) (paths []string) {
+	l.removeLeftovers()
+	for _, file := range l.readLeftovers() {
+		if file.Digests[0] == 0 || takedowns.Covers(file.Digests[:1]) || takedowns.Covers(file.Digests[1:]) {
+			paths = append(paths, file.Path)
+		}
+	}
+	return paths
+}
+
+func (l location) hasLeftovers() bool {
+	return slices.ContainsFunc(l.readLeftovers(), func(file leftover) bool { return file.Directory == l.outputDirectory })
 }
 
 // isInOutput reports whether path is below the output directory, as a leftover is after a move back.

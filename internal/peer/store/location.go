@@ -95,7 +95,7 @@ func (l location) bindDirectories() error {
 	if err := l.restrictOwnership((*layout).listUnmodifiedFiles); err != nil {
 		return err
 	}
-	if err := errors.Join(l.adoptLeftovers(selectAnyPath), l.reconcilePartialFiles(nil)); err != nil {
+	if err := errors.Join(l.adoptLeftovers(selectAnyPath), l.reconcilePartialFiles(nil), l.evictOutdatedFiles()); err != nil {
 		return err
 	}
 	return l.writeOutputFile()

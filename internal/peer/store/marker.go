@@ -61,7 +61,8 @@ func (l location) checkOutputIsFree() error {
 }
 
 // findOtherState returns the state directory that the marker names, or "" if that is l's, is lost,
-// or has since been given another output directory.
+// has since been given another output directory, or has the original of this copy. An empty marker
+// names the default state directory, unless l's already uses the output directory.
 func (l location) findOtherState() string {
 	stored := l.readMarker()
 	other := cmp.Or(stored.stateDirectory, DefaultStateName)
@@ -71,8 +72,15 @@ func (l location) findOtherState() string {
 	if other == l.stateDirectory || l.IsSameFile(other, l.stateDirectory) {
 		return ""
 	}
+	if stored == (marker{}) && l.IsSameFile(ReadOutputDirectory(l.FS, l.stateDirectory), l.outputDirectory) {
+		return ""
+	}
+	isCopy := stored != (marker{}) && !l.IsSameFile(stored.outputDirectory, l.outputDirectory)
+	if original := (location{FS: l.FS, outputDirectory: stored.outputDirectory}); isCopy && original.readMarker() == stored {
+		return ""
+	}
 	bound, err := readLocation(l.FS, other)
-	if errors.Is(err, fs.ErrPermission) { // It belongs to another user.
+	if errors.Is(err, fs.ErrPermission) && !isCopy { // It belongs to another user.
 		return other
 	}
 	involved, _ := bound.readMoveFile() // none without a move

@@ -69,3 +69,18 @@ func TestRenamedStateDirectoryKeepsItsOutput(t *testing.T) {
 	m.settings.StateDirectory = renamed
 	m.expectProgress(expected)
 }
+
+func TestCopyOfAnotherDownloadIsNotInUse(t *testing.T) {
+	m := newMember(t, disk.OS{}, publishDefaultPack(t))
+	m.settings.StateDirectory = m.getPath(DefaultStateName)
+	m.reopenStore()
+	requireSuccess(t, errors.Join(m.deliverPieces(0, 1, 2, 3), m.Close()))
+	requireSuccess(t, CheckOutputIsFree(disk.OS{}, t.TempDir(), m.copyOutput()))
+}
+
+func TestEmptyMarkerBelongsToTheStateThatUsesTheDirectory(t *testing.T) {
+	m, expected := newUnfinishedMember(t, disk.OS{}, publishDefaultPack(t))
+	earlier := location{FS: disk.OS{}, stateDirectory: m.getPath(DefaultStateName), outputDirectory: m.settings.OutputDirectory}
+	requireSuccess(t, errors.Join(earlier.writeOutputFile(), os.Truncate(earlier.getReservedPath(markerFileName), 0)))
+	m.expectProgress(expected)
+}

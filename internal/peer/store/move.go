@@ -69,6 +69,15 @@ func (l location) findMoveSources() ([]location, error) {
 	if err != nil {
 		return nil, err
 	}
+	isMovedHere := func(source location) bool {
+		return source.outputDirectory != l.outputDirectory && source.outputDirectory == l.readMarker().outputDirectory && source.findOutput() != nil
+	}
+	if index := slices.IndexFunc(sources, isMovedHere); index >= 0 {
+		sources[index] = l
+		if err := l.writeMoveFile(sources); err != nil { // before the marker is rewritten
+			return nil, err
+		}
+	}
 	sources = slices.DeleteFunc(sources, func(source location) bool {
 		presenceErr := source.checkSourcePresent()
 		err = errors.Join(err, presenceErr)
@@ -104,7 +113,7 @@ func (l location) isMovedFrom(previous location) bool {
 }
 
 // hasAllFilesIn reports whether directories have every file that is owned or has a held piece, so that a move
-// needs no other directory. Retained and removed files do not count.
+// needs no other directory. Retained files, and skipped ones that are unfinished, do not count.
 func (l location) hasAllFilesIn(directories []location) bool {
 	packs, err := l.listPacks()
 	return err == nil && !slices.ContainsFunc(packs, func(pack location) bool { return !pack.hasPackIn(directories) })
@@ -120,8 +129,7 @@ func (l location) hasPackIn(directories []location) bool {
 	files := slices.AppendSeq(layout.listFiles(slices.Collect(stored.held.All())), stored.owned.All())
 	return err == nil && !slices.ContainsFunc(files, func(index int) bool {
 		_, isPresent := slices.BinarySearch(present, index)
-		isRemoved := preferences[index] == PreferRemove && stored.held.CountRange(layout.header.PieceRange(layout.table.Files[index])) <= edgePieceCount
-		return !isPresent && !isRemoved
+		return !isPresent && (stored.owned.Has(index) || !preferences[index].IsSkipped())
 	})
 }
 
@@ -258,6 +266,15 @@ func (l location) removeEmptyDirectories() {
 			}
 		}
 		_ = l.Remove(layout.partialDirectory)
+	}
+	packs, _ := l.listPacks()
+	for _, pack := range packs {
+		for _, directory := range pack.listOrphanedDirectories() {
+			_ = l.removeFlatDirectory(directory)
+		}
+	}
+	if l.hasLeftovers() {
+		return
 	}
 	for _, name := range []string{incomingFileName, markerFileName, "."} {
 		_ = l.Remove(l.getReservedPath(name))

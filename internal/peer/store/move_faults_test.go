@@ -179,9 +179,6 @@ func TestLockedFileIsCopiedByAMoveAndDeletedLater(t *testing.T) {
 		if actual := m.Status().LockedFiles; !slices.Equal(actual, []string{lockedPath}) {
 			t.Errorf("locked files: actual %q, expected %q", actual, lockedPath)
 		}
-		if SetTakedowns(fileSystem, m.settings.StateDirectory, Takedowns{ID: 1, Digests: []manifest.Digest{1}}, nil) == nil {
-			t.Error("SetTakedowns succeeded while a file is in the former directory")
-		}
 		m.closeStore()
 		if fileSystem.OpenElsewhere("", false); isUndone {
 			requireSuccess(t, m.moveOutput(original))

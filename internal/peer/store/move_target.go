@@ -24,6 +24,9 @@ func PrepareMove(fileSystem disk.FS, stateDirectory, outputDirectory string) err
 		return ignoreNotExist(err)
 	}
 	target := location{FS: fileSystem, stateDirectory: stateDirectory, outputDirectory: outputDirectory}
+	if target.isInMoveFile() { // Its files may be on an unplugged drive.
+		return nil
+	}
 	return WriteWithReserve(fileSystem, stateDirectory, func() error { return target.prepareTarget(func() error { return nil }) })
 }
 
@@ -34,10 +37,14 @@ func (l location) isInTargetFile() bool {
 	return string(contents) == targetMagic+l.outputDirectory
 }
 
+func (l location) isInMoveFile() bool {
+	involved, _ := l.readMoveFile() // none after an error
+	return slices.ContainsFunc(involved, func(other location) bool { return other.outputDirectory == l.outputDirectory })
+}
+
 // checkTargetPresent is findOutput if an unfinished move has already used the output directory.
 func (l location) checkTargetPresent() error {
-	involved, _ := l.readMoveFile() // none after an error
-	if l.isInTargetFile() || slices.ContainsFunc(involved, func(other location) bool { return other.outputDirectory == l.outputDirectory }) {
+	if l.isInTargetFile() || l.isInMoveFile() {
 		return l.findOutput()
 	}
 	return nil

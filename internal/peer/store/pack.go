@@ -126,7 +126,10 @@ func (p *pack) locateFiles() error {
 func (p *pack) locateFile(fileIndex int, isPartial bool) (err error) {
 	file, isFinalized := &p.files[fileIndex], false
 	file.missingCount = int32(len(p.appendPiecesIf(nil, fileIndex, false)))
-	if !isPartial {
+	if isPartial && p.isIntactBesidePartialFile(fileIndex) {
+		isPartial, err = false, p.removeFiles(p.partialDirectory, []string{p.getPartialPath(fileIndex)})
+	}
+	if !isPartial && err == nil {
 		isFinalized, err = p.findFinalizedFile(fileIndex)
 	}
 	if !isFinalized && err == nil && p.record.owned.Has(fileIndex) {
@@ -146,6 +149,12 @@ func (p *pack) locateFile(fileIndex int, isPartial bool) (err error) {
 		p.applyEvent(fileIndex, eventModified)
 	}
 	return err
+}
+
+// isIntactBesidePartialFile reports whether a file's partial file is stale, as one from a restored
+// backup is. If a repair had begun instead, the next hashing repeats it.
+func (p *pack) isIntactBesidePartialFile(fileIndex int) bool {
+	return p.record.owned.Has(fileIndex) && !p.isOccupied(fileIndex) && !p.hasMarker(trimmingMarkerName) && p.isUnmodified(fileIndex, p.files[fileIndex].metadata)
 }
 
 // appendPiecesIf appends those of a file's pieces whose bit in the record is held.

@@ -52,9 +52,6 @@ func purgeClosedPacks(fileSystem disk.FS, stateDirectory string, isSelected func
 		return errors.Join(err, errors.New("the files are spread over several output directories"))
 	}
 	packs, err := root.listPacks()
-	if locked := root.removeLeftovers(); len(locked) > 0 {
-		err = errors.Join(err, errors.New(locked[0]+" cannot be deleted"))
-	}
 	for _, pack := range slices.DeleteFunc(packs, func(pack location) bool { return !isSelected(pack) }) {
 		versions, listErr := pack.listVersions()
 		if count := len(versions); count > 0 && !pack.isInactive() && !versions[count-1].hasMarker(tableFileName) {
@@ -79,7 +76,7 @@ func newPurge(takedowns Takedowns, versions []*version, findOwed OwedPieceFinder
 func (p purge) deleteFiles() error {
 	pack := p.versions[0].location
 	layouts, err := readLayouts(p.versions)
-	if err := errors.Join(err, pack.recognizeOutput()); err != nil {
+	if err := errors.Join(err, pack.checkOutputPresent()); err != nil { // The partial files may be another download's.
 		return err
 	}
 	selected := map[*layout][]int{}
@@ -89,7 +86,11 @@ func (p purge) deleteFiles() error {
 		}
 	}
 	for _, stored := range layouts {
-		selected[stored] = stored.selectTakenDownFiles(p.takedowns, layouts[len(layouts)-1])
+		var newest *layout
+		if pack.isInactive() { // No version will import from its retained files.
+			newest = layouts[len(layouts)-1]
+		}
+		selected[stored] = stored.selectTakenDownFiles(p.takedowns, newest)
 		err = errors.Join(err, p.releasePieces(stored, selected[stored]))
 	}
 	if err != nil {
@@ -105,7 +106,7 @@ func (p purge) deleteFiles() error {
 			err = errors.Join(err, stored.trimSpool(p.owed[stored]), stored.removeFiles(stored.partialDirectory, stored.listEntryPaths(stored.partialDirectory)))
 		}
 	}
-	return errors.Join(err, pack.recognizeOutput())
+	return errors.Join(err, pack.findOutput())
 }
 
 // releasePieces durably withdraws the pieces of files, except the shared and owed ones. It spools
@@ -204,9 +205,9 @@ func (s *Store) purgeWithoutPack() {
 	if inputs != s.purgedInputs && !s.runPurge(takedowns, inputs) {
 		return
 	}
-	copyPaths := s.copies.listCopies(excludeNoPath)
+	copyPaths := append(s.copies.listCopies(excludeNoPath), s.version.listTakenDownLeftovers(takedowns)...)
 	isMigrating := slices.ContainsFunc(s.superseded, func(older *version) bool { return !older.isRetired() })
-	isUnknown := isMigrating || len(s.version.removeLeftovers()) > 0 || !inputs.hasTable && s.mayHaveUnlistedFiles()
+	isUnknown := isMigrating || s.settledID != takedowns.ID && s.hasOutdatedFiles() || !inputs.hasTable && s.mayHaveUnlistedFiles()
 	if s.version.findOutput() != nil {
 		return
 	}

@@ -235,3 +235,54 @@ func TestTakedownDeletesThePartialFilesOfALostState(t *testing.T) {
 		t.Errorf("the film is in %q with status %+v, expected a true confirmation", found, m.Status())
 	}
 }
+
+func TestTakedownSparesTheRetainedFilesThatACorrectionHasYetToImport(t *testing.T) {
+	original := publishDefaultPack(t)
+	film := original.files[filmPath]
+	withdrawal := original.publishChange(t, filmPath, nil)
+	restored := withdrawal.publishChange(t, filmPath, slices.Concat(film[:5000], []byte("edit"), film[5004:]))
+	for _, hasOpenedCorrection := range []bool{false, true} {
+		m := newCompleteMember(t, disktest.New(), original)
+		m.switchVersion(withdrawal)
+		m.completeDownload()
+		if m.source = restored; hasOpenedCorrection {
+			m.reopenStore()
+		}
+		m.takeDown(original.getDigest("z.mp4"))
+		requireSuccess(t, errors.Join(m.Flush(), m.Flush()))
+		if id := m.Status().TakedownsID; id != 0 {
+			t.Errorf("TakedownsID is %d beside an outdated retained file, expected 0", id)
+		}
+		m.reopenStore()
+		if count := m.fetchSelection(); count > 1+edgePieceCount {
+			t.Errorf("fetched %d pieces, expected at most %d", count, 1+edgePieceCount)
+		}
+		requireSuccess(t, m.Flush())
+		m.expectTakedown(true, true)
+	}
+}
+
+func TestOwnCopyOutlastsTheVersionThatDeletedTheFile(t *testing.T) {
+	original := publishDefaultPack(t)
+	m := newCompleteMember(t, disktest.New(), original)
+	m.takeDown(original.getDigest(filmPath))
+	requireSuccess(t, m.Flush())
+	m.saveFile(filmPath, original.files[filmPath])
+	m.switchVersion(original.publishChange(t, "added", []byte("added")))
+	m.fetchSelection()
+	requireSuccess(t, m.removeSuperseded(m.superseded[0]))
+	m.reopenStore()
+	requireSuccess(t, m.Flush())
+	m.expectTakedown(false, false)
+}
+
+func TestPurgeSparesThePartialFilesOfAnotherDownload(t *testing.T) {
+	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
+	m.closeStore()
+	other := m.newOtherMember()
+	other.reopenStore()
+	requireSuccess(t, errors.Join(other.deliverPieces(0, 1, 2, 3, 4), other.Close()))
+	m.takeDown(m.source.getDigest(filmPath))
+	expectErrorType[*OutputInUseError](t, PurgePack(disk.OS{}, m.settings.StateDirectory, "", findNoOwedPieces, nil))
+	other.expectProgress(other.Held())
+}

@@ -43,9 +43,7 @@ func (l location) removeFiles(directory string, paths []string) (err error) {
 	return errors.Join(err, ignoreNotExist(l.SyncDirectory(directory)))
 }
 
-// listAllRetainedFiles returns those of every pack, oldest version first.
-func (l location) listAllRetainedFiles() (paths []string) {
-	versions, _ := l.listAllVersions() // An unreadable pack frees nothing.
+func collectRetainedFiles(versions []*version) (paths []string) {
 	for _, stored := range versions {
 		paths = append(paths, stored.listRetainedFiles()...)
 	}
@@ -69,7 +67,8 @@ func (l location) listReclaimableFiles() []string {
 			inactive = append(inactive, l.listEntryPaths(stored.partialDirectory)...)
 		}
 	}
-	return slices.Concat(orphaned, l.listAllRetainedFiles(), inactive)
+	versions, _ := l.listAllVersions()
+	return slices.Concat(orphaned, collectRetainedFiles(versions), inactive)
 }
 
 // measureFiles returns an upper bound of the space of paths, so that they never cause a pause.
@@ -102,14 +101,15 @@ func (l location) removeUntilFree(requiredBytes int64, listFiles func() []string
 }
 
 // keepSpaceReserve reclaims space as the disk fills, and not for the whole pack at once,
-// so that a large version that is soon undone costs little retained data.
+// so that a large version that is soon undone costs little retained data. Another pack may
+// yet import from its files, so those are deleted only for missing pieces.
 func (s *Store) keepSpaceReserve() error {
 	reserve := s.version.getSpaceReserve()
 	if s.mayUseRetainedFiles() {
 		reserve = minSpaceReserve
 	}
 	if len(s.superseded) > 0 {
-		if err := s.version.removeUntilFree(reserve, s.version.listAllRetainedFiles); err != nil {
+		if err := s.version.removeUntilFree(reserve, func() []string { return collectRetainedFiles(s.superseded) }); err != nil {
 			return err
 		}
 	}

@@ -84,3 +84,24 @@ func TestFileThatCannotBeDeletedDelaysOnlyItself(t *testing.T) {
 	requireSuccess(t, errors.Join(m.Flush(), m.Flush()))
 	m.expectAllFilesExcept(filmPath, "z.mp4")
 }
+
+func TestSpaceReserveSparesTheRetainedFilesOfAnotherPack(t *testing.T) {
+	original := publishDefaultPack(t)
+	m := newCompleteMember(t, disktest.New(), original)
+	other := *m
+	other.settings.PackName = "Day 2"
+	other.reopenStore()
+	other.fetchSelection()
+	other.switchVersion(original.publishChange(t, "z.mp4", nil))
+	other.fetchSelection()
+	m.switchVersion(original.publishChange(t, "added", []byte("added")))
+	m.completeDownload()
+	limited := &quotaDisk{m.settings.FileSystem, m.settings.OutputDirectory, 1 << 40}
+	m.settings.FileSystem = limited
+	m.reopenStore()
+	limited.capacity = limited.measureUsage(limited.root)
+	requireSuccess(t, m.Flush())
+	if actual := other.superseded[0].measureRetainedSpace(); actual == 0 {
+		t.Error("the other pack retains nothing, expected its withdrawn file")
+	}
+}

@@ -78,3 +78,43 @@ func (l *layout) relocate(other location) *layout {
 	moved.header, moved.directory = l.header, l.directory
 	return &layout{moved, l.table, l.tree}
 }
+
+// evictOutdatedFiles makes an occupant of each file that a correction has replaced, if the output
+// directory is a copy from before it. A withdrawn file stays, since the member may have put it back.
+func (l location) evictOutdatedFiles() error {
+	if !l.hasOutputMarker() {
+		return nil
+	}
+	packs, err := l.listPacks()
+	for _, pack := range packs {
+		if evictErr := pack.evictOutdatedFilesOfPack(); !errors.Is(evictErr, errNoTable) {
+			err = errors.Join(err, evictErr)
+		}
+	}
+	return err
+}
+
+func (l location) evictOutdatedFilesOfPack() error {
+	current, err := l.readActiveLayout()
+	if err != nil {
+		return err
+	}
+	versions, listErr := l.listVersions()
+	retired, readErr := readLayouts(slices.DeleteFunc(versions, func(stored *version) bool { return !stored.isRetired() }))
+	stored, _, recordErr := current.decodeRecordFile()
+	if err := cmp.Or(listErr, readErr, recordErr); err != nil {
+		return err
+	}
+	occupants, detector, isImported := l.readOccupants(), newEditDetector(retired, current), l.newImportTest()
+	for _, older := range retired {
+		for oldIndex, metadata := range older.readMetadata() {
+			file := older.getFile(oldIndex)
+			index, isListed := current.findFile(file.Path)
+			isReplaced := isListed && !stored.owned.Has(index) && current.table.Files[index].Differs(file.File)
+			if isReplaced && !isImported(file.File) && older.hasVerifiedEdges(oldIndex, metadata) && detector.hasContents(file) {
+				occupants[file.Path] = disk.Info{}
+			}
+		}
+	}
+	return l.writeOccupants(occupants)
+}

@@ -43,10 +43,11 @@ func (s *Store) removeFiles() error {
 		return err
 	}
 	s.publishStatus(nil)
-	if err := s.deleteUnownedCopies(selection); err != nil {
+	hasDeletedCopies, err := s.deleteUnownedCopies(selection)
+	if err != nil {
 		return err
 	}
-	s.pack.markRemovedFiles(selection.takedowns)
+	s.pack.markRemovedFiles(hasDeletedCopies)
 	s.spoolOwedPieces()
 	if err := s.trimRetainedFiles(selection); err != nil {
 		return err
@@ -142,15 +143,15 @@ func (l location) checkRemovable(path string) error {
 	return l.checkUnlocked(path)
 }
 
-// markRemovedFiles keeps a later PreferSkip from restoring files as delivered ones. It omits a
-// file with a copy that deleteUnownedCopies may yet delete.
-func (p *pack) markRemovedFiles(takedowns Takedowns) {
+// markRemovedFiles keeps a later PreferSkip from restoring files as delivered ones. Unless
+// hasDeletedCopies, it omits a file with a copy that deleteUnownedCopies may yet delete.
+func (p *pack) markRemovedFiles(hasDeletedCopies bool) {
 	for index := range p.files {
 		file := &p.files[index]
 		if file.preference != PreferRemove || !file.isOmitted() || file.metadata.Size == removedSize {
 			continue
 		}
-		if !takedowns.contains(p.table.Files[index]) || !p.hasExpectedSize(index) {
+		if hasDeletedCopies || !p.hasExpectedSize(index) {
 			_ = p.writeMetadata(index, verifiedMetadata{Size: removedSize}) // A full disk must not stop the removal.
 		}
 	}

@@ -58,7 +58,7 @@ func (l location) halveReserveFile() bool {
 // ReclaimSpace frees removed, retained and reserved space when a full disk keeps a store from
 // opening. The caller must have locked stateDirectory. recorder may be nil.
 func ReclaimSpace(fileSystem disk.FS, stateDirectory string, recorder *trace.Recorder) {
-	if location, err := readLocation(fileSystem, stateDirectory); err == nil {
+	if location, err := readLocation(fileSystem, stateDirectory); err == nil && location.findOtherState() == "" {
 		packs, _ := location.listPacks()
 		for _, pack := range packs {
 			pack.deleteRemovedFiles(recorder)

@@ -158,6 +158,10 @@ func (s *Store) trimRetainedFiles(selection *Selection) error {
 	if s.pack.isImporting() || len(selection.takedowns.Digests) == 0 && !slices.Contains(selection.preferences, PreferRemove) {
 		return nil
 	}
+	settled := s.findSettledLayout()
+	if s.isTrimDeferred && settled != nil {
+		s.trimmedSelection = nil
+	}
 	if s.trimmedSelection == selection && (s.trimmedOwedCount == 0 || s.trimmedOwedCount == s.countRetainedOwedPieces()) {
 		return nil
 	}
@@ -178,7 +182,7 @@ func (s *Store) trimRetainedFiles(selection *Selection) error {
 		olderPreferences := make([]Preference, len(older.table.Files))
 		older.copyPreferences(olderPreferences, newer, preferences)
 		older.copyPreferences(olderPreferences, s.pack.layout, selection.preferences)
-		takenDown := older.selectTakenDownFiles(selection.takedowns, s.pack.layout)
+		takenDown := older.selectTakenDownFiles(selection.takedowns, settled)
 		for index, preference := range olderPreferences {
 			if _, isTakenDown := slices.BinarySearch(takenDown, index); preference != PreferRemove && !isTakenDown {
 				continue
@@ -195,7 +199,7 @@ func (s *Store) trimRetainedFiles(selection *Selection) error {
 		}
 		newer, preferences = older, olderPreferences
 	}
-	s.trimmedSelection = selection
+	s.trimmedSelection, s.isTrimDeferred = selection, settled == nil
 	return nil
 }
 

@@ -165,6 +165,8 @@ type Store struct {
 	removedSelection  *Selection // the last one whose removed files were all trimmed
 	trimmedOwedCount  int        // pieces of retained files that were owed at trimmedSelection
 	trimmedSelection  *Selection // the last one that was applied to retained files
+	isTrimDeferred    bool       // trimmedSelection was applied without findSettledLayout
+	settledID         uint64     // of the last takedowns that the loaded pack has applied in full
 	leftoverPaths     []string   // of the last removeLeftovers
 	scrubIndex        int        // of the next piece
 }

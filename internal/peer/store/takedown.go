@@ -99,16 +99,20 @@ func SetTakedowns(fileSystem disk.FS, stateDirectory string, takedowns Takedowns
 	return purgeClosedPacks(fileSystem, stateDirectory, location.isInactive, findNoOwedPieces, recorder)
 }
 
-// selectTakenDownFiles returns the indexes of the files of l that takedowns delete. newest is the
-// pack's newest version with a file table.
-//
-// The operator cannot name the contents of a table without digests, or of a version that it has
-// lost. A version that was already replaced when a takedown arrived therefore retains only what newest has.
+// isOutdatedByTakedown reports whether the version was already replaced when a takedown arrived. It may
+// then retain contents that the operator cannot name: of a table without digests, or of a lost version.
+func (v *version) isOutdatedByTakedown() bool {
+	return v.isRetired() && v.header.Version < v.readTakedownVersions()[v.packName]
+}
+
+// selectTakenDownFiles returns the indexes of the files of l that takedowns delete. Of an outdated
+// version those are all that newest lacks. newest is nil while a version may yet import from them.
 func (l *layout) selectTakenDownFiles(takedowns Takedowns, newest *layout) (files []int) {
-	isOutdated := len(takedowns.Digests) > 0 && l.isRetired() && l.header.Version < l.readTakedownVersions()[l.packName]
-	isPublished := map[manifest.Digest]bool{}
-	for _, file := range newest.table.Files {
-		isPublished[file.Digest] = isOutdated && file.Digest != 0
+	isOutdated, isPublished := len(takedowns.Digests) > 0 && newest != nil && l.isOutdatedByTakedown(), map[manifest.Digest]bool{}
+	if isOutdated {
+		for _, file := range newest.table.Files {
+			isPublished[file.Digest] = file.Digest != 0
+		}
 	}
 	for index, file := range l.table.Files {
 		if takedowns.contains(file) || isOutdated && !isPublished[file.Digest] {
@@ -116,6 +120,20 @@ func (l *layout) selectTakenDownFiles(takedowns Takedowns, newest *layout) (file
 		}
 	}
 	return files
+}
+
+// findSettledLayout returns the current layout if it is no older than the takedowns and has imported
+// all that it can from retained files, and otherwise nil.
+func (s *Store) findSettledLayout() *layout {
+	if s.mayUseRetainedFiles() || s.version.header.Version < s.version.readTakedownVersions()[s.version.packName] {
+		return nil
+	}
+	return s.pack.layout
+}
+
+// hasOutdatedFiles reports whether an outdated version retains any file.
+func (s *Store) hasOutdatedFiles() bool {
+	return slices.ContainsFunc(s.superseded, func(older *version) bool { return older.isOutdatedByTakedown() && len(older.listRetainedFiles()) > 0 })
 }
 
 // appendTakedownRules appends a rule for each file that is taken down.
@@ -144,14 +162,14 @@ func (s *Store) confirmTakedowns(selection *Selection) error {
 	if len(selection.takedowns.Digests) == 0 || s.trimmedSelection != selection || s.pack.hasPendingTakedown(selection.takedowns) {
 		return nil
 	}
-	copyPaths := s.copies.listCopies(s.pack.isAccountedFor)
-	if s.version.removeOrphanedFiles() != nil || len(s.version.removeLeftovers()) > 0 {
+	copyPaths := append(s.copies.listCopies(s.pack.isAccountedFor), s.version.listTakenDownLeftovers(selection.takedowns)...)
+	if s.version.removeOrphanedFiles() != nil || s.isTrimDeferred && s.hasOutdatedFiles() {
 		return nil // The next scan repeats it.
 	}
 	if err := s.version.checkPresent(); err != nil { // The files of an unplugged drive are missing, but not deleted.
 		return err
 	}
-	s.purgedInputs = purgeInputs{selection.takedowns.ID, true}
+	s.purgedInputs, s.settledID = purgeInputs{selection.takedowns.ID, true}, selection.takedowns.ID
 	if s.takedownsID, s.copyPaths = selection.takedowns.ID, copyPaths; len(copyPaths) > 0 {
 		s.takedownsID = 0
 	}
@@ -159,20 +177,20 @@ func (s *Store) confirmTakedowns(selection *Selection) error {
 }
 
 // deleteUnownedCopies deletes the files that would have been imported, had they not been taken down.
-func (s *Store) deleteUnownedCopies(selection *Selection) error {
+// isFinished is false while one of them is locked.
+func (s *Store) deleteUnownedCopies(selection *Selection) (isFinished bool, err error) {
 	if len(selection.takedowns.Digests) == 0 {
-		return nil
+		return true, nil
 	}
 	if s.searchedSelection != selection {
 		layouts, err := readLayouts(s.superseded)
 		if err != nil {
-			return err
+			return false, err
 		}
 		s.copies.setCandidates(append(layouts, s.pack.layout), selection.takedowns)
 		s.searchedSelection = selection
 	}
-	_ = s.copies.deleteCopies(s.pack.isFinalizedAt) // confirmTakedowns names a copy that remains.
-	return nil
+	return s.copies.deleteCopies(s.pack.isFinalizedAt) == nil, nil // confirmTakedowns names a copy that remains.
 }
 
 func (p *pack) isFinalizedAt(tablePath string) bool {

@@ -8,8 +8,10 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/manifest"
 )
 
 // incomingFileName is the temporary name of a copy from another volume.
@@ -36,6 +38,7 @@ type transferFile struct {
 	sourcePath, targetPath string
 	size, allocatedSize    int64
 	modified               int64
+	digests                [2]manifest.Digest // see leftover
 	permissions            fs.FileMode
 	state                  fileState // statePartial, stateOmitted, stateRetained, or stateUnchecked for a final path
 }
@@ -65,17 +68,18 @@ func (t *transfer) addVersion(from, to *layout, hasOwnPartialFiles bool) error {
 	}
 	owner, occupants, removedFiles := from.newOwnership(stored), from.readOccupants(), from.listSparseRemovedFiles(stored)
 	for index, file := range from.table.Files {
+		digests := [2]manifest.Digest{file.Digest, file.PublicDigest()}
 		exists, err := owner.hasDeliveredFile(index)
 		if occupants.isLocked(file.Path) {
 			exists, err = from.isFileAtFinalPath(index)
 		}
 		if exists {
 			t.parents[to] = append(t.parents[to], path.Dir(file.Path))
-			err = t.addFile(from, transferFile{sourcePath: from.getFinalPath(index), targetPath: to.getFinalPath(index), permissions: to.getPermissions(index), state: stateUnchecked})
+			err = t.addFile(from, transferFile{sourcePath: from.getFinalPath(index), targetPath: to.getFinalPath(index), digests: digests, permissions: to.getPermissions(index), state: stateUnchecked})
 		}
-		partial := transferFile{sourcePath: from.getPartialPath(index), targetPath: to.getPartialPath(index), permissions: to.getPermissions(index), state: statePartial}
+		partial := transferFile{sourcePath: from.getPartialPath(index), targetPath: to.getPartialPath(index), digests: digests, permissions: to.getPermissions(index), state: statePartial}
 		if _, isRemoved := slices.BinarySearch(removedFiles, index); owner.isRetired {
-			partial.state = stateRetained
+			partial.state, partial.digests = stateRetained, [2]manifest.Digest{}
 		} else if isRemoved {
 			partial.state = stateOmitted
 		}
@@ -218,9 +222,8 @@ func (t *transfer) removeSource(file transferFile) error {
 	if !disk.IsInaccessible(err) && !disk.IsReadOnly(err) && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if added := (leftover{file.sourceDirectory, file.sourcePath, file.size, file.modified}); !slices.Contains(t.leftovers, added) {
-		t.leftovers = append(t.leftovers, added)
-	}
+	t.leftovers = append(slices.DeleteFunc(t.leftovers, func(earlier leftover) bool { return earlier.Path == file.sourcePath }),
+		leftover{file.sourceDirectory, file.sourcePath, file.size, file.modified, file.digests, time.Now().Unix()})
 	return nil
 }
 

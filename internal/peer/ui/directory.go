@@ -107,8 +107,14 @@ func listLinks(path string) []directoryLink {
 func (a *api) createOutputDirectory(text, stateDirectory string) (string, error) {
 	current, _, _ := a.member.getState()
 	path, err := parseDirectoryPath(text)
-	if err != nil || path == current.OutputDirectory && stateDirectory == a.getStateDirectory() {
+	if err != nil {
 		return path, err
+	}
+	if path == current.OutputDirectory && stateDirectory == a.getStateDirectory() {
+		if isDirectory(path) { // It may be the target of a waiting move, which the member has created again.
+			_ = store.PrepareMove(disk.OS{}, stateDirectory, path) // The move names any fault.
+		}
+		return path, nil
 	}
 	if parent := filepath.Dir(path); !isDirectory(parent) && path != suggestOutputDirectory() {
 		return "", fmt.Errorf("there is no directory %s; check its spelling and that its drive is connected", parent)

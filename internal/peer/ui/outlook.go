@@ -54,6 +54,9 @@ func buildOutlook(status peer.Status, chosen preferences, failure error) outlook
 	if status.TakenDownCount > 0 {
 		result.Takedown = fmt.Sprintf("The organizer has taken down %s, which Pollen deletes from this computer. Files that you added or edited stay.", formatFileCount(status.TakenDownCount))
 	}
+	if len(status.TakenDownCopies) > 0 {
+		result.Takedown = fmt.Sprintf("The organizer has taken down the contents of %s. Delete that copy or move it away.", strings.Join(status.TakenDownCopies, ", "))
+	}
 	result.Embargo = describeEmbargo(status)
 	if status.DonorCapBytes > 0 {
 		result.Donations = fmt.Sprintf("The organizer lets fast computers help slow ones. You have given %s extra (at most %s, and only while you are on time) and received %s extra.",

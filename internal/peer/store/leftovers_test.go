@@ -1,0 +1,82 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"pollen/internal/platform/disk"
+)
+
+// readOnlySourceDisk can rename and delete nothing below directory.
+type readOnlySourceDisk struct {
+	disk.OS
+	directory string
+}
+
+func (d readOnlySourceDisk) Remove(path string) error {
+	if strings.HasPrefix(path, d.directory) {
+		return fs.ErrPermission
+	}
+	return d.OS.Remove(path)
+}
+
+func (d readOnlySourceDisk) RenameExclusive(oldPath, newPath string) error {
+	if strings.HasPrefix(oldPath, d.directory) {
+		return fs.ErrPermission
+	}
+	return d.OS.RenameExclusive(oldPath, newPath)
+}
+
+// newMemberWithLeftovers returns a complete member that has moved from former, and could delete nothing there.
+func newMemberWithLeftovers(t *testing.T) (m *member, former string) {
+	m = newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
+	m.closeStore()
+	former = m.settings.OutputDirectory
+	m.settings.FileSystem = readOnlySourceDisk{directory: former}
+	requireSuccess(t, m.moveOutput(t.TempDir()))
+	return m, former
+}
+
+func TestLeftoversThatLeadToTheMovedFilesAreNotDeleted(t *testing.T) {
+	m, former := newMemberWithLeftovers(t)
+	root := location{FS: disk.OS{}, stateDirectory: m.settings.StateDirectory, outputDirectory: m.settings.OutputDirectory}
+	leftovers := root.readLeftovers()
+	for index, file := range leftovers { // as after "cp -a"
+		info, err := root.Lstat(root.relocateLeftover(file))
+		requireSuccess(t, err)
+		leftovers[index].Modified = info.Modified
+	}
+	requireSuccess(t, errors.Join(root.writeLeftovers(leftovers), os.RemoveAll(former), os.Truncate(root.getReservedPath(markerFileName), 0)))
+	if err := createSymbolicLink(root.outputDirectory, former); err != nil {
+		t.Skipf("no symbolic links: %v", err)
+	}
+	root.removeLeftovers()
+	m.expectOutput(m.source.files)
+}
+
+func TestLeftoverOnAnUnpluggedDriveWithholdsOnlyItsOwnTakedown(t *testing.T) {
+	m, former := newMemberWithLeftovers(t)
+	m.reopenStore()
+	m.takeDown(1)
+	if requireSuccess(t, errors.Join(m.Flush(), m.Flush())); m.Status().TakedownsID == 0 {
+		t.Error("an unrelated takedown is not confirmed")
+	}
+	reconnect := unplugDirectory(t, former)
+	requireSuccess(t, os.Mkdir(former, 0o700))
+	m.takeDown(m.source.getDigest(filmPath))
+	if requireSuccess(t, errors.Join(m.Flush(), m.Flush())); m.Status().TakedownsID != 0 {
+		t.Error("the takedown is confirmed while the drive is unplugged")
+	}
+	requireSuccess(t, os.Remove(former))
+	reconnect()
+	m.settings.FileSystem = disk.OS{}
+	m.reopenStore()
+	requireSuccess(t, m.Flush())
+	if _, err := os.Lstat(filepath.Join(former, filmPath)); err == nil || m.Status().TakedownsID == 0 {
+		t.Errorf("Lstat = %v with status %+v, expected a true confirmation", err, m.Status())
+	}
+}

@@ -1,0 +1,76 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"pollen/internal/platform/disk"
+)
+
+func TestRestoredPartialFileDoesNotDisplaceTheFinishedOne(t *testing.T) {
+	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
+	index, _ := m.pack.findFile(filmPath)
+	m.closeStore()
+	requireSuccess(t, os.MkdirAll(m.version.partialDirectory, 0o700))
+	m.overwriteFile(m.version.getPartialPath(index), 0, m.source.files[filmPath][:2000])
+	m.reopenStore()
+	m.expectFetchedCount(0)
+	m.expectOutput(m.source.files)
+}
+
+func TestBackupFromBeforeACorrectionBecomesTheOutput(t *testing.T) {
+	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
+	backup := m.copyOutput()
+	m.switchVersion(m.source.publishChange(t, "a.srt", []byte("replaced")))
+	m.completeDownload()
+	m.closeStore()
+	requireSuccess(t, errors.Join(os.RemoveAll(m.settings.OutputDirectory), m.moveOutput(backup)))
+	m.reopenStore()
+	m.completeDownload()
+	m.expectOutput(m.source.files)
+}
+
+func TestVisibleFilesThatWereMovedByHandNeedNoSkippedFile(t *testing.T) {
+	m := newMember(t, disk.OS{}, publishDefaultPack(t))
+	m.reopenStore()
+	m.deliverTable()
+	m.applyPreference(PreferSkip, filmPath)
+	m.fetchSelection()
+	m.closeStore()
+	requireSuccess(t, os.RemoveAll(m.getPath(DefaultStateName)))
+	m.moveByCopying()
+	m.reopenStore()
+	m.fetchSelection()
+	m.expectAllFilesExcept(filmPath)
+}
+
+func TestMoveContinuesInARenamedTarget(t *testing.T) {
+	m, expected := newUnfinishedMember(t, disk.OS{}, publishDefaultPack(t))
+	target := filepath.Join(t.TempDir(), "target")
+	m.interruptMove(target)
+	requireSuccess(t, errors.Join(os.Rename(target, target+"-renamed"), m.moveOutput(target+"-renamed")))
+	m.expectProgress(expected)
+}
+
+func TestTargetIsClaimedAgainOnlyBeforeItHasFiles(t *testing.T) {
+	m, _ := newUnfinishedMember(t, disk.OS{}, publishDefaultPack(t))
+	target := t.TempDir()
+	m.interruptMove(target)
+	unplugDirectory(t, target)
+	requireSuccess(t, errors.Join(os.Mkdir(target, 0o700), PrepareMove(disk.OS{}, m.settings.StateDirectory, target)))
+	expectError(t, m.moveOutput(target), ErrOutputUnavailable)
+}
+
+func TestMoveLeavesNoOrphanedPartialFile(t *testing.T) {
+	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
+	m.closeStore()
+	orphanPath := m.version.newVersion(versionPrefix, 9).getPartialPath(0)
+	requireSuccess(t, os.MkdirAll(filepath.Dir(orphanPath), 0o700))
+	m.overwriteFile(orphanPath, 0, []byte("film"))
+	requireSuccess(t, m.moveOutput(t.TempDir()))
+	_, err := os.Lstat(orphanPath)
+	expectError(t, err, fs.ErrNotExist)
+}
