@@ -75,10 +75,12 @@ func (c *Coordinator) serveShardLink(ctx context.Context, conn *transport.Conn, 
 	defer link.outbox.Close()
 	defer c.directory.removeShardLink(link)
 	c.shardLinks.Store(link.address, link)
-	defer c.shardLinks.CompareAndDelete(link.address, link)
-	if c.config.Observer != nil {
-		defer c.config.Observer.DropSource(link.address)
-	}
+	defer func() {
+		// A newer link has sent its rows once, and they stay valid.
+		if c.shardLinks.CompareAndDelete(link.address, link) && c.config.Observer != nil {
+			c.config.Observer.DropSource(link.address)
+		}
+	}()
 	c.config.Logger.Info("linked to another coordinator", "address", link.address)
 	defer c.config.Logger.Info("the link to another coordinator ended", "address", link.address)
 
