@@ -25,7 +25,10 @@ func newGroupCommand() *cobra.Command {
 		if isRemoval {
 			prefix = fmt.Sprintf("Not in %q:", name)
 		}
-		return printMembers(command.OutOrStdout(), prefix, directory, slices.DeleteFunc(members, directory.Catalog().IsRevoked))
+		if err := printMembers(command.OutOrStdout(), prefix, directory, slices.DeleteFunc(members, directory.Catalog().IsRevoked)); err != nil || !isRemoval {
+			return err
+		}
+		return warnOfUnlabelledMembers(command, directory)
 	})
 	command.Flags().StringVar(&name, "name", "", "`NAME` of the group")
 	command.Flags().BoolVar(&isRemoval, "remove", false, "remove these members from the group; they keep what they have")

@@ -102,7 +102,7 @@ and contents only at "pollen release" or at --release-at. Corrections keep an em
 }
 
 func publishPack(command *cobra.Command, directory *operator.Directory, target operator.PackOptions, sourceDirectory string, options manifest.BuildOptions) error {
-	nextVersion := directory.Catalog().NextPackVersion()
+	nextVersion, formerTakedowns := directory.Catalog().NextPackVersion(), directory.Catalog().Takedowns
 	bar := progress.NewBar(command.ErrOrStderr())
 	var hashedSize atomic.Int64
 	options.OnProgress = func(byteCount int, totalSize int64) {
@@ -120,6 +120,7 @@ func publishPack(command *cobra.Command, directory *operator.Directory, target o
 	}
 	printPublishedPack(command.OutOrStdout(), directory.Catalog(), pack, time.Now().Add(directory.ClockOffsets.EstimateOffset()))
 	printList(command, "Warning: members do not get these, because their contents are taken down", directory.ListTakenDownPaths(source, time.Now()), strconv.Quote)
+	printSparedFiles(command, directory, formerTakedowns)
 	printPackOrder(command.OutOrStdout(), directory, pack)
 	if len(directory.Catalog().Embargoes) == 0 {
 		return nil

@@ -81,6 +81,7 @@ func printRecovery(output io.Writer, directory *operator.Directory) error {
 	fmt.Fprintf(output, "%s can sign again. It has %s.\nThe next member number is %d and the next pack version %d.\n",
 		directory.Path, current.Describe(), current.NextMember(), current.NextPackVersion())
 	fmt.Fprintln(output, "If a revocation is missing from that count, repeat it now.")
+	fmt.Fprintln(output, `Run "pollen invite" on each CSV of invitations or replacements that is newer than this copy; until then an address does not select those.`)
 	fmt.Fprintln(output, directory.DescribeTotal())
 	for _, pack := range current.ListPacks() {
 		arguments := "its files"

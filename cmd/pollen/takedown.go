@@ -4,14 +4,20 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"pollen/internal/operator"
 	"pollen/internal/operator/config"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/manifest"
 )
+
+const sparedTitle = "Members keep, because the same contents are published elsewhere"
 
 func newTakedownCommand() *cobra.Command {
 	var at futureTime
@@ -60,7 +66,7 @@ func addTakedown(command *cobra.Command, directory *operator.Directory, paths []
 		return err
 	}
 	printList(command, "Members delete", plan.Files, formatFile)
-	printList(command, "Members keep, because the same contents are published elsewhere", plan.SharedPaths, strconv.Quote)
+	printList(command, sparedTitle, plan.SharedPaths, strconv.Quote)
 	fmt.Fprintf(command.OutOrStdout(), "Of each deleted file, up to %v stay in the pieces that it shares with other files.\n", config.Size(plan.MaxKeptSize))
 	if !isConfirmed {
 		return errors.New("nothing was taken down; check the list, and repeat the command with --yes")
@@ -71,6 +77,7 @@ func addTakedown(command *cobra.Command, directory *operator.Directory, paths []
 func printTakedowns(command *cobra.Command, directory *operator.Directory) {
 	output, takedowns := command.OutOrStdout(), directory.Catalog().Takedowns
 	paths, _ := directory.LoadTakedownPaths() // The list is true without them.
+	spared, _ := directory.ListSparedPaths()
 	if len(takedowns) == 0 {
 		fmt.Fprintln(output, "There is no takedown.")
 	}
@@ -78,7 +85,7 @@ func printTakedowns(command *cobra.Command, directory *operator.Directory) {
 		if takedown.IsRetired {
 			continue
 		}
-		description := fmt.Sprintf("%d files, in effect", len(takedown.Digests))
+		description := fmt.Sprintf("%d files, in effect", takedown.CountFiles())
 		if len(takedown.Digests) == 0 {
 			description = "cancelled"
 		} else if !takedown.IsDue(time.Now()) {
@@ -86,5 +93,21 @@ func printTakedowns(command *cobra.Command, directory *operator.Directory) {
 		}
 		fmt.Fprintf(output, "Takedown %d: %s.\n", index+1, description)
 		printList(command, "Its paths", paths[takedown.ID], strconv.Quote)
+		printList(command, sparedTitle, spared[takedown.ID], strconv.Quote)
+		if takedown.MayLackFiles {
+			fmt.Fprintf(output, "It %s.\n", operator.IncompleteTakedownNotice)
+		}
+	}
+}
+
+// printSparedFiles names the files of each takedown that has lost a digest since before.
+func printSparedFiles(command *cobra.Command, directory *operator.Directory, before []catalog.Takedown) {
+	listSpared := sync.OnceValues(directory.ListSparedPaths)
+	for index, takedown := range directory.Catalog().Takedowns[:len(before)] {
+		isRemoved := func(digest manifest.Digest) bool { return digest != 0 && !slices.Contains(takedown.Digests, digest) }
+		if slices.ContainsFunc(before[index].Digests, isRemoved) {
+			spared, _ := listSpared() // The version is published even if another record is damaged.
+			printList(command, fmt.Sprintf("Warning: takedown %d does not delete these, because the same contents are published elsewhere", index+1), spared[takedown.ID], strconv.Quote)
+		}
 	}
 }

@@ -73,3 +73,16 @@ func TestExitOnCompleteWaitsForDueTakedowns(t *testing.T) {
 	swarm.publishSource()
 	expectDeletion(swarm.Members[1])
 }
+
+func TestCommandsNameTheFilesThatACopyRemovesFromATakedown(t *testing.T) {
+	t.Parallel()
+	path, listener := initWithSilentServer(t)
+	listener.Close()
+	runCommand(t, exitSuccess, "publish", path, writeSource(t, map[string]string{"film": "A", "x": "B"}), "--pack", "Day 3")
+	runCommand(t, exitSuccess, "takedown", path, "Day 3/film", "--at", "1h", "--yes")
+	const spared = "published elsewhere (1):\n  \"Day 3/film\""
+	assertContains(t, runCommand(t, exitSuccess, "publish", path, writeSource(t, map[string]string{"film": "A"}), "--pack", "Screeners"), spared)
+	list := runCommand(t, exitSuccess, "takedown", path)
+	assertContains(t, list, "Takedown 1: 0 files")
+	assertContains(t, list, spared)
+}

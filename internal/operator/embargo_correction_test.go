@@ -1,14 +1,10 @@
 package operator
 
 import (
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
-
-	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/manifest"
 )
 
 // recoverFrom gives backup the catalog and the released keys of original, as a server would.
@@ -88,18 +84,10 @@ func TestRecoveredPackKeepsItsVersionAfterTheRelease(t *testing.T) {
 
 func TestEmbargoRefusesAFileOfATableWithoutDigests(t *testing.T) {
 	directory := initWithTwoMembers(t)
-	built, err := manifest.Build(t.Context(), filepath.Dir(writeTemporaryFile(t, "film", "content")), manifest.BuildOptions{})
-	requireNoError(t, err)
-	source, err := built.RemoveDigests()
-	requireNoError(t, err)
-	requireNoError(t, directory.writePackRecord(packRecord{FormatVersion: packFormatVersion, Header: source.Header(), Table: source.Table().Encode()}))
-	requireNoError(t, directory.updateCatalog(func(next *catalog.Catalog) error {
-		next.Manifest = new(source.Header())
-		return nil
-	}))
+	publishWithoutDigests(t, directory, "film", "content")
 
 	target := PackOptions{Embargoes: []string{"film"}}
-	_, err = publishEmbargoed(t, directory, target, sourceFiles{"film": "content"})
+	_, err := publishEmbargoed(t, directory, target, sourceFiles{"film": "content"})
 	assertErrorContains(t, err, "already published")
 	expectEmbargoes(t, directory, target, sourceFiles{"film": "a new cut"}, "film")
 }

@@ -10,56 +10,93 @@ import (
 )
 
 // ListUnnamedEscapes returns those of escapes that are neither at nor below one of paths, which are
-// relative to the source directory.
+// relative to the source directory. The path "." names only an escape that has that path.
 func ListUnnamedEscapes(escapes []manifest.PathProblem, paths []string) []manifest.PathProblem {
 	named := newPathSet(paths)
+	isRootNamed := named["."]
 	delete(named, ".")
-	return slices.DeleteFunc(slices.Clone(escapes), func(escape manifest.PathProblem) bool { return named.covers(escape.Path) })
+	return slices.DeleteFunc(slices.Clone(escapes), func(escape manifest.PathProblem) bool {
+		return named.covers(escape.Path) || isRootNamed && escape.Path == "."
+	})
 }
 
 // listEscapes returns the new files that may belong to an unreleased embargo other than the one that they get.
-func (p *embargoPlan) listEscapes() (escapes []manifest.PathProblem) {
-	isStored, leftPaths := maps.Clone(p.isInAnyPack), p.findLeftPaths()
+// A suspicion that is the same for every file, and that no record may ever remove, is one escape with the path ".".
+func (p *embargoPlan) listEscapes(report *manifest.Report) (escapes []manifest.PathProblem) {
+	isStored, leftPaths, isUnchanged := maps.Clone(p.isInAnyPack), p.findLeftPaths(), p.findUnchangedFiles(report)
 	for file, own := range p.newFiles {
 		if own != nil {
 			isStored[file.Digest.Conceal(own.key)] = file.Size > 0
 		}
 	}
+	for _, other := range p.embargoes {
+		if other.otherPack != nil {
+			other.otherPack.compareSource(other, p.sourceDirectory, p.files)
+		}
+	}
+	mayRepeatLostVersion, unknownNumber := report.IsPreviousUnknown && report.Header.MayDifferOnlyInPadding(report.Previous, p.files), 0
 	for file, own := range p.newFiles {
-		if file.Size == 0 || p.wasReadable(file.Digest) {
+		if file.Size == 0 || p.wasReadable(file.Digest) || isUnchanged[file.Path] {
 			continue
 		}
 		// Contents that its own embargo already had are not those of an unidentified file.
 		isIdentified := own != nil && p.isInAnyPack[file.Digest.Conceal(own.key)]
-		isBelowOwn := false
+		isBelowOwn, hiddenDirectory, replaced := false, p.findHiddenDirectory(file.Path), p.findReplaced(file)
+		var reason string
+		var fileUnknownNumber int
 		for _, other := range p.embargoes {
-			var reason string
+			// An embargo that precedes other had the file in a lost version too, unless it is new.
+			mayBeLost := !mayRepeatLostVersion && (!isBelowOwn || own.isNew)
 			switch {
 			case other == own:
 				isBelowOwn = !own.hasEnded
 			case other.isReleased:
 			case isStored[file.Digest.Conceal(other.key)]:
 				reason = "has the contents of a file of"
-			case other.encrypts(p.findFormer(file)):
+			case other.encrypts(replaced):
 				reason = "replaces a file of"
 			case other.hasEnded && !isBelowOwn && other.matches(file):
 				reason = "may be unreleased, as no server answers, and has the pattern of"
 			case isIdentified:
-			case own == nil && other.isUsed && other.otherPackPaths[manifest.FoldPath(file.Path)]: // The pack's name may be mistyped.
-				reason = fmt.Sprintf("has the path of a file in pack %q, whose other files this pack repeats, and which is under", other.Pack)
+			case own == nil && other.otherPack.mayInclude(file):
+				reason = fmt.Sprintf("may be a file of pack %q, which this pack resembles, and which is under", other.Pack)
+			case own == nil && p.hiddenDirectories[hiddenDirectory] == other:
+				reason = fmt.Sprintf("is in the directory %q, whose name and files are under", hiddenDirectory)
 			case leftPaths[other] != "":
 				reason = fmt.Sprintf("may be %q, which leaves", leftPaths[other])
-			case other.hasUnknownFiles && !isBelowOwn:
+			case other.hasUnknownFiles && mayBeLost:
 				reason = "may be a file, which only a lost pack record lists, of"
+			case other.mayHaveUnknownFiles && mayBeLost:
+				fileUnknownNumber = max(fileUnknownNumber, other.number)
 			}
 			if reason != "" {
 				escapes = append(escapes, manifest.PathProblem{Path: file.Path, Reason: fmt.Sprintf("%s embargo %d", reason, other.number)})
 				break
 			}
 		}
+		if reason == "" {
+			unknownNumber = max(unknownNumber, fileUnknownNumber)
+		}
+	}
+	if unknownNumber > 0 {
+		escapes = append(escapes, manifest.PathProblem{Path: ".", Reason: fmt.Sprintf("may have a new file that only a lost pack record lists under embargo %d", unknownNumber)})
 	}
 	slices.SortFunc(escapes, func(left, right manifest.PathProblem) int { return strings.Compare(left.Path, right.Path) })
 	return escapes
+}
+
+// findUnchangedFiles returns the paths that have the same pieces as in a previous table of format 1.
+func (p *embargoPlan) findUnchangedFiles(report *manifest.Report) map[string]bool {
+	isUnchanged := map[string]bool{}
+	for _, former := range p.previous.Files {
+		isUnchanged[former.Path] = former.Digest == 0
+	}
+	for _, changes := range report.Changes {
+		for _, change := range changes {
+			delete(isUnchanged, change.Path)
+		}
+	}
+	return isUnchanged
 }
 
 // findLeftPaths returns, for each embargo, a file of the previous version of which the new one has neither the path nor the contents.

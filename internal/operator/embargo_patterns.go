@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"pollen/internal/protocol/catalog"
@@ -20,8 +19,8 @@ type plannedEmbargo struct {
 	number  int
 	key     embargo.Key
 	pattern string // empty for an embargo of another pack
-	// otherPackPaths has the files of an embargo of another pack, relative to that pack and from manifest.FoldPath.
-	otherPackPaths map[string]bool
+	// otherPack is set for an unreleased embargo of another pack whose record is stored.
+	otherPack *embargoedPack
 	// hasEnded without isReleased means that it is overdue, and no server has said whether the key is out.
 	hasEnded, isReleased bool
 	isNew, isUsed        bool
@@ -29,12 +28,16 @@ type plannedEmbargo struct {
 	argumentNumber int
 	// isUnconfirmed means that the command repeats the pattern, and no server has said whether the key is released.
 	isUnconfirmed bool
-	// hasUnknownFiles means that it may have files that are only in a lost pack record.
+	// hasUnknownFiles means that the record of its pack, or of the pack that is being published, is lost.
 	hasUnknownFiles bool
+	// mayHaveUnknownFiles means that the record of any pack is lost, or that no stored record has a file of it.
+	mayHaveUnknownFiles bool
 }
 
-func (e *plannedEmbargo) matches(file manifest.File) bool {
-	return e.pattern != "" && manifest.RankFiles([]manifest.File{file}, []string{e.pattern})[0] == 0
+func (e *plannedEmbargo) matches(file manifest.File) bool { return matchesPattern(file, e.pattern) }
+
+func matchesPattern(file manifest.File, pattern string) bool {
+	return pattern != "" && manifest.RankFiles([]manifest.File{file}, []string{pattern})[0] == 0
 }
 
 // encrypts reports whether file is published under e.
@@ -67,24 +70,25 @@ func (l embargoList) insertEmbargo(added *plannedEmbargo) embargoList {
 // listEmbargoes takes their age from the salt, because a recovery can append an older one to the catalog.
 func (d *Directory) listEmbargoes(authority *identity.Authority, current *catalog.Catalog, packName string) (list embargoList, err error) {
 	var unordered []*plannedEmbargo
-	listFiles := sync.OnceValues(d.ListEncryptedFiles)
+	sources := map[string]*manifest.Source{}
 	for index, entry := range current.Embargoes {
 		if entry.IsRetired {
 			continue
 		}
 		planned := &plannedEmbargo{Embargo: entry, number: index + 1, key: authority.DeriveEmbargoKey(entry.Salt)}
 		planned.hasEnded, planned.isReleased = d.HasEmbargoEnded(entry, time.Now()), d.Catalogs.ReleasedKeys().Contains(entry.ID)
+		padded, err := planned.key.Open(entry.SealedPattern)
+		if err != nil {
+			return nil, fmt.Errorf("decrypt the pattern of an embargo: %w", err)
+		}
 		if entry.Pack == packName {
-			padded, err := planned.key.Open(entry.SealedPattern)
-			if err != nil {
-				return nil, fmt.Errorf("decrypt the pattern of an embargo: %w", err)
-			}
 			planned.pattern = embargo.UnpadText(padded)
-		} else if !planned.isReleased {
-			files, _ := listFiles() // hasUnknownFiles stands for those of a lost record.
-			planned.otherPackPaths = map[string]bool{}
-			for _, file := range files[entry.ID] {
-				planned.otherPackPaths[manifest.FoldPath(strings.TrimPrefix(file.Path, entry.Pack+"/"))] = true
+		} else if pack, exists := current.FindPack(entry.Pack); exists && !planned.isReleased {
+			if sources[pack.Name] == nil {
+				sources[pack.Name], _ = d.OpenSource(&pack.Manifest) // hasUnknownFiles stands for the files of a lost record.
+			}
+			if source := sources[pack.Name]; source != nil {
+				planned.otherPack = &embargoedPack{source: source, pattern: embargo.UnpadText(padded)}
 			}
 		}
 		unordered = append(unordered, planned)

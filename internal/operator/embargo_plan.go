@@ -22,17 +22,22 @@ var ErrAlreadyPublic = errors.New("was already published without this embargo, s
 
 // embargoPlan decides under which key each file of a pack's new version is published.
 type embargoPlan struct {
-	embargoes embargoList
-	previous  *manifest.Table // empty for a new pack
-	earlier   []*manifest.Source
+	embargoes       embargoList
+	previous        *manifest.Table // empty for a new pack
+	earlier         []*manifest.Source
+	sourceDirectory string
+	// lastFiles has, by manifest.FoldPath, the last file that a stored version of the pack had at each path.
+	lastFiles map[string]manifest.File
+	// hasSizeWithoutDigest has the sizes in the pack's stored tables of format 1.
+	hasSizeWithoutDigest map[int64]bool
 	// isPublished has the digests in the pack's stored versions, and isInAnyPack those in any pack's.
 	isPublished, isInAnyPack map[manifest.Digest]bool
 	// isReadable has the digests that the new version has outside the embargoes in force, and
 	// hiddenFiles the readable contents of stored versions that it adds to one.
 	isReadable  map[manifest.Digest]bool
 	hiddenFiles []manifest.File
-	// isDirectoryHidden says of each directory of previous whether unreleased embargoes have all of its files.
-	isDirectoryHidden map[string]bool
+	// hiddenDirectories has an embargo for each directory of previous whose files are all under unreleased ones.
+	hiddenDirectories map[string]*plannedEmbargo
 	files             []manifest.File // of the new version
 	// newFiles has the embargo, or nil, of each file that is added or changed.
 	newFiles  map[manifest.File]*plannedEmbargo
@@ -44,46 +49,63 @@ func (d *Directory) buildVersion(ctx context.Context, embargoes embargoList, sou
 	if len(embargoes) == 0 {
 		return manifest.Build(ctx, sourceDirectory, options)
 	}
-	plan := d.planEmbargoes(embargoes, options)
+	plan := d.planEmbargoes(embargoes, sourceDirectory, options)
 	if options.Previous == nil && options.PreviousHeader != nil {
-		options.Previous = plan.rebuildPrevious(ctx, sourceDirectory, options)
-		plan = d.planEmbargoes(embargoes, options)
+		options.Previous = plan.rebuildPrevious(ctx, options)
+		plan = d.planEmbargoes(embargoes, sourceDirectory, options)
 	}
 	return manifest.Build(ctx, sourceDirectory, plan.applyTo(options))
 }
 
-func (d *Directory) planEmbargoes(embargoes embargoList, options manifest.BuildOptions) *embargoPlan {
+func (d *Directory) planEmbargoes(embargoes embargoList, sourceDirectory string, options manifest.BuildOptions) *embargoPlan {
 	plan := &embargoPlan{
-		embargoes: embargoes, previous: new(manifest.Table), earlier: options.Earlier,
+		embargoes: embargoes, previous: new(manifest.Table), earlier: options.Earlier, sourceDirectory: sourceDirectory,
+		lastFiles: map[string]manifest.File{}, hasSizeWithoutDigest: map[int64]bool{},
 		isPublished: map[manifest.Digest]bool{}, isInAnyPack: map[manifest.Digest]bool{}, isReadable: map[manifest.Digest]bool{},
-		isDirectoryHidden: map[string]bool{}, newFiles: map[manifest.File]*plannedEmbargo{},
+		hiddenDirectories: map[string]*plannedEmbargo{}, newFiles: map[manifest.File]*plannedEmbargo{},
 	}
 	_, plan.takenDown = catalog.FindDueTakedowns(d.Catalog().Takedowns, time.Now())
 	isKnownContent, hasKnownFile := map[uint64]bool{}, map[embargo.ID]bool{}
-	addVersion := func(source *manifest.Source) {
+	addVersion := func(source *manifest.Source, isOwnPack bool) {
 		addDigests(plan.isInAnyPack, source)
 		isKnownContent[source.Header().ContentID()] = true
 		for _, file := range source.Table().Files {
 			if file.Encryption != nil {
 				hasKnownFile[file.Encryption.Embargo] = true
 			}
+			if isOwnPack {
+				plan.lastFiles[manifest.FoldPath(file.Path)] = file
+			}
+			if isOwnPack && file.Digest == 0 && file.Encryption == nil {
+				plan.hasSizeWithoutDigest[file.Size] = true
+			}
 		}
+	}
+	var keys []embargo.Key
+	for _, planned := range embargoes {
+		keys = append(keys, planned.key)
 	}
 	for _, version := range d.listStoredVersions() {
 		record, _ := d.readPackRecord(version) // A damaged record must not block another pack.
-		if source, err := manifest.OpenSource("", record.Header, record.Table); err == nil && version <= d.Catalog().NewestVersion() {
-			addVersion(source)
+		if source, err := manifest.OpenSource("", record.Header, record.Table, keys...); err == nil && version <= d.Catalog().NewestVersion() {
+			addVersion(source, record.PackName == options.PackName)
 		}
 	}
 	addDigests(plan.isPublished, options.Earlier...)
 	if options.Previous != nil {
 		plan.previous = options.Previous.Table()
 		addDigests(plan.isPublished, options.Previous)
-		addVersion(options.Previous)
+		addVersion(options.Previous, true)
+	}
+	isLost := map[string]bool{}
+	for _, pack := range d.Catalog().ListPacks() {
+		if !isKnownContent[pack.Manifest.ContentID()] {
+			isLost[pack.Name] = true
+		}
 	}
 	for _, planned := range embargoes {
-		pack, _ := d.Catalog().FindPack(planned.Pack)
-		planned.hasUnknownFiles = !planned.isNew && (!hasKnownFile[planned.ID] || !isKnownContent[pack.Manifest.ContentID()])
+		planned.hasUnknownFiles = !planned.isNew && (isLost[planned.Pack] || isLost[options.PackName])
+		planned.mayHaveUnknownFiles = !planned.isNew && (len(isLost) > 0 || !hasKnownFile[planned.ID])
 	}
 	plan.findHiddenDirectories()
 	return plan
@@ -99,22 +121,33 @@ func addDigests(set map[manifest.Digest]bool, sources ...*manifest.Source) {
 
 func (p *embargoPlan) findHiddenDirectories() {
 	for _, file := range p.previous.Files {
-		isHidden := p.embargoes.findEmbargo(func(e *plannedEmbargo) bool { return !e.isReleased && e.encrypts(file) }) != nil
+		own := p.embargoes.findEmbargo(func(e *plannedEmbargo) bool { return !e.isReleased && e.encrypts(file) })
 		for directory := path.Dir(file.Path); directory != "."; directory = path.Dir(directory) {
-			wasHidden, isKnown := p.isDirectoryHidden[directory]
-			p.isDirectoryHidden[directory] = isHidden && (wasHidden || !isKnown)
+			if _, isKnown := p.hiddenDirectories[directory]; !isKnown || own == nil {
+				p.hiddenDirectories[directory] = own
+			}
 		}
 	}
 	for _, directory := range p.previous.Directories {
 		for ; directory != "."; directory = path.Dir(directory) {
-			delete(p.isDirectoryHidden, directory)
+			delete(p.hiddenDirectories, directory)
 		}
 	}
 }
 
+// findHiddenDirectory returns the first of hiddenDirectories at or above entryPath, or "".
+func (p *embargoPlan) findHiddenDirectory(entryPath string) string {
+	for ancestor := entryPath; ancestor != "."; ancestor = path.Dir(ancestor) {
+		if p.hiddenDirectories[ancestor] != nil {
+			return ancestor
+		}
+	}
+	return ""
+}
+
 // rebuildPrevious returns the version whose record is lost if sourceDirectory still has its files, or nil. It is
 // needed only if the embargoes in force are no longer those of that version, since Build would otherwise give its root.
-func (p *embargoPlan) rebuildPrevious(ctx context.Context, sourceDirectory string, options manifest.BuildOptions) *manifest.Source {
+func (p *embargoPlan) rebuildPrevious(ctx context.Context, options manifest.BuildOptions) *manifest.Source {
 	if p.embargoes.findEmbargo(func(e *plannedEmbargo) bool { return e.isNew || e.hasEnded && e.pattern != "" }) == nil {
 		return nil
 	}
@@ -129,7 +162,7 @@ func (p *embargoPlan) rebuildPrevious(ctx context.Context, sourceDirectory strin
 		}
 		return &selected.key, nil
 	}
-	source, err := manifest.Build(ctx, sourceDirectory, options)
+	source, err := manifest.Build(ctx, p.sourceDirectory, options)
 	if err != nil || source.Header().Root != options.PreviousHeader.Root { // The next build reports a lasting error.
 		return nil
 	}
@@ -153,7 +186,7 @@ func (p *embargoPlan) applyTo(options manifest.BuildOptions) manifest.BuildOptio
 			return err
 		}
 		if report.Header.Root != report.Previous.Root {
-			report.Escapes = p.listEscapes()
+			report.Escapes = p.listEscapes(report)
 			for file, planned := range p.newFiles {
 				if planned != nil && planned.MayBeReleased && !planned.isReleased && !p.isInAnyPack[file.Digest.Conceal(planned.key)] {
 					return fmt.Errorf(`%q would join embargo %d, which was overdue at a recovery, so members may have its key; `+
@@ -202,6 +235,14 @@ func (p *embargoPlan) findFormer(file manifest.File) manifest.File {
 	return findFileAt(p.previous, file.Path)
 }
 
+// findReplaced is findFormer that also finds a withdrawn file, unless file has contents that members could already read.
+func (p *embargoPlan) findReplaced(file manifest.File) manifest.File {
+	if former := p.findFormer(file); former.Path != "" || p.wasReadable(file.Digest) {
+		return former
+	}
+	return p.lastFiles[manifest.FoldPath(file.Path)]
+}
+
 // selectKey is a manifest.EmbargoSelector.
 func (p *embargoPlan) selectKey(file manifest.File) (*embargo.Key, error) {
 	matched := p.embargoes.findEmbargo(func(e *plannedEmbargo) bool { return !e.hasEnded && e.matches(file) })
@@ -239,10 +280,8 @@ func (p *embargoPlan) selectDirectoryKey(directory string, matched *plannedEmbar
 	if matched != nil {
 		return &matched.key, nil
 	}
-	for ancestor := directory; ancestor != "."; ancestor = path.Dir(ancestor) {
-		if p.isDirectoryHidden[ancestor] {
-			return nil, fmt.Errorf("%q is an empty directory, and would reveal the name %q, which is under embargo; remove it", directory, ancestor)
-		}
+	if hidden := p.findHiddenDirectory(directory); hidden != "" {
+		return nil, fmt.Errorf("%q is an empty directory, and would reveal the name %q, which is under embargo; remove it", directory, hidden)
 	}
 	return nil, nil
 }
@@ -254,18 +293,20 @@ func (p *embargoPlan) selectForNewFile(file manifest.File, matched *plannedEmbar
 			return nil, fmt.Errorf("the patterns %q and %q both select %q, and were first given in the other order; repeat that order, or add a narrower pattern", matched.pattern, later.pattern, file.Path)
 		}
 	}
-	former := p.findFormer(file)
-	hadContents := func(e *plannedEmbargo) bool { return p.isInAnyPack[file.Digest.Conceal(e.key)] }
+	former, last := p.findReplaced(file), p.lastFiles[manifest.FoldPath(file.Path)]
+	// Contents that the pack has had in the clear do not follow a copy into an embargo. If only the size says so, listEscapes names the file.
+	mayBePublic, isRestored := p.wasReadable(file.Digest) || p.hasSizeWithoutDigest[file.Size], last.Encryption == nil && file.HasSameDigest(last)
+	hadContents := func(e *plannedEmbargo) bool { return !mayBePublic && p.isInAnyPack[file.Digest.Conceal(e.key)] }
 	// A file that is replaced or renamed stays under its embargo. After the release, unchanged contents keep their pieces.
 	selected := cmp.Or(
 		p.embargoes.findEmbargo(func(e *plannedEmbargo) bool { return e == matched || !e.hasEnded && e.encrypts(former) }),
-		p.embargoes.findEmbargo(func(e *plannedEmbargo) bool { return p.isPublished[file.Digest.Conceal(e.key)] }),
+		p.embargoes.findEmbargo(func(e *plannedEmbargo) bool { return !isRestored && p.isPublished[file.Digest.Conceal(e.key)] }),
 		p.embargoes.findEmbargo(func(e *plannedEmbargo) bool { return !e.hasEnded && hadContents(e) }),
 		// If an overdue key is out, encrypting with it does no harm. If this machine's clock is wrong, it keeps the film closed.
 		p.embargoes.findEmbargo(func(e *plannedEmbargo) bool {
 			return e.hasEnded && !e.isReleased && (e.matches(file) || e.encrypts(former) || hadContents(e))
 		}))
-	if p.evadesTakedown(file.Digest, selected) {
+	if file.Size > 0 && p.evadesTakedown(file.Digest, selected) {
 		return nil, fmt.Errorf("%q %w; remove the file, or cancel the takedown", file.Path, ErrTakenDown)
 	}
 	return selected, nil

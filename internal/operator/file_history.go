@@ -24,7 +24,8 @@ type fileRevision struct {
 	publicDigest manifest.Digest
 	version      uint64
 	published    time.Time
-	pieceSize    int
+	// maxSharedSize is manifest.Table.ComputeMaxSharedSize of the last version that has the revision.
+	maxSharedSize int64
 	// followsLostVersion means that the file may have had any path and contents just before version.
 	followsLostVersion bool
 	// duplicates is nil unless the file was moved, and may have been any of them.
@@ -62,6 +63,7 @@ func (d *Directory) loadFileHistories(authority *identity.Authority, current *ca
 			followsLostVersion = *record.PreviousVersion != previous.header.Version
 		}
 		histories, duplicates := previous.continueHistories(table)
+		maxSharedSize := table.ComputeMaxSharedSize(header.PieceSize)
 		_, isCurrent := current.FindContent(header.ContentID())
 		for index, history := range histories {
 			file := manifest.File{Path: path.Join(record.PackName, table.Files[index].Path), Size: table.Files[index].Size, Digest: table.Files[index].Digest}
@@ -70,8 +72,9 @@ func (d *Directory) loadFileHistories(authority *identity.Authority, current *ca
 				all = append(all, history)
 			}
 			if history.isCurrent = isCurrent; history.revisions == nil || history.getLastFile() != file || history.revisions[len(history.revisions)-1].publicDigest != publicDigest {
-				history.revisions = append(history.revisions, fileRevision{file, publicDigest, header.Version, header.Published, header.PieceSize, followsLostVersion, duplicates[index]})
+				history.revisions = append(history.revisions, fileRevision{file, publicDigest, header.Version, header.Published, 0, followsLostVersion, duplicates[index]})
 			}
+			history.revisions[len(history.revisions)-1].maxSharedSize = maxSharedSize
 		}
 		packs[record.PackName], lastVersion = packHistory{header, table, histories}, header.Version
 		return nil

@@ -16,16 +16,19 @@ const (
 )
 
 // The catalog has room to revoke any subset of maxRevocableCount members. A random half,
-// which compresses worst, takes about 1.25 bits for each member that there is.
+// which compresses worst, takes just over one bit for each member that there is.
 const (
 	maxRevocableCount        = 250_000
-	revocationBytesPerMember = 1.4 / 8
+	revocationBytesPerMember = 1.02 / 8
+	// maxUnreservedCount is how many members a command can add to a group from that room, as it can invite some.
+	maxUnreservedCount = 100
 )
 
 // SetPriority adds the members that match selection to those that assist serves first, or removes
 // them, and returns the new list. If it fails, nothing changes.
 func (d *Directory) SetPriority(selection Selection, hasPriority bool) (members []identity.MemberID, err error) {
-	_, err = d.updateSelected(selection, func(next *catalog.Catalog, selected []identity.MemberID) error {
+	_, err = d.updateSelected(selection, func(known *memberIndex, selected []identity.MemberID) error {
+		next := known.catalog
 		next.PriorityMembers = changeMembership(next, next.PriorityMembers, selected, hasPriority)
 		if members = next.PriorityMembers; len(members) > MaxPriorityCount {
 			return fmt.Errorf("%d members would have priority, more than the limit of %d", len(members), MaxPriorityCount)
@@ -41,12 +44,13 @@ func (d *Directory) SetGroup(name string, selection Selection, isIncluded bool) 
 	if name = NormalizeLabel(name); name == "" || name == Everybody || len(name) > maxGroupNameSize {
 		return nil, fmt.Errorf("the group's name is %.80q, expected 1 to %d bytes other than %q", name, maxGroupNameSize, Everybody)
 	}
-	return d.updateSelected(selection, func(next *catalog.Catalog, selected []identity.MemberID) error {
+	return d.updateSelected(selection, func(known *memberIndex, selected []identity.MemberID) error {
+		next := known.catalog
 		if err := checkGroupExists(next, name); err != nil && !isIncluded {
 			return err
 		}
 		formerCount := len(next.Groups[name])
-		if setGroup(next, name, changeMembership(next, next.Groups[name], selected, isIncluded)); len(next.Groups[name]) <= formerCount {
+		if setGroup(next, name, changeMembership(next, next.Groups[name], selected, isIncluded)); len(next.Groups[name]) <= formerCount+maxUnreservedCount {
 			return nil
 		}
 		return d.checkRevocationRoom(*next)
@@ -81,6 +85,12 @@ func checkGroupExists(current *catalog.Catalog, name string) error {
 func setGroup(next *catalog.Catalog, name string, members catalog.MemberSet) {
 	next.Groups = maps.Collect(maps.All(next.Groups)) // Unlike Clone, this never gives nil.
 	next.Groups[name] = members
+}
+
+func removeRevokedFromGroups(next *catalog.Catalog) {
+	for name, members := range next.Groups {
+		setGroup(next, name, changeMembership(next, members, nil, false))
+	}
 }
 
 // changeMembership returns a copy of set with or without members. It drops revoked members.

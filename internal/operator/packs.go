@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -75,13 +76,24 @@ func (d *Directory) checkPackDirectories(next *catalog.Catalog, published catalo
 	return nil
 }
 
-// checkAudienceImplied refuses a source that mostly repeats a group's pack, as it does after a mistyped pack name.
-func (d *Directory) checkAudienceImplied(source *manifest.Source) error {
+// checkAudienceImplied refuses a source that is a group's, as it is after a mistyped or omitted pack name: it comes
+// from that pack's directory, or is a new pack that mostly repeats it. previous is the version of published, or nil.
+func (d *Directory) checkAudienceImplied(published catalog.Pack, previous, source *manifest.Source) error {
+	isNew := published.Manifest.Version == 0
+	if previous != nil && isSameDirectory(previous.Directory(), source.Directory()) {
+		return nil
+	}
 	for _, pack := range d.Catalog().Packs {
-		if pack.Group == "" {
+		if pack.Group == "" || pack.Group == published.Group {
 			continue
 		}
 		restricted, err := d.OpenSource(&pack.Manifest)
+		if err == nil && isSameDirectory(restricted.Directory(), source.Directory()) {
+			return fmt.Errorf("this is the source directory of pack %q, which is only for group %q; correct --pack, or add --group %s", pack.Name, pack.Group, cmp.Or(published.Group, Everybody))
+		}
+		if !isNew {
+			continue
+		}
 		if err != nil {
 			return fmt.Errorf("this directory does not know the files of pack %q, which is only for group %q, and these may be them; correct --pack, or state the audience with --group", pack.Name, pack.Group)
 		}

@@ -6,10 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
+	"strconv"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/identity"
 )
 
 // stagedFile is a write of runWithNextCatalog's action. It waits for storeCatalog, so that a refused signature changes nothing.
@@ -74,4 +77,27 @@ func (d *Directory) writePrivateTable(fileName, header string, records [][]strin
 		return nil
 	}
 	return disk.WriteFile(file.path, file.text, 0o600)
+}
+
+// readMemberMap is readPrivateTable for two columns of member numbers.
+func (d *Directory) readMemberMap(fileName, header string) (map[identity.MemberID]identity.MemberID, error) {
+	records, err := d.readPrivateTable(fileName, header)
+	members := make(map[identity.MemberID]identity.MemberID, len(records))
+	for _, record := range records {
+		key, keyErr := strconv.ParseUint(record[0], 10, 32)
+		value, valueErr := strconv.ParseUint(record[1], 10, 32)
+		if err := errors.Join(keyErr, valueErr); err != nil {
+			return nil, fmt.Errorf("%s: %w", fileName, err)
+		}
+		members[identity.MemberID(key)] = identity.MemberID(value)
+	}
+	return members, err
+}
+
+func (d *Directory) writeMemberMap(fileName, header string, members map[identity.MemberID]identity.MemberID) error {
+	var records [][]string
+	for _, key := range slices.Sorted(maps.Keys(members)) {
+		records = append(records, []string{fmt.Sprint(key), fmt.Sprint(members[key])})
+	}
+	return d.writePrivateTable(fileName, header, records)
 }

@@ -77,8 +77,8 @@ func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceD
 		if source, err = d.buildVersion(ctx, embargoes, sourceDirectory, options); err != nil {
 			return err
 		}
-		if pack.Manifest.Version == 0 && target.Group == "" {
-			if err := d.checkAudienceImplied(source); err != nil {
+		if target.Group == "" {
+			if err := d.checkAudienceImplied(pack, options.Previous, source); err != nil {
 				return err
 			}
 		}

@@ -11,6 +11,9 @@ import (
 	"pollen/internal/protocol/identity"
 )
 
+// IncompleteTakedownNotice describes a takedown with MayLackFiles.
+const IncompleteTakedownNotice = `may lack files that were published without knowledge of it, so no member counts as confirmed; repeat it with its paths, and then cancel it`
+
 // ListRecoveryChanges returns a sentence for each number, release time, cancellation, audience and group in
 // which the catalog that Recover has signed differs from one of known, and for each scheduled takedown whose paths are lost.
 func (d *Directory) ListRecoveryChanges(known []*catalog.Catalog) (changes []string) {
@@ -23,6 +26,9 @@ func (d *Directory) ListRecoveryChanges(known []*catalog.Catalog) (changes []str
 		if len(takedown.Digests) > 0 && takedown.Time != 0 && paths[takedown.ID] == nil {
 			changes = append(changes, fmt.Sprintf(`takedown %d, for %v, has lost its paths, so it covers no file that was published since the backup was restored; repeat "pollen takedown" with those paths`,
 				index+1, config.Instant(takedown.Time)))
+		}
+		if takedown.MayLackFiles {
+			changes = append(changes, fmt.Sprintf("takedown %d %s", index+1, IncompleteTakedownNotice))
 		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(changes)))

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"runtime"
@@ -36,11 +37,13 @@ func (d *Directory) restoreLabels(next *catalog.Catalog, roster Roster, list *Me
 		return err
 	}
 	known := newMemberIndex(next, roster)
+	wasIssued, tableErr := d.loadIssuedTest(next)
 	mailedMembers, err := findMailedMembers(list, known, authority.PublicKey())
-	if err != nil {
+	if err := cmp.Or(tableErr, err); err != nil {
 		return err
 	}
 	var badRows []badRow
+	restored := map[identity.MemberID]string{}
 	isListed := make(map[string]bool, len(list.rows))
 	for _, label := range list.Labels() {
 		isListed[NormalizeLabel(label)] = true
@@ -51,7 +54,12 @@ func (d *Directory) restoreLabels(next *catalog.Catalog, roster Roster, list *Me
 			owner, _ := splitLabel(roster[member])
 			isCopiedRow := len(next.LaterRanges) == 0 && isListed[NormalizeLabel(owner)]
 			if owner == "" {
-				known.setLabel(member, known.chooseDeviceLabel(address, member, position))
+				label := formatDeviceLabel(address, position+1)
+				if wasIssued(member) && !next.IsRevoked(member) {
+					label = known.chooseDeviceLabel(address)
+				}
+				known.setLabel(member, label)
+				restored[member] = address
 			} else if NormalizeLabel(owner) != NormalizeLabel(address) && !isCopiedRow && !areNewRowsConfirmed {
 				err := fmt.Errorf(`%q has the invitation of %s; if that is the same person, run "pollen address" or correct the row, and otherwise empty its %s`,
 					address, roster.DescribeMember(member), invitationColumn)
@@ -60,18 +68,12 @@ func (d *Directory) restoreLabels(next *catalog.Catalog, roster Roster, list *Me
 			}
 		}
 	}
-	for _, member := range slices.Concat(mailedMembers...) { // It follows the loop, in which chooseDeviceLabel needs the former ranges.
-		next.IncludeMember(member)
-	}
-	return list.joinBadRows(badRows)
+	return cmp.Or(list.joinBadRows(badRows), d.includeMembers(next, slices.Concat(mailedMembers...)), d.revokeRestoredMembers(known, restored))
 }
 
-// chooseDeviceLabel returns the label for member, which has none, and which a list gives to address after
-// position other members. If the catalog has its replacement of a device, that device has no valid member left.
-func (m *memberIndex) chooseDeviceLabel(address string, member identity.MemberID, position int) string {
-	if !m.catalog.HasMember(member) || m.catalog.IsRevoked(member) {
-		return formatDeviceLabel(address, position+1)
-	}
+// chooseDeviceLabel returns the label for a valid member of address that the catalog has issued. If
+// it has replaced a device, the same catalog has revoked that, so the device has no valid member left.
+func (m *memberIndex) chooseDeviceLabel(address string) string {
 	for number := 1; number <= maxDeviceCount; number++ {
 		if label := formatDeviceLabel(address, number); m.findUnrevoked(m.findByLabel(label)) == 0 {
 			return label

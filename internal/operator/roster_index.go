@@ -114,6 +114,8 @@ type Selection interface {
 	visitEntries(known *memberIndex, visit func(matches []identity.MemberID) error) error
 	// visitDevices is visitEntries with one entry for each unrevoked device of an address.
 	visitDevices(known *memberIndex, visit func(matches []identity.MemberID) error) error
+	// listTypedLabels returns the entries that may be labels.
+	listTypedLabels() []string
 }
 
 // Reference is a label, or a member number after "#". The "#" is optional only while no
@@ -147,6 +149,15 @@ func (r Reference) visitDevices(known *memberIndex, visit func([]identity.Member
 		}
 	}
 	return nil
+}
+
+func (r Reference) listTypedLabels() []string { return []string{string(r)} }
+
+func (l *MemberList) listTypedLabels() []string {
+	if l.header[l.keyColumn] == memberColumn {
+		return nil
+	}
+	return l.Labels()
 }
 
 // visitDevices repeats the row of an address for each device, as its mail merge needs.

@@ -7,8 +7,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/manifest"
 )
 
 // writeMailMerge returns what a command with --file prints for the list in text.
@@ -97,14 +100,64 @@ func TestGroupsLeaveRoomForRevocations(t *testing.T) {
 		requireNoError(t, err)
 		return list
 	}
-	for _, name := range []string{"drama", "documentary"} {
+	for _, name := range []string{"drama", "documentary", "shorts"} {
 		_, err = directory.SetGroup(name, drawHalf(), true)
 		requireNoError(t, err)
 	}
-	_, err = directory.SetGroup("shorts", drawHalf(), true)
+	_, err = directory.SetGroup("animation", drawHalf(), true)
 	assertErrorContains(t, err, "reserved for revocations")
+	requireNoError(t, directory.updateCatalog(func(next *catalog.Catalog) error { // It takes some of the reserved room.
+		takedown := catalog.Takedown{ID: 1}
+		for range 300 {
+			takedown.Digests = append(takedown.Digests, manifest.Digest(random.Uint64()))
+		}
+		next.Takedowns = []catalog.Takedown{takedown}
+		return nil
+	}))
+	expectMembers(t, 7)(directory.SetGroup("jury", Reference("#7"), true))
 	_, err = directory.RevokeMembers(drawHalf())
 	requireNoError(t, err)
+}
+
+func TestRevokedAddressLosesAReplacementThatIsRestoredLater(t *testing.T) {
+	const address = "a@example.org"
+	for name, test := range map[string]struct {
+		command   func(*Directory) ([]identity.MemberID, error)
+		isRevoked bool
+	}{
+		"revoke":           {func(d *Directory) ([]identity.MemberID, error) { return d.Revoke(address) }, true},
+		"replace":          {func(d *Directory) ([]identity.MemberID, error) { return d.ReplaceMembers(Reference(address), true) }, true},
+		"revoke by number": {func(d *Directory) ([]identity.MemberID, error) { return d.Revoke("#1") }, false},
+	} {
+		for _, isReplacementKnown := range []bool{false, true} {
+			original := initWithTwoMembers(t)
+			backup := copyDirectory(t, original)
+			mailed := writeMailMerge(t, original, address, func(list Selection) ([]identity.MemberID, error) { return original.ReplaceMembers(list, false) })
+			if isReplacementKnown {
+				backup.Catalogs.Add(original.Catalog())
+			}
+			requireNoError(t, backup.Recover(time.Now()))
+			_, err := test.command(backup)
+			requireNoError(t, err)
+			requireNoError(t, tryInvite(t, backup, mailed))
+			if actual := backup.Catalog().IsRevoked(3); actual != test.isRevoked {
+				t.Errorf("%s, isReplacementKnown %t: actual IsRevoked(3) %t, expected %t", name, isReplacementKnown, actual, test.isRevoked)
+			}
+		}
+	}
+}
+
+func TestUnknownReplacementIsNoDeviceAfterLaterMembers(t *testing.T) {
+	const address = "a@example.org"
+	original := initWithTwoMembers(t)
+	backup := copyDirectory(t, original)
+	replacements := writeMailMerge(t, original, address, func(list Selection) ([]identity.MemberID, error) { return original.ReplaceMembers(list, false) })
+	requireNoError(t, tryInvite(t, original, "c@example.org"))
+	later := writeMailMerge(t, original, "c@example.org", original.FindMembers)
+	requireNoError(t, backup.Recover(time.Now()))
+	requireNoError(t, tryInvite(t, backup, later))
+	requireNoError(t, tryInvite(t, backup, replacements))
+	expectMembers(t, backup.Catalog().NextMember())(backup.ReplaceMembers(Reference(address), false))
 }
 
 func TestShortRowsCountTowardsTheCellLimit(t *testing.T) {
@@ -134,5 +187,17 @@ func TestMailMergeHasNoFormulaUnderAnySeparator(t *testing.T) {
 		if actual := unescapeCell(EscapeCell(name)); actual != name {
 			t.Errorf("actual unescaped cell %q, expected %q", actual, name)
 		}
+	}
+}
+
+// This is an expected failure: it passes only while the known issue of the README shows.
+func TestKnownIssueAddressMissesAReplacementWithoutALabel(t *testing.T) {
+	original := initWithTwoMembers(t)
+	backup := copyDirectory(t, original)
+	expectMembers(t, 3)(original.ReplaceMembers(Reference("a@example.org"), false))
+	recoverFrom(t, backup, original)
+	expectMembers(t, 1)(backup.Revoke("a@example.org"))
+	if count, err := backup.CountUnlabelledMembers(); count != 1 || err != nil {
+		t.Errorf("actual count of unlabelled members %d, %v, expected the valid replacement", count, err)
 	}
 }

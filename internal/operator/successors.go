@@ -2,11 +2,8 @@ package operator
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"strconv"
 
 	"pollen/internal/protocol/identity"
 )
@@ -21,25 +18,11 @@ const (
 type successorMap map[identity.MemberID]identity.MemberID
 
 func (d *Directory) loadSuccessors() (successorMap, error) {
-	records, err := d.readPrivateTable(successorsFileName, successorsHeader)
-	successors := make(successorMap, len(records))
-	for _, record := range records {
-		replaced, replacedErr := strconv.ParseUint(record[0], 10, 32)
-		successor, successorErr := strconv.ParseUint(record[1], 10, 32)
-		if err := errors.Join(replacedErr, successorErr); err != nil {
-			return nil, fmt.Errorf("%s: %w", successorsFileName, err)
-		}
-		successors[identity.MemberID(replaced)] = identity.MemberID(successor)
-	}
-	return successors, err
+	return d.readMemberMap(successorsFileName, successorsHeader)
 }
 
 func (d *Directory) writeSuccessors(successors successorMap) error {
-	var records [][]string
-	for _, replaced := range slices.Sorted(maps.Keys(successors)) {
-		records = append(records, []string{fmt.Sprint(replaced), fmt.Sprint(successors[replaced])})
-	}
-	return d.writePrivateTable(successorsFileName, successorsHeader, records)
+	return d.writeMemberMap(successorsFileName, successorsHeader, successors)
 }
 
 // findReplacement returns the unrevoked member that has replaced the revoked member, or 0.

@@ -40,14 +40,17 @@ func (d *Directory) Revoke(reference string) ([]identity.MemberID, error) {
 // RevokeMembers excludes every member that matches selection from the swarm, or
 // none if it fails. The result includes those that were already revoked.
 func (d *Directory) RevokeMembers(selection Selection) ([]identity.MemberID, error) {
-	return d.updateSelected(selection, func(next *catalog.Catalog, members []identity.MemberID) error {
-		addRevocations(next, members)
-		return d.checkLimits(next)
+	return d.updateSelected(selection, func(known *memberIndex, members []identity.MemberID) error {
+		addRevocations(known.catalog, members)
+		if errors.Is(d.checkLimits(known.catalog), catalog.ErrTooLarge) {
+			removeRevokedFromGroups(known.catalog)
+		}
+		return cmp.Or(d.checkLimits(known.catalog), d.recordRevokedAddresses(known, selection))
 	})
 }
 
 // updateSelected is updateCatalog with every member that matches selection, which it returns.
-func (d *Directory) updateSelected(selection Selection, change func(*catalog.Catalog, []identity.MemberID) error) (members []identity.MemberID, err error) {
+func (d *Directory) updateSelected(selection Selection, change func(*memberIndex, []identity.MemberID) error) (members []identity.MemberID, err error) {
 	err = d.updateMembers(func(next *catalog.Catalog, roster Roster) error {
 		successors, err := d.loadSuccessors()
 		if err != nil {
@@ -61,7 +64,7 @@ func (d *Directory) updateSelected(selection Selection, change func(*catalog.Cat
 		if err != nil {
 			return err
 		}
-		return change(next, members)
+		return change(known, members)
 	})
 	return members, err
 }
@@ -101,7 +104,7 @@ func (d *Directory) ReplaceMembers(selection Selection, mayReadmit bool) ([]iden
 		}
 		addRevocations(next, replaced)
 		inheritMemberships(next, predecessors)
-		return d.commitRoster(next, roster)
+		return cmp.Or(d.recordRevokedAddresses(known, selection), d.commitRoster(next, roster))
 	})
 	if err == nil { // Before the catalog, it could name a number that somebody else then gets.
 		err = d.runLocked(func(*identity.Authority) error { return d.writeSuccessors(recorded) })

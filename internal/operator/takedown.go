@@ -222,6 +222,7 @@ func (d *Directory) replanTakedowns(authority *identity.Authority, next *catalog
 			digests = takedown.Digests
 		}
 		setDigests(next, index, digests, func(digest manifest.Digest) bool { return isNeeded[digest] })
+		next.Takedowns[index].MayLackFiles = takedown.MayLackFiles && len(lostVersions) > 0
 	}
 	return checkTakedownLimits(next.Takedowns)
 }
@@ -234,6 +235,29 @@ func (d *Directory) LoadTakedownPaths() (map[uint32][]string, error) {
 		paths[id] = target.paths
 	}
 	return paths, err
+}
+
+// ListSparedPaths returns, by catalog.Takedown.ID, the files at a takedown's paths that it does not delete,
+// because their contents are also published elsewhere.
+func (d *Directory) ListSparedPaths() (map[uint32][]string, error) {
+	current, now := d.Catalog(), time.Now()
+	targets, err := d.loadTakedownTargets()
+	if len(targets) == 0 || err != nil {
+		return nil, err
+	}
+	authority, err := d.LoadAuthority()
+	if err != nil {
+		return nil, err
+	}
+	histories, _, err := d.loadFileHistories(authority, current)
+	spared := map[uint32][]string{}
+	for _, takedown := range current.Takedowns {
+		if target := targets.find(takedown, now); len(takedown.Digests) > 0 && target.paths != nil {
+			plan, _ := planTakedown(histories, target, targets.listDue(current.Takedowns, now, time.Unix(max(takedown.Time, now.Unix()), 0)))
+			spared[takedown.ID] = slices.Compact(plan.SharedPaths)
+		}
+	}
+	return spared, err
 }
 
 // ListTakenDownPaths returns the files of source that members do not get at now.

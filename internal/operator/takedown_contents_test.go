@@ -139,7 +139,36 @@ func TestPlanStatesWhatSharedPiecesKeep(t *testing.T) {
 	source := filepath.Dir(writeTemporaryFile(t, "film", strings.Repeat("A", 3<<20)))
 	_, err := directory.Publish(t.Context(), source, manifest.BuildOptions{PieceSize: 1 << 20})
 	requireNoError(t, err)
-	if plan, err := directory.PlanTakedown([]string{"film"}); err != nil || plan.MaxKeptSize != 2<<20 {
-		t.Errorf("actual MaxKeptSize %d, %v, expected two pieces", plan.MaxKeptSize, err)
+	if plan, err := directory.PlanTakedown([]string{"film"}); err != nil || plan.MaxKeptSize != 512<<10 {
+		t.Errorf("actual MaxKeptSize %d, %v, expected 512 KiB", plan.MaxKeptSize, err)
+	}
+}
+
+func TestCancellationKeepsContentsThatWereTakenDownBeforeItsCopy(t *testing.T) {
+	directory := initDirectory(t)
+	publishFiles(t, directory, PackOptions{Name: "Day 1"}, sourceFiles{"film": "A", "x": "B"})
+	takeDown(t, directory, "Day 1/film", time.Time{})
+	publishFiles(t, directory, PackOptions{Name: "Best of"}, sourceFiles{"film": "A", "y": "C"})
+	takeDown(t, directory, "Best of", time.Time{})
+	requireNoError(t, directory.CancelTakedown(2))
+	expectDeleted(t, directory, 1, "film")
+	expectDeleted(t, directory, 2, "film")
+}
+
+func TestMergedTakedownMayLackFilesOfAVersionThatMissedIt(t *testing.T) {
+	for _, isCorrected := range []bool{false, true} {
+		original := initDirectory(t)
+		publishFiles(t, original, PackOptions{}, sourceFiles{"film": "A", "x": "B"})
+		backup := copyDirectory(t, original)
+		takeDown(t, original, "film", time.Now().Add(time.Hour))
+		requireNoError(t, backup.Recover(time.Now()))
+		if isCorrected {
+			publishFiles(t, backup, PackOptions{}, sourceFiles{"film": "new cut", "x": "B"})
+		}
+		recoverFrom(t, backup, original)
+		requireNoError(t, backup.Recover(time.Now()))
+		if actual := backup.Catalog().Takedowns[0].MayLackFiles; actual != isCorrected {
+			t.Errorf("actual MayLackFiles %t, expected %t", actual, isCorrected)
+		}
 	}
 }

@@ -16,7 +16,7 @@ type TakedownPlan struct {
 	Files []manifest.File
 	// SharedPaths stay, because a file that is not taken down has the same contents.
 	SharedPaths []string
-	// MaxKeptSize is the most that the first and the last piece of a file have of it, in bytes.
+	// MaxKeptSize is the most that one of Files has in pieces with other files, in bytes.
 	MaxKeptSize int64
 
 	target  takedownTarget
@@ -35,6 +35,13 @@ type takedownTarget struct {
 // precedes reports whether t was applied before revision was published.
 func (t takedownTarget) precedes(revision fileRevision) bool {
 	return t.isApplied && revision.version > t.version && (t.signed.Time == 0 || revision.published.Unix() >= t.signed.Time)
+}
+
+// precedesLastContents reports whether t was applied before the file had its last contents.
+func (t takedownTarget) precedesLastContents(history *fileHistory) bool {
+	return !slices.ContainsFunc(history.revisions, func(revision fileRevision) bool {
+		return !t.precedes(revision) && revision.Digest == history.getLastFile().Digest
+	})
 }
 
 // fileSelector finds the files of one target.
@@ -79,13 +86,11 @@ func (s fileSelector) selectsAll(duplicates *duplicateSet) bool {
 
 // selectsLastContents is false for a file that was replaced after the takedown, which members therefore have.
 func (s fileSelector) selectsLastContents(history *fileHistory) bool {
-	return s.selects(history) && slices.ContainsFunc(history.revisions, func(revision fileRevision) bool {
-		return !s.precedes(revision) && revision.Digest == history.getLastFile().Digest
-	})
+	return s.selects(history) && !s.precedesLastContents(history)
 }
 
-// planTakedown finds the files of target. Those that one of earlier selects protect no contents. It decides on the
-// digests of the plaintext, because each embargo gives contents another public one. isNeeded has public digests.
+// planTakedown finds the files of target. A file protects no contents if one of earlier selects it, or if it got them after
+// target was applied. It decides on the digests of the plaintext, because each embargo gives contents another public one. isNeeded has public digests.
 func planTakedown(histories []*fileHistory, target takedownTarget, earlier []takedownTarget) (plan TakedownPlan, isNeeded map[manifest.Digest]bool) {
 	own, others := newFileSelector(target), []fileSelector{}
 	for _, other := range earlier {
@@ -98,10 +103,11 @@ func planTakedown(histories []*fileHistory, target takedownTarget, earlier []tak
 			// Members delete a file without a digest as a retained file of an earlier version.
 			if revision.Digest != 0 && (isSelected || own.covers(revision.Path)) {
 				selected[revision.File] = true
-				plan.MaxKeptSize = max(plan.MaxKeptSize, min(revision.Size, 2*int64(revision.pieceSize)))
+				plan.MaxKeptSize = max(plan.MaxKeptSize, min(revision.Size, revision.maxSharedSize))
 			}
 		}
-		if history.isCurrent && !isSelected && !slices.ContainsFunc(others, func(other fileSelector) bool { return other.selectsLastContents(history) }) {
+		isTakenDown := func(other fileSelector) bool { return other.selectsLastContents(history) }
+		if history.isCurrent && !isSelected && !own.precedesLastContents(history) && !slices.ContainsFunc(others, isTakenDown) {
 			isShared[history.getLastFile().Digest] = true
 		}
 	}

@@ -193,7 +193,7 @@ func TestKeyCountLeavesOutRevokedMembersAndOtherEmbargoes(t *testing.T) {
 
 func newTakedownFixture(t *testing.T, memberCount int) (_ *fixture, confirmation wire.Report) {
 	f := newFixture(t, memberCount)
-	f.job.Catalog.Takedowns = []catalog.Takedown{{ID: 1, Digests: make([]manifest.Digest, 1)}}
+	f.job.Catalog.Takedowns = []catalog.Takedown{{ID: 1, Digests: []manifest.Digest{1}}}
 	return f, wire.Report{Takedowns: 1, TakedownList: f.job.Catalog.ComputeTakedownChecksum(1)}
 }
 

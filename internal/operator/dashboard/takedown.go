@@ -18,6 +18,18 @@ type TakedownSummary struct {
 	MemberCount    int `json:"member_count"`
 	// HasUnseenMembers reports that reports were lost, so that MemberCount includes members of which there is none.
 	HasUnseenMembers bool `json:"has_unseen_members"`
+	// MayLackFiles is that of catalog.Takedown. ConfirmedCount is then zero.
+	MayLackFiles bool `json:"may_lack_files"`
+}
+
+// findConfirmableTakedowns returns a bit for each takedown of current whose digests stand for the files at its paths.
+func findConfirmableTakedowns(current *catalog.Catalog) (mask uint64) {
+	for index, takedown := range current.Takedowns {
+		if takedown.CountFiles() > 0 && !takedown.MayLackFiles {
+			mask |= 1 << index
+		}
+	}
+	return mask
 }
 
 // findConfirmedTakedowns returns a bit for each takedown of current. After a recovery, the bits
@@ -41,23 +53,25 @@ func (d *Dashboard) listPossibleHoldersLocked(current *catalog.Catalog) []identi
 }
 
 func (d *Dashboard) listUnconfirmedLocked(current *catalog.Catalog, number int) []identity.MemberID {
+	confirmable := findConfirmableTakedowns(current)
 	return slices.DeleteFunc(d.listPossibleHoldersLocked(current), func(member identity.MemberID) bool {
-		return number > 0 && d.members[member].findConfirmedTakedowns(current)>>(number-1)&1 == 1
+		return number > 0 && (d.members[member].findConfirmedTakedowns(current)&confirmable)>>(number-1)&1 == 1
 	})
 }
 
 func (d *Dashboard) summarizeTakedownsLocked(current *catalog.Catalog, now time.Time) (summaries []TakedownSummary) {
 	for index, takedown := range current.Takedowns {
-		if takedown.IsDue(now) {
-			summaries = append(summaries, TakedownSummary{Number: index + 1})
+		if takedown.IsDue(now) && (takedown.CountFiles() > 0 || takedown.MayLackFiles) {
+			summaries = append(summaries, TakedownSummary{Number: index + 1, MayLackFiles: takedown.MayLackFiles})
 		}
 	}
 	if len(summaries) == 0 {
 		return nil
 	}
+	confirmable := findConfirmableTakedowns(current)
 	for _, member := range d.listPossibleHoldersLocked(current) {
 		record := d.members[member]
-		confirmed := record.findConfirmedTakedowns(current)
+		confirmed := record.findConfirmedTakedowns(current) & confirmable
 		for index := range summaries {
 			summary := &summaries[index]
 			summary.MemberCount++

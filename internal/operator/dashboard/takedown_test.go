@@ -12,7 +12,7 @@ import (
 )
 
 func TestPageAndExportShowWhoHasNotConfirmedATakedown(t *testing.T) {
-	f, digests := newFixture(t, 4), make([]manifest.Digest, 1)
+	f, digests := newFixture(t, 4), []manifest.Digest{1}
 	f.job.Catalog.Takedowns = []catalog.Takedown{{}, {Digests: digests}, {Digests: digests, Time: f.job.Deadline.Unix()}}
 	f.job.Catalog.Revoked = []identity.MemberID{3}
 	for index, mask := range []uint64{0b10, 0b01, 0} {
@@ -27,4 +27,19 @@ func TestPageAndExportShowWhoHasNotConfirmedATakedown(t *testing.T) {
 	browser := pagetest.Open(t, server.URL)
 	browser.WaitForText("#takedowns", "Takedown 2: confirmed by 1 of 3")
 	browser.WaitUntil(`[...document.querySelectorAll("#takedowns a")].map((link) => link.search).join() === "?unconfirmed=2"`)
+}
+
+func TestNobodyConfirmsATakedownThatLacksFiles(t *testing.T) {
+	f, report := newFixture(t, 1), buildReport(wire.FullProgress, 0)
+	f.job.Catalog.Takedowns = []catalog.Takedown{{Digests: []manifest.Digest{0}}, {Digests: []manifest.Digest{1}, MayLackFiles: true}}
+	report.Takedowns = 0b11
+	f.applyReport(firstSource, 1, false, report)
+	f.expectExport(t, "unconfirmed=1", "1")
+	f.expectExport(t, "unconfirmed=2", "1")
+	if actual := f.Summarize().Takedowns; len(actual) != 1 || actual[0] != (TakedownSummary{Number: 2, MemberCount: 1, MayLackFiles: true}) {
+		t.Errorf("actual takedowns %+v, expected only number 2, without a confirmation", actual)
+	}
+	server := httptest.NewServer(f.Handler(""))
+	defer server.Close()
+	pagetest.Open(t, server.URL).WaitForText("#takedowns", "Takedown 2: unconfirmed, because it may lack files")
 }

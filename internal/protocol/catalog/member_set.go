@@ -21,7 +21,7 @@ const (
 )
 
 // MemberSet is ascending. Format 1 is a CBOR array. Format 2 is a byte string: the format, then
-// the differences as varints under DEFLATE, which takes under 2 bits for each member of a dense set.
+// the differences as varints under DEFLATE, which takes at most about one bit for each number up to the highest.
 type MemberSet []identity.MemberID
 
 // Contains reports whether member is in s.
@@ -37,13 +37,19 @@ func (s MemberSet) MarshalCBOR() ([]byte, error) {
 	for _, member := range s {
 		differences, previous = binary.AppendUvarint(differences, uint64(member-previous)), member
 	}
-	encoded := bytes.NewBuffer([]byte{memberSetFormat})
-	writer, _ := flate.NewWriter(encoded, flate.DefaultCompression) // The level is valid.
-	_, err := writer.Write(differences)
-	if err := errors.Join(err, writer.Close()); err != nil {
-		return nil, err
+	var shortest []byte
+	for _, level := range []int{flate.DefaultCompression, flate.HuffmanOnly} { // Matches shorten runs, but lengthen a random set by a quarter.
+		encoded := bytes.NewBuffer([]byte{memberSetFormat})
+		writer, _ := flate.NewWriter(encoded, level) // The level is valid.
+		_, err := writer.Write(differences)
+		if err := errors.Join(err, writer.Close()); err != nil {
+			return nil, err
+		}
+		if shortest == nil || encoded.Len() < len(shortest) {
+			shortest = encoded.Bytes()
+		}
 	}
-	return cbor.Marshal(encoded.Bytes())
+	return cbor.Marshal(shortest)
 }
 
 // UnmarshalCBOR reads either format. The caller checks the order.

@@ -209,8 +209,22 @@ func (c *Catalog) mergeTakedowns(catalogs []*Catalog) {
 				takedown.Digests = uniteDigests(takedown.Digests, own.Digests)
 			}
 		}
+		if first != nil && takedown.Time != 0 && len(takedown.Digests) > 0 {
+			takedown.MayLackFiles = takedown.MayLackFiles || slices.ContainsFunc(catalogs, func(other *Catalog) bool {
+				_, exists := other.findTakedown(takedown.ID)
+				return !exists && other.hasLaterPackVersion(first)
+			})
+		}
 		c.Takedowns[index] = takedown
 	}
+}
+
+// hasLaterPackVersion reports whether c has a pack that other lacks, or has in a lower version.
+func (c *Catalog) hasLaterPackVersion(other *Catalog) bool {
+	return slices.ContainsFunc(c.ListPacks(), func(pack Pack) bool {
+		otherPack, _ := other.FindPack(pack.Name)
+		return pack.Manifest.Version > otherPack.Manifest.Version
+	})
 }
 
 // mergeNumbered returns every entry of lists, taken from the first list that has it. The operator names an entry by

@@ -23,6 +23,16 @@ type Takedown struct {
 	ID uint32 `cbor:"3,keyasint"`
 	// IsRetired marks an index that conflicting catalogs gave to different takedowns. No other field is set.
 	IsRetired bool `cbor:"4,keyasint,omitempty"`
+	// MayLackFiles marks a scheduled takedown that a conflicting catalog lacked when it published a version.
+	MayLackFiles bool `cbor:"5,keyasint,omitempty"`
+}
+
+// CountFiles omits the digest 0, which keeps a takedown without files from being a cancelled one.
+func (t Takedown) CountFiles() int {
+	if slices.Contains(t.Digests, 0) {
+		return len(t.Digests) - 1
+	}
+	return len(t.Digests)
 }
 
 // IsDue reports whether t applies at now.

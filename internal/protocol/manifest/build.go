@@ -110,7 +110,7 @@ func hashFiles(ctx context.Context, directory string, table *Table, options Buil
 	data := &Source{directory: directory, table: table, header: Header{
 		Version:   cmp.Or(options.Version, previous.Version+1),
 		PieceSize: pieceSize,
-		TotalSize: table.assignOffsets(history.listTables(pieceSize), pieceSize),
+		TotalSize: table.layOutFiles(history.listTables(pieceSize), pieceSize, options),
 		FileCount: len(table.Files),
 		Published: options.Published.Truncate(time.Second),
 		Deadline:  options.Deadline.Truncate(time.Second),

@@ -4,11 +4,16 @@ import (
 	"cmp"
 	"path"
 	"slices"
+
+	"pollen/internal/protocol/merkle"
 )
 
 // minAlignedRunPieces is the shortest run of unchanged files that is worth up
-// to one piece of padding. It bounds a pack's padding to an eighth of its size.
+// to one piece of padding. It bounds that padding to an eighth of a pack's size.
 const minAlignedRunPieces = 8
+
+// maxEntriesDifference is less than a third of what encryption adds to an entry of the table, in bytes.
+const maxEntriesDifference = 24
 
 // MatchFiles returns, for each file of t, the index of the file in previous
 // that probably holds the same bytes, or -1: a file with the same digest, or else
@@ -135,13 +140,15 @@ func (t *Table) findPredecessors(tables []*Table) []predecessor {
 // with padding. A long run of files that one of tables also has keeps its offset
 // modulo pieceSize. Otherwise each new piece would span two old ones, and a
 // member holding a random share p of the pieces would keep only p squared.
-func (t *Table) assignOffsets(tables []*Table, pieceSize int) int64 {
+func (t *Table) assignOffsets(tables []*Table, pieceSize int, isolatesLargeFiles bool) int64 {
 	predecessors := t.findPredecessors(tables)
 	var offset int64
 	for start := 0; start < len(t.Files); {
 		end, runSize := t.findRun(predecessors, start)
 		for index := start; index < end; index++ {
-			if predecessors[index].table != nil && runSize >= minAlignedRunPieces*int64(pieceSize) {
+			if isolatesLargeFiles && t.needsPieceBoundary(index, pieceSize) {
+				offset += -offset & int64(pieceSize-1)
+			} else if predecessors[index].table != nil && runSize >= minAlignedRunPieces*int64(pieceSize) {
 				offset += (predecessors[index].getFile().Offset - offset) & int64(pieceSize-1)
 			}
 			t.Files[index].Offset = offset
@@ -150,6 +157,19 @@ func (t *Table) assignOffsets(tables []*Table, pieceSize int) int64 {
 		start = end
 	}
 	return offset
+}
+
+// MayDifferOnlyInPadding reports whether a version whose table is lost may have files, which are those of h, at
+// other offsets. An entry of the table has another size once it is encrypted, so a file that has left an embargo shows.
+func (h Header) MayDifferOnlyInPadding(lost Header, files []File) bool {
+	const maxGapGrowth = 2 // bytes, of the varint in an entry
+	countDataPieces := func(header Header) int { return header.PieceCount() - header.TablePieceCount() }
+	getEntriesSize := func(header Header) int64 { return header.TableSize - int64(countDataPieces(header)*merkle.HashSize) }
+	maxGapCount, fileSize := int64(min(len(files), countDataPieces(lost)/minAlignedRunPieces)), (&Table{Files: files}).sumSizes()
+	lostSize, growth := lost.TotalSize-lost.DataOffset(), getEntriesSize(lost)-getEntriesSize(h)
+	return h.FileCount == lost.FileCount && h.TotalSize != lost.TotalSize && // With equal padding, equal files give an equal root.
+		lostSize >= fileSize && lostSize <= h.TotalSize-h.DataOffset()+maxGapCount*int64(lost.PieceSize) &&
+		max(growth, -growth) <= min(maxGapGrowth*maxGapCount, maxEntriesDifference)
 }
 
 // findRun returns the end index and byte size of the longest run of files from

@@ -1,0 +1,179 @@
+package operator
+
+import (
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/manifest"
+)
+
+func expectEscapes(t *testing.T, directory *Directory, target PackOptions, files sourceFiles, expected ...string) []manifest.PathProblem {
+	t.Helper()
+	report, err := publishEmbargoed(t, directory, target, files)
+	if requireNoError(t, err); !slices.Equal(listEscapePaths(report), expected) {
+		t.Errorf("pack %q: actual escapes %v, expected %q", target.Name, report.Escapes, expected)
+	}
+	return report.Escapes
+}
+
+func generateContents(seed byte, size int) string {
+	contents := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(contents) // It never fails.
+	return string(contents)
+}
+
+func TestLostRecordOfAnyPackMayHaveFilesOfAnEmbargo(t *testing.T) {
+	for name, test := range map[string]struct {
+		pack     string
+		files    sourceFiles
+		expected []string
+	}{
+		"same path":  {"Screeners", sourceFiles{"Moth": "new cut", "x": "1"}, nil},
+		"other path": {"Screeners", sourceFiles{"Feature": "new cut", "x": "1"}, []string{"Feature"}},
+		"third pack": {"Day 6", sourceFiles{"Feature": "new cut"}, []string{"."}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			original, screeners := initDirectory(t), PackOptions{Name: "Screeners"}
+			publishFiles(t, original, PackOptions{Name: "Day 5", Embargoes: []string{"Moth"}}, sourceFiles{"Moth": "film"})
+			publishFiles(t, original, screeners, sourceFiles{"Moth": "film", "x": "1"})
+			backup := copyDirectory(t, original)
+			publishFiles(t, original, screeners, sourceFiles{"Moth": "new cut", "x": "1"})
+			recoverFrom(t, backup, original)
+			if expectEscapes(t, backup, PackOptions{Name: test.pack}, test.files, test.expected...); test.expected == nil {
+				expectEmbargoes(t, backup, screeners, test.files, "Day 5/Moth Screeners/Moth")
+			}
+		})
+	}
+}
+
+func TestNewCutAtAWithdrawnPathStaysUnderItsEmbargo(t *testing.T) {
+	directory := initDirectory(t)
+	publishFiles(t, directory, PackOptions{Embargoes: []string{"Moth"}}, sourceFiles{"Moth": "film", "x": "1"})
+	expectEmbargoes(t, directory, PackOptions{}, sourceFiles{"Closing": "film", "x": "1"}, "Closing")
+	expectEmbargoes(t, directory, PackOptions{}, sourceFiles{"x": "1"}, "")
+	expectEmbargoes(t, directory, PackOptions{}, sourceFiles{"Closing": "new cut", "x": "1"}, "Closing")
+}
+
+func TestClearFileInAHiddenDirectoryIsAnEscape(t *testing.T) {
+	directory := initDirectory(t)
+	publishFiles(t, directory, PackOptions{Embargoes: []string{"Moth"}}, sourceFiles{"Moth/1": "film", "x": "1"})
+	expectEscapes(t, directory, PackOptions{}, sourceFiles{"The Moth/1": "film", "x": "1"})
+	expectEscapes(t, directory, PackOptions{}, sourceFiles{"The Moth/1": "film", "The Moth/2": "sequel", "x": "1", "y": "2"}, "The Moth/2")
+}
+
+func TestNewPatternTakesNoFileOfALostRecord(t *testing.T) {
+	original := initDirectory(t)
+	backup := copyDirectory(t, original)
+	publishFiles(t, original, PackOptions{Embargoes: []string{"Moth*"}}, sourceFiles{"Moth.mkv": "film"})
+	recoverFrom(t, backup, original)
+	expectEscapes(t, backup, PackOptions{Embargoes: []string{"*.mkv"}}, sourceFiles{"Dune.mkv": "other", "Moth.mkv": "film"}, "Dune.mkv", "Moth.mkv")
+}
+
+func TestMistypedPackIsRecognizedByItsClearFiles(t *testing.T) {
+	directory := initDirectory(t)
+	publishFiles(t, directory, PackOptions{Name: "Day 5", Embargoes: []string{"Moth*"}}, sourceFiles{"Moth": "film", "a": "1", "b": "2"})
+	expectEscapes(t, directory, PackOptions{Name: "Day5"}, sourceFiles{"Moth": "new cut", "a": "1", "c": "3"}, "Moth")
+	expectEscapes(t, directory, PackOptions{Name: "Dya 5"}, sourceFiles{"Moth 2": "third cut", "a": "1", "b": "2", "d": "4"}, "Moth 2")
+	expectEscapes(t, directory, PackOptions{Name: "Day 6"}, sourceFiles{"Mother": "unrelated", "a": "1"})
+}
+
+func TestMistypedPackIsRecognizedByItsSourceDirectory(t *testing.T) {
+	directory, film := initWithTwoMembers(t), writeTemporaryFile(t, "Moth", "film")
+	var report *manifest.Report
+	publishCut := func(target PackOptions) error {
+		requireNoError(t, os.WriteFile(film, []byte("cut for "+target.Name), 0o600))
+		_, err := directory.PublishPack(t.Context(), target, filepath.Dir(film), manifest.BuildOptions{Review: func(reviewed *manifest.Report) error {
+			report = reviewed
+			return nil
+		}})
+		return err
+	}
+	expectMembers(t, 1)(directory.SetGroup("jury", Reference("#1"), true))
+	publishFiles(t, directory, PackOptions{}, sourceFiles{"x": "1"})
+	requireNoError(t, publishCut(PackOptions{Name: "Screeners", Group: "jury", Embargoes: []string{"*"}}))
+	for _, name := range []string{"Screners", ""} {
+		assertErrorContains(t, publishCut(PackOptions{Name: name}), `only for group "jury"`)
+		if !slices.Equal(listEscapePaths(report), []string{"Moth"}) {
+			t.Errorf("pack %q: actual escapes %v, expected Moth", name, report.Escapes)
+		}
+	}
+	requireNoError(t, publishCut(PackOptions{Name: "Screeners"}))
+}
+
+func TestLostCorrectionIsRestoredWithoutEscapes(t *testing.T) {
+	const size = 3_000_001
+	feature, secret := generateContents(1, size), generateContents(2, size)
+	for name, test := range map[string]struct {
+		files    sourceFiles
+		expected []string
+	}{
+		"unchanged": {sourceFiles{"Moth 2": secret, "Other": feature}, nil},
+		"renamed":   {sourceFiles{"Near 2": secret, "Other": feature}, []string{"Near 2", "Other"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			original := initDirectory(t)
+			backup := copyDirectory(t, original)
+			publishFiles(t, original, PackOptions{Embargoes: []string{"Moth*"}}, sourceFiles{"Moth": "film", "Moth 2": secret, "Other": feature})
+			publishFiles(t, original, PackOptions{}, sourceFiles{"Moth 2": secret, "Other": feature})
+			recoverFrom(t, backup, original)
+			if expectEscapes(t, backup, PackOptions{}, test.files, test.expected...); backup.Catalog().PackVersion() == 2 {
+				t.Error("the version is still 2, expected another layout")
+			}
+		})
+	}
+}
+
+func TestEmbargoWithoutAKnownFileNeedsOneConfirmation(t *testing.T) {
+	original := initDirectory(t)
+	backup := copyDirectory(t, original)
+	publishFiles(t, original, PackOptions{Embargoes: []string{"Moth"}}, sourceFiles{"Moth": "film", "x": "1"})
+	publishFiles(t, original, PackOptions{}, sourceFiles{"x": "1"})
+	recoverFrom(t, backup, original)
+	expectEscapes(t, backup, PackOptions{}, sourceFiles{"x": "1"})
+	escapes := expectEscapes(t, backup, PackOptions{Name: "Day 6"}, sourceFiles{"a": "2", "b": "3"}, ".")
+	if unnamed := ListUnnamedEscapes(escapes, []string{"."}); len(unnamed) > 0 {
+		t.Errorf("actual unnamed escapes %v, expected none", unnamed)
+	}
+}
+
+// publishWithoutDigests publishes the default pack with a table of format 1.
+func publishWithoutDigests(t *testing.T, directory *Directory, name, contents string) {
+	t.Helper()
+	built, err := manifest.Build(t.Context(), filepath.Dir(writeTemporaryFile(t, name, contents)), manifest.BuildOptions{})
+	requireNoError(t, err)
+	source, err := built.RemoveDigests()
+	requireNoError(t, err)
+	requireNoError(t, directory.writePackRecord(packRecord{FormatVersion: packFormatVersion, Header: source.Header(), Table: source.Table().Encode()}))
+	requireNoError(t, directory.updateCatalog(func(next *catalog.Catalog) error {
+		next.Manifest = new(source.Header())
+		return nil
+	}))
+}
+
+func TestPublicFileStaysClearIfAnEmbargoHasACopy(t *testing.T) {
+	for _, hasDigests := range []bool{true, false} {
+		directory := initDirectory(t)
+		if hasDigests {
+			publishFiles(t, directory, PackOptions{}, sourceFiles{"logo": "image"})
+		} else {
+			publishWithoutDigests(t, directory, "logo", "image")
+		}
+		publishFiles(t, directory, PackOptions{Name: "Day 3", Embargoes: []string{"*"}}, sourceFiles{"Moth": "film", "logo": "image"})
+		expectEscapes(t, directory, PackOptions{}, sourceFiles{"logo": "image"})
+		for _, files := range []sourceFiles{{"logo": "image", "x": "1"}, {"x": "1"}, {"logo": "image", "x": "1"}, {"renamed": "image", "x": "1"}} {
+			expectEmbargoes(t, directory, PackOptions{}, files, "Day 3/Moth Day 3/logo")
+		}
+	}
+}
+
+func TestEmbargoAcceptsAnEmptyFileAfterATakedownOfAnother(t *testing.T) {
+	directory := initDirectory(t)
+	publishFiles(t, directory, PackOptions{Name: "Day 1"}, sourceFiles{"film": "A", "empty": ""})
+	takeDown(t, directory, "Day 1", time.Time{})
+	expectEmbargoes(t, directory, PackOptions{Name: "Day 2", Embargoes: []string{"*"}}, sourceFiles{"marker": "", "x": "B"}, "Day 2/marker Day 2/x")
+}
