@@ -177,3 +177,13 @@ func TestEmbargoAcceptsAnEmptyFileAfterATakedownOfAnother(t *testing.T) {
 	takeDown(t, directory, "Day 1", time.Time{})
 	expectEmbargoes(t, directory, PackOptions{Name: "Day 2", Embargoes: []string{"*"}}, sourceFiles{"marker": "", "x": "B"}, "Day 2/marker Day 2/x")
 }
+
+// This is an expected failure: it passes only while the known issue of the README shows.
+func TestKnownIssueRenamedNewCutAfterAWithdrawalIsClear(t *testing.T) {
+	directory := initDirectory(t)
+	publishFiles(t, directory, PackOptions{Embargoes: []string{"Moth*"}}, sourceFiles{"Moth": "film", "x": "1"})
+	publishFiles(t, directory, PackOptions{}, sourceFiles{"x": "1"})
+	if report := expectEmbargoes(t, directory, PackOptions{}, sourceFiles{"Closing": "new cut", "x": "1"}, ""); len(report.Escapes) > 0 {
+		t.Errorf("actual escapes %v, expected none", report.Escapes)
+	}
+}
