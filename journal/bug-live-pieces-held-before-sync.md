@@ -9,3 +9,5 @@ The engine had synced pieces only for a pair that already had a write-off. That 
 Cost: one more sync in each hop of a piece, shared by the pieces that arrive together, and two directory syncs for each chunk. Those 24 simulated histories, whose syncs take time, missed 30.2% of their segments under faults before and 26.9% after; a change alters each history's course, so that shows only that there is no large loss. It was not timed on a quiet real disk.
 
 Test: `TestPieceIsHeldOnlyOnceItSurvivesALossOfPower`.
+
+In `live-faults` on real processes, with disks in memory, two runs side by side with 9608cf5 had the same share on time, at 160 CPU s/GB against 147. That includes every other change since.

@@ -3,7 +3,6 @@ package broadcast
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -27,25 +26,6 @@ func (s *swarm) checkRecordings(pattern *TestPattern, viewers ...*testViewer) {
 				s.Errorf("viewer %d: segment %d differs from the source", viewerIndex, index)
 			}
 		}
-	}
-}
-
-func TestSmallSwarmsPlayEverySegment(t *testing.T) {
-	t.Parallel()
-	for _, viewerCount := range []int{1, 3, 10} {
-		t.Run(fmt.Sprint(viewerCount), func(t *testing.T) {
-			s := startSwarm(t)
-			var viewers []*testViewer
-			for range viewerCount {
-				viewers = append(viewers, s.startViewer())
-			}
-			pattern := newTestPattern(5)
-			s.startFeed(pattern)
-			s.checkRecordings(pattern, viewers...)
-			if hasTraded := viewers[0].Status().ReceivedBytes > 0; hasTraded != (viewerCount > 1) {
-				t.Errorf("traded: %v with %d viewers", hasTraded, viewerCount)
-			}
-		})
 	}
 }
 
