@@ -2,8 +2,10 @@ package store
 
 import (
 	"errors"
+	"maps"
 	"math"
 	"path/filepath"
+	"slices"
 
 	"pollen/internal/protocol/manifest"
 )
@@ -70,30 +72,63 @@ func (m *migration) keepImportedFiles() error {
 			if !from.states[oldIndex].isFinalized() || !isImported(file) || hasSuccessor && m.getFile(index).mayEqual(from.getFile(oldIndex)) {
 				continue
 			}
-			if _, isTaken := paths[manifest.FoldPath(file.Path)]; !isTaken {
-				from.applyEvent(oldIndex, eventKeptAsEdit)
-			} else if err := m.renameImportedFile(from, oldIndex); err != nil {
+			_, isTaken := paths[manifest.FoldPath(file.Path)]
+			if err := m.releaseImportedFile(from, oldIndex, isTaken, hasSuccessor); err != nil {
 				return err
 			}
 		}
 	}
-	return nil
+	return m.renameWithdrawnImports(paths)
 }
 
-// renameImportedFile keeps a file as an edit. If there is space, it leaves from a partial copy, so that its pieces are reused.
-func (m *migration) renameImportedFile(from *source, oldIndex int) error {
+// releaseImportedFile gives a file an edited name if isPathTaken. For a successor it leaves from a
+// partial copy if there is space, so that its pieces are reused.
+func (m *migration) releaseImportedFile(from *source, oldIndex int, isPathTaken, hasSuccessor bool) (err error) {
 	if err := from.preparePartialDirectory(); err != nil {
 		return err
 	}
-	tablePath := from.table.Files[oldIndex].Path
-	copyPath, copyErr := from.makeRepairCopy(from.getFinalPath(oldIndex), oldIndex)
-	keepErr := m.keepEdit(tablePath, math.MaxInt)
-	if from.applyEvent(oldIndex, eventKeptAsEdit); copyErr != nil {
-		return m.occupants.addIfLocked(tablePath, keepErr)
+	tablePath, hasCopy := from.table.Files[oldIndex].Path, false
+	if hasSuccessor {
+		_, copyErr := from.makeRepairCopy(from.getFinalPath(oldIndex), oldIndex)
+		hasCopy = copyErr == nil
 	}
-	if keepErr != nil {
-		return errors.Join(m.occupants.addIfLocked(tablePath, keepErr), m.Remove(copyPath))
+	if isPathTaken {
+		err = m.keepEdit(tablePath, math.MaxInt)
+	}
+	if from.applyEvent(oldIndex, eventKeptAsEdit); err != nil || !hasCopy {
+		return errors.Join(m.occupants.addIfLocked(tablePath, err), ignoreNotExist(m.Remove(from.getCopyPath())))
 	}
 	from.states[oldIndex] = statePartial
-	return errors.Join(m.Rename(copyPath, from.getPartialPath(oldIndex)), m.SyncDirectory(from.partialDirectory))
+	return errors.Join(m.Rename(from.getCopyPath(), from.getPartialPath(oldIndex)), m.SyncDirectory(from.partialDirectory))
+}
+
+// renameWithdrawnImports gives an edited name to each imported file that an earlier correction has
+// left at one of paths, unless the new version has its contents there.
+func (m *migration) renameWithdrawnImports(paths map[string]string) error {
+	imported := m.readImportedDigests()
+	if len(imported) == 0 {
+		return nil
+	}
+	for _, from := range m.sources {
+		for oldIndex, state := range from.states {
+			if state.isFinalized() {
+				delete(paths, manifest.FoldPath(from.table.Files[oldIndex].Path))
+			}
+		}
+	}
+	for _, tablePath := range slices.Sorted(maps.Values(paths)) {
+		if isFile, _ := m.isFileAt(tablePath); !isFile || m.occupants.isLocked(tablePath) {
+			continue
+		}
+		info, _ := m.Lstat(m.getOutputPath(tablePath))
+		digest, _ := m.computeDigest(m.getOutputPath(tablePath), info.Size) // After an error the load names the conflict.
+		index, isListed := m.findFile(tablePath)
+		if !slices.Contains(imported, digest) || isListed && m.table.Files[index].Digest == digest {
+			continue
+		}
+		if err := m.occupants.addIfLocked(tablePath, m.keepEdit(tablePath, math.MaxInt)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -41,6 +41,23 @@ func TestCorrectionKeepsAnImportedFile(t *testing.T) {
 	}
 }
 
+func TestImportedFileSuppliesItsSuccessorAndLaterYieldsItsPath(t *testing.T) {
+	original := publishDefaultPack(t)
+	own := original.files["z.mp4"]
+	files := changeFile(changeFile(original.files, "z.mp4", nil), "zz.mp4", slices.Concat(own[:5000], []byte("edit"), own[5004:]))
+	renamed := publishPack(t, files, manifest.BuildOptions{Previous: original.Source})
+	m := newMember(t, disktest.New(), original)
+	m.reopenStore()
+	m.saveFile("z.mp4", own)
+	m.completeDownload()
+	m.switchVersion(renamed)
+	m.expectFetchedCount(renamed.header.TablePieceCount() + 1)
+	m.expectOutput(changeFile(files, "z.mp4", own))
+	m.switchVersion(renamed.publishChange(t, "z.mp4", []byte("new cut")))
+	m.completeDownload()
+	m.expectOutput(changeFile(m.source.files, "z (edited).mp4", own))
+}
+
 // fixedTimesDisk has the timestamps of exFAT after a program has restored the modification time.
 type fixedTimesDisk struct{ disk.FS }
 
