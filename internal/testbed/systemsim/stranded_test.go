@@ -7,18 +7,44 @@ import (
 	"pollen/internal/testbed/simnet"
 )
 
-// All members lose their disks after they have traded, so no two of them can trade again.
-func TestStrandedMembersThatHaveTradedFinishByTheDeadline(t *testing.T) {
-	const memberCount, wipeTime, downtime, lifetime = 6, 18 * time.Second, time.Second, 200 * time.Second
+const strandedLifetime, wipeDowntime = 200 * time.Second, time.Second
+
+// buildWipePlan returns a plan in which all members lose their disks at wipeTime, so that no two of them can trade again.
+func buildWipePlan(memberCount int, wipeTime time.Duration) Plan {
 	plan := Plan{
-		Seed: 1, PackSize: 2 << 20, PieceSize: 1 << 14, FileCount: 1, Budget: 200e3, PackLifetime: lifetime,
+		Seed: 1, PackSize: 2 << 20, PieceSize: 1 << 14, FileCount: 1, Budget: 200e3, PackLifetime: strandedLifetime,
 		Origins: make([]MachinePlan, 1), Coordinators: make([]MachinePlan, 1),
 	}
 	for number := 1; number <= memberCount; number++ {
 		plan.Members = append(plan.Members, MachinePlan{Link: simnet.Link{UplinkBytesPerSecond: 80e3}})
-		plan.Faults = append(plan.Faults, Fault{Kind: Wipe, Machine: formatName(memberRole, number), Start: wipeTime, Duration: downtime})
+		plan.Faults = append(plan.Faults, Fault{Kind: Wipe, Machine: formatName(memberRole, number), Start: wipeTime, Duration: wipeDowntime})
 	}
-	if actual := wipeTime + crashWindow + downtime + checkHistory(t, plan).RecoveryTime; actual > lifetime {
-		t.Errorf("the last member finished at %v, expected by %v", actual, lifetime)
+	return plan
+}
+
+// measureLastCompletion returns at most crashWindow more than the time at which the last member finishes.
+func measureLastCompletion(t *testing.T, wipeTime time.Duration) time.Duration {
+	return wipeTime + crashWindow + wipeDowntime + checkHistory(t, buildWipePlan(6, wipeTime)).RecoveryTime
+}
+
+func TestStrandedMembersThatHaveTradedFinishByTheDeadline(t *testing.T) {
+	if actual := measureLastCompletion(t, 18*time.Second); actual > strandedLifetime {
+		t.Errorf("the last member finished at %v, expected by %v", actual, strandedLifetime)
+	}
+}
+
+// No delivery has been reported after 3 s, so the origin cannot tell these members from free riders.
+func TestKnownIssueMembersStrandedBeforeTheyHaveGivenMissTheDeadline(t *testing.T) {
+	if actual := measureLastCompletion(t, 3*time.Second); actual <= strandedLifetime+crashWindow {
+		t.Errorf("the last member finished at %v, expected the known delay beyond %v; remove this issue from the README", actual, strandedLifetime)
+	}
+}
+
+func TestKnownIssueViewersThatHaveAllLostTheirLedgersCannotPlay(t *testing.T) {
+	plan := buildWipePlan(8, 20*time.Second)
+	plan.PackSize, plan.Budget = 1<<16, 100e3
+	plan.Stream = &StreamPlan{Rates: []int64{20e3}, ChunkDuration: 2 * time.Second, Deadline: 8 * time.Second}
+	if actual := checkHistory(t, plan).Playback; actual.ResumeTime < resumeTimeout/2 {
+		t.Errorf("actual %+v, expected the known lack of steady playback; remove this issue from the README", actual)
 	}
 }
