@@ -8,7 +8,9 @@
 - **Fix.** The ledger contains its own file ID, and the machine keeps a marker of its last change outside the disk. A marker that is ahead
   proves a rollback or a wipe. A copy without a marker counts as a loss. A loss that is found at the start is in the first write of the
   file: before, a crash between the creation of a missing ledger and its next sync removed the evidence.
-- **Cost.** One rename in the volatile directory for each sync that changes the ledger. A member that moves its state to another computer
+- **Failed attempt.** The first markers were in `/dev/shm` itself. On an overloaded machine with 11,000 files there, each start listed them all
+  while syncs waited for the directory's lock, and `check-crashes` completed 33% beside 93% without markers. They now have their own directories.
+- **Cost.** Two renames in the volatile directory for each sync that changes the ledger. A member that moves its state to another computer
   no longer trades with others that have recorded a loss. The file has version 5.
 - **Tests.** `TestMachineShowsALossWithoutAnotherNode`, `TestMarkerShowsASnapshotThatKeepsTheFileID`,
   `TestLossOfTheFileSurvivesACrashAtTheStart`, `TestRestoredLedgerIsDetectedWithoutACoordinator`. The histories no longer excuse a

@@ -11,10 +11,9 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
-const (
-	markerPrefix = "pollen-ledger-"
-	markerFormat = markerPrefix + "%x-%x-%x-%x"
-)
+// Each of a marker's two keys has a directory with a copy of it. In the volatile directory itself, every
+// sync would wait for that directory's lock, which all programs of the machine share.
+const markerDirectoryFormat, markerFormat = "pollen-ledger-%x/", "%x-%x-%x-%x"
 
 // marker is the name of a host marker, which follows each change of a member's ledger.
 type marker struct {
@@ -39,18 +38,40 @@ func deriveKey(text string) uint64 {
 
 // witness keeps the marker of one ledger. Ledger.syncMutex guards it.
 type witness struct {
-	machine     host.Host
-	isExpected  bool // the member has had a ledger at this path
-	foundLoss   bool
-	own, stored marker // stored is the one that the machine has for own.locationKey, or the zero value
+	machine    host.Host
+	isExpected bool // the member has had a ledger at this path
+	foundLoss  bool
+	own        marker
+	stored     map[string]marker // by directory: the one that own replaces, or the zero value
 }
 
 // recordChange precedes the return of Sync, so no block is sent for a swap that the marker lacks.
 func (w *witness) recordChange(lastChange wire.LedgerPosition) {
-	if w.own.lastChange = lastChange; w.own != w.stored {
-		w.machine.ReplaceMarker(w.stored.getName(), w.own.getName())
-		w.stored = w.own
+	w.own.lastChange = lastChange
+	for directory, stored := range w.stored {
+		if stored != w.own {
+			w.machine.ReplaceMarker(directory+stored.getName(), directory+w.own.getName())
+			w.stored[directory] = w.own
+		}
 	}
+}
+
+// loadMarkers returns the markers that share a key with w.own.
+func (w *witness) loadMarkers() (markers []marker) {
+	w.stored = map[string]marker{}
+	for _, key := range [...]uint64{w.own.ledgerKey, w.own.locationKey} {
+		directory := fmt.Sprintf(markerDirectoryFormat, key)
+		w.stored[directory] = marker{}
+		for _, name := range w.machine.ListMarkers(directory) {
+			if found, err := parseMarker(name); err == nil {
+				markers = append(markers, found)
+				if found.locationKey == w.own.locationKey {
+					w.stored[directory] = found
+				}
+			}
+		}
+	}
+	return markers
 }
 
 // OpenMember is Open for the ledger of a member, which owner identifies. It records a loss, and returns
@@ -79,15 +100,8 @@ func (l *Ledger) checkLocalEvidence(isMissing bool) {
 	}
 	w.own.ledgerKey = deriveKey(string(l.header.tagKey[:]))
 	lossCount, hasMarker := l.header.history.LossCount, false
-	for _, name := range w.machine.ListMarkers(markerPrefix) {
-		found, err := parseMarker(name)
-		if err != nil || found.ledgerKey != w.own.ledgerKey && found.locationKey != w.own.locationKey {
-			continue
-		}
+	for _, found := range w.loadMarkers() {
 		hasMarker = hasMarker || found.ledgerKey == w.own.ledgerKey
-		if found.locationKey == w.own.locationKey {
-			w.stored = found
-		}
 		l.CheckPosition(found.lastChange)
 	}
 	if l.header.history.LossCount == lossCount && (isMissing && w.isExpected || !hasMarker && l.isCopy()) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"pollen/internal/platform/disk"
@@ -125,5 +126,18 @@ func TestVersion4FileOpensWithoutALoss(t *testing.T) {
 	}
 	if actual := openLedger(t, disk.OS{}, d.path).Get(1); string(actual) != "record" {
 		t.Errorf("actual record %q, expected %q", actual, "record")
+	}
+}
+
+func TestSyncLeavesTheSharedVolatileDirectoryUnchanged(t *testing.T) {
+	machine := host.Host{FileSystem: disktest.New(), VolatileFileSystem: disktest.New()}
+	ledger, _, err := OpenMember(machine, "/ledger", "member 1", false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	expected := slices.Sorted(slices.Values(machine.ListMarkers("")))
+	syncRecord(t, ledger)
+	if actual := slices.Sorted(slices.Values(machine.ListMarkers(""))); !slices.Equal(actual, expected) {
+		t.Errorf("actual entries %q, expected %q", actual, expected)
 	}
 }
