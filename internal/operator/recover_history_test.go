@@ -51,7 +51,9 @@ type operatorHistory struct {
 	// hasRolledBack is set once a copy has signed without skipping numbers, as a disk image does. No node can then tell
 	// which of two catalogs is the later one, so the stricter value holds.
 	hasRolledBack bool
-	restoreCount  int
+	// isOrderUnknown is hasRolledBack until the next restore with a recovery, whose catalogs follow all earlier ones.
+	isOrderUnknown bool
+	restoreCount   int
 
 	mutex      sync.Mutex // for concurrent commands
 	clock      time.Time
@@ -157,9 +159,10 @@ func (h *operatorHistory) restoreBackup() {
 	h.deliverCatalogFile()
 	if h.random.IntN(5) > 0 {
 		h.recoverDirectory()
+		h.isOrderUnknown = false
 	} else if h.runCommand(func(directory *Directory) ([]directive, error) { return nil, directory.ConfirmMove() }) == nil {
 		h.t.Log("the copy signs as if it were the original")
-		h.hasRolledBack = true
+		h.hasRolledBack, h.isOrderUnknown = true, true
 	}
 }
 
@@ -231,7 +234,7 @@ func (h *operatorHistory) checkServers() {
 		if !known.isKept(current) {
 			h.t.Fatalf("the servers have loosened directive %d on %s", index, subject)
 		}
-		if known.isExact != nil && !known.isUnsigned && known.restoreCount == h.restoreCount && !h.hasRolledBack && !known.isExact(current) {
+		if known.isExact != nil && !known.isUnsigned && known.restoreCount == h.restoreCount && !h.isOrderUnknown && !known.isExact(current) {
 			h.t.Fatalf("the servers have undone directive %d on %s, which followed the last restore", index, subject)
 		}
 	}

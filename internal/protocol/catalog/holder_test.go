@@ -38,7 +38,7 @@ func TestSupersedesLosesNothing(t *testing.T) {
 
 func TestHolderKeepsOnlyNewerAndConflictingCatalogs(t *testing.T) {
 	authority := identitytest.NewAuthority(t)
-	holder := NewHolder(authority.PublicKey())
+	holder, expectedVersion := NewHolder(authority.PublicKey()), uint64(0)
 	for _, step := range []struct {
 		sequence, packVersion uint64
 		isKept                bool
@@ -61,6 +61,10 @@ func TestHolderKeepsOnlyNewerAndConflictingCatalogs(t *testing.T) {
 		}
 		if err != nil || isKept != step.isKept || isNotified != isKept || !slices.Equal(sequences, step.expectedSequences) {
 			t.Errorf("%+v: kept %t, notified %t, sequences %v, error %v", step, isKept, isNotified, sequences, err)
+		}
+		expectedVersion = max(expectedVersion, step.packVersion)
+		if actual := holder.Current().PackVersion(); actual != expectedVersion {
+			t.Errorf("%+v: actual current pack version %d, expected %d", step, actual, expectedVersion)
 		}
 	}
 	if isKept, err := holder.Accept(signCatalog(t, identitytest.NewAuthority(t), newCatalog(99, 9))); isKept || err == nil {
