@@ -206,12 +206,6 @@ func TestMembersFailOverFromAnOriginWithoutTheirPack(t *testing.T) {
 			second := s.backUpDirectory()
 			requireNoError(t, os.WriteFile(filepath.Join(second, operator.ConfigFileName), []byte(settings+"source_directory = 'pack'\n"), 0o644))
 			requireNoError(t, os.CopyFS(filepath.Join(second, "pack"), os.DirFS(s.sourceDirectory)))
-			requireNoError(t, s.StartServer(t.Context())) // It must confirm its lower share once.
-			confirmed, err := s.Start("confirmed", "origin", second, "--index", "1")
-			requireNoError(t, err)
-			s.waitForLog(confirmed, "serving the pack")
-			confirmed.Stop()
-			s.Server.Stop()
 			breakOrigin(s, filepath.Join(second, "pack"))
 
 			process, err := s.Start("second", "origin", second, "--index", "1")

@@ -10,6 +10,7 @@ import (
 
 	"pollen/internal/operator"
 	"pollen/internal/protocol/catalogsync"
+	"pollen/internal/protocol/identity"
 )
 
 // lockedDirectoryKey indexes the directory of openForSigning in its command's context.
@@ -69,9 +70,29 @@ func openForSigning(command *cobra.Command, path string) (*operator.Directory, e
 		if !isTotalLower && (!isRateLower || current.NewestVersion() != previous.NewestVersion()) {
 			return nil
 		}
-		return deliverLowerTotal(command, directory, replica)
+		if err := deliverLowerTotal(command, directory, replica); err != nil {
+			return err
+		}
+		confirmShares(directory, replica)
+		return nil
 	}
 	return directory, err
+}
+
+// confirmShares signs which origins have answered the delivery of replica.
+func confirmShares(directory *operator.Directory, replica *catalogsync.Replica) {
+	var addresses []string
+	for _, result := range replica.ListResults() {
+		if result.Server.Role == identity.RoleOrigin && result.Status != nil {
+			addresses = append(addresses, result.Server.Address)
+		}
+	}
+	if len(addresses) == 0 || len(directory.Catalog().ShareChanges) == 0 {
+		return
+	}
+	if err := directory.ConfirmShares(addresses); err != nil {
+		replica.Logger.Warn("an origin with a raised share must itself ask the others for their confirmation", "error", err)
+	}
 }
 
 // deliverLowerTotal sends the catalog to every server. The first origin cannot, if the total stops it.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -131,6 +132,37 @@ func TestSmallerCorrectionIsNotDeliveredBeforeItsFiles(t *testing.T) {
 	origin := startOriginInCopy(t, path)
 	if publish(999_000); origin.Catalog().PackVersion() != 1 {
 		t.Errorf("the origin has %s, expected version 1", origin.Catalog().Describe())
+	}
+}
+
+func TestAddedOriginAwaitsOnlyAnOriginThatMayUseItsFormerShare(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		isPublished, isRunning bool
+		expectedShare          float64
+	}{"no pack": {false, false, 0.5}, "confirmed": {true, true, 0.5}, "silent": {true, false, 0}} {
+		t.Run(name, func(t *testing.T) {
+			path, source := filepath.Join(t.TempDir(), "festival"), t.TempDir()
+			addresses, err := freeport.FindLoopbackAddresses(3)
+			requireNoError(t, err)
+			_, err = operator.Init(path, operator.InitOptions{Budget: "1MB/s", Coordinators: addresses[:1], Origins: addresses[1:2]})
+			requireNoError(t, err)
+			if test.isPublished {
+				requireNoError(t, os.WriteFile(filepath.Join(source, "film"), []byte("contents"), 0o644))
+				runCommand(t, exitSuccess, "publish", path, source, "--yes")
+			}
+			if test.isRunning {
+				startOriginInCopy(t, path)
+			}
+			settings := fmt.Sprintf("budget = '1MB/s'\ncoordinators = [%q]\norigins = [{address = %q, share = 0.5}, {address = %q, share = 0.5}]\n", addresses[0], addresses[1], addresses[2])
+			requireNoError(t, os.WriteFile(filepath.Join(path, operator.ConfigFileName), []byte(settings), 0o644))
+			runCommand(t, exitSuccess, "apply", path)
+			directory, err := operator.Open(path)
+			requireNoError(t, err)
+			if actual, awaited := directory.Catalog().FindUsableShare(addresses[2], nil); actual != test.expectedShare {
+				t.Errorf("actual share %v until %v confirm, expected %v", actual, awaited, test.expectedShare)
+			}
+		})
 	}
 }
 

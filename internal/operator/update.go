@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"reflect"
+	"slices"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/catalog"
@@ -15,6 +16,14 @@ import (
 // change does so too.
 func (d *Directory) Apply() error {
 	return d.updateCatalog(func(*catalog.Catalog) error { return nil })
+}
+
+// ConfirmShares signs that the origins at addresses have saved the current catalog, so that no other waits for them. It signs nothing if none does.
+func (d *Directory) ConfirmShares(addresses []string) error {
+	return d.updateCatalog(func(next *catalog.Catalog) error {
+		next.ConfirmShareChanges(func(address string) bool { return slices.Contains(addresses, address) })
+		return nil
+	})
 }
 
 // CheckApplied returns an error if pollen.toml has settings that are not in the
@@ -99,6 +108,9 @@ func (d *Directory) signCatalog(authority *identity.Authority, next catalog.Cata
 	}
 	next.Sequence = max(next.Sequence+1, d.MinSequence)
 	next.RecordShareChange(d.Catalog())
+	if d.AreServersSilent && d.Catalog().NewestVersion() == 0 { // No origin runs, or has a piece to send at its former share.
+		next.ConfirmShareChanges(func(string) bool { return true })
+	}
 	next.RecordChanges(d.Catalog())
 	return catalog.Sign(authority, next)
 }

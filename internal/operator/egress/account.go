@@ -90,6 +90,7 @@ type Status struct {
 // Account limits one process to its part of the total.
 type Account struct {
 	config   Config
+	address  atomic.Pointer[string] // replaces config.Address
 	status   atomic.Pointer[Status]
 	changed  wait.Broadcast
 	leaseDue wait.Signal
@@ -114,6 +115,7 @@ type Account struct {
 // Open continues the account in config.StateDirectory. The caller must call Run and then Close.
 func Open(ctx context.Context, config Config) *Account {
 	a := &Account{config: config, leaseDue: wait.NewSignal(), releaseCredit: newReleaseCredit()}
+	a.address.Store(&config.Address)
 	a.state, a.isNew, a.loadError = loadState(config.Host, config.StateDirectory)
 	a.isNew = a.isNew || a.state.IsUnused
 	current := config.Catalogs.Current()
@@ -146,8 +148,18 @@ func getTotalID(current *catalog.Catalog) string {
 	return cmp.Or(current.EgressAccount, legacyID)
 }
 
+func (a *Account) getAddress() string { return *a.address.Load() }
+
+// SetAddress replaces Config.Address after the operator has renamed this server.
+func (a *Account) SetAddress(address string) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.address.Store(&address)
+	a.reserveLocked()
+}
+
 func (a *Account) isFirstOrigin() bool {
-	return a.config.Identity.Role() == identity.RoleOrigin && a.config.Address == a.config.Catalogs.Current().Origins[0].Address
+	return a.config.Identity.Role() == identity.RoleOrigin && a.getAddress() == a.config.Catalogs.Current().Origins[0].Address
 }
 
 // Status returns a snapshot. It does not wait for the disk.

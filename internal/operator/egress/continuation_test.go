@@ -150,3 +150,17 @@ func TestStoppedFirstOriginRecallsAnUnusedLease(t *testing.T) {
 		t.Errorf("actual %+v and %+v, expected a remaining lease up to %d", actual, second.Status(), expected)
 	}
 }
+
+func TestReleaseOfASpentLeaseConfirmsTheCatalog(t *testing.T) {
+	f := newFixture(t)
+	servers := f.startServers()
+	first, second := servers[0], servers[1]
+	f.checkError(f.exchangeLease(first, second))
+	if actual := first.verifyRelease(second.buildRelease(second.state)).OriginAddress; actual != "" {
+		t.Errorf("actual address %q while the lease lasts, expected none", actual)
+	}
+	second.config.Limiter.ChargeBytes(int(second.state.Held.Ceiling - second.countSentLocked() - minUsableBytes/2))
+	if actual, expected := first.verifyRelease(second.buildRelease(second.state)).OriginAddress, second.config.Address; actual != expected {
+		t.Errorf("actual address %q, expected %q", actual, expected)
+	}
+}

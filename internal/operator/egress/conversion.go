@@ -16,7 +16,7 @@ func (a *Account) convertState(current *catalog.Catalog) {
 		a.state.ID = drawID()
 	case !a.isFirstOrigin():
 		if a.state.ID = drawID(); isFormat1 {
-			a.state.ConvertedAddress = a.config.Address
+			a.state.ConvertedAddress = a.getAddress()
 		}
 	case !isFormat1:
 	case findMarker(a.config.Host, a.deriveMarkerKey()) != marker{}:

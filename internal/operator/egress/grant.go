@@ -46,7 +46,7 @@ func (a *Account) grantLease(request *wire.LeaseRequest) (*wire.LeaseResponse, e
 	current := a.followCatalogLocked()
 	previous := a.state.Granted[request.Account]
 	switch {
-	case !a.isFirstOrigin() || request.Total != a.state.ID || request.Total != getTotalID(current):
+	case !a.isFirstOrigin() || request.Account == a.state.ID || request.Total != a.state.ID || request.Total != getTotalID(current):
 		return &wire.LeaseResponse{HasOtherTotal: true}, nil
 	case request.GrantedSequence > previous.Sequence:
 		a.resetLocked(newState(fmt.Errorf("the stored count of %d bytes was older than another server's lease", a.state.Count)))
@@ -74,11 +74,11 @@ func (a *Account) grantLease(request *wire.LeaseRequest) (*wire.LeaseResponse, e
 }
 
 // RecordOtherCount takes the count that the server with the account id has reported. While no total is signed,
-// the first origin keeps it, so that a first total includes a server that is off by then.
+// every origin keeps it, because any may be the first when a total is signed, which must include a server that is off by then.
 func (a *Account) RecordOtherCount(id string, sentBytes int64) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.config.Catalogs.Current().EgressLimit == 0 && a.isFirstOrigin() && id != "" && id != a.state.ID {
+	if a.config.Catalogs.Current().EgressLimit == 0 && id != "" && id != a.state.ID {
 		a.raiseOtherCountLocked(id, sentBytes)
 	}
 }

@@ -108,8 +108,8 @@ func (a *Account) returnLease() {
 func (a *Account) computeFraction(current *catalog.Catalog) float64 {
 	switch {
 	case a.config.Identity.Role() == identity.RoleOrigin:
-		return originFraction * catalog.FindShare(current.Origins, a.config.Address)
-	case slices.Contains(current.Coordinators, a.config.Address):
+		return originFraction * catalog.FindShare(current.Origins, a.getAddress())
+	case slices.Contains(current.Coordinators, a.getAddress()):
 		return coordinatorFraction
 	default:
 		return 0

@@ -83,8 +83,8 @@ func (a *Account) buildRelease(numbered state) []byte {
 	current := a.followCatalogLocked()
 	stated := release{LeaseRequest: *a.describeLeaseLocked(current, 0), CatalogSequence: current.Sequence}
 	stated.Sequence, stated.GrantedSequence = numbered.RequestSequence, numbered.Held.Sequence
-	if a.config.Identity.Role() == identity.RoleOrigin && a.state.Held.Ceiling == 0 { // It sends nothing, whatever its limiter's rate.
-		stated.OriginAddress = a.config.Address
+	if a.config.Identity.Role() == identity.RoleOrigin && stated.Ceiling-stated.SentBytes < minUsableBytes { // It sends nothing, whatever its limiter's rate.
+		stated.OriginAddress = a.getAddress()
 	}
 	payload, err := cbor.Marshal(stated)
 	if err != nil || a.state.ID != numbered.ID || a.storeLocked() != nil {
@@ -197,7 +197,7 @@ func (a *Account) applyRelease(stated *release) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	totalID, previous := getTotalID(a.followCatalogLocked()), a.state.Granted[stated.Account]
-	if !a.isFirstOrigin() || stated.Total != a.state.ID || stated.Total != totalID ||
+	if !a.isFirstOrigin() || stated.Account == a.state.ID || stated.Total != a.state.ID || stated.Total != totalID ||
 		stated.Sequence < previous.Sequence || stated.GrantedSequence > previous.Sequence {
 		return false
 	}

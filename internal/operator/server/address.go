@@ -2,10 +2,12 @@ package server
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"pollen/internal/operator"
 	"pollen/internal/platform/disk"
@@ -39,12 +41,12 @@ func (p *Process) loadAddress(stateDirectory string) addressRecord {
 }
 
 // storeAddress is called once served listens, so that a start with a wrong index that fails leaves no record.
-func (p *Process) storeAddress(served *role) {
-	if stored := p.loadAddress(served.stateDirectory); stored.Address == served.address && stored.Index == served.index {
+func (p *Process) storeAddress(served *role, address string) {
+	if stored := p.loadAddress(served.stateDirectory); stored.Address == address && stored.Index == served.index {
 		return
 	}
 	var err error
-	record := addressRecord{Address: served.address, Index: served.index}
+	record := addressRecord{Address: address, Index: served.index}
 	if _, hasFileIDs := p.config.Host.FS().(disk.OS); hasFileIDs {
 		record.DirectoryID, err = disk.ReadFileID(served.stateDirectory)
 	}
@@ -119,15 +121,23 @@ func (p *Process) listSilentAddresses(kind identity.Role) (addresses []string) {
 	return addresses
 }
 
-// checkOwnEntry returns errWrongEntry if this process has answered its own poll of another origin. It records that address for the next start.
-func (p *Process) checkOwnEntry() error {
-	for _, result := range p.replica.ListResults() {
-		if result.Server.Role == identity.RoleOrigin && result.Status != nil && result.Status.ProcessID == p.id {
-			corrected := *p.roles[0]
-			corrected.address = result.Server.Address
-			p.storeAddress(&corrected)
-			return fmt.Errorf("%w, %s, but answers at %s; start it again, and it takes that entry", errWrongEntry, p.roles[0].address, corrected.address)
-		}
+// checkOwnEntry returns errWrongEntry if this process has answered its own poll of another origin, and its own entry
+// belongs to another process or to none. It records the other address for the next start.
+func (p *Process) checkOwnEntry(ctx context.Context) error {
+	results := p.replica.ListResults()
+	index := slices.IndexFunc(results, func(result catalogsync.Result) bool {
+		return result.Server.Role == identity.RoleOrigin && result.Status != nil && result.Status.ProcessID == p.id
+	})
+	if index < 0 || time.Since(p.lastEntryCheck) < confirmationTimeout {
+		return nil
 	}
-	return nil
+	p.lastEntryCheck = time.Now()
+	own, other := p.roles[0].getAddress(), results[index].Server.Address
+	status, err := p.offerCatalog(ctx, confirmationTimeout, own, p.config.Directory.Catalogs.List()[0])
+	isElsewhere := status != nil && status.ProcessID != p.id || isRefused(err) && p.origin.Load() != nil
+	if !isElsewhere { // One machine may have several names.
+		return nil
+	}
+	p.storeAddress(p.roles[0], other)
+	return fmt.Errorf("%w, %s, but answers at %s; start it again, and it takes that entry", errWrongEntry, own, other)
 }

@@ -23,7 +23,13 @@ const (
 // assistCounts has the highest wire.ServerStatus.AssistBytes of each other origin, by address.
 type assistCounts struct {
 	mutex      sync.Mutex
-	byteCounts map[string]int64
+	byteCounts map[string]int64 // replaced, never modified
+}
+
+func (c *assistCounts) getByteCounts() map[string]int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.byteCounts
 }
 
 func (p *Process) getAssistCountsPath() string {
@@ -33,7 +39,7 @@ func (p *Process) getAssistCountsPath() string {
 // followOtherServers records what the other servers report, until ctx is done or checkOwnEntry fails.
 func (p *Process) followOtherServers(ctx context.Context) (err error) {
 	for err == nil && wait.Sleep(ctx, countInterval) {
-		if err = p.checkOwnEntry(); err == nil {
+		if err = p.checkOwnEntry(ctx); err == nil {
 			p.recordPolledCounts()
 		}
 	}
@@ -48,18 +54,30 @@ func (p *Process) recordPolledCounts() {
 
 // recordCounts keeps what another server has spent of the total and of the assist limit. status may be nil.
 func (p *Process) recordCounts(server catalogsync.Server, status *wire.ServerStatus) {
-	if status == nil {
+	if status == nil || status.ProcessID == p.id {
 		return
 	}
 	p.account.RecordOtherCount(status.Account, status.SentBytes)
 	counts := &p.assistCounts
 	counts.mutex.Lock()
 	defer counts.mutex.Unlock()
-	if server.Role != identity.RoleOrigin || status.AssistBytes <= counts.byteCounts[server.Address] {
+	if server.Role != identity.RoleOrigin {
 		return
 	}
-	counts.byteCounts = maps.Collect(maps.All(counts.byteCounts)) // It may be nil.
-	counts.byteCounts[server.Address] = status.AssistBytes
+	byteCounts := maps.Collect(maps.All(counts.byteCounts)) // It may be nil.
+	raiseCount := func(address string, byteCount int64) {
+		if address != p.roles[0].getAddress() && byteCount > byteCounts[address] {
+			byteCounts[address] = byteCount
+		}
+	}
+	raiseCount(server.Address, status.AssistBytes)
+	for address, byteCount := range status.OtherAssistBytes {
+		raiseCount(address, byteCount)
+	}
+	if maps.Equal(byteCounts, counts.byteCounts) {
+		return
+	}
+	counts.byteCounts = byteCounts
 	if err := storeRecord(p.config.Host.FS(), p.getAssistCountsPath(), counts.byteCounts); err != nil {
 		p.config.Logger.Warn("after a restart this origin must learn the others' assist again", "error", err)
 	}
@@ -74,10 +92,8 @@ func (p *Process) computeAssistExcess(current *catalog.Catalog) (excessBytes int
 	for _, listed := range current.Origins {
 		shareSum += listed.Share
 	}
-	p.assistCounts.mutex.Lock()
-	defer p.assistCounts.mutex.Unlock()
-	for address, byteCount := range p.assistCounts.byteCounts {
-		if address != p.roles[0].address {
+	for address, byteCount := range p.assistCounts.getByteCounts() {
+		if address != p.roles[0].getAddress() {
 			excessBytes += max(byteCount-int64(float64(current.AssistLimit)*catalog.FindShare(current.Origins, address)/shareSum), 0)
 		}
 	}

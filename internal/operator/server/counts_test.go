@@ -51,3 +51,33 @@ func TestAssistOfOtherOriginsBeyondTheirSharesIsKept(t *testing.T) {
 	second, _ = f.startOrigin(f.directory.Path, OriginConfig{Index: 1})
 	waittest.Until(t, "the origin has the rest of the limit", func() bool { return second.Status().Origin.AssistLimit == 1000 })
 }
+
+func TestFirstTotalIncludesARemovedFirstOrigin(t *testing.T) {
+	f := newFixture(t, 0.5, 0.5)
+	first, stopFirst := f.startOrigin(f.copyDirectory(), OriginConfig{})
+	first.AdoptEgressCount(2e7)
+	f.waitForRate(first, testBudget/2)
+	second, _ := f.startOrigin(f.directory.Path, OriginConfig{Index: 1})
+	waittest.Until(t, "the second origin has the other's count", func() bool { return second.Status().Others[1].SentBytes >= 2e7 })
+	second.recordPolledCounts()
+	stopFirst()
+	f.applyOrigins(newOrigin(f.second, 1))
+	f.directory.FirstOriginAccount = second.Status().Egress.Account
+	f.applyTotal(3e7)
+	waittest.Until(t, "the origin follows the total", func() bool { return second.Status().Egress.RemainingBytes <= 3e7 })
+	if actual := second.Status().Egress; actual.RemainingBytes > 1e7 || actual.StopCause != nil {
+		t.Errorf("actual %+v, expected at most 1e7 remaining bytes", actual)
+	}
+}
+
+func TestReplacementOriginLearnsTheAssistOfTheReplacedOne(t *testing.T) {
+	f := newFixture(t, 0.25, 0.75)
+	f.directory.Config.AssistLimit = config.Volume{Bytes: 8000}
+	f.checkError(f.directory.Apply())
+	first, _ := f.startOrigin(f.directory.Path, OriginConfig{})
+	first.recordCounts(catalogsync.Server{Role: identity.RoleOrigin, Address: f.second}, &wire.ServerStatus{AssistBytes: 5000})
+	f.applyOrigins(newOrigin(f.first, 0.25), newOrigin(buildAlias(f.second), 0.75))
+	f.waitForRate(first, testBudget/4)
+	replacement, _ := f.startOrigin(f.copyDirectory(), OriginConfig{Index: 1})
+	waittest.Until(t, "the replacement has the rest of its share of the limit", func() bool { return replacement.Status().Origin.AssistLimit == 1000 })
+}

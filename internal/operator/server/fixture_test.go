@@ -85,13 +85,17 @@ func (f *fixture) openProcess(path string, origin OriginConfig) (*Process, error
 func (f *fixture) startOrigin(path string, origin OriginConfig) (process *Process, stop func()) {
 	process, err := f.openProcess(path, origin)
 	f.checkError(err)
+	return process, f.runProcess(process)
+}
+
+func (f *fixture) runProcess(process *Process) (stop func()) {
 	stop = sync.OnceFunc(wait.StartTask(f.Context(), func(ctx context.Context) {
 		if err := process.Run(ctx, nil); err != nil {
 			f.Error(err)
 		}
 	}))
 	f.Cleanup(stop)
-	return process, stop
+	return stop
 }
 
 // waitForRate waits until process listens under the newest catalog with a limit of expected bytes per second.

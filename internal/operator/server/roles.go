@@ -42,13 +42,13 @@ func (p *Process) openOrigin(served *role) (*origin.Origin, error) {
 		p.config.Logger.Warn("packet loss will slow this origin's transfers", "error", err)
 	}
 	running, err := origin.New(origin.Config{
-		Directory: p.config.Directory, Address: served.address, ListenAddress: served.listenAddress, StateDirectory: served.stateDirectory,
+		Directory: p.config.Directory, Address: served.getAddress(), ListenAddress: served.listenAddress, StateDirectory: served.stateDirectory,
 		Budget: p.config.Origin.Budget, Limiter: p.limiter, Account: p.account, DescribeServer: p.describeServer,
 		FindUsableShare:     func(current *catalog.Catalog) float64 { share, _ := p.findUsableShare(current); return share },
 		ComputeAssistExcess: p.computeAssistExcess, IsResumed: p.isResumed, Host: p.config.Host, Logger: p.config.Logger,
 	})
 	if err == nil {
-		p.storeAddress(served)
+		p.storeAddress(served, served.getAddress())
 	}
 	p.origin.Store(running)
 	return running, err
@@ -68,14 +68,14 @@ func (p *Process) runCoordinator(ctx context.Context, served *role, observer coo
 		return fmt.Errorf("start the coordinator: %w", err)
 	}
 	defer endpoint.Close()
-	p.storeAddress(served)
+	p.storeAddress(served, served.getAddress())
 	defer p.startRefusingKeys(ctx, endpoint)()
 	if config.Origin == nil {
 		defer p.startPolling(ctx, endpoint)()
 	}
 	config.Logger.Info("coordinator listening", "address", endpoint.Address())
 	return coordinator.New(coordinator.Config{
-		Endpoint: endpoint, Address: served.address, OperatorKey: served.identity.OperatorKey(), Catalogs: config.Directory.Catalogs,
+		Endpoint: endpoint, Address: served.getAddress(), OperatorKey: served.identity.OperatorKey(), Catalogs: config.Directory.Catalogs,
 		RefreshCatalog: config.Directory.RefreshCatalog, DescribeServer: p.describeServer, StateDirectory: served.stateDirectory,
 		IsCutOff: p.replica.IsCutOff, Match: config.Coordinator.Match, Observer: observer, Host: config.Host, Logger: config.Logger,
 	}).Run(ctx)

@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"pollen/internal/coordinator"
 	"pollen/internal/operator"
@@ -71,11 +72,14 @@ type CoordinatorConfig struct {
 type role struct {
 	identity *identity.Identity
 	// address is the entry in the catalog, by which the role finds itself in every later one.
-	address, listenAddress string
-	index                  int
-	stateDirectory         string
-	lock                   io.Closer
+	address        atomic.Pointer[string]
+	listenAddress  string
+	index          int
+	stateDirectory string
+	lock           io.Closer
 }
+
+func (r *role) getAddress() string { return *r.address.Load() }
 
 // Process is one server. Its methods are safe for concurrent use.
 type Process struct {
@@ -88,15 +92,18 @@ type Process struct {
 	origin        atomic.Pointer[origin.Origin] // nil unless it listens
 	confirmations confirmations
 	assistCounts  assistCounts
+	renamed       wait.Signal // for maintainShare
 	// isResumed is set once the process has been stopped. Only Run uses it.
 	isResumed bool
+	// lastEntryCheck is owned by checkOwnEntry.
+	lastEntryCheck time.Time
 }
 
 // Open locks the state directories and brings the catalog up to date. The caller must
 // call Run, which releases everything when it returns.
 func Open(ctx context.Context, config Config) (*Process, error) {
 	directory := config.Directory
-	p := &Process{config: config, id: rand.Uint64(), limiter: budget.NewLimiter(coordinatorRate, config.Trace)}
+	p := &Process{config: config, id: rand.Uint64(), renamed: wait.NewSignal(), limiter: budget.NewLimiter(coordinatorRate, config.Trace)}
 	p.replica = &catalogsync.Replica{Catalogs: directory.Catalogs, Host: config.Host, Logger: config.Logger}
 	configured := directory.Catalog()
 	recordDirectories := directory.ListStateDirectories()
@@ -117,7 +124,7 @@ func Open(ctx context.Context, config Config) (*Process, error) {
 	first := p.roles[0]
 	p.limiter.ChargeBytes(p.replica.EstimateRoundBytes())
 	accountConfig := egress.Config{
-		Catalogs: directory.Catalogs, Limiter: p.limiter, Identity: first.identity, Address: first.address,
+		Catalogs: directory.Catalogs, Limiter: p.limiter, Identity: first.identity, Address: first.getAddress(),
 		StateDirectory: first.stateDirectory, PreparedDirectory: directory.IndexedStateDirectory(identity.RoleOrigin, 0), Host: config.Host,
 	}
 	if config.Origin != nil {
@@ -141,10 +148,12 @@ func (p *Process) addRole(configured *catalog.Catalog, kind identity.Role, index
 	} else if len(p.roles) > 0 {
 		added.stateDirectory = filepath.Join(added.stateDirectory, kind.String())
 	}
-	if added.address, err = p.selectAddress(configured, kind, index, added.stateDirectory); err != nil {
+	address, err := p.selectAddress(configured, kind, index, added.stateDirectory)
+	if err != nil {
 		return err
 	}
-	added.listenAddress = completeListenAddress(listenAddress, added.address)
+	added.address.Store(&address)
+	added.listenAddress = completeListenAddress(listenAddress, address)
 	if added.identity, err = directory.LoadIdentity(kind); err != nil {
 		return err
 	}
@@ -155,7 +164,7 @@ func (p *Process) addRole(configured *catalog.Catalog, kind identity.Role, index
 		return fmt.Errorf("lock the %v's state directory: %w", kind, err)
 	}
 	p.roles = append(p.roles, added)
-	p.replica.LocalServers = append(p.replica.LocalServers, catalogsync.Server{Role: kind, Address: added.address})
+	p.replica.LocalServers = append(p.replica.LocalServers, catalogsync.Server{Role: kind, Address: address})
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"pollen/internal/operator"
@@ -26,6 +28,8 @@ const (
 	confirmationTimeout      = 20 * time.Second
 	shortConfirmationTimeout = 2 * time.Second
 	minConfirmationDelay     = 250 * time.Millisecond
+	// announcementShare is the fraction of this origin's budget that announceShare may use.
+	announcementShare = 0.005
 	// An origin without a share admits no write, so its exchanges are charged at these estimates.
 	dialBytes     = 256
 	exchangeBytes = 3 << 10
@@ -52,7 +56,7 @@ func (p *Process) getConfirmationsPath() string {
 func (p *Process) findUsableShare(current *catalog.Catalog) (share float64, awaited []string) {
 	p.confirmations.mutex.Lock()
 	defer p.confirmations.mutex.Unlock()
-	return current.FindUsableShare(p.roles[0].address, p.confirmations.sequences)
+	return current.FindUsableShare(p.roles[0].getAddress(), p.confirmations.sequences)
 }
 
 // checkShare returns why the origin of the process may send nothing, or nil.
@@ -64,7 +68,7 @@ func (p *Process) checkShare() error {
 	case share > 0:
 		return nil
 	case len(awaited) == 0:
-		return fmt.Errorf("%w, because %s no longer lists %s; if its address has changed, restart it", errNoShare, operator.ConfigFileName, p.roles[0].address)
+		return fmt.Errorf("%w, because %s no longer lists %s; if its address has changed, restart it", errNoShare, operator.ConfigFileName, p.roles[0].getAddress())
 	default:
 		return fmt.Errorf("%w until origin %s confirms its lower share; start that origin or, if it is off for good, delete its section",
 			errNoShare, strings.Join(awaited, " and "))
@@ -89,19 +93,22 @@ func (p *Process) maintainShare(ctx context.Context) {
 				}
 				return wait.Failed
 			})
+			p.announceShare(ctx, current)
 		})
 		select {
 		case <-ctx.Done():
 		case <-changed:
+		case <-p.renamed:
 		}
 		stop()
 	}
 }
 
 // requestConfirmations offers the catalog to each awaited origin. One that the operator has removed is taken to be off if it does not answer.
+// An origin without any share also takes one to be off that refuses the connection: see announceShare.
 func (p *Process) requestConfirmations(ctx context.Context, timeout time.Duration) {
 	offered := p.config.Directory.Catalogs.List()[0]
-	_, awaited := p.findUsableShare(offered)
+	share, awaited := p.findUsableShare(offered)
 	if p.account.Status().StopCause != nil {
 		return
 	}
@@ -112,7 +119,7 @@ func (p *Process) requestConfirmations(ctx context.Context, timeout time.Duratio
 			if isRemoved {
 				timeout = shortConfirmationTimeout
 			}
-			if err := p.offerCatalog(ctx, timeout, address, offered); err == nil || isRemoved && ctx.Err() == nil {
+			if _, err := p.offerCatalog(ctx, timeout, address, offered); err == nil || isRemoved && ctx.Err() == nil || share == 0 && isRefused(err) {
 				p.recordConfirmation(address, offered.Sequence)
 			} else {
 				p.config.Logger.Debug("no confirmation of a lower share", "error", err)
@@ -122,12 +129,41 @@ func (p *Process) requestConfirmations(ctx context.Context, timeout time.Duratio
 	exchanges.Wait()
 }
 
-func (p *Process) offerCatalog(ctx context.Context, timeout time.Duration, address string, offered *catalog.Catalog) error {
+// announceShare offers current to each listed origin that was lowered for this added one, until that answers. One that was
+// taken to be off may start from a catalog that does not list this origin, and would use its former share until the next poll.
+func (p *Process) announceShare(ctx context.Context, current *catalog.Catalog) {
+	share, lowered := current.FindUsableShare(p.roles[0].getAddress(), nil)
+	if share > 0 {
+		return
+	}
+	seconds := float64(len(lowered)*dialBytes) / (announcementShare * max(float64(current.Budget)*catalog.FindShare(current.Origins, p.roles[0].getAddress()), 1))
+	interval := max(minConfirmationDelay, time.Duration(seconds*float64(time.Second)))
+	var exchanges sync.WaitGroup
+	for _, address := range lowered {
+		exchanges.Go(func() {
+			for catalog.FindShare(current.Origins, address) > 0 && wait.Sleep(ctx, interval) {
+				if p.findStopCause() != nil {
+					continue
+				}
+				if status, _ := p.offerCatalog(ctx, confirmationTimeout, address, p.config.Directory.Catalogs.List()[0]); status != nil {
+					return
+				}
+			}
+		})
+	}
+	exchanges.Wait()
+}
+
+// isRefused reports whether err shows that no process has the port. A stopped server keeps its ports.
+func isRefused(err error) bool { return errors.Is(err, syscall.ECONNREFUSED) }
+
+// offerCatalog returns the status of the origin at address, if that has stated one, and an error unless it has saved offered.
+func (p *Process) offerCatalog(ctx context.Context, timeout time.Duration, address string, offered *catalog.Catalog) (*wire.ServerStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	endpoint, err := transport.Listen(transport.Config{Identity: p.roles[0].identity, Host: p.config.Host})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer endpoint.Close()
 	endpoint.SetRevokedKeys(p.config.Directory.Catalog().RevokedKeys)
@@ -138,14 +174,14 @@ func (p *Process) offerCatalog(ctx context.Context, timeout time.Duration, addre
 			return catalogsync.AcceptDocument(p.config.Directory.Catalogs, document)
 		})
 	if err != nil {
-		return err
+		return nil, cmp.Or(ctx.Err(), err) // A dial reports its first error, also if another address has timed out.
 	}
 	p.limiter.ChargeBytes(exchangeBytes + len(offered.Signed()))
 	p.recordCounts(server, status.Server)
 	if status.Server != nil && status.Server.IsCatalogUnsaved {
-		return fmt.Errorf("origin %s cannot save the catalog", address)
+		return status.Server, fmt.Errorf("origin %s cannot save the catalog", address)
 	}
-	return nil
+	return status.Server, nil
 }
 
 func (p *Process) recordConfirmation(address string, sequence uint64) {

@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"strings"
 	"testing"
 	"time"
 
 	"pollen/internal/operator"
 	"pollen/internal/operator/config"
+	"pollen/internal/platform/wait"
 	"pollen/internal/platform/wait/waittest"
+	"pollen/internal/transport"
 )
 
 func TestOriginKeepsItsEntryWhenAnotherIsListedAbove(t *testing.T) {
@@ -60,12 +63,96 @@ func TestAddedOriginSendsNothingUntilTheLoweredOneConfirms(t *testing.T) {
 	f := newFixture(t, 1)
 	outdated := f.copyDirectory()
 	f.applyOrigins(newOrigin(f.first, 0.25), newOrigin(f.second, 0.75))
-	second, _ := f.startOrigin(f.directory.Path, OriginConfig{Index: 1})
+	listener, udp, err := transport.SystemNetwork{}.Listen(f.first) // It never answers, like an origin that is paused or cut off.
+	f.checkError(err)
+	second, err := f.openProcess(f.directory.Path, OriginConfig{Index: 1})
+	f.checkError(err)
 	if err := second.CheckReady(); !errors.Is(err, errNoShare) || !strings.Contains(err.Error(), f.first) {
 		t.Errorf("actual %v, expected to wait for %s", err, f.first)
 	}
-	f.startOrigin(outdated, OriginConfig{})
+	f.checkError(errors.Join(listener.Close(), udp.Close()))
+	first, _ := f.startOrigin(outdated, OriginConfig{})
+	waittest.Until(t, "the first origin listens", func() bool { return first.Status().Origin.Rate == testBudget })
+	f.runProcess(second)
 	f.waitForRate(second, 3*testBudget/4)
+	f.waitForRate(first, testBudget/4)
+}
+
+func TestAddedOriginServesWhileTheLoweredOneIsNotRunning(t *testing.T) {
+	f := newFixture(t, 1)
+	outdated := f.copyDirectory()
+	f.applyOrigins(newOrigin(f.first, 0.25), newOrigin(f.second, 0.75))
+	second, _ := f.startOrigin(f.directory.Path, OriginConfig{Index: 1})
+	f.waitForRate(second, 3*testBudget/4)
+	first, _ := f.startOrigin(outdated, OriginConfig{})
+	f.waitForRate(first, testBudget/4)
+}
+
+func TestAddedOriginAnnouncesItsShareWithoutAPoll(t *testing.T) {
+	f := newFixture(t, 1)
+	outdated := f.copyDirectory()
+	f.applyOrigins(newOrigin(f.first, 0.25), newOrigin(f.second, 0.75))
+	second, err := f.openProcess(f.directory.Path, OriginConfig{Index: 1})
+	f.checkError(err)
+	defer func() { f.checkError(second.unlockDirectories()) }()
+	defer wait.StartTask(t.Context(), second.maintainShare)()
+	first, _ := f.startOrigin(outdated, OriginConfig{})
+	f.waitForRate(first, testBudget/4)
+}
+
+func TestOriginThatAnswersForTwoEntriesKeepsItsOwn(t *testing.T) {
+	f := newFixture(t, 0.75, 0.25)
+	f.applyOrigins(newOrigin(f.first, 0.75), newOrigin(buildAlias(f.first), 0.25))
+	first, _ := f.startOrigin(f.directory.Path, OriginConfig{})
+	f.waitForRate(first, 3*testBudget/4)
+	// The second round of polls follows the check of the first.
+	for range 2 {
+		previous := first.Status().Others[1].Status
+		waittest.Until(t, "the origin has answered its own poll", func() bool {
+			status := first.Status().Others[1].Status
+			return status != previous && status != nil && status.ProcessID == first.id
+		})
+	}
+	f.waitForRate(first, 3*testBudget/4)
+}
+
+// buildAlias returns another name of a loopback address.
+func buildAlias(address string) string { return strings.Replace(address, "127.0.0.1", "localhost", 1) }
+
+func TestRenamedOriginKeepsServing(t *testing.T) {
+	for _, limit := range []config.Size{0, 1e9} {
+		t.Run(limit.String(), func(t *testing.T) {
+			f := newFixture(t, 1)
+			if limit > 0 {
+				f.applyTotal(limit)
+			}
+			first, _ := f.startOrigin(f.directory.Path, OriginConfig{})
+			f.waitForRate(first, testBudget)
+			f.applyOrigins(newOrigin(buildAlias(f.first), 0.5))
+			f.waitForRate(first, testBudget/2)
+			if actual := first.Status(); actual.Problem != nil || actual.Egress.OthersSentBytes != 0 || len(actual.Others) != 1 {
+				t.Errorf("actual %+v, expected a ready origin with only the coordinator as another server", actual)
+			}
+		})
+	}
+}
+
+func TestReplacedOriginDoesNotTakeTheEntryOfItsReplacement(t *testing.T) {
+	f := newFixture(t, 1)
+	first, _ := f.startOrigin(f.directory.Path, OriginConfig{})
+	f.waitForRate(first, testBudget)
+	socket, err := net.ListenPacket("udp", f.second)
+	f.checkError(err)
+	defer socket.Close()
+	f.applyOrigins(newOrigin(f.second, 1))
+	f.checkError(socket.SetReadDeadline(time.Now().Add(time.Minute)))
+	for range 2 {
+		_, _, err = socket.ReadFrom(make([]byte, 1<<10))
+		f.checkError(err)
+	}
+	if err := first.CheckReady(); !errors.Is(err, errNoShare) {
+		t.Errorf("actual %v after two probes, expected %v", err, errNoShare)
+	}
 }
 
 func TestBudgetFlagInCopiesFollowsThePack(t *testing.T) {
@@ -84,9 +171,9 @@ func TestCorrectedIndexReplacesTheRecordedAddress(t *testing.T) {
 	for index, expected := range []string{f.first, f.second} {
 		process, err := Open(t.Context(), Config{Directory: directory, StateDirectory: stateDirectory, Origin: &OriginConfig{Index: index}, Logger: slog.New(slog.DiscardHandler)})
 		f.checkError(err)
-		process.storeAddress(process.roles[0])
+		process.storeAddress(process.roles[0], process.roles[0].getAddress())
 		f.checkError(process.unlockDirectories())
-		if actual := process.roles[0].address; actual != expected {
+		if actual := process.roles[0].getAddress(); actual != expected {
 			t.Errorf("index %d: actual address %s, expected %s", index, actual, expected)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/transport"
 )
 
@@ -21,7 +22,7 @@ func (p *Process) waitUntilAllowed(ctx context.Context) bool {
 	}
 	p.isResumed = true
 	for _, stopped := range p.roles {
-		defer p.holdPorts(ctx, stopped.listenAddress)()
+		defer p.holdPorts(ctx, stopped)()
 	}
 	for cause != nil {
 		p.config.Logger.Error("this server has stopped sending", "cause", cause)
@@ -30,9 +31,10 @@ func (p *Process) waitUntilAllowed(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
-// holdPorts keeps the TCP and UDP port of address, and answers nothing there, until release is called.
+// holdPorts keeps the TCP and UDP port of stopped, and answers nothing there, until release is called.
 // At a closed port the kernel would answer every attempt of every member.
-func (p *Process) holdPorts(ctx context.Context, address string) (release func()) {
+func (p *Process) holdPorts(ctx context.Context, stopped *role) (release func()) {
+	address := stopped.listenAddress
 	listener, udp, err := cmp.Or[host.Network](p.config.Host.Network, transport.SystemNetwork{}).Listen(address)
 	if err != nil {
 		p.config.Logger.Warn("the operating system still answers connection attempts", "address", address, "error", err)
@@ -43,7 +45,12 @@ func (p *Process) holdPorts(ctx context.Context, address string) (release func()
 	} else if err := discardPackets(listener); err != nil {
 		p.config.Logger.Warn("the operating system still answers connection attempts", "address", address, "error", errors.Join(err, listener.Close()))
 	}
-	stopReceiving := wait.StartTask(ctx, func(context.Context) { p.account.ReceiveReleases(udp, p.recordConfirmation) })
+	stopReceiving := wait.StartTask(ctx, func(ctx context.Context) {
+		if stopped.identity.Role() == identity.RoleOrigin {
+			defer wait.StartTask(ctx, func(ctx context.Context) { p.sendProbes(ctx, udp) })()
+			p.account.ReceiveReleases(probeReceiver{udp, p}, p.recordConfirmation)
+		}
+	})
 	return func() {
 		_, _ = listener.Close(), udp.Close() // Nothing was written.
 		stopReceiving()

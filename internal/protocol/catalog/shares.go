@@ -97,3 +97,16 @@ func (c *Catalog) HasListedTogether(address, other string) bool {
 	hasBoth := func(origins []Origin) bool { return FindShare(origins, address) > 0 && FindShare(origins, other) > 0 }
 	return hasBoth(c.Origins) || slices.ContainsFunc(c.ShareChanges, func(change ShareChange) bool { return hasBoth(change.FormerOrigins) })
 }
+
+// ConfirmShareChanges ends every wait for the listed origins that isConfirmed accepts.
+// A removed origin stays recorded for HasListedTogether.
+func (c *Catalog) ConfirmShareChanges(isConfirmed func(address string) bool) {
+	var changes []ShareChange
+	for _, change := range c.ShareChanges {
+		change.Lowered = slices.DeleteFunc(slices.Clone(change.Lowered), func(address string) bool { return FindShare(c.Origins, address) > 0 && isConfirmed(address) })
+		if len(change.Lowered) > 0 {
+			changes = append(changes, change)
+		}
+	}
+	c.ShareChanges = changes
+}

@@ -29,8 +29,8 @@ const (
 // Its methods are safe for concurrent use.
 type Replica struct {
 	Catalogs *catalog.Holder
-	// LocalServers run in this process. They share Catalogs, so they are not asked. It must
-	// not change during a call.
+	// LocalServers run in this process. They share Catalogs, so they are not asked. During
+	// a call only RenameLocalServer may change it.
 	LocalServers []Server
 	Host         host.Host
 	Logger       *slog.Logger
@@ -192,7 +192,16 @@ func (r *Replica) IsCutOff() bool {
 	return len(origins) > 0 && !slices.Contains(r.LocalServers, origins[0]) && r.results[origins[0]].Status == nil
 }
 
+// RenameLocalServer gives the entry former of LocalServers another address.
+func (r *Replica) RenameLocalServer(former Server, address string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.LocalServers[slices.Index(r.LocalServers, former)].Address = address
+}
+
 func (r *Replica) listRemoteServers() (servers []Server) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	for _, role := range []identity.Role{identity.RoleCoordinator, identity.RoleOrigin} {
 		for _, server := range ListServers(r.Catalogs.Current(), role) {
 			if !slices.Contains(r.LocalServers, server) {

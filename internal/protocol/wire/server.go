@@ -29,6 +29,8 @@ type ServerStatus struct {
 	IsCatalogUnsaved bool `cbor:"9,keyasint,omitempty"`
 	// AssistBytes is what the process's origin has spent of the assist limit, across restarts.
 	AssistBytes int64 `cbor:"11,keyasint,omitempty"`
+	// OtherAssistBytes has, by address, the AssistBytes that the process knows of other origins, also of removed ones.
+	OtherAssistBytes map[string]int64 `cbor:"13,keyasint,omitempty"`
 	// ProcessID is random. By it a server recognizes its own answer.
 	ProcessID uint64 `cbor:"12,keyasint,omitempty"`
 	// UnassignedBytes is the part of each pack's first copy that the process's origin has yet to send.
