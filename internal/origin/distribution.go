@@ -50,21 +50,22 @@ type distribution struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	mutex            sync.Mutex
-	superSeeder      *superseed.Seeder
-	sessions         map[identity.MemberID]*session
-	sendingCount     int   // transfers that have not finished writing
-	isSeeding        bool  // as last announced
-	isDamaged        bool  // as last announced
-	budgetRate       int64 // bytes per second
-	isClosed         bool
-	readErrors       map[int]error // by piece
-	scanError        error         // of the latest scan of the source
-	takedowns        []catalog.Takedown
-	appliedTakedowns uint64
-	isInAudience     func(identity.MemberID) bool
-	assistBytes      int64 // its part of counters.assistBytes
-	sessionLimit     *superseed.SessionLimit
+	mutex                               sync.Mutex
+	superSeeder                         *superseed.Seeder
+	sessions                            map[identity.MemberID]*session
+	sendingCount                        int   // transfers that have not finished writing
+	isSeeding                           bool  // as last announced
+	isDamaged                           bool  // as last announced
+	budgetRate                          int64 // bytes per second
+	isClosed                            bool
+	readErrors                          map[int]error // by piece
+	scanError                           error         // of the latest scan of the source
+	takedowns                           []catalog.Takedown
+	appliedTakedowns                    uint64
+	takedownTime, announcedTakedownTime int64 // see wire.PackStatus
+	isInAudience                        func(identity.MemberID) bool
+	assistBytes                         int64 // its part of counters.assistBytes
+	sessionLimit                        *superseed.SessionLimit
 }
 
 // startDistribution starts goroutines that run until close.

@@ -174,15 +174,15 @@ func (d *distribution) applyHoldingsLocked(s *session, holdings *wire.Holdings) 
 	return err
 }
 
-// announceStatusLocked tells every member when the first copy, or damage to the source, begins or ends.
+// announceStatusLocked tells every member when the first copy, or damage to the source, begins or ends, and when a scheduled takedown applies.
 func (d *distribution) announceStatusLocked() {
 	isSeeding, isDamaged := d.superSeeder.IsSeeding(), len(d.readErrors) > 0
 	if isSeeding != d.isSeeding {
 		d.logger.Info("first copy", "unassigned_pieces", d.superSeeder.UnassignedCount(), "members", len(d.sessions))
-	} else if isDamaged == d.isDamaged {
+	} else if isDamaged == d.isDamaged && d.takedownTime == d.announcedTakedownTime {
 		return
 	}
-	d.isSeeding, d.isDamaged = isSeeding, isDamaged
+	d.isSeeding, d.isDamaged, d.announcedTakedownTime = isSeeding, isDamaged, d.takedownTime
 	for _, s := range d.sessions {
 		d.sendStatus(s)
 	}
@@ -204,6 +204,7 @@ func (d *distribution) buildStatusLocked(now time.Time) *wire.PackStatus {
 	return &wire.PackStatus{
 		IsSeeding:      d.isSeeding,
 		IsDamaged:      d.isDamaged,
+		TakedownTime:   d.takedownTime,
 		UpdateInterval: time.Duration(updateSeconds * float64(time.Second)),
 		Rate:           d.budgetRate,
 		IsSwarmLarge:   d.superSeeder.IsSwarmLarge(),

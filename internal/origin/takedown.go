@@ -14,8 +14,25 @@ func (d *distribution) applyTakedownsLocked(now time.Time) {
 	if dueMask, digests := catalog.FindDueTakedowns(d.takedowns, now); dueMask != d.appliedTakedowns {
 		d.appliedTakedowns = dueMask
 		d.superSeeder.SetWithdrawn(findWithdrawnPieces(d.source, digests))
+		d.takedownTime = findTakedownTime(d.source, d.takedowns, now)
 		d.wake.Notify()
 	}
+}
+
+// findTakedownTime returns wire.PackStatus.TakedownTime.
+func findTakedownTime(source *manifest.Source, takedowns []catalog.Takedown, now time.Time) (latestTime int64) {
+	times := map[manifest.Digest]int64{} // the earliest for each digest
+	for _, takedown := range takedowns {
+		for _, digest := range takedown.Digests {
+			if earlier, exists := times[digest]; takedown.IsDue(now) && (!exists || takedown.Time < earlier) {
+				times[digest] = takedown.Time
+			}
+		}
+	}
+	for _, file := range source.Table().Files {
+		latestTime = max(latestTime, times[file.PublicDigest()])
+	}
+	return latestTime
 }
 
 // findWithdrawnPieces returns the pieces in which every file has one of digests, which are ascending. Only the

@@ -3,11 +3,13 @@ package origin
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"pollen/internal/operator"
 	"pollen/internal/peer/originclient"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/wire"
 )
 
 func TestTakenDownFileIsNotGrantedUntilThatIsCancelled(t *testing.T) {
@@ -51,5 +53,42 @@ func TestOnlyThePublicDigestWithdrawsAnEncryptedFile(t *testing.T) {
 		if actual := findWithdrawnPieces(source, []manifest.Digest{digest}).Count() > 0; actual != expected {
 			t.Errorf("digest %x of %+v: actual withdrawal %t, expected %t", digest, file, actual, expected)
 		}
+	}
+}
+
+func TestOriginAnnouncesTheTimeOfATakedownInThePack(t *testing.T) {
+	f := newFixture(t, smallPackSize, "100MB/s", 1)
+	server, _ := f.startOrigin(Config{})
+	conn, err := f.openEndpoint(1).Dial(t.Context(), server.Endpoint().Address().String())
+	f.checkError(err)
+	header := f.source.Header()
+	f.checkError(conn.Send(&wire.PackDemand{Content: wire.ContentID(header.ContentID()), MissingCount: 1}))
+	f.checkError(conn.SetReadDeadline(time.Now().Add(time.Minute)))
+	receiveTakedownTime := func() int64 {
+		for {
+			message, err := conn.Receive()
+			f.checkError(err)
+			if status, isStatus := message.(*wire.PackStatus); isStatus {
+				return status.TakedownTime
+			}
+		}
+	}
+	actual := receiveTakedownTime()
+	authority, err := f.directory.LoadAuthority()
+	f.checkError(err)
+	next, files := *f.directory.Catalog(), f.source.Table().Files
+	next.Sequence, next.Takedowns = next.Sequence+1, []catalog.Takedown{
+		{ID: 1, Digests: []manifest.Digest{files[1].Digest}, Time: 1000},
+		{ID: 2, Digests: []manifest.Digest{files[1].Digest + 1}, Time: 2000}, // of another pack
+		{ID: 3, Digests: []manifest.Digest{files[2].Digest}, Time: time.Now().Add(time.Hour).Unix()},
+	}
+	signed, err := catalog.Sign(authority, next)
+	f.checkError(err)
+	f.directory.Catalogs.Add(signed)
+	for actual == 0 {
+		actual = receiveTakedownTime()
+	}
+	if actual != 1000 {
+		t.Errorf("actual time %d, expected 1000", actual)
 	}
 }

@@ -41,7 +41,7 @@ type Config struct {
 	// OnBudget, if not nil, is called with the budget of all origins in bytes per
 	// second whenever an origin states its own, which may differ from Catalog's.
 	OnBudget func(bytesPerSecond float64)
-	// OnUnserved, if not nil, is called periodically while the origins cannot read what the member lacks, and nothing arrives.
+	// OnUnserved, if not nil, is called periodically while the origins cannot read, or withhold, what the member lacks, and nothing arrives.
 	OnUnserved func()
 	// Trace and Logger may be nil.
 	Trace  *trace.Recorder

@@ -151,6 +151,8 @@ func (s *session) applyEvent(event wire.Message) error {
 }
 
 func (s *session) applyStatus(status *wire.PackStatus) {
+	// The member would wait for pieces that the origin withholds, until its own clock reaches the takedown.
+	status.IsDamaged = status.IsDamaged || time.Unix(status.TakedownTime, 0).Sub(s.Host.WallTime()) > unservedTimeout
 	s.setFailing(status.IsDamaged)
 	if status.IsDamaged {
 		s.setSourceFault(sourceDamaged)

@@ -35,3 +35,14 @@ func TestSmallSwarmAsksTheNextOriginWhileTheFirstIsSilent(t *testing.T) {
 		}
 	}
 }
+
+func TestOriginThatIsAheadOfAScheduledTakedownCountsAsDamaged(t *testing.T) {
+	for offset, expected := range map[time.Duration]bool{-time.Hour: false, time.Second: false, time.Hour: true} {
+		c := &client{}
+		c.links = []*link{{client: c}, {client: c}}
+		(&session{link: c.links[0]}).applyStatus(&wire.PackStatus{TakedownTime: time.Now().Add(offset).Unix()})
+		if actual := c.hasSourceFault(sourceDamaged); actual != expected || c.links[1].isPrimary() != expected {
+			t.Errorf("takedown in %v: actual fault %t and failover %t, expected %t", offset, actual, c.links[1].isPrimary(), expected)
+		}
+	}
+}

@@ -45,7 +45,7 @@ func (*PackDemand) Type() Type { return typePackDemand }
 // HasNeed reports whether the member asks for a piece.
 func (m *PackDemand) HasNeed() bool { return m.IsEmpty || m.IsStarved || m.Shortfall > 0 }
 
-// PackStatus answers the first PackDemand, and is repeated when IsSeeding or IsDamaged changes.
+// PackStatus answers the first PackDemand, and is repeated when IsSeeding, IsDamaged or TakedownTime changes.
 type PackStatus struct {
 	// IsSeeding reports that the origin is assigning the first copy.
 	IsSeeding bool `cbor:"1,keyasint,omitempty"`
@@ -62,6 +62,8 @@ type PackStatus struct {
 	// IsDamaged reports that the origin cannot read some pieces, so the member
 	// should ask the next origin too.
 	IsDamaged bool `cbor:"6,keyasint,omitempty"`
+	// TakedownTime is the latest time, in Unix seconds, of a scheduled takedown for which the origin withholds pieces of this pack.
+	TakedownTime int64 `cbor:"7,keyasint,omitempty"`
 }
 
 // Type implements Message.
