@@ -1,6 +1,6 @@
 """A recovery misses a scheduled takedown, and a new cut of its film is published. A member brings the missed catalog, and recover is repeated.
 
-Expected: the new cut is deleted before the takedown is confirmed. In the control the backup has the takedown.
+Expected: the new cut is deleted at the time of the takedown. In the control the backup has the takedown.
 """
 
 import shutil
@@ -37,7 +37,7 @@ assert harness.IS_CONTROL or harness.wait_until(lambda: not harness.fetch_dashbo
 operator.run_command("recover")
 member.wait_for_completion(version, takedown_time - time.time())
 
-assert harness.wait_until(harness.is_takedown_confirmed, takedown_time - time.time() + 30)
+assert harness.wait_until(lambda: member.get_status().get("applied_takedowns"), takedown_time - time.time() + 30)
 film_path = member.output_directory / "Film.mkv"
-has_new_cut = film_path.exists() and film_path.read_bytes() == new_cut
-harness.exit_with_verdict(has_new_cut, f"the takedown is confirmed; the member has the new cut: {has_new_cut}")
+has_new_cut = not harness.wait_until(lambda: not film_path.exists(), 5) and film_path.read_bytes() == new_cut
+harness.exit_with_verdict(has_new_cut, f"the member has applied the takedown, and has the new cut: {has_new_cut}")

@@ -1,4 +1,4 @@
-"""The only file of an embargoed pack gets a new cut, which is published under a mistyped pack name.
+"""The only file of an embargoed pack gets a new cut, which is published from another directory under a mistyped pack name.
 
 Expected: no member can read it before the release. The control has the right name.
 """

@@ -1,4 +1,4 @@
-"""A clip of 2 MB lies between two other files in a pack with pieces of 1 MiB, and is taken down.
+"""A clip of 500 kB lies between two other files in a pack with pieces of 256 KiB, and is taken down.
 
 Expected: the member keeps none of it once it has confirmed. The control takes down its neighbours too.
 """
@@ -11,10 +11,10 @@ harness.enter_namespaces()
 operator = harness.Operator()
 member = harness.Member(operator)
 harness.write_random_file(operator.source / "A.txt", 4)
-clip = harness.write_random_file(operator.source / "Clip.mkv", 2_000_000)
+clip = harness.write_random_file(operator.source / "Clip.mkv", 500_000)
 for name in "Feature.mkv", "Short.mkv":
     harness.write_random_file(operator.source / name, 4_000_000)
-version = operator.publish_pack("--piece-size", "1MiB")
+version = operator.publish_pack("--piece-size", "256KiB")
 operator.start_server()
 member.start_peer()
 member.wait_for_completion(version)
