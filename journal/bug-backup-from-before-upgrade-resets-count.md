@@ -5,3 +5,4 @@ A model that tested the servers and wrote none of the code found it. A state dir
 The conversion now derives the marker's key from the operator key and the directory's path, so a second one finds the marker and waits for a new total. Test: `TestRestoredFileOfFormat1IsRefused`.
 
 **Still open** after a reboot or on another machine, where the marker is gone: nothing there tells the backup from the first start after an upgrade. Refusing every such file would stop each upgraded release. Starting a new total after the upgrade closes the gap, because the catalog then names another account.
+`TestKnownIssueRestoredFileOfFormat1ResetsTheCountAfterAReboot` shows it.

@@ -29,3 +29,4 @@ Both members restore a disk image and restart their machines, and no coordinator
 
 So a protocol that trades while no coordinator runs, also after a restart, acts alike in two histories of which only one allows it to send.
 A partner that lies about its record can play the second loss, but not the first.
+This case is **still open**, and `scripts/known_issues/restored_disk_images_exceed_pair_bound.py` shows it.

@@ -5,3 +5,4 @@
 - **Fix.** The dashboard stores the set of punctual members, to which later rows add.
 - **Still open** for a member that fetches the correction before its earlier row has arrived. It reports only its current version, so it is not counted, and the verdict errs towards missed.
 - **Test.** `TestVerdictAfterACorrectionFollowsLateRowsAndRevocations`
+- **Expected failure.** `scripts/known_issues/correction_after_outage_freezes_missed.py`

@@ -7,3 +7,4 @@
 - **Cost.** About 165 bytes of egress for each request. The interval is 30 s, or longer if that would exceed 0.1% of the budget, and at most 4 minutes.
 - **Limit.** Until then, and while it reaches no server, a member cannot know of a correction.
 - **Test.** `TestIdleMemberLeavesASilentCoordinator`
+- **Still open** for that reason. `scripts/known_issues/isolated_member_stays_complete.py` shows it.

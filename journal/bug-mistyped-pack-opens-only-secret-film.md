@@ -5,3 +5,4 @@
 - **Cause.** [The earlier fix](bug-new-cut-under-mistyped-pack-name.md) took only repeated encrypted files for evidence, and the audience's check only equal bytes in a new pack.
 - **Fix.** Any repeated file makes the embargo's paths suspect. The other pack's source directory, or most of its files, also make its pattern suspect. The source directory of a group's pack needs `--group` under any other name.
 - **Test.** `TestMistypedPackIsRecognizedByItsClearFiles`, `TestMistypedPackIsRecognizedByItsSourceDirectory`
+- **Still open** if the new cut comes from another directory and no file repeats, since nothing then links the two packs. `scripts/known_issues/unrecognized_new_cut_is_clear.py` shows it.

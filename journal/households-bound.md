@@ -15,4 +15,4 @@ The simulation is 0.2 points below the bound for swaps. The 5% of members at 1 M
 
 The bound leaves out one source: the pair bound lets a member end 2 pieces ahead with each partner. That is a gift, not a trade, and it is what
 [uneven swaps](uneven-policy.md) arrange. They stay off by default for that reason. With them and assist, 92.8% complete. The other remedy is more
-time: with a deadline of 42 h the bound for swaps is 91.6%.
+time: simulated with `--scale 128`, 87.9% complete in 42 h, 88.6% in 48 h and 98.7% in seven days.
