@@ -102,6 +102,29 @@ func TestReplacedKeysNeedNoNewInvitations(t *testing.T) {
 	}
 }
 
+func TestMemberSendsItsCatalogToAServerWithARevokedKey(t *testing.T) {
+	t.Parallel()
+	s, oldKeys := startTestSwarm(t, 1e5, 1), t.TempDir()
+	requireNoError(t, os.CopyFS(oldKeys, os.DirFS(filepath.Join(s.Operator.Path, "keys"))))
+	s.Server.Stop()
+	runCommand(t, exitSuccess, "key", "revoke", s.Operator.Path)
+	requireNoError(t, s.StartServer(t.Context()))
+	s.completeMembers(s.Members)
+	s.Server.Stop()
+
+	stale := s.listenWithKey(filepath.Join(oldKeys, "coordinator.key"), s.Operator.Catalog().Coordinators[0])
+	s.startMembers(s.Members)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	for isReceived := false; !isReceived; {
+		conn, err := stale.Accept(ctx)
+		requireNoError(t, err)
+		message, _ := conn.Receive() // The member dials again.
+		document, isDocument := message.(*wire.Document)
+		isReceived = isDocument && document.Kind == wire.CatalogDocument
+	}
+}
+
 func TestServerThatWaitsAtTheTotalExitsWhenItsKeyIsRevoked(t *testing.T) {
 	t.Parallel()
 	s := startTestSwarm(t, 2e6, 1)
