@@ -157,7 +157,8 @@ func (l *layout) listUnmodifiedFiles() (files []int, err error) {
 	detector := newEditDetector([]*layout{l}, l)
 	for index, metadata := range l.readMetadata() {
 		isUnverified := !metadata.wasFinished() && l.hasExpectedSize(index)
-		if l.isUnmodified(index, metadata) || l.hasVerifiedEdges(index, metadata) || isUnverified && detector.hasContents(l.getFile(index)) {
+		isPartial, _ := l.isRegularFile(l.getPartialPath(index)) // A power loss may have undone its rename.
+		if _, statErr := l.Lstat(l.getFinalPath(index)); isPartial && errors.Is(statErr, fs.ErrNotExist) || l.isUnmodified(index, metadata) || l.hasVerifiedEdges(index, metadata) || isUnverified && detector.hasContents(l.getFile(index)) {
 			files = append(files, index)
 		}
 	}

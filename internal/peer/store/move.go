@@ -83,7 +83,7 @@ func (l location) findMoveSources() ([]location, error) {
 		err = errors.Join(err, presenceErr)
 		return presenceErr != nil
 	})
-	if err != nil && (len(sources) == 0 || !l.hasAllFilesIn(sources)) {
+	if err != nil && (len(sources) == 0 || !l.hasAllFilesIn(sources, false)) {
 		return nil, err
 	}
 	return sources, nil
@@ -105,7 +105,7 @@ func (l location) isMovedFrom(previous location) bool {
 		return false
 	}
 	writtenIn := l.readMarker().outputDirectory
-	if writtenIn == previous.outputDirectory || l.hasAllFilesIn([]location{l}) {
+	if writtenIn == previous.outputDirectory || !l.isInTargetFile() && l.hasAllFilesIn([]location{l}, !l.hasOutputMarker()) {
 		return true
 	}
 	layouts, _ := l.listLayouts() // none after an error
@@ -113,13 +113,13 @@ func (l location) isMovedFrom(previous location) bool {
 }
 
 // hasAllFilesIn reports whether directories have every file that is owned or has a held piece, so that a move
-// needs no other directory. Retained files, and skipped ones that are unfinished, do not count.
-func (l location) hasAllFilesIn(directories []location) bool {
+// needs no other directory. Retained and removed files do not count, nor unfinished skipped ones if ignoresSkipped.
+func (l location) hasAllFilesIn(directories []location, ignoresSkipped bool) bool {
 	packs, err := l.listPacks()
-	return err == nil && !slices.ContainsFunc(packs, func(pack location) bool { return !pack.hasPackIn(directories) })
+	return err == nil && !slices.ContainsFunc(packs, func(pack location) bool { return !pack.hasPackIn(directories, ignoresSkipped) })
 }
 
-func (l location) hasPackIn(directories []location) bool {
+func (l location) hasPackIn(directories []location, ignoresSkipped bool) bool {
 	layout, err := l.readActiveLayout()
 	if err != nil {
 		return errors.Is(err, errNoTable)
@@ -129,7 +129,9 @@ func (l location) hasPackIn(directories []location) bool {
 	files := slices.AppendSeq(layout.listFiles(slices.Collect(stored.held.All())), stored.owned.All())
 	return err == nil && !slices.ContainsFunc(files, func(index int) bool {
 		_, isPresent := slices.BinarySearch(present, index)
-		return !isPresent && (stored.owned.Has(index) || !preferences[index].IsSkipped())
+		isRemoved := preferences[index] == PreferRemove && stored.held.CountRange(layout.header.PieceRange(layout.table.Files[index])) <= edgePieceCount
+		isIgnored := isRemoved || ignoresSkipped && preferences[index].IsSkipped()
+		return !isPresent && (stored.owned.Has(index) || !isIgnored)
 	})
 }
 

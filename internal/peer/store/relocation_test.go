@@ -74,3 +74,27 @@ func TestMoveLeavesNoOrphanedPartialFile(t *testing.T) {
 	_, err := os.Lstat(orphanPath)
 	expectError(t, err, fs.ErrNotExist)
 }
+
+func TestMoveWaitsForAnUnpluggedSourceThatHasOnlySkippedFiles(t *testing.T) {
+	m := newMember(t, disk.OS{}, publishDefaultPack(t).publishChange(t, "empty", nil))
+	m.reopenStore()
+	m.deliverTable()
+	m.applyPreference(PreferSkip, ".")
+	requireSuccess(t, errors.Join(m.deliverPieces(3, 4, 5, 6), m.Close()))
+	target := t.TempDir()
+	requireSuccess(t, PrepareMove(disk.OS{}, m.settings.StateDirectory, target))
+	unplugDirectory(t, m.settings.OutputDirectory)
+	expectError(t, m.moveOutput(target), ErrOutputUnavailable)
+}
+
+func TestSkippedFileWhoseRenameWasUndoneReturnsAfterACopyByHand(t *testing.T) {
+	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
+	index, _ := m.pack.findFile(filmPath)
+	m.applyPreference(PreferSkip, ".")
+	m.closeStore()
+	requireSuccess(t, errors.Join(m.version.makePartialDirectory(), os.Rename(m.getPath(filmPath), m.version.getPartialPath(index))))
+	m.moveByCopying()
+	m.reopenStore()
+	requireSuccess(t, m.Flush())
+	m.expectOutput(m.source.files)
+}
