@@ -18,4 +18,4 @@ block arrived, and it took a swap number that a wiped member used again, for the
 Two tests of the audit excused an excess that was larger than the balance at their losses. Their losses now come one transfer later.
 
 A viewer that has lost its ledger is still excused if its pairs cannot carry the stream. The pair bound forces that
-([bug-stranded-while-origin-idles.md](bug-stranded-while-origin-idles.md#what-remains)).
+([bug-stranded-while-origin-idles.md](bug-stranded-while-origin-idles.md#pairs-that-cannot-trade-again)).

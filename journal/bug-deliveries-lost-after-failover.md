@@ -6,7 +6,7 @@
   seconds before the end, and took it for slow.
 - **Fix.** A coordinator without the partner's session passes the entry to the next in the partner's ranking.
 - **Cost.** The entries about an offline member visit every coordinator.
-- **Test.** `TestDeliveriesReachAMemberThatHasFailedOverAndSurviveARestart`. The two seeds no longer replay the failure even without the fix,
+- **Test.** `TestDeliveriesReachAMemberThatHasFailedOver`. The two seeds no longer replay the failure even without the fix,
   because other changes have shifted their timing.
 
 ## What liars and free riders still get

@@ -55,9 +55,6 @@ func (c *claimChecker) resetRates(member identity.MemberID) {
 
 // handleDeliveryReport counts or forwards each entry, and answers with the reporter's own ticket if that has changed.
 func (c *Coordinator) handleDeliveryReport(reporter *session, report *wire.DeliveryReport) {
-	if len(report.Deliveries) == 0 {
-		c.sendContributionTicket(reporter)
-	}
 	current, ticketCount := c.config.Catalogs.Current(), 0
 	var deliveries []wire.Delivery
 	c.unevenSwaps.claims.useTable(current, report.Content, func(table *evidence.Table) {
@@ -97,7 +94,6 @@ func (c *Coordinator) routeDeliveries(content wire.ContentID, deliveries []wire.
 	c.unevenSwaps.claims.useTable(current, content, func(table *evidence.Table) {
 		for _, delivery := range counted {
 			table.AddDelivery(time.Now(), delivery)
-			c.contributions.addBytes(delivery.Partner, delivery.ByteCount)
 		}
 	})
 }

@@ -68,12 +68,11 @@ type Config struct {
 
 // Coordinator serves one shard of the members.
 type Coordinator struct {
-	config        Config
-	documents     *metadata.Cache
-	directory     *directory
-	unevenSwaps   *unevenSwaps
-	devices       *deviceTable
-	contributions *contributionTable
+	config      Config
+	documents   *metadata.Cache
+	directory   *directory
+	unevenSwaps *unevenSwaps
+	devices     *deviceTable
 	// memberMessages outlives the sessions, so that registering again gains a member nothing.
 	memberMessages *keyedlimit.Limiter[identity.MemberID]
 	tasks          sync.WaitGroup
@@ -85,8 +84,7 @@ type Coordinator struct {
 func New(config Config) *Coordinator {
 	return &Coordinator{
 		config: config, documents: metadata.NewCache(config.OperatorKey), directory: newDirectory(config.Match, config.Host.NewRandom()),
-		devices:       newDeviceTable(),
-		contributions: newContributionTable(), unevenSwaps: newUnevenSwaps(config.Host.NewRandom()),
+		devices: newDeviceTable(), unevenSwaps: newUnevenSwaps(config.Host.NewRandom()),
 		memberMessages: keyedlimit.New[identity.MemberID](memberMessagesPerSecond, memberMessageBurst),
 	}
 }
@@ -100,7 +98,6 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	c.offerCatalog()
 	if c.config.StateDirectory != "" {
 		c.persistDevices(ctx)
-		c.persistContributions(ctx)
 	}
 	c.tasks.Go(func() { c.followCatalog(ctx) })
 	c.tasks.Go(func() { c.broadcastDocuments(ctx) })

@@ -2,11 +2,16 @@ package coordinator
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
+	"pollen/internal/platform/disk"
 	"pollen/internal/platform/ledger"
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 )
@@ -15,6 +20,36 @@ const (
 	deviceFileName     = "devices"
 	deviceSaveInterval = 200 * time.Millisecond
 )
+
+// deviceFile keeps a deviceTable in a ledger file.
+type deviceFile struct {
+	fileSystem disk.FS
+	path       string
+	table      *deviceTable
+	records    *ledger.Ledger // nil until loadRecords succeeds
+}
+
+// loadRecords opens the file, unless it is open, and merges it into the table. It
+// deletes a damaged file, which members and other coordinators fill again.
+func (f *deviceFile) loadRecords() (err error) {
+	if f.records != nil {
+		return nil
+	}
+	f.records, err = ledger.Open(f.fileSystem, f.path)
+	if errors.Is(err, ledger.ErrCorrupt) {
+		return errors.Join(fmt.Errorf("%s is damaged and will be rebuilt", f.path), f.fileSystem.Remove(f.path))
+	} else if err != nil {
+		return err
+	}
+	for _, member := range f.records.Members() {
+		record, err := decodeDeviceRecord(f.records.Get(member))
+		if err != nil {
+			return fmt.Errorf("%s: record of member %d: %w", f.path, member, err)
+		}
+		f.table.mergeRecord(record)
+	}
+	return nil
+}
 
 // decodeDeviceRecord tells a record's version by its number of fields. Version 1 has
 // the first six, so any of its positions may be a change.
@@ -38,29 +73,42 @@ func decodeDeviceRecord(encoded []byte) (record wire.DeviceRecord, err error) {
 	}, err
 }
 
-// persistDevices keeps the device records in a file. Members and other coordinators fill a damaged one again.
-func (c *Coordinator) persistDevices(ctx context.Context) {
-	reader := c.devices.addReader()
-	c.persistRecords(ctx, &recordFile{
-		name: deviceFileName, description: "device records", saveInterval: deviceSaveInterval,
-		mergeRecord: func(_ identity.MemberID, encoded []byte) error {
-			record, err := decodeDeviceRecord(encoded)
-			if err == nil {
-				c.devices.mergeRecord(record)
-			}
+func (f *deviceFile) saveRecords(reader *deviceReader) error {
+	if err := f.loadRecords(); err != nil {
+		return err
+	}
+	for _, record := range f.table.takeRecords(reader, true) {
+		record = f.table.getRecord(record.Member) // not a displaced one
+		record.Takeover = wire.Takeover{}         // It would outlast takeoverLifetime.
+		encoded, err := cbor.Marshal(record)
+		if err != nil {
 			return err
-		},
-		putChanges: func(records *ledger.Ledger) error {
-			for _, record := range c.devices.takeRecords(reader, true) {
-				record = c.devices.getRecord(record.Member) // not a displaced one
-				record.Takeover = wire.Takeover{}           // It would outlast takeoverLifetime.
-				encoded, err := cbor.Marshal(record)
-				if err != nil {
-					return err
-				}
-				records.Put(record.Member, encoded)
-			}
-			return nil
-		},
+		}
+		f.records.Put(record.Member, encoded)
+	}
+	return f.records.Sync()
+}
+
+// persistDevices loads the device records, and then saves them in the background
+// until ctx is done. While the disk fails, the coordinator serves from memory.
+func (c *Coordinator) persistDevices(ctx context.Context) {
+	file := &deviceFile{fileSystem: c.config.Host.FS(), path: filepath.Join(c.config.StateDirectory, deviceFileName), table: c.devices}
+	isFailing := false
+	logFirstFailure := func(err error) {
+		if err != nil && !isFailing {
+			c.config.Logger.Warn("the members' device records are in memory only; retrying", "error", err)
+		}
+		isFailing = err != nil
+	}
+	logFirstFailure(file.loadRecords())
+	reader := c.devices.addReader()
+	c.tasks.Go(func() {
+		for active := true; active; {
+			active = wait.Sleep(ctx, deviceSaveInterval)
+			logFirstFailure(file.saveRecords(reader))
+		}
+		if file.records != nil {
+			logFirstFailure(file.records.Close())
+		}
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/ledger"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/simnet"
@@ -93,8 +94,13 @@ func TestOlderProcessIsToldOfTheNewerOneByEveryCoordinator(t *testing.T) {
 
 func dialSimulatedCoordinator(t *testing.T, cluster *coordinatortest.Cluster, network *simnet.Network, index int) client {
 	t.Helper()
+	return dialAsMember(t, cluster, network, index, 1)
+}
+
+func dialAsMember(t *testing.T, cluster *coordinatortest.Cluster, network *simnet.Network, index int, member identity.MemberID) client {
+	t.Helper()
 	machine := host.Host{Network: network.AddHost(simnet.HostConfig{}).NewProcess()}
-	endpoint, err := transport.Listen(transport.Config{Identity: identitytest.NewMember(t, cluster.Authority, 1), Host: machine, Address: ":7410"})
+	endpoint, err := transport.Listen(transport.Config{Identity: identitytest.NewMember(t, cluster.Authority, member), Host: machine, Address: ":7410"})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -55,8 +55,6 @@ type session struct {
 	// ticketContent and ticketCount are those of the last wire.ShortfallTicket.
 	ticketContent wire.ContentID
 	ticketCount   int
-	// contributedBytes is that of the last wire.ContributionTicket.
-	contributedBytes int64
 
 	mutex    sync.Mutex
 	versions wire.Versions

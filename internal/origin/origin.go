@@ -150,8 +150,7 @@ func (o *Origin) Run(ctx context.Context) error {
 	err, status := group.Wait(), o.Status()
 	o.config.Logger.Info("origin stopped", "wire_bytes", status.WireBytes, "handshakes", status.HandshakeCount,
 		"first_piece_bytes", status.GrantedBytes[superseed.GrantBootstrap], "first_copy_bytes", status.GrantedBytes[superseed.GrantSeeding],
-		"rescue_bytes", status.GrantedBytes[superseed.GrantRescue], "earned_rescue_bytes", status.GrantedBytes[superseed.GrantEarnedRescue],
-		"assist_bytes", status.GrantedBytes[superseed.GrantAssist])
+		"rescue_bytes", status.GrantedBytes[superseed.GrantRescue], "assist_bytes", status.GrantedBytes[superseed.GrantAssist])
 	defer o.closePacks()
 	return errors.Join(err, o.endpoint.Close())
 }

@@ -59,8 +59,9 @@ func (d *distribution) serveMember(conn *transport.Conn, first *wire.PackDemand,
 	defer s.writes.Close()
 	d.log.recordConnection(s.member)
 	for message := wire.Message(first); ; {
-		if demand, ok := message.(*wire.PackDemand); ok {
-			d.dropInvalidTickets(demand, s.member, self)
+		// A member that has just changed packs may send the ticket of another, so that is no error.
+		if demand, ok := message.(*wire.PackDemand); ok && demand.Ticket.PieceCount != 0 && demand.Ticket.Verify(self, s.member, d.content) != nil {
+			demand.Ticket = wire.ShortfallTicket{}
 		}
 		err := d.handleMessage(s, message)
 		if receipt, ok := message.(*wire.PackReceipt); ok && err == nil {
@@ -72,16 +73,6 @@ func (d *distribution) serveMember(conn *transport.Conn, first *wire.PackDemand,
 		if err != nil {
 			return err
 		}
-	}
-}
-
-// dropInvalidTickets reports no error, because a member that has just changed packs may send the ticket of another.
-func (d *distribution) dropInvalidTickets(demand *wire.PackDemand, member identity.MemberID, self *identity.Identity) {
-	if demand.Ticket.PieceCount != 0 && demand.Ticket.Verify(self, member, d.content) != nil {
-		demand.Ticket = wire.ShortfallTicket{}
-	}
-	if demand.Contribution.ByteCount != 0 && demand.Contribution.Verify(self, member) != nil {
-		demand.Contribution = wire.ContributionTicket{}
 	}
 }
 
@@ -140,7 +131,6 @@ func (d *distribution) applyDemandLocked(s *session, demand *wire.PackDemand) er
 	d.superSeeder.Update(time.Now(), s.member, superseed.Demand{
 		UploadRate: demand.UploadRate, MissingCount: demand.MissingCount, IsEmpty: demand.IsEmpty,
 		IsStarved: demand.IsStarved, Shortfall: demand.Shortfall, ConfirmedShortfall: demand.Ticket.PieceCount, Candidates: demand.Candidates,
-		ContributedBytes: demand.Contribution.ByteCount,
 	})
 	return nil
 }

@@ -14,7 +14,6 @@ func TestOriginCountsATicketOnlyForItsMember(t *testing.T) {
 	f.checkError(err)
 	d, claim := f.findDistribution(server), f.newDemand()
 	claim.Shortfall, claim.Ticket = 1, *wire.SignShortfall(coordinator, 1, claim.Content, 5)
-	claim.Contribution = *wire.SignContribution(coordinator, 1, 5)
 	for member, expected := range map[identity.MemberID]int{1: 5, 2: 0} {
 		conn, err := f.openEndpoint(member).Dial(t.Context(), server.Endpoint().Address().String())
 		f.checkError(err)
@@ -28,8 +27,8 @@ func TestOriginCountsATicketOnlyForItsMember(t *testing.T) {
 			}
 			return actual.Shortfall > 0
 		})
-		if actual.Ticket.PieceCount != expected || actual.Contribution.ByteCount != int64(expected) {
-			t.Errorf("member %d: actual tickets for %d pieces and %d bytes, expected %d", member, actual.Ticket.PieceCount, actual.Contribution.ByteCount, expected)
+		if actual.Ticket.PieceCount != expected {
+			t.Errorf("member %d: actual ticket for %d pieces, expected %d", member, actual.Ticket.PieceCount, expected)
 		}
 	}
 }

@@ -38,6 +38,6 @@ func (d plannedDownload) Demand() originclient.Demand {
 	demand.Schedule = d.peer.onlineHours.Load().BuildSchedule(time.Now())
 	demand.HasStatedHours = d.peer.onlineHours.Load().String() != ""
 	demand.HasPriority = d.peer.getCatalog().HasPriority(d.peer.identity.Member())
-	demand.Ticket, demand.Contribution = d.peer.discovery.ShortfallTicket(), d.peer.discovery.ContributionTicket()
+	demand.Ticket = d.peer.discovery.ShortfallTicket()
 	return demand
 }

@@ -34,10 +34,6 @@ func (c *Config) ComputeSpareEgress(egressBytes int64, unseenCount int, remainin
 	return int64(max((float64(egressBytes)-controlBytes)*assistPayloadShare-pieceBytes, 0))
 }
 
-func (s *Seeder) computeSpareBytes(now time.Time) int64 {
-	return s.config.ComputeSpareEgress(s.assist.remainingEgress, max(s.config.MemberCount-len(s.recipients), 0), s.config.Deadline.Sub(now))
-}
-
 // assistAccount tracks deadline assist in pieces. A member's whole shortfall is
 // committed before its first grant, so nothing is spent on a member that the
 // remaining budget cannot bring to completion.
@@ -159,7 +155,8 @@ func (s *Seeder) dequeueUnaffordable(now time.Time) {
 func (s *Seeder) planAssist(now time.Time) (affordableCount, dueCount int) {
 	config, spentCount := &s.config, s.assist.spentCount
 	remainingTime, pieceSize := config.Deadline.Sub(now), int64(config.PieceSize)
-	unspentCount := int(min((config.AssistLimit-s.assist.otherBytes)/pieceSize-int64(spentCount), s.computeSpareBytes(now)/pieceSize))
+	spareBytes := config.ComputeSpareEgress(s.assist.remainingEgress, max(config.MemberCount-len(s.recipients), 0), remainingTime)
+	unspentCount := int(min((config.AssistLimit-s.assist.otherBytes)/pieceSize-int64(spentCount), spareBytes/pieceSize))
 	budgetCount := s.countPiecesIn(remainingTime)
 	affordableCount = min(unspentCount, budgetCount)
 

@@ -208,7 +208,7 @@ func (s *Seeder) returnLostPieces(now time.Time) (lostCount int) {
 	// Replies can be false, so losses beyond one copy are paced like excess rescue.
 	sample.totalLostCount += lostCount
 	if sample.totalLostCount > s.config.PieceCount {
-		sample.lastTime = now.Add(s.computeExcessDelay(lostCount, s.countActive()))
+		sample.lastTime = now.Add(s.computeExcessDelay(lostCount))
 	}
 	return lostCount
 }

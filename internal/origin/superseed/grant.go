@@ -7,11 +7,10 @@ type GrantReason uint8
 
 // The reasons for a Grant.
 const (
-	GrantBootstrap    GrantReason = iota // the member holds nothing to trade with
-	GrantSeeding                         // the swarm does not have the piece
-	GrantRescue                          // no partner can swap with the member
-	GrantAssist                          // the member would narrowly miss the deadline
-	GrantEarnedRescue                    // the member is starved near the deadline, and has given its partners enough
+	GrantBootstrap GrantReason = iota // the member holds nothing to trade with
+	GrantSeeding                      // the swarm does not have the piece
+	GrantRescue                       // no partner can swap with the member
+	GrantAssist                       // the member would narrowly miss the deadline
 
 	GrantReasonCount
 )
@@ -35,7 +34,7 @@ type Grant struct {
 	EndsDemand bool
 }
 
-// Demand is a member's request to the origin. Only ConfirmedShortfall and ContributedBytes are verified.
+// Demand is a member's request to the origin. Only ConfirmedShortfall is verified.
 // A Demand replaces the member's previous one and is used up by its grants; the
 // zero value only offers to receive pieces of the initial seeding.
 type Demand struct {
@@ -51,8 +50,6 @@ type Demand struct {
 	Shortfall int
 	// ConfirmedShortfall is that of the member's wire.ShortfallTicket, which does not allow for assist so far.
 	ConfirmedShortfall int
-	// ContributedBytes is that of the member's wire.ContributionTicket.
-	ContributedBytes int64
 	// Candidates are the member's rarest missing pieces, as many as
 	// grants.ChooseCandidateCount says. Rescue and assist choose among them. The
 	// Seeder takes ownership.

@@ -56,7 +56,7 @@ func (s *Seeder) rescueUntradablePieces(now time.Time) {
 
 // replaceDemand adopts demand. The member does not know of a rescue that a full sample
 // started, so only its own claim of starvation replaces that.
-func (s *Seeder) replaceDemand(now time.Time, r *recipient, demand Demand) {
+func (s *Seeder) replaceDemand(r *recipient, demand Demand) {
 	r.hasFullSampleRescue = r.hasFullSampleRescue && r.credit > 0 && !demand.IsStarved
 	switch {
 	case r.hasFullSampleRescue:
@@ -67,25 +67,21 @@ func (s *Seeder) replaceDemand(now time.Time, r *recipient, demand Demand) {
 		r.credit = s.computeCredit(demand)
 	}
 	r.demand = demand
-	if s.updateEarnedClaim(r); r.credit > 0 && !r.hasFullSampleRescue && r.earnedClaim > 0 && s.isEarnedRescueDue(now) {
-		r.credit = max(grants.ComputeBatchSize(len(demand.Candidates), demand.MissingCount), r.credit)
-	}
 }
 
 func (s *Seeder) countActive() int { return len(s.present) + s.absentCount }
 
 // isWithinRescueShare bounds what false claims of starvation can cost: all active
 // members share one copy. The last member, or a lone one, gets all of it.
-func (s *Seeder) isWithinRescueShare(now time.Time, r *recipient) bool {
-	return r.rescuedCount < rescueAllowance+s.config.PieceCount/s.countRescueSharers(now)
+func (s *Seeder) isWithinRescueShare(r *recipient) bool {
+	return r.rescuedCount < rescueAllowance+s.config.PieceCount/s.countActive()
 }
 
 // chargeRescue counts a grant. A member beyond its share may be honest and
 // unable to reach the others, so it is slowed down and never refused.
 func (s *Seeder) chargeRescue(now time.Time, r *recipient) {
-	if !s.isWithinRescueShare(now, r) {
-		sharerCount := s.countRescueSharers(now) // The turns of those that have left stay unused.
-		interval := max(s.computeExcessDelay(1, sharerCount)*time.Duration(sharerCount)/time.Duration(s.countActive()), 1)
+	if !s.isWithinRescueShare(r) {
+		interval := max(s.computeExcessDelay(1), 1)
 		s.excessRescue.SetLimitAt(now, rate.Every(interval))
 		s.excessRescue.SetBurstAt(now, 1+int(excessRescueBurst/interval))
 		s.excessRescue.ReserveN(now, 1)
@@ -93,9 +89,9 @@ func (s *Seeder) chargeRescue(now time.Time, r *recipient) {
 	r.rescuedCount++
 }
 
-// computeExcessDelay returns the time that pieceCount pieces take at the reduced rate for sharerCount members.
-func (s *Seeder) computeExcessDelay(pieceCount, sharerCount int) time.Duration {
-	return s.computeEmissionTime(pieceCount * min(sharerCount, maxExcessSlowdown))
+// computeExcessDelay returns the time that pieceCount pieces take at the reduced rate.
+func (s *Seeder) computeExcessDelay(pieceCount int) time.Duration {
+	return s.computeEmissionTime(pieceCount * min(s.countActive(), maxExcessSlowdown))
 }
 
 // selectCandidate returns the candidate of r that was assigned least recently to

@@ -76,7 +76,6 @@ type Seeder struct {
 	fairQueue fairQueue
 	sample    availabilitySample
 	assist    assistAccount
-	earned    earnedRescueAccount
 	// excessRescue paces, in pieces, the members that are beyond their rescue share.
 	excessRescue *rate.Limiter
 }
@@ -103,9 +102,6 @@ type recipient struct {
 	hasBootstrapPiece bool
 	rescuedCount      int
 	assistedCount     int
-	earnedClaim       int // the pieces that it lacks, if it qualifies for earned rescue
-	earnedCount       int
-	contributedBytes  int64 // the highest of its demands
 	// assistCommitment is the number of pieces that assist has reserved for it.
 	assistCommitment        int
 	isCommitmentUnconfirmed bool
@@ -188,7 +184,6 @@ func (s *Seeder) Update(now time.Time, member identity.MemberID, demand Demand) 
 		r.presentIndex, r.window = len(s.present), initialGrantWindow
 		r.virtualStart = max(r.virtualStart, s.fairQueue.virtualTime)
 		s.present = append(s.present, r)
-		s.earned.departedCount -= min(r.earnedCount, 1)
 		s.seedQueue.restoreOmitted(r.skipped)
 	}
 	if demand.UploadRate <= 0 {
@@ -197,8 +192,7 @@ func (s *Seeder) Update(now time.Time, member identity.MemberID, demand Demand) 
 	r.lastUploadRate = demand.UploadRate
 	s.fairQueue.replaceRate(r.demand.UploadRate, demand.UploadRate)
 	demand.IsEmpty = demand.IsEmpty && len(r.outstanding) == 0
-	r.contributedBytes = max(r.contributedBytes, demand.ContributedBytes)
-	s.replaceDemand(now, r, demand)
+	s.replaceDemand(r, demand)
 	s.assist.limitCommitment(r, demand.Shortfall)
 	s.updateQueues(r)
 }
@@ -233,7 +227,6 @@ func (s *Seeder) Remove(member identity.MemberID) {
 	s.present = s.present[:len(s.present)-1]
 	s.fairQueue.replaceRate(r.demand.UploadRate, 0)
 	s.assist.limitCommitment(r, 0)
-	s.earned.departedCount += min(r.earnedCount, 1)
 	s.sample.isCurrent = false
 	r.presentIndex, r.demand, r.credit, r.outstanding = -1, Demand{}, 0, nil
 	s.updateQueues(r)
@@ -303,11 +296,9 @@ func (s *Seeder) admitGrant(now time.Time, r *recipient, reason GrantReason) boo
 	case GrantSeeding:
 		return s.seedQueue.hasPending() && s.fairQueue.isDue(now, r)
 	case GrantRescue:
-		return s.isWithinRescueShare(now, r) || s.excessRescue.TokensAt(now) >= 1
+		return s.isWithinRescueShare(r) || s.excessRescue.TokensAt(now) >= 1
 	case GrantAssist:
 		return s.commitAssist(now, r)
-	case GrantEarnedRescue:
-		return s.isEarnedRescueDue(now)
 	default:
 		return true
 	}
@@ -333,18 +324,12 @@ func (s *Seeder) selectPiece(now time.Time, r *recipient, reason GrantReason) (p
 		s.chargeRescue(now, r)
 	} else if ok && reason == GrantAssist {
 		s.assist.chargeGrant(r)
-	} else if ok && reason == GrantEarnedRescue {
-		r.earnedCount++
-		s.earned.setClaim(r, r.earnedClaim-1)
 	}
 	return piece, ok
 }
 
 // updateQueues puts r in exactly the queues that it qualifies for.
 func (s *Seeder) updateQueues(r *recipient) {
-	if r.credit == 0 {
-		s.earned.setClaim(r, 0) // A member that trades again sends no further demand.
-	}
 	isOpen := r.presentIndex >= 0 && len(r.outstanding) < r.window
 	// A member that claims to be empty a second time spends its rescue share.
 	needsRescue := r.demand.IsEmpty && r.hasBootstrapPiece || r.demand.IsStarved && r.credit > 0
@@ -352,7 +337,6 @@ func (s *Seeder) updateQueues(r *recipient) {
 	s.updateQueue(GrantSeeding, r, isOpen, s.fairQueue.computeVirtualFinish(r, s.config.PieceSize))
 	s.updateQueue(GrantRescue, r, isOpen && needsRescue, float64(r.rescuedCount))
 	s.updateQueue(GrantAssist, r, isOpen && r.credit > 0 && s.isWithinAssistLimit(r), s.computeAssistOrder(r))
-	s.updateQueue(GrantEarnedRescue, r, isOpen && r.earnedClaim > 0, float64(r.earnedClaim))
 }
 
 func (s *Seeder) updateQueue(reason GrantReason, r *recipient, isQueued bool, key float64) {

@@ -40,8 +40,6 @@ type Progress struct {
 	HasPriority bool
 	// Ticket is the coordinator's latest confirmation of a shortfall.
 	Ticket wire.ShortfallTicket
-	// Contribution is the highest statement of a coordinator about what the member has delivered.
-	Contribution wire.ContributionTicket
 	// IsPaused reports that the member cannot store pieces at present.
 	IsPaused bool
 }
@@ -59,9 +57,6 @@ func Build(now time.Time, header *manifest.Header, progress Progress, isStalled,
 	}
 	demand.IsEmpty = progress.MissingCount == pieceCount
 	demand.IsStarved = progress.IsStarved && !demand.IsEmpty
-	if demand.IsStarved {
-		demand.Contribution = progress.Contribution
-	}
 	shortfall := EstimateShortfall(now, header, progress)
 	if shortfall > 0 && shortfall <= grants.ComputeMaxAssist(pieceCount, progress.HasPriority) {
 		demand.Shortfall, demand.Ticket = shortfall, progress.Ticket

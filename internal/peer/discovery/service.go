@@ -84,7 +84,6 @@ type Service struct {
 	cutOffStatus  atomic.Pointer[wire.CatalogStatus]
 	cutOffChanged wait.Signal
 	savedVersions wire.Versions // of the state file; owned by deliverDocuments
-	contribution  atomic.Pointer[wire.ContributionTicket]
 
 	mutex       sync.Mutex
 	self        wire.Contact

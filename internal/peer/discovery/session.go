@@ -214,8 +214,6 @@ func (s *Service) receiveFromCoordinator(session *session) error {
 			trySend(session.unevenIntroductions, message)
 		case *wire.ShortfallTicket:
 			session.ticket.Store(message)
-		case *wire.ContributionTicket:
-			s.acceptContribution(message)
 		case *wire.RateEstimate:
 			trySend(session.estimates, message.BytesPerSecond)
 		}

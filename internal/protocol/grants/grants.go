@@ -22,8 +22,6 @@ const (
 	// false shortfall earns. A member that needs more gets nothing, unless it has priority.
 	maxAssistDivisor    = 10
 	marginPerRootSecond = time.Second / 3
-
-	nearDeadlineDivisor = 2
 )
 
 // ChooseCandidateCount returns how many candidates a member names after it has
@@ -60,10 +58,4 @@ func ComputeMaxAssist(pieceCount int, hasPriority bool) int {
 // deadline grows as the trading timers do: 5 s for a job of four minutes, and 2 min for 36 h.
 func ComputeAssistTarget(published, deadline time.Time) time.Time {
 	return deadline.Add(-time.Duration(math.Sqrt(max(deadline.Sub(published).Seconds(), 0)) * float64(marginPerRootSecond)))
-}
-
-// IsDeadlineNear reports whether now is in the last 1/nearDeadlineDivisor of the time from published
-// to deadline, in which a starved member can use its wire.ContributionTicket.
-func IsDeadlineNear(now, published, deadline time.Time) bool {
-	return now.Before(deadline) && deadline.Sub(now) <= deadline.Sub(published)/nearDeadlineDivisor
 }

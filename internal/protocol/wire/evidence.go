@@ -10,17 +10,15 @@ import (
 // MaxDeliveryCount is the most entries in one DeliveryReport.
 const MaxDeliveryCount = 1024
 
-const shortfallTicketDomain, contributionTicketDomain = "shortfall/1", "contribution/1"
+const shortfallTicketDomain = "shortfall/1"
 
 func init() {
 	register[DeliveryReport](32 + 16*MaxDeliveryCount)
 	register[ShortfallTicket](256)
-	register[ContributionTicket](256)
 }
 
 // DeliveryReport states what a member's partners have sent it since its previous one. A coordinator
 // checks their claims of need against it, and forwards the entries about another coordinator's members.
-// A member's report without entries asks for its ContributionTicket.
 type DeliveryReport struct {
 	Content    ContentID  `cbor:"1,keyasint"`
 	Deliveries []Delivery `cbor:"2,keyasint,omitempty"`
@@ -64,43 +62,13 @@ func SignShortfall(coordinator *identity.Identity, member identity.MemberID, con
 
 // Verify returns an error unless a coordinator of verifier's operator has signed t for member and content.
 func (t *ShortfallTicket) Verify(verifier *identity.Identity, member identity.MemberID, content ContentID) error {
-	return verifyTicket(verifier, shortfallTicketDomain, t.Proof, t.buildPayload(member, content))
+	payload, err := identity.VerifyRole(verifier.OperatorKey(), identity.RoleCoordinator, shortfallTicketDomain, t.Proof)
+	if err == nil && !bytes.Equal(payload, t.buildPayload(member, content)) {
+		return fmt.Errorf("%w: the ticket is not that of member %d for %d pieces of content %d", ErrMalformed, member, t.PieceCount, content)
+	}
+	return err
 }
 
 func (t *ShortfallTicket) buildPayload(member identity.MemberID, content ContentID) []byte {
 	return AppendUvarints(nil, uint64(member), uint64(content), uint64(t.PieceCount))
-}
-
-// ContributionTicket is a coordinator's statement to the origins that a member's partners have reported
-// ByteCount from it. It does not expire. The zero value is no ticket.
-type ContributionTicket struct {
-	ByteCount int64  `cbor:"1,keyasint,omitempty"`
-	Proof     []byte `cbor:"2,keyasint,omitempty"`
-}
-
-// Type implements Message.
-func (*ContributionTicket) Type() Type { return typeContributionTicket }
-
-// SignContribution returns the ticket of member for byteCount.
-func SignContribution(coordinator *identity.Identity, member identity.MemberID, byteCount int64) *ContributionTicket {
-	ticket := &ContributionTicket{ByteCount: byteCount}
-	ticket.Proof = coordinator.Sign(contributionTicketDomain, ticket.buildPayload(member))
-	return ticket
-}
-
-// Verify returns an error unless a coordinator of verifier's operator has signed t for member.
-func (t *ContributionTicket) Verify(verifier *identity.Identity, member identity.MemberID) error {
-	return verifyTicket(verifier, contributionTicketDomain, t.Proof, t.buildPayload(member))
-}
-
-func (t *ContributionTicket) buildPayload(member identity.MemberID) []byte {
-	return AppendUvarints(nil, uint64(member), uint64(t.ByteCount))
-}
-
-func verifyTicket(verifier *identity.Identity, domain string, proof, expectedPayload []byte) error {
-	payload, err := identity.VerifyRole(verifier.OperatorKey(), identity.RoleCoordinator, domain, proof)
-	if err == nil && !bytes.Equal(payload, expectedPayload) {
-		return fmt.Errorf("%w: the ticket in domain %s is signed for %x, expected %x", ErrMalformed, domain, payload, expectedPayload)
-	}
-	return err
 }

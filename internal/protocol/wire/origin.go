@@ -35,8 +35,6 @@ type PackDemand struct {
 	Candidates   []int     `cbor:"7,keyasint,omitempty"`
 	// Ticket accompanies a Shortfall.
 	Ticket ShortfallTicket `cbor:"8,keyasint,omitzero"`
-	// Contribution accompanies IsStarved.
-	Contribution ContributionTicket `cbor:"9,keyasint,omitzero"`
 }
 
 // Type implements Message.

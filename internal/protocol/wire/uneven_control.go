@@ -14,7 +14,6 @@ const (
 	typeUnevenIntroductions
 	typeDeliveryReport
 	typeShortfallTicket
-	typeContributionTicket
 )
 
 // MaxUnevenIntroductionCount is the most contacts in one UnevenIntroductions message.

@@ -37,15 +37,10 @@ type coordinator struct {
 	node
 	scheduler *uneven.Scheduler
 	evidence  *evidence.Table
-	// contributions, in bytes, survive a restart.
-	contributions map[identity.MemberID]int64
 }
 
 func (s *swarm) startCoordinator(c *coordinator) {
 	c.isRunning, c.scheduler, c.evidence = true, uneven.NewScheduler(s.random), evidence.NewTable(&s.header)
-	if c.contributions == nil {
-		c.contributions = map[identity.MemberID]int64{}
-	}
 }
 
 // discovery is a member's state for finding partners.

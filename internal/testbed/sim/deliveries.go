@@ -3,22 +3,24 @@ package sim
 import (
 	"time"
 
-	"pollen/internal/protocol/grants"
 	"pollen/internal/protocol/uneven"
 	"pollen/internal/protocol/wire"
 )
 
 // deliveryState is what a member's process has yet to report, and its coordinator's answer.
 type deliveryState struct {
-	pending      []wire.Delivery
-	lastReport   time.Duration
-	ticket       wire.ShortfallTicket    // without a proof
-	contribution wire.ContributionTicket // without a proof
+	pending    []wire.Delivery
+	lastReport time.Duration
+	ticket     wire.ShortfallTicket // without a proof
+}
+
+func (s *swarm) checksClaims() bool {
+	return s.plan.Scenario.UnevenSwapsPercent > 0 || s.plan.Scenario.Origin.Assist
 }
 
 // recordDelivery moves the unreported bytes of l to its owner's next report.
 func (s *swarm) recordDelivery(l *link) {
-	if state := &l.owner.deliveries; l.receivedBytes > l.recordedBytes {
+	if state := &l.owner.deliveries; s.checksClaims() && l.receivedBytes > l.recordedBytes {
 		state.pending = append(state.pending, wire.Delivery{Partner: l.partner.plan.ID(), ByteCount: int64(l.receivedBytes - l.recordedBytes)})
 		l.recordedBytes = l.receivedBytes
 	}
@@ -26,6 +28,9 @@ func (s *swarm) recordDelivery(l *link) {
 
 // reportDeliveries sends the reports that are due. Those of a need liar are empty.
 func (s *swarm) reportDeliveries() {
+	if !s.checksClaims() {
+		return
+	}
 	now, interval := toTime(s.now), uneven.ComputeDeliveryInterval(&s.header)
 	for _, m := range s.active {
 		state := &m.deliveries
@@ -44,12 +49,6 @@ func (s *swarm) reportDeliveries() {
 				state.ticket.PieceCount = pieceCount
 				s.measurements.CoordinatorBytes += messageBytes + ticketBytes
 			}
-		} else if c != nil && grants.IsDeadlineNear(now, s.header.Published, s.header.Deadline) {
-			s.measurements.CoordinatorBytes += acknowledgementBytes
-			if byteCount := c.contributions[m.plan.ID()]; byteCount > state.contribution.ByteCount {
-				state.contribution.ByteCount = byteCount
-				s.measurements.CoordinatorBytes += messageBytes + ticketBytes
-			}
 		}
 		state.pending, state.lastReport = state.pending[:0], s.now
 	}
@@ -66,6 +65,5 @@ func (s *swarm) addDeliveries(receiver *coordinator, deliveries []wire.Delivery)
 			}
 		}
 		target.evidence.AddDelivery(toTime(s.now), delivery)
-		target.contributions[delivery.Partner] += delivery.ByteCount
 	}
 }

@@ -163,7 +163,7 @@ func (o *origin) startTransfer(grant superseed.Grant) {
 	}
 	wireBytes := s.pieceSize / originPayloadShare
 	o.chargeBytes(int(wireBytes))
-	if grant.Reason == superseed.GrantAssist || grant.Reason == superseed.GrantEarnedRescue {
+	if grant.Reason == superseed.GrantAssist {
 		o.bucket.Charge(toTime(o.now), (s.scale-1)*int(wireBytes))
 	}
 	s.counters.grants[grant.Reason]++

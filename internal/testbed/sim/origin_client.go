@@ -32,7 +32,7 @@ func (s *swarm) observeProgress(m *member, now time.Duration) {
 		HeldCount: m.held.Count(), MissingCount: s.pieceCount - m.heldOrReserved.Count(), UploadRate: m.getReportedRate(),
 		IsStarved: allowsRescue && (m.behavior.claimsStarvation || m.partners.IsStarved(toTime(now), m.held.Count())),
 		SwapRate:  client.swapMeter.ReadRate(toTime(now), &s.header), Schedule: m.statedSchedule, HasStatedHours: s.statesHours,
-		Ticket: m.deliveries.ticket, Contribution: m.deliveries.contribution,
+		Ticket: m.deliveries.ticket,
 	}
 	client.isStalled = allowsRescue && !m.held.IsFull() && (client.stallDetector.DetectStall(toTime(now), partners.TradeState{
 		PieceCount: s.pieceCount, HeldCount: m.held.Count(), PartnerCount: len(m.links),

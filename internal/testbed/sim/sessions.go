@@ -76,7 +76,6 @@ func (o *origin) updateSession(m *member) {
 	o.superSeeder.Update(toTime(o.now), m.plan.ID(), superseed.Demand{
 		UploadRate: next.UploadRate, MissingCount: next.MissingCount, IsEmpty: next.IsEmpty,
 		IsStarved: next.IsStarved, Shortfall: next.Shortfall, ConfirmedShortfall: next.Ticket.PieceCount, Candidates: next.Candidates,
-		ContributedBytes: next.Contribution.ByteCount,
 	})
 	if isNew {
 		o.sendStatus(m)

@@ -22,20 +22,10 @@ func buildWipePlan(memberCount int, wipeTime time.Duration) Plan {
 	return plan
 }
 
-// measureLastCompletion returns at most crashWindow more than the time at which the last member finishes.
-func measureLastCompletion(t *testing.T, wipeTime time.Duration) time.Duration {
-	return wipeTime + crashWindow + wipeDowntime + checkHistory(t, buildWipePlan(6, wipeTime)).RecoveryTime
-}
-
-func TestStrandedMembersThatHaveTradedFinishByTheDeadline(t *testing.T) {
-	if actual := measureLastCompletion(t, 18*time.Second); actual > strandedLifetime {
-		t.Errorf("the last member finished at %v, expected by %v", actual, strandedLifetime)
-	}
-}
-
-// No delivery has been reported after 3 s, so the origin cannot tell these members from free riders.
-func TestKnownIssueMembersStrandedBeforeTheyHaveGivenMissTheDeadline(t *testing.T) {
-	if actual := measureLastCompletion(t, 3*time.Second); actual <= strandedLifetime+crashWindow {
+// The origin cannot tell these members from free riders, so each gets 1/36 of its budget.
+func TestKnownIssueStrandedMembersMissTheDeadline(t *testing.T) {
+	const wipeTime = 18 * time.Second
+	if actual := wipeTime + wipeDowntime + checkHistory(t, buildWipePlan(6, wipeTime)).RecoveryTime; actual <= strandedLifetime {
 		t.Errorf("the last member finished at %v, expected the known delay beyond %v; remove this issue from the README", actual, strandedLifetime)
 	}
 }
