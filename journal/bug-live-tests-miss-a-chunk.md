@@ -9,4 +9,4 @@ out, and a joining viewer trades only the newest. It counted the miss. The lab h
 
 **`TestSmallSwarmsPlayEverySegment`** required ten viewers in one process to meet real deadlines of 6 s. It passed 64 runs beside a load of
 100-160 on 32 cores. With 24 copies on two cores every copy failed, always with ten viewers. The first failure left no log, so the same cause is
-likely but not proven. The test now runs the same nodes in simulated time, under all checks of a history. Its segment sizes vary by 30% instead of 50%.
+likely but not proven. The test now runs the same nodes in simulated time, under all checks of a history. As before, its segment sizes vary by 50%, and every viewer must play every segment.

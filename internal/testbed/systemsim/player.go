@@ -152,6 +152,7 @@ func (s *swarm) checkPlayers() Playback {
 		return Playback{}
 	}
 	deadlines := s.checkPublications()
+	s.playback.EncodedCount = len(s.encoder.listSegments())
 	for _, m := range s.members {
 		status := m.player.readStatus()
 		m.player.checkListings(deadlines, status)

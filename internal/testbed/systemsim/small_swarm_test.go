@@ -13,13 +13,13 @@ func TestSmallSwarmsPlayEverySegment(t *testing.T) {
 			result := checkHistory(t, Plan{
 				Seed: 1, PackSize: 1 << 12, PieceSize: 1 << 12, FileCount: 1, Budget: 20e6,
 				Origins: make([]MachinePlan, 1), Coordinators: make([]MachinePlan, 1), Members: make([]MachinePlan, viewerCount),
-				Stream: &StreamPlan{Rates: []int64{100e3}, ChunkDuration: time.Second, Deadline: 6 * time.Second, PreRoll: time.Second},
+				Stream: &StreamPlan{Rates: []int64{100e3}, ChunkDuration: time.Second, Deadline: 6 * time.Second, PreRoll: time.Second, SizeSpread: 0.5},
 				// This affects no viewer. The stream lasts until after the last fault.
 				Faults: []Fault{{Kind: SlowDisk, Machine: formatName(coordinatorRole, 0), Start: 5 * time.Second, Duration: time.Millisecond}},
 			})
 			const minSegmentCount = 5
-			if playback := result.Playback; playback.MissedCount != 0 || playback.OnTimeCount < minSegmentCount*viewerCount {
-				t.Errorf("playback %+v, expected no miss and %d or more segments for each viewer", playback, minSegmentCount)
+			if playback := result.Playback; playback.MissedCount != 0 || playback.EncodedCount < minSegmentCount || playback.OnTimeCount != playback.EncodedCount*viewerCount {
+				t.Errorf("playback %+v, expected %d or more segments, each on time for every viewer", playback, minSegmentCount)
 			}
 			// A pack of one piece allows no swap.
 			if hasTraded := result.GivenCount > 0; hasTraded != (viewerCount > 1) {

@@ -41,6 +41,8 @@ const (
 type Playback struct {
 	// OnTimeCount and MissedCount are the sums of the viewers' last reports.
 	OnTimeCount, MissedCount int
+	// EncodedCount is the number of segments that the encoder wrote.
+	EncodedCount int
 	// ResumeTime is the simulated time from the end of the last fault until every viewer played steadily.
 	ResumeTime time.Duration
 }
@@ -71,7 +73,7 @@ func (e *encoder) ReadSegment(ctx context.Context) (hls.SourceSegment, bool, err
 	for len(e.segments) < int((offset-e.plan.PreRoll.Truncate(duration))/duration) {
 		var renditions []hls.Segment
 		for _, rate := range e.plan.Rates {
-			media := drawBytes(e.random, int(float64(rate)*duration.Seconds()*drawLogUniform(e.random, 0.7, 1.3)))
+			media := drawBytes(e.random, int(float64(rate)*duration.Seconds()*e.drawSizeFactor()))
 			binary.BigEndian.PutUint32(media, uint32(len(e.segments)))
 			renditions = append(renditions, hls.Segment{Media: media, Duration: duration})
 		}
@@ -80,6 +82,14 @@ func (e *encoder) ReadSegment(ctx context.Context) (hls.SourceSegment, bool, err
 	sequence := uint64(len(e.segments) - 1)
 	fingerprint := hls.ComputeFingerprint(sequence, time.Time{}, sha256.Sum256(e.segments[sequence][0].Media))
 	return hls.SourceSegment{Renditions: slices.Clone(e.segments[sequence]), Duration: duration, Sequence: sequence, Fingerprint: fingerprint}, true, nil
+}
+
+// drawSizeFactor returns the ratio of a segment's size to its nominal size.
+func (e *encoder) drawSizeFactor() float64 {
+	if e.plan.SizeSpread == 0 {
+		return drawLogUniform(e.random, 0.7, 1.3)
+	}
+	return 1 + e.plan.SizeSpread*(2*e.random.Float64()-1)
 }
 
 // findSegment returns the index of the segment of which media is a rendition, or -1.

@@ -20,6 +20,8 @@ type StreamPlan struct {
 	// Rates has the nominal media rate of each rendition in bytes per second, in ascending order.
 	Rates                            []int64
 	ChunkDuration, Deadline, PreRoll time.Duration
+	// SizeSpread, unless zero, varies each segment's size uniformly by that fraction. The default is 30%, log-uniform.
+	SizeSpread float64
 }
 
 // DrawLivePlan returns the plan of seed with a stream beside the pack, and with faults
