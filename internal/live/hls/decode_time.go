@@ -75,6 +75,34 @@ func (s *Segment) shiftDecodeTimes(offsetSeconds float64) []byte {
 }
 
 // computeTimeOffset returns the offset for shiftDecodeTimes at which e starts no earlier than previous ends.
-func (e *windowEntry) computeTimeOffset(previous *windowEntry) float64 {
-	return max(previous.timeOffsetSeconds, previous.timeOffsetSeconds+previous.decodeTimeSeconds+previous.Duration.Seconds()-e.decodeTimeSeconds)
+func (e *windowEntry) computeTimeOffset(previous Timeline) float64 {
+	return max(previous.OffsetSeconds, previous.EndSeconds-e.decodeTimeSeconds)
+}
+
+// Timeline is what a later process needs to continue the decode times that ffmpeg gets.
+type Timeline struct {
+	// OffsetSeconds was added to the newest segment, which then ended at EndSeconds.
+	OffsetSeconds, EndSeconds float64
+}
+
+func (e *windowEntry) getTimeline() Timeline {
+	return Timeline{e.timeOffsetSeconds, e.timeOffsetSeconds + e.decodeTimeSeconds + e.Duration.Seconds()}
+}
+
+// GetTimeline returns the zero value unless the newest segment is fMP4.
+func (w *Window) GetTimeline() Timeline {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if len(w.last.InitSection) == 0 {
+		return Timeline{}
+	}
+	return w.last.getTimeline()
+}
+
+// SetEarlierTimeline states the last Timeline of an earlier process. The first Add continues it,
+// unless the count of SetEarlierSegmentCount is zero.
+func (w *Window) SetEarlierTimeline(timeline Timeline) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.earlierTimeline = timeline
 }

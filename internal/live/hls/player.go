@@ -141,6 +141,9 @@ func (p *Player) servePlaylist(response http.ResponseWriter, request *http.Reque
 	ctx, cancel := context.WithTimeout(request.Context(), playlistTimeout)
 	defer cancel()
 	p.recordRequest()
+	if isFFmpeg(request) {
+		p.window.recordFFmpegPlaylistRequest(!request.Close)
+	}
 	p.window.addWaitingRequests(1)
 	defer p.window.addWaitingRequests(-1)
 	name := path.Base(request.URL.Path)

@@ -64,6 +64,7 @@ type Window struct {
 	hasPendingGap bool
 	// earlierSegmentCount is the argument of SetEarlierSegmentCount.
 	earlierSegmentCount uint64
+	earlierTimeline     Timeline
 
 	player   playerActivity
 	releases []release // ascending
@@ -121,6 +122,9 @@ func (w *Window) Add(number uint64, segment Segment, deadline time.Duration) boo
 	if w.last.number == 0 {
 		// Both sequence numbers ascend across a restart.
 		entry.mediaSequence, entry.discontinuitySequence, entry.IsDiscontinuity = number, w.earlierSegmentCount, w.earlierSegmentCount > 0
+		if entry.IsDiscontinuity {
+			entry.timeOffsetSeconds = entry.computeTimeOffset(w.earlierTimeline)
+		}
 	} else {
 		entry.IsDiscontinuity = entry.IsDiscontinuity || w.hasPendingGap
 		entry.linkTo(&w.last)
@@ -150,7 +154,7 @@ func (e *windowEntry) linkTo(previous *windowEntry) {
 	}
 	isContinuous := !e.IsDiscontinuity && e.number == previous.number+1 && e.format == previous.format
 	if !isContinuous && e.format == previous.format {
-		e.timeOffsetSeconds = e.computeTimeOffset(previous)
+		e.timeOffsetSeconds = e.computeTimeOffset(previous.getTimeline())
 	}
 	if isContinuous && bytes.Equal(e.InitSection, previous.InitSection) {
 		return
@@ -195,7 +199,7 @@ func (w *Window) Clear() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.entries, w.last, w.isEnded, w.hasPendingGap = nil, windowEntry{}, false, false
-	w.releases, w.lostCount = nil, 0
+	w.releases, w.lostCount, w.earlierTimeline = nil, 0, Timeline{}
 }
 
 func (w *Window) isBufferedLocked() bool {

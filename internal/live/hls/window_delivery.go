@@ -41,6 +41,8 @@ type playerActivity struct {
 	hasFetched bool
 	// lastServed is the highest number that a player has fetched.
 	lastServed uint64
+	// isFFmpegReloading reports that ffmpeg's last playlist request used a persistent connection.
+	isFFmpegReloading bool
 }
 
 func (w *Window) isPlayerOpenLocked() bool {
@@ -56,6 +58,17 @@ func (w *Window) recordRequest() {
 		w.settlePendingLocked(func(released release) bool { return released.deadline < now })
 	}
 	w.player.requestedAt, w.player.hasRequested = now, true
+}
+
+// recordFFmpegPlaylistRequest detects a new ffmpeg player, which may choose its first segment. ffmpeg opens
+// a playlist with "Connection: close" and, unless http_persistent is off, reloads it with "keep-alive".
+func (w *Window) recordFFmpegPlaylistRequest(isPersistent bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.player.isFFmpegReloading && !isPersistent {
+		w.player.hasFetched = false
+	}
+	w.player.isFFmpegReloading = isPersistent
 }
 
 // addWaitingRequests keeps a player open while its request waits for a segment.

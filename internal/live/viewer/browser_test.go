@@ -281,3 +281,38 @@ func TestPageStatesTheEndOnlyAfterTheLastPicture(t *testing.T) {
 		t.Error("the page said Ended while the picture moved")
 	}
 }
+
+func TestPageThatTheBrowserBlocksCountsNoMiss(t *testing.T) {
+	for name, test := range map[string]struct{ script, expectedNotice string }{
+		"hidden tab": {script: `Object.defineProperty(document, "hidden", { value: true }); Hls.prototype.attachMedia = () => {}`},
+		"unsupported codec": {
+			script:         `MediaSource.prototype.addSourceBuffer = () => { throw new DOMException("", "NotSupportedError"); }`,
+			expectedNotice: "This browser cannot play the stream",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := startPageTest(t)
+			pagetest.Evaluate[any](p.browser, test.script+`; globalThis.reportedLast = 0;
+				{
+					const fetchOriginal = fetch;
+					globalThis.fetch = async (url, request) => {
+						const response = await fetchOriginal(url, request);
+						if (url == "skipped") reportedLast = Number(request.body.get("last"));
+						return response;
+					};
+				}; null`)
+			for test.expectedNotice != "" && !strings.Contains(pagetest.Evaluate[string](p.browser, "notice.textContent"), test.expectedNotice) {
+				p.deliverSegments(1)
+			}
+			for !pagetest.Evaluate[bool](p.browser, fmt.Sprint("reportedLast >= ", p.stream.Epoch)) {
+				p.deliverSegments(1)
+			}
+			p.mutex.Lock()
+			p.session.detectSuspendLocked()
+			p.mutex.Unlock()
+			if status := p.Status(); status.MissedCount != 0 {
+				t.Errorf("%d segments missed and %d on time, expected no miss", status.MissedCount, status.OnTimeCount)
+			}
+		})
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"pollen/internal/live"
+	"pollen/internal/live/hls"
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/wire"
 )
@@ -148,13 +149,14 @@ func (s *session) restoreExpiredCountsLocked(stream live.Stream) {
 	v.expiredCounts = playbackCounts{}
 }
 
-// saveCounts saves the counts whenever they change, and finally when ctx is cancelled. An
+// saveCounts saves the counts and the timeline whenever they change, and finally when ctx is cancelled. An
 // outdated record is safe: the next process reports the later segments as missed.
 func (v *Viewer) saveCounts(ctx context.Context, saved playbackCounts) {
 	// A missing or empty file is written at once. That reserves the space, in case the disk fills up.
 	info, err := v.config.Host.FS().Lstat(filepath.Join(v.config.StateDirectory, countsFileName))
 	hasRecord := err == nil && info.Size > 0
 	var retryTimer <-chan time.Time
+	var savedTimeline hls.Timeline
 	if !hasRecord {
 		retryTimer = time.After(0)
 	}
@@ -165,7 +167,7 @@ func (v *Viewer) saveCounts(ctx context.Context, saved playbackCounts) {
 		case <-v.countsChanged:
 		case <-retryTimer:
 		}
-		retryTimer = nil
+		retryTimer, savedTimeline = nil, v.saveTimeline(savedTimeline)
 		counts := v.computeFinalCounts()
 		if hasRecord && counts == saved && (!counts.isWaiting() || !isRunning) { // The record's time dates a waiting period.
 			continue

@@ -55,6 +55,30 @@ func TestPlayerLosesNoSegmentBeforeItsFirst(t *testing.T) {
 	v.checkCounts(3, 0)
 }
 
+func TestReopenedFFmpegLosesNoSegmentBeforeItsFirst(t *testing.T) {
+	for name, test := range map[string]struct {
+		closesConnection    []bool
+		expectedMissedCount int
+	}{
+		"reopened":               {[]bool{false, true}, 0},
+		"reloading":              {[]bool{false, false}, 1},
+		"http_persistent is off": {[]bool{true, true}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			v := releaseThreeSegments(t)
+			for _, closesConnection := range test.closesConnection {
+				request := httptest.NewRequest(http.MethodGet, "http://localhost/live.m3u8", nil)
+				request.Close = closesConnection
+				request.Header.Set("User-Agent", "Lavf/59.27.100")
+				v.player.ServeHTTP(httptest.NewRecorder(), request)
+			}
+			v.checkSegmentRequest(102, http.StatusOK)
+			v.runFor(8 * time.Second)
+			v.checkCounts(3-test.expectedMissedCount, test.expectedMissedCount)
+		})
+	}
+}
+
 func TestSkipReportCountsEachSegmentOnce(t *testing.T) {
 	v := releaseThreeSegments(t)
 	for _, test := range []struct {

@@ -3,6 +3,7 @@ package viewer
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"pollen/internal/platform/disk/disktest"
 )
@@ -35,4 +36,13 @@ func TestKnownIssueCountsAreLostIfTheDiskWasAlwaysFull(t *testing.T) {
 	v.checkCounts(0, 3)
 	v.losePower()
 	v.checkCounts(0, 0)
+}
+
+func TestKnownIssueReopenedPlayerOtherThanFFmpegCountsMisses(t *testing.T) {
+	v := releaseThreeSegments(t)
+	v.runFor(5 * time.Second) // The player is closed, and then opened again.
+	v.readDiscontinuitySequences()
+	v.checkSegmentRequest(102, http.StatusOK)
+	v.runFor(3 * time.Second)
+	v.checkCounts(2, 1)
 }

@@ -115,6 +115,7 @@ func Open(config Config) (*Viewer, error) {
 	}
 	v.window = hls.NewWindow(config.Host.LocalTime, v.countsChanged.Notify)
 	v.loadCounts()
+	v.loadTimeline()
 	var err error
 	if v.spool, err = live.OpenSpool(config.Host.FS(), filepath.Join(config.StateDirectory, spoolDirectoryName), v.verifier); err != nil {
 		return nil, err

@@ -17,6 +17,9 @@ const ATTACH_INTERVAL_MS = 1000;
 const PLAYLIST_POLICY = { default: { maxTimeToFirstByteMs: 110_000, maxLoadTimeMs: 110_000, timeoutRetry: null, errorRetry: null } };
 // liveSyncDurationCount exceeds the length of every playlist, so that hls.js passes over no segment.
 const PLAYER_CONFIG = { backBufferLength: 30, liveSyncDurationCount: 1000, manifestLoadPolicy: PLAYLIST_POLICY, playlistLoadPolicy: PLAYLIST_POLICY };
+const CODEC_ERRORS = [
+  Hls.ErrorDetails.BUFFER_ADD_CODEC_ERROR, Hls.ErrorDetails.BUFFER_INCOMPATIBLE_CODECS_ERROR, Hls.ErrorDetails.MANIFEST_INCOMPATIBLE_CODECS_ERROR,
+];
 
 const parseNumber = (fragment) => Number(/segments\/(\d+)/.exec(fragment.relurl)?.[1]);
 
@@ -29,6 +32,8 @@ export class Playback {
   #buffered = []; // the number, start and end of each segment, ascending
   #isWaiting = true; // paused until a segment is buffered and due
   #isReachable = false; // Pollen answered the last poll
+  #hasPlayed = false;
+  #hasCodecError = false; // since playback last started
 
   constructor(video, schedule) {
     [this.#video, this.#schedule] = [video, schedule];
@@ -42,6 +47,7 @@ export class Playback {
     for (const name of ["play", "timeupdate"]) {
       video.addEventListener(name, () => this.#followSchedule());
     }
+    video.addEventListener("playing", () => { [this.#hasPlayed, this.#hasCodecError] = [true, false]; });
     setInterval(() => this.#followSchedule(), TICK_INTERVAL_MS);
   }
 
@@ -56,6 +62,10 @@ export class Playback {
 
   get isPausedByUser() {
     return this.#video.paused && !this.#video.ended && !this.#isWaiting;
+  }
+
+  get isUnsupported() {
+    return !Hls.isSupported() || this.#hasCodecError && this.#isWaiting;
   }
 
   get hasSegmentsLeft() {
@@ -83,6 +93,8 @@ export class Playback {
     if (!this.#isWaiting && !this.isPausedByUser && this.#adjustRate()) {
       return;
     }
+    // Browsers load no media in a hidden tab that has never played.
+    this.#schedule.isBlocked ||= this.isUnsupported || document.hidden && !this.#hasPlayed;
     const next = this.#findNext();
     this.#schedule.skipBefore(next?.number ?? Infinity, this.isPausedByUser);
     if (this.isPausedByUser) {
@@ -145,6 +157,7 @@ export class Playback {
       if (fatal || [Hls.ErrorDetails.PLAYLIST_UNCHANGED_ERROR, Hls.ErrorDetails.LEVEL_PARSING_ERROR].includes(details)) {
         this.#lastLoadable = 0; // What is buffered plays on.
       }
+      this.#hasCodecError ||= CODEC_ERRORS.includes(details);
       if (details === Hls.ErrorDetails.INTERNAL_EXCEPTION) {
         reportError(error); // hls.js catches what its listeners throw.
       }

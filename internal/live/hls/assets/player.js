@@ -45,7 +45,7 @@ async function fetchStatus() {
 
 // The stream counts as live only while the picture moves, and as ended only after its last segment.
 function applyVideoState(status) {
-  if (!Hls.isSupported()) {
+  if (playback.isUnsupported) {
     return { ...status, state: "interrupted", message: "This browser cannot play the stream. Open the address below in another player." };
   }
   if (video.currentTime !== lastProgress.position && !video.paused) {

@@ -11,6 +11,8 @@ const MAX_SEGMENT_COUNT = 64;
 export class Schedule {
   // The ranges of segments that were not shown and that Pollen has yet to be told of.
   skips = [];
+  // The browser prevents playback. As in a pause, skips then do not count as missed. markShown resets it.
+  isBlocked = false;
   #segments = []; // ascending
   #firstOwed = null; // earlier segments were due before the page opened; null before the first update
   #lastSettled = 0; // the highest number that was shown or skipped
@@ -77,7 +79,7 @@ export class Schedule {
   markShown(number, offset) {
     if (number > this.#progress.number || number === this.#progress.number && offset > this.#progress.offset) {
       this.skipBefore(number, false);
-      [this.#progress, this.#lastSettled] = [{ number, offset }, Math.max(number, this.#lastSettled)];
+      [this.#progress, this.#lastSettled, this.isBlocked] = [{ number, offset }, Math.max(number, this.#lastSettled), false];
     }
   }
 
@@ -88,7 +90,7 @@ export class Schedule {
       const first = Math.max(this.#lastSettled + 1, this.#firstOwed);
       this.#lastSettled = last;
       if (first <= last) {
-        this.skips.push({ first, last, paused: isPaused });
+        this.skips.push({ first, last, paused: isPaused || this.isBlocked });
       }
     }
   }
