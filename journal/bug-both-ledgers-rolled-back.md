@@ -4,19 +4,26 @@
 - **Symptom.** Two members got their ledgers back from backups while the servers were down. They waited 5 s and traded, and the balance
   reached 4, and 6 after a second restore.
 - **Cause.** Only another node could prove a loss. [ledger-loss.md](ledger-loss.md) had dismissed local evidence, because it misses disk images
-  and takes a move for a loss. But it covers every restore of files, which is the usual kind.
+  and takes a move for a loss. But it covers every loss without a reboot, and most restores of files with one.
 - **Fix.** The ledger contains its own file ID, and the machine keeps a marker of its last change outside the disk. A marker that is ahead
-  proves a rollback or a wipe. A copy without a marker counts as a loss. A loss that is found at the start is in the first write of the
+  proves a rollback or a wipe. A copy without a marker is unverified until a coordinator answers, and a loss unless that saw its process end. A loss that is found at the start is in the first write of the
   file: before, a crash between the creation of a missing ledger and its next sync removed the evidence.
 - **Failed attempt.** The first markers were in `/dev/shm` itself. On an overloaded machine with 11,000 files there, each start listed them all
   while syncs waited for the directory's lock, and `check-crashes` completed 33% beside 93% without markers. They now have their own directories.
-- **Cost.** Two renames in the volatile directory for each sync that changes the ledger. A member that moves its state to another computer
-  no longer trades with others that have recorded a loss. The file has version 5.
+- **Second failed attempt.** Every copy without a marker counted as a loss at once. A tester showed that two members that moved their directories
+  after a reboot never traded again (`TestCopyOnARebootedMachineIsALossUnlessACoordinatorSawItsProcessEnd`).
+- **Cost.** Two renames in the volatile directory for each sync that changes the ledger. A member that moves its state after a loss of power,
+  or after it stopped during an outage, no longer trades with others that have recorded a loss. The file has version 5.
 - **Tests.** `TestMachineShowsALossWithoutAnotherNode`, `TestMarkerShowsASnapshotThatKeepsTheFileID`,
   `TestLossOfTheFileSurvivesACrashAtTheStart`, `TestRestoredLedgerIsDetectedWithoutACoordinator`. The histories no longer excuse a
   loss without a reboot.
 
 ## What remains
+
+That tester also reached a balance of 4, after a reboot, with three restores of files that the ID does not show: `cp` over the existing file, of a backup
+from the same run; a backup from before the upgrade; and a return to the original of a copy. A restore that a coordinator confirms, because the lost
+swaps were made during an outage, is a fourth. They are not shown to be unfixable: the file's change time or a marker that survives a reboot could tell.
+The argument below covers only the case that leaves no sign.
 
 Both members restore a disk image and restart their machines, and no coordinator or partner has seen the lost swaps.
 

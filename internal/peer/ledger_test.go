@@ -11,6 +11,8 @@ import (
 
 	"pollen/internal/coordinator/coordinatortest"
 	"pollen/internal/peer/swap"
+	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/platform/host"
 	"pollen/internal/protocol/wire"
 )
 
@@ -151,6 +153,28 @@ func TestRestoredLedgerIsDetectedWithoutACoordinator(t *testing.T) {
 	device.stop()
 	if actual := startDevice(t, cluster, backup).ledger.History().LossCount; actual != 1 {
 		t.Errorf("actual LossCount %d, expected 1", actual)
+	}
+}
+
+func TestCopyOnARebootedMachineIsALossUnlessACoordinatorSawItsProcessEnd(t *testing.T) {
+	for endsDuringOutage, expected := range map[bool]uint32{false: 0, true: 1} {
+		cluster, original := coordinatortest.StartCluster(t, 1), t.TempDir()
+		device := startRegisteredDevice(t, cluster, original)
+		device.recordSwap(t, cluster)
+		if endsDuringOutage {
+			cluster.Stop(0)
+			device.stop()
+			cluster.Start(0, nil)
+		} else {
+			device.stop()
+			cluster.WaitForDevice(0, 1, func(record wire.DeviceRecord) bool { return record.IsFinal })
+		}
+		config := Config{StateDirectory: copyStateDirectory(t, original), Host: host.Host{VolatileFileSystem: disktest.New()}, ListenAddress: "127.0.0.1:0"}
+		device = runDevice(t, cluster, config, coordinatortest.Timeout)
+		coordinatortest.WaitUntil(t, "the device is registered", device.discovery.IsRegistered)
+		if actual := device.ledger.LossCount(); actual != expected || device.ledger.IsUnconfirmedCopy() {
+			t.Errorf("outage %t: actual LossCount %d and IsUnconfirmedCopy %t, expected %d and false", endsDuringOutage, actual, device.ledger.IsUnconfirmedCopy(), expected)
+		}
 	}
 }
 

@@ -20,6 +20,8 @@ type Ledger interface {
 	Synced() <-chan struct{}
 	// CheckPosition receives a position that a process of this member has reported.
 	CheckPosition(wire.LedgerPosition)
+	// ResolveCopy receives whether a coordinator saw the ledger's previous process end with nothing that it lacks.
+	ResolveCopy(isComplete bool)
 	Sync() error
 }
 
@@ -46,7 +48,14 @@ func (s *Service) checkLedger(record *wire.DeviceRecord) {
 		}
 		s.device.mutex.Unlock()
 	}
-	s.updateVerification()
+	s.config.Ledger.ResolveCopy(s.updateVerification())
+	s.syncRecordedLoss()
+}
+
+func (s *Service) syncRecordedLoss() {
+	if _, mayReport := s.config.Ledger.Report(); !mayReport {
+		_ = s.config.Ledger.Sync() // After a failure, reports wait for the engine's next sync.
+	}
 }
 
 func (s *Service) expireAwaitedExits() {
@@ -60,9 +69,7 @@ func (s *Service) expireAwaitedExits() {
 
 func (s *Service) recordLoss(position wire.LedgerPosition) {
 	s.config.Ledger.CheckPosition(position)
-	if _, mayReport := s.config.Ledger.Report(); !mayReport {
-		_ = s.config.Ledger.Sync() // After a failure, reports wait for the engine's next sync.
-	}
+	s.syncRecordedLoss()
 	s.device.mutex.Lock()
 	defer s.device.mutex.Unlock()
 	s.device.resolveExitLocked(position.Run)
@@ -78,16 +85,17 @@ func (d *deviceState) resolveExitLocked(run uint64) {
 
 // updateVerification verifies the ledger if the first record accounts for all that the
 // member did before the last run of the history, which is this process's.
-func (s *Service) updateVerification() {
+func (s *Service) updateVerification() (isCovered bool) {
 	history := s.config.Ledger.History()
 	s.device.mutex.Lock()
 	defer s.device.mutex.Unlock()
 	record := &s.device.firstRecord
-	isCovered := record.PositionGeneration == 0 || s.device.exitedRuns[record.Position.Run]
+	isCovered = record.PositionGeneration == 0 || s.device.exitedRuns[record.Position.Run]
 	if runCount := len(history.Runs); runCount > 1 {
 		isCovered = record.IsFinal && record.Position.Run == history.Runs[runCount-2].Run && !history.Lacks(record.Position)
 	}
 	if isCovered {
 		s.device.isLedgerVerified.Store(true)
 	}
+	return isCovered
 }

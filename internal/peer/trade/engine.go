@@ -45,6 +45,8 @@ type Ledger interface {
 	// CheckPosition counts a loss if History lacks position.
 	CheckPosition(position wire.LedgerPosition)
 	LossCount() uint32
+	// IsUnconfirmedCopy keeps the ledger unverified without a timeout.
+	IsUnconfirmedCopy() bool
 }
 
 // Network finds partners.

@@ -16,7 +16,7 @@ type verification struct {
 
 func (e *Engine) isLedgerUnverifiedLocked(now time.Time) bool {
 	hasTimedOut := !e.verification.deadline.IsZero() && !now.Before(e.verification.deadline)
-	return !hasTimedOut && e.config.IsLedgerVerified != nil && !e.config.IsLedgerVerified()
+	return e.config.Ledger.IsUnconfirmedCopy() || !hasTimedOut && e.config.IsLedgerVerified != nil && !e.config.IsLedgerVerified()
 }
 
 // updateVerificationLocked records the result of swap.Open.

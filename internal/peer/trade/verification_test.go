@@ -36,3 +36,13 @@ func TestUnverifiedMembersWithNobodyElseTradeAfterFiveSeconds(t *testing.T) {
 		expectEqual(t, "refusal", measureRefusal(first, second).Truncate(5*time.Second), 5*time.Second)
 	})
 }
+
+// copiedLedger is a ledger that no coordinator has confirmed.
+type copiedLedger struct{ Ledger }
+
+func (copiedLedger) IsUnconfirmedCopy() bool { return true }
+
+func TestUnconfirmedCopyStaysUnverifiedAfterTheTimeout(t *testing.T) {
+	engine := &Engine{config: Config{Ledger: copiedLedger{}}, verification: verification{deadline: time.Now()}}
+	expectEqual(t, "unverified", engine.isLedgerUnverifiedLocked(time.Now().Add(time.Hour)), true)
+}

@@ -137,6 +137,7 @@ func (l *Ledger) CheckPosition(position wire.LedgerPosition) {
 // one counts it too. If this one is unused, a ledger that has position need not.
 func (l *Ledger) countLossLocked(position wire.LedgerPosition) {
 	l.header.history.LossCount++
+	l.isUnconfirmedCopy = false
 	l.changeCount++
 	if l.header.lastChange.Sequence == 0 && l.lastChangeCount == 0 {
 		l.header.lastChange = position

@@ -50,13 +50,14 @@ type Ledger struct {
 	witness    *witness // nil unless the ledger is a member's
 	synced     wait.Signal
 
-	mutex           sync.Mutex
-	records         map[identity.MemberID][]byte
-	dirty           map[identity.MemberID]struct{}
-	changeCount     uint64
-	lastChangeCount uint64 // changeCount as of the last change that moves header.lastChange
-	header          header // with durable positions only
-	syncedLossCount uint32
+	mutex             sync.Mutex
+	records           map[identity.MemberID][]byte
+	dirty             map[identity.MemberID]struct{}
+	changeCount       uint64
+	lastChangeCount   uint64 // changeCount as of the last change that moves header.lastChange
+	header            header // with durable positions only
+	syncedLossCount   uint32
+	isUnconfirmedCopy bool
 
 	syncMutex         sync.Mutex // held across I/O; taken before mutex
 	file              disk.File  // nil when the next Sync must write a snapshot
@@ -210,6 +211,9 @@ func (l *Ledger) writeBatch() error {
 // stageHeaderLocked puts the header of the next sync among the records and returns it.
 func (l *Ledger) stageHeaderLocked() header {
 	staged := l.header.advancePosition(l.run)
+	if l.isUnconfirmedCopy {
+		staged.fileID = unconfirmedCopyID
+	}
 	if l.lastChangeCount > l.syncedChangeCount {
 		staged.lastChange = staged.history.LastPosition()
 	}

@@ -15,6 +15,9 @@ import (
 // sync would wait for that directory's lock, which all programs of the machine share.
 const markerDirectoryFormat, markerFormat = "pollen-ledger-%x/", "%x-%x-%x-%x"
 
+// unconfirmedCopyID is stored instead of the file's ID while IsUnconfirmedCopy.
+const unconfirmedCopyID = "copy"
+
 // marker is the name of a host marker, which follows each change of a member's ledger.
 type marker struct {
 	// ledgerKey is the same for every copy of a ledger, and locationKey for every ledger of one member at one path.
@@ -79,9 +82,9 @@ func (w *witness) loadMarkers() (markers []marker) {
 //
 //   - isExpected is set, and the file is missing.
 //   - A marker has a change that the ledger lacks. That shows any wipe or rollback since the machine's start.
-//   - The file is a copy, and no marker shows that it is a complete one.
 //
-// The loss is in the first write of the file, so a crash cannot remove the evidence without it.
+// The loss is in the first write of the file, so a crash cannot remove the evidence without it. So
+// is IsUnconfirmedCopy, which is set if the file is a copy and no marker shows that it is a complete one.
 func OpenMember(machine host.Host, path, owner string, isExpected bool) (_ *Ledger, foundLoss bool, err error) {
 	absolutePath, err := filepath.Abs(path)
 	if err != nil {
@@ -104,12 +107,41 @@ func (l *Ledger) checkLocalEvidence(isMissing bool) {
 		hasMarker = hasMarker || found.ledgerKey == w.own.ledgerKey
 		l.CheckPosition(found.lastChange)
 	}
-	if l.header.history.LossCount == lossCount && (isMissing && w.isExpected || !hasMarker && l.isCopy()) {
-		l.header.history.LossCount++
-		l.changeCount++
-		l.lastChangeCount = l.changeCount
+	if l.header.history.LossCount == lossCount && isMissing && w.isExpected {
+		l.countUnlocatedLossLocked()
 	}
 	w.foundLoss = l.header.history.LossCount != lossCount
+	l.isUnconfirmedCopy = !w.foundLoss && (l.header.fileID == unconfirmedCopyID || !hasMarker && l.isCopy())
+}
+
+// countUnlocatedLossLocked records a loss for which no lacking position is known.
+func (l *Ledger) countUnlocatedLossLocked() {
+	l.header.history.LossCount++
+	l.changeCount++
+	l.lastChangeCount = l.changeCount
+}
+
+// IsUnconfirmedCopy reports whether the file was either moved or restored from a backup, and nothing has shown which.
+func (l *Ledger) IsUnconfirmedCopy() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.isUnconfirmedCopy
+}
+
+// ResolveCopy ends IsUnconfirmedCopy, with a loss unless isComplete. It does nothing for any other ledger.
+func (l *Ledger) ResolveCopy(isComplete bool) {
+	l.mutex.Lock()
+	isLoss := l.isUnconfirmedCopy && !isComplete
+	if isLoss {
+		l.countUnlocatedLossLocked()
+	} else if l.isUnconfirmedCopy {
+		l.changeCount++
+	}
+	l.isUnconfirmedCopy = false
+	l.mutex.Unlock()
+	if isLoss {
+		l.OnLoss()
+	}
 }
 
 func (l *Ledger) isCopy() bool {

@@ -22,13 +22,14 @@ type memberDisk struct {
 
 func (d *memberDisk) rebootMachine() { d.machine.VolatileFileSystem = disktest.New() }
 
-// runProcess returns the count of losses. It records a swap if hasSwap is set.
+// runProcess returns the count of losses, including that of a copy which no coordinator confirms. It records a swap if hasSwap is set.
 func (d *memberDisk) runProcess(hasSwap bool) uint32 {
 	d.t.Helper()
 	ledger, _, err := OpenMember(d.machine, d.path, "member 1", false)
 	if err != nil {
 		d.t.Fatal(err)
 	}
+	ledger.ResolveCopy(false)
 	if hasSwap {
 		syncRecord(d.t, ledger)
 	}
@@ -139,5 +140,24 @@ func TestSyncLeavesTheSharedVolatileDirectoryUnchanged(t *testing.T) {
 	syncRecord(t, ledger)
 	if actual := slices.Sorted(slices.Values(machine.ListMarkers(""))); !slices.Equal(actual, expected) {
 		t.Errorf("actual entries %q, expected %q", actual, expected)
+	}
+}
+
+func TestCopyStaysUnconfirmedUntilItIsResolved(t *testing.T) {
+	d := &memberDisk{t: t, path: filepath.Join(t.TempDir(), "ledger")}
+	d.rebootMachine()
+	d.runProcess(true)
+	d.path = d.copyFile(d.path, d.path+".moved")
+	d.rebootMachine()
+	for startIndex, expected := range []bool{true, true, false} {
+		ledger, _, err := OpenMember(d.machine, d.path, "member 1", true)
+		d.requireSuccess(err)
+		if actual := ledger.IsUnconfirmedCopy(); actual != expected || ledger.LossCount() != 0 {
+			t.Errorf("start %d: actual IsUnconfirmedCopy %t and LossCount %d, expected %t and 0", startIndex, actual, ledger.LossCount(), expected)
+		}
+		if startIndex == 1 {
+			ledger.ResolveCopy(true)
+		}
+		d.requireSuccess(ledger.Close())
 	}
 }
