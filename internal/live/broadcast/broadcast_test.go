@@ -29,6 +29,17 @@ func (s *swarm) checkRecordings(pattern *TestPattern, viewers ...*testViewer) {
 	}
 }
 
+// systemsim has the other swarm sizes, in simulated time.
+func TestThreeViewersTradeAndPlayEverySegment(t *testing.T) {
+	s := startSwarm(t)
+	viewers, pattern := []*testViewer{s.startViewer(), s.startViewer(), s.startViewer()}, newTestPattern(5)
+	s.startFeed(pattern)
+	s.checkRecordings(pattern, viewers...)
+	if viewers[0].Status().ReceivedBytes == 0 {
+		t.Error("the first viewer received nothing from a partner")
+	}
+}
+
 func TestOriginRestartLosesNoSegment(t *testing.T) {
 	s := startSwarm(t)
 	v, pattern := s.startViewer(), newTestPattern(6)
