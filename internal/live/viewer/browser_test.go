@@ -316,3 +316,24 @@ func TestPageThatTheBrowserBlocksCountsNoMiss(t *testing.T) {
 		})
 	}
 }
+
+// After a gap in the audio, hls.js can stop delivering playable segments without an error.
+func TestPageReplacesAPlayerThatStallsWithoutAnError(t *testing.T) {
+	p := startPageTest(t)
+	p.deliverUntilShown()
+	pagetest.Evaluate[any](p.browser, `{
+		const trigger = Hls.prototype.trigger;
+		Hls.prototype.trigger = function (...values) {
+			Hls.prototype.trigger = trigger;
+			globalThis.isPlayerStopped = true;
+			setTimeout(() => this.stopLoad());
+			return trigger.apply(this, values);
+		};
+	}; globalThis.isPlayerStopped = false; null`)
+	for !pagetest.Evaluate[bool](p.browser, "isPlayerStopped") {
+		p.deliverSegments(1)
+	}
+	p.deliverSegments(2)
+	p.deliverUntilShown()
+	p.checkUnshownSegmentsAreMissed()
+}

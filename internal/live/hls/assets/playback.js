@@ -32,6 +32,7 @@ export class Playback {
   #buffered = []; // the number, start and end of each segment, ascending
   #isWaiting = true; // paused until a segment is buffered and due
   #isReachable = false; // Pollen answered the last poll
+  #awaitedNumber = 0; // the segment at which playback last tried to continue
   #hasPlayed = false;
   #hasCodecError = false; // since playback last started
 
@@ -101,6 +102,11 @@ export class Playback {
       return;
     }
     this.#startWaiting();
+    // If the awaited segment was skipped, the player's timeline may be broken, as after a gap in the audio.
+    if (next?.number > this.#awaitedNumber && this.#awaitedNumber > this.#schedule.lastShownNumber) {
+      this.#discardBuffer();
+    }
+    this.#awaitedNumber = next?.number ?? this.#awaitedNumber;
     const segment = next && this.#findBuffered(next.number);
     if (next && !segment) {
       this.#loadSegment(next.number);

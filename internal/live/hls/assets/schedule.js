@@ -47,6 +47,10 @@ export class Schedule {
     return isRelated;
   }
 
+  get lastShownNumber() {
+    return this.#progress.number;
+  }
+
   #findSegment(number) {
     return this.#segments.find((segment) => segment.number === number);
   }
