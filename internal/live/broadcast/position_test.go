@@ -112,7 +112,8 @@ func (v *venue) checkEachSegmentHasItsNumber(pattern *TestPattern) {
 		ordinals = append(ordinals, v.countSegmentsBelow(arrived.Segment))
 	}
 	indexes, count := v.listPlayedIndexes(pattern), v.countSegmentsBelow(live.MaxSequence)
-	if !slices.Equal(indexes, ordinals) || count != pattern.SegmentCount || !slices.Contains(indexes, count-1) {
+	isStrictlyAscending := slices.IsSorted(indexes) && len(slices.Compact(slices.Clone(indexes))) == len(indexes)
+	if !isStrictlyAscending || !slices.Equal(indexes, ordinals) || count != pattern.SegmentCount || !slices.Contains(indexes, count-1) {
 		v.Errorf("the encoder's segments %v of %d arrived as %v of %d; log:\n%s", indexes, pattern.SegmentCount, ordinals, count, log)
 	}
 }

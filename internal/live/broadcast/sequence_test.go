@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -31,7 +32,11 @@ func TestHistoryKeepsTheLatestEpochsThatHaveSegments(t *testing.T) {
 }
 
 func TestSequenceFileVersions(t *testing.T) {
+	version3 := "pollen feed 3\nnext 70\n" + fmt.Sprintf("epoch 60 saved 1000 position %x\n", live.SourcePosition{}.Encode())
 	for text, expectedError := range map[string]string{
+		version3 + "segments 60 65\n":              "",
+		version3[:len(version3)-3] + "\n":          "damaged",
+		"pollen feed 3\nnext 70\n":                 "damaged",
 		"pollen feed 1\nnext 70\n":                 "",
 		"pollen feed 2\nnext 70\nsegments 60 65\n": "",
 		"pollen feed 2\nnext 70\nsegments 60\n":    "damaged",
