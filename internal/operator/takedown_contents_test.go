@@ -155,6 +155,18 @@ func TestCancellationKeepsContentsThatWereTakenDownBeforeItsCopy(t *testing.T) {
 	expectDeleted(t, directory, 2, "film")
 }
 
+func TestCancellationKeepsContentsThatAnUndoBroughtBack(t *testing.T) {
+	directory := initDirectory(t)
+	publishFiles(t, directory, PackOptions{Name: "Day 1"}, sourceFiles{"film": "A", "x": "B"})
+	publishFiles(t, directory, PackOptions{Name: "Screeners"}, sourceFiles{"film": "A", "y": "C"})
+	publishFiles(t, directory, PackOptions{Name: "Screeners"}, sourceFiles{"film": "new cut", "y": "C"})
+	takeDown(t, directory, "Day 1/film", time.Time{})
+	publishFiles(t, directory, PackOptions{Name: "Screeners"}, sourceFiles{"film": "A", "y": "C"})
+	takeDown(t, directory, "Screeners", time.Time{})
+	requireNoError(t, directory.CancelTakedown(2))
+	expectDeleted(t, directory, 1, "film")
+}
+
 func TestMergedTakedownMayLackFilesOfAVersionThatMissedIt(t *testing.T) {
 	for _, isCorrected := range []bool{false, true} {
 		original := initDirectory(t)

@@ -44,6 +44,12 @@ func (t takedownTarget) precedesLastContents(history *fileHistory) bool {
 	})
 }
 
+// findsLastContents reports whether the file had its last contents when t was applied, or has them while t is pending.
+func (t takedownTarget) findsLastContents(history *fileHistory) bool {
+	count := slices.IndexFunc(history.revisions, t.precedes)
+	return count < 0 || count > 0 && history.revisions[count-1].Digest == history.getLastFile().Digest
+}
+
 // fileSelector finds the files of one target.
 type fileSelector struct {
 	takedownTarget
@@ -107,7 +113,7 @@ func planTakedown(histories []*fileHistory, target takedownTarget, earlier []tak
 			}
 		}
 		isTakenDown := func(other fileSelector) bool { return other.selectsLastContents(history) }
-		if history.isCurrent && !isSelected && !own.precedesLastContents(history) && !slices.ContainsFunc(others, isTakenDown) {
+		if history.isCurrent && !isSelected && own.findsLastContents(history) && !slices.ContainsFunc(others, isTakenDown) {
 			isShared[history.getLastFile().Digest] = true
 		}
 	}

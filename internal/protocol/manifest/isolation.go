@@ -36,8 +36,10 @@ func (t *Table) layOutFiles(tables []*Table, pieceSize int, options BuildOptions
 		}
 	}
 	if lost := options.PreviousHeader; lost != nil && options.Previous == nil && lost.PieceSize == pieceSize {
-		if size := t.assignOffsets(tables, pieceSize, false); size == lost.TotalSize-lost.DataOffset() {
-			return size
+		for _, isolatesLargeFiles := range []bool{true, false} { // Both layouts can have the size.
+			if size := t.assignOffsets(tables, pieceSize, isolatesLargeFiles); size == lost.TotalSize-lost.DataOffset() {
+				return size
+			}
 		}
 	}
 	return t.assignOffsets(tables, pieceSize, true)

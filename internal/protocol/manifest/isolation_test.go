@@ -53,6 +53,20 @@ func TestLostLayoutOfAnEarlierReleaseIsReproduced(t *testing.T) {
 	}
 }
 
+func TestLostPaddedLayoutIsReproduced(t *testing.T) {
+	const pieceSize = 1 << 20
+	first := &Table{Files: []File{{Path: "A", Size: 9<<20 + 600_000}, {Path: "C", Size: 9<<20 + 100_000}}}
+	first.layOutFiles(nil, pieceSize, BuildOptions{})
+	layOut := func(options BuildOptions) (*Table, int64) {
+		table := &Table{Files: []File{first.Files[0], {Path: "B", Size: 9<<20 + 700_000}, first.Files[1]}}
+		return table, table.layOutFiles([]*Table{first}, pieceSize, options)
+	}
+	expected, size := layOut(BuildOptions{})
+	if actual, _ := layOut(BuildOptions{PreviousHeader: &Header{PieceSize: pieceSize, TotalSize: size}}); !slices.Equal(actual.Files, expected.Files) {
+		t.Errorf("actual %+v, expected %+v", actual.Files, expected.Files)
+	}
+}
+
 // This is an expected failure: it passes only while the known issue of the README shows.
 func TestKnownIssuePackOfAnEarlierReleaseSharesTwoLargePieces(t *testing.T) {
 	const pieceSize = 1 << 20
