@@ -46,7 +46,7 @@ func (p *embargoPlan) listEscapes(report *manifest.Report) (escapes []manifest.P
 		var fileUnknownNumber int
 		for _, other := range p.embargoes {
 			// An embargo that precedes other had the file in a lost version too, unless it is new.
-			mayBeLost := !mayRepeatLostVersion && (!isBelowOwn || own.isNew)
+			mayBeLost := !isBelowOwn || own.isNew
 			switch {
 			case other == own:
 				isBelowOwn = !own.hasEnded
@@ -64,9 +64,9 @@ func (p *embargoPlan) listEscapes(report *manifest.Report) (escapes []manifest.P
 				reason = fmt.Sprintf("is in the directory %q, whose name and files are under", hiddenDirectory)
 			case leftPaths[other] != "":
 				reason = fmt.Sprintf("may be %q, which leaves", leftPaths[other])
-			case other.hasUnknownFiles && mayBeLost:
+			case other.hasUnknownFiles && mayBeLost && (!mayRepeatLostVersion || own != nil && own.isNew):
 				reason = "may be a file, which only a lost pack record lists, of"
-			case other.mayHaveUnknownFiles && mayBeLost:
+			case (other.hasUnknownFiles || other.mayHaveUnknownFiles) && mayBeLost:
 				fileUnknownNumber = max(fileUnknownNumber, other.number)
 			}
 			if reason != "" {

@@ -105,14 +105,15 @@ func TestMistypedPackIsRecognizedByItsSourceDirectory(t *testing.T) {
 	requireNoError(t, publishCut(PackOptions{Name: "Screeners"}))
 }
 
-func TestLostCorrectionIsRestoredWithoutEscapes(t *testing.T) {
+func TestLostCorrectionNeedsOneConfirmation(t *testing.T) {
 	const size = 3_000_001
 	feature, secret := generateContents(1, size), generateContents(2, size)
 	for name, test := range map[string]struct {
 		files    sourceFiles
 		expected []string
 	}{
-		"unchanged": {sourceFiles{"Moth 2": secret, "Other": feature}, nil},
+		"unchanged": {sourceFiles{"Moth 2": secret, "Other": feature}, []string{"."}},
+		"exchanged": {sourceFiles{"Moth 2": feature, "Other": secret}, []string{"."}},
 		"renamed":   {sourceFiles{"Near 2": secret, "Other": feature}, []string{"Near 2", "Other"}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -254,7 +254,8 @@ func (d *Directory) ListSparedPaths() (map[uint32][]string, error) {
 	for _, takedown := range current.Takedowns {
 		if target := targets.find(takedown, now); len(takedown.Digests) > 0 && target.paths != nil {
 			plan, _ := planTakedown(histories, target, targets.listDue(current.Takedowns, now, time.Unix(max(takedown.Time, now.Unix()), 0)))
-			spared[takedown.ID] = slices.Compact(plan.SharedPaths)
+			_, dueDigests := catalog.FindDueTakedowns(current.Takedowns, time.Unix(max(takedown.Time, now.Unix()), 0))
+			spared[takedown.ID] = plan.listUnsignedPaths(histories, dueDigests)
 		}
 	}
 	return spared, err

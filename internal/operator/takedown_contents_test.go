@@ -184,3 +184,16 @@ func TestMergedTakedownMayLackFilesOfAVersionThatMissedIt(t *testing.T) {
 		}
 	}
 }
+
+func TestSparedFileStaysListedAfterItsCopyIsWithdrawn(t *testing.T) {
+	directory := initDirectory(t)
+	publishFiles(t, directory, PackOptions{Name: "Day 1"}, sourceFiles{"film": "A", "x": "B"})
+	publishFiles(t, directory, PackOptions{Name: "Day 2"}, sourceFiles{"film": "A", "y": "C"})
+	takeDown(t, directory, "Day 1", time.Time{})
+	publishFiles(t, directory, PackOptions{Name: "Day 2"}, sourceFiles{"y": "C"})
+	expectDeleted(t, directory, 1, "x")
+	spared, err := directory.ListSparedPaths()
+	if actual := spared[directory.Catalog().Takedowns[0].ID]; err != nil || !slices.Equal(actual, []string{"Day 1/film"}) {
+		t.Errorf("actual spared paths %q, %v, expected the film", actual, err)
+	}
+}

@@ -163,3 +163,21 @@ func (p TakedownPlan) appendDigests(others []manifest.Digest) []manifest.Digest 
 	slices.Sort(digests)
 	return slices.Compact(digests)
 }
+
+// listUnsignedPaths returns SharedPaths, and those of Files whose contents were shared when the takedown was signed and so are
+// not in signedDigests, which is in ascending order.
+func (p TakedownPlan) listUnsignedPaths(histories []*fileHistory, signedDigests []manifest.Digest) []string {
+	paths, isPlanned := slices.Clone(p.SharedPaths), map[manifest.File]bool{}
+	for _, file := range p.Files {
+		isPlanned[file] = true
+	}
+	for _, history := range histories {
+		for _, revision := range history.revisions {
+			if _, isSigned := slices.BinarySearch(signedDigests, revision.publicDigest); isPlanned[revision.File] && !isSigned && !p.target.precedes(revision) {
+				paths = append(paths, revision.Path)
+			}
+		}
+	}
+	slices.Sort(paths)
+	return slices.Compact(paths)
+}

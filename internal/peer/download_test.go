@@ -24,3 +24,13 @@ func TestShutdownShortensADrainThatHasBegun(t *testing.T) {
 		})
 	}
 }
+
+func TestDeferredPacksReturnAtTheSameTimeOnEveryMember(t *testing.T) {
+	start := time.Date(2027, 5, 6, 9, 0, 0, 0, time.UTC)
+	for offset := time.Duration(0); offset < 5*time.Minute; offset += 7 * time.Second {
+		now := start.Add(offset)
+		if delay := computeDeferral(now); delay <= 0 || delay > deferralTime || now.Add(delay).Sub(start)%deferralTime != 0 {
+			t.Errorf("at %s: actual deferral %s, expected one until the next multiple of %s", now, delay, deferralTime)
+		}
+	}
+}

@@ -194,13 +194,19 @@ func (p *Peer) markActivePacks(packs []*memberPack) []manifest.Header {
 	return inactive
 }
 
-// deferTurn lets the later packs go first for deferralTime.
+// deferTurn lets the later packs go first for up to deferralTime.
 func (m *memberPack) deferTurn() {
 	m.peer.mutex.Lock()
 	defer m.peer.mutex.Unlock()
-	m.deferredUntil = time.Now().Add(deferralTime)
+	delay := computeDeferral(m.peer.config.Host.WallTime())
+	m.deferredUntil = time.Now().Add(delay)
 	m.peer.packsChanged.Notify()
-	time.AfterFunc(deferralTime, m.peer.packsChanged.Notify)
+	time.AfterFunc(delay, m.peer.packsChanged.Notify)
+}
+
+// computeDeferral ends at a multiple of deferralTime on the wall clock, so that members which can supply each other return together.
+func computeDeferral(now time.Time) time.Duration {
+	return now.Truncate(deferralTime).Add(deferralTime).Sub(now)
 }
 
 // selectCurrentPack chooses the earliest pack that needs pieces, preferably one that is not deferred, and pauses the others.
