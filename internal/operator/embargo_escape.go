@@ -44,6 +44,7 @@ func (p *embargoPlan) listEscapes(report *manifest.Report) (escapes []manifest.P
 		isBelowOwn, hiddenDirectory, replaced := false, p.findHiddenDirectory(file.Path), p.findReplaced(file)
 		var reason string
 		var fileUnknownNumber int
+		isNamed := needsOwnEscape(own, mayRepeatLostVersion)
 		for _, other := range p.embargoes {
 			// An embargo that precedes other had the file in a lost version too, unless it is new.
 			mayBeLost := !isBelowOwn || own.isNew
@@ -64,7 +65,7 @@ func (p *embargoPlan) listEscapes(report *manifest.Report) (escapes []manifest.P
 				reason = fmt.Sprintf("is in the directory %q, whose name and files are under", hiddenDirectory)
 			case leftPaths[other] != "":
 				reason = fmt.Sprintf("may be %q, which leaves", leftPaths[other])
-			case other.hasUnknownFiles && mayBeLost && (!mayRepeatLostVersion || own != nil && own.isNew):
+			case other.hasUnknownFiles && mayBeLost && isNamed:
 				reason = "may be a file, which only a lost pack record lists, of"
 			case (other.hasUnknownFiles || other.mayHaveUnknownFiles) && mayBeLost:
 				fileUnknownNumber = max(fileUnknownNumber, other.number)
@@ -83,6 +84,11 @@ func (p *embargoPlan) listEscapes(report *manifest.Report) (escapes []manifest.P
 	}
 	slices.SortFunc(escapes, func(left, right manifest.PathProblem) int { return strings.Compare(left.Path, right.Path) })
 	return escapes
+}
+
+// needsOwnEscape reports whether a file that a lost record may list is an escape by its own path. own may be nil.
+func needsOwnEscape(own *plannedEmbargo, mayRepeatLostVersion bool) bool {
+	return !mayRepeatLostVersion || own != nil && own.isNew
 }
 
 // findUnchangedFiles returns the paths that have the same pieces as in a previous table of format 1.
