@@ -56,7 +56,6 @@ func (p *pack) acquireFinalPaths(files []int) error {
 	if err := p.deferConflict(directoryErr); err != nil {
 		return err
 	}
-	var duplicates []int
 	for _, index := range files {
 		if p.isOccupied(index) || directoryErr != nil && p.makeParents(index) != nil {
 			p.blockFile(index)
@@ -68,7 +67,6 @@ func (p *pack) acquireFinalPaths(files []int) error {
 		}
 		if err == nil {
 			p.applyEvent(index, eventDuplicateFound)
-			duplicates = append(duplicates, index)
 		}
 		if ignoreNotExist(err) == nil {
 			p.record.owned.Set(index)
@@ -76,7 +74,7 @@ func (p *pack) acquireFinalPaths(files []int) error {
 			return err
 		}
 	}
-	return p.recordImports(duplicates)
+	return nil
 }
 
 // finalizeVerifiedFiles renames the files that the last commit marked as owned to their final paths.

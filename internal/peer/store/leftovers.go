@@ -27,6 +27,8 @@ type leftover struct {
 	Digests [2]manifest.Digest `json:"digests"`
 	// Time is that of the move, in Unix seconds. After RetentionPeriod an absent directory counts as deleted.
 	Time int64 `json:"time"`
+	// MarkerPath is the marker's outputDirectory at the move. It is an earlier mount point if Directory was read-only.
+	MarkerPath string `json:"marker_path,omitempty"`
 }
 
 type leftoversFile struct {
@@ -67,6 +69,9 @@ func selectAnyPath(string) bool { return true }
 // removeLeftovers returns the paths of those that still cannot be deleted. Several stores may call it at once.
 func (l location) removeLeftovers() (locked []string) {
 	remaining := slices.DeleteFunc(l.readLeftovers(), func(file leftover) bool {
+		if l.isClaimedByOtherState(file) {
+			return false
+		}
 		isAbsent, err := l.removeLeftover(file)
 		if err != nil {
 			locked = append(locked, file.Path)
@@ -77,12 +82,19 @@ func (l location) removeLeftovers() (locked []string) {
 	return locked
 }
 
+// isClaimedByOtherState reports whether file exists in the output directory of another download, which may have imported it.
+func (l location) isClaimedByOtherState(file leftover) bool {
+	former := location{FS: l.FS, stateDirectory: l.stateDirectory, outputDirectory: file.Directory}
+	_, err := l.Lstat(file.Path)
+	return err == nil && former.findOtherState() != ""
+}
+
 // removeLeftover spares a file that has changed or is another one. isAbsent means that its
 // directory is unplugged or deleted, since a move keeps the marker of one with leftovers.
 func (l location) removeLeftover(file leftover) (isAbsent bool, err error) {
 	former := location{FS: l.FS, outputDirectory: file.Directory}
 	writtenIn := former.readMarker().outputDirectory
-	isCopy := writtenIn != "" && writtenIn != file.Directory
+	isCopy := writtenIn != "" && writtenIn != file.Directory && writtenIn != file.MarkerPath
 	isAlias := file.Directory != l.outputDirectory && l.IsSameFile(file.Path, l.relocateLeftover(file))
 	info, err := l.Lstat(file.Path)
 	if err == nil && !isCopy && !isAlias && info.Size == file.Size && info.Modified == file.Modified {

@@ -80,3 +80,41 @@ func TestLeftoverOnAnUnpluggedDriveWithholdsOnlyItsOwnTakedown(t *testing.T) {
 		t.Errorf("Lstat = %v with status %+v, expected a true confirmation", err, m.Status())
 	}
 }
+
+func TestLeftoversThatAnotherDownloadHasImportedAreNotDeleted(t *testing.T) {
+	first, former := newMemberWithLeftovers(t)
+	second := newMember(t, disk.OS{}, first.source)
+	second.settings.OutputDirectory = former
+	second.reopenStore()
+	second.completeDownload()
+	first.settings.FileSystem = disk.OS{}
+	first.reopenStore()
+	first.takeDown(first.source.getDigest(filmPath))
+	if requireSuccess(t, errors.Join(first.Flush(), first.Flush())); first.Status().TakedownsID != 0 {
+		t.Error("the takedown is confirmed while a leftover has the film")
+	}
+	second.expectOutput(second.source.files)
+}
+
+func TestLeftoverIsDeletedIfItsMarkerNamesAnEarlierMountPoint(t *testing.T) {
+	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
+	m.closeStore()
+	remounted := location{FS: disk.OS{}, stateDirectory: m.settings.StateDirectory, outputDirectory: filepath.Join(t.TempDir(), "remounted")}
+	requireSuccess(t, errors.Join(os.Rename(m.settings.OutputDirectory, remounted.outputDirectory), remounted.writeOutputFile()))
+	m.settings.FileSystem = readOnlyMarkerDisk{readOnlySourceDisk{directory: remounted.outputDirectory}}
+	requireSuccess(t, m.moveOutput(t.TempDir()))
+	m.settings.FileSystem = disk.OS{}
+	m.reopenStore()
+	_, err := os.Lstat(remounted.getOutputPath(filmPath))
+	expectError(t, err, fs.ErrNotExist)
+}
+
+// readOnlyMarkerDisk also cannot write the marker below directory.
+type readOnlyMarkerDisk struct{ readOnlySourceDisk }
+
+func (d readOnlyMarkerDisk) OpenFile(path string, flag int, permissions fs.FileMode) (disk.File, error) {
+	if strings.HasPrefix(path, d.directory) && filepath.Base(path) == markerFileName && flag != os.O_RDONLY {
+		return nil, fs.ErrPermission
+	}
+	return d.OS.OpenFile(path, flag, permissions)
+}

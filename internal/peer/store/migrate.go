@@ -115,9 +115,6 @@ func migrateFiles(older []*layout, target *layout) error {
 	if err := m.keepEdits(newEditDetector(older, target)); err != nil {
 		return err
 	}
-	if err := m.keepImportedFiles(); err != nil {
-		return err
-	}
 	if err := cmp.Or(m.chooseSourceVersions(), m.findOutput()); err != nil { // No plan must omit the files of an unplugged drive.
 		return err
 	}

@@ -105,11 +105,12 @@ func (l location) isMovedFrom(previous location) bool {
 		return false
 	}
 	writtenIn := l.readMarker().outputDirectory
-	if writtenIn == previous.outputDirectory || !l.isInTargetFile() && l.hasAllFilesIn([]location{l}, !l.hasOutputMarker()) {
+	layouts, _ := l.listLayouts() // none after an error
+	hasStoredFile := slices.ContainsFunc(layouts, (*layout).hasStoredFile)
+	if writtenIn == previous.outputDirectory || (hasStoredFile || !l.isInTargetFile()) && l.hasAllFilesIn([]location{l}, !l.hasOutputMarker()) {
 		return true
 	}
-	layouts, _ := l.listLayouts() // none after an error
-	return writtenIn == "" && l.hasOutputMarker() && slices.ContainsFunc(layouts, (*layout).hasStoredFile)
+	return writtenIn == "" && l.hasOutputMarker() && hasStoredFile
 }
 
 // hasAllFilesIn reports whether directories have every file that is owned or has a held piece, so that a move

@@ -2,60 +2,46 @@ package store
 
 import (
 	"errors"
-	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
-	"pollen/internal/protocol/manifest"
 )
 
-func TestCorrectionKeepsAnImportedFile(t *testing.T) {
+func TestFileThatIsImportedAfterALostStateIsRetainedAndReused(t *testing.T) {
 	original := publishDefaultPack(t)
-	ownPath, own := "z.mp4", original.files["z.mp4"]
-	renamed := publishPack(t, renameFiles(original.files, ownPath, "zz.mp4"), manifest.BuildOptions{Previous: original.Source})
-	prepared := disktest.New()
-	m := newMember(t, prepared, original)
-	m.reopenStore()
-	m.saveFile(ownPath, own)
-	m.completeDownload()
-	m.switchVersion(renamed)
-	m.completeDownload()
-	m.expectOutput(renamed.files)
-	for keptPath, contents := range map[string][]byte{"zz.mp4": nil, "zz (edited).mp4": slices.Concat(own[:5000], []byte("edit"), own[5004:])} {
-		correction := renamed.publishChange(t, "zz.mp4", contents)
-		for writeNumber, hasCrashed := 1, true; hasCrashed; writeNumber++ {
-			fileSystem := prepared.Clone()
-			m := newMember(t, fileSystem, correction)
-			m.reopenStore()
-			fileSystem.CrashAt(writeNumber)
-			hasCrashed = errors.Is(m.deliverPieces(0), disktest.ErrCrashed)
-			fileSystem.LosePower(rand.New(rand.NewPCG(uint64(writeNumber), 0)))
-			m.reopenStore()
-			if count := m.completeDownload(); !hasCrashed && count > edgePieceCount {
-				t.Errorf("%s: fetched %d pieces, expected at most %d", keptPath, count, edgePieceCount)
-			}
-			m.expectOutput(changeFile(correction.files, keptPath, own))
-		}
-	}
-}
-
-func TestImportedFileSuppliesItsSuccessorAndLaterYieldsItsPath(t *testing.T) {
-	original := publishDefaultPack(t)
-	own := original.files["z.mp4"]
-	files := changeFile(changeFile(original.files, "z.mp4", nil), "zz.mp4", slices.Concat(own[:5000], []byte("edit"), own[5004:]))
-	renamed := publishPack(t, files, manifest.BuildOptions{Previous: original.Source})
+	film, withdrawal := original.files[filmPath], original.publishChange(t, filmPath, nil)
 	m := newMember(t, disktest.New(), original)
 	m.reopenStore()
-	m.saveFile("z.mp4", own)
+	m.loseState()
+	m.reopenStore()
 	m.completeDownload()
-	m.switchVersion(renamed)
-	m.expectFetchedCount(renamed.header.TablePieceCount() + 1)
-	m.expectOutput(changeFile(files, "z.mp4", own))
-	m.switchVersion(renamed.publishChange(t, "z.mp4", []byte("new cut")))
+	m.switchVersion(withdrawal)
 	m.completeDownload()
-	m.expectOutput(changeFile(m.source.files, "z (edited).mp4", own))
+	m.expectOutput(withdrawal.files)
+	m.switchVersion(withdrawal.publishChange(t, filmPath, slices.Concat(film[:5000], []byte("edit"), film[5004:])))
+	if count := m.completeDownload(); count > 1+edgePieceCount {
+		t.Errorf("fetched %d pieces, expected at most %d", count, 1+edgePieceCount)
+	}
+	m.expectOutput(m.source.files)
+}
+
+func TestRenamedOutputKeepsAnOwnCopyOfTheCutBeforeARemovedOne(t *testing.T) {
+	original := publishDefaultPack(t)
+	m := newCompleteMember(t, disk.OS{}, original)
+	m.switchVersion(original.publishChange(t, "z.mp4", []byte("new cut")))
+	m.completeDownload()
+	m.applyPreference(PreferRemove, "z.mp4")
+	m.saveFile("z.mp4", original.files["z.mp4"])
+	m.closeStore()
+	renamed := filepath.Join(t.TempDir(), "renamed")
+	requireSuccess(t, errors.Join(os.Rename(m.settings.OutputDirectory, renamed), m.moveOutput(renamed)))
+	m.reopenStore()
+	requireSuccess(t, errors.Join(m.Flush(), m.Flush()))
+	m.expectOutput(original.files)
 }
 
 // fixedTimesDisk has the timestamps of exFAT after a program has restored the modification time.

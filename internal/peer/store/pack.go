@@ -154,7 +154,9 @@ func (p *pack) locateFile(fileIndex int, isPartial bool) (err error) {
 // isIntactBesidePartialFile reports whether a file's partial file is stale, as one from a restored
 // backup is. If a repair had begun instead, the next hashing repeats it.
 func (p *pack) isIntactBesidePartialFile(fileIndex int) bool {
-	return p.record.owned.Has(fileIndex) && !p.isOccupied(fileIndex) && !p.hasMarker(trimmingMarkerName) && p.isUnmodified(fileIndex, p.files[fileIndex].metadata)
+	metadata := p.files[fileIndex].metadata
+	return p.record.owned.Has(fileIndex) && !p.isOccupied(fileIndex) && !p.hasMarker(trimmingMarkerName) &&
+		(p.isUnmodified(fileIndex, metadata) || p.hasVerifiedEdges(fileIndex, metadata))
 }
 
 // appendPiecesIf appends those of a file's pieces whose bit in the record is held.

@@ -286,3 +286,32 @@ func TestPurgeSparesThePartialFilesOfAnotherDownload(t *testing.T) {
 	expectErrorType[*OutputInUseError](t, PurgePack(disk.OS{}, m.settings.StateDirectory, "", findNoOwedPieces, nil))
 	other.expectProgress(other.Held())
 }
+
+func TestTakedownSparesThePredecessorOfASkippedFileUnlessItIsListed(t *testing.T) {
+	original := publishDefaultPack(t)
+	film := original.files[filmPath]
+	correction := original.publishChange(t, filmPath, slices.Concat(film[:5000], []byte("edit"), film[5004:]))
+	for _, takenDownPath := range []string{"z.mp4", filmPath} {
+		m := newMember(t, disktest.New(), original)
+		m.reopenStore()
+		m.deliverTable()
+		first, last := m.getFilmPieces()
+		for piece := first; piece < last-1; piece++ {
+			requireSuccess(t, m.deliverPieces(piece))
+		}
+		m.applyPreference(PreferSkip, filmPath)
+		m.source = correction
+		m.takeDown(original.getDigest(takenDownPath))
+		m.reopenStore()
+		m.fetchSelection()
+		requireSuccess(t, errors.Join(m.Flush(), m.Flush()))
+		if m.Status().TakedownsID == 0 {
+			t.Errorf("%s: the takedown is not confirmed", takenDownPath)
+		}
+		m.applyPreference(PreferNormal, filmPath)
+		count := m.fetchSelection()
+		if isReused := count <= 2+edgePieceCount; isReused != (takenDownPath != filmPath) {
+			t.Errorf("%s is taken down: fetched %d of the film's %d pieces", takenDownPath, count, last-first+1)
+		}
+	}
+}

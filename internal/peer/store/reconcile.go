@@ -105,13 +105,16 @@ func (l location) evictOutdatedFilesOfPack() error {
 	if err := cmp.Or(listErr, readErr, recordErr); err != nil {
 		return err
 	}
-	occupants, detector, isImported := l.readOccupants(), newEditDetector(retired, current), l.newImportTest()
+	occupants, detector := l.readOccupants(), newEditDetector(retired, current)
+	preferences, currentMetadata := current.readPreferences(), current.readMetadata()
 	for _, older := range retired {
 		for oldIndex, metadata := range older.readMetadata() {
 			file := older.getFile(oldIndex)
 			index, isListed := current.findFile(file.Path)
 			isReplaced := isListed && !stored.owned.Has(index) && current.table.Files[index].Differs(file.File)
-			if isReplaced && !isImported(file.File) && older.hasVerifiedEdges(oldIndex, metadata) && detector.hasContents(file) {
+			// Unless the successor was delivered and is selected, the member may have put the file there.
+			isOutdated := isReplaced && currentMetadata[index].wasFinished() && !preferences[index].IsSkipped()
+			if isOutdated && older.hasVerifiedEdges(oldIndex, metadata) && detector.hasContents(file) {
 				occupants[file.Path] = disk.Info{}
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"pollen/internal/platform/disk"
 )
@@ -96,5 +97,28 @@ func TestSkippedFileWhoseRenameWasUndoneReturnsAfterACopyByHand(t *testing.T) {
 	m.moveByCopying()
 	m.reopenStore()
 	requireSuccess(t, m.Flush())
+	m.expectOutput(m.source.files)
+}
+
+func TestRestoredPartialFileDoesNotDisplaceAFinishedOneWithANewModificationTime(t *testing.T) {
+	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
+	index, _ := m.pack.findFile(filmPath)
+	m.closeStore()
+	requireSuccess(t, errors.Join(m.version.makePartialDirectory(), os.Chtimes(m.getPath(filmPath), time.Time{}, time.Now().Add(-time.Hour))))
+	m.overwriteFile(m.version.getPartialPath(index), 0, m.source.files[filmPath][:2000])
+	m.reopenStore()
+	m.expectFetchedCount(0)
+	m.expectOutput(m.source.files)
+}
+
+func TestFilesAreMovedByHandToAPreparedTarget(t *testing.T) {
+	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
+	m.closeStore()
+	former, target := m.settings.OutputDirectory, t.TempDir()
+	requireSuccess(t, errors.Join(PrepareMove(disk.OS{}, m.settings.StateDirectory, target), os.RemoveAll(m.getPath(DefaultStateName))))
+	requireSuccess(t, errors.Join(os.CopyFS(target, os.DirFS(former)), os.RemoveAll(former)))
+	requireSuccess(t, m.moveOutput(target))
+	m.reopenStore()
+	m.expectFetchedCount(0)
 	m.expectOutput(m.source.files)
 }

@@ -184,7 +184,10 @@ func (s *Store) trimRetainedFiles(selection *Selection) error {
 		older.copyPreferences(olderPreferences, s.pack.layout, selection.preferences)
 		takenDown := older.selectTakenDownFiles(selection.takedowns, settled)
 		for index, preference := range olderPreferences {
-			if _, isTakenDown := slices.BinarySearch(takenDown, index); preference != PreferRemove && !isTakenDown {
+			// A skipped successor imports only after Get, so its predecessor stays if a digest shows that it is not listed.
+			file := older.table.Files[index]
+			awaitsImport := preference == PreferSkip && file.Digest != 0 && !selection.takedowns.contains(file)
+			if _, isTakenDown := slices.BinarySearch(takenDown, index); awaitsImport || preference != PreferRemove && !isTakenDown {
 				continue
 			}
 			if err := older.clearHeldPieces(older.appendPieces(nil, index)); err != nil {

@@ -222,8 +222,9 @@ func (t *transfer) removeSource(file transferFile) error {
 	if !disk.IsInaccessible(err) && !disk.IsReadOnly(err) && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	markerPath := location{FS: t.FS, outputDirectory: file.sourceDirectory}.readMarker().outputDirectory
 	t.leftovers = append(slices.DeleteFunc(t.leftovers, func(earlier leftover) bool { return earlier.Path == file.sourcePath }),
-		leftover{file.sourceDirectory, file.sourcePath, file.size, file.modified, file.digests, time.Now().Unix()})
+		leftover{file.sourceDirectory, file.sourcePath, file.size, file.modified, file.digests, time.Now().Unix(), markerPath})
 	return nil
 }
 
