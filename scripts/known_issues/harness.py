@@ -7,6 +7,7 @@ import csv
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -19,6 +20,7 @@ from typing import Any, NoReturn
 
 EXIT_BUG_ABSENT, EXIT_BUG_PRESENT, EXIT_UNSUPPORTED = 0, 3, 77
 COORDINATOR_PORT, ORIGIN_PORT, DASHBOARD_PORT, MEMBER_BASE_PORT = 23400, 23401, 23480, 23500
+SECOND_SERVER_PORT_OFFSET = 10
 IS_CONTROL = "--control" in sys.argv[1:]
 REPOSITORY = Path(__file__).resolve().parents[2]
 PROGRAM_DIRECTORY = Path(os.environ.get("POLLEN_BIN", REPOSITORY / "bin"))
@@ -66,6 +68,25 @@ def wait_until(condition: Callable[[], object], timeout: float) -> bool:
             return False
         time.sleep(0.2)
     return True
+
+
+def run_nft(command: str) -> str:
+    """Returns the output of nft, or exits with EXIT_UNSUPPORTED if it is not installed."""
+    if not shutil.which("nft"):
+        print("needs nft")
+        sys.exit(EXIT_UNSUPPORTED)
+    return subprocess.check_output(["nft", command], text=True)
+
+
+def start_egress_counter() -> None:
+    ports = ", ".join(str(port + offset) for port in (COORDINATOR_PORT, ORIGIN_PORT) for offset in (0, SECOND_SERVER_PORT_OFFSET))
+    run_nft("add table inet egress; add counter inet egress sent; add chain inet egress output { type filter hook output priority 0; }")
+    run_nft(f"add rule inet egress output meta l4proto {{ tcp, udp }} th sport {{ {ports} }} counter name sent")
+
+
+def get_egress_bytes() -> int:
+    """Returns the kernel's count of what the servers have sent since start_egress_counter."""
+    return int(re.findall(r"bytes (\d+)", run_nft("list counter inet egress sent"))[0])
 
 
 def call_pollen(*arguments: object) -> subprocess.CompletedProcess[str]:
@@ -142,6 +163,11 @@ class Operator:
     def run_command(self, name: str, *arguments: object) -> str:
         return run_pollen(name, self.directory, *arguments)
 
+    def disable_assist(self) -> None:
+        path = self.directory / "pollen.toml"
+        path.write_text('assist_limit = "0"\n' + re.sub(r"(?m)^assist_limit *=.*\n", "", path.read_text()))
+        self.run_command("apply")
+
     def publish_pack(self, *flags: str) -> int:
         """Returns the default pack's version."""
         self.run_command("publish", self.source, "--yes", *flags)
@@ -156,12 +182,14 @@ class Operator:
 class TwoServerOperator(Operator):
     """Lists a second coordinator and a second origin with half of the budget."""
 
-    def __init__(self) -> None:
-        super().__init__("2MB/s")
+    def __init__(self, budget: str = "2MB/s") -> None:
+        super().__init__(budget)
         path = self.directory / "pollen.toml"
         settings = re.sub(r"(?m)^coordinators *=.*\n", "", path.read_text().partition("\n[[origins]]")[0] + "\n")
-        settings += f"coordinators = {json.dumps([f'127.0.0.1:{port}' for port in (COORDINATOR_PORT, COORDINATOR_PORT + 10)])}\n"
-        path.write_text(settings + "".join(f'[[origins]]\naddress = "127.0.0.1:{port}"\nshare = 0.5\n' for port in (ORIGIN_PORT, ORIGIN_PORT + 10)))
+        settings += f"coordinators = {json.dumps([f'127.0.0.1:{port}' for port in (COORDINATOR_PORT, COORDINATOR_PORT + SECOND_SERVER_PORT_OFFSET)])}\n"
+        for port in ORIGIN_PORT, ORIGIN_PORT + SECOND_SERVER_PORT_OFFSET:
+            settings += f'[[origins]]\naddress = "127.0.0.1:{port}"\nshare = 0.5\n'
+        path.write_text(settings)
         self.run_command("apply")
 
     def start_servers(self, *second_roles: str) -> Process:
@@ -169,7 +197,7 @@ class TwoServerOperator(Operator):
         server = self.start_server()
         for role in second_roles:
             start_pollen(role, self.directory, "--index", 1, "--state", WORK_DIRECTORY / role)
-        time.sleep(7)  # The second origin has its share only once the first has confirmed its own.
+        time.sleep(7)  # The second server connects to the first.
         return server
 
 

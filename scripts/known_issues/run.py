@@ -18,6 +18,7 @@ from harness import EXIT_BUG_ABSENT, EXIT_BUG_PRESENT, EXIT_UNSUPPORTED, REPOSIT
 
 TIMEOUT_SECONDS = 170
 ERROR_LINE_COUNT = 5
+MODULE_NAMES = ("harness", "ledger_restore", "run")
 VERDICTS = {EXIT_BUG_PRESENT: "XFAIL", EXIT_BUG_ABSENT: "PASS", EXIT_UNSUPPORTED: "SKIP"}
 
 
@@ -38,7 +39,7 @@ def main() -> None:
     parser.add_argument("scripts", nargs="*", type=Path, help="default: every script of this directory")
     parser.add_argument("--control", action="store_true", help="leave out each trigger, so that PASS is expected")
     options = parser.parse_args()
-    scripts = options.scripts or sorted(path for path in Path(__file__).parent.glob("*.py") if path.name not in ("harness.py", "run.py"))
+    scripts = options.scripts or sorted(path for path in Path(__file__).parent.glob("*.py") if path.stem not in MODULE_NAMES)
     with tempfile.TemporaryDirectory() as program_directory, ThreadPoolExecutor(len(scripts)) as pool:
         subprocess.run(["go", "build", "-o", f"{program_directory}/", "./cmd/..."], cwd=REPOSITORY, check=True)
         for verdict in pool.map(partial(run_script, program_directory, ["--control"] * options.control), scripts):
