@@ -14,9 +14,9 @@ import sys
 import tempfile
 import time
 import urllib.request
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import Any, NoReturn
+from typing import IO, Any, NoReturn
 
 EXIT_BUG_ABSENT, EXIT_BUG_PRESENT, EXIT_UNSUPPORTED = 0, 3, 77
 COORDINATOR_PORT, ORIGIN_PORT, DASHBOARD_PORT, MEMBER_BASE_PORT = 23400, 23401, 23480, 23500
@@ -101,9 +101,8 @@ def run_pollen(*arguments: object) -> str:
     return result.stdout
 
 
-def start_pollen(*arguments: object) -> Process:
-    """Starts a process whose log goes to this script's standard error."""
-    return subprocess.Popen([PROGRAM_DIRECTORY / "pollen", *map(str, arguments)], stdin=subprocess.DEVNULL, stdout=sys.stderr)
+def start_pollen(*arguments: object, prefix: Sequence[str] = (), log: IO[str] = sys.stderr) -> Process:
+    return subprocess.Popen([*prefix, PROGRAM_DIRECTORY / "pollen", *map(str, arguments)], stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
 
 def stop_process(process: Process, signal_number: int = signal.SIGTERM) -> None:
@@ -211,9 +210,7 @@ class Member:
         self.invitation_path.write_text(operator.run_command("invite", "--count", 1))
 
     def start_peer(self) -> Process:
-        return start_pollen(
-            "join", self.invitation_path, "--output", self.output_directory, "--no-port-mapping", "--listen", f"127.0.0.1:{self.port}", *self.flags
-        )
+        return start_pollen("join", self.invitation_path, "--output", self.output_directory, "--no-port-mapping", "--listen", f":{self.port}", *self.flags)
 
     def get_status(self) -> dict[str, Any]:
         """Returns the output of status --json, which is empty before the first start."""
