@@ -106,17 +106,19 @@ func (j *Job) addServers(status server.Status) {
 		{Role: identity.RoleCoordinator.String(), Address: j.Catalog.Coordinators[0], State: ownState},
 	}
 	j.addWarning(status.Origin.Live.Alert)
-	var othersBytes int64
 	j.OtherAccountBytes = map[string]int64{}
 	for _, other := range status.Others {
 		j.Servers = append(j.Servers, describeServer(other))
-		othersBytes += other.SentBytes
 		if j.addWarning(other.DescribeFault()); other.Status != nil {
 			j.addWarning(other.Status.LiveAlert)
 			j.OtherAccountBytes[other.Status.Account] = other.SentBytes
 		}
 	}
 	delete(j.OtherAccountBytes, status.Egress.Account) // Another server's name may lead to this one.
+	var othersBytes int64
+	for _, byteCount := range j.OtherAccountBytes {
+		othersBytes += byteCount
+	}
 	// The leases also cover servers that are gone, and the answers are more recent.
 	j.EgressBytes = status.Egress.SentBytes + max(status.Egress.OthersSentBytes, othersBytes)
 }

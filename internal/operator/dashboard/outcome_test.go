@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/operator/egress"
+	"pollen/internal/operator/server"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
@@ -82,4 +85,12 @@ func TestServersClockThatWasBehindMakesNobodyPunctual(t *testing.T) {
 	f.now = actualTime
 	f.applyReport(firstSource, 1, true, stampReport(report, 10, 2, 0))
 	f.expectVerdict(t, VerdictMissed)
+}
+
+func TestServerWithASecondNameIsCountedOnce(t *testing.T) {
+	job := Job{Catalog: &catalog.Catalog{Origins: []catalog.Origin{{}}, Coordinators: []string{""}}}
+	alias := catalogsync.Result{IsAsked: true, SentBytes: 20, Status: &wire.ServerStatus{Account: "A", SentBytes: 20}}
+	if job.addServers(server.Status{Egress: egress.Status{Account: "A", SentBytes: 20}, Others: []catalogsync.Result{alias}}); job.EgressBytes != 20 {
+		t.Errorf("actual %d bytes, expected 20", job.EgressBytes)
+	}
 }
