@@ -120,3 +120,14 @@ and with some light work. Each ran in its own lab, and the older lab throttles T
 | Peer CPU s/GB | 33.1, 32.3, 32.3 | 30.6, 30.8, 29.9 |
 
 Bold figures are worse in all three pairs. The tail of seed 301 was not traced.
+
+## The cost of the bug fixes
+
+`lab-200`, seed 701, real processes on a quiet 32-core virtual machine: 9608cf5 alternated three times with 9541374. Every member completed, without a violation.
+
+| Run | Stretch p50 | p90 | Origin copies | CPU s/GB | Wait for the host's CPU, s |
+|---|---|---|---|---|---|
+| 9608cf5 | 1.101, 1.106, 1.114 | 1.252, 1.218, 1.289 | 1.23, 1.19, 1.15 | 29.5, 27.8, 30.6 | 2, 3, 16 |
+| 9541374 | 1.110, 1.106, **1.156** | 1.264, 1.225, **1.589** | 1.18, 1.16, 1.18 | 28.6, 28.3, **37.5** | 6, 3, 68 |
+
+Each median of 9541374 is within the range of 9608cf5. Its third run probably suffered from the host, which was not proved. `live-200` has not been compared.

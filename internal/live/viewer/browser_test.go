@@ -330,10 +330,32 @@ func TestPageReplacesAPlayerThatStallsWithoutAnError(t *testing.T) {
 			return trigger.apply(this, values);
 		};
 	}; globalThis.isPlayerStopped = false; null`)
+	p.deliverAcrossStop()
+}
+
+// deliverAcrossStop continues the stream until the page has recovered from the stop of its player, and checks the counts.
+func (p *pageTest) deliverAcrossStop() {
+	p.t.Helper()
 	for !pagetest.Evaluate[bool](p.browser, "isPlayerStopped") {
 		p.deliverSegments(1)
 	}
 	p.deliverSegments(2)
 	p.deliverUntilShown()
 	p.checkUnshownSegmentsAreMissed()
+}
+
+// hls.js omits FRAG_BUFFERED for a segment that it is appending when it stops.
+func TestPageCountsASegmentThatAStoppedPlayerStillAppended(t *testing.T) {
+	p := startPageTest(t)
+	p.deliverUntilShown()
+	pagetest.Evaluate[any](p.browser, `{
+		const trigger = Hls.prototype.trigger;
+		Hls.prototype.trigger = function (...values) {
+			if (values[0] != Hls.Events.FRAG_BUFFERED) return trigger.apply(this, values);
+			Hls.prototype.trigger = trigger;
+			globalThis.isPlayerStopped = true;
+			this.stopLoad();
+		};
+	}; globalThis.isPlayerStopped = false; null`)
+	p.deliverAcrossStop()
 }

@@ -174,6 +174,13 @@ export class Playback {
       }
     });
     this.#player.on(Hls.Events.FRAG_BUFFERED, (_, { frag }) => this.#addBuffered(frag));
+    // A player that stops during an append omits that event, although the segment plays.
+    this.#player.on(Hls.Events.BUFFER_APPENDED, (_, { frag }) => {
+      const { buffered } = this.#video;
+      if (buffered.length > 0 && Math.abs(buffered.end(buffered.length - 1) - (frag.minEndPTS ?? frag.end)) < BOUNDARY_TOLERANCE) {
+        this.#addBuffered(frag);
+      }
+    });
     this.#player.loadSource(new URL(`live.m3u8?from=${firstNumber}`, location.href).href);
     this.#player.attachMedia(this.#video);
   }
