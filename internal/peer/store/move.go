@@ -107,10 +107,19 @@ func (l location) isMovedFrom(previous location) bool {
 	writtenIn := l.readMarker().outputDirectory
 	layouts, _ := l.listLayouts() // none after an error
 	hasStoredFile := slices.ContainsFunc(layouts, (*layout).hasStoredFile)
-	if writtenIn == previous.outputDirectory || (hasStoredFile || !l.isInTargetFile()) && l.hasAllFilesIn([]location{l}, !l.hasOutputMarker()) {
+	if writtenIn == previous.outputDirectory || (hasStoredFile && !slices.ContainsFunc(layouts, (*layout).hasOwnedFileOfOtherSize) || !l.isInTargetFile()) && l.hasAllFilesIn([]location{l}, !l.hasOutputMarker()) {
 		return true
 	}
 	return writtenIn == "" && l.hasOutputMarker() && hasStoredFile
+}
+
+// hasOwnedFileOfOtherSize reports whether the final path of an owned file has a file whose size differs from the table's.
+func (l *layout) hasOwnedFileOfOtherSize() bool {
+	stored, _, err := l.decodeRecordFile()
+	return err == nil && slices.ContainsFunc(slices.Collect(stored.owned.All()), func(index int) bool {
+		info, err := l.Lstat(l.getFinalPath(index))
+		return err == nil && info.Size != l.table.Files[index].Size
+	})
 }
 
 // hasAllFilesIn reports whether directories have every file that is owned or has a held piece, so that a move

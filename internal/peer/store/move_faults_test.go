@@ -272,3 +272,18 @@ func TestDamagedRecordIsRebuiltBeforeAMove(t *testing.T) {
 	requireSuccess(t, m.moveOutput(t.TempDir()))
 	m.expectProgress(expected)
 }
+
+func TestRefusedTargetWithAnotherCutIsNoMoveByHand(t *testing.T) {
+	m, target := newCompleteMember(t, disk.OS{}, publishDefaultPack(t)), t.TempDir()
+	m.closeStore()
+	source := m.settings.OutputDirectory
+	for path, contents := range changeFile(m.source.files, filmPath, generateBytes("own cut", 99)) {
+		requireSuccess(t, os.MkdirAll(filepath.Dir(filepath.Join(target, path)), 0o700))
+		requireSuccess(t, os.WriteFile(filepath.Join(target, path), contents, 0o600))
+	}
+	if m.moveOutput(target) == nil {
+		t.Fatal("the move succeeded, expected a conflict")
+	}
+	unplugDirectory(t, source)
+	expectError(t, m.moveOutput(target), ErrOutputUnavailable)
+}
