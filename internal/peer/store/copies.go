@@ -52,13 +52,25 @@ func excludeNoPath(string) bool { return false }
 
 func (f *CopyFinder) setCandidates(layouts []*layout, takedowns Takedowns) {
 	f.candidates = nil
-	for _, stored := range layouts {
+	for position, stored := range layouts {
+		if position == 0 || layouts[position-1].packName != stored.packName {
+			f.addKeptCandidates(stored.version, takedowns)
+		}
 		for index, file := range stored.table.Files {
 			if takedowns.contains(file) {
 				edited := file
 				edited.Path = getEditedPath(file.Path, 1)
 				f.candidates = append(f.candidates, copyCandidate{file, index, stored.version, false}, copyCandidate{edited, index, stored.version, true})
 			}
+		}
+	}
+}
+
+func (f *CopyFinder) addKeptCandidates(stored *version, takedowns Takedowns) {
+	for _, entry := range stored.readImportedFiles().Kept {
+		if entry.isTakenDown(takedowns) {
+			file := manifest.File{Path: entry.Path, Size: entry.Size, Digest: entry.Digest}
+			f.candidates = append(f.candidates, copyCandidate{File: file, version: stored, hasEditedPath: true})
 		}
 	}
 }
@@ -101,7 +113,7 @@ func (f *CopyFinder) isMembersOwn(candidate copyCandidate) bool {
 		return false
 	}
 	for _, other := range slices.Backward(f.candidates) {
-		if other.Path != candidate.Path {
+		if other.Path != candidate.Path || other.hasEditedPath {
 			continue
 		}
 		if metadata := other.version.readMetadata()[other.index]; metadata.Size == removedSize {

@@ -189,9 +189,13 @@ func (p *pack) vacateFinalPath(fileIndex int, outdated *tableFile) error {
 	return p.finishVacating(fileIndex, p.moveDisplacedFile(p.table.Files[fileIndex].Path, outdated))
 }
 
-// moveDisplacedFile retains the file at tablePath as outdated or, if that is nil, keeps it as an edit.
+// moveDisplacedFile retains the file at tablePath as outdated or, if that is nil or imported, keeps it as an edit.
 func (p *pack) moveDisplacedFile(tablePath string, outdated *tableFile) error {
-	if outdated != nil {
+	if outdated != nil && p.newImportTest()(outdated.File) {
+		if err := p.addKeptFiles(newFileEntry(outdated.File)); err != nil {
+			return err
+		}
+	} else if outdated != nil {
 		return errors.Join(outdated.layout.preparePartialDirectory(), outdated.layout.retainFile(outdated.index))
 	}
 	info, err := p.Lstat(p.getOutputPath(tablePath))

@@ -107,7 +107,7 @@ func (l *layout) listEditedPaths(tablePath string, count int) iter.Seq[string] {
 			if _, isReserved := l.findFile(editedPath); isReserved {
 				continue
 			}
-			if yieldCount++; !yield(l.getOutputPath(editedPath)) {
+			if yieldCount++; !yield(editedPath) {
 				return
 			}
 		}
@@ -116,7 +116,7 @@ func (l *layout) listEditedPaths(tablePath string, count int) iter.Seq[string] {
 
 func (l *layout) hasFreeEditedName(tablePath string, size int64) bool {
 	for editedPath := range l.listEditedPaths(tablePath, computeEditLimit(size)) {
-		if _, err := l.Lstat(editedPath); err != nil {
+		if _, err := l.Lstat(l.getOutputPath(editedPath)); err != nil {
 			return true
 		}
 	}
@@ -132,8 +132,11 @@ func (l *layout) keepEdit(tablePath string, limit int) error {
 		}
 	}
 	for editedPath := range l.listEditedPaths(tablePath, limit) {
-		err := l.RenameExclusive(l.getOutputPath(tablePath), editedPath)
-		if errors.Is(err, fs.ErrExist) && l.isDurableCopy(editedPath, l.getOutputPath(tablePath)) {
+		if err := l.addRenamedKeptFiles(tablePath, editedPath); err != nil {
+			return err
+		}
+		err := l.RenameExclusive(l.getOutputPath(tablePath), l.getOutputPath(editedPath))
+		if errors.Is(err, fs.ErrExist) && l.isDurableCopy(l.getOutputPath(editedPath), l.getOutputPath(tablePath)) {
 			err = l.Remove(l.getOutputPath(tablePath))
 		}
 		if err == nil {

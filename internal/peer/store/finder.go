@@ -17,7 +17,8 @@ type finder struct {
 	*layout
 	matchedVersions []matchedVersion // newest first
 	paths           map[int][]string // a cache of listPaths
-	contents        map[int][]byte   // files that are in memory instead
+	kept            keptPaths
+	contents        map[int][]byte // files that are in memory instead
 }
 
 // matchedVersion is another version, matched with a given one.
@@ -43,45 +44,45 @@ func readLayouts(versions []*version) ([]*layout, error) {
 // readSupplierLayouts is readLayouts for those versions that retain a file which may have bytes of
 // one of files: any that is not known to differ, and the newest other one. It loads one table at a time.
 func (l *layout) readSupplierLayouts(versions []*version, files []int) (suppliers []*layout, err error) {
-	hasSupplier, occupants := map[int]bool{}, l.readOccupants()
+	hasSupplier, occupants, kept := map[int]bool{}, l.readOccupants(), l.findKeptPaths()
 	for position, version := range slices.Backward(versions) {
-		if len(files) == 0 || len(version.listRetainedFiles())+len(occupants) == 0 {
+		if len(files) == 0 || len(version.listRetainedFiles())+len(occupants)+len(kept) == 0 {
 			continue
 		}
 		layouts, err := readLayouts(versions[position : position+1])
 		if err != nil {
 			return nil, err
 		}
-		if len(layouts) > 0 && l.markSuppliedFiles(layouts[0], files, hasSupplier, occupants) {
+		if len(layouts) > 0 && l.markSuppliedFiles(layouts[0], files, hasSupplier, occupants, kept) {
 			suppliers = append(layouts, suppliers...)
 		}
 	}
 	return suppliers, nil
 }
 
-func (l *layout) markSuppliedFiles(older *layout, files []int, hasSupplier map[int]bool, occupants occupantList) (isSupplier bool) {
+func (l *layout) markSuppliedFiles(older *layout, files []int, hasSupplier map[int]bool, occupants occupantList, kept keptPaths) (isSupplier bool) {
 	matches := l.table.MatchFiles(older.table)
 	for _, index := range files {
 		oldIndex := matches[index]
 		if oldIndex < 0 || hasSupplier[index] && l.table.Files[index].Differs(older.table.Files[oldIndex]) {
 			continue
 		}
-		if older.getFile(oldIndex).isRetained(occupants) {
+		if older.getFile(oldIndex).isRetained(occupants, kept) {
 			hasSupplier[index], isSupplier = true, true
 		}
 	}
 	return isSupplier
 }
 
-// isRetained reports whether a file of a superseded version is at its partial path, or may be one of occupants.
-func (f tableFile) isRetained(occupants occupantList) bool {
+// isRetained reports whether a file of a superseded version is at its partial path, or may be one of occupants or kept.
+func (f tableFile) isRetained(occupants occupantList, kept keptPaths) bool {
 	exists, _ := f.layout.isRegularFile(f.layout.getPartialPath(f.index)) // false after an error
-	return exists || occupants.isLocked(f.Path)
+	return exists || occupants.isLocked(f.Path) || kept[f.Digest] != nil
 }
 
 // newFinder takes layouts oldest first. They may include l.
 func (l *layout) newFinder(layouts []*layout) *finder {
-	f := &finder{layout: l, paths: map[int][]string{}}
+	f := &finder{layout: l, paths: map[int][]string{}, kept: l.findKeptPaths()}
 	for _, other := range slices.Backward(layouts) {
 		if other != l {
 			f.matchedVersions = append(f.matchedVersions, matchedVersion{other, l.table.MatchFiles(other.table)})
@@ -96,10 +97,10 @@ func (f *finder) listPaths(fileIndex int) []string {
 	if isCached {
 		return paths
 	}
-	candidates := []string{f.getPartialPath(fileIndex), f.getFinalPath(fileIndex)}
+	candidates := f.appendCandidates(nil, f.getFile(fileIndex))
 	for _, other := range f.matchedVersions {
 		if index := other.matches[fileIndex]; index >= 0 {
-			candidates = append(candidates, other.getPartialPath(index), other.getFinalPath(index))
+			candidates = f.appendCandidates(candidates, other.getFile(index))
 		}
 	}
 	for _, path := range candidates {
@@ -109,6 +110,10 @@ func (f *finder) listPaths(fileIndex int) []string {
 	}
 	f.paths[fileIndex] = paths
 	return paths
+}
+
+func (f *finder) appendCandidates(paths []string, file tableFile) []string {
+	return append(append(paths, file.layout.getPartialPath(file.index), file.layout.getFinalPath(file.index)), f.kept[file.Digest]...)
 }
 
 // readPiece fills and verifies data. Attempt n reads each file from its nth path, or

@@ -56,6 +56,7 @@ func (p *pack) acquireFinalPaths(files []int) error {
 	if err := p.deferConflict(directoryErr); err != nil {
 		return err
 	}
+	var duplicates []int
 	for _, index := range files {
 		if p.isOccupied(index) || directoryErr != nil && p.makeParents(index) != nil {
 			p.blockFile(index)
@@ -66,7 +67,9 @@ func (p *pack) acquireFinalPaths(files []int) error {
 			err = p.syncIdenticalFile(p.getFinalPath(index), info, p.getPartialPath(index), func(int64) error { return nil })
 		}
 		if err == nil {
-			p.applyEvent(index, eventDuplicateFound)
+			if p.applyEvent(index, eventDuplicateFound); !p.record.owned.Has(index) {
+				duplicates = append(duplicates, index)
+			}
 		}
 		if ignoreNotExist(err) == nil {
 			p.record.owned.Set(index)
@@ -74,7 +77,7 @@ func (p *pack) acquireFinalPaths(files []int) error {
 			return err
 		}
 	}
-	return nil
+	return p.recordImports(duplicates)
 }
 
 // finalizeVerifiedFiles renames the files that the last commit marked as owned to their final paths.
@@ -163,6 +166,7 @@ func (p *pack) syncFinishedFiles() error {
 	for index := range p.finished.All() {
 		directories = append(directories, path.Dir(p.table.Files[index].Path))
 	}
+	p.saveDownloadedFiles()
 	err := errors.Join(p.compactSpool(), p.saveRecord(), p.syncMetadata(), p.syncDirectories(append(addAncestors(directories), "."), p.workerCount))
 	p.isSynced = err == nil
 	return err

@@ -73,7 +73,7 @@ func (i *importer) selectRetainedPieces(fileIndex int, pieces []int, occupants o
 	}
 	var retained []tableFile
 	for _, other := range i.matchedVersions {
-		if index := other.matches[fileIndex]; index >= 0 && other.getFile(index).isRetained(occupants) {
+		if index := other.matches[fileIndex]; index >= 0 && other.getFile(index).isRetained(occupants, i.kept) {
 			retained = append(retained, other.getFile(index))
 		}
 	}

@@ -33,14 +33,3 @@ func TestKnownIssueSkipHidesALockedFileThatWasRemovedAndRenamed(t *testing.T) {
 	requireSuccess(t, errors.Join(m.Flush(), m.Flush()))
 	m.expectOutput(changeFile(original.files, "z.mp4", nil))
 }
-
-func TestKnownIssueWithdrawalHidesAnImportedFile(t *testing.T) {
-	original := publishDefaultPack(t)
-	m := newMember(t, disktest.New(), original)
-	m.reopenStore()
-	m.saveFile("z.mp4", original.files["z.mp4"])
-	m.completeDownload()
-	m.switchVersion(original.publishChange(t, "z.mp4", nil))
-	m.completeDownload()
-	m.expectOutput(changeFile(original.files, "z.mp4", nil))
-}

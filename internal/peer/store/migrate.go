@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/merkle"
 )
@@ -32,8 +33,9 @@ type migration struct {
 // source is an older version in a migration.
 type source struct {
 	matchedVersion
-	record record
-	states []fileState // by its own file index
+	record   record
+	states   []fileState    // by its own file index
+	imported *bitmap.Bitmap // likewise
 }
 
 func (s *source) applyEvent(fileIndex int, event fileEvent) {
@@ -152,7 +154,7 @@ func openSource(older matchedVersion) (*source, error) {
 	if ignoreNotExist(err) != nil {
 		return nil, err
 	}
-	s, owner := &source{older, record, make([]fileState, len(older.table.Files))}, older.newOwnership(record)
+	s, owner := &source{matchedVersion: older, record: record, states: make([]fileState, len(older.table.Files))}, older.newOwnership(record)
 	for index := range s.states {
 		_, exists := slices.BinarySearch(partialNames, strconv.Itoa(index))
 		if !exists {
@@ -167,6 +169,7 @@ func openSource(older matchedVersion) (*source, error) {
 			s.states[index] = stateReleased
 		}
 	}
+	s.imported = s.findImportedFiles()
 	return s, nil
 }
 
@@ -226,7 +229,7 @@ func (m *migration) chooseSourceVersions() error {
 }
 
 // findSourceVersions returns the newest version whose file may be unchanged or, without one,
-// the newest whose file has some of the same pieces.
+// the newest whose file has some of the same pieces and may be overwritten.
 func (m *migration) findSourceVersions(fileIndex int) (unchanged, changed *source, err error) {
 	isMoved, err := m.isRegularFile(m.getPartialPath(fileIndex))
 	if err != nil {
@@ -245,7 +248,7 @@ func (m *migration) findSourceVersions(fileIndex int) (unchanged, changed *sourc
 		case !file.hasEqualPiece(oldFile):
 		case file.mayEqual(oldFile):
 			return from, nil, nil
-		case changed == nil:
+		case changed == nil && !from.imported.Has(oldIndex):
 			changed = from
 		}
 	}
@@ -404,6 +407,9 @@ func (m *migration) releaseFinalPaths(from *source) error {
 		return nil
 	}
 	if err := from.preparePartialDirectory(); err != nil {
+		return err
+	}
+	if err := m.keepImportedFiles(from); err != nil {
 		return err
 	}
 	for index, state := range from.states {

@@ -285,6 +285,7 @@ func (l location) removeEmptyDirectories() {
 			_ = l.removeFlatDirectory(directory)
 		}
 	}
+	_ = l.removeFiles(l.getReservedPath("."), l.listDownloadedLists())
 	if l.hasLeftovers() {
 		return
 	}

@@ -50,6 +50,9 @@ type pack struct {
 	complete       bool
 
 	deferredConflict error
+
+	downloadedDigests     map[manifest.Digest]bool // loaded on demand
+	isDownloadedListStale bool
 }
 
 // openPack locates the files and moves the pieces of the spool into them.

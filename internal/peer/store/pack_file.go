@@ -84,10 +84,10 @@ func (p *pack) indexFile(fileIndex int, state fileState) {
 	}
 	switch path := p.table.Files[fileIndex].Path; {
 	case state == stateFinished:
-		p.isSynced = false
+		p.isSynced, p.isDownloadedListStale = false, true
 		p.recentFiles = append([]string{path}, p.recentFiles[:min(len(p.recentFiles), maxRecentFiles-1)]...)
 	case p.finished.Has(fileIndex):
-		p.complete = false
+		p.complete, p.isDownloadedListStale = false, true
 		p.recentFiles = slices.DeleteFunc(slices.Clone(p.recentFiles), func(recent string) bool { return recent == path })
 	}
 	if state == statePartial || state == stateOmitted {

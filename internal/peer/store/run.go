@@ -115,6 +115,7 @@ func (s *Store) scanOutput() error {
 	}
 	s.publishStatus(nil)
 	s.version.createReserveFile()
+	s.pack.saveDownloadedFiles()
 	return errors.Join(s.pack.compactSpool(), s.maintainSuperseded())
 }
 

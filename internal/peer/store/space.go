@@ -27,6 +27,10 @@ func ExplainNoSpace(err error) error {
 // checkOutput finds in advance what would keep the download from finishing.
 func (s *Store) checkOutput() error {
 	if s.pack != nil {
+		s.searchedSelection = nil // A kept file may get another path.
+		if err := s.pack.renameKeptFiles(); err != nil {
+			return err
+		}
 		if err := s.pack.deferConflict(s.pack.inspectOutput()); err != nil {
 			return err
 		}

@@ -57,8 +57,33 @@ func planTransfer(sources []location, target location, probePath string) (*trans
 				return nil, err
 			}
 		}
+		if err := t.addKeptFilesOf(source); err != nil {
+			return nil, err
+		}
 	}
 	return t, nil
+}
+
+// addKeptFilesOf moves the kept files too, so that a takedown still finds them.
+func (t *transfer) addKeptFilesOf(source location) error {
+	for _, to := range slices.CompactFunc(slices.Clone(t.layouts), func(a, b *layout) bool { return a.packName == b.packName }) {
+		from := to.relocate(source)
+		for _, entry := range from.readImportedFiles().Kept {
+			if !from.hasSizeOf(entry) {
+				continue
+			}
+			t.parents[to] = append(t.parents[to], path.Dir(entry.Path))
+			file := transferFile{
+				sourcePath: from.getOutputPath(entry.Path), targetPath: to.getOutputPath(entry.Path),
+				digests: [2]manifest.Digest{entry.Digest, entry.PublicDigest}, permissions: 0o666, state: stateUnchecked,
+			}
+			t.directories = append(t.directories, filepath.Dir(file.sourcePath), filepath.Dir(file.targetPath))
+			if err := t.addFile(from, file); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (t *transfer) addVersion(from, to *layout, hasOwnPartialFiles bool) error {
