@@ -2,6 +2,7 @@ package peer
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -72,7 +73,8 @@ func (p *Peer) storeTakedowns(current *catalog.Catalog, state *takedownState) er
 		return err
 	}
 	state.saved = appendTakedowns(state.saved, takedowns)
-	if err := store.SetTakedowns(fileSystem, p.config.StateDirectory, takedowns, p.trace); err != nil {
+	err = store.AddLostPacks(fileSystem, p.config.StateDirectory, p.config.OutputDirectory, slices.Collect(maps.Keys(versions)), state.packNames)
+	if err := errors.Join(err, store.SetTakedowns(fileSystem, p.config.StateDirectory, takedowns, p.trace)); err != nil {
 		return err
 	}
 	state.copyPaths, err = p.inactiveCopies.FindInactiveCopies(fileSystem, p.config.StateDirectory)

@@ -32,7 +32,7 @@ type fileDigest struct {
 }
 
 // FindInactiveCopies returns the paths of the taken-down files that SetTakedowns has left in the
-// directories of inactive packs, because they are the member's own or leftovers.
+// directories of inactive packs, because they may be the member's own, or are leftovers.
 func (f *CopyFinder) FindInactiveCopies(fileSystem disk.FS, stateDirectory string) ([]string, error) {
 	root, err := readLocation(fileSystem, stateDirectory)
 	takedowns := root.readTakedowns()
@@ -41,11 +41,12 @@ func (f *CopyFinder) FindInactiveCopies(fileSystem disk.FS, stateDirectory strin
 	}
 	versions, listErr := root.listAllVersions()
 	layouts, err := readLayouts(slices.DeleteFunc(versions, func(stored *version) bool { return !stored.isInactive() }))
-	if err := errors.Join(listErr, err); err != nil || len(layouts) == 0 {
-		return nil, err
+	paths, searchErr := f.searchLostPacks(root, takedowns)
+	if err := errors.Join(listErr, err, searchErr); err != nil || len(layouts) == 0 {
+		return paths, err
 	}
 	f.setCandidates(layouts, takedowns)
-	return append(f.listCopies(excludeNoPath), root.listTakenDownLeftovers(takedowns)...), root.findOutput()
+	return slices.Concat(paths, f.listCopies(excludeNoPath), root.listTakenDownLeftovers(takedowns)), root.findOutput()
 }
 
 func excludeNoPath(string) bool { return false }
@@ -135,17 +136,23 @@ func (f *CopyFinder) hasCopy(candidate copyCandidate) (bool, error) {
 	if err != nil || info.Size != candidate.Size {
 		return false, ignoreNotExist(err)
 	}
+	digest, err := f.readDigest(stored.location, path, info)
+	return err == nil && digest == candidate.Digest, err
+}
+
+// readDigest hashes the file at path, unless it had the same info at the last call.
+func (f *CopyFinder) readDigest(l location, path string, info disk.Info) (manifest.Digest, error) {
 	if f.digests[path].info != info {
-		digest, err := stored.computeDigest(path, info.Size)
+		digest, err := l.computeDigest(path, info.Size)
 		if err != nil {
-			return false, err
+			return 0, err
 		}
 		if f.digests == nil {
 			f.digests = map[string]fileDigest{}
 		}
 		f.digests[path] = fileDigest{info, digest}
 	}
-	return f.digests[path].digest == candidate.Digest, nil
+	return f.digests[path].digest, nil
 }
 
 func (l location) computeDigest(path string, size int64) (digest manifest.Digest, err error) {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/json"
+	"errors"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -83,6 +84,27 @@ func (l location) writeDownloadedFiles(files []fileEntry) error {
 		return err
 	}
 	return disk.ReplaceFile(l, l.getDownloadedListPath(), data, 0o666)
+}
+
+// deleteDownloadedFiles durably applies takedowns to the listed files, for a pack that has no file table.
+func (l location) deleteDownloadedFiles(takedowns Takedowns) (err error) {
+	files := l.readDownloadedFiles()
+	var remaining []fileEntry
+	for _, entry := range files {
+		if !entry.isTakenDown(takedowns) {
+			remaining = append(remaining, entry)
+			continue
+		}
+		isCopy, readErr := l.hasContentsOf(entry)
+		if err = errors.Join(err, readErr); isCopy {
+			path := l.getOutputPath(entry.Path)
+			err = errors.Join(err, l.removeFiles(filepath.Dir(path), []string{path}))
+		}
+	}
+	if err == nil && len(remaining) < len(files) { // A later file at such a path is the member's own.
+		_ = l.writeDownloadedFiles(remaining) // A full disk must not stop the purge.
+	}
+	return err
 }
 
 // saveDownloadedFiles updates the list if the set of finished files has changed. The next scan repeats it after an error.

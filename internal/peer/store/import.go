@@ -33,6 +33,10 @@ func (p *pack) findImportableFiles() (isFound bool) {
 
 // planImport sets importer if a missing piece may be on disk, or in the contents of a patch.
 func (p *pack) planImport(superseded []*version, contents map[int][]byte) error {
+	return p.planImportOf(func(file *packFile) bool { return !file.isOmitted() }, superseded, contents)
+}
+
+func (p *pack) planImportOf(isIncluded func(*packFile) bool, superseded []*version, contents map[int][]byte) error {
 	if p.record.held.IsFull() {
 		return nil
 	}
@@ -45,7 +49,7 @@ func (p *pack) planImport(superseded []*version, contents map[int][]byte) error 
 	planned.contents = contents
 	for index := range p.files {
 		file := &p.files[index]
-		if file.isOmitted() {
+		if !isIncluded(file) {
 			continue
 		}
 		missing := p.appendPiecesIf(nil, index, false)

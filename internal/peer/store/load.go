@@ -152,6 +152,7 @@ func (s *Store) reloadStorage() error {
 		return err
 	}
 	s.announceWithdrawn(lost)
+	s.traceRemainingPieces()
 	s.announceHeld(trace.PieceRestored, gained)
 	_, err = s.releaseOccupants()
 	if err := errors.Join(err, s.reloadSelection()); err != nil {

@@ -71,6 +71,14 @@ func (o occupantList) listLockedPaths() []string {
 
 func (p *pack) hasLockedOccupant() bool { return len(p.occupants.listLockedPaths()) > 0 }
 
+// isLockedAtFormerPath reports whether a locked occupant may be a delivered file that a correction has renamed.
+func (p *pack) isLockedAtFormerPath(fileIndex int) bool {
+	hasFileSize := func(tablePath string) bool {
+		return p.hasSizeOf(fileEntry{Path: tablePath, Size: p.table.Files[fileIndex].Size})
+	}
+	return slices.ContainsFunc(p.occupants.listLockedPaths(), hasFileSize) && slices.Contains(p.changes.Delivered, fileIndex)
+}
+
 // setOccupants durably replaces occupants.
 func (p *pack) setOccupants(occupants occupantList) error {
 	p.occupants, p.occupiedPaths = occupants, map[string]bool{}

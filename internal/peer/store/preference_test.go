@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -65,5 +66,28 @@ func TestKeysOfALaterFormatAreRefused(t *testing.T) {
 	m.overwriteFile(m.version.getKeysPath(), 0, []byte("pollen keys 2\n"))
 	if err := m.openStore(); err == nil || !strings.Contains(err.Error(), "format 2") {
 		t.Errorf("actual error %v, expected one that names format 2", err)
+	}
+}
+
+func TestSkipKeepsALockedFileThatWasRemovedAndRenamed(t *testing.T) {
+	original := publishDefaultPack(t)
+	renamed := publishPack(t, renameFiles(original.files, "z.mp4", "zz.mp4"), manifest.BuildOptions{Previous: original.Source})
+	for _, isLockedUntilSkip := range []bool{true, false} {
+		fileSystem, expected := disktest.New(), renamed.files
+		m := newCompleteMember(t, fileSystem, original)
+		fileSystem.OpenElsewhere(m.getPath("z.mp4"), false)
+		m.applyPreference(PreferRemove, "z.mp4")
+		m.switchVersion(renamed)
+		m.deliverTable()
+		if !isLockedUntilSkip {
+			fileSystem.OpenElsewhere("", false)
+			requireSuccess(t, m.Flush())
+			expected = changeFile(expected, "zz.mp4", nil)
+		}
+		m.setPreference(PreferNormal, "zz.mp4")
+		m.applyPreference(PreferSkip, "zz.mp4")
+		fileSystem.OpenElsewhere("", false)
+		requireSuccess(t, errors.Join(m.Flush(), m.Flush()))
+		m.expectOutput(expected)
 	}
 }

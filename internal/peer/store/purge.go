@@ -25,11 +25,12 @@ type purgeInputs struct {
 
 // purge is one run for one pack.
 type purge struct {
-	takedowns Takedowns
-	versions  []*version // oldest first
-	owed      map[*version]*bitmap.Bitmap
-	copies    *CopyFinder
-	recorder  *trace.Recorder
+	pack         location
+	takedowns    Takedowns
+	versions     []*version // oldest first
+	owed         map[*version]*bitmap.Bitmap
+	copies       *CopyFinder
+	traceRemoval removalTracer
 }
 
 func findNoOwedPieces(header manifest.Header) (*bitmap.Bitmap, bool) {
@@ -57,24 +58,23 @@ func purgeClosedPacks(fileSystem disk.FS, stateDirectory string, isSelected func
 		if count := len(versions); count > 0 && !pack.isInactive() && !versions[count-1].hasMarker(tableFileName) {
 			versions = versions[:count-1] // Its Store sorts out its pieces once the table is whole.
 		}
-		if err = errors.Join(err, listErr); len(versions) > 0 {
-			err = errors.Join(err, newPurge(takedowns, versions, findOwed, new(CopyFinder), recorder).deleteFiles())
+		if err = errors.Join(err, listErr); len(versions) > 0 || pack.isInactive() {
+			err = errors.Join(err, pack.newPurge(takedowns, versions, findOwed, new(CopyFinder), newRemovalTracer(recorder)).deleteFiles())
 		}
 	}
 	return err
 }
 
-func newPurge(takedowns Takedowns, versions []*version, findOwed OwedPieceFinder, copies *CopyFinder, recorder *trace.Recorder) purge {
-	p := purge{takedowns, versions, map[*version]*bitmap.Bitmap{}, copies, recorder}
+func (l location) newPurge(takedowns Takedowns, versions []*version, findOwed OwedPieceFinder, copies *CopyFinder, traceRemoval removalTracer) purge {
+	p := purge{l, takedowns, versions, map[*version]*bitmap.Bitmap{}, copies, traceRemoval}
 	for _, stored := range versions {
 		p.owed[stored], _ = findOwed(stored.header)
 	}
 	return p
 }
 
-// deleteFiles requires at least one version.
 func (p purge) deleteFiles() error {
-	pack := p.versions[0].location
+	pack := p.pack
 	layouts, err := readLayouts(p.versions)
 	if err := errors.Join(err, pack.checkOutputPresent()); err != nil { // The partial files may be another download's.
 		return err
@@ -98,6 +98,9 @@ func (p purge) deleteFiles() error {
 	}
 	p.copies.setCandidates(layouts, p.takedowns)
 	err = errors.Join(p.copies.deleteCopies(excludeNoPath), pack.removeOrphanedFiles())
+	if len(layouts) == 0 {
+		err = errors.Join(err, pack.deleteDownloadedFiles(p.takedowns))
+	}
 	for _, stored := range layouts {
 		err = errors.Join(err, p.trimPartialFiles(stored, selected[stored]), stored.disownDeletedFiles(selected[stored]))
 	}
@@ -148,7 +151,7 @@ func (p purge) releasePieces(l *layout, files []int) error {
 	released = sortUnique(append(released, spooled...))
 	for _, piece := range released {
 		if !isRetired {
-			l.traceRemoval(p.recorder, piece)
+			p.traceRemoval(l.version, piece)
 		}
 	}
 	return errors.Join(l.clearHeldPieces(released), l.trimSpool(kept))
@@ -163,7 +166,7 @@ func (p purge) trimPartialFiles(l *layout, files []int) error {
 	for _, index := range files {
 		trimErr := l.trimFile(l.getPartialPath(index), index, stored.held)
 		if exists, _ := l.isRegularFile(l.getPartialPath(index)); disk.IsFull(trimErr) && !exists && !l.isRetired() {
-			l.traceDeletion(p.recorder, index, stored.held)
+			l.traceDeletion(p.traceRemoval, index, stored.held)
 		}
 		err = errors.Join(err, trimErr)
 	}
@@ -225,13 +228,10 @@ func (s *Store) runPurge(takedowns Takedowns, inputs purgeInputs) (isFinished bo
 		versions = append(versions, s.version)
 	}
 	s.copies.candidates, s.searchedSelection = nil, nil
-	err := s.version.removeOrphanedFiles()
-	if len(versions) > 0 {
-		planned := newPurge(takedowns, versions, s.config.FindOwedPieces, &s.copies, s.config.Trace)
-		s.ioMutex.Lock() // keeps the archive from opening a spool
-		err = errors.Join(s.archive.unload(), planned.deleteFiles())
-		s.ioMutex.Unlock()
-	}
+	planned := s.version.newPurge(takedowns, versions, s.config.FindOwedPieces, &s.copies, s.traceRemoval)
+	s.ioMutex.Lock() // keeps the archive from opening a spool
+	err := errors.Join(s.archive.unload(), planned.deleteFiles())
+	s.ioMutex.Unlock()
 	if err != nil {
 		s.lastFailedPurge = time.Now()
 		return false

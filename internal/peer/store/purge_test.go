@@ -45,7 +45,7 @@ func (m *member) expectTakedown(isDeleted, isConfirmed bool) {
 func TestTakedownDeletesAFileThatWasNeverImported(t *testing.T) {
 	m := newMember(t, disktest.New(), publishDefaultPack(t))
 	m.reopenStore()
-	m.loseState()
+	m.loseStateAndHiddenFiles()
 	m.reopenStore()
 	m.takeDown(m.source.getDigest(filmPath))
 	requireSuccess(t, m.Flush())
@@ -314,4 +314,29 @@ func TestTakedownSparesThePredecessorOfASkippedFileUnlessItIsListed(t *testing.T
 			t.Errorf("%s is taken down: fetched %d of the film's %d pieces", takenDownPath, count, last-first+1)
 		}
 	}
+}
+
+func TestTakedownDeletesAnUnlistedCutWhoseSuccessorIsSkipped(t *testing.T) {
+	original := publishDefaultPack(t)
+	m := newCompleteMember(t, disktest.New(), original)
+	m.applyPreference(PreferSkip, filmPath)
+	m.source = original.publishChange(t, filmPath, generateBytes("another cut", 9999))
+	m.takeDown(original.getDigest("z.mp4"))
+	m.reopenStore()
+	m.fetchSelection()
+	requireSuccess(t, errors.Join(m.Flush(), m.Flush()))
+	m.expectTakedown(true, true)
+}
+
+func TestTakedownAfterALostStateNeedsNoFileTable(t *testing.T) {
+	m := newMember(t, disktest.New(), publishDefaultPack(t))
+	m.reopenStore()
+	m.loseState()
+	m.reopenStore()
+	m.takeDown(m.source.getDigest(filmPath))
+	requireSuccess(t, m.Flush())
+	m.expectOutput(changeFile(m.source.files, filmPath, nil))
+	m.fetchSelection()
+	m.expectTakedown(true, true)
+	m.expectAllFilesExcept(filmPath)
 }

@@ -11,11 +11,11 @@ import (
 )
 
 // listOrphanedDirectories returns the pack's partial directories that belong to no stored version,
-// as after a loss of the state directory and a correction. A pack whose newest version is unknown has none.
+// as after a loss of the state directory and a correction. An active pack whose newest version is unknown has none.
 func (l location) listOrphanedDirectories() []string {
 	directories := l.listPartialDirectories() // first, because a version is stored before its directory is created
 	versions, isNewestDamaged, err := l.readVersions()
-	if len(versions) == 0 || isNewestDamaged || err != nil {
+	if (len(versions) == 0 || isNewestDamaged) && !l.isInactive() || err != nil {
 		return nil
 	}
 	return slices.DeleteFunc(directories, func(directory string) bool {

@@ -47,7 +47,7 @@ func (s *Store) removeFiles() error {
 	if err != nil {
 		return err
 	}
-	s.pack.markRemovedFiles(hasDeletedCopies)
+	s.pack.markRemovedFiles(selection.takedowns, hasDeletedCopies)
 	s.spoolOwedPieces()
 	if err := s.trimRetainedFiles(selection); err != nil {
 		return err
@@ -145,11 +145,14 @@ func (l location) checkRemovable(path string) error {
 
 // markRemovedFiles keeps a later PreferSkip from restoring files as delivered ones. Unless
 // hasDeletedCopies, it omits a file with a copy that deleteUnownedCopies may yet delete.
-func (p *pack) markRemovedFiles(hasDeletedCopies bool) {
+func (p *pack) markRemovedFiles(takedowns Takedowns, hasDeletedCopies bool) {
 	for index := range p.files {
 		file := &p.files[index]
 		if file.preference != PreferRemove || !file.isOmitted() || file.metadata.Size == removedSize {
 			continue
+		}
+		if p.isLockedAtFormerPath(index) && !takedowns.contains(p.table.Files[index]) {
+			continue // It is still in the output directory, so the member can undo the removal.
 		}
 		if hasDeletedCopies || !p.hasExpectedSize(index) {
 			_ = p.writeMetadata(index, verifiedMetadata{Size: removedSize}) // A full disk must not stop the removal.
@@ -264,7 +267,7 @@ func (s *Store) trimRemovedFile(fileIndex int) error {
 			err = spoolDistantPieces()
 		}
 		if exists, _ := p.isRegularFile(p.getCurrentPath(fileIndex)); disk.IsFull(err) && !exists {
-			p.traceDeletion(s.config.Trace, fileIndex, p.record.held)
+			p.traceDeletion(s.traceRemoval, fileIndex, p.record.held)
 		}
 		return err
 	})

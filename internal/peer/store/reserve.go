@@ -61,7 +61,7 @@ func ReclaimSpace(fileSystem disk.FS, stateDirectory string, recorder *trace.Rec
 	if location, err := readLocation(fileSystem, stateDirectory); err == nil && location.findOtherState() == "" {
 		packs, _ := location.listPacks()
 		for _, pack := range packs {
-			pack.deleteRemovedFiles(recorder)
+			pack.deleteRemovedFiles(newRemovalTracer(recorder))
 		}
 		location.halveReserveFile()
 		_ = location.reclaimSpace(minSpaceReserve) // Open repeats it.
@@ -72,13 +72,13 @@ func ReclaimSpace(fileSystem disk.FS, stateDirectory string, recorder *trace.Rec
 func (s *Store) removeFilesWithoutPack() {
 	if inputs := s.readSelectionInputs(); inputs != s.removalInputs {
 		s.removalInputs = inputs
-		s.version.deleteRemovedFiles(s.config.Trace)
+		s.version.deleteRemovedFiles(s.traceRemoval)
 	}
 }
 
 // deleteRemovedFiles is the removal for a disk that is too full to load the storage. The next
 // load finds the files missing, and the pieces that they shared are fetched again.
-func (l location) deleteRemovedFiles(recorder *trace.Recorder) {
+func (l location) deleteRemovedFiles(traceRemoval removalTracer) {
 	stored, _ := l.readRulesFile() // Any error recurs in that load.
 	if len(l.readTakedowns().Digests) == 0 && !slices.ContainsFunc(stored.Rules, func(entry rule) bool { return entry.Preference == PreferRemove }) {
 		return
@@ -88,12 +88,12 @@ func (l location) deleteRemovedFiles(recorder *trace.Recorder) {
 		return
 	}
 	preferences := layout.readPreferences()
-	_ = layout.deleteFiles(func(index int) bool { return preferences[index] == PreferRemove }, recorder)
+	_ = layout.deleteFiles(func(index int) bool { return preferences[index] == PreferRemove }, traceRemoval)
 }
 
 // deleteFiles unlinks the selected files that are not edited, and the partial ones
 // that have more than shared pieces.
-func (l *layout) deleteFiles(isSelected func(fileIndex int) bool, recorder *trace.Recorder) error {
+func (l *layout) deleteFiles(isSelected func(fileIndex int) bool, traceRemoval removalTracer) error {
 	record, _, err := l.decodeRecordFile()
 	err = ignoreNotExist(err)
 	detector, occupants := newEditDetector([]*layout{l}, l), l.readOccupants()
@@ -110,21 +110,17 @@ func (l *layout) deleteFiles(isSelected func(fileIndex int) bool, recorder *trac
 		if exists, _ := l.isRegularFile(path); !exists {
 			continue
 		}
-		l.traceDeletion(recorder, index, record.held)
+		l.traceDeletion(traceRemoval, index, record.held)
 		err = errors.Join(err, l.Remove(path), l.SyncDirectory(filepath.Dir(path)))
 	}
 	return err
 }
 
 // traceDeletion records the loss of all of a file's pieces in held.
-func (l *layout) traceDeletion(recorder *trace.Recorder, fileIndex int, held *bitmap.Bitmap) {
+func (l *layout) traceDeletion(traceRemoval removalTracer, fileIndex int, held *bitmap.Bitmap) {
 	for _, piece := range l.appendPieces(nil, fileIndex) {
 		if held.Has(piece) {
-			l.traceRemoval(recorder, piece)
+			traceRemoval(l.version, piece)
 		}
 	}
-}
-
-func (v *version) traceRemoval(recorder *trace.Recorder, piece int) {
-	recorder.Record(trace.Event{Kind: trace.PieceRemoved, Content: v.header.ContentID(), Piece: uint64(piece), Length: 1})
 }

@@ -166,6 +166,10 @@ func (s *Store) trimRetainedFiles(selection *Selection) error {
 		return nil
 	}
 	s.trimmedOwedCount = s.countRetainedOwedPieces()
+	needsImport := settled != nil && s.needsSkippedImport(selection)
+	if needsImport {
+		settled = nil
+	}
 	newer, preferences := s.pack.layout, selection.preferences
 	for _, version := range slices.Backward(s.superseded) {
 		owed, _ := s.findOwedPieces(version.header)
@@ -182,28 +186,39 @@ func (s *Store) trimRetainedFiles(selection *Selection) error {
 		olderPreferences := make([]Preference, len(older.table.Files))
 		older.copyPreferences(olderPreferences, newer, preferences)
 		older.copyPreferences(olderPreferences, s.pack.layout, selection.preferences)
-		takenDown := older.selectTakenDownFiles(selection.takedowns, settled)
-		for index, preference := range olderPreferences {
-			// A skipped successor imports only after Get, so its predecessor stays if a digest shows that it is not listed.
-			file := older.table.Files[index]
-			awaitsImport := preference == PreferSkip && file.Digest != 0 && !selection.takedowns.contains(file)
-			if _, isTakenDown := slices.BinarySearch(takenDown, index); awaitsImport || preference != PreferRemove && !isTakenDown {
-				continue
-			}
-			if err := older.clearHeldPieces(older.appendPieces(nil, index)); err != nil {
-				return err
-			}
-			if err := older.trimFile(older.getPartialPath(index), index, owed); err != nil {
-				return err
-			}
-		}
-		if err := ignoreNotExist(older.SyncDirectory(older.partialDirectory)); err != nil {
+		if err := older.trimRemovedFiles(olderPreferences, older.selectTakenDownFiles(selection.takedowns, settled), owed); err != nil {
 			return err
 		}
 		newer, preferences = older, olderPreferences
 	}
 	s.trimmedSelection, s.isTrimDeferred = selection, settled == nil
-	return nil
+	if !needsImport {
+		return nil
+	}
+	s.skippedImportSelection = selection
+	return s.pack.planImportOf(func(file *packFile) bool { return file.preference == PreferSkip && !file.isImportable() }, s.superseded, nil)
+}
+
+// trimRemovedFiles durably reduces the retained files with PreferRemove or in takenDown to the owed pieces.
+func (l *layout) trimRemovedFiles(preferences []Preference, takenDown []int, owed *bitmap.Bitmap) error {
+	for index, preference := range preferences {
+		if _, isTakenDown := slices.BinarySearch(takenDown, index); preference != PreferRemove && !isTakenDown {
+			continue
+		}
+		if err := l.clearHeldPieces(l.appendPieces(nil, index)); err != nil {
+			return err
+		}
+		if err := l.trimFile(l.getPartialPath(index), index, owed); err != nil {
+			return err
+		}
+	}
+	return ignoreNotExist(l.SyncDirectory(l.partialDirectory))
+}
+
+// needsSkippedImport reports whether a takedown may delete the predecessor of a skipped file, which otherwise imports only after Get.
+func (s *Store) needsSkippedImport(selection *Selection) bool {
+	return s.skippedImportSelection != selection && len(selection.takedowns.Digests) > 0 &&
+		slices.Contains(selection.preferences, PreferSkip) && s.hasOutdatedFiles()
 }
 
 func (s *Store) countRetainedOwedPieces() (count int) {

@@ -146,29 +146,31 @@ type Store struct {
 	status           Status
 
 	// Owned by Run.
-	removalInputs     selectionInputs // of the last removeFilesWithoutPack
-	selectionInputs   selectionInputs
-	appliedKeys       *[]embargo.Key
-	inherited         Progress       // of the previous version
-	patchContents     map[int][]byte // during ApplyPatch
-	takedownsID       uint64         // see Status
-	copies            CopyFinder
-	copyPaths         []string    // see Status.TakenDownCopies
-	searchedSelection *Selection  // the one whose takedowns copies has
-	purgedInputs      purgeInputs // of the last runPurge that succeeded
-	lastFailedPurge   time.Time
-	isRemovalDue      bool       // after a scan or a change of the selection
-	superseded        []*version // oldest first
-	lastCommit        time.Time
-	requiredSpace     int64      // bytes, as of the last checkRequiredSpace
-	shortage          error      // set while requiredSpace is not available
-	removedSelection  *Selection // the last one whose removed files were all trimmed
-	trimmedOwedCount  int        // pieces of retained files that were owed at trimmedSelection
-	trimmedSelection  *Selection // the last one that was applied to retained files
-	isTrimDeferred    bool       // trimmedSelection was applied without findSettledLayout
-	settledID         uint64     // of the last takedowns that the loaded pack has applied in full
-	leftoverPaths     []string   // of the last removeLeftovers
-	scrubIndex        int        // of the next piece
+	removalInputs          selectionInputs // of the last removeFilesWithoutPack
+	selectionInputs        selectionInputs
+	appliedKeys            *[]embargo.Key
+	inherited              Progress       // of the previous version
+	patchContents          map[int][]byte // during ApplyPatch
+	takedownsID            uint64         // see Status
+	copies                 CopyFinder
+	copyPaths              []string     // see Status.TakenDownCopies
+	searchedSelection      *Selection   // the one whose takedowns copies has
+	purgedInputs           purgeInputs  // of the last runPurge that succeeded
+	tracedRemovals         map[int]bool // the pieces of traceRemoval since the last load
+	lastFailedPurge        time.Time
+	isRemovalDue           bool       // after a scan or a change of the selection
+	superseded             []*version // oldest first
+	lastCommit             time.Time
+	requiredSpace          int64      // bytes, as of the last checkRequiredSpace
+	shortage               error      // set while requiredSpace is not available
+	removedSelection       *Selection // the last one whose removed files were all trimmed
+	trimmedOwedCount       int        // pieces of retained files that were owed at trimmedSelection
+	trimmedSelection       *Selection // the last one that was applied to retained files
+	skippedImportSelection *Selection // the last one whose skipped files were imported
+	isTrimDeferred         bool       // trimmedSelection was applied without findSettledLayout
+	settledID              uint64     // of the last takedowns that the loaded pack has applied in full
+	leftoverPaths          []string   // of the last removeLeftovers
+	scrubIndex             int        // of the next piece
 }
 
 // Open loads the store, reading no piece that was committed to a pack file.
@@ -197,7 +199,7 @@ func newStore(config Config) *Store {
 	}
 	config.CommitInterval = cmp.Or(config.CommitInterval, defaultCommitInterval)
 	config.WorkerCount = cmp.Or(config.WorkerCount, defaultWorkerCount)
-	store := &Store{config: config, wakeup: wait.NewSignal(), scanRequest: wait.NewSignal()}
+	store := &Store{config: config, wakeup: wait.NewSignal(), scanRequest: wait.NewSignal(), tracedRemovals: map[int]bool{}}
 	store.order.Store(&config.Order)
 	store.embargoKeys.Store(&config.EmbargoKeys)
 	return store

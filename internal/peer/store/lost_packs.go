@@ -1,0 +1,106 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/manifest"
+)
+
+// A member that has lost its state and left a pack's group never gets that pack's file table again.
+
+// searchBatchSize is the number of hashed bytes after which searchLostPacks starts no further file.
+const searchBatchSize = 256 << 20
+
+var errSearchUnfinished = errors.New("some files of a pack without a file table are not yet hashed")
+
+// AddLostPacks stores as inactive each pack that has no state and is not in activeNames, but has hidden
+// files in outputDirectory, or is in publishedNames and has a directory there. Its first call must
+// precede Open, and none may overlap MoveOutput.
+func AddLostPacks(fileSystem disk.FS, stateDirectory, outputDirectory string, publishedNames, activeNames []string) error {
+	root, err := newLocation(fileSystem, stateDirectory, outputDirectory)
+	if err != nil {
+		return err
+	}
+	names := slices.DeleteFunc(slices.Clone(publishedNames), func(name string) bool {
+		info, err := root.Lstat(root.getOutputPath(name))
+		return err != nil || !info.Type.IsDir()
+	})
+	names = slices.DeleteFunc(append(names, root.listHiddenPackNames()...), func(name string) bool {
+		isSameName := func(active string) bool { return manifest.IsSameName(active, name) }
+		return name == "" || manifest.CheckPackName(name) != nil || slices.ContainsFunc(activeNames, isSameName) || root.selectPack(name).isInactive()
+	})
+	if len(names) == 0 || root.findOtherState() != "" {
+		return nil
+	}
+	if _, err = readLocation(fileSystem, root.stateDirectory); errors.Is(err, fs.ErrNotExist) {
+		_, err = prepareLocation(fileSystem, stateDirectory, outputDirectory)
+	}
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		pack := root.selectPack(name)
+		err = errors.Join(err, disk.MakeDirectories(root, pack.getPackDirectory(), 0o700), pack.createEmptyFile(pack.getInactiveMarkerPath()))
+	}
+	return err
+}
+
+// listHiddenPackNames returns the pack name of each partial directory and list of downloaded files.
+func (l location) listHiddenPackNames() (names []string) {
+	for _, directory := range l.listPartialDirectories() {
+		_, name, _ := strings.Cut(strings.TrimPrefix(filepath.Base(directory), partialPrefix), "-")
+		names = append(names, name)
+	}
+	for _, listPath := range l.listDownloadedLists() {
+		if stem, isList := strings.CutSuffix(filepath.Base(listPath), ".json"); isList {
+			_, name, _ := strings.Cut(stem, "-")
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// searchLostPacks returns the paths of the taken-down or unreadable files of the inactive packs that
+// have no file table. It fails with errSearchUnfinished until repeated calls have hashed every file.
+func (f *CopyFinder) searchLostPacks(root location, takedowns Takedowns) (paths []string, err error) {
+	packs, err := root.listPacks()
+	var pending []string
+	for _, pack := range packs {
+		versions, _ := pack.listVersions() // none after an error
+		if pack.isInactive() && !slices.ContainsFunc(versions, func(stored *version) bool { return stored.hasMarker(tableFileName) }) {
+			pending = append(pending, pack.packName)
+		}
+	}
+	for hashedBytes := int64(0); len(pending) > 0; pending = pending[1:] {
+		outputPath := root.getOutputPath(pending[0])
+		info, readErr := root.Lstat(outputPath)
+		var names []string
+		var digest manifest.Digest
+		switch {
+		case info.Type.IsDir():
+			names, readErr = root.ListDirectory(outputPath)
+		case hashedBytes >= searchBatchSize:
+			return paths, errSearchUnfinished
+		case info.Type.IsRegular() && info.Size > 0:
+			if f.digests[outputPath].info != info {
+				hashedBytes += info.Size
+			}
+			if digest, readErr = f.readDigest(root, outputPath, info); readErr != nil {
+				hashedBytes -= info.Size // Otherwise no call would get beyond it.
+			}
+		}
+		for _, name := range names {
+			pending = append(pending, path.Join(pending[0], name))
+		}
+		if ignoreNotExist(readErr) != nil || digest != 0 && takedowns.Covers([]manifest.Digest{digest}) {
+			paths = append(paths, pending[0])
+		}
+	}
+	return paths, err
+}

@@ -1,0 +1,68 @@
+package store
+
+import (
+	"errors"
+	"path"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"pollen/internal/platform/disk/disktest"
+)
+
+// loseStateAndHiddenFiles is loseState for a state directory inside the output directory.
+func (m *member) loseStateAndHiddenFiles() {
+	m.loseState()
+	requireSuccess(m.t, m.version.Remove(m.version.getDownloadedListPath()))
+}
+
+// newFormerJuror returns a member that has lost its state and the pack "jury", of which it had pieceCount pieces.
+func newFormerJuror(t *testing.T, source *testPack, pieceCount int) *member {
+	m := newMember(t, disktest.New(), source)
+	m.settings.PackName = "jury"
+	m.reopenStore()
+	for piece := range pieceCount {
+		requireSuccess(t, m.deliverPieces(piece))
+	}
+	m.closeStore()
+	m.settings.StateDirectory += "-new"
+	requireSuccess(t, errors.Join(m.version.Remove(filepath.Join(m.version.stateDirectory, outputFileName)), m.version.MakeDirectory(m.settings.StateDirectory, 0o700)))
+	m.expectTakedown(false, false)
+	return m
+}
+
+// takeDownFilm applies the takedown of the film as a peer with the packs activeNames does, and returns the remaining copies.
+func (m *member) takeDownFilm(activeNames ...string) []string {
+	requireSuccess(m.t, AddLostPacks(m.settings.FS(), m.settings.StateDirectory, m.settings.OutputDirectory, []string{"", "jury"}, activeNames))
+	m.takeDown(m.source.getDigest(filmPath))
+	copyPaths, err := new(CopyFinder).FindInactiveCopies(m.settings.FS(), m.settings.StateDirectory)
+	requireSuccess(m.t, err)
+	return copyPaths
+}
+
+func TestTakedownReachesAPackThatTheMemberHasLeftWithoutItsState(t *testing.T) {
+	source := publishDefaultPack(t)
+	for _, pieceCount := range []int{9, len(source.pieces)} {
+		m := newFormerJuror(t, source, pieceCount)
+		m.takeDownFilm("", "jury") // Its Store may yet reuse the files.
+		m.expectTakedown(false, false)
+		if actual := m.takeDownFilm(""); len(actual) > 0 {
+			t.Errorf("copies: actual %q, expected none", actual)
+		}
+		m.expectTakedown(true, false)
+		requireSuccess(t, m.compareFiles(map[string][]byte{"jury/a.srt": source.files["a.srt"]}))
+		m.saveFile(path.Join("jury", filmPath), source.files[filmPath])
+		if actual := m.takeDownFilm(""); len(actual) != 1 {
+			t.Errorf("copies: actual %q, expected the member's own", actual)
+		}
+	}
+}
+
+func TestFilmOfALostPackWithoutHiddenFilesWithholdsTheConfirmation(t *testing.T) {
+	source := publishDefaultPack(t)
+	m, expected := newFormerJuror(t, source, len(source.pieces)), []string{path.Join("jury", filmPath)}
+	requireSuccess(t, m.version.Remove(m.version.getDownloadedListPath()))
+	if actual := m.takeDownFilm(""); !slices.Equal(actual, expected) {
+		t.Errorf("copies: actual %q, expected %q", actual, expected)
+	}
+}
