@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"time"
 
 	"pollen/internal/platform/outbox"
 	"pollen/internal/protocol/identity"
@@ -75,7 +74,7 @@ func (d *directory) publishSessionLocked(session *session, isNew bool) {
 	}
 	row := wire.StatusRow{Member: session.member, Online: true, Reachability: session.route.Reachability, Report: session.report}
 	row.Report.Generation = session.generation
-	d.statusTable.putRow(row, time.Now(), isNew)
+	d.statusTable.putRow(row, session.reportDelay.sendTime, isNew)
 }
 
 func (d *directory) removeSession(session *session) {

@@ -48,6 +48,8 @@ type session struct {
 	hasRoute bool
 	position wire.LedgerReport
 	probe    *probe
+	// reportDelay has the time at which report was sent.
+	reportDelay delayEstimator
 	// takeOver is called for each message after Register.
 	takeOver func()
 	// quota is the last one sent.
@@ -122,6 +124,7 @@ func (c *Coordinator) serveMember(ctx context.Context, conn *transport.Conn) err
 		isCutOff:      c.config.IsCutOff,
 	}
 	defer session.outbox.Close()
+	session.reportDelay.estimateDelay(time.Now(), register.Report.UptimeMilli)
 	previous := c.directory.addSession(session)
 	if previous != nil {
 		time.AfterFunc(replacedSessionTimeout, func() { previous.conn.Close() })
@@ -183,6 +186,7 @@ func (c *Coordinator) handleMemberMessage(session *session, message wire.Message
 			return err
 		}
 		session.report = *message
+		session.reportDelay.estimateDelay(time.Now(), message.UptimeMilli)
 		c.directory.updateSession(session)
 		session.pushQuota(c.directory.computeQuota(session))
 	case *wire.LedgerReport:

@@ -29,6 +29,8 @@ const (
 type shardLink struct {
 	address string
 	outbox  *outbox.Queue[wire.Message]
+	// statusDelay belongs to the goroutine that receives.
+	statusDelay delayEstimator
 }
 
 // maintainShardLinks dials the coordinators in the catalog whose address sorts
@@ -98,7 +100,7 @@ func (c *Coordinator) serveShardLink(ctx context.Context, conn *transport.Conn, 
 	if subscription.IncludeStatuses {
 		group.Go(func() error {
 			return c.streamStatuses(ctx, func(rows []wire.StatusRow) error {
-				return conn.Send(&wire.StatusBatch{Rows: rows})
+				return conn.Send(&wire.StatusBatch{Rows: rows, UptimeMilli: c.config.Host.LocalTime().Milliseconds()})
 			})
 		})
 	}
@@ -150,6 +152,10 @@ func (c *Coordinator) handleShardMessage(link *shardLink, message wire.Message) 
 			target.EnqueueRelayed(message)
 		}
 	case *wire.StatusBatch:
+		delay := link.statusDelay.estimateDelay(time.Now(), message.UptimeMilli)
+		for index := range message.Rows {
+			message.Rows[index].Report.Age += delay
+		}
 		if c.config.Observer != nil {
 			c.config.Observer.ApplyPage(link.address, message)
 		}

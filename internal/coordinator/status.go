@@ -29,7 +29,7 @@ type Observer interface {
 
 type statusEntry struct {
 	row      wire.StatusRow
-	received time.Time
+	sendTime time.Time
 	revision uint64
 }
 
@@ -42,19 +42,19 @@ type statusTable struct {
 
 // putRow sends the row again if it has changed much. isNewSession forces that, because
 // the member may have reported to another coordinator since the previous row.
-func (c *statusTable) putRow(row wire.StatusRow, received time.Time, isNewSession bool) {
+func (c *statusTable) putRow(row wire.StatusRow, sendTime time.Time, isNewSession bool) {
 	previous := c.rows[row.Member]
 	revision := previous.revision
 	if isNewSession || !reflect.DeepEqual(coarsenRow(previous.row), coarsenRow(row)) {
 		c.revision++
 		revision = c.revision
 	}
-	c.rows[row.Member] = statusEntry{row, received, revision}
+	c.rows[row.Member] = statusEntry{row, sendTime, revision}
 }
 
 // coarsenRow removes the detail that changes with every report.
 func coarsenRow(row wire.StatusRow) wire.StatusRow {
-	row.Report.Sequence, row.Report.Time = 0, 0
+	row.Report.Sequence, row.Report.Time, row.Report.UptimeMilli = 0, 0, 0
 	row.Report.Progress /= statusProgressStep
 	row.Report.UploadRate = min(row.Report.UploadRate, 1)
 	row.Report.DownloadRate, row.Report.SwapRate = int64(bits.Len64(uint64(cmp.Or(row.Report.SwapRate, row.Report.DownloadRate)))), 0
@@ -64,7 +64,7 @@ func coarsenRow(row wire.StatusRow) wire.StatusRow {
 func (c *statusTable) markOffline(member identity.MemberID) {
 	entry := c.rows[member]
 	entry.row.Online = false
-	c.putRow(entry.row, entry.received, false)
+	c.putRow(entry.row, entry.sendTime, false)
 }
 
 // takeStatusRows returns the rows that changed after revision, and advances it.
@@ -74,7 +74,7 @@ func (d *directory) takeStatusRows(revision *uint64) []wire.StatusRow {
 	var rows []wire.StatusRow
 	for _, entry := range d.statusTable.rows {
 		if entry.revision > *revision {
-			entry.row.Report.Age = time.Since(entry.received)
+			entry.row.Report.Age = time.Since(entry.sendTime)
 			rows = append(rows, entry.row)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -157,6 +158,23 @@ func (d *Directory) openEarlierVersions(pack catalog.Pack) (sources []*manifest.
 		}
 	}
 	return sources
+}
+
+// FindContentAtDeadline returns the content ID of the last version that was published by deadline, among version and its
+// predecessors. It returns 0 if the pack records do not show which that is, or if it has another deadline.
+func (d *Directory) FindContentAtDeadline(version uint64, deadline time.Time) uint64 {
+	for {
+		record, err := d.readPackRecord(version)
+		switch {
+		case err != nil || !record.Header.Deadline.Equal(deadline):
+			return 0
+		case !record.Header.Published.After(deadline):
+			return record.Header.ContentID()
+		case record.PreviousVersion == nil || *record.PreviousVersion >= version:
+			return 0
+		}
+		version = *record.PreviousVersion
+	}
 }
 
 // listStoredVersions returns the ascending versions that have a pack record.

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -8,11 +9,12 @@ import (
 	"log/slog"
 	"maps"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/wire"
 )
 
 const (
@@ -23,67 +25,128 @@ const (
 
 type completionsFile struct {
 	Format int `json:"format"`
-	// Times has Unix seconds by content ID.
+	// Times has the first completion in Unix seconds, by content ID.
 	Times map[uint64]int64 `json:"times"`
+	// Deadlines is by the key of the pack.
+	Deadlines map[uint32]deadlineRecord `json:"deadlines,omitempty"`
 }
 
-// completionLog keeps when the member first had all of each current pack. Its reports state that, so
-// that the operator learns the time even if no server was reachable then. findTime is safe for concurrent use.
+// deadlineRecord describes the last version that was published before a pack's deadline, once the member has completed it.
+type deadlineRecord struct {
+	Content uint64 `json:"content"`
+	// LossTime and RepairTime are those of wire.PackDetail.
+	LossTime   int64 `json:"loss_time,omitempty"`
+	RepairTime int64 `json:"repair_time,omitempty"`
+	// HasRemovedFiles is set from a removal by the member until it has every file again. Fetching them is no loss.
+	HasRemovedFiles bool `json:"has_removed_files,omitempty"`
+}
+
+// applyProgress returns r after an observation of pack, whose version is r.Content.
+func (r deadlineRecord) applyProgress(now time.Time, pack packProgress) deadlineRecord {
+	isRemoval := pack.WasComplete && pack.skipsFiles()
+	r.HasRemovedFiles = isRemoval || r.HasRemovedFiles && !pack.isFinished()
+	isLost, hasFault := r.LossTime != 0 && r.RepairTime == 0, pack.getReportedStall().IsStorageFault()
+	lacksPieces := pack.State == wire.StateDownloading || pack.State == wire.StatePaused
+	switch {
+	case isLost && !hasFault && (pack.isFinished() || isRemoval):
+		r.RepairTime = now.Unix()
+	case !isLost && (hasFault || lacksPieces && !r.HasRemovedFiles) && !now.After(pack.Manifest.Deadline):
+		r.LossTime, r.RepairTime = now.Unix(), 0
+	}
+	return r
+}
+
+// completionLog keeps when the member had all of each pack. Its reports state that, so that the
+// operator learns the times even if no server was reachable then. describePack is safe for concurrent use.
 type completionLog struct {
 	fileSystem disk.FS
 	path       string
 	logger     *slog.Logger
-	times      atomic.Pointer[map[uint64]int64] // never modified
+	contents   atomic.Pointer[completionsFile] // never modified
 	isUnsaved  bool
 }
 
 // openCompletionLog continues without a file that it cannot read. The dashboard then has the time of a report.
 func openCompletionLog(fileSystem disk.FS, stateDirectory string, logger *slog.Logger) *completionLog {
 	log := &completionLog{fileSystem: fileSystem, path: filepath.Join(stateDirectory, completionsFileName), logger: logger}
-	times, err := log.readTimes()
+	contents, err := log.readContents()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("continuing without the times at which packs were completed", "path", log.path, "error", err)
 	}
-	log.times.Store(&times)
+	log.contents.Store(&contents)
 	return log
 }
 
-func (l *completionLog) readTimes() (map[uint64]int64, error) {
+func (l *completionLog) readContents() (completionsFile, error) {
 	data, err := disk.ReadFile(l.fileSystem, l.path, maxCompletionsFileSize)
 	if err != nil {
-		return nil, err
+		return completionsFile{}, err
 	}
 	var file completionsFile
 	if err := json.Unmarshal(data, &file); err != nil {
-		return nil, err
+		return completionsFile{}, err
 	}
 	if file.Format != completionsFileVersion {
-		return nil, fmt.Errorf("format is %d, expected %d", file.Format, completionsFileVersion)
+		return completionsFile{}, fmt.Errorf("format is %d, expected %d", file.Format, completionsFileVersion)
 	}
-	return file.Times, nil
+	return file, nil
 }
 
-// findTime returns zero unless the member has completed content.
-func (l *completionLog) findTime(content uint64) int64 { return (*l.times.Load())[content] }
+// describePack returns a detail that has only the times of pack, and its former version.
+func (l *completionLog) describePack(pack catalog.Pack) wire.PackDetail {
+	file, content := l.contents.Load(), pack.Manifest.ContentID()
+	record := file.findRecord(pack)
+	detail := wire.PackDetail{CompletionTime: file.Times[content], LossTime: record.LossTime, RepairTime: record.RepairTime}
+	if record.Content != content {
+		detail.FormerContent, detail.FormerCompletionTime = wire.ContentID(record.Content), file.Times[record.Content]
+	}
+	return detail
+}
 
-// recordPacks adds those of packs that have finished, and repeats a write that has failed.
-func (l *completionLog) recordPacks(now time.Time, packs []packProgress) {
-	if slices.ContainsFunc(packs, func(pack packProgress) bool { return pack.isFinished() && l.findTime(pack.Manifest.ContentID()) == 0 }) {
-		times := map[uint64]int64{}
-		for _, pack := range packs {
-			content := pack.Manifest.ContentID()
-			if times[content] = l.findTime(content); times[content] == 0 && pack.isFinished() {
-				times[content] = now.Unix()
+func isPublishedAfterDeadline(pack catalog.Pack) bool {
+	return pack.Manifest.Published.After(pack.Manifest.Deadline)
+}
+
+// findRecord returns the zero value if pack has none, or has replaced the record's version before its deadline.
+func (f *completionsFile) findRecord(pack catalog.Pack) deadlineRecord {
+	if record := f.Deadlines[pack.Key()]; record.Content == pack.Manifest.ContentID() || isPublishedAfterDeadline(pack) {
+		return record
+	}
+	return deadlineRecord{}
+}
+
+// applyProgress returns the contents after an observation of packs, which are all of the member's.
+func (f *completionsFile) applyProgress(now time.Time, packs []packProgress) *completionsFile {
+	next := &completionsFile{completionsFileVersion, map[uint64]int64{}, map[uint32]deadlineRecord{}}
+	for _, pack := range packs {
+		content, record := pack.Manifest.ContentID(), f.findRecord(pack.Pack)
+		if f.Times[content] != 0 || pack.isFinished() {
+			next.Times[content] = cmp.Or(f.Times[content], now.Unix())
+			if !isPublishedAfterDeadline(pack.Pack) {
+				record.Content = content
+				record = record.applyProgress(now, pack)
 			}
 		}
-		maps.DeleteFunc(times, func(_ uint64, time int64) bool { return time == 0 })
-		l.times.Store(&times)
+		if record.Content != 0 {
+			next.Deadlines[pack.Key()], next.Times[record.Content] = record, cmp.Or(f.Times[record.Content], now.Unix())
+		}
+	}
+	return next
+}
+
+// recordPacks records the completions, losses and repairs of packs, and repeats a write that has failed.
+func (l *completionLog) recordPacks(now time.Time, packs []packProgress) {
+	previous := l.contents.Load()
+	next := previous.applyProgress(now, packs)
+	isUnchanged := maps.Equal(previous.Times, next.Times) && maps.Equal(previous.Deadlines, next.Deadlines)
+	if !isUnchanged && len(packs) > 0 { // There are none until the catalog is read.
+		l.contents.Store(next)
 		l.isUnsaved = true
 	}
 	if !l.isUnsaved {
 		return
 	}
-	data, err := json.Marshal(completionsFile{completionsFileVersion, *l.times.Load()})
+	data, err := json.Marshal(l.contents.Load())
 	if err == nil {
 		err = disk.ReplaceFile(l.fileSystem, l.path, data, 0o600)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/wire"
 )
 
@@ -15,7 +16,7 @@ import (
 func (p *Peer) buildCoordinatorReport() wire.Report {
 	signed, packs := p.readProgress((*download.Download).ConfirmStatus)
 	progress := packProgress{Status: download.Status{State: wire.StateStarting}}
-	details := p.listDetails(packs)
+	details := p.listDetails(signed, packs)
 	if len(packs) > 0 {
 		index := max(slices.IndexFunc(packs, func(pack packProgress) bool { return pack.isCurrent }), 0)
 		progress = packs[index]
@@ -29,13 +30,14 @@ func (p *Peer) buildCoordinatorReport() wire.Report {
 		DownloadRate: int64(progress.DownloadRate), SwapRate: int64(progress.SwapRate),
 		Takedowns:     p.findAppliedTakedowns(signed),
 		Keys:          p.findReceivedKeys(signed),
+		DirectoryID:   p.directoryID,
 		OnlineHours:   p.onlineHours.Load().String(),
 		ClientVersion: string(p.config.Version[:min(len(p.config.Version), wire.MaxClientVersionBytes)]),
 	}
 	if signed != nil {
 		report.TakedownList, report.EmbargoList = signed.ComputeTakedownChecksum(report.Takedowns), signed.ComputeEmbargoChecksum(report.Keys)
 	}
-	if slices.ContainsFunc(details, func(detail wire.PackDetail) bool { return detail.CompletionTime != 0 }) {
+	if slices.ContainsFunc(details, func(detail wire.PackDetail) bool { return detail.CompletionTime != 0 || detail.FormerContent != 0 }) {
 		report.Time = p.config.Host.WallTime().Unix()
 	}
 	if _, offsetSeconds := time.Now().Zone(); report.OnlineHours != "" {
@@ -48,9 +50,13 @@ func (p *Peer) buildCoordinatorReport() wire.Report {
 	return report
 }
 
-func (p *Peer) listDetails(packs []packProgress) (details []wire.PackDetail) {
+// listDetails describes packs, which are those of signed.
+func (p *Peer) listDetails(signed *catalog.Catalog, packs []packProgress) (details []wire.PackDetail) {
 	for _, pack := range packs {
-		detail := wire.PackDetail{CompletionTime: p.completions.findTime(pack.Manifest.ContentID()), HasTakedown: pack.TakenDownCount > 0}
+		detail := p.completions.describePack(pack.Pack)
+		if pack.TakenDownCount > 0 {
+			detail.HasTakedown, detail.Takedowns = true, pack.findTakedowns(signed.Takedowns)
+		}
 		if stall := pack.getReportedStall(); !pack.isCurrent && stall.IsStorageFault() {
 			detail.Stall = stall
 		}
@@ -60,6 +66,23 @@ func (p *Peer) listDetails(packs []packProgress) (details []wire.PackDetail) {
 		}
 	}
 	return details
+}
+
+// findTakedowns returns a bit for each of takedowns that lists a taken-down file of p.
+func (p packProgress) findTakedowns(takedowns []catalog.Takedown) (mask uint64) {
+	for _, file := range p.TakenDownFiles {
+		var fileMask uint64
+		for index, takedown := range takedowns {
+			if file.IsListedIn(takedown.Digests) {
+				fileMask |= 1 << index
+			}
+		}
+		if fileMask == 0 { // The store has yet to apply a cancellation.
+			return 0
+		}
+		mask |= fileMask
+	}
+	return mask
 }
 
 // skipsFiles is false if the member lacks only files that the operator has taken down.

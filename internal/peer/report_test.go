@@ -31,7 +31,7 @@ func TestReportNamesTheStorageFaultOfEachPack(t *testing.T) {
 	p := &Peer{completions: openCompletionLog(disktest.New(), "/", slog.New(slog.DiscardHandler))}
 	conflict := fmt.Errorf("finish: %w", &store.ConflictError{Path: "notes.txt"})
 	for expected, err := range map[wire.StallCause]error{wire.StallStorageUnavailable: nil, wire.StallNameConflict: conflict} {
-		details := p.listDetails([]packProgress{newPackProgress(1, download.Status{Stall: wire.StallStorageUnavailable, StorageError: err})})
+		details := p.listDetails(&catalog.Catalog{}, []packProgress{newPackProgress(1, download.Status{Stall: wire.StallStorageUnavailable, StorageError: err})})
 		if len(details) != 1 || details[0].Stall != expected {
 			t.Errorf("details are %+v, expected the cause %q", details, expected)
 		}
@@ -48,7 +48,7 @@ func TestFirstCompletionTimeOutlastsARepairAndARestart(t *testing.T) {
 	}{{repairing, 0}, {complete, 101}, {repairing, 101}, {complete, 101}, {correction, 104}} {
 		log := openCompletionLog(fileSystem, "/", slog.New(slog.DiscardHandler))
 		log.recordPacks(time.Unix(int64(100+index), 0), []packProgress{step.pack})
-		if actual := log.findTime(step.pack.Manifest.ContentID()); actual != step.expected {
+		if actual := log.describePack(step.pack.Pack).CompletionTime; actual != step.expected {
 			t.Errorf("completion time at step %d is %d, expected %d", index, actual, step.expected)
 		}
 	}
@@ -58,5 +58,53 @@ func TestMemberThatLacksMoreThanATakedownIsNotReportedAsFinished(t *testing.T) {
 	pack := newPackProgress(1, download.Status{State: wire.StateDownloading, WasComplete: true, SkippedFileCount: 1, TakenDownCount: 1})
 	if actual := pack.buildReport(); actual.WasComplete {
 		t.Errorf("actual %+v, expected no completion", actual)
+	}
+}
+
+func TestCompletionLogKeepsTheStateAtTheDeadline(t *testing.T) {
+	fileSystem := disktest.New()
+	newPack := func(version uint64, publishedTime int64, status download.Status) packProgress {
+		pack := newPackProgress(version, status)
+		pack.Manifest.Published, pack.Manifest.Deadline = time.Unix(publishedTime, 0), time.Unix(100, 0)
+		return pack
+	}
+	complete, downloading := download.Status{State: wire.StateComplete}, download.Status{State: wire.StateDownloading}
+	former := wire.ContentID(newPack(2, 0, complete).Manifest.ContentID())
+	for _, step := range []struct {
+		time     int64
+		pack     packProgress
+		expected wire.PackDetail
+	}{
+		{1, newPack(1, 0, complete), wire.PackDetail{CompletionTime: 1}},
+		{2, newPack(1, 0, download.Status{State: wire.StateVerifying, Stall: wire.StallStorageUnavailable}), wire.PackDetail{CompletionTime: 1, LossTime: 2}},
+		{3, newPack(2, 3, downloading), wire.PackDetail{}},
+		{4, newPack(2, 3, complete), wire.PackDetail{CompletionTime: 4}},
+		{5, newPack(2, 3, download.Status{State: wire.StateVerifying}), wire.PackDetail{CompletionTime: 4}},
+		{6, newPack(2, 3, download.Status{State: wire.StatePartial, WasComplete: true, SkippedFileCount: 1}), wire.PackDetail{CompletionTime: 4}},
+		{7, newPack(2, 3, downloading), wire.PackDetail{CompletionTime: 4}},
+		{8, newPack(2, 3, complete), wire.PackDetail{CompletionTime: 4}},
+		{9, newPack(2, 3, downloading), wire.PackDetail{CompletionTime: 4, LossTime: 9}},
+		{10, newPack(2, 3, complete), wire.PackDetail{CompletionTime: 4, LossTime: 9, RepairTime: 10}},
+		{101, newPack(2, 3, downloading), wire.PackDetail{CompletionTime: 4, LossTime: 9, RepairTime: 10}},
+		{102, newPack(3, 102, complete), wire.PackDetail{CompletionTime: 102, FormerContent: former, FormerCompletionTime: 4, LossTime: 9, RepairTime: 10}},
+		{103, newPack(4, 103, downloading), wire.PackDetail{FormerContent: former, FormerCompletionTime: 4, LossTime: 9, RepairTime: 10}},
+	} {
+		log := openCompletionLog(fileSystem, "/", slog.New(slog.DiscardHandler))
+		log.recordPacks(time.Unix(step.time, 0), nil)
+		log.recordPacks(time.Unix(step.time, 0), []packProgress{step.pack})
+		if actual := log.describePack(step.pack.Pack); actual != step.expected {
+			t.Errorf("at time %d: actual %+v, expected %+v", step.time, actual, step.expected)
+		}
+	}
+}
+
+func TestReportNamesTheTakedownsOfEachPack(t *testing.T) {
+	p := &Peer{completions: openCompletionLog(disktest.New(), "/", slog.New(slog.DiscardHandler))}
+	signed := &catalog.Catalog{Takedowns: []catalog.Takedown{{Digests: []manifest.Digest{1}}, {Digests: []manifest.Digest{2}}, {Digests: []manifest.Digest{3}}}}
+	for digest, expected := range map[manifest.Digest]uint64{1: 0b001, 3: 0b101, 4: 0} {
+		pack := newPackProgress(1, download.Status{TakenDownCount: 2, TakenDownFiles: []manifest.File{{Digest: 1}, {Digest: digest}}})
+		if actual := p.listDetails(signed, []packProgress{pack})[0].Takedowns; actual != expected {
+			t.Errorf("digests 1 and %d: actual mask %b, expected %b", digest, actual, expected)
+		}
 	}
 }

@@ -1,12 +1,15 @@
 package peer
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
+	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -28,4 +31,33 @@ func TestTakedownIsAppliedOnlyWhenEveryPackHasDeletedItsDigests(t *testing.T) {
 	if actual := state.findApplied(takedowns, nil, time.Unix(1, 0)); actual != 0 {
 		t.Errorf("before the purge of a former pack: actual mask %b, expected 0", actual)
 	}
+}
+
+func TestConfirmationThatReturnsAfterACorrectionCausesAReport(t *testing.T) {
+	current := &catalog.Catalog{Takedowns: []catalog.Takedown{{Digests: []manifest.Digest{1}}}}
+	p := &Peer{
+		config:   Config{StateDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)},
+		identity: identitytest.NewMember(t, identitytest.NewAuthority(t), 1), catalog: current, statusChanged: wait.NewSignal(),
+	}
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var reportedMask uint64
+	expectReport := func(step string, expected uint64) {
+		select {
+		case <-p.statusChanged: // publishStatus then causes a report.
+			reportedMask = p.findAppliedTakedowns(current)
+		default:
+		}
+		if reportedMask != expected {
+			t.Errorf("%s: actual reported mask %b, expected %b", step, reportedMask, expected)
+		}
+	}
+	p.saveTakedowns(current, timer)
+	p.moveMutex.Lock() // as while the store of the next version opens
+	p.saveTakedowns(current, timer)
+	p.moveMutex.Unlock()
+	p.statusChanged.Notify()
+	expectReport("at the completion of the correction", 0)
+	p.checkTakedowns(current, timer)
+	expectReport("at the next check", 1)
 }

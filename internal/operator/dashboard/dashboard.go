@@ -19,6 +19,7 @@ import (
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/wire"
 )
 
 const (
@@ -35,6 +36,10 @@ type Config struct {
 	StatePath, FormerStatePath string
 	// GetJob describes the pack called packName or, with nil, the one that is due next.
 	GetJob func(packName *string) Job
+	// FindDeadlineContent returns the last version of the job's pack that was published before its deadline, or 0 if that is unknown.
+	FindDeadlineContent func(job *Job) wire.ContentID
+	// GetUptime reads a monotonic clock.
+	GetUptime func() time.Duration
 	// AdoptEgressCount receives the count from a file of format 1, which was the only one of the first release.
 	AdoptEgressCount func(byteCount int64)
 	LoadPeople       func() (People, error)
@@ -55,6 +60,7 @@ type Dashboard struct {
 	outcomes       deadlineOutcomes
 	outcomeCatalog *catalog.Catalog
 	egress         otherEgress
+	clock          clockMonitor
 	// hasLostReports is set for good once the state file could not be read.
 	hasLostReports bool
 }

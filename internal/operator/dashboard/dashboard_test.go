@@ -28,10 +28,13 @@ const (
 // fixture is a Dashboard with inputs that a test sets directly.
 type fixture struct {
 	*Dashboard
-	job    Job
-	now    time.Time
-	names  map[string]string
-	roster operator.Roster
+	job Job
+	now time.Time
+	// uptime advances only in advanceTo, so an assignment to now is a step of the clock.
+	uptime          time.Duration
+	deadlineContent wire.ContentID
+	names           map[string]string
+	roster          operator.Roster
 }
 
 func newFixture(t testing.TB, memberCount int) *fixture {
@@ -50,12 +53,14 @@ func newFixture(t testing.TB, memberCount int) *fixture {
 func (f *fixture) openDashboard(t testing.TB, statePath string) {
 	t.Helper()
 	f.Dashboard = New(Config{
-		StatePath:        statePath,
-		GetJob:           f.selectJob,
-		AdoptEgressCount: func(byteCount int64) { f.job.EgressBytes = byteCount },
-		LoadPeople:       func() (People, error) { return NewPeople(f.roster, f.names), nil },
-		Now:              func() time.Time { return f.now },
-		Logger:           slog.New(slog.DiscardHandler),
+		StatePath:           statePath,
+		GetJob:              f.selectJob,
+		AdoptEgressCount:    func(byteCount int64) { f.job.EgressBytes = byteCount },
+		LoadPeople:          func() (People, error) { return NewPeople(f.roster, f.names), nil },
+		Now:                 func() time.Time { return f.now },
+		GetUptime:           func() time.Duration { return f.uptime },
+		FindDeadlineContent: func(*Job) wire.ContentID { return f.deadlineContent },
+		Logger:              slog.New(slog.DiscardHandler),
 	})
 }
 

@@ -24,6 +24,7 @@ const stateFileName = "dashboard"
 // Open returns the Dashboard of an operator directory. process runs its first origin and its first coordinator.
 func Open(directory *operator.Directory, process *server.Process, logger *slog.Logger) *Dashboard {
 	prices := &priceCache{directory: directory, config: directory.Config}
+	startTime := time.Now()
 	return New(Config{
 		StatePath:        filepath.Join(process.CoordinatorStateDirectory(), stateFileName),
 		FormerStatePath:  filepath.Join(directory.StateDirectory(identity.RoleCoordinator), stateFileName),
@@ -32,6 +33,10 @@ func Open(directory *operator.Directory, process *server.Process, logger *slog.L
 		LoadPeople:       (&peopleCache{directory: directory}).loadPeople,
 		Now:              time.Now,
 		Logger:           logger,
+		GetUptime:        func() time.Duration { return time.Since(startTime) },
+		FindDeadlineContent: func(job *Job) wire.ContentID {
+			return wire.ContentID(directory.FindContentAtDeadline(job.Version, job.Deadline))
+		},
 	})
 }
 

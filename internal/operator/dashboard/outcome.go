@@ -1,6 +1,8 @@
 package dashboard
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"pollen/internal/protocol/catalog"
@@ -16,6 +18,8 @@ type deadlineOutcome struct {
 	Content  wire.ContentID
 	// OnTime is nil until a later version exists, whose completions replace those of Content.
 	OnTime map[identity.MemberID]bool
+	// pendingOnTime has, until then, the punctual members that learned of that version before this server.
+	pendingOnTime map[identity.MemberID]bool
 }
 
 // deadlineOutcomes is by the key of the pack.
@@ -27,32 +31,69 @@ func (d *Dashboard) followCatalogLocked(job *Job, now int64) {
 		return
 	}
 	d.outcomeCatalog = job.Catalog
-	d.outcomes.recordVersion(*job)
+	d.recordVersionLocked(*job)
 	for _, pack := range job.Packs {
-		d.outcomes.recordVersion(d.config.GetJob(&pack.Name))
+		d.recordVersionLocked(d.config.GetJob(&pack.Name))
 	}
 	for member, record := range d.members {
 		record.withdrawCancelledTakedowns(job.Catalog, now)
-		d.outcomes.recordMember(member, record)
+		d.outcomes.recordMember(member, record, record)
 	}
 }
 
-func (o deadlineOutcomes) recordVersion(job Job) {
-	switch outcome := o[job.Pack.Key]; {
-	case !job.Published.After(job.Deadline):
-		o[job.Pack.Key] = deadlineOutcome{Deadline: job.Deadline.Unix(), Content: job.Content}
-	case outcome.Deadline == job.Deadline.Unix() && outcome.OnTime == nil:
-		outcome.OnTime = map[identity.MemberID]bool{}
-		o[job.Pack.Key] = outcome
+func (d *Dashboard) recordVersionLocked(job Job) {
+	key, deadline := job.Pack.Key, job.Deadline.Unix()
+	outcome := d.outcomes[key]
+	if outcome.Deadline != deadline {
+		outcome = deadlineOutcome{}
 	}
-}
-
-func (o deadlineOutcomes) recordMember(member identity.MemberID, record *memberRecord) {
-	for key, outcome := range o {
-		if outcome.OnTime != nil && record.hadContentAt(key, outcome.Content, outcome.Deadline) {
-			outcome.OnTime[member] = true
+	if !job.Published.After(job.Deadline) {
+		d.outcomes[key] = deadlineOutcome{Deadline: deadline, Content: job.Content, pendingOnTime: map[identity.MemberID]bool{}}
+	} else if outcome.OnTime == nil {
+		// That version may have been both published and replaced during an outage.
+		if content := cmp.Or(d.config.FindDeadlineContent(&job), outcome.Content); content != 0 {
+			d.outcomes[key] = deadlineOutcome{Deadline: deadline, Content: content, OnTime: map[identity.MemberID]bool{}}
+			if content == outcome.Content {
+				maps.Copy(d.outcomes[key].OnTime, outcome.pendingOnTime)
+			}
 		}
 	}
+}
+
+// recordMember applies the change of a member's record from before to after.
+func (o deadlineOutcomes) recordMember(member identity.MemberID, before, after *memberRecord) {
+	for key, outcome := range o {
+		switch {
+		case outcome.OnTime == nil || after.getCompletion(key).Content != outcome.Content:
+		case after.hadContentAt(key, outcome.Content, outcome.Deadline):
+			outcome.OnTime[member] = true
+		case before.hadContentAt(key, outcome.Content, outcome.Deadline): // It has stated a loss.
+			delete(outcome.OnTime, member)
+		}
+	}
+}
+
+// recordFormerVersions applies what next is the first to say about replaced versions. record has the report before next.
+func (o deadlineOutcomes) recordFormerVersions(member identity.MemberID, record *memberRecord, next *wire.Report, reportTime int64) {
+	for _, detail := range next.Details {
+		if detail.FormerContent == 0 || detail.FormerContent == record.Report.FindDetail(detail.Pack).FormerContent {
+			continue
+		}
+		pack := wire.PackReport{Pack: detail.Pack, Content: detail.FormerContent, State: wire.StateDownloading}
+		before, outcome := record.cloneRecord(), o[pack.Pack]
+		record.updateCompletion(pack, wire.StallNone, record.convertTimes(next, pack, reportTime), outcome.Deadline)
+		o.recordMember(member, before, record)
+		if outcome.pendingOnTime != nil && record.hadContentAt(pack.Pack, outcome.Content, outcome.Deadline) {
+			outcome.pendingOnTime[member] = true
+		}
+	}
+}
+
+// cloneRecord returns a copy with its own completions and losses.
+func (r *memberRecord) cloneRecord() *memberRecord {
+	clone := *r
+	clone.namedCompletions, clone.lossTimes = maps.Clone(r.namedCompletions), maps.Clone(r.lossTimes)
+	return &clone
 }
 
 // countOnTime returns false unless a correction of the job's pack has followed its deadline.
@@ -64,17 +105,20 @@ func (o deadlineOutcomes) countOnTime(job *Job) (count int64, isCorrected bool) 
 	return count, outcome.OnTime != nil && outcome.Deadline == job.Deadline.Unix()
 }
 
-// withdrawCancelledTakedowns ends the completions that rest on takedowns, if one that the member has applied is cancelled.
+// withdrawCancelledTakedowns ends the completions that rest on a takedown which current has cancelled.
+// If the report does not name the takedowns of a pack, those are all that the member has applied.
 func (r *memberRecord) withdrawCancelledTakedowns(current *catalog.Catalog, now int64) {
-	isCancelled := false
+	var cancelledMask uint64
 	for index, takedown := range current.Takedowns {
-		isCancelled = isCancelled || len(takedown.Digests) == 0 && r.Report.Takedowns>>index&1 == 1
+		if len(takedown.Digests) == 0 {
+			cancelledMask |= 1 << index
+		}
 	}
-	if !isCancelled {
+	if cancelledMask == 0 {
 		return
 	}
 	withdraw := func(pack wire.PackReport) wire.PackReport {
-		if r.lacksOnlyTakedowns(pack) {
+		if r.lacksOnlyTakedowns(pack) && cmp.Or(r.Report.FindDetail(pack.Pack).Takedowns, r.Report.Takedowns)&cancelledMask != 0 {
 			pack.WasComplete, pack.State = false, wire.StateDownloading
 			r.recordLoss(pack.Pack, now)
 		}

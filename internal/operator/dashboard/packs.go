@@ -8,9 +8,6 @@ import (
 	"pollen/internal/protocol/wire"
 )
 
-// maxClockDifference is the number of seconds within which two clocks agree.
-const maxClockDifference = 60
-
 // packCompletion is when a member first had all of Content, in Unix seconds. It says nothing about what the member has now.
 type packCompletion struct {
 	_       struct{} `cbor:",toarray"`
@@ -65,7 +62,7 @@ func (r *memberRecord) lacksOnlyTakedowns(pack wire.PackReport) bool {
 }
 
 // mergePacks completes next with what the earlier report says of its packs, and records their completions and losses.
-func (r *memberRecord) mergePacks(next *wire.Report, isOnline bool, reportTime int64, outcomes deadlineOutcomes) {
+func (r *memberRecord) mergePacks(next *wire.Report, isOnline bool, reportTime, clockStepTime int64, outcomes deadlineOutcomes) {
 	if next.Content == 0 && next.Pack == 0 && next.OtherPacks == nil { // It has yet to read the catalog.
 		next.Pack, next.OtherPacks, next.Details = r.Report.Pack, r.Report.OtherPacks, r.Report.Details
 		next.Time = r.Report.Time + reportTime - r.reportedMilli/1000
@@ -76,13 +73,14 @@ func (r *memberRecord) mergePacks(next *wire.Report, isOnline bool, reportTime i
 		if pack.Pack == next.Pack {
 			stall = next.Stall
 		}
-		if pack.Content == 0 && r.Report.FindDetail(pack.Pack).HasTakedown { // The member has yet to count its files.
-			detail := next.FindDetail(pack.Pack)
-			detail.Pack, detail.HasTakedown = pack.Pack, true
-			next.Details = append(slices.DeleteFunc(next.Details, func(other wire.PackDetail) bool { return other.Pack == pack.Pack }), detail)
+		if pack.Content == 0 {
+			r.keepDetail(next, pack.Pack)
 		}
 		pack = r.mergePack(pack, stall, isOnline)
-		r.updateCompletion(next, pack, stall, reportTime, outcomes[pack.Pack].Deadline)
+		if r.shouldAdoptStatedTime(next, pack, reportTime, clockStepTime) {
+			r.setCompletion(pack.Pack, packCompletion{Time: next.FindDetail(pack.Pack).CompletionTime, Content: r.getCompletion(pack.Pack).Content})
+		}
+		r.updateCompletion(pack, stall, r.convertTimes(next, pack, reportTime), outcomes[pack.Pack].Deadline)
 		return pack
 	}
 	next.OtherPacks = slices.Clone(next.OtherPacks)
@@ -94,6 +92,18 @@ func (r *memberRecord) mergePacks(next *wire.Report, isOnline bool, reportTime i
 	isUnlisted := func(key uint32) bool { _, isListed := findPackReport(next, key); return !isListed }
 	maps.DeleteFunc(r.namedCompletions, func(key uint32, _ packCompletion) bool { return isUnlisted(key) })
 	maps.DeleteFunc(r.lossTimes, func(key uint32, _ int64) bool { return isUnlisted(key) })
+}
+
+// keepDetail copies from the earlier report into next, for a pack that the member has yet to open: the takedowns, which it has
+// not counted, and the loss and the repair, so that they are still new to the first report that names their version.
+func (r *memberRecord) keepDetail(next *wire.Report, key uint32) {
+	detail, previous := next.FindDetail(key), r.Report.FindDetail(key)
+	detail.HasTakedown, detail.Takedowns = previous.HasTakedown, previous.Takedowns
+	detail.LossTime, detail.RepairTime = previous.LossTime, previous.RepairTime
+	if detail != next.FindDetail(key) {
+		detail.Pack = key
+		next.Details = append(slices.DeleteFunc(next.Details, func(other wire.PackDetail) bool { return other.Pack == key }), detail)
+	}
 }
 
 // mergePack returns what to record for next. A finished pack stays so only while the member
@@ -119,58 +129,6 @@ func (r *memberRecord) mergePack(next wire.PackReport, stall wire.StallCause, is
 		}
 	}
 	return next
-}
-
-// updateCompletion must precede the replacement of r.Report with report, which has pack.
-func (r *memberRecord) updateCompletion(report *wire.Report, pack wire.PackReport, stall wire.StallCause, reportTime, deadline int64) {
-	statedTime := report.FindDetail(pack.Pack).CompletionTime
-	if r.shouldAdoptStatedTime(report, pack, reportTime) {
-		r.setCompletion(pack.Pack, packCompletion{Time: statedTime, Content: r.getCompletion(pack.Pack).Content})
-	}
-	if pack.Content == 0 {
-		return
-	}
-	if r.getCompletion(pack.Pack).Content != pack.Content && (isFinished(pack) || statedTime != 0) {
-		completionTime := reportTime
-		if statedTime != 0 { // Only the difference counts, since the member's clock may be wrong.
-			completionTime = min(max(reportTime-(report.Time-statedTime), 1), reportTime)
-			if previous, _ := findPackReport(&r.Report, pack.Pack); previous.Content != 0 && previous.State != wire.StateVerifying {
-				completionTime = min(max(completionTime, r.reportedMilli/1000), reportTime)
-			}
-		}
-		r.setCompletion(pack.Pack, packCompletion{Time: completionTime, Content: pack.Content})
-		delete(r.lossTimes, pack.Pack)
-	}
-	switch lossTime, isLost := r.lossTimes[pack.Pack]; {
-	case r.getCompletion(pack.Pack).Content != pack.Content:
-		delete(r.lossTimes, pack.Pack)
-	case isFinished(pack):
-		if isLost && lossTime <= deadline && deadline < reportTime {
-			r.setCompletion(pack.Pack, packCompletion{Time: reportTime, Content: pack.Content})
-		}
-		delete(r.lossTimes, pack.Pack)
-	case pack.State != wire.StateVerifying || stall != wire.StallNone:
-		r.recordLoss(pack.Pack, reportTime)
-	}
-}
-
-// shouldAdoptStatedTime detects a finish time from a server's clock that was wrong, once it agrees with the member's.
-// If it is unknown which of the two was wrong, the later time counts.
-func (r *memberRecord) shouldAdoptStatedTime(report *wire.Report, pack wire.PackReport, reportTime int64) bool {
-	isClose := func(left, right int64) bool { return max(left-right, right-left) <= maxClockDifference }
-	known, statedTime := r.getCompletion(pack.Pack), report.FindDetail(pack.Pack).CompletionTime
-	if statedTime <= 0 || statedTime > report.Time || known.Content == 0 || cmp.Or(pack.Content, known.Content) != known.Content || !isClose(report.Time, reportTime) {
-		return false
-	}
-	didDisagree := r.Report.FindDetail(pack.Pack).CompletionTime == statedTime && !isClose(r.Report.Time, r.reportedMilli/1000)
-	return known.Time > reportTime+maxClockDifference || didDisagree && statedTime > known.Time
-}
-
-func (r *memberRecord) recordLoss(key uint32, lossTime int64) {
-	if r.lossTimes == nil {
-		r.lossTimes = map[uint32]int64{}
-	}
-	r.lossTimes[key] = cmp.Or(r.lossTimes[key], lossTime)
 }
 
 // hasPack reports whether the latest report, which is a result of selectPack, has the version of job finished.

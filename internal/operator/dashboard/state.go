@@ -28,11 +28,12 @@ type savedState struct {
 	Releases         map[string]timeRange                            `cbor:"6,keyasint,omitempty"`
 	NamedCompletions map[identity.MemberID]map[uint32]packCompletion `cbor:"7,keyasint,omitempty"`
 	// ReportTimes has the reportedMilli of each member. A file without it is of an earlier release.
-	ReportTimes    map[identity.MemberID]int64            `cbor:"8,keyasint"`
-	LossTimes      map[identity.MemberID]map[uint32]int64 `cbor:"9,keyasint,omitempty"`
-	HasLostReports bool                                   `cbor:"10,keyasint,omitempty"`
-	OtherEgress    otherEgress                            `cbor:"11,keyasint,omitempty"`
-	Outcomes       deadlineOutcomes                       `cbor:"12,keyasint,omitempty"`
+	ReportTimes     map[identity.MemberID]int64            `cbor:"8,keyasint"`
+	LossTimes       map[identity.MemberID]map[uint32]int64 `cbor:"9,keyasint,omitempty"`
+	HasLostReports  bool                                   `cbor:"10,keyasint,omitempty"`
+	OtherEgress     otherEgress                            `cbor:"11,keyasint,omitempty"`
+	Outcomes        deadlineOutcomes                       `cbor:"12,keyasint,omitempty"`
+	ConclusiveTimes map[identity.MemberID]int64            `cbor:"13,keyasint,omitempty"`
 }
 
 // Save durably replaces the state file. Calls must not overlap with Run.
@@ -40,12 +41,12 @@ func (d *Dashboard) Save() error {
 	d.mutex.Lock()
 	state := savedState{
 		FormatVersion: stateFormatVersion, Members: d.members, EgressCurve: d.egressCurve, Releases: d.releases, HasLostReports: d.hasLostReports,
-		OtherEgress: d.egress, Outcomes: d.outcomes,
+		OtherEgress: d.egress, Outcomes: d.outcomes, ConclusiveTimes: map[identity.MemberID]int64{},
 		Absences: map[identity.MemberID]timeRange{}, NamedCompletions: map[identity.MemberID]map[uint32]packCompletion{},
 		ReportTimes: map[identity.MemberID]int64{}, LossTimes: map[identity.MemberID]map[uint32]int64{},
 	}
 	for member, record := range d.members {
-		state.ReportTimes[member] = record.reportedMilli
+		state.ReportTimes[member], state.ConclusiveTimes[member] = record.reportedMilli, record.conclusiveTime
 		if record.absence != (timeRange{}) {
 			state.Absences[member] = record.absence
 		}
@@ -104,6 +105,7 @@ func (d *Dashboard) restoreState(data []byte) error {
 			return fmt.Errorf("the record of member %d is invalid", member)
 		}
 		record.namedCompletions, record.lossTimes, record.reportedMilli = state.NamedCompletions[member], state.LossTimes[member], state.ReportTimes[member]
+		record.conclusiveTime = state.ConclusiveTimes[member]
 		if state.ReportTimes == nil {
 			record.migrateReport(current)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"reflect"
+	"slices"
 	"time"
 
 	"pollen/internal/protocol/catalog"
@@ -24,8 +25,10 @@ type memberRecord struct {
 	namedCompletions map[uint32]packCompletion
 	// lossTimes has, for each pack that the member has completed and now lacks, since when it does.
 	lossTimes map[uint32]int64
-	// reportedMilli is when a coordinator received Report, in Unix milliseconds.
+	// reportedMilli is when the member sent Report, in Unix milliseconds.
 	reportedMilli int64
+	// conclusiveTime is that of the last report in which every pack was conclusive.
+	conclusiveTime int64
 
 	// queuedBytes is what the member fetches before the pack of Report; selectPack sets it.
 	queuedBytes float64
@@ -81,7 +84,7 @@ func (r *memberRecord) isNewerThan(source string, row wire.StatusRow, reportedMi
 	}
 }
 
-func (r *memberRecord) applyRow(source string, row wire.StatusRow, now, reportedMilli int64, outcomes deadlineOutcomes) {
+func (r *memberRecord) applyRow(source string, row wire.StatusRow, now, reportedMilli, clockStepTime int64, outcomes deadlineOutcomes) {
 	report, seenTime := row.Report, reportedMilli/1000
 	if row.Online {
 		seenTime = now
@@ -92,13 +95,16 @@ func (r *memberRecord) applyRow(source string, row wire.StatusRow, now, reported
 	if report.Content == 0 && report.Keys == 0 {
 		report.Keys, report.EmbargoList = r.Report.Keys, r.Report.EmbargoList
 	}
-	r.mergePacks(&report, row.Online, reportedMilli/1000, outcomes)
+	r.mergePacks(&report, row.Online, reportedMilli/1000, clockStepTime, outcomes)
 	if offlineTime := time.Duration(seenTime-r.LastSeen) * time.Second; r.hasLeft && offlineTime >= minAbsence && offlineTime < completion.Day {
 		r.absence = timeRange{Start: r.LastSeen, End: seenTime}
 	}
 	r.firstSeen, r.hasLeft = cmp.Or(r.firstSeen, seenTime), !row.Online
 	if !r.isOnline() || report.Content != r.Report.Content || r.Report.State != wire.StateDownloading || report.Progress < r.Report.Progress {
 		r.baselineTime, r.baselineProgress = now, report.Progress
+	}
+	if !isInconclusive(describeCurrentPack(&report)) && !slices.ContainsFunc(report.OtherPacks, isInconclusive) {
+		r.conclusiveTime = reportedMilli / 1000
 	}
 	report.Age = 0
 	r.Report, r.Reachability, r.source, r.LastSeen, r.reportedMilli = report, row.Reachability, "", seenTime, reportedMilli
@@ -125,9 +131,10 @@ func fillListChecksums(report *wire.Report, current *catalog.Catalog) {
 
 // ApplyPage implements coordinator.Observer.
 func (d *Dashboard) ApplyPage(source string, page *wire.StatusBatch) {
-	now, job := d.config.Now(), d.config.GetJob(nil)
+	now, uptime, job := d.config.Now(), d.config.GetUptime(), d.config.GetJob(nil)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.clock.recordReading(now, uptime)
 	d.followCatalogLocked(&job, now.Unix())
 	for _, row := range page.Rows {
 		if row.Report.Validate() != nil {
@@ -140,8 +147,11 @@ func (d *Dashboard) ApplyPage(source string, page *wire.StatusBatch) {
 		record.reportedMilli = min(record.reportedMilli, now.UnixMilli()) // The clock may have been set back.
 		if row.Report.Age != wire.UnknownAge && !record.isNewerThan(source, row, reportedMilli) {
 			fillListChecksums(&row.Report, job.Catalog)
-			record.applyRow(source, row, now.Unix(), reportedMilli, d.outcomes)
-			d.outcomes.recordMember(row.Member, record)
+			d.outcomes.recordFormerVersions(row.Member, record, &row.Report, reportedMilli/1000)
+			before := record.cloneRecord()
+			record.applyRow(source, row, now.Unix(), reportedMilli, d.clock.stepTime, d.outcomes)
+			record.withdrawCancelledTakedowns(job.Catalog, now.Unix())
+			d.outcomes.recordMember(row.Member, before, record)
 		}
 	}
 }

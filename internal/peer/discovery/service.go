@@ -94,6 +94,8 @@ type Service struct {
 	queues      map[wire.ContentID]*candidateQueue
 	// reportCount numbers the reports.
 	reportCount uint64
+	// startLocalTime is Host.LocalTime at New.
+	startLocalTime time.Duration
 	// addressProof is from the last registration.
 	addressProof wire.AddressProof
 	// quota is the last one received. It stays in force without a coordinator.
@@ -120,6 +122,7 @@ func New(config Config) *Service {
 		answerQuota:   answerQuota{},
 		queues:        map[wire.ContentID]*candidateQueue{},
 	}
+	s.startLocalTime = config.Host.LocalTime()
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	if err := s.loadState(); err != nil {
 		config.Logger.Warn("continuing without the saved addresses and catalog", "error", err)
@@ -184,7 +187,7 @@ func (s *Service) describeSelf() (wire.Report, wire.Contact) {
 	report.UploadRate = cmp.Or(report.UploadRate, s.self.UploadRate)
 	s.self.UploadRate = report.UploadRate
 	s.reportCount++
-	report.Sequence = s.reportCount
+	report.Sequence, report.UptimeMilli = s.reportCount, 1+(s.config.Host.LocalTime()-s.startLocalTime).Milliseconds()
 	return report, s.self
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"pollen/internal/peer/store"
 	"pollen/internal/protocol/completion"
+	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )
 
@@ -41,6 +42,7 @@ type Status struct {
 	LockedFiles      []string
 	EditedFiles      []string
 	TakenDownCount   int
+	TakenDownFiles   []manifest.File
 	TakedownsID      uint64
 	TakenDownCopies  []string
 	IsImporting      bool
@@ -78,6 +80,7 @@ func (d *Download) Status() Status {
 		LockedFiles:       stored.LockedFiles,
 		EditedFiles:       stored.EditedFiles,
 		TakenDownCount:    stored.TakenDownCount,
+		TakenDownFiles:    stored.TakenDownFiles,
 		TakedownsID:       stored.TakedownsID,
 		TakenDownCopies:   stored.TakenDownCopies,
 		IsImporting:       stored.IsImporting,

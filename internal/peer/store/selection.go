@@ -22,11 +22,12 @@ type Selection struct {
 	// that the store will delete, and that must no longer be offered to partners.
 	Skipped, Removed *bitmap.Bitmap
 
-	preferences                      []Preference // by file index
-	skippedFileCount, takenDownCount int
-	takedowns                        Takedowns
-	overlapsRemoved                  *bitmap.Bitmap // Removed, and the pieces that those files share
-	created                          time.Time
+	preferences      []Preference // by file index
+	skippedFileCount int
+	takenDownFiles   []manifest.File
+	takedowns        Takedowns
+	overlapsRemoved  *bitmap.Bitmap // Removed, and the pieces that those files share
+	created          time.Time
 }
 
 // selectionInputs identifies what a Selection was built from.
@@ -113,7 +114,7 @@ func (s *Store) loadSelection() error {
 	selection.takedowns = takedowns
 	for index, preference := range selection.preferences {
 		if takedowns.contains(selection.Files[index]) {
-			selection.takenDownCount++
+			selection.takenDownFiles = append(selection.takenDownFiles, selection.Files[index])
 		}
 		s.pack.setPreference(index, preference)
 	}

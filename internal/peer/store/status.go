@@ -7,6 +7,7 @@ import (
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/trace"
+	"pollen/internal/protocol/manifest"
 )
 
 // State is the stage that a store is in.
@@ -59,6 +60,8 @@ type Status struct {
 	// that of the last Takedowns whose files are all deleted, or zero.
 	TakenDownCount int
 	TakedownsID    uint64
+	// TakenDownFiles are those of TakenDownCount. The caller must not modify them.
+	TakenDownFiles []manifest.File
 	// TakenDownCopies are the first paths that have taken-down contents which the store may not or cannot delete.
 	TakenDownCopies []string
 	// LastReceipt is when a piece from the network was last committed, and ReceiptInterval the time before that.
@@ -98,7 +101,8 @@ func (s *Store) computeStatus(cause error) Status {
 	default:
 		status.RecentFiles, status.CarriedSkippedBytes, status.Correction = s.pack.recentFiles, 0, s.pack.changes.Correction
 		status.LockedFiles, status.EditedFiles = s.pack.listBlockingFiles(s.leftoverPaths)
-		status.TakenDownCount = s.Selection().takenDownCount
+		status.TakenDownFiles = s.Selection().takenDownFiles
+		status.TakenDownCount = len(status.TakenDownFiles)
 		status.EmbargoedFileCount, status.UnlockingFileCount = s.pack.countEncryptedFiles()
 		if s.pack.complete && status.TakenDownCount == 0 && !slices.ContainsFunc(s.leftoverPaths, s.version.isInOutput) {
 			status.State, status.layout, status.SkippedFileCount = Complete, s.pack.layout, 0

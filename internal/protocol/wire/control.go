@@ -47,7 +47,7 @@ const (
 
 	maxDocumentBytes = 64 << 10
 	maxContactBytes  = 128
-	maxReportBytes   = 400 + (24+22)*maxOtherPackCount
+	maxReportBytes   = 480 + (24+72)*maxOtherPackCount
 	maxDeviceBytes   = 96
 )
 
@@ -220,6 +220,8 @@ type StatusRow struct {
 // StatusBatch carries rows that changed since the previous batch on the connection.
 type StatusBatch struct {
 	Rows []StatusRow `cbor:"1,keyasint,omitempty"`
+	// UptimeMilli is a reading of the sender's monotonic clock, or 0 if unknown.
+	UptimeMilli int64 `cbor:"2,keyasint,omitempty"`
 }
 
 // Type implements Message.

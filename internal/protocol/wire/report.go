@@ -115,13 +115,17 @@ type Report struct {
 	EmbargoList  uint32 `cbor:"25,keyasint,omitempty"`
 	// Details has at most one entry for each pack.
 	Details []PackDetail `cbor:"26,keyasint,omitempty"`
-	// Time is the member's clock in Unix seconds. It is omitted unless a PackDetail has a CompletionTime.
+	// Time is the member's clock in Unix seconds. It is omitted unless a PackDetail has a time.
 	Time int64 `cbor:"27,keyasint,omitempty"`
 	// Sequence increases with each report of one process.
 	Sequence uint64 `cbor:"28,keyasint,omitempty"`
-	// A coordinator sets these in a StatusRow: the generation of the member's process, and the time since the report arrived.
+	// A coordinator sets these in a StatusRow: the generation of the member's process, and the time since the report was sent.
 	Generation uint64        `cbor:"29,keyasint,omitempty"`
 	Age        time.Duration `cbor:"30,keyasint,omitempty"`
+	// UptimeMilli is the time since the member's process started, including any suspend, or 0 if unknown.
+	UptimeMilli int64 `cbor:"31,keyasint,omitempty"`
+	// DirectoryID identifies the member's state directory under any invitation, or is 0. A copy has another.
+	DirectoryID uint64 `cbor:"32,keyasint,omitempty"`
 }
 
 // UnknownAge marks the empty report of a member of which a coordinator knows only that it has joined.
@@ -136,6 +140,16 @@ type PackDetail struct {
 	CompletionTime int64 `cbor:"3,keyasint,omitempty"`
 	// HasTakedown is set if the member lacks files because the operator has taken them down.
 	HasTakedown bool `cbor:"4,keyasint,omitempty"`
+	// Takedowns has a bit for the index of each takedown that causes HasTakedown, or is 0 if they are unknown.
+	Takedowns uint64 `cbor:"5,keyasint,omitempty"`
+	// FormerContent is the last version from before the deadline, if the member completed it and a correction
+	// has followed the deadline. FormerCompletionTime is its CompletionTime.
+	FormerContent        ContentID `cbor:"6,keyasint,omitempty"`
+	FormerCompletionTime int64     `cbor:"7,keyasint,omitempty"`
+	// LossTime is the last time before the deadline at which the member ceased to have all of the version of that time.
+	// RepairTime is when it had all again, or 0.
+	LossTime   int64 `cbor:"8,keyasint,omitempty"`
+	RepairTime int64 `cbor:"9,keyasint,omitempty"`
 }
 
 // FindDetail returns the zero value if the pack with key has none.
@@ -161,7 +175,7 @@ type PackReport struct {
 func (r *Report) Validate() error {
 	isOutOfRange := func(other PackReport) bool { return other.Progress > FullProgress }
 	if r.Progress > FullProgress || len(r.OtherPacks) > maxOtherPackCount || len(r.Details) > 1+maxOtherPackCount || slices.ContainsFunc(r.OtherPacks, isOutOfRange) ||
-		min(r.UploadRate, r.DownloadRate, r.SwapRate, int64(r.Age)) < 0 || len(r.OnlineHours) > maxOnlineHoursBytes || len(r.ClientVersion) > MaxClientVersionBytes {
+		min(r.UploadRate, r.DownloadRate, r.SwapRate, int64(r.Age), r.UptimeMilli) < 0 || len(r.OnlineHours) > maxOnlineHoursBytes || len(r.ClientVersion) > MaxClientVersionBytes {
 		return fmt.Errorf("%w: report %+v has a field out of range", ErrMalformed, *r)
 	}
 	return nil

@@ -1,0 +1,126 @@
+package dashboard
+
+import (
+	"cmp"
+
+	"pollen/internal/protocol/wire"
+)
+
+const (
+	// maxClockDifference is the number of seconds within which two clocks agree.
+	maxClockDifference = 60
+	// maxRoundingError is the error, in seconds, of a time that is computed from several truncated ones.
+	maxRoundingError = 2
+)
+
+// packTimes has the time of a report, and those that it states for one version, in Unix seconds of this server's clock.
+// One that it does not state is zero, and so is a lossTime or repairTime that the previous report has stated.
+type packTimes struct {
+	reportTime, completionTime, lossTime, repairTime int64
+}
+
+// convertTimes uses only differences between the member's times, since its clock may be wrong.
+func (r *memberRecord) convertTimes(report *wire.Report, pack wire.PackReport, reportTime int64) packTimes {
+	convertTime := func(statedTime int64) int64 {
+		if statedTime == 0 {
+			return 0
+		}
+		return min(max(reportTime-(report.Time-statedTime), 1), reportTime)
+	}
+	detail, previous := report.FindDetail(pack.Pack), r.Report.FindDetail(pack.Pack)
+	if detail.LossTime == previous.LossTime {
+		detail.LossTime = 0
+		if detail.RepairTime == previous.RepairTime {
+			detail.RepairTime = 0
+		}
+	}
+	if previous.HasTakedown && r.lossTimes[pack.Pack] != 0 && (previous.LossTime == 0 || previous.RepairTime != 0) {
+		detail.RepairTime = 0 // The recorded loss may be a cancellation of which the member did not know.
+	}
+	if detail.FormerContent == pack.Content {
+		detail.CompletionTime = detail.FormerCompletionTime
+	} else if detail.FormerContent != 0 {
+		detail.LossTime, detail.RepairTime = 0, 0
+	}
+	return packTimes{reportTime, convertTime(detail.CompletionTime), convertTime(detail.LossTime), convertTime(detail.RepairTime)}
+}
+
+// isInconclusive reports whether the member has yet to find out if it has pack.
+func isInconclusive(pack wire.PackReport) bool {
+	return pack.Content == 0 || pack.State == wire.StateVerifying
+}
+
+// updateCompletion must precede the replacement of r.Report with the report that has pack. A stated time
+// fills the gap between two reports, and never contradicts the earlier one.
+func (r *memberRecord) updateCompletion(pack wire.PackReport, stall wire.StallCause, times packTimes, deadline int64) {
+	if pack.Content == 0 {
+		return
+	}
+	previousTime := min(r.reportedMilli/1000, times.reportTime)
+	previous, _ := findPackReport(&r.Report, pack.Pack)
+	if isInconclusive(previous) {
+		previousTime = min(previousTime, r.conclusiveTime)
+	}
+	if r.getCompletion(pack.Pack).Content != pack.Content && (isFinished(pack) || times.completionTime != 0) {
+		r.setCompletion(pack.Pack, packCompletion{Time: max(cmp.Or(times.completionTime, times.reportTime), previousTime), Content: pack.Content})
+		delete(r.lossTimes, pack.Pack)
+	}
+	if times.lossTime != 0 && (times.repairTime == 0 || times.repairTime > deadline) {
+		r.recordLoss(pack.Pack, times.lossTime)
+	}
+	if r.getCompletion(pack.Pack).Content != pack.Content {
+		delete(r.lossTimes, pack.Pack)
+		return
+	}
+	if lossTime, isLost := r.lossTimes[pack.Pack]; isLost {
+		lastLossTime := lossTime
+		if !isFinished(previous) {
+			lastLossTime = max(lossTime, previousTime)
+		}
+		if repairTime := times.findRepairTime(lastLossTime, isFinished(pack)); repairTime != 0 {
+			delete(r.lossTimes, pack.Pack)
+			if lossTime <= deadline && deadline < repairTime {
+				r.setCompletion(pack.Pack, packCompletion{Time: repairTime, Content: pack.Content})
+			}
+		}
+	}
+	if !isFinished(pack) && (pack.State != wire.StateVerifying || stall != wire.StallNone) {
+		r.recordLoss(pack.Pack, times.reportTime)
+	}
+}
+
+// findRepairTime returns the end of a loss that lasted at least until lastLossTime, or 0 if it continues.
+func (t packTimes) findRepairTime(lastLossTime int64, isFinished bool) int64 {
+	switch {
+	case t.repairTime != 0 && t.repairTime >= lastLossTime-maxRoundingError:
+		return max(t.repairTime, lastLossTime)
+	case isFinished:
+		return t.reportTime
+	default:
+		return 0
+	}
+}
+
+// shouldAdoptStatedTime detects a finish time from a server's clock that was wrong, once it agrees with the member's.
+// That clock has not been set after clockStepTime. If it is unknown which of the two was wrong, the later time counts.
+func (r *memberRecord) shouldAdoptStatedTime(report *wire.Report, pack wire.PackReport, reportTime, clockStepTime int64) bool {
+	isClose := func(left, right int64) bool { return isWithin(left, right, maxClockDifference) }
+	known, statedTime := r.getCompletion(pack.Pack), report.FindDetail(pack.Pack).CompletionTime
+	if statedTime <= 0 || statedTime > report.Time || known.Content == 0 || cmp.Or(pack.Content, known.Content) != known.Content || !isClose(report.Time, reportTime) {
+		return false
+	}
+	didDisagree := r.Report.FindDetail(pack.Pack).CompletionTime == statedTime && !isClose(r.Report.Time, r.reportedMilli/1000)
+	// A server's clock that is slewed shows no step.
+	isMemberClockSteady := report.Generation == r.Report.Generation &&
+		isWithin(report.Time-r.Report.Time, (report.UptimeMilli-r.Report.UptimeMilli)/1000, maxRoundingError)
+	return known.Time > reportTime+maxClockDifference || didDisagree && statedTime > known.Time && (known.Time < clockStepTime || isMemberClockSteady)
+}
+
+func isWithin(left, right, tolerance int64) bool { return max(left-right, right-left) <= tolerance }
+
+func (r *memberRecord) recordLoss(key uint32, lossTime int64) {
+	if r.lossTimes == nil {
+		r.lossTimes = map[uint32]int64{}
+	}
+	r.lossTimes[key] = cmp.Or(r.lossTimes[key], lossTime)
+}

@@ -1,0 +1,135 @@
+package dashboard
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/wire"
+)
+
+// advanceTo lets time pass until offsetSeconds after the deadline.
+func (f *fixture) advanceTo(offsetSeconds int64) {
+	next := f.job.Deadline.Add(time.Duration(offsetSeconds) * time.Second)
+	f.now, f.uptime = next, f.uptime+next.Sub(f.now)
+}
+
+// applyStatement reports for member 1, whose clock is a day ahead. Each time of detail is in seconds after the deadline, or 0 if absent.
+func (f *fixture) applyStatement(content wire.ContentID, report wire.Report, detail wire.PackDetail) {
+	const clockOffset = 86400
+	for _, stated := range []*int64{&detail.CompletionTime, &detail.FormerCompletionTime, &detail.LossTime, &detail.RepairTime} {
+		if *stated != 0 {
+			*stated += f.job.Deadline.Unix() + clockOffset
+		}
+	}
+	report.Content, report.Time, report.Details, report.OtherPacks = content, f.now.Unix()+clockOffset, []wire.PackDetail{detail}, []wire.PackReport{}
+	f.ApplyPage(firstSource, &wire.StatusBatch{Rows: []wire.StatusRow{{Member: 1, Online: true, Report: report}}})
+}
+
+func (f *fixture) publishCorrection(content wire.ContentID) {
+	f.job.Content, f.job.Published, f.job.Catalog = content, f.now, &catalog.Catalog{MemberCount: 1}
+}
+
+func TestVerdictAfterAnOutageFollowsTheStatedTimes(t *testing.T) {
+	for name, test := range map[string]struct {
+		// The dashboard receives a report of an incomplete pack with known at knownTime, unless that is 0.
+		knownTime     int64
+		known, stated wire.PackDetail
+		expected      Verdict
+	}{
+		"unseen completion":          {-90, wire.PackDetail{}, wire.PackDetail{CompletionTime: -80}, VerdictMet},
+		"unseen late completion":     {-90, wire.PackDetail{}, wire.PackDetail{CompletionTime: 5}, VerdictMissed},
+		"completion before a report": {5, wire.PackDetail{}, wire.PackDetail{CompletionTime: -80}, VerdictMissed},
+		"unseen loss and repair":     {0, wire.PackDetail{}, wire.PackDetail{CompletionTime: -80, LossTime: -60, RepairTime: -5}, VerdictMet},
+		"unseen loss, late repair":   {0, wire.PackDetail{}, wire.PackDetail{CompletionTime: -80, LossTime: -60, RepairTime: 5}, VerdictMissed},
+		"unseen repair": {
+			-60, wire.PackDetail{CompletionTime: -80, LossTime: -60}, wire.PackDetail{CompletionTime: -80, LossTime: -60, RepairTime: -5}, VerdictMet,
+		},
+		"unseen late repair": {
+			-60, wire.PackDetail{CompletionTime: -80, LossTime: -60}, wire.PackDetail{CompletionTime: -80, LossTime: -60, RepairTime: 5}, VerdictMissed,
+		},
+		"repair of an earlier loss": {
+			-20, wire.PackDetail{CompletionTime: -80}, wire.PackDetail{CompletionTime: -80, LossTime: -60, RepairTime: -50}, VerdictMissed,
+		},
+	} {
+		for _, isCorrected := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, corrected %t", name, isCorrected), func(t *testing.T) {
+				f, stated := newFixture(t, 1), test.stated
+				if test.knownTime == 0 {
+					f.advanceTo(-80)
+					f.applyStatement(testContent, completeReport, wire.PackDetail{CompletionTime: -80})
+				} else {
+					f.advanceTo(test.knownTime)
+					f.applyStatement(testContent, buildReport(500, 0), test.known)
+				}
+				f.advanceTo(600)
+				f.restartDashboard(t)
+				if isCorrected {
+					f.publishCorrection(testContent + 1)
+					stated.FormerContent, stated.FormerCompletionTime, stated.CompletionTime = testContent, stated.CompletionTime, 600
+				}
+				f.applyStatement(0, wire.Report{State: wire.StateStarting}, stated)
+				for range 2 {
+					f.applyStatement(f.job.Content, completeReport, stated)
+					f.expectVerdict(t, test.expected)
+					f.restartDashboard(t)
+				}
+			})
+		}
+	}
+}
+
+func TestOnlyTheVersionOfTheDeadlineCountsAfterAnOutage(t *testing.T) {
+	for former, expected := range map[wire.ContentID]Verdict{testContent: VerdictMissed, testContent + 1: VerdictMet} {
+		f := newFixture(t, 1)
+		f.Summarize()
+		f.advanceTo(600)
+		f.deadlineContent = testContent + 1
+		f.publishCorrection(testContent + 2)
+		f.applyStatement(f.job.Content, completeReport, wire.PackDetail{FormerContent: former, FormerCompletionTime: -5})
+		f.expectVerdict(t, expected)
+	}
+}
+
+func TestMemberThatHasACorrectionBeforeTheDashboardStaysPunctual(t *testing.T) {
+	f := newFixture(t, 1)
+	f.advanceTo(600)
+	f.applyStatement(testContent+1, completeReport, wire.PackDetail{FormerContent: testContent, FormerCompletionTime: -5})
+	f.publishCorrection(testContent + 1)
+	f.expectVerdict(t, VerdictMet)
+}
+
+func TestCorrectedMembersClockKeepsItPunctual(t *testing.T) {
+	const memberClockOffset = 70 * time.Second
+	for serverStep, expected := range map[time.Duration]Verdict{0: VerdictMet, memberClockOffset: VerdictMissed} {
+		f := newFixture(t, 1)
+		f.advanceTo(-30)
+		statedTime, report := f.now.Add(memberClockOffset).Unix(), completeReport
+		report.Time, report.Details = statedTime, []wire.PackDetail{{CompletionTime: statedTime}}
+		f.applyReport(firstSource, 1, true, stampReport(report, 10, 1, 0))
+		f.advanceTo(3600)
+		f.now = f.now.Add(serverStep)
+		report.Time = f.now.Unix()
+		f.applyReport(firstSource, 1, true, stampReport(report, 11, 1, 0))
+		f.expectVerdict(t, expected)
+	}
+}
+
+func TestCancellationWithdrawsOnlyTheCompletionsThatRestOnIt(t *testing.T) {
+	active, report := catalog.Takedown{Digests: []manifest.Digest{1}}, takenDownReport
+	report.Takedowns = 0b11
+	for mask, expected := range map[uint64]Verdict{0b01: VerdictMet, 0b10: VerdictMissed, 0b11: VerdictMissed} {
+		f, detail := newFixture(t, 1), wire.PackDetail{HasTakedown: true, Takedowns: mask}
+		f.job.Catalog.Takedowns = []catalog.Takedown{active, active}
+		f.applyStatement(testContent, report, detail)
+		f.job.Catalog = &catalog.Catalog{MemberCount: 1, Takedowns: []catalog.Takedown{active, {}}}
+		f.Summarize()
+		f.advanceTo(600)
+		f.expectVerdict(t, expected)
+		detail.LossTime, detail.RepairTime = -60, -50 // It has yet to learn of the cancellation.
+		f.applyStatement(testContent, report, detail)
+		f.expectVerdict(t, expected)
+	}
+}
