@@ -4,5 +4,5 @@
 - **Symptom.** With 14% at the deadline, the target was met.
 - **Cause.** See [the account](bug-loss-after-takedown-stays-completed.md).
 - **Fix.** A cancellation also ends such completions of offline members.
-- **Cost.** An offline member loses them in every pack, because a report does not say which takedown concerns which.
+- **Regression.** At first it did so [in every pack](bug-cancellation-withdraws-other-pack.md).
 - **Test.** `TestCancelledTakedownWithdrawsAnOfflineMembersCompletion`

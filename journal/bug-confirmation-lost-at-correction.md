@@ -4,4 +4,4 @@
 - **Symptom.** Thirty members with slow disks had confirmed a takedown. After the next correction, 11 to 18 were exported as unconfirmed until their next report, due after 4 minutes.
 - **Cause.** A member withdraws its confirmation while the next version opens, and restored it without a report.
 - **Fix.** Each check of the takedowns now announces a change of status, which causes a report.
-- **Test.** The tester's run with real processes passes. No Go test is known to fail without the fix.
+- **Test.** `TestConfirmationThatReturnsAfterACorrectionCausesAReport`

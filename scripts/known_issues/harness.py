@@ -3,7 +3,6 @@
 Each script runs in its own network, mount and PID namespaces, so its ports are free and no process outlives it.
 """
 
-import csv
 import json
 import os
 import re
@@ -132,22 +131,6 @@ def fetch_dashboard(path: str) -> str:
 
 def get_summary() -> dict[str, Any]:
     return dict(json.loads(fetch_dashboard("api/summary") or "{}"))
-
-
-def get_statuses(query: str = "") -> dict[int, str]:
-    """Returns the dashboard's status for each member number that query selects."""
-    return {int(row["member"]): row["status"] for row in csv.DictReader(fetch_dashboard(f"members.csv?{query}").splitlines())}
-
-
-def wait_for_reported_completion(member_number: int = 1) -> None:
-    assert wait_until(lambda: get_statuses().get(member_number) == "complete", 60), f"the dashboard has {get_statuses()}"
-
-
-def exit_with_dashboard_verdict() -> NoReturn:
-    """Ends a run whose only member was complete at the deadline."""
-    wait_for_reported_completion()
-    verdict = get_summary()["verdict"]
-    exit_with_verdict(verdict == "target missed", f"the only member was complete at the deadline; verdict: {verdict}")
 
 
 def is_takedown_confirmed() -> bool:

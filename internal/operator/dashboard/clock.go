@@ -4,14 +4,15 @@ import "time"
 
 // clockMonitor detects that the server's wall clock has been set.
 type clockMonitor struct {
-	// startTime is the wall time less the uptime, which only a step changes.
-	startTime time.Time
-	// stepTime is the Unix time of the first reading after the last step. The start of the process counts as one.
-	stepTime int64
+	_ struct{} `cbor:",toarray"`
+	// BootMilli is the wall time less the uptime, in Unix milliseconds. Only a step changes it.
+	BootMilli int64
+	// StepTime is the Unix time of the first reading after the last step. A reboot counts as one.
+	StepTime int64
 }
 
 func (m *clockMonitor) recordReading(now time.Time, uptime time.Duration) {
-	if startTime := now.Round(0).Add(-uptime); startTime.Sub(m.startTime).Abs() > time.Second {
-		m.startTime, m.stepTime = startTime, now.Unix()
+	if bootMilli := now.Add(-uptime).UnixMilli(); !isWithin(bootMilli, m.BootMilli, time.Second.Milliseconds()) {
+		m.BootMilli, m.StepTime = bootMilli, now.Unix()
 	}
 }

@@ -101,20 +101,29 @@ func TestMemberThatHasACorrectionBeforeTheDashboardStaysPunctual(t *testing.T) {
 	f.expectVerdict(t, VerdictMet)
 }
 
+// correctMembersClock lets a member finish in time with a clock that is 70 s ahead, and return with the server's time after changeServer.
+func correctMembersClock(t *testing.T, changeServer func(*fixture)) *fixture {
+	f := newFixture(t, 1)
+	f.advanceTo(-30)
+	statedTime, report := f.now.Unix()+70, completeReport
+	report.Time, report.Details = statedTime, []wire.PackDetail{{CompletionTime: statedTime}}
+	f.applyReport(firstSource, 1, true, stampReport(report, 10, 1, 0))
+	f.advanceTo(3600)
+	f.restartDashboard(t)
+	changeServer(f)
+	report.Time = f.now.Unix()
+	f.applyReport(firstSource, 1, true, stampReport(report, 11, 1, 0))
+	return f
+}
+
 func TestCorrectedMembersClockKeepsItPunctual(t *testing.T) {
-	const memberClockOffset = 70 * time.Second
-	for serverStep, expected := range map[time.Duration]Verdict{0: VerdictMet, memberClockOffset: VerdictMissed} {
-		f := newFixture(t, 1)
-		f.advanceTo(-30)
-		statedTime, report := f.now.Add(memberClockOffset).Unix(), completeReport
-		report.Time, report.Details = statedTime, []wire.PackDetail{{CompletionTime: statedTime}}
-		f.applyReport(firstSource, 1, true, stampReport(report, 10, 1, 0))
-		f.advanceTo(3600)
-		f.now = f.now.Add(serverStep)
-		report.Time = f.now.Unix()
-		f.applyReport(firstSource, 1, true, stampReport(report, 11, 1, 0))
-		f.expectVerdict(t, expected)
-	}
+	correctMembersClock(t, func(*fixture) {}).expectVerdict(t, VerdictMet)
+	correctMembersClock(t, func(f *fixture) { f.now = f.now.Add(70 * time.Second) }).expectVerdict(t, VerdictMissed)
+}
+
+// This is an expected failure: it passes only while the known issue of the README shows.
+func TestKnownIssueCorrectedMembersClockMakesItLateAfterAReboot(t *testing.T) {
+	correctMembersClock(t, func(f *fixture) { f.uptime = 0 }).expectVerdict(t, VerdictMissed)
 }
 
 func TestCancellationWithdrawsOnlyTheCompletionsThatRestOnIt(t *testing.T) {

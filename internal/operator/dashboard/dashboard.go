@@ -38,7 +38,7 @@ type Config struct {
 	GetJob func(packName *string) Job
 	// FindDeadlineContent returns the last version of the job's pack that was published before its deadline, or 0 if that is unknown.
 	FindDeadlineContent func(job *Job) wire.ContentID
-	// GetUptime reads a monotonic clock.
+	// GetUptime returns the time since the machine booted.
 	GetUptime func() time.Duration
 	// AdoptEgressCount receives the count from a file of format 1, which was the only one of the first release.
 	AdoptEgressCount func(byteCount int64)

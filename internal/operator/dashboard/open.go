@@ -12,6 +12,7 @@ import (
 	"pollen/internal/operator"
 	"pollen/internal/operator/config"
 	"pollen/internal/operator/server"
+	"pollen/internal/platform/host"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/completion"
@@ -24,7 +25,6 @@ const stateFileName = "dashboard"
 // Open returns the Dashboard of an operator directory. process runs its first origin and its first coordinator.
 func Open(directory *operator.Directory, process *server.Process, logger *slog.Logger) *Dashboard {
 	prices := &priceCache{directory: directory, config: directory.Config}
-	startTime := time.Now()
 	return New(Config{
 		StatePath:        filepath.Join(process.CoordinatorStateDirectory(), stateFileName),
 		FormerStatePath:  filepath.Join(directory.StateDirectory(identity.RoleCoordinator), stateFileName),
@@ -33,7 +33,7 @@ func Open(directory *operator.Directory, process *server.Process, logger *slog.L
 		LoadPeople:       (&peopleCache{directory: directory}).loadPeople,
 		Now:              time.Now,
 		Logger:           logger,
-		GetUptime:        func() time.Duration { return time.Since(startTime) },
+		GetUptime:        host.Host{}.LocalTime,
 		FindDeadlineContent: func(job *Job) wire.ContentID {
 			return wire.ContentID(directory.FindContentAtDeadline(job.Version, job.Deadline))
 		},

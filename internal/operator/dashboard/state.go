@@ -34,6 +34,7 @@ type savedState struct {
 	OtherEgress     otherEgress                            `cbor:"11,keyasint,omitempty"`
 	Outcomes        deadlineOutcomes                       `cbor:"12,keyasint,omitempty"`
 	ConclusiveTimes map[identity.MemberID]int64            `cbor:"13,keyasint,omitempty"`
+	Clock           clockMonitor                           `cbor:"14,keyasint"`
 }
 
 // Save durably replaces the state file. Calls must not overlap with Run.
@@ -41,7 +42,7 @@ func (d *Dashboard) Save() error {
 	d.mutex.Lock()
 	state := savedState{
 		FormatVersion: stateFormatVersion, Members: d.members, EgressCurve: d.egressCurve, Releases: d.releases, HasLostReports: d.hasLostReports,
-		OtherEgress: d.egress, Outcomes: d.outcomes, ConclusiveTimes: map[identity.MemberID]int64{},
+		OtherEgress: d.egress, Outcomes: d.outcomes, Clock: d.clock, ConclusiveTimes: map[identity.MemberID]int64{},
 		Absences: map[identity.MemberID]timeRange{}, NamedCompletions: map[identity.MemberID]map[uint32]packCompletion{},
 		ReportTimes: map[identity.MemberID]int64{}, LossTimes: map[identity.MemberID]map[uint32]int64{},
 	}
@@ -114,7 +115,7 @@ func (d *Dashboard) restoreState(data []byte) error {
 	maps.Copy(d.members, state.Members)
 	maps.Copy(d.releases, state.Releases)
 	maps.Copy(d.outcomes, state.Outcomes)
-	d.egressCurve, d.hasLostReports, d.egress = state.EgressCurve, state.HasLostReports, state.OtherEgress
+	d.egressCurve, d.hasLostReports, d.egress, d.clock = state.EgressCurve, state.HasLostReports, state.OtherEgress, state.Clock
 	if state.EgressBytes > 0 {
 		d.config.AdoptEgressCount(state.EgressBytes)
 	}

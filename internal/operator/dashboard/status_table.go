@@ -149,7 +149,7 @@ func (d *Dashboard) ApplyPage(source string, page *wire.StatusBatch) {
 			fillListChecksums(&row.Report, job.Catalog)
 			d.outcomes.recordFormerVersions(row.Member, record, &row.Report, reportedMilli/1000)
 			before := record.cloneRecord()
-			record.applyRow(source, row, now.Unix(), reportedMilli, d.clock.stepTime, d.outcomes)
+			record.applyRow(source, row, now.Unix(), reportedMilli, d.clock.StepTime, d.outcomes)
 			record.withdrawCancelledTakedowns(job.Catalog, now.Unix())
 			d.outcomes.recordMember(row.Member, before, record)
 		}
