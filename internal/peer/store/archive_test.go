@@ -151,3 +151,13 @@ func TestRemovalKeepsAnOwedPieceThatANewerVersionHasTakenOver(t *testing.T) {
 	requireSuccess(t, m.checkSupersededPieces(original, []int{7}))
 	expectError(t, m.checkSupersededPieces(original, []int{8}), ErrNotHeld)
 }
+
+func TestSupersededPieceIsReadAfterSeparateCorrectionsOfItsFiles(t *testing.T) {
+	files := map[string][]byte{"a": []byte("first"), "b": []byte("second"), "c": []byte("the third")}
+	original := publishPack(t, files, manifest.BuildOptions{PieceSize: testPieceSize})
+	m := newCompleteMember(t, disktest.New(), original)
+	for index, path := range []string{"a", "b", "b", "c"} {
+		m.followCorrection(changeFile(m.source.files, path, bytes.Repeat([]byte(path), 20+index)))
+		requireSuccess(t, m.checkSupersededPieces(original, original.shufflePieces(1)))
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 
+	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -116,12 +117,45 @@ func (f *finder) appendCandidates(paths []string, file tableFile) []string {
 	return append(append(paths, file.layout.getPartialPath(file.index), file.layout.getFinalPath(file.index)), f.kept[file.Digest]...)
 }
 
-// readPiece fills and verifies data. Attempt n reads each file from its nth path, or
-// from its last one.
-func (f *finder) readPiece(pieceIndex int, data []byte) (proof []byte, err error) {
+// listUnchangedPaths is listPaths without those that the tables assign to other contents.
+func (f *finder) listUnchangedPaths(fileIndex int) []string {
+	file := f.table.Files[fileIndex]
+	return slices.DeleteFunc(slices.Clone(f.listPaths(fileIndex)), func(path string) bool {
+		tablePath := ""
+		if path == f.getFinalPath(fileIndex) {
+			tablePath = file.Path
+		}
+		for _, other := range f.matchedVersions {
+			if index := other.matches[fileIndex]; index >= 0 && path == other.getPartialPath(index) {
+				return file.Differs(other.table.Files[index])
+			} else if index >= 0 && path == other.getFinalPath(index) {
+				tablePath = other.table.Files[index].Path
+			}
+		}
+		for _, other := range f.matchedVersions { // A final path belongs to the newest version that has it.
+			if index, exists := other.findFile(tablePath); exists {
+				return file.Differs(other.table.Files[index])
+			}
+		}
+		return false
+	})
+}
+
+// readPiece fills and verifies data. Separate corrections can leave each file of a
+// superseded piece at another index of listPaths, so a second pass omits the changed files.
+func (f *finder) readPiece(pieceIndex int, data []byte) ([]byte, error) {
+	proof, err := f.readPieceFrom(f.listPaths, pieceIndex, data)
+	if isDamage(err) && !disk.IsMediumError(err) && len(f.listExtents(pieceIndex)) > 1 && f.isRetired() {
+		return f.readPieceFrom(f.listUnchangedPaths, pieceIndex, data)
+	}
+	return proof, err
+}
+
+// readPieceFrom reads, in attempt n, each file from the nth result of listPaths, or from the last one.
+func (f *finder) readPieceFrom(listPaths func(fileIndex int) []string, pieceIndex int, data []byte) (proof []byte, err error) {
 	attemptCount := 1
 	for extent := range f.table.Extents(f.header, pieceIndex) {
-		pathCount := len(f.listPaths(extent.FileIndex))
+		pathCount := len(listPaths(extent.FileIndex))
 		if pathCount == 0 && f.contents[extent.FileIndex] == nil {
 			return nil, fs.ErrNotExist
 		}
@@ -133,7 +167,7 @@ func (f *finder) readPiece(pieceIndex int, data []byte) (proof []byte, err error
 				_, err := bytes.NewReader(contents).ReadAt(data, extent.FileOffset)
 				return err
 			}
-			paths := f.listPaths(extent.FileIndex)
+			paths := listPaths(extent.FileIndex)
 			err := f.useFileAt(paths[min(attempt, len(paths)-1)], os.O_RDONLY, 0, readInto(data, extent.FileOffset))
 			f.restoreCiphertext(extent, data, false)
 			return err
