@@ -73,13 +73,30 @@ func (h *history) recordSwapTime(event trace.Event) {
 }
 
 // countHistoryLosses returns the number of wipes and rollbacks before end that discarded
-// any part of a swap with partner. The SnapshotTime of a wipe is zero.
+// any part of a swap with partner.
 func (h *history) countHistoryLosses(partner identity.MemberID, end time.Time) (count int) {
 	for _, fault := range h.member.DiskFaults {
-		isDiscarded := func(instant time.Time) bool { return !instant.Before(fault.SnapshotTime) && instant.Before(fault.Time) }
-		if fault.Kind != DiskCorrupted && fault.Time.Before(end) && slices.ContainsFunc(h.swapTimes[partner], isDiscarded) {
+		if fault.Time.Before(end) && slices.ContainsFunc(h.swapTimes[partner], fault.discardsWrite) {
 			count++
 		}
 	}
 	return count
+}
+
+// hasStoredSwap reports whether the disk had any part of a swap just before a fault at faultTime.
+func (h *history) hasStoredSwap(faultTime time.Time) bool {
+	for _, swapTimes := range h.swapTimes {
+		for _, swapTime := range swapTimes {
+			discardsSwap := func(fault DiskFault) bool { return fault.Time.Before(faultTime) && fault.discardsWrite(swapTime) }
+			if !slices.ContainsFunc(h.member.DiskFaults, discardsSwap) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// discardsWrite reports whether f undoes a write at writeTime. The SnapshotTime of a wipe is zero.
+func (f DiskFault) discardsWrite(writeTime time.Time) bool {
+	return f.Kind != DiskCorrupted && !writeTime.Before(f.SnapshotTime) && writeTime.Before(f.Time)
 }

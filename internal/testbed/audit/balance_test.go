@@ -77,3 +77,21 @@ func TestResidualExcessIsAtMostTheBalanceThatWasLost(t *testing.T) {
 		}
 	}
 }
+
+// A member detects a wipe only if the disk had a swap.
+func TestOnlyAWipeThatDiscardsASwapEndsAnUndetectedRollback(t *testing.T) {
+	for name, hasRestoredSwap := range map[string]bool{"empty disk": false, "disk with a swap": true} {
+		e := newEvidence()
+		faultTime := e.startUnpaidSwaps(2)
+		rollback := DiskFault{Time: faultTime, Kind: DiskRolledBack, DetectionDeadline: time.Unix(100, 0)}
+		expectedViolations := 0
+		if hasRestoredSwap {
+			rollback.SnapshotTime, expectedViolations = time.Unix(int64(e.findEvent(trace.BlockSent, 0)+1), 1), 3
+		}
+		e.run.Members[0].DiskFaults = []DiskFault{rollback, {Time: faultTime.Add(time.Millisecond), Kind: DiskWiped}}
+		e.run.Members[1].DiskFaults = []DiskFault{{Time: faultTime, Kind: DiskWiped}}
+		if actual := e.runAudit(t); actual.Violations[PairBound].Count != expectedViolations || actual.ResidualExcessCount != 3-expectedViolations {
+			t.Errorf("%s: result = %+v, expected %d of 3 excesses to be violations", name, actual, expectedViolations)
+		}
+	}
+}

@@ -108,7 +108,10 @@ func (h *history) applyDiskFaults() {
 		h.faultCount++
 		switch fault.Kind {
 		case DiskWiped:
-			h.corrupted, h.detectionDeadline = false, time.Time{}
+			h.corrupted = false
+			if h.hasStoredSwap(fault.Time) { // Any other wipe is no loss, so an earlier rollback stays undetected.
+				h.detectionDeadline = time.Time{}
+			}
 			h.replaceDisk(fault)
 		case DiskRolledBack: // a copy of a running peer's disk need not be consistent
 			h.corrupted = h.corrupted || !fault.IsAtomic
