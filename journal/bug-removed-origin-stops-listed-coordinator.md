@@ -1,7 +1,8 @@
-# Deleting the origin of `serve` stops its coordinator (open)
+# Deleting the origin of `serve` stopped its coordinator
 
 - **Found by** a model that tested the servers' fixes and wrote none of the code.
 - **Symptom.** The origin section of `serve`'s machine was deleted, and that machine stayed the only coordinator. `apply` succeeded, the coordinator closed, and new members waited. A restart exited with 1.
-- **Cause.** `findStopCause` applies the origin's missing share to every role of the process. It came with [the fix for re-weighted origins](bug-reweighted-origins-exceed-budget.md).
-- **Why it is open.** It was found too late for a tested fix. That fix stays, because an exceeded budget is worse. Run `pollen coordinator` on that machine.
-- **Expected failure.** `scripts/known_issues/removed_origin_stops_listed_coordinator.py`
+- **Cause.** `findStopCause` applied the origin's missing share to every role of the process. It came with [the fix for re-weighted origins](bug-reweighted-origins-exceed-budget.md).
+- **Fix.** A missing share closes only the origin's ports, if the coordinator is listed. The coordinator polls the other servers, and leases its part of a total. `serve` also starts in that state.
+- **Cost.** That coordinator is outside the origins' shares, like a separate one. `/readyz` and the dashboard keep reporting the unlisted origin, because it may be a rename that no probe confirms.
+- **Test.** `TestListedCoordinatorOutlivesItsRemovedOrigin`

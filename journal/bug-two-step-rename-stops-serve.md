@@ -1,7 +1,9 @@
-# A rename in two steps stops `serve` (open)
+# A rename in two steps stopped `serve`
 
 - **Found by** a model that tested the servers' fixes and wrote none of the code.
 - **Symptom.** The only origin's new name was listed beside the old, and later the old section was deleted. Origin and coordinator closed, and a restart exited with 1.
-- **Cause.** Two addresses that were once listed together count as two machines, although the process has answered its own poll of the other. [A rename in one step](bug-renamed-origin-stops-serve.md) works.
-- **Why it is open.** It was found too late for a tested fix. The rule stays, because it keeps a removed origin from taking another's share. Delete the file that the error names, and restart.
-- **Expected failure.** `scripts/known_issues/two_step_rename_stops_serve.py`
+- **Cause.** Two addresses that were once listed together counted as two machines, so the origin sent no [probe](bug-renamed-origin-stops-serve.md) to the other.
+- **Fix.** An unlisted origin probes every listed address. `serve` does so after a restart too, because it [starts without an entry](bug-removed-origin-stops-listed-coordinator.md).
+- **Cost.** A removed origin that is left running sends each other origin a datagram, at intervals that grow to 10 minutes.
+- **Limit.** `pollen origin` that was off during the second step refuses to start, and names the file to delete.
+- **Test.** `TestOriginThatIsRenamedInTwoStepsKeepsServing`

@@ -63,6 +63,8 @@ type Config struct {
 	// Identity and Address, the entry in the catalog, are those of the process's origin, or else of its coordinator.
 	Identity *identity.Identity
 	Address  string
+	// CoordinatorAddress is the entry of a coordinator beside the origin.
+	CoordinatorAddress string
 	// Budget replaces the catalog's unless it is zero.
 	Budget config.Budget
 	// StateDirectory is locked by the caller.

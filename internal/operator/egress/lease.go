@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -106,10 +107,10 @@ func (a *Account) returnLease() {
 
 // computeFraction is zero for a server that the catalog no longer lists.
 func (a *Account) computeFraction(current *catalog.Catalog) float64 {
-	switch {
-	case a.config.Identity.Role() == identity.RoleOrigin:
-		return originFraction * catalog.FindShare(current.Origins, a.getAddress())
-	case slices.Contains(current.Coordinators, a.getAddress()):
+	switch share := catalog.FindShare(current.Origins, a.getAddress()); {
+	case a.config.Identity.Role() == identity.RoleOrigin && share > 0:
+		return originFraction * share
+	case slices.Contains(current.Coordinators, cmp.Or(a.config.CoordinatorAddress, a.getAddress())):
 		return coordinatorFraction
 	default:
 		return 0

@@ -103,9 +103,14 @@ func (p *Process) selectAddress(configured *catalog.Catalog, kind identity.Role,
 		return former, nil
 	case indexed == "":
 		return "", fmt.Errorf("--index is %d, but the %vs in %s are numbered 0 to %d", index, kind, operator.ConfigFileName, len(listed)-1)
-	case kind == identity.RoleOrigin && current.HasListedTogether(former, indexed):
-		return "", fmt.Errorf("origin %s is no longer listed, and index %d is now another origin, %s; if this machine replaces that one, copy the newest operator directory and delete %s",
+	case kind == identity.RoleOrigin && (current.HasListedTogether(former, indexed) || former != "" && !slices.Contains(p.listSilentAddresses(kind), indexed)):
+		err := fmt.Errorf("origin %s is no longer listed, and index %d is now another origin, %s; if this machine replaces that one, copy the newest operator directory and delete %s",
 			former, index, indexed, filepath.Join(stateDirectory, addressFileName))
+		if p.config.Coordinator == nil {
+			return "", err
+		}
+		p.config.Logger.Warn("only the coordinator starts", "cause", err)
+		return former, nil
 	default:
 		return indexed, nil
 	}
@@ -128,14 +133,14 @@ func (p *Process) checkOwnEntry(ctx context.Context) error {
 	index := slices.IndexFunc(results, func(result catalogsync.Result) bool {
 		return result.Server.Role == identity.RoleOrigin && result.Status != nil && result.Status.ProcessID == p.id
 	})
-	if index < 0 || time.Since(p.lastEntryCheck) < confirmationTimeout {
+	if index < 0 || time.Since(p.lastEntryCheck) < confirmationTimeout || p.checkShare() != nil {
 		return nil
 	}
 	p.lastEntryCheck = time.Now()
 	own, other := p.roles[0].getAddress(), results[index].Server.Address
 	status, err := p.offerCatalog(ctx, confirmationTimeout, own, p.config.Directory.Catalogs.List()[0])
 	isElsewhere := status != nil && status.ProcessID != p.id || isRefused(err) && p.origin.Load() != nil
-	if !isElsewhere { // One machine may have several names.
+	if !isElsewhere || own != p.roles[0].getAddress() || p.checkShare() != nil { // One machine may have several names.
 		return nil
 	}
 	p.storeAddress(p.roles[0], other)

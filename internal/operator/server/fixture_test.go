@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -71,8 +73,14 @@ func (f *fixture) applyTotal(limit config.Size) {
 
 // copyDirectory returns the path of a copy, which learns of later changes only from other servers.
 func (f *fixture) copyDirectory() string {
-	path := f.TempDir()
-	f.checkError(os.CopyFS(path, os.DirFS(f.directory.Path)))
+	var path string
+	var err error
+	waittest.Until(f, "no running server renames a file during the copy", func() bool {
+		path = f.TempDir()
+		err = os.CopyFS(path, os.DirFS(f.directory.Path))
+		return !errors.Is(err, fs.ErrNotExist)
+	})
+	f.checkError(err)
 	return path
 }
 
@@ -84,6 +92,17 @@ func (f *fixture) openProcess(path string, origin OriginConfig) (*Process, error
 
 func (f *fixture) startOrigin(path string, origin OriginConfig) (process *Process, stop func()) {
 	process, err := f.openProcess(path, origin)
+	f.checkError(err)
+	return process, f.runProcess(process)
+}
+
+// startServe starts the first origin and the coordinator in one process.
+func (f *fixture) startServe() (process *Process, stop func()) {
+	directory, err := operator.Open(f.directory.Path)
+	f.checkError(err)
+	process, err = Open(f.Context(), Config{
+		Directory: directory, Origin: &OriginConfig{}, Coordinator: &CoordinatorConfig{}, Logger: slog.New(slog.NewTextHandler(f.Output(), nil)),
+	})
 	f.checkError(err)
 	return process, f.runProcess(process)
 }

@@ -19,7 +19,7 @@ import (
 )
 
 // The catalog does not tell a renamed origin from one that another machine replaces. So an origin that is no longer
-// listed sends a probe, a datagram with its process ID and the target, to each new address. It takes the one whose probe it receives.
+// listed sends a probe, a datagram with its process ID and the target, to each listed address. It takes the one whose probe it receives.
 const (
 	probeHeaderBytes = 14 + 40 + 8
 	maxProbeDelay    = 10 * time.Minute
@@ -34,9 +34,7 @@ func (p *Process) listNewAddresses() (addresses []string) {
 		return nil
 	}
 	for _, listed := range current.Origins {
-		if !current.HasListedTogether(own, listed.Address) {
-			addresses = append(addresses, listed.Address)
-		}
+		addresses = append(addresses, listed.Address)
 	}
 	return addresses
 }

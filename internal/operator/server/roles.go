@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -27,21 +28,56 @@ func (p *Process) runRoles(ctx context.Context, observer coordinator.Observer) e
 			if err != nil {
 				return err
 			}
-			group.Go(func() error { return p.runOrigin(ctx, running) })
+			group.Go(func() error { return p.superviseOrigin(ctx, served, running) })
 		} else {
 			group.Go(func() error { return p.runCoordinator(ctx, served, observer) })
 		}
 	}
-	_ = p.waitForStopCause(ctx, nil) // Run logs it.
+	_ = p.waitForStopCause(ctx, p.findStopCause, nil) // Run logs it.
 	cancel()
 	return group.Wait()
 }
 
-func (p *Process) openOrigin(served *role) (*origin.Origin, error) {
+// superviseOrigin runs the origin whenever it has a share, until ctx is done or it fails. running is the result of openOrigin.
+func (p *Process) superviseOrigin(ctx context.Context, served *role, running *origin.Origin) (err error) {
+	for err == nil {
+		if running == nil {
+			p.waitForShare(ctx, served)
+		} else {
+			err = p.runOrigin(ctx, running)
+		}
+		if err != nil || ctx.Err() != nil {
+			break
+		}
+		p.isResumed = true
+		running, err = p.openOrigin(served)
+	}
+	return err
+}
+
+// waitForShare holds the ports of served, the origin. Meanwhile only the coordinator sends, at most at the rate of the whole budget.
+func (p *Process) waitForShare(ctx context.Context, served *role) {
+	cause := p.checkShare()
+	if cause == nil {
+		return
+	}
+	p.config.Logger.Error("the origin has stopped sending", "cause", cause)
+	defer p.startFollowing(ctx, func(current *catalog.Catalog) {
+		p.limiter.SetRate(cmp.Or(int64(p.config.Origin.Budget.Rate(current.TotalPackSize())), current.Budget, coordinatorRate))
+	})()
+	defer p.holdPorts(ctx, served)()
+	_ = p.waitForStopCause(ctx, p.checkShare, cause) // checkShare has only one kind of error.
+}
+
+// openOrigin returns nil and no error if the origin has no share.
+func (p *Process) openOrigin(served *role) (running *origin.Origin, err error) {
+	if share, _ := p.findUsableShare(p.config.Directory.Catalog()); share == 0 {
+		return running, nil
+	}
 	if err := budget.CheckCongestionControl(); err != nil && p.config.Host.Network == nil {
 		p.config.Logger.Warn("packet loss will slow this origin's transfers", "error", err)
 	}
-	running, err := origin.New(origin.Config{
+	running, err = origin.New(origin.Config{
 		Directory: p.config.Directory, Address: served.getAddress(), ListenAddress: served.listenAddress, StateDirectory: served.stateDirectory,
 		Budget: p.config.Origin.Budget, Limiter: p.limiter, Account: p.account, DescribeServer: p.describeServer,
 		FindUsableShare:     func(current *catalog.Catalog) float64 { share, _ := p.findUsableShare(current); return share },
@@ -56,7 +92,15 @@ func (p *Process) openOrigin(served *role) (*origin.Origin, error) {
 
 func (p *Process) runOrigin(ctx context.Context, running *origin.Origin) error {
 	defer p.origin.Store(nil)
-	defer p.startPolling(ctx, running.Endpoint())()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer wait.StartTask(ctx, func(ctx context.Context) {
+		_ = p.waitForStopCause(ctx, p.checkShare, nil) // waitForShare logs it.
+		cancel()
+	})()
+	if p.config.Coordinator == nil {
+		defer p.startPolling(ctx, running.Endpoint())()
+	}
 	defer p.startRefusingKeys(ctx, running.Endpoint())()
 	return running.Run(ctx)
 }
@@ -70,9 +114,7 @@ func (p *Process) runCoordinator(ctx context.Context, served *role, observer coo
 	defer endpoint.Close()
 	p.storeAddress(served, served.getAddress())
 	defer p.startRefusingKeys(ctx, endpoint)()
-	if config.Origin == nil {
-		defer p.startPolling(ctx, endpoint)()
-	}
+	defer p.startPolling(ctx, endpoint)()
 	config.Logger.Info("coordinator listening", "address", endpoint.Address())
 	return coordinator.New(coordinator.Config{
 		Endpoint: endpoint, Address: served.getAddress(), OperatorKey: served.identity.OperatorKey(), Catalogs: config.Directory.Catalogs,

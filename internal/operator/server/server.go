@@ -1,7 +1,7 @@
 // Package server assembles the process of an origin, a coordinator or both from an
 // operator directory. A process learns the newest catalog from its own record and from
 // the other servers before it listens, and follows both while it runs. While the
-// operator's egress total or its share of the budget allows it nothing, it keeps running with its ports closed.
+// operator's egress total allows it nothing, it keeps running with its ports closed. So does an origin without a share of the budget.
 package server
 
 import (
@@ -93,7 +93,7 @@ type Process struct {
 	confirmations confirmations
 	assistCounts  assistCounts
 	renamed       wait.Signal // for maintainShare
-	// isResumed is set once the process has been stopped. Only Run uses it.
+	// isResumed is set once the process has been stopped. Run and superviseOrigin use it in turn.
 	isResumed bool
 	// lastEntryCheck is owned by checkOwnEntry.
 	lastEntryCheck time.Time
@@ -125,7 +125,8 @@ func Open(ctx context.Context, config Config) (*Process, error) {
 	p.limiter.ChargeBytes(p.replica.EstimateRoundBytes())
 	accountConfig := egress.Config{
 		Catalogs: directory.Catalogs, Limiter: p.limiter, Identity: first.identity, Address: first.getAddress(),
-		StateDirectory: first.stateDirectory, PreparedDirectory: directory.IndexedStateDirectory(identity.RoleOrigin, 0), Host: config.Host,
+		CoordinatorAddress: p.getCoordinatorAddress(), StateDirectory: first.stateDirectory,
+		PreparedDirectory: directory.IndexedStateDirectory(identity.RoleOrigin, 0), Host: config.Host,
 	}
 	if config.Origin != nil {
 		accountConfig.Budget = config.Origin.Budget
@@ -182,6 +183,14 @@ func (p *Process) unlockDirectories() (err error) {
 		err = errors.Join(err, locked.lock.Close())
 	}
 	return err
+}
+
+// getCoordinatorAddress returns "" if the process has no coordinator.
+func (p *Process) getCoordinatorAddress() string {
+	if p.config.Coordinator == nil {
+		return ""
+	}
+	return p.roles[len(p.roles)-1].getAddress()
 }
 
 // CoordinatorStateDirectory returns the state directory of the process's coordinator, which must exist.

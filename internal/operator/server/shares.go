@@ -142,7 +142,7 @@ func (p *Process) announceShare(ctx context.Context, current *catalog.Catalog) {
 	for _, address := range lowered {
 		exchanges.Go(func() {
 			for catalog.FindShare(current.Origins, address) > 0 && wait.Sleep(ctx, interval) {
-				if p.findStopCause() != nil {
+				if p.findOriginStopCause() != nil {
 					continue
 				}
 				if status, _ := p.offerCatalog(ctx, confirmationTimeout, address, p.config.Directory.Catalogs.List()[0]); status != nil {

@@ -14,6 +14,8 @@ type Status struct {
 	// Problem is why the process cannot serve all of the current pack, or nil.
 	Problem error
 	Egress  egress.Status
+	// OriginAddress is the entry of the process's origin, which the catalog may no longer list.
+	OriginAddress string
 	// Origin is zero unless an origin listens.
 	Origin origin.Status
 	// Others has the last answer of each server in another process.
@@ -23,6 +25,9 @@ type Status struct {
 // Status returns a snapshot.
 func (p *Process) Status() Status {
 	status := Status{Egress: p.account.Status(), Others: p.replica.ListResults()}
+	if p.config.Origin != nil {
+		status.OriginAddress = p.roles[0].getAddress()
+	}
 	status.Problem = cmp.Or(status.Egress.StopCause, p.checkShare(), p.config.Directory.CheckCurrent())
 	if running := p.origin.Load(); running != nil {
 		status.Origin, status.Problem = running.Status(), cmp.Or(status.Problem, running.CheckReady())

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait"
@@ -11,8 +12,17 @@ import (
 	"pollen/internal/transport"
 )
 
-// findStopCause returns why the process must keep its ports closed, or nil.
-func (p *Process) findStopCause() error { return cmp.Or(p.account.Status().StopCause, p.checkShare()) }
+// findStopCause returns why the process must keep all its ports closed, or nil. A listed coordinator needs no share.
+func (p *Process) findStopCause() error {
+	if slices.Contains(p.config.Directory.Catalog().Coordinators, p.getCoordinatorAddress()) {
+		return p.account.Status().StopCause
+	}
+	return p.findOriginStopCause()
+}
+
+func (p *Process) findOriginStopCause() error {
+	return cmp.Or(p.account.Status().StopCause, p.checkShare())
+}
 
 // waitUntilAllowed returns true once the process may send, and false when ctx is done.
 func (p *Process) waitUntilAllowed(ctx context.Context) bool {
@@ -26,7 +36,7 @@ func (p *Process) waitUntilAllowed(ctx context.Context) bool {
 	}
 	for cause != nil {
 		p.config.Logger.Error("this server has stopped sending", "cause", cause)
-		cause = p.waitForStopCause(ctx, cause)
+		cause = p.waitForStopCause(ctx, p.findStopCause, cause)
 	}
 	return ctx.Err() == nil
 }
@@ -57,11 +67,11 @@ func (p *Process) holdPorts(ctx context.Context, stopped *role) (release func())
 	}
 }
 
-// waitForStopCause returns findStopCause once that is of another kind than previous, or nil when ctx is done.
-func (p *Process) waitForStopCause(ctx context.Context, previous error) error {
+// waitForStopCause returns the result of findCause once that is of another kind than previous, or nil when ctx is done.
+func (p *Process) waitForStopCause(ctx context.Context, findCause func() error, previous error) error {
 	for ctx.Err() == nil {
 		accountChanged, catalogChanged, shareChanged := p.account.Changed(), p.config.Directory.Catalogs.Changed(), p.confirmations.changed.Changed()
-		if cause := p.findStopCause(); (cause == nil) != (previous == nil) || !errors.Is(findProblemKind(cause), findProblemKind(previous)) {
+		if cause := findCause(); (cause == nil) != (previous == nil) || !errors.Is(findProblemKind(cause), findProblemKind(previous)) {
 			return cause
 		}
 		select {
