@@ -1,7 +1,8 @@
-# A correction with two origins resends pieces (open)
+# A correction with two origins resent pieces
 
 - **Found by** a model that tested the servers and wrote none of the code.
 - **Symptom.** Two origins had sent the first copy of 32 MB, and the members were still trading. A correction of 500 kB cost 12.2 and 15.6 MB, against 0.64 MB with one origin. The budget and the total held.
-- **Cause.** Each version has a new permutation, and an origin skips only what it has delivered itself or what a third of the members hold.
-- **Why it is open.** A fix changes how origins divide the first copy. None was tried in the time left.
-- **Expected failure.** `scripts/known_issues/correction_with_two_origins_resends_pieces.py`
+- **Cause.** Each version had a new permutation, and an origin skips only what it has delivered itself or what a third of the members hold.
+- **Fix.** With several origins the permutation is the order of the pieces' hashes, so an unchanged piece stays with its origin. Each changed piece moves at most one other across each boundary. Assuming that the other origins have sent their shares was rejected: a correction during the first copy would leave gaps.
+- **Cost.** The upgrade divides a pack anew once. If members are trading then, origins can resend as much as in this bug.
+- **Test.** `TestCorrectionKeepsUnchangedPiecesInTheShareOfTheirOrigin`

@@ -146,3 +146,20 @@ func countAbsences(server *Origin) int {
 	defer server.logs[""].mutex.Unlock()
 	return len(server.logs[""].content.absenceExpiries)
 }
+
+func TestCorrectionKeepsUnchangedPiecesInTheShareOfTheirOrigin(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, smallPackSize, "100MB/s", 2)
+	first, _ := f.startOrigin(Config{Index: 0})
+	second, _ := f.startOrigin(Config{Index: 1})
+	f.deliverFirstCopy(first)
+	f.waitUntil("no session is open", func() bool { return second.Status().SessionCount == 0 })
+	f.writeFile("subtitle", 100)
+	f.publishPack()
+	f.waitForVersion(first)
+	f.waitForVersion(second)
+	// Up to 3 pieces change, and each can move one other across the boundary of the shares.
+	if actual := first.Status().UnassignedCount + second.Status().UnassignedCount; actual > 6 {
+		t.Errorf("unassigned pieces: actual %d of %d, expected at most 6", actual, f.source.Header().PieceCount())
+	}
+}

@@ -117,6 +117,9 @@ func buildPermutation(config Config) []int32 {
 	}
 	data := permutation[config.TablePieceCount:]
 	rand.New(rand.NewPCG(config.Seed, 0)).Shuffle(len(data), func(i, j int) { data[i], data[j] = data[j], data[i] })
+	if config.GetPieceHash != nil && config.computeShare() < 1 {
+		slices.SortStableFunc(data, func(a, b int32) int { return cmp.Compare(config.GetPieceHash(int(a)), config.GetPieceHash(int(b))) })
+	}
 	return permutation
 }
 

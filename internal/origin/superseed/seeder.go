@@ -33,6 +33,9 @@ type Config struct {
 	Rate int64
 	// Seed selects the permutation. All origins of a pack use the same one.
 	Seed uint64
+	// GetPieceHash, if not nil, orders the permutation instead if there are several origins, so that
+	// an unchanged piece stays in the share of the origin that has recorded its delivery.
+	GetPieceHash func(piece int) uint64
 	// This origin assigns the part [ShareStart, ShareEnd) of the permutation.
 	// Both zero means all of it.
 	ShareStart, ShareEnd float64
