@@ -64,7 +64,7 @@ type distribution struct {
 	appliedTakedowns                    uint64
 	takedownTime, announcedTakedownTime int64 // see wire.PackStatus
 	isInAudience                        func(identity.MemberID) bool
-	assistBytes                         int64 // its part of counters.assistBytes
+	assistBytes                         int64 // its part of counters.newAssistBytes
 	sessionLimit                        *superseed.SessionLimit
 }
 
@@ -72,7 +72,7 @@ type distribution struct {
 func startDistribution(o *Origin, log *deliveryLog, source *manifest.Source, policy superseed.Config) *distribution {
 	past, isFirst := log.startVersion(source)
 	if isFirst {
-		o.counters.assistBytes.Add(past.sumAssistedBytes())
+		o.counters.loggedAssistBytes.Add(past.sumAssistedBytes())
 	}
 	policy.Delivered, policy.AssistedBytes, policy.StartTime = past.pieces, past.assistedBytes, time.Now()
 	ctx, cancel := context.WithCancel(context.Background())
@@ -174,7 +174,7 @@ func (d *distribution) assignPiecesWithinBudget() (delay time.Duration, isPendin
 	now := time.Now()
 	d.superSeeder.SetRemainingEgress(d.computeRemainingEgress())
 	for d.hasBudgetForPieceLocked(now) {
-		d.superSeeder.SetOtherAssist(d.counters.assistBytes.Load() - d.assistBytes)
+		d.superSeeder.SetOtherAssist(d.counters.sumAssistBytes() - d.assistBytes)
 		grant, ok := d.superSeeder.Next(now)
 		if !ok {
 			return demandPollInterval, d.superSeeder.HasDemand()
@@ -184,7 +184,7 @@ func (d *distribution) assignPiecesWithinBudget() (delay time.Duration, isPendin
 		}
 		if grant.Reason == superseed.GrantAssist {
 			d.assistBytes += int64(d.header.PieceSize)
-			d.counters.assistBytes.Add(int64(d.header.PieceSize))
+			d.counters.newAssistBytes.Add(int64(d.header.PieceSize))
 		}
 		s := d.sessions[grant.Member]
 		s.sendingCount++

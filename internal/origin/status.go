@@ -35,16 +35,33 @@ type Status struct {
 
 // counters outlive the versions of a pack.
 type counters struct {
-	// assistBytes counts against the operator's limit, for all packs and earlier processes.
-	assistBytes    atomic.Int64
+	// Earlier processes have spent loggedAssistBytes by the delivery logs, and reportedAssistBytes
+	// by the other origins. newAssistBytes is this process's.
+	loggedAssistBytes, reportedAssistBytes, newAssistBytes atomic.Int64
+
 	handshakeCount atomic.Int64
 	grantedBytes   [superseed.GrantReasonCount]atomic.Int64
+}
+
+// sumAssistBytes returns what counts against the operator's limit, for all packs and earlier processes.
+func (c *counters) sumAssistBytes() int64 {
+	return max(c.loggedAssistBytes.Load(), c.reportedAssistBytes.Load()) + c.newAssistBytes.Load()
+}
+
+// RaiseAssistCount takes the Status.AssistBytes that other origins have recorded for this origin's address.
+// A byteCount above the current one was spent with a state that has been lost.
+func (o *Origin) RaiseAssistCount(byteCount int64) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if byteCount > o.counters.sumAssistBytes() {
+		o.counters.reportedAssistBytes.Store(byteCount)
+	}
 }
 
 // Status returns a snapshot.
 func (o *Origin) Status() Status {
 	status := Status{
-		Rate: o.computeRate(o.config.Directory.Catalog()), WireBytes: o.limiter.SpentBytes(), AssistBytes: o.counters.assistBytes.Load(),
+		Rate: o.computeRate(o.config.Directory.Catalog()), WireBytes: o.limiter.SpentBytes(), AssistBytes: o.counters.sumAssistBytes(),
 		HandshakeCount: o.counters.handshakeCount.Load(), Live: o.live.Totals(), UnassignedBytes: map[wire.ContentID]int64{},
 	}
 	status.AssistLimit = o.computeAssistLimit(o.config.Directory.Catalog())

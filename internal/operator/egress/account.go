@@ -82,6 +82,8 @@ type Status struct {
 	// At the first origin, OthersSentBytes is what the other servers had sent when they last renewed
 	// their leases, and LeasedBytes how much more those allow.
 	OthersSentBytes, LeasedBytes int64
+	// RecordedCounts is for wire.ServerStatus.OtherSentBytes. It must not be modified.
+	RecordedCounts map[string]int64
 	// RemainingBytes is the part of the total that is neither sent nor leased to another
 	// server, or budget.Unlimited.
 	RemainingBytes int64
@@ -130,6 +132,7 @@ func Open(ctx context.Context, config Config) *Account {
 			former := a.state
 			a.state = prepared
 			a.state.Count += former.Count
+			a.state.MergedID = former.ID
 			for id, granted := range former.Granted {
 				a.raiseOtherCountLocked(id, granted.SentBytes)
 			}
@@ -275,7 +278,7 @@ func (a *Account) reserveLocked() {
 
 // assessLocked returns the count up to which this server may send, and the Status for a Limiter at zero.
 func (a *Account) assessLocked(current *catalog.Catalog, sentBytes int64) (status Status, ceiling int64) {
-	status = Status{Account: a.state.ID, SentBytes: a.countOffset}
+	status = Status{Account: a.state.ID, SentBytes: a.countOffset, RecordedCounts: a.listRecordedCountsLocked(current)}
 	closingBytes := a.config.Limiter.ClosingBytes()
 	switch held := a.state.Held; {
 	case current.EgressLimit == 0:

@@ -1,8 +1,12 @@
 package egress
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/transport"
@@ -55,6 +59,9 @@ func (a *Account) grantLease(request *wire.LeaseRequest) (*wire.LeaseResponse, e
 		return &wire.LeaseResponse{IsRepeated: true}, nil
 	}
 	delete(a.state.Granted, request.ConvertedAddress)
+	for id, sentBytes := range request.OtherSentBytes {
+		a.raiseOtherCountLocked(id, sentBytes)
+	}
 	limit := min(current.EgressLimit, request.Limit)
 	sentBytes, leasedBytes := a.sumGrantedLocked()
 	ownBytes := max(a.state.Count, a.countSentLocked()) + a.config.Limiter.ClosingBytes()
@@ -78,12 +85,34 @@ func (a *Account) grantLease(request *wire.LeaseRequest) (*wire.LeaseResponse, e
 func (a *Account) RecordOtherCount(id string, sentBytes int64) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.config.Catalogs.Current().EgressLimit == 0 && id != "" && id != a.state.ID {
+	if a.config.Catalogs.Current().EgressLimit == 0 {
 		a.raiseOtherCountLocked(id, sentBytes)
+		status := *a.status.Load()
+		status.RecordedCounts = a.listRecordedCountsLocked(a.config.Catalogs.Current())
+		a.status.Store(&status)
 	}
 }
 
+// listRecordedCountsLocked returns the highest counts from RecordOtherCount, for a first origin that has never
+// polled those servers. It returns none that belong to another total than that of current.
+func (a *Account) listRecordedCountsLocked(current *catalog.Catalog) map[string]int64 {
+	if len(a.state.Granted) == 0 || a.state.TotalID != "" && (a.state.TotalID != getTotalID(current) || a.state.TotalID == a.state.ID) {
+		return nil
+	}
+	ids := slices.SortedFunc(maps.Keys(a.state.Granted), func(left, right string) int {
+		return cmp.Or(cmp.Compare(a.state.Granted[right].SentBytes, a.state.Granted[left].SentBytes), cmp.Compare(left, right))
+	})
+	counts := map[string]int64{}
+	for _, id := range ids[:min(len(ids), wire.MaxOtherAccountCount)] {
+		counts[id] = a.state.Granted[id].SentBytes
+	}
+	return counts
+}
+
 func (a *Account) raiseOtherCountLocked(id string, sentBytes int64) {
+	if id == "" || id == a.state.ID || id == a.state.MergedID {
+		return
+	}
 	granted := a.state.Granted[id]
 	granted.SentBytes, granted.Ceiling = max(granted.SentBytes, sentBytes), max(granted.Ceiling, sentBytes)
 	a.setGrantedLocked(id, granted)

@@ -174,7 +174,9 @@ func (a *Account) buildRequest(fraction float64) (*wire.LeaseRequest, error) {
 		a.reserveLocked()
 	}
 	a.state.RequestSequence++
-	return a.describeLeaseLocked(current, fraction), a.storeLocked()
+	request := a.describeLeaseLocked(current, fraction)
+	request.OtherSentBytes = a.listRecordedCountsLocked(current)
+	return request, a.storeLocked()
 }
 
 func (a *Account) describeLeaseLocked(current *catalog.Catalog, fraction float64) *wire.LeaseRequest {

@@ -64,6 +64,8 @@ type state struct {
 	ConvertedAddress string `cbor:"12,keyasint,omitempty"`
 	// IsUnused means that PrepareAccount has created the account, and no server has opened it.
 	IsUnused bool `cbor:"13,keyasint,omitempty"`
+	// MergedID is that of this server's former account, whose count is part of Count.
+	MergedID string `cbor:"14,keyasint,omitempty"`
 }
 
 // lease lets a server send until its count reaches Ceiling.

@@ -20,7 +20,8 @@ const (
 	countInterval = time.Second
 )
 
-// assistCounts has the highest wire.ServerStatus.AssistBytes of each other origin, by address.
+// assistCounts has the highest wire.ServerStatus.AssistBytes of each origin, by address. That of
+// this origin's address is what the others report, and may be a predecessor's.
 type assistCounts struct {
 	mutex      sync.Mutex
 	byteCounts map[string]int64 // replaced, never modified
@@ -58,6 +59,9 @@ func (p *Process) recordCounts(server catalogsync.Server, status *wire.ServerSta
 		return
 	}
 	p.account.RecordOtherCount(status.Account, status.SentBytes)
+	for account, sentBytes := range status.OtherSentBytes {
+		p.account.RecordOtherCount(account, sentBytes)
+	}
 	counts := &p.assistCounts
 	counts.mutex.Lock()
 	defer counts.mutex.Unlock()
@@ -66,7 +70,7 @@ func (p *Process) recordCounts(server catalogsync.Server, status *wire.ServerSta
 	}
 	byteCounts := maps.Collect(maps.All(counts.byteCounts)) // It may be nil.
 	raiseCount := func(address string, byteCount int64) {
-		if address != p.roles[0].getAddress() && byteCount > byteCounts[address] {
+		if byteCount > byteCounts[address] {
 			byteCounts[address] = byteCount
 		}
 	}
@@ -81,7 +85,12 @@ func (p *Process) recordCounts(server catalogsync.Server, status *wire.ServerSta
 	if err := storeRecord(p.config.Host.FS(), p.getAssistCountsPath(), counts.byteCounts); err != nil {
 		p.config.Logger.Warn("after a restart this origin must learn the others' assist again", "error", err)
 	}
+	p.applyAssistCounts(byteCounts)
+}
+
+func (p *Process) applyAssistCounts(byteCounts map[string]int64) {
 	if running := p.origin.Load(); running != nil {
+		running.RaiseAssistCount(byteCounts[p.roles[0].getAddress()])
 		running.ReapplyCatalog()
 	}
 }

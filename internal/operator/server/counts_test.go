@@ -81,3 +81,40 @@ func TestReplacementOriginLearnsTheAssistOfTheReplacedOne(t *testing.T) {
 	replacement, _ := f.startOrigin(f.copyDirectory(), OriginConfig{Index: 1})
 	waittest.Until(t, "the replacement has the rest of its share of the limit", func() bool { return replacement.Status().Origin.AssistLimit == 1000 })
 }
+
+func TestReplacementUnderTheSameAddressContinuesTheAssistCount(t *testing.T) {
+	f := newFixture(t, 0.25, 0.75)
+	path := f.copyDirectory()
+	first, stopFirst := f.startOrigin(f.directory.Path, OriginConfig{})
+	first.recordCounts(catalogsync.Server{Role: identity.RoleOrigin, Address: f.second}, &wire.ServerStatus{AssistBytes: 5000})
+	f.waitForRate(first, testBudget/4)
+	for range 2 { // The second process has only its own state.
+		replacement, stop := f.startOrigin(path, OriginConfig{Index: 1})
+		waittest.Until(t, "the replacement has its predecessor's count", func() bool { return replacement.Status().Origin.AssistBytes == 5000 })
+		stop()
+		stopFirst()
+	}
+}
+
+func TestFirstTotalIncludesAReplacedFirstOrigin(t *testing.T) {
+	t.Parallel()
+	for name, isPolled := range map[string]bool{"poll": true, "lease request": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 0.5, 0.5)
+			second, stopSecond := f.startOrigin(f.copyDirectory(), OriginConfig{Index: 1})
+			f.waitForRate(second, testBudget/2)
+			replacement, _ := f.startOrigin(f.directory.Path, OriginConfig{})
+			second.recordCounts(catalogsync.Server{Role: identity.RoleOrigin, Address: f.first}, &wire.ServerStatus{Account: "REPLACED", SentBytes: 2e7})
+			if isPolled {
+				_, err := replacement.offerCatalog(t.Context(), confirmationTimeout, f.second, f.directory.Catalog())
+				f.checkError(err)
+				stopSecond()
+			}
+			f.directory.FirstOriginAccount = replacement.Status().Egress.Account
+			f.applyTotal(3e7)
+			second.config.Directory.Catalogs.Add(f.directory.Catalog())
+			waittest.Until(t, "the total includes the replaced origin", func() bool { return replacement.Status().Egress.RemainingBytes <= 1e7 })
+			f.checkError(replacement.Status().Egress.StopCause)
+		})
+	}
+}

@@ -34,7 +34,9 @@ func (p *Process) listNewAddresses() (addresses []string) {
 		return nil
 	}
 	for _, listed := range current.Origins {
-		addresses = append(addresses, listed.Address)
+		if listed.Address != p.yieldedAddress.Load() {
+			addresses = append(addresses, listed.Address)
+		}
 	}
 	return addresses
 }
@@ -80,8 +82,12 @@ func (r probeReceiver) ReadFrom(buffer []byte) (int, net.Addr, error) {
 func (p *Process) renameOrigin(address string) {
 	former := p.roles[0].getAddress()
 	p.config.Logger.Info("this origin has a new address", "former", former, "address", address)
-	p.replica.RenameLocalServer(catalogsync.Server{Role: identity.RoleOrigin, Address: former}, address)
 	p.recordConfirmation(former, p.config.Directory.Catalog().Sequence)
+	p.setOriginAddress(address)
+}
+
+func (p *Process) setOriginAddress(address string) {
+	p.replica.RenameLocalServer(catalogsync.Server{Role: identity.RoleOrigin, Address: p.roles[0].getAddress()}, address)
 	p.roles[0].address.Store(&address)
 	p.account.SetAddress(address)
 	p.renamed.Notify()

@@ -81,12 +81,14 @@ func (p *Process) openOrigin(served *role) (running *origin.Origin, err error) {
 		Directory: p.config.Directory, Address: served.getAddress(), ListenAddress: served.listenAddress, StateDirectory: served.stateDirectory,
 		Budget: p.config.Origin.Budget, Limiter: p.limiter, Account: p.account, DescribeServer: p.describeServer,
 		FindUsableShare:     func(current *catalog.Catalog) float64 { share, _ := p.findUsableShare(current); return share },
-		ComputeAssistExcess: p.computeAssistExcess, IsResumed: p.isResumed, Host: p.config.Host, Logger: p.config.Logger,
+		ComputeAssistExcess: p.computeAssistExcess, HandleAddressClaim: p.handleAddressClaim,
+		IsResumed: p.isResumed, Host: p.config.Host, Logger: p.config.Logger,
 	})
 	if err == nil {
 		p.storeAddress(served, served.getAddress())
 	}
 	p.origin.Store(running)
+	p.applyAssistCounts(p.assistCounts.getByteCounts())
 	return running, err
 }
 

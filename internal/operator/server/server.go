@@ -15,6 +15,7 @@ import (
 	"net"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -93,6 +94,9 @@ type Process struct {
 	confirmations confirmations
 	assistCounts  assistCounts
 	renamed       wait.Signal // for maintainShare
+	// claimMutex orders the calls of handleAddressClaim, and yieldedAddress is the last address that it has given up.
+	claimMutex     sync.Mutex
+	yieldedAddress atomic.Value
 	// isResumed is set once the process has been stopped. Run and superviseOrigin use it in turn.
 	isResumed bool
 	// lastEntryCheck is owned by checkOwnEntry.
@@ -133,7 +137,7 @@ func Open(ctx context.Context, config Config) (*Process, error) {
 	}
 	p.account = egress.Open(ctx, accountConfig)
 	if config.Origin != nil {
-		p.confirmations.sequences = loadRecord[map[string]uint64](config.Host.FS(), p.getConfirmationsPath())
+		p.confirmations.sequences = p.loadConfirmations()
 		p.assistCounts.byteCounts = loadRecord[map[string]int64](config.Host.FS(), p.getAssistCountsPath())
 		p.recordPolledCounts()
 		p.requestConfirmations(ctx, shortConfirmationTimeout)

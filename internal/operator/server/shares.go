@@ -52,6 +52,17 @@ func (p *Process) getConfirmationsPath() string {
 	return filepath.Join(p.roles[0].stateDirectory, confirmationsFileName)
 }
 
+// loadConfirmations leaves out those of removed origins if the state directory may be a copy of one of theirs.
+func (p *Process) loadConfirmations() map[string]uint64 {
+	sequences := loadRecord[map[string]uint64](p.config.Host.FS(), p.getConfirmationsPath())
+	if p.loadAddress(p.roles[0].stateDirectory).Address == "" {
+		maps.DeleteFunc(sequences, func(address string, _ uint64) bool {
+			return catalog.FindShare(p.config.Directory.Catalog().Origins, address) == 0
+		})
+	}
+	return sequences
+}
+
 // findUsableShare is catalog.Catalog.FindUsableShare for the origin of the process.
 func (p *Process) findUsableShare(current *catalog.Catalog) (share float64, awaited []string) {
 	p.confirmations.mutex.Lock()
@@ -104,8 +115,8 @@ func (p *Process) maintainShare(ctx context.Context) {
 	}
 }
 
-// requestConfirmations offers the catalog to each awaited origin. One that the operator has removed is taken to be off if it does not answer.
-// An origin without any share also takes one to be off that refuses the connection: see announceShare.
+// requestConfirmations offers the catalog to each awaited origin.
+// An origin without any share takes one to be off that refuses the connection: see announceShare.
 func (p *Process) requestConfirmations(ctx context.Context, timeout time.Duration) {
 	offered := p.config.Directory.Catalogs.List()[0]
 	share, awaited := p.findUsableShare(offered)
@@ -115,11 +126,9 @@ func (p *Process) requestConfirmations(ctx context.Context, timeout time.Duratio
 	var exchanges sync.WaitGroup
 	for _, address := range awaited {
 		exchanges.Go(func() {
-			isRemoved, timeout := catalog.FindShare(offered.Origins, address) == 0, timeout
-			if isRemoved {
-				timeout = shortConfirmationTimeout
-			}
-			if _, err := p.offerCatalog(ctx, timeout, address, offered); err == nil || isRemoved && ctx.Err() == nil || share == 0 && isRefused(err) {
+			if catalog.FindShare(offered.Origins, address) == 0 {
+				p.confirmRemoval(ctx, address, offered)
+			} else if _, err := p.offerCatalog(ctx, timeout, address, offered); err == nil || share == 0 && isRefused(err) {
 				p.recordConfirmation(address, offered.Sequence)
 			} else {
 				p.config.Logger.Debug("no confirmation of a lower share", "error", err)
@@ -157,17 +166,25 @@ func (p *Process) announceShare(ctx context.Context, current *catalog.Catalog) {
 // isRefused reports whether err shows that no process has the port. A stopped server keeps its ports.
 func isRefused(err error) bool { return errors.Is(err, syscall.ECONNREFUSED) }
 
+// openDialEndpoint returns an endpoint for one connection to another origin, and charges its dial.
+func (p *Process) openDialEndpoint() (*transport.Endpoint, error) {
+	endpoint, err := transport.Listen(transport.Config{Identity: p.roles[0].identity, Host: p.config.Host})
+	if err == nil {
+		endpoint.SetRevokedKeys(p.config.Directory.Catalog().RevokedKeys)
+		p.limiter.ChargeBytes(dialBytes)
+	}
+	return endpoint, err
+}
+
 // offerCatalog returns the status of the origin at address, if that has stated one, and an error unless it has saved offered.
 func (p *Process) offerCatalog(ctx context.Context, timeout time.Duration, address string, offered *catalog.Catalog) (*wire.ServerStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	endpoint, err := transport.Listen(transport.Config{Identity: p.roles[0].identity, Host: p.config.Host})
+	endpoint, err := p.openDialEndpoint()
 	if err != nil {
 		return nil, err
 	}
 	defer endpoint.Close()
-	endpoint.SetRevokedKeys(p.config.Directory.Catalog().RevokedKeys)
-	p.limiter.ChargeBytes(dialBytes)
 	server := catalogsync.Server{Role: identity.RoleOrigin, Address: address}
 	status, err := catalogsync.Exchange(ctx, endpoint, server, catalogsync.NewDocument(offered),
 		func(document *wire.Document) error {

@@ -9,7 +9,13 @@ const (
 	typeLeaseResponse
 )
 
+const typeAddressClaim = typeLeaseRequest - 1
+
+// MaxOtherAccountCount is the most entries in OtherSentBytes.
+const MaxOtherAccountCount = 16
+
 func init() {
+	register[AddressClaim](1024)
 	register[LeaseRequest](512)
 	register[LeaseResponse](64)
 }
@@ -31,6 +37,10 @@ type ServerStatus struct {
 	AssistBytes int64 `cbor:"11,keyasint,omitempty"`
 	// OtherAssistBytes has, by address, the AssistBytes that the process knows of other origins, also of removed ones.
 	OtherAssistBytes map[string]int64 `cbor:"13,keyasint,omitempty"`
+	// OtherSentBytes has, by account, the SentBytes that the process has recorded of other servers before a total, also of removed ones.
+	OtherSentBytes map[string]int64 `cbor:"19,keyasint,omitempty"`
+	// OriginAddress is the entry in the catalog that the process's origin uses.
+	OriginAddress string `cbor:"18,keyasint,omitempty"`
 	// ProcessID is random. By it a server recognizes its own answer.
 	ProcessID uint64 `cbor:"12,keyasint,omitempty"`
 	// UnassignedBytes is the part of each pack's first copy that the process's origin has yet to send.
@@ -38,6 +48,16 @@ type ServerStatus struct {
 	// Time is the process's clock, in Unix seconds. It is zero from an earlier release.
 	Time int64 `cbor:"16,keyasint,omitempty"`
 }
+
+// AddressClaim is sent to a removed origin that uses the sender's entry. It has no answer.
+type AddressClaim struct {
+	// Address is the sender's entry, and RemovedAddress the one that it has dialed.
+	Address        string `cbor:"1,keyasint"`
+	RemovedAddress string `cbor:"2,keyasint"`
+}
+
+// Type implements Message.
+func (*AddressClaim) Type() Type { return typeAddressClaim }
 
 // LeaseRequest replaces the sender's lease with Fraction of what is left of the total.
 type LeaseRequest struct {
@@ -55,6 +75,8 @@ type LeaseRequest struct {
 	Fraction  float64 `cbor:"8,keyasint,omitempty"`
 	// ConvertedAddress is the address under which the sender counted its share of a total that names no account.
 	ConvertedAddress string `cbor:"9,keyasint,omitempty"`
+	// OtherSentBytes is that of ServerStatus.
+	OtherSentBytes map[string]int64 `cbor:"10,keyasint,omitempty"`
 }
 
 // Type implements Message.
