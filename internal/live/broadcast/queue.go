@@ -30,6 +30,8 @@ type uploadQueue struct {
 	nextSequence uint64
 	// latency is the smoothed time from sending a piece to its receipt.
 	latency, minLatency time.Duration
+	// activeAt is the time at which a piece was last sent or acknowledged.
+	activeAt time.Duration
 	// window limits the pieces on their way. Too many connections on a narrow link all time out.
 	window float64
 	// pieceIntervals has the mean time per piece of each rendition's chunk with the latest receipt.
@@ -91,24 +93,30 @@ func (q *uploadQueue) measureLag(now time.Duration) time.Duration {
 }
 
 // startTransfer prefers the lower renditions, and then the older chunks. It returns false if
-// enough pieces of every chunk are on their way.
+// enough pieces of every chunk are on their way, unless their receipts have stopped.
 func (q *uploadQueue) startTransfer(now time.Duration) (transfer, bool) {
 	overdueBefore, pendingCount := now-2*q.latency, 0
 	for _, entry := range q.uploads {
 		pendingCount += entry.countPending(overdueBefore)
 	}
-	for _, entry := range slices.SortedStableFunc(slices.Values(q.uploads), func(a, b *upload) int { return a.Rendition() - b.Rendition() }) {
-		if pendingCount >= int(q.window) || len(entry.unsentIndexes) == 0 || entry.receiptCount+entry.countPending(overdueBefore) >= entry.DataPieceCount {
-			continue
-		}
-		if !entry.hasStarted() {
-			entry.startedAt = now
-		}
-		index := entry.unsentIndexes[0]
-		entry.unsentIndexes, entry.sendTimes[index] = entry.unsentIndexes[1:], now
-		return transfer{entry, index}, true
+	candidates := slices.SortedStableFunc(slices.Values(q.uploads), func(a, b *upload) int { return a.Rendition() - b.Rendition() })
+	candidates = slices.DeleteFunc(candidates, func(entry *upload) bool { return len(entry.unsentIndexes) == 0 })
+	incompleteIndex := slices.IndexFunc(candidates, func(entry *upload) bool {
+		return entry.receiptCount+entry.countPending(overdueBefore) < entry.DataPieceCount
+	})
+	// latency includes a queue that has drained by the end of a chunk, so a loss among the last
+	// pieces would leave the link idle for long before they are overdue.
+	isLinkIdle := now-q.activeAt > q.minLatency
+	if pendingCount >= int(q.window) || len(candidates) == 0 || incompleteIndex < 0 && !isLinkIdle {
+		return transfer{}, false
 	}
-	return transfer{}, false
+	entry := candidates[max(0, incompleteIndex)]
+	if !entry.hasStarted() {
+		entry.startedAt = now
+	}
+	index := entry.unsentIndexes[0]
+	entry.unsentIndexes, entry.sendTimes[index], q.activeAt = entry.unsentIndexes[1:], now, now
+	return transfer{entry, index}, true
 }
 
 // finishTransfer records the receipt of a piece, or the failure of its connection.
@@ -120,6 +128,7 @@ func (q *uploadQueue) finishTransfer(now time.Duration, finished transfer, isRec
 		return
 	}
 	q.recordLatency(now - sentAt)
+	q.activeAt = now
 	finished.receiptCount++
 	if finished.receiptCount <= finished.DataPieceCount {
 		q.pieceIntervals[finished.Rendition()] = (now - finished.startedAt) / time.Duration(max(finished.receiptCount, int(q.window)))

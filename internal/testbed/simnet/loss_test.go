@@ -59,3 +59,18 @@ func TestBudgetIsUsableOverLossyPaths(t *testing.T) {
 		expectBetween(t, "share of the budget", float64(limiter.SpentBytes()-spentBytes)/budgetRate/duration.Seconds(), 0.9, 1)
 	})
 }
+
+func TestPathWithoutDelayHasTheMinimumRetransmissionTimeout(t *testing.T) {
+	runWithPair(t, simnet.Link{}, func(t *testing.T, client, server node) {
+		dialed, accepted := connectNodes(t, client, server)
+		expectError(t, "Write", writeBytes(dialed, 1), nil)
+		expectError(t, "Read", readByte(accepted), nil)
+		time.Sleep(time.Second) // The ACK gives the first round-trip sample.
+		start := time.Now()
+		client.host.SetOffline(true)
+		expectError(t, "Write", writeBytes(dialed, 1), nil)
+		client.host.SetOffline(false)
+		expectError(t, "Read", readByte(accepted), nil)
+		expectBetween(t, "delay of a lost packet", time.Since(start), 200*time.Millisecond, 210*time.Millisecond)
+	})
+}

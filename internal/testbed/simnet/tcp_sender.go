@@ -74,6 +74,7 @@ type tcpSender struct {
 	recoverySequence                     int64 // losses up to this transmission have already reduced the window
 
 	roundTripTime, roundTripVariation time.Duration
+	hasRoundTripSample                bool // A path without delay has a roundTripTime of zero.
 	retransmissionTimer               event
 	timeoutCount                      int // since the last received packet
 
@@ -197,8 +198,8 @@ func (s *tcpSender) markLost(sent *segment) {
 
 // updateRoundTripTime follows RFC 6298.
 func (s *tcpSender) updateRoundTripTime(sample time.Duration) {
-	if s.roundTripTime == 0 {
-		s.roundTripTime, s.roundTripVariation = sample, sample/2
+	if !s.hasRoundTripSample {
+		s.roundTripTime, s.roundTripVariation, s.hasRoundTripSample = sample, sample/2, true
 		return
 	}
 	s.roundTripVariation += ((s.roundTripTime - sample).Abs() - s.roundTripVariation) / 4
@@ -208,7 +209,7 @@ func (s *tcpSender) updateRoundTripTime(sample time.Duration) {
 // restartRetransmissionTimer also times the zero-window probe and orphanTimeout.
 func (s *tcpSocket) restartRetransmissionTimer() {
 	timeout := initialRetransmissionTimeout
-	if s.roundTripTime > 0 {
+	if s.hasRoundTripSample {
 		timeout = s.roundTripTime + max(4*s.roundTripVariation, minRetransmissionTimeout)
 	}
 	switch {
