@@ -155,6 +155,18 @@ func (p *Playout) findReleaseTime(entry Outcome) time.Duration {
 	return math.MinInt64
 }
 
+// DropOldest forgets up to maxCount of the oldest segments that are owed an outcome, and returns their
+// number. It keeps the newest keptCount, and stops at one of which a piece has arrived.
+func (p *Playout) DropOldest(maxCount, keptCount int) (droppedCount int) {
+	for droppedCount < maxCount && len(p.pending) > max(0, keptCount) && !p.pending[0].hasHeader {
+		if p.pending[0].Segment >= p.firstDue {
+			droppedCount++
+		}
+		p.pending = p.pending[1:]
+	}
+	return droppedCount
+}
+
 // ShortenDeadlines moves every pending deadline earlier by lostTime.
 func (p *Playout) ShortenDeadlines(lostTime time.Duration) {
 	for index := range p.pending {

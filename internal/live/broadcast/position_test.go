@@ -415,6 +415,29 @@ func TestKnownIssueTakeoverByAnUnrelatedEncoderIsOffByItsDelay(t *testing.T) {
 	}
 }
 
+// This is an expected failure: it passes only while the takeover has the fault that
+// journal/bug-takeover-with-close-numbers-counts-false-misses.md describes.
+func TestKnownIssueTakeoverByAnEncoderWithCloseNumbersCountsFalseMisses(t *testing.T) {
+	for sequenceOffset, knownExcess := range []int{0, 1, 2, 0} {
+		runVenue(t, ceremonyRate/10, func(v *venue) {
+			pattern := v.newPattern(10)
+			other := *pattern
+			primary, standby := v.startPair(pattern, filteredSource{&other, func(segment *hls.SourceSegment) error {
+				segment.Sequence += uint64(sequenceOffset)
+				segment.Fingerprint++
+				return nil
+			}})
+			primary.kill()
+			v.waitForExit(standby)
+			_, arrivals := v.getResults()
+			if excess := v.countSegmentsBelow(live.MaxSequence) - pattern.SegmentCount; excess != knownExcess || len(arrivals) != pattern.SegmentCount {
+				v.Errorf("with sequence offset %d, %d of %d segments arrived and the count is off by %d, expected the known %d; if it is 0, remove the known issue",
+					sequenceOffset, len(arrivals), pattern.SegmentCount, excess, knownExcess)
+			}
+		})
+	}
+}
+
 func TestLargestCheckpointFitsItsMessage(t *testing.T) {
 	runVenue(t, ceremonyRate/10, func(v *venue) {
 		const number = 1 << 35

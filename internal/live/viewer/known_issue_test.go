@@ -46,3 +46,9 @@ func TestKnownIssueReopenedPlayerOtherThanFFmpegCountsMisses(t *testing.T) {
 	v.runFor(3 * time.Second)
 	v.checkCounts(2, 1)
 }
+
+func TestKnownIssueJoinAfterAnOriginRestartCountsTheEarlierOutage(t *testing.T) {
+	v := joinDuringOutage(t, 12*time.Second) // The origin restarted 28 s into the outage.
+	v.resumeFeed(200, 213, time.Second)
+	v.checkCounts(0, 3+7)
+}

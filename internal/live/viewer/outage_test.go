@@ -1,0 +1,63 @@
+package viewer
+
+import (
+	"testing"
+	"time"
+
+	"pollen/internal/protocol/wire"
+)
+
+// joinDuringOutage opens the player at an origin that has had no chunk for idleTime, and waits 10 s.
+func joinDuringOutage(t *testing.T, idleTime time.Duration) *testViewer {
+	t.Helper()
+	v := newTestViewer(t)
+	v.KeepWatching()
+	v.stream.NextSequence, v.stream.NextSegment = 105, 105
+	v.answerFirstProbe(wire.LiveStatus{Stream: v.stream.Encode(), Time: 2 * time.Hour, FeedIdleTime: idleTime})
+	v.now += 10 * time.Second
+	return v
+}
+
+// resumeFeed reveals the segments of epoch below nextSegment, and lets their deadlines pass.
+func (v *testViewer) resumeFeed(epoch, nextSegment uint64, streamTime time.Duration) {
+	v.t.Helper()
+	v.stream.Epoch, v.stream.NextSequence, v.stream.NextSegment = epoch, nextSegment, nextSegment
+	epochs := []wire.SegmentRange{{Epoch: 100, NextSegment: 105}, {Epoch: epoch, NextSegment: nextSegment}}
+	v.answerFirstProbe(wire.LiveStatus{Stream: v.stream.Encode(), Time: streamTime, Epochs: epochs})
+	v.now += v.stream.Deadline
+}
+
+func TestViewerThatJoinsDuringAnOutageMissesOnlyTheRestOfIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		idleTime           time.Duration
+		epoch, nextSegment uint64
+		streamTime         time.Duration
+		missedCount        int
+	}{
+		"restarted feed":         {40 * time.Second, 200, 213, time.Second, 3},
+		"reconnected feed":       {40 * time.Second, 100, 118, 2*time.Hour + 10*time.Second, 3},
+		"restarted encoder":      {40 * time.Second, 200, 202, time.Second, 2},
+		"short segments since":   {40 * time.Second, 200, 208, 8 * time.Second, 8},
+		"outage after the join":  {0, 200, 205, time.Second, 5},
+		"rehearsal killed early": {time.Hour, 200, 205, time.Second, 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			v := joinDuringOutage(t, test.idleTime)
+			v.resumeFeed(test.epoch, test.nextSegment, test.streamTime)
+			v.checkCounts(0, test.missedCount)
+			v.deliverSegment(test.nextSegment, test.streamTime+v.stream.Deadline)
+			v.checkCounts(1, test.missedCount)
+		})
+	}
+}
+
+func TestViewerThatRestartsDuringAnOutageMissesAllOfIt(t *testing.T) {
+	v := joinDuringOutage(t, 0)
+	v.saveFinalCounts()
+	v.now += 30 * time.Second
+	v.openViewer(v.config)
+	v.KeepWatching()
+	v.answerFirstProbe(wire.LiveStatus{Stream: v.stream.Encode(), Time: 2*time.Hour + v.now, FeedIdleTime: v.now})
+	v.resumeFeed(200, 210, time.Second)
+	v.checkCounts(0, 10)
+}
