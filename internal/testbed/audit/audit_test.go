@@ -418,6 +418,18 @@ func TestPieceThatARollbackDiscardedMayBeAgreedButNotSent(t *testing.T) {
 	}
 }
 
+// A member that has left a pack's group does not open its store again.
+func TestPieceOfAnUnopenedPackMayOnlyAnswerARequestOfAnEarlierProcess(t *testing.T) {
+	restart := trace.Event{Kind: trace.ProcessStarted}
+	for expected, events := range [][]trace.Event{{fourthRequest, restart, fourthAgreement}, {restart, fourthRequest, fourthAgreement}} {
+		e := newEvidence()
+		e.appendEvents(events...)
+		if actual := e.runAudit(t); actual.ViolationCount() != expected || actual.Violations[TradeRule].Count != expected {
+			t.Errorf("violations = %+v, expected %d of the trade rule", actual.Violations, expected)
+		}
+	}
+}
+
 func TestCompletionShareIsJudgedAfterMerging(t *testing.T) {
 	total := Result{RequireCompletion: true, MemberCount: 10}
 	total.Merge(Result{MemberCount: 90, CompleteCount: 90})

@@ -19,6 +19,8 @@ type history struct {
 	result Result
 	now    time.Time
 
+	processStart time.Time
+
 	faultCount int    // disk faults that have happened so far
 	corrupted  bool   // the disk may contain injected damage
 	device     uint16 // see Member.findDevice

@@ -80,6 +80,7 @@ func (h *history) discardPieces(fault DiskFault) {
 }
 
 func (h *history) restartProcess() {
+	h.processStart = h.now
 	for key, flags := range h.pieces {
 		if flags&pieceHeld != 0 {
 			h.pieces[key] = flags&^pieceHeld | pieceExpected

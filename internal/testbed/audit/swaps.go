@@ -94,12 +94,14 @@ func (h *history) canGive(key pieceKey) bool {
 }
 
 // wasHeldWhenRequested allows for a partner's answer that crosses a removal, or that a handshake reveals
-// after a rollback, or after a correction and a restart, before the piece is restored for sending.
+// after a rollback, or after a restart that has not opened the version: it is superseded, or the member has left its group.
 func (h *history) wasHeldWhenRequested(key pieceKey, requestTime time.Time) bool {
 	if lossTime, isLost := h.lossTimes[key]; isLost && !requestTime.After(lossTime) {
 		return true
 	}
-	return key.content != h.getPackState(key.content).newestContent && h.pieces[key]&pieceExpected != 0
+	isSuperseded := key.content != h.getPackState(key.content).newestContent
+	isEarlierRequest := !requestTime.IsZero() && requestTime.Before(h.processStart)
+	return (isSuperseded || isEarlierRequest) && h.pieces[key]&pieceExpected != 0
 }
 
 func (h *history) givePiece(key transferKey) {
