@@ -152,18 +152,43 @@ func (l *layout) findUnusedPath(tablePath string) string {
 	if l.checkDirectory(path.Dir(tablePath)) != nil {
 		tablePath = path.Base(tablePath)
 	}
-	for number, candidate := 1, tablePath; ; number, candidate = number+1, getEditedPath(tablePath, number) {
+	candidate := tablePath
+	for editedPath := range l.listEditedPaths(tablePath, math.MaxInt) {
 		if _, err := l.Lstat(l.getOutputPath(candidate)); err != nil {
-			return candidate
+			break
 		}
+		candidate = editedPath
 	}
+	return candidate
 }
 
-// renameKeptFiles gives an edited name to each kept file whose path a directory or a selected file needs.
+// renameKeptFiles durably gives an edited name to each kept file whose path a directory or a selected file needs.
 func (p *pack) renameKeptFiles() error {
+	blocking, err := p.listBlockingKeptFiles()
+	if err != nil {
+		return err
+	}
+	renamed, directories := slices.Clone(blocking), make([]string, len(blocking))
+	for position, entry := range blocking {
+		renamed[position].Path, directories[position] = p.findUnusedPath(entry.Path), path.Dir(entry.Path)
+	}
+	if err := p.addKeptFiles(renamed...); err != nil {
+		return err
+	}
+	for position, entry := range blocking {
+		err := p.RenameExclusive(p.getOutputPath(entry.Path), p.getOutputPath(renamed[position].Path))
+		if err := p.occupants.addIfLocked(entry.Path, err); err != nil {
+			return err
+		}
+	}
+	return errors.Join(p.syncDirectories(sortUnique(directories), 1), p.setOccupants(p.occupants))
+}
+
+// listBlockingKeptFiles returns the files for renameKeptFiles. It adds the unreadable ones to occupants instead.
+func (p *pack) listBlockingKeptFiles() (blocking []fileEntry, err error) {
 	kept := p.readImportedFiles().Kept
 	if len(kept) == 0 {
-		return nil
+		return nil, nil
 	}
 	tablePaths := p.indexFoldedPaths()
 	for _, entry := range kept {
@@ -177,11 +202,11 @@ func (p *pack) renameKeptFiles() error {
 		}
 		isKept, err := p.hasContentsOf(entry)
 		if isKept {
-			err = p.keepEdit(entry.Path, math.MaxInt)
+			blocking = append(blocking, entry)
 		}
 		if err := p.occupants.addIfLocked(entry.Path, err); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return p.setOccupants(p.occupants)
+	return blocking, nil
 }
