@@ -14,6 +14,6 @@ A false confirmation is worse than the loss of a copy of published contents, so 
 - The paths of the kept files are stored, before each rename. The importer, moves and takedowns read them, and need no table.
 - A kept file is renamed when a selected file needs its path, and not by the correction.
 
-It costs one synced write of the list for each scan that follows a finished file. The successor of an imported file needs its own space. If all of `.pollen` is deleted, every file counts as the member's, so later withdrawals leave it in place.
+It costs one synced write of the list for each scan that follows a finished file. With 50,000 files, a real member's peak memory rose from 49 MB to 63-69 MB, in one download and one restart. The successor of an imported file needs its own space. If all of `.pollen` is deleted, every file counts as the member's, so later withdrawals leave it in place.
 
 Tests: `TestCorrectionKeepsAnImportedFileThroughAPowerLossAtEveryWrite`, the others in `imported_files_test.go`, and `TestFileThatIsImportedAfterALostStateIsRetainedAndReused`.
