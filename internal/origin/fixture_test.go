@@ -108,6 +108,10 @@ func (f *fixture) startMember(member identity.MemberID, held *bitmap.Bitmap, dem
 	}
 	consumer := &memoryConsumer{demand: demand, picker: picker.New(held, 0, mathrand.New(mathrand.NewPCG(uint64(member), 0)))}
 	config := originclient.Config{Endpoint: f.openEndpoint(member), Member: member, Catalog: f.directory.Catalog(), Header: new(f.source.Header()), Consumer: consumer}
+	config.GetRegistrationTime = func() time.Time {
+		defer consumer.lock()()
+		return consumer.registrationTime
+	}
 	f.startTask(func(ctx context.Context) { originclient.Run(ctx, config) })
 	return consumer
 }
@@ -136,6 +140,8 @@ type memoryConsumer struct {
 	mutex  sync.Mutex
 	demand originclient.Demand
 	picker *picker.Picker
+
+	registrationTime time.Time
 }
 
 func (c *memoryConsumer) lock() (unlock func()) {

@@ -163,3 +163,31 @@ func TestCorrectionKeepsUnchangedPiecesInTheShareOfTheirOrigin(t *testing.T) {
 		t.Errorf("unassigned pieces: actual %d of %d, expected at most 6", actual, f.source.Header().PieceCount())
 	}
 }
+
+// Only a write shows an idle member that the origin's machine has restarted.
+func TestIdleMemberRepeatsItsDemandAfterANewRegistration(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, smallPackSize, "100MB/s", 1)
+	server, _ := f.startOrigin(Config{})
+	f.deliverFirstCopy(server)
+	held, served := bitmap.New(f.source.Header().PieceCount()), f.waitForVersion(server)
+	for piece := range held.Len() / 2 {
+		held.Set(piece)
+	}
+	served.mutex.Lock()
+	served.sessionLimit.RestoreAbsences(time.Now(), map[identity.MemberID]time.Time{3: time.Now().Add(time.Hour)}) // No sample finds a loss.
+	served.mutex.Unlock()
+	member := f.startMember(2, held, originclient.Demand{UploadRate: 1})
+	waitForUploadRate := func(expected int64) {
+		f.waitUntil("the origin has the member's demand", func() bool {
+			served.mutex.Lock()
+			defer served.mutex.Unlock()
+			return served.sessions[2] != nil && served.sessions[2].demand.UploadRate == expected
+		})
+	}
+	waitForUploadRate(1)
+	unlock := member.lock()
+	member.demand.UploadRate, member.registrationTime = 2, time.Now()
+	unlock()
+	waitForUploadRate(2)
+}

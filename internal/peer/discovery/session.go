@@ -28,7 +28,8 @@ const (
 
 // session is a registration with one coordinator.
 type session struct {
-	conn *transport.Conn
+	conn             *transport.Conn
+	registrationTime time.Time
 	// answerMutex guards awaitsAnswer, which is set while conn has a read deadline.
 	answerMutex  sync.Mutex
 	awaitsAnswer bool
@@ -60,7 +61,10 @@ func (s *Service) runSession(ctx context.Context, address string, timeout time.D
 
 	defer s.addFallbackContacts(registration.Fallback)
 	registered := time.Now()
-	session := &session{conn: conn, estimates: make(chan int64, 1), unevenIntroductions: make(chan *wire.UnevenIntroductions, 1), closed: make(chan struct{})}
+	session := &session{
+		conn: conn, registrationTime: registered,
+		estimates: make(chan int64, 1), unevenIntroductions: make(chan *wire.UnevenIntroductions, 1), closed: make(chan struct{}),
+	}
 	go func() {
 		defer close(session.closed)
 		session.err = s.receiveFromCoordinator(session)
@@ -271,4 +275,14 @@ func (s *Service) setSession(current *session) {
 			s.book.resetBackoffs()
 		}
 	})
+}
+
+// GetRegistrationTime returns when the session with a coordinator began, or the zero value without one.
+func (s *Service) GetRegistrationTime() time.Time {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.session == nil {
+		return time.Time{}
+	}
+	return s.session.registrationTime
 }

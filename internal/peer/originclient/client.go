@@ -43,6 +43,8 @@ type Config struct {
 	OnBudget func(bytesPerSecond float64)
 	// OnUnserved, if not nil, is called periodically while the origins cannot read, or withhold, what the member lacks, and nothing arrives.
 	OnUnserved func()
+	// GetRegistrationTime, if not nil, returns when the member's session with a coordinator began.
+	GetRegistrationTime func() time.Time
 	// Trace and Logger may be nil.
 	Trace  *trace.Recorder
 	Logger *slog.Logger

@@ -63,6 +63,7 @@ type session struct {
 	receiptSlots *semaphore.Weighted
 
 	schedule     demand.Schedule
+	demandTime   time.Time // of the last demand
 	waitingSince time.Time
 	queueEnd     time.Time // until which the origin's queue explains its silence
 }
@@ -183,15 +184,22 @@ func (s *session) applyGrant(grant *wire.PackGrant) {
 
 // updateDemand sends next if the origin's view of the member is out of date.
 func (s *session) updateDemand(next *wire.PackDemand, hasPartners bool) error {
-	if !s.schedule.IsDue(time.Now(), next, hasPartners) {
+	if !s.schedule.IsDue(time.Now(), next, hasPartners) && (next.HasNeed() || !s.mayBeHalfOpen()) {
 		return nil
 	}
 	defer acquireSlots(s.demandLock, 1)()
 	if next.IsStarved || next.Shortfall > 0 {
 		next.Candidates = s.chooseCandidates()
 	}
-	s.schedule.RecordDemand(time.Now(), next)
+	s.demandTime = time.Now()
+	s.schedule.RecordDemand(s.demandTime, next)
 	return s.conn.Send(next)
+}
+
+// mayBeHalfOpen reports whether the connection has been idle since before the member last registered. The fault that ended the
+// coordinator's session, such as a reboot, may have ended this one without a reset, which only a write reveals.
+func (s *session) mayBeHalfOpen() bool {
+	return !s.schedule.IsOpen() && s.GetRegistrationTime != nil && s.GetRegistrationTime().After(s.demandTime)
 }
 
 // checkReplyTimeout detects a connection that died silently, as after a change of address.
