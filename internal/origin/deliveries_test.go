@@ -4,11 +4,14 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/identity"
 )
@@ -28,6 +31,22 @@ func TestDeliveryLogSurvivesATornTail(t *testing.T) {
 		_, err := io.WriteString(log.fileEnd, "torn")
 		f.checkError(err)
 		f.checkError(log.file.Close())
+	}
+}
+
+func TestAssistCountSurvivesALossOfPower(t *testing.T) {
+	f, fileSystem := newFixture(t, 1<<20, "1MB/s", 1), disktest.New()
+	for restartCount := range int64(8) {
+		log := newDeliveryLog(fileSystem, "/state", slog.New(slog.DiscardHandler))
+		if past, _ := log.startVersion(f.source); past.assistedBytes[7] != 400*restartCount {
+			t.Fatalf("after %d restarts: actual %d bytes, expected 400 for each", restartCount, past.assistedBytes[7])
+		}
+		var transfers sync.WaitGroup
+		for range 4 {
+			transfers.Go(func() { log.recordAssist(7, 100) })
+		}
+		transfers.Wait()
+		fileSystem.LosePower(rand.New(rand.NewPCG(uint64(restartCount), 0)))
 	}
 }
 

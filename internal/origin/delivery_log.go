@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -26,8 +27,8 @@ const (
 	compactionInterval = 5 * time.Second
 )
 
-// deliveryLog keeps deliveries across versions and restarts. Appends survive SIGKILL
-// and are not synced: a lost record costs one piece. A failure of the file is logged
+// deliveryLog keeps deliveries across versions and restarts. Appends survive SIGKILL. Only those of
+// assist are synced: another lost record costs one piece. A failure of the file is logged
 // and never returned; the content stays in memory until it can be written again. It
 // is safe for concurrent use.
 type deliveryLog struct {
@@ -42,6 +43,10 @@ type deliveryLog struct {
 	file          disk.File // nil while the file lacks part of content
 	fileEnd       io.Writer
 	appendedCount int
+
+	// syncMutex orders the syncs. isAssistUnsynced is set by an append, and cleared before a sync begins.
+	syncMutex        sync.Mutex
+	isAssistUnsynced atomic.Bool
 }
 
 func newDeliveryLog(fileSystem disk.FS, directory string, logger *slog.Logger) *deliveryLog {
@@ -74,8 +79,27 @@ func (l *deliveryLog) recordPiece(source *manifest.Source, piece int) {
 	l.addRecord(uint64(piece), getHashPrefix(source, piece))
 }
 
+// recordAssist returns once the record is durable. Concurrent calls share a sync.
 func (l *deliveryLog) recordAssist(member identity.MemberID, byteCount int) {
 	l.addRecord(firstAssistKey+uint64(member), uint64(byteCount))
+	l.isAssistUnsynced.Store(true)
+	l.syncMutex.Lock()
+	defer l.syncMutex.Unlock()
+	if !l.isAssistUnsynced.Swap(false) {
+		return
+	}
+	l.mutex.Lock()
+	file := l.file
+	l.mutex.Unlock()
+	if file == nil {
+		return
+	}
+	err := file.Sync()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err != nil && file == l.file { // A file that has replaced it was synced with the record.
+		l.reportError(errors.Join(err, l.closeFileLocked()))
+	}
 }
 
 func (l *deliveryLog) recordAbsence(member identity.MemberID, expiry time.Time) {
