@@ -5,6 +5,7 @@ import (
 	"os"
 	"reflect"
 	"slices"
+	"time"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/catalog"
@@ -107,6 +108,9 @@ func (d *Directory) signCatalog(authority *identity.Authority, next catalog.Cata
 		return nil, err
 	}
 	next.Sequence = max(next.Sequence+1, d.MinSequence)
+	if current := d.Catalog(); current != nil && current.EgressLimit > 0 && next.Budget > current.Budget {
+		next.BudgetRaiseTime = time.Now().Unix()
+	}
 	next.RecordShareChange(d.Catalog())
 	if d.AreServersSilent && d.Catalog().NewestVersion() == 0 { // No origin runs, or has a piece to send at its former share.
 		next.ConfirmShareChanges(func(string) bool { return true })

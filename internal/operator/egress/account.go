@@ -250,6 +250,7 @@ func (a *Account) followCatalogLocked() *catalog.Catalog {
 func (a *Account) reserveLocked() {
 	a.chargeClockStepLocked()
 	current, limiter := a.followCatalogLocked(), a.config.Limiter
+	a.chargeMissedRaiseLocked(current)
 	sentBytes := a.countSentLocked()
 	status, ceiling := a.assessLocked(current, sentBytes)
 	size := min(int64(limiter.Limits().RefillRate*reservationTime.Seconds()), cmp.Or(current.EgressLimit, budget.Unlimited)/headroomDivisor)

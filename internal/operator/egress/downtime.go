@@ -2,6 +2,7 @@ package egress
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"pollen/internal/protocol/catalog"
@@ -11,8 +12,20 @@ const (
 	// An account is replaced if over 1/maxUnknownDivisor of the total may have been sent without a count.
 	maxUnknownDivisor = 10
 	// minClockStep exceeds the drift between the wall clock and the monotonic clock in storeInterval.
-	minClockStep = 2 * time.Second
+	minClockStep          = 2 * time.Second
+	maxChargedPeriodCount = 8
 )
+
+// chargedPeriod is a time for which the count is unknown. A restored image has lost the catalogs of that time too.
+type chargedPeriod struct {
+	// End is in Unix seconds.
+	End      int64         `cbor:"1,keyasint"`
+	Duration time.Duration `cbor:"2,keyasint"`
+	// Budget is the rate at which it has been charged, in bytes per second.
+	Budget int64 `cbor:"3,keyasint"`
+	// RecoveryCount is the number of recoveries before it. A later one may have lost the time of a raise.
+	RecoveryCount int `cbor:"4,keyasint,omitempty"`
+}
 
 // chargeDowntime charges the time from the last write until the machine's start, because a restored
 // disk image cannot be told from a machine that was off. Without a marker, it charges until now.
@@ -20,11 +33,13 @@ func (a *Account) chargeDowntime() {
 	if a.state.StoredAt == 0 {
 		return
 	}
-	downtime := a.config.Host.WallTime().Sub(time.Unix(a.state.StoredAt, 0))
-	if a.state.Marker != (marker{}) {
-		downtime -= a.config.Host.LocalTime()
+	end, hasMarker := a.config.Host.WallTime(), a.state.Marker != marker{}
+	if hasMarker {
+		end = end.Add(-a.config.Host.LocalTime())
 	}
-	a.chargePeriodLocked(downtime, "restored disk image")
+	if downtime := end.Sub(time.Unix(a.state.StoredAt, 0)); downtime > 0 || !hasMarker {
+		a.chargePeriodLocked(end, downtime, "restored disk image")
+	}
 }
 
 // chargeClockStepLocked charges a forward step of the wall clock, which is all that a process
@@ -33,7 +48,7 @@ func (a *Account) chargeClockStepLocked() {
 	wallTime, monotonicTime := a.config.Host.WallTime().Round(0), time.Now()
 	step := wallTime.Sub(a.lastWallTime) - monotonicTime.Sub(a.lastMonotonicTime)
 	if !a.lastWallTime.IsZero() && step >= minClockStep {
-		a.chargePeriodLocked(step, "restored or resumed virtual machine")
+		a.chargePeriodLocked(wallTime, step, "restored or resumed virtual machine")
 	}
 	// This order keeps a pause between the two readings from counting as a step.
 	a.lastMonotonicTime, a.lastWallTime = time.Now(), a.config.Host.WallTime().Round(0)
@@ -44,14 +59,39 @@ func (a *Account) computeBudget(current *catalog.Catalog) int64 {
 	return max(current.Budget, int64(a.config.Budget.Rate(current.TotalPackSize())))
 }
 
-// chargePeriodLocked assumes that the whole budget was spent for period. example is for the operator.
-func (a *Account) chargePeriodLocked(period time.Duration, example string) {
+// chargePeriodLocked assumes that the whole budget was spent for the period before end. example is for the operator.
+// It gives up the lease, which the server may have returned in that period.
+func (a *Account) chargePeriodLocked(end time.Time, period time.Duration, example string) {
 	current := a.config.Catalogs.Current()
-	switch unknownBytes := float64(max(a.state.Budget, a.computeBudget(current))) * period.Seconds(); {
-	case current.EgressLimit == 0 || period <= 0:
-	case unknownBytes <= float64(current.EgressLimit/maxUnknownDivisor):
+	if a.state.Held.Ceiling = 0; current.EgressLimit == 0 || period <= 0 {
+		return
+	}
+	charged := chargedPeriod{End: end.Unix(), Duration: period, Budget: max(a.state.Budget, a.computeBudget(current)), RecoveryCount: len(current.LaterRanges)}
+	a.state.ChargedPeriods = append(a.state.ChargedPeriods[max(len(a.state.ChargedPeriods)+1-maxChargedPeriodCount, 0):], charged)
+	a.chargeUnknownBytesLocked(current, charged.Budget, period, example)
+}
+
+// chargeMissedRaiseLocked charges each period again at a budget that may have been in force before it ended.
+func (a *Account) chargeMissedRaiseLocked(current *catalog.Catalog) {
+	if current.EgressLimit == 0 {
+		return
+	}
+	a.state.ChargedPeriods = slices.DeleteFunc(a.state.ChargedPeriods, func(charged chargedPeriod) bool {
+		isRaisedLater := current.BudgetRaiseTime == 0 || current.BudgetRaiseTime >= charged.End
+		return current.Budget > charged.Budget && isRaisedLater && len(current.LaterRanges) == charged.RecoveryCount
+	})
+	for index := 0; index < len(a.state.ChargedPeriods); index++ { // A reset empties the list.
+		if charged := a.state.ChargedPeriods[index]; current.Budget > charged.Budget {
+			a.state.ChargedPeriods[index].Budget = current.Budget
+			a.chargeUnknownBytesLocked(current, current.Budget-charged.Budget, charged.Duration, "disk image from before a raise of the budget")
+		}
+	}
+}
+
+func (a *Account) chargeUnknownBytesLocked(current *catalog.Catalog, bytesPerSecond int64, period time.Duration, example string) {
+	if unknownBytes := float64(bytesPerSecond) * period.Seconds(); unknownBytes <= float64(current.EgressLimit/maxUnknownDivisor) {
 		a.countOffset += int64(unknownBytes)
-	default:
+	} else {
 		a.resetLocked(newState(fmt.Errorf("the count of %d bytes may lack %v of sending, as in a %s", a.state.Count, period.Round(time.Second), example)))
 	}
 }

@@ -66,6 +66,8 @@ type state struct {
 	IsUnused bool `cbor:"13,keyasint,omitempty"`
 	// MergedID is that of this server's former account, whose count is part of Count.
 	MergedID string `cbor:"14,keyasint,omitempty"`
+	// ChargedPeriods has the latest periods that Count includes at the budget, oldest first.
+	ChargedPeriods []chargedPeriod `cbor:"15,keyasint,omitempty"`
 }
 
 // lease lets a server send until its count reaches Ceiling.

@@ -59,6 +59,8 @@ type Catalog struct {
 	EgressLimit int64 `cbor:"12,keyasint,omitempty"`
 	// EgressAccount is the ID of the first origin's account that counts against EgressLimit.
 	EgressAccount string `cbor:"14,keyasint,omitempty"`
+	// BudgetRaiseTime, in Unix seconds, is when Budget was last raised under an EgressLimit.
+	BudgetRaiseTime int64 `cbor:"17,keyasint,omitempty"`
 	// PriorityMembers is ascending. Deadline assist serves them first.
 	PriorityMembers []identity.MemberID `cbor:"13,keyasint,omitempty"`
 	// DonorPercent caps what a member uploads in uneven swaps beyond what it receives, in

@@ -1,0 +1,77 @@
+package egress
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/protocol/catalog"
+)
+
+func TestRestoredServerDoesNotSpendALeaseThatItHasReturned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		servers := f.startServers()
+		for range rampRequestCount {
+			f.checkError(f.exchangeLease(servers[0], servers[1]))
+		}
+		image := readImage(f, servers[1])
+		request, err := servers[1].buildRequest(0)
+		f.checkError(err)
+		_, err = servers[0].grantLease(request)
+		f.checkError(err)
+		f.checkError(disk.ReplaceFile(servers[1].fileSystem, "/state/egress", image, 0o600))
+		servers[1].volatileFileSystem = disktest.New()
+		f.startProcess(servers[1])
+		for range 200 {
+			f.sendDatagrams(servers[0], 30)
+			f.sendDatagrams(servers[1], 30)
+		}
+		if f.sentBytes > testLimit {
+			t.Errorf("actual %d bytes, expected at most %d", f.sentBytes, testLimit)
+		}
+	})
+}
+
+func TestDowntimeCountsAtABudgetThatWasRaisedDuringIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		raiseOffset time.Duration
+		laterRanges []catalog.MemberRange
+		expected    int64
+	}{
+		"during the downtime": {-time.Second, nil, 180 * testBudget},
+		"afterwards":          {time.Second, nil, 60 * testBudget},
+		"after a recovery":    {time.Second, []catalog.MemberRange{{First: 1 << 20}}, 180 * testBudget},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			first := f.startServers()[0]
+			f.checkError(first.Close())
+			time.Sleep(time.Minute)
+			first.volatileFileSystem = disktest.New()
+			f.checkError(f.startProcess(first).Close())
+			f.signCatalog(func(next *catalog.Catalog) {
+				next.Budget, next.BudgetRaiseTime, next.LaterRanges = 3*testBudget, time.Now().Add(test.raiseOffset).Unix(), test.laterRanges
+			})
+			for range 2 {
+				if actual := f.startProcess(first).Status().SentBytes; actual != test.expected {
+					t.Errorf("%s: actual %d bytes, expected %d", name, actual, test.expected)
+				}
+				f.checkError(first.Close())
+			}
+		})
+	}
+}
+
+func TestFileOfFormat1CountsTheTimeUntilTheMachineStarted(t *testing.T) {
+	f, directory := newFixture(t), t.TempDir()
+	f.signTotal(testLimit, "")
+	path := filepath.Join(directory, fileName)
+	f.checkError(os.WriteFile(path, encodeFormat1(0), 0o600))
+	f.checkError(os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
+	f.checkRefusal(f.startProcess(&testServer{fileSystem: disk.OS{}, volatileFileSystem: disktest.New(), directory: directory, bootTime: time.Now()}), "restored disk image")
+}
