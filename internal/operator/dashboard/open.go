@@ -107,7 +107,7 @@ func (j *Job) addServers(status server.Status) {
 		ownState = ServerNotReady
 	}
 	j.Servers = []ServerSummary{
-		{identity.RoleOrigin.String(), j.Catalog.Origins[0].Address, ownState, status.Origin.SessionCount, status.Egress.SentBytes},
+		{identity.RoleOrigin.String(), cmp.Or(status.OriginAddress, j.Catalog.Origins[0].Address), ownState, status.Origin.SessionCount, status.Egress.SentBytes},
 		{Role: identity.RoleCoordinator.String(), Address: j.Catalog.Coordinators[0], State: ownState},
 	}
 	j.addWarning(status.Origin.Live.Alert)
