@@ -13,9 +13,9 @@ import sys
 import tempfile
 import time
 import urllib.request
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from pathlib import Path
-from typing import IO, Any, NoReturn
+from typing import Any, NoReturn
 
 EXIT_BUG_ABSENT, EXIT_BUG_PRESENT, EXIT_UNSUPPORTED = 0, 3, 77
 COORDINATOR_PORT, ORIGIN_PORT, DASHBOARD_PORT, MEMBER_BASE_PORT = 23400, 23401, 23480, 23500
@@ -100,8 +100,8 @@ def run_pollen(*arguments: object) -> str:
     return result.stdout
 
 
-def start_pollen(*arguments: object, prefix: Sequence[str] = (), log: IO[str] = sys.stderr) -> Process:
-    return subprocess.Popen([*prefix, PROGRAM_DIRECTORY / "pollen", *map(str, arguments)], stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+def start_pollen(*arguments: object) -> Process:
+    return subprocess.Popen([PROGRAM_DIRECTORY / "pollen", *map(str, arguments)], stdin=subprocess.DEVNULL, stdout=sys.stderr)
 
 
 def stop_process(process: Process, signal_number: int = signal.SIGTERM) -> None:

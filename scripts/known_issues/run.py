@@ -18,7 +18,7 @@ from harness import EXIT_BUG_ABSENT, EXIT_BUG_PRESENT, EXIT_UNSUPPORTED, REPOSIT
 
 TIMEOUT_SECONDS = 170
 ERROR_LINE_COUNT = 5
-MODULE_NAMES = ("harness", "ledger_restore", "machines", "run")
+MODULE_NAMES = ("harness", "ledger_restore", "run")
 VERDICTS = {EXIT_BUG_PRESENT: "XFAIL", EXIT_BUG_ABSENT: "PASS", EXIT_UNSUPPORTED: "SKIP"}
 
 
