@@ -15,6 +15,7 @@ import (
 	"pollen/internal/operator/config"
 	"pollen/internal/operator/forecast"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/catalogsync"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/scenario"
@@ -63,6 +64,14 @@ type plannedPack struct {
 }
 
 func (o *forecastOptions) printForecasts(command *cobra.Command, directory *operator.Directory) error {
+	var answers []catalogsync.Result
+	if directory.Config.ComputeEgressLimit() > 0 || directory.Catalog().TotalPackSize() > 0 { // A deadline is by the servers' clocks.
+		replica, err := catchUp(command, directory)
+		if err != nil {
+			return err
+		}
+		answers = replica.ListResults()
+	}
 	packs, err := o.planPacks(directory)
 	if err != nil {
 		return err
@@ -71,10 +80,7 @@ func (o *forecastOptions) printForecasts(command *cobra.Command, directory *oper
 	if err != nil {
 		return err
 	}
-	sentBytes, err := countSentEgress(command, directory, packs)
-	if err != nil {
-		return err
-	}
+	sentBytes := countSentEgress(command, directory, answers, packs)
 	for _, key := range audience.ListEmulationKeys() {
 		fmt.Fprintf(command.ErrOrStderr(), "warning: the forecast does not model %s\n", key)
 	}
@@ -103,21 +109,17 @@ func (o *forecastOptions) printForecasts(command *cobra.Command, directory *oper
 	return nil
 }
 
-// countSentEgress returns what the servers have sent of a signed total, less what they have sent of the
+// countSentEgress returns what the servers have sent of the total in pollen.toml, less what they have sent of the
 // first copies of packs, which their forecasts include. It warns of each server that does not answer.
-func countSentEgress(command *cobra.Command, directory *operator.Directory, packs []plannedPack) (byteCount int64, _ error) {
-	if directory.Catalog().EgressLimit == 0 {
-		return 0, nil
+func countSentEgress(command *cobra.Command, directory *operator.Directory, answers []catalogsync.Result, packs []plannedPack) int64 {
+	if directory.Config.ComputeEgressLimit() == 0 {
+		return 0
 	}
-	replica, err := catchUp(command, directory)
-	isCounted := map[string]bool{} // The origin and the coordinator of a process have one account.
-	for _, result := range replica.ListResults() {
+	byteCount := sumSentBytes(answers)
+	for _, result := range answers {
 		if result.Status == nil {
 			fmt.Fprintf(command.ErrOrStderr(), "warning: %v does not answer, so the forecast leaves out what it has sent of the total\n", result.Server)
 			continue
-		}
-		if !isCounted[result.Status.Account] {
-			isCounted[result.Status.Account], byteCount = true, byteCount+result.SentBytes
 		}
 		for _, pack := range packs { // With --size, one has no piece size and stands for other contents.
 			unassigned, isServed := result.Status.UnassignedBytes[wire.ContentID(pack.Manifest.ContentID())]
@@ -126,7 +128,26 @@ func countSentEgress(command *cobra.Command, directory *operator.Directory, pack
 			}
 		}
 	}
-	return max(byteCount, 0), err
+	return max(byteCount, 0)
+}
+
+// sumSentBytes includes the removed and silent servers of which one of answers has a count.
+func sumSentBytes(answers []catalogsync.Result) int64 {
+	var firstOriginCount, byteCount int64
+	accountBytes := map[string]int64{} // The origin and the coordinator of a process have one account.
+	for _, answer := range answers {
+		if status := answer.Status; status != nil {
+			firstOriginCount = max(firstOriginCount, status.SentBytes+status.GrantedSentBytes)
+			accountBytes[status.Account] = max(accountBytes[status.Account], status.SentBytes)
+			for account, sentBytes := range status.OtherSentBytes {
+				accountBytes[account] = max(accountBytes[account], sentBytes)
+			}
+		}
+	}
+	for _, sentBytes := range accountBytes {
+		byteCount += sentBytes
+	}
+	return max(byteCount, firstOriginCount)
 }
 
 // planPacks returns the pack that the flags describe and every other that members are still to fetch,
@@ -167,7 +188,7 @@ func (o *forecastOptions) describeRelease(directory *operator.Directory, pack ca
 		MemberCount:        cmp.Or(o.memberCount, directory.Catalog().CountAudience(pack)),
 	}
 	if header := pack.Manifest; header.Version > 0 {
-		release.Deadline = time.Until(header.Deadline).Round(time.Second)
+		release.Deadline = (time.Until(header.Deadline) - directory.ClockOffsets.EstimateOffset()).Round(time.Second)
 		if release.PackSize == 0 {
 			release.PackSize, release.PieceSize = header.TotalSize, header.PieceSize
 		}

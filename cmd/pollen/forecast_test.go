@@ -1,10 +1,15 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"pollen/internal/operator"
+	"pollen/internal/protocol/catalogsync"
+	"pollen/internal/protocol/wire"
 	"pollen/internal/testbed/demo"
 )
 
@@ -44,4 +49,35 @@ func TestForecastDeductsWhatTheServersHaveSent(t *testing.T) {
 	s.completeMembers(s.Members)
 	assertContains(t, runCommand(t, exitSuccess, "forecast", s.Operator.Path, "--json"), `"exceeds_total":false`)
 	assertContains(t, runCommand(t, exitSuccess, newPack...), `"exceeds_total":true`)
+}
+
+func TestForecastDeductsFromATotalThatIsNotYetSigned(t *testing.T) {
+	t.Parallel()
+	s := startTestSwarm(t, 4<<20, 1)
+	s.completeMembers(s.Members)
+	text := fmt.Sprintf("budget = '40MB/s'\negress_limit = '8MiB'\ncoordinators = [%q]\n[[origins]]\naddress = %q\nshare = 1\n",
+		s.Operator.Catalog().Coordinators[0], s.Operator.Catalog().Origins[0].Address)
+	requireNoError(t, os.WriteFile(filepath.Join(s.Operator.Path, operator.ConfigFileName), []byte(text), 0o600))
+	assertContains(t, runCommand(t, exitSuccess, "forecast", s.Operator.Path, "--json", "--size", "4MiB"), `"exceeds_total":true`)
+}
+
+func TestForecastCountsRemovedServersOnce(t *testing.T) {
+	second := &wire.ServerStatus{Account: "B", SentBytes: 10}
+	for name, first := range map[string]*wire.ServerStatus{
+		"under a total":  {Account: "A", SentBytes: 1, GrantedSentBytes: 110},
+		"before a total": {Account: "A", SentBytes: 1, OtherSentBytes: map[string]int64{"B": 9, "removed": 100}},
+	} {
+		if actual := sumSentBytes([]catalogsync.Result{{Status: first}, {Status: first}, {Status: second}, {}}); actual != 111 {
+			t.Errorf("%s: actual %d bytes, expected 111", name, actual)
+		}
+	}
+}
+
+func TestForecastReadsTheDeadlineByTheServersClock(t *testing.T) {
+	t.Parallel()
+	clock := new(offsetClock)
+	clock.offset.Store(int64(12 * time.Hour))
+	path := startServerWithClock(t, clock)
+	runCommand(t, exitSuccess, "publish", path, writeSource(t, map[string]string{"Moth": "film"}), "--deadline", "4h")
+	assertContains(t, runCommand(t, exitSuccess, "forecast", path, "--members", "7"), "in 4.0 h")
 }

@@ -53,6 +53,8 @@ type Release struct {
 
 	earlierPacks []EarlierPack
 	spentAssist  int64
+	// earlierEgress is what earlierPacks use of the budget.
+	earlierEgress int64
 }
 
 // Forecast is the expected outcome of a Release.
@@ -134,7 +136,8 @@ func evaluateRelease(release Release, audience scenario.Scenario) Forecast {
 		introductionBytes = m.runUnevenSwaps()
 	}
 	m.estimateCompletions()
-	assistBytes := m.assistNarrowMisses()
+	spareEgress := release.BudgetRate*release.Deadline.Seconds() - float64(release.earlierEgress) - m.computeControlBytes(release.Deadline) - introductionBytes
+	assistBytes := m.assistNarrowMisses(spareEgress*originEfficiency - seededBytes)
 
 	originBytes := (seededBytes + assistBytes) / originEfficiency
 	egressBytes := originBytes + m.computeControlBytes(release.Deadline) + introductionBytes
@@ -243,11 +246,11 @@ func (m *model) estimateCompletions() {
 }
 
 // assistNarrowMisses completes the cheapest members that the operator's limits and the budget
-// after the first copy cover. It returns the payload spent.
-func (m *model) assistNarrowMisses() (byteCount float64) {
+// after the first copy cover. spareBytes is the payload that all other traffic leaves of the budget. It returns the payload spent.
+func (m *model) assistNarrowMisses(spareBytes float64) (byteCount float64) {
 	pieceCount := manifest.Header{TotalSize: m.PackSize, PieceSize: m.PieceSize}.PieceCount()
 	maxShortfall := float64(grants.ComputeMaxAssist(pieceCount, false)) * float64(m.PieceSize)
-	limit := min(float64(m.AssistLimit-m.spentAssist), m.BudgetRate*originEfficiency*(m.Deadline-m.firstCopyEnd).Seconds())
+	limit := min(float64(m.AssistLimit-m.spentAssist), spareBytes, m.BudgetRate*originEfficiency*(m.Deadline-m.firstCopyEnd).Seconds())
 	if m.EgressLimit > 0 {
 		origin := superseed.Config{PieceCount: pieceCount, PieceSize: m.PieceSize, MemberCount: m.MemberCount}
 		limit = min(limit, float64(origin.ComputeSpareEgress(m.EgressLimit-m.SpentEgress-m.PackSize, m.MemberCount, m.Deadline)))

@@ -228,3 +228,12 @@ func TestAudienceWithTooManyFaultsIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAssistOfAllPacksStaysWithinTheBudget(t *testing.T) {
+	release := festival
+	release.AssistLimit = 1000 * release.PackSize
+	earlier := Forecast{EgressBytes: 1e12}
+	release.AddEarlierPack(EarlierPack{Size: 1, MemberShare: 1}, &earlier)
+	egressBytes := earlier.EgressBytes + evaluateRelease(release, *LoadHouseholds()).EgressBytes
+	assertNear(t, "share of the budget", report.Figure(float64(egressBytes)/release.BudgetRate/release.Deadline.Seconds()), 0.99, 0.01+1e-9)
+}

@@ -59,4 +59,5 @@ func (r *Release) AddEarlierPack(earlier EarlierPack, result *Forecast) {
 	r.earlierPacks = append(r.earlierPacks, earlier)
 	r.spentAssist += int64(float64(result.AssistCopies) * originEfficiency * float64(earlier.Size))
 	r.SpentEgress += int64(result.EgressBytes)
+	r.earlierEgress += int64(result.EgressBytes)
 }

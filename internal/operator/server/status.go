@@ -44,6 +44,7 @@ func (p *Process) describeServer() wire.ServerStatus {
 		Account: status.Egress.Account, SentBytes: status.Egress.SentBytes, SessionCount: status.Origin.SessionCount, LiveAlert: status.Origin.Live.Alert,
 		AssistBytes: status.Origin.AssistBytes, Time: p.config.Host.WallTime().Unix(), ProcessID: p.id, UnassignedBytes: status.Origin.UnassignedBytes,
 		OtherAssistBytes: p.assistCounts.getByteCounts(), OtherSentBytes: status.Egress.RecordedCounts, OriginAddress: status.OriginAddress,
+		GrantedSentBytes: status.Egress.OthersSentBytes,
 	}
 	// The caller takes the answer as confirmation that a restart keeps the catalog that it has offered.
 	if p.config.Directory.CheckCurrent() != nil {

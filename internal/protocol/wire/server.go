@@ -39,6 +39,8 @@ type ServerStatus struct {
 	OtherAssistBytes map[string]int64 `cbor:"13,keyasint,omitempty"`
 	// OtherSentBytes has, by account, the SentBytes that the process has recorded of other servers before a total, also of removed ones.
 	OtherSentBytes map[string]int64 `cbor:"19,keyasint,omitempty"`
+	// GrantedSentBytes is what the first origin has counted against the total for other servers, also for removed ones.
+	GrantedSentBytes int64 `cbor:"24,keyasint,omitempty"`
 	// OriginAddress is the entry in the catalog that the process's origin uses.
 	OriginAddress string `cbor:"18,keyasint,omitempty"`
 	// ProcessID is random. By it a server recognizes its own answer.
