@@ -25,3 +25,21 @@ func TestVersionAtTheDeadlineIsFoundAfterCorrections(t *testing.T) {
 		}
 	}
 }
+
+func TestNewDeadlineRestartsTheReleaseButNotTheHistoryOfItsFiles(t *testing.T) {
+	directory, firstTime := initDirectory(t), time.Now().Truncate(time.Second)
+	sourceDirectory := filepath.Dir(writeTemporaryFile(t, "film", "contents"))
+	addHours := func(count int) time.Time { return firstTime.Add(time.Duration(count) * time.Hour) }
+	for _, step := range []struct{ now, deadline, expected int }{{0, 36, 0}, {1, 36, 0}, {48, 84, 48}, {49, 84, 48}, {50, 90, 50}} {
+		source, err := directory.Publish(t.Context(), sourceDirectory, manifest.BuildOptions{Published: addHours(step.now), Deadline: addHours(step.deadline)})
+		requireNoError(t, err)
+		if header := source.Header(); header.Version != 1 || !header.Published.Equal(addHours(step.expected)) {
+			t.Errorf("step %+v: actual version %d, published after %s", step, header.Version, header.Published.Sub(firstTime))
+		}
+	}
+	histories, _, err := directory.loadFileHistories(nil, directory.Catalog())
+	requireNoError(t, err)
+	if actual := histories[0].revisions[0].published; !actual.Equal(firstTime) { // It decides which files a scheduled takedown covers.
+		t.Errorf("actual publication of the file %s, expected %s", actual, firstTime)
+	}
+}

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path"
@@ -62,6 +63,7 @@ func (d *Directory) loadFileHistories(authority *identity.Authority, current *ca
 		if record.PreviousVersion != nil {
 			followsLostVersion = *record.PreviousVersion != previous.header.Version
 		}
+		published := time.Unix(cmp.Or(record.FirstPublished, header.Published.Unix()), 0)
 		histories, duplicates := previous.continueHistories(table)
 		maxSharedSize := table.ComputeMaxSharedSize(header.PieceSize)
 		_, isCurrent := current.FindContent(header.ContentID())
@@ -72,7 +74,7 @@ func (d *Directory) loadFileHistories(authority *identity.Authority, current *ca
 				all = append(all, history)
 			}
 			if history.isCurrent = isCurrent; history.revisions == nil || history.getLastFile() != file || history.revisions[len(history.revisions)-1].publicDigest != publicDigest {
-				history.revisions = append(history.revisions, fileRevision{file, publicDigest, header.Version, header.Published, 0, followsLostVersion, duplicates[index]})
+				history.revisions = append(history.revisions, fileRevision{file, publicDigest, header.Version, published, 0, followsLostVersion, duplicates[index]})
 			}
 			history.revisions[len(history.revisions)-1].maxSharedSize = maxSharedSize
 		}

@@ -41,6 +41,8 @@ type packRecord struct {
 	PackName        string          `cbor:"5,keyasint,omitempty"`
 	// PreviousVersion is the pack's version before this one, 0 if there was none, or nil if that is unknown.
 	PreviousVersion *uint64 `cbor:"6,keyasint,omitempty"`
+	// FirstPublished is the original Header.Published in Unix seconds, which a new deadline replaces, or 0 if that still has it.
+	FirstPublished int64 `cbor:"7,keyasint,omitempty"`
 }
 
 // Publish is PublishPack for the default pack.
@@ -83,10 +85,13 @@ func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceD
 				return err
 			}
 		}
-		record := packRecord{packFormatVersion, source.Header(), []byte(source.Directory()), source.Table().Encode(), pack.Name, new(pack.Manifest.Version)}
+		record := packRecord{packFormatVersion, source.Header(), []byte(source.Directory()), source.Table().Encode(), pack.Name, new(pack.Manifest.Version), 0}
 		if record.Header.Version == pack.Manifest.Version {
 			stored, _ := d.readPackRecord(record.Header.Version) // It may be lost.
-			record.PreviousVersion = stored.PreviousVersion
+			record.PreviousVersion, record.FirstPublished = stored.PreviousVersion, stored.FirstPublished
+			if !record.Header.Published.Equal(pack.Manifest.Published) {
+				record.FirstPublished = cmp.Or(stored.FirstPublished, pack.Manifest.Published.Unix())
+			}
 		}
 		pack.Manifest = source.Header()
 		next.SetPack(pack)

@@ -142,3 +142,28 @@ func TestCancellationWithdrawsOnlyTheCompletionsThatRestOnIt(t *testing.T) {
 		f.expectVerdict(t, expected)
 	}
 }
+
+func TestLostOutcomeNeverMeetsTheTarget(t *testing.T) {
+	for deadlineContent, expected := range map[wire.ContentID]Verdict{0: VerdictUnrecorded, testContent: VerdictMissed} {
+		f := newFixture(t, 1)
+		f.advanceTo(600)
+		f.deadlineContent = deadlineContent
+		f.publishCorrection(testContent + 1)
+		f.applyStatement(f.job.Content, completeReport, wire.PackDetail{CompletionTime: 600})
+		f.expectVerdict(t, expected)
+	}
+}
+
+func TestNewDeadlineStartsAReleaseThatNobodyHasJoined(t *testing.T) {
+	f := newFixture(t, 1)
+	f.Summarize()
+	expected := f.now.Add(time.Hour)
+	for range 2 {
+		f.now = f.now.Add(time.Hour)
+		f.job.Published, f.job.Deadline = f.now, f.now.Add(36*time.Hour)
+		if actual := f.Summarize().Published; !actual.Equal(expected) {
+			t.Errorf("actual start %s, expected %s", actual, expected)
+		}
+		f.applyReport(firstSource, 1, true, completeReport)
+	}
+}

@@ -100,6 +100,7 @@ func (d *Dashboard) Run(ctx context.Context) {
 }
 
 // getJob returns the job with the time of its first version as Published, since a correction starts no new release.
+// A publication after the previous deadline does, and so does a new deadline before the first report.
 func (d *Dashboard) getJob(packName *string) Job {
 	job := d.config.GetJob(packName)
 	d.mutex.Lock()
@@ -107,13 +108,25 @@ func (d *Dashboard) getJob(packName *string) Job {
 	d.egress.completeJob(&job)
 	d.followCatalogLocked(&job, d.config.Now().Unix())
 	if release := d.releases[job.Pack.Name]; job.Version > 0 {
-		if job.Published.Unix() > release.End { // It follows the previous deadline.
-			release.Start = job.Published.Unix()
+		published := job.Published.Unix()
+		wasOnlyPrepared := job.Deadline.Unix() != release.End && !d.hasReportsLocked(job.Pack.Key)
+		if published > release.End || published < release.Start || wasOnlyPrepared {
+			release.Start = published
 		}
 		release.End = max(job.Deadline.Unix(), job.Published.Unix())
 		d.releases[job.Pack.Name], job.Published = release, time.Unix(release.Start, 0)
 	}
 	return job
+}
+
+// hasReportsLocked reports whether any member has reported on the pack with key.
+func (d *Dashboard) hasReportsLocked(key uint32) bool {
+	for _, record := range d.members {
+		if _, isListed := findPackReport(&record.Report, key); isListed {
+			return true
+		}
+	}
+	return false
 }
 
 // sampleEgress extends the egress curve, keeping its points about evenly spaced.

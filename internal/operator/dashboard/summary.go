@@ -26,13 +26,15 @@ type Point struct {
 // Verdict compares the completions at the deadline with targetShare of the members.
 type Verdict string
 
-// The verdicts. The last two follow the deadline.
+// The verdicts. The last three follow the deadline.
 const (
 	VerdictUnknown Verdict = "too early to tell"
 	VerdictOnTrack Verdict = "on track"
 	VerdictBehind  Verdict = "behind"
 	VerdictMet     Verdict = "target met"
 	VerdictMissed  Verdict = "target missed"
+	// VerdictUnrecorded means that no record shows which version was current at the deadline.
+	VerdictUnrecorded Verdict = "not recorded"
 )
 
 // LiveSummary adds up the viewers' reports.
@@ -122,15 +124,17 @@ func (d *Dashboard) summarizePack(packName *string) *Summary {
 		summary.ForecastCount = onTimeCount
 	}
 	summary.addAlerts()
-	summary.Verdict = summary.decideVerdict(len(future.rates) > 0)
+	summary.Verdict = summary.decideVerdict(len(future.rates) > 0, isCorrected)
 	return summary
 }
 
-func (s *Summary) decideVerdict(hasRates bool) Verdict {
+func (s *Summary) decideVerdict(hasRates, hasOutcome bool) Verdict {
 	reachesTarget, isOver := float64(s.ForecastCount) >= targetShare*float64(s.MemberCount), s.Now > s.Deadline.Unix()
 	switch {
 	case s.Version == 0 || s.MemberCount == 0:
 		return VerdictUnknown
+	case s.Published.After(s.Deadline) && !hasOutcome:
+		return VerdictUnrecorded
 	case isOver && reachesTarget:
 		return VerdictMet
 	case isOver:

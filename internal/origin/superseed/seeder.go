@@ -133,9 +133,9 @@ func NewSeeder(config Config, random *rand.Rand) *Seeder {
 	return s
 }
 
-// SetLimits adopts the Rate, MemberCount, Deadline, AssistLimit and PriorityMembers of config.
+// SetLimits adopts the Rate, MemberCount, Published, Deadline, AssistLimit and PriorityMembers of config.
 func (s *Seeder) SetLimits(config Config) {
-	s.config.Rate, s.config.MemberCount = config.Rate, config.MemberCount
+	s.config.Rate, s.config.MemberCount, s.config.Published = config.Rate, config.MemberCount, config.Published
 	s.config.Deadline, s.config.AssistLimit, s.config.PriorityMembers = config.Deadline, config.AssistLimit, config.PriorityMembers
 	s.fairQueue.setBudget(int64(float64(config.Rate) / s.config.computeShare())) // Members pass on the pieces of all origins.
 }

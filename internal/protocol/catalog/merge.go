@@ -126,7 +126,10 @@ func (c *Catalog) mergePacks(catalogs []*Catalog) {
 	for _, pack := range c.ListPacks() {
 		findPack := func(other *Catalog) Pack { found, _ := other.FindPack(pack.Name); return found }
 		holders := slices.DeleteFunc(slices.Clone(catalogs), func(other *Catalog) bool { return findPack(other).Manifest.Version == 0 })
-		pack.Manifest.Deadline = findPack(findLastChange(holders, formatDeadlineKey(pack))).Manifest.Deadline
+		scheduled := findPack(findLastChange(holders, formatDeadlineKey(pack))).Manifest
+		if pack.Manifest.Deadline = scheduled.Deadline; scheduled.ContentID() == pack.Manifest.ContentID() {
+			pack.Manifest.Published = scheduled.Published
+		}
 		groups := []string{pack.Group} // The files of this version were published for it.
 		for _, other := range listCandidates(holders, formatAudienceKey(pack)) {
 			groups = append(groups, findPack(other).Group)

@@ -100,7 +100,7 @@ func (s *Source) RemoveDigests() (*Source, error) {
 }
 
 // keepVersion returns s as the version of previous if that has the same files, in either
-// format of the table, and otherwise s.
+// format of the table, and otherwise s. A new deadline that has not passed counts from the publication of s.
 func (s *Source) keepVersion(previous Header) (*Source, error) {
 	converted, err := s.RemoveDigests()
 	if err != nil {
@@ -108,7 +108,10 @@ func (s *Source) keepVersion(previous Header) (*Source, error) {
 	}
 	for _, candidate := range []*Source{s, converted} {
 		if candidate.header.Root == previous.Root {
-			candidate.header.Version, candidate.header.Published = previous.Version, previous.Published
+			header := &candidate.header
+			if header.Version = previous.Version; header.Deadline.Equal(previous.Deadline) || header.Published.After(header.Deadline) {
+				header.Published = previous.Published
+			}
 			return candidate, nil
 		}
 	}

@@ -34,7 +34,7 @@ type Header struct {
 	TotalSize int64       `cbor:"4,keyasint"` // of the stream: table, padding and files
 	TableSize int64       `cbor:"5,keyasint"` // without padding
 	FileCount int         `cbor:"6,keyasint"`
-	Published time.Time   `cbor:"7,keyasint"` // whole seconds
+	Published time.Time   `cbor:"7,keyasint"` // of the version or of its latest deadline, in whole seconds
 	Deadline  time.Time   `cbor:"8,keyasint"` // whole seconds
 }
 
