@@ -85,14 +85,7 @@ func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceD
 				return err
 			}
 		}
-		record := packRecord{packFormatVersion, source.Header(), []byte(source.Directory()), source.Table().Encode(), pack.Name, new(pack.Manifest.Version), 0}
-		if record.Header.Version == pack.Manifest.Version {
-			stored, _ := d.readPackRecord(record.Header.Version) // It may be lost.
-			record.PreviousVersion, record.FirstPublished = stored.PreviousVersion, stored.FirstPublished
-			if !record.Header.Published.Equal(pack.Manifest.Published) {
-				record.FirstPublished = cmp.Or(stored.FirstPublished, pack.Manifest.Published.Unix())
-			}
-		}
+		record := d.buildPackRecord(pack, source)
 		pack.Manifest = source.Header()
 		next.SetPack(pack)
 		if err := d.replanTakedowns(authority, next, options.Published, record); err != nil {
@@ -114,6 +107,19 @@ func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceD
 		return d.storeCatalog(signed)
 	})
 	return source, err
+}
+
+// buildPackRecord returns the record of source, which replaces the current version of pack or has the same files.
+func (d *Directory) buildPackRecord(pack catalog.Pack, source *manifest.Source) packRecord {
+	record := packRecord{packFormatVersion, source.Header(), []byte(source.Directory()), source.Table().Encode(), pack.Name, new(pack.Manifest.Version), 0}
+	if record.Header.Version == pack.Manifest.Version {
+		stored, _ := d.readPackRecord(record.Header.Version) // It may be lost.
+		record.PreviousVersion, record.FirstPublished = stored.PreviousVersion, stored.FirstPublished
+		if !record.Header.Published.Equal(pack.Manifest.Published) {
+			record.FirstPublished = cmp.Or(stored.FirstPublished, pack.Manifest.Published.Unix())
+		}
+	}
+	return record
 }
 
 // OpenSource returns the verified reader for a catalog's manifest, or ErrNoPack
