@@ -33,12 +33,13 @@ func (e expectation) addAlternative(other expectation) expectation {
 }
 
 // computeExpectation applies choices to the file that one of versions has at path, with data.
-func computeExpectation(versions []fileSet, choices []choice, path string, data []byte) expectation {
+// hiddenRenames has the contents that the member may not recognize at their new path.
+func computeExpectation(versions []fileSet, hiddenRenames contentList, choices []choice, path string, data []byte) expectation {
 	current := expectPresent
 	for _, made := range choices {
 		var next expectation
 		for _, shown := range made.versions {
-			mayCover, mayMiss := made.matchFile(versions, shown, path, data)
+			mayCover, mayMiss := made.matchFile(versions, shown, path, data, hiddenRenames.contains(data))
 			if mayCover {
 				next = next.addAlternative(made.applyPreference(current, data))
 			}
@@ -73,7 +74,7 @@ func (c choice) applyPreference(previous expectation, data []byte) expectation {
 
 // matchFile reports whether c, made in the version shown, may apply to the file at path with
 // data, and whether it may not.
-func (c choice) matchFile(versions []fileSet, shown fileSet, path string, data []byte) (mayCover, mayMiss bool) {
+func (c choice) matchFile(versions []fileSet, shown fileSet, path string, data []byte, hasHiddenRename bool) (mayCover, mayMiss bool) {
 	if _, wasShown := shown[path]; wasShown && isPathStable(versions, path) {
 		return c.coversPath(path), !c.coversPath(path)
 	}
@@ -86,12 +87,13 @@ func (c choice) matchFile(versions []fileSet, shown fileSet, path string, data [
 		return true, true
 	}
 	if c.coversPath(formerPaths[0]) {
-		return true, false
+		return true, hasHiddenRename && !c.coversPath(path)
 	}
 	// An unfinished file that a correction moves into a chosen directory may take either preference.
-	entersDirectory := !isFileChoice && c.coversAnyPath(versions, data)
+	// So may an unrecognized one that gets the path of a chosen file.
+	entersChoice := (!isFileChoice || hasHiddenRename) && c.coversAnyPath(versions, data)
 	isKept := c.preference.IsSkipped() && len(c.finishedFiles.findPaths(data)) > 0
-	return entersDirectory && !isKept, true
+	return entersChoice && !isKept, true
 }
 
 func (c choice) coversPath(path string) bool {
