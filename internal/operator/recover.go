@@ -22,6 +22,9 @@ const (
 	rangeAttemptCount = 1000
 )
 
+// minSequenceGap is the least that a recovery skips if the clock gives it no new sequence number.
+const minSequenceGap = 1 << 20
+
 var (
 	// ErrOutdated reports that another node holds a catalog that the directory lacks.
 	ErrOutdated = errors.New("the operator directory is outdated")
@@ -76,7 +79,7 @@ func (d *Directory) ConfirmMove() error {
 }
 
 // Recover lets a directory that is or may be outdated sign again. It signs the catalog.Merge of
-// Catalogs, and skips the member and version numbers that an unknown catalog may have used.
+// Catalogs, and skips the member, version and sequence numbers that an unknown catalog may have used.
 //
 // An unknown catalog may also have held a release. So Recover holds each one that is overdue, and
 // every scheduled one if there are silentServers, which may have that catalog.
@@ -101,6 +104,9 @@ func (d *Directory) Recover(now time.Time, silentServers ...catalogsync.Server) 
 		}
 		merged.LaterRanges = append(merged.LaterRanges, catalog.MemberRange{First: first})
 		merged.MinPackVersion = max(merged.MinPackVersion, uint64(now.UnixMilli()))
+		if d.MinSequence > 0 && d.MinSequence <= merged.Sequence { // An unknown catalog may also have counted up from there.
+			merged.Sequence += minSequenceGap + rand.Uint64N(minSequenceGap)
+		}
 		_ = d.replanTakedowns(authority, &merged, now) // A damaged table or a limit must not block a recovery; the next change reports it.
 		for {
 			err := d.writeCatalog(authority, merged)

@@ -54,6 +54,13 @@ type operatorHistory struct {
 	// isOrderUnknown is hasRolledBack until the next restore with a recovery, whose catalogs follow all earlier ones.
 	isOrderUnknown bool
 	restoreCount   int
+	// hasWrongClocks sets the clock to a random time at each restore and before some steps. Every restore then has a recovery.
+	hasWrongClocks bool
+	// hasDivergentRecoveries means that in some conflict, the catalog with the highest sequence has lacked a recovery of another.
+	// Only the clocks could order those, so the stricter value holds.
+	hasDivergentRecoveries bool
+	// inexactCount is the number of directives at the last step in which such a conflict could make one stricter.
+	inexactCount int
 
 	mutex      sync.Mutex // for concurrent commands
 	clock      time.Time
@@ -66,11 +73,16 @@ type operatorHistory struct {
 // historyCommand changes directory, and returns what it has said. It uses random only before it is called.
 type historyCommand func(directory *Directory) ([]directive, error)
 
-func TestOperatorHistoriesLoosenNothing(t *testing.T) {
+func TestOperatorHistoriesLoosenNothing(t *testing.T) { runOperatorHistories(t, false) }
+
+func TestOperatorHistoriesLoosenNothingUnderWrongClocks(t *testing.T) { runOperatorHistories(t, true) }
+
+func runOperatorHistories(t *testing.T, hasWrongClocks bool) {
 	for seed := range uint64(historySeedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			h := startOperatorHistory(t, seed)
+			h.hasWrongClocks = hasWrongClocks
 			for range historyStepCount {
 				h.runStep()
 				h.checkServers()
@@ -108,7 +120,15 @@ func startOperatorHistory(t *testing.T, seed uint64) *operatorHistory {
 	return h
 }
 
+func (h *operatorHistory) setRandomClock() {
+	h.clock = time.Now().Add(time.Duration(h.random.Int64N(int64(96*time.Hour))) - 48*time.Hour)
+	h.t.Log("set the clock to", h.clock.UnixMilli())
+}
+
 func (h *operatorHistory) runStep() {
+	if h.hasWrongClocks && h.random.IntN(10) == 0 {
+		h.setRandomClock()
+	}
 	switch draw := h.random.IntN(100); {
 	case draw < 8:
 		h.t.Log("back up")
@@ -157,7 +177,10 @@ func (h *operatorHistory) restoreBackup() {
 		h.servers, h.delivered = catalog.NewHolder(h.servers.OperatorKey()), directiveSet{}
 	}
 	h.deliverCatalogFile()
-	if h.random.IntN(5) > 0 {
+	if h.hasWrongClocks {
+		h.setRandomClock()
+	}
+	if h.hasWrongClocks || h.random.IntN(5) > 0 {
 		h.recoverDirectory()
 		h.isOrderUnknown = false
 	} else if h.runCommand(func(directory *Directory) ([]directive, error) { return nil, directory.ConfirmMove() }) == nil {
@@ -169,6 +192,12 @@ func (h *operatorHistory) restoreBackup() {
 func (h *operatorHistory) deliverCatalog(stored *catalog.Catalog) {
 	if h.servers.Add(stored) {
 		h.t.Log("the servers get", stored.Describe())
+	}
+	if held := h.servers.List(); len(held) > 1 {
+		h.hasDivergentRecoveries = h.hasDivergentRecoveries || len(h.servers.Current().LaterRanges) > len(held[0].LaterRanges)
+		if h.hasDivergentRecoveries {
+			h.inexactCount = len(h.directives)
+		}
 	}
 	maps.Copy(h.delivered, h.carried[stored.Sequence])
 }
@@ -234,7 +263,7 @@ func (h *operatorHistory) checkServers() {
 		if !known.isKept(current) {
 			h.t.Fatalf("the servers have loosened directive %d on %s", index, subject)
 		}
-		if known.isExact != nil && !known.isUnsigned && known.restoreCount == h.restoreCount && !h.isOrderUnknown && !known.isExact(current) {
+		if known.isExact != nil && !known.isUnsigned && known.restoreCount == h.restoreCount && !h.isOrderUnknown && index >= h.inexactCount && !known.isExact(current) {
 			h.t.Fatalf("the servers have undone directive %d on %s, which followed the last restore", index, subject)
 		}
 	}

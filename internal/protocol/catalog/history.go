@@ -23,6 +23,11 @@ type History struct {
 	// Restrictions is ascending, and has each change that removed a member from a group or added a
 	// digest to a takedown. A later change of such a set does not replace it.
 	Restrictions []uint64 `cbor:"3,keyasint,omitempty"`
+	// RecoverySequences has the last known sequence that each recovered directory signed, by the First of its MemberRange.
+	RecoverySequences map[identity.MemberID]uint64 `cbor:"4,keyasint,omitempty"`
+	// MaxUnorderedRevision is the highest sequence of a merged catalog that lacked a recovery of another. A
+	// change up to it may be older than a missed one with a lower revision.
+	MaxUnorderedRevision uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 // Keys of History.Revisions, besides those of Settings.
@@ -93,6 +98,10 @@ func (c *Catalog) RecordChanges(previous *Catalog) {
 		}
 	}
 	c.History.Revisions = revisions
+	if count := len(c.LaterRanges); count > 0 {
+		c.History.RecoverySequences = maps.Collect(maps.All(c.History.RecoverySequences))
+		c.History.RecoverySequences[c.LaterRanges[count-1].First] = c.Sequence
+	}
 	if c.restricts(previous) {
 		c.History.addRestrictions(c.Sequence)
 	}
@@ -138,6 +147,19 @@ func (c *Catalog) lacksRevision(other *Catalog, key string) bool {
 	return c.getRevision(key) < other.getRevision(key)
 }
 
+// mayLackRevision is lacksRevision, and also true for a missed change that only two machines' clocks put before that of c.
+func (c *Catalog) mayLackRevision(other *Catalog, key string) bool {
+	own, others := c.getRevision(key), other.getRevision(key)
+	if own > others && own <= c.History.MaxUnorderedRevision {
+		for first, lastSequence := range other.History.RecoverySequences {
+			if c.History.RecoverySequences[first] < others && others <= lastSequence {
+				return true
+			}
+		}
+	}
+	return own < others
+}
+
 // lacksRestriction reports whether other has, or may have, one of History.Restrictions up to maxSequence that c was signed without.
 func (c *Catalog) lacksRestriction(other *Catalog, maxSequence uint64) bool {
 	own, others := c.getHistory(), other.getHistory()
@@ -154,7 +176,7 @@ func (c *Catalog) lacksRestriction(other *Catalog, maxSequence uint64) bool {
 // lacksChange reports whether c was signed without a change in the History of other, which it has not replaced either.
 func (c *Catalog) lacksChange(other *Catalog) bool {
 	for key := range other.History.Revisions {
-		if c.lacksRevision(other, key) {
+		if c.mayLackRevision(other, key) {
 			return true
 		}
 	}
@@ -166,15 +188,22 @@ func (h *History) addRestrictions(sequences ...uint64) {
 	h.Restrictions = all[max(len(all)-maxRestrictionCount, 0):]
 }
 
-// mergeHistories returns a History that lacks no change of catalogs.
+// mergeHistories returns a History that lacks no change of catalogs, which has the highest Sequence first.
 func mergeHistories(catalogs []*Catalog) History {
-	merged := History{Revisions: map[string]uint64{}}
+	merged := History{Revisions: map[string]uint64{}, RecoverySequences: map[identity.MemberID]uint64{}}
 	for _, other := range catalogs {
 		history := other.getHistory()
 		merged.Start = max(merged.Start, history.Start)
 		merged.addRestrictions(history.Restrictions...)
 		for key, revision := range history.Revisions {
 			merged.Revisions[key] = max(merged.Revisions[key], revision)
+		}
+		for first, sequence := range history.RecoverySequences {
+			merged.RecoverySequences[first] = max(merged.RecoverySequences[first], sequence)
+		}
+		merged.MaxUnorderedRevision = max(merged.MaxUnorderedRevision, history.MaxUnorderedRevision)
+		if catalogs[0].lacksRecovery(other) {
+			merged.MaxUnorderedRevision = catalogs[0].Sequence
 		}
 	}
 	return merged

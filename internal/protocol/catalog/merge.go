@@ -16,7 +16,8 @@ import (
 // It has every member, revocation, takedown and embargo, and the newest version of each pack. Release times,
 // audiences, groups and limits are those of the last signed catalog, unless a change that it lacks is stricter.
 // A missed change that is less strict is dropped: the operator may have seen or repeated the stricter value since,
-// which leaves no revision.
+// which leaves no revision. A catalog with a recovery that the last signed one lacks may be the later one, so each of
+// its stricter values holds.
 func Merge(catalogs []*Catalog) Catalog {
 	catalogs = slices.SortedFunc(slices.Values(catalogs), compareLastSignedFirst)
 	merged := *catalogs[0]
@@ -35,14 +36,19 @@ func Merge(catalogs []*Catalog) Catalog {
 func listCandidates(catalogs []*Catalog, key string) []*Catalog {
 	first := catalogs[0]
 	return slices.DeleteFunc(slices.Clone(catalogs), func(other *Catalog) bool {
-		return other != first && !first.lacksRevision(other, key) && !other.hasLaterRecovery(first)
+		return other != first && !first.mayPrecede(other, key)
 	})
 }
 
-// hasLaterRecovery reports whether c has every recovery of other, and one more. It was then probably signed
-// later even if its Sequence is lower, because that comes from the clock of a machine that has been replaced.
-func (c *Catalog) hasLaterRecovery(other *Catalog) bool {
-	return len(c.LaterRanges) > len(other.LaterRanges) && !slices.ContainsFunc(other.LaterRanges, func(numbers MemberRange) bool { return !c.hasRange(numbers) })
+// mayPrecede reports whether the operator may have set or seen the value with key in other after that in c.
+func (c *Catalog) mayPrecede(other *Catalog, key string) bool {
+	return c.mayLackRevision(other, key) || c.lacksRecovery(other)
+}
+
+// lacksRecovery reports whether other has a recovery that c lacks. other may then have been signed
+// later even if its Sequence is lower, because the two come from different clocks.
+func (c *Catalog) lacksRecovery(other *Catalog) bool {
+	return slices.ContainsFunc(other.LaterRanges, func(numbers MemberRange) bool { return !c.hasRange(numbers) })
 }
 
 func (c *Catalog) mergeMembers(catalogs []*Catalog) {
@@ -102,7 +108,7 @@ func (c *Catalog) mergeGroups(catalogs []*Catalog) {
 				hasUnknownRemoval := listing.lacksRestriction(other, other.Sequence)
 				kept = slices.DeleteFunc(kept, func(member identity.MemberID) bool {
 					// Removing a member that the group lacks changes nothing, so the last signed catalog may hide such a command.
-					mayBeRemoved := hasUnknownRemoval || index == 0 || other.hasLaterRecovery(catalogs[0])
+					mayBeRemoved := hasUnknownRemoval || index == 0 || catalogs[0].lacksRecovery(other)
 					return hasGroup && mayBeRemoved && !otherMembers.Contains(member)
 				})
 			}
@@ -178,8 +184,9 @@ func mergeReleaseTime(catalogs []*Catalog, entry Embargo) (latest int64) {
 	holders := slices.DeleteFunc(slices.Clone(catalogs), func(other *Catalog) bool { _, exists := other.findEmbargo(entry.ID); return !exists })
 	// A catalog that lacks entry may have published the same films under an embargo of its own.
 	isOfSamePack := func(other Embargo) bool { return other.Pack == entry.Pack }
-	for _, later := range catalogs[:slices.Index(catalogs, holders[0])] {
-		if slices.ContainsFunc(holders[0].listMissingEmbargoes(later), isOfSamePack) {
+	for index, other := range catalogs {
+		mayBeLater := index < slices.Index(catalogs, holders[0]) || holders[0].lacksRecovery(other)
+		if mayBeLater && !slices.Contains(holders, other) && slices.ContainsFunc(holders[0].listMissingEmbargoes(other), isOfSamePack) {
 			return 0
 		}
 	}

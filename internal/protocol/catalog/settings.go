@@ -52,7 +52,28 @@ func (s Setting) IsEqual(left, right *Catalog) bool {
 	return reflect.DeepEqual(&changed, left)
 }
 
-// FindLastChange returns the first of catalogs that has the latest change of s.
+// FindLastChange returns the first of catalogs that has the latest change of s. If s is a limit, and only
+// two machines' clocks say which that is, it returns the one with the lowest.
 func (s Setting) FindLastChange(catalogs []*Catalog) *Catalog {
-	return findLastChange(catalogs, s.Name)
+	last := findLastChange(catalogs, s.Name)
+	lowest := last
+	for _, other := range catalogs {
+		isOrderKnown := other.Sequence > last.Sequence && !other.lacksRecovery(last) && other.History.MaxUnorderedRevision == 0
+		if !isOrderKnown && last.mayPrecede(other, s.Name) && s.isLowerLimit(other, lowest) {
+			lowest = other
+		}
+	}
+	return lowest
+}
+
+func (s Setting) isLowerLimit(left, right *Catalog) bool {
+	switch s.Name {
+	case budgetKey:
+		return selectLower(left.Budget, right.Budget) != right.Budget
+	case egressLimitKey:
+		return selectLower(left.EgressLimit, right.EgressLimit) != right.EgressLimit
+	case assistLimitKey: // A limit in copies is zero until a pack is published.
+		return left.AssistLimit < right.AssistLimit && (left.AssistLimit > 0 || left.NewestVersion() > 0)
+	}
+	return false
 }

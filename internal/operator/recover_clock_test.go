@@ -1,0 +1,87 @@
+package operator
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/manifest"
+)
+
+// recoverCopy returns a recovered backup of original, on a machine whose clock is ahead by clockOffset. The servers have known.
+func recoverCopy(t *testing.T, original *Directory, clockOffset time.Duration, known ...*catalog.Catalog) *Directory {
+	t.Helper()
+	recovered, now := copyDirectory(t, original), time.Now().Add(clockOffset)
+	recovered.MinSequence = uint64(now.UnixMilli())
+	for _, held := range known {
+		recovered.Catalogs.Add(held)
+	}
+	requireNoError(t, recovered.Recover(now))
+	return recovered
+}
+
+func TestSecondRecoveryUnderAnEarlierClockKeepsAHold(t *testing.T) {
+	backup := newConflict(t, time.Hour, func(*Directory) {}).original
+	c := &conflict{t, recoverCopy(t, backup, 2*time.Hour), recoverCopy(t, backup, time.Hour)}
+	requireNoError(t, c.original.ScheduleRelease(1, distantTime.Add(time.Hour)))
+	requireNoError(t, c.recovered.ScheduleRelease(1, time.Time{}))
+	c.checkBothMerges(checkHeld)
+}
+
+func TestMergedRevisionDoesNotHideAHoldUnderAnEarlierClock(t *testing.T) {
+	backup := newConflict(t, time.Hour, func(*Directory) {}).original
+	first, second := recoverCopy(t, backup, 2*time.Hour), recoverCopy(t, backup, time.Hour)
+	requireNoError(t, first.ScheduleRelease(1, distantTime.Add(time.Hour)))
+	beforeHold := second.Catalog()
+	requireNoError(t, second.ScheduleRelease(1, time.Time{}))
+	c := &conflict{t, second, recoverCopy(t, backup, 3*time.Hour, first.Catalog(), beforeHold)}
+	c.checkBothMerges(checkHeld)
+}
+
+func TestRecoveryAsksForALowerBudgetThatWasSignedUnderAnEarlierClock(t *testing.T) {
+	backup := initDirectory(t)
+	applyBudget := func(budget string, clockOffset time.Duration) *Directory {
+		directory := editConfig(t, recoverCopy(t, backup, clockOffset), DefaultBudget, budget)
+		requireNoError(t, directory.Apply())
+		return directory
+	}
+	first, second := applyBudget("2MB/s", 2*time.Hour), applyBudget("1MB/s", time.Hour)
+	first.Catalogs.Add(second.Catalog())
+	assertErrorContains(t, first.Recover(time.Now()), "newer settings")
+}
+
+func TestRecoveryKeepsAMissedRemovalWhileTheSequenceIsAheadOfTheClock(t *testing.T) {
+	original := newConflict(t, time.Hour, func(original *Directory) { original.MinSequence += uint64((24 * time.Hour).Milliseconds()) }).original
+	c := &conflict{t, original, recoverCopy(t, original, 0)}
+	_, err := original.SetGroup("press", Reference("#1"), true)
+	requireNoError(t, err)
+	for directory, member := range map[*Directory]string{original: "#1", c.recovered: "#2"} {
+		_, err := directory.SetGroup("jury", Reference(member), false)
+		requireNoError(t, err)
+	}
+	publishFiles(t, c.recovered, PackOptions{Name: "screeners"}, sourceFiles{"screener": "E"})
+	c.checkBothMerges(func(current *catalog.Catalog) error {
+		if actual := current.Groups["jury"]; len(actual) > 0 {
+			t.Errorf("actual jury %v, expected both removals", actual)
+		}
+		return nil
+	})
+}
+
+func TestMissedEmbargoOfTheSameFilmIsHeldUnderAnEarlierClock(t *testing.T) {
+	original := initDirectory(t)
+	c, source := &conflict{t, original, recoverCopy(t, original, -time.Hour)}, filepath.Dir(writeTemporaryFile(t, "film", "A"))
+	original.MinSequence = uint64(time.Now().UnixMilli())
+	_, err := original.PublishPack(t.Context(), PackOptions{Embargoes: []string{"film"}, ReleaseTime: distantTime}, source, manifest.BuildOptions{Published: time.Now()})
+	requireNoError(t, err)
+	_, err = c.recovered.PublishPack(t.Context(), PackOptions{Embargoes: []string{"film"}}, source, manifest.BuildOptions{Published: time.Now().Add(-time.Hour)})
+	requireNoError(t, err)
+	c.checkBothMerges(func(current *catalog.Catalog) error {
+		if slices.ContainsFunc(current.Embargoes, func(entry catalog.Embargo) bool { return entry.Time != 0 }) {
+			t.Errorf("actual embargoes %+v, expected no release time", current.Embargoes)
+		}
+		return nil
+	})
+}
