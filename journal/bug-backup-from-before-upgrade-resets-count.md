@@ -4,7 +4,7 @@ A model that tested the servers and wrote none of the code found it. A state dir
 
 The conversion now derives the marker's key from the operator key and the directory's path, so a second one finds the marker and waits for a new total. Test: `TestRestoredFileOfFormat1IsRefused`.
 
-After a reboot the marker is gone. The time from the file's modification to the machine's start then counts at the budget, as for a current file. That catches a restore that keeps modification times, such as `tar` or `rsync -a`. It costs a new total if the machine was off for long before the upgrade. Test: `TestFileOfFormat1CountsTheTimeUntilTheMachineStarted`.
-
-**Still open** if the restore after a reboot also gives the file a new modification time: nothing then tells the backup from the first start after an upgrade. Refusing every such file would stop each upgraded release. Starting a new total after the upgrade closes the gap, because the catalog then names another account.
+**Still open** after a reboot or on another machine, where the marker is gone: nothing there tells the backup from the first start after an upgrade. Refusing every such file would stop each upgraded release. Starting a new total after the upgrade closes the gap, because the catalog then names another account.
 `TestKnownIssueRestoredFileOfFormat1ResetsTheCountAfterAReboot` shows it.
+
+**Failed attempt.** Charging the time since the file's modification, as for a current file, caught restores by `tar`. It was undone, because it also stopped the plain upgrade of a release that had been off for long: `TestUpgradeKeepsTheTotalOfAReleaseOfE5322c3` starts from the same bytes and timestamps as such a restore.

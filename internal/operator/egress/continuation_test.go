@@ -44,15 +44,11 @@ func TestDowntimeCountsAtTheBudgetOfThePreviousProcess(t *testing.T) {
 	})
 }
 
-func encodeFormat1(count uint64) []byte {
-	encoded := binary.BigEndian.AppendUint64([]byte(legacyFileMagic), count)
-	return binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))
-}
-
 // startFromFormat1 starts s on a file of format 1 with count.
 func (f *fixture) startFromFormat1(s *testServer, count uint64) *testServer {
+	encoded := binary.BigEndian.AppendUint64([]byte(legacyFileMagic), count)
 	f.checkError(disk.MakeDirectories(s.fileSystem, s.directory, 0o700))
-	f.checkError(disk.ReplaceFile(s.fileSystem, "/state/egress", encodeFormat1(count), 0o600))
+	f.checkError(disk.ReplaceFile(s.fileSystem, "/state/egress", binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded)), 0o600))
 	return f.startProcess(s)
 }
 

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"path/filepath"
-	"time"
 
 	"pollen/internal/protocol/catalog"
 )
@@ -24,9 +23,6 @@ func (a *Account) convertState(current *catalog.Catalog) {
 		a.state = newState(errCopied)
 	default:
 		a.state.Marker.Key = a.deriveMarkerKey()
-		if info, err := a.config.Host.FS().Lstat(filepath.Join(a.config.StateDirectory, fileName)); err == nil {
-			a.state.StoredAt = time.Unix(0, info.Modified).Unix() // Most restores keep it, and chargeDowntime starts there.
-		}
 		for _, other := range current.Origins[1:] {
 			a.setGrantedLocked(other.Address, lease{Ceiling: int64(other.Share * float64(current.EgressLimit))})
 		}

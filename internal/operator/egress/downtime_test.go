@@ -1,8 +1,6 @@
 package egress
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -65,13 +63,4 @@ func TestDowntimeCountsAtABudgetThatWasRaisedDuringIt(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestFileOfFormat1CountsTheTimeUntilTheMachineStarted(t *testing.T) {
-	f, directory := newFixture(t), t.TempDir()
-	f.signTotal(testLimit, "")
-	path := filepath.Join(directory, fileName)
-	f.checkError(os.WriteFile(path, encodeFormat1(0), 0o600))
-	f.checkError(os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
-	f.checkRefusal(f.startProcess(&testServer{fileSystem: disk.OS{}, volatileFileSystem: disktest.New(), directory: directory, bootTime: time.Now()}), "restored disk image")
 }
