@@ -8,3 +8,4 @@
 - **Cost.** One demand and its acknowledgement for each registration and connected origin.
 - **Limit.** It does not help if the members' coordinator is on a machine that stayed up, or if a new member arrives before any trading one has noticed, which can take minutes after a long outage.
 - **Test.** `TestIdleMemberRepeatsItsDemandAfterANewRegistration`
+- **Expected failure** for a coordinator that stays up: `scripts/known_issues/second_copy_after_power_loss.py`

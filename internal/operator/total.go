@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"time"
 
 	"pollen/internal/operator/config"
 	"pollen/internal/operator/egress"
@@ -14,7 +15,8 @@ import (
 )
 
 // unconfirmedAccount is the ID of no account. It is that of a total which is introduced after a recovery, because
-// the first origin's count may have been lost, together with a catalog that had a total.
+// the first origin's count may have been lost, together with a catalog that had a total. It is also that of
+// a total which is signed again while the first origin has another account.
 const unconfirmedAccount = "unconfirmed"
 
 // StartNewTotal is Apply, and makes the first origin's account with accountID count the total.
@@ -35,17 +37,23 @@ func (d *Directory) StartNewTotal(accountID string) error {
 	})
 }
 
-// assignEgressAccount names the first origin's account in next, if next introduces a total.
+// assignEgressAccount names the first origin's account and the time in next, if next introduces a total.
 // It refuses to move the origin that counts a total from the first position, which would stop every server.
 func (d *Directory) assignEgressAccount(next *catalog.Catalog) (err error) {
-	switch current := d.Catalog(); {
+	current := d.Catalog()
+	if current != nil && current.EgressLimit == 0 && next.EgressLimit > 0 {
+		next.BudgetRaiseTime = time.Now().Unix()
+	}
+	switch {
 	case next.EgressLimit == 0:
-		next.EgressAccount = ""
+		next.EgressAccount, next.FormerEgressAccount = "", cmp.Or(next.EgressAccount, next.FormerEgressAccount)
 	case current != nil && current.EgressLimit > 0 && next.EgressAccount == current.EgressAccount && catalog.FindShare(next.Origins[1:], current.Origins[0].Address) > 0:
 		return fmt.Errorf("origin %s counts the egress total, so it must stay the first [[origins]] section in %s; list the others below it", current.Origins[0].Address, ConfigFileName)
 	case next.EgressAccount != "" || d.Catalog().EgressLimit > 0:
-	case len(next.LaterRanges) > 0:
+	case len(next.LaterRanges) > 0, next.FormerEgressAccount != "" && d.FirstOriginAccount != "" && d.FirstOriginAccount != next.FormerEgressAccount:
 		next.EgressAccount = unconfirmedAccount
+	case next.FormerEgressAccount != "":
+		next.EgressAccount = next.FormerEgressAccount
 	case d.FirstOriginAccount != "":
 		next.EgressAccount = d.FirstOriginAccount
 	default:
@@ -69,7 +77,7 @@ func (d *Directory) DescribeTotal() string {
 		text += fmt.Sprintf(", which costs %s at %g per GB.", d.Config.FormatCost(limit), d.Config.CostPerGB)
 	}
 	if d.Catalog().EgressAccount == unconfirmedAccount {
-		text += fmt.Sprintf("\nThe count may have been lost before the recovery, so the servers send nothing until you set the limit to what may still be sent, "+
+		text += fmt.Sprintf("\nThe count may have been lost in a recovery or a change of the first origin, so the servers send nothing until you set the limit to what may still be sent, "+
 			`and run "pollen apply DIR --new-total %s".`, cmp.Or(d.FirstOriginAccount, "ACCOUNT"))
 	}
 	return text

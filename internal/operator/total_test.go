@@ -2,19 +2,41 @@ package operator
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
 func TestCatalogHasTheTimeOfARaiseOfTheBudgetUnderATotal(t *testing.T) {
-	directory := editConfig(t, initDirectory(t), "\nbudget", "\negress_limit = '1GB'\nbudget = '1MB/s'\n#")
-	requireNoError(t, directory.Apply())
-	if actual := directory.Catalog().BudgetRaiseTime; actual != 0 {
-		t.Errorf("actual %d before any raise under the total, expected 0", actual)
-	}
-	start := time.Now().Unix()
-	directory = editConfig(t, directory, "'1MB/s'", "'2MB/s'")
-	requireNoError(t, directory.Apply())
-	if actual := directory.Catalog().BudgetRaiseTime; actual < start || actual > time.Now().Unix() {
-		t.Errorf("actual %d, expected the time of Apply, from %d", actual, start)
+	synctest.Test(t, func(t *testing.T) {
+		directory := initDirectory(t)
+		for _, edit := range []struct {
+			before, after string
+			isRaise       bool
+		}{{"\nbudget", "\negress_limit = '1GB'\nbudget = '2MB/s'\n#", true}, {"'2MB/s'", "'1MB/s'", false}, {"'1MB/s'", "'3MB/s'", true}} {
+			time.Sleep(time.Minute)
+			directory = editConfig(t, directory, edit.before, edit.after)
+			requireNoError(t, directory.Apply())
+			if actual := directory.Catalog().BudgetRaiseTime; (actual == time.Now().Unix()) != edit.isRaise {
+				t.Errorf("%+v at %d: actual time %d", edit, time.Now().Unix(), actual)
+			}
+		}
+	})
+}
+
+func TestTotalThatIsSignedAgainNamesNoOtherAccount(t *testing.T) {
+	const former = "AAAAAAAAAA"
+	for running, expected := range map[string]string{former: former, "": former, "BBBBBBBBBB": unconfirmedAccount} {
+		directory := initDirectory(t)
+		applyEdit := func(before, after, account string) {
+			directory = editConfig(t, directory, before, after)
+			directory.FirstOriginAccount = account
+			requireNoError(t, directory.Apply())
+		}
+		applyEdit("\nbudget", "\negress_limit = '1GB'\nbudget", former)
+		applyEdit("\negress_limit = '1GB'", "", former)
+		applyEdit("\nbudget", "\negress_limit = '1GB'\nbudget", running)
+		if actual := directory.Catalog().EgressAccount; actual != expected {
+			t.Errorf("running account %q: actual %q, expected %q", running, actual, expected)
+		}
 	}
 }

@@ -121,9 +121,12 @@ func Open(ctx context.Context, config Config) *Account {
 	a := &Account{config: config, leaseDue: wait.NewSignal(), releaseCredit: newReleaseCredit()}
 	a.address.Store(&config.Address)
 	a.state, a.isNew, a.loadError = loadState(config.Host, config.StateDirectory)
-	a.isNew = a.isNew || a.state.IsUnused
 	current := config.Catalogs.Current()
 	totalID := getTotalID(current)
+	if a.isNew && totalID != "" { // Only a new total can name this account, and that starts from zero.
+		a.state.Granted = nil
+	}
+	a.isNew = a.isNew || a.state.IsUnused
 	if a.state.ID == legacyID {
 		a.convertState(current)
 	}

@@ -412,3 +412,16 @@ func (offlineNetwork) LookupNetIP(context.Context, string, string) ([]netip.Addr
 func (offlineNetwork) Listen(string) (net.Listener, net.PacketConn, error) {
 	return nil, nil, net.ErrClosed
 }
+
+func TestFirstTotalIncludesTheCountOfACopiedState(t *testing.T) {
+	f, directory := newFixture(t), t.TempDir()
+	original := f.startProcess(&testServer{fileSystem: disk.OS{}, directory: t.TempDir()})
+	f.sendDatagrams(original, 10)
+	f.checkError(errors.Join(original.Close(), os.CopyFS(directory, os.DirFS(original.directory))))
+	moved := f.startProcess(&testServer{fileSystem: disk.OS{}, directory: directory})
+	f.checkError(moved.Close())
+	f.signTotal(testLimit, moved.Status().Account)
+	if actual := f.startProcess(moved).Status(); f.sentBytes == 0 || actual.SentBytes+actual.OthersSentBytes < f.sentBytes || actual.StopCause != nil {
+		t.Errorf("actual %+v, expected to continue from %d bytes", actual, f.sentBytes)
+	}
+}

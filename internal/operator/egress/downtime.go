@@ -63,10 +63,13 @@ func (a *Account) computeBudget(current *catalog.Catalog) int64 {
 // It gives up the lease, which the server may have returned in that period.
 func (a *Account) chargePeriodLocked(end time.Time, period time.Duration, example string) {
 	current := a.config.Catalogs.Current()
-	if a.state.Held.Ceiling = 0; current.EgressLimit == 0 || period <= 0 {
+	if a.state.Held.Ceiling = 0; period <= 0 {
 		return
 	}
-	charged := chargedPeriod{End: end.Unix(), Duration: period, Budget: max(a.state.Budget, a.computeBudget(current)), RecoveryCount: len(current.LaterRanges)}
+	charged := chargedPeriod{End: end.Unix(), Duration: period, RecoveryCount: len(current.LaterRanges)}
+	if current.EgressLimit > 0 { // Otherwise a total may have been signed in the period, which counts as a raise from zero.
+		charged.Budget = max(a.state.Budget, a.computeBudget(current))
+	}
 	a.state.ChargedPeriods = append(a.state.ChargedPeriods[max(len(a.state.ChargedPeriods)+1-maxChargedPeriodCount, 0):], charged)
 	a.chargeUnknownBytesLocked(current, charged.Budget, period, example)
 }
@@ -76,14 +79,17 @@ func (a *Account) chargeMissedRaiseLocked(current *catalog.Catalog) {
 	if current.EgressLimit == 0 {
 		return
 	}
+	if a.isFirstOrigin() && a.state.ID != getTotalID(current) { // It awaits a new total, which replaces the unknown count.
+		a.state.ChargedPeriods = nil
+	}
 	a.state.ChargedPeriods = slices.DeleteFunc(a.state.ChargedPeriods, func(charged chargedPeriod) bool {
 		isRaisedLater := current.BudgetRaiseTime == 0 || current.BudgetRaiseTime >= charged.End
 		return current.Budget > charged.Budget && isRaisedLater && len(current.LaterRanges) == charged.RecoveryCount
 	})
 	for index := 0; index < len(a.state.ChargedPeriods); index++ { // A reset empties the list.
 		if charged := a.state.ChargedPeriods[index]; current.Budget > charged.Budget {
-			a.state.ChargedPeriods[index].Budget = current.Budget
-			a.chargeUnknownBytesLocked(current, current.Budget-charged.Budget, charged.Duration, "disk image from before a raise of the budget")
+			a.state.ChargedPeriods[index].Budget = a.computeBudget(current)
+			a.chargeUnknownBytesLocked(current, a.computeBudget(current)-charged.Budget, charged.Duration, "disk image from before the total or a raise of the budget")
 		}
 	}
 }

@@ -64,3 +64,21 @@ func TestDowntimeCountsAtABudgetThatWasRaisedDuringIt(t *testing.T) {
 		})
 	}
 }
+
+func TestDowntimeCountsUnderATotalThatWasSignedDuringIt(t *testing.T) {
+	for offset, expected := range map[time.Duration]int64{-time.Second: 60 * testBudget, time.Second: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			first := f.startProcess(newSimulatedServer(0))
+			f.checkError(first.Close())
+			time.Sleep(time.Minute)
+			first.volatileFileSystem = disktest.New()
+			f.startProcess(first)
+			f.signCatalog(func(next *catalog.Catalog) { next.BudgetRaiseTime = time.Now().Add(offset).Unix() })
+			f.signTotal(testLimit, first.Status().Account)
+			if f.sendDatagrams(first, 0); first.Status().SentBytes != expected {
+				t.Errorf("signed %v after the start: actual %+v, expected %d bytes", offset, first.Status(), expected)
+			}
+		})
+	}
+}

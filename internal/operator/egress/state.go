@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 
@@ -84,6 +85,17 @@ func drawID() string { return rand.Text()[:IDLength] }
 
 func newState(cause error) state { return state{ID: drawID(), ResetCause: cause.Error()} }
 
+// replaceState returns a new state. If former has never had a total, it keeps its counts for a first one, under
+// their own IDs, because the original may still be running.
+func replaceState(former state, cause error) state {
+	next := newState(fmt.Errorf("%w, made at %d bytes", cause, former.Count))
+	if former.TotalID == "" {
+		next.Granted = map[string]lease{former.ID: {Ceiling: former.Count, SentBytes: former.Count}}
+		maps.Copy(next.Granted, former.Granted)
+	}
+	return next
+}
+
 // loadState returns the state in directory, or a new one if that is missing, damaged, a copy or rolled back.
 func loadState(machine host.Host, directory string) (_ state, isNew bool, err error) {
 	path := filepath.Join(directory, fileName)
@@ -100,12 +112,12 @@ func loadState(machine host.Host, directory string) (_ state, isNew bool, err er
 	}
 	if stored.FileID != "" {
 		if isOriginal, err := disk.HasFileID(path, stored.FileID); !isOriginal {
-			return newState(fmt.Errorf("%w, made at %d bytes", errCopied, stored.Count)), true, err
+			return replaceState(stored, errCopied), true, err
 		}
 	}
 	switch found := findMarker(machine, stored.Marker.Key); {
 	case found.Sequence > stored.Marker.Sequence:
-		return newState(fmt.Errorf("%w, made at %d bytes", errRolledBack, stored.Count)), true, nil
+		return replaceState(stored, errRolledBack), true, nil
 	case found == marker{}:
 		stored.Marker = found
 	case found != stored.Marker: // The process ended between the write and the rename.

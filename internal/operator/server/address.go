@@ -94,6 +94,9 @@ func (p *Process) selectAddress(configured *catalog.Catalog, kind identity.Role,
 		p.config.Logger.Warn("another server is running at this one's index, so it takes the only other entry", "role", kind, "address", silent[0], "index", index)
 		return silent[0], nil
 	}
+	if kind == identity.RoleOrigin && p.config.Coordinator != nil && p.loadAddress(stateDirectory).Address == "" {
+		former = cmp.Or(p.inferRemovedOrigin(), former)
+	}
 	switch {
 	case slices.Contains(listed, catalogsync.Server{Role: kind, Address: former}):
 		if former != indexed {
@@ -114,6 +117,24 @@ func (p *Process) selectAddress(configured *catalog.Catalog, kind identity.Role,
 	default:
 		return indexed, nil
 	}
+}
+
+// inferRemovedOrigin returns the origin that was removed last, if other processes answer at every listed
+// origin and none at this process's coordinator. Otherwise it returns "".
+func (p *Process) inferRemovedOrigin() (removed string) {
+	current := p.config.Directory.Catalog()
+	coordinator := findListedAddress(current, identity.RoleCoordinator, p.config.Coordinator.Index)
+	if len(p.listSilentAddresses(identity.RoleOrigin)) > 0 || !slices.Contains(p.listSilentAddresses(identity.RoleCoordinator), coordinator) {
+		return ""
+	}
+	for _, change := range current.ShareChanges {
+		for _, address := range change.Lowered {
+			if catalog.FindShare(current.Origins, address) == 0 {
+				removed = address
+			}
+		}
+	}
+	return removed
 }
 
 // listSilentAddresses returns the servers of kind that have not answered. Before this process listens, they include it.

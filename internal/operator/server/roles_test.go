@@ -66,3 +66,15 @@ func TestOriginThatIsRenamedInTwoStepsKeepsServing(t *testing.T) {
 		})
 	}
 }
+
+func TestServeWithoutItsStateDoesNotTakeTheEntryOfTheRemainingOrigin(t *testing.T) {
+	f := newFixture(t, 0.5, 0.5)
+	f.applyOrigins(newOrigin(f.second, 1))
+	second, _ := f.startOrigin(f.copyDirectory(), OriginConfig{})
+	f.waitForRate(second, testBudget)
+	first, _ := f.startServe()
+	if actual := first.Status().OriginAddress; actual != f.first {
+		t.Fatalf("actual entry %s, expected %s", actual, f.first)
+	}
+	f.waitForCoordinatorOnly(first)
+}

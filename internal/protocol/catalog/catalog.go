@@ -59,8 +59,10 @@ type Catalog struct {
 	EgressLimit int64 `cbor:"12,keyasint,omitempty"`
 	// EgressAccount is the ID of the first origin's account that counts against EgressLimit.
 	EgressAccount string `cbor:"14,keyasint,omitempty"`
-	// BudgetRaiseTime, in Unix seconds, is when Budget was last raised under an EgressLimit.
+	// BudgetRaiseTime, in Unix seconds, is when EgressLimit was introduced, or Budget was last raised under it.
 	BudgetRaiseTime int64 `cbor:"17,keyasint,omitempty"`
+	// FormerEgressAccount is the EgressAccount of a total that has been removed.
+	FormerEgressAccount string `cbor:"18,keyasint,omitempty"`
 	// PriorityMembers is ascending. Deadline assist serves them first.
 	PriorityMembers []identity.MemberID `cbor:"13,keyasint,omitempty"`
 	// DonorPercent caps what a member uploads in uneven swaps beyond what it receives, in

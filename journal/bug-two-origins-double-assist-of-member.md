@@ -1,0 +1,7 @@
+# Two origins assist a member by two tenths of the pack (open)
+
+- **Found by** a model that tested the limits and wrote none of the code.
+- **Symptom.** An unnamed member that fell short repeatedly got 141 to 144 of 735 pieces. `assist_limit` held.
+- **Cause.** Each origin applies the whole tenth, and a member asks the next origin once the first is silent.
+- **Why it is open.** Origins would have to exchange a count for each member, which was not built. Two local rules were rejected by reasoning. A share of the tenth refuses shortfalls that are covered now, because an origin commits only whole ones. Assist from the preferred origin alone ends with that origin's outage.
+- **Expected failure.** `TestKnownIssueEachOriginAssistsAMemberByATenthOfThePack`
