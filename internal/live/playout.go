@@ -156,9 +156,9 @@ func (p *Playout) findReleaseTime(entry Outcome) time.Duration {
 }
 
 // DropOldest forgets up to maxCount of the oldest segments that are owed an outcome, and returns their
-// number. It keeps the newest keptCount, and stops at one of which a piece has arrived.
-func (p *Playout) DropOldest(maxCount, keptCount int) (droppedCount int) {
-	for droppedCount < maxCount && len(p.pending) > max(0, keptCount) && !p.pending[0].hasHeader {
+// number. It keeps the newest keptCount of epoch, and stops at one of which a piece has arrived.
+func (p *Playout) DropOldest(maxCount, keptCount int, epoch uint64) (droppedCount int) {
+	for droppedCount < maxCount && !p.IsIdle() && !p.pending[0].hasHeader && (len(p.pending) > keptCount || p.pending[0].Segment < epoch) {
 		if p.pending[0].Segment >= p.firstDue {
 			droppedCount++
 		}

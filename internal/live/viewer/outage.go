@@ -32,7 +32,7 @@ func (s *session) dropOutageSegmentsLocked(now time.Duration) {
 	if epochAge := s.follower.Clock.ToStreamTime(now); epochAge < openDuration { // Its segments may be short.
 		keptCount = max(keptCount, int(epochAge/stream.MinChunkSpacing()))
 	}
-	if count := s.playout.DropOldest(int(s.outage.duration/stream.ChunkDuration)-s.outage.droppedCount, keptCount+1); count > 0 {
+	if count := s.playout.DropOldest(int(s.outage.duration/stream.ChunkDuration)-s.outage.droppedCount, keptCount+1, stream.Epoch); count > 0 {
 		s.outage.droppedCount += count
 		s.viewer.counts.FirstSegment = s.playout.NextOutcome()
 	}

@@ -61,3 +61,13 @@ func TestViewerThatRestartsDuringAnOutageMissesAllOfIt(t *testing.T) {
 	v.resumeFeed(200, 210, time.Second)
 	v.checkCounts(0, 10)
 }
+
+func TestSegmentThatAKilledFeedReservedBelongsToTheOutage(t *testing.T) {
+	v := joinDuringOutage(t, 40*time.Second)
+	v.stream.Epoch, v.stream.NextSequence, v.stream.NextSegment = 200, 200, 200
+	v.answerFirstProbe(wire.LiveStatus{Stream: v.stream.Encode(), Epochs: []wire.SegmentRange{{Epoch: 100, NextSegment: 106}}})
+	v.now += time.Second
+	v.checkCounts(0, 0)
+	v.resumeFeed(200, 212, time.Second)
+	v.checkCounts(0, 3)
+}
