@@ -41,3 +41,28 @@ func TestEachPackHasItsOwnVersionsCompletionAndAudience(t *testing.T) {
 		}
 	}
 }
+
+func TestPiecesOfAGroupMayBeLostOnlyOnAFullDiskAfterLeavingIt(t *testing.T) {
+	const juryContent = testContent + 1
+	opened := trace.Event{Kind: trace.StoreOpened, Content: juryContent, Sequence: 2, Length: 2}
+	heldTime := time.Unix(int64(len(newEvidence().events[0])+3), 0)
+	for name, test := range map[string]struct {
+		exitTime, fullUntil time.Time
+		expectedViolations  int
+	}{
+		"full disk after the exit":     {heldTime, heldTime.Add(time.Second), 0},
+		"no exit":                      {time.Time{}, heldTime.Add(time.Second), 1},
+		"full disk before the exit":    {heldTime.Add(time.Second), heldTime, 1},
+		"full disk before the opening": {time.Unix(1, 0), time.Unix(2, 0), 1},
+	} {
+		e := newEvidence()
+		e.run.RequireCompletion = false
+		e.run.NamedPacks = []NamedPack{{Name: "jury", Contents: []uint64{juryContent}, Audience: []identity.MemberID{1}}}
+		e.run.Members[0].GroupExitTime, e.run.Members[0].FullDiskPeriods = test.exitTime, []Period{{End: test.fullUntil}}
+		e.appendEvents(opened, trace.Event{Kind: trace.PieceGranted, Content: juryContent}, trace.Event{Kind: trace.PieceHeld, Content: juryContent})
+		e.appendEvents(trace.Event{Kind: trace.ProcessStarted}, opened)
+		if actual := e.runAudit(t); actual.ViolationCount() != test.expectedViolations {
+			t.Errorf("%s: violations = %+v, expected %d", name, actual.Violations, test.expectedViolations)
+		}
+	}
+}

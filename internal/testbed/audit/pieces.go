@@ -114,7 +114,7 @@ func (h *history) openStore(event trace.Event) {
 		}
 		h.pieces[key] &^= pieceExpected | pieceDiscarded
 		h.getPackState(event.Content).lastComplete = time.Time{}
-		if flags&pieceDiscarded == 0 && !h.corrupted {
+		if flags&pieceDiscarded == 0 && !h.corrupted && !h.mayHaveReclaimedPack(key.content) {
 			h.addViolation(Integrity, "lost piece %d in a restart", key.piece)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 
 	"pollen/internal/operator"
 	"pollen/internal/protocol/identity"
@@ -55,6 +56,9 @@ func (s *swarm) setJuror(m *member, isJuror bool) {
 			return nil
 		}
 		m.wasJuror.Store(true)
+		if !isJuror && m.juryExitTime.IsZero() {
+			m.juryExitTime = time.Now()
+		}
 		_, err := s.operator.SetGroup(juryPack, operator.Reference(fmt.Sprint(m.number)), isJuror)
 		return err
 	})

@@ -30,6 +30,7 @@ type member struct {
 	mayBeReplaced      atomic.Bool // while two of its devices run
 
 	isJuror, wasJuror atomic.Bool // of the audience of juryPack
+	juryExitTime      time.Time   // the first; guarded by swarm.operatorMutex
 
 	// These belong to the goroutine that starts the processes.
 	locationIndex   int  // into listOutputDirectories
