@@ -5,4 +5,5 @@
 - **Cause.** A copied account was replaced by one at zero, and a first total needs no confirmation.
 - **Fix.** An account that has never had a total passes its counts to its replacement. They keep their IDs, so a copy beside a running original is not counted twice.
 - **Limit.** An old backup passes on its old count, and a damaged file none.
-- **Test.** `TestFirstTotalIncludesTheCountOfACopiedState`
+- **First attempt.** It dropped those counts if the total was signed while the server was stopped, although the prepared account needs no confirmation.
+- **Tests.** `TestFirstTotalIncludesTheCountOfACopiedState`, `TestPreparedAccountIncludesTheCountOfACopiedState`

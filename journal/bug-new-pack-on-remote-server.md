@@ -4,4 +4,4 @@
 - **Symptom.** A named pack with its `source_directory` was copied to a running server. `/readyz` failed and members waited until a restart.
 - **Cause.** `pollen.toml` was read only at the start.
 - **Fix.** It is read again whenever a pack's source is looked up, as for [a source that has moved](bug-moved-source-directory.md).
-- **Test.** The tester's run with real processes passes. `TestOriginFollowsAMovedSourceDirectory` covers the origin's part.
+- **Test.** `TestOpenDirectoryFollowsAChangedSourceDirectory`. `TestOriginFollowsAMovedSourceDirectory` covers the origin's part.

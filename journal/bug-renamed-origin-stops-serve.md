@@ -6,6 +6,6 @@ A model that tested the servers and wrote none of the code found it. After the o
 
 **Fix.** An origin that is no longer listed sends a UDP probe to each new address, and takes the one whose probe it receives. Adopting without a probe was rejected: a replaced machine would use the share of its replacement, and release keys that no hold can reach.
 
-**Cost.** Members reconnect once. A changed port, or a machine that cannot reach its own public address, still needs the restart that the log names. Other origins count the assist of a renamed one under both names, which leaves less of `assist_limit`.
+**Cost.** Members reconnect once. A changed port, or a machine that cannot reach its own public address, still needs the restart that the log names.
 
 **Tests.** `TestRenamedOriginKeepsServing`, `TestReplacedOriginDoesNotTakeTheEntryOfItsReplacement`

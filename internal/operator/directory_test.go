@@ -74,6 +74,17 @@ func TestServerRunsWithoutOperatorKey(t *testing.T) {
 	assertErrorContains(t, err, "needs the operator key")
 }
 
+func TestOpenDirectoryFollowsAChangedSourceDirectory(t *testing.T) {
+	running := initDirectory(t)
+	requireNoError(t, os.Rename(publishText(t, running, "content").Directory(), running.getPath("files")))
+	editConfig(t, running, "cost_per_gb", "source_directory = 'files'\ncost_per_gb")
+	source, err := running.OpenSource(running.Catalog().Manifest)
+	requireNoError(t, err)
+	if _, actual, err := source.ReadPiece(1, nil); string(actual) != "content" {
+		t.Errorf("actual %q, %v, expected the published content", actual, err)
+	}
+}
+
 func TestInitNeverOverwrites(t *testing.T) {
 	_, err := Init(initDirectory(t).Path, InitOptions{})
 	assertErrorContains(t, err, "is not empty")

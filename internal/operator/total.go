@@ -17,7 +17,7 @@ import (
 // unconfirmedAccount is the ID of no account. It is that of a total which is introduced after a recovery, because
 // the first origin's count may have been lost, together with a catalog that had a total. It is also that of
 // a total which is signed again while the first origin has another account.
-const unconfirmedAccount = "unconfirmed"
+const unconfirmedAccount = egress.UnconfirmedID
 
 // StartNewTotal is Apply, and makes the first origin's account with accountID count the total.
 // The operator thereby accepts that earlier accounts' bytes no longer count.

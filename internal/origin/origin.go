@@ -137,6 +137,9 @@ func New(config Config) (*Origin, error) {
 	return o, nil
 }
 
+// GetAddress returns the entry in the catalog.
+func (o *Origin) GetAddress() string { return o.config.Address }
+
 // Endpoint returns the endpoint on which the origin listens.
 func (o *Origin) Endpoint() *transport.Endpoint { return o.endpoint }
 

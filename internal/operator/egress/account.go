@@ -123,9 +123,7 @@ func Open(ctx context.Context, config Config) *Account {
 	a.state, a.isNew, a.loadError = loadState(config.Host, config.StateDirectory)
 	current := config.Catalogs.Current()
 	totalID := getTotalID(current)
-	if a.isNew && totalID != "" { // Only a new total can name this account, and that starts from zero.
-		a.state.Granted = nil
-	}
+	isReplaced := a.isNew
 	a.isNew = a.isNew || a.state.IsUnused
 	if a.state.ID == legacyID {
 		a.convertState(current)
@@ -140,6 +138,9 @@ func Open(ctx context.Context, config Config) *Account {
 				a.raiseOtherCountLocked(id, granted.SentBytes)
 			}
 		}
+	}
+	if isReplaced && totalID != "" && a.state.ID != totalID { // Only a new total can name this account, and that starts from zero.
+		a.state.Granted = nil
 	}
 	a.countOffset, a.state.IsUnused = a.state.Count, false
 	a.chargeDowntime()
@@ -232,6 +233,9 @@ func (a *Account) resetLocked(next state) {
 func (a *Account) followCatalogLocked() *catalog.Catalog {
 	current := a.config.Catalogs.Current()
 	totalID := getTotalID(current)
+	if totalID == UnconfirmedID && a.state.TotalID == "" { // The new total that follows then drops the count.
+		a.state.TotalID = totalID
+	}
 	if totalID == "" || a.isFirstOrigin() && a.state.ID != totalID {
 		return current
 	}

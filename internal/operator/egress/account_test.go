@@ -425,3 +425,29 @@ func TestFirstTotalIncludesTheCountOfACopiedState(t *testing.T) {
 		t.Errorf("actual %+v, expected to continue from %d bytes", actual, f.sentBytes)
 	}
 }
+
+func TestPreparedAccountIncludesTheCountOfACopiedState(t *testing.T) {
+	f, directory, preparedDirectory := newFixture(t), t.TempDir(), t.TempDir()
+	original := f.startProcess(&testServer{fileSystem: disk.OS{}, directory: t.TempDir()})
+	f.sendDatagrams(original, 10)
+	id, err := PrepareAccount(preparedDirectory)
+	f.checkError(errors.Join(err, original.Close(), os.CopyFS(directory, os.DirFS(original.directory))))
+	f.signTotal(testLimit, id)
+	actual := f.startProcess(&testServer{fileSystem: disk.OS{}, directory: directory, preparedDirectory: preparedDirectory}).Status()
+	if f.sentBytes == 0 || actual.SentBytes+actual.OthersSentBytes < f.sentBytes || actual.StopCause != nil {
+		t.Errorf("actual %+v, expected to continue from %d bytes", actual, f.sentBytes)
+	}
+}
+
+func TestNewTotalAfterAnUnconfirmedOneStartsFromZero(t *testing.T) {
+	f := newFixture(t)
+	first := f.startProcess(newSimulatedServer(0))
+	first.RecordOtherCount("RESTORED", testLimit)
+	for _, id := range []string{"unconfirmed", first.Status().Account} {
+		f.signTotal(testLimit, id)
+		f.sendDatagrams(first, 0)
+	}
+	if actual := first.Status(); actual.OthersSentBytes != 0 || actual.StopCause != nil {
+		t.Errorf("actual %+v, expected the whole total", actual)
+	}
+}

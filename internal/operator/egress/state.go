@@ -26,6 +26,8 @@ const (
 
 	// IDLength is the number of base32 characters in an account's ID.
 	IDLength = 10
+	// UnconfirmedID is that of no account. A total with it stops every server until the operator starts a new one.
+	UnconfirmedID = "unconfirmed"
 	// legacyID is the ID of a file of format 1, and of a total that was signed without one.
 	legacyID = "1"
 )

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"path/filepath"
 	"slices"
 	"time"
@@ -106,8 +107,8 @@ func (p *Process) selectAddress(configured *catalog.Catalog, kind identity.Role,
 		return former, nil
 	case indexed == "":
 		return "", fmt.Errorf("--index is %d, but the %vs in %s are numbered 0 to %d", index, kind, operator.ConfigFileName, len(listed)-1)
-	case kind == identity.RoleOrigin && (current.HasListedTogether(former, indexed) || former != "" && !slices.Contains(p.listSilentAddresses(kind), indexed)):
-		err := fmt.Errorf("origin %s is no longer listed, and index %d is now another origin, %s; if this machine replaces that one, copy the newest operator directory and delete %s",
+	case kind == identity.RoleOrigin && former != "" && p.mayBeAnotherOrigin(former, indexed):
+		err := fmt.Errorf("origin %s is no longer listed, and index %d may now be another origin, %s; if that is this machine, copy the newest operator directory and delete %s",
 			former, index, indexed, filepath.Join(stateDirectory, addressFileName))
 		if p.config.Coordinator == nil {
 			return "", err
@@ -117,6 +118,21 @@ func (p *Process) selectAddress(configured *catalog.Catalog, kind identity.Role,
 	default:
 		return indexed, nil
 	}
+}
+
+// mayBeAnotherOrigin reports whether a start must not take indexed for the new address of former. A process that
+// keeps running for its coordinator takes only an entry on one of its own hosts, and leaves others to the probes.
+func (p *Process) mayBeAnotherOrigin(former, indexed string) bool {
+	current := p.config.Directory.Catalog()
+	if current.HasListedTogether(former, indexed) || !slices.Contains(p.listSilentAddresses(identity.RoleOrigin), indexed) {
+		return true
+	}
+	getHost := func(address string) string {
+		name, _, _ := net.SplitHostPort(address) // The configuration was validated.
+		return name
+	}
+	return p.config.Coordinator != nil && getHost(indexed) != getHost(former) &&
+		getHost(indexed) != getHost(findListedAddress(current, identity.RoleCoordinator, p.config.Coordinator.Index))
 }
 
 // inferRemovedOrigin returns the origin that was removed last, if other processes answer at every listed

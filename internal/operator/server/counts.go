@@ -1,12 +1,15 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
+	"pollen/internal/origin"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/catalogsync"
@@ -16,12 +19,14 @@ import (
 
 const (
 	assistCountsFileName = "assist"
+	// movedKeyPrefix and an address are the key of the part of its count that a renamed origin now reports under another.
+	movedKeyPrefix = "moved "
 	// countInterval is shorter than the time between two polls.
 	countInterval = time.Second
 )
 
 // assistCounts has the highest wire.ServerStatus.AssistBytes of each origin, by address. That of
-// this origin's address is what the others report, and may be a predecessor's.
+// this origin's address may include a predecessor's.
 type assistCounts struct {
 	mutex      sync.Mutex
 	byteCounts map[string]int64 // replaced, never modified
@@ -43,6 +48,9 @@ func (p *Process) followOtherServers(ctx context.Context) (err error) {
 		if err = p.checkOwnEntry(ctx); err == nil {
 			p.recordPolledCounts()
 		}
+		if running := p.origin.Load(); running != nil {
+			p.recordOwnAssist(running)
+		}
 	}
 	return err
 }
@@ -62,21 +70,32 @@ func (p *Process) recordCounts(server catalogsync.Server, status *wire.ServerSta
 	for account, sentBytes := range status.OtherSentBytes {
 		p.account.RecordOtherCount(account, sentBytes)
 	}
+	reported := maps.Collect(maps.All(status.OtherAssistBytes)) // A coordinator has those of the origin beside it.
+	if address := cmp.Or(status.OriginAddress, server.Address); server.Role == identity.RoleOrigin {
+		reported[address] = max(reported[address], status.AssistBytes)
+	}
+	p.raiseAssistCounts(reported)
+}
+
+func (p *Process) recordOwnAssist(running *origin.Origin) {
+	p.raiseAssistCounts(map[string]int64{running.GetAddress(): running.Status().AssistBytes})
+}
+
+// moveAssistCount records that the count of running includes that of its former address.
+func (p *Process) moveAssistCount(running *origin.Origin, former string) {
+	byteCount := max(running.Status().AssistBytes, p.assistCounts.getByteCounts()[former])
+	p.raiseAssistCounts(map[string]int64{running.GetAddress(): byteCount, movedKeyPrefix + former: byteCount})
+}
+
+func (p *Process) raiseAssistCounts(reported map[string]int64) {
 	counts := &p.assistCounts
 	counts.mutex.Lock()
 	defer counts.mutex.Unlock()
-	if server.Role != identity.RoleOrigin {
-		return
-	}
 	byteCounts := maps.Collect(maps.All(counts.byteCounts)) // It may be nil.
-	raiseCount := func(address string, byteCount int64) {
-		if byteCount > byteCounts[address] {
-			byteCounts[address] = byteCount
+	for key, byteCount := range reported {
+		if byteCount > byteCounts[key] {
+			byteCounts[key] = byteCount
 		}
-	}
-	raiseCount(server.Address, status.AssistBytes)
-	for address, byteCount := range status.OtherAssistBytes {
-		raiseCount(address, byteCount)
 	}
 	if maps.Equal(byteCounts, counts.byteCounts) {
 		return
@@ -101,8 +120,12 @@ func (p *Process) computeAssistExcess(current *catalog.Catalog) (excessBytes int
 	for _, listed := range current.Origins {
 		shareSum += listed.Share
 	}
-	for address, byteCount := range p.assistCounts.getByteCounts() {
-		if address != p.roles[0].getAddress() {
+	byteCounts := p.assistCounts.getByteCounts()
+	for address, byteCount := range byteCounts {
+		if catalog.FindShare(current.Origins, address) == 0 {
+			byteCount -= byteCounts[movedKeyPrefix+address]
+		}
+		if address != p.roles[0].getAddress() && !strings.HasPrefix(address, movedKeyPrefix) {
 			excessBytes += max(byteCount-int64(float64(current.AssistLimit)*catalog.FindShare(current.Origins, address)/shareSum), 0)
 		}
 	}

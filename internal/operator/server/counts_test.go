@@ -1,6 +1,8 @@
 package server
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"pollen/internal/operator/config"
@@ -116,5 +118,40 @@ func TestFirstTotalIncludesAReplacedFirstOrigin(t *testing.T) {
 			waittest.Until(t, "the total includes the replaced origin", func() bool { return replacement.Status().Egress.RemainingBytes <= 1e7 })
 			f.checkError(replacement.Status().Egress.StopCause)
 		})
+	}
+}
+
+func TestMovedOriginLearnsTheAssistFromTheCoordinatorOfServe(t *testing.T) {
+	f := newFixture(t, 1)
+	f.directory.Config.AssistLimit = config.Volume{Bytes: 8000}
+	first, stop := f.startServe()
+	f.waitForRate(first, testBudget)
+	first.origin.Load().RaiseAssistCount(5000)
+	f.applyOrigins(newOrigin(buildAlias(f.second), 1))
+	f.waitForCoordinatorOnly(first)
+	stop()
+	path := f.copyDirectory()
+	f.checkError(os.RemoveAll(filepath.Join(path, "state")))
+	first, _ = f.startServe()
+	f.waitForCoordinatorOnly(first)
+	second, _ := f.startOrigin(path, OriginConfig{})
+	waittest.Until(t, "the origin has the rest of the limit", func() bool { return second.Status().Origin.AssistLimit == 3000 })
+}
+
+func TestAssistOfARenamedOriginIsKeptAndCountsOnce(t *testing.T) {
+	f := newFixture(t, 0.5, 0.5)
+	f.directory.Config.AssistLimit = config.Volume{Bytes: 8000}
+	first, stop := f.startOrigin(f.directory.Path, OriginConfig{})
+	f.waitForRate(first, testBudget/2)
+	first.recordCounts(catalogsync.Server{Role: identity.RoleOrigin, Address: f.second}, &wire.ServerStatus{OtherAssistBytes: map[string]int64{f.first: 2000}})
+	first.origin.Load().RaiseAssistCount(3000) // Neither its delivery log nor another origin has this sum.
+	stop()
+	f.applyOrigins(newOrigin(buildAlias(f.first), 0.5), newOrigin(f.second, 0.5))
+	for index, expected := range []int64{3000, 0} {
+		process, _ := f.startOrigin(f.directory.Path, OriginConfig{Index: index})
+		f.waitForRate(process, testBudget/2)
+		if actual := process.Status().Origin; actual.AssistBytes != expected || actual.AssistLimit != 4000 {
+			t.Errorf("origin %d: actual %d of %d bytes, expected %d of 4000", index, actual.AssistBytes, actual.AssistLimit, expected)
+		}
 	}
 }

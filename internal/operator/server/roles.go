@@ -85,6 +85,9 @@ func (p *Process) openOrigin(served *role) (running *origin.Origin, err error) {
 		IsResumed: p.isResumed, Host: p.config.Host, Logger: p.config.Logger,
 	})
 	if err == nil {
+		if former := p.loadAddress(served.stateDirectory).Address; former != "" && former != served.getAddress() {
+			p.moveAssistCount(running, former)
+		}
 		p.storeAddress(served, served.getAddress())
 	}
 	p.origin.Store(running)
@@ -94,6 +97,7 @@ func (p *Process) openOrigin(served *role) (running *origin.Origin, err error) {
 
 func (p *Process) runOrigin(ctx context.Context, running *origin.Origin) error {
 	defer p.origin.Store(nil)
+	defer p.recordOwnAssist(running)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer wait.StartTask(ctx, func(ctx context.Context) {

@@ -78,3 +78,18 @@ func TestServeWithoutItsStateDoesNotTakeTheEntryOfTheRemainingOrigin(t *testing.
 	}
 	f.waitForCoordinatorOnly(first)
 }
+
+func TestServeThatStartsFirstTakesOnlyAnEntryOnItsOwnHost(t *testing.T) {
+	f := newFixture(t, 1)
+	first, stop := f.startServe()
+	f.waitForRate(first, testBudget)
+	stop()
+	for _, test := range []struct{ listed, expected string }{{buildAlias(f.second), f.first}, {f.second, f.second}} {
+		f.applyOrigins(newOrigin(test.listed, 1))
+		first, stop = f.startServe()
+		if actual := first.Status().OriginAddress; actual != test.expected {
+			t.Errorf("%+v: actual entry %s", test, actual)
+		}
+		stop()
+	}
+}

@@ -35,7 +35,8 @@ type ServerStatus struct {
 	IsCatalogUnsaved bool `cbor:"9,keyasint,omitempty"`
 	// AssistBytes is what the process's origin has spent of the assist limit, across restarts.
 	AssistBytes int64 `cbor:"11,keyasint,omitempty"`
-	// OtherAssistBytes has, by address, the AssistBytes that the process knows of other origins, also of removed ones.
+	// OtherAssistBytes has, by address, the AssistBytes that the process has recorded of each origin, also of removed ones.
+	// Under "moved ADDRESS" it has the part that a renamed origin reports under its new address.
 	OtherAssistBytes map[string]int64 `cbor:"13,keyasint,omitempty"`
 	// OtherSentBytes has, by account, the SentBytes that the process has recorded of other servers before a total, also of removed ones.
 	OtherSentBytes map[string]int64 `cbor:"19,keyasint,omitempty"`
