@@ -19,11 +19,12 @@ type fileHistory struct {
 	isCurrent bool           // the last revision is published
 }
 
-// fileRevision has the path, size and digest that a file had from version on.
+// fileRevision has the path, size and digest that a file had from version to lastVersion.
 type fileRevision struct {
 	manifest.File
 	publicDigest manifest.Digest
 	version      uint64
+	lastVersion  uint64
 	published    time.Time
 	// maxSharedSize is manifest.Table.ComputeMaxSharedSize of the last version that has the revision.
 	maxSharedSize int64
@@ -74,9 +75,10 @@ func (d *Directory) loadFileHistories(authority *identity.Authority, current *ca
 				all = append(all, history)
 			}
 			if history.isCurrent = isCurrent; history.revisions == nil || history.getLastFile() != file || history.revisions[len(history.revisions)-1].publicDigest != publicDigest {
-				history.revisions = append(history.revisions, fileRevision{file, publicDigest, header.Version, published, 0, followsLostVersion, duplicates[index]})
+				history.revisions = append(history.revisions, fileRevision{file, publicDigest, header.Version, 0, published, 0, followsLostVersion, duplicates[index]})
 			}
-			history.revisions[len(history.revisions)-1].maxSharedSize = maxSharedSize
+			last := &history.revisions[len(history.revisions)-1]
+			last.lastVersion, last.maxSharedSize = header.Version, maxSharedSize
 		}
 		packs[record.PackName], lastVersion = packHistory{header, table, histories}, header.Version
 		return nil

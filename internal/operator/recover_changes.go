@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"pollen/internal/operator/config"
 	"pollen/internal/protocol/catalog"
@@ -12,20 +13,21 @@ import (
 )
 
 // IncompleteTakedownNotice describes a takedown with MayLackFiles.
-const IncompleteTakedownNotice = `may lack files that were published without knowledge of it, so no member counts as confirmed; repeat it with its paths, and then cancel it`
+const IncompleteTakedownNotice = `may lack files that were published without knowledge of it, so no member counts as confirmed; if that remains once each lost version is published, repeat it with its paths and any time that is still ahead, and then cancel it`
 
 // ListRecoveryChanges returns a sentence for each number, release time, cancellation, audience and group in
-// which the catalog that Recover has signed differs from one of known, and for each scheduled takedown whose paths are lost.
+// which the catalog that Recover has signed differs from one of known, and for each pending takedown whose paths are lost.
 func (d *Directory) ListRecoveryChanges(known []*catalog.Catalog) (changes []string) {
 	current := d.Catalog()
 	for _, former := range known {
 		changes = slices.Concat(changes, d.listEmbargoChanges(former), listTakedownChanges(current, former), listAudienceChanges(current, former))
 	}
+	now := time.Now().Add(d.ClockOffsets.EstimateOffset())
 	paths, _ := d.LoadTakedownPaths() // Those of a damaged table count as lost.
 	for index, takedown := range current.Takedowns {
-		if len(takedown.Digests) > 0 && takedown.Time != 0 && paths[takedown.ID] == nil {
-			changes = append(changes, fmt.Sprintf(`takedown %d, for %v, has lost its paths, so it covers no file that was published since the backup was restored; repeat "pollen takedown" with those paths`,
-				index+1, config.Instant(takedown.Time)))
+		if len(takedown.Digests) > 0 && !takedown.IsDue(now) && paths[takedown.ID] == nil {
+			changes = append(changes, fmt.Sprintf(`takedown %d, for %v, has lost its paths, so it covers no file that was published since the backup was restored; publish each lost version, %s`,
+				index+1, config.Instant(takedown.Time), describeRepetition(index+1, takedown)))
 		}
 		if takedown.MayLackFiles {
 			changes = append(changes, fmt.Sprintf("takedown %d %s", index+1, IncompleteTakedownNotice))

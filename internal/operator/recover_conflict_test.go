@@ -257,7 +257,7 @@ func TestEmbargoThatWasOverdueAtARecoveryTakesNoNewFile(t *testing.T) {
 }
 
 func TestRecoveryNamesAScheduledTakedownWithoutPaths(t *testing.T) {
-	c := newConflict(t, time.Hour, func(original *Directory) { takeDown(t, original, "day/notes", distantTime) })
+	c := newConflict(t, time.Hour, func(original *Directory) { takeDownWithoutSealedTarget(t, original, "day/notes", distantTime) })
 	c.checkBothMerges(func(*catalog.Catalog) error { return nil })
 	if actual := strings.Join(c.recovered.ListRecoveryChanges(nil), "\n"); !strings.Contains(actual, "takedown 1, for") {
 		t.Errorf("actual changes %q, expected takedown 1", actual)

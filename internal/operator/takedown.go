@@ -7,15 +7,15 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
-	"pollen/internal/operator/config"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 )
 
-// The catalog has only digests, because every member reads it. This private table has the paths.
+// The catalog has no path in the clear, because every member reads it. This private table has the paths.
 const (
 	takedownsFileName = "takedowns.csv"
 	takedownsHeader   = "takedown_v1,version,path\n"
@@ -34,6 +34,11 @@ func (d *Directory) loadTakedownTargets() (takedownTargets, error) {
 			return nil, fmt.Errorf("%s: %w", takedownsFileName, err)
 		}
 		targets[uint32(id)] = takedownTarget{paths: append(targets[uint32(id)].paths, record[2]), version: version}
+	}
+	for _, takedown := range d.Catalog().Takedowns {
+		if err == nil && targets[takedown.ID].paths == nil && takedown.SealedTarget != nil {
+			targets[takedown.ID], err = d.openSealedTarget(takedown.SealedTarget)
+		}
 	}
 	return targets, err
 }
@@ -70,7 +75,7 @@ func (d *Directory) PlanTakedownAt(paths []string, at time.Time) (TakedownPlan, 
 	targets, targetsErr := d.loadTakedownTargets()
 	histories, lostVersions, err := d.loadFileHistories(authority, current)
 	if len(lostVersions) > 0 {
-		return TakedownPlan{}, errors.Join(newLostVersionError(lostVersions[0]), err)
+		return TakedownPlan{}, errors.Join(newLostVersionError(lostVersions), err)
 	}
 	if err := errors.Join(targetsErr, err, checkTakedownPaths(histories, paths)); err != nil {
 		return TakedownPlan{}, err
@@ -82,8 +87,12 @@ func (d *Directory) PlanTakedownAt(paths []string, at time.Time) (TakedownPlan, 
 	return plan, err
 }
 
-func newLostVersionError(version uint64) error {
-	return fmt.Errorf("first publish the files of version %d again, because this directory does not know them", version)
+func newLostVersionError(versions []uint64) error {
+	var names []string
+	for _, version := range versions {
+		names = append(names, fmt.Sprint("version ", version))
+	}
+	return fmt.Errorf("first publish the files of %s again, because this directory does not know them", strings.Join(names, " and "))
 }
 
 // AddTakedown signs plan for the time at, or for now if that is zero.
@@ -95,7 +104,8 @@ func (d *Directory) AddTakedown(plan TakedownPlan, at time.Time) error {
 	return d.updateTakedowns(func(next *catalog.Catalog) error {
 		targets, targetsErr := d.loadTakedownTargets()
 		records, err := d.readPrivateTable(takedownsFileName, takedownsHeader)
-		if err := cmp.Or(targetsErr, err); err != nil {
+		authority, keyErr := d.LoadAuthority()
+		if err := cmp.Or(targetsErr, err, keyErr); err != nil {
 			return err
 		}
 		for index, other := range next.Takedowns {
@@ -110,6 +120,9 @@ func (d *Directory) AddTakedown(plan TakedownPlan, at time.Time) error {
 		}
 		for _, path := range plan.target.paths {
 			records = append(records, []string{fmt.Sprint(takedown.ID), fmt.Sprint(plan.target.version), path})
+		}
+		if takedown.Time != 0 {
+			takedown.SealedTarget = sealTarget(authority, plan.target, next.Takedowns)
 		}
 		next.Takedowns = append(next.Takedowns, takedown)
 		return d.writePrivateTable(takedownsFileName, takedownsHeader, records)
@@ -188,43 +201,6 @@ func setDigests(next *catalog.Catalog, index int, digests []manifest.Digest, isE
 		digests = []manifest.Digest{0} // It matches no file.
 	}
 	next.Takedowns[index].Digests = digests
-}
-
-// replanTakedowns makes each scheduled takedown cover what is now at its paths, and nothing that is now
-// published elsewhere. unstored has the version that is being published, which it refuses if it cannot tell.
-func (d *Directory) replanTakedowns(authority *identity.Authority, next *catalog.Catalog, now time.Time, unstored ...packRecord) error {
-	isScheduled := func(takedown catalog.Takedown) bool { return len(takedown.Digests) > 0 && !takedown.IsDue(now) }
-	if !slices.ContainsFunc(next.Takedowns, isScheduled) {
-		return checkTakedownLimits(next.Takedowns)
-	}
-	targets, err := d.loadTakedownTargets()
-	if err != nil {
-		return err
-	}
-	histories, lostVersions, _ := d.loadFileHistories(authority, next, unstored...) // The digests of a damaged version stay in the takedown.
-	addsVersion := next.NewestVersion() > d.Catalog().NewestVersion()
-	next.Takedowns = slices.Clone(next.Takedowns)
-	for index, takedown := range next.Takedowns {
-		target := targets.find(takedown, now)
-		if !isScheduled(takedown) || target.paths == nil && !addsVersion {
-			continue
-		}
-		if target.paths == nil {
-			return fmt.Errorf(`this directory has lost the paths of the scheduled takedown %d, which therefore would not cover this version; `+
-				`repeat "pollen takedown" with those paths and --at "%v", and use --cancel %[1]d`, index+1, config.Instant(takedown.Time))
-		}
-		plan, isNeeded := planTakedown(histories, target, targets.listDue(next.Takedowns, now, time.Unix(takedown.Time, 0)))
-		digests := plan.appendDigests(takedown.Digests)
-		if len(lostVersions) > 0 && len(digests) > len(takedown.Digests) { // A lost version may need the added contents.
-			if addsVersion {
-				return fmt.Errorf("this version has files of the scheduled takedown %d; %w", index+1, newLostVersionError(lostVersions[0]))
-			}
-			digests = takedown.Digests
-		}
-		setDigests(next, index, digests, func(digest manifest.Digest) bool { return isNeeded[digest] })
-		next.Takedowns[index].MayLackFiles = takedown.MayLackFiles && len(lostVersions) > 0
-	}
-	return checkTakedownLimits(next.Takedowns)
 }
 
 // LoadTakedownPaths returns the paths that the operator named, by catalog.Takedown.ID. A restored backup may lack some.

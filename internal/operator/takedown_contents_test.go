@@ -114,7 +114,7 @@ func TestCorrectionWaitsForTheLostPathsOfAScheduledTakedown(t *testing.T) {
 	original, at := initDirectory(t), time.Now().Add(time.Hour)
 	publishFiles(t, original, PackOptions{}, sourceFiles{"film": "A", "x": "B"})
 	backup := copyDirectory(t, original)
-	takeDown(t, original, "film", at)
+	takeDownWithoutSealedTarget(t, original, "film", at)
 	recoverFrom(t, backup, original)
 	files := sourceFiles{"film": "new cut", "x": "B"}
 	_, err := publishEmbargoed(t, backup, PackOptions{}, files)
@@ -172,7 +172,7 @@ func TestMergedTakedownMayLackFilesOfAVersionThatMissedIt(t *testing.T) {
 		original := initDirectory(t)
 		publishFiles(t, original, PackOptions{}, sourceFiles{"film": "A", "x": "B"})
 		backup := copyDirectory(t, original)
-		takeDown(t, original, "film", time.Now().Add(time.Hour))
+		takeDownWithoutSealedTarget(t, original, "film", time.Now().Add(time.Hour))
 		requireNoError(t, backup.Recover(time.Now()))
 		if isCorrected {
 			publishFiles(t, backup, PackOptions{}, sourceFiles{"film": "new cut", "x": "B"})

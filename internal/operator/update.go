@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"reflect"
@@ -116,7 +117,12 @@ func (d *Directory) signCatalog(authority *identity.Authority, next catalog.Cata
 		next.ConfirmShareChanges(func(string) bool { return true })
 	}
 	next.RecordChanges(d.Catalog())
-	return catalog.Sign(authority, next)
+	signed, err := catalog.Sign(authority, next)
+	if errors.Is(err, catalog.ErrTooLarge) {
+		removeSealedTargets(&next)
+		return catalog.Sign(authority, next)
+	}
+	return signed, err
 }
 
 func (d *Directory) storeCatalog(signed *catalog.Catalog) error {

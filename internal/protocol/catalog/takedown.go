@@ -23,8 +23,11 @@ type Takedown struct {
 	ID uint32 `cbor:"3,keyasint"`
 	// IsRetired marks an index that conflicting catalogs gave to different takedowns. No other field is set.
 	IsRetired bool `cbor:"4,keyasint,omitempty"`
-	// MayLackFiles marks a scheduled takedown that a conflicting catalog lacked when it published a version.
+	// MayLackFiles marks a scheduled takedown if a version was published without knowledge of it or of its paths.
 	MayLackFiles bool `cbor:"5,keyasint,omitempty"`
+	// SealedTarget has the paths of a scheduled takedown, encrypted for the operator, so that a
+	// restored backup can apply it to later files. It may be nil.
+	SealedTarget []byte `cbor:"6,keyasint,omitempty"`
 }
 
 // CountFiles omits the digest 0, which keeps a takedown without files from being a cancelled one.

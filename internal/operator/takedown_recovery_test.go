@@ -1,0 +1,123 @@
+package operator
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"pollen/internal/protocol/catalog"
+)
+
+// takeDownWithoutSealedTarget signs a takedown whose paths only the private table has, as earlier releases do.
+func takeDownWithoutSealedTarget(t *testing.T, directory *Directory, path string, at time.Time) {
+	t.Helper()
+	takeDown(t, directory, path, at)
+	requireNoError(t, directory.updateCatalog(func(next *catalog.Catalog) error {
+		removeSealedTargets(next)
+		return nil
+	}))
+}
+
+func TestMissedTakedownCoversACutThatWasPublishedBeforeItsTime(t *testing.T) {
+	for _, recoveryDelay := range []time.Duration{0, 2 * time.Hour} {
+		original := initDirectory(t)
+		publishFiles(t, original, PackOptions{}, sourceFiles{"film": "A", "x": "B"})
+		recovered := recoverCopy(t, original, 0)
+		takeDown(t, original, "film", time.Now().Add(time.Hour))
+		publishFiles(t, recovered, PackOptions{}, sourceFiles{"film": "new cut", "x": "B"})
+		recovered.Catalogs.Add(original.Catalog())
+		requireNoError(t, recovered.Recover(time.Now().Add(recoveryDelay)))
+		current := recovered.Catalog()
+		expectDeleted(t, recovered, current.PackVersion(), "film")
+		last := current.Takedowns[len(current.Takedowns)-1]
+		if isReplaced := last.ID != original.Catalog().Takedowns[0].ID; last.MayLackFiles || isReplaced != (recoveryDelay > 0) {
+			t.Errorf("after %v: actual takedowns %+v, expected a complete one, with a new ID only if it has applied", recoveryDelay, current.Takedowns)
+		}
+		if bytes.Contains(current.Signed(), []byte("film")) {
+			t.Error("the catalog has the path in the clear")
+		}
+	}
+}
+
+func TestLostCorrectionsArePublishedDespiteAScheduledTakedown(t *testing.T) {
+	for isSealed, schedule := range map[bool]func(*testing.T, *Directory, string, time.Time){true: takeDown, false: takeDownWithoutSealedTarget} {
+		original, at := initDirectory(t), time.Now().Add(time.Hour)
+		runTakedownStep(t, original, "publish one film=A x=B")
+		recovered := recoverCopy(t, original, 0)
+		for _, step := range []string{"publish two y=C", "publish three z=D"} {
+			runTakedownStep(t, original, step)
+		}
+		schedule(t, original, "one/film", at)
+		runTakedownStep(t, recovered, "publish one film=E x=B")
+		version := recovered.Catalog().NewestVersion()
+		recoverFrom(t, recovered, original)
+		for _, step := range []string{"publish two y=F", "publish three z=G"} {
+			runTakedownStep(t, recovered, step)
+		}
+		if actual := recovered.Catalog().Takedowns[0].MayLackFiles; actual == isSealed {
+			t.Errorf("actual MayLackFiles %t, expected %t", actual, !isSealed)
+		}
+		if !isSealed {
+			takeDown(t, recovered, "one/film", at)
+		}
+		expectDeleted(t, recovered, version, "film")
+	}
+}
+
+func TestReplacementOfALostVersionMarksATakedownWithoutPaths(t *testing.T) {
+	original := initDirectory(t)
+	backup := copyDirectory(t, original)
+	runTakedownStep(t, original, "publish one film=A x=B")
+	takeDownWithoutSealedTarget(t, original, "one/film", distantTime)
+	recoverFrom(t, backup, original)
+	if runTakedownStep(t, backup, "publish one film=C x=B"); !backup.Catalog().Takedowns[0].MayLackFiles {
+		t.Error("the takedown counts as complete without the new cut")
+	}
+}
+
+func TestRecoveredTakedownSparesAFileThatALostVersionMovedAway(t *testing.T) {
+	original := initDirectory(t)
+	publishFiles(t, original, PackOptions{}, sourceFiles{"day/winner": "A", "day/film": "B"})
+	backup := copyDirectory(t, original)
+	publishFiles(t, original, PackOptions{}, sourceFiles{"winner": "A", "day/film": "B"})
+	takeDown(t, original, "day", time.Now().Add(time.Hour))
+	recoverFrom(t, backup, original)
+	publishFiles(t, backup, PackOptions{}, sourceFiles{"winner": "A", "day/film": "B", "notes": "C"})
+	expectDeleted(t, backup, backup.Catalog().PackVersion(), "day/film")
+}
+
+func TestRecoveryAsksOnlyForAPendingTakedownAndGivesItsTime(t *testing.T) {
+	for _, delay := range []time.Duration{-time.Hour, time.Hour} {
+		original := initDirectory(t)
+		runTakedownStep(t, original, "publish one film=A x=B")
+		backup := copyDirectory(t, original)
+		takeDownWithoutSealedTarget(t, original, "one/film", time.Now().Add(delay))
+		recoverFrom(t, backup, original)
+		if actual := strings.Join(backup.ListRecoveryChanges(nil), "\n"); delay < 0 && actual != "" || delay > 0 && !strings.Contains(actual, "--at") {
+			t.Errorf("takedown in %v: actual changes %q, expected advice with --at, and only before its time", delay, actual)
+		}
+	}
+}
+
+func TestSealedTargetsNeverFillTheCatalog(t *testing.T) {
+	directory, files := initDirectory(t), sourceFiles{}
+	var paths []string
+	for index := range 50 {
+		path := fmt.Sprintf("%0200d", index)
+		files[path], paths = path, append(paths, path)
+	}
+	publishFiles(t, directory, PackOptions{}, files)
+	plan, err := directory.PlanTakedown(paths)
+	requireNoError(t, err)
+	requireNoError(t, directory.AddTakedown(plan, distantTime))
+	takeDown(t, directory, paths[0], distantTime)
+	if actual := directory.Catalog().Takedowns; actual[0].SealedTarget != nil || actual[1].SealedTarget == nil {
+		t.Fatalf("actual takedowns %+v, expected a sealed target only in the second", actual)
+	}
+	requireNoError(t, directory.updateCatalog(func(next *catalog.Catalog) error {
+		next.Groups = map[string]catalog.MemberSet{strings.Repeat("g", (catalog.MaxSize-len(next.Signed()))/2): nil} // History repeats the name.
+		return nil
+	}))
+}
