@@ -77,6 +77,7 @@ and contents only at "pollen release" or at --release-at. Corrections keep an em
 				options.Deadline = previous.Manifest.Deadline
 			}
 			options.SettleTime = settleTime
+			options.Now = func() time.Time { return time.Now().Add(clockOffset) }
 			options.Review = func(report *manifest.Report) error {
 				return reviewPublication(command, report, isConfirmed, outsidePaths)
 			}

@@ -18,3 +18,12 @@ func TestEstimatedDelayNeverExceedsTheActualOne(t *testing.T) {
 		}
 	}
 }
+
+// This is an expected failure. The sender is a virtual machine that was paused for 20 s, and no message has waited.
+func TestKnownIssuePauseOfEveryClockCountsAsDelay(t *testing.T) {
+	var estimator delayEstimator
+	estimator.estimateDelay(time.Unix(0, 0), 1)
+	if actual := estimator.estimateDelay(time.Unix(60, 0), 40_001).Round(time.Second); actual != 20*time.Second {
+		t.Errorf("actual delay %s, expected the pause of 20s", actual)
+	}
+}

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"os"
 	"path/filepath"
 	"strconv"
 	"testing"
@@ -41,5 +42,37 @@ func TestNewDeadlineRestartsTheReleaseButNotTheHistoryOfItsFiles(t *testing.T) {
 	requireNoError(t, err)
 	if actual := histories[0].revisions[0].published; !actual.Equal(firstTime) { // It decides which files a scheduled takedown covers.
 		t.Errorf("actual publication of the file %s, expected %s", actual, firstTime)
+	}
+}
+
+func TestNewDeadlineHidesNoEditOfTheSource(t *testing.T) {
+	directory, path, now := initDirectory(t), writeTemporaryFile(t, "film", "contents"), time.Now().Truncate(time.Second)
+	for _, published := range []time.Time{now.Add(-time.Hour), now.Add(time.Hour)} {
+		_, err := directory.Publish(t.Context(), filepath.Dir(path), manifest.BuildOptions{Published: published, Deadline: published.Add(time.Hour)})
+		requireNoError(t, err)
+	}
+	requireNoError(t, os.WriteFile(path, []byte("modified"), 0o644))
+	source, err := directory.OpenSource(directory.Catalog().Manifest)
+	requireNoError(t, err)
+	if manifest.NewMonitor(source).ScanFiles(t.Context(), 1<<20) == nil {
+		t.Error("the scan found no change, expected the edit between the two publications")
+	}
+	if actual, expected := directory.FindFirstPublished(1, source.Header().Published), now.Add(-time.Hour); !actual.Equal(expected) {
+		t.Errorf("actual first publication %s, expected %s", actual, expected)
+	}
+}
+
+func TestCorrectionWhoseBuildSpansTheDeadlineFollowsIt(t *testing.T) {
+	directory, deadline := initDirectory(t), time.Now().Add(time.Hour).Truncate(time.Second)
+	options := manifest.BuildOptions{Published: deadline.Add(-time.Minute), Deadline: deadline, Now: func() time.Time { return deadline.Add(time.Minute) }}
+	first, err := directory.Publish(t.Context(), filepath.Dir(writeTemporaryFile(t, "film", "first")), options)
+	requireNoError(t, err)
+	second, err := directory.Publish(t.Context(), filepath.Dir(writeTemporaryFile(t, "film", "second")), options)
+	requireNoError(t, err)
+	if actual, expected := directory.FindContentAtDeadline(2, deadline), first.Header().ContentID(); actual != expected {
+		t.Errorf("actual content %x, expected %x", actual, expected)
+	}
+	if actual := directory.FindFirstPublished(2, second.Header().Published); !actual.Equal(options.Published) {
+		t.Errorf("actual first publication %s, expected %s", actual, options.Published)
 	}
 }

@@ -41,7 +41,7 @@ type packRecord struct {
 	PackName        string          `cbor:"5,keyasint,omitempty"`
 	// PreviousVersion is the pack's version before this one, 0 if there was none, or nil if that is unknown.
 	PreviousVersion *uint64 `cbor:"6,keyasint,omitempty"`
-	// FirstPublished is the original Header.Published in Unix seconds, which a new deadline replaces, or 0 if that still has it.
+	// FirstPublished is when the first publication of this version began, in Unix seconds, or 0 if that is Header.Published.
 	FirstPublished int64 `cbor:"7,keyasint,omitempty"`
 }
 
@@ -86,6 +86,9 @@ func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceD
 			}
 		}
 		record := d.buildPackRecord(pack, source)
+		if record.Header.Version != pack.Manifest.Version && record.Header.Published.After(options.Published) {
+			record.FirstPublished = options.Published.Unix()
+		}
 		pack.Manifest = source.Header()
 		next.SetPack(pack)
 		if err := d.replanTakedowns(authority, next, options.Published, record); err != nil {
@@ -147,7 +150,21 @@ func (d *Directory) OpenSource(header *manifest.Header) (*manifest.Source, error
 	if slices.ContainsFunc(source.Table().Files, manifest.File.IsEmbargoed) {
 		return nil, d.newMissingKeyError()
 	}
+	source.FirstPublished = record.getFirstPublished(header.Published)
 	return source, nil
+}
+
+// FindFirstPublished returns when version was first published. published is its time in the catalog, and the result if its record is lost.
+func (d *Directory) FindFirstPublished(version uint64, published time.Time) time.Time {
+	record, err := d.readPackRecord(version)
+	if err != nil {
+		return published
+	}
+	return record.getFirstPublished(published)
+}
+
+func (r packRecord) getFirstPublished(published time.Time) time.Time {
+	return time.Unix(min(cmp.Or(r.FirstPublished, r.Header.Published.Unix()), published.Unix()), 0)
 }
 
 // openEarlierVersions returns the newest versions of pack before its current one, newest first. It skips

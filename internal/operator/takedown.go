@@ -163,7 +163,7 @@ func (d *Directory) CancelTakedown(number int) error {
 			return fmt.Errorf(`two catalogs gave the number %d to different takedowns; "pollen takedown" lists their new numbers`, number)
 		}
 		cancelled := next.Takedowns[number-1]
-		next.Takedowns[number-1] = catalog.Takedown{ID: cancelled.ID}
+		next.Takedowns[number-1] = catalog.Takedown{ID: cancelled.ID, CancellationTime: cmp.Or(cancelled.CancellationTime, time.Now().Add(d.ClockOffsets.EstimateOffset()).Unix())}
 		return d.restoreSharedContents(next, cancelled)
 	})
 }

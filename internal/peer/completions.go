@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/host"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/wire"
 )
@@ -21,6 +22,8 @@ const (
 	completionsFileName    = "completions.json"
 	completionsFileVersion = 1
 	maxCompletionsFileSize = 64 << 10
+	// minClockStep exceeds the error of two results of readBootTime.
+	minClockStep = 2 * time.Second
 )
 
 type completionsFile struct {
@@ -29,56 +32,36 @@ type completionsFile struct {
 	Times map[uint64]int64 `json:"times"`
 	// Deadlines is by the key of the pack.
 	Deadlines map[uint32]deadlineRecord `json:"deadlines,omitempty"`
-}
-
-// deadlineRecord describes the last version that was published before a pack's deadline, once the member has completed it.
-type deadlineRecord struct {
-	Content uint64 `json:"content"`
-	// LossTime and RepairTime are those of wire.PackDetail.
-	LossTime   int64 `json:"loss_time,omitempty"`
-	RepairTime int64 `json:"repair_time,omitempty"`
-	// HasRemovedFiles is set from a removal by the member until it has every file again. Fetching them is no loss.
-	HasRemovedFiles bool `json:"has_removed_files,omitempty"`
-}
-
-// applyProgress returns r after an observation of pack, whose version is r.Content.
-func (r deadlineRecord) applyProgress(now time.Time, pack packProgress) deadlineRecord {
-	isRemoval := pack.WasComplete && pack.skipsFiles()
-	r.HasRemovedFiles = isRemoval || r.HasRemovedFiles && !pack.isFinished()
-	isLost, hasFault := r.LossTime != 0 && r.RepairTime == 0, pack.getReportedStall().IsStorageFault()
-	lacksPieces := pack.State == wire.StateDownloading || pack.State == wire.StatePaused
-	switch {
-	case isLost && !hasFault && (pack.isFinished() || isRemoval):
-		r.RepairTime = now.Unix()
-	case !isLost && (hasFault || lacksPieces && !r.HasRemovedFiles) && !now.After(pack.Manifest.Deadline):
-		r.LossTime, r.RepairTime = now.Unix(), 0
-	}
-	return r
+	// ClockStepTotal is that of wire.Report.
+	ClockStepTotal int64 `json:"clock_step_total,omitempty"`
+	// bootTime is the wall time less the uptime, by the clock of the other times. Only a step changes it.
+	bootTime time.Time
 }
 
 // completionLog keeps when the member had all of each pack. Its reports state that, so that the
-// operator learns the times even if no server was reachable then. describePack is safe for concurrent use.
+// operator learns the times even if no server was reachable then. Only recordPacks is unsafe for concurrent use.
 type completionLog struct {
-	fileSystem disk.FS
-	path       string
-	logger     *slog.Logger
-	contents   atomic.Pointer[completionsFile] // never modified
-	isUnsaved  bool
+	host      host.Host
+	path      string
+	logger    *slog.Logger
+	contents  atomic.Pointer[completionsFile] // never modified
+	isUnsaved bool
 }
 
 // openCompletionLog continues without a file that it cannot read. The dashboard then has the time of a report.
-func openCompletionLog(fileSystem disk.FS, stateDirectory string, logger *slog.Logger) *completionLog {
-	log := &completionLog{fileSystem: fileSystem, path: filepath.Join(stateDirectory, completionsFileName), logger: logger}
+func openCompletionLog(machine host.Host, stateDirectory string, logger *slog.Logger) *completionLog {
+	log := &completionLog{host: machine, path: filepath.Join(stateDirectory, completionsFileName), logger: logger}
 	contents, err := log.readContents()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("continuing without the times at which packs were completed", "path", log.path, "error", err)
 	}
+	contents.bootTime, _ = log.readBootTime()
 	log.contents.Store(&contents)
 	return log
 }
 
 func (l *completionLog) readContents() (completionsFile, error) {
-	data, err := disk.ReadFile(l.fileSystem, l.path, maxCompletionsFileSize)
+	data, err := disk.ReadFile(l.host.FS(), l.path, maxCompletionsFileSize)
 	if err != nil {
 		return completionsFile{}, err
 	}
@@ -92,11 +75,58 @@ func (l *completionLog) readContents() (completionsFile, error) {
 	return file, nil
 }
 
+// readBootTime returns the wall time less the uptime. isExact is false if the process was paused between the two readings.
+func (l *completionLog) readBootTime() (_ time.Time, isExact bool) {
+	uptime := l.host.LocalTime()
+	bootTime := l.host.WallTime().Round(0).Add(-uptime)
+	return bootTime, l.host.LocalTime()-uptime < minClockStep/2
+}
+
+// getContents returns the contents with their times shifted by any step of the wall clock since they were recorded.
+func (l *completionLog) getContents() *completionsFile {
+	file := l.contents.Load()
+	bootTime, isExact := l.readBootTime()
+	if step := bootTime.Sub(file.bootTime); isExact && step.Abs() >= minClockStep {
+		return file.shiftTimes(step.Round(time.Second))
+	}
+	return file
+}
+
+func (f *completionsFile) shiftTimes(step time.Duration) *completionsFile {
+	seconds := int64(step / time.Second)
+	next := &completionsFile{completionsFileVersion, map[uint64]int64{}, map[uint32]deadlineRecord{}, f.ClockStepTotal + seconds, f.bootTime.Add(step)}
+	for content, completionTime := range f.Times {
+		next.Times[content] = completionTime + seconds
+	}
+	for key, record := range f.Deadlines {
+		for _, eventTime := range []*int64{&record.LossTime, &record.RepairTime, &record.LateLossTime, &record.LateRepairTime} {
+			if *eventTime != 0 {
+				*eventTime += seconds
+			}
+		}
+		next.Deadlines[key] = record
+	}
+	return next
+}
+
+// markRemoval sets pack.WasComplete if the member removed files after it had all that were not taken down.
+// The store sets it only if the member has had every file.
+func (f *completionsFile) markRemoval(pack *packProgress) {
+	if f.Times[pack.Manifest.ContentID()] == 0 || !pack.skipsFiles() || pack.getReportedState() != wire.StatePartial {
+		return
+	}
+	record := f.findRecord(pack.Pack)
+	pack.WasComplete = pack.WasComplete || pack.TakenDownCount > 0 && !record.isLost() || pack.SkippedFileCount-pack.TakenDownCount <= record.RemovedCount
+}
+
 // describePack returns a detail that has only the times of pack, and its former version.
 func (l *completionLog) describePack(pack catalog.Pack) wire.PackDetail {
-	file, content := l.contents.Load(), pack.Manifest.ContentID()
+	file, content := l.getContents(), pack.Manifest.ContentID()
 	record := file.findRecord(pack)
-	detail := wire.PackDetail{CompletionTime: file.Times[content], LossTime: record.LossTime, RepairTime: record.RepairTime}
+	detail := wire.PackDetail{
+		CompletionTime: file.Times[content], LossTime: record.LossTime, RepairTime: record.RepairTime,
+		LateLossTime: record.LateLossTime, LateRepairTime: record.LateRepairTime,
+	}
 	if record.Content != content {
 		detail.FormerContent, detail.FormerCompletionTime = wire.ContentID(record.Content), file.Times[record.Content]
 	}
@@ -116,15 +146,16 @@ func (f *completionsFile) findRecord(pack catalog.Pack) deadlineRecord {
 }
 
 // applyProgress returns the contents after an observation of packs, which are all of the member's.
-func (f *completionsFile) applyProgress(now time.Time, packs []packProgress) *completionsFile {
-	next := &completionsFile{completionsFileVersion, map[uint64]int64{}, map[uint32]deadlineRecord{}}
+func (f *completionsFile) applyProgress(now time.Time, packs []packProgress, takedowns []catalog.Takedown) *completionsFile {
+	next := &completionsFile{completionsFileVersion, map[uint64]int64{}, map[uint32]deadlineRecord{}, f.ClockStepTotal, f.bootTime}
 	for _, pack := range packs {
+		f.markRemoval(&pack)
 		content, record := pack.Manifest.ContentID(), f.findRecord(pack.Pack)
 		if f.Times[content] != 0 || pack.isFinished() {
 			next.Times[content] = cmp.Or(f.Times[content], now.Unix())
 			if !isPublishedAfterDeadline(pack.Pack) {
 				record.Content = content
-				record = record.applyProgress(now, pack)
+				record = record.applyProgress(now.Unix(), pack, takedowns)
 			}
 		}
 		if record.Content != 0 {
@@ -135,10 +166,10 @@ func (f *completionsFile) applyProgress(now time.Time, packs []packProgress) *co
 }
 
 // recordPacks records the completions, losses and repairs of packs, and repeats a write that has failed.
-func (l *completionLog) recordPacks(now time.Time, packs []packProgress) {
+func (l *completionLog) recordPacks(now time.Time, packs []packProgress, takedowns []catalog.Takedown) {
 	previous := l.contents.Load()
-	next := previous.applyProgress(now, packs)
-	isUnchanged := maps.Equal(previous.Times, next.Times) && maps.Equal(previous.Deadlines, next.Deadlines)
+	next := l.getContents().applyProgress(now, packs, takedowns)
+	isUnchanged := maps.Equal(previous.Times, next.Times) && maps.Equal(previous.Deadlines, next.Deadlines) && previous.ClockStepTotal == next.ClockStepTotal
 	if !isUnchanged && len(packs) > 0 { // There are none until the catalog is read.
 		l.contents.Store(next)
 		l.isUnsaved = true
@@ -148,7 +179,7 @@ func (l *completionLog) recordPacks(now time.Time, packs []packProgress) {
 	}
 	data, err := json.Marshal(l.contents.Load())
 	if err == nil {
-		err = disk.ReplaceFile(l.fileSystem, l.path, data, 0o600)
+		err = disk.ReplaceFile(l.host.FS(), l.path, data, 0o600)
 	}
 	if l.isUnsaved = err != nil; l.isUnsaved {
 		l.logger.Debug("could not save the times at which packs were completed", "error", err)

@@ -96,7 +96,6 @@ type Peer struct {
 	random      *rand.Rand // owned by engine
 	viewer      *viewer.Viewer
 	completions *completionLog
-	directoryID uint64
 	closers     []io.Closer
 	shutdown    <-chan struct{} // of the context of Run
 	openPermit  chan struct{}   // full while a pack moves or opens its store
@@ -197,10 +196,7 @@ func (p *Peer) openResources() (err error) {
 
 func (p *Peer) createServices() (err error) {
 	config := p.config
-	p.completions = openCompletionLog(config.Host.FS(), config.StateDirectory, config.Logger)
-	if p.directoryID, err = loadDirectoryID(config.Host.FS(), config.StateDirectory); err != nil {
-		config.Logger.Debug("continuing without an ID of the state directory", "error", err)
-	}
+	p.completions = openCompletionLog(config.Host, config.StateDirectory, config.Logger)
 	p.discovery = discovery.New(discovery.Config{
 		Endpoint:       p.endpoint,
 		Identity:       p.identity,

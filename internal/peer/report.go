@@ -16,7 +16,10 @@ import (
 func (p *Peer) buildCoordinatorReport() wire.Report {
 	signed, packs := p.readProgress((*download.Download).ConfirmStatus)
 	progress := packProgress{Status: download.Status{State: wire.StateStarting}}
-	details := p.listDetails(signed, packs)
+	details, completions := p.listDetails(signed, packs), p.completions.getContents()
+	for index := range packs {
+		completions.markRemoval(&packs[index])
+	}
 	if len(packs) > 0 {
 		index := max(slices.IndexFunc(packs, func(pack packProgress) bool { return pack.isCurrent }), 0)
 		progress = packs[index]
@@ -30,16 +33,13 @@ func (p *Peer) buildCoordinatorReport() wire.Report {
 		DownloadRate: int64(progress.DownloadRate), SwapRate: int64(progress.SwapRate),
 		Takedowns:     p.findAppliedTakedowns(signed),
 		Keys:          p.findReceivedKeys(signed),
-		DirectoryID:   p.directoryID,
 		OnlineHours:   p.onlineHours.Load().String(),
 		ClientVersion: string(p.config.Version[:min(len(p.config.Version), wire.MaxClientVersionBytes)]),
 	}
 	if signed != nil {
 		report.TakedownList, report.EmbargoList = signed.ComputeTakedownChecksum(report.Takedowns), signed.ComputeEmbargoChecksum(report.Keys)
 	}
-	if slices.ContainsFunc(details, func(detail wire.PackDetail) bool { return detail.CompletionTime != 0 || detail.FormerContent != 0 }) {
-		report.Time = p.config.Host.WallTime().Unix()
-	}
+	report.Time, report.ClockStepTotal = p.config.Host.WallTime().Unix(), completions.ClockStepTotal
 	if _, offsetSeconds := time.Now().Zone(); report.OnlineHours != "" {
 		report.UTCOffsetMinutes = int16(offsetSeconds / 60)
 	}

@@ -9,6 +9,7 @@ import (
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/platform/host"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
@@ -28,7 +29,7 @@ func TestTakenDownFilesAreNotReportedAsSkipped(t *testing.T) {
 }
 
 func TestReportNamesTheStorageFaultOfEachPack(t *testing.T) {
-	p := &Peer{completions: openCompletionLog(disktest.New(), "/", slog.New(slog.DiscardHandler))}
+	p := &Peer{completions: openCompletionLog(host.Host{FileSystem: disktest.New()}, "/", slog.New(slog.DiscardHandler))}
 	conflict := fmt.Errorf("finish: %w", &store.ConflictError{Path: "notes.txt"})
 	for expected, err := range map[wire.StallCause]error{wire.StallStorageUnavailable: nil, wire.StallNameConflict: conflict} {
 		details := p.listDetails(&catalog.Catalog{}, []packProgress{newPackProgress(1, download.Status{Stall: wire.StallStorageUnavailable, StorageError: err})})
@@ -46,8 +47,8 @@ func TestFirstCompletionTimeOutlastsARepairAndARestart(t *testing.T) {
 		pack     packProgress
 		expected int64
 	}{{repairing, 0}, {complete, 101}, {repairing, 101}, {complete, 101}, {correction, 104}} {
-		log := openCompletionLog(fileSystem, "/", slog.New(slog.DiscardHandler))
-		log.recordPacks(time.Unix(int64(100+index), 0), []packProgress{step.pack})
+		log := openCompletionLog(host.Host{FileSystem: fileSystem}, "/", slog.New(slog.DiscardHandler))
+		log.recordPacks(time.Unix(int64(100+index), 0), []packProgress{step.pack}, nil)
 		if actual := log.describePack(step.pack.Pack).CompletionTime; actual != step.expected {
 			t.Errorf("completion time at step %d is %d, expected %d", index, actual, step.expected)
 		}
@@ -85,13 +86,13 @@ func TestCompletionLogKeepsTheStateAtTheDeadline(t *testing.T) {
 		{8, newPack(2, 3, complete), wire.PackDetail{CompletionTime: 4}},
 		{9, newPack(2, 3, downloading), wire.PackDetail{CompletionTime: 4, LossTime: 9}},
 		{10, newPack(2, 3, complete), wire.PackDetail{CompletionTime: 4, LossTime: 9, RepairTime: 10}},
-		{101, newPack(2, 3, downloading), wire.PackDetail{CompletionTime: 4, LossTime: 9, RepairTime: 10}},
-		{102, newPack(3, 102, complete), wire.PackDetail{CompletionTime: 102, FormerContent: former, FormerCompletionTime: 4, LossTime: 9, RepairTime: 10}},
-		{103, newPack(4, 103, downloading), wire.PackDetail{FormerContent: former, FormerCompletionTime: 4, LossTime: 9, RepairTime: 10}},
+		{101, newPack(2, 3, downloading), wire.PackDetail{CompletionTime: 4, LossTime: 9, RepairTime: 10, LateLossTime: 101}},
+		{102, newPack(3, 102, complete), wire.PackDetail{CompletionTime: 102, FormerContent: former, FormerCompletionTime: 4, LossTime: 9, RepairTime: 10, LateLossTime: 101}},
+		{103, newPack(4, 103, downloading), wire.PackDetail{FormerContent: former, FormerCompletionTime: 4, LossTime: 9, RepairTime: 10, LateLossTime: 101}},
 	} {
-		log := openCompletionLog(fileSystem, "/", slog.New(slog.DiscardHandler))
-		log.recordPacks(time.Unix(step.time, 0), nil)
-		log.recordPacks(time.Unix(step.time, 0), []packProgress{step.pack})
+		log := openCompletionLog(host.Host{FileSystem: fileSystem}, "/", slog.New(slog.DiscardHandler))
+		log.recordPacks(time.Unix(step.time, 0), nil, nil)
+		log.recordPacks(time.Unix(step.time, 0), []packProgress{step.pack}, nil)
 		if actual := log.describePack(step.pack.Pack); actual != step.expected {
 			t.Errorf("at time %d: actual %+v, expected %+v", step.time, actual, step.expected)
 		}
@@ -99,7 +100,7 @@ func TestCompletionLogKeepsTheStateAtTheDeadline(t *testing.T) {
 }
 
 func TestReportNamesTheTakedownsOfEachPack(t *testing.T) {
-	p := &Peer{completions: openCompletionLog(disktest.New(), "/", slog.New(slog.DiscardHandler))}
+	p := &Peer{completions: openCompletionLog(host.Host{FileSystem: disktest.New()}, "/", slog.New(slog.DiscardHandler))}
 	signed := &catalog.Catalog{Takedowns: []catalog.Takedown{{Digests: []manifest.Digest{1}}, {Digests: []manifest.Digest{2}}, {Digests: []manifest.Digest{3}}}}
 	for digest, expected := range map[manifest.Digest]uint64{1: 0b001, 3: 0b101, 4: 0} {
 		pack := newPackProgress(1, download.Status{TakenDownCount: 2, TakenDownFiles: []manifest.File{{Digest: 1}, {Digest: digest}}})

@@ -60,7 +60,9 @@ func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) 
 			p.writeStatusFile(status, overwriteStatusFile)
 		}
 		writtenState, isRefreshDue = status.State, false
-		p.completions.recordPacks(status.Time, packs)
+		if current != nil {
+			p.completions.recordPacks(p.config.Host.WallTime(), packs, current.Takedowns)
+		}
 		select {
 		case <-p.statusChanged:
 			p.discovery.NotifyChange()

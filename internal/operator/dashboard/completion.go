@@ -19,13 +19,24 @@ type packTimes struct {
 	reportTime, completionTime, lossTime, repairTime int64
 }
 
-// convertTimes uses only differences between the member's times, since its clock may be wrong.
+// findClockStep returns the seconds by which the member's clock has stepped against this server's since its
+// last conclusive report, less the steps that the member has compensated. It is 0 if that is unknown.
+func (r *memberRecord) findClockStep(report *wire.Report, reportTime int64) int64 {
+	step := report.Time - r.Report.Time - (report.ClockStepTotal - r.Report.ClockStepTotal) - (reportTime - r.reportedMilli/1000)
+	if report.Time == 0 || r.Report.Time == 0 || isWithin(step, 0, maxRoundingError) {
+		step = 0
+	}
+	return r.pendingClockStep + step
+}
+
+// convertTimes uses only differences between the member's times, since its clock may be wrong. An event can be
+// on either side of a step of that clock, so a loss gets the earlier time, and a completion or repair the later.
 func (r *memberRecord) convertTimes(report *wire.Report, pack wire.PackReport, reportTime int64) packTimes {
-	convertTime := func(statedTime int64) int64 {
+	convertTime := func(statedTime, clockStep int64) int64 {
 		if statedTime == 0 {
 			return 0
 		}
-		return min(max(reportTime-(report.Time-statedTime), 1), reportTime)
+		return min(max(reportTime-(report.Time-statedTime)+clockStep, 1), reportTime)
 	}
 	detail, previous := report.FindDetail(pack.Pack), r.Report.FindDetail(pack.Pack)
 	if detail.LossTime == previous.LossTime {
@@ -34,7 +45,8 @@ func (r *memberRecord) convertTimes(report *wire.Report, pack wire.PackReport, r
 			detail.RepairTime = 0
 		}
 	}
-	if previous.HasTakedown && r.lossTimes[pack.Pack] != 0 && (previous.LossTime == 0 || previous.RepairTime != 0) {
+	hasSameTakedowns := previous.HasTakedown && detail.HasTakedown && (detail.Takedowns == 0 || previous.Takedowns&^detail.Takedowns == 0)
+	if hasSameTakedowns && r.lossTimes[pack.Pack] != 0 && (previous.LossTime == 0 || previous.RepairTime != 0) {
 		detail.RepairTime = 0 // The recorded loss may be a cancellation of which the member did not know.
 	}
 	if detail.FormerContent == pack.Content {
@@ -42,7 +54,8 @@ func (r *memberRecord) convertTimes(report *wire.Report, pack wire.PackReport, r
 	} else if detail.FormerContent != 0 {
 		detail.LossTime, detail.RepairTime = 0, 0
 	}
-	return packTimes{reportTime, convertTime(detail.CompletionTime), convertTime(detail.LossTime), convertTime(detail.RepairTime)}
+	step := r.findClockStep(report, reportTime)
+	return packTimes{reportTime, convertTime(detail.CompletionTime, max(step, 0)), convertTime(detail.LossTime, min(step, 0)), convertTime(detail.RepairTime, max(step, 0))}
 }
 
 // isInconclusive reports whether the member has yet to find out if it has pack.
@@ -65,12 +78,11 @@ func (r *memberRecord) updateCompletion(pack wire.PackReport, stall wire.StallCa
 		r.setCompletion(pack.Pack, packCompletion{Time: max(cmp.Or(times.completionTime, times.reportTime), previousTime), Content: pack.Content})
 		delete(r.lossTimes, pack.Pack)
 	}
+	if r.getCompletion(pack.Pack).Content != pack.Content {
+		return // The recorded loss belongs to the recorded completion.
+	}
 	if times.lossTime != 0 && (times.repairTime == 0 || times.repairTime > deadline) {
 		r.recordLoss(pack.Pack, times.lossTime)
-	}
-	if r.getCompletion(pack.Pack).Content != pack.Content {
-		delete(r.lossTimes, pack.Pack)
-		return
 	}
 	if lossTime, isLost := r.lossTimes[pack.Pack]; isLost {
 		lastLossTime := lossTime
@@ -122,5 +134,5 @@ func (r *memberRecord) recordLoss(key uint32, lossTime int64) {
 	if r.lossTimes == nil {
 		r.lossTimes = map[uint32]int64{}
 	}
-	r.lossTimes[key] = cmp.Or(r.lossTimes[key], lossTime)
+	r.lossTimes[key] = min(cmp.Or(r.lossTimes[key], lossTime), lossTime)
 }

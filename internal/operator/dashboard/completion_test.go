@@ -19,7 +19,7 @@ func (f *fixture) advanceTo(offsetSeconds int64) {
 // applyStatement reports for member 1, whose clock is a day ahead. Each time of detail is in seconds after the deadline, or 0 if absent.
 func (f *fixture) applyStatement(content wire.ContentID, report wire.Report, detail wire.PackDetail) {
 	const clockOffset = 86400
-	for _, stated := range []*int64{&detail.CompletionTime, &detail.FormerCompletionTime, &detail.LossTime, &detail.RepairTime} {
+	for _, stated := range []*int64{&detail.CompletionTime, &detail.FormerCompletionTime, &detail.LossTime, &detail.RepairTime, &detail.LateLossTime, &detail.LateRepairTime} {
 		if *stated != 0 {
 			*stated += f.job.Deadline.Unix() + clockOffset
 		}
@@ -39,11 +39,13 @@ func TestVerdictAfterAnOutageFollowsTheStatedTimes(t *testing.T) {
 		known, stated wire.PackDetail
 		expected      Verdict
 	}{
-		"unseen completion":          {-90, wire.PackDetail{}, wire.PackDetail{CompletionTime: -80}, VerdictMet},
-		"unseen late completion":     {-90, wire.PackDetail{}, wire.PackDetail{CompletionTime: 5}, VerdictMissed},
-		"completion before a report": {5, wire.PackDetail{}, wire.PackDetail{CompletionTime: -80}, VerdictMissed},
-		"unseen loss and repair":     {0, wire.PackDetail{}, wire.PackDetail{CompletionTime: -80, LossTime: -60, RepairTime: -5}, VerdictMet},
-		"unseen loss, late repair":   {0, wire.PackDetail{}, wire.PackDetail{CompletionTime: -80, LossTime: -60, RepairTime: 5}, VerdictMissed},
+		"unseen completion":                     {-90, wire.PackDetail{}, wire.PackDetail{CompletionTime: -80}, VerdictMet},
+		"unseen late completion":                {-90, wire.PackDetail{}, wire.PackDetail{CompletionTime: 5}, VerdictMissed},
+		"completion before a report":            {5, wire.PackDetail{}, wire.PackDetail{CompletionTime: -80}, VerdictMissed},
+		"unseen loss and repair":                {0, wire.PackDetail{}, wire.PackDetail{CompletionTime: -80, LossTime: -60, RepairTime: -5}, VerdictMet},
+		"unseen loss, late repair":              {0, wire.PackDetail{}, wire.PackDetail{CompletionTime: -80, LossTime: -60, RepairTime: 5}, VerdictMissed},
+		"loss that a fast clock takes for late": {0, wire.PackDetail{}, wire.PackDetail{CompletionTime: -80, LateLossTime: -60, LateRepairTime: 5}, VerdictMissed},
+		"late loss":                             {0, wire.PackDetail{}, wire.PackDetail{CompletionTime: -80, LateLossTime: 5, LateRepairTime: 9}, VerdictMet},
 		"unseen repair": {
 			-60, wire.PackDetail{CompletionTime: -80, LossTime: -60}, wire.PackDetail{CompletionTime: -80, LossTime: -60, RepairTime: -5}, VerdictMet,
 		},
@@ -109,6 +111,7 @@ func correctMembersClock(t *testing.T, changeServer func(*fixture)) *fixture {
 	report.Time, report.Details = statedTime, []wire.PackDetail{{CompletionTime: statedTime}}
 	f.applyReport(firstSource, 1, true, stampReport(report, 10, 1, 0))
 	f.advanceTo(3600)
+	f.expectVerdict(t, VerdictMet)
 	f.restartDashboard(t)
 	changeServer(f)
 	report.Time = f.now.Unix()
@@ -165,5 +168,46 @@ func TestNewDeadlineStartsAReleaseThatNobodyHasJoined(t *testing.T) {
 			t.Errorf("actual start %s, expected %s", actual, expected)
 		}
 		f.applyReport(firstSource, 1, true, completeReport)
+	}
+}
+
+func TestExtensionOfAPassedDeadlineStartsNoRelease(t *testing.T) {
+	f := newFixture(t, 2)
+	f.applyReport(firstSource, 1, true, completeReport)
+	expected := f.Summarize().Published
+	f.advanceTo(3600)
+	f.job.Published, f.job.Deadline, f.republicationDelay = f.now, f.now.Add(36*time.Hour), f.now.Sub(expected)
+	if actual := f.Summarize().Published; !actual.Equal(expected) {
+		t.Errorf("actual start %s, expected %s", actual, expected)
+	}
+}
+
+func TestDownloadOfALateCorrectionKeepsAnEarlierLoss(t *testing.T) {
+	f := newFixture(t, 1)
+	f.advanceTo(-60)
+	f.applyStatement(testContent, buildReport(500, 0), wire.PackDetail{CompletionTime: -80, LossTime: -60})
+	f.advanceTo(600)
+	f.publishCorrection(testContent + 1)
+	f.applyStatement(f.job.Content, buildReport(500, 0), wire.PackDetail{FormerContent: testContent, FormerCompletionTime: -80, LossTime: -60})
+	f.expectVerdict(t, VerdictMissed)
+}
+
+func TestVerdictAfterAnOutageFollowsTheTimeOfACancellation(t *testing.T) {
+	for _, test := range []struct {
+		cancellationTime, repairTime int64
+		hasRemovedFiles              bool
+		expectedBefore, expected     Verdict
+	}{{-60, 5, false, VerdictMissed, VerdictMissed}, {-60, 5, true, VerdictMissed, VerdictMissed}, {-60, -5, false, VerdictMissed, VerdictMet}, {5, 9, false, VerdictMet, VerdictMet}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			f, report := newFixture(t, 1), takenDownReport
+			f.job.Catalog.Takedowns, report.SkipsFiles = []catalog.Takedown{{Digests: []manifest.Digest{1}}}, test.hasRemovedFiles
+			f.advanceTo(-80)
+			f.applyStatement(testContent, report, wire.PackDetail{CompletionTime: -80, HasTakedown: true, Takedowns: 1})
+			f.advanceTo(600)
+			f.job.Catalog = &catalog.Catalog{MemberCount: 1, Takedowns: []catalog.Takedown{{CancellationTime: f.job.Deadline.Unix() + test.cancellationTime}}}
+			f.expectVerdict(t, test.expectedBefore)
+			f.applyStatement(testContent, completeReport, wire.PackDetail{CompletionTime: -80, LossTime: test.cancellationTime, RepairTime: test.repairTime})
+			f.expectVerdict(t, test.expected)
+		})
 	}
 }

@@ -38,6 +38,8 @@ type Config struct {
 	GetJob func(packName *string) Job
 	// FindDeadlineContent returns the last version of the job's pack that was published before its deadline, or 0 if that is unknown.
 	FindDeadlineContent func(job *Job) wire.ContentID
+	// FindFirstPublished returns when the job's version was first published. A new deadline moves only job.Published.
+	FindFirstPublished func(job *Job) time.Time
 	// GetUptime returns the time since the machine booted.
 	GetUptime func() time.Duration
 	// AdoptEgressCount receives the count from a file of format 1, which was the only one of the first release.
@@ -100,7 +102,7 @@ func (d *Dashboard) Run(ctx context.Context) {
 }
 
 // getJob returns the job with the time of its first version as Published, since a correction starts no new release.
-// A publication after the previous deadline does, and so does a new deadline before the first report.
+// A new version after the previous deadline does, and so does a new deadline before the first report.
 func (d *Dashboard) getJob(packName *string) Job {
 	job := d.config.GetJob(packName)
 	d.mutex.Lock()
@@ -110,7 +112,8 @@ func (d *Dashboard) getJob(packName *string) Job {
 	if release := d.releases[job.Pack.Name]; job.Version > 0 {
 		published := job.Published.Unix()
 		wasOnlyPrepared := job.Deadline.Unix() != release.End && !d.hasReportsLocked(job.Pack.Key)
-		if published > release.End || published < release.Start || wasOnlyPrepared {
+		isNewRelease := published > release.End && d.config.FindFirstPublished(&job).Unix() > release.End
+		if isNewRelease || published < release.Start || wasOnlyPrepared {
 			release.Start = published
 		}
 		release.End = max(job.Deadline.Unix(), job.Published.Unix())

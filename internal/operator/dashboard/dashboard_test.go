@@ -33,8 +33,10 @@ type fixture struct {
 	// uptime advances only in advanceTo, so an assignment to now is a step of the clock.
 	uptime          time.Duration
 	deadlineContent wire.ContentID
-	names           map[string]string
-	roster          operator.Roster
+	// republicationDelay is the time from the first publication of the version to job.Published.
+	republicationDelay time.Duration
+	names              map[string]string
+	roster             operator.Roster
 }
 
 func newFixture(t testing.TB, memberCount int) *fixture {
@@ -59,6 +61,7 @@ func (f *fixture) openDashboard(t testing.TB, statePath string) {
 		LoadPeople:          func() (People, error) { return NewPeople(f.roster, f.names), nil },
 		Now:                 func() time.Time { return f.now },
 		GetUptime:           func() time.Duration { return f.uptime },
+		FindFirstPublished:  func(job *Job) time.Time { return job.Published.Add(-f.republicationDelay) },
 		FindDeadlineContent: func(*Job) wire.ContentID { return f.deadlineContent },
 		Logger:              slog.New(slog.DiscardHandler),
 	})

@@ -26,14 +26,15 @@ const stateFileName = "dashboard"
 func Open(directory *operator.Directory, process *server.Process, logger *slog.Logger) *Dashboard {
 	prices := &priceCache{directory: directory, config: directory.Config}
 	return New(Config{
-		StatePath:        filepath.Join(process.CoordinatorStateDirectory(), stateFileName),
-		FormerStatePath:  filepath.Join(directory.StateDirectory(identity.RoleCoordinator), stateFileName),
-		GetJob:           func(packName *string) Job { return describeJob(directory, prices, process.Status(), packName) },
-		AdoptEgressCount: process.AdoptEgressCount,
-		LoadPeople:       (&peopleCache{directory: directory}).loadPeople,
-		Now:              time.Now,
-		Logger:           logger,
-		GetUptime:        host.Host{}.LocalTime,
+		StatePath:          filepath.Join(process.CoordinatorStateDirectory(), stateFileName),
+		FormerStatePath:    filepath.Join(directory.StateDirectory(identity.RoleCoordinator), stateFileName),
+		GetJob:             func(packName *string) Job { return describeJob(directory, prices, process.Status(), packName) },
+		AdoptEgressCount:   process.AdoptEgressCount,
+		LoadPeople:         (&peopleCache{directory: directory}).loadPeople,
+		Now:                time.Now,
+		Logger:             logger,
+		FindFirstPublished: func(job *Job) time.Time { return directory.FindFirstPublished(job.Version, job.Published) },
+		GetUptime:          host.Host{}.LocalTime,
 		FindDeadlineContent: func(job *Job) wire.ContentID {
 			return wire.ContentID(directory.FindContentAtDeadline(job.Version, job.Deadline))
 		},

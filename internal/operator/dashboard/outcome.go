@@ -73,6 +73,21 @@ func (o deadlineOutcomes) recordMember(member identity.MemberID, before, after *
 	}
 }
 
+// selectLosses replaces each loss in next with its late loss, if that precedes the deadline by this server's clock.
+// record has the report before next.
+func (o deadlineOutcomes) selectLosses(record *memberRecord, next *wire.Report, reportTime int64) {
+	next.Details = slices.Clone(next.Details)
+	offset := reportTime - next.Time + min(record.findClockStep(next, reportTime), 0)
+	for index := range next.Details {
+		detail := &next.Details[index]
+		previous := record.Report.FindDetail(detail.Pack)
+		wasLate := previous.LateLossTime == detail.LateLossTime && previous.LossTime != previous.LateLossTime
+		if detail.LateLossTime != 0 && !wasLate && detail.LateLossTime+offset <= o[detail.Pack].Deadline {
+			detail.LossTime, detail.RepairTime = detail.LateLossTime, detail.LateRepairTime
+		}
+	}
+}
+
 // recordFormerVersions applies what next is the first to say about replaced versions. record has the report before next.
 func (o deadlineOutcomes) recordFormerVersions(member identity.MemberID, record *memberRecord, next *wire.Report, reportTime int64) {
 	for _, detail := range next.Details {
@@ -118,9 +133,11 @@ func (r *memberRecord) withdrawCancelledTakedowns(current *catalog.Catalog, now 
 		return
 	}
 	withdraw := func(pack wire.PackReport) wire.PackReport {
-		if r.lacksOnlyTakedowns(pack) && cmp.Or(r.Report.FindDetail(pack.Pack).Takedowns, r.Report.Takedowns)&cancelledMask != 0 {
+		detail := r.Report.FindDetail(pack.Pack)
+		mask := cmp.Or(detail.Takedowns, r.Report.Takedowns) & cancelledMask
+		if mask != 0 && (r.lacksOnlyTakedowns(pack) || pack.WasComplete && detail.HasTakedown) {
 			pack.WasComplete, pack.State = false, wire.StateDownloading
-			r.recordLoss(pack.Pack, now)
+			r.recordLoss(pack.Pack, min(cmp.Or(catalog.FindCancellationTime(current.Takedowns, mask), now), now))
 		}
 		return pack
 	}

@@ -65,7 +65,9 @@ func (r *memberRecord) lacksOnlyTakedowns(pack wire.PackReport) bool {
 func (r *memberRecord) mergePacks(next *wire.Report, isOnline bool, reportTime, clockStepTime int64, outcomes deadlineOutcomes) {
 	if next.Content == 0 && next.Pack == 0 && next.OtherPacks == nil { // It has yet to read the catalog.
 		next.Pack, next.OtherPacks, next.Details = r.Report.Pack, r.Report.OtherPacks, r.Report.Details
-		next.Time = r.Report.Time + reportTime - r.reportedMilli/1000
+		if next.Time, next.ClockStepTotal = r.Report.Time, r.Report.ClockStepTotal; next.Time != 0 {
+			next.Time += reportTime - r.reportedMilli/1000
+		}
 	}
 	next.Details = slices.Clone(next.Details)
 	merge := func(pack wire.PackReport) wire.PackReport {
@@ -100,6 +102,7 @@ func (r *memberRecord) keepDetail(next *wire.Report, key uint32) {
 	detail, previous := next.FindDetail(key), r.Report.FindDetail(key)
 	detail.HasTakedown, detail.Takedowns = previous.HasTakedown, previous.Takedowns
 	detail.LossTime, detail.RepairTime = previous.LossTime, previous.RepairTime
+	detail.LateLossTime, detail.LateRepairTime = previous.LateLossTime, previous.LateRepairTime
 	if detail != next.FindDetail(key) {
 		detail.Pack = key
 		next.Details = append(slices.DeleteFunc(next.Details, func(other wire.PackDetail) bool { return other.Pack == key }), detail)

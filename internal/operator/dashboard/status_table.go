@@ -29,6 +29,8 @@ type memberRecord struct {
 	reportedMilli int64
 	// conclusiveTime is that of the last report in which every pack was conclusive.
 	conclusiveTime int64
+	// pendingClockStep is the result of findClockStep for the reports since then.
+	pendingClockStep int64
 
 	// queuedBytes is what the member fetches before the pack of Report; selectPack sets it.
 	queuedBytes float64
@@ -103,8 +105,9 @@ func (r *memberRecord) applyRow(source string, row wire.StatusRow, now, reported
 	if !r.isOnline() || report.Content != r.Report.Content || r.Report.State != wire.StateDownloading || report.Progress < r.Report.Progress {
 		r.baselineTime, r.baselineProgress = now, report.Progress
 	}
+	r.pendingClockStep = r.findClockStep(&report, reportedMilli/1000)
 	if !isInconclusive(describeCurrentPack(&report)) && !slices.ContainsFunc(report.OtherPacks, isInconclusive) {
-		r.conclusiveTime = reportedMilli / 1000
+		r.conclusiveTime, r.pendingClockStep = reportedMilli/1000, 0
 	}
 	report.Age = 0
 	r.Report, r.Reachability, r.source, r.LastSeen, r.reportedMilli = report, row.Reachability, "", seenTime, reportedMilli
@@ -147,6 +150,7 @@ func (d *Dashboard) ApplyPage(source string, page *wire.StatusBatch) {
 		record.reportedMilli = min(record.reportedMilli, now.UnixMilli()) // The clock may have been set back.
 		if row.Report.Age != wire.UnknownAge && !record.isNewerThan(source, row, reportedMilli) {
 			fillListChecksums(&row.Report, job.Catalog)
+			d.outcomes.selectLosses(record, &row.Report, reportedMilli/1000)
 			d.outcomes.recordFormerVersions(row.Member, record, &row.Report, reportedMilli/1000)
 			before := record.cloneRecord()
 			record.applyRow(source, row, now.Unix(), reportedMilli, d.clock.StepTime, d.outcomes)

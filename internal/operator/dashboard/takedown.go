@@ -49,22 +49,7 @@ func (d *Dashboard) listPossibleHoldersLocked(current *catalog.Catalog) []identi
 		members = slices.AppendSeq(members, current.Members())
 	}
 	slices.Sort(members)
-	// The files of a revoked invitation belong to the one that has continued in its state directory.
-	lastUseMilli := map[uint64]int64{}
-	for member, record := range d.members {
-		if id := record.Report.DirectoryID; id != 0 && current.IsRevoked(member) {
-			lastUseMilli[id] = 0
-		}
-	}
-	for _, record := range d.members {
-		if known, isListed := lastUseMilli[record.Report.DirectoryID]; isListed {
-			lastUseMilli[record.Report.DirectoryID] = max(known, record.reportedMilli)
-		}
-	}
-	return slices.DeleteFunc(slices.Compact(members), func(member identity.MemberID) bool {
-		record := d.members[member]
-		return record != nil && record.reportedMilli < lastUseMilli[record.Report.DirectoryID] && current.IsRevoked(member)
-	})
+	return slices.Compact(members)
 }
 
 func (d *Dashboard) listUnconfirmedLocked(current *catalog.Catalog, number int) []identity.MemberID {

@@ -45,16 +45,12 @@ func TestNobodyConfirmsATakedownThatLacksFiles(t *testing.T) {
 	pagetest.Open(t, server.URL).WaitForText("#takedowns", "Takedown 2: unconfirmed, because it may lack files")
 }
 
-func TestReplacementConfirmsOnlyForItsOwnStateDirectory(t *testing.T) {
-	f, confirmation := newTakedownFixture(t, 5)
-	f.job.Catalog.Revoked = []identity.MemberID{1, 2, 3}
-	for index, directoryID := range []uint64{7, 8, 0, 7, 0} {
-		f.now = f.now.Add(time.Second)
-		f.applyReport(firstSource, identity.MemberID(index+1), false, wire.Report{DirectoryID: directoryID})
-	}
-	f.expectExport(t, "unconfirmed=1", "2", "3", "4 offline", "5 offline")
-	confirmation.DirectoryID = 7
-	f.applyReport(firstSource, 4, true, confirmation)
-	f.restartDashboard(t)
-	f.expectExport(t, "unconfirmed=1", "2", "3", "5 offline")
+// This is an expected failure: it passes only while the known issue of the README shows.
+func TestKnownIssueReplacedInvitationStaysUnconfirmed(t *testing.T) {
+	f, confirmation := newTakedownFixture(t, 2)
+	f.job.Catalog.Revoked = []identity.MemberID{1}
+	f.applyReport(firstSource, 1, false, completeReport)
+	f.now = f.now.Add(time.Second)
+	f.applyReport(firstSource, 2, true, confirmation)
+	f.expectExport(t, "unconfirmed=1", "1")
 }

@@ -28,6 +28,8 @@ type Takedown struct {
 	// SealedTarget has the paths of a scheduled takedown, encrypted for the operator, so that a
 	// restored backup can apply it to later files. It may be nil.
 	SealedTarget []byte `cbor:"6,keyasint,omitempty"`
+	// CancellationTime is in Unix seconds, or zero if the takedown is not cancelled or the time is unknown.
+	CancellationTime int64 `cbor:"7,keyasint,omitempty"`
 }
 
 // CountFiles omits the digest 0, which keeps a takedown without files from being a cancelled one.
@@ -52,6 +54,16 @@ func FindDueTakedowns(takedowns []Takedown, now time.Time) (mask uint64, digests
 	}
 	slices.Sort(digests)
 	return mask, digests
+}
+
+// FindCancellationTime returns the earliest CancellationTime of the takedowns whose index has a bit in mask, or zero.
+func FindCancellationTime(takedowns []Takedown, mask uint64) (earliest int64) {
+	for index, takedown := range takedowns {
+		if mask>>index&1 == 1 && takedown.CancellationTime != 0 && (earliest == 0 || takedown.CancellationTime < earliest) {
+			earliest = takedown.CancellationTime
+		}
+	}
+	return earliest
 }
 
 func (c *Catalog) findTakedown(id uint32) (Takedown, bool) {

@@ -33,6 +33,8 @@ type BuildOptions struct {
 	HasUnevenSwaps bool
 	Published      time.Time
 	Deadline       time.Time
+	// Now, if not nil, is the clock of Published. It dates a correction whose build ends after the deadline.
+	Now func() time.Time
 	// Exclude lists patterns of the entries to leave out. It must pass CheckExclusions.
 	Exclude []string
 	// SelectEmbargo is nil for a pack without encrypted files.
@@ -86,6 +88,11 @@ func Build(ctx context.Context, directory string, options BuildOptions) (*Source
 	// A concurrent write is the likely cause of any other error, so it comes first.
 	if err := cmp.Or(scanned.checkUnchanged(directory, options.Exclude), err); err != nil {
 		return nil, err
+	}
+	if header, previous := &source.header, options.getPreviousHeader(); options.Now != nil && header.Version != previous.Version && header.Deadline.Equal(previous.Deadline) {
+		if now := options.Now().Truncate(time.Second); now.After(header.Deadline) {
+			header.Published = now
+		}
 	}
 	return source, nil
 }

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io/fs"
@@ -71,7 +72,7 @@ func (m *Monitor) refreshInfo(file File, state *monitoredFile) bool {
 	}
 	first, end := m.source.header.PieceRange(file)
 	switch {
-	case state.info == disk.Info{} && max(info.Modified, info.Changed) < m.source.header.Published.UnixNano():
+	case state.info == disk.Info{} && max(info.Modified, info.Changed) < cmp.Or(m.source.FirstPublished, m.source.header.Published).UnixNano():
 		state.nextPiece = end
 	case state.info != info:
 		state.nextPiece = first

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/embargo"
@@ -16,6 +17,9 @@ import (
 // Source reads verified pieces from the operator's copy of the files. It keeps
 // no file open, so a damaged file can be replaced while the origin runs.
 type Source struct {
+	// FirstPublished, unless zero, is when the files were first hashed. Header.Published can be later.
+	FirstPublished time.Time
+
 	directory string
 	header    Header
 	table     *Table

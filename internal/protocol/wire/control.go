@@ -47,7 +47,7 @@ const (
 
 	maxDocumentBytes = 64 << 10
 	maxContactBytes  = 128
-	maxReportBytes   = 480 + (24+72)*maxOtherPackCount
+	maxReportBytes   = 500 + (24+92)*maxOtherPackCount
 	maxDeviceBytes   = 96
 )
 

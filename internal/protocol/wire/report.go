@@ -115,7 +115,7 @@ type Report struct {
 	EmbargoList  uint32 `cbor:"25,keyasint,omitempty"`
 	// Details has at most one entry for each pack.
 	Details []PackDetail `cbor:"26,keyasint,omitempty"`
-	// Time is the member's clock in Unix seconds. It is omitted unless a PackDetail has a time.
+	// Time is the member's clock in Unix seconds. An earlier release omits it.
 	Time int64 `cbor:"27,keyasint,omitempty"`
 	// Sequence increases with each report of one process.
 	Sequence uint64 `cbor:"28,keyasint,omitempty"`
@@ -124,8 +124,8 @@ type Report struct {
 	Age        time.Duration `cbor:"30,keyasint,omitempty"`
 	// UptimeMilli is the time since the member's process started, including any suspend, or 0 if unknown.
 	UptimeMilli int64 `cbor:"31,keyasint,omitempty"`
-	// DirectoryID identifies the member's state directory under any invitation, or is 0. A copy has another.
-	DirectoryID uint64 `cbor:"32,keyasint,omitempty"`
+	// ClockStepTotal is the sum, in seconds, of the steps of its clock by which the member has shifted the times in Details.
+	ClockStepTotal int64 `cbor:"33,keyasint,omitempty"`
 }
 
 // UnknownAge marks the empty report of a member of which a coordinator knows only that it has joined.
@@ -150,6 +150,9 @@ type PackDetail struct {
 	// RepairTime is when it had all again, or 0.
 	LossTime   int64 `cbor:"8,keyasint,omitempty"`
 	RepairTime int64 `cbor:"9,keyasint,omitempty"`
+	// LateLossTime and LateRepairTime describe the first loss after the deadline. If the member's clock is ahead, it may precede it.
+	LateLossTime   int64 `cbor:"10,keyasint,omitempty"`
+	LateRepairTime int64 `cbor:"11,keyasint,omitempty"`
 }
 
 // FindDetail returns the zero value if the pack with key has none.

@@ -1,0 +1,97 @@
+package peer
+
+import (
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pollen/internal/peer/download"
+	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/platform/host"
+	"pollen/internal/platform/host/hosttest"
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/wire"
+)
+
+var (
+	activeTakedown  = catalog.Takedown{Digests: []manifest.Digest{1}}
+	takenDownStatus = download.Status{State: wire.StatePartial, SkippedFileCount: 1, TakenDownCount: 1, TakenDownFiles: []manifest.File{{Digest: 1}}}
+)
+
+func newCompletionLog(clock host.Clock) *completionLog {
+	return openCompletionLog(host.Host{FileSystem: disktest.New(), Clock: clock}, "/", slog.New(slog.DiscardHandler))
+}
+
+// recordStatus records and returns a pack whose deadline is at the Unix time 100.
+func recordStatus(log *completionLog, now int64, status download.Status, takedowns ...catalog.Takedown) packProgress {
+	pack := newPackProgress(1, status)
+	pack.Manifest.Deadline = time.Unix(100, 0)
+	log.recordPacks(time.Unix(now, 0), []packProgress{pack}, takedowns)
+	log.getContents().markRemoval(&pack)
+	return pack
+}
+
+func expectDetail(t *testing.T, log *completionLog, expected wire.PackDetail) {
+	t.Helper()
+	if actual := log.describePack(newPackProgress(1, download.Status{}).Pack); actual != expected {
+		t.Errorf("actual %+v, expected %+v", actual, expected)
+	}
+}
+
+func TestStatedTimesFollowAStepOfTheClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		clock := &hosttest.SteppedClock{}
+		log := newCompletionLog(clock)
+		recordStatus(log, 10, download.Status{State: wire.StateComplete})
+		recordStatus(log, 20, download.Status{State: wire.StateDownloading})
+		clock.StepWallTime(2 * time.Minute)
+		expectDetail(t, log, wire.PackDetail{CompletionTime: 130, LossTime: 140})
+		recordStatus(log, 150, download.Status{State: wire.StateDownloading})
+		log = openCompletionLog(log.host, "/", log.logger)
+		expectDetail(t, log, wire.PackDetail{CompletionTime: 130, LossTime: 140})
+		if actual := log.getContents().ClockStepTotal; actual != 120 {
+			t.Errorf("actual ClockStepTotal %d, expected 120", actual)
+		}
+	})
+}
+
+func TestLossByACancellationBeginsAtItsTime(t *testing.T) {
+	log := newCompletionLog(nil)
+	recordStatus(log, 10, takenDownStatus, activeTakedown)
+	recordStatus(log, 110, takenDownStatus, catalog.Takedown{CancellationTime: 50})
+	recordStatus(log, 120, download.Status{State: wire.StateComplete}, catalog.Takedown{CancellationTime: 50})
+	expectDetail(t, log, wire.PackDetail{CompletionTime: 10, LossTime: 50, RepairTime: 120})
+}
+
+func TestRemovalAfterATakedownKeepsTheCompletion(t *testing.T) {
+	log, removed, cancelled := newCompletionLog(nil), takenDownStatus, catalog.Takedown{CancellationTime: 4}
+	removed.SkippedFileCount++
+	for index, step := range []struct {
+		status   download.Status
+		takedown catalog.Takedown
+		expected bool
+	}{
+		{removed, activeTakedown, false},
+		{takenDownStatus, activeTakedown, true},
+		{removed, activeTakedown, true},
+		{download.Status{State: wire.StateDownloading, SkippedFileCount: 1}, cancelled, false},
+		{download.Status{State: wire.StatePartial, SkippedFileCount: 2}, cancelled, false},
+		{download.Status{State: wire.StatePartial, SkippedFileCount: 1}, cancelled, true},
+	} {
+		if actual := recordStatus(log, int64(index+1), step.status, step.takedown).buildReport().WasComplete; actual != step.expected {
+			t.Errorf("step %d: actual WasComplete %t, expected %t", index, actual, step.expected)
+		}
+	}
+}
+
+// This is an expected failure. If the clock is 50 s ahead, the omitted loss at 130 spans the deadline.
+func TestKnownIssueFastClockHidesASecondLoss(t *testing.T) {
+	log := newCompletionLog(nil)
+	recordStatus(log, 10, download.Status{State: wire.StateComplete})
+	recordStatus(log, 110, download.Status{State: wire.StateDownloading})
+	recordStatus(log, 120, download.Status{State: wire.StateComplete})
+	recordStatus(log, 130, download.Status{State: wire.StateDownloading})
+	expectDetail(t, log, wire.PackDetail{CompletionTime: 10, LateLossTime: 110, LateRepairTime: 120})
+}
