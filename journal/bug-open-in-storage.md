@@ -1,5 +1,13 @@
-# The open bug of a member's storage
+# The open bugs of a member's storage
+
+## A queued pack without its state
 
 A model that tested takedowns found it. After a loss of both the state and `.pollen`, a queued pack keeps a taken-down film until its turn. It confirms nothing meanwhile.
 
 Nothing then tells which file is the pack's. See [the rejected remedies](bug-queued-pack-ignores-takedown.md). Test: `TestKnownIssueTakedownAfterALostStateWaitsForTheFileTable`.
+
+## An import without a record
+
+Reading the code showed it. A file that an earlier release imported, or whose table has no digests, counts as downloaded: a withdrawal hides it, and the retention ends it. Those releases stored the same record for both kinds, and imports are recorded by digest.
+
+Counting every such file as the member's own was rejected: after an upgrade, no takedown would delete a withdrawn film. Test: `TestKnownIssueFileImportedByAnEarlierReleaseIsRetained`.

@@ -119,6 +119,7 @@ func (m *memberPack) openDownload(ctx context.Context, current *catalog.Catalog,
 	active, err = download.Open(download.Config{
 		Header:          published.Manifest,
 		PackName:        m.name,
+		Member:          p.identity.Member(),
 		Host:            p.config.Host,
 		StateDirectory:  p.config.StateDirectory,
 		OutputDirectory: p.config.OutputDirectory,

@@ -24,6 +24,7 @@ type takedownState struct {
 	isApplied bool
 	packNames []string
 	copyPaths []string // of the member's own copies in the other packs
+	keyCount  int      // of the released keys that the search for copyPaths has used
 }
 
 // checkTakedowns calls saveTakedowns if another one has become due, or the last call was incomplete.
@@ -34,7 +35,7 @@ func (p *Peer) checkTakedowns(current *catalog.Catalog, timer *time.Timer) {
 	}
 	timer.Reset(takedownInterval)
 	_, digests := catalog.FindDueTakedowns(current.Takedowns, p.config.Host.WallTime())
-	if !state.isApplied || !slices.Equal(slices.Compact(digests), state.saved[len(state.saved)-1].Digests) {
+	if !state.isApplied || state.keyCount != p.getReleasedKeys().Len() || !slices.Equal(slices.Compact(digests), state.saved[len(state.saved)-1].Digests) {
 		p.saveTakedowns(current, timer)
 	}
 }
@@ -77,7 +78,9 @@ func (p *Peer) storeTakedowns(current *catalog.Catalog, state *takedownState) er
 	if err := errors.Join(err, store.SetTakedowns(fileSystem, p.config.StateDirectory, takedowns, p.trace)); err != nil {
 		return err
 	}
-	state.copyPaths, err = p.inactiveCopies.FindInactiveCopies(fileSystem, p.config.StateDirectory)
+	keys := p.getReleasedKeys().Keys()
+	state.keyCount = len(keys)
+	state.copyPaths, err = p.inactiveCopies.FindInactiveCopies(fileSystem, p.config.StateDirectory, keys...)
 	return err
 }
 

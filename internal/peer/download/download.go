@@ -46,6 +46,7 @@ type Engine interface {
 type Config struct {
 	Header          manifest.Header
 	PackName        string // see store.Config
+	Member          identity.MemberID
 	Host            host.Host
 	StateDirectory  string
 	OutputDirectory string
@@ -88,6 +89,7 @@ func Open(config Config) (*Download, error) {
 		OutputDirectory: config.OutputDirectory,
 		Header:          config.Header,
 		PackName:        config.PackName,
+		Member:          config.Member,
 		CommitInterval:  s.buildParameters().Timers().Round,
 		Trace:           config.Trace,
 		ApplyChange:     d.applyEvent,

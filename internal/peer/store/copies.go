@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -15,6 +16,9 @@ import (
 type CopyFinder struct {
 	candidates []copyCandidate       // oldest version first
 	digests    map[string]fileDigest // by path
+	pack       location              // of untracked
+	untracked  []fileEntry           // that are taken down and not yet deleted
+	pending    pendingDigest         // of searchLostPacks
 }
 
 // copyCandidate is a taken-down file of a version.
@@ -33,7 +37,8 @@ type fileDigest struct {
 
 // FindInactiveCopies returns the paths of the taken-down files that SetTakedowns has left in the
 // directories of inactive packs, because they may be the member's own, or are leftovers.
-func (f *CopyFinder) FindInactiveCopies(fileSystem disk.FS, stateDirectory string) ([]string, error) {
+// keys are the released ones, under which a takedown lists a file that has had an embargo.
+func (f *CopyFinder) FindInactiveCopies(fileSystem disk.FS, stateDirectory string, keys ...embargo.Key) ([]string, error) {
 	root, err := readLocation(fileSystem, stateDirectory)
 	takedowns := root.readTakedowns()
 	if err != nil || len(takedowns.Digests) == 0 {
@@ -41,7 +46,7 @@ func (f *CopyFinder) FindInactiveCopies(fileSystem disk.FS, stateDirectory strin
 	}
 	versions, listErr := root.listAllVersions()
 	layouts, err := readLayouts(slices.DeleteFunc(versions, func(stored *version) bool { return !stored.isInactive() }))
-	paths, searchErr := f.searchLostPacks(root, takedowns)
+	paths, searchErr := f.searchLostPacks(root, takedowns, keys)
 	if err := errors.Join(listErr, err, searchErr); err != nil || len(layouts) == 0 {
 		return paths, err
 	}
@@ -67,8 +72,18 @@ func (f *CopyFinder) setCandidates(layouts []*layout, takedowns Takedowns) {
 	}
 }
 
+// setUntrackedFiles selects the taken-down files that pack has downloaded and none of layouts has.
+func (f *CopyFinder) setUntrackedFiles(pack location, layouts []*layout, takedowns Takedowns) {
+	f.pack, f.untracked = pack, nil
+	for _, entry := range pack.listUntrackedFiles(layouts...) {
+		if entry.isTakenDown(takedowns) {
+			f.untracked = append(f.untracked, entry)
+		}
+	}
+}
+
 func (f *CopyFinder) addKeptCandidates(stored *version, takedowns Takedowns) {
-	for _, entry := range stored.readImportedFiles().Kept {
+	for _, entry := range stored.readKeptFiles() {
 		if entry.isTakenDown(takedowns) {
 			file := manifest.File{Path: entry.Path, Size: entry.Size, Digest: entry.Digest}
 			f.candidates = append(f.candidates, copyCandidate{File: file, version: stored, hasEditedPath: true})
@@ -86,14 +101,24 @@ func (f *CopyFinder) listCopies(isExcluded func(tablePath string) bool) (paths [
 			paths = append(paths, candidate.Path)
 		}
 	}
+	for _, entry := range f.untracked {
+		if !isExcluded(entry.Path) && f.pack.hasSizeOf(entry) {
+			paths = append(paths, entry.Path)
+		}
+	}
 	return sortUnique(paths)
 }
 
 // deleteCopies durably deletes the copies that count as the pack's.
 func (f *CopyFinder) deleteCopies(isExcluded func(tablePath string) bool) (err error) {
+	isDeletable := func(entry fileEntry) bool { return !isExcluded(entry.Path) }
+	if err = f.pack.deleteDownloadedFiles(slices.DeleteFunc(slices.Clone(f.untracked), func(entry fileEntry) bool { return !isDeletable(entry) })); err == nil {
+		f.untracked = slices.DeleteFunc(f.untracked, isDeletable)
+	}
+	snapshots := versionSnapshots{}
 	for _, candidate := range f.candidates {
 		stored, path := candidate.version, candidate.version.getOutputPath(candidate.Path)
-		if info, _ := stored.Lstat(path); info.Size != candidate.Size || isExcluded(candidate.Path) || f.isMembersOwn(candidate) {
+		if info, _ := stored.Lstat(path); info.Size != candidate.Size || isExcluded(candidate.Path) || f.isMembersOwn(candidate, snapshots) {
 			continue
 		}
 		isCopy, readErr := f.hasCopy(candidate)
@@ -104,20 +129,37 @@ func (f *CopyFinder) deleteCopies(isExcluded func(tablePath string) bool) (err e
 	return err
 }
 
+// versionSnapshots caches the state files of each version for one call of deleteCopies.
+type versionSnapshots map[*version]*versionSnapshot
+
+type versionSnapshot struct {
+	record
+	occupants occupantList
+	metadata  []verifiedMetadata
+}
+
+func (s versionSnapshots) readSnapshot(stored *version) *versionSnapshot {
+	if s[stored] == nil {
+		decoded, _, _ := stored.decodeRecordFile() // owns nothing after an error
+		s[stored] = &versionSnapshot{decoded, stored.readOccupants(), stored.readMetadata()}
+	}
+	return s[stored]
+}
+
 // isMembersOwn reports whether a file at the path of candidate came there after the pack's had left.
-func (f *CopyFinder) isMembersOwn(candidate copyCandidate) bool {
+func (f *CopyFinder) isMembersOwn(candidate copyCandidate, snapshots versionSnapshots) bool {
 	if candidate.hasEditedPath {
 		return true
 	}
-	stored, _, _ := candidate.version.decodeRecordFile() // owns nothing after an error
-	if stored.owned.Has(candidate.index) || candidate.version.readOccupants().isLocked(candidate.Path) {
+	stored := snapshots.readSnapshot(candidate.version)
+	if stored.owned.Has(candidate.index) || stored.occupants.isLocked(candidate.Path) {
 		return false
 	}
 	for _, other := range slices.Backward(f.candidates) {
 		if other.Path != candidate.Path || other.hasEditedPath {
 			continue
 		}
-		if metadata := other.version.readMetadata()[other.index]; metadata.Size == removedSize {
+		if metadata := snapshots.readSnapshot(other.version).metadata[other.index]; metadata.Size == removedSize {
 			return true
 		} else if metadata.wasFinished() {
 			break
@@ -147,12 +189,16 @@ func (f *CopyFinder) readDigest(l location, path string, info disk.Info) (manife
 		if err != nil {
 			return 0, err
 		}
-		if f.digests == nil {
-			f.digests = map[string]fileDigest{}
-		}
-		f.digests[path] = fileDigest{info, digest}
+		f.cacheDigest(path, fileDigest{info, digest})
 	}
 	return f.digests[path].digest, nil
+}
+
+func (f *CopyFinder) cacheDigest(path string, computed fileDigest) {
+	if f.digests == nil {
+		f.digests = map[string]fileDigest{}
+	}
+	f.digests[path] = computed
 }
 
 func (l location) computeDigest(path string, size int64) (digest manifest.Digest, err error) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"path/filepath"
@@ -8,11 +9,13 @@ import (
 	"strings"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 )
 
 // Each pack lists the files that it has downloaded. The list is in the output directory, so that
 // it tells them from the member's own files after a loss of a separate state directory.
+// An entry lasts as long as its file. It is untracked if no stored file table has it.
 
 const (
 	downloadedListPrefix = "downloaded"
@@ -52,59 +55,117 @@ func (l location) hasContentsOf(entry fileEntry) (bool, error) {
 	return err == nil && digest == entry.Digest, err
 }
 
-type downloadedList struct {
-	Format int         `json:"format"`
-	Files  []fileEntry `json:"files"`
+// mergeEntries returns those of entries that added lacks, and then added. It overwrites entries.
+func mergeEntries(entries, added []fileEntry) []fileEntry {
+	isAdded := map[fileEntry]bool{}
+	for _, entry := range added {
+		isAdded[entry] = true
+	}
+	return append(slices.DeleteFunc(entries, func(entry fileEntry) bool { return isAdded[entry] }), added...)
 }
 
-func (l location) getDownloadedListPath() string {
+// fileList is the format of the lists of downloaded and of kept files.
+type fileList struct {
+	Format int               `json:"format"`
+	Member identity.MemberID `json:"member,omitempty"` // that has downloaded Files; 0 if unknown
+	Files  []fileEntry       `json:"files"`
+}
+
+func (l location) getListPath(prefix string) string {
 	if l.packName == "" {
-		return l.getReservedPath(downloadedListPrefix + ".json")
+		return l.getReservedPath(prefix + ".json")
 	}
-	return l.getReservedPath(downloadedListPrefix + "-" + l.packName + ".json")
+	return l.getReservedPath(prefix + "-" + l.packName + ".json")
 }
 
-// listDownloadedLists returns the paths of the lists of all packs, and of their temporary files.
-func (l location) listDownloadedLists() []string {
-	return slices.DeleteFunc(l.listEntryPaths(l.getReservedPath(".")), func(path string) bool { return !strings.HasPrefix(filepath.Base(path), downloadedListPrefix) })
+func (l location) getDownloadedListPath() string { return l.getListPath(downloadedListPrefix) }
+
+// listFileLists returns the paths of the lists of all packs, and of their temporary files.
+func (l location) listFileLists() []string {
+	return slices.DeleteFunc(l.listEntryPaths(l.getReservedPath(".")), func(path string) bool {
+		return !strings.HasPrefix(filepath.Base(path), downloadedListPrefix) && !strings.HasPrefix(filepath.Base(path), keptListPrefix)
+	})
 }
 
-// readDownloadedFiles returns none if the list is absent or damaged.
+// readFileList returns an empty list if the file at listPath is absent or damaged.
+func (l location) readFileList(listPath string) (list fileList) {
+	if !l.readJSON(listPath, maxFileListSize, &list) || list.Format != fileListFormat {
+		return fileList{Format: fileListFormat}
+	}
+	list.Files = slices.DeleteFunc(list.Files, func(entry fileEntry) bool { return !filepath.IsLocal(entry.Path) })
+	return list
+}
+
 func (l location) readDownloadedFiles() []fileEntry {
-	var list downloadedList
-	if !l.readJSON(l.getDownloadedListPath(), maxFileListSize, &list) || list.Format != fileListFormat {
-		return nil
-	}
-	return slices.DeleteFunc(list.Files, func(entry fileEntry) bool { return !filepath.IsLocal(entry.Path) })
+	return l.readFileList(l.getDownloadedListPath()).Files
 }
 
-func (l location) writeDownloadedFiles(files []fileEntry) error {
-	data, err := json.Marshal(downloadedList{fileListFormat, files})
+func (l location) writeFileList(prefix string, list fileList) error {
+	data, err := json.Marshal(list)
 	if err != nil {
 		return err
 	}
-	return disk.ReplaceFile(l, l.getDownloadedListPath(), data, 0o666)
+	return disk.ReplaceFile(l, l.getListPath(prefix), data, 0o666)
 }
 
-// deleteDownloadedFiles durably applies takedowns to the listed files, for a pack that has no file table.
-func (l location) deleteDownloadedFiles(takedowns Takedowns) (err error) {
-	files := l.readDownloadedFiles()
-	var remaining []fileEntry
-	for _, entry := range files {
-		if !entry.isTakenDown(takedowns) {
-			remaining = append(remaining, entry)
-			continue
-		}
+// extendFileList durably adds added.Files. It omits them on a full disk, which must not stop a correction or a move.
+func (l location) extendFileList(prefix string, added fileList) error {
+	if len(added.Files) == 0 {
+		return nil
+	}
+	list := l.readFileList(l.getListPath(prefix))
+	list.Member, list.Files = cmp.Or(added.Member, list.Member), mergeEntries(list.Files, added.Files)
+	if err := l.writeFileList(prefix, list); !disk.IsFull(err) {
+		return err
+	}
+	return nil
+}
+
+// disownForeignList makes kept files of those that a member other than member has listed, as in a copy of its directory.
+func (l location) disownForeignList(member identity.MemberID) error {
+	list := l.readFileList(l.getDownloadedListPath())
+	if member == 0 || list.Member == 0 || list.Member == member {
+		return nil
+	}
+	if err := l.addKeptFiles(list.Files...); err != nil {
+		return err
+	}
+	return l.removeFiles(l.getReservedPath("."), []string{l.getDownloadedListPath()})
+}
+
+func (l *layout) hasEntry(entry fileEntry) bool {
+	index, exists := l.findFile(entry.Path)
+	return exists && l.table.Files[index].PublicDigest() == entry.PublicDigest
+}
+
+// listUntrackedFiles returns the downloaded files that none of layouts has, as after a loss of the state.
+func (l location) listUntrackedFiles(layouts ...*layout) []fileEntry {
+	return slices.DeleteFunc(l.readDownloadedFiles(), func(entry fileEntry) bool {
+		return slices.ContainsFunc(layouts, func(stored *layout) bool { return stored.hasEntry(entry) })
+	})
+}
+
+// deleteDownloadedFiles durably deletes those of entries whose files are unchanged, and then unlists all of them.
+func (l location) deleteDownloadedFiles(entries []fileEntry) (err error) {
+	isDeleted := map[fileEntry]bool{}
+	for _, entry := range entries {
 		isCopy, readErr := l.hasContentsOf(entry)
 		if err = errors.Join(err, readErr); isCopy {
 			path := l.getOutputPath(entry.Path)
 			err = errors.Join(err, l.removeFiles(filepath.Dir(path), []string{path}))
 		}
+		isDeleted[entry] = true
 	}
-	if err == nil && len(remaining) < len(files) { // A later file at such a path is the member's own.
-		_ = l.writeDownloadedFiles(remaining) // A full disk must not stop the purge.
+	if err != nil || len(entries) == 0 {
+		return err
 	}
-	return err
+	if err := l.findOutput(); err != nil { // The files of an unplugged drive are missing, but not deleted.
+		return err
+	}
+	list := l.readFileList(l.getDownloadedListPath()) // A later file at such a path is the member's own.
+	list.Files = slices.DeleteFunc(list.Files, func(entry fileEntry) bool { return isDeleted[entry] })
+	_ = l.writeFileList(downloadedListPrefix, list) // A full disk must not stop the takedown.
+	return nil
 }
 
 // saveDownloadedFiles updates the list if the set of finished files has changed. The next scan repeats it after an error.
@@ -112,18 +173,57 @@ func (p *pack) saveDownloadedFiles() {
 	if !p.isDownloadedListStale {
 		return
 	}
-	stored, imported := p.readDownloadedFiles(), p.readImportedFiles()
-	listed := p.finished.Clone()
-	for _, entry := range stored { // Such a file may await its import or its hashing.
-		if index, exists := p.findFile(entry.Path); exists && p.table.Files[index].Digest == entry.Digest && p.files[index].metadata.Size != removedSize {
-			listed.Set(index)
+	stored, imported := p.readFileList(p.getDownloadedListPath()), p.readImportedFiles()
+	listed, files := p.finished.Clone(), make([]fileEntry, 0, p.finished.Count())
+	for _, entry := range stored.Files {
+		switch index, exists := p.findFile(entry.Path); {
+		case exists && p.finished.Has(index):
+		case exists && p.table.Files[index].Digest == entry.Digest:
+			if p.files[index].metadata.Size != removedSize { // It may await its import or its hashing.
+				listed.Set(index)
+			}
+		case p.hasSizeOf(entry):
+			files = append(files, entry)
 		}
 	}
-	files := make([]fileEntry, 0, listed.Count())
 	for index := range listed.All() {
 		if file := p.table.Files[index]; file.Digest != 0 && !file.IsListedIn(imported.Digests) {
 			files = append(files, newFileEntry(file))
 		}
 	}
-	p.isDownloadedListStale = !slices.Equal(files, stored) && p.writeDownloadedFiles(files) != nil
+	list := fileList{fileListFormat, cmp.Or(p.member, stored.Member), files}
+	p.isDownloadedListStale = !slices.Equal(files, stored.Files) && p.writeFileList(downloadedListPrefix, list) != nil
+}
+
+// earlierOutputFileName is a file in the state directory. It exists if that directory, while new, has
+// claimed the output directory of an earlier release, which wrote an empty marker and no list.
+const earlierOutputFileName = "earlier-output.json"
+
+type earlierOutput struct {
+	Format     int   `json:"format"`
+	MarkerTime int64 `json:"marker_time"` // disk.Info.Modified of the empty marker
+}
+
+// recordEarlierOutput must precede the write of the marker.
+func (l location) recordEarlierOutput() {
+	info, err := l.Lstat(l.getReservedPath(markerFileName))
+	if err != nil || info.Size > 0 {
+		return
+	}
+	if layouts, err := l.listLayouts(); err == nil && len(layouts) == 0 {
+		// After an error the files count as the member's own.
+		_ = l.writeJSON(filepath.Join(l.stateDirectory, earlierOutputFileName), earlierOutput{fileListFormat, info.Modified})
+	}
+}
+
+// isFromEarlierRelease reports whether the file at path was written while an earlier release used the output directory.
+func (l location) isFromEarlierRelease(path string) bool {
+	var earlier earlierOutput
+	recordPath := filepath.Join(l.stateDirectory, earlierOutputFileName)
+	if !l.readJSON(recordPath, maxFileListSize, &earlier) || earlier.Format != fileListFormat {
+		return false
+	}
+	recordInfo, recordErr := l.Lstat(recordPath)
+	info, err := l.Lstat(path)
+	return recordErr == nil && err == nil && earlier.MarkerTime <= info.Modified && max(info.Modified, info.Changed) <= recordInfo.Modified
 }

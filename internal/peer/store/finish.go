@@ -56,7 +56,7 @@ func (p *pack) acquireFinalPaths(files []int) error {
 	if err := p.deferConflict(directoryErr); err != nil {
 		return err
 	}
-	var duplicates []int
+	var duplicates, written []int
 	for _, index := range files {
 		if p.isOccupied(index) || directoryErr != nil && p.makeParents(index) != nil {
 			p.blockFile(index)
@@ -70,6 +70,8 @@ func (p *pack) acquireFinalPaths(files []int) error {
 			if p.applyEvent(index, eventDuplicateFound); !p.record.owned.Has(index) {
 				duplicates = append(duplicates, index)
 			}
+		} else if errors.Is(err, fs.ErrNotExist) {
+			written = append(written, index)
 		}
 		if ignoreNotExist(err) == nil {
 			p.record.owned.Set(index)
@@ -77,7 +79,7 @@ func (p *pack) acquireFinalPaths(files []int) error {
 			return err
 		}
 	}
-	return p.recordImports(duplicates)
+	return p.recordImports(duplicates, written)
 }
 
 // finalizeVerifiedFiles renames the files that the last commit marked as owned to their final paths.

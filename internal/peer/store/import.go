@@ -40,7 +40,10 @@ func (p *pack) planImportOf(isIncluded func(*packFile) bool, superseded []*versi
 	if p.record.held.IsFull() {
 		return nil
 	}
-	isSupplied := func(fileIndex int) bool { return p.files[fileIndex].isFinalized() || contents[fileIndex] != nil }
+	returning, isImported := p.findReturningFiles(), p.newImportTest() // Such a file is whole at its partial path.
+	isSupplied := func(fileIndex int) bool {
+		return p.files[fileIndex].isFinalized() || contents[fileIndex] != nil || returning.Has(fileIndex) && isImported(p.table.Files[fileIndex])
+	}
 	layouts, err := p.readSupplierLayouts(superseded, slices.DeleteFunc(p.listFiles(slices.Collect(p.record.held.Missing())), isSupplied))
 	if err != nil {
 		return err

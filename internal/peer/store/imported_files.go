@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"errors"
+	"maps"
 	"math"
 	"path"
 	"path/filepath"
@@ -12,12 +14,17 @@ import (
 	"pollen/internal/protocol/manifest"
 )
 
-// An imported file was at its final path although no store had downloaded it, so it may be the
-// member's only copy. A correction that withdraws or replaces it does not retain it. It becomes a
+// A file is the pack's if a store of this member has written it, and otherwise the member's own.
+// An imported file was found at its final path, so it may be the member's only copy.
+// A correction that withdraws or replaces it does not retain it. It becomes a
 // kept file instead, which stays visible, supplies pieces, follows a move, and withholds the
 // confirmation of its takedown. It gets an edited name once a selected file needs its path.
 
-const importedFileName = "imported.json"
+const (
+	importedFileName = "imported.json"
+	// keptListPrefix names the copy of importedFiles.Kept in the output directory, which outlasts a separate state.
+	keptListPrefix = "kept"
+)
 
 type importedFiles struct {
 	Format  int               `json:"format"`
@@ -38,21 +45,74 @@ func (l location) readImportedFiles() (imported importedFiles) {
 	return imported
 }
 
-// recordImports durably adds the digests of those of duplicates that were not downloaded. It must
-// precede the save of their record.owned.
-func (p *pack) recordImports(duplicates []int) error {
+// readKeptFiles returns the pack's kept files, including those that only the output directory lists.
+func (l location) readKeptFiles() []fileEntry {
+	return mergeEntries(l.readFileList(l.getListPath(keptListPrefix)).Files, l.readImportedFiles().Kept)
+}
+
+// readAllKeptFiles is readKeptFiles for every pack, since a directory can pass from one to another.
+func (l location) readAllKeptFiles() (entries []fileEntry) {
+	packs, _ := l.listPacks() // only the default pack after an error
+	for _, pack := range packs {
+		entries = mergeEntries(entries, pack.readKeptFiles())
+	}
+	return entries
+}
+
+// recordImports durably adds the digests of those of duplicates that were not downloaded, and removes
+// those of the files in written that are new copies. It must precede the save of their record.owned.
+func (p *pack) recordImports(duplicates, written []int) error {
 	var added []manifest.Digest
 	for _, index := range duplicates {
 		if file := p.table.Files[index]; file.Size > 0 && file.Digest != 0 && !p.wasDownloaded(index) {
 			added = append(added, file.Digest)
 		}
 	}
-	if len(added) == 0 {
+	if err := p.updateImportedDigests(added, p.listEndedImports(written)); err != nil {
+		return err
+	}
+	p.hasImports = p.hasImports || len(added) > 0
+	return nil
+}
+
+// listEndedImports returns the ascending digests of those of written whose imported file has been removed or
+// kept. A renamed file passes through its partial path too, and another path may have an import with the same digest.
+func (p *pack) listEndedImports(written []int) []manifest.Digest {
+	if !p.hasImports || len(written) == 0 {
 		return nil
 	}
-	imported := p.readImportedFiles()
-	imported.Digests = sortUnique(append(imported.Digests, added...))
-	return p.writeJSON(p.getImportedPath(), imported)
+	digests, isEnded, copies := p.readImportedFiles().Digests, map[manifest.Digest]bool{}, bitmap.New(len(p.files))
+	if written = slices.DeleteFunc(written, func(index int) bool { return !p.table.Files[index].IsListedIn(digests) }); len(written) == 0 {
+		return nil
+	}
+	delivered := p.readChanges().Delivered
+	for _, index := range written {
+		_, isRenamed := slices.BinarySearch(delivered, index)
+		if metadata := p.files[index].metadata; metadata.Size == removedSize || !isRenamed && !metadata.wasFinished() {
+			isEnded[p.table.Files[index].Digest] = true
+			copies.Set(index)
+		}
+	}
+	for index, file := range p.table.Files {
+		_, isRenamed := slices.BinarySearch(delivered, index)
+		if !copies.Has(index) && (p.record.owned.Has(index) || isRenamed && p.files[index].metadata.Size != removedSize) {
+			delete(isEnded, file.Digest)
+		}
+	}
+	return slices.Sorted(maps.Keys(isEnded))
+}
+
+// updateImportedDigests requires that removed is ascending.
+func (l location) updateImportedDigests(added, removed []manifest.Digest) error {
+	if len(added)+len(removed) == 0 {
+		return nil
+	}
+	imported := l.readImportedFiles()
+	imported.Digests = sortUnique(append(added, slices.DeleteFunc(imported.Digests, func(digest manifest.Digest) bool {
+		_, isRemoved := slices.BinarySearch(removed, digest)
+		return isRemoved
+	})...))
+	return l.writeJSON(l.getImportedPath(), imported)
 }
 
 func (p *pack) wasDownloaded(fileIndex int) bool {
@@ -65,7 +125,7 @@ func (p *pack) wasDownloaded(fileIndex int) bool {
 			p.downloadedDigests[entry.Digest] = true
 		}
 	}
-	return p.downloadedDigests[p.table.Files[fileIndex].Digest]
+	return p.downloadedDigests[p.table.Files[fileIndex].Digest] || p.isFromEarlierRelease(p.getFinalPath(fileIndex))
 }
 
 // addKeptFiles durably adds those of entries that are new.
@@ -73,18 +133,18 @@ func (l location) addKeptFiles(entries ...fileEntry) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	imported, isAdded := l.readImportedFiles(), map[fileEntry]bool{}
-	for _, entry := range entries {
-		isAdded[entry] = true
+	imported := l.readImportedFiles()
+	imported.Kept = mergeEntries(imported.Kept, entries)
+	if err := l.writeJSON(l.getImportedPath(), imported); err != nil {
+		return err
 	}
-	imported.Kept = append(slices.DeleteFunc(imported.Kept, func(entry fileEntry) bool { return isAdded[entry] }), entries...)
-	return l.writeJSON(l.getImportedPath(), imported)
+	return l.extendFileList(keptListPrefix, fileList{Files: entries})
 }
 
 // addRenamedKeptFiles must precede the rename of the file or directory at tablePath to newPath.
 func (l location) addRenamedKeptFiles(tablePath, newPath string) error {
 	var renamed []fileEntry
-	for _, entry := range l.readImportedFiles().Kept {
+	for _, entry := range l.readAllKeptFiles() {
 		if strings.HasPrefix(entry.Path+"/", tablePath+"/") && l.hasSizeOf(entry) {
 			entry.Path = newPath + entry.Path[len(tablePath):]
 			renamed = append(renamed, entry)
@@ -98,7 +158,7 @@ type keptPaths map[manifest.Digest][]string
 
 func (l location) findKeptPaths() keptPaths {
 	paths := keptPaths{}
-	for _, entry := range l.readImportedFiles().Kept {
+	for _, entry := range l.readKeptFiles() {
 		if l.hasSizeOf(entry) {
 			paths[entry.Digest] = append(paths[entry.Digest], l.getOutputPath(entry.Path))
 		}
@@ -162,9 +222,51 @@ func (l *layout) findUnusedPath(tablePath string) string {
 	return candidate
 }
 
-// renameKeptFiles durably gives an edited name to each kept file whose path a directory or a selected file needs.
+// renameKeptFiles durably gives an edited name to each kept or untracked file whose path a directory or a selected file needs.
 func (p *pack) renameKeptFiles() error {
-	blocking, err := p.listBlockingKeptFiles()
+	kept := p.readAllKeptFiles()
+	addUntracked := func(entries ...fileEntry) error {
+		return p.extendFileList(downloadedListPrefix, fileList{Files: entries})
+	}
+	isOccupant := func(entry fileEntry) bool {
+		_, exists := p.occupants[entry.Path]
+		return exists
+	}
+	untracked := slices.DeleteFunc(p.listUntrackedFiles(p.layout), isOccupant)
+	return cmp.Or(p.renameBlockingDirectories(slices.Concat(kept, untracked)), p.renameBlockingFiles(kept, p.addKeptFiles), p.renameBlockingFiles(untracked, addUntracked))
+}
+
+func (p *pack) needsFinalPath(fileIndex int) bool {
+	return !p.files[fileIndex].isFinalized() && !p.files[fileIndex].isOmitted()
+}
+
+// renameBlockingDirectories renames each ancestor of entries that has the path of a selected file. Its entries become kept files.
+func (p *pack) renameBlockingDirectories(entries []fileEntry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	tablePaths, blocking := p.indexFoldedPaths(), map[string][]fileEntry{}
+	for _, entry := range entries {
+		for directory := path.Dir(entry.Path); directory != "."; directory = path.Dir(directory) {
+			if index, isFile := p.findFile(tablePaths[manifest.FoldPath(directory)]); isFile && p.needsFinalPath(index) && !p.isOccupied(index) && p.hasSizeOf(entry) {
+				blocking[directory] = append(blocking[directory], entry)
+			}
+		}
+	}
+	for _, directory := range slices.Sorted(maps.Keys(blocking)) {
+		if err := p.addKeptFiles(blocking[directory]...); err != nil {
+			return err
+		}
+		if err := errors.Join(p.occupants.addIfLocked(directory, p.keepEdit(directory, math.MaxInt)), p.setOccupants(p.occupants)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// renameBlockingFiles passes the new entries to recordRenames before it renames any file.
+func (p *pack) renameBlockingFiles(entries []fileEntry, recordRenames func(...fileEntry) error) error {
+	blocking, err := p.listBlockingEntries(entries)
 	if err != nil {
 		return err
 	}
@@ -172,7 +274,7 @@ func (p *pack) renameKeptFiles() error {
 	for position, entry := range blocking {
 		renamed[position].Path, directories[position] = p.findUnusedPath(entry.Path), path.Dir(entry.Path)
 	}
-	if err := p.addKeptFiles(renamed...); err != nil {
+	if err := recordRenames(renamed...); err != nil {
 		return err
 	}
 	for position, entry := range blocking {
@@ -184,18 +286,17 @@ func (p *pack) renameKeptFiles() error {
 	return errors.Join(p.syncDirectories(sortUnique(directories), 1), p.setOccupants(p.occupants))
 }
 
-// listBlockingKeptFiles returns the files for renameKeptFiles. It adds the unreadable ones to occupants instead.
-func (p *pack) listBlockingKeptFiles() (blocking []fileEntry, err error) {
-	kept := p.readImportedFiles().Kept
-	if len(kept) == 0 {
+// listBlockingEntries returns the files for renameBlockingFiles. It adds the unreadable ones to occupants instead.
+func (p *pack) listBlockingEntries(entries []fileEntry) (blocking []fileEntry, err error) {
+	if len(entries) == 0 {
 		return nil, nil
 	}
 	tablePaths := p.indexFoldedPaths()
-	for _, entry := range kept {
+	for _, entry := range entries {
 		tablePath, isNeeded := tablePaths[manifest.FoldPath(entry.Path)]
 		if index, isFile := p.findFile(tablePath); isFile {
 			hasReturned := tablePath == entry.Path && p.table.Files[index].Digest == entry.Digest
-			isNeeded = !hasReturned && !p.files[index].isFinalized() && !p.files[index].isOmitted()
+			isNeeded = !hasReturned && p.needsFinalPath(index)
 		}
 		if !isNeeded {
 			continue

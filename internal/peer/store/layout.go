@@ -98,7 +98,7 @@ func addAncestors(directories []string) []string {
 
 // makeDirectories durably creates directories of the table, given parents
 // first. It refuses symbolic links, which could lead out of the output directory.
-func (l *layout) makeDirectories(directories []string) error {
+func (l location) makeDirectories(directories []string) error {
 	var parents []string
 	for _, directory := range directories {
 		err := l.checkDirectory(directory)
@@ -113,7 +113,7 @@ func (l *layout) makeDirectories(directories []string) error {
 	return l.syncDirectories(sortUnique(parents), 1)
 }
 
-func (l *layout) checkDirectory(directory string) error {
+func (l location) checkDirectory(directory string) error {
 	info, err := l.Lstat(l.getOutputPath(directory))
 	if err == nil && !info.Type.IsDir() {
 		return &ConflictError{l.getOutputPath(directory), info}
@@ -135,7 +135,7 @@ func (l location) isFileAt(tablePath string) (bool, error) {
 	return l.isRegularFile(l.getOutputPath(tablePath))
 }
 
-func (l *layout) syncDirectories(directories []string, workerCount int) error {
+func (l location) syncDirectories(directories []string, workerCount int) error {
 	return parallel.Run(disk.LimitOpenFiles(workerCount), len(directories), func(_, index int) error {
 		return l.SyncDirectory(l.getOutputPath(directories[index]))
 	})

@@ -21,11 +21,11 @@ func (s *Store) loadInitialState() (err error) {
 	if err := location.reclaimSpace(minSpaceReserve); err != nil {
 		return err
 	}
-	location.cache = s.config.Cache
+	location.cache, location.member = s.config.Cache, s.config.Member
 	if s.version, err = location.selectPack(s.config.PackName).addVersion(s.config.Header); err != nil {
 		return err
 	}
-	if err := s.loadSuperseded(); err != nil {
+	if err := errors.Join(s.version.disownForeignList(s.config.Member), s.loadSuperseded()); err != nil {
 		return err
 	}
 	directories := []string{s.version.directory, location.stateDirectory, location.outputDirectory}

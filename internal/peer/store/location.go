@@ -10,6 +10,7 @@ import (
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/bitmap"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -27,8 +28,9 @@ type location struct {
 	disk.FS
 	stateDirectory  string
 	outputDirectory string
-	cache           *Cache // nil outside a Store
-	packName        string // empty for the default pack
+	cache           *Cache            // nil outside a Store
+	packName        string            // empty for the default pack
+	member          identity.MemberID // 0 outside a Store
 }
 
 func newLocation(fileSystem disk.FS, stateDirectory, outputDirectory string) (location, error) {
@@ -92,7 +94,7 @@ func readLocation(fileSystem disk.FS, stateDirectory string) (location, error) {
 
 // bindDirectories adopts a directory that the member has moved or copied. A copy may be older than the record.
 func (l location) bindDirectories() error {
-	if err := l.restrictOwnership((*layout).listUnmodifiedFiles); err != nil {
+	if err := l.restrictOwnership((*layout).listMovedFiles); err != nil {
 		return err
 	}
 	if err := errors.Join(l.adoptLeftovers(selectAnyPath), l.reconcilePartialFiles(nil), l.evictOutdatedFiles()); err != nil {
@@ -145,6 +147,27 @@ func (v *version) filterOwned(owned *bitmap.Bitmap, listOwnFiles func(*layout) (
 		}
 	}
 	return kept, err
+}
+
+// listMovedFiles is listUnmodifiedFiles and, if the marker shows that this is the moved directory, the files
+// that were edited after their verification. Those of an outdated copy have earlier modification times, or are unlisted.
+func (l *layout) listMovedFiles() ([]int, error) {
+	files, err := l.listUnmodifiedFiles()
+	if writtenIn := l.readMarker().outputDirectory; l.isRetired() || writtenIn == "" || writtenIn != ReadOutputDirectory(l.FS, l.stateDirectory) {
+		return files, err
+	}
+	isListed, imported := map[fileEntry]bool{}, l.readImportedFiles().Digests
+	for _, entry := range l.readDownloadedFiles() {
+		isListed[entry] = true
+	}
+	for index, metadata := range l.readMetadata() {
+		file := l.table.Files[index]
+		info, _ := l.Lstat(l.getFinalPath(index)) // zero after an error
+		if metadata.wasFinished() && info.Modified > metadata.Modified && (isListed[newFileEntry(file)] || file.IsListedIn(imported)) {
+			files = append(files, index)
+		}
+	}
+	return files, err
 }
 
 // listUnmodifiedFiles recognizes the files after the member has moved the directory, by their

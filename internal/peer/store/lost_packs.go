@@ -3,18 +3,20 @@ package store
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"path"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/manifest"
 )
 
 // A member that has lost its state and left a pack's group never gets that pack's file table again.
 
-// searchBatchSize is the number of hashed bytes after which searchLostPacks starts no further file.
+// searchBatchSize is the number of hashed bytes after which searchLostPacks returns.
 const searchBatchSize = 256 << 20
 
 var errSearchUnfinished = errors.New("some files of a pack without a file table are not yet hashed")
@@ -51,13 +53,13 @@ func AddLostPacks(fileSystem disk.FS, stateDirectory, outputDirectory string, pu
 	return err
 }
 
-// listHiddenPackNames returns the pack name of each partial directory and list of downloaded files.
+// listHiddenPackNames returns the pack name of each partial directory and list of files.
 func (l location) listHiddenPackNames() (names []string) {
 	for _, directory := range l.listPartialDirectories() {
 		_, name, _ := strings.Cut(strings.TrimPrefix(filepath.Base(directory), partialPrefix), "-")
 		names = append(names, name)
 	}
-	for _, listPath := range l.listDownloadedLists() {
+	for _, listPath := range l.listFileLists() {
 		if stem, isList := strings.CutSuffix(filepath.Base(listPath), ".json"); isList {
 			_, name, _ := strings.Cut(stem, "-")
 			names = append(names, name)
@@ -66,9 +68,10 @@ func (l location) listHiddenPackNames() (names []string) {
 	return names
 }
 
-// searchLostPacks returns the paths of the taken-down or unreadable files of the inactive packs that
+// searchLostPacks returns the paths of the taken-down files of the inactive packs that
 // have no file table. It fails with errSearchUnfinished until repeated calls have hashed every file.
-func (f *CopyFinder) searchLostPacks(root location, takedowns Takedowns) (paths []string, err error) {
+// It skips a file that this user may not read, unless a list has it: the purge then fails.
+func (f *CopyFinder) searchLostPacks(root location, takedowns Takedowns, keys []embargo.Key) (paths []string, err error) {
 	packs, err := root.listPacks()
 	var pending []string
 	for _, pack := range packs {
@@ -77,7 +80,7 @@ func (f *CopyFinder) searchLostPacks(root location, takedowns Takedowns) (paths 
 			pending = append(pending, pack.packName)
 		}
 	}
-	for hashedBytes := int64(0); len(pending) > 0; pending = pending[1:] {
+	for remainingBytes := int64(searchBatchSize); len(pending) > 0; pending = pending[1:] {
 		outputPath := root.getOutputPath(pending[0])
 		info, readErr := root.Lstat(outputPath)
 		var names []string
@@ -85,22 +88,57 @@ func (f *CopyFinder) searchLostPacks(root location, takedowns Takedowns) (paths 
 		switch {
 		case info.Type.IsDir():
 			names, readErr = root.ListDirectory(outputPath)
-		case hashedBytes >= searchBatchSize:
-			return paths, errSearchUnfinished
 		case info.Type.IsRegular() && info.Size > 0:
-			if f.digests[outputPath].info != info {
-				hashedBytes += info.Size
-			}
-			if digest, readErr = f.readDigest(root, outputPath, info); readErr != nil {
-				hashedBytes -= info.Size // Otherwise no call would get beyond it.
+			if digest, readErr = f.resumeDigest(root, outputPath, info, &remainingBytes); errors.Is(readErr, errSearchUnfinished) {
+				return paths, readErr
 			}
 		}
 		for _, name := range names {
 			pending = append(pending, path.Join(pending[0], name))
 		}
-		if ignoreNotExist(readErr) != nil || digest != 0 && takedowns.Covers([]manifest.Digest{digest}) {
+		if !errors.Is(readErr, fs.ErrPermission) {
+			err = errors.Join(err, ignoreNotExist(readErr))
+		}
+		isListedUnder := func(key embargo.Key) bool { return takedowns.Covers([]manifest.Digest{digest.Conceal(key)}) }
+		if digest != 0 && (takedowns.Covers([]manifest.Digest{digest}) || slices.ContainsFunc(keys, isListedUnder)) {
 			paths = append(paths, pending[0])
 		}
 	}
 	return paths, err
+}
+
+// pendingDigest is a file that resumeDigest has hashed in part.
+type pendingDigest struct {
+	path   string
+	info   disk.Info
+	hasher manifest.DigestHasher
+}
+
+// resumeDigest is readDigest, but subtracts what it reads from remainingBytes, and fails with errSearchUnfinished once that is used up.
+func (f *CopyFinder) resumeDigest(l location, path string, info disk.Info, remainingBytes *int64) (manifest.Digest, error) {
+	if cached := f.digests[path]; cached.info == info {
+		return cached.digest, nil
+	}
+	err := l.useFileAt(path, os.O_RDONLY, 0, func(file disk.File) error {
+		if f.pending.path != path || f.pending.info != info {
+			f.pending = pendingDigest{path: path, info: info}
+		}
+		hasher := &f.pending.hasher
+		for hasher.Offset < info.Size {
+			if *remainingBytes <= 0 {
+				return errSearchUnfinished
+			}
+			startOffset := hasher.Offset
+			if err := hasher.HashChunk(file, info.Size); err != nil {
+				return err
+			}
+			*remainingBytes -= hasher.Offset - startOffset
+		}
+		f.cacheDigest(path, fileDigest{info, hasher.Sum()})
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	return f.digests[path].digest, nil
 }

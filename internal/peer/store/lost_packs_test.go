@@ -2,12 +2,16 @@ package store
 
 import (
 	"errors"
+	"io/fs"
+	"os"
 	"path"
 	"path/filepath"
 	"slices"
 	"testing"
 
+	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/protocol/embargo"
 )
 
 // loseStateAndHiddenFiles is loseState for a state directory inside the output directory.
@@ -65,4 +69,56 @@ func TestFilmOfALostPackWithoutHiddenFilesWithholdsTheConfirmation(t *testing.T)
 	if actual := m.takeDownFilm(""); !slices.Equal(actual, expected) {
 		t.Errorf("copies: actual %q, expected %q", actual, expected)
 	}
+}
+
+func TestSearchOfALostPackFindsAConcealedDigestAndSkipsAForbiddenFile(t *testing.T) {
+	source, key := publishDefaultPack(t), embargo.Key{1}
+	m, expected := newFormerJuror(t, source, len(source.pieces)), []string{path.Join("jury", filmPath)}
+	requireSuccess(t, AddLostPacks(m.settings.FS(), m.settings.StateDirectory, m.settings.OutputDirectory, nil, nil))
+	m.takeDown(source.getDigest(filmPath).Conceal(key))
+	fileSystem := forbiddingDisk{m.settings.FS(), m.version.getOutputPath("jury/a.srt")}
+	if actual, err := new(CopyFinder).FindInactiveCopies(fileSystem, m.settings.StateDirectory, key); err != nil || !slices.Equal(actual, expected) {
+		t.Errorf("copies: actual %q and %v, expected %q", actual, err, expected)
+	}
+}
+
+// forbiddingDisk denies the permission to open the file at path.
+type forbiddingDisk struct {
+	disk.FS
+	path string
+}
+
+func (d forbiddingDisk) OpenFile(path string, flag int, permissions fs.FileMode) (disk.File, error) {
+	if path == d.path {
+		return nil, fs.ErrPermission
+	}
+	return d.FS.OpenFile(path, flag, permissions)
+}
+
+func TestSearchOfALostPackResumesWithinALargeFile(t *testing.T) {
+	m := newMember(t, disk.OS{}, publishDefaultPack(t))
+	m.reopenStore()
+	requireSuccess(t, os.Mkdir(m.getPath("jury"), 0o700))
+	m.saveFile("jury/own.mov", nil)
+	requireSuccess(t, os.Truncate(m.getPath("jury/own.mov"), searchBatchSize+1))
+	requireSuccess(t, AddLostPacks(disk.OS{}, m.settings.StateDirectory, m.settings.OutputDirectory, []string{"jury"}, nil))
+	m.takeDown(m.source.getDigest(filmPath))
+	var finder CopyFinder
+	for _, expected := range []error{errSearchUnfinished, nil} {
+		if _, err := finder.FindInactiveCopies(disk.OS{}, m.settings.StateDirectory); !errors.Is(err, expected) {
+			t.Fatalf("error: actual %v, expected %v", err, expected)
+		}
+	}
+}
+
+func TestMoveTakesTheFilesOfALostPack(t *testing.T) {
+	source := publishDefaultPack(t)
+	m := newFormerJuror(t, source, len(source.pieces))
+	requireSuccess(t, AddLostPacks(m.settings.FS(), m.settings.StateDirectory, m.settings.OutputDirectory, nil, nil))
+	m.settings.PackName = ""
+	m.completeVersion(source.publishChange(t, filmPath, nil))
+	m.closeStore()
+	requireSuccess(t, m.moveOutput(m.settings.OutputDirectory+"-moved"))
+	m.takeDown(source.getDigest(filmPath))
+	m.expectTakedown(true, false)
 }

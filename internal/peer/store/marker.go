@@ -134,6 +134,7 @@ func (l location) writeMarkerIf(check func() error) error {
 	if err := cmp.Or(l.checkOutputIsFree(), check()); err != nil {
 		return err
 	}
+	l.recordEarlierOutput()
 	if err := l.createMarkerFile(); err != nil {
 		return err
 	}

@@ -245,6 +245,8 @@ func (m *migration) findSourceVersions(fileIndex int) (unchanged, changed *sourc
 			continue
 		}
 		switch file, oldFile := m.getFile(fileIndex), from.getFile(oldIndex); {
+		case from.imported.Has(oldIndex) && file.HasSameDigest(oldFile.File): // Otherwise it would also be kept under its former name.
+			return from, nil, nil
 		case !file.hasEqualPiece(oldFile):
 		case file.mayEqual(oldFile):
 			return from, nil, nil
@@ -266,7 +268,7 @@ func (m *migration) writePlan() error {
 			changed := m.keepPieces(index)
 			if m.isStaying(index, from) {
 				m.record.owned.Set(index)
-			} else if m.getFile(index).mayEqual(from.getFile(from.matches[index])) {
+			} else if file, oldFile := m.getFile(index), from.getFile(from.matches[index]); file.hasEqualPiece(oldFile) && file.mayEqual(oldFile) {
 				exposed = append(exposed, changed...)
 			}
 		}

@@ -107,7 +107,9 @@ func (l location) isMovedFrom(previous location) bool {
 	writtenIn := l.readMarker().outputDirectory
 	layouts, _ := l.listLayouts() // none after an error
 	hasStoredFile := slices.ContainsFunc(layouts, (*layout).hasStoredFile)
-	if writtenIn == previous.outputDirectory || (hasStoredFile && !slices.ContainsFunc(layouts, (*layout).hasOwnedFileOfOtherSize) || !l.isInTargetFile()) && l.hasAllFilesIn([]location{l}, !l.hasOutputMarker()) {
+	hasOtherSize, isTarget := slices.ContainsFunc(layouts, (*layout).hasOwnedFileOfOtherSize), l.isInTargetFile()
+	mayBeMoved := !hasOtherSize && (hasStoredFile || !isTarget) || !isTarget && l.hasOutputMarker() && writtenIn != l.outputDirectory
+	if writtenIn == previous.outputDirectory || mayBeMoved && l.hasAllFilesIn([]location{l}, !l.hasOutputMarker()) {
 		return true
 	}
 	return writtenIn == "" && l.hasOutputMarker() && hasStoredFile
@@ -201,6 +203,14 @@ func (l location) moveFrom(ctx context.Context, involved []location, onProgress 
 	if err := transfer.makeDirectories(); err != nil {
 		return err
 	}
+	if isNew {
+		if err := transfer.recordImports(sources); err != nil {
+			return err
+		}
+	}
+	if err := transfer.copyFileLists(sources); err != nil {
+		return err
+	}
 	targetPaths := map[string]bool{}
 	for _, file := range transfer.files {
 		targetPaths[file.targetPath] = true
@@ -285,7 +295,7 @@ func (l location) removeEmptyDirectories() {
 			_ = l.removeFlatDirectory(directory)
 		}
 	}
-	_ = l.removeFiles(l.getReservedPath("."), l.listDownloadedLists())
+	_ = l.removeFiles(l.getReservedPath("."), l.listFileLists())
 	if l.hasLeftovers() {
 		return
 	}

@@ -53,6 +53,7 @@ type pack struct {
 
 	downloadedDigests     map[manifest.Digest]bool // loaded on demand
 	isDownloadedListStale bool
+	hasImports            bool // whether importedFiles.Digests may have any
 }
 
 // openPack locates the files and moves the pieces of the spool into them.
@@ -74,6 +75,7 @@ func openPack(layout *layout, renameLock sync.Locker, workerCount int) (*pack, e
 		encryptedFiles: layout.listEncryptedFiles(),
 		hashBuffers:    make([][]byte, workerCount),
 	}
+	p.isDownloadedListStale, p.hasImports = true, len(p.readImportedFiles().Digests) > 0
 	if p.recordFile, err = p.OpenFile(p.getStatePath(recordFileName), os.O_WRONLY, 0); err != nil {
 		return nil, err
 	}

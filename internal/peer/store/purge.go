@@ -97,10 +97,8 @@ func (p purge) deleteFiles() error {
 		return err
 	}
 	p.copies.setCandidates(layouts, p.takedowns)
+	p.copies.setUntrackedFiles(pack, layouts, p.takedowns)
 	err = errors.Join(p.copies.deleteCopies(excludeNoPath), pack.removeOrphanedFiles())
-	if len(layouts) == 0 {
-		err = errors.Join(err, pack.deleteDownloadedFiles(p.takedowns))
-	}
 	for _, stored := range layouts {
 		err = errors.Join(err, p.trimPartialFiles(stored, selected[stored]), stored.disownDeletedFiles(selected[stored]))
 	}

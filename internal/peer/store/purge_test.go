@@ -336,6 +336,7 @@ func TestTakedownAfterALostStateNeedsNoFileTable(t *testing.T) {
 	m.takeDown(m.source.getDigest(filmPath))
 	requireSuccess(t, m.Flush())
 	m.expectOutput(changeFile(m.source.files, filmPath, nil))
+	m.expectTakedown(true, false)
 	m.fetchSelection()
 	m.expectTakedown(true, true)
 	m.expectAllFilesExcept(filmPath)

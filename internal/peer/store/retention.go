@@ -195,8 +195,22 @@ func (s *Store) trimRetainedFiles(selection *Selection) error {
 	if !needsImport {
 		return nil
 	}
-	s.skippedImportSelection = selection
-	return s.pack.planImportOf(func(file *packFile) bool { return file.preference == PreferSkip && !file.isImportable() }, s.superseded, nil)
+	return s.planSkippedImport(selection)
+}
+
+// planSkippedImport plans nothing while the copies do not fit, since a full disk would reclaim their
+// sources. The predecessors then stay, which withholds the confirmation, and the next scan repeats it.
+func (s *Store) planSkippedImport(selection *Selection) error {
+	isSkipped := func(file *packFile) bool { return file.preference == PreferSkip && !file.isImportable() }
+	if err := s.pack.planImportOf(isSkipped, s.superseded, nil); err != nil {
+		return err
+	}
+	if count := s.pack.countImportPieces(); count > 0 && s.version.checkFreeSpace(s.config.Header.PieceOffset(count)) != nil {
+		s.pack.importer = nil
+	} else {
+		s.skippedImportSelection = selection
+	}
+	return nil
 }
 
 // trimRemovedFiles durably reduces the retained files with PreferRemove or in takenDown to the owed pieces.

@@ -36,6 +36,7 @@ import (
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/embargo"
+	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -62,6 +63,8 @@ type Config struct {
 	// PackName is empty for the default pack. Calls of Open for one state directory must not overlap.
 	PackName string
 	Header   manifest.Header
+	// Member tells this member's list of downloaded files from a copy of another member's.
+	Member identity.MemberID
 	// Order is the operator's order of the files, for manifest.RankFiles.
 	Order []string
 	// EmbargoKeys are the keys that the operator has released.

@@ -187,7 +187,9 @@ func (s *Store) deleteUnownedCopies(selection *Selection) (isFinished bool, err 
 		if err != nil {
 			return false, err
 		}
-		s.copies.setCandidates(append(layouts, s.pack.layout), selection.takedowns)
+		layouts = append(layouts, s.pack.layout)
+		s.copies.setCandidates(layouts, selection.takedowns)
+		s.copies.setUntrackedFiles(s.version.location, layouts, selection.takedowns)
 		s.searchedSelection = selection
 	}
 	return s.copies.deleteCopies(s.pack.isFinalizedAt) == nil, nil // confirmTakedowns names a copy that remains.

@@ -19,28 +19,29 @@ const incomingFileName = "incoming"
 
 // transfer moves the stored files of some directories into another.
 type transfer struct {
-	location    // the target
-	files       []transferFile
-	sourcePaths map[string]bool      // of files, since versions share final paths
-	parents     map[*layout][]string // of the final paths in each version of the target
-	layouts     []*layout            // the keys of parents, in a fixed order
-	directories []string             // whose names it may change
-	leftovers   []leftover
-	hasHoles    bool // whether the target is known to support sparse files
-	onProgress  func(share float64)
+	location      // the target
+	files         []transferFile
+	sourcePaths   map[string]bool      // of files, since versions share final paths
+	parents       map[*layout][]string // of the final paths in each version of the target
+	layouts       []*layout            // the keys of parents, in a fixed order
+	directories   []string             // whose names it may change
+	listedParents []string             // of the files of addListedFiles
+	leftovers     []leftover
+	hasHoles      bool // whether the target is known to support sparse files
+	onProgress    func(share float64)
 
 	totalBytes, movedBytes int64
 	remainingSpace         int64 // bytes that the files not yet moved need, except retained ones
 }
 
 type transferFile struct {
-	sourceDirectory        string
-	sourcePath, targetPath string
-	size, allocatedSize    int64
-	modified               int64
-	digests                [2]manifest.Digest // see leftover
-	permissions            fs.FileMode
-	state                  fileState // statePartial, stateOmitted, stateRetained, or stateUnchecked for a final path
+	sourceDirectory, packName string
+	sourcePath, targetPath    string
+	size, allocatedSize       int64
+	modified                  int64
+	digests                   [2]manifest.Digest // see leftover
+	permissions               fs.FileMode
+	state                     fileState // statePartial, stateOmitted, stateRetained, or stateUnchecked for a final path
 }
 
 // planTransfer lists the files of every stored version. It writes only a probe at probePath, in the target.
@@ -57,33 +58,11 @@ func planTransfer(sources []location, target location, probePath string) (*trans
 				return nil, err
 			}
 		}
-		if err := t.addKeptFilesOf(source); err != nil {
+		if err := t.addListedFiles(source, hasOwnPartialFiles); err != nil {
 			return nil, err
 		}
 	}
 	return t, nil
-}
-
-// addKeptFilesOf moves the kept files too, so that a takedown still finds them.
-func (t *transfer) addKeptFilesOf(source location) error {
-	for _, to := range slices.CompactFunc(slices.Clone(t.layouts), func(a, b *layout) bool { return a.packName == b.packName }) {
-		from := to.relocate(source)
-		for _, entry := range from.readImportedFiles().Kept {
-			if !from.hasSizeOf(entry) {
-				continue
-			}
-			t.parents[to] = append(t.parents[to], path.Dir(entry.Path))
-			file := transferFile{
-				sourcePath: from.getOutputPath(entry.Path), targetPath: to.getOutputPath(entry.Path),
-				digests: [2]manifest.Digest{entry.Digest, entry.PublicDigest}, permissions: 0o666, state: stateUnchecked,
-			}
-			t.directories = append(t.directories, filepath.Dir(file.sourcePath), filepath.Dir(file.targetPath))
-			if err := t.addFile(from, file); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 func (t *transfer) addVersion(from, to *layout, hasOwnPartialFiles bool) error {
@@ -100,7 +79,7 @@ func (t *transfer) addVersion(from, to *layout, hasOwnPartialFiles bool) error {
 		}
 		if exists {
 			t.parents[to] = append(t.parents[to], path.Dir(file.Path))
-			err = t.addFile(from, transferFile{sourcePath: from.getFinalPath(index), targetPath: to.getFinalPath(index), digests: digests, permissions: to.getPermissions(index), state: stateUnchecked})
+			err = t.addFile(from.location, transferFile{sourcePath: from.getFinalPath(index), targetPath: to.getFinalPath(index), digests: digests, permissions: to.getPermissions(index), state: stateUnchecked})
 		}
 		partial := transferFile{sourcePath: from.getPartialPath(index), targetPath: to.getPartialPath(index), digests: digests, permissions: to.getPermissions(index), state: statePartial}
 		if _, isRemoved := slices.BinarySearch(removedFiles, index); owner.isRetired {
@@ -109,7 +88,7 @@ func (t *transfer) addVersion(from, to *layout, hasOwnPartialFiles bool) error {
 			partial.state = stateOmitted
 		}
 		if hasOwnPartialFiles {
-			err = errors.Join(err, ignoreNotExist(t.addFile(from, partial)))
+			err = errors.Join(err, ignoreNotExist(t.addFile(from.location, partial)))
 		}
 		if err != nil {
 			return err
@@ -128,13 +107,13 @@ func (t *transfer) addDirectories(side *layout) {
 	}
 }
 
-func (t *transfer) addFile(from *layout, file transferFile) error {
+func (t *transfer) addFile(from location, file transferFile) error {
 	info, err := t.Lstat(file.sourcePath)
 	if err != nil || t.sourcePaths[file.sourcePath] {
 		return err
 	}
 	t.sourcePaths[file.sourcePath] = true
-	file.sourceDirectory, file.size, file.modified = from.outputDirectory, info.Size, info.Modified
+	file.sourceDirectory, file.packName, file.size, file.modified = from.outputDirectory, from.packName, info.Size, info.Modified
 	switch existing, statErr := t.Lstat(file.targetPath); {
 	case file.state == stateRetained || file.state == stateOmitted:
 	case file.state.isFinalized() && statErr == nil && existing.Size == file.size: // a duplicate or a conflict
@@ -160,7 +139,7 @@ func (t *transfer) makeDirectories() error {
 		}
 		t.addDirectories(to)
 	}
-	return nil
+	return t.location.makeDirectories(addAncestors(t.listedParents))
 }
 
 // moveFiles continues after a file that is unreadable, and then returns its error.

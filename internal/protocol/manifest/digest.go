@@ -70,18 +70,39 @@ func newDigest(hash []byte) Digest { return Digest(binary.LittleEndian.Uint64(ha
 
 // ComputeDigest returns the digest of the first size bytes of file.
 func ComputeDigest(file io.ReaderAt, size int64) (Digest, error) {
-	var hashes []byte
-	buffer := make([]byte, min(size, digestChunkSize))
-	for offset := int64(0); offset < size; offset += digestChunkSize {
-		chunk := buffer[:min(size-offset, digestChunkSize)]
-		if _, err := file.ReadAt(chunk, offset); err != nil {
+	var hasher DigestHasher
+	for hasher.Offset < size {
+		if err := hasher.HashChunk(file, size); err != nil {
 			return 0, err
 		}
-		hash := sha256.Sum256(chunk)
-		hashes = append(hashes, hash[:]...)
 	}
-	hash := sha256.Sum256(hashes)
-	return newDigest(hash[:]), nil
+	return hasher.Sum(), nil
+}
+
+// DigestHasher is ComputeDigest in steps. The zero value has hashed nothing.
+type DigestHasher struct {
+	Offset         int64 // of the next chunk
+	hashes, buffer []byte
+}
+
+// HashChunk reads the chunk at Offset of a file of size bytes, and advances Offset.
+func (h *DigestHasher) HashChunk(file io.ReaderAt, size int64) error {
+	if h.buffer == nil {
+		h.buffer = make([]byte, min(size, digestChunkSize))
+	}
+	chunk := h.buffer[:min(size-h.Offset, digestChunkSize)]
+	if _, err := file.ReadAt(chunk, h.Offset); err != nil {
+		return err
+	}
+	hash := sha256.Sum256(chunk)
+	h.hashes, h.Offset = append(h.hashes, hash[:]...), h.Offset+int64(len(chunk))
+	return nil
+}
+
+// Sum returns the digest of the bytes before Offset.
+func (h *DigestHasher) Sum() Digest {
+	hash := sha256.Sum256(h.hashes)
+	return newDigest(hash[:])
 }
 
 // RemoveDigests returns the same pack with a table of format 1, which has no digests or encryption.
