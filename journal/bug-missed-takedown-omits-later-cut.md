@@ -8,8 +8,8 @@ That left the dashboard confirming a takedown whose film was still there. The me
 
 **Fix.** The cause is that only a private file had the paths. The catalog now has those of a scheduled takedown, encrypted under a key that derives from the operator's, so `recover` plans it again. If it has already applied, it gets a new ID, because members have confirmed the old one without the cut. The measures above remain for a takedown without them.
 
-A first version deleted a film that a lost correction had moved out of the path before the takedown: the backup still showed it there. Across a lost version, the signed digests now say whether a file was at the path.
+A first version deleted a film that a lost correction had moved out of the path before the takedown: the backup still showed it there. Across a lost version, the signed digests now say whether a file was at the path. It also deleted a cut from after the takedown's time, because the plan took every revision of a selected file.
 
 **Cost.** At least 95 bytes of catalog for each scheduled takedown, and 8 KiB in all. Longer lists of paths are left out, and all are dropped before they would make a catalog too large.
 
-**Tests.** `TestMissedTakedownCoversACutThatWasPublishedBeforeItsTime`, `TestRecoveredTakedownSparesAFileThatALostVersionMovedAway`, `TestSealedTargetsNeverFillTheCatalog`.
+**Tests.** `TestMissedTakedownCoversACutThatWasPublishedBeforeItsTime`, `TestRecoveredTakedownSparesAFileThatALostVersionMovedAway`, `TestMissedTakedownSparesACutThatWasPublishedAfterItsTime`, `TestSealedTargetsNeverFillTheCatalog`.

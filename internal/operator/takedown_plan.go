@@ -114,7 +114,7 @@ func planTakedown(histories []*fileHistory, target takedownTarget, earlier []tak
 		isSelected := own.selects(history)
 		for _, revision := range history.revisions {
 			// Members delete a file without a digest as a retained file of an earlier version.
-			if revision.Digest != 0 && (isSelected || own.covers(revision.Path)) {
+			if revision.Digest != 0 && !own.precedes(revision) && (isSelected || own.covers(revision.Path)) {
 				selected[revision.File] = true
 				plan.MaxKeptSize = max(plan.MaxKeptSize, min(revision.Size, revision.maxSharedSize))
 			}

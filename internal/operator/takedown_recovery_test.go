@@ -121,3 +121,16 @@ func TestSealedTargetsNeverFillTheCatalog(t *testing.T) {
 		return nil
 	}))
 }
+
+func TestMissedTakedownSparesACutThatWasPublishedAfterItsTime(t *testing.T) {
+	original := initDirectory(t)
+	runTakedownStep(t, original, "publish one film=A x=B")
+	recovered := recoverCopy(t, original, 0)
+	takeDown(t, original, "one/film", time.Now().Add(-time.Second))
+	runTakedownStep(t, recovered, "publish one film=C x=B")
+	recoverFrom(t, recovered, original)
+	expectDeleted(t, recovered, recovered.Catalog().NewestVersion())
+	if actual := recovered.ListRecoveryChanges(nil); len(actual) > 0 {
+		t.Errorf("actual changes %q, expected no advice to repeat the takedown", actual)
+	}
+}
