@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -208,7 +209,7 @@ func (s *Store) purgeWithoutPack() {
 	}
 	copyPaths := append(s.copies.listCopies(excludeNoPath), s.version.listTakenDownLeftovers(takedowns)...)
 	isMigrating := slices.ContainsFunc(s.superseded, func(older *version) bool { return !older.isRetired() })
-	isUnknown := isMigrating || s.settledID != takedowns.ID && s.hasOutdatedFiles() || !inputs.hasTable && s.mayHaveUnlistedFiles()
+	isUnknown := isMigrating && inputs.hasTable || s.settledID != takedowns.ID && s.hasOutdatedFiles() || !inputs.hasTable && s.mayHaveUnlistedFiles()
 	if s.version.findOutput() != nil {
 		return
 	}
@@ -248,6 +249,36 @@ func (s *Store) mayHaveUnlistedFiles() bool {
 		})
 	}
 	held := s.Held()
-	return len(s.superseded)+len(names)+len(v.listEntryPaths(v.partialDirectory)) > 0 || ignoreNotExist(err) != nil ||
-		held.Count() > held.CountRange(0, v.header.TablePieceCount())
+	mayHaveFile := func(name string) bool { return v.mayHaveFileAt(filepath.Join(v.getOutputPath(v.packName), name)) }
+	return ignoreNotExist(err) != nil || slices.ContainsFunc(names, mayHaveFile) || len(v.listEntryPaths(v.partialDirectory)) > 0 ||
+		v.hasDataPiece(held) || slices.ContainsFunc(s.superseded, s.mayHaveSupersededData)
+}
+
+// mayHaveFileAt is false only if path and all that it contains are directories or empty files.
+func (l location) mayHaveFileAt(path string) bool {
+	if info, err := l.Lstat(path); err != nil || !info.Type.IsDir() {
+		return err != nil || !info.Type.IsRegular() || info.Size > 0
+	}
+	names, err := l.ListDirectory(path)
+	return err != nil || slices.ContainsFunc(names, func(name string) bool { return l.mayHaveFileAt(filepath.Join(path, name)) })
+}
+
+// hasDataPiece reports whether pieces has any beyond those of the file table.
+func (v *version) hasDataPiece(pieces *bitmap.Bitmap) bool {
+	return pieces.Count() > pieces.CountRange(0, v.header.TablePieceCount())
+}
+
+// mayHaveSupersededData reports whether older may have a partial file, or a file's piece in its spool.
+func (s *Store) mayHaveSupersededData(older *version) bool {
+	if len(older.listEntryPaths(older.partialDirectory)) > 0 {
+		return true
+	}
+	s.ioMutex.Lock() // keeps the archive from opening the spool
+	defer s.ioMutex.Unlock()
+	hasData := false
+	err := errors.Join(s.archive.unload(), older.useSpool(func(opened *spool) error {
+		hasData = older.hasDataPiece(opened.held)
+		return nil
+	}))
+	return hasData || err != nil
 }

@@ -341,3 +341,19 @@ func TestTakedownAfterALostStateNeedsNoFileTable(t *testing.T) {
 	m.expectTakedown(true, true)
 	m.expectAllFilesExcept(filmPath)
 }
+
+func TestCorrectedPackWithoutAnyPieceConfirmsBeforeItsFileTable(t *testing.T) {
+	original := publishDefaultPack(t)
+	for _, pieces := range [][]int{nil, {0}, {9}, {0, 9}} {
+		m := newMember(t, disktest.New(), original)
+		m.reopenStore()
+		requireSuccess(t, m.deliverPieces(pieces...))
+		m.switchVersion(original.publishChange(t, "new.srt", []byte("text")))
+		m.takeDown(original.getDigest("a.srt"))
+		requireSuccess(t, m.Flush())
+		// Piece 0 is the earlier version's table. Without it, the purge deletes piece 9 from the spool.
+		if actual, expected := m.Status().TakedownsID != 0, len(pieces) < 2; actual != expected {
+			t.Errorf("confirmed with pieces %v: actual %v, expected %v", pieces, actual, expected)
+		}
+	}
+}
