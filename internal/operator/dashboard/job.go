@@ -35,7 +35,7 @@ type Job struct {
 	// OwnBudgetRate and OwnEgressBytes are those of this server, whose count has no delay.
 	OwnBudgetRate  int64 `json:"own_budget_rate"`
 	OwnEgressBytes int64 `json:"-"`
-	// OtherAccountBytes has the count of each other server that answers, by the ID of its account.
+	// OtherAccountBytes has the count of each other server that answers or has been recorded, by the ID of its account.
 	OtherAccountBytes map[string]int64 `json:"-"`
 	// EgressBytes is what all servers have sent. It counts against EgressLimit, which is zero without
 	// a total, as does LeasedBytes, which the other servers may still send.

@@ -3,6 +3,7 @@ package dashboard
 import (
 	"cmp"
 	"log/slog"
+	"maps"
 	"path/filepath"
 	"slices"
 	"sort"
@@ -112,7 +113,7 @@ func (j *Job) addServers(status server.Status) {
 		{Role: identity.RoleCoordinator.String(), Address: j.Catalog.Coordinators[0], State: ownState},
 	}
 	j.addWarning(status.Origin.Live.Alert)
-	j.OtherAccountBytes = map[string]int64{}
+	j.OtherAccountBytes = maps.Collect(maps.All(status.Egress.RecordedCounts))
 	for _, other := range status.Others {
 		j.Servers = append(j.Servers, describeServer(other))
 		if j.addWarning(other.DescribeFault()); other.Status != nil {
