@@ -11,3 +11,11 @@ Nothing then tells which file is the pack's. See [the rejected remedies](bug-que
 Reading the code showed it. A file that an earlier release imported, or whose table has no digests, counts as downloaded: a withdrawal hides it, and the retention ends it. Those releases stored the same record for both kinds, and imports are recorded by digest.
 
 Counting every such file as the member's own was rejected: after an upgrade, no takedown would delete a withdrawn film. Test: `TestKnownIssueFileImportedByAnEarlierReleaseIsRetained`.
+
+## A corrected queued pack with pieces
+
+[Its fix](bug-corrected-queued-pack-blocks-confirmation.md) covers only a pack without any. Only the new table shows which earlier files are still published, and a queued pack fetches none. Test: `TestKnownIssueCorrectedPackWithPiecesWithholdsTheConfirmation`.
+
+## A lost pack before its key arrives
+
+[The search](bug-lost-embargoed-pack-escapes-takedown.md) needs the released key, and the catalog does not say whether a command has released it. Waiting for every key would withhold all confirmations during an embargo. Test: `TestKnownIssueLostPackHidesAReleasedFilmUntilItsKeyArrives`.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/protocol/embargo"
 )
 
 // It passes only while its bug exists (journal/bug-open-in-storage.md).
@@ -23,4 +24,27 @@ func TestKnownIssueFileImportedByAnEarlierReleaseIsRetained(t *testing.T) {
 	requireSuccess(t, m.version.Remove(m.version.getImportedPath())) // An earlier release wrote none.
 	m.completeVersion(m.source.publishChange(t, filmPath, nil))
 	m.expectOutput(m.source.files)
+}
+
+// It passes only while its bug exists (journal/bug-open-in-storage.md).
+func TestKnownIssueCorrectedPackWithPiecesWithholdsTheConfirmation(t *testing.T) {
+	original := publishDefaultPack(t)
+	m := newCompleteMember(t, disktest.New(), original)
+	m.switchVersion(original.publishChange(t, "new.srt", []byte("text")))
+	m.takeDown(original.getDigest(filmPath))
+	requireSuccess(t, m.Flush())
+	m.expectTakedown(true, false)
+}
+
+// It passes only while its bug exists (journal/bug-open-in-storage.md).
+func TestKnownIssueLostPackHidesAReleasedFilmUntilItsKeyArrives(t *testing.T) {
+	source := publishDefaultPack(t)
+	m := newFormerJuror(t, source, len(source.pieces))
+	requireSuccess(t, m.version.Remove(m.version.getDownloadedListPath()))
+	requireSuccess(t, AddLostPacks(m.settings.FS(), m.settings.StateDirectory, m.settings.OutputDirectory, []string{"jury"}, nil))
+	m.takeDown(source.getDigest(filmPath).Conceal(embargo.Key{1}))
+	m.expectTakedown(false, false)
+	if actual, err := new(CopyFinder).FindInactiveCopies(m.settings.FS(), m.settings.StateDirectory); err != nil || len(actual) > 0 {
+		t.Errorf("the search returned %q and %v, expected the known issue of no copy and no error", actual, err)
+	}
 }
