@@ -190,3 +190,15 @@ its backoff. That refusal now leaves it free to dial, and the seed passed in one
 - Router entries above the limit after a loss of power were the harness's: its machines booted with an uptime of a minute.
 - Recoveries of nearly 4 minutes looked like a deadlock. They follow a coordinator's loss of power: an idle member notices
   the dead connection only with its next report, and learns of a correction that late.
+
+## 10,011 new seeds
+
+Seeds 3000001-3006159 went in turn to Pack, NAT, Live, Uneven, Choice, Storage and Embargo, and 3100001-3103852 to the last three, which are the cheapest.
+They ran with the seeded runtime, on seven successive builds. Eight failed:
+
+| History | Cause |
+|---|---|
+| Live 3002824, 3003916, 3004616, 3004679 | [A broadcaster's clock step hides misses](bug-clock-step-during-restart-hides-misses.md). Open |
+| Live 3001200 | The open exception to the pair bound, which [the audit did not recognize](bug-audit-takes-empty-wipe-for-detection.md) |
+| Embargo 3003255 | [A choice does not follow a file into another embargo](bug-history-expects-choice-to-follow-hidden-rename.md) |
+| Uneven 3001698, Storage 3004976 | The audit rejected a former group member's [late answer](bug-audit-rejects-answer-after-leaving-a-group.md) and its [reclaimed files](bug-audit-rejects-reclaimed-pack-of-a-former-group.md) |
