@@ -130,4 +130,11 @@ Bold figures are worse in all three pairs. The tail of seed 301 was not traced.
 | 9608cf5 | 1.101, 1.106, 1.114 | 1.252, 1.218, 1.289 | 1.23, 1.19, 1.15 | 29.5, 27.8, 30.6 | 2, 3, 16 |
 | 9541374 | 1.110, 1.106, **1.156** | 1.264, 1.225, **1.589** | 1.18, 1.16, 1.18 | 28.6, 28.3, **37.5** | 6, 3, 68 |
 
-Each median of 9541374 is within the range of 9608cf5. Its third run probably suffered from the host, which was not proved. `live-200` has not been compared.
+Each median of 9541374 is within the range of 9608cf5. Its third run probably suffered from the host, which was not proved.
+
+`live-200`, shortened to 2 minutes, in the same way against e9a6f30. In every run all segments were on time, the median delay was 8.6 s, and there was no violation.
+
+| Run | Origin copies | Coordinator copies | CPU s/GB | Wait for the host's CPU, s |
+|---|---|---|---|---|
+| 9608cf5 | 2.40, 2.38, 2.39 | 0.033, 0.033, 0.033 | 57.7, 55.1, 54.8 | 3, 6, 5 |
+| e9a6f30 | 2.38, 2.38, 2.39 | **0.035, 0.035, 0.035** | 56.3, 57.3, **63.0** | 4, 12, 99 |
