@@ -155,18 +155,6 @@ func (p *Playout) findReleaseTime(entry Outcome) time.Duration {
 	return math.MinInt64
 }
 
-// DropOldest forgets up to maxCount of the oldest segments that are owed an outcome, and returns their
-// number. It keeps the newest keptCount of epoch, and stops at one of which a piece has arrived.
-func (p *Playout) DropOldest(maxCount, keptCount int, epoch uint64) (droppedCount int) {
-	for droppedCount < maxCount && !p.IsIdle() && !p.pending[0].hasHeader && (len(p.pending) > keptCount || p.pending[0].Segment < epoch) {
-		if p.pending[0].Segment >= p.firstDue {
-			droppedCount++
-		}
-		p.pending = p.pending[1:]
-	}
-	return droppedCount
-}
-
 // ShortenDeadlines moves every pending deadline earlier by lostTime.
 func (p *Playout) ShortenDeadlines(lostTime time.Duration) {
 	for index := range p.pending {

@@ -144,7 +144,7 @@ func (v *Viewer) loadCounts() {
 func (s *session) restoreExpiredCountsLocked(stream live.Stream) {
 	v := s.viewer
 	if next := v.expiredCounts.NextSegment; next != 0 && stream.NextSegment <= next+uint64(maxDowntime/stream.ChunkDuration) {
-		v.counts, s.playout, s.hasRestoredCounts = v.expiredCounts, live.ResumePlayout(next), true
+		v.counts, s.playout = v.expiredCounts, live.ResumePlayout(next)
 	}
 	v.expiredCounts = playbackCounts{}
 }

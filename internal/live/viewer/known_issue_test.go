@@ -2,6 +2,7 @@ package viewer
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -47,8 +48,16 @@ func TestKnownIssueReopenedPlayerOtherThanFFmpegCountsMisses(t *testing.T) {
 	v.checkCounts(2, 1)
 }
 
-func TestKnownIssueJoinAfterAnOriginRestartCountsTheEarlierOutage(t *testing.T) {
-	v := joinDuringOutage(t, 12*time.Second) // The origin restarted 28 s into the outage.
+func TestKnownIssueJoinDuringAnOutageCountsItsEarlierSegments(t *testing.T) {
+	v := joinDuringOutage(t, 40*time.Second)
 	v.resumeFeed(200, 213, time.Second)
-	v.checkCounts(0, 3+7)
+	v.checkCounts(0, 3+10) // Only 3 follow the join.
+}
+
+func TestKnownIssueRestartCountsMissesForAPausedPage(t *testing.T) {
+	v := releaseThreeSegments(t)
+	v.player.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "http://localhost/skipped?first=100&last=101&paused=true", nil))
+	v.checkCounts(3, 0)
+	v.losePower()
+	v.checkCounts(2, 1)
 }

@@ -27,19 +27,18 @@ func (v *testViewer) resumeFeed(epoch, nextSegment uint64, streamTime time.Durat
 	v.now += v.stream.Deadline
 }
 
-func TestViewerThatJoinsDuringAnOutageMissesOnlyTheRestOfIt(t *testing.T) {
+func TestViewerThatJoinsDuringAnOutageCountsEveryLaterSegment(t *testing.T) {
 	for name, test := range map[string]struct {
 		idleTime           time.Duration
 		epoch, nextSegment uint64
 		streamTime         time.Duration
 		missedCount        int
 	}{
-		"restarted feed":         {40 * time.Second, 200, 213, time.Second, 3},
-		"reconnected feed":       {40 * time.Second, 100, 118, 2*time.Hour + 10*time.Second, 3},
-		"restarted encoder":      {40 * time.Second, 200, 202, time.Second, 2},
-		"short segments since":   {40 * time.Second, 200, 208, 8 * time.Second, 8},
-		"outage after the join":  {0, 200, 205, time.Second, 5},
-		"rehearsal killed early": {time.Hour, 200, 205, time.Second, 5},
+		"short segments of the same epoch": {40 * time.Second, 100, 110, 2*time.Hour + 10*time.Second, 5},
+		"restarted encoder":                {40 * time.Second, 200, 202, time.Second, 2},
+		"short segments since":             {40 * time.Second, 200, 208, 8 * time.Second, 8},
+		"outage after the join":            {0, 200, 205, time.Second, 5},
+		"rehearsal killed early":           {time.Hour, 200, 205, time.Second, 5},
 	} {
 		t.Run(name, func(t *testing.T) {
 			v := joinDuringOutage(t, test.idleTime)
@@ -62,12 +61,12 @@ func TestViewerThatRestartsDuringAnOutageMissesAllOfIt(t *testing.T) {
 	v.checkCounts(0, 10)
 }
 
-func TestSegmentThatAKilledFeedReservedBelongsToTheOutage(t *testing.T) {
+func TestViewerThatJoinsDuringAnOutageCountsAWholeLaterEpoch(t *testing.T) {
 	v := joinDuringOutage(t, 40*time.Second)
+	v.now += 8 * v.stream.ChunkDuration
 	v.stream.Epoch, v.stream.NextSequence, v.stream.NextSegment = 200, 200, 200
-	v.answerFirstProbe(wire.LiveStatus{Stream: v.stream.Encode(), Epochs: []wire.SegmentRange{{Epoch: 100, NextSegment: 106}}})
-	v.now += time.Second
-	v.checkCounts(0, 0)
-	v.resumeFeed(200, 212, time.Second)
-	v.checkCounts(0, 3)
+	epochs := []wire.SegmentRange{{Epoch: 100, NextSegment: 105}, {Epoch: 150, NextSegment: 158}}
+	v.answerFirstProbe(wire.LiveStatus{Stream: v.stream.Encode(), Epochs: epochs})
+	v.now += v.stream.Deadline
+	v.checkCounts(0, 8)
 }

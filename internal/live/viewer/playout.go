@@ -73,7 +73,6 @@ func (s *session) advancePlayoutLocked() time.Duration {
 	if v.counts.NextSegment == 0 {
 		v.counts.FirstSegment = cmp.Or(s.playout.NextOutcome(), s.waiting.firstUnknown)
 	}
-	s.dropOutageSegmentsLocked(now)
 	s.playout.SetRendition(s.trading.rendition)
 	for _, outcome := range s.playout.Advance(now, s.follower.IsDeadlineReliable) {
 		v.counts.FirstSegment = min(v.counts.FirstSegment, outcome.Segment)

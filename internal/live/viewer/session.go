@@ -34,9 +34,6 @@ type session struct {
 	playout       live.Playout
 	pauseDetector live.PauseDetector
 	waiting       waitingPeriod
-	outage        initialOutage
-	// hasRestoredCounts reports that the player was already open in an earlier process.
-	hasRestoredCounts bool
 	// lastRunningAt is the local time of the last check for a suspend.
 	lastRunningAt time.Duration
 	// idleTime is the time since the player's last request. It omits any suspend, during
@@ -84,8 +81,6 @@ func newSession(v *Viewer) *session {
 		playout:       live.ResumePlayout(v.counts.NextSegment),
 		picker:        policy.NewPicker(v.config.Random),
 		packLimiter:   rate.NewLimiter(rate.Inf, packBurst),
-
-		hasRestoredCounts: v.counts != playbackCounts{},
 	}
 }
 
@@ -113,7 +108,6 @@ func (s *session) isStarvedLocked() bool {
 
 // handleStatusLocked reports whether the status started a new epoch.
 func (s *session) handleStatusLocked(now time.Duration, status *wire.LiveStatus) (bool, error) {
-	s.recordFeedIdleTimeLocked(now, status.FeedIdleTime)
 	effect, err := s.follower.HandleStatus(now, status)
 	if !effect.IsUpdated {
 		s.expectEpochsLocked(now, status.Epochs)
