@@ -149,6 +149,14 @@ func (d caseInsensitiveDisk) Lstat(path string) (disk.Info, error) {
 	return d.OS.Lstat(d.resolvePath(path))
 }
 
+func (d caseInsensitiveDisk) OpenFile(path string, flag int, permissions fs.FileMode) (disk.File, error) {
+	return d.OS.OpenFile(d.resolvePath(path), flag, permissions)
+}
+
+func (d caseInsensitiveDisk) IsSameFile(path, otherPath string) bool {
+	return d.OS.IsSameFile(d.resolvePath(path), d.resolvePath(otherPath))
+}
+
 func (d caseInsensitiveDisk) AllocatedSize(path string) (int64, error) {
 	return d.OS.AllocatedSize(d.resolvePath(path))
 }

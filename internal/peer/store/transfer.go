@@ -22,6 +22,7 @@ type transfer struct {
 	location      // the target
 	files         []transferFile
 	sourcePaths   map[string]bool      // of files, since versions share final paths
+	spellings     map[string]string    // the keys of sourcePaths by manifest.FoldPath
 	parents       map[*layout][]string // of the final paths in each version of the target
 	layouts       []*layout            // the keys of parents, in a fixed order
 	directories   []string             // whose names it may change
@@ -46,7 +47,7 @@ type transferFile struct {
 
 // planTransfer lists the files of every stored version. It writes only a probe at probePath, in the target.
 func planTransfer(sources []location, target location, probePath string) (*transfer, error) {
-	t := &transfer{location: target, sourcePaths: map[string]bool{}, parents: map[*layout][]string{}, hasHoles: target.supportsHolesAt(probePath)}
+	t := &transfer{location: target, sourcePaths: map[string]bool{}, spellings: map[string]string{}, parents: map[*layout][]string{}, hasHoles: target.supportsHolesAt(probePath)}
 	var err error
 	if t.layouts, err = target.listLayouts(); err != nil {
 		return nil, err
@@ -112,7 +113,12 @@ func (t *transfer) addFile(from location, file transferFile) error {
 	if err != nil || t.sourcePaths[file.sourcePath] {
 		return err
 	}
-	t.sourcePaths[file.sourcePath] = true
+	// On a case-insensitive file system, the path from before a correction of its letter case still leads to the file.
+	foldedPath := manifest.FoldPath(file.sourcePath)
+	if otherPath, exists := t.spellings[foldedPath]; exists && t.IsSameFile(otherPath, file.sourcePath) {
+		return nil
+	}
+	t.sourcePaths[file.sourcePath], t.spellings[foldedPath] = true, file.sourcePath
 	file.sourceDirectory, file.packName, file.size, file.modified = from.outputDirectory, from.packName, info.Size, info.Modified
 	switch existing, statErr := t.Lstat(file.targetPath); {
 	case file.state == stateRetained || file.state == stateOmitted:
