@@ -21,8 +21,10 @@ const (
 type position struct {
 	live.SourcePosition
 	writtenAt time.Duration
-	// isMeasured is false if writtenAt depends on a wall clock.
+	// isMeasured is false if writtenAt depends on a wall clock, or on the uptime across a restart.
 	isMeasured bool
+	// possibleClockStep is the time by which writtenAt is too early, unless the machine was paused for that long.
+	possibleClockStep time.Duration
 }
 
 // describe returns the position with its age at now.
@@ -71,10 +73,17 @@ func (p position) findGap(segment queuedSegment, seen []queuedSegment) (missedCo
 	case p.isFromEncoderRun(segment.Run, seen):
 		missedCount, canContinue = int(sequenceGap), sequenceGap >= 0 && (isPlayable || p.isRunning())
 	case isPlayable:
-		timeGap := p.measureTimeGap(segment)
+		timeGap, stepped := p.measureTimeGap(segment), p
+		stepped.writtenAt += p.possibleClockStep
+		matchesSequence := func(gap float64) bool {
+			return segment.Sequence > 0 && math.Abs(float64(sequenceGap)-gap) <= maxEncoderOffset
+		}
+		if gap := stepped.measureTimeGap(segment); !matchesSequence(timeGap) && matchesSequence(gap) {
+			timeGap = gap
+		}
 		// An encoder that has just started has no earlier segments, and repeats none by number.
 		missedCount, canContinue = int(min(math.Ceil(timeGap-alignmentTolerance), float64(segment.Sequence))), timeGap >= -alignmentTolerance
-		if segment.Sequence > 0 && math.Abs(float64(sequenceGap)-timeGap) <= maxEncoderOffset {
+		if matchesSequence(timeGap) {
 			missedCount, canContinue = max(missedCount, int(sequenceGap)), canContinue && sequenceGap >= 0
 			if !p.isMeasured { // The difference may be a step of the wall clock.
 				missedCount = int(sequenceGap)
@@ -120,5 +129,6 @@ func (p position) advance(segment queuedSegment, nextSegment uint64, isSameRun b
 	if len(segment.Renditions) > 0 && segment.Fingerprint != 0 {
 		fingerprints = append(fingerprints[max(0, len(fingerprints)+1-live.MaxFingerprintCount):], segment.Fingerprint)
 	}
-	return position{live.SourcePosition{NextSegment: nextSegment, Sequence: segment.Sequence, Duration: segment.Duration, Fingerprints: fingerprints}, segment.writtenAt, true}
+	source := live.SourcePosition{NextSegment: nextSegment, Sequence: segment.Sequence, Duration: segment.Duration, Fingerprints: fingerprints}
+	return position{SourcePosition: source, writtenAt: segment.writtenAt, isMeasured: true}
 }

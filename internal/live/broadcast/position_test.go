@@ -148,11 +148,15 @@ func TestRestartedFeedCountsTheSegmentsOfItsDowntime(t *testing.T) {
 }
 
 // restartWithClockStep broadcasts a pattern of 12 segments. For four of them the feed is down, the
-// origin loses its state, and the feed's wall clock is stepped.
-func (v *venue) restartWithClockStep(step time.Duration) *TestPattern {
+// origin loses its state, and the feed's wall clock is stepped. The first run has the boot ID "first", and the second nextBootID.
+// If isKilledAgain is set, the second run only passes its estimate on to the origin, and a third continues.
+func (v *venue) restartWithClockStep(step time.Duration, nextBootID string, isKilledAgain bool) *TestPattern {
 	pattern, clock := v.newPattern(12), &hosttest.SteppedClock{}
 	fileSystem, useDisk := v.newDisk()
-	first := v.startBroadcaster(v.addMachine(simnet.Link{}), openLate(*pattern, 0), false, useDisk)
+	useBootID := func(bootID string) func(*Config) {
+		return func(config *Config) { config.Host.Clock, config.Host.BootID = clock, bootID }
+	}
+	first := v.startBroadcaster(v.addMachine(simnet.Link{}), openLate(*pattern, 0), false, useDisk, useBootID("first"))
 	time.Sleep(5*venueChunkDuration + 2*time.Second)
 	useDisk = v.copyState(fileSystem)
 	first.kill()
@@ -160,8 +164,11 @@ func (v *venue) restartWithClockStep(step time.Duration) *TestPattern {
 	v.connectViewer(v.recordArrivals)
 	time.Sleep(4 * venueChunkDuration)
 	clock.StepWallTime(step)
-	// This run only passes its estimate on to the origin.
-	second := v.startBroadcaster(v.addMachine(simnet.Link{}), openLate(*pattern, 8), false, useDisk, func(config *Config) { config.Host.Clock = clock })
+	second := v.startBroadcaster(v.addMachine(simnet.Link{}), openLate(*pattern, 8), false, useDisk, useBootID(nextBootID))
+	if !isKilledAgain {
+		v.waitForExit(second)
+		return pattern
+	}
 	time.Sleep(time.Second)
 	second.kill()
 	v.waitForExit(v.startBroadcaster(v.addMachine(simnet.Link{}), openLate(*pattern, 8), false))
@@ -169,7 +176,15 @@ func (v *venue) restartWithClockStep(step time.Duration) *TestPattern {
 }
 
 func TestSmallWallClockStepDuringARestartCountsNoMiss(t *testing.T) {
-	runVenue(t, ceremonyRate/10, func(v *venue) { v.checkEachSegmentHasItsNumber(v.restartWithClockStep(3 * time.Second)) })
+	runVenue(t, ceremonyRate/10, func(v *venue) { v.checkEachSegmentHasItsNumber(v.restartWithClockStep(3*time.Second, "second", true)) })
+}
+
+func TestWallClockStepDuringARestartWithoutARebootChangesNoCount(t *testing.T) {
+	for step, isKilledAgain := range map[time.Duration]bool{-time.Hour: true, -15 * time.Second: true, 0: true, 3 * time.Second: true, time.Minute: false, time.Hour: true} {
+		t.Run(step.String(), func(t *testing.T) {
+			runVenue(t, ceremonyRate/10, func(v *venue) { v.checkEachSegmentHasItsNumber(v.restartWithClockStep(step, "first", isKilledAgain)) })
+		})
+	}
 }
 
 // This is an expected failure: it passes only while the feed has the fault that
@@ -177,9 +192,20 @@ func TestSmallWallClockStepDuringARestartCountsNoMiss(t *testing.T) {
 func TestKnownIssueLargeWallClockStepDuringARestartHidesMisses(t *testing.T) {
 	runVenue(t, ceremonyRate/10, func(v *venue) {
 		const knownCount = 4
-		pattern := v.restartWithClockStep(time.Hour)
+		pattern := v.restartWithClockStep(time.Hour, "second", true)
 		if uncounted := pattern.SegmentCount - v.countSegmentsBelow(live.MaxSequence); uncounted != knownCount {
 			v.Errorf("%d segments have no number, expected the known %d; if it is 0, remove the known issue", uncounted, knownCount)
+		}
+	})
+}
+
+// This is an expected failure with the same journal page.
+func TestKnownIssueWallClockStepDuringTwoRestartsCountsFalseMisses(t *testing.T) {
+	runVenue(t, ceremonyRate/10, func(v *venue) {
+		const knownExcess = 4
+		pattern := v.restartWithClockStep(time.Minute, "first", true)
+		if excess := v.countSegmentsBelow(live.MaxSequence) - pattern.SegmentCount; excess != knownExcess {
+			v.Errorf("the segment count is off by %d, expected the known %d; if it is 0, remove the known issue", excess, knownExcess)
 		}
 	})
 }

@@ -20,7 +20,8 @@ const (
 	sequenceFileFormat   = "pollen feed %d\nnext %d\n"
 	epochLineFormat      = "segments %d %d\n"
 	runLineFormat        = "epoch %d saved %d position %x\n"
-	sequenceFileVersion  = 3
+	bootLineFormat       = "boot %q uptime %d\n"
+	sequenceFileVersion  = 4
 	maxSequenceFileBytes = 2 << 10
 	// takeoverMargin sequence numbers are left to a run on another machine, which keeps
 	// signing for as long as it reaches no origin that knows of its successor.
@@ -41,8 +42,8 @@ type feedHistory struct {
 	activeAt time.Duration
 }
 
-// loadHistory returns the zero value if there is no file. Version 1 lists no epochs, and
-// version 2 has neither ownEpoch nor position.
+// loadHistory returns the zero value if there is no file. Version 1 lists no epochs,
+// version 2 has neither ownEpoch nor position, and version 3 no boot line.
 func loadHistory(machine host.Host, stateDirectory string) (history feedHistory, err error) {
 	path := filepath.Join(stateDirectory, sequenceFileName)
 	text, err := disk.ReadFile(machine.FS(), path, maxSequenceFileBytes)
@@ -62,6 +63,13 @@ func loadHistory(machine host.Host, stateDirectory string) (history feedHistory,
 		history.activeAt = machine.LocalTime() - measureWallAge(machine, time.UnixMilli(savedAt))
 		history.position.writtenAt = history.activeAt - history.position.Age
 	}
+	if err == nil && version >= 4 {
+		var bootID string
+		var savedAt time.Duration
+		if _, err = fmt.Fscanf(reader, bootLineFormat, &bootID, &savedAt); bootID != "" && bootID == machine.ReadBootID() && savedAt <= machine.LocalTime() {
+			history = history.applyLocalSaveTime(savedAt, machine.LocalTime())
+		}
+	}
 	for err == nil && reader.Len() > 0 {
 		var segments wire.SegmentRange
 		_, err = fmt.Fscanf(reader, epochLineFormat, &segments.Epoch, &segments.NextSegment)
@@ -74,6 +82,18 @@ func loadHistory(machine host.Host, stateDirectory string) (history feedHistory,
 		return history, fmt.Errorf("%s is damaged; check the system clock and delete the file", path)
 	}
 	return history, nil
+}
+
+// applyLocalSaveTime corrects the times of h, which come from the wall clock, with savedAt, the local time of the
+// save. A gain of the wall clock is a step or a pause of the machine, so h keeps the one that hides no missed segment.
+func (h feedHistory) applyLocalSaveTime(savedAt, now time.Duration) feedHistory {
+	if gain := savedAt - h.activeAt; gain > 0 && now-h.activeAt <= live.FeedTimeout {
+		h.position.possibleClockStep = gain
+	} else {
+		h.position.writtenAt += gain
+	}
+	h.activeAt = savedAt
+	return h
 }
 
 // measureWallAge returns the time since past, limited to what a wrong wall clock cannot overflow.
@@ -101,10 +121,14 @@ func (h feedHistory) mergeObservation(observed observation) feedHistory {
 		h.epochs = slices.DeleteFunc(slices.Clone(h.epochs), isOwn)
 	}
 	h.epochs = live.MergeEpochs(h.epochs, checkpoint.ListEpochs()...)
+	reported := position{SourcePosition: checkpoint.Position, writtenAt: observed.signedAt - checkpoint.Position.Age, isMeasured: observed.isMeasured && !checkpoint.Position.IsAgeEstimated}
+	if reported.NextSegment == h.position.NextSegment && reported.isMeasured && !h.position.isMeasured {
+		h.activeAt += reported.writtenAt - h.position.writtenAt - h.position.possibleClockStep // Both estimates have the same error.
+	}
 	if checkpoint.Position.NextSegment > h.position.NextSegment || checkpoint.Position.NextSegment == h.position.NextSegment && observed.signedAt > h.activeAt {
 		h.activeAt = observed.signedAt
 	}
-	h.position = h.position.merge(position{checkpoint.Position, observed.signedAt - checkpoint.Position.Age, observed.isMeasured && !checkpoint.Position.IsAgeEstimated})
+	h.position = h.position.merge(reported)
 	return h
 }
 
@@ -119,6 +143,7 @@ func (h feedHistory) expirePosition(epoch uint64, startedAt time.Duration) feedH
 func (h feedHistory) saveWithStream(machine host.Host, stateDirectory string, current live.Stream) error {
 	text := fmt.Appendf(nil, sequenceFileFormat, sequenceFileVersion, current.NextSequence)
 	text = fmt.Appendf(text, runLineFormat, current.Epoch, machine.WallTime().UnixMilli(), h.position.describe(machine.LocalTime()).Encode())
+	text = fmt.Appendf(text, bootLineFormat, machine.ReadBootID(), machine.LocalTime())
 	for _, segments := range (live.Announcement{Stream: current, EarlierEpochs: h.epochs}).ListEpochs() {
 		text = fmt.Appendf(text, epochLineFormat, segments.Epoch, segments.NextSegment)
 	}

@@ -7,9 +7,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"pollen/internal/live"
+	"pollen/internal/live/hls"
 	"pollen/internal/platform/host"
+	"pollen/internal/platform/host/hosttest"
 	"pollen/internal/protocol/wire"
 )
 
@@ -33,6 +36,7 @@ func TestHistoryKeepsTheLatestEpochsThatHaveSegments(t *testing.T) {
 
 func TestSequenceFileVersions(t *testing.T) {
 	version3 := "pollen feed 3\nnext 70\n" + fmt.Sprintf("epoch 60 saved 1000 position %x\n", live.SourcePosition{}.Encode())
+	version4 := strings.Replace(version3, "feed 3", "feed 4", 1)
 	for text, expectedError := range map[string]string{
 		version3 + "segments 60 65\n":              "",
 		version3[:len(version3)-3] + "\n":          "damaged",
@@ -40,7 +44,9 @@ func TestSequenceFileVersions(t *testing.T) {
 		"pollen feed 1\nnext 70\n":                 "",
 		"pollen feed 2\nnext 70\nsegments 60 65\n": "",
 		"pollen feed 2\nnext 70\nsegments 60\n":    "damaged",
-		"pollen feed 4\nnext 70\n":                 "has version 4",
+		version4 + "boot \"\" uptime 5\n":          "",
+		version4:                                   "damaged",
+		"pollen feed 5\nnext 70\n":                 "has version 5",
 		"":                                         "damaged",
 	} {
 		directory := t.TempDir()
@@ -54,5 +60,36 @@ func TestSequenceFileVersions(t *testing.T) {
 		if expectedError != "" && (err == nil || !strings.Contains(err.Error(), expectedError)) {
 			t.Errorf("%q: actual error %v, expected %q", text, err, expectedError)
 		}
+	}
+}
+
+// reloadAfterPause saves a position of media sequence 50, and loads it at local time now after a pause of the machine.
+func reloadAfterPause(t *testing.T, pause time.Duration) (history feedHistory, now time.Duration) {
+	t.Helper()
+	clock, directory := &hosttest.SteppedClock{}, t.TempDir()
+	machine := host.Host{Clock: clock, BootID: "first"}
+	history.position = position{SourcePosition: live.SourcePosition{NextSegment: 65, Sequence: 50, Duration: 10 * time.Second}, writtenAt: clock.LocalTime()}
+	if err := history.saveWithStream(machine, directory, live.Stream{Epoch: 60, NextSegment: 65, NextSequence: 70}); err != nil {
+		t.Fatal(err)
+	}
+	clock.StepWallTime(pause)
+	return requireValue(loadHistory(machine, directory)), history.position.writtenAt
+}
+
+func TestPauseOfTheMachineDuringARestartHidesNoMiss(t *testing.T) {
+	history, now := reloadAfterPause(t, time.Minute)
+	for _, sequence := range []uint64{56, 1000} {
+		segment := queuedSegment{SourceSegment: hls.SourceSegment{Sequence: sequence, Duration: 10 * time.Second, Renditions: make([]hls.Segment, 1)}, writtenAt: now}
+		if missedCount, canContinue := history.position.findGap(segment, nil); missedCount != 5 || !canContinue {
+			t.Errorf("media sequence %d: missedCount is %d and canContinue %t, expected 5 and true", sequence, missedCount, canContinue)
+		}
+	}
+}
+
+func TestOriginShowsThatTheStreamEndedDuringAPauseOfTheMachine(t *testing.T) {
+	history, now := reloadAfterPause(t, time.Hour)
+	observed := observation{checkpoint: live.Announcement{Position: live.SourcePosition{NextSegment: 65}}, signedAt: now - time.Hour, isMeasured: true}
+	if !history.mergeObservation(observed).expirePosition(70, now).position.IsEnded {
+		t.Error("IsEnded is false one hour after the origin's last checkpoint")
 	}
 }

@@ -14,3 +14,8 @@ func readTimeSinceBoot() time.Duration {
 	}
 	return time.Duration(reading.Nano())
 }
+
+func readBootID() string {
+	id, _ := unix.Sysctl("kern.bootsessionuuid") // It is empty after an error.
+	return id
+}

@@ -1,6 +1,8 @@
 package host
 
 import (
+	"os"
+	"strings"
 	"time"
 	"unsafe"
 
@@ -14,4 +16,9 @@ func readTimeSinceBoot() time.Duration {
 		panic("host: clock_gettime: " + errno.Error()) // Every kernel that Go supports has this clock.
 	}
 	return time.Duration(reading.Nano())
+}
+
+func readBootID() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // It is empty after an error.
+	return strings.TrimSpace(string(id))
 }

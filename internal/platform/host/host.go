@@ -23,6 +23,8 @@ type Host struct {
 	VolatileFileSystem disk.FS
 	Network            Network
 	Clock              Clock
+	// BootID is the result of ReadBootID if Clock is set.
+	BootID string
 	// Entropy is for scheduling decisions. Keys and tokens use crypto/rand.
 	Entropy rand.Source
 }
@@ -64,6 +66,15 @@ func (h Host) LocalTime() time.Duration {
 		return readTimeSinceBoot()
 	}
 	return h.Clock.LocalTime()
+}
+
+// ReadBootID returns an identifier that no other boot of any machine has, or "" if there is none.
+// Readings of LocalTime with the same identifier are comparable.
+func (h Host) ReadBootID() string {
+	if h.Clock == nil {
+		return readBootID()
+	}
+	return h.BootID
 }
 
 // Uint64 makes a Host a rand.Source.

@@ -54,6 +54,7 @@ type machine struct {
 	disk             *disktest.FS
 	sharedDisk       atomic.Pointer[disktest.FS] // disk, for other goroutines
 	volatileFiles    *disktest.FS
+	bootCount        int
 	fullDiskPeriods  []audit.Period
 	diskFaults       []audit.DiskFault
 	extraSyncLatency atomic.Int64 // a time.Duration that is added to plan.SyncLatency
@@ -99,6 +100,7 @@ func (s *swarm) addMachine(role string, number int, plan MachinePlan, onSend fun
 func (m *machine) bootSystem() {
 	m.clock.StepLocalTime(time.Millisecond - m.clock.LocalTime())
 	m.volatileFiles = disktest.New()
+	m.bootCount++
 }
 
 func (m *machine) attachDisk(disk *disktest.FS) {
@@ -134,6 +136,7 @@ func (m *machine) startProcess() {
 	ctx, cancel := context.WithCancel(context.Background())
 	started := &process{sockets: m.network.NewProcess(), cancel: cancel, exited: make(chan struct{})}
 	nodeHost := host.Host{FileSystem: m.getFileSystem(), VolatileFileSystem: m.volatileFiles, Network: started.sockets, Clock: &m.clock, Entropy: &m.entropy}
+	nodeHost.BootID = fmt.Sprintf("%s/%d", m.name, m.bootCount)
 	m.process = started
 	go func() {
 		defer close(started.exited)
