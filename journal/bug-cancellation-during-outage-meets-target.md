@@ -5,4 +5,4 @@
 - **Cause.** The dashboard and the member dated the loss when they read the catalog.
 - **Fix.** The catalog has the time of a cancellation, and both use it.
 - **Cost.** 6 bytes in the catalog for each cancellation. One by an earlier release has no time, and counts from when it is read.
-- **Tests.** `TestVerdictAfterAnOutageFollowsTheTimeOfACancellation`, `TestLossByACancellationBeginsAtItsTime`
+- **Tests.** `TestVerdictAfterAnOutageFollowsTheTimeOfACancellation`, `TestLossByACancellationSpansTheDeadlineOnlyIfItPrecedesIt`

@@ -115,7 +115,7 @@ func (d *Directory) AddTakedown(plan TakedownPlan, at time.Time) error {
 					return nil
 				}
 				// A catalog that a recovery has missed may cancel other, but not a takedown with a new ID.
-				next.Takedowns[index] = catalog.Takedown{ID: other.ID}
+				next.Takedowns[index] = catalog.Takedown{ID: other.ID, CoveringMask: 1 << len(next.Takedowns)}
 			}
 		}
 		for _, path := range plan.target.paths {
@@ -162,9 +162,17 @@ func (d *Directory) CancelTakedown(number int) error {
 		if next.Takedowns[number-1].IsRetired {
 			return fmt.Errorf(`two catalogs gave the number %d to different takedowns; "pollen takedown" lists their new numbers`, number)
 		}
-		cancelled := next.Takedowns[number-1]
-		next.Takedowns[number-1] = catalog.Takedown{ID: cancelled.ID, CancellationTime: cmp.Or(cancelled.CancellationTime, time.Now().Add(d.ClockOffsets.EstimateOffset()).Unix())}
-		return d.restoreSharedContents(next, cancelled)
+		cancelled, now := next.Takedowns[number-1], time.Now().Add(d.ClockOffsets.EstimateOffset())
+		if len(cancelled.Digests) == 0 {
+			return nil
+		}
+		_, dueDigests := catalog.FindDueTakedowns(next.Takedowns, now)
+		next.Takedowns[number-1] = catalog.Takedown{ID: cancelled.ID, CancellationTime: max(cancelled.Time, now.Unix())}
+		err := d.restoreSharedContents(next, cancelled)
+		if catalog.FindCoveringMask(next.Takedowns, dueDigests, now) != 0 {
+			next.Takedowns[number-1].CoveringMask = catalog.FindCoveringMask(next.Takedowns, cancelled.Digests, now)
+		}
+		return err
 	})
 }
 

@@ -61,6 +61,7 @@ func (d *Directory) replanTakedowns(authority *identity.Authority, next *catalog
 			replacement.ID = rand.Uint32()
 			next.Takedowns[index], targets[replacement.ID] = catalog.Takedown{ID: takedown.ID}, target
 			next.Takedowns = append(next.Takedowns, replacement)
+			next.Takedowns[index].CoveringMask = catalog.FindCoveringMask(next.Takedowns, takedown.Digests, now)
 		}
 	}
 	return checkTakedownLimits(next.Takedowns)

@@ -99,7 +99,7 @@ func (f *completionsFile) shiftTimes(step time.Duration) *completionsFile {
 		next.Times[content] = completionTime + seconds
 	}
 	for key, record := range f.Deadlines {
-		for _, eventTime := range []*int64{&record.LossTime, &record.RepairTime, &record.LateLossTime, &record.LateRepairTime} {
+		for _, eventTime := range []*int64{&record.LossTime, &record.RepairTime, &record.LateLossTime, &record.LateRepairTime, &record.TakedownTime} {
 			if *eventTime != 0 {
 				*eventTime += seconds
 			}
@@ -109,14 +109,18 @@ func (f *completionsFile) shiftTimes(step time.Duration) *completionsFile {
 	return next
 }
 
-// markRemoval sets pack.WasComplete if the member removed files after it had all that were not taken down.
-// The store sets it only if the member has had every file.
+// markRemoval sets pack.WasComplete if the member lacks only files that it removed after it had all that were not
+// taken down, and pack.isRefetching if it fetches those again. f must include the observation of pack.
 func (f *completionsFile) markRemoval(pack *packProgress) {
-	if f.Times[pack.Manifest.ContentID()] == 0 || !pack.skipsFiles() || pack.getReportedState() != wire.StatePartial {
-		return
+	content, record := pack.Manifest.ContentID(), f.findRecord(pack.Pack)
+	switch {
+	case pack.State == wire.StateStarting:
+	case record.Content == content && !isPublishedAfterDeadline(pack.Pack):
+		pack.WasComplete = !record.isLost() && (pack.WasComplete || record.RemovedCount > 0)
+		pack.isRefetching = !record.isLost() && record.RemovedCount > 0 && !pack.hasSelectedFiles()
+	default:
+		pack.WasComplete = pack.WasComplete && !pack.lacksPieces() || f.Times[content] != 0 && pack.hasSelectedFiles() && pack.TakenDownCount > 0
 	}
-	record := f.findRecord(pack.Pack)
-	pack.WasComplete = pack.WasComplete || pack.TakenDownCount > 0 && !record.isLost() || pack.SkippedFileCount-pack.TakenDownCount <= record.RemovedCount
 }
 
 // describePack returns a detail that has only the times of pack, and its former version.
@@ -149,9 +153,8 @@ func (f *completionsFile) findRecord(pack catalog.Pack) deadlineRecord {
 func (f *completionsFile) applyProgress(now time.Time, packs []packProgress, takedowns []catalog.Takedown) *completionsFile {
 	next := &completionsFile{completionsFileVersion, map[uint64]int64{}, map[uint32]deadlineRecord{}, f.ClockStepTotal, f.bootTime}
 	for _, pack := range packs {
-		f.markRemoval(&pack)
 		content, record := pack.Manifest.ContentID(), f.findRecord(pack.Pack)
-		if f.Times[content] != 0 || pack.isFinished() {
+		if f.Times[content] != 0 || pack.isFinished() || pack.WasComplete && pack.hasSelectedFiles() {
 			next.Times[content] = cmp.Or(f.Times[content], now.Unix())
 			if !isPublishedAfterDeadline(pack.Pack) {
 				record.Content = content
@@ -166,16 +169,16 @@ func (f *completionsFile) applyProgress(now time.Time, packs []packProgress, tak
 }
 
 // recordPacks records the completions, losses and repairs of packs, and repeats a write that has failed.
-func (l *completionLog) recordPacks(now time.Time, packs []packProgress, takedowns []catalog.Takedown) {
+func (l *completionLog) recordPacks(now time.Time, packs []packProgress, takedowns []catalog.Takedown) (isChanged bool) {
 	previous := l.contents.Load()
 	next := l.getContents().applyProgress(now, packs, takedowns)
 	isUnchanged := maps.Equal(previous.Times, next.Times) && maps.Equal(previous.Deadlines, next.Deadlines) && previous.ClockStepTotal == next.ClockStepTotal
-	if !isUnchanged && len(packs) > 0 { // There are none until the catalog is read.
+	if isChanged = !isUnchanged && len(packs) > 0; isChanged { // There are none until the catalog is read.
 		l.contents.Store(next)
 		l.isUnsaved = true
 	}
 	if !l.isUnsaved {
-		return
+		return isChanged
 	}
 	data, err := json.Marshal(l.contents.Load())
 	if err == nil {
@@ -184,4 +187,5 @@ func (l *completionLog) recordPacks(now time.Time, packs []packProgress, takedow
 	if l.isUnsaved = err != nil; l.isUnsaved {
 		l.logger.Debug("could not save the times at which packs were completed", "error", err)
 	}
+	return isChanged
 }

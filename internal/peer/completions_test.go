@@ -57,12 +57,49 @@ func TestStatedTimesFollowAStepOfTheClock(t *testing.T) {
 	})
 }
 
-func TestLossByACancellationBeginsAtItsTime(t *testing.T) {
-	log := newCompletionLog(nil)
+func TestLossByACancellationSpansTheDeadlineOnlyIfItPrecedesIt(t *testing.T) {
+	for cancellationTime, expected := range map[int64]wire.PackDetail{
+		50:  {CompletionTime: 10, LossTime: 10, RepairTime: 120},
+		105: {CompletionTime: 10, LateLossTime: 110, LateRepairTime: 120},
+	} {
+		log, cancelled := newCompletionLog(nil), catalog.Takedown{CancellationTime: cancellationTime}
+		recordStatus(log, 10, takenDownStatus, activeTakedown)
+		recordStatus(log, 110, takenDownStatus, cancelled)
+		recordStatus(log, 120, download.Status{State: wire.StateComplete}, cancelled)
+		expectDetail(t, log, expected)
+	}
+}
+
+func TestReportNamesACancelledTakedownThatTheStoreStillApplies(t *testing.T) {
+	p := &Peer{completions: newCompletionLog(nil)}
+	packs := []packProgress{recordStatus(p.completions, 10, takenDownStatus, activeTakedown)}
+	scheduled := catalog.Takedown{Digests: activeTakedown.Digests, Time: time.Now().Add(time.Hour).Unix()}
+	signed := &catalog.Catalog{Takedowns: []catalog.Takedown{{CancellationTime: 50}, scheduled}}
+	if actual := p.listDetails(signed, packs)[0].Takedowns; actual != 0b01 {
+		t.Errorf("actual mask %b, expected only the cancelled takedown", actual)
+	}
+}
+
+// This is an expected failure. The member has fetched the removed film again, and skips the restored one, which it never had.
+func TestKnownIssueSkippedFilmReplacesARemovedOne(t *testing.T) {
+	log, removed := newCompletionLog(nil), takenDownStatus
+	removed.SkippedFileCount++
 	recordStatus(log, 10, takenDownStatus, activeTakedown)
-	recordStatus(log, 110, takenDownStatus, catalog.Takedown{CancellationTime: 50})
-	recordStatus(log, 120, download.Status{State: wire.StateComplete}, catalog.Takedown{CancellationTime: 50})
-	expectDetail(t, log, wire.PackDetail{CompletionTime: 10, LossTime: 50, RepairTime: 120})
+	recordStatus(log, 20, removed, activeTakedown)
+	pack := recordStatus(log, 40, download.Status{State: wire.StatePartial, SkippedFileCount: 1}, catalog.Takedown{CancellationTime: 30})
+	if !pack.buildReport().WasComplete {
+		t.Error("WasComplete is false, so the known issue no longer shows")
+	}
+}
+
+// This is an expected failure. If the clock is 50 s behind, the overwritten loss from 40 to 60 spans the deadline.
+func TestKnownIssueSlowClockHidesAFirstLoss(t *testing.T) {
+	log := newCompletionLog(nil)
+	recordStatus(log, 10, download.Status{State: wire.StateComplete})
+	recordStatus(log, 40, download.Status{State: wire.StateDownloading})
+	recordStatus(log, 60, download.Status{State: wire.StateComplete})
+	recordStatus(log, 70, download.Status{State: wire.StateDownloading})
+	expectDetail(t, log, wire.PackDetail{CompletionTime: 10, LossTime: 70})
 }
 
 func TestRemovalAfterATakedownKeepsTheCompletion(t *testing.T) {

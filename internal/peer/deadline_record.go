@@ -2,9 +2,9 @@ package peer
 
 import (
 	"cmp"
+	"time"
 
 	"pollen/internal/protocol/catalog"
-	"pollen/internal/protocol/wire"
 )
 
 // deadlineRecord describes the last version that was published before a pack's deadline, once the member has completed it.
@@ -17,54 +17,81 @@ type deadlineRecord struct {
 	LateRepairTime int64 `json:"late_repair_time,omitempty"`
 	// RemovedCount counts the files that the member has removed, until it has every file again. Fetching them is no loss.
 	RemovedCount int `json:"removed_count,omitempty"`
+	// KeptCount counts the files that it has meanwhile, and the taken-down ones. Fewer are a loss.
+	KeptCount int `json:"kept_count,omitempty"`
 	// Takedowns and TakenDownCount describe the taken-down files as of the last time that the member had all others.
+	// TakedownTime is since when it lacks any, by its own clock.
 	Takedowns      uint64 `json:"takedowns,omitempty"`
 	TakenDownCount int    `json:"taken_down_count,omitempty"`
+	TakedownTime   int64  `json:"taken_down_time,omitempty"`
+	// HasLoss is set from any loss until its repair at LastRepairTime, even if the other times omit that loss.
+	HasLoss        bool  `json:"has_loss,omitempty"`
+	LastRepairTime int64 `json:"last_repair_time,omitempty"`
 }
 
 func (r deadlineRecord) isLost() bool {
-	return r.LossTime != 0 && r.RepairTime == 0 || r.LateLossTime != 0 && r.LateRepairTime == 0
+	return r.HasLoss || r.LossTime != 0 && r.RepairTime == 0 || r.LateLossTime != 0 && r.LateRepairTime == 0
 }
 
 // applyProgress returns r after an observation of pack, whose version is r.Content.
 func (r deadlineRecord) applyProgress(now int64, pack packProgress, takedowns []catalog.Takedown) deadlineRecord {
-	hasFault := pack.getReportedStall().IsStorageFault()
-	isFinished := pack.isFinished() || pack.WasComplete && pack.skipsFiles()
-	lacksPieces := pack.State == wire.StateDownloading || pack.State == wire.StatePaused
-	if isFinished {
-		r.RemovedCount = max(pack.SkippedFileCount-pack.TakenDownCount, 0)
+	deadline, mask := pack.Manifest.Deadline.Unix(), pack.findTakedowns(takedowns, time.Unix(now, 0))
+	if r.LateLossTime != 0 && r.LateLossTime <= deadline { // The deadline or the clock has changed.
+		r.LossTime, r.RepairTime, r.LateLossTime, r.LateRepairTime = r.LateLossTime, r.LastRepairTime, 0, 0
 	}
-	switch cancellationTime := catalog.FindCancellationTime(takedowns, r.Takedowns); {
-	case r.isLost():
-	case cancellationTime != 0 && pack.TakenDownCount < r.TakenDownCount && pack.State != wire.StateStarting && pack.State != wire.StateVerifying:
-		r = r.addLoss(min(cancellationTime, now), pack.Manifest.Deadline.Unix())
-	case hasFault || lacksPieces && r.RemovedCount == 0:
-		r = r.addLoss(now, pack.Manifest.Deadline.Unix())
+	// cancellationTime is of the operator's clock, so it is compared only with the deadline.
+	cancellationTime, isCancelled := catalog.FindCancellationTime(takedowns, r.Takedowns)
+	if cancellationTime != 0 && cancellationTime <= deadline && (r.LossTime == 0 || r.RepairTime != 0) {
+		r = r.addLoss(max(r.TakedownTime, r.RepairTime, 1), deadline)
 	}
-	if hasFault || !isFinished {
+	removedCount, keptCount := max(pack.SkippedFileCount-pack.TakenDownCount, 0), pack.FinishedFileCount+pack.TakenDownCount
+	isRefetching := removedCount < r.RemovedCount && keptCount >= r.KeptCount
+	// The store sets WasComplete only if the member has had every file, including the taken-down ones.
+	hadSkippedFiles := removedCount <= r.RemovedCount || pack.WasComplete || !r.isLost() && !isCancelled && pack.TakenDownCount >= max(r.TakenDownCount, 1)
+	isStoreOutdated := isCancelled && pack.TakenDownCount > 0 && mask == 0
+	switch {
+	case pack.getReportedStall().IsStorageFault() || isStoreOutdated || pack.lacksPieces() && !isRefetching || pack.hasSelectedFiles() && !hadSkippedFiles:
+		if !r.isLost() {
+			r = r.addLoss(now, deadline)
+		}
+		return r
+	case pack.hasSelectedFiles():
+		r = r.addRepair(now)
+		r.RemovedCount = removedCount
+	case !pack.lacksPieces():
 		return r
 	}
+	r.KeptCount = keptCount
+	if pack.TakenDownCount == 0 {
+		r.Takedowns, r.TakenDownCount, r.TakedownTime = 0, 0, 0
+	} else if mask != 0 {
+		r.Takedowns, r.TakenDownCount, r.TakedownTime = mask, pack.TakenDownCount, cmp.Or(r.TakedownTime, now)
+	}
+	return r
+}
+
+// addRepair ends any loss at repairTime.
+func (r deadlineRecord) addRepair(repairTime int64) deadlineRecord {
 	if r.LossTime != 0 {
-		r.RepairTime = cmp.Or(r.RepairTime, now)
+		r.RepairTime = cmp.Or(r.RepairTime, repairTime)
 	}
 	if r.LateLossTime != 0 {
-		r.LateRepairTime = cmp.Or(r.LateRepairTime, now)
+		r.LateRepairTime = cmp.Or(r.LateRepairTime, repairTime)
 	}
-	if mask := pack.findTakedowns(takedowns); mask != 0 || pack.TakenDownCount == 0 {
-		r.Takedowns, r.TakenDownCount = mask, pack.TakenDownCount
+	if r.HasLoss {
+		r.HasLoss, r.LastRepairTime = false, repairTime
 	}
 	return r
 }
 
 // addLoss keeps the last loss before deadline and the first after it.
 func (r deadlineRecord) addLoss(lossTime, deadline int64) deadlineRecord {
+	r.HasLoss, r.LastRepairTime = true, 0
 	switch {
 	case lossTime <= deadline:
 		r.LossTime, r.RepairTime, r.LateLossTime, r.LateRepairTime = lossTime, 0, 0, 0
 	case r.LateLossTime == 0:
 		r.LateLossTime = lossTime
-	case r.LateLossTime <= deadline: // The deadline or the clock has changed.
-		r.LossTime, r.RepairTime, r.LateLossTime, r.LateRepairTime = r.LateLossTime, r.LateRepairTime, lossTime, 0
 	}
 	return r
 }

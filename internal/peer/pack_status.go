@@ -37,6 +37,8 @@ type packProgress struct {
 	catalog.Pack
 	download.Status
 	isCurrent bool
+	// isRefetching is set by markRemoval.
+	isRefetching bool
 }
 
 func (p packProgress) countMissingBytes() int64 {
@@ -56,7 +58,7 @@ func (p *Peer) readProgress(getStatus func(*download.Download) download.Status) 
 	current, states := p.getPackStates()
 	currentIndex := max(0, slices.IndexFunc(states, func(state packState) bool { return state.isCurrent }))
 	for index, state := range states {
-		packs = append(packs, packProgress{state.published, state.readProgress(getStatus), index == currentIndex})
+		packs = append(packs, packProgress{Pack: state.published, Status: state.readProgress(getStatus), isCurrent: index == currentIndex})
 	}
 	return current, packs
 }

@@ -9,14 +9,35 @@ import (
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )
 
 // buildCoordinatorReport returns the state as the coordinators and the operator's dashboard need it.
 func (p *Peer) buildCoordinatorReport() wire.Report {
 	signed, packs := p.readProgress((*download.Download).ConfirmStatus)
+	report, progress := p.buildProgressReport(signed, packs)
+	report.UploadRate = int64(cmp.Or(p.endpoint.Uplink().Rate(), progress.GuessedUploadRate))
+	report.Takedowns, report.Keys = p.findAppliedTakedowns(signed), p.findReceivedKeys(signed)
+	report.OnlineHours = p.onlineHours.Load().String()
+	report.ClientVersion = string(p.config.Version[:min(len(p.config.Version), wire.MaxClientVersionBytes)])
+	if signed != nil {
+		report.TakedownList, report.EmbargoList = signed.ComputeTakedownChecksum(report.Takedowns), signed.ComputeEmbargoChecksum(report.Keys)
+	}
+	if _, offsetSeconds := time.Now().Zone(); report.OnlineHours != "" {
+		report.UTCOffsetMinutes = int16(offsetSeconds / 60)
+	}
+	p.viewer.FillReport(&report)
+	return report
+}
+
+// buildProgressReport returns the part of a report that describes packs, which are those of signed, and the current pack.
+func (p *Peer) buildProgressReport(signed *catalog.Catalog, packs []packProgress) (wire.Report, packProgress) {
 	progress := packProgress{Status: download.Status{State: wire.StateStarting}}
-	details, completions := p.listDetails(signed, packs), p.completions.getContents()
+	details, completions, now := p.listDetails(signed, packs), p.completions.getContents(), p.config.Host.WallTime()
+	if signed != nil { // recordPacks may have yet to observe packs.
+		completions = completions.applyProgress(now, packs, signed.Takedowns)
+	}
 	for index := range packs {
 		completions.markRemoval(&packs[index])
 	}
@@ -29,25 +50,12 @@ func (p *Peer) buildCoordinatorReport() wire.Report {
 	report := wire.Report{
 		Pack: current.Pack, Content: current.Content, Progress: current.Progress, State: progress.getReportedState(),
 		WasComplete: current.WasComplete, SkipsFiles: current.SkipsFiles, Stall: progress.getReportedStall(), TradesPack: progress.Trading, Details: details,
-		UploadRate:   int64(cmp.Or(p.endpoint.Uplink().Rate(), progress.GuessedUploadRate)),
-		DownloadRate: int64(progress.DownloadRate), SwapRate: int64(progress.SwapRate),
-		Takedowns:     p.findAppliedTakedowns(signed),
-		Keys:          p.findReceivedKeys(signed),
-		OnlineHours:   p.onlineHours.Load().String(),
-		ClientVersion: string(p.config.Version[:min(len(p.config.Version), wire.MaxClientVersionBytes)]),
-	}
-	if signed != nil {
-		report.TakedownList, report.EmbargoList = signed.ComputeTakedownChecksum(report.Takedowns), signed.ComputeEmbargoChecksum(report.Keys)
-	}
-	report.Time, report.ClockStepTotal = p.config.Host.WallTime().Unix(), completions.ClockStepTotal
-	if _, offsetSeconds := time.Now().Zone(); report.OnlineHours != "" {
-		report.UTCOffsetMinutes = int16(offsetSeconds / 60)
+		DownloadRate: int64(progress.DownloadRate), SwapRate: int64(progress.SwapRate), Time: now.Unix(), ClockStepTotal: completions.ClockStepTotal,
 	}
 	for _, other := range packs {
 		report.OtherPacks = append(report.OtherPacks, other.buildReport())
 	}
-	p.viewer.FillReport(&report)
-	return report
+	return report, progress
 }
 
 // listDetails describes packs, which are those of signed.
@@ -55,7 +63,10 @@ func (p *Peer) listDetails(signed *catalog.Catalog, packs []packProgress) (detai
 	for _, pack := range packs {
 		detail := p.completions.describePack(pack.Pack)
 		if pack.TakenDownCount > 0 {
-			detail.HasTakedown, detail.Takedowns = true, pack.findTakedowns(signed.Takedowns)
+			detail.HasTakedown, detail.Takedowns = true, pack.findTakedowns(signed.Takedowns, p.config.Host.WallTime())
+			if detail.Takedowns == 0 && !isPublishedAfterDeadline(pack.Pack) {
+				detail.Takedowns = p.completions.getContents().findRecord(pack.Pack).Takedowns
+			}
 		}
 		if stall := pack.getReportedStall(); !pack.isCurrent && stall.IsStorageFault() {
 			detail.Stall = stall
@@ -68,21 +79,19 @@ func (p *Peer) listDetails(signed *catalog.Catalog, packs []packProgress) (detai
 	return details
 }
 
-// findTakedowns returns a bit for each of takedowns that lists a taken-down file of p.
-func (p packProgress) findTakedowns(takedowns []catalog.Takedown) (mask uint64) {
-	for _, file := range p.TakenDownFiles {
-		var fileMask uint64
-		for index, takedown := range takedowns {
-			if file.IsListedIn(takedown.Digests) {
-				fileMask |= 1 << index
-			}
-		}
-		if fileMask == 0 { // The store has yet to apply a cancellation.
-			return 0
-		}
-		mask |= fileMask
-	}
-	return mask
+// findTakedowns returns a bit for each of takedowns that is due at now and lists a taken-down file of p.
+// It returns 0 while the store has yet to apply a cancellation.
+func (p packProgress) findTakedowns(takedowns []catalog.Takedown, now time.Time) uint64 {
+	return catalog.FindListingMask(takedowns, p.TakenDownFiles, now, manifest.File.IsListedIn)
+}
+
+func (p packProgress) lacksPieces() bool {
+	return p.State == wire.StateDownloading || p.State == wire.StatePaused
+}
+
+// hasSelectedFiles reports whether the member lacks nothing but keys and files that are skipped or taken down.
+func (p packProgress) hasSelectedFiles() bool {
+	return p.State == wire.StateComplete || p.State == wire.StatePreloaded || p.State == wire.StatePartial
 }
 
 // skipsFiles is false if the member lacks only files that the operator has taken down.
@@ -90,7 +99,7 @@ func (p packProgress) skipsFiles() bool { return p.SkippedFileCount > p.TakenDow
 
 // isFinished reports whether the member lacks nothing but keys and files that are taken down.
 func (p packProgress) isFinished() bool {
-	return p.State == wire.StateComplete || (p.State == wire.StatePreloaded || p.State == wire.StatePartial) && !p.skipsFiles()
+	return p.State == wire.StateComplete || p.hasSelectedFiles() && !p.skipsFiles()
 }
 
 func (p packProgress) getReportedStall() wire.StallCause {
@@ -110,7 +119,7 @@ func (p packProgress) getReportedState() wire.MemberState {
 
 func (p packProgress) buildReport() wire.PackReport {
 	report := wire.PackReport{Pack: p.Key(), State: p.getReportedState(), SkipsFiles: p.skipsFiles()}
-	report.WasComplete = p.WasComplete && p.skipsFiles() || p.State == wire.StatePartial && !p.skipsFiles()
+	report.WasComplete = p.isRefetching || p.WasComplete && p.skipsFiles() || p.State == wire.StatePartial && !p.skipsFiles()
 	if p.isQueued() {
 		report.State = wire.StateDownloading
 	}

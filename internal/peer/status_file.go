@@ -60,8 +60,8 @@ func (p *Peer) publishStatus(ctx context.Context, stop context.CancelCauseFunc) 
 			p.writeStatusFile(status, overwriteStatusFile)
 		}
 		writtenState, isRefreshDue = status.State, false
-		if current != nil {
-			p.completions.recordPacks(p.config.Host.WallTime(), packs, current.Takedowns)
+		if current != nil && p.completions.recordPacks(p.config.Host.WallTime(), packs, current.Takedowns) {
+			p.discovery.NotifyChange()
 		}
 		select {
 		case <-p.statusChanged:

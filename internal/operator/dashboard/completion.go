@@ -82,6 +82,9 @@ func (r *memberRecord) updateCompletion(pack wire.PackReport, stall wire.StallCa
 		return // The recorded loss belongs to the recorded completion.
 	}
 	if times.lossTime != 0 && (times.repairTime == 0 || times.repairTime > deadline) {
+		if isFinished(previous) {
+			times.lossTime = max(times.lossTime, previousTime)
+		}
 		r.recordLoss(pack.Pack, times.lossTime)
 	}
 	if lossTime, isLost := r.lossTimes[pack.Pack]; isLost {

@@ -211,3 +211,54 @@ func TestVerdictAfterAnOutageFollowsTheTimeOfACancellation(t *testing.T) {
 		})
 	}
 }
+
+func TestStatedLossNeverPrecedesACompleteReport(t *testing.T) {
+	f := newFixture(t, 1)
+	for _, reportTime := range []int64{-80, 10} {
+		f.advanceTo(reportTime)
+		f.applyStatement(testContent, completeReport, wire.PackDetail{CompletionTime: -80})
+	}
+	f.advanceTo(20)
+	f.applyStatement(testContent, buildReport(500, 0), wire.PackDetail{CompletionTime: -80, LossTime: -3600})
+	f.expectVerdict(t, VerdictMet)
+}
+
+func TestRepairBeforeAnExtendedDeadlineIsPunctual(t *testing.T) {
+	f := newFixture(t, 1)
+	f.advanceTo(20)
+	f.applyStatement(testContent, buildReport(500, 0), wire.PackDetail{CompletionTime: -80, LateLossTime: 10})
+	f.publishCorrection(testContent)
+	f.job.Deadline = f.job.Deadline.Add(100 * time.Second)
+	f.advanceTo(600)
+	f.applyStatement(testContent, completeReport, wire.PackDetail{CompletionTime: -180, LateLossTime: -90, LateRepairTime: -5})
+	f.expectVerdict(t, VerdictMet)
+}
+
+func TestCancellationWithdrawsTheCompletionOfAnEarlierRelease(t *testing.T) {
+	f := newFixture(t, 1)
+	f.job.Catalog.Takedowns = []catalog.Takedown{{CancellationTime: f.now.Unix()}}
+	f.applyReport(firstSource, 1, false, wire.Report{State: wire.StatePartial, WasComplete: true, SkipsFiles: true, Takedowns: 1})
+	f.advanceTo(600)
+	f.expectVerdict(t, VerdictMissed)
+}
+
+// This is an expected failure. The member is offline while a takedown is cancelled and repeated before the deadline.
+func TestKnownIssueRepeatedTakedownLeavesAnOfflineMemberIncomplete(t *testing.T) {
+	f, active := newFixture(t, 1), catalog.Takedown{Digests: []manifest.Digest{1}}
+	f.job.Catalog.Takedowns = []catalog.Takedown{active}
+	f.applyReport(firstSource, 1, false, takenDownReport)
+	f.job.Catalog = &catalog.Catalog{MemberCount: 1, Takedowns: []catalog.Takedown{{CancellationTime: f.now.Unix()}, active}}
+	f.advanceTo(600)
+	f.expectVerdict(t, VerdictMissed)
+}
+
+// This is an expected failure. The member first deletes the film after the deadline, by a catalog that lacks the cancellation.
+func TestKnownIssueOutdatedScheduledTakedownBackdatesALoss(t *testing.T) {
+	f := newFixture(t, 1)
+	f.job.Catalog.Takedowns = []catalog.Takedown{{CancellationTime: f.job.Deadline.Unix() - 60}}
+	f.applyReport(firstSource, 1, false, completeReport)
+	f.advanceTo(600)
+	f.expectVerdict(t, VerdictMet)
+	f.applyReport(firstSource, 1, true, takenDownReport)
+	f.expectVerdict(t, VerdictMissed)
+}

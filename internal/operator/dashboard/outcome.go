@@ -3,6 +3,7 @@ package dashboard
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"pollen/internal/protocol/catalog"
@@ -81,8 +82,9 @@ func (o deadlineOutcomes) selectLosses(record *memberRecord, next *wire.Report, 
 	for index := range next.Details {
 		detail := &next.Details[index]
 		previous := record.Report.FindDetail(detail.Pack)
-		wasLate := previous.LateLossTime == detail.LateLossTime && previous.LossTime != previous.LateLossTime
-		if detail.LateLossTime != 0 && !wasLate && detail.LateLossTime+offset <= o[detail.Pack].Deadline {
+		deadline, lossTime := o[detail.Pack].Deadline, record.lossTimes[detail.Pack]
+		wasLate := previous.LateLossTime == detail.LateLossTime && previous.LossTime != previous.LateLossTime && (lossTime == 0 || lossTime > deadline)
+		if detail.LateLossTime != 0 && !wasLate && detail.LateLossTime+offset <= deadline {
 			detail.LossTime, detail.RepairTime = detail.LateLossTime, detail.LateRepairTime
 		}
 	}
@@ -123,21 +125,16 @@ func (o deadlineOutcomes) countOnTime(job *Job) (count int64, isCorrected bool) 
 // withdrawCancelledTakedowns ends the completions that rest on a takedown which current has cancelled.
 // If the report does not name the takedowns of a pack, those are all that the member has applied.
 func (r *memberRecord) withdrawCancelledTakedowns(current *catalog.Catalog, now int64) {
-	var cancelledMask uint64
-	for index, takedown := range current.Takedowns {
-		if len(takedown.Digests) == 0 {
-			cancelledMask |= 1 << index
-		}
-	}
-	if cancelledMask == 0 {
+	if _, isCancelled := catalog.FindCancellationTime(current.Takedowns, math.MaxUint64); !isCancelled {
 		return
 	}
 	withdraw := func(pack wire.PackReport) wire.PackReport {
 		detail := r.Report.FindDetail(pack.Pack)
-		mask := cmp.Or(detail.Takedowns, r.Report.Takedowns) & cancelledMask
-		if mask != 0 && (r.lacksOnlyTakedowns(pack) || pack.WasComplete && detail.HasTakedown) {
+		cancellationTime, isCancelled := catalog.FindCancellationTime(current.Takedowns, cmp.Or(detail.Takedowns, r.Report.Takedowns))
+		mayHaveTakedown := detail.HasTakedown || r.Report.Time == 0 // An earlier release states neither.
+		if isCancelled && (r.lacksOnlyTakedowns(pack) || pack.WasComplete && mayHaveTakedown) {
 			pack.WasComplete, pack.State = false, wire.StateDownloading
-			r.recordLoss(pack.Pack, min(cmp.Or(catalog.FindCancellationTime(current.Takedowns, mask), now), now))
+			r.recordLoss(pack.Pack, min(cmp.Or(cancellationTime, now), now))
 		}
 		return pack
 	}

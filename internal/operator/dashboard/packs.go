@@ -78,7 +78,7 @@ func (r *memberRecord) mergePacks(next *wire.Report, isOnline bool, reportTime, 
 		if pack.Content == 0 {
 			r.keepDetail(next, pack.Pack)
 		}
-		pack = r.mergePack(pack, stall, isOnline)
+		pack = r.mergePack(pack, stall, isOnline, next.Time == 0)
 		if r.shouldAdoptStatedTime(next, pack, reportTime, clockStepTime) {
 			r.setCompletion(pack.Pack, packCompletion{Time: next.FindDetail(pack.Pack).CompletionTime, Content: r.getCompletion(pack.Pack).Content})
 		}
@@ -111,7 +111,7 @@ func (r *memberRecord) keepDetail(next *wire.Report, key uint32) {
 
 // mergePack returns what to record for next. A finished pack stays so only while the member
 // starts, or checks or decrypts files that it still has.
-func (r *memberRecord) mergePack(next wire.PackReport, stall wire.StallCause, isOnline bool) wire.PackReport {
+func (r *memberRecord) mergePack(next wire.PackReport, stall wire.StallCause, isOnline, isEarlierRelease bool) wire.PackReport {
 	previous, _ := findPackReport(&r.Report, next.Pack)
 	if next.Content == 0 {
 		next.Progress = previous.Progress
@@ -123,7 +123,7 @@ func (r *memberRecord) mergePack(next wire.PackReport, stall wire.StallCause, is
 	case next.Content == 0 || next.State == wire.StateStarting:
 		next.State, next.WasComplete, next.SkipsFiles = previous.State, previous.WasComplete, previous.SkipsFiles
 	case next.Content != r.getCompletion(next.Pack).Content:
-	case previous.WasComplete && !r.lacksOnlyTakedowns(previous): // A member that fetches the removed files again still lacks them.
+	case isEarlierRelease && previous.WasComplete && !r.lacksOnlyTakedowns(previous): // It omits WasComplete while it fetches the removed files again.
 		next.WasComplete = true
 	case next.State == wire.StateVerifying && next.Progress >= previous.Progress && !next.WasComplete:
 		// One that disconnects meanwhile may have found a damaged file.

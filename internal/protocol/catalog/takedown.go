@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -29,7 +30,10 @@ type Takedown struct {
 	// restored backup can apply it to later files. It may be nil.
 	SealedTarget []byte `cbor:"6,keyasint,omitempty"`
 	// CancellationTime is in Unix seconds, or zero if the takedown is not cancelled or the time is unknown.
+	// It is not before the scheduled time, until which no member lacks the files.
 	CancellationTime int64 `cbor:"7,keyasint,omitempty"`
+	// CoveringMask is set if the cancellation restored no file. It has a bit for the index of each takedown that kept the files down.
+	CoveringMask uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 // CountFiles omits the digest 0, which keeps a takedown without files from being a cancelled one.
@@ -56,14 +60,44 @@ func FindDueTakedowns(takedowns []Takedown, now time.Time) (mask uint64, digests
 	return mask, digests
 }
 
-// FindCancellationTime returns the earliest CancellationTime of the takedowns whose index has a bit in mask, or zero.
-func FindCancellationTime(takedowns []Takedown, mask uint64) (earliest int64) {
-	for index, takedown := range takedowns {
-		if mask>>index&1 == 1 && takedown.CancellationTime != 0 && (earliest == 0 || takedown.CancellationTime < earliest) {
-			earliest = takedown.CancellationTime
+// FindCoveringMask returns a bit for each takedown that is due at now and has one of digests, or zero if a digest is in none.
+func FindCoveringMask(takedowns []Takedown, digests []manifest.Digest, now time.Time) uint64 {
+	return FindListingMask(takedowns, digests, now, func(digest manifest.Digest, listed []manifest.Digest) bool { return slices.Contains(listed, digest) })
+}
+
+// FindListingMask returns a bit for each takedown that is due at now and lists one of items, or zero if an item is in none.
+func FindListingMask[T any](takedowns []Takedown, items []T, now time.Time, isListed func(T, []manifest.Digest) bool) (mask uint64) {
+	for _, item := range items {
+		var itemMask uint64
+		for index, takedown := range takedowns {
+			if takedown.IsDue(now) && isListed(item, takedown.Digests) {
+				itemMask |= 1 << index
+			}
+		}
+		if itemMask == 0 {
+			return 0
+		}
+		mask |= itemMask
+	}
+	return mask
+}
+
+// FindCancellationTime reports whether a cancellation has restored files of the takedowns whose index has a bit in mask.
+// earliest is the first known CancellationTime of those, or zero.
+func FindCancellationTime(takedowns []Takedown, mask uint64) (earliest int64, isCancelled bool) {
+	for previous := uint64(0); previous != mask; {
+		previous = mask
+		for index, takedown := range takedowns {
+			switch {
+			case mask>>index&1 == 0 || len(takedown.Digests) > 0:
+			case takedown.CoveringMask != 0:
+				mask |= takedown.CoveringMask
+			default:
+				earliest, isCancelled = min(cmp.Or(earliest, takedown.CancellationTime), cmp.Or(takedown.CancellationTime, earliest)), true
+			}
 		}
 	}
-	return earliest
+	return earliest, isCancelled
 }
 
 func (c *Catalog) findTakedown(id uint32) (Takedown, bool) {

@@ -1,0 +1,59 @@
+package operator
+
+import (
+	"testing"
+	"time"
+
+	"pollen/internal/protocol/catalog"
+)
+
+// expectRestored checks whether the files of the first takedown, which must be cancelled, count as restored.
+func expectRestored(t *testing.T, directory *Directory, expected bool) {
+	t.Helper()
+	takedowns := directory.Catalog().Takedowns
+	if _, actual := catalog.FindCancellationTime(takedowns, 1); actual != expected || len(takedowns[0].Digests) > 0 {
+		t.Errorf("actual isCancelled %t, expected %t for %+v", actual, expected, takedowns)
+	}
+}
+
+func TestCancellationRestoresFilesOnlyWithTheLastTakedown(t *testing.T) {
+	directory := initDirectory(t)
+	publishFiles(t, directory, PackOptions{}, sourceFiles{"film": "A", "x": "B"})
+	takeDown(t, directory, "film", distantTime)
+	directory = recoverCopy(t, directory, 0)
+	takeDown(t, directory, "film", time.Time{})
+	for number := 1; number <= 2; number++ {
+		requireNoError(t, directory.CancelTakedown(number))
+		expectRestored(t, directory, number == 2)
+	}
+}
+
+func TestCancellationTimeIsNotBeforeTheScheduledTime(t *testing.T) {
+	directory := initDirectory(t)
+	publishFiles(t, directory, PackOptions{}, sourceFiles{"film": "A", "x": "B"})
+	takeDown(t, directory, "film", distantTime)
+	requireNoError(t, directory.CancelTakedown(1))
+	if actual := directory.Catalog().Takedowns[0].CancellationTime; actual != distantTime.Unix() {
+		t.Errorf("actual CancellationTime %d, expected %d", actual, distantTime.Unix())
+	}
+}
+
+func TestRepeatedTakedownRestoresNoFile(t *testing.T) {
+	directory := initDirectory(t)
+	publishFiles(t, directory, PackOptions{}, sourceFiles{"film": "A", "x": "B"})
+	takeDown(t, directory, "film", time.Time{})
+	directory = recoverCopy(t, directory, 0)
+	takeDown(t, directory, "film", time.Time{})
+	expectRestored(t, directory, false)
+}
+
+func TestReplannedTakedownRestoresNoFile(t *testing.T) {
+	original := initDirectory(t)
+	publishFiles(t, original, PackOptions{}, sourceFiles{"film": "A", "x": "B"})
+	recovered := recoverCopy(t, original, 0)
+	takeDown(t, original, "film", time.Now().Add(time.Hour))
+	publishFiles(t, recovered, PackOptions{}, sourceFiles{"film": "new cut", "x": "B"})
+	recovered.Catalogs.Add(original.Catalog())
+	requireNoError(t, recovered.Recover(time.Now().Add(2*time.Hour)))
+	expectRestored(t, recovered, false)
+}
