@@ -6,4 +6,4 @@ CI's run under Wine found it. After `z.mp4` had become `Z.mp4`, a change of the 
 
 **Fix.** `addFile` skips a path that folds to a planned one and is the same file. It costs one map entry for each file during a move.
 
-**Test.** `TestMoveKeepsTheCorrectedLetterCase`. Its emulated disk now also opens files in any letter case, so it fails without the fix on Linux too.
+**Test.** `TestMoveKeepsTheCorrectedLetterCase`. Its emulated disk now also ignores the letter case during the correction, so it fails without the fix on Linux too.

@@ -166,13 +166,18 @@ func (d caseInsensitiveDisk) RenameExclusive(oldPath, newPath string) error {
 }
 
 func TestMoveKeepsTheCorrectedLetterCase(t *testing.T) {
-	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
-	m.switchVersion(publishPack(t, renameFiles(m.source.files, "z.mp4", "Z.mp4"), manifest.BuildOptions{Previous: m.source.Source}))
-	m.completeDownload()
-	m.closeStore()
-	m.settings.FileSystem = caseInsensitiveDisk{directory: m.settings.OutputDirectory}
-	requireSuccess(t, m.moveOutput(t.TempDir()))
-	m.expectOutput(m.source.files)
+	for _, correctionDisk := range []disk.FS{disk.OS{}, caseInsensitiveDisk{}} {
+		m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
+		m.closeStore()
+		m.settings.FileSystem = correctionDisk
+		m.reopenStore()
+		m.switchVersion(publishPack(t, renameFiles(m.source.files, "z.mp4", "Z.mp4"), manifest.BuildOptions{Previous: m.source.Source}))
+		m.completeDownload()
+		m.closeStore()
+		m.settings.FileSystem = caseInsensitiveDisk{directory: m.settings.OutputDirectory}
+		requireSuccess(t, m.moveOutput(t.TempDir()))
+		m.expectOutput(m.source.files)
+	}
 }
 
 func TestLockedFileIsCopiedByAMoveAndDeletedLater(t *testing.T) {
