@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"pollen/internal/platform/disk"
 	"pollen/internal/platform/trace"
 	"pollen/internal/protocol/manifest"
 )
@@ -78,7 +77,7 @@ func (a *archive) readPiece(current *version, header manifest.Header, pieceIndex
 	}
 	for _, reader := range readers {
 		proof, err := reader.readPiece(pieceIndex, data)
-		if !isDamage(err) || disk.IsMediumError(err) { // An I/O error may be transient.
+		if !isDataLoss(err) {
 			return proof, err
 		}
 	}

@@ -105,7 +105,7 @@ func (f *finder) listPaths(fileIndex int) []string {
 		}
 	}
 	for _, path := range candidates {
-		if exists, _ := f.isRegularFile(path); exists && !slices.Contains(paths, path) {
+		if exists, err := f.isRegularFile(path); (exists || disk.IsMediumError(err)) && !slices.Contains(paths, path) {
 			paths = append(paths, path)
 		}
 	}
@@ -145,10 +145,23 @@ func (f *finder) listUnchangedPaths(fileIndex int) []string {
 // superseded piece at another index of listPaths, so a second pass omits the changed files.
 func (f *finder) readPiece(pieceIndex int, data []byte) ([]byte, error) {
 	proof, err := f.readPieceFrom(f.listPaths, pieceIndex, data)
-	if isDamage(err) && !disk.IsMediumError(err) && len(f.listExtents(pieceIndex)) > 1 && f.isRetired() {
-		return f.readPieceFrom(f.listUnchangedPaths, pieceIndex, data)
+	if err == nil || len(f.listExtents(pieceIndex)) <= 1 || !f.isRetired() {
+		return proof, err
 	}
-	return proof, err
+	proof, secondErr := f.readPieceFrom(f.listUnchangedPaths, pieceIndex, data)
+	return proof, mergeReadErrors(err, secondErr)
+}
+
+// isDataLoss reports whether err shows that the bytes are wrong or missing. An I/O error may be transient.
+func isDataLoss(err error) bool { return isDamage(err) && !disk.IsMediumError(err) }
+
+// mergeReadErrors returns the result of two attempts to read a piece, which is a data loss only if both are.
+// previous is nil before the first attempt.
+func mergeReadErrors(previous, latest error) error {
+	if latest == nil || previous == nil || isDataLoss(previous) {
+		return latest
+	}
+	return previous
 }
 
 // readPieceFrom reads, in attempt n, each file from the nth result of listPaths, or from the last one.
@@ -162,6 +175,7 @@ func (f *finder) readPieceFrom(listPaths func(fileIndex int) []string, pieceInde
 		attemptCount = max(attemptCount, pathCount)
 	}
 	for attempt := range attemptCount {
+		previousErr := err
 		proof, err = f.assemblePiece(pieceIndex, data, func(extent manifest.Extent, data []byte) error {
 			if contents := f.contents[extent.FileIndex]; contents != nil {
 				_, err := bytes.NewReader(contents).ReadAt(data, extent.FileOffset)
@@ -172,7 +186,7 @@ func (f *finder) readPieceFrom(listPaths func(fileIndex int) []string, pieceInde
 			f.restoreCiphertext(extent, data, false)
 			return err
 		})
-		if err == nil {
+		if err = mergeReadErrors(previousErr, err); err == nil {
 			break
 		}
 	}
