@@ -7,7 +7,10 @@ It crashed before it could save the catalog, so the next process opened the pack
 
 **Cause.** The audit did not know of that deletion. The product was right, and deleted no finished file.
 
-**Fix.** `run.json` says when a member first left a group. The pieces of a group's pack may be missing at its opening if the disk has been full after that time
-and since the previous opening. The histories still compare the output.
+**Fix.** `run.json` lists each absence of a member from a pack's group, and the files that its output lacked when its disk filled. Only their pieces may be missing,
+and only if the disk was full after the exit and after the pack's last use. A use after the return ends the absence.
+
+**Failed attempts.** The first rule covered every piece of every group's pack from the first exit on, so it also accepted the loss of finished files, and losses after a return.
+Taking a file with all its pieces for finished was too strict: in this history the member crashes 7 ms after the last piece, before it moves the files into the output.
 
 **Test.** `TestPiecesOfAGroupMayBeLostOnlyOnAFullDiskAfterLeavingIt`.

@@ -49,7 +49,7 @@ type packState struct {
 	diskContent   uint64        // the newest on the disk when the store was last opened
 	newestVersion uint64
 	newestContent uint64
-	lastOpened    time.Time
+	lastActive    time.Time // of the last StoreOpened or PieceHeld
 	firstComplete time.Time // of the newest version
 	lastComplete  time.Time // zero once the report is withdrawn
 }
@@ -88,17 +88,7 @@ func (p *packState) openVersion(now time.Time, version, content uint64) {
 	if version > p.findDiskVersion(now).version {
 		p.diskVersions = append(p.diskVersions, diskVersion{now, version, content})
 	}
-	p.diskContent, p.lastOpened = p.findDiskVersion(now).content, now
-}
-
-// mayHaveReclaimedPack reports whether the disk has been full since the store of a group's pack was
-// last opened, and after the member left the group. It then deletes the pack's partial files.
-func (h *history) mayHaveReclaimedPack(content uint64) bool {
-	exitTime := h.member.GroupExitTime
-	return !exitTime.IsZero() && exitTime.Before(h.now) && h.run.findPack(content).Audience != nil &&
-		slices.ContainsFunc(h.member.FullDiskPeriods, func(full Period) bool {
-			return full.Start.Before(h.now) && full.End.After(exitTime) && full.End.After(h.getPackState(content).lastOpened)
-		})
+	p.diskContent, p.lastActive = p.findDiskVersion(now).content, now
 }
 
 // checkAudience checks both ends of a transfer, because one of them may be dishonest.

@@ -43,24 +43,37 @@ func TestEachPackHasItsOwnVersionsCompletionAndAudience(t *testing.T) {
 }
 
 func TestPiecesOfAGroupMayBeLostOnlyOnAFullDiskAfterLeavingIt(t *testing.T) {
-	const juryContent = testContent + 1
-	opened := trace.Event{Kind: trace.StoreOpened, Content: juryContent, Sequence: 2, Length: 2}
+	const juryContent, tablePiece, finishedPiece, partialPiece = testContent + 1, 0, 1, 2
+	opened := trace.Event{Kind: trace.StoreOpened, Content: juryContent, Sequence: 2, Length: 4}
 	heldTime := time.Unix(int64(len(newEvidence().events[0])+3), 0)
+	early, late := time.Unix(1, 0), heldTime.Add(time.Second)
 	for name, test := range map[string]struct {
-		exitTime, fullUntil time.Time
-		expectedViolations  int
+		absences           []GroupAbsence
+		fullUntil          time.Time
+		lostPiece          uint64
+		expectedViolations int
 	}{
-		"full disk after the exit":     {heldTime, heldTime.Add(time.Second), 0},
-		"no exit":                      {time.Time{}, heldTime.Add(time.Second), 1},
-		"full disk before the exit":    {heldTime.Add(time.Second), heldTime, 1},
-		"full disk before the opening": {time.Unix(1, 0), time.Unix(2, 0), 1},
+		"full disk after the exit":      {[]GroupAbsence{{Pack: "jury", Start: heldTime}}, late, partialPiece, 0},
+		"return not yet applied":        {[]GroupAbsence{{"jury", heldTime, heldTime.Add(time.Millisecond)}}, late, partialPiece, 0},
+		"full disk after a second exit": {[]GroupAbsence{{"jury", early, early}, {Pack: "jury", Start: heldTime}}, late, partialPiece, 0},
+		"no exit":                       {nil, late, partialPiece, 1},
+		"full disk before the exit":     {[]GroupAbsence{{Pack: "jury", Start: late}}, heldTime, partialPiece, 1},
+		"full disk before the opening":  {[]GroupAbsence{{Pack: "jury", Start: early}}, time.Unix(2, 0), partialPiece, 1},
+		"full disk after the return":    {[]GroupAbsence{{"jury", early, early}}, late, partialPiece, 1},
+		"exit from another group":       {[]GroupAbsence{{Pack: "press", Start: heldTime}}, late, partialPiece, 1},
+		"piece of a finished file":      {[]GroupAbsence{{Pack: "jury", Start: heldTime}}, late, finishedPiece, 1},
+		"piece of the file table":       {[]GroupAbsence{{Pack: "jury", Start: heldTime}}, late, tablePiece, 1},
 	} {
 		e := newEvidence()
 		e.run.RequireCompletion = false
 		e.run.NamedPacks = []NamedPack{{Name: "jury", Contents: []uint64{juryContent}, Audience: []identity.MemberID{1}}}
-		e.run.Members[0].GroupExitTime, e.run.Members[0].FullDiskPeriods = test.exitTime, []Period{{End: test.fullUntil}}
-		e.appendEvents(opened, trace.Event{Kind: trace.PieceGranted, Content: juryContent}, trace.Event{Kind: trace.PieceHeld, Content: juryContent})
-		e.appendEvents(trace.Event{Kind: trace.ProcessStarted}, opened)
+		e.run.Members[0].PartialFiles = []PartialFile{
+			{Content: juryContent, FirstPiece: partialPiece, LastPiece: partialPiece + 1},
+			{Time: early, Content: juryContent, FirstPiece: finishedPiece, LastPiece: finishedPiece}, // of another period
+		}
+		e.run.Members[0].GroupAbsences, e.run.Members[0].FullDiskPeriods = test.absences, []Period{{End: test.fullUntil}}
+		e.appendEvents(opened, trace.Event{Kind: trace.PieceGranted, Content: juryContent, Piece: test.lostPiece})
+		e.appendEvents(trace.Event{Kind: trace.PieceHeld, Content: juryContent, Piece: test.lostPiece}, trace.Event{Kind: trace.ProcessStarted}, opened)
 		if actual := e.runAudit(t); actual.ViolationCount() != test.expectedViolations {
 			t.Errorf("%s: violations = %+v, expected %d", name, actual.Violations, test.expectedViolations)
 		}

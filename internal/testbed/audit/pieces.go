@@ -43,6 +43,9 @@ func (h *history) applyPieceEvent(event trace.Event) {
 		}
 		h.pieces[key] = h.pieces[key]&^pieceRemoved | pieceHeld | pieceEverHeld
 		h.recordHeldTime(key)
+		if isPack {
+			h.getPackState(event.Content).lastActive = h.now
+		}
 	case trace.PieceWithdrawn, trace.PieceRemoved:
 		wasRemoved := h.pieces[key]&pieceRemoved != 0 // A full disk makes the store report it twice.
 		h.pieces[key] &^= pieceHeld | pieceExpected
@@ -114,7 +117,7 @@ func (h *history) openStore(event trace.Event) {
 		}
 		h.pieces[key] &^= pieceExpected | pieceDiscarded
 		h.getPackState(event.Content).lastComplete = time.Time{}
-		if flags&pieceDiscarded == 0 && !h.corrupted && !h.mayHaveReclaimedPack(key.content) {
+		if flags&pieceDiscarded == 0 && !h.corrupted && !h.mayHaveReclaimedPiece(key) {
 			h.addViolation(Integrity, "lost piece %d in a restart", key.piece)
 		}
 	}

@@ -65,8 +65,10 @@ type Member struct {
 	DiskFaults     []DiskFault `json:"disk_faults,omitempty"`
 	// FullDiskPeriods are those in which the test bed made every write of data fail.
 	FullDiskPeriods []Period `json:"full_disk_periods,omitempty"`
-	// GroupExitTime is when the test bed first removed the member from a group, if it did.
-	GroupExitTime time.Time `json:"group_exit_time,omitzero"`
+	// PartialFiles has those of groups' packs at the start of each of FullDiskPeriods.
+	PartialFiles []PartialFile `json:"partial_files,omitempty"`
+	// GroupAbsences has an entry for each removal of the member from the group of a pack.
+	GroupAbsences []GroupAbsence `json:"group_absences,omitempty"`
 	// RemovesFiles says that the test bed told the member to remove files.
 	RemovesFiles bool `json:"removes_files,omitempty"`
 	// HasRun says that the member was seen running, so it must have a trace.

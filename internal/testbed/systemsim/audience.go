@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -56,8 +57,10 @@ func (s *swarm) setJuror(m *member, isJuror bool) {
 			return nil
 		}
 		m.wasJuror.Store(true)
-		if !isJuror && m.juryExitTime.IsZero() {
-			m.juryExitTime = time.Now()
+		if !isJuror {
+			m.juryAbsences = append(m.juryAbsences, audit.GroupAbsence{Pack: juryPack, Start: time.Now()})
+		} else if count := len(m.juryAbsences); count > 0 {
+			m.juryAbsences[count-1].End = time.Now()
 		}
 		_, err := s.operator.SetGroup(juryPack, operator.Reference(fmt.Sprint(m.number)), isJuror)
 		return err
@@ -93,4 +96,23 @@ func (s *swarm) describeNamedPacks() (packs []audit.NamedPack) {
 		}
 	}
 	return packs
+}
+
+// recordPartialFiles adds to partialFiles each file of a version of juryPack that the output lacks.
+func (m *member) recordPartialFiles(fullDiskStart time.Time) {
+	finished := m.readFinishedFiles()
+	m.swarm.operatorMutex.Lock()
+	defer m.swarm.operatorMutex.Unlock()
+	for index, published := range m.swarm.publications {
+		pieceSize := int64(published.Header().PieceSize)
+		for _, file := range published.Table().Files {
+			name := path.Join(published.packName, file.Path)
+			if published.packName == juryPack && file.Size > 0 && !finished.hasFile(name, m.swarm.versions[index][name]) {
+				m.partialFiles = append(m.partialFiles, audit.PartialFile{
+					Time: fullDiskStart, Content: published.Header().ContentID(),
+					FirstPiece: uint64(file.Offset / pieceSize), LastPiece: uint64((file.End() - 1) / pieceSize),
+				})
+			}
+		}
+	}
 }

@@ -93,7 +93,7 @@ func (s *swarm) describeRun() (run audit.Run, hiddenLossCount int) {
 			m.checkRequests()
 		}
 		described := audit.Member{ID: m.invitation.Member, HasRun: true, OutputVerified: m.verifyOutput(), RemovesFiles: m.removesFiles()}
-		described.FullDiskPeriods, described.GroupExitTime = m.fullDiskPeriods, m.juryExitTime
+		described.FullDiskPeriods, described.GroupAbsences, described.PartialFiles = m.fullDiskPeriods, m.juryAbsences, m.partialFiles
 		for index := range m.diskFaults {
 			fault, isHidden := m.describeDiskFault(index)
 			described.DiskFaults = append(described.DiskFaults, fault)

@@ -199,6 +199,9 @@ func (s *swarm) injectFault(fault Fault, m *machine, random *rand.Rand) {
 // fillDisk makes every write of data fail during action, and for duration after it.
 func (m *machine) fillDisk(duration time.Duration, action func()) {
 	start := time.Now()
+	if target := m.swarm.findMember(m); target != nil && target.wasJuror.Load() {
+		target.recordPartialFiles(start)
+	}
 	m.disk.SetFull(true)
 	action()
 	m.swarm.sleepThroughOutage(m, duration)

@@ -29,8 +29,9 @@ type member struct {
 	hasExitedAsRevoked atomic.Bool
 	mayBeReplaced      atomic.Bool // while two of its devices run
 
-	isJuror, wasJuror atomic.Bool // of the audience of juryPack
-	juryExitTime      time.Time   // the first; guarded by swarm.operatorMutex
+	isJuror, wasJuror atomic.Bool          // of the audience of juryPack
+	partialFiles      []audit.PartialFile  // guarded by swarm.operatorMutex
+	juryAbsences      []audit.GroupAbsence // guarded by swarm.operatorMutex
 
 	// These belong to the goroutine that starts the processes.
 	locationIndex   int  // into listOutputDirectories
