@@ -200,5 +200,5 @@ They ran with the seeded runtime, on seven successive builds. Eight failed:
 |---|---|
 | Live 3002824, 3003916, 3004616, 3004679 | [A broadcaster's clock step hides misses](bug-clock-step-during-restart-hides-misses.md). Open for 3003916, which has a reboot |
 | Live 3001200 | The open exception to the pair bound, which [the audit did not recognize](bug-audit-takes-empty-wipe-for-detection.md) |
-| Embargo 3003255 | [A choice does not follow a file into another embargo](bug-history-expects-choice-to-follow-hidden-rename.md) |
+| Embargo 3003255 | [A choice does not follow a file into another embargo](bug-removal-does-not-follow-exchange-with-embargo.md) |
 | Uneven 3001698, Storage 3004976 | The audit rejected a former group member's [late answer](bug-audit-rejects-answer-after-leaving-a-group.md) and its [reclaimed files](bug-audit-rejects-reclaimed-pack-of-a-former-group.md) |

@@ -119,3 +119,21 @@ func TestNewCutUnderAMistypedPackNameIsAnEscape(t *testing.T) {
 		}
 	}
 }
+
+func TestContentsOfAnOverdueEmbargoDoNotMoveToAnother(t *testing.T) {
+	for _, areServersSilent := range []bool{false, true} {
+		directory, exchanged := initDirectory(t), sourceFiles{"A": "second film", "B": "first film"}
+		publishFiles(t, directory, PackOptions{Embargoes: []string{"A*", "B*"}}, sourceFiles{"A": "first film", "A licence": "text", "B": "second film"})
+		requireNoError(t, directory.ScheduleRelease(1, time.Now().Add(-time.Hour)))
+		directory.AreServersSilent = areServersSilent
+		_, err := publishEmbargoed(t, directory, PackOptions{}, exchanged)
+		assertErrorContains(t, err, "if a server has released embargo 1")
+
+		renamedAndCopied := sourceFiles{"C": "first film", "A licence": "text", "B": "second film", "B licence": "text"}
+		expectEmbargoes(t, directory, PackOptions{}, renamedAndCopied, "A licence C", "B B licence")
+
+		directory.AreServersSilent = false
+		requireNoError(t, directory.ScheduleRelease(1, time.Time{}))
+		expectEmbargoes(t, directory, PackOptions{}, exchanged, "A", "B")
+	}
+}

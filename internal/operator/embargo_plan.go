@@ -36,6 +36,8 @@ type embargoPlan struct {
 	// hiddenFiles the readable contents of stored versions that it adds to one.
 	isReadable  map[manifest.Digest]bool
 	hiddenFiles []manifest.File
+	// isConcealed has the public digests of the new version's encrypted files.
+	isConcealed map[manifest.Digest]bool
 	// hiddenDirectories has an embargo for each directory of previous whose files are all under unreleased ones.
 	hiddenDirectories map[string]*plannedEmbargo
 	files             []manifest.File // of the new version
@@ -62,7 +64,7 @@ func (d *Directory) planEmbargoes(embargoes embargoList, sourceDirectory string,
 		embargoes: embargoes, previous: new(manifest.Table), earlier: options.Earlier, sourceDirectory: sourceDirectory,
 		lastFiles: map[string]manifest.File{}, hasSizeWithoutDigest: map[int64]bool{},
 		isPublished: map[manifest.Digest]bool{}, isInAnyPack: map[manifest.Digest]bool{}, isReadable: map[manifest.Digest]bool{},
-		hiddenDirectories: map[string]*plannedEmbargo{}, newFiles: map[manifest.File]*plannedEmbargo{},
+		hiddenDirectories: map[string]*plannedEmbargo{}, newFiles: map[manifest.File]*plannedEmbargo{}, isConcealed: map[manifest.Digest]bool{},
 	}
 	_, plan.takenDown = catalog.FindDueTakedowns(d.Catalog().Takedowns, time.Now())
 	isKnownContent, hasKnownFile := map[uint64]bool{}, map[embargo.ID]bool{}
@@ -182,7 +184,7 @@ func (p *embargoPlan) applyTo(options manifest.BuildOptions) manifest.BuildOptio
 				return fmt.Errorf("%q %w under another name", file.Path, ErrAlreadyPublic)
 			}
 		}
-		if err := p.checkFilesWithoutDigests(report); err != nil {
+		if err := cmp.Or(p.checkOverdueContents(), p.checkFilesWithoutDigests(report)); err != nil {
 			return err
 		}
 		if report.Header.Root != report.Previous.Root {
@@ -201,6 +203,26 @@ func (p *embargoPlan) applyTo(options manifest.BuildOptions) manifest.BuildOptio
 		return review(report)
 	}
 	return options
+}
+
+// checkOverdueContents refuses to move contents from an overdue embargo to another. Members may have read
+// them, and their choices cannot follow the contents to a digest that another key conceals.
+func (p *embargoPlan) checkOverdueContents() error {
+	for _, file := range p.files {
+		own := p.newFiles[file]
+		if own == nil || p.isReadable[file.Digest] || p.isPublished[file.Digest.Conceal(own.key)] {
+			continue
+		}
+		overdue := p.embargoes.findEmbargo(func(e *plannedEmbargo) bool {
+			concealed := file.Digest.Conceal(e.key)
+			return e.mayHavePublicKey && p.isPublished[concealed] && !p.isConcealed[concealed]
+		})
+		if overdue != nil {
+			return fmt.Errorf("%q %w if a server has released embargo %d, which had its contents and has been overdue; "+
+				"give the file a name outside embargo %d, or omit it", file.Path, ErrAlreadyPublic, overdue.number, own.number)
+		}
+	}
+	return nil
 }
 
 // checkFilesWithoutDigests refuses to put under embargo what a table of format 1 had. report has compared the
@@ -271,7 +293,7 @@ func (p *embargoPlan) selectKey(file manifest.File) (*embargo.Key, error) {
 	if selected == nil {
 		return nil, nil
 	}
-	selected.isUsed = true
+	selected.isUsed, p.isConcealed[file.Digest.Conceal(selected.key)] = true, true
 	return &selected.key, nil
 }
 

@@ -29,8 +29,6 @@ type embargoState struct {
 	// releaseTimes is by embargo ID.
 	releaseTimes map[uint64]time.Time
 	tasks        sync.WaitGroup
-	// hiddenRenames has the contents that got both another path and, by a change of embargo, another public digest.
-	hiddenRenames contentList
 }
 
 // DrawEmbargoPlan returns a choice plan or a pack plan with embargoes.
@@ -79,27 +77,6 @@ func (s *swarm) planEmbargo(target *operator.PackOptions, files fileSet) (_ file
 		files[path.Join(formatTitle(index), fmt.Sprint("part", number))] = drawBytes(random, drawLogUniform(random, 1, s.plan.PackSize/2))
 	}
 	return files, release
-}
-
-// recordHiddenRenames compares added, whose contents are files, with the earlier versions of their pack.
-func (s *swarm) recordHiddenRenames(added publication, files fileSet) {
-	for index, earlier := range s.publications {
-		for _, former := range earlier.Table().Files {
-			data := s.versions[index][path.Join(earlier.packName, former.Path)]
-			isHiddenRename := func(file manifest.File) bool {
-				return file.Path != former.Path && file.PublicDigest() != former.PublicDigest() && files.hasFile(file.Path, data)
-			}
-			if earlier.packName == added.packName && slices.ContainsFunc(added.Table().Files, isHiddenRename) {
-				s.embargoes.hiddenRenames = append(s.embargoes.hiddenRenames, data)
-			}
-		}
-	}
-}
-
-func (s *swarm) listHiddenRenames() contentList {
-	s.operatorMutex.Lock()
-	defer s.operatorMutex.Unlock()
-	return s.embargoes.hiddenRenames
 }
 
 func formatTitle(embargoIndex int) string { return fmt.Sprint("premiere", embargoIndex) }

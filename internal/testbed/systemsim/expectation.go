@@ -33,13 +33,12 @@ func (e expectation) addAlternative(other expectation) expectation {
 }
 
 // computeExpectation applies choices to the file that one of versions has at path, with data.
-// hiddenRenames has the contents that the member may not recognize at their new path.
-func computeExpectation(versions []fileSet, hiddenRenames contentList, choices []choice, path string, data []byte) expectation {
+func computeExpectation(versions []fileSet, choices []choice, path string, data []byte) expectation {
 	current := expectPresent
 	for _, made := range choices {
 		var next expectation
 		for _, shown := range made.versions {
-			mayCover, mayMiss := made.matchFile(versions, shown, path, data, hiddenRenames.contains(data))
+			mayCover, mayMiss := made.matchFile(versions, shown, path, data)
 			if mayCover {
 				next = next.addAlternative(made.applyPreference(current, data))
 			}
@@ -74,7 +73,7 @@ func (c choice) applyPreference(previous expectation, data []byte) expectation {
 
 // matchFile reports whether c, made in the version shown, may apply to the file at path with
 // data, and whether it may not.
-func (c choice) matchFile(versions []fileSet, shown fileSet, path string, data []byte, hasHiddenRename bool) (mayCover, mayMiss bool) {
+func (c choice) matchFile(versions []fileSet, shown fileSet, path string, data []byte) (mayCover, mayMiss bool) {
 	if _, wasShown := shown[path]; wasShown && isPathStable(versions, path) {
 		return c.coversPath(path), !c.coversPath(path)
 	}
@@ -87,13 +86,12 @@ func (c choice) matchFile(versions []fileSet, shown fileSet, path string, data [
 		return true, true
 	}
 	if c.coversPath(formerPaths[0]) {
-		return true, hasHiddenRename && !c.coversPath(path)
+		return true, false
 	}
 	// An unfinished file that a correction moves into a chosen directory may take either preference.
-	// So may an unrecognized one that gets the path of a chosen file.
-	entersChoice := (!isFileChoice || hasHiddenRename) && c.coversAnyPath(versions, data)
+	entersDirectory := !isFileChoice && c.coversAnyPath(versions, data)
 	isKept := c.preference.IsSkipped() && len(c.finishedFiles.findPaths(data)) > 0
-	return entersChoice && !isKept, true
+	return entersDirectory && !isKept, true
 }
 
 func (c choice) coversPath(path string) bool {

@@ -26,26 +26,7 @@ func TestExpectationFollowsContents(t *testing.T) {
 		"unrelated file is added":   {store.PreferRemove, "audio/de", fileSet{"audio/de": german, "audio/fr": other}, "audio/fr", expectPresent},
 	} {
 		made := choice{preference: test.preference, path: test.chosenPath, versions: []fileSet{first}, finishedFiles: first}
-		if actual := computeExpectation([]fileSet{first, test.second}, nil, []choice{made}, test.path, test.second[test.path]); actual != test.expected {
-			t.Errorf("%s: actual %+v, expected %+v", name, actual, test.expected)
-		}
-	}
-}
-
-func TestHiddenRenameAllowsAChoiceByPathExceptForAFinishedFile(t *testing.T) {
-	removed, kept := []byte("removed contents"), []byte("kept contents")
-	versions := []fileSet{{"a": removed, "b": kept}, {"a": kept, "b": removed}}
-	for name, test := range map[string]struct {
-		finishedFiles fileSet
-		path          string
-		expected      expectation
-	}{
-		"unfinished file gets the removed path": {nil, "a", expectAnything},
-		"finished file gets the removed path":   {versions[0], "a", expectPresent},
-		"removed file gets another path":        {nil, "b", expectAnything},
-	} {
-		made := choice{preference: store.PreferRemove, path: "a", versions: versions[:1], finishedFiles: test.finishedFiles}
-		if actual := computeExpectation(versions, contentList{removed, kept}, []choice{made}, test.path, versions[1][test.path]); actual != test.expected {
+		if actual := computeExpectation([]fileSet{first, test.second}, []choice{made}, test.path, test.second[test.path]); actual != test.expected {
 			t.Errorf("%s: actual %+v, expected %+v", name, actual, test.expected)
 		}
 	}

@@ -90,7 +90,6 @@ func (s *swarm) publishVersion(packName string, files fileSet) {
 		s.evidence.addViolation(Liveness, "publish version %d: %v", len(s.versions)+1, err)
 		return
 	}
-	s.recordHiddenRenames(publication{source, packName}, files)
 	s.packVersions[packName] = append(s.packVersions[packName], files)
 	output := fileSet{}
 	for name, versions := range s.packVersions {

@@ -32,7 +32,7 @@ func (m *member) checkRemovals() {
 
 func (m *member) mayRemoveFile(name string, data []byte, instant time.Time) bool {
 	removesFile := func(made choice) bool {
-		return made.preference == store.PreferRemove && computeExpectation(m.swarm.versions, m.swarm.listHiddenRenames(), []choice{made}, name, data).mayBeAbsent
+		return made.preference == store.PreferRemove && computeExpectation(m.swarm.versions, []choice{made}, name, data).mayBeAbsent
 	}
 	takesDownFile := func(signed takedown) bool {
 		return signed.contents.contains(data) || signed.possibleContents.contains(data)

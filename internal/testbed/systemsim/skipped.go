@@ -53,8 +53,7 @@ func (m *member) findSkippedFile(versionIndex, pieceIndex int, instant time.Time
 	start, end := source.Header().PieceOffset(pieceIndex), source.Header().PieceOffset(pieceIndex+1)
 	for _, file := range source.Table().Files {
 		name := path.Join(source.packName, file.Path)
-		if file.Offset <= start && end <= file.End() &&
-			!computeExpectation(versions, m.swarm.listHiddenRenames(), choices, name, versions[versionIndex][name]).mayBeFetched {
+		if file.Offset <= start && end <= file.End() && !computeExpectation(versions, choices, name, versions[versionIndex][name]).mayBeFetched {
 			return name
 		}
 	}

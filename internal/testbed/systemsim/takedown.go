@@ -84,7 +84,7 @@ func (s *swarm) listTakedowns() []takedown {
 // computeFinalExpectation is computeExpectation at the end of the history, when every takedown has arrived.
 func (m *member) computeFinalExpectation(path string, data []byte) expectation {
 	choices := m.listChoices(time.Now())
-	expected := computeExpectation(m.swarm.listVersions(), m.swarm.listHiddenRenames(), choices, path, data)
+	expected := computeExpectation(m.swarm.listVersions(), choices, path, data)
 	for _, signed := range m.swarm.listTakedowns() {
 		switch {
 		case !signed.contents.contains(data) && !signed.possibleContents.contains(data):
