@@ -8,4 +8,4 @@ A catalog that has every recovery of another and one more is now a candidate for
 
 **Cost.** After two recoveries of one backup, a stricter value of the first returns even under right clocks, and the operator repeats the later change. A catalog grows by 14 bytes for each recovery. Pack versions have no stricter side, and stay ordered by the clocks.
 
-**Tests.** `TestSecondRecoveryUnderAnEarlierClockKeepsAHold`, `TestMergedRevisionDoesNotHideAHoldUnderAnEarlierClock`, `TestRecoveryAsksForALowerBudgetThatWasSignedUnderAnEarlierClock`, and `TestOperatorHistoriesLoosenNothingUnderWrongClocks`, of which 6 of 12 seeds failed before and 250 pass. The histories no longer demand the exact value across such a conflict, only one at least as strict.
+**Tests.** `TestSecondRecoveryUnderAnEarlierClockKeepsAHold`, `TestMergedRevisionDoesNotHideAHoldUnderAnEarlierClock`, `TestRecoveryAsksForALowerBudgetThatWasSignedUnderAnEarlierClock`, and `TestOperatorHistoriesLoosenNothingUnderWrongClocks`, of which 6 of 12 seeds failed before and 250 pass. The histories demand the exact value unless such a conflict has itself given a stricter one.

@@ -30,6 +30,9 @@ type fileRevision struct {
 	maxSharedSize int64
 	// followsLostVersion means that the file may have had any path and contents just before version.
 	followsLostVersion bool
+	// followsVersionGap means that a version number since the pack's previous record has no record, so a missed catalog may have used it.
+	followsVersionGap bool
+	priorTakedownIDs  []uint32 // packRecord.PriorTakedownIDs of version
 	// duplicates is nil unless the file was moved, and may have been any of them.
 	duplicates *duplicateSet
 }
@@ -60,7 +63,8 @@ func (d *Directory) loadFileHistories(authority *identity.Authority, current *ca
 		if header.Version > lastVersion+1 {
 			lastMissingVersion = header.Version - 1
 		}
-		followsLostVersion := lastMissingVersion > previous.header.Version
+		followsVersionGap := lastMissingVersion > previous.header.Version
+		followsLostVersion := followsVersionGap
 		if record.PreviousVersion != nil {
 			followsLostVersion = *record.PreviousVersion != previous.header.Version
 		}
@@ -75,7 +79,10 @@ func (d *Directory) loadFileHistories(authority *identity.Authority, current *ca
 				all = append(all, history)
 			}
 			if history.isCurrent = isCurrent; history.revisions == nil || history.getLastFile() != file || history.revisions[len(history.revisions)-1].publicDigest != publicDigest {
-				history.revisions = append(history.revisions, fileRevision{file, publicDigest, header.Version, 0, published, 0, followsLostVersion, duplicates[index]})
+				history.revisions = append(history.revisions, fileRevision{
+					File: file, publicDigest: publicDigest, version: header.Version, published: published, duplicates: duplicates[index],
+					followsLostVersion: followsLostVersion, followsVersionGap: followsVersionGap, priorTakedownIDs: record.PriorTakedownIDs,
+				})
 			}
 			last := &history.revisions[len(history.revisions)-1]
 			last.lastVersion, last.maxSharedSize = header.Version, maxSharedSize

@@ -43,6 +43,8 @@ type packRecord struct {
 	PreviousVersion *uint64 `cbor:"6,keyasint,omitempty"`
 	// FirstPublished is when the first publication of this version began, in Unix seconds, or 0 if that is Header.Published.
 	FirstPublished int64 `cbor:"7,keyasint,omitempty"`
+	// PriorTakedownIDs has the takedowns that existed when the lost record of this version was rebuilt. They may have been planned without it.
+	PriorTakedownIDs []uint32 `cbor:"8,keyasint,omitempty"`
 }
 
 // Publish is PublishPack for the default pack.
@@ -114,10 +116,15 @@ func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceD
 
 // buildPackRecord returns the record of source, which replaces the current version of pack or has the same files.
 func (d *Directory) buildPackRecord(pack catalog.Pack, source *manifest.Source) packRecord {
-	record := packRecord{packFormatVersion, source.Header(), []byte(source.Directory()), source.Table().Encode(), pack.Name, new(pack.Manifest.Version), 0}
+	record := packRecord{packFormatVersion, source.Header(), []byte(source.Directory()), source.Table().Encode(), pack.Name, new(pack.Manifest.Version), 0, nil}
 	if record.Header.Version == pack.Manifest.Version {
 		stored, _ := d.readPackRecord(record.Header.Version) // It may be lost.
-		record.PreviousVersion, record.FirstPublished = stored.PreviousVersion, stored.FirstPublished
+		record.PreviousVersion, record.FirstPublished, record.PriorTakedownIDs = stored.PreviousVersion, stored.FirstPublished, stored.PriorTakedownIDs
+		if d.replacesLostVersion(record) {
+			for _, takedown := range d.Catalog().Takedowns {
+				record.PriorTakedownIDs = append(record.PriorTakedownIDs, takedown.ID)
+			}
+		}
 		if !record.Header.Published.Equal(pack.Manifest.Published) {
 			record.FirstPublished = cmp.Or(stored.FirstPublished, pack.Manifest.Published.Unix())
 		}

@@ -32,6 +32,9 @@ type directive struct {
 	// isUnsigned means that the command changed nothing, so that no catalog carries it past a restore.
 	isUnsigned   bool
 	restoreCount int
+	// isOverridden means that a conflict gave a stricter value while the catalog with the highest sequence lacked a
+	// recovery of another. Only the clocks could order those, so the stricter value holds.
+	isOverridden bool
 }
 
 // directiveSet has indexes of operatorHistory.directives.
@@ -56,11 +59,6 @@ type operatorHistory struct {
 	restoreCount   int
 	// hasWrongClocks sets the clock to a random time at each restore and before some steps. Every restore then has a recovery.
 	hasWrongClocks bool
-	// hasDivergentRecoveries means that in some conflict, the catalog with the highest sequence has lacked a recovery of another.
-	// Only the clocks could order those, so the stricter value holds.
-	hasDivergentRecoveries bool
-	// inexactCount is the number of directives at the last step in which such a conflict could make one stricter.
-	inexactCount int
 
 	mutex      sync.Mutex // for concurrent commands
 	clock      time.Time
@@ -193,10 +191,11 @@ func (h *operatorHistory) deliverCatalog(stored *catalog.Catalog) {
 	if h.servers.Add(stored) {
 		h.t.Log("the servers get", stored.Describe())
 	}
-	if held := h.servers.List(); len(held) > 1 {
-		h.hasDivergentRecoveries = h.hasDivergentRecoveries || len(h.servers.Current().LaterRanges) > len(held[0].LaterRanges)
-		if h.hasDivergentRecoveries {
-			h.inexactCount = len(h.directives)
+	if held := h.servers.List(); len(held) > 1 && len(h.servers.Current().LaterRanges) > len(held[0].LaterRanges) {
+		for index, known := range h.directives {
+			if merged := h.servers.Current(); known.isExact != nil && known.isKept(merged) && !known.isExact(merged) {
+				h.directives[index].isOverridden = true
+			}
 		}
 	}
 	maps.Copy(h.delivered, h.carried[stored.Sequence])
@@ -263,7 +262,7 @@ func (h *operatorHistory) checkServers() {
 		if !known.isKept(current) {
 			h.t.Fatalf("the servers have loosened directive %d on %s", index, subject)
 		}
-		if known.isExact != nil && !known.isUnsigned && known.restoreCount == h.restoreCount && !h.isOrderUnknown && index >= h.inexactCount && !known.isExact(current) {
+		if known.isExact != nil && !known.isUnsigned && known.restoreCount == h.restoreCount && !h.isOrderUnknown && !known.isOverridden && !known.isExact(current) {
 			h.t.Fatalf("the servers have undone directive %d on %s, which followed the last restore", index, subject)
 		}
 	}

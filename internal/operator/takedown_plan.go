@@ -67,24 +67,25 @@ func (s fileSelector) selects(history *fileHistory) (isSelected bool) {
 		if s.precedes(revision) {
 			break
 		}
-		if revision.version > s.version {
-			if revision.duplicates != nil {
-				isSelected = s.selectsAll(revision.duplicates)
-			}
-			// The directory that published the lost version knew the file, and kept its digest.
-			isSelected = isSelected || revision.followsLostVersion && slices.Contains(s.signed.Digests, revision.publicDigest)
+		if revision.duplicates != nil && !s.followsReplacement(history.revisions[index-1], revision) {
+			isSelected = s.selectsAll(revision.duplicates)
 		}
+		// The directory that published the lost version knew the file, and kept its digest.
+		isSelected = isSelected || revision.version > s.version && revision.followsLostVersion && slices.Contains(s.signed.Digests, revision.publicDigest)
 		isLast := index == len(history.revisions)-1
 		isSelected = isSelected || (isLast || !s.followsReplacement(revision, history.revisions[index+1])) && s.covers(revision.Path)
 	}
 	return isSelected
 }
 
-// followsReplacement reports whether the operator named the paths after revision, whose successor is next, had ended.
-// If a lost version may have ended it, the signed digests tell.
+// followsReplacement reports whether the operator named the paths in the knowledge that revision, whose successor is next, had ended.
+// Version numbers do not tell if a lost version may have ended it, or if the record of next was missing. The signed digests then do.
 func (t takedownTarget) followsReplacement(revision, next fileRevision) bool {
-	mayHaveEnded := next.followsLostVersion && revision.lastVersion < t.version && len(t.signed.Digests) > 0
-	return next.version <= t.version || mayHaveEnded && !slices.Contains(t.signed.Digests, revision.publicDigest)
+	if next.version <= t.version {
+		return !slices.Contains(next.priorTakedownIDs, t.signed.ID) || !slices.Contains(t.signed.Digests, revision.publicDigest)
+	}
+	mayHaveEnded := (next.followsLostVersion || next.followsVersionGap) && revision.lastVersion < t.version && len(t.signed.Digests) > 0
+	return mayHaveEnded && !slices.Contains(t.signed.Digests, revision.publicDigest)
 }
 
 // selectsAll keeps a moved file if it may be a copy that was always outside the paths.
@@ -169,14 +170,6 @@ func (p TakedownPlan) appendDigests(others []manifest.Digest) []manifest.Digest 
 	digests := slices.Concat(others, p.digests)
 	slices.Sort(digests)
 	return slices.Compact(digests)
-}
-
-// addsFileOfVersion reports whether the plan has contents that its signed takedown lacks, of a file that is new or changed in version.
-func (p TakedownPlan) addsFileOfVersion(histories []*fileHistory, version uint64) bool {
-	return slices.ContainsFunc(histories, func(history *fileHistory) bool {
-		last := history.revisions[len(history.revisions)-1]
-		return last.version == version && slices.Contains(p.digests, last.publicDigest) && !slices.Contains(p.target.signed.Digests, last.publicDigest)
-	})
 }
 
 // listUnsignedPaths returns SharedPaths, and those of Files whose contents were shared when the takedown was signed and so are

@@ -134,3 +134,105 @@ func TestMissedTakedownSparesACutThatWasPublishedAfterItsTime(t *testing.T) {
 		t.Errorf("actual changes %q, expected no advice to repeat the takedown", actual)
 	}
 }
+
+func runTakedownSteps(t *testing.T, directory *Directory, steps ...string) {
+	t.Helper()
+	for _, step := range steps {
+		runTakedownStep(t, directory, step)
+	}
+}
+
+func expectMayLackFiles(t *testing.T, directory *Directory, expected bool) {
+	t.Helper()
+	takedowns := directory.Catalog().Takedowns
+	if actual := takedowns[len(takedowns)-1].MayLackFiles; actual != expected {
+		t.Errorf("actual MayLackFiles %t, expected %t", actual, expected)
+	}
+}
+
+func TestMissedTakedownAddsNoFileThatItSpared(t *testing.T) {
+	for name, test := range map[string]struct {
+		first, second  sourceFiles
+		secondPackName string
+	}{
+		"move":       {sourceFiles{"day/winner": "A", "day/film": "B"}, sourceFiles{"winner": "A", "day/film": "B"}, "one"},
+		"duplicates": {sourceFiles{"day/a": "A", "day/b": "A", "day/film": "B"}, sourceFiles{"a": "A", "b": "A", "day/film": "B"}, "one"},
+		"copy":       {sourceFiles{"day/winner": "A", "day/film": "B"}, sourceFiles{"winner": "A"}, "two"},
+	} {
+		for _, delay := range []time.Duration{-time.Second, time.Hour} {
+			t.Run(fmt.Sprint(name, " ", delay), func(t *testing.T) {
+				original := initDirectory(t)
+				publishFiles(t, original, PackOptions{Name: "one"}, test.first)
+				recovered := recoverCopy(t, original, 0)
+				publishFiles(t, original, PackOptions{Name: test.secondPackName}, test.second)
+				takeDown(t, original, "one/day", time.Now().Add(delay))
+				publishFiles(t, recovered, PackOptions{Name: test.secondPackName}, test.second)
+				recoverFrom(t, recovered, original)
+				expectDeleted(t, recovered, 1, "day/film")
+				expectMayLackFiles(t, recovered, false)
+			})
+		}
+	}
+}
+
+func TestTakedownKeepsAFileThatAMissedVersionRenamed(t *testing.T) {
+	for _, at := range []time.Time{{}, time.Now().Add(-time.Second), time.Now().Add(time.Hour)} {
+		original := initDirectory(t)
+		runTakedownStep(t, original, "publish one film=A x=B")
+		recovered := recoverCopy(t, original, 0)
+		runTakedownStep(t, original, "publish one renamed=A x=B")
+		runTakedownStep(t, recovered, "publish two y=C")
+		takeDown(t, recovered, "one/film", at)
+		recoverFrom(t, recovered, original)
+		for _, step := range []string{"publish one renamed=A x=B", "publish one renamed=A x=B", "publish two y=D"} {
+			runTakedownStep(t, recovered, step)
+			expectDeleted(t, recovered, 2, "renamed")
+			expectMayLackFiles(t, recovered, false)
+		}
+	}
+}
+
+func TestImmediateTakedownIsUnconfirmedIfAMissedVersionHasAnotherCut(t *testing.T) {
+	for step, hasCut := range map[string]bool{"publish one film=C x=B": true, "publish one film=A x=C": false} {
+		original := initDirectory(t)
+		runTakedownStep(t, original, "publish one film=A x=B")
+		recovered := recoverCopy(t, original, 0)
+		runTakedownStep(t, original, step)
+		takeDown(t, recovered, "one/film", time.Time{})
+		recoverFrom(t, recovered, original)
+		expectMayLackFiles(t, recovered, true)
+		runTakedownStep(t, recovered, step)
+		expectMayLackFiles(t, recovered, hasCut)
+	}
+}
+
+func TestAppliedTakedownIsUnconfirmedIfACutReplacesALostVersion(t *testing.T) {
+	original := initDirectory(t)
+	runTakedownStep(t, original, "publish one film=A x=B")
+	recovered := recoverCopy(t, original, 0)
+	runTakedownStep(t, original, "publish one film=C x=B")
+	takeDown(t, recovered, "one/film", time.Now().Add(-time.Second))
+	recoverFrom(t, recovered, original)
+	runTakedownStep(t, recovered, "publish one film=C x=D")
+	version := recovered.Catalog().NewestVersion()
+	expectDeleted(t, recovered, version)
+	expectMayLackFiles(t, recovered, true)
+	takeDown(t, recovered, "one/film", time.Time{})
+	requireNoError(t, recovered.CancelTakedown(1))
+	expectDeleted(t, recovered, version, "film")
+	expectMayLackFiles(t, recovered, false)
+}
+
+func TestLostVersionsOfTwoExpiringPacksAreReplacedInTurn(t *testing.T) {
+	original := initDirectory(t)
+	runTakedownSteps(t, original, "publish one a=A", "publish two b=B")
+	recovered := recoverCopy(t, original, 0)
+	runTakedownSteps(t, original, "publish one a=A x=C", "publish two b=B y=D")
+	takeDown(t, recovered, "one", time.Now().Add(time.Hour))
+	takeDown(t, recovered, "two", time.Now().Add(time.Hour))
+	recoverFrom(t, recovered, original)
+	runTakedownSteps(t, recovered, "publish one a=A x=E", "publish two b=B y=F")
+	expectDeleted(t, recovered, recovered.Catalog().NewestVersion()-1, "a", "x")
+	expectDeleted(t, recovered, recovered.Catalog().NewestVersion(), "b", "y")
+	expectMayLackFiles(t, recovered, false)
+}

@@ -219,10 +219,11 @@ func (c *Catalog) mergeTakedowns(catalogs []*Catalog) {
 				takedown.Digests = uniteDigests(takedown.Digests, own.Digests)
 			}
 		}
-		if first != nil && takedown.Time != 0 && len(takedown.Digests) > 0 {
+		if first != nil && len(takedown.Digests) > 0 {
 			takedown.MayLackFiles = takedown.MayLackFiles || slices.ContainsFunc(catalogs, func(other *Catalog) bool {
 				_, exists := other.findTakedown(takedown.ID)
-				return !exists && other.hasLaterPackVersion(first)
+				// An immediate takedown can follow a version of other only if a recovery has missed other.
+				return !exists && other.hasLaterPackVersion(first) && (takedown.Time != 0 || other.lacksRecovery(first))
 			})
 		}
 		c.Takedowns[index] = takedown

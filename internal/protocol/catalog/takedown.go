@@ -24,7 +24,7 @@ type Takedown struct {
 	ID uint32 `cbor:"3,keyasint"`
 	// IsRetired marks an index that conflicting catalogs gave to different takedowns. No other field is set.
 	IsRetired bool `cbor:"4,keyasint,omitempty"`
-	// MayLackFiles marks a scheduled takedown if a version was published without knowledge of it or of its paths.
+	// MayLackFiles marks a takedown if a version was published without knowledge of it or of its paths.
 	MayLackFiles bool `cbor:"5,keyasint,omitempty"`
 	// SealedTarget has the paths of a scheduled takedown, encrypted for the operator, so that a
 	// restored backup can apply it to later files. It may be nil.
