@@ -19,3 +19,9 @@ Counting every such file as the member's own was rejected: after an upgrade, no 
 ## A lost pack before its key arrives
 
 [The search](bug-lost-embargoed-pack-escapes-takedown.md) needs the released key, and the catalog does not say whether a command has released it. Waiting for every key would withhold all confirmations during an embargo. Test: `TestKnownIssueLostPackHidesAReleasedFilmUntilItsKeyArrives`.
+
+## A renamed import on a small disk
+
+A model that tested a member's files and wrote none of the code found it. A correction renames an imported file and adds one that does not fit. The renamed file stays in `.pollen` until there is space, or the new file is skipped or withdrawn.
+
+The cause is inferred from the code. A rename passes through the partial path, and the file gets its new name only once every piece is held, including those that it shares with the new file. The shortage stops the imports and transfers that supply them. No fix was tried. Test: `TestKnownIssueRenamedImportIsHiddenOnASmallDisk`.

@@ -11,7 +11,7 @@ import (
 	"pollen/internal/protocol/identity"
 )
 
-const identityFileName = "identity"
+const identityFileName = identity.FileName
 
 // hasIdentity takes an unreadable file for present, so that loading it reports the cause.
 func (p *Peer) hasIdentity() bool {

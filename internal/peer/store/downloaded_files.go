@@ -72,6 +72,7 @@ type fileList struct {
 }
 
 func (l location) getListPath(prefix string) string {
+	prefix += l.readOperatorSuffix()
 	if l.packName == "" {
 		return l.getReservedPath(prefix + ".json")
 	}
@@ -80,10 +81,11 @@ func (l location) getListPath(prefix string) string {
 
 func (l location) getDownloadedListPath() string { return l.getListPath(downloadedListPrefix) }
 
-// listFileLists returns the paths of the lists of all packs, and of their temporary files.
+// listFileLists returns the paths of the lists of all of the operator's packs, and of their temporary files.
 func (l location) listFileLists() []string {
+	suffix := l.readOperatorSuffix()
 	return slices.DeleteFunc(l.listEntryPaths(l.getReservedPath(".")), func(path string) bool {
-		return !strings.HasPrefix(filepath.Base(path), downloadedListPrefix) && !strings.HasPrefix(filepath.Base(path), keptListPrefix)
+		return !strings.HasPrefix(filepath.Base(path), downloadedListPrefix+suffix) && !strings.HasPrefix(filepath.Base(path), keptListPrefix+suffix)
 	})
 }
 
@@ -98,6 +100,14 @@ func (l location) readFileList(listPath string) (list fileList) {
 
 func (l location) readDownloadedFiles() []fileEntry {
 	return l.readFileList(l.getDownloadedListPath()).Files
+}
+
+func (l location) readDownloadedSet() map[fileEntry]bool {
+	isListed := map[fileEntry]bool{}
+	for _, entry := range l.readDownloadedFiles() {
+		isListed[entry] = true
+	}
+	return isListed
 }
 
 func (l location) writeFileList(prefix string, list fileList) error {
@@ -119,18 +129,6 @@ func (l location) extendFileList(prefix string, added fileList) error {
 		return err
 	}
 	return nil
-}
-
-// disownForeignList makes kept files of those that a member other than member has listed, as in a copy of its directory.
-func (l location) disownForeignList(member identity.MemberID) error {
-	list := l.readFileList(l.getDownloadedListPath())
-	if member == 0 || list.Member == 0 || list.Member == member {
-		return nil
-	}
-	if err := l.addKeptFiles(list.Files...); err != nil {
-		return err
-	}
-	return l.removeFiles(l.getReservedPath("."), []string{l.getDownloadedListPath()})
 }
 
 func (l *layout) hasEntry(entry fileEntry) bool {
@@ -192,7 +190,8 @@ func (p *pack) saveDownloadedFiles() {
 		}
 	}
 	list := fileList{fileListFormat, cmp.Or(p.member, stored.Member), files}
-	p.isDownloadedListStale = !slices.Equal(files, stored.Files) && p.writeFileList(downloadedListPrefix, list) != nil
+	isChanged := !slices.Equal(files, stored.Files) || len(files) > 0 && list.Member != stored.Member
+	p.isDownloadedListStale = isChanged && p.writeFileList(downloadedListPrefix, list) != nil
 }
 
 // earlierOutputFileName is a file in the state directory. It exists if that directory, while new, has
@@ -201,7 +200,8 @@ const earlierOutputFileName = "earlier-output.json"
 
 type earlierOutput struct {
 	Format     int   `json:"format"`
-	MarkerTime int64 `json:"marker_time"` // disk.Info.Modified of the empty marker
+	MarkerTime int64 `json:"marker_time"`       // disk.Info.Modified of the empty marker
+	IsCopy     bool  `json:"is_copy,omitempty"` // The marker's change time differs from MarkerTime, as after "cp -a".
 }
 
 // recordEarlierOutput must precede the write of the marker.
@@ -212,18 +212,25 @@ func (l location) recordEarlierOutput() {
 	}
 	if layouts, err := l.listLayouts(); err == nil && len(layouts) == 0 {
 		// After an error the files count as the member's own.
-		_ = l.writeJSON(filepath.Join(l.stateDirectory, earlierOutputFileName), earlierOutput{fileListFormat, info.Modified})
+		_ = l.writeJSON(filepath.Join(l.stateDirectory, earlierOutputFileName), earlierOutput{fileListFormat, info.Modified, info.Changed != info.Modified})
 	}
 }
 
-// isFromEarlierRelease reports whether the file at path was written while an earlier release used the output directory.
-func (l location) isFromEarlierRelease(path string) bool {
-	var earlier earlierOutput
+// readEarlierOutput also returns the disk.Info.Modified of its file.
+func (l location) readEarlierOutput() (earlier earlierOutput, recordTime int64, exists bool) {
 	recordPath := filepath.Join(l.stateDirectory, earlierOutputFileName)
-	if !l.readJSON(recordPath, maxFileListSize, &earlier) || earlier.Format != fileListFormat {
+	info, err := l.Lstat(recordPath)
+	exists = err == nil && l.readJSON(recordPath, maxFileListSize, &earlier) && earlier.Format == fileListFormat
+	return earlier, info.Modified, exists
+}
+
+// isFromEarlierRelease reports whether the file at path was written and then renamed while an earlier
+// release used the output directory. The two timestamps of a file from "cp -r" are equal.
+func (l location) isFromEarlierRelease(path string) bool {
+	earlier, recordTime, exists := l.readEarlierOutput()
+	if !exists || earlier.IsCopy {
 		return false
 	}
-	recordInfo, recordErr := l.Lstat(recordPath)
 	info, err := l.Lstat(path)
-	return recordErr == nil && err == nil && earlier.MarkerTime <= info.Modified && max(info.Modified, info.Changed) <= recordInfo.Modified
+	return err == nil && earlier.MarkerTime <= info.Modified && info.Modified < info.Changed && info.Changed <= recordTime
 }

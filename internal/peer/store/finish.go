@@ -70,7 +70,7 @@ func (p *pack) acquireFinalPaths(files []int) error {
 			if p.applyEvent(index, eventDuplicateFound); !p.record.owned.Has(index) {
 				duplicates = append(duplicates, index)
 			}
-		} else if errors.Is(err, fs.ErrNotExist) {
+		} else if errors.Is(err, fs.ErrNotExist) && !p.record.owned.Has(index) { // An owned one only repeats its rename.
 			written = append(written, index)
 		}
 		if ignoreNotExist(err) == nil {

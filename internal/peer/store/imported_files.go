@@ -31,6 +31,8 @@ type importedFiles struct {
 	Digests []manifest.Digest `json:"digests"` // ascending
 	// Kept has each path that a kept file has had, since it is written before a rename.
 	Kept []fileEntry `json:"kept"`
+	// TargetPaths has the absolute paths of the files that the target of an unfinished move already had, ascending.
+	TargetPaths []string `json:"target_paths,omitempty"`
 }
 
 func (l location) getImportedPath() string {
@@ -75,7 +77,7 @@ func (p *pack) recordImports(duplicates, written []int) error {
 	return nil
 }
 
-// listEndedImports returns the ascending digests of those of written whose imported file has been removed or
+// listEndedImports returns the ascending digests of those of written whose imported file has been removed, lost or
 // kept. A renamed file passes through its partial path too, and another path may have an import with the same digest.
 func (p *pack) listEndedImports(written []int) []manifest.Digest {
 	if !p.hasImports || len(written) == 0 {
@@ -88,7 +90,7 @@ func (p *pack) listEndedImports(written []int) []manifest.Digest {
 	delivered := p.readChanges().Delivered
 	for _, index := range written {
 		_, isRenamed := slices.BinarySearch(delivered, index)
-		if metadata := p.files[index].metadata; metadata.Size == removedSize || !isRenamed && !metadata.wasFinished() {
+		if !isRenamed || p.files[index].metadata != (verifiedMetadata{}) {
 			isEnded[p.table.Files[index].Digest] = true
 			copies.Set(index)
 		}
@@ -113,6 +115,29 @@ func (l location) updateImportedDigests(added, removed []manifest.Digest) error 
 		return isRemoved
 	})...))
 	return l.writeJSON(l.getImportedPath(), imported)
+}
+
+// recordReplacedFiles durably records as imported each finished file that has another modification time
+// and is not in the output directory's list, as when the member's own copies replace a lost drive.
+func (l location) recordReplacedFiles() error {
+	if l.hasMarkerOfBoundOutput() { // Its list may lack the most recent downloads.
+		return nil
+	}
+	layouts, err := l.listLayouts()
+	for _, stored := range slices.DeleteFunc(layouts, (*layout).isRetired) {
+		err = errors.Join(err, stored.disownForeignList(l.member))
+		isListed := stored.readDownloadedSet()
+		var added []manifest.Digest
+		for index, metadata := range stored.readMetadata() {
+			file := stored.table.Files[index]
+			isUnlisted := file.Size > 0 && file.Digest != 0 && !isListed[newFileEntry(file)]
+			if isUnlisted && metadata.wasFinished() && stored.hasExpectedSize(index) && !stored.isUnmodified(index, metadata) {
+				added = append(added, file.Digest)
+			}
+		}
+		err = errors.Join(err, stored.updateImportedDigests(added, nil))
+	}
+	return err
 }
 
 func (p *pack) wasDownloaded(fileIndex int) bool {
@@ -232,8 +257,27 @@ func (p *pack) renameKeptFiles() error {
 		_, exists := p.occupants[entry.Path]
 		return exists
 	}
-	untracked := slices.DeleteFunc(p.listUntrackedFiles(p.layout), isOccupant)
+	untracked := slices.DeleteFunc(mergeEntries(p.listUntrackedFiles(p.layout), p.listUntrackedFilesOfOtherPacks()), isOccupant)
 	return cmp.Or(p.renameBlockingDirectories(slices.Concat(kept, untracked)), p.renameBlockingFiles(kept, p.addKeptFiles), p.renameBlockingFiles(untracked, addUntracked))
+}
+
+// listUntrackedFilesOfOtherPacks returns only those at paths that p needs.
+func (p *pack) listUntrackedFilesOfOtherPacks() (entries []fileEntry) {
+	isUnneeded := func(entry fileEntry) bool {
+		index, exists := p.findFile(entry.Path)
+		return !exists || !p.needsFinalPath(index)
+	}
+	packs, _ := p.listPacks() // only the default pack after an error
+	for _, other := range packs {
+		if other.packName == p.packName || len(slices.DeleteFunc(other.readDownloadedFiles(), isUnneeded)) == 0 {
+			continue
+		}
+		versions, listErr := other.listVersions()
+		if layouts, err := readLayouts(versions); listErr == nil && err == nil {
+			entries = mergeEntries(entries, slices.DeleteFunc(other.listUntrackedFiles(layouts...), isUnneeded))
+		}
+	}
+	return entries
 }
 
 func (p *pack) needsFinalPath(fileIndex int) bool {

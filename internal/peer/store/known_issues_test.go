@@ -1,10 +1,12 @@
 package store
 
 import (
+	"slices"
 	"testing"
 
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/protocol/embargo"
+	"pollen/internal/protocol/manifest"
 )
 
 // It passes only while its bug exists (journal/bug-open-in-storage.md).
@@ -46,5 +48,18 @@ func TestKnownIssueLostPackHidesAReleasedFilmUntilItsKeyArrives(t *testing.T) {
 	m.expectTakedown(false, false)
 	if actual, err := new(CopyFinder).FindInactiveCopies(m.settings.FS(), m.settings.StateDirectory); err != nil || len(actual) > 0 {
 		t.Errorf("the search returned %q and %v, expected the known issue of no copy and no error", actual, err)
+	}
+}
+
+// It passes only while its bug exists (journal/bug-open-in-storage.md).
+func TestKnownIssueRenamedImportIsHiddenOnASmallDisk(t *testing.T) {
+	m := newImportingMember(t, disktest.New(), publishDefaultPack(t))
+	files := changeFile(renameFiles(m.source.files, filmPath, "films/moved.mp4"), "films/new.mp4", generateBytes("new", 2*minSpaceReserve))
+	m.settings.FileSystem = limitedDisk{m.settings.FileSystem, minSpaceReserve + 1}
+	m.switchVersion(publishPack(t, files, manifest.BuildOptions{Previous: m.source.Source, PieceSize: minSpaceReserve / 16}))
+	m.deliverTable()
+	expectError(t, m.shortage, ErrNoSpace)
+	if actual := m.listOutput("films"); slices.Contains(actual, filmPath) || slices.Contains(actual, "films/moved.mp4") {
+		t.Errorf("output has %q, expected the known issue of a hidden film", actual)
 	}
 }

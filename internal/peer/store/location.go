@@ -94,7 +94,7 @@ func readLocation(fileSystem disk.FS, stateDirectory string) (location, error) {
 
 // bindDirectories adopts a directory that the member has moved or copied. A copy may be older than the record.
 func (l location) bindDirectories() error {
-	if err := l.restrictOwnership((*layout).listMovedFiles); err != nil {
+	if err := errors.Join(l.restrictOwnership((*layout).listMovedFiles), l.recordReplacedFiles()); err != nil {
 		return err
 	}
 	if err := errors.Join(l.adoptLeftovers(selectAnyPath), l.reconcilePartialFiles(nil), l.evictOutdatedFiles()); err != nil {
@@ -149,17 +149,20 @@ func (v *version) filterOwned(owned *bitmap.Bitmap, listOwnFiles func(*layout) (
 	return kept, err
 }
 
+// hasMarkerOfBoundOutput reports whether the marker was written in the directory that the state was last used with.
+func (l location) hasMarkerOfBoundOutput() bool {
+	writtenIn := l.readMarker().outputDirectory
+	return writtenIn != "" && writtenIn == ReadOutputDirectory(l.FS, l.stateDirectory)
+}
+
 // listMovedFiles is listUnmodifiedFiles and, if the marker shows that this is the moved directory, the files
 // that were edited after their verification. Those of an outdated copy have earlier modification times, or are unlisted.
 func (l *layout) listMovedFiles() ([]int, error) {
 	files, err := l.listUnmodifiedFiles()
-	if writtenIn := l.readMarker().outputDirectory; l.isRetired() || writtenIn == "" || writtenIn != ReadOutputDirectory(l.FS, l.stateDirectory) {
+	if l.isRetired() || !l.hasMarkerOfBoundOutput() {
 		return files, err
 	}
-	isListed, imported := map[fileEntry]bool{}, l.readImportedFiles().Digests
-	for _, entry := range l.readDownloadedFiles() {
-		isListed[entry] = true
-	}
+	isListed, imported := l.readDownloadedSet(), l.readImportedFiles().Digests
 	for index, metadata := range l.readMetadata() {
 		file := l.table.Files[index]
 		info, _ := l.Lstat(l.getFinalPath(index)) // zero after an error

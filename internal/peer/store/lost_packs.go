@@ -37,7 +37,10 @@ func AddLostPacks(fileSystem disk.FS, stateDirectory, outputDirectory string, pu
 		isSameName := func(active string) bool { return manifest.IsSameName(active, name) }
 		return name == "" || manifest.CheckPackName(name) != nil || slices.ContainsFunc(activeNames, isSameName) || root.selectPack(name).isInactive()
 	})
-	if len(names) == 0 || root.findOtherState() != "" {
+	markerInfo, statErr := root.Lstat(root.getReservedPath(markerFileName))
+	_, _, isRecorded := root.readEarlierOutput()
+	isEarlierOutput := isRecorded || statErr == nil && markerInfo.Size == 0 // searchLostPacks then needs prepareLocation.
+	if len(names) == 0 && !isEarlierOutput || root.findOtherState() != "" {
 		return nil
 	}
 	if _, err = readLocation(fileSystem, root.stateDirectory); errors.Is(err, fs.ErrNotExist) {
@@ -69,7 +72,8 @@ func (l location) listHiddenPackNames() (names []string) {
 }
 
 // searchLostPacks returns the paths of the taken-down files of the inactive packs that
-// have no file table. It fails with errSearchUnfinished until repeated calls have hashed every file.
+// have no file table, and of those of newEarlierFileTest.
+// It fails with errSearchUnfinished until repeated calls have hashed every file.
 // It skips a file that this user may not read, unless a list has it: the purge then fails.
 func (f *CopyFinder) searchLostPacks(root location, takedowns Takedowns, keys []embargo.Key) (paths []string, err error) {
 	packs, err := root.listPacks()
@@ -80,15 +84,24 @@ func (f *CopyFinder) searchLostPacks(root location, takedowns Takedowns, keys []
 			pending = append(pending, pack.packName)
 		}
 	}
+	lostNames := slices.Clone(pending)
+	isEarlierFile, isEarlierOutput := root.newEarlierFileTest()
+	if isEarlierOutput {
+		names, listErr := root.ListDirectory(root.outputDirectory)
+		names = slices.DeleteFunc(names, func(name string) bool { return name == DefaultStateName })
+		pending, err = sortUnique(append(pending, names...)), errors.Join(err, listErr)
+	}
 	for remainingBytes := int64(searchBatchSize); len(pending) > 0; pending = pending[1:] {
 		outputPath := root.getOutputPath(pending[0])
 		info, readErr := root.Lstat(outputPath)
 		var names []string
 		var digest manifest.Digest
+		topName, _, _ := strings.Cut(pending[0], "/")
+		isLost := slices.Contains(lostNames, topName) || slices.Contains(lostNames, "")
 		switch {
 		case info.Type.IsDir():
 			names, readErr = root.ListDirectory(outputPath)
-		case info.Type.IsRegular() && info.Size > 0:
+		case info.Type.IsRegular() && info.Size > 0 && (isLost || isEarlierFile(pending[0], info)):
 			if digest, readErr = f.resumeDigest(root, outputPath, info, &remainingBytes); errors.Is(readErr, errSearchUnfinished) {
 				return paths, readErr
 			}
@@ -105,6 +118,22 @@ func (f *CopyFinder) searchLostPacks(root location, takedowns Takedowns, keys []
 		}
 	}
 	return paths, err
+}
+
+// newEarlierFileTest returns a function that reports whether an earlier release, whose state is lost, may have
+// written a file that no stored table has. It reports false for every file unless isEarlierOutput.
+func (l location) newEarlierFileTest() (isEarlierFile func(tablePath string, info disk.Info) bool, isEarlierOutput bool) {
+	earlier, recordTime, exists := l.readEarlierOutput()
+	var layouts []*layout
+	if exists {
+		layouts, _ = l.listLayouts() // After an error more files are hashed.
+	}
+	return func(tablePath string, info disk.Info) bool {
+		return exists && earlier.MarkerTime <= info.Modified && info.Modified <= recordTime && !slices.ContainsFunc(layouts, func(stored *layout) bool {
+			index, isListed := stored.findFile(tablePath)
+			return isListed && stored.table.Files[index].Size == info.Size
+		})
+	}, exists
 }
 
 // pendingDigest is a file that resumeDigest has hashed in part.

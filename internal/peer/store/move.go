@@ -152,6 +152,11 @@ func (l location) findPreviousOutput() ([]location, error) {
 	if err != nil {
 		return nil, ignoreNotExist(err)
 	}
+	if !previous.hasOutputMarker() { // Another drive may have the same path.
+		if err := previous.recordReplacedFiles(); err != nil {
+			return nil, err
+		}
+	}
 	presenceErr := previous.checkSourcePresent()
 	if presenceErr == nil && previous.outputDirectory == l.outputDirectory {
 		return nil, nil
@@ -230,6 +235,7 @@ func (l location) moveFrom(ctx context.Context, involved []location, onProgress 
 	if err := errors.Join(l.Remove(l.getMoveFilePath()), l.removeTargetFile(), l.SyncDirectory(l.stateDirectory)); err != nil {
 		return err
 	}
+	l.clearImportedPaths()
 	for _, source := range sources {
 		source.removeEmptyDirectories()
 	}

@@ -164,16 +164,95 @@ func TestKeptFileYieldsItsPathToAnotherPack(t *testing.T) {
 	requireSuccess(t, m.compareFiles(expected))
 }
 
+// changeTimeDisk reports the change time of each path in delays as that long after its modification time.
+type changeTimeDisk struct {
+	disk.FS
+	delays map[string]time.Duration
+}
+
+func (d changeTimeDisk) Lstat(path string) (disk.Info, error) {
+	info, err := d.FS.Lstat(path)
+	if delay, exists := d.delays[path]; exists && err == nil {
+		info.Changed = info.Modified + int64(delay)
+	}
+	return info, err
+}
+
+// newReinstalledMember returns a member without a state, whose empty marker is two hours old. The delays are those of changeTimeDisk.
+func newReinstalledMember(t *testing.T, filmAge, markerDelay, filmDelay time.Duration) *member {
+	m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
+	m.loseStateAndHiddenFiles()
+	markerPath := m.version.getReservedPath(markerFileName)
+	requireSuccess(t, errors.Join(os.Truncate(markerPath, 0), os.Chtimes(markerPath, time.Time{}, time.Now().Add(-2*time.Hour))))
+	requireSuccess(t, os.Chtimes(m.getPath(filmPath), time.Time{}, time.Now().Add(-filmAge)))
+	m.settings.FileSystem = changeTimeDisk{disk.OS{}, map[string]time.Duration{markerPath: markerDelay, m.getPath(filmPath): filmDelay}}
+	return m
+}
+
 func TestOnlyFilesNewerThanTheMarkerOfAnEarlierReleaseAreDownloaded(t *testing.T) {
 	for filmAge, isKept := range map[time.Duration]bool{time.Hour: false, 3 * time.Hour: true} {
-		m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
-		m.loseStateAndHiddenFiles()
-		markerPath := m.version.getReservedPath(markerFileName)
-		requireSuccess(t, errors.Join(os.Truncate(markerPath, 0), os.Chtimes(markerPath, time.Time{}, time.Now().Add(-2*time.Hour))))
-		requireSuccess(t, os.Chtimes(m.getPath(filmPath), time.Time{}, time.Now().Add(-filmAge)))
+		m := newReinstalledMember(t, filmAge, 0, time.Second)
 		m.completeVersion(m.source)
 		m.expectWithdrawal(filmPath, isKept)
 	}
+}
+
+func TestCopiedDirectoryOfAnEarlierReleaseIsImported(t *testing.T) {
+	for _, delay := range []time.Duration{0, time.Minute} { // "cp -r" and "cp -a"
+		m := newReinstalledMember(t, time.Hour, delay, delay)
+		m.completeVersion(m.source)
+		m.expectWithdrawal(filmPath, true)
+	}
+}
+
+func TestWithdrawnFilmOfAnEarlierReleaseWithholdsTheConfirmation(t *testing.T) {
+	m := newReinstalledMember(t, time.Hour, 0, time.Second)
+	requireSuccess(t, os.Mkdir(m.settings.StateDirectory, 0o700))
+	if actual, expected := m.takeDownFilm(""), []string{filmPath}; !slices.Equal(actual, expected) {
+		t.Errorf("copies: actual %q, expected %q", actual, expected)
+	}
+}
+
+func TestFileDownloadedAfterTheLossOfAnImportIsNotKept(t *testing.T) {
+	m := newImportingMember(t, disktest.New(), publishDefaultPack(t))
+	requireSuccess(t, m.version.Remove(m.getPath(filmPath)))
+	m.completeDownload()
+	m.expectWithdrawal(filmPath, false)
+}
+
+func TestOwnCopiesThatReplaceALostDriveAreKept(t *testing.T) {
+	for _, suffix := range []string{"", "-new"} {
+		m := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
+		m.closeStore()
+		copied, target := m.copyOutput(), m.settings.OutputDirectory+suffix
+		requireSuccess(t, errors.Join(os.RemoveAll(filepath.Join(copied, DefaultStateName)), os.Chtimes(filepath.Join(copied, filmPath), time.Time{}, time.Now().Add(-time.Hour))))
+		requireSuccess(t, errors.Join(os.RemoveAll(m.settings.OutputDirectory), os.Rename(copied, target), m.moveOutput(target)))
+		m.completeVersion(m.source)
+		m.expectWithdrawal(filmPath, true)
+	}
+}
+
+func TestMoveBackLeavesTheOwnCopyInTheTarget(t *testing.T) {
+	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
+	m.closeStore()
+	source, target := m.settings.OutputDirectory, m.limitTargetVolume(15_000)
+	ownPath := filepath.Join(target, "a.srt")
+	m.overwriteFile(ownPath, 0, m.source.files["a.srt"])
+	expectError(t, m.moveOutput(target), ErrNoSpace)
+	requireSuccess(t, m.moveOutput(source))
+	_, err := m.settings.FS().Lstat(ownPath)
+	requireSuccess(t, err)
+	m.expectOutput(m.source.files)
+}
+
+func TestUntrackedFileYieldsItsPathToAnotherPack(t *testing.T) {
+	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
+	expected := map[string][]byte{filmPath: []byte("new cut"), getEditedPath(filmPath, 1): m.source.files[filmPath]}
+	m.loseState()
+	m.settings.PackName = path.Dir(filmPath)
+	m.switchVersion(publishPack(t, map[string][]byte{path.Base(filmPath): expected[filmPath]}, manifest.BuildOptions{}))
+	m.fetchSelection()
+	requireSuccess(t, m.compareFiles(expected))
 }
 
 func TestFileEditedBeforeAMoveByHandIsRepaired(t *testing.T) {

@@ -80,6 +80,9 @@ func (p purge) deleteFiles() error {
 	if err := errors.Join(err, pack.checkOutputPresent()); err != nil { // The partial files may be another download's.
 		return err
 	}
+	if err := pack.disownForeignList(pack.member); err != nil {
+		return err
+	}
 	selected := map[*layout][]int{}
 	for _, stored := range layouts { // First, because an owed piece may be in the files of another version.
 		if spoolErr := stored.spoolPieces(slices.Collect(p.owed[stored.version].All()), layouts...); !disk.IsFull(spoolErr) {

@@ -27,6 +27,7 @@ type transfer struct {
 	layouts       []*layout            // the keys of parents, in a fixed order
 	directories   []string             // whose names it may change
 	listedParents []string             // of the files of addListedFiles
+	importedPaths map[string]bool      // see readImportedPaths
 	leftovers     []leftover
 	hasHoles      bool // whether the target is known to support sparse files
 	onProgress    func(share float64)
@@ -150,7 +151,7 @@ func (t *transfer) makeDirectories() error {
 
 // moveFiles continues after a file that is unreadable, and then returns its error.
 func (t *transfer) moveFiles(ctx context.Context, onProgress func(share float64)) (err error) {
-	t.onProgress, t.leftovers = onProgress, t.readLeftovers()
+	t.onProgress, t.leftovers, t.importedPaths = onProgress, t.readLeftovers(), t.readImportedPaths()
 	defer func() { err = cmp.Or(err, t.writeLeftovers(t.leftovers)) }()
 	var lockErr error
 	// A killed process may have created directories and copies without syncing them.
@@ -202,7 +203,9 @@ func (t *transfer) moveFile(ctx context.Context, file transferFile) error {
 	}
 	// After a failure the volumes differ or the file is locked, or else the copy fails with the cause.
 	requiredBytes := t.remainingSpace
-	if err := rename(file.sourcePath, file.targetPath); err == nil {
+	if t.importedPaths[file.sourcePath] {
+		requiredBytes = file.allocatedSize // It stays in the target of the abandoned move.
+	} else if err := rename(file.sourcePath, file.targetPath); err == nil {
 		return nil
 	} else if disk.IsInaccessible(err) {
 		requiredBytes = file.allocatedSize // The other files may need no copy.
@@ -225,6 +228,9 @@ func (t *transfer) moveFile(ctx context.Context, file transferFile) error {
 
 // removeSource makes a file a leftover if it is locked, or its drive is unplugged before its deletion is durable.
 func (t *transfer) removeSource(file transferFile) error {
+	if t.importedPaths[file.sourcePath] {
+		return nil
+	}
 	err := t.Remove(file.sourcePath)
 	if err == nil {
 		err = t.SyncDirectory(filepath.Dir(file.sourcePath))

@@ -15,13 +15,12 @@ import (
 func (t *transfer) addListedFiles(source location, ownsLists bool) error {
 	packs, err := source.listPacks()
 	for _, from := range packs {
-		for _, entry := range from.readKeptFiles() {
-			if from.hasSizeOf(entry) {
-				err = errors.Join(err, t.addListedFile(from, entry))
-			}
+		entries := from.readKeptFiles()
+		if ownsLists {
+			entries = append(entries, from.readDownloadedFiles()...)
 		}
-		for _, entry := range from.readDownloadedFiles() {
-			if !ownsLists || t.sourcePaths[from.getOutputPath(entry.Path)] {
+		for _, entry := range entries {
+			if t.sourcePaths[from.getOutputPath(entry.Path)] {
 				continue
 			}
 			if isUnchanged, readErr := from.hasContentsOf(entry); isUnchanged || readErr != nil {
@@ -59,18 +58,44 @@ func (t *transfer) recordImports(sources []location) error {
 				downloaded[t.relocateLeftover(file)] = file.Digests[0]
 			}
 		}
-		var added []manifest.Digest
+		imported, isChanged := pack.readImportedFiles(), false
 		for _, file := range t.files {
 			if file.packName != pack.packName || !file.state.isFinalized() || file.size == 0 || file.digests[0] == downloaded[file.targetPath] {
 				continue
 			}
 			if _, statErr := t.Lstat(file.targetPath); statErr == nil {
-				added = append(added, file.digests[0])
+				imported.Digests, imported.TargetPaths, isChanged = append(imported.Digests, file.digests[0]), append(imported.TargetPaths, file.targetPath), true
 			}
 		}
-		err = errors.Join(err, pack.updateImportedDigests(added, nil))
+		if isChanged {
+			imported.Digests, imported.TargetPaths = sortUnique(imported.Digests), sortUnique(imported.TargetPaths)
+			err = errors.Join(err, pack.writeJSON(pack.getImportedPath(), imported))
+		}
 	}
 	return err
+}
+
+// readImportedPaths returns the importedFiles.TargetPaths of all packs.
+func (l location) readImportedPaths() map[string]bool {
+	isImported := map[string]bool{}
+	packs, _ := l.listPacks() // only the default pack after an error
+	for _, pack := range packs {
+		for _, targetPath := range pack.readImportedFiles().TargetPaths {
+			isImported[targetPath] = true
+		}
+	}
+	return isImported
+}
+
+// clearImportedPaths follows a finished move. After an error the next move leaves copies of those files.
+func (l location) clearImportedPaths() {
+	packs, _ := l.listPacks()
+	for _, pack := range packs {
+		if imported := pack.readImportedFiles(); len(imported.TargetPaths) > 0 {
+			imported.TargetPaths = nil
+			_ = pack.writeJSON(pack.getImportedPath(), imported)
+		}
+	}
 }
 
 // copyFileLists durably lists in the target the files that are about to move there.

@@ -54,16 +54,32 @@ func certifyDevice(operatorKey ed25519.PublicKey, credential []byte, credentialK
 	return identityFile{identityFormatVersion, operatorKey, deviceKey.Seed(), certificate, coordinators}.verifyChain()
 }
 
-// Load reads a file written by Save. A missing file gives fs.ErrNotExist.
-func Load(fileSystem disk.FS, path string) (*Identity, error) {
+// FileName is the name of a member's identity in its state directory.
+const FileName = "identity"
+
+func readIdentityFile(fileSystem disk.FS, path string) (file identityFile, err error) {
 	opened, err := fileSystem.OpenFile(path, os.O_RDONLY, 0) // Unlike disk.ReadFile, this follows a link to a mounted secret.
 	if err != nil {
-		return nil, fmt.Errorf("load identity: %w", err)
+		return file, fmt.Errorf("load identity: %w", err)
 	}
 	defer opened.Close()
-	var file identityFile
 	if err := json.NewDecoder(io.NewSectionReader(opened, 0, maxIdentityFileSize)).Decode(&file); err != nil {
-		return nil, fmt.Errorf("load identity %s: %w", path, err)
+		return file, fmt.Errorf("load identity %s: %w", path, err)
+	}
+	return file, nil
+}
+
+// ReadOperatorKey returns the OperatorKey of a file written by Save, without verifying its certificate.
+func ReadOperatorKey(fileSystem disk.FS, path string) (ed25519.PublicKey, error) {
+	file, err := readIdentityFile(fileSystem, path)
+	return file.OperatorKey, err
+}
+
+// Load reads a file written by Save. A missing file gives fs.ErrNotExist.
+func Load(fileSystem disk.FS, path string) (*Identity, error) {
+	file, err := readIdentityFile(fileSystem, path)
+	if err != nil {
+		return nil, err
 	}
 	identity, err := file.verifyChain()
 	if err != nil {
