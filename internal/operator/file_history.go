@@ -22,6 +22,7 @@ type fileHistory struct {
 // fileRevision has the path, size and digest that a file had from version to lastVersion.
 type fileRevision struct {
 	manifest.File
+	packName     string
 	publicDigest manifest.Digest
 	version      uint64
 	lastVersion  uint64
@@ -80,7 +81,7 @@ func (d *Directory) loadFileHistories(authority *identity.Authority, current *ca
 			}
 			if history.isCurrent = isCurrent; history.revisions == nil || history.getLastFile() != file || history.revisions[len(history.revisions)-1].publicDigest != publicDigest {
 				history.revisions = append(history.revisions, fileRevision{
-					File: file, publicDigest: publicDigest, version: header.Version, published: published, duplicates: duplicates[index],
+					File: file, packName: record.PackName, publicDigest: publicDigest, version: header.Version, published: published, duplicates: duplicates[index],
 					followsLostVersion: followsLostVersion, followsVersionGap: followsVersionGap, priorTakedownIDs: record.PriorTakedownIDs,
 				})
 			}

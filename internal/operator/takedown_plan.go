@@ -70,12 +70,20 @@ func (s fileSelector) selects(history *fileHistory) (isSelected bool) {
 		if revision.duplicates != nil && !s.followsReplacement(history.revisions[index-1], revision) {
 			isSelected = s.selectsAll(revision.duplicates)
 		}
-		// The directory that published the lost version knew the file, and kept its digest.
-		isSelected = isSelected || revision.version > s.version && revision.followsLostVersion && slices.Contains(s.signed.Digests, revision.publicDigest)
+		// The directory that published the lost version knew the file, and kept its digest. In another pack, it is a copy.
+		mayHaveMoved := revision.version > s.version && revision.followsLostVersion && s.overlapsPack(revision.packName)
+		isSelected = isSelected || mayHaveMoved && slices.Contains(s.signed.Digests, revision.publicDigest)
 		isLast := index == len(history.revisions)-1
 		isSelected = isSelected || (isLast || !s.followsReplacement(revision, history.revisions[index+1])) && s.covers(revision.Path)
 	}
 	return isSelected
+}
+
+// overlapsPack reports whether a path can cover a file of the pack with packName. Lost paths can cover any.
+func (s fileSelector) overlapsPack(packName string) bool {
+	packPaths := newPathSet([]string{packName})
+	isInPack := func(path string) bool { return packPaths.covers(normalizePath(path)) }
+	return packName == "" || s.paths == nil || s.covers(packName) || slices.ContainsFunc(s.paths, isInPack)
 }
 
 // followsReplacement reports whether the operator named the paths in the knowledge that revision, whose successor is next, had ended.

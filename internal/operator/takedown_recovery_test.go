@@ -236,3 +236,27 @@ func TestLostVersionsOfTwoExpiringPacksAreReplacedInTurn(t *testing.T) {
 	expectDeleted(t, recovered, recovered.Catalog().NewestVersion(), "b", "y")
 	expectMayLackFiles(t, recovered, false)
 }
+
+// An expected failure: it passes only while the takedown omits the renamed cut and counts as complete.
+func TestKnownIssueTakedownOmitsACutThatMissedVersionsRenamed(t *testing.T) {
+	original := initDirectory(t)
+	runTakedownStep(t, original, "publish one film=A x=B")
+	recovered := recoverCopy(t, original, 0)
+	runTakedownSteps(t, original, "publish one film=C x=B", "publish one renamed=C x=B")
+	takeDown(t, recovered, "one/film", time.Now().Add(time.Hour))
+	recoverFrom(t, recovered, original)
+	runTakedownStep(t, recovered, "publish one renamed=C x=B")
+	expectDeleted(t, recovered, recovered.Catalog().NewestVersion())
+	expectMayLackFiles(t, recovered, false)
+}
+
+func TestPendingTakedownSparesACopyInAMissedPack(t *testing.T) {
+	original := initDirectory(t)
+	runTakedownStep(t, original, "publish one film=A x=B")
+	recovered := recoverCopy(t, original, 0)
+	runTakedownStep(t, original, "publish two winner=A y=C")
+	takeDown(t, recovered, "one", time.Now().Add(time.Hour))
+	recoverFrom(t, recovered, original)
+	runTakedownStep(t, recovered, "publish two winner=A y=D")
+	expectDeleted(t, recovered, 1, "x")
+}

@@ -1,0 +1,9 @@
+# A takedown omits a cut that missed versions renamed (open)
+
+The model that fixed [a related bug](bug-missed-rename-empties-takedown.md) found it with a unit test. A recovery misses a new cut and then its rename, and the operator takes the film down under the former name. After the merge, the takedown lacks the cut and counts as complete.
+
+**Cause.** Only the record between the two versions links the files, and it cannot be rebuilt.
+
+Following the signed digests, which fixes a missed rename alone, does not help: the cut has neither the path nor the digest. Withholding the confirmation whenever a taken-down file leaves its pack in a lost version has not been tried.
+
+**Expected failure.** `TestKnownIssueTakedownOmitsACutThatMissedVersionsRenamed`.
