@@ -98,6 +98,8 @@ type Account struct {
 	status   atomic.Pointer[Status]
 	changed  wait.Broadcast
 	leaseDue wait.Signal
+	// grantorAddress holds the string that GetGrantorAddress returns.
+	grantorAddress atomic.Value
 	// loadError is why the file could not be read. It is then never replaced.
 	loadError error
 	isNew     bool
@@ -128,17 +130,7 @@ func Open(ctx context.Context, config Config) *Account {
 	if a.state.ID == legacyID {
 		a.convertState(current)
 	}
-	if totalID != "" && a.loadError == nil && a.isFirstOrigin() && a.state.ID != totalID {
-		if prepared, ok := takeState(config.PreparedDirectory, totalID); ok {
-			former := a.state
-			a.state = prepared
-			a.state.Count += former.Count
-			a.state.MergedID = former.ID
-			for id, granted := range former.Granted {
-				a.raiseOtherCountLocked(id, granted.SentBytes)
-			}
-		}
-	}
+	a.takePreparedAccountLocked(totalID)
 	if isReplaced && totalID != "" && a.state.ID != totalID { // Only a new total can name this account, and that starts from zero.
 		a.state.Granted = nil
 	}
@@ -147,6 +139,25 @@ func Open(ctx context.Context, config Config) *Account {
 	config.Limiter.SetAllowance(0, 0)
 	_ = a.renewLease(ctx, firstLeaseTimeout) // Status reports a failure that matters.
 	return a
+}
+
+// takePreparedAccountLocked merges the first origin's counts into the account totalID, if Config.PreparedDirectory has it.
+func (a *Account) takePreparedAccountLocked(totalID string) {
+	if totalID == "" || a.loadError != nil || !a.isFirstOrigin() || a.state.ID == totalID {
+		return
+	}
+	prepared, ok := takeState(a.config.PreparedDirectory, totalID)
+	if !ok {
+		return
+	}
+	former := a.state
+	a.state = prepared
+	a.countOffset += prepared.Count
+	a.state.Count += former.Count
+	a.state.MergedID = former.ID
+	for id, granted := range former.Granted {
+		a.raiseOtherCountLocked(id, granted.SentBytes)
+	}
 }
 
 // getTotalID returns the ID of the account that may spend the total, or "" without a total.
@@ -164,6 +175,7 @@ func (a *Account) SetAddress(address string) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.address.Store(&address)
+	a.takePreparedAccountLocked(getTotalID(a.config.Catalogs.Current()))
 	a.reserveLocked()
 }
 

@@ -439,6 +439,21 @@ func TestPreparedAccountIncludesTheCountOfACopiedState(t *testing.T) {
 	}
 }
 
+func TestOriginThatIsRenamedToTheFirstTakesThePreparedAccount(t *testing.T) {
+	f, preparedDirectory := newFixture(t), t.TempDir()
+	first := f.startProcess(&testServer{fileSystem: disk.OS{}, directory: t.TempDir(), preparedDirectory: preparedDirectory})
+	f.sendDatagrams(first, 10)
+	address := first.getAddress()
+	first.SetAddress("former.example:7401")
+	id, err := PrepareAccount(preparedDirectory)
+	f.checkError(err)
+	f.signTotal(testLimit, id)
+	first.SetAddress(address)
+	if actual := first.Status(); f.sentBytes == 0 || actual.SentBytes != f.sentBytes || actual.StopCause != nil {
+		t.Errorf("actual %+v, expected to continue from %d bytes", actual, f.sentBytes)
+	}
+}
+
 func TestNewTotalAfterAnUnconfirmedOneStartsFromZero(t *testing.T) {
 	f := newFixture(t)
 	first := f.startProcess(newSimulatedServer(0))

@@ -73,9 +73,18 @@ func (a *Account) renewLease(ctx context.Context, timeout time.Duration) (err er
 		err = a.requestLeases(ctx, timeout, fraction, fraction)
 		stopReleases()
 		stopTimer()
+		if err == nil {
+			a.grantorAddress.Store(current.Origins[0].Address)
+		}
 	}
 	a.recordLeaseOutcome(err)
 	return err
+}
+
+// GetGrantorAddress returns the origin that last granted this process a lease, if any has.
+func (a *Account) GetGrantorAddress() (address string, ok bool) {
+	address, ok = a.grantorAddress.Load().(string)
+	return address, ok
 }
 
 func (a *Account) recordLeaseOutcome(err error) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"path/filepath"
 	"slices"
 	"time"
@@ -28,6 +27,8 @@ type addressRecord struct {
 	DirectoryID string `cbor:"2,keyasint,omitempty"`
 	// Index is the one with which the server was started.
 	Index int `cbor:"3,keyasint,omitempty"`
+	// OtherOrigins are the entries at which another process has answered since Address was removed from the catalog.
+	OtherOrigins []string `cbor:"4,keyasint,omitempty"`
 }
 
 // loadAddress returns the zero value unless a server has run from stateDirectory itself.
@@ -43,7 +44,9 @@ func (p *Process) loadAddress(stateDirectory string) addressRecord {
 
 // storeAddress is called once served listens, so that a start with a wrong index that fails leaves no record.
 func (p *Process) storeAddress(served *role, address string) {
-	if stored := p.loadAddress(served.stateDirectory); stored.Address == address && stored.Index == served.index {
+	p.addressMutex.Lock()
+	defer p.addressMutex.Unlock()
+	if stored := p.loadAddress(served.stateDirectory); stored.Address == address && stored.Index == served.index && len(stored.OtherOrigins) == 0 {
 		return
 	}
 	var err error
@@ -56,6 +59,24 @@ func (p *Process) storeAddress(served *role, address string) {
 	}
 	if err != nil {
 		p.config.Logger.Warn("after a restart only the index identifies this server", "error", err)
+	}
+}
+
+// recordOtherOrigin adds address to addressRecord.OtherOrigins if this process's origin is no longer listed.
+func (p *Process) recordOtherOrigin(address string) {
+	served := p.roles[0]
+	if p.config.Origin == nil || catalog.FindShare(p.config.Directory.Catalog().Origins, served.getAddress()) > 0 {
+		return
+	}
+	p.addressMutex.Lock()
+	defer p.addressMutex.Unlock()
+	record := p.loadAddress(served.stateDirectory)
+	if record.Address != served.getAddress() || slices.Contains(record.OtherOrigins, address) {
+		return
+	}
+	record.OtherOrigins = append(record.OtherOrigins, address)
+	if err := storeRecord(p.config.Host.FS(), filepath.Join(served.stateDirectory, addressFileName), record); err != nil {
+		p.config.Logger.Warn("after a restart this server may take the entry of another origin", "address", address, "error", err)
 	}
 }
 
@@ -107,7 +128,7 @@ func (p *Process) selectAddress(configured *catalog.Catalog, kind identity.Role,
 		return former, nil
 	case indexed == "":
 		return "", fmt.Errorf("--index is %d, but the %vs in %s are numbered 0 to %d", index, kind, operator.ConfigFileName, len(listed)-1)
-	case kind == identity.RoleOrigin && former != "" && p.mayBeAnotherOrigin(former, indexed):
+	case kind == identity.RoleOrigin && former != "" && p.mayBeAnotherOrigin(former, indexed, stateDirectory):
 		err := fmt.Errorf("origin %s is no longer listed, and index %d may now be another origin, %s; if that is this machine, copy the newest operator directory and delete %s",
 			former, index, indexed, filepath.Join(stateDirectory, addressFileName))
 		if p.config.Coordinator == nil {
@@ -120,19 +141,10 @@ func (p *Process) selectAddress(configured *catalog.Catalog, kind identity.Role,
 	}
 }
 
-// mayBeAnotherOrigin reports whether a start must not take indexed for the new address of former. A process that
-// keeps running for its coordinator takes only an entry on one of its own hosts, and leaves others to the probes.
-func (p *Process) mayBeAnotherOrigin(former, indexed string) bool {
-	current := p.config.Directory.Catalog()
-	if current.HasListedTogether(former, indexed) || !slices.Contains(p.listSilentAddresses(identity.RoleOrigin), indexed) {
-		return true
-	}
-	getHost := func(address string) string {
-		name, _, _ := net.SplitHostPort(address) // The configuration was validated.
-		return name
-	}
-	return p.config.Coordinator != nil && getHost(indexed) != getHost(former) &&
-		getHost(indexed) != getHost(findListedAddress(current, identity.RoleCoordinator, p.config.Coordinator.Index))
+// mayBeAnotherOrigin reports whether a start must not take indexed for the new address of former.
+func (p *Process) mayBeAnotherOrigin(former, indexed, stateDirectory string) bool {
+	return p.config.Directory.Catalog().HasListedTogether(former, indexed) || !slices.Contains(p.listSilentAddresses(identity.RoleOrigin), indexed) ||
+		slices.Contains(p.loadAddress(stateDirectory).OtherOrigins, indexed)
 }
 
 // inferRemovedOrigin returns the origin that was removed last, if other processes answer at every listed

@@ -44,6 +44,7 @@ func (p *Process) getAssistCountsPath() string {
 
 // followOtherServers records what the other servers report, until ctx is done or checkOwnEntry fails.
 func (p *Process) followOtherServers(ctx context.Context) (err error) {
+	defer p.recordGrantor()
 	for err == nil && wait.Sleep(ctx, countInterval) {
 		if err = p.checkOwnEntry(ctx); err == nil {
 			p.recordPolledCounts()
@@ -55,7 +56,15 @@ func (p *Process) followOtherServers(ctx context.Context) (err error) {
 	return err
 }
 
+// recordGrantor covers an origin that has granted a lease before its first poll.
+func (p *Process) recordGrantor() {
+	if address, ok := p.account.GetGrantorAddress(); ok {
+		p.recordOtherOrigin(address)
+	}
+}
+
 func (p *Process) recordPolledCounts() {
+	p.recordGrantor()
 	for _, result := range p.replica.ListResults() {
 		p.recordCounts(result.Server, result.Status)
 	}
@@ -65,6 +74,9 @@ func (p *Process) recordPolledCounts() {
 func (p *Process) recordCounts(server catalogsync.Server, status *wire.ServerStatus) {
 	if status == nil || status.ProcessID == p.id {
 		return
+	}
+	if server.Role == identity.RoleOrigin {
+		p.recordOtherOrigin(server.Address)
 	}
 	p.account.RecordOtherCount(status.Account, status.SentBytes)
 	for account, sentBytes := range status.OtherSentBytes {

@@ -129,6 +129,7 @@ func TestMovedOriginLearnsTheAssistFromTheCoordinatorOfServe(t *testing.T) {
 	first.origin.Load().RaiseAssistCount(5000)
 	f.applyOrigins(newOrigin(buildAlias(f.second), 1))
 	f.waitForCoordinatorOnly(first)
+	first.recordOtherOrigin(buildAlias(f.second)) // Otherwise the restart takes the entry for a rename.
 	stop()
 	path := f.copyDirectory()
 	f.checkError(os.RemoveAll(filepath.Join(path, "state")))

@@ -3,6 +3,8 @@ package server
 import (
 	"errors"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"pollen/internal/operator/config"
@@ -79,17 +81,79 @@ func TestServeWithoutItsStateDoesNotTakeTheEntryOfTheRemainingOrigin(t *testing.
 	f.waitForCoordinatorOnly(first)
 }
 
-func TestServeThatStartsFirstTakesOnlyAnEntryOnItsOwnHost(t *testing.T) {
+// expectEntryAtStart starts and stops serve, and checks which entry its origin has taken.
+func (f *fixture) expectEntryAtStart(expected string) {
+	f.Helper()
+	process, stop := f.startServe()
+	defer stop()
+	if actual := process.Status().OriginAddress; actual != expected {
+		f.Errorf("actual entry %s, expected %s", actual, expected)
+	}
+}
+
+func TestServeTakesTheNewHostAndPortOfItsOrigin(t *testing.T) {
 	f := newFixture(t, 1)
 	first, stop := f.startServe()
 	f.waitForRate(first, testBudget)
 	stop()
-	for _, test := range []struct{ listed, expected string }{{buildAlias(f.second), f.first}, {f.second, f.second}} {
-		f.applyOrigins(newOrigin(test.listed, 1))
-		first, stop = f.startServe()
-		if actual := first.Status().OriginAddress; actual != test.expected {
-			t.Errorf("%+v: actual entry %s", test, actual)
-		}
-		stop()
-	}
+	f.applyOrigins(newOrigin(buildAlias(f.second), 1))
+	f.expectEntryAtStart(buildAlias(f.second))
+}
+
+// moveOriginFromServe moves the only origin to another process at f.second, and stops both. It returns the state directory of serve's origin.
+func (f *fixture) moveOriginFromServe() string {
+	first, stopFirst := f.startServe()
+	defer stopFirst()
+	f.waitForRate(first, testBudget)
+	f.applyOrigins(newOrigin(f.second, 1))
+	f.waitForCoordinatorOnly(first)
+	_, stopSecond := f.startOrigin(f.copyDirectory(), OriginConfig{})
+	defer stopSecond()
+	waittest.Until(f, "the moved origin has answered serve", func() bool { return !first.replica.IsCutOff() })
+	first.recordPolledCounts()
+	return first.roles[0].stateDirectory
+}
+
+func TestServeThatStartsFirstLeavesTheEntryOfItsMovedOrigin(t *testing.T) {
+	f := newFixture(t, 1)
+	f.moveOriginFromServe()
+	f.expectEntryAtStart(f.first)
+}
+
+func TestServeLeavesTheEntryOfTheOriginThatGrantedItsLease(t *testing.T) {
+	f := newFixture(t, 1)
+	first, stopFirst := f.startServe()
+	f.waitForRate(first, testBudget)
+	f.applyOrigins(newOrigin(f.second, 1))
+	second, stopSecond := f.startOrigin(f.copyDirectory(), OriginConfig{})
+	f.waitForRate(second, testBudget)
+	f.directory.FirstOriginAccount = second.Status().Egress.Account
+	f.applyTotal(1e9)
+	second.config.Directory.Catalogs.Add(f.directory.Catalog())
+	waittest.Until(t, "serve has a lease", func() bool { _, ok := first.account.GetGrantorAddress(); return ok })
+	stopFirst()
+	stopSecond()
+	f.expectEntryAtStart(f.first)
+}
+
+// This is an expected failure: it passes only while the known issue of the README shows.
+func TestKnownIssueServeWithACopiedStateTakesTheEntryOfItsMovedOrigin(t *testing.T) {
+	f := newFixture(t, 1)
+	stateDirectory, original := f.moveOriginFromServe(), filepath.Join(t.TempDir(), "original")
+	f.checkError(os.Rename(stateDirectory, original))
+	f.checkError(os.CopyFS(stateDirectory, os.DirFS(original)))
+	f.expectEntryAtStart(f.second)
+}
+
+// This is an expected failure: it passes only while the known issue of the README shows.
+func TestKnownIssueServeTakesTheEntryOfAMovedOriginThatItHasNeverReached(t *testing.T) {
+	f := newFixture(t, 1)
+	first, stop := f.startServe()
+	f.waitForRate(first, testBudget)
+	stop()
+	f.applyOrigins(newOrigin(f.second, 1))
+	second, stop := f.startOrigin(f.copyDirectory(), OriginConfig{})
+	f.waitForRate(second, testBudget)
+	stop()
+	f.expectEntryAtStart(f.second)
 }

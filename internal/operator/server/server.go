@@ -99,6 +99,8 @@ type Process struct {
 	yieldedAddress atomic.Value
 	// isResumed is set once the process has been stopped. Run and superviseOrigin use it in turn.
 	isResumed bool
+	// addressMutex serializes the writes of an addressRecord.
+	addressMutex sync.Mutex
 	// lastEntryCheck is owned by checkOwnEntry.
 	lastEntryCheck time.Time
 }
