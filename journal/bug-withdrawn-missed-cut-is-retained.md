@@ -1,0 +1,9 @@
+# A takedown is confirmed beside a withdrawn, missed cut (open)
+
+A model that tested the last fixes and wrote none of the code found it on the real programs. A recovery misses a new cut, and the operator takes the film down, at once or at a time. After the merge, the operator publishes the pack without the film. The member retains the cut in `.pollen` and counts as confirmed, as with 9608cf5.
+
+**Cause**, inferred from the code. The new version replaces the lost one, so no record has the cut, and `completeAppliedTakedown` clears [the mark](bug-immediate-takedown-omits-missed-cut.md) that withheld the confirmation. The member ends the retention only for versions that were outdated when it got the takedown.
+
+No fix was tried. Keeping the mark when a lost version is replaced rather than rebuilt may be one.
+
+**Expected failure.** `scripts/known_issues/withdrawn_missed_cut_is_retained.py`.
