@@ -17,6 +17,8 @@ import (
 type fileHistory struct {
 	revisions []fileRevision // oldest first
 	isCurrent bool           // the last revision is published
+	// replacementVersion is the last version with this file that replaced a version without a record, or 0.
+	replacementVersion uint64
 }
 
 // fileRevision has the path, size and digest that a file had from version to lastVersion.
@@ -31,6 +33,8 @@ type fileRevision struct {
 	maxSharedSize int64
 	// followsLostVersion means that the file may have had any path and contents just before version.
 	followsLostVersion bool
+	// hasUnmovedOriginal is set only with followsLostVersion. It means that a file with these contents kept its recorded path, in any pack.
+	hasUnmovedOriginal bool
 	// followsVersionGap means that a version number since the pack's previous record has no record, so a missed catalog may have used it.
 	followsVersionGap bool
 	priorTakedownIDs  []uint32 // packRecord.PriorTakedownIDs of version
@@ -69,8 +73,13 @@ func (d *Directory) loadFileHistories(authority *identity.Authority, current *ca
 		if record.PreviousVersion != nil {
 			followsLostVersion = *record.PreviousVersion != previous.header.Version
 		}
+		var isUnmoved map[manifest.Digest]bool
+		if followsLostVersion {
+			isUnmoved = findUnmovedDigests(packs, record.PackName, table)
+		}
 		published := time.Unix(cmp.Or(record.FirstPublished, header.Published.Unix()), 0)
 		histories, duplicates := previous.continueHistories(table)
+		markReplacement(histories, record, previous.header.Version)
 		maxSharedSize := table.ComputeMaxSharedSize(header.PieceSize)
 		_, isCurrent := current.FindContent(header.ContentID())
 		for index, history := range histories {
@@ -83,6 +92,7 @@ func (d *Directory) loadFileHistories(authority *identity.Authority, current *ca
 				history.revisions = append(history.revisions, fileRevision{
 					File: file, packName: record.PackName, publicDigest: publicDigest, version: header.Version, published: published, duplicates: duplicates[index],
 					followsLostVersion: followsLostVersion, followsVersionGap: followsVersionGap, priorTakedownIDs: record.PriorTakedownIDs,
+					hasUnmovedOriginal: isUnmoved[file.Digest],
 				})
 			}
 			last := &history.revisions[len(history.revisions)-1]
@@ -117,6 +127,28 @@ func (d *Directory) loadFileHistories(authority *identity.Authority, current *ca
 		}
 	}
 	return all, lostVersions, err
+}
+
+// markReplacement sets replacementVersion in histories if record replaced a version other than recordedVersion.
+func markReplacement(histories []*fileHistory, record packRecord, recordedVersion uint64) {
+	if record.PreviousVersion != nil && *record.PreviousVersion != recordedVersion {
+		for _, history := range histories {
+			history.replacementVersion = record.Header.Version
+		}
+	}
+}
+
+// findUnmovedDigests returns the digests of the files of packs that keep their paths when table becomes the pack with packName.
+func findUnmovedDigests(packs map[string]packHistory, packName string, table *manifest.Table) map[manifest.Digest]bool {
+	isUnmoved := map[manifest.Digest]bool{}
+	for name, pack := range packs {
+		for _, file := range pack.table.Files {
+			if name != packName || file.HasSameDigest(findFileAt(table, file.Path)) {
+				isUnmoved[file.Digest] = true
+			}
+		}
+	}
+	return isUnmoved
 }
 
 // continueHistories returns, for each file of table, the history of the file in p with the same contents

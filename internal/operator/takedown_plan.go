@@ -70,8 +70,8 @@ func (s fileSelector) selects(history *fileHistory) (isSelected bool) {
 		if revision.duplicates != nil && !s.followsReplacement(history.revisions[index-1], revision) {
 			isSelected = s.selectsAll(revision.duplicates)
 		}
-		// The directory that published the lost version knew the file, and kept its digest. In another pack, it is a copy.
-		mayHaveMoved := revision.version > s.version && revision.followsLostVersion && s.overlapsPack(revision.packName)
+		// The directory that published the lost version knew the file, and kept its digest. In another pack or beside its original, it is a copy.
+		mayHaveMoved := revision.version > s.version && revision.followsLostVersion && !revision.hasUnmovedOriginal && s.overlapsPack(revision.packName)
 		isSelected = isSelected || mayHaveMoved && slices.Contains(s.signed.Digests, revision.publicDigest)
 		isLast := index == len(history.revisions)-1
 		isSelected = isSelected || (isLast || !s.followsReplacement(revision, history.revisions[index+1])) && s.covers(revision.Path)

@@ -223,6 +223,30 @@ func TestAppliedTakedownIsUnconfirmedIfACutReplacesALostVersion(t *testing.T) {
 	expectMayLackFiles(t, recovered, false)
 }
 
+func TestAppliedTakedownIsUnconfirmedIfALostVersionOfItsPackIsReplaced(t *testing.T) {
+	for _, at := range []time.Time{{}, time.Now().Add(-time.Second)} {
+		for _, test := range []struct {
+			missedStep, replacementStep string
+			mayLackFiles                bool
+		}{
+			{"publish one film=C x=B", "publish one x=B", true},
+			{"publish one film=C x=B", "publish one film=A x=B", true},
+			{"publish two y=C", "publish two y=D", false},
+		} {
+			original := initDirectory(t)
+			runTakedownStep(t, original, "publish one film=A x=B")
+			recovered := recoverCopy(t, original, 0)
+			runTakedownStep(t, original, test.missedStep)
+			takeDown(t, recovered, "one/film", at)
+			recoverFrom(t, recovered, original)
+			runTakedownSteps(t, recovered, test.replacementStep, "publish three z=E")
+			expectMayLackFiles(t, recovered, test.mayLackFiles)
+			takeDown(t, recovered, "one/film", time.Time{})
+			expectMayLackFiles(t, recovered, false)
+		}
+	}
+}
+
 func TestLostVersionsOfTwoExpiringPacksAreReplacedInTurn(t *testing.T) {
 	original := initDirectory(t)
 	runTakedownSteps(t, original, "publish one a=A", "publish two b=B")

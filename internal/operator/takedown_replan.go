@@ -80,7 +80,7 @@ func replaceTakedown(next *catalog.Catalog, index int, replacement catalog.Taked
 }
 
 // completeAppliedTakedown returns target.signed with the contents that were first published at its paths between its signing and its
-// time, and without MayLackFiles. It changes nothing if other contents at the paths may have been published before it applied.
+// time, and recomputes MayLackFiles. It changes nothing if other contents at the paths may have been published before it applied.
 func completeAppliedTakedown(histories []*fileHistory, target takedownTarget, earlier []takedownTarget) catalog.Takedown {
 	pendingTarget := target
 	pendingTarget.isApplied = false
@@ -97,8 +97,11 @@ func completeAppliedTakedown(histories []*fileHistory, target takedownTarget, ea
 			}
 		}
 	}
-	completed := target.signed
-	completed.MayLackFiles = false
+	completed, selector := target.signed, newFileSelector(target)
+	// No record shows what a replaced lost version had at the paths, and members may retain it.
+	completed.MayLackFiles = slices.ContainsFunc(histories, func(history *fileHistory) bool {
+		return history.replacementVersion > target.version && selector.overlapsPack(history.revisions[0].packName)
+	})
 	var additions TakedownPlan
 	for _, digest := range candidates.digests {
 		if slices.Contains(completed.Digests, digest) {

@@ -1,5 +1,6 @@
 """A recovery misses a film's new cut, and the film is taken down. After the merge, the operator publishes the pack without it.
 
+The operator then repeats the unconfirmed takedown, as the dashboard advises.
 Expected: the member deletes the cut, or does not count as confirmed. In the control, the backup has the cut.
 """
 
@@ -55,6 +56,8 @@ operator.run_command("recover")
 time.sleep(4)  # The member gets the merged catalog.
 (operator.source / "Film.mkv").unlink()
 member.wait_for_completion(operator.publish_pack())
+operator.run_command("takedown", "Film.mkv", "--yes")
+operator.run_command("takedown", "--cancel", "1", "--yes")
 is_retained = not harness.wait_until(lambda: not has_hidden_cut(), 30)
 is_confirmed = has_confirmation()
 harness.exit_with_verdict(is_retained and is_confirmed, f"the cut is in .pollen: {is_retained}; the member counts as confirmed: {is_confirmed}")
