@@ -4,5 +4,6 @@
 - **Symptom.** A member that never had the film met the target.
 - **Cause.** The member marked the removal before it recorded the cancellation. A report from before the store applied the cancellation named no takedown, and none followed.
 - **Fix.** The mark follows the record, such a report names the recorded takedowns, and each change of the record causes a report.
-- **Open.** The record counts files and does not name them, so fetching a removed film makes up for skipping a restored one: `TestKnownIssueSkippedFilmReplacesARemovedOne`. A fix needs the skipped files from the store, and was not tried.
+- **A second trigger.** Fetching a removed film made up for skipping a restored one. After a cancellation, each of the first 100 omitted files must now be
+  [in the record](bug-removal-during-refetch-misses-target.md): `TestSkippedFilmDoesNotReplaceARemovedOne`, `TestRefetchOfTwoFilmsDoesNotReplaceASkippedOne`.
 - **Tests.** `TestVerdictMatchesTheTrueStateInRandomHistories`, `TestReportNamesACancelledTakedownThatTheStoreStillApplies`

@@ -172,7 +172,7 @@ func (f *completionsFile) applyProgress(now time.Time, packs []packProgress, tak
 func (l *completionLog) recordPacks(now time.Time, packs []packProgress, takedowns []catalog.Takedown) (isChanged bool) {
 	previous := l.contents.Load()
 	next := l.getContents().applyProgress(now, packs, takedowns)
-	isUnchanged := maps.Equal(previous.Times, next.Times) && maps.Equal(previous.Deadlines, next.Deadlines) && previous.ClockStepTotal == next.ClockStepTotal
+	isUnchanged := maps.Equal(previous.Times, next.Times) && maps.EqualFunc(previous.Deadlines, next.Deadlines, deadlineRecord.isEqual) && previous.ClockStepTotal == next.ClockStepTotal
 	if isChanged = !isUnchanged && len(packs) > 0; isChanged { // There are none until the catalog is read.
 		l.contents.Store(next)
 		l.isUnsaved = true

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pollen/internal/peer/download"
+	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/platform/host"
 	"pollen/internal/platform/host/hosttest"
@@ -80,15 +81,17 @@ func TestReportNamesACancelledTakedownThatTheStoreStillApplies(t *testing.T) {
 	}
 }
 
-// This is an expected failure. The member has fetched the removed film again, and skips the restored one, which it never had.
-func TestKnownIssueSkippedFilmReplacesARemovedOne(t *testing.T) {
+// The member has fetched the removed film again, and skips the restored one, which it never had.
+func TestSkippedFilmDoesNotReplaceARemovedOne(t *testing.T) {
 	log, removed := newCompletionLog(nil), takenDownStatus
 	removed.SkippedFileCount++
+	removed.FileIndexes = store.FileIndexes{Omitted: []int{2}, TakenDown: []int{0}}
+	skipped := download.Status{State: wire.StatePartial, SkippedFileCount: 1, FileIndexes: store.FileIndexes{Omitted: []int{0}}}
 	recordStatus(log, 10, takenDownStatus, activeTakedown)
 	recordStatus(log, 20, removed, activeTakedown)
-	pack := recordStatus(log, 40, download.Status{State: wire.StatePartial, SkippedFileCount: 1}, catalog.Takedown{CancellationTime: 30})
-	if !pack.buildReport().WasComplete {
-		t.Error("WasComplete is false, so the known issue no longer shows")
+	pack := recordStatus(log, 40, skipped, catalog.Takedown{CancellationTime: 30})
+	if pack.buildReport().WasComplete {
+		t.Error("WasComplete is true, although the member never had the file 0")
 	}
 }
 

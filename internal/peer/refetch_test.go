@@ -29,10 +29,11 @@ func (m *verdictModel) advanceStep() {
 	m.exchangeReport()
 }
 
-// expectFalseMiss requires that the target is met after prepare alone, and missed if trigger follows it before the deadline.
-func expectFalseMiss(t *testing.T, prepare, trigger func(*verdictModel)) {
+// expectVerdict requires that the target is met after prepare alone. If trigger follows it before the deadline,
+// the dashboard must give verdict, and the true state must be isComplete.
+func expectVerdict(t *testing.T, verdict dashboard.Verdict, isComplete bool, prepare, trigger func(*verdictModel)) {
 	t.Helper()
-	for hasTrigger, expected := range map[bool]dashboard.Verdict{false: dashboard.VerdictMet, true: dashboard.VerdictMissed} {
+	for hasTrigger, expected := range map[bool]dashboard.Verdict{false: dashboard.VerdictMet, true: verdict} {
 		m := newRemovalModel(t)
 		prepare(m)
 		m.advanceStep()
@@ -42,29 +43,73 @@ func expectFalseMiss(t *testing.T, prepare, trigger func(*verdictModel)) {
 		for range modelStepCount {
 			m.advanceStep()
 		}
-		if actual := m.dashboard.Summarize().Verdict; actual != expected || !m.isComplete() {
-			t.Errorf("hasTrigger %t: actual %q, expected the known %q; isComplete is %t", hasTrigger, actual, expected, m.isComplete())
+		if actual := m.dashboard.Summarize().Verdict; actual != expected || m.isComplete() != (isComplete || !hasTrigger) {
+			t.Errorf("hasTrigger %t: actual %q, expected %q; isComplete is %t", hasTrigger, actual, expected, m.isComplete())
 		}
 	}
 }
 
 func startRefetch(m *verdictModel) { m.files[0].isSkipped = false }
 
-// This is an expected failure: journal/bug-removal-during-refetch-misses-target.md.
-func TestKnownIssueRemovalDuringARefetchCountsAsALoss(t *testing.T) {
-	expectFalseMiss(t, startRefetch, func(m *verdictModel) { m.files[1] = removedModelFile })
+func TestLossDuringARefetchIsNoRemoval(t *testing.T) {
+	for _, removedIndex := range []int{0, 1, 2} {
+		prepare := func(m *verdictModel) {
+			m.files[1] = removedModelFile
+			m.advanceStep()
+			m.files[0].isSkipped, m.files[1].isSkipped = false, false
+		}
+		expectVerdict(t, dashboard.VerdictMissed, false, prepare, func(m *verdictModel) {
+			m.files[removedIndex], m.files[3].isHeld = removedModelFile, false
+		})
+	}
+}
+
+func TestRemovalDuringARefetchIsNoLoss(t *testing.T) {
+	expectVerdict(t, dashboard.VerdictMet, true, startRefetch, func(m *verdictModel) { m.files[1] = removedModelFile })
 }
 
 // This is an expected failure: journal/bug-upgrade-during-refetch-misses-target.md.
 func TestKnownIssueUpgradeDuringARefetchCountsAsALoss(t *testing.T) {
-	expectFalseMiss(t, startRefetch, func(m *verdictModel) { m.peer.completions = newCompletionLog(m) })
+	expectVerdict(t, dashboard.VerdictMissed, true, startRefetch, func(m *verdictModel) { m.peer.completions = newCompletionLog(m) })
 }
 
-// This is an expected failure: journal/bug-cancelled-takedown-of-removed-film-misses-target.md.
-func TestKnownIssueCancelledTakedownOfARemovedFilmCountsAsALoss(t *testing.T) {
-	addTakedown := func(m *verdictModel) { m.setTakedowns([]catalog.Takedown{{Digests: []manifest.Digest{1}}}) }
-	expectFalseMiss(t, addTakedown, func(m *verdictModel) {
-		m.isMemberUp = false
-		m.setTakedowns([]catalog.Takedown{{CancellationTime: m.now.Unix()}})
+func addTakedown(digests ...manifest.Digest) func(*verdictModel) {
+	return func(m *verdictModel) { m.setTakedowns([]catalog.Takedown{{Digests: digests}}) }
+}
+
+func cancelWhileOffline(m *verdictModel) {
+	m.isMemberUp = false
+	m.setTakedowns([]catalog.Takedown{{CancellationTime: m.now.Unix()}})
+}
+
+func TestCancelledTakedownOfARemovedFilmIsNoLoss(t *testing.T) {
+	expectVerdict(t, dashboard.VerdictMet, true, addTakedown(1), cancelWhileOffline)
+}
+
+func TestCancelledTakedownOfARemovedAndAKeptFilmIsALoss(t *testing.T) {
+	expectVerdict(t, dashboard.VerdictMissed, false, addTakedown(1, 2), cancelWhileOffline)
+}
+
+func TestSelectingARemovedAndTakenDownFilmHidesNoLoss(t *testing.T) {
+	expectVerdict(t, dashboard.VerdictMissed, false, addTakedown(1), func(m *verdictModel) {
+		startRefetch(m)
+		m.files[1].isHeld = false
 	})
+}
+
+func TestRefetchOfTwoFilmsDoesNotReplaceASkippedOne(t *testing.T) {
+	m, held := newVerdictModel(filepath.Join(t.TempDir(), "dashboard"), 0, modelDeadlineStep), modelFile{isHeld: true}
+	addTakedown(1)(m)
+	for step, files := range [][2]modelFile{{held, held}, {removedModelFile, removedModelFile}, {}, {held, {}}, {held, held}} {
+		if m.files = [4]modelFile{{isSkipped: true}, held, files[0], files[1]}; step == 3 {
+			m.setTakedowns([]catalog.Takedown{{CancellationTime: m.now.Unix()}})
+		}
+		m.advanceStep()
+	}
+	for range modelStepCount {
+		m.advanceStep()
+	}
+	if actual := m.dashboard.Summarize().Verdict; actual != dashboard.VerdictMissed {
+		t.Errorf("actual %q, although the member never had the file 0", actual)
+	}
 }

@@ -34,6 +34,9 @@ func (p *Peer) buildCoordinatorReport() wire.Report {
 // buildProgressReport returns the part of a report that describes packs, which are those of signed, and the current pack.
 func (p *Peer) buildProgressReport(signed *catalog.Catalog, packs []packProgress) (wire.Report, packProgress) {
 	progress := packProgress{Status: download.Status{State: wire.StateStarting}}
+	for index, pack := range packs {
+		packs[index] = p.completions.getContents().findRecord(pack.Pack).omitRemovedTakedowns(pack)
+	}
 	details, completions, now := p.listDetails(signed, packs), p.completions.getContents(), p.config.Host.WallTime()
 	if signed != nil { // recordPacks may have yet to observe packs.
 		completions = completions.applyProgress(now, packs, signed.Takedowns)

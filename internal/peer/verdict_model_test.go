@@ -119,7 +119,7 @@ func (m *verdictModel) applyEvent(random *rand.Rand) string {
 	case kind == 5 && m.files[index].isHeld:
 		m.files[index].isHeld = false
 		return fmt.Sprint("lose file ", index)
-	case kind == 6 && m.files[0].isSkipped: // See TestKnownIssueSkippedFilmReplacesARemovedOne.
+	case kind == 6 && m.files[0].isSkipped: // See TestSkippedFilmDoesNotReplaceARemovedOne.
 	case kind == 6 && m.files[2].isSkipped:
 		m.files[2].isSkipped = false
 		return "select file 2"
@@ -144,8 +144,12 @@ func (m *verdictModel) applyEvent(random *rand.Rand) string {
 func (m *verdictModel) applyCatalog() download.Status {
 	status, missingCount := download.Status{State: wire.StatePartial}, 0
 	for index, file := range m.files {
+		if file.isSkipped && (!file.isHeld || m.isTakenDown(index)) {
+			status.FileIndexes.Omitted = append(status.FileIndexes.Omitted, index)
+		}
 		switch {
 		case m.isTakenDown(index):
+			status.FileIndexes.TakenDown = append(status.FileIndexes.TakenDown, index)
 			m.files[index].isHeld = false
 			status.TakenDownFiles = append(status.TakenDownFiles, manifest.File{Digest: manifest.Digest(index + 1)})
 			status.SkippedFileCount++
@@ -154,6 +158,7 @@ func (m *verdictModel) applyCatalog() download.Status {
 		case file.isSkipped:
 			status.SkippedFileCount++
 		default:
+			status.FileIndexes.Pending = append(status.FileIndexes.Pending, index)
 			missingCount++
 		}
 	}

@@ -43,6 +43,7 @@ type Status struct {
 	EditedFiles      []string
 	TakenDownCount   int
 	TakenDownFiles   []manifest.File
+	FileIndexes      store.FileIndexes
 	TakedownsID      uint64
 	TakenDownCopies  []string
 	IsImporting      bool
@@ -81,6 +82,7 @@ func (d *Download) Status() Status {
 		EditedFiles:       stored.EditedFiles,
 		TakenDownCount:    stored.TakenDownCount,
 		TakenDownFiles:    stored.TakenDownFiles,
+		FileIndexes:       stored.FileIndexes,
 		TakedownsID:       stored.TakedownsID,
 		TakenDownCopies:   stored.TakenDownCopies,
 		IsImporting:       stored.IsImporting,

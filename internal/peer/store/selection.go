@@ -25,6 +25,8 @@ type Selection struct {
 	preferences      []Preference // by file index
 	skippedFileCount int
 	takenDownFiles   []manifest.File
+	takenDownIndexes []int
+	ownPreferences   []Preference // preferences without the takedowns
 	takedowns        Takedowns
 	overlapsRemoved  *bitmap.Bitmap // Removed, and the pieces that those files share
 	created          time.Time
@@ -111,10 +113,18 @@ func (s *Store) loadSelection() error {
 		return err
 	}
 	selection := s.pack.buildSelection(*s.selectionInputs.order, rules)
-	selection.takedowns = takedowns
+	selection.takedowns, selection.ownPreferences = takedowns, selection.preferences
+	if len(takedowns.Digests) > 0 {
+		ownRules, err := s.pack.readStoredRules()
+		if err != nil {
+			return err
+		}
+		selection.ownPreferences = newRuleSet(ownRules).listPreferences(selection.Files)
+	}
 	for index, preference := range selection.preferences {
 		if takedowns.contains(selection.Files[index]) {
 			selection.takenDownFiles = append(selection.takenDownFiles, selection.Files[index])
+			selection.takenDownIndexes = append(selection.takenDownIndexes, index)
 		}
 		s.pack.setPreference(index, preference)
 	}

@@ -62,6 +62,7 @@ type Status struct {
 	TakedownsID    uint64
 	// TakenDownFiles are those of TakenDownCount. The caller must not modify them.
 	TakenDownFiles []manifest.File
+	FileIndexes    FileIndexes
 	// TakenDownCopies are the first paths that have taken-down contents which the store may not or cannot delete.
 	TakenDownCopies []string
 	// LastReceipt is when a piece from the network was last committed, and ReceiptInterval the time before that.
@@ -115,6 +116,7 @@ func (s *Store) computeStatus(cause error) Status {
 		status.State = Verifying
 	}
 	status.WasComplete = status.SkippedFileCount > 0 && (s.version.hasMarker(completedMarkerName) || status.State == Partial && s.pack.hadLackedFiles())
+	status.FileIndexes = s.pack.listFileIndexes(s.Selection())
 	if s.shortage != nil {
 		status.State, status.Cause = Paused, s.shortage
 	}
