@@ -22,3 +22,24 @@ func TestPendingTakedownSparesACopyThatAMissedVersionAdded(t *testing.T) {
 		expectDeleted(t, recovered, 1, "day/short")
 	}
 }
+
+// This is an expected failure: journal/bug-immediate-takedown-deletes-missed-copy.md.
+func TestKnownIssueImmediateTakedownDeletesACopyThatAMissedVersionAdded(t *testing.T) {
+	for isCopyMissed, expectedDeleted := range map[bool][]string{false: nil, true: {"day/film", "winner"}} {
+		original, options := initDirectory(t), PackOptions{Name: "one"}
+		publishFiles(t, original, options, sourceFiles{"day/film": "A", "day/short": "B"})
+		files := sourceFiles{"day/film": "A", "winner": "A", "x": "C"}
+		if !isCopyMissed {
+			publishFiles(t, original, options, files)
+		}
+		recovered := recoverCopy(t, original, 0)
+		if isCopyMissed {
+			publishFiles(t, original, options, files)
+		}
+		takeDown(t, recovered, "one/day", time.Time{})
+		recoverFrom(t, recovered, original)
+		files["x"] = "D"
+		publishFiles(t, recovered, options, files)
+		expectDeleted(t, recovered, recovered.Catalog().NewestVersion(), expectedDeleted...)
+	}
+}

@@ -36,6 +36,7 @@ type verdictModel struct {
 	clockOffset            time.Duration
 	files                  [4]modelFile
 	hasCompletedMarker     bool
+	isOmittedListFull      bool // store.FileIndexes.Omitted has no capacity left for files
 	isMemberUp, isServerUp bool
 	pack                   catalog.Pack
 	signed                 *catalog.Catalog
@@ -161,6 +162,9 @@ func (m *verdictModel) applyCatalog() download.Status {
 			status.FileIndexes.Pending = append(status.FileIndexes.Pending, index)
 			missingCount++
 		}
+	}
+	if m.isOmittedListFull {
+		status.FileIndexes.Omitted = nil
 	}
 	if !m.isComplete() && !m.files[2].isSkipped {
 		m.files[2].isRemoved = false

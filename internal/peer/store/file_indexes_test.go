@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"reflect"
 	"testing"
 
@@ -29,5 +30,19 @@ func TestFileIndexesDistinguishARemovalFromATakedown(t *testing.T) {
 		if actual := m.Status().FileIndexes; !reflect.DeepEqual(actual, step.expected) {
 			t.Errorf("step %d: actual %+v, expected %+v", index, actual, step.expected)
 		}
+	}
+}
+
+// This is an expected failure: journal/bug-over-100-removed-files-falsify-verdict.md.
+func TestKnownIssueFileIndexesListOnly100RemovedFiles(t *testing.T) {
+	files := map[string][]byte{"kept": []byte("kept")}
+	for index := range 101 {
+		files[fmt.Sprint("day/", index)] = fmt.Appendf(make([]byte, 2*testPieceSize), "%d", index)
+	}
+	m := newCompleteMember(t, disktest.New(), publishPack(t, files, manifest.BuildOptions{PieceSize: testPieceSize}))
+	m.setPreference(PreferRemove, "day")
+	requireSuccess(t, m.Flush())
+	if status := m.Status(); status.SkippedFileCount != 101 || len(status.FileIndexes.Omitted) != 100 {
+		t.Errorf("Omitted has %d of %d removed files, expected the known 100 of 101", len(status.FileIndexes.Omitted), status.SkippedFileCount)
 	}
 }
