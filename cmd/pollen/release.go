@@ -85,12 +85,18 @@ func releaseEmbargo(command *cobra.Command, directory *operator.Directory, numbe
 }
 
 func scheduleRelease(command *cobra.Command, directory *operator.Directory, number int, at time.Time) error {
+	formerEmbargoes := directory.Catalog().Embargoes
 	if err := directory.ScheduleRelease(number, at); err != nil {
 		return err
 	}
-	id := directory.Catalog().Embargoes[number-1].ID
+	id, formerTime := directory.Catalog().Embargoes[number-1].ID, int64(0)
+	if number <= len(formerEmbargoes) {
+		formerTime = formerEmbargoes[number-1].Time
+	}
 	silent, _, err := deliverToServers(command, directory, catalogsync.NewDocument(directory.Catalog()))
-	if directory.Catalogs.ReleasedKeys().Contains(id) {
+	// A near time can pass while the command runs. The release is then the requested one, unless an earlier time preceded it.
+	isAsRequested := !at.IsZero() && at.Unix() <= time.Now().Unix() && (formerTime == 0 || at.Unix() <= formerTime)
+	if directory.Catalogs.ReleasedKeys().Contains(id) && !isAsRequested {
 		return fmt.Errorf(`embargo %d ended while this command ran, and a key cannot be recalled; "pollen takedown" deletes the files`, number)
 	}
 	printEmbargo(command, directory, id)

@@ -1,11 +1,18 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/spf13/cobra"
+
+	"pollen/internal/operator"
+	"pollen/internal/platform/wait"
+	"pollen/internal/protocol/catalog"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/demo"
 	"pollen/internal/testbed/localswarm"
@@ -57,4 +64,33 @@ func TestMembersReadFilmsOnlyAfterTheirRelease(t *testing.T) {
 		requireNoError(t, errors.Join(err, audit.CompareOutput(filepath.Join(member.OutputDirectory, "Day 3"), expected)))
 		runCommand(t, exitSuccess, "verify", member.OutputDirectory)
 	}
+}
+
+func TestReleaseSucceedsIfItsTimePassesWhileItRuns(t *testing.T) {
+	t.Parallel()
+	swarm, source := startTestSwarm(t, 1e5, 1), t.TempDir()
+	requireNoError(t, os.WriteFile(filepath.Join(source, "film.mp4"), []byte("premiere"), 0o644))
+	runCommand(t, exitSuccess, "publish", swarm.Operator.Path, source, "--pack", "Day 3", "--embargo", "*")
+	swarm.startMembers(swarm.Members)
+	member := swarm.Members[0]
+	swarm.waitUntil("the member is preloaded", func() bool { return member.ReadStatus().IsPreloaded() })
+	command := &cobra.Command{}
+	command.SetContext(t.Context())
+	command.SetOut(t.Output())
+	directory, err := operator.Open(swarm.Operator.Path)
+	requireNoError(t, err)
+	server, err := operator.Open(swarm.Operator.Path)
+	requireNoError(t, err)
+	requireNoError(t, server.ReleaseEmbargo(1))
+	// The key arrives as soon as the time is signed, as it does from a server that releases it before answering.
+	defer wait.StartTask(t.Context(), func(ctx context.Context) {
+		directory.Catalogs.Follow(ctx, 0, func(current *catalog.Catalog) error {
+			if current.Embargoes[0].Time != 0 && directory.Catalogs.ReleasedKeys().Len() == 0 {
+				directory.Catalogs.ReleaseKeys(server.Catalogs.ReleasedKeys(), nil)
+			}
+			return nil
+		})
+	})()
+	requireNoError(t, scheduleRelease(command, directory, 1, time.Now().Add(-2*time.Second)))
+	swarm.waitUntil("the member is complete", func() bool { return member.ReadStatus().IsComplete() })
 }
