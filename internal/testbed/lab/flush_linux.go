@@ -31,8 +31,10 @@ func startWithFlushDelay(command *exec.Cmd, delay time.Duration) error {
 	started := make(chan error)
 	go func() {
 		// The process inherits this thread's filter. A filter cannot be removed,
-		// so the thread stays locked and ends with the goroutine.
+		// so the thread stays locked. It must also survive: its exit would send
+		// Pdeathsig to the nodes that it started before it was locked.
 		runtime.LockOSThread()
+		defer func() { select {} }()
 		listener, err := installFlushFilter()
 		if err != nil {
 			started <- fmt.Errorf("disk.flush_delay needs the seccomp notifications of Linux 5.19: %w", err)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -87,12 +88,21 @@ func Evaluate[T any](browser *Browser, expression string) T {
 func (b *Browser) WaitUntil(expression string) {
 	b.t.Helper()
 	for deadline := time.Now().Add(waitTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
-		if Evaluate[bool](b, "Boolean("+expression+")") {
+		isTrue, err := chromedp.Run(b.tab, chromedp.Evaluate[bool]("Boolean("+expression+")"))
+		if err != nil && !isNavigationError(err) {
+			b.t.Fatal(err)
+		}
+		if err == nil && isTrue {
 			return
 		}
 	}
 	text := Evaluate[string](b, "document.body.innerText")
 	b.t.Fatalf("%s is still false after %s; the page reads:\n%s", expression, waitTimeout, text)
+}
+
+// isNavigationError reports whether a navigation interrupted an evaluation. Chromium has no separate code for that.
+func isNavigationError(err error) bool {
+	return strings.Contains(err.Error(), "Inspected target navigated") || strings.Contains(err.Error(), "Execution context was destroyed")
 }
 
 // WaitForText waits until the element that selector matches contains text.
