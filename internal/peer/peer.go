@@ -93,7 +93,7 @@ type Peer struct {
 	endpoint    *transport.Endpoint
 	discovery   *discovery.Service
 	engine      *trade.Engine
-	random      *rand.Rand // owned by engine
+	random      *rand.Rand // shared by engine and download.Open
 	viewer      *viewer.Viewer
 	completions *completionLog
 	closers     []io.Closer
@@ -125,7 +125,7 @@ func New(config Config) (*Peer, error) {
 		packsChanged:  wait.NewSignal(),
 		statusChanged: wait.NewSignal(),
 		openPermit:    make(chan struct{}, 1),
-		random:        config.Host.NewRandom(),
+		random:        rand.New(&lockedSource{source: config.Host.NewRandom()}),
 	}
 	p.SetOnlineHours(config.OnlineHours)
 	if err := p.openResources(); err != nil {

@@ -62,7 +62,7 @@ type Config struct {
 	Topology   Topology
 	Trace      *trace.Recorder
 	Engine     Engine
-	// Random is used only in the engine's rounds and events.
+	// Random is used by Open and in the engine's rounds and events, which may run concurrently.
 	Random *rand.Rand
 	// OnStatusChange is called when the state or the stall cause has changed. It must not block.
 	OnStatusChange func()

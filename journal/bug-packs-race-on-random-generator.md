@@ -1,0 +1,9 @@
+# Two packs used one random generator at once
+
+CI's race run found it: in `TestMembersReadFilmsOnlyAfterTheirRelease`, the race detector stopped a restarting member. It repeated with 48 copies of that test in parallel.
+
+**Cause.** `download.Open` ordered a pack's files with the engine's generator, while the engine ordered those of another pack.
+
+**Fix.** The generator's source has a mutex, which costs one lock for each draw.
+
+**Test.** The same test with `-race`, which shows the race only now and then.
