@@ -35,8 +35,12 @@ func waitForSystemSocket(socket syscall.Conn, byteCount int) error {
 // isWritable is also true for a failed socket. A false result makes the kernel
 // notify the runtime's poller of the next change.
 func isWritable(descriptor uintptr) bool {
-	readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLOUT}}, 0)
-	return readyCount != 0
+	for {
+		readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLOUT}}, 0)
+		if !errors.Is(err, unix.EINTR) {
+			return readyCount != 0
+		}
+	}
 }
 
 // setLowWaterMark sets TCP_NOTSENT_LOWAT. A byteCount of 0 restores the system's default.

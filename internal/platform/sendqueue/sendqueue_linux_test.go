@@ -5,6 +5,8 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,6 +50,34 @@ func TestWaitEndsOnceTheBytesAreSent(t *testing.T) {
 	go func() { _, _ = io.Copy(io.Discard, receiver) }()
 	if err := WaitUntilBelow(sender, 1); err != nil {
 		t.Errorf("while the receiver reads: %v", err)
+	}
+}
+
+// The runtime preempts a goroutine with SIGURG, which makes a concurrent poll fail with EINTR.
+func TestSignalDoesNotMakeAFullSocketWritable(t *testing.T) {
+	const signalCount = 20_000
+	sender, _ := connectWithUnsentBytes(t)
+	raw, _ := sender.(*net.TCPConn).SyscallConn()
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var isDone atomic.Bool
+	go func(threadID int) {
+		defer isDone.Store(true)
+		for range signalCount {
+			_ = unix.Tgkill(os.Getpid(), threadID, unix.SIGURG)
+		}
+	}(unix.Gettid())
+	writableCount := 0
+	_ = raw.Control(func(descriptor uintptr) {
+		_ = setLowWaterMark(descriptor, 2)
+		for !isDone.Load() {
+			if isWritable(descriptor) {
+				writableCount++
+			}
+		}
+	})
+	if writableCount != 0 {
+		t.Errorf("polls that reported a writable socket: actual %d, expected 0", writableCount)
 	}
 }
 
