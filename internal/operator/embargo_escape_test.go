@@ -188,3 +188,21 @@ func TestKnownIssueRenamedNewCutAfterAWithdrawalIsClear(t *testing.T) {
 		t.Errorf("actual escapes %v, expected none", report.Escapes)
 	}
 }
+
+func TestMistypedPackIsRecognizedByItsName(t *testing.T) {
+	directory := initDirectory(t)
+	publishFiles(t, directory, PackOptions{Name: "Day 5", Embargoes: []string{"*"}}, sourceFiles{"Film": "film"})
+	expectEscapes(t, directory, PackOptions{Name: "day-5"}, sourceFiles{"Film": "new cut"}, "Film")
+	expectEscapes(t, directory, PackOptions{Name: "Day 6"}, sourceFiles{"Film": "another film"})
+}
+
+func TestHeldFileIsNoEscapeFromTheLostRecordOfAnotherPack(t *testing.T) {
+	original := initDirectory(t)
+	backup := copyDirectory(t, original)
+	publishFiles(t, original, PackOptions{Name: "Day 1", Embargoes: []string{"Dune"}}, sourceFiles{"Dune": "A"})
+	recoverFrom(t, backup, original)
+	expectEscapes(t, backup, PackOptions{Name: "Day 2", Embargoes: []string{"Moth"}}, sourceFiles{"Moth": "B", "clear": "C"}, "clear")
+	expectEscapes(t, backup, PackOptions{Name: "Day 2"}, sourceFiles{"Moth": "D", "clear": "C"})
+	expectEscapes(t, backup, PackOptions{Name: "Day 3", Embargoes: []string{"*"}, ReleaseTime: distantTime}, sourceFiles{"scheduled": "E"}, "scheduled")
+	expectEscapes(t, backup, PackOptions{Name: "Day 1", Embargoes: []string{"*"}}, sourceFiles{"Dune": "new cut"}, "Dune")
+}

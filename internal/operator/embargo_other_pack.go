@@ -2,6 +2,8 @@ package operator
 
 import (
 	"os"
+	"strings"
+	"unicode"
 
 	"pollen/internal/protocol/manifest"
 )
@@ -14,6 +16,8 @@ type embargoedPack struct {
 	encryptedPaths map[string]bool
 	// isRepeated means that the new version has the pack's source directory, or most of its files.
 	isRepeated bool
+	// hasSimilarName is isSimilarName of this pack and the published one.
+	hasSimilarName bool
 }
 
 // compareSource takes the files of the new version. A path alone is no evidence, since every pack may have a programme.pdf.
@@ -26,7 +30,7 @@ func (e *embargoedPack) compareSource(planned *plannedEmbargo, sourceDirectory s
 	}
 	e.isRepeated, e.encryptedPaths = 2*repeatedCount > len(table.Files) || isSameDirectory(e.source.Directory(), sourceDirectory), map[string]bool{}
 	for _, file := range table.Files {
-		if planned.encrypts(file) && (e.isRepeated || repeatedCount > 0 || planned.isUsed) {
+		if planned.encrypts(file) && (e.isRepeated || e.hasSimilarName || repeatedCount > 0 || planned.isUsed) {
 			e.encryptedPaths[manifest.FoldPath(file.Path)] = true
 		}
 	}
@@ -35,6 +39,14 @@ func (e *embargoedPack) compareSource(planned *plannedEmbargo, sourceDirectory s
 // mayInclude reports whether file may have been meant for the embargo. It follows compareSource, and e may be nil.
 func (e *embargoedPack) mayInclude(file manifest.File) bool {
 	return e != nil && (e.encryptedPaths[manifest.FoldPath(file.Path)] || e.isRepeated && matchesPattern(file, e.pattern))
+}
+
+// isSimilarName reports whether two names have the same letters and digits, in any letter case.
+func isSimilarName(left, right string) bool {
+	removeSeparators := func(name string) string {
+		return strings.Join(strings.FieldsFunc(name, func(character rune) bool { return unicode.IsSpace(character) || unicode.IsPunct(character) }), "")
+	}
+	return manifest.IsSameName(removeSeparators(left), removeSeparators(right))
 }
 
 func isSameDirectory(left, right string) bool {

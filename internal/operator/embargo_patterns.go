@@ -38,6 +38,11 @@ type plannedEmbargo struct {
 
 func (e *plannedEmbargo) matches(file manifest.File) bool { return matchesPattern(file, e.pattern) }
 
+// holdsFile reports whether e, which may be nil, selects file and has no release time.
+func (e *plannedEmbargo) holdsFile(file manifest.File) bool {
+	return e != nil && e.Time == 0 && !e.hasEnded && e.matches(file)
+}
+
 func matchesPattern(file manifest.File, pattern string) bool {
 	return pattern != "" && manifest.RankFiles([]manifest.File{file}, []string{pattern})[0] == 0
 }
@@ -91,7 +96,7 @@ func (d *Directory) listEmbargoes(authority *identity.Authority, current *catalo
 				sources[pack.Name], _ = d.OpenSource(&pack.Manifest) // hasUnknownFiles stands for the files of a lost record.
 			}
 			if source := sources[pack.Name]; source != nil {
-				planned.otherPack = &embargoedPack{source: source, pattern: embargo.UnpadText(padded)}
+				planned.otherPack = &embargoedPack{source: source, pattern: embargo.UnpadText(padded), hasSimilarName: isSimilarName(pack.Name, packName)}
 			}
 		}
 		unordered = append(unordered, planned)
@@ -165,5 +170,6 @@ func (d *Directory) setFirstReleaseTime(next *catalog.Catalog, planned *plannedE
 			planned.number, planned.pattern, describeReleaseTime(planned.Time))
 	}
 	setReleaseTime(next, planned.number-1, at)
+	planned.Time = at.Unix()
 	return nil
 }

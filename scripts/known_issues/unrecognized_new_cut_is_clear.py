@@ -13,7 +13,7 @@ operator.run_command("publish", operator.source, "--pack", "Day 5", "--embargo",
 operator.start_server()
 new_source = harness.WORK_DIRECTORY / "new_source"
 new_cut = harness.write_random_file(new_source / "Film.mkv", 300_000)
-pack_name = "Day 5" if harness.IS_CONTROL else "Day5"
+pack_name = "Day 5" if harness.IS_CONTROL else "Dat 5"
 result = harness.call_pollen("publish", operator.directory, new_source, "--pack", pack_name, "--yes")
 member.start_peer()
 assert harness.wait_until(lambda: member.get_status().get("state") == "preloaded", 60)
