@@ -19,6 +19,8 @@ type fileHistory struct {
 	isCurrent bool           // the last revision is published
 	// replacementVersion is the last version with this file that replaced a version without a record, or 0.
 	replacementVersion uint64
+	// possibleSuccessors has the files that were added across a lost version in which this one left its pack.
+	possibleSuccessors []*fileHistory
 }
 
 // fileRevision has the path, size and digest that a file had from version to lastVersion.
@@ -80,6 +82,9 @@ func (d *Directory) loadFileHistories(authority *identity.Authority, current *ca
 		published := time.Unix(cmp.Or(record.FirstPublished, header.Published.Unix()), 0)
 		histories, duplicates := previous.continueHistories(table)
 		markReplacement(histories, record, previous.header.Version)
+		if followsLostVersion {
+			previous.linkPossibleSuccessors(histories)
+		}
 		maxSharedSize := table.ComputeMaxSharedSize(header.PieceSize)
 		_, isCurrent := current.FindContent(header.ContentID())
 		for index, history := range histories {
@@ -135,6 +140,17 @@ func markReplacement(histories []*fileHistory, record packRecord, recordedVersio
 		for _, history := range histories {
 			history.replacementVersion = record.Header.Version
 		}
+	}
+}
+
+// linkPossibleSuccessors sets possibleSuccessors of each file of p that is not in next, the result of continueHistories.
+func (p packHistory) linkPossibleSuccessors(next []*fileHistory) {
+	added := slices.DeleteFunc(slices.Clone(next), func(history *fileHistory) bool { return history.revisions != nil })
+	for _, history := range p.histories {
+		history.possibleSuccessors = added
+	}
+	for _, history := range next {
+		history.possibleSuccessors = nil
 	}
 }
 

@@ -127,8 +127,8 @@ func cancelRepeatedTakedowns(takedowns []catalog.Takedown, lastSigned *catalog.C
 		isRepetition := func(other catalog.Takedown) bool {
 			return isKnown(other) && other.Time == missed.Time && slices.Equal(other.Digests, missed.Digests)
 		}
-		if len(missed.Digests) > 0 && !isKnown(missed) && slices.ContainsFunc(takedowns, isRepetition) {
-			takedowns[index], isChanged = catalog.Takedown{ID: missed.ID}, true
+		if repetitionIndex := slices.IndexFunc(takedowns, isRepetition); len(missed.Digests) > 0 && !isKnown(missed) && repetitionIndex >= 0 {
+			takedowns[index], isChanged = catalog.Takedown{ID: missed.ID, CoveringMask: 1 << repetitionIndex}, true
 		}
 	}
 	return isChanged

@@ -13,7 +13,7 @@ import (
 )
 
 // IncompleteTakedownNotice describes a takedown with MayLackFiles.
-const IncompleteTakedownNotice = `may lack files that were published without knowledge of it, so no member counts as confirmed; if that remains once each lost version is published, repeat it with its paths and any time that is still ahead, and then cancel it`
+const IncompleteTakedownNotice = `may lack files that were published without knowledge of it, so no member counts as confirmed; if that remains once each lost version is published, repeat it with its paths, any new names of its files and any time that is still ahead, and then cancel it`
 
 // ListRecoveryChanges returns a sentence for each number, release time, cancellation, audience and group in
 // which the catalog that Recover has signed differs from one of known, and for each pending takedown whose paths are lost.

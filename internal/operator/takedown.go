@@ -194,7 +194,7 @@ func (d *Directory) restoreSharedContents(next *catalog.Catalog, cancelled catal
 	for index, takedown := range next.Takedowns {
 		if target := targets.find(takedown, now); target.isApplied && target.paths != nil {
 			_, isNeeded := planTakedown(histories, target, due)
-			setDigests(next, index, takedown.Digests, func(digest manifest.Digest) bool {
+			next.Takedowns[index].Digests = filterDigests(takedown.Digests, func(digest manifest.Digest) bool {
 				return isNeeded[digest] && slices.Contains(restored.digests, digest)
 			})
 		}
@@ -202,13 +202,13 @@ func (d *Directory) restoreSharedContents(next *catalog.Catalog, cancelled catal
 	return nil
 }
 
-// setDigests gives a takedown the digests that are not excluded, and never cancels it.
-func setDigests(next *catalog.Catalog, index int, digests []manifest.Digest, isExcluded func(manifest.Digest) bool) {
+// filterDigests returns the digests that are not excluded. The result is never empty, which would cancel a takedown.
+func filterDigests(digests []manifest.Digest, isExcluded func(manifest.Digest) bool) []manifest.Digest {
 	digests = slices.DeleteFunc(slices.Clone(digests), func(digest manifest.Digest) bool { return digest == 0 || isExcluded(digest) })
 	if len(digests) == 0 {
 		digests = []manifest.Digest{0} // It matches no file.
 	}
-	next.Takedowns[index].Digests = digests
+	return digests
 }
 
 // LoadTakedownPaths returns the paths that the operator named, by catalog.Takedown.ID. A restored backup may lack some.

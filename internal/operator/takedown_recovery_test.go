@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/manifest"
 )
 
 // takeDownWithoutSealedTarget signs a takedown whose paths only the private table has, as earlier releases do.
@@ -261,17 +262,27 @@ func TestLostVersionsOfTwoExpiringPacksAreReplacedInTurn(t *testing.T) {
 	expectMayLackFiles(t, recovered, false)
 }
 
-// An expected failure: it passes only while the takedown omits the renamed cut and counts as complete.
-func TestKnownIssueTakedownOmitsACutThatMissedVersionsRenamed(t *testing.T) {
+// mergeMissedVersions returns a directory that took one/film down without knowledge of missedSteps, and then merged their catalog.
+func mergeMissedVersions(t *testing.T, at time.Time, missedSteps ...string) *Directory {
+	t.Helper()
 	original := initDirectory(t)
 	runTakedownStep(t, original, "publish one film=A x=B")
 	recovered := recoverCopy(t, original, 0)
-	runTakedownSteps(t, original, "publish one film=C x=B", "publish one renamed=C x=B")
-	takeDown(t, recovered, "one/film", time.Now().Add(time.Hour))
+	runTakedownSteps(t, original, missedSteps...)
+	takeDown(t, recovered, "one/film", at)
 	recoverFrom(t, recovered, original)
-	runTakedownStep(t, recovered, "publish one renamed=C x=B")
-	expectDeleted(t, recovered, recovered.Catalog().NewestVersion())
-	expectMayLackFiles(t, recovered, false)
+	return recovered
+}
+
+func TestTakedownIsUnconfirmedIfMissedVersionsMayHaveRenamedACut(t *testing.T) {
+	for _, at := range []time.Time{{}, time.Now().Add(time.Hour)} {
+		for lastStep, mayLackFiles := range map[string]bool{"publish one renamed=C x=B": true, "publish one x=B": false, "publish one film=A x=B y=C": false} {
+			recovered := mergeMissedVersions(t, at, "publish one film=C x=B", lastStep)
+			runTakedownSteps(t, recovered, lastStep, "publish two z=D")
+			expectDeleted(t, recovered, 1, "film")
+			expectMayLackFiles(t, recovered, mayLackFiles)
+		}
+	}
 }
 
 func TestPendingTakedownSparesACopyInAMissedPack(t *testing.T) {
@@ -283,4 +294,12 @@ func TestPendingTakedownSparesACopyInAMissedPack(t *testing.T) {
 	recoverFrom(t, recovered, original)
 	runTakedownStep(t, recovered, "publish two winner=A y=D")
 	expectDeleted(t, recovered, 1, "x")
+}
+
+func TestRepeatedTakedownThatARecoveryCancelsRestoresNoFile(t *testing.T) {
+	takedowns := []catalog.Takedown{{ID: 1, Digests: []manifest.Digest{7}}, {ID: 2, Digests: []manifest.Digest{7}}}
+	isChanged := cancelRepeatedTakedowns(takedowns, &catalog.Catalog{Takedowns: takedowns[1:]})
+	if _, isRestored := catalog.FindCancellationTime(takedowns, 1); !isChanged || isRestored {
+		t.Errorf("actual takedowns %+v, expected the first to be cancelled and covered by the second", takedowns)
+	}
 }

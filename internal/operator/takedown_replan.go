@@ -13,7 +13,7 @@ import (
 )
 
 // replanTakedowns makes each pending takedown cover what is at its paths, and nothing that is published elsewhere. An applied one
-// with MayLackFiles can only gain files. unstored has the version that is being published, which it refuses if it cannot tell.
+// with MayLackFiles goes to completeAppliedTakedown. unstored has the version that is being published, which it refuses if it cannot tell.
 func (d *Directory) replanTakedowns(authority *identity.Authority, next *catalog.Catalog, now time.Time, unstored ...packRecord) error {
 	needsPlan := func(takedown catalog.Takedown) bool {
 		if takedown.IsDue(now) {
@@ -50,19 +50,19 @@ func (d *Directory) replanTakedowns(authority *identity.Authority, next *catalog
 		if target.isApplied {
 			completed := completeAppliedTakedown(histories, target, earlier)
 			targets[completed.ID] = target
-			replaceTakedown(next, index, completed, now)
+			replaceTakedown(next, index, spareMissedCopies(completed, histories, target, earlier), now)
 			continue
 		}
 		plan, isNeeded := planTakedown(histories, target, earlier)
 		digests := plan.appendDigests(takedown.Digests)
-		next.Takedowns[index].MayLackFiles = takedown.MayLackFiles && len(lostVersions) > 0
+		next.Takedowns[index].MayLackFiles = takedown.MayLackFiles && (len(lostVersions) > 0 || mayOmitRenamedCut(histories, target))
 		if len(lostVersions) > 0 && len(digests) > len(takedown.Digests) { // A lost version may need the added contents.
 			if canWait {
 				return fmt.Errorf("this version has files of the scheduled takedown %d; %w", index+1, newLostVersionError(lostVersions))
 			}
 			digests, next.Takedowns[index].MayLackFiles = takedown.Digests, takedown.MayLackFiles || addsVersion
 		}
-		setDigests(next, index, digests, func(digest manifest.Digest) bool { return isNeeded[digest] })
+		next.Takedowns[index].Digests = filterDigests(digests, func(digest manifest.Digest) bool { return isNeeded[digest] })
 	}
 	return checkTakedownLimits(next.Takedowns)
 }
@@ -99,7 +99,7 @@ func completeAppliedTakedown(histories []*fileHistory, target takedownTarget, ea
 	}
 	completed, selector := target.signed, newFileSelector(target)
 	// No record shows what a replaced lost version had at the paths, and members may retain it.
-	completed.MayLackFiles = slices.ContainsFunc(histories, func(history *fileHistory) bool {
+	completed.MayLackFiles = mayOmitRenamedCut(histories, pendingTarget) || slices.ContainsFunc(histories, func(history *fileHistory) bool {
 		return history.replacementVersion > target.version && selector.overlapsPack(history.revisions[0].packName)
 	})
 	var additions TakedownPlan
@@ -117,6 +117,40 @@ func completeAppliedTakedown(histories []*fileHistory, target takedownTarget, ea
 		completed.ID, completed.Digests = rand.Uint32(), additions.appendDigests(completed.Digests)
 	}
 	return completed
+}
+
+// mayOmitRenamedCut reports whether lost versions may have given a file of target, which must be pending, other contents and a path outside it.
+func mayOmitRenamedCut(histories []*fileHistory, target takedownTarget) bool {
+	selector, isChecked := newFileSelector(target), map[*fileHistory]bool{}
+	return slices.ContainsFunc(histories, func(history *fileHistory) bool {
+		successors := history.possibleSuccessors
+		if len(successors) == 0 || isChecked[successors[0]] || !selector.selects(history) {
+			return false
+		}
+		isChecked[successors[0]] = true // The files that left in one version share the slice.
+		return slices.ContainsFunc(successors, func(successor *fileHistory) bool { return !selector.selects(successor) })
+	})
+}
+
+// spareMissedCopies returns the applied takedown without the contents that a lost version may have copied to a path outside target
+// and earlier. Members then keep a file that the operator saw listed as deleted, so the result has MayLackFiles.
+func spareMissedCopies(takedown catalog.Takedown, histories []*fileHistory, target takedownTarget, earlier []takedownTarget) catalog.Takedown {
+	applied, _ := planTakedown(histories, target, earlier)
+	pending := append([]takedownTarget{target}, earlier...)
+	for index := range pending {
+		pending[index].isApplied = false
+	}
+	_, isNeeded := planTakedown(histories, pending[0], pending[1:])
+	listed, isSpared := applied.appendDigests(takedown.Digests), map[manifest.Digest]bool{}
+	for _, history := range histories {
+		last := history.revisions[len(history.revisions)-1]
+		isMissed := last.hasUnmovedOriginal || slices.Contains(last.priorTakedownIDs, target.signed.ID)
+		if history.isCurrent && isMissed && isNeeded[last.publicDigest] && slices.Contains(listed, last.publicDigest) {
+			isSpared[last.publicDigest], takedown.MayLackFiles = true, true
+		}
+	}
+	takedown.Digests = filterDigests(takedown.Digests, func(digest manifest.Digest) bool { return isSpared[digest] })
+	return takedown
 }
 
 // replacesLostVersion reports whether the directory lacks the record of the version that record follows.
