@@ -6,5 +6,8 @@
 - **Cause.** `deadlineRecord.applyProgress` counted the removed files and did not name them. It recognized their download only while that count was below the recorded one.
 - **Fix.** The store lists the files that the member lacks (`FileIndexes`), and the record keeps the indexes of the removed ones. A download of only those is no loss.
   The rule belongs to the fix of [a worse bug](bug-loss-after-removal-meets-target.md).
-- **Cost.** An optional field in `completions.json`. The lists end at 100 files, and a file that awaits its key counts as pending. In those cases the counts decide, and the bug remains.
-- **Tests.** `TestRemovalDuringARefetchIsNoLoss`, `TestLossDuringARefetchIsNoRemoval`, `TestFileIndexesDistinguishARemovalFromATakedown`.
+- **Under an embargo** the bug remained at first. A file that awaited its key counted as pending, and a preloaded member's Remove counted as a loss
+  unless the pack had a takedown. A whole encrypted file is no longer pending, and a record without a loss proves that the member had the file.
+- **Cost.** An optional field in `completions.json`.
+- **Tests.** `TestRemovalDuringARefetchIsNoLoss`, `TestLossDuringARefetchIsNoRemoval`, `TestFileIndexesDistinguishARemovalFromATakedown`,
+  `TestRemovalDuringARefetchUnderAnEmbargoIsNoLoss`, `TestWholeEmbargoedFilesAreNotPending`.

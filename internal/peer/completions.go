@@ -15,13 +15,15 @@ import (
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/host"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
 )
 
 const (
 	completionsFileName    = "completions.json"
 	completionsFileVersion = 1
-	maxCompletionsFileSize = 64 << 10
+	// maxCompletionsFileSize allows for the index of every file of every pack.
+	maxCompletionsFileSize = (1 + catalog.MaxPackCount) * 8 * manifest.MaxFileCount
 	// minClockStep exceeds the error of two results of readBootTime.
 	minClockStep = 2 * time.Second
 )
@@ -154,7 +156,13 @@ func (f *completionsFile) applyProgress(now time.Time, packs []packProgress, tak
 	next := &completionsFile{completionsFileVersion, map[uint64]int64{}, map[uint32]deadlineRecord{}, f.ClockStepTotal, f.bootTime}
 	for _, pack := range packs {
 		content, record := pack.Manifest.ContentID(), f.findRecord(pack.Pack)
-		if f.Times[content] != 0 || pack.isFinished() || pack.WasComplete && pack.hasSelectedFiles() {
+		hasCompleted := f.Times[content] != 0 || pack.isFinished() || pack.WasComplete && pack.hasSelectedFiles()
+		if !hasCompleted {
+			if recovered, isRecovered := recoverRecord(pack, takedowns); isRecovered {
+				record, hasCompleted = recovered, true
+			}
+		}
+		if hasCompleted {
 			next.Times[content] = cmp.Or(f.Times[content], now.Unix())
 			if !isPublishedAfterDeadline(pack.Pack) {
 				record.Content = content

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"cmp"
+	"math"
 	"reflect"
 	"slices"
 	"time"
@@ -20,10 +21,8 @@ type deadlineRecord struct {
 	LateRepairTime int64 `json:"late_repair_time,omitempty"`
 	// RemovedCount counts the files that the member has removed, until it has every file again. Fetching them is no loss.
 	RemovedCount int `json:"removed_count,omitempty"`
-	// RemovedIndexes has the indexes of those that it had and has lacked ever since. It may be incomplete.
+	// RemovedIndexes has the ascending indexes of those that it had and has lacked ever since.
 	RemovedIndexes []int `json:"removed_indexes,omitempty"`
-	// KeptCount counts the files that it has meanwhile, and the taken-down ones. Fewer are a loss.
-	KeptCount int `json:"kept_count,omitempty"`
 	// Takedowns and TakenDownCount describe the taken-down files as of the last time that the member had all others.
 	// TakedownTime is since when it lacks any, by its own clock.
 	Takedowns      uint64 `json:"takedowns,omitempty"`
@@ -40,9 +39,30 @@ func (r deadlineRecord) isLost() bool {
 
 func (r deadlineRecord) isEqual(other deadlineRecord) bool { return reflect.DeepEqual(r, other) }
 
+func containsIndex(ascendingIndexes []int, index int) bool {
+	_, isFound := slices.BinarySearch(ascendingIndexes, index)
+	return isFound
+}
+
+// listRefetchedIndexes returns those of r.RemovedIndexes that are pending.
+func (r deadlineRecord) listRefetchedIndexes(files store.FileIndexes) []int {
+	return slices.DeleteFunc(slices.Clone(r.RemovedIndexes), func(index int) bool { return !files.Pending.Has(index) })
+}
+
+// recoverRecord returns the record of a pack whose removals were not logged, as in an earlier release, if the member
+// fetches only removed files. The store marks taken-down files alike, so after any cancellation its marks prove nothing.
+func recoverRecord(pack packProgress, takedowns []catalog.Takedown) (_ deadlineRecord, isRecovered bool) {
+	_, isCancelled := catalog.FindCancellationTime(takedowns, math.MaxUint64)
+	if !pack.FileIndexes.WerePendingRemoved || isCancelled || isPublishedAfterDeadline(pack.Pack) {
+		return deadlineRecord{}, false
+	}
+	indexes := slices.Collect(pack.FileIndexes.Pending.All())
+	return deadlineRecord{RemovedCount: len(indexes) + pack.SkippedFileCount - pack.TakenDownCount, RemovedIndexes: indexes}, true
+}
+
 // filterRemoved returns those of indexes that are in r.RemovedIndexes.
 func (r deadlineRecord) filterRemoved(indexes []int) []int {
-	return slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return !slices.Contains(r.RemovedIndexes, index) })
+	return slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return !containsIndex(r.RemovedIndexes, index) })
 }
 
 // omitRemovedTakedowns returns pack as if no takedown listed the files that the member removed earlier and still omits.
@@ -54,7 +74,7 @@ func (r deadlineRecord) omitRemovedTakedowns(pack packProgress) packProgress {
 	}
 	pack.TakenDownFiles, pack.FileIndexes.TakenDown = nil, nil
 	for position, index := range indexes {
-		if !slices.Contains(removed, index) {
+		if !containsIndex(removed, index) {
 			pack.TakenDownFiles, pack.FileIndexes.TakenDown = append(pack.TakenDownFiles, files[position]), append(pack.FileIndexes.TakenDown, index)
 		}
 	}
@@ -64,9 +84,9 @@ func (r deadlineRecord) omitRemovedTakedowns(pack packProgress) packProgress {
 
 // listRemovedIndexes returns the next r.RemovedIndexes. hadOmittedFiles means that the member has had each file that is not taken down.
 func (r deadlineRecord) listRemovedIndexes(files store.FileIndexes, hadOmittedFiles bool) []int {
-	indexes := r.filterRemoved(files.Pending)
+	indexes := r.listRefetchedIndexes(files)
 	for _, index := range files.Omitted {
-		if slices.Contains(r.RemovedIndexes, index) || hadOmittedFiles && !slices.Contains(files.TakenDown, index) {
+		if containsIndex(r.RemovedIndexes, index) || hadOmittedFiles && !containsIndex(files.TakenDown, index) {
 			indexes = append(indexes, index)
 		}
 	}
@@ -75,7 +95,6 @@ func (r deadlineRecord) listRemovedIndexes(files store.FileIndexes, hadOmittedFi
 
 // applyProgress returns r after an observation of pack, whose version is r.Content.
 func (r deadlineRecord) applyProgress(now int64, pack packProgress, takedowns []catalog.Takedown) deadlineRecord {
-	keptCount := pack.FinishedFileCount + pack.TakenDownCount
 	pack = r.omitRemovedTakedowns(pack)
 	deadline, mask := pack.Manifest.Deadline.Unix(), pack.findTakedowns(takedowns, time.Unix(now, 0))
 	if r.LateLossTime != 0 && r.LateLossTime <= deadline { // The deadline or the clock has changed.
@@ -86,13 +105,13 @@ func (r deadlineRecord) applyProgress(now int64, pack packProgress, takedowns []
 	if cancellationTime != 0 && cancellationTime <= deadline && (r.LossTime == 0 || r.RepairTime != 0) {
 		r = r.addLoss(max(r.TakedownTime, r.RepairTime, 1), deadline)
 	}
-	removedCount, pending := max(pack.SkippedFileCount-pack.TakenDownCount, 0), pack.FileIndexes.Pending
+	removedCount, pendingCount := max(pack.SkippedFileCount-pack.TakenDownCount, 0), pack.FileIndexes.Pending.Count()
 	// The store sets WasComplete only if the member has had every file, including the taken-down ones.
-	hadOmittedFiles := pack.WasComplete || !r.isLost() && !isCancelled && pack.TakenDownCount >= max(r.TakenDownCount, 1)
+	hadOmittedFiles := pack.WasComplete || !r.isLost() && !isCancelled && pack.TakenDownCount >= r.TakenDownCount
 	maySkipRestoredFile := isCancelled && !slices.Equal(r.listRemovedIndexes(pack.FileIndexes, true), r.listRemovedIndexes(pack.FileIndexes, false))
 	hadSkippedFiles := removedCount <= r.RemovedCount && !maySkipRestoredFile || hadOmittedFiles
-	isRefetching := removedCount < r.RemovedCount && keptCount >= r.KeptCount || // The counts also cover files that are too many to list.
-		!r.isLost() && hadOmittedFiles && len(pending) > 0 && slices.Equal(pending, r.filterRemoved(pending))
+	isRefetching := pendingCount > 0 && pendingCount == len(r.listRefetchedIndexes(pack.FileIndexes)) &&
+		(removedCount < r.RemovedCount || !r.isLost() && hadOmittedFiles)
 	isStoreOutdated := isCancelled && pack.TakenDownCount > 0 && mask == 0
 	switch {
 	case pack.getReportedStall().IsStorageFault() || isStoreOutdated || pack.lacksPieces() && !isRefetching || pack.hasSelectedFiles() && !hadSkippedFiles:
@@ -106,7 +125,7 @@ func (r deadlineRecord) applyProgress(now int64, pack packProgress, takedowns []
 	case !pack.lacksPieces():
 		return r
 	}
-	r.KeptCount, r.RemovedIndexes = keptCount, r.listRemovedIndexes(pack.FileIndexes, hadOmittedFiles)
+	r.RemovedIndexes = r.listRemovedIndexes(pack.FileIndexes, hadOmittedFiles)
 	if maySkipRestoredFile && r.isLost() { // The cancellation must be known when the download ends.
 		return r
 	}

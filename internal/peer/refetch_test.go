@@ -5,8 +5,12 @@ import (
 	"testing"
 
 	"pollen/internal/operator/dashboard"
+	"pollen/internal/peer/download"
+	"pollen/internal/peer/store"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
+	"pollen/internal/protocol/wire"
 )
 
 var removedModelFile = modelFile{isSkipped: true, isRemoved: true}
@@ -68,10 +72,72 @@ func TestRemovalDuringARefetchIsNoLoss(t *testing.T) {
 	expectVerdict(t, dashboard.VerdictMet, true, startRefetch, func(m *verdictModel) { m.files[1] = removedModelFile })
 }
 
-// This is an expected failure: journal/bug-upgrade-during-refetch-misses-target.md.
-func TestKnownIssueUpgradeDuringARefetchCountsAsALoss(t *testing.T) {
-	expectVerdict(t, dashboard.VerdictMissed, true, startRefetch, func(m *verdictModel) { m.peer.completions = newCompletionLog(m) })
+// upgradeMember empties the completion log, which an earlier release does not have.
+func upgradeMember(m *verdictModel) { m.peer.completions = newCompletionLog(m) }
+
+func TestUpgradeDuringARefetchIsNoLoss(t *testing.T) {
+	expectVerdict(t, dashboard.VerdictMet, true, startRefetch, upgradeMember)
 }
+
+func TestUpgradeDuringARefetchHidesNoLoss(t *testing.T) {
+	expectVerdictAfterSteps(t, dashboard.VerdictMissed, fetchAllFiles, setFiles(removedModelFile, 0), startRefetch, upgradeMember, setFiles(modelFile{}, 1))
+}
+
+func TestUpgradeAfterACancellationRecoversNoCompletion(t *testing.T) {
+	status := download.Status{State: wire.StateDownloading, FileIndexes: store.FileIndexes{Pending: *bitmap.NewFull(1), WerePendingRemoved: true}}
+	if recordStatus(newCompletionLog(nil), 10, status, catalog.Takedown{}).buildReport().WasComplete {
+		t.Error("WasComplete is true, although a cancelled takedown may have deleted the pending file")
+	}
+}
+
+func embargoLastFile(m *verdictModel) { m.isLastFileEmbargoed = true }
+
+func TestRemovalDuringARefetchUnderAnEmbargoIsNoLoss(t *testing.T) {
+	for _, prepare := range []func(*verdictModel){func(*verdictModel) {}, addTakedown(3)} {
+		expectVerdictAfterSteps(t, dashboard.VerdictMet,
+			embargoLastFile, prepare, fetchAllFiles, setFiles(removedModelFile, 0), startRefetch, setFiles(removedModelFile, 1))
+	}
+}
+
+func TestRefetchHidesNoLossOfAnEmbargoedFile(t *testing.T) {
+	expectVerdictAfterSteps(t, dashboard.VerdictMissed,
+		embargoLastFile, addTakedown(3), fetchAllFiles, setFiles(removedModelFile, 0), startRefetch, setFiles(modelFile{}, 3))
+}
+
+func TestSkippedRestoredFilmMissesTheTarget(t *testing.T) {
+	expectVerdictAfterSteps(t, dashboard.VerdictMissed,
+		addTakedown(1), setFiles(modelFile{isHeld: true}, 1, 2, 3), setFiles(removedModelFile, 2), setFiles(modelFile{isSkipped: true}, 0),
+		func(m *verdictModel) {
+			m.setTakedowns([]catalog.Takedown{{CancellationTime: m.now.Unix()}})
+			m.files[2] = modelFile{isHeld: true}
+		})
+}
+
+// expectVerdictAfterSteps requires that expected is both the true verdict and that of the dashboard.
+func expectVerdictAfterSteps(t *testing.T, expected dashboard.Verdict, steps ...func(*verdictModel)) {
+	t.Helper()
+	m := newVerdictModel(filepath.Join(t.TempDir(), "dashboard"), 0, modelDeadlineStep)
+	for _, step := range steps {
+		step(m)
+		m.advanceStep()
+	}
+	for range modelStepCount {
+		m.advanceStep()
+	}
+	if actual := m.dashboard.Summarize().Verdict; actual != expected || m.isComplete() != (expected == dashboard.VerdictMet) {
+		t.Errorf("actual %q, expected %q; isComplete is %t", actual, expected, m.isComplete())
+	}
+}
+
+func setFiles(file modelFile, indexes ...int) func(*verdictModel) {
+	return func(m *verdictModel) {
+		for _, index := range indexes {
+			m.files[index] = file
+		}
+	}
+}
+
+func fetchAllFiles(m *verdictModel) { setFiles(modelFile{isHeld: true}, 0, 1, 2, 3)(m) }
 
 func addTakedown(digests ...manifest.Digest) func(*verdictModel) {
 	return func(m *verdictModel) { m.setTakedowns([]catalog.Takedown{{Digests: digests}}) }

@@ -10,6 +10,7 @@ import (
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/platform/host"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
@@ -70,6 +71,8 @@ func TestCompletionLogKeepsTheStateAtTheDeadline(t *testing.T) {
 		return pack
 	}
 	complete, downloading := download.Status{State: wire.StateComplete}, download.Status{State: wire.StateDownloading}
+	removed := download.Status{State: wire.StatePartial, WasComplete: true, SkippedFileCount: 1, FileIndexes: store.FileIndexes{Omitted: []int{0}}}
+	refetching := download.Status{State: wire.StateDownloading, FileIndexes: store.FileIndexes{Pending: *bitmap.NewFull(1)}}
 	former := wire.ContentID(newPack(2, 0, complete).Manifest.ContentID())
 	for _, step := range []struct {
 		time     int64
@@ -81,8 +84,8 @@ func TestCompletionLogKeepsTheStateAtTheDeadline(t *testing.T) {
 		{3, newPack(2, 3, downloading), wire.PackDetail{}},
 		{4, newPack(2, 3, complete), wire.PackDetail{CompletionTime: 4}},
 		{5, newPack(2, 3, download.Status{State: wire.StateVerifying}), wire.PackDetail{CompletionTime: 4}},
-		{6, newPack(2, 3, download.Status{State: wire.StatePartial, WasComplete: true, SkippedFileCount: 1}), wire.PackDetail{CompletionTime: 4}},
-		{7, newPack(2, 3, downloading), wire.PackDetail{CompletionTime: 4}},
+		{6, newPack(2, 3, removed), wire.PackDetail{CompletionTime: 4}},
+		{7, newPack(2, 3, refetching), wire.PackDetail{CompletionTime: 4}},
 		{8, newPack(2, 3, complete), wire.PackDetail{CompletionTime: 4}},
 		{9, newPack(2, 3, downloading), wire.PackDetail{CompletionTime: 4, LossTime: 9}},
 		{10, newPack(2, 3, complete), wire.PackDetail{CompletionTime: 4, LossTime: 9, RepairTime: 10}},

@@ -13,6 +13,7 @@ import (
 	"pollen/internal/operator"
 	"pollen/internal/operator/dashboard"
 	"pollen/internal/peer/download"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/wire"
@@ -36,7 +37,7 @@ type verdictModel struct {
 	clockOffset            time.Duration
 	files                  [4]modelFile
 	hasCompletedMarker     bool
-	isOmittedListFull      bool // store.FileIndexes.Omitted has no capacity left for files
+	isLastFileEmbargoed    bool
 	isMemberUp, isServerUp bool
 	pack                   catalog.Pack
 	signed                 *catalog.Catalog
@@ -144,6 +145,7 @@ func (m *verdictModel) applyEvent(random *rand.Rand) string {
 // applyCatalog deletes the taken-down files and returns the status of the store.
 func (m *verdictModel) applyCatalog() download.Status {
 	status, missingCount := download.Status{State: wire.StatePartial}, 0
+	status.FileIndexes.Pending = *bitmap.New(len(m.files))
 	for index, file := range m.files {
 		if file.isSkipped && (!file.isHeld || m.isTakenDown(index)) {
 			status.FileIndexes.Omitted = append(status.FileIndexes.Omitted, index)
@@ -154,24 +156,24 @@ func (m *verdictModel) applyCatalog() download.Status {
 			m.files[index].isHeld = false
 			status.TakenDownFiles = append(status.TakenDownFiles, manifest.File{Digest: manifest.Digest(index + 1)})
 			status.SkippedFileCount++
+		case file.isHeld && m.isLastFileEmbargoed && index == len(m.files)-1:
+			status.State = wire.StatePreloaded
 		case file.isHeld:
 			status.FinishedFileCount++
 		case file.isSkipped:
 			status.SkippedFileCount++
 		default:
-			status.FileIndexes.Pending = append(status.FileIndexes.Pending, index)
+			status.FileIndexes.Pending.Set(index)
 			missingCount++
 		}
 	}
-	if m.isOmittedListFull {
-		status.FileIndexes.Omitted = nil
-	}
+	status.FileIndexes.WerePendingRemoved = m.hasCompletedMarker && missingCount > 0 && m.isComplete()
 	if !m.isComplete() && !m.files[2].isSkipped {
 		m.files[2].isRemoved = false
 	}
 	if missingCount > 0 {
 		status.State = wire.StateDownloading
-	} else if status.SkippedFileCount == 0 {
+	} else if status.FinishedFileCount == len(m.files) {
 		status.State, m.hasCompletedMarker = wire.StateComplete, true
 	}
 	status.HeldBytes, status.TakenDownCount = int64(status.FinishedFileCount), len(status.TakenDownFiles)

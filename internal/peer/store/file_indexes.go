@@ -1,38 +1,50 @@
 package store
 
-// maxListedIndexCount limits FileIndexes.Omitted and FileIndexes.Pending, which callers may store.
-const maxListedIndexCount = 100
+import "pollen/internal/protocol/bitmap"
 
 // FileIndexes has the files that the member lacks, by ascending index in the file table. The caller must not modify them.
 type FileIndexes struct {
-	// Omitted are the first files that the member's own rules skip or remove, even if they are also taken down.
+	// Omitted are the files that the member's own rules skip or remove, even if they are also taken down.
 	Omitted []int
-	// Pending are all selected files that are not intact, or nil if they exceed maxListedIndexCount.
-	Pending []int
+	// Pending are the selected files that are not intact, except the encrypted ones that have all their pieces.
+	Pending bitmap.Bitmap
 	// TakenDown has the index of each of Status.TakenDownFiles.
 	TakenDown []int
+	// WerePendingRemoved means that the version has been complete, that Pending is not empty,
+	// and that a Remove or a takedown deleted each of its files.
+	WerePendingRemoved bool
 }
 
 // listFileIndexes returns the zero value for a nil pack.
-func (p *pack) listFileIndexes(selection *Selection) (indexes FileIndexes) {
+func (p *pack) listFileIndexes(selection *Selection) FileIndexes {
 	if p == nil {
-		return indexes
+		return FileIndexes{}
 	}
-	indexes.TakenDown = selection.takenDownIndexes
-	for index := range p.intact.Missing() {
-		switch {
-		case !p.files[index].isLackedByChoice():
-			if len(indexes.Pending) <= maxListedIndexCount {
-				indexes.Pending = append(indexes.Pending, index)
-			} else if selection.skippedFileCount == 0 {
-				return FileIndexes{TakenDown: indexes.TakenDown}
+	indexes := FileIndexes{Pending: *bitmap.NewFull(len(p.files)).Difference(p.intact), TakenDown: selection.takenDownIndexes}
+	if selection.skippedFileCount > 0 {
+		for index := range p.intact.Missing() {
+			if !p.files[index].isLackedByChoice() {
+				continue
 			}
-		case selection.ownPreferences[index].IsSkipped() && len(indexes.Omitted) < maxListedIndexCount:
-			indexes.Omitted = append(indexes.Omitted, index)
+			if indexes.Pending.Clear(index); selection.ownPreferences[index].IsSkipped() {
+				indexes.Omitted = append(indexes.Omitted, index)
+			}
 		}
 	}
-	if len(indexes.Pending) > maxListedIndexCount {
-		indexes.Pending = nil
+	for _, index := range p.encryptedFiles {
+		if first, end := p.header.PieceRange(p.table.Files[index]); p.record.held.CountRange(first, end) == end-first {
+			indexes.Pending.Clear(index)
+		}
 	}
+	indexes.WerePendingRemoved = p.wereFilesRemoved(&indexes.Pending)
 	return indexes
+}
+
+func (p *pack) wereFilesRemoved(files *bitmap.Bitmap) bool {
+	for index := range files.All() {
+		if p.files[index].metadata.Size != removedSize {
+			return false
+		}
+	}
+	return files.Count() > 0 && p.hasMarker(completedMarkerName)
 }

@@ -3,24 +3,29 @@ package store
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 
 	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
 )
 
 func TestFileIndexesDistinguishARemovalFromATakedown(t *testing.T) {
 	m, film := newCompleteMember(t, disktest.New(), publishDefaultPack(t)), []int{2}
 	takedowns := Takedowns{1, []manifest.Digest{m.source.Table().Files[2].Digest}}
+	empty := bitmap.New(len(m.source.Table().Files))
+	pending := empty.Clone()
+	pending.Set(film[0])
 	for index, step := range []struct {
 		preference Preference
 		takedowns  Takedowns
 		expected   FileIndexes
 	}{
-		{PreferRemove, Takedowns{}, FileIndexes{Omitted: film}},
-		{PreferNormal, Takedowns{}, FileIndexes{Pending: film}},
-		{PreferNormal, takedowns, FileIndexes{TakenDown: film}},
-		{PreferRemove, takedowns, FileIndexes{Omitted: film, TakenDown: film}},
+		{PreferRemove, Takedowns{}, FileIndexes{Pending: *empty, Omitted: film}},
+		{PreferNormal, Takedowns{}, FileIndexes{Pending: *pending, WerePendingRemoved: true}},
+		{PreferNormal, takedowns, FileIndexes{Pending: *empty, TakenDown: film}},
+		{PreferRemove, takedowns, FileIndexes{Pending: *empty, Omitted: film, TakenDown: film}},
 	} {
 		requireSuccess(t, SetTakedowns(m.settings.FS(), m.settings.StateDirectory, Takedowns{}, nil))
 		m.setPreference(step.preference, filmPath)
@@ -33,8 +38,7 @@ func TestFileIndexesDistinguishARemovalFromATakedown(t *testing.T) {
 	}
 }
 
-// This is an expected failure: journal/bug-over-100-removed-files-falsify-verdict.md.
-func TestKnownIssueFileIndexesListOnly100RemovedFiles(t *testing.T) {
+func TestFileIndexesListOver100RemovedFiles(t *testing.T) {
 	files := map[string][]byte{"kept": []byte("kept")}
 	for index := range 101 {
 		files[fmt.Sprint("day/", index)] = fmt.Appendf(make([]byte, 2*testPieceSize), "%d", index)
@@ -42,7 +46,39 @@ func TestKnownIssueFileIndexesListOnly100RemovedFiles(t *testing.T) {
 	m := newCompleteMember(t, disktest.New(), publishPack(t, files, manifest.BuildOptions{PieceSize: testPieceSize}))
 	m.setPreference(PreferRemove, "day")
 	requireSuccess(t, m.Flush())
-	if status := m.Status(); status.SkippedFileCount != 101 || len(status.FileIndexes.Omitted) != 100 {
-		t.Errorf("Omitted has %d of %d removed files, expected the known 100 of 101", len(status.FileIndexes.Omitted), status.SkippedFileCount)
+	if status := m.Status(); status.SkippedFileCount != 101 || len(status.FileIndexes.Omitted) != 101 {
+		t.Errorf("Omitted has %d of %d removed files, expected 101 of 101", len(status.FileIndexes.Omitted), status.SkippedFileCount)
+	}
+	m.setPreference(PreferNormal, "day")
+	requireSuccess(t, m.Flush())
+	if actual := m.Status().FileIndexes; actual.Pending.Count() != 101 || !actual.WerePendingRemoved {
+		t.Errorf("actual %+v, expected 101 pending files that were removed", actual)
+	}
+}
+
+func TestWholeEmbargoedFilesAreNotPending(t *testing.T) {
+	m := newPreloadedMember(t, disktest.New(), publishEncrypted(t, generateFiles(), nil))
+	for range 2 {
+		if actual := m.Status().FileIndexes.Pending; actual.Count() != 0 {
+			t.Errorf("actual pending files %v, expected none", slices.Collect(actual.All()))
+		}
+		m.reopenStore()
+	}
+}
+
+func TestRefetchDiffersFromALossAfterARestart(t *testing.T) {
+	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
+	for _, preference := range []Preference{PreferRemove, PreferNormal} {
+		m.setPreference(preference, filmPath)
+		requireSuccess(t, m.Flush())
+	}
+	for _, hasLoss := range []bool{false, true} {
+		if hasLoss {
+			requireSuccess(t, m.settings.FS().Remove(m.getPath("a.srt")))
+		}
+		m.reopenStore()
+		if actual := m.Status().FileIndexes; actual.WerePendingRemoved == hasLoss {
+			t.Errorf("hasLoss %t: actual %+v", hasLoss, actual)
+		}
 	}
 }
