@@ -4,5 +4,5 @@
 - **Symptom.** A member deleted a film after the deadline, by a catalog that lacked the cancellation, and counted as late.
 - **Cause.** The loss was dated at the cancellation, when the member still had the film.
 - **Fix.** The time of a cancellation is never before the scheduled time.
-- **Open.** It still happens if that time also precedes the deadline: `TestKnownIssueOutdatedScheduledTakedownBackdatesALoss`. The report does not say when the film was deleted, and its own time could meet a missed target.
-- **Test.** `TestCancellationTimeIsNotBeforeTheScheduledTime`
+  That time can also precede the deadline, so the report states when the member deleted the film, and the loss begins no earlier.
+- **Tests.** `TestLossByAnOutdatedTakedownBeginsWithTheDeletion`, `TestReportStatesSinceWhenATakedownApplies`, `TestCancellationTimeIsNotBeforeTheScheduledTime`

@@ -4,5 +4,5 @@
 - **Symptom.** A cancellation 15 s after the deadline made a member late whose clock was 2 minutes ahead.
 - **Cause.** The member stated a time of the operator's clock among its own, and the dashboard subtracted the member's offset.
 - **Fix.** The member compares that time only with the deadline. It dates the loss at its own deletion of the film if the cancellation was in time, and otherwise when it notices.
-- **Open.** The model test showed that a slow clock, like [a fast one](bug-fast-member-clock-hides-loss.md), hides one of two losses during an outage: `TestKnownIssueSlowClockHidesAFirstLoss`. A fix needs a list of losses in the report, and was not tried.
+- **Related.** The model test showed that a slow clock, like [a fast one](bug-fast-member-clock-hides-loss.md), hid one of two losses during an outage.
 - **Tests.** `TestLossByACancellationSpansTheDeadlineOnlyIfItPrecedesIt`, `TestVerdictMatchesTheTrueStateInRandomHistories`

@@ -5,5 +5,8 @@
 - **Cause.** It recorded no loss after the deadline by its own clock.
 - **Fix.** It also states its first loss after that time, and the server's clock decides whether that preceded the deadline.
 - **Cost.** Up to 12 bytes for each pack in a report.
-- **Open.** If that loss is repaired and another follows, all within the error of the clock and during an outage, the second is not stated. Stating the last loss instead would hide one that spanned the deadline, and a report has no room for all.
-- **Tests.** `TestCompletionLogKeepsTheStateAtTheDeadline`, `TestVerdictAfterAnOutageFollowsTheStatedTimes`, `TestKnownIssueFastClockHidesASecondLoss`
+- **Further losses.** At first a second loss within the error of the clock was not stated, and a slow clock hid the first of two. A report has no room for all,
+  so the member also states the last, and merges the others into one interval on each side. The dashboard uses those only if it has no report from after the deadline. That costs up to 36 more bytes.
+- **Open.** Merged losses include the time between them. With three or more losses, a wrong clock and an outage, a punctual member can count as late: `TestKnownIssueMergedLossesMakeAMemberLate`.
+- **Tests.** `TestCompletionLogKeepsTheStateAtTheDeadline`, `TestVerdictAfterAnOutageFollowsTheStatedTimes`, `TestFastClockHidesNoSecondLoss`,
+  `TestSlowClockHidesNoFirstLoss`, `TestWrongClockDuringOutagesNeverMeetsAMissedTarget`

@@ -4,5 +4,5 @@
 - **Symptom.** A member lost a file after the old deadline and repaired it before the new one, during an outage. The target was missed.
 - **Cause.** The loss stayed a late one, whose repair the dashboard ignores.
 - **Fix.** The member and the dashboard compare it with the current deadline, and the member keeps the time of its last repair.
-- **Open.** If the pack also has a takedown, the dashboard can take the loss for a cancellation and ignore the repair: `TestKnownIssueTakedownHidesARepairBeforeAnExtendedDeadline`. That rule stays, since a cancellation without a time could otherwise meet a missed target.
-- **Tests.** `TestRepairBeforeAnExtendedDeadlineIsPunctual`, `TestVerdictMatchesTheTrueStateInRareHistories`
+  With a takedown in the pack, the dashboard took the loss for a cancellation and ignored the repair. It now does so only if the catalog has cancelled that takedown.
+- **Tests.** `TestTakedownHidesNoRepairBeforeAnExtendedDeadline`, `TestRepairBeforeAnExtendedDeadlineIsPunctual`, `TestVerdictMatchesTheTrueStateInRareHistories`

@@ -36,8 +36,9 @@ type completionsFile struct {
 	Deadlines map[uint32]deadlineRecord `json:"deadlines,omitempty"`
 	// ClockStepTotal is that of wire.Report.
 	ClockStepTotal int64 `json:"clock_step_total,omitempty"`
-	// bootTime is the wall time less the uptime, by the clock of the other times. Only a step changes it.
-	bootTime time.Time
+	// BootTime is the wall time less the uptime, by the clock of the other times. During the boot with BootID, only a step changes it.
+	BootTime time.Time `json:"boot_time,omitzero"`
+	BootID   string    `json:"boot_id,omitempty"`
 }
 
 // completionLog keeps when the member had all of each pack. Its reports state that, so that the
@@ -57,7 +58,10 @@ func openCompletionLog(machine host.Host, stateDirectory string, logger *slog.Lo
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("continuing without the times at which packs were completed", "path", log.path, "error", err)
 	}
-	contents.bootTime, _ = log.readBootTime()
+	if bootID := machine.ReadBootID(); bootID == "" || bootID != contents.BootID {
+		contents.BootTime, _ = log.readBootTime()
+		contents.BootID, log.isUnsaved = bootID, bootID != "" && len(contents.Times) > 0
+	}
 	log.contents.Store(&contents)
 	return log
 }
@@ -88,7 +92,7 @@ func (l *completionLog) readBootTime() (_ time.Time, isExact bool) {
 func (l *completionLog) getContents() *completionsFile {
 	file := l.contents.Load()
 	bootTime, isExact := l.readBootTime()
-	if step := bootTime.Sub(file.bootTime); isExact && step.Abs() >= minClockStep {
+	if step := bootTime.Sub(file.BootTime); isExact && step.Abs() >= minClockStep {
 		return file.shiftTimes(step.Round(time.Second))
 	}
 	return file
@@ -96,12 +100,16 @@ func (l *completionLog) getContents() *completionsFile {
 
 func (f *completionsFile) shiftTimes(step time.Duration) *completionsFile {
 	seconds := int64(step / time.Second)
-	next := &completionsFile{completionsFileVersion, map[uint64]int64{}, map[uint32]deadlineRecord{}, f.ClockStepTotal + seconds, f.bootTime.Add(step)}
+	next := &completionsFile{completionsFileVersion, map[uint64]int64{}, map[uint32]deadlineRecord{}, f.ClockStepTotal + seconds, f.BootTime.Add(step), f.BootID}
 	for content, completionTime := range f.Times {
 		next.Times[content] = completionTime + seconds
 	}
 	for key, record := range f.Deadlines {
-		for _, eventTime := range []*int64{&record.LossTime, &record.RepairTime, &record.LateLossTime, &record.LateRepairTime, &record.TakedownTime} {
+		for _, eventTime := range []*int64{
+			&record.EarlierLossTime, &record.EarlierRepairTime, &record.LossTime, &record.RepairTime,
+			&record.LateLossTime, &record.LateRepairTime, &record.LaterLossTime, &record.LaterRepairTime,
+			&record.LastLossTime, &record.LastRepairTime, &record.TakedownTime,
+		} {
 			if *eventTime != 0 {
 				*eventTime += seconds
 			}
@@ -132,6 +140,9 @@ func (l *completionLog) describePack(pack catalog.Pack) wire.PackDetail {
 	detail := wire.PackDetail{
 		CompletionTime: file.Times[content], LossTime: record.LossTime, RepairTime: record.RepairTime,
 		LateLossTime: record.LateLossTime, LateRepairTime: record.LateRepairTime,
+		EarlierLossTime: record.EarlierLossTime, EarlierRepairTime: record.EarlierRepairTime,
+		LaterLossTime: record.LaterLossTime, LaterRepairTime: record.LaterRepairTime,
+		LastLossTime: record.LastLossTime, LastRepairTime: record.LastRepairTime,
 	}
 	if record.Content != content {
 		detail.FormerContent, detail.FormerCompletionTime = wire.ContentID(record.Content), file.Times[record.Content]
@@ -153,7 +164,7 @@ func (f *completionsFile) findRecord(pack catalog.Pack) deadlineRecord {
 
 // applyProgress returns the contents after an observation of packs, which are all of the member's.
 func (f *completionsFile) applyProgress(now time.Time, packs []packProgress, takedowns []catalog.Takedown) *completionsFile {
-	next := &completionsFile{completionsFileVersion, map[uint64]int64{}, map[uint32]deadlineRecord{}, f.ClockStepTotal, f.bootTime}
+	next := &completionsFile{completionsFileVersion, map[uint64]int64{}, map[uint32]deadlineRecord{}, f.ClockStepTotal, f.BootTime, f.BootID}
 	for _, pack := range packs {
 		content, record := pack.Manifest.ContentID(), f.findRecord(pack.Pack)
 		hasCompleted := f.Times[content] != 0 || pack.isFinished() || pack.WasComplete && pack.hasSelectedFiles()

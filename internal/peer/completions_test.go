@@ -58,6 +58,23 @@ func TestStatedTimesFollowAStepOfTheClock(t *testing.T) {
 	})
 }
 
+func TestStatedTimesFollowAStepBetweenTwoRunsOfOneBoot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		clock := &hosttest.SteppedClock{}
+		log := newCompletionLog(clock)
+		for _, run := range []struct {
+			bootID   string
+			expected int64
+		}{{"", 10}, {"", 10}, {"first", 10}, {"first", 130}, {"second", 130}, {"second", 250}} {
+			clock.StepWallTime(2 * time.Minute)
+			log.host.BootID = run.bootID
+			log = openCompletionLog(log.host, "/", log.logger)
+			recordStatus(log, 10, download.Status{State: wire.StateComplete})
+			expectDetail(t, log, wire.PackDetail{CompletionTime: run.expected})
+		}
+	})
+}
+
 func TestLossByACancellationSpansTheDeadlineOnlyIfItPrecedesIt(t *testing.T) {
 	for cancellationTime, expected := range map[int64]wire.PackDetail{
 		50:  {CompletionTime: 10, LossTime: 10, RepairTime: 120},
@@ -95,14 +112,14 @@ func TestSkippedFilmDoesNotReplaceARemovedOne(t *testing.T) {
 	}
 }
 
-// This is an expected failure. If the clock is 50 s behind, the overwritten loss from 40 to 60 spans the deadline.
-func TestKnownIssueSlowClockHidesAFirstLoss(t *testing.T) {
+// If the clock is 50 s behind, the loss from 40 to 60 spans the deadline.
+func TestSlowClockHidesNoFirstLoss(t *testing.T) {
 	log := newCompletionLog(nil)
 	recordStatus(log, 10, download.Status{State: wire.StateComplete})
 	recordStatus(log, 40, download.Status{State: wire.StateDownloading})
 	recordStatus(log, 60, download.Status{State: wire.StateComplete})
 	recordStatus(log, 70, download.Status{State: wire.StateDownloading})
-	expectDetail(t, log, wire.PackDetail{CompletionTime: 10, LossTime: 70})
+	expectDetail(t, log, wire.PackDetail{CompletionTime: 10, EarlierLossTime: 40, EarlierRepairTime: 60, LossTime: 70})
 }
 
 func TestRemovalAfterATakedownKeepsTheCompletion(t *testing.T) {
@@ -126,12 +143,12 @@ func TestRemovalAfterATakedownKeepsTheCompletion(t *testing.T) {
 	}
 }
 
-// This is an expected failure. If the clock is 50 s ahead, the omitted loss at 130 spans the deadline.
-func TestKnownIssueFastClockHidesASecondLoss(t *testing.T) {
+// If the clock is 50 s ahead, the loss at 130 spans the deadline.
+func TestFastClockHidesNoSecondLoss(t *testing.T) {
 	log := newCompletionLog(nil)
 	recordStatus(log, 10, download.Status{State: wire.StateComplete})
 	recordStatus(log, 110, download.Status{State: wire.StateDownloading})
 	recordStatus(log, 120, download.Status{State: wire.StateComplete})
 	recordStatus(log, 130, download.Status{State: wire.StateDownloading})
-	expectDetail(t, log, wire.PackDetail{CompletionTime: 10, LateLossTime: 110, LateRepairTime: 120})
+	expectDetail(t, log, wire.PackDetail{CompletionTime: 10, LateLossTime: 110, LateRepairTime: 120, LastLossTime: 130})
 }

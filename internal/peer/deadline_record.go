@@ -15,10 +15,16 @@ import (
 type deadlineRecord struct {
 	Content uint64 `json:"content"`
 	// The times are those of wire.PackDetail.
-	LossTime       int64 `json:"loss_time,omitempty"`
-	RepairTime     int64 `json:"repair_time,omitempty"`
-	LateLossTime   int64 `json:"late_loss_time,omitempty"`
-	LateRepairTime int64 `json:"late_repair_time,omitempty"`
+	LossTime          int64 `json:"loss_time,omitempty"`
+	RepairTime        int64 `json:"repair_time,omitempty"`
+	LateLossTime      int64 `json:"late_loss_time,omitempty"`
+	LateRepairTime    int64 `json:"late_repair_time,omitempty"`
+	EarlierLossTime   int64 `json:"earlier_loss_time,omitempty"`
+	EarlierRepairTime int64 `json:"earlier_repair_time,omitempty"`
+	LaterLossTime     int64 `json:"later_loss_time,omitempty"`
+	LaterRepairTime   int64 `json:"later_repair_time,omitempty"`
+	LastLossTime      int64 `json:"final_loss_time,omitempty"`
+	LastRepairTime    int64 `json:"final_repair_time,omitempty"`
 	// RemovedCount counts the files that the member has removed, until it has every file again. Fetching them is no loss.
 	RemovedCount int `json:"removed_count,omitempty"`
 	// RemovedIndexes has the ascending indexes of those that it had and has lacked ever since.
@@ -28,13 +34,10 @@ type deadlineRecord struct {
 	Takedowns      uint64 `json:"takedowns,omitempty"`
 	TakenDownCount int    `json:"taken_down_count,omitempty"`
 	TakedownTime   int64  `json:"taken_down_time,omitempty"`
-	// HasLoss is set from any loss until its repair at LastRepairTime, even if the other times omit that loss.
-	HasLoss        bool  `json:"has_loss,omitempty"`
-	LastRepairTime int64 `json:"last_repair_time,omitempty"`
 }
 
 func (r deadlineRecord) isLost() bool {
-	return r.HasLoss || r.LossTime != 0 && r.RepairTime == 0 || r.LateLossTime != 0 && r.LateRepairTime == 0
+	return r.LossTime != 0 && r.RepairTime == 0 || r.LateLossTime != 0 && r.LateRepairTime == 0 || r.LastLossTime != 0 && r.LastRepairTime == 0
 }
 
 func (r deadlineRecord) isEqual(other deadlineRecord) bool { return reflect.DeepEqual(r, other) }
@@ -98,7 +101,7 @@ func (r deadlineRecord) applyProgress(now int64, pack packProgress, takedowns []
 	pack = r.omitRemovedTakedowns(pack)
 	deadline, mask := pack.Manifest.Deadline.Unix(), pack.findTakedowns(takedowns, time.Unix(now, 0))
 	if r.LateLossTime != 0 && r.LateLossTime <= deadline { // The deadline or the clock has changed.
-		r.LossTime, r.RepairTime, r.LateLossTime, r.LateRepairTime = r.LateLossTime, r.LastRepairTime, 0, 0
+		r = r.replayLateLosses(deadline)
 	}
 	// cancellationTime is of the operator's clock, so it is compared only with the deadline.
 	cancellationTime, isCancelled := catalog.FindCancellationTime(takedowns, r.Takedowns)
@@ -137,7 +140,17 @@ func (r deadlineRecord) applyProgress(now int64, pack packProgress, takedowns []
 	return r
 }
 
-// addRepair ends any loss at repairTime.
+// replayLateLosses adds the losses from LateLossTime on again. That one must precede deadline.
+func (r deadlineRecord) replayLateLosses(deadline int64) deadlineRecord {
+	for _, loss := range []struct{ start, end int64 }{{r.LateLossTime, r.LateRepairTime}, {r.LaterLossTime, r.LaterRepairTime}, {r.LastLossTime, r.LastRepairTime}} {
+		if loss.start != 0 {
+			r = r.addLoss(loss.start, deadline).addRepair(loss.end)
+		}
+	}
+	return r
+}
+
+// addRepair ends any loss at repairTime, unless that is 0.
 func (r deadlineRecord) addRepair(repairTime int64) deadlineRecord {
 	if r.LossTime != 0 {
 		r.RepairTime = cmp.Or(r.RepairTime, repairTime)
@@ -145,20 +158,24 @@ func (r deadlineRecord) addRepair(repairTime int64) deadlineRecord {
 	if r.LateLossTime != 0 {
 		r.LateRepairTime = cmp.Or(r.LateRepairTime, repairTime)
 	}
-	if r.HasLoss {
-		r.HasLoss, r.LastRepairTime = false, repairTime
+	if r.LastLossTime != 0 {
+		r.LastRepairTime = cmp.Or(r.LastRepairTime, repairTime)
 	}
 	return r
 }
 
-// addLoss keeps the last loss before deadline and the first after it.
+// addLoss keeps the last loss before deadline and the first after it, and merges the others on each side.
 func (r deadlineRecord) addLoss(lossTime, deadline int64) deadlineRecord {
-	r.HasLoss, r.LastRepairTime = true, 0
 	switch {
 	case lossTime <= deadline:
-		r.LossTime, r.RepairTime, r.LateLossTime, r.LateRepairTime = lossTime, 0, 0, 0
+		r.EarlierLossTime, r.EarlierRepairTime = cmp.Or(r.EarlierLossTime, r.LossTime), r.RepairTime
+		r.LossTime, r.RepairTime = lossTime, 0
+		r.LateLossTime, r.LateRepairTime, r.LaterLossTime, r.LaterRepairTime, r.LastLossTime, r.LastRepairTime = 0, 0, 0, 0, 0, 0
 	case r.LateLossTime == 0:
 		r.LateLossTime = lossTime
+	case !r.isLost():
+		r.LaterLossTime, r.LaterRepairTime = cmp.Or(r.LaterLossTime, r.LastLossTime), r.LastRepairTime
+		r.LastLossTime, r.LastRepairTime = lossTime, 0
 	}
 	return r
 }

@@ -41,6 +41,9 @@ func (p *Peer) buildProgressReport(signed *catalog.Catalog, packs []packProgress
 	if signed != nil { // recordPacks may have yet to observe packs.
 		completions = completions.applyProgress(now, packs, signed.Takedowns)
 	}
+	for index, detail := range details {
+		details[index].TakedownTime = completions.Deadlines[detail.Pack].TakedownTime
+	}
 	for index := range packs {
 		completions.markRemoval(&packs[index])
 	}

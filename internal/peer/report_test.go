@@ -112,3 +112,12 @@ func TestReportNamesTheTakedownsOfEachPack(t *testing.T) {
 		}
 	}
 }
+
+func TestReportStatesSinceWhenATakedownApplies(t *testing.T) {
+	m := newRemovalModel(t)
+	addTakedown(2)(m)
+	report, _ := m.peer.buildProgressReport(m.signed, []packProgress{{Pack: m.pack, Status: m.applyCatalog()}})
+	if actual := report.FindDetail(0).TakedownTime; actual != m.now.Unix() {
+		t.Errorf("actual TakedownTime %d, expected %d", actual, m.now.Unix())
+	}
+}

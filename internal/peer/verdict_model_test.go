@@ -37,6 +37,7 @@ type verdictModel struct {
 	clockOffset            time.Duration
 	files                  [4]modelFile
 	hasCompletedMarker     bool
+	hasOutages             bool
 	isLastFileEmbargoed    bool
 	isMemberUp, isServerUp bool
 	pack                   catalog.Pack
@@ -102,7 +103,7 @@ func (m *verdictModel) isComplete() bool {
 func (m *verdictModel) applyEvent(random *rand.Rand) string {
 	index, takedowns := random.IntN(len(m.files)), slices.Clone(m.signed.Takedowns)
 	switch kind := random.IntN(11); {
-	case kind == 0 && m.clockOffset == 0: // A wrong clock hides a second loss during an outage, which is a known issue.
+	case kind == 0 && m.hasOutages:
 		m.isServerUp = !m.isServerUp
 		return fmt.Sprint("server up ", m.isServerUp)
 	case kind == 1:
@@ -196,12 +197,13 @@ func (m *verdictModel) exchangeReport() {
 }
 
 // runHistory returns the true verdict and that of the dashboard, once both processes are up again.
-func runHistory(statePath string, seed uint64, clockOffset time.Duration) (expected, actual dashboard.Verdict, history string) {
+func runHistory(statePath string, seed uint64, clockOffset time.Duration, hasOutages bool) (expected, actual dashboard.Verdict, history string) {
 	random, deadlineStep, extensionStep := rand.New(rand.NewPCG(seed, 0)), modelDeadlineStep, 0
 	if seed%3 == 0 {
 		deadlineStep, extensionStep = random.IntN(modelStepCount), 1+random.IntN(modelDeadlineStep)
 	}
 	m := newVerdictModel(statePath, clockOffset, deadlineStep)
+	m.hasOutages = hasOutages
 	m.exchangeReport()
 	for step := 1; step <= modelStepCount; step++ {
 		m.now = m.now.Add(modelStepInterval)
@@ -228,7 +230,18 @@ func TestVerdictMatchesTheTrueStateInRandomHistories(t *testing.T) {
 	statePath := filepath.Join(t.TempDir(), "dashboard")
 	for _, clockOffset := range []time.Duration{0, -47 * time.Second, 47 * time.Second} {
 		for seed := range uint64(1000) {
-			if expected, actual, history := runHistory(statePath, seed, clockOffset); actual != expected {
+			if expected, actual, history := runHistory(statePath, seed, clockOffset, clockOffset == 0); actual != expected {
+				t.Fatalf("seed %d, clock offset %v: actual %q, expected %q after %s", seed, clockOffset, actual, expected, history)
+			}
+		}
+	}
+}
+
+func TestWrongClockDuringOutagesNeverMeetsAMissedTarget(t *testing.T) {
+	statePath := filepath.Join(t.TempDir(), "dashboard")
+	for _, clockOffset := range []time.Duration{-127 * time.Second, 127 * time.Second} {
+		for seed := range uint64(300) {
+			if expected, actual, history := runHistory(statePath, seed, clockOffset, true); actual != expected && expected == dashboard.VerdictMissed {
 				t.Fatalf("seed %d, clock offset %v: actual %q, expected %q after %s", seed, clockOffset, actual, expected, history)
 			}
 		}
@@ -238,16 +251,16 @@ func TestVerdictMatchesTheTrueStateInRandomHistories(t *testing.T) {
 // These histories have a cancellation while a removed file is fetched again, or two losses before an extension of the deadline.
 func TestVerdictMatchesTheTrueStateInRareHistories(t *testing.T) {
 	for _, seed := range []uint64{2529, 3763, 3117, 4089} {
-		if expected, actual, history := runHistory(filepath.Join(t.TempDir(), "dashboard"), seed, 0); actual != expected {
+		if expected, actual, history := runHistory(filepath.Join(t.TempDir(), "dashboard"), seed, 0, true); actual != expected {
 			t.Errorf("seed %d: actual %q, expected %q after %s", seed, actual, expected, history)
 		}
 	}
 }
 
-// This is an expected failure. A member with a takedown repairs a loss during an outage, between the old deadline and the new one.
-func TestKnownIssueTakedownHidesARepairBeforeAnExtendedDeadline(t *testing.T) {
-	expected, actual, history := runHistory(filepath.Join(t.TempDir(), "dashboard"), 7686, 0)
-	if expected != dashboard.VerdictMet || actual != dashboard.VerdictMissed {
-		t.Errorf("actual %q and true verdict %q, so the known issue no longer shows after %s", actual, expected, history)
+// A member with a takedown repairs a loss during an outage, between the old deadline and the new one.
+func TestTakedownHidesNoRepairBeforeAnExtendedDeadline(t *testing.T) {
+	expected, actual, history := runHistory(filepath.Join(t.TempDir(), "dashboard"), 7686, 0, true)
+	if expected != dashboard.VerdictMet || actual != expected {
+		t.Errorf("actual %q and true verdict %q, expected a met target after %s", actual, expected, history)
 	}
 }

@@ -39,15 +39,12 @@ func (r *memberRecord) convertTimes(report *wire.Report, pack wire.PackReport, r
 		return min(max(reportTime-(report.Time-statedTime)+clockStep, 1), reportTime)
 	}
 	detail, previous := report.FindDetail(pack.Pack), r.Report.FindDetail(pack.Pack)
-	if detail.LossTime == previous.LossTime {
+	hasFurtherLoss := previous.RepairTime != 0 && detail.RepairTime != previous.RepairTime // Merged losses share their LossTime.
+	if detail.LossTime == previous.LossTime && !hasFurtherLoss {
 		detail.LossTime = 0
 		if detail.RepairTime == previous.RepairTime {
 			detail.RepairTime = 0
 		}
-	}
-	hasSameTakedowns := previous.HasTakedown && detail.HasTakedown && (detail.Takedowns == 0 || previous.Takedowns&^detail.Takedowns == 0)
-	if hasSameTakedowns && r.lossTimes[pack.Pack] != 0 && (previous.LossTime == 0 || previous.RepairTime != 0) {
-		detail.RepairTime = 0 // The recorded loss may be a cancellation of which the member did not know.
 	}
 	if detail.FormerContent == pack.Content {
 		detail.CompletionTime = detail.FormerCompletionTime
@@ -63,17 +60,22 @@ func isInconclusive(pack wire.PackReport) bool {
 	return pack.Content == 0 || pack.State == wire.StateVerifying
 }
 
+// findConclusiveTime returns the time of the last report that showed whether the member has the pack with key.
+func (r *memberRecord) findConclusiveTime(key uint32) int64 {
+	if pack, _ := findPackReport(&r.Report, key); isInconclusive(pack) {
+		return min(r.reportedMilli/1000, r.conclusiveTime)
+	}
+	return r.reportedMilli / 1000
+}
+
 // updateCompletion must precede the replacement of r.Report with the report that has pack. A stated time
 // fills the gap between two reports, and never contradicts the earlier one.
 func (r *memberRecord) updateCompletion(pack wire.PackReport, stall wire.StallCause, times packTimes, deadline int64) {
 	if pack.Content == 0 {
 		return
 	}
-	previousTime := min(r.reportedMilli/1000, times.reportTime)
+	previousTime := min(r.findConclusiveTime(pack.Pack), times.reportTime)
 	previous, _ := findPackReport(&r.Report, pack.Pack)
-	if isInconclusive(previous) {
-		previousTime = min(previousTime, r.conclusiveTime)
-	}
 	if r.getCompletion(pack.Pack).Content != pack.Content && (isFinished(pack) || times.completionTime != 0) {
 		r.setCompletion(pack.Pack, packCompletion{Time: max(cmp.Or(times.completionTime, times.reportTime), previousTime), Content: pack.Content})
 		delete(r.lossTimes, pack.Pack)

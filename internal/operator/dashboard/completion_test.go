@@ -19,7 +19,10 @@ func (f *fixture) advanceTo(offsetSeconds int64) {
 // applyStatement reports for member 1, whose clock is a day ahead. Each time of detail is in seconds after the deadline, or 0 if absent.
 func (f *fixture) applyStatement(content wire.ContentID, report wire.Report, detail wire.PackDetail) {
 	const clockOffset = 86400
-	for _, stated := range []*int64{&detail.CompletionTime, &detail.FormerCompletionTime, &detail.LossTime, &detail.RepairTime, &detail.LateLossTime, &detail.LateRepairTime} {
+	for _, stated := range []*int64{
+		&detail.CompletionTime, &detail.FormerCompletionTime, &detail.LossTime, &detail.RepairTime, &detail.LateLossTime, &detail.LateRepairTime,
+		&detail.EarlierLossTime, &detail.EarlierRepairTime, &detail.LastLossTime, &detail.LastRepairTime, &detail.TakedownTime,
+	} {
 		if *stated != 0 {
 			*stated += f.job.Deadline.Unix() + clockOffset
 		}
@@ -46,6 +49,15 @@ func TestVerdictAfterAnOutageFollowsTheStatedTimes(t *testing.T) {
 		"unseen loss, late repair":              {0, wire.PackDetail{}, wire.PackDetail{CompletionTime: -80, LossTime: -60, RepairTime: 5}, VerdictMissed},
 		"loss that a fast clock takes for late": {0, wire.PackDetail{}, wire.PackDetail{CompletionTime: -80, LateLossTime: -60, LateRepairTime: 5}, VerdictMissed},
 		"late loss":                             {0, wire.PackDetail{}, wire.PackDetail{CompletionTime: -80, LateLossTime: 5, LateRepairTime: 9}, VerdictMet},
+		"first of two losses with a slow clock": {
+			0, wire.PackDetail{}, wire.PackDetail{CompletionTime: -80, EarlierLossTime: -10, EarlierRepairTime: 10, LossTime: 20, RepairTime: 30}, VerdictMissed,
+		},
+		"second of two losses with a fast clock": {
+			0, wire.PackDetail{}, wire.PackDetail{CompletionTime: -80, LateLossTime: -30, LateRepairTime: -20, LastLossTime: -10, LastRepairTime: 10}, VerdictMissed,
+		},
+		"deadline between two losses": {
+			0, wire.PackDetail{}, wire.PackDetail{CompletionTime: -80, EarlierLossTime: -20, EarlierRepairTime: -10, LossTime: 20, RepairTime: 30}, VerdictMet,
+		},
 		"unseen repair": {
 			-60, wire.PackDetail{CompletionTime: -80, LossTime: -60}, wire.PackDetail{CompletionTime: -80, LossTime: -60, RepairTime: -5}, VerdictMet,
 		},
@@ -252,13 +264,23 @@ func TestKnownIssueRepeatedTakedownLeavesAnOfflineMemberIncomplete(t *testing.T)
 	f.expectVerdict(t, VerdictMissed)
 }
 
-// This is an expected failure. The member first deletes the film after the deadline, by a catalog that lacks the cancellation.
-func TestKnownIssueOutdatedScheduledTakedownBackdatesALoss(t *testing.T) {
+// The member deletes the film at takedownTime, by a catalog that lacks the cancellation.
+func TestLossByAnOutdatedTakedownBeginsWithTheDeletion(t *testing.T) {
+	for takedownTime, expected := range map[int64]Verdict{5: VerdictMet, -5: VerdictMissed, 0: VerdictMissed} {
+		f := newFixture(t, 1)
+		f.job.Catalog.Takedowns = []catalog.Takedown{{CancellationTime: f.job.Deadline.Unix() - 60}}
+		f.advanceTo(-80)
+		f.applyStatement(testContent, completeReport, wire.PackDetail{CompletionTime: -80})
+		f.advanceTo(600)
+		f.applyStatement(testContent, takenDownReport, wire.PackDetail{CompletionTime: -80, HasTakedown: true, Takedowns: 1, TakedownTime: takedownTime})
+		f.expectVerdict(t, expected)
+	}
+}
+
+// This is an expected failure. The member has merged its losses from -70 to -60 and from 5 to 10.
+func TestKnownIssueMergedLossesMakeAMemberLate(t *testing.T) {
 	f := newFixture(t, 1)
-	f.job.Catalog.Takedowns = []catalog.Takedown{{CancellationTime: f.job.Deadline.Unix() - 60}}
-	f.applyReport(firstSource, 1, false, completeReport)
 	f.advanceTo(600)
-	f.expectVerdict(t, VerdictMet)
-	f.applyReport(firstSource, 1, true, takenDownReport)
+	f.applyStatement(testContent, completeReport, wire.PackDetail{CompletionTime: -80, EarlierLossTime: -70, EarlierRepairTime: 10, LossTime: 20, RepairTime: 30})
 	f.expectVerdict(t, VerdictMissed)
 }

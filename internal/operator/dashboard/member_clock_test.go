@@ -32,7 +32,7 @@ func TestStepOfAMembersClockDuringAnOutageNeverMakesItPunctual(t *testing.T) {
 	}
 }
 
-// This is an expected failure. The member finished 10 s late, with a clock that was 120 s behind and was set before its next start.
+// This is an expected failure. The member finished 10 s late, with a clock that was 120 s behind and was set during a reboot.
 func TestKnownIssueClockStepBeforeTheFirstReportMakesAMemberPunctual(t *testing.T) {
 	f := newFixture(t, 1)
 	f.advanceTo(600)

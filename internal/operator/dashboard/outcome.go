@@ -74,8 +74,8 @@ func (o deadlineOutcomes) recordMember(member identity.MemberID, before, after *
 	}
 }
 
-// selectLosses replaces each loss in next with its late loss, if that precedes the deadline by this server's clock.
-// record has the report before next.
+// selectLosses replaces each loss in next with the last stated one that precedes the deadline by this server's clock.
+// The last and the merged losses count only if no report has followed the deadline. record has the report before next.
 func (o deadlineOutcomes) selectLosses(record *memberRecord, next *wire.Report, reportTime int64) {
 	next.Details = slices.Clone(next.Details)
 	offset := reportTime - next.Time + min(record.findClockStep(next, reportTime), 0)
@@ -84,8 +84,31 @@ func (o deadlineOutcomes) selectLosses(record *memberRecord, next *wire.Report, 
 		previous := record.Report.FindDetail(detail.Pack)
 		deadline, lossTime := o[detail.Pack].Deadline, record.lossTimes[detail.Pack]
 		wasLate := previous.LateLossTime == detail.LateLossTime && previous.LossTime != previous.LateLossTime && (lossTime == 0 || lossTime > deadline)
-		if detail.LateLossTime != 0 && !wasLate && detail.LateLossTime+offset <= deadline {
+		precedesDeadline := func(statedTime int64) bool { return statedTime != 0 && statedTime+offset <= deadline }
+		isDeadlineUnseen := record.findConclusiveTime(detail.Pack) <= deadline
+		switch {
+		case isDeadlineUnseen && precedesDeadline(detail.LastLossTime):
+			detail.LossTime, detail.RepairTime = detail.LastLossTime, detail.LastRepairTime
+		case isDeadlineUnseen && precedesDeadline(detail.LaterLossTime):
+			detail.LossTime, detail.RepairTime = detail.LaterLossTime, detail.LaterRepairTime
+		case !wasLate && precedesDeadline(detail.LateLossTime):
 			detail.LossTime, detail.RepairTime = detail.LateLossTime, detail.LateRepairTime
+		case isDeadlineUnseen && !precedesDeadline(detail.LossTime) && precedesDeadline(detail.EarlierLossTime):
+			detail.LossTime, detail.RepairTime = detail.EarlierLossTime, detail.EarlierRepairTime
+		}
+	}
+}
+
+// omitOutdatedRepairs clears each repair in next that cannot end the recorded loss, because that loss
+// may be a cancellation in takedowns of which the member does not know.
+func (r *memberRecord) omitOutdatedRepairs(next *wire.Report, takedowns []catalog.Takedown) {
+	for index, detail := range next.Details {
+		previous := r.Report.FindDetail(detail.Pack)
+		_, isCancelled := catalog.FindCancellationTime(takedowns, cmp.Or(detail.Takedowns, math.MaxUint64))
+		hasSameTakedowns := previous.HasTakedown && detail.HasTakedown && (detail.Takedowns == 0 || previous.Takedowns&^detail.Takedowns == 0)
+		isUnseenLoss := detail.RepairTime != previous.RepairTime && (previous.LossTime == 0 || previous.RepairTime != 0)
+		if isCancelled && hasSameTakedowns && isUnseenLoss && r.lossTimes[detail.Pack] != 0 {
+			next.Details[index].RepairTime = 0
 		}
 	}
 }
@@ -134,6 +157,9 @@ func (r *memberRecord) withdrawCancelledTakedowns(current *catalog.Catalog, now 
 		mayHaveTakedown := detail.HasTakedown || r.Report.Time == 0 // An earlier release states neither.
 		if isCancelled && (r.lacksOnlyTakedowns(pack) || pack.WasComplete && mayHaveTakedown) {
 			pack.WasComplete, pack.State = false, wire.StateDownloading
+			if detail.TakedownTime != 0 && cancellationTime != 0 { // It had the files until then, even if the cancellation was earlier.
+				cancellationTime = max(cancellationTime, r.reportedMilli/1000-(r.Report.Time-detail.TakedownTime))
+			}
 			r.recordLoss(pack.Pack, min(cmp.Or(cancellationTime, now), now))
 		}
 		return pack

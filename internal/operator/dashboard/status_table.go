@@ -106,6 +106,11 @@ func (r *memberRecord) applyRow(source string, row wire.StatusRow, now, reported
 		r.baselineTime, r.baselineProgress = now, report.Progress
 	}
 	r.pendingClockStep = r.findClockStep(&report, reportedMilli/1000)
+	for index := range report.Details {
+		if r.pendingClockStep < 0 { // The stated time may be later than the true one.
+			report.Details[index].TakedownTime = 0
+		}
+	}
 	if !isInconclusive(describeCurrentPack(&report)) && !slices.ContainsFunc(report.OtherPacks, isInconclusive) {
 		r.conclusiveTime, r.pendingClockStep = reportedMilli/1000, 0
 	}
@@ -151,6 +156,7 @@ func (d *Dashboard) ApplyPage(source string, page *wire.StatusBatch) {
 		if row.Report.Age != wire.UnknownAge && !record.isNewerThan(source, row, reportedMilli) {
 			fillListChecksums(&row.Report, job.Catalog)
 			d.outcomes.selectLosses(record, &row.Report, reportedMilli/1000)
+			record.omitOutdatedRepairs(&row.Report, job.Catalog.Takedowns)
 			d.outcomes.recordFormerVersions(row.Member, record, &row.Report, reportedMilli/1000)
 			before := record.cloneRecord()
 			record.applyRow(source, row, now.Unix(), reportedMilli, d.clock.StepTime, d.outcomes)

@@ -47,7 +47,7 @@ const (
 
 	maxDocumentBytes = 64 << 10
 	maxContactBytes  = 128
-	maxReportBytes   = 500 + (24+92)*maxOtherPackCount
+	maxReportBytes   = 570 + (24+162)*maxOtherPackCount
 	maxDeviceBytes   = 96
 )
 

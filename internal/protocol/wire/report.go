@@ -153,6 +153,17 @@ type PackDetail struct {
 	// LateLossTime and LateRepairTime describe the first loss after the deadline. If the member's clock is ahead, it may precede it.
 	LateLossTime   int64 `cbor:"10,keyasint,omitempty"`
 	LateRepairTime int64 `cbor:"11,keyasint,omitempty"`
+	// LastLossTime and LastRepairTime describe the last loss, if it follows that of LateLossTime.
+	LastLossTime   int64 `cbor:"17,keyasint,omitempty"`
+	LastRepairTime int64 `cbor:"18,keyasint,omitempty"`
+	// The interval from EarlierLossTime to EarlierRepairTime encloses all losses before LossTime, and the one from
+	// LaterLossTime to LaterRepairTime all between the late and the last. With a wrong clock, either may contain the deadline.
+	EarlierLossTime   int64 `cbor:"12,keyasint,omitempty"`
+	EarlierRepairTime int64 `cbor:"13,keyasint,omitempty"`
+	LaterLossTime     int64 `cbor:"14,keyasint,omitempty"`
+	LaterRepairTime   int64 `cbor:"15,keyasint,omitempty"`
+	// TakedownTime is since when the completed version lacks taken-down files, or 0 if that is unknown.
+	TakedownTime int64 `cbor:"16,keyasint,omitempty"`
 }
 
 // FindDetail returns the zero value if the pack with key has none.

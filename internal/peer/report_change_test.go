@@ -1,0 +1,56 @@
+package peer
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"pollen/internal/coordinator/coordinatortest"
+	"pollen/internal/peer/download"
+	"pollen/internal/protocol/wire"
+)
+
+// detailObserver keeps the last detail of the default pack.
+type detailObserver struct{ detail atomic.Value }
+
+func (o *detailObserver) ApplyPage(_ string, page *wire.StatusBatch) {
+	for _, row := range page.Rows {
+		if row.Report.Age != wire.UnknownAge {
+			o.detail.Store(row.Report.FindDetail(0))
+		}
+	}
+}
+
+func (*detailObserver) DropSource(string) {}
+
+// The pack's status changes without a signal, and the next periodic report of an idle member is minutes away.
+func TestChangeOfTheCompletionLogCausesAReport(t *testing.T) {
+	t.Parallel()
+	cluster, observer := coordinatortest.NewCluster(t, 1), new(detailObserver)
+	cluster.Start(0, observer)
+	p, err := New(Config{
+		StateDirectory: t.TempDir(), OutputDirectory: t.TempDir(), ListenAddress: "127.0.0.1:0", Invitation: cluster.Authority.Invite(1, cluster.Addresses),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var tasks sync.WaitGroup
+	ctx, cancel := context.WithCancelCause(t.Context())
+	defer func() {
+		cancel(nil)
+		tasks.Wait()
+		_ = p.closeResources()
+	}()
+	tasks.Go(func() { _ = p.discovery.Run(ctx) })
+	tasks.Go(func() { p.publishStatus(ctx, cancel) })
+	coordinatortest.WaitUntil(t, "the member has reported and has the catalog", func() bool { return observer.detail.Load() != nil && p.getCatalog() != nil })
+	pack := newPackProgress(1, download.Status{State: wire.StateComplete})
+	p.mutex.Lock()
+	p.packs = []*memberPack{{peer: p, packState: packState{published: pack.Pack, openStatus: pack.Status}}}
+	p.mutex.Unlock()
+	coordinatortest.WaitUntil(t, "the completion is reported", func() bool {
+		detail, _ := observer.detail.Load().(wire.PackDetail)
+		return detail.CompletionTime != 0
+	})
+}
