@@ -90,6 +90,14 @@ func TestUpgradeAfterACancellationRecoversNoCompletion(t *testing.T) {
 	}
 }
 
+// This is an expected failure: journal/bug-upgrade-during-refetch-misses-target.md.
+func TestKnownIssueUpgradeDuringARefetchAfterACancellationCountsAsALoss(t *testing.T) {
+	expectVerdict(t, dashboard.VerdictMissed, true, func(m *verdictModel) {
+		m.setTakedowns([]catalog.Takedown{{}})
+		startRefetch(m)
+	}, upgradeMember)
+}
+
 func embargoLastFile(m *verdictModel) { m.isLastFileEmbargoed = true }
 
 func TestRemovalDuringARefetchUnderAnEmbargoIsNoLoss(t *testing.T) {
