@@ -1,4 +1,4 @@
-# A download with new timestamps outlasts its takedown (open)
+# A download with new timestamps outlasts its takedown
 
 A model that tested the last fixes and wrote none of the code found it on the real programs. A downloaded film is withdrawn and then taken down. It stays at its path, and the member confirms nothing, after any of these steps:
 
@@ -8,6 +8,15 @@ A model that tested the last fixes and wrote none of the code found it on the re
 
 9608cf5 deletes the film and confirms in each case.
 
-**Cause.** Without a list, only timestamps tell a download from the member's own copy. This is the cost of keeping [copies that replace a drive](bug-own-copy-after-lost-drive-is-withdrawn.md) and [a friend's directory](bug-copied-earlier-marker-makes-import-downloaded.md), whose deletion was worse. No fix was tried.
+**Cause.** Without a list, only timestamps tell a download from the member's own copy. This is the cost of keeping [copies that replace a drive](bug-own-copy-after-lost-drive-is-withdrawn.md) and [a friend's directory](bug-copied-earlier-marker-makes-import-downloaded.md), whose deletion was worse.
 
-**Expected failure.** `TestKnownIssueDownloadWithNewTimestampsOutlastsItsTakedown`.
+**Fix.** No finer test of timestamps can help, because both histories leave the same disk. Such a file is now an *uncertain* import. A withdrawal keeps it, so neither the retention nor an unrelated takedown deletes it. A takedown that lists its contents deletes it, as it does any file that is still in the pack. Letting takedowns delete every kept file was simpler, but was rejected: it deletes files that are known to be the member's.
+
+Reading the code showed two more cases, which the same rule covers:
+
+- A copy of an earlier release's directory counted as downloaded if its attributes had changed. After the loss of that release's state, no file counts as downloaded any more.
+- A member that lost its state and got a replacement invitation took its own list for another member's. The files in a revoked member's list are now uncertain.
+
+**Cost.** A takedown deletes a member's own withdrawn copy if that looks like a download. An uncertain download stays visible after a withdrawal, and as an edit after a replacement.
+
+**Tests.** `TestDownloadWithNewTimestampsIsKeptUntilItsTakedown`, `TestTakedownDeletesOnlyFilesNewerThanTheMarkerOfAnEarlierRelease` and `TestTakedownDeletesTheDownloadsOfARevokedInvitationAfterALostState`.

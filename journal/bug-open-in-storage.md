@@ -6,22 +6,14 @@ A model that tested takedowns found it. After a loss of both the state and `.pol
 
 Nothing then tells which file is the pack's. See [the rejected remedies](bug-queued-pack-ignores-takedown.md). Test: `TestKnownIssueTakedownAfterALostStateWaitsForTheFileTable`.
 
-## An import without a record
+## An earlier release's import with the timestamps of a download
 
-Reading the code showed it. A file that an earlier release imported, or whose table has no digests, counts as downloaded: a withdrawal hides it, and the retention ends it. Those releases stored the same record for both kinds, and imports are recorded by digest.
+[The fix](bug-earlier-import-is-deleted.md) misses a file that was written after the member joined, if it was then renamed, had its attributes set or is on FAT or exFAT. The disk then has what a download leaves. Test: `TestKnownIssueEarlierImportWithTheTimestampsOfADownloadIsRetained`.
 
-Counting every such file as the member's own was rejected: after an upgrade, no takedown would delete a withdrawn film. Test: `TestKnownIssueFileImportedByAnEarlierReleaseIsRetained`.
+## A download without any record
+
+Reading the code showed it. After a loss of both the state and `.pollen`, the disk has what a copy from a USB disk leaves, so the downloads count as the member's own. Once one is withdrawn, a takedown only names it. Deleting it would [delete real imports too](bug-copied-download-escapes-takedown.md). Test: `TestKnownIssueDownloadWithoutAnyRecordOutlastsItsTakedown`.
 
 ## A corrected queued pack with pieces
 
 [Its fix](bug-corrected-queued-pack-blocks-confirmation.md) covers only a pack without any. Only the new table shows which earlier files are still published, and a queued pack fetches none. Test: `TestKnownIssueCorrectedPackWithPiecesWithholdsTheConfirmation`.
-
-## A lost pack before its key arrives
-
-[The search](bug-lost-embargoed-pack-escapes-takedown.md) needs the released key, and the catalog does not say whether a command has released it. Waiting for every key would withhold all confirmations during an embargo. Test: `TestKnownIssueLostPackHidesAReleasedFilmUntilItsKeyArrives`.
-
-## A renamed import on a small disk
-
-A model that tested a member's files and wrote none of the code found it. A correction renames an imported file and adds one that does not fit. The renamed file stays in `.pollen` until there is space, or the new file is skipped or withdrawn.
-
-The cause is inferred from the code. A rename passes through the partial path, and the file gets its new name only once every piece is held, including those that it shares with the new file. The shortage stops the imports and transfers that supply them. No fix was tried. Test: `TestKnownIssueRenamedImportIsHiddenOnASmallDisk`.

@@ -9,6 +9,7 @@ import (
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/manifest"
 )
 
@@ -68,6 +69,11 @@ func (p *Peer) storeTakedowns(current *catalog.Catalog, state *takedownState) er
 	for _, pack := range current.ListPacks() {
 		versions[pack.Name] = pack.Manifest.Version
 	}
+	if p.takedowns.Load() == nil { // No store is open yet.
+		if err := store.RecordRevokedLists(fileSystem, p.config.StateDirectory, p.config.OutputDirectory, current.IsRevoked); err != nil {
+			p.config.Logger.Warn("the downloads of a replaced invitation count as the member's own files", "error", err)
+		}
+	}
 	_, digests := catalog.FindDueTakedowns(current.Takedowns, p.config.Host.WallTime())
 	takedowns, err := store.PrepareTakedowns(fileSystem, p.config.StateDirectory, digests, versions)
 	if err != nil {
@@ -78,10 +84,25 @@ func (p *Peer) storeTakedowns(current *catalog.Catalog, state *takedownState) er
 	if err := errors.Join(err, store.SetTakedowns(fileSystem, p.config.StateDirectory, takedowns, p.trace)); err != nil {
 		return err
 	}
-	keys := p.getReleasedKeys().Keys()
-	state.keyCount = len(keys)
-	state.copyPaths, err = p.inactiveCopies.FindInactiveCopies(fileSystem, p.config.StateDirectory, keys...)
-	return err
+	released := p.getReleasedKeys()
+	state.keyCount = released.Len()
+	state.copyPaths, err = p.inactiveCopies.FindInactiveCopies(fileSystem, p.config.StateDirectory, released.Keys()...)
+	if err != nil || !p.inactiveCopies.HasUnidentifiedFile() {
+		return err
+	}
+	// A server sends its keys before it confirms the catalog.
+	if mayLackReleasedKey(current, released, p.discovery.IsConfirmed(current) && p.discovery.ReleasedKeys().Len() == released.Len()) {
+		return errors.New("a file of a lost pack may be taken down under a released key that has yet to arrive")
+	}
+	return nil
+}
+
+// mayLackReleasedKey reports whether an embargo of current may have ended although released lacks its key.
+// hasServersKeys means that released has every key that a server has had since this process started.
+func mayLackReleasedKey(current *catalog.Catalog, released embargo.KeySet, hasServersKeys bool) bool {
+	return slices.ContainsFunc(current.Embargoes, func(entry catalog.Embargo) bool {
+		return !entry.IsRetired && !released.Contains(entry.ID) && (!hasServersKeys || entry.MayBeReleased)
+	})
 }
 
 // appendTakedowns returns takedownState.saved after added.

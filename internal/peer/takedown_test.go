@@ -2,13 +2,17 @@ package peer
 
 import (
 	"log/slog"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"pollen/internal/peer/discovery"
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/wait"
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/identity/identitytest"
 	"pollen/internal/protocol/manifest"
 )
@@ -60,4 +64,36 @@ func TestConfirmationThatReturnsAfterACorrectionCausesAReport(t *testing.T) {
 	expectReport("at the completion of the correction", 0)
 	p.checkTakedowns(current, timer)
 	expectReport("at the next check", 1)
+}
+
+func TestFileOfALostPackWithholdsTheConfirmationUntilTheKeysArrive(t *testing.T) {
+	for _, hasFile := range []bool{false, true} {
+		current := &catalog.Catalog{
+			Packs: []catalog.Pack{{Name: "jury", Group: "jurors"}}, Embargoes: []catalog.Embargo{{ID: 1, Pack: "jury"}},
+			Takedowns: []catalog.Takedown{{Digests: []manifest.Digest{1}}},
+		}
+		config := Config{StateDirectory: t.TempDir(), OutputDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
+		p := &Peer{config: config, identity: identitytest.NewMember(t, identitytest.NewAuthority(t), 1), catalog: current, statusChanged: wait.NewSignal(), discovery: new(discovery.Service)}
+		directory, expected := filepath.Join(config.OutputDirectory, "jury"), uint64(1)
+		err := os.Mkdir(directory, 0o700)
+		if hasFile {
+			err, expected = os.WriteFile(filepath.Join(directory, "film"), []byte("film"), 0o600), 0
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		p.saveTakedowns(current, time.NewTimer(0))
+		if actual := p.findAppliedTakedowns(current); actual != expected {
+			t.Errorf("hasFile %v: actual mask %b, expected %b", hasFile, actual, expected)
+		}
+	}
+}
+
+func TestEmbargoThatAServerHasNotReleasedWithholdsNoConfirmation(t *testing.T) {
+	for _, expected := range []bool{false, true} {
+		current := &catalog.Catalog{Embargoes: []catalog.Embargo{{IsRetired: true}, {ID: 1, MayBeReleased: expected}}}
+		if actual := mayLackReleasedKey(current, embargo.KeySet{}, true); actual != expected {
+			t.Errorf("with MayBeReleased %v: actual %v", expected, actual)
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/embargo"
 	"pollen/internal/protocol/wire"
 )
 
@@ -17,6 +18,9 @@ const (
 	keyRequestBytes     = 165
 	livenessBudgetShare = 0.001
 )
+
+// ReleasedKeys returns the keys that have arrived, which Config.OnReleasedKeys may not have received yet.
+func (s *Service) ReleasedKeys() embargo.KeySet { return s.documents.Snapshot().ReleasedKeys }
 
 // ComputeKeyRequestInterval returns the mean time between two requests for the released keys. A release
 // that is overdue has a negative timeUntilRelease.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/embargo"
@@ -19,7 +20,13 @@ type CopyFinder struct {
 	pack       location              // of untracked
 	untracked  []fileEntry           // that are taken down and not yet deleted
 	pending    pendingDigest         // of searchLostPacks
+
+	hasUnidentifiedFile bool
 }
+
+// HasUnidentifiedFile reports whether the last FindInactiveCopies has hashed a file that no
+// table has. Another key could show that it is taken down.
+func (f *CopyFinder) HasUnidentifiedFile() bool { return f.hasUnidentifiedFile }
 
 // copyCandidate is a taken-down file of a version.
 type copyCandidate struct {
@@ -39,6 +46,7 @@ type fileDigest struct {
 // directories of inactive packs, because they may be the member's own, or are leftovers.
 // keys are the released ones, under which a takedown lists a file that has had an embargo.
 func (f *CopyFinder) FindInactiveCopies(fileSystem disk.FS, stateDirectory string, keys ...embargo.Key) ([]string, error) {
+	f.hasUnidentifiedFile = false
 	root, err := readLocation(fileSystem, stateDirectory)
 	takedowns := root.readTakedowns()
 	if err != nil || len(takedowns.Digests) == 0 {
@@ -60,7 +68,7 @@ func (f *CopyFinder) setCandidates(layouts []*layout, takedowns Takedowns) {
 	f.candidates = nil
 	for position, stored := range layouts {
 		if position == 0 || layouts[position-1].packName != stored.packName {
-			f.addKeptCandidates(stored.version, takedowns)
+			f.addKeptCandidates(stored.version, layouts, takedowns)
 		}
 		for index, file := range stored.table.Files {
 			if takedowns.contains(file) {
@@ -72,19 +80,30 @@ func (f *CopyFinder) setCandidates(layouts []*layout, takedowns Takedowns) {
 	}
 }
 
-// setUntrackedFiles selects the taken-down files that pack has downloaded and none of layouts has.
+// setUntrackedFiles selects the taken-down files that pack has downloaded and none of layouts has, and the uncertain kept ones.
 func (f *CopyFinder) setUntrackedFiles(pack location, layouts []*layout, takedowns Takedowns) {
 	f.pack, f.untracked = pack, nil
-	for _, entry := range pack.listUntrackedFiles(layouts...) {
+	for _, entry := range mergeEntries(pack.listUntrackedFiles(layouts...), pack.listUncertainKeptFiles()) {
 		if entry.isTakenDown(takedowns) {
 			f.untracked = append(f.untracked, entry)
 		}
 	}
 }
 
-func (f *CopyFinder) addKeptCandidates(stored *version, takedowns Takedowns) {
+// addKeptCandidates also adds an earlier cut of a taken-down file of layouts, if its table had no digest by which to list it.
+func (f *CopyFinder) addKeptCandidates(stored *version, layouts []*layout, takedowns Takedowns) {
+	findTakenDownPaths := sync.OnceValue(func() map[string]bool {
+		paths := map[string]bool{}
+		for _, other := range layouts {
+			for _, index := range other.selectTakenDownFiles(takedowns, nil) {
+				tablePath := other.table.Files[index].Path
+				paths[tablePath], paths[getEditedPath(tablePath, 1)] = true, true
+			}
+		}
+		return paths
+	})
 	for _, entry := range stored.readKeptFiles() {
-		if entry.isTakenDown(takedowns) {
+		if entry.isTakenDown(takedowns) || entry.PublicDigest == 0 && findTakenDownPaths()[entry.Path] {
 			file := manifest.File{Path: entry.Path, Size: entry.Size, Digest: entry.Digest}
 			f.candidates = append(f.candidates, copyCandidate{File: file, version: stored, hasEditedPath: true})
 		}

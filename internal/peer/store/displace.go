@@ -191,12 +191,17 @@ func (p *pack) vacateFinalPath(fileIndex int, outdated *tableFile) error {
 
 // moveDisplacedFile retains the file at tablePath as outdated or, if that is nil or imported, keeps it as an edit.
 func (p *pack) moveDisplacedFile(tablePath string, outdated *tableFile) error {
-	if outdated != nil && p.newImportTest()(outdated.File) {
-		if err := p.addKeptFiles(newFileEntry(outdated.File)); err != nil {
+	if outdated != nil {
+		entry, isImported, err := p.readImportIndex().findEntry(outdated.File, p.getOutputPath(tablePath))
+		if err != nil {
 			return err
 		}
-	} else if outdated != nil {
-		return errors.Join(outdated.layout.preparePartialDirectory(), outdated.layout.retainFile(outdated.index))
+		if !isImported {
+			return errors.Join(outdated.layout.preparePartialDirectory(), outdated.layout.retainFile(outdated.index))
+		}
+		if err := p.addKeptFiles(entry); err != nil {
+			return err
+		}
 	}
 	info, err := p.Lstat(p.getOutputPath(tablePath))
 	if err != nil {

@@ -36,7 +36,7 @@ func newFileEntry(file manifest.File) fileEntry {
 }
 
 func (e fileEntry) isTakenDown(takedowns Takedowns) bool {
-	return takedowns.Covers([]manifest.Digest{e.Digest}) || takedowns.Covers([]manifest.Digest{e.PublicDigest})
+	return hasDigest(takedowns.Digests, e.Digest) || e.PublicDigest != 0 && hasDigest(takedowns.Digests, e.PublicDigest)
 }
 
 // hasSizeOf reports whether a regular file of entry.Size is at entry.Path.
@@ -162,7 +162,7 @@ func (l location) deleteDownloadedFiles(entries []fileEntry) (err error) {
 	}
 	list := l.readFileList(l.getDownloadedListPath()) // A later file at such a path is the member's own.
 	list.Files = slices.DeleteFunc(list.Files, func(entry fileEntry) bool { return isDeleted[entry] })
-	_ = l.writeFileList(downloadedListPrefix, list) // A full disk must not stop the takedown.
+	_ = errors.Join(l.writeFileList(downloadedListPrefix, list), l.clearUncertainDigests(entries)) // A full disk must not stop the takedown.
 	return nil
 }
 
@@ -200,8 +200,7 @@ const earlierOutputFileName = "earlier-output.json"
 
 type earlierOutput struct {
 	Format     int   `json:"format"`
-	MarkerTime int64 `json:"marker_time"`       // disk.Info.Modified of the empty marker
-	IsCopy     bool  `json:"is_copy,omitempty"` // The marker's change time differs from MarkerTime, as after "cp -a".
+	MarkerTime int64 `json:"marker_time"` // disk.Info.Modified of the empty marker
 }
 
 // recordEarlierOutput must precede the write of the marker.
@@ -212,7 +211,7 @@ func (l location) recordEarlierOutput() {
 	}
 	if layouts, err := l.listLayouts(); err == nil && len(layouts) == 0 {
 		// After an error the files count as the member's own.
-		_ = l.writeJSON(filepath.Join(l.stateDirectory, earlierOutputFileName), earlierOutput{fileListFormat, info.Modified, info.Changed != info.Modified})
+		_ = l.writeJSON(filepath.Join(l.stateDirectory, earlierOutputFileName), earlierOutput{fileListFormat, info.Modified})
 	}
 }
 
@@ -224,13 +223,12 @@ func (l location) readEarlierOutput() (earlier earlierOutput, recordTime int64, 
 	return earlier, info.Modified, exists
 }
 
-// isFromEarlierRelease reports whether the file at path was written and then renamed while an earlier
-// release used the output directory. The two timestamps of a file from "cp -r" are equal.
-func (l location) isFromEarlierRelease(path string) bool {
+// mayBeFromEarlierRelease reports whether the file at path was written while an earlier release, whose state is lost, used the output directory.
+func (l location) mayBeFromEarlierRelease(path string) bool {
 	earlier, recordTime, exists := l.readEarlierOutput()
-	if !exists || earlier.IsCopy {
+	if !exists {
 		return false
 	}
 	info, err := l.Lstat(path)
-	return err == nil && earlier.MarkerTime <= info.Modified && info.Modified < info.Changed && info.Changed <= recordTime
+	return err == nil && earlier.MarkerTime <= info.Modified && max(info.Modified, info.Changed) <= recordTime
 }

@@ -78,7 +78,7 @@ func (l *layout) markSuppliedFiles(older *layout, files []int, hasSupplier map[i
 // isRetained reports whether a file of a superseded version is at its partial path, or may be one of occupants or kept.
 func (f tableFile) isRetained(occupants occupantList, kept keptPaths) bool {
 	exists, _ := f.layout.isRegularFile(f.layout.getPartialPath(f.index)) // false after an error
-	return exists || occupants.isLocked(f.Path) || kept[f.Digest] != nil
+	return exists || occupants.isLocked(f.Path) || kept.listPaths(f.File) != nil
 }
 
 // newFinder takes layouts oldest first. They may include l.
@@ -114,7 +114,7 @@ func (f *finder) listPaths(fileIndex int) []string {
 }
 
 func (f *finder) appendCandidates(paths []string, file tableFile) []string {
-	return append(append(paths, file.layout.getPartialPath(file.index), file.layout.getFinalPath(file.index)), f.kept[file.Digest]...)
+	return append(append(paths, file.layout.getPartialPath(file.index), file.layout.getFinalPath(file.index)), f.kept.listPaths(file.File)...)
 }
 
 // listUnchangedPaths is listPaths without those that the tables assign to other contents.

@@ -40,9 +40,9 @@ func (p *pack) planImportOf(isIncluded func(*packFile) bool, superseded []*versi
 	if p.record.held.IsFull() {
 		return nil
 	}
-	returning, isImported := p.findReturningFiles(), p.newImportTest() // Such a file is whole at its partial path.
+	returning, imports := p.findReturningFiles(), p.readImportIndex() // Such a file is whole at its partial path.
 	isSupplied := func(fileIndex int) bool {
-		return p.files[fileIndex].isFinalized() || contents[fileIndex] != nil || returning.Has(fileIndex) && isImported(p.table.Files[fileIndex])
+		return p.files[fileIndex].isFinalized() || contents[fileIndex] != nil || returning.Has(fileIndex) && imports.contains(newFileEntry(p.table.Files[fileIndex]))
 	}
 	layouts, err := p.readSupplierLayouts(superseded, slices.DeleteFunc(p.listFiles(slices.Collect(p.record.held.Missing())), isSupplied))
 	if err != nil {

@@ -9,7 +9,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
+	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
 )
@@ -29,10 +31,34 @@ const (
 type importedFiles struct {
 	Format  int               `json:"format"`
 	Digests []manifest.Digest `json:"digests"` // ascending
+	// Uncertain has those of Digests whose files may be downloads, ascending.
+	Uncertain []manifest.Digest `json:"uncertain,omitempty"`
 	// Kept has each path that a kept file has had, since it is written before a rename.
 	Kept []fileEntry `json:"kept"`
 	// TargetPaths has the absolute paths of the files that the target of an unfinished move already had, ascending.
 	TargetPaths []string `json:"target_paths,omitempty"`
+	// TargetDigests has, by target directory, those of Digests that are imports only if the move ends there.
+	TargetDigests map[string][]manifest.Digest `json:"target_digests,omitempty"`
+}
+
+// addOwn adds the digests of files that are known to be the member's own.
+func (f *importedFiles) addOwn(digests []manifest.Digest) {
+	f.Digests, f.Uncertain = sortUnique(append(f.Digests, digests...)), subtractDigests(f.Uncertain, digests)
+}
+
+func (f *importedFiles) removeDigests(digests []manifest.Digest) {
+	f.Digests, f.Uncertain = subtractDigests(f.Digests, digests), subtractDigests(f.Uncertain, digests)
+}
+
+func hasDigest(ascending []manifest.Digest, digest manifest.Digest) bool {
+	_, exists := slices.BinarySearch(ascending, digest)
+	return exists
+}
+
+// subtractDigests modifies neither slice, and keeps the order of minuend.
+func subtractDigests(minuend, subtrahend []manifest.Digest) []manifest.Digest {
+	ascending := slices.Sorted(slices.Values(subtrahend))
+	return slices.DeleteFunc(slices.Clone(minuend), func(digest manifest.Digest) bool { return hasDigest(ascending, digest) })
 }
 
 func (l location) getImportedPath() string {
@@ -64,17 +90,41 @@ func (l location) readAllKeptFiles() (entries []fileEntry) {
 // recordImports durably adds the digests of those of duplicates that were not downloaded, and removes
 // those of the files in written that are new copies. It must precede the save of their record.owned.
 func (p *pack) recordImports(duplicates, written []int) error {
-	var added []manifest.Digest
+	var own, uncertain []manifest.Digest
+	wasUncertain := sync.OnceValue(func() []manifest.Digest { return p.readImportedFiles().Uncertain })
 	for _, index := range duplicates {
-		if file := p.table.Files[index]; file.Size > 0 && file.Digest != 0 && !p.wasDownloaded(index) {
-			added = append(added, file.Digest)
+		if p.table.Files[index].Size == 0 || p.wasDownloaded(index) {
+			continue
+		}
+		entry, err := p.identifyFile(p.table.Files[index], p.getPartialPath(index))
+		if err != nil {
+			return err
+		}
+		if p.files[index].metadata.Size != removedSize && (hasDigest(wasUncertain(), entry.Digest) || p.mayBeFromEarlierRelease(p.getFinalPath(index))) {
+			uncertain = append(uncertain, entry.Digest)
+		} else {
+			own = append(own, entry.Digest)
 		}
 	}
-	if err := p.updateImportedDigests(added, p.listEndedImports(written)); err != nil {
-		return err
+	ended := p.listEndedImports(written)
+	if len(own)+len(uncertain)+len(ended) == 0 {
+		return nil
 	}
-	p.hasImports = p.hasImports || len(added) > 0
-	return nil
+	p.hasImports = true
+	return p.updateImportedFiles(func(imported *importedFiles) {
+		imported.removeDigests(ended)
+		imported.addUncertain(uncertain)
+		imported.addOwn(own)
+	})
+}
+
+// identifyFile returns the entry of file, whose contents are at path. It hashes them if the
+// table has no digests, and then leaves PublicDigest zero.
+func (l location) identifyFile(file manifest.File, path string) (entry fileEntry, err error) {
+	if entry = newFileEntry(file); entry.Digest == 0 {
+		entry.Digest, err = l.computeDigest(path, file.Size)
+	}
+	return entry, err
 }
 
 // listEndedImports returns the ascending digests of those of written whose imported file has been removed, lost or
@@ -104,40 +154,10 @@ func (p *pack) listEndedImports(written []int) []manifest.Digest {
 	return slices.Sorted(maps.Keys(isEnded))
 }
 
-// updateImportedDigests requires that removed is ascending.
-func (l location) updateImportedDigests(added, removed []manifest.Digest) error {
-	if len(added)+len(removed) == 0 {
-		return nil
-	}
+func (l location) updateImportedFiles(update func(*importedFiles)) error {
 	imported := l.readImportedFiles()
-	imported.Digests = sortUnique(append(added, slices.DeleteFunc(imported.Digests, func(digest manifest.Digest) bool {
-		_, isRemoved := slices.BinarySearch(removed, digest)
-		return isRemoved
-	})...))
+	update(&imported)
 	return l.writeJSON(l.getImportedPath(), imported)
-}
-
-// recordReplacedFiles durably records as imported each finished file that has another modification time
-// and is not in the output directory's list, as when the member's own copies replace a lost drive.
-func (l location) recordReplacedFiles() error {
-	if l.hasMarkerOfBoundOutput() { // Its list may lack the most recent downloads.
-		return nil
-	}
-	layouts, err := l.listLayouts()
-	for _, stored := range slices.DeleteFunc(layouts, (*layout).isRetired) {
-		err = errors.Join(err, stored.disownForeignList(l.member))
-		isListed := stored.readDownloadedSet()
-		var added []manifest.Digest
-		for index, metadata := range stored.readMetadata() {
-			file := stored.table.Files[index]
-			isUnlisted := file.Size > 0 && file.Digest != 0 && !isListed[newFileEntry(file)]
-			if isUnlisted && metadata.wasFinished() && stored.hasExpectedSize(index) && !stored.isUnmodified(index, metadata) {
-				added = append(added, file.Digest)
-			}
-		}
-		err = errors.Join(err, stored.updateImportedDigests(added, nil))
-	}
-	return err
 }
 
 func (p *pack) wasDownloaded(fileIndex int) bool {
@@ -150,7 +170,7 @@ func (p *pack) wasDownloaded(fileIndex int) bool {
 			p.downloadedDigests[entry.Digest] = true
 		}
 	}
-	return p.downloadedDigests[p.table.Files[fileIndex].Digest] || p.isFromEarlierRelease(p.getFinalPath(fileIndex))
+	return p.downloadedDigests[p.table.Files[fileIndex].Digest]
 }
 
 // addKeptFiles durably adds those of entries that are new.
@@ -178,42 +198,76 @@ func (l location) addRenamedKeptFiles(tablePath, newPath string) error {
 	return l.addKeptFiles(renamed...)
 }
 
-// keptPaths has the absolute paths of the kept files that exist, by digest.
-type keptPaths map[manifest.Digest][]string
+// keptPaths has the absolute paths of the kept files that exist, by their Size and their Digest in a table.
+type keptPaths map[fileEntry][]string
+
+func (k keptPaths) listPaths(file manifest.File) []string {
+	return k[fileEntry{Size: file.Size, Digest: file.Digest}]
+}
 
 func (l location) findKeptPaths() keptPaths {
 	paths := keptPaths{}
 	for _, entry := range l.readKeptFiles() {
 		if l.hasSizeOf(entry) {
-			paths[entry.Digest] = append(paths[entry.Digest], l.getOutputPath(entry.Path))
+			key := fileEntry{Size: entry.Size, Digest: entry.Digest}
+			if entry.PublicDigest == 0 {
+				key.Digest = 0
+			}
+			paths[key] = append(paths[key], l.getOutputPath(entry.Path))
 		}
 	}
 	return paths
 }
 
-// newImportTest returns a function that reports whether a file was imported and is not taken down.
-func (l location) newImportTest() func(manifest.File) bool {
-	digests, takedowns := l.readImportedFiles().Digests, l.readTakedowns()
-	return func(file manifest.File) bool { return file.IsListedIn(digests) && !takedowns.contains(file) }
+// importIndex recognizes the files that were imported and are not taken down.
+type importIndex struct {
+	location
+	digests   []manifest.Digest // ascending
+	takedowns Takedowns
 }
 
-// findImportedFiles returns the imported files that are at their final paths, or on their way there after a rename.
-func (s *source) findImportedFiles() *bitmap.Bitmap {
-	imported, returning, isImported := bitmap.New(len(s.states)), s.findReturningFiles(), s.newImportTest()
-	for index, state := range s.states {
-		if (state.isFinalized() || state == statePartial && returning.Has(index)) && isImported(s.table.Files[index]) {
-			imported.Set(index)
+func (l location) readImportIndex() importIndex {
+	return importIndex{l, l.readImportedFiles().Digests, l.readTakedowns()}
+}
+
+func (i importIndex) contains(entry fileEntry) bool {
+	return (hasDigest(i.digests, entry.Digest) || hasDigest(i.digests, entry.PublicDigest)) && !entry.isTakenDown(i.takedowns)
+}
+
+// findEntry is identifyFile and contains. It reads nothing in a pack without imports.
+func (i importIndex) findEntry(file manifest.File, path string) (entry fileEntry, isImported bool, err error) {
+	if len(i.digests) == 0 {
+		return entry, false, nil
+	}
+	entry, err = i.identifyFile(file, path)
+	return entry, err == nil && i.contains(entry), err
+}
+
+// findImportedFiles sets from.imported to the imports that lose their final paths, or are on their way there after a rename.
+func (m *migration) findImportedFiles(from *source) error {
+	returning, staying, imports := from.findReturningFiles(), m.findStayingFiles(from), from.readImportIndex()
+	from.imported = map[int]fileEntry{}
+	for index, state := range from.states {
+		if staying[index] || !state.isFinalized() && (state != statePartial || !returning.Has(index)) {
+			continue
+		}
+		entry, isImported, err := imports.findEntry(from.table.Files[index], from.getCurrentPath(index))
+		if err != nil && !isDataLoss(err) {
+			return err
+		}
+		if isImported {
+			from.imported[index] = entry
 		}
 	}
-	return imported
+	return nil
 }
 
 // keepImportedFiles durably makes kept files of the imported ones that from has not handed over.
 func (m *migration) keepImportedFiles(from *source) error {
-	files := slices.DeleteFunc(slices.Collect(from.imported.All()), func(index int) bool { return from.states[index] == stateReleased })
+	files := slices.DeleteFunc(slices.Sorted(maps.Keys(from.imported)), func(index int) bool { return from.states[index] == stateReleased })
 	entries := make([]fileEntry, len(files))
 	for position, index := range files {
-		if entries[position] = newFileEntry(from.table.Files[index]); !from.states[index].isFinalized() {
+		if entries[position] = from.imported[index]; !from.states[index].isFinalized() {
 			entries[position].Path = from.findUnusedPath(entries[position].Path)
 		}
 	}
@@ -228,6 +282,36 @@ func (m *migration) keepImportedFiles(from *source) error {
 			}
 		}
 		from.applyEvent(index, eventHandedOver)
+	}
+	return nil
+}
+
+// revealRenamedImports gives each import that a correction has renamed its final path, if it has the
+// right digest. During a shortage of space, the pieces that it lacks are neither imported nor fetched.
+func (p *pack) revealRenamedImports() error {
+	imports := p.readImportIndex()
+	for index := range p.findReturningFiles().All() {
+		file := p.table.Files[index]
+		if p.files[index].getState() != statePartial || !imports.contains(newFileEntry(file)) || p.isOccupied(index) || !p.isFinalPathFree(index) || p.makeParents(index) != nil {
+			continue
+		}
+		if digest, _ := p.computeDigest(p.getPartialPath(index), file.Size); digest != file.Digest { // zero after an error
+			continue
+		}
+		p.record.owned.Set(index)
+		if err := p.saveRecord(); err != nil {
+			return err
+		}
+		err := p.moveFile(index, eventFound, p.RenameExclusive)
+		if err == nil {
+			err = errors.Join(p.syncFinalPath(index), p.readFileInfo(index))
+		} else if disk.IsInaccessible(err) {
+			p.record.owned.Clear(index)
+			err = p.saveRecord()
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }

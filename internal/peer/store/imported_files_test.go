@@ -113,3 +113,31 @@ func TestKeptFileWithholdsTheConfirmationAfterAMoveAndTheExpiryOfItsVersion(t *t
 		m.expectTakedown(true, true)
 	}
 }
+
+func TestRenamedImportIsVisibleOnASmallDiskAfterAPowerLossAtEveryWrite(t *testing.T) {
+	original, prepared := publishDefaultPack(t), disktest.New()
+	newImportingMember(t, prepared, original)
+	expected := map[string][]byte{"films/moved.mp4": original.files[filmPath]}
+	files := changeFile(renameFiles(original.files, filmPath, "films/moved.mp4"), "films/new.mp4", make([]byte, 2<<20))
+	correction := publishPack(t, files, manifest.BuildOptions{Previous: original.Source, PieceSize: 64 << 10})
+	withdrawal := publishPack(t, changeFile(original.files, filmPath, nil), manifest.BuildOptions{Previous: correction.Source})
+	for writeNumber, hasCrashed := 1, true; hasCrashed; writeNumber++ {
+		fileSystem := prepared.Clone()
+		m := newMember(t, limitedDisk{fileSystem, 30_000}, correction)
+		m.reopenStore()
+		fileSystem.CrashAt(writeNumber)
+		hasCrashed = m.deliverPieces(0) != nil
+		fileSystem.LosePower(rand.New(rand.NewPCG(uint64(writeNumber), 0)))
+		m.reopenStore()
+		m.deliverTable()
+		expectError(t, m.shortage, ErrNoSpace)
+		requireSuccess(t, errors.Join(m.Flush(), m.compareFiles(expected)))
+		m.settings.FileSystem = fileSystem
+		if !hasCrashed {
+			m.completeVersion(correction)
+			m.expectOutput(correction.files)
+		}
+		m.completeVersion(withdrawal)
+		m.expectOutput(changeFile(files, "films/new.mp4", nil))
+	}
+}

@@ -115,6 +115,8 @@ func (f *CopyFinder) searchLostPacks(root location, takedowns Takedowns, keys []
 		isListedUnder := func(key embargo.Key) bool { return takedowns.Covers([]manifest.Digest{digest.Conceal(key)}) }
 		if digest != 0 && (takedowns.Covers([]manifest.Digest{digest}) || slices.ContainsFunc(keys, isListedUnder)) {
 			paths = append(paths, pending[0])
+		} else if digest != 0 {
+			f.hasUnidentifiedFile = true
 		}
 	}
 	return paths, err

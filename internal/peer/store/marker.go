@@ -135,6 +135,11 @@ func (l location) writeMarkerIf(check func() error) error {
 		return err
 	}
 	l.recordEarlierOutput()
+	if err := l.recordEarlierImports(); disk.IsFull(err) {
+		return nil // Each scan repeats it.
+	} else if err := cmp.Or(err, check()); err != nil {
+		return err
+	}
 	if err := l.createMarkerFile(); err != nil {
 		return err
 	}

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"pollen/internal/platform/disk"
-	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/manifest"
 	"pollen/internal/protocol/merkle"
 )
@@ -34,8 +33,8 @@ type migration struct {
 type source struct {
 	matchedVersion
 	record   record
-	states   []fileState    // by its own file index
-	imported *bitmap.Bitmap // likewise
+	states   []fileState       // by its own file index
+	imported map[int]fileEntry // likewise
 }
 
 func (s *source) applyEvent(fileIndex int, event fileEvent) {
@@ -117,6 +116,11 @@ func migrateFiles(older []*layout, target *layout) error {
 	if err := m.keepEdits(newEditDetector(older, target)); err != nil {
 		return err
 	}
+	for _, from := range m.sources {
+		if err := m.findImportedFiles(from); err != nil {
+			return err
+		}
+	}
 	if err := cmp.Or(m.chooseSourceVersions(), m.findOutput()); err != nil { // No plan must omit the files of an unplugged drive.
 		return err
 	}
@@ -169,7 +173,6 @@ func openSource(older matchedVersion) (*source, error) {
 			s.states[index] = stateReleased
 		}
 	}
-	s.imported = s.findImportedFiles()
 	return s, nil
 }
 
@@ -179,13 +182,19 @@ func (m *migration) isStaying(fileIndex int, from *source) bool {
 	return oldIndex >= 0 && from.getCurrentPath(oldIndex) == m.getFinalPath(fileIndex) && m.getFile(fileIndex).mayEqual(from.getFile(oldIndex))
 }
 
+// findStayingFiles returns isStaying by the file index of from.
+func (m *migration) findStayingFiles(from *source) map[int]bool {
+	staying := map[int]bool{}
+	for index, oldIndex := range from.matches {
+		staying[oldIndex] = m.isStaying(index, from)
+	}
+	return staying
+}
+
 // keepEdits renames the edited files among those that lose their final paths.
 func (m *migration) keepEdits(detector *editDetector) error {
 	for _, from := range m.sources {
-		staying := map[int]bool{}
-		for index, oldIndex := range from.matches {
-			staying[oldIndex] = m.isStaying(index, from)
-		}
+		staying := m.findStayingFiles(from)
 		// All are checked first, because the check of one file can read its neighbours.
 		var edited []int
 		for index, state := range from.states {
@@ -244,13 +253,14 @@ func (m *migration) findSourceVersions(fileIndex int) (unchanged, changed *sourc
 		if oldIndex < 0 || (from.states[oldIndex] == stateReleased) != isMoved {
 			continue
 		}
+		entry, isImported := from.imported[oldIndex]
 		switch file, oldFile := m.getFile(fileIndex), from.getFile(oldIndex); {
-		case from.imported.Has(oldIndex) && file.HasSameDigest(oldFile.File): // Otherwise it would also be kept under its former name.
+		case isImported && file.Digest == entry.Digest && file.Size == entry.Size: // Otherwise it would also be kept under its former name.
 			return from, nil, nil
-		case !file.hasEqualPiece(oldFile):
+		case isImported || !file.hasEqualPiece(oldFile):
 		case file.mayEqual(oldFile):
 			return from, nil, nil
-		case changed == nil && !from.imported.Has(oldIndex):
+		case changed == nil:
 			changed = from
 		}
 	}
@@ -339,7 +349,7 @@ func (m *migration) inheritSpool(from *source) func(*spool) error {
 }
 
 // spoolPieces durably copies pieces into the spool, before their files are overwritten or
-// deleted. It also looks in the files of others, and omits the pieces that are unreadable.
+// deleted. It also looks in the files of others, and omits the pieces that are wrong, or locked or unreadable twice.
 func (l *layout) spoolPieces(pieces []int, others ...*layout) error {
 	if len(pieces) == 0 {
 		return nil
@@ -352,10 +362,16 @@ func (l *layout) spoolPieces(pieces []int, others ...*layout) error {
 	for _, piece := range slices.DeleteFunc(pieces, spool.held.Has) {
 		data := buffer[:l.header.PieceLength(piece)]
 		proof, err := reader.readPiece(piece, data)
-		if err != nil {
+		if err != nil && !isDataLoss(err) { // It may be transient.
+			proof, err = reader.readPiece(piece, data)
+		}
+		if isDamage(err) || disk.IsInaccessible(err) {
 			continue
 		}
-		if err := spool.writePiece(piece, proof, data); err != nil {
+		if err == nil {
+			err = spool.writePiece(piece, proof, data)
+		}
+		if err != nil {
 			return errors.Join(err, spool.close())
 		}
 	}

@@ -74,6 +74,9 @@ func (l location) findMoveSources() ([]location, error) {
 	}
 	if index := slices.IndexFunc(sources, isMovedHere); index >= 0 {
 		sources[index] = l
+		if err := l.settleTargetImports(selectAnyPath); err != nil {
+			return nil, err
+		}
 		if err := l.writeMoveFile(sources); err != nil { // before the marker is rewritten
 			return nil, err
 		}
@@ -151,6 +154,9 @@ func (l location) findPreviousOutput() ([]location, error) {
 	previous, err := readLocation(l.FS, l.stateDirectory)
 	if err != nil {
 		return nil, ignoreNotExist(err)
+	}
+	if err := previous.clearTargetImports(); err != nil {
+		return nil, err
 	}
 	if !previous.hasOutputMarker() { // Another drive may have the same path.
 		if err := previous.recordReplacedFiles(); err != nil {
@@ -235,7 +241,7 @@ func (l location) moveFrom(ctx context.Context, involved []location, onProgress 
 	if err := errors.Join(l.Remove(l.getMoveFilePath()), l.removeTargetFile(), l.SyncDirectory(l.stateDirectory)); err != nil {
 		return err
 	}
-	l.clearImportedPaths()
+	_ = l.clearTargetImports()
 	for _, source := range sources {
 		source.removeEmptyDirectories()
 	}

@@ -189,11 +189,13 @@ func newReinstalledMember(t *testing.T, filmAge, markerDelay, filmDelay time.Dur
 	return m
 }
 
-func TestOnlyFilesNewerThanTheMarkerOfAnEarlierReleaseAreDownloaded(t *testing.T) {
+// The newer film has the timestamps of a download, and also those of a copy whose permissions were changed.
+func TestTakedownDeletesOnlyFilesNewerThanTheMarkerOfAnEarlierRelease(t *testing.T) {
 	for filmAge, isKept := range map[time.Duration]bool{time.Hour: false, 3 * time.Hour: true} {
 		m := newReinstalledMember(t, filmAge, 0, time.Second)
 		m.completeVersion(m.source)
-		m.expectWithdrawal(filmPath, isKept)
+		m.expectWithdrawal(filmPath, true)
+		m.expectKeptFilmAfterTakedown(isKept)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -355,5 +356,30 @@ func TestCorrectedPackWithoutAnyPieceConfirmsBeforeItsFileTable(t *testing.T) {
 		if actual, expected := m.Status().TakedownsID != 0, len(pieces) < 2; actual != expected {
 			t.Errorf("confirmed with pieces %v: actual %v, expected %v", pieces, actual, expected)
 		}
+	}
+}
+
+// flakyDisk fails the first attempt to open the file at path.
+type flakyDisk struct {
+	disk.FS
+	path string
+}
+
+func (d *flakyDisk) OpenFile(path string, flag int, permissions os.FileMode) (disk.File, error) {
+	if path == d.path {
+		d.path = ""
+		return nil, syscall.EIO
+	}
+	return d.FS.OpenFile(path, flag, permissions)
+}
+
+func TestPurgeKeepsASharedPieceAfterATransientReadError(t *testing.T) {
+	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
+	m.closeStore()
+	m.takeDown(m.source.getDigest(filmPath))
+	requireSuccess(t, PurgePack(&flakyDisk{m.settings.FS(), m.getPath(filmPath)}, m.settings.StateDirectory, "", findNoOwedPieces, nil))
+	m.reopenStore()
+	if count := m.fetchSelection(); count != 0 {
+		t.Errorf("fetched %d pieces, expected none", count)
 	}
 }

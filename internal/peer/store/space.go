@@ -54,6 +54,7 @@ func (s *Store) checkRequiredSpace() (err error) {
 	}
 	if s.shortage = cmp.Or(s.pack.checkFileSizes(s.Selection()), err); s.shortage != nil && s.pack != nil {
 		s.pack.importer = nil
+		return s.pack.revealRenamedImports()
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"maps"
 	"path"
 	"path/filepath"
 	"slices"
@@ -58,21 +59,34 @@ func (t *transfer) recordImports(sources []location) error {
 				downloaded[t.relocateLeftover(file)] = file.Digests[0]
 			}
 		}
-		imported, isChanged := pack.readImportedFiles(), false
+		var digests []manifest.Digest
+		var paths []string
 		for _, file := range t.files {
-			if file.packName != pack.packName || !file.state.isFinalized() || file.size == 0 || file.digests[0] == downloaded[file.targetPath] {
+			digest, isListed := downloaded[file.targetPath]
+			if file.packName != pack.packName || !file.state.isFinalized() || file.size == 0 || isListed && digest == file.digests[0] {
 				continue
 			}
 			if _, statErr := t.Lstat(file.targetPath); statErr == nil {
-				imported.Digests, imported.TargetPaths, isChanged = append(imported.Digests, file.digests[0]), append(imported.TargetPaths, file.targetPath), true
+				entry, readErr := t.identifyFile(manifest.File{Size: file.size, Digest: file.digests[0]}, file.targetPath)
+				digests, paths, err = append(digests, entry.Digest), append(paths, file.targetPath), errors.Join(err, readErr)
 			}
 		}
-		if isChanged {
-			imported.Digests, imported.TargetPaths = sortUnique(imported.Digests), sortUnique(imported.TargetPaths)
-			err = errors.Join(err, pack.writeJSON(pack.getImportedPath(), imported))
+		if len(paths) > 0 && err == nil {
+			err = pack.updateImportedFiles(func(imported *importedFiles) { imported.addTargetFiles(t.outputDirectory, digests, paths) })
 		}
 	}
 	return err
+}
+
+// addTargetFiles adds the digests and the paths of the member's own files in targetDirectory.
+func (f *importedFiles) addTargetFiles(targetDirectory string, digests []manifest.Digest, paths []string) {
+	earlier := subtractDigests(f.Digests, slices.Concat(slices.Collect(maps.Values(f.TargetDigests))...))
+	if f.TargetDigests == nil {
+		f.TargetDigests = map[string][]manifest.Digest{}
+	}
+	f.TargetDigests[targetDirectory] = sortUnique(append(f.TargetDigests[targetDirectory], subtractDigests(digests, earlier)...))
+	f.TargetPaths = sortUnique(append(f.TargetPaths, paths...))
+	f.addOwn(digests)
 }
 
 // readImportedPaths returns the importedFiles.TargetPaths of all packs.
@@ -87,15 +101,41 @@ func (l location) readImportedPaths() map[string]bool {
 	return isImported
 }
 
-// clearImportedPaths follows a finished move. After an error the next move leaves copies of those files.
-func (l location) clearImportedPaths() {
-	packs, _ := l.listPacks()
+// settleTargetImports durably removes the importedFiles.TargetDigests of each directory for which isAdopted is false, and makes the others permanent.
+func (l location) settleTargetImports(isAdopted func(targetDirectory string) bool) error {
+	packs, err := l.listPacks()
 	for _, pack := range packs {
-		if imported := pack.readImportedFiles(); len(imported.TargetPaths) > 0 {
-			imported.TargetPaths = nil
-			_ = pack.writeJSON(pack.getImportedPath(), imported)
+		imported := pack.readImportedFiles()
+		if len(imported.TargetDigests) == 0 {
+			continue
+		}
+		var adopted, abandoned []manifest.Digest
+		for directory, digests := range imported.TargetDigests {
+			if isAdopted(directory) {
+				adopted = append(adopted, digests...)
+			} else {
+				abandoned = append(abandoned, digests...)
+			}
+		}
+		imported.removeDigests(subtractDigests(abandoned, adopted))
+		imported.TargetDigests = nil
+		err = errors.Join(err, pack.writeJSON(pack.getImportedPath(), imported))
+	}
+	return err
+}
+
+// clearTargetImports requires that no move is unfinished. After an error the next MoveOutput repeats it.
+func (l location) clearTargetImports() error {
+	err := l.settleTargetImports(func(directory string) bool {
+		return directory == l.outputDirectory || l.IsSameFile(directory, l.outputDirectory)
+	})
+	packs, _ := l.listPacks() // The call above returns its error.
+	for _, pack := range packs {
+		if len(pack.readImportedFiles().TargetPaths) > 0 {
+			err = errors.Join(err, pack.updateImportedFiles(func(imported *importedFiles) { imported.TargetPaths = nil }))
 		}
 	}
+	return err
 }
 
 // copyFileLists durably lists in the target the files that are about to move there.

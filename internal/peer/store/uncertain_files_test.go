@@ -1,0 +1,166 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"pollen/internal/platform/disk"
+	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/protocol/identity"
+	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/manifest"
+)
+
+// expectKeptFilmAfterTakedown takes down the film of generateFiles, which the pack lacks. It must
+// stay and withhold the confirmation only if isKept.
+func (m *member) expectKeptFilmAfterTakedown(isKept bool) {
+	m.t.Helper()
+	m.takeDown(publishDefaultPack(m.t).getDigest(filmPath))
+	m.completeVersion(m.source)
+	requireSuccess(m.t, m.Flush())
+	if _, err := m.readOutput(filmPath); (err == nil) != isKept || (m.Status().TakedownsID == 0) != isKept {
+		m.t.Fatalf("reading the film returned %v with status %+v, expected kept and unconfirmed: %v", err, m.Status(), isKept)
+	}
+}
+
+func TestDownloadWithNewTimestampsIsKeptUntilItsTakedown(t *testing.T) {
+	moved := newCompleteMember(t, disk.OS{}, publishDefaultPack(t))
+	moved.closeStore()
+	copied := moved.copyOutput()
+	requireSuccess(t, os.Chtimes(filepath.Join(copied, filmPath), time.Time{}, time.Now().Add(-time.Hour)))
+	requireSuccess(t, errors.Join(os.RemoveAll(filepath.Join(copied, DefaultStateName)), os.RemoveAll(moved.settings.OutputDirectory), moved.moveOutput(copied)))
+	reinstalled := newReinstalledMember(t, time.Hour, time.Minute, time.Minute) // as after "chmod -R"
+	for _, m := range []*member{moved, reinstalled} {
+		m.completeVersion(m.source)
+		m.expectWithdrawal(filmPath, true)
+		m.expectKeptFilmAfterTakedown(false)
+		m.saveFile(filmPath, generateFiles()[filmPath])
+		m.expectKeptFilmAfterTakedown(true)
+	}
+}
+
+func TestImportStaysTheMembersOwnAfterAMoveByCopying(t *testing.T) {
+	m := newImportingMember(t, disk.OS{}, publishDefaultPack(t))
+	m.closeStore()
+	copied := m.copyOutput()
+	requireSuccess(t, os.Chtimes(filepath.Join(copied, filmPath), time.Time{}, time.Now().Add(-time.Hour)))
+	requireSuccess(t, errors.Join(os.RemoveAll(filepath.Join(copied, DefaultStateName)), os.RemoveAll(m.settings.OutputDirectory), m.moveOutput(copied)))
+	m.completeVersion(m.source)
+	m.expectWithdrawal(filmPath, true)
+	m.expectKeptFilmAfterTakedown(true)
+}
+
+// sparseProbeDisk makes location.supportsHolesAt true, which it is not for disktest.FS or under Wine.
+type sparseProbeDisk struct{ disk.FS }
+
+func (d sparseProbeDisk) AllocatedSize(path string) (int64, error) {
+	if filepath.Base(path) == incomingFileName {
+		return 0, nil
+	}
+	return d.FS.AllocatedSize(path)
+}
+
+// newUpgradedMember returns a complete member with the state of an earlier release. That has verified the film with
+// a modification time of filmDelay after the creation of the state, and with the change time of a copy if isCopy.
+func newUpgradedMember(t *testing.T, source *testPack, filmDelay time.Duration, isCopy bool) *member {
+	m := newCompleteMember(t, sparseProbeDisk{disktest.New()}, source)
+	filmIndex, _ := m.pack.findFile(filmPath)
+	m.closeStore()
+	downloadOffset, copyOffset := time.Second, time.Duration(0)
+	if runtime.GOOS == "windows" {
+		downloadOffset, copyOffset = -time.Second, time.Second
+	}
+	for index, metadata := range m.version.readMetadata() {
+		delay, offset := time.Minute, downloadOffset
+		if index == filmIndex {
+			if delay = filmDelay; isCopy {
+				offset = copyOffset
+			}
+		}
+		metadata.Modified = m.version.readStateCreationTime() + int64(delay)
+		metadata.Changed = metadata.Modified + int64(offset)
+		requireSuccess(t, m.version.storeMetadata(index, metadata))
+	}
+	markerPath := m.version.getReservedPath(markerFileName)
+	requireSuccess(t, errors.Join(ignoreNotExist(m.version.Remove(m.version.getDownloadedListPath())), m.version.Remove(markerPath), m.version.createEmptyFile(markerPath)))
+	return m
+}
+
+func TestFileImportedByAnEarlierReleaseIsKept(t *testing.T) {
+	original := publishDefaultPack(t)
+	for _, source := range []*testPack{original, original.removeDigests(t)} {
+		newUpgradedMember(t, source, time.Minute, false).expectWithdrawal(filmPath, false)
+		for _, m := range []*member{newUpgradedMember(t, source, -time.Second, false), newUpgradedMember(t, source, time.Minute, true)} {
+			m.expectWithdrawal("z.mp4", false)
+			m.expectWithdrawal(filmPath, true)
+		}
+	}
+}
+
+func TestImportWithoutADigestIsKept(t *testing.T) {
+	original := publishDefaultPack(t).removeDigests(t)
+	film := original.files[filmPath]
+	newImportingMember(t, disktest.New(), original).expectWithdrawal(filmPath, true)
+	newCompleteMember(t, disktest.New(), original).expectWithdrawal(filmPath, false)
+
+	renamed := newImportingMember(t, disktest.New(), original)
+	renamed.completeVersion(publishPack(t, renameFiles(original.files, filmPath, "films/moved.mp4"), manifest.BuildOptions{Previous: original.Source}))
+	renamed.expectOutput(renamed.source.files)
+	renamed.expectWithdrawal("films/moved.mp4", true)
+
+	correction, keptPath := original.publishChange(t, filmPath, changeFourBytes(film)), getEditedPath(filmPath, 1)
+	for _, next := range []*testPack{correction.removeDigests(t), correction} {
+		m := newImportingMember(t, disktest.New(), original)
+		m.switchVersion(next)
+		m.expectFilmIsReused()
+		m.expectOutput(changeFile(next.files, keptPath, film))
+		m.completeVersion(correction.republish(9))
+		m.takeDown(correction.getDigest(filmPath))
+		requireSuccess(t, errors.Join(m.Flush(), m.Flush()))
+		m.expectTakedown(false, false)
+		if actual := m.Status().TakenDownCopies; !slices.Equal(actual, []string{keptPath}) {
+			t.Errorf("copies: actual %q, expected %q", actual, keptPath)
+		}
+	}
+}
+
+func TestTakedownDeletesTheDownloadsOfARevokedInvitationAfterALostState(t *testing.T) {
+	original, authority := publishDefaultPack(t), identitytest.NewAuthority(t)
+	withdrawal := original.publishChange(t, filmPath, nil)
+	for _, first := range []*testPack{original, withdrawal} {
+		for _, revoked := range []identity.MemberID{1, 3} {
+			m := newMember(t, disktest.New(), original)
+			m.saveIdentity(authority, 1)
+			m.reopenStore()
+			m.loseState()
+			m.saveIdentity(authority, 2)
+			requireSuccess(t, m.version.Remove(filepath.Join(m.version.stateDirectory, outputFileName)))
+			isRevoked := func(member identity.MemberID) bool { return member == revoked }
+			requireSuccess(t, RecordRevokedLists(m.settings.FS(), m.settings.StateDirectory, m.settings.OutputDirectory, isRevoked))
+			m.completeVersion(first)
+			m.completeVersion(withdrawal)
+			m.expectOutput(original.files)
+			m.expectKeptFilmAfterTakedown(revoked != 1)
+		}
+	}
+}
+
+func TestOwnCopyInTheTargetIsAnImportOnlyIfTheMoveEndsThere(t *testing.T) {
+	for _, ending := range []string{"source", "third", "target"} {
+		fileSystem := disktest.New()
+		m := newCompleteMember(t, fileSystem, publishDefaultPack(t))
+		m.closeStore()
+		source, target := m.settings.OutputDirectory, m.limitTargetVolume(15_000)
+		m.overwriteFile(filepath.Join(target, "a.srt"), 0, m.source.files["a.srt"])
+		expectError(t, m.moveOutput(target), ErrNoSpace)
+		m.settings.FileSystem = fileSystem
+		requireSuccess(t, m.moveOutput(map[string]string{"source": source, "third": source + "-third", "target": target}[ending]))
+		m.completeVersion(m.source)
+		m.expectWithdrawal("a.srt", ending == "target")
+	}
+}
