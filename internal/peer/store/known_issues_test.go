@@ -34,9 +34,10 @@ func TestKnownIssueDownloadWithoutAnyRecordOutlastsItsTakedown(t *testing.T) {
 }
 
 // It passes only while its bug exists (journal/bug-open-in-storage.md).
-func TestKnownIssueCorrectedPackWithPiecesWithholdsTheConfirmation(t *testing.T) {
+func TestKnownIssueCorrectedPackWithholdsTheConfirmationAfterARecovery(t *testing.T) {
 	original := publishDefaultPack(t)
 	m := newCompleteMember(t, disktest.New(), original)
+	m.settings.IsKnownVersion = func(version uint64) bool { return version > original.header.Version }
 	m.switchVersion(original.publishChange(t, "new.srt", []byte("text")))
 	m.takeDown(original.getDigest(filmPath))
 	requireSuccess(t, m.Flush())
