@@ -96,6 +96,7 @@ func (l location) recordEarlierImports() error {
 // listCopiedDigests returns the digests of the unlisted files whose timestamps, when they were last verified,
 // were not a download's: that is written after the state directory was created, and renamed afterwards.
 func (l *layout) listCopiedDigests() (digests []manifest.Digest, err error) {
+	stored, _, _ := l.decodeRecordFile() // owns nothing after an error
 	stateTime, isListed := l.readStateCreationTime(), l.readDownloadedSet()
 	mayBeFAT := sync.OnceValue(func() bool { return !l.supportsHolesAt(l.getReservedPath(incomingFileName)) })
 	for index, metadata := range l.readMetadata() {
@@ -103,7 +104,7 @@ func (l *layout) listCopiedDigests() (digests []manifest.Digest, err error) {
 		info, statErr := l.inspectFinalPath(index)
 		if metadata.wasFinished() {
 			info.Modified, info.Changed = metadata.Modified, metadata.Changed
-		} else if metadata.Size == removedSize {
+		} else if !stored.owned.Has(index) {
 			continue
 		}
 		if statErr != nil || file.Size == 0 || isListed[newFileEntry(file)] {

@@ -164,3 +164,17 @@ func TestOwnCopyInTheTargetIsAnImportOnlyIfTheMoveEndsThere(t *testing.T) {
 		m.expectWithdrawal("a.srt", ending == "target")
 	}
 }
+
+func TestOwnCopyInTheTargetOfAnEarlyMoveOutlastsItsTakedown(t *testing.T) {
+	m := newMember(t, disk.OS{}, publishDefaultPack(t))
+	m.reopenStore()
+	m.deliverTable()
+	m.closeStore()
+	m.settings.OutputDirectory += "-moved"
+	requireSuccess(t, errors.Join(os.RemoveAll(m.version.getStatePath(metadataFileName)), os.MkdirAll(filepath.Dir(m.getPath(filmPath)), 0o700)))
+	m.saveFile(filmPath, m.source.files[filmPath])
+	requireSuccess(t, errors.Join(os.Chtimes(m.getPath(filmPath), time.Time{}, time.Now().Add(-time.Hour)), m.moveOutput(m.settings.OutputDirectory)))
+	m.completeVersion(m.source)
+	m.expectWithdrawal(filmPath, true)
+	m.expectKeptFilmAfterTakedown(true)
+}
