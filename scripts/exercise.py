@@ -36,6 +36,7 @@ STATE_LOSERS, SMALL_DISKS = (11, 12), (10, 13, 14)
 FULL_COPY, PARTIAL_COPY, CONFLICTING, REVOKED = 21, 22, 23, 24
 # These members have files that a correction can outdate before their import. Pollen
 # takes such a file for its user's: it keeps it, and pauses if the name is in the pack.
+# An import that a correction replaces gets an edited name.
 IMPORTERS = (*STATE_LOSERS, PARTIAL_COPY)
 OWN_NAME, CONFLICT_NAME = "directory1/own.txt", "constant"
 
@@ -245,7 +246,8 @@ class Swarm:
         files = hash_tree(get_output(number))
         for path, digest in files.items():
             if (number, str(path)) != (CONFLICTING, CONFLICT_NAME):
-                self.result.record_check("named file is whole", any(version.get(path) == digest for version in self.versions), f"member {number}: {path}")
+                table_path = Path(re.sub(r" \(edited( \d+)?\)$", "", str(path))) if number in IMPORTERS else path
+                self.result.record_check("named file is whole", any(version.get(table_path) == digest for version in self.versions), f"member {number}: {path}")
         later_status = self.read_status(number)
         if status["state"] == later_status["state"] == "complete" and status["version"] == later_status["version"]:
             self.result.record_check("complete is true", matches_version(number, files, self.versions[status["version"] - 1]), f"member {number}")
