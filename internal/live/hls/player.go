@@ -26,6 +26,8 @@ const (
 	BufferedPlaylistName = "buffered.m3u8"
 
 	statusName = "status.json"
+	// pausedHeader is "true" in each request of a page that the member has paused.
+	pausedHeader = "Pollen-Paused"
 
 	// playlistTimeout bounds the wait for a first segment. Most players treat an
 	// empty playlist as a fatal error.
@@ -58,7 +60,9 @@ type Player struct {
 	markClosed context.CancelCauseFunc
 	// pageRequestTime is the time of the last request for the status, or nil.
 	pageRequestTime atomic.Pointer[time.Time]
-	causeServed     wait.Signal
+	// isPagePaused is what a page's last request for the status stated.
+	isPagePaused atomic.Bool
+	causeServed  wait.Signal
 }
 
 // NewPlayer returns a Player that reports each request for the stream to viewer.
@@ -109,13 +113,25 @@ func (p *Player) Close(cause error) {
 	}
 }
 
-func (p *Player) recordRequest() {
+// recordRequest keeps the stream running for a paused page too, but that is no open player and is owed no segment.
+func (p *Player) recordRequest(request *http.Request) {
 	p.viewer.KeepWatching()
-	p.window.recordRequest()
+	if !p.isPaused(request) {
+		p.window.recordRequest()
+	}
 }
 
-func (p *Player) serveStatus(response http.ResponseWriter, _ *http.Request) {
-	p.recordRequest()
+// isPaused also holds for a monitor that reads the status while the page is paused.
+func (p *Player) isPaused(request *http.Request) bool {
+	value := request.Header.Get(pausedHeader)
+	return value == "true" || value == "" && path.Base(request.URL.Path) == statusName && p.isPagePaused.Load()
+}
+
+func (p *Player) serveStatus(response http.ResponseWriter, request *http.Request) {
+	if value := request.Header.Get(pausedHeader); value != "" {
+		p.isPagePaused.Store(value == "true")
+	}
+	p.recordRequest(request)
 	p.pageRequestTime.Store(new(time.Now()))
 	page.WriteJSON(response, p.viewer.DescribeStatus())
 }
@@ -129,7 +145,7 @@ func (p *Player) serveSkipReport(response http.ResponseWriter, request *http.Req
 		return
 	}
 	p.window.recordSkip(first, last, request.FormValue("paused") == "true")
-	p.recordRequest()
+	p.recordRequest(request)
 	response.WriteHeader(http.StatusNoContent)
 }
 
@@ -140,12 +156,14 @@ func (p *Player) serveUplinkTest(response http.ResponseWriter, request *http.Req
 func (p *Player) servePlaylist(response http.ResponseWriter, request *http.Request) {
 	ctx, cancel := context.WithTimeout(request.Context(), playlistTimeout)
 	defer cancel()
-	p.recordRequest()
+	p.recordRequest(request)
 	if isFFmpeg(request) {
 		p.window.recordFFmpegPlaylistRequest(!request.Close)
 	}
-	p.window.addWaitingRequests(1)
-	defer p.window.addWaitingRequests(-1)
+	if !p.isPaused(request) {
+		p.window.addWaitingRequests(1)
+		defer p.window.addWaitingRequests(-1)
+	}
 	name := path.Base(request.URL.Path)
 	isBuffered := name == BufferedPlaylistName
 	// The page names its first segment, so that it loads none whose playing time has ended.
@@ -159,7 +177,7 @@ func (p *Player) servePlaylist(response http.ResponseWriter, request *http.Reque
 		p.window.waitForImminentSegment(ctx)
 	}
 	for {
-		p.recordRequest()
+		p.recordRequest(request)
 		playlist, changed := p.window.formatPlaylist(parseTrack(request), firstNumber, isBuffered, isVLC(request))
 		if firstNumber != 0 && p.window.hasFormatChangedAfter(firstNumber) {
 			http.Error(response, "the playlist has started again", http.StatusGone)
@@ -177,7 +195,9 @@ func (p *Player) servePlaylist(response http.ResponseWriter, request *http.Reque
 			continue
 		case <-ctx.Done():
 		}
-		p.window.recordRequest()
+		if !p.isPaused(request) {
+			p.window.recordRequest()
+		}
 		http.Error(response, "no live segment is available yet", http.StatusServiceUnavailable)
 		return
 	}
@@ -185,7 +205,7 @@ func (p *Player) servePlaylist(response http.ResponseWriter, request *http.Reque
 
 func (p *Player) serveSegment(response http.ResponseWriter, request *http.Request) {
 	number, err := parseNumber(request)
-	p.recordRequest()
+	p.recordRequest(request)
 	entry, isFound := p.window.takeSegment(number)
 	segment, hasTrack := entry.selectTrack(parseTrack(request))
 	if err != nil || !isFound || !hasTrack {

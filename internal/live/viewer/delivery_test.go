@@ -102,6 +102,29 @@ func TestSkipReportCountsEachSegmentOnce(t *testing.T) {
 	v.checkCounts(2, 1)
 }
 
+func TestRestartCountsMissesOnlyForAPlayerThatIsNotPaused(t *testing.T) {
+	type playerRequest struct{ path, pausedHeader string }
+	for other, expectedMissedCount := range map[playerRequest]int{
+		{"status.json", "true"}:  0,
+		{"status.json", ""}:      0, // a monitor
+		{"status.json", "false"}: 2, // a second tab
+		{"live.m3u8", ""}:        2, // another player
+	} {
+		v := releaseThreeSegments(t)
+		for range 18 {
+			v.runFor(time.Second)
+			for _, sent := range []playerRequest{other, {"status.json", "true"}, {"live.m3u8?from=100", "true"}} {
+				request := httptest.NewRequest(http.MethodGet, "http://localhost/"+sent.path, nil)
+				request.Header.Set("Pollen-Paused", sent.pausedHeader)
+				v.player.ServeHTTP(httptest.NewRecorder(), request)
+			}
+		}
+		v.checkCounts(3, 0)
+		v.losePower()
+		v.checkCounts(3-expectedMissedCount, expectedMissedCount)
+	}
+}
+
 func TestPlayerStaysOpenAcrossASuspend(t *testing.T) {
 	v := playFirstSegment(t)
 	v.checkSegmentRequest(100, http.StatusOK)

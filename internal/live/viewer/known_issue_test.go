@@ -2,7 +2,6 @@ package viewer
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -52,12 +51,4 @@ func TestKnownIssueJoinDuringAnOutageCountsItsEarlierSegments(t *testing.T) {
 	v := joinDuringOutage(t, 40*time.Second)
 	v.resumeFeed(200, 213, time.Second)
 	v.checkCounts(0, 3+10) // Only 3 follow the join.
-}
-
-func TestKnownIssueRestartCountsMissesForAPausedPage(t *testing.T) {
-	v := releaseThreeSegments(t)
-	v.player.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "http://localhost/skipped?first=100&last=101&paused=true", nil))
-	v.checkCounts(3, 0)
-	v.losePower()
-	v.checkCounts(2, 1)
 }

@@ -65,6 +65,11 @@ export class Playback {
     return this.#video.paused && !this.#video.ended && !this.#isWaiting;
   }
 
+  // Every request states a pause, in which Pollen counts no unfetched segment as missed.
+  get requestHeaders() {
+    return { "Pollen-Paused": String(this.isPausedByUser) };
+  }
+
   get isUnsupported() {
     return !Hls.isSupported() || this.#hasCodecError && this.#isWaiting;
   }
@@ -158,7 +163,11 @@ export class Playback {
 
   #attachPlayer(firstNumber) {
     this.#player?.destroy();
-    [this.#player, this.#attachTime, this.#lastLoadable, this.#buffered] = [new Hls(PLAYER_CONFIG), performance.now(), Infinity, []];
+    const xhrSetup = (request, url) => {
+      request.open("GET", url);
+      Object.entries(this.requestHeaders).forEach(([name, value]) => request.setRequestHeader(name, value));
+    };
+    [this.#player, this.#attachTime, this.#lastLoadable, this.#buffered] = [new Hls({ ...PLAYER_CONFIG, xhrSetup }), performance.now(), Infinity, []];
     this.#player.on(Hls.Events.ERROR, (_, { fatal, details, error }) => {
       if (fatal || [Hls.ErrorDetails.PLAYLIST_UNCHANGED_ERROR, Hls.ErrorDetails.LEVEL_PARSING_ERROR].includes(details)) {
         this.#lastLoadable = 0; // What is buffered plays on.

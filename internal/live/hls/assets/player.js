@@ -29,7 +29,7 @@ let lastProgress = { position: 0, time: -Infinity };
 
 async function fetchStatus() {
   try {
-    const response = await fetch("status.json", { signal: AbortSignal.timeout(STATUS_TIMEOUT_MS) });
+    const response = await fetch("status.json", { headers: playback.requestHeaders, signal: AbortSignal.timeout(STATUS_TIMEOUT_MS) });
     const status = await response.json();
     stopCause = status.state === "stopped" ? status.message : "";
     if (response.ok) {
@@ -86,7 +86,7 @@ function renderStatus(status) {
 // A report that fails stays queued for the next poll.
 async function reportSkips() {
   while (schedule.skips.length > 0) {
-    const request = { method: "POST", body: new URLSearchParams(schedule.skips[0]), signal: AbortSignal.timeout(STATUS_TIMEOUT_MS) };
+    const request = { method: "POST", headers: playback.requestHeaders, body: new URLSearchParams(schedule.skips[0]), signal: AbortSignal.timeout(STATUS_TIMEOUT_MS) };
     if (!await fetch("skipped", request).then((response) => response.ok, () => false)) {
       return;
     }
