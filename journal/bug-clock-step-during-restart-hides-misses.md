@@ -9,7 +9,14 @@
 - **Fix without a reboot.** Version 4 of the `sequence` file has the boot ID and the uptime, which then measures the downtime. The uptime is wrong instead if a virtual machine was paused,
   so the feed takes [the reading that hides no miss](../docs/design/live.md#position), and an origin's measurement corrects both. Histories 3002824 and 3004679 pass only with it; 3004616 now passes either way.
 - **Cost.** If a virtual machine is paused for over two minutes just after its broadcaster was killed, and no origin measures that time, the next run continues the old stream and can count false misses.
-- **Open.** Nothing measures the downtime across a reboot, as in history 3003916, and Windows has no boot ID. A forward step of under two minutes still counts too many if the encoder
-  restarts too, or the broadcaster restarts again before its first segment.
-- **Tests.** `TestWallClockStepDuringARestartWithoutARebootChangesNoCount`, `TestPauseOfTheMachineDuringARestartHidesNoMiss`, `TestOriginShowsThatTheStreamEndedDuringAPauseOfTheMachine`.
-  `TestKnownIssueLargeWallClockStepDuringARestartHidesMisses` and `TestKnownIssueWallClockStepDuringTwoRestartsCountsFalseMisses` are expected failures.
+- **Fix after a reboot,** as in history 3003916, and on Windows, which has no boot ID. An encoder that kept running has measured the downtime. Where only a wall clock has, a gap of up to
+  two minutes in the media sequence counts. The segments' modification times, which are on the source's clock, exclude the rehearsal of the day before. They are ignored where
+  there is no boot ID and the uptime allows a short downtime, because a local encoder shares the step.
+- **Fix for two restarts.** The second run saved the longer reading as if it were certain. Version 2 of the position carries both.
+- **Cost.** Up to 20 bytes in a checkpoint. Without usable modification times, numbers that follow those of a killed rehearsal count up to two minutes of false misses, if no origin and no uptime measured the interval.
+- **Open** if the encoder restarts too. After a reboot, a step of an hour and a real downtime of an hour give the feed the same files, clocks and playlist, and the second owes nothing.
+  Without a reboot the same holds for a step of a minute and a pause of the machine, where the feed counts the longer time. No rule in the feed is right for both.
+  A viewer or a coordinator that kept running could measure the time, but no message carries that to the feed.
+- **Tests.** `TestWallClockStepDuringARestartWithoutARebootChangesNoCount`, `TestPauseOfTheMachineDuringARestartHidesNoMiss`, `TestOriginShowsThatTheStreamEndedDuringAPauseOfTheMachine`,
+  `TestWallClockStepDuringARebootChangesNoCount`, `TestWallClockStepDuringARebootHidesNoMissOfASourceWithoutAClock`, `TestWallClockStepWithoutABootIDHidesNoMissOfALocalEncoder`,
+  `TestWallClockStepDuringTwoRestartsCountsNoFalseMiss`, `TestEncoderWhoseNumbersFollowAKilledRehearsalCountsNoMiss`. `TestKnownIssueWallClockStepMiscountsIfTheEncoderRestartsToo` is an expected failure.

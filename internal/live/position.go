@@ -13,7 +13,7 @@ const (
 	// MaxFingerprintCount bounds SourcePosition.Fingerprints.
 	MaxFingerprintCount = 32
 
-	positionFormatVersion = 1
+	positionFormatVersion = 2
 	fingerprintSize       = 4
 )
 
@@ -33,6 +33,17 @@ type SourcePosition struct {
 	IsEnded bool
 	// Fingerprints are those of the latest segments published from one run of the encoder, oldest first.
 	Fingerprints []uint32
+
+	// Version 1 lacks the remaining fields.
+
+	// SourceTime is the segment's modification time in Unix milliseconds on the source's clock, or zero if unknown.
+	SourceTime int64
+	// PossibleClockStep is the time by which Age is too long, unless a machine was paused for that long.
+	PossibleClockStep time.Duration
+	// IsAgeUnverified reports that only a wall clock measured a part of Age, so that its error has no bound.
+	IsAgeUnverified bool
+	// IsExpired reports that the stream has been without a feed for FeedTimeout, by such a clock unless IsEnded is set.
+	IsExpired bool
 }
 
 // Encode returns the form that DecodeSourcePosition reads.
@@ -42,14 +53,15 @@ func (p SourcePosition) Encode() []byte {
 	for _, fingerprint := range p.Fingerprints {
 		data = binary.BigEndian.AppendUint32(data, fingerprint)
 	}
-	return data
+	return wire.AppendUvarints(data, uint64(p.SourceTime), uint64(p.PossibleClockStep), encodeFlag(p.IsAgeUnverified), encodeFlag(p.IsExpired))
 }
 
 // DecodeSourcePosition parses an encoded SourcePosition.
 func DecodeSourcePosition(data []byte) (SourcePosition, error) {
 	cursor := wire.NewCursor(data)
-	if version := cursor.ReadUvarint(MaxSequence); version != positionFormatVersion {
-		return SourcePosition{}, fmt.Errorf("source position has version %d, expected %d", version, positionFormatVersion)
+	version := cursor.ReadUvarint(MaxSequence)
+	if version < 1 || version > positionFormatVersion {
+		return SourcePosition{}, fmt.Errorf("source position has version %d, expected 1 to %d", version, positionFormatVersion)
 	}
 	position := SourcePosition{
 		NextSegment:    cursor.ReadUvarint(MaxSequence),
@@ -63,6 +75,12 @@ func DecodeSourcePosition(data []byte) (SourcePosition, error) {
 		if fingerprint := cursor.ReadBytes(fingerprintSize); len(fingerprint) == fingerprintSize {
 			position.Fingerprints = append(position.Fingerprints, binary.BigEndian.Uint32(fingerprint))
 		}
+	}
+	if version >= 2 {
+		position.SourceTime = int64(cursor.ReadUvarint(math.MaxInt64))
+		position.PossibleClockStep = time.Duration(cursor.ReadUvarint(math.MaxInt64 / 2))
+		position.IsAgeUnverified = cursor.ReadUvarint(1) == 1
+		position.IsExpired = cursor.ReadUvarint(1) == 1
 	}
 	return position, cursor.Finish()
 }

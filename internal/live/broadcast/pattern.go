@@ -53,7 +53,7 @@ func (t *TestPattern) ReadSegment(ctx context.Context) (hls.SourceSegment, bool,
 		return hls.SourceSegment{}, false, ctx.Err()
 	}
 	t.nextIndex++
-	segment.Age = time.Since(readyAt)
+	segment.ModifiedAt, segment.Age = readyAt, time.Since(readyAt)
 	return segment, true, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pollen/internal/live"
+	"pollen/internal/protocol/wire"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	// maxEncoderOffset is the delay in segments up to which two encoders may number the same segments alike.
 	// An encoder that was started that much later looks the same, so it is also what a takeover can lose.
 	maxEncoderOffset = 2 + alignmentTolerance
+	// unknownSequence is a media sequence that no encoder's numbers follow.
+	unknownSequence = math.MaxInt64
 )
 
 // position is a live.SourcePosition on the local clock, which replaces its Age and IsAgeEstimated.
@@ -23,8 +26,15 @@ type position struct {
 	writtenAt time.Duration
 	// isMeasured is false if writtenAt depends on a wall clock, or on the uptime across a restart.
 	isMeasured bool
-	// possibleClockStep is the time by which writtenAt is too early, unless the machine was paused for that long.
-	possibleClockStep time.Duration
+}
+
+// estimatePosition returns the position of a release that recorded only its epochs, and published
+// its last chunk at local time publishedAt.
+func estimatePosition(epochs []wire.SegmentRange, publishedAt time.Duration) position {
+	if len(epochs) == 0 {
+		return position{}
+	}
+	return position{SourcePosition: live.SourcePosition{NextSegment: epochs[len(epochs)-1].NextSegment, Sequence: unknownSequence}, writtenAt: publishedAt}
 }
 
 // describe returns the position with its age at now.
@@ -38,8 +48,8 @@ func (p position) describe(now time.Duration) live.SourcePosition {
 // merge returns the later of two positions.
 func (p position) merge(other position) position {
 	if other.NextSegment == p.NextSegment {
-		p.IsEnded = p.IsEnded || other.IsEnded
-		other.IsEnded = p.IsEnded
+		p.IsEnded, p.IsExpired = p.IsEnded || other.IsEnded, p.IsExpired || other.IsExpired
+		other.IsEnded, other.IsExpired = p.IsEnded, p.IsExpired
 	}
 	if other.NextSegment > p.NextSegment || other.NextSegment == p.NextSegment && other.isMeasured && !p.isMeasured {
 		return other
@@ -48,7 +58,7 @@ func (p position) merge(other position) position {
 }
 
 // isRunning reports whether the stream has had a segment, and owes the viewers those that follow.
-func (p position) isRunning() bool { return p.NextSegment != 0 && !p.IsEnded }
+func (p position) isRunning() bool { return p.NextSegment != 0 && !p.IsEnded && !p.IsExpired }
 
 func (p position) hasPublished(segment queuedSegment) bool {
 	return slices.Contains(p.Fingerprints, segment.Fingerprint)
@@ -74,12 +84,17 @@ func (p position) findGap(segment queuedSegment, seen []queuedSegment) (missedCo
 		missedCount, canContinue = int(sequenceGap), sequenceGap >= 0 && (isPlayable || p.isRunning())
 	case isPlayable:
 		timeGap, stepped := p.measureTimeGap(segment), p
-		stepped.writtenAt += p.possibleClockStep
+		stepped.writtenAt += p.PossibleClockStep
 		matchesSequence := func(gap float64) bool {
 			return segment.Sequence > 0 && math.Abs(float64(sequenceGap)-gap) <= maxEncoderOffset
 		}
 		if gap := stepped.measureTimeGap(segment); !matchesSequence(timeGap) && matchesSequence(gap) {
 			timeGap = gap
+		}
+		if interval, isKnown := p.measureSourceInterval(segment); isKnown && p.IsAgeUnverified && !matchesSequence(timeGap) {
+			if gap := p.convertToGap(interval, segment); matchesSequence(gap) {
+				timeGap = gap
+			}
 		}
 		// An encoder that has just started has no earlier segments, and repeats none by number.
 		missedCount, canContinue = int(min(math.Ceil(timeGap-alignmentTolerance), float64(segment.Sequence))), timeGap >= -alignmentTolerance
@@ -91,14 +106,39 @@ func (p position) findGap(segment queuedSegment, seen []queuedSegment) (missedCo
 		}
 	}
 	if !canContinue || !p.isRunning() {
-		return 0, canContinue
+		missedCount = 0
 	}
-	return missedCount, true
+	if canContinue && isPlayable && p.mayHideGap(segment, sequenceGap) {
+		missedCount = max(missedCount, int(sequenceGap))
+	}
+	return missedCount, canContinue
+}
+
+// mayHideGap reports whether only a wall clock dates p, while the encoder shows an outage of at most
+// live.FeedTimeout. The source's clock excludes an encoder whose numbers follow those of an old stream by chance.
+func (p position) mayHideGap(segment queuedSegment, sequenceGap int64) bool {
+	interval, _ := p.measureSourceInterval(segment)
+	maxInterval := live.FeedTimeout + 2*segment.Duration // An outage starts and ends between two segments.
+	isShortOutage := interval <= maxInterval && sequenceGap > 0 && float64(sequenceGap) <= p.convertToGap(maxInterval, segment)
+	return (p.IsAgeUnverified || p.IsExpired) && !p.IsEnded && isShortOutage
+}
+
+// measureSourceInterval returns the time from the end of p to the end of segment on the source's clock, or zero if unknown.
+func (p position) measureSourceInterval(segment queuedSegment) (interval time.Duration, isKnown bool) {
+	if p.SourceTime == 0 || segment.ModifiedAt.IsZero() {
+		return 0, false
+	}
+	return segment.ModifiedAt.Sub(time.UnixMilli(p.SourceTime)), true
 }
 
 // measureTimeGap returns the time from the end of p to the start of segment, in segment durations.
 func (p position) measureTimeGap(segment queuedSegment) float64 {
-	return float64(segment.writtenAt-segment.Duration-p.writtenAt) / float64(cmp.Or(max(segment.Duration, p.Duration), time.Second))
+	return p.convertToGap(segment.writtenAt-p.writtenAt, segment)
+}
+
+// convertToGap returns the number of segments between p and segment, whose ends are interval apart.
+func (p position) convertToGap(interval time.Duration, segment queuedSegment) float64 {
+	return float64(interval-segment.Duration) / float64(cmp.Or(max(segment.Duration, p.Duration), time.Second))
 }
 
 // hasWorkingEncoder reports whether seen has a segment to publish, or shows another encoder that has
@@ -130,5 +170,6 @@ func (p position) advance(segment queuedSegment, nextSegment uint64, isSameRun b
 		fingerprints = append(fingerprints[max(0, len(fingerprints)+1-live.MaxFingerprintCount):], segment.Fingerprint)
 	}
 	source := live.SourcePosition{NextSegment: nextSegment, Sequence: segment.Sequence, Duration: segment.Duration, Fingerprints: fingerprints}
+	source.SourceTime = max(0, segment.ModifiedAt.UnixMilli())
 	return position{SourcePosition: source, writtenAt: segment.writtenAt, isMeasured: true}
 }

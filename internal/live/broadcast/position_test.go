@@ -147,16 +147,28 @@ func TestRestartedFeedCountsTheSegmentsOfItsDowntime(t *testing.T) {
 	}
 }
 
+// resumedSequence is the first segment that is read after the downtime of restartWithClockStep.
+const resumedSequence = 8
+
 // restartWithClockStep broadcasts a pattern of 12 segments. For four of them the feed is down, the
 // origin loses its state, and the feed's wall clock is stepped. The first run has the boot ID "first", and the second nextBootID.
 // If isKilledAgain is set, the second run only passes its estimate on to the origin, and a third continues.
-func (v *venue) restartWithClockStep(step time.Duration, nextBootID string, isKilledAgain bool) *TestPattern {
+// changes apply to every segment that a run reads.
+func (v *venue) restartWithClockStep(step time.Duration, nextBootID string, isKilledAgain bool, changes ...func(*hls.SourceSegment)) *TestPattern {
 	pattern, clock := v.newPattern(12), &hosttest.SteppedClock{}
+	openSource := func(firstSequence int) Source {
+		return filteredSource{openLate(*pattern, firstSequence), func(segment *hls.SourceSegment) error {
+			for _, change := range changes {
+				change(segment)
+			}
+			return nil
+		}}
+	}
 	fileSystem, useDisk := v.newDisk()
 	useBootID := func(bootID string) func(*Config) {
 		return func(config *Config) { config.Host.Clock, config.Host.BootID = clock, bootID }
 	}
-	first := v.startBroadcaster(v.addMachine(simnet.Link{}), openLate(*pattern, 0), false, useDisk, useBootID("first"))
+	first := v.startBroadcaster(v.addMachine(simnet.Link{}), openSource(0), false, useDisk, useBootID("first"))
 	time.Sleep(5*venueChunkDuration + 2*time.Second)
 	useDisk = v.copyState(fileSystem)
 	first.kill()
@@ -164,14 +176,14 @@ func (v *venue) restartWithClockStep(step time.Duration, nextBootID string, isKi
 	v.connectViewer(v.recordArrivals)
 	time.Sleep(4 * venueChunkDuration)
 	clock.StepWallTime(step)
-	second := v.startBroadcaster(v.addMachine(simnet.Link{}), openLate(*pattern, 8), false, useDisk, useBootID(nextBootID))
+	second := v.startBroadcaster(v.addMachine(simnet.Link{}), openSource(resumedSequence), false, useDisk, useBootID(nextBootID))
 	if !isKilledAgain {
 		v.waitForExit(second)
 		return pattern
 	}
 	time.Sleep(time.Second)
 	second.kill()
-	v.waitForExit(v.startBroadcaster(v.addMachine(simnet.Link{}), openLate(*pattern, 8), false))
+	v.waitForExit(v.startBroadcaster(v.addMachine(simnet.Link{}), openSource(resumedSequence), false))
 	return pattern
 }
 
@@ -187,27 +199,63 @@ func TestWallClockStepDuringARestartWithoutARebootChangesNoCount(t *testing.T) {
 	}
 }
 
-// This is an expected failure: it passes only while the feed has the fault that
-// journal/bug-clock-step-during-restart-hides-misses.md describes.
-func TestKnownIssueLargeWallClockStepDuringARestartHidesMisses(t *testing.T) {
+func TestWallClockStepDuringARebootChangesNoCount(t *testing.T) {
+	for _, step := range []time.Duration{-time.Hour, time.Minute, time.Hour} {
+		for _, isKilledAgain := range []bool{false, true} {
+			t.Run(fmt.Sprint(step, isKilledAgain), func(t *testing.T) {
+				runVenue(t, ceremonyRate/10, func(v *venue) { v.checkEachSegmentHasItsNumber(v.restartWithClockStep(step, "second", isKilledAgain)) })
+			})
+		}
+	}
+}
+
+func clearSourceTime(segment *hls.SourceSegment) { segment.ModifiedAt = time.Time{} }
+
+func TestWallClockStepDuringARebootHidesNoMissOfASourceWithoutAClock(t *testing.T) {
+	for _, step := range []time.Duration{-time.Hour, time.Hour} {
+		runVenue(t, ceremonyRate/10, func(v *venue) {
+			v.checkEachSegmentHasItsNumber(v.restartWithClockStep(step, "second", true, clearSourceTime))
+		})
+	}
+}
+
+func TestWallClockStepDuringTwoRestartsCountsNoFalseMiss(t *testing.T) {
 	runVenue(t, ceremonyRate/10, func(v *venue) {
-		const knownCount = 4
-		pattern := v.restartWithClockStep(time.Hour, "second", true)
-		if uncounted := pattern.SegmentCount - v.countSegmentsBelow(live.MaxSequence); uncounted != knownCount {
-			v.Errorf("%d segments have no number, expected the known %d; if it is 0, remove the known issue", uncounted, knownCount)
+		v.checkEachSegmentHasItsNumber(v.restartWithClockStep(time.Minute, "first", true, clearSourceTime))
+	})
+}
+
+func TestEncoderWhoseNumbersFollowAKilledRehearsalCountsNoMiss(t *testing.T) {
+	runVenue(t, ceremonyRate/10, func(v *venue) {
+		pattern := v.restartWithClockStep(time.Hour, "second", false, func(segment *hls.SourceSegment) {
+			if segment.Sequence >= resumedSequence {
+				segment.ModifiedAt = segment.ModifiedAt.Add(time.Hour)
+			}
+		})
+		if actual, expected := v.countSegmentsBelow(live.MaxSequence), pattern.SegmentCount-4; actual != expected {
+			v.Errorf("the two streams have %d segments, expected %d", actual, expected)
 		}
 	})
 }
 
-// This is an expected failure with the same journal page.
-func TestKnownIssueWallClockStepDuringTwoRestartsCountsFalseMisses(t *testing.T) {
-	runVenue(t, ceremonyRate/10, func(v *venue) {
-		const knownExcess = 4
-		pattern := v.restartWithClockStep(time.Minute, "first", true)
-		if excess := v.countSegmentsBelow(live.MaxSequence) - pattern.SegmentCount; excess != knownExcess {
-			v.Errorf("the segment count is off by %d, expected the known %d; if it is 0, remove the known issue", excess, knownExcess)
-		}
-	})
+// This is an expected failure: journal/bug-clock-step-during-restart-hides-misses.md. The first case is the control.
+func TestKnownIssueWallClockStepMiscountsIfTheEncoderRestartsToo(t *testing.T) {
+	for _, test := range []struct {
+		step        time.Duration
+		nextBootID  string
+		knownExcess int
+	}{{0, "second", 0}, {time.Hour, "second", -4}, {time.Minute, "first", 15}} {
+		runVenue(t, ceremonyRate/10, func(v *venue) {
+			pattern := v.restartWithClockStep(test.step, test.nextBootID, false, func(segment *hls.SourceSegment) {
+				if segment.Sequence >= resumedSequence {
+					segment.Sequence, segment.ModifiedAt = segment.Sequence+1000, segment.ModifiedAt.Add(test.step)
+				}
+			})
+			if excess := v.countSegmentsBelow(live.MaxSequence) - pattern.SegmentCount; excess != test.knownExcess {
+				v.Errorf("%+v: the segment count is off by %d; if that is 0, remove the known issue", test, excess)
+			}
+		})
+	}
 }
 
 // replaceOrigin starts another with an empty disk.
@@ -472,6 +520,7 @@ func TestLargestCheckpointFitsItsMessage(t *testing.T) {
 		}
 		checkpoint := live.Announcement{Stream: stream, IssuedAt: time.Now(), IsCheckpoint: true, StreamTime: 1000 * time.Hour, Position: live.SourcePosition{
 			NextSegment: number, Sequence: 1 << 63, Age: 1000 * time.Hour, Duration: time.Minute, Fingerprints: make([]uint32, live.MaxFingerprintCount),
+			SourceTime: 1 << 62, PossibleClockStep: 1000 * time.Hour, IsAgeUnverified: true, IsExpired: true,
 		}}
 		for index := range uint64(live.MaxEpochCount) {
 			checkpoint.EarlierEpochs = append(checkpoint.EarlierEpochs, wire.SegmentRange{Epoch: number - 2*index - 2, NextSegment: number - 2*index - 1})

@@ -63,12 +63,10 @@ func loadHistory(machine host.Host, stateDirectory string) (history feedHistory,
 		history.activeAt = machine.LocalTime() - measureWallAge(machine, time.UnixMilli(savedAt))
 		history.position.writtenAt = history.activeAt - history.position.Age
 	}
+	var bootID string
+	var savedUptime time.Duration
 	if err == nil && version >= 4 {
-		var bootID string
-		var savedAt time.Duration
-		if _, err = fmt.Fscanf(reader, bootLineFormat, &bootID, &savedAt); bootID != "" && bootID == machine.ReadBootID() && savedAt <= machine.LocalTime() {
-			history = history.applyLocalSaveTime(savedAt, machine.LocalTime())
-		}
+		_, err = fmt.Fscanf(reader, bootLineFormat, &bootID, &savedUptime)
 	}
 	for err == nil && reader.Len() > 0 {
 		var segments wire.SegmentRange
@@ -81,14 +79,34 @@ func loadHistory(machine host.Host, stateDirectory string) (history feedHistory,
 	if err != nil || history.nextSequence > live.MaxSequence/2 || len(history.epochs) > live.MaxEpochCount {
 		return history, fmt.Errorf("%s is damaged; check the system clock and delete the file", path)
 	}
-	return history, nil
+	if version < 3 {
+		info, err := machine.FS().Lstat(path)
+		history.activeAt = machine.LocalTime() - measureWallAge(machine, time.Unix(0, info.Modified))
+		history.position = estimatePosition(history.epochs, history.activeAt)
+		return history, err
+	}
+	return history.applyUptime(machine, bootID, savedUptime), nil
+}
+
+// applyUptime checks the times of h, which come from the wall clock, against the bootID and the uptime of the save.
+func (h feedHistory) applyUptime(machine host.Host, bootID string, savedUptime time.Duration) feedHistory {
+	now := machine.LocalTime()
+	mayBeSameBoot := bootID == machine.ReadBootID() && savedUptime <= now
+	if mayBeSameBoot && bootID != "" {
+		return h.applyLocalSaveTime(savedUptime, now)
+	}
+	if mayBeSameBoot && now-savedUptime <= live.FeedTimeout {
+		h.position.SourceTime = 0 // An encoder on this machine may have kept running, and shares a step of its clock.
+	}
+	h.position.IsAgeUnverified = true
+	return h
 }
 
 // applyLocalSaveTime corrects the times of h, which come from the wall clock, with savedAt, the local time of the
 // save. A gain of the wall clock is a step or a pause of the machine, so h keeps the one that hides no missed segment.
 func (h feedHistory) applyLocalSaveTime(savedAt, now time.Duration) feedHistory {
 	if gain := savedAt - h.activeAt; gain > 0 && now-h.activeAt <= live.FeedTimeout {
-		h.position.possibleClockStep = gain
+		h.position.PossibleClockStep += gain
 	} else {
 		h.position.writtenAt += gain
 	}
@@ -121,21 +139,34 @@ func (h feedHistory) mergeObservation(observed observation) feedHistory {
 		h.epochs = slices.DeleteFunc(slices.Clone(h.epochs), isOwn)
 	}
 	h.epochs = live.MergeEpochs(h.epochs, checkpoint.ListEpochs()...)
-	reported := position{SourcePosition: checkpoint.Position, writtenAt: observed.signedAt - checkpoint.Position.Age, isMeasured: observed.isMeasured && !checkpoint.Position.IsAgeEstimated}
+	reported := observed.getPosition()
 	if reported.NextSegment == h.position.NextSegment && reported.isMeasured && !h.position.isMeasured {
-		h.activeAt += reported.writtenAt - h.position.writtenAt - h.position.possibleClockStep // Both estimates have the same error.
+		h.activeAt += reported.writtenAt - h.position.writtenAt - h.position.PossibleClockStep // Both estimates have the same error.
 	}
-	if checkpoint.Position.NextSegment > h.position.NextSegment || checkpoint.Position.NextSegment == h.position.NextSegment && observed.signedAt > h.activeAt {
+	if reported.NextSegment > h.position.NextSegment || reported.NextSegment == h.position.NextSegment && observed.signedAt > h.activeAt {
 		h.activeAt = observed.signedAt
 	}
 	h.position = h.position.merge(reported)
 	return h
 }
 
+// getPosition returns the position of the checkpoint on the local clock.
+func (o observation) getPosition() position {
+	source, stream := o.checkpoint.Position, o.checkpoint.Stream
+	if source.NextSegment == 0 && o.checkpoint.StreamTime == 0 { // An earlier release signed it.
+		source = estimatePosition(o.checkpoint.ListEpochs(), o.signedAt).SourcePosition
+		source.IsEnded = stream.IsEnded || stream.NextSegment == stream.Epoch
+	}
+	source.IsAgeUnverified = source.IsAgeUnverified || !o.isMeasured
+	return position{SourcePosition: source, writtenAt: o.signedAt - source.Age, isMeasured: o.isMeasured && !source.IsAgeEstimated}
+}
+
 // expirePosition ends the position of an earlier run if the origins had ended that run's stream
-// by startedAt, when the run of epoch started.
+// by startedAt, when the run of epoch started. If only a wall clock shows that, the encoder may yet refute it.
 func (h feedHistory) expirePosition(epoch uint64, startedAt time.Duration) feedHistory {
-	h.position.IsEnded = h.position.IsEnded || h.position.NextSegment <= epoch && startedAt-h.activeAt > live.FeedTimeout
+	if h.position.NextSegment <= epoch && startedAt-h.activeAt > live.FeedTimeout {
+		h.position.IsExpired, h.position.IsEnded = true, h.position.IsEnded || !h.position.IsAgeUnverified
+	}
 	return h
 }
 

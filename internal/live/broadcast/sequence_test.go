@@ -36,9 +36,11 @@ func TestHistoryKeepsTheLatestEpochsThatHaveSegments(t *testing.T) {
 
 func TestSequenceFileVersions(t *testing.T) {
 	version3 := "pollen feed 3\nnext 70\n" + fmt.Sprintf("epoch 60 saved 1000 position %x\n", live.SourcePosition{}.Encode())
+	const versionWithPosition1 = "pollen feed 3\nnext 70\nepoch 60 saved 1000 position 0141320000000000\n"
 	version4 := strings.Replace(version3, "feed 3", "feed 4", 1)
 	for text, expectedError := range map[string]string{
 		version3 + "segments 60 65\n":              "",
+		versionWithPosition1:                       "",
 		version3[:len(version3)-3] + "\n":          "damaged",
 		"pollen feed 3\nnext 70\n":                 "damaged",
 		"pollen feed 1\nnext 70\n":                 "",
@@ -82,6 +84,22 @@ func TestPauseOfTheMachineDuringARestartHidesNoMiss(t *testing.T) {
 		segment := queuedSegment{SourceSegment: hls.SourceSegment{Sequence: sequence, Duration: 10 * time.Second, Renditions: make([]hls.Segment, 1)}, writtenAt: now}
 		if missedCount, canContinue := history.position.findGap(segment, nil); missedCount != 5 || !canContinue {
 			t.Errorf("media sequence %d: missedCount is %d and canContinue %t, expected 5 and true", sequence, missedCount, canContinue)
+		}
+	}
+}
+
+func TestWallClockStepWithoutABootIDHidesNoMissOfALocalEncoder(t *testing.T) {
+	clock := &hosttest.SteppedClock{}
+	machine := host.Host{Clock: clock}
+	saved := live.SourcePosition{NextSegment: 65, Sequence: 50, Duration: 4 * time.Second, SourceTime: clock.WallTime().UnixMilli()}
+	now := clock.LocalTime()
+	clock.StepWallTime(time.Hour)
+	history := feedHistory{position: position{SourcePosition: saved, writtenAt: now - time.Hour}, activeAt: now - time.Hour}
+	segment := hls.SourceSegment{Sequence: 56, Duration: saved.Duration, ModifiedAt: clock.WallTime(), Renditions: make([]hls.Segment, 1)}
+	for uptimeGain, expected := range map[time.Duration]int{20 * time.Second: 5, time.Hour: 0, -time.Hour: 0} {
+		loaded := history.applyUptime(machine, "", now-uptimeGain).expirePosition(70, now).position
+		if actual, _ := loaded.findGap(queuedSegment{SourceSegment: segment, writtenAt: now}, nil); actual != expected {
+			t.Errorf("after the uptime gained %v, missedCount is %d, expected %d", uptimeGain, actual, expected)
 		}
 	}
 }

@@ -206,7 +206,7 @@ func (i *Ingest) consumeEntry(version segmentVersion) SourceSegment {
 	}
 	segment := SourceSegment{
 		Duration: i.playlist.entries[i.nextIndex].duration, Run: i.run, Sequence: i.playlist.firstSequence + uint64(i.nextIndex),
-		Age: time.Since(writtenAt), SkippedCount: i.skippedCount,
+		ModifiedAt: version.modifiedAt, Age: time.Since(writtenAt), SkippedCount: i.skippedCount,
 	}
 	if before := i.beforeOutage; isOlderBy(before.modifiedAt, version.modifiedAt, 0) {
 		// The encoder may have stopped during the outage. Last-Modified has whole seconds.

@@ -23,6 +23,8 @@ type SourceSegment struct {
 	Sequence uint64
 	// Fingerprint is equal for all readers of one segment. It is zero if unknown.
 	Fingerprint uint32
+	// ModifiedAt is on the clock of the source. It is zero if unknown.
+	ModifiedAt time.Time
 	// Age is a lower bound on the time since the encoder wrote the segment.
 	Age time.Duration
 	// SkippedCount segments that were never read lie between the previous one and this one.
