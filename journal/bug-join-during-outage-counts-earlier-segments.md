@@ -7,5 +7,6 @@
   before its player was opened. A model that tested the change and wrote none of the code showed that this hid real misses: 0 counted of 8 after a further restart of the broadcaster,
   and 16 of 18 with short segments. An outage without an encoder uses no numbers, so later segments were dropped instead.
 - **Why it stays.** A count that is too low is worse. An exact one needs a signed time for each number without a chunk, which is a new wire format.
+  The feed does not have those times either, once the playlist no longer lists the segments: 13 even ones look the same as a stall followed by 13 short ones, all after the join.
 - **Tests.** `TestKnownIssueJoinDuringAnOutageCountsItsEarlierSegments` is an expected failure. `TestViewerThatJoinsDuringAnOutageCountsEveryLaterSegment` and
   `TestViewerThatJoinsDuringAnOutageCountsAWholeLaterEpoch` fail with the attempt.

@@ -4,6 +4,6 @@ A model that tested the player and wrote none of the code found it. ffmpeg was c
 
 ffmpeg opens a playlist with `Connection: close` and reloads it with `keep-alive`. That change now marks a new player, which may choose its first segment.
 
-Still open: any other player that is reopened within four target durations counts the segments in between, which the member did not see. Two ways were considered and not built. A shorter timeout would hide the losses of a stalled player. A redirect to an address for each player would make a new player of every reload by a client that does not keep the address.
+Still open: any other player that is reopened within four target durations counts the segments in between, which the member did not see. A player that stalls for that long, reconnects and skips ahead sends the same requests, and its misses are real. Two ways were considered and not built. A shorter timeout would hide the losses of a stalled player. A redirect to an address for each player would make a new player of every reload by a client that does not keep the address.
 
 Tests: `TestReopenedFFmpegLosesNoSegmentBeforeItsFirst`, `TestKnownIssueReopenedPlayerOtherThanFFmpegCountsMisses`.

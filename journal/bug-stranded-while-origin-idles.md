@@ -51,6 +51,4 @@ member, and a limit that the operator sets. That would cover `cgnat-200`, but no
 - Two members that have both lost their ledgers may each be 2 pieces ahead, so neither may send first.
 - A viewer whose pairs are all exhausted has the same limit, and the budget cannot carry a stream for each such viewer
   (`TestKnownIssueViewersThatHaveAllLostTheirLedgersCannotPlay`).
-- Live history 7100044 failed in 5 of 15 runs. Eleven of its 14 members are rolled back, and 11 of one viewer's 13 pairs end. It stays connected to the other two,
-  which supply about 14 kB/s of a stream of 57 kB/s, and counts its misses. The history excuses a viewer with fewer than two pairs, but not this one.
-  Why two pairs supply so little was not established.
+- So do [viewers that share too few partners](bug-viewers-share-too-few-partners.md).
