@@ -8,6 +8,5 @@
   two reports. It then takes the later time for a completion or repair, and the earlier for a loss.
 - **Cost.** Every report has the member's time, 7 bytes. After a step during a reboot, or a pause of a virtual machine, a completion during an outage can count as later than it was.
 - **Open.** A step during a reboot, or between two runs on Windows, which has no boot ID, leaves no trace if the dashboard has no earlier report of that member. Counting all such members from their first report would make an outage miss the target.
-  A [paused virtual machine](bug-paused-server-makes-member-late.md) has its reports dated early, because one-way messages cannot tell its pause from a delay.
 - **Tests.** `TestStatedTimesFollowAStepBetweenTwoRunsOfOneBoot`, `TestStatedTimesFollowAStepOfTheClock`, `TestStepOfAMembersClockDuringAnOutageNeverMakesItPunctual`,
-  `TestKnownIssueClockStepBeforeTheFirstReportMakesAMemberPunctual`, `TestKnownIssuePauseOfEveryClockCountsAsDelay`
+  `TestKnownIssueClockStepBeforeTheFirstReportMakesAMemberPunctual`

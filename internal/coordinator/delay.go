@@ -22,3 +22,10 @@ func (e *delayEstimator) estimateDelay(now time.Time, uptimeMilli int64) (delay 
 	e.sendTime, e.uptimeMilli = now.Add(-delay), uptimeMilli
 	return delay
 }
+
+// applyAnswer corrects e.sendTime, up to that message's arrivalTime, by an uptimeMilli that the sender has stated just before now.
+func (e *delayEstimator) applyAnswer(arrivalTime, now time.Time, uptimeMilli int64) {
+	elapsedMilli := max(uptimeMilli, e.uptimeMilli) - e.uptimeMilli
+	pauseMilli := max(now.Sub(e.sendTime).Milliseconds()-elapsedMilli, 0)
+	e.sendTime = e.sendTime.Add(min(time.Duration(pauseMilli)*time.Millisecond, arrivalTime.Sub(e.sendTime)))
+}

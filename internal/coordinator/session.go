@@ -162,8 +162,13 @@ func (c *Coordinator) waitForRegistration(ctx context.Context, conn *transport.C
 }
 
 func (c *Coordinator) receiveMemberMessages(ctx context.Context, session *session) error {
+	receiver := timedReceiver{
+		receive:       func() (wire.Message, error) { return receiveWithin(session.conn, session.computeSilenceTimeout()) },
+		requestUptime: func() { session.outbox.Enqueue(&wire.UptimeRequest{}) },
+		delay:         &session.reportDelay,
+	}
 	for {
-		message, err := receiveWithin(session.conn, session.computeSilenceTimeout())
+		message, err := receiver.receiveMessage()
 		if err != nil {
 			return err
 		}
@@ -186,7 +191,6 @@ func (c *Coordinator) handleMemberMessage(session *session, message wire.Message
 			return err
 		}
 		session.report = *message
-		session.reportDelay.estimateDelay(time.Now(), message.UptimeMilli)
 		c.directory.updateSession(session)
 		session.pushQuota(c.directory.computeQuota(session))
 	case *wire.LedgerReport:
@@ -210,6 +214,7 @@ func (c *Coordinator) handleMemberMessage(session *session, message wire.Message
 			return nil
 		}
 		return c.acceptDocument(message)
+	case *wire.Uptime: // It was too late for the timedReceiver.
 	case *wire.Probe:
 		return session.handleProbe(len(message.Padding))
 	default:

@@ -125,8 +125,16 @@ func (c *Coordinator) sendShardUpdates(ctx context.Context, conn *transport.Conn
 }
 
 func (c *Coordinator) receiveShardMessages(conn *transport.Conn, link *shardLink) error {
-	for {
+	receive := func() (wire.Message, error) {
 		message, err := receiveWithin(conn, shardSilenceTimeout)
+		if _, isRequest := message.(*wire.UptimeRequest); isRequest { // The answer cannot wait in the queue, since both sides may await one.
+			link.outbox.Enqueue(&wire.Uptime{Milli: c.config.Host.LocalTime().Milliseconds()})
+		}
+		return message, err
+	}
+	receiver := timedReceiver{receive: receive, requestUptime: func() { link.outbox.Enqueue(&wire.UptimeRequest{}) }, delay: &link.statusDelay}
+	for {
+		message, err := receiver.receiveMessage()
 		if err != nil {
 			return err
 		}
@@ -152,13 +160,14 @@ func (c *Coordinator) handleShardMessage(link *shardLink, message wire.Message) 
 			target.EnqueueRelayed(message)
 		}
 	case *wire.StatusBatch:
-		delay := link.statusDelay.estimateDelay(time.Now(), message.UptimeMilli)
+		delay := time.Since(link.statusDelay.sendTime)
 		for index := range message.Rows {
 			message.Rows[index].Report.Age += delay
 		}
 		if c.config.Observer != nil {
 			c.config.Observer.ApplyPage(link.address, message)
 		}
+	case *wire.UptimeRequest, *wire.Uptime: // receiveShardMessages has handled it.
 	case *wire.Document:
 		return c.acceptDocument(message)
 	default:

@@ -81,7 +81,7 @@ func TestReplacedLinkMarksNobodyOffline(t *testing.T) {
 }
 
 // sendDelayedReports calls send twice with the same uptime, as if the second message had waited, and checks the age of its row.
-func sendDelayedReports(t *testing.T, observer *lastRowObserver, send func(report wire.Report)) {
+func sendDelayedReports(t *testing.T, observer *lastRowObserver, sender client, send func(report wire.Report)) {
 	t.Helper()
 	send(wire.Report{UptimeMilli: 1})
 	observer.waitForRow(t, false, func(wire.StatusRow) bool { return true })
@@ -89,6 +89,8 @@ func sendDelayedReports(t *testing.T, observer *lastRowObserver, send func(repor
 	time.Sleep(3 * time.Second) // longer than a row waits for its batch
 	minAge := time.Since(firstTime) - 2*time.Millisecond
 	send(wire.Report{UptimeMilli: 1, State: wire.StateComplete})
+	receiveNext[*wire.UptimeRequest](sender)
+	sender.sendMessages(&wire.Uptime{Milli: time.Hour.Milliseconds()})
 	observer.waitForRow(t, false, func(row wire.StatusRow) bool {
 		if row.Report.State == wire.StateComplete && row.Report.Age < minAge {
 			t.Errorf("actual age %s, expected at least %s", row.Report.Age, minAge)
@@ -103,7 +105,7 @@ func TestAgeIncludesTheDelayOfAReport(t *testing.T) {
 	cluster.Start(0, observer)
 	member := dialCoordinator(t, cluster, 0, 1)
 	member.sendMessages(&wire.Register{Report: wire.Report{UptimeMilli: 1}})
-	sendDelayedReports(t, observer, func(report wire.Report) { member.sendMessages(&report) })
+	sendDelayedReports(t, observer, member, func(report wire.Report) { member.sendMessages(&report) })
 }
 
 func TestAgeIncludesTheDelayOfABatch(t *testing.T) {
@@ -118,9 +120,13 @@ func TestAgeIncludesTheDelayOfABatch(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	sendDelayedReports(t, observer, func(report wire.Report) {
+	sendDelayedReports(t, observer, client{t, conn}, func(report wire.Report) {
 		if err := conn.Send(&wire.StatusBatch{Rows: []wire.StatusRow{{Member: 1, Report: report}}, UptimeMilli: report.UptimeMilli}); err != nil {
 			t.Fatal(err)
 		}
 	})
+	client{t, conn}.sendMessages(&wire.UptimeRequest{})
+	if actual := receiveNext[*wire.Uptime](client{t, conn}).Milli; actual <= 0 {
+		t.Errorf("actual uptime %d of the coordinator, expected a positive one", actual)
+	}
 }

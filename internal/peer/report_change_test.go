@@ -5,9 +5,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"pollen/internal/coordinator/coordinatortest"
 	"pollen/internal/peer/download"
+	"pollen/internal/platform/host"
+	"pollen/internal/platform/host/hosttest"
 	"pollen/internal/protocol/wire"
 )
 
@@ -27,10 +30,22 @@ func (*detailObserver) DropSource(string) {}
 // The pack's status changes without a signal, and the next periodic report of an idle member is minutes away.
 func TestChangeOfTheCompletionLogCausesAReport(t *testing.T) {
 	t.Parallel()
+	expectReportedCompletion(t, nil)
+}
+
+// The coordinator takes the report for a delayed one, and passes it on once the member has stated its uptime.
+func TestMemberWhoseUptimeStopsStillReports(t *testing.T) {
+	t.Parallel()
+	expectReportedCompletion(t, hosttest.LocalClock(func() time.Duration { return time.Hour }))
+}
+
+func expectReportedCompletion(t *testing.T, clock host.Clock) {
+	t.Helper()
 	cluster, observer := coordinatortest.NewCluster(t, 1), new(detailObserver)
 	cluster.Start(0, observer)
 	p, err := New(Config{
 		StateDirectory: t.TempDir(), OutputDirectory: t.TempDir(), ListenAddress: "127.0.0.1:0", Invitation: cluster.Authority.Invite(1, cluster.Addresses),
+		Host: host.Host{Clock: clock},
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -187,8 +187,13 @@ func (s *Service) describeSelf() (wire.Report, wire.Contact) {
 	report.UploadRate = cmp.Or(report.UploadRate, s.self.UploadRate)
 	s.self.UploadRate = report.UploadRate
 	s.reportCount++
-	report.Sequence, report.UptimeMilli = s.reportCount, 1+(s.config.Host.LocalTime()-s.startLocalTime).Milliseconds()
+	report.Sequence, report.UptimeMilli = s.reportCount, s.readUptimeMilli()
 	return report, s.self
+}
+
+// readUptimeMilli returns wire.Report.UptimeMilli, which is positive.
+func (s *Service) readUptimeMilli() int64 {
+	return 1 + (s.config.Host.LocalTime() - s.startLocalTime).Milliseconds()
 }
 
 // deliverDocuments saves each new document, passes it to the callbacks and

@@ -218,6 +218,8 @@ func (s *Service) receiveFromCoordinator(session *session) error {
 			trySend(session.unevenIntroductions, message)
 		case *wire.ShortfallTicket:
 			session.ticket.Store(message)
+		case *wire.UptimeRequest:
+			err = session.conn.Send(&wire.Uptime{Milli: s.readUptimeMilli()})
 		case *wire.RateEstimate:
 			trySend(session.estimates, message.BytesPerSecond)
 		}

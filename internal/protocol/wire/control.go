@@ -27,6 +27,8 @@ const (
 	typeLedgerPosition
 	typeDeviceRecord
 	typeDevicePage
+	typeUptimeRequest
+	typeUptime
 )
 
 const (
@@ -59,6 +61,8 @@ func init() {
 	register[RouteUpdate](maxContactBytes)
 	register[Probe](ProbePaddingBytes + 1)
 	register[RateEstimate](32)
+	register[UptimeRequest](32)
+	register[Uptime](32)
 	register[CandidateRequest](64 + 5*MaxExcludedCount)
 	register[Candidates](32 + MaxCandidateCount*maxContactBytes)
 	register[UploadQuota](32)
@@ -223,6 +227,20 @@ type StatusBatch struct {
 	// UptimeMilli is a reading of the sender's monotonic clock, or 0 if unknown.
 	UptimeMilli int64 `cbor:"2,keyasint,omitempty"`
 }
+
+// UptimeRequest asks the sender of a Report or StatusBatch that seems delayed for an Uptime.
+type UptimeRequest struct{}
+
+// Uptime is a current reading of the clock of the sender's UptimeMilli.
+type Uptime struct {
+	Milli int64 `cbor:"1,keyasint"`
+}
+
+// Type implements Message.
+func (*UptimeRequest) Type() Type { return typeUptimeRequest }
+
+// Type implements Message.
+func (*Uptime) Type() Type { return typeUptime }
 
 // Type implements Message.
 func (*Register) Type() Type { return typeRegister }
