@@ -3,5 +3,5 @@
 - **Found by** a model that tested the dashboard's fixes and wrote none of the code.
 - **Symptom.** A replacement invitation ran in a copy made with `cp -al`. The takedown counted as confirmed by all, while the original had the film.
 - **Cause.** The copy kept the ID by which the dashboard linked the two invitations.
-- **Fix.** [That link is removed](bug-replaced-invitation-unconfirmed.md).
-- **Test.** `TestKnownIssueReplacedInvitationStaysUnconfirmed`
+- **Fix.** [That ID is replaced by one that no copy keeps](bug-replaced-invitation-unconfirmed.md).
+- **Test.** `TestReplacementConfirmsOnlyFromTheSameLocation`

@@ -3,11 +3,13 @@ package peer
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"path/filepath"
 	"slices"
 
 	"pollen/internal/platform/disk"
+	"pollen/internal/platform/host"
 )
 
 // locationDirectoryName, in the profile directory, has an empty file for each pair of an
@@ -49,4 +51,17 @@ func (p *Peer) recordLocation() {
 	if err != nil {
 		p.config.Logger.Debug("could not record the state directory in the profile", "error", err)
 	}
+}
+
+// readLocationID returns wire.Report.LocationID.
+func readLocationID(machine host.Host, stateDirectory, outputDirectory string) uint64 {
+	if _, hasFileIDs := machine.FS().(disk.OS); !hasFileIDs {
+		return 0
+	}
+	parts := []string{machine.ReadBootID(), disk.ReadMountedFileID(stateDirectory), disk.ReadMountedFileID(outputDirectory)}
+	if slices.Contains(parts, "") {
+		return 0
+	}
+	digest := sha256.Sum256(fmt.Append(nil, parts))
+	return binary.BigEndian.Uint64(digest[:])
 }

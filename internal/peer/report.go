@@ -19,6 +19,7 @@ func (p *Peer) buildCoordinatorReport() wire.Report {
 	report, progress := p.buildProgressReport(signed, packs)
 	report.UploadRate = int64(cmp.Or(p.endpoint.Uplink().Rate(), progress.GuessedUploadRate))
 	report.Takedowns, report.Keys = p.findAppliedTakedowns(signed), p.findReceivedKeys(signed)
+	report.LocationID = readLocationID(p.config.Host, p.config.StateDirectory, p.config.OutputDirectory)
 	report.OnlineHours = p.onlineHours.Load().String()
 	report.ClientVersion = string(p.config.Version[:min(len(p.config.Version), wire.MaxClientVersionBytes)])
 	if signed != nil {

@@ -8,8 +8,10 @@ import (
 
 	"pollen/internal/peer/download"
 	"pollen/internal/peer/store"
+	"pollen/internal/platform/disk"
 	"pollen/internal/platform/disk/disktest"
 	"pollen/internal/platform/host"
+	"pollen/internal/platform/host/hosttest"
 	"pollen/internal/protocol/bitmap"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/manifest"
@@ -119,5 +121,25 @@ func TestReportStatesSinceWhenATakedownApplies(t *testing.T) {
 	report, _ := m.peer.buildProgressReport(m.signed, []packProgress{{Pack: m.pack, Status: m.applyCatalog()}})
 	if actual := report.FindDetail(0).TakedownTime; actual != m.now.Unix() {
 		t.Errorf("actual TakedownTime %d, expected %d", actual, m.now.Unix())
+	}
+}
+
+func TestLocationIDDependsOnTheBootAndBothDirectories(t *testing.T) {
+	machine, stateDirectory, outputDirectory := host.Host{Clock: &hosttest.SteppedClock{}, BootID: "first"}, t.TempDir(), t.TempDir()
+	expected := readLocationID(machine, stateDirectory, outputDirectory)
+	if hasFileID := disk.ReadMountedFileID(stateDirectory) != ""; hasFileID != (expected != 0) || readLocationID(machine, stateDirectory, outputDirectory) != expected {
+		t.Errorf("actual ID %d, expected a stable one that is nonzero if hasFileID, which is %t", expected, hasFileID)
+	}
+	for name, actual := range map[string]uint64{
+		"state directory":  readLocationID(machine, t.TempDir(), outputDirectory),
+		"output directory": readLocationID(machine, stateDirectory, t.TempDir()),
+		"boot":             readLocationID(host.Host{Clock: machine.Clock, BootID: "second"}, stateDirectory, outputDirectory),
+	} {
+		if actual != 0 && actual == expected {
+			t.Errorf("another %s has the same ID", name)
+		}
+	}
+	if actual := readLocationID(host.Host{Clock: machine.Clock}, stateDirectory, outputDirectory); actual != 0 {
+		t.Errorf("actual ID %d without a boot ID, expected 0", actual)
 	}
 }

@@ -55,6 +55,10 @@ type Dashboard struct {
 
 	mutex   sync.Mutex
 	members map[identity.MemberID]*memberRecord
+	// successors has, for a member, the one that has reported next from the location of its last report.
+	successors map[identity.MemberID]identity.MemberID
+	// locationMembers has the member that last reported each wire.Report.LocationID.
+	locationMembers map[uint64]identity.MemberID
 	// releases has the time from the first publication to the deadline, by pack name.
 	releases    map[string]timeRange
 	egressCurve []Point
@@ -70,6 +74,7 @@ type Dashboard struct {
 // New returns a Dashboard with the state that an earlier process saved, if any.
 func New(config Config) *Dashboard {
 	d := &Dashboard{config: config, members: map[identity.MemberID]*memberRecord{}, releases: map[string]timeRange{}, outcomes: deadlineOutcomes{}}
+	d.successors, d.locationMembers = map[identity.MemberID]identity.MemberID{}, map[uint64]identity.MemberID{}
 	if err := d.loadState(); err != nil {
 		d.hasLostReports = true
 		config.Logger.Error("the dashboard starts without the earlier reports", "error", err)

@@ -28,13 +28,14 @@ type savedState struct {
 	Releases         map[string]timeRange                            `cbor:"6,keyasint,omitempty"`
 	NamedCompletions map[identity.MemberID]map[uint32]packCompletion `cbor:"7,keyasint,omitempty"`
 	// ReportTimes has the reportedMilli of each member. A file without it is of an earlier release.
-	ReportTimes     map[identity.MemberID]int64            `cbor:"8,keyasint"`
-	LossTimes       map[identity.MemberID]map[uint32]int64 `cbor:"9,keyasint,omitempty"`
-	HasLostReports  bool                                   `cbor:"10,keyasint,omitempty"`
-	OtherEgress     otherEgress                            `cbor:"11,keyasint,omitempty"`
-	Outcomes        deadlineOutcomes                       `cbor:"12,keyasint,omitempty"`
-	ConclusiveTimes map[identity.MemberID]int64            `cbor:"13,keyasint,omitempty"`
-	Clock           clockMonitor                           `cbor:"14,keyasint"`
+	ReportTimes     map[identity.MemberID]int64             `cbor:"8,keyasint"`
+	LossTimes       map[identity.MemberID]map[uint32]int64  `cbor:"9,keyasint,omitempty"`
+	HasLostReports  bool                                    `cbor:"10,keyasint,omitempty"`
+	OtherEgress     otherEgress                             `cbor:"11,keyasint,omitempty"`
+	Outcomes        deadlineOutcomes                        `cbor:"12,keyasint,omitempty"`
+	ConclusiveTimes map[identity.MemberID]int64             `cbor:"13,keyasint,omitempty"`
+	Clock           clockMonitor                            `cbor:"14,keyasint"`
+	Successors      map[identity.MemberID]identity.MemberID `cbor:"16,keyasint,omitempty"`
 }
 
 // Save durably replaces the state file. Calls must not overlap with Run.
@@ -42,7 +43,7 @@ func (d *Dashboard) Save() error {
 	d.mutex.Lock()
 	state := savedState{
 		FormatVersion: stateFormatVersion, Members: d.members, EgressCurve: d.egressCurve, Releases: d.releases, HasLostReports: d.hasLostReports,
-		OtherEgress: d.egress, Outcomes: d.outcomes, Clock: d.clock, ConclusiveTimes: map[identity.MemberID]int64{},
+		OtherEgress: d.egress, Outcomes: d.outcomes, Clock: d.clock, Successors: d.successors, ConclusiveTimes: map[identity.MemberID]int64{},
 		Absences: map[identity.MemberID]timeRange{}, NamedCompletions: map[identity.MemberID]map[uint32]packCompletion{},
 		ReportTimes: map[identity.MemberID]int64{}, LossTimes: map[identity.MemberID]map[uint32]int64{},
 	}
@@ -113,6 +114,12 @@ func (d *Dashboard) restoreState(data []byte) error {
 		record.absence, record.statedSchedule = state.Absences[member], buildStatedSchedule(&record.Report, d.config.Now().Unix())
 	}
 	maps.Copy(d.members, state.Members)
+	maps.Copy(d.successors, state.Successors)
+	for member, record := range d.members {
+		if _, hasSuccessor := d.successors[member]; record.Report.LocationID != 0 && !hasSuccessor {
+			d.locationMembers[record.Report.LocationID] = member
+		}
+	}
 	maps.Copy(d.releases, state.Releases)
 	maps.Copy(d.outcomes, state.Outcomes)
 	d.egressCurve, d.hasLostReports, d.egress, d.clock = state.EgressCurve, state.HasLostReports, state.OtherEgress, state.Clock

@@ -160,6 +160,7 @@ func (d *Dashboard) ApplyPage(source string, page *wire.StatusBatch) {
 			d.outcomes.recordFormerVersions(row.Member, record, &row.Report, reportedMilli/1000)
 			before := record.cloneRecord()
 			record.applyRow(source, row, now.Unix(), reportedMilli, d.clock.StepTime, d.outcomes)
+			d.recordLocationLocked(row.Member, before.Report.LocationID)
 			record.withdrawCancelledTakedowns(job.Catalog, now.Unix())
 			d.outcomes.recordMember(row.Member, before, record)
 		}

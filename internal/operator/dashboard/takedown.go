@@ -55,7 +55,7 @@ func (d *Dashboard) listPossibleHoldersLocked(current *catalog.Catalog) []identi
 func (d *Dashboard) listUnconfirmedLocked(current *catalog.Catalog, number int) []identity.MemberID {
 	confirmable := findConfirmableTakedowns(current)
 	return slices.DeleteFunc(d.listPossibleHoldersLocked(current), func(member identity.MemberID) bool {
-		return number > 0 && (d.members[member].findConfirmedTakedowns(current)&confirmable)>>(number-1)&1 == 1
+		return number > 0 && (d.findDeletedTakedownsLocked(current, member)&confirmable)>>(number-1)&1 == 1
 	})
 }
 
@@ -71,7 +71,7 @@ func (d *Dashboard) summarizeTakedownsLocked(current *catalog.Catalog, now time.
 	confirmable := findConfirmableTakedowns(current)
 	for _, member := range d.listPossibleHoldersLocked(current) {
 		record := d.members[member]
-		confirmed := record.findConfirmedTakedowns(current) & confirmable
+		confirmed := d.findDeletedTakedownsLocked(current, member) & confirmable
 		for index := range summaries {
 			summary := &summaries[index]
 			summary.MemberCount++

@@ -45,7 +45,26 @@ func TestNobodyConfirmsATakedownThatLacksFiles(t *testing.T) {
 	pagetest.Open(t, server.URL).WaitForText("#takedowns", "Takedown 2: unconfirmed, because it may lack files")
 }
 
-// This is an expected failure: it passes only while the known issue of the README shows.
+func TestReplacementConfirmsOnlyFromTheSameLocation(t *testing.T) {
+	for locationID, expected := range map[uint64][]string{7: nil, 8: {"1"}, 0: {"1"}} {
+		f, confirmation := newTakedownFixture(t, 2)
+		f.applyReport(firstSource, 1, false, wire.Report{LocationID: 7})
+		f.now = f.now.Add(time.Second)
+		f.restartDashboard(t)
+		f.applyReport(firstSource, 2, true, wire.Report{LocationID: locationID})
+		f.restartDashboard(t)
+		confirmation.LocationID = 9 // The computer has rebooted.
+		f.applyReport(firstSource, 2, true, confirmation)
+		f.expectExport(t, "unconfirmed=1", "1 offline")
+		f.job.Catalog.Revoked = []identity.MemberID{1}
+		if actual := f.Summarize().Takedowns[0]; actual.ConfirmedCount != 2-len(expected) {
+			t.Errorf("location %d: actual %+v, expected %d unconfirmed", locationID, actual, len(expected))
+		}
+		f.expectExport(t, "unconfirmed=1", expected...)
+	}
+}
+
+// This is an expected failure. The reports have no LocationID, as on Windows and macOS.
 func TestKnownIssueReplacedInvitationStaysUnconfirmed(t *testing.T) {
 	f, confirmation := newTakedownFixture(t, 2)
 	f.job.Catalog.Revoked = []identity.MemberID{1}

@@ -67,3 +67,14 @@ func readFileID(path string) (id fileID, fileSystemType int64, err error) {
 	}
 	return id, fileSystem.Type, nil
 }
+
+// ReadMountedFileID returns a value that no other file has during this boot, even on an image of
+// the same disk. It changes at each mount. It is empty after an error, and before Linux 6.8.
+func ReadMountedFileID(path string) string {
+	var extended unix.Statx_t
+	id, err := ReadFileID(path)
+	if err != nil || unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_MNT_ID_UNIQUE, &extended) != nil || extended.Mask&unix.STATX_MNT_ID_UNIQUE == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d/%d:%d/%s", extended.Mnt_id, extended.Dev_major, extended.Dev_minor, id) // A Btrfs snapshot differs only in the device.
+}

@@ -7,3 +7,6 @@ func HasFileID(path, savedID string) (bool, error) {
 	current, err := ReadFileID(path)
 	return current == savedID, err
 }
+
+// ReadMountedFileID returns no value, because this system cannot tell a file from that on an image of its disk.
+func ReadMountedFileID(string) string { return "" }

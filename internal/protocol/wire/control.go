@@ -49,7 +49,7 @@ const (
 
 	maxDocumentBytes = 64 << 10
 	maxContactBytes  = 128
-	maxReportBytes   = 570 + (24+162)*maxOtherPackCount
+	maxReportBytes   = 590 + (24+162)*maxOtherPackCount
 	maxDeviceBytes   = 96
 )
 

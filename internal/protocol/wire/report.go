@@ -126,6 +126,8 @@ type Report struct {
 	UptimeMilli int64 `cbor:"31,keyasint,omitempty"`
 	// ClockStepTotal is the sum, in seconds, of the steps of its clock by which the member has shifted the times in Details.
 	ClockStepTotal int64 `cbor:"33,keyasint,omitempty"`
+	// LocationID identifies the member's state and output directories while they stay mounted, or is 0. No copy or disk image shares it.
+	LocationID uint64 `cbor:"34,keyasint,omitempty"`
 }
 
 // UnknownAge marks the empty report of a member of which a coordinator knows only that it has joined.
