@@ -136,7 +136,7 @@ func TestCorrectedMembersClockKeepsItPunctual(t *testing.T) {
 	correctMembersClock(t, func(f *fixture) { f.now = f.now.Add(70 * time.Second) }).expectVerdict(t, VerdictMissed)
 }
 
-// This is an expected failure: it passes only while the known issue of the README shows.
+// This is an expected failure. The member has also rebooted, so it has not shifted its times by the step.
 func TestKnownIssueCorrectedMembersClockMakesItLateAfterAReboot(t *testing.T) {
 	correctMembersClock(t, func(f *fixture) { f.uptime = 0 }).expectVerdict(t, VerdictMissed)
 }
