@@ -6,4 +6,4 @@ CI's race run found it: in `TestMembersReadFilmsOnlyAfterTheirRelease`, the race
 
 **Fix.** The generator's source has a mutex, which costs one lock for each draw.
 
-**Test.** The same test with `-race`, which shows the race only now and then.
+**Test.** `TestSharedRandomGeneratorIsSafeForConcurrentUse` with `-race`. Without the mutex it failed in 10 of 10 runs. A first version without `runtime.Gosched` showed no race on one core.
