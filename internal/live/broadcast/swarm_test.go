@@ -17,6 +17,8 @@ import (
 	"pollen/internal/origin"
 	"pollen/internal/peer"
 	"pollen/internal/peer/ui"
+	"pollen/internal/platform/disk/disktest"
+	"pollen/internal/platform/host"
 	"pollen/internal/platform/wait/waittest"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
@@ -31,6 +33,9 @@ const (
 	testDeadline      = 6 * testChunkDuration
 	testTimeout       = time.Minute
 )
+
+// unsyncedHost keeps the deadlines independent of the disk, on which other tests can delay a sync by seconds.
+var unsyncedHost = host.Host{FileSystem: disktest.UnsyncedOS{}}
 
 // swarm is a coordinator, an origin and their viewers, in this process.
 type swarm struct {
@@ -80,13 +85,13 @@ func (s *swarm) startTask(task func(context.Context) error) (stop func()) {
 }
 
 func (s *swarm) startOrigin() {
-	s.stopOrigin = s.startTask(requireValue(origin.New(origin.Config{Directory: s.directory, Logger: s.logger})).Run)
+	s.stopOrigin = s.startTask(requireValue(origin.New(origin.Config{Directory: s.directory, Host: unsyncedHost, Logger: s.logger})).Run)
 }
 
 func (s *swarm) newFeedConfig(source Source) Config {
 	return Config{
 		Feed: requireValue(s.directory.LoadIdentity(identity.RoleFeed)), Catalog: s.directory.Catalog(), Budget: s.directory.Catalog().Budget,
-		Rates: []int64{testRate}, ChunkDuration: testChunkDuration, Deadline: testDeadline,
+		Rates: []int64{testRate}, ChunkDuration: testChunkDuration, Deadline: testDeadline, Host: unsyncedHost,
 		Source: source, StateDirectory: s.directory.StateDirectory(identity.RoleFeed), ListenAddress: "127.0.0.1:0", Logger: s.logger,
 	}
 }
@@ -118,6 +123,7 @@ func (s *swarm) startViewer() *testViewer {
 	v := &testViewer{}
 	v.Peer = requireValue(peer.New(peer.Config{
 		Invitation: requireValue(identity.ParseInvitation(invitations[0])), OutputDirectory: s.TempDir(), ListenAddress: "127.0.0.1:0", Logger: s.logger,
+		Host: unsyncedHost,
 		WrapSender: misbehave.Interceptor(func(_ *transport.Conn, message wire.Message) wire.Message {
 			v.uplink.RLock()
 			defer v.uplink.RUnlock()
