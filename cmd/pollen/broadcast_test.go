@@ -73,8 +73,8 @@ func TestBroadcasterAndStandbyOnAnotherMachineLearnThatTheirKeyIsRevoked(t *test
 	configText, err := os.ReadFile(filepath.Join(s.Operator.Path, operator.ConfigFileName))
 	requireNoError(t, err)
 	var broadcasters []*localswarm.Process
-	for isStandby, expectedLog := range map[bool]string{false: "published a segment", true: "standing by"} {
-		venue := t.TempDir()
+	for index, expectedLog := range []string{"published a segment", "standing by"} {
+		venue, isStandby := t.TempDir(), index == 1
 		requireNoError(t, os.WriteFile(filepath.Join(venue, operator.ConfigFileName), configText, 0o644))
 		requireNoError(t, os.WriteFile(filepath.Join(venue, "catalog"), s.Operator.Catalog().Signed(), 0o644))
 		runCommand(t, exitSuccess, "key", "issue", s.Operator.Path, "venue", filepath.Join(venue, "keys"), "--role", "feed")
