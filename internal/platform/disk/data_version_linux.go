@@ -30,5 +30,5 @@ func (OS) ReadDataVersion(path string) DataVersion {
 func isLocalVolume(path string) bool {
 	var volume unix.Statfs_t
 	types := []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.TMPFS_MAGIC}
-	return unix.Statfs(path, &volume) == nil && slices.Contains(types, uint32(volume.Type))
+	return statVolume(path, &volume) == nil && slices.Contains(types, uint32(volume.Type))
 }

@@ -53,11 +53,12 @@ func readFileID(path string) (id fileID, fileSystemType int64, err error) {
 		return id, 0, err
 	}
 	var fileSystem unix.Statfs_t
-	if err := unix.Statfs(path, &fileSystem); err != nil {
+	if err := statVolume(path, &fileSystem); err != nil {
 		return id, 0, &fs.PathError{Op: "statfs", Path: path, Err: err}
 	}
 	var extended unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &extended) != nil || extended.Mask&unix.STATX_BTIME == 0 {
+	err = retryInterrupted(func() error { return unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &extended) })
+	if err != nil || extended.Mask&unix.STATX_BTIME == 0 {
 		extended.Btime = unix.StatxTimestamp{}
 	}
 	id.inode = fmt.Sprint(info.Sys().(*syscall.Stat_t).Ino)

@@ -15,7 +15,7 @@ func (f osFile) WriteBack() (isOnDrive bool, err error) {
 }
 
 func renameExclusive(oldPath, newPath string) error {
-	return unix.RenamexNp(oldPath, newPath, unix.RENAME_EXCL)
+	return retryInterrupted(func() error { return unix.RenamexNp(oldPath, newPath, unix.RENAME_EXCL) })
 }
 
 func getChangeTime(info fs.FileInfo) int64 {
@@ -27,5 +27,5 @@ func getBlockUnit(volume *unix.Statfs_t) int64 { return int64(volume.Bsize) }
 
 func isFAT(directory string) bool {
 	var volume unix.Statfs_t
-	return unix.Statfs(directory, &volume) == nil && unix.ByteSliceToString(volume.Fstypename[:]) == "msdos"
+	return statVolume(directory, &volume) == nil && unix.ByteSliceToString(volume.Fstypename[:]) == "msdos"
 }

@@ -21,7 +21,9 @@ func (f osFile) WriteBack() (isOnDrive bool, err error) {
 func (f osFile) Sync() error { return f.callUninterrupted("fdatasync", unix.Fdatasync) }
 
 func renameExclusive(oldPath, newPath string) error {
-	err := unix.Renameat2(unix.AT_FDCWD, oldPath, unix.AT_FDCWD, newPath, unix.RENAME_NOREPLACE)
+	err := retryInterrupted(func() error {
+		return unix.Renameat2(unix.AT_FDCWD, oldPath, unix.AT_FDCWD, newPath, unix.RENAME_NOREPLACE)
+	})
 	if errors.Is(err, unix.EINVAL) { // rename(2): the file system lacks the flag
 		return errors.ErrUnsupported
 	}
@@ -39,5 +41,5 @@ func getBlockUnit(volume *unix.Statfs_t) int64 {
 
 func isFAT(directory string) bool {
 	var volume unix.Statfs_t
-	return unix.Statfs(directory, &volume) == nil && volume.Type == unix.MSDOS_SUPER_MAGIC
+	return statVolume(directory, &volume) == nil && volume.Type == unix.MSDOS_SUPER_MAGIC
 }

@@ -20,17 +20,26 @@ func openFile(path string, flag int, permissions fs.FileMode) (*os.File, error) 
 	return os.OpenFile(path, flag|unix.O_NONBLOCK, permissions)
 }
 
-// callUninterrupted repeats a system call on the file's descriptor while it fails with EINTR.
-func (f osFile) callUninterrupted(name string, call func(descriptor int) error) error {
+// retryInterrupted repeats call while it fails with EINTR. Network and FUSE volumes
+// return that despite SA_RESTART, and the runtime preempts goroutines with a signal.
+func retryInterrupted(call func() error) error {
 	for {
-		err := call(int(f.Fd()))
-		if err == nil {
-			return nil
-		}
-		if !errors.Is(err, unix.EINTR) {
-			return &fs.PathError{Op: name, Path: f.Name(), Err: err}
+		if err := call(); !errors.Is(err, unix.EINTR) {
+			return err
 		}
 	}
+}
+
+// callUninterrupted is retryInterrupted for a system call on the file's descriptor.
+func (f osFile) callUninterrupted(name string, call func(descriptor int) error) error {
+	if err := retryInterrupted(func() error { return call(int(f.Fd())) }); err != nil {
+		return &fs.PathError{Op: name, Path: f.Name(), Err: err}
+	}
+	return nil
+}
+
+func statVolume(path string, volume *unix.Statfs_t) error {
+	return retryInterrupted(func() error { return unix.Statfs(path, volume) })
 }
 
 // isDirectorySyncUnsupported recognizes network and FUSE volumes that have no
@@ -46,13 +55,13 @@ func getAllocatedSize(info fs.FileInfo) int64 {
 
 func countLinks(file *os.File) (int, error) {
 	var info unix.Stat_t
-	err := unix.Fstat(int(file.Fd()), &info)
+	err := retryInterrupted(func() error { return unix.Fstat(int(file.Fd()), &info) })
 	return int(info.Nlink), err
 }
 
 func getFreeSpace(path string) (int64, error) {
 	var volume unix.Statfs_t
-	err := unix.Statfs(path, &volume)
+	err := statVolume(path, &volume)
 	return int64(volume.Bavail) * getBlockUnit(&volume), err
 }
 
