@@ -6,6 +6,6 @@
 - **Fix.** Their reports do reveal the dead connection to the coordinator. A member that has registered again repeats its demand on each idle connection to an origin, gets a reset, and reconnects. The server then sent 2.9 and 3.2 MB.
 - **Rejected.** Keepalives would spend the budget and the total on acknowledgements during every job. Counting the members of the last process as active would slow the rescue of a new member if they are really gone.
 - **Cost.** One demand and its acknowledgement for each registration and connected origin.
-- **Limit.** It does not help if the members' coordinator is on a machine that stayed up, or if a new member arrives before any trading one has noticed, which can take minutes after a long outage.
-- **Test.** `TestIdleMemberRepeatsItsDemandAfterANewRegistration`
-- **Expected failure** for a coordinator that stays up: `scripts/known_issues/second_copy_after_power_loss.py`
+- **Second fix**, for a coordinator that stays up. When a poll finds a new process at an origin, the coordinator sends each member `OriginRestart`, which has the same effect. That costs one empty frame and one demand per member and restart.
+- **Limit.** Neither helps a new member that arrives before any trading one has noticed: before the coordinator's next poll, or, after a long outage of both servers, for some minutes. Members of earlier releases ignore the message.
+- **Test.** `TestIdleMemberRepeatsItsDemandAfterANewRegistration`, `TestSeparateCoordinatorAnnouncesTheRestartOfAnOrigin`

@@ -56,6 +56,8 @@ type Config struct {
 	DescribeServer func() wire.ServerStatus
 	// IsCutOff, if not nil, gives wire.CatalogStatus.IsCutOff.
 	IsCutOff func() bool
+	// OriginRestarts may be nil. Each value sends wire.OriginRestart to every member.
+	OriginRestarts <-chan struct{}
 	// StateDirectory exists and belongs to this coordinator alone; "" keeps nothing.
 	StateDirectory string
 	// Match is the matching policy for packs.
@@ -102,6 +104,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	c.tasks.Go(func() { c.followCatalog(ctx) })
 	c.tasks.Go(func() { c.broadcastDocuments(ctx) })
 	c.tasks.Go(func() { c.unevenSwaps.introduceDonors(ctx, c.documents) })
+	c.tasks.Go(func() { c.broadcastOriginRestarts(ctx) })
 	c.tasks.Go(func() { c.maintainShardLinks(ctx) })
 	if c.config.Observer != nil {
 		c.tasks.Go(func() { c.feedObserver(ctx) })
@@ -172,6 +175,19 @@ func (c *Coordinator) broadcastDocuments(ctx context.Context) {
 			c.removeIfRevoked(session)
 		}
 	})
+}
+
+func (c *Coordinator) broadcastOriginRestarts(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.config.OriginRestarts:
+		}
+		for _, session := range c.directory.listSessions() {
+			session.outbox.EnqueueRelayed(&wire.OriginRestart{})
+		}
+	}
 }
 
 // receiveWithin returns the next message, or an error after timeout.

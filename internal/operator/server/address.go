@@ -118,6 +118,7 @@ func (p *Process) selectAddress(configured *catalog.Catalog, kind identity.Role,
 	}
 	if kind == identity.RoleOrigin && p.config.Coordinator != nil && p.loadAddress(stateDirectory).Address == "" {
 		former = cmp.Or(p.inferRemovedOrigin(), former)
+		p.assumedRename = assumedRename{findLastRemovedOrigin(current), former}
 	}
 	switch {
 	case slices.Contains(listed, catalogsync.Server{Role: kind, Address: former}):
@@ -136,6 +137,9 @@ func (p *Process) selectAddress(configured *catalog.Catalog, kind identity.Role,
 		}
 		p.config.Logger.Warn("only the coordinator starts", "cause", err)
 		return former, nil
+	case kind == identity.RoleOrigin && former != "" && p.config.Coordinator != nil:
+		p.assumedRename = assumedRename{former, indexed}
+		return indexed, nil
 	default:
 		return indexed, nil
 	}
@@ -149,12 +153,17 @@ func (p *Process) mayBeAnotherOrigin(former, indexed, stateDirectory string) boo
 
 // inferRemovedOrigin returns the origin that was removed last, if other processes answer at every listed
 // origin and none at this process's coordinator. Otherwise it returns "".
-func (p *Process) inferRemovedOrigin() (removed string) {
+func (p *Process) inferRemovedOrigin() string {
 	current := p.config.Directory.Catalog()
 	coordinator := findListedAddress(current, identity.RoleCoordinator, p.config.Coordinator.Index)
 	if len(p.listSilentAddresses(identity.RoleOrigin)) > 0 || !slices.Contains(p.listSilentAddresses(identity.RoleCoordinator), coordinator) {
 		return ""
 	}
+	return findLastRemovedOrigin(current)
+}
+
+// findLastRemovedOrigin returns "" if current records none.
+func findLastRemovedOrigin(current *catalog.Catalog) (removed string) {
 	for _, change := range current.ShareChanges {
 		for _, address := range change.Lowered {
 			if catalog.FindShare(current.Origins, address) == 0 {

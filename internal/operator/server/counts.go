@@ -45,7 +45,8 @@ func (p *Process) getAssistCountsPath() string {
 // followOtherServers records what the other servers report, until ctx is done or checkOwnEntry fails.
 func (p *Process) followOtherServers(ctx context.Context) (err error) {
 	defer p.recordGrantor()
-	for err == nil && wait.Sleep(ctx, countInterval) {
+	processIDs := map[string]uint64{}
+	for p.detectOriginRestarts(processIDs); err == nil && wait.Sleep(ctx, countInterval); p.detectOriginRestarts(processIDs) {
 		if err = p.checkOwnEntry(ctx); err == nil {
 			p.recordPolledCounts()
 		}
@@ -54,6 +55,19 @@ func (p *Process) followOtherServers(ctx context.Context) (err error) {
 		}
 	}
 	return err
+}
+
+// detectOriginRestarts updates processIDs, which has the last wire.ServerStatus.ProcessID of each other origin by address.
+func (p *Process) detectOriginRestarts(processIDs map[string]uint64) {
+	for _, result := range p.replica.ListResults() {
+		if result.Server.Role != identity.RoleOrigin || result.Status == nil {
+			continue
+		}
+		if formerID, isKnown := processIDs[result.Server.Address]; isKnown && formerID != result.Status.ProcessID {
+			p.originRestarted.Notify()
+		}
+		processIDs[result.Server.Address] = result.Status.ProcessID
+	}
 }
 
 // recordGrantor covers an origin that has granted a lease before its first poll.
@@ -78,9 +92,11 @@ func (p *Process) recordCounts(server catalogsync.Server, status *wire.ServerSta
 	if server.Role == identity.RoleOrigin {
 		p.recordOtherOrigin(server.Address)
 	}
-	p.account.RecordOtherCount(status.Account, status.SentBytes)
-	for account, sentBytes := range status.OtherSentBytes {
-		p.account.RecordOtherCount(account, sentBytes)
+	if p.config.Origin != nil {
+		p.account.RecordOtherCount(status.Account, status.SentBytes)
+		for account, sentBytes := range status.OtherSentBytes {
+			p.account.RecordOtherCount(account, sentBytes)
+		}
 	}
 	reported := maps.Collect(maps.All(status.OtherAssistBytes)) // A coordinator has those of the origin beside it.
 	if address := cmp.Or(status.OriginAddress, server.Address); server.Role == identity.RoleOrigin {

@@ -98,10 +98,15 @@ func (f *fixture) startOrigin(path string, origin OriginConfig) (process *Proces
 
 // startServe starts the first origin and the coordinator in one process.
 func (f *fixture) startServe() (process *Process, stop func()) {
+	return f.startCoordinator(&OriginConfig{})
+}
+
+// startCoordinator starts the coordinator, beside origin unless that is nil.
+func (f *fixture) startCoordinator(origin *OriginConfig) (process *Process, stop func()) {
 	directory, err := operator.Open(f.directory.Path)
 	f.checkError(err)
 	process, err = Open(f.Context(), Config{
-		Directory: directory, Origin: &OriginConfig{}, Coordinator: &CoordinatorConfig{}, Logger: slog.New(slog.NewTextHandler(f.Output(), nil)),
+		Directory: directory, Origin: origin, Coordinator: &CoordinatorConfig{}, Logger: slog.New(slog.NewTextHandler(f.Output(), nil)),
 	})
 	f.checkError(err)
 	return process, f.runProcess(process)

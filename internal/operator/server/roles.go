@@ -125,7 +125,8 @@ func (p *Process) runCoordinator(ctx context.Context, served *role, observer coo
 	return coordinator.New(coordinator.Config{
 		Endpoint: endpoint, Address: served.getAddress(), OperatorKey: served.identity.OperatorKey(), Catalogs: config.Directory.Catalogs,
 		RefreshCatalog: config.Directory.RefreshCatalog, DescribeServer: p.describeServer, StateDirectory: served.stateDirectory,
-		IsCutOff: p.replica.IsCutOff, Match: config.Coordinator.Match, Observer: observer, Host: config.Host, Logger: config.Logger,
+		OriginRestarts: p.originRestarted,
+		IsCutOff:       p.replica.IsCutOff, Match: config.Coordinator.Match, Observer: observer, Host: config.Host, Logger: config.Logger,
 	}).Run(ctx)
 }
 

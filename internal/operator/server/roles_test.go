@@ -100,18 +100,20 @@ func TestServeTakesTheNewHostAndPortOfItsOrigin(t *testing.T) {
 	f.expectEntryAtStart(buildAlias(f.second))
 }
 
-// moveOriginFromServe moves the only origin to another process at f.second, and stops both. It returns the state directory of serve's origin.
-func (f *fixture) moveOriginFromServe() string {
+// moveOriginFromServe moves the only origin to another process at f.second, and stops both. It returns the state directory of serve's origin,
+// and the operator directory of the other process.
+func (f *fixture) moveOriginFromServe() (stateDirectory, movedPath string) {
 	first, stopFirst := f.startServe()
 	defer stopFirst()
 	f.waitForRate(first, testBudget)
 	f.applyOrigins(newOrigin(f.second, 1))
 	f.waitForCoordinatorOnly(first)
-	_, stopSecond := f.startOrigin(f.copyDirectory(), OriginConfig{})
+	movedPath = f.copyDirectory()
+	_, stopSecond := f.startOrigin(movedPath, OriginConfig{})
 	defer stopSecond()
 	waittest.Until(f, "the moved origin has answered serve", func() bool { return !first.replica.IsCutOff() })
 	first.recordPolledCounts()
-	return first.roles[0].stateDirectory
+	return first.roles[0].stateDirectory, movedPath
 }
 
 func TestServeThatStartsFirstLeavesTheEntryOfItsMovedOrigin(t *testing.T) {
@@ -136,13 +138,51 @@ func TestServeLeavesTheEntryOfTheOriginThatGrantedItsLease(t *testing.T) {
 	f.expectEntryAtStart(f.first)
 }
 
-// This is an expected failure: it passes only while the known issue of the README shows.
-func TestKnownIssueServeWithACopiedStateTakesTheEntryOfItsMovedOrigin(t *testing.T) {
+func TestServeYieldsAnAssumedEntryWhenItsMovedOriginAnswers(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ isRestarted, hasTotal bool }{"first start": {}, "restart": {isRestarted: true}, "total": {hasTotal: true}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1)
+			first, stop := f.startServe()
+			f.waitForRate(first, testBudget)
+			stop()
+			f.applyOrigins(newOrigin(f.second, 1))
+			path := f.copyDirectory()
+			second, stop := f.startOrigin(path, OriginConfig{})
+			if test.hasTotal {
+				f.directory.FirstOriginAccount = second.Status().Egress.Account
+				f.applyTotal(1e10)
+				second.config.Directory.Catalogs.Add(f.directory.Catalog())
+			}
+			f.waitForRate(second, testBudget)
+			stop()
+			otherMachine := OriginConfig{ListenAddress: f.first}
+			first, stop = f.startCoordinator(&otherMachine)
+			if test.isRestarted {
+				f.waitForRate(first, testBudget)
+				stop()
+				first, stop = f.startCoordinator(&otherMachine)
+			}
+			_, stopSecond := f.startOrigin(path, OriginConfig{})
+			waittest.Until(t, "serve has its former entry, and its coordinator may send", func() bool {
+				return first.Status().OriginAddress == f.first && first.origin.Load() == nil && first.findStopCause() == nil
+			})
+			stop()
+			stopSecond()
+			f.expectEntryAtStart(f.first)
+		})
+	}
+}
+
+func TestServeWithACopiedStateYieldsTheEntryOfItsMovedOrigin(t *testing.T) {
 	f := newFixture(t, 1)
-	stateDirectory, original := f.moveOriginFromServe(), filepath.Join(t.TempDir(), "original")
+	stateDirectory, movedPath := f.moveOriginFromServe()
+	original := filepath.Join(t.TempDir(), "original")
 	f.checkError(os.Rename(stateDirectory, original))
 	f.checkError(os.CopyFS(stateDirectory, os.DirFS(original)))
-	f.expectEntryAtStart(f.second)
+	first, _ := f.startCoordinator(&OriginConfig{ListenAddress: f.first})
+	f.startOrigin(movedPath, OriginConfig{})
+	waittest.Until(t, "serve has its former entry", func() bool { return first.Status().OriginAddress == f.first })
 }
 
 // This is an expected failure: it passes only while the known issue of the README shows.

@@ -94,7 +94,7 @@ type Process struct {
 	confirmations confirmations
 	assistCounts  assistCounts
 	renamed       wait.Signal // for maintainShare
-	// claimMutex orders the calls of handleAddressClaim, and yieldedAddress is the last address that it has given up.
+	// claimMutex orders the calls of checkRename and handleAddressClaim, and yieldedAddress is the last address that the latter has given up.
 	claimMutex     sync.Mutex
 	yieldedAddress atomic.Value
 	// isResumed is set once the process has been stopped. Run and superviseOrigin use it in turn.
@@ -103,13 +103,19 @@ type Process struct {
 	addressMutex sync.Mutex
 	// lastEntryCheck is owned by checkOwnEntry.
 	lastEntryCheck time.Time
+	// assumedRename is set only by Open.
+	assumedRename assumedRename
+	// originRestarted is for coordinator.Config.OriginRestarts.
+	originRestarted wait.Signal
 }
 
 // Open locks the state directories and brings the catalog up to date. The caller must
 // call Run, which releases everything when it returns.
 func Open(ctx context.Context, config Config) (*Process, error) {
 	directory := config.Directory
-	p := &Process{config: config, id: rand.Uint64(), renamed: wait.NewSignal(), limiter: budget.NewLimiter(coordinatorRate, config.Trace)}
+	p := &Process{
+		config: config, id: rand.Uint64(), renamed: wait.NewSignal(), originRestarted: wait.NewSignal(), limiter: budget.NewLimiter(coordinatorRate, config.Trace),
+	}
 	p.replica = &catalogsync.Replica{Catalogs: directory.Catalogs, Host: config.Host, Logger: config.Logger}
 	configured := directory.Catalog()
 	recordDirectories := directory.ListStateDirectories()
@@ -138,10 +144,10 @@ func Open(ctx context.Context, config Config) (*Process, error) {
 		accountConfig.Budget = config.Origin.Budget
 	}
 	p.account = egress.Open(ctx, accountConfig)
+	p.assistCounts.byteCounts = loadRecord[map[string]int64](config.Host.FS(), p.getAssistCountsPath())
+	p.recordPolledCounts()
 	if config.Origin != nil {
 		p.confirmations.sequences = p.loadConfirmations()
-		p.assistCounts.byteCounts = loadRecord[map[string]int64](config.Host.FS(), p.getAssistCountsPath())
-		p.recordPolledCounts()
 		p.requestConfirmations(ctx, shortConfirmationTimeout)
 	}
 	return p, nil
@@ -223,15 +229,17 @@ func (p *Process) Run(ctx context.Context, observer coordinator.Observer) (err e
 			}
 		}
 	})()
-	stopShare, stopCounts := func() {}, func() {}
+	stopShare, stopRenameCheck := func() {}, func() {}
 	if p.config.Origin != nil {
 		stopShare = wait.StartTask(ctx, p.maintainShare)
-		stopCounts = wait.StartTask(ctx, func(ctx context.Context) { cancel(p.followOtherServers(ctx)) })
+		stopRenameCheck = wait.StartTask(ctx, p.verifyRename)
 	}
+	stopCounts := wait.StartTask(ctx, func(ctx context.Context) { cancel(p.followOtherServers(ctx)) })
 	for ; err == nil && p.waitUntilAllowed(ctx); p.isResumed = true {
 		err = p.runRoles(ctx, observer)
 	}
 	stopShare()
+	stopRenameCheck()
 	stopCounts()
 	if cause := context.Cause(ctx); errors.Is(cause, operator.ErrKeyRevoked) || errors.Is(cause, errWrongEntry) {
 		err = errors.Join(err, cause)

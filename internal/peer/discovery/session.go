@@ -28,7 +28,8 @@ const (
 
 // session is a registration with one coordinator.
 type session struct {
-	conn             *transport.Conn
+	conn *transport.Conn
+	// registrationTime is guarded by Service.mutex. A wire.OriginRestart advances it.
 	registrationTime time.Time
 	// answerMutex guards awaitsAnswer, which is set while conn has a read deadline.
 	answerMutex  sync.Mutex
@@ -220,6 +221,10 @@ func (s *Service) receiveFromCoordinator(session *session) error {
 			session.ticket.Store(message)
 		case *wire.UptimeRequest:
 			err = session.conn.Send(&wire.Uptime{Milli: s.readUptimeMilli()})
+		case *wire.OriginRestart:
+			s.mutex.Lock()
+			session.registrationTime = time.Now()
+			s.mutex.Unlock()
 		case *wire.RateEstimate:
 			trySend(session.estimates, message.BytesPerSecond)
 		}
@@ -279,7 +284,7 @@ func (s *Service) setSession(current *session) {
 	})
 }
 
-// GetRegistrationTime returns when the session with a coordinator began, or the zero value without one.
+// GetRegistrationTime returns when the session with a coordinator began or last announced an origin's restart, or the zero value without one.
 func (s *Service) GetRegistrationTime() time.Time {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -43,7 +43,7 @@ type Config struct {
 	OnBudget func(bytesPerSecond float64)
 	// OnUnserved, if not nil, is called periodically while the origins cannot read, or withhold, what the member lacks, and nothing arrives.
 	OnUnserved func()
-	// GetRegistrationTime, if not nil, returns when the member's session with a coordinator began.
+	// GetRegistrationTime, if not nil, returns when the member's session with a coordinator began, or last announced an origin's restart.
 	GetRegistrationTime func() time.Time
 	// Trace and Logger may be nil.
 	Trace  *trace.Recorder

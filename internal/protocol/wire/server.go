@@ -14,7 +14,11 @@ const typeAddressClaim = typeLeaseRequest - 1
 // MaxOtherAccountCount is the most entries in OtherSentBytes.
 const MaxOtherAccountCount = 16
 
+// typeOriginRestart is a control type.
+const typeOriginRestart = typeUnevenTerms - 1
+
 func init() {
+	register[OriginRestart](16)
 	register[AddressClaim](1024)
 	register[LeaseRequest](512)
 	register[LeaseResponse](64)
@@ -51,6 +55,12 @@ type ServerStatus struct {
 	// Time is the process's clock, in Unix seconds. It is zero from an earlier release.
 	Time int64 `cbor:"16,keyasint,omitempty"`
 }
+
+// OriginRestart tells a member that another process now answers for an origin, so that an idle connection to it may be half-open.
+type OriginRestart struct{}
+
+// Type implements Message.
+func (*OriginRestart) Type() Type { return typeOriginRestart }
 
 // AddressClaim is sent to a removed origin that uses the sender's entry. It has no answer.
 type AddressClaim struct {

@@ -1,0 +1,34 @@
+package server
+
+import (
+	"log/slog"
+	"testing"
+
+	"pollen/internal/coordinator/coordinatortest"
+	"pollen/internal/peer/discovery"
+	"pollen/internal/platform/wait/waittest"
+	"pollen/internal/protocol/identity/identitytest"
+	"pollen/internal/protocol/wire"
+)
+
+func TestSeparateCoordinatorAnnouncesTheRestartOfAnOrigin(t *testing.T) {
+	f := newFixture(t, 1)
+	origin, stopOrigin := f.startOrigin(f.directory.Path, OriginConfig{})
+	f.waitForRate(origin, testBudget)
+	origin.origin.Load().RaiseAssistCount(1)
+	coordinator, _ := f.startCoordinator(nil)
+	waittest.Until(t, "the coordinator has recorded the origin's answer", func() bool { return coordinator.assistCounts.getByteCounts()[f.first] == 1 })
+	authority, err := f.directory.LoadAuthority()
+	f.checkError(err)
+	device := identitytest.NewMember(t, authority, 1, f.directory.Catalog().Coordinators...)
+	endpoint := coordinatortest.Listen(t, device, "127.0.0.1:0")
+	member := discovery.New(discovery.Config{
+		Endpoint: endpoint, Identity: device, Logger: slog.New(slog.DiscardHandler), Report: func() wire.Report { return wire.Report{State: wire.StateComplete} },
+	})
+	coordinatortest.RunService(t, endpoint, member.Run)
+	waittest.Until(t, "the member is registered", member.IsRegistered)
+	registrationTime := member.GetRegistrationTime()
+	stopOrigin()
+	f.startOrigin(f.directory.Path, OriginConfig{})
+	waittest.Until(t, "the member knows of the restart", func() bool { return member.GetRegistrationTime().After(registrationTime) })
+}
