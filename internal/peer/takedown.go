@@ -36,9 +36,19 @@ func (p *Peer) checkTakedowns(current *catalog.Catalog, timer *time.Timer) {
 	}
 	timer.Reset(takedownInterval)
 	_, digests := catalog.FindDueTakedowns(current.Takedowns, p.config.Host.WallTime())
-	if !state.isApplied || state.keyCount != p.getReleasedKeys().Len() || !slices.Equal(slices.Compact(digests), state.saved[len(state.saved)-1].Digests) {
+	if !state.isApplied || state.keyCount != p.getReleasedKeys().Len() || !slices.Equal(slices.Compact(digests), state.saved[len(state.saved)-1].Digests) ||
+		!slices.Equal(listDueIDs(current.Takedowns, p.config.Host.WallTime()), state.saved[len(state.saved)-1].CatalogIDs) {
 		p.saveTakedowns(current, timer)
 	}
+}
+
+func listDueIDs(takedowns []catalog.Takedown, now time.Time) (ids []uint32) {
+	for _, takedown := range takedowns {
+		if takedown.IsDue(now) {
+			ids = append(ids, takedown.ID)
+		}
+	}
+	return ids
 }
 
 // saveTakedowns passes the due takedowns to the stores, and sets timer for checkTakedowns.
@@ -75,7 +85,7 @@ func (p *Peer) storeTakedowns(current *catalog.Catalog, state *takedownState) er
 		}
 	}
 	_, digests := catalog.FindDueTakedowns(current.Takedowns, p.config.Host.WallTime())
-	takedowns, err := store.PrepareTakedowns(fileSystem, p.config.StateDirectory, digests, versions)
+	takedowns, err := store.PrepareTakedowns(fileSystem, p.config.StateDirectory, digests, versions, listDueIDs(current.Takedowns, p.config.Host.WallTime())...)
 	if err != nil {
 		return err
 	}
@@ -110,7 +120,8 @@ func appendTakedowns(saved []store.Takedowns, added store.Takedowns) (next []sto
 	isCancelled := func(digest manifest.Digest) bool { return !added.Covers([]manifest.Digest{digest}) }
 	for _, earlier := range saved {
 		if earlier.ID != added.ID {
-			next = append(next, store.Takedowns{ID: earlier.ID, Digests: slices.DeleteFunc(slices.Clone(earlier.Digests), isCancelled)})
+			earlier.Digests = slices.DeleteFunc(slices.Clone(earlier.Digests), isCancelled)
+			next = append(next, earlier)
 		}
 	}
 	return append(next, added)
@@ -142,7 +153,10 @@ func (s *takedownState) findApplied(takedowns []catalog.Takedown, packs []packPr
 		applied = append(applied, s.saved[index])
 	}
 	for index, takedown := range takedowns {
-		if takedown.IsDue(now) && !slices.ContainsFunc(applied, func(deleted store.Takedowns) bool { return !deleted.Covers(takedown.Digests) }) {
+		lacksTakedown := func(deleted store.Takedowns) bool {
+			return !deleted.Covers(takedown.Digests) || !slices.Contains(deleted.CatalogIDs, takedown.ID)
+		}
+		if takedown.IsDue(now) && !slices.ContainsFunc(applied, lacksTakedown) {
 			mask |= 1 << index
 		}
 	}

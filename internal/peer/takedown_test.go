@@ -20,11 +20,12 @@ import (
 func TestTakedownIsAppliedOnlyWhenEveryPackHasDeletedItsDigests(t *testing.T) {
 	state := takedownState{isApplied: true, packNames: []string{""}}
 	for index, digests := range [][]manifest.Digest{{1, 2}, {1}, {1, 2, 3}} { // The second cancels a digest.
-		state.saved = appendTakedowns(state.saved, store.Takedowns{ID: uint64(index + 1), Digests: digests})
+		state.saved = appendTakedowns(state.saved, store.Takedowns{ID: uint64(index + 1), Digests: digests, CatalogIDs: []uint32{0}})
 	}
 	takedowns := []catalog.Takedown{
 		{Digests: []manifest.Digest{3}}, {Digests: []manifest.Digest{1}}, {Digests: []manifest.Digest{2}},
 		{Digests: []manifest.Digest{1, 4}}, {}, {Digests: []manifest.Digest{1}, Time: 2},
+		{ID: 1, Digests: []manifest.Digest{1}},
 	}
 	for id, expected := range map[uint64]uint64{0: 0, 1: 0b010, 2: 0b010, 3: 0b111} {
 		packs := []packProgress{{Status: download.Status{TakedownsID: id}}}

@@ -69,25 +69,6 @@ def wait_until(condition: Callable[[], object], timeout: float) -> bool:
     return True
 
 
-def run_nft(command: str) -> str:
-    """Returns the output of nft, or exits with EXIT_UNSUPPORTED if it is not installed."""
-    if not shutil.which("nft"):
-        print("needs nft")
-        sys.exit(EXIT_UNSUPPORTED)
-    return subprocess.check_output(["nft", command], text=True)
-
-
-def start_egress_counter() -> None:
-    ports = ", ".join(str(port + offset) for port in (COORDINATOR_PORT, ORIGIN_PORT) for offset in (0, SECOND_SERVER_PORT_OFFSET))
-    run_nft("add table inet egress; add counter inet egress sent; add chain inet egress output { type filter hook output priority 0; }")
-    run_nft(f"add rule inet egress output meta l4proto {{ tcp, udp }} th sport {{ {ports} }} counter name sent")
-
-
-def get_egress_bytes() -> int:
-    """Returns the kernel's count of what the servers have sent since start_egress_counter."""
-    return int(re.findall(r"bytes (\d+)", run_nft("list counter inet egress sent"))[0])
-
-
 def call_pollen(*arguments: object) -> subprocess.CompletedProcess[str]:
     return subprocess.run([PROGRAM_DIRECTORY / "pollen", *map(str, arguments)], capture_output=True, text=True, stdin=subprocess.DEVNULL)
 
@@ -144,11 +125,6 @@ class Operator:
 
     def run_command(self, name: str, *arguments: object) -> str:
         return run_pollen(name, self.directory, *arguments)
-
-    def disable_assist(self) -> None:
-        path = self.directory / "pollen.toml"
-        path.write_text('assist_limit = "0"\n' + re.sub(r"(?m)^assist_limit *=.*\n", "", path.read_text()))
-        self.run_command("apply")
 
     def publish_pack(self, *flags: str) -> int:
         """Returns the default pack's version."""

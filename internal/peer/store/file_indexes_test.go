@@ -13,7 +13,7 @@ import (
 
 func TestFileIndexesDistinguishARemovalFromATakedown(t *testing.T) {
 	m, film := newCompleteMember(t, disktest.New(), publishDefaultPack(t)), []int{2}
-	takedowns := Takedowns{1, []manifest.Digest{m.source.Table().Files[2].Digest}}
+	takedowns := Takedowns{ID: 1, Digests: []manifest.Digest{m.source.Table().Files[2].Digest}}
 	empty := bitmap.New(len(m.source.Table().Files))
 	pending := empty.Clone()
 	pending.Set(film[0])

@@ -105,7 +105,7 @@ func TestTakedownOfALockedWithdrawnFileIsConfirmedOnlyAfterItsDeletion(t *testin
 	fileSystem := disktest.New()
 	m := newCompleteMember(t, fileSystem, publishDefaultPack(t))
 	index, _ := m.pack.findFile(filmPath)
-	takedowns, retainedPath := Takedowns{1, []manifest.Digest{m.pack.table.Files[index].Digest}}, m.pack.getPartialPath(index)
+	takedowns, retainedPath := Takedowns{ID: 1, Digests: []manifest.Digest{m.pack.table.Files[index].Digest}}, m.pack.getPartialPath(index)
 	fileSystem.OpenElsewhere(m.getPath(filmPath), false)
 	requireSuccess(t, SetTakedowns(fileSystem, m.settings.StateDirectory, takedowns, nil))
 	if m.followCorrection(changeFile(m.source.files, filmPath, nil)); m.Status().TakedownsID != 0 {

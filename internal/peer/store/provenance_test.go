@@ -326,7 +326,7 @@ func TestScanReadsTheStampsOnceForAllOwnCopies(t *testing.T) {
 	counted := m.version.location
 	counted.FS = openCountingDisk{counted.FS, counts}
 	var finder CopyFinder
-	finder.setCandidates([]*layout{m.pack.relocate(counted)}, Takedowns{1, sortUnique(digests)})
+	finder.setCandidates([]*layout{m.pack.relocate(counted)}, Takedowns{ID: 1, Digests: sortUnique(digests)})
 	requireSuccess(t, finder.deleteCopies(excludeNoPath))
 	if actual := counts[metadataFileName]; actual != 1 {
 		t.Errorf("reads of %s: actual %d, expected 1", metadataFileName, actual)

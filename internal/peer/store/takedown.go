@@ -23,6 +23,8 @@ type Takedowns struct {
 	// ID is reported in Status.TakedownsID once the files are deleted.
 	ID      uint64            `json:"id"`
 	Digests []manifest.Digest `json:"digests"`
+	// CatalogIDs has the catalog.Takedown.ID of each takedown. Earlier releases stored none.
+	CatalogIDs []uint32 `json:"catalog_ids,omitempty"`
 }
 
 type takedownsFile struct {
@@ -43,6 +45,10 @@ func (t Takedowns) Covers(digests []manifest.Digest) bool {
 	})
 }
 
+func (t Takedowns) hasSameEntries(other Takedowns) bool {
+	return slices.Equal(t.Digests, other.Digests) && slices.Equal(t.CatalogIDs, other.CatalogIDs)
+}
+
 // contains requires ascending Digests.
 func (t Takedowns) contains(file manifest.File) bool {
 	return file.IsListedIn(t.Digests)
@@ -61,17 +67,18 @@ func (l location) readTakedowns() Takedowns {
 	return file.Takedowns
 }
 
-// PrepareTakedowns returns the argument of SetTakedowns for digests. Its ID is new unless those are
+// PrepareTakedowns returns the argument of SetTakedowns for digests and catalogIDs. Its ID is new unless those are
 // the stored ones. If any of them is new, it first stores packVersions, the published version of
 // each pack by name, so that selectTakenDownFiles applies to the earlier ones.
-func PrepareTakedowns(fileSystem disk.FS, stateDirectory string, digests []manifest.Digest, packVersions map[string]uint64) (Takedowns, error) {
+func PrepareTakedowns(fileSystem disk.FS, stateDirectory string, digests []manifest.Digest, packVersions map[string]uint64, catalogIDs ...uint32) (Takedowns, error) {
 	root := location{FS: fileSystem, stateDirectory: stateDirectory}
 	stored := root.readTakedowns()
-	next := Takedowns{stored.ID + 1, sortUnique(slices.Clone(digests))}
-	if len(digests) > 0 && (!stored.Covers(digests) || root.readTakedownVersions() == nil) {
+	next := Takedowns{stored.ID + 1, sortUnique(slices.Clone(digests)), catalogIDs}
+	hasNewID := stored.CatalogIDs != nil && slices.ContainsFunc(catalogIDs, func(id uint32) bool { return !slices.Contains(stored.CatalogIDs, id) })
+	if len(digests) > 0 && (hasNewID || !stored.Covers(digests) || root.readTakedownVersions() == nil) {
 		return next, root.writeJSON(filepath.Join(stateDirectory, takedownVersionsFileName), takedownVersionsFile{takedownsFormat, packVersions})
 	}
-	if slices.Equal(stored.Digests, next.Digests) {
+	if stored.hasSameEntries(next) {
 		return stored, nil
 	}
 	return next, nil
@@ -91,7 +98,7 @@ func (l location) readTakedownVersions() map[string]uint64 {
 func SetTakedowns(fileSystem disk.FS, stateDirectory string, takedowns Takedowns, recorder *trace.Recorder) error {
 	root := location{FS: fileSystem, stateDirectory: stateDirectory}
 	takedowns.Digests = sortUnique(slices.Clone(takedowns.Digests))
-	if stored := root.readTakedowns(); stored.ID != takedowns.ID || !slices.Equal(stored.Digests, takedowns.Digests) {
+	if stored := root.readTakedowns(); stored.ID != takedowns.ID || !stored.hasSameEntries(takedowns) {
 		if err := root.writeJSON(root.getTakedownsPath(), takedownsFile{takedownsFormat, takedowns}); err != nil {
 			return fmt.Errorf("save the takedowns: %w", err)
 		}

@@ -28,7 +28,7 @@ func findBytes(fileSystem disk.FS, path string, data []byte) string {
 
 func TestTakedownIsConfirmedOnlyWhenNoCopyOutlastsAPowerLoss(t *testing.T) {
 	original := publishDefaultPack(t)
-	takedowns, sample := Takedowns{1, []manifest.Digest{original.Table().Files[2].Digest}}, original.files[filmPath][5000:5100]
+	takedowns, sample := Takedowns{ID: 1, Digests: []manifest.Digest{original.Table().Files[2].Digest}}, original.files[filmPath][5000:5100]
 	for name, version := range map[string]*testPack{
 		"current":   original,
 		"renamed":   publishPack(t, renameFiles(original.files, filmPath, "renamed"), manifest.BuildOptions{Previous: original.Source}),
