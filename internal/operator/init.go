@@ -116,6 +116,9 @@ func Init(path string, options InitOptions) (_ *Directory, err error) {
 	if err := directory.writeCatalog(authority, catalog.Catalog{}); err != nil {
 		return nil, err
 	}
+	if err := directory.markUnserved(); err != nil {
+		return nil, err
+	}
 	if err := disk.WriteFile(directory.getPath(ConfigFileName), text, 0o644); err != nil {
 		return nil, err
 	}

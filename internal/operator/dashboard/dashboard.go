@@ -34,6 +34,10 @@ const (
 type Config struct {
 	// StatePath is the file that keeps the reports across restarts. FormerStatePath is read if it is absent.
 	StatePath, FormerStatePath string
+	// MayHaveServed means that members may have joined before, so that an absent file is a lost one.
+	MayHaveServed bool
+	// InitialCatalogTime is a time at which the first result of GetJob had its catalog, or zero.
+	InitialCatalogTime time.Time
 	// GetJob describes the pack called packName or, with nil, the one that is due next.
 	GetJob func(packName *string) Job
 	// FindDeadlineContent returns the last version of the job's pack that was published before its deadline, or 0 if that is unknown.
@@ -62,12 +66,14 @@ type Dashboard struct {
 	// releases has the time from the first publication to the deadline, by pack name.
 	releases    map[string]timeRange
 	egressCurve []Point
+	// audiences is by the key of the pack.
+	audiences map[uint32]deadlineAudience
 	// outcomes is as of outcomeCatalog.
 	outcomes       deadlineOutcomes
 	outcomeCatalog *catalog.Catalog
 	egress         otherEgress
 	clock          clockMonitor
-	// hasLostReports is set for good once the state file could not be read.
+	// hasLostReports is set for good once the state file was unreadable, lost or a copy.
 	hasLostReports bool
 }
 
@@ -75,6 +81,7 @@ type Dashboard struct {
 func New(config Config) *Dashboard {
 	d := &Dashboard{config: config, members: map[identity.MemberID]*memberRecord{}, releases: map[string]timeRange{}, outcomes: deadlineOutcomes{}}
 	d.successors, d.locationMembers = map[identity.MemberID]identity.MemberID{}, map[uint64]identity.MemberID{}
+	d.audiences = map[uint32]deadlineAudience{}
 	if err := d.loadState(); err != nil {
 		d.hasLostReports = true
 		config.Logger.Error("the dashboard starts without the earlier reports", "error", err)

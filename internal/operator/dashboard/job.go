@@ -89,6 +89,11 @@ func (j *Job) isInAudience(member identity.MemberID) bool {
 	return j.Pack.Group == "" || j.Catalog.Groups[j.Pack.Group].Contains(member)
 }
 
+// isCounted reports whether member is one of countAudience's memberCount.
+func (j *Job) isCounted(member identity.MemberID) bool {
+	return j.Catalog.HasMember(member) && !j.Catalog.IsRevoked(member) && j.isInAudience(member)
+}
+
 // countAudience counts the earlier invitation of a replaced member as revoked.
 func (j *Job) countAudience() (memberCount, revokedCount int) {
 	memberCount = j.Catalog.MemberCount

@@ -38,6 +38,7 @@ const (
 	causeBudget        = "first copy too late"
 	causeTotal         = "egress total too low"
 	causeCompletedLate = "completed late"
+	causeUndated       = "finish time lost"
 )
 
 const (
@@ -111,6 +112,9 @@ func (r *memberRecord) assessCompletion(job *Job) assessment {
 	}
 	if result.finishTime > job.Deadline.Unix() && job.Published.Before(job.Deadline) {
 		result.cause = causeCompletedLate
+		if result.finishTime == r.undatedTime {
+			result.cause = causeUndated
+		}
 	}
 	return result
 }

@@ -27,6 +27,8 @@ const stateFileName = "dashboard"
 func Open(directory *operator.Directory, process *server.Process, logger *slog.Logger) *Dashboard {
 	prices := &priceCache{directory: directory, config: directory.Config}
 	return New(Config{
+		MayHaveServed:      !directory.ClaimFirstServe(),
+		InitialCatalogTime: directory.ReadCatalogTime(),
 		StatePath:          filepath.Join(process.CoordinatorStateDirectory(), stateFileName),
 		FormerStatePath:    filepath.Join(directory.StateDirectory(identity.RoleCoordinator), stateFileName),
 		GetJob:             func(packName *string) Job { return describeJob(directory, prices, process.Status(), packName) },

@@ -31,10 +31,18 @@ func (d *Dashboard) followCatalogLocked(job *Job, now int64) {
 	if d.outcomeCatalog == job.Catalog {
 		return
 	}
+	catalogTime := now
+	if d.outcomeCatalog == nil && !d.config.InitialCatalogTime.IsZero() {
+		catalogTime = min(now, d.config.InitialCatalogTime.Unix())
+	}
 	d.outcomeCatalog = job.Catalog
-	d.recordVersionLocked(*job)
+	jobs := []Job{*job}
 	for _, pack := range job.Packs {
-		d.recordVersionLocked(d.config.GetJob(&pack.Name))
+		jobs = append(jobs, d.config.GetJob(&pack.Name))
+	}
+	for _, job := range jobs {
+		d.recordAudienceLocked(&job, catalogTime)
+		d.recordVersionLocked(job)
 	}
 	for member, record := range d.members {
 		record.withdrawCancelledTakedowns(job.Catalog, now)
@@ -140,7 +148,7 @@ func (r *memberRecord) cloneRecord() *memberRecord {
 func (o deadlineOutcomes) countOnTime(job *Job) (count int64, isCorrected bool) {
 	outcome := o[job.Pack.Key]
 	for member := range outcome.OnTime {
-		count += int64(countIf(!job.Catalog.IsRevoked(member) && job.isInAudience(member)))
+		count += int64(countIf(job.isCounted(member)))
 	}
 	return count, outcome.OnTime != nil && outcome.Deadline == job.Deadline.Unix()
 }

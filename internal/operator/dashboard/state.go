@@ -36,15 +36,27 @@ type savedState struct {
 	ConclusiveTimes map[identity.MemberID]int64             `cbor:"13,keyasint,omitempty"`
 	Clock           clockMonitor                            `cbor:"14,keyasint"`
 	Successors      map[identity.MemberID]identity.MemberID `cbor:"16,keyasint,omitempty"`
+	Audiences       map[uint32]deadlineAudience             `cbor:"17,keyasint,omitempty"`
+	UndatedTimes    map[identity.MemberID]int64             `cbor:"18,keyasint,omitempty"`
+	// FileID is the file's own disk.ReadFileID. A copy may lack members that joined after it was made.
+	FileID string `cbor:"19,keyasint,omitempty"`
 }
 
 // Save durably replaces the state file. Calls must not overlap with Run.
 func (d *Dashboard) Save() error {
+	if err := os.MkdirAll(filepath.Dir(d.config.StatePath), 0o700); err != nil {
+		return err
+	}
+	fileID, err := disk.ReadReplacementID(disk.OS{}, d.config.StatePath, 0o600)
+	if err != nil {
+		return err
+	}
 	d.mutex.Lock()
 	state := savedState{
 		FormatVersion: stateFormatVersion, Members: d.members, EgressCurve: d.egressCurve, Releases: d.releases, HasLostReports: d.hasLostReports,
 		OtherEgress: d.egress, Outcomes: d.outcomes, Clock: d.clock, Successors: d.successors, ConclusiveTimes: map[identity.MemberID]int64{},
 		Absences: map[identity.MemberID]timeRange{}, NamedCompletions: map[identity.MemberID]map[uint32]packCompletion{},
+		Audiences: d.audiences, UndatedTimes: map[identity.MemberID]int64{}, FileID: fileID,
 		ReportTimes: map[identity.MemberID]int64{}, LossTimes: map[identity.MemberID]map[uint32]int64{},
 	}
 	for member, record := range d.members {
@@ -55,6 +67,9 @@ func (d *Dashboard) Save() error {
 		if len(record.namedCompletions) > 0 {
 			state.NamedCompletions[member] = record.namedCompletions
 		}
+		if record.undatedTime != 0 {
+			state.UndatedTimes[member] = record.undatedTime
+		}
 		if len(record.lossTimes) > 0 {
 			state.LossTimes[member] = record.lossTimes
 		}
@@ -63,9 +78,6 @@ func (d *Dashboard) Save() error {
 	d.mutex.Unlock()
 	if err != nil {
 		return fmt.Errorf("encode the dashboard state: %w", err)
-	}
-	if err := os.MkdirAll(filepath.Dir(d.config.StatePath), 0o700); err != nil {
-		return err
 	}
 	return disk.WriteFile(d.config.StatePath, data, 0o600)
 }
@@ -77,6 +89,7 @@ func (d *Dashboard) loadState() error {
 		data, err = os.ReadFile(d.config.FormerStatePath)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
+		d.hasLostReports = d.config.MayHaveServed
 		return nil
 	}
 	if err == nil {
@@ -107,7 +120,7 @@ func (d *Dashboard) restoreState(data []byte) error {
 			return fmt.Errorf("the record of member %d is invalid", member)
 		}
 		record.namedCompletions, record.lossTimes, record.reportedMilli = state.NamedCompletions[member], state.LossTimes[member], state.ReportTimes[member]
-		record.conclusiveTime = state.ConclusiveTimes[member]
+		record.conclusiveTime, record.undatedTime = state.ConclusiveTimes[member], state.UndatedTimes[member]
 		if state.ReportTimes == nil {
 			record.migrateReport(current)
 		}
@@ -120,9 +133,14 @@ func (d *Dashboard) restoreState(data []byte) error {
 			d.locationMembers[record.Report.LocationID] = member
 		}
 	}
+	maps.Copy(d.audiences, state.Audiences)
 	maps.Copy(d.releases, state.Releases)
 	maps.Copy(d.outcomes, state.Outcomes)
 	d.egressCurve, d.hasLostReports, d.egress, d.clock = state.EgressCurve, state.HasLostReports, state.OtherEgress, state.Clock
+	isOriginal := func(path string) bool { hasID, err := disk.HasFileID(path, state.FileID); return hasID && err == nil }
+	if state.FileID != "" && !isOriginal(d.config.StatePath) && !isOriginal(d.config.FormerStatePath) {
+		d.hasLostReports = true
+	}
 	if state.EgressBytes > 0 {
 		d.config.AdoptEgressCount(state.EgressBytes)
 	}

@@ -29,6 +29,8 @@ type memberRecord struct {
 	reportedMilli int64
 	// conclusiveTime is that of the last report in which every pack was conclusive.
 	conclusiveTime int64
+	// undatedTime is that of the first conclusive report after reports were lost, if it states no times. A completion at that time may be older.
+	undatedTime int64
 	// pendingClockStep is the result of findClockStep for the reports since then.
 	pendingClockStep int64
 
@@ -160,6 +162,10 @@ func (d *Dashboard) ApplyPage(source string, page *wire.StatusBatch) {
 			d.outcomes.recordFormerVersions(row.Member, record, &row.Report, reportedMilli/1000)
 			before := record.cloneRecord()
 			record.applyRow(source, row, now.Unix(), reportedMilli, d.clock.StepTime, d.outcomes)
+			hasCompletion := record.CompletedContent != 0 || len(record.namedCompletions) > 0
+			if d.hasLostReports && hasCompletion && before.conclusiveTime == 0 && row.Report.Time == 0 {
+				record.undatedTime = reportedMilli / 1000
+			}
 			d.recordLocationLocked(row.Member, before.Report.LocationID)
 			record.withdrawCancelledTakedowns(job.Catalog, now.Unix())
 			d.outcomes.recordMember(row.Member, before, record)

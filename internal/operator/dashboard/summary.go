@@ -33,7 +33,7 @@ const (
 	VerdictBehind  Verdict = "behind"
 	VerdictMet     Verdict = "target met"
 	VerdictMissed  Verdict = "target missed"
-	// VerdictUnrecorded means that no record shows which version was current at the deadline.
+	// VerdictUnrecorded means that no record shows which version was current at the deadline, or enough of who had it.
 	VerdictUnrecorded Verdict = "not recorded"
 )
 
@@ -60,6 +60,8 @@ type Summary struct {
 	CauseCounts  map[string]int `json:"cause_counts"`
 	ClientCounts map[string]int `json:"client_counts"`
 	Verdict      Verdict        `json:"verdict"`
+	// VerdictMemberCount is MemberCount until the deadline, and then keeps its value.
+	VerdictMemberCount int `json:"verdict_member_count"`
 	// ForecastCount estimates the completions at the deadline.
 	ForecastCount int64   `json:"forecast_count"`
 	ReportedCurve []Point `json:"reported_curve"`
@@ -87,7 +89,8 @@ func (d *Dashboard) summarizePack(packName *string) *Summary {
 	sessionCounts, future := map[string]int{}, newEstimator(&summary.Job, memberCount, summary.Now)
 
 	d.mutex.Lock()
-	onTimeCount, isCorrected := d.outcomes.countOnTime(&summary.Job)
+	d.recordAudienceLocked(&summary.Job, summary.Now)
+	deadlineMemberCount, onTimeCount, isCorrected := d.countDeadlineAudienceLocked(&summary.Job)
 	summary.EgressCurve = append([]Point{}, d.egressCurve...)
 	summary.Embargoes = d.summarizeEmbargoesLocked(summary.Catalog)
 	summary.Takedowns = d.summarizeTakedownsLocked(summary.Catalog, time.Unix(summary.Now, 0))
@@ -120,8 +123,9 @@ func (d *Dashboard) summarizePack(packName *string) *Summary {
 		summary.Servers[index].MemberCount += sessionCounts[server.Address]
 	}
 	summary.addCurves(knownTimes, future)
-	if isCorrected {
-		summary.ForecastCount = onTimeCount
+	summary.VerdictMemberCount = summary.MemberCount
+	if isCorrected || summary.Now > summary.Deadline.Unix() && !summary.Published.After(summary.Deadline) {
+		summary.ForecastCount, summary.VerdictMemberCount = onTimeCount, deadlineMemberCount
 	}
 	summary.addAlerts()
 	summary.Verdict = summary.decideVerdict(len(future.rates) > 0, isCorrected)
@@ -129,14 +133,17 @@ func (d *Dashboard) summarizePack(packName *string) *Summary {
 }
 
 func (s *Summary) decideVerdict(hasRates, hasOutcome bool) Verdict {
-	reachesTarget, isOver := float64(s.ForecastCount) >= targetShare*float64(s.MemberCount), s.Now > s.Deadline.Unix()
+	targetCount := targetShare * float64(s.VerdictMemberCount)
+	reachesTarget, isOver := float64(s.ForecastCount) >= targetCount, s.Now > s.Deadline.Unix()
 	switch {
-	case s.Version == 0 || s.MemberCount == 0:
+	case s.Version == 0 || s.VerdictMemberCount == 0:
 		return VerdictUnknown
 	case s.Published.After(s.Deadline) && !hasOutcome:
 		return VerdictUnrecorded
 	case isOver && reachesTarget:
 		return VerdictMet
+	case isOver && float64(s.ForecastCount)+float64(s.CauseCounts[causeUndated]) >= targetCount:
+		return VerdictUnrecorded
 	case isOver:
 		return VerdictMissed
 	case reachesTarget:

@@ -49,7 +49,7 @@ function renderFigures() {
     complete: formatShare(completedCount, memberCount),
     "complete-detail": `${formatCount(completedCount)} of ${formatCount(memberCount)} members${preloadedCount > 0 ? `\n${formatCount(preloadedCount)} of them await a key` : ""}`,
     verdict: createTag(verdict, TONES[verdict]),
-    forecast: hasForecast ? formatShare(forecastCount, memberCount) : "–",
+    forecast: hasForecast ? formatShare(forecastCount, summary.verdict_member_count) : "–",
     "forecast-detail": `${hasForecast ? `About ${formatCount(forecastCount)} members` : "No member has a rate yet"}${summary.has_uneven_swaps ? ", without future uneven swaps" : ""}\nTarget: 90%`,
     live: chunkCount > 0 ? formatShare(live.on_time_chunk_count, chunkCount, 2) : "–",
     "live-detail": `${formatCount(live.viewer_count)} viewers · ${formatCount(live.missed_chunk_count)} missed`,

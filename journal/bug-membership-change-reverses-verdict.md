@@ -1,0 +1,8 @@
+# A change of members after the deadline reversed the verdict
+
+- **Found by** a model that tested the operator's tools and wrote none of the code.
+- **Symptom.** Revoking the member that lacked the pack turned "target missed" into "target met". A new invitation did the reverse.
+- **Cause.** The verdict used the current audience.
+- **Fix.** The dashboard stores each pack's audience as of its deadline. A catalog has no time of signing, so the time of its file decides for a change during an outage.
+- **Limit.** If one outage has changes on both sides of the deadline, the audience from before the outage counts.
+- **Tests.** `TestChangeOfMembersAfterTheDeadlineKeepsTheVerdict`, `TestInvitationDuringAnOutageCountsIfItPrecedesTheDeadline`

@@ -1,0 +1,7 @@
+# An upgrade after a late correction leaves no verdict (open)
+
+- **Found by** a model that tested the operator's tools and wrote none of the code.
+- **Symptom.** A correction followed the deadline under 9608cf5. The upgrade turned "target met" into "not recorded".
+- **Cause.** 9608cf5 keeps one completion for each member and pack, which that of the correction replaces. Its verdict then counted the members that had the correction at any time.
+- **No fix is possible.** A punctual and a late member leave the same state, so keeping that verdict would report a missed target as met.
+- **Test.** `TestKnownIssueUpgradeAfterALateCorrectionHasNoVerdict`
