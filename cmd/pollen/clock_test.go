@@ -79,3 +79,22 @@ func TestCommandsSignNoTimeThatTheServersReadDifferently(t *testing.T) {
 	clock.offset.Store(int64(50 * time.Hour)) // The takedown applies, so it must not take in a new trailer.
 	assertContains(t, runCommand(t, exitFailure, "publish", path, writeSource(t, map[string]string{"Moth": "film", "trailer": "new"})), "takedown 1")
 }
+
+func TestTakedownListNamesADisagreementOfTheClocks(t *testing.T) {
+	t.Parallel()
+	for _, serverOffset := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
+		clock := new(offsetClock)
+		clock.offset.Store(int64(serverOffset))
+		path := startServerWithClock(t, clock)
+		runCommand(t, exitSuccess, "publish", path, writeSource(t, map[string]string{"Moth": "film", "trailer": "trailer"}))
+		directory, err := operator.Open(path)
+		requireNoError(t, err)
+		plan, err := directory.PlanTakedown([]string{"Moth"})
+		requireNoError(t, err)
+		requireNoError(t, directory.AddTakedown(plan, time.Now().Add(serverOffset/2)))
+
+		output := runCommand(t, exitSuccess, "takedown", path)
+		assertContains(t, output, "in effect from")
+		assertContains(t, output, "unclear whether takedown 1 applies")
+	}
+}

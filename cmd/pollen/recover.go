@@ -48,8 +48,7 @@ func recoverDirectory(command *cobra.Command, directory *operator.Directory) err
 		return err
 	}
 	known := directory.Catalogs.List()
-	laterTime := time.Now().Add(max(directory.ClockOffsets.EstimateOffset(), 0)) // The servers release by their own clocks.
-	if err := directory.Recover(laterTime, silent...); err != nil {
+	if err := directory.Recover(time.Now(), silent...); err != nil {
 		return err
 	}
 	printList(command, `Servers that do not answer; run "pollen recover" again if one returns and is outdated`, silent, catalogsync.Server.String)

@@ -81,6 +81,10 @@ func printTakedowns(command *cobra.Command, directory *operator.Directory) {
 	if len(takedowns) == 0 {
 		fmt.Fprintln(output, "There is no takedown.")
 	}
+	if err := directory.CheckTakedownClock(); err != nil {
+		fmt.Fprintf(output, "Warning: %v.\n", err)
+	}
+	earlierTime := time.Now().Add(min(directory.ClockOffsets.EstimateOffset(), 0))
 	for index, takedown := range takedowns {
 		if takedown.IsRetired {
 			continue
@@ -88,7 +92,7 @@ func printTakedowns(command *cobra.Command, directory *operator.Directory) {
 		description := fmt.Sprintf("%d files, in effect", takedown.CountFiles())
 		if len(takedown.Digests) == 0 {
 			description = "cancelled"
-		} else if !takedown.IsDue(time.Now()) {
+		} else if !takedown.IsDue(earlierTime) {
 			description += " from " + time.Unix(takedown.Time, 0).Format(deadlineLayout)
 		}
 		fmt.Fprintf(output, "Takedown %d: %s.\n", index+1, description)
@@ -96,6 +100,9 @@ func printTakedowns(command *cobra.Command, directory *operator.Directory) {
 		printList(command, sparedTitle, spared[takedown.ID], strconv.Quote)
 		if takedown.MayLackFiles {
 			fmt.Fprintf(output, "It %s.\n", operator.IncompleteTakedownNotice)
+		}
+		if takedown.OmitsLaterFiles && !takedown.IsDue(earlierTime) {
+			fmt.Fprintf(output, "It %s.\n", operator.OmittedFilesNotice)
 		}
 	}
 }

@@ -9,6 +9,9 @@ import (
 // clockTolerance is the largest difference between two clocks that counts as none. It is far above the delay of an answer.
 const clockTolerance = time.Minute
 
+// OmittedFilesNotice describes a pending takedown with OmitsLaterFiles.
+const OmittedFilesNotice = `lacks files that were published while a clock was past its time; check the clock, and repeat the last "pollen publish" before that time to add them`
+
 // ClockOffsets says, for each server that has answered a command, how far its clock is ahead of this machine's.
 type ClockOffsets []time.Duration
 

@@ -96,6 +96,7 @@ func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceD
 		if err := d.replanTakedowns(authority, next, options.Published, record); err != nil {
 			return err
 		}
+		d.markOmittedFiles(authority, next, options.Published, record)
 		if err := d.checkPackDirectories(next, pack, source); err != nil {
 			return err
 		}

@@ -82,7 +82,7 @@ func (d *Directory) ConfirmMove() error {
 // Catalogs, and skips the member, version and sequence numbers that an unknown catalog may have used.
 //
 // An unknown catalog may also have held a release. So Recover holds each one that is overdue, and
-// every scheduled one if there are silentServers, which may have that catalog.
+// every scheduled one if there are silentServers, which may have that catalog. now is this machine's time.
 func (d *Directory) Recover(now time.Time, silentServers ...catalogsync.Server) error {
 	return d.runLocked(func(authority *identity.Authority) error {
 		if lastSigned, _, err := d.readCheckpoint(); err == nil {
@@ -93,9 +93,14 @@ func (d *Directory) Recover(now time.Time, silentServers ...catalogsync.Server) 
 		if err := d.checkSettingsKept(known, merged); err != nil {
 			return err
 		}
+		offset := d.ClockOffsets.EstimateOffset()
+		serverTime, laterTime := now.Add(offset), now.Add(max(offset, 0)) // Only the servers' clocks release a key.
+		if slices.ContainsFunc(merged.ListPacks(), func(pack catalog.Pack) bool { return pack.Manifest.Published.Sub(serverTime) > clockTolerance }) {
+			serverTime = laterTime // They may be behind the clock of a lost server.
+		}
 		for index, entry := range merged.Embargoes {
-			if (entry.IsDue(now) || len(silentServers) > 0) && !d.Catalogs.ReleasedKeys().Contains(entry.ID) {
-				merged.Embargoes[index].Time, merged.Embargoes[index].MayBeReleased = 0, entry.MayBeReleased || entry.IsDue(now)
+			if (entry.IsDue(serverTime) || len(silentServers) > 0) && !d.Catalogs.ReleasedKeys().Contains(entry.ID) {
+				merged.Embargoes[index].Time, merged.Embargoes[index].MayBeReleased = 0, entry.MayBeReleased || entry.IsDue(serverTime)
 			}
 		}
 		first, err := drawRangeStart(merged.ListMemberRanges())
@@ -103,11 +108,11 @@ func (d *Directory) Recover(now time.Time, silentServers ...catalogsync.Server) 
 			return err
 		}
 		merged.LaterRanges = append(merged.LaterRanges, catalog.MemberRange{First: first})
-		merged.MinPackVersion = max(merged.MinPackVersion, uint64(now.UnixMilli()))
+		merged.MinPackVersion = max(merged.MinPackVersion, uint64(laterTime.UnixMilli()))
 		if d.MinSequence > 0 && d.MinSequence <= merged.Sequence { // An unknown catalog may also have counted up from there.
 			merged.Sequence += minSequenceGap + rand.Uint64N(minSequenceGap)
 		}
-		_ = d.replanTakedowns(authority, &merged, now) // A damaged table or a limit must not block a recovery; the next change reports it.
+		_ = d.replanTakedowns(authority, &merged, laterTime) // A damaged table or a limit must not block a recovery; the next change reports it.
 		for {
 			err := d.writeCatalog(authority, merged)
 			if !errors.Is(err, catalog.ErrTooLarge) || !cancelRepeatedTakedowns(merged.Takedowns, known[0]) && !emptyLargestGroup(merged.Groups) {

@@ -85,3 +85,24 @@ func TestMissedEmbargoOfTheSameFilmIsHeldUnderAnEarlierClock(t *testing.T) {
 		return nil
 	})
 }
+
+func TestRecoveryJudgesAReleaseByTheServersClock(t *testing.T) {
+	for name, test := range map[string]struct {
+		operatorDelay, serverDelay time.Duration // of each clock after the publication
+		isOverdue                  bool
+	}{
+		"only the operator's clock is past the release": {24 * time.Hour, 0, false},
+		"only the server's clock is past the release":   {0, 24 * time.Hour, true},
+		"the server's clock precedes the publication":   {24 * time.Hour, -time.Hour, true},
+	} {
+		directory, published := initDirectory(t), time.Now()
+		target := PackOptions{Embargoes: []string{"film"}, ReleaseTime: published.Add(5 * time.Hour)}
+		_, err := directory.PublishPack(t.Context(), target, filepath.Dir(writeTemporaryFile(t, "film", "A")), manifest.BuildOptions{Published: published})
+		requireNoError(t, err)
+		directory.ClockOffsets = ClockOffsets{test.serverDelay - test.operatorDelay}
+		requireNoError(t, directory.Recover(published.Add(test.operatorDelay)))
+		if entry := directory.Catalog().Embargoes[0]; (entry.Time == 0) != test.isOverdue || entry.MayBeReleased != test.isOverdue {
+			t.Errorf("%s: actual Time %d and MayBeReleased %v, expected isOverdue %v", name, entry.Time, entry.MayBeReleased, test.isOverdue)
+		}
+	}
+}

@@ -239,6 +239,9 @@ func (d *Directory) ListSparedPaths() (map[uint32][]string, error) {
 		if target := targets.find(takedown, now); len(takedown.Digests) > 0 && target.paths != nil {
 			plan, _ := planTakedown(histories, target, targets.listDue(current.Takedowns, now, time.Unix(max(takedown.Time, now.Unix()), 0)))
 			_, dueDigests := catalog.FindDueTakedowns(current.Takedowns, time.Unix(max(takedown.Time, now.Unix()), 0))
+			if takedown.OmitsLaterFiles && !target.isApplied { // Its unsigned files are not shared.
+				dueDigests = plan.appendDigests(dueDigests)
+			}
 			spared[takedown.ID] = plan.listUnsignedPaths(histories, dueDigests)
 		}
 	}

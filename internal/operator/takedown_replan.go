@@ -62,9 +62,32 @@ func (d *Directory) replanTakedowns(authority *identity.Authority, next *catalog
 			}
 			digests, next.Takedowns[index].MayLackFiles = takedown.Digests, takedown.MayLackFiles || addsVersion
 		}
+		next.Takedowns[index].OmitsLaterFiles = takedown.OmitsLaterFiles && len(lostVersions) > 0
 		next.Takedowns[index].Digests = filterDigests(digests, func(digest manifest.Digest) bool { return isNeeded[digest] })
 	}
 	return checkTakedownLimits(next.Takedowns)
+}
+
+// markOmittedFiles sets OmitsLaterFiles of each scheduled takedown that would get more digests from record if it were not due at now.
+// Nothing shows here whether now is right, because the servers may share this machine's clock.
+func (d *Directory) markOmittedFiles(authority *identity.Authority, next *catalog.Catalog, now time.Time, record packRecord) {
+	needsCheck := func(takedown catalog.Takedown) bool {
+		return takedown.Time != 0 && takedown.IsDue(now) && !takedown.OmitsLaterFiles
+	}
+	if next.NewestVersion() == d.Catalog().NewestVersion() || !slices.ContainsFunc(next.Takedowns, needsCheck) {
+		return
+	}
+	targets, _ := d.loadTakedownTargets() // The paths in a damaged table count as lost.
+	histories, _, _ := d.loadFileHistories(authority, next, record)
+	next.Takedowns = slices.Clone(next.Takedowns)
+	for index, takedown := range next.Takedowns {
+		if needsCheck(takedown) {
+			pendingTime := time.Unix(takedown.Time-1, 0)
+			target := targets.find(takedown, pendingTime)
+			plan, _ := planTakedown(histories, target, targets.listDue(next.Takedowns, pendingTime, time.Unix(takedown.Time, 0)))
+			next.Takedowns[index].OmitsLaterFiles = target.paths == nil || len(plan.appendDigests(takedown.Digests)) > len(takedown.Digests)
+		}
+	}
 }
 
 // replaceTakedown stores replacement at index if it has the same ID. Otherwise it cancels that takedown and appends replacement.

@@ -213,6 +213,7 @@ func (c *Catalog) mergeTakedowns(catalogs []*Catalog) {
 			if !exists || len(takedown.Digests) == 0 {
 				continue
 			}
+			takedown.OmitsLaterFiles = takedown.OmitsLaterFiles || own.OmitsLaterFiles
 			if first = cmp.Or(first, other); len(own.Digests) == 0 {
 				takedown = own // It is cancelled.
 			} else if first.lacksRestriction(other, other.getRevision(formatTakedownKey(own))) {

@@ -34,6 +34,9 @@ type Takedown struct {
 	CancellationTime int64 `cbor:"7,keyasint,omitempty"`
 	// CoveringMask is set if the cancellation restored no file. It has a bit for the index of each takedown that kept the files down.
 	CoveringMask uint64 `cbor:"8,keyasint,omitempty"`
+	// OmitsLaterFiles marks a scheduled takedown if other contents were published at its paths while it was due by the signer's clock.
+	// If it is found before Time, that clock was ahead, and Digests is incomplete.
+	OmitsLaterFiles bool `cbor:"9,keyasint,omitempty"`
 }
 
 // CountFiles omits the digest 0, which keeps a takedown without files from being a cancelled one.
