@@ -206,3 +206,10 @@ func TestHeldFileIsNoEscapeFromTheLostRecordOfAnotherPack(t *testing.T) {
 	expectEscapes(t, backup, PackOptions{Name: "Day 3", Embargoes: []string{"*"}, ReleaseTime: distantTime}, sourceFiles{"scheduled": "E"}, "scheduled")
 	expectEscapes(t, backup, PackOptions{Name: "Day 1", Embargoes: []string{"*"}}, sourceFiles{"Dune": "new cut"}, "Dune")
 }
+
+func TestSharedLogoIsNoEvidenceOfAMistypedPack(t *testing.T) {
+	directory, film := initDirectory(t), generateContents(1, 1000)
+	publishFiles(t, directory, PackOptions{Name: "Day 3", Embargoes: []string{"*"}}, sourceFiles{"Tide": film, "programme": "3", "logo": "logo"})
+	expectEscapes(t, directory, PackOptions{Name: "Day 5", Embargoes: []string{"Moth*"}}, sourceFiles{"Moth": generateContents(2, 1000), "programme": "5", "logo": "logo"})
+	expectEscapes(t, directory, PackOptions{Name: "Dya 3"}, sourceFiles{"Tide": film, "programme": "corrected"}, "programme")
+}

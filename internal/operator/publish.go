@@ -93,6 +93,7 @@ func (d *Directory) PublishPack(ctx context.Context, target PackOptions, sourceD
 		}
 		pack.Manifest = source.Header()
 		next.SetPack(pack)
+		next.SealedExclusions = sealExclusions(authority, options.Exclude)
 		if err := d.replanTakedowns(authority, next, options.Published, record); err != nil {
 			return err
 		}

@@ -90,7 +90,7 @@ func (d *Directory) Recover(now time.Time, silentServers ...catalogsync.Server) 
 		}
 		known := d.Catalogs.List()
 		merged := catalog.Merge(known)
-		if err := d.checkSettingsKept(known, merged); err != nil {
+		if err := d.checkSettingsKept(authority, known, merged); err != nil {
 			return err
 		}
 		offset := d.ClockOffsets.EstimateOffset()
@@ -155,8 +155,12 @@ func emptyLargestGroup(groups map[string]catalog.MemberSet) bool {
 
 // checkSettingsKept returns an error unless pollen.toml has each setting whose last change is in another of
 // known than the directory's own catalog. known has the last signed catalog first.
-func (d *Directory) checkSettingsKept(known []*catalog.Catalog, merged catalog.Catalog) error {
-	isKept := true
+func (d *Directory) checkSettingsKept(authority *identity.Authority, known []*catalog.Catalog, merged catalog.Catalog) error {
+	lostExclusions, err := d.listLostExclusions(authority, known)
+	if err != nil {
+		return err
+	}
+	isKept := len(lostExclusions) == 0
 	for _, setting := range catalog.ListSettings() {
 		source := setting.FindLastChange(known)
 		setting.Copy(&merged, source)
@@ -165,7 +169,9 @@ func (d *Directory) checkSettingsKept(known []*catalog.Catalog, merged catalog.C
 	if isKept {
 		return nil
 	}
-	return fmt.Errorf("signing would undo newer settings; first put them in %s:\n%s", d.getPath(ConfigFileName), formatSettings(&merged))
+	local := d.Config
+	local.Exclude = slices.Concat(local.Exclude, lostExclusions)
+	return fmt.Errorf("signing would undo newer settings; first put them in %s:\n%s", d.getPath(ConfigFileName), formatSettings(&merged, local))
 }
 
 // drawRangeStart returns a number from which MaxMemberCount members overlap

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strconv"
 
 	"pollen/internal/operator/config"
 	"pollen/internal/protocol/catalog"
@@ -37,10 +38,16 @@ func (d *Directory) applyConfig(next catalog.Catalog) catalog.Catalog {
 }
 
 // formatSettings is the inverse of applyConfig: it returns the settings of signed as a pollen.toml.
-func formatSettings(signed *catalog.Catalog) string {
+// It takes the exclude patterns from local, and each limit in copies that gives the signed value.
+func formatSettings(signed *catalog.Catalog, local config.Config) string {
+	packSize := signed.TotalPackSize()
 	text := fmt.Appendf(nil, "name = %q\n", signed.Name)
 	if signed.Budget > 0 { // A budget in copies is zero without a pack, as the default is.
-		text = fmt.Appendf(text, "budget = \"%dB/s\"\n", signed.Budget)
+		isLocal := int64(local.Budget.Rate(packSize)) == signed.Budget
+		text = fmt.Appendf(text, "budget = %s\n", formatScaledLimit(signed.Budget, packSize, local.Budget.CopiesPerSecond, isLocal, "/s"))
+	}
+	if len(local.Exclude) > 0 {
+		text = fmt.Appendf(text, "exclude = [%s]\n", formatStrings(local.Exclude))
 	}
 	if signed.EgressLimit > 0 {
 		text = fmt.Appendf(text, "egress_limit = \"%dB\"\n", signed.EgressLimit)
@@ -52,8 +59,10 @@ func formatSettings(signed *catalog.Catalog) string {
 	if signed.Notice.End != 0 {
 		text = fmt.Appendf(text, "release_end = %v\n", config.Instant(signed.Notice.End))
 	}
-	text = fmt.Appendf(text, "assist_limit = \"%dB\"\nuneven_swaps_percent = %d\norder = [%s]\ncoordinators = [%s]\n",
-		signed.AssistLimit, signed.DonorPercent, formatStrings(signed.Order), formatStrings(signed.Coordinators))
+	isLocal := int64(local.AssistLimit.Size(packSize)) == signed.AssistLimit
+	assistLimit := formatScaledLimit(signed.AssistLimit, packSize, local.AssistLimit.Copies, isLocal, "")
+	text = fmt.Appendf(text, "assist_limit = %s\nuneven_swaps_percent = %d\norder = [%s]\ncoordinators = [%s]\n",
+		assistLimit, signed.DonorPercent, formatStrings(signed.Order), formatStrings(signed.Coordinators))
 	for _, origin := range signed.Origins {
 		text = fmt.Appendf(text, originTemplate, origin.Address, origin.Share)
 	}
@@ -61,4 +70,19 @@ func formatSettings(signed *catalog.Catalog) string {
 		text = fmt.Appendf(text, "\n[packs.%q]\norder = [%s]\n", pack.Name, formatStrings(pack.Order))
 	}
 	return string(text)
+}
+
+// formatScaledLimit returns a TOML value. The catalog has only bytes, so unless localCopies gives byteCount, a comment has the copies.
+func formatScaledLimit(byteCount, packSize int64, localCopies float64, isLocal bool, unitSuffix string) string {
+	formatCopies := func(copies float64) string {
+		return strconv.Quote(strconv.FormatFloat(copies, 'f', -1, 64) + " copies" + unitSuffix)
+	}
+	if isLocal && localCopies > 0 {
+		return formatCopies(localCopies)
+	}
+	text := fmt.Sprintf(`"%dB%s"`, byteCount, unitSuffix)
+	if !isLocal && byteCount > 0 && packSize > 0 { // Half a byte keeps the truncated product at byteCount.
+		text += " # or, to follow the packs' size, " + formatCopies((float64(byteCount)+0.5)/float64(packSize))
+	}
+	return text
 }

@@ -120,6 +120,7 @@ func (d *Directory) signCatalog(authority *identity.Authority, next catalog.Cata
 	signed, err := catalog.Sign(authority, next)
 	if errors.Is(err, catalog.ErrTooLarge) {
 		removeSealedTargets(&next)
+		next.SealedExclusions = nil
 		return catalog.Sign(authority, next)
 	}
 	return signed, err

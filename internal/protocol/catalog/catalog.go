@@ -63,6 +63,8 @@ type Catalog struct {
 	BudgetRaiseTime int64 `cbor:"17,keyasint,omitempty"`
 	// FormerEgressAccount is the EgressAccount of a total that has been removed.
 	FormerEgressAccount string `cbor:"18,keyasint,omitempty"`
+	// SealedExclusions has the exclude patterns of the last publication, encrypted for the operator. It may be nil.
+	SealedExclusions []byte `cbor:"19,keyasint,omitempty"`
 	// PriorityMembers is ascending. Deadline assist serves them first.
 	PriorityMembers []identity.MemberID `cbor:"13,keyasint,omitempty"`
 	// DonorPercent caps what a member uploads in uneven swaps beyond what it receives, in

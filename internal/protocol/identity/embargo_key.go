@@ -16,6 +16,11 @@ func (a *Authority) DeriveTakedownKey() [sha256.Size]byte {
 	return a.deriveKey("pollen/takedown-key/1")
 }
 
+// DeriveExclusionKey returns the key that encrypts the exclude patterns in a catalog.
+func (a *Authority) DeriveExclusionKey() [sha256.Size]byte {
+	return a.deriveKey("pollen/exclusion-key/1")
+}
+
 func (a *Authority) deriveKey(purpose string) [sha256.Size]byte {
 	derivation := hmac.New(sha256.New, a.key.Seed())
 	derivation.Write([]byte(purpose))
