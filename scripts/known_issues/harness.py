@@ -6,7 +6,6 @@ Each script runs in its own network, mount and PID namespaces, so its ports are 
 import json
 import os
 import re
-import shutil
 import signal
 import subprocess
 import sys
