@@ -13,7 +13,8 @@ import (
 
 // VLC reads only a playlist's first EXT-X-MAP, and drops up to a second at a discontinuity. It
 // changes rendition without a gap if each fMP4 segment carries its own H.264 parameter sets
-// (journal/live-playlist.md). The boxes are those of ISO/IEC 14496-12 and 14496-15.
+// (journal/live-playlist.md). ffmpeg ignores every moov box but the first, so it needs in-band
+// parameter sets after any change of them. The boxes are those of ISO/IEC 14496-12 and 14496-15.
 
 // The sizes of the fields that precede the children of a box.
 const (
@@ -55,18 +56,44 @@ func readParameterSets(track []byte) (units []byte) {
 		return nil
 	}
 	for _, countMask := range []uint8{0x1f, 0xff} { // Sequence parameter sets precede picture parameter sets.
-		if !config.ReadUint8(&count) {
+		if !config.ReadUint8(&count) || !readUnits(&config, int(count&countMask), &units) {
 			return nil
-		}
-		for range count & countMask {
-			var unit cryptobyte.String
-			if !config.ReadUint16LengthPrefixed(&unit) {
-				return nil
-			}
-			units = append(binary.BigEndian.AppendUint32(units, uint32(len(unit))), unit...)
 		}
 	}
 	return units
+}
+
+// readHEVCParameterSets is readParameterSets for an H.265 track.
+func readHEVCParameterSets(track []byte) (units []byte) {
+	const lengthSizeOffset = 21
+	entries := findSampleEntries(track)
+	entry := slices.Concat(findBox(entries, visualSampleEntrySize, "hvc1"), findBox(entries, visualSampleEntrySize, "hev1"))
+	config := cryptobyte.String(findBox(entry, lengthSizeOffset, "hvcC"))
+	var lengthSizeMinusOne, arrayCount uint8
+	if !config.ReadUint8(&lengthSizeMinusOne) || lengthSizeMinusOne&3 != 3 || !config.ReadUint8(&arrayCount) {
+		return nil
+	}
+	for range arrayCount {
+		const unitTypeSize = 1
+		var count uint16
+		if !config.Skip(unitTypeSize) || !config.ReadUint16(&count) || !readUnits(&config, int(count), &units) {
+			return nil
+		}
+	}
+	return units
+}
+
+// readUnits appends count NAL units of config to units, each with a length of four bytes.
+// It returns false if config is truncated.
+func readUnits(config *cryptobyte.String, count int, units *[]byte) bool {
+	for range count {
+		var unit cryptobyte.String
+		if !config.ReadUint16LengthPrefixed(&unit) {
+			return false
+		}
+		*units = append(binary.BigEndian.AppendUint32(*units, uint32(len(unit))), unit...)
+	}
+	return true
 }
 
 // describeDemuxing returns what a player takes from the segment's initialization
@@ -95,7 +122,7 @@ func (s *Segment) describeDemuxing() []byte {
 func (s *Segment) insertParameterSets() []byte {
 	for _, track := range findBoxes(s.InitSection, "moov", "trak") {
 		trackID := readFieldAfterTimes(findBox(track, 0, "tkhd"))
-		if units := readParameterSets(track); units != nil && trackID != nil {
+		if units := slices.Concat(readParameterSets(track), readHEVCParameterSets(track)); len(units) > 0 && trackID != nil {
 			return prependToFirstSample(slices.Clone(s.Media), trackID, units)
 		}
 	}

@@ -52,7 +52,10 @@ func encodeRendition(tb testing.TB, options string) (segments []Segment) {
 
 func hashFrames(t *testing.T, stream string, file []byte) []string {
 	t.Helper()
-	output := runFFmpeg(t, file, strings.Fields("-i - -map 0:"+stream+" -autoscale 0 -f framemd5 -")...)
+	return parseFrameHashes(runFFmpeg(t, file, strings.Fields("-i - -map 0:"+stream+" -autoscale 0 -f framemd5 -")...))
+}
+
+func parseFrameHashes(output []byte) []string {
 	return regexp.MustCompile(`(?m)[0-9a-f]{32}$`).FindAllString(string(output[bytes.Index(output, []byte("#stream#")):]), -1)
 }
 
@@ -111,6 +114,24 @@ func TestFFmpegDecodesEveryFrameAfterTheDecodeTimeGoesBack(t *testing.T) {
 	output := runFFmpeg(t, nil, strings.Fields("-i "+startPlayer(t, NewPlayer(v.Window, v))+PlaylistName+" -map 0:v -fps_mode passthrough -f framecrc -")...)
 	if count := bytes.Count(output, []byte("\n0,")); count != 70 {
 		t.Errorf("decoded %d frames, expected 70", count)
+	}
+}
+
+func TestFFmpegDecodesEveryFrameAfterThePictureSizeChanges(t *testing.T) {
+	const hevcOptions = "-c:v libx265 -x265-params log-level=error:open-gop=0:pools=none:frame-threads=1"
+	for _, codec := range []string{"-c:v libx264", hevcOptions, hevcOptions + " -tag:v hvc1"} {
+		high, low, v := encodeRendition(t, codec+" -s 128x72"), encodeRendition(t, codec+" -s 96x64"), newTestViewer()
+		low[0].IsDiscontinuity = true // An encoder's restart follows two changes of rendition.
+		var expected []string
+		for index, segment := range []Segment{high[0], low[1], high[2], low[0]} {
+			v.Add(uint64(index+1), segment, 0)
+			expected = append(expected, hashFrames(t, "v", slices.Concat(segment.InitSection, segment.Media))...)
+		}
+		v.End()
+		output := runFFmpeg(t, nil, strings.Fields("-i "+startPlayer(t, NewPlayer(v.Window, v))+PlaylistName+" -map 0:v -fps_mode passthrough -autoscale 0 -f framemd5 -")...)
+		if actual := parseFrameHashes(output); len(actual) != 40 || !slices.Equal(actual, expected) {
+			t.Errorf("%s: video frames %v, expected these 40: %v", codec, actual, expected)
+		}
 	}
 }
 

@@ -215,7 +215,7 @@ func (p *Player) serveSegment(response http.ResponseWriter, request *http.Reques
 	if isFFmpeg(request) {
 		segment.Media = segment.shiftDecodeTimes(entry.timeOffsetSeconds)
 	}
-	if isVLC(request) {
+	if isVLC(request) || isFFmpeg(request) {
 		if media := segment.insertParameterSets(); media != nil {
 			segment.Media = media
 		}
