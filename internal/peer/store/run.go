@@ -105,6 +105,9 @@ func (s *Store) scanOutput() error {
 	if err := errors.Join(err, s.pack.scanIntactFiles()); err != nil {
 		return err
 	}
+	if err := s.updateConfirmingPieces(); err != nil {
+		return err
+	}
 	_ = s.pack.makeFreeDirectories(addAncestors(s.pack.table.Directories)) // A failure must delay no file.
 	s.pack.retryBlockedFiles()
 	s.isRemovalDue = true

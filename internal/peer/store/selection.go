@@ -18,8 +18,8 @@ type Selection struct {
 	Files []manifest.File
 	// Ranks has one entry for each file. Lower ranks are to be fetched first.
 	Ranks []int
-	// Skipped has the pieces that only skipped files need. Removed, a subset, has those
-	// that the store will delete, and that must no longer be offered to partners.
+	// Skipped has the pieces that only skipped files need, except for confirmingPieces. Removed, a
+	// subset, has those that the store will delete, and that must no longer be offered to partners.
 	Skipped, Removed *bitmap.Bitmap
 
 	preferences      []Preference // by file index
@@ -29,6 +29,7 @@ type Selection struct {
 	ownPreferences   []Preference // preferences without the takedowns
 	takedowns        Takedowns
 	overlapsRemoved  *bitmap.Bitmap // Removed, and the pieces that those files share
+	confirmingPieces []int          // see listConfirmingPieces
 	created          time.Time
 }
 
@@ -128,9 +129,39 @@ func (s *Store) loadSelection() error {
 		}
 		s.pack.setPreference(index, preference)
 	}
+	selection.confirmingPieces = s.pack.listConfirmingPieces()
+	for _, piece := range selection.confirmingPieces {
+		selection.Skipped.Clear(piece)
+	}
 	s.selection.Store(selection)
 	s.isRemovalDue, s.copyPaths = true, nil
 	return nil
+}
+
+// listConfirmingPieces returns the missing pieces that an intact file with PreferSkip shares with an omitted
+// one. It cannot be verified without them. A piece that would displace an edit, or does not fit the volume, is left out.
+func (p *pack) listConfirmingPieces() (pieces []int) {
+	for index := range p.intact.Difference(p.finished).All() {
+		if p.files[index].preference == PreferSkip {
+			pieces = p.appendPiecesIf(pieces, index, false)
+		}
+	}
+	isOmitted := func(index int) bool { return p.files[index].isOmitted() }
+	preventsFetch := func(index int) bool {
+		return p.files[index].getState() == stateDamaged || p.table.Files[index].Size > p.MaxFileSize(p.outputDirectory)
+	}
+	return slices.DeleteFunc(sortUnique(pieces), func(piece int) bool {
+		files := p.listFiles([]int{piece})
+		return !slices.ContainsFunc(files, isOmitted) || slices.ContainsFunc(files, preventsFetch)
+	})
+}
+
+// updateConfirmingPieces reloads the selection if its confirmingPieces are stale.
+func (s *Store) updateConfirmingPieces() error {
+	if slices.Equal(s.pack.listConfirmingPieces(), s.Selection().confirmingPieces) {
+		return nil
+	}
+	return s.reloadSelection()
 }
 
 // reloadSelection is loadSelection with a call of OnSelection.

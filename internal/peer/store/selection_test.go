@@ -438,3 +438,34 @@ func TestGetFirstKeepsAFileThatWasExceptedFromARemoval(t *testing.T) {
 	m.applyPreference(PreferFirst, ".")
 	m.expectAllFilesExcept("films/extras/b", "films/extras/c")
 }
+
+func TestSkippedFileStaysReadyAfterItsNeighbourIsDeleted(t *testing.T) {
+	for _, isSkippedFirst := range []bool{false, true} {
+		runOnBothDisks(t, func(t *testing.T, m *member) {
+			m.completeDownload()
+			if isSkippedFirst {
+				m.applyPreference(PreferSkip, ".")
+			}
+			requireSuccess(t, errors.Join(m.settings.FS().Remove(m.getPath(filmPath)), m.Flush()))
+			if !isSkippedFirst {
+				m.setPreference(PreferSkip, ".")
+			}
+			requireSuccess(t, m.Flush())
+			if count := m.fetchSelection(); count != edgePieceCount {
+				t.Errorf("isSkippedFirst %v: fetched %d pieces, expected the %d shared ones", isSkippedFirst, count, edgePieceCount)
+			}
+			m.expectAllFilesExcept(filmPath)
+		})
+	}
+}
+
+func TestEditedSkippedFileIsNotDisplacedForItsSkippedNeighbour(t *testing.T) {
+	m := newCompleteMember(t, disktest.New(), publishDefaultPack(t))
+	m.applyPreference(PreferSkip, ".")
+	edited := generateBytes("edit", len(m.source.files["films/extras/c"]))
+	m.overwriteFile(m.getPath("films/extras/c"), 0, edited)
+	requireSuccess(t, errors.Join(m.settings.FS().Remove(m.getPath(filmPath)), m.Flush(), m.Flush()))
+	m.fetchSelection()
+	m.expectOutput(changeFile(changeFile(m.source.files, filmPath, nil), "films/extras/c", edited))
+	m.expectState(Partial)
+}
