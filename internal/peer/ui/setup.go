@@ -12,6 +12,8 @@ import (
 
 	"pollen/internal/peer"
 	"pollen/internal/peer/discovery"
+	"pollen/internal/peer/store"
+	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 	"pollen/internal/protocol/wire"
@@ -25,6 +27,8 @@ type previewResponse struct {
 	Pack            peer.Status `json:"pack"`
 	RequiredRate    float64     `json:"required_rate"`
 	OutputDirectory string      `json:"output_directory"` // a suggestion
+	// IsContinuation means that the invitation continues a download in OutputDirectory.
+	IsContinuation bool `json:"is_continuation"`
 }
 
 type joinRequest struct {
@@ -45,7 +49,10 @@ func (a *api) previewInvitation(ctx context.Context, text string) (any, error) {
 		return nil, peer.ErrRevoked
 	}
 	pack := peer.PreviewStatus(current, invitation.Member, time.Now())
-	return previewResponse{pack, pack.RequiredRate(), a.suggestOutputFor(a.findStateDirectoryFor(invitation))}, nil
+	stateDirectory := a.findStateDirectoryFor(invitation)
+	outputDirectory := a.suggestOutputFor(stateDirectory)
+	isContinuation := outputDirectory == store.ReadOutputDirectory(disk.OS{}, stateDirectory)
+	return previewResponse{pack, pack.RequiredRate(), outputDirectory, isContinuation}, nil
 }
 
 // fetchCatalog asks a coordinator for the catalog with a temporary device key,

@@ -5,6 +5,8 @@ import { formatCount, formatRate, formatSize, formatTime } from "./format.js";
 import { callMethod, createElement, getElement, handleEvent, setTexts, showView } from "./page.js";
 
 let packSize = 0;
+// The directory of the download that the invitation continues, if any. The peer checks the space for the rest of it.
+let continuedDirectory;
 let isChangingLocation = false;
 
 // showLocationView asks only for the directory. Leaving the view reloads the page.
@@ -18,8 +20,9 @@ export function showLocationView() {
 }
 
 async function showFreeSpace() {
-  const { free_bytes } = await callMethod("directory", getElement("directory").value);
-  const shortage = packSize - free_bytes;
+  const directory = getElement("directory").value;
+  const { free_bytes } = await callMethod("directory", directory);
+  const shortage = directory === continuedDirectory ? 0 : packSize - free_bytes;
   const advice = shortage > 0 ? ` Free another ${formatSize(shortage)}, or choose another drive, or start and then skip files.` : "";
   setTexts({ "free-space": `${formatSize(free_bytes)} is free there.${advice}` });
   if (!isChangingLocation) setTexts({ start: shortage > 0 ? "Start and choose files" : "Start download" });
@@ -37,8 +40,9 @@ async function showChooser(path) {
 }
 
 handleEvent("invitation-view", "submit", async () => {
-  const { pack, required_rate, output_directory } = await callMethod("preview", getElement("invitation").value);
+  const { pack, required_rate, output_directory, is_continuation } = await callMethod("preview", getElement("invitation").value);
   packSize = pack.total_bytes;
+  continuedDirectory = is_continuation ? output_directory : undefined;
   getElement("costs").hidden = packSize === 0;
   getElement("unpublished").hidden = packSize > 0;
   getElement("directory").value = output_directory;
