@@ -63,6 +63,9 @@ func fetchAs(v *testViewer, userAgent, name string) []byte {
 	request, response := httptest.NewRequest(http.MethodGet, "http://127.0.0.1/"+name, nil), httptest.NewRecorder()
 	request.Header.Set("User-Agent", userAgent)
 	NewPlayer(v.Window, v).ServeHTTP(response, request)
+	if response.Code == http.StatusFound {
+		return fetchAs(v, userAgent, response.Header().Get("Location"))
+	}
 	return response.Body.Bytes()
 }
 

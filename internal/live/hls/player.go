@@ -28,6 +28,9 @@ const (
 	statusName = "status.json"
 	// pausedHeader is "true" in each request of a page that the member has paused.
 	pausedHeader = "Pollen-Paused"
+	// containerParameter names the container with which ffmpeg opened a playlist. It keeps that
+	// demuxer, so it would fetch the segments of another container and decode nothing.
+	containerParameter = "container"
 
 	// playlistTimeout bounds the wait for a first segment. Most players treat an
 	// empty playlist as a fatal error.
@@ -183,9 +186,18 @@ func (p *Player) servePlaylist(response http.ResponseWriter, request *http.Reque
 			http.Error(response, "the playlist has started again", http.StatusGone)
 			return
 		}
+		newest := p.window.findNewest()
+		container, openedContainer := newest.getContainerName(), request.FormValue(containerParameter)
+		if container != "" && openedContainer != "" && container != openedContainer {
+			http.Error(response, "the stream has changed its container; open it again", http.StatusGone)
+			return
+		}
 		if playlist != "" {
-			if newest := p.window.findNewest(); len(newest.Tracks) > 0 && request.PathValue("track") == "" {
+			if len(newest.Tracks) > 0 && request.PathValue("track") == "" {
 				playlist = newest.formatMultivariantPlaylist(name)
+			} else if isFFmpeg(request) && container != "" && openedContainer == "" {
+				redirectToContainer(response, request, container)
+				return
 			}
 			serveBytes(response, request, "application/vnd.apple.mpegurl", []byte(playlist))
 			return
@@ -201,6 +213,24 @@ func (p *Player) servePlaylist(response http.ResponseWriter, request *http.Reque
 		http.Error(response, "no live segment is available yet", http.StatusServiceUnavailable)
 		return
 	}
+}
+
+// getContainerName returns the value for containerParameter, or "" for a segment without media.
+func (s *Segment) getContainerName() string {
+	if len(s.Media) == 0 {
+		return ""
+	}
+	extension, _ := s.describeContainer()
+	return strings.TrimPrefix(extension, ".")
+}
+
+// redirectToContainer makes ffmpeg reload the playlist with containerParameter. The location
+// is relative, because the Player may be mounted below a prefix.
+func redirectToContainer(response http.ResponseWriter, request *http.Request, container string) {
+	query := request.URL.Query()
+	query.Set(containerParameter, container)
+	response.Header().Set("Location", path.Base(request.URL.Path)+"?"+query.Encode())
+	response.WriteHeader(http.StatusFound)
 }
 
 func (p *Player) serveSegment(response http.ResponseWriter, request *http.Request) {

@@ -7,7 +7,9 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -172,4 +174,31 @@ func TestBlockingReloadReturnsWithTheNextSegment(t *testing.T) {
 			t.Errorf("after %v, expected segment 101 after 1s in:\n%s", time.Since(start), body)
 		}
 	})
+}
+
+func TestFFmpegStopsAtAChangeOfContainerAndCanBeReopened(t *testing.T) {
+	fragments, v := encodeRendition(t, "-s 64x36"), newTestViewer()
+	transportStream := runFFmpeg(t, slices.Concat(fragments[1].InitSection, fragments[1].Media), strings.Fields("-i - -c copy -f mpegts -")...)
+	v.Add(1, fragments[0], 0)
+	player, changeContainer := NewPlayer(v.Window, v), sync.OnceFunc(func() {
+		v.Add(2, Segment{Media: transportStream, Duration: time.Second}, 0)
+		v.End()
+	})
+	var isFetched atomic.Bool
+	server := httptest.NewServer(http.StripPrefix("/prefix", http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		switch request.URL.Path {
+		case "/segments/1.m4s":
+			changeContainer()
+		case "/segments/2.ts":
+			isFetched.Store(true)
+		}
+		player.ServeHTTP(response, request)
+	})))
+	defer server.Close()
+	for _, isReopened := range []bool{false, true} {
+		output := runFFmpeg(t, nil, strings.Fields("-i "+server.URL+"/prefix/"+PlaylistName+" -map 0:v -fps_mode passthrough -f framemd5 -")...)
+		if count := len(parseFrameHashes(output)); count != 10 || isFetched.Load() != isReopened {
+			t.Errorf("isReopened %v: decoded %d frames, expected 10; fetched the MPEG-TS segment: %v", isReopened, count, isFetched.Load())
+		}
+	}
 }
