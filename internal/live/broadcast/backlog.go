@@ -20,6 +20,9 @@ type queuedSegment struct {
 	writtenAt time.Duration
 	// burstDelay is the part of its age that is due to the source's burst, and does not make it stale.
 	burstDelay time.Duration
+	// receivedAt is the local time at which it was read, and hadMedia reports that it had renditions then.
+	receivedAt time.Duration
+	hadMedia   bool
 }
 
 // backlog holds the source's segments from when they are read until they are published or
@@ -49,7 +52,7 @@ func (b *backlog) addSegment(now time.Duration, segment hls.SourceSegment) {
 	defer b.changed.Notify()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.segments = append(b.segments, queuedSegment{segment, now - segment.Age, b.measureBurstDelay(now, segment.Duration)})
+	b.segments = append(b.segments, queuedSegment{segment, now - segment.Age, b.measureBurstDelay(now, segment.Duration), now, len(segment.Renditions) > 0})
 	b.addedAt = now
 	for index := len(b.segments) - 2; index >= b.takenCount; index-- {
 		earlier, later := &b.segments[index], b.segments[index+1]

@@ -76,7 +76,10 @@ type feed struct {
 	endpoint *transport.Endpoint
 	history  feedHistory
 	// hasRenumbered keeps two broadcasters that reach different origins from outbidding each other.
-	hasRenumbered bool
+	hasRenumbered       bool
+	hasPublishedSegment bool
+	// owedSince is the local time after which a standby's segments belong to the stream that it took over.
+	owedSince time.Duration
 	// successor is the checkpoint that stopped the last run.
 	successor live.Announcement
 	backlog   backlog
@@ -88,7 +91,7 @@ type feed struct {
 
 // Run broadcasts until the source ends or ctx is cancelled, and then ends the stream. An error,
 // such as a revoked key, leaves the stream to a standby or a restart. If another broadcaster
-// takes over, Run returns ErrSuperseded or, with IsStandby, stands by again.
+// takes over, Run returns ErrSuperseded. With IsStandby, or before its first segment, it stands by instead.
 func Run(ctx context.Context, config Config) error {
 	stream := live.Stream{Epoch: 1, NextSequence: 1, NextSegment: 1, ChunkDuration: config.ChunkDuration, Deadline: config.Deadline}
 	if err := stream.SetRates(config.Rates); err != nil {
@@ -122,12 +125,24 @@ func Run(ctx context.Context, config Config) error {
 	if config.IsStandby {
 		err = f.runStandby(feedContext, ctx.Done())
 	} else {
-		f.surveyOrigins(feedContext)
-		err = f.broadcastStream(feedContext)
+		err = f.runPrimary(feedContext, ctx.Done())
 	}
 	stopSource()
 	reader.Wait()
 	return errors.Join(cmp.Or(context.Cause(feedContext), err), f.endpoint.Close())
+}
+
+// runPrimary stands by if it is replaced in its pre-roll, which only shows that another encoder was started first.
+func (f *feed) runPrimary(ctx context.Context, cancelled <-chan struct{}) error {
+	if !f.surveyOrigins(ctx) {
+		return nil
+	}
+	if err := f.broadcastStream(ctx); !errors.Is(err, ErrSuperseded) || f.hasPublishedSegment {
+		return err
+	}
+	f.config.Logger.Warn("another broadcaster has taken over the stream before this one's first segment; check the encoder")
+	f.config.IsStandby = true
+	return f.runStandby(ctx, cancelled)
 }
 
 // broadcastStream starts one run, and another if that one's numbers prove too low.

@@ -79,6 +79,9 @@ func (p *publisher) takeSegment() queuedSegment {
 			seen := p.backlog.listSegments(now)
 			p.position = p.getHistory().position
 			if gap, p.hasResumed = p.position.findGap(segment, seen); !p.hasResumed {
+				if p.config.IsStandby && !p.position.isRunning() && segment.hadMedia && segment.writtenAt > p.owedSince {
+					p.missedCount++ // The replaced broadcaster was still in its pre-roll.
+				}
 				continue
 			}
 			isSameRun = p.position.isFromEncoderRun(segment.Run, seen)
@@ -170,6 +173,7 @@ func (p *publisher) publishChunks(ctx context.Context, segment queuedSegment, is
 		p.config.Logger.Warn("segments of the encoder were lost or are too old; viewers count them as missed", "index", stream.NextSegment-stream.Epoch, "count", p.missedCount)
 	}
 	if hasMedia {
+		p.hasPublishedSegment = true
 		p.config.Logger.Info("published a segment", "index", header.Segment-header.Epoch, "bytes", len(base.Media), "discontinuity", header.IsDiscontinuity)
 	}
 	p.missedCount, p.isDiscontinuous = 0, !hasMedia && (p.isDiscontinuous || p.missedCount > 0)

@@ -89,15 +89,50 @@ func (f *feed) probeOrigin(ctx context.Context, conn *transport.Conn, results ch
 	return ctx.Err()
 }
 
-// surveyOrigins learns of the runs on other machines from the first origin that answers.
-func (f *feed) surveyOrigins(ctx context.Context) {
+// surveyOrigins learns of the runs on other machines from the first origin that answers. If one of
+// them is on air with a running stream, it returns the result of waitForEncoder, and otherwise true.
+func (f *feed) surveyOrigins(ctx context.Context) bool {
 	observations, stop := f.observeOrigins(ctx)
 	defer stop()
 	select {
 	case observed := <-observations:
 		f.history = f.history.mergeObservation(observed)
+		monitor := primaryMonitor{chunkDuration: f.config.ChunkDuration}
+		monitor.follow(observed.signedAt, observed.checkpoint)
+		isOnAir := observed.isMeasured && f.config.Host.LocalTime()-observed.signedAt <= monitor.getSilenceTimeout()
+		if isOnAir && observed.checkpoint.Stream.Epoch != f.history.ownEpoch && f.history.position.isRunning() {
+			return f.waitForEncoder(ctx, observations, monitor)
+		}
 	case <-time.After(surveyTimeout):
 	case <-ctx.Done():
+	}
+	return true
+}
+
+// waitForEncoder leaves the stream to the broadcaster of monitor, whose segments nobody would count, until
+// that one fails or this one's encoder works. It returns false if ctx is cancelled or the source ends first.
+func (f *feed) waitForEncoder(ctx context.Context, observations <-chan observation, monitor primaryMonitor) bool {
+	f.config.Logger.Info("another broadcaster is on air; this one replaces it once its encoder delivers a segment")
+	for {
+		changed, isSourceEnded := f.backlog.changed.Changed(), f.backlog.isSourceEnded()
+		segments := f.backlog.listSegments(f.config.Host.LocalTime())
+		// With the same encoder, the position accounts for every segment.
+		if slices.ContainsFunc(segments, func(segment queuedSegment) bool { return segment.hadMedia || f.history.position.hasPublished(segment) }) {
+			return true
+		}
+		if isSourceEnded {
+			return false
+		}
+		select {
+		case <-ctx.Done():
+			return false
+		case <-changed:
+		case observed := <-observations:
+			f.history = f.history.mergeObservation(observed)
+			if monitor.addObservation(f.config.Host.LocalTime(), observed, nil) != "" || !f.history.position.isRunning() {
+				return true
+			}
+		}
 	}
 }
 
@@ -151,6 +186,7 @@ func (f *feed) waitForTakeover(ctx context.Context, cancelled <-chan struct{}) b
 			}
 			if canTakeOver {
 				f.config.Logger.Warn("taking over the broadcast", "cause", cause)
+				f.owedSince = monitor.segmentAt
 				// The random part keeps two standbys from choosing one epoch.
 				f.history.nextSequence = max(f.history.nextSequence, monitor.latest.Stream.NextSequence+takeoverMargin) + f.config.Host.NewRandom().Uint64N(takeoverMargin)
 				return true
@@ -203,7 +239,17 @@ func (m *primaryMonitor) getSilenceTimeout() time.Duration {
 // lacksSegments reports whether the standby has had three segments since the other broadcaster's last.
 func (m *primaryMonitor) lacksSegments(now time.Duration, segments []queuedSegment) bool {
 	first := slices.IndexFunc(segments, func(segment queuedSegment) bool { return segment.writtenAt > m.segmentAt })
-	return first >= 0 && len(segments)-first > takeoverChunks && now-segments[first].writtenAt > m.getSilenceTimeout()
+	if first < 0 || len(segments)-first <= takeoverChunks {
+		return false
+	}
+	// The other broadcaster may have shared a pause of the source, and must finish its padding first.
+	workingSince := segments[first].receivedAt
+	for index := first; index < first+takeoverChunks; index++ {
+		if resumedAt := segments[index+1].receivedAt; resumedAt-segments[index].receivedAt > m.getSilenceTimeout() {
+			workingSince = resumedAt
+		}
+	}
+	return now-workingSince > m.getSilenceTimeout()
 }
 
 // addObservation returns the reason to take over, if there is one. segments are the standby's own.
@@ -234,7 +280,7 @@ func (m *primaryMonitor) addObservation(now time.Duration, observed observation,
 		return "the origins have lost the other broadcaster"
 	case now-m.completedAt > m.getSilenceTimeout()+m.chunkDuration/2:
 		return "no chunk reaches the origins"
-	case position{SourcePosition: m.latest.Position}.isRunning() && m.lacksSegments(now, segments):
+	case m.lacksSegments(now, segments):
 		return "the other broadcaster has no segments"
 	default:
 		return ""

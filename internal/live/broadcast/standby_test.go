@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"pollen/internal/live"
 	"pollen/internal/live/hls"
 	"pollen/internal/testbed/simnet"
 )
@@ -107,4 +108,93 @@ func TestBurstOfTheStandbysSegmentsCausesNoTakeover(t *testing.T) {
 			v.Errorf("the standby replaced a healthy broadcaster:\n%s", log)
 		}
 	})
+}
+
+func TestStallOfASharedEncoderCausesNoTakeover(t *testing.T) {
+	for _, standbyDelay := range []time.Duration{0, time.Second} {
+		for stall := 13 * time.Second; stall < 17*time.Second; stall += 1500 * time.Millisecond {
+			t.Run(fmt.Sprint(stall, " and delay ", standbyDelay), func(t *testing.T) {
+				runVenue(t, ceremonyRate/10, func(v *venue) {
+					newSource := func(delay time.Duration) Source {
+						return delaySegments(v.newPattern(10), func(sequence uint64) time.Duration { return map[uint64]time.Duration{2: delay, 3: stall}[sequence] })
+					}
+					primary, _ := v.startPair(newSource(0), newSource(standbyDelay))
+					v.waitForExit(primary)
+					v.checkTakeoverCount(0)
+				})
+			})
+		}
+	}
+}
+
+func TestStandbyReplacesAPrimaryWhoseEncoderNeverStarts(t *testing.T) {
+	runVenue(t, ceremonyRate/10, func(v *venue) {
+		pattern, stalled := v.newPattern(8), &stallingSource{Source: v.newPattern(8)}
+		stalled.isStalled.Store(true)
+		_, standby := v.startPair(stalled, pattern)
+		v.waitForExit(standby)
+		v.checkEachSegmentHasItsNumber(pattern)
+		if indexes := v.listPlayedIndexes(pattern); len(indexes) < pattern.SegmentCount-2 {
+			v.Errorf("segments %v arrived, expected all of %d but two", indexes, pattern.SegmentCount)
+		}
+	})
+}
+
+func TestPrimaryWhoseEncoderStartsLateStandsBy(t *testing.T) {
+	runVenue(t, ceremonyRate/10, func(v *venue) {
+		late := v.newPattern(8)
+		late.Start = late.Start.Add(5 * venueChunkDuration)
+		primary, standby := v.startPair(late, v.newPattern(100))
+		time.Sleep(6 * venueChunkDuration)
+		v.checkTakeoverCount(1)
+		standby.kill()
+		v.waitForExit(primary)
+		v.checkTakeoverCount(2)
+	})
+}
+
+// startHandback starts a primary with source, once a standby has replaced the previous one.
+func (v *venue) startHandback(source Source) (primary, standby *venueProcess) {
+	primary, standby = v.startPair(v.newPattern(100), v.newPattern(100))
+	primary.kill()
+	time.Sleep(4 * venueChunkDuration)
+	return v.startBroadcaster(v.addMachine(simnet.Link{}), source, false), standby
+}
+
+func TestHandbackWaitsForTheNewEncoder(t *testing.T) {
+	for _, earlierCount := range []int{8, 9, 14} {
+		t.Run(fmt.Sprint(earlierCount), func(t *testing.T) {
+			runVenue(t, ceremonyRate/10, func(v *venue) {
+				restarted := v.newPattern(4)
+				restarted.Start = restarted.Start.Add(time.Duration(earlierCount)*venueChunkDuration - time.Second/2)
+				primary, standby := v.startHandback(restarted)
+				v.waitForExit(primary)
+				v.waitForExit(standby)
+				v.checkTakeoverCount(1)
+				if actual, expected := v.countSegmentsBelow(live.MaxSequence), earlierCount+restarted.SegmentCount; actual != expected {
+					v.Errorf("viewers count %d segments, expected %d", actual, expected)
+				}
+			})
+		})
+	}
+}
+
+func TestPrimaryThatWaitsForItsEncoderGoesOnAirOnlyIfTheOtherFails(t *testing.T) {
+	for _, isStandbyKilled := range []bool{false, true} {
+		runVenue(t, ceremonyRate/10, func(v *venue) {
+			absent := v.newPattern(1)
+			absent.Start = absent.Start.Add(time.Hour)
+			primary, standby := v.startHandback(absent)
+			epoch := v.readCheckpoint().Stream.Epoch
+			if isStandbyKilled {
+				standby.kill()
+			}
+			time.Sleep(2 * venueChunkDuration)
+			primary.cancel()
+			v.waitForExit(primary)
+			if stream := v.readCheckpoint().Stream; stream.IsEnded != isStandbyKilled || (stream.Epoch != epoch) != isStandbyKilled {
+				v.Errorf("isStandbyKilled is %t, but the stream of epoch %d is now %+v", isStandbyKilled, epoch, stream)
+			}
+		})
+	}
 }
