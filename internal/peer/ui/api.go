@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"pollen/internal/peer"
 	"pollen/internal/peer/store"
@@ -22,6 +23,8 @@ type api struct {
 	config Config
 	member *supervisor
 	stop   context.CancelFunc
+	// isQuitting is set before a quit is confirmed. The server stops a moment later.
+	isQuitting atomic.Bool
 }
 
 type statusResponse struct {
@@ -102,6 +105,7 @@ func isViewable(file store.FileProgress) bool {
 }
 
 func (a *api) quitProgram(context.Context, struct{}) (any, error) {
+	a.isQuitting.Store(true)
 	a.stop()
 	return nil, nil
 }

@@ -2,6 +2,7 @@ package ui
 
 import (
 	"context"
+	"errors"
 	"net/http"
 
 	"pollen/internal/live/viewer"
@@ -31,6 +32,9 @@ func adaptSwitch(set func(isEnabled bool) error) http.HandlerFunc {
 }
 
 func (a *api) describeDesktop(context.Context, struct{}) (any, error) {
+	if a.isQuitting.Load() {
+		return nil, errors.New("the program is quitting") // A new process would take this one for running, and exit.
+	}
 	program := a.config.Desktop
 	response := desktopResponse{Version: program.Version, StartsAtLogin: program.StartsAtLogin(), KeepsAwake: program.KeepsAwake()}
 	if _, member, _ := a.member.getState(); member != nil {

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"os"
 	"path/filepath"
 	"sync"
@@ -67,6 +68,25 @@ func TestStartDirectlyAfterQuitKeepsRunning(t *testing.T) {
 		startBuild(t, profile, "1.0")
 		checkRunningVersion(t, profile, "1.0")
 		callRunningProcess(t.Context(), readPageURL(profile), "quit", new(any))
+	}
+}
+
+func TestProcessThatHasConfirmedAQuitIsNotRunning(t *testing.T) {
+	profile := t.TempDir()
+	config := Config{ProfileDirectory: profile, Desktop: desktop.Program{ProfileDirectory: profile}, Logger: slog.New(slog.DiscardHandler)}
+	member, err := newSupervisor(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// This server outlasts the quit, as the real one does for a moment.
+	server := httptest.NewServer(newHandler(&api{config: config, member: member, stop: func() {}}, "token"))
+	defer server.Close()
+	pageURL := &url.URL{Host: server.Listener.Addr().String(), Fragment: "token"}
+	isRunning := func() bool { return callRunningProcess(t.Context(), pageURL, "desktop", new(any)) == http.StatusOK }
+	wasRunning := isRunning()
+	callRunningProcess(t.Context(), pageURL, "quit", new(any))
+	if actual := isRunning(); !wasRunning || actual {
+		t.Errorf("running before and after the quit: actual %t and %t, expected true and false", wasRunning, actual)
 	}
 }
 
