@@ -160,11 +160,7 @@ func (m *machine) createRun(ctx context.Context) error {
 	if err := writePack(ctx, m.getSourceDirectory(), m.Plan.Scenario); err != nil {
 		return err
 	}
-	if m.Start.IsZero() {
-		publishTime := time.Duration(float64(m.Plan.Scenario.Pack.Size) / publishRate * float64(time.Second))
-		m.Start = time.Now().Add(publishTime + serverLeadTime*3/2)
-	}
-	if err := m.createOperatorDirectory(ctx); err != nil {
+	if err := m.publishBeforeStart(func() error { return m.createOperatorDirectory(ctx) }); err != nil {
 		return err
 	}
 	m.checkpoint = newCheckpoint(m.RecordDirectory, m.getIdentity())
@@ -176,6 +172,26 @@ func (m *machine) createRun(ctx context.Context) error {
 		})
 	}
 	return m.checkpoint.saveObservations()
+}
+
+// publishBeforeStart calls publish, which signs Start. Without a given Start it chooses
+// one, and chooses a later one if that has passed when publish returns.
+func (m *machine) publishBeforeStart(publish func() error) error {
+	if !m.Start.IsZero() {
+		return publish()
+	}
+	publishTime := time.Duration(float64(m.Plan.Scenario.Pack.Size) / publishRate * float64(time.Second))
+	for {
+		attemptTime := time.Now()
+		m.Start = attemptTime.Add(publishTime + serverLeadTime*3/2)
+		if err := publish(); err != nil || time.Now().Before(m.Start) {
+			return err
+		}
+		if err := os.RemoveAll(m.getOperatorDirectory()); err != nil {
+			return err
+		}
+		publishTime = 2 * time.Since(attemptTime)
+	}
 }
 
 // runSwarm runs the nodes and observers until the deadline. It ends earlier only
