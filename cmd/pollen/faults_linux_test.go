@@ -3,10 +3,12 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
 
+	"pollen/internal/operator"
 	"pollen/internal/testbed/audit"
 	"pollen/internal/testbed/localswarm"
 )
@@ -17,9 +19,20 @@ func startTradingPair(t *testing.T) (swarm *testSwarm, first, second *localswarm
 	t.Helper()
 	swarm = startTestSwarm(t, 6e6, 2)
 	first, second = swarm.Members[0], swarm.Members[1]
+	swarm.applyBudget("200kB/s") // At the full budget, the origin could complete both before they meet.
 	swarm.startMembers(swarm.Members, "--upload-limit", "200kB/s")
 	swarm.waitUntil("the members trade", func() bool { return first.ReadStatus().ReceivedBytes > 0 })
+	swarm.applyBudget(testBudget)
 	return swarm, first, second
+}
+
+func (s *testSwarm) applyBudget(budget string) {
+	s.t.Helper()
+	path := filepath.Join(s.Operator.Path, operator.ConfigFileName)
+	text, err := os.ReadFile(path)
+	requireNoError(s.t, err)
+	requireNoError(s.t, os.WriteFile(path, regexp.MustCompile(`(?m)^budget = .*$`).ReplaceAll(text, []byte("budget = '"+budget+"'")), 0o644))
+	runCommand(s.t, exitSuccess, "apply", s.Operator.Path)
 }
 
 func TestMemberCompletesWhileItsOnlyPartnerIsSuspended(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"pollen/internal/peer/store"
 	"pollen/internal/platform/disk"
 	"pollen/internal/platform/page/pagetest"
+	"pollen/internal/platform/trace"
 	"pollen/internal/testbed/localswarm"
 )
 
@@ -51,7 +52,7 @@ func TestMembersSkipAndRemoveFilesWhileTrading(t *testing.T) {
 
 	t.Log("a stopped member applies a removal when it starts, and fetches nothing")
 	remover.Process.Stop()
-	fetchedCount := swarm.countFetchedPieces(remover)
+	fetchedCount, removedCount := swarm.countFetchedPieces(remover), swarm.countEvents(remover, trace.PieceRemoved)
 	runCommand(t, exitSuccess, "files", "remove", remover.OutputDirectory, film)
 	swarm.startMembers([]*localswarm.Member{remover}, "--exit-on-complete")
 	swarm.waitUntil("it exits", remover.Process.HasExited)
@@ -63,6 +64,10 @@ func TestMembersSkipAndRemoveFilesWhileTrading(t *testing.T) {
 	}
 	expectCommandOutput(t, exitSuccess, "59 of 60 files, 1 skipped or removed after completion", "status", remover.OutputDirectory)
 	expectCommandOutput(t, exitSuccess, "0%        remove", "files", "list", remover.OutputDirectory)
+
+	t.Log("if a partner kept it from deleting the pieces before its exit, the next start does")
+	swarm.startMembers([]*localswarm.Member{remover})
+	swarm.waitUntil("it has deleted pieces", func() bool { return swarm.countEvents(remover, trace.PieceRemoved) > removedCount })
 	swarm.checkPromises()
 }
 

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 
 // testTimeout only detects a hang; it is far above any expected duration.
 const testTimeout = 2 * time.Minute
+
+const testBudget = "4MB/s"
 
 // testSwarm is a served pack and its members, all real processes on loopback.
 type testSwarm struct {
@@ -27,7 +30,7 @@ func startTestSwarm(t *testing.T, packSize, memberCount int) *testSwarm {
 	executable, err := os.Executable()
 	requireNoError(t, err)
 	s := &testSwarm{t: t, sourceDirectory: t.TempDir()}
-	s.Swarm, err = localswarm.New(executable, t.TempDir(), "4MB/s")
+	s.Swarm, err = localswarm.New(executable, t.TempDir(), testBudget)
 	requireNoError(t, err)
 	t.Cleanup(s.Close)
 	requireNoError(t, demo.WriteSample(s.sourceDirectory, packSize))
@@ -97,10 +100,15 @@ func (s *testSwarm) hashSource() []audit.File {
 }
 
 // countFetchedPieces returns the pieces that member has received from anybody.
-func (s *testSwarm) countFetchedPieces(member *localswarm.Member) (count int) {
+func (s *testSwarm) countFetchedPieces(member *localswarm.Member) int {
+	s.t.Helper()
+	return s.countEvents(member, trace.PieceReceived, trace.PieceGranted)
+}
+
+func (s *testSwarm) countEvents(member *localswarm.Member, kinds ...trace.Kind) (count int) {
 	s.t.Helper()
 	requireNoError(s.t, trace.ReadDirectory(audit.MemberDirectory(s.TraceDirectory(), member.ID), func(event trace.Event) {
-		if event.Kind == trace.PieceReceived || event.Kind == trace.PieceGranted {
+		if slices.Contains(kinds, event.Kind) {
 			count++
 		}
 	}))

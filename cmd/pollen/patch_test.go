@@ -17,9 +17,14 @@ func TestCorrectedSubtitlesCostNoPiece(t *testing.T) {
 	}
 	expected := countPieces()
 	swarm.Members[0].Process.Stop() // It misses one version.
-	for _, film := range []string{"Low Tide", "Night Ferry"} {
+	for index, film := range []string{"Low Tide", "Night Ferry"} {
 		requireNoError(t, os.WriteFile(filepath.Join(swarm.sourceDirectory, film, "en.srt"), []byte(strings.Repeat(film, 9000)), 0o644))
 		swarm.publishSource()
+		// A member that is interrupted while it applies a patch fetches the rest as pieces.
+		swarm.waitUntil("the running member has the correction", func() bool {
+			status := swarm.Members[1].ReadStatus()
+			return status.IsComplete() && status.Version == uint64(2+index)
+		})
 	}
 	swarm.startMembers(swarm.Members[:1])
 	swarm.waitForVersion(3)

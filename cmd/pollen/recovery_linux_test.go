@@ -59,9 +59,11 @@ func TestPairWithOpenSwapsOfASupersededVersionTradesAgain(t *testing.T) {
 		swarm.waitUntil("the member has version 2", func() bool { return member.ReadStatus().Version == 2 })
 		member.Process.Stop()
 	}
+	// At the full budget, the origin could complete one member before it meets the other.
+	swarm.startMembers(swarm.Members)
+	swarm.waitUntil("the pair has traded both versions", func() bool { return swarm.countTradedVersions(running) >= 2 })
 	swarm.Server.Stop()
 	requireNoError(t, swarm.StartServer(t.Context()))
-	swarm.startMembers(swarm.Members)
 	swarm.waitForVersion(2)
 	if actual := swarm.countTradedVersions(running); actual != 2 {
 		t.Errorf("the pair traded %d versions, expected 2", actual)

@@ -74,6 +74,7 @@ func TestMemberPage(t *testing.T) {
 	}
 
 	t.Log("an unplugged drive pauses the download until it is back")
+	browser.WaitForText("#library", "Low Tide") // Nothing is on the drive before the file table has arrived.
 	requireNoError(t, os.Rename(drive, drive+".unplugged"))
 	browser.WaitForText("#state", "paused")
 	browser.CheckLayouts("member-unplugged")

@@ -51,7 +51,10 @@ func (f *fixture) startLateMember() *memoryConsumer {
 	f.waitUntil("the first copy is out", f.startMember(2, nil, originclient.Demand{}).isComplete)
 	held := bitmap.New(f.source.Header().PieceCount())
 	held.Set(0)
-	return f.startMember(1, held, originclient.Demand{PartnerCount: 8, SwapRate: demand.SwapRate{MeasuredTime: 24 * time.Hour}, HasPriority: true})
+	return f.startMember(1, held, originclient.Demand{
+		UploadRate:   1, // too slow to stall, and so to be rescued, during the test
+		PartnerCount: 8, SwapRate: demand.SwapRate{MeasuredTime: 24 * time.Hour}, HasPriority: true,
+	})
 }
 
 func TestAssistGivesANamedMemberItsWholeShortfall(t *testing.T) {
