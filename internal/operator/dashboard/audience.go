@@ -37,7 +37,7 @@ func (a deadlineAudience) applyTo(job Job) *Job {
 func (d *Dashboard) countDeadlineAudienceLocked(current *Job) (memberCount int, onTimeCount int64, isCorrected bool) {
 	job := d.audiences[current.Pack.Key].applyTo(*current)
 	memberCount, _ = job.countAudience()
-	if onTimeCount, isCorrected = d.outcomes.countOnTime(job); isCorrected {
+	if onTimeCount, isCorrected = d.outcomes.countOnTime(job); isCorrected && d.observations.findPostdatedContent(job) == 0 {
 		return memberCount, onTimeCount, true
 	}
 	onTimeCount = 0

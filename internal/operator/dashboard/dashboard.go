@@ -46,6 +46,8 @@ type Config struct {
 	FindFirstPublished func(job *Job) time.Time
 	// GetUptime returns the time since the machine booted.
 	GetUptime func() time.Duration
+	// BootID identifies that boot, or is empty.
+	BootID string
 	// AdoptEgressCount receives the count from a file of format 1, which was the only one of the first release.
 	AdoptEgressCount func(byteCount int64)
 	LoadPeople       func() (People, error)
@@ -71,6 +73,7 @@ type Dashboard struct {
 	// outcomes is as of outcomeCatalog.
 	outcomes       deadlineOutcomes
 	outcomeCatalog *catalog.Catalog
+	observations   observations
 	egress         otherEgress
 	clock          clockMonitor
 	// hasLostReports is set for good once the state file was unreadable, lost or a copy.
@@ -82,6 +85,7 @@ func New(config Config) *Dashboard {
 	d := &Dashboard{config: config, members: map[identity.MemberID]*memberRecord{}, releases: map[string]timeRange{}, outcomes: deadlineOutcomes{}}
 	d.successors, d.locationMembers = map[identity.MemberID]identity.MemberID{}, map[uint64]identity.MemberID{}
 	d.audiences = map[uint32]deadlineAudience{}
+	d.observations = newObservations()
 	if err := d.loadState(); err != nil {
 		d.hasLostReports = true
 		config.Logger.Error("the dashboard starts without the earlier reports", "error", err)
@@ -121,7 +125,11 @@ func (d *Dashboard) getJob(packName *string) Job {
 	defer d.mutex.Unlock()
 	d.egress.completeJob(&job)
 	d.followCatalogLocked(&job, d.config.Now().Unix())
+	job.addTakedownWarnings(d.config.Now())
 	if release := d.releases[job.Pack.Name]; job.Version > 0 {
+		if d.observations.findPostdatedContent(&job) != 0 {
+			job.Published = time.UnixMilli(d.observations.Versions[job.Pack.Key].Time.Milli)
+		}
 		published := job.Published.Unix()
 		wasOnlyPrepared := job.Deadline.Unix() != release.End && !d.hasReportsLocked(job.Pack.Key)
 		isNewRelease := published > release.End && d.config.FindFirstPublished(&job).Unix() > release.End

@@ -38,6 +38,7 @@ func Open(directory *operator.Directory, process *server.Process, logger *slog.L
 		Logger:             logger,
 		FindFirstPublished: func(job *Job) time.Time { return directory.FindFirstPublished(job.Version, job.Published) },
 		GetUptime:          host.Host{}.LocalTime,
+		BootID:             host.Host{}.ReadBootID(),
 		FindDeadlineContent: func(job *Job) wire.ContentID {
 			return wire.ContentID(directory.FindContentAtDeadline(job.Version, job.Deadline))
 		},

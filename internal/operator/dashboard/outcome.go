@@ -28,9 +28,12 @@ type deadlineOutcomes map[uint32]deadlineOutcome
 
 // followCatalogLocked must run before the first report on a new catalog is applied. job is any of that catalog.
 func (d *Dashboard) followCatalogLocked(job *Job, now int64) {
+	observed := d.readObservationTime()
+	d.observations.convertTimes(observed)
 	if d.outcomeCatalog == job.Catalog {
 		return
 	}
+	d.observations.recordTakedowns(job.Catalog.Takedowns, observed)
 	catalogTime := now
 	if d.outcomeCatalog == nil && !d.config.InitialCatalogTime.IsZero() {
 		catalogTime = min(now, d.config.InitialCatalogTime.Unix())
@@ -43,6 +46,7 @@ func (d *Dashboard) followCatalogLocked(job *Job, now int64) {
 	for _, job := range jobs {
 		d.recordAudienceLocked(&job, catalogTime)
 		d.recordVersionLocked(job)
+		d.observations.recordVersion(&job, observed)
 	}
 	for member, record := range d.members {
 		record.withdrawCancelledTakedowns(job.Catalog, now)
@@ -58,6 +62,8 @@ func (d *Dashboard) recordVersionLocked(job Job) {
 	}
 	if !job.Published.After(job.Deadline) {
 		d.outcomes[key] = deadlineOutcome{Deadline: deadline, Content: job.Content, pendingOnTime: map[identity.MemberID]bool{}}
+	} else if former := d.observations.findPostdatedContent(&job); outcome.OnTime != nil && former != 0 && former != job.Content {
+		d.outcomes[key] = deadlineOutcome{Deadline: deadline, Content: former, OnTime: map[identity.MemberID]bool{}}
 	} else if outcome.OnTime == nil {
 		// That version may have been both published and replaced during an outage.
 		if content := cmp.Or(d.config.FindDeadlineContent(&job), outcome.Content); content != 0 {

@@ -39,7 +39,8 @@ type savedState struct {
 	Audiences       map[uint32]deadlineAudience             `cbor:"17,keyasint,omitempty"`
 	UndatedTimes    map[identity.MemberID]int64             `cbor:"18,keyasint,omitempty"`
 	// FileID is the file's own disk.ReadFileID. A copy may lack members that joined after it was made.
-	FileID string `cbor:"19,keyasint,omitempty"`
+	FileID       string       `cbor:"19,keyasint,omitempty"`
+	Observations observations `cbor:"20,keyasint,omitempty"`
 }
 
 // Save durably replaces the state file. Calls must not overlap with Run.
@@ -56,7 +57,7 @@ func (d *Dashboard) Save() error {
 		FormatVersion: stateFormatVersion, Members: d.members, EgressCurve: d.egressCurve, Releases: d.releases, HasLostReports: d.hasLostReports,
 		OtherEgress: d.egress, Outcomes: d.outcomes, Clock: d.clock, Successors: d.successors, ConclusiveTimes: map[identity.MemberID]int64{},
 		Absences: map[identity.MemberID]timeRange{}, NamedCompletions: map[identity.MemberID]map[uint32]packCompletion{},
-		Audiences: d.audiences, UndatedTimes: map[identity.MemberID]int64{}, FileID: fileID,
+		Audiences: d.audiences, UndatedTimes: map[identity.MemberID]int64{}, FileID: fileID, Observations: d.observations,
 		ReportTimes: map[identity.MemberID]int64{}, LossTimes: map[identity.MemberID]map[uint32]int64{},
 	}
 	for member, record := range d.members {
@@ -136,6 +137,8 @@ func (d *Dashboard) restoreState(data []byte) error {
 	maps.Copy(d.audiences, state.Audiences)
 	maps.Copy(d.releases, state.Releases)
 	maps.Copy(d.outcomes, state.Outcomes)
+	maps.Copy(d.observations.Versions, state.Observations.Versions)
+	maps.Copy(d.observations.Takedowns, state.Observations.Takedowns)
 	d.egressCurve, d.hasLostReports, d.egress, d.clock = state.EgressCurve, state.HasLostReports, state.OtherEgress, state.Clock
 	isOriginal := func(path string) bool { hasID, err := disk.HasFileID(path, state.FileID); return hasID && err == nil }
 	if state.FileID != "" && !isOriginal(d.config.StatePath) && !isOriginal(d.config.FormerStatePath) {

@@ -1,10 +1,12 @@
 package dashboard
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"pollen/internal/operator"
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
 )
@@ -18,14 +20,14 @@ type TakedownSummary struct {
 	MemberCount    int `json:"member_count"`
 	// HasUnseenMembers reports that reports were lost, so that MemberCount includes members of which there is none.
 	HasUnseenMembers bool `json:"has_unseen_members"`
-	// MayLackFiles is that of catalog.Takedown. ConfirmedCount is then zero.
+	// MayLackFiles means that its digests may omit files at its paths. ConfirmedCount is then zero.
 	MayLackFiles bool `json:"may_lack_files"`
 }
 
-// findConfirmableTakedowns returns a bit for each takedown of current whose digests stand for the files at its paths.
-func findConfirmableTakedowns(current *catalog.Catalog) (mask uint64) {
+// findConfirmableTakedownsLocked returns a bit for each takedown of current whose digests stand for the files at its paths.
+func (d *Dashboard) findConfirmableTakedownsLocked(current *catalog.Catalog) (mask uint64) {
 	for index, takedown := range current.Takedowns {
-		if takedown.CountFiles() > 0 && !takedown.MayLackFiles {
+		if takedown.CountFiles() > 0 && !d.observations.mayLackFiles(takedown) {
 			mask |= 1 << index
 		}
 	}
@@ -53,7 +55,7 @@ func (d *Dashboard) listPossibleHoldersLocked(current *catalog.Catalog) []identi
 }
 
 func (d *Dashboard) listUnconfirmedLocked(current *catalog.Catalog, number int) []identity.MemberID {
-	confirmable := findConfirmableTakedowns(current)
+	confirmable := d.findConfirmableTakedownsLocked(current)
 	return slices.DeleteFunc(d.listPossibleHoldersLocked(current), func(member identity.MemberID) bool {
 		return number > 0 && (d.findDeletedTakedownsLocked(current, member)&confirmable)>>(number-1)&1 == 1
 	})
@@ -61,14 +63,14 @@ func (d *Dashboard) listUnconfirmedLocked(current *catalog.Catalog, number int) 
 
 func (d *Dashboard) summarizeTakedownsLocked(current *catalog.Catalog, now time.Time) (summaries []TakedownSummary) {
 	for index, takedown := range current.Takedowns {
-		if takedown.IsDue(now) && (takedown.CountFiles() > 0 || takedown.MayLackFiles) {
-			summaries = append(summaries, TakedownSummary{Number: index + 1, MayLackFiles: takedown.MayLackFiles})
+		if takedown.IsDue(now) && (takedown.CountFiles() > 0 || d.observations.mayLackFiles(takedown)) {
+			summaries = append(summaries, TakedownSummary{Number: index + 1, MayLackFiles: d.observations.mayLackFiles(takedown)})
 		}
 	}
 	if len(summaries) == 0 {
 		return nil
 	}
-	confirmable := findConfirmableTakedowns(current)
+	confirmable := d.findConfirmableTakedownsLocked(current)
 	for _, member := range d.listPossibleHoldersLocked(current) {
 		record := d.members[member]
 		confirmed := d.findDeletedTakedownsLocked(current, member) & confirmable
@@ -80,4 +82,13 @@ func (d *Dashboard) summarizeTakedownsLocked(current *catalog.Catalog, now time.
 		}
 	}
 	return summaries
+}
+
+// addTakedownWarnings names each pending takedown that lacks files, while a publication can still add them.
+func (j *Job) addTakedownWarnings(now time.Time) {
+	for index, takedown := range j.Catalog.Takedowns {
+		if takedown.OmitsLaterFiles && !takedown.IsDue(now) {
+			j.addWarning(fmt.Sprintf("takedown %d %s", index+1, operator.OmittedFilesNotice))
+		}
+	}
 }

@@ -95,7 +95,7 @@ function createServerRow({ address, role, state, member_count: memberCount, egre
 }
 
 function createTakedownLine({ number, confirmed_count: confirmedCount, member_count: memberCount, has_unseen_members: hasUnseen, may_lack_files: mayLackFiles }) {
-  if (mayLackFiles) return createElement("p", {}, `Takedown ${number}: unconfirmed, because it may lack files that were published around a recovery. Repeat it with its paths, and then cancel it.`);
+  if (mayLackFiles) return createElement("p", {}, `Takedown ${number}: unconfirmed, because it may lack files that were published around a recovery or under a wrong clock. Repeat it with its paths, and then cancel it.`);
   const link = confirmedCount < memberCount ? createElement("a", { href: `members.csv?unconfirmed=${number}` }, "Export the others") : "";
   return createElement("p", {}, `Takedown ${number}: confirmed by ${formatCount(confirmedCount)} of ${formatCount(memberCount)} members that ${hasUnseen ? "may have joined; reports were lost" : "have joined"}. `, link);
 }

@@ -1,0 +1,103 @@
+package dashboard
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"pollen/internal/protocol/catalog"
+	"pollen/internal/protocol/wire"
+)
+
+// publishWithClockOffset publishes a correction while the clock of the operator and the server is ahead by offset.
+func (f *fixture) publishWithClockOffset(offset time.Duration, takedowns ...catalog.Takedown) {
+	f.Summarize()
+	f.now = f.now.Add(offset)
+	f.job.Content, f.job.Published, f.job.Catalog = f.job.Content+1, f.now, &catalog.Catalog{MemberCount: 1, Takedowns: takedowns}
+	f.Summarize()
+	f.now = f.now.Add(-offset)
+}
+
+func (f *fixture) completeCurrentVersion() {
+	report := completeReport
+	report.Content = f.job.Content
+	f.ApplyPage(firstSource, &wire.StatusBatch{Rows: []wire.StatusRow{{Member: 1, Online: true, Report: report}}})
+}
+
+// rebootWithClockOffset starts the dashboard while the clock is ahead by offset, and then sets the clock right.
+func (f *fixture) rebootWithClockOffset(t *testing.T, offset time.Duration) {
+	t.Helper()
+	f.restartDashboard(t)
+	f.config.BootID, f.uptime, f.now = "second", 0, f.now.Add(offset)
+	f.Summarize()
+	f.now = f.now.Add(-offset)
+}
+
+func TestCorrectionUnderAFastClockCountsForTheDeadline(t *testing.T) {
+	for _, isSetByReboot := range []bool{false, true} {
+		for _, expected := range []Verdict{VerdictMet, VerdictMissed} {
+			f := newFixture(t, 1)
+			if expected == VerdictMissed {
+				f.completeCurrentVersion()
+			}
+			f.publishWithClockOffset(48 * time.Hour)
+			if isSetByReboot {
+				f.rebootWithClockOffset(t, 0)
+			}
+			if f.advanceTo(-60); expected == VerdictMet {
+				f.completeCurrentVersion()
+				f.expectVerdict(t, VerdictOnTrack)
+			}
+			f.advanceTo(60)
+			f.restartDashboard(t)
+			f.expectVerdict(t, expected)
+			f.publishWithClockOffset(0)
+			f.expectVerdict(t, expected)
+		}
+	}
+}
+
+func TestWrongClockAtBootDoesNotPredateALateCorrection(t *testing.T) {
+	for _, offset := range []time.Duration{-2 * time.Hour, 2 * time.Hour} {
+		f := newFixture(t, 1)
+		f.completeCurrentVersion()
+		f.advanceTo(60)
+		f.publishWithClockOffset(0)
+		f.rebootWithClockOffset(t, offset)
+		f.expectVerdict(t, VerdictMet)
+	}
+}
+
+func TestNobodyConfirmsATakedownThatOmittedFilesBeforeItsTime(t *testing.T) {
+	for _, isEarly := range []bool{true, false} {
+		f, confirmation := newTakedownFixture(t, 1)
+		takedown := f.job.Catalog.Takedowns[0]
+		takedown.Time, takedown.OmitsLaterFiles = f.job.Deadline.Unix(), true
+		expectedRows := []string{"1 on an old version"}
+		if !isEarly {
+			f.advanceTo(0)
+			expectedRows = nil
+		}
+		f.publishWithClockOffset(48*time.Hour, takedown)
+		if alerts := strings.Join(f.Summarize().ServerAlerts, "\n"); strings.Contains(alerts, "takedown 1 lacks files") != isEarly {
+			t.Errorf("isEarly %v: actual alerts %q", isEarly, alerts)
+		}
+		f.advanceTo(60)
+		f.rebootWithClockOffset(t, 0)
+		f.applyReport(firstSource, 1, true, confirmation)
+		f.expectExport(t, "unconfirmed=1", expectedRows...)
+		if actual := f.Summarize().Takedowns[0]; actual.MayLackFiles != isEarly || actual.ConfirmedCount != countIf(!isEarly) {
+			t.Errorf("isEarly %v: actual takedown %+v", isEarly, actual)
+		}
+	}
+}
+
+// This is an expected failure: it passes only while the known issue of the README shows.
+func TestKnownIssueLateCorrectionUnderASlowClockChangesTheVerdict(t *testing.T) {
+	f := newFixture(t, 1)
+	f.completeCurrentVersion()
+	f.advanceTo(60)
+	f.expectVerdict(t, VerdictMet)
+	f.publishWithClockOffset(-time.Hour)
+	f.expectVerdict(t, VerdictMissed)
+}
