@@ -17,3 +17,7 @@ Reading the code showed it. After a loss of both the state and `.pollen`, the di
 ## A corrected queued pack with data that no known table identifies
 
 [Its fix](bug-corrected-queued-pack-blocks-confirmation.md) covers neither a version from before a recovery or without digests, nor a file that the member added or changed. Only the new table shows what those are, and a queued pack fetches none unless an origin has a patch. Test: `TestKnownIssueCorrectedPackWithholdsTheConfirmationAfterARecovery`.
+
+## A stalled copy over a finished file
+
+[The fix](bug-copy-over-finished-film-duplicates-it.md) takes a short file for an edit once its modification time is 8 s from the clock's. A longer timeout would delay every repair of a shortened file. Test: `TestKnownIssueStalledCopyOverAFinishedFileBecomesAnEdit`.

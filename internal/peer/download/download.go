@@ -93,6 +93,7 @@ func Open(config Config) (*Download, error) {
 		Member:          config.Member,
 		CommitInterval:  s.buildParameters().Timers().Round,
 		Trace:           config.Trace,
+		GrowthTimeout:   store.DefaultGrowthTimeout,
 		ApplyChange:     d.applyEvent,
 		Order:           config.Order,
 		EmbargoKeys:     config.EmbargoKeys,

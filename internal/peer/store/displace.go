@@ -35,9 +35,13 @@ type deferredPiece struct {
 // compareExtent replaces a write to a finalized file. The hash of a piece cannot
 // tell which of its files is wrong, but the right bytes can.
 func (p *pack) compareExtent(extent manifest.Extent, expected []byte) error {
+	info, _ := p.Lstat(p.getFinalPath(extent.FileIndex)) // before the read, since a copy may end in between
 	actual := make([]byte, len(expected))
 	err := p.readFileExtent(extent, actual)
 	if isDamage(err) || err == nil && !bytes.Equal(actual, expected) {
+		if p.isGrowing(extent.FileIndex, info) {
+			return errGrowing
+		}
 		return &mismatchError{extent.FileIndex}
 	}
 	return err

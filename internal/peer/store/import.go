@@ -110,6 +110,10 @@ func (s *Store) importBatch() error {
 	if p.countImportPieces() == 0 || p.importer.copiesUnownedFiles && p.queued.Count()+p.hashing.Count() > 0 {
 		return nil
 	}
+	// Only a commit lets a whole copy be hashed, and deletes a verified one.
+	if p.importer.copiesUnownedFiles && p.verified.Count()+len(p.imported) > 0 && p.checkFreeSpace(maxSpaceReserve) != nil {
+		return s.commitPending()
+	}
 	source := p.importer
 	count := min(len(source.queue), hashBatchSize/p.header.PieceSize)
 	pieces := source.queue[:count]

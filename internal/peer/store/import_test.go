@@ -149,3 +149,24 @@ func TestFileThatReturnsWhileTheStoreRunsIsImported(t *testing.T) {
 		}
 	})
 }
+
+func TestImportOnASmallDiskDeletesEachCopyBeforeItMakesTheNext(t *testing.T) {
+	files := map[string][]byte{}
+	for _, name := range []string{"a", "b", "c", "d"} {
+		files[name] = bytes.Repeat([]byte(name), hashBatchSize)
+	}
+	m := newMember(t, disk.OS{}, publishPack(t, files, manifest.BuildOptions{PieceSize: hashBatchSize / 16}))
+	m.settings.FileSystem = smallDisk{disk.OS{}}
+	m.reopenStore()
+	for name, contents := range files {
+		m.saveFile(name, contents)
+	}
+	requireSuccess(t, errors.Join(m.writePiece(0), m.runStep(true)))
+	for m.pack.countImportPieces() > 0 {
+		requireSuccess(t, m.runStep(false)) // as within one CommitInterval
+		if actual := m.version.listEntryPaths(m.version.partialDirectory); len(actual) > 2 {
+			t.Fatalf("copies: actual %q, expected at most the two that a batch covers", actual)
+		}
+	}
+	m.expectFetchedCount(0)
+}

@@ -21,7 +21,7 @@ func (s *Store) loadInitialState() (err error) {
 	if err := location.reclaimSpace(minSpaceReserve); err != nil {
 		return err
 	}
-	location.cache, location.member = s.config.Cache, s.config.Member
+	location.cache, location.member, location.growthTimeout = s.config.Cache, s.config.Member, s.config.GrowthTimeout
 	if s.version, err = location.selectPack(s.config.PackName).addVersion(s.config.Header); err != nil {
 		return err
 	}

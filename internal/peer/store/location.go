@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"pollen/internal/platform/disk"
 	"pollen/internal/protocol/bitmap"
@@ -31,6 +32,7 @@ type location struct {
 	cache           *Cache            // nil outside a Store
 	packName        string            // empty for the default pack
 	member          identity.MemberID // 0 outside a Store
+	growthTimeout   time.Duration     // likewise
 }
 
 func newLocation(fileSystem disk.FS, stateDirectory, outputDirectory string) (location, error) {

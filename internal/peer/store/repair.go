@@ -116,6 +116,9 @@ func (p *pack) prepareFile(fileIndex int) (err error) {
 		return err
 	}
 	if file.isFinalized() {
+		if p.isGrowing(fileIndex, file.info) {
+			return errGrowing
+		}
 		if err := p.displaceFile(fileIndex); err != nil {
 			return err
 		}

@@ -77,6 +77,8 @@ type Config struct {
 	// CommitInterval is the least time between two commits, except for the
 	// first and the last pieces of the pack.
 	CommitInterval time.Duration
+	// GrowthTimeout is the time after its last write for which a shortened file is not repaired.
+	GrowthTimeout time.Duration
 	// WorkerCount limits the goroutines that hash or sync files at once.
 	WorkerCount int
 	Trace       *trace.Recorder
