@@ -2,8 +2,8 @@
 
 - **Found by** a model that tested the operator's tools and wrote none of the code.
 - **Symptom.** The operator's clock was a day ahead, and the server answered 5 h before the release. `recover` held it and marked its key as possibly public for good, so a new subtitle was refused.
-- **Cause.** `recover` took the later of the two clocks, although only a server's clock releases a key.
-- **Fix.** The servers' time decides what is overdue. The later clock still does if theirs precedes a publication, which shows that it is behind. Version numbers and takedowns keep the later clock, under which no number repeats and no replacement is deleted.
-- **Rejected.** Refusing while the clocks disagree would let one wrong clock block a recovery, and with it every hold and revocation.
-- **Cost.** If every server is slow, yet not before the last publication, a release that is in truth overdue stays scheduled, like any that is still ahead.
-- **Test.** `TestRecoveryJudgesAReleaseByTheServersClock`
+- **Cause.** `recover` takes the later of the two clocks, and nothing undid the mark when that one proved wrong.
+- **Fix.** If only the operator's clock finds a release overdue, the catalog keeps its former time. The next change clears the mark if the operator and every answering server are then before that time.
+- **Undone.** Trusting the servers' clock kept the release scheduled. But a fast operator looks like a slow server, and a second tester showed that a server 75 s behind then opened a film whose hold was lost. A refusal would have done the same, since it signs no hold.
+- **Cost.** The release is still held. `recover` says so, and the operator schedules it again.
+- **Test.** `TestCorrectedClockClearsAReleaseThatOnlyItFoundOverdue`

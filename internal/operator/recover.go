@@ -94,13 +94,10 @@ func (d *Directory) Recover(now time.Time, silentServers ...catalogsync.Server) 
 			return err
 		}
 		offset := d.ClockOffsets.EstimateOffset()
-		serverTime, laterTime := now.Add(offset), now.Add(max(offset, 0)) // Only the servers' clocks release a key.
-		if slices.ContainsFunc(merged.ListPacks(), func(pack catalog.Pack) bool { return pack.Manifest.Published.Sub(serverTime) > clockTolerance }) {
-			serverTime = laterTime // They may be behind the clock of a lost server.
-		}
+		serverTime, laterTime := now.Add(offset), now.Add(max(offset, 0)) // Either clock may be the wrong one.
 		for index, entry := range merged.Embargoes {
-			if (entry.IsDue(serverTime) || len(silentServers) > 0) && !d.Catalogs.ReleasedKeys().Contains(entry.ID) {
-				merged.Embargoes[index].Time, merged.Embargoes[index].MayBeReleased = 0, entry.MayBeReleased || entry.IsDue(serverTime)
+			if (entry.IsDue(laterTime) || len(silentServers) > 0) && !d.Catalogs.ReleasedKeys().Contains(entry.ID) {
+				merged.Embargoes[index] = holdRecoveredEmbargo(entry, serverTime, laterTime)
 			}
 		}
 		first, err := drawRangeStart(merged.ListMemberRanges())
@@ -120,6 +117,32 @@ func (d *Directory) Recover(now time.Time, silentServers ...catalogsync.Server) 
 			}
 		}
 	})
+}
+
+// holdRecoveredEmbargo returns entry without its time, and with the record of whether that was overdue.
+func holdRecoveredEmbargo(entry catalog.Embargo, serverTime, laterTime time.Time) catalog.Embargo {
+	if entry.IsDue(laterTime) {
+		if entry.DisputedTime = 0; !entry.MayBeReleased && !entry.IsDue(serverTime) {
+			entry.DisputedTime = entry.Time
+		}
+		entry.MayBeReleased = true
+	}
+	entry.Time = 0
+	return entry
+}
+
+// resolveDisputedReleases clears MayBeReleased of each embargo whose DisputedTime neither now nor an answering server has reached.
+func (d *Directory) resolveDisputedReleases(next *catalog.Catalog, now time.Time) {
+	if len(d.ClockOffsets) == 0 {
+		return
+	}
+	latestTime := now.Add(max(slices.Max(d.ClockOffsets), 0))
+	next.Embargoes = slices.Clone(next.Embargoes)
+	for index, entry := range next.Embargoes {
+		if latestTime.Unix() < entry.DisputedTime {
+			next.Embargoes[index].MayBeReleased, next.Embargoes[index].DisputedTime = false, 0
+		}
+	}
 }
 
 // cancelRepeatedTakedowns cancels each of takedowns that lastSigned lacks, and has repeated with the same files

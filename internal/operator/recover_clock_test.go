@@ -86,23 +86,28 @@ func TestMissedEmbargoOfTheSameFilmIsHeldUnderAnEarlierClock(t *testing.T) {
 	})
 }
 
-func TestRecoveryJudgesAReleaseByTheServersClock(t *testing.T) {
+func TestCorrectedClockClearsAReleaseThatOnlyItFoundOverdue(t *testing.T) {
+	const day = 24 * time.Hour
 	for name, test := range map[string]struct {
-		operatorDelay, serverDelay time.Duration // of each clock after the publication
-		isOverdue                  bool
+		releaseDelay, operatorOffset, serverOffset time.Duration // from the actual time, at the recovery
+		laterOffsets                               ClockOffsets
+		mayBeReleased                              bool
 	}{
-		"only the operator's clock is past the release": {24 * time.Hour, 0, false},
-		"only the server's clock is past the release":   {0, 24 * time.Hour, true},
-		"the server's clock precedes the publication":   {24 * time.Hour, -time.Hour, true},
+		"fast operator":                      {5 * time.Hour, day, 0, ClockOffsets{0}, false},
+		"fast operator, then silent servers": {5 * time.Hour, day, 0, nil, true},
+		"fast server":                        {5 * time.Hour, 0, day, ClockOffsets{0}, true},
+		"slow server":                        {-time.Hour, 0, -day, ClockOffsets{-day}, true},
 	} {
-		directory, published := initDirectory(t), time.Now()
-		target := PackOptions{Embargoes: []string{"film"}, ReleaseTime: published.Add(5 * time.Hour)}
-		_, err := directory.PublishPack(t.Context(), target, filepath.Dir(writeTemporaryFile(t, "film", "A")), manifest.BuildOptions{Published: published})
+		directory, now := initDirectory(t), time.Now()
+		target := PackOptions{Embargoes: []string{"film"}, ReleaseTime: now.Add(test.releaseDelay)}
+		_, err := directory.PublishPack(t.Context(), target, filepath.Dir(writeTemporaryFile(t, "film", "A")), manifest.BuildOptions{Published: now.Add(-2 * day)})
 		requireNoError(t, err)
-		directory.ClockOffsets = ClockOffsets{test.serverDelay - test.operatorDelay}
-		requireNoError(t, directory.Recover(published.Add(test.operatorDelay)))
-		if entry := directory.Catalog().Embargoes[0]; (entry.Time == 0) != test.isOverdue || entry.MayBeReleased != test.isOverdue {
-			t.Errorf("%s: actual Time %d and MayBeReleased %v, expected isOverdue %v", name, entry.Time, entry.MayBeReleased, test.isOverdue)
+		directory.ClockOffsets = ClockOffsets{test.serverOffset - test.operatorOffset}
+		requireNoError(t, directory.Recover(now.Add(test.operatorOffset)))
+		directory.ClockOffsets = test.laterOffsets
+		requireNoError(t, directory.Apply())
+		if entry := directory.Catalog().Embargoes[0]; entry.Time != 0 || entry.MayBeReleased != test.mayBeReleased {
+			t.Errorf("%s: actual Time %d and MayBeReleased %v, expected 0 and %v", name, entry.Time, entry.MayBeReleased, test.mayBeReleased)
 		}
 	}
 }

@@ -74,6 +74,7 @@ func (d *Directory) runWithNextCatalog(action func(authority *identity.Authority
 			return err
 		}
 		next := *d.Catalog()
+		d.resolveDisputedReleases(&next, time.Now())
 		if err := d.saveEmbargoKeys(authority, &next); err != nil { // A restored backup may lack some.
 			return err
 		}

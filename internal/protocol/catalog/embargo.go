@@ -25,6 +25,8 @@ type Embargo struct {
 	Precedes embargo.ID `cbor:"7,keyasint,omitempty"`
 	// MayBeReleased means that it was overdue at a recovery, so that a member may have a key that no server knows of.
 	MayBeReleased bool `cbor:"8,keyasint,omitempty"`
+	// DisputedTime is the former Time if only the operator's clock had reached it at that recovery, or else zero.
+	DisputedTime int64 `cbor:"9,keyasint,omitempty"`
 }
 
 // ReleaseTime returns Time, or the zero value if there is none.

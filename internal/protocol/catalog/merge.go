@@ -175,6 +175,11 @@ func (c *Catalog) mergeEmbargoes(catalogs []*Catalog) {
 				own, _ := other.findEmbargo(entry.ID)
 				return own.MayBeReleased
 			})
+			for _, other := range catalogs {
+				if own, _ := other.findEmbargo(entry.ID); own.MayBeReleased {
+					c.Embargoes[index].DisputedTime = min(c.Embargoes[index].DisputedTime, own.DisputedTime)
+				}
+			}
 		}
 	}
 }
