@@ -12,7 +12,7 @@ Most tests then ran with a random delay of up to 200 ms for each sync. These ass
 
 | Test | Assumption | Now |
 |---|---|---|
-| `TestMembersSkipAndRemoveFilesWhileTrading` (21 of 36 runs failed, then 0 of 16) | A member deletes a removed file's pieces before it exits. It keeps them while a partner is connected, and its trace then ends with a completion | The member starts again and must delete them |
+| `TestMembersSkipAndRemoveFilesWhileTrading` (22 of 36 runs failed, then 0 of 16) | A member deletes a removed file's pieces before it exits. It keeps them while a partner is connected, and its trace then ends with a completion | The member starts again and must delete them |
 | `TestCorrectedSubtitlesCostNoPiece` (16 of 16, then 0 of 12) | A member applies one patch before the next version is published | The test waits for that |
 | `startTradingPair`, `TestPairWithOpenSwapsOfASupersededVersionTradesAgain` | Two members meet before the origin completes them | The budget is low until they trade |
 | `TestMemberPage` | A member with 30% of the pack has the file table | The test waits for the list of files |
