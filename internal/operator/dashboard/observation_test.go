@@ -101,3 +101,13 @@ func TestKnownIssueLateCorrectionUnderASlowClockChangesTheVerdict(t *testing.T) 
 	f.publishWithClockOffset(-time.Hour)
 	f.expectVerdict(t, VerdictMissed)
 }
+
+// This is an expected failure: it passes only while the known issue of the README shows.
+func TestKnownIssueCompletionUnderAFastServerClockIsLateUntilTheNextReport(t *testing.T) {
+	f := newFixture(t, 1)
+	f.now = f.now.Add(48 * time.Hour)
+	f.completeCurrentVersion()
+	f.now = f.now.Add(-48 * time.Hour)
+	f.advanceTo(60)
+	f.expectVerdict(t, VerdictMissed)
+}
