@@ -4,5 +4,5 @@
 - **Symptom.** Revoking the member that lacked the pack turned "target missed" into "target met". A new invitation did the reverse.
 - **Cause.** The verdict used the current audience.
 - **Fix.** The dashboard stores each pack's audience as of its deadline. A catalog has no time of signing, so the time of its file decides for a change during an outage.
-- **Limit.** If one outage has changes on both sides of the deadline, the audience from before the outage counts.
+- **Open.** If one outage has changes on both sides of the deadline, the audience from before the outage counts. The catalog of the deadline has been overwritten by then, and the last one dates no change, so a fix needs a dated record of the audience. Test: `TestKnownIssueOutageHidesAChangeOfMembersBeforeTheDeadline`.
 - **Tests.** `TestChangeOfMembersAfterTheDeadlineKeepsTheVerdict`, `TestInvitationDuringAnOutageCountsIfItPrecedesTheDeadline`

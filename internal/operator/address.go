@@ -1,9 +1,12 @@
 package operator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
+	"strconv"
+	"strings"
 
 	"pollen/internal/protocol/catalog"
 	"pollen/internal/protocol/identity"
@@ -28,6 +31,12 @@ func formatDeviceLabel(address string, number int) string {
 		return address
 	}
 	return fmt.Sprintf("%s (device %d)", address, number)
+}
+
+// parseDeviceNumber takes a deviceSuffix, which is empty for device 1.
+func parseDeviceNumber(suffix string) int {
+	number, _ := strconv.Atoi(strings.TrimSuffix(strings.TrimPrefix(suffix, " (device "), ")"))
+	return max(number, 1)
 }
 
 // AddDevices returns one more member for the address of each entry of selection.
@@ -58,7 +67,7 @@ func (d *Directory) AddDevices(selection Selection) (members []identity.MemberID
 			return err
 		}
 		inheritMemberships(next, predecessors)
-		return d.commitRoster(next, roster)
+		return cmp.Or(d.sealLabels(next, roster, predecessors), d.commitRoster(next, roster))
 	})
 	return members, err
 }
@@ -84,7 +93,7 @@ func (d *Directory) ChangeAddress(reference Reference, newAddress string) (oldAd
 					roster[member] = newAddress + suffix
 				}
 			}
-			if err := errors.Join(d.recordFormerAddressLocked(oldAddress), d.moveNameLocked(oldAddress, newAddress)); err != nil {
+			if err := errors.Join(d.removeSealedLabels(next, matches), d.recordFormerAddressLocked(oldAddress), d.moveNameLocked(oldAddress, newAddress)); err != nil {
 				return err
 			}
 			return d.writeRoster(roster)

@@ -63,7 +63,7 @@ func (d *Directory) checkRevocationRoom(next catalog.Catalog) error {
 	if err != nil {
 		return err
 	}
-	next.Revoked = nil
+	next.Revoked, next.SealedLabels = nil, nil
 	reservedSize := int(float64(min(next.MemberCount, maxRevocableCount)) * revocationBytesPerMember)
 	signed, err := catalog.Sign(authority, d.applyConfig(next))
 	if err == nil && len(signed.Signed())+reservedSize > catalog.MaxSize {

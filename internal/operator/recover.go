@@ -109,6 +109,9 @@ func (d *Directory) Recover(now time.Time, silentServers ...catalogsync.Server) 
 		if d.MinSequence > 0 && d.MinSequence <= merged.Sequence { // An unknown catalog may also have counted up from there.
 			merged.Sequence += minSequenceGap + rand.Uint64N(minSequenceGap)
 		}
+		if err := d.restoreSealedLabels(authority, known, &merged); err != nil {
+			return err
+		}
 		_ = d.replanTakedowns(authority, &merged, laterTime) // A damaged table or a limit must not block a recovery; the next change reports it.
 		for {
 			err := d.writeCatalog(authority, merged)

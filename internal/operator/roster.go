@@ -129,7 +129,9 @@ func (d *Directory) checkLimits(next *catalog.Catalog) error {
 	if err != nil {
 		return err
 	}
-	if _, err := catalog.Sign(authority, d.applyConfig(*next)); err != nil {
+	required := d.applyConfig(*next)
+	required.SealedLabels = nil // signCatalog omits them from a full catalog.
+	if _, err := catalog.Sign(authority, required); err != nil {
 		return fmt.Errorf("cannot sign a catalog with %d revocations, so nothing was changed; removing members from groups and cancelling takedowns makes room: %w", len(next.Revoked), err)
 	}
 	return nil

@@ -134,6 +134,10 @@ func TestRevokedAddressLosesAReplacementThatIsRestoredLater(t *testing.T) {
 			backup := copyDirectory(t, original)
 			mailed := writeMailMerge(t, original, address, func(list Selection) ([]identity.MemberID, error) { return original.ReplaceMembers(list, false) })
 			if isReplacementKnown {
+				requireNoError(t, original.updateCatalog(func(next *catalog.Catalog) error {
+					next.SealedLabels = nil // As in a catalog of an earlier release, only the CSV has the label.
+					return nil
+				}))
 				backup.Catalogs.Add(original.Catalog())
 			}
 			requireNoError(t, backup.Recover(time.Now()))
@@ -187,17 +191,5 @@ func TestMailMergeHasNoFormulaUnderAnySeparator(t *testing.T) {
 		if actual := unescapeCell(EscapeCell(name)); actual != name {
 			t.Errorf("actual unescaped cell %q, expected %q", actual, name)
 		}
-	}
-}
-
-// This is an expected failure: it passes only while the known issue of the README shows.
-func TestKnownIssueAddressMissesAReplacementWithoutALabel(t *testing.T) {
-	original := initWithTwoMembers(t)
-	backup := copyDirectory(t, original)
-	expectMembers(t, 3)(original.ReplaceMembers(Reference("a@example.org"), false))
-	recoverFrom(t, backup, original)
-	expectMembers(t, 1)(backup.Revoke("a@example.org"))
-	if count, err := backup.CountUnlabelledMembers(); count != 1 || err != nil {
-		t.Errorf("actual count of unlabelled members %d, %v, expected the valid replacement", count, err)
 	}
 }

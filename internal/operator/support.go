@@ -104,7 +104,7 @@ func (d *Directory) ReplaceMembers(selection Selection, mayReadmit bool) ([]iden
 		}
 		addRevocations(next, replaced)
 		inheritMemberships(next, predecessors)
-		return cmp.Or(d.recordRevokedAddresses(known, selection), d.commitRoster(next, roster))
+		return cmp.Or(d.recordRevokedAddresses(known, selection), d.sealLabels(next, roster, predecessors), d.commitRoster(next, roster))
 	})
 	if err == nil { // Before the catalog, it could name a number that somebody else then gets.
 		err = d.runLocked(func(*identity.Authority) error { return d.writeSuccessors(recorded) })

@@ -45,3 +45,14 @@ func TestInvitationDuringAnOutageCountsIfItPrecedesTheDeadline(t *testing.T) {
 		f.expectVerdict(t, expected)
 	}
 }
+
+// This is an expected failure. During one outage, member 2 is invited before the deadline and member 3 after it.
+func TestKnownIssueOutageHidesAChangeOfMembersBeforeTheDeadline(t *testing.T) {
+	f := newFixture(t, 1)
+	f.applyReport(firstSource, 1, true, completeReport)
+	f.restartDashboard(t)
+	f.advanceTo(600)
+	f.job.Catalog, f.config.InitialCatalogTime = &catalog.Catalog{MemberCount: 3}, f.job.Deadline.Add(time.Minute)
+	f.Dashboard = New(f.config)
+	f.expectVerdict(t, VerdictMet)
+}

@@ -65,6 +65,8 @@ type Catalog struct {
 	FormerEgressAccount string `cbor:"18,keyasint,omitempty"`
 	// SealedExclusions has the exclude patterns of the last publication, encrypted for the operator. It may be nil.
 	SealedExclusions []byte `cbor:"19,keyasint,omitempty"`
+	// SealedLabels links the latest replacements and added devices to their addresses, encrypted for the operator. It may be nil.
+	SealedLabels []byte `cbor:"25,keyasint,omitempty"`
 	// PriorityMembers is ascending. Deadline assist serves them first.
 	PriorityMembers []identity.MemberID `cbor:"13,keyasint,omitempty"`
 	// DonorPercent caps what a member uploads in uneven swaps beyond what it receives, in

@@ -21,6 +21,11 @@ func (a *Authority) DeriveExclusionKey() [sha256.Size]byte {
 	return a.deriveKey("pollen/exclusion-key/1")
 }
 
+// DeriveLabelKey returns the key of catalog.Catalog.SealedLabels.
+func (a *Authority) DeriveLabelKey() [sha256.Size]byte {
+	return a.deriveKey("pollen/label-key/1")
+}
+
 func (a *Authority) deriveKey(purpose string) [sha256.Size]byte {
 	derivation := hmac.New(sha256.New, a.key.Seed())
 	derivation.Write([]byte(purpose))
