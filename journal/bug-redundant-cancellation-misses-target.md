@@ -6,5 +6,5 @@
 - **Fix.** A cancelled entry names the takedowns that keep all its files down, and counts only when one of those is cancelled. Reports name only due takedowns.
 - **Cost.** Up to 10 bytes in the catalog for such a cancellation.
 - **Open.** A takedown that follows the cancellation is not linked to it, because the digests are gone: `TestKnownIssueRepeatedTakedownLeavesAnOfflineMemberIncomplete`.
-  Setting `CoveringMask` at the repetition is not enough: one after the deadline would then meet a missed target. A fix also needs the time of the repetition in the catalog, and a withdrawal that the dashboard can undo. It was not built.
+  Setting `CoveringMask` at the repetition is not enough: one after the deadline would then meet a missed target. A fix also needs the time of the repetition in the catalog, and a withdrawal that the dashboard can undo. In a trial with the mask set by hand, the verdict was right only if the dashboard had never seen the catalog with the cancellation alone. The rest was not built.
 - **Tests.** `TestCancellationRestoresFilesOnlyWithTheLastTakedown`, `TestRepeatedTakedownRestoresNoFile`, `TestReplannedTakedownRestoresNoFile`
